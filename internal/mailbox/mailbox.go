@@ -1,0 +1,90 @@
+// Package mailbox holds the words of the domain: sides, numbers, facts and views.
+//
+// A fact says which message exists, where, and with which flags. Either side
+// records facts at any time. A view gives them the numbers that clients cache.
+package mailbox
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// Side names one server of a pair.
+type Side uint8
+
+// The two sides.
+const (
+	A Side = iota
+	B
+)
+
+// Peer returns the other side.
+func (s Side) Peer() Side { return 1 - s }
+
+func (s Side) String() string { return [...]string{"a", "b"}[s] }
+
+// Home returns the side that issues an account's numbers while the pair is linked.
+// Both sides must agree on it, so it is part of the peer protocol.
+func Home(account string) Side { return Side(xxhash.Sum64String(account) & 1) }
+
+// UID is a message's number in a folder.
+type UID uint32
+
+// ModSeq is a modification sequence (RFC 7162). It means the same on both sides.
+type ModSeq uint64
+
+// Real clients break on numbers above these.
+const (
+	MaxUID    UID    = 1<<31 - 1
+	MaxModSeq ModSeq = 1<<53 - 1
+)
+
+// ContentID is the SHA-256 of a message's bytes.
+type ContentID [sha256.Size]byte
+
+func (c ContentID) String() string { return hex.EncodeToString(c[:]) }
+
+// ID is a message's identity. It survives moves and promotion; a copy has its own.
+type ID [16]byte
+
+func (id ID) String() string { return hex.EncodeToString(id[:]) }
+
+// DeliveryID returns the identity of a delivery. It depends on nothing that
+// differs between an MTA's attempts, so a retry on either side is the same message.
+func DeliveryID(recipient, sender string, content ContentID) ID {
+	text := binary.AppendUvarint(content[:], uint64(len(recipient)))
+	sum := sha256.Sum256(append(append(text, recipient...), sender...))
+	return ID(sum[:len(ID{})])
+}
+
+// FolderID is a folder's identity. It survives renames.
+type FolderID uint64
+
+// Inbox is the name of the folder that takes deliveries by default.
+const Inbox = "INBOX"
+
+// Separator divides the levels of a folder name. Names are UTF-8.
+const Separator = "/"
+
+// The system flags of RFC 9051, section 2.3.2, as they are stored.
+const (
+	Seen     = `\Seen`
+	Answered = `\Answered`
+	Flagged  = `\Flagged`
+	Deleted  = `\Deleted`
+	Draft    = `\Draft`
+)
+
+// Entry is one number of a view: a message as clients see it in a folder.
+type Entry struct {
+	UID     UID
+	ModSeq  ModSeq
+	Message ID
+	Content ContentID
+	Size    int64
+	Date    int64    // the internal date, in Unix seconds
+	Flags   []string // sorted
+}
