@@ -1,0 +1,28 @@
+// Twinlab puts load and faults on a pair of mail servers, and checks every
+// answer. It speaks only LMTP and IMAP to them.
+package main
+
+import (
+	"context"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+)
+
+// commands lists the subcommands. Each has a Run method, which may take a context.Context.
+type commands struct {
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	command := kong.Parse(&commands{},
+		kong.Name("twinlab"),
+		kong.Description("Load, faults and benchmarks for a pair of mail servers, over LMTP and IMAP only."),
+		kong.BindTo(ctx, (*context.Context)(nil)),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
+	)
+	command.FatalIfErrorf(command.Run())
+}

@@ -1,0 +1,151 @@
+package client
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// IMAP is a connection to an IMAP server (RFC 9051). After any error other
+// than a Refusal it is spent.
+type IMAP struct {
+	conn
+	out      []byte // commands not yet written
+	sent     int    // the tag of the last command queued
+	answered int    // and of the last one that Wait returned
+}
+
+// A Result is everything that a server sent up to the end of one command.
+type Result struct {
+	Untagged []Response
+	Done     Response
+}
+
+// A Refusal is a command's NO or BAD.
+type Refusal struct{ Response }
+
+func (r Refusal) Error() string { return r.Kind + " " + r.Text }
+
+// DialIMAP connects and reads the greeting.
+func DialIMAP(addr string, timeout time.Duration) (*IMAP, error) {
+	return DialIMAPS(addr, timeout, nil)
+}
+
+// DialIMAPS is DialIMAP with implicit TLS, unless secure is nil.
+func DialIMAPS(addr string, timeout time.Duration, secure *tls.Config) (*IMAP, error) {
+	conn, err := dial(addr, timeout, secure)
+	if err != nil {
+		return nil, err
+	}
+	c := &IMAP{conn: conn}
+	greeting, err := c.read()
+	if err == nil && greeting.Kind != "OK" {
+		err = Refusal{greeting}
+	}
+	if err != nil {
+		c.Close()
+		return nil, fmt.Errorf("IMAP greeting from %s: %w", addr, err)
+	}
+	return c, nil
+}
+
+// Quote makes an IMAP quoted string.
+func Quote(s string) string {
+	return `"` + strings.ReplaceAll(strings.ReplaceAll(s, `\`, `\\`), `"`, `\"`) + `"`
+}
+
+// Send queues a command, without its tag. Call Wait once for each.
+func (c *IMAP) Send(format string, args ...any) {
+	c.sent++
+	c.out = fmt.Appendf(c.out, "t%d ", c.sent)
+	c.out = append(fmt.Appendf(c.out, format, args...), "\r\n"...)
+}
+
+// Wait writes what is queued, and reads to the end of the oldest unanswered
+// command. Even with an error, the Result has what came before it.
+func (c *IMAP) Wait() (Result, error) {
+	result, err := c.readTo("t" + strconv.Itoa(c.answered+1))
+	c.answered++
+	return result, err
+}
+
+// Do is Send and Wait.
+func (c *IMAP) Do(format string, args ...any) (Result, error) {
+	c.Send(format, args...)
+	return c.Wait()
+}
+
+// Login logs in.
+func (c *IMAP) Login(user, password string) error {
+	_, err := c.Do("LOGIN %s %s", Quote(user), Quote(password))
+	return err
+}
+
+// Append stores a message, with LITERAL+ (RFC 7888). Flags are separated by spaces.
+func (c *IMAP) Append(folder, flags string, message []byte) (Result, error) {
+	return c.Do("APPEND %s (%s) {%d+}\r\n%s", Quote(folder), flags, len(message), message)
+}
+
+// Idle starts IDLE (RFC 2177), and returns what the server sent before it
+// agreed. Read on with Next, and end with Done.
+func (c *IMAP) Idle() (Result, error) {
+	c.Send("IDLE")
+	result, err := c.readTo("+")
+	if err != nil {
+		c.answered++
+	}
+	return result, err
+}
+
+// Next waits this long for a response, and says whether one came. With no
+// wait at all, it returns only what has already been received.
+func (c *IMAP) Next(wait time.Duration) (Response, bool, error) {
+	_ = c.stream.SetDeadline(time.Now().Add(wait)) // see extend
+	if _, err := c.in.Peek(1); errors.Is(err, os.ErrDeadlineExceeded) {
+		return Response{}, false, nil
+	} else if err != nil {
+		return Response{}, false, err
+	}
+	r, err := c.read()
+	return r, err == nil, err
+}
+
+// Done ends IDLE.
+func (c *IMAP) Done() (Result, error) {
+	c.out = append(c.out, "DONE\r\n"...)
+	return c.Wait()
+}
+
+// readTo writes what is queued and reads up to the next response that isn't
+// untagged, which must be a refusal or have the given tag.
+func (c *IMAP) readTo(tag string) (Result, error) {
+	var result Result
+	if len(c.out) > 0 {
+		if err := c.write(c.out); err != nil {
+			return result, err
+		}
+		c.out = c.out[:0]
+	}
+	for {
+		r, err := c.read()
+		if err != nil {
+			return result, err
+		}
+		if r.Tag == "*" {
+			result.Untagged = append(result.Untagged, r)
+			continue
+		}
+		result.Done = r
+		switch {
+		case r.Kind == "NO" || r.Kind == "BAD":
+			return result, Refusal{r}
+		case r.Tag != tag:
+			return result, fmt.Errorf("waiting for %s, but the server sent %s %s %s", tag, r.Tag, r.Kind, r.Text)
+		}
+		return result, nil
+	}
+}
