@@ -1,0 +1,169 @@
+package auth
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// recheck is how long an account is found without a look at the file.
+	recheck = 10 * time.Millisecond
+	// settle is how long a file must lie unchanged before it counts as whole.
+	settle = 500 * time.Millisecond
+	// settleCut replaces settle for a file that has only lost its last lines, since
+	// that is also how it looks when whoever rewrites it has stalled.
+	settleCut = 5 * time.Second
+	// clockGrain covers the steps of a file's mtime: two writes within it may look like one.
+	clockGrain = 20 * time.Millisecond
+)
+
+// File is a Source that follows a Dovecot passwd-file as it changes.
+//
+// The file may be rewritten in place, so what we read may be half of it. A new line is
+// therefore believed at once, but a missing one only when the file has settled.
+type File struct {
+	path  string
+	log   *slog.Logger
+	mu    sync.Mutex // held while looking at the file
+	state atomic.Pointer[fileState]
+}
+
+// fileState is immutable once it is stored.
+type fileState struct {
+	newest  version
+	whole   version   // the last one that settled; it answers while newest is in doubt
+	settles time.Time // when newest becomes whole
+	err     error     // why it never will
+	checked time.Time
+}
+
+type version struct {
+	*table
+	info os.FileInfo // nil if the file couldn't be read
+	read time.Time
+}
+
+// OpenFile reads a passwd-file. A bad line is an error now; later it is only logged.
+func OpenFile(path string, log *slog.Logger) (*File, error) {
+	v, err := readVersion(path)
+	if err != nil {
+		return nil, err
+	}
+	f := &File{path: path, log: log}
+	f.state.Store(&fileState{newest: v, whole: v, settles: v.after(settle)})
+	return f, nil
+}
+
+// Find implements Source. If the file has just changed, a miss waits for it to settle.
+func (f *File) Find(name string) (Record, error) {
+	// While one caller reloads the file, the others go on with what they have.
+	if time.Since(f.state.Load().checked) > recheck && f.mu.TryLock() {
+		f.refresh()
+		f.mu.Unlock()
+	}
+	if r, found, ended := f.state.Load().newest.find(name); found && ended {
+		return r, nil
+	}
+	for patience := time.Now().Add(2 * settle); ; {
+		f.mu.Lock()
+		s := f.refresh()
+		f.mu.Unlock()
+		r, found, ended := s.newest.find(name)
+		switch {
+		case found && (ended || s.settled()):
+			return r, nil
+		case s.settled():
+			return Record{}, ErrUnknown
+		case s.err == nil && s.settles.Before(patience):
+			time.Sleep(time.Until(s.settles))
+			continue
+		}
+		if r, found, _ := s.whole.find(name); found {
+			return r, nil
+		}
+		return Record{}, ErrBusy
+	}
+}
+
+func (s *fileState) settled() bool { return s.err == nil && !s.checked.Before(s.settles) }
+
+// refresh looks at the file, and reads it if it has changed. The caller holds mu.
+func (f *File) refresh() *fileState {
+	s := *f.state.Load()
+	now := time.Now()
+	if s.newest.outdated(f.path) {
+		v, err := readVersion(f.path)
+		s.settles = v.after(settle)
+		if err == nil && os.SameFile(v.info, s.whole.info) && len(v.text) < len(s.whole.text) {
+			switch {
+			case v.text == "", !strings.HasSuffix(v.text, "\n") && strings.HasSuffix(s.whole.text, "\n"):
+				err = fmt.Errorf("accounts file %s is cut short; if it is meant so, end it with a line break", f.path)
+			case strings.HasPrefix(s.whole.text, v.text):
+				s.settles = v.after(settleCut)
+			}
+		}
+		if err != nil && (s.err == nil || s.err.Error() != err.Error()) {
+			f.log.Error("keeping the accounts read earlier, and deferring mail for unknown ones", "error", err)
+		}
+		s.newest, s.err = v, err
+	}
+	s.checked = now
+	if s.settled() {
+		s.whole = s.newest
+	}
+	f.state.Store(&s)
+	return &s
+}
+
+func (v version) outdated(path string) bool {
+	info, err := os.Stat(path)
+	return err != nil || v.info == nil || !os.SameFile(info, v.info) ||
+		info.Size() != v.info.Size() || !info.ModTime().Equal(v.info.ModTime()) ||
+		v.read.Sub(info.ModTime()).Abs() < clockGrain
+}
+
+// after returns when the version will have been on disk for d.
+func (v version) after(d time.Duration) time.Time {
+	if v.info != nil {
+		d -= max(v.read.Sub(v.info.ModTime()), 0)
+	}
+	return v.read.Add(d)
+}
+
+// readVersion always returns a table: with an error, that of the lines that were good.
+func readVersion(path string) (version, error) {
+	v := version{read: time.Now()}
+	text, info, readErr := readFile(path)
+	t, parseErr := newTable(text)
+	v.table, v.info = t, info
+	if err := errors.Join(readErr, parseErr); err != nil {
+		return v, fmt.Errorf("accounts file %s: %w", path, err)
+	}
+	return v, nil
+}
+
+func readFile(path string) (string, os.FileInfo, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return "", nil, err
+	}
+	defer file.Close()
+	// Taken before the read, so that a write during it shows as a change.
+	info, err := file.Stat()
+	if err != nil {
+		return "", nil, err
+	}
+	var text strings.Builder
+	text.Grow(int(info.Size()))
+	if _, err := io.Copy(&text, file); err != nil {
+		return "", nil, err
+	}
+	return text.String(), info, nil
+}

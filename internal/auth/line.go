@@ -1,0 +1,115 @@
+package auth
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+	"unicode"
+)
+
+// A line of a passwd-file is user:password:uid:gid:gecos:home:shell:extra. The fields after
+// the password are optional, and only the last matters here: key=value pairs, split by spaces.
+const (
+	passwordField = 1
+	extraField    = 7
+
+	quotaKey   = "userdb_quota_rule"
+	membersKey = "members"
+	noLoginKey = "nologin"
+)
+
+// isAccount tells an account's line from a blank one or a comment.
+func isAccount(line string) bool { return strings.TrimSpace(line) != "" && line[0] != '#' }
+
+func nameOf(line string) string {
+	name, _, _ := strings.Cut(line, ":")
+	return Canonical(name)
+}
+
+func parseLine(line string) (Record, error) {
+	var fields [extraField]string
+	rest := strings.TrimRight(line, "\r\n")
+	if !strings.Contains(rest, ":") {
+		return Record{}, errors.New("want user:{SCHEME}password")
+	}
+	for i := range extraField {
+		fields[i], rest, _ = strings.Cut(rest, ":")
+	}
+	r := Record{Account: Account{Name: Canonical(fields[0])}, Password: fields[passwordField]}
+	if err := checkName(r.Name); err != nil {
+		return Record{}, err
+	}
+	if r.Password == "" || r.Password[0] == '*' || r.Password[0] == '!' { // locked, as in shadow(5)
+		r.Password = ""
+	} else if _, _, err := findScheme(r.Password); err != nil {
+		return Record{}, err
+	}
+	for pair := range strings.FieldsSeq(rest) {
+		switch key, value, _ := strings.Cut(pair, "="); key {
+		case quotaKey:
+			var err error
+			if r.Quota, err = parseQuotaRule(value); err != nil {
+				return Record{}, err
+			}
+		case membersKey:
+			r.Members = strings.Split(Canonical(value), ",")
+		case noLoginKey:
+			r.Password = ""
+		}
+	}
+	return r, nil
+}
+
+func formatLine(r Record) string {
+	var extra []string
+	if r.Quota > 0 {
+		extra = append(extra, fmt.Sprintf("%s=*:bytes=%d", quotaKey, r.Quota))
+	}
+	if len(r.Members) > 0 {
+		extra = append(extra, membersKey+"="+strings.Join(r.Members, ","))
+	}
+	line := r.Name + ":" + r.Password
+	if len(extra) > 0 {
+		line += strings.Repeat(":", extraField-passwordField) + strings.Join(extra, " ")
+	}
+	return line + "\n"
+}
+
+const maxName = 254 // the longest address that fits a path (RFC 5321, section 4.5.3.1.3)
+
+func checkName(name string) error {
+	reserved := func(r rune) bool { return r <= ' ' || r == ':' || r == '*' || r == ',' || unicode.IsControl(r) }
+	if name == "" || name[0] == '#' || len(name) > maxName || strings.ContainsFunc(name, reserved) {
+		return fmt.Errorf(`an account's name has 1 to %d bytes, with no space, ":", "*" or "," and no leading "#"`, maxName)
+	}
+	return nil
+}
+
+// parseQuotaRule reads a rule such as *:storage=2G. A number without a unit counts
+// kilobytes after storage=, and bytes after bytes=. Other limits are passed over.
+func parseQuotaRule(rule string) (int64, error) {
+	limits, ok := strings.CutPrefix(rule, "*:")
+	if !ok {
+		return 0, nil // a rule for one folder
+	}
+	for limit := range strings.SplitSeq(limits, ":") {
+		key, value, _ := strings.Cut(limit, "=")
+		if key != "storage" && key != "bytes" {
+			continue
+		}
+		digits := strings.TrimRightFunc(value, unicode.IsLetter)
+		unit := strings.ToUpper(value[len(digits):])
+		if unit == "" && key == "storage" {
+			unit = "K"
+		}
+		power := strings.Index("BKMGT", strings.TrimSuffix(strings.TrimSuffix(unit, "B"), "I"))
+		n, err := strconv.ParseInt(digits, 10, 64)
+		if err != nil || n < 0 || power < 0 || n > math.MaxInt64>>(10*power) {
+			return 0, fmt.Errorf("bad quota %q; write it as *:storage=2G", rule)
+		}
+		return n << (10 * power), nil
+	}
+	return 0, nil
+}
