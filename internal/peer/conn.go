@@ -1,0 +1,100 @@
+package peer
+
+import (
+	"bufio"
+	"crypto/tls"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// socketBuffer is how much crosses into the kernel at once. TLS alone would
+// make a system call for each record of 16 KiB.
+const socketBuffer = 128 << 10
+
+// A conn is one TLS connection and the socket under it.
+type conn struct {
+	tls    *tls.Conn
+	socket *socket
+}
+
+// A socket lies under TLS. It counts bytes, notes how long a read has been
+// waiting, and buffers once its connection belongs to a link.
+type socket struct {
+	net.Conn
+	opened         time.Time
+	sent, received atomic.Int64
+	waitingSince   atomic.Int64 // nanoseconds after opened, plus one; zero outside a read
+
+	in  io.Reader
+	mu  sync.Mutex // TLS may write an alert from the reading goroutine
+	out *bufio.Writer
+}
+
+func newSocket(c net.Conn) *socket {
+	s := &socket{Conn: c, opened: time.Now()}
+	s.in = unbuffered{s}
+	return s
+}
+
+// buffer is not called before the handshake, so that strangers cost little memory.
+func (s *socket) buffer() {
+	s.in = bufio.NewReaderSize(unbuffered{s}, socketBuffer)
+	s.out = bufio.NewWriterSize(unbuffered{s}, socketBuffer)
+}
+
+func (s *socket) Read(p []byte) (int, error) { return s.in.Read(p) }
+
+func (s *socket) Write(p []byte) (int, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.out == nil {
+		return unbuffered{s}.Write(p)
+	}
+	return s.out.Write(p)
+}
+
+func (s *socket) flush() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.out.Flush()
+}
+
+// reset closes the socket and drops what the kernel has yet to send, which
+// would only compete with the next link.
+func (s *socket) reset() {
+	if tcp, ok := s.Conn.(*net.TCPConn); ok {
+		tcp.SetLinger(0)
+	}
+	s.Close()
+}
+
+func (s *socket) now() int64 { return int64(time.Since(s.opened)) + 1 }
+
+func (s *socket) quiet() time.Duration {
+	now := s.now()
+	since := s.waitingSince.Load()
+	if since == 0 {
+		return 0
+	}
+	return time.Duration(max(0, now-since))
+}
+
+// unbuffered is where a socket's bytes meet the network.
+type unbuffered struct{ s *socket }
+
+func (u unbuffered) Read(p []byte) (int, error) {
+	u.s.waitingSince.Store(u.s.now())
+	n, err := u.s.Conn.Read(p)
+	u.s.waitingSince.Store(0)
+	u.s.received.Add(int64(n))
+	return n, err
+}
+
+func (u unbuffered) Write(p []byte) (int, error) {
+	n, err := u.s.Conn.Write(p)
+	u.s.sent.Add(int64(n))
+	return n, err
+}

@@ -1,0 +1,137 @@
+package peer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+)
+
+// Why a link ended, besides the network's own errors. Match them with errors.Is.
+var (
+	ErrClosed  = errors.New("this side closed the link")
+	ErrGoodbye = errors.New("the peer closed the link")
+	ErrSilent  = errors.New("nothing heard from the peer")
+)
+
+// BulkStreams is the length of Link.Bulk.
+const BulkStreams = 4
+
+// The streams of a link, as the handshake numbers them.
+const (
+	controlStream = iota
+	roundsStream
+	urgentStream
+	firstBulkStream
+	streamCount = firstBulkStream + BulkStreams
+)
+
+// keepalivesPerSilence is how many keepalives an idle stream sends in the time
+// that the peer would wait for one.
+const keepalivesPerSilence = 8
+
+// A Link is a bundle of connections to the peer, which live and end together.
+// Each stream has its own, so that none queues behind another.
+type Link struct {
+	Control *Stream   // heartbeats
+	Rounds  *Stream   // metadata
+	Urgent  *Stream   // bodies that somebody waits for
+	Bulk    []*Stream // other bodies; Bulk[i] here talks to Bulk[i] there
+
+	streams []*Stream
+	pool    framePool
+	ctx     context.Context
+	end     context.CancelCauseFunc
+}
+
+func newLink(conns [streamCount]conn, silence time.Duration) *Link {
+	l := &Link{}
+	l.ctx, l.end = context.WithCancelCause(context.Background())
+	add := func(index int, name string, limit int) *Stream {
+		conns[index].socket.buffer()
+		s := &Stream{
+			name: name, limit: limit, link: l, conn: conns[index],
+			frames: make(chan []byte), wake: make(chan struct{}, 1),
+		}
+		l.streams = append(l.streams, s)
+		return s
+	}
+	l.Control = add(controlStream, "control", MaxFrame)
+	l.Rounds = add(roundsStream, "rounds", MaxRoundsFrame)
+	l.Urgent = add(urgentStream, "urgent", MaxFrame)
+	for i := firstBulkStream; i < streamCount; i++ {
+		l.Bulk = append(l.Bulk, add(i, "bulk", MaxFrame))
+	}
+	for _, s := range l.streams {
+		go s.read()
+		go s.write()
+	}
+	go l.watch(silence)
+	return l
+}
+
+// Done is closed when the link has ended.
+func (l *Link) Done() <-chan struct{} { return l.ctx.Done() }
+
+// Err is nil while the link lives, and then says why it ended.
+func (l *Link) Err() error { return context.Cause(l.ctx) }
+
+// Close ends the link at once. The first reason given stays; nil means ErrClosed.
+func (l *Link) Close(reason error) {
+	if reason == nil {
+		reason = ErrClosed
+	}
+	l.end(reason)
+	for _, s := range l.streams {
+		s.conn.socket.reset()
+	}
+}
+
+// Goodbye ends the link once the peer has received what was sent on Control, or
+// after wait. The peer's link ends with ErrGoodbye.
+func (l *Link) Goodbye(wait time.Duration) {
+	// The peer closes first. If we did, the end of another stream could
+	// overtake the last frames.
+	l.Control.sayGoodbye()
+	select {
+	case <-l.Done():
+	case <-time.After(wait):
+	}
+	l.Close(nil)
+}
+
+// Bytes totals Stream.Sent and Stream.Received.
+func (l *Link) Bytes() (sent, received int64) {
+	for _, s := range l.streams {
+		sent += s.Sent()
+		received += s.Received()
+	}
+	return sent, received
+}
+
+// watch sends keepalives, and ends the link when any stream falls silent. One
+// timer serves all streams, so that an idle server seldom wakes.
+func (l *Link) watch(silence time.Duration) {
+	tick := time.NewTicker(silence / keepalivesPerSilence)
+	defer tick.Stop()
+	for {
+		var longest time.Duration
+		for _, s := range l.streams {
+			quiet := s.Quiet()
+			if quiet >= silence {
+				s.fail(fmt.Errorf("%w for %v", ErrSilent, quiet.Round(time.Millisecond)))
+				return
+			}
+			longest = max(longest, quiet)
+		}
+		select {
+		case <-l.Done():
+			return
+		case <-time.After(silence - longest):
+		case <-tick.C:
+			for _, s := range l.streams {
+				s.keepAlive()
+			}
+		}
+	}
+}

@@ -1,0 +1,198 @@
+package peer
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"sync"
+	"time"
+)
+
+const (
+	// SendWait waits while this much is queued behind the write in progress.
+	sendWindow = 256 << 10
+	// A queue that a burst grew beyond this is not kept.
+	maxKeptQueue = 4 << 20
+)
+
+// A Stream carries frames both ways, in order, over one connection of a Link.
+// Its methods are safe for concurrent use.
+type Stream struct {
+	name   string
+	limit  int
+	link   *Link
+	conn   conn
+	frames chan []byte   // unbuffered, so that a slow receiver slows the sender
+	wake   chan struct{} // tells the writer that the queue has bytes
+
+	mu    sync.Mutex
+	queue []byte        // encoded, and not yet taken by the writer
+	room  chan struct{} // closed when the writer takes the queue; nil if nobody waits
+	used  bool          // a frame was queued since the last keepalive was due
+}
+
+// Send queues a copy of the frame and never blocks: the caller bounds what it
+// queues. Frames that are queued when the link ends, or later, are dropped.
+func (s *Stream) Send(frame []byte) {
+	if s.check(len(frame)) != nil {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.enqueue(frame)
+}
+
+// SendWait waits until the queue is short, then queues the parts as one frame.
+// The caller may reuse them once it returns. After an error, none of the frame
+// is sent.
+func (s *Stream) SendWait(ctx context.Context, parts ...[]byte) error {
+	if err := s.check(length(parts)); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	for len(s.queue) >= sendWindow {
+		if s.room == nil {
+			s.room = make(chan struct{})
+		}
+		room := s.room
+		s.mu.Unlock()
+		select {
+		case <-room:
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-s.link.Done():
+			return s.link.Err()
+		}
+		s.mu.Lock()
+	}
+	defer s.mu.Unlock()
+	s.enqueue(parts...)
+	return nil
+}
+
+// Receive waits for the next frame, which then belongs to the caller. Once the
+// link has ended it returns the link's error, and what was under way is lost.
+func (s *Stream) Receive() ([]byte, error) {
+	if err := s.link.Err(); err != nil {
+		return nil, err
+	}
+	select {
+	case frame := <-s.frames:
+		return frame, nil
+	case <-s.link.Done():
+		return nil, s.link.Err()
+	}
+}
+
+// Recycle lets a later Receive reuse a frame's memory. It is optional; after
+// it, the caller must not touch any part of the frame.
+func (s *Stream) Recycle(frame []byte) { s.link.pool.put(frame) }
+
+// Quiet is how long the stream has been listening without hearing anything, not
+// even a keepalive. It is zero while a frame waits for Receive.
+func (s *Stream) Quiet() time.Duration { return s.conn.socket.quiet() }
+
+// Sent counts the bytes put on the network, TLS and its handshake included.
+func (s *Stream) Sent() int64 { return s.conn.socket.sent.Load() }
+
+// Received counts like Sent, for the other direction.
+func (s *Stream) Received() int64 { return s.conn.socket.received.Load() }
+
+// check says why a frame of n bytes can't be sent, if it can't.
+func (s *Stream) check(n int) error {
+	if n > s.limit {
+		s.fail(errTooLong(uint64(n), s.limit))
+	}
+	return s.link.Err()
+}
+
+func (s *Stream) fail(err error) { s.link.Close(fmt.Errorf("%s stream: %w", s.name, err)) }
+
+// enqueue needs s.mu.
+func (s *Stream) enqueue(parts ...[]byte) {
+	s.queue = appendFrame(s.queue, parts...)
+	s.used = true
+	s.wakeWriter()
+}
+
+// enqueueMark needs s.mu.
+func (s *Stream) enqueueMark(mark byte) {
+	s.queue = append(s.queue, mark)
+	s.wakeWriter()
+}
+
+func (s *Stream) wakeWriter() {
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+}
+
+// keepAlive gives the peer something to hear, unless frames are doing that.
+func (s *Stream) keepAlive() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.used && len(s.queue) == 0 {
+		s.enqueueMark(markKeepalive)
+	}
+	s.used = false
+}
+
+func (s *Stream) sayGoodbye() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.enqueueMark(markGoodbye)
+}
+
+// take swaps the queue for an empty one.
+func (s *Stream) take(empty []byte) []byte {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	batch := s.queue
+	s.queue = empty
+	if s.room != nil {
+		close(s.room)
+		s.room = nil
+	}
+	return batch
+}
+
+// write sends, in one go, whatever was queued during its previous write.
+func (s *Stream) write() {
+	var batch []byte
+	for {
+		select {
+		case <-s.wake:
+		case <-s.link.Done():
+			return
+		}
+		batch = s.take(batch[:0])
+		_, err := s.conn.tls.Write(batch)
+		if err == nil {
+			err = s.conn.socket.flush()
+		}
+		if err != nil {
+			s.fail(err)
+			return
+		}
+		if cap(batch) > maxKeptQueue {
+			batch = nil
+		}
+	}
+}
+
+func (s *Stream) read() {
+	r := bufio.NewReader(s.conn.tls)
+	for {
+		frame, err := readFrame(r, s.limit, &s.link.pool)
+		if err != nil {
+			s.fail(err)
+			return
+		}
+		select {
+		case s.frames <- frame:
+		case <-s.link.Done():
+			return
+		}
+	}
+}

@@ -1,0 +1,67 @@
+package peer
+
+import (
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+)
+
+const (
+	logEvery = time.Minute
+	// A refusal says more than the broken connections that come with it, so for
+	// this long they don't replace it.
+	refusalStands = 5 * time.Second
+)
+
+// trouble remembers why attempts fail, and logs that without flooding.
+type trouble struct {
+	log *slog.Logger
+
+	mu                           sync.Mutex
+	err                          error
+	refusedAt                    time.Time
+	loggedRefusal, loggedFailure time.Time
+}
+
+func (t *trouble) refused(address string, why error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.err = fmt.Errorf("refused the server at %s: %w", address, why)
+	t.refusedAt = time.Now()
+	if due(&t.loggedRefusal) {
+		t.log.Error("cannot link", "error", t.err)
+	}
+}
+
+func (t *trouble) failed(address string, why error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if time.Since(t.refusedAt) < refusalStands {
+		return
+	}
+	t.err = fmt.Errorf("no link to the peer at %s, still trying: %w", address, why)
+	if due(&t.loggedFailure) {
+		t.log.Warn("cannot link", "error", t.err)
+	}
+}
+
+func due(logged *time.Time) bool {
+	if time.Since(*logged) < logEvery {
+		return false
+	}
+	*logged = time.Now()
+	return true
+}
+
+func (t *trouble) clear() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.err, t.refusedAt = nil, time.Time{}
+}
+
+func (t *trouble) last() error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.err
+}
