@@ -1,0 +1,90 @@
+package body
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"twinbox.dev/twinbox/internal/mailbox"
+)
+
+// shard holds the pins of the ids that begin with one byte. Its lock also covers every change to their entries.
+type shard struct {
+	sync.Mutex
+	pinned map[mailbox.ContentID]*pinned
+}
+
+type pinned struct {
+	pins    int
+	writing sync.Mutex // so that two writers of the same bytes make one copy
+}
+
+func (s *Store) lock(id mailbox.ContentID) *shard {
+	shard := &s.shards[id[0]]
+	shard.Lock()
+	return shard
+}
+
+// Pin keeps a body from being collected. It is a backend.Body.
+type Pin struct {
+	store    *Store
+	id       mailbox.ContentID
+	size     int64
+	state    *pinned
+	released atomic.Bool
+}
+
+func (s *Store) pin(id mailbox.ContentID, size int64) *Pin {
+	shard := s.lock(id)
+	defer shard.Unlock()
+	state := shard.pinned[id]
+	if state == nil {
+		if shard.pinned == nil {
+			shard.pinned = map[mailbox.ContentID]*pinned{}
+		}
+		state = &pinned{}
+		shard.pinned[id] = state
+	}
+	state.pins++
+	return &Pin{store: s, id: id, size: size, state: state}
+}
+
+// Hold pins a body, if it is here and not known to be damaged. Its bytes are durable,
+// and its entry is once the database next syncs.
+func (s *Store) Hold(id mailbox.ContentID) (*Pin, bool) {
+	if s.enter() != nil {
+		return nil, false
+	}
+	defer s.leave()
+	pin := s.pin(id, 0) // first, or collection could follow the lookup
+	e, err := s.locate(id)
+	if err != nil || e.damaged {
+		pin.Release()
+		return nil, false
+	}
+	pin.size = e.size
+	return pin, true
+}
+
+// Content returns the body's id.
+func (p *Pin) Content() mailbox.ContentID { return p.id }
+
+// Size returns the body's size in bytes.
+func (p *Pin) Size() int64 { return p.size }
+
+// Clone returns another pin on a body that p still holds.
+func (p *Pin) Clone() *Pin { return p.store.pin(p.id, p.size) }
+
+// Release lets go of the body. It does nothing a second time, or on a nil pin.
+func (p *Pin) Release() {
+	if p == nil || p.released.Swap(true) {
+		return
+	}
+	shard := p.store.lock(p.id)
+	defer shard.Unlock()
+	if p.state.pins--; p.state.pins == 0 {
+		delete(shard.pinned, p.id)
+		if len(shard.pinned) == 0 {
+			shard.pinned = nil // a map never shrinks
+		}
+	}
+}

@@ -1,0 +1,256 @@
+// Package segment keeps message bodies in append-only files.
+//
+// A segment is a short header and then records. The caller keeps the index, and learns a
+// record's location only once the record is durable. Nothing is ever added to a segment
+// from an earlier run, or to one whose write failed. So a torn tail is out of reach from
+// the start: no location names it, and it goes when the segment is collected.
+package segment
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// magic starts every segment, and its last byte is the format's version.
+	magic      = "twinbox bodies\n\x01"
+	suffix     = ".seg"
+	formatFile = "format-1"
+)
+
+// ID names a segment. It is random, so that a location from another time or disk names nothing here.
+type ID uint64
+
+func (id ID) String() string { return fmt.Sprintf("%016x%s", uint64(id), suffix) }
+
+// Location is where a record lies.
+type Location struct {
+	Segment        ID
+	Offset, Length int64
+}
+
+// Dir is a folder of segments. It is safe for concurrent use.
+type Dir struct {
+	// Live is for records that a client waits for, and Bulk for the rest. They never share a file or a sync.
+	Live, Bulk *Stream
+
+	fs     vfs.FS
+	path   string
+	fail   func(error)
+	failed atomic.Pointer[error]
+	bytes  atomic.Int64
+
+	mu       sync.RWMutex
+	segments map[ID]*segment
+}
+
+type segment struct {
+	id   ID
+	size atomic.Int64
+
+	// The rest is for segments of this run.
+	file      vfs.File
+	closeFile sync.Once
+	sealed    bool           // takes no more records; guarded by Dir.mu
+	unindexed sync.WaitGroup // counts appends that have yet to return
+}
+
+// Open opens or creates a folder of segments. It calls fail if a sync ever fails, and writes nothing after that.
+func Open(fs vfs.FS, path string, fail func(error)) (*Dir, error) {
+	d := &Dir{fs: fs, path: path, fail: fail, segments: map[ID]*segment{}}
+	d.Live, d.Bulk = newStream(d, liveWriters), newStream(d, bulkWriters)
+	if err := fs.MkdirAll(path, 0o700); err != nil {
+		return nil, err
+	}
+	names, err := fs.List(path)
+	if err != nil {
+		return nil, err
+	}
+	marked := false
+	for _, name := range names {
+		if name == formatFile {
+			marked = true
+		} else if strings.HasPrefix(name, "format-") {
+			return nil, fmt.Errorf("%s holds bodies in %s, which this twinbox can't read; run a newer one", path, name)
+		} else if err := d.load(name); err != nil {
+			return nil, err
+		}
+	}
+	if !marked {
+		if err := d.mark(); err != nil {
+			return nil, err
+		}
+	}
+	return d, errors.Join(d.syncDir(path), d.syncDir(fs.PathDir(path)))
+}
+
+// mark records the format in a file's name, where neither a torn write nor a flipped bit can change it.
+func (d *Dir) mark() error {
+	file, err := d.fs.Create(d.fs.PathJoin(d.path, formatFile), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return file.Close()
+}
+
+func (d *Dir) load(name string) error {
+	number, _ := strconv.ParseUint(strings.TrimSuffix(name, suffix), 16, 64)
+	id := ID(number)
+	if id.String() != name {
+		return nil // not a segment
+	}
+	info, err := d.fs.Stat(d.name(id))
+	if err != nil {
+		return err
+	}
+	s := &segment{id: id, sealed: true}
+	d.grow(s, info.Size())
+	d.segments[id] = s
+	return nil
+}
+
+func (d *Dir) name(id ID) string { return d.fs.PathJoin(d.path, id.String()) }
+
+func (d *Dir) grow(s *segment, n int64) {
+	s.size.Add(n)
+	d.bytes.Add(n)
+}
+
+// create makes an empty segment, which is neither durable nor listed yet.
+func (d *Dir) create() (*segment, error) {
+	if err := d.failed.Load(); err != nil {
+		return nil, *err
+	}
+	id := ID(rand.Uint64())
+	file, err := d.fs.Create(d.name(id), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	return &segment{id: id, file: file}, nil
+}
+
+func (d *Dir) list(s *segment) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.segments[s.id] = s
+}
+
+// sync makes a segment's bytes durable, and its name too if it is new.
+func (d *Dir) sync(s *segment, isNew bool) error {
+	if err := d.synced(s.file.SyncData(), d.name(s.id)); err != nil || !isNew {
+		return err
+	}
+	return d.syncDir(d.path)
+}
+
+func (d *Dir) syncDir(path string) error {
+	dir, err := d.fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	return d.synced(dir.Sync(), path)
+}
+
+// synced makes a failed sync final: the kernel may have dropped the data, and a second sync would not say so.
+func (d *Dir) synced(result error, path string) error {
+	if result != nil {
+		err := fmt.Errorf("syncing %s: %w; check the disk before restarting", path, result)
+		if d.failed.CompareAndSwap(nil, &err) {
+			d.fail(err)
+		}
+	}
+	if err := d.failed.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+func (s *segment) close() {
+	s.closeFile.Do(func() {
+		if s.file != nil {
+			s.file.Close() // all that matters in it has been synced
+		}
+	})
+}
+
+// Bytes returns the size of all segments.
+func (d *Dir) Bytes() int64 { return d.bytes.Load() }
+
+// Limit returns the size at which a segment is full. It grows with the store, so that a
+// small store can be collected in little spare room and a large one has few files.
+func (d *Dir) Limit() int64 { return min(max(d.Bytes()/16, 2<<20), 64<<20) }
+
+// Sizes returns how many bytes each segment holds after its header.
+func (d *Dir) Sizes() map[ID]int64 {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	sizes := make(map[ID]int64, len(d.segments))
+	for id, s := range d.segments {
+		sizes[id] = max(0, s.size.Load()-int64(len(magic)))
+	}
+	return sizes
+}
+
+func (d *Dir) find(id ID) *segment {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	return d.segments[id]
+}
+
+// Has reports whether a location lies within a segment that is here.
+func (d *Dir) Has(at Location) bool {
+	s := d.find(at.Segment)
+	return s != nil && at.Offset+at.Length <= s.size.Load()
+}
+
+// Read opens a segment. The file stays readable if the segment is removed.
+func (d *Dir) Read(id ID) (vfs.File, error) { return d.fs.Open(d.name(id)) }
+
+// Seal ends the writing of a segment. When it returns, every record in the segment has been indexed or given up.
+func (d *Dir) Seal(id ID) {
+	if s := d.find(id); s != nil {
+		d.retire(s)
+		s.unindexed.Wait()
+		s.close()
+	}
+}
+
+func (d *Dir) retire(s *segment) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	s.sealed = true
+}
+
+// Remove deletes a sealed segment and returns its size. If a crash brings it back, it is only garbage.
+func (d *Dir) Remove(id ID) (int64, error) {
+	if s := d.find(id); s != nil {
+		return s.size.Load(), d.remove(s)
+	}
+	return 0, nil
+}
+
+func (d *Dir) remove(s *segment) error {
+	if err := d.fs.RemoveAll(d.name(s.id)); err != nil { // unlike Remove, content with a file that is gone
+		return err
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	delete(d.segments, s.id)
+	d.bytes.Add(-s.size.Load())
+	return nil
+}
+
+// Close closes the files that are open for writing. No append may be running.
+func (d *Dir) Close() {
+	for id := range d.Sizes() {
+		d.Seal(id)
+	}
+}

@@ -1,0 +1,180 @@
+package segment
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash"
+	"hash/crc32"
+	"io"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+
+	"twinbox.dev/twinbox/internal/mailbox"
+	"twinbox.dev/twinbox/internal/pool"
+)
+
+// A record is one body, in the form that it has both on disk and on the link:
+//
+//	header  content id (32), size of the body (4), checksum (4)
+//	blocks  each: checksum (4), codec (1), length of the payload (3), payload
+//
+// Numbers are little-endian. A block's checksum covers its position in the body and
+// all that follows the checksum. The first block is short, as it is often all that is read.
+const (
+	HeaderSize = sha256.Size + 8
+	// MaxSize is the size of the largest body.
+	MaxSize = 1 << 31
+	// MaxLength is the length of the longest record.
+	MaxLength = MaxSize + MaxSize/1024
+
+	frameSize      = 8
+	firstBlockSize = 8 << 10
+	blockSize      = 64 << 10
+)
+
+const (
+	codecNone = iota
+	codecZstd
+)
+
+// ErrDamaged means that a record's bytes are not those that were written.
+var ErrDamaged = errors.New("the message's stored copy is damaged")
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// blockStart returns where in the body block i begins.
+func blockStart(i int) int64 {
+	if i == 0 {
+		return 0
+	}
+	return firstBlockSize + int64(i-1)*blockSize
+}
+
+// blockAt returns the block that holds the byte at offset.
+func blockAt(offset int64) int {
+	return int((offset + blockSize - firstBlockSize) / blockSize)
+}
+
+func blockChecksum(i int, block []byte) uint32 {
+	return crc32.Update(uint32(i)+1, castagnoli, block[4:])
+}
+
+// Header returns the first bytes of a body's record.
+func Header(id mailbox.ContentID, size int64) []byte {
+	header := append(make([]byte, 0, HeaderSize), id[:]...)
+	header = binary.LittleEndian.AppendUint32(header, uint32(size))
+	return binary.LittleEndian.AppendUint32(header, crc32.Checksum(header, castagnoli))
+}
+
+// encoder is what encoding one body needs besides the compressor, which a slow sender must not hold.
+type encoder struct {
+	hash  hash.Hash
+	plain [blockSize]byte
+}
+
+var (
+	encoders    = sync.Pool{New: func() any { return &encoder{hash: sha256.New()} }}
+	compressors = sync.Pool{New: func() any {
+		return must(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
+			zstd.WithAllLitEntropyCompression(true), zstd.WithWindowSize(blockSize), zstd.WithEncoderCRC(false)))
+	}}
+	decompressors = sync.Pool{New: func() any {
+		return must(zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(blockSize),
+			zstd.WithDecodeAllCapLimit(true)))
+	}}
+)
+
+// must is for constructors that fail only on bad options.
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// Encode reads a body to its end and writes its blocks to w. They make a record once Header is put before them.
+func Encode(w io.Writer, r io.Reader) (id mailbox.ContentID, size int64, err error) {
+	e := encoders.Get().(*encoder)
+	defer encoders.Put(e)
+	e.hash.Reset()
+	for i, last := 0, false; !last; i++ {
+		var plain []byte
+		plain, err = fill(e.plain[:blockStart(i+1)-blockStart(i)], r)
+		if last = err == io.EOF; err != nil && !last {
+			return id, 0, err
+		}
+		if size += int64(len(plain)); size > MaxSize {
+			return id, 0, fmt.Errorf("the message is larger than %d bytes", int64(MaxSize))
+		}
+		if len(plain) == 0 {
+			break
+		}
+		e.hash.Write(plain)
+		block := encodeBlock(i, plain)
+		_, err = w.Write(block)
+		pool.Put(block)
+		if err != nil {
+			return id, 0, err
+		}
+	}
+	return mailbox.ContentID(e.hash.Sum(e.plain[:0])), size, nil
+}
+
+// fill is io.ReadFull, except that r's own io.ErrUnexpectedEOF (a sender
+// that hung up) can't be mistaken for the end of a short body.
+func fill(buf []byte, r io.Reader) ([]byte, error) {
+	for n := 0; n < len(buf); {
+		more, err := r.Read(buf[n:])
+		if n += more; err != nil {
+			return buf[:n], err
+		}
+	}
+	return buf, nil
+}
+
+// encodeBlock returns a buffer from the pool.
+func encodeBlock(i int, plain []byte) []byte {
+	const expansion = 64 // more than zstd adds to a block that it can't shrink
+	block := pool.Get(frameSize + len(plain) + expansion)[:frameSize]
+	z := compressors.Get().(*zstd.Encoder)
+	block = z.EncodeAll(plain, block)
+	compressors.Put(z)
+	codec := uint32(codecZstd)
+	if len(block)-frameSize >= len(plain) {
+		block, codec = append(block[:frameSize], plain...), codecNone
+	}
+	binary.LittleEndian.PutUint32(block[4:], uint32(len(block)-frameSize)<<8|codec)
+	binary.LittleEndian.PutUint32(block, blockChecksum(i, block))
+	return block
+}
+
+// blockLength returns the length, frame included, that the block at the start of b claims.
+func blockLength(b []byte) int {
+	return frameSize + int(binary.LittleEndian.Uint32(b[4:])>>8)
+}
+
+// decodeBlock fills plain, whose length is known from the body's size, from a block whose checksum is right.
+func decodeBlock(plain, block []byte) error {
+	payload := block[frameSize:]
+	switch block[4] {
+	case codecNone:
+		if len(payload) == len(plain) {
+			copy(plain, payload)
+			return nil
+		}
+	case codecZstd:
+		z := decompressors.Get().(*zstd.Decoder)
+		defer decompressors.Put(z)
+		out, err := z.DecodeAll(payload, plain[:0])
+		if err == nil && len(out) == len(plain) {
+			if &out[0] != &plain[0] {
+				copy(plain, out)
+			}
+			return nil
+		}
+	}
+	return ErrDamaged
+}

@@ -1,0 +1,152 @@
+package segment
+
+import (
+	"sync"
+
+	"twinbox.dev/twinbox/internal/pool"
+)
+
+const (
+	liveWriters = 2
+	bulkWriters = 2
+	// groupSize bounds one write and sync, unless a single append is larger.
+	groupSize = 2 << 20
+	// crowd is how much must be waiting before a second writer starts. Below it, sharing a sync is cheaper.
+	crowd = 512 << 10
+)
+
+// Stream appends records to segments. Appends that arrive during a sync share the next one.
+// An idle stream has no goroutine and no buffer.
+type Stream struct {
+	dir *Dir
+
+	mu     sync.Mutex
+	queue  []*request // bounded by the callers, which wait
+	queued int        // bytes
+	idle   []*writer
+	busy   int
+}
+
+// writer is a place at the end of one segment.
+type writer struct {
+	segment *segment
+}
+
+type request struct {
+	records []byte
+	done    sync.WaitGroup
+	segment *segment
+	offset  int64
+	err     error
+}
+
+func newStream(dir *Dir, writers int) *Stream {
+	s := &Stream{dir: dir}
+	for range writers {
+		s.idle = append(s.idle, &writer{})
+	}
+	return s
+}
+
+// Append makes one or more records durable and then calls index, whose error it returns.
+// The segment can't be collected before index has returned.
+func (s *Stream) Append(records []byte, index func(Location) error) error {
+	r := &request{records: records}
+	r.done.Add(1)
+	s.mu.Lock()
+	s.queue = append(s.queue, r)
+	s.queued += len(records)
+	if last := len(s.idle) - 1; last >= 0 && (s.busy == 0 || s.queued >= crowd) {
+		go s.run(s.idle[last])
+		s.idle, s.busy = s.idle[:last], s.busy+1
+	}
+	s.mu.Unlock()
+
+	r.done.Wait()
+	if r.segment != nil {
+		defer r.segment.unindexed.Done()
+	}
+	if r.err != nil {
+		return r.err
+	}
+	return index(Location{r.segment.id, r.offset, int64(len(records))})
+}
+
+func (s *Stream) run(w *writer) {
+	for {
+		group, size := s.take(w)
+		if group == nil {
+			return
+		}
+		err := s.write(w, group, size)
+		for _, r := range group {
+			r.err = err
+			r.done.Done()
+		}
+	}
+}
+
+// take returns the next group, or makes w idle.
+func (s *Stream) take(w *writer) (group []*request, size int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.queue) == 0 || s.busy > 1 && s.queued < crowd {
+		s.idle, s.busy = append(s.idle, w), s.busy-1
+		return nil, 0
+	}
+	n := 0
+	for ; n < len(s.queue) && (n == 0 || size+len(s.queue[n].records) <= groupSize); n++ {
+		size += len(s.queue[n].records)
+	}
+	group, s.queue = s.queue[:n], append([]*request(nil), s.queue[n:]...)
+	s.queued -= size
+	return group, size
+}
+
+func (s *Stream) write(w *writer, group []*request, size int) error {
+	d := s.dir
+	if err := w.claim(d, len(group)); err != nil {
+		return err
+	}
+	start := w.segment.size.Load()
+	data := pool.Get(len(magic) + size)[:0]
+	defer pool.Put(data)
+	if start == 0 {
+		data = append(data, magic...)
+	}
+	for _, r := range group {
+		r.segment, r.offset = w.segment, start+int64(len(data))
+		data = append(data, r.records...)
+	}
+	n, err := w.segment.file.Write(data)
+	d.grow(w.segment, int64(n))
+	if err == nil {
+		err = d.sync(w.segment, start == 0)
+	}
+	if err != nil || w.segment.size.Load() >= d.Limit() {
+		d.retire(w.segment)
+		w.segment.close()
+	}
+	return err
+}
+
+// claim finds w a segment that is not sealed, and holds it for n appends.
+func (w *writer) claim(d *Dir, n int) (err error) {
+	if w.segment != nil {
+		d.mu.RLock()
+		open := !w.segment.sealed
+		if open {
+			w.segment.unindexed.Add(n)
+		}
+		d.mu.RUnlock()
+		if open {
+			return nil
+		}
+	}
+	if w.segment, err = d.create(); err != nil {
+		return err
+	}
+	w.segment.unindexed.Add(n)
+	d.list(w.segment)
+	return nil
+}
