@@ -1,0 +1,146 @@
+// Package pair runs a Twinbox or a Dovecot pair as real processes, with a wire
+// between them that the caller controls. It imports nothing of the server, so
+// it can run any release. It needs Linux.
+package pair
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+
+	"twinbox.dev/twinbox/internal/lab/wire"
+)
+
+// Password is every user's.
+const Password = "secret"
+
+// User names the i'th user, from zero.
+func User(i int) string { return fmt.Sprintf("u%d@example.test", i) }
+
+// Options describe a pair.
+type Options struct {
+	// Dir holds all of its files. It is created, and never removed.
+	Dir string
+	// Program is the twinbox program. Dovecot runs the installed Dovecot 2.3 instead.
+	Program string
+	Dovecot bool
+	// Users is the number of accounts.
+	Users int
+	// Config is more configuration for both sides; see Server.Configure.
+	Config string
+	// Env is added to the servers' environment, as "NAME=value".
+	Env []string
+}
+
+// A product is what differs between Twinbox and Dovecot.
+type product interface {
+	config(s *Server, extra string) ([]byte, error)
+	// command readies the server's folders, and returns how to run it in the foreground.
+	command(s *Server) (*exec.Cmd, error)
+	kick(ctx context.Context, s *Server) error
+	// forks reports whether a server is more than one process.
+	forks() bool
+}
+
+// A Pair is two servers and the wire between them.
+type Pair struct {
+	A, B *Server
+	Wire *wire.Wire
+	// Accounts is the passwd file of both.
+	Accounts string
+
+	ports ports
+}
+
+// New writes a pair's files and reserves its ports. It starts no server.
+func New(opts Options) (*Pair, error) {
+	p := &Pair{}
+	if err := p.prepare(opts); err != nil {
+		p.Close()
+		return nil, fmt.Errorf("preparing a pair in %s: %w", opts.Dir, err)
+	}
+	return p, nil
+}
+
+func (p *Pair) prepare(opts Options) error {
+	dir, err := filepath.Abs(opts.Dir)
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	p.Accounts = filepath.Join(dir, "passwd")
+	var product product
+	if opts.Dovecot {
+		product, err = newDovecot(p.Accounts, opts.Users)
+	} else {
+		product, err = newTwinbox(opts.Program, p.Accounts, opts.Users)
+	}
+	if err != nil {
+		return err
+	}
+	p.A = newServer(wire.A, dir, product, opts.Env)
+	p.B = newServer(wire.B, dir, product, opts.Env)
+	for _, s := range p.Servers() {
+		if err := p.ports.reserve(&s.IMAP, &s.LMTP, &s.Peer, &s.Admin); err != nil {
+			return err
+		}
+	}
+	if p.Wire, err = wire.New(p.A.Peer, p.B.Peer); err != nil {
+		return err
+	}
+	return p.each(func(s *Server) error {
+		s.dials = p.Wire.Address(s.Side)
+		return s.Configure(opts.Config)
+	})
+}
+
+// writeAccounts writes a passwd file, with rest after each password.
+func writeAccounts(path string, users int, rest string) error {
+	var text []byte
+	for i := range users {
+		text = fmt.Appendf(text, "%s:{PLAIN}%s%s\n", User(i), Password, rest)
+	}
+	return os.WriteFile(path, text, 0o644)
+}
+
+// Servers returns both sides, indexed by wire.Side.
+func (p *Pair) Servers() [2]*Server { return [2]*Server{p.A, p.B} }
+
+// each runs f for both sides at once.
+func (p *Pair) each(f func(*Server) error) error {
+	b := make(chan error)
+	go func() { b <- f(p.B) }()
+	return errors.Join(f(p.A), <-b)
+}
+
+// Start starts both sides, and waits until they are ready.
+func (p *Pair) Start(ctx context.Context) error {
+	if err := p.each((*Server).Start); err != nil {
+		return err
+	}
+	return p.each(func(s *Server) error { return s.WaitReady(ctx) })
+}
+
+// Stop stops both sides in good order.
+func (p *Pair) Stop() error { return p.each((*Server).Stop) }
+
+// Kick makes Dovecot replicate after an outage; it would wait five minutes
+// otherwise. Both sides must be running. Twinbox needs no kick, and gets none.
+func (p *Pair) Kick(ctx context.Context) error {
+	return p.each(func(s *Server) error { return s.product.kick(ctx, s) })
+}
+
+// Close kills what still runs, and frees the ports.
+func (p *Pair) Close() {
+	if p.Wire != nil { // without one, nothing was ever started
+		p.A.Kill()
+		p.B.Kill()
+		p.Wire.Close()
+	}
+	p.ports.release()
+}

@@ -1,0 +1,140 @@
+// Package pairtest gives tests a pair of real processes.
+package pairtest
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"twinbox.dev/twinbox/internal/lab/pair"
+)
+
+const (
+	readyTimeout = time.Minute
+	logTail      = 16 << 10
+)
+
+// Start is New, and then starts both sides and waits until they are ready.
+func Start(t testing.TB, opts pair.Options) *pair.Pair {
+	t.Helper()
+	p := New(t, opts)
+	ctx, cancel := context.WithTimeout(t.Context(), readyTimeout)
+	defer cancel()
+	if err := p.Start(ctx); err != nil {
+		t.Fatal(err)
+	}
+	return p
+}
+
+// New returns a pair that ends with the test. Dir, Program and Users have
+// defaults. The test fails if a server reports a data race or panics, and a
+// failed test shows the logs. Without Dovecot, a test that needs it is skipped;
+// in CI it fails.
+func New(t testing.TB, opts pair.Options) *pair.Pair {
+	t.Helper()
+	if opts.Dir == "" {
+		opts.Dir = tempDir(t)
+	}
+	if opts.Program == "" && !opts.Dovecot {
+		opts.Program = Program(t)
+	}
+	opts.Users = cmp.Or(opts.Users, 10)
+	// By default the race detector holds up every exit for a second.
+	opts.Env = append([]string{"GORACE=atexit_sleep_ms=0"}, opts.Env...)
+	p, err := pair.New(opts)
+	if errors.Is(err, pair.ErrNoDovecot) && os.Getenv("CI") == "" {
+		t.Skip(err)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		p.Close()
+		review(t, p)
+	})
+	return p
+}
+
+// tempDir is not t.TempDir, as Dovecot's user can't enter that, and its path
+// may be too long for a socket.
+func tempDir(t testing.TB) string {
+	dir, err := os.MkdirTemp("", "pair")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { os.RemoveAll(dir) })
+	return dir
+}
+
+func review(t testing.TB, p *pair.Pair) {
+	for _, s := range p.Servers() {
+		log := "\n" + s.Log()
+		for _, alarm := range []string{"WARNING: DATA RACE", "\npanic: ", "\nfatal error: "} {
+			if at := strings.Index(log, alarm); at >= 0 {
+				t.Errorf("side %v reported:\n%s", s.Side, log[at:min(len(log), at+logTail)])
+			}
+		}
+	}
+	if t.Failed() {
+		for _, s := range p.Servers() {
+			log := s.Log()
+			t.Logf("the log of side %v ends:\n%s", s.Side, log[max(0, len(log)-logTail):])
+		}
+	}
+}
+
+// Program returns the path of a twinbox program built from this tree, with the
+// race detector if the test has it. It is built once for all tests of a package.
+func Program(t testing.TB) string {
+	t.Helper()
+	program, err := buildOnce()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), program.Fd())
+}
+
+var buildOnce = sync.OnceValues(build)
+
+// build returns the program as an open file without a name, so that nothing is
+// left behind, however the tests end.
+func build() (*os.File, error) {
+	module, err := exec.Command("go", "env", "GOMOD").Output()
+	if err != nil {
+		return nil, fmt.Errorf("finding the module: %w", err)
+	}
+	root := filepath.Dir(string(module))
+	// go test reuses a result until a file that the test looked at changes. It
+	// knows nothing of the server's sources unless we look at them.
+	for _, sources := range []string{"cmd", "internal"} {
+		filepath.WalkDir(filepath.Join(root, sources), func(string, fs.DirEntry, error) error { return nil })
+	}
+	dir, err := os.MkdirTemp("", "twinbox")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(dir)
+	path := filepath.Join(dir, "twinbox")
+	cmd := exec.Command("go", "build", fmt.Sprint("-race=", hasRaceDetector()), "-buildvcs=false", "-o", path, "./cmd/twinbox")
+	cmd.Dir = root
+	if out, err := cmd.CombinedOutput(); err != nil {
+		return nil, fmt.Errorf("building twinbox: %w\n%s", err, out)
+	}
+	return os.Open(path)
+}
+
+func hasRaceDetector() bool {
+	info, ok := debug.ReadBuildInfo()
+	return ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+}

@@ -1,0 +1,65 @@
+package pair
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+
+	"github.com/pelletier/go-toml/v2"
+)
+
+type twinbox struct{ program, accounts, keyFile string }
+
+func newTwinbox(program, accounts string, users int) (*twinbox, error) {
+	t := &twinbox{program, accounts, filepath.Join(filepath.Dir(accounts), "pair.key")}
+	if _, err := os.Stat(t.keyFile); err != nil { // a folder that is used again keeps its key
+		if err := os.WriteFile(t.keyFile, []byte(rand.Text()+rand.Text()+"\n"), 0o600); err != nil {
+			return nil, err
+		}
+	}
+	return t, writeAccounts(accounts, users, "")
+}
+
+type table = map[string]any
+
+// config sets only the keys that every release knows.
+func (t *twinbox) config(s *Server, extra string) ([]byte, error) {
+	config := table{
+		"side":     s.Side.String(),
+		"data":     s.Data,
+		"witness":  s.Witness,
+		"accounts": t.accounts,
+		"imap":     table{"listen": s.IMAP},
+		"lmtp":     table{"listen": s.LMTP},
+		"peer":     table{"listen": s.Peer, "address": s.dials, "key_file": t.keyFile},
+		"admin":    table{"listen": s.Admin},
+	}
+	var more table
+	if err := toml.Unmarshal([]byte(extra), &more); err != nil {
+		return nil, fmt.Errorf("the extra configuration: %w", err)
+	}
+	merge(config, more)
+	return toml.Marshal(config)
+}
+
+func merge(into, from table) {
+	for key, value := range from {
+		old, wasTable := into[key].(table)
+		if more, isTable := value.(table); wasTable && isTable {
+			merge(old, more)
+		} else {
+			into[key] = value
+		}
+	}
+}
+
+func (t *twinbox) command(s *Server) (*exec.Cmd, error) {
+	return exec.Command(t.program, "serve", "--config", s.ConfigFile), nil
+}
+
+func (*twinbox) kick(context.Context, *Server) error { return nil }
+
+func (*twinbox) forks() bool { return false }
