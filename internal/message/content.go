@@ -1,0 +1,96 @@
+package message
+
+import (
+	"bytes"
+	"cmp"
+	"io"
+)
+
+// Content is a section's bytes, not yet read.
+type Content struct {
+	Size   int64
+	HasNUL bool // known only for Binary, which must then send a literal8
+
+	offset int64
+	open   func(offset int64) io.Reader
+}
+
+// Slice returns at most n bytes from offset, for a partial fetch.
+func (c Content) Slice(offset, n int64) Content {
+	offset = min(offset, c.Size)
+	c.offset += offset
+	c.Size = min(n, c.Size-offset)
+	return c
+}
+
+// Reader yields exactly Size bytes, or fails.
+func (c Content) Reader() io.Reader {
+	if c.Size == 0 {
+		return &exactReader{}
+	}
+	return &exactReader{c.open(c.offset), c.Size}
+}
+
+func (m *Message) content(s span) Content {
+	return Content{Size: s.size(), open: func(offset int64) io.Reader {
+		return m.open(span{s.start + offset, s.end})
+	}}
+}
+
+// measure makes a Content of bytes that have to be computed to know their size.
+func measure(compute func() io.Reader) (Content, error) {
+	r := compute()
+	head, err := io.ReadAll(io.LimitReader(r, maxBuffered))
+	var t tally
+	t.count(head)
+	if err != nil || len(head) < maxBuffered {
+		t.open = func(offset int64) io.Reader { return bytes.NewReader(head[offset:]) }
+		return t.Content, err
+	}
+	t.open = func(offset int64) io.Reader {
+		r := compute()
+		if _, err := io.CopyN(io.Discard, r, offset); err != nil {
+			return failedReader{err}
+		}
+		return r
+	}
+	_, err = io.Copy(&t, r)
+	return t.Content, err
+}
+
+// tally sets a Content's Size and HasNUL from what is written to it.
+type tally struct{ Content }
+
+func (t *tally) count(p []byte) {
+	t.Size += int64(len(p))
+	t.HasNUL = t.HasNUL || bytes.IndexByte(p, 0) >= 0
+}
+
+func (t *tally) Write(p []byte) (int, error) {
+	t.count(p)
+	return len(p), nil
+}
+
+type failedReader struct{ err error }
+
+func (f failedReader) Read([]byte) (int, error) { return 0, f.err }
+
+// chain is like io.MultiReader, but asks for each reader when it needs it, until next returns nil.
+type chain struct {
+	next    func() (io.Reader, error)
+	current io.Reader
+}
+
+func (c *chain) Read(p []byte) (n int, err error) {
+	for n == 0 && err == nil && len(p) > 0 {
+		if c.current == nil {
+			if c.current, err = c.next(); c.current == nil {
+				return 0, cmp.Or(err, io.EOF)
+			}
+		}
+		if n, err = c.current.Read(p); err == io.EOF {
+			c.current, err = nil, nil
+		}
+	}
+	return n, err
+}

@@ -1,0 +1,144 @@
+package message
+
+import (
+	"bytes"
+	"io"
+	"slices"
+	"unicode"
+	"unicode/utf8"
+
+	"golang.org/x/text/unicode/norm"
+)
+
+// Pattern is a string to search for. Make it once for a SEARCH.
+type Pattern struct{ folded []byte }
+
+// NewPattern takes UTF-8.
+func NewPattern(s string) Pattern { return Pattern{fold(nil, []byte(s))} }
+
+// fold appends text in the form that is compared: in title case and decomposed, as in
+// the collation i;unicode-casemap (RFC 5051).
+func fold(dst, text []byte) []byte {
+	dst = slices.Grow(dst, len(text))
+	for i := 0; i < len(text); {
+		if c := text[i]; c < utf8.RuneSelf {
+			if 'a' <= c && c <= 'z' {
+				c -= 'a' - 'A'
+			}
+			dst = append(dst, c)
+			i++
+			continue
+		}
+		r, size := utf8.DecodeRune(text[i:])
+		if pieces := norm.NFKD.Properties(text[i:]).Decomposition(); pieces != nil {
+			dst = fold(dst, pieces)
+		} else {
+			dst = utf8.AppendRune(dst, unicode.ToTitle(r))
+		}
+		i += size
+	}
+	return dst
+}
+
+func (p Pattern) in(s string) bool { return bytes.Contains(fold(nil, []byte(s)), p.folded) }
+
+// inStream searches the size bytes, or thereabouts, of r.
+func (p Pattern) inStream(r io.Reader, size int64) (bool, error) {
+	buf := make([]byte, min(size, bodyBuffer)+utf8.UTFMax)
+	var window []byte
+	for held := 0; ; {
+		n, err := r.Read(buf[held:])
+		if err != nil && err != io.EOF {
+			return false, err
+		}
+		text := buf[:held+n]
+		whole := len(text)
+		if err == nil {
+			whole = wholeRunes(text)
+		}
+		window = fold(window, text[:whole])
+		if found := bytes.Contains(window, p.folded); found || err != nil {
+			return found, nil
+		}
+		held = copy(buf, text[whole:])
+		window = slices.Delete(window, 0, max(0, len(window)-len(p.folded)))
+	}
+}
+
+// wholeRunes is the length of text without a character that is cut off at its end.
+func wholeRunes(text []byte) int {
+	for i := max(0, len(text)-utf8.UTFMax+1); i < len(text); i++ {
+		if !utf8.FullRune(text[i:]) {
+			return i
+		}
+	}
+	return len(text)
+}
+
+// HeaderContains is SEARCH's HEADER. It reads only the header.
+func (m *Message) HeaderContains(name string, p Pattern) (bool, error) {
+	return m.anyField(m.all(), func(f field) bool { return f.is(name) && p.in(decodeWords(f.value())) })
+}
+
+// EnvelopeContains is SEARCH's SUBJECT, FROM, TO, CC or BCC, which match the field of
+// that name as an envelope shows it. It reads only the header.
+func (m *Message) EnvelopeContains(name string, p Pattern) (bool, error) {
+	room := budget(maxDescribed)
+	return m.anyField(m.all(), func(f field) bool {
+		if !f.is(name) || !room.spend(f) {
+			return false
+		}
+		text := f.value()
+		if !f.is("Subject") {
+			text = formatAddresses(parseAddresses(text))
+		}
+		return p.in(squeeze(decodeWords(text)))
+	})
+}
+
+func (m *Message) anyField(header span, matches func(field) bool) (bool, error) {
+	s := m.scan(header, headerBuffer)
+	for f := range s.fields {
+		if matches(f) {
+			return true, nil
+		}
+	}
+	return false, s.err
+}
+
+// BodyContains is SEARCH's BODY. It looks in the parts that are text.
+func (m *Message) BodyContains(p Pattern) (bool, error) { return m.contains(p, false) }
+
+// TextContains is SEARCH's TEXT: BodyContains, and the header of every part.
+func (m *Message) TextContains(p Pattern) (bool, error) { return m.contains(p, true) }
+
+func (m *Message) contains(p Pattern, headers bool) (bool, error) {
+	if len(p.folded) == 0 {
+		return true, nil
+	}
+	root, err := m.Structure()
+	if err != nil {
+		return false, err
+	}
+	return m.partContains(root, p, headers)
+}
+
+func (m *Message) partContains(part *Part, p Pattern, headers bool) (bool, error) {
+	if headers {
+		found, err := m.anyField(part.header, func(f field) bool { return p.in(decodeWords(unfold(f.raw))) })
+		if found || err != nil {
+			return found, err
+		}
+	}
+	for _, child := range part.inner() {
+		if found, err := m.partContains(child, p, headers); found || err != nil {
+			return found, err
+		}
+	}
+	if part.inner() != nil || part.Type != "text" && part.Type != "message" {
+		return false, nil
+	}
+	name, _ := lookup(part.Params, "charset")
+	text, _ := toUTF8(name, m.decode(part))
+	return p.inStream(text, part.Size)
+}
