@@ -1,0 +1,77 @@
+package config
+
+import (
+	"net"
+	"path/filepath"
+	"strconv"
+	"time"
+)
+
+// checker collects what is wrong with the values of a file that parses.
+type checker struct {
+	path     string
+	lines    map[string]int
+	problems []error
+}
+
+func (k *checker) all(c *Config) {
+	k.want(c.SideName == "a" || c.SideName == "b", "side", `must be "a" or "b"`)
+	k.required("data", c.Data)
+	k.required("accounts", c.Accounts)
+	if k.required("witness", c.Witness) {
+		inside, err := filepath.Rel(c.Data, c.Witness)
+		k.want(err != nil || !filepath.IsLocal(inside), "witness",
+			"must lie outside the data folder, or it can't tell when that folder is an old copy")
+	}
+	k.want(c.MaxMessageSize > 0 && c.MaxMessageSize < 2<<30, "max_message_size", "must be above 0 and below 2GiB")
+	k.want(c.RetryWindow.Duration > 0, "retry_window", "must be above 0")
+	k.want(c.ScrubInterval.Duration > 0, "scrub_interval", "must be above 0")
+	k.want(c.DiskBudget >= 0, "disk_budget", "can't be negative")
+	k.want(c.LogFormat == "text" || c.LogFormat == "json", "log_format", `must be "text" or "json"`)
+
+	if c.IMAP.Listen != "" || c.IMAP.ListenTLS == "" {
+		k.address("imap.listen", c.IMAP.Listen)
+	}
+	if c.IMAP.ListenTLS != "" {
+		k.address("imap.listen_tls", c.IMAP.ListenTLS)
+		k.want(c.TLS.CertFile != "", "imap.listen_tls", "needs a certificate: set cert_file and key_file under [tls]")
+	}
+	k.want(c.IMAP.MaxConnections > 0, "imap.max_connections", "must be above 0")
+	k.want(c.IMAP.MaxAccountConnections > 0, "imap.max_account_connections", "must be above 0")
+	k.want(c.IMAP.IdleTimeout.Duration > 0, "imap.idle_timeout", "must be above 0")
+
+	k.address("lmtp.listen", c.LMTP.Listen)
+	k.want(c.LMTP.MaxConnections > 0, "lmtp.max_connections", "must be above 0")
+	k.want(c.LMTP.MaxRecipients > 0, "lmtp.max_recipients", "must be above 0")
+	k.want(c.LMTP.IdleTimeout.Duration > 0, "lmtp.idle_timeout", "must be above 0")
+
+	k.address("peer.listen", c.Peer.Listen)
+	if k.address("peer.address", c.Peer.Address) {
+		k.want(c.Peer.Address != c.Peer.Listen, "peer.address", "must be the other side's address, not this side's own")
+	}
+	k.required("peer.key_file", c.Peer.KeyFile)
+	k.want(c.Peer.Lease.Duration >= 100*time.Millisecond && c.Peer.Lease.Duration <= time.Minute,
+		"peer.lease", "must be between 100ms and 1m")
+
+	k.address("admin.listen", c.Admin.Listen)
+
+	if c.TLS != (TLS{}) {
+		k.required("tls.cert_file", c.TLS.CertFile)
+		k.required("tls.key_file", c.TLS.KeyFile)
+	}
+}
+
+func (k *checker) want(ok bool, key, problem string) bool {
+	if !ok {
+		k.problems = append(k.problems, atLine(k.path, k.lines[key], key+" "+problem))
+	}
+	return ok
+}
+
+func (k *checker) required(key, value string) bool { return k.want(value != "", key, "is missing") }
+
+func (k *checker) address(key, value string) bool {
+	_, port, _ := net.SplitHostPort(value)
+	_, err := strconv.ParseUint(port, 10, 16)
+	return k.required(key, value) && k.want(err == nil, key, `must be a host and a port, such as "127.0.0.1:1143"`)
+}
