@@ -1,0 +1,107 @@
+package lmtp
+
+import (
+	"errors"
+	"io"
+
+	"golang.org/x/sync/errgroup"
+
+	"twinbox.dev/twinbox/internal/backend"
+)
+
+// maxParallel is how many accounts of one transaction are delivered to at once.
+const maxParallel = 128
+
+var (
+	errCutOff = errors.New("the client broke off the message")
+	errTooBig = errors.New("the message is too large")
+)
+
+// accept stores a message, and answers for each recipient in order (RFC 2033, section 4.2).
+// The message's reader fails only with errCutOff.
+func (s *session) accept(message io.Reader) {
+	tx := s.tx
+	s.tx = nil
+	r := &limitedReader{r: message, left: s.server.opts.MaxMessageSize}
+	body, err := s.server.opts.Store.Receive(s.server.aborted, r)
+	if err != nil {
+		s.refuseAll(tx, r, err)
+		return
+	}
+	results := s.server.deliver(tx, body)
+	body.Release()
+	for i, err := range results {
+		if err != nil {
+			s.server.opts.Log.Warn("deferred a delivery", "account", tx.recipients[i].account.Name, "error", err)
+		}
+		s.answer(outcome(err))
+	}
+	// Don't let these wait for a transaction that is pipelined behind this one.
+	s.flush()
+}
+
+// refuseAll reads the rest of a message that can't be stored, so that it isn't taken for commands.
+func (s *session) refuseAll(tx *transaction, r *limitedReader, why error) {
+	if r.err == nil {
+		_, r.err = io.Copy(io.Discard, r.r)
+	}
+	if r.err == errCutOff {
+		return
+	}
+	if r.left < 0 {
+		why = errTooBig
+	}
+	s.server.opts.Log.Warn("refused a message", "recipients", len(tx.recipients), "error", why)
+	for range tx.recipients {
+		s.answer(outcome(why))
+	}
+}
+
+// deliver returns each recipient's result. Accounts go side by side, to share an fsync.
+// An account that is named twice gets its deliveries in order, so that chance decides nothing.
+func (s *Server) deliver(tx *transaction, body backend.Body) []error {
+	results := make([]error, len(tx.recipients))
+	deliverTo := func(i int) {
+		r := tx.recipients[i]
+		results[i] = s.opts.Store.Deliver(s.aborted, backend.Delivery{
+			Account: r.account.Name, Detail: r.detail, Sender: tx.sender, Body: body, Quota: r.account.Quota,
+		})
+	}
+	if len(results) == 1 { // the usual case, which needs no goroutine
+		deliverTo(0)
+		return results
+	}
+	byAccount := map[string][]int{}
+	for i, r := range tx.recipients {
+		byAccount[r.account.Name] = append(byAccount[r.account.Name], i)
+	}
+	var group errgroup.Group
+	group.SetLimit(maxParallel)
+	for _, indexes := range byAccount {
+		group.Go(func() error {
+			for _, i := range indexes {
+				deliverTo(i)
+			}
+			return nil
+		})
+	}
+	group.Wait()
+	return results
+}
+
+// limitedReader fails with errTooBig once r has given more than left bytes.
+type limitedReader struct {
+	r    io.Reader
+	left int64
+	err  error // r's own, which is final
+}
+
+func (l *limitedReader) Read(p []byte) (n int, err error) {
+	if l.err == nil {
+		n, l.err = l.r.Read(p)
+	}
+	if l.left -= int64(n); l.left < 0 {
+		return 0, errTooBig
+	}
+	return n, l.err
+}
