@@ -1,0 +1,23 @@
+GO ?= go
+
+.PHONY: build static test lint clean
+
+# Both programs, into bin/.
+build:
+	$(GO) build -o bin/ ./cmd/...
+
+# A server that needs no C library, to copy to any Linux host.
+static:
+	CGO_ENABLED=0 $(GO) build -trimpath -ldflags='-s -w' -o bin/twinbox ./cmd/twinbox
+
+test: lint
+	$(GO) test -race ./...
+
+lint:
+	@unformatted=$$("$$($(GO) env GOROOT)/bin/gofmt" -l .) || exit 1; \
+	if [ -n "$$unformatted" ]; then echo "run gofmt -w on:" $$unformatted; exit 1; fi
+	$(GO) vet ./...
+	$(GO) tool staticcheck ./...
+
+clean:
+	rm -rf bin
