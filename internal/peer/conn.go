@@ -17,6 +17,7 @@ const socketBuffer = 128 << 10
 // A conn is one TLS connection and the socket under it.
 type conn struct {
 	tls    *tls.Conn
+	in     *bufio.Reader // reads from tls
 	socket *socket
 }
 

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"bufio"
 	"context"
 	"crypto/rand"
 	"crypto/tls"
@@ -38,7 +39,7 @@ func (l label) write(c conn) error {
 
 func (l *label) read(c conn) error {
 	var b [len(l.link) + 1]byte
-	_, err := io.ReadFull(c.tls, b[:])
+	_, err := io.ReadFull(c.in, b[:])
 	l.stream = b[copy(l.link[:], b[:])]
 	return err
 }
@@ -87,6 +88,7 @@ func (s *search) run() ([streamCount]conn, bool) {
 	s.mu.Unlock()
 	s.tasks.Wait()
 	if s.count == streamCount {
+		s.conns[controlStream].socket.SetReadDeadline(time.Time{}) // guard set one
 		return s.conns, true
 	}
 	for _, c := range s.conns {
@@ -122,7 +124,7 @@ func (s *search) attempt() {
 			if err := control.write(c); err != nil {
 				return control, err
 			}
-			if _, err := io.ReadFull(c.tls, make([]byte, 1)); err != nil {
+			if _, err := c.in.ReadByte(); err != nil {
 				return control, err
 			}
 		}
@@ -243,6 +245,7 @@ func (s *search) establish(ctx context.Context, raw net.Conn, address string,
 	}()
 	c := conn{socket: newSocket(raw)}
 	c.tls = end(c.socket, s.identity.config)
+	c.in = bufio.NewReader(c.tls)
 	if err := c.tls.Handshake(); err != nil {
 		return err
 	}
@@ -270,6 +273,21 @@ func (s *search) add(l label, c conn) error {
 	s.conns[l.stream] = c
 	if s.count++; s.count == streamCount {
 		close(s.complete)
+	} else if l.stream == controlStream {
+		s.tasks.Go(func() { s.guard(c) })
 	}
 	return nil
+}
+
+// guard ends the search as soon as the peer hangs up the chosen connection, for
+// instance because it was a stale one. Waiting for the other streams would cost
+// the whole timeout. It leaves what it reads for the link.
+func (s *search) guard(control conn) {
+	s.tasks.Go(func() {
+		<-s.ctx.Done()
+		control.socket.SetReadDeadline(time.Now())
+	})
+	if _, err := control.in.Peek(control.in.Size()); err != nil {
+		s.cancel()
+	}
 }

@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"bufio"
 	"context"
 	"fmt"
 	"sync"
@@ -182,9 +181,8 @@ func (s *Stream) write() {
 }
 
 func (s *Stream) read() {
-	r := bufio.NewReader(s.conn.tls)
 	for {
-		frame, err := readFrame(r, s.limit, &s.link.pool)
+		frame, err := readFrame(s.conn.in, s.limit, &s.link.pool)
 		if err != nil {
 			s.fail(err)
 			return

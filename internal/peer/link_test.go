@@ -1,0 +1,185 @@
+package peer
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"twinbox.dev/twinbox/internal/lab/wire"
+)
+
+func TestFramesArriveWholeAndInOrder(t *testing.T) {
+	a, b := newRig(t).link()
+	noise := make([]byte, 5*maxPooled)
+	rand.NewChaCha8([32]byte{}).Read(noise)
+	frames := [][]byte{{}, noise, noise[:maxPooled], noise[:maxPooled+1]}
+	for i := range 500 {
+		frames = append(frames, noise[i:][:rand.N(1<<rand.N(17))])
+	}
+	go func() {
+		for i, frame := range frames {
+			if i%2 == 0 {
+				a.Rounds.Send(frame)
+			} else {
+				a.Rounds.SendWait(t.Context(), frame[:len(frame)/2], frame[len(frame)/2:])
+			}
+		}
+	}()
+	for i, want := range frames {
+		got, err := b.Rounds.Receive()
+		if err != nil || !bytes.Equal(got, want) {
+			t.Fatalf("frame %d of %d bytes came as %d bytes, %v", i, len(want), len(got), err)
+		}
+		b.Rounds.Recycle(got)
+	}
+	if _, received := b.Bytes(); received < int64(length(frames)) {
+		t.Errorf("counted %d of %d bytes", received, length(frames))
+	}
+}
+
+func TestBackPressureIsNotSilenceAndSparesControl(t *testing.T) {
+	t.Parallel()
+	const silence = time.Second
+	r := newRig(t)
+	r.setSilence(silence)
+	a, b := r.link()
+	body := make([]byte, 1<<20)
+	sent := 0
+	for ; ; sent++ {
+		ctx, cancel := context.WithTimeout(t.Context(), 2*silence)
+		err := a.Bulk[0].SendWait(ctx, body)
+		cancel()
+		if err == context.DeadlineExceeded {
+			break
+		}
+		if err != nil || sent > 500 {
+			t.Fatalf("after %d MiB that nobody read: %v", sent, err)
+		}
+	}
+	a.Control.Send([]byte("heartbeat"))
+	expect(t, b.Control, []byte("heartbeat"))
+	a.Bulk[0].Send([]byte("last"))
+	for range sent {
+		expect(t, b.Bulk[0], body)
+	}
+	expect(t, b.Bulk[0], []byte("last"))
+}
+
+func TestSilenceInOneDirectionEndsTheLink(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.setSilence(time.Second)
+	a, b := r.link()
+	r.wire.SilenceFrom(wire.A)
+	ended(t, a, b)
+	if !errors.Is(b.Err(), ErrSilent) {
+		t.Errorf("b's link ended with %v", b.Err())
+	}
+}
+
+func TestOneSilentStreamEndsTheLink(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.setSilence(time.Second)
+	a, b := r.link()
+	stuck := &a.Bulk[2].conn.socket.mu
+	stuck.Lock()
+	defer stuck.Unlock()
+	ended(t, b)
+	if !errors.Is(b.Err(), ErrSilent) {
+		t.Errorf("b's link ended with %v", b.Err())
+	}
+}
+
+func TestOneBrokenStreamEndsTheLink(t *testing.T) {
+	a, b := newRig(t).link()
+	a.Urgent.conn.socket.Close()
+	ended(t, a, b)
+	if _, err := b.Control.Receive(); err == nil || err != b.Err() {
+		t.Errorf("Receive gives %v, and the link has %v", err, b.Err())
+	}
+	if err := b.Bulk[0].SendWait(t.Context(), nil); err != b.Err() {
+		t.Errorf("SendWait gives %v, and the link has %v", err, b.Err())
+	}
+}
+
+func TestFrameOverTheLimitEndsTheLink(t *testing.T) {
+	a, b := newRig(t).link()
+	a.Control.Send(make([]byte, MaxFrame+1))
+	ended(t, a, b)
+}
+
+func TestGoodbyeArrivesAfterTheLastFrames(t *testing.T) {
+	a, b := newRig(t).link()
+	for i := range 100 {
+		a.Control.Send(fmt.Append(nil, i))
+	}
+	go a.Goodbye(patience)
+	for i := range 100 {
+		expect(t, b.Control, fmt.Append(nil, i))
+	}
+	ended(t, a, b)
+	if !errors.Is(b.Err(), ErrGoodbye) {
+		t.Errorf("b's link ended with %v", b.Err())
+	}
+}
+
+func TestGoodbyeGivesUp(t *testing.T) {
+	r := newRig(t)
+	a, _ := r.link()
+	r.wire.Silence()
+	a.Goodbye(time.Millisecond)
+	if a.Err() != ErrClosed {
+		t.Errorf("the link has %v", a.Err())
+	}
+}
+
+// BenchmarkBulk sends bodies over all bulk streams, through the lab's wire.
+func BenchmarkBulk(b *testing.B) {
+	from, to := newRig(b).link()
+	body := make([]byte, 32<<10)
+	b.SetBytes(int64(len(body)) * BulkStreams)
+	b.ResetTimer()
+	var wg sync.WaitGroup
+	for i := range BulkStreams {
+		wg.Go(func() {
+			for range b.N {
+				from.Bulk[i].SendWait(b.Context(), body)
+			}
+		})
+		wg.Go(func() {
+			for range b.N {
+				frame, _ := to.Bulk[i].Receive()
+				to.Bulk[i].Recycle(frame)
+			}
+		})
+	}
+	wg.Wait()
+}
+
+// BenchmarkIdle reports what each side of a link costs while it only keeps alive.
+func BenchmarkIdle(b *testing.B) {
+	r := newRig(b)
+	r.setSilence(defaultSilence)
+	r.opts[0].Address, r.opts[1].Address = r.listens(1), r.listens(0)
+	link, _ := r.link()
+	cost := func() (cpu, sent float64) {
+		var usage syscall.Rusage
+		syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+		n, _ := link.Bytes()
+		return float64(usage.Utime.Nano() + usage.Stime.Nano()), float64(n)
+	}
+	cpuBefore, sentBefore := cost()
+	for b.Loop() {
+		time.Sleep(time.Second)
+	}
+	cpu, sent := cost()
+	b.ReportMetric(100*(cpu-cpuBefore)/2/float64(b.Elapsed()), "%core")
+	b.ReportMetric((sent-sentBefore)/b.Elapsed().Seconds(), "sent-B/s")
+}
