@@ -1,0 +1,45 @@
+package pair
+
+import (
+	"errors"
+	"net"
+	"syscall"
+	"testing"
+)
+
+func TestReservedPortServesThroughRestarts(t *testing.T) {
+	var held ports
+	defer held.release()
+	var address string
+	if err := held.reserve(&address); err != nil {
+		t.Fatal(err)
+	}
+	for range 2 {
+		if _, err := net.Dial("tcp", address); !errors.Is(err, syscall.ECONNREFUSED) {
+			t.Fatalf("dialling it while its server is down: %v", err)
+		}
+		l, err := net.Listen("tcp", address)
+		if err != nil {
+			t.Fatal(err)
+		}
+		l.Close()
+	}
+}
+
+func TestReservedPortsAreGivenToNobodyElse(t *testing.T) {
+	// Among 28,000 ports, so many would collide if the kernel let them.
+	const count = 800
+	var held ports
+	defer held.release()
+	seen := map[string]bool{}
+	for range count {
+		var address string
+		if err := held.reserve(&address); err != nil {
+			t.Fatal(err)
+		}
+		if seen[address] {
+			t.Fatalf("got %s twice", address)
+		}
+		seen[address] = true
+	}
+}
