@@ -31,6 +31,8 @@ var (
 	ErrDamaged = segment.ErrDamaged
 	// ErrMissing means that there is no copy here.
 	ErrMissing = errors.New("the message has no stored copy")
+	// ErrLarge is Load's answer for a record that is not small.
+	ErrLarge = errors.New("the message is too large to hold in memory")
 
 	errClosed = fmt.Errorf("the body store is closed: %w", backend.ErrUnavailable)
 )

@@ -10,6 +10,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/backend"
 	"twinbox.dev/twinbox/internal/mailbox"
+	"twinbox.dev/twinbox/internal/pool"
 	"twinbox.dev/twinbox/internal/segment"
 )
 
@@ -116,7 +117,35 @@ func (s *Store) inspect(id mailbox.ContentID, test func(*segment.Reader) error) 
 	return r.test(test)
 }
 
-// Export opens a body for the peer, after testing its checksums.
+// Load passes a body's record to use, after testing its checksums. The record is valid only
+// during the call. If it is longer than Small, Load returns ErrLarge: use Export.
+func (s *Store) Load(id mailbox.ContentID, use func(record []byte)) error {
+	record, err := s.loadSmall(id)
+	defer pool.Put(record)
+	if err == nil {
+		use(record)
+	}
+	return err
+}
+
+func (s *Store) loadSmall(id mailbox.ContentID) ([]byte, error) {
+	if err := s.enter(); err != nil {
+		return nil, err
+	}
+	defer s.leave()
+	r, err := s.openRecord(id)
+	if err != nil {
+		return nil, err
+	}
+	defer r.Close()
+	if r.Size() > Small {
+		return nil, ErrLarge
+	}
+	record := pool.Get(int(r.Size()))
+	return record, s.load(r.file, id, r.entry, record)
+}
+
+// Export opens a body's record, after testing its checksums.
 func (s *Store) Export(id mailbox.ContentID) (*Record, error) {
 	if err := s.enter(); err != nil {
 		return nil, err

@@ -30,15 +30,15 @@ type Stream struct {
 	used  bool          // a frame was queued since the last keepalive was due
 }
 
-// Send queues a copy of the frame and never blocks: the caller bounds what it
+// Send queues a copy of the parts as one frame and never blocks: the caller bounds what it
 // queues. Frames that are queued when the link ends, or later, are dropped.
-func (s *Stream) Send(frame []byte) {
-	if s.check(len(frame)) != nil {
+func (s *Stream) Send(parts ...[]byte) {
+	if s.check(length(parts)) != nil {
 		return
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.enqueue(frame)
+	s.enqueue(parts...)
 }
 
 // SendWait waits until the queue is short, then queues the parts as one frame.

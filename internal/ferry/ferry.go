@@ -1,0 +1,103 @@
+// Package ferry moves message bodies between the two sides of a pair.
+//
+// A new body is pushed at once. Any other is pulled, in one of two lanes: urgent, for what a
+// client waits for, and bulk. Each lane has its own connections, workers, memory and window,
+// so neither waits for the other. Requests always travel on the urgent connection.
+// Bodies cross as they are stored, and are checked against their ids on arrival.
+package ferry
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"twinbox.dev/twinbox/internal/body"
+	"twinbox.dev/twinbox/internal/mailbox"
+	"twinbox.dev/twinbox/internal/peer"
+)
+
+// Ferry serves one link, and ends with it. It is safe for concurrent use.
+type Ferry struct {
+	link     *peer.Link
+	bodies   *body.Store
+	ctx      context.Context // ends with the link
+	tasks    sync.WaitGroup
+	sender   *sender
+	receiver *receiver
+}
+
+// New takes over the link's Urgent and Bulk streams.
+func New(link *peer.Link, bodies *body.Store) *Ferry {
+	ctx, cancel := context.WithCancel(context.Background())
+	f := &Ferry{link: link, bodies: bodies, ctx: ctx}
+	f.sender, f.receiver = newSender(f), newReceiver(f)
+	f.tasks.Go(func() {
+		<-link.Done()
+		cancel()
+	})
+	for l := range lanes {
+		for _, stream := range f.streams(l) {
+			f.tasks.Go(func() { f.listen(l, stream) })
+		}
+	}
+	return f
+}
+
+// Wait returns once the link has ended and the ferry has stopped using the store.
+func (f *Ferry) Wait() { f.tasks.Wait() }
+
+// Push sends a record that body.Store.Put has passed to its callback. It copies the record
+// and never blocks. If the peer is far behind it sends nothing, and the peer pulls the body.
+func (f *Ferry) Push(id mailbox.ContentID, record []byte) { f.sender.push(id, record) }
+
+// Fetch returns a pin for each id, once its body is durable here. The pin is nil if the peer
+// has no sound copy. It fails, holding no pins, if the link or ctx ends or the disk does not take a body.
+func (f *Ferry) Fetch(ctx context.Context, ids []mailbox.ContentID, isUrgent bool) ([]*body.Pin, error) {
+	l := bulk
+	if isUrgent {
+		l = urgent
+	}
+	pins := make([]*body.Pin, len(ids))
+	for start := 0; start < len(ids); start += maxIDs {
+		end := min(start+maxIDs, len(ids))
+		if err := f.receiver.fetch(ctx, l, ids[start:end], pins[start:end]); err != nil {
+			for _, pin := range pins {
+				pin.Release()
+			}
+			return nil, err
+		}
+	}
+	return pins, nil
+}
+
+func (f *Ferry) streams(l lane) []*peer.Stream {
+	if l == urgent {
+		return []*peer.Stream{f.link.Urgent}
+	}
+	return f.link.Bulk
+}
+
+// tell sends a frame without waiting. What it queues is bounded by the wants and pushes that may be outstanding.
+func (f *Ferry) tell(fr frame) { f.link.Urgent.Send(fr.head(), fr.data) }
+
+func (f *Ferry) listen(l lane, stream *peer.Stream) {
+	in := &inbox{receiver: f.receiver, lane: l, stream: stream}
+	defer in.close()
+	for {
+		raw, err := stream.Receive()
+		if err != nil {
+			return
+		}
+		fr, err := decode(raw)
+		if err == nil && fr.kind <= kindAbsent {
+			err = in.take(fr, raw)
+		} else if err == nil {
+			err = f.sender.obey(fr)
+			stream.Recycle(raw)
+		}
+		if err != nil {
+			f.link.Close(fmt.Errorf("moving bodies: %w", err))
+			return
+		}
+	}
+}

@@ -1,0 +1,95 @@
+package ferry
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"twinbox.dev/twinbox/internal/body"
+	"twinbox.dev/twinbox/internal/mailbox"
+)
+
+// kind is a frame's first byte. Then come a lane, a count, the number of ids, the ids, and data.
+type kind byte
+
+const (
+	// From the side that has bodies. Each names one.
+	kindPush     kind = iota // a record that nobody asked for
+	kindRecord               // a record that was asked for
+	kindPart                 // a piece of a large record
+	kindLastPart             // its last piece
+	kindAbsent               // there is no sound copy; forget any pieces
+
+	// From the side that wants them. The count is of the pushes that it has taken.
+	kindWant  // send these; with no ids, it only reports the count
+	kindHurry // these were wanted in bulk, and are now urgent
+
+	// For a lane's window.
+	kindTaken // the count is of the bytes of data taken on the lane
+	kindPing
+	kindPong
+
+	kinds
+)
+
+// lane is how soon a body is needed.
+type lane byte
+
+const (
+	urgent lane = iota
+	bulk
+	lanes
+)
+
+const (
+	idSize = len(mailbox.ContentID{})
+	maxIDs = 1024
+)
+
+var errBadFrame = errors.New("the peer sent a malformed frame of bodies")
+
+type frame struct {
+	kind  kind
+	lane  lane
+	count int64
+	ids   []mailbox.ContentID
+	data  []byte
+}
+
+// head encodes all but the data, which is sent from where it is.
+func (f frame) head() []byte {
+	b := append(make([]byte, 0, 16+len(f.ids)*idSize), byte(f.kind), byte(f.lane))
+	b = binary.AppendUvarint(b, uint64(f.count))
+	b = binary.AppendUvarint(b, uint64(len(f.ids)))
+	for _, id := range f.ids {
+		b = append(b, id[:]...)
+	}
+	return b
+}
+
+// decode returns a frame whose data is part of b.
+func decode(b []byte) (f frame, err error) {
+	if len(b) < 2 || b[0] >= byte(kinds) || b[1] >= byte(lanes) {
+		return f, errBadFrame
+	}
+	f.kind, f.lane, b = kind(b[0]), lane(b[1]), b[2:]
+	var ids int64
+	for _, field := range [...]*int64{&f.count, &ids} {
+		n, used := binary.Uvarint(b)
+		if *field = int64(n); used <= 0 || *field < 0 {
+			return f, errBadFrame
+		}
+		b = b[used:]
+	}
+	if ids > int64(min(maxIDs, len(b)/idSize)) {
+		return f, errBadFrame
+	}
+	f.ids = make([]mailbox.ContentID, ids)
+	for i := range f.ids {
+		b = b[copy(f.ids[i][:], b):]
+	}
+	f.data = b
+	if f.kind <= kindAbsent && ids != 1 || f.kind >= kindAbsent && len(b) > 0 || len(b) > body.Small {
+		return f, errBadFrame
+	}
+	return f, nil
+}

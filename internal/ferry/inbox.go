@@ -1,0 +1,109 @@
+package ferry
+
+import (
+	"errors"
+
+	"twinbox.dev/twinbox/internal/body"
+	"twinbox.dev/twinbox/internal/mailbox"
+	"twinbox.dev/twinbox/internal/peer"
+	"twinbox.dev/twinbox/internal/segment"
+)
+
+// inbox takes the bodies that arrive on one connection. It is for the goroutine that listens there.
+type inbox struct {
+	*receiver
+	lane    lane
+	stream  *peer.Stream
+	partial map[mailbox.ContentID]*partial
+}
+
+// partial is a large record that has begun to arrive.
+type partial struct {
+	spool  *body.Spool
+	length int64
+	err    error // the rest is thrown away
+}
+
+// take acts on a frame that names a body, and recycles its memory. It waits while the disk is behind.
+func (in *inbox) take(fr frame, raw []byte) error {
+	if fr.kind == kindPart || fr.kind == kindLastPart {
+		defer in.stream.Recycle(raw)
+		return in.takePart(fr)
+	}
+	id := fr.ids[0]
+	if fr.kind == kindAbsent {
+		in.discard(id)
+		if fl := in.claim(fr); fl != nil {
+			in.land(fl, nil, nil)
+		}
+		return nil
+	}
+	memory := in.inlets[in.lane].memory
+	if err := memory.Acquire(in.ctx, cost(fr.data)); err != nil {
+		return err
+	}
+	if fr.kind == kindRecord {
+		in.took(in.lane, len(fr.data))
+	}
+	fl := in.claim(fr)
+	in.tasks.Go(func() {
+		if fl != nil {
+			pin, err := in.bodies.Import(id, fr.data, in.lane == urgent)
+			in.land(fl, pin, err)
+		}
+		memory.Release(cost(fr.data))
+		in.stream.Recycle(raw)
+	})
+	return nil
+}
+
+func (in *inbox) takePart(fr frame) error {
+	id := fr.ids[0]
+	p := in.partial[id]
+	if p == nil {
+		if len(in.partial) == maxLarge {
+			return errors.New("the peer sent too many large bodies at once")
+		} else if in.partial == nil {
+			in.partial = map[mailbox.ContentID]*partial{}
+		}
+		p = &partial{spool: in.bodies.Spool()}
+		in.partial[id] = p
+	}
+	if p.length += int64(len(fr.data)); p.length > segment.MaxLength {
+		return errBadFrame
+	}
+	if p.err == nil {
+		_, p.err = p.spool.Write(fr.data)
+	}
+	in.took(in.lane, len(fr.data))
+	if fr.kind == kindPart {
+		return nil
+	}
+	delete(in.partial, id)
+	fl := in.claim(fr)
+	in.tasks.Go(func() {
+		defer p.spool.Close()
+		if fl != nil && p.err != nil {
+			in.land(fl, nil, p.err)
+		} else if fl != nil {
+			pin, err := p.spool.Import(id, in.lane == urgent)
+			in.land(fl, pin, err)
+		}
+	})
+	return nil
+}
+
+func (in *inbox) discard(id mailbox.ContentID) {
+	if p := in.partial[id]; p != nil {
+		p.spool.Close()
+		delete(in.partial, id)
+	}
+}
+
+// close is called once the link has ended.
+func (in *inbox) close() {
+	in.abandon()
+	for id := range in.partial {
+		in.discard(id)
+	}
+}

@@ -1,0 +1,272 @@
+package ferry
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"twinbox.dev/twinbox/internal/backend"
+	"twinbox.dev/twinbox/internal/body"
+	"twinbox.dev/twinbox/internal/mailbox"
+)
+
+const (
+	// maxWanted bounds the bodies that one lane has asked for: several round trips' worth on a long, fast link.
+	maxWanted = 8192
+	// storeMemory bounds the bytes that one lane has taken and not yet made durable.
+	storeMemory = 24 << 20
+	// The peer hears of pushes taken with every request, and otherwise after this many bytes.
+	reportPushesAfter = 1 << 20
+	// reportDelay lets one report cover many bodies.
+	reportDelay = time.Millisecond
+)
+
+// cost is the memory that a record takes while it is being stored, its goroutine included.
+func cost(record []byte) int64 { return int64(len(record)) + 8<<10 }
+
+// receiver is the half of a ferry that wants bodies.
+type receiver struct {
+	*Ferry
+	inlets [lanes]*inlet
+
+	mu         sync.Mutex
+	flights    map[mailbox.ContentID]*flight
+	pushes     int64 // taken so far
+	unreported int64 // their cost, since the peer was last told
+}
+
+// inlet is the receiving end of a lane.
+type inlet struct {
+	slots  *semaphore.Weighted // one for each flight
+	memory *semaphore.Weighted
+
+	mu        sync.Mutex
+	taken     int64
+	reportDue bool
+}
+
+// A flight is a body on its way here. There is one for each id, however many want it.
+type flight struct {
+	id   mailbox.ContentID
+	slot *inlet // nil if it began with a push
+
+	// Guarded by receiver.mu.
+	stage stage
+	lane  lane
+
+	done chan struct{}
+	pin  *body.Pin
+	err  error
+	// users counts the fetches that wait, and one more until it lands. The last releases the pin.
+	users atomic.Int32
+}
+
+type stage byte
+
+const (
+	looking stage = iota // in our own store
+	asked
+	landing // somebody has undertaken to call land
+)
+
+func (fl *flight) leave() {
+	if fl.users.Add(-1) == 0 {
+		fl.pin.Release()
+	}
+}
+
+func newReceiver(f *Ferry) *receiver {
+	r := &receiver{Ferry: f, flights: map[mailbox.ContentID]*flight{}}
+	for l := range lanes {
+		r.inlets[l] = &inlet{slots: semaphore.NewWeighted(maxWanted), memory: semaphore.NewWeighted(storeMemory)}
+	}
+	return r
+}
+
+// begin needs r.mu.
+func (r *receiver) begin(id mailbox.ContentID, l lane, slot *inlet) *flight {
+	fl := &flight{id: id, lane: l, slot: slot, done: make(chan struct{})}
+	fl.users.Store(1)
+	r.flights[id] = fl
+	return fl
+}
+
+func (r *receiver) fetch(ctx context.Context, l lane, ids []mailbox.ContentID, pins []*body.Pin) error {
+	// The end of the link frees the slots of every fetch that waits, and so comes to be seen here.
+	if err := r.inlets[l].slots.Acquire(ctx, int64(len(ids))); err != nil {
+		return err
+	}
+	flights, begun := r.join(l, ids)
+	defer func() {
+		for _, fl := range flights {
+			fl.leave()
+		}
+	}()
+	r.ask(begun)
+	for i, fl := range flights {
+		select {
+		case <-fl.done:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if fl.err != nil {
+			return fl.err
+		} else if fl.pin != nil {
+			pins[i] = fl.pin.Clone()
+		}
+	}
+	return nil
+}
+
+// join returns the flight of each id, and those that it had to begin.
+func (r *receiver) join(l lane, ids []mailbox.ContentID) (flights, begun []*flight) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	flights = make([]*flight, len(ids))
+	var hurried []mailbox.ContentID
+	for i, id := range ids {
+		fl := r.flights[id]
+		if fl == nil {
+			fl = r.begin(id, l, r.inlets[l])
+			begun = append(begun, fl)
+		} else if l == urgent && fl.lane == bulk {
+			if fl.lane = urgent; fl.stage == asked {
+				hurried = append(hurried, id)
+			}
+		}
+		fl.users.Add(1)
+		flights[i] = fl
+	}
+	r.inlets[l].slots.Release(int64(len(ids) - len(begun)))
+	if len(hurried) > 0 {
+		r.request(kindHurry, urgent, hurried)
+	}
+	return flights, begun
+}
+
+// ask requests the bodies that are not here. Their flights were begun before the store is
+// looked at, so a push is found in one or the other, whenever it comes.
+func (r *receiver) ask(flights []*flight) {
+	var missing []*flight
+	for _, fl := range flights {
+		if pin, ok := r.bodies.Hold(fl.id); ok {
+			r.settle(fl, pin, nil)
+		} else if r.bodies.Full() {
+			r.settle(fl, nil, backend.ErrDiskFull)
+		} else {
+			missing = append(missing, fl)
+		}
+	}
+	if len(missing) == 0 {
+		return
+	}
+	var ids [lanes][]mailbox.ContentID
+	r.mu.Lock()
+	for _, fl := range missing {
+		if fl.stage == looking {
+			fl.stage = asked
+			ids[fl.lane] = append(ids[fl.lane], fl.id)
+		}
+	}
+	for l := range lanes {
+		if len(ids[l]) > 0 {
+			r.request(kindWant, l, ids[l])
+		}
+	}
+	r.mu.Unlock()
+	if r.link.Err() != nil {
+		r.abandon()
+	}
+}
+
+// request needs r.mu, which keeps the count of pushes true to the flights' stages.
+func (r *receiver) request(k kind, l lane, ids []mailbox.ContentID) {
+	r.unreported = 0
+	r.tell(frame{kind: k, lane: l, count: r.pushes, ids: ids})
+}
+
+// abandon fails every flight that waits for the peer, once the link has ended.
+func (r *receiver) abandon() {
+	var lost []*flight
+	r.mu.Lock()
+	for _, fl := range r.flights {
+		if fl.stage == asked {
+			fl.stage, lost = landing, append(lost, fl)
+		}
+	}
+	r.mu.Unlock()
+	for _, fl := range lost {
+		r.land(fl, nil, r.link.Err())
+	}
+}
+
+// settle lands a flight, unless a push has come for it.
+func (r *receiver) settle(fl *flight, pin *body.Pin, err error) {
+	r.mu.Lock()
+	ours := fl.stage != landing
+	fl.stage = landing
+	r.mu.Unlock()
+	if ours {
+		r.land(fl, pin, err)
+	} else {
+		pin.Release()
+	}
+}
+
+// claim returns the flight that a frame from the peer ends, or nil if there is nothing to do.
+func (r *receiver) claim(fr frame) *flight {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	fl := r.flights[fr.ids[0]]
+	if fr.kind == kindPush {
+		if fl == nil {
+			fl = r.begin(fr.ids[0], urgent, nil)
+		}
+		r.pushes++
+		if r.unreported += cost(fr.data); r.unreported >= reportPushesAfter {
+			r.request(kindWant, urgent, nil)
+		}
+	}
+	if fl == nil || fl.stage == landing || fl.stage == looking && fr.kind != kindPush {
+		return nil
+	}
+	fl.stage = landing
+	return fl
+}
+
+// land ends a flight, which takes over the pin.
+func (r *receiver) land(fl *flight, pin *body.Pin, err error) {
+	if errors.Is(err, body.ErrDamaged) {
+		err = nil // the peer has no sound copy
+	}
+	r.mu.Lock()
+	delete(r.flights, fl.id)
+	r.mu.Unlock()
+	fl.pin, fl.err = pin, err
+	close(fl.done)
+	fl.leave()
+	if fl.slot != nil {
+		fl.slot.slots.Release(1)
+	}
+}
+
+// took tells the peer's window, soon, that n more bytes have left the link.
+func (r *receiver) took(l lane, n int) {
+	in := r.inlets[l]
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.taken += int64(n); in.reportDue {
+		return
+	}
+	in.reportDue = true
+	time.AfterFunc(reportDelay, func() {
+		in.mu.Lock()
+		defer in.mu.Unlock()
+		in.reportDue = false
+		r.tell(frame{kind: kindTaken, lane: l, count: in.taken})
+	})
+}

@@ -1,0 +1,218 @@
+package ferry
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"twinbox.dev/twinbox/internal/body"
+	"twinbox.dev/twinbox/internal/mailbox"
+	"twinbox.dev/twinbox/internal/peer"
+	"twinbox.dev/twinbox/internal/pool"
+)
+
+const (
+	// pushWindow bounds the pushes that the peer has yet to take.
+	pushWindow = 32 << 20
+	// readers is how many bodies a lane reads at once: enough to keep a cold disk busy.
+	readers = 32
+	// A record longer than body.Small crosses in parts, between other bodies; a lane sends maxLarge of them at once.
+	partSize = 256 << 10
+	maxLarge = 8
+	// maxQueued is far more than a receiver asks for at once.
+	maxQueued = 16 * maxWanted
+)
+
+// sender is the half of a ferry that has bodies.
+type sender struct {
+	*Ferry
+	outlets [lanes]*outlet
+
+	mu     sync.Mutex
+	wanted map[mailbox.ContentID]bool // asked for and not yet begun; an id that is hurried is in both queues
+	queued int
+
+	// The pushes that the peer had not taken when it last spoke. If it wants one, it is about to get it.
+	pushes      []push
+	pushing     map[mailbox.ContentID]bool
+	pushBytes   int64
+	pushesTaken int64
+}
+
+type push struct {
+	id   mailbox.ContentID
+	cost int64
+}
+
+// outlet is the sending end of a lane.
+type outlet struct {
+	lane    lane
+	streams []*peer.Stream
+	next    atomic.Uint32
+	window  *window
+	large   chan struct{}
+
+	// Guarded by sender.mu.
+	queue   [][]mailbox.ContentID // a list for each request
+	workers int
+}
+
+func newSender(f *Ferry) *sender {
+	s := &sender{Ferry: f, wanted: map[mailbox.ContentID]bool{}, pushing: map[mailbox.ContentID]bool{}}
+	for l := range lanes {
+		s.outlets[l] = &outlet{
+			lane:    l,
+			streams: f.streams(l),
+			window:  newWindow(func() { f.tell(frame{kind: kindPing, lane: l}) }),
+			large:   make(chan struct{}, maxLarge),
+		}
+	}
+	return s
+}
+
+func (s *sender) push(id mailbox.ContentID, record []byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.pushBytes >= pushWindow || s.pushing[id] {
+		return
+	}
+	s.pushes = append(s.pushes, push{id, cost(record)})
+	s.pushing[id] = true
+	s.pushBytes += cost(record)
+	delete(s.wanted, id)
+	s.tell(frame{kind: kindPush, ids: []mailbox.ContentID{id}, data: record})
+}
+
+// obey acts on a frame from the peer's receiver. It does not block.
+func (s *sender) obey(fr frame) error {
+	switch fr.kind {
+	case kindTaken:
+		return s.outlets[fr.lane].window.acknowledge(fr.count)
+	case kindPing:
+		s.tell(frame{kind: kindPong, lane: fr.lane})
+	case kindPong:
+		s.outlets[fr.lane].window.pong()
+	default:
+		return s.want(fr)
+	}
+	return nil
+}
+
+func (s *sender) want(fr frame) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	taken := fr.count - s.pushesTaken
+	if taken < 0 || taken > int64(len(s.pushes)) {
+		return errBadFrame
+	}
+	for _, p := range s.pushes[:taken] {
+		delete(s.pushing, p.id)
+		s.pushBytes -= p.cost
+	}
+	s.pushes, s.pushesTaken = s.pushes[taken:], fr.count
+
+	ids := fr.ids[:0]
+	for _, id := range fr.ids {
+		if fr.kind == kindWant && !s.pushing[id] {
+			s.wanted[id] = true
+		}
+		if s.wanted[id] {
+			ids = append(ids, id)
+		}
+	}
+	if len(ids) == 0 {
+		return nil
+	}
+	if s.queued += len(ids); s.queued > maxQueued {
+		return errors.New("the peer asked for too many bodies at once")
+	}
+	o := s.outlets[fr.lane]
+	o.queue = append(o.queue, ids)
+	for range min(len(ids), readers-o.workers) {
+		o.workers++
+		s.tasks.Go(func() { s.work(o) })
+	}
+	return nil
+}
+
+func (s *sender) work(o *outlet) {
+	for {
+		id, ok := s.next(o)
+		if !ok {
+			return
+		}
+		// An error in sending means that the link has ended, and next then says so.
+		err := s.bodies.Load(id, func(record []byte) { _ = s.send(o, o.stream(), kindRecord, id, record) })
+		if errors.Is(err, body.ErrLarge) {
+			s.tasks.Go(func() { s.sendLarge(o, id) })
+		} else if err != nil {
+			_ = s.send(o, o.stream(), kindAbsent, id, nil)
+		}
+	}
+}
+
+// next returns the next body to send, or retires the worker. Bulk requests are served in
+// order, so that each ends soon. Urgent ones take turns, so that a long one holds up no other.
+func (s *sender) next(o *outlet) (id mailbox.ContentID, ok bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for len(o.queue) > 0 && s.ctx.Err() == nil {
+		id, o.queue[0] = o.queue[0][0], o.queue[0][1:]
+		s.queued--
+		if rest := o.queue[0]; len(rest) == 0 {
+			o.queue = o.queue[1:]
+		} else if o.lane == urgent {
+			o.queue = append(o.queue[1:], rest)
+		}
+		if s.wanted[id] {
+			delete(s.wanted, id)
+			return id, true
+		}
+	}
+	o.workers--
+	if s.queued == 0 && o.lane == bulk && o.workers == 0 {
+		s.wanted, o.queue = map[mailbox.ContentID]bool{}, nil // a map never shrinks
+	}
+	return id, false
+}
+
+// stream picks a connection. A few bodies in a row take the same one, so that they share system calls.
+func (o *outlet) stream() *peer.Stream { return o.streams[o.next.Add(1)/8%uint32(len(o.streams))] }
+
+func (s *sender) send(o *outlet, stream *peer.Stream, k kind, id mailbox.ContentID, data []byte) error {
+	if err := o.window.admit(s.ctx, len(data)); err != nil {
+		return err
+	}
+	return stream.SendWait(s.ctx, frame{kind: k, ids: []mailbox.ContentID{id}}.head(), data)
+}
+
+func (s *sender) sendLarge(o *outlet, id mailbox.ContentID) {
+	o.large <- struct{}{}
+	defer func() { <-o.large }()
+	if stream := o.stream(); s.ctx.Err() == nil && s.sendParts(o, stream, id) != nil {
+		_ = s.send(o, stream, kindAbsent, id, nil)
+	}
+}
+
+func (s *sender) sendParts(o *outlet, stream *peer.Stream, id mailbox.ContentID) error {
+	record, err := s.bodies.Export(id)
+	if err != nil {
+		return err
+	}
+	defer record.Close()
+	buffer := pool.Get(partSize)
+	defer pool.Put(buffer)
+	for offset := int64(0); offset < record.Size(); offset += partSize {
+		k, part := kindPart, buffer
+		if left := record.Size() - offset; left <= partSize {
+			k, part = kindLastPart, buffer[:left]
+		}
+		if n, err := record.ReadAt(part, offset); n < len(part) {
+			return err
+		}
+		if err := s.send(o, stream, k, id, part); err != nil {
+			return err
+		}
+	}
+	return nil
+}
