@@ -16,6 +16,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/auth"
 	"twinbox.dev/twinbox/internal/backend"
+	"twinbox.dev/twinbox/internal/imap/wire"
 )
 
 // Authenticator checks passwords. It fails with auth.ErrDenied if the credentials are
@@ -66,6 +67,7 @@ type Stats struct {
 // Server accepts IMAP connections. It is safe for concurrent use.
 type Server struct {
 	opts    Options
+	buffers wire.Buffers
 	running sync.WaitGroup
 
 	mu        sync.Mutex

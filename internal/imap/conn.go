@@ -1,0 +1,77 @@
+package imap
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/netip"
+	"os"
+	"time"
+)
+
+// farewellTime is how long a connection that is being turned away may take to hear why.
+const farewellTime = 5 * time.Second
+
+// conn is a client's connection, with our time limits on every read and write.
+type conn struct {
+	raw     net.Conn // under any TLS
+	stream  net.Conn // raw, or TLS over it
+	limits  *Limits
+	loginBy time.Time // zero once logged in
+	ending  context.Context
+}
+
+func newConn(ending context.Context, c net.Conn, limits *Limits) *conn {
+	raw := c
+	if secured, ok := c.(*tls.Conn); ok {
+		raw = secured.NetConn()
+	}
+	return &conn{raw: raw, stream: c, limits: limits, loginBy: time.Now().Add(limits.LoginTimeout), ending: ending}
+}
+
+func (c *conn) Read(p []byte) (int, error) {
+	deadline := c.loginBy
+	if deadline.IsZero() {
+		deadline = time.Now().Add(c.limits.IdleTimeout)
+	}
+	c.raw.SetReadDeadline(deadline)
+	if c.ending.Err() != nil { // checked second, or we might undo an interrupt
+		return 0, os.ErrDeadlineExceeded
+	}
+	return c.stream.Read(p)
+}
+
+func (c *conn) Write(p []byte) (int, error) {
+	deadline := time.Now().Add(c.limits.WriteTimeout)
+	if !c.loginBy.IsZero() {
+		deadline = c.loginBy.Add(farewellTime)
+	}
+	c.raw.SetWriteDeadline(deadline)
+	return c.stream.Write(p)
+}
+
+// interrupt fails a read that is waiting. Any goroutine may call it, once ending is done.
+func (c *conn) interrupt() { c.raw.SetReadDeadline(time.Now()) }
+
+// handshake completes TLS, if the stream has it.
+func (c *conn) handshake() error {
+	if c.ending.Err() != nil {
+		c.loginBy = time.Now().Add(farewellTime)
+	}
+	c.raw.SetDeadline(c.loginBy)
+	if secured, ok := c.stream.(*tls.Conn); ok {
+		return secured.Handshake()
+	}
+	return nil
+}
+
+func (c *conn) encrypted() bool {
+	_, ok := c.stream.(*tls.Conn)
+	return ok
+}
+
+// private reports whether a password may be sent on this connection.
+func (c *conn) private() bool {
+	remote, _ := netip.ParseAddrPort(c.raw.RemoteAddr().String())
+	return c.encrypted() || remote.Addr().IsLoopback()
+}
