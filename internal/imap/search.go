@@ -25,7 +25,7 @@ func cost(k command.Key) (rank int) {
 			rank = max(rank, cost(inner))
 		}
 		return rank
-	case command.InHeader, command.BySentDate:
+	case command.InEnvelope, command.InHeader, command.BySentDate:
 		return 2
 	case command.InBody, command.InText:
 		return 3
@@ -227,6 +227,8 @@ func (s *session) compile(k command.Key, charset string) (predicate, error) {
 	pattern := message.NewPattern(text)
 	test := func(m *message.Message) (bool, error) {
 		switch k.Kind {
+		case command.InEnvelope:
+			return m.EnvelopeContains(k.Field, pattern)
 		case command.InHeader:
 			return m.HeaderContains(k.Field, pattern)
 		case command.InBody:

@@ -32,6 +32,7 @@ const (
 	BySize                    // Least, Most
 	ByDate                    // Least, Most, in Unix seconds
 	BySentDate                // the same
+	InEnvelope                // Field, Text
 	InHeader                  // Field, Text
 	InBody                    // Text
 	InText                    // Text
@@ -137,7 +138,7 @@ func (p *parser) namedKey(name string) Key {
 	case "SENTBEFORE", "SENTON", "SENTSINCE":
 		return p.dateKey(BySentDate, strings.TrimPrefix(name, "SENT"))
 	case "FROM", "TO", "CC", "BCC", "SUBJECT":
-		return Key{Kind: InHeader, Field: name, Text: p.argument()}
+		return Key{Kind: InEnvelope, Field: name, Text: p.argument()}
 	case "HEADER":
 		return Key{Kind: InHeader, Field: p.argument(), Text: p.argument()}
 	case "BODY":
