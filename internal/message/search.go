@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"slices"
+	"strings"
 	"unicode"
 	"unicode/utf8"
 
@@ -77,7 +78,7 @@ func wholeRunes(text []byte) int {
 
 // HeaderContains is SEARCH's HEADER. It reads only the header.
 func (m *Message) HeaderContains(name string, p Pattern) (bool, error) {
-	return m.anyField(m.all(), func(f field) bool { return f.is(name) && p.in(decodeWords(f.value())) })
+	return m.anyField(m.all(), func(f field) bool { return f.is(name) && p.in(decodeWords(strings.ReplaceAll(f.value(), "\t", " "))) })
 }
 
 // EnvelopeContains is SEARCH's SUBJECT, FROM, TO, CC or BCC, which match the field of

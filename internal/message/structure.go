@@ -34,7 +34,8 @@ func (p *parser) part(depth int, inDigest bool, envelope *Envelope) *Part {
 	p.parts++
 	part := p.header(envelope)
 	part.applyDefaults(inDigest)
-	firstLine := p.lines
+	firstLine, headerEOL := p.lines, p.eol
+	p.eol = 0
 
 	boundary, hasBoundary := lookup(part.Params, "boundary")
 	isMessage := part.is("message", "rfc822")
@@ -58,7 +59,10 @@ func (p *parser) part(depth int, inDigest bool, envelope *Envelope) *Part {
 
 	level, _ := p.skipToBoundary()
 	part.body.end, part.Lines = p.pos, p.lines-firstLine
-	if level >= 0 && p.eol > 0 { // the line ending before a boundary belongs to it (RFC 2046, section 5.1.1)
+	// The line ending before a boundary belongs to it (RFC 2046, section 5.1.1).
+	if level >= 0 && part.body.size() == 0 && part.header.size() > 0 {
+		part.header.end -= headerEOL
+	} else if level >= 0 && p.eol > 0 {
 		part.body.end -= p.eol
 		part.Lines--
 	}
@@ -86,10 +90,6 @@ func (p *parser) header(envelope *Envelope) *Part {
 		envelope.finish()
 	}
 	part.header.end, part.body.start = p.pos, p.pos
-	if level, _ := p.boundary(); level >= 0 {
-		part.header.end -= p.eol
-	}
-	p.eol = 0 // the body can't give it up too
 	return part
 }
 

@@ -1,0 +1,99 @@
+package message
+
+import (
+	"bytes"
+	"encoding/base64"
+	"errors"
+	"mime/quotedprintable"
+	"strings"
+	"testing"
+
+	"twinbox.dev/twinbox/internal/lab/awkward"
+)
+
+// FuzzMessage checks that any bytes are a message whose pieces add up.
+func FuzzMessage(f *testing.F) {
+	for _, m := range awkward.Messages() {
+		f.Add(string(m.Data))
+	}
+	f.Fuzz(func(t *testing.T, data string) {
+		m := fromString(data)
+		header := text(must(m.Section(Section{Piece: Header})))
+		if header+text(must(m.Section(Section{Piece: Text}))) != data {
+			t.Error("HEADER and TEXT are not the message")
+		}
+		if text(must(m.Section(Section{Piece: HeaderFieldsNot}))) != header {
+			t.Error("leaving out no fields changes the header")
+		}
+		checkEnvelope(t, must(m.Envelope()))
+		root := must(m.Structure())
+		checkPart(t, root, m.all())
+		for _, path := range [][]int{nil, {1}, {2}, {1, 1}, {2, 1, 2}} {
+			for piece := Whole; piece <= MIME; piece++ {
+				text(must(m.Section(Section{Path: path, Piece: piece, Fields: []string{"To"}})))
+			}
+			if c, err := m.Binary(path); !errors.Is(err, ErrUnknownEncoding) {
+				text(must(c, err))
+			}
+		}
+		p := NewPattern("é")
+		if must(m.BodyContains(p)) && !must(m.TextContains(p)) {
+			t.Error("BODY matches, but TEXT doesn't")
+		}
+		must(m.EnvelopeContains("To", p))
+		must(m.SentDay())
+	})
+}
+
+func checkPart(t *testing.T, p *Part, within span) {
+	if p.header.start < within.start || p.header.size() < 0 || p.body.start < p.header.end || p.Size < 0 || p.Lines < 0 ||
+		p.body.end > within.end && p.Size > 0 {
+		t.Fatalf("part %+v is not within %v", p, within)
+	}
+	if (p.Type == "multipart") != (p.Children != nil) || p.is("message", "rfc822") != (p.Body != nil) {
+		t.Fatalf("IMAP's grammar has no part like %+v", p)
+	}
+	if p.Envelope != nil {
+		checkEnvelope(t, p.Envelope)
+	}
+	rest := p.body
+	for _, child := range p.inner() {
+		checkPart(t, child, rest)
+		rest.start = child.body.end
+	}
+}
+
+func checkEnvelope(t *testing.T, e *Envelope) {
+	for _, list := range [][]Address{e.From, e.Sender, e.ReplyTo, e.To, e.Cc, e.Bcc} {
+		inGroup := false
+		for _, a := range list {
+			if a.Host == nil {
+				if inGroup = !inGroup; inGroup != (a.Mailbox != nil) {
+					t.Fatalf("groups don't pair up: %s", formatAddresses(list))
+				}
+			}
+		}
+		if s := formatAddresses(list); inGroup || strings.ContainsAny(s, "\x00\r\n") {
+			t.Fatalf("can't be sent: %q", s)
+		}
+	}
+}
+
+// FuzzDecoders checks our decoders against the standard library's encoders.
+func FuzzDecoders(f *testing.F) {
+	f.Add([]byte("trailing \t\r\n=3D \x00\xff "))
+	f.Add(bytes.Repeat([]byte("a = b "), 2000))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var quoted strings.Builder
+		w := quotedprintable.NewWriter(&quoted)
+		w.Binary = true
+		must(w.Write(data))
+		must(0, w.Close())
+		for encoding, body := range map[string]string{"base64": base64.StdEncoding.EncodeToString(data), "quoted-printable": quoted.String()} {
+			m := fromString("Content-Transfer-Encoding: " + encoding + "\r\n\r\n" + body)
+			if got := text(must(m.Binary([]int{1}))); got != string(data) {
+				t.Errorf("%s: got %q", encoding, got)
+			}
+		}
+	})
+}
