@@ -1,0 +1,31 @@
+# Reading messages: our own parser, not go-imap's
+
+**Problem.** IMAP describes a message in offsets into its exact bytes. Mail may be 100 MB, or broken in any way, and
+users who move from Dovecot keep the envelopes and part numbers that their clients have cached.
+
+**Options.** go-imap's `imapserver.Extract*` functions over go-message, or a scanner of our own that records offsets.
+One run of `go test -bench` on a busy machine, with a two-part message (half text, half base64) in memory:
+
+| | go-imap beta.9 | `internal/message` |
+| --- | --- | --- |
+| envelope | 13-26 µs, 17 kB allocated | 6-11 µs, 5 kB |
+| structure, 32 KiB | 91 µs, 96 kB | 58 µs, 43 kB |
+| structure, 64 MiB | 145 ms, 155 MB | 49 ms, 67 kB |
+| `BODY[2]`, 64 MiB | 60 ms, 67 MB | 48 ms, 70 kB |
+| of 48 awkward messages, `BODY[]` is not the message | 5 | 0 |
+
+The last row decided it, and the memory would have. go-message and x/text still convert charsets and decompose characters.
+
+**Also our own, and why.** `net/mail` drops groups and routes, and decodes words that an envelope must show encoded.
+`mime.ParseMediaType` loses the order and encoding of parameters. The standard base64 and quoted-printable readers stop at the
+first flaw, and the rest of such a part could never be searched.
+
+**Nothing is stored.** Each FETCH parses afresh: a structure costs about a millisecond per megabyte, besides reading it. A stored structure would
+be one more thing to replicate, and would freeze today's parser bugs. The price is that a client which fetches a huge attachment in many
+small pieces makes us scan the message for each.
+
+**Guessed wrong.**
+- *A part's header keeps its blank line.* If a boundary follows at once, that line ending is the boundary's. The first fix then took it from
+  a nested multipart whose own boundary began with the outer one. Both were found by asking Dovecot.
+- *`SEARCH FROM x` is `SEARCH HEADER From x`.* It searches the envelope, which has lost its comments.
+- *Part 2.1 of a plain part 2 doesn't exist.* Dovecot serves part 2, so we do.
