@@ -87,7 +87,7 @@ func defaults() Config {
 		LogFormat:      "text",
 		IMAP: IMAP{
 			Listener:              Listener{Allow: everyone},
-			MaxConnections:        20_000,
+			MaxConnections:        50_000,
 			MaxAccountConnections: 1000,
 			IdleTimeout:           Duration{31 * time.Minute},
 		},

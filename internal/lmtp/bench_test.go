@@ -30,10 +30,6 @@ func BenchmarkDeliver(b *testing.B) {
 	opts := options(nullStore{})
 	opts.MaxMessageSize = 1 << 30
 	_, addr := serve(b, opts)
-	benchmark(b, addr)
-}
-
-func benchmark(b *testing.B, addr string) {
 	var data, bdat [1000]string
 	source := mail.NewSource(1, mail.MeanSize)
 	for i := range data {
