@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net/netip"
 	"os"
 	"path/filepath"
 	"strings"
@@ -79,14 +78,13 @@ type TLS struct {
 const day = 24 * time.Hour
 
 func defaults() Config {
-	everyone := Networks{{netip.MustParsePrefix("0.0.0.0/0")}, {netip.MustParsePrefix("::/0")}}
 	return Config{
 		MaxMessageSize: 256 << 20,
 		RetryWindow:    Duration{7 * day},
 		ScrubInterval:  Duration{7 * day},
 		LogFormat:      "text",
 		IMAP: IMAP{
-			Listener:              Listener{Allow: everyone},
+			Listener:              Listener{Allow: Everyone()},
 			MaxConnections:        50_000,
 			MaxAccountConnections: 1000,
 			IdleTimeout:           Duration{31 * time.Minute},

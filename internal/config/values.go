@@ -48,6 +48,15 @@ func (s *Size) UnmarshalText(text []byte) error {
 	return nil
 }
 
+// String uses the largest unit that is exact.
+func (s Size) String() string {
+	units := []string{"B", "KiB", "MiB", "GiB", "TiB"}
+	for s != 0 && s%1024 == 0 && len(units) > 1 {
+		s, units = s/1024, units[1:]
+	}
+	return fmt.Sprintf("%d%s", int64(s), units[0])
+}
+
 // Network is an address ("10.0.0.7") or a range of them ("10.0.0.0/8").
 type Network struct{ netip.Prefix }
 
@@ -65,6 +74,11 @@ func (n *Network) UnmarshalText(text []byte) (err error) {
 
 // Networks is a set of addresses.
 type Networks []Network
+
+// Everyone returns the set of all addresses.
+func Everyone() Networks {
+	return Networks{{netip.MustParsePrefix("0.0.0.0/0")}, {netip.MustParsePrefix("::/0")}}
+}
 
 // Contains reports whether any of the networks holds the address.
 func (ns Networks) Contains(ip netip.Addr) bool {

@@ -1,0 +1,39 @@
+package config
+
+import (
+	"crypto/rand"
+	"encoding/base64"
+	"fmt"
+)
+
+// Minimal returns the text of a file with only the keys that have no default.
+func (c *Config) Minimal() []byte {
+	return fmt.Appendf(nil, `# docs/configuration.md describes these keys, and those that have defaults.
+side = %q
+data = %q
+witness = %q
+accounts = %q
+
+[imap]
+listen = %q
+
+[lmtp]
+listen = %q
+
+[peer]
+listen = %q
+address = %q
+key_file = %q
+
+[admin]
+listen = %q
+`, c.SideName, c.Data, c.Witness, c.Accounts, c.IMAP.Listen, c.LMTP.Listen,
+		c.Peer.Listen, c.Peer.Address, c.Peer.KeyFile, c.Admin.Listen)
+}
+
+// NewKey returns the text of a key file for a new pair.
+func NewKey() []byte {
+	var key [32]byte
+	rand.Read(key[:])
+	return append(base64.StdEncoding.AppendEncode(nil, key[:]), '\n')
+}
