@@ -77,14 +77,3 @@ const (
 	Deleted  = `\Deleted`
 	Draft    = `\Draft`
 )
-
-// Entry is one number of a view: a message as clients see it in a folder.
-type Entry struct {
-	UID     UID
-	ModSeq  ModSeq
-	Message ID
-	Content ContentID
-	Size    int64
-	Date    int64    // the internal date, in Unix seconds
-	Flags   []string // sorted
-}

@@ -1,6 +1,10 @@
 package mailbox
 
-import "errors"
+import (
+	"errors"
+
+	"twinbox.dev/twinbox/internal/codec"
+)
 
 // Refusals of a client's request. Nothing was changed.
 var (
@@ -35,4 +39,12 @@ type FlagChange struct {
 	// A conditional change passes over each message that changed after UnchangedSince.
 	Conditional    bool
 	UnchangedSince ModSeq
+}
+
+// Code implements codec.Record.
+func (f *FlagChange) Code(c *codec.Coder) {
+	codec.Int(c, &f.Op)
+	codec.List(c, &f.Flags, codec.String)
+	c.Bools(&f.Conditional)
+	codec.Int(c, &f.UnchangedSince)
 }

@@ -1,0 +1,104 @@
+package merge
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"twinbox.dev/twinbox/internal/ledger"
+)
+
+// publishTree brings the views' names and UIDVALIDITYs up to date with the facts.
+func (a *Account) publishTree() {
+	if !a.TreeStale {
+		return
+	}
+	folders := a.Folders()
+	for _, f := range folders {
+		if !f.Fact.Exists && f.Name != "" {
+			a.Show(f, "")
+		}
+		if !f.Fact.Exists && f.Holds > 0 {
+			a.setExists(f, true) // mail reached it on the peer meanwhile
+		}
+	}
+	a.settleNames(folders)
+	for _, f := range folders {
+		if f.Fact.Exists {
+			a.publishName(f)
+		}
+	}
+	a.TreeStale = false
+}
+
+// settleNames records the facts that leave each name to one folder.
+func (a *Account) settleNames(folders []*ledger.Folder) {
+	claims := slices.DeleteFunc(slices.Clone(folders), func(f *ledger.Folder) bool { return !f.Fact.Exists })
+	slices.SortStableFunc(claims, func(x, y *ledger.Folder) int { return cmp.Compare(x.Fact.Renamed, y.Fact.Renamed) })
+	holders := map[string]*ledger.Folder{}
+	var losers []*ledger.Folder
+	for _, f := range claims {
+		if holders[f.Fact.Name] == nil {
+			holders[f.Fact.Name] = f
+		} else {
+			losers = append(losers, f)
+		}
+	}
+	for _, f := range losers {
+		name := f.Fact.Name
+		if holder := holders[name]; f.Fact.Renamed == 0 { // both were created under this name
+			a.moveAll(f, holder.ID())
+			a.setExists(f, false)
+			a.Show(f, "")
+			a.Show(holder, "")
+			continue
+		}
+		suffixed := name + " (conflict)"
+		for n := 2; holders[suffixed] != nil; n++ {
+			suffixed = fmt.Sprintf("%s (conflict %d)", name, n)
+		}
+		a.rename(f, suffixed)
+		holders[suffixed] = f
+		if a.Name(name).Fact.Subscribed {
+			_ = a.Subscribe(suffixed, true) // at the limit, the folder is still listed
+		}
+	}
+}
+
+// publishName shows a folder under its name, with a UIDVALIDITY that has never meant
+// another folder there, and is no lower than any that has.
+func (a *Account) publishName(f *ledger.Folder) {
+	highest := a.Name(f.Fact.Name).Fact.Highest
+	switch {
+	case f.Validity == 0 && f.Fact.Renamed == 0 && a.Alone:
+		// The peer, if it creates this name too, picks the same, and no client notices the merge.
+		f.Validity = validityAbove(max(highest.Validity, a.Floor), ledger.SharedLane)
+	case f.Name == "", // new, revived or merged
+		highest.Validity >= f.Validity && highest != f.Ref(),
+		// Another folder may have the same shared value, and the peer may rename that one here.
+		f.Name != f.Fact.Name && f.Validity%ledger.ValidityLanes == ledger.SharedLane:
+		f.Validity = a.newValidity()
+	case highest == f.Ref() && a.Lookup(f.Fact.Name) == f:
+		return
+	}
+	a.show(f)
+}
+
+func (a *Account) show(f *ledger.Folder) {
+	a.Show(f, f.Fact.Name)
+	if name := a.Name(f.Name).Fact; name.Highest != f.Ref() {
+		name.Highest = f.Ref()
+		a.recordName(name, ours)
+	}
+}
+
+func (a *Account) newValidity() uint32 {
+	a.Counter = validityAbove(max(a.Counter, a.Floor), uint32(a.Self.Side))
+	return a.Counter
+}
+
+func validityAbove(v, lane uint32) uint32 {
+	for v++; v%ledger.ValidityLanes != lane; v++ {
+	}
+	return v
+}

@@ -1,0 +1,285 @@
+package resync
+
+import (
+	"twinbox.dev/twinbox/internal/ledger"
+	"twinbox.dev/twinbox/internal/mailbox"
+	"twinbox.dev/twinbox/internal/merge"
+)
+
+// Link is what the rounds need to know of the link. The zero value is none.
+type Link struct {
+	ID         uint64
+	PeerEpochs []uint64
+	// PeerDrained says that the peer has joined every account that was dirty there when the
+	// link came up. Until then a side must ask about each account; after, a clean one is joined.
+	PeerDrained bool
+}
+
+// Account runs one account's rounds.
+//
+// A step is Begin, then a client's command or Receive, then Advance and Flush. An
+// account that is Idle can be dropped from memory between steps.
+type Account struct {
+	merge.Account
+	name string
+	home bool
+
+	// term changes whenever a verdict that is in flight will never be acknowledged.
+	term    uint64
+	lastID  uint64 // numbers our reports, verdicts and requests
+	link    Link
+	session // with the peer, on that link
+
+	// Audits counts finished comparisons of all digests, and Repairs the folders found broken.
+	Audits, Repairs int
+}
+
+// session is what is forgotten when the link ends.
+type session struct {
+	backlog bool // it was dirty when the link came up, and has not joined since
+	wanted  bool // somebody needs it joined
+	urgent  bool
+	joined  bool
+	settled bool // both sides know that it has joined
+
+	told, peer    status
+	spoken, heard bool
+	next          Message // what the next Advance will add to
+	due           bool    // next has to be sent
+	stream                // our changes
+	received      uint64  // how much of the peer's log is stored here
+	reported      uint64  // other: the report that awaits its verdict; home: the one in report
+	results       map[uint64]*Result
+	homeSession
+}
+
+// homeSession is the part that only home uses.
+type homeSession struct {
+	report   *merge.Views
+	owed     bool   // the peer waits for a verdict, even an empty one
+	inFlight uint64 // the verdict that is not acknowledged, or 0
+	covers   uint64 // how much of the log that one covers
+	audit    bool   // the next verdict is an audit
+	auditing bool   // the one in flight is
+	requests []Request
+	broken   []mailbox.FolderID
+}
+
+// Open loads an account.
+func Open(name string, kv ledger.KV, self merge.Self) *Account {
+	return &Account{
+		Account: merge.Account{Ledger: ledger.Open(kv, self.Base)},
+		name:    name,
+		home:    mailbox.Home(name) == self.Side,
+	}
+}
+
+// Home reports whether this side issues the account's numbers while linked.
+func (a *Account) Home() bool { return a.home }
+
+// Begin starts a step.
+func (a *Account) Begin(self merge.Self, link Link) {
+	a.Account.Begin(self)
+	if link.ID != a.link.ID {
+		a.term++
+		a.session = session{backlog: !a.clean(), stream: stream{sent: a.Stored, target: a.Own}}
+	}
+	if a.link = link; link.PeerDrained {
+		a.joinIfClean()
+	}
+}
+
+func (a *Account) clean() bool {
+	return !a.Dirty() && a.Health() == merge.Sound && !a.OwesResupply()
+}
+
+// joinIfClean is for when the peer is known to have nothing of its own to report.
+func (a *Account) joinIfClean() {
+	if !a.joined && !a.spoken && a.clean() {
+		a.joined, a.settled = true, true
+	}
+}
+
+// unjoin makes the account join again, and abandons a verdict that is in flight.
+func (a *Account) unjoin() {
+	if a.inFlight != 0 {
+		a.term++
+		a.audit = a.audit || a.auditing
+	}
+	a.wanted, a.joined, a.inFlight = true, false, 0
+}
+
+// Want asks for the account to be joined. Urgent means that a client is waiting.
+func (a *Account) Want(urgent bool) {
+	a.wanted, a.urgent = true, a.urgent || urgent
+}
+
+// Settled reports whether the account has been joined on this link, for both sides to know.
+func (a *Account) Settled() bool { return a.settled }
+
+// Idle reports whether nothing is under way with the peer.
+func (a *Account) Idle() bool {
+	if a.link.ID == 0 || !a.joined {
+		return a.link.ID == 0 || !a.wanted
+	}
+	return !a.Dirty() && a.inFlight == 0 && len(a.results) == 0
+}
+
+// Receive takes a message from the peer.
+func (a *Account) Receive(m *Message) {
+	if m.Joined {
+		a.joinIfClean()
+	}
+	a.wanted, a.heard, a.peer = true, true, m.status
+	if m.Health == merge.Stale {
+		a.PeerNeedsAll = true
+		a.unjoin()
+		if m.Report != nil {
+			a.Suspect(m.Report)
+		}
+	}
+	if m.Through > 0 {
+		a.Merge(m.Changes, a.link.PeerEpochs)
+		a.received, a.due, a.owed = m.Through, true, true
+	}
+	a.confirm(m.Stored)
+	if a.home {
+		a.receiveAtHome(m)
+	} else {
+		a.receiveFromHome(m)
+	}
+	if len(m.Broken) > 0 {
+		a.retell(m.Broken)
+	}
+}
+
+func (a *Account) receiveAtHome(m *Message) {
+	if m.Ack != 0 && m.Ack == a.inFlight {
+		a.Agree(a.covers)
+		a.inFlight, a.settled = 0, true
+		if a.auditing {
+			a.Audits++
+		}
+	}
+	if m.Report != nil && m.Health != merge.Stale {
+		a.unjoin()
+		a.report, a.reported = m.Report, m.Round
+	}
+	a.requests = append(a.requests, m.Requests...)
+	a.audit = a.audit || m.Audit
+}
+
+func (a *Account) receiveFromHome(m *Message) {
+	for _, r := range m.Results {
+		if _, waiting := a.results[r.ID]; waiting {
+			a.results[r.ID] = &r
+		}
+	}
+	if !m.Joined {
+		a.unjoin()
+		if m.More {
+			a.reported = 0 // so that we may go on serving alone while home's backlog crosses
+		}
+	}
+	// A verdict that was made without our latest report may not fit our view.
+	if m.Verdict == nil || m.Answers != a.reported || m.Answers == 0 && !a.joined {
+		return
+	}
+	broken := a.Apply(m.Verdict)
+	if a.Stored >= a.Own {
+		a.Agree(a.Seq)
+	} else {
+		a.Agree(a.Stored) // our later changes wait for the next verdict
+	}
+	a.joined, a.settled, a.backlog, a.reported = true, true, false, 0
+	a.next.Ack, a.due = m.Round, true
+	a.complain(broken)
+	if m.Audit {
+		a.Audits++
+	}
+}
+
+// Advance ends a step, and returns what to send.
+func (a *Account) Advance() []*Message {
+	a.Alone = false
+	if a.link.ID == 0 || !a.wanted && !a.joined {
+		return nil
+	}
+	a.rebuild()
+	a.decide()
+	out := a.send(nil, false)
+	ready := a.ready()
+	switch {
+	case a.home && !ready:
+		a.report = nil // the peer will hear More, and take it back
+	case a.home && a.verdictDue():
+		a.issue()
+		out = a.send(out, true)
+	case !a.home && ready && !a.joined && a.reported == 0 && !a.peer.More:
+		a.lastID++
+		a.reported = a.lastID
+		a.next.Report, a.next.Round, a.due = a.Report(), a.reported, true
+	}
+	if now := a.status(!ready); a.due || !a.joined && (!a.spoken || now != a.told) {
+		out = a.emit(out, now)
+	}
+	return out
+}
+
+func (a *Account) verdictDue() bool {
+	if !a.joined {
+		return a.report != nil && !a.peer.More
+	}
+	return a.inFlight == 0 && (a.owed || a.audit || len(a.broken) > 0 || a.Dirty())
+}
+
+func (a *Account) issue() {
+	if a.audit {
+		a.Audit()
+	}
+	a.lastID++
+	a.next.Verdict, a.next.Round, a.next.Audit, a.due = a.Verdict(a.report, a.broken), a.lastID, a.audit, true
+	if a.report != nil {
+		a.next.Answers = a.reported
+	}
+	a.joined, a.backlog = true, false
+	a.homeSession = homeSession{inFlight: a.lastID, covers: a.Seq, auditing: a.audit, requests: a.requests}
+}
+
+func (a *Account) status(more bool) status {
+	s := status{Health: a.Health(), Joined: a.joined, More: more, Urgent: a.urgent || a.joined && !more}
+	if s.Health == merge.Sound && a.Self.Resumed {
+		s.Health = merge.Rebuilding // a stale peer must not trust us enough to forget its own
+	}
+	return s
+}
+
+// emit completes the next message.
+func (a *Account) emit(out []*Message, s status) []*Message {
+	m := a.next
+	m.Account, m.status, m.Stored = a.name, s, a.received
+	if s.Health == merge.Stale && !a.spoken {
+		m.Report = a.Report()
+	}
+	a.next, a.due, a.told, a.spoken = Message{}, false, s, true
+	a.urgent = a.urgent && !a.joined
+	return append(out, &m)
+}
+
+// rebuild takes the next step after an old or empty disk, on either side.
+func (a *Account) rebuild() {
+	switch stale := a.Health() == merge.Stale; {
+	case !a.heard:
+		return
+	case stale && a.peer.Health != merge.Sound:
+		a.Salvage()
+	case stale && a.passes > 0:
+		a.Empty()
+	case !stale && a.OwesResupply() && a.peer.Health != merge.Stale:
+		a.Resupply()
+	default:
+		return
+	}
+	a.unjoin()
+	a.report, a.reported, a.passes, a.target = nil, 0, 0, a.Own
+}

@@ -1,0 +1,113 @@
+package resync
+
+import (
+	"slices"
+
+	"twinbox.dev/twinbox/internal/mailbox"
+	"twinbox.dev/twinbox/internal/merge"
+)
+
+// The read barrier. While linked, a reader notes Seq, waits until Admits, reads, takes a
+// Proof, and waits until that Holds. It answers once the account's writes are durable,
+// if the lease is then still held. So it waits only for what was there when it asked.
+
+// Admits reports whether the views reflect the log up to seq. A command that
+// only records facts needs no more than Admits(0).
+func (a *Account) Admits(seq uint64) bool {
+	return a.joined && (seq <= a.Covered || a.inFlight != 0 && seq <= a.covers)
+}
+
+// Proof names the verdict that a reader saw.
+type Proof struct{ term, verdict uint64 }
+
+// Proof returns what must hold before the present views are shown.
+func (a *Account) Proof() Proof { return Proof{a.term, a.inFlight} }
+
+// Holds reports whether the peer has the verdict too. If void, it never will: read again.
+func (a *Account) Holds(p Proof) (holds, void bool) {
+	if p.term != a.term {
+		return false, true
+	}
+	return p.verdict == 0 || p.verdict != a.inFlight, false
+}
+
+// Heavy reports whether the account's next round is a large one, so
+// that a slow answer is no sign of a peer in trouble.
+func (a *Account) Heavy() bool {
+	return a.Seq-a.Covered > chunkChanges || !a.joined && (a.peer.More || !a.little())
+}
+
+// Crossing reports whether a large backlog of ours is on its way. A delivery
+// would be stored on the peer only after all that, so it doesn't wait.
+func (a *Account) Crossing() bool { return a.backlog && !a.little() }
+
+// MayGoOnAlone reports whether this side may serve alone although it is linked: a large
+// backlog is crossing, clients were here before, and the peer can't be serving agreed views.
+func (a *Account) MayGoOnAlone() bool {
+	return a.backlog && a.Health() == merge.Sound && (a.home || a.reported == 0) && a.Heavy() &&
+		(!a.little() || slices.ContainsFunc(a.Touched, func(id mailbox.FolderID) bool { return a.Folder(id).Served != 0 }))
+}
+
+// Joined reports whether the account's views are agreed in rounds.
+func (a *Account) Joined() bool { return a.joined }
+
+// Ask sends home a conditional STORE, and returns its number.
+func (a *Account) Ask(r Request) uint64 {
+	a.lastID++
+	r.ID = a.lastID
+	if a.results == nil {
+		a.results = map[uint64]*Result{}
+	}
+	a.results[r.ID] = nil
+	a.next.Requests, a.due = append(a.next.Requests, r), true
+	return r.ID
+}
+
+// Answer returns home's decision once there is one. If the link has ended, the request is void.
+func (a *Account) Answer(id uint64) (r *Result, void bool) {
+	r, asked := a.results[id]
+	return r, !asked
+}
+
+// Drop forgets a request.
+func (a *Account) Drop(id uint64) { delete(a.results, id) }
+
+// decide answers the peer's requests, once our view is the one that counts.
+func (a *Account) decide() {
+	if !a.joined {
+		return
+	}
+	for _, r := range a.requests {
+		modified, err := a.Store(r.Folder, r.UIDs, r.Change)
+		a.next.Results, a.due = append(a.next.Results, Result{r.ID, err != nil, modified}), true
+	}
+	a.requests = nil
+}
+
+// Check compares this side's records with each other, and asks for a round that
+// compares them with the peer's. The account must be joined.
+func (a *Account) Check() {
+	a.complain(a.Unsound())
+	if a.home {
+		a.audit = true
+	} else {
+		a.next.Audit, a.due = true, true
+	}
+}
+
+// complain starts the repair of folders that this side found broken.
+func (a *Account) complain(broken []mailbox.FolderID) {
+	if len(broken) > 0 {
+		a.retell(broken)
+		a.next.Broken, a.due = append(a.next.Broken, broken...), true
+	}
+}
+
+// retell offers every fact again, so that the repair errs towards keeping mail.
+func (a *Account) retell(broken []mailbox.FolderID) {
+	a.Repairs += len(broken)
+	a.Retell()
+	if a.home {
+		a.broken = append(a.broken, broken...)
+	}
+}

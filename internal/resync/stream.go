@@ -1,0 +1,82 @@
+package resync
+
+import "twinbox.dev/twinbox/internal/merge"
+
+// Changes travel in chunks, and a window of them may await the peer's confirmation.
+const (
+	chunkChanges = 256
+	chunkBytes   = 4 << 20
+	windowChunks = 4
+)
+
+// stream is how far our log has been sent on this link.
+type stream struct {
+	sent    uint64
+	flights []flight
+	// A pass is over when the peer has stored all that there was when it began.
+	target uint64
+	passes int
+}
+
+// flight is a chunk that the peer has not confirmed.
+type flight struct {
+	through uint64
+	changes int
+	bytes   int64
+}
+
+func (s *stream) windowOpen() bool {
+	var all flight
+	for _, f := range s.flights {
+		all.changes += f.changes
+		all.bytes += f.bytes
+	}
+	return all.changes < windowChunks*chunkChanges && all.bytes < windowChunks*chunkBytes
+}
+
+// send emits as much of the log as the window allows, or all of it. It leaves the
+// last chunk in the next message, for a report or a verdict to travel with.
+func (a *Account) send(out []*Message, all bool) []*Message {
+	if a.Health() != merge.Stale && a.OwesResupply() {
+		return out // the peer would forget it again
+	}
+	for a.sent < a.Own && (all || a.windowOpen()) {
+		changes, through := a.Outbox(a.sent, chunkChanges, chunkBytes)
+		a.sent = through
+		if a.next.Through > 0 && !all {
+			out = a.emit(out, a.status(true))
+		}
+		f := flight{through: through, changes: len(changes)}
+		for i := range changes {
+			if changes[i].NeedsBody() {
+				f.bytes += changes[i].Message.Size
+			}
+		}
+		a.flights = append(a.flights, f)
+		a.next.Changes, a.next.Through, a.due = append(a.next.Changes, changes...), through, true
+	}
+	return out
+}
+
+// confirm notes that the peer has stored our log up to seq.
+func (a *Account) confirm(seq uint64) {
+	for len(a.flights) > 0 && a.flights[0].through <= seq {
+		a.flights = a.flights[1:]
+	}
+	a.Confirm(seq)
+	if a.Stored >= a.target {
+		a.passes, a.target = a.passes+1, a.Own
+	}
+}
+
+// little reports whether what the peer lacks would cross in a moment.
+func (a *Account) little() bool {
+	return a.Backlog.Changes <= chunkChanges && a.Backlog.Bytes <= chunkBytes
+}
+
+// ready reports whether we could report or issue a verdict. To join is to stop serving
+// alone, so that waits until little is left, or new mail keeps pace with the link.
+func (a *Account) ready() bool {
+	return a.Health() != merge.Stale && !a.OwesResupply() && a.sent >= a.Own &&
+		(a.joined || a.little() || a.passes >= 2)
+}
