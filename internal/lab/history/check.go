@@ -1,0 +1,172 @@
+package history
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+)
+
+// The figures that the documents give.
+const (
+	// Lease is the default lease time.
+	Lease = 2 * time.Second
+	// ConvergeLimit is how long sides that can talk may take to agree.
+	ConvergeLimit = 60 * time.Second
+	// Calm is how long after a fault a lease may still lapse because of it.
+	Calm = Lease / 2
+
+	waitLimit = 3 * time.Second
+)
+
+// Options adapt a check to the machines that made the record.
+type Options struct {
+	// Timing says that the machines were fast enough to be judged by the clock, so
+	// that a long wait is a violation. Without it a reply that is slow for no recorded
+	// reason counts as a fault of the link, as a starved server does lose its lease.
+	Timing bool
+	// Skew is how far the clocks that timed the faults may be from the clients'.
+	// All clients of one account must share a clock.
+	Skew time.Duration
+}
+
+// account is the part of a record that concerns one account. Accounts share nothing but faults.
+type account struct {
+	*Report
+	*timeline
+	name     string
+	events   []*Event // by Start
+	looks    []*Event // the Looks that saw something
+	folders  folders
+	messages map[string]*message
+}
+
+// Check judges a record. It raises no alarm about anything that the documents
+// permit, however the requests with no clear answer turned out.
+func Check(events []Event, opts Options) *Report {
+	report := newReport()
+	report.Events = len(events)
+	sorted := make([]*Event, len(events))
+	for i := range events {
+		sorted[i] = &events[i]
+	}
+	slices.SortStableFunc(sorted, byStart)
+
+	var faults []*Event
+	accounts := map[string][]*Event{}
+	for _, e := range sorted {
+		if e.Op == Inject {
+			widened := *e
+			widened.Span = Span{e.Start.add(-opts.Skew), e.End.add(opts.Skew)}
+			faults = append(faults, &widened)
+		} else {
+			accounts[e.Account] = append(accounts[e.Account], e)
+		}
+	}
+	report.Faults = len(faults)
+	if !opts.Timing {
+		faults = withStalls(faults, sorted)
+		report.Stalls = len(faults) - report.Faults
+	}
+	if !report.holds(Converges, len(accounts) > 0) {
+		report.blame(Converges, "the record", "it holds no requests")
+	}
+
+	for _, name := range slices.Sorted(maps.Keys(accounts)) {
+		a := &account{Report: report, name: name, events: accounts[name]}
+		for _, e := range a.events {
+			if e.Op == Look && e.View != nil {
+				a.looks = append(a.looks, e)
+			}
+		}
+		a.timeline = newTimeline(faults, a.events)
+		a.folders = a.readFolders()
+		a.messages = a.readMessages()
+
+		a.checkService(opts)
+		a.checkBytes()
+		a.checkLooks()
+		a.checkNumbers()
+		a.checkRenumbering()
+		a.checkEnd()
+	}
+	return report
+}
+
+func byStart(x, y *Event) int { return cmp.Compare(x.Start, y.Start) }
+
+// withStalls adds a fault for each stretch in which replies were slow for no recorded reason.
+func withStalls(faults, events []*Event) []*Event {
+	all := slices.Clone(faults)
+	var stall *Event
+	for _, e := range events {
+		explains := func(f *Event) bool { return f.Fault != Damage && f.overlaps(e.Span) }
+		if e.Wait < Calm || slices.ContainsFunc(faults, explains) {
+			continue
+		}
+		span := Span{e.Start.add(-Lease), e.End}
+		if stall == nil || !stall.overlaps(span) {
+			stall = &Event{Op: Inject, Fault: Link, Span: span}
+			all = append(all, stall)
+		}
+		stall.End = max(stall.End, span.End)
+	}
+	slices.SortStableFunc(all, byStart)
+	return all
+}
+
+// about names something of this account in a violation.
+func (a *account) about(thing string) string { return a.name + " " + thing }
+
+// checkService checks that healthy servers answer, soon, and that nothing bounces.
+func (a *account) checkService(opts Options) {
+	for _, e := range a.events {
+		if e.Side == "" {
+			continue
+		}
+		if e.Op == Deliver && !a.holds(NoBounce, e.Outcome != Bounced) {
+			a.blame(NoBounce, a.about(e.Message), "%v got %q", e, e.Reply)
+		}
+		if !a.healthy(e.Side, e.Span) {
+			continue
+		}
+		a.LongestWait = max(a.LongestWait, e.Wait)
+		limit := waitLimit
+		if a.onlyPlanned(e.Span) {
+			limit = Calm // waiting out a lease would take longer
+		}
+		if opts.Timing && !a.holds(Prompt, e.Wait <= limit) {
+			a.blame(Prompt, a.about(e.String()), "waited %v, and the limit is %v", e.Wait, limit)
+		}
+		// A folder that comes and goes may be missing, or end the sessions in it.
+		lasting := (e.Folder == "" || a.folders.fixed(e.Folder)) && (e.To == "" || a.folders.fixed(e.To))
+		served := e.Outcome == OK || e.Outcome == Unclear
+		if !lasting || e.Outcome == Refused && !a.folders.known(e) {
+			served = e.Outcome != Deferred && e.Outcome != Unreached
+		}
+		if e.Outcome != Bounced && !a.holds(Available, served) {
+			a.blame(Available, a.about(e.String()), "a healthy server left it %s: %s", e.Outcome, e.Reply)
+		}
+	}
+}
+
+// checkBytes checks every body that was fetched against the one that was sent.
+func (a *account) checkBytes() {
+	added := map[string]string{}
+	for _, e := range a.events {
+		if e.Op != Fetch || e.Outcome != OK {
+			continue
+		}
+		m := a.messages[e.Message]
+		if m == nil {
+			continue // checkLooks reports it
+		}
+		if _, seen := added[e.Message]; !seen && m.origin.Op == Deliver {
+			added[e.Message] = e.Added
+		}
+		if !a.holds(Bytes, e.Sum == m.origin.Sum && e.Added == added[e.Message]) {
+			a.blame(Bytes, a.about(e.Message), "%v got %q and then %s, not %q and then %s",
+				e, e.Added, e.Sum, added[e.Message], m.origin.Sum)
+		}
+	}
+}

@@ -1,0 +1,380 @@
+package history
+
+import (
+	"path/filepath"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+)
+
+type tale struct {
+	name   string
+	breaks []Promise
+	tell   func(s *story)
+}
+
+func only(promises ...Promise) []Promise { return promises }
+
+// Each tale that breaks a promise stands beside the nearest one that the documents permit.
+func tales() []tale { return slices.Concat(mailTales(), numberTales(), mergeTales(), serviceTales()) }
+
+func TestTales(t *testing.T) {
+	for _, tale := range tales() {
+		t.Run(tale.name, func(t *testing.T) {
+			s := newStory()
+			tale.tell(s)
+			if report := Check(s.events, Options{Timing: true}); !slices.Equal(report.Broken(), tale.breaks) {
+				t.Errorf("want %v broken, got:\n%v", tale.breaks, report)
+			}
+		})
+	}
+}
+
+func TestEveryPromiseHasATaleThatBreaksIt(t *testing.T) {
+	for _, p := range Promises() {
+		if !slices.ContainsFunc(tales(), func(tale tale) bool { return slices.Contains(tale.breaks, p) }) {
+			t.Errorf("nothing shows that the check of %q can fail", p)
+		}
+	}
+}
+
+func TestASlowReplyExcusesOnlyWithoutTiming(t *testing.T) {
+	s := newStory()
+	s.deliver(A, "m").Wait = Lease
+	s.look(B, 1, nil)
+	s.link()
+	s.end(2, uids{1: "m"})
+	if report := Check(s.events, Options{}); len(report.Broken()) > 0 || report.Stalls != 1 {
+		t.Errorf("want one stall and no alarm, got:\n%v", report)
+	}
+	if report := Check(s.events, Options{Timing: true}); !slices.Equal(report.Broken(), only(Visible)) {
+		t.Errorf("want the delivery missed, got:\n%v", report)
+	}
+}
+
+func TestRecordsMerge(t *testing.T) {
+	s := newStory()
+	s.apart(func() { s.deliver(A, "m") })
+	s.end(1, nil)
+
+	var paths []string
+	for _, faults := range []bool{true, false} {
+		path := filepath.Join(t.TempDir(), "record")
+		recorder, err := NewRecorder(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, e := range slices.Backward(s.events) {
+			if e.Op == Inject == faults {
+				recorder.Add(e)
+			}
+		}
+		if err := recorder.Close(); err != nil {
+			t.Fatal(err)
+		}
+		paths = append(paths, path)
+	}
+	events, err := Load(paths...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got, want := Check(events, Options{}), Check(s.events, Options{}); !reflect.DeepEqual(got, want) {
+		t.Errorf("from files:\n%v\nfrom memory:\n%v", got, want)
+	}
+}
+
+func mailTales() []tale {
+	return []tale{
+		{"a delivery is lost", only(Kept), func(s *story) {
+			s.deliver(A, "m")
+			s.end(1, nil)
+		}},
+		{"an unanswered delivery may or may not arrive", nil, func(s *story) {
+			s.during(Kill, A, func() {
+				s.deliver(A, "m").Outcome = Unknown
+				s.deliver(A, "n").Outcome = Unknown
+			})
+			s.end(2, uids{1: "n"})
+		}},
+		{"an unanswered delivery is shown and then lost", only(Kept), func(s *story) {
+			s.during(Kill, A, func() { s.deliver(A, "m").Outcome = Unknown })
+			s.look(B, 2, uids{1: "m"})
+			s.end(2, nil)
+		}},
+		{"a delivery is lost with the only disk that held it", nil, func(s *story) {
+			s.apart(func() {
+				s.deliver(A, "m")
+				s.loseDisk(A)
+			})
+			s.end(1, nil)
+		}},
+		{"a delivery is lost with a disk, though the sides were linked", only(Kept), func(s *story) {
+			s.deliver(A, "m")
+			s.loseDisk(A)
+			s.link()
+			s.end(1, nil)
+		}},
+		{"a delivery is lost, though the restored disk held it", only(Kept), func(s *story) {
+			s.apart(func() {
+				backup := s.deliver(A, "m").End + 1
+				s.loseDisk(A).AsOf = backup
+			})
+			s.end(1, nil)
+		}},
+		{"a byte changes", only(Bytes), func(s *story) {
+			s.deliver(A, "m")
+			s.do(Fetch, B, "m", "").Sum = "other"
+			s.end(2, uids{1: "m"})
+		}},
+		{"a retry makes a second message", only(Once, Renumbering), func(s *story) {
+			s.deliver(A, "m")
+			s.deliver(B, "m")
+			s.end(3, uids{1: "m", 2: "m"})
+		}},
+		{"mail comes from nowhere", only(Once), func(s *story) { s.end(2, uids{1: "m"}) }},
+		{"the same copy on both sides makes three", nil, func(s *story) {
+			copyTwice(s)
+			s.end(8, uids{1: "m", 5: "m", 7: "m"})
+		}},
+		{"the same copy on both sides makes two", only(Copies), func(s *story) {
+			copyTwice(s)
+			s.end(8, uids{1: "m", 5: "m"})
+		}},
+	}
+}
+
+func copyTwice(s *story) {
+	s.deliver(A, "m")
+	s.apart(func() {
+		s.do(Copy, A, "m", "INBOX")
+		s.do(Copy, B, "m", "INBOX")
+	})
+}
+
+// readBoth has each side show mail of its own.
+func readBoth(s *story) {
+	s.apart(func() {
+		s.deliver(A, "m")
+		s.deliver(B, "n")
+		s.look(B, 5, uids{4: "n"})
+		s.look(A, 4, uids{3: "m"})
+	})
+}
+
+func numberTales() []tale {
+	return []tale{
+		{"both sides are read, and promoted", nil, func(s *story) {
+			readBoth(s)
+			s.end(8, uids{5: "m", 7: "n"})
+		}},
+		{"lanes without promotion", only(Ascending), func(s *story) {
+			readBoth(s)
+			s.end(5, uids{3: "m", 4: "n"})
+		}},
+		{"promotion without lanes", only(SameMessage), func(s *story) {
+			s.apart(func() {
+				s.deliver(A, "m")
+				s.deliver(B, "n")
+				s.look(A, 2, uids{1: "m"})
+				s.look(B, 2, uids{1: "n"})
+			})
+			s.end(4, uids{2: "m", 3: "n"})
+		}},
+		{"a date changes under a UID", only(SameMessage), func(s *story) {
+			s.deliver(A, "m")
+			s.look(A, 2, uids{1: "m"}).View.Entries[0].Date++
+			s.end(2, uids{1: "m"})
+		}},
+		{"promotion cascades", only(Renumbering), func(s *story) {
+			readBoth(s)
+			s.look(A, 8, uids{5: "m", 7: "n"})
+			s.end(12, uids{9: "m", 11: "n"})
+		}},
+		{"a second break may promote again", nil, func(s *story) {
+			readBoth(s)
+			s.apart(func() {
+				s.look(A, 8, uids{5: "m", 7: "n"})
+				s.look(B, 8, uids{5: "m", 7: "n"})
+			})
+			s.end(12, uids{9: "m", 11: "n"})
+		}},
+		{"promoted though one side only was read", only(Renumbering), func(s *story) {
+			s.apart(func() {
+				s.deliver(B, "m")
+				s.deliver(A, "m")
+				s.look(A, 2, uids{1: "m"})
+			})
+			s.end(4, uids{3: "m"})
+		}},
+		{"promoted after a plain outage", only(Renumbering), func(s *story) {
+			s.during(Kill, B, func() {
+				s.deliver(A, "m")
+				s.look(A, 2, uids{1: "m"})
+				s.do(Look, B, "", "").Outcome = Unknown
+			})
+			s.end(4, uids{3: "m"})
+		}},
+		{"UIDNEXT goes down while linked", only(Ascending), func(s *story) {
+			s.look(A, 9, nil)
+			s.end(7, nil)
+		}},
+		{"UIDVALIDITY changes for nothing", only(Validity), func(s *story) {
+			s.look(A, 1, nil).View.Validity = 0
+			s.end(1, nil)
+		}},
+		{"UIDVALIDITY goes down for a name", only(Validity), func(s *story) {
+			s.folder(Create, A, "Box")
+			s.lookIn(A, "Box", 1, nil).View.Validity = 2
+			s.folder(Delete, A, "Box")
+			s.folder(Create, B, "Box")
+			s.lookIn(B, "Box", 1, nil)
+			s.end(1, nil)
+		}},
+		{"a cache misses a flag", only(Caches), func(s *story) {
+			s.deliver(A, "m")
+			s.store(A, "m", "x", true)
+			s.add(Event{Op: Cache, Side: A, Folder: "INBOX", Client: Resyncer, View: view(2, uids{1: "m"})})
+			s.end(2, uids{1: "m"}, "x")
+		}},
+		{"modseqs differ", only(Identical), func(s *story) {
+			s.deliver(A, "m")
+			s.end(2, uids{1: "m"}).Entries[0].ModSeq++
+		}},
+	}
+}
+
+func mergeTales() []tale {
+	deleteAgainstMove := func(s *story) {
+		s.deliver(A, "m")
+		s.apart(func() {
+			s.do(Move, B, "m", "Work")
+			s.do(Expunge, A, "m", "")
+			s.lookIn(B, "Work", 3, uids{2: "m"})
+		})
+		s.end(2, nil)
+	}
+	deleteAgainstMail := func(s *story) {
+		s.folder(Create, A, "Box")
+		s.add(Event{Op: Append, Side: A, Folder: "Box", Message: "old"})
+		s.apart(func() {
+			s.add(Event{Op: Append, Side: B, Folder: "Box", Message: "new"})
+			s.folder(Delete, A, "Box")
+		})
+		s.end(1, nil)
+	}
+	flagsApart := func(s *story) {
+		s.deliver(A, "m")
+		s.store(A, "m", "x", true)
+		s.apart(func() {
+			s.store(B, "m", "x", false)
+			s.store(A, "m", "x", true) // changes nothing
+			s.store(A, "m", "y", true)
+			s.store(B, "m", "z", true)
+		})
+	}
+	return []tale{
+		{"a deletion beats a move", nil, deleteAgainstMove},
+		{"a move beats a deletion", only(Deleted), func(s *story) {
+			deleteAgainstMove(s)
+			s.endIn("Work", 3, uids{2: "m"})
+		}},
+		{"an EXPUNGE that raced with a move may have missed", nil, func(s *story) {
+			s.deliver(A, "m")
+			selected := s.do(Move, B, "m", "Work").Start
+			s.do(Expunge, A, "m", "").Start = selected
+			s.end(2, nil)
+			s.endIn("Work", 2, uids{1: "m"})
+		}},
+		{"a retry revives deleted mail", only(Deleted), func(s *story) {
+			s.deliver(A, "m")
+			s.do(Expunge, A, "m", "")
+			s.deliver(B, "m")
+			s.end(4, uids{3: "m"})
+		}},
+		{"a deletion is lost with the only disk that held it", nil, func(s *story) {
+			s.deliver(A, "m")
+			s.apart(func() {
+				s.do(Expunge, A, "m", "")
+				s.look(A, 2, nil)
+				s.loseDisk(A)
+			})
+			s.end(99, uids{1: "m"})
+		}},
+		{"a retry undoes a move", only(Moves), func(s *story) {
+			s.deliver(A, "m")
+			s.do(Move, A, "m", "Work")
+			s.deliver(B, "m")
+			s.end(4, uids{3: "m"})
+		}},
+		{"new mail survives the deletion of its folder", nil, func(s *story) {
+			deleteAgainstMail(s)
+			s.endIn("Box", 3, uids{2: "new"})
+		}},
+		{"new mail goes with its folder", only(Kept), deleteAgainstMail},
+		{"old mail comes back with its folder", only(Deleted), func(s *story) {
+			deleteAgainstMail(s)
+			s.endIn("Box", 3, uids{1: "old", 2: "new"})
+		}},
+		{"flags merge one by one", nil, func(s *story) {
+			flagsApart(s)
+			s.end(2, uids{1: "m"}, "y", "z")
+		}},
+		{"one side's flags win as a set", only(Flags), func(s *story) {
+			flagsApart(s)
+			s.end(2, uids{1: "m"}, "z")
+		}},
+		{"a STORE that changed nothing wins", only(Flags), func(s *story) {
+			flagsApart(s)
+			s.end(2, uids{1: "m"}, "x", "y", "z")
+		}},
+	}
+}
+
+func serviceTales() []tale {
+	return []tale{
+		{"a linked side lacks acknowledged mail", only(Visible), func(s *story) {
+			s.deliver(A, "m")
+			s.look(B, 1, nil)
+			s.end(2, uids{1: "m"})
+		}},
+		{"a linked side shows a stale flag", only(Visible), func(s *story) {
+			s.deliver(A, "m")
+			s.store(A, "m", "x", true)
+			s.look(B, 2, uids{1: "m"})
+			s.end(2, uids{1: "m"}, "x")
+		}},
+		{"a side that is alone hides its own mail", only(Visible), func(s *story) {
+			s.apart(func() {
+				s.deliver(A, "m")
+				s.look(A, 1, nil)
+			})
+			s.end(2, uids{1: "m"})
+		}},
+		{"mail bounces", only(NoBounce), func(s *story) {
+			s.during(BadDisk, A, func() { s.deliver(A, "m").Outcome = Bounced })
+			s.end(1, nil)
+		}},
+		{"a side defers during a partition", only(Available), func(s *story) {
+			s.apart(func() { s.deliver(A, "m").Outcome = Deferred })
+			s.end(1, nil)
+		}},
+		{"a frozen side keeps its clients waiting", nil, func(s *story) {
+			s.during(Pause, A, func() { s.look(A, 1, nil).Wait = time.Minute })
+			s.end(1, nil)
+		}},
+		{"its peer does too", only(Prompt), func(s *story) {
+			s.during(Pause, A, func() { s.look(B, 1, nil).Wait = 4 * time.Second })
+			s.end(1, nil)
+		}},
+		{"a planned restart costs a lease", only(Prompt), func(s *story) {
+			s.during(Stop, A, func() { s.look(B, 1, nil).Wait = Lease })
+			s.end(1, nil)
+		}},
+		{"the sides never agree", only(Converges), func(s *story) {
+			s.add(Event{Op: Settle, Outcome: Unknown})
+			s.end(1, nil)
+		}},
+		{"the record breaks off", only(Converges), func(*story) {}},
+	}
+}

@@ -1,0 +1,182 @@
+package history
+
+import "slices"
+
+// An episode is a run of faults, and lasts until the record proves that the
+// account's sides are linked again. Outside episodes the pair must look like one server.
+type episode struct {
+	Span
+	faults []*Event
+	breaks []Time // when each break of the link began; faults that overlap make one
+	healed Time   // when the last fault ended
+}
+
+func (ep *episode) add(f *Event) {
+	if len(ep.faults) == 0 || f.Start > ep.healed {
+		ep.breaks = append(ep.breaks, f.Start)
+	}
+	ep.faults = append(ep.faults, f)
+	ep.healed = max(ep.healed, f.End)
+}
+
+// split reports whether both sides may have served alone. A side that merely
+// was away did not: it tries its peer first.
+func (ep *episode) split() bool {
+	away := map[Side]bool{}
+	for _, f := range ep.faults {
+		if f.Fault == Link || f.Fault == BadDisk {
+			return true
+		}
+		away[f.Side] = true
+	}
+	return away[A] && away[B]
+}
+
+func (ep *episode) lostDisk() bool {
+	return slices.ContainsFunc(ep.faults, func(f *Event) bool { return f.Fault == LoseDisk })
+}
+
+// timeline knows when an account's sides were certainly linked, and so what each could know when.
+type timeline struct {
+	episodes []*episode
+	settled  Time // the end of the final Settle
+}
+
+func newTimeline(faults, events []*Event) *timeline {
+	t := &timeline{settled: never}
+	for _, e := range events {
+		if e.Op == Settle && e.Final {
+			t.settled = e.End
+		}
+	}
+	proofs := linkProofs(events)
+	finish := func(ep *episode) Time {
+		end := min(ep.healed.add(ConvergeLimit), max(t.settled, ep.healed))
+		for _, p := range proofs {
+			if p.Start >= ep.healed.add(Calm) {
+				end = min(end, p.End)
+			}
+		}
+		return end
+	}
+
+	// For all we know, both sides had only just started when the record began.
+	ep := &episode{}
+	for _, side := range Sides() {
+		ep.add(&Event{Op: Inject, Fault: Kill, Side: side, Span: Span{always, events[0].Start}})
+	}
+	for _, f := range faults {
+		if f.Fault == Damage {
+			continue
+		}
+		if ep.End = finish(ep); ep.End < f.Start {
+			t.episodes = append(t.episodes, ep)
+			ep = &episode{Span: Span{Start: f.Start}}
+		}
+		ep.add(f)
+	}
+	ep.End = finish(ep)
+	t.episodes = append(t.episodes, ep)
+	return t
+}
+
+// linkProofs returns spans within which the sides agreed on a verdict: from the
+// sending of a message until both had shown it under one UID. Alone, they can't do that.
+func linkProofs(events []*Event) []Span {
+	type shown struct {
+		side            Side
+		folder, message string
+		Number
+	}
+	sent := map[string]Time{}
+	seen := map[shown]Time{}
+	var proofs []Span
+	for _, e := range events {
+		if _, ok := sent[e.Message]; !ok && (e.Op == Deliver || e.Op == Append) {
+			sent[e.Message] = e.Start
+		}
+	}
+	for _, e := range events {
+		if e.Op != Look || e.View == nil {
+			continue
+		}
+		for _, entry := range e.View.Entries {
+			key := shown{e.Side, e.Folder, entry.Message, Number{e.View.Validity, entry.UID}}
+			if at, ok := seen[key]; ok && at <= e.End {
+				continue
+			}
+			seen[key] = e.End
+			key.side = e.Side.Other()
+			if at, ok := seen[key]; ok {
+				proofs = append(proofs, Span{sent[entry.Message], max(at, e.End)})
+			}
+		}
+	}
+	return proofs
+}
+
+// during returns the episodes that overlap s.
+func (t *timeline) during(s Span) []*episode {
+	from, _ := slices.BinarySearchFunc(t.episodes, s.Start, func(ep *episode, start Time) int {
+		if ep.End < start {
+			return -1
+		}
+		return 1
+	})
+	to := from
+	for to < len(t.episodes) && t.episodes[to].Start <= s.End {
+		to++
+	}
+	return t.episodes[from:to]
+}
+
+// anyFault reports whether a fault of the episodes that overlap s matches.
+func (t *timeline) anyFault(s Span, match func(*Event) bool) bool {
+	return slices.ContainsFunc(t.during(s), func(ep *episode) bool { return slices.ContainsFunc(ep.faults, match) })
+}
+
+// healthy reports whether side has no trouble of its own during s, and has caught up after any.
+func (t *timeline) healthy(side Side, s Span) bool {
+	return !t.anyFault(s, func(f *Event) bool { return f.Side == side && f.Start <= s.End })
+}
+
+// onlyPlanned reports whether s falls in a planned restart, with nothing else amiss.
+func (t *timeline) onlyPlanned(s Span) bool {
+	return len(t.during(s)) > 0 && !t.anyFault(s, func(f *Event) bool { return f.Fault != Stop })
+}
+
+// apart reports whether x and y may have been served by two sides that were both alone.
+func (t *timeline) apart(x, y *Event) bool {
+	return x.Side != y.Side && slices.ContainsFunc(t.during(x.Span), func(ep *episode) bool {
+		return ep.overlaps(y.Span) && ep.split()
+	})
+}
+
+// atRisk reports whether what e did or saw may have been held by one disk only, which was then lost.
+func (t *timeline) atRisk(e *Event) bool {
+	return t.anyFault(e.Span, func(f *Event) bool {
+		return f.Fault == LoseDisk && f.Side == e.Side && e.Start <= f.End && f.AsOf <= e.End
+	})
+}
+
+// certain reports whether e took effect for good.
+func (t *timeline) certain(e *Event) bool { return e.Outcome == OK && !t.atRisk(e) }
+
+// landing is when e's effect, if it has one, reaches side: not before Start, and by End.
+func (t *timeline) landing(e *Event, side Side) Span {
+	lands := e.Span
+	episodes := t.during(e.Span)
+	if e.answered() && (side == e.Side || len(episodes) == 0) {
+		return lands
+	}
+	if len(episodes) == 0 {
+		return Span{e.Start, max(e.End, t.settled)}
+	}
+	lands.End = max(e.End, episodes[len(episodes)-1].End)
+	for _, f := range episodes[0].faults {
+		if side != e.Side && f.Severed.overlaps(Span{e.Start, e.Start}) {
+			lands.Start = max(lands.Start, f.Severed.End)
+		}
+	}
+	return lands
+}
