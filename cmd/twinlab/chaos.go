@@ -1,0 +1,110 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"time"
+
+	"twinbox.dev/twinbox/internal/lab/chaos"
+	"twinbox.dev/twinbox/internal/lab/history"
+	"twinbox.dev/twinbox/internal/lab/pair"
+)
+
+// trafficFlags are shared by chaos and drive.
+type trafficFlags struct {
+	Seed      uint64        `help:"Fixes the faults and the clients' choices (default: random)."`
+	Duration  time.Duration `default:"1m" help:"How long to go on. For chaos, 0 plays each fault once."`
+	Accounts  int           `default:"6" help:"How many accounts to use."`
+	Pace      time.Duration `default:"100ms" help:"A client's mean rest between requests; less is more load."`
+	NoRepeats bool          `help:"Never send acknowledged mail again. Dovecot doesn't promise to recognise it."`
+}
+
+func (f trafficFlags) plan() (chaos.Plan, error) {
+	if f.Accounts < 1 || f.Pace <= 0 {
+		return chaos.Plan{}, errors.New("--accounts and --pace must be above zero")
+	}
+	if f.Seed == 0 {
+		f.Seed = 1 + rand.Uint64N(1e9)
+	}
+	fmt.Printf("seed %d\n", f.Seed)
+	return chaos.Plan{Traffic: chaos.Traffic{Seed: f.Seed, Pace: f.Pace, NoRepeats: f.NoRepeats}, Duration: f.Duration}, nil
+}
+
+type chaosCommand struct {
+	trafficFlags
+	judgeFlags
+	Server string   `type:"existingfile" help:"The twinbox program (default: build it from this tree)."`
+	Rival  string   `enum:",dovecot" default:"" help:"Run this in place of Twinbox: dovecot."`
+	Faults []string `help:"The faults to cause, or all (default: all but full-disk, which needs root). An unknown name lists them."`
+	Dir    string   `type:"existingdir" help:"Where to make the run's folder (default: the temporary folder)."`
+	Keep   bool     `help:"Keep the record, logs and data even if all is well."`
+}
+
+func (c *chaosCommand) Run(ctx context.Context) error {
+	plan, err := c.plan()
+	if err != nil {
+		return err
+	}
+	switch plan.Faults = c.Faults; {
+	case len(c.Faults) == 0:
+		plan.Faults = slices.DeleteFunc(chaos.Faults(), func(name string) bool { return name == chaos.FullDisk })
+	case slices.Equal(c.Faults, []string{"all"}):
+		plan.Faults = chaos.Faults()
+	}
+	began := time.Now()
+	plan.Progress = func(fault string, side history.Side) {
+		fmt.Printf("%6.1fs  %s (%s)\n", time.Since(began).Seconds(), fault, side)
+	}
+
+	dir, err := os.MkdirTemp(c.Dir, fmt.Sprintf("chaos-%d-", plan.Seed))
+	if err != nil {
+		return err
+	}
+	if err = c.run(ctx, dir, plan); err == nil && !c.Keep {
+		return os.RemoveAll(dir)
+	}
+	fmt.Fprintf(os.Stderr, "The record and the logs are in %s\n", dir)
+	return err
+}
+
+func (c *chaosCommand) run(ctx context.Context, dir string, plan chaos.Plan) (err error) {
+	opts := pair.Options{Dir: dir, Users: c.Accounts, Program: c.Server}
+	if c.Rival != "" {
+		opts.Dovecot, opts.Config = true, chaos.DovecotConfig
+	} else if opts.Program == "" {
+		if opts.Program, err = buildServer(ctx, dir); err != nil {
+			return err
+		}
+	}
+	p, err := pair.New(opts)
+	if err != nil {
+		return err
+	}
+	defer p.Close()
+	if slices.Contains(plan.Faults, chaos.FullDisk) {
+		unmount, err := chaos.MountDisks(p, opts.Config)
+		if err != nil {
+			return err
+		}
+		defer unmount()
+	}
+	if err := p.Start(ctx); err != nil {
+		return err
+	}
+	lab, err := chaos.NewLab(p, c.Accounts, plan.Seed)
+	if err != nil {
+		return err
+	}
+	if err = lab.Prepare(ctx); err == nil {
+		err = lab.Run(ctx, plan)
+	}
+	report, checkErr := lab.Check(history.Options{Timing: c.Timing})
+	if report == nil || ctx.Err() != nil {
+		return errors.Join(err, checkErr)
+	}
+	return errors.Join(err, checkErr, announce(report))
+}

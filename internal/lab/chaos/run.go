@@ -1,0 +1,92 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"twinbox.dev/twinbox/internal/lab/history"
+)
+
+// FullDisk is the one fault that needs MountDisks.
+const FullDisk = "full-disk"
+
+// Plan describes a run. The seed fixes the faults, their order and lengths, and
+// each worker's choices; how those interleave is up to the machine.
+type Plan struct {
+	Traffic
+	Duration time.Duration // no fault begins after it; zero means each fault once
+	Faults   []string
+	// Progress, if set, is told of each fault as it begins.
+	Progress func(fault string, side history.Side)
+}
+
+// Faults lists the faults that a Plan may name.
+func Faults() []string { return slices.Sorted(maps.Keys(scripts())) }
+
+// Run causes faults under load, and then finishes the record. Every fault comes
+// once before any comes twice.
+func (l *Lab) Run(ctx context.Context, plan Plan) error {
+	for _, name := range plan.Faults {
+		if scripts()[name] == nil {
+			return fmt.Errorf("there is no fault %q: choose from %q", name, Faults())
+		}
+	}
+	load := l.StartLoad(ctx, l.Accounts, plan.Traffic)
+	err := l.torment(ctx, plan)
+	caches := load.Stop()
+	if ctx.Err() != nil || l.died() != nil {
+		return errors.Join(err, ctx.Err())
+	}
+	return errors.Join(err, l.Pair.Kick(ctx), l.Finish(ctx, caches...))
+}
+
+func (l *Lab) torment(ctx context.Context, plan Plan) error {
+	r := rand.New(rand.NewPCG(plan.Seed, 2))
+	end := time.Now().Add(plan.Duration)
+	defer l.Pair.Wire.SetDelay(0)
+	for {
+		for _, i := range r.Perm(len(plan.Faults)) {
+			// A slow link is no fault: it only widens the races that a linked pair must hide.
+			l.Pair.Wire.SetDelay(pick(r, []time.Duration{0, 0, 2 * time.Millisecond, 40 * time.Millisecond}))
+			if !sleep(ctx, between(r, 0, 2*time.Second)) || plan.Duration > 0 && time.Now().After(end) {
+				return nil
+			}
+			s := script{l, ctx, r, pick(r, []history.Side{history.A, history.B})}
+			if plan.Progress != nil {
+				plan.Progress(plan.Faults[i], s.side)
+			}
+			err := scripts()[plan.Faults[i]](s)
+			if err == nil && r.IntN(3) > 0 { // otherwise the next fault may hit the recovery
+				err = l.AwaitLink(ctx)
+			}
+			if err != nil {
+				return fmt.Errorf("%s of %s: %w", plan.Faults[i], s.side, err)
+			}
+		}
+		if plan.Duration == 0 || len(plan.Faults) == 0 {
+			sleep(ctx, time.Until(end))
+			return nil
+		}
+	}
+}
+
+// Drive is Run for a pair whose faults come from outside. They must have ended when the duration has.
+func (c *Clients) Drive(ctx context.Context, plan Plan) error {
+	load := c.StartLoad(ctx, c.Accounts, plan.Traffic)
+	running, cancel := context.WithTimeout(ctx, plan.Duration)
+	defer cancel()
+	// Nobody tells us when a fault ends, so keep gathering proof of the link.
+	for sleep(running, history.Calm) {
+		_ = c.eachAccount(func(account string) error { return c.probeLink(running, account) }) // the record has the error
+	}
+	caches := load.Stop()
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	return c.Finish(ctx, caches...)
+}
