@@ -56,6 +56,7 @@ type Store struct {
 	db        *pebble.DB
 	log       *slog.Logger
 	segments  *segment.Dir
+	codec     *segment.Codec
 	space     *space
 	collector *collector
 	shards    [256]shard
@@ -76,7 +77,7 @@ func Open(o Options) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("opening the message bodies: %w", err)
 	}
-	s := &Store{db: o.DB, log: o.Log, segments: segments, spare: semaphore.NewWeighted(spareMemory)}
+	s := &Store{db: o.DB, log: o.Log, segments: segments, codec: segment.NewCodec(), spare: semaphore.NewWeighted(spareMemory)}
 	s.space = newSpace(o, segments)
 	s.collector = newCollector(s, o.Sync)
 	var ctx context.Context

@@ -85,7 +85,7 @@ func (s *Store) openRecord(id mailbox.ContentID) (*Record, error) {
 func (r *Record) Close() error { return r.file.Close() }
 
 func (r *Record) test(test func(*segment.Reader) error) error {
-	reader, err := segment.NewReader(r.id, r, r.Size())
+	reader, err := r.store.codec.NewReader(r.id, r, r.Size())
 	if err == nil {
 		err = test(reader)
 		reader.Release()
@@ -99,7 +99,7 @@ func (s *Store) load(file io.ReaderAt, id mailbox.ContentID, e entry, record []b
 	err := segment.ReadFull(file, record, e.Offset)
 	if err == nil {
 		var reader *segment.Reader
-		if reader, err = segment.Parse(id, record); err == nil {
+		if reader, err = s.codec.Parse(id, record); err == nil {
 			err = reader.Check()
 		}
 	}
@@ -196,7 +196,7 @@ func (r *reader) start() (err error) {
 		}
 		record.entry.damaged = false
 	}
-	if r.blocks, err = segment.NewReader(record.id, record, record.Size()); err != nil {
+	if r.blocks, err = record.store.codec.NewReader(record.id, record, record.Size()); err != nil {
 		record.store.judge(record.id, record.entry, err)
 	}
 	return err

@@ -40,9 +40,12 @@ type space struct {
 	last atomic.Pointer[measurement]
 
 	mu      sync.Mutex // for measuring
-	ballast int64      // its size; -1 until the first measurement
+	ballast int64      // its size; -1 if unknown
 	wasFull bool
 }
+
+// Ballast returns the path of the ballast of the store in dir, for disk.ForPebble.
+func Ballast(fs vfs.FS, dir string) string { return fs.PathJoin(dir, "ballast") }
 
 type measurement struct {
 	when          time.Time
@@ -92,6 +95,8 @@ func (s *space) trim(m *measurement) {
 	switch {
 	case m.free < m.reserve/4:
 		s.setBallast(0)
+	case m.free < m.reserve:
+		s.ballast = -1 // Pebble may have spent it
 	case m.free > m.reserve+2*want && (s.ballast < want/2 || s.ballast > 2*want):
 		s.setBallast(want)
 	}
@@ -101,7 +106,7 @@ func (s *space) setBallast(size int64) {
 	if size == s.ballast {
 		return
 	}
-	name := s.fs.PathJoin(s.dir, "ballast")
+	name := Ballast(s.fs, s.dir)
 	err := s.fs.RemoveAll(name)
 	if err == nil && size > 0 {
 		var file vfs.File

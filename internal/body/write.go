@@ -29,7 +29,7 @@ func (s *Store) Put(ctx context.Context, r io.Reader, early func(id mailbox.Cont
 	}
 	sp := &Spool{store: s, record: pool.Get(segment.HeaderSize)}
 	defer sp.Close()
-	id, size, err := segment.Encode(sp, r)
+	id, size, err := s.codec.Encode(sp, r)
 	if err != nil {
 		return nil, err
 	}
@@ -58,7 +58,7 @@ func (s *Store) Import(id mailbox.ContentID, record []byte, urgent bool) (*Pin, 
 	if err := s.space.admit(); err != nil {
 		return nil, err
 	}
-	size, err := verify(segment.Parse(id, record))
+	size, err := verify(s.codec.Parse(id, record))
 	if err != nil {
 		return nil, err
 	}
@@ -162,7 +162,7 @@ func (sp *Spool) Import(id mailbox.ContentID, urgent bool) (*Pin, error) {
 		return sp.store.Import(id, sp.record, urgent)
 	}
 	record := sp.draft.Record()
-	size, err := verify(segment.NewReader(id, record, record.Size()))
+	size, err := verify(sp.store.codec.NewReader(id, record, record.Size()))
 	if err != nil {
 		return nil, err
 	}

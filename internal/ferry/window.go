@@ -26,14 +26,14 @@ type window struct {
 	turn chan struct{} // held by the sender at the head of the line
 	wake chan struct{}
 
-	mu          sync.Mutex
-	sent, taken int64
-	probed      time.Time
-	roundTrip   time.Duration
-	rates       [rateMemory]float64 // bytes a second
-	rounds      int
-	roundStart  time.Time
-	roundTaken  int64
+	mu              sync.Mutex
+	sent, taken     int64
+	emptied, probed time.Time
+	roundTrip       time.Duration
+	rates           [rateMemory]float64 // bytes a second
+	rounds          int
+	roundStart      time.Time
+	roundTaken      int64
 }
 
 func newWindow(ping func()) *window {
@@ -44,40 +44,48 @@ func newWindow(ping func()) *window {
 func (w *window) admit(ctx context.Context, n int) error {
 	w.turn <- struct{}{}
 	defer func() { <-w.turn }()
-	for !w.try(n) {
+	for {
+		admitted, opening := w.try(n)
+		if admitted {
+			return nil
+		}
+		var tick <-chan time.Time
+		if opening {
+			tick = time.After(time.Millisecond)
+		}
 		select {
 		case <-w.wake:
+		case <-tick:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
-	return nil
 }
 
-func (w *window) try(n int) bool {
+// try admits n bytes, or says whether time alone will make room for them.
+func (w *window) try(n int) (admitted, opening bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	now, flying := time.Now(), w.sent-w.taken
 	probe := now.Sub(w.probed) > probeEvery
-	if flying > 0 && (probe || flying >= w.size()) {
-		return false
-	}
+	// From empty the window opens over one round, or all of it would be queued at once.
+	span := min(w.round(), now.Sub(w.emptied))
 	if flying == 0 {
-		w.roundStart, w.roundTaken = now, w.taken
+		w.emptied, w.roundStart, w.roundTaken = now, now, w.taken
+	} else if probe || flying >= minWindow+int64(slices.Max(w.rates[:])*span.Seconds()) {
+		return false, !probe && span < w.round()
 	}
 	if probe {
 		w.probed = now
 		w.ping()
 	}
 	w.sent += int64(n)
-	return true
+	return true, false
 }
 
 func (w *window) round() time.Duration {
 	return w.roundTrip + max(minSlack, w.roundTrip/slackShare)
 }
-
-func (w *window) size() int64 { return minWindow + int64(slices.Max(w.rates[:])*w.round().Seconds()) }
 
 func (w *window) pong() {
 	w.mu.Lock()

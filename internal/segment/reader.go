@@ -15,6 +15,7 @@ import (
 
 // Reader decodes one record, a block at a time. It never returns bytes that fail their checksum.
 type Reader struct {
+	codec  *Codec
 	id     mailbox.ContentID
 	size   int64
 	length int64
@@ -29,13 +30,13 @@ type Reader struct {
 }
 
 // NewReader reads the record of body id that fills the first length bytes of file.
-func NewReader(id mailbox.ContentID, file io.ReaderAt, length int64) (*Reader, error) {
-	return (&Reader{id: id, length: length, file: file}).start()
+func (c *Codec) NewReader(id mailbox.ContentID, file io.ReaderAt, length int64) (*Reader, error) {
+	return (&Reader{codec: c, id: id, length: length, file: file}).start()
 }
 
 // Parse reads a record in memory.
-func Parse(id mailbox.ContentID, record []byte) (*Reader, error) {
-	return (&Reader{id: id, length: int64(len(record)), record: record}).start()
+func (c *Codec) Parse(id mailbox.ContentID, record []byte) (*Reader, error) {
+	return (&Reader{codec: c, id: id, length: int64(len(record)), record: record}).start()
 }
 
 func (r *Reader) start() (*Reader, error) {
@@ -123,7 +124,7 @@ func (r *Reader) decode(i int) error {
 	}
 	n := int(r.plainSize(i))
 	r.plain = pool.Grow(r.plain[:0], n)[:n]
-	if err := decodeBlock(r.plain, block); err != nil {
+	if err := r.codec.decodeBlock(r.plain, block); err != nil {
 		return err
 	}
 	r.cached = i

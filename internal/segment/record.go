@@ -19,7 +19,7 @@ import (
 // A record is one body, in the form that it has both on disk and on the link:
 //
 //	header  content id (32), size of the body (4), checksum (4)
-//	blocks  each: checksum (4), codec (1), length of the payload (3), payload
+//	blocks  each: checksum (4), method (1), length of the payload (3), payload
 //
 // Numbers are little-endian. A block's checksum covers its position in the body and
 // all that follows the checksum. The first block is short, as it is often all that is read.
@@ -36,8 +36,8 @@ const (
 )
 
 const (
-	codecNone = iota
-	codecZstd
+	methodNone = iota
+	methodZstd
 )
 
 // ErrDamaged means that a record's bytes are not those that were written.
@@ -62,6 +62,8 @@ func blockChecksum(i int, block []byte) uint32 {
 	return crc32.Update(uint32(i)+1, castagnoli, block[4:])
 }
 
+func seal(i int, block []byte) { binary.LittleEndian.PutUint32(block, blockChecksum(i, block)) }
+
 // Header returns the first bytes of a body's record.
 func Header(id mailbox.ContentID, size int64) []byte {
 	header := append(make([]byte, 0, HeaderSize), id[:]...)
@@ -75,17 +77,25 @@ type encoder struct {
 	plain [blockSize]byte
 }
 
-var (
-	encoders    = sync.Pool{New: func() any { return &encoder{hash: sha256.New()} }}
-	compressors = sync.Pool{New: func() any {
+// Codec encodes and decodes records. It recycles the memory that this takes, and is safe for concurrent use.
+type Codec struct {
+	encoders, compressors, decompressors sync.Pool
+}
+
+// NewCodec returns a codec that holds no memory until it is used.
+func NewCodec() *Codec {
+	c := &Codec{}
+	c.encoders.New = func() any { return &encoder{hash: sha256.New()} }
+	c.compressors.New = func() any {
 		return must(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
 			zstd.WithAllLitEntropyCompression(true), zstd.WithWindowSize(blockSize), zstd.WithEncoderCRC(false)))
-	}}
-	decompressors = sync.Pool{New: func() any {
+	}
+	c.decompressors.New = func() any {
 		return must(zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(blockSize),
 			zstd.WithDecodeAllCapLimit(true)))
-	}}
-)
+	}
+	return c
+}
 
 // must is for constructors that fail only on bad options.
 func must[T any](v T, err error) T {
@@ -96,9 +106,9 @@ func must[T any](v T, err error) T {
 }
 
 // Encode reads a body to its end and writes its blocks to w. They make a record once Header is put before them.
-func Encode(w io.Writer, r io.Reader) (id mailbox.ContentID, size int64, err error) {
-	e := encoders.Get().(*encoder)
-	defer encoders.Put(e)
+func (c *Codec) Encode(w io.Writer, r io.Reader) (id mailbox.ContentID, size int64, err error) {
+	e := c.encoders.Get().(*encoder)
+	defer c.encoders.Put(e)
 	e.hash.Reset()
 	for i, last := 0, false; !last; i++ {
 		var plain []byte
@@ -113,7 +123,7 @@ func Encode(w io.Writer, r io.Reader) (id mailbox.ContentID, size int64, err err
 			break
 		}
 		e.hash.Write(plain)
-		block := encodeBlock(i, plain)
+		block := c.encodeBlock(i, plain)
 		_, err = w.Write(block)
 		pool.Put(block)
 		if err != nil {
@@ -136,18 +146,18 @@ func fill(buf []byte, r io.Reader) ([]byte, error) {
 }
 
 // encodeBlock returns a buffer from the pool.
-func encodeBlock(i int, plain []byte) []byte {
+func (c *Codec) encodeBlock(i int, plain []byte) []byte {
 	const expansion = 64 // more than zstd adds to a block that it can't shrink
 	block := pool.Get(frameSize + len(plain) + expansion)[:frameSize]
-	z := compressors.Get().(*zstd.Encoder)
+	z := c.compressors.Get().(*zstd.Encoder)
 	block = z.EncodeAll(plain, block)
-	compressors.Put(z)
-	codec := uint32(codecZstd)
+	c.compressors.Put(z)
+	method := uint32(methodZstd)
 	if len(block)-frameSize >= len(plain) {
-		block, codec = append(block[:frameSize], plain...), codecNone
+		block, method = append(block[:frameSize], plain...), methodNone
 	}
-	binary.LittleEndian.PutUint32(block[4:], uint32(len(block)-frameSize)<<8|codec)
-	binary.LittleEndian.PutUint32(block, blockChecksum(i, block))
+	binary.LittleEndian.PutUint32(block[4:], uint32(len(block)-frameSize)<<8|method)
+	seal(i, block)
 	return block
 }
 
@@ -157,17 +167,17 @@ func blockLength(b []byte) int {
 }
 
 // decodeBlock fills plain, whose length is known from the body's size, from a block whose checksum is right.
-func decodeBlock(plain, block []byte) error {
+func (c *Codec) decodeBlock(plain, block []byte) error {
 	payload := block[frameSize:]
 	switch block[4] {
-	case codecNone:
+	case methodNone:
 		if len(payload) == len(plain) {
 			copy(plain, payload)
 			return nil
 		}
-	case codecZstd:
-		z := decompressors.Get().(*zstd.Decoder)
-		defer decompressors.Put(z)
+	case methodZstd:
+		z := c.decompressors.Get().(*zstd.Decoder)
+		defer c.decompressors.Put(z)
 		out, err := z.DecodeAll(payload, plain[:0])
 		if err == nil && len(out) == len(plain) {
 			if &out[0] != &plain[0] {

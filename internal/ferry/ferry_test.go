@@ -1,0 +1,314 @@
+package ferry
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"net"
+	"reflect"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"twinbox.dev/twinbox/internal/backend"
+	"twinbox.dev/twinbox/internal/body"
+	"twinbox.dev/twinbox/internal/body/bodytest"
+	"twinbox.dev/twinbox/internal/lab/wire"
+	"twinbox.dev/twinbox/internal/mailbox"
+	"twinbox.dev/twinbox/internal/peer"
+)
+
+// side is one end of a link.
+type side struct {
+	*bodytest.Store
+	*Ferry
+}
+
+// connect links two stores. If shape is given, the link runs through a wire that it sets up.
+func connect(t testing.TB, a, b *bodytest.Store, shape func(*wire.Wire)) (side, side) {
+	var listeners [2]net.Listener
+	var dial [2]string
+	for i := range listeners {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		bodytest.Must(t, err)
+		listeners[i], dial[1-i] = listener, listener.Addr().String()
+	}
+	if shape != nil {
+		w, err := wire.New(dial[1], dial[0])
+		bodytest.Must(t, err)
+		t.Cleanup(w.Close)
+		shape(w)
+		dial = [2]string{w.Address(wire.A), w.Address(wire.B)}
+	}
+	sides := [2]side{{Store: a}, {Store: b}}
+	var linking sync.WaitGroup
+	for i, name := range []mailbox.Side{mailbox.A, mailbox.B} {
+		connector := peer.Connect(peer.Options{Side: name, Key: "key", Listener: listeners[i], Address: dial[i], Silence: time.Minute})
+		linking.Go(func() {
+			link, err := connector.Next(t.Context())
+			bodytest.Must(t, err)
+			sides[i].Ferry = New(link, sides[i].Store.Store)
+			t.Cleanup(func() { connector.Close(); sides[i].Wait() })
+		})
+	}
+	linking.Wait()
+	return sides[0], sides[1]
+}
+
+func inMemory(t testing.TB, tweaks ...func(*body.Options)) *bodytest.Store {
+	return bodytest.Open(t, vfs.NewMem(), "", tweaks...)
+}
+
+func (s side) deliver(n, size int) (ids []mailbox.ContentID) {
+	for range n {
+		ids = append(ids, s.Deliver(bodytest.Noise(size)))
+	}
+	return ids
+}
+
+// fetch fails the test unless every body arrives.
+func (s side) fetch(t testing.TB, isUrgent bool, ids ...mailbox.ContentID) {
+	pins, err := s.Fetch(t.Context(), ids, isUrgent)
+	if err != nil {
+		t.Error(err)
+	}
+	for i, pin := range pins {
+		if pin == nil || pin.Content() != ids[i] || s.Get(ids[i]) != nil {
+			t.Errorf("%v did not arrive", ids[i])
+		}
+		pin.Release()
+	}
+}
+
+func (s side) sent() int {
+	sent, _ := s.link.Bytes()
+	return int(sent)
+}
+
+func waitFor(t *testing.T, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("timed out")
+		}
+	}
+}
+
+// gate holds up one kind of operation on segments, while it has a quota of them to hold.
+type gate struct {
+	quota, held atomic.Int32
+	open        func()
+}
+
+func (g *gate) on(t *testing.T, kind errorfs.OpKind) func(*body.Options) {
+	ctx, cancel := context.WithCancel(t.Context())
+	g.open = cancel
+	return func(o *body.Options) {
+		o.FS = errorfs.Wrap(o.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == kind && strings.HasSuffix(op.Path, ".seg") && g.quota.Add(-1) >= 0 {
+				g.held.Add(1)
+				<-ctx.Done()
+			}
+			return nil
+		}))
+	}
+}
+
+func TestBodiesOfAnySizeCrossOnceHoweverManyWantThem(t *testing.T) {
+	a, b := connect(t, inMemory(t), inMemory(t), nil)
+	var ids []mailbox.ContentID
+	total := 0
+	for _, size := range []int{0, 1, 100_000, 1 << 20, body.Small, 3 << 20} {
+		ids, total = append(ids, a.deliver(1, size)...), total+size
+	}
+	var fetches sync.WaitGroup
+	for i := range 8 {
+		fetches.Go(func() { b.fetch(t, i%2 == 0, append(ids[:len(ids):len(ids)], ids[2])...) })
+	}
+	fetches.Wait()
+	if a.sent() > total+90_000 {
+		t.Errorf("%d bytes crossed for %d", a.sent(), total)
+	}
+}
+
+func TestMoreIDsThanAWindowCross(t *testing.T) {
+	a, b := connect(t, inMemory(t), inMemory(t), nil)
+	b.fetch(t, false, a.deliver(maxIDs+100, 16)...)
+	absent := make([]mailbox.ContentID, 2*maxWanted)
+	for i := range absent {
+		absent[i][0], absent[i][1] = byte(i), byte(i>>8)
+	}
+	_, err := b.Fetch(t.Context(), absent, false)
+	bodytest.Must(t, err)
+}
+
+func TestAWantThatCrossesAPushDoesNotDoubleIt(t *testing.T) {
+	a, b := connect(t, inMemory(t), inMemory(t), func(w *wire.Wire) { w.SetDelay(5 * time.Millisecond) })
+	const senders, each, size = 10, 10, 50_000
+	var deliveries sync.WaitGroup
+	for i := range senders {
+		deliveries.Go(func() {
+			for range each {
+				pin, err := a.Put(t.Context(), bytes.NewReader(bodytest.Noise(size)), a.Push)
+				bodytest.Must(t, err)
+				b.fetch(t, i%2 == 0, pin.Content())
+			}
+		})
+	}
+	deliveries.Wait()
+	if a.sent() > senders*each*size*102/100 {
+		t.Errorf("%d bytes crossed for %d", a.sent(), senders*each*size)
+	}
+}
+
+func TestPushesThatAreDroppedArePulled(t *testing.T) {
+	var network *wire.Wire
+	a, b := connect(t, inMemory(t), inMemory(t), func(w *wire.Wire) { network = w })
+	network.SilenceFrom(wire.B)
+	var ids []mailbox.ContentID
+	for range pushWindow/cost(nil) + 50 {
+		id := bodytest.ID(bodytest.Noise(16))
+		ids = append(ids, id)
+		a.Push(id, nil) // not its record, so the peer stores nothing
+	}
+	if n := len(a.sender.pushes); n == len(ids) {
+		t.Errorf("all %d pushes were queued for a silent peer", n)
+	}
+	dropped, err := a.Put(t.Context(), bytes.NewReader(bodytest.Noise(100)), a.Push)
+	bodytest.Must(t, err)
+	network.Heal()
+	b.fetch(t, true, dropped.Content())
+	if pins, err := b.Fetch(t.Context(), ids[:1], true); err != nil || pins[0] != nil {
+		t.Errorf("a bad push gave %v, %v", pins, err)
+	}
+}
+
+func TestWhatThePeerLacksIsNilAndDamageHereIsRepaired(t *testing.T) {
+	a, b := connect(t, inMemory(t), inMemory(t), nil)
+	ids := []mailbox.ContentID{bodytest.ID([]byte("nowhere"))}
+	for _, size := range []int{1000, 3 << 20} {
+		data := bodytest.Noise(size)
+		ids = append(ids, a.Deliver(data))
+		a.Flip(data[size-20:])
+	}
+	pins, err := b.Fetch(t.Context(), ids, false)
+	if err != nil || !reflect.DeepEqual(pins, make([]*body.Pin, len(ids))) {
+		t.Errorf("got %v, %v", pins, err)
+	}
+
+	data := bodytest.Noise(1000)
+	id := a.Deliver(data)
+	b.Deliver(data)
+	b.Flip(data[:20])
+	if b.Get(id) == nil {
+		t.Error("damage was served")
+	}
+	b.fetch(t, true, id)
+}
+
+func TestUrgentBodiesOvertakeABacklog(t *testing.T) {
+	var reads gate
+	a, b := connect(t, inMemory(t, reads.on(t, errorfs.OpFileReadAt)), inMemory(t), nil)
+	backlog, other := a.deliver(3*readers, 100), a.deliver(1, 3<<20)
+	reads.quota.Store(readers)
+	var bulk sync.WaitGroup
+	bulk.Go(func() { b.fetch(t, false, backlog...) })
+	waitFor(t, func() bool { return reads.held.Load() == readers })
+	b.fetch(t, true, backlog[len(backlog)-1], other[0])
+	reads.open()
+	bulk.Wait()
+}
+
+func TestLiveMailPassesBulkThatWaitsForTheDisk(t *testing.T) {
+	var syncs gate
+	a, b := connect(t, inMemory(t), inMemory(t, syncs.on(t, errorfs.OpFileSyncData)), nil)
+	backlog := a.deliver(3, 1000)
+	syncs.quota.Store(1)
+	var bulk sync.WaitGroup
+	bulk.Go(func() { b.fetch(t, false, backlog...) })
+	waitFor(t, func() bool { return syncs.held.Load() == 1 })
+	b.fetch(t, true, a.deliver(1, 1000)...)
+	syncs.open()
+	bulk.Wait()
+}
+
+func TestASmallBodyPassesAHugeOne(t *testing.T) {
+	var reads gate
+	a, b := connect(t, inMemory(t, reads.on(t, errorfs.OpFileReadAt)), inMemory(t), nil)
+	huge, small := a.deliver(1, 3<<20), a.deliver(1, 100)
+	reads.quota.Store(1)
+	var slow sync.WaitGroup
+	slow.Go(func() { b.fetch(t, true, huge...) })
+	waitFor(t, func() bool { return reads.held.Load() == 1 })
+	b.fetch(t, true, small...)
+	reads.open()
+	slow.Wait()
+}
+
+func TestAFetchEndsWithItsContextOrTheLinkAndHoldsNothing(t *testing.T) {
+	var network *wire.Wire
+	a, b := connect(t, inMemory(t), inMemory(t), func(w *wire.Wire) { network = w })
+	here := b.deliver(1, 100)
+	ids := append(here, a.deliver(2, 100)...)
+	network.Silence()
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
+	defer cancel()
+	if _, err := b.Fetch(ctx, ids, false); !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("got %v", err)
+	}
+	time.AfterFunc(10*time.Millisecond, func() { b.link.Close(nil) })
+	for range 2 {
+		if _, err := b.Fetch(t.Context(), ids, true); !errors.Is(err, peer.ErrClosed) {
+			t.Errorf("got %v", err)
+		}
+	}
+	b.Delete(pebble.Sync, here...)
+	waitFor(t, func() bool { return b.Stats().Bytes == 0 })
+}
+
+func TestAFullDiskFailsAFetchButStillServes(t *testing.T) {
+	a, b := connect(t, inMemory(t), inMemory(t, func(o *body.Options) { o.Budget = 1 }), nil)
+	a.fetch(t, true, b.deliver(1, 100)...)
+	if _, err := b.Fetch(t.Context(), a.deliver(1, 100), true); !errors.Is(err, backend.ErrDiskFull) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAPeerThatBreaksTheRulesLosesTheLink(t *testing.T) {
+	var parts []frame
+	for i := range maxLarge + 1 {
+		parts = append(parts, frame{kind: kindPart, ids: []mailbox.ContentID{{byte(i)}}})
+	}
+	for _, frames := range [][]frame{{{kind: kinds}}, {{kind: kindWant, count: 1}}, {{kind: kindTaken, count: 1}}, parts} {
+		a, b := connect(t, inMemory(t), inMemory(t), nil)
+		for _, fr := range frames {
+			a.tell(fr)
+		}
+		if <-b.link.Done(); !strings.Contains(b.link.Err().Error(), "bodies") {
+			t.Errorf("the link ended with %v", b.link.Err())
+		}
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	for k := range kinds {
+		head := frame{kind: k, lane: bulk, count: 300, ids: []mailbox.ContentID{{1}}}.head()
+		f.Add(head)
+		f.Add(append(head, "data"...))
+	}
+	f.Fuzz(func(t *testing.T, raw []byte) {
+		fr, err := decode(raw)
+		if err != nil {
+			return
+		}
+		if again, err := decode(append(fr.head(), fr.data...)); err != nil || !reflect.DeepEqual(again, fr) {
+			t.Errorf("%+v came back as %+v, %v", fr, again, err)
+		}
+	})
+}

@@ -1,0 +1,39 @@
+package ferry
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// The path is one queue in front of a 1 Gbit/s line, and its round trip changes under the sender.
+func TestWindowFillsALineWithoutADeepQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const rate, size = 125e6, 100_000
+		var roundTrip time.Duration
+		var lineFree time.Time
+		var taken atomic.Int64
+		var w *window
+		w = newWindow(func() { time.AfterFunc(max(0, time.Until(lineFree))+roundTrip, w.pong) })
+		send := func(period time.Duration) (use float64, deepest time.Duration) {
+			before := taken.Load()
+			for start := time.Now(); time.Since(start) < period; {
+				if err := w.admit(t.Context(), size); err != nil {
+					t.Fatal(err)
+				}
+				queue := max(0, time.Until(lineFree))
+				deepest, lineFree = max(deepest, queue), time.Now().Add(queue+size*time.Second/rate)
+				time.AfterFunc(time.Until(lineFree)+roundTrip, func() { _ = w.acknowledge(taken.Add(size)) })
+			}
+			return float64(taken.Load()-before) / period.Seconds() / rate, deepest
+		}
+		for _, roundTrip = range []time.Duration{80 * time.Millisecond, time.Millisecond, 80 * time.Millisecond} {
+			send(probeEvery + time.Second)
+			if use, deepest := send(2 * probeEvery); use < 0.95 || deepest > 25*time.Millisecond {
+				t.Errorf("at %v: the line was %.2f full, with a queue of up to %v", roundTrip, use, deepest)
+			}
+		}
+		time.Sleep(time.Second)
+	})
+}
