@@ -2,6 +2,8 @@ package command
 
 import (
 	"errors"
+	"os"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -79,6 +81,17 @@ func TestGrammar(t *testing.T) {
 func FuzzParse(f *testing.F) {
 	for _, text := range append(valid(), invalid()...) {
 		f.Add("a " + text + "\r\n")
+	}
+	corpus, err := os.ReadFile("testdata/corpus.txt") // what earlier runs found, as a Go string on each line
+	if err != nil {
+		f.Fatal(err)
+	}
+	for line := range strings.Lines(string(corpus)) {
+		input, err := strconv.Unquote(strings.TrimSpace(line))
+		if err != nil {
+			f.Fatal(err)
+		}
+		f.Add(input)
 	}
 	f.Fuzz(func(t *testing.T, input string) {
 		r := newReader(input)
