@@ -14,12 +14,13 @@ import (
 )
 
 const (
-	workersPerSide = 3  // of each kind: MTAs and users
-	fullFolder     = 40 // users delete more above this, so that a long run's views stay small
-	recentMail     = 8  // most changes are to the newest mail, so that they collide
-	maxRepeats     = 32 // how far back an MTA goes when it sends mail again
-	maxDawdle      = 1500 * time.Millisecond
-	scratchLife    = 5 * time.Second // how long a scratch folder's name stays in fashion
+	mtasPerSide  = 2
+	usersPerSide = 5
+	fullFolder   = 40 // users clear out what is above this, so that a long run's views stay small
+	recentMail   = 8  // most changes are to the newest mail, so that they collide
+	maxRepeats   = 32 // how far back an MTA goes when it sends mail again
+	maxDawdle    = 1500 * time.Millisecond
+	scratchLife  = 5 * time.Second // how long a scratch folder's name stays in fashion
 )
 
 // Traffic describes a Load.
@@ -61,8 +62,10 @@ func (c *Clients) StartLoad(ctx context.Context, accounts []string, traffic Traf
 	}
 	// Workers keep to a side, so that one which hangs doesn't starve the other of traffic.
 	for _, side := range history.Sides() {
-		for range workersPerSide {
+		for range mtasPerSide {
 			start(l.mta(ctx, side))
+		}
+		for range usersPerSide {
 			start(func(r *rand.Rand) { l.user(ctx, r, side) })
 		}
 	}
@@ -145,8 +148,13 @@ func (l *Load) user(ctx context.Context, r *rand.Rand, side history.Side) {
 		if _, err := s.Look(pick(r, folders)); err != nil {
 			return err
 		}
-		for range 1 + r.IntN(4) + len(s.view.Entries)/fullFolder*4 {
+		for range 1 + r.IntN(4) {
 			if err := l.change(ctx, r, s, pick(r, folders[2:])); outcome(err) == history.Unknown {
+				return err
+			}
+		}
+		for ctx.Err() == nil && len(s.view.Entries) > fullFolder {
+			if err := s.Remove(pick(r, s.view.Entries[:fullFolder/2])); err != nil {
 				return err
 			}
 		}
@@ -175,11 +183,8 @@ func (l *Load) change(ctx context.Context, r *rand.Rand, s *Session, elsewhere s
 	if r.IntN(3) == 0 {
 		entry = pick(r, entries)
 	}
-	if len(entries) > fullFolder && r.IntN(3) > 0 {
-		entry, dice = pick(r, entries[:len(entries)/2]), 1
-	}
 	switch {
-	case dice <= 3:
+	case dice <= 2:
 		if err := s.Store(entry, deleted, true); err != nil {
 			return err
 		}
