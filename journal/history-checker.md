@@ -1,0 +1,53 @@
+# Checking a record of clients against the promises
+
+## The problem
+The failure that matters is one lost, doubled or wrongly numbered message among thousands, and it may show for a moment
+only. Comparing the two sides at the end misses most of that: they can agree on a wrong answer. So `twinlab chaos` records
+every request with its start, end and outcome, and `internal/lab/history` judges every view that any client got.
+It was written from the brief and the design, without reading the server. [docs/promises.md](../docs/promises.md) is its specification.
+
+## Choices
+These were reasoned, not measured.
+
+- **Not a linearizability checker.** Apart, the pair is rightly not linearizable, and the promises about numbers concern all
+  that was ever shown, not a current state. Instead each request gets, for each side, the earliest and the latest time
+  at which that side can have known of it. A view must show what had to be known, and may show what could be. Flags and folders are registers
+  over those intervals. No search is needed, and each violation names its two events.
+- **The record itself proves when the sides are linked.** Asking the server would trust what is being tested, and a fixed
+  grace after each fault is either unsound or blunt. Lanes give a proof for nothing: two sides that are alone never show
+  one UID, so a new message under one UID on both means that a verdict has crossed.
+- **A slow reply counts as a break, unless `--timing` is given.** A starved server really does lose its lease, and then
+  rightly promotes. `make test` must pass on a loaded machine; long runs use `--timing`, where nothing is excused.
+- **An OK is not enough to say that a change happened.** STORE, EXPUNGE and MOVE all say OK about a UID that another session
+  has just taken away. The clients enable QRESYNC and ask for evidence (the FETCH, the VANISHED, the COPYUID); without it the outcome is `unclear`.
+- **Accounts differ**, as uniform load excuses too much. Some are read on one side only, so must never be renumbered. Some never rename a folder,
+  so that a DELETE's reach is exact, and some never delete one.
+
+## Is the checker right?
+- *Sharp:* `TestTales` has a record that breaks each promise, beside the nearest one that is allowed.
+- *Sound:* one Dovecot server under both names is a perfect pair that we didn't write. Two 40 s runs, of 37,000 events each, raised no
+  alarm. A short one is in `make test`.
+
+## A Dovecot 2.3 pair
+`twinlab chaos --rival dovecot --no-repeats --faults reset,kill --duration 30s --timing --seed N`, with 6, 6 and 9 faults and
+about 2,700 deliveries a run. (The load then had three MTAs and three users a side; it now has two and five.) The figures count messages or numbers, not sightings.
+
+| broken for | seed 1 | seed 2 | seed 3 |
+| --- | --- | --- | --- |
+| `same-message`: one UID, two messages | 319 | 279 | 368 |
+| `ascending` | 46 | 104 | 154 |
+| `renumbering` | 182 | 135 | 190 |
+| `caches`, of 9 | 3 | 3 | 3 |
+| `kept` | 2 | 3 | 2 |
+| `once`; `copies` | 1; 3 | 1; 2 | 8; 3 |
+| `deleted` | 49 | 73 | 37 |
+| `flags`; `moves` | 5; 2 | 3; 0 | 6; 3 |
+| `visible` | 112 | 171 | 96 |
+| `validity` | 0 | 0 | 1 |
+| `identical`, of 6 accounts | 6 | 4 | 2 |
+| `bytes`, `no-bounce`, `available`, `prompt` | 0 | 0 | 0 |
+
+To be fair to it: Dovecot replicates in the background and doesn't promise `visible`, so `deleted` and `ascending` count mere lag too. The
+differences that we looked at under `identical` were in modseqs, which it doesn't promise to share. All seven lost messages had been put in
+a scratch folder, of those that the load creates, renames and deletes on both sides. Its longest wait was 26 ms; ours is a lease.
+The first row needs no excuse and no fault: it happens while the link is up. With repeats left on, about 200 deliveries were doubled in a 15 s run.
