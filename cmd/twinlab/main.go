@@ -9,13 +9,16 @@ import (
 	"syscall"
 
 	"github.com/alecthomas/kong"
+
+	"twinbox.dev/twinbox/internal/lab/bench"
 )
 
 // commands lists the subcommands. Each has a Run method, which may take a context.Context.
 type commands struct {
-	Chaos chaosCommand `cmd:"" help:"Run a pair under load and faults, and check what its clients saw against each promise."`
-	Drive driveCommand `cmd:"" help:"Put the load of chaos on a pair that is already running, and record it for check."`
-	Check checkCommand `cmd:"" help:"Check records against each promise."`
+	Bench bench.Command `cmd:"" help:"Measure a pair, and check every answer."`
+	Chaos chaosCommand  `cmd:"" help:"Run a pair under load and faults, and check what its clients saw against each promise."`
+	Drive driveCommand  `cmd:"" help:"Put the load of chaos on a pair that is already running, and record it for check."`
+	Check checkCommand  `cmd:"" help:"Check records against each promise."`
 }
 
 func main() {

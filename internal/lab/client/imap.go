@@ -25,6 +25,8 @@ type Result struct {
 	Done     Response
 }
 
+func (r *Result) keep(untagged Response) { r.Untagged = append(r.Untagged, untagged) }
+
 // A Refusal is a command's NO or BAD.
 type Refusal struct{ Response }
 
@@ -68,9 +70,16 @@ func (c *IMAP) Send(format string, args ...any) {
 // Wait writes what is queued, and reads to the end of the oldest unanswered
 // command. Even with an error, the Result has what came before it.
 func (c *IMAP) Wait() (Result, error) {
-	result, err := c.readTo("t" + strconv.Itoa(c.answered+1))
-	c.answered++
+	var result Result
+	var err error
+	result.Done, err = c.WaitEach(result.keep)
 	return result, err
+}
+
+// WaitEach is Wait for an answer too large to keep: each untagged response goes to visit.
+func (c *IMAP) WaitEach(visit func(Response)) (Response, error) {
+	c.answered++
+	return c.readTo("t"+strconv.Itoa(c.answered), visit)
 }
 
 // Do is Send and Wait.
@@ -94,8 +103,9 @@ func (c *IMAP) Append(folder, flags string, message []byte) (Result, error) {
 // agreed. Read on with Next, and end with Done.
 func (c *IMAP) Idle() (Result, error) {
 	c.Send("IDLE")
-	result, err := c.readTo("+")
-	if err != nil {
+	var result Result
+	var err error
+	if result.Done, err = c.readTo("+", result.keep); err != nil {
 		c.answered++
 	}
 	return result, err
@@ -122,30 +132,26 @@ func (c *IMAP) Done() (Result, error) {
 
 // readTo writes what is queued and reads up to the next response that isn't
 // untagged, which must be a refusal or have the given tag.
-func (c *IMAP) readTo(tag string) (Result, error) {
-	var result Result
+func (c *IMAP) readTo(tag string, visit func(Response)) (Response, error) {
 	if len(c.out) > 0 {
 		if err := c.write(c.out); err != nil {
-			return result, err
+			return Response{}, err
 		}
 		c.out = c.out[:0]
 	}
 	for {
 		r, err := c.read()
-		if err != nil {
-			return result, err
-		}
-		if r.Tag == "*" {
-			result.Untagged = append(result.Untagged, r)
-			continue
-		}
-		result.Done = r
 		switch {
+		case err != nil:
+			return Response{}, err
+		case r.Tag == "*":
+			visit(r)
 		case r.Kind == "NO" || r.Kind == "BAD":
-			return result, Refusal{r}
+			return r, Refusal{r}
 		case r.Tag != tag:
-			return result, fmt.Errorf("waiting for %s, but the server sent %s %s %s", tag, r.Tag, r.Kind, r.Text)
+			return r, fmt.Errorf("waiting for %s, but the server sent %s %s %s", tag, r.Tag, r.Kind, r.Text)
+		default:
+			return r, nil
 		}
-		return result, nil
 	}
 }

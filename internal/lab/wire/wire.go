@@ -46,10 +46,15 @@ type Wire struct {
 
 // New returns a healthy wire between the sides that listen at a and b.
 func New(a, b string) (*Wire, error) {
+	return NewAt([2]string{"127.0.0.1:0", "127.0.0.1:0"}, a, b)
+}
+
+// NewAt is New for servers that are configured already: each dials its element of dialled.
+func NewAt(dialled [2]string, a, b string) (*Wire, error) {
 	w := &Wire{}
 	w.Heal()
 	for side, target := range [...]string{A: b, B: a} {
-		l, err := net.Listen("tcp", "127.0.0.1:0")
+		l, err := net.Listen("tcp", dialled[side])
 		if err != nil {
 			w.Close()
 			return nil, err

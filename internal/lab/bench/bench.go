@@ -1,0 +1,146 @@
+// Package bench is `twinlab bench`: the benchmarks, each of which checks every
+// answer. journal/benchmark-clock.md says how they know when a pair has caught up.
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"time"
+
+	"github.com/alecthomas/kong"
+)
+
+// Command is the command line of `twinlab bench`.
+type Command struct {
+	Options
+
+	Steady   steady   `cmd:"" help:"Deliver to a linked pair, flat out or at a fixed rate."`
+	Catchup  catchup  `cmd:"" help:"Time the catch-up after an outage, under live load."`
+	Hot      hot      `cmd:"" help:"Deliver to one folder on both sides, and count what is renumbered."`
+	Churn    churn    `cmd:"" help:"Run a compressed month of deliveries and deletions, and watch the disk."`
+	Sessions sessions `cmd:"" help:"Measure the memory of an idle TLS session."`
+}
+
+// Options are the flags that all benchmarks share.
+type Options struct {
+	Server      string        `placeholder:"PATH" help:"The twinbox program. By default the one beside twinlab, or else one built from this source tree."`
+	Rival       string        `enum:",dovecot" default:"" placeholder:"dovecot" help:"Run the same again on a Dovecot 2.3 pair. Its wrong answers are reported, and don't fail the run."`
+	RivalOnly   bool          `help:"Run on a Dovecot pair instead of Twinbox."`
+	Dir         string        `type:"existingdir" help:"Where to put the servers' data, which is deleted afterwards. By default the temporary folder."`
+	Config      string        `placeholder:"TOML" help:"More configuration for both Twinbox servers."`
+	Seed        uint64        `help:"Repeat an earlier run's mail. By default it is new each run."`
+	Mean        int           `default:"32768" help:"Mean message size, in bytes."`
+	Connections int           `default:"256" help:"Deliveries, or mailboxes being checked, at once."`
+	RoundTrip   time.Duration `help:"Delay to add to the link, there and back."`
+	LinkMbit    float64       `help:"Cap on each direction of the link, in Mbit/s."`
+	Quiet       time.Duration `default:"200ms" help:"Silence on the link that counts as caught up. It is on the clock; if too short, the run fails."`
+	Patience    time.Duration `default:"60s" help:"How long a server may take to answer, or a linked pair to converge."`
+
+	Running Running `embed:"" group:"Servers that are already running (lists are A,B)"`
+}
+
+// Running names a pair that someone else has started, perhaps on other machines.
+type Running struct {
+	IMAP         []string `name:"imap" placeholder:"ADDR" help:"Their IMAP addresses."`
+	LMTP         []string `name:"lmtp" placeholder:"ADDR" help:"Their LMTP addresses."`
+	Peer         []string `placeholder:"ADDR" help:"Where each listens for its peer."`
+	Wire         []string `placeholder:"ADDR" help:"Where twinlab listens, to carry the link: each side's peer.address."`
+	FirstAccount int      `placeholder:"N" help:"Use accounts from uN@example.test up. They must be empty, with the password \"secret\"."`
+}
+
+// Validate is called by kong.
+func (c *Command) Validate() error {
+	r := c.Running
+	lengths := [...]int{len(r.IMAP), len(r.LMTP), len(r.Peer), len(r.Wire)}
+	if lengths != [...]int{0, 0, 0, 0} && lengths != [...]int{2, 2, 2, 2} {
+		return errors.New("for running servers, give two addresses each to --imap, --lmtp, --peer and --wire")
+	}
+	if c.Connections < 1 || c.Mean < 1 {
+		return errors.New("--connections and --mean must be above zero")
+	}
+	return nil
+}
+
+// A benchmark is one subcommand.
+type benchmark interface {
+	// accounts says how many it uses.
+	accounts() int
+	// run adds its figures to the rig's. The servers have not been started yet.
+	run(ctx context.Context, r *rig) error
+}
+
+// Run runs the chosen benchmark. Progress goes to stderr, and one line of
+// figures to stdout, even if an answer was wrong.
+func (c *Command) Run(ctx context.Context, cli *kong.Context) error {
+	b := cli.Selected().Target.Addr().Interface().(benchmark)
+	o := c.Options
+	if o.Seed == 0 {
+		o.Seed = rand.Uint64N(1 << 48)
+	}
+	// Not private: Dovecot keeps mail as another user.
+	dir, err := os.MkdirTemp(o.Dir, "twinlab")
+	if err == nil {
+		defer os.RemoveAll(dir)
+		err = os.Chmod(dir, 0o755)
+	}
+	if err == nil && o.Server == "" && !o.RivalOnly && o.Running.IMAP == nil {
+		o.Server, err = findServer(ctx, dir)
+	}
+	if err != nil {
+		return err
+	}
+	o.Dir = filepath.Join(dir, "pair")
+
+	ours, err := measure(ctx, b, o, cli.Stderr)
+	if err == nil && o.Rival != "" {
+		o.RivalOnly, o.Running = true, Running{}
+		theirs, err := measure(ctx, b, o, cli.Stderr)
+		if err != nil && !errors.Is(err, errWrong) {
+			fmt.Fprintln(cli.Stdout, ours)
+			return fmt.Errorf("the rival: %w", err)
+		}
+		ours.compare(o.Rival, theirs)
+	}
+	fmt.Fprintf(cli.Stdout, "bench=%s seed=%d %v\n", cli.Selected().Name, o.Seed, ours)
+	return err
+}
+
+// measure runs a benchmark on a new pair.
+func measure(ctx context.Context, b benchmark, o Options, progress io.Writer) (figures, error) {
+	r, err := newRig(o, b.accounts(), progress)
+	if err != nil {
+		return nil, err
+	}
+	defer r.close()
+	err = b.run(ctx, r)
+	if err = errors.Join(err, r.crashes()); err == nil {
+		err = r.wrong
+	}
+	verdict := "ok"
+	if errors.Is(err, errWrong) {
+		verdict = "wrong"
+	} else if err != nil {
+		verdict = "failed"
+	}
+	r.figures.add("result", verdict)
+	return r.figures, err
+}
+
+func findServer(ctx context.Context, dir string) (string, error) {
+	if self, err := os.Executable(); err == nil {
+		if beside, err := exec.LookPath(filepath.Join(filepath.Dir(self), "twinbox")); err == nil {
+			return beside, nil
+		}
+	}
+	program := filepath.Join(dir, "twinbox")
+	if out, err := exec.CommandContext(ctx, "go", "build", "-o", program, "twinbox.dev/twinbox/cmd/twinbox").CombinedOutput(); err != nil {
+		return "", fmt.Errorf("found no twinbox program, and can't build one; name it with --server (%w: %s)", err, out)
+	}
+	return program, nil
+}

@@ -1,0 +1,212 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"twinbox.dev/twinbox/internal/lab/client"
+	"twinbox.dev/twinbox/internal/lab/ledger"
+	"twinbox.dev/twinbox/internal/lab/load"
+	"twinbox.dev/twinbox/internal/lab/mail"
+	"twinbox.dev/twinbox/internal/lab/wire"
+)
+
+// The customer's six-hour outage. The default is a twentieth of it.
+const (
+	fullMailboxes, fullDeepMailboxes, fullMessages = 400_000, 5000, 900_000
+	defaultShrink                                  = 20
+)
+
+type catchup struct {
+	Shape     string  `enum:"wide,deep,split,two" default:"split" help:"wide: side b was down. deep: the same, in few mailboxes. split: a partition, with work and readers on both sides. two: two changes to one large folder."`
+	Full      bool    `help:"The customer's size, 900,000 messages in 400,000 mailboxes (deep: 5,000), which takes 60 GB. By default a twentieth."`
+	Mailboxes int     `help:"Mailboxes that change."`
+	Messages  int     `help:"Messages delivered during the outage: one to each mailbox, and the rest by Zipf's law."`
+	Depth     int     `help:"Small messages that each of them holds beforehand. By default 1 (two: 100,000)."`
+	Unchanged int     `help:"Further mailboxes, with one small message each, that don't change."`
+	Live      float64 `default:"500" help:"Deliveries a second during the catch-up."`
+	Opens     float64 `default:"50" help:"Changed mailboxes opened a second during the catch-up."`
+}
+
+// AfterApply is called by kong, and fills in the sizes that depend on the shape.
+func (c *catchup) AfterApply() error {
+	mailboxes, messages, depth := fullMailboxes, fullMessages, 1
+	if c.Shape == "deep" {
+		mailboxes = fullDeepMailboxes
+	}
+	if !c.Full {
+		mailboxes, messages = mailboxes/defaultShrink, messages/defaultShrink
+	}
+	if c.Shape == "two" {
+		mailboxes, depth = 1, 100_000
+	} else if c.Shape != "deep" && c.Mailboxes > 0 {
+		messages = c.Mailboxes * fullMessages / fullMailboxes
+	}
+	c.Mailboxes, c.Messages, c.Depth = cmp.Or(c.Mailboxes, mailboxes), cmp.Or(c.Messages, messages), cmp.Or(c.Depth, depth)
+	if c.Messages < c.Mailboxes {
+		return errors.New("--messages must be at least --mailboxes")
+	}
+	return nil
+}
+
+func (c *catchup) accounts() int { return c.Mailboxes + c.Unchanged + probeAccounts }
+
+func (c *catchup) depth(account int) int {
+	switch {
+	case account >= c.Mailboxes:
+		return 1
+	case c.Shape == "split" && isEdited(account):
+		return max(c.Depth, editedMessages)
+	}
+	return c.Depth
+}
+
+func (c *catchup) run(ctx context.Context, r *rig) error {
+	r.figures.add("shape", c.Shape)
+	if err := r.furnish(ctx, c.depth); err != nil {
+		return err
+	}
+	if c.Shape == "two" {
+		return twoChanges(ctx, r)
+	}
+	outage, err := c.diverge(ctx, r)
+	if err != nil {
+		return err
+	}
+	r.say("%d messages in %d mailboxes are waiting; dropping the page cache", c.Messages, c.Mailboxes)
+	if err := r.dropCache(); err != nil {
+		return err
+	}
+
+	l := newLive(r, c.Mailboxes)
+	o := &opener{live: l, mailboxes: c.Mailboxes, backlog: r.ledger.Latest(), bothSides: c.Shape == "split"}
+	all, running := errgroup.WithContext(ctx)
+	stop, cancel := context.WithCancel(running)
+	defer cancel()
+	r.say("the clock starts")
+	began := r.mark()
+	outage.link = began.link
+	var lastUsed time.Time
+	var end mark
+	all.Go(func() error { return r.repair(running) })
+	all.Go(func() error { return l.run(running, stop, c.Live) })
+	all.Go(func() error { return o.run(stop, began, c.Opens) })
+	all.Go(func() (err error) {
+		lastUsed, err = r.awaitQuiet(running, outage, l)
+		if cancel(); err == nil {
+			end = r.stopClock()
+		}
+		return err
+	})
+	if err := all.Wait(); err != nil {
+		return err
+	}
+
+	took := end.at.Sub(began.at)
+	r.figures.add("mailboxes", c.Mailboxes)
+	r.figures.add("messages", c.Messages)
+	r.figures.add("backlog_mib", float64(began.bytes-outage.bytes)/mebibyte)
+	r.figures.add("catchup_s", took.Seconds())
+	r.figures.add("first_byte_s", o.linked.Sub(began.at).Seconds())
+	r.figures.add("last_byte_s", lastUsed.Sub(began.at).Seconds())
+	r.figures.add("live_held_s", l.heldFor.Seconds())
+	l.addFigures()
+	r.figures.addLatencies("open", &o.took)
+	r.figures.add("open_stale", o.stale.Load())
+	r.addCosts(began, end, end.delivered-outage.delivered)
+	// The backlog is stored once more, and live mail twice.
+	if err := r.addDiskRate(began.bytes-outage.bytes+2*(end.bytes-began.bytes), took); err != nil {
+		return err
+	}
+	return r.prove(ctx)
+}
+
+// diverge makes the outage and its backlog, and returns the mark where they began.
+func (c *catchup) diverge(ctx context.Context, r *rig) (mark, error) {
+	recipients, zipf := make([]int, c.Messages), mail.NewZipf(c.Mailboxes)
+	for i := range recipients {
+		if recipients[i] = i; i >= c.Mailboxes {
+			recipients[i] = r.roll(zipf.Pick)
+		}
+	}
+	r.shuffle(recipients)
+	if c.Shape == "split" {
+		return c.split(ctx, r, recipients)
+	}
+	r.takeDown()
+	outage := r.mark()
+	return outage, r.fill(ctx, "delivering while side b is down", recipients, func(int) wire.Side { return wire.A }, ledger.Normal)
+}
+
+// An opener opens mailboxes that were in the backlog, and times each from
+// connecting until it shows all of that backlog. From outside there is no
+// telling which ones have crossed already, so about half will have.
+type opener struct {
+	live      *live
+	mailboxes int
+	backlog   mail.Token // its last message
+	bothSides bool       // have something to learn, not only b
+
+	linked time.Time
+	took   load.Latencies
+	stale  atomic.Int64 // opens that had to be repeated
+}
+
+// run begins when mail starts to cross: until then a side is rightly alone.
+func (o *opener) run(stop context.Context, began mark, rate float64) error {
+	const handshakeBytes = 16 << 10
+	r := o.live.rig
+	for r.wire.Bytes() < began.linkBytes()+handshakeBytes && load.Sleep(stop, tick) == nil {
+	}
+	o.linked = time.Now()
+	return load.Pace(stop, rate, func(due time.Time) error {
+		if o.live.held.Load() {
+			return nil
+		}
+		side, account, tries := wire.B, r.intN(o.mailboxes), 0
+		if o.bothSides {
+			side = wire.Side(r.intN(2))
+		}
+		err := eventually(stop, 10*r.Patience, func() error {
+			if tries++; tries == 2 {
+				o.stale.Add(1)
+			}
+			return r.session(side, account, func(c *client.IMAP) error { return o.look(c, account) })
+		})
+		o.took.Add(due, time.Since(due))
+		if stop.Err() != nil {
+			return nil // the servers may have been killed under it
+		}
+		return err
+	})
+}
+
+// look opens the inbox, and lists the part of it where the backlog should be.
+func (o *opener) look(c *client.IMAP, account int) error {
+	opened, err := do(c, "EXAMINE INBOX")
+	if _, refused := errors.AsType[client.Refusal](err); refused {
+		return fmt.Errorf("%w: %w", ledger.ErrBehind, err)
+	} else if err != nil {
+		return err
+	}
+	// Only old mail is small.
+	recent := slices.DeleteFunc(o.live.rig.ledger.Entries(account), func(e ledger.Entry) bool { return ledger.SizeOf(e.Token) == ledger.Small })
+	listed, err := do(c, fmt.Sprintf("FETCH %d:* %s", max(1, int(opened.Folder().Messages)-len(recent)+1), tokenItem))
+	if err != nil {
+		return fmt.Errorf("%w: %w", ledger.ErrBehind, err) // a promotion may have expunged them
+	}
+	uids := uidsOf(listed)
+	for _, e := range recent {
+		if e.Token <= o.backlog && uids[e.Token] == 0 {
+			return fmt.Errorf("%w: message %d is missing", ledger.ErrBehind, e.Token)
+		}
+	}
+	return nil
+}

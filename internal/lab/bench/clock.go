@@ -1,0 +1,162 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"twinbox.dev/twinbox/internal/lab/load"
+)
+
+// Asking a pair whether it has caught up changes the answer: opening a mailbox
+// pulls it to the front. So the clock is stopped by a guess, made from the
+// link's byte counters, and the guess is then proved with the sides apart. A
+// late guess costs the server time, and an early one fails the run.
+
+const (
+	glance = 40 * time.Millisecond // how often the link's rate is judged
+	tick   = 2 * time.Millisecond
+
+	// calmBytes is what may cross in a glance, beyond the live mail, on a link that seems done.
+	calmBytes = 64 << 10
+	// drainBytes is more than the live mail under way can account for.
+	drainBytes = 4 << 20
+	// chatterBytes leaves room for heartbeats on a silent link.
+	chatterBytes = 2 << 10
+
+	// No compression gets the lab's mail below a share of its size: base64 of
+	// random bytes, in large mail, and text, in small.
+	leastShareLarge, leastShareSmall = 0.5, 0.2
+	largeMean                        = 24 << 10
+	// stallLimit is how long to wait for mail that hasn't crossed yet. It
+	// covers a start, redialling and a lease.
+	stallLimit = 10 * time.Second
+)
+
+// awaitQuiet waits until all mail since a mark seems to have crossed: enough
+// bytes have, and the link falls silent when the live load, if any, is held
+// back. It returns with the load held, and says when the link was last in use.
+func (r *rig) awaitQuiet(ctx context.Context, since mark, l *live) (time.Time, error) {
+	crossed := func() int64 { return r.wire.Bytes() - since.linkBytes() }
+	owed := func() int64 { return r.deliveredBytes.Load() - since.bytes }
+	defer r.report(func() string {
+		return fmt.Sprintf("replicating: %d MiB have crossed, for %d MiB of mail", crossed()/mebibyte, owed()/mebibyte)
+	})()
+	for busy := time.Now(); ; {
+		crossedBefore, owedBefore := crossed(), owed()
+		if err := errors.Join(load.Sleep(ctx, glance), r.crashes()); err != nil {
+			return time.Time{}, err
+		}
+		if crossed()-crossedBefore > calmBytes+(owed()-owedBefore)*3/2 {
+			busy = time.Now()
+			continue
+		}
+		share := leastShareSmall
+		if owed() >= largeMean*(r.delivered.Load()-since.delivered) {
+			share = leastShareLarge
+		}
+		// One calm glance can be chance.
+		if calm := time.Since(busy); calm < 2*glance || calm < stallLimit && float64(crossed()) < share*float64(owed()) {
+			continue
+		}
+		if lastUsed, ok := r.fallsSilent(ctx, l); ok {
+			return lastUsed, nil
+		}
+		if time.Since(busy) > 5*r.Patience {
+			return time.Time{}, errors.New("the link is neither busy nor silent, so the lab can't tell whether the pair has caught up")
+		}
+	}
+}
+
+// fallsSilent holds the live load back, and lets it go again unless the link falls silent.
+func (r *rig) fallsSilent(ctx context.Context, l *live) (lastUsed time.Time, ok bool) {
+	bytes := r.wire.Bytes()
+	if l != nil {
+		began := time.Now()
+		l.held.Store(true)
+		defer func() {
+			if !ok {
+				l.held.Store(false)
+				l.heldFor += time.Since(began)
+				// Leave the load on for most of the time, however often this fails.
+				time.Sleep(min(3*time.Since(began), 250*time.Millisecond))
+			}
+		}()
+		for l.underWay.Load() > 0 {
+			if load.Sleep(ctx, tick) != nil || r.wire.Bytes()-bytes > drainBytes {
+				return lastUsed, false
+			}
+		}
+	}
+	drained := time.Now()
+	bytes, lastUsed = r.wire.Bytes(), drained
+	for time.Since(lastUsed) < r.Quiet+r.RoundTrip {
+		time.Sleep(tick)
+		if now := r.wire.Bytes(); now-bytes > chatterBytes {
+			if bytes, lastUsed = now, time.Now(); lastUsed.Sub(drained) > glance+2*r.RoundTrip {
+				return lastUsed, false
+			}
+		}
+	}
+	return lastUsed, true
+}
+
+// stopClock parts the sides for good, and kills both, so that nothing that is
+// only in memory can count.
+func (r *rig) stopClock() mark {
+	r.wire.Cut()
+	stopped := time.Now()
+	end := r.mark()
+	end.at = stopped
+	for _, s := range r.servers() {
+		s.Kill()
+	}
+	r.sender.HangUp()
+	return end
+}
+
+// prove shows that the pair had caught up when the clock stopped: each side,
+// alone, has every message, and under the same UID as the other.
+func (r *rig) prove(ctx context.Context) error {
+	r.say("the clock has stopped; checking each side alone")
+	if err := r.start(ctx); err != nil {
+		return err
+	}
+	var mu sync.Mutex
+	var wrong []error
+	began := time.Now()
+	err := r.each(ctx, "checking every mailbox on both sides", r.ledger.Accounts(), func(_ context.Context, account int) error {
+		err := r.check(account)
+		if !errors.Is(err, errWrong) {
+			return err
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		wrong = append(wrong, err)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	r.figures.add("check_s", time.Since(began).Seconds())
+	r.figures.add("wrong_mailboxes", len(wrong))
+	if len(wrong) == 0 {
+		return nil
+	}
+	return r.note(fmt.Errorf("%w\n(the link had been silent for %v; if the servers can stall that long, raise --quiet)",
+		errors.Join(wrong[:min(len(wrong), 5)]...), r.Quiet))
+}
+
+// note keeps a wrong answer for the end of the run, and returns any other error.
+func (r *rig) note(err error) error {
+	if !errors.Is(err, errWrong) {
+		return err
+	}
+	r.say("%v", err)
+	if r.wrong == nil {
+		r.wrong = err
+	}
+	return nil
+}

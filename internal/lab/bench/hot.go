@@ -1,0 +1,215 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"twinbox.dev/twinbox/internal/lab/ledger"
+	"twinbox.dev/twinbox/internal/lab/load"
+	"twinbox.dev/twinbox/internal/lab/mail"
+	"twinbox.dev/twinbox/internal/lab/wire"
+)
+
+type hot struct {
+	Cases    []string      `enum:"linked,cut,cut-one,flap,flap-one" default:"linked,cut,cut-one,flap,flap-one" help:"What happens to the link. With -one, only one side is read."`
+	Rate     float64       `default:"50" help:"Deliveries a second on each side."`
+	Duration time.Duration `default:"10s" help:"How long each case delivers. A cut lasts for the middle three fifths."`
+}
+
+func (h *hot) accounts() int { return len(h.Cases) }
+
+func (h *hot) run(ctx context.Context, r *rig) error {
+	if err := r.furnish(ctx, func(int) int { return 1 }); err != nil {
+		return err
+	}
+	for account, name := range h.Cases {
+		r.say("%s: %v a second on each side for %v", name, h.Rate, h.Duration)
+		c := hotCase{hot: h, rig: r, name: name, account: account}
+		if err := r.note(c.run(ctx)); err != nil {
+			return fmt.Errorf("%s: %w", name, err)
+		}
+	}
+	return nil
+}
+
+// A hotCase is one busy folder, through one kind of trouble.
+type hotCase struct {
+	*hot
+	rig     *rig
+	name    string
+	account int
+
+	ack  load.Latencies
+	cuts []mail.Token // the latest message as each cut began
+}
+
+func (c *hotCase) run(ctx context.Context) error {
+	r := c.rig
+	sides := []wire.Side{wire.A, wire.B}
+	if c.name == "cut-one" || c.name == "flap-one" {
+		sides = []wire.Side{wire.Side(r.intN(2))}
+	}
+	var idlers []*idler
+	var idling sync.WaitGroup
+	defer idling.Wait()
+	reading, stopReading := context.WithCancel(ctx)
+	defer stopReading()
+	for _, side := range sides {
+		i, err := newIdler(r, side, c.account)
+		if err != nil {
+			return err
+		}
+		idlers = append(idlers, i)
+		idling.Go(func() { i.follow(reading) })
+	}
+	if err := c.deliver(ctx); err != nil {
+		return err
+	}
+
+	// The readers come first. Checking reads both sides, and to do that before
+	// the folder has joined would itself be a reason to renumber.
+	cachesMatch := func() (err error) {
+		for _, i := range idlers {
+			err = errors.Join(err, i.matches(r.ledger.Entries(c.account)))
+		}
+		return err
+	}
+	unread := eventually(ctx, r.Patience, cachesMatch)
+	if err := eventually(ctx, r.Patience, func() error { return r.check(c.account) }); err != nil {
+		unread = errors.Join(unread, err)
+	} else if unread == nil {
+		unread = eventually(ctx, r.Patience, cachesMatch) // now with the final UIDs
+	}
+	stopReading()
+	idling.Wait()
+
+	var shown []map[uint32]mail.Token
+	for _, i := range idlers {
+		shown = append(shown, i.shown)
+	}
+	n, broken := judgeNumbers(r.ledger.Entries(c.account), shown, c.cuts)
+	key := func(name string) string { return c.name + "." + name }
+	r.figures.add(key("messages"), c.ack.Len())
+	r.figures.add(key("breaks"), len(c.cuts))
+	r.figures.add(key("invalidated_uids"), n.invalidated)
+	r.figures.add(key("worst_renumbering"), n.worst)
+	r.figures.add(key("ambiguous_uids"), n.ambiguous)
+	r.figures.add(key("ack_p99_ms"), milliseconds(c.ack.Quantile(0.99)))
+	if err := errors.Join(broken, unread); err != nil && ctx.Err() == nil {
+		return fmt.Errorf("%w: %s: %w", errWrong, c.name, err)
+	}
+	return ctx.Err()
+}
+
+// deliver runs the load and the trouble, and leaves the link whole.
+func (c *hotCase) deliver(ctx context.Context) error {
+	all, ctx := errgroup.WithContext(ctx)
+	stop, cancel := context.WithTimeout(ctx, c.Duration)
+	defer cancel()
+	for _, side := range []wire.Side{wire.A, wire.B} {
+		all.Go(func() error {
+			return load.Pace(stop, c.Rate, func(due time.Time) error {
+				_, _, err := c.rig.deliver(ctx, side, c.account, ledger.Normal)
+				c.ack.Add(due, time.Since(due))
+				return err
+			})
+		})
+	}
+	all.Go(func() error {
+		// The last fifth is always linked, so that some mail follows the last break.
+		trouble, cancel := context.WithTimeout(stop, c.Duration*4/5)
+		defer cancel()
+		switch c.name {
+		case "cut", "cut-one":
+			_ = load.Sleep(trouble, c.Duration/5)
+			return c.breakLink(ctx, trouble, c.rig.wire.Cut, c.Duration)
+		case "flap", "flap-one":
+			return c.flap(ctx, trouble)
+		}
+		return nil
+	})
+	return all.Wait()
+}
+
+// flap breaks the link, by reset and by silence in turn, for less than a lease
+// or for more, and often again while the sides are still joining.
+func (c *hotCase) flap(ctx, trouble context.Context) error {
+	upTo := func(ms int) time.Duration { return time.Duration(100+c.rig.intN(ms)) * time.Millisecond }
+	for n := 0; load.Sleep(trouble, upTo(1200)) == nil; n++ {
+		how := []func(){c.rig.wire.Cut, c.rig.wire.Silence}[n%2]
+		if err := c.breakLink(ctx, trouble, how, upTo(3500)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *hotCase) breakLink(ctx, trouble context.Context, how func(), period time.Duration) error {
+	c.cuts = append(c.cuts, c.rig.ledger.Latest())
+	how()
+	_ = load.Sleep(trouble, period) // either end heals it
+	return c.rig.repair(ctx)
+}
+
+// numbering is what readers saw happen to a folder's UIDs.
+type numbering struct {
+	invalidated int // UIDs that were shown, and didn't last
+	worst       int // the most of those for one message
+	ambiguous   int // UIDs that named two messages
+}
+
+// judgeNumbers checks the UIDs that each reader was ever shown against the
+// final ones. With one reader nothing may be renumbered. With two, a message may
+// be, once for each break that it can have met, unless both had seen its number.
+func judgeNumbers(final []ledger.Entry, shown []map[uint32]mail.Token, cuts []mail.Token) (n numbering, broken error) {
+	complain := func(format string, args ...any) {
+		if broken == nil {
+			broken = fmt.Errorf(format, args...)
+		}
+	}
+	uids := map[mail.Token][]uint32{}
+	named := map[uint32]mail.Token{}
+	record := func(uid uint32, token mail.Token) {
+		if other, taken := named[uid]; taken && other != token {
+			n.ambiguous++
+			complain("UID %d named both message %d and message %d", uid, other, token)
+		}
+		named[uid] = token
+		if !slices.Contains(uids[token], uid) {
+			uids[token] = append(uids[token], uid)
+		}
+	}
+	for _, reader := range shown {
+		for uid, token := range reader {
+			record(uid, token)
+		}
+	}
+	for _, e := range final {
+		if e.UID != 0 {
+			record(e.UID, e.Token)
+		}
+		// Every break may touch it but those that a later one followed before it was sent.
+		before, _ := slices.BinarySearch(cuts, e.Token)
+		allowed := len(cuts) - max(0, before-1)
+		if len(shown) == 1 {
+			allowed = 0
+		}
+		lost := max(0, len(uids[e.Token])-1)
+		n.invalidated, n.worst = n.invalidated+lost, max(n.worst, lost)
+		if lost > allowed {
+			complain("message %d had the UIDs %v, but may be renumbered %d times at most", e.Token, uids[e.Token], allowed)
+		}
+		for _, uid := range uids[e.Token] {
+			if e.UID != 0 && uid != e.UID && len(shown) == 2 && shown[0][uid] == e.Token && shown[1][uid] == e.Token {
+				complain("message %d was UID %d on both sides, and is now %d", e.Token, uid, e.UID)
+			}
+		}
+	}
+	return n, broken
+}
