@@ -29,18 +29,19 @@ type Command struct {
 
 // Options are the flags that all benchmarks share.
 type Options struct {
-	Server      string        `placeholder:"PATH" help:"The twinbox program. By default the one beside twinlab, or else one built from this source tree."`
-	Rival       string        `enum:",dovecot" default:"" placeholder:"dovecot" help:"Run the same again on a Dovecot 2.3 pair. Its wrong answers are reported, and don't fail the run."`
-	RivalOnly   bool          `help:"Run on a Dovecot pair instead of Twinbox."`
-	Dir         string        `type:"existingdir" help:"Where to put the servers' data, which is deleted afterwards. By default the temporary folder."`
-	Config      string        `placeholder:"TOML" help:"More configuration for both Twinbox servers."`
-	Seed        uint64        `help:"Repeat an earlier run's mail. By default it is new each run."`
-	Mean        int           `default:"32768" help:"Mean message size, in bytes."`
-	Connections int           `default:"256" help:"Deliveries, or mailboxes being checked, at once."`
-	RoundTrip   time.Duration `help:"Delay to add to the link, there and back."`
-	LinkMbit    float64       `help:"Cap on each direction of the link, in Mbit/s."`
-	Quiet       time.Duration `default:"200ms" help:"Silence on the link that counts as caught up. It is on the clock; if too short, the run fails."`
-	Patience    time.Duration `default:"60s" help:"How long a server may take to answer, or a linked pair to converge."`
+	Server           string        `placeholder:"PATH" help:"The twinbox program. By default the one beside twinlab, or else one built from this source tree."`
+	Rival            string        `enum:",dovecot" default:"" placeholder:"dovecot" help:"Run the same again on a Dovecot 2.3 pair. Its wrong answers are reported, and don't fail the run."`
+	RivalOnly        bool          `help:"Run on a Dovecot pair instead of Twinbox."`
+	Dir              string        `type:"existingdir" help:"Where to put the servers' data, which is deleted afterwards. By default the temporary folder."`
+	Config           string        `placeholder:"TOML" help:"More configuration for both Twinbox servers."`
+	Seed             uint64        `help:"Repeat an earlier run's mail. By default it is new each run."`
+	Mean             int           `default:"32768" help:"Mean message size, in bytes."`
+	Connections      int           `default:"256" help:"Deliveries, or mailboxes being checked, at once."`
+	RivalConnections int           `default:"32" help:"The same for Dovecot, which gets slower with more."`
+	RoundTrip        time.Duration `help:"Delay to add to the link, there and back."`
+	LinkMbit         float64       `help:"Cap on each direction of the link, in Mbit/s."`
+	Quiet            time.Duration `default:"200ms" help:"Silence on the link that counts as caught up. It is on the clock; if too short, the run fails."`
+	Patience         time.Duration `default:"60s" help:"How long a server may take to answer, or a linked pair to converge."`
 
 	Running Running `embed:"" group:"Servers that are already running (lists are A,B)"`
 }
@@ -61,8 +62,8 @@ func (c *Command) Validate() error {
 	if lengths != [...]int{0, 0, 0, 0} && lengths != [...]int{2, 2, 2, 2} {
 		return errors.New("for running servers, give two addresses each to --imap, --lmtp, --peer and --wire")
 	}
-	if c.Connections < 1 || c.Mean < 1 {
-		return errors.New("--connections and --mean must be above zero")
+	if min(c.Connections, c.RivalConnections) < 1 || c.Mean < 1 {
+		return errors.New("connections and sizes must be above zero")
 	}
 	return nil
 }

@@ -47,6 +47,9 @@ type rig struct {
 }
 
 func newRig(o Options, accounts int, progress io.Writer) (r *rig, err error) {
+	if o.RivalOnly {
+		o.Config, o.Connections = "", o.RivalConnections
+	}
 	r = &rig{
 		Options: o, ledger: ledger.New(o.Seed, o.Mean, accounts),
 		began: time.Now(), dice: rand.New(rand.NewPCG(o.Seed, 0)), log: progress,
@@ -59,11 +62,8 @@ func newRig(o Options, accounts int, progress io.Writer) (r *rig, err error) {
 			return nil, err
 		}
 	} else {
-		if o.RivalOnly {
-			r.Config = ""
-		}
 		r.pair, err = pair.New(pair.Options{
-			Dir: o.Dir, Program: o.Server, Dovecot: o.RivalOnly, Users: at.FirstAccount + accounts, Config: r.Config,
+			Dir: o.Dir, Program: o.Server, Dovecot: o.RivalOnly, Users: at.FirstAccount + accounts, Config: o.Config,
 		})
 		if err != nil {
 			return nil, err
