@@ -12,9 +12,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"twinbox.dev/twinbox/internal/lab/client"
-	"twinbox.dev/twinbox/internal/lab/ledger"
 	"twinbox.dev/twinbox/internal/lab/load"
 	"twinbox.dev/twinbox/internal/lab/mail"
+	"twinbox.dev/twinbox/internal/lab/tally"
 	"twinbox.dev/twinbox/internal/lab/wire"
 )
 
@@ -86,7 +86,7 @@ func (c *catchup) run(ctx context.Context, r *rig) error {
 	}
 
 	l := newLive(r, c.Mailboxes)
-	o := &opener{live: l, mailboxes: c.Mailboxes, backlog: r.ledger.Latest(), bothSides: c.Shape == "split"}
+	o := &opener{live: l, mailboxes: c.Mailboxes, backlog: r.tally.Latest(), bothSides: c.Shape == "split"}
 	all, running := errgroup.WithContext(ctx)
 	stop, cancel := context.WithCancel(running)
 	defer cancel()
@@ -142,7 +142,7 @@ func (c *catchup) diverge(ctx context.Context, r *rig) (mark, error) {
 	}
 	r.takeDown()
 	outage := r.mark()
-	return outage, r.fill(ctx, "delivering while side b is down", recipients, func(int) wire.Side { return wire.A }, ledger.Normal)
+	return outage, r.fill(ctx, "delivering while side b is down", recipients, func(int) wire.Side { return wire.A }, tally.Normal)
 }
 
 // An opener opens mailboxes that were in the backlog, and times each from
@@ -192,20 +192,20 @@ func (o *opener) run(stop context.Context, began mark, rate float64) error {
 func (o *opener) look(c *client.IMAP, account int) error {
 	opened, err := do(c, "EXAMINE INBOX")
 	if _, refused := errors.AsType[client.Refusal](err); refused {
-		return fmt.Errorf("%w: %w", ledger.ErrBehind, err)
+		return fmt.Errorf("%w: %w", tally.ErrBehind, err)
 	} else if err != nil {
 		return err
 	}
 	// Only old mail is small.
-	recent := slices.DeleteFunc(o.live.rig.ledger.Entries(account), func(e ledger.Entry) bool { return ledger.SizeOf(e.Token) == ledger.Small })
+	recent := slices.DeleteFunc(o.live.rig.tally.Entries(account), func(e tally.Entry) bool { return tally.SizeOf(e.Token) == tally.Small })
 	listed, err := do(c, fmt.Sprintf("FETCH %d:* %s", max(1, int(opened.Folder().Messages)-len(recent)+1), tokenItem))
 	if err != nil {
-		return fmt.Errorf("%w: %w", ledger.ErrBehind, err) // a promotion may have expunged them
+		return fmt.Errorf("%w: %w", tally.ErrBehind, err) // a promotion may have expunged them
 	}
 	uids := uidsOf(listed)
 	for _, e := range recent {
 		if e.Token <= o.backlog && uids[e.Token] == 0 {
-			return fmt.Errorf("%w: message %d is missing", ledger.ErrBehind, e.Token)
+			return fmt.Errorf("%w: message %d is missing", tally.ErrBehind, e.Token)
 		}
 	}
 	return nil

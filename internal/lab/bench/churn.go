@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/lab/client"
-	"twinbox.dev/twinbox/internal/lab/ledger"
 	"twinbox.dev/twinbox/internal/lab/load"
 	"twinbox.dev/twinbox/internal/lab/mail"
+	"twinbox.dev/twinbox/internal/lab/tally"
 	"twinbox.dev/twinbox/internal/lab/wire"
 )
 
@@ -55,21 +55,17 @@ func (c *churn) run(ctx context.Context, r *rig) error {
 	}
 
 	zipf, began := mail.NewZipf(c.Mailboxes), time.Now()
-	var outage mark
 	var lastOfDay []mail.Token
 	var used []diskUse
 	for day := range monthDays {
 		dawn, side := time.Now(), usualSide
 		if day == outageFrom {
 			r.takeDown()
-			outage = r.mark()
 		} else if day == outageUntil {
 			if err := r.repair(ctx); err != nil {
 				return err
 			}
-			// Most of the outage's mail is deleted by now, and needn't cross.
-			outage.bytes += (r.deliveredBytes.Load() - outage.bytes) * (outageUntil - outageFrom - keptDays) / (outageUntil - outageFrom)
-			if _, err := r.awaitQuiet(ctx, outage, nil); err != nil {
+			if err := r.checkAll(ctx, r.Patience); err != nil {
 				return err
 			}
 		}
@@ -80,10 +76,10 @@ func (c *churn) run(ctx context.Context, r *rig) error {
 		for i := range recipients {
 			recipients[i] = r.roll(zipf.Pick)
 		}
-		if err := r.fill(ctx, "delivering", recipients, side, ledger.Small); err != nil {
+		if err := r.fill(ctx, "delivering", recipients, side, tally.Small); err != nil {
 			return err
 		}
-		if lastOfDay = append(lastOfDay, r.ledger.Latest()); day >= keptDays {
+		if lastOfDay = append(lastOfDay, r.tally.Latest()); day >= keptDays {
 			err := r.each(ctx, "deleting", c.Mailboxes, func(_ context.Context, account int) error {
 				return r.deleteUpTo(side(account), account, lastOfDay[day-keptDays])
 			})
@@ -107,26 +103,23 @@ func (c *churn) run(ctx context.Context, r *rig) error {
 	windowDays := retryDays * dayLength.Seconds() / (time.Since(began).Seconds() / monthDays)
 	r.figures.add("window_days", windowDays)
 	r.figures.addChurn(used, daily, windowDays, r.deliveredBytes.Load()/monthDays)
-	if _, err := r.awaitQuiet(ctx, r.mark(), nil); err != nil {
-		return err
-	}
 	return r.note(r.checkAll(ctx, r.Patience))
 }
 
 // deleteUpTo checks that an inbox holds what it should, and deletes its old mail.
 func (r *rig) deleteUpTo(side wire.Side, account int, last mail.Token) error {
-	want := r.ledger.Entries(account)
+	want := r.tally.Entries(account)
 	if len(want) == 0 || want[0].Token > last {
 		return nil
 	}
-	r.ledger.Delete(account, 0, last)
+	r.tally.Delete(account, 0, last)
 	return r.session(side, account, func(c *client.IMAP) error {
 		listed, err := do(c, "SELECT INBOX", "UID FETCH 1:* "+tokenItem)
 		if err != nil {
 			return err
 		}
 		uids := uidsOf(listed)
-		if len(uids) != len(want) || slices.ContainsFunc(want, func(e ledger.Entry) bool { return uids[e.Token] == 0 }) {
+		if len(uids) != len(want) || slices.ContainsFunc(want, func(e tally.Entry) bool { return uids[e.Token] == 0 }) {
 			return fmt.Errorf("%w: its %d messages are not the %d that it should have", errWrong, len(uids), len(want))
 		}
 		var old []string

@@ -127,7 +127,7 @@ func (r *rig) prove(ctx context.Context) error {
 	var mu sync.Mutex
 	var wrong []error
 	began := time.Now()
-	err := r.each(ctx, "checking every mailbox on both sides", r.ledger.Accounts(), func(_ context.Context, account int) error {
+	err := r.each(ctx, "checking every mailbox on both sides", r.tally.Accounts(), func(_ context.Context, account int) error {
 		err := r.check(account)
 		if !errors.Is(err, errWrong) {
 			return err

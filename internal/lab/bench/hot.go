@@ -10,9 +10,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"twinbox.dev/twinbox/internal/lab/ledger"
 	"twinbox.dev/twinbox/internal/lab/load"
 	"twinbox.dev/twinbox/internal/lab/mail"
+	"twinbox.dev/twinbox/internal/lab/tally"
 	"twinbox.dev/twinbox/internal/lab/wire"
 )
 
@@ -76,7 +76,7 @@ func (c *hotCase) run(ctx context.Context) error {
 	// the folder has joined would itself be a reason to renumber.
 	cachesMatch := func() (err error) {
 		for _, i := range idlers {
-			err = errors.Join(err, i.matches(r.ledger.Entries(c.account)))
+			err = errors.Join(err, i.matches(r.tally.Entries(c.account)))
 		}
 		return err
 	}
@@ -93,7 +93,7 @@ func (c *hotCase) run(ctx context.Context) error {
 	for _, i := range idlers {
 		shown = append(shown, i.shown)
 	}
-	n, broken := judgeNumbers(r.ledger.Entries(c.account), shown, c.cuts)
+	n, broken := judgeNumbers(r.tally.Entries(c.account), shown, c.cuts)
 	key := func(name string) string { return c.name + "." + name }
 	r.figures.add(key("messages"), c.ack.Len())
 	r.figures.add(key("breaks"), len(c.cuts))
@@ -115,7 +115,7 @@ func (c *hotCase) deliver(ctx context.Context) error {
 	for _, side := range []wire.Side{wire.A, wire.B} {
 		all.Go(func() error {
 			return load.Pace(stop, c.Rate, func(due time.Time) error {
-				_, _, err := c.rig.deliver(ctx, side, c.account, ledger.Normal)
+				_, _, err := c.rig.deliver(ctx, side, c.account, tally.Normal)
 				c.ack.Add(due, time.Since(due))
 				return err
 			})
@@ -151,7 +151,7 @@ func (c *hotCase) flap(ctx, trouble context.Context) error {
 }
 
 func (c *hotCase) breakLink(ctx, trouble context.Context, how func(), period time.Duration) error {
-	c.cuts = append(c.cuts, c.rig.ledger.Latest())
+	c.cuts = append(c.cuts, c.rig.tally.Latest())
 	how()
 	_ = load.Sleep(trouble, period) // either end heals it
 	return c.rig.repair(ctx)
@@ -167,7 +167,7 @@ type numbering struct {
 // judgeNumbers checks the UIDs that each reader was ever shown against the
 // final ones. With one reader nothing may be renumbered. With two, a message may
 // be, once for each break that it can have met, unless both had seen its number.
-func judgeNumbers(final []ledger.Entry, shown []map[uint32]mail.Token, cuts []mail.Token) (n numbering, broken error) {
+func judgeNumbers(final []tally.Entry, shown []map[uint32]mail.Token, cuts []mail.Token) (n numbering, broken error) {
 	complain := func(format string, args ...any) {
 		if broken == nil {
 			broken = fmt.Errorf(format, args...)

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/lab/client"
-	"twinbox.dev/twinbox/internal/lab/ledger"
 	"twinbox.dev/twinbox/internal/lab/mail"
+	"twinbox.dev/twinbox/internal/lab/tally"
 	"twinbox.dev/twinbox/internal/lab/wire"
 )
 
@@ -113,7 +113,7 @@ func (i *idler) apply(r client.Response) error {
 }
 
 // matches returns an error unless the cache holds just these messages, under their UIDs where those are known.
-func (i *idler) matches(want []ledger.Entry) error {
+func (i *idler) matches(want []tally.Entry) error {
 	i.mu.Lock()
 	defer i.mu.Unlock()
 	if i.err != nil {
@@ -126,7 +126,7 @@ func (i *idler) matches(want []ledger.Entry) error {
 	for _, e := range want {
 		if uid := uids[e.Token]; uid == 0 || e.UID != 0 && uid != e.UID || len(i.cache) != len(want) {
 			return fmt.Errorf("%w: the reader on side %v has %d of %d messages, and message %d as UID %d (finally %d)",
-				ledger.ErrBehind, i.side, len(i.cache), len(want), e.Token, uid, e.UID)
+				tally.ErrBehind, i.side, len(i.cache), len(want), e.Token, uid, e.UID)
 		}
 	}
 	return nil

@@ -11,9 +11,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"twinbox.dev/twinbox/internal/lab/client"
-	"twinbox.dev/twinbox/internal/lab/ledger"
 	"twinbox.dev/twinbox/internal/lab/load"
 	"twinbox.dev/twinbox/internal/lab/mail"
+	"twinbox.dev/twinbox/internal/lab/tally"
 	"twinbox.dev/twinbox/internal/lab/wire"
 )
 
@@ -38,7 +38,7 @@ type live struct {
 func newLive(r *rig, recipients int) *live {
 	l := &live{rig: r, recipients: mail.NewZipf(recipients)}
 	for i := range l.probes {
-		l.probes[i] = probe{rig: r, account: r.ledger.Accounts() - 1 - i, seen: map[mail.Token]time.Time{}}
+		l.probes[i] = probe{rig: r, account: r.tally.Accounts() - 1 - i, seen: map[mail.Token]time.Time{}}
 	}
 	return l
 }
@@ -71,7 +71,7 @@ func (l *live) pace(stop context.Context, rate float64, f func(due time.Time) er
 
 func (l *live) deliver(ctx context.Context, due time.Time) error {
 	account := l.rig.roll(l.recipients.Pick)
-	_, _, err := l.rig.deliver(ctx, usualSide(account), account, ledger.Normal)
+	_, _, err := l.rig.deliver(ctx, usualSide(account), account, tally.Normal)
 	l.ack.Add(due, time.Since(due))
 	return err
 }
@@ -86,7 +86,7 @@ func (l *live) measureLag(ctx, stop context.Context, rate float64) error {
 	var turn atomic.Int64
 	return l.pace(stop, rate, func(due time.Time) error {
 		p := &l.probes[turn.Add(1)%probeAccounts]
-		token, side, err := l.rig.deliver(ctx, usualSide(p.account), p.account, ledger.Normal)
+		token, side, err := l.rig.deliver(ctx, usualSide(p.account), p.account, tally.Normal)
 		acked := time.Now()
 		l.ack.Add(due, acked.Sub(due))
 		if err != nil || side != usualSide(p.account) {

@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/lab/client"
-	"twinbox.dev/twinbox/internal/lab/ledger"
 	"twinbox.dev/twinbox/internal/lab/load"
 	"twinbox.dev/twinbox/internal/lab/mail"
 	"twinbox.dev/twinbox/internal/lab/pair"
+	"twinbox.dev/twinbox/internal/lab/tally"
 	"twinbox.dev/twinbox/internal/lab/wire"
 )
 
@@ -24,12 +24,12 @@ func (r *rig) user(account int) string { return pair.User(r.Running.FirstAccount
 func usualSide(account int) wire.Side { return wire.Side(account % 2) }
 
 // deliver sends a new message, and returns the side that took it.
-func (r *rig) deliver(ctx context.Context, first wire.Side, account int, size ledger.Size) (mail.Token, wire.Side, error) {
+func (r *rig) deliver(ctx context.Context, first wire.Side, account int, size tally.Size) (mail.Token, wire.Side, error) {
 	var token mail.Token
 	var buf *[]byte
 	side, err := r.sender.Deliver(ctx, first, r.user(account), func() []byte {
-		token, buf = r.ledger.Add(account, size), r.buffers.Get().(*[]byte)
-		*buf = r.ledger.Source(token).Append((*buf)[:0], token)
+		token, buf = r.tally.Add(account, size), r.buffers.Get().(*[]byte)
+		*buf = r.tally.Source(token).Append((*buf)[:0], token)
 		return *buf
 	})
 	r.delivered.Add(1)
@@ -39,7 +39,7 @@ func (r *rig) deliver(ctx context.Context, first wire.Side, account int, size le
 }
 
 // fill delivers one message for each element of accounts.
-func (r *rig) fill(ctx context.Context, doing string, accounts []int, side func(account int) wire.Side, size ledger.Size) error {
+func (r *rig) fill(ctx context.Context, doing string, accounts []int, side func(account int) wire.Side, size tally.Size) error {
 	return r.each(ctx, doing, len(accounts), func(ctx context.Context, i int) error {
 		_, _, err := r.deliver(ctx, side(accounts[i]), accounts[i], size)
 		return err
@@ -49,19 +49,19 @@ func (r *rig) fill(ctx context.Context, doing string, accounts []int, side func(
 // furnish starts the pair, gives each account depth(account) small messages,
 // and waits until both sides have them.
 func (r *rig) furnish(ctx context.Context, depth func(account int) int) error {
-	r.say("starting a pair with %d accounts", r.ledger.Accounts())
+	r.say("starting a pair with %d accounts", r.tally.Accounts())
 	if err := r.start(ctx); err != nil {
 		return err
 	}
 	var recipients []int
-	for account := range r.ledger.Accounts() {
+	for account := range r.tally.Accounts() {
 		for range depth(account) {
 			recipients = append(recipients, account)
 		}
 	}
 	r.shuffle(recipients)
 	began := r.mark()
-	if err := r.fill(ctx, "delivering old mail", recipients, usualSide, ledger.Small); err != nil {
+	if err := r.fill(ctx, "delivering old mail", recipients, usualSide, tally.Small); err != nil {
 		return err
 	}
 	if _, err := r.awaitQuiet(ctx, began, nil); err != nil {
@@ -129,17 +129,17 @@ func uidsOf(fetched client.Result) map[mail.Token]uint32 {
 
 // checkAll checks every account, and gives each that is behind this long.
 func (r *rig) checkAll(ctx context.Context, patience time.Duration) error {
-	return r.each(ctx, "checking every mailbox on both sides", r.ledger.Accounts(), func(ctx context.Context, account int) error {
+	return r.each(ctx, "checking every mailbox on both sides", r.tally.Accounts(), func(ctx context.Context, account int) error {
 		return eventually(ctx, patience, func() error { return r.check(account) })
 	})
 }
 
-// check reads all of an account on both sides, and compares it with the ledger.
+// check reads all of an account on both sides, and compares it with the tally.
 func (r *rig) check(account int) error {
-	var copies [2]ledger.Copy
+	var copies [2]tally.Copy
 	for _, side := range []wire.Side{wire.B, wire.A} {
 		err := r.session(side, account, func(c *client.IMAP) (err error) {
-			if copies[side], err = r.ledger.Read(c, account); err != nil {
+			if copies[side], err = r.tally.Read(c, account); err != nil {
 				return fmt.Errorf("%w: %w", errWrong, err)
 			}
 			return nil
@@ -148,7 +148,7 @@ func (r *rig) check(account int) error {
 			return err
 		}
 	}
-	if err := r.ledger.Check(account, copies); err != nil {
+	if err := r.tally.Check(account, copies); err != nil {
 		return fmt.Errorf("%w: %s: %w", errWrong, r.user(account), err)
 	}
 	return nil
@@ -159,7 +159,7 @@ func eventually(ctx context.Context, patience time.Duration, f func() error) err
 	for began := time.Now(); ; {
 		err := f()
 		waited := time.Since(began)
-		if !errors.Is(err, ledger.ErrBehind) || waited >= patience {
+		if !errors.Is(err, tally.ErrBehind) || waited >= patience {
 			return err
 		}
 		if err := load.Sleep(ctx, max(5*time.Millisecond, waited/4)); err != nil {

@@ -13,9 +13,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"twinbox.dev/twinbox/internal/lab/ledger"
 	"twinbox.dev/twinbox/internal/lab/load"
 	"twinbox.dev/twinbox/internal/lab/pair"
+	"twinbox.dev/twinbox/internal/lab/tally"
 	"twinbox.dev/twinbox/internal/lab/wire"
 )
 
@@ -33,7 +33,7 @@ type rig struct {
 	wire    *wire.Wire
 	imap    [2]string
 	sender  *load.Sender
-	ledger  *ledger.Ledger
+	tally   *tally.Tally
 	figures figures
 	wrong   error // the first wrong answer that the run went on after
 
@@ -51,7 +51,7 @@ func newRig(o Options, accounts int, progress io.Writer) (r *rig, err error) {
 		o.Config, o.Connections = "", o.RivalConnections
 	}
 	r = &rig{
-		Options: o, ledger: ledger.New(o.Seed, o.Mean, accounts),
+		Options: o, tally: tally.New(o.Seed, o.Mean, accounts),
 		began: time.Now(), dice: rand.New(rand.NewPCG(o.Seed, 0)), log: progress,
 	}
 	r.buffers.New = func() any { return new([]byte) }

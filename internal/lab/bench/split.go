@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/lab/client"
-	"twinbox.dev/twinbox/internal/lab/ledger"
 	"twinbox.dev/twinbox/internal/lab/load"
+	"twinbox.dev/twinbox/internal/lab/tally"
 	"twinbox.dev/twinbox/internal/lab/wire"
 )
 
@@ -28,7 +28,7 @@ func (c *catchup) split(ctx context.Context, r *rig, recipients []int) (mark, er
 	began := r.mark()
 	err := r.each(ctx, "creating folders", edited, func(_ context.Context, i int) error {
 		return r.session(wire.A, i*editedEvery, func(c *client.IMAP) error {
-			created, err := c.Do("CREATE %v", ledger.Archive)
+			created, err := c.Do("CREATE %v", tally.Archive)
 			if _, exists := created.Code("ALREADYEXISTS"); exists {
 				return nil
 			}
@@ -45,18 +45,18 @@ func (c *catchup) split(ctx context.Context, r *rig, recipients []int) (mark, er
 	r.wire.Cut()
 	outage := r.mark()
 	eitherSide := func(int) wire.Side { return wire.Side(r.intN(2)) }
-	if err := r.fill(ctx, "delivering to both sides apart", recipients, eitherSide, ledger.Normal); err != nil {
+	if err := r.fill(ctx, "delivering to both sides apart", recipients, eitherSide, tally.Normal); err != nil {
 		return outage, err
 	}
 	return outage, r.each(ctx, "reading, flagging, moving and deleting", edited, func(_ context.Context, i int) error {
 		account := i * editedEvery
-		old := r.ledger.Entries(account)[:editedMessages]
+		old := r.tally.Entries(account)[:editedMessages]
 		sides := [][]wire.Side{{wire.A}, {wire.B}, {wire.A, wire.B}}[i%3]
 		for _, side := range sides {
 			// On both sides, the two sets of edits collide.
-			edits := []edit{r.flag(account, old[0], ledger.Seen), r.expunge(account, old[1])}
+			edits := []edit{r.flag(account, old[0], tally.Seen), r.expunge(account, old[1])}
 			if side == wire.Side(i/3%2) {
-				edits = []edit{r.flag(account, old[0], ledger.Flagged), r.flag(account, old[1], ledger.Seen), r.archive(account, old[2])}
+				edits = []edit{r.flag(account, old[0], tally.Flagged), r.flag(account, old[1], tally.Seen), r.archive(account, old[2])}
 			}
 			if err := r.edit(side, account, edits...); err != nil {
 				return err
@@ -66,21 +66,21 @@ func (c *catchup) split(ctx context.Context, r *rig, recipients []int) (mark, er
 	})
 }
 
-// An edit is the IMAP commands for a change that the ledger has recorded.
+// An edit is the IMAP commands for a change that the tally has recorded.
 type edit []string
 
-func (r *rig) flag(account int, e ledger.Entry, flags ledger.Flags) edit {
-	r.ledger.Flag(account, e.Token, flags)
+func (r *rig) flag(account int, e tally.Entry, flags tally.Flags) edit {
+	r.tally.Flag(account, e.Token, flags)
 	return edit{fmt.Sprintf("UID STORE %d +FLAGS.SILENT (%s)", e.UID, strings.Join(flags.Names(), " "))}
 }
 
-func (r *rig) archive(account int, e ledger.Entry) edit {
-	r.ledger.Move(account, e.Token, ledger.Archive)
-	return edit{fmt.Sprintf("UID MOVE %d %v", e.UID, ledger.Archive)}
+func (r *rig) archive(account int, e tally.Entry) edit {
+	r.tally.Move(account, e.Token, tally.Archive)
+	return edit{fmt.Sprintf("UID MOVE %d %v", e.UID, tally.Archive)}
 }
 
-func (r *rig) expunge(account int, e ledger.Entry) edit {
-	r.ledger.Delete(account, e.Token, e.Token)
+func (r *rig) expunge(account int, e tally.Entry) edit {
+	r.tally.Delete(account, e.Token, e.Token)
 	return expungeUIDs(fmt.Sprint(e.UID))
 }
 
@@ -132,13 +132,13 @@ func twoChanges(ctx context.Context, r *rig) error {
 		return err
 	}
 	r.say("cutting the link, with two changes")
-	old, before := r.ledger.Entries(account), r.deliveredBytes.Load()
+	old, before := r.tally.Entries(account), r.deliveredBytes.Load()
 	changed, err := outage(func() error {
 		// Small, so that compressing it can't hide much else.
-		if _, _, err := r.deliver(ctx, wire.A, account, ledger.Small); err != nil {
+		if _, _, err := r.deliver(ctx, wire.A, account, tally.Small); err != nil {
 			return err
 		}
-		return r.edit(wire.B, account, r.flag(account, old[len(old)/2], ledger.Flagged))
+		return r.edit(wire.B, account, r.flag(account, old[len(old)/2], tally.Flagged))
 	})
 	if err != nil {
 		return err

@@ -1,4 +1,4 @@
-package ledger
+package tally
 
 import (
 	"cmp"
@@ -23,9 +23,9 @@ type Copy struct {
 
 // Read fetches all of an account over a session that has logged in, and checks
 // every byte of every message. It changes nothing.
-func (l *Ledger) Read(c *client.IMAP, account int) (Copy, error) {
+func (y *Tally) Read(c *client.IMAP, account int) (Copy, error) {
 	folders := []Folder{Inbox}
-	if slices.ContainsFunc(l.Entries(account), func(e Entry) bool { return e.Folder == Archive }) {
+	if slices.ContainsFunc(y.Entries(account), func(e Entry) bool { return e.Folder == Archive }) {
 		folders = append(folders, Archive)
 	}
 	for _, folder := range folders {
@@ -43,7 +43,7 @@ func (l *Ledger) Read(c *client.IMAP, account int) (Copy, error) {
 		_, err = c.WaitEach(func(r client.Response) {
 			if m := r.Message(); r.Kind == "FETCH" && m.Body != nil {
 				t, _ := mail.TokenOf(m.Body)
-				if _, err := l.Source(t).Check(m.Body); err != nil {
+				if _, err := y.Source(t).Check(m.Body); err != nil {
 					damage = fmt.Errorf("%v, UID %d: %w", folder, m.UID, err)
 				}
 				held.Entries = append(held.Entries, Entry{Token: t, UID: m.UID, Folder: folder, Flags: parseFlags(m.Flags)})
@@ -58,8 +58,8 @@ func (l *Ledger) Read(c *client.IMAP, account int) (Copy, error) {
 
 // Check returns an error unless both sides hold what was recorded for an
 // account, once each and under the same UIDs, which it then remembers.
-func (l *Ledger) Check(account int, copies [2]Copy) error {
-	want := l.Entries(account)
+func (y *Tally) Check(account int, copies [2]Copy) error {
+	want := y.Entries(account)
 	for side, held := range copies {
 		slices.SortFunc(held.Entries, func(x, y Entry) int { return cmp.Compare(x.Token, y.Token) })
 		if err := compare(want, held.Entries); err != nil {
@@ -76,7 +76,7 @@ func (l *Ledger) Check(account int, copies [2]Copy) error {
 		}
 	}
 	for _, e := range a.Entries {
-		l.change(account, e.Token, func(recorded *Entry) { recorded.UID = e.UID })
+		y.change(account, e.Token, func(recorded *Entry) { recorded.UID = e.UID })
 	}
 	return nil
 }

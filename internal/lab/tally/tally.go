@@ -1,6 +1,6 @@
-// Package ledger records what a benchmark has put in each mailbox, and checks
+// Package tally records what a benchmark has put in each mailbox, and checks
 // that both sides of a pair hold exactly that. It keeps 16 bytes a message.
-package ledger
+package tally
 
 import (
 	"cmp"
@@ -55,8 +55,8 @@ type Entry struct {
 	Flags  Flags
 }
 
-// A Ledger is safe for concurrent use. Accounts are numbered from zero.
-type Ledger struct {
+// A Tally is safe for concurrent use. Accounts are numbered from zero.
+type Tally struct {
 	sources  [2]*mail.Source // by Size
 	issued   atomic.Uint64
 	accounts []account
@@ -67,62 +67,62 @@ type account struct {
 	entries []Entry // by token
 }
 
-// New returns an empty ledger, whose normal mail has the given mean size.
-func New(seed uint64, mean, accounts int) *Ledger {
-	return &Ledger{
+// New returns an empty tally, whose normal mail has the given mean size.
+func New(seed uint64, mean, accounts int) *Tally {
+	return &Tally{
 		sources:  [2]*mail.Source{Normal: mail.NewSource(seed, mean), Small: mail.NewSource(seed, smallMean)},
 		accounts: make([]account, accounts),
 	}
 }
 
 // Accounts says how many there are.
-func (l *Ledger) Accounts() int { return len(l.accounts) }
+func (y *Tally) Accounts() int { return len(y.accounts) }
 
 // Source returns the source that makes a token's message.
-func (l *Ledger) Source(t mail.Token) *mail.Source { return l.sources[SizeOf(t)] }
+func (y *Tally) Source(t mail.Token) *mail.Source { return y.sources[SizeOf(t)] }
 
 // Add records a new message in an account's inbox. Tokens only ever rise.
-func (l *Ledger) Add(account int, size Size) mail.Token {
-	a := &l.accounts[account]
+func (y *Tally) Add(account int, size Size) mail.Token {
+	a := &y.accounts[account]
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	t := mail.Token(l.issued.Add(1)<<1) | mail.Token(size)
+	t := mail.Token(y.issued.Add(1)<<1) | mail.Token(size)
 	a.entries = append(a.entries, Entry{Token: t})
 	return t
 }
 
 // Latest returns a token that is below every future one, and not below any past one.
-func (l *Ledger) Latest() mail.Token { return mail.Token(l.issued.Load()<<1 | 1) }
+func (y *Tally) Latest() mail.Token { return mail.Token(y.issued.Load()<<1 | 1) }
 
 // Entries returns a copy of an account's entries, oldest first.
-func (l *Ledger) Entries(account int) []Entry {
-	a := &l.accounts[account]
+func (y *Tally) Entries(account int) []Entry {
+	a := &y.accounts[account]
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return slices.Clone(a.entries)
 }
 
 // Flag records that a message has gained flags.
-func (l *Ledger) Flag(account int, t mail.Token, flags Flags) {
-	l.change(account, t, func(e *Entry) { e.Flags |= flags })
+func (y *Tally) Flag(account int, t mail.Token, flags Flags) {
+	y.change(account, t, func(e *Entry) { e.Flags |= flags })
 }
 
 // Move records a move, which gives the message a new UID.
-func (l *Ledger) Move(account int, t mail.Token, to Folder) {
-	l.change(account, t, func(e *Entry) { e.Folder, e.UID = to, 0 })
+func (y *Tally) Move(account int, t mail.Token, to Folder) {
+	y.change(account, t, func(e *Entry) { e.Folder, e.UID = to, 0 })
 }
 
 // Delete records the deletion of the messages from first to last.
-func (l *Ledger) Delete(account int, first, last mail.Token) {
-	a := &l.accounts[account]
+func (y *Tally) Delete(account int, first, last mail.Token) {
+	a := &y.accounts[account]
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.entries = slices.DeleteFunc(a.entries, func(e Entry) bool { return first <= e.Token && e.Token <= last })
 }
 
 // change does nothing to a message that has been deleted.
-func (l *Ledger) change(account int, t mail.Token, f func(*Entry)) {
-	a := &l.accounts[account]
+func (y *Tally) change(account int, t mail.Token, f func(*Entry)) {
+	a := &y.accounts[account]
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if i, ok := find(a.entries, t); ok {
