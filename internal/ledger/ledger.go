@@ -43,7 +43,7 @@ type Age uint64
 
 // The first byte of a key.
 const (
-	HeadKey      = 'h' // -> Head
+	headKey      = 'h' // -> Head
 	folderKey    = 'f' // folder -> Folder
 	nameKey      = 'n' // name -> Name
 	messageKey   = 'm' // identity -> Message
@@ -133,7 +133,7 @@ type Ledger struct {
 // base is the pair's first UIDVALIDITY, or 0 if this server has never met its peer.
 func Open(kv KV, base uint32) *Ledger {
 	l := &Ledger{kv: kv}
-	l.get(l.key(HeadKey), &l.Head)
+	l.get(l.key(headKey), &l.Head)
 	l.savedQueue = l.queued()
 	l.SetBase(base)
 	l.savedHead = codec.Append(nil, &l.Head)
@@ -165,7 +165,7 @@ func (l *Ledger) Flush() {
 	l.valueBuf = codec.Append(l.valueBuf[:0], &l.Head)
 	if !bytes.Equal(l.valueBuf, l.savedHead) {
 		l.savedHead = append(l.savedHead[:0], l.valueBuf...)
-		l.kv.Set(l.key(HeadKey), l.savedHead)
+		l.kv.Set(l.key(headKey), l.savedHead)
 	}
 	if was, now := l.savedQueue, l.queued(); (was == nil) != (now == nil) || was != nil && *was != *now {
 		l.kv.Queue(was, now)

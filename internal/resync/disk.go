@@ -14,8 +14,8 @@ import (
 // ErrOtherPair means that two disks must not be merged.
 var ErrOtherPair = errors.New("the data folders belong to different pairs")
 
-// Disk is what a data folder knows of itself and its peer. It is stored with every sync,
-// and is the first thing that each side sends on a link.
+// Disk is what a data folder knows of itself and its peer. It is the first
+// thing that each side sends on a link.
 type Disk struct {
 	Side mailbox.Side
 	Pair uint64 // 0 until it has met its peer
@@ -82,7 +82,7 @@ func (d *Disk) Start(epoch uint64, w *Witness) error {
 	switch {
 	case w == nil:
 		d.Unwitnessed = d.Pair != 0
-	case w.Pair != 0 && d.Pair != 0 && w.Pair != d.Pair:
+	case w.Pair != 0 && d.Pair != 0 && w.Pair != d.Pair && !d.has(w.Position):
 		return ErrOtherPair
 	case !d.has(w.Position):
 		d.Old, d.Rebuilt, d.Resumed = true, false, false

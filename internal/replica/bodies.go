@@ -1,0 +1,107 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"twinbox.dev/twinbox/internal/backend"
+	"twinbox.dev/twinbox/internal/body"
+	"twinbox.dev/twinbox/internal/mailbox"
+)
+
+func (h *handle) Read(ctx context.Context, e mailbox.Entry) (backend.Reader, error) {
+	b := &mendingReader{r: h.a.r, ctx: ctx, id: e.Content}
+	opened, err := b.r.opts.Bodies.Read(b.id)
+	if needsMending(err) {
+		opened, err = b.mend(err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	b.opened = opened
+	return b, nil
+}
+
+// mendingReader reads a body, and fetches it from the peer if our copy turns out damaged.
+type mendingReader struct {
+	r      *Replica
+	ctx    context.Context
+	id     mailbox.ContentID
+	opened backend.Reader
+}
+
+func needsMending(err error) bool {
+	return errors.Is(err, body.ErrDamaged) || errors.Is(err, body.ErrMissing)
+}
+
+func (b *mendingReader) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := b.opened.ReadAt(p, offset)
+	if !needsMending(err) {
+		return n, err
+	}
+	mended, err := b.mend(err)
+	if err != nil {
+		return 0, err
+	}
+	_ = b.opened.Close() // it was only read
+	b.opened = mended
+	return mended.ReadAt(p, offset)
+}
+
+func (b *mendingReader) Close() error { return b.opened.Close() }
+
+func (b *mendingReader) mend(cause error) (backend.Reader, error) {
+	ctx, cancel := context.WithTimeout(b.ctx, b.r.lease.Patience())
+	defer cancel()
+	if b.r.mend(ctx, b.id) {
+		return b.r.opts.Bodies.Read(b.id)
+	}
+	return nil, fmt.Errorf("%w (%w)", backend.ErrUnavailable, cause)
+}
+
+// mend fetches a body from the peer. If it can't now, it tries again on the next link.
+func (r *Replica) mend(ctx context.Context, id mailbox.ContentID) bool {
+	if l := r.state.Load().link; l != nil {
+		pins, err := l.ferry.Fetch(ctx, []mailbox.ContentID{id}, true)
+		defer releaseAll(pins)
+		if err == nil && pins[0] != nil {
+			r.counts.mended.Add(1)
+			r.log.Warn("fetched a damaged or missing body from the peer", "content", id)
+			return true
+		} else if err == nil {
+			return false // the peer has none either
+		}
+	}
+	r.lost.add(id)
+	return false
+}
+
+// lostBodies is the bodies to ask the peer for when it is next there.
+// It is only a short cut: the scrub finds those that don't fit.
+type lostBodies struct {
+	mu  sync.Mutex
+	ids map[mailbox.ContentID]struct{}
+}
+
+func (l *lostBodies) add(id mailbox.ContentID) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.ids == nil {
+		l.ids = map[mailbox.ContentID]struct{}{}
+	}
+	if len(l.ids) < 10_000 {
+		l.ids[id] = struct{}{}
+	}
+}
+
+func (l *lostBodies) takeAll() []mailbox.ContentID {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	ids := slices.Collect(maps.Keys(l.ids))
+	l.ids = nil
+	return ids
+}

@@ -1,0 +1,73 @@
+package replica
+
+import (
+	"context"
+	"io"
+	"time"
+
+	"twinbox.dev/twinbox/internal/backend"
+	"twinbox.dev/twinbox/internal/mailbox"
+	"twinbox.dev/twinbox/internal/merge"
+)
+
+// Receive implements backend.Store. The body goes to the peer before it is durable
+// here, so that the two syncs overlap; without a fact that names it, it means nothing.
+func (r *Replica) Receive(ctx context.Context, from io.Reader) (backend.Body, error) {
+	pin, err := r.opts.Bodies.Put(ctx, from, func(id mailbox.ContentID, record []byte) {
+		if l := r.state.Load().link; l != nil {
+			l.ferry.Push(id, record)
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return pin, nil
+}
+
+// Deliver implements backend.Store. It waits for our disk, and while
+// the link is up for the peer's too, so that one lost disk loses nothing.
+func (r *Replica) Deliver(ctx context.Context, d backend.Delivery) error {
+	a := r.acquire(d.Account)
+	defer a.release()
+	recipient := d.Account
+	if d.Detail != "" {
+		recipient += "\x00" + d.Detail
+	}
+	id := mailbox.DeliveryID(recipient, d.Sender, d.Body.Content())
+
+	var refusal error
+	var stored *signal
+	ticket, err := a.step(func(s *state) {
+		refusal = a.Deliver(id, mailOf(d.Body, a.Self.Now, nil), d.Detail, d.Quota)
+		a.Want(!a.Crossing())
+		if own := a.Own; refusal == nil && s.link != nil && !a.Crossing() {
+			stored = a.when(s, func() bool { return a.Stored >= own })
+		}
+	})
+	if err != nil {
+		return err
+	}
+	if refusal != nil {
+		return refusal
+	}
+	if stored != nil {
+		late := time.NewTimer(r.opts.Lease)
+		defer late.Stop()
+		select {
+		case <-stored.fired:
+		case <-late.C:
+			a.cancel(stored)
+		case <-ctx.Done():
+			a.cancel(stored)
+		}
+	}
+	if err := r.store.Wait(ticket); err != nil {
+		return err
+	}
+	r.counts.deliveries.Add(1)
+	return nil
+}
+
+func mailOf(b backend.Body, date time.Time, flags []string) merge.Mail {
+	return merge.Mail{Content: b.Content(), Size: b.Size(), Date: date.Unix(), Flags: flags}
+}

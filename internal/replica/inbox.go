@@ -1,0 +1,187 @@
+package replica
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"twinbox.dev/twinbox/internal/backend"
+	"twinbox.dev/twinbox/internal/body"
+	"twinbox.dev/twinbox/internal/codec"
+	"twinbox.dev/twinbox/internal/mailbox"
+	"twinbox.dev/twinbox/internal/resync"
+)
+
+// inbox is the peer's messages for one account. They wait here for their bodies, so that
+// no account holds up another. The peer's windows bound it.
+type inbox struct {
+	mu      sync.Mutex
+	queue   []*resync.Message
+	working bool
+	hurry   func() // makes the bodies that are being fetched urgent; nil if there is no need
+}
+
+// receive hands each message to its account.
+func (l *link) receive() error {
+	for {
+		frame, err := l.Rounds.Receive()
+		if err != nil {
+			return err
+		}
+		m := new(resync.Message)
+		if len(frame) < 8 || codec.Decode(frame[8:], m) != nil || strings.ContainsRune(m.Account, 0) {
+			return codec.ErrMalformed
+		}
+		l.r.store.HeardPeer(binary.BigEndian.Uint64(frame))
+		l.Rounds.Recycle(frame)
+
+		a := l.r.acquire(m.Account)
+		a.inbox.mu.Lock()
+		a.inbox.queue = append(a.inbox.queue, m)
+		working := a.inbox.working
+		a.inbox.working = true
+		a.inbox.mu.Unlock()
+		if !working {
+			l.dispatch(a)
+			continue
+		}
+		if m.Urgent {
+			a.hurry()
+		}
+		a.release()
+	}
+}
+
+// dispatch reuses goroutines, as growing a new one's stack costs as much as a small step.
+func (l *link) dispatch(a *account) {
+	select {
+	case l.jobs <- a:
+		return
+	default:
+	}
+	l.workers.Go(func() {
+		const linger = time.Second
+		idle := time.NewTimer(linger)
+		for {
+			l.work(a)
+			idle.Reset(linger)
+			select {
+			case a = <-l.jobs:
+			case <-idle.C:
+				return
+			case <-l.Done():
+				return
+			}
+		}
+	})
+}
+
+func (l *link) work(a *account) {
+	defer a.release()
+	for {
+		messages, ids := a.inbox.take()
+		if messages == nil {
+			return
+		}
+		if err := l.take(a, messages, ids); errors.Is(err, backend.ErrDiskFull) {
+			l.leave(err)
+		} else if err != nil {
+			l.Close(err)
+		}
+	}
+}
+
+// take returns the next messages and the bodies that they need. Those at the
+// front that need none go by themselves, as a client may be waiting for one.
+func (in *inbox) take() (messages []*resync.Message, ids []mailbox.ContentID) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	n := 0
+	for ; n < len(in.queue); n++ {
+		bodies := in.queue[n].Bodies()
+		if n > 0 && len(ids) == 0 && len(bodies) > 0 {
+			break
+		}
+		ids = append(ids, bodies...)
+	}
+	if in.working = n > 0; !in.working {
+		in.queue = nil
+		return nil, nil
+	}
+	messages, in.queue = in.queue[:n:n], in.queue[n:]
+	return messages, ids
+}
+
+func (l *link) take(a *account, messages []*resync.Message, ids []mailbox.ContentID) error {
+	if len(ids) > 0 {
+		pins, err := l.fetch(a, ids, slices.ContainsFunc(messages, func(m *resync.Message) bool { return m.Urgent }))
+		if err != nil {
+			return err
+		}
+		defer releaseAll(pins)
+		for i, pin := range pins {
+			if pin == nil {
+				l.r.lost.add(ids[i]) // it was deleted meanwhile, or else the peer's copy is damaged
+			}
+		}
+	}
+	_, err := a.step(func(s *state) {
+		// After a message that failed the link has ended, and the later ones must not be taken.
+		if s.link != l || l.Err() != nil || l.left.Load() != nil {
+			return
+		}
+		a.quiet = true
+		for _, m := range messages {
+			a.quiet = a.quiet && m.Joined && m.Through == 0 && m.Verdict == nil
+			a.Receive(m)
+			a.out = append(a.out, a.Advance()...)
+		}
+	})
+	return err
+}
+
+func (l *link) fetch(a *account, ids []mailbox.ContentID, urgent bool) ([]*body.Pin, error) {
+	l.fetching.Add(1)
+	defer l.fetching.Add(-1)
+	if !urgent {
+		a.inbox.setHurry(func() {
+			l.workers.Go(func() {
+				pins, _ := l.ferry.Fetch(l.ctx, ids, true) // the slow fetch of the same ids reports any error
+				releaseAll(pins)
+			})
+		})
+		defer a.inbox.setHurry(nil)
+	}
+	// On a full disk, other accounts' deletions get a moment to cross and make room.
+	for deadline := time.Now().Add(l.r.opts.Lease / 2); ; {
+		pins, err := l.ferry.Fetch(l.ctx, ids, urgent)
+		if !errors.Is(err, backend.ErrDiskFull) || time.Now().After(deadline) || !l.r.sleep(l.r.opts.Lease/16) {
+			return pins, err
+		}
+	}
+}
+
+func releaseAll(pins []*body.Pin) {
+	for _, pin := range pins {
+		pin.Release()
+	}
+}
+
+func (in *inbox) setHurry(hurry func()) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.hurry = hurry
+}
+
+// hurry pulls the account's bodies ahead of the backlog.
+func (a *account) hurry() {
+	a.inbox.mu.Lock()
+	defer a.inbox.mu.Unlock()
+	if a.inbox.hurry != nil {
+		a.inbox.hurry()
+		a.inbox.hurry = nil
+	}
+}

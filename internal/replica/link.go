@@ -1,0 +1,239 @@
+package replica
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"twinbox.dev/twinbox/internal/backend"
+	"twinbox.dev/twinbox/internal/codec"
+	"twinbox.dev/twinbox/internal/ferry"
+	"twinbox.dev/twinbox/internal/peer"
+	"twinbox.dev/twinbox/internal/resync"
+	"twinbox.dev/twinbox/internal/store"
+)
+
+// ErrLinked is Resume's refusal.
+var ErrLinked = errors.New("the peer is there, so no override is needed")
+
+var (
+	errLapsed    = errors.New("the lease lapsed: the peer doesn't answer, or its disk doesn't")
+	errHandshake = errors.New("the peer didn't finish the handshake")
+)
+
+// link is one link's life: handshake, heartbeats, rounds and catching up.
+type link struct {
+	*peer.Link
+	r       *Replica
+	ctx     context.Context // ends with the link
+	ferry   *ferry.Ferry
+	workers sync.WaitGroup
+
+	granted     chan struct{} // closed at the first lease
+	peerDrained chan struct{}
+	fetching    atomic.Int64          // accounts that are waiting for bodies
+	jobs        chan *account         // to the goroutines that wait for one
+	left        atomic.Pointer[error] // why we handed the lease back
+}
+
+func (r *Replica) keepLinked() {
+	var backoff time.Duration
+	for id := uint64(1); ; id++ {
+		conn, err := r.opts.Peer.Next(r.ctx)
+		if err != nil {
+			return
+		}
+		began := time.Now()
+		err = r.runLink(id, conn)
+		if r.state.Load().closed {
+			return
+		}
+		if last := r.linkErr.Swap(&err); last == nil || (*last).Error() != err.Error() {
+			r.log.Warn("no link to the peer", "reason", err)
+		}
+		// An outage is redialled at once. But a peer that answers and can't do
+		// its part would hold our clients up again with every new link.
+		if !errors.Is(err, errSlowPeer) && !errors.Is(err, backend.ErrDiskFull) && !errors.Is(err, resync.ErrOtherPair) {
+			continue
+		}
+		if time.Since(began) > 10*r.opts.Lease {
+			backoff = 0
+		}
+		if backoff = min(max(2*backoff, r.opts.Lease/2), 4*r.opts.Lease); !r.sleep(backoff) {
+			return
+		}
+	}
+}
+
+// runLink returns why the link ended, once nothing is left of it.
+func (r *Replica) runLink(id uint64, conn *peer.Link) error {
+	r.lease.meeting.Store(true)
+	defer r.lease.meeting.Store(false)
+	ctx, cancel := context.WithCancel(r.ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { conn.Close(nil) })
+	l := &link{Link: conn, r: r, ctx: ctx, granted: make(chan struct{}), peerDrained: make(chan struct{}), jobs: make(chan *account)}
+
+	disk, err := l.meet()
+	if err != nil {
+		conn.Goodbye(r.opts.Lease / 8) // so that the peer learns the reason too
+		return err
+	}
+	l.ferry = ferry.New(conn, r.opts.Bodies)
+	r.lease.link(r.now())
+	l.workers.Go(l.beat)
+	l.workers.Go(func() { l.Close(l.listen()) })
+
+	// The peer's first lease shows that it has stored the outcome of the meeting too.
+	select {
+	case <-l.granted:
+		r.setState(func(s *state) { s.link, s.rounds = l, resync.Link{ID: id, PeerEpochs: disk.PeerEpochs} })
+		r.linkErr.Store(nil)
+		r.counts.links.Add(1)
+		r.log.Info("linked to the peer", "dirty_accounts", r.store.Queue().Accounts, "rebuilding", !disk.Rebuilt)
+		l.workers.Go(func() { l.Close(l.receive()) })
+		l.workers.Go(func() { l.catchUp(disk.Rebuilt) })
+		l.workers.Go(l.awaitPeerDrained)
+		<-l.Done()
+	case <-l.Done():
+	}
+	l.unlink()
+	cancel()
+	r.stepAll()
+	l.workers.Wait()
+	l.ferry.Wait()
+	if why := l.left.Load(); why != nil {
+		return *why
+	}
+	return l.Err()
+}
+
+// meet exchanges hellos, and stores what follows from them.
+func (l *link) meet() (resync.Disk, error) {
+	r := l.r
+	timeout := time.AfterFunc(2*r.opts.Lease, func() { l.Close(errHandshake) })
+	defer timeout.Stop()
+	r.diskMu.Lock() // an override that is under way must be in the hello
+	ours := resync.Hello{Disk: r.store.Disk(), Now: uint32(time.Now().Unix())}
+	r.diskMu.Unlock()
+	l.Control.Send(codec.Append(nil, &ours))
+	var theirs resync.Hello
+	if err := receive(l.Control, &theirs); err != nil {
+		return resync.Disk{}, err
+	}
+	met, err := resync.Meet(ours, theirs)
+	if errors.Is(err, resync.ErrOtherPair) {
+		err = fmt.Errorf("%w (ours is %x, the peer's %x): correct `data` or `peer.address`, or empty the wrong folder and its witness", err, ours.Pair, theirs.Pair)
+	}
+	if err != nil {
+		return met, err
+	}
+	if met.Birth != ours.Birth {
+		r.log.Warn("the data folder is old or empty: rebuilding it from the peer")
+	}
+	return r.updateDisk(func(d *resync.Disk) error {
+		*d = met
+		return nil
+	})
+}
+
+func receive(s *peer.Stream, r codec.Record) error {
+	frame, err := s.Receive()
+	if err != nil {
+		return err
+	}
+	return codec.Decode(frame, r)
+}
+
+func (l *link) tell(h resync.Heartbeat) { l.Control.Send(codec.Append(nil, &h)) }
+
+// beat asks for leases, and ends the link when one lapses.
+func (l *link) beat() {
+	r := l.r
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-timer.C:
+		case <-l.Done():
+			return
+		}
+		now := r.now()
+		left := r.lease.lapses() - now
+		if left <= 0 {
+			l.Close(errLapsed)
+			return
+		}
+		// If it is our disk that holds those bodies up, a sync will show it.
+		if l.fetching.Load() > 0 {
+			r.store.Probe()
+		}
+		l.tell(resync.Heartbeat{Asks: now, Stalled: r.store.Stalled()})
+		timer.Reset(min(left, r.lease.Interval()))
+	}
+}
+
+func (l *link) listen() error {
+	grant, drain := sync.OnceFunc(func() { close(l.granted) }), sync.OnceFunc(func() { close(l.peerDrained) })
+	for {
+		var h resync.Heartbeat
+		if err := receive(l.Control, &h); err != nil {
+			return err
+		}
+		if h.Returns {
+			l.unlink() // first, or clients would take the link for alive
+		}
+		if answer, ok := l.r.lease.hear(l.r.now(), h); ok {
+			l.tell(answer)
+		}
+		switch {
+		case h.Returns:
+			return peer.ErrGoodbye
+		case h.Answers != 0:
+			grant()
+		case h.Drained:
+			drain()
+		}
+	}
+}
+
+// update changes the state, unless this link has ended.
+func (l *link) update(change func(*state)) {
+	l.r.setState(func(s *state) {
+		if s.link == l {
+			change(s)
+		}
+	})
+}
+
+func (l *link) unlink() {
+	l.update(func(s *state) { s.link, s.rounds, s.drained = nil, resync.Link{}, false })
+}
+
+// leave ends the link and hands the lease back, so that the peer may serve alone at once.
+func (l *link) leave(why error) {
+	if l.left.CompareAndSwap(nil, &why) {
+		l.unlink()
+		l.tell(resync.Heartbeat{Returns: true})
+		l.Goodbye(l.r.opts.Lease / 8)
+	}
+}
+
+// send sends an account's messages once the ticket is durable. Each
+// says how far our disk has got, so that the peer can tell an old one.
+func (l *link) send(ticket store.Ticket, messages []*resync.Message) {
+	frames := make([][]byte, len(messages))
+	for i, m := range messages {
+		frames[i] = codec.Append(make([]byte, 8, 512), m)
+	}
+	l.r.store.After(ticket, func() {
+		for _, frame := range frames {
+			binary.BigEndian.PutUint64(frame, l.r.store.Seq())
+			l.Rounds.Send(frame)
+		}
+	})
+}

@@ -1,0 +1,171 @@
+// Package replica runs one side of a pair. It drives package resync's state machines
+// with a real store, link and clock, and offers the result to the front ends.
+package replica
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"twinbox.dev/twinbox/internal/body"
+	"twinbox.dev/twinbox/internal/merge"
+	"twinbox.dev/twinbox/internal/peer"
+	"twinbox.dev/twinbox/internal/resync"
+	"twinbox.dev/twinbox/internal/store"
+)
+
+// Options are a replica's parts and settings. The caller closes the parts, after the replica.
+type Options struct {
+	Store  *store.Store
+	Bodies *body.Store
+	Peer   *peer.Connector
+
+	Lease         time.Duration
+	RetryWindow   time.Duration
+	ScrubInterval time.Duration
+	Log           *slog.Logger
+}
+
+// Replica implements backend.Store.
+type Replica struct {
+	opts     Options
+	store    *store.Store
+	log      *slog.Logger
+	started  time.Time
+	accounts accounts
+	lease    lease
+
+	stateMu sync.Mutex // for changing state
+	state   atomic.Pointer[state]
+	diskMu  sync.Mutex // for changing the disk's record, and state to match
+	// Every step holds fence for reading. Whoever has taken it for writing
+	// knows that no step is still working from an earlier state.
+	fence sync.RWMutex
+
+	lost    lostBodies
+	counts  counts
+	linkErr atomic.Pointer[error]
+
+	ctx     context.Context
+	stop    context.CancelFunc
+	workers sync.WaitGroup
+}
+
+// state is how the server stands. It is replaced as a whole.
+type state struct {
+	self     merge.Self
+	mayServe bool  // the disk is known to be current
+	link     *link // nil while apart
+	since    time.Time
+	rounds   resync.Link
+	drained  bool // we have told the peer so, on this link
+	closed   bool
+	replaced chan struct{}
+}
+
+// Start starts serving, and looking for the peer.
+func Start(o Options) *Replica {
+	r := &Replica{opts: o, store: o.Store, log: o.Log, started: time.Now()}
+	r.ctx, r.stop = context.WithCancel(context.Background())
+	r.lease.Lease = resync.NewLease(o.Lease, r.now())
+	r.state.Store(&state{self: merge.Self{Births: merge.Births{Rebuilt: true}}, since: r.started, replaced: make(chan struct{})})
+	disk := r.store.Disk()
+	r.setDisk(disk)
+	switch {
+	case disk.Old:
+		r.log.Warn("the data folder is old or empty: taking deliveries, but answering no IMAP until the peer has refilled it")
+	case disk.Unwitnessed:
+		r.log.Warn("the witness is missing: answering no IMAP until the peer has confirmed that the data folder is current")
+	}
+	r.workers.Go(r.keepLinked)
+	r.workers.Go(r.keepAwake)
+	r.workers.Go(r.prune)
+	r.workers.Go(r.scrub)
+	return r
+}
+
+// now is never zero, which a heartbeat uses for "none".
+func (r *Replica) now() resync.Moment { return time.Since(r.started) + 1 }
+
+func (r *Replica) setState(change func(*state)) {
+	r.stateMu.Lock()
+	defer r.stateMu.Unlock()
+	old := r.state.Load()
+	s := *old
+	change(&s)
+	if s.replaced = make(chan struct{}); s.link != old.link {
+		s.since = time.Now()
+	}
+	r.state.Store(&s)
+	close(old.replaced)
+}
+
+func (r *Replica) setDisk(d resync.Disk) {
+	r.setState(func(s *state) {
+		// A rebuild unlinks bodies that it is about to need again.
+		if s.self.Rebuilt && !d.Rebuilt {
+			r.opts.Bodies.Pause()
+		} else if !s.self.Rebuilt && d.Rebuilt {
+			r.opts.Bodies.Resume()
+		}
+		s.self = merge.Self{Side: d.Side, Epoch: d.Position().Epoch, Base: d.Base, Births: d.Births}
+		s.mayServe = d.MayServe()
+	})
+}
+
+func (r *Replica) updateDisk(change func(*resync.Disk) error) (resync.Disk, error) {
+	r.diskMu.Lock()
+	defer r.diskMu.Unlock()
+	d, err := r.store.Update(change)
+	if err == nil {
+		r.setDisk(d)
+	}
+	return d, err
+}
+
+// Resume makes a server whose disk is old or empty serve what it has, for when the
+// peer is gone for good. It does nothing while the peer is there.
+func (r *Replica) Resume() error {
+	_, err := r.updateDisk(func(d *resync.Disk) error {
+		if r.lease.meeting.Load() {
+			return ErrLinked
+		}
+		d.Resume(r.store.WitnessAtStart(), uint32(time.Now().Unix()))
+		return nil
+	})
+	return err
+}
+
+// Close lets the rounds that are under way finish, and hands the lease back,
+// so that the peer's clients need not wait for it to run out.
+func (r *Replica) Close() {
+	for deadline := time.Now().Add(r.opts.Lease / 4); r.accounts.busy.Load() > 0 && time.Now().Before(deadline); {
+		time.Sleep(time.Millisecond)
+	}
+	r.setState(func(s *state) { s.closed = true })
+	if l := r.state.Load().link; l != nil {
+		l.leave(store.ErrClosed)
+	}
+	r.stop()
+	r.workers.Wait()
+	r.passFence()
+}
+
+func (r *Replica) passFence() {
+	r.fence.Lock()
+	defer r.fence.Unlock()
+}
+
+// sleep reports false if the replica is closing.
+func (r *Replica) sleep(d time.Duration) bool {
+	t := time.NewTimer(d)
+	defer t.Stop()
+	select {
+	case <-t.C:
+		return true
+	case <-r.ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,221 @@
+// Package store keeps a server's metadata on disk, in Pebble. It has the one commit
+// path, and the watermark that says which commits are durable.
+//
+// Pebble makes a write readable before it is durable. So a commit returns a Ticket,
+// and nothing that depends on it may leave the server until the ticket is durable.
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinbox.dev/twinbox/internal/codec"
+	"twinbox.dev/twinbox/internal/ledger"
+	"twinbox.dev/twinbox/internal/mailbox"
+	"twinbox.dev/twinbox/internal/resync"
+)
+
+// The first byte of a key. Package body has 'b'.
+const (
+	accountKey  = 'a' // account, 0, the ledger's key
+	queueKey    = 'q' // account -> Backlog: the dirty accounts
+	reminderKey = 'r' // age, account, 0, the ledger's key
+	diskKey     = 'y' // -> resync.Disk
+	progressKey = 'z' // -> progress: the parts of Disk that change with every sync
+)
+
+// ErrClosed is the error of a store that is shutting down.
+var ErrClosed = errors.New("the server is shutting down")
+
+// Options says where a store lives.
+type Options struct {
+	FS           vfs.FS
+	Dir, Witness string
+	Side         mailbox.Side
+	Log          *slog.Logger
+}
+
+// Store is safe for concurrent use.
+type Store struct {
+	opts    Options
+	lock    io.Closer
+	db      *pebble.DB
+	witness *witness
+	opened  time.Time
+	bornAge ledger.Age
+
+	syncer
+	queue queueTotals
+
+	failOnce sync.Once
+	err      atomic.Pointer[error]
+	stopped  chan struct{} // closed once err is set
+	workers  sync.WaitGroup
+}
+
+// Open opens or creates a data folder, and starts an epoch in it.
+// If it refuses the folder, it has changed nothing there.
+func Open(o Options) (s *Store, err error) {
+	s = &Store{opts: o, opened: time.Now(), stopped: make(chan struct{})}
+	defer func(s *Store) {
+		if err != nil {
+			_ = s.release()
+		}
+	}(s)
+	if err := makeDir(o.FS, o.Dir); err != nil {
+		return nil, fmt.Errorf("data folder: %w", err)
+	}
+	if s.lock, err = o.FS.Lock(o.FS.PathJoin(o.Dir, "lock")); err != nil {
+		return nil, fmt.Errorf("data folder %s is in use by another process, or can't be locked: stop that one, or give this server its own folder (%w)", o.Dir, err)
+	}
+	seen, err := readWitness(o.FS, o.Witness)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.checkLabel(seen); err != nil {
+		return nil, err
+	}
+	if s.db, err = pebble.Open(o.FS.PathJoin(o.Dir, "meta"), s.pebbleOptions()); err != nil {
+		return nil, fmt.Errorf("opening the metadata in %s: %w; if the disk is damaged, empty the folder and the peer will refill it", o.Dir, err)
+	}
+	if err := s.start(seen); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+func (s *Store) pebbleOptions() *pebble.Options {
+	o := &pebble.Options{
+		FS:                          s.opts.FS,
+		Logger:                      pebbleLog{s},
+		FormatMajorVersion:          pebble.FormatValueSeparation,
+		CacheSize:                   128 << 20, // memtables are counted in it
+		MemTableSize:                32 << 20,
+		MemTableStopWritesThreshold: 4,
+		L0CompactionThreshold:       4,
+		L0StopWritesThreshold:       100, // a stall would hold up live mail
+		CompactionConcurrencyRange:  func() (int, int) { return 1, 4 },
+	}
+	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // every new message is a lookup that finds nothing
+	o.Levels[0].BlockSize = 8 << 10
+	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
+	return o
+}
+
+// start opens the epoch. Whether the disk is old is durable before the witness is overwritten.
+func (s *Store) start(seen *resync.Witness) (err error) {
+	s.disk = resync.Disk{Side: s.opts.Side}
+	var p progress
+	if found, err := s.read(diskKey, &s.disk); err != nil {
+		return err
+	} else if found {
+		if _, err := s.read(progressKey, &p); err != nil {
+			return err
+		}
+		s.disk.Position().Seq, s.disk.PeerSeq, s.bornAge = p.seq, p.peerSeq, p.age
+	}
+	if s.disk.Start(rand.Uint64()|1, seen) != nil {
+		return s.otherPair()
+	}
+	if s.witness, err = openWitness(s.opts.FS, s.opts.Witness, seen); err != nil {
+		return err
+	}
+	queue, err := s.db.NewIter(prefixBounds(queueKey)) // now, so that it misses later commits
+	if err != nil {
+		return err
+	}
+	s.workers.Go(func() { s.countQueue(queue) })
+	s.startSyncer()
+	_, err = s.Update(func(*resync.Disk) error { return nil })
+	return err
+}
+
+func (s *Store) read(key byte, r codec.Record) (found bool, err error) {
+	value, closer, err := s.db.Get([]byte{key})
+	if errors.Is(err, pebble.ErrNotFound) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	defer closer.Close()
+	return true, codec.Decode(value, r)
+}
+
+// DB is for package body, which keeps its index here.
+func (s *Store) DB() *pebble.DB { return s.db }
+
+// Age returns how long this data folder has been served in all.
+func (s *Store) Age() ledger.Age { return s.bornAge + ledger.Age(time.Since(s.opened)/time.Second) }
+
+// Fail stops the store for good: after a failed write, nobody knows what is on disk.
+func (s *Store) Fail(err error) {
+	s.failOnce.Do(func() {
+		s.err.Store(&err)
+		close(s.stopped)
+	})
+}
+
+// Stopped is closed when the store has failed or is closed. Err then says which.
+func (s *Store) Stopped() <-chan struct{} { return s.stopped }
+
+// Err returns nil while the store works.
+func (s *Store) Err() error {
+	if err := s.err.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// Close makes all commits durable. Nobody may use the store any more.
+func (s *Store) Close() error {
+	if err := s.Sync(); err != nil {
+		return err // Pebble may be stuck for good, and the process is about to exit
+	}
+	return s.release()
+}
+
+func (s *Store) release() (err error) {
+	if s.Err() != nil {
+		return s.Err()
+	}
+	s.Fail(ErrClosed)
+	s.workers.Wait()
+	if s.witness != nil {
+		err = s.witness.close()
+	}
+	if s.db != nil {
+		err = errors.Join(err, s.db.Close())
+	}
+	if s.lock != nil {
+		err = errors.Join(err, s.lock.Close())
+	}
+	return err
+}
+
+type pebbleLog struct{ s *Store }
+
+func (pebbleLog) Infof(string, ...any) {}
+
+func (l pebbleLog) Errorf(format string, args ...any) {
+	l.s.opts.Log.Error("metadata store", "error", fmt.Sprintf(format, args...))
+}
+
+// Fatalf is how Pebble reports a failed sync. It must not return.
+func (l pebbleLog) Fatalf(format string, args ...any) {
+	l.s.Fail(fmt.Errorf("the metadata store failed: "+format, args...))
+	select {}
+}
+
+func prefixBounds(first byte) *pebble.IterOptions {
+	return &pebble.IterOptions{LowerBound: []byte{first}, UpperBound: []byte{first + 1}}
+}
