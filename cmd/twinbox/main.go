@@ -1,0 +1,43 @@
+// Twinbox is a mail server that keeps every mailbox on both sides of a pair.
+package main
+
+import (
+	"context"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+)
+
+// commands lists the subcommands, each in a file of its own with a Run method.
+type commands struct {
+	Up      upCommand      `cmd:"" help:"Start a pair on this machine, with a few accounts and some mail."`
+	Serve   serveCommand   `cmd:"" help:"Run one side of a pair in the foreground."`
+	Init    initCommand    `cmd:"" help:"Write the configuration and the key for a new pair."`
+	Config  configCommand  `cmd:"" help:"Work with a configuration file."`
+	Account accountCommand `cmd:"" help:"Edit a server's account file. Do the same on both sides."`
+	Version versionCommand `cmd:"" help:"Print the version."`
+}
+
+// configFlag is part of every command that works on one server.
+type configFlag struct {
+	Config string `short:"c" placeholder:"FILE" default:"/etc/twinbox/twinbox.toml" env:"TWINBOX_CONFIG" help:"The server's configuration (${default})."`
+}
+
+func main() {
+	command := kong.Parse(&commands{},
+		kong.Name("twinbox"),
+		kong.Description("A mail server that keeps every mailbox on both sides of a pair. To see it work: twinbox up"),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
+		kong.ShortUsageOnError(),
+	)
+	command.FatalIfErrorf(command.Run())
+}
+
+// untilSignal ends at the first Ctrl-C or SIGTERM. A second one ends the process at once.
+func untilSignal() (context.Context, context.CancelFunc) {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop)
+	return ctx, stop
+}

@@ -1,0 +1,113 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"twinbox.dev/twinbox/internal/lab/pair"
+	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
+)
+
+func readyz(s *pair.Server) string {
+	response, err := http.Get("http://" + s.Admin + "/readyz")
+	if err != nil {
+		return err.Error()
+	}
+	defer response.Body.Close()
+	text, _ := io.ReadAll(response.Body)
+	return strings.TrimSpace(string(text))
+}
+
+func awaitLink(t *testing.T, p *pair.Pair) {
+	t.Helper()
+	eventually(t, "the sides are linked", func() bool { return readyz(p.A) == "ready, linked" && readyz(p.B) == "ready, linked" })
+}
+
+// pairWithMail returns a linked pair whose first user has this many messages.
+func pairWithMail(t *testing.T, messages int) *pair.Pair {
+	p := pairtest.Start(t, pair.Options{})
+	awaitLink(t, p)
+	for i := range messages {
+		check(t, deliver(p.A.LMTP, pair.User(0), fmt.Sprint(p.A.LMTP, i)))
+	}
+	expectMail(t, p, messages)
+	return p
+}
+
+func expectMail(t *testing.T, p *pair.Pair, want int) {
+	t.Helper()
+	for _, s := range p.Servers() {
+		if got := inbox(s.IMAP, pair.User(0), pair.Password); got != want {
+			t.Errorf("side %v has %d messages, want %d", s.Side, got, want)
+		}
+	}
+}
+
+func TestRefusedStartChangesNothing(t *testing.T) {
+	t.Parallel()
+	p := pairtest.New(t, pair.Options{})
+	for why, extra := range map[string]string{
+		`unknown key "imap.colour"`: "imap.colour = 1",
+		"the pair's key":            `peer.key_file = "absent"`,
+		"accounts file":             `accounts = "absent"`,
+		"certificate":               `tls = {cert_file = "absent", key_file = "absent"}`,
+		"address already in use":    fmt.Sprintf("admin.listen = %q", p.A.LMTP),
+	} {
+		check(t, p.A.Configure(extra))
+		refuses(t, why, "serve", "--config", p.A.ConfigFile)
+	}
+	if files, _ := os.ReadDir(p.A.Data); len(files) > 0 {
+		t.Errorf("the data folder holds %v", files)
+	}
+	if _, err := os.Stat(p.A.Witness); err == nil {
+		t.Error("there is a witness")
+	}
+}
+
+func TestFolderInUseIsRefused(t *testing.T) {
+	t.Parallel()
+	p, other := pairWithMail(t, 1), pairtest.New(t, pair.Options{})
+	check(t, other.A.Configure(fmt.Sprintf("data = %q", p.A.Data)))
+	refuses(t, "in use", "serve", "--config", other.A.ConfigFile)
+	expectMail(t, p, 1)
+}
+
+// Each case starts a wrong server in the place of side b. No mail may cross, and the
+// right server must then link as if nothing had happened.
+func TestWrongPeerIsRefused(t *testing.T) {
+	t.Parallel()
+	p, other := pairWithMail(t, 1), pairWithMail(t, 2)
+	check(t, other.Stop())
+	fresh := func() string {
+		dir := t.TempDir()
+		return fmt.Sprintf("data = %q\nwitness = %q\n", filepath.Join(dir, "data"), filepath.Join(dir, "witness"))
+	}
+	for why, extra := range map[string]string{
+		"different key": fmt.Sprintf("peer.key_file = %q", filepath.Join(filepath.Dir(other.Accounts), "pair.key")),
+		"same side":     fresh() + `side = "a"`,
+		"another pair":  fmt.Sprintf("data = %q\nwitness = %q", other.B.Data, other.B.Witness),
+		"side b":        `side = "a"`,
+	} {
+		check(t, p.B.Stop())
+		check(t, p.B.Configure(extra))
+		before := len(p.B.Log())
+		check(t, p.B.Start())
+		eventually(t, "b logs "+why, func() bool { return strings.Contains(p.B.Log()[before:], why) })
+		if readyz(p.A) == "ready, linked" {
+			t.Errorf("%s: linked", why)
+		}
+		p.B.Kill()
+		check(t, p.B.Configure(""))
+		check(t, p.B.Start())
+		awaitLink(t, p)
+		expectMail(t, p, 1)
+	}
+	check(t, other.Start(t.Context()))
+	awaitLink(t, other)
+	expectMail(t, other, 2)
+}

@@ -1,0 +1,19 @@
+package main
+
+import (
+	"os"
+
+	"twinbox.dev/twinbox/internal/demo"
+)
+
+type upCommand struct {
+	Pairs int    `default:"1" placeholder:"N" help:"How many pairs to start (${default})."`
+	Dir   string `default:"twinbox-demo" placeholder:"DIR" help:"Where to keep their files and mail (${default})."`
+	Port  int    `default:"11430" placeholder:"P" help:"The first of the ports, eight for each pair (${default}); 0 picks free ones."`
+}
+
+func (c upCommand) Run() error {
+	ctx, stop := untilSignal()
+	defer stop()
+	return demo.Run(ctx, demo.Options{Pairs: c.Pairs, Dir: c.Dir, Port: c.Port, Out: os.Stdout})
+}

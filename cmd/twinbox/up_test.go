@@ -1,0 +1,72 @@
+package main
+
+import (
+	"bufio"
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+// up starts `twinbox up`, and returns the IMAP and LMTP addresses that it prints.
+func up(t *testing.T, args ...string) (cmd *exec.Cmd, imap, lmtp []string) {
+	cmd = command(t, append([]string{"up", "--port", "0"}, args...)...)
+	out, err := cmd.StdoutPipe()
+	check(t, err)
+	cmd.Stderr = cmd.Stdout
+	check(t, cmd.Start())
+	addresses := regexp.MustCompile(`IMAP (\S+) +LMTP (\S+)`)
+	var printed strings.Builder
+	for lines := bufio.NewScanner(io.TeeReader(out, &printed)); lines.Scan(); {
+		if m := addresses.FindStringSubmatch(lines.Text()); m != nil {
+			imap, lmtp = append(imap, m[1]), append(lmtp, m[2])
+		}
+		if strings.Contains(lines.Text(), "Ctrl-C") {
+			return cmd, imap, lmtp
+		}
+	}
+	t.Fatalf("twinbox up ended (%v):\n%s", cmd.Wait(), &printed)
+	return nil, nil, nil
+}
+
+func listening(addresses []string) bool {
+	for _, address := range addresses {
+		if conn, err := net.Dial("tcp", address); err == nil {
+			conn.Close()
+			return true
+		}
+	}
+	return false
+}
+
+func TestUp(t *testing.T) {
+	t.Parallel()
+	const user, password, welcome = "u0@example.test", "secret", 3
+	dir := t.TempDir()
+	first, imap, lmtp := up(t, "--dir", dir)
+	check(t, deliver(lmtp[1], user, "mine"))
+	refuses(t, "in use", "up", "--dir", dir, "--port", "0")
+	check(t, first.Process.Signal(os.Interrupt))
+	check(t, first.Wait())
+	if listening(imap) {
+		t.Error("a server outlived Ctrl-C")
+	}
+
+	second, imap, _ := up(t, "--dir", dir, "--pairs", "2")
+	for i, want := range []int{welcome + 1, welcome + 1, welcome, welcome} {
+		if got := inbox(imap[i], user, password); got != want {
+			t.Errorf("server %d has %d messages, want %d", i, got, want)
+		}
+	}
+	check(t, second.Process.Kill())
+	second.Wait()
+	for _, side := range []string{"1/a", "1/b", "2/a", "2/b"} {
+		eventually(t, "the servers have followed their parent", func() bool {
+			log, _ := os.ReadFile(dir + "/pair" + side + "/log")
+			return strings.Count(string(log), "msg=serving") == strings.Count(string(log), "msg=stopped")
+		})
+	}
+}

@@ -1,0 +1,24 @@
+package main
+
+import (
+	"fmt"
+	"runtime"
+	"runtime/debug"
+
+	"twinbox.dev/twinbox/internal/peer"
+)
+
+type versionCommand struct{}
+
+func (versionCommand) Run() error {
+	fmt.Printf("twinbox %s (peer protocol %d, %s)\n", version(), peer.Version, runtime.Version())
+	return nil
+}
+
+// version is the tag or commit that go build found in the checkout.
+func version() string {
+	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" && info.Main.Version != "(devel)" {
+		return info.Main.Version
+	}
+	return "devel"
+}

@@ -1,0 +1,56 @@
+package demo
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"time"
+
+	"twinbox.dev/twinbox/internal/lab/client"
+)
+
+const sender = "postmaster@example.test"
+
+// open waits until the pair serves and, on the first run, gives it some mail.
+func (p *pair) open(ctx context.Context) error {
+	for _, s := range p.sides {
+		if err := s.waitReady(ctx); err != nil {
+			return err
+		}
+	}
+	return p.once("welcomed", func(path string) error {
+		letters := []struct{ subject, text string }{
+			{"Welcome to Twinbox", "Every mailbox here lives on two servers, and you can use either."},
+			{"The same on both sides", "Flag, move or delete this on one side, and then look at the other."},
+			{"Try an outage", "Kill a side and carry on with the other. The first catches up by itself."},
+		}
+		for i, letter := range letters {
+			s := p.sides[i%2]
+			if err := s.deliverToAll(i, letter.subject, letter.text); err != nil {
+				return fmt.Errorf("delivering the first mail to %s: %w", s.name, err)
+			}
+		}
+		return os.WriteFile(path, nil, 0o644)
+	})
+}
+
+func (s *side) deliverToAll(number int, subject, text string) error {
+	c, err := client.DialLMTP(s.config.LMTP.Listen, time.Minute)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	recipients := []string{shared}
+	for i := range users {
+		recipients = append(recipients, user(i))
+	}
+	for _, to := range recipients {
+		message := fmt.Appendf(nil, "From: Twinbox <%s>\r\nTo: <%s>\r\nSubject: %s\r\nDate: %s\r\nMessage-ID: <welcome%d.%s>\r\n\r\n"+
+			"%s\r\n\r\nThis message came in on side %s.\r\n",
+			sender, to, subject, time.Now().Format(time.RFC1123Z), number, to, text, s.config.SideName)
+		if err := c.Deliver(sender, to, message); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,130 @@
+// Package server runs one side of a pair: a node, with IMAP, LMTP and the admin port in front of it.
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinbox.dev/twinbox/internal/admin"
+	"twinbox.dev/twinbox/internal/auth"
+	"twinbox.dev/twinbox/internal/config"
+	"twinbox.dev/twinbox/internal/imap"
+	"twinbox.dev/twinbox/internal/listen"
+	"twinbox.dev/twinbox/internal/lmtp"
+	"twinbox.dev/twinbox/internal/node"
+)
+
+const (
+	// stopPatience is how long commands that are under way may take, once we are told to stop.
+	stopPatience = 3 * time.Second
+	adminTimeout = 10 * time.Second
+)
+
+// Server is a configuration with the files that it names read and found good.
+type Server struct {
+	config   *config.Config
+	log      *slog.Logger
+	version  string
+	key      []byte
+	accounts *auth.Accounts
+	tls      *tls.Config // nil without a certificate
+}
+
+// New reads the key, the accounts and the certificate. It opens no port and writes nothing.
+func New(c *config.Config, version string, log *slog.Logger) (*Server, error) {
+	key, keyErr := c.Peer.Key()
+	file, fileErr := auth.OpenFile(c.Accounts, log)
+	secure, tlsErr := listen.TLS(c.TLS, log)
+	if err := errors.Join(keyErr, fileErr, tlsErr); err != nil {
+		return nil, err
+	}
+	return &Server{config: c, log: log, version: version, key: key, accounts: auth.New(file), tls: secure}, nil
+}
+
+// Run serves until ctx ends, and then stops in good order. After an error the process must exit.
+func (s *Server) Run(ctx context.Context) error {
+	// The ports come first, so that a start which fails on one has not touched the disk.
+	ports, err := s.listen()
+	defer ports.close()
+	if err != nil {
+		return err
+	}
+	c := s.config
+	n, err := node.Open(node.Options{
+		Side: c.Side(), FS: vfs.Default, Data: c.Data, Witness: c.Witness,
+		Key: s.key, PeerListener: ports.peer, PeerAddress: c.Peer.Address, Lease: c.Peer.Lease.Duration,
+		RetryWindow: c.RetryWindow.Duration, ScrubInterval: c.ScrubInterval.Duration,
+		DiskBudget: int64(c.DiskBudget), Log: s.log,
+	})
+	if err != nil {
+		return err
+	}
+
+	imapServer, lmtpServer := s.imapServer(n), s.lmtpServer(n)
+	adminServer := &http.Server{Handler: admin.Handler(n), ReadHeaderTimeout: adminTimeout, IdleTimeout: time.Minute}
+	ended := make(chan error, len(ports.imap)+2)
+	for _, l := range ports.imap {
+		go func() { ended <- imapServer.Serve(l) }()
+	}
+	go func() { ended <- lmtpServer.Serve(ports.lmtp) }()
+	go func() { ended <- adminServer.Serve(ports.admin) }()
+	s.log.Info("serving", "version", s.version, "side", c.SideName, "imap", ports.imap[0].Addr().String(),
+		"lmtp", ports.lmtp.Addr().String(), "admin", ports.admin.Addr().String())
+
+	select {
+	case <-ctx.Done():
+	case err := <-ended:
+		return fmt.Errorf("a port has failed: %w", err)
+	case err := <-n.Failed():
+		// After a failed fsync nothing more may be written, so there is no orderly way out.
+		return fmt.Errorf("stopping at once, as the mail store has failed: %w", err)
+	}
+
+	// Clients go first: the node hands back its lease, after which it may show nothing.
+	s.log.Info("stopping")
+	patience, cancel := context.WithTimeout(context.Background(), stopPatience)
+	defer cancel()
+	var stopping sync.WaitGroup
+	stopping.Go(func() { adminServer.Close() })
+	stopping.Go(func() { imapServer.Shutdown(patience) })
+	stopping.Go(func() { lmtpServer.Shutdown(patience) })
+	stopping.Wait()
+	if err := n.Close(); err != nil {
+		return err
+	}
+	s.log.Info("stopped")
+	return nil
+}
+
+func (s *Server) imapServer(n *node.Node) *imap.Server {
+	c := s.config
+	return imap.NewServer(imap.Options{
+		Store: n, Auth: s.accounts, TLS: s.tls, Log: s.log, Version: s.version,
+		Limits: imap.Limits{
+			Connections: c.IMAP.MaxConnections, AccountConnections: c.IMAP.MaxAccountConnections,
+			MessageSize: int64(c.MaxMessageSize), IdleTimeout: c.IMAP.IdleTimeout.Duration,
+		},
+	})
+}
+
+func (s *Server) lmtpServer(n *node.Node) *lmtp.Server {
+	c := s.config
+	hostname, err := os.Hostname()
+	if err != nil {
+		hostname = "localhost"
+	}
+	return lmtp.NewServer(lmtp.Options{
+		Store: n, Recipients: s.accounts, Hostname: hostname, TLS: s.tls, Log: s.log,
+		MaxConnections: c.LMTP.MaxConnections, MaxRecipients: c.LMTP.MaxRecipients,
+		MaxMessageSize: int64(c.MaxMessageSize), IdleTimeout: c.LMTP.IdleTimeout.Duration,
+	})
+}
