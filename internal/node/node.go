@@ -55,7 +55,7 @@ func Open(o Options) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	bodies, err := body.Open(body.Options{FS: o.FS, Dir: o.FS.PathJoin(o.Data, "bodies"), DB: meta.DB(),
+	bodies, err := body.Open(body.Options{FS: o.FS, Dir: meta.BodyDir(), DB: meta.DB(),
 		Budget: o.DiskBudget, Sync: meta.Sync, Fail: meta.Fail, Log: o.Log})
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("opening the bodies in %s: %w", o.Data, err), meta.Close())

@@ -19,7 +19,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"twinbox.dev/twinbox/internal/body"
 	"twinbox.dev/twinbox/internal/codec"
+	"twinbox.dev/twinbox/internal/disk"
 	"twinbox.dev/twinbox/internal/ledger"
 	"twinbox.dev/twinbox/internal/mailbox"
 	"twinbox.dev/twinbox/internal/resync"
@@ -96,7 +98,7 @@ func Open(o Options) (s *Store, err error) {
 
 func (s *Store) pebbleOptions() *pebble.Options {
 	o := &pebble.Options{
-		FS:                          s.opts.FS,
+		FS:                          disk.ForPebble(s.opts.FS, body.Ballast(s.opts.FS, s.BodyDir())),
 		Logger:                      pebbleLog{s},
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		CacheSize:                   128 << 20, // memtables are counted in it
@@ -150,6 +152,9 @@ func (s *Store) read(key byte, r codec.Record) (found bool, err error) {
 	defer closer.Close()
 	return true, codec.Decode(value, r)
 }
+
+// BodyDir is where package body keeps its files.
+func (s *Store) BodyDir() string { return s.opts.FS.PathJoin(s.opts.Dir, "bodies") }
 
 // DB is for package body, which keeps its index here.
 func (s *Store) DB() *pebble.DB { return s.db }
