@@ -46,9 +46,9 @@ const (
 	headKey      = 'h' // -> Head
 	folderKey    = 'f' // folder -> Folder
 	nameKey      = 'n' // name -> Name
-	messageKey   = 'm' // identity -> Message
-	logKey       = 'l' // position -> Change
-	entryKey     = 'e' // folder, UID -> Entry
+	MessageKey   = 'm' // identity -> Message
+	LogKey       = 'l' // position -> Change
+	EntryKey     = 'e' // folder, UID -> Entry
 	modSeqKey    = 's' // folder, modseq, UID: the entries in order of change
 	vanishedKey  = 'v' // folder, modseq, UID -> Vanished
 	indexKey     = 'i' // folder, first UID -> chunk

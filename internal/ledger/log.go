@@ -88,7 +88,7 @@ func (l *Ledger) Append(ch Change, now int64) {
 		m.buried = l.Seq
 		l.messages.put(m.ID, m)
 	}
-	l.set(l.key(logKey, l.Seq), &ch)
+	l.set(l.key(LogKey, l.Seq), &ch)
 	if len(l.tail) == maxCached {
 		l.tail = l.tail[maxCached/2:]
 	}
@@ -107,7 +107,7 @@ func (l *Ledger) Log(after uint64, visit func(*Change) bool) {
 		}
 		return
 	}
-	l.scan(l.key(logKey, after+1), 0, func(key, value []byte) bool {
+	l.scan(l.key(LogKey, after+1), 0, func(key, value []byte) bool {
 		var ch Change
 		return l.decode(key, value, &ch) && visit(&ch)
 	})
@@ -139,7 +139,7 @@ func (l *Ledger) Trim(seq uint64) {
 	l.Confirm(seq)
 	var buried []mailbox.ID
 	l.Log(l.Covered, func(ch *Change) bool {
-		l.kv.Delete(l.key(logKey, ch.Seq))
+		l.kv.Delete(l.key(LogKey, ch.Seq))
 		if ch.Buries {
 			buried = append(buried, ch.Message)
 		}

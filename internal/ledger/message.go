@@ -41,7 +41,7 @@ func (m *Message) Code(c *codec.Coder) {
 }
 
 func (l *Ledger) messageKey(id mailbox.ID) []byte {
-	l.keyBuf = append(l.key(messageKey), id[:]...)
+	l.keyBuf = append(l.key(MessageKey), id[:]...)
 	return l.keyBuf
 }
 
@@ -66,7 +66,7 @@ func (l *Ledger) Recount() []*Message {
 		l.PutFolder(f)
 	}
 	var all []*Message
-	l.scan(l.key(messageKey), 0, func(key, value []byte) bool {
+	l.scan(l.key(MessageKey), 0, func(key, value []byte) bool {
 		id := mailbox.ID(key[1:])
 		m := l.messages.items[id]
 		if m == nil {
@@ -150,7 +150,7 @@ func (l *Ledger) prune(id mailbox.ID) {
 
 // Expire is the answer to KV.Remind. It drops the record if that dates from before.
 func (l *Ledger) Expire(key []byte, before Age) {
-	if key[0] != messageKey {
+	if key[0] != MessageKey {
 		l.kv.Delete(key)
 	} else if m := l.Message(mailbox.ID(key[1:])); l.prunable(m) && m.Seen <= before {
 		l.Forget(m)

@@ -12,7 +12,7 @@ import (
 )
 
 func (l *Ledger) entryKey(f *Folder, uid mailbox.UID) []byte {
-	return l.key(entryKey, uint64(f.ID()), uint64(uid))
+	return l.key(EntryKey, uint64(f.ID()), uint64(uid))
 }
 
 func (l *Ledger) modSeqKey(kind byte, f *Folder, modseq mailbox.ModSeq, uid mailbox.UID) []byte {
@@ -162,7 +162,7 @@ func (l *Ledger) Clear(f *Folder) []mailbox.ID {
 	}
 	l.chunks.flush(l.writeChunk)
 	l.chunks.items = nil
-	for _, kind := range [...]byte{entryKey, modSeqKey, vanishedKey, indexKey, promotionKey} {
+	for _, kind := range [...]byte{EntryKey, modSeqKey, vanishedKey, indexKey, promotionKey} {
 		l.deleteAll(kind, f.ID())
 	}
 	*f = Folder{Fact: f.Fact, Holds: f.Holds, View: mailbox.View{

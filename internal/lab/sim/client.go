@@ -1,0 +1,280 @@
+package sim
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"time"
+
+	"twinbox.dev/twinbox/internal/lab/sim/judge"
+	"twinbox.dev/twinbox/internal/ledger"
+	"twinbox.dev/twinbox/internal/mailbox"
+	"twinbox.dev/twinbox/internal/merge"
+	"twinbox.dev/twinbox/internal/resync"
+)
+
+// letter is a message as the MTA holds it.
+type letter struct {
+	id     mailbox.ID
+	mail   merge.Mail
+	folder string
+	sent   time.Duration
+}
+
+func (w *world) newLetter(acc *account, size int64, folder string) letter {
+	w.mail++
+	content := mailbox.ContentID(sha256.Sum256(fmt.Append(nil, w.mail)))
+	return letter{mailbox.DeliveryID(acc.name, "", content), merge.Mail{Content: content, Size: size}, folder, w.now}
+}
+
+// deliver makes one attempt.
+func (t *task) deliver(s *server, acc *account, l letter) error {
+	return t.serve(s, acc, func(r *request) (err error) {
+		if s.w.now > l.sent+retryWindow-2*time.Second {
+			return errUnavailable // the MTA has given up
+		}
+		var own uint64
+		change := acc.judge.Change(acc.judge.Visit(s.side, !s.linked(), r.asked))
+		s.step(acc, func(a *resync.Account) {
+			a.Want(false)
+			s.log("%s: takes %s for %q", acc.name, judge.Short(l.id), l.folder)
+			l.mail.Date = s.timeOfDay().Unix()
+			known := a.Message(l.id) != nil
+			if err = a.Deliver(l.id, l.mail, l.folder, 0); known {
+				change.Repeated(l.id)
+			} else {
+				change.Created(l.id, l.mail.Content, a.Message(l.id).Folder, nil)
+			}
+			own = a.Own
+		})
+		ok, onBoth := r.confirmed(own)
+		if err != nil || !ok {
+			return errUnavailable
+		}
+		s.log("%s: acknowledges %s, on both=%v", acc.name, judge.Short(l.id), onBoth)
+		s.w.stats["deliveries"]++
+		change.Acked(false)
+		return nil
+	})
+}
+
+// session is an IMAP session, which knows its folder as it was last told.
+type session struct {
+	*judge.View
+	server *server
+	of     *process
+}
+
+// look reads a folder. If the client has a cache, that is brought up to date.
+func (r *request) look(name string, cache *judge.Cache) (view *judge.View, err error) {
+	var changes mailbox.Delta
+	var tooOld bool
+	if !r.read(func(a *resync.Account, v judge.Visit) {
+		var f *ledger.Folder
+		if f, err = a.OpenName(name); err != nil {
+			return
+		}
+		r.acc.judge.Served(v, f.ID())
+		view = &judge.View{Visit: v, Name: name, Ref: f.Ref(), Mark: f.Mark, Entries: a.Entries(f, 0, mailbox.MaxUID)}
+		if cache != nil {
+			since := cache.Since(f.Validity)
+			if changes, tooOld = a.Since(f, since), since < f.Horizon; tooOld {
+				changes.Vanished = nil
+			}
+		}
+	}) {
+		return nil, errUnavailable
+	}
+	if err != nil {
+		r.log("%s: has no %s", r.acc.name, name)
+		return nil, err
+	}
+	r.log("%s: SHOWS %v alone=%v cached=%v", r.acc.name, view, view.Alone, cache != nil)
+	r.w.stats[map[bool]string{false: "linked_reads", true: "alone_reads"}[view.Alone]]++
+	r.acc.judge.Shown(view)
+	if cache != nil {
+		cache.Sync(view, changes, tooOld)
+	}
+	return view, nil
+}
+
+// selectFolder opens a session.
+func (t *task) selectFolder(s *server, acc *account, name string, cache *judge.Cache) (se *session, err error) {
+	err = t.serve(s, acc, func(r *request) error {
+		view, err := r.look(name, cache)
+		se = &session{view, s, s.process}
+		return err
+	})
+	return se, err
+}
+
+// list reads the names of the folders, and the subscriptions.
+func (t *task) list(s *server, acc *account) (names, subscribed []string, err error) {
+	err = t.serve(s, acc, func(r *request) error {
+		if !r.read(func(a *resync.Account, _ judge.Visit) {
+			names, subscribed = nil, nil
+			for _, f := range a.Tree() {
+				names = append(names, f.Name)
+			}
+			for _, n := range a.Names() {
+				if n.Fact.Subscribed {
+					subscribed = append(subscribed, n.Fact.Name)
+				}
+			}
+		}) {
+			return errUnavailable
+		}
+		return nil
+	})
+	slices.Sort(names)
+	return names, subscribed, err
+}
+
+// command is an IMAP command that changes something.
+type command struct {
+	text    string
+	session *session      // if it needs a selected folder
+	uids    []mailbox.UID // as the session knows them
+	// hits says whether the command must change a message that it names. It is nil if that is open.
+	hits func(mailbox.Message) bool
+	run  func(*resync.Account) error
+	// A conditional STORE has this too, as only home may run it while linked.
+	forward *resync.Request
+}
+
+// change runs a command, and answers after its round.
+func (t *task) change(s *server, acc *account, c command) error {
+	if c.session != nil && c.session.of != s.process {
+		return errUnavailable
+	}
+	return t.serve(s, acc, func(r *request) (err error) {
+		var change *judge.Change
+		var asked uint64
+		if !r.admit(0, func(a *resync.Account, v judge.Visit) {
+			s.log("%s: %s alone=%v", acc.name, c.text, v.Alone)
+			change = acc.judge.Change(v)
+			if change.Forwarded = c.forward != nil && !v.Alone && !a.Home(); change.Forwarded {
+				for _, id := range c.named() {
+					change.Flagged(id, c.forward.Change.Flags[0], c.forward.Change.Op == mailbox.AddFlags)
+				}
+				asked = a.Ask(*c.forward)
+				return
+			}
+			err = r.record(a, c, change)
+		}) {
+			return errUnavailable
+		}
+		if change.Forwarded {
+			err = r.awaitHome(asked)
+		}
+		var alone bool
+		if err == nil && !r.read(func(_ *resync.Account, v judge.Visit) { alone = v.Alone }) {
+			err = errUnavailable
+		}
+		s.log("%s: answers %s: %v", acc.name, c.text, err)
+		if err == nil {
+			s.w.stats["commands"]++
+			change.Acked(!alone)
+			if c.forward != nil && !alone && !change.Alone {
+				e, _ := c.session.Entry(c.uids[0])
+				s.w.stats["swaps"]++
+				acc.judge.Swapped(c.session.Ref, e)
+			}
+		}
+		return err
+	})
+}
+
+var errModified = fmt.Errorf("modified")
+
+func (r *request) awaitHome(asked uint64) error {
+	a := r.open[r.acc.index]
+	defer a.Drop(asked)
+	var result *resync.Result
+	r.wait(func() (void bool) {
+		result, void = a.Answer(asked)
+		return result != nil || void
+	})
+	switch {
+	case result == nil || result.Refused:
+		return errUnavailable
+	case len(result.Modified) > 0:
+		return errModified
+	}
+	return nil
+}
+
+// named returns the messages that the session means.
+func (c command) named() (ids []mailbox.ID) {
+	for _, uid := range c.uids {
+		e, _ := c.session.Entry(uid)
+		ids = append(ids, e.Message)
+	}
+	return ids
+}
+
+// record runs a command, and tells the judge which facts it changed.
+func (r *request) record(a *resync.Account, c command, change *judge.Change) error {
+	j := r.acc.judge
+	if c.session != nil {
+		j.Served(change.Visit, c.session.Folder)
+	}
+	a.Tree() // settling names may move mail, which is not the command's doing
+	before, seq := map[mailbox.ID]mailbox.Message{}, a.Seq
+	for _, id := range c.named() {
+		if m := a.Message(id); m != nil {
+			before[id] = m.Message
+		}
+	}
+	folders := map[mailbox.FolderID]mailbox.Folder{}
+	for _, f := range a.Folders() {
+		folders[f.ID()] = f.Fact
+	}
+	err := c.run(a)
+
+	hit := map[mailbox.ID]bool{}
+	a.Log(seq, func(ch *ledger.Change) bool {
+		was, named := before[ch.Message]
+		hit[ch.Message] = true
+		switch {
+		case ch.Folder != nil:
+			old := folders[ch.Folder.ID]
+			if j.FolderChanged(ch.Folder.ID, ch.Folder.Name, old.Name == ""); old.Name != "" {
+				j.FolderChanged(ch.Folder.ID, old.Name, false)
+			}
+		case ch.Name != nil:
+			if ch.Name.Changed > 0 && ch.Name.Changed == a.Clock {
+				change.Subscribed(ch.Name.Name, ch.Name.Subscribed)
+			}
+		case ch.Creates:
+			m := a.Message(ch.Message)
+			change.Created(m.ID, m.Content, m.Folder, m.FlagsOn())
+		case c.uids != nil && !named:
+			if !j.Waived(judge.Numbers) {
+				r.w.fail(Misapplied, "%s changed %s", c.text, judge.Short(ch.Message))
+			}
+			j.Waive(judge.Changes | judge.Mail)
+		case ch.Buries:
+			change.Deleted(ch.Message)
+		case ch.From != ch.To:
+			change.Moved(ch.Message, ch.To)
+		default:
+			for _, f := range a.Message(ch.Message).Flags {
+				if f.On != was.Has(f.Name) {
+					change.Flagged(ch.Message, f.Name, f.On)
+				}
+			}
+		}
+		return true
+	})
+	for _, id := range c.named() {
+		if m, ok := before[id]; ok && err == nil && c.hits != nil && m.In(c.session.Folder) && c.hits(m) && !hit[id] &&
+			j.Stayed(id) && !j.Waived(judge.Numbers) && r.disk.Age < ledger.Age(retryWindow/time.Second)+c.session.of.ageWas {
+			r.w.fail(Misapplied, "%s missed %s", c.text, judge.Short(id))
+		}
+	}
+	if c.forward != nil && err == nil && !hit[c.named()[0]] {
+		return errModified
+	}
+	return err
+}

@@ -1,0 +1,132 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"twinbox.dev/twinbox/internal/lab/sim/judge"
+	"twinbox.dev/twinbox/internal/ledger"
+	"twinbox.dev/twinbox/internal/mailbox"
+	"twinbox.dev/twinbox/internal/resync"
+)
+
+// quiet reports whether the sides are linked, and have nothing left to do.
+func (w *world) quiet() bool {
+	for _, s := range w.servers {
+		if !s.running() || !s.linked() || s.link.far.closed || !s.link.peerDrained || !s.disk.Rebuilt || len(s.unsynced) > 0 ||
+			slices.ContainsFunc(s.link.inbox, func(f frame) bool { return f.acc != nil }) {
+			return false
+		}
+		for i, a := range s.open {
+			if s.kvs[i].Queued() || a != nil && !a.Idle() {
+				return false
+			}
+		}
+	}
+	return len(w.tasks) == 0
+}
+
+func (w *world) settle() {
+	if !w.until(30*leaseLength, w.quiet) {
+		w.fail(Stuck, "not after %v", 30*leaseLength)
+	}
+}
+
+// do runs a task to its end.
+func (w *world) do(run func(*task)) {
+	t := w.spawn(run)
+	w.until(time.Minute, func() bool { return t.done })
+}
+
+// converge ends the faults, and checks where the pair ends up.
+func (w *world) converge() {
+	w.log("THE FAULTS END")
+	w.blocked, w.pace = [2]bool{}, pace{tick: 40 * time.Millisecond}
+	for _, s := range w.servers {
+		if s.process == nil {
+			s.start()
+		}
+	}
+	w.settle()
+	for _, acc := range w.accounts {
+		for _, s := range w.servers {
+			if w.failure == nil && (acc.damaged || w.chance(0.3)) {
+				w.do(func(t *task) { _, _, _ = t.list(s, acc) }) // to join it
+				s.check(acc)
+				w.settle()
+			}
+		}
+		w.do(func(t *task) { acc.judge.Converged(w.copyOf(t, w.servers[0], acc), w.copyOf(t, w.servers[1], acc)) })
+	}
+	w.settle()
+	for _, s := range w.servers {
+		if w.failure == nil {
+			s.disk.Age += 100 * ledger.Age(retryWindow/time.Second)
+			s.expire()
+			for _, acc := range w.accounts {
+				s.step(acc, func(a *resync.Account) { s.inspect(acc, a) })
+			}
+		}
+	}
+}
+
+// copyOf reads all of an account, as its roaming clients do.
+func (w *world) copyOf(t *task, s *server, acc *account) (c judge.Copy) {
+	names, subscribed, err := t.list(s, acc)
+	c.Subscribed = subscribed
+	for _, name := range names {
+		var cache *judge.Cache
+		if len(acc.roamers) > 0 {
+			cache = acc.roamers[(uint64(s.side)+w.seed/8)%2].cache(name)
+		}
+		var se *session
+		if se, err = t.selectFolder(s, acc, name, cache); err != nil {
+			break
+		}
+		if c.Views = append(c.Views, se.View); cache != nil {
+			acc.judge.CheckCache(cache, se.View)
+		}
+	}
+	if err != nil {
+		w.fail(Stuck, "%s on %v: %v", acc.name, s.side, err)
+	}
+	return c
+}
+
+// inspect checks an idle account's records, once every retry window has ended.
+func (s *server) inspect(acc *account, a *resync.Account) {
+	kv, live := s.kvs[acc.index], 0
+	for _, f := range a.Folders() {
+		entries, index := a.Entries(f, 0, mailbox.MaxUID), a.Index(f)
+		var want [3]uint32
+		var size int64
+		for _, e := range entries {
+			size += e.Size
+			for set, in := range [...]bool{ledger.All: true, ledger.Unseen: !slices.Contains(e.Flags, mailbox.Seen), ledger.Deleted: slices.Contains(e.Flags, mailbox.Deleted)} {
+				if in && index[set].Contains(uint32(e.UID)) {
+					want[set]++
+				}
+			}
+			if m := a.Message(e.Message); m == nil || !kv.Linked(m.ID) || !slices.Equal(m.Places, []ledger.Place{{Folder: f.ID(), UID: e.UID}}) {
+				s.w.fail(Records, "%s on %v: entry %d of %s has the message %+v", acc.name, s.side, e.UID, f.Name, m)
+			}
+		}
+		for set, count := range [...]uint32{ledger.All: f.Messages, ledger.Unseen: f.Unseen, ledger.Deleted: f.Deleted} {
+			if want[set] != count || index[set].GetCardinality() != uint64(count) || size != f.Size || f.Holds != int64(len(entries)) {
+				s.w.fail(Records, "%s on %v: the counts of %+v don't fit %s", acc.name, s.side, f, judge.List(entries))
+			}
+		}
+		if f.Name == "" && (len(entries) > 0 || f.Fact.Exists) || f.Name != "" && f.Name != f.Fact.Name {
+			s.w.fail(Records, "%s on %v: the view of %+v doesn't fit its fact", acc.name, s.side, f)
+		}
+		live += len(entries)
+	}
+	if kv.Links() != live || a.Messages != int64(live) {
+		s.w.fail(Records, "%s on %v shows %d messages, counts %d, and holds %d bodies", acc.name, s.side, live, a.Messages, kv.Links())
+	}
+	a.Flush()
+	log, records := len(kv.Keys(string(ledger.LogKey))), len(kv.Keys(string(ledger.MessageKey)))
+	if log > 0 || records > live || len(a.Promotions()) > 0 {
+		s.w.fail(Leftovers, "%s on %v has %d changes, %d tombstones and %d promotions", acc.name, s.side, log, records-live, len(a.Promotions()))
+	}
+}

@@ -1,0 +1,131 @@
+package sim
+
+import (
+	"slices"
+
+	"twinbox.dev/twinbox/internal/codec"
+	"twinbox.dev/twinbox/internal/lab/sim/judge"
+	"twinbox.dev/twinbox/internal/ledger"
+	"twinbox.dev/twinbox/internal/mailbox"
+	"twinbox.dev/twinbox/internal/resync"
+)
+
+// backup is a copy of a machine.
+type backup struct {
+	drive
+	witness *resync.Witness
+}
+
+// fate is what becomes of the witness when a disk is lost.
+type fate uint8
+
+const (
+	witnessKept fate = iota
+	witnessMissing
+	witnessRolledBack
+)
+
+func nothing(int) int { return 0 }
+
+func (s *server) backUp() {
+	s.log("is backed up")
+	s.backups = append(s.backups, backup{s.survivor(nothing), s.witness})
+}
+
+// loseDisk stops the server, and gives it the backup's disk.
+func (s *server) loseDisk(b backup, f fate) {
+	w := s.w
+	s.crash()
+	s.log("LOSES ITS DISK for one at %v; witness %s", b.synced.Epochs, [...]string{"kept", "missing", "rolled back"}[f])
+	w.stats["lost_disks"]++
+	s.drive = b.survivor(nothing)
+	switch f {
+	case witnessMissing:
+		s.witness = nil
+	case witnessRolledBack:
+		s.witness = b.witness
+	}
+	s.doubted = s.doubted || f != witnessKept && b.synced.Pair != 0
+	s.blind = s.blind || f != witnessKept
+	if s.lost = true; s.peer().lost {
+		w.waive(judge.Validities | judge.Changes)
+		if s.blind || s.peer().blind {
+			// Nobody may be left who can tell that a disk is old.
+			w.waive(judge.Numbers | judge.Mail)
+			for _, acc := range w.accounts {
+				acc.damaged = true
+			}
+		}
+	}
+	for _, acc := range w.accounts {
+		acc.judge.DiskLost(s.side, func(id mailbox.ID) bool {
+			return s.kvs[acc.index].Linked(id) || s.peer().kvs[acc.index].Survivor(0).Linked(id)
+		})
+	}
+}
+
+// noteMended is called when a side has durably finished a rebuild.
+func (w *world) noteMended() {
+	a, b := w.servers[0], w.servers[1]
+	whole := func(s *server) bool { return s.linked() && s.synced.Rebuilt }
+	if a.process == nil || b.process == nil || !whole(a) || !whole(b) || a.link.id != b.link.id {
+		return
+	}
+	a.lost, a.blind, b.lost, b.blind = false, false, false, false
+	for _, acc := range w.accounts {
+		acc.judge.Mended()
+	}
+}
+
+func (w *world) waive(what judge.Waiver) {
+	for _, acc := range w.accounts {
+		acc.judge.Waive(what)
+	}
+}
+
+// exhaust leaves INBOX a few UIDs or modseqs. Both sides must be idle.
+func (w *world) exhaust(acc *account, mark mailbox.Mark) {
+	acc.judge.Waive(judge.Validities)
+	for _, s := range w.servers {
+		s.step(acc, func(a *resync.Account) {
+			f := a.Folder(mailbox.InboxID)
+			f.Mark = f.Mark.Max(mark)
+			f.Agreed = f.Mark
+			a.PutFolder(f)
+		})
+		s.sync()
+	}
+}
+
+// damage loses or alters one of an account's entries, as a bad disk or a bug might.
+func (s *server) damage(acc *account) {
+	kv := s.kvs[acc.index]
+	keys := kv.Keys(string(ledger.EntryKey))
+	if len(keys) == 0 {
+		return
+	}
+	key := []byte(pick(s.w, keys))
+	var e mailbox.Entry
+	_ = codec.Decode(kv.Get(key), &e) // a zero entry is damage too
+	s.log("%s: ENTRY %d OF %s IS DAMAGED", acc.name, e.UID, judge.Short(e.Message))
+	s.w.stats["damaged_entries"]++
+	acc.damaged = true
+	acc.judge.Waive(judge.Numbers)
+	if s.w.chance(0.5) {
+		kv.Delete(key)
+	} else {
+		e.Flags = slices.Insert(e.Flags, 0, "$Damaged")
+		kv.Set(key, codec.Append(nil, &e))
+	}
+	s.step(acc, nil)
+}
+
+// check is the background scrub.
+func (s *server) check(acc *account) {
+	s.step(acc, func(a *resync.Account) {
+		if a.Want(false); s.linked() && a.Joined() {
+			s.log("%s: checks", acc.name)
+			a.Check()
+		}
+	})
+}

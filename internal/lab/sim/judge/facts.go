@@ -1,0 +1,236 @@
+package judge
+
+import (
+	"maps"
+	"slices"
+
+	"twinbox.dev/twinbox/internal/mailbox"
+)
+
+// Change is what one delivery or command did.
+type Change struct {
+	Visit
+	// Forwarded says that the peer carried it out, at some time after the visit.
+	Forwarded bool
+
+	j      *Account
+	acked  Tick
+	spread Tick // since when both sides have it
+	lost   bool // perhaps, with a disk
+}
+
+// Change starts the record of a change.
+func (j *Account) Change(v Visit) *Change {
+	c := &Change{Visit: v, j: j}
+	j.changes = append(j.changes, c)
+	return c
+}
+
+// Acked notes that the client was told of success, and whether that vouched for both disks.
+func (c *Change) Acked(onBoth bool) {
+	if c.acked = c.j.clock.Tick(); onBoth && c.spread == 0 {
+		c.spread = c.acked
+	}
+}
+
+func (c *Change) sure() bool { return c.acked != 0 && !c.lost }
+
+// before reports whether the side of a visit must have known of c when it was asked.
+func (c *Change) before(v Visit) bool {
+	return c.Side == v.Side && !c.Forwarded && c.ran < v.asked || c.spread != 0 && c.spread < v.asked
+}
+
+// register is a value that changes can race for.
+type register[V comparable] struct {
+	initial []V
+	writes  []write[V]
+}
+
+type write[V comparable] struct {
+	value V
+	by    *Change
+}
+
+// allowed returns the values that no acknowledged change has knowingly replaced.
+func (r *register[V]) allowed() (values []V) {
+	replaced := func(c *Change) bool {
+		return slices.ContainsFunc(r.writes, func(w write[V]) bool {
+			return w.by.sure() && !w.by.Forwarded && (c == nil || c.before(w.by.Visit))
+		})
+	}
+	if !replaced(nil) {
+		values = slices.Clone(r.initial)
+	}
+	for _, w := range r.writes {
+		if !replaced(w.by) {
+			values = append(values, w.value)
+		}
+	}
+	return values
+}
+
+func (r *register[V]) set(value V, by *Change) { r.writes = append(r.writes, write[V]{value, by}) }
+
+type message struct {
+	id        mailbox.ID
+	content   mailbox.ContentID
+	born      []string  // its first flags
+	acked     []*Change // the creations that count once they are acknowledged
+	deletions []*Change
+	mayReturn bool
+	folder    register[mailbox.FolderID]
+	flags     map[string]*register[bool]
+}
+
+// Created notes a new message, or a retry of its delivery.
+func (c *Change) Created(id mailbox.ID, content mailbox.ContentID, in mailbox.FolderID, flags []string) {
+	m := entry(c.j.messages, id)
+	if m.flags == nil {
+		*m = message{id: id, content: content, born: flags, flags: map[string]*register[bool]{}}
+		c.j.order = append(c.j.order, m)
+	} else if m.content != content {
+		c.j.fail(0, Doubled, "%s was created with two contents", Short(id))
+	}
+	// A retry that finds an empty disk is new mail there, and the peer's tombstone may expire first.
+	m.mayReturn = m.mayReturn || c.j.mending && len(m.folder.initial) > 0
+	m.acked, m.folder.initial = append(m.acked, c), append(m.folder.initial, in)
+}
+
+// Repeated notes a retry on a side that knew the message.
+func (c *Change) Repeated(id mailbox.ID) {
+	m := c.j.messages[id]
+	m.acked = append(m.acked, c)
+}
+
+// Deleted notes a deletion.
+func (c *Change) Deleted(id mailbox.ID) {
+	m := c.j.messages[id]
+	m.deletions = append(m.deletions, c)
+}
+
+// Moved notes a move.
+func (c *Change) Moved(id mailbox.ID, to mailbox.FolderID) { c.j.messages[id].folder.set(to, c) }
+
+// Flagged notes the change of a flag.
+func (c *Change) Flagged(id mailbox.ID, flag string, on bool) {
+	c.j.messages[id].flag(flag).set(on, c)
+}
+
+func (m *message) flag(name string) *register[bool] {
+	r := entry(m.flags, name)
+	r.initial = []bool{slices.Contains(m.born, name)}
+	return r
+}
+
+// Subscribed notes the change of a subscription.
+func (c *Change) Subscribed(name string, on bool) { entry(c.j.names, name).subscribed.set(on, c) }
+
+// swap is a conditional STORE on one state of one message.
+type swap struct {
+	mailbox.Ref
+	uid    mailbox.UID
+	modseq mailbox.ModSeq
+}
+
+// Swapped notes that a conditional STORE changed an entry while the sides were linked.
+func (j *Account) Swapped(ref mailbox.Ref, e mailbox.Entry) {
+	s := swap{ref, e.UID, e.ModSeq}
+	if j.swapped[s] {
+		j.fail(Numbers|Changes|Swaps, BothSwapped, "UID %d at modseq %d", e.UID, e.ModSeq)
+	}
+	j.swapped[s] = true
+}
+
+// unsettled reports whether a lost disk may have taken with it the message's leaving a folder.
+func (j *Account) unsettled(id mailbox.ID) bool {
+	m := j.messages[id]
+	return m != nil && (slices.ContainsFunc(m.deletions, func(c *Change) bool { return c.lost }) ||
+		slices.ContainsFunc(m.folder.writes, func(w write[mailbox.FolderID]) bool { return w.by.lost }))
+}
+
+// checkFresh checks that a view reflects what its side must have known.
+func (j *Account) checkFresh(v *View) {
+	known := func(c *Change) bool { return c.sure() && c.acked < v.asked && c.before(v.Visit) }
+	seen := map[mailbox.ID]bool{}
+	for _, e := range v.Entries {
+		m := j.messages[e.Message]
+		switch {
+		case m == nil || m.content != e.Content || seen[m.id]:
+			j.fail(0, Doubled, "%s as UID %d", Short(e.Message), e.UID)
+		case !m.mayReturn && slices.ContainsFunc(m.deletions, known):
+			j.fail(Changes|Numbers, Undeleted, "%s as UID %d", Short(m.id), e.UID)
+		}
+		seen[e.Message] = true
+	}
+	if v.Folder != mailbox.InboxID {
+		return
+	}
+	for _, m := range j.order {
+		if !seen[m.id] && len(m.deletions)+len(m.folder.writes) == 0 && slices.ContainsFunc(m.acked, known) &&
+			slices.Max(m.folder.initial) == mailbox.InboxID {
+			j.fail(Mail|Numbers|Changes, Lost, "%v does not show %s", v.Side, Short(m.id))
+		}
+	}
+}
+
+// Copy is all that one side shows of an account.
+type Copy struct {
+	Views      []*View // by name
+	Subscribed []string
+}
+
+// Converged checks the two copies at the end of a run.
+func (j *Account) Converged(a, b Copy) {
+	if !slices.Equal(a.Subscribed, b.Subscribed) || !slices.EqualFunc(a.Views, b.Views, (*View).equal) {
+		j.fail(0, Different, "a has %v, b has %v", a, b)
+	}
+	found := map[mailbox.ID]bool{}
+	for _, v := range a.Views {
+		for _, e := range v.Entries {
+			if found[e.Message] {
+				j.fail(0, Doubled, "%s is in two folders", Short(e.Message))
+			}
+			found[e.Message] = true
+			if m := j.messages[e.Message]; m != nil {
+				j.checkMerged(m, v.Folder, e.Flags)
+			}
+		}
+	}
+	for _, m := range j.order {
+		if !found[m.id] && len(m.deletions) == 0 && slices.ContainsFunc(m.acked, func(c *Change) bool { return c.acked != 0 }) {
+			j.fail(Mail, Lost, "%s is in no folder", Short(m.id))
+		}
+	}
+	for _, text := range slices.Sorted(maps.Keys(j.names)) {
+		n, on := j.names[text], slices.Contains(a.Subscribed, text)
+		if n.subscribed.initial = []bool{on}; !slices.Contains(n.subscribed.allowed(), on) {
+			j.fail(Changes, Unmerged, "the subscription to %s is %v", text, on)
+		}
+	}
+}
+
+func (j *Account) checkMerged(m *message, in mailbox.FolderID, flags []string) {
+	if !m.mayReturn && slices.ContainsFunc(m.deletions, (*Change).sure) {
+		j.fail(Changes, Undeleted, "%s", Short(m.id))
+	}
+	if m.mayReturn {
+		return // as new
+	}
+	if allowed := m.folder.allowed(); !slices.Contains(allowed, in) && !j.mayMerge(m) {
+		j.fail(Changes, Unmerged, "%s is in folder %x, not %x", Short(m.id), in, allowed)
+	}
+	for _, flag := range slices.Concat(flags, m.born, slices.Sorted(maps.Keys(m.flags))) {
+		if on := slices.Contains(flags, flag); !slices.Contains(m.flag(flag).allowed(), on) {
+			j.fail(Changes, Unmerged, "%s has %s %v", Short(m.id), flag, on)
+		}
+	}
+}
+
+// mayMerge reports whether the message was ever in a folder that may have merged with another.
+func (j *Account) mayMerge(m *message) bool {
+	twin := func(id mailbox.FolderID) bool {
+		return len(entry(j.names, entry(j.folders, id).born).created) > 1
+	}
+	return slices.ContainsFunc(m.folder.initial, twin) ||
+		slices.ContainsFunc(m.folder.writes, func(w write[mailbox.FolderID]) bool { return twin(w.value) })
+}

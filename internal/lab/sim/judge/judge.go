@@ -1,0 +1,141 @@
+// Package judge checks what the simulator's clients asked and were told against the
+// promises. It knows nothing of how a server works: it imports only the domain's words.
+package judge
+
+import (
+	"fmt"
+
+	"twinbox.dev/twinbox/internal/mailbox"
+)
+
+// Promise names a check.
+type Promise string
+
+// The checks.
+const (
+	WrongMessage Promise = "one number named two messages"
+	LowNumber    Promise = "a number appeared below a UIDNEXT that had been shown"
+	Backwards    Promise = "a counter went down"
+	Renumbered   Promise = "a message was renumbered without cause"
+	NewValidity  Promise = "UIDVALIDITY changed without cause"
+	Lost         Promise = "acknowledged mail is missing"
+	Doubled      Promise = "a message was doubled or invented"
+	Undeleted    Promise = "deleted mail came back"
+	Unmerged     Promise = "a change was undone"
+	BothSwapped  Promise = "two conditional STOREs both won"
+	WrongCache   Promise = "a client's cache is wrong after convergence"
+	Different    Promise = "the copies differ"
+)
+
+// Tick orders events. Zero is never.
+type Tick uint64
+
+// Clock hands out ticks.
+type Clock struct{ now Tick }
+
+// Tick returns a tick that is later than all before it.
+func (c *Clock) Tick() Tick {
+	c.now++
+	return c.now
+}
+
+// Waiver is a set of promises that some fault has put out of reach.
+type Waiver uint8
+
+// The waivers.
+const (
+	Validities Waiver = 1 << iota // any folder may take a new UIDVALIDITY
+	Numbers                       // a server showed views that it had no right to
+	Changes                       // flag changes, moves and deletions may be undone
+	Mail                          // deliveries may be lost although a disk holds them
+	Swaps                         // a plain STORE may have undone a conditional one before it had a modseq
+)
+
+// Account judges one account.
+type Account struct {
+	clock  *Clock
+	report func(Promise, string)
+	waived Waiver
+
+	joined   [2]Tick // when the link was opened on which each side last joined
+	diskLost Tick    // when one last was
+	mending  bool    // and has not been rebuilt yet
+
+	changes  []*Change
+	messages map[mailbox.ID]*message
+	order    []*message
+	names    map[string]*name
+	folders  map[mailbox.FolderID]*folder
+	swapped  map[swap]bool
+}
+
+// New returns a judge that calls report for each broken promise.
+func New(clock *Clock, report func(Promise, string)) *Account {
+	return &Account{
+		clock: clock, report: report,
+		messages: map[mailbox.ID]*message{}, names: map[string]*name{},
+		folders: map[mailbox.FolderID]*folder{}, swapped: map[swap]bool{},
+	}
+}
+
+func (j *Account) fail(unless Waiver, p Promise, format string, args ...any) {
+	if j.waived&unless == 0 {
+		j.report(p, fmt.Sprintf(format, args...))
+	}
+}
+
+// Waive gives up some promises for the rest of the run.
+func (j *Account) Waive(w Waiver) { j.waived |= w }
+
+// Waived reports whether any of them has been given up.
+func (j *Account) Waived(w Waiver) bool { return j.waived&w != 0 }
+
+// Visit is how a server came to answer a request.
+type Visit struct {
+	Side  mailbox.Side
+	Alone bool
+
+	asked, ran Tick
+	joined     [2]Tick
+}
+
+// Visit notes that a side now carries out a request.
+func (j *Account) Visit(side mailbox.Side, alone bool, asked Tick) Visit {
+	return Visit{side, alone, asked, j.clock.Tick(), j.joined}
+}
+
+// apart reports whether v could not have known of earlier: what can't be had.
+func (v Visit) apart(earlier Visit) bool {
+	return v.Alone && earlier.Alone && v.Side != earlier.Side && earlier.ran > v.joined[v.Side]
+}
+
+// Joined notes that a side has durably joined, on a link that was opened at that tick.
+func (j *Account) Joined(side mailbox.Side, opened Tick) { j.joined[side] = opened }
+
+// DiskLost notes that a side's disk was replaced by an old or empty one.
+// survives says whether any disk still holds a message.
+func (j *Account) DiskLost(side mailbox.Side, survives func(mailbox.ID) bool) {
+	j.diskLost, j.mending = j.clock.Tick(), true
+	for _, c := range j.changes {
+		c.lost = c.lost || c.Side == side && c.spread == 0
+	}
+	for _, m := range j.order {
+		if !survives(m.id) {
+			m.acked = nil
+		}
+	}
+}
+
+// Mended notes that both disks are whole again.
+func (j *Account) Mended() {
+	if j.mending {
+		j.diskLost, j.mending = j.clock.Tick(), false
+	}
+}
+
+func entry[K comparable, V any](m map[K]*V, key K) *V {
+	if m[key] == nil {
+		m[key] = new(V)
+	}
+	return m[key]
+}

@@ -1,0 +1,173 @@
+package judge
+
+import (
+	"fmt"
+	"hash/crc32"
+	"slices"
+	"strings"
+
+	"twinbox.dev/twinbox/internal/mailbox"
+)
+
+// View is a folder as a client was shown it.
+type View struct {
+	Visit
+	Name string
+	mailbox.Ref
+	mailbox.Mark
+	Entries []mailbox.Entry
+
+	answered Tick
+}
+
+// Short abbreviates an identity for a trace.
+func Short(id mailbox.ID) string { return fmt.Sprintf("m%04x", crc32.ChecksumIEEE(id[:])&0xffff) }
+
+// List describes entries for a trace.
+func List(entries []mailbox.Entry) string {
+	var all []string
+	for _, e := range entries {
+		all = append(all, fmt.Sprintf("%d=%s@%d%s", e.UID, Short(e.Message), e.ModSeq, strings.Join(e.Flags, "")))
+	}
+	return "[" + strings.Join(all, " ") + "]"
+}
+
+func (v *View) String() string {
+	return fmt.Sprintf("%s validity=%d next=%d modseq=%d %s", v.Name, v.Validity, v.Next, v.ModSeq, List(v.Entries))
+}
+
+func (v *View) equal(o *View) bool {
+	return v.Name == o.Name && v.Ref == o.Ref && v.Mark == o.Mark && slices.EqualFunc(v.Entries, o.Entries, func(a, b mailbox.Entry) bool {
+		return a.UID == b.UID && a.ModSeq == b.ModSeq && a.Message == b.Message && a.Date == b.Date && slices.Equal(a.Flags, b.Flags)
+	})
+}
+
+// Entry returns the entry with a UID.
+func (v *View) Entry(uid mailbox.UID) (e mailbox.Entry, ok bool) {
+	i, ok := slices.BinarySearchFunc(v.Entries, uid, func(e mailbox.Entry, uid mailbox.UID) int { return int(e.UID) - int(uid) })
+	if ok {
+		e = v.Entries[i]
+	}
+	return e, ok
+}
+
+// name is what is known of a folder name.
+type name struct {
+	views      []*View // the last few
+	meant      map[number]meaning
+	created    []mailbox.FolderID // the folders that were created under it
+	churned    bool               // a command gave cause for a new UIDVALIDITY
+	subscribed register[bool]
+}
+
+type number struct {
+	validity uint32
+	uid      mailbox.UID
+}
+
+type meaning struct {
+	message mailbox.ID
+	date    int64
+}
+
+type folder struct {
+	born    string
+	churned bool
+	served  [2]Tick // when each side last served it alone
+}
+
+// Served notes that a visit depended on a folder's view, whether or not it was answered.
+func (j *Account) Served(v Visit, id mailbox.FolderID) {
+	if v.Alone {
+		entry(j.folders, id).served[v.Side] = v.ran
+	}
+}
+
+// FolderChanged notes that a folder was created under a name, or else renamed or deleted.
+func (j *Account) FolderChanged(id mailbox.FolderID, text string, created bool) {
+	n, f := entry(j.names, text), entry(j.folders, id)
+	n.churned = n.churned || !created || len(n.created) > 0
+	f.churned = f.churned || !created
+	if created && !slices.Contains(n.created, id) {
+		f.born, n.created = text, append(n.created, id)
+	}
+}
+
+// history is how many earlier views of a name each new one is compared with.
+const history = 24
+
+// Shown checks a view that a client has just been sent.
+func (j *Account) Shown(v *View) {
+	v.answered = j.clock.Tick()
+	j.checkFresh(v)
+	n := entry(j.names, v.Name)
+	if n.meant == nil {
+		n.meant = map[number]meaning{}
+	}
+	if v.Validity == 0 || v.Next > mailbox.MaxUID || v.ModSeq > mailbox.MaxModSeq {
+		j.fail(0, Backwards, "out of range: %v", v)
+	}
+	for _, e := range v.Entries {
+		key, now := number{v.Validity, e.UID}, meaning{e.Message, e.Date}
+		if was, ok := n.meant[key]; ok && was != now {
+			j.fail(Numbers, WrongMessage, "%s UID %d was %s, and is %s", v.Name, e.UID, Short(was.message), Short(e.Message))
+		}
+		if n.meant[key] = now; e.UID >= v.Next || e.ModSeq > v.ModSeq {
+			j.fail(Numbers, Backwards, "an entry lies above the marks: %v", v)
+		}
+	}
+	for _, earlier := range n.views {
+		if earlier.answered < v.asked && !v.apart(earlier.Visit) {
+			j.checkFollows(n, earlier, v)
+		}
+	}
+	n.views = append(n.views[max(0, len(n.views)-history):], v)
+	if !v.Alone {
+		for _, c := range j.changes {
+			if c.spread == 0 && c.Side == v.Side && c.ran < v.asked && !c.Forwarded {
+				c.spread = v.answered
+			}
+		}
+	}
+}
+
+// checkFollows compares a view with one that a client could have cached before it asked.
+func (j *Account) checkFollows(n *name, old, v *View) {
+	lostDisk := j.mending || j.diskLost > old.ran
+	switch {
+	case v.Validity < old.Validity:
+		j.fail(Numbers, Backwards, "%v after %v", v, old)
+	case v.Validity > old.Validity:
+		if !n.churned && !entry(j.folders, v.Folder).churned && !(lostDisk && old.Alone && len(n.created) > 0) {
+			j.fail(Validities|Numbers, NewValidity, "%v after %v", v, old)
+		}
+		return
+	case v.Next < old.Next || v.ModSeq < old.ModSeq:
+		j.fail(Numbers, Backwards, "%v after %v", v, old)
+	}
+	for _, e := range v.Entries {
+		was, kept := old.Entry(e.UID)
+		if kept {
+			if !slices.Equal(e.Flags, was.Flags) && e.ModSeq <= old.ModSeq {
+				j.fail(Numbers, Backwards, "flags changed below a modseq that had been shown: %v after %v", v, old)
+			}
+			continue
+		}
+		if e.UID < old.Next && !j.unsettled(e.Message) {
+			j.fail(Numbers, LowNumber, "UID %d in %v after %v", e.UID, v, old)
+		}
+		// A number that was shown while linked is final, so a break renumbers a message at most once.
+		bothAlone := old.Alone && entry(j.folders, old.Folder).served[old.Side.Peer()] > min(old.joined[0], old.joined[1])
+		if m := j.messages[e.Message]; !bothAlone && !lostDisk && m != nil && j.stayed(m) &&
+			slices.ContainsFunc(old.Entries, func(o mailbox.Entry) bool { return o.Message == e.Message }) {
+			j.fail(Numbers, Renumbered, "%s in %v after %v", Short(m.id), v, old)
+		}
+	}
+}
+
+// Stayed reports whether a message has only ever been in one folder.
+func (j *Account) Stayed(id mailbox.ID) bool { return j.stayed(j.messages[id]) }
+
+func (j *Account) stayed(m *message) bool {
+	return len(m.folder.writes) == 0 && slices.Min(m.folder.initial) == slices.Max(m.folder.initial) && !j.mayMerge(m)
+}

@@ -1,0 +1,245 @@
+package sim
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"twinbox.dev/twinbox/internal/codec"
+	"twinbox.dev/twinbox/internal/lab/sim/judge"
+	"twinbox.dev/twinbox/internal/ledger"
+	"twinbox.dev/twinbox/internal/merge"
+	"twinbox.dev/twinbox/internal/resync"
+)
+
+// end is one side's end of a link.
+type end struct {
+	w      *world
+	far    *end
+	id     uint64
+	opened judge.Tick
+	inbox  []frame
+	closed bool
+
+	hello       resync.Hello // ours
+	dialed      time.Duration
+	up          bool
+	beatAt      time.Duration
+	undrained   []*account
+	drained     bool
+	peerDrained bool
+}
+
+// frame is a hello, a heartbeat, an account's message, or else the end of the link.
+// Only the frames of one account, and those of none, keep their order.
+type frame struct {
+	due     time.Duration
+	hello   *resync.Hello
+	beat    *resync.Heartbeat
+	acc     *account
+	message []byte
+	seq     uint64 // how far the sender's disk had got
+}
+
+func (e *end) send(f frame) {
+	if e.closed {
+		return
+	}
+	f.due = e.w.now + e.w.upTo(e.w.delay)
+	for _, earlier := range e.far.inbox {
+		if earlier.acc == f.acc {
+			f.due = max(f.due, earlier.due)
+		}
+	}
+	e.far.inbox = append(e.far.inbox, f)
+}
+
+func (s *server) linked() bool { return s.link != nil && s.link.up }
+
+func (w *world) dial() {
+	for i, s := range w.servers {
+		if !s.running() || s.link != nil || w.blocked[i] {
+			return
+		}
+	}
+	if !w.chance(0.2) {
+		return
+	}
+	w.links++
+	ends, opened := [2]end{}, w.clock.Tick()
+	for i, s := range w.servers {
+		e := &ends[i]
+		*e = end{w: w, far: &ends[1-i], id: w.links, opened: opened, dialed: w.now}
+		e.hello = resync.Hello{Disk: s.disk.Clone(), Now: uint32(s.timeOfDay().Unix())}
+		s.link = e
+		s.whenDurable(func() { e.send(frame{hello: &e.hello}) })
+	}
+}
+
+func (s *server) unlink(why string) {
+	if s.link == nil {
+		return
+	}
+	s.log("link %d ends: %s", s.link.id, why)
+	s.link.send(frame{})
+	s.link.closed, s.link = true, nil
+	s.stepOpen()
+}
+
+func (s *server) tendLink() {
+	e := s.link
+	if e.up && s.moment() >= s.lease.Lapses() || !e.up && s.w.now > e.dialed+2*leaseLength {
+		s.unlink("it lapsed")
+		return
+	}
+	for i := 0; i < len(e.inbox) && !e.closed && !s.w.blocked[s.side.Peer()]; i++ {
+		if f := e.inbox[i]; f.due <= s.w.now && (e.up || f.acc == nil && f.beat == nil) {
+			e.inbox = slices.Delete(e.inbox, i, i+1)
+			i--
+			s.receive(f)
+		}
+	}
+	if !e.up || e.closed {
+		return
+	}
+	if !e.drained && len(e.undrained) == 0 {
+		s.log("has drained")
+		e.drained, e.beatAt = true, 0
+	}
+	if e.drained && e.peerDrained && (!s.disk.Rebuilt || s.disk.Resumed) {
+		s.log("is rebuilt")
+		s.disk.Rebuilt, s.disk.Resumed = true, false
+		s.whenDurable(s.w.noteMended)
+	}
+	if s.w.now >= e.beatAt {
+		beat := resync.Heartbeat{Asks: s.moment(), Drained: e.drained}
+		if len(s.unsynced) > 0 {
+			beat.Stalled = s.w.now - s.syncFrom
+		}
+		e.send(frame{beat: &beat})
+		e.beatAt = s.w.now + s.lease.Interval()
+	}
+}
+
+func (s *server) receive(f frame) {
+	switch {
+	case f.hello != nil:
+		s.meet(*f.hello)
+	case f.beat != nil:
+		if answer, ok := s.lease.Hear(s.moment(), *f.beat, s.patienceEnds()); ok {
+			s.link.send(frame{beat: &answer})
+		}
+		if f.beat.Drained && !s.link.peerDrained {
+			s.link.peerDrained = true
+			s.stepOpen()
+		}
+	case f.acc != nil:
+		var m resync.Message
+		if err := codec.Decode(f.message, &m); err != nil {
+			s.w.fail(Records, "a message from the peer: %v", err)
+		}
+		s.log("%s hears %v", f.acc.name, said{&m})
+		s.disk.PeerSeq = max(s.disk.PeerSeq, f.seq)
+		s.step(f.acc, func(a *resync.Account) { a.Receive(&m) })
+	default:
+		s.unlink("the peer closed it")
+	}
+}
+
+// patienceEnds returns when the client that has waited longest for a light round gives up on the peer.
+func (s *server) patienceEnds() resync.Moment {
+	for _, r := range s.waiting {
+		if a := s.open[r.acc.index]; a.Joined() && !a.Heavy() {
+			return r.since + s.lease.Patience()
+		}
+	}
+	return math.MaxInt64
+}
+
+func (s *server) meet(theirs resync.Hello) {
+	e := s.link
+	met, err := resync.Meet(e.hello, theirs)
+	if err != nil {
+		s.w.fail(Stuck, "%v can't meet its peer: %v", s.side, err)
+		return
+	}
+	*met.Position(), met.Age = *s.disk.Position(), s.disk.Age
+	if s.doubted && met.Birth == s.disk.Birth {
+		s.w.waive(judge.Numbers | judge.Changes) // the peer knew no better than the witness
+	}
+	s.disk, s.doubted = met, false
+	s.stepOpen()
+	s.whenDurable(func() {
+		if e.closed {
+			return
+		}
+		s.log("link %d is up, %+v", e.id, s.disk.Births)
+		e.up = true
+		s.lease.Link(s.moment())
+		for _, acc := range s.w.accounts {
+			if kv := s.kvs[acc.index]; kv.Queued() || !s.disk.Rebuilt && kv.Get([]byte{ledger.HeadKey}) != nil {
+				e.undrained = append(e.undrained, acc)
+				s.step(acc, func(a *resync.Account) { a.Want(false) })
+			}
+		}
+		s.stepOpen()
+	})
+}
+
+// pack encodes a message, and checks that we have the bodies that must go ahead of it.
+func (s *server) pack(acc *account, m *resync.Message) frame {
+	for _, ch := range m.Changes {
+		if ch.NeedsBody() && !s.kvs[acc.index].Linked(ch.Message.ID) {
+			s.w.fail(Records, "%v offers %s without its body", s.side, judge.Short(ch.Message.ID))
+		}
+	}
+	return frame{acc: acc, message: codec.Append(nil, m)}
+}
+
+// said describes a message for a trace.
+type said struct{ *resync.Message }
+
+func (m said) String() string {
+	var b strings.Builder
+	add := func(when bool, format string, args ...any) {
+		if when {
+			fmt.Fprintf(&b, format, args...)
+		}
+	}
+	add(true, "stored=%d", m.Stored)
+	add(m.Health == merge.Stale, " stale")
+	add(m.Health == merge.Rebuilding, " rebuilding")
+	add(!m.Joined, " unjoined")
+	add(m.More, " more")
+	add(m.Through > 0, " through=%d", m.Through)
+	add(m.Ack > 0, " ack=%d", m.Ack)
+	add(m.Report != nil, " report=%d", m.Round)
+	add(m.Verdict != nil, " verdict=%d answers=%d", m.Round, m.Answers)
+	add(m.Audit, " audit")
+	add(len(m.Broken) > 0, " broken=%x", m.Broken)
+	add(len(m.Requests)+len(m.Results) > 0, " requests=%v results=%v", m.Requests, m.Results)
+	for _, ch := range m.Changes {
+		add(true, "\n\t\t%d:", ch.Seq)
+		if f := ch.Message; f != nil {
+			add(true, " %s in %x%s", judge.Short(f.ID), f.Folder, strings.Join(f.FlagsOn(), ""))
+			add(f.Gone, " gone")
+			add(ch.Creates, " creates")
+		}
+		if f := ch.Folder; f != nil {
+			add(true, " folder %x %q exists=%v", f.ID, f.Name, f.Exists)
+		}
+		if n := ch.Name; n != nil {
+			add(true, " name %q highest=%x/%d subscribed=%v", n.Name, n.Highest.Folder, n.Highest.Validity, n.Subscribed)
+		}
+	}
+	for _, views := range [...]*merge.Views{m.Report, m.Verdict} {
+		for i := 0; views != nil && i < len(views.Folders); i++ {
+			f := views.Folders[i]
+			add(true, "\n\t\tview %x %q validity=%d era=%d mark=%v agreed=%v served=%d %s vanished=%v",
+				f.ID, f.Name, f.Validity, f.Era, f.Mark, f.Agreed, f.Served, judge.List(f.Entries), f.Vanished)
+		}
+	}
+	return b.String()
+}

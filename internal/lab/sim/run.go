@@ -1,0 +1,311 @@
+package sim
+
+import (
+	"io"
+	"slices"
+	"time"
+
+	"twinbox.dev/twinbox/internal/lab/sim/judge"
+	"twinbox.dev/twinbox/internal/mailbox"
+)
+
+// Stats counts what happened, by name.
+type Stats map[string]int
+
+// Run plays one seed, and returns a *Failure if a promise was broken. trace may be nil.
+func Run(seed uint64, trace io.Writer) (Stats, error) {
+	homes := []mailbox.Side{mailbox.Side(seed % 2), mailbox.Side(1 - seed%2), mailbox.A}
+	w := newWorld(seed, trace, homes[:[...]int{1, 1, 2, 3}[seed/2%4]]...)
+	defer w.close()
+	err := w.guard(func() {
+		newStorm(w).run()
+		w.converge()
+	})
+	w.stats["links"] = int(w.links)
+	return w.stats, err
+}
+
+// storm is a run's random part. Each run leaves out about half the kinds of event, so
+// that rare combinations of the rest get their turn ("swarm testing").
+type storm struct {
+	*world
+	folders []string
+	heavy   float64 // the share of mail that is large enough to make a backlog
+	events  []func()
+	resumed bool
+}
+
+func newStorm(w *world) *storm {
+	const ms = time.Millisecond
+	w.pace = pace{pick(w, []time.Duration{20 * ms, 40 * ms}), pick(w, []time.Duration{0, 50 * ms, 200 * ms}), pick(w, []time.Duration{0, 50 * ms, 300 * ms})}
+	st := &storm{world: w, heavy: pick(w, []float64{0, 0, 0.3, 0.9})}
+	st.folders = pick(w, [][]string{{"INBOX"}, {"INBOX", "Trash"}, {"INBOX", "X", "Y"}, {"X", "Y"}, {"INBOX", "Trash", "X", "Y", "X/Z", "X (conflict)"}})
+	for _, kind := range []struct {
+		odds   float64 // of being in a run
+		weight int
+		event  func()
+	}{
+		{1, 16, st.deliver}, {1, 16, st.read}, {0.8, 12, st.roam},
+		{0.6, 8, st.store}, {0.3, 6, st.swap}, {0.6, 8, st.delete}, {0.5, 6, st.move}, {0.4, 4, st.copy},
+		{0.6, 6, st.create}, {0.4, 4, st.remove}, {0.4, 4, st.rename}, {0.2, 3, st.subscribe},
+		{0.6, 8, st.evict}, {0.2, 2, st.check},
+		{0.7, 2, st.cut}, {0.5, 2, st.reset}, {0.5, 1, st.crash}, {0.3, 1, st.pause}, {0.2, 1, st.hangDisk}, {0.3, 1, st.jumpClock},
+		{0.35, 1, st.loseDisk}, {0.15, 2, st.resume}, {0.05, 1, st.damage},
+	} {
+		if w.chance(kind.odds) {
+			st.events = append(st.events, slices.Repeat([]func(){kind.event}, kind.weight)...)
+		}
+	}
+	for _, acc := range w.accounts {
+		acc.roamers = []*roamer{{trusting: true}, {}}
+	}
+	return st
+}
+
+func (st *storm) run() {
+	if st.chance(0.9) && st.until(10*leaseLength, st.quiet) && st.chance(0.1) {
+		left := st.rand.IntN(30)
+		st.exhaust(st.accounts[0], pick(st.world, []mailbox.Mark{{Next: mailbox.MaxUID - mailbox.UID(left)}, {ModSeq: mailbox.MaxModSeq - mailbox.ModSeq(left)}}))
+	}
+	gap := pick(st.world, []time.Duration{100 * time.Millisecond, 300 * time.Millisecond, 600 * time.Millisecond})
+	for range pick(st.world, []int{20, 50, 100, 150}) {
+		pick(st.world, st.events)()
+		if st.chance(0.7) {
+			st.sleep(st.upTo(gap))
+		}
+		if s := st.server(); st.chance(0.03) && len(s.backups) < 4 && s.synced.Pair != 0 {
+			s.backUp()
+		}
+	}
+}
+
+func (st *storm) server() *server   { return pick(st.world, st.servers[:]) }
+func (st *storm) account() *account { return pick(st.world, st.accounts) }
+func (st *storm) folder() string    { return pick(st.world, st.folders) }
+
+// after runs f later.
+func (st *storm) after(limit time.Duration, f func()) {
+	due := st.now + st.upTo(limit)
+	st.spawn(func(t *task) {
+		if t.wait(func() bool { return st.now >= due }) {
+			f()
+		}
+	})
+}
+
+func (st *storm) letter(acc *account) letter {
+	size := int64(1000)
+	if st.chance(st.heavy) {
+		size = st.rand.Int64N(12 << 20)
+	}
+	return st.newLetter(acc, size, st.folder())
+}
+
+// deliver is an MTA, which tries again on either side if it loses the reply.
+func (st *storm) deliver() {
+	acc := st.account()
+	l := st.letter(acc)
+	st.spawn(func(t *task) {
+		for try := 0; try < 4 && (t.deliver(st.server(), acc, l) != nil || st.chance(0.2)); try++ {
+			due := st.now + st.upTo(3*time.Second)
+			t.wait(func() bool { return st.now >= due })
+		}
+	})
+}
+
+func (st *storm) read() {
+	acc := st.account()
+	st.spawn(func(t *task) {
+		if se, err := t.selectFolder(st.server(), acc, st.folder(), nil); err == nil && len(se.Entries) > 0 {
+			acc.sessions = append(acc.sessions[max(0, len(acc.sessions)-5):], se)
+		}
+	})
+}
+
+// roamer is a client that caches every folder, and connects to either side.
+type roamer struct {
+	trusting, busy bool
+	caches         map[string]*judge.Cache
+}
+
+func (r *roamer) cache(name string) *judge.Cache {
+	if r.caches == nil {
+		r.caches = map[string]*judge.Cache{}
+	}
+	if r.caches[name] == nil {
+		r.caches[name] = &judge.Cache{Trusting: r.trusting}
+	}
+	return r.caches[name]
+}
+
+func (st *storm) roam() {
+	acc, name := st.account(), st.folder()
+	if r := pick(st.world, acc.roamers); !r.busy {
+		r.busy = true
+		st.spawn(func(t *task) {
+			_, _ = t.selectFolder(st.server(), acc, name, r.cache(name)) // it will try again
+			r.busy = false
+		})
+	}
+}
+
+// inSession runs commands on some of the messages that a session knows, which may be out of date.
+func (st *storm) inSession(commands func(*session, []mailbox.UID) []command) {
+	acc := st.account()
+	if len(acc.sessions) == 0 {
+		return
+	}
+	se := pick(st.world, acc.sessions)
+	var uids []mailbox.UID
+	for range 1 + st.rand.IntN(2) {
+		uids = append(uids, pick(st.world, se.Entries).UID)
+	}
+	slices.Sort(uids)
+	st.change(se.server, acc, commands(se, slices.Compact(uids))...)
+}
+
+func (st *storm) change(s *server, acc *account, commands ...command) {
+	st.spawn(func(t *task) {
+		for i := 0; i < len(commands) && t.change(s, acc, commands[i]) == nil; i++ {
+		}
+	})
+}
+
+func (st *storm) store() {
+	st.inSession(func(se *session, uids []mailbox.UID) []command {
+		op := pick(st.world, []mailbox.FlagOp{mailbox.AddFlags, mailbox.AddFlags, mailbox.RemoveFlags, mailbox.SetFlags})
+		flags := []string{pick(st.world, []string{mailbox.Seen, mailbox.Flagged, "$Todo"})}
+		if op == mailbox.SetFlags {
+			for _, acc := range st.accounts {
+				acc.judge.Waive(judge.Swaps) // it turns the lock off
+			}
+		}
+		return []command{se.store(uids, op, flags...)}
+	})
+}
+
+func (st *storm) swap() {
+	st.inSession(func(se *session, uids []mailbox.UID) []command {
+		e, _ := se.Entry(uids[0])
+		return []command{se.swap(e)}
+	})
+}
+
+func (st *storm) delete() {
+	st.inSession(func(se *session, uids []mailbox.UID) []command {
+		return []command{se.store(uids, mailbox.AddFlags, mailbox.Deleted), se.expunge(pick(st.world, [][]mailbox.UID{uids, nil}))}
+	})
+}
+
+func (st *storm) move() {
+	st.inSession(func(se *session, uids []mailbox.UID) []command { return []command{se.move(uids, st.folder())} })
+}
+
+func (st *storm) copy() {
+	if acc := st.account(); st.chance(0.5) {
+		l := st.letter(acc)
+		l.mail.Flags = []string{mailbox.Seen}
+		st.change(st.server(), acc, appendTo(l.folder, l.mail))
+		return
+	}
+	st.inSession(func(se *session, uids []mailbox.UID) []command { return []command{se.copy(uids, st.folder())} })
+}
+
+func (st *storm) create() { st.change(st.server(), st.account(), create(st.folder())) }
+func (st *storm) remove() { st.change(st.server(), st.account(), remove(st.folder())) }
+func (st *storm) rename() { st.change(st.server(), st.account(), rename(st.folder(), st.folder())) }
+func (st *storm) subscribe() {
+	st.change(st.server(), st.account(), subscribe(st.folder(), st.chance(0.5)))
+}
+
+// onRunning picks a server, and calls f unless that is down or paused.
+func (st *storm) onRunning(f func(*server)) {
+	if s := st.server(); s.running() {
+		f(s)
+	}
+}
+
+func (st *storm) evict()  { st.onRunning(func(s *server) { s.evict(st.account()) }) }
+func (st *storm) check()  { st.onRunning(func(s *server) { s.check(st.account()) }) }
+func (st *storm) damage() { st.onRunning(func(s *server) { s.damage(st.account()) }) }
+func (st *storm) reset()  { st.onRunning(func(s *server) { s.unlink("it was reset") }) }
+
+func (st *storm) cut() {
+	st.blocked = pick(st.world, [][2]bool{{true, true}, {true, true}, {true, false}, {false, true}})
+	st.log("the network loses what a, b send: %v", st.blocked)
+	st.stats["cuts"]++
+	if st.chance(0.5) {
+		st.reset()
+	}
+	st.after(8*leaseLength, func() {
+		st.log("the network heals")
+		st.blocked = [2]bool{}
+	})
+}
+
+func (st *storm) restart(s *server) {
+	st.after(3*leaseLength, func() {
+		if s.process == nil {
+			s.start()
+		}
+	})
+}
+
+func (st *storm) crash() {
+	s := st.server()
+	st.stats["crashes"]++
+	if s.running() && st.chance(0.3) {
+		s.stop()
+	}
+	s.crash()
+	st.restart(s)
+}
+
+func (st *storm) pause() {
+	st.onRunning(func(s *server) {
+		s.pausedUntil = st.now + st.upTo(3*leaseLength)
+		s.log("pauses until %v", s.pausedUntil)
+	})
+}
+
+func (st *storm) hangDisk() {
+	st.onRunning(func(s *server) {
+		s.syncAt = st.now + st.upTo(3*leaseLength)
+		s.log("its disk hangs until %v", s.syncAt)
+	})
+}
+
+func (st *storm) jumpClock() {
+	s := st.server()
+	s.skew = pick(st.world, []time.Duration{-time.Second, time.Second, -time.Hour, 1000 * time.Hour})
+	s.log("its clock is off by %v", s.skew)
+}
+
+func (st *storm) loseDisk() {
+	s := st.server()
+	if s.synced.Pair == 0 && !s.lost || s.peer().synced.Pair == 0 && !s.peer().lost || s.peer().lost && st.chance(0.7) {
+		return
+	}
+	b := backup{drive: s.emptyDrive()}
+	if len(s.backups) > 0 && st.chance(0.7) {
+		b = pick(st.world, s.backups)
+	}
+	f := pick(st.world, []fate{witnessKept, witnessKept, witnessKept, witnessMissing, witnessRolledBack})
+	if s.peer().lost && (b.synced.Pair == 0 || s.peer().synced.Pair == 0) && (f != witnessKept || s.peer().blind || st.resumed) {
+		return // an empty disk would form or take another pair, which the peer is right to refuse
+	}
+	s.loseDisk(b, f)
+	st.restart(s)
+}
+
+// resume overrides a side that won't serve. Its peer is not really gone, and may come back.
+func (st *storm) resume() {
+	st.onRunning(func(s *server) {
+		if s.lost && !s.blind && !s.linked() && (!s.disk.MayServe() || !s.disk.Rebuilt) {
+			st.stats["overrides"]++
+			st.resumed = true
+			st.waive(judge.Numbers | judge.Changes)
+			s.resume()
+		}
+	})
+}

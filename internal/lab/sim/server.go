@@ -1,0 +1,260 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"twinbox.dev/twinbox/internal/ledger"
+	"twinbox.dev/twinbox/internal/ledger/memkv"
+	"twinbox.dev/twinbox/internal/mailbox"
+	"twinbox.dev/twinbox/internal/merge"
+	"twinbox.dev/twinbox/internal/resync"
+)
+
+// server is a machine. It drives package resync by the same rules as package replica.
+type server struct {
+	w    *world
+	side mailbox.Side
+	drive
+	witness *resync.Witness
+	backups []backup
+	skew    time.Duration // of its time of day
+	// Until the pair is whole again: it lost its disk, and its witness too.
+	lost, blind bool
+	// doubted is set from when an old disk comes without its witness, until it meets the peer.
+	doubted bool
+
+	*process // nil while it is down
+}
+
+// drive is a data folder.
+type drive struct {
+	synced resync.Disk
+	kvs    []*memkv.KV // by account
+}
+
+// process is what a crash forgets.
+type process struct {
+	started     time.Duration
+	rate        float64 // of its monotonic clock
+	pausedUntil time.Duration
+
+	disk    resync.Disk
+	ageWas  ledger.Age
+	lease   resync.Lease
+	open    []*resync.Account // by account
+	waiting []*request
+	link    *end
+
+	unsynced []func() // what to do once the steps so far are durable
+	syncs    int
+	syncFrom time.Duration
+	syncAt   time.Duration
+}
+
+func (s *server) emptyDrive() drive {
+	d := drive{synced: resync.Disk{Side: s.side}}
+	for range s.w.accounts {
+		d.kvs = append(d.kvs, new(memkv.KV))
+	}
+	return d
+}
+
+// survivor returns the drive after a crash. spared says how many of some unsynced steps it keeps.
+func (d drive) survivor(spared func(steps int) int) drive {
+	left := drive{synced: d.synced.Clone()}
+	for _, kv := range d.kvs {
+		left.kvs = append(left.kvs, kv.Survivor(spared(kv.Unsynced())))
+	}
+	return left
+}
+
+func (s *server) peer() *server { return s.w.servers[s.side.Peer()] }
+
+func (s *server) running() bool { return s.process != nil && s.w.now >= s.pausedUntil }
+
+func (s *server) log(format string, args ...any) {
+	if s.w.trace != nil {
+		s.w.log(s.side.String()+": "+format, args...)
+	}
+}
+
+func (s *server) start() {
+	s.process = &process{
+		started: s.w.now, rate: 0.98 + 0.04*s.w.rand.Float64(),
+		disk: s.synced.Clone(), ageWas: s.synced.Age, open: make([]*resync.Account, len(s.kvs)),
+	}
+	s.lease = resync.NewLease(leaseLength, s.moment())
+	if err := s.disk.Start(s.w.rand.Uint64()|1, s.witness); err != nil {
+		s.w.fail(Stuck, "%v can't start: %v", s.side, err)
+	}
+	s.log("starts, %+v unwitnessed=%v", s.disk.Births, s.disk.Unwitnessed)
+	s.sync()
+}
+
+// crash loses power.
+func (s *server) crash() {
+	if s.process == nil {
+		return
+	}
+	if s.w.chance(0.5) {
+		s.unlink("the process ended") // else the peer hears nothing
+	}
+	s.log("is down")
+	s.drive, s.process = s.survivor(func(steps int) int { return s.w.rand.IntN(steps + 1) }), nil
+}
+
+// stop hands back the lease.
+func (s *server) stop() {
+	if s.linked() {
+		s.link.send(frame{beat: &resync.Heartbeat{Returns: true}})
+	}
+	s.unlink("stopping")
+	s.sync()
+	s.crash()
+}
+
+func (s *server) moment() resync.Moment {
+	return time.Millisecond + time.Duration(float64(s.w.now-s.started)*s.rate)
+}
+
+func (s *server) timeOfDay() time.Time { return time.Unix(1_800_000_000, 0).Add(s.w.now + s.skew) }
+
+func (s *server) self() merge.Self {
+	return merge.Self{Side: s.side, Epoch: s.disk.Position().Epoch, Base: s.disk.Base, Now: s.timeOfDay(), Age: s.disk.Age, Births: s.disk.Births}
+}
+
+// work does what is due.
+func (s *server) work() {
+	s.lease.Wake(s.moment())
+	if age := s.ageWas + ledger.Age((s.w.now-s.started)/time.Second); age > s.disk.Age {
+		s.disk.Age = age
+		s.expire()
+	}
+	if len(s.unsynced) > 0 && s.w.now >= s.syncAt {
+		s.sync()
+	}
+	if s.link != nil {
+		s.tendLink()
+	}
+}
+
+// whenDurable runs f once all that has been written is.
+func (s *server) whenDurable(f func()) {
+	if len(s.unsynced) == 0 {
+		s.syncFrom, s.syncAt = s.w.now, max(s.syncAt, s.w.now+s.w.upTo(s.w.sync))
+	}
+	s.unsynced = append(s.unsynced, f)
+}
+
+func (s *server) sync() {
+	s.disk.Position().Seq++
+	s.synced = s.disk.Clone()
+	for _, kv := range s.kvs {
+		kv.Sync()
+	}
+	witness, due := s.disk.Witness(), s.unsynced
+	s.witness, s.unsynced = &witness, nil
+	s.syncs++
+	for _, f := range due {
+		f()
+	}
+}
+
+// step runs one step of an account. do may be nil.
+func (s *server) step(acc *account, do func(*resync.Account)) {
+	kv, a := s.kvs[acc.index], s.open[acc.index]
+	if a == nil {
+		a = resync.Open(acc.name, kv, s.self())
+		s.open[acc.index] = a
+	}
+	var link resync.Link
+	e := s.link
+	if s.linked() {
+		link = resync.Link{ID: e.id, PeerEpochs: s.disk.PeerEpochs, PeerDrained: e.peerDrained}
+	}
+	a.Begin(s.self(), link)
+	if do != nil {
+		do(a)
+	}
+	out := a.Advance()
+	a.Flush()
+	if err := kv.Commit(); err != nil {
+		s.w.fail(Records, "%s on %v: %v", acc.name, s.side, err)
+	}
+	if a.Repairs > 0 && !acc.damaged {
+		s.w.fail(Mismatch, "%s on %v", acc.name, s.side)
+	}
+	frames, settled := make([]frame, len(out)), link.ID != 0 && a.Settled()
+	for i, m := range out {
+		frames[i] = s.pack(acc, m)
+	}
+	s.whenDurable(func() {
+		for _, f := range frames {
+			f.seq = s.disk.Position().Seq
+			e.send(f)
+		}
+		if settled {
+			e.undrained = slices.DeleteFunc(e.undrained, func(o *account) bool { return o == acc })
+			acc.judge.Joined(s.side, e.opened)
+		}
+	})
+}
+
+// evict drops an account from memory if it may be, or else shrinks it.
+func (s *server) evict(acc *account) {
+	switch a := s.open[acc.index]; {
+	case a == nil:
+	case a.Idle() && !slices.ContainsFunc(s.waiting, func(r *request) bool { return r.acc == acc }):
+		s.log("drops %s from memory", acc.name)
+		s.open[acc.index] = nil
+	default:
+		a.Shrink()
+	}
+}
+
+// expire ends the retry window of what is old enough.
+func (s *server) expire() {
+	window := ledger.Age(retryWindow / time.Second)
+	if s.disk.Age <= window {
+		return
+	}
+	for _, acc := range s.w.accounts {
+		if due := s.kvs[acc.index].Due(s.disk.Age - window); len(due) > 0 {
+			s.step(acc, func(a *resync.Account) {
+				s.log("%s: %d records expire", acc.name, len(due))
+				for _, key := range due {
+					a.Expire(key, s.disk.Age-window)
+				}
+			})
+		}
+	}
+}
+
+// mayServeAlone is asked within a step, or between steps of an open account.
+func (s *server) mayServeAlone(a *resync.Account) bool {
+	switch {
+	case !s.disk.MayServe() || a.Health() != merge.Sound:
+		return false
+	case s.linked():
+		return !s.link.drained && a.MayGoOnAlone()
+	}
+	return s.moment() >= s.lease.Free()
+}
+
+// resume is the operator's override.
+func (s *server) resume() {
+	s.unlink("resuming")
+	s.disk.Resume(s.witness, uint32(s.timeOfDay().Unix()))
+	s.log("is resumed, %+v", s.disk.Births)
+	s.sync()
+	s.stepOpen()
+}
+
+func (s *server) stepOpen() {
+	for _, acc := range s.w.accounts {
+		if s.open[acc.index] != nil {
+			s.step(acc, nil)
+		}
+	}
+}

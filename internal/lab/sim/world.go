@@ -1,0 +1,204 @@
+// Package sim runs a pair of servers, their clients and their faults in one thread, on
+// simulated time, disks and network. The servers run the real ledger, merge and resync
+// packages, and package judge checks what the clients see. A seed replays a run exactly.
+package sim
+
+import (
+	"fmt"
+	"io"
+	"iter"
+	"math/rand/v2"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"twinbox.dev/twinbox/internal/lab/sim/judge"
+	"twinbox.dev/twinbox/internal/mailbox"
+)
+
+const (
+	leaseLength = time.Second
+	retryWindow = 8 * time.Second
+)
+
+// The checks that look inside the servers. Package judge has the rest.
+const (
+	Stuck      judge.Promise = "the pair did not converge"
+	Mismatch   judge.Promise = "digests differed without damage"
+	Records    judge.Promise = "a side's records disagree with each other"
+	Leftovers  judge.Promise = "logs or tombstones were not pruned"
+	Misapplied judge.Promise = "a command missed its message, or hit another"
+	Panicked   judge.Promise = "a server panicked"
+)
+
+// Failure is a broken promise.
+type Failure struct {
+	Seed    uint64
+	Promise judge.Promise
+	Detail  string
+}
+
+func (f *Failure) Error() string { return fmt.Sprintf("seed %d: %s: %s", f.Seed, f.Promise, f.Detail) }
+
+// world is one run.
+type world struct {
+	seed    uint64
+	rand    *rand.Rand
+	trace   io.Writer // may be nil
+	failure *Failure
+	stats   Stats
+
+	now   time.Duration
+	clock judge.Clock
+	pace
+
+	servers  [2]*server
+	blocked  [2]bool // what that side sends doesn't arrive
+	links    uint64  // how many there have been
+	accounts []*account
+	tasks    []*task
+	mail     int // how many bodies have been made up
+}
+
+// pace is how slow the world is, at most.
+type pace struct{ tick, sync, delay time.Duration }
+
+// account is what the world outside the servers knows of an account.
+type account struct {
+	name     string
+	index    int
+	judge    *judge.Account
+	sessions []*session
+	roamers  []*roamer
+	damaged  bool
+}
+
+func newWorld(seed uint64, trace io.Writer, homes ...mailbox.Side) *world {
+	w := &world{seed: seed, rand: rand.New(rand.NewPCG(seed, 0)), trace: trace, stats: Stats{}, pace: pace{tick: 10 * time.Millisecond}}
+	for n := 0; len(w.accounts) < len(homes); n++ {
+		if name := fmt.Sprint("u", n); mailbox.Home(name) == homes[len(w.accounts)] {
+			report := func(p judge.Promise, detail string) { w.fail(p, "%s: %s", name, detail) }
+			w.accounts = append(w.accounts, &account{name: name, index: len(w.accounts), judge: judge.New(&w.clock, report)})
+			w.log("%s has home %v", name, mailbox.Home(name))
+		}
+	}
+	for side := range w.servers {
+		w.servers[side] = &server{w: w, side: mailbox.Side(side)}
+		w.servers[side].drive = w.servers[side].emptyDrive()
+		w.servers[side].start()
+	}
+	return w
+}
+
+// guard runs f, and turns a panic or a broken promise into an error.
+func (w *world) guard(f func()) (err error) {
+	defer func() {
+		w.catch(recover())
+		if w.failure != nil {
+			err = w.failure
+		}
+	}()
+	f()
+	return nil
+}
+
+func (w *world) catch(panicked any) {
+	if panicked != nil {
+		w.fail(Panicked, "%v\n%s", panicked, debug.Stack())
+	}
+}
+
+// close ends the tasks that are still waiting.
+func (w *world) close() {
+	for _, t := range w.tasks {
+		t.stop()
+	}
+}
+
+func (w *world) fail(p judge.Promise, format string, args ...any) {
+	if w.failure == nil {
+		w.failure = &Failure{w.seed, p, fmt.Sprintf(format, args...)}
+		w.log("FAILED: %v", w.failure)
+		w.trace = nil
+	}
+}
+
+func (w *world) log(format string, args ...any) {
+	if w.trace != nil {
+		fmt.Fprintf(w.trace, "%7.3f %s\n", w.now.Seconds(), fmt.Sprintf(format, args...))
+	}
+}
+
+func (w *world) chance(p float64) bool { return w.rand.Float64() < p }
+
+// upTo returns a duration of at most limit, and mostly much less.
+func (w *world) upTo(limit time.Duration) time.Duration {
+	x := w.rand.Float64()
+	return time.Duration(x * x * float64(limit))
+}
+
+func pick[T any](w *world, from []T) T { return from[w.rand.IntN(len(from))] }
+
+// advance lets a moment pass.
+func (w *world) advance() {
+	w.now += w.tick/2 + w.upTo(w.tick/2)
+	w.dial()
+	first := w.rand.IntN(2)
+	for _, s := range [...]*server{w.servers[first], w.servers[1-first]} {
+		if s.running() {
+			s.work()
+			w.resumeTasks()
+		}
+	}
+}
+
+// until advances until done, and reports whether that came in time.
+func (w *world) until(limit time.Duration, done func() bool) bool {
+	for end := w.now + limit; !done(); w.advance() {
+		if w.now > end || w.failure != nil {
+			return false
+		}
+	}
+	return true
+}
+
+func (w *world) sleep(d time.Duration) { w.until(d, func() bool { return false }) }
+
+// task is a client's dialogue. It is a coroutine, so that it reads from top to bottom.
+type task struct {
+	ready func() bool
+	next  func() (func() bool, bool)
+	stop  func()
+	yield func(func() bool) bool
+	done  bool
+}
+
+func (w *world) spawn(run func(*task)) *task {
+	t := &task{}
+	t.next, t.stop = iter.Pull(func(yield func(func() bool) bool) {
+		defer func() { w.catch(recover()) }()
+		t.yield = yield
+		run(t)
+	})
+	w.tasks = append(w.tasks, t)
+	t.resume()
+	return t
+}
+
+func (t *task) resume() {
+	var more bool
+	t.ready, more = t.next()
+	t.done = !more
+}
+
+// wait returns false if the run has ended first.
+func (t *task) wait(ready func() bool) bool { return ready() || t.yield(ready) }
+
+func (w *world) resumeTasks() {
+	for i := 0; i < len(w.tasks); i++ {
+		if t := w.tasks[i]; !t.done && t.ready() {
+			t.resume()
+		}
+	}
+	w.tasks = slices.DeleteFunc(w.tasks, func(t *task) bool { return t.done })
+}
