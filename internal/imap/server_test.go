@@ -1,0 +1,117 @@
+package imap_test
+
+import (
+	"bufio"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"twinbox.dev/twinbox/internal/imap"
+	"twinbox.dev/twinbox/internal/node/nodetest"
+)
+
+// afar makes clients seem to be on another host, as a PROXY header would.
+type afar struct{ net.Listener }
+
+type afarConn struct{ net.Conn }
+
+func (l afar) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return afarConn{conn}, err
+}
+
+func (afarConn) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(192, 0, 2, 1), Port: 1} }
+
+func TestPasswordsFromAfarNeedTLS(t *testing.T) {
+	t.Parallel()
+	s := startPair(t, testLimits()).sides[0]
+	l := nodetest.Listen(t)
+	s.address = l.Addr().String()
+	go s.Serve(afar{l})
+	c := s.dial(t)
+	if greeting := c.await("* OK"); !strings.Contains(greeting, "STARTTLS LOGINDISABLED") || strings.Contains(greeting, "AUTH=") {
+		t.Errorf("the greeting is %s", greeting)
+	}
+	c.do("LOGIN ann secret", "NO [PRIVACYREQUIRED]")
+	c.do("AUTHENTICATE PLAIN", "NO [PRIVACYREQUIRED]")
+
+	c.do("STARTTLS\r\ninjected LOGIN evil secret", "OK")
+	c.Conn = tls.Client(c.Conn, s.trust)
+	c.in = bufio.NewReader(c.Conn)
+	if got := c.do("CAPABILITY", "OK"); !strings.Contains(got, "AUTH=PLAIN") || strings.Contains(got, "STARTTLS") || strings.Contains(got, "injected") {
+		t.Errorf("after STARTTLS, got %s", got)
+	}
+	c.do("STARTTLS", "BAD")
+	c.do("LOGIN ann secret", "OK")
+}
+
+func TestConnectionLimits(t *testing.T) {
+	t.Parallel()
+	s := startPair(t, imap.Limits{Connections: 2, AccountConnections: 1}).sides[0]
+	first, second := s.login(t), s.dial(t)
+	second.do("LOGIN ann secret", "NO [LIMIT]")
+	s.dial(t).await("* BYE [UNAVAILABLE]")
+
+	s.Disconnect("ann")
+	first.await("* BYE")
+	nodetest.Await(t, "one connection is left", func() bool { return s.Stats() == imap.Stats{Connections: 1} })
+	second.do("LOGIN ann secret", "OK")
+}
+
+func TestSilentClientsAreDropped(t *testing.T) {
+	t.Parallel()
+	startPair(t, imap.Limits{LoginTimeout: 10 * time.Millisecond}).sides[0].dial(t).await("* BYE")
+	c := startPair(t, imap.Limits{IdleTimeout: 10 * time.Millisecond}).sides[0].login(t)
+	c.await("* BYE")
+}
+
+func TestAnEndlessLineIsRefusedBeforeItEnds(t *testing.T) {
+	t.Parallel()
+	c := startPair(t, testLimits()).sides[0].login(t)
+	fmt.Fprintf(c, "t CREATE %s", strings.Repeat("x", 2*testLimits().CommandSize))
+	c.await("t BAD [LIMIT]")
+	c.send("")
+	c.do("NOOP", "OK")
+	c.send(strings.Repeat("x FROB\r\n", 99) + "x FROB")
+	c.await("* BYE")
+}
+
+func TestHalfAnAppendAddsNothing(t *testing.T) {
+	t.Parallel()
+	s := startPair(t, testLimits()).sides[0]
+	c := s.login(t)
+	c.send("t APPEND INBOX {100+}\r\nhalf")
+	c.Close()
+	nodetest.Await(t, "the session ends", func() bool { return s.Stats().Connections == 0 })
+	if got := s.login(t).do("STATUS INBOX (MESSAGES)", "OK"); !strings.Contains(got, "MESSAGES 0") {
+		t.Error(got)
+	}
+}
+
+func TestAClientThatStopsReadingBlocksNobody(t *testing.T) {
+	t.Parallel()
+	s := startPair(t, testLimits()).sides[0]
+	s.deliver(t, "\r\n"+strings.Repeat("x", 1<<20))
+	stuck := s.login(t)
+	stuck.do("SELECT INBOX", "OK")
+	stuck.send(strings.Repeat("x FETCH 1 BODY[]\r\n", 100))
+	stuck.await("* 1 FETCH")
+
+	c := s.login(t)
+	c.do("SELECT INBOX", "OK")
+	c.do("IDLE\r\nDONE", "OK")
+	c.do(`STORE 1 +FLAGS (\Deleted)`, "OK")
+	c.do("EXPUNGE", "OK")
+	c.send("t IDLE")
+	s.deliver(t, "\r\nmore")
+	c.await("* 1 EXISTS")
+
+	s.Close()
+	c.await("* BYE [UNAVAILABLE]")
+	if got := s.Stats(); got != (imap.Stats{}) {
+		t.Errorf("after Close: %+v", got)
+	}
+}
