@@ -160,54 +160,50 @@ func (c *hotCase) breakLink(ctx, trouble context.Context, how func(), period tim
 // numbering is what readers saw happen to a folder's UIDs.
 type numbering struct {
 	invalidated int // UIDs that were shown, and didn't last
-	worst       int // the most of those for one message
+	worst       int // the most of those for one message and reader
 	ambiguous   int // UIDs that named two messages
 }
 
 // judgeNumbers checks the UIDs that each reader was ever shown against the
-// final ones. With one reader nothing may be renumbered. With two, a message may
-// be, once for each break that it can have met, unless both had seen its number.
+// final ones. With one reader nothing may be renumbered. With two, each may see
+// a message renumbered once for each break that it can have met, unless both had
+// seen its number. The count is per reader because a message that is on both
+// disks but has no number when the link breaks gets one in each lane.
 func judgeNumbers(final []tally.Entry, shown []map[uint32]mail.Token, cuts []mail.Token) (n numbering, broken error) {
 	complain := func(format string, args ...any) {
 		if broken == nil {
 			broken = fmt.Errorf(format, args...)
 		}
 	}
-	uids := map[mail.Token][]uint32{}
-	named := map[uint32]mail.Token{}
-	record := func(uid uint32, token mail.Token) {
-		if other, taken := named[uid]; taken && other != token {
-			n.ambiguous++
-			complain("UID %d named both message %d and message %d", uid, other, token)
-		}
-		named[uid] = token
-		if !slices.Contains(uids[token], uid) {
-			uids[token] = append(uids[token], uid)
-		}
+	named, last := map[uint32]mail.Token{}, map[mail.Token]uint32{}
+	for _, e := range final {
+		named[e.UID], last[e.Token] = e.Token, e.UID
 	}
 	for _, reader := range shown {
+		lost := map[mail.Token][]uint32{}
 		for uid, token := range reader {
-			record(uid, token)
+			if other, taken := named[uid]; taken && other != token {
+				n.ambiguous++
+				complain("UID %d named both message %d and message %d", uid, other, token)
+			}
+			// If the sides never converged there is no final UID, and that has been reported.
+			if named[uid] = token; last[token] != 0 && uid != last[token] {
+				lost[token] = append(lost[token], uid)
+				if len(shown) == 2 && shown[0][uid] == shown[1][uid] {
+					complain("message %d was UID %d on both sides, and is now %d", token, uid, last[token])
+				}
+			}
 		}
-	}
-	for _, e := range final {
-		if e.UID != 0 {
-			record(e.UID, e.Token)
-		}
-		// Every break may touch it but those that a later one followed before it was sent.
-		before, _ := slices.BinarySearch(cuts, e.Token)
-		allowed := len(cuts) - max(0, before-1)
-		if len(shown) == 1 {
-			allowed = 0
-		}
-		lost := max(0, len(uids[e.Token])-1)
-		n.invalidated, n.worst = n.invalidated+lost, max(n.worst, lost)
-		if lost > allowed {
-			complain("message %d had the UIDs %v, but may be renumbered %d times at most", e.Token, uids[e.Token], allowed)
-		}
-		for _, uid := range uids[e.Token] {
-			if e.UID != 0 && uid != e.UID && len(shown) == 2 && shown[0][uid] == e.Token && shown[1][uid] == e.Token {
-				complain("message %d was UID %d on both sides, and is now %d", e.Token, uid, e.UID)
+		for token, uids := range lost {
+			// Of the breaks that began before it was sent, only the last can have touched it.
+			before, _ := slices.BinarySearch(cuts, token)
+			allowed := len(cuts) - max(0, before-1)
+			if len(shown) == 1 {
+				allowed = 0
+			}
+			n.invalidated, n.worst = n.invalidated+len(uids), max(n.worst, len(uids))
+			if len(uids) > allowed {
+				complain("one reader saw message %d as %v before %d, but it may be renumbered %d times at most", token, uids, last[token], allowed)
 			}
 		}
 	}

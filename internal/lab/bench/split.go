@@ -54,8 +54,10 @@ func (c *catchup) split(ctx context.Context, r *rig, recipients []int) (mark, er
 		sides := [][]wire.Side{{wire.A}, {wire.B}, {wire.A, wire.B}}[i%3]
 		for _, side := range sides {
 			// On both sides, the two sets of edits collide.
-			edits := []edit{r.flag(account, old[0], tally.Seen), r.expunge(account, old[1])}
+			var edits []edit
 			if side == wire.Side(i/3%2) {
+				edits = []edit{r.flag(account, old[0], tally.Seen), r.expunge(account, old[1])}
+			} else {
 				edits = []edit{r.flag(account, old[0], tally.Flagged), r.flag(account, old[1], tally.Seen), r.archive(account, old[2])}
 			}
 			if err := r.edit(side, account, edits...); err != nil {
