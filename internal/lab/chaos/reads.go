@@ -75,6 +75,11 @@ func (s *Session) fetchEntries(uids string) (*history.View, error) {
 			apply(view, response)
 		}
 	}
+	for i, entry := range view.Entries {
+		if !s.has(entry) {
+			view.Entries[i].Date = 0 // promotion may have picked the date of a retry on the other side
+		}
+	}
 	if outcome(err) == history.Unclear {
 		err = nil // RFC 2180, section 4.1.2: the others were fetched
 	}

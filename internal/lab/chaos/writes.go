@@ -13,7 +13,7 @@ const deleted = `\Deleted`
 
 // Append stores a message.
 func (s *Session) Append(folder string, m Message, flags ...string) error {
-	event := history.Event{Op: history.Append, Folder: folder, Message: m.Name, Sum: sum(m.Bytes), Flags: flags}
+	event := history.Event{Op: history.Append, Folder: folder, Message: m.Name, Sum: sum(m.Bytes), Flags: flags, Selected: s.folder}
 	return s.request(event, func(e *history.Event) error {
 		result, err := s.timed(func() (client.Result, error) { return s.conn.Append(folder, strings.Join(flags, " "), m.Bytes) })
 		e.Placed = placed(result, "APPENDUID")

@@ -139,9 +139,9 @@ func (a *account) checkService(opts Options) {
 			a.blame(Prompt, a.about(e.String()), "waited %v, and the limit is %v", e.Wait, limit)
 		}
 		// A folder that comes and goes may be missing, or end the sessions in it.
-		lasting := (e.Folder == "" || a.folders.fixed(e.Folder)) && (e.To == "" || a.folders.fixed(e.To))
+		fleeting := slices.ContainsFunc(e.folders(), func(name string) bool { return !a.folders.fixed(name) })
 		served := e.Outcome == OK || e.Outcome == Unclear
-		if !lasting || e.Outcome == Refused && !a.folders.known(e) {
+		if fleeting || e.Outcome == Refused && !a.folders.known(e) {
 			served = e.Outcome != Deferred && e.Outcome != Unreached
 		}
 		if e.Outcome != Bounced && !a.holds(Available, served) {

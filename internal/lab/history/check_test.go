@@ -122,6 +122,12 @@ func mailTales() []tale {
 			})
 			s.end(1, nil)
 		}},
+		{"a session deletes mail that came after its SELECT", nil, func(s *story) {
+			selected := s.look(A, 1, nil).Start
+			s.deliver(A, "m")
+			s.do(Expunge, A, "m", "").Start = selected
+			s.end(2, nil)
+		}},
 		{"a byte changes", only(Bytes), func(s *story) {
 			s.deliver(A, "m")
 			s.do(Fetch, B, "m", "").Sum = "other"

@@ -7,6 +7,7 @@ package history
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -64,7 +65,7 @@ const (
 	Look    Op = "look"    // SELECT and FETCH: Folder, View
 	Watch   Op = "watch"   // a session had Folder open; View, if any, is partial
 	Fetch   Op = "fetch"   // a whole body: Folder, Validity, UID, Message, Sum, Added
-	Append  Op = "append"  // Folder, Message, Sum, Flags, Placed
+	Append  Op = "append"  // Folder, Message, Sum, Flags, Placed, Selected
 	Store   Op = "store"   // Folder, Validity, UID, Message, Flag, Set
 	Expunge Op = "expunge" // from the SELECT on: Folder, Validity, UID, Message
 	Move    Op = "move"    // Folder, Validity, UID, Message, To, Placed
@@ -132,6 +133,7 @@ type Event struct {
 
 	Folder   string   `json:"folder,omitempty"`
 	To       string   `json:"to,omitempty"`
+	Selected string   `json:"selected,omitempty"` // the folder that an APPEND's session had open
 	Validity uint32   `json:"validity,omitempty"`
 	UID      uint32   `json:"uid,omitempty"`
 	Message  string   `json:"message,omitempty"` // names the bytes; retries and copies share it
@@ -170,7 +172,7 @@ type Entry struct {
 	Message string   `json:"message"`
 	Flags   []string `json:"flags,omitempty"` // sorted, without \Recent
 	ModSeq  uint64   `json:"modseq,omitempty"`
-	Date    int64    `json:"date,omitempty"`
+	Date    int64    `json:"date,omitempty"` // left out if the UID was known not to stand
 	Size    int64    `json:"size,omitempty"`
 }
 
@@ -187,6 +189,11 @@ func (e *Event) possible() bool {
 		return e.Op != Append && e.Op != Copy
 	}
 	return false
+}
+
+// folders lists the folders on which the reply to a request depends.
+func (e *Event) folders() []string {
+	return slices.DeleteFunc([]string{e.Folder, e.To, e.Selected}, func(name string) bool { return name == "" })
 }
 
 // target is the folder into which the request puts a message.

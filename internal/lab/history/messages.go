@@ -25,18 +25,16 @@ func (m *message) flag(name string) *register[bool] {
 func (a *account) readMessages() map[string]*message {
 	messages := map[string]*message{}
 	for _, e := range a.events {
-		if !e.possible() || e.Message == "" {
-			continue
-		}
-		m := messages[e.Message]
-		if m == nil && (e.Op == Deliver || e.Op == Append) {
-			m = &message{origin: e, folder: register[string]{initial: e.Folder}, flags: map[string]*register[bool]{}}
+		if e.possible() && messages[e.Message] == nil && (e.Op == Deliver || e.Op == Append) {
+			m := &message{origin: e, folder: register[string]{initial: e.Folder}, flags: map[string]*register[bool]{}}
 			for _, name := range e.Flags {
 				m.flag(name).initial = true
 			}
 			messages[e.Message] = m
 		}
-		if m != nil {
+	}
+	for _, e := range a.events { // apart from the above, as an EXPUNGE's span may start before its message was sent
+		if m := messages[e.Message]; m != nil && e.possible() {
 			m.add(a.effect(e))
 		}
 	}

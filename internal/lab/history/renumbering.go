@@ -96,7 +96,7 @@ func (a *account) promotingBreaks(folder string) []Span {
 // served reports whether side may have given an IMAP response about the folder during s.
 func (a *account) served(folder string, side Side, s Span) bool {
 	return slices.ContainsFunc(a.events, func(e *Event) bool {
-		return e.Side == side && e.overlaps(s) && e.Op != Deliver && e.Outcome != Unreached && (e.Folder == folder || e.To == folder)
+		return e.Side == side && e.overlaps(s) && e.Op != Deliver && e.Outcome != Unreached && slices.Contains(e.folders(), folder)
 	})
 }
 
