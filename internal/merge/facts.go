@@ -172,8 +172,9 @@ func (a *Account) mergeMessage(fact mailbox.Message, creates bool) {
 	switch m := a.Message(fact.ID); {
 	case m == nil:
 		// Only the change that created a message can create it here, so a late flag
-		// change revives nothing. A delivery's tombstone is kept to stop retries.
-		if fact.Gone && fact.Delivered || !fact.Gone && creates {
+		// change revives nothing. A tombstone is kept even so: the peer's view may still
+		// show the message, and a delivery may be retried.
+		if fact.Gone || creates {
 			a.recordMessage(fact, creates, theirs)
 		}
 	case m.Gone && !fact.Gone && creates:
