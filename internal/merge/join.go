@@ -89,6 +89,7 @@ func without(d, other mailbox.Delta) mailbox.Delta {
 func (a *Account) joinFolder(peer *FolderView) []mailbox.ID {
 	f := a.Folder(peer.ID)
 	a.Touch(f)
+	ours := f.Validity
 	if peer.Validity != 0 && (peer.Name != f.Name || peer.Validity != f.Validity) {
 		if f.Validity == 0 || peer.Name == "" { // new to us, or clients saw it go
 			a.Show(f, peer.Name)
@@ -98,6 +99,10 @@ func (a *Account) joinFolder(peer *FolderView) []mailbox.ID {
 	}
 
 	// Views of different eras share no numbers, and the later one replaces the other.
+	// It can't take over a UIDVALIDITY under which clients know the other's numbers.
+	if peer.Era < f.Era && peer.Validity >= ours || peer.Era > f.Era && ours >= peer.Validity {
+		f.Validity, a.TreeStale = a.newValidity(), true
+	}
 	if peer.Era < f.Era {
 		return messagesOf(peer.Entries)
 	}
