@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"twinbox.dev/twinbox/internal/ledger"
+	"twinbox.dev/twinbox/internal/mailbox"
 )
 
 // publishTree brings the views' names and UIDVALIDITYs up to date with the facts.
@@ -23,12 +24,13 @@ func (a *Account) publishTree() {
 		}
 	}
 	a.settleNames(folders)
+	later := false
 	for _, f := range folders {
-		if f.Fact.Exists {
-			a.publishName(f)
+		if f.Fact.Exists && !a.publishName(f) {
+			later = true
 		}
 	}
-	a.TreeStale = false
+	a.TreeStale = later
 }
 
 // settleNames records the facts that leave each name to one folder.
@@ -65,23 +67,39 @@ func (a *Account) settleNames(folders []*ledger.Folder) {
 	}
 }
 
+// reserveValidity makes a new folder's UIDVALIDITY a fact, so that
+// it is the same whichever side is the first to show the folder.
+func (a *Account) reserveValidity(id mailbox.FolderID, name string) {
+	fact := a.Name(name).Fact
+	if a.Alone {
+		// The peer, if it creates this name too, picks the same, and no client notices the merge.
+		fact.Highest = mailbox.Ref{Folder: id, Validity: validityAbove(max(fact.Highest.Validity, a.Floor), ledger.SharedLane)}
+	} else {
+		fact.Highest = mailbox.Ref{Folder: id, Validity: a.newValidity()}
+	}
+	a.recordName(fact, ours)
+}
+
 // publishName shows a folder under its name, with a UIDVALIDITY that has never meant
-// another folder there, and is no lower than any that has.
-func (a *Account) publishName(f *ledger.Folder) {
+// another folder there, and is no lower than any that has. It returns false if that
+// has to wait for a verdict.
+func (a *Account) publishName(f *ledger.Folder) bool {
 	highest := a.Name(f.Fact.Name).Fact.Highest
 	switch {
-	case f.Validity == 0 && f.Fact.Renamed == 0 && a.Alone:
-		// The peer, if it creates this name too, picks the same, and no client notices the merge.
-		f.Validity = validityAbove(max(highest.Validity, a.Floor), ledger.SharedLane)
+	case f.Validity == 0 && highest.Folder == f.ID():
+		f.Validity = highest.Validity
+	case a.Alone && f.Name == f.Fact.Name && highest.Folder == f.ID() && highest.Validity > f.Validity:
+		return false // the peer raised it; outbidding each other would never end
 	case f.Name == "", // new, revived or merged
 		highest.Validity >= f.Validity && highest != f.Ref(),
 		// Another folder may have the same shared value, and the peer may rename that one here.
 		f.Name != f.Fact.Name && f.Validity%ledger.ValidityLanes == ledger.SharedLane:
 		f.Validity = a.newValidity()
 	case highest == f.Ref() && a.Lookup(f.Fact.Name) == f:
-		return
+		return true
 	}
 	a.show(f)
+	return true
 }
 
 func (a *Account) show(f *ledger.Folder) {
