@@ -160,6 +160,15 @@ func (l *Ledger) Clear(f *Folder) []mailbox.ID {
 		l.countEntry(f, &e, false)
 		had = append(had, e.Message)
 	}
+	if f.Digest != 0 { // an entry is damaged, so only its message knows of it
+		for _, m := range l.Recount() {
+			if m.UIDIn(f.ID()) != 0 {
+				m.Places = slices.DeleteFunc(m.Places, func(p Place) bool { return p.Folder == f.ID() })
+				l.messages.put(m.ID, m)
+				had = append(had, m.ID)
+			}
+		}
+	}
 	l.chunks.flush(l.writeChunk)
 	l.chunks.items = nil
 	for _, kind := range [...]byte{EntryKey, modSeqKey, vanishedKey, indexKey, promotionKey} {

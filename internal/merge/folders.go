@@ -144,8 +144,13 @@ func (a *Account) moveAll(from *ledger.Folder, to mailbox.FolderID) {
 
 // members returns the messages that the facts put in a folder, numbered or not.
 func (a *Account) members(f *ledger.Folder) []*ledger.Message {
+	return a.belonging(f, append(messagesOf(a.Entries(f, 0, mailbox.MaxUID)), a.pending(f)...))
+}
+
+// belonging returns those of the messages that the facts put in a folder, in order.
+func (a *Account) belonging(f *ledger.Folder, ids []mailbox.ID) []*ledger.Message {
 	var all []*ledger.Message
-	for _, id := range append(messagesOf(a.Entries(f, 0, mailbox.MaxUID)), a.pending(f)...) {
+	for _, id := range ids {
 		if m := a.Message(id); m != nil && m.In(f.ID()) {
 			all = append(all, m)
 		}

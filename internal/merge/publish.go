@@ -41,7 +41,7 @@ func (a *Account) publish(f *ledger.Folder, ids []mailbox.ID) {
 	need := 2*uint64(len(fresh)) + 1
 	// Half the jump leaves slack for the few numbers that a join uses.
 	if f.Unagreed += need; uint64(f.Next)+need > uint64(mailbox.MaxUID) || modseq >= mailbox.MaxModSeq || f.Unagreed > jump/2 {
-		a.renumber(f, fresh)
+		a.renumber(f, ids)
 		return
 	}
 	a.number(f, fresh, modseq)
@@ -65,9 +65,8 @@ func (a *Account) number(f *ledger.Folder, messages []*ledger.Message, modseq ma
 
 // renumber starts a folder again from UID 1 under a new UIDVALIDITY, with the
 // messages that belong in it: those that it shows or is due to, and these.
-func (a *Account) renumber(f *ledger.Folder, also []*ledger.Message) {
-	messages := inOrder(append(a.members(f), also...))
-	a.Clear(f)
+func (a *Account) renumber(f *ledger.Folder, also []mailbox.ID) {
+	messages := a.belonging(f, slices.Concat(also, a.pending(f), a.Clear(f)))
 	f.Validity = a.newValidity()
 	f.Era = f.Validity
 	a.number(f, messages, f.ModSeq+1)
