@@ -47,6 +47,12 @@ func (s *server) loseDisk(b backup, f fate) {
 	}
 	s.doubted = s.doubted || f != witnessKept && b.synced.Pair != 0
 	s.blind = s.blind || f != witnessKept
+	s.noteLost()
+}
+
+// noteLost tells the judges what can no longer be promised.
+func (s *server) noteLost() {
+	w := s.w
 	if s.lost = true; s.peer().lost {
 		w.waive(judge.Validities | judge.Changes)
 		if s.blind || s.peer().blind {
@@ -83,13 +89,13 @@ func (w *world) waive(what judge.Waiver) {
 	}
 }
 
-// exhaust leaves INBOX a few UIDs or modseqs. Both sides must be idle.
-func (w *world) exhaust(acc *account, mark mailbox.Mark) {
+// exhaust leaves INBOX a few UIDs. Both sides must be idle.
+func (w *world) exhaust(acc *account, left mailbox.UID) {
 	acc.judge.Waive(judge.Validities)
 	for _, s := range w.servers {
 		s.step(acc, func(a *resync.Account) {
 			f := a.Folder(mailbox.InboxID)
-			f.Mark = f.Mark.Max(mark)
+			f.Next = mailbox.MaxUID - left
 			f.Agreed = f.Mark
 			a.PutFolder(f)
 		})

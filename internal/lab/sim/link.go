@@ -169,6 +169,9 @@ func (s *server) meet(theirs resync.Hello) {
 	if s.doubted && met.Birth == s.disk.Birth {
 		s.w.waive(judge.Numbers | judge.Changes) // the peer knew no better than the witness
 	}
+	if s.disk.Pair == 0 && met.Birth > 0 && !s.lost {
+		s.noteLost() // the first meeting broke off, and the peer can't tell that from an empty disk
+	}
 	s.disk, s.doubted = met, false
 	s.stepOpen()
 	s.whenDurable(func() {

@@ -64,8 +64,7 @@ func newStorm(w *world) *storm {
 
 func (st *storm) run() {
 	if st.chance(0.9) && st.until(10*leaseLength, st.quiet) && st.chance(0.1) {
-		left := st.rand.IntN(30)
-		st.exhaust(st.accounts[0], pick(st.world, []mailbox.Mark{{Next: mailbox.MaxUID - mailbox.UID(left)}, {ModSeq: mailbox.MaxModSeq - mailbox.ModSeq(left)}}))
+		st.exhaust(st.accounts[0], mailbox.UID(st.rand.IntN(40)))
 	}
 	gap := pick(st.world, []time.Duration{100 * time.Millisecond, 300 * time.Millisecond, 600 * time.Millisecond})
 	for range pick(st.world, []int{20, 50, 100, 150}) {

@@ -134,12 +134,16 @@ func (j *Account) Shown(v *View) {
 // checkFollows compares a view with one that a client could have cached before it asked.
 func (j *Account) checkFollows(n *name, old, v *View) {
 	lostDisk := j.mending || j.diskLost > old.ran
+	cause := n.churned || entry(j.folders, v.Folder).churned || j.Waived(Validities)
 	switch {
 	case v.Validity < old.Validity:
-		j.fail(Numbers, Backwards, "%v after %v", v, old)
+		if !cause || !lostDisk || !old.Alone { // else the cause was lost with the disk
+			j.fail(Numbers, Backwards, "%v after %v", v, old)
+		}
+		return
 	case v.Validity > old.Validity:
-		if !n.churned && !entry(j.folders, v.Folder).churned && !(lostDisk && old.Alone && len(n.created) > 0) {
-			j.fail(Validities|Numbers, NewValidity, "%v after %v", v, old)
+		if !cause {
+			j.fail(Numbers, NewValidity, "%v after %v", v, old)
 		}
 		return
 	case v.Next < old.Next || v.ModSeq < old.ModSeq:
