@@ -9,7 +9,6 @@ import (
 
 	"twinbox.dev/twinbox/internal/codec"
 	"twinbox.dev/twinbox/internal/lab/sim/judge"
-	"twinbox.dev/twinbox/internal/ledger"
 	"twinbox.dev/twinbox/internal/merge"
 	"twinbox.dev/twinbox/internal/resync"
 )
@@ -182,7 +181,7 @@ func (s *server) meet(theirs resync.Hello) {
 		e.up = true
 		s.lease.Link(s.moment())
 		for _, acc := range s.w.accounts {
-			if kv := s.kvs[acc.index]; kv.Queued() || !s.disk.Rebuilt && kv.Get([]byte{ledger.HeadKey}) != nil {
+			if kv := s.kvs[acc.index]; kv.Queued() || !s.disk.Rebuilt && len(kv.Keys("")) > 0 {
 				e.undrained = append(e.undrained, acc)
 				s.step(acc, func(a *resync.Account) { a.Want(false) })
 			}

@@ -154,6 +154,9 @@ func (s *server) sync() {
 		kv.Sync()
 	}
 	witness, due := s.disk.Witness(), s.unsynced
+	if witness.Pair == 0 && s.witness != nil {
+		witness.Pair = s.witness.Pair // an empty disk doesn't know yet
+	}
 	s.witness, s.unsynced = &witness, nil
 	s.syncs++
 	for _, f := range due {
