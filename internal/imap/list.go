@@ -40,10 +40,11 @@ func (s *session) list(c command.List, lsub bool) error {
 	}
 	c.OnlySubscribed = c.OnlySubscribed || lsub
 	names := listNames(tree, c)
-	// Unlike LIST, LSUB shows a parent only in place of a child that its pattern can't reach.
+	// A parent that is not selected is shown only in place of a child that the patterns
+	// can't reach (RFC 3501, section 6.3.9; RFC 5258, section 3.5).
 	standsIn := map[string]bool{}
 	for name, n := range names {
-		if lsub && n.selected && !matches(name) {
+		if (lsub || c.Recursive) && n.selected && !matches(name) {
 			eachParent(name, func(parent string) { standsIn[parent] = true })
 		}
 	}
@@ -54,7 +55,7 @@ func (s *session) list(c command.List, lsub bool) error {
 			s.out.Linef("* LSUB (%s) %s %s", n.use, wire.Quote(mailbox.Separator), s.encodeName(name))
 		case lsub && standsIn[name]:
 			s.out.Linef(`* LSUB (\Noselect) %s %s`, wire.Quote(mailbox.Separator), s.encodeName(name))
-		case n.selected || c.Recursive && n.hasSelected:
+		case n.selected || standsIn[name]:
 			if err := s.listName(name, n, c); err != nil {
 				return err
 			}
