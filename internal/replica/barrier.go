@@ -220,8 +220,7 @@ func (c *call) wait(s *state, w *signal) (fired bool, err error) {
 		patience = c.leases(heavyBound)
 	}
 	// No lease is given beyond our patience, so ending the link then lets us serve at once.
-	c.r.lease.await(c, c.began+patience)
-	if waited >= patience && s.link != nil {
+	if c.r.lease.await(c, c.r.now(), patience) && s.link != nil {
 		s.link.Close(errSlowPeer)
 	}
 	return false, nil

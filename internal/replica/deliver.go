@@ -35,6 +35,9 @@ func (r *Replica) Deliver(ctx context.Context, d backend.Delivery) error {
 	}
 	id := mailbox.DeliveryID(recipient, d.Sender, d.Body.Content())
 
+	if err := a.learnFolder(ctx, d.Detail); err != nil {
+		return err
+	}
 	var refusal error
 	var stored *signal
 	ticket, err := a.step(func(s *state) {
@@ -66,6 +69,21 @@ func (r *Replica) Deliver(ctx context.Context, d backend.Delivery) error {
 	}
 	r.counts.deliveries.Add(1)
 	return nil
+}
+
+// learnFolder waits, if a recipient names a folder that we don't have, until we know
+// all that the peer can tell us. Otherwise the mail would stay in INBOX for good.
+func (a *account) learnFolder(ctx context.Context, name string) error {
+	if name == "" {
+		return nil
+	}
+	var known bool
+	if _, err := a.step(func(*state) { known = a.Lookup(name) != nil }); err != nil || known {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, a.r.lease.Patience()+a.r.lease.Interval())
+	defer cancel()
+	return a.read(ctx, nothing)
 }
 
 func mailOf(b backend.Body, date time.Time, flags []string) merge.Mail {

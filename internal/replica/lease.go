@@ -4,6 +4,7 @@ import (
 	"math"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"twinbox.dev/twinbox/internal/resync"
 )
@@ -12,8 +13,14 @@ import (
 type lease struct {
 	mu sync.Mutex
 	resync.Lease
-	limits  map[*call]resync.Moment
+	waits   map[*call]wait
 	meeting atomic.Bool // there is a connection to the peer, even if it isn't the link yet
+}
+
+// wait is a client's wait for the peer.
+type wait struct {
+	began    resync.Moment
+	patience time.Duration
 }
 
 func (l *lease) held(now resync.Moment) bool {
@@ -45,27 +52,31 @@ func (l *lease) hear(now resync.Moment, h resync.Heartbeat) (resync.Heartbeat, b
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	limit := resync.Moment(math.MaxInt64)
-	for _, at := range l.limits {
-		limit = min(limit, at)
+	l.Wake(now)
+	for _, w := range l.waits {
+		limit = min(limit, l.Blame(w.began)+w.patience)
 	}
 	return l.Hear(now, h, limit)
 }
 
-// await keeps leases from being given beyond limit, until the call is forgotten.
-func (l *lease) await(c *call, limit resync.Moment) {
+// await keeps leases from being given beyond a call's patience, until
+// the call is forgotten. It reports whether that patience has run out.
+func (l *lease) await(c *call, now resync.Moment, patience time.Duration) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.limits == nil {
-		l.limits = map[*call]resync.Moment{}
+	if l.waits == nil {
+		l.waits = map[*call]wait{}
 	}
-	l.limits[c], c.awaited = limit, true
+	l.waits[c], c.awaited = wait{c.began, patience}, true
+	l.Wake(now)
+	return now >= l.Blame(c.began)+patience
 }
 
 func (l *lease) forget(c *call) {
 	if c.awaited {
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		delete(l.limits, c)
+		delete(l.waits, c)
 		c.awaited = false
 	}
 }

@@ -36,6 +36,7 @@ type Lease struct {
 	working  Moment // until when the peer's disk counts as working
 	given    Moment // until when we won't serve alone
 	awake    Moment // when we last looked at the clock
+	woke     Moment // when the last pause ended
 }
 
 // NewLease is for a server that has just started. It may have given a lease before,
@@ -56,10 +57,13 @@ func (l *Lease) slack() time.Duration { return l.length / 4 }
 // peer's, and one stray reader served alone would renumber a folder.
 func (l *Lease) Wake(now Moment) {
 	if now-l.awake > l.length/2 {
-		l.given = max(l.given, now+l.length)
+		l.given, l.woke = max(l.given, now+l.length), now
 	}
 	l.awake = max(l.awake, now)
 }
+
+// Blame returns from when the peer is to blame for a wait that began then: not for our own pause.
+func (l *Lease) Blame(began Moment) Moment { return max(began, l.woke) }
 
 // Link starts on a new link, with no lease.
 func (l *Lease) Link(now Moment) {
