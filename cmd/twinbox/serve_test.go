@@ -88,10 +88,10 @@ func TestWrongPeerIsRefused(t *testing.T) {
 		return fmt.Sprintf("data = %q\nwitness = %q\n", filepath.Join(dir, "data"), filepath.Join(dir, "witness"))
 	}
 	for why, extra := range map[string]string{
-		"different key": fmt.Sprintf("peer.key_file = %q", filepath.Join(filepath.Dir(other.Accounts), "pair.key")),
-		"same side":     fresh() + `side = "a"`,
-		"another pair":  fmt.Sprintf("data = %q\nwitness = %q", other.B.Data, other.B.Witness),
-		"side b":        `side = "a"`,
+		"different key":   fmt.Sprintf("peer.key_file = %q", filepath.Join(filepath.Dir(other.Accounts), "pair.key")),
+		"same side":       fresh() + `side = "a"`,
+		"different pairs": fmt.Sprintf("data = %q\nwitness = %q", other.B.Data, other.B.Witness),
+		"side b":          `side = "a"`,
 	} {
 		check(t, p.B.Stop())
 		check(t, p.B.Configure(extra))
