@@ -1,0 +1,73 @@
+package clients
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"twinbox.dev/twinbox/internal/lab/client"
+	"twinbox.dev/twinbox/internal/lab/pair"
+	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
+)
+
+// Every idler hears of every delivery, and of no renumbering. How soon is logged, not asserted.
+func TestIdlersOnASharedFolderKeepUp(t *testing.T) {
+	const (
+		shared     = "team@example.test"
+		idlers     = 200
+		deliveries = 200
+		gap        = time.Second / 100
+	)
+	p := pairtest.New(t, pair.Options{Config: stayLinked})
+	accounts := must(os.ReadFile(p.Accounts))(t)
+	check(t, os.WriteFile(p.Accounts, fmt.Appendf(accounts, "%s:*::::::members=%s,%s\n", shared, pair.User(0), pair.User(1)), 0o600))
+	check(t, p.Start(t.Context()))
+	converged(t, p, shared+"*"+user)
+
+	var group errgroup.Group
+	var heard [idlers][deliveries]time.Time
+	for i := range idlers {
+		c := login(t, p.Servers()[i%2], shared+"*"+pair.User(i/2%2))
+		c.do("SELECT INBOX")
+		must(c.Idle())(t)
+		group.Go(func() error {
+			for count := 0; count < deliveries; {
+				response, ok, err := c.Next(patience)
+				if !ok || response.Kind != "EXISTS" && response.Kind != "OK" {
+					return fmt.Errorf("after %d messages an idler got %v, %v", count, response, err)
+				}
+				for ; count < int(response.Num); count++ {
+					heard[i][count] = time.Now()
+				}
+			}
+			return nil
+		})
+	}
+	start := time.Now()
+	const senders = 4
+	for first := range senders {
+		c := must(client.DialLMTP(p.Servers()[first%2].LMTP, patience))(t)
+		defer c.Close()
+		group.Go(func() (err error) {
+			for n := first; n < deliveries && err == nil; n += senders {
+				time.Sleep(time.Until(start.Add(time.Duration(n) * gap)))
+				err = c.Deliver("ann@example.test", shared, letter(fmt.Sprint(n)))
+			}
+			return err
+		})
+	}
+	check(t, group.Wait())
+
+	var lags []time.Duration
+	for i := range heard {
+		for n, at := range heard[i] {
+			lags = append(lags, at.Sub(start)-time.Duration(n)*gap)
+		}
+	}
+	slices.Sort(lags)
+	t.Logf("from sending to hearing: median %v, p99 %v", lags[len(lags)/2], lags[len(lags)*99/100])
+}
