@@ -205,9 +205,15 @@ func (a *Account) Advance() []*Message {
 	if a.link.ID == 0 || !a.wanted && !a.joined {
 		return nil
 	}
+	var out []*Message
+	if a.Health() == merge.Stale && !a.spoken {
+		// The peer must hear this even if we empty the account at once, or it might not resupply it.
+		a.next.Report = a.Report()
+		out = a.emit(out, a.status(true))
+	}
 	a.rebuild()
 	a.decide()
-	out := a.send(nil, false)
+	out = a.send(out, false)
 	ready := a.ready()
 	switch {
 	case a.home && !ready:
@@ -258,9 +264,6 @@ func (a *Account) status(more bool) status {
 func (a *Account) emit(out []*Message, s status) []*Message {
 	m := a.next
 	m.Account, m.status, m.Stored = a.name, s, a.received
-	if s.Health == merge.Stale && !a.spoken {
-		m.Report = a.Report()
-	}
 	a.next, a.due, a.told, a.spoken = Message{}, false, s, true
 	a.urgent = a.urgent && !a.joined
 	return append(out, &m)
