@@ -149,7 +149,7 @@ func (a *Account) Empty() {
 	a.reborn()
 }
 
-// Salvage runs on a stale side whose peer is no better. Both keep all their facts.
+// Salvage runs on each side when neither is sound. Both keep all their facts.
 func (a *Account) Salvage() {
 	a.Retell()
 	a.restart()

@@ -274,7 +274,8 @@ func (a *Account) rebuild() {
 	switch stale := a.Health() == merge.Stale; {
 	case !a.heard:
 		return
-	case stale && a.peer.Health != merge.Sound:
+	case stale && a.peer.Health != merge.Sound,
+		a.Health() == merge.Rebuilding && a.OwesResupply() && a.peer.Health != merge.Stale:
 		a.Salvage()
 	case stale && a.passes > 0:
 		a.Empty()
