@@ -84,6 +84,8 @@ type Folder struct {
 	Exists  bool
 	Changed Stamp  // when Exists last did
 	Use     string // a special use (RFC 6154)
+	// FirstValidity is fixed at creation, so that it doesn't matter which side first shows the folder.
+	FirstValidity uint32
 }
 
 // Code implements codec.Record.
@@ -94,6 +96,7 @@ func (f *Folder) Code(c *codec.Coder) {
 	c.Bools(&f.Exists)
 	codec.Int(c, &f.Changed)
 	codec.String(&f.Use, c)
+	codec.Int(c, &f.FirstValidity)
 }
 
 // InboxID is the same in every account.

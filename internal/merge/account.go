@@ -74,6 +74,7 @@ func (a *Account) recordFolder(fact mailbox.Folder, from origin) {
 	f := a.Folder(fact.ID)
 	f.Fact = fact
 	a.PutFolder(f)
+	a.Counter = max(a.Counter, fact.FirstValidity)
 	a.TreeStale = true
 	a.log(ledger.Change{Folder: &fact}, from)
 }

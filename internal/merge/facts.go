@@ -46,7 +46,7 @@ func mergeFolder(a, b mailbox.Folder) mailbox.Folder {
 	if b.Changed > a.Changed {
 		a.Exists, a.Changed = b.Exists, b.Changed
 	}
-	a.Use = max(a.Use, b.Use)
+	a.Use, a.FirstValidity = max(a.Use, b.Use), max(a.FirstValidity, b.FirstValidity)
 	return a
 }
 

@@ -61,8 +61,7 @@ func (a *Account) createFolder(name, use string) (mailbox.FolderID, error) {
 	for a.Folder(id).Fact.Name != "" {
 		id++
 	}
-	a.reserveValidity(id, name)
-	a.recordFolder(mailbox.Folder{ID: id, Name: name, Use: use, Exists: true, Changed: a.stamp()}, ours)
+	a.recordFolder(mailbox.Folder{ID: id, Name: name, Use: use, Exists: true, Changed: a.stamp(), FirstValidity: a.firstValidity(name)}, ours)
 	return id, nil
 }
 

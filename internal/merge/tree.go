@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"twinbox.dev/twinbox/internal/ledger"
-	"twinbox.dev/twinbox/internal/mailbox"
 )
 
 // publishTree brings the views' names and UIDVALIDITYs up to date with the facts.
@@ -67,25 +66,14 @@ func (a *Account) settleNames(folders []*ledger.Folder) {
 	}
 }
 
-// reserveValidity makes a new folder's UIDVALIDITY a fact, so that
-// it is the same whichever side is the first to show the folder.
-func (a *Account) reserveValidity(id mailbox.FolderID, name string) {
-	fact := a.Name(name).Fact
-	if a.Alone {
-		// The peer, if it creates this name too, picks the same, and no client notices the merge.
-		fact.Highest = mailbox.Ref{Folder: id, Validity: validityAbove(max(fact.Highest.Validity, a.Floor), ledger.SharedLane)}
-	} else {
-		fact.Highest = mailbox.Ref{Folder: id, Validity: a.newValidity()}
-	}
-	a.recordName(fact, ours)
-}
-
 // publishName shows a folder under its name, with a UIDVALIDITY that has never meant
 // another folder there, and is no lower than any that has. It returns false if that
 // has to wait for a verdict.
 func (a *Account) publishName(f *ledger.Folder) bool {
 	highest := a.Name(f.Fact.Name).Fact.Highest
 	switch {
+	case f.Validity == 0 && f.Fact.Renamed == 0 && f.Fact.FirstValidity > highest.Validity:
+		f.Validity = f.Fact.FirstValidity
 	case f.Validity == 0 && highest.Folder == f.ID():
 		f.Validity = highest.Validity
 	case a.Alone && f.Name == f.Fact.Name && highest.Folder == f.ID() && highest.Validity > f.Validity:
@@ -108,6 +96,14 @@ func (a *Account) show(f *ledger.Folder) {
 		name.Highest = f.Ref()
 		a.recordName(name, ours)
 	}
+}
+
+func (a *Account) firstValidity(name string) uint32 {
+	if !a.Alone {
+		return a.newValidity()
+	}
+	// The peer, if it creates this name too, picks the same, and no client notices the merge.
+	return validityAbove(max(a.Name(name).Fact.Highest.Validity, a.Floor), ledger.SharedLane)
 }
 
 func (a *Account) newValidity() uint32 {
