@@ -144,20 +144,23 @@ func (a *Account) CheckFlags(ref mailbox.Ref, c *mailbox.FlagChange) (f *ledger.
 	return f, err
 }
 
-// Store changes flags, and returns the UIDs that failed the condition. While
-// the sides are linked only home may decide a condition.
+// Store changes flags, and returns the UIDs that failed the condition, as one does
+// whose message has left. While the sides are linked only home may decide a condition.
 func (a *Account) Store(ref mailbox.Ref, uids []mailbox.UID, c mailbox.FlagChange) (modified []mailbox.UID, err error) {
 	f, err := a.CheckFlags(ref, &c)
 	if err != nil {
 		return nil, err
 	}
+	passed := map[mailbox.UID]bool{}
 	for _, m := range a.choose(f, uids) {
 		// A fact that has no modseq yet will get a higher one.
-		if c.Conditional && (m.entry.ModSeq > c.UnchangedSince || !slices.Equal(m.entry.Flags, m.FlagsOn())) {
-			modified = append(modified, m.entry.UID)
-		} else {
+		if !c.Conditional || m.entry.ModSeq <= c.UnchangedSince && slices.Equal(m.entry.Flags, m.FlagsOn()) {
 			a.changeFlags(m.Message.Message, c)
+			passed[m.entry.UID] = true
 		}
+	}
+	if c.Conditional {
+		modified = slices.DeleteFunc(slices.Clone(uids), func(uid mailbox.UID) bool { return passed[uid] })
 	}
 	return modified, nil
 }

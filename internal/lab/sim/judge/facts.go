@@ -135,7 +135,7 @@ type swap struct {
 // Swapped notes that a conditional STORE changed an entry while the sides were linked.
 func (j *Account) Swapped(ref mailbox.Ref, e mailbox.Entry) {
 	s := swap{ref, e.UID, e.ModSeq}
-	if m := j.messages[e.Message]; j.swapped[s] && j.stayed(m) && len(m.deletions) == 0 { // else it was passed over
+	if j.swapped[s] {
 		j.fail(Numbers|Changes|Swaps, BothSwapped, "UID %d at modseq %d", e.UID, e.ModSeq)
 	}
 	j.swapped[s] = true
