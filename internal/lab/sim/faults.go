@@ -63,18 +63,23 @@ func (s *server) noteLost() {
 			}
 		}
 	}
+	// A stale side forgets what it hears that its peer has.
+	forgetting := s.peer().lost && s.peer().process != nil && s.peer().link != nil
 	for _, acc := range w.accounts {
 		acc.judge.DiskLost(s.side, func(id mailbox.ID) bool {
-			return s.kvs[acc.index].Linked(id) || s.peer().kvs[acc.index].Survivor(0).Linked(id)
+			return s.kvs[acc.index].Linked(id) || !forgetting && s.peer().kvs[acc.index].Survivor(0).Linked(id)
 		})
 	}
 }
 
-// noteMended is called when a side has durably finished a rebuild.
+// noteMended notices when a rebuild is over.
 func (w *world) noteMended() {
 	a, b := w.servers[0], w.servers[1]
-	whole := func(s *server) bool { return s.linked() && s.synced.Rebuilt }
-	if a.process == nil || b.process == nil || !whole(a) || !whole(b) || a.link.id != b.link.id {
+	whole := func(s *server) bool {
+		return s.process != nil && s.linked() && s.synced.Rebuilt && len(s.unsynced) == 0 &&
+			!slices.ContainsFunc(s.open, func(a *resync.Account) bool { return a != nil && (a.Rebuilding || a.OwesResupply()) })
+	}
+	if !a.lost && !b.lost || !whole(a) || !whole(b) || a.link.id != b.link.id {
 		return
 	}
 	a.lost, a.blind, b.lost, b.blind = false, false, false, false

@@ -110,7 +110,7 @@ func (s *server) tendLink() {
 	if e.drained && e.peerDrained && (!s.disk.Rebuilt || s.disk.Resumed) {
 		s.log("is rebuilt")
 		s.disk.Rebuilt, s.disk.Resumed = true, false
-		s.whenDurable(s.w.noteMended)
+		s.whenDurable(func() {})
 	}
 	if s.w.now >= e.beatAt {
 		beat := resync.Heartbeat{Asks: s.moment(), Drained: e.drained}

@@ -290,8 +290,8 @@ func (st *storm) loseDisk() {
 		b = pick(st.world, s.backups)
 	}
 	f := pick(st.world, []fate{witnessKept, witnessKept, witnessKept, witnessMissing, witnessRolledBack})
-	if s.peer().lost && (b.synced.Pair == 0 || s.peer().synced.Pair == 0) && (f != witnessKept || s.peer().blind || st.resumed) {
-		return // an empty disk would form or take another pair, which the peer is right to refuse
+	if s.peer().lost && (b.synced.Pair == 0 || s.peer().synced.Pair == 0) && (b.synced.Pair == s.peer().synced.Pair || f != witnessKept || s.peer().blind || st.resumed) {
+		return // that would be a new pair
 	}
 	s.loseDisk(b, f)
 	st.restart(s)

@@ -143,6 +143,7 @@ func pick[T any](w *world, from []T) T { return from[w.rand.IntN(len(from))] }
 func (w *world) advance() {
 	w.now += w.tick/2 + w.upTo(w.tick/2)
 	w.dial()
+	w.noteMended()
 	first := w.rand.IntN(2)
 	for _, s := range [...]*server{w.servers[first], w.servers[1-first]} {
 		if s.running() {

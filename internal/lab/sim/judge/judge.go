@@ -71,11 +71,15 @@ type Account struct {
 
 // New returns a judge that calls report for each broken promise.
 func New(clock *Clock, report func(Promise, string)) *Account {
-	return &Account{
+	j := &Account{
 		clock: clock, report: report,
 		messages: map[mailbox.ID]*message{}, names: map[string]*name{},
 		folders: map[mailbox.FolderID]*folder{}, swapped: map[swap]bool{},
 	}
+	for _, f := range mailbox.DefaultFolders() {
+		j.FolderChanged(f.ID, f.Name, true)
+	}
+	return j
 }
 
 func (j *Account) fail(unless Waiver, p Promise, format string, args ...any) {
