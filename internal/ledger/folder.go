@@ -60,7 +60,7 @@ func (l *Ledger) defaultValidity(id mailbox.FolderID) uint32 {
 }
 
 func isDefault(id mailbox.FolderID) bool {
-	return id > 0 && id <= mailbox.FolderID(len(mailbox.DefaultFolders()))
+	return id > 0 && id <= mailbox.LastDefaultID
 }
 
 // fillDefault completes a default folder that took mail before the pair was formed.

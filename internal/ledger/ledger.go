@@ -146,7 +146,7 @@ func (l *Ledger) SetBase(base uint32) {
 		return
 	}
 	l.Base = base
-	l.Floor = max(l.Floor, l.defaultValidity(mailbox.FolderID(len(mailbox.DefaultFolders()))))
+	l.Floor = max(l.Floor, l.defaultValidity(mailbox.LastDefaultID))
 	l.Counter = max(l.Counter, l.Floor)
 	l.AgreedCounter = l.Counter
 	for _, f := range l.folders.items {

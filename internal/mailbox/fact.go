@@ -99,11 +99,14 @@ func (f *Folder) Code(c *codec.Coder) {
 	codec.Int(c, &f.FirstValidity)
 }
 
-// InboxID is the same in every account.
-const InboxID FolderID = 1
+// The default folders have the same ids in every account.
+const (
+	InboxID       FolderID = 1
+	LastDefaultID FolderID = 5
+)
 
 // DefaultFolders returns the folders that every account has from the start, by ID.
-func DefaultFolders() [5]Folder {
+func DefaultFolders() [LastDefaultID]Folder {
 	return [...]Folder{
 		{ID: InboxID, Name: Inbox, Exists: true},
 		{ID: 2, Name: "Drafts", Use: `\Drafts`, Exists: true},
