@@ -2,8 +2,10 @@
 package auth
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"slices"
 	"strings"
@@ -30,6 +32,21 @@ type Record struct {
 	Account
 	Password string   // as Dovecot stores it; "" if nobody can log in with this name
 	Members  []string // canonical names of those who may open it with their own password
+	// MemberPasswords has those passwords, if the members may be unknown to the source.
+	MemberPasswords map[string]string
+}
+
+// Checked returns the record with its names canonical, or says which can't be an account's.
+func (r Record) Checked() (Record, error) {
+	names := append([]string{r.Name}, r.Members...)
+	for i, name := range names {
+		names[i] = Canonical(name)
+		if err := checkName(names[i]); err != nil {
+			return r, fmt.Errorf("%q: %w", name, err)
+		}
+	}
+	r.Name, r.Members = names[0], names[1:]
+	return r, nil
 }
 
 // Source holds the accounts. It is safe for concurrent use.
@@ -92,24 +109,31 @@ func (a *Accounts) login(ctx context.Context, user, authzid, password string) (A
 	if shared, member, ok := strings.Cut(user, "*"); ok && (authzid == "" || authzid == user) {
 		authzid, user = shared, member
 	}
-	r, err := a.find(user)
+	r, err := a.find(cmp.Or(authzid, user))
 	if err != nil {
 		return Account{}, err
 	}
-	if err := a.verifier.verify(ctx, r.Password, password); err != nil {
+	stored := r.Password
+	if user = Canonical(user); user != r.Name {
+		if stored, err = a.memberPassword(r, user); err != nil {
+			return Account{}, err
+		}
+	}
+	if err := a.verifier.verify(ctx, stored, password); err != nil {
 		return Account{}, err
 	}
-	if authzid == "" || Canonical(authzid) == r.Name {
-		return r.Account, nil
+	return r.Account, nil
+}
+
+func (a *Accounts) memberPassword(shared Record, member string) (string, error) {
+	if !slices.Contains(shared.Members, member) {
+		return "", ErrDenied
 	}
-	shared, err := a.find(authzid)
-	if err != nil {
-		return Account{}, err
+	if stored, ok := shared.MemberPasswords[member]; ok {
+		return stored, nil
 	}
-	if !slices.Contains(shared.Members, r.Name) {
-		return Account{}, ErrDenied
-	}
-	return shared.Account, nil
+	r, err := a.find(member)
+	return r.Password, err
 }
 
 func (a *Accounts) find(name string) (Record, error) {

@@ -19,7 +19,7 @@ func List(path string) ([]Record, error) {
 	}
 	var records []Record
 	for line := range strings.Lines(v.text) {
-		if r, err := parseLine(line); err == nil && isAccount(line) {
+		if r, _, err := ParseLine(line); err == nil && IsAccountLine(line) {
 			records = append(records, r)
 		}
 	}
@@ -30,11 +30,9 @@ func List(path string) ([]Record, error) {
 func Add(path string, records ...Record) error {
 	return edit(path, func(lines []string) ([]string, error) {
 		for _, r := range records {
-			r.Name = Canonical(r.Name)
-			for _, name := range append([]string{r.Name}, r.Members...) {
-				if err := checkName(name); err != nil {
-					return nil, fmt.Errorf("%q: %w", name, err)
-				}
+			r, err := r.Checked()
+			if err != nil {
+				return nil, err
 			}
 			if slices.ContainsFunc(lines, named(r.Name)) {
 				return nil, fmt.Errorf("%s is already in %s", r.Name, path)
@@ -71,7 +69,7 @@ func Remove(path, name string) error {
 
 func named(name string) func(line string) bool {
 	name = Canonical(name)
-	return func(line string) bool { return isAccount(line) && nameOf(line) == name }
+	return func(line string) bool { return IsAccountLine(line) && nameOf(line) == name }
 }
 
 // edit replaces the file in one step, so that a server never reads half of it.

@@ -20,38 +20,39 @@ const (
 	noLoginKey = "nologin"
 )
 
-// isAccount tells an account's line from a blank one or a comment.
-func isAccount(line string) bool { return strings.TrimSpace(line) != "" && line[0] != '#' }
+// IsAccountLine tells an account's line from a blank one or a comment.
+func IsAccountLine(line string) bool { return strings.TrimSpace(line) != "" && line[0] != '#' }
 
 func nameOf(line string) string {
 	name, _, _ := strings.Cut(line, ":")
 	return Canonical(name)
 }
 
-func parseLine(line string) (Record, error) {
+// ParseLine reads an account's line. It also returns the extra fields as they are.
+func ParseLine(line string) (Record, string, error) {
 	var fields [extraField]string
 	rest := strings.TrimRight(line, "\r\n")
 	if !strings.Contains(rest, ":") {
-		return Record{}, errors.New("want user:{SCHEME}password")
+		return Record{}, "", errors.New("want user:{SCHEME}password")
 	}
 	for i := range extraField {
 		fields[i], rest, _ = strings.Cut(rest, ":")
 	}
 	r := Record{Account: Account{Name: Canonical(fields[0])}, Password: fields[passwordField]}
 	if err := checkName(r.Name); err != nil {
-		return Record{}, err
+		return Record{}, "", err
 	}
 	if r.Password == "" || r.Password[0] == '*' || r.Password[0] == '!' { // locked, as in shadow(5)
 		r.Password = ""
 	} else if _, _, err := findScheme(r.Password); err != nil {
-		return Record{}, err
+		return Record{}, "", err
 	}
 	for pair := range strings.FieldsSeq(rest) {
 		switch key, value, _ := strings.Cut(pair, "="); key {
 		case quotaKey:
 			var err error
 			if r.Quota, err = parseQuotaRule(value); err != nil {
-				return Record{}, err
+				return Record{}, "", err
 			}
 		case membersKey:
 			r.Members = strings.Split(Canonical(value), ",")
@@ -59,7 +60,7 @@ func parseLine(line string) (Record, error) {
 			r.Password = ""
 		}
 	}
-	return r, nil
+	return r, rest, nil
 }
 
 func formatLine(r Record) string {

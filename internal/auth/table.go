@@ -26,8 +26,8 @@ func newTable(text string) (*table, error) {
 	offset, number := 0, 0
 	for line := range strings.Lines(text) {
 		number++
-		if isAccount(line) {
-			if r, err := parseLine(line); err == nil {
+		if IsAccountLine(line) {
+			if r, _, err := ParseLine(line); err == nil {
 				if slot := t.slot(r.Name); *slot == 0 {
 					*slot = uint32(offset) + 1
 				}
@@ -58,6 +58,6 @@ func (t *table) find(name string) (r Record, found, ended bool) {
 	}
 	line, _, ended := strings.Cut(t.text[slot-1:], "\n")
 	// The clone lets the table go while a session still holds the name.
-	r, err := parseLine(strings.Clone(line))
+	r, _, err := ParseLine(strings.Clone(line))
 	return r, err == nil, ended
 }

@@ -17,7 +17,11 @@ type checker struct {
 func (k *checker) all(c *Config) {
 	k.want(c.SideName == "a" || c.SideName == "b", "side", `must be "a" or "b"`)
 	k.required("data", c.Data)
-	k.required("accounts", c.Accounts)
+	if c.InFleet() {
+		k.fleet(c)
+	} else {
+		k.required("accounts", c.Accounts)
+	}
 	if k.required("witness", c.Witness) {
 		inside, err := filepath.Rel(c.Data, c.Witness)
 		k.want(err != nil || !filepath.IsLocal(inside), "witness",

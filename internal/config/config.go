@@ -20,6 +20,7 @@ import (
 // Config is a configuration file, with its defaults filled in and its paths made absolute.
 type Config struct {
 	SideName       string     `toml:"side"`
+	Pair           string     `toml:"pair"`
 	Data           string     `toml:"data"`
 	Witness        string     `toml:"witness"`
 	Accounts       string     `toml:"accounts"`
@@ -35,6 +36,8 @@ type Config struct {
 	Peer  Peer     `toml:"peer"`
 	Admin Listener `toml:"admin"`
 	TLS   TLS      `toml:"tls"`
+
+	Directory Directory `toml:"directory"`
 }
 
 // Listener is a port, and who may use it.
@@ -108,7 +111,8 @@ func Load(path string) (*Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, p := range []*string{&c.Data, &c.Witness, &c.Accounts, &c.Peer.KeyFile, &c.TLS.CertFile, &c.TLS.KeyFile} {
+	for _, p := range []*string{&c.Data, &c.Witness, &c.Accounts, &c.Peer.KeyFile, &c.TLS.CertFile, &c.TLS.KeyFile,
+		&c.Directory.CAFile, &c.Directory.CertFile, &c.Directory.KeyFile} {
 		if *p != "" && !filepath.IsAbs(*p) {
 			*p = filepath.Join(dir, *p)
 		}

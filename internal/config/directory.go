@@ -1,0 +1,40 @@
+package config
+
+import "strings"
+
+// Directory is the [directory] table: how to reach a fleet's etcd cluster.
+type Directory struct {
+	Endpoints []string `toml:"endpoints"`
+	CAFile    string   `toml:"ca_file"`
+	CertFile  string   `toml:"cert_file"`
+	KeyFile   string   `toml:"key_file"`
+}
+
+// InFleet reports whether the accounts come from a directory, and not from a file.
+func (c *Config) InFleet() bool { return len(c.Directory.Endpoints) > 0 }
+
+// ShareFile is where a server keeps its copy of the directory. Like the witness
+// it lies outside the data folder, so that restoring that doesn't roll it back.
+func (c *Config) ShareFile() string { return c.Witness + ".share" }
+
+// PairNameRule says what IsPairName accepts.
+const PairNameRule = `has 1 to 63 small letters, digits, "." and "-", and doesn't begin with "-"`
+
+// IsPairName reports whether a pair can have this name.
+func IsPairName(name string) bool {
+	return name != "" && len(name) < 64 && name[0] != '-' && strings.Trim(name, "abcdefghijklmnopqrstuvwxyz0123456789.-") == ""
+}
+
+func (k *checker) fleet(c *Config) {
+	k.want(c.Accounts == "", "accounts", "can't be used with a directory; load the file with `twinbox account import`")
+	if k.required("pair", c.Pair) {
+		k.want(IsPairName(c.Pair), "pair", PairNameRule)
+	}
+	d := c.Directory
+	k.want((d.CertFile == "") == (d.KeyFile == ""), "directory.cert_file", "and directory.key_file go together")
+	for _, endpoint := range d.Endpoints {
+		plain := strings.HasPrefix(endpoint, "http://") && d.CAFile == "" && d.CertFile == ""
+		k.want(plain || strings.HasPrefix(endpoint, "https://"), "directory.endpoints",
+			`must be like "https://etcd1.example.org:2379"; "http://" will do only if no certificates are named`)
+	}
+}

@@ -1,0 +1,55 @@
+// Package embedded runs a directory of one etcd member inside this process, for trying things on one machine.
+package embedded
+
+import (
+	"fmt"
+	"net/url"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.uber.org/zap"
+)
+
+// Options says where the member keeps its data, and how it is reached.
+type Options struct {
+	Dir    string
+	Listen string            // a host and a port
+	TLS    transport.TLSInfo // empty for none
+}
+
+// Server is a running member.
+type Server struct{ etcd *embed.Etcd }
+
+// Start returns once the member answers.
+func Start(o Options) (*Server, error) {
+	address := url.URL{Scheme: "http", Host: o.Listen}
+	if !o.TLS.Empty() {
+		address.Scheme = "https"
+	}
+	c := embed.NewConfig()
+	c.Dir, c.ClientTLSInfo = o.Dir, o.TLS
+	c.ListenClientUrls, c.AdvertiseClientUrls = []url.URL{address}, []url.URL{address}
+	c.ListenPeerUrls = []url.URL{{Scheme: "http", Host: "127.0.0.1:0"}} // there are no peers
+	c.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.NewNop())
+	c.EnableGRPCGateway = false
+	c.QuotaBackendBytes = 8 << 30
+	c.AutoCompactionMode, c.AutoCompactionRetention = embed.CompactorModePeriodic, "1h"
+	e, err := embed.StartEtcd(c)
+	if err != nil {
+		return nil, fmt.Errorf("starting the directory in %s: %w", o.Dir, err)
+	}
+	select {
+	case <-e.Server.ReadyNotify():
+		return &Server{e}, nil
+	case <-time.After(5 * time.Minute):
+		e.Close()
+		return nil, fmt.Errorf("the directory in %s did not come up", o.Dir)
+	}
+}
+
+// Close stops the member at once.
+func (s *Server) Close() {
+	s.etcd.Server.HardStop() // or Close would wait for the watchers
+	s.etcd.Close()
+}
