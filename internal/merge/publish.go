@@ -85,7 +85,8 @@ func (a *Account) vanish(f *ledger.Folder, v mailbox.Vanished) {
 func (a *Account) pending(f *ledger.Folder) []mailbox.ID {
 	var ids []mailbox.ID
 	a.Log(f.Published, func(ch *ledger.Change) bool {
-		if ch.From == f.ID() || ch.To == f.ID() {
+		// One that left another folder may be here too, by a verdict that knew nothing of that.
+		if ch.To == f.ID() || ch.From != 0 && ch.From != ch.To {
 			ids = append(ids, ch.Message)
 		}
 		return true
