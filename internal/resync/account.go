@@ -211,7 +211,9 @@ func (a *Account) Advance() []*Message {
 		a.next.Report = a.Report()
 		out = a.emit(out, a.status(true))
 	}
-	a.rebuild()
+	if a.rebuild() {
+		out = a.emit(out, a.status(true)) // so that the peer takes back a report that we dropped
+	}
 	a.decide()
 	out = a.send(out, false)
 	ready := a.ready()
@@ -269,11 +271,11 @@ func (a *Account) emit(out []*Message, s status) []*Message {
 	return append(out, &m)
 }
 
-// rebuild takes the next step after an old or empty disk, on either side.
-func (a *Account) rebuild() {
+// rebuild takes the next step after an old or empty disk, on either side, if one is due.
+func (a *Account) rebuild() bool {
 	switch stale := a.Health() == merge.Stale; {
 	case !a.heard:
-		return
+		return false
 	case stale && a.peer.Health != merge.Sound,
 		a.Health() == merge.Rebuilding && a.OwesResupply() && a.peer.Health != merge.Stale:
 		a.Salvage()
@@ -282,8 +284,9 @@ func (a *Account) rebuild() {
 	case !stale && a.OwesResupply() && a.peer.Health != merge.Stale:
 		a.Resupply()
 	default:
-		return
+		return false
 	}
 	a.unjoin()
 	a.report, a.reported, a.passes, a.target = nil, 0, 0, a.Own
+	return true
 }
