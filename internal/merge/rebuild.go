@@ -78,6 +78,7 @@ func (a *Account) jumpAll(least uint32) {
 	for _, f := range a.Folders() {
 		f.Next = mailbox.UID(min(uint64(f.Next)+n*jump, uint64(mailbox.MaxUID)))
 		f.ModSeq += mailbox.ModSeq(n * jump)
+		f.Horizon = f.ModSeq // nobody remembers what the lost disk showed and we lack
 		a.Touch(f)
 	}
 }
