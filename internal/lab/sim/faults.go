@@ -29,7 +29,11 @@ func nothing(int) int { return 0 }
 
 func (s *server) backUp() {
 	s.log("is backed up")
-	s.backups = append(s.backups, backup{s.survivor(nothing), s.witness})
+	b := backup{s.survivor(nothing), s.witness}
+	if !s.doubted {
+		b.copied = s.w.clock.Tick()
+	}
+	s.backups = append(s.backups, b)
 }
 
 // loseDisk stops the server, and gives it the backup's disk.
@@ -45,8 +49,8 @@ func (s *server) loseDisk(b backup, f fate) {
 	case witnessRolledBack:
 		s.witness = b.witness
 	}
-	s.doubted = s.doubted || f != witnessKept && b.synced.Pair != 0
 	s.blind = s.blind || f != witnessKept
+	s.doubted = s.blind && b.synced.Pair != 0
 	s.noteLost()
 }
 
@@ -56,11 +60,7 @@ func (s *server) noteLost() {
 	if s.lost = true; s.peer().lost {
 		w.waive(judge.Validities | judge.Changes)
 		if s.blind || s.peer().blind {
-			// Nobody may be left who can tell that a disk is old.
-			w.waive(judge.Numbers | judge.Mail)
-			for _, acc := range w.accounts {
-				acc.damaged = true
-			}
+			w.waiveAll() // nobody may be left who can tell that a disk is old
 		}
 	}
 	// A stale side forgets what it hears that its peer has.
@@ -91,6 +91,14 @@ func (w *world) noteMended() {
 func (w *world) waive(what judge.Waiver) {
 	for _, acc := range w.accounts {
 		acc.judge.Waive(what)
+	}
+}
+
+// waiveAll leaves one promise: that the scrub makes the copies the same.
+func (w *world) waiveAll() {
+	w.waive(judge.Validities | judge.Numbers | judge.Changes | judge.Mail)
+	for _, acc := range w.accounts {
+		acc.damaged = true
 	}
 }
 

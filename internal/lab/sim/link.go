@@ -34,6 +34,7 @@ type end struct {
 // frame is a hello, a heartbeat, an account's message, or else the end of the link.
 // Only the frames of one account, and those of none, keep their order.
 type frame struct {
+	sent    judge.Tick
 	due     time.Duration
 	hello   *resync.Hello
 	beat    *resync.Heartbeat
@@ -46,7 +47,7 @@ func (e *end) send(f frame) {
 	if e.closed {
 		return
 	}
-	f.due = e.w.now + e.w.upTo(e.w.delay)
+	f.sent, f.due = e.w.clock.Tick(), e.w.now+e.w.upTo(e.w.delay)
 	for _, earlier := range e.far.inbox {
 		if earlier.acc == f.acc {
 			f.due = max(f.due, earlier.due)
@@ -110,7 +111,7 @@ func (s *server) tendLink() {
 	if e.drained && e.peerDrained && (!s.disk.Rebuilt || s.disk.Resumed) {
 		s.log("is rebuilt")
 		s.disk.Rebuilt, s.disk.Resumed = true, false
-		s.whenDurable(func() {})
+		s.sync()
 	}
 	if s.w.now >= e.beatAt {
 		beat := resync.Heartbeat{Asks: s.moment(), Drained: e.drained}
@@ -141,6 +142,7 @@ func (s *server) receive(f frame) {
 		}
 		s.log("%s hears %v", f.acc.name, said{&m})
 		s.disk.PeerSeq = max(s.disk.PeerSeq, f.seq)
+		s.whenDurable(func() { s.heard = max(s.heard, f.sent) })
 		s.step(f.acc, func(a *resync.Account) { a.Receive(&m) })
 	default:
 		s.unlink("the peer closed it")
@@ -166,28 +168,26 @@ func (s *server) meet(theirs resync.Hello) {
 	}
 	*met.Position(), met.Age = *s.disk.Position(), s.disk.Age
 	if s.doubted && met.Birth == s.disk.Birth {
-		s.w.waive(judge.Numbers | judge.Changes) // the peer knew no better than the witness
+		if s.peer().heard > s.copied {
+			s.w.fail(Unnoticed, "%v", s.side)
+		}
+		s.w.waiveAll() // the peer knew no better than the witness
 	}
 	if s.disk.Pair == 0 && met.Birth > 0 && !s.lost {
 		s.noteLost() // the first meeting broke off, and the peer can't tell that from an empty disk
 	}
 	s.disk, s.doubted = met, false
+	s.sync()
+	s.log("link %d is up, %+v", e.id, s.disk.Births)
+	e.up = true
+	s.lease.Link(s.moment())
 	s.stepOpen()
-	s.whenDurable(func() {
-		if e.closed {
-			return
+	for _, acc := range s.w.accounts {
+		if kv := s.kvs[acc.index]; kv.Queued() || !s.disk.Rebuilt && len(kv.Keys("")) > 0 {
+			e.undrained = append(e.undrained, acc)
+			s.step(acc, func(a *resync.Account) { a.Want(false) })
 		}
-		s.log("link %d is up, %+v", e.id, s.disk.Births)
-		e.up = true
-		s.lease.Link(s.moment())
-		for _, acc := range s.w.accounts {
-			if kv := s.kvs[acc.index]; kv.Queued() || !s.disk.Rebuilt && len(kv.Keys("")) > 0 {
-				e.undrained = append(e.undrained, acc)
-				s.step(acc, func(a *resync.Account) { a.Want(false) })
-			}
-		}
-		s.stepOpen()
-	})
+	}
 }
 
 // pack encodes a message, and checks that we have the bodies that must go ahead of it.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"twinbox.dev/twinbox/internal/lab/sim/judge"
 	"twinbox.dev/twinbox/internal/ledger"
 	"twinbox.dev/twinbox/internal/ledger/memkv"
 	"twinbox.dev/twinbox/internal/mailbox"
@@ -31,6 +32,8 @@ type server struct {
 type drive struct {
 	synced resync.Disk
 	kvs    []*memkv.KV // by account
+	heard  judge.Tick  // when the peer sent the newest message that is durable here
+	copied judge.Tick  // when the backup was made that this came from
 }
 
 // process is what a crash forgets.
@@ -62,7 +65,7 @@ func (s *server) emptyDrive() drive {
 
 // survivor returns the drive after a crash. spared says how many of some unsynced steps it keeps.
 func (d drive) survivor(spared func(steps int) int) drive {
-	left := drive{synced: d.synced.Clone()}
+	left := drive{synced: d.synced.Clone(), heard: d.heard, copied: d.copied}
 	for _, kv := range d.kvs {
 		left.kvs = append(left.kvs, kv.Survivor(spared(kv.Unsynced())))
 	}

@@ -28,6 +28,7 @@ const (
 	Records    judge.Promise = "a side's records disagree with each other"
 	Leftovers  judge.Promise = "logs or tombstones were not pruned"
 	Misapplied judge.Promise = "a command missed its message, or hit another"
+	Unnoticed  judge.Promise = "an old disk went unnoticed by a peer that knew better"
 	Panicked   judge.Promise = "a server panicked"
 )
 
