@@ -1,0 +1,23 @@
+# Leases: bounding a client's wait
+
+## The problem
+A side may serve alone only after the lease that it gave has run out, and no client of a healthy server may wait more than 3 s, whatever is
+wrong with the peer. With plain 2 s leases a one-way link costs 4 s: this side goes on granting until its own lease lapses, and then waits
+for its last grant. A peer whose disk is hung or merely slow answers heartbeats for ever.
+
+## What we chose
+A grant has a length, and ends no later than any of these:
+- half a second after our own lease would lapse;
+- half a second after the peer's disk, by its own report, has been stuck for a lease time;
+- 2.5 s after our longest-waiting client began to wait.
+
+The last one makes the bound hold for faults that we haven't thought of, since it is measured at the client. A client that reaches it ends the
+link, can be served at once, and the link is retried with back-off. A round that is known to be large gets 30 s instead, or one STORE on 100,000
+messages would cut the link for everybody.
+
+A new link counts only from the peer's first grant, which it sends after a synced write. So a peer with a hung disk never gets that far.
+
+## What was wrong
+The first version counted a client's wait from when it asked. After `kill -STOP` and `-CONT`, a client that had been waiting through the pause
+ended each new link within a millisecond, the side served alone, and a plain outage renumbered 40 messages. `twinlab chaos --faults pause`
+found it in its first 17 runs. A wait now counts from the end of our own last pause.

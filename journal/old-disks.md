@@ -1,0 +1,36 @@
+# Old disks and tombstones
+
+## The problem
+A server may come back with an empty disk, or last week's. It may have shown numbers that nobody remembers. Its disk may hold mail that
+the peer never got, next to mail that was deleted so long ago that the tombstones are gone. These choices were reasoned, and then tested in
+the simulator and by `twinlab chaos`.
+
+## A rebuild is not a protocol
+The first plan had its own phases and messages, and had to say who issues the verdict when the lost side is home. It went away when we saw
+that the sound side can do the whole promotion *by itself*: withdraw what isn't agreed, jump, restamp, log every fact again, and mark its
+view as served. The stale side hands over its log and empties the account. An ordinary join does the rest, and is already resumable,
+chunked and pulled forward by clients. It costs a rewrite of every entry on the sound side, where a floor under modseqs would have cost nothing.
+
+Two traps, found on paper:
+- To make the join carry everything we first zeroed the agreed mark. A second rebuild before the first had finished would then have
+  renumbered the whole folder. Only the modseq is zeroed.
+- An account with no records on either side may still have been served by the lost disk. So it jumps too, when first touched, once for each
+  rebuild that there has ever been.
+
+## Deleted mail stays deleted, with no lasting tombstone
+Changes travel in order and carry the message as it is *now*. Once the peer has confirmed a deletion it can never again speak of the message as
+alive, so the tombstone goes with the log line, a round after the deletion. Only an old disk breaks that order, by offering its log again. So
+each side remembers, for each account, the position of the peer's last change, and ignores anything at or before it.
+
+A delivery's identity stays for the retry window. That is counted in seconds that the server has run, not by the time of day, so a clock that
+jumps can't shorten it.
+
+## Finding out
+- A side that is rebuilt takes its lost epochs into its history. Otherwise a peer restored later from a backup would find them missing, both
+  would count as old, and every UIDVALIDITY would change.
+- A *missing* witness could have meant "old". But then two machines that keep it on a disk that is cleared at boot would lose every
+  UIDVALIDITY in one power cut. It means "unsure": the server waits for its peer to vouch for it, or for `twinbox resume`.
+- A server that has never met its peer can't tell a new pair from a lost disk and witness, so it answers no IMAP until they have met once.
+
+## What is kept for ever
+The fact of a deleted folder and the history of its name, about a hundred bytes together, and 20 bytes for each start of a server.
