@@ -20,9 +20,16 @@ The last row decided it, and the memory would have. go-message and x/text still 
 `mime.ParseMediaType` loses the order and encoding of parameters. The standard base64 and quoted-printable readers stop at the
 first flaw, and the rest of such a part could never be searched.
 
-**Nothing is stored.** Each FETCH parses afresh: a structure costs about a millisecond per megabyte, besides reading it. A stored structure would
-be one more thing to replicate, and would freeze today's parser bugs. The price is that a client which fetches a huge attachment in many
-small pieces makes us scan the message for each.
+**Nothing is stored.** A FETCH parses afresh: a structure costs about a millisecond per megabyte, besides reading it. A stored structure would
+be one more thing to replicate, and would freeze today's parser bugs.
+
+That was too simple for clients that fetch an attachment in pieces, as each piece cost a pass over the whole message. So a session now keeps the
+last message that it fetched only in part, with the decoder's place in it. A 24 MiB attachment in 64 pieces, one run each, over loopback:
+
+| | afresh each time | kept | Dovecot 2.3.19 |
+| --- | --- | --- | --- |
+| `BODY[2]<offset.393216>` | 3.8 s | 0.13 s | 0.10 s |
+| `BINARY[2]<offset.393216>` | 13.7 s | 0.28 s | 0.41 s |
 
 **Guessed wrong.**
 - *A part's header keeps its blank line.* If a boundary follows at once, that line ending is the boundary's. The first fix then took it from

@@ -2,6 +2,7 @@ package imap
 
 import (
 	"cmp"
+	"io"
 	"slices"
 	"strings"
 	"time"
@@ -146,7 +147,7 @@ func (f *fetching) send(e mailbox.Entry, markedSeen bool) error {
 			return err
 		}
 		defer body.Close()
-		m := message.New(body, e.Size)
+		m := f.parse(body, e)
 		for i, item := range items {
 			if values[i], err = extract(m, item); err != nil {
 				return err
@@ -170,6 +171,23 @@ func (f *fetching) send(e mailbox.Entry, markedSeen bool) error {
 	}
 	f.out.Raw(")\r\n")
 	return f.out.Err()
+}
+
+// parse returns the message in body. One that is fetched in pieces is kept for the next
+// FETCH, or each piece would cost a pass over the whole message.
+func (f *fetching) parse(body io.ReaderAt, e mailbox.Entry) *message.Message {
+	v := f.view
+	m := v.inPieces
+	if m != nil && v.inPiecesID == e.Content {
+		m.Reopen(body)
+	} else {
+		m = message.New(body, e.Size)
+	}
+	v.inPieces = nil
+	if slices.ContainsFunc(f.Items, func(item command.Item) bool { return item.Length < e.Size-item.Offset }) {
+		v.inPieces, v.inPiecesID = m, e.Content
+	}
+	return m
 }
 
 // withFlags returns the items, and those that report a change of flags (RFC 7162, section 3.1).

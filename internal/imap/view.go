@@ -11,6 +11,7 @@ import (
 	"twinbox.dev/twinbox/internal/backend"
 	"twinbox.dev/twinbox/internal/imap/wire"
 	"twinbox.dev/twinbox/internal/mailbox"
+	"twinbox.dev/twinbox/internal/message"
 )
 
 // batchSize is how many entries a command holds at a time.
@@ -34,6 +35,9 @@ type view struct {
 	// told holds the changes after modSeq that the client already knows of.
 	told     map[mailbox.UID]mailbox.ModSeq
 	keywords []string // those of the last FLAGS response, sorted without regard to case
+
+	inPieces   *message.Message // the last one fetched, if only in part
+	inPiecesID mailbox.ContentID
 }
 
 func (v *view) count() uint32 { return uint32(v.uids.GetCardinality()) }

@@ -3,6 +3,7 @@ package message
 import (
 	"errors"
 	"io"
+	"slices"
 	"strings"
 
 	"golang.org/x/text/transform"
@@ -15,6 +16,17 @@ var ErrUnknownEncoding = errors.New("the part has an unknown transfer encoding")
 // Binary returns BINARY[path], whose Size is BINARY.SIZE (RFC 3516). Where that takes in
 // other parts they are decoded too, and their headers say so.
 func (m *Message) Binary(path []int) (Content, error) {
+	if m.binary.Size > 0 && slices.Equal(path, m.binaryPath) {
+		return m.binary, nil
+	}
+	c, err := m.decodeAll(path)
+	if err == nil {
+		m.binary, m.binaryPath = c, slices.Clone(path)
+	}
+	return c, err
+}
+
+func (m *Message) decodeAll(path []int) (Content, error) {
 	part, err := m.find(path)
 	if part == nil {
 		return Content{}, err

@@ -23,7 +23,7 @@ func (c Content) Slice(offset, n int64) Content {
 	return c
 }
 
-// Reader yields exactly Size bytes, or fails.
+// Reader yields exactly Size bytes, or fails. Of one message, use one reader at a time.
 func (c Content) Reader() io.Reader {
 	if c.Size == 0 {
 		return &exactReader{}
@@ -47,15 +47,37 @@ func measure(compute func() io.Reader) (Content, error) {
 		t.open = func(offset int64) io.Reader { return bytes.NewReader(head[offset:]) }
 		return t.Content, err
 	}
-	t.open = func(offset int64) io.Reader {
-		r := compute()
-		if _, err := io.CopyN(io.Discard, r, offset); err != nil {
-			return failedReader{err}
-		}
-		return r
-	}
 	_, err = io.Copy(&t, r)
+	t.open = (&cursor{compute: compute}).seek
 	return t.Content, err
+}
+
+// cursor reads computed bytes, and goes on where it stopped if they are fetched in pieces.
+type cursor struct {
+	compute func() io.Reader
+	r       io.Reader // nil at first, and after it has ended or failed
+	pos     int64
+}
+
+func (c *cursor) seek(offset int64) io.Reader {
+	if c.r == nil || c.pos > offset {
+		c.r, c.pos = c.compute(), 0
+	}
+	if _, err := io.CopyN(io.Discard, c, offset-c.pos); err != nil {
+		return failedReader{err}
+	}
+	return c
+}
+
+func (c *cursor) Read(p []byte) (int, error) {
+	if c.r == nil {
+		return 0, io.EOF
+	}
+	n, err := c.r.Read(p)
+	if c.pos += int64(n); err != nil {
+		c.r = nil
+	}
+	return n, err
 }
 
 // tally sets a Content's Size and HasNUL from what is written to it.

@@ -21,13 +21,24 @@ const (
 // Message is one message. It remembers what it has parsed, so use one for all the
 // items of a FETCH or all the keys of a SEARCH. It is not safe for concurrent use.
 type Message struct {
-	r    io.ReaderAt
-	size int64
-	root *Part // nil until the whole message has been parsed
+	source struct{ io.ReaderAt } // readers in progress point here, and so outlast Reopen
+	size   int64
+	root   *Part // nil until the whole message has been parsed
+
+	// The last answer of Binary, and what it was asked.
+	binary     Content
+	binaryPath []int
 }
 
 // New reads nothing yet.
-func New(r io.ReaderAt, size int64) *Message { return &Message{r: r, size: size} }
+func New(r io.ReaderAt, size int64) *Message {
+	m := &Message{size: size}
+	m.Reopen(r)
+	return m
+}
+
+// Reopen gives the message another reader of the same bytes. What it has parsed stays.
+func (m *Message) Reopen(r io.ReaderAt) { m.source.ReaderAt = r }
 
 // span is a range of offsets in the message.
 type span struct{ start, end int64 }
@@ -37,7 +48,7 @@ func (s span) size() int64 { return s.end - s.start }
 func (m *Message) all() span { return span{0, m.size} }
 
 func (m *Message) open(s span) io.Reader {
-	return &exactReader{io.NewSectionReader(m.r, s.start, s.size()), s.size()}
+	return &exactReader{io.NewSectionReader(&m.source, s.start, s.size()), s.size()}
 }
 
 // exactReader fails if r ends early, so that a short read is never taken for a short message.

@@ -152,6 +152,42 @@ func TestSliceOfALargeDecodedPart(t *testing.T) {
 	}
 }
 
+// countingReader notes how much is read, and fails once it is closed.
+type countingReader struct {
+	io.ReaderAt
+	total  *int
+	closed bool
+}
+
+func (c *countingReader) ReadAt(p []byte, offset int64) (int, error) {
+	if c.closed {
+		return 0, errDisk
+	}
+	*c.total += len(p)
+	return c.ReaderAt.ReadAt(p, offset)
+}
+
+func TestFetchingInPiecesDoesNotStartOverEachTime(t *testing.T) {
+	const piece, pieces = 9_999, 50
+	data := strings.NewReader("Content-Transfer-Encoding: base64\n\n" + strings.Repeat("YWJj", piece*pieces/3))
+	m, total := New(nil, data.Size()), 0
+	for i := range int64(pieces) {
+		r := &countingReader{ReaderAt: data, total: &total}
+		m.Reopen(r)
+		if text(must(m.Binary([]int{1})).Slice(i*piece, piece)) != strings.Repeat("abc", piece/3) {
+			t.Fatalf("piece %d is wrong", i)
+		}
+		r.closed = true
+	}
+	if passes := total / int(data.Size()); passes > 3 {
+		t.Errorf("read the message %d times", passes)
+	}
+	m.Reopen(data)
+	if got := text(must(m.Binary([]int{1})).Slice(1, 4)); got != "bcab" {
+		t.Errorf("going back: got %q", got)
+	}
+}
+
 // failsPast is a message of which only the start can be read.
 type failsPast struct {
 	data  []byte
