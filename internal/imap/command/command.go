@@ -319,8 +319,9 @@ func (p *parser) appendMessage() Append {
 		p.Space()
 	}
 	if p.Peek() == '"' {
-		date, err := time.Parse("_2-Jan-2006 15:04:05 -0700", p.Text())
-		if err != nil {
+		// Go knows no leap seconds. FETCH shows the date in UTC, where its year too must have four digits.
+		date, err := time.Parse("_2-Jan-2006 15:04:05 -0700", strings.Replace(p.Text(), ":60 ", ":59 ", 1))
+		if year := date.UTC().Year(); err != nil || year < 0 || year > 9999 {
 			p.Fail(`Expected a date such as "17-Jul-1996 02:44:25 -0700"`)
 		}
 		a.Date = &date

@@ -155,7 +155,16 @@ func (r *Reader) Expect(text string) {
 }
 
 // More consumes a space if another argument follows it.
-func (r *Reader) More() bool { return len(r.line) > 1 && r.Take(" ") }
+func (r *Reader) More() bool { return r.spaces() && len(r.line) > 0 }
+
+// spaces consumes any spaces. The grammar never has two, but Dovecot lets them pass,
+// so scripts that were written against it may send them.
+func (r *Reader) spaces() (some bool) {
+	for r.Take(" ") {
+		some = true
+	}
+	return some
+}
 
 // Space consumes the space before an argument that must follow.
 func (r *Reader) Space() {
@@ -174,10 +183,8 @@ func (r *Reader) End() {
 // List calls item for each member of a list in parentheses, and returns how many there were.
 func (r *Reader) List(item func()) (n int) {
 	r.Expect("(")
-	if r.Take(")") {
-		return 0
-	}
-	for more := r.err == nil; more; more = r.Take(" ") {
+	r.spaces()
+	for more := r.err == nil; more && r.Peek() != ')'; more = r.spaces() {
 		item()
 		n++
 	}
