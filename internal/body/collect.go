@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"io/fs"
 	"slices"
 	"sync"
@@ -294,7 +295,7 @@ func (c *collector) move(ctx context.Context, items []item) (all bool, err error
 	for i, it := range items {
 		if it.Length > Small {
 			all = false // it has a segment to itself
-		} else if record := records[len(records):][:it.Length]; c.load(file, it.id, it.entry, record) != nil {
+		} else if record := records[len(records):][:it.Length]; c.load(file, it, record) != nil {
 			all = false
 		} else {
 			records, batch = records[:len(records)+len(record)], append(batch, it)
@@ -307,6 +308,16 @@ func (c *collector) move(ctx context.Context, items []item) (all bool, err error
 		}
 	}
 	return all, nil
+}
+
+// load reads a record through the page cache, whose read-ahead suits a walk along one segment.
+func (c *collector) load(file io.ReaderAt, it item, record []byte) error {
+	err := segment.ReadFull(file, record, it.Offset)
+	if err == nil {
+		err = c.testRecord(it.id, record, (*segment.Reader).Check)
+	}
+	c.judge(it.id, it.entry, err)
+	return err
 }
 
 func (c *collector) rewrite(records []byte, batch []item) error {

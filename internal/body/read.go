@@ -10,7 +10,6 @@ import (
 
 	"twinbox.dev/twinbox/internal/backend"
 	"twinbox.dev/twinbox/internal/mailbox"
-	"twinbox.dev/twinbox/internal/pool"
 	"twinbox.dev/twinbox/internal/segment"
 )
 
@@ -84,27 +83,28 @@ func (s *Store) openRecord(id mailbox.ContentID) (*Record, error) {
 // Close closes the record's file.
 func (r *Record) Close() error { return r.file.Close() }
 
-func (r *Record) test(test func(*segment.Reader) error) error {
-	reader, err := r.store.codec.NewReader(r.id, r, r.Size())
-	if err == nil {
-		err = test(reader)
-		reader.Release()
+// testRecord applies a test to a record in memory.
+func (s *Store) testRecord(id mailbox.ContentID, record []byte, test func(*segment.Reader) error) error {
+	reader, err := s.codec.Parse(id, record)
+	if err != nil {
+		return err
 	}
-	r.store.judge(r.id, r.entry, err)
-	return err
+	defer reader.Release()
+	return test(reader)
 }
 
-// load reads a whole record from its segment, and tests its checksums.
-func (s *Store) load(file io.ReaderAt, id mailbox.ContentID, e entry, record []byte) error {
-	err := segment.ReadFull(file, record, e.Offset)
-	if err == nil {
-		var reader *segment.Reader
-		if reader, err = s.codec.Parse(id, record); err == nil {
-			err = reader.Check()
-		}
+// test applies a test to the whole record, and notes the result. A small record can't be read afterwards.
+func (r *Record) test(test func(*segment.Reader) error) (err error) {
+	defer func() { r.store.judge(r.id, r.entry, err) }()
+	if r.Size() <= Small {
+		return segment.Load(r.file, r.entry.Location, func(record []byte) error { return r.store.testRecord(r.id, record, test) })
 	}
-	s.judge(id, e, err)
-	return err
+	reader, err := r.store.codec.NewReader(r.id, r, r.Size())
+	if err != nil {
+		return err
+	}
+	defer reader.Release()
+	return test(reader)
 }
 
 // inspect tests the whole of a body's copy.
@@ -120,29 +120,31 @@ func (s *Store) inspect(id mailbox.ContentID, test func(*segment.Reader) error) 
 // Load passes a body's record to use, after testing its checksums. The record is valid only
 // during the call. If it is longer than Small, Load returns ErrLarge: use Export.
 func (s *Store) Load(id mailbox.ContentID, use func(record []byte)) error {
-	record, err := s.loadSmall(id)
-	defer pool.Put(record)
-	if err == nil {
-		use(record)
-	}
-	return err
-}
-
-func (s *Store) loadSmall(id mailbox.ContentID) ([]byte, error) {
 	if err := s.enter(); err != nil {
-		return nil, err
+		return err
 	}
-	defer s.leave()
+	leave := sync.OnceFunc(s.leave)
+	defer leave()
 	r, err := s.openRecord(id)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer r.Close()
 	if r.Size() > Small {
-		return nil, ErrLarge
+		return ErrLarge
 	}
-	record := pool.Get(int(r.Size()))
-	return record, s.load(r.file, id, r.entry, record)
+	err = segment.Load(r.file, r.entry.Location, func(record []byte) error {
+		if err := s.testRecord(id, record, (*segment.Reader).Check); err != nil {
+			return err
+		}
+		leave() // use may wait for the network
+		use(record)
+		return nil
+	})
+	if err != nil {
+		s.judge(id, r.entry, err)
+	}
+	return err
 }
 
 // Export opens a body's record, after testing its checksums.
@@ -151,15 +153,10 @@ func (s *Store) Export(id mailbox.ContentID) (*Record, error) {
 		return nil, err
 	}
 	defer s.leave()
-	r, err := s.openRecord(id)
-	if err != nil {
+	if err := s.inspect(id, (*segment.Reader).Check); err != nil {
 		return nil, err
 	}
-	if err := r.test((*segment.Reader).Check); err != nil {
-		r.Close()
-		return nil, err
-	}
-	return r, nil
+	return s.openRecord(id)
 }
 
 // Read opens a body. It, and the reader's ReadAt, return ErrDamaged or ErrMissing when the
@@ -191,7 +188,7 @@ func (r *reader) start() (err error) {
 	record := r.record
 	if record.entry.damaged {
 		// The fault may have passed. If not, it is better found before a reply has begun.
-		if err := record.test((*segment.Reader).Verify); err != nil {
+		if err := record.store.inspect(record.id, (*segment.Reader).Verify); err != nil {
 			return err
 		}
 		record.entry.damaged = false

@@ -123,18 +123,24 @@ func BenchmarkCatchUp(b *testing.B) {
 	gigabit := func(roundTrip time.Duration) func(*wire.Wire) {
 		return func(w *wire.Wire) { w.SetDelay(roundTrip / 2); w.SetRate(125e6) }
 	}
-	b.Run("shuffled", func(b *testing.B) { catchUp(b, nil, true) })
-	b.Run("inorder", func(b *testing.B) { catchUp(b, nil, false) })
-	b.Run("gigabit1ms", func(b *testing.B) { catchUp(b, gigabit(time.Millisecond), true) })
-	b.Run("gigabit80ms", func(b *testing.B) { catchUp(b, gigabit(80*time.Millisecond), true) })
+	b.Run("shuffled", func(b *testing.B) { catchUp(b, nil, 1) })
+	b.Run("windowsorted", func(b *testing.B) { catchUp(b, nil, maxWanted) })
+	b.Run("diskorder", func(b *testing.B) { catchUp(b, nil, b.N) })
+	b.Run("gigabit1ms", func(b *testing.B) { catchUp(b, gigabit(time.Millisecond), 1) })
+	b.Run("gigabit80ms", func(b *testing.B) { catchUp(b, gigabit(80*time.Millisecond), 1) })
 }
 
-func catchUp(b *testing.B, shape func(*wire.Wire), shuffle bool) {
+// catchUp asks for the backlog in a random order, except that each run of sorted bodies is in the disk's.
+func catchUp(b *testing.B, shape func(*wire.Wire), sorted int) {
 	r := newRig(b, shape)
-	ids := make([]mailbox.ContentID, b.N)
-	parallel(128, b.N, func(i int) { ids[i] = r.put(i, nil) })
-	if shuffle {
-		rand.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
+	written := make([]mailbox.ContentID, b.N)
+	parallel(128, b.N, func(i int) { written[i] = r.put(i, nil) })
+	var ids []mailbox.ContentID
+	for run := range slices.Chunk(rand.Perm(b.N), sorted) {
+		slices.Sort(run)
+		for _, i := range run {
+			ids = append(ids, written[i])
+		}
 	}
 	for _, path := range r.from.Segments() {
 		file, err := os.Open(path)

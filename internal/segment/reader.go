@@ -79,10 +79,13 @@ func (r *Reader) read(offset, n int64) ([]byte, error) {
 // ReadFull fills p from a segment. Whatever stops it, the record there counts as damaged.
 func ReadFull(file io.ReaderAt, p []byte, offset int64) error {
 	if n, err := file.ReadAt(p, offset); n < len(p) {
-		return fmt.Errorf("%w: %v", ErrDamaged, err) // not %w: an EOF here is not the end of the body
+		return unreadable(err)
 	}
 	return nil
 }
+
+// unreadable does not wrap err, as an EOF in a segment is not the end of a body.
+func unreadable(err error) error { return fmt.Errorf("%w: %v", ErrDamaged, err) }
 
 func (r *Reader) plainSize(i int) int64 { return min(blockStart(i+1), r.size) - blockStart(i) }
 

@@ -13,6 +13,8 @@ const (
 	groupSize = 2 << 20
 	// crowd is how much must be waiting before a second writer starts. Below it, sharing a sync is cheaper.
 	crowd = 512 << 10
+	// roomAhead is how far a file is lengthened for small writes, which sync in half the time if they don't lengthen it.
+	roomAhead = 512 << 10
 )
 
 // Stream appends records to segments. Appends that arrive during a sync share the next one.
@@ -30,6 +32,9 @@ type Stream struct {
 // writer is a place at the end of one segment.
 type writer struct {
 	segment *segment
+	direct  bool   // the file bypasses the cache; if so,
+	tail    []byte // this is its last, partial page, which the next write repeats,
+	length  int64  // and this is its length, with the room made ahead
 }
 
 type request struct {
@@ -108,25 +113,45 @@ func (s *Stream) write(w *writer, group []*request, size int) error {
 	if err := w.claim(d, len(group)); err != nil {
 		return err
 	}
-	start := w.segment.size.Load()
-	data := pool.Get(len(magic) + size)[:0]
-	defer pool.Put(data)
-	if start == 0 {
-		data = append(data, magic...)
-	}
-	for _, r := range group {
-		r.segment, r.offset = w.segment, start+int64(len(data))
-		data = append(data, r.records...)
-	}
-	n, err := w.segment.file.Write(data)
-	d.grow(w.segment, int64(n))
+	isNew := w.segment.size.Load() == 0
+	err := w.append(d, group, size)
 	if err == nil {
-		err = d.sync(w.segment, start == 0)
+		err = d.sync(w.segment, isNew)
 	}
 	if err != nil || w.segment.size.Load() >= d.Limit() {
 		d.retire(w.segment)
 		w.segment.close()
 	}
+	return err
+}
+
+// append writes a group at the end of w's segment.
+func (w *writer) append(d *Dir, group []*request, size int) error {
+	end := w.segment.size.Load()
+	offset := end - int64(len(w.tail))
+	aligned, buffer := pages(int64(len(w.tail) + len(magic) + size))
+	defer pool.Put(buffer)
+	data := append(aligned[:0], w.tail...)
+	if end == 0 {
+		data = append(data, magic...)
+	}
+	for _, r := range group {
+		r.segment, r.offset = w.segment, offset+int64(len(data))
+		data = append(data, r.records...)
+	}
+	d.grow(w.segment, offset+int64(len(data))-end)
+	if !w.direct {
+		_, err := w.segment.file.Write(data)
+		return err
+	}
+	w.tail = append(w.tail[:0], data[len(data)&^(pageSize-1):]...)
+	aligned = aligned[:roundUp(int64(len(data)))]
+	clear(aligned[len(data):])
+	if offset+int64(len(aligned)) > w.length && len(aligned) < roomAhead/4 {
+		extend(w.segment.file, offset, roomAhead)
+		w.length = offset + roomAhead
+	}
+	_, err := w.segment.file.WriteAt(aligned, offset)
 	return err
 }
 
@@ -146,6 +171,7 @@ func (w *writer) claim(d *Dir, n int) (err error) {
 	if w.segment, err = d.create(); err != nil {
 		return err
 	}
+	w.direct, w.tail, w.length = bypassCache(w.segment.file), w.tail[:0], 0
 	w.segment.unindexed.Add(n)
 	d.list(w.segment)
 	return nil
