@@ -149,7 +149,13 @@ func fill(buf []byte, r io.Reader) ([]byte, error) {
 func (c *Codec) encodeBlock(i int, plain []byte) []byte {
 	const expansion = 64 // more than zstd adds to a block that it can't shrink
 	block := pool.Get(frameSize + len(plain) + expansion)[:frameSize]
-	block, method := append(block, plain...), uint32(methodNone)
+	z := c.compressors.Get().(*zstd.Encoder)
+	block = z.EncodeAll(plain, block)
+	c.compressors.Put(z)
+	method := uint32(methodZstd)
+	if len(block)-frameSize >= len(plain) {
+		block, method = append(block[:frameSize], plain...), methodNone
+	}
 	binary.LittleEndian.PutUint32(block[4:], uint32(len(block)-frameSize)<<8|method)
 	seal(i, block)
 	return block
