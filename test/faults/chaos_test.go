@@ -1,0 +1,27 @@
+package faults_test
+
+import (
+	"fmt"
+	"testing"
+
+	"twinbox.dev/twinbox/internal/lab/chaos"
+)
+
+// Between them the seeds play each fault once, but for the one that needs root.
+func TestChaos(t *testing.T) {
+	t.Parallel()
+	const seeds = 4
+	var faults [seeds][]string
+	for i, name := range chaos.Faults() {
+		if name != chaos.FullDisk {
+			faults[i%seeds] = append(faults[i%seeds], name)
+		}
+	}
+	for i := range seeds {
+		t.Run(fmt.Sprint("seed ", i+1), func(t *testing.T) {
+			s := newScene(t)
+			plan := chaos.Plan{Traffic: chaos.Traffic{Seed: uint64(i + 1), Pace: pace}, Faults: faults[i]}
+			t.Log(plan.Faults, "\n", s.judge(s.Run(t.Context(), plan)))
+		})
+	}
+}

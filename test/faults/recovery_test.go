@@ -1,0 +1,163 @@
+package faults_test
+
+import (
+	"testing"
+	"time"
+
+	"twinbox.dev/twinbox/internal/lab/chaos"
+	"twinbox.dev/twinbox/internal/lab/history"
+)
+
+func TestALostDiskIsRebuiltFromThePeer(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		victim          history.Side
+		backup, machine bool
+	}{
+		"old disk":                  {a, true, false},
+		"old disk and old witness":  {b, true, true},
+		"empty disk":                {b, false, false},
+		"empty disk and no witness": {a, false, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScene(t).underLoad()
+			early, deleted := s.deliver(test.victim), s.deliver(test.victim)
+			var disk chaos.Disk
+			if test.backup {
+				var err error
+				disk, err = s.Backup(test.victim)
+				s.must(err)
+				s.relink()
+			}
+			late := s.deliver(test.victim)
+			s.remove(test.victim, deleted)
+
+			disk.Machine = test.machine
+			s.must(s.LoseDisk(test.victim, disk)())
+			meanwhile := s.deliver(test.victim)
+			s.eventually(func() error { // it may refuse for a while, but its first answer must be right
+				view, err := s.Look(test.victim, s.account, inbox)
+				if err == nil && (chaos.EntryOf(view, late).UID == 0 || chaos.EntryOf(view, deleted).UID != 0) {
+					t.Errorf("the rebuilt side shows a stale inbox: %+v", view)
+				}
+				return err
+			})
+			s.relink()
+			s.bothHold(inbox, early, late, meanwhile)
+			s.finish()
+		})
+	}
+}
+
+func TestARestoredBackupHandsOverWhatThePeerNeverSaw(t *testing.T) {
+	s := newScene(t)
+	delivered, appended, moved, returned := s.deliver(a), s.NewMessage(), s.deliver(a), s.deliver(a)
+	session, _ := s.open(a)
+	s.must(session.Append(inbox, appended))
+
+	heal := s.Cut()
+	unshared := s.deliver(a)
+	s.remove(a, delivered)
+	s.remove(a, appended)
+	s.flag(a, moved, `\Seen`, true)
+	s.move(a, moved, work)
+	s.move(a, returned, kept)
+	view, err := session.Look(kept)
+	s.must(err)
+	s.must(session.Move(chaos.EntryOf(view, returned), inbox))
+	s.holds(a, inbox, unshared, returned) // so its first UID must never come back
+	disk, err := s.Backup(a)
+	s.must(err)
+	s.deliver(a) // only the lost disk holds this one, so it is lost too
+	s.relink(s.LoseDisk(a, disk), heal)
+
+	s.bothHold(inbox, unshared, returned)
+	s.bothHold(work, moved)
+	s.finish()
+}
+
+func TestARestartedSideServesWhileItsPeerIsDown(t *testing.T) {
+	s := newScene(t)
+	before := s.deliver(b)
+	startB := s.Kill(b)
+	s.must(s.Kill(a)())
+	after := s.deliver(a)
+	s.holds(a, inbox, before, after)
+	s.relink(startB)
+	s.finish()
+}
+
+func TestAnOldDiskWithItsPeerDownTakesMailButShowsNone(t *testing.T) {
+	s := newScene(t)
+	disk, err := s.Backup(a)
+	s.must(err)
+	s.relink()
+	forgotten := s.deliver(a)
+	s.bothHold(inbox, forgotten)
+	startB := s.Kill(b)
+	s.must(s.LoseDisk(a, disk)())
+
+	taken := s.deliver(a)
+	s.must(s.Kill(a)()) // a restart must not make the disk look current
+	if view, err := s.Look(a, s.account, inbox); err == nil {
+		t.Errorf("an old disk was served: %+v", view)
+	}
+	s.relink(startB)
+	s.bothHold(inbox, forgotten, taken)
+	s.finish()
+}
+
+func TestAPlannedRestartCostsNoWaitAndNoRenumbering(t *testing.T) {
+	// With a lease this long, waiting it out would make the clients below time out.
+	s := newSceneWith(t, "[peer]\nlease = \"1m\"").underLoad()
+	var mail []chaos.Message
+	for _, side := range history.Sides() {
+		start := s.Stop(side)
+		m := s.deliver(side.Other())
+		shown := s.entry(side.Other(), inbox, m)
+		s.must(start())
+		if now := s.entry(side, inbox, m); now.UID != shown.UID {
+			t.Errorf("restarting %s changed UID %d to %d", side, shown.UID, now.UID)
+		}
+		s.relink()
+		mail = append(mail, m)
+	}
+	s.bothHold(inbox, mail...)
+	s.finish()
+}
+
+func TestADamagedBodyIsFetchedFromThePeer(t *testing.T) {
+	s := newScene(t)
+	m, err := s.Damage(t.Context(), a, s.account)
+	s.must(err)
+	s.relink(s.Stop(a)) // so that it has no good copy in memory
+	s.must(s.Reread(a, s.account, m))
+
+	// The repair lasts: it needs the peer only once.
+	heal := s.Cut()
+	s.must(s.Stop(a)())
+	s.must(s.Reread(a, s.account, m))
+	s.relink(heal)
+	s.finish()
+}
+
+// Reading an account pulls it to the front, so to see that it isn't the reader
+// who makes mail cross, cut the link again before looking.
+func TestMailCrossesWithNobodyReading(t *testing.T) {
+	s := newScene(t)
+	heal := s.Cut()
+	for wait := 2 * time.Second; ; wait *= 2 {
+		m := s.deliver(a)
+		s.must(heal())
+		time.Sleep(min(wait, history.ConvergeLimit))
+		heal = s.Cut()
+		if chaos.EntryOf(s.look(b, inbox), m).UID != 0 {
+			break
+		}
+		if wait >= history.ConvergeLimit {
+			t.Fatalf("mail had not crossed after %v", history.ConvergeLimit)
+		}
+	}
+	s.relink(heal)
+	s.finish()
+}
