@@ -37,7 +37,7 @@ func (f trafficFlags) plan() (chaos.Plan, error) {
 type chaosCommand struct {
 	trafficFlags
 	judgeFlags
-	Server string   `type:"existingfile" help:"The twinbox program (default: build it from this tree)."`
+	Server string   `type:"existingfile" help:"The twinbox program (default: the one beside twinlab, or else one built from this tree)."`
 	Rival  string   `enum:",dovecot" default:"" help:"Run this in place of Twinbox: dovecot."`
 	Faults []string `help:"The faults to cause, or all (default: all but full-disk, which needs root). An unknown name lists them."`
 	Dir    string   `type:"existingdir" help:"Where to make the run's folder (default: the temporary folder)."`
@@ -76,7 +76,7 @@ func (c *chaosCommand) run(ctx context.Context, dir string, plan chaos.Plan) (er
 	if c.Rival != "" {
 		opts.Dovecot, opts.Config = true, chaos.DovecotConfig
 	} else if opts.Program == "" {
-		if opts.Program, err = buildServer(ctx, dir); err != nil {
+		if opts.Program, err = pair.FindProgram(ctx, dir); err != nil {
 			return err
 		}
 	}

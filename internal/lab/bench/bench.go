@@ -9,11 +9,12 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"time"
 
 	"github.com/alecthomas/kong"
+
+	"twinbox.dev/twinbox/internal/lab/pair"
 )
 
 // Command is the command line of `twinlab bench`.
@@ -91,7 +92,7 @@ func (c *Command) Run(ctx context.Context, cli *kong.Context) error {
 		err = os.Chmod(dir, 0o755)
 	}
 	if err == nil && o.Server == "" && !o.RivalOnly && o.Running.IMAP == nil {
-		o.Server, err = findServer(ctx, dir)
+		o.Server, err = pair.FindProgram(ctx, dir)
 	}
 	if err != nil {
 		return err
@@ -131,17 +132,4 @@ func measure(ctx context.Context, b benchmark, o Options, progress io.Writer) (f
 	}
 	r.figures.add("result", verdict)
 	return r.figures, err
-}
-
-func findServer(ctx context.Context, dir string) (string, error) {
-	if self, err := os.Executable(); err == nil {
-		if beside, err := exec.LookPath(filepath.Join(filepath.Dir(self), "twinbox")); err == nil {
-			return beside, nil
-		}
-	}
-	program := filepath.Join(dir, "twinbox")
-	if out, err := exec.CommandContext(ctx, "go", "build", "-o", program, "twinbox.dev/twinbox/cmd/twinbox").CombinedOutput(); err != nil {
-		return "", fmt.Errorf("found no twinbox program, and can't build one; name it with --server (%w: %s)", err, out)
-	}
-	return program, nil
 }

@@ -63,3 +63,17 @@ func (t *twinbox) command(s *Server) (*exec.Cmd, error) {
 func (*twinbox) kick(context.Context, *Server) error { return nil }
 
 func (*twinbox) forks() bool { return false }
+
+// FindProgram returns the twinbox beside the running program, or else builds one from this source tree into dir.
+func FindProgram(ctx context.Context, dir string) (string, error) {
+	if self, err := os.Executable(); err == nil {
+		if beside, err := exec.LookPath(filepath.Join(filepath.Dir(self), "twinbox")); err == nil {
+			return beside, nil
+		}
+	}
+	program := filepath.Join(dir, "twinbox")
+	if out, err := exec.CommandContext(ctx, "go", "build", "-o", program, "twinbox.dev/twinbox/cmd/twinbox").CombinedOutput(); err != nil {
+		return "", fmt.Errorf("found no twinbox program, and can't build one; name it with --server (%w: %s)", err, out)
+	}
+	return program, nil
+}
