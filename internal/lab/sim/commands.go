@@ -71,9 +71,11 @@ func (se *session) move(uids []mailbox.UID, to string) command {
 	return c
 }
 
-func appendTo(name string, mail merge.Mail) command {
-	return command{text: "APPEND " + name, run: func(a *resync.Account) error {
-		_, _, err := a.Add(name, mail, 0)
+func appendTo(name string, mail ...merge.Mail) command {
+	return command{text: "APPEND " + name, run: func(a *resync.Account) (err error) {
+		for i := 0; i < len(mail) && err == nil; i++ {
+			_, _, err = a.Add(name, mail[i], 0)
+		}
 		return err
 	}}
 }

@@ -7,6 +7,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/lab/sim/judge"
 	"twinbox.dev/twinbox/internal/mailbox"
+	"twinbox.dev/twinbox/internal/merge"
 )
 
 // Stats counts what happened, by name.
@@ -40,6 +41,7 @@ func newStorm(w *world) *storm {
 	w.pace = pace{pick(w, []time.Duration{20 * ms, 40 * ms}), pick(w, []time.Duration{0, 50 * ms, 200 * ms}), pick(w, []time.Duration{0, 50 * ms, 300 * ms})}
 	st := &storm{world: w, heavy: pick(w, []float64{0, 0, 0.3, 0.9})}
 	st.folders = pick(w, [][]string{{"INBOX"}, {"INBOX", "Trash"}, {"INBOX", "X", "Y"}, {"X", "Y"}, {"INBOX", "Trash", "X", "Y", "X/Z", "X (conflict)"}})
+	harsh := pick(w, []int{1, 1, 2, 4})
 	for _, kind := range []struct {
 		odds   float64 // of being in a run
 		weight int
@@ -48,9 +50,9 @@ func newStorm(w *world) *storm {
 		{1, 16, st.deliver}, {1, 16, st.read}, {0.8, 12, st.roam},
 		{0.6, 8, st.store}, {0.3, 6, st.swap}, {0.6, 8, st.delete}, {0.5, 6, st.move}, {0.4, 4, st.copy},
 		{0.6, 6, st.create}, {0.4, 4, st.remove}, {0.4, 4, st.rename}, {0.2, 3, st.subscribe},
-		{0.6, 8, st.evict}, {0.2, 2, st.check},
-		{0.7, 2, st.cut}, {0.5, 2, st.reset}, {0.5, 1, st.crash}, {0.3, 1, st.pause}, {0.2, 1, st.hangDisk}, {0.3, 1, st.jumpClock},
-		{0.35, 1, st.loseDisk}, {0.15, 2, st.resume}, {0.05, 1, st.damage},
+		{0.6, 8, st.evict}, {0.2, 2, st.check}, {0.004, 2, st.flood},
+		{0.7, 2 * harsh, st.cut}, {0.5, 2 * harsh, st.reset}, {0.5, harsh, st.crash}, {0.3, harsh, st.pause}, {0.2, harsh, st.hangDisk},
+		{0.3, harsh, st.jumpClock}, {0.35, harsh, st.loseDisk}, {0.2, 8, st.resume}, {0.05, 1, st.damage},
 	} {
 		if w.chance(kind.odds) {
 			st.events = append(st.events, slices.Repeat([]func(){kind.event}, kind.weight)...)
@@ -156,7 +158,7 @@ func (st *storm) inSession(commands func(*session, []mailbox.UID) []command) {
 	}
 	se := pick(st.world, acc.sessions)
 	var uids []mailbox.UID
-	for range 1 + st.rand.IntN(2) {
+	for range pick(st.world, []int{1, 1, 2, min(2*len(se.Entries), 600)}) {
 		uids = append(uids, pick(st.world, se.Entries).UID)
 	}
 	slices.Sort(uids)
@@ -208,6 +210,15 @@ func (st *storm) copy() {
 		return
 	}
 	st.inSession(func(se *session, uids []mailbox.UID) []command { return []command{se.copy(uids, st.folder())} })
+}
+
+// flood makes more changes at once than fit in a chunk, or in a folder's memory of them.
+func (st *storm) flood() {
+	acc, mail := st.account(), make([]merge.Mail, 300)
+	for i := range mail {
+		mail[i] = st.newLetter(acc, 1000, "").mail
+	}
+	st.change(st.server(), acc, appendTo(st.folder(), mail...))
 }
 
 func (st *storm) create() { st.change(st.server(), st.account(), create(st.folder())) }
@@ -303,7 +314,7 @@ func (st *storm) resume() {
 		if s.lost && !s.blind && !s.linked() && (!s.disk.MayServe() || !s.disk.Rebuilt) {
 			st.stats["overrides"]++
 			st.resumed = true
-			st.waive(judge.Numbers | judge.Changes)
+			st.waive(judge.Validities | judge.Changes)
 			s.resume()
 		}
 	})
