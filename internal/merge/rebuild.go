@@ -24,6 +24,8 @@ type Births struct {
 	Old bool
 	// Rebuilt: every account that had records on either side has been dealt with.
 	Rebuilt bool
+	// Whole: that has been so at some time since our birth, so only the peer's is left to deal with.
+	Whole bool
 	// Resumed: the operator says that the peer is gone, and to serve what we have.
 	Resumed bool
 }
@@ -62,6 +64,9 @@ func (a *Account) Begin(self Self) {
 		// The rebuild found no records, but a lost disk may have had the account to itself.
 		a.jumpAll(0)
 		a.Birth, a.PeerBirth = self.Birth, self.PeerBirth
+	case self.Whole && a.Birth != self.Birth:
+		a.jumpAll(0)
+		a.Birth = self.Birth
 	case self.Resumed && a.Health() != Sound:
 		a.restart()
 		a.Birth, a.Rebuilding = self.Birth, false

@@ -54,7 +54,7 @@ func (d *Disk) Code(c *codec.Coder) {
 	codec.Int(c, &d.Age)
 	codec.Int(c, &d.Birth)
 	codec.Int(c, &d.PeerBirth)
-	c.Bools(&d.Old, &d.Rebuilt, &d.Resumed, &d.Unwitnessed)
+	c.Bools(&d.Old, &d.Rebuilt, &d.Resumed, &d.Unwitnessed, &d.Whole)
 	codec.List(c, &d.Epochs, (*ledger.Position).Code)
 	codec.Ints(c, &d.PeerEpochs)
 	codec.Int(c, &d.PeerSeq)
@@ -85,7 +85,7 @@ func (d *Disk) Start(epoch uint64, w *Witness) error {
 	case w.Pair != 0 && d.Pair != 0 && w.Pair != d.Pair && !d.has(w.Position):
 		return ErrOtherPair
 	case !d.has(w.Position):
-		d.Old, d.Rebuilt, d.Resumed = true, false, false
+		d.Old, d.Rebuilt, d.Whole, d.Resumed = true, false, false, false
 	}
 	d.Epochs = append(d.Epochs, ledger.Position{Epoch: epoch})
 	return nil
@@ -106,7 +106,7 @@ func (d *Disk) Resume(w *Witness, now uint32) {
 	if d.Old {
 		d.Birth = max(d.Birth, d.PeerBirth) + 1
 	}
-	d.Resumed = d.Old || !d.Rebuilt
+	d.Resumed = d.Old || !d.Rebuilt && !d.Whole
 	d.Old, d.Unwitnessed = false, false
 }
 
@@ -164,6 +164,7 @@ func (d *Disk) meet(p, ours, theirs *Disk) {
 	if theyOld {
 		p.reborn(birth, ours)
 	}
+	d.Whole = (d.Whole || d.Rebuilt) && !weOld
 	d.Rebuilt = d.Rebuilt && !weOld && d.PeerBirth == p.Birth
 	d.Pair, d.PeerBirth = max(d.Pair, p.Pair), p.Birth
 	if weOld && theyOld {
