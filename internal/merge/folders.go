@@ -28,7 +28,7 @@ func (a *Account) existing() map[string]*ledger.Folder {
 // checkValidities refuses a change that could take the counter further beyond what
 // the peer knows than a lost disk is presumed to have gone.
 func (a *Account) checkValidities() error {
-	if a.Counter-max(a.AgreedCounter, a.Floor) > validityJump/2 {
+	if a.Counter-max(a.AgreedCounter, a.Floor) > ValidityJump/2 {
 		return mailbox.ErrLimit
 	}
 	return nil

@@ -13,7 +13,7 @@ import (
 // far beyond what its peer knows. So after a jump, all numbers are new.
 const (
 	jump         = 1 << 24 // UIDs and modseqs
-	validityJump = 1 << 20
+	ValidityJump = 1 << 20
 )
 
 // Births says how often the pair's disks were found old or empty. Each time, that
@@ -78,7 +78,7 @@ func (a *Account) jumpAll(least uint32) {
 	births := max(a.Self.Birth, a.Self.PeerBirth, a.Jumped)
 	n := uint64(max(births-a.Jumped, least))
 	a.Jumped = births
-	a.Floor = max(a.Floor, a.Counter) + uint32(n*validityJump)
+	a.Floor = max(a.Floor, a.Counter) + uint32(n*ValidityJump)
 	a.Counter = a.Floor
 	for _, f := range a.Folders() {
 		f.Next = mailbox.UID(min(uint64(f.Next)+n*jump, uint64(mailbox.MaxUID)))

@@ -143,7 +143,7 @@ func Meet(ours, theirs Hello) (Disk, error) {
 	case d.Pair != 0 && p.Pair != 0 && d.Pair != p.Pair:
 		return d, ErrOtherPair
 	default:
-		d.meet(&p, &ours.Disk, &theirs.Disk)
+		d.meet(&p, ours, theirs)
 	}
 	d.Unwitnessed, d.PeerSeq, d.PeerEpochs = false, p.Position().Seq, nil
 	for _, e := range p.Epochs {
@@ -153,22 +153,23 @@ func Meet(ours, theirs Hello) (Disk, error) {
 }
 
 // meet updates d and p, which are copies of ours and theirs.
-func (d *Disk) meet(p, ours, theirs *Disk) {
-	weOld, theyOld := ours.outdated(theirs), theirs.outdated(ours)
+func (d *Disk) meet(p *Disk, ours, theirs Hello) {
+	weOld, theyOld := ours.outdated(&theirs.Disk), theirs.outdated(&ours.Disk)
 	// An override gives way to a sound peer that comes back after all.
 	weOld, theyOld = weOld || ours.Resumed && !theyOld && !theirs.Resumed, theyOld || theirs.Resumed && !weOld && !ours.Resumed
 	birth := max(ours.Birth, ours.PeerBirth, theirs.Birth, theirs.PeerBirth) + 1
 	if weOld {
-		d.reborn(birth, theirs)
+		d.reborn(birth, &theirs.Disk)
 	}
 	if theyOld {
-		p.reborn(birth, ours)
+		p.reborn(birth, &ours.Disk)
 	}
 	d.Whole = (d.Whole || d.Rebuilt) && !weOld
 	d.Rebuilt = d.Rebuilt && !weOld && d.PeerBirth == p.Birth
 	d.Pair, d.PeerBirth = max(d.Pair, p.Pair), p.Birth
 	if weOld && theyOld {
-		d.Base = max(ours.Base, theirs.Base)
+		// An account that neither disk remembers must take new UIDVALIDITYs too.
+		d.Base = max(ours.Base, theirs.Base, ours.Now, theirs.Now) + merge.ValidityJump
 	} else if weOld {
 		d.Base = theirs.Base
 	}
