@@ -269,7 +269,7 @@ func (r *request) record(a *resync.Account, c command, change *judge.Change) err
 	})
 	for _, id := range c.named() {
 		if m, ok := before[id]; ok && err == nil && c.hits != nil && m.In(c.session.Folder) && c.hits(m) && !hit[id] &&
-			j.Stayed(id) && !j.Waived(judge.Numbers) && r.disk.Age < ledger.Age(retryWindow/time.Second)+c.session.of.ageWas {
+			j.Stayed(id) && !j.Waived(judge.Numbers|judge.Changes) && r.disk.Age < ledger.Age(retryWindow/time.Second)+c.session.of.ageWas {
 			r.w.fail(Misapplied, "%s missed %s", c.text, judge.Short(id))
 		}
 	}

@@ -47,6 +47,7 @@ func (w *world) converge() {
 			s.start()
 		}
 	}
+	w.sleep(3 * leaseLength) // a pause, and the lapse that follows, could end a scrub
 	w.settle()
 	for _, acc := range w.accounts {
 		for _, s := range w.servers {

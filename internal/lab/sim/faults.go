@@ -59,6 +59,9 @@ func (s *server) noteLost() {
 	w := s.w
 	if s.lost = true; s.peer().lost {
 		w.waive(judge.Validities | judge.Changes)
+		if w.stats["lost_disks"] > 2 {
+			w.waive(judge.Numbers) // neither may know how far an earlier loss made the numbers jump
+		}
 		if s.blind || s.peer().blind {
 			w.waiveAll() // nobody may be left who can tell that a disk is old
 		}

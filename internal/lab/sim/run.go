@@ -315,6 +315,9 @@ func (st *storm) resume() {
 			st.stats["overrides"]++
 			st.resumed = true
 			st.waive(judge.Validities | judge.Changes)
+			if st.stats["lost_disks"] > 1 {
+				st.waive(judge.Numbers) // it can't know how far an earlier loss made the numbers jump
+			}
 			s.resume()
 		}
 	})
