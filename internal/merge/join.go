@@ -88,6 +88,7 @@ func without(d, other mailbox.Delta) mailbox.Delta {
 // joinFolder settles name and numbering, and then the entries.
 func (a *Account) joinFolder(peer *FolderView) []mailbox.ID {
 	f := a.Folder(peer.ID)
+	f.Published = 0 // what was numbered alone may lose its number, and is then pending again
 	a.Touch(f)
 	ours := f.Validity
 	if peer.Validity != 0 && (peer.Name != f.Name || peer.Validity != f.Validity) {
