@@ -71,10 +71,11 @@ func (a *Account) settleNames(folders []*ledger.Folder) {
 // has to wait for a verdict.
 func (a *Account) publishName(f *ledger.Folder) bool {
 	highest := a.Name(f.Fact.Name).Fact.Highest
+	// A UIDVALIDITY from before a jump may have been shown with numbers that we know nothing of.
 	switch {
-	case f.Validity == 0 && f.Fact.Renamed == 0 && f.Fact.FirstValidity > highest.Validity:
+	case f.Validity == 0 && f.Fact.Renamed == 0 && f.Fact.FirstValidity > max(highest.Validity, a.Floor):
 		f.Validity = f.Fact.FirstValidity
-	case f.Validity == 0 && highest.Folder == f.ID():
+	case f.Validity == 0 && highest.Folder == f.ID() && highest.Validity > a.Floor:
 		f.Validity = highest.Validity
 	case a.Alone && f.Name == f.Fact.Name && highest.Folder == f.ID() && highest.Validity > f.Validity:
 		return false // the peer raised it; outbidding each other would never end
