@@ -98,8 +98,9 @@ func (c *Change) Created(id mailbox.ID, content mailbox.ContentID, in mailbox.Fo
 
 // Repeated notes a retry on a side that knew the message.
 func (c *Change) Repeated(id mailbox.ID) {
-	m := c.j.messages[id]
-	m.acked = append(m.acked, c)
+	if m := c.j.messages[id]; len(m.acked) > 0 { // else two lost disks have doomed it
+		m.acked = append(m.acked, c)
+	}
 }
 
 // Deleted notes a deletion.

@@ -142,7 +142,7 @@ func (j *Account) checkFollows(n *name, old, v *View) {
 		}
 		return
 	case v.Validity > old.Validity:
-		if !cause {
+		if !cause && !(lostDisk && old.Alone && v.Folder > mailbox.FolderID(len(mailbox.DefaultFolders()))) { // else it was new
 			j.fail(Numbers, NewValidity, "%v after %v", v, old)
 		}
 		return
