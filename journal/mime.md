@@ -36,3 +36,5 @@ last message that it fetched only in part, with the decoder's place in it. A 24 
   a nested multipart whose own boundary began with the outer one. Both were found by asking Dovecot.
 - *`SEARCH FROM x` is `SEARCH HEADER From x`.* It searches the envelope, which has lost its comments.
 - *Part 2.1 of a plain part 2 doesn't exist.* Dovecot serves part 2, so we do.
+- *The fuzzer finds what is slow.* Its inputs are too small. Repeating hostile fragments to a megabyte found a Content-Type, with an unclosed
+  comment in each parameter, that took two minutes.

@@ -66,6 +66,7 @@ func TestParams(t *testing.T) {
 	for value, want := range map[string]string{
 		`; a=1 (one); B = "x \"y\""`:       `[{a 1} {B x "y"}]`,
 		`; ; broken; a=b c; d=e`:           `[{a b} {d e}]`,
+		`; a=b (never closed; c=d`:         `[{a b}]`,
 		`; n*1=b; z=1; n*0=a`:              `[{z 1} {n ab}]`,
 		`; n*0*=utf-8''%41; n*1="5%"`:      `[{n* utf-8''%415%25}]`,
 		`; n*0=a; n*2=c`:                   `[{n*0 a} {n*2 c}]`,

@@ -29,6 +29,9 @@ func (l *lexer) params() []Param {
 				params = append(params, Param{name, value})
 			}
 		}
+		if l.at('(') { // a comment that never ends; looking for its end again and again would take minutes
+			break
+		}
 		if next := strings.IndexByte(l.rest, ';'); next > 0 {
 			l.pass(next)
 		}
