@@ -2,18 +2,18 @@ package main
 
 import (
 	"bufio"
-	"encoding/json"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"strings"
-	"text/tabwriter"
 
 	"golang.org/x/term"
 
 	"twinbox.dev/twinbox/internal/auth"
 	"twinbox.dev/twinbox/internal/config"
+	"twinbox.dev/twinbox/internal/directory"
 )
 
 type accountCommand struct {
@@ -21,23 +21,30 @@ type accountCommand struct {
 	Passwd accountPasswdCommand `cmd:"" help:"Change an account's password."`
 	Remove accountRemoveCommand `cmd:"" help:"Stop an account's logins and deliveries. Its mail is kept."`
 	List   accountListCommand   `cmd:"" help:"List the accounts."`
+	Import accountImportCommand `cmd:"" help:"Add the accounts of a passwd-file to a fleet. Run it again to resume."`
 }
 
-// accountFile is how a command finds the file to work on.
-type accountFile struct {
-	configFlag
-	File string `placeholder:"FILE" help:"The account file, in place of the one that the configuration names."`
+// accountFlags is how a command finds the accounts to work on.
+type accountFlags struct {
+	directoryFlags
+	File string `placeholder:"FILE" help:"An account file, in place of what the configuration names."`
 }
 
-func (f accountFile) path() (string, error) {
+// edit calls the one function that suits where the accounts are.
+func (f accountFlags) edit(inFile func(path string) error, inFleet func(context.Context, *directory.Client) error) error {
 	if f.File != "" {
-		return f.File, nil
+		return inFile(f.File)
 	}
-	c, err := config.Load(f.Config)
-	if err != nil {
-		return "", err
+	if len(f.Directory) == 0 {
+		c, err := config.Load(f.Config)
+		if err != nil {
+			return err
+		}
+		if !c.InFleet() {
+			return inFile(c.Accounts)
+		}
 	}
-	return c.Accounts, nil
+	return f.withDirectory(inFleet)
 }
 
 // newPassword is part of the commands that set one. It is no flag, as others can read those.
@@ -71,100 +78,52 @@ func (p newPassword) read() (string, error) {
 }
 
 type accountAddCommand struct {
-	accountFile
+	accountFlags
 	newPassword
 	Name    string      `arg:"" help:"The address, such as ann@example.org."`
 	Quota   config.Size `placeholder:"SIZE" help:"The most mail that it may hold, such as 2GiB."`
+	Pair    string      `placeholder:"NAME" help:"In a fleet, the pair to put it on. By default the one with the fewest accounts."`
 	Members []string    `placeholder:"NAME" help:"Make it a shared mailbox, which these accounts open with their own passwords."`
 }
 
 func (c accountAddCommand) Run() error {
-	path, err := c.path()
-	if err != nil {
-		return err
-	}
 	r := auth.Record{Account: auth.Account{Name: c.Name, Quota: int64(c.Quota)}, Members: c.Members}
 	if len(c.Members) == 0 {
+		var err error
 		if r.Password, err = c.read(); err != nil {
 			return err
 		}
 	}
-	return auth.Add(path, r)
+	return c.edit(func(path string) error { return auth.Add(path, r) }, func(ctx context.Context, d *directory.Client) error {
+		pair, err := d.Add(ctx, r, c.Pair)
+		if err == nil {
+			fmt.Printf("%s is on pair %s.\n", r.Name, pair)
+		}
+		return err
+	})
 }
 
 type accountPasswdCommand struct {
-	accountFile
+	accountFlags
 	newPassword
 	Name string `arg:"" help:"The account."`
 }
 
 func (c accountPasswdCommand) Run() error {
-	path, err := c.path()
-	if err != nil {
-		return err
-	}
 	stored, err := c.read()
 	if err != nil {
 		return err
 	}
-	return auth.SetPassword(path, c.Name, stored)
+	return c.edit(func(path string) error { return auth.SetPassword(path, c.Name, stored) },
+		func(ctx context.Context, d *directory.Client) error { return d.SetPassword(ctx, c.Name, stored) })
 }
 
 type accountRemoveCommand struct {
-	accountFile
+	accountFlags
 	Name string `arg:"" help:"The account."`
 }
 
 func (c accountRemoveCommand) Run() error {
-	path, err := c.path()
-	if err != nil {
-		return err
-	}
-	return auth.Remove(path, c.Name)
-}
-
-type accountListCommand struct {
-	accountFile
-	JSON bool `name:"json" help:"Print a JSON object for each account."`
-}
-
-func (c accountListCommand) Run() error {
-	path, err := c.path()
-	if err != nil {
-		return err
-	}
-	records, err := auth.List(path)
-	if err != nil {
-		return err
-	}
-	if c.JSON {
-		return listJSON(records)
-	}
-	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
-	for _, r := range records {
-		line := r.Name
-		if r.Quota > 0 {
-			line += "\tquota " + config.Size(r.Quota).String()
-		}
-		if len(r.Members) > 0 {
-			line += "\tshared by " + strings.Join(r.Members, ", ")
-		}
-		fmt.Fprintln(table, line)
-	}
-	return table.Flush()
-}
-
-func listJSON(records []auth.Record) error {
-	out := json.NewEncoder(os.Stdout)
-	for _, r := range records {
-		err := out.Encode(struct {
-			Name    string   `json:"name"`
-			Quota   int64    `json:"quota,omitempty"`
-			Members []string `json:"members,omitempty"`
-		}{r.Name, r.Quota, r.Members})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+	return c.edit(func(path string) error { return auth.Remove(path, c.Name) },
+		func(ctx context.Context, d *directory.Client) error { return d.Remove(ctx, c.Name) })
 }

@@ -16,7 +16,9 @@ type commands struct {
 	Serve   serveCommand   `cmd:"" help:"Run one side of a pair in the foreground."`
 	Init    initCommand    `cmd:"" help:"Write the configuration and the key for a new pair."`
 	Config  configCommand  `cmd:"" help:"Work with a configuration file."`
-	Account accountCommand `cmd:"" help:"Edit a server's account file. Do the same on both sides."`
+	Account accountCommand `cmd:"" help:"Edit the accounts: in a fleet's directory, or in the file of each side of a lone pair."`
+	Pair    pairCommand    `cmd:"" help:"Work with the pairs of a fleet."`
+	Route   routeCommand   `cmd:"" help:"Tell Postfix and nginx which servers of a fleet hold an account."`
 	Version versionCommand `cmd:"" help:"Print the version."`
 }
 

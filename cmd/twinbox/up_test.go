@@ -57,7 +57,7 @@ func TestUp(t *testing.T) {
 
 	second, imap, _ := up(t, "--dir", dir, "--pairs", "2")
 	for i, want := range []int{welcome + 1, welcome + 1, welcome, welcome} {
-		if got := inbox(imap[i], user, password); got != want {
+		if got := inbox(imap[i], []string{user, "u3@example.test"}[i/2], password); got != want {
 			t.Errorf("server %d has %d messages, want %d", i, got, want)
 		}
 	}

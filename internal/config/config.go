@@ -50,6 +50,7 @@ type Listener struct {
 // IMAP is the [imap] table.
 type IMAP struct {
 	Listener
+	PlainFrom             Networks `toml:"plain_from"`
 	ListenTLS             string   `toml:"listen_tls"`
 	MaxConnections        int      `toml:"max_connections"`
 	MaxAccountConnections int      `toml:"max_account_connections"`

@@ -4,15 +4,20 @@ import (
 	"crypto/rand"
 	"encoding/base64"
 	"fmt"
+	"strings"
 )
 
 // Minimal returns the text of a file with only the keys that have no default.
 func (c *Config) Minimal() []byte {
+	accounts := fmt.Sprintf("accounts = %q", c.Accounts)
+	if c.InFleet() {
+		accounts = fmt.Sprintf("pair = %q\n\n[directory]\nendpoints = [\"%s\"]", c.Pair, strings.Join(c.Directory.Endpoints, `", "`))
+	}
 	return fmt.Appendf(nil, `# docs/configuration.md describes these keys, and those that have defaults.
 side = %q
 data = %q
 witness = %q
-accounts = %q
+%s
 
 [imap]
 listen = %q
@@ -27,7 +32,7 @@ key_file = %q
 
 [admin]
 listen = %q
-`, c.SideName, c.Data, c.Witness, c.Accounts, c.IMAP.Listen, c.LMTP.Listen,
+`, c.SideName, c.Data, c.Witness, accounts, c.IMAP.Listen, c.LMTP.Listen,
 		c.Peer.Listen, c.Peer.Address, c.Peer.KeyFile, c.Admin.Listen)
 }
 

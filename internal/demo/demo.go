@@ -38,6 +38,18 @@ func Run(ctx context.Context, opts Options) error {
 			return err
 		}
 	}
+	var f *fleet
+	if len(pairs) > 1 {
+		if f, err = startFleet(ctx, opts.Dir, pairs, ports); err != nil {
+			return err
+		}
+		defer f.stop()
+	}
+	for _, p := range pairs {
+		if err := p.configure(); err != nil {
+			return err
+		}
+	}
 
 	group, running := errgroup.WithContext(ctx)
 	for _, p := range pairs {
@@ -53,7 +65,7 @@ func Run(ctx context.Context, opts Options) error {
 				return err
 			}
 		}
-		describe(opts, pairs)
+		describe(opts, pairs, f)
 		return nil
 	})
 	if err := group.Wait(); err != nil {
@@ -79,7 +91,7 @@ func lockDir(path string) (*os.File, error) {
 	return dir, nil
 }
 
-func describe(opts Options, pairs []*pair) {
+func describe(opts Options, pairs []*pair, f *fleet) {
 	fmt.Fprintf(opts.Out, "Twinbox is up. Its mail, configuration and logs are in %s.\n\n", opts.Dir)
 	table := tabwriter.NewWriter(opts.Out, 0, 0, 3, ' ', 0)
 	for _, p := range pairs {
@@ -89,6 +101,9 @@ func describe(opts Options, pairs []*pair) {
 		}
 	}
 	table.Flush()
+	if f != nil {
+		f.describe(opts.Out)
+	}
 	a, b := pairs[0].sides[0], pairs[0].sides[1]
 	fmt.Fprintf(opts.Out, `
 Log in as %[1]s with the password %[2]s (no TLS, on this machine only).

@@ -3,9 +3,9 @@ package demo
 import (
 	"context"
 	"fmt"
-	"os"
 	"time"
 
+	"twinbox.dev/twinbox/internal/auth"
 	"twinbox.dev/twinbox/internal/lab/client"
 )
 
@@ -26,25 +26,22 @@ func (p *pair) open(ctx context.Context) error {
 		}
 		for i, letter := range letters {
 			s := p.sides[i%2]
-			if err := s.deliverToAll(i, letter.subject, letter.text); err != nil {
+			if err := s.deliverToAll(p.accounts(), i, letter.subject, letter.text); err != nil {
 				return fmt.Errorf("delivering the first mail to %s: %w", s.name, err)
 			}
 		}
-		return os.WriteFile(path, nil, 0o644)
+		return touch(path)
 	})
 }
 
-func (s *side) deliverToAll(number int, subject, text string) error {
+func (s *side) deliverToAll(accounts []auth.Record, number int, subject, text string) error {
 	c, err := client.DialLMTP(s.config.LMTP.Listen, time.Minute)
 	if err != nil {
 		return err
 	}
 	defer c.Close()
-	recipients := []string{shared}
-	for i := range users {
-		recipients = append(recipients, user(i))
-	}
-	for _, to := range recipients {
+	for _, account := range accounts {
+		to := account.Name
 		message := fmt.Appendf(nil, "From: Twinbox <%s>\r\nTo: <%s>\r\nSubject: %s\r\nDate: %s\r\nMessage-ID: <welcome%d.%s>\r\n\r\n"+
 			"%s\r\n\r\nThis message came in on side %s.\r\n",
 			sender, to, subject, time.Now().Format(time.RFC1123Z), number, to, text, s.config.SideName)

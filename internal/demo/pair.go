@@ -13,47 +13,50 @@ import (
 )
 
 const (
-	users    = 3
-	password = "secret"
-	shared   = "team@example.test"
+	users       = 3
+	password    = "secret"
+	accountFile = "passwd"
+	shared      = "team@example.test"
 )
 
 func user(i int) string { return fmt.Sprintf("u%d@example.test", i) }
 
 type pair struct {
-	dir   string
-	sides [2]*side
+	number int // from 1
+	dir    string
+	sides  [2]*side
 }
 
-// preparePair writes a pair's files. The key and the accounts of an earlier run are kept;
-// the configuration is not, as the ports may have moved.
+func (p *pair) name() string { return fmt.Sprint("pair", p.number) }
+
+// preparePair picks a pair's ports, and writes its key and accounts unless an earlier run has.
 func preparePair(root string, number int, ports *ports) (*pair, error) {
-	p := &pair{dir: filepath.Join(root, fmt.Sprint("pair", number))}
+	p := &pair{number: number}
+	p.dir = filepath.Join(root, p.name())
 	for i, name := range []string{"a", "b"} {
 		s := &side{name: fmt.Sprintf("pair %d side %s", number, name), dir: filepath.Join(p.dir, name)}
 		c := &s.config
-		c.SideName, c.Data, c.Witness, c.Accounts, c.Peer.KeyFile = name, "data", "witness", "../passwd", "../pair.key"
-		for _, address := range []*string{&c.IMAP.Listen, &c.LMTP.Listen, &c.Peer.Listen, &c.Admin.Listen} {
-			var err error
-			if *address, err = ports.take(); err != nil {
-				return nil, fmt.Errorf("%w; move the ports with --port, or use --port 0 for free ones", err)
-			}
+		c.SideName, c.Data, c.Witness, c.Accounts, c.Peer.KeyFile = name, "data", "witness", "../"+accountFile, "../pair.key"
+		if err := errors.Join(os.MkdirAll(s.dir, 0o755), ports.take(&c.IMAP.Listen, &c.LMTP.Listen, &c.Peer.Listen, &c.Admin.Listen)); err != nil {
+			return nil, err
 		}
 		p.sides[i] = s
 	}
-	for i, s := range p.sides {
-		s.config.Peer.Address = p.sides[1-i].config.Peer.Listen
-		if err := os.MkdirAll(s.dir, 0o755); err != nil {
-			return nil, err
-		}
-		if err := os.WriteFile(s.configFile(), s.config.Minimal(), 0o644); err != nil {
-			return nil, err
-		}
-	}
 	return p, errors.Join(
 		p.once("pair.key", func(path string) error { return os.WriteFile(path, config.NewKey(), 0o600) }),
-		p.once("passwd", addAccounts),
+		p.once(accountFile, func(path string) error { return auth.Add(path, p.accounts()...) }),
 	)
+}
+
+// configure writes the configuration afresh for each run, as the ports may have moved.
+func (p *pair) configure() error {
+	for i, s := range p.sides {
+		s.config.Peer.Address = p.sides[1-i].config.Peer.Listen
+		if err := os.WriteFile(s.configFile(), s.config.Minimal(), 0o644); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // once makes one of the pair's files, unless an earlier run has.
@@ -65,23 +68,33 @@ func (p *pair) once(name string, create func(path string) error) error {
 	return create(path)
 }
 
-func addAccounts(path string) error {
+func touch(path string) error { return os.WriteFile(path, nil, 0o644) }
+
+// accounts returns those that the pair starts with. The first pair has the shared one.
+func (p *pair) accounts() (records []auth.Record) {
 	team := auth.Record{Account: auth.Account{Name: shared}}
-	var records []auth.Record
 	for i := range users {
-		records = append(records, auth.Record{Account: auth.Account{Name: user(i)}, Password: "{PLAIN}" + password})
-		team.Members = append(team.Members, user(i))
+		name := user((p.number-1)*users + i)
+		records = append(records, auth.Record{Account: auth.Account{Name: name}, Password: "{PLAIN}" + password})
+		team.Members = append(team.Members, name)
 	}
-	return auth.Add(path, append(records, team)...)
+	if p.number == 1 {
+		records = append(records, team)
+	}
+	return records
 }
 
 // ports hands out addresses on loopback: rising from next or, if that is 0, any.
 type ports struct{ next int }
 
-func (p *ports) take() (string, error) {
-	port := p.next
-	if port != 0 {
-		p.next++
+func (p *ports) take(addresses ...*string) (err error) {
+	for _, address := range addresses {
+		if *address, err = listen.Reserve(p.next); err != nil {
+			return fmt.Errorf("%w; move the ports with --port, or use --port 0 for free ones", err)
+		}
+		if p.next != 0 {
+			p.next++
+		}
 	}
-	return listen.Reserve(port)
+	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"path/filepath"
+	"strings"
 	"sync"
 	"time"
 
@@ -12,7 +13,13 @@ import (
 
 // Atlas is a router's copy: the pairs, and the place of every account. It has no passwords.
 // An old one does no harm, as a server defers mail that is not its own.
-type Atlas struct{ pairs, places *mirror }
+type Atlas struct {
+	pairs, places *mirror
+	domains       map[string]bool // that have ever had an account; under the lock of places
+
+	decoded   map[string]Pair // for the one caller of Pairs
+	decodedAt int64
+}
 
 // Atlas reads the copy in a folder, unless that is "". Run keeps it up to date.
 func (c *Client) Atlas(dir string, log *slog.Logger) *Atlas {
@@ -22,7 +29,24 @@ func (c *Client) Atlas(dir string, log *slog.Logger) *Atlas {
 		}
 		return filepath.Join(dir, name)
 	}
-	return &Atlas{c.mirror(pairKey, file("pairs"), time.Second, log), c.mirror(placeKey, file("places"), time.Minute, log)}
+	a := &Atlas{domains: map[string]bool{}}
+	a.pairs = c.mirror(pairKey, file("pairs"), time.Second, func(string) {}, log)
+	a.places = c.mirror(placeKey, file("places"), time.Minute, func(name string) { a.domains[domainOf(name)] = true }, log)
+	return a
+}
+
+func domainOf(name string) string {
+	if at := strings.LastIndexByte(name, '@'); at >= 0 {
+		return name[at:]
+	}
+	return ""
+}
+
+// Foreign reports whether there is a copy, and it has no account in the domain of an address.
+func (a *Atlas) Foreign(address string) bool {
+	a.places.mu.RLock()
+	defer a.places.mu.RUnlock()
+	return a.places.revision > 0 && !a.domains[domainOf(auth.Canonical(address))]
 }
 
 // Run follows the directory until ctx ends.
@@ -34,22 +58,22 @@ func (a *Atlas) Run(ctx context.Context) {
 }
 
 // Pairs returns the pairs by name, or nil before there is a copy of both them and the places.
+// It is for one goroutine, which must not change the result.
 func (a *Atlas) Pairs() map[string]Pair {
-	a.places.mu.RLock()
-	loaded := a.places.revision > 0
-	a.places.mu.RUnlock()
-	a.pairs.mu.RLock()
-	defer a.pairs.mu.RUnlock()
-	if !loaded || a.pairs.revision == 0 {
+	if a.places.at() == 0 {
 		return nil
 	}
-	pairs := map[string]Pair{}
-	for name, value := range a.pairs.entries {
-		if p, err := decodePair(name, []byte(value)); err == nil {
-			pairs[name] = p
+	a.pairs.mu.RLock()
+	defer a.pairs.mu.RUnlock()
+	if a.decodedAt != a.pairs.revision {
+		a.decoded, a.decodedAt = map[string]Pair{}, a.pairs.revision
+		for name, value := range a.pairs.entries {
+			if p, err := decodePair(name, []byte(value)); err == nil {
+				a.decoded[name] = p
+			}
 		}
 	}
-	return pairs
+	return a.decoded
 }
 
 // Place returns the name of the pair that owns a canonical name. It fails with

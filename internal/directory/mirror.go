@@ -35,6 +35,7 @@ type mirror struct {
 	path      string        // "" for no file
 	savePause time.Duration // between two writes of the file
 	log       *slog.Logger
+	named     func(name string) // hears of every name in the copy, under the lock
 	asking    chan struct{}
 	unsaved   chan struct{} // holds a token while the file is behind
 
@@ -45,17 +46,31 @@ type mirror struct {
 	changed   chan struct{} // closed, and replaced, with every change of the above
 }
 
-func (c *Client) mirror(prefix, path string, savePause time.Duration, log *slog.Logger) *mirror {
-	m := &mirror{client: c, prefix: prefix, path: path, savePause: savePause, log: log,
+func (c *Client) mirror(prefix, path string, savePause time.Duration, named func(string), log *slog.Logger) *mirror {
+	m := &mirror{client: c, prefix: prefix, path: path, savePause: savePause, named: named, log: log,
 		asking: make(chan struct{}, maxAsking), unsaved: make(chan struct{}, 1), changed: make(chan struct{})}
 	if path != "" {
-		var err error
-		if m.snapshot, err = readSnapshot(path, prefix); err != nil {
+		s, err := readSnapshot(path, prefix)
+		if m.replace(s); err != nil {
 			log.Warn("the copy of the directory is of no use, and will be fetched again", "file", path, "error", err)
 		}
 		m.saved = m.revision
 	}
 	return m
+}
+
+func (m *mirror) replace(s snapshot) {
+	m.snapshot = s
+	for name := range s.entries {
+		m.named(name)
+	}
+}
+
+// at returns the copy's revision, which is 0 while there is no copy.
+func (m *mirror) at() int64 {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.revision
 }
 
 func (m *mirror) get(name string) (value string, found bool) {
@@ -162,7 +177,7 @@ func (m *mirror) load(ctx context.Context) error {
 		return nil
 	})
 	if err == nil {
-		m.change(func() { m.snapshot = s })
+		m.change(func() { m.replace(s) })
 	}
 	return err
 }
@@ -209,6 +224,7 @@ func (m *mirror) apply(r *etcdserverpb.WatchResponse) {
 			delete(m.entries, name)
 		} else {
 			m.entries[name] = string(e.Kv.Value)
+			m.named(name)
 		}
 		m.revision = e.Kv.ModRevision
 	}

@@ -17,18 +17,14 @@ type Share struct {
 
 // Share reads the copy in a file, if there is one. Run keeps it up to date.
 func (c *Client) Share(pair, path string, log *slog.Logger) *Share {
-	return &Share{pair, c.mirror(shareOf(pair), path, 20*time.Millisecond, log)}
+	return &Share{pair, c.mirror(shareOf(pair), path, 20*time.Millisecond, func(string) {}, log)}
 }
 
 // Run follows the directory until ctx ends.
 func (s *Share) Run(ctx context.Context) { s.copy.run(ctx) }
 
 // Loaded reports whether there is a copy at all. Without one the server takes no mail.
-func (s *Share) Loaded() bool {
-	s.copy.mu.RLock()
-	defer s.copy.mu.RUnlock()
-	return s.copy.revision > 0
-}
+func (s *Share) Loaded() bool { return s.copy.at() > 0 }
 
 // Account returns what the copy says of a canonical name.
 func (s *Share) Account(name string) (Account, bool) {

@@ -35,7 +35,7 @@ func (s *session) executeAnonymous(cmd command.Command) (code string, err error)
 		return "", bad("TLS is already on, or the server has no certificate")
 	case cmd.Name == "STARTTLS":
 		return "", nil
-	case !s.conn.private():
+	case !s.conn.private(s.srv.opts.PlainFrom):
 		return "", no("[PRIVACYREQUIRED] Passwords are accepted only over TLS")
 	case cmd.Name == "LOGIN":
 		c := cmd.Args.(command.Login)

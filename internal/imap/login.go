@@ -26,7 +26,7 @@ func (s *session) capabilities() string {
 	if s.offersTLS() {
 		list += " STARTTLS"
 	}
-	if !s.conn.private() {
+	if !s.conn.private(s.srv.opts.PlainFrom) {
 		return list + " LOGINDISABLED"
 	}
 	return list + " AUTH=PLAIN AUTH=LOGIN"

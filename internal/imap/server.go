@@ -11,6 +11,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"net/netip"
 	"sync"
 	"time"
 
@@ -33,6 +34,8 @@ type Options struct {
 	Log     *slog.Logger
 	Version string // shown by ID
 	Limits  Limits
+	// PlainFrom, if set, names the proxies whose connections may carry passwords without TLS.
+	PlainFrom func(netip.Addr) bool
 }
 
 // Limits bounds what clients can cost. A zero field takes its default.

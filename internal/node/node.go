@@ -17,6 +17,7 @@ import (
 	"twinbox.dev/twinbox/internal/mailbox"
 	"twinbox.dev/twinbox/internal/peer"
 	"twinbox.dev/twinbox/internal/replica"
+	"twinbox.dev/twinbox/internal/resync"
 	"twinbox.dev/twinbox/internal/store"
 )
 
@@ -25,6 +26,7 @@ type Options struct {
 	Side          mailbox.Side
 	FS            vfs.FS
 	Data, Witness string
+	Testimony     resync.Testimony // of a second witness, if there is one
 	Key           []byte
 	PeerListener  net.Listener // the node closes it, once Open has succeeded
 	PeerAddress   string
@@ -51,7 +53,7 @@ func Open(o Options) (*Node, error) {
 	o.Lease, o.RetryWindow, o.ScrubInterval = cmp.Or(o.Lease, 2*time.Second), cmp.Or(o.RetryWindow, 7*day), cmp.Or(o.ScrubInterval, 7*day)
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
 
-	meta, err := store.Open(store.Options{FS: o.FS, Dir: o.Data, Witness: o.Witness, Side: o.Side, Log: o.Log})
+	meta, err := store.Open(store.Options{FS: o.FS, Dir: o.Data, Witness: o.Witness, Testimony: o.Testimony, Side: o.Side, Log: o.Log})
 	if err != nil {
 		return nil, err
 	}
@@ -74,6 +76,9 @@ func Open(o Options) (*Node, error) {
 	}()
 	return n, nil
 }
+
+// Disk returns what the data folder knows of itself.
+func (n *Node) Disk() resync.Disk { return n.store.Disk() }
 
 // Failed receives if the disk fails. The node then confirms nothing, and the process should exit.
 func (n *Node) Failed() <-chan error { return n.failed }

@@ -85,11 +85,13 @@ func (d *Disk) Start(epoch uint64, w *Witness) error {
 	case w.Pair != 0 && d.Pair != 0 && w.Pair != d.Pair && !d.has(w.Position):
 		return ErrOtherPair
 	case !d.has(w.Position):
-		d.Old, d.Rebuilt, d.Whole, d.Resumed = true, false, false, false
+		d.findOld()
 	}
 	d.Epochs = append(d.Epochs, ledger.Position{Epoch: epoch})
 	return nil
 }
+
+func (d *Disk) findOld() { d.Old, d.Rebuilt, d.Whole, d.Resumed = true, false, false, false }
 
 // MayServe reports whether the disk is known to be current. If not, IMAP waits for the peer.
 func (d *Disk) MayServe() bool { return d.Pair != 0 && !d.Old && !d.Unwitnessed }

@@ -17,6 +17,7 @@ import (
 	"twinbox.dev/twinbox/internal/admin"
 	"twinbox.dev/twinbox/internal/auth"
 	"twinbox.dev/twinbox/internal/config"
+	"twinbox.dev/twinbox/internal/directory"
 	"twinbox.dev/twinbox/internal/imap"
 	"twinbox.dev/twinbox/internal/listen"
 	"twinbox.dev/twinbox/internal/lmtp"
@@ -37,17 +38,22 @@ type Server struct {
 	key      []byte
 	accounts *auth.Accounts
 	tls      *tls.Config // nil without a certificate
+
+	directory *directory.Client // nil for a lone pair, as is share
+	share     *directory.Share
 }
 
 // New reads the key, the accounts and the certificate. It opens no port and writes nothing.
 func New(c *config.Config, version string, log *slog.Logger) (*Server, error) {
 	key, keyErr := c.Peer.Key()
-	file, fileErr := auth.OpenFile(c.Accounts, log)
+	s := &Server{config: c, log: log, version: version}
+	source, sourceErr := s.openAccounts()
 	secure, tlsErr := listen.TLS(c.TLS, log)
-	if err := errors.Join(keyErr, fileErr, tlsErr); err != nil {
+	if err := errors.Join(keyErr, sourceErr, tlsErr); err != nil {
 		return nil, err
 	}
-	return &Server{config: c, log: log, version: version, key: key, accounts: auth.New(file), tls: secure}, nil
+	s.key, s.accounts, s.tls = key, auth.New(source), secure
+	return s, nil
 }
 
 // Run serves until ctx ends, and then stops in good order. After an error the process must exit.
@@ -59,8 +65,9 @@ func (s *Server) Run(ctx context.Context) error {
 		return err
 	}
 	c := s.config
+	testimony, heard := s.testimony(ctx)
 	n, err := node.Open(node.Options{
-		Side: c.Side(), FS: vfs.Default, Data: c.Data, Witness: c.Witness,
+		Side: c.Side(), FS: vfs.Default, Data: c.Data, Witness: c.Witness, Testimony: testimony,
 		Key: s.key, PeerListener: ports.peer, PeerAddress: c.Peer.Address, Lease: c.Peer.Lease.Duration,
 		RetryWindow: c.RetryWindow.Duration, ScrubInterval: c.ScrubInterval.Duration,
 		DiskBudget: int64(c.DiskBudget), Log: s.log,
@@ -68,9 +75,11 @@ func (s *Server) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	refuted, leaveFleet := s.joinFleet(n, heard)
+	defer leaveFleet()
 
 	imapServer, lmtpServer := s.imapServer(n), s.lmtpServer(n)
-	adminServer := &http.Server{Handler: admin.Handler(n), ReadHeaderTimeout: adminTimeout, IdleTimeout: time.Minute}
+	adminServer := &http.Server{Handler: s.needShare(admin.Handler(n)), ReadHeaderTimeout: adminTimeout, IdleTimeout: time.Minute}
 	ended := make(chan error, len(ports.imap)+2)
 	for _, l := range ports.imap {
 		go func() { ended <- imapServer.Serve(l) }()
@@ -82,6 +91,8 @@ func (s *Server) Run(ctx context.Context) error {
 
 	select {
 	case <-ctx.Done():
+	case <-refuted:
+		return errRefuted
 	case err := <-ended:
 		return fmt.Errorf("a port has failed: %w", err)
 	case err := <-n.Failed():
@@ -108,7 +119,7 @@ func (s *Server) Run(ctx context.Context) error {
 func (s *Server) imapServer(n *node.Node) *imap.Server {
 	c := s.config
 	return imap.NewServer(imap.Options{
-		Store: n, Auth: s.accounts, TLS: s.tls, Log: s.log, Version: s.version,
+		Store: n, Auth: s.accounts, TLS: s.tls, Log: s.log, Version: s.version, PlainFrom: c.IMAP.PlainFrom.Contains,
 		Limits: imap.Limits{
 			Connections: c.IMAP.MaxConnections, AccountConnections: c.IMAP.MaxAccountConnections,
 			MessageSize: int64(c.MaxMessageSize), IdleTimeout: c.IMAP.IdleTimeout.Duration,

@@ -43,6 +43,7 @@ var ErrClosed = errors.New("the server is shutting down")
 type Options struct {
 	FS           vfs.FS
 	Dir, Witness string
+	Testimony    resync.Testimony // of a second witness, if there is one
 	Side         mailbox.Side
 	Log          *slog.Logger
 }
@@ -129,6 +130,7 @@ func (s *Store) start(seen *resync.Witness) (err error) {
 	if s.disk.Start(rand.Uint64()|1, seen) != nil {
 		return s.otherPair()
 	}
+	s.disk.Hear(s.opts.Testimony)
 	if s.witness, err = openWitness(s.opts.FS, s.opts.Witness, seen); err != nil {
 		return err
 	}

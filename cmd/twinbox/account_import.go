@@ -1,0 +1,58 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/vbauerster/mpb/v8"
+	"github.com/vbauerster/mpb/v8/decor"
+	"golang.org/x/term"
+
+	"twinbox.dev/twinbox/internal/directory"
+)
+
+type accountImportCommand struct {
+	directoryFlags
+	File *os.File `arg:"" help:"A Dovecot passwd-file, or - for standard input. An extra field pair=NAME places an account."`
+}
+
+func (c accountImportCommand) Run() error {
+	defer c.File.Close()
+	return c.withDirectory(func(ctx context.Context, d *directory.Client) error {
+		lines, complaints, finish := showProgress(c.File)
+		n, err := d.Import(ctx, lines, func(line int, err error) { fmt.Fprintf(complaints, "line %d: %v\n", line, err) })
+		finish()
+		fmt.Printf("%d accounts added, %d there already, %d bad lines\n", n.Added, n.Present, n.Bad)
+		switch {
+		case err != nil:
+			return fmt.Errorf("the import broke off, and resumes if you run it again: %w", err)
+		case n.Bad > 0:
+			return fmt.Errorf("%d lines were skipped; mend them, and run the import again", n.Bad)
+		}
+		return nil
+	})
+}
+
+// showProgress draws a bar as a file is read, if somebody is watching. Text for messages goes above the bar.
+func showProgress(file *os.File) (_ io.Reader, messages io.Writer, finish func()) {
+	info, err := file.Stat()
+	if err != nil || info.Size() == 0 || !term.IsTerminal(int(os.Stderr.Fd())) {
+		return file, os.Stderr, func() {}
+	}
+	screen := mpb.New(mpb.WithOutput(os.Stderr))
+	bar := screen.AddBar(0, mpb.PrependDecorators(decor.Percentage()), mpb.AppendDecorators(decor.AverageETA(decor.ET_STYLE_GO)))
+	bar.SetTotal(info.Size(), false)
+	return io.TeeReader(file, barWriter{bar}), screen, func() {
+		bar.Abort(true)
+		screen.Wait()
+	}
+}
+
+type barWriter struct{ bar *mpb.Bar }
+
+func (w barWriter) Write(p []byte) (int, error) {
+	w.bar.IncrBy(len(p))
+	return len(p), nil
+}

@@ -1,0 +1,91 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"twinbox.dev/twinbox/internal/auth"
+	"twinbox.dev/twinbox/internal/config"
+	"twinbox.dev/twinbox/internal/directory"
+)
+
+type accountListCommand struct {
+	accountFlags
+	Name string `arg:"" optional:"" help:"List only this account."`
+	Pair string `placeholder:"NAME" help:"In a fleet, list only this pair's."`
+	JSON bool   `name:"json" help:"Print a JSON object for each account."`
+}
+
+func (c accountListCommand) Run() error {
+	out := bufio.NewWriter(os.Stdout)
+	err := c.edit(func(path string) error { return c.listFile(out, path) },
+		func(ctx context.Context, d *directory.Client) error { return c.listFleet(ctx, out, d) })
+	return errors.Join(err, out.Flush())
+}
+
+func (c accountListCommand) listFile(out io.Writer, path string) error {
+	records, err := auth.List(path)
+	for _, r := range records {
+		if err == nil && (c.Name == "" || auth.Canonical(c.Name) == r.Name) {
+			err = c.print(out, r, "")
+		}
+	}
+	return err
+}
+
+func (c accountListCommand) listFleet(ctx context.Context, out io.Writer, d *directory.Client) error {
+	if c.Name != "" {
+		a, err := d.Account(ctx, c.Name)
+		if err != nil {
+			return err
+		}
+		return c.print(out, a.Record(), a.Pair)
+	}
+	pairs, err := d.Pairs(ctx)
+	if c.Pair != "" {
+		pairs = make([]directory.Pair, 1)
+		pairs[0], err = d.Pair(ctx, c.Pair)
+	}
+	for _, p := range pairs {
+		if err != nil {
+			break
+		}
+		err = d.Accounts(ctx, p.Name, func(a directory.Account) error {
+			if a.Pair != p.Name { // it is moving, and listed under its owner
+				return nil
+			}
+			return c.print(out, a.Record(), a.Pair)
+		})
+	}
+	return err
+}
+
+// print aligns no columns, as a fleet's list is too long to hold.
+func (c accountListCommand) print(out io.Writer, r auth.Record, pair string) error {
+	if c.JSON {
+		return json.NewEncoder(out).Encode(struct {
+			Name    string   `json:"name"`
+			Pair    string   `json:"pair,omitempty"`
+			Quota   int64    `json:"quota,omitempty"`
+			Members []string `json:"members,omitempty"`
+		}{r.Name, pair, r.Quota, r.Members})
+	}
+	line := r.Name
+	if pair != "" {
+		line += "  on " + pair
+	}
+	if r.Quota > 0 {
+		line += "  quota " + config.Size(r.Quota).String()
+	}
+	if len(r.Members) > 0 {
+		line += "  shared by " + strings.Join(r.Members, ", ")
+	}
+	_, err := fmt.Fprintln(out, line)
+	return err
+}

@@ -1,0 +1,108 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"text/tabwriter"
+
+	"twinbox.dev/twinbox/internal/directory"
+)
+
+type pairCommand struct {
+	Add    pairAddCommand    `cmd:"" help:"Tell the directory of a pair, so that it gets accounts and mail."`
+	List   pairListCommand   `cmd:"" help:"List the pairs."`
+	Drain  pairDrainCommand  `cmd:"" help:"Give a pair no new accounts."`
+	Remove pairRemoveCommand `cmd:"" help:"Remove a pair that holds no accounts."`
+}
+
+type pairAddCommand struct {
+	directoryFlags
+	Name    string   `arg:"" help:"The name that both sides have as \"pair\" in their configuration."`
+	HostA   string   `arg:"" help:"The name or address by which MTAs, proxies and routers reach side a."`
+	HostB   string   `arg:"" help:"The same for side b."`
+	IMAP    []string `name:"imap" default:"143" placeholder:"PORT" help:"The IMAP port of both sides (${default}), or of each, as A,B."`
+	LMTP    []string `name:"lmtp" default:"24" placeholder:"PORT" help:"The same for LMTP (${default})."`
+	Admin   []string `default:"7080" placeholder:"PORT" help:"The same for the admin port (${default})."`
+	Replace bool     `help:"Change the addresses of a pair that exists."`
+}
+
+func (c pairAddCommand) Run() error {
+	for _, ports := range [][]string{c.IMAP, c.LMTP, c.Admin} {
+		if len(ports) != 1 && len(ports) != 2 {
+			return errors.New("give one port for both sides, or two")
+		}
+	}
+	p := directory.Pair{Name: c.Name}
+	for i, host := range []string{c.HostA, c.HostB} {
+		at := func(ports []string) string { return net.JoinHostPort(host, ports[i%len(ports)]) }
+		p.Sides[i] = directory.Side{IMAP: at(c.IMAP), LMTP: at(c.LMTP), Admin: at(c.Admin)}
+	}
+	return c.withDirectory(func(ctx context.Context, d *directory.Client) error { return d.AddPair(ctx, p, c.Replace) })
+}
+
+type pairListCommand struct {
+	directoryFlags
+	JSON bool `name:"json" help:"Print a JSON object for each pair."`
+}
+
+func (c pairListCommand) Run() error {
+	return c.withDirectory(func(ctx context.Context, d *directory.Client) error {
+		pairs, err := d.Pairs(ctx)
+		if err != nil {
+			return err
+		}
+		counts, err := d.Counts(ctx, pairs)
+		if err != nil {
+			return err
+		}
+		if c.JSON {
+			return printPairsJSON(pairs, counts)
+		}
+		table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+		fmt.Fprintln(table, "PAIR\tACCOUNTS\tSTATE\tIMAP A\tIMAP B")
+		for i, p := range pairs {
+			state := "open"
+			if p.Draining {
+				state = "draining"
+			}
+			fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\n", p.Name, counts[i], state, p.Sides[0].IMAP, p.Sides[1].IMAP)
+		}
+		return table.Flush()
+	})
+}
+
+func printPairsJSON(pairs []directory.Pair, counts []int) error {
+	out := json.NewEncoder(os.Stdout)
+	for i, p := range pairs {
+		err := out.Encode(struct {
+			directory.Pair
+			Accounts int `json:"accounts"`
+		}{p, counts[i]})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+type pairDrainCommand struct {
+	directoryFlags
+	Name string `arg:"" help:"The pair."`
+}
+
+func (c pairDrainCommand) Run() error {
+	return c.withDirectory(func(ctx context.Context, d *directory.Client) error { return d.DrainPair(ctx, c.Name) })
+}
+
+type pairRemoveCommand struct {
+	directoryFlags
+	Name string `arg:"" help:"The pair."`
+}
+
+func (c pairRemoveCommand) Run() error {
+	return c.withDirectory(func(ctx context.Context, d *directory.Client) error { return d.RemovePair(ctx, c.Name) })
+}

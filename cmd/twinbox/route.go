@@ -1,0 +1,38 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+
+	"twinbox.dev/twinbox/internal/config"
+	"twinbox.dev/twinbox/internal/directory"
+	"twinbox.dev/twinbox/internal/listen"
+	"twinbox.dev/twinbox/internal/route"
+)
+
+type routeCommand struct {
+	directoryFlags
+	Socketmap string           `default:"127.0.0.1:7090" placeholder:"ADDR" help:"Where to answer Postfix (${default})."`
+	HTTP      string           `name:"http" default:"127.0.0.1:7091" placeholder:"ADDR" help:"Where to answer nginx (${default})."`
+	Allow     []config.Network `placeholder:"NET" help:"Who may ask, besides loopback, such as 10.0.5.0/24."`
+	Cache     string           `placeholder:"DIR" help:"Keep a copy of the directory here, so as to answer after a restart while that is away."`
+}
+
+func (c routeCommand) Run() error {
+	log := slog.New(slog.NewTextHandler(os.Stderr, nil))
+	return c.withDirectory(func(ctx context.Context, d *directory.Client) error {
+		socketmap, err := listen.TCP(config.Listener{Listen: c.Socketmap, Allow: c.Allow}, log)
+		if err != nil {
+			return fmt.Errorf("--socketmap: %w", err)
+		}
+		web, err := listen.TCP(config.Listener{Listen: c.HTTP, Allow: c.Allow}, log)
+		if err != nil {
+			return fmt.Errorf("--http: %w", err)
+		}
+		log.Info("routing", "socketmap", socketmap.Addr().String(), "http", web.Addr().String())
+		route.New(d.Atlas(c.Cache, log), log).Run(ctx, socketmap, web)
+		return nil
+	})
+}

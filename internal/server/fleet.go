@@ -1,0 +1,121 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"time"
+
+	"twinbox.dev/twinbox/internal/auth"
+	"twinbox.dev/twinbox/internal/directory"
+	"twinbox.dev/twinbox/internal/node"
+	"twinbox.dev/twinbox/internal/resync"
+)
+
+const (
+	// witnessPatience is all that the directory can add to a start or a stop.
+	witnessPatience = time.Second
+	// witnessEvery makes four writes a second for 1,200 servers.
+	witnessEvery = 5 * time.Minute
+	witnessRetry = 5 * time.Second
+)
+
+var errRefuted = errors.New("the directory, which was away at the start, has seen this disk hold more than it does now: " +
+	"start the server again, and it will rebuild from its peer")
+
+// openAccounts returns the account file or, in a fleet, the server's share of the directory.
+func (s *Server) openAccounts() (_ auth.Source, err error) {
+	if !s.config.InFleet() {
+		return auth.OpenFile(s.config.Accounts, s.log)
+	}
+	if s.directory, err = directory.Open(s.config.Directory); err != nil {
+		return nil, err
+	}
+	s.share = s.directory.Share(s.config.Pair, s.config.ShareFile(), s.log)
+	return s.share, nil
+}
+
+// testimony returns what the directory knows of our disk, if it answers soon.
+func (s *Server) testimony(ctx context.Context) (t resync.Testimony, heard bool) {
+	if s.directory == nil {
+		return t, false
+	}
+	ctx, cancel := context.WithTimeout(ctx, witnessPatience)
+	defer cancel()
+	t, err := s.directory.Testimony(ctx, s.config.Pair, s.config.Side())
+	return t, err == nil
+}
+
+// joinFleet keeps the share and the directory's witness up to date, until leave is called.
+// heard says whether the node has been opened with the directory's testimony.
+func (s *Server) joinFleet(n *node.Node, heard bool) (refuted <-chan struct{}, leave func()) {
+	if s.directory == nil {
+		return nil, func() {}
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	found := make(chan struct{})
+	var work sync.WaitGroup
+	work.Go(func() { s.share.Run(ctx) })
+	work.Go(func() {
+		// The testimony is evidence, so it isn't overwritten before it has been heard.
+		for !heard {
+			if !pause(ctx, witnessRetry) {
+				return
+			}
+			var t resync.Testimony
+			t, heard = s.testimony(ctx)
+			if disk := n.Disk(); !disk.Old && disk.Refuted(t) {
+				close(found)
+				return
+			}
+		}
+		s.keepTestifying(ctx, n)
+	})
+	return found, func() {
+		cancel()
+		work.Wait()
+	}
+}
+
+// keepTestifying writes at the start, now and then, and a last time when ctx ends.
+func (s *Server) keepTestifying(ctx context.Context, n *node.Node) {
+	var said resync.Testimony
+	testify := func(ctx context.Context) bool {
+		disk := n.Disk()
+		t := disk.Testimony()
+		if t.Pair != 0 && t != said && s.directory.Testify(ctx, s.config.Pair, s.config.Side(), t) == nil {
+			said = t
+		}
+		return t == said
+	}
+	for wait := time.Duration(0); pause(ctx, wait); {
+		if wait = witnessRetry; testify(ctx) {
+			wait = witnessEvery
+		}
+	}
+	last, cancel := context.WithTimeout(context.Background(), witnessPatience)
+	defer cancel()
+	testify(last)
+}
+
+// pause waits about so long, so that a fleet doesn't march in step. It reports whether ctx goes on.
+func pause(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d/2 + rand.N(d+1)):
+	}
+	return ctx.Err() == nil
+}
+
+// needShare keeps routers away from a server that knows no accounts yet.
+func (s *Server) needShare(admin http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/readyz" && s.share != nil && !s.share.Loaded() {
+			http.Error(w, "not ready: waiting for a first copy of the directory", http.StatusServiceUnavailable)
+			return
+		}
+		admin.ServeHTTP(w, r)
+	})
+}
