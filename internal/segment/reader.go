@@ -22,11 +22,12 @@ type Reader struct {
 	record []byte      // the whole record if it is in memory; otherwise
 	file   io.ReaderAt // it is read from here
 
-	mu     sync.Mutex
-	starts []int64 // where the blocks seen so far, and the next one, begin in the record
-	stored []byte  // the last read from file
-	plain  []byte  // block number cached, decoded
-	cached int
+	mu       sync.Mutex
+	starts   []int64 // where the blocks seen so far, and the next one, begin in the record
+	stored   []byte  // the last read from file
+	storedAt int64
+	plain    []byte // block number cached, decoded
+	cached   int
 }
 
 // NewReader reads the record of body id that fills the first length bytes of file.
@@ -40,10 +41,12 @@ func (c *Codec) Parse(id mailbox.ContentID, record []byte) (*Reader, error) {
 }
 
 func (r *Reader) start() (*Reader, error) {
-	header, err := r.read(0, HeaderSize)
+	// The first block comes along, which saves a trip to the disk.
+	header, err := r.read(0, max(HeaderSize, min(HeaderSize+frameSize+firstBlockSize, r.length)))
 	if err != nil {
 		return nil, err
 	}
+	header = header[:HeaderSize]
 	r.size = int64(binary.LittleEndian.Uint32(header[sha256.Size:]))
 	if !bytes.Equal(header, Header(r.id, r.size)) {
 		return nil, ErrDamaged
@@ -72,8 +75,14 @@ func (r *Reader) read(offset, n int64) ([]byte, error) {
 	if r.file == nil {
 		return r.record[offset : offset+n], nil
 	}
-	r.stored = pool.Grow(r.stored[:0], int(n))[:n]
-	return r.stored, ReadFull(r.file, r.stored, offset)
+	if offset < r.storedAt || offset+n > r.storedAt+int64(len(r.stored)) {
+		r.stored, r.storedAt = pool.Grow(r.stored[:0], int(n))[:n], offset
+		if err := ReadFull(r.file, r.stored, offset); err != nil {
+			r.stored = r.stored[:0]
+			return nil, err
+		}
+	}
+	return r.stored[offset-r.storedAt:][:n], nil
 }
 
 // ReadFull fills p from a segment. Whatever stops it, the record there counts as damaged.

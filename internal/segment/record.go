@@ -10,8 +10,6 @@ import (
 	"io"
 	"sync"
 
-	"github.com/klauspost/compress/zstd"
-
 	"twinbox.dev/twinbox/internal/mailbox"
 	"twinbox.dev/twinbox/internal/pool"
 )
@@ -37,7 +35,7 @@ const (
 
 const (
 	methodNone = iota
-	methodZstd
+	methodPacked
 )
 
 // ErrDamaged means that a record's bytes are not those that were written.
@@ -71,7 +69,7 @@ func Header(id mailbox.ContentID, size int64) []byte {
 	return binary.LittleEndian.AppendUint32(header, crc32.Checksum(header, castagnoli))
 }
 
-// encoder is what encoding one body needs besides the compressor, which a slow sender must not hold.
+// encoder is what encoding one body needs besides a packer, which a slow sender must not hold.
 type encoder struct {
 	hash  hash.Hash
 	plain [blockSize]byte
@@ -79,30 +77,15 @@ type encoder struct {
 
 // Codec encodes and decodes records. It recycles the memory that this takes, and is safe for concurrent use.
 type Codec struct {
-	encoders, compressors, decompressors sync.Pool
+	encoders, packers sync.Pool
 }
 
 // NewCodec returns a codec that holds no memory until it is used.
 func NewCodec() *Codec {
 	c := &Codec{}
 	c.encoders.New = func() any { return &encoder{hash: sha256.New()} }
-	c.compressors.New = func() any {
-		return must(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
-			zstd.WithAllLitEntropyCompression(true), zstd.WithWindowSize(blockSize), zstd.WithEncoderCRC(false)))
-	}
-	c.decompressors.New = func() any {
-		return must(zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(blockSize),
-			zstd.WithDecodeAllCapLimit(true)))
-	}
+	c.packers.New = func() any { return new(packer) }
 	return c
-}
-
-// must is for constructors that fail only on bad options.
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
 }
 
 // Encode reads a body to its end and writes its blocks to w. They make a record once Header is put before them.
@@ -147,12 +130,9 @@ func fill(buf []byte, r io.Reader) ([]byte, error) {
 
 // encodeBlock returns a buffer from the pool.
 func (c *Codec) encodeBlock(i int, plain []byte) []byte {
-	const expansion = 64 // more than zstd adds to a block that it can't shrink
-	block := pool.Get(frameSize + len(plain) + expansion)[:frameSize]
-	z := c.compressors.Get().(*zstd.Encoder)
-	block = z.EncodeAll(plain, block)
-	c.compressors.Put(z)
-	method := uint32(methodZstd)
+	p := c.packers.Get().(*packer)
+	block, method := p.pack(pool.Get(frameSize + len(plain) + slack)[:frameSize], plain), uint32(methodPacked)
+	c.packers.Put(p)
 	if len(block)-frameSize >= len(plain) {
 		block, method = append(block[:frameSize], plain...), methodNone
 	}
@@ -175,16 +155,10 @@ func (c *Codec) decodeBlock(plain, block []byte) error {
 			copy(plain, payload)
 			return nil
 		}
-	case methodZstd:
-		z := c.decompressors.Get().(*zstd.Decoder)
-		defer c.decompressors.Put(z)
-		out, err := z.DecodeAll(payload, plain[:0])
-		if err == nil && len(out) == len(plain) {
-			if &out[0] != &plain[0] {
-				copy(plain, out)
-			}
-			return nil
-		}
+	case methodPacked:
+		p := c.packers.Get().(*packer)
+		defer c.packers.Put(p)
+		return p.unpack(plain, payload)
 	}
 	return ErrDamaged
 }

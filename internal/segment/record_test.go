@@ -123,7 +123,7 @@ func TestASenderThatHangsUpMakesNoBody(t *testing.T) {
 // FuzzBlock gives the decoder what a faulty peer could: any payload, under a right checksum.
 func FuzzBlock(f *testing.F) {
 	c := NewCodec()
-	for _, data := range [][]byte{[]byte("x"), make([]byte, 500), sample(3000)} {
+	for _, data := range [][]byte{[]byte("x"), make([]byte, 500), sample(3000), append(attachment(400, 76), make([]byte, 300)...)} {
 		_, record := encode(f, c, data)
 		f.Add(record[HeaderSize:], uint16(len(data)))
 	}

@@ -8,13 +8,11 @@ import (
 
 const (
 	liveWriters = 2
-	bulkWriters = 2
+	bulkWriters = 4
 	// groupSize bounds one write and sync, unless a single append is larger.
 	groupSize = 2 << 20
-	// crowd is how much must be waiting before a second writer starts. Below it, sharing a sync is cheaper.
+	// crowd is how much must be waiting before another writer starts. Below it, sharing a sync is cheaper.
 	crowd = 512 << 10
-	// roomAhead is how far a file is lengthened for small writes, which sync in half the time if they don't lengthen it.
-	roomAhead = 512 << 10
 )
 
 // Stream appends records to segments. Appends that arrive during a sync share the next one.
@@ -147,9 +145,10 @@ func (w *writer) append(d *Dir, group []*request, size int) error {
 	w.tail = append(w.tail[:0], data[len(data)&^(pageSize-1):]...)
 	aligned = aligned[:roundUp(int64(len(data)))]
 	clear(aligned[len(data):])
-	if offset+int64(len(aligned)) > w.length && len(aligned) < roomAhead/4 {
-		extend(w.segment.file, offset, roomAhead)
-		w.length = offset + roomAhead
+	if need, limit := offset+int64(len(aligned)), d.Limit(); need > w.length && need < limit {
+		// A write that doesn't lengthen the file syncs in half the time.
+		w.length = min(need+limit/4, limit)
+		extend(w.segment.file, offset, w.length-offset)
 	}
 	_, err := w.segment.file.WriteAt(aligned, offset)
 	return err
