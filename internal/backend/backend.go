@@ -19,6 +19,9 @@ import (
 // should try again. Refusals that a retry won't change are mailbox's errors.
 var ErrUnavailable = errors.New("the mailbox is catching up with its twin; try again")
 
+// ErrMoved means that another pair has the account, or is about to. Nothing was changed.
+var ErrMoved = errors.New("the account has moved to another server; connect again")
+
 // ErrDiskFull means that the server takes no new mail until space is freed.
 var ErrDiskFull = errors.New("the disk is full")
 

@@ -193,6 +193,8 @@ func (s *session) idle() error {
 	if err := s.watch(done); err != nil {
 		if errors.Is(err, mailbox.ErrGone) {
 			s.end(folderGone)
+		} else if errors.Is(err, backend.ErrMoved) {
+			s.end(moved)
 		}
 		s.end("[UNAVAILABLE] The folder can't be read now")
 	}

@@ -23,6 +23,7 @@ const (
 	errTryCreate = no("[TRYCREATE] No such folder")
 
 	folderGone = farewell("The selected folder was deleted, or has a new UIDVALIDITY")
+	moved      = farewell("[UNAVAILABLE] The account has moved to another server; connect again")
 )
 
 // explain returns the status and text for a failed command, with the codes of RFC 5530.
@@ -38,6 +39,7 @@ func (s *session) explain(cmd command.Command, err error) string {
 		code string
 	}{
 		{backend.ErrUnavailable, "UNAVAILABLE"},
+		{backend.ErrMoved, "UNAVAILABLE"},
 		{backend.ErrDiskFull, "UNAVAILABLE"},
 		{mailbox.ErrNoFolder, "NONEXISTENT"},
 		{mailbox.ErrGone, "NONEXISTENT"},

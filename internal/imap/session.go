@@ -164,6 +164,8 @@ func (s *session) answer(tag string, cmd command.Command, code string, err error
 	}
 	if errors.Is(err, mailbox.ErrGone) {
 		s.hangUp(folderGone)
+	} else if errors.Is(err, backend.ErrMoved) {
+		s.hangUp(moved)
 	}
 	if !errors.As(err, new(wire.SyntaxError)) {
 		s.badCommands = 0

@@ -20,9 +20,10 @@ type Change struct {
 	Position
 	Own bool // the peer must be told
 
-	// It is about a folder, or a name, or else a message.
-	Folder *mailbox.Folder
-	Name   *mailbox.Name
+	// It is about the whole account, a folder, a name, or else a message.
+	Vacates bool
+	Folder  *mailbox.Folder
+	Name    *mailbox.Name
 
 	Message  mailbox.ID
 	Creates  bool // only such a change can bring a message into being on the peer
@@ -32,12 +33,12 @@ type Change struct {
 }
 
 // AboutMessage reports whether the change is a message's.
-func (ch *Change) AboutMessage() bool { return ch.Folder == nil && ch.Name == nil }
+func (ch *Change) AboutMessage() bool { return !ch.Vacates && ch.Folder == nil && ch.Name == nil }
 
 // Code implements codec.Record.
 func (ch *Change) Code(c *codec.Coder) {
 	ch.Position.Code(c)
-	c.Bools(&ch.Own, &ch.Creates, &ch.Buries)
+	c.Bools(&ch.Own, &ch.Creates, &ch.Buries, &ch.Vacates)
 	codec.Optional(c, &ch.Folder, (*mailbox.Folder).Code)
 	codec.Optional(c, &ch.Name, (*mailbox.Name).Code)
 	if ch.AboutMessage() {

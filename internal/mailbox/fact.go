@@ -123,6 +123,19 @@ type Name struct {
 	Subscribed bool
 	Changed    Stamp // when Subscribed last did
 	Highest    Ref   // the highest UIDVALIDITY shown under the name, and for which folder
+	Arrival    Arrival
+}
+
+// Arrival says when a name's folder last came from outside the pair. It brings its
+// own UIDVALIDITY, which may be lower than the one that this pair had ready.
+type Arrival struct {
+	At Stamp
+
+	// Of an import: the source's UIDVALIDITY, and the first of its UIDs that is still to come.
+	Validity uint32
+	Next     UID
+	// ModSeq is where the import left the folder, or 0 if it had been changed here before that.
+	ModSeq ModSeq
 }
 
 // Code implements codec.Record.
@@ -131,4 +144,8 @@ func (n *Name) Code(c *codec.Coder) {
 	c.Bools(&n.Subscribed)
 	codec.Int(c, &n.Changed)
 	n.Highest.Code(c)
+	codec.Int(c, &n.Arrival.At)
+	codec.Int(c, &n.Arrival.Validity)
+	codec.Int(c, &n.Arrival.Next)
+	codec.Int(c, &n.Arrival.ModSeq)
 }

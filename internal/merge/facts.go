@@ -54,9 +54,11 @@ func mergeName(a, b mailbox.Name) mailbox.Name {
 	if b.Changed > a.Changed {
 		a.Subscribed, a.Changed = b.Subscribed, b.Changed
 	}
-	if b.Highest.Validity > a.Highest.Validity {
-		a.Highest = b.Highest
-	} else if b.Highest.Validity == a.Highest.Validity && b.Highest.Folder != a.Highest.Folder {
+	switch {
+	case b.Arrival.At < a.Arrival.At:
+	case b.Arrival.At > a.Arrival.At, b.Highest.Validity > a.Highest.Validity:
+		a.Highest, a.Arrival = b.Highest, b.Arrival
+	case b.Highest.Validity == a.Highest.Validity && b.Highest.Folder != a.Highest.Folder:
 		a.Highest.Folder = 0 // two folders showed it, so neither may keep it
 	}
 	return a
@@ -67,6 +69,7 @@ func mergeName(a, b mailbox.Name) mailbox.Name {
 type Change struct {
 	ledger.Position
 	Creates bool
+	Vacates bool
 	Message *mailbox.Message
 	// Folder is the subject if there is no Message. Otherwise it is the message's
 	// folder, whose own change may be further back in the log.
@@ -77,7 +80,7 @@ type Change struct {
 // Code implements codec.Record.
 func (ch *Change) Code(c *codec.Coder) {
 	ch.Position.Code(c)
-	c.Bools(&ch.Creates)
+	c.Bools(&ch.Creates, &ch.Vacates)
 	codec.Optional(c, &ch.Message, func(m *mailbox.Message, c *codec.Coder) {
 		c.Array(m.ID[:])
 		m.Code(c)
@@ -101,7 +104,7 @@ func (a *Account) Outbox(after uint64, maxChanges int, maxBytes int64) (changes 
 		if through = logged.Seq; !logged.Own {
 			return true
 		}
-		ch := Change{Position: logged.Position, Creates: logged.Creates, Folder: logged.Folder, Name: logged.Name}
+		ch := Change{Position: logged.Position, Creates: logged.Creates, Vacates: logged.Vacates, Folder: logged.Folder, Name: logged.Name}
 		if logged.AboutMessage() {
 			m := a.Message(logged.Message)
 			if m == nil {
@@ -136,12 +139,14 @@ func (a *Account) Merge(changes []Change, epochs []uint64) {
 		}
 		a.Heard = ch.Position
 		switch {
+		case ch.Vacates:
+			a.vacate(theirs)
 		case ch.Message != nil:
 			a.mergeMessage(*ch.Message, ch.Creates)
 		case ch.Folder != nil:
 			a.mergeFolder(*ch.Folder)
 		case ch.Name != nil:
-			a.Clock = max(a.Clock, ch.Name.Changed)
+			a.Clock = max(a.Clock, ch.Name.Changed, ch.Name.Arrival.At)
 			if old := a.Name(ch.Name.Name).Fact; mergeName(old, *ch.Name) != old {
 				a.recordName(mergeName(old, *ch.Name), theirs)
 			}

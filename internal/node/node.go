@@ -33,6 +33,7 @@ type Options struct {
 
 	Lease, RetryWindow, ScrubInterval time.Duration
 	DiskBudget                        int64 // for bodies; 0 leaves that to the disk
+	Gate                              replica.Gate
 	Dial                              func(ctx context.Context, network, address string) (net.Conn, error)
 	Log                               *slog.Logger
 }
@@ -65,7 +66,7 @@ func Open(o Options) (*Node, error) {
 	n := &Node{store: meta, bodies: bodies, failed: make(chan error, 1)}
 	n.peer = peer.Connect(peer.Options{Side: o.Side, Key: string(o.Key), Listener: o.PeerListener,
 		Address: o.PeerAddress, Dial: o.Dial, Silence: o.Lease, Log: o.Log})
-	n.Replica = replica.Start(replica.Options{Store: meta, Bodies: bodies, Peer: n.peer,
+	n.Replica = replica.Start(replica.Options{Store: meta, Bodies: bodies, Peer: n.peer, Gate: o.Gate,
 		Lease: o.Lease, RetryWindow: o.RetryWindow, ScrubInterval: o.ScrubInterval, Log: o.Log})
 	n.close = sync.OnceValue(n.shutDown)
 	go func() {

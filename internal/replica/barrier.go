@@ -29,6 +29,7 @@ type call struct {
 	began resync.Moment
 	// committed says that the call has changed something, so it must not fail if it can help it.
 	committed bool
+	ungated   bool // it is the operator's
 	awaited   bool // the lease knows of it
 }
 
@@ -107,7 +108,11 @@ func (c *call) change(change func() error) error {
 func (c *call) admit(seq func() uint64, work func() error, shows func() bool) (try attempt, err error) {
 	for {
 		var admitted *signal
+		var barred bool
 		try.ticket, err = c.step(func(s *state) {
+			if barred = !c.committed && !c.ungated && c.barred(); barred {
+				return
+			}
 			try.state = s
 			c.Want(true)
 			if admits := c.Admits(seq()); !admits && !c.mayServeAlone(s) {
@@ -126,6 +131,12 @@ func (c *call) admit(seq func() uint64, work func() error, shows func() bool) (t
 				})
 			}
 		})
+		if err == nil && barred {
+			if err := c.awaitGate(); err != nil {
+				return try, err
+			}
+			continue
+		}
 		if err != nil || admitted == nil {
 			return try, err
 		}

@@ -14,8 +14,13 @@ import (
 )
 
 func (h *handle) Read(ctx context.Context, e mailbox.Entry) (backend.Reader, error) {
-	b := &mendingReader{r: h.a.r, ctx: ctx, id: e.Content}
-	opened, err := b.r.opts.Bodies.Read(b.id)
+	return h.a.r.Read(ctx, e.Content)
+}
+
+// Read opens a body.
+func (r *Replica) Read(ctx context.Context, id mailbox.ContentID) (backend.Reader, error) {
+	b := &mendingReader{r: r, ctx: ctx, id: id}
+	opened, err := r.opts.Bodies.Read(id)
 	if needsMending(err) {
 		opened, err = b.mend(err)
 	}

@@ -41,6 +41,10 @@ func (r *Replica) Deliver(ctx context.Context, d backend.Delivery) error {
 	var refusal error
 	var stored *signal
 	ticket, err := a.step(func(s *state) {
+		if a.barred() {
+			refusal = backend.ErrMoved
+			return
+		}
 		refusal = a.Deliver(id, mailOf(d.Body, a.Self.Now, nil), d.Detail, d.Quota)
 		a.Want(!a.Crossing())
 		if own := a.Own; refusal == nil && s.link != nil && !a.Crossing() {

@@ -21,6 +21,7 @@ type Options struct {
 	Store  *store.Store
 	Bodies *body.Store
 	Peer   *peer.Connector
+	Gate   Gate // nil in a lone pair
 
 	Lease         time.Duration
 	RetryWindow   time.Duration

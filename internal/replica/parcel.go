@@ -1,0 +1,110 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"twinbox.dev/twinbox/internal/body"
+	"twinbox.dev/twinbox/internal/mailbox"
+	"twinbox.dev/twinbox/internal/merge"
+)
+
+// Reasons why an account can't be taken out of the pair, or into it.
+var (
+	ErrApart   = errors.New("the server is not linked with its twin")
+	ErrNotHome = errors.New("the account's home is the other side")
+)
+
+// Gate says which accounts clients may use.
+type Gate interface {
+	// Open is asked in every step that a client causes. So a step that
+	// begins after the gate has closed comes after all of theirs.
+	Open(account string) bool
+	// Await returns nil once the gate is open, and backend.ErrMoved if it won't be soon.
+	Await(ctx context.Context, account string) error
+}
+
+func (a *account) barred() bool { return a.r.opts.Gate != nil && !a.r.opts.Gate.Open(a.name) }
+
+func (c *call) awaitGate() error {
+	c.r.lease.forget(c)
+	err := c.r.opts.Gate.Await(c.ctx, c.name)
+	c.began = c.r.now() // that was not the peer's delay
+	return err
+}
+
+// Look runs look on an account as clients would see it, whether or not the gate is open.
+// It may run it more than once.
+func (r *Replica) Look(ctx context.Context, name string, look func(*merge.Account)) error {
+	a := r.acquire(name)
+	defer a.release()
+	c := a.call(ctx)
+	c.ungated = true
+	return c.read(func() error {
+		look(&a.Account.Account)
+		return nil
+	})
+}
+
+// Settle runs work on an account at a moment when both sides have agreed on all that
+// this one knows, and returns once they have agreed on whatever it changed.
+func (r *Replica) Settle(ctx context.Context, name string, work func(*merge.Account) error) (result error) {
+	a := r.acquire(name)
+	defer a.release()
+	want := func() { a.Want(true) }
+	still := func() bool { return a.Joined() && a.Idle() }
+	var seq uint64
+	for done := false; !done; {
+		if !a.linkedWait(ctx, want, still) {
+			return apart(ctx)
+		}
+		if _, err := a.step(func(s *state) {
+			if done = s.link != nil && still(); done {
+				result, seq = work(&a.Account.Account), a.Seq
+			}
+		}); err != nil {
+			return err
+		}
+	}
+	if result != nil {
+		return result
+	}
+	// Home's verdict follows in the same step, or else the log is not covered yet.
+	if !a.linkedWait(ctx, want, func() bool { return a.Joined() && a.Covered >= seq && (a.Covered > seq || a.Idle()) }) {
+		return apart(ctx)
+	}
+	return r.store.Sync()
+}
+
+func apart(ctx context.Context) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	return ErrApart
+}
+
+// Install is Settle for the rules that only home may run.
+func (r *Replica) Install(ctx context.Context, name string, rule func(*merge.Account) error) error {
+	if mailbox.Home(name) != r.state.Load().self.Side {
+		return ErrNotHome
+	}
+	return r.Settle(ctx, name, rule)
+}
+
+// Keep stores a body that no client is waiting for.
+func (r *Replica) Keep(ctx context.Context, from io.Reader) (*body.Pin, error) {
+	return r.opts.Bodies.Put(ctx, from, nil)
+}
+
+// Hold pins a body, after fetching it from the peer if our copy is damaged or missing.
+func (r *Replica) Hold(ctx context.Context, id mailbox.ContentID) (*body.Pin, error) {
+	pin, ok := r.opts.Bodies.Hold(id)
+	if !ok && r.mend(ctx, id) {
+		pin, ok = r.opts.Bodies.Hold(id)
+	}
+	if !ok {
+		return nil, body.ErrMissing
+	}
+	return pin, nil
+}
