@@ -46,19 +46,20 @@ func (l *lexer) mailbox() Address {
 	var a Address
 	start := *l
 	name, ok := l.phrase()
-	switch {
-	case ok && l.accept('<'):
+	if ok && l.accept('<') {
 		a.Name = unlessEmpty(squeeze(name))
 		if !l.angleAddress(&a) {
 			a.Host = new(syntaxError)
 		}
-	case ok && !l.at('@') && strings.Contains(name, " "):
-		a.Name = new(squeeze(name))
-	default:
+	} else {
+		afterName := *l
 		*l = start
 		l.comment = ""
 		l.addressSpec(&a)
 		a.Name = unlessEmpty(squeeze(l.comment))
+		if ok && a.Host == nil && strings.Contains(name, " ") { // a name alone
+			*l, a = afterName, Address{Name: new(squeeze(name))}
+		}
 	}
 	if a.Mailbox == nil {
 		a.Mailbox = new(missingMailbox)

@@ -103,8 +103,9 @@ func (p *parser) children(parent *Part, depth int, boundary string) {
 			break
 		}
 		p.line(0)
+		cutShort := p.eol == 0
 		p.eol = 0
-		if closing {
+		if closing || cutShort {
 			break
 		}
 		parent.Children = append(parent.Children, p.part(depth+1, parent.is("multipart", "digest"), nil))
