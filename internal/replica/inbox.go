@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -146,18 +147,22 @@ func (l *link) take(a *account, messages []*resync.Message, ids []mailbox.Conten
 func (l *link) fetch(a *account, ids []mailbox.ContentID, urgent bool) ([]*body.Pin, error) {
 	l.fetching.Add(1)
 	defer l.fetching.Add(-1)
+	ctx := l.ctx
 	if !urgent {
-		a.inbox.setHurry(func() {
-			l.workers.Go(func() {
-				pins, _ := l.ferry.Fetch(l.ctx, ids, true) // the slow fetch of the same ids reports any error
-				releaseAll(pins)
-			})
-		})
+		// A hurried fetch starts again as urgent, as it may still be waiting its turn to ask. No body crosses twice.
+		var hurry context.CancelFunc
+		ctx, hurry = context.WithCancel(ctx)
+		defer hurry()
+		a.inbox.setHurry(hurry)
 		defer a.inbox.setHurry(nil)
 	}
 	// On a full disk, other accounts' deletions get a moment to cross and make room.
 	for deadline := time.Now().Add(l.r.opts.Lease / 2); ; {
-		pins, err := l.ferry.Fetch(l.ctx, ids, urgent)
+		pins, err := l.ferry.Fetch(ctx, ids, urgent)
+		if err != nil && !urgent && ctx.Err() != nil {
+			ctx, urgent = l.ctx, true
+			continue
+		}
 		if !errors.Is(err, backend.ErrDiskFull) || time.Now().After(deadline) || !l.r.sleep(l.r.opts.Lease/16) {
 			return pins, err
 		}
