@@ -116,17 +116,30 @@ func (a *Account) retellTree() {
 	}
 }
 
-// Suspect runs on the sound side, with the stale side's report. If that shows one number
-// for another message, a whole machine was rolled back unseen, and nothing from there on is agreed.
+// Suspect runs on the sound side, with the stale side's report. That view is never
+// merged, but clients saw it, and two things in it bear on our numbers.
 func (a *Account) Suspect(report *Views) {
 	for _, v := range report.Folders {
 		f := a.Folder(v.ID)
+		if v.Era != f.Era {
+			continue
+		}
+		// One number for two messages: a whole machine was rolled back unseen.
 		for _, shown := range v.Entries {
-			if e, ok := a.Entry(f, shown.UID); ok && v.Era == f.Era && e.Message != shown.Message {
+			if e, ok := a.Entry(f, shown.UID); ok && e.Message != shown.Message {
 				f.Agreed.Next = min(f.Agreed.Next, v.Agreed.Next)
 				a.Touch(f)
 			}
 		}
+		// A number that vanished never returns, though its message may have been moved back.
+		var gone mailbox.Delta
+		for _, shown := range v.Vanished {
+			if e, ok := a.Entry(f, shown.UID); ok {
+				gone.Vanished = append(gone.Vanished, mailbox.Vanished{UID: e.UID, Why: mailbox.LostDisk})
+				a.log(ledger.Change{Message: e.Message, From: f.ID(), To: f.ID()}, theirs)
+			}
+		}
+		a.withdraw(f, gone, mailbox.LostDisk)
 	}
 }
 
