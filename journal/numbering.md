@@ -52,3 +52,8 @@ UIDVALIDITY the first time that it is renamed.
 **Subscriptions belong to names,** not to folders as first designed, because IMAP lets a client subscribe to a name that doesn't exist.
 
 **Twinbox adds no header to a delivery.** The MTA can add Return-Path, and the stored bytes are then exactly those received.
+
+**A promotion doesn't move the horizon,** though the first design had it do so. Lanes leave every other UID unused, so "every absent UID" is a
+list as long as the folder, about 650 KB for 100,000 messages, for each client after each promotion. The join announces every number that
+vanished on either side anyway, and the simulator's roaming caches stay right without it. For the same reason a folder remembers as many vanished
+UIDs as it has messages, and at least a thousand.

@@ -182,16 +182,17 @@ func (l *Ledger) Clear(f *Folder) []mailbox.ID {
 	return had
 }
 
-// maxVanished bounds the vanished UIDs that a folder remembers. A client that is further
-// behind is told which UIDs are left instead, which is as right and not much slower.
-const maxVanished = 1000
+// A folder remembers about as many vanished UIDs as it has messages, or this many. A client that
+// is further behind is told which UIDs are left instead, which by then costs no more.
+const minVanished = 1000
 
 // PruneVanished moves the horizon up if the folder remembers too much. Its view must be agreed.
 func (l *Ledger) PruneVanished(f *Folder) {
-	keep := maxVanished / 2
+	limit := max(minVanished, f.Messages)
+	keep := int(limit / 2)
 	if f.Name == "" && f.vanished > 0 {
 		keep = 0
-	} else if f.vanished <= maxVanished {
+	} else if f.vanished <= limit {
 		return
 	}
 	all := l.vanishedSince(f, 0)

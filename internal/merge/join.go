@@ -51,9 +51,6 @@ func (a *Account) withdraw(f *ledger.Folder, d mailbox.Delta, why mailbox.Reason
 		v.ModSeq = f.ModSeq
 		a.vanish(f, v)
 	}
-	if why.Promoted() {
-		f.Horizon = f.ModSeq
-	}
 }
 
 // adopt copies d into our view, except for numbers that have vanished here: those never return.
