@@ -21,3 +21,7 @@ A new link counts only from the peer's first grant, which it sends after a synce
 The first version counted a client's wait from when it asked. After `kill -STOP` and `-CONT`, a client that had been waiting through the pause
 ended each new link within a millisecond, the side served alone, and a plain outage renumbered 40 messages. `twinlab chaos --faults pause`
 found it in its first 17 runs. A wait now counts from the end of our own last pause.
+
+The same mistake had a second form, in 5 of the next 16 runs: a client that had waited for a rebuild, which is nobody's fault, ended the link
+2 ms after its account joined, and 181 messages were promoted. The clock for blaming the peer now restarts whenever the wait is for a backlog,
+a rebuild or our own disk. The lesson is that ending the link is the dearest thing that a side can do, since both sides then serve alone.

@@ -27,6 +27,9 @@ type call struct {
 	*account
 	ctx   context.Context
 	began resync.Moment
+	// From when the wait is the peer's fault, and how long that may go on.
+	blame    resync.Moment
+	patience time.Duration
 	// committed says that the call has changed something, so it must not fail if it can help it.
 	committed bool
 	ungated   bool // it is the operator's
@@ -34,7 +37,8 @@ type call struct {
 }
 
 func (a *account) call(ctx context.Context) *call {
-	return &call{account: a, ctx: ctx, began: a.r.now()}
+	now := a.r.now()
+	return &call{account: a, ctx: ctx, began: now, blame: now}
 }
 
 // read runs look on views that may be shown. It may run it more than once.
@@ -123,7 +127,7 @@ func (c *call) admit(seq func() uint64, work func() error, shows func() bool) (t
 			}
 			start := c.r.now()
 			try.result, try.proof = work(), c.Proof()
-			c.began += c.r.now() - start // our own work is not the peer's delay
+			c.blame += c.r.now() - start // our own work is not the peer's delay
 			if holds, _ := c.Holds(try.proof); !holds && shows() {
 				try.proven = c.when(s, func() bool {
 					holds, void := c.Holds(try.proof)
@@ -217,29 +221,32 @@ func (c *call) wait(s *state, w *signal) (fired bool, err error) {
 	c.mu.Lock()
 	trusted, heavy, joined := c.trusted(s), c.Heavy(), c.Joined()
 	c.mu.Unlock()
-	waited, patience := c.r.now()-c.began, c.r.lease.Patience()
+	now, patience := c.r.now(), c.r.lease.Patience()
+	var bound float64
 	switch {
 	case s.closed:
 		return false, store.ErrClosed
 	case !trusted:
-		c.r.lease.forget(c)
-		return false, unavailableIf(waited > c.leases(rebuildBound))
+		bound = rebuildBound
 	case heavy && !joined && s.link != nil:
-		c.r.lease.forget(c)
-		return false, unavailableIf(waited > c.leases(backlogBound) && !c.committed)
+		bound = backlogBound
 	case heavy && joined:
 		patience = c.leases(heavyBound)
 	}
+	// Ending the link would help no client that waits for a backlog, or for our own disk.
+	if bound > 0 || c.r.store.Stalled() > c.r.lease.Interval() || c.patience > patience {
+		c.blame = now
+	}
+	if c.patience = patience; bound > 0 {
+		c.r.lease.forget(c)
+		if now-c.began > c.leases(bound) && !(trusted && c.committed) {
+			return false, backend.ErrUnavailable
+		}
+		return false, nil
+	}
 	// No lease is given beyond our patience, so ending the link then lets us serve at once.
-	if c.r.lease.await(c, c.r.now(), patience) && s.link != nil {
+	if c.r.lease.await(c, now) && s.link != nil {
 		s.link.Close(errSlowPeer)
 	}
 	return false, nil
-}
-
-func unavailableIf(late bool) error {
-	if late {
-		return backend.ErrUnavailable
-	}
-	return nil
 }

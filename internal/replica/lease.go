@@ -61,15 +61,15 @@ func (l *lease) hear(now resync.Moment, h resync.Heartbeat) (resync.Heartbeat, b
 
 // await keeps leases from being given beyond a call's patience, until
 // the call is forgotten. It reports whether that patience has run out.
-func (l *lease) await(c *call, now resync.Moment, patience time.Duration) bool {
+func (l *lease) await(c *call, now resync.Moment) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.waits == nil {
 		l.waits = map[*call]wait{}
 	}
-	l.waits[c], c.awaited = wait{c.began, patience}, true
+	l.waits[c], c.awaited = wait{c.blame, c.patience}, true
 	l.Wake(now)
-	return now >= l.Blame(c.began)+patience
+	return now >= l.Blame(c.blame)+c.patience
 }
 
 func (l *lease) forget(c *call) {

@@ -36,13 +36,14 @@ type Lease struct {
 	working  Moment // until when the peer's disk counts as working
 	given    Moment // until when we won't serve alone
 	awake    Moment // when we last looked at the clock
-	woke     Moment // when the last pause ended
+	woke     Moment // when we were last back from a start or a pause
+	away     bool   // there has been no link since then
 }
 
 // NewLease is for a server that has just started. It may have given a lease before,
 // and its peer is probably there, so it doesn't serve alone for one lease time.
 func NewLease(length time.Duration, now Moment) Lease {
-	return Lease{length: length, given: now + length, awake: now}
+	return Lease{length: length, given: now + length, awake: now, woke: now, away: true}
 }
 
 // Interval is how often to ask, and the least often to call Wake.
@@ -57,17 +58,22 @@ func (l *Lease) slack() time.Duration { return l.length / 4 }
 // peer's, and one stray reader served alone would renumber a folder.
 func (l *Lease) Wake(now Moment) {
 	if now-l.awake > l.length/2 {
-		l.given, l.woke = max(l.given, now+l.length), now
+		l.given, l.woke, l.away = max(l.given, now+l.length), now, true
 	}
 	l.awake = max(l.awake, now)
 }
 
-// Blame returns from when the peer is to blame for a wait that began then: not for our own pause.
+// Blame returns from when the peer is to blame for a wait that began then: not for our own
+// pause, nor for the time that it then took to link.
 func (l *Lease) Blame(began Moment) Moment { return max(began, l.woke) }
 
 // Link starts on a new link, with no lease.
 func (l *Lease) Link(now Moment) {
 	l.held, l.expected, l.working = 0, now+l.length, now+l.length
+	if l.away && now < l.woke+l.length {
+		l.woke = now
+	}
+	l.away = false
 }
 
 // Hear takes a heartbeat, and returns the answer if it needs one. No lease is given
