@@ -41,5 +41,5 @@ The idlers' figure comes from `go test -v -run Idlers ./test/clients`.
 
 ## What is still wrong
 A client whose modseq is older than the folder's horizon must be told of every absent UID. The lanes leave every other number unused,
-so that list is as long as the folder, where a server without gaps would send a few ranges. A promotion moves the horizon, so each
-QRESYNC client pays this once after one. The cure is for the store to say below which UID its list of vanished numbers is still complete.
+so that list is as long as the folder, where a server without gaps would send a few ranges. A promotion used to move the horizon,
+so that each QRESYNC client paid this once after one; [numbering.md](numbering.md) says why it no longer does. A lost disk still moves it.
