@@ -58,6 +58,9 @@ func (k *checker) all(c *Config) {
 		"peer.lease", "must be between 100ms and 1m")
 
 	k.address("admin.listen", c.Admin.Listen)
+	if c.Admin.Peer != "" {
+		k.address("admin.peer", c.Admin.Peer)
+	}
 
 	if c.TLS != (TLS{}) {
 		k.required("tls.cert_file", c.TLS.CertFile)

@@ -31,11 +31,11 @@ type Config struct {
 	LogLevel       slog.Level `toml:"log_level"`
 	LogFormat      string     `toml:"log_format"`
 
-	IMAP  IMAP     `toml:"imap"`
-	LMTP  LMTP     `toml:"lmtp"`
-	Peer  Peer     `toml:"peer"`
-	Admin Listener `toml:"admin"`
-	TLS   TLS      `toml:"tls"`
+	IMAP  IMAP  `toml:"imap"`
+	LMTP  LMTP  `toml:"lmtp"`
+	Peer  Peer  `toml:"peer"`
+	Admin Admin `toml:"admin"`
+	TLS   TLS   `toml:"tls"`
 
 	Directory Directory `toml:"directory"`
 }
@@ -112,7 +112,7 @@ func Load(path string) (*Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, p := range []*string{&c.Data, &c.Witness, &c.Accounts, &c.Peer.KeyFile, &c.TLS.CertFile, &c.TLS.KeyFile,
+	for _, p := range []*string{&c.Data, &c.Witness, &c.Accounts, &c.Peer.KeyFile, &c.Admin.TokenFile, &c.TLS.CertFile, &c.TLS.KeyFile,
 		&c.Directory.CAFile, &c.Directory.CertFile, &c.Directory.KeyFile} {
 		if *p != "" && !filepath.IsAbs(*p) {
 			*p = filepath.Join(dir, *p)

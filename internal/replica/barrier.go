@@ -114,7 +114,7 @@ func (c *call) admit(seq func() uint64, work func() error, shows func() bool) (t
 		var admitted *signal
 		var barred bool
 		try.ticket, err = c.step(func(s *state) {
-			if barred = !c.committed && !c.ungated && c.barred(); barred {
+			if barred = !c.committed && !c.ungated && !c.r.Owns(c.name); barred {
 				return
 			}
 			try.state = s

@@ -41,7 +41,7 @@ func (r *Replica) Deliver(ctx context.Context, d backend.Delivery) error {
 	var refusal error
 	var stored *signal
 	ticket, err := a.step(func(s *state) {
-		if a.barred() {
+		if !r.Owns(a.name) {
 			refusal = backend.ErrMoved
 			return
 		}

@@ -25,7 +25,8 @@ type Gate interface {
 	Await(ctx context.Context, account string) error
 }
 
-func (a *account) barred() bool { return a.r.opts.Gate != nil && !a.r.opts.Gate.Open(a.name) }
+// Owns reports whether the gate is open for an account.
+func (r *Replica) Owns(account string) bool { return r.opts.Gate == nil || r.opts.Gate.Open(account) }
 
 func (c *call) awaitGate() error {
 	c.r.lease.forget(c)

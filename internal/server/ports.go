@@ -38,7 +38,7 @@ func (s *Server) listen() (*ports, error) {
 		p.imap = append(p.imap, tls.NewListener(open("imap.listen_tls", rules), s.tls))
 	}
 	p.lmtp = open("lmtp.listen", c.LMTP.Listener)
-	p.admin = open("admin.listen", c.Admin)
+	p.admin = open("admin.listen", c.Admin.Listener)
 	// The key guards this port, wherever the peer or a forwarder connects from.
 	p.peer = open("peer.listen", config.Listener{Listen: c.Peer.Listen, Allow: config.Everyone()})
 	return p, errors.Join(problems...)

@@ -14,7 +14,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"twinbox.dev/twinbox/internal/admin"
 	"twinbox.dev/twinbox/internal/auth"
 	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/directory"
@@ -36,6 +35,7 @@ type Server struct {
 	log      *slog.Logger
 	version  string
 	key      []byte
+	token    string // for the admin port
 	accounts *auth.Accounts
 	tls      *tls.Config // nil without a certificate
 
@@ -53,7 +53,9 @@ func New(c *config.Config, version string, log *slog.Logger) (*Server, error) {
 		return nil, err
 	}
 	s.key, s.accounts, s.tls = key, auth.New(source), secure
-	return s, nil
+	var err error
+	s.token, err = c.AdminToken()
+	return s, err
 }
 
 // Run serves until ctx ends, and then stops in good order. After an error the process must exit.
@@ -79,7 +81,7 @@ func (s *Server) Run(ctx context.Context) error {
 	defer leaveFleet()
 
 	imapServer, lmtpServer := s.imapServer(n), s.lmtpServer(n)
-	adminServer := &http.Server{Handler: s.needShare(admin.Handler(n)), ReadHeaderTimeout: adminTimeout, IdleTimeout: time.Minute}
+	adminServer := &http.Server{Handler: s.adminHandler(n), ReadHeaderTimeout: adminTimeout, IdleTimeout: time.Minute}
 	ended := make(chan error, len(ports.imap)+2)
 	for _, l := range ports.imap {
 		go func() { ended <- imapServer.Serve(l) }()
