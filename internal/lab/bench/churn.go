@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -90,6 +91,12 @@ func (c *churn) run(ctx context.Context, r *rig) error {
 		if err := load.Sleep(ctx, dayLength-time.Since(dawn)); err != nil {
 			return err
 		}
+		if day == keptDays-1 { // a restart puts what was only in the log into tables
+			r.sender.HangUp()
+			if err := errors.Join(r.pair.A.Stop(), r.start(ctx)); err != nil {
+				return err
+			}
+		}
 		use, err := measureDisk(r.pair.A.Data)
 		if err != nil {
 			return err
@@ -140,8 +147,8 @@ func (r *rig) deleteUpTo(side wire.Side, account int, last mail.Token) error {
 	})
 }
 
-// addChurn reports on the disk use at the end of each day. Tables show only what
-// has left the server's memory, so the figures per message need a full month.
+// addChurn reports on the disk use at the end of each day. Tables also hold
+// what awaits compaction, so the figure per tombstone is an upper bound.
 func (f *figures) addChurn(used []diskUse, daily int, windowDays float64, dailyBytes int64) {
 	mean := func(days []diskUse) (total, metadata float64) {
 		for _, use := range days {
@@ -163,6 +170,9 @@ func (f *figures) addChurn(used []diskUse, daily int, windowDays float64, dailyB
 
 	// Until the first deletions, all metadata is for live messages.
 	live := float64(used[keptDays-1].metadata)
+	if live <= 0 {
+		return // not Pebble
+	}
 	f.add("metadata_per_live_message_bytes", live/float64(keptDays*daily))
 	if windowDays > keptDays {
 		f.add("metadata_per_tombstone_bytes", (lateMetadata-live)/((windowDays-keptDays)*float64(daily)))

@@ -81,7 +81,7 @@ func (r *rig) fallsSilent(ctx context.Context, l *live) (lastUsed time.Time, ok 
 				l.held.Store(false)
 				l.heldFor += time.Since(began)
 				// Leave the load on for most of the time, however often this fails.
-				time.Sleep(min(3*time.Since(began), 250*time.Millisecond))
+				time.Sleep(min(4*time.Since(began), 250*time.Millisecond+8*r.RoundTrip))
 			}
 		}()
 		for l.underWay.Load() > 0 {

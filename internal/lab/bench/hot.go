@@ -140,10 +140,10 @@ func (c *hotCase) deliver(ctx context.Context) error {
 // flap breaks the link, by reset and by silence in turn, for less than a lease
 // or for more, and often again while the sides are still joining.
 func (c *hotCase) flap(ctx, trouble context.Context) error {
-	upTo := func(ms int) time.Duration { return time.Duration(100+c.rig.intN(ms)) * time.Millisecond }
-	for n := 0; load.Sleep(trouble, upTo(1200)) == nil; n++ {
+	const long, short = 2600 * time.Millisecond, 400 * time.Millisecond
+	for n := 0; load.Sleep(trouble, time.Duration(20+c.rig.intN(1000))*time.Millisecond) == nil; n++ {
 		how := []func(){c.rig.wire.Cut, c.rig.wire.Silence}[n%2]
-		if err := c.breakLink(ctx, trouble, how, upTo(3500)); err != nil {
+		if err := c.breakLink(ctx, trouble, how, []time.Duration{long, short, short, long}[n%4]); err != nil {
 			return err
 		}
 	}

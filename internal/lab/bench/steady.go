@@ -124,12 +124,12 @@ func (s *steady) failOver(ctx context.Context, r *rig) error {
 	return r.note(r.checkAll(ctx, r.Patience))
 }
 
-// recovery returns how long after a kill the first second began whose p99 was
-// normal again, give or take a half.
+// recovery returns how long after a kill the p99 was normal again, give or take
+// a half: both for the next second, and for all the rest of the run.
 func recovery(acks *load.Latencies, normal time.Duration, killed, until time.Time) (time.Duration, bool) {
 	const window, step = time.Second, 100 * time.Millisecond
 	for from := killed; from.Add(window).Before(until); from = from.Add(step) {
-		if acks.Between(from, from.Add(window)).Quantile(0.99) <= normal*3/2 {
+		if max(acks.Between(from, from.Add(window)).Quantile(0.99), acks.Between(from, until).Quantile(0.99)) <= normal*3/2 {
 			return from.Sub(killed), true
 		}
 	}

@@ -1,0 +1,169 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/alecthomas/kong"
+
+	"twinbox.dev/twinbox/internal/lab/mail"
+	"twinbox.dev/twinbox/internal/lab/pair"
+	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
+	"twinbox.dev/twinbox/internal/lab/tally"
+	"twinbox.dev/twinbox/internal/lab/wire"
+)
+
+// A test machine may stall for far longer than one that is fit for benchmarks.
+const smallRun = "--connections 8 --rival-connections 8 --quiet 1s "
+
+// twinlab runs a command line, and returns the figures of its last line.
+func twinlab(t *testing.T, line string) (map[string]string, error) {
+	t.Helper()
+	var out strings.Builder
+	cli, err := kong.Must(new(Command), kong.Writers(&out, t.Output()), kong.BindTo(t.Context(), (*context.Context)(nil))).
+		Parse(strings.Fields(smallRun + line))
+	if err != nil {
+		t.Fatal(err)
+	}
+	err = cli.Run()
+	t.Log(out.String())
+	figures := map[string]string{}
+	for _, word := range strings.Fields(out.String()) {
+		key, value, _ := strings.Cut(word, "=")
+		figures[key] = value
+	}
+	return figures, err
+}
+
+// together runs subtests at once. They mostly wait, so they needn't queue for a core as t.Parallel would have them.
+func together(t *testing.T, tests map[string]func(*testing.T)) {
+	done := make(chan bool)
+	for name, test := range tests {
+		go func() { done <- t.Run(name, test) }()
+	}
+	for range tests {
+		<-done
+	}
+}
+
+// passes runs a benchmark on Twinbox, and wants no wrong answer and these figures to be other than zero.
+func passes(line string, nonZero ...string) func(*testing.T) {
+	return func(t *testing.T) {
+		figures, err := twinlab(t, line+" --server "+pairtest.Program(t))
+		if err != nil || figures["result"] != "ok" {
+			t.Fatal(err)
+		}
+		for _, key := range nonZero {
+			if figures[key] == "" || figures[key] == "0" {
+				t.Errorf("%s=%s", key, figures[key])
+			}
+		}
+	}
+}
+
+// The rules for renumbering, at the customer's rate of 50 a second on each side.
+func TestBusyFolder(t *testing.T) {
+	t.Parallel()
+	const hot = "hot --mean 2000 --duration 7s --cases "
+	together(t, map[string]func(*testing.T){
+		"linked":             passes("hot --mean 2000 --duration 3s --cases linked", "linked.messages"),
+		"cut":                passes(hot+"cut", "cut.invalidated_uids"),
+		"cut, one read":      passes(hot+"cut-one", "cut-one.breaks"),
+		"flapping":           passes(hot+"flap", "flap.invalidated_uids"),
+		"flapping, one read": passes(hot+"flap-one", "flap-one.breaks"),
+	})
+}
+
+func TestEachBenchmarkRuns(t *testing.T) {
+	t.Parallel()
+	const catchup = "catchup --mailboxes 24 --live 20 --opens 10 --shape "
+	together(t, map[string]func(*testing.T){
+		"steady":   passes("steady --mailboxes 10 --rate 50 --duration 1s", "replicated_per_s", "lag_samples", "disk_mib_s"),
+		"kill":     passes("steady --mailboxes 10 --rate 20 --duration 2s --kill", "after_samples"),
+		"wide":     passes(catchup+"wide --unchanged 5 --depth 2", "catchup_s", "peak_rss_mib"),
+		"split":    passes(catchup+"split --round-trip 10ms --link-mbit 100", "catchup_s", "link_full_percent"),
+		"two":      passes("catchup --shape two --depth 50", "link_bytes"),
+		"churn":    passes("churn --messages 150 --mailboxes 2 --rate 50", "messages"),
+		"sessions": passes("sessions --count 10 --rest 0s", "rss_after_mib"),
+		"running":  runningServers,
+	})
+}
+
+func runningServers(t *testing.T) {
+	p := pairtest.New(t, pair.Options{Users: 40})
+	var dialled [2]string
+	for side, s := range p.Servers() {
+		dialled[side] = strings.Replace(s.Peer, "127.0.0.1", "127.0.0.2", 1) // as free as its twin
+		if err := s.Configure(fmt.Sprintf("peer.address = %q", dialled[side])); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := p.Start(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	passes(fmt.Sprintf("catchup --mailboxes 12 --live 20 --first-account 10 --imap %s,%s --lmtp %s,%s --peer %s,%s --wire %s,%s",
+		p.A.IMAP, p.B.IMAP, p.A.LMTP, p.B.LMTP, p.A.Peer, p.B.Peer, dialled[0], dialled[1]), "catchup_s")(t)
+}
+
+func TestChecksCanFail(t *testing.T) {
+	t.Parallel()
+	together(t, map[string]func(*testing.T){
+		"Dovecot breaks the rules for a busy folder": func(t *testing.T) {
+			pairtest.New(t, pair.Options{Dovecot: true}) // skips if there is none
+			figures, err := twinlab(t, "hot --rival-only --cases cut --mean 2000 --rate 20 --duration 2s")
+			if !errors.Is(err, errWrong) || figures["result"] != "wrong" || figures["cut.ambiguous_uids"] == "0" {
+				t.Errorf("error %v", err)
+			}
+		},
+		"a clock that stops too early": stopsTooEarly,
+	})
+}
+
+func stopsTooEarly(t *testing.T) {
+	o := Options{Server: pairtest.Program(t), Dir: t.TempDir(), Mean: mail.MeanSize, Connections: 2, Patience: time.Minute}
+	r, err := newRig(o, 2, t.Output())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer r.close()
+	if err := r.furnish(t.Context(), func(int) int { return 1 }); err != nil {
+		t.Fatal(err)
+	}
+	r.wire.Cut()
+	if _, _, err := r.deliver(t.Context(), wire.A, 1, tally.Normal); err != nil {
+		t.Fatal(err)
+	}
+	r.stopClock()
+	if err := r.prove(t.Context()); err != nil || !errors.Is(r.wrong, tally.ErrBehind) || !strings.Contains(r.figures.String(), "wrong_mailboxes=1") {
+		t.Errorf("error %v, wrong answer %v, figures %v", err, r.wrong, r.figures)
+	}
+}
+
+func TestJudgeNumbers(t *testing.T) {
+	type seen = map[uint32]mail.Token
+	final := []tally.Entry{{Token: 10, UID: 21}}
+	for name, c := range map[string]struct {
+		shown []seen
+		cuts  []mail.Token
+		ok    bool
+	}{
+		"never renumbered":           {[]seen{{21: 10}, {21: 10}}, nil, true},
+		"renumbered while linked":    {[]seen{{1: 10, 21: 10}, {21: 10}}, nil, false},
+		"once for one break":         {[]seen{{1: 10, 21: 10}, {21: 10}}, []mail.Token{5}, true},
+		"once, from each lane":       {[]seen{{1: 10, 21: 10}, {2: 10, 21: 10}}, []mail.Token{15}, true},
+		"twice for one break":        {[]seen{{1: 10, 3: 10}, {21: 10}}, []mail.Token{5}, false},
+		"twice for two breaks":       {[]seen{{1: 10, 3: 10}, {21: 10}}, []mail.Token{5, 15}, true},
+		"for a break that was over":  {[]seen{{1: 10, 3: 10}, {21: 10}}, []mail.Token{3, 5}, false},
+		"though one side was read":   {[]seen{{1: 10, 21: 10}}, []mail.Token{5}, false},
+		"though both had the number": {[]seen{{1: 10}, {1: 10}}, []mail.Token{15}, false},
+		"one UID for two messages":   {[]seen{{21: 10}, {21: 12}}, []mail.Token{5}, false},
+	} {
+		if _, err := judgeNumbers(final, c.shown, c.cuts); (err == nil) != c.ok {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
