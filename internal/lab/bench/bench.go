@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"time"
 
 	"github.com/alecthomas/kong"
@@ -81,6 +82,9 @@ type benchmark interface {
 // figures to stdout, even if an answer was wrong.
 func (c *Command) Run(ctx context.Context, cli *kong.Context) error {
 	b := cli.Selected().Target.Addr().Interface().(benchmark)
+	// The lab's heap is small and its garbage is mail, so by default it would
+	// collect all the time, on the servers' cores.
+	debug.SetGCPercent(800)
 	o := c.Options
 	if o.Seed == 0 {
 		o.Seed = rand.Uint64N(1 << 48)

@@ -80,8 +80,9 @@ func (r *rig) fallsSilent(ctx context.Context, l *live) (lastUsed time.Time, ok 
 			if !ok {
 				l.held.Store(false)
 				l.heldFor += time.Since(began)
-				// Leave the load on for most of the time, however often this fails.
-				time.Sleep(min(4*time.Since(began), 250*time.Millisecond+8*r.RoundTrip))
+				// Leave the load on for most of the time, however often this fails,
+				// but without stopping the clock much too late.
+				time.Sleep(min(9*time.Since(began), 250*time.Millisecond+8*r.RoundTrip+time.Since(l.began)/50))
 			}
 		}()
 		for l.underWay.Load() > 0 {

@@ -30,13 +30,14 @@ type live struct {
 	probes     [probeAccounts]probe
 	ack, lag   load.Latencies
 
+	began    time.Time
 	held     atomic.Bool // skip whatever falls due
 	heldFor  time.Duration
 	underWay atomic.Int64
 }
 
 func newLive(r *rig, recipients int) *live {
-	l := &live{rig: r, recipients: mail.NewZipf(recipients)}
+	l := &live{rig: r, began: time.Now(), recipients: mail.NewZipf(recipients)}
 	for i := range l.probes {
 		l.probes[i] = probe{rig: r, account: r.tally.Accounts() - 1 - i, seen: map[mail.Token]time.Time{}}
 	}
