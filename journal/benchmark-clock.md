@@ -23,7 +23,7 @@ A late guess costs the server time and an early one fails the run, so no guess c
 ## What it costs, and what it doesn't show
 - `catchup_s` includes the 200 ms of silence. `last_byte_s` leaves that out, but is not proved.
 - A false alarm in step 2 takes live load off the server. `live_held_s` says for how long. It was 0 where the backlog crossed
-  at hundreds of MB/s, and 9 s of 125 s for 400,000 mailboxes of 1.5 KB mail, which crossed more slowly than real live mail would.
+  at hundreds of MB/s, and 9 s of 125 s for 400,000 mailboxes of 1.5 KB mail, which crossed at 10 MB/s.
   The pause between tries has since been made longer.
 - A server that stalls silently for over 200 ms, with no live mail waiting, fails although it would have finished. `--quiet` allows more.
 - SIGKILL leaves the page cache, so this doesn't show that the receiver had synced. That is for the power-loss tests.

@@ -51,6 +51,7 @@ type Options struct {
 // Running names a pair that someone else has started, perhaps on other machines.
 type Running struct {
 	IMAP         []string `name:"imap" placeholder:"ADDR" help:"Their IMAP addresses."`
+	TLS          bool     `name:"tls" help:"Those are implicit TLS ports. The certificate is not checked: the accounts are the lab's own."`
 	LMTP         []string `name:"lmtp" placeholder:"ADDR" help:"Their LMTP addresses."`
 	Peer         []string `placeholder:"ADDR" help:"Where each listens for its peer."`
 	Wire         []string `placeholder:"ADDR" help:"Where twinlab listens, to carry the link: each side's peer.address."`

@@ -95,18 +95,19 @@ func TestEachBenchmarkRuns(t *testing.T) {
 
 func runningServers(t *testing.T) {
 	p := pairtest.New(t, pair.Options{Users: 40})
-	var dialled [2]string
+	var dialled, imaps [2]string
 	for side, s := range p.Servers() {
 		dialled[side] = strings.Replace(s.Peer, "127.0.0.1", "127.0.0.2", 1) // as free as its twin
-		if err := s.Configure(fmt.Sprintf("peer.address = %q", dialled[side])); err != nil {
+		var err error
+		if imaps[side], _, err = offerTLS(s, fmt.Sprintf("peer.address = %q", dialled[side])); err != nil {
 			t.Fatal(err)
 		}
 	}
 	if err := p.Start(t.Context()); err != nil {
 		t.Fatal(err)
 	}
-	passes(fmt.Sprintf("catchup --mailboxes 12 --live 20 --first-account 10 --imap %s,%s --lmtp %s,%s --peer %s,%s --wire %s,%s",
-		p.A.IMAP, p.B.IMAP, p.A.LMTP, p.B.LMTP, p.A.Peer, p.B.Peer, dialled[0], dialled[1]), "catchup_s")(t)
+	passes(fmt.Sprintf("catchup --mailboxes 12 --live 20 --first-account 10 --tls --imap %s,%s --lmtp %s,%s --peer %s,%s --wire %s,%s",
+		imaps[0], imaps[1], p.A.LMTP, p.B.LMTP, p.A.Peer, p.B.Peer, dialled[0], dialled[1]), "catchup_s")(t)
 }
 
 func TestChecksCanFail(t *testing.T) {

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"time"
@@ -79,7 +80,11 @@ func (r *rig) shuffle(accounts []int) {
 
 // login opens a session, which the caller closes.
 func (r *rig) login(side wire.Side, account int) (*client.IMAP, error) {
-	c, err := client.DialIMAP(r.imap[side], r.Patience)
+	var secure *tls.Config
+	if r.Running.TLS {
+		secure = &tls.Config{InsecureSkipVerify: true}
+	}
+	c, err := client.DialIMAPS(r.imap[side], r.Patience, secure)
 	if err != nil {
 		return nil, err
 	}
