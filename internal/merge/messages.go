@@ -36,14 +36,25 @@ func (a *Account) Deliver(id mailbox.ID, mail Mail, folder string, quota int64) 
 	if err := a.checkQuota(mail.Size, quota); err != nil {
 		return err
 	}
-	to := mailbox.InboxID
-	if folder != "" {
-		if f := a.Lookup(folder); f != nil && f.Fact.Exists {
-			to = f.ID()
+	a.create(mailbox.Message{ID: id, Delivered: true, Folder: a.destination(folder)}, mail)
+	return nil
+}
+
+// destination goes by the facts, as the views may not have caught up with a CREATE or a RENAME.
+func (a *Account) destination(name string) mailbox.FolderID {
+	if name == "" {
+		return mailbox.InboxID
+	}
+	candidates := []*ledger.Folder{a.Lookup(name)}
+	if a.TreeStale {
+		candidates = append(candidates, a.Folders()...)
+	}
+	for _, f := range candidates {
+		if f != nil && f.Fact.Exists && f.Fact.Name == name {
+			return f.ID()
 		}
 	}
-	a.create(mailbox.Message{ID: id, Delivered: true, Folder: to}, mail)
-	return nil
+	return mailbox.InboxID
 }
 
 // Add is APPEND.
