@@ -2,6 +2,7 @@ package sim
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -30,7 +31,7 @@ func (w *world) newLetter(acc *account, size int64, folder string) letter {
 // deliver makes one attempt.
 func (t *task) deliver(s *server, acc *account, l letter) error {
 	return t.serve(s, acc, func(r *request) (err error) {
-		if s.w.now > l.sent+retryWindow-2*time.Second {
+		if s.w.now > l.sent+s.w.retryWindow-2*time.Second {
 			return errUnavailable // the MTA has given up
 		}
 		var own uint64
@@ -63,6 +64,7 @@ type session struct {
 	*judge.View
 	server *server
 	of     *process
+	age    ledger.Age // the server's, when it was asked
 }
 
 // look reads a folder. If the client has a cache, that is brought up to date.
@@ -101,8 +103,8 @@ func (r *request) look(name string, cache *judge.Cache) (view *judge.View, err e
 // selectFolder opens a session.
 func (t *task) selectFolder(s *server, acc *account, name string, cache *judge.Cache) (se *session, err error) {
 	err = t.serve(s, acc, func(r *request) error {
-		view, err := r.look(name, cache)
-		se = &session{view, s, s.process}
+		se = &session{server: s, of: r.of, age: s.disk.Age}
+		se.View, err = r.look(name, cache)
 		return err
 	})
 	return se, err
@@ -185,7 +187,7 @@ func (t *task) change(s *server, acc *account, c command) error {
 	})
 }
 
-var errModified = fmt.Errorf("modified")
+var errModified = errors.New("modified")
 
 func (r *request) awaitHome(asked uint64) error {
 	a := r.open[r.acc.index]
@@ -268,8 +270,10 @@ func (r *request) record(a *resync.Account, c command, change *judge.Change) err
 		return true
 	})
 	for _, id := range c.named() {
+		// A withdrawn number works for as long as the retry window.
+		inTime := r.disk.Age < c.session.age+r.w.window()
 		if m, ok := before[id]; ok && err == nil && c.hits != nil && m.In(c.session.Folder) && c.hits(m) && !hit[id] &&
-			j.Stayed(id) && !j.Waived(judge.Numbers|judge.Changes) && r.disk.Age < ledger.Age(retryWindow/time.Second)+c.session.of.ageWas {
+			inTime && j.Stayed(id) && !j.Waived(judge.Numbers|judge.Changes) {
 			r.w.fail(Misapplied, "%s missed %s", c.text, judge.Short(id))
 		}
 	}

@@ -62,7 +62,7 @@ func (w *world) converge() {
 	w.settle()
 	for _, s := range w.servers {
 		if w.failure == nil {
-			s.disk.Age += 100 * ledger.Age(retryWindow/time.Second)
+			s.disk.Age += 100 * w.window()
 			s.expire()
 			for _, acc := range w.accounts {
 				s.step(acc, func(a *resync.Account) { s.inspect(acc, a) })

@@ -312,12 +312,7 @@ func (st *storm) loseDisk() {
 func (st *storm) resume() {
 	st.onRunning(func(s *server) {
 		if s.lost && !s.blind && !s.linked() && (!s.disk.MayServe() || !s.disk.Rebuilt) {
-			st.stats["overrides"]++
 			st.resumed = true
-			st.waive(judge.Validities | judge.Changes)
-			if st.stats["lost_disks"] > 1 {
-				st.waive(judge.Numbers) // it can't know how far an earlier loss made the numbers jump
-			}
 			s.resume()
 		}
 	})

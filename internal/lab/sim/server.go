@@ -121,7 +121,10 @@ func (s *server) moment() resync.Moment {
 	return time.Millisecond + time.Duration(float64(s.w.now-s.started)*s.rate)
 }
 
-func (s *server) timeOfDay() time.Time { return time.Unix(1_800_000_000, 0).Add(s.w.now + s.skew) }
+// dayOne is when every run starts, in Unix seconds.
+const dayOne = 1_800_000_000
+
+func (s *server) timeOfDay() time.Time { return time.Unix(dayOne, 0).Add(s.w.now + s.skew) }
 
 func (s *server) self() merge.Self {
 	return merge.Self{Side: s.side, Epoch: s.disk.Position().Epoch, Base: s.disk.Base, Now: s.timeOfDay(), Age: s.disk.Age, Births: s.disk.Births}
@@ -219,9 +222,11 @@ func (s *server) evict(acc *account) {
 	}
 }
 
+func (w *world) window() ledger.Age { return ledger.Age(w.retryWindow / time.Second) }
+
 // expire ends the retry window of what is old enough.
 func (s *server) expire() {
-	window := ledger.Age(retryWindow / time.Second)
+	window := s.w.window()
 	if s.disk.Age <= window {
 		return
 	}
@@ -250,6 +255,11 @@ func (s *server) mayServeAlone(a *resync.Account) bool {
 
 // resume is the operator's override.
 func (s *server) resume() {
+	s.w.stats["overrides"]++
+	s.w.waive(judge.Validities | judge.Changes)
+	if s.w.stats["lost_disks"] > 1 {
+		s.w.waive(judge.Numbers) // it can't know how far an earlier loss made the numbers jump
+	}
 	s.unlink("resuming")
 	s.disk.Resume(s.witness, uint32(s.timeOfDay().Unix()))
 	s.log("is resumed, %+v", s.disk.Births)

@@ -16,10 +16,7 @@ import (
 	"twinbox.dev/twinbox/internal/mailbox"
 )
 
-const (
-	leaseLength = time.Second
-	retryWindow = 8 * time.Second
-)
+const leaseLength = time.Second
 
 // The checks that look inside the servers. Package judge has the rest.
 const (
@@ -52,6 +49,7 @@ type world struct {
 	now   time.Duration
 	clock judge.Clock
 	pace
+	retryWindow time.Duration
 
 	servers  [2]*server
 	blocked  [2]bool // what that side sends doesn't arrive
@@ -75,7 +73,8 @@ type account struct {
 }
 
 func newWorld(seed uint64, trace io.Writer, homes ...mailbox.Side) *world {
-	w := &world{seed: seed, rand: rand.New(rand.NewPCG(seed, 0)), trace: trace, stats: Stats{}, pace: pace{tick: 10 * time.Millisecond}}
+	w := &world{seed: seed, rand: rand.New(rand.NewPCG(seed, 0)), trace: trace, stats: Stats{}}
+	w.pace, w.retryWindow = pace{tick: 10 * time.Millisecond}, 8*time.Second
 	for n := 0; len(w.accounts) < len(homes); n++ {
 		if name := fmt.Sprint("u", n); mailbox.Home(name) == homes[len(w.accounts)] {
 			report := func(p judge.Promise, detail string) { w.fail(p, "%s: %s", name, detail) }
