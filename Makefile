@@ -1,6 +1,6 @@
 GO ?= go
 
-.PHONY: build static test lint clean
+.PHONY: mutations build static test lint clean
 
 # Both programs, into bin/.
 build:
@@ -12,6 +12,11 @@ static:
 
 test: lint
 	$(GO) test -race ./...
+	$(GO) test ./internal/lab/sim -run Seeds -seeds 3000
+
+# Takes out each safety rule in turn, and shows which of the simulator's checks notices.
+mutations:
+	$(GO) test ./internal/lab/sim -v -run 'Mutations|OtherRules|BusyFigures' -mutate
 
 lint:
 	@unformatted=$$("$$($(GO) env GOROOT)/bin/gofmt" -l .) || exit 1; \

@@ -1,0 +1,126 @@
+package sim
+
+import (
+	"encoding/json"
+	"flag"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"twinbox.dev/twinbox/internal/lab/sim/judge"
+)
+
+var mutate = flag.Bool("mutate", false, "build the rules with each safety rule taken out; see `make mutations`")
+
+// edit replaces one piece of a source file, for one build. The server has no switches for this.
+type edit struct{ file, old, new string }
+
+// promoteLow is dsync's rule on our lanes: promote only what lies below the other side's UIDNEXT.
+var promoteLow = []edit{
+	{"merge/join.go", "f.Mark = f.Mark.Max(peer.Mark)", "lowest := min(f.Next, peer.Next); f.Mark = f.Mark.Max(peer.Mark)"},
+	{"merge/join.go", "a.withdraw(f, a.Since(f, f.Agreed.ModSeq), mailbox.BothAlone)", `all := a.Since(f, f.Agreed.ModSeq)
+		all.Entries = slices.DeleteFunc(all.Entries, func(e mailbox.Entry) bool { return e.UID >= lowest })
+		a.withdraw(f, all, mailbox.BothAlone)`},
+}
+
+// drift starts numbers that are issued alone 16 higher for each second since busy_test.go's cut.
+var drift = []edit{{"merge/publish.go", "uid := f.Next\n", `uid := f.Next
+	if a.Alone {
+		uid = max(uid, f.Agreed.Next+mailbox.UID(16*max(0, a.Self.Now.UnixMilli()-1_800_000_003_000)/1000))
+	}
+`}}
+
+var mutations = []struct {
+	rule     string
+	caughtBy judge.Promise
+	edits    []edit
+}{
+	{"lanes", judge.WrongMessage, []edit{{"merge/publish.go", "if uid%2 == mailbox.UID(a.Self.Side) {", "if false {"}}},
+	{"read barrier", judge.Backwards, []edit{{"resync/client.go", "return p.verdict == 0 || p.verdict != a.inFlight, false", "return true, false"}}},
+	{"waiting for held facts", judge.Lost, []edit{{"resync/client.go", "a.joined && (seq <= a.Covered ||", "a.joined && (true ||"}}},
+	{"lease held", judge.Backwards, []edit{{"resync/lease.go", "{ return now < l.held }", "{ return true }"}}},
+	{"lease given", judge.Backwards, []edit{{"resync/lease.go", "{ return l.given }", "{ return 0 }"}}},
+	{"promoting both sides", judge.WrongCache, promoteLow},
+	{"restamping", judge.WrongCache, []edit{{"merge/join.go", "if e.ModSeq = f.ModSeq; e.UID", "if e.UID"}}},
+	{"the jump", judge.WrongMessage, []edit{
+		{"merge/rebuild.go", "uint64(f.Next)+n*jump", "uint64(f.Next)"},
+		{"merge/rebuild.go", "mailbox.ModSeq(n * jump)", "0"},
+	}},
+	{"waiting for the peer before pruning", judge.Undeleted, []edit{{"ledger/log.go", "m.buried = l.Seq", "l.kv.Remind(m.Seen, l.messageKey(m.ID))"}}},
+	{"the witness", judge.Backwards, []edit{{"resync/disk.go", "case !d.has(w.Position):", "case false:"}}},
+	{"the peer's memory of a disk", Unnoticed, []edit{{"resync/disk.go", "n > 0 && !d.has(", "false && !d.has("}}},
+	// This rule is the driver's, so here it is the simulator's own driver that is changed.
+	{"fsync before the ack", judge.Lost, []edit{{"lab/sim/request.go", "ok = r.durable() && r.wait(", "ok = r.wait("}}},
+}
+
+// overlay writes the edited files, and returns the flag that makes the go command use them.
+func overlay(t *testing.T, edits []edit) string {
+	dir, replace := t.TempDir(), map[string]string{}
+	for _, e := range edits {
+		path, _ := filepath.Abs(filepath.Join("..", "..", e.file))
+		edited := filepath.Join(dir, strings.ReplaceAll(e.file, "/", "-"))
+		from := path
+		if replace[path] != "" {
+			from = edited
+		}
+		source, err := os.ReadFile(from)
+		if err != nil || strings.Count(string(source), e.old) != 1 {
+			t.Fatalf("%s must have %q exactly once (%v); bring this edit up to date", e.file, e.old, err)
+		}
+		if err := os.WriteFile(edited, []byte(strings.Replace(string(source), e.old, e.new, 1)), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		replace[path] = edited
+	}
+	text, _ := json.Marshal(map[string]any{"Replace": replace})
+	path := filepath.Join(dir, "overlay.json")
+	if err := os.WriteFile(path, text, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return "-overlay=" + path
+}
+
+// TestMutations shows that the checks can fail. Without -mutate it only checks that the edits still apply.
+func TestMutations(t *testing.T) {
+	failure := regexp.MustCompile(`(?m)^seed \d+: ([^:]+):`)
+	for _, m := range mutations {
+		t.Run(m.rule, func(t *testing.T) {
+			edited := overlay(t, m.edits)
+			if !*mutate {
+				return
+			}
+			out, _ := exec.CommandContext(t.Context(), "go", "run", edited, "twinbox.dev/twinbox/cmd/twinlab",
+				"sim", "--seeds=5000", "--failures=5000").CombinedOutput()
+			caught := map[judge.Promise]int{}
+			for _, match := range failure.FindAllSubmatch(out, -1) {
+				caught[judge.Promise(match[1])]++
+			}
+			for _, promise := range slices.Sorted(maps.Keys(caught)) {
+				t.Logf("%4d of 5000 seeds: %s", caught[promise], promise)
+			}
+			if caught[m.caughtBy] == 0 {
+				t.Errorf("no seed found that %s:\n%.500s", m.caughtBy, out)
+			}
+		})
+	}
+}
+
+// TestOtherRules prints the busy folder's figures under the rules that we did not take.
+func TestOtherRules(t *testing.T) {
+	for name, edits := range map[string][]edit{"promote-low": promoteLow, "drift": drift} {
+		t.Run(name, func(t *testing.T) {
+			if edited := overlay(t, edits); *mutate {
+				out, _ := exec.CommandContext(t.Context(), "go", "test", edited, "-v", "-run=BusyFigures", ".", "-mutate").CombinedOutput()
+				figures := regexp.MustCompile(`twinbox, .*`).FindAllString(string(out), -1)
+				if t.Log("\n" + strings.Join(figures, "\n")); len(figures) == 0 {
+					t.Errorf("%s", out)
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,39 @@
+package sim
+
+import (
+	"flag"
+	"runtime"
+	"strings"
+	"testing"
+)
+
+var seeds = flag.Uint64("seeds", 200, "how many seeds TestSeeds plays")
+
+func TestSeeds(t *testing.T) {
+	total := Stats{}
+	RunMany(t.Context(), 1, *seeds, runtime.GOMAXPROCS(0), func(stats Stats, failure *Failure) bool {
+		for name, n := range stats {
+			total[name] += n
+		}
+		if failure != nil {
+			t.Errorf("%v\nsee it with: go run ./cmd/twinlab sim --replay %d", failure, failure.Seed)
+		}
+		return failure == nil
+	})
+	for _, name := range []string{"deliveries", "commands", "swaps", "linked_reads", "alone_reads", "cuts", "crashes", "lost_disks"} {
+		if total[name] == 0 && !t.Failed() {
+			t.Errorf("the runs had no %s", name)
+		}
+	}
+}
+
+func TestSeedReplays(t *testing.T) {
+	for seed := range uint64(10) {
+		var first, second strings.Builder
+		_, _ = Run(seed, &first)
+		_, _ = Run(seed, &second)
+		if first.String() != second.String() {
+			t.Errorf("seed %d gave two different runs", seed)
+		}
+	}
+}
