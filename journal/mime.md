@@ -31,6 +31,17 @@ last message that it fetched only in part, with the decoder's place in it. A 24 
 | `BODY[2]<offset.393216>` | 3.8 s | 0.13 s | 0.10 s |
 | `BINARY[2]<offset.393216>` | 13.7 s | 0.28 s | 0.41 s |
 
+What storing nothing still costs: Dovecot answers from its index cache. 5,000 messages of 33 KiB, warm disk cache, a first and a second run:
+
+| | Twinbox | Dovecot 2.3.19 |
+| --- | --- | --- |
+| `FETCH 1:* ENVELOPE` | 0.21, 0.22 s | 0.17, 0.03 s |
+| `FETCH 1:* BODYSTRUCTURE` | 0.78, 0.76 s | 0.22, 0.01 s |
+| `SEARCH SUBJECT` | 0.18, 0.20 s | 0.01, 0.01 s |
+| `SEARCH BODY` | 1.26, 1.35 s | 0.71, 0.90 s |
+
+Clients ask for these once and keep them, so we left it. Webmail that keeps nothing would want a cache by content id.
+
 **Guessed wrong.**
 - *A part's header keeps its blank line.* If a boundary follows at once, that line ending is the boundary's. The first fix then took it from
   a nested multipart whose own boundary began with the outer one. Both were found by asking Dovecot.

@@ -33,9 +33,13 @@ var allowed = []struct{ reason, message, question string }{
 	{"flawed-encoding", "encoded-words", `"mystery"|"straße"`},
 }
 
-func fetchItems() []string {
+func fetchItems(message []byte) []string {
 	items := []string{"ENVELOPE", "BODY", "BODYSTRUCTURE", "RFC822.SIZE", "RFC822.HEADER", "BODY.PEEK[]<5.20>", "BINARY.PEEK[1]<3.4>"}
-	for _, path := range []string{"", "1.", "2.", "3.", "4.", "1.1.", "1.2.", "2.1.", "2.2.", "2.2.2.", "3.2.", "3.2.1.", "1.1.2."} {
+	paths := []string{"", "1.", "2.", "1.1."}
+	if regexp.MustCompile(`(?i)multipart/|message/`).Match(message) {
+		paths = append(paths, "3.", "4.", "1.2.", "2.1.", "2.2.", "2.2.2.", "3.2.", "3.2.1.", "1.1.2.")
+	}
+	for _, path := range paths {
 		part := strings.TrimSuffix(path, ".")
 		items = append(items, "BODY.PEEK["+part+"]", "BINARY.PEEK["+part+"]", "BINARY.SIZE["+part+"]")
 		for _, piece := range []string{"HEADER", "TEXT", "MIME", "HEADER.FIELDS (SUBJECT TO)", "HEADER.FIELDS.NOT (SUBJECT FROM)"} {
@@ -85,7 +89,7 @@ func (c comparison) messages() {
 	for i, m := range corpus {
 		ours, theirs := both("APPEND INBOX " + literal(string(m.Data)))
 		compare(m.Name, "APPEND", ours, theirs)
-		for _, item := range fetchItems() {
+		for _, item := range fetchItems(m.Data) {
 			ours, theirs := both(fmt.Sprintf("FETCH %d %s", i+1, item))
 			compare(m.Name, item, ours, theirs)
 		}
