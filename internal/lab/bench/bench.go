@@ -22,11 +22,12 @@ import (
 type Command struct {
 	Options
 
-	Steady   steady   `cmd:"" help:"Deliver to a linked pair, flat out or at a fixed rate."`
-	Catchup  catchup  `cmd:"" help:"Time the catch-up after an outage, under live load."`
-	Hot      hot      `cmd:"" help:"Deliver to one folder on both sides, and count what is renumbered."`
-	Churn    churn    `cmd:"" help:"Run a compressed month of deliveries and deletions, and watch the disk."`
-	Sessions sessions `cmd:"" help:"Measure the memory of an idle TLS session."`
+	Steady   steady    `cmd:"" help:"Deliver to a linked pair, flat out or at a fixed rate."`
+	Catchup  catchup   `cmd:"" help:"Time the catch-up after an outage, under live load."`
+	Hot      hot       `cmd:"" help:"Deliver to one folder on both sides, and count what is renumbered."`
+	Churn    churn     `cmd:"" help:"Run a compressed month of deliveries and deletions, and watch the disk."`
+	Fleet    manyPairs `cmd:"" help:"Deliver to many pairs, here or on other machines, with IMAP clients."`
+	Sessions sessions  `cmd:"" help:"Measure the memory of an idle TLS session."`
 }
 
 // Options are the flags that all benchmarks share.
@@ -82,7 +83,6 @@ type benchmark interface {
 // Run runs the chosen benchmark. Progress goes to stderr, and one line of
 // figures to stdout, even if an answer was wrong.
 func (c *Command) Run(ctx context.Context, cli *kong.Context) error {
-	b := cli.Selected().Target.Addr().Interface().(benchmark)
 	// The lab's heap is small and its garbage is mail, so by default it would
 	// collect all the time, on the servers' cores.
 	debug.SetGCPercent(800)
@@ -96,6 +96,11 @@ func (c *Command) Run(ctx context.Context, cli *kong.Context) error {
 		defer os.RemoveAll(dir)
 		err = os.Chmod(dir, 0o755)
 	}
+	chosen := cli.Selected().Target.Addr().Interface()
+	if many, ok := chosen.(*manyPairs); ok && err == nil {
+		o.Dir = dir
+		return many.run(ctx, o, cli.Stdout, cli.Stderr)
+	}
 	if err == nil && o.Server == "" && !o.RivalOnly && o.Running.IMAP == nil {
 		o.Server, err = pair.FindProgram(ctx, dir)
 	}
@@ -104,6 +109,7 @@ func (c *Command) Run(ctx context.Context, cli *kong.Context) error {
 	}
 	o.Dir = filepath.Join(dir, "pair")
 
+	b := chosen.(benchmark)
 	ours, err := measure(ctx, b, o, cli.Stderr)
 	if err == nil && o.Rival != "" {
 		o.RivalOnly, o.Running = true, Running{}
@@ -129,12 +135,6 @@ func measure(ctx context.Context, b benchmark, o Options, progress io.Writer) (f
 	if err = errors.Join(err, r.crashes()); err == nil {
 		err = r.wrong
 	}
-	verdict := "ok"
-	if errors.Is(err, errWrong) {
-		verdict = "wrong"
-	} else if err != nil {
-		verdict = "failed"
-	}
-	r.figures.add("result", verdict)
+	r.figures.addResult(err)
 	return r.figures, err
 }

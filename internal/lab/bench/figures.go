@@ -1,14 +1,13 @@
 package bench
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
-
-	"twinbox.dev/twinbox/internal/lab/load"
 )
 
 const mebibyte = 1 << 20
@@ -23,7 +22,23 @@ type figure struct {
 
 func (f *figures) add(key string, value any) { *f = append(*f, figure{key, value}) }
 
-func (f *figures) addLatencies(name string, l *load.Latencies) {
+func (f *figures) addResult(err error) {
+	verdict := "ok"
+	if errors.Is(err, errWrong) {
+		verdict = "wrong"
+	} else if err != nil {
+		verdict = "failed"
+	}
+	f.add("result", verdict)
+}
+
+// times is a load.Latencies or a load.Histogram.
+type times interface {
+	Len() int
+	Quantile(q float64) time.Duration
+}
+
+func (f *figures) addLatencies(name string, l times) {
 	if l.Len() > 0 {
 		f.add(name+"_samples", l.Len())
 		f.add(name+"_p50_ms", milliseconds(l.Quantile(0.5)))

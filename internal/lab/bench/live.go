@@ -59,6 +59,14 @@ func (l *live) send(ctx, stop context.Context, rate float64) error {
 	return l.pace(stop, rate, func(due time.Time) error { return l.deliver(ctx, due) })
 }
 
+// flatOut delivers one message after another.
+func (l *live) flatOut(ctx, stop context.Context) (err error) {
+	for err == nil && stop.Err() == nil {
+		err = l.deliver(ctx, time.Now())
+	}
+	return err
+}
+
 func (l *live) pace(stop context.Context, rate float64, f func(due time.Time) error) error {
 	return load.Pace(stop, rate, func(due time.Time) error {
 		l.underWay.Add(1) // first, so that whoever holds the load can't miss this one

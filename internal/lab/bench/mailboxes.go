@@ -141,7 +141,14 @@ func (r *rig) checkAll(ctx context.Context, patience time.Duration) error {
 
 // check reads all of an account on both sides, and compares it with the tally.
 func (r *rig) check(account int) error {
-	var copies [2]tally.Copy
+	copies, err := r.read(account)
+	if err != nil {
+		return err
+	}
+	return r.compare(account, copies)
+}
+
+func (r *rig) read(account int) (copies [2]tally.Copy, _ error) {
 	for _, side := range []wire.Side{wire.B, wire.A} {
 		err := r.session(side, account, func(c *client.IMAP) (err error) {
 			if copies[side], err = r.tally.Read(c, account); err != nil {
@@ -150,9 +157,13 @@ func (r *rig) check(account int) error {
 			return nil
 		})
 		if err != nil {
-			return err
+			return copies, err
 		}
 	}
+	return copies, nil
+}
+
+func (r *rig) compare(account int, copies [2]tally.Copy) error {
 	if err := r.tally.Check(account, copies); err != nil {
 		return fmt.Errorf("%w: %s: %w", errWrong, r.user(account), err)
 	}

@@ -46,15 +46,21 @@ type rig struct {
 	log   io.Writer
 }
 
-func newRig(o Options, accounts int, progress io.Writer) (r *rig, err error) {
-	if o.RivalOnly {
-		o.Config, o.Connections = "", o.RivalConnections
-	}
-	r = &rig{
+// blankRig has no servers yet.
+func blankRig(o Options, accounts int, progress io.Writer) *rig {
+	r := &rig{
 		Options: o, tally: tally.New(o.Seed, o.Mean, accounts),
 		began: time.Now(), dice: rand.New(rand.NewPCG(o.Seed, 0)), log: progress,
 	}
 	r.buffers.New = func() any { return new([]byte) }
+	return r
+}
+
+func newRig(o Options, accounts int, progress io.Writer) (r *rig, err error) {
+	if o.RivalOnly {
+		o.Config, o.Connections = "", o.RivalConnections
+	}
+	r = blankRig(o, accounts, progress)
 	var lmtp [2]string
 	if at := o.Running; at.IMAP != nil {
 		r.imap, lmtp = [2]string(at.IMAP), [2]string(at.LMTP)

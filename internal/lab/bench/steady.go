@@ -62,12 +62,7 @@ func (s *steady) deliver(ctx context.Context, l *live, period time.Duration) err
 	}
 	all.Go(func() error { return l.measureLag(ctx, stop, maxProbeRate) })
 	for range l.rig.Connections {
-		all.Go(func() (err error) {
-			for err == nil && stop.Err() == nil {
-				err = l.deliver(ctx, time.Now())
-			}
-			return err
-		})
+		all.Go(func() error { return l.flatOut(ctx, stop) })
 	}
 	return all.Wait()
 }

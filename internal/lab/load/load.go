@@ -4,6 +4,7 @@ package load
 
 import (
 	"context"
+	"iter"
 	"math"
 	"slices"
 	"sync"
@@ -74,6 +75,17 @@ func (l *Latencies) Between(from, until time.Time) *Latencies {
 		}
 	}
 	return part
+}
+
+// All yields when each thing began, and how long it took. Nothing may be added meanwhile.
+func (l *Latencies) All() iter.Seq2[time.Time, time.Duration] {
+	return func(yield func(time.Time, time.Duration) bool) {
+		for _, s := range l.samples {
+			if !yield(s.began, s.took) {
+				return
+			}
+		}
+	}
 }
 
 // Len counts what was recorded.

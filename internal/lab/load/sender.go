@@ -1,9 +1,11 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"sync/atomic"
 	"time"
 
@@ -20,7 +22,11 @@ const retryPause = 20 * time.Millisecond
 type Sender struct {
 	// Retries counts the attempts that reached a server and failed.
 	Retries atomic.Int64
+	// HangPatience, if set, ends an attempt sooner than the timeout. A side that
+	// has hung then gets one delivery in each such period, until it answers again.
+	HangPatience time.Duration
 
+	shunned [2]atomic.Int64 // until when, in Unix nanoseconds; 0 if it isn't
 	addrs   [2]string
 	timeout time.Duration
 	slots   chan struct{}
@@ -43,10 +49,17 @@ func (s *Sender) Deliver(ctx context.Context, first wire.Side, to string, messag
 	s.slots <- struct{}{}
 	defer func() { <-s.slots }()
 	text, began := message(), time.Now()
+	if s.shuns(first) {
+		first = first.Other()
+	}
 	for side := first; ctx.Err() == nil; side = side.Other() {
 		err := s.attempt(side, to, text)
 		if err == nil {
+			s.shunned[side].Store(0)
 			return side, nil
+		}
+		if e, ok := errors.AsType[net.Error](err); ok && e.Timeout() && s.HangPatience > 0 {
+			s.shunned[side].Store(time.Now().Add(s.HangPatience).UnixNano())
 		}
 		if reply, ok := errors.AsType[client.Reply](err); ok && !reply.Temporary() || time.Since(began) > s.timeout {
 			return side, fmt.Errorf("delivering to %s on side %v: %w", to, side, err)
@@ -58,12 +71,17 @@ func (s *Sender) Deliver(ctx context.Context, first wire.Side, to string, messag
 	return first, ctx.Err()
 }
 
+func (s *Sender) shuns(side wire.Side) bool {
+	until, now := s.shunned[side].Load(), time.Now()
+	return until != 0 && (now.UnixNano() < until || !s.shunned[side].CompareAndSwap(until, now.Add(s.HangPatience).UnixNano()))
+}
+
 func (s *Sender) attempt(side wire.Side, to string, message []byte) (err error) {
 	var c *client.LMTP
 	select {
 	case c = <-s.idle[side]:
 	default:
-		if c, err = client.DialLMTP(s.addrs[side], s.timeout); err != nil {
+		if c, err = client.DialLMTP(s.addrs[side], cmp.Or(s.HangPatience, s.timeout)); err != nil {
 			return err
 		}
 	}

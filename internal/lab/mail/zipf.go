@@ -10,18 +10,24 @@ import (
 type Zipf struct{ cumulative []float64 }
 
 // NewZipf returns a distribution over 0 to n-1. It is safe for concurrent use.
-func NewZipf(n int) Zipf {
+func NewZipf(n int) Zipf { return NewZipfFrom(n, 1) }
+
+// NewZipfFrom picks k in proportion to 1/(k+first). That is what every m'th rank of a larger distribution looks like.
+func NewZipfFrom(n int, first float64) Zipf {
 	z := Zipf{make([]float64, n)}
 	sum := 0.0
 	for k := range n {
-		sum += 1 / float64(k+1)
+		sum += 1 / (float64(k) + first)
 		z.cumulative[k] = sum
 	}
 	return z
 }
 
+// Weight returns the sum of the proportions.
+func (z Zipf) Weight() float64 { return z.cumulative[len(z.cumulative)-1] }
+
 // Pick draws one number.
 func (z Zipf) Pick(r *rand.Rand) int {
-	k, _ := slices.BinarySearch(z.cumulative, r.Float64()*z.cumulative[len(z.cumulative)-1])
+	k, _ := slices.BinarySearch(z.cumulative, r.Float64()*z.Weight())
 	return k
 }

@@ -43,6 +43,23 @@ func Start(t testing.TB, opts pair.Options) *pair.Pair {
 // in CI it fails.
 func New(t testing.TB, opts pair.Options) *pair.Pair {
 	t.Helper()
+	p, err := pair.New(WithDefaults(t, opts))
+	if errors.Is(err, pair.ErrNoDovecot) && os.Getenv("CI") == "" {
+		t.Skip(err)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		p.Close()
+		Review(t, p)
+	})
+	return p
+}
+
+// WithDefaults fills in what a test has left out.
+func WithDefaults(t testing.TB, opts pair.Options) pair.Options {
+	t.Helper()
 	if opts.Dir == "" {
 		opts.Dir = tempDir(t)
 	}
@@ -52,18 +69,7 @@ func New(t testing.TB, opts pair.Options) *pair.Pair {
 	opts.Users = cmp.Or(opts.Users, 10)
 	// By default the race detector holds up every exit for a second.
 	opts.Env = append([]string{"GORACE=atexit_sleep_ms=0"}, opts.Env...)
-	p, err := pair.New(opts)
-	if errors.Is(err, pair.ErrNoDovecot) && os.Getenv("CI") == "" {
-		t.Skip(err)
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() {
-		p.Close()
-		review(t, p)
-	})
-	return p
+	return opts
 }
 
 // tempDir is not t.TempDir, as Dovecot's user can't enter that, and its path
@@ -77,7 +83,8 @@ func tempDir(t testing.TB) string {
 	return dir
 }
 
-func review(t testing.TB, p *pair.Pair) {
+// Review fails the test if a server has crashed or raced, and shows the logs of a failed test.
+func Review(t testing.TB, p *pair.Pair) {
 	for _, s := range p.Servers() {
 		log := "\n" + s.Log()
 		for _, alarm := range []string{"WARNING: DATA RACE", "\npanic: ", "\nfatal error: "} {

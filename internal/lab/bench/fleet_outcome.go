@@ -1,0 +1,163 @@
+package bench
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"twinbox.dev/twinbox/internal/lab/load"
+)
+
+const (
+	periodLength = 10 * time.Second
+	maxExamples  = 5
+)
+
+// An outcome is what one or more machines found. It is saved as JSON.
+type outcome struct {
+	Seed  uint64
+	Parts int
+	Done  []int // the parts that are in it
+
+	Pairs, Accounts                    int
+	Seconds, TailSeconds, CheckSeconds float64
+	Messages, Bytes, InTime, Checked   int64 // InTime: acknowledged before the run's end
+	Retries, RefusedSessions, Wrong    int64
+	Periods                            []period
+	Idle, Busy                         *usage
+	Examples                           []string // of Wrong
+	Failures                           []string
+}
+
+// A period has the times of what began in it.
+type period struct{ Ack, Lag, Session load.Histogram }
+
+func (p *period) merge(other period) {
+	p.Ack.Merge(other.Ack)
+	p.Lag.Merge(other.Lag)
+	p.Session.Merge(other.Session)
+}
+
+// usage is for one server: the mean of all, but for the last.
+type usage struct{ CPUPercent, RSSMiB, MostRSSMiB float64 }
+
+func (o *outcome) period(i int) *period {
+	for len(o.Periods) <= i {
+		o.Periods = append(o.Periods, period{})
+	}
+	return &o.Periods[i]
+}
+
+func (o *outcome) add(m *member, start time.Time) {
+	o.Messages += m.rig.delivered.Load()
+	o.Bytes += m.rig.deliveredBytes.Load()
+	o.Retries += m.rig.sender.Retries.Load()
+	o.RefusedSessions += m.refused.Load()
+	at := func(began time.Time) *period { return o.period(int(max(0, began.Sub(start)/periodLength))) }
+	for began, took := range m.ack.All() {
+		if at(began).Ack.Add(took); began.Add(took).Sub(start).Seconds() <= o.Seconds {
+			o.InTime++
+		}
+	}
+	for began, took := range m.lag.All() {
+		at(began).Lag.Add(took)
+	}
+	for began, took := range m.sessions.All() {
+		at(began).Session.Add(took)
+	}
+}
+
+func (o *outcome) noteWrong(err error) {
+	if o.Wrong++; len(o.Examples) < maxExamples {
+		o.Examples = append(o.Examples, err.Error())
+	}
+}
+
+func mergeOutcomes(paths []string) (*outcome, error) {
+	var sum outcome
+	for _, path := range paths {
+		var o outcome
+		text, err := os.ReadFile(path)
+		if err == nil {
+			err = json.Unmarshal(text, &o)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		sum.merge(o)
+	}
+	slices.Sort(sum.Done)
+	if len(sum.Done) != sum.Parts || len(slices.Compact(slices.Clone(sum.Done))) != sum.Parts {
+		sum.Failures = append(sum.Failures, fmt.Sprintf("the run had %d parts, but the files hold %v", sum.Parts, sum.Done))
+	}
+	return &sum, nil
+}
+
+func (o *outcome) merge(part outcome) {
+	o.Seed, o.Parts, o.Seconds, o.Done = part.Seed, part.Parts, part.Seconds, append(o.Done, part.Done...)
+	o.Pairs += part.Pairs
+	o.Accounts += part.Accounts
+	o.TailSeconds, o.CheckSeconds = max(o.TailSeconds, part.TailSeconds), max(o.CheckSeconds, part.CheckSeconds)
+	o.Messages += part.Messages
+	o.Bytes += part.Bytes
+	o.InTime += part.InTime
+	o.Checked += part.Checked
+	o.Retries += part.Retries
+	o.RefusedSessions += part.RefusedSessions
+	o.Wrong += part.Wrong
+	o.Examples, o.Failures = append(o.Examples, part.Examples...), append(o.Failures, part.Failures...)
+	for i, p := range part.Periods {
+		o.period(i).merge(p)
+	}
+}
+
+// print writes the course of the run to progress, and one line of figures to out. It returns what went wrong.
+func (o *outcome) print(out, progress io.Writer) error {
+	var whole period
+	table := tabwriter.NewWriter(progress, 0, 0, 2, ' ', tabwriter.AlignRight)
+	fmt.Fprintln(table, "from s\tdeliveries\tack p50 ms\tack p99 ms\tlag p99 ms\tlag max ms\tsession p99 ms\t")
+	for i, p := range o.Periods {
+		whole.merge(p)
+		fmt.Fprintf(table, "%.0f\t%d\t%.1f\t%.1f\t%.1f\t%.1f\t%.1f\t\n", float64(i)*periodLength.Seconds(), p.Ack.Len(),
+			milliseconds(p.Ack.Quantile(0.5)), milliseconds(p.Ack.Quantile(0.99)),
+			milliseconds(p.Lag.Quantile(0.99)), milliseconds(p.Lag.Quantile(1)), milliseconds(p.Session.Quantile(0.99)))
+	}
+	_ = table.Flush()
+
+	f := figures{{"pairs", o.Pairs}, {"accounts", o.Accounts}, {"messages", o.Messages},
+		{"mean_bytes", o.Bytes / max(o.Messages, 1)}, {"acked_per_s", float64(o.InTime) / o.Seconds},
+		{"per_pair_per_s", float64(o.InTime) / o.Seconds / float64(max(o.Pairs, 1))}, {"tail_s", o.TailSeconds}}
+	f.addLatencies("ack", whole.Ack)
+	f.addLatencies("lag", whole.Lag)
+	f.addLatencies("session", whole.Session)
+	f.addUsage("idle", o.Idle)
+	f.addUsage("busy", o.Busy)
+	f = append(f, figures{{"retries", o.Retries}, {"refused_sessions", o.RefusedSessions},
+		{"checked", o.Checked}, {"check_s", o.CheckSeconds}, {"wrong_mailboxes", o.Wrong}}...)
+	var err error
+	switch {
+	case o.Wrong > 0:
+		err = fmt.Errorf("%w in %d mailboxes, such as:\n%s", errWrong, o.Wrong, strings.Join(o.Examples, "\n"))
+	case len(o.Failures) > 0:
+		err = errors.New(strings.Join(o.Failures, "\n"))
+	case o.Checked != o.Messages:
+		err = fmt.Errorf("only %d of %d messages were checked", o.Checked, o.Messages)
+	}
+	f.addResult(err)
+	fmt.Fprintf(out, "bench=fleet seed=%d %v\n", o.Seed, f)
+	return err
+}
+
+func (f *figures) addUsage(name string, u *usage) {
+	if u != nil {
+		f.add(name+"_cpu_percent", u.CPUPercent)
+		f.add(name+"_rss_mib", u.RSSMiB)
+		f.add(name+"_most_rss_mib", u.MostRSSMiB)
+	}
+}

@@ -1,0 +1,158 @@
+// Package fleet runs several pairs of real processes on this machine, with a directory.
+// It sets them up as an operator would, with the twinbox program's own commands.
+package fleet
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"twinbox.dev/twinbox/internal/directory/embedded"
+	"twinbox.dev/twinbox/internal/lab/pair"
+	"twinbox.dev/twinbox/internal/listen"
+)
+
+// PairName names the i'th pair, from zero.
+func PairName(i int) string { return fmt.Sprintf("p%04d", i) }
+
+// WriteAccounts writes a passwd-file that gives each of the named pairs so many users:
+// the first pair has pair.User(0) and up, and each next one goes on from there.
+func WriteAccounts(w io.Writer, pairs []string, users int) error {
+	for i, name := range pairs {
+		var text []byte
+		for u := range users {
+			text = fmt.Appendf(text, "%s:{PLAIN}%s::::::pair=%s\n", pair.User(i*users+u), pair.Password, name)
+		}
+		if _, err := w.Write(text); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Options describe a fleet. Users is for each pair, and Config for every server.
+type Options struct {
+	pair.Options
+	Pairs int
+}
+
+// A Fleet is not safe for concurrent use, but its pairs are.
+type Fleet struct {
+	Pairs []*pair.Pair
+	// Endpoint is the directory's URL.
+	Endpoint string
+
+	opts      Options
+	member    embedded.Options
+	directory *embedded.Server // nil while it is stopped
+}
+
+// New starts the directory, and enters the pairs and their users. It starts no server.
+func New(ctx context.Context, opts Options) (*Fleet, error) {
+	address, err := listen.Reserve(0)
+	if err != nil {
+		return nil, err
+	}
+	f := &Fleet{Endpoint: "http://" + address, opts: opts,
+		member: embedded.Options{Dir: filepath.Join(opts.Dir, "directory"), Listen: address}}
+	if err := f.prepare(ctx); err != nil {
+		f.Close()
+		return nil, err
+	}
+	return f, nil
+}
+
+func (f *Fleet) prepare(ctx context.Context) error {
+	if err := f.StartDirectory(); err != nil {
+		return err
+	}
+	var names []string
+	for i := range f.opts.Pairs {
+		names = append(names, PairName(i))
+		if _, err := f.AddPair(ctx); err != nil {
+			return err
+		}
+	}
+	var accounts bytes.Buffer
+	_ = WriteAccounts(&accounts, names, f.opts.Users) // a buffer takes everything
+	_, err := f.Run(ctx, accounts.String(), "account", "import", "-")
+	return err
+}
+
+// AddPair enters one more pair, which has no accounts and is not started.
+func (f *Fleet) AddPair(ctx context.Context) (*pair.Pair, error) {
+	name, o := PairName(len(f.Pairs)), f.opts.Options
+	o.Dir, o.Users = filepath.Join(o.Dir, name), 0
+	o.Config = fmt.Sprintf("accounts = \"\"\npair = %q\ndirectory.endpoints = [%q]\n%s", name, f.Endpoint, o.Config)
+	p, err := pair.New(o)
+	if err != nil {
+		return nil, err
+	}
+	f.Pairs = append(f.Pairs, p)
+	ports := func(a, b string) string {
+		_, a, _ = net.SplitHostPort(a)
+		_, b, _ = net.SplitHostPort(b)
+		return a + "," + b
+	}
+	_, err = f.Run(ctx, "", "pair", "add", name, "127.0.0.1", "127.0.0.1",
+		"--imap", ports(p.A.IMAP, p.B.IMAP), "--lmtp", ports(p.A.LMTP, p.B.LMTP), "--admin", ports(p.A.Admin, p.B.Admin))
+	return p, err
+}
+
+// Command returns a twinbox command that knows the directory.
+func (f *Fleet) Command(ctx context.Context, args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(ctx, f.opts.Program, args...)
+	cmd.Env = append(append(os.Environ(), f.opts.Env...), "TWINBOX_DIRECTORY="+f.Endpoint)
+	return cmd
+}
+
+// Run runs such a command, and returns all that it printed.
+func (f *Fleet) Run(ctx context.Context, input string, args ...string) (string, error) {
+	cmd := f.Command(ctx, args...)
+	cmd.Stdin = strings.NewReader(input)
+	out, err := cmd.CombinedOutput()
+	if err != nil {
+		err = fmt.Errorf("twinbox %s: %w\n%s", strings.Join(args, " "), err, out)
+	}
+	return string(out), err
+}
+
+// Start starts every server, and waits until each greets. It may not have its accounts yet.
+func (f *Fleet) Start(ctx context.Context) error {
+	var starting errgroup.Group
+	starting.SetLimit(8)
+	for _, p := range f.Pairs {
+		starting.Go(func() error { return p.Start(ctx) })
+	}
+	return starting.Wait()
+}
+
+// StartDirectory undoes StopDirectory.
+func (f *Fleet) StartDirectory() (err error) {
+	f.directory, err = embedded.Start(f.member)
+	return err
+}
+
+// StopDirectory takes the directory away.
+func (f *Fleet) StopDirectory() {
+	if f.directory != nil {
+		f.directory.Close()
+		f.directory = nil
+	}
+}
+
+// Close kills what still runs.
+func (f *Fleet) Close() {
+	for _, p := range f.Pairs {
+		p.Close()
+	}
+	f.StopDirectory()
+}

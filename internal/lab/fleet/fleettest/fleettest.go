@@ -1,0 +1,52 @@
+// Package fleettest gives tests a fleet of real processes.
+package fleettest
+
+import (
+	"context"
+	"net/http"
+	"testing"
+	"time"
+
+	"twinbox.dev/twinbox/internal/lab/fleet"
+	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
+)
+
+// Start returns a fleet whose servers are all ready, and which ends with the test.
+// Dir and Program have defaults, and the logs are reviewed, as in package pairtest.
+func Start(t testing.TB, opts fleet.Options) *fleet.Fleet {
+	t.Helper()
+	opts.Options = pairtest.WithDefaults(t, opts.Options)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	f, err := fleet.New(ctx, opts)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		f.Close()
+		for _, p := range f.Pairs {
+			pairtest.Review(t, p)
+		}
+	})
+	if err := f.Start(ctx); err != nil {
+		t.Fatal(err)
+	}
+	for _, p := range f.Pairs {
+		AwaitReady(t, p.A.Admin)
+		AwaitReady(t, p.B.Admin)
+	}
+	return f
+}
+
+// AwaitReady waits until /readyz at an address answers 200.
+func AwaitReady(t testing.TB, address string) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+		if response, err := http.Get("http://" + address + "/readyz"); err == nil {
+			if response.Body.Close(); response.StatusCode == http.StatusOK {
+				return
+			}
+		}
+	}
+	t.Fatalf("%s did not become ready", address)
+}
