@@ -20,6 +20,7 @@ type accountCommand struct {
 	Add    accountAddCommand    `cmd:"" help:"Add an account. The password is asked for, or read from standard input."`
 	Passwd accountPasswdCommand `cmd:"" help:"Change an account's password."`
 	Remove accountRemoveCommand `cmd:"" help:"Stop an account's logins and deliveries. Its mail is kept."`
+	Move   accountMoveCommand   `cmd:"" help:"Move an account to another pair of the fleet, while its mail flows."`
 	List   accountListCommand   `cmd:"" help:"List the accounts."`
 	Import accountImportCommand `cmd:"" help:"Add the accounts of a passwd-file to a fleet. Run it again to resume."`
 }

@@ -12,14 +12,15 @@ import (
 
 // commands lists the subcommands, each in a file of its own with a Run method.
 type commands struct {
-	Up      upCommand      `cmd:"" help:"Start a pair on this machine, with a few accounts and some mail."`
-	Serve   serveCommand   `cmd:"" help:"Run one side of a pair in the foreground."`
-	Init    initCommand    `cmd:"" help:"Write the configuration and the key for a new pair."`
-	Config  configCommand  `cmd:"" help:"Work with a configuration file."`
-	Account accountCommand `cmd:"" help:"Edit the accounts: in a fleet's directory, or in the file of each side of a lone pair."`
-	Pair    pairCommand    `cmd:"" help:"Work with the pairs of a fleet."`
-	Route   routeCommand   `cmd:"" help:"Tell Postfix and nginx which servers of a fleet hold an account."`
-	Version versionCommand `cmd:"" help:"Print the version."`
+	Up        upCommand        `cmd:"" help:"Start a pair on this machine, with a few accounts and some mail."`
+	Serve     serveCommand     `cmd:"" help:"Run one side of a pair in the foreground."`
+	Init      initCommand      `cmd:"" help:"Write the configuration and the key for a new pair."`
+	Config    configCommand    `cmd:"" help:"Work with a configuration file."`
+	Account   accountCommand   `cmd:"" help:"Edit the accounts: in a fleet's directory, or in the file of each side of a lone pair."`
+	Pair      pairCommand      `cmd:"" help:"Work with the pairs of a fleet."`
+	Rebalance rebalanceCommand `cmd:"" help:"Move accounts until the pairs of a fleet have equally many."`
+	Route     routeCommand     `cmd:"" help:"Tell Postfix and nginx which servers of a fleet hold an account."`
+	Version   versionCommand   `cmd:"" help:"Print the version."`
 }
 
 // configFlag is part of every command that works on one server.

@@ -15,7 +15,7 @@ import (
 type pairCommand struct {
 	Add    pairAddCommand    `cmd:"" help:"Tell the directory of a pair, so that it gets accounts and mail."`
 	List   pairListCommand   `cmd:"" help:"List the pairs."`
-	Drain  pairDrainCommand  `cmd:"" help:"Give a pair no new accounts."`
+	Drain  pairDrainCommand  `cmd:"" help:"Give a pair no new accounts, and move those that it has to the others."`
 	Remove pairRemoveCommand `cmd:"" help:"Remove a pair that holds no accounts."`
 }
 
@@ -91,11 +91,19 @@ func printPairsJSON(pairs []directory.Pair, counts []int) error {
 
 type pairDrainCommand struct {
 	directoryFlags
+	planFlags
 	Name string `arg:"" help:"The pair."`
 }
 
 func (c pairDrainCommand) Run() error {
-	return c.withDirectory(func(ctx context.Context, d *directory.Client) error { return d.DrainPair(ctx, c.Name) })
+	return c.withDirectory(func(ctx context.Context, d *directory.Client) error {
+		if !c.DryRun {
+			if err := d.DrainPair(ctx, c.Name); err != nil {
+				return err
+			}
+		}
+		return c.rebalance(ctx, d, c.Name)
+	})
 }
 
 type pairRemoveCommand struct {

@@ -13,6 +13,13 @@ func (c *Config) Minimal() []byte {
 	if c.InFleet() {
 		accounts = fmt.Sprintf("pair = %q\n\n[directory]\nendpoints = [\"%s\"]", c.Pair, strings.Join(c.Directory.Endpoints, `", "`))
 	}
+	var admin string
+	if c.Admin.Peer != "" {
+		admin += fmt.Sprintf("peer = %q\n", c.Admin.Peer)
+	}
+	if c.Admin.TokenFile != "" {
+		admin += fmt.Sprintf("token_file = %q\n", c.Admin.TokenFile)
+	}
 	return fmt.Appendf(nil, `# docs/configuration.md describes these keys, and those that have defaults.
 side = %q
 data = %q
@@ -32,8 +39,8 @@ key_file = %q
 
 [admin]
 listen = %q
-`, c.SideName, c.Data, c.Witness, accounts, c.IMAP.Listen, c.LMTP.Listen,
-		c.Peer.Listen, c.Peer.Address, c.Peer.KeyFile, c.Admin.Listen)
+%s`, c.SideName, c.Data, c.Witness, accounts, c.IMAP.Listen, c.LMTP.Listen,
+		c.Peer.Listen, c.Peer.Address, c.Peer.KeyFile, c.Admin.Listen, admin)
 }
 
 // NewKey returns the text of a key file for a new pair.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"sync"
 
@@ -16,6 +17,9 @@ import (
 	"twinbox.dev/twinbox/internal/listen"
 	"twinbox.dev/twinbox/internal/route"
 )
+
+// tokenFile is the same for all servers, as they call each other to move accounts.
+const tokenFile = "admin.token"
 
 // fleet is what several pairs need and a lone one doesn't: a directory and a router, both in this process.
 type fleet struct {
@@ -28,6 +32,9 @@ func startFleet(ctx context.Context, root string, pairs []*pair, ports *ports) (
 	f := &fleet{}
 	var address string
 	if err := ports.take(&address, &f.socketmap, &f.authHTTP); err != nil {
+		return nil, err
+	}
+	if err := os.WriteFile(filepath.Join(root, tokenFile), config.NewKey(), 0o600); err != nil {
 		return nil, err
 	}
 	f.endpoint = "http://" + address
@@ -72,6 +79,7 @@ func (p *pair) enter(ctx context.Context, client *directory.Client, where config
 	for i, s := range p.sides {
 		c := &s.config
 		c.Pair, c.Directory, c.Accounts = entry.Name, where, ""
+		c.Admin.TokenFile = "../../" + tokenFile
 		entry.Sides[i] = directory.Side{IMAP: c.IMAP.Listen, LMTP: c.LMTP.Listen, Admin: c.Admin.Listen}
 	}
 	if err := client.AddPair(ctx, entry, true); err != nil {

@@ -52,6 +52,7 @@ func preparePair(root string, number int, ports *ports) (*pair, error) {
 func (p *pair) configure() error {
 	for i, s := range p.sides {
 		s.config.Peer.Address = p.sides[1-i].config.Peer.Listen
+		s.config.Admin.Peer = p.sides[1-i].config.Admin.Listen
 		if err := os.WriteFile(s.configFile(), s.config.Minimal(), 0o644); err != nil {
 			return err
 		}

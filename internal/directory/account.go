@@ -29,13 +29,6 @@ type Account struct {
 	Revision int64 `json:"-"`
 }
 
-// Move is an account's way from one pair to another. While it lasts, both have the account in their share.
-type Move struct {
-	From  string `json:"from"`
-	To    string `json:"to"`
-	Phase string `json:"phase"`
-}
-
 // pairs returns those that have a part in the account.
 func (a Account) pairs() []string {
 	pairs := []string{a.Pair}

@@ -11,6 +11,9 @@ import (
 func (s *Server) adminHandler(n *node.Node) http.Handler {
 	calls := new(transfer.Mux)
 	transfer.ServeMail(calls, n.Replica, s.accounts)
+	if s.mover != nil {
+		s.mover.Serve(calls)
+	}
 	mux := http.NewServeMux()
 	mux.Handle(transfer.Prefix, admin.Guard(s.token, calls))
 	mux.Handle("/", s.needShare(admin.Handler(n)))

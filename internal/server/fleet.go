@@ -10,7 +10,9 @@ import (
 
 	"twinbox.dev/twinbox/internal/auth"
 	"twinbox.dev/twinbox/internal/directory"
+	"twinbox.dev/twinbox/internal/move"
 	"twinbox.dev/twinbox/internal/node"
+	"twinbox.dev/twinbox/internal/replica"
 	"twinbox.dev/twinbox/internal/resync"
 )
 
@@ -37,6 +39,21 @@ func (s *Server) openAccounts() (_ auth.Source, err error) {
 	return s.share, nil
 }
 
+func (s *Server) gate() replica.Gate {
+	if s.share == nil {
+		return nil
+	}
+	return move.Gate{Share: s.share}
+}
+
+func (s *Server) newMover(n *node.Node) *move.Server {
+	if s.share == nil {
+		return nil
+	}
+	return move.NewServer(move.Options{Pair: s.config.Pair, Side: s.config.Side(),
+		Directory: s.directory, Share: s.share, Replica: n.Replica, Token: s.token, Log: s.log})
+}
+
 // testimony returns what the directory knows of our disk, if it answers soon.
 func (s *Server) testimony(ctx context.Context) (t resync.Testimony, heard bool) {
 	if s.directory == nil {
@@ -58,6 +75,7 @@ func (s *Server) joinFleet(n *node.Node, heard bool) (refuted <-chan struct{}, l
 	found := make(chan struct{})
 	var work sync.WaitGroup
 	work.Go(func() { s.share.Run(ctx) })
+	work.Go(func() { s.mover.Run(ctx) })
 	work.Go(func() {
 		// The testimony is evidence, so it isn't overwritten before it has been heard.
 		for !heard {

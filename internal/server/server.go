@@ -15,11 +15,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/auth"
+	"twinbox.dev/twinbox/internal/backend"
 	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/directory"
 	"twinbox.dev/twinbox/internal/imap"
 	"twinbox.dev/twinbox/internal/listen"
 	"twinbox.dev/twinbox/internal/lmtp"
+	"twinbox.dev/twinbox/internal/move"
 	"twinbox.dev/twinbox/internal/node"
 )
 
@@ -39,8 +41,9 @@ type Server struct {
 	accounts *auth.Accounts
 	tls      *tls.Config // nil without a certificate
 
-	directory *directory.Client // nil for a lone pair, as is share
+	directory *directory.Client // nil for a lone pair, as are share and mover
 	share     *directory.Share
+	mover     *move.Server
 }
 
 // New reads the key, the accounts and the certificate. It opens no port and writes nothing.
@@ -69,7 +72,7 @@ func (s *Server) Run(ctx context.Context) error {
 	c := s.config
 	testimony, heard := s.testimony(ctx)
 	n, err := node.Open(node.Options{
-		Side: c.Side(), FS: vfs.Default, Data: c.Data, Witness: c.Witness, Testimony: testimony,
+		Side: c.Side(), FS: vfs.Default, Data: c.Data, Witness: c.Witness, Testimony: testimony, Gate: s.gate(),
 		Key: s.key, PeerListener: ports.peer, PeerAddress: c.Peer.Address, Lease: c.Peer.Lease.Duration,
 		RetryWindow: c.RetryWindow.Duration, ScrubInterval: c.ScrubInterval.Duration,
 		DiskBudget: int64(c.DiskBudget), Log: s.log,
@@ -77,6 +80,7 @@ func (s *Server) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	s.mover = s.newMover(n)
 	refuted, leaveFleet := s.joinFleet(n, heard)
 	defer leaveFleet()
 
@@ -135,8 +139,12 @@ func (s *Server) lmtpServer(n *node.Node) *lmtp.Server {
 	if err != nil {
 		hostname = "localhost"
 	}
+	store, recipients := backend.Store(n), s.accounts
+	if s.mover != nil {
+		store, recipients = s.mover.Store(), auth.New(s.mover)
+	}
 	return lmtp.NewServer(lmtp.Options{
-		Store: n, Recipients: s.accounts, Hostname: hostname, TLS: s.tls, Log: s.log,
+		Store: store, Recipients: recipients, Hostname: hostname, TLS: s.tls, Log: s.log,
 		MaxConnections: c.LMTP.MaxConnections, MaxRecipients: c.LMTP.MaxRecipients,
 		MaxMessageSize: int64(c.MaxMessageSize), IdleTimeout: c.LMTP.IdleTimeout.Duration,
 	})

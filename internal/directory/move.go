@@ -1,0 +1,73 @@
+package directory
+
+import (
+	"context"
+	"strings"
+)
+
+// Move is an account's way from one pair to another; package move takes it
+// along. While it lasts, both pairs have the account in their share.
+type Move struct {
+	From  string `json:"from"`
+	To    string `json:"to"`
+	Phase Phase  `json:"phase"`
+	// Step is random, and new with each change of phase. Servers obey only calls that name the present one.
+	Step string `json:"step"`
+	// Discard allows To to drop whatever mail it holds of the account from earlier times.
+	Discard bool   `json:"discard,omitempty"`
+	Trouble string `json:"trouble,omitempty"` // why it is waiting
+}
+
+// Phase is how far a move has got.
+type Phase string
+
+// The phases, in order. Only the step from Frozen to Freeing can change the owner.
+const (
+	Preparing Phase = "preparing" // To is emptied
+	Copying   Phase = "copying"   // clients go on using From
+	Frozen    Phase = "frozen"    // clients wait, while the last changes are copied
+	Freeing   Phase = "freeing"   // the pair that is not the owner is emptied
+)
+
+// In reports whether the account is moving, and in that phase.
+func (a Account) In(p Phase) bool { return a.Move != nil && a.Move.Phase == p }
+
+// isMoving saves decoding a record. Within a JSON string these quotes would be escaped.
+func isMoving(record string) bool { return strings.Contains(record, `"move":{`) }
+
+// Open reports whether clients may use an account on this pair now. It is cheap.
+func (s *Share) Open(name string) bool {
+	record, found := s.copy.get(name)
+	if !found || !isMoving(record) {
+		return found
+	}
+	a, err := decodeAccount(name, []byte(record), 0)
+	return err == nil && a.Pair == s.pair && !a.In(Frozen)
+}
+
+// Thawed returns once an account is not frozen.
+func (s *Share) Thawed(ctx context.Context, name string) error {
+	return s.copy.wait(ctx, func() bool {
+		a, _ := decodeAccount(name, []byte(s.copy.entries[name]), 0) // one that is absent isn't frozen
+		return !a.In(Frozen)
+	})
+}
+
+// Moving waits until the copy is beyond a revision, and returns the accounts that are moving then.
+func (s *Share) Moving(ctx context.Context, after int64) (moving []Account, revision int64, err error) {
+	err = s.copy.wait(ctx, func() bool {
+		if revision = s.copy.revision; revision <= after {
+			return false
+		}
+		for name, record := range s.copy.entries {
+			if !isMoving(record) {
+				continue
+			}
+			if a, err := decodeAccount(name, []byte(record), 0); err == nil {
+				moving = append(moving, a)
+			}
+		}
+		return true
+	})
+	return moving, revision, err
+}
