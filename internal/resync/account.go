@@ -207,8 +207,7 @@ func (a *Account) Advance() []*Message {
 	}
 	var out []*Message
 	if a.Health() == merge.Stale && !a.spoken {
-		// The peer must hear this even if we empty the account at once, or it might not resupply it.
-		a.next.Report = a.Report()
+		a.next.Report = a.Report() // while we still have it; see Suspect
 		out = a.emit(out, a.status(true))
 	}
 	if a.rebuild() {
@@ -255,7 +254,7 @@ func (a *Account) issue() {
 }
 
 func (a *Account) status(more bool) status {
-	s := status{Health: a.Health(), Joined: a.joined, More: more, Urgent: a.urgent || a.joined && !more}
+	s := status{Health: a.Health(), Joined: a.joined, More: more, Urgent: a.urgent || a.joined && !more, Owes: a.OwesResupply()}
 	if s.Health == merge.Sound && a.Self.Resumed {
 		s.Health = merge.Rebuilding // a stale peer must not trust us enough to forget its own
 	}
@@ -279,7 +278,7 @@ func (a *Account) rebuild() bool {
 	case stale && a.peer.Health != merge.Sound,
 		a.Health() == merge.Rebuilding && a.OwesResupply() && a.peer.Health != merge.Stale:
 		a.Salvage()
-	case stale && a.passes > 0:
+	case stale && a.passes > 0 && a.peer.Owes:
 		a.Empty()
 	case !stale && a.OwesResupply() && a.peer.Health != merge.Stale:
 		a.Resupply()
