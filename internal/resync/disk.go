@@ -93,6 +93,8 @@ func (d *Disk) Start(epoch uint64, w *Witness) error {
 
 func (d *Disk) findOld() { d.Old, d.Rebuilt, d.Whole, d.Resumed = true, false, false, false }
 
+func (d *Disk) whole() bool { return d.Whole || d.Rebuilt }
+
 // MayServe reports whether the disk is known to be current. If not, IMAP waits for the peer.
 func (d *Disk) MayServe() bool { return d.Pair != 0 && !d.Old && !d.Unwitnessed }
 
@@ -108,7 +110,7 @@ func (d *Disk) Resume(w *Witness, now uint32) {
 	if d.Old {
 		d.Birth = max(d.Birth, d.PeerBirth) + 1
 	}
-	d.Resumed = d.Old || !d.Rebuilt && !d.Whole
+	d.Resumed = d.Old || !d.whole()
 	d.Old, d.Unwitnessed = false, false
 }
 
@@ -166,10 +168,10 @@ func (d *Disk) meet(p *Disk, ours, theirs Hello) {
 	if theyOld {
 		p.reborn(birth, &ours.Disk)
 	}
-	d.Whole = (d.Whole || d.Rebuilt) && !weOld
+	d.Whole = ours.whole() && !weOld
 	d.Rebuilt = d.Rebuilt && !weOld && d.PeerBirth == p.Birth
 	d.Pair, d.PeerBirth = max(d.Pair, p.Pair), p.Birth
-	if weOld && theyOld {
+	if (weOld || theyOld) && (weOld || !ours.whole()) && (theyOld || !theirs.whole()) {
 		// An account that neither disk remembers must take new UIDVALIDITYs too.
 		d.Base = max(ours.Base, theirs.Base, ours.Now, theirs.Now) + merge.ValidityJump
 	} else if weOld {
