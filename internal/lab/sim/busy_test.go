@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -24,14 +25,15 @@ type busyFigures struct {
 	invalidations int // a message that a side had shown came back under another number
 	worst         int // of those, for one message on one side
 	reused        int // numbers that named two messages
-	missedApart   int // mail that a roaming client was shown but didn't fetch, the most at one time
+	// While apart: how often mail had come since a roaming client's last visit, and how often it didn't fetch that.
+	fresh, missed int
 	wrongCaches   int // roaming clients that are still wrong in the end
 	caches        int
 }
 
 func (f busyFigures) String() string {
-	return fmt.Sprintf("messages=%d invalidations=%d worst=%d reused=%d missed_apart=%d wrong_caches=%d/%d",
-		f.messages, f.invalidations, f.worst, f.reused, f.missedApart, f.wrongCaches, f.caches)
+	return fmt.Sprintf("messages=%d invalidations=%d worst=%d reused=%d missed_apart=%d/%d wrong_caches=%d/%d",
+		f.messages, f.invalidations, f.worst, f.reused, f.missed, f.fresh, f.wrongCaches, f.caches)
 }
 
 // numbering is a pair that can be measured.
@@ -43,8 +45,9 @@ type numbering interface {
 
 // follower is a client that fetches only above the highest UIDNEXT that it has seen.
 type follower struct {
-	next mailbox.UID
-	has  map[mailbox.UID]mailbox.ID
+	visited time.Duration
+	next    mailbox.UID
+	has     map[mailbox.UID]mailbox.ID
 }
 
 // sync returns how many entries it has wrong, or lacks, afterwards.
@@ -71,6 +74,7 @@ func (b busy) measure(w *world, pair numbering) (f busyFigures) {
 	}
 	last, changes := map[shown]mailbox.UID{}, map[shown]int{}
 	meant, reused := map[mailbox.UID]mailbox.ID{}, map[mailbox.UID]bool{}
+	firstShown := map[mailbox.ID]time.Duration{}
 	followers := make([]follower, 20)
 	look := func(side int, then func([]mailbox.Entry, mailbox.UID)) {
 		pair.look(side, func(entries []mailbox.Entry, next mailbox.UID) {
@@ -83,6 +87,7 @@ func (b busy) measure(w *world, pair numbering) (f busyFigures) {
 				if id, ok := meant[e.UID]; ok && id != e.Message {
 					reused[e.UID] = true
 				}
+				firstShown[e.Message] = cmp.Or(firstShown[e.Message], w.now)
 				last[key], meant[e.UID] = e.UID, e.Message
 			}
 			then(entries, next)
@@ -100,9 +105,15 @@ func (b busy) measure(w *world, pair numbering) (f busyFigures) {
 			}
 			if c := &followers[w.rand.IntN(len(followers))]; b.read[side] && w.chance(10*elapsed) {
 				look(side, func(entries []mailbox.Entry, next mailbox.UID) {
-					if wrong := c.sync(entries, next); apart {
-						f.missedApart = max(f.missedApart, wrong)
+					c.sync(entries, next)
+					for _, e := range entries {
+						if apart && firstShown[e.Message] > c.visited {
+							if f.fresh++; c.has[e.UID] != e.Message {
+								f.missed++
+							}
+						}
 					}
+					c.visited = w.now
 				})
 			}
 		}
@@ -204,7 +215,7 @@ func (d *dsync) advance() {
 func (b busy) run(t *testing.T, seed uint64, rival bool) (f busyFigures) {
 	w := newWorld(seed, nil, mailbox.A)
 	defer w.close()
-	w.pace, w.retryWindow = pace{10 * time.Millisecond, 5 * time.Millisecond, 5 * time.Millisecond}, day
+	w.pace, w.retryWindow = pace{tick: 10 * time.Millisecond, sync: 5 * time.Millisecond, delay: 5 * time.Millisecond}, day
 	w.waive(judge.Numbers) // they are counted here instead
 	var pair numbering = twinbox{w}
 	if rival {

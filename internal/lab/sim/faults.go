@@ -6,6 +6,7 @@ import (
 	"twinbox.dev/twinbox/internal/codec"
 	"twinbox.dev/twinbox/internal/lab/sim/judge"
 	"twinbox.dev/twinbox/internal/ledger"
+	"twinbox.dev/twinbox/internal/ledger/memkv"
 	"twinbox.dev/twinbox/internal/mailbox"
 	"twinbox.dev/twinbox/internal/resync"
 )
@@ -51,6 +52,9 @@ func (s *server) loseDisk(b backup, f fate) {
 	}
 	s.blind = s.blind || f != witnessKept
 	s.doubted = s.blind && b.synced.Pair != 0
+	if w.stats["overrides"] > 0 {
+		w.waive(judge.Numbers) // the peer may never have heard what the override showed
+	}
 	s.noteLost()
 }
 
@@ -70,7 +74,7 @@ func (s *server) noteLost() {
 	forgetting := s.peer().lost && s.peer().process != nil && s.peer().link != nil
 	for _, acc := range w.accounts {
 		acc.judge.DiskLost(s.side, func(id mailbox.ID) bool {
-			return s.kvs[acc.index].Linked(id) || !forgetting && s.peer().kvs[acc.index].Survivor(0).Linked(id)
+			return s.kvs[acc.index].Linked(id) || !forgetting && s.peer().kvs[acc.index].Linked(id) && s.peer().kvs[acc.index].Survivor(0).Linked(id)
 		})
 	}
 }
@@ -80,7 +84,7 @@ func (w *world) noteMended() {
 	a, b := w.servers[0], w.servers[1]
 	whole := func(s *server) bool {
 		return s.process != nil && s.linked() && s.synced.Rebuilt && len(s.unsynced) == 0 &&
-			!slices.ContainsFunc(s.open, func(a *resync.Account) bool { return a != nil && (a.Rebuilding || a.OwesResupply()) })
+			!slices.ContainsFunc(s.kvs, (*memkv.KV).Queued)
 	}
 	if !a.lost && !b.lost || !whole(a) || !whole(b) || a.link.id != b.link.id {
 		return

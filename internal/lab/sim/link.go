@@ -90,7 +90,8 @@ func (s *server) unlink(why string) {
 
 func (s *server) tendLink() {
 	e := s.link
-	if e.up && s.moment() >= s.lease.Lapses() || !e.up && s.w.now > e.dialed+2*leaseLength {
+	// The server's timer can be late, as it is after a pause: safety must not rest on it.
+	if e.up && s.moment() >= s.lease.Lapses() && s.w.chance(0.3) || !e.up && s.w.now > e.dialed+2*leaseLength {
 		s.unlink("it lapsed")
 		return
 	}
@@ -98,7 +99,11 @@ func (s *server) tendLink() {
 		if f := e.inbox[i]; f.due <= s.w.now && (e.up || f.acc == nil && f.beat == nil) {
 			e.inbox = slices.Delete(e.inbox, i, i+1)
 			i--
+			drained := e.peerDrained
 			s.receive(f)
+			if (f.beat == nil || e.peerDrained != drained) && s.w.chance(s.w.fragile) {
+				s.unlink("it was reset")
+			}
 		}
 	}
 	if !e.up || e.closed {

@@ -46,7 +46,7 @@ var mutations = []struct {
 	{"lease held", judge.Backwards, []edit{{"resync/lease.go", "{ return now < l.held }", "{ return true }"}}},
 	{"lease given", judge.Backwards, []edit{{"resync/lease.go", "{ return l.given }", "{ return 0 }"}}},
 	{"promoting both sides", judge.WrongCache, promoteLow},
-	{"restamping", judge.WrongCache, []edit{{"merge/join.go", "if e.ModSeq = f.ModSeq; e.UID", "if e.UID"}}},
+	{"restamping", judge.LowModSeq, []edit{{"merge/join.go", "if e.ModSeq = f.ModSeq; e.UID", "if e.UID"}}},
 	{"the jump", judge.WrongMessage, []edit{
 		{"merge/rebuild.go", "uint64(f.Next)+n*jump", "uint64(f.Next)"},
 		{"merge/rebuild.go", "mailbox.ModSeq(n * jump)", "0"},

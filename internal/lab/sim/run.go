@@ -38,7 +38,12 @@ type storm struct {
 
 func newStorm(w *world) *storm {
 	const ms = time.Millisecond
-	w.pace = pace{pick(w, []time.Duration{20 * ms, 40 * ms}), pick(w, []time.Duration{0, 50 * ms, 200 * ms}), pick(w, []time.Duration{0, 50 * ms, 300 * ms})}
+	w.pace = pace{
+		tick:    pick(w, []time.Duration{20 * ms, 40 * ms}),
+		sync:    pick(w, []time.Duration{0, 50 * ms, 200 * ms}),
+		delay:   pick(w, []time.Duration{0, 50 * ms, 300 * ms}),
+		fragile: pick(w, []float64{0, 0, 0.02, 0.15}),
+	}
 	st := &storm{world: w, heavy: pick(w, []float64{0, 0, 0.3, 0.9})}
 	st.folders = pick(w, [][]string{{"INBOX"}, {"INBOX", "Trash"}, {"INBOX", "X", "Y"}, {"X", "Y"}, {"INBOX", "Trash", "X", "Y", "X/Z", "X (conflict)"}})
 	harsh := pick(w, []int{1, 1, 2, 4})

@@ -60,7 +60,11 @@ type world struct {
 }
 
 // pace is how slow the world is, at most.
-type pace struct{ tick, sync, delay time.Duration }
+type pace struct {
+	tick, sync, delay time.Duration
+	// fragile is the chance that the link breaks just as something of note has crossed it.
+	fragile float64
+}
 
 // account is what the world outside the servers knows of an account.
 type account struct {

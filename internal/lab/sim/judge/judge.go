@@ -15,6 +15,7 @@ type Promise string
 const (
 	WrongMessage Promise = "one number named two messages"
 	LowNumber    Promise = "a number appeared below a UIDNEXT that had been shown"
+	LowModSeq    Promise = "flags changed below a modseq that had been shown"
 	Backwards    Promise = "a counter went down"
 	Renumbered   Promise = "a message was renumbered without cause"
 	NewValidity  Promise = "UIDVALIDITY changed without cause"
@@ -78,6 +79,7 @@ func New(clock *Clock, report func(Promise, string)) *Account {
 	}
 	for _, f := range mailbox.DefaultFolders() {
 		j.FolderChanged(f.ID, f.Name, true)
+		j.folders[f.ID].made = false
 	}
 	return j
 }

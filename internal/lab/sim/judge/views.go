@@ -72,6 +72,7 @@ type meaning struct {
 
 type folder struct {
 	born    string
+	made    bool // by a client
 	churned bool
 	served  [2]Tick // when each side last served it alone
 }
@@ -89,7 +90,7 @@ func (j *Account) FolderChanged(id mailbox.FolderID, text string, created bool) 
 	n.churned = n.churned || !created || len(n.created) > 0
 	f.churned = f.churned || !created
 	if created && !slices.Contains(n.created, id) {
-		f.born, n.created = text, append(n.created, id)
+		f.born, f.made, n.created = text, true, append(n.created, id)
 	}
 }
 
@@ -142,7 +143,7 @@ func (j *Account) checkFollows(n *name, old, v *View) {
 		}
 		return
 	case v.Validity > old.Validity:
-		if !cause && !(lostDisk && old.Alone && v.Folder > mailbox.FolderID(len(mailbox.DefaultFolders()))) { // else it was new
+		if !cause && !(lostDisk && old.Alone && entry(j.folders, v.Folder).made) { // else it was new
 			j.fail(Numbers, NewValidity, "%v after %v", v, old)
 		}
 		return
@@ -153,7 +154,7 @@ func (j *Account) checkFollows(n *name, old, v *View) {
 		was, kept := old.Entry(e.UID)
 		if kept {
 			if !slices.Equal(e.Flags, was.Flags) && e.ModSeq <= old.ModSeq {
-				j.fail(Numbers, Backwards, "flags changed below a modseq that had been shown: %v after %v", v, old)
+				j.fail(Numbers, LowModSeq, "UID %d in %v after %v", e.UID, v, old)
 			}
 			continue
 		}
