@@ -26,8 +26,8 @@ const (
 	streamCount = firstBulkStream + BulkStreams
 )
 
-// keepalivesPerSilence is how many keepalives an idle stream sends in the time
-// that the peer would wait for one.
+// keepalivesPerSilence is how often a keepalive falls due in the time that the peer
+// would wait for one. An idle stream sends every second one.
 const keepalivesPerSilence = 8
 
 // A Link is a bundle of connections to the peer, which live and end together.

@@ -27,7 +27,7 @@ type Stream struct {
 	mu    sync.Mutex
 	queue []byte        // encoded, and not yet taken by the writer
 	room  chan struct{} // closed when the writer takes the queue; nil if nobody waits
-	used  bool          // a frame was queued since the last keepalive was due
+	used  bool          // a frame or a keepalive was queued since the last keepalive was due
 }
 
 // Send queues a copy of the parts as one frame and never blocks: the caller bounds what it
@@ -127,14 +127,13 @@ func (s *Stream) wakeWriter() {
 	}
 }
 
-// keepAlive gives the peer something to hear, unless frames are doing that.
+// keepAlive gives the peer something to hear, unless something went out since it was last due.
 func (s *Stream) keepAlive() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.used && len(s.queue) == 0 {
+	if s.used = !s.used && len(s.queue) == 0; s.used {
 		s.enqueueMark(markKeepalive)
 	}
-	s.used = false
 }
 
 func (s *Stream) sayGoodbye() {
