@@ -1,13 +1,15 @@
-// Package postfix_test runs a real Postfix in front of a pair.
+// Package postfix_test runs a real Postfix in front of a pair, and with a real nginx in front of a fleet.
 package postfix_test
 
 import (
 	"fmt"
+	"maps"
 	"net"
 	"net/smtp"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -29,19 +31,10 @@ func TestPostfixDeliversExactlyOnce(t *testing.T) {
 	t.Parallel()
 	const users, messages = 4, 240
 	p := pairtest.Start(t, pair.Options{Users: users})
-	mta := startPostfix(t, p)
+	mta := startPostfix(t, p, "")
 	source := mail.NewSource(1, 8<<10)
 
-	submit := func(from, to int) {
-		var senders errgroup.Group
-		senders.SetLimit(users)
-		for token := from; token < to; token++ {
-			senders.Go(func() error { return mta.submit(pair.User(token%users), source.Message(mail.Token(token))) })
-		}
-		if err := senders.Wait(); err != nil {
-			t.Fatal(err)
-		}
-	}
+	submit := func(from, to int) { mta.submitAll(t, source, users, from, to) }
 	submit(0, messages/2)
 	mta.awaitLogged(t, "status=sent", messages/4)
 	// With the link silent, side a stores mail, and then waits for b before it answers.
@@ -61,41 +54,48 @@ func TestPostfixDeliversExactlyOnce(t *testing.T) {
 	}
 	// Side a goes first: once it has all the mail it has caught up, and b has what only a held.
 	for _, s := range p.Servers() {
+		dial := func() (*client.IMAP, error) { return client.DialIMAP(s.IMAP, time.Minute) }
 		for u := range users {
-			mta.await(t, func() error { return holdsOnce(s, pair.User(u), source, messages/users) })
+			mta.await(t, func() error { return holdsOnce(dial, pair.User(u), source, messages/users) })
 		}
 	}
 }
 
+type dialer func() (*client.IMAP, error)
+
 // holdsOnce checks that an inbox holds this many messages, all different and all whole.
-func holdsOnce(s *pair.Server, user string, source *mail.Source, want int) error {
-	c, err := client.DialIMAP(s.IMAP, time.Minute)
+func holdsOnce(dial dialer, user string, source *mail.Source, want int) error {
+	inbox, err := readInbox(dial, user, source)
+	if different := len(slices.Compact(slices.Sorted(maps.Values(inbox)))); err == nil && (len(inbox) != want || different != want) {
+		return fmt.Errorf("%s has %d messages, %d of them different; want %d", user, len(inbox), different, want)
+	}
+	return err
+}
+
+// readInbox returns the messages by UID, if all are whole.
+func readInbox(dial dialer, user string, source *mail.Source) (map[uint32]mail.Token, error) {
+	c, err := dial()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer c.Close()
 	if err := c.Login(user, pair.Password); err != nil {
-		return err
+		return nil, err
 	}
 	if _, err := c.Do("EXAMINE INBOX"); err != nil {
-		return err
+		return nil, err
 	}
 	result, err := c.Do("UID FETCH 1:* BODY.PEEK[]")
 	if err != nil {
-		return err
+		return nil, err
 	}
-	seen := map[mail.Token]bool{}
+	inbox := map[uint32]mail.Token{}
 	for _, m := range result.Messages() {
-		token, err := source.Check(m.Body)
-		if err != nil {
-			return err
+		if inbox[m.UID], err = source.Check(m.Body); err != nil {
+			return nil, err
 		}
-		seen[token] = true
 	}
-	if got := len(result.Messages()); got != want || len(seen) != want {
-		return fmt.Errorf("%s has %d messages on side %v, %d of them different; want %d", user, got, s.Side, len(seen), want)
-	}
-	return nil
+	return inbox, nil
 }
 
 func needPostfix(t *testing.T) {
@@ -153,8 +153,8 @@ scache   unix       - - n -  1 scache
 postlog  unix-dgram n - n -  1 postlogd
 `
 
-// startPostfix runs Postfix with the lines that we ship, pointed at the pair.
-func startPostfix(t *testing.T, p *pair.Pair) *postfix {
+// startPostfix runs Postfix with the lines that we ship, pointed at the pair, and with more after them.
+func startPostfix(t *testing.T, p *pair.Pair, more string) *postfix {
 	must := func(err error) {
 		t.Helper()
 		if err != nil {
@@ -169,14 +169,12 @@ func startPostfix(t *testing.T, p *pair.Pair) *postfix {
 	mta.smtp, err = listen.Reserve(0)
 	must(err)
 
-	shipped, err := os.ReadFile("../../deploy/postfix-main.cf")
-	must(err)
 	fill := strings.NewReplacer("DIR", dir, "SMTP ", mta.smtp+" ",
 		"mail-a.example.org:24", p.A.LMTP, "mail-b.example.org:24", p.B.LMTP, "example.org", "example.test")
 	conf := filepath.Join(dir, "conf")
 	must(os.Mkdir(conf, 0o755))
 	must(os.Mkdir(filepath.Join(dir, "queue"), 0o755))
-	for name, text := range map[string]string{"main.cf": string(shipped) + postfixMain, "master.cf": postfixMaster} {
+	for name, text := range map[string]string{"main.cf": shipped(t, "postfix-main.cf") + more + postfixMain, "master.cf": postfixMaster} {
 		path := filepath.Join(conf, name)
 		must(os.WriteFile(path, []byte(fill.Replace(text)), 0o644))
 		must(os.Chtimes(path, time.Time{}, time.Now().Add(-time.Minute))) // Postfix waits for a fresh file to settle
@@ -207,6 +205,26 @@ func startPostfix(t *testing.T, p *pair.Pair) *postfix {
 		return c.Quit()
 	})
 	return mta
+}
+
+func shipped(t *testing.T, name string) string {
+	text, err := os.ReadFile(filepath.Join("../../deploy", name))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(text)
+}
+
+// submitAll deals a range of messages out to so many users.
+func (m *postfix) submitAll(t *testing.T, source *mail.Source, users, from, to int) {
+	var senders errgroup.Group
+	senders.SetLimit(4)
+	for token := from; token < to; token++ {
+		senders.Go(func() error { return m.submit(pair.User(token%users), source.Message(mail.Token(token))) })
+	}
+	if err := senders.Wait(); err != nil {
+		t.Fatal(err)
+	}
 }
 
 func (m *postfix) submit(to string, message []byte) error {

@@ -3,6 +3,7 @@ package fleettest
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"testing"
 	"time"
@@ -28,8 +29,10 @@ func Start(t testing.TB, opts fleet.Options) *fleet.Fleet {
 			pairtest.Review(t, p)
 		}
 	})
-	if err := f.Start(ctx); err != nil {
-		t.Fatal(err)
+	for _, p := range f.Pairs {
+		if err := errors.Join(p.A.Start(), p.B.Start()); err != nil {
+			t.Fatal(err)
+		}
 	}
 	for _, p := range f.Pairs {
 		AwaitReady(t, p.A.Admin)

@@ -1,0 +1,174 @@
+package postfix_test
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net/textproto"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"twinbox.dev/twinbox/internal/lab/client"
+	"twinbox.dev/twinbox/internal/lab/fleet"
+	"twinbox.dev/twinbox/internal/lab/fleet/fleettest"
+	"twinbox.dev/twinbox/internal/lab/mail"
+	"twinbox.dev/twinbox/internal/lab/pair"
+	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
+	"twinbox.dev/twinbox/internal/listen"
+)
+
+// TestAFleetBehindPostfixAndNginx sends mail through Postfix and reads it through nginx, while
+// first a side is killed and then the directory stops.
+func TestAFleetBehindPostfixAndNginx(t *testing.T) {
+	needPostfix(t)
+	pairtest.Need(t, nginxProgram, "nginx")
+	if _, err := os.Stat(nginxModule); err != nil {
+		pairtest.Need(t, nginxModule, "libnginx-mod-mail")
+	}
+	t.Parallel()
+	const pairs, usersEach, perUser = 3, 4, 15
+	const users, messages = pairs * usersEach, pairs * usersEach * perUser
+	f := fleettest.Start(t, fleet.Options{Pairs: pairs, Options: pair.Options{Users: usersEach,
+		Config: `imap = { proxy_from = ["127.0.0.1"], plain_from = ["127.0.0.1"] }`}})
+	socketmap, authHTTP := startRouter(t, f)
+	mta := startPostfix(t, f.Pairs[0], strings.ReplaceAll(shipped(t, "postfix-fleet.cf"), "127.0.0.1:7090", socketmap))
+	proxy := startNginx(t, authHTTP)
+	source := mail.NewSource(1, 8<<10)
+
+	if code := replyCode(mta.submit("nobody@example.test", source.Message(0))); code != 550 {
+		t.Errorf("an unknown user got %d, want 550", code)
+	}
+	reading, stopReading := context.WithCancel(t.Context())
+	defer stopReading()
+	var readers errgroup.Group
+	var sessions atomic.Int64
+	for u := range users {
+		readers.Go(func() error { return keepReading(reading, proxy, pair.User(u), source, &sessions) })
+	}
+	submit := func(from, to int) { mta.submitAll(t, source, users, from, to) }
+
+	submit(0, messages/3)
+	// With the link silent, side a stores mail, and then waits for b before it answers.
+	victim := f.Pairs[1]
+	victim.Wire.Silence()
+	submit(messages/3, messages/2)
+	victim.A.Kill()
+	victim.Wire.Heal()
+	submit(messages/2, messages*2/3)
+	f.StopDirectory()
+	submit(messages*2/3, messages)
+	if code := replyCode(mta.submit("nobody@example.test", source.Message(0))); code != 451 {
+		t.Errorf("with the directory away an unknown user got %d, want 451", code)
+	}
+	mta.awaitLogged(t, "status=sent", messages)
+	if mta.count("status=bounced") > 0 {
+		t.Error("Postfix bounced mail")
+	}
+	// Every user is served while the side is still down, if not yet with what only that side holds.
+	for u := range users {
+		mta.await(t, func() error {
+			_, err := readInbox(proxy, pair.User(u), source)
+			return err
+		})
+	}
+
+	if err := victim.A.Start(); err != nil {
+		t.Fatal(err)
+	}
+	for u := range users {
+		mta.await(t, func() error { return holdsOnce(proxy, pair.User(u), source, perUser) })
+	}
+	stopReading()
+	if err := readers.Wait(); err != nil || sessions.Load() == 0 {
+		t.Errorf("after %d sessions: %v", sessions.Load(), err)
+	}
+}
+
+// keepReading fails if a user is ever told that the password is wrong, or sees a UID change its message.
+func keepReading(ctx context.Context, proxy dialer, user string, source *mail.Source, sessions *atomic.Int64) error {
+	cache := map[uint32]mail.Token{}
+	for ; ctx.Err() == nil; time.Sleep(300 * time.Millisecond) {
+		inbox, err := readInbox(proxy, user, source)
+		if err != nil && strings.Contains(err.Error(), "AUTHENTICATIONFAILED") {
+			return fmt.Errorf("%s: %w", user, err)
+		}
+		for uid, token := range inbox {
+			if was, known := cache[uid]; known && was != token {
+				return fmt.Errorf("%s: UID %d was message %d, and is now %d", user, uid, was, token)
+			}
+			cache[uid] = token
+		}
+		if err == nil {
+			sessions.Add(1)
+		}
+	}
+	return nil
+}
+
+func replyCode(err error) int {
+	if reply, ok := errors.AsType[*textproto.Error](err); ok {
+		return reply.Code
+	}
+	return 0
+}
+
+func freeAddress(t *testing.T) string {
+	address, err := listen.Reserve(0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return address
+}
+
+// background runs a program until the test ends, and shows its output if that fails.
+func background(t *testing.T, cmd *exec.Cmd) {
+	var output strings.Builder
+	cmd.Stdout, cmd.Stderr, cmd.WaitDelay = &output, &output, 10*time.Second
+	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
+	if err := cmd.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if cmd.Wait(); t.Failed() || strings.Contains(output.String(), "DATA RACE") {
+			t.Errorf("%s printed:\n%s", cmd.Args, &output)
+		}
+	})
+}
+
+func startRouter(t *testing.T, f *fleet.Fleet) (socketmap, authHTTP string) {
+	socketmap, authHTTP = freeAddress(t), freeAddress(t)
+	background(t, f.Command(t.Context(), "route", "--socketmap", socketmap, "--http", authHTTP))
+	fleettest.AwaitReady(t, authHTTP)
+	return socketmap, authHTTP
+}
+
+const (
+	nginxProgram = "/usr/sbin/nginx"
+	nginxModule  = "/usr/lib/nginx/modules/ngx_mail_module.so"
+)
+
+// startNginx runs nginx with the configuration that we ship.
+func startNginx(t *testing.T, authHTTP string) dialer {
+	dir, address := t.TempDir(), freeAddress(t)
+	cert, key := pairtest.Certificate(t)
+	conf := fmt.Sprintf("load_module %s; daemon off; master_process off; pid %s/pid; events {}\n", nginxModule, dir) +
+		strings.NewReplacer("127.0.0.1:7091", authHTTP, "listen 993", "listen "+address, "listen 143", "listen "+freeAddress(t),
+			"/etc/twinbox/fullchain.pem", cert, "/etc/twinbox/privkey.pem", key).Replace(shipped(t, "nginx-fleet.conf"))
+	path := filepath.Join(dir, "nginx.conf")
+	if err := os.WriteFile(path, []byte(conf), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	background(t, exec.CommandContext(t.Context(), nginxProgram, "-e", "stderr", "-c", path))
+	return func() (*client.IMAP, error) {
+		return client.DialIMAPS(address, time.Minute, &tls.Config{InsecureSkipVerify: true})
+	}
+}
