@@ -62,8 +62,8 @@ func (w *world) converge() {
 	w.settle()
 	for _, s := range w.servers {
 		if w.failure == nil {
-			s.disk.Age += 100 * w.window()
-			s.expire()
+			s.ageWas += 2 * w.window()
+			s.work()
 			for _, acc := range w.accounts {
 				s.step(acc, func(a *resync.Account) { s.inspect(acc, a) })
 			}

@@ -126,14 +126,16 @@ const dayOne = 1_800_000_000
 
 func (s *server) timeOfDay() time.Time { return time.Unix(dayOne, 0).Add(s.w.now + s.skew) }
 
+func (s *server) age() ledger.Age { return s.ageWas + ledger.Age((s.w.now-s.started)/time.Second) }
+
 func (s *server) self() merge.Self {
-	return merge.Self{Side: s.side, Epoch: s.disk.Position().Epoch, Base: s.disk.Base, Now: s.timeOfDay(), Age: s.disk.Age, Births: s.disk.Births}
+	return merge.Self{Side: s.side, Epoch: s.disk.Position().Epoch, Base: s.disk.Base, Now: s.timeOfDay(), Age: s.age(), Births: s.disk.Births}
 }
 
 // work does what is due.
 func (s *server) work() {
 	s.lease.Wake(s.moment())
-	if age := s.ageWas + ledger.Age((s.w.now-s.started)/time.Second); age > s.disk.Age {
+	if age := s.age(); age > s.disk.Age {
 		s.disk.Age = age
 		s.expire()
 	}

@@ -205,7 +205,7 @@ func (j *Account) Converged(a, b Copy) {
 	}
 	for _, text := range slices.Sorted(maps.Keys(j.names)) {
 		n, on := j.names[text], slices.Contains(a.Subscribed, text)
-		if n.subscribed.initial = []bool{on}; !slices.Contains(n.subscribed.allowed(), on) {
+		if n.subscribed.initial = []bool{on}; !slices.Contains(n.subscribed.allowed(), on) && !suffixed(text) {
 			j.fail(Changes, Unmerged, "the subscription to %s is %v", text, on)
 		}
 	}

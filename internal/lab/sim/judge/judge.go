@@ -60,7 +60,8 @@ type Account struct {
 
 	joined   [2]Tick // when the link was opened on which each side last joined
 	diskLost Tick    // when one last was
-	mending  bool    // and has not been rebuilt yet
+	losses   int
+	mending  bool // and has not been rebuilt yet
 
 	changes  []*Change
 	messages map[mailbox.ID]*message
@@ -121,6 +122,7 @@ func (j *Account) Joined(side mailbox.Side, opened Tick) { j.joined[side] = open
 // DiskLost notes that a side's disk was replaced by an old or empty one.
 // survives says whether any disk still holds a message.
 func (j *Account) DiskLost(side mailbox.Side, survives func(mailbox.ID) bool) {
+	j.losses++
 	j.diskLost, j.mending = j.clock.Tick(), true
 	for _, c := range j.changes {
 		c.lost = c.lost || c.Side == side && c.spread == 0

@@ -94,6 +94,9 @@ func (j *Account) FolderChanged(id mailbox.FolderID, text string, created bool) 
 	}
 }
 
+// suffixed reports whether a server may give a folder this name by itself, when renames collide.
+func suffixed(name string) bool { return strings.Contains(name, " (conflict") }
+
 // history is how many earlier views of a name each new one is compared with.
 const history = 24
 
@@ -135,7 +138,7 @@ func (j *Account) Shown(v *View) {
 // checkFollows compares a view with one that a client could have cached before it asked.
 func (j *Account) checkFollows(n *name, old, v *View) {
 	lostDisk := j.mending || j.diskLost > old.ran
-	cause := n.churned || entry(j.folders, v.Folder).churned || j.Waived(Validities)
+	cause := suffixed(v.Name) || n.churned || entry(j.folders, v.Folder).churned || j.Waived(Validities)
 	switch {
 	case v.Validity < old.Validity:
 		if !cause || !lostDisk || !old.Alone { // else the cause was lost with the disk
@@ -143,7 +146,7 @@ func (j *Account) checkFollows(n *name, old, v *View) {
 		}
 		return
 	case v.Validity > old.Validity:
-		if !cause && !(lostDisk && old.Alone && entry(j.folders, v.Folder).made) { // else it was new
+		if !cause && !(lostDisk && (old.Alone || j.losses > 1) && entry(j.folders, v.Folder).made) { // else a lost disk numbered it too
 			j.fail(Numbers, NewValidity, "%v after %v", v, old)
 		}
 		return
