@@ -60,7 +60,8 @@ func newCollector(s *Store, sync func() error) *collector {
 // Freed says that about this many bytes of bodies may have lost their last reference.
 func (s *Store) Freed(bytes int64) { s.collector.freed.Add(max(bytes, 1)) }
 
-// Pause stops collection until Resume. Once it returns, no body or segment goes away. Pauses nest.
+// Pause stops collection until Resume. Once it returns, no body or segment goes
+// away unless the disk is full, as whoever paused may be waiting for room. Pauses nest.
 func (s *Store) Pause() {
 	c := s.collector
 	c.mu.Lock()
@@ -111,7 +112,7 @@ func (c *collector) passUnlessPaused(ctx context.Context) (scanTime time.Duratio
 	c.running.Lock()
 	defer c.running.Unlock()
 	c.mu.Lock()
-	paused := c.pauses > 0
+	paused := c.pauses > 0 && !c.Full()
 	c.cancel = cancel
 	c.mu.Unlock()
 	if paused {

@@ -105,16 +105,18 @@ func (r *Replica) setState(change func(*state)) {
 
 func (r *Replica) setDisk(d resync.Disk) {
 	r.setState(func(s *state) {
-		// A rebuild unlinks bodies that it is about to need again.
-		if s.self.Rebuilt && !d.Rebuilt {
+		if was, is := refilling(s.self.Births), refilling(d.Births); is && !was {
 			r.opts.Bodies.Pause()
-		} else if !s.self.Rebuilt && d.Rebuilt {
+		} else if was && !is {
 			r.opts.Bodies.Resume()
 		}
 		s.self = merge.Self{Side: d.Side, Epoch: d.Position().Epoch, Base: d.Base, Births: d.Births}
 		s.mayServe = d.MayServe()
 	})
 }
+
+// refilling reports whether our own disk is being rebuilt, which unlinks bodies that it is about to need again.
+func refilling(b merge.Births) bool { return !b.Rebuilt && !b.Whole && !b.Resumed }
 
 func (r *Replica) updateDisk(change func(*resync.Disk) error) (resync.Disk, error) {
 	r.diskMu.Lock()
