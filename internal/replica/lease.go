@@ -36,6 +36,12 @@ func (l *lease) free(now resync.Moment) bool {
 	return now >= l.Free()
 }
 
+func (l *lease) back(now resync.Moment) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.Back(now)
+}
+
 func (l *lease) link(now resync.Moment) {
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -135,6 +135,9 @@ func (l *link) meet() (resync.Disk, error) {
 	if met.Birth != ours.Birth {
 		r.log.Warn("the data folder is old or empty: rebuilding it from the peer")
 	}
+	if !ours.MayServe() {
+		r.lease.back(r.now()) // or the clients that are waiting would be served alone, a moment before the link
+	}
 	return r.updateDisk(func(d *resync.Disk) error {
 		*d = met
 		return nil

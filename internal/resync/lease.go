@@ -58,10 +58,13 @@ func (l *Lease) slack() time.Duration { return l.length / 4 }
 // peer's, and one stray reader served alone would renumber a folder.
 func (l *Lease) Wake(now Moment) {
 	if now-l.awake > l.length/2 {
-		l.given, l.woke, l.away = max(l.given, now+l.length), now, true
+		l.Back(now)
 	}
 	l.awake = max(l.awake, now)
 }
+
+// Back is for a side that could not serve until now. It tries the peer for a lease time first.
+func (l *Lease) Back(now Moment) { l.given, l.woke, l.away = max(l.given, now+l.length), now, true }
 
 // Blame returns from when the peer is to blame for a wait that began then: not for our own
 // pause, nor for the time that it then took to link.
