@@ -33,6 +33,11 @@ func (a *Account) joinEntries(f *ledger.Folder, peer *FolderView) []mailbox.ID {
 	return append(messagesOf(own.Entries), messagesOf(peer.Entries)...)
 }
 
+// Contested reports whether both sides have served one of the report's folders alone.
+func (a *Account) Contested(report *Views) bool {
+	return slices.ContainsFunc(report.Folders, func(v FolderView) bool { return v.Served != 0 && a.Folder(v.ID).Served != 0 })
+}
+
 // withdraw takes back each number in d that is not agreed, for publish to replace. It
 // announces the rest of d again, at a modseq above any that a client can have cached.
 func (a *Account) withdraw(f *ledger.Folder, d mailbox.Delta, why mailbox.Reason) {

@@ -235,7 +235,8 @@ func (a *Account) Advance() []*Message {
 
 func (a *Account) verdictDue() bool {
 	if !a.joined {
-		return a.report != nil && !a.peer.More
+		// A peer that can't store our mail can't store the verdict, and each new link would promote again.
+		return a.report != nil && !a.peer.More && (a.passes > 0 || !a.Contested(a.report))
 	}
 	return a.inFlight == 0 && (a.owed || a.audit || len(a.broken) > 0 || a.Dirty())
 }
