@@ -16,6 +16,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -112,6 +113,9 @@ func (s *Store) leave() { s.open.RUnlock() }
 
 // Full reports whether new bodies are being refused for want of space.
 func (s *Store) Full() bool { return s.space.admit() != nil }
+
+// Stalled returns how long the disk has been busy with a write that a client waits for.
+func (s *Store) Stalled() time.Duration { return s.segments.Live.Stalled() }
 
 // Stats describes a store. The counters start at zero when it opens.
 type Stats struct {

@@ -175,7 +175,7 @@ func (l *link) beat() {
 		if l.fetching.Load() > 0 {
 			r.store.Probe()
 		}
-		l.tell(resync.Heartbeat{Asks: now, Stalled: r.store.Stalled()})
+		l.tell(resync.Heartbeat{Asks: now, Stalled: max(r.store.Stalled(), r.opts.Bodies.Stalled())})
 		timer.Reset(min(left, r.lease.Interval()))
 	}
 }

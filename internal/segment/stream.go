@@ -1,7 +1,9 @@
 package segment
 
 import (
+	"slices"
 	"sync"
+	"time"
 
 	"twinbox.dev/twinbox/internal/pool"
 )
@@ -23,12 +25,15 @@ type Stream struct {
 	mu     sync.Mutex
 	queue  []*request // bounded by the callers, which wait
 	queued int        // bytes
+	all    []*writer
 	idle   []*writer
 	busy   int
 }
 
 // writer is a place at the end of one segment.
 type writer struct {
+	began time.Time // when it took its group; guarded by Stream.mu
+
 	segment *segment
 	direct  bool   // the file bypasses the cache; if so,
 	tail    []byte // this is its last, partial page, which the next write repeats,
@@ -46,9 +51,22 @@ type request struct {
 func newStream(dir *Dir, writers int) *Stream {
 	s := &Stream{dir: dir}
 	for range writers {
-		s.idle = append(s.idle, &writer{})
+		s.all = append(s.all, &writer{})
 	}
+	s.idle = slices.Clone(s.all)
 	return s
+}
+
+// Stalled returns how long the slowest write that is under way has taken so far.
+func (s *Stream) Stalled() (longest time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, w := range s.all {
+		if !w.began.IsZero() {
+			longest = max(longest, time.Since(w.began))
+		}
+	}
+	return longest
 }
 
 // Append makes one or more records durable and then calls index, whose error it returns.
@@ -94,9 +112,10 @@ func (s *Stream) take(w *writer) (group []*request, size int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(s.queue) == 0 || s.busy > 1 && s.queued < crowd {
-		s.idle, s.busy = append(s.idle, w), s.busy-1
+		s.idle, s.busy, w.began = append(s.idle, w), s.busy-1, time.Time{}
 		return nil, 0
 	}
+	w.began = time.Now()
 	n := 0
 	for ; n < len(s.queue) && (n == 0 || size+len(s.queue[n].records) <= groupSize); n++ {
 		size += len(s.queue[n].records)
