@@ -154,6 +154,16 @@ func (a *Account) Merge(changes []Change, epochs []uint64) {
 	}
 }
 
+// Bury stores only the deletions among changes that can't be merged for want of room. They
+// are final, so their order doesn't matter. The link must have ended: the next sends them all again.
+func (a *Account) Bury(changes []Change, epochs []uint64) {
+	for _, ch := range changes {
+		if ch.Message != nil && ch.Message.Gone && !heard(ch.Position, a.Heard, epochs) && a.Message(ch.Message.ID) != nil {
+			a.mergeMessage(*ch.Message, false)
+		}
+	}
+}
+
 func heard(p, last ledger.Position, epochs []uint64) bool {
 	if p.Epoch == last.Epoch {
 		return p.Seq <= last.Seq

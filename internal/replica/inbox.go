@@ -92,7 +92,20 @@ func (l *link) work(a *account) {
 		} else if err != nil {
 			l.Close(err)
 		}
+		if l.Err() != nil && l.r.opts.Bodies.Full() {
+			a.makeRoom(messages)
+		}
 	}
+}
+
+// makeRoom takes the deletions that are stuck behind new mail, which has no room until they are taken.
+func (a *account) makeRoom(messages []*resync.Message) {
+	epochs := a.r.store.Disk().PeerEpochs
+	_, _ = a.step(func(*state) { // fails only if the server is stopping
+		for _, m := range messages {
+			a.Bury(m.Changes, epochs)
+		}
+	})
 }
 
 // take returns the next messages and the bodies that they need. Those at the
