@@ -39,7 +39,7 @@ func (s *Store) Scrub(ctx context.Context, pace int64, bad func(mailbox.ContentI
 			return err
 		}
 		for _, it := range page {
-			if lost, err := s.lost(it.id); err != nil {
+			if lost, err := s.Lost(it.id); err != nil {
 				return err
 			} else if lost {
 				bad(it.id)
@@ -72,8 +72,8 @@ func (s *Store) withView(use func(view) error) error {
 	return use(v)
 }
 
-// lost reports whether a body is still wanted but has no sound copy.
-func (s *Store) lost(id mailbox.ContentID) (wanted bool, err error) {
+// Lost reports whether a body is still wanted but has no sound copy.
+func (s *Store) Lost(id mailbox.ContentID) (wanted bool, err error) {
 	if err := s.enter(); err != nil {
 		return false, err
 	}

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"twinbox.dev/twinbox/internal/backend"
 	"twinbox.dev/twinbox/internal/body"
@@ -68,7 +69,7 @@ func (b *mendingReader) mend(cause error) (backend.Reader, error) {
 	return nil, fmt.Errorf("%w (%w)", backend.ErrUnavailable, cause)
 }
 
-// mend fetches a body from the peer. If it can't now, it tries again on the next link.
+// mend fetches a body from the peer. If it can't now, it tries again later.
 func (r *Replica) mend(ctx context.Context, id mailbox.ContentID) bool {
 	if l := r.state.Load().link; l != nil {
 		pins, err := l.ferry.Fetch(ctx, []mailbox.ContentID{id}, true)
@@ -77,15 +78,30 @@ func (r *Replica) mend(ctx context.Context, id mailbox.ContentID) bool {
 			r.counts.mended.Add(1)
 			r.log.Warn("fetched a damaged or missing body from the peer", "content", id)
 			return true
-		} else if err == nil {
-			return false // the peer has none either
 		}
 	}
 	r.lost.add(id)
 	return false
 }
 
-// lostBodies is the bodies to ask the peer for when it is next there.
+// keepMending asks again for as long as a body is wanted, since the peer's trouble in reading it may pass.
+func (l *link) keepMending() {
+	const pause = 8 // lease times
+	for {
+		for _, id := range l.r.lost.takeAll() {
+			if lost, err := l.r.opts.Bodies.Lost(id); lost || err != nil {
+				l.r.mend(l.ctx, id)
+			}
+		}
+		select {
+		case <-time.After(pause * l.r.opts.Lease):
+		case <-l.Done():
+			return
+		}
+	}
+}
+
+// lostBodies is the bodies to ask the peer for.
 // It is only a short cut: the scrub finds those that don't fit.
 type lostBodies struct {
 	mu  sync.Mutex

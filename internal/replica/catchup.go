@@ -89,9 +89,6 @@ func (l *link) catchUp(rebuilt bool) {
 			l.Close(err)
 		}
 	}
-	for _, id := range r.lost.takeAll() {
-		r.mend(l.ctx, id)
-	}
 }
 
 func slots(q store.Queued) int64 { return min(1+q.Changes/changesPerSlot, maxSlots) }

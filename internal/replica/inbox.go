@@ -138,7 +138,8 @@ func (l *link) take(a *account, messages []*resync.Message, ids []mailbox.Conten
 		defer releaseAll(pins)
 		for i, pin := range pins {
 			if pin == nil {
-				l.r.lost.add(ids[i]) // it was deleted meanwhile, or else the peer's copy is damaged
+				// It was deleted meanwhile, or the peer can't read it. It counts as lost once the fact is here.
+				defer l.r.lost.add(ids[i])
 			}
 		}
 	}

@@ -98,6 +98,7 @@ func (r *Replica) runLink(id uint64, conn *peer.Link) error {
 		l.workers.Go(func() { l.Close(l.receive()) })
 		l.workers.Go(func() { l.catchUp(disk.Rebuilt) })
 		l.workers.Go(l.awaitPeerDrained)
+		l.workers.Go(l.keepMending)
 		<-l.Done()
 	case <-l.Done():
 	}
