@@ -1,0 +1,129 @@
+package node_test
+
+import (
+	"context"
+	"net"
+	"sync"
+	"time"
+)
+
+// wire is the network between the sides. It is in memory, so that it works on a fake clock.
+type wire struct {
+	mu       sync.Mutex
+	ports    [2]*port
+	down     bool
+	ends     []net.Conn
+	carriers sync.WaitGroup
+	rate     int          // bytes a second each way, shared by all connections; 0 is no limit
+	free     [2]time.Time // when each way has sent what it has taken
+}
+
+// port is one run of a server's network card, and its listener.
+type port struct {
+	wire     *wire
+	side     int
+	incoming chan net.Conn
+	closed   chan struct{}
+	close    func()
+}
+
+func (w *wire) plug(side int) *port {
+	p := &port{wire: w, side: side, incoming: make(chan net.Conn), closed: make(chan struct{})}
+	p.close = sync.OnceFunc(func() { close(p.closed) })
+	w.change(func() { w.ports[side] = p })
+	return p
+}
+
+// change resets every connection.
+func (w *wire) change(change func()) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	change()
+	for _, c := range w.ends {
+		c.Close()
+	}
+	w.ends = nil
+}
+
+func (w *wire) cut()  { w.change(func() { w.down = true }) }
+func (w *wire) mend() { w.change(func() { w.down = false }) }
+
+func (w *wire) limit(rate int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.rate = rate
+}
+
+func (p *port) Addr() net.Addr { return &net.TCPAddr{} }
+
+func (p *port) Close() error {
+	p.close()
+	return nil
+}
+
+func (p *port) Accept() (net.Conn, error) {
+	select {
+	case c := <-p.incoming:
+		return c, nil
+	case <-p.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (p *port) dial(context.Context, string, string) (net.Conn, error) {
+	w := p.wire
+	w.mu.Lock()
+	far := w.ports[1-p.side]
+	if w.down || far == nil || w.ports[p.side] != p {
+		w.mu.Unlock()
+		return nil, net.ErrClosed
+	}
+	ours, near := net.Pipe()
+	theirs, distant := net.Pipe()
+	w.ends = append(w.ends, near, distant)
+	w.carriers.Go(func() { w.carry(p.side, near, distant) })
+	w.carriers.Go(func() { w.carry(far.side, distant, near) })
+	w.mu.Unlock()
+	select {
+	case far.incoming <- theirs:
+	case <-far.closed:
+		theirs.Close()
+	}
+	return ours, nil
+}
+
+// carry is one way of a connection. Like a socket, it takes some bytes before they are read.
+func (w *wire) carry(way int, from, to net.Conn) {
+	packets := make(chan []byte, 16)
+	go func() {
+		defer close(packets)
+		var buffer [8 << 10]byte
+		for {
+			n, err := from.Read(buffer[:])
+			if err != nil {
+				return
+			}
+			packets <- append([]byte(nil), buffer[:n]...)
+		}
+	}()
+	defer to.Close()
+	for packet := range packets {
+		time.Sleep(w.delay(way, len(packet)))
+		if _, err := to.Write(packet); err != nil {
+			from.Close()
+			for range packets {
+			}
+		}
+	}
+}
+
+func (w *wire) delay(way, bytes int) time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.rate == 0 {
+		return 0
+	}
+	delay := max(0, time.Until(w.free[way])) + time.Duration(bytes)*time.Second/time.Duration(w.rate)
+	w.free[way] = time.Now().Add(delay)
+	return delay
+}
