@@ -1,11 +1,13 @@
 package faults_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"twinbox.dev/twinbox/internal/lab/chaos"
 	"twinbox.dev/twinbox/internal/lab/history"
+	"twinbox.dev/twinbox/internal/lab/pair"
 )
 
 func TestALostDiskIsRebuiltFromThePeer(t *testing.T) {
@@ -109,7 +111,9 @@ func TestAnOldDiskWithItsPeerDownTakesMailButShowsNone(t *testing.T) {
 
 func TestAPlannedRestartCostsNoWaitAndNoRenumbering(t *testing.T) {
 	// With a lease this long, waiting it out would make the clients below time out.
-	s := newSceneWith(t, "[peer]\nlease = \"1m\"").underLoad()
+	const config = "[peer]\nlease = '1m'"
+	s := newSceneWith(t, func(p *pair.Pair) error { return errors.Join(p.A.Configure(config), p.B.Configure(config)) }).underLoad()
+	s.Pair.Wire.SetDelay(20 * time.Millisecond) // so that its last word is still on the way when a side exits
 	var mail []chaos.Message
 	for _, side := range history.Sides() {
 		start := s.Stop(side)
@@ -138,6 +142,38 @@ func TestADamagedBodyIsFetchedFromThePeer(t *testing.T) {
 	s.must(s.Stop(a)())
 	s.must(s.Reread(a, s.account, m))
 	s.relink(heal)
+	s.finish()
+}
+
+func TestAFullDiskDefersMailButAllowsReadingAndDeleting(t *testing.T) {
+	s := newSceneWith(t, func(p *pair.Pair) error {
+		unmount, err := chaos.MountDisks(p, "")
+		if err != nil {
+			t.Skip(err)
+		}
+		t.Cleanup(unmount)
+		return nil
+	})
+	doomed, stays := s.deliver(a), s.deliver(a)
+	free := s.Fill(a)
+	mail := []chaos.Message{stays}
+	var deferred chaos.Message
+	s.eventually(func() error { // what it has set aside may last for a while
+		deferred = s.NewMessage()
+		if s.Deliver(a, s.account, inbox, deferred) != nil {
+			return nil
+		}
+		mail = append(mail, deferred)
+		return errors.New("a full disk still takes mail")
+	})
+	s.with(a, stays, (*chaos.Session).Fetch)
+	s.remove(a, doomed)
+	mail = append(mail, s.deliver(b), deferred)
+
+	s.must(free())
+	s.eventually(func() error { return s.Deliver(a, s.account, inbox, deferred) })
+	s.relink()
+	s.bothHold(inbox, mail...)
 	s.finish()
 }
 

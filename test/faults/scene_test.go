@@ -44,10 +44,10 @@ type scene struct {
 	caches  []*chaos.Cache
 }
 
-func newScene(t *testing.T) *scene { return newSceneWith(t, "") }
+func newScene(t *testing.T) *scene { return newSceneWith(t, func(*pair.Pair) error { return nil }) }
 
-// newSceneWith adds to the servers' configuration.
-func newSceneWith(t *testing.T, config string) *scene {
+// newSceneWith adjusts the pair before it starts.
+func newSceneWith(t *testing.T, adjust func(*pair.Pair) error) *scene {
 	t.Parallel()
 	dir, err := os.MkdirTemp("", "twinbox-faults")
 	if err != nil {
@@ -61,7 +61,10 @@ func newSceneWith(t *testing.T, config string) *scene {
 		}
 	})
 	s := &scene{t: t}
-	s.Lab, err = chaos.NewLab(pairtest.Start(t, pair.Options{Dir: dir, Users: accounts, Config: config}), accounts, 1)
+	p := pairtest.New(t, pair.Options{Dir: dir, Users: accounts})
+	s.must(adjust(p))
+	s.must(p.Start(t.Context()))
+	s.Lab, err = chaos.NewLab(p, accounts, 1)
 	s.must(err)
 	s.must(s.Prepare(t.Context()))
 	s.account = s.Accounts[accounts-1]
