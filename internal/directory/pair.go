@@ -31,6 +31,9 @@ type Side struct {
 	Admin string `json:"admin"`
 }
 
+// Admins returns the addresses of the two admin ports.
+func (p Pair) Admins() [2]string { return [...]string{p.Sides[0].Admin, p.Sides[1].Admin} }
+
 func (p Pair) check() error {
 	if !config.IsPairName(p.Name) {
 		return fmt.Errorf("%q: a pair's name %s", p.Name, config.PairNameRule)

@@ -81,13 +81,9 @@ func (s *Server) step(ctx context.Context, a directory.Account) (err error) {
 	return fmt.Errorf("the phase %q is of a newer release", a.Move.Phase)
 }
 
-func (s *Server) reach(ctx context.Context, pair, account string) (sides [2]transfer.Client, err error) {
+func (s *Server) reach(ctx context.Context, pair, account string) ([2]transfer.Client, error) {
 	p, err := s.Directory.Pair(ctx, pair)
-	home := mailbox.Home(account)
-	for i, side := range [...]mailbox.Side{home, home.Peer()} {
-		sides[i] = transfer.Client{Address: p.Sides[side].Admin, Token: s.Token}
-	}
-	return sides, err
+	return transfer.Reach(p.Admins(), s.Token, account), err
 }
 
 func (t trip) prepare(ctx context.Context) error {

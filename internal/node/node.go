@@ -41,11 +41,14 @@ type Options struct {
 // Node is a running side. It implements backend.Store.
 type Node struct {
 	*replica.Replica
+	fs     vfs.FS
 	store  *store.Store
 	bodies *body.Store
 	peer   *peer.Connector
 	failed chan error
 	close  func() error
+
+	backingUp sync.Mutex
 }
 
 // Open starts a node.
@@ -63,7 +66,7 @@ func Open(o Options) (*Node, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("opening the bodies in %s: %w", o.Data, err), meta.Close())
 	}
-	n := &Node{store: meta, bodies: bodies, failed: make(chan error, 1)}
+	n := &Node{fs: o.FS, store: meta, bodies: bodies, failed: make(chan error, 1)}
 	n.peer = peer.Connect(peer.Options{Side: o.Side, Key: string(o.Key), Listener: o.PeerListener,
 		Address: o.PeerAddress, Dial: o.Dial, Silence: o.Lease, Log: o.Log})
 	n.Replica = replica.Start(replica.Options{Store: meta, Bodies: bodies, Peer: n.peer, Gate: o.Gate,
@@ -91,6 +94,8 @@ func (n *Node) shutDown() error {
 	closed := make(chan error, 1)
 	go func() {
 		n.Replica.Close()
+		n.backingUp.Lock() // its connection has been closed, so it is about to end
+		defer n.backingUp.Unlock()
 		closed <- errors.Join(n.peer.Close(), n.bodies.Close(), n.store.Close())
 	}()
 	// After a failed sync, whoever is inside Pebble never comes back.

@@ -85,13 +85,14 @@ func (d *Disk) Start(epoch uint64, w *Witness) error {
 	case w.Pair != 0 && d.Pair != 0 && w.Pair != d.Pair && !d.has(w.Position):
 		return ErrOtherPair
 	case !d.has(w.Position):
-		d.findOld()
+		d.FindOld()
 	}
 	d.Epochs = append(d.Epochs, ledger.Position{Epoch: epoch})
 	return nil
 }
 
-func (d *Disk) findOld() { d.Old, d.Rebuilt, d.Whole, d.Resumed = true, false, false, false }
+// FindOld notes that the disk lacks something that it once held.
+func (d *Disk) FindOld() { d.Old, d.Rebuilt, d.Whole, d.Resumed = true, false, false, false }
 
 func (d *Disk) whole() bool { return d.Whole || d.Rebuilt }
 

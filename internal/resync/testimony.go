@@ -27,6 +27,6 @@ func (d *Disk) Refuted(t Testimony) bool {
 // Hear comes after Start, and like it must be durable before the testimony is replaced.
 func (d *Disk) Hear(t Testimony) {
 	if d.Refuted(t) {
-		d.findOld()
+		d.FindOld()
 	}
 }

@@ -223,6 +223,16 @@ func (d *Dir) Seal(id ID) {
 	}
 }
 
+// SealAll seals every segment, and returns the names of the files that a copy of the folder needs.
+func (d *Dir) SealAll() []string {
+	names := []string{formatFile}
+	for id := range d.Sizes() {
+		d.Seal(id)
+		names = append(names, id.String())
+	}
+	return names
+}
+
 func (d *Dir) retire(s *segment) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -249,8 +259,4 @@ func (d *Dir) remove(s *segment) error {
 }
 
 // Close closes the files that are open for writing. No append may be running.
-func (d *Dir) Close() {
-	for id := range d.Sizes() {
-		d.Seal(id)
-	}
-}
+func (d *Dir) Close() { d.SealAll() }

@@ -4,6 +4,7 @@ import (
 	"net/http"
 
 	"twinbox.dev/twinbox/internal/admin"
+	"twinbox.dev/twinbox/internal/backup"
 	"twinbox.dev/twinbox/internal/node"
 	"twinbox.dev/twinbox/internal/transfer"
 )
@@ -11,6 +12,7 @@ import (
 func (s *Server) adminHandler(n *node.Node) http.Handler {
 	calls := new(transfer.Mux)
 	transfer.ServeMail(calls, n.Replica, s.accounts)
+	backup.Serve(calls, n)
 	if s.mover != nil {
 		s.mover.Serve(calls)
 	}

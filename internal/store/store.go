@@ -130,6 +130,12 @@ func (s *Store) start(seen *resync.Witness) (err error) {
 	if s.disk.Start(rand.Uint64()|1, seen) != nil {
 		return s.otherPair()
 	}
+	restored, err := s.isBackup()
+	if err != nil {
+		return err
+	} else if restored {
+		s.disk.FindOld()
+	}
 	s.disk.Hear(s.opts.Testimony)
 	if s.witness, err = openWitness(s.opts.FS, s.opts.Witness, seen); err != nil {
 		return err
@@ -140,7 +146,9 @@ func (s *Store) start(seen *resync.Witness) (err error) {
 	}
 	s.workers.Go(func() { s.countQueue(queue) })
 	s.startSyncer()
-	_, err = s.Update(func(*resync.Disk) error { return nil })
+	if _, err = s.Update(func(*resync.Disk) error { return nil }); err == nil && restored {
+		err = s.unmark()
+	}
 	return err
 }
 

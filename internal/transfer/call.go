@@ -7,6 +7,8 @@ import (
 	"io"
 	"net/http"
 	"strings"
+
+	"twinbox.dev/twinbox/internal/mailbox"
 )
 
 // Prefix begins the path of every call. Its number is the version of their records.
@@ -26,6 +28,12 @@ func (m *Mux) Handle(verb string, serve func(context.Context, Reader, *Writer) e
 
 // Client calls one server.
 type Client struct{ Address, Token string }
+
+// Reach returns the servers at the admin addresses of side a and side b, with an account's home first.
+func Reach(addresses [2]string, token, account string) [2]Client {
+	home := mailbox.Home(account)
+	return [...]Client{{addresses[home], token}, {addresses[home.Peer()], token}}
+}
 
 // Call sends a request, and reads the answer.
 func (c Client) Call(ctx context.Context, verb string, send func(*Writer) error, receive func(Reader) error) error {

@@ -20,9 +20,10 @@ type mail struct {
 	accounts *auth.Accounts
 }
 
-// ServeMail serves Pack, Import and Append.
+// ServeMail serves Ready, Pack, Import and Append.
 func ServeMail(m *Mux, r *replica.Replica, accounts *auth.Accounts) {
 	s := mail{r, accounts}
+	m.Handle("ready", s.ready)
 	m.Handle("pack", s.pack)
 	m.Handle("import", s.importFolder)
 	m.Handle("append", s.append)
@@ -33,6 +34,20 @@ func (s mail) check(name string) error {
 		return errors.New("this pair has no such account; add it first, with `twinbox account add`")
 	}
 	return nil
+}
+
+// Ready returns nil if the server can show mail.
+func (c Client) Ready(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	return c.Call(ctx, "ready", func(*Writer) error { return nil }, func(r Reader) error { return r.Read(nil, nil) })
+}
+
+func (s mail) ready(_ context.Context, r Reader, _ *Writer) error {
+	if err := r.Read(nil, nil); err != nil || s.replica.Status().Ready {
+		return err
+	}
+	return backend.ErrUnavailable
 }
 
 type packRequest struct {

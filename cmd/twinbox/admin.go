@@ -1,0 +1,70 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"twinbox.dev/twinbox/internal/config"
+	"twinbox.dev/twinbox/internal/directory"
+	"twinbox.dev/twinbox/internal/transfer"
+)
+
+// mailFlags is how a command reaches the servers that hold an account: by way of any server's configuration.
+type mailFlags struct{ configFlag }
+
+// finder returns the two servers of an account, its home first. In a fleet, pair overrides the directory's word.
+type finder func(ctx context.Context, account, pair string) ([2]transfer.Client, error)
+
+// withServers calls f, whose context ends at Ctrl-C.
+func (m mailFlags) withServers(f func(context.Context, finder) error) error {
+	c, err := config.Load(m.Config)
+	if err != nil {
+		return err
+	}
+	token, err := c.AdminToken()
+	if err != nil {
+		return err
+	}
+	ctx, stop := untilSignal()
+	defer stop()
+	if !c.InFleet() {
+		return f(ctx, func(_ context.Context, account, pair string) ([2]transfer.Client, error) {
+			if pair != "" {
+				return [2]transfer.Client{}, fmt.Errorf("%s is of a lone pair, so --pair means nothing", m.Config)
+			}
+			return transfer.Reach(c.AdminAddresses(), token, account), nil
+		})
+	}
+	d, err := directory.Open(c.Directory)
+	if err != nil {
+		return err
+	}
+	defer d.Close()
+	return f(ctx, func(ctx context.Context, account, pair string) (none [2]transfer.Client, _ error) {
+		if pair == "" {
+			a, err := d.Account(ctx, account)
+			if err != nil {
+				return none, err
+			}
+			pair = a.Pair
+		}
+		p, err := d.Pair(ctx, pair)
+		return transfer.Reach(p.Admins(), token, account), err
+	})
+}
+
+// eitherSide returns a server of an account that can answer.
+func eitherSide(ctx context.Context, find finder, account, pair string) (transfer.Client, error) {
+	servers, err := find(ctx, account, pair)
+	if err != nil {
+		return transfer.Client{}, err
+	}
+	for _, s := range servers {
+		problem := s.Ready(ctx)
+		if err = errors.Join(err, problem); problem == nil {
+			return s, nil
+		}
+	}
+	return transfer.Client{}, err
+}

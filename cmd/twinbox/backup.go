@@ -1,0 +1,44 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+
+	"twinbox.dev/twinbox/internal/backup"
+	"twinbox.dev/twinbox/internal/config"
+	"twinbox.dev/twinbox/internal/transfer"
+)
+
+type backupCommand struct {
+	configFlag
+	Dir   string `arg:"" help:"The folder that holds this server's backups. Each is a folder in it."`
+	Admin string `placeholder:"HOST:PORT" help:"The server's admin port, if this runs on another machine."`
+	Check bool   `help:"Take none, but read the newest (or the one named) and check every file."`
+}
+
+func (c backupCommand) Run() error {
+	if c.Check {
+		dir, err := backup.Check(c.Dir)
+		if err == nil {
+			fmt.Printf("%s is sound\n", dir)
+		}
+		return err
+	}
+	server, err := config.Load(c.Config)
+	if err != nil {
+		return err
+	}
+	token, err := server.AdminToken()
+	if err != nil {
+		return err
+	}
+	ctx, stop := untilSignal()
+	defer stop()
+	t, err := backup.Take(ctx, transfer.Client{Address: cmp.Or(c.Admin, server.AdminAddresses()[server.Side()]), Token: token}, c.Dir)
+	if err == nil {
+		fmt.Printf("Wrote %s: %s, of which %s is new\n", t.Dir, mebibytes(t.Bytes), mebibytes(t.Copied))
+	}
+	return err
+}
+
+func mebibytes(n int64) string { return fmt.Sprintf("%.1f MiB", float64(n)/(1<<20)) }

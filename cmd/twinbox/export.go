@@ -1,0 +1,52 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"sync"
+
+	"twinbox.dev/twinbox/internal/auth"
+	"twinbox.dev/twinbox/internal/maildir"
+	"twinbox.dev/twinbox/internal/merge"
+)
+
+type exportCommand struct {
+	mailFlags
+	Account string `arg:"" help:"The account."`
+	Dir     string `arg:"" help:"The new folder to write to."`
+	Pair    string `help:"Read what this pair of the fleet holds, though it doesn't own the account."`
+}
+
+func (c exportCommand) Run() error {
+	return c.withServers(func(ctx context.Context, find finder) error {
+		name := auth.Canonical(c.Account)
+		server, err := eitherSide(ctx, find, name, c.Pair)
+		if err != nil {
+			return err
+		}
+		var p merge.Parcel
+		create := sync.OnceValues(func() (*maildir.Writer, error) { return maildir.Create(c.Dir, &p) })
+		messages := 0
+		if err := server.Pack(ctx, name, &p, func(_ string, _ int64, content io.Reader) error {
+			w, err := create()
+			if messages++; err != nil {
+				return err
+			}
+			return w.Write(content)
+		}); err != nil {
+			return err
+		}
+		w, err := create()
+		if err != nil {
+			return err
+		}
+		if len(w.Dropped) > 0 {
+			fmt.Fprintf(os.Stderr, "A Maildir has room for 26 keywords in a folder, so some messages lack: %s\n", strings.Join(w.Dropped, " "))
+		}
+		fmt.Printf("Wrote %d messages to %s\n", messages, c.Dir)
+		return nil
+	})
+}

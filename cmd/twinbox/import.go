@@ -1,0 +1,134 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"os"
+	"strings"
+	"sync/atomic"
+
+	"github.com/vbauerster/mpb/v8"
+	"github.com/vbauerster/mpb/v8/decor"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/term"
+
+	"twinbox.dev/twinbox/internal/auth"
+	"twinbox.dev/twinbox/internal/migrate"
+)
+
+type importCommand struct {
+	IMAP importIMAPCommand `cmd:"" name:"imap" help:"Copy accounts from an IMAP server, with their UIDs. Run it again to resume, or for the changes since."`
+}
+
+type importIMAPCommand struct {
+	mailFlags
+	Source             *url.URL `arg:"" help:"The old server: imaps://host[:port], or imap://host[:port] for STARTTLS."`
+	Logins             *os.File `arg:"" help:"A file, or - for standard input, with name:password on each line. With --master the names are enough, and a passwd-file will do."`
+	Master             string   `placeholder:"NAME" and:"master" help:"A user who may log in for every account."`
+	MasterPasswordFile string   `placeholder:"FILE" and:"master" help:"Holds that user's password."`
+	CAFile             string   `name:"ca-file" placeholder:"FILE" help:"The authority that signed the old server's certificate."`
+	Plain              bool     `help:"Use imap:// without STARTTLS."`
+	Parallel           int      `default:"8" help:"How many accounts are copied at once (${default})."`
+}
+
+func (c importIMAPCommand) Run() error {
+	source, err := c.source()
+	if err != nil {
+		return err
+	}
+	logins, err := readLogins(c.Logins)
+	if err != nil {
+		return err
+	}
+	return c.withServers(func(ctx context.Context, find finder) error {
+		var fetched, done atomic.Int64
+		out, step, finish := showAccounts(len(logins), &fetched)
+		var group errgroup.Group
+		group.SetLimit(max(c.Parallel, 1))
+		for _, l := range logins {
+			if ctx.Err() != nil {
+				break
+			}
+			group.Go(func() error {
+				defer step()
+				var r migrate.Result
+				servers, err := find(ctx, auth.Canonical(l.Name), "")
+				if err == nil {
+					r, err = source.Account(ctx, l, servers[0], func(n int64) { fetched.Add(n) })
+				}
+				if io.WriteString(out, describeImport(l.Name, r, err)); err == nil {
+					done.Add(1)
+				}
+				return nil
+			})
+		}
+		group.Wait()
+		finish()
+		fmt.Printf("%d of %d accounts are up to date; fetched %s\n", done.Load(), len(logins), mebibytes(fetched.Load()))
+		if int(done.Load()) < len(logins) {
+			return errors.New("some accounts are incomplete; the import resumes if you run it again")
+		}
+		return nil
+	})
+}
+
+func describeImport(name string, r migrate.Result, err error) string {
+	text := fmt.Sprintf("%s: %d new messages, %s, %d changes\n", name, r.Messages, mebibytes(r.Bytes), r.Changes)
+	for _, warning := range r.Warnings {
+		text += fmt.Sprintf("%s: note: %s\n", name, warning)
+	}
+	if err != nil {
+		text += fmt.Sprintf("%s: FAILED: %v\n", name, err)
+	}
+	return text
+}
+
+func (c importIMAPCommand) source() (migrate.Source, error) {
+	s := migrate.Source{URL: c.Source, TLS: &tls.Config{}, Plain: c.Plain, Master: c.Master}
+	if c.CAFile != "" {
+		s.TLS.RootCAs = x509.NewCertPool()
+		if text, err := os.ReadFile(c.CAFile); err != nil {
+			return s, err
+		} else if !s.TLS.RootCAs.AppendCertsFromPEM(text) {
+			return s, fmt.Errorf("%s holds no PEM certificate", c.CAFile)
+		}
+	}
+	if c.Master == "" {
+		return s, nil
+	}
+	text, err := os.ReadFile(c.MasterPasswordFile)
+	s.MasterPassword = strings.TrimRight(string(text), "\r\n")
+	return s, err
+}
+
+func readLogins(file *os.File) (logins []migrate.Login, err error) {
+	defer file.Close()
+	text, err := io.ReadAll(file)
+	for line := range strings.Lines(string(text)) {
+		if auth.IsAccountLine(line) {
+			name, password, _ := strings.Cut(strings.TrimRight(line, "\r\n"), ":")
+			logins = append(logins, migrate.Login{Name: name, Password: password})
+		}
+	}
+	return logins, err
+}
+
+// showAccounts draws a bar that step advances, if somebody is watching. Text for out goes above it.
+func showAccounts(total int, fetched *atomic.Int64) (out io.Writer, step, finish func()) {
+	if !term.IsTerminal(int(os.Stdout.Fd())) {
+		return os.Stdout, func() {}, func() {}
+	}
+	screen := mpb.New()
+	bar := screen.AddBar(0, mpb.PrependDecorators(decor.CountersNoUnit("%d of %d accounts")), mpb.AppendDecorators(
+		decor.Any(func(decor.Statistics) string { return mebibytes(fetched.Load()) + " " }), decor.AverageETA(decor.ET_STYLE_GO)))
+	bar.SetTotal(int64(total), false)
+	return screen, bar.Increment, func() {
+		bar.Abort(true)
+		screen.Wait()
+	}
+}

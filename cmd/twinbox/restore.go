@@ -1,0 +1,83 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"twinbox.dev/twinbox/internal/auth"
+	"twinbox.dev/twinbox/internal/backup"
+	"twinbox.dev/twinbox/internal/config"
+)
+
+type restoreCommand struct {
+	Server  restoreServerCommand  `cmd:"" help:"Fill a stopped server's empty data folder. It then catches up from its twin."`
+	Account restoreAccountCommand `cmd:"" help:"Bring an account's deleted mail back as new messages, while the servers run."`
+}
+
+type backupArg struct {
+	Backup string `arg:"" help:"A backup, or the folder that holds them for the newest."`
+}
+
+type restoreServerCommand struct {
+	configFlag
+	backupArg
+}
+
+func (c restoreServerCommand) Run() error {
+	server, err := config.Load(c.Config)
+	if err != nil {
+		return err
+	}
+	from, err := backup.Restore(c.Backup, server.Data)
+	if err == nil {
+		fmt.Printf("Restored %s to %s. Start the server: it takes mail at once, and answers IMAP as it catches up from its twin.\n", from, server.Data)
+	}
+	return err
+}
+
+type restoreAccountCommand struct {
+	mailFlags
+	backupArg
+	Account string `arg:"" help:"The account."`
+	Folder  string `help:"Only the mail that was in this folder."`
+	Into    string `placeholder:"FOLDER" help:"Put it all in this folder, and not where it was."`
+	DryRun  bool   `help:"Count the messages, and change nothing."`
+}
+
+func (c restoreAccountCommand) Run() error {
+	name := auth.Canonical(c.Account)
+	then, err := backup.OpenAccount(c.Backup, name)
+	if err != nil {
+		return err
+	}
+	defer then.Close()
+	return c.withServers(func(ctx context.Context, find finder) error {
+		server, err := eitherSide(ctx, find, name, "")
+		if err != nil {
+			return err
+		}
+		missing, err := then.Missing(ctx, server)
+		if err != nil {
+			return err
+		}
+		total, verb := 0, "restored"
+		if c.DryRun {
+			verb = "would be restored"
+		}
+		for _, m := range missing {
+			if c.Folder != "" && c.Folder != m.Folder {
+				continue
+			}
+			if !c.DryRun {
+				if err := then.Return(ctx, server, cmp.Or(c.Into, m.Folder), m.Entries); err != nil {
+					return fmt.Errorf("restoring %s: %w; running the command again adds only the rest", m.Folder, err)
+				}
+			}
+			fmt.Printf("%s: %d messages\n", m.Folder, len(m.Entries))
+			total += len(m.Entries)
+		}
+		fmt.Printf("%d messages %s from %s\n", total, verb, then.Dir)
+		return nil
+	})
+}

@@ -1,0 +1,76 @@
+package node
+
+import (
+	"errors"
+	"io/fs"
+	"path"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// ErrBackingUp means that another backup is running.
+var ErrBackingUp = errors.New("another backup of this server is running")
+
+// File is one file of a data folder's copy.
+type File struct {
+	Name string // with slashes, from the data folder
+	Size int64
+	// Unique says that no other file, at any time, has the name and different bytes.
+	Unique bool
+	Open   func() (vfs.File, error)
+}
+
+// Backup calls use with the files of a data folder that is this one as it stands now. Mail flows
+// meanwhile, but the space of deleted mail isn't freed.
+func (n *Node) Backup(use func([]File) error) error {
+	if !n.backingUp.TryLock() {
+		return ErrBackingUp
+	}
+	defer n.backingUp.Unlock()
+	if err := n.store.Err(); err != nil {
+		return err
+	}
+	// A body is durable before the metadata names it, so bodies that are sealed afterwards lack none.
+	n.bodies.Pause()
+	defer n.bodies.Resume()
+	dir, err := n.store.Checkpoint()
+	if err != nil {
+		return err
+	}
+	defer n.fs.RemoveAll(dir) // or else the next backup does
+	files, err := n.files(dir, "", false)
+	for _, name := range n.bodies.Seal() {
+		if err != nil {
+			break
+		}
+		var more []File
+		more, err = n.files(n.fs.PathJoin(n.store.BodyDir(), name), path.Join(n.fs.PathBase(n.store.BodyDir()), name), true)
+		if files = append(files, more...); errors.Is(err, fs.ErrNotExist) {
+			err = nil // lost: the scrub fetches its bodies again, and the rest is still worth saving
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return use(files)
+}
+
+// files lists a file, or all in a folder.
+func (n *Node) files(at, name string, unique bool) (files []File, err error) {
+	info, err := n.fs.Stat(at)
+	if err != nil {
+		return nil, err
+	}
+	if !info.IsDir() {
+		return []File{{name, info.Size(), unique, func() (vfs.File, error) { return n.fs.Open(at) }}}, nil
+	}
+	children, err := n.fs.List(at)
+	for _, child := range children {
+		more, err := n.files(n.fs.PathJoin(at, child), path.Join(name, child), unique)
+		if err != nil {
+			return nil, err
+		}
+		files = append(files, more...)
+	}
+	return files, err
+}
