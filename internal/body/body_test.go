@@ -124,7 +124,14 @@ func TestDamageIsNeverServedOrReliedOn(t *testing.T) {
 		data := bodytest.Noise(size)
 		id := s.Deliver(data)
 		s.Flip(data[90_000:][:20])
+		old, err := s.Read(id)
+		bodytest.Must(t, err)
 		s.Deliver(data) // nobody has noticed the damage yet
+		_, err = old.ReadAt(make([]byte, 1), 90_000)
+		expect(t, errors.Join(err, old.Close()), body.ErrDamaged)
+		if _, ok := s.Hold(id); !ok {
+			t.Error("damage to the old copy was blamed on the new")
+		}
 		bodytest.Must(t, s.Get(id))
 
 		s.Flip(data[90_000:][:20])
@@ -132,7 +139,7 @@ func TestDamageIsNeverServedOrReliedOn(t *testing.T) {
 		if _, ok := s.Hold(id); ok {
 			t.Error("a damaged body was held")
 		}
-		_, err := s.Read(id)
+		_, err = s.Read(id)
 		expect(t, err, body.ErrDamaged)
 		s.Deliver(data)
 		bodytest.Must(t, s.Get(id))

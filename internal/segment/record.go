@@ -9,6 +9,7 @@ import (
 	"hash/crc32"
 	"io"
 	"sync"
+	"sync/atomic"
 
 	"twinbox.dev/twinbox/internal/mailbox"
 	"twinbox.dev/twinbox/internal/pool"
@@ -78,6 +79,8 @@ type encoder struct {
 // Codec encodes and decodes records. It recycles the memory that this takes, and is safe for concurrent use.
 type Codec struct {
 	encoders, packers sync.Pool
+	// first is tried before packers, which would come to hold one for each CPU even on a quiet server.
+	first atomic.Pointer[packer]
 }
 
 // NewCodec returns a codec that holds no memory until it is used.
@@ -86,6 +89,19 @@ func NewCodec() *Codec {
 	c.encoders.New = func() any { return &encoder{hash: sha256.New()} }
 	c.packers.New = func() any { return new(packer) }
 	return c
+}
+
+func (c *Codec) takePacker() *packer {
+	if p := c.first.Swap(nil); p != nil {
+		return p
+	}
+	return c.packers.Get().(*packer)
+}
+
+func (c *Codec) returnPacker(p *packer) {
+	if !c.first.CompareAndSwap(nil, p) {
+		c.packers.Put(p)
+	}
 }
 
 // Encode reads a body to its end and writes its blocks to w. They make a record once Header is put before them.
@@ -130,9 +146,9 @@ func fill(buf []byte, r io.Reader) ([]byte, error) {
 
 // encodeBlock returns a buffer from the pool.
 func (c *Codec) encodeBlock(i int, plain []byte) []byte {
-	p := c.packers.Get().(*packer)
+	p := c.takePacker()
 	block, method := p.pack(pool.Get(frameSize + len(plain) + slack)[:frameSize], plain), uint32(methodPacked)
-	c.packers.Put(p)
+	c.returnPacker(p)
 	if len(block)-frameSize >= len(plain) {
 		block, method = append(block[:frameSize], plain...), methodNone
 	}
@@ -156,8 +172,8 @@ func (c *Codec) decodeBlock(plain, block []byte) error {
 			return nil
 		}
 	case methodPacked:
-		p := c.packers.Get().(*packer)
-		defer c.packers.Put(p)
+		p := c.takePacker()
+		defer c.returnPacker(p)
 		return p.unpack(plain, payload)
 	}
 	return ErrDamaged
