@@ -45,6 +45,15 @@ type Target struct {
 	Sides    map[history.Side]Endpoint
 	Accounts []string
 	Password string
+	// Route, if set, says where each connection goes, for accounts that move between pairs.
+	Route func(side history.Side, account string) Endpoint
+}
+
+func (t Target) endpoint(side history.Side, account string) Endpoint {
+	if t.Route != nil {
+		return t.Route(side, account)
+	}
+	return t.Sides[side]
 }
 
 // Clients makes requests of a pair and records each one. It is safe for concurrent use.
@@ -123,7 +132,7 @@ func (c *Clients) Deliver(side history.Side, account, folder string, m Message) 
 		recipient = strings.Replace(account, "@", "+"+folder+"@", 1)
 	}
 	e.Start, e.Outcome = c.record.Now(), history.Unreached
-	conn, err := client.DialLMTP(c.Sides[side].LMTP, timeout)
+	conn, err := client.DialLMTP(c.endpoint(side, account).LMTP, timeout)
 	if err == nil {
 		conn.Chunking = conn.Chunking && side == history.A // a retry must count as one whichever way it is framed
 		err = conn.Deliver(mail.Sender, recipient, m.Bytes)

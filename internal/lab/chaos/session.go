@@ -34,7 +34,7 @@ func (c *Clients) Login(side history.Side, account string) (*Session, error) {
 	s := &Session{clients: c, side: side, account: account, alive: c.record.Now()}
 	err := s.request(history.Event{Op: history.Login}, func(*history.Event) error {
 		_, err := s.timed(func() (_ client.Result, err error) {
-			if s.conn, err = client.DialIMAP(c.Sides[side].IMAP, timeout); err != nil {
+			if s.conn, err = client.DialIMAP(c.endpoint(side, account).IMAP, timeout); err != nil {
 				return client.Result{}, err
 			}
 			s.conn.Send("LOGIN %s %s", client.Quote(account), client.Quote(c.Password))

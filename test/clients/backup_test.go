@@ -1,0 +1,160 @@
+package clients
+
+import (
+	"errors"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"twinbox.dev/twinbox/internal/lab/client"
+	"twinbox.dev/twinbox/internal/lab/pair"
+)
+
+func TestABackupUnderLoadRestoresAServer(t *testing.T) {
+	t.Parallel()
+	p, backups := operated(t, ""), t.TempDir()
+	var delivered []string
+	stop, stopped := make(chan struct{}), make(chan error)
+	lmtp := must(client.DialLMTP(p.A.LMTP, patience))(t)
+	defer lmtp.Close()
+	deliver(t, p.B, "first")
+	go func() {
+		for {
+			subject := strconv.Itoa(len(delivered))
+			err := lmtp.Deliver("ann@example.test", user, letter(subject))
+			delivered = append(delivered, subject)
+			select {
+			case <-stop:
+			case <-time.After(5 * time.Millisecond):
+				if err == nil {
+					continue
+				}
+			}
+			stopped <- err
+			return
+		}
+	}()
+	for range 2 {
+		must(twinbox(t, p.A, "", "backup", backups))(t)
+	}
+	close(stop)
+	check(t, <-stopped)
+	want := append(slices.Clone(delivered), "first")
+	slices.Sort(want)
+
+	// The second has the first's bodies by hard links, and doesn't need it.
+	taken := must(filepath.Glob(backups + "/2*"))(t)
+	for _, segment := range must(filepath.Glob(taken[0] + "/bodies/*.seg"))(t) {
+		if !os.SameFile(must(os.Stat(segment))(t), must(os.Stat(strings.Replace(segment, taken[0], taken[1], 1)))(t)) {
+			t.Errorf("%s was copied twice", segment)
+		}
+	}
+	check(t, os.RemoveAll(taken[0]))
+	says(t, must(twinbox(t, p.A, "", "backup", "--check", backups))(t), "is sound")
+
+	// Mail that is deleted after the backup must not come back with it.
+	s := login(t, p.A, user)
+	s.do("SELECT INBOX")
+	s.do(`STORE 1 +FLAGS (\Deleted)`)
+	s.do("EXPUNGE")
+	before := converged(t, p, user)["INBOX"]
+	out, _ := twinbox(t, p.A, "", "restore", "server", backups)
+	says(t, out, "is not empty")
+	restore := func(s *pair.Server) {
+		s.Kill()
+		check(t, errors.Join(s.Wipe(), os.Remove(s.Witness)))
+		must(twinbox(t, s, "", "restore", "server", backups))(t)
+	}
+	restore(p.A)
+	check(t, p.A.Start())
+	after := converged(t, p, user)["INBOX"]
+	expect(t, "INBOX", after.contents(), want[:len(want)-1]...)
+	if after.UIDValidity != before.UIDValidity || !maps.Equal(after.Mail, before.Mail) {
+		t.Errorf("restoring one side renumbered %v as %v", before, after)
+	}
+
+	// With both machines gone, the backup is all there is. Every body that it names must be in it.
+	p.B.Kill()
+	check(t, errors.Join(p.B.Wipe(), os.Remove(p.B.Witness)))
+	restore(p.A)
+	check(t, p.Start(t.Context()))
+	last := converged(t, p, user)["INBOX"]
+	got := slices.DeleteFunc(last.contents(), func(subject string) bool { return subject == "first" })
+	expect(t, "INBOX", got, slices.Sorted(slices.Values(delivered[:len(got)]))...)
+	if last.uidOf("first") == 0 || last.UIDValidity <= before.UIDValidity {
+		t.Errorf("numbers may have been shown since the backup, yet INBOX is %v after %v", last, before.Folder)
+	}
+
+	segment := must(filepath.Glob(taken[1] + "/bodies/*.seg"))(t)[0]
+	damaged := must(os.ReadFile(segment))(t)
+	damaged[len(damaged)/2] ^= 1
+	check(t, os.WriteFile(segment, damaged, 0o600))
+	out, _ = twinbox(t, p.A, "", "backup", "--check", backups)
+	says(t, out, "is damaged")
+}
+
+func TestDeletedMailComesBackAsNewMessages(t *testing.T) {
+	t.Parallel()
+	p, backups := operated(t, stayLinked), t.TempDir()
+	deliver(t, p.A, "kept", "moved", "deleted")
+	s := login(t, p.B, user)
+	s.do("CREATE Work")
+	s.append("Work", `\Seen Later`, "filed")
+	s.do("SELECT INBOX")
+	s.do(`STORE 3 +FLAGS (\Flagged \Deleted)`)
+	must(twinbox(t, p.B, "", "backup", backups))(t)
+	s.do("EXPUNGE")
+	s.do("MOVE 2 Junk")
+	s.do("DELETE Work")
+	before := converged(t, p, user)
+
+	says(t, must(twinbox(t, p.A, "", "restore", "account", "--dry-run", backups, user))(t), "2 messages would be restored")
+	says(t, must(twinbox(t, p.A, "", "restore", "account", backups, user))(t), "2 messages restored")
+	says(t, must(twinbox(t, p.A, "", "restore", "account", backups, user))(t), "0 messages restored")
+	after := converged(t, p, user)
+	expect(t, "INBOX", after["INBOX"].contents(), `deleted \Flagged`, "kept")
+	expect(t, "Work", after["Work"].contents(), `filed Later \Seen`)
+	if uid := after["INBOX"].uidOf("deleted"); uid < before["INBOX"].UIDNext {
+		t.Errorf("the message came back as UID %d, below %d", uid, before["INBOX"].UIDNext)
+	}
+}
+
+func TestDovecotReadsAnExport(t *testing.T) {
+	t.Parallel()
+	p := operated(t, stayLinked)
+	reader := dovecot(t, "mail_location = maildir:~/Maildir\nmail_plugins = listescape\n")
+	deliver(t, p.A, "1", "2")
+	s := login(t, p.B, user)
+	for _, name := range []string{"Work/v1.2", "Entw&APw-rfe"} {
+		s.do("CREATE %s", name)
+		s.append(name, `\Seen \Answered Later`, name)
+		s.append(name, `\Draft $Junk`, name)
+	}
+	home := homeOf(t, reader)
+	check(t, os.RemoveAll(home+"/Maildir"))
+	says(t, must(twinbox(t, p.A, "", "export", user, home+"/Maildir"))(t), "Wrote 6 messages")
+	run(t, home, "chown", "-R", "--reference", home, "Maildir")
+	back := login(t, reader, user)
+	for name, want := range converged(t, p, user) {
+		got := must(look(back.IMAP, name))(t)
+		for uid, m := range got.Mail {
+			got.Mail[uid] = mail{m.Subject, strings.Join(slices.Sorted(strings.FieldsSeq(strings.ReplaceAll(m.Flags, `\Recent`, ""))), " ")}
+		}
+		if got.UIDValidity != want.UIDValidity || got.UIDNext != want.UIDNext || !maps.Equal(got.Mail, want.Mail) {
+			t.Errorf("Dovecot reads %s as %v, not %v", name, got, want)
+		}
+	}
+}
+
+// homeOf makes Dovecot create the user's home, and returns it.
+func homeOf(t *testing.T, s *pair.Server) string {
+	c := login(t, s, user)
+	c.do("SELECT INBOX")
+	c.do("LOGOUT")
+	return must(filepath.Glob(s.Data + "/mail/*/u0"))(t)[0]
+}
