@@ -20,7 +20,7 @@ const (
 // The longest frames. A longer one ends the link.
 const (
 	MaxRoundsFrame = 1 << 30
-	MaxFrame       = 64 << 20 // on every other stream
+	MaxFrame       = 64 << 20 // on all streams but Rounds and Long
 )
 
 func appendFrame(dst []byte, parts ...[]byte) []byte {

@@ -21,6 +21,7 @@ const BulkStreams = 4
 const (
 	controlStream = iota
 	roundsStream
+	longStream
 	urgentStream
 	firstBulkStream
 	streamCount = firstBulkStream + BulkStreams
@@ -35,6 +36,7 @@ const keepalivesPerSilence = 8
 type Link struct {
 	Control *Stream   // heartbeats
 	Rounds  *Stream   // metadata
+	Long    *Stream   // the same, when it would hold up the rest
 	Urgent  *Stream   // bodies that somebody waits for
 	Bulk    []*Stream // other bodies; Bulk[i] here talks to Bulk[i] there
 
@@ -58,6 +60,7 @@ func newLink(conns [streamCount]conn, silence time.Duration) *Link {
 	}
 	l.Control = add(controlStream, "control", MaxFrame)
 	l.Rounds = add(roundsStream, "rounds", MaxRoundsFrame)
+	l.Long = add(longStream, "long", MaxRoundsFrame)
 	l.Urgent = add(urgentStream, "urgent", MaxFrame)
 	for i := firstBulkStream; i < streamCount; i++ {
 		l.Bulk = append(l.Bulk, add(i, "bulk", MaxFrame))

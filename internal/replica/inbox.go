@@ -13,6 +13,7 @@ import (
 	"twinbox.dev/twinbox/internal/body"
 	"twinbox.dev/twinbox/internal/codec"
 	"twinbox.dev/twinbox/internal/mailbox"
+	"twinbox.dev/twinbox/internal/peer"
 	"twinbox.dev/twinbox/internal/resync"
 )
 
@@ -28,32 +29,46 @@ type inbox struct {
 // receive hands each message to its account.
 func (l *link) receive() error {
 	for {
-		frame, err := l.Rounds.Receive()
+		m, notice, err := l.read(l.Rounds)
 		if err != nil {
 			return err
 		}
-		m := new(resync.Message)
-		if len(frame) < 8 || codec.Decode(frame[8:], m) != nil || strings.ContainsRune(m.Account, 0) {
-			return codec.ErrMalformed
+		if !l.divert(m, notice) {
+			l.post(m)
 		}
-		l.r.store.HeardPeer(binary.BigEndian.Uint64(frame))
-		l.Rounds.Recycle(frame)
-
-		a := l.r.acquire(m.Account)
-		a.inbox.mu.Lock()
-		a.inbox.queue = append(a.inbox.queue, m)
-		working := a.inbox.working
-		a.inbox.working = true
-		a.inbox.mu.Unlock()
-		if !working {
-			l.dispatch(a)
-			continue
-		}
-		if m.Urgent {
-			a.hurry()
-		}
-		a.release()
 	}
+}
+
+func (l *link) read(s *peer.Stream) (m *resync.Message, notice bool, err error) {
+	frame, err := s.Receive()
+	if err != nil {
+		return nil, false, err
+	}
+	defer s.Recycle(frame)
+	m = new(resync.Message)
+	if len(frame) < 8 || codec.Decode(frame[8:], m) != nil || strings.ContainsRune(m.Account, 0) {
+		return nil, false, codec.ErrMalformed
+	}
+	position := binary.BigEndian.Uint64(frame)
+	l.r.store.HeardPeer(position)
+	return m, position == 0, nil
+}
+
+func (l *link) post(m *resync.Message) {
+	a := l.r.acquire(m.Account)
+	a.inbox.mu.Lock()
+	a.inbox.queue = append(a.inbox.queue, m)
+	working := a.inbox.working
+	a.inbox.working = true
+	a.inbox.mu.Unlock()
+	if !working {
+		l.dispatch(a)
+		return
+	}
+	if m.Urgent {
+		a.hurry()
+	}
+	a.release()
 }
 
 // dispatch reuses goroutines, as growing a new one's stack costs as much as a small step.

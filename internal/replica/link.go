@@ -31,6 +31,7 @@ type link struct {
 	r       *Replica
 	ctx     context.Context // ends with the link
 	ferry   *ferry.Ferry
+	detour  detour
 	workers sync.WaitGroup
 
 	granted     chan struct{} // closed at the first lease
@@ -77,6 +78,7 @@ func (r *Replica) runLink(id uint64, conn *peer.Link) error {
 	defer cancel()
 	context.AfterFunc(ctx, func() { conn.Close(nil) })
 	l := &link{Link: conn, r: r, ctx: ctx, granted: make(chan struct{}), peerDrained: make(chan struct{}), jobs: make(chan *account)}
+	l.detour.queue, l.detour.waiting = make(chan detoured, maxDetoured), map[string]int{}
 
 	disk, err := l.meet()
 	if err != nil {
@@ -96,6 +98,7 @@ func (r *Replica) runLink(id uint64, conn *peer.Link) error {
 		r.counts.links.Add(1)
 		r.log.Info("linked to the peer", "dirty_accounts", r.store.Queue().Accounts, "rebuilding", !disk.Rebuilt)
 		l.workers.Go(func() { l.Close(l.receive()) })
+		l.workers.Go(func() { l.Close(l.receiveLong()) })
 		l.workers.Go(func() { l.catchUp(disk.Rebuilt) })
 		l.workers.Go(l.awaitPeerDrained)
 		l.workers.Go(l.keepMending)
@@ -234,9 +237,13 @@ func (l *link) send(ticket store.Ticket, messages []*resync.Message) {
 	for i, m := range messages {
 		frames[i] = codec.Append(make([]byte, 8, 512), m)
 	}
+	account := messages[0].Account
 	l.r.store.After(ticket, func() {
 		for _, frame := range frames {
-			binary.BigEndian.PutUint64(frame, l.r.store.Seq())
+			if binary.BigEndian.PutUint64(frame, l.r.store.Seq()); len(frame) > longMessage {
+				l.Long.Send(frame)
+				frame = noticeOf(account)
+			}
 			l.Rounds.Send(frame)
 		}
 	})
