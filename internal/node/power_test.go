@@ -12,7 +12,7 @@ import (
 	"twinbox.dev/twinbox/internal/mailbox"
 )
 
-var everyOutage = flag.Bool("every-outage", false, "try every kind of outage at each sync, and not one in turn")
+var thorough = flag.Bool("thorough", false, "try every kind of outage at each sync, and run the tests that take a minute")
 
 // outage says which sides lose power, given the one that was about to sync.
 type outage struct {
@@ -150,7 +150,7 @@ func TestPowerLossAtEverySync(t *testing.T) {
 			t.Parallel()
 			for n, more := 1, true; more && !t.Failed(); n++ {
 				for i, o := range outages {
-					if i != n%len(outages) && !*everyOutage {
+					if i != n%len(outages) && !*thorough {
 						continue
 					}
 					t.Run(fmt.Sprintf("sync %d %v", n, o), func(t *testing.T) {
