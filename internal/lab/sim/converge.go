@@ -57,6 +57,9 @@ func (w *world) converge() {
 				w.settle()
 			}
 		}
+		if w.failure == nil && w.seed%3 == 0 {
+			w.move(acc)
+		}
 		w.do(func(t *task) { acc.judge.Converged(w.copyOf(t, w.servers[0], acc), w.copyOf(t, w.servers[1], acc)) })
 	}
 	w.settle()

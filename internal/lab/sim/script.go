@@ -79,6 +79,8 @@ func (sc *Script) onPair(verb string, args []string) {
 			s.ageWas += ledger.Age(time.Duration(number(args[0])) * day / time.Second)
 		}
 		sc.sleep(leaseLength)
+	case "move":
+		sc.move(sc.acc)
 	case "uids-left":
 		sc.exhaust(sc.acc, mailbox.UID(number(args[0])))
 	default:

@@ -196,6 +196,9 @@ func (s *server) step(acc *account, do func(*resync.Account)) {
 	if a.Repairs > 0 && !acc.damaged {
 		s.w.fail(Mismatch, "%s on %v", acc.name, s.side)
 	}
+	if a.Home() && a.Joined() && a.Idle() && a.Seq < 8+s.w.seed%32 {
+		acc.earlier = copyKV(kv)
+	}
 	frames, settled := make([]frame, len(out)), link.ID != 0 && a.Settled()
 	for i, m := range out {
 		frames[i] = s.pack(acc, m)

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/lab/sim/judge"
+	"twinbox.dev/twinbox/internal/ledger/memkv"
 	"twinbox.dev/twinbox/internal/mailbox"
 )
 
@@ -74,6 +75,7 @@ type account struct {
 	sessions []*session
 	roamers  []*roamer
 	damaged  bool
+	earlier  *memkv.KV // home's records at some moment between rounds, for move
 }
 
 func newWorld(seed uint64, trace io.Writer, homes ...mailbox.Side) *world {

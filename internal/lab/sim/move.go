@@ -1,0 +1,69 @@
+package sim
+
+import (
+	"twinbox.dev/twinbox/internal/lab/sim/judge"
+	"twinbox.dev/twinbox/internal/ledger"
+	"twinbox.dev/twinbox/internal/ledger/memkv"
+	"twinbox.dev/twinbox/internal/mailbox"
+	"twinbox.dev/twinbox/internal/merge"
+	"twinbox.dev/twinbox/internal/resync"
+)
+
+// Mismoved is the check of move.
+const Mismoved judge.Promise = "a move changed what clients see"
+
+// copyKV returns an account's records as they are now.
+func copyKV(kv *memkv.KV) *memkv.KV { return kv.Survivor(kv.Unsynced()) }
+
+// move takes a quiet account out of the pair and brings it back, as two moves would, with
+// crashes in between. If it has an earlier state, that comes first, as in a pass before the freeze.
+func (w *world) move(acc *account) {
+	home := w.servers[mailbox.Home(acc.name)]
+	w.join(acc)
+	earlier, now := acc.earlier, copyKV(home.kvs[acc.index])
+	w.stats["moves"]++
+	if earlier != nil && w.bring(acc, home, earlier, now) {
+		w.stats["moves_in_two_passes"]++
+	} else if !w.bring(acc, home, now) { // a lost disk may have undone part of that state
+		w.fail(Mismoved, "%s", acc.name)
+	}
+}
+
+// bring empties an account, mirrors each of the states in turn, and reports whether both sides then show the last.
+func (w *world) bring(acc *account, home *server, states ...*memkv.KV) (same bool) {
+	install := func(rule func(*resync.Account)) {
+		w.join(acc)
+		home.step(acc, rule)
+		if s := pick(w, w.servers[:]); w.chance(0.5) {
+			home.sync()
+			w.sleep(w.upTo(4 * w.tick))
+			s.crash()
+			s.start()
+		}
+		w.settle()
+	}
+	install((*resync.Account).Vacate)
+	var sent *merge.Parcel
+	var err error
+	for _, kv := range states {
+		source := merge.Account{Ledger: ledger.Open(copyKV(kv), home.disk.Base)}
+		install(func(a *resync.Account) {
+			if err == nil {
+				sent, _ = source.Pack(a.Outline())
+				err = a.Mirror(sent)
+			}
+		})
+	}
+	same = err == nil
+	for _, s := range w.servers {
+		s.step(acc, func(a *resync.Account) { same = same && sent.Matches(a.Outline()) })
+	}
+	return same
+}
+
+func (w *world) join(acc *account) {
+	for _, s := range w.servers {
+		s.step(acc, func(a *resync.Account) { a.Want(true) })
+	}
+	w.settle()
+}
