@@ -23,6 +23,7 @@ const (
 	roundsStream
 	longStream
 	urgentStream
+	callsStream
 	firstBulkStream
 	streamCount = firstBulkStream + BulkStreams
 )
@@ -39,6 +40,7 @@ type Link struct {
 	Long    *Stream   // the same, when it would hold up the rest
 	Urgent  *Stream   // bodies that somebody waits for
 	Bulk    []*Stream // other bodies; Bulk[i] here talks to Bulk[i] there
+	Calls   *Calls    // an operator's requests
 
 	streams []*Stream
 	pool    framePool
@@ -62,6 +64,7 @@ func newLink(conns [streamCount]conn, silence time.Duration) *Link {
 	l.Rounds = add(roundsStream, "rounds", MaxRoundsFrame)
 	l.Long = add(longStream, "long", MaxRoundsFrame)
 	l.Urgent = add(urgentStream, "urgent", MaxFrame)
+	l.Calls = newCalls(add(callsStream, "calls", MaxFrame))
 	for i := firstBulkStream; i < streamCount; i++ {
 		l.Bulk = append(l.Bulk, add(i, "bulk", MaxFrame))
 	}
