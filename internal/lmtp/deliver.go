@@ -3,6 +3,7 @@ package lmtp
 import (
 	"errors"
 	"io"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -30,20 +31,30 @@ func (s *session) accept(message io.Reader) {
 	}
 	results := s.server.deliver(tx, body)
 	body.Release()
+	refused := 0
 	for i, err := range results {
 		if err != nil {
+			refused++
 			s.server.opts.Log.Warn("deferred a delivery", "account", tx.recipients[i].account.Name, "error", err)
 		}
 		s.answer(outcome(err))
 	}
 	// Don't let these wait for a transaction that is pipelined behind this one.
 	s.flush()
+	s.server.count(r, refused)
+}
+
+func (s *Server) count(r *limitedReader, refused int) {
+	if s.opts.Answered != nil {
+		s.opts.Answered(time.Since(r.ended), refused)
+	}
 }
 
 // refuseAll reads the rest of a message that can't be stored, so that it isn't taken for commands.
 func (s *session) refuseAll(tx *transaction, r *limitedReader, why error) {
 	if r.err == nil {
 		_, r.err = io.Copy(io.Discard, r.r)
+		r.ended = time.Now()
 	}
 	if r.err == errCutOff {
 		return
@@ -55,6 +66,7 @@ func (s *session) refuseAll(tx *transaction, r *limitedReader, why error) {
 	for range tx.recipients {
 		s.answer(outcome(why))
 	}
+	s.server.count(r, len(tx.recipients))
 }
 
 // deliver returns each recipient's result. Accounts go side by side, to share an fsync.
@@ -91,14 +103,17 @@ func (s *Server) deliver(tx *transaction, body backend.Body) []error {
 
 // limitedReader fails with errTooBig once r has given more than left bytes.
 type limitedReader struct {
-	r    io.Reader
-	left int64
-	err  error // r's own, which is final
+	r     io.Reader
+	left  int64
+	err   error     // r's own, which is final
+	ended time.Time // when that came
 }
 
 func (l *limitedReader) Read(p []byte) (n int, err error) {
 	if l.err == nil {
-		n, l.err = l.r.Read(p)
+		if n, l.err = l.r.Read(p); l.err != nil {
+			l.ended = time.Now()
+		}
 	}
 	if l.left -= int64(n); l.left < 0 {
 		return 0, errTooBig

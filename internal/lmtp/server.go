@@ -28,6 +28,8 @@ type Options struct {
 	Hostname   string
 	TLS        *tls.Config // offers STARTTLS
 	Log        *slog.Logger
+	// Answered, if set, hears how long each message waited for its answer, and how many recipients were refused.
+	Answered func(took time.Duration, refused int)
 
 	MaxConnections int
 	MaxRecipients  int

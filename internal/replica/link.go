@@ -88,6 +88,7 @@ func (r *Replica) runLink(id uint64, conn *peer.Link) error {
 	l.ferry = ferry.New(conn, r.opts.Bodies)
 	r.lease.link(r.now())
 	l.workers.Go(l.beat)
+	l.workers.Go(func() { l.Calls.Serve(r.answer) })
 	l.workers.Go(func() { l.Close(l.listen()) })
 
 	// The peer's first lease shows that it has stored the outcome of the meeting too.

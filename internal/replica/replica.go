@@ -47,6 +47,7 @@ type Replica struct {
 
 	lost    lostBodies
 	counts  counts
+	hooks   hooks
 	linkErr atomic.Pointer[error]
 
 	ctx     context.Context

@@ -29,6 +29,8 @@ type account struct {
 	goingOn  bool // it is being served alone while its backlog crosses
 	waiters  []*waiter
 	watchers map[*handle]struct{}
+
+	stopwatch stopwatch
 }
 
 // waiter waits for something to become true of an account, for as long as the link stays the same.
@@ -94,6 +96,7 @@ func (a *account) step(work func(*state)) (store.Ticket, error) {
 		return true
 	})
 	a.goingOn = a.goingOn && s.link != nil && !a.Joined()
+	a.timeLag(self.Now)
 	a.setBusy(!a.Idle())
 	return a.ticket, nil
 }

@@ -1,13 +1,23 @@
 package server
 
 import (
+	"context"
 	"net/http"
 
 	"twinbox.dev/twinbox/internal/admin"
 	"twinbox.dev/twinbox/internal/backup"
 	"twinbox.dev/twinbox/internal/node"
+	"twinbox.dev/twinbox/internal/status"
 	"twinbox.dev/twinbox/internal/transfer"
 )
+
+// watch runs the monitor until stop is called.
+func (s *Server) watch(n *node.Node) (stop func()) {
+	s.monitor = status.NewMonitor(n, s.version)
+	ctx, cancel := context.WithCancel(context.Background())
+	go s.monitor.Run(ctx)
+	return cancel
+}
 
 func (s *Server) adminHandler(n *node.Node) http.Handler {
 	calls := new(transfer.Mux)
@@ -18,6 +28,9 @@ func (s *Server) adminHandler(n *node.Node) http.Handler {
 	}
 	mux := http.NewServeMux()
 	mux.Handle(transfer.Prefix, admin.Guard(s.token, calls))
-	mux.Handle("/", s.needShare(admin.Handler(n)))
+	mux.Handle("/", s.needShare(admin.Handler(admin.Options{
+		Node: n, Monitor: s.monitor, Accounts: s.accounts, Token: s.token, Log: s.log,
+		Peer: s.config.AdminAddresses()[s.config.Side().Peer()], Pair: s.config.Pair,
+	})))
 	return mux
 }

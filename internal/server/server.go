@@ -23,6 +23,7 @@ import (
 	"twinbox.dev/twinbox/internal/lmtp"
 	"twinbox.dev/twinbox/internal/move"
 	"twinbox.dev/twinbox/internal/node"
+	"twinbox.dev/twinbox/internal/status"
 )
 
 const (
@@ -39,6 +40,7 @@ type Server struct {
 	key      []byte
 	token    string // for the admin port
 	accounts *auth.Accounts
+	monitor  *status.Monitor
 	tls      *tls.Config // nil without a certificate
 
 	directory *directory.Client // nil for a lone pair, as are share and mover
@@ -83,6 +85,7 @@ func (s *Server) Run(ctx context.Context) error {
 	s.mover = s.newMover(n)
 	refuted, leaveFleet := s.joinFleet(n, heard)
 	defer leaveFleet()
+	defer s.watch(n)()
 
 	imapServer, lmtpServer := s.imapServer(n), s.lmtpServer(n)
 	adminServer := &http.Server{Handler: s.adminHandler(n), ReadHeaderTimeout: adminTimeout, IdleTimeout: time.Minute}
@@ -144,7 +147,7 @@ func (s *Server) lmtpServer(n *node.Node) *lmtp.Server {
 		store, recipients = s.mover.Store(), auth.New(s.mover)
 	}
 	return lmtp.NewServer(lmtp.Options{
-		Store: store, Recipients: recipients, Hostname: hostname, TLS: s.tls, Log: s.log,
+		Store: store, Recipients: recipients, Hostname: hostname, TLS: s.tls, Log: s.log, Answered: s.monitor.Answered,
 		MaxConnections: c.LMTP.MaxConnections, MaxRecipients: c.LMTP.MaxRecipients,
 		MaxMessageSize: int64(c.MaxMessageSize), IdleTimeout: c.LMTP.IdleTimeout.Duration,
 	})

@@ -1,0 +1,43 @@
+package main
+
+import (
+	"context"
+	"os"
+
+	"twinbox.dev/twinbox/internal/admin"
+	"twinbox.dev/twinbox/internal/inspect"
+)
+
+type inspectCommand struct {
+	mailFlags
+	Account string `arg:"" help:"The account's name. In a fleet it may be on any pair."`
+	Folder  string `placeholder:"NAME" help:"List this folder's newest messages too, and only its promotions."`
+	Limit   int    `default:"200" placeholder:"N" help:"The most messages and promotions to list for each side (${default}, and at most 10000)."`
+	JSON    bool   `help:"Print JSON."`
+}
+
+func (c inspectCommand) Run() error {
+	local, err := c.local()
+	if err != nil {
+		return err
+	}
+	return c.withServers(func(ctx context.Context, find finder) error {
+		client := local.Client
+		if local.config.InFleet() {
+			s, err := eitherSide(ctx, find, c.Account, "")
+			if err != nil {
+				return err
+			}
+			client = admin.Client(s)
+		}
+		p, err := client.Inspect(ctx, inspect.Request{Account: c.Account, Folder: c.Folder, Limit: c.Limit})
+		if err != nil {
+			return err
+		}
+		if c.JSON {
+			return printJSON(p)
+		}
+		p.Print(os.Stdout)
+		return nil
+	})
+}

@@ -1,0 +1,56 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+)
+
+const resumeRisks = `This tells side %s that its peer is gone for good, and makes it serve what its disk holds now.
+
+  - Mail that this disk lacks stays missing, and deletions and flag changes that it lacks are undone.
+  - Clients may have to download their folders again.
+  - If the peer is in fact serving, a client that visits both may see a wrong message under a cached
+    number until they meet. The peer's copy then stands, and mail taken here meanwhile is added to it.
+
+If the peer or its disk can be brought back, do that instead: deliveries are being taken meanwhile.
+`
+
+type resumeCommand struct {
+	configFlag
+	Yes bool `short:"y" help:"Accept the risks without being asked."`
+}
+
+func (c resumeCommand) Run() error {
+	server, err := c.local()
+	if err != nil {
+		return err
+	}
+	ctx, side := context.Background(), server.config.Side()
+	p, err := server.status(ctx)
+	if err != nil {
+		return fmt.Errorf("%w; the server must be running", err)
+	}
+	if p.Sides[side].Serves() {
+		fmt.Printf("Side %s is serving, and needs no override. Nothing was changed.\n", side)
+		return nil
+	}
+	fmt.Printf(resumeRisks, side)
+	if peer := p.Sides[side.Peer()]; peer.Error == "" {
+		fmt.Printf("\nSIDE %s IS RUNNING: its admin port answers. Mend the link instead.\n", peer.Side)
+	}
+	if !c.Yes {
+		fmt.Print("\nType yes to go on: ")
+		if answer, _ := bufio.NewReader(os.Stdin).ReadString('\n'); strings.TrimSpace(answer) != "yes" {
+			return errors.New("nothing was changed; type yes, or give --yes")
+		}
+	}
+	if err := server.Resume(ctx); err != nil {
+		return err
+	}
+	fmt.Printf("Side %s is serving. Its mail is on one disk until it has a peer: see docs/runbook/replace-a-disk.md.\n", side)
+	return nil
+}

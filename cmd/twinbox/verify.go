@@ -1,0 +1,65 @@
+package main
+
+import (
+	"fmt"
+	"os"
+
+	"twinbox.dev/twinbox/internal/admin"
+	"twinbox.dev/twinbox/internal/status"
+)
+
+type verifyCommand struct {
+	configFlag
+	JSON bool `help:"Print JSON."`
+}
+
+func (verifyCommand) Help() string {
+	return "Each side reads all its mail at full speed, and mends what it can from the other. Exits with 0 if both copies " +
+		"are now whole and the same, 1 if not everything could be checked, and 2 if some damage could not be mended."
+}
+
+func (c verifyCommand) Run() error {
+	server, err := c.local()
+	if err != nil {
+		return err
+	}
+	ctx, stop := untilSignal()
+	defer stop()
+	if !c.JSON {
+		fmt.Fprintln(os.Stderr, "Reading all mail on both sides. Ctrl-C stops that, and does no harm.")
+	}
+	sides, err := server.Verify(ctx)
+	if err != nil {
+		return err
+	}
+	health, verdict := judgeVerified(sides)
+	if c.JSON {
+		if err := printJSON(map[string]any{"health": health, "sides": sides}); err != nil {
+			return err
+		}
+		return exitWith(health)
+	}
+	for _, s := range sides {
+		if s.Error != "" {
+			fmt.Printf("side %s: not checked: %s\n", s.Side, s.Error)
+			continue
+		}
+		fmt.Printf("side %s: %d accounts compared, %d skipped; %d folders repaired; %d bodies mended, %d lost\n",
+			s.Side, s.Accounts, s.Skipped, s.RepairedFolders, s.MendedBodies, s.LostBodies)
+	}
+	fmt.Printf("%v: %s\n", health, verdict)
+	return exitWith(health)
+}
+
+func judgeVerified(sides [2]admin.Verified) (status.Health, string) {
+	a, b := sides[0], sides[1]
+	switch {
+	case a.LostBodies+b.LostBodies > 0:
+		return status.Critical, "some mail is damaged, and the peer was away or has no good copy; if this lasts while linked, restore it from a backup"
+	case a.Error != "" || b.Error != "" || a.Skipped+b.Skipped > 0:
+		return status.Warning, "not everything was checked; run this again while the sides are linked"
+	case a.RepairedFolders+b.RepairedFolders+a.MendedBodies+b.MendedBodies > 0:
+		return status.OK, "both copies are whole and the same, after repairs; have a look at the disk that needed them"
+	}
+	return status.OK, "both copies are whole and the same"
+}

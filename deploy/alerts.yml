@@ -1,0 +1,72 @@
+# Prometheus rules for Twinbox. Scrape every server's admin port as the job "twinbox".
+# docs/monitoring.md says what to do about each; `twinbox status` has the same limits.
+groups:
+  - name: twinbox
+    rules:
+      - alert: TwinboxDown
+        expr: up{job="twinbox"} == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} doesn't answer. Its peer's new mail is on one disk."
+      - alert: TwinboxNotReady
+        expr: twinbox_ready == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} can't trust its disk, and answers no IMAP until it meets its peer."
+      - alert: TwinboxApart
+        expr: twinbox_linked == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has no link to its peer. `twinbox status` says why."
+      - alert: TwinboxMailOnOneDisk
+        expr: twinbox_backlog_messages > 0 and twinbox_backlog_oldest_seconds > 900 and twinbox_linked == 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} messages are only on {{ $labels.instance }}, some for over 15 minutes."
+      - alert: TwinboxStuck
+        expr: twinbox_catch_up_idle_seconds > 60 or (twinbox_backlog_oldest_seconds > 60 and twinbox_caught_up == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} is linked, but changes aren't reaching its peer."
+      - alert: TwinboxLongCatchUp
+        expr: twinbox_linked == 1 and twinbox_caught_up == 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has been catching up for half an hour."
+      - alert: TwinboxLinkFlapping
+        expr: increase(twinbox_links_total[15m]) > 5
+        labels: {severity: warning}
+        annotations:
+          summary: "The link of {{ $labels.instance }} keeps breaking, and each break can renumber mail."
+      - alert: TwinboxDiskFull
+        expr: twinbox_disk_full == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} is out of disk, and defers deliveries."
+      - alert: TwinboxDiskHung
+        expr: twinbox_disk_stalled_seconds > 5
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} is waiting for its disk."
+      - alert: TwinboxSlowAcks
+        expr: histogram_quantile(0.99, rate(twinbox_ack_seconds_bucket[5m])) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "One delivery in a hundred to {{ $labels.instance }} takes over a second."
+      - alert: TwinboxDamageRepaired
+        expr: increase(twinbox_mended_bodies_total[1h]) > 0 or increase(twinbox_repaired_folders_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} found damage and repaired it from its peer. Check its disk."
+      - alert: TwinboxMailDamaged
+        expr: twinbox_lost_bodies > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has damaged mail that its peer could not replace."

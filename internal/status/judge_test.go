@@ -1,0 +1,44 @@
+package status
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestJudge(t *testing.T) {
+	apart := func(a, b *Side) { a.Linked, a.CaughtUp, b.Linked, b.CaughtUp = false, false, false, false }
+	for _, c := range []struct {
+		want   string
+		change func(a, b *Side)
+	}{
+		{"OK: linked", func(a, _ *Side) { a.Backlog = Backlog{Changes: 9, Messages: 9, Oldest: 0.2} }},
+		{"WARNING: apart for 1h0m0s: refused", func(a, b *Side) { apart(a, b); a.Trouble = "refused" }},
+		{"CRITICAL: 7 messages are on side b's disk only, for up to 16m0s", func(a, b *Side) {
+			apart(a, b)
+			b.Backlog = Backlog{Messages: 7, Oldest: 960}
+		}},
+		{"WARNING: catching up: 25% done, about 1m30s to go", func(a, b *Side) {
+			a.CaughtUp, a.CatchUp, a.Backlog.Oldest = false, &CatchUp{Done: 0.25, ETA: 10}, 9999
+			b.CaughtUp, b.CatchUp = false, &CatchUp{Done: 0.5, ETA: 90}
+		}},
+		{"CRITICAL: stuck: nothing of side a's", func(a, _ *Side) { a.CaughtUp, a.CatchUp = false, &CatchUp{Idle: 61} }},
+		{"CRITICAL: stuck: a change to ann", func(a, _ *Side) { a.Backlog = Backlog{Account: "ann", Oldest: 61} }},
+		{"WARNING: an old or empty disk is being rebuilt from its peer: 40% done, about 6s", func(a, b *Side) {
+			a.Rebuilding, a.Stored, b.Refilling, b.Stored, b.Growth = true, 1000, true, 400, 100
+		}},
+		{"CRITICAL: side b can't trust its disk", func(a, b *Side) { apart(a, b); b.Refilling = true }},
+		{"CRITICAL: side a is out of disk", func(a, _ *Side) { a.DiskFull = true }},
+		{"CRITICAL: side a has been waiting for its disk", func(a, _ *Side) { a.Stalled = 6 }},
+		{"CRITICAL: side b has 2 damaged", func(_, b *Side) { b.LostBodies = 2 }},
+		{"WARNING: side b could not be asked", func(_, b *Side) { *b = Side{Side: "b", Error: "late"} }},
+		{"CRITICAL: neither side answers", func(a, b *Side) { a.Error, b.Error = "gone", "gone" }},
+	} {
+		a := Side{Side: "a", Linked: true, CaughtUp: true, Ready: true, For: 3600}
+		b := a
+		b.Side = "b"
+		c.change(&a, &b)
+		if got := Judge("", [2]Side{a, b}).Headline(); !strings.HasPrefix(got, c.want) {
+			t.Errorf("got %q, want %q", got, c.want)
+		}
+	}
+}

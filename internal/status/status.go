@@ -1,0 +1,125 @@
+// Package status says how a pair stands: to people, to monitors and to Prometheus.
+// The JSON names are a contract; docs/monitoring.md lists them.
+package status
+
+import "time"
+
+// Seconds is a length of time.
+type Seconds float64
+
+func seconds(d time.Duration) Seconds { return Seconds(d.Round(time.Microsecond).Seconds()) }
+
+// String is as exact as a person needs.
+func (s Seconds) String() string {
+	d := time.Duration(float64(s) * float64(time.Second))
+	switch {
+	case d < 10*time.Millisecond:
+		return d.Round(100 * time.Microsecond).String()
+	case d < time.Second:
+		return d.Round(time.Millisecond).String()
+	}
+	return d.Round(time.Second).String()
+}
+
+// Side is what one server says of itself.
+type Side struct {
+	Side string `json:"side"`
+	// Error says why it could not be asked. All that follows is then unknown.
+	Error   string  `json:"error,omitempty"`
+	Version string  `json:"version"`
+	Uptime  Seconds `json:"uptime_seconds"`
+
+	Linked  bool    `json:"linked"`
+	For     Seconds `json:"for_seconds"` // linked, or apart
+	Trouble string  `json:"trouble,omitempty"`
+	// Ready says that it answers IMAP, and Refilling that it does so only for accounts that its peer has sent.
+	Ready      bool `json:"ready"`
+	Refilling  bool `json:"refilling"`
+	Rebuilding bool `json:"rebuilding"` // its disk, or its peer's
+	CaughtUp   bool `json:"caught_up"`
+
+	Backlog Backlog  `json:"backlog"`
+	CatchUp *CatchUp `json:"catch_up,omitempty"` // of this side's backlog
+	Rate    float64  `json:"deliveries_per_second"`
+	Lag     Seconds  `json:"lag_seconds"`
+
+	Stored     int64   `json:"stored_bytes"`
+	Growth     float64 `json:"stored_bytes_per_second"`
+	DiskFull   bool    `json:"disk_full"`
+	Stalled    Seconds `json:"disk_stalled_seconds"`
+	LostBodies int64   `json:"lost_bodies"`
+
+	History []Sample `json:"history,omitempty"` // a second apart, oldest first
+}
+
+// Serves reports whether a client can open any account.
+func (s Side) Serves() bool { return s.Ready && (s.Linked || !s.Refilling) }
+
+// Backlog is what the peer has not stored yet.
+type Backlog struct {
+	Accounts int64   `json:"accounts"`
+	Changes  int64   `json:"changes"`
+	Messages int64   `json:"messages"` // on this disk only
+	Bytes    int64   `json:"bytes"`
+	Oldest   Seconds `json:"oldest_seconds"`
+	Account  string  `json:"oldest_account,omitempty"`
+}
+
+// CatchUp is how far a backlog has crossed.
+type CatchUp struct {
+	Done float64 `json:"done"`                  // from 0 to 1
+	ETA  Seconds `json:"eta_seconds,omitempty"` // 0 if there is no telling yet
+	Idle Seconds `json:"idle_seconds"`          // since anything last crossed
+}
+
+// Sample is one second of a side's life.
+type Sample struct {
+	Rate     float64 `json:"rate"`
+	Lag      Seconds `json:"lag"`
+	Messages int64   `json:"messages"`
+	Linked   bool    `json:"linked"`
+
+	at                                time.Time
+	deliveries, work, stored, crossed int64
+}
+
+// Health is also the exit code that Nagios and its heirs expect.
+type Health int
+
+// The healths, from best to worst. Unknown is for a check that could not be made at all.
+const (
+	OK Health = iota
+	Warning
+	Critical
+	Unknown
+)
+
+func (h Health) String() string { return [...]string{"OK", "WARNING", "CRITICAL", "UNKNOWN"}[h] }
+
+// Pair is both sides, and what to make of them.
+type Pair struct {
+	Name     string    `json:"name,omitempty"` // in a fleet
+	Health   Health    `json:"health"`
+	State    State     `json:"state"`
+	Problems []Problem `json:"problems"` // worst first
+	CatchUp  *CatchUp  `json:"catch_up,omitempty"`
+	Sides    [2]Side   `json:"sides"`
+}
+
+// State is a pair's condition in a word.
+type State string
+
+// The states.
+const (
+	Linked     State = "linked"
+	CatchingUp State = "catching up"
+	Rebuilding State = "rebuilding"
+	Apart      State = "apart"
+	Down       State = "down" // no side answers
+)
+
+// Problem says what is wrong, and what to do.
+type Problem struct {
+	Health Health `json:"health"`
+	Text   string `json:"text"`
+}
