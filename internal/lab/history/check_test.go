@@ -168,6 +168,13 @@ func readBoth(s *story) {
 	})
 }
 
+// backUpBox makes a folder on a, which then goes back to a disk that has it.
+func backUpBox(s *story) {
+	s.folder(Create, A, "Box")
+	backup := s.lookIn(A, "Box", 1, nil).End
+	s.loseDisk(A).AsOf = backup
+}
+
 func numberTales() []tale {
 	return []tale{
 		{"both sides are read, and promoted", nil, func(s *story) {
@@ -227,6 +234,17 @@ func numberTales() []tale {
 		}},
 		{"UIDVALIDITY changes for nothing", only(Validity), func(s *story) {
 			s.look(A, 1, nil).View.Validity = 0
+			s.end(1, nil)
+		}},
+		{"a folder that only a backup knew takes a new UIDVALIDITY", nil, func(s *story) {
+			s.apart(func() { backUpBox(s) })
+			s.lookIn(B, "Box", 1, nil).View.Validity++
+			s.end(1, nil)
+		}},
+		{"so does one that the peer knew", only(Validity), func(s *story) {
+			backUpBox(s)
+			s.link()
+			s.lookIn(B, "Box", 1, nil).View.Validity++
 			s.end(1, nil)
 		}},
 		{"UIDVALIDITY goes down for a name", only(Validity), func(s *story) {

@@ -22,7 +22,7 @@ func (a *account) checkNumbers() {
 			byValidity[look.View.Validity] = append(byValidity[look.View.Validity], look)
 		}
 		validities := slices.Sorted(maps.Keys(byValidity))
-		if a.folders.fixed(folder) && !a.holds(Validity, len(validities) == 1) {
+		if a.folders.fixed(folder) && !a.holds(Validity, len(validities) == 1 || len(validities) == 2 && a.handedOver(folder)) {
 			a.blame(Validity, a.about(folder), "had the UIDVALIDITYs %v, with no cause for a change", validities)
 		}
 		for _, validity := range validities {
@@ -32,6 +32,15 @@ func (a *account) checkNumbers() {
 			a.checkNothingBelow(looks)
 		}
 	}
+}
+
+// handedOver reports whether the peer may have first heard of a folder from a restored backup.
+func (a *account) handedOver(folder string) bool {
+	return slices.ContainsFunc(a.folders.created[folder], func(create effect) bool {
+		return a.anyFault(create.Span, func(f *Event) bool {
+			return f.Fault == LoseDisk && f.Side == create.Side && create.End < f.AsOf
+		})
+	})
 }
 
 // checkSameMessage has no exceptions: a number names one message, of one date and size, for ever.
