@@ -73,7 +73,7 @@ func (s *server) noteLost() {
 	// A stale side forgets what it hears that its peer has.
 	forgetting := s.peer().lost && s.peer().process != nil && s.peer().link != nil
 	for _, acc := range w.accounts {
-		acc.judge.DiskLost(s.side, func(id mailbox.ID) bool {
+		acc.judge.DiskLost(s.side, s.copied, func(id mailbox.ID) bool {
 			return s.kvs[acc.index].Linked(id) || !forgetting && s.peer().kvs[acc.index].Linked(id) && s.peer().kvs[acc.index].Survivor(0).Linked(id)
 		})
 	}

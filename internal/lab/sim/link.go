@@ -83,9 +83,34 @@ func (s *server) unlink(why string) {
 		return
 	}
 	s.log("link %d ends: %s", s.link.id, why)
-	s.link.send(frame{})
-	s.link.closed, s.link = true, nil
+	e := s.link
+	e.send(frame{})
+	e.closed, s.link = true, nil
 	s.stepOpen()
+	if e.up && s.w.chance(0.3) {
+		s.makeRoom(e.inbox)
+	}
+}
+
+// makeRoom takes only the deletions from what was left on a link, as a server with a full disk does.
+func (s *server) makeRoom(left []frame) {
+	for _, f := range left {
+		if f.acc != nil {
+			m := s.unpack(f)
+			s.log("%s takes the deletions in %v", f.acc.name, said{m})
+			s.step(f.acc, func(a *resync.Account) { a.Bury(m.Changes, s.disk.PeerEpochs) })
+		}
+	}
+}
+
+func (s *server) unpack(f frame) *resync.Message {
+	m := new(resync.Message)
+	if err := codec.Decode(f.message, m); err != nil {
+		s.w.fail(Records, "a message from the peer: %v", err)
+	}
+	s.disk.PeerSeq = max(s.disk.PeerSeq, f.seq)
+	s.whenDurable(func() { s.heard = max(s.heard, f.sent) })
+	return m
 }
 
 func (s *server) tendLink() {
@@ -141,14 +166,9 @@ func (s *server) receive(f frame) {
 			s.stepOpen()
 		}
 	case f.acc != nil:
-		var m resync.Message
-		if err := codec.Decode(f.message, &m); err != nil {
-			s.w.fail(Records, "a message from the peer: %v", err)
-		}
-		s.log("%s hears %v", f.acc.name, said{&m})
-		s.disk.PeerSeq = max(s.disk.PeerSeq, f.seq)
-		s.whenDurable(func() { s.heard = max(s.heard, f.sent) })
-		s.step(f.acc, func(a *resync.Account) { a.Receive(&m) })
+		m := s.unpack(f)
+		s.log("%s hears %v", f.acc.name, said{m})
+		s.step(f.acc, func(a *resync.Account) { a.Receive(m) })
 	default:
 		s.unlink("the peer closed it")
 	}

@@ -53,7 +53,7 @@ func newStorm(w *world) *storm {
 		event  func()
 	}{
 		{1, 16, st.deliver}, {1, 16, st.read}, {0.8, 12, st.roam},
-		{0.6, 8, st.store}, {0.3, 6, st.swap}, {0.6, 8, st.delete}, {0.5, 6, st.move}, {0.4, 4, st.copy},
+		{0.6, 8, st.store}, {0.3, 6, st.swap}, {0.6, 8, st.delete}, {0.5, 6, st.move}, {0.3, 6, st.bounce}, {0.4, 4, st.copy},
 		{0.6, 6, st.create}, {0.4, 4, st.remove}, {0.4, 4, st.rename}, {0.2, 3, st.subscribe},
 		{0.6, 8, st.evict}, {0.2, 2, st.check}, {0.004, 2, st.flood},
 		{0.7, 2 * harsh, st.cut}, {0.5, 2 * harsh, st.reset}, {0.5, harsh, st.crash}, {0.3, harsh, st.pause}, {0.2, harsh, st.hangDisk},
@@ -203,6 +203,23 @@ func (st *storm) delete() {
 	})
 }
 
+// bounce moves a message away and back again.
+func (st *storm) bounce() {
+	s, acc, from, to := st.server(), st.account(), st.folder(), st.folder()
+	st.spawn(func(t *task) {
+		for range 2 {
+			se, err := t.selectFolder(s, acc, from, nil)
+			if err != nil || len(se.Entries) == 0 || t.change(s, acc, se.move([]mailbox.UID{se.Entries[len(se.Entries)-1].UID}, to)) != nil {
+				return
+			}
+			if st.chance(0.7) {
+				_, _ = t.selectFolder(s, acc, from, nil) // a session is told at once what its MOVE did
+			}
+			from, to = to, from
+		}
+	})
+}
+
 func (st *storm) move() {
 	st.inSession(func(se *session, uids []mailbox.UID) []command { return []command{se.move(uids, st.folder())} })
 }
@@ -302,7 +319,13 @@ func (st *storm) loseDisk() {
 		return
 	}
 	b := backup{drive: s.emptyDrive()}
-	if len(s.backups) > 0 && st.chance(0.7) {
+	if st.chance(0.2) && s.synced.Pair != 0 {
+		s.backUp() // the newest backups have the most to hand over
+		b = s.backups[len(s.backups)-1]
+		if s.running() {
+			s.sync()
+		}
+	} else if len(s.backups) > 0 && st.chance(0.7) {
 		b = pick(st.world, s.backups)
 	}
 	f := pick(st.world, []fate{witnessKept, witnessKept, witnessKept, witnessMissing, witnessRolledBack})

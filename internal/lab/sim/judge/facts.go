@@ -145,8 +145,7 @@ func (j *Account) Swapped(ref mailbox.Ref, e mailbox.Entry) {
 // unsettled reports whether a lost disk may have taken with it the message's leaving a folder.
 func (j *Account) unsettled(id mailbox.ID) bool {
 	m := j.messages[id]
-	// After a move out and back, the side that is left may not have seen the number go.
-	return m != nil && (j.diskLost != 0 && len(m.folder.writes) > 1 || slices.ContainsFunc(m.deletions, func(c *Change) bool { return c.lost }) ||
+	return m != nil && (slices.ContainsFunc(m.deletions, func(c *Change) bool { return c.lost }) ||
 		slices.ContainsFunc(m.folder.writes, func(w write[mailbox.FolderID]) bool { return w.by.lost }))
 }
 

@@ -119,13 +119,15 @@ func (v Visit) apart(earlier Visit) bool {
 // Joined notes that a side has durably joined, on a link that was opened at that tick.
 func (j *Account) Joined(side mailbox.Side, opened Tick) { j.joined[side] = opened }
 
-// DiskLost notes that a side's disk was replaced by an old or empty one.
-// survives says whether any disk still holds a message.
-func (j *Account) DiskLost(side mailbox.Side, survives func(mailbox.ID) bool) {
+// DiskLost notes that a side's disk was replaced by an empty one, or one that was copied at
+// that tick. survives says whether any disk still holds a message.
+func (j *Account) DiskLost(side mailbox.Side, copied Tick, survives func(mailbox.ID) bool) {
 	j.losses++
 	j.diskLost, j.mending = j.clock.Tick(), true
 	for _, c := range j.changes {
-		c.lost = c.lost || c.Side == side && c.spread == 0
+		// After an earlier loss, the copy may be of a history that the peer has written off.
+		handedOver := j.losses == 1 && c.acked != 0 && c.acked < copied && !c.Forwarded
+		c.lost = c.lost || c.Side == side && c.spread == 0 && !handedOver
 	}
 	for _, m := range j.order {
 		if !survives(m.id) {
