@@ -28,6 +28,7 @@ type Change struct {
 	Message  mailbox.ID
 	Creates  bool // only such a change can bring a message into being on the peer
 	Buries   bool
+	Moves    bool             // perhaps away and back again, if the peer did both
 	Size     int64            // of the body that it creates
 	From, To mailbox.FolderID // the folders whose views it affects
 }
@@ -38,7 +39,7 @@ func (ch *Change) AboutMessage() bool { return !ch.Vacates && ch.Folder == nil &
 // Code implements codec.Record.
 func (ch *Change) Code(c *codec.Coder) {
 	ch.Position.Code(c)
-	c.Bools(&ch.Own, &ch.Creates, &ch.Buries, &ch.Vacates)
+	c.Bools(&ch.Own, &ch.Creates, &ch.Buries, &ch.Vacates, &ch.Moves)
 	codec.Optional(c, &ch.Folder, (*mailbox.Folder).Code)
 	codec.Optional(c, &ch.Name, (*mailbox.Name).Code)
 	if ch.AboutMessage() {

@@ -63,7 +63,7 @@ func (a *Account) log(ch ledger.Change, from origin) {
 func (a *Account) recordMessage(fact mailbox.Message, creates bool, from origin) {
 	ch := ledger.Change{Message: fact.ID, Creates: creates, Buries: fact.Gone}
 	if old := a.Message(fact.ID); old != nil {
-		ch.From = old.Folder
+		ch.From, ch.Moves = old.Folder, fact.Moved > old.Moved
 	}
 	m := a.PutFact(fact, a.Self.Age)
 	ch.To, ch.Size = m.Folder, m.Size

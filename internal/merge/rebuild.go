@@ -179,9 +179,25 @@ func (a *Account) reborn() {
 	a.Birth, a.PeerBirth, a.PeerNeedsAll, a.Rebuilding = a.Self.Birth, a.Self.PeerBirth, false, true
 }
 
+// withdrawMoved takes the number from each message that has left
+// its folder and come back. The lost disk may have shown it gone.
+func (a *Account) withdrawMoved() {
+	a.Log(a.Covered, func(ch *ledger.Change) bool {
+		if !ch.Moves {
+			return true
+		}
+		if m := a.Message(ch.Message); m != nil && !m.Gone && m.UIDIn(m.Folder) != 0 {
+			gone := mailbox.Vanished{UID: m.UIDIn(m.Folder), Why: mailbox.LostDisk}
+			a.withdraw(a.Folder(m.Folder), mailbox.Delta{Vanished: []mailbox.Vanished{gone}}, gone.Why)
+		}
+		return true
+	})
+}
+
 // Resupply runs on the sound side once the peer has emptied the account. It does by
 // itself the promotion that is due if the lost disk served alone, and offers everything.
 func (a *Account) Resupply() {
+	a.withdrawMoved()
 	a.Retell()
 	a.jumpAll(1)
 	for _, f := range a.Folders() {
