@@ -103,6 +103,17 @@ func (a *Account) Apply(verdict *Views) (broken []mailbox.FolderID) {
 	return broken
 }
 
+// Orphans returns the folders in which the peer's views show a message that we have never
+// heard of. The digests would agree, and hide it: it takes a disk that was rolled back unseen.
+func (a *Account) Orphans(views *Views) (broken []mailbox.FolderID) {
+	for _, v := range views.Folders {
+		if slices.ContainsFunc(v.Entries, func(e mailbox.Entry) bool { return a.Message(e.Message) == nil }) {
+			broken = append(broken, v.ID)
+		}
+	}
+	return broken
+}
+
 // Agree notes that both sides hold the last verdict, which covers our log up to seq.
 func (a *Account) Agree(seq uint64) {
 	for _, id := range a.Touched {

@@ -185,7 +185,7 @@ func (a *Account) receiveFromHome(m *Message) {
 	if m.Verdict == nil || m.Answers != a.reported || m.Answers == 0 && !a.joined {
 		return
 	}
-	broken := a.Apply(m.Verdict)
+	broken := append(a.Orphans(m.Verdict), a.Apply(m.Verdict)...)
 	if a.Stored >= a.Own {
 		a.Agree(a.Seq)
 	} else {
@@ -242,6 +242,9 @@ func (a *Account) verdictDue() bool {
 }
 
 func (a *Account) issue() {
+	if a.report != nil {
+		a.complain(a.Orphans(a.report))
+	}
 	if a.audit {
 		a.Audit()
 	}
