@@ -43,6 +43,7 @@ func (s *server) loseDisk(b backup, f fate) {
 	s.crash()
 	s.log("LOSES ITS DISK for one at %v; witness %s", b.synced.Epochs, [...]string{"kept", "missing", "rolled back"}[f])
 	w.stats["lost_disks"]++
+	s.losses++
 	s.drive = b.survivor(nothing)
 	switch f {
 	case witnessMissing:
@@ -70,11 +71,12 @@ func (s *server) noteLost() {
 			w.waiveAll() // nobody may be left who can tell that a disk is old
 		}
 	}
-	// A stale side forgets what it hears that its peer has.
+	// After an earlier loss the disk may be of a history that the peer has written off.
+	// And a stale side forgets what it hears that its peer has.
 	forgetting := s.peer().lost && s.peer().process != nil && s.peer().link != nil
 	for _, acc := range w.accounts {
 		acc.judge.DiskLost(s.side, s.copied, func(id mailbox.ID) bool {
-			return s.kvs[acc.index].Linked(id) || !forgetting && s.peer().kvs[acc.index].Linked(id) && s.peer().kvs[acc.index].Survivor(0).Linked(id)
+			return s.losses <= 1 && s.kvs[acc.index].Linked(id) || !forgetting && s.peer().kvs[acc.index].Linked(id) && s.peer().kvs[acc.index].Survivor(0).Linked(id)
 		})
 	}
 }

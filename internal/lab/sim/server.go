@@ -22,6 +22,7 @@ type server struct {
 	skew    time.Duration // of its time of day
 	// Until the pair is whole again: it lost its disk, and its witness too.
 	lost, blind bool
+	losses      int
 	// doubted is set from when an old disk comes without its witness, until it meets the peer.
 	doubted bool
 
