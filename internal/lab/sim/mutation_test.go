@@ -52,6 +52,10 @@ var mutations = []struct {
 		{"merge/rebuild.go", "mailbox.ModSeq(n * jump)", "0"},
 	}},
 	{"waiting for the peer before pruning", judge.Undeleted, []edit{{"ledger/log.go", "m.buried = l.Seq", "l.kv.Remind(m.Seen, l.messageKey(m.ID))"}}},
+	{"withdrawing what was moved back", judge.LowNumber, []edit{
+		{"merge/rebuild.go", "	a.withdrawMoved()\n", ""},
+		{"merge/rebuild.go", "a.withdraw(f, gone, mailbox.LostDisk)", ""},
+	}},
 	{"the witness", judge.Backwards, []edit{{"resync/disk.go", "case !d.has(w.Position):", "case false:"}}},
 	{"the peer's memory of a disk", Unnoticed, []edit{{"resync/disk.go", "n > 0 && !d.has(", "false && !d.has("}}},
 	// This rule is the driver's, so here it is the simulator's own driver that is changed.
@@ -95,13 +99,13 @@ func TestMutations(t *testing.T) {
 				return
 			}
 			out, _ := exec.CommandContext(t.Context(), "go", "run", edited, "twinbox.dev/twinbox/cmd/twinlab",
-				"sim", "--seeds=5000", "--failures=5000").CombinedOutput()
+				"sim", "--seeds=10000", "--failures=10000").CombinedOutput()
 			caught := map[judge.Promise]int{}
 			for _, match := range failure.FindAllSubmatch(out, -1) {
 				caught[judge.Promise(match[1])]++
 			}
 			for _, promise := range slices.Sorted(maps.Keys(caught)) {
-				t.Logf("%4d of 5000 seeds: %s", caught[promise], promise)
+				t.Logf("%4d of 10000 seeds: %s", caught[promise], promise)
 			}
 			if caught[m.caughtBy] == 0 {
 				t.Errorf("no seed found that %s:\n%.500s", m.caughtBy, out)
