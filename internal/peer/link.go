@@ -51,22 +51,22 @@ type Link struct {
 func newLink(conns [streamCount]conn, silence time.Duration) *Link {
 	l := &Link{}
 	l.ctx, l.end = context.WithCancelCause(context.Background())
-	add := func(index int, name string, limit int) *Stream {
+	add := func(index int, name string, limit, ahead int) *Stream {
 		conns[index].socket.buffer()
 		s := &Stream{
 			name: name, limit: limit, link: l, conn: conns[index],
-			frames: make(chan []byte), wake: make(chan struct{}, 1),
+			frames: make(chan []byte, ahead), wake: make(chan struct{}, 1),
 		}
 		l.streams = append(l.streams, s)
 		return s
 	}
-	l.Control = add(controlStream, "control", MaxFrame)
-	l.Rounds = add(roundsStream, "rounds", MaxRoundsFrame)
-	l.Long = add(longStream, "long", MaxRoundsFrame)
-	l.Urgent = add(urgentStream, "urgent", MaxFrame)
-	l.Calls = newCalls(add(callsStream, "calls", MaxFrame))
+	l.Control = add(controlStream, "control", MaxFrame, 0)
+	l.Rounds = add(roundsStream, "rounds", MaxRoundsFrame, readAhead)
+	l.Long = add(longStream, "long", MaxRoundsFrame, 0)
+	l.Urgent = add(urgentStream, "urgent", MaxFrame, readAhead)
+	l.Calls = newCalls(add(callsStream, "calls", MaxFrame, 0))
 	for i := firstBulkStream; i < streamCount; i++ {
-		l.Bulk = append(l.Bulk, add(i, "bulk", MaxFrame))
+		l.Bulk = append(l.Bulk, add(i, "bulk", MaxFrame, readAhead))
 	}
 	for _, s := range l.streams {
 		go s.read()

@@ -12,6 +12,9 @@ const (
 	sendWindow = 256 << 10
 	// A queue that a burst grew beyond this is not kept.
 	maxKeptQueue = 4 << 20
+	// A busy stream reads this many frames ahead of Receive. With none, every
+	// frame waits for a goroutine to wake, which allows only some 13,000 a second.
+	readAhead = 64
 )
 
 // A Stream carries frames both ways, in order, over one connection of a Link.
@@ -21,7 +24,7 @@ type Stream struct {
 	limit  int
 	link   *Link
 	conn   conn
-	frames chan []byte   // unbuffered, so that a slow receiver slows the sender
+	frames chan []byte   // short, so that a slow receiver slows the sender
 	wake   chan struct{} // tells the writer that the queue has bytes
 
 	mu    sync.Mutex
