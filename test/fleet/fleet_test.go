@@ -114,7 +114,7 @@ func TestTheDirectoryFindsOutARolledBackMachine(t *testing.T) {
 	for name, late := range map[string]bool{"at the start": false, "when it is back": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := fleettest.Start(t, fleet.Options{Pairs: 1, Options: pair.Options{Users: 1}})
+			f := fleettest.Start(t, fleet.Options{Pairs: 1, Options: pair.Options{Users: 1, Config: `peer.lease = "500ms"`}})
 			p, user := f.Pairs[0], pair.User(0)
 			must(t, delivers(p.A, user, 250))
 			must(t, p.A.Stop())
