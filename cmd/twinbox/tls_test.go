@@ -70,4 +70,11 @@ func TestLoginBehindAProxy(t *testing.T) {
 	}
 	dial(p.A.IMAP, "") // a header that never comes must not spoil the stop
 	check(t, p.A.Stop())
+
+	check(t, p.A.Configure("imap = {proxy_from = ['127.0.0.1'], plain_from = ['127.0.0.1']}"))
+	check(t, p.A.Start())
+	eventually(t, "it listens", func() bool { return listening([]string{p.A.IMAP}) })
+	if got := login(dial(p.A.IMAP, header)); !strings.HasPrefix(got, "x OK") {
+		t.Errorf("from a proxy in plain_from: %q", got)
+	}
 }

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -75,7 +76,7 @@ func (c *Client) Import(ctx context.Context, file io.Reader, bad func(line int, 
 	if err == io.EOF {
 		err = nil
 	}
-	if err = errors.Join(err, writers.Wait(), ctx.Err()); err == nil {
+	if err = cmp.Or(err, writers.Wait(), ctx.Err()); err == nil {
 		err = c.gatherAllPasswords(ctx)
 	}
 	result.Added, result.Present = added.Load(), good.Load()-added.Load()

@@ -3,6 +3,7 @@ package directory
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math"
 	"math/rand/v2"
@@ -25,6 +26,7 @@ const (
 
 var (
 	errCompacted = errors.New("the changes since the copy are no longer kept")
+	errRefused   = errors.New("not following the directory")
 	errAway      = errors.New("the directory is away")
 )
 
@@ -39,7 +41,8 @@ type mirror struct {
 	asking    chan struct{}
 	unsaved   chan struct{} // holds a token while the file is behind
 
-	mu sync.RWMutex
+	editing sync.Mutex // taken before mu, so that a change which waits for save keeps no reader waiting
+	mu      sync.RWMutex
 	snapshot
 	following bool          // the directory is there, and is the one that the copy came from
 	saved     int64         // the file's revision
@@ -81,6 +84,8 @@ func (m *mirror) get(name string) (value string, found bool) {
 }
 
 func (m *mirror) change(f func()) {
+	m.editing.Lock()
+	defer m.editing.Unlock()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	before := m.revision
@@ -122,7 +127,8 @@ func (m *mirror) run(ctx context.Context) {
 	if m.path != "" {
 		saving.Go(func() { m.keepSaving(ctx) })
 	}
-	quiet := rate.Sometimes{Interval: time.Minute}
+	// Apart, as a refusal tends to follow an outage, and needs an operator.
+	outages, refusals := rate.Sometimes{Interval: time.Minute}, rate.Sometimes{Interval: time.Minute}
 	for reload := m.revision == 0; ctx.Err() == nil; {
 		var err error
 		if reload {
@@ -133,10 +139,13 @@ func (m *mirror) run(ctx context.Context) {
 			reload = errors.Is(err, errCompacted)
 		}
 		m.change(func() { m.following = false })
-		if ctx.Err() == nil && !errors.Is(err, errCompacted) {
-			quiet.Do(func() {
-				m.log.Warn("working from the copy of the directory, and deferring mail for names not in it", "error", err)
-			})
+		const meanwhile = "working from the copy of the directory, and deferring mail for names not in it"
+		switch {
+		case ctx.Err() != nil, errors.Is(err, errCompacted):
+		case errors.Is(err, errRefused):
+			refusals.Do(func() { m.log.Error(meanwhile, "error", err) })
+		default:
+			outages.Do(func() { m.log.Warn(meanwhile, "error", err) })
 		}
 		sleep(ctx, retryPause/2+rand.N(retryPause)) // so that a fleet doesn't come back all at once
 	}
@@ -157,11 +166,11 @@ func (m *mirror) identify(ctx context.Context) (string, error) {
 	case err != nil:
 		return "", err
 	case len(r.Kvs) == 0:
-		return "", errors.New("the directory is empty; add a pair with `twinbox pair add`, or restore etcd")
+		return "", fmt.Errorf("%w: it is empty; add a pair with `twinbox pair add`, or restore etcd", errRefused)
 	case m.id != "" && m.id != string(r.Kvs[0].Value):
-		return "", errors.New("this is not the directory that the copy came from; if that is meant, stop, delete the copy and start again")
+		return "", fmt.Errorf("%w: it is not the directory that the copy came from; if that is meant, stop, delete the copy and start again", errRefused)
 	case r.Header.Revision < m.revision:
-		return "", errors.New("the directory is older than the copy; see docs/fleet.md on restoring etcd")
+		return "", fmt.Errorf("%w: it is older than the copy; see docs/fleet.md on restoring etcd", errRefused)
 	}
 	return string(r.Kvs[0].Value), nil
 }
@@ -250,9 +259,9 @@ func (m *mirror) keepSaving(ctx context.Context) {
 }
 
 func (m *mirror) save() error {
-	m.mu.RLock()
+	m.editing.Lock()
 	data, revision := m.snapshot.encode(), m.revision
-	m.mu.RUnlock()
+	m.editing.Unlock()
 	if err := writeSnapshot(m.path, data); err != nil {
 		return err
 	}
