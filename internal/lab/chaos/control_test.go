@@ -31,7 +31,8 @@ func TestOneDovecotAsBothSidesRaisesNoAlarm(t *testing.T) {
 	}, filepath.Join(t.TempDir(), chaos.RecordName), 1)
 	must(err)
 	must(clients.Prepare(t.Context()))
-	traffic := chaos.Traffic{Seed: 1, Pace: 100 * time.Millisecond, NoRepeats: true}
+	// Dovecot corrupts its index now and then when a folder is replaced under an open session.
+	traffic := chaos.Traffic{Seed: 1, Pace: 100 * time.Millisecond, NoRepeats: true, NoTidying: true}
 	must(clients.Drive(t.Context(), chaos.Plan{Traffic: traffic, Duration: 3 * time.Second}))
 	report, err := clients.Check(history.Options{})
 	must(err)

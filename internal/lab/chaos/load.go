@@ -30,6 +30,8 @@ type Traffic struct {
 	Pace time.Duration
 	// NoRepeats stops the MTAs from sending acknowledged mail again, as if its reply had been lost.
 	NoRepeats bool
+	// NoTidying stops the users from creating, renaming and deleting folders.
+	NoTidying bool
 }
 
 // Load is uneven traffic on both sides: MTAs, users, and caching clients that roam.
@@ -138,7 +140,7 @@ func (l *Load) user(ctx context.Context, r *rand.Rand, side history.Side) {
 			return err
 		}
 		scratch := slices.DeleteFunc(folders, func(name string) bool { return !isScratch(name) })
-		if r.IntN(8) == 0 {
+		if r.IntN(8) == 0 && !l.NoTidying {
 			return l.tidy(r, s, account, scratch)
 		}
 		folders = []string{Inbox, Inbox, Inbox, Work, Work, Kept}
