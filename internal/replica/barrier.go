@@ -217,15 +217,14 @@ func (c *call) wait(s *state, w *signal) (fired bool, err error) {
 	case <-timer.C:
 	}
 
-	s = c.r.state.Load()
-	c.mu.Lock()
-	trusted, heavy, joined := c.trusted(s), c.Heavy(), c.Joined()
-	c.mu.Unlock()
+	// This step also notices the end of a link, as stepAll may be waiting for another account.
+	var trusted, heavy, joined bool
+	if _, err := c.step(func(latest *state) { s, trusted, heavy, joined = latest, c.trusted(latest), c.Heavy(), c.Joined() }); err != nil {
+		return false, err
+	}
 	now, patience := c.r.now(), c.r.lease.Patience()
 	var bound float64
 	switch {
-	case s.closed:
-		return false, store.ErrClosed
 	case !trusted:
 		bound = rebuildBound
 	case heavy && !joined && s.link != nil:
