@@ -78,6 +78,18 @@ func (a *account) release() {
 
 // stepAll lets every account that is in use notice a change of state.
 func (r *Replica) stepAll() {
+	r.eachInUse(func(a *account) { _, _ = a.step(func(*state) {}) }) // fails only if the server is stopping
+}
+
+// passFence returns once no step is still working from an earlier state.
+func (r *Replica) passFence() {
+	r.eachInUse(func(a *account) {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+	})
+}
+
+func (r *Replica) eachInUse(visit func(*account)) {
 	for i := range r.accounts.shards {
 		sh := &r.accounts.shards[i]
 		var used []*account
@@ -90,7 +102,7 @@ func (r *Replica) stepAll() {
 		}
 		sh.mu.Unlock()
 		for _, a := range used {
-			_, _ = a.step(func(*state) {}) // fails only if the server is stopping
+			visit(a)
 			a.release()
 		}
 	}

@@ -43,8 +43,6 @@ func (r *Replica) Peek(name string, look func(*ledger.Ledger)) error {
 	defer a.release()
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	r.fence.RLock()
-	defer r.fence.RUnlock()
 	s := r.state.Load()
 	if s.closed {
 		return store.ErrClosed
@@ -110,8 +108,8 @@ func (r *Replica) Oldest(ctx context.Context) (account string, since time.Time, 
 
 // dirtyUnlessClosed is for a caller that Close doesn't wait for.
 func (r *Replica) dirtyUnlessClosed(after string) ([]store.Queued, error) {
-	r.fence.RLock()
-	defer r.fence.RUnlock()
+	r.stateMu.Lock() // so that it can't close meanwhile
+	defer r.stateMu.Unlock()
 	if r.state.Load().closed {
 		return nil, store.ErrClosed
 	}

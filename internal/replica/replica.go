@@ -41,9 +41,6 @@ type Replica struct {
 	stateMu sync.Mutex // for changing state
 	state   atomic.Pointer[state]
 	diskMu  sync.Mutex // for changing the disk's record, and state to match
-	// Every step holds fence for reading. Whoever has taken it for writing
-	// knows that no step is still working from an earlier state.
-	fence sync.RWMutex
 
 	lost    lostBodies
 	counts  counts
@@ -155,11 +152,6 @@ func (r *Replica) Close() {
 	r.stop()
 	r.workers.Wait()
 	r.passFence()
-}
-
-func (r *Replica) passFence() {
-	r.fence.Lock()
-	defer r.fence.Unlock()
 }
 
 // sleep reports false if the replica is closing.

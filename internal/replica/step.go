@@ -46,8 +46,6 @@ func (a *account) step(work func(*state)) (store.Ticket, error) {
 	r := a.r
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	r.fence.RLock()
-	defer r.fence.RUnlock()
 	s := r.state.Load()
 	if s.closed {
 		return 0, store.ErrClosed
