@@ -82,7 +82,8 @@ func (a *Account) Begin(self merge.Self, link Link) {
 	a.Account.Begin(self)
 	if link.ID != a.link.ID {
 		a.term++
-		a.session = session{backlog: !a.clean(), stream: stream{sent: a.Stored, target: a.Own}}
+		cutOff := a.cutOff || a.flying().bytes > slowBytes
+		a.session = session{backlog: !a.clean(), stream: stream{sent: a.Stored, target: a.Own, cutOff: cutOff}}
 	}
 	if a.link = link; link.PeerDrained {
 		a.joinIfClean()

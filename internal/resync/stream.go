@@ -7,6 +7,8 @@ const (
 	chunkChanges = 256
 	chunkBytes   = 4 << 20
 	windowChunks = 4
+	// Less mail than this is not why a link ends.
+	slowBytes = 256 << 10
 )
 
 // stream is how far our log has been sent on this link.
@@ -16,6 +18,9 @@ type stream struct {
 	// A pass is over when the peer has stored all that there was when it began.
 	target uint64
 	passes int
+	// cutOff says that an earlier link ended while large mail was crossing, and no pass has ended
+	// since. It may be too slow for a client to wait for, who would end every link in the same way.
+	cutOff bool
 }
 
 // flight is a chunk that the peer has not confirmed.
@@ -25,12 +30,16 @@ type flight struct {
 	bytes   int64
 }
 
-func (s *stream) windowOpen() bool {
-	var all flight
+func (s *stream) flying() (all flight) {
 	for _, f := range s.flights {
 		all.changes += f.changes
 		all.bytes += f.bytes
 	}
+	return all
+}
+
+func (s *stream) windowOpen() bool {
+	all := s.flying()
 	return all.changes < windowChunks*chunkChanges && all.bytes < windowChunks*chunkBytes
 }
 
@@ -65,13 +74,13 @@ func (a *Account) confirm(seq uint64) {
 	}
 	a.Confirm(seq)
 	if a.Stored >= a.target {
-		a.passes, a.target = a.passes+1, a.Own
+		a.passes, a.target, a.cutOff = a.passes+1, a.Own, false
 	}
 }
 
 // little reports whether what the peer lacks would cross in a moment.
 func (a *Account) little() bool {
-	return a.Backlog.Changes <= chunkChanges && a.Backlog.Bytes <= chunkBytes
+	return !a.cutOff && a.Backlog.Changes <= chunkChanges && a.Backlog.Bytes <= chunkBytes
 }
 
 // ready reports whether we could report or issue a verdict. To join is to stop serving
