@@ -3,12 +3,15 @@ package node_test
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/mailbox"
+	"twinbox.dev/twinbox/internal/merge"
+	"twinbox.dev/twinbox/internal/node"
 )
 
 // multiply copies an inbox into the Trash until that has 1<<doublings times as much.
@@ -95,5 +98,77 @@ func TestARebuildOfManyAccountsLeavesTheLinkToOthers(t *testing.T) {
 		if n := r.sides[a].Status().Links - links; n != 1 {
 			t.Errorf("it took %d links", n)
 		}
+	})
+}
+
+func TestALargeMessageCrossesASlowLink(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{1 << 20, 5 << 20} {
+		for home := range 2 {
+			t.Run(fmt.Sprint(size, " bytes, home ", home), func(t *testing.T) {
+				story(t, func(r *rig) {
+					stock(r)
+					r.wire.limit(size / 8)
+					account := accountAt(home)
+					r.promptly("the delivery", func() error { return r.send(a, account, "large", size) })
+					r.await("it to cross while a client polls", func() bool {
+						h := r.sides[a].Open(account)
+						defer h.Close()
+						r.promptly("a poll", func() error {
+							_, err := h.Status(r.t.Context(), mailbox.Inbox)
+							return err
+						})
+						time.Sleep(time.Second)
+						return r.sides[b].Status().Bodies.Bytes > int64(size)
+					})
+					r.converge()
+				})
+			})
+		}
+	}
+}
+
+// A step on a huge folder takes seconds. This runs on the real clock, as a fake one stops for a lock.
+func TestALongStepHoldsUpNoOtherAccount(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.tweak = func(o *node.Options) { o.Lease = time.Second / 2 }
+	r.pair()
+	during := func(meanwhile func()) {
+		begun, ended := make(chan struct{}), make(chan struct{})
+		hold := sync.OnceFunc(func() {
+			close(begun)
+			<-ended
+		})
+		var clients sync.WaitGroup
+		clients.Go(func() { _ = r.sides[a].Look(t.Context(), "huge", func(*merge.Account) { hold() }) })
+		<-begun
+		defer clients.Wait()
+		defer close(ended)
+		meanwhile()
+	}
+	others := func(name string) {
+		var served atomic.Int64
+		for i := range 16 {
+			go func() {
+				h := r.sides[a].Open(fmt.Sprint("u", i))
+				defer h.Close()
+				if h.Create(t.Context(), name, "") == nil {
+					served.Add(1)
+				}
+			}()
+		}
+		r.await("other accounts' clients", func() bool { return served.Load() == 16 })
+	}
+	during(func() {
+		defer r.stall(time.Hour, metadata)()
+		others("as the link ends")
+		r.wire.cut()
+	})
+	r.restart(a, r.sides[a].disk) // so that nothing is left of that link
+	during(func() {
+		r.wire.mend()
+		r.await("the link", func() bool { return r.sides[a].Status().Linked })
+		others("as the link starts")
 	})
 }
