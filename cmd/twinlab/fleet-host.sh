@@ -50,13 +50,15 @@ for ((pair = 0; pair < pairs; pair++)); do
 		[ "$(host_of $pair $side)" = "$here" ] || continue
 		printf -v name p%04d $pair
 		dir=$folder/$name${letters[side]}
-		if [ ! -d "$dir" ]; then
+		if [ -f "$dir/pid" ] && grep -qsF "$dir/" "/proc/$(<"$dir/pid")/cmdline"; then
+			continue
+		elif [ ! -d "$dir" ]; then
 			[ $side = 1 ] || enter $pair
 			mkdir -p "$dir"
 		fi
 		echo "the key of the benchmark's pair $name" >"$dir/key"
 		configuration $pair $side >"$dir/twinbox.toml"
-		# A side that is running keeps its ports, so a second one ends at once.
 		twinbox serve --config "$dir/twinbox.toml" >>"$dir/log" 2>&1 &
+		echo $! >"$dir/pid"
 	done
 done

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"twinbox.dev/twinbox/internal/mailbox"
+	"twinbox.dev/twinbox/internal/nap"
 	"twinbox.dev/twinbox/internal/pool"
 	"twinbox.dev/twinbox/internal/segment"
 )
@@ -83,7 +84,7 @@ func (s *Store) Resume() {
 
 func (c *collector) run(ctx context.Context) {
 	var scanTime time.Duration
-	for last := time.Now(); sleep(ctx, watchEvery); {
+	for last := time.Now(); nap.For(ctx, watchEvery); {
 		if !c.due(time.Since(last), scanTime) {
 			continue
 		}
@@ -138,7 +139,7 @@ func (c *collector) pass(ctx context.Context) (scanTime time.Duration, err error
 	if err != nil {
 		return 0, err
 	}
-	sleep(ctx, grace)
+	nap.For(ctx, grace)
 	start := time.Now()
 	live, err := c.sweep(ctx, v)
 	v.Close()

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/mailbox"
+	"twinbox.dev/twinbox/internal/nap"
 	"twinbox.dev/twinbox/internal/segment"
 )
 
@@ -48,7 +49,7 @@ func (s *Store) Scrub(ctx context.Context, pace int64, bad func(mailbox.ContentI
 				owed += time.Duration(it.Length+seekCost) * time.Second / time.Duration(pace)
 			}
 			if owed > 100*time.Millisecond { // few, long sleeps keep an idle server idle
-				sleep(ctx, owed)
+				nap.For(ctx, owed)
 				owed = 0
 			}
 			if err := ctx.Err(); err != nil {
@@ -86,14 +87,4 @@ func (s *Store) Lost(id mailbox.ContentID) (wanted bool, err error) {
 		})
 	}
 	return wanted, err
-}
-
-// sleep returns false if ctx ends first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/backend"
+	"twinbox.dev/twinbox/internal/nap"
 	"twinbox.dev/twinbox/internal/segment"
 )
 
@@ -60,7 +61,7 @@ func newSpace(o Options, segments *segment.Dir) *space {
 }
 
 func (s *space) watch(ctx context.Context) {
-	for sleep(ctx, watchEvery) {
+	for nap.For(ctx, watchEvery) {
 		s.measure()
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -15,6 +14,8 @@ import (
 	etcd "go.etcd.io/etcd/client/v3"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
+
+	"twinbox.dev/twinbox/internal/nap"
 )
 
 const (
@@ -147,14 +148,7 @@ func (m *mirror) run(ctx context.Context) {
 		default:
 			outages.Do(func() { m.log.Warn(meanwhile, "error", err) })
 		}
-		sleep(ctx, retryPause/2+rand.N(retryPause)) // so that a fleet doesn't come back all at once
-	}
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
+		nap.About(ctx, retryPause)
 	}
 }
 
@@ -248,9 +242,9 @@ func (m *mirror) keepSaving(ctx context.Context) {
 			if err := m.save(); err != nil {
 				quiet.Do(func() { m.log.Error("can't save the copy of the directory", "file", m.path, "error", err) })
 				m.markUnsaved()
-				sleep(ctx, retryPause)
+				nap.For(ctx, retryPause)
 			}
-			sleep(ctx, m.savePause)
+			nap.For(ctx, m.savePause)
 		}
 	}
 	if len(m.unsaved) > 0 {

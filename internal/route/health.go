@@ -4,13 +4,13 @@ import (
 	"context"
 	"io"
 	"log/slog"
-	"math/rand/v2"
 	"net/http"
 	"strings"
 	"sync"
 	"time"
 
 	"twinbox.dev/twinbox/internal/directory"
+	"twinbox.dev/twinbox/internal/nap"
 )
 
 const (
@@ -80,7 +80,7 @@ func (h *health) watch(ctx context.Context, list func() map[string]directory.Pai
 	var probes sync.WaitGroup
 	defer h.client.CloseIdleConnections()
 	defer probes.Wait()
-	for ok := true; ok; ok = sleep(ctx, pairsEvery) {
+	for ok := true; ok; ok = nap.For(ctx, pairsEvery) {
 		listed := list()
 		if listed == nil {
 			continue
@@ -108,7 +108,7 @@ func (h *health) watch(ctx context.Context, list func() map[string]directory.Pai
 }
 
 func (h *health) follow(ctx context.Context, name string, p *pairHealth) {
-	for ok := true; ok; ok = sleep(ctx, probeEvery/2+rand.N(probeEvery)) {
+	for ok := true; ok; ok = nap.About(ctx, probeEvery) {
 		b := make(chan condition)
 		go func() { b <- h.probe(ctx, p.sides[1].Admin) }()
 		now := [2]condition{h.probe(ctx, p.sides[0].Admin), <-b}
@@ -143,14 +143,4 @@ func (h *health) probe(ctx context.Context, admin string) condition {
 		return linked
 	}
 	return alone
-}
-
-// sleep reports whether ctx goes on.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
 }

@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"net/http"
 	"sync"
 	"time"
@@ -11,6 +10,7 @@ import (
 	"twinbox.dev/twinbox/internal/auth"
 	"twinbox.dev/twinbox/internal/directory"
 	"twinbox.dev/twinbox/internal/move"
+	"twinbox.dev/twinbox/internal/nap"
 	"twinbox.dev/twinbox/internal/node"
 	"twinbox.dev/twinbox/internal/replica"
 	"twinbox.dev/twinbox/internal/resync"
@@ -79,7 +79,7 @@ func (s *Server) joinFleet(n *node.Node, heard bool) (refuted <-chan struct{}, l
 	work.Go(func() {
 		// The testimony is evidence, so it isn't overwritten before it has been heard.
 		for !heard {
-			if !pause(ctx, witnessRetry) {
+			if !nap.About(ctx, witnessRetry) {
 				return
 			}
 			var t resync.Testimony
@@ -108,7 +108,7 @@ func (s *Server) keepTestifying(ctx context.Context, n *node.Node) {
 		}
 		return t == said
 	}
-	for wait := time.Duration(0); pause(ctx, wait); {
+	for wait := time.Duration(0); nap.About(ctx, wait); {
 		if wait = witnessRetry; testify(ctx) {
 			wait = witnessEvery
 		}
@@ -116,15 +116,6 @@ func (s *Server) keepTestifying(ctx context.Context, n *node.Node) {
 	last, cancel := context.WithTimeout(context.Background(), witnessPatience)
 	defer cancel()
 	testify(last)
-}
-
-// pause waits about so long, so that a fleet doesn't march in step. It reports whether ctx goes on.
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d/2 + rand.N(d+1)):
-	}
-	return ctx.Err() == nil
 }
 
 // needShare keeps routers away from a server that knows no accounts yet.
