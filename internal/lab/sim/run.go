@@ -203,19 +203,29 @@ func (st *storm) delete() {
 	})
 }
 
-// bounce moves a message away and back again.
+// bounce moves a message away and back again. Sometimes the disk is then restored, and hands both moves over.
 func (st *storm) bounce() {
 	s, acc, from, to := st.server(), st.account(), st.folder(), st.folder()
 	st.spawn(func(t *task) {
+		var moving mailbox.ID
 		for range 2 {
 			se, err := t.selectFolder(s, acc, from, nil)
-			if err != nil || len(se.Entries) == 0 || t.change(s, acc, se.move([]mailbox.UID{se.Entries[len(se.Entries)-1].UID}, to)) != nil {
+			if err != nil || len(se.Entries) == 0 {
+				return
+			}
+			e := se.Entries[max(0, slices.IndexFunc(se.Entries, func(e mailbox.Entry) bool { return e.Message == moving }))]
+			if moving = e.Message; t.change(s, acc, se.move([]mailbox.UID{e.UID}, to)) != nil {
 				return
 			}
 			if st.chance(0.7) {
 				_, _ = t.selectFolder(s, acc, from, nil) // a session is told at once what its MOVE did
 			}
 			from, to = to, from
+		}
+		if s.running() && !s.linked() && st.stats["lost_disks"] == 0 && !s.peer().lost && st.chance(0.3) {
+			s.backUp()
+			s.loseDisk(s.backups[len(s.backups)-1], witnessKept)
+			st.restart(s)
 		}
 	})
 }
