@@ -13,7 +13,8 @@ import (
 
 type serveCommand struct {
 	configFlag
-	UntilEOF bool `name:"until-eof" hidden:"" help:"Stop when standard input ends, as it does when a parent dies."`
+	UntilEOF bool   `name:"until-eof" hidden:"" help:"Stop when standard input ends, as it does when a parent dies."`
+	Demo     string `hidden:"" help:"Where twinbox up takes the console's buttons."`
 }
 
 func (c serveCommand) Run() error {
@@ -31,6 +32,7 @@ func (c serveCommand) Run() error {
 	if err != nil {
 		return err
 	}
+	s.Demo = c.Demo
 	return s.Run(ctx)
 }
 

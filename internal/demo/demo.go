@@ -11,6 +11,8 @@ import (
 	"text/tabwriter"
 
 	"golang.org/x/sync/errgroup"
+
+	"twinbox.dev/twinbox/internal/console"
 )
 
 // Options says what to start.
@@ -45,10 +47,17 @@ func Run(ctx context.Context, opts Options) error {
 		}
 		defer f.stop()
 	}
+	// The cables outlast the servers, which need them to hand back their leases.
+	plugged, unplug := context.WithCancel(context.WithoutCancel(ctx))
+	defer unplug()
 	for _, p := range pairs {
-		if err := p.configure(); err != nil {
+		if err := p.configure(plugged); err != nil {
 			return err
 		}
+	}
+	controls, err := serveControls(plugged, pairs)
+	if err != nil {
+		return err
 	}
 
 	group, running := errgroup.WithContext(ctx)
@@ -65,7 +74,7 @@ func Run(ctx context.Context, opts Options) error {
 				return err
 			}
 		}
-		describe(opts, pairs, f)
+		describe(opts, pairs, f, controls.token)
 		return nil
 	})
 	if err := group.Wait(); err != nil {
@@ -91,7 +100,7 @@ func lockDir(path string) (*os.File, error) {
 	return dir, nil
 }
 
-func describe(opts Options, pairs []*pair, f *fleet) {
+func describe(opts Options, pairs []*pair, f *fleet, token string) {
 	fmt.Fprintf(opts.Out, "Twinbox is up. Its mail, configuration and logs are in %s.\n\n", opts.Dir)
 	table := tabwriter.NewWriter(opts.Out, 0, 0, 3, ' ', 0)
 	for _, p := range pairs {
@@ -109,8 +118,14 @@ func describe(opts Options, pairs []*pair, f *fleet) {
 Log in as %[1]s with the password %[2]s (no TLS, on this machine only).
 So can u1 and u2, and all three share a mailbox: log in as %[3]s*%[1]s.
 
-Try this in another terminal:
+Open the console, where you can cut the link and watch a merge:
 
+  %[8]s
+
+Or try this in another terminal:
+
+  # See how the pair stands.
+  %[9]s status --config %[10]s
   # Read a message on side a.
   curl -u %[1]s:%[2]s 'imap://%[4]s/INBOX;MAILINDEX=1'
   # Flag it on a, and see the flag on b, under the same UID.
@@ -120,5 +135,6 @@ Try this in another terminal:
   kill -9 %[6]d
 
 Ctrl-C stops everything.
-`, user(0), password, shared, a.config.IMAP.Listen, b.config.IMAP.Listen, a.pid.Load(), restartAfter)
+`, user(0), password, shared, a.config.IMAP.Listen, b.config.IMAP.Listen, a.pid.Load(), restartAfter,
+		console.Link(a.config.Admin.Listen, token), os.Args[0], a.configFile())
 }

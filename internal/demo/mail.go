@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"twinbox.dev/twinbox/internal/auth"
 	"twinbox.dev/twinbox/internal/lab/client"
 )
 
@@ -26,28 +25,23 @@ func (p *pair) open(ctx context.Context) error {
 		}
 		for i, letter := range letters {
 			s := p.sides[i%2]
-			if err := s.deliverToAll(p.accounts(), i, letter.subject, letter.text); err != nil {
-				return fmt.Errorf("delivering the first mail to %s: %w", s.name, err)
+			for _, account := range p.accounts() {
+				if err := s.deliver(account.Name, fmt.Sprint("welcome", i), letter.subject, letter.text); err != nil {
+					return fmt.Errorf("delivering the first mail to %s: %w", s.name, err)
+				}
 			}
 		}
 		return touch(path)
 	})
 }
 
-func (s *side) deliverToAll(accounts []auth.Record, number int, subject, text string) error {
+func (s *side) deliver(to, id, subject, text string) error {
 	c, err := client.DialLMTP(s.config.LMTP.Listen, time.Minute)
 	if err != nil {
 		return err
 	}
 	defer c.Close()
-	for _, account := range accounts {
-		to := account.Name
-		message := fmt.Appendf(nil, "From: Twinbox <%s>\r\nTo: <%s>\r\nSubject: %s\r\nDate: %s\r\nMessage-ID: <welcome%d.%s>\r\n\r\n"+
-			"%s\r\n\r\nThis message came in on side %s.\r\n",
-			sender, to, subject, time.Now().Format(time.RFC1123Z), number, to, text, s.config.SideName)
-		if err := c.Deliver(sender, to, message); err != nil {
-			return err
-		}
-	}
-	return nil
+	return c.Deliver(sender, to, fmt.Appendf(nil, "From: Twinbox <%s>\r\nTo: <%s>\r\nSubject: %s\r\nDate: %s\r\nMessage-ID: <%s.%s>\r\n\r\n"+
+		"%s\r\n\r\nThis message came in on side %s.\r\n",
+		sender, to, subject, time.Now().Format(time.RFC1123Z), id, to, text, s.config.SideName))
 }

@@ -1,6 +1,7 @@
 package demo
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -25,9 +26,14 @@ type pair struct {
 	number int // from 1
 	dir    string
 	sides  [2]*side
+	cable  cable
+	switches
 }
 
 func (p *pair) name() string { return fmt.Sprint("pair", p.number) }
+
+// user returns the name of the pair's i'th user.
+func (p *pair) user(i int) string { return user((p.number-1)*users + i) }
 
 // preparePair picks a pair's ports, and writes its key and accounts unless an earlier run has.
 func preparePair(root string, number int, ports *ports) (*pair, error) {
@@ -49,9 +55,12 @@ func preparePair(root string, number int, ports *ports) (*pair, error) {
 }
 
 // configure writes the configuration afresh for each run, as the ports may have moved.
-func (p *pair) configure() error {
+func (p *pair) configure(ctx context.Context) (err error) {
+	p.cable.heal(ctx)
 	for i, s := range p.sides {
-		s.config.Peer.Address = p.sides[1-i].config.Peer.Listen
+		if s.config.Peer.Address, err = p.cable.plug(ctx, p.sides[1-i].config.Peer.Listen); err != nil {
+			return err
+		}
 		s.config.Admin.Peer = p.sides[1-i].config.Admin.Listen
 		if err := os.WriteFile(s.configFile(), s.config.Minimal(), 0o644); err != nil {
 			return err
@@ -75,7 +84,7 @@ func touch(path string) error { return os.WriteFile(path, nil, 0o644) }
 func (p *pair) accounts() (records []auth.Record) {
 	team := auth.Record{Account: auth.Account{Name: shared}}
 	for i := range users {
-		name := user((p.number-1)*users + i)
+		name := p.user(i)
 		records = append(records, auth.Record{Account: auth.Account{Name: name}, Password: "{PLAIN}" + password})
 		team.Members = append(team.Members, name)
 	}

@@ -26,6 +26,7 @@ const (
 type side struct {
 	name, dir string
 	config    config.Config
+	controls  string // their address
 	pid       atomic.Int64
 	wasReady  atomic.Bool
 }
@@ -60,7 +61,7 @@ func (s *side) run(ctx context.Context, out io.Writer) (how string) {
 		return err.Error()
 	}
 	defer log.Close()
-	cmd := exec.CommandContext(ctx, thisProgram(), "serve", "--config", s.configFile(), "--until-eof")
+	cmd := exec.CommandContext(ctx, thisProgram(), "serve", "--config", s.configFile(), "--until-eof", "--demo", s.controls)
 	cmd.Args[0] = os.Args[0]
 	cmd.Stdout, cmd.Stderr = log, log
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // Ctrl-C is ours to pass on

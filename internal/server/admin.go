@@ -6,6 +6,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/admin"
 	"twinbox.dev/twinbox/internal/backup"
+	"twinbox.dev/twinbox/internal/console"
 	"twinbox.dev/twinbox/internal/node"
 	"twinbox.dev/twinbox/internal/status"
 	"twinbox.dev/twinbox/internal/transfer"
@@ -32,5 +33,10 @@ func (s *Server) adminHandler(n *node.Node) http.Handler {
 		Node: n, Monitor: s.monitor, Accounts: s.accounts, Token: s.token, Log: s.log,
 		Peer: s.config.AdminAddresses()[s.config.Side().Peer()], Pair: s.config.Pair,
 	})))
+	page := console.Options{Demo: s.Demo}
+	if s.directory != nil {
+		page.Pairs = s.directory.Pairs
+	}
+	console.Mount(mux, page)
 	return mux
 }

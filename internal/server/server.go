@@ -34,6 +34,9 @@ const (
 
 // Server is a configuration with the files that it names read and found good.
 type Server struct {
+	// Demo is the address of the controls of `twinbox up`, if that started the server.
+	Demo string
+
 	config   *config.Config
 	log      *slog.Logger
 	version  string

@@ -1,0 +1,72 @@
+package main
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"twinbox.dev/twinbox/internal/console/consoletest"
+)
+
+// upWithConsole returns the address of the first side's console, its token, and the LMTP addresses.
+func upWithConsole(t *testing.T, args ...string) (url, token string, lmtp []string) {
+	dir := t.TempDir()
+	cmd, _, lmtp := up(t, append(args, "--dir", dir)...)
+	t.Cleanup(func() {
+		cmd.Process.Signal(os.Interrupt)
+		cmd.Wait()
+	})
+	link := succeeds(t, "", "console", "--config", filepath.Join(dir, "pair1", "a", "twinbox.toml"))
+	url, token, _ = strings.Cut(strings.TrimSpace(link), "#token=")
+	return url, token, lmtp
+}
+
+func TestANewcomerSeesAMerge(t *testing.T) {
+	t.Parallel()
+	tab := consoletest.Open(t)
+	url, token, lmtp := upWithConsole(t)
+	if code, _ := page(t, "POST", url+"api/demo?action=cut"); code != http.StatusUnauthorized {
+		t.Errorf("cutting the link without the token: %d", code)
+	}
+	tab.Visit(url)
+	tab.Await(`text("#state") == "linked" && $("#fleet").hidden && $("#cut").disabled && text("#mail").includes("needs the admin token")`)
+	tab.Type("#token", "a guess\r")
+	tab.Await(`$("#token").placeholder.includes("Wrong") && count(".subject") == 0`)
+	tab.Type("#token", token+"\r")
+
+	const markup = `<img src=x onerror="document.title='run'"><b>bold</b>`
+	check(t, deliver(lmtp[0], "u0@example.test", markup))
+	tab.Await(fmt.Sprintf(`text(".folder.b .subject") == %q && count("#mail img, #mail b") == 0 && document.title == "Twinbox"`, markup))
+
+	tab.Click("#load")
+	tab.Await(`parseFloat(text("#side-b dd")) > 0 && $("#rate polyline.b").points.length > 1`)
+	tab.Click("#cut")
+	tab.Await(`text("#state") == "apart" && count(".folder.a .lone") && count(".folder.b .lone") && count("#lag rect")`)
+	tab.Await(`(text("#folders").match(/served alone/g)).length == 2`)
+	tab.Shoot("apart")
+	tab.Click("#heal")
+	tab.Await(`text("#state") == "linked" && text("#verdict") == "identical" && !count(".lone") && count(".folder.a .promoted") >= 2`)
+	tab.Shoot("merged")
+	tab.Await(`performance.getEntriesByType("resource").every((r) => r.name.startsWith(location.origin))`)
+	tab.Click("#lock")
+	tab.Await(`count(".subject") == 0`)
+}
+
+func TestTheConsoleReachesOtherPairs(t *testing.T) {
+	t.Parallel()
+	tab := consoletest.Open(t)
+	url, token, _ := upWithConsole(t, "--pairs", "2")
+	tab.Visit(url + "#token=" + token)
+	tab.Await(`count("#grid .ok") == 2 && location.hash == ""`)
+	tab.Click("#grid a:last-child")
+	tab.Await(`text("#name") == "pair2" && $("#account").value == "u3@example.test" && count(".folder.b .subject") == 3`)
+	tab.Click("#cut")
+	tab.Await(`count("#grid .ok:first-child") && count("#grid .warning:last-child")`)
+	tab.Shoot("two-pairs")
+	if code, _ := page(t, "GET", url+"pairs/pair2/api/inspect?account=u3@example.test"); code != http.StatusUnauthorized {
+		t.Errorf("another pair's mail without the token: %d", code)
+	}
+}

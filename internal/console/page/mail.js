@@ -1,0 +1,43 @@
+import { $, html, plural, show } from "./dom.js";
+
+const shown = 10;
+// More are fetched than shown, to tell whether the other side has a message further down.
+export const fetched = 40;
+
+export function showNoMail(why) {
+  $("#mail-note").textContent = why;
+  $("#verdict").hidden = true;
+  show($("#folders"));
+}
+
+export function showMail({ sides }, name) {
+  const folders = sides.map((side) => side.folders?.find((folder) => folder.name === name));
+  const same = folders.every(Boolean) && ["uidvalidity", "uidnext", "digest"].every((key) => folders[0][key] === folders[1][key]);
+  Object.assign($("#verdict"), {
+    hidden: sides.some((side) => side.error) || !folders.some(Boolean),
+    className: `badge ${same ? "ok" : "warning"}`, textContent: same ? "identical" : "different",
+  });
+  $("#mail-note").textContent = "Newest first. Side a only ever issues odd UIDs and side b even ones, so one number never means two messages.";
+  show($("#folders"), ...sides.map((side, i) => column(side, folders[i], sides[1 - i], sides)));
+}
+
+function column(side, folder, other, sides) {
+  const summary = side.error ?? (!folder ? "has no such folder" : [
+    plural(folder.messages, "message"), `UIDNEXT ${folder.uidnext}`,
+    folder.unnumbered > 0 && `${folder.unnumbered} not numbered yet`, folder.served_alone && "served alone",
+  ].filter(Boolean).join(" · "));
+  const find = (where, id) => where.messages?.find((message) => message.id === id);
+  const row = (message) => {
+    // Only the side that showed a withdrawn number remembers it.
+    const before = sides.find((where) => find(where, message.id)?.was);
+    return html("li", {},
+      html("span", { class: `tag uid ${message.uid % 2 ? "a" : "b"}`, title: "UID" }, `${message.uid}`),
+      html("span", { class: "subject" }, message.subject || "(no subject)"),
+      html("span", { class: "quiet" }, (message.flags ?? []).join(" ")),
+      before && html("span", { class: "tag busy promoted" }, `promoted: was ${find(before, message.id).was} on ${before.side}`),
+      !other.error && !find(other, message.id) && html("span", { class: "tag warning lone" }, `only on ${side.side}`));
+  };
+  return html("div", { class: `folder ${side.side}` },
+    html("h3", {}, `Side ${side.side}`, html("span", { class: "quiet" }, summary)),
+    html("ul", {}, ...(side.messages ?? []).slice(-shown).reverse().map(row)));
+}

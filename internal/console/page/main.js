@@ -1,0 +1,108 @@
+import { showDemo } from "./demo.js";
+import { $ } from "./dom.js";
+import { showFleet } from "./fleet.js";
+import { fetched, showMail, showNoMail } from "./mail.js";
+import { showPair, showSilence } from "./pair.js";
+
+const every = 1000, patience = 15_000;
+
+let fleet = {};
+let selected = ""; // a pair of the fleet; empty for this server's own
+let shownName = "";
+let chosen = null; // the account and folder to show
+
+function setToken(token) {
+  if (token) sessionStorage.token = token; else sessionStorage.removeItem("token");
+  $("#unlock").hidden = Boolean(token);
+  $("#lock").hidden = !token;
+}
+
+async function ask(path, query = {}, method = "GET") {
+  const { token } = sessionStorage;
+  const response = await fetch(`${path}?${new URLSearchParams(query)}`,
+    { method, headers: token ? { Authorization: `Bearer ${token}` } : {}, signal: AbortSignal.timeout(patience) });
+  if (response.status === 401 && token) {
+    setToken("");
+    $("#token").placeholder = "Wrong token; try again";
+  }
+  if (!response.ok) throw new Error(await response.text());
+  return response.json();
+}
+
+const api = (name) => `${selected && `pairs/${encodeURIComponent(selected)}/`}api/${name}`;
+
+// poll keeps one part of the page fresh, and returns a function that refreshes it at once.
+// An answer that a later question has overtaken is dropped.
+function poll(question, onAnswer, onError) {
+  let timer, latest = 0;
+  async function refresh() {
+    clearTimeout(timer);
+    const mine = ++latest;
+    const render = await question().then((answer) => () => onAnswer(answer), (error) => () => onError(error.message));
+    if (mine !== latest) return;
+    timer = setTimeout(() => requestAnimationFrame(refresh), every); // which waits while the page is hidden
+    render();
+  }
+  return refresh;
+}
+
+const refreshFleet = poll(() => ask("api/fleet"), (answer) => {
+  fleet = answer;
+  $("#offline").hidden = true;
+  showFleet(fleet, shownName);
+}, () => Object.assign($("#offline"), { hidden: false, textContent: "This server doesn't answer. Try its peer's admin port." }));
+
+const refreshPair = poll(() => ask(api("status"), { history: 1 }), (pair) => {
+  shownName = pair.name;
+  showPair(pair);
+}, (why) => showSilence(shownName = selected, why));
+
+const refreshMail = poll(async () => {
+  if (!sessionStorage.token) throw new Error("Showing mail needs the admin token. “twinbox console” prints a link that has it.");
+  if (!chosen) throw new Error("Name an account of this pair. Looking changes nothing.");
+  return [await ask(api("inspect"), { ...chosen, limit: fetched }), chosen.folder];
+}, (answer) => showMail(...answer), showNoMail);
+
+const control = (action) => ask("api/demo", { pair: selected || shownName || "", action }, action ? "POST" : "GET");
+
+const refreshDemo = poll(async () => fleet.demo && sessionStorage.token && control(""), (state) => {
+  if (fleet.demo) showDemo(state || undefined);
+  if (state && !chosen) {
+    $("#account").value = state.account;
+    $("#choose").requestSubmit();
+  }
+}, () => showDemo());
+
+// The token comes in the fragment, which a browser sends to nobody, and is taken out of the history.
+async function navigate() {
+  const fragment = new URLSearchParams(location.hash.slice(1));
+  setToken(fragment.get("token") ?? sessionStorage.token);
+  if (fragment.has("token")) history.replaceState(null, "", location.pathname);
+  selected = fragment.get("pair") ?? "";
+  chosen = null;
+  await Promise.all([refreshFleet(), refreshPair(), refreshMail()]);
+  showFleet(fleet, shownName);
+  refreshDemo();
+}
+
+function onSubmit(form, action) {
+  $(form).addEventListener("submit", (event) => {
+    event.preventDefault();
+    action();
+    refreshMail();
+  });
+}
+
+onSubmit("#choose", () => { chosen = { account: $("#account").value.trim(), folder: $("#folder").value }; });
+onSubmit("#unlock", () => {
+  setToken($("#token").value.trim());
+  $("#token").value = "";
+});
+$("#lock").addEventListener("click", () => {
+  setToken("");
+  refreshMail();
+});
+$("#find").addEventListener("input", () => showFleet(fleet, shownName));
+for (const button of $("#demo").children) button.addEventListener("click", () => control(button.value).finally(refreshDemo));
+addEventListener("hashchange", navigate);
+navigate();

@@ -1,0 +1,79 @@
+import { $, duration, html, number, severities, show, size, svg, toneOf } from "./dom.js";
+
+export function showPair(pair) {
+  const tone = toneOf(pair), answering = pair.sides.find((side) => !side.error);
+  $("#pair").classList.remove("stale");
+  $("#name").textContent = pair.name || "This pair";
+  Object.assign($("#state"), { className: `badge ${tone}`, textContent: pair.state });
+  show($("#problems"), ...pair.problems.map((problem) => html("li", { class: severities[problem.health] }, problem.text)));
+  pair.sides.forEach(showSide);
+
+  const linked = pair.state !== "apart";
+  $("#link").className = linked ? "ok" : "warning";
+  $("#link span").textContent = `${linked ? "linked" : "apart"} for ${duration(Math.ceil(answering.for_seconds))}`;
+
+  $("#catch-up").hidden = !pair.catch_up;
+  if (pair.catch_up) {
+    const { done, eta_seconds: eta } = pair.catch_up;
+    $("#catch-up progress").value = done;
+    $("#catch-up span").textContent = `${Math.floor(100 * done)}%${eta ? `, about ${duration(Math.ceil(eta))} to go` : ""}`;
+  }
+  plot("rate", pair.sides, number, 10);
+  plot("lag", pair.sides, duration, 0.01);
+  plot("messages", pair.sides, number, 10);
+}
+
+export function showSilence(name, why) {
+  $("#pair").classList.add("stale");
+  $("#name").textContent = name || "This pair";
+  Object.assign($("#state"), { className: "badge down", textContent: "no answer" });
+  show($("#problems"), html("li", { class: "critical" }, why));
+  for (const selector of ["#side-a", "#side-b", "#link span", "#plots svg", "figcaption span"]) {
+    document.querySelectorAll(selector).forEach((node) => node.replaceChildren());
+  }
+  $("#catch-up").hidden = true;
+}
+
+function showSide(side) {
+  const figure = (label, value) => html("div", {}, html("dd", {}, value), html("dt", {}, label));
+  const { backlog } = side;
+  const note = side.error ? "no answer" : `${side.ready ? "serving" : "takes mail, but no IMAP"} · up ${duration(Math.ceil(side.uptime_seconds))}`;
+  show($(`#side-${side.side}`),
+    html("h3", {}, `Side ${side.side}`, html("span", { class: "quiet" }, note)),
+    !side.error && html("dl", {},
+      figure("deliveries", `${number(side.deliveries_per_second)}/s`),
+      figure("on this disk only", number(backlog.messages)),
+      figure("oldest change", backlog.oldest_seconds < 1 ? "–" : duration(Math.round(backlog.oldest_seconds))),
+      figure(side.disk_full ? "stored: disk full" : "stored", size(side.stored_bytes))));
+}
+
+// roundUp returns the next of 1, 2, 4, 6, 10, 20 and so on, whose halves are round too.
+function roundUp(n) {
+  const power = 10 ** Math.floor(Math.log10(n));
+  return power * [1, 2, 4, 6, 10].find((step) => step * power >= n);
+}
+
+// plot draws one figure of both sides' samples, which are a second apart. Time spent apart is shaded.
+function plot(key, sides, format, least) {
+  const node = $(`#${key}`), histories = sides.map((side) => side.history ?? []);
+  const longest = histories.reduce((h, other) => (other.length > h.length ? other : h));
+  const minutes = Math.max(1, Math.ceil(longest.length / 60));
+  const left = 46, right = node.clientWidth - 2, top = 12, bottom = node.clientHeight - 18;
+  const step = (right - left) / (60 * minutes);
+  const highest = roundUp(Math.max(least, ...histories.flat().map((sample) => sample[key])));
+  const x = (history, i) => right - step * (history.length - 1 - i);
+  const y = (value) => bottom - (bottom - top) * value / highest;
+
+  node.replaceChildren(
+    ...longest.flatMap((sample, i) => (sample.linked || i === 0 ? [] :
+      svg("rect", { x: x(longest, i - 1), width: step, y: top, height: bottom - top, "shape-rendering": "crispEdges" }))),
+    ...[0, highest / 2, highest].flatMap((value) => [
+      svg("line", { x1: left, x2: right, y1: y(value), y2: y(value) }),
+      svg("text", { x: left - 6, y: y(value) + 4, "text-anchor": "end" }, format(value))]),
+    svg("text", { x: left, y: bottom + 15 }, `${minutes} min ago`),
+    svg("text", { x: right, y: bottom + 15, "text-anchor": "end" }, "now"),
+    ...histories.map((history, s) =>
+      svg("polyline", { class: sides[s].side, points: history.map((sample, i) => `${x(history, i)},${y(sample[key])}`).join(" ") })));
+  show(node.parentNode.querySelector("figcaption span"), ...histories.map((history, s) =>
+    history.length > 0 && html("b", { class: sides[s].side }, `${sides[s].side} ${format(history.at(-1)[key])}`)));
+}
