@@ -44,11 +44,17 @@ func TestANewcomerSeesAMerge(t *testing.T) {
 	tab.Click("#load")
 	tab.Await(`parseFloat(text("#side-b dd")) > 0 && $("#rate polyline.b").points.length > 1`)
 	tab.Click("#cut")
-	tab.Await(`text("#state") == "apart" && count(".folder.a .lone") && count(".folder.b .lone") && count("#lag rect")`)
+	tab.Await(`text("#state") == "apart"`)
+	for _, address := range lmtp { // sooner than the load would
+		check(t, deliver(address, "u0@example.test", "sent apart to "+address))
+	}
+	tab.Await(`count(".folder.a .lone") && count(".folder.b .lone") && count("#lag rect")`)
 	tab.Await(`(text("#folders").match(/served alone/g)).length == 2`)
 	tab.Shoot("apart")
+	tab.Click("#load") // off, or new mail would push the promoted out of sight
 	tab.Click("#heal")
-	tab.Await(`text("#state") == "linked" && text("#verdict") == "identical" && !count(".lone") && count(".folder.a .promoted") >= 2`)
+	tab.Await(`text("#state") == "linked" && text("#verdict") == "identical" && !count(".lone")`)
+	tab.Await(`/was \d+ on a/.test(text(".folder.b")) && /was \d+ on b/.test(text(".folder.a"))`)
 	tab.Shoot("merged")
 	tab.Await(`performance.getEntriesByType("resource").every((r) => r.name.startsWith(location.origin))`)
 	tab.Click("#lock")

@@ -31,7 +31,7 @@ func madeUp(i int) status.Pair {
 			s.DiskFull = n == 0
 		}
 		for second := range 300 {
-			s.History = append(s.History, status.Sample{Rate: 21 + 4*math.Sin(float64(second/9+n)), Lag: 0.004, Linked: true})
+			s.History = append(s.History, status.Sample{Rate: 21 + 4*math.Sin(float64(second)/20+float64(n)), Lag: 0.004, Linked: true})
 		}
 		sides[n] = s
 	}

@@ -1,6 +1,7 @@
 package inspect
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -70,15 +71,18 @@ func (p Pair) printFolders(table io.Writer) {
 }
 
 func (p Pair) printPromotions(table io.Writer) {
-	if len(p.Sides[0].Promotions)+len(p.Sides[1].Promotions) == 0 {
+	// Both sides remember most promotions.
+	all := slices.Concat(p.Sides[0].Promotions, p.Sides[1].Promotions)
+	byPlace := func(a, b Promotion) int { return cmp.Or(cmp.Compare(a.Folder, b.Folder), cmp.Compare(a.Old, b.Old)) }
+	slices.SortStableFunc(all, byPlace)
+	all = slices.CompactFunc(all, func(a, b Promotion) bool { return byPlace(a, b) == 0 && a.now() == b.now() })
+	if len(all) == 0 {
 		fmt.Fprintln(table, "\nNo promotions within the retry window.")
 		return
 	}
-	fmt.Fprintln(table, "\nPROMOTED (UTC)\tSIDE\tFOLDER\tOLD UID\tNOW\tBECAUSE")
-	for _, s := range p.Sides {
-		for _, e := range s.Promotions {
-			fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%s\t%s\n", e.At.Format(time.DateTime), s.Side, tame(e.Folder), e.Old, e.now(), e.Reason)
-		}
+	fmt.Fprintln(table, "\nPROMOTED (UTC)\tFOLDER\tOLD UID\tNOW\tBECAUSE")
+	for _, e := range all {
+		fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%s\n", e.At.Format(time.DateTime), tame(e.Folder), e.Old, e.now(), e.Reason)
 	}
 	for _, s := range p.Sides {
 		if s.Omitted > 0 {

@@ -18,24 +18,24 @@ export function showMail({ sides }, name) {
     className: `badge ${same ? "ok" : "warning"}`, textContent: same ? "identical" : "different",
   });
   $("#mail-note").textContent = "Newest first. Side a only ever issues odd UIDs and side b even ones, so one number never means two messages.";
-  show($("#folders"), ...sides.map((side, i) => column(side, folders[i], sides[1 - i], sides)));
+  show($("#folders"), ...sides.map((side, i) => column(side, folders[i], sides[1 - i])));
 }
 
-function column(side, folder, other, sides) {
+const lane = (uid) => (uid % 2 ? "a" : "b");
+
+function column(side, folder, other) {
   const summary = side.error ?? (!folder ? "has no such folder" : [
     plural(folder.messages, "message"), `UIDNEXT ${folder.uidnext}`,
     folder.unnumbered > 0 && `${folder.unnumbered} not numbered yet`, folder.served_alone && "served alone",
   ].filter(Boolean).join(" · "));
-  const find = (where, id) => where.messages?.find((message) => message.id === id);
   const row = (message) => {
-    // Only the side that showed a withdrawn number remembers it.
-    const before = sides.find((where) => find(where, message.id)?.was);
+    const twin = other.messages?.find(({ id }) => id === message.id), was = message.was ?? twin?.was;
     return html("li", {},
-      html("span", { class: `tag uid ${message.uid % 2 ? "a" : "b"}`, title: "UID" }, `${message.uid}`),
+      html("span", { class: `tag uid ${lane(message.uid)}`, title: "UID" }, `${message.uid}`),
       html("span", { class: "subject" }, message.subject || "(no subject)"),
       html("span", { class: "quiet" }, (message.flags ?? []).join(" ")),
-      before && html("span", { class: "tag busy promoted" }, `promoted: was ${find(before, message.id).was} on ${before.side}`),
-      !other.error && !find(other, message.id) && html("span", { class: "tag warning lone" }, `only on ${side.side}`));
+      was && html("span", { class: "tag busy promoted" }, `promoted: was ${was} on ${lane(was)}`),
+      !other.error && !twin && html("span", { class: "tag warning lone" }, `only on ${side.side}`));
   };
   return html("div", { class: `folder ${side.side}` },
     html("h3", {}, `Side ${side.side}`, html("span", { class: "quiet" }, summary)),
