@@ -11,7 +11,8 @@ import (
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
 )
 
-// A single server under both names is a perfect pair, and one that we didn't write.
+// A single server under both names is a perfect pair, and one that we didn't write,
+// so long as its users take turns: Dovecot has races of its own (see journal/history-checker.md).
 // An alarm here is a mistake in the clients or in the checker.
 func TestOneDovecotAsBothSidesRaisesNoAlarm(t *testing.T) {
 	p := pairtest.New(t, pair.Options{Dovecot: true, Config: chaos.DovecotConfig})
@@ -31,8 +32,7 @@ func TestOneDovecotAsBothSidesRaisesNoAlarm(t *testing.T) {
 	}, filepath.Join(t.TempDir(), chaos.RecordName), 1)
 	must(err)
 	must(clients.Prepare(t.Context()))
-	// Dovecot corrupts its index now and then when a folder is replaced under an open session.
-	traffic := chaos.Traffic{Seed: 1, Pace: 100 * time.Millisecond, NoRepeats: true, NoTidying: true}
+	traffic := chaos.Traffic{Seed: 1, Pace: 100 * time.Millisecond, NoRepeats: true, TakeTurns: true}
 	must(clients.Drive(t.Context(), chaos.Plan{Traffic: traffic, Duration: 3 * time.Second}))
 	report, err := clients.Check(history.Options{})
 	must(err)

@@ -30,8 +30,8 @@ type Traffic struct {
 	Pace time.Duration
 	// NoRepeats stops the MTAs from sending acknowledged mail again, as if its reply had been lost.
 	NoRepeats bool
-	// NoTidying stops the users from creating, renaming and deleting folders.
-	NoTidying bool
+	// TakeTurns lets only one user into an account at a time. MTAs and caching clients go on meanwhile.
+	TakeTurns bool
 }
 
 // Load is uneven traffic on both sides: MTAs, users, and caching clients that roam.
@@ -44,6 +44,7 @@ type Load struct {
 	accounts []string
 	zipf     mail.Zipf
 	began    time.Time
+	turns    []sync.Mutex // by account
 	caches   []*Cache
 	stop     context.CancelFunc
 	workers  sync.WaitGroup
@@ -52,6 +53,7 @@ type Load struct {
 // StartLoad starts traffic for some of the accounts.
 func (c *Clients) StartLoad(ctx context.Context, accounts []string, traffic Traffic) *Load {
 	l := &Load{Traffic: traffic, clients: c, accounts: accounts, zipf: mail.NewZipf(len(accounts)), began: time.Now()}
+	l.turns = make([]sync.Mutex, len(accounts))
 	ctx, l.stop = context.WithCancel(ctx)
 	seeds := rand.New(rand.NewPCG(l.Seed, 1))
 	start := func(step func(*rand.Rand)) {
@@ -134,13 +136,17 @@ func (l *Load) user(ctx context.Context, r *rand.Rand, side history.Side) {
 	if !slices.Contains(readers(account), side) {
 		return
 	}
+	if l.TakeTurns {
+		l.turns[account].Lock()
+		defer l.turns[account].Unlock()
+	}
 	_ = l.clients.Visit(side, l.accounts[account], func(s *Session) error {
 		folders, err := s.List()
 		if err != nil {
 			return err
 		}
 		scratch := slices.DeleteFunc(folders, func(name string) bool { return !isScratch(name) })
-		if r.IntN(8) == 0 && !l.NoTidying {
+		if r.IntN(8) == 0 {
 			return l.tidy(r, s, account, scratch)
 		}
 		folders = []string{Inbox, Inbox, Inbox, Work, Work, Kept}
