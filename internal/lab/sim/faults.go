@@ -37,6 +37,13 @@ func (s *server) backUp() {
 	s.backups = append(s.backups, b)
 }
 
+// justOld returns a backup that is one sync behind. Those have the most to hand over.
+func (s *server) justOld() backup {
+	s.backUp()
+	s.sync()
+	return s.backups[len(s.backups)-1]
+}
+
 // loseDisk stops the server, and gives it the backup's disk.
 func (s *server) loseDisk(b backup, f fate) {
 	w := s.w

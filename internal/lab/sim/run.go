@@ -223,8 +223,7 @@ func (st *storm) bounce() {
 			from, to = to, from
 		}
 		if s.running() && !s.linked() && st.stats["lost_disks"] == 0 && !s.peer().lost && st.chance(0.3) {
-			s.backUp()
-			s.loseDisk(s.backups[len(s.backups)-1], witnessKept)
+			s.loseDisk(s.justOld(), witnessKept)
 			st.restart(s)
 		}
 	})
@@ -329,12 +328,8 @@ func (st *storm) loseDisk() {
 		return
 	}
 	b := backup{drive: s.emptyDrive()}
-	if st.chance(0.2) && s.synced.Pair != 0 {
-		s.backUp() // the newest backups have the most to hand over
-		b = s.backups[len(s.backups)-1]
-		if s.running() {
-			s.sync()
-		}
+	if st.chance(0.2) && s.running() && s.synced.Pair != 0 {
+		b = s.justOld()
 	} else if len(s.backups) > 0 && st.chance(0.7) {
 		b = pick(st.world, s.backups)
 	}
