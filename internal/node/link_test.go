@@ -55,6 +55,7 @@ func (r *rig) bystanders() (stop func()) {
 
 // The sizes are small and the link is slow, to stand for a million messages on a real one.
 func TestALargeRebuildLeavesTheLinkToOthers(t *testing.T) {
+	skipIfRacing(t)
 	t.Parallel()
 	for home := range 2 {
 		story(t, func(r *rig) {

@@ -144,6 +144,7 @@ func (p plot) play(r *rig, n int, o outage) bool {
 }
 
 func TestPowerLossAtEverySync(t *testing.T) {
+	skipIfRacing(t)
 	t.Parallel()
 	for _, p := range plots {
 		t.Run(p.name, func(t *testing.T) {

@@ -3,6 +3,9 @@ package node_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"runtime"
+	"runtime/debug"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -41,6 +44,26 @@ type server struct {
 	disk *vfs.MemFS
 	// dead says that it has lost power. It runs on, but nobody hears it.
 	dead atomic.Bool
+}
+
+// In Go 1.26 the race detector crashes when two threads fire the timers of one fake clock
+// (golang/go#78156). So it gets one thread, and the longest tests run only without it.
+func TestMain(m *testing.M) {
+	if racing() {
+		runtime.GOMAXPROCS(1)
+	}
+	m.Run()
+}
+
+func racing() bool {
+	info, ok := debug.ReadBuildInfo()
+	return ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+}
+
+func skipIfRacing(t *testing.T) {
+	if racing() && !*thorough {
+		t.Skip("run it without -race, as make test does, or with -thorough")
+	}
 }
 
 // story runs on a fake clock. So waits are exact, cost nothing, and don't depend on the machine.
