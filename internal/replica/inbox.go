@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -15,6 +16,7 @@ import (
 	"twinbox.dev/twinbox/internal/mailbox"
 	"twinbox.dev/twinbox/internal/peer"
 	"twinbox.dev/twinbox/internal/resync"
+	"twinbox.dev/twinbox/internal/store"
 )
 
 // inbox is the peer's messages for one account. They wait here for their bodies, so that
@@ -102,10 +104,9 @@ func (l *link) work(a *account) {
 		if messages == nil {
 			return
 		}
-		if err := l.take(a, messages, ids); errors.Is(err, backend.ErrDiskFull) {
-			l.leave(err)
-		} else if err != nil {
-			l.Close(err)
+		// A server that is closing leaves by itself. To end the link here could cut off its last heartbeat.
+		if err := l.take(a, messages, ids); err != nil && l.Err() == nil && !errors.Is(err, store.ErrClosed) {
+			l.leave(fmt.Errorf("%w: %w", errCannotStore, err))
 		}
 		if l.Err() != nil && l.r.opts.Bodies.Full() {
 			a.makeRoom(messages)

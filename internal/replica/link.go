@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"twinbox.dev/twinbox/internal/backend"
 	"twinbox.dev/twinbox/internal/codec"
 	"twinbox.dev/twinbox/internal/ferry"
 	"twinbox.dev/twinbox/internal/peer"
@@ -21,8 +20,9 @@ import (
 var ErrLinked = errors.New("the peer is there, so no override is needed")
 
 var (
-	errLapsed    = errors.New("the lease lapsed: the peer doesn't answer, or its disk doesn't")
-	errHandshake = errors.New("the peer didn't finish the handshake")
+	errLapsed      = errors.New("the lease lapsed: the peer doesn't answer, or its disk doesn't")
+	errCannotStore = errors.New("can't store the peer's mail")
+	errHandshake   = errors.New("the peer didn't finish the handshake")
 )
 
 // link is one link's life: handshake, heartbeats, rounds and catching up.
@@ -58,7 +58,7 @@ func (r *Replica) keepLinked() {
 		}
 		// An outage is redialled at once. But a peer that answers and can't do
 		// its part would hold our clients up again with every new link.
-		if !errors.Is(err, errSlowPeer) && !errors.Is(err, backend.ErrDiskFull) && !errors.Is(err, resync.ErrOtherPair) {
+		if !errors.Is(err, errSlowPeer) && !errors.Is(err, errCannotStore) && !errors.Is(err, resync.ErrOtherPair) {
 			continue
 		}
 		if time.Since(began) > 10*r.opts.Lease {
