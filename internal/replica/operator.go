@@ -108,11 +108,10 @@ func (r *Replica) Oldest(ctx context.Context) (account string, since time.Time, 
 
 // dirtyUnlessClosed is for a caller that Close doesn't wait for.
 func (r *Replica) dirtyUnlessClosed(after string) ([]store.Queued, error) {
-	r.stateMu.Lock() // so that it can't close meanwhile
-	defer r.stateMu.Unlock()
-	if r.state.Load().closed {
+	if !r.enlist() {
 		return nil, store.ErrClosed
 	}
+	defer r.workers.Done()
 	return r.store.Dirty(after)
 }
 

@@ -154,6 +154,17 @@ func (r *Replica) Close() {
 	r.passFence()
 }
 
+// enlist counts the caller among the workers that Close waits for, unless it is too late.
+func (r *Replica) enlist() bool {
+	r.stateMu.Lock()
+	defer r.stateMu.Unlock()
+	if r.state.Load().closed {
+		return false
+	}
+	r.workers.Add(1)
+	return true
+}
+
 // sleep reports false if the replica is closing.
 func (r *Replica) sleep(d time.Duration) bool {
 	t := time.NewTimer(d)

@@ -91,7 +91,9 @@ func (r *Replica) Verify(ctx context.Context) (Findings, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(r.ctx, cancel)()
-	r.workers.Add(1)
+	if !r.enlist() {
+		return Findings{}, store.ErrClosed
+	}
 	defer r.workers.Done()
 	return r.verify(ctx, false)
 }
