@@ -211,3 +211,28 @@ func TestABodyThatCouldNotBeSentFollows(t *testing.T) {
 		r.converge()
 	})
 }
+
+// An IMAP command is several calls, so they can't each wait for a link of their own to fail.
+func TestAPeerThatCannotWriteStaysAway(t *testing.T) {
+	t.Parallel()
+	story(t, func(r *rig) {
+		stock(r)
+		r.wire.limit(1 << 20)
+		r.inject(func(side int, op errorfs.Op) error {
+			if side == b && op.Kind.ReadOrWrite() == errorfs.OpIsWrite && !isSync(op) && strings.HasSuffix(op.Path, bodies) {
+				return syscall.EIO
+			}
+			return nil
+		})
+		r.promptly("a delivery", func() error { return r.send(a, "u0", "new", 100) })
+		for range 5 {
+			r.promptly("a command", func() error { return r.mark(a, "u0", "new", mailbox.Flagged) })
+			time.Sleep(time.Second)
+		}
+		if n := r.sides[a].Status().Links; n > 10 {
+			t.Errorf("there were %d links", n)
+		}
+		r.fault.Store(nil)
+		r.converge()
+	})
+}

@@ -173,3 +173,21 @@ func TestALongStepHoldsUpNoOtherAccount(t *testing.T) {
 		others("as the link starts")
 	})
 }
+
+func TestTheLeaseIsHandedBackWhileMailArrives(t *testing.T) {
+	t.Parallel()
+	story(t, func(r *rig) {
+		stock(r)
+		r.wire.holdUp(b, 100*time.Millisecond)
+		var closing sync.WaitGroup
+		closing.Go(func() { r.stop(b) })
+		time.Sleep(time.Millisecond)
+		began := time.Now()
+		r.must(r.send(a, "u0", "as it leaves", 10))
+		r.must(r.read(a, "u0"))
+		if waited := time.Since(began); waited > time.Second/2 {
+			t.Errorf("a client waited %v", waited)
+		}
+		closing.Wait()
+	})
+}

@@ -74,6 +74,11 @@ func TestVerifyFindsAndMendsDamage(t *testing.T) {
 		r.wire.mend()
 		r.await("the body to be mended", func() bool { return r.sides[b].Status().MendedBodies == 2 })
 		r.converge()
+
+		r.stop(b)
+		if _, err := r.sides[b].Verify(r.t.Context()); err == nil {
+			t.Error("a closed server was verified")
+		}
 	})
 }
 

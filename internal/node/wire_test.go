@@ -54,6 +54,13 @@ func (w *wire) limit(rate int) {
 	w.rate = rate
 }
 
+// holdUp keeps back what a side sends next.
+func (w *wire) holdUp(side int, while time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.free[side] = time.Now().Add(while)
+}
+
 func (p *port) Addr() net.Addr { return &net.TCPAddr{} }
 
 func (p *port) Close() error {
@@ -120,10 +127,11 @@ func (w *wire) carry(way int, from, to net.Conn) {
 func (w *wire) delay(way, bytes int) time.Duration {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	delay := max(0, time.Until(w.free[way]))
 	if w.rate == 0 {
-		return 0
+		return delay
 	}
-	delay := max(0, time.Until(w.free[way])) + time.Duration(bytes)*time.Second/time.Duration(w.rate)
+	delay += time.Duration(bytes)*time.Second/time.Duration(w.rate)
 	w.free[way] = time.Now().Add(delay)
 	return delay
 }
