@@ -80,6 +80,7 @@ var plots = []plot{
 		r.await("collection", func() bool {
 			return r.anyDead() || min(r.sides[a].Status().Bodies.Reclaimed, r.sides[b].Status().Bodies.Reclaimed) > 0
 		})
+		_ = r.send(a, accountAt(a), "afterwards", 100)
 	}},
 }
 
@@ -158,6 +159,9 @@ func TestPowerLossAtEverySync(t *testing.T) {
 						story(t, func(r *rig) {
 							more = p.play(r, n, o)
 							r.converge()
+							if r.sides[a].Status().MendedBodies+r.sides[b].Status().MendedBodies > 0 {
+								r.t.Error("a body survived only on the peer")
+							}
 						})
 					})
 				}

@@ -44,6 +44,8 @@ type server struct {
 	disk *vfs.MemFS
 	// dead says that it has lost power. It runs on, but nobody hears it.
 	dead atomic.Bool
+	// removed has the paths of the segments that it has deleted.
+	removed sync.Map
 }
 
 // In Go 1.26 the race detector crashes when two threads fire the timers of one fake clock
@@ -112,6 +114,9 @@ func (r *rig) start(side int) {
 	r.t.Helper()
 	s := r.sides[side]
 	o := nodetest.Options(r.t, mailbox.Side(side), errorfs.Wrap(s.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpRemoveAll && strings.HasSuffix(op.Path, bodies) {
+			s.removed.Store(op.Path, nil)
+		}
 		if fault := r.fault.Load(); fault != nil {
 			return (*fault)(side, op)
 		}
@@ -156,7 +161,17 @@ func (r *rig) pair() {
 
 // image returns what would be on a side's disk after a loss of power, which keeps a share of what wasn't synced.
 func (r *rig) image(side, percent int) *vfs.MemFS {
-	return r.sides[side].disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: rand.New(rand.NewPCG(rand.Uint64(), 0))})
+	// A MemFS undoes every removal that wasn't synced, but the worst case is that it stays.
+	var removed []string
+	r.sides[side].removed.Range(func(path, _ any) bool {
+		removed = append(removed, path.(string))
+		return true
+	})
+	image := r.sides[side].disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: rand.New(rand.NewPCG(rand.Uint64(), 0))})
+	for _, path := range removed {
+		r.must(image.RemoveAll(path))
+	}
+	return image
 }
 
 // restore stops a side, and puts a backup in place of its data folder. The witness stays.
