@@ -22,6 +22,10 @@ func (l *Ledger) Retries() []mailbox.ID {
 	l.flushMessages()
 	var ids []mailbox.ID
 	l.scan(l.key(MessageKey), 0, func(key, value []byte) bool {
+		// A move waits for this scan, and a record that has room for a content id is no tombstone.
+		if len(value) > len(mailbox.ContentID{}) {
+			return true
+		}
 		var m Message
 		ok := l.decode(key, value, &m)
 		if m.Gone && m.Delivered && len(m.Places) == 0 {

@@ -164,10 +164,7 @@ func (t trip) pass(ctx context.Context) (*merge.Parcel, error) {
 	}
 	c := callFor(t.Account)
 	var ids []mailbox.ContentID
-	if err := t.Replica.Settle(ctx, t.Name, func(a *merge.Account) error {
-		c.Parcel, ids = a.Pack(outline)
-		return nil
-	}); err != nil {
+	if err := t.Replica.Survey(ctx, t.Name, func(a *merge.Account) { c.Parcel, ids = a.Pack(outline) }); err != nil {
 		return nil, err
 	}
 	var bodies transfer.Bodies

@@ -6,6 +6,7 @@ import (
 	"io"
 
 	"twinbox.dev/twinbox/internal/body"
+	"twinbox.dev/twinbox/internal/ledger"
 	"twinbox.dev/twinbox/internal/mailbox"
 	"twinbox.dev/twinbox/internal/merge"
 )
@@ -50,9 +51,41 @@ func (r *Replica) Look(ctx context.Context, name string, look func(*merge.Accoun
 
 // Settle runs work on an account at a moment when both sides have agreed on all that
 // this one knows, and returns once they have agreed on whatever it changed.
-func (r *Replica) Settle(ctx context.Context, name string, work func(*merge.Account) error) (result error) {
+func (r *Replica) Settle(ctx context.Context, name string, work func(*merge.Account) error) error {
 	a := r.acquire(name)
 	defer a.release()
+	return a.settle(ctx, func() error { return work(&a.Account.Account) })
+}
+
+// Survey is Settle for a look that takes long. It sees a snapshot, so clients don't wait for it.
+func (r *Replica) Survey(ctx context.Context, name string, look func(*merge.Account)) error {
+	a := r.acquire(name)
+	defer a.release()
+	var then merge.Account
+	var release func()
+	err := a.settle(ctx, func() error {
+		r.surveys.RLock()
+		var kv ledger.KV
+		kv, release = a.kv.Snapshot()
+		then = merge.Account{Ledger: ledger.Open(kv, a.Base), Self: a.Self}
+		return nil
+	})
+	if release != nil {
+		defer r.surveys.RUnlock()
+		defer release()
+	}
+	if err != nil {
+		return err
+	}
+	look(&then)
+	return r.store.Err()
+}
+
+func (a *account) settle(ctx context.Context, work func() error) (result error) {
+	// A replica that is closing runs no more steps, so nothing else would end the wait.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(a.r.ctx, cancel)()
 	want := func() { a.Want(true) }
 	still := func() bool { return a.Joined() && a.Idle() }
 	var seq uint64
@@ -62,7 +95,7 @@ func (r *Replica) Settle(ctx context.Context, name string, work func(*merge.Acco
 		}
 		if _, err := a.step(func(s *state) {
 			if done = s.link != nil && still(); done {
-				result, seq = work(&a.Account.Account), a.Seq
+				result, seq = work(), a.Seq
 			}
 		}); err != nil {
 			return err
@@ -75,7 +108,7 @@ func (r *Replica) Settle(ctx context.Context, name string, work func(*merge.Acco
 	if !a.linkedWait(ctx, want, func() bool { return a.Joined() && a.Covered >= seq && (a.Covered > seq || a.Idle()) }) {
 		return apart(ctx)
 	}
-	return r.store.Sync()
+	return a.r.store.Sync()
 }
 
 func apart(ctx context.Context) error {

@@ -40,7 +40,8 @@ type Replica struct {
 
 	stateMu sync.Mutex // for changing state
 	state   atomic.Pointer[state]
-	diskMu  sync.Mutex // for changing the disk's record, and state to match
+	diskMu  sync.Mutex   // for changing the disk's record, and state to match
+	surveys sync.RWMutex // held for reading while a snapshot of the store is open
 
 	lost    lostBodies
 	counts  counts
@@ -152,6 +153,8 @@ func (r *Replica) Close() {
 	r.stop()
 	r.workers.Wait()
 	r.passFence()
+	r.surveys.Lock()
+	defer r.surveys.Unlock()
 }
 
 // enlist counts the caller among the workers that Close waits for, unless it is too late.

@@ -24,6 +24,7 @@ type Account struct {
 	value  []byte
 	batch  *pebble.Batch // nil until the first write
 	queued Queue         // what the batch adds to the totals
+	frozen *pebble.Snapshot
 }
 
 // Account returns the keys of an account. The name has no NUL in it.
@@ -40,8 +41,17 @@ func (a *Account) full(key []byte) []byte {
 func (a *Account) reader() pebble.Reader {
 	if a.batch != nil {
 		return a.batch
+	} else if a.frozen != nil {
+		return a.frozen
 	}
 	return a.s.db
+}
+
+// Snapshot returns the keys as they are committed now, for reading only, until release is called.
+func (a *Account) Snapshot() (kv ledger.KV, release func()) {
+	then := a.s.Account(a.name)
+	then.frozen = a.s.db.NewSnapshot()
+	return then, func() { then.check(then.frozen.Close()) }
 }
 
 func (a *Account) writer() *pebble.Batch {
