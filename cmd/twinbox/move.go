@@ -14,8 +14,9 @@ type accountMoveCommand struct {
 	directoryFlags
 	Name    string `arg:"" help:"The account."`
 	Pair    string `arg:"" optional:"" help:"The pair that is to have it."`
-	Discard bool   `help:"Drop any mail of the account that the new pair holds from earlier."`
-	Cancel  bool   `help:"End a move that is waiting, and leave the account where it is now."`
+	Discard bool   `xor:"how" help:"Drop any mail of the account that the new pair holds from earlier."`
+	Cancel  bool   `xor:"how" help:"End a move that is waiting, and leave the account where it is now."`
+	Assume  bool   `xor:"how" help:"Move no mail: only tell a directory that was restored from a snapshot that the pair has it."`
 }
 
 func (c accountMoveCommand) Run() error {
@@ -23,7 +24,9 @@ func (c accountMoveCommand) Run() error {
 		return errors.New("name the new pair, or give --cancel")
 	}
 	return c.withDirectory(func(ctx context.Context, d *directory.Client) error {
-		if !c.Cancel {
+		if c.Assume {
+			return move.Assume(ctx, d, c.Name, c.Pair)
+		} else if !c.Cancel {
 			return moveAccount(ctx, d, c.Name, c.Pair, c.Discard)
 		}
 		if err := move.Cancel(ctx, d, c.Name); err != nil {

@@ -130,6 +130,8 @@ type Name struct {
 // own UIDVALIDITY, which may be lower than the one that this pair had ready.
 type Arrival struct {
 	At Stamp
+	// Vacated, on INBOX, says that the account has left this pair instead.
+	Vacated bool
 
 	// Of an import: the source's UIDVALIDITY, and the first of its UIDs that is still to come.
 	Validity uint32
@@ -145,6 +147,7 @@ func (n *Name) Code(c *codec.Coder) {
 	codec.Int(c, &n.Changed)
 	n.Highest.Code(c)
 	codec.Int(c, &n.Arrival.At)
+	c.Bools(&n.Arrival.Vacated)
 	codec.Int(c, &n.Arrival.Validity)
 	codec.Int(c, &n.Arrival.Next)
 	codec.Int(c, &n.Arrival.ModSeq)

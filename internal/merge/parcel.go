@@ -91,6 +91,11 @@ func (p *Parcel) Matches(o *Parcel) bool {
 	}) && slices.Equal(p.Subscribed(), o.Subscribed())
 }
 
+// Vacated reports whether the account was emptied, and has not been mirrored since.
+func (p *Parcel) Vacated() bool {
+	return slices.ContainsFunc(p.Names, func(n mailbox.Name) bool { return n.Arrival.Vacated })
+}
+
 // Subscribed returns the names that are, in order.
 func (p *Parcel) Subscribed() (names []string) {
 	for _, n := range p.Names {
@@ -103,7 +108,12 @@ func (p *Parcel) Subscribed() (names []string) {
 
 // Vacate empties an account that this pair doesn't own, on both sides. Deletions
 // would not do: they are final, and the account may come back.
-func (a *Account) Vacate() { a.vacate(ours) }
+func (a *Account) Vacate() {
+	a.vacate(ours)
+	inbox := a.Name(mailbox.Inbox).Fact
+	inbox.Arrival.Vacated = true
+	a.arrive(inbox)
+}
 
 func (a *Account) vacate(from origin) {
 	a.Wipe()
@@ -150,6 +160,7 @@ func (a *Account) Mirror(p *Parcel) error {
 		}
 	}
 	for _, name := range p.Names {
+		name.Arrival.Vacated = false
 		a.arrive(name)
 	}
 	a.raiseCounters(&Views{Floor: p.Counter, Counter: p.Counter})

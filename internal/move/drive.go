@@ -90,7 +90,7 @@ func (t trip) prepare(ctx context.Context) error {
 	if _, err := t.settleAll(ctx); err != nil {
 		return err
 	}
-	if err := t.to[0].Ask(ctx, "move/vacate", callFor(t.Account), nil); err != nil {
+	if err := t.vacate(ctx); err != nil {
 		return err
 	}
 	_, err := t.advance(ctx, t.Account, directory.Copying, nil)
@@ -198,15 +198,29 @@ func (t trip) settle(ctx context.Context, servers ...transfer.Client) ([]*merge.
 	return outlines, group.Wait()
 }
 
-func (t trip) free(ctx context.Context) error {
-	moved, loser := t.Account.Pair == t.Move.To, t.to[0]
-	if moved {
-		loser = t.from[0]
+func (t trip) moved() bool { return t.Account.Pair == t.Move.To }
+
+// vacate empties the pair that is not the owner. It asks the owner first: a directory
+// that is put back to an earlier time would have us throw away the wrong copy.
+func (t trip) vacate(ctx context.Context) error {
+	owner, other := t.from[0], t.to[0]
+	if t.moved() {
+		owner, other = other, owner
 	}
-	if err := loser.Ask(ctx, "move/vacate", callFor(t.Account), nil); err != nil {
+	outlines, err := t.settle(ctx, owner)
+	if err != nil {
 		return err
 	}
-	if moved {
+	c := callFor(t.Account)
+	c.OwnerVacated = outlines[0].Vacated()
+	return other.Ask(ctx, "move/vacate", c, nil)
+}
+
+func (t trip) free(ctx context.Context) error {
+	if err := t.vacate(ctx); err != nil {
+		return err
+	}
+	if t.moved() {
 		pause(ctx, linger)
 	}
 	_, err := t.change(ctx, t.Account, func(a *directory.Account) { a.Move = nil })

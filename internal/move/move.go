@@ -72,6 +72,15 @@ func Cancel(ctx context.Context, d *directory.Client, name string) error {
 	})
 }
 
+// Assume names an account's owner, and ends any move, without asking the servers.
+// It is for putting right a directory that has been restored from a snapshot.
+func Assume(ctx context.Context, d *directory.Client, name, owner string) error {
+	return update(ctx, d, name, func(a *directory.Account) error {
+		a.Pair, a.Move = owner, nil
+		return nil
+	})
+}
+
 // Await returns an account's owner once it isn't moving. waiting hears each new reason for a delay.
 func Await(ctx context.Context, d *directory.Client, name string, waiting func(why string)) (owner string, err error) {
 	for told := ""; ; {

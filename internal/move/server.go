@@ -108,6 +108,7 @@ type call struct {
 	Account, Step string
 	Revision      int64
 	Parcel        *merge.Parcel // to mirror
+	OwnerVacated  bool          // the pair that the directory calls the owner has given the account away
 }
 
 func callFor(a directory.Account) call {
@@ -148,7 +149,12 @@ func (s *Server) serveVacate(ctx context.Context, r transfer.Reader, _ *transfer
 		return err
 	}
 	return s.overwrite(ctx, c, func(a *merge.Account, m *directory.Move) error {
-		if m.Phase == directory.Preparing && a.Messages > 0 && !m.Discard {
+		switch {
+		case a.Messages == 0:
+		case c.OwnerVacated:
+			return fmt.Errorf("pair %s may hold the only copy, as the owner's was removed by an earlier move; "+
+				"if the directory was restored, see docs/runbook/grow.md", s.Pair)
+		case m.Phase == directory.Preparing && !m.Discard:
 			return fmt.Errorf("pair %s still holds %d messages of this account from earlier; "+
 				"save them with `twinbox export --pair %[1]s`, then repeat the move with --discard", s.Pair, a.Messages)
 		}

@@ -31,9 +31,17 @@ func ServeMail(m *Mux, r *replica.Replica, accounts *auth.Accounts) {
 
 func (s mail) check(name string) error {
 	if account, _, err := s.accounts.Lookup(name); err != nil || account.Name != name {
-		return errors.New("this pair has no such account; add it first, with `twinbox account add`")
+		return errors.New("this pair has no such account; see `twinbox account list`")
 	}
 	return nil
+}
+
+// receive reads a request that brings mail, and then checks the account that it names.
+func (s mail) receive(ctx context.Context, r Reader, bodies *Bodies, request any, account *string) error {
+	if err := bodies.Receive(ctx, s.replica, r, request); err != nil {
+		return err
+	}
+	return s.check(*account)
 }
 
 // Ready returns nil if the server can show mail.
@@ -110,10 +118,7 @@ func (s mail) importFolder(ctx context.Context, r Reader, w *Writer) error {
 	var request importRequest
 	var bodies Bodies
 	defer bodies.Release()
-	if err := bodies.Receive(ctx, s.replica, r, &request); err != nil {
-		return err
-	}
-	if err := s.check(request.Account); err != nil {
+	if err := s.receive(ctx, r, &bodies, &request, &request.Account); err != nil {
 		return err
 	}
 	var out merge.Imported
@@ -152,10 +157,7 @@ func (s mail) append(ctx context.Context, r Reader, _ *Writer) error {
 	var request appendRequest
 	var bodies Bodies
 	defer bodies.Release()
-	if err := bodies.Receive(ctx, s.replica, r, &request); err != nil {
-		return err
-	}
-	if err := s.check(request.Account); err != nil {
+	if err := s.receive(ctx, r, &bodies, &request, &request.Account); err != nil {
 		return err
 	}
 	account := s.replica.Open(request.Account)

@@ -260,6 +260,25 @@ func TestOldDisksDoNotMakeASecondOwner(t *testing.T) {
 	s.finish()
 }
 
+func TestARestoredDirectoryDoesNotDestroyTheOnlyCopy(t *testing.T) {
+	s := newScene(t)
+	s.deliver(a)
+	s.arrives(s.account, s.start(s.account))
+	_, err := s.directory.Update(s.ctx, s.account, func(record *directory.Account) error {
+		record.Pair = fleet.PairName(0)
+		record.Move = &directory.Move{From: record.Pair, To: fleet.PairName(1), Phase: directory.Copying, Step: "long past"}
+		return nil
+	})
+	s.must(err)
+	s.eventually("the refusal", func() bool {
+		record, _ := s.shares[0].Account(s.account)
+		return record.Move != nil && strings.Contains(record.Move.Trouble, "the only copy")
+	})
+	s.run("account", "move", "--assume", s.account, fleet.PairName(1))
+	s.arrives(s.account, 1)
+	s.finish()
+}
+
 func TestDrainAndRebalance(t *testing.T) {
 	s := newScene(t).underLoad()
 	says := func(want string, args ...string) {
