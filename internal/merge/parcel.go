@@ -110,8 +110,13 @@ func (p *Parcel) Subscribed() (names []string) {
 // would not do: they are final, and the account may come back.
 func (a *Account) Vacate() {
 	a.vacate(ours)
+	a.MarkVacated(true)
+}
+
+// MarkVacated says whether what is here is only what an account has left behind. That is never mirrored.
+func (a *Account) MarkVacated(vacated bool) {
 	inbox := a.Name(mailbox.Inbox).Fact
-	inbox.Arrival.Vacated = true
+	inbox.Arrival.Vacated = vacated
 	a.arrive(inbox)
 }
 
@@ -123,6 +128,9 @@ func (a *Account) vacate(from origin) {
 // Mirror brings a copy up to date, number for number. The copy must have begun
 // with Vacate, and no client may have seen it since. After an error it is of no use.
 func (a *Account) Mirror(p *Parcel) error {
+	if p.Vacated() {
+		return ErrDiverged
+	}
 	delivered := map[mailbox.ID]bool{}
 	for _, id := range p.Delivered {
 		delivered[id] = true
@@ -160,7 +168,6 @@ func (a *Account) Mirror(p *Parcel) error {
 		}
 	}
 	for _, name := range p.Names {
-		name.Arrival.Vacated = false
 		a.arrive(name)
 	}
 	a.raiseCounters(&Views{Floor: p.Counter, Counter: p.Counter})

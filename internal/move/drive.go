@@ -213,7 +213,14 @@ func (t trip) vacate(ctx context.Context) error {
 	}
 	c := callFor(t.Account)
 	c.OwnerVacated = outlines[0].Vacated()
-	return other.Ask(ctx, "move/vacate", c, nil)
+	if err := other.Ask(ctx, "move/vacate", c, nil); err != nil || !c.OwnerVacated || t.moved() {
+		return err
+	}
+	// The other pair had no mail, so the account was removed there and later added here again.
+	return t.Replica.Install(ctx, t.Name, func(a *merge.Account) error {
+		a.MarkVacated(false)
+		return nil
+	})
 }
 
 func (t trip) free(ctx context.Context) error {

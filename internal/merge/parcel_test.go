@@ -11,6 +11,19 @@ import (
 	"twinbox.dev/twinbox/internal/merge"
 )
 
+func TestWhatAnAccountLeftBehindIsNotMirrored(t *testing.T) {
+	var left, owned merge.Account
+	for _, a := range []*merge.Account{&left, &owned} {
+		a.Ledger = ledger.Open(new(memkv.KV), 3000)
+	}
+	left.Vacate()
+	_, err := owned.Import(&merge.Import{Name: mailbox.Inbox, Validity: 7, Through: 2, Entries: []mailbox.Entry{{UID: 1}}})
+	p, _ := left.Pack(owned.Outline())
+	if mirrored := owned.Mirror(p); err != nil || !errors.Is(mirrored, merge.ErrDiverged) || owned.Messages != 1 {
+		t.Errorf("got %v and %v, and %d messages are left", err, mirrored, owned.Messages)
+	}
+}
+
 // The cases that a real Dovecot won't produce on demand; test/clients has the rest.
 // Messages go by their sizes, and the source gives each its UID as its size.
 func TestImport(t *testing.T) {
