@@ -1,0 +1,47 @@
+# Moving accounts between pairs
+
+## The problem
+A move must keep every number, never leave two owners, survive a crash of anybody, and hold deliveries up for under 2 s.
+
+## What travels
+We considered copying an account's raw records to both new servers. They hold log positions, births and stamps that mean something
+only to the old pair's disks, and the import from IMAP would have needed a second mechanism. So an account travels as its **views**
+(`merge.Parcel`). The new pair's home records the facts that would have led to them, puts the numbers in its own view, and the next
+ordinary verdict takes both to its twin. A pass sends what lies above the copy's modseqs, so passes get short.
+
+Two things did not fit the existing rules:
+- A name's highest UIDVALIDITY merged by maximum, and an arriving one is usually lower than the pair's default. A name now has an
+  arrival stamp, which wins first.
+- Deletions are final, so they can't free the old copy of an account that may come back. `Vacate` is a change of its own.
+
+## Who drives
+With the command as the driver, two commands can race, and a killed one leaves an account frozen. So the command only writes the
+directory's record, and the old pair's home side works from that. Any of the four servers ends a freeze that has lasted 3 s.
+If the directory goes away in the freeze, the account waits: nobody can know whether the owner was changed.
+
+A deferred delivery waits for the MTA's next try, which is minutes. So one that meets the freeze is held, and then forwarded with its identity.
+
+## Figures
+`twinbox up --pairs 2` on a shared machine with a load of about 60 on 32 cores. One account had 100,000 messages of 4 KiB, and got
+about 45 deliveries a second, as did a bystander on each pair. Each row is one move out and one back.
+
+| packing | move | freeze | longest delivery | a bystander's |
+| --- | --- | --- | --- | --- |
+| under the account's lock (e8333ad) | 22.5 and 22.1 s | 172 and 136 ms | 788 and 628 ms | 56 ms |
+| from a snapshot, without decoding live messages (kept) | 24.9 and 21.6 s | 82 and 40 ms | 86 and 32 ms | 75 ms |
+
+The freeze was not the longest wait, as we had assumed: the first pass was. The freeze still grows with the account, since finding
+the deleted deliveries scans all its messages. An index would cost a write for every deletion, so there is none; by these figures
+the 1.5 s would run out at about two million messages, which we have not tried.
+
+The old pair's bodies had shrunk from 333 to 12 MiB 15 s after the move. Draining 1,003 nearly empty accounts took 37.5 s, mostly
+the second for which each forwards; their freezes had a median of 38 ms and a maximum of 190 ms.
+
+## How we know
+A third of the simulator's seeds end by taking each account out and back, first as it was earlier in the run and then as a
+difference, with crashes between: 23,334 moves in 40,000 seeds, and no failure. `test/moves` kills each server in each phase under
+load. With the freeze taken out it reports lost mail, and with forwarding taken out a deferral.
+
+## Guessed wrong
+*The directory's record is enough to say which copy may go.* An etcd that is restored from a snapshot taken during a move would have
+copied the emptied account over the real one. An emptied account is now marked as such, and then neither copied nor trusted as the owner.
