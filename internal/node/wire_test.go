@@ -131,7 +131,7 @@ func (w *wire) delay(way, bytes int) time.Duration {
 	if w.rate == 0 {
 		return delay
 	}
-	delay += time.Duration(bytes)*time.Second/time.Duration(w.rate)
+	delay += time.Duration(bytes) * time.Second / time.Duration(w.rate)
 	w.free[way] = time.Now().Add(delay)
 	return delay
 }
