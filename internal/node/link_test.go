@@ -53,6 +53,21 @@ func (r *rig) bystanders() (stop func()) {
 	return stop
 }
 
+// rebuildOnOneLink gives b an empty disk, and refills it at some bytes a second.
+func (r *rig) rebuildOnOneLink(rate int) {
+	r.wire.limit(rate)
+	r.restore(b, vfs.NewCrashableMem())
+	links := r.sides[a].Status().Links
+	r.start(b)
+	r.await("the link", func() bool { return r.sides[a].Status().Links > links })
+	stop := r.bystanders()
+	r.settle()
+	stop()
+	if n := r.sides[a].Status().Links - links; n != 1 {
+		r.t.Errorf("it took %d links", n)
+	}
+}
+
 // The sizes are small and the link is slow, to stand for a million messages on a real one.
 func TestALargeRebuildLeavesTheLinkToOthers(t *testing.T) {
 	skipIfRacing(t)
@@ -61,17 +76,7 @@ func TestALargeRebuildLeavesTheLinkToOthers(t *testing.T) {
 		story(t, func(r *rig) {
 			stock(r)
 			r.multiply(accountAt(home), 11)
-			r.wire.limit(80 << 10)
-			r.restore(b, vfs.NewCrashableMem())
-			links := r.sides[a].Status().Links
-			r.start(b)
-			r.await("the link", func() bool { return r.sides[a].Status().Links > links })
-			stop := r.bystanders()
-			r.settle()
-			stop()
-			if n := r.sides[a].Status().Links - links; n != 1 {
-				t.Errorf("it took %d links", n)
-			}
+			r.rebuildOnOneLink(80 << 10)
 			r.converge()
 		})
 	}
@@ -88,17 +93,7 @@ func TestARebuildOfManyAccountsLeavesTheLinkToOthers(t *testing.T) {
 			r.must(r.send(a, fmt.Sprint("m", i), "x", 10))
 			r.multiply(fmt.Sprint("m", i), 9)
 		}
-		r.wire.limit(3 << 20)
-		r.restore(b, vfs.NewCrashableMem())
-		links := r.sides[a].Status().Links
-		r.start(b)
-		r.await("the link", func() bool { return r.sides[a].Status().Links > links })
-		stop := r.bystanders()
-		r.settle()
-		stop()
-		if n := r.sides[a].Status().Links - links; n != 1 {
-			t.Errorf("it took %d links", n)
-		}
+		r.rebuildOnOneLink(3 << 20)
 	})
 }
 
