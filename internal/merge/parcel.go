@@ -147,13 +147,18 @@ func (a *Account) Mirror(p *Parcel) error {
 		}
 		a.mirrorFolder(f, packed)
 		left = append(left, a.mirrorVanished(f, packed)...)
+		// The mark moves first, as even a copy that fails half way is replicated.
+		f.Mark, f.Horizon = packed.Mark, max(f.Horizon, packed.Horizon)
 		for _, e := range packed.Entries {
+			if old, ok := a.Entry(f, e.UID); ok && old.Message != e.Message {
+				return ErrDiverged
+			}
 			if err := a.mirrorMessage(f, e, delivered[e.Message]); err != nil {
 				return err
 			}
 			a.PutEntry(f, e)
 		}
-		if f.Mark, f.Horizon = packed.Mark, max(f.Horizon, packed.Horizon); f.Digest != packed.Digest {
+		if f.Digest != packed.Digest {
 			return ErrDiverged
 		}
 	}
