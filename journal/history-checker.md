@@ -25,8 +25,29 @@ These were reasoned, not measured.
 
 ## Is the checker right?
 - *Sharp:* `TestTales` has a record that breaks each promise, beside the nearest one that is allowed.
-- *Sound:* one Dovecot server under both names is a perfect pair that we didn't write. Two 40 s runs, of 37,000 events each, raised no
-  alarm. A short one is in `make test`.
+- *Sound:* one Dovecot server under both names should be a perfect pair, and we didn't write it. That guess was too kind. With ten users
+  at once, 53 of 80 short runs raised alarms, and its log showed corrupted indexes where a folder had been replaced under an open session.
+  With no folder changes 45 of 160 still did: doubled mail and lost flags, which look like a MOVE racing with another session.
+  With one user in an account at a time, 0 of 160 did. That control is in `make test`.
+- *Its own mistakes*, all false alarms: it overlooked an EXPUNGE whose SELECT came before the message; it blamed the server for a BYE
+  during an APPEND, when the session's selected folder had been deleted; and it compared dates under a UID that promotion had withdrawn, which the design leaves free.
+
+## What it found in Twinbox
+132 runs with `--timing`, 5 h 22 min in all (many side by side, on one busy machine): 7.9 million events and 4,774 faults. The usual one
+was `twinlab chaos --faults all --timing --duration 3m`. No run showed lost or doubled mail, or one number for two messages.
+
+| what a client saw | why | now |
+| --- | --- | --- |
+| After a pause, a stale folder and 40 needless promotions | The side that woke ended its new link at once, for a client that had waited too long. | fixed |
+| After a rebuild, both sides serving alone with no fault: deleted mail shown, some renumbered twice (5 of 16 runs) | The same, for clients that were waiting for the rebuild. | fixed |
+| Mail for `user+Work@` in INBOX | The rebuilding side didn't know the folder yet. | fixed |
+| An old UID back, below a shown UIDNEXT | A move out and back, held by a restored backup, was handed over as no change. | fixed |
+| Deleted mail back (once) | Expunges held by a restored backup were not handed over. | not seen again; cause not confirmed |
+| A wait of up to 2.2 s after the peer's SIGTERM (about 5 of 121) | A reset seems to have overtaken the lease that was being handed back. | not in 272 stops since `288716e` |
+| A wait of 3.11 s (once) | Two cuts a second apart, on an 80 ms link: the wait outlasted the first, and sat out the new lease. | not seen again; no fix confirmed |
+| A new UIDVALIDITY for a folder that only a restored backup knew | The simulator showed that keeping it is unsafe. | now the design: limit L6 |
+
+The last 60 runs (3 h 17 min, from `303eb71` on) showed only the last three rows.
 
 ## A Dovecot 2.3 pair
 `twinlab chaos --rival dovecot --no-repeats --faults reset,kill --duration 30s --timing --seed N`, with 6, 6 and 9 faults and
