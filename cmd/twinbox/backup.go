@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"twinbox.dev/twinbox/internal/backup"
-	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/transfer"
 )
 
@@ -24,17 +23,13 @@ func (c backupCommand) Run() error {
 		}
 		return err
 	}
-	server, err := config.Load(c.Config)
-	if err != nil {
-		return err
-	}
-	token, err := server.AdminToken()
+	server, err := c.local()
 	if err != nil {
 		return err
 	}
 	ctx, stop := untilSignal()
 	defer stop()
-	t, err := backup.Take(ctx, transfer.Client{Address: cmp.Or(c.Admin, server.AdminAddresses()[server.Side()]), Token: token}, c.Dir)
+	t, err := backup.Take(ctx, transfer.Client{Address: cmp.Or(c.Admin, server.Address), Token: server.Token}, c.Dir)
 	if err == nil {
 		fmt.Printf("Wrote %s: %s, of which %s is new\n", t.Dir, mebibytes(t.Bytes), mebibytes(t.Copied))
 	}
