@@ -1,5 +1,5 @@
 # Prometheus rules for Twinbox. Scrape every server's admin port as the job "twinbox".
-# docs/monitoring.md says what to do about each; `twinbox status` has the same limits.
+# docs/monitoring.md says what to do about each, and `twinbox status` has the same limits.
 groups:
   - name: twinbox
     rules:
@@ -14,7 +14,7 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} can't trust its disk, and answers no IMAP until it meets its peer."
+          summary: "{{ $labels.instance }} answers no IMAP until it meets its peer, as its disk is new or may be old."
       - alert: TwinboxApart
         expr: twinbox_linked == 0
         for: 2m

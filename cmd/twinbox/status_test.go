@@ -196,7 +196,7 @@ func TestResumeAsksFirst(t *testing.T) {
 			t.Errorf("%s without the token: %d", path, code)
 		}
 	}
-	expect(t, p.A, "status", 2, "^CRITICAL: side a can't trust its disk.*twinbox resume")
+	expect(t, p.A, "status", 2, "^CRITICAL: side a answers no IMAP.*twinbox resume")
 	succeeds(t, "yes\n", "resume", "--config", p.A.ConfigFile)
 	if got := inbox(p.A.IMAP, pair.User(0), pair.Password); got != 1 || readyz(p.A) != "ready, alone" {
 		t.Errorf("after the override: %d messages, and %s", got, readyz(p.A))

@@ -31,7 +31,7 @@ func Judge(name string, sides [2]Side) Pair {
 		p.CatchUp = rebuild(sides)
 		p.note(Warning, "an old or empty disk is being rebuilt from its peer: %v", p.CatchUp)
 	case CatchingUp:
-		p.CatchUp = slower(sides[0].CatchUp, sides[1].CatchUp)
+		p.CatchUp = catchUp(sides)
 		p.note(Warning, "catching up: %v", p.CatchUp)
 	}
 	for _, s := range sides {
@@ -82,7 +82,8 @@ func (p *Pair) judgeSide(s Side) {
 		return
 	}
 	if !s.Serves() {
-		p.note(Critical, "side %s can't trust its disk, so IMAP waits for the peer: bring that back or, if it is gone for good, see `twinbox resume`", s.Side)
+		p.note(Critical, "side %s answers no IMAP until it meets its peer, as its disk is new or may be old: "+
+			"start the peer or, if that is gone for good, see `twinbox resume`", s.Side)
 	}
 	if s.DiskFull {
 		p.note(Critical, "side %s is out of disk, and defers deliveries: add space, or raise disk_budget", s.Side)
@@ -104,15 +105,14 @@ func (p *Pair) judgeSide(s Side) {
 	}
 }
 
-func slower(a, b *CatchUp) *CatchUp {
-	if a == nil || b == nil {
-		return cmp.Or(a, b, &CatchUp{Done: 1})
+// catchUp goes by the side with the most left. The other's backlog is often
+// only live mail that waits behind it, whose ups and downs say nothing.
+func catchUp(sides [2]Side) *CatchUp {
+	a, b := sides[0], sides[1]
+	if work(a.Backlog.Bytes, a.Backlog.Changes) < work(b.Backlog.Bytes, b.Backlog.Changes) {
+		a, b = b, a
 	}
-	c := &CatchUp{Done: min(a.Done, b.Done), Idle: max(a.Idle, b.Idle)}
-	if a.ETA > 0 && b.ETA > 0 {
-		c.ETA = max(a.ETA, b.ETA)
-	}
-	return c
+	return cmp.Or(a.CatchUp, b.CatchUp, &CatchUp{Done: 0.99})
 }
 
 // rebuild goes by the size of the two disks, since only a few accounts are in the backlog at a time.

@@ -17,16 +17,16 @@ func TestJudge(t *testing.T) {
 			apart(a, b)
 			b.Backlog = Backlog{Messages: 7, Oldest: 960}
 		}},
-		{"WARNING: catching up: 25% done, about 1m30s to go", func(a, b *Side) {
-			a.CaughtUp, a.CatchUp, a.Backlog.Oldest = false, &CatchUp{Done: 0.25, ETA: 10}, 9999
-			b.CaughtUp, b.CatchUp = false, &CatchUp{Done: 0.5, ETA: 90}
+		{"WARNING: catching up: 50% done, about 10s to go", func(a, b *Side) {
+			a.CaughtUp, a.CatchUp, a.Backlog.Oldest = false, &CatchUp{Done: 0.1, ETA: 90}, 9999
+			b.CaughtUp, b.CatchUp, b.Backlog.Bytes = false, &CatchUp{Done: 0.5, ETA: 10}, 1<<30
 		}},
 		{"CRITICAL: stuck: nothing of side a's", func(a, _ *Side) { a.CaughtUp, a.CatchUp = false, &CatchUp{Idle: 61} }},
 		{"CRITICAL: stuck: a change to ann", func(a, _ *Side) { a.Backlog = Backlog{Account: "ann", Oldest: 61} }},
 		{"WARNING: an old or empty disk is being rebuilt from its peer: 40% done, about 6s", func(a, b *Side) {
 			a.Rebuilding, a.Stored, b.Refilling, b.Stored, b.Growth = true, 1000, true, 400, 100
 		}},
-		{"CRITICAL: side b can't trust its disk", func(a, b *Side) { apart(a, b); b.Refilling = true }},
+		{"CRITICAL: side b answers no IMAP", func(a, b *Side) { apart(a, b); b.Refilling = true }},
 		{"CRITICAL: side a is out of disk", func(a, _ *Side) { a.DiskFull = true }},
 		{"CRITICAL: side a has been waiting for its disk", func(a, _ *Side) { a.Stalled = 6 }},
 		{"CRITICAL: side b has 2 damaged", func(_, b *Side) { b.LostBodies = 2 }},

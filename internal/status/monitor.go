@@ -105,13 +105,13 @@ func (m *Monitor) scan(ctx context.Context, asked <-chan phase) {
 	}
 }
 
-func work(s replica.Status) int64 { return s.Backlog.Bytes + changeBytes*s.Backlog.Changes }
+func work(bytes, changes int64) int64 { return bytes + changeBytes*changes }
 
 func (m *Monitor) sample() replica.Status {
 	s := m.node.Status()
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	now := Sample{at: time.Now(), deliveries: s.Deliveries, work: work(s), stored: s.Bodies.Bytes, crossed: m.crossed.Load(),
+	now := Sample{at: time.Now(), deliveries: s.Deliveries, work: work(s.Backlog.Bytes, s.Backlog.Changes), stored: s.Bodies.Bytes, crossed: m.crossed.Load(),
 		Messages: s.Backlog.Messages, Linked: s.Linked}
 	if s.Backlog.Changes == 0 {
 		m.oldest = oldest{}
@@ -139,8 +139,8 @@ func (m *Monitor) backlog(s replica.Status) Backlog {
 	q := s.Backlog
 	b := Backlog{Accounts: q.Accounts, Changes: q.Changes, Messages: q.Messages, Bytes: q.Bytes}
 	if o := m.oldest; q.Changes > 0 && o.account != "" && o.phase == phaseOf(s) {
-		// While linked, a scan shows that a change was waiting then, and not that it still is.
-		if b.Account, b.Oldest = o.account, seconds(o.waited); !s.Linked {
+		// Once caught up, a scan shows that a change was waiting then, and not that it still is.
+		if b.Account, b.Oldest = o.account, seconds(o.waited); !s.CaughtUp {
 			b.Oldest += seconds(time.Since(o.found))
 		}
 	}
@@ -168,7 +168,7 @@ func (m *Monitor) Side(withHistory bool) Side {
 	if span := to.at.Sub(from.at).Seconds(); span > 0 {
 		side.Rate, side.Growth = float64(to.deliveries-from.deliveries)/span, float64(to.stored-from.stored)/span
 	}
-	if left := work(s); s.Linked && !s.CaughtUp && left > 0 {
+	if left := work(s.Backlog.Bytes, s.Backlog.Changes); s.Linked && !s.CaughtUp && left > 0 {
 		side.CatchUp = &CatchUp{Done: 1 - float64(left)/float64(max(m.peak, left)), Idle: seconds(time.Since(m.progressed))}
 		for _, then := range recent {
 			if then.Linked && then.work > left {
