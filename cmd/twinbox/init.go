@@ -32,7 +32,7 @@ func (c initCommand) Run() error {
 	fmt.Printf(`Wrote the files of a new pair. Next:
   1. Copy the files in %s to /etc/twinbox on %s, and those in %s to %s.
   2. In each twinbox.toml, name a certificate under [tls] and your MTAs in lmtp.allow (docs/configuration.md).
-  3. On both, add accounts with "twinbox account add", and start the server (deploy/twinbox.service).
+  3. On both, add accounts with "twinbox account add", and start the server (docs/runbook/deploy.md).
 `, filepath.Join(c.Dir, "a"), c.HostA, filepath.Join(c.Dir, "b"), c.HostB)
 	return nil
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"crypto/rand"
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
@@ -107,6 +108,26 @@ func TestStatusFollowsAnOutage(t *testing.T) {
 		t.Errorf("the lag doesn't show the outage:\n%s", text)
 	}
 	expect(t, &pair.Server{ConfigFile: "absent"}, "status", 3, "^UNKNOWN")
+}
+
+func TestStatusEstimatesACatchUp(t *testing.T) {
+	t.Parallel()
+	const users = 100
+	p := pairtest.Start(t, pair.Options{Users: users, Config: `peer.lease = "10s"`})
+	awaitCalm(t, p)
+	p.Wire.Cut()
+	for i := range users {
+		noise := make([]byte, 48<<10)
+		rand.Read(noise)
+		check(t, deliver(p.A.LMTP, pair.User(i), "noise\r\n\r\n"+base64.StdEncoding.EncodeToString(noise)))
+	}
+	p.Wire.SetRate(512 << 10)
+	p.Wire.Heal()
+	awaitStatus(t, p.B, "b tells how long a's backlog will take", func(p status.Pair) bool {
+		return p.State == status.CatchingUp && p.CatchUp.Done > 0 && p.CatchUp.ETA > 0 && p.Sides[0].Backlog.Messages > 0
+	})
+	p.Wire.SetRate(0)
+	awaitCalm(t, p)
 }
 
 func TestInspectChangesNothingAndExplainsPromotions(t *testing.T) {

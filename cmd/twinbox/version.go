@@ -6,12 +6,13 @@ import (
 	"runtime/debug"
 
 	"twinbox.dev/twinbox/internal/peer"
+	"twinbox.dev/twinbox/internal/store"
 )
 
 type versionCommand struct{}
 
 func (versionCommand) Run() error {
-	fmt.Printf("twinbox %s (peer protocol %d, %s)\n", version(), peer.Version, runtime.Version())
+	fmt.Printf("twinbox %s (peer protocol %d, disk format %d, %s)\n", version(), peer.Version, store.Format, runtime.Version())
 	return nil
 }
 

@@ -42,7 +42,7 @@ func (s *server) inspect(ctx context.Context, r *http.Request) (p inspect.Pair, 
 	if errors.Is(err, auth.ErrUnknown) {
 		return p, refusal{http.StatusNotFound, fmt.Errorf("this pair has no account %q", query.Get("account"))}
 	} else if err != nil {
-		return p, err
+		return p, fmt.Errorf("%q may be on another pair, or this server's list of accounts out of date: %w", query.Get("account"), err)
 	}
 	ctx, cancel := context.WithTimeout(ctx, inspectPatience)
 	defer cancel()

@@ -8,7 +8,7 @@ const every = 1000, patience = 15_000;
 
 let fleet = {};
 let selected = ""; // a pair of the fleet; empty for this server's own
-let shownName = "";
+let shownName = null; // that pair's name, once it is known
 let chosen = null; // the account and folder to show
 
 function setToken(token) {
@@ -53,7 +53,7 @@ const refreshFleet = poll(() => ask("api/fleet"), (answer) => {
 }, () => Object.assign($("#offline"), { hidden: false, textContent: "This server doesn't answer. Try its peer's admin port." }));
 
 const refreshPair = poll(() => ask(api("status"), { history: 1 }), (pair) => {
-  shownName = pair.name;
+  shownName = pair.name ?? "";
   showPair(pair);
 }, (why) => showSilence(shownName = selected, why));
 
@@ -63,11 +63,12 @@ const refreshMail = poll(async () => {
   return [await ask(api("inspect"), { ...chosen, limit: fetched }), chosen.folder];
 }, (answer) => showMail(...answer), showNoMail);
 
-const control = (action) => ask("api/demo", { pair: selected || shownName || "", action }, action ? "POST" : "GET");
+const control = (action) => ask("api/demo", { pair: shownName, action }, action ? "POST" : "GET");
 
-const refreshDemo = poll(async () => fleet.demo && sessionStorage.token && control(""), (state) => {
-  if (fleet.demo) showDemo(state || undefined);
-  if (state && !chosen) {
+const refreshDemo = poll(async () => fleet.demo && shownName !== null && control(""), (state) => {
+  if (!state) return;
+  showDemo(state);
+  if (!chosen) {
     $("#account").value = state.account;
     $("#choose").requestSubmit();
   }
@@ -79,8 +80,9 @@ async function navigate() {
   setToken(fragment.get("token") ?? sessionStorage.token);
   if (fragment.has("token")) history.replaceState(null, "", location.pathname);
   selected = fragment.get("pair") ?? "";
-  chosen = null;
-  await Promise.all([refreshFleet(), refreshPair(), refreshMail()]);
+  chosen = shownName = null;
+  // Each refresh also drops any answer about the last pair that is still on its way.
+  await Promise.all([refreshFleet(), refreshPair(), refreshMail(), refreshDemo()]);
   showFleet(fleet, shownName);
   refreshDemo();
 }
