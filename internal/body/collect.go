@@ -206,6 +206,7 @@ func (c *collector) drop(dead []item, spare func(item)) error {
 			spare(it)
 			c.Freed(0) // it may be let go without ever being linked
 		default:
+			shard.recent.forget(it.id)
 			_ = batch.Delete(entryKey(it.id), nil)
 		}
 	}

@@ -2,12 +2,15 @@ package body
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"twinbox.dev/twinbox/internal/disk"
 	"twinbox.dev/twinbox/internal/mailbox"
 	"twinbox.dev/twinbox/internal/segment"
 )
@@ -79,13 +82,13 @@ func decodeEntry(value []byte) (e entry, err error) {
 }
 
 func (s *Store) lookup(id mailbox.ContentID) (entry, error) {
-	value, closer, err := s.db.Get(entryKey(id))
-	if errors.Is(err, pebble.ErrNotFound) {
-		return entry{}, ErrMissing
-	} else if err != nil {
-		return entry{}, err
+	if e, ok := s.shards[id[0]].recent.get(id); ok {
+		return e, nil
 	}
-	defer closer.Close()
+	value, found, err := disk.Get(s.db, entryKey(id), nil, disk.Unlikely)
+	if !found {
+		return entry{}, cmp.Or(err, ErrMissing)
+	}
 	return decodeEntry(value)
 }
 
@@ -93,7 +96,11 @@ func (s *Store) lookup(id mailbox.ContentID) (entry, error) {
 func (s *Store) set(id mailbox.ContentID, e entry) error {
 	shard := s.lock(id)
 	defer shard.Unlock()
-	return s.db.Set(entryKey(id), e.encode(), pebble.NoSync)
+	err := s.db.Set(entryKey(id), e.encode(), pebble.NoSync)
+	if err == nil {
+		shard.recent.put(id, e)
+	}
+	return err
 }
 
 // replace changes an entry, unless it has stopped naming the copy at from.
@@ -106,7 +113,42 @@ func (s *Store) replace(id mailbox.ContentID, from segment.Location, to entry) e
 	} else if err != nil || now.Location != from {
 		return err
 	}
+	shard.recent.forget(id)
 	return s.db.Set(entryKey(id), to.encode(), pebble.NoSync)
+}
+
+// recent is the last entries that one shard has set. A body from the peer is looked up again
+// a moment after it is stored, when its message arrives. Changes are made under the shard's lock.
+type recent struct {
+	mu       sync.Mutex
+	new, old map[mailbox.ContentID]entry
+}
+
+const recentPerShard = 32
+
+func (r *recent) get(id mailbox.ContentID) (e entry, ok bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if e, ok = r.new[id]; !ok {
+		e, ok = r.old[id]
+	}
+	return e, ok
+}
+
+func (r *recent) put(id mailbox.ContentID, e entry) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.new == nil || len(r.new) == recentPerShard {
+		r.new, r.old = map[mailbox.ContentID]entry{}, r.new
+	}
+	r.new[id] = e
+}
+
+func (r *recent) forget(id mailbox.ContentID) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	delete(r.new, id)
+	delete(r.old, id)
 }
 
 // item is all that the index says about one body.

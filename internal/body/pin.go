@@ -5,12 +5,14 @@ import (
 	"sync/atomic"
 
 	"twinbox.dev/twinbox/internal/mailbox"
+	"twinbox.dev/twinbox/internal/segment"
 )
 
 // shard holds the pins of the ids that begin with one byte. Its lock also covers every change to their entries.
 type shard struct {
 	sync.Mutex
 	pinned map[mailbox.ContentID]*pinned
+	recent recent
 }
 
 type pinned struct {
@@ -26,6 +28,9 @@ func (s *Store) lock(id mailbox.ContentID) *shard {
 
 // Pin keeps a body from being collected. It is a backend.Body.
 type Pin struct {
+	// At is where Put or Import wrote the body, if it did. Collection may have moved it since.
+	At segment.Location
+
 	store    *Store
 	id       mailbox.ContentID
 	size     int64

@@ -89,7 +89,10 @@ func (s *Store) keep(id mailbox.ContentID, size int64, write func(index func(seg
 	if s.inspect(id, (*segment.Reader).Check) == nil {
 		return pin, nil
 	}
-	if err := write(func(at segment.Location) error { return s.set(id, entry{Location: at, size: size}) }); err != nil {
+	if err := write(func(at segment.Location) error {
+		pin.At = at
+		return s.set(id, entry{Location: at, size: size})
+	}); err != nil {
 		pin.Release()
 		return nil, s.space.explain(err)
 	}

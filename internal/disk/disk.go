@@ -1,4 +1,4 @@
-// Package disk guards Pebble against two faults of a disk that it does not survive by itself.
+// Package disk works around Pebble: two faults of a disk that it does not survive by itself, and a slow lookup.
 package disk
 
 import (

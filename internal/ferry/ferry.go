@@ -24,12 +24,14 @@ type Ferry struct {
 	tasks    sync.WaitGroup
 	sender   *sender
 	receiver *receiver
+	offers   offers
 }
 
 // New takes over the link's Urgent and Bulk streams.
 func New(link *peer.Link, bodies *body.Store) *Ferry {
 	ctx, cancel := context.WithCancel(context.Background())
 	f := &Ferry{link: link, bodies: bodies, ctx: ctx}
+	f.offers.answered = map[int64]chan struct{}{}
 	f.sender, f.receiver = newSender(f), newReceiver(f)
 	f.tasks.Go(func() {
 		<-link.Done()

@@ -216,10 +216,10 @@ func TestUrgentBodiesOvertakeABacklog(t *testing.T) {
 	var reads gate
 	a, b := connect(t, inMemory(t, reads.on(t, errorfs.OpFileReadAt)), inMemory(t), nil)
 	backlog, other := a.deliver(3*readers, 100), a.deliver(1, 3<<20)
-	reads.quota.Store(readers)
+	reads.quota.Store(1) // they are neighbours, so one read is for them all
 	var bulk sync.WaitGroup
 	bulk.Go(func() { b.fetch(t, false, backlog...) })
-	waitFor(t, func() bool { return reads.held.Load() == readers })
+	waitFor(t, func() bool { return reads.held.Load() == 1 })
 	b.fetch(t, true, backlog[len(backlog)-1], other[0])
 	reads.open()
 	bulk.Wait()

@@ -28,6 +28,10 @@ const (
 	kindPing
 	kindPong
 
+	// The count numbers the offer.
+	kindOffer  // pull these
+	kindAnswer // they are here
+
 	kinds
 )
 

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
 	"twinbox.dev/twinbox/internal/body"
 	"twinbox.dev/twinbox/internal/mailbox"
 	"twinbox.dev/twinbox/internal/peer"
@@ -14,8 +16,14 @@ import (
 const (
 	// pushWindow bounds the pushes that the peer has yet to take.
 	pushWindow = 32 << 20
-	// readers is how many bodies a lane reads at once: enough to keep a cold disk busy.
-	readers = 32
+	// readers is how many requests a lane serves at once.
+	readers = 16
+	// A lane has at most readAhead bytes on order from the disk, and no read counts as
+	// less than minRead. That keeps the disk busy; any more would only queue ahead of live syncs.
+	readAhead = 2 << 20
+	minRead   = 256 << 10
+	// An urgent request gives way to the next after this many bodies.
+	turn = 8
 	// A record longer than body.Small crosses in parts, between other bodies; a lane sends maxLarge of them at once.
 	partSize = 256 << 10
 	maxLarge = 8
@@ -51,6 +59,7 @@ type outlet struct {
 	next    atomic.Uint32
 	window  *window
 	large   chan struct{}
+	reading *semaphore.Weighted
 
 	// Guarded by sender.mu.
 	queue   [][]mailbox.ContentID // a list for each request
@@ -65,6 +74,7 @@ func newSender(f *Ferry) *sender {
 			streams: f.streams(l),
 			window:  newWindow(func() { f.tell(frame{kind: kindPing, lane: l}) }),
 			large:   make(chan struct{}, maxLarge),
+			reading: semaphore.NewWeighted(readAhead),
 		}
 	}
 	return s
@@ -92,6 +102,10 @@ func (s *sender) obey(fr frame) error {
 		s.tell(frame{kind: kindPong, lane: fr.lane})
 	case kindPong:
 		s.outlets[fr.lane].window.pong()
+	case kindOffer:
+		return s.takeOffer(fr)
+	case kindAnswer:
+		return s.offers.answer(fr.count)
 	default:
 		return s.want(fr)
 	}
@@ -136,48 +150,67 @@ func (s *sender) want(fr frame) error {
 }
 
 func (s *sender) work(o *outlet) {
-	for {
-		id, ok := s.next(o)
-		if !ok {
-			return
+	for ids := s.next(o); ids != nil; ids = s.next(o) {
+		for _, run := range s.bodies.Plan(ids) {
+			s.sendRun(o, run)
 		}
-		// An error in sending means that the link has ended, and next then says so.
-		err := s.bodies.Load(id, func(record []byte) { _ = s.send(o, o.stream(), kindRecord, id, record) })
+	}
+}
+
+// sendRun ignores errors in sending: they mean that the link has ended, and next then says so.
+func (s *sender) sendRun(o *outlet, run body.Run) {
+	cost := max(run.Size(), minRead)
+	if o.reading.Acquire(s.ctx, cost) != nil {
+		return
+	}
+	stream := o.stream()
+	rest := s.bodies.LoadRun(run, func() { o.reading.Release(cost) }, func(id mailbox.ContentID, record []byte) {
+		if s.claim(id) {
+			_ = s.send(o, stream, kindRecord, id, record)
+		}
+	})
+	for _, id := range rest {
+		if !s.claim(id) {
+			continue
+		}
+		err := s.bodies.Load(id, func(record []byte) { _ = s.send(o, stream, kindRecord, id, record) })
 		if errors.Is(err, body.ErrLarge) {
 			s.tasks.Go(func() { s.sendLarge(o, id) })
 		} else if err != nil {
-			_ = s.send(o, o.stream(), kindAbsent, id, nil)
+			_ = s.send(o, stream, kindAbsent, id, nil)
 		}
 	}
 }
 
-// next returns the next body to send, or retires the worker. Bulk requests are served in
-// order, so that each ends soon. Urgent ones take turns, so that a long one holds up no other.
-func (s *sender) next(o *outlet) (id mailbox.ContentID, ok bool) {
+// claim reports whether a body is still to be sent. Until the last moment, the urgent lane may take it.
+func (s *sender) claim(id mailbox.ContentID) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for len(o.queue) > 0 && s.ctx.Err() == nil {
-		id, o.queue[0] = o.queue[0][0], o.queue[0][1:]
-		s.queued--
-		if rest := o.queue[0]; len(rest) == 0 {
-			o.queue = o.queue[1:]
-		} else if o.lane == urgent {
-			o.queue = append(o.queue[1:], rest)
-		}
-		if s.wanted[id] {
-			delete(s.wanted, id)
-			return id, true
-		}
-	}
-	o.workers--
-	if s.queued == 0 && o.lane == bulk && o.workers == 0 {
-		s.wanted, o.queue = map[mailbox.ContentID]bool{}, nil // a map never shrinks
-	}
-	return id, false
+	wanted := s.wanted[id]
+	delete(s.wanted, id)
+	return wanted
 }
 
-// stream picks a connection. A few bodies in a row take the same one, so that they share system calls.
-func (o *outlet) stream() *peer.Stream { return o.streams[o.next.Add(1)/8%uint32(len(o.streams))] }
+// next returns the next bodies to send, or retires the worker. Bulk requests are served whole and
+// in order, so that each ends soon. Urgent ones take turns, so that a long one holds up no other.
+func (s *sender) next(o *outlet) (ids []mailbox.ContentID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(o.queue) == 0 || s.ctx.Err() != nil {
+		if o.workers--; len(s.wanted) == 0 && o.lane == bulk && o.workers == 0 {
+			s.wanted, o.queue = map[mailbox.ContentID]bool{}, nil // a map never shrinks
+		}
+		return nil
+	}
+	if ids, o.queue = o.queue[0], o.queue[1:]; o.lane == urgent && len(ids) > turn {
+		ids, o.queue = ids[:turn], append(o.queue, ids[turn:])
+	}
+	s.queued -= len(ids)
+	return ids
+}
+
+// stream picks a connection.
+func (o *outlet) stream() *peer.Stream { return o.streams[o.next.Add(1)%uint32(len(o.streams))] }
 
 func (s *sender) send(o *outlet, stream *peer.Stream, k kind, id mailbox.ContentID, data []byte) error {
 	if err := o.window.admit(s.ctx, len(data)); err != nil {

@@ -33,14 +33,27 @@ func (k *chunk) Code(c *codec.Coder) {
 
 func (l *Ledger) chunkKey(p Place) []byte { return l.key(indexKey, uint64(p.Folder), uint64(p.UID)) }
 
-func (l *Ledger) index(p Place, member [sets]bool) {
-	offset := p.UID % chunkUIDs
+// chunkOf returns the chunk that has a place, where that begins, and the place's offset in it.
+func (l *Ledger) chunkOf(p Place) (k *chunk, first Place, offset mailbox.UID) {
+	offset = p.UID % chunkUIDs
 	p.UID -= offset
-	k := l.chunks.items[p]
-	if k == nil {
-		k = new(chunk)
+	if k = l.chunks.items[p]; k == nil {
+		k = l.chunks.keep(p, new(chunk))
 		l.get(l.chunkKey(p), k)
 	}
+	return k, p, offset
+}
+
+// indexedEntry is Entry for a UID that is about to be written. That needs its chunk anyway, which can save the lookup.
+func (l *Ledger) indexedEntry(f *Folder, uid mailbox.UID) (e mailbox.Entry, ok bool) {
+	if k, _, offset := l.chunkOf(Place{f.ID(), uid}); k[All][offset/64]>>(offset%64)&1 == 0 {
+		return e, false
+	}
+	return l.Entry(f, uid)
+}
+
+func (l *Ledger) index(p Place, member [sets]bool) {
+	k, p, offset := l.chunkOf(p)
 	for set, in := range member {
 		if k[set][offset/64] &^= 1 << (offset % 64); in {
 			k[set][offset/64] |= 1 << (offset % 64)

@@ -104,11 +104,23 @@ func (l *Ledger) Log(after uint64, visit func(*Change) bool) {
 	if after >= l.Seq {
 		return
 	}
+	// A join reads the log three times. If it is short, once from disk will do.
+	if all := l.Seq - l.Covered; all <= maxCached && l.Seq-after > uint64(len(l.tail)) {
+		l.tail = make([]Change, 0, all)
+		l.readLog(l.Covered, func(ch *Change) bool {
+			l.tail = append(l.tail, *ch)
+			return ch.Seq < l.Seq
+		})
+	}
 	if n := l.Seq - after; n <= uint64(len(l.tail)) {
 		for i := len(l.tail) - int(n); i < len(l.tail) && visit(&l.tail[i]); i++ {
 		}
 		return
 	}
+	l.readLog(after, visit)
+}
+
+func (l *Ledger) readLog(after uint64, visit func(*Change) bool) {
 	l.scan(l.key(LogKey, after+1), 0, func(key, value []byte) bool {
 		var ch Change
 		return l.decode(key, value, &ch) && visit(&ch)

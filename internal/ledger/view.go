@@ -70,7 +70,9 @@ func (l *Ledger) Find(f *Folder, uids []mailbox.UID) []mailbox.Entry {
 
 // PutEntry adds or replaces an entry. The caller moves the folder's mark.
 func (l *Ledger) PutEntry(f *Folder, e mailbox.Entry) {
-	if old, ok := l.Entry(f, e.UID); ok {
+	if old, ok := l.indexedEntry(f, e.UID); ok && l.digest(&old) == l.digest(&e) {
+		return // a view that stands comes back in the verdict
+	} else if ok {
 		l.dropEntry(f, &old)
 	}
 	l.set(l.entryKey(f, e.UID), &e)

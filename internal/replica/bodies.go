@@ -12,6 +12,7 @@ import (
 	"twinbox.dev/twinbox/internal/backend"
 	"twinbox.dev/twinbox/internal/body"
 	"twinbox.dev/twinbox/internal/mailbox"
+	"twinbox.dev/twinbox/internal/merge"
 )
 
 func (h *handle) Read(ctx context.Context, e mailbox.Entry) (backend.Reader, error) {
@@ -99,6 +100,34 @@ func (l *link) keepMending() {
 			return
 		}
 	}
+}
+
+// spare keeps bodies that no message names yet from being collected.
+type spare struct {
+	mu     sync.Mutex
+	paused bool
+	early  bool // the peer has sent bodies ahead of their messages, and hasn't finished
+}
+
+// refilling reports whether our own disk is being rebuilt, which unlinks bodies that it is about to need again.
+func refilling(b merge.Births) bool { return !b.Rebuilt && !b.Whole && !b.Resumed }
+
+// spareBodies pauses collection while a catch-up or a rebuild is about to need
+// such bodies. That only saves sending them again, so a full disk comes first.
+func (r *Replica) spareBodies() {
+	r.spare.mu.Lock()
+	defer r.spare.mu.Unlock()
+	s := r.state.Load()
+	if s.link != nil {
+		r.spare.early = !s.rounds.PeerDrained && (r.spare.early || s.link.ferry.Offered())
+	}
+	pause := (r.spare.early || refilling(s.self.Births)) && !r.opts.Bodies.Full()
+	if pause && !r.spare.paused {
+		r.opts.Bodies.Pause()
+	} else if !pause && r.spare.paused {
+		r.opts.Bodies.Resume()
+	}
+	r.spare.paused = pause
 }
 
 // lostBodies is the bodies to ask the peer for.

@@ -1,12 +1,19 @@
 package replica
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"os"
+	"slices"
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"twinbox.dev/twinbox/internal/ferry"
+	"twinbox.dev/twinbox/internal/mailbox"
 	"twinbox.dev/twinbox/internal/resync"
 	"twinbox.dev/twinbox/internal/store"
 )
@@ -21,7 +28,96 @@ const (
 
 	// An account's changes travel in order, so the largest start first or they would finish last.
 	largeBacklog = 16 << 20
+
+	offerSize = 256
 )
+
+// joins is the accounts that catching up has started to join.
+type joins struct {
+	*link
+	window  *semaphore.Weighted
+	next    chan store.Queued
+	workers sync.WaitGroup
+}
+
+func (l *link) startJoins() *joins {
+	j := &joins{link: l, window: semaphore.NewWeighted(catchUpWindow), next: make(chan store.Queued, catchUpWorkers)}
+	for range catchUpWorkers {
+		j.workers.Go(func() {
+			for q := range j.next {
+				l.join(q.Account, func() { j.window.Release(slots(q)) })
+			}
+		})
+	}
+	return j
+}
+
+func (j *joins) start(q store.Queued) error {
+	err := j.window.Acquire(j.ctx, slots(q))
+	if err == nil {
+		j.next <- q
+	}
+	return err
+}
+
+func (j *joins) finish() error {
+	close(j.next)
+	j.workers.Wait()
+	return j.window.Acquire(j.ctx, catchUpWindow)
+}
+
+// sweep sends the bodies that arrived while the peer was away, in the order in which they lie on
+// disk: account by account, each would cost a read of its own. An account joins once its last has gone.
+func (j *joins) sweep() error {
+	offers, ctx := errgroup.WithContext(j.ctx)
+	offers.SetLimit(ferry.MaxOffers)
+	for last := (store.Unsent{}); ctx.Err() == nil; {
+		page, err := j.r.store.Unsent(last)
+		if err != nil || len(page) == 0 {
+			return cmp.Or(offers.Wait(), err)
+		}
+		for some := range slices.Chunk(page, offerSize) {
+			offers.Go(func() error { return j.offer(ctx, some) })
+		}
+		last = page[len(page)-1]
+	}
+	return cmp.Or(offers.Wait(), j.ctx.Err())
+}
+
+func (j *joins) offer(ctx context.Context, unsent []store.Unsent) error {
+	var ids, doubtful []mailbox.ContentID
+	var complete []store.Queued
+	for _, u := range unsent {
+		backlog, err := j.r.store.Backlog(u.Account)
+		if err != nil {
+			return err
+		}
+		if backlog.Messages == 0 {
+			continue // a client has pulled the account forward
+		}
+		if backlog.Changes > backlog.Messages {
+			doubtful = append(doubtful, u.Content) // one of the other changes may have deleted it
+		} else {
+			ids = append(ids, u.Content)
+		}
+		if u.Nth >= backlog.Messages {
+			complete = append(complete, store.Queued{Account: u.Account, Backlog: backlog})
+		}
+	}
+	used, err := j.r.opts.Bodies.InUse(doubtful)
+	if ids = append(ids, used...); err == nil && len(ids) > 0 {
+		err = j.ferry.Offer(ctx, ids)
+	}
+	for _, q := range complete {
+		if err == nil && os.Getenv("NOOVERLAP") == "" {
+			err = j.start(q)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return j.r.store.Sent(unsent)
+}
 
 // catchUp joins every account that was dirty when the link came up, and then tells the
 // peer. After an old or empty disk on either side, that is every account.
@@ -33,43 +129,24 @@ func (l *link) catchUp(rebuilt bool) {
 		list = r.store.Accounts
 	}
 
-	window := semaphore.NewWeighted(catchUpWindow)
-	next := make(chan store.Queued, catchUpWorkers)
-	var workers sync.WaitGroup
-	for range catchUpWorkers {
-		workers.Go(func() {
-			for q := range next {
-				l.join(q.Account, func() { window.Release(slots(q)) })
+	j := l.startJoins()
+	err := j.sweep()
+	swept := time.Since(began)
+	if err == nil {
+		err = each(l.ctx, r.store.Dirty, func(q store.Queued) error {
+			if q.Bytes < largeBacklog {
+				return nil
 			}
+			return j.start(q)
 		})
 	}
-	joined := 0
-	start := func(q store.Queued) error {
-		err := window.Acquire(l.ctx, slots(q))
-		if err == nil {
-			next <- q
-		}
-		return err
-	}
-	err := each(l.ctx, r.store.Dirty, func(q store.Queued) error {
-		if q.Bytes < largeBacklog {
-			return nil
-		}
-		return start(q)
-	})
 	if err == nil {
-		err = each(l.ctx, list, func(q store.Queued) error {
-			joined++
-			return start(q)
-		})
+		err = each(l.ctx, list, j.start)
 	}
-	close(next)
-	workers.Wait()
-	if err == nil {
-		err = window.Acquire(l.ctx, catchUpWindow)
-	}
-	if err != nil {
+	if err != nil && !errors.Is(err, store.ErrClosed) { // a server that is closing leaves by itself
 		l.Close(err)
+	}
+	if j.finish() != nil || err != nil {
 		return
 	}
 
@@ -80,7 +157,7 @@ func (l *link) catchUp(rebuilt bool) {
 	case <-l.Done():
 		return
 	}
-	r.log.Info("caught up with the peer", "accounts_sent", joined, "took", time.Since(began).Round(time.Millisecond))
+	r.log.Info("caught up with the peer", "bodies_took", swept.Round(time.Millisecond), "took", time.Since(began).Round(time.Millisecond))
 	if !rebuilt {
 		if _, err := r.updateDisk(func(d *resync.Disk) error {
 			d.Rebuilt, d.Resumed = true, false

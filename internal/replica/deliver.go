@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/backend"
+	"twinbox.dev/twinbox/internal/body"
 	"twinbox.dev/twinbox/internal/mailbox"
 	"twinbox.dev/twinbox/internal/merge"
 )
@@ -45,9 +46,13 @@ func (r *Replica) Deliver(ctx context.Context, d backend.Delivery) error {
 			refusal = backend.ErrMoved
 			return
 		}
+		a.WantStored()
+		crossing, before := a.Crossing(), a.Backlog.Messages
 		refusal = a.Deliver(id, mailOf(d.Body, a.Self.Now, nil), d.Detail, d.Quota)
-		a.Want(!a.Crossing())
-		if own := a.Own; refusal == nil && s.link != nil && !a.Crossing() {
+		if s.link == nil && a.Backlog.Messages > before {
+			a.kv.NoteUnsent(d.Body.(*body.Pin), a.Backlog.Messages)
+		}
+		if own := a.Own; refusal == nil && s.link != nil && !crossing {
 			stored = a.when(s, func() bool { return a.Stored >= own })
 		}
 	})

@@ -25,6 +25,7 @@ type inbox struct {
 	mu      sync.Mutex
 	queue   []*resync.Message
 	working bool
+	urgent  bool   // a client is waiting for the account to join
 	hurry   func() // makes the bodies that are being fetched urgent; nil if there is no need
 }
 
@@ -170,6 +171,11 @@ func (l *link) take(a *account, messages []*resync.Message, ids []mailbox.Conten
 			a.Receive(m)
 			a.out = append(a.out, a.Advance()...)
 		}
+		if a.Joined() {
+			a.inbox.mu.Lock()
+			a.inbox.urgent = false
+			a.inbox.mu.Unlock()
+		}
 	})
 	return err
 }
@@ -208,15 +214,16 @@ func releaseAll(pins []*body.Pin) {
 func (in *inbox) setHurry(hurry func()) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	in.hurry = hurry
+	if in.hurry = hurry; in.urgent && hurry != nil {
+		hurry()
+	}
 }
 
 // hurry pulls the account's bodies ahead of the backlog.
 func (a *account) hurry() {
 	a.inbox.mu.Lock()
 	defer a.inbox.mu.Unlock()
-	if a.inbox.hurry != nil {
+	if a.inbox.urgent = true; a.inbox.hurry != nil {
 		a.inbox.hurry()
-		a.inbox.hurry = nil
 	}
 }

@@ -43,6 +43,7 @@ type Replica struct {
 	diskMu  sync.Mutex   // for changing the disk's record, and state to match
 	surveys sync.RWMutex // held for reading while a snapshot of the store is open
 
+	spare   spare
 	lost    lostBodies
 	counts  counts
 	hooks   hooks
@@ -70,7 +71,7 @@ func Start(o Options) *Replica {
 	r := &Replica{opts: o, store: o.Store, log: o.Log, started: time.Now()}
 	r.ctx, r.stop = context.WithCancel(context.Background())
 	r.lease.Lease = resync.NewLease(o.Lease, r.now())
-	r.state.Store(&state{self: merge.Self{Births: merge.Births{Rebuilt: true}}, since: r.started, replaced: make(chan struct{})})
+	r.state.Store(&state{since: r.started, replaced: make(chan struct{})})
 	disk := r.store.Disk()
 	r.setDisk(disk)
 	switch {
@@ -81,6 +82,11 @@ func Start(o Options) *Replica {
 	}
 	r.workers.Go(r.keepLinked)
 	r.workers.Go(r.keepAwake)
+	r.workers.Go(func() {
+		for r.sleep(time.Second) {
+			r.spareBodies()
+		}
+	})
 	r.workers.Go(r.prune)
 	r.workers.Go(r.scrub)
 	return r
@@ -104,18 +110,11 @@ func (r *Replica) setState(change func(*state)) {
 
 func (r *Replica) setDisk(d resync.Disk) {
 	r.setState(func(s *state) {
-		if was, is := refilling(s.self.Births), refilling(d.Births); is && !was {
-			r.opts.Bodies.Pause()
-		} else if was && !is {
-			r.opts.Bodies.Resume()
-		}
 		s.self = merge.Self{Side: d.Side, Epoch: d.Position().Epoch, Base: d.Base, Births: d.Births}
 		s.mayServe = d.MayServe()
 	})
+	r.spareBodies()
 }
-
-// refilling reports whether our own disk is being rebuilt, which unlinks bodies that it is about to need again.
-func refilling(b merge.Births) bool { return !b.Rebuilt && !b.Whole && !b.Resumed }
 
 func (r *Replica) updateDisk(change func(*resync.Disk) error) (resync.Disk, error) {
 	r.diskMu.Lock()

@@ -37,7 +37,9 @@ type Account struct {
 // session is what is forgotten when the link ends.
 type session struct {
 	backlog bool // it was dirty when the link came up, and has not joined since
-	wanted  bool // somebody needs it joined
+	bulky   bool // that backlog was large
+	wanted  bool // it has to talk to the peer
+	called  bool // somebody here needs it joined
 	urgent  bool
 	joined  bool
 	settled bool // both sides know that it has joined
@@ -83,7 +85,7 @@ func (a *Account) Begin(self merge.Self, link Link) {
 	if link.ID != a.link.ID {
 		a.term++
 		cutOff := a.cutOff || a.flying().bytes > slowBytes
-		a.session = session{backlog: !a.clean(), stream: stream{sent: a.Stored, target: a.Own, cutOff: cutOff}}
+		a.session = session{backlog: !a.clean(), bulky: !a.little(), stream: stream{sent: a.Stored, target: a.Own, cutOff: cutOff}}
 	}
 	if a.link = link; link.PeerDrained {
 		a.joinIfClean()
@@ -112,7 +114,13 @@ func (a *Account) unjoin() {
 
 // Want asks for the account to be joined. Urgent means that a client is waiting.
 func (a *Account) Want(urgent bool) {
-	a.wanted, a.urgent = true, a.urgent || urgent
+	a.wanted, a.called, a.urgent = true, true, a.urgent || urgent
+}
+
+// WantStored is Want for a delivery. A large backlog keeps its place in the queue: the busiest
+// accounts have the largest, and pulling those forward would undo the disk's order.
+func (a *Account) WantStored() {
+	a.wanted, a.urgent = true, a.urgent || !a.Crossing()
 }
 
 // Settled reports whether the account has been joined on this link, for both sides to know.
@@ -259,7 +267,7 @@ func (a *Account) issue() {
 }
 
 func (a *Account) status(more bool) status {
-	s := status{Health: a.Health(), Joined: a.joined, More: more, Urgent: a.urgent || a.joined && !more, Owes: a.OwesResupply()}
+	s := status{Health: a.Health(), Joined: a.joined, More: more, Urgent: a.urgent || a.joined && !more, Called: a.called, Owes: a.OwesResupply()}
 	if s.Health == merge.Sound && a.Self.Resumed {
 		s.Health = merge.Rebuilding // a stale peer must not trust us enough to forget its own
 	}

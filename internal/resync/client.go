@@ -39,7 +39,9 @@ func (a *Account) Heavy() bool {
 
 // Crossing reports whether a large backlog of ours is on its way. A delivery
 // would be stored on the peer only after all that, so it doesn't wait.
-func (a *Account) Crossing() bool { return a.backlog && !a.little() }
+func (a *Account) Crossing() bool {
+	return a.backlog && (a.Backlog.Changes > chunkChanges || a.Backlog.Bytes > promptBytes)
+}
 
 // MayGoOnAlone reports whether this side may serve alone although it is linked: a large
 // backlog is crossing, clients were here before, and the peer can't be serving agreed views.

@@ -42,6 +42,7 @@ type status struct {
 	Joined bool
 	More   bool // much is still to come; a report that was sent before this is void
 	Urgent bool // a client is waiting
+	Called bool // somebody needs the account joined, and not only a delivery stored
 	Owes   bool // it has stored that it must resupply the account
 }
 
@@ -75,7 +76,7 @@ func (m *Message) Bodies() []mailbox.ContentID {
 func (m *Message) Code(c *codec.Coder) {
 	codec.String(&m.Account, c)
 	codec.Int(c, &m.Health)
-	c.Bools(&m.Joined, &m.More, &m.Urgent, &m.Audit, &m.Owes)
+	c.Bools(&m.Joined, &m.More, &m.Urgent, &m.Called, &m.Audit, &m.Owes)
 	codec.List(c, &m.Changes, (*merge.Change).Code)
 	for _, v := range [...]*uint64{&m.Through, &m.Stored, &m.Round, &m.Answers, &m.Ack} {
 		codec.Int(c, v)

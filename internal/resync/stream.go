@@ -9,6 +9,8 @@ const (
 	windowChunks = 4
 	// Less mail than this is not why a link ends.
 	slowBytes = 256 << 10
+	// promptBytes is as much backlog as a delivery waits behind.
+	promptBytes = 1 << 20
 )
 
 // stream is how far our log has been sent on this link.
@@ -48,6 +50,9 @@ func (s *stream) windowOpen() bool {
 func (a *Account) send(out []*Message, all bool) []*Message {
 	if a.Health() != merge.Stale && a.OwesResupply() {
 		return out // the peer would forget it again
+	}
+	if a.bulky && a.backlog && !a.called && !a.peer.Called && !all {
+		return out // catching up will call it in its turn
 	}
 	for a.sent < a.Own && (all || a.windowOpen()) {
 		changes, through := a.Outbox(a.sent, chunkChanges, chunkBytes)

@@ -10,7 +10,7 @@ import (
 
 const (
 	liveWriters = 2
-	bulkWriters = 4
+	bulkWriters = 2
 	// groupSize bounds one write and sync, unless a single append is larger.
 	groupSize = 2 << 20
 	// crowd is how much must be waiting before another writer starts. Below it, sharing a sync is cheaper.

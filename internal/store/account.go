@@ -2,7 +2,6 @@ package store
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -10,6 +9,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/body"
 	"twinbox.dev/twinbox/internal/codec"
+	"twinbox.dev/twinbox/internal/disk"
 	"twinbox.dev/twinbox/internal/ledger"
 	"twinbox.dev/twinbox/internal/mailbox"
 )
@@ -74,16 +74,12 @@ func (a *Account) Fail(err error) {
 
 // Get implements ledger.KV.
 func (a *Account) Get(key []byte) []byte {
-	value, closer, err := a.reader().Get(a.full(key))
-	if err != nil {
-		if !errors.Is(err, pebble.ErrNotFound) {
-			a.Fail(err)
-		}
+	value, found, err := disk.Get(a.reader(), a.full(key), a.value[:0], key[0] != ledger.MessageKey)
+	if a.check(err); !found {
 		return nil
 	}
-	a.value = append(a.value[:0], value...)
-	a.check(closer.Close())
-	return a.value
+	a.value = value
+	return value
 }
 
 // Scan implements ledger.KV.

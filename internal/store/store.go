@@ -32,6 +32,7 @@ const (
 	accountKey  = 'a' // account, 0, the ledger's key
 	queueKey    = 'q' // account -> Backlog: the dirty accounts
 	reminderKey = 'r' // age, account, 0, the ledger's key
+	unsentKey   = 'u' // age, segment, offset, account -> Unsent
 	diskKey     = 'y' // -> resync.Disk
 	progressKey = 'z' // -> progress: the parts of Disk that change with every sync
 )
@@ -102,7 +103,7 @@ func (s *Store) pebbleOptions() *pebble.Options {
 		FS:                          disk.ForPebble(s.opts.FS, body.Ballast(s.opts.FS, s.BodyDir())),
 		Logger:                      pebbleLog{s},
 		FormatMajorVersion:          pebble.FormatValueSeparation,
-		CacheSize:                   128 << 20, // memtables are counted in it
+		CacheSize:                   320 << 20, // memtables are counted in it
 		MemTableSize:                32 << 20,
 		MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold:       4,
@@ -119,10 +120,10 @@ func (s *Store) pebbleOptions() *pebble.Options {
 func (s *Store) start(seen *resync.Witness) (err error) {
 	s.disk = resync.Disk{Side: s.opts.Side}
 	var p progress
-	if found, err := s.read(diskKey, &s.disk); err != nil {
+	if found, err := s.read([]byte{diskKey}, &s.disk); err != nil {
 		return err
 	} else if found {
-		if _, err := s.read(progressKey, &p); err != nil {
+		if _, err := s.read([]byte{progressKey}, &p); err != nil {
 			return err
 		}
 		s.disk.Position().Seq, s.disk.PeerSeq, s.bornAge = p.seq, p.peerSeq, p.age
@@ -152,14 +153,11 @@ func (s *Store) start(seen *resync.Witness) (err error) {
 	return err
 }
 
-func (s *Store) read(key byte, r codec.Record) (found bool, err error) {
-	value, closer, err := s.db.Get([]byte{key})
-	if errors.Is(err, pebble.ErrNotFound) {
-		return false, nil
-	} else if err != nil {
+func (s *Store) read(key []byte, r codec.Record) (found bool, err error) {
+	value, found, err := disk.Get(s.db, key, nil, disk.Likely)
+	if !found {
 		return false, err
 	}
-	defer closer.Close()
 	return true, codec.Decode(value, r)
 }
 
