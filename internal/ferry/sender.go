@@ -20,8 +20,8 @@ const (
 	readers = 16
 	// A lane has at most readAhead bytes on order from the disk, and no read counts as
 	// less than minRead. That keeps the disk busy; any more would only queue ahead of live syncs.
-	readAhead = 2 << 20
-	minRead   = 256 << 10
+	readAhead = 1 << 20
+	minRead   = 128 << 10
 	// An urgent request gives way to the next after this many bodies.
 	turn = 8
 	// A record longer than body.Small crosses in parts, between other bodies; a lane sends maxLarge of them at once.

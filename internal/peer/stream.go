@@ -86,6 +86,9 @@ func (s *Stream) Receive() ([]byte, error) {
 	}
 }
 
+// Ready reports whether Receive would return a frame at once.
+func (s *Stream) Ready() bool { return len(s.frames) > 0 }
+
 // Recycle lets a later Receive reuse a frame's memory. It is optional; after
 // it, the caller must not touch any part of the frame.
 func (s *Stream) Recycle(frame []byte) { s.link.pool.put(frame) }

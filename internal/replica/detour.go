@@ -61,16 +61,16 @@ func (l *link) receiveLong() (err error) {
 		case <-l.Done():
 			return l.Err()
 		}
-		account := next.Account
+		name := next.Account
 		if next.notice {
 			if next.Message, _, err = l.read(l.Long); err != nil {
 				return err
 			}
 		}
-		l.post(next.Message)
+		l.serve([]*account{l.post(next.Message)})
 		d.mu.Lock()
-		if d.waiting[account]--; d.waiting[account] == 0 {
-			delete(d.waiting, account)
+		if d.waiting[name]--; d.waiting[name] == 0 {
+			delete(d.waiting, name)
 		}
 		d.mu.Unlock()
 	}

@@ -2,19 +2,15 @@ package replica
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
 	"twinbox.dev/twinbox/internal/backend"
 	"twinbox.dev/twinbox/internal/body"
-	"twinbox.dev/twinbox/internal/codec"
 	"twinbox.dev/twinbox/internal/mailbox"
-	"twinbox.dev/twinbox/internal/peer"
 	"twinbox.dev/twinbox/internal/resync"
 	"twinbox.dev/twinbox/internal/store"
 )
@@ -29,89 +25,72 @@ type inbox struct {
 	hurry   func() // makes the bodies that are being fetched urgent; nil if there is no need
 }
 
-// receive hands each message to its account.
-func (l *link) receive() error {
-	for {
-		m, notice, err := l.read(l.Rounds)
-		if err != nil {
-			return err
-		}
-		if !l.divert(m, notice) {
-			l.post(m)
-		}
-	}
-}
-
-func (l *link) read(s *peer.Stream) (m *resync.Message, notice bool, err error) {
-	frame, err := s.Receive()
-	if err != nil {
-		return nil, false, err
-	}
-	defer s.Recycle(frame)
-	m = new(resync.Message)
-	if len(frame) < 8 || codec.Decode(frame[8:], m) != nil || strings.ContainsRune(m.Account, 0) {
-		return nil, false, codec.ErrMalformed
-	}
-	position := binary.BigEndian.Uint64(frame)
-	l.r.store.HeardPeer(position)
-	return m, position == 0, nil
-}
-
-func (l *link) post(m *resync.Message) {
+// post puts a message in its account's inbox. The account must then be served.
+func (l *link) post(m *resync.Message) *account {
 	a := l.r.acquire(m.Account)
 	a.inbox.mu.Lock()
-	a.inbox.queue = append(a.inbox.queue, m)
-	working := a.inbox.working
-	a.inbox.working = true
-	a.inbox.mu.Unlock()
-	if !working {
-		l.dispatch(a)
-		return
+	defer a.inbox.mu.Unlock()
+	if a.inbox.queue = append(a.inbox.queue, m); m.Urgent && a.inbox.hurry != nil {
+		a.inbox.hurry()
 	}
-	if m.Urgent {
-		a.hurry()
-	}
-	a.release()
+	return a
 }
 
-// dispatch reuses goroutines, as growing a new one's stack costs as much as a small step.
-func (l *link) dispatch(a *account) {
-	select {
-	case l.jobs <- a:
-		return
-	default:
-	}
-	l.workers.Go(func() {
-		const linger = time.Second
-		idle := time.NewTimer(linger)
-		for {
-			l.work(a)
-			idle.Reset(linger)
-			select {
-			case a = <-l.jobs:
-			case <-idle.C:
-				return
-			case <-l.Done():
-				return
-			}
+// serve takes each account's messages. One that would hold up the rest gets a goroutine of its own.
+func (l *link) serve(batch []*account) {
+	for _, a := range batch {
+		messages, ids := a.inbox.take(false)
+		if pins, quick := l.quick(a, messages, ids); quick {
+			l.done(a, messages, l.step(a, messages))
+			releaseAll(pins)
+			messages, ids = a.inbox.take(true)
 		}
-	})
-}
-
-func (l *link) work(a *account) {
-	defer a.release()
-	for {
-		messages, ids := a.inbox.take()
 		if messages == nil {
-			return
+			a.release()
+			continue
 		}
-		// A server that is closing leaves by itself. To end the link here could cut off its last heartbeat.
-		if err := l.take(a, messages, ids); err != nil && l.Err() == nil && !errors.Is(err, store.ErrClosed) {
-			l.leave(fmt.Errorf("%w: %w", errCannotStore, err))
+		l.dispatch(func() {
+			defer a.release()
+			for ; messages != nil; messages, ids = a.inbox.take(true) {
+				l.done(a, messages, l.take(a, messages, ids))
+			}
+		})
+	}
+}
+
+// quick reports whether the messages can be taken at once, and if so holds their bodies.
+func (l *link) quick(a *account, messages []*resync.Message, ids []mailbox.ContentID) (pins []*body.Pin, ok bool) {
+	const few = 32
+	work := 0
+	for _, m := range messages {
+		work += 1 + len(m.Changes)
+	}
+	if work == 0 || work > few || !a.mu.TryLock() {
+		return nil, false
+	}
+	heavy := a.Account != nil && a.Seq-a.Covered > few
+	if a.mu.Unlock(); heavy {
+		return nil, false
+	}
+	for _, id := range ids {
+		pin, here := l.r.opts.Bodies.Hold(id)
+		if !here {
+			releaseAll(pins)
+			return nil, false
 		}
-		if l.Err() != nil && l.r.opts.Bodies.Full() {
-			a.makeRoom(messages)
-		}
+		pins = append(pins, pin)
+	}
+	return pins, true
+}
+
+// done acts on the outcome of taking messages.
+func (l *link) done(a *account, messages []*resync.Message, err error) {
+	// A server that is closing leaves by itself. To end the link here could cut off its last heartbeat.
+	if err != nil && l.Err() == nil && !errors.Is(err, store.ErrClosed) {
+		l.leave(fmt.Errorf("%w: %w", errCannotStore, err))
+	}
+	if l.Err() != nil && l.r.opts.Bodies.Full() {
+		a.makeRoom(messages)
 	}
 }
 
@@ -127,9 +106,13 @@ func (a *account) makeRoom(messages []*resync.Message) {
 
 // take returns the next messages and the bodies that they need. Those at the
 // front that need none go by themselves, as a client may be waiting for one.
-func (in *inbox) take() (messages []*resync.Message, ids []mailbox.ContentID) {
+// Whoever gets some must come again, until there are none; nobody else gets any meanwhile.
+func (in *inbox) take(again bool) (messages []*resync.Message, ids []mailbox.ContentID) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
+	if in.working && !again {
+		return nil, nil
+	}
 	n := 0
 	for ; n < len(in.queue); n++ {
 		bodies := in.queue[n].Bodies()
@@ -160,6 +143,10 @@ func (l *link) take(a *account, messages []*resync.Message, ids []mailbox.Conten
 			}
 		}
 	}
+	return l.step(a, messages)
+}
+
+func (l *link) step(a *account, messages []*resync.Message) error {
 	_, err := a.step(func(s *state) {
 		// After a message that failed the link has ended, and the later ones must not be taken.
 		if s.link != l || l.Err() != nil || l.left.Load() != nil {

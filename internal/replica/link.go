@@ -37,7 +37,7 @@ type link struct {
 	granted     chan struct{} // closed at the first lease
 	peerDrained chan struct{}
 	fetching    atomic.Int64          // accounts that are waiting for bodies
-	jobs        chan *account         // to the goroutines that wait for one
+	jobs        chan func()           // to the goroutines that wait for one
 	left        atomic.Pointer[error] // why we handed the lease back
 }
 
@@ -77,7 +77,7 @@ func (r *Replica) runLink(id uint64, conn *peer.Link) error {
 	ctx, cancel := context.WithCancel(r.ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { conn.Close(nil) })
-	l := &link{Link: conn, r: r, ctx: ctx, granted: make(chan struct{}), peerDrained: make(chan struct{}), jobs: make(chan *account)}
+	l := &link{Link: conn, r: r, ctx: ctx, granted: make(chan struct{}), peerDrained: make(chan struct{}), jobs: make(chan func())}
 	l.detour.queue, l.detour.waiting = make(chan detoured, maxDetoured), map[string]int{}
 
 	disk, err := l.meet()

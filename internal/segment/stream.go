@@ -13,6 +13,8 @@ const (
 	bulkWriters = 2
 	// groupSize bounds one write and sync, unless a single append is larger.
 	groupSize = 2 << 20
+	// writeSize bounds what one writer has queued at the disk, where every other sync waits behind it.
+	writeSize = 512 << 10
 	// crowd is how much must be waiting before another writer starts. Below it, sharing a sync is cheaper.
 	crowd = 512 << 10
 )
@@ -169,8 +171,13 @@ func (w *writer) append(d *Dir, group []*request, size int) error {
 		w.length = min(need+limit/4, limit)
 		extend(w.segment.file, offset, w.length-offset)
 	}
-	_, err := w.segment.file.WriteAt(aligned, offset)
-	return err
+	for piece := range slices.Chunk(aligned, writeSize) {
+		if _, err := w.segment.file.WriteAt(piece, offset); err != nil {
+			return err
+		}
+		offset += int64(len(piece))
+	}
+	return nil
 }
 
 // claim finds w a segment that is not sealed, and holds it for n appends.
