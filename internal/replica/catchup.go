@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -109,7 +108,7 @@ func (j *joins) offer(ctx context.Context, unsent []store.Unsent) error {
 		err = j.ferry.Offer(ctx, ids)
 	}
 	for _, q := range complete {
-		if err == nil && os.Getenv("NOOVERLAP") == "" {
+		if err == nil {
 			err = j.start(q)
 		}
 	}

@@ -10,7 +10,7 @@ const (
 	// Less mail than this is not why a link ends.
 	slowBytes = 256 << 10
 	// promptBytes is as much backlog as a delivery waits behind.
-	promptBytes = 1 << 20
+	promptBytes = 256 << 10
 )
 
 // stream is how far our log has been sent on this link.
