@@ -19,12 +19,12 @@ never touches the disk, and still answers when that hangs.
 ## The time to go
 We watched `twinbox status` through `twinlab bench catchup --shape wide --mailboxes 6000 --messages 14000 --live 30 --opens 2 --link-mbit 100`, which takes 27 s.
 
-| seconds really left | 23 | 19 | 15 | 11 | 7 | 3 |
-| --- | --- | --- | --- | --- | --- | --- |
-| the slower of the two sides' estimates | none | 19 | 40 | 127 | 8 | 4 |
-| the estimate of the side with the most left | 21 | 21 | 16 | 11 | 7 | 3 |
+| rule | seconds that it said (and that were really left, to about a second) |
+| --- | --- |
+| the slower of the two sides' estimates | 19 (18), 30 (16), 40 (13), 127 (11), 8 (7), 4 (3) |
+| the estimate of the side with the most left | 21 (19), 17 (17), 14 (13), 11 (11), 7 (7), 3 (3) |
 
-One run each, and the first row is good to about a second. The first rule looked obviously right. But the side that was away has a small backlog of
+One run each. The first rule looked obviously right. But the side that was away has a small backlog of
 live mail that waits behind the large one, and it rises and falls at random. Its "done" went 13%, 10%, 1%, 3%, 19%. We kept the second.
 
 ## The console
