@@ -1,0 +1,60 @@
+# The promises, on separate machines
+
+`twinlab chaos` runs on one machine, where `kill -9` leaves the page cache and both sides share a clock. These runs used three
+virtual machines, and a power cut that drops whatever was not synced. The tester wrote none of the server.
+
+## How to repeat it
+- **Servers:** two, with 4 cores each and the default settings. Data and witness are on an 8 GB ext4 file system that the power cut
+  acts on. Give them the accounts `u0@example.test` to `u3999@example.test` with the password `secret`, and name the third machine in
+  `lmtp.allow` and `imap.plain_from`. Each run starts from empty disks.
+- **Clients:** the third machine, with 8 cores.
+
+      twinlab drive --imap a:1143,b:1143 --lmtp a:2424,b:2424 --duration 140s --record r1.jsonl --pace 50ms &
+      twinlab drive --imap a:1143,b:1143 --lmtp a:2424,b:2424 --duration 140s --record r2.jsonl --first-account 100 --accounts 24
+      wait; twinlab check --timing --skew 50ms r1.jsonl r2.jsonl faults.jsonl
+
+- **Bulk mail** went at a fixed rate to 2,000 other accounts (Zipf, 8 KiB mean, 128 connections), retried on the other side as an MTA
+  would. Afterwards both sides had to hold each message once, byte for byte, under the same UID. That was a page of Go around
+  `load.Sender` and `tally.Tally` in `internal/lab`, and isn't kept. Its waits were not judged.
+- **Faults** were timed on the clients' clock. A separate process beside each server, which shared its power cuts and pauses, reported
+  by UDP every 20 ms, and said whether it heard its twin. So a crash or stall of the server's own, or a wrong clock, excuses nothing.
+
+## The runs
+1. **Power.** 14 cuts in 90 s: ten on b and four on a, one of each at the same moment. A side stayed down for 1 or 7 s, and the next
+   cut came 2 to 6 s after its restart.
+2. **Link.** An 80 ms round trip throughout, and the witness on a disk that loses nothing. A partition of 8 s; one of 6 s in each single
+   direction; pauses of 6 and 1.7 s; a power cut; a SIGTERM. Then a partition of 15 s with both sides' power cut in it, and a cut on
+   b and then on a, 1.5 and 5 s after it healed. Last, both at once, with b staying down 10 s longer.
+3. **Disks.** b's held to 200 operations and 20 MiB a second for 17 s, which was not declared as a fault. a's held to 10 and 1 MiB for
+   18 s. a's filled by another program for 18 s. b's filled for 28 s, with a power cut and a restart while it was full.
+4. **Clocks, and a destroyed server.** A link of 10 ms and 400 Mbit/s. a's clock stepped 5 minutes ahead and b's 5 behind; then 10 days
+   more each, with a power cut on a; then the other way round. A partition of 5 s in each state. Then b was destroyed, and replaced by
+   an empty machine with the right time. Just after that started, the power was cut on b, on a, and on both, about 4 s apart.
+
+| run | commit | seconds | bulk mail | events | longest wait | longest settling | renumbered | violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | ad5b61a | 110 | 164,998 at 1,500/s | 149,969 | 2.02 s | 4.9 s | 0 | 0 |
+| 2 | ad5b61a | 150 | 74,999 at 500/s | 132,070 | 2.57 s | 1.8 s | 2,483 | 0 |
+| 3 | ad5b61a | 140 | 41,999 at 300/s | 189,760 | 2.51 s | 1.2 s | 2,539 | **248** `renumbering` |
+| 3 | 13ef94f | 140 | 41,999 at 300/s | 180,871 | 2.52 s | 1.2 s | 1,885 | 0 |
+| 4 | 13ef94f | 130 | 155,999 at 1,200/s | 123,142 | 2.19 s | 3.3 s | 1,597 | 0 |
+
+Every run's bulk mail was read back right. In run 4 all three cuts fell within the rebuild, which ended 20 s after it began.
+
+The machines' network ran through tunnels, and their processors may differ by a factor of two. The rates are what was offered, not limits.
+
+## Findings
+1. **A full disk renumbered mail again and again.** The full side ends each new link after a second, as it can't store the peer's mail.
+   Folders that both sides had served were promoted in each of those seconds, so one fault gave a message as many as four new UIDs
+   (in the five cases that the report printed). Nothing was lost. 5419962, written meanwhile, promotes only once the peer has stored the backlog, and the same
+   faults on a later commit broke nothing.
+2. **A full disk fills the log:** one warning for each deferred delivery, 7,900 in 46 s. Still so at 13ef94f.
+3. **The wait between attempts to link outlasts a full disk.** At ad5b61a the sides stayed apart for 6 s after there was room.
+4. **A lease lapsed during the rebuild, with no fault.** In run 4, 2.7 s into it, the new server ended the link; the sides met again in
+   90 ms. No promise broke, as a rebuilding side isn't healthy. The cause is not known: the capped link or its disk may have been full of bodies.
+
+## What this doesn't show
+- One attempt at a destroyed server was void, by the tester's mistake: the new machine got a newer build, with another protocol version.
+  The sides refused each other and logged why, so nothing was rebuilt, and that record was never checked.
+- Each run was made once, for a few minutes, and only run 3 on two commits. Run 4 has no partition while the disk is lost, and so doesn't try limit L1.
+  The power cut never tears a 4 KiB block.
