@@ -1,0 +1,24 @@
+#!/bin/sh
+# Runs one row of docs/performance.md, and prints its line of figures.
+# Further arguments go to twinlab: row.sh flat --server PATH --rival dovecot
+row=$1
+shift
+small="catchup --quiet 500ms --mailboxes 3000 --messages 45000"
+case $row in
+split | wide | deep) bench="catchup --shape $row --full --quiet 1s" ;;
+split-fifth | wide-fifth) bench="catchup --shape ${row%-*} --mailboxes 80000 --messages 180000 --quiet 500ms" ;;
+deep-fifth) bench="catchup --shape deep --mailboxes 1000 --messages 180000 --quiet 500ms" ;;
+wide-20000) bench="catchup --shape wide" ;;
+plain) bench="$small --shape wide" ;;
+unchanged) bench="$small --shape wide --unchanged 30000" ;;
+depth) bench="$small --shape wide --depth 100" ;;
+two) bench="catchup --shape two --quiet 500ms" ;;
+flat) bench="steady --duration 6s" ;;
+paced) bench="steady --duration 6s --rate 500" ;;
+kill) bench="steady --duration 9s --kill" ;;
+hot-50 | hot-2000) bench="hot --cases flap,flap-one --duration 6s --rate ${row#*-}" ;;
+sessions) bench="sessions" ;;
+*) echo "no such row: $row" >&2 && exit 2 ;;
+esac
+printf 'row=%s ' "$row"
+exec "$(dirname "$0")/../../bin/twinlab" bench $bench "$@"
