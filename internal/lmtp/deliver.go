@@ -35,7 +35,9 @@ func (s *session) accept(message io.Reader) {
 	for i, err := range results {
 		if err != nil {
 			refused++
-			s.server.opts.Log.Warn("deferred a delivery", "account", tx.recipients[i].account.Name, "error", err)
+			s.server.quiet.Do(func() {
+				s.server.opts.Log.Warn("deferred a delivery", "account", tx.recipients[i].account.Name, "error", err)
+			})
 		}
 		s.answer(outcome(err))
 	}
@@ -62,7 +64,7 @@ func (s *session) refuseAll(tx *transaction, r *limitedReader, why error) {
 	if r.left < 0 {
 		why = errTooBig
 	}
-	s.server.opts.Log.Warn("refused a message", "recipients", len(tx.recipients), "error", why)
+	s.server.quiet.Do(func() { s.server.opts.Log.Warn("refused a message", "recipients", len(tx.recipients), "error", why) })
 	for range tx.recipients {
 		s.answer(outcome(why))
 	}

@@ -12,6 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"twinbox.dev/twinbox/internal/auth"
 	"twinbox.dev/twinbox/internal/backend"
 )
@@ -47,11 +49,12 @@ type Server struct {
 	slots    chan struct{} // one for each session
 	mu       sync.Mutex    // keeps sessions from starting once Shutdown waits
 	sessions sync.WaitGroup
+	quiet    rate.Sometimes // a full disk refuses every message, and the log may be on it
 }
 
 // NewServer returns a server that is not listening yet.
 func NewServer(opts Options) *Server {
-	s := &Server{opts: opts, slots: make(chan struct{}, opts.MaxConnections)}
+	s := &Server{opts: opts, slots: make(chan struct{}, opts.MaxConnections), quiet: rate.Sometimes{First: 10, Interval: 10 * time.Second}}
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	s.aborted, s.abort = context.WithCancel(context.Background())
 	return s
