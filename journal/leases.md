@@ -25,3 +25,6 @@ found it in its first 17 runs. A wait now counts from the end of our own last pa
 The same mistake had a second form, in 5 of the next 16 runs: a client that had waited for a rebuild, which is nobody's fault, ended the link
 2 ms after its account joined, and 181 messages were promoted. The clock for blaming the peer now restarts whenever the wait is for a backlog,
 a rebuild or our own disk. The lesson is that ending the link is the dearest thing that a side can do, since both sides then serve alone.
+
+A third form: one STORE in five hours of chaos waited 3.11 s, across two quick cuts. By our reading a command's limit on grants was dropped between
+its change and its read, and one grant slipped through. The limit now lasts for the whole call. We never reproduced the wait, so the fix is unproven.

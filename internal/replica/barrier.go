@@ -41,15 +41,21 @@ func (a *account) call(ctx context.Context) *call {
 	return &call{account: a, ctx: ctx, began: now, blame: now}
 }
 
+// end comes after the call's last phase. Between two, a lease could be given that outlasts its patience.
+func (c *call) end() { c.r.lease.forget(c) }
+
 // read runs look on views that may be shown. It may run it more than once.
 func (a *account) read(ctx context.Context, look func() error) error {
-	return a.call(ctx).read(look)
+	c := a.call(ctx)
+	defer c.end()
+	return c.read(look)
 }
 
 // write runs change until it succeeds or its refusal may be shown,
 // and then look on views that reflect the change.
 func (a *account) write(ctx context.Context, change, look func() error) error {
 	c := a.call(ctx)
+	defer c.end()
 	if err := c.change(change); err != nil {
 		return err
 	}
@@ -67,7 +73,6 @@ type attempt struct {
 }
 
 func (c *call) read(look func() error) error {
-	defer c.r.lease.forget(c)
 	var asked *uint64
 	seq := func() uint64 {
 		if asked == nil {
@@ -89,7 +94,6 @@ func (c *call) read(look func() error) error {
 }
 
 func (c *call) change(change func() error) error {
-	defer c.r.lease.forget(c)
 	for {
 		try, err := c.admit(func() uint64 { return 0 }, func() error {
 			err := change()

@@ -151,6 +151,7 @@ func (h *handle) Entries(ctx context.Context, ref backend.Ref, uids []mailbox.UI
 
 func (h *handle) Store(ctx context.Context, ref backend.Ref, uids []mailbox.UID, change mailbox.FlagChange) (modified []mailbox.UID, err error) {
 	a, c := h.a, h.a.call(ctx)
+	defer c.end()
 	for {
 		var request uint64
 		err := c.change(func() (err error) {
@@ -183,7 +184,6 @@ func (h *handle) Store(ctx context.Context, ref backend.Ref, uids []mailbox.UID,
 
 // answer waits for home's answer to a request. It is nil if the link ended first.
 func (c *call) answer(request uint64) (result *resync.Result, err error) {
-	defer c.r.lease.forget(c)
 	var answered *signal
 	if _, err := c.step(func(s *state) {
 		answered = c.when(s, func() bool {

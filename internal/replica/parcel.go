@@ -42,6 +42,7 @@ func (r *Replica) Look(ctx context.Context, name string, look func(*merge.Accoun
 	a := r.acquire(name)
 	defer a.release()
 	c := a.call(ctx)
+	defer c.end()
 	c.ungated = true
 	return c.read(func() error {
 		look(&a.Account.Account)
