@@ -25,6 +25,11 @@ each side remembers, for each account, the position of the peer's last change, a
 A delivery's identity stays for the retry window. That is counted in seconds that the server has run, not by the time of day, so a clock that
 jumps can't shorten it.
 
+One position was not enough, and lost mail. Trying the runbook, we started a side on an empty folder, let it be rebuilt, and then put its own
+disk back, with ten acknowledged messages that the peer had never seen. They dated from an earlier epoch than the stand-in's changes, so the peer
+ignored them, and the disk was wiped. We had thought of that case and filed it under "lost with the disk", but the disk wasn't lost. The simulator
+excused it for the same reason. A side now keeps a position for each of the last eight epochs that changed the account.
+
 ## Finding out
 - A side that is rebuilt takes its lost epochs into its history. Otherwise a peer restored later from a backup would find them missing, both
   would count as old, and every UIDVALIDITY would change.

@@ -63,7 +63,7 @@ type Head struct {
 	Stored  uint64 // the peer has stored our changes up to here
 	Covered uint64 // the agreed views reflect the facts up to here
 	Backlog Backlog
-	Heard   Position // the last of the peer's changes that is stored here
+	Heard   Heard
 
 	Touched   []mailbox.FolderID // the folders whose views are not agreed, sorted
 	TreeStale bool               // folder facts may be ahead of the views' names

@@ -134,10 +134,12 @@ func (a *Account) Merge(changes []Change, epochs []uint64) {
 		}
 		// An old disk offers changes that we stored long ago. Taking one again
 		// would bring back mail whose tombstone has since been pruned.
-		if heard(ch.Position, a.Heard, epochs) {
+		if a.Heard.Has(ch.Position, epochs) {
 			continue
 		}
-		a.Heard = ch.Position
+		if a.Heard.Add(ch.Position, epochs); a.Rebuilding {
+			a.Heard.AddAllBefore(ch.Epoch, epochs) // our lost disk had those, and the peer is telling us what came of them
+		}
 		switch {
 		case ch.Vacates:
 			a.vacate(theirs)
@@ -158,18 +160,10 @@ func (a *Account) Merge(changes []Change, epochs []uint64) {
 // are final, so their order doesn't matter. The link must have ended: the next sends them all again.
 func (a *Account) Bury(changes []Change, epochs []uint64) {
 	for _, ch := range changes {
-		if ch.Message != nil && ch.Message.Gone && !heard(ch.Position, a.Heard, epochs) && a.Message(ch.Message.ID) != nil {
+		if ch.Message != nil && ch.Message.Gone && !a.Heard.Has(ch.Position, epochs) && a.Message(ch.Message.ID) != nil {
 			a.mergeMessage(*ch.Message, false)
 		}
 	}
-}
-
-func heard(p, last ledger.Position, epochs []uint64) bool {
-	if p.Epoch == last.Epoch {
-		return p.Seq <= last.Seq
-	}
-	i := slices.Index(epochs, p.Epoch)
-	return i >= 0 && slices.Contains(epochs[i:], last.Epoch)
 }
 
 func (a *Account) mergeFolder(fact mailbox.Folder) {
