@@ -14,7 +14,7 @@ count=${#hosts[@]}
 # A host's peers are spread over many others, and none is among its next neighbours if there are enough hosts.
 host_of() { echo "${hosts[($1 + $2 * (1 + ($1 / count + 6) % (count - 1))) % count]}"; }
 # Each side has four ports: IMAP, LMTP, peer and admin.
-port_of() { echo $((2000 + ($1 / count * 2 + $2) * 4 + $3)); }
+port_of() { echo $((12000 + ($1 / count * 2 + $2) * 4 + $3)); }
 
 configuration() {
 	local pair=$1 side=$2 listen=${LISTEN:-0.0.0.0}
