@@ -93,7 +93,7 @@ func (w *world) noteMended() {
 	a, b := w.servers[0], w.servers[1]
 	whole := func(s *server) bool {
 		return s.process != nil && s.linked() && s.synced.Rebuilt && len(s.unsynced) == 0 &&
-			!slices.ContainsFunc(s.kvs, (*memkv.KV).Queued)
+			!slices.ContainsFunc(s.kvs, func(kv *memkv.KV) bool { return kv.Queued() || ledger.Open(kv, 0).PeerNeedsAll })
 	}
 	if !a.lost && !b.lost || !whole(a) || !whole(b) || a.link.id != b.link.id {
 		return
