@@ -1,0 +1,127 @@
+# The simulator
+
+## The problem
+The model that came before the code has one folder, whole states and no old disks. The real rules work on deltas, through crashes, with folders
+that are renamed and merged. Their bugs need five or six things to happen in one order, which whole processes reach too slowly and can't replay.
+
+## What it is
+`internal/lab/sim` runs two servers in one thread, on simulated time, disks and network. They run the real `ledger`, `merge` and `resync`;
+only the thin driver is the simulator's own, so `store` and `replica` are not covered, nor are bodies. Package `judge` imports only the
+domain's words and checks every view that a client is shown. Each run ends by healing all faults, and the pair must converge and go idle.
+
+```
+go run ./cmd/twinlab sim --seeds 1000000    # `make test` plays 3,000
+go run ./cmd/twinlab sim --replay SEED      # all that happened, message by message
+make mutations                              # the two tables below
+```
+
+At f4610c2, seeds 1 to 1,000,000 passed, in 351 s on 12 cores: 19.6 million deliveries, 9.9 million commands, 33 million reads, 2.7 million cuts,
+951,000 crashes, 520,000 lost disks and 21,700 overrides. Three earlier runs of a million had 7, 3 and 7 failures, part of them bugs below and part
+mistakes of the checks. As those seeds had guided the fixes, we played 300,000 new ones (from 2,000,001). One failed: the judge took a rebuild for over
+while a resupply was still owed, and so allowed it no renumbering. It now waits for that. Bugs rarer than one in a million surely remain.
+
+Each run leaves out about half the kinds of event, so that rare combinations get their turn. The same machinery plays the stories in
+`internal/merge/testdata`.
+
+## What it found
+The rules had never run before. Of the first 3,000 seeds, 83 failed. These bugs needed no lost disk:
+
+| bug | fix |
+| --- | --- |
+| Mail that was withdrawn at a join, in a folder that merged with its namesake in the same verdict, stayed in the hidden folder: **lost**. | c7aaa9c |
+| A verdict put a message in a folder while the other side deleted it from its old one. If the link then broke, **deleted mail came back**. | 0ccebd3 |
+| An entry whose message was deleted before it ever crossed stood for good, without a body. | 4eaa8e2 |
+| A join took the later numbering and the higher UIDVALIDITY from different sides: **one number for two messages**. | f68256a |
+| A side with a new folder's fact but no verdict invented a UIDVALIDITY, and two sides outbid each other. | f9f7f10, fa2db3b |
+| A conditional STORE on a vanished number succeeded, so two clients could both win. | 97b0466 |
+| Alone, mail for a folder that had just been created went to INBOX. A story found this one. | 48721fc |
+| The repair of a lost entry left its message's old place behind. | c192dd7 |
+
+These needed one:
+
+| bug | fix |
+| --- | --- |
+| The rebuilt side emptied an account that its peer thought done, and the link broke: mail that had just crossed was **lost**. One seed in a million. | 656727b |
+| Twice, home dropped the peer's report in silence, and both waited for good. | 2dba145, 3d9dc86 |
+| A message that was moved out and back kept a number that the lost disk had shown as gone. | 802881b, 95ec73d |
+| After a rollback that nobody could notice, a message got two numbers, and the digests agreed. | 7c749dd |
+
+And these two or more:
+
+| bug | fix |
+| --- | --- |
+| A half-rebuilt side resupplied its peer as if it were sound. | ef96805 |
+| An account that neither disk remembered kept its UIDVALIDITYs, and QRESYNC clients kept its mail. | 1c276db, 4769a5e, 388963b |
+| An unused account looked stale on a disk that had been rebuilt long before. | b11d624 |
+| A folder that came from an old disk after the jump started again from UID 1. | e901607 |
+| The second pass of a move between pairs could leave entries above UIDNEXT, or a message with no entry. | f4610c2 |
+
+**What it missed.** It did find the move out and back, once in a million seeds, and we took that for a limit and excused it. `twinlab chaos`
+then hit a plainer case. The judge had been counting every change that had not crossed as lost with its disk, even if the backup held it.
+It now demands those, and the rule is in the table below. Lesson: each excuse in a checker needs a mutation that shows what is still checked.
+
+## What it excuses
+- While both sides serve a folder apart, neither knows the other's UIDNEXT.
+- What only a lost disk held. That includes a move or a deletion, so the old number can come back, and a rename, so UIDVALIDITY can go back down.
+- After a second loss during a rebuild, or an override: flag changes, moves and deletions may be undone, and any UIDVALIDITY may change. The
+  stale side forgets its mail before the peer's arrives, so mail may go too. With a further loss on top, numbers are not checked.
+- A backup from before an earlier rebuild hands nothing over.
+- After a rollback that neither witness nor peer can know of, only convergence is checked. A peer that could have known must notice.
+- After injected damage, numbers are not checked, but facts and convergence are.
+
+## The checks can fail
+Each rule is taken out by an edit that `go build -overlay` applies, so the server has no switches. Failing seeds of 10,000, at 13ef94f:
+
+| without | failed | the first check to notice was most often |
+| --- | ---: | --- |
+| lanes | 1,701 | one number named two messages (1,684) |
+| the read barrier's wait for the acknowledgement | 411 | a counter went down (104), a number below a shown UIDNEXT (100) |
+| its wait for facts already held | 1,458 | deleted mail came back (917), acknowledged mail is missing (536) |
+| waiting out the lease that we gave | 22 | a counter went down |
+| checking the lease that we hold | 2 | a counter went down |
+| promoting all of both sides' numbers | 534 | a client's cache is wrong after convergence |
+| restamping | 186 | flags changed below a shown modseq (182) |
+| the jump | 75 | one number named two messages (37) |
+| waiting for the peer before pruning | 206 | digests differed (119); deleted mail came back in 9 |
+| the witness | 22 | one number named two messages (8) |
+| the peer's memory of a disk | 228 | an old disk went unnoticed |
+| withdrawing what was moved back (at f556122) | 20 | a number below a shown UIDNEXT |
+| fsync before the acknowledgement | 79 | acknowledged mail is missing |
+
+The last is the driver's rule, so that edit is to the simulator's driver. The held lease was not caught at all until the simulated timer that
+ends a lapsed link was allowed to be late.
+
+## Our promotion rule and dsync's
+One folder takes mail on both sides, and 20 roaming clients that follow UIDNEXT read it ten times a second on each. "dsync" is our model of
+its rule (one shared counter, numbers on arrival, a sync every 50 ms, promote what lies below the peer's UIDNEXT), not Dovecot itself.
+"Low only" is our own code, promoting just what dsync would. An invalidation is a message that a side had shown coming back under another
+number. One seed each, at 13ef94f.
+
+| deliveries on each side | rule | messages | invalidations | worst for one message | numbers for two messages | wrong caches at the end |
+| --- | --- | ---: | ---: | ---: | ---: | ---: |
+| 50/s, linked | ours | 1,780 | 0 | 0 | 0 | 0 |
+| | dsync | 1,820 | 9,432 | 14 | 2,214 | 0 |
+| 50/s, 10 s cut, read on one side | ours | 1,749 | 0 | 0 | 0 | 0 |
+| | dsync | 1,801 | 5,425 | 11 | 0 | 0 |
+| 50/s, 10 s cut, read on both | ours | 1,734 | 964 | 1 | 0 | 0 |
+| | low only | 1,734 | 949 | 1 | 0 | 0 |
+| | dsync | 1,820 | 9,025 | 9 | 925 | 0 |
+| 1/s, 60 s cut, read on both | ours | 151 | 130 | 1 | 0 | 0 |
+| | low only | 151 | 112 | 1 | 0 | 20 |
+| | dsync | 151 | 127 | 1 | 63 | 19 |
+
+On the busy folder dsync's rule cascades, and renumbers so much that the caches end up right. On a quiet one it doesn't, and they stay wrong.
+Promoting everything cost 2 to 16% more invalidations than promoting the low numbers.
+
+## Sixteen for each second apart
+The design offered to start numbers issued alone at the agreed UIDNEXT plus 16 for each second apart. The measure is how often a client that
+crosses between the sides during a cut fails to fetch mail that came since its last visit. It gets that mail at the join either way.
+
+| deliveries on each side | as built | with the rule |
+| --- | ---: | ---: |
+| 0.1/s | 215 of 683 | 0 |
+| 1/s | 478 of 1,365 | 2 |
+| 50/s | 813 of 11,390 | 831 |
+
+It works below 8 deliveries a second, in this best case: the edit gives both sides the same moment for the cut, where real ones would differ by
+up to a lease time, or by a restart. It is not built in. Its price would be up to 2^22 UIDs from every folder that is read in a long outage.
