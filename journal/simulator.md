@@ -18,7 +18,7 @@ make mutations                              # the two tables below
 At f4610c2, seeds 1 to 1,000,000 passed, in 351 s on 12 cores: 19.6 million deliveries, 9.9 million commands, 33 million reads, 2.7 million cuts,
 951,000 crashes, 520,000 lost disks and 21,700 overrides. Three earlier runs of a million had 7, 3 and 7 failures, part of them bugs below and part
 mistakes of the checks. As those seeds had guided the fixes, we played 300,000 new ones (from 2,000,001). One failed: the judge took a rebuild for over
-while a resupply was still owed, and so allowed it no renumbering. It now waits for that. Bugs rarer than one in a million surely remain.
+while the stale side's word was still on the link, and so allowed the resupply no renumbering. It now waits for that. Bugs rarer than one in a million surely remain.
 
 Each run leaves out about half the kinds of event, so that rare combinations get their turn. The same machinery plays the stories in
 `internal/merge/testdata`.
@@ -65,7 +65,7 @@ It now demands those, and the rule is in the table below. Lesson: each excuse in
 - What only a lost disk held. That includes a move or a deletion, so the old number can come back, and a rename, so UIDVALIDITY can go back down.
 - After a second loss during a rebuild, or an override: flag changes, moves and deletions may be undone, and any UIDVALIDITY may change. The
   stale side forgets its mail before the peer's arrives, so mail may go too. With a further loss on top, numbers are not checked.
-- A backup from before an earlier rebuild hands nothing over.
+- What a backup from before an earlier rebuild hands over. The server has taken that since dcc9f44, which a story checks; the judge does not demand it.
 - After a rollback that neither witness nor peer can know of, only convergence is checked. A peer that could have known must notice.
 - After injected damage, numbers are not checked, but facts and convergence are.
 

@@ -93,6 +93,7 @@ func (w *world) noteMended() {
 	a, b := w.servers[0], w.servers[1]
 	whole := func(s *server) bool {
 		return s.process != nil && s.linked() && s.synced.Rebuilt && len(s.unsynced) == 0 &&
+			!slices.ContainsFunc(s.link.inbox, func(f frame) bool { return f.acc != nil }) &&
 			!slices.ContainsFunc(s.kvs, func(kv *memkv.KV) bool { return kv.Queued() || ledger.Open(kv, 0).PeerNeedsAll })
 	}
 	if !a.lost && !b.lost || !whole(a) || !whole(b) || a.link.id != b.link.id {
