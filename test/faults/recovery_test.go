@@ -139,7 +139,7 @@ func TestADamagedBodyIsFetchedFromThePeer(t *testing.T) {
 
 	// The repair lasts: it needs the peer only once.
 	heal := s.Cut()
-	s.must(s.Stop(a)())
+	s.must(s.Kill(a)())
 	s.must(s.Reread(a, s.account, m))
 	s.relink(heal)
 	s.finish()
