@@ -133,6 +133,10 @@ func (s *Server) serveSettle(ctx context.Context, r transfer.Reader, w *transfer
 	if err := s.Share.Wait(ctx, c.Revision); err != nil {
 		return err
 	}
+	// A copy that is ahead of a restored directory has that revision, but not the step.
+	if record, _ := s.Share.Account(c.Account); record.Move == nil || record.Move.Step != c.Step {
+		return errors.New("the server doesn't follow the directory, or the move has gone on; if this lasts, see its log")
+	}
 	var outline *merge.Parcel
 	if err := s.Replica.Settle(ctx, c.Account, func(a *merge.Account) error {
 		outline = a.Outline()

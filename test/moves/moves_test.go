@@ -2,9 +2,13 @@ package moves_test
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
+	"os"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -277,6 +281,44 @@ func TestARestoredDirectoryDoesNotDestroyTheOnlyCopy(t *testing.T) {
 	s.run("account", "move", "--assume", s.account, fleet.PairName(1))
 	s.arrives(s.account, 1)
 	s.finish()
+}
+
+// After a restore of etcd, a server whose copy is ahead of it stops following, and so would never hear of the freeze.
+func TestAMoveWaitsForAServerThatDoesNotFollowTheDirectory(t *testing.T) {
+	s := newScene(t)
+	s.deliver(a)
+	away := mailbox.Home(s.account).Peer()
+	deaf := s.fleet.Pairs[0].Servers()[away]
+	s.must(deaf.Stop())
+	s.writeCopyFromTheFuture(deaf.Witness + ".share")
+	s.must(errors.Join(deaf.Start(), deaf.WaitReady(s.ctx)))
+
+	s.start(s.account)
+	s.eventually("the refusal", func() bool {
+		record, _ := s.shares[1].Account(s.account)
+		if record.Pair == fleet.PairName(1) {
+			t.Fatal("the account has moved, and a server of the old pair still owns it")
+		}
+		return record.Move != nil && strings.Contains(record.Move.Trouble, "doesn't follow the directory")
+	})
+	s.must(errors.Join(deaf.Stop(), os.Remove(deaf.Witness+".share"), deaf.Start()))
+	s.arrives(s.account, 1)
+	s.finish()
+}
+
+// writeCopyFromTheFuture raises the revision in a server's copy of the directory.
+func (s *scene) writeCopyFromTheFuture(path string) {
+	data, err := os.ReadFile(path)
+	s.must(err)
+	for at, field := 0, 0; ; field++ { // two strings come first
+		n, size := binary.Uvarint(data[at:])
+		if field == 2 {
+			data = slices.Concat(data[:at], binary.AppendUvarint(nil, 1<<40), data[at+size:len(data)-crc32.Size])
+			break
+		}
+		at += size + int(n)
+	}
+	s.must(os.WriteFile(path, binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data)), 0o600))
 }
 
 func TestDrainAndRebalance(t *testing.T) {
