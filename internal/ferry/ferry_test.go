@@ -216,13 +216,21 @@ func TestUrgentBodiesOvertakeABacklog(t *testing.T) {
 	var reads gate
 	a, b := connect(t, inMemory(t, reads.on(t, errorfs.OpFileReadAt)), inMemory(t), nil)
 	backlog, other := a.deliver(3*readers, 100), a.deliver(1, 3<<20)
-	reads.quota.Store(1) // they are neighbours, so one read is for them all
-	var bulk sync.WaitGroup
-	bulk.Go(func() { b.fetch(t, false, backlog...) })
-	waitFor(t, func() bool { return reads.held.Load() == 1 })
-	b.fetch(t, true, backlog[len(backlog)-1], other[0])
+	// A request for each, as neighbours would share a read: every bulk worker must be stuck, and all the reads in use.
+	const bulkReads = readAhead / minRead
+	reads.quota.Store(bulkReads)
+	var fetches sync.WaitGroup
+	for _, id := range backlog {
+		fetches.Go(func() { b.fetch(t, false, id) })
+	}
+	waitFor(t, func() bool {
+		a.sender.mu.Lock()
+		defer a.sender.mu.Unlock()
+		return reads.held.Load() == bulkReads && len(a.sender.wanted) == len(backlog) && a.sender.outlets[bulk].workers == readers
+	})
+	b.fetch(t, true, append(other, backlog...)...)
 	reads.open()
-	bulk.Wait()
+	fetches.Wait()
 }
 
 func TestLiveMailPassesBulkThatWaitsForTheDisk(t *testing.T) {
