@@ -141,7 +141,9 @@ func (a *account) checkService(opts Options) {
 		// A folder that comes and goes may be missing, or end the sessions in it.
 		fleeting := slices.ContainsFunc(e.folders(), func(name string) bool { return !a.folders.fixed(name) })
 		served := e.Outcome == OK || e.Outcome == Unclear
-		if fleeting || e.Outcome == Refused && !a.folders.known(e) {
+		if e.Outcome == Refused {
+			served = !a.folders.known(e)
+		} else if fleeting {
 			served = e.Outcome != Deferred && e.Outcome != Unreached
 		}
 		if e.Outcome != Bounced && !a.holds(Available, served) {

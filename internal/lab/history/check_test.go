@@ -247,6 +247,15 @@ func numberTales() []tale {
 			s.lookIn(B, "Box", 1, nil).View.Validity++
 			s.end(1, nil)
 		}},
+		{"or one that the peer showed, while the link was in doubt", only(Validity), func(s *story) {
+			s.apart(func() {
+				s.folder(Create, A, "Box")
+				backup := s.lookIn(B, "Box", 1, nil).End
+				s.loseDisk(A).AsOf = backup
+			})
+			s.lookIn(B, "Box", 1, nil).View.Validity++
+			s.end(1, nil)
+		}},
 		{"UIDVALIDITY goes down for a name", only(Validity), func(s *story) {
 			s.folder(Create, A, "Box")
 			s.lookIn(A, "Box", 1, nil).View.Validity = 2
@@ -381,6 +390,12 @@ func serviceTales() []tale {
 		}},
 		{"a side defers during a partition", only(Available), func(s *story) {
 			s.apart(func() { s.deliver(A, "m").Outcome = Deferred })
+			s.end(1, nil)
+		}},
+		{"an APPEND is refused because another folder is gone", only(Available), func(s *story) {
+			s.folder(Create, A, "Box")
+			s.folder(Delete, B, "Box")
+			s.add(Event{Op: Append, Side: A, Folder: "INBOX", Selected: "Box", Message: "m", Outcome: Refused})
 			s.end(1, nil)
 		}},
 		{"a frozen side keeps its clients waiting", nil, func(s *story) {

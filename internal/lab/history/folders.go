@@ -41,8 +41,8 @@ func (f folders) fixed(name string) bool {
 // known reports whether the server of a request had to know the folders that it names,
 // and so had no reason to refuse it.
 func (f folders) known(e *Event) bool {
-	for _, name := range e.folders() {
-		if created := f.created[name]; len(created) > 0 && !created[0].mustShow(e) {
+	for _, name := range []string{e.Folder, e.To} {
+		if created := f.created[name]; name != "" && !f.fixed(name) || len(created) > 0 && !created[0].mustShow(e) {
 			return false
 		}
 	}

@@ -38,7 +38,10 @@ func (a *account) checkNumbers() {
 func (a *account) handedOver(folder string) bool {
 	return slices.ContainsFunc(a.folders.created[folder], func(create effect) bool {
 		return a.anyFault(create.Span, func(f *Event) bool {
-			return f.Fault == LoseDisk && f.Side == create.Side && create.End < f.AsOf
+			return f.Fault == LoseDisk && f.Side == create.Side && create.End < f.AsOf &&
+				!slices.ContainsFunc(a.events, func(e *Event) bool {
+					return e.Side == f.Side.Other() && e.Folder == folder && e.View != nil && e.End < f.Start
+				})
 		})
 	})
 }
