@@ -37,7 +37,7 @@ func (t *task) deliver(s *server, acc *account, l letter) error {
 		var own uint64
 		change := acc.judge.Change(acc.judge.Visit(s.side, !s.linked(), r.asked))
 		s.step(acc, func(a *resync.Account) {
-			a.Want(false)
+			a.WantStored()
 			s.log("%s: takes %s for %q", acc.name, judge.Short(l.id), l.folder)
 			l.mail.Date = s.timeOfDay().Unix()
 			known := a.Message(l.id) != nil

@@ -26,6 +26,8 @@ type end struct {
 	dialed      time.Duration
 	up          bool
 	beatAt      time.Duration
+	callAt      time.Duration
+	uncalled    []*account
 	undrained   []*account
 	drained     bool
 	peerDrained bool
@@ -134,7 +136,7 @@ func (s *server) tendLink() {
 	if !e.up || e.closed {
 		return
 	}
-	if !e.drained && len(e.undrained) == 0 {
+	if s.call(); !e.drained && len(e.undrained)+len(e.uncalled) == 0 {
 		s.log("has drained")
 		e.drained, e.beatAt = true, 0
 	}
@@ -209,9 +211,22 @@ func (s *server) meet(theirs resync.Hello) {
 	s.stepOpen()
 	for _, acc := range s.w.accounts {
 		if kv := s.kvs[acc.index]; kv.Queued() || !s.disk.Rebuilt && len(kv.Keys("")) > 0 {
-			e.undrained = append(e.undrained, acc)
+			e.undrained, e.uncalled = append(e.undrained, acc), append(e.uncalled, acc)
+		}
+	}
+	if s.w.chance(0.3) {
+		e.callAt = s.w.now + s.w.upTo(leaseLength) // other accounts, or the sweep of bodies, come first
+	}
+	s.call()
+}
+
+// call starts the joins of catching up, once it is their turn.
+func (s *server) call() {
+	if e := s.link; s.w.now >= e.callAt {
+		for _, acc := range e.uncalled {
 			s.step(acc, func(a *resync.Account) { a.Want(false) })
 		}
+		e.uncalled = nil
 	}
 }
 
