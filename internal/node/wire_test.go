@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -14,8 +15,9 @@ type wire struct {
 	down     bool
 	ends     []net.Conn
 	carriers sync.WaitGroup
-	rate     int          // bytes a second each way, shared by all connections; 0 is no limit
-	free     [2]time.Time // when each way has sent what it has taken
+	rate     int             // bytes a second each way, shared by all connections; 0 is no limit
+	free     [2]time.Time    // when each way has sent what it has taken
+	carried  [2]atomic.Int64 // bytes, each way
 }
 
 // port is one run of a server's network card, and its listener.
@@ -116,6 +118,7 @@ func (w *wire) carry(way int, from, to net.Conn) {
 	defer to.Close()
 	for packet := range packets {
 		time.Sleep(w.delay(way, len(packet)))
+		w.carried[way].Add(int64(len(packet)))
 		if _, err := to.Write(packet); err != nil {
 			from.Close()
 			for range packets {

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"twinbox.dev/twinbox/internal/backend"
@@ -106,7 +107,22 @@ func (l *link) keepMending() {
 type spare struct {
 	mu     sync.Mutex
 	paused bool
-	early  bool // the peer has sent bodies ahead of their messages, and hasn't finished
+	until  atomic.Int64 // the moment up to which bodies that came ahead of their messages wait for them
+}
+
+// earlyPatience is how long they wait for a peer that has gone in the middle of catching up.
+const earlyPatience = 5 * time.Minute
+
+// noteEarlyBodies is called now and then, and when the link has ended.
+func (l *link) noteEarlyBodies() {
+	select {
+	case <-l.peerDrained:
+		l.r.spare.until.Store(0)
+	default:
+		if l.ferry.Offered() {
+			l.r.spare.until.Store(int64(l.r.now() + earlyPatience))
+		}
+	}
 }
 
 // refilling reports whether our own disk is being rebuilt, which unlinks bodies that it is about to need again.
@@ -119,9 +135,9 @@ func (r *Replica) spareBodies() {
 	defer r.spare.mu.Unlock()
 	s := r.state.Load()
 	if s.link != nil {
-		r.spare.early = !s.rounds.PeerDrained && (r.spare.early || s.link.ferry.Offered())
+		s.link.noteEarlyBodies()
 	}
-	pause := (r.spare.early || refilling(s.self.Births)) && !r.opts.Bodies.Full()
+	pause := (int64(r.now()) < r.spare.until.Load() || refilling(s.self.Births)) && !r.opts.Bodies.Full()
 	if pause && !r.spare.paused {
 		r.opts.Bodies.Pause()
 	} else if !pause && r.spare.paused {

@@ -111,6 +111,7 @@ func (r *Replica) runLink(id uint64, conn *peer.Link) error {
 	r.stepAll()
 	l.workers.Wait()
 	l.ferry.Wait()
+	l.noteEarlyBodies()
 	if why := l.left.Load(); why != nil {
 		return *why
 	}

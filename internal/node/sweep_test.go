@@ -1,0 +1,69 @@
+package node_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"twinbox.dev/twinbox/internal/mailbox"
+)
+
+const (
+	sweptMessages = 600 // more than one offer
+	sweptSize     = 4 << 10
+	swept         = sweptMessages * sweptSize
+)
+
+// cutInMidSweep gives a a backlog, and cuts the link once b has a third of it, which takes under a second.
+func cutInMidSweep(r *rig) {
+	stock(r)
+	r.wire.cut()
+	time.Sleep(bound)
+	for i := range sweptMessages {
+		r.must(r.send(a, accountAt(i%2), fmt.Sprint("kept ", i), sweptSize))
+	}
+	r.wire.limit(2 * swept)
+	r.wire.mend()
+	r.await("the sweep", func() bool { return r.sides[b].Status().Bodies.Bytes > swept/3 })
+	r.wire.cut()
+	if s := r.sides[a].Status(); s.Backlog.Messages != sweptMessages {
+		r.t.Fatalf("the cut came too late: %+v", s)
+	}
+}
+
+func TestASweepThatIsCutSendsNothingTwiceAndNothingDeleted(t *testing.T) {
+	t.Parallel()
+	story(t, func(r *rig) {
+		cutInMidSweep(r)
+		r.must(r.mark(b, accountAt(b), "old 0", mailbox.Deleted)) // so that b collects
+		r.must(r.send(a, accountAt(a), "doomed", swept/2))
+		had := r.sides[b].Status().Bodies.Bytes
+		time.Sleep(time.Minute)
+		r.must(r.mark(a, accountAt(a), "doomed", mailbox.Deleted)) // too late for a to collect it
+
+		before := r.wire.carried[a].Load()
+		r.wire.mend()
+		r.settle()
+		const perMessage = 400 // its fact, its number and the framing
+		if sent, lacked := r.wire.carried[a].Load()-before, swept-had; sent > lacked+perMessage*sweptMessages {
+			t.Errorf("%d bytes crossed, and the peer lacked only %d", sent, lacked)
+		}
+		r.converge()
+	})
+}
+
+func TestASideCollectsAfterItsPeerHasDiedInMidSweep(t *testing.T) {
+	t.Parallel()
+	skipIfRacing(t)
+	story(t, func(r *rig) {
+		cutInMidSweep(r)
+		r.wire.limit(swept / 8)
+		r.wire.mend()
+		r.await("the link", func() bool { return r.sides[b].Status().Linked })
+		time.Sleep(2 * time.Second)
+		r.wire.cut()
+		r.stop(a)
+		time.Sleep(10 * time.Minute)
+		r.awaitSpace(b)
+	})
+}
