@@ -63,7 +63,9 @@ func (l *link) quick(a *account, messages []*resync.Message, ids []mailbox.Conte
 	const few = 32
 	work := 0
 	for _, m := range messages {
-		work += 1 + len(m.Changes)
+		if work += 1 + len(m.Changes); m.MayTakeLong() {
+			return nil, false
+		}
 	}
 	if work == 0 || work > few || !a.mu.TryLock() {
 		return nil, false

@@ -7,6 +7,8 @@
 package resync
 
 import (
+	"slices"
+
 	"twinbox.dev/twinbox/internal/codec"
 	"twinbox.dev/twinbox/internal/mailbox"
 	"twinbox.dev/twinbox/internal/merge"
@@ -70,6 +72,12 @@ func (m *Message) Bodies() []mailbox.ContentID {
 		}
 	}
 	return ids
+}
+
+// MayTakeLong reports whether taking the message may mean going through all of the account, however short it is.
+func (m *Message) MayTakeLong() bool {
+	return m.Health != merge.Sound || m.Owes || m.Audit || len(m.Broken)+len(m.Requests) > 0 ||
+		slices.ContainsFunc(m.Changes, func(ch merge.Change) bool { return ch.Vacates })
 }
 
 // Code implements codec.Record.
