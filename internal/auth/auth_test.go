@@ -12,8 +12,9 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"twinbox.dev/twinbox/internal/lab/fakeclock"
 )
 
 func write(t testing.TB, path, text string) {
@@ -78,7 +79,7 @@ off@x:{PLAIN}o::::::nologin
 help@x:::::::members=ann@x,Off@x userdb_quota_rule=*:bytes=77`
 
 func TestLogin(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
 		accounts, _ := open(t, staff)
 		for _, c := range []struct {
 			user, authzid, password string
@@ -107,7 +108,7 @@ func TestLogin(t *testing.T) {
 }
 
 func TestOnlyFailuresAreSlowed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
 		accounts, _ := open(t, staff)
 		var took []time.Duration
 		for _, password := range []string{"x", "x", "a", "x", "x"} {
@@ -122,7 +123,7 @@ func TestOnlyFailuresAreSlowed(t *testing.T) {
 }
 
 func TestHashingIsBounded(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
 		v := newVerifier()
 		v.memory.Acquire(context.Background(), hashMemory-32<<20)
 		const needs64MiB = "{ARGON2ID}$argon2id$v=19$m=65536,t=3,p=1$c2FsdHNhbHQ$a2V5a2V5"

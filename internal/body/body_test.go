@@ -15,12 +15,13 @@ import (
 
 	"twinbox.dev/twinbox/internal/body"
 	"twinbox.dev/twinbox/internal/body/bodytest"
+	"twinbox.dev/twinbox/internal/lab/fakeclock"
 	"twinbox.dev/twinbox/internal/mailbox"
 )
 
 // inBubble runs a test on a store in memory, with a clock that only moves when all is idle.
 func inBubble(t *testing.T, test func(t *testing.T, s *bodytest.Store)) {
-	synctest.Test(t, func(t *testing.T) { test(t, bodytest.Open(t, vfs.NewMem(), "")) })
+	fakeclock.Test(t, func(t *testing.T) { test(t, bodytest.Open(t, vfs.NewMem(), "")) })
 }
 
 func expect(t *testing.T, err, want error) {

@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -14,6 +13,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/body"
 	"twinbox.dev/twinbox/internal/body/bodytest"
+	"twinbox.dev/twinbox/internal/lab/fakeclock"
 )
 
 func TestSpaceComesBackAfterAGrace(t *testing.T) {
@@ -110,7 +110,7 @@ func TestALeakHealsWithoutAHint(t *testing.T) {
 // Each user deletes and re-delivers a few bodies, so that they keep dying, reviving and
 // moving. A slow disk spreads every pass over many of their steps.
 func TestCollectionRacesWithEverything(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
 		s := bodytest.Open(t, vfs.NewMem(), "", func(o *body.Options) {
 			o.FS = errorfs.Wrap(o.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
 				if op.Kind == errorfs.OpFileSyncData || op.Kind == errorfs.OpOpen {

@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -20,11 +19,12 @@ import (
 	"twinbox.dev/twinbox/internal/backend"
 	"twinbox.dev/twinbox/internal/body"
 	"twinbox.dev/twinbox/internal/body/bodytest"
+	"twinbox.dev/twinbox/internal/lab/fakeclock"
 	"twinbox.dev/twinbox/internal/mailbox"
 )
 
 func TestPowerLossAtEverySync(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
 		type crash struct {
 			disk  *vfs.MemFS
 			acked map[mailbox.ContentID]bool
@@ -149,7 +149,7 @@ func TestAWriteThatFindsNoSpaceIsDeferred(t *testing.T) {
 }
 
 func TestAStoreOverBudgetRecoversAfterDeletions(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
 		s := bodytest.Open(t, vfs.NewMem(), "", func(o *body.Options) { o.Budget = 1_000_000 })
 		ids := deliverMany(s, 50, 20_000)
 		expect(t, put(t, s, 100), backend.ErrDiskFull)
@@ -163,7 +163,7 @@ func TestAStoreOverBudgetRecoversAfterDeletions(t *testing.T) {
 }
 
 func TestAnotherProgramFillsTheDisk(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
 		disk := vfs.NewMem()
 		s := bodytest.Open(t, disk, "")
 		step := func(free uint64, wantFull, wantBallast bool) {

@@ -3,13 +3,14 @@ package ferry
 import (
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"twinbox.dev/twinbox/internal/lab/fakeclock"
 )
 
 // The path is one queue in front of a 1 Gbit/s line, and its round trip changes under the sender.
 func TestWindowFillsALineWithoutADeepQueue(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
 		const rate, size = 125e6, 100_000
 		var roundTrip time.Duration
 		var lineFree time.Time

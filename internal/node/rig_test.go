@@ -3,19 +3,16 @@ package node_test
 import (
 	"fmt"
 	"math/rand/v2"
-	"runtime"
-	"runtime/debug"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"twinbox.dev/twinbox/internal/lab/fakeclock"
 	"twinbox.dev/twinbox/internal/mailbox"
 	"twinbox.dev/twinbox/internal/node"
 	"twinbox.dev/twinbox/internal/node/nodetest"
@@ -48,22 +45,14 @@ type server struct {
 	removed sync.Map
 }
 
-// In Go 1.26 the race detector crashes when two threads fire the timers of one fake clock
-// (golang/go#78156). So it gets one thread, and the longest tests run only without it.
 func TestMain(m *testing.M) {
-	if racing() {
-		runtime.GOMAXPROCS(1)
-	}
+	fakeclock.OneThread()
 	m.Run()
 }
 
-func racing() bool {
-	info, ok := debug.ReadBuildInfo()
-	return ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
-}
-
+// The race detector has only one thread, so the longest tests run without it.
 func skipIfRacing(t *testing.T) {
-	if racing() && !*thorough {
+	if fakeclock.Racing() && !*thorough {
 		t.Skip("run it without -race, as make test does, or with -thorough")
 	}
 }
@@ -71,7 +60,7 @@ func skipIfRacing(t *testing.T) {
 // story runs on a fake clock. So waits are exact, cost nothing, and don't depend on the machine.
 func story(t *testing.T, tell func(*rig)) {
 	t.Helper()
-	synctest.Test(t, func(t *testing.T) { tell(newRig(t)) })
+	fakeclock.Test(t, func(t *testing.T) { tell(newRig(t)) })
 }
 
 func newRig(t testing.TB) *rig {

@@ -11,6 +11,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"twinbox.dev/twinbox/internal/lab/fakeclock"
 )
 
 func open(t *testing.T, fs vfs.FS, path string) *Dir {
@@ -65,7 +67,7 @@ func TestAppendsOfAnyLengthReadBackAtOnceAndAfterReopening(t *testing.T) {
 }
 
 func TestAppendsShareASyncAndLiveOnesDoNotWaitForBulk(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
 		var syncs atomic.Int32
 		release := make(chan struct{})
 		d := open(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
@@ -90,7 +92,7 @@ func TestAppendsShareASyncAndLiveOnesDoNotWaitForBulk(t *testing.T) {
 }
 
 func TestSealWaitsUntilRecordsAreIndexed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
 		d := open(t, vfs.NewMem(), "bodies")
 		located := make(chan Location)
 		go d.Live.Append([]byte("x"), func(at Location) error { located <- at; return nil })

@@ -4,14 +4,15 @@ import (
 	"context"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"twinbox.dev/twinbox/internal/lab/fakeclock"
 )
 
 // A server that stalls for a second delays everything that falls due in that
 // second, not only the one call that it holds.
 func TestPaceCountsAStallInFull(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second-time.Millisecond)
 		defer cancel()
 		var took Latencies

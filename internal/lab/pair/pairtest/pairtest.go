@@ -10,13 +10,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime/debug"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"twinbox.dev/twinbox/internal/lab/fakeclock"
 	"twinbox.dev/twinbox/internal/lab/pair"
 )
 
@@ -133,15 +132,10 @@ func build() (*os.File, error) {
 	}
 	defer os.RemoveAll(dir)
 	path := filepath.Join(dir, "twinbox")
-	cmd := exec.Command("go", "build", fmt.Sprint("-race=", hasRaceDetector()), "-buildvcs=false", "-o", path, "./cmd/twinbox")
+	cmd := exec.Command("go", "build", fmt.Sprint("-race=", fakeclock.Racing()), "-buildvcs=false", "-o", path, "./cmd/twinbox")
 	cmd.Dir = root
 	if out, err := cmd.CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("building twinbox: %w\n%s", err, out)
 	}
 	return os.Open(path)
-}
-
-func hasRaceDetector() bool {
-	info, ok := debug.ReadBuildInfo()
-	return ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 }
