@@ -33,6 +33,7 @@ type importIMAPCommand struct {
 	MasterPasswordFile string   `placeholder:"FILE" and:"master" help:"Holds that user's password."`
 	CAFile             string   `name:"ca-file" placeholder:"FILE" help:"The authority that signed the old server's certificate."`
 	Plain              bool     `help:"Use imap:// without STARTTLS."`
+	Replace            bool     `help:"Follow a source that has been emptied since the last import, which deletes the mail that came from it."`
 	Parallel           int      `default:"8" help:"How many accounts are copied at once (${default})."`
 }
 
@@ -89,7 +90,7 @@ func describeImport(name string, r migrate.Result, err error) string {
 }
 
 func (c importIMAPCommand) source() (migrate.Source, error) {
-	s := migrate.Source{URL: c.Source, TLS: &tls.Config{}, Plain: c.Plain, Master: c.Master}
+	s := migrate.Source{URL: c.Source, TLS: &tls.Config{}, Plain: c.Plain, Master: c.Master, Replace: c.Replace}
 	if c.CAFile != "" {
 		s.TLS.RootCAs = x509.NewCertPool()
 		if text, err := os.ReadFile(c.CAFile); err != nil {

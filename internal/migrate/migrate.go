@@ -68,6 +68,11 @@ func (s Source) Account(ctx context.Context, l Login, home transfer.Client, prog
 	if err != nil {
 		return Result{}, fmt.Errorf("listing the folders: %w", err)
 	}
+	if !s.Replace {
+		if err := j.recognise(folders, have); err != nil {
+			return Result{}, err
+		}
+	}
 	for _, n := range have.Names {
 		if n.Arrival.Validity != 0 && !slices.ContainsFunc(folders, func(f folder) bool { return f.here == n.Name }) {
 			folders = append(folders, folder{here: n.Name})
@@ -91,6 +96,37 @@ func (s Source) Account(ctx context.Context, l Login, home transfer.Client, prog
 	}
 	_ = j.source.Logout().Wait() // only a courtesy
 	return j.Result, errors.Join(failures...)
+}
+
+// recognise refuses a source that shares no folder with the earlier imports, and has less
+// mail than those folders. To follow it would delete what may now be the only copy.
+func (j *job) recognise(folders []folder, have *merge.Parcel) error {
+	imported := map[string]uint32{}
+	for _, n := range have.Names {
+		imported[n.Name] = n.Arrival.Validity
+	}
+	var ours, theirs uint32
+	for _, f := range have.Folders {
+		if imported[f.Name] != 0 {
+			ours += f.Messages
+		}
+	}
+	for _, f := range folders {
+		if !f.exists || theirs >= ours {
+			continue
+		}
+		// A folder that can't be opened fails by itself, later.
+		if status, err := j.source.Select(f.there, &imap.SelectOptions{ReadOnly: true}).Wait(); err == nil {
+			if theirs += status.NumMessages; status.UIDValidity != 0 && status.UIDValidity == imported[f.here] {
+				return nil
+			}
+		}
+	}
+	if theirs >= ours {
+		return nil
+	}
+	return fmt.Errorf("the source is not the mailbox that was imported before: it has other UIDVALIDITYs, and %d messages for our %d; "+
+		"to delete what came from the earlier one, repeat with --replace", theirs, ours)
 }
 
 func (j *job) have(ctx context.Context) (*merge.Parcel, error) {

@@ -30,6 +30,8 @@ type Source struct {
 	Plain bool
 	// If Master is set it logs in, on behalf of each account (RFC 4616).
 	Master, MasterPassword string
+	// Replace follows the source even if it seems to have been emptied, or to be another.
+	Replace bool
 }
 
 // Login is an account, under the name that it has on both servers.

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"twinbox.dev/twinbox/internal/lab/client"
 	"twinbox.dev/twinbox/internal/lab/pair"
@@ -253,4 +254,28 @@ passdb {
 	if got.UIDValidity != want.UIDValidity || !slices.Equal(slices.Sorted(maps.Keys(got.Mail)), slices.Sorted(maps.Keys(want.Mail))) {
 		t.Errorf("the folder is %+v, and at the source %+v", got.Folder, want.Folder)
 	}
+}
+
+// Dovecot makes an empty mailbox for an account whose mail has been cleared away.
+func TestAnImportFromAnEmptiedSourceDeletesNothingUnasked(t *testing.T) {
+	t.Parallel()
+	source, emptied, p := dovecot(t, ""), dovecot(t, ""), operated(t, stayLinked)
+	deliver(t, source, "1")
+	old := login(t, source, user)
+	old.do("CREATE Archive")
+	old.append("Archive", "", "2")
+	importFrom(t, source, p)
+	before := converged(t, p, user)
+	time.Sleep(time.Until(time.Unix(int64(before["INBOX"].UIDValidity)+1, 0))) // Dovecot takes it from the clock
+
+	again := func(flags ...string) (string, error) {
+		return twinbox(t, p.A, user+":"+pair.Password+"\n", append(flags, "--plain", "imap://"+emptied.IMAP, "-")...)
+	}
+	out, _ := again("import", "imap")
+	if now := converged(t, p, user); !reflect.DeepEqual(before, now) {
+		t.Fatalf("the import changed %v into %v", before, now)
+	}
+	says(t, out, "FAILED", "--replace")
+	must(again("import", "imap", "--replace"))(t)
+	expect(t, "INBOX", converged(t, p, user)["INBOX"].contents())
 }
