@@ -69,6 +69,14 @@ func (d Disk) Clone() Disk {
 // Position returns the present epoch and how far it has got. Each sync advances it.
 func (d *Disk) Position() *ledger.Position { return &d.Epochs[len(d.Epochs)-1] }
 
+// PeerPosition returns how far the peer is known to have got; the zero value if it has never been met.
+func (d *Disk) PeerPosition() (p ledger.Position) {
+	if n := len(d.PeerEpochs); n > 0 {
+		p = ledger.Position{Epoch: d.PeerEpochs[n-1], Seq: d.PeerSeq}
+	}
+	return p
+}
+
 // Witness returns what the witness should say once the disk is durable.
 func (d *Disk) Witness() Witness { return Witness{d.Pair, *d.Position()} }
 
@@ -117,7 +125,7 @@ func (d *Disk) Resume(w *Witness, now uint32) {
 
 // outdated reports whether the disk lacks something that its peer knows it to have had.
 func (d *Disk) outdated(peer *Disk) bool {
-	if n := len(peer.PeerEpochs); n > 0 && !d.has(ledger.Position{Epoch: peer.PeerEpochs[n-1], Seq: peer.PeerSeq}) {
+	if len(peer.PeerEpochs) > 0 && !d.has(peer.PeerPosition()) {
 		return true
 	}
 	return d.Old || d.Pair == 0 || peer.PeerBirth > d.Birth

@@ -136,6 +136,7 @@ func (a *Account) Commit() (Ticket, error) {
 	if err := a.s.Err(); err != nil || a.batch == nil {
 		return 0, err
 	}
+	a.check(a.s.logHeard())
 	a.check(a.batch.Commit(pebble.NoSync))
 	a.check(a.batch.Close())
 	a.s.queue.add(a.queued)

@@ -30,6 +30,7 @@ import (
 // The first byte of a key. Package body has 'b'.
 const (
 	accountKey  = 'a' // account, 0, the ledger's key
+	heardKey    = 'h' // -> ledger.Position: the peer's, which may be ahead of progress
 	queueKey    = 'q' // account -> Backlog: the dirty accounts
 	reminderKey = 'r' // age, account, 0, the ledger's key
 	unsentKey   = 'u' // age, segment, offset, account -> Unsent
@@ -60,6 +61,7 @@ type Store struct {
 
 	syncer
 	queue queueTotals
+	heard heard
 
 	failOnce sync.Once
 	err      atomic.Pointer[error]
@@ -127,6 +129,9 @@ func (s *Store) start(seen *resync.Witness) (err error) {
 			return err
 		}
 		s.disk.Position().Seq, s.disk.PeerSeq, s.bornAge = p.seq, p.peerSeq, p.age
+		if err := s.readHeard(); err != nil {
+			return err
+		}
 	}
 	if s.disk.Start(rand.Uint64()|1, seen) != nil {
 		return s.otherPair()

@@ -212,13 +212,3 @@ func (s *Store) Update(change func(*resync.Disk) error) (resync.Disk, error) {
 
 // WitnessAtStart returns what the witness said before this epoch, or nil.
 func (s *Store) WitnessAtStart() *resync.Witness { return s.witness.atStart }
-
-// HeardPeer notes how far the peer's disk has got. That is how an old one is found out.
-func (s *Store) HeardPeer(seq uint64) {
-	s.diskMu.Lock()
-	defer s.diskMu.Unlock()
-	if seq > s.disk.PeerSeq {
-		s.disk.PeerSeq = seq
-		s.unsynced.Store(true)
-	}
-}

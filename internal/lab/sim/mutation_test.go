@@ -57,7 +57,7 @@ var mutations = []struct {
 		{"merge/rebuild.go", "a.withdraw(f, gone, mailbox.LostDisk)", ""},
 	}},
 	{"the witness", judge.Backwards, []edit{{"resync/disk.go", "case !d.has(w.Position):", "case false:"}}},
-	{"the peer's memory of a disk", Unnoticed, []edit{{"resync/disk.go", "n > 0 && !d.has(", "false && !d.has("}}},
+	{"the peer's memory of a disk", Unnoticed, []edit{{"resync/disk.go", "!d.has(peer.PeerPosition())", "false"}}},
 	// This rule is the driver's, so here it is the simulator's own driver that is changed.
 	{"fsync before the ack", judge.Lost, []edit{{"lab/sim/request.go", "ok = r.durable() && r.wait(", "ok = r.wait("}}},
 }

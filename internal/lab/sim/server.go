@@ -105,7 +105,15 @@ func (s *server) crash() {
 		s.unlink("the process ended") // else the peer hears nothing
 	}
 	s.log("is down")
-	s.drive, s.process = s.survivor(func(steps int) int { return s.w.rand.IntN(steps + 1) }), nil
+	heard := s.synced.PeerSeq
+	s.drive = s.survivor(func(steps int) int {
+		spared := s.w.rand.IntN(steps + 1)
+		if spared > 0 {
+			heard = s.disk.PeerSeq // the store logs it ahead of each step
+		}
+		return spared
+	})
+	s.synced.PeerSeq, s.process = heard, nil
 }
 
 // stop hands back the lease.

@@ -1,0 +1,52 @@
+package store_test
+
+import (
+	"log/slog"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinbox.dev/twinbox/internal/resync"
+	"twinbox.dev/twinbox/internal/store"
+)
+
+// Otherwise a peer's disk that lacks what the step took from it would pass for current.
+func TestAStepSurvivesOnlyWithThePeersPosition(t *testing.T) {
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	open := func(fs vfs.FS) *store.Store {
+		s, err := store.Open(store.Options{FS: fs, Dir: "/data", Witness: "/state/witness", Log: slog.New(slog.DiscardHandler)})
+		must(err)
+		t.Cleanup(func() { must(s.Close()) })
+		return s
+	}
+	meet := func(s *store.Store, epochs ...uint64) {
+		_, err := s.Update(func(d *resync.Disk) error {
+			d.PeerEpochs, d.PeerSeq = epochs, 1
+			return nil
+		})
+		must(err)
+	}
+	fs := vfs.NewCrashableMem()
+	s := open(fs)
+	meet(s, 11)
+	s.HeardPeer(7)
+	account := s.Account("u")
+	account.Set([]byte("fact"), nil)
+	_, err := account.Commit()
+	must(err)
+	must(s.DB().LogData(nil, pebble.Sync)) // the log gets this far, and no further
+	if seq := open(fs.CrashClone(vfs.CrashCloneCfg{})).Disk().PeerSeq; seq != 7 {
+		t.Errorf("after a crash the peer is at %d", seq)
+	}
+
+	meet(s, 11, 12)
+	if seq := open(fs.CrashClone(vfs.CrashCloneCfg{})).Disk().PeerSeq; seq != 1 {
+		t.Errorf("in its next epoch the peer is at %d", seq)
+	}
+}
