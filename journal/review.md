@@ -65,3 +65,37 @@ The slow-link tests are scaled down (5 MiB at 640 KiB/s, 4,096 messages at 80 Ki
 - Pruning steps an account without asking for a sync. If that is its first step after `resume`, its new UIDVALIDITY can be shown up to a second before it is durable.
 - A delivery to `user+Folder` may wait for a slow peer twice: to learn of the folder, and for the second copy.
 - A full disk is tested here through `DiskBudget`, not by `ENOSPC` from Pebble's own writes.
+
+## A second review: catching up, moves and imports
+Someone who wrote none of it read the inbox, the sweep, the ferry, the index's cache, moves, imports, the directory's copy and the admin port.
+Each test failed before its fix.
+
+| what happened | test | fix |
+| --- | --- | --- |
+| **Two owners.** A server whose copy was ahead of a restored etcd had the freeze's revision, but not the freeze, and the account moved while it went on owning it. | `TestAMoveWaitsForAServerThatDoesNotFollow…` | 4a607dc |
+| **Lost mail.** An import from a source that had been emptied deleted every imported folder that nobody had changed. | `TestAnImportFromAnEmptiedSource…` | b6f53f3 |
+| **Copies that differ for good.** A step could survive a crash without the peer's position. An old disk without its witness then passed for current, and lacked a folder (seed 101116 of 400,000). | `TestAStepSurvivesOnlyWith…` | 3091324 |
+| A mended body was served before its index entry was durable, so `kill -9` went back to the damaged copy. | `TestADamagedBodyIsFetchedFromThePeer` | 2bb7c13 |
+| If a link ended in its first second, the bodies that had been swept were collected, and all crossed again (2.6 MB for 1.6). | `TestASweepThatIsCut…` | cdc6402 |
+| If the peer died in mid-sweep, collection was paused until the disk was full. | `TestASideCollectsAfterItsPeerHasDied…` | cdc6402 |
+| An audit or rebuild of a huge account counted as quick, and would hold up the accounts in its batch. | none: found by reading | 41eaf10 |
+| The promises didn't say that a delivery behind a crossing backlog is acknowledged from one disk. | | L1 |
+
+Nothing was found in the cache, `merge.Bury`, the gate on large backlogs or the witness. The simulator had never closed that gate; since 0c913e8 it does.
+Every call that carries mail is behind the token. `/debug/pprof/` is not: whoever may reach the port can start a profile.
+The import's check is a rule of thumb: another source with as much mail still replaces the first, and one that has lost only some folders deletes those.
+
+### Tests that their own authors had changed
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| Urgent bodies overtake a backlog: one read held, not 16 | Yes: neighbours now share a read. | **No**: 15 bulk workers were idle. Now all are stuck, and all reads held (cc8bc2e). |
+| A new UIDVALIDITY for a folder that only a backup knew (c3ac53c) | Yes, by L6. | **Not quite**: it also excused a folder that the peer had shown. No longer (f7989d0). |
+| An EXPUNGE that starts before its message; the date of a withdrawn UID (f1a3614) | Yes. | Yes. |
+| An APPEND that a BYE ends (f1a3614) | Yes. | **Not quite**: it also excused a NO. No longer (f7989d0). |
+| A damaged body, with SIGTERM for `kill -9` | **No**: the server was. | **No**. It kills again (2bb7c13). |
+| Dovecot's users take turns (84d3c8e) | Yes: Dovecot has races, so it was no perfect pair. | Twinbox's own tests take no turns. As a control it is weaker: it no longer shows the checker quiet on two users at once. |
+| Old disks after a move, with both accounts moved | Yes: an account left behind has two old disks, which L1 and L6 excuse. | Yes: the account that moved is checked in full. |
+| The simulator's judge: a UIDVALIDITY or a message lost with its disks (2f4d8ee, 13c28dd, cdcd6b0) | Yes, by L1 and L6. | Yes. |
+| The same: a conditional STORE, and a move out and back (2f4d8ee, 011fe24) | **No**: both hid bugs. | Both had been taken back already (97b0466, b8dfcab). |
+| The same: suffixed names, and a second lost disk (ad5b61a) | Rarely: without them, 1 of 400,000 seeds raised a false alarm, over a suffixed name. | The promises didn't state them. L6 now does. |
+| The same: mail and changes, after a disk is lost while the other is being rebuilt | Yes. | The promises didn't state it. L1 now does. |
