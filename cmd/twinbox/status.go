@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/term"
 
+	"twinbox.dev/twinbox/internal/nap"
 	"twinbox.dev/twinbox/internal/status"
 )
 
@@ -46,10 +47,7 @@ func (c statusCommand) Run() error {
 		if !c.Watch {
 			return exitWith(p.Health)
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(time.Second):
-		}
+		nap.For(ctx, time.Second)
 	}
 }
 

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"twinbox.dev/twinbox/internal/nap"
 )
 
 var (
@@ -98,10 +100,7 @@ func (a *Accounts) Login(ctx context.Context, remote net.Addr, user, authzid, pa
 		return account, err
 	}
 	// Counting from the start hides whether there was a hash to check.
-	select {
-	case <-time.After(a.penalties.charge(remote) - time.Since(start)):
-	case <-ctx.Done():
-	}
+	nap.For(ctx, a.penalties.charge(remote)-time.Since(start))
 	return Account{}, ErrDenied
 }
 

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/config"
+	"twinbox.dev/twinbox/internal/nap"
 )
 
 const (
@@ -46,10 +47,8 @@ func (s *side) supervise(ctx context.Context, out io.Writer) error {
 			return fmt.Errorf("%s did not start (%s); %s ends:\n%s", s.name, how, s.logFile(), log[max(0, len(log)-logTail):])
 		}
 		fmt.Fprintf(out, "%s has ended (%s; see %s), and starts again in %v.\n", s.name, how, s.logFile(), restartAfter)
-		select {
-		case <-ctx.Done():
+		if !nap.For(ctx, restartAfter) {
 			return nil
-		case <-time.After(restartAfter):
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"twinbox.dev/twinbox/internal/directory"
 	"twinbox.dev/twinbox/internal/mailbox"
 	"twinbox.dev/twinbox/internal/merge"
+	"twinbox.dev/twinbox/internal/nap"
 	"twinbox.dev/twinbox/internal/transfer"
 )
 
@@ -31,7 +32,7 @@ func (s *Server) drive(ctx context.Context, moving directory.Account) {
 	for ctx.Err() == nil {
 		a, err := s.Directory.Account(ctx, moving.Name)
 		if err == nil && (a.Move == nil || a.Move.From != s.Pair) {
-			pause(ctx, pollEvery) // our share will say so too, or show a new move
+			nap.For(ctx, pollEvery) // our share will say so too, or show a new move
 			continue
 		}
 		if err == nil {
@@ -40,7 +41,7 @@ func (s *Server) drive(ctx context.Context, moving directory.Account) {
 			}
 			s.report(ctx, a, err)
 		}
-		pause(ctx, retryPause)
+		nap.For(ctx, retryPause)
 	}
 }
 
@@ -116,7 +117,7 @@ func (t trip) copy(ctx context.Context) error {
 	}
 	if errors.Is(err, merge.ErrDiverged) { // as when one of the four has lost its disk
 		t.Log.Warn("starting a move again", "account", t.Name, "error", err)
-		pause(ctx, retryPause)
+		nap.For(ctx, retryPause)
 		_, err = t.advance(ctx, t.Account, directory.Preparing, func(a *directory.Account) { a.Move.Discard = true })
 	}
 	return err
@@ -228,7 +229,7 @@ func (t trip) free(ctx context.Context) error {
 		return err
 	}
 	if t.moved() {
-		pause(ctx, linger)
+		nap.For(ctx, linger)
 	}
 	_, err := t.change(ctx, t.Account, func(a *directory.Account) { a.Move = nil })
 	return err

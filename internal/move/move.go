@@ -20,6 +20,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/auth"
 	"twinbox.dev/twinbox/internal/directory"
+	"twinbox.dev/twinbox/internal/nap"
 )
 
 // pollEvery is how often a command looks at a move, and retryPause how long it or a server rests after trouble.
@@ -100,7 +101,7 @@ func Await(ctx context.Context, d *directory.Client, name string, waiting func(w
 			waiting(why)
 			told = why
 		}
-		pause(ctx, pollEvery)
+		nap.For(ctx, pollEvery)
 	}
 }
 
@@ -113,11 +114,4 @@ func update(ctx context.Context, d *directory.Client, name string, change func(*
 
 func enter(a *directory.Account, p directory.Phase) {
 	a.Move.Phase, a.Move.Step, a.Move.Trouble = p, rand.Text(), ""
-}
-
-func pause(ctx context.Context, d time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
 }

@@ -10,6 +10,7 @@ import (
 	"twinbox.dev/twinbox/internal/directory"
 	"twinbox.dev/twinbox/internal/mailbox"
 	"twinbox.dev/twinbox/internal/merge"
+	"twinbox.dev/twinbox/internal/nap"
 	"twinbox.dev/twinbox/internal/replica"
 	"twinbox.dev/twinbox/internal/transfer"
 )
@@ -76,7 +77,7 @@ func (s *Server) Run(ctx context.Context) {
 }
 
 func (s *Server) thawLater(ctx context.Context, a directory.Account) {
-	for pause(ctx, thawAfter); ctx.Err() == nil; pause(ctx, retryPause) {
+	for nap.For(ctx, thawAfter); ctx.Err() == nil; nap.For(ctx, retryPause) {
 		if _, err := s.advance(ctx, a, directory.Copying, nil); err == nil {
 			s.Log.Warn("ended the freeze of a move that has stalled", "account", a.Name)
 			return

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/mailbox"
+	"twinbox.dev/twinbox/internal/nap"
 )
 
 const (
@@ -147,9 +148,7 @@ func (c *Connector) accept() {
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
-		select { // out of file descriptors, most likely
-		case <-time.After(acceptRetry):
-		case <-c.ctx.Done():
+		if !nap.For(c.ctx, acceptRetry) { // out of file descriptors, most likely
 			return
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/body"
 	"twinbox.dev/twinbox/internal/merge"
+	"twinbox.dev/twinbox/internal/nap"
 	"twinbox.dev/twinbox/internal/peer"
 	"twinbox.dev/twinbox/internal/resync"
 	"twinbox.dev/twinbox/internal/store"
@@ -168,13 +169,4 @@ func (r *Replica) enlist() bool {
 }
 
 // sleep reports false if the replica is closing.
-func (r *Replica) sleep(d time.Duration) bool {
-	t := time.NewTimer(d)
-	defer t.Stop()
-	select {
-	case <-t.C:
-		return true
-	case <-r.ctx.Done():
-		return false
-	}
-}
+func (r *Replica) sleep(d time.Duration) bool { return nap.For(r.ctx, d) }

@@ -20,6 +20,7 @@ import (
 	"twinbox.dev/twinbox/internal/lab/client"
 	"twinbox.dev/twinbox/internal/lab/history"
 	"twinbox.dev/twinbox/internal/lab/mail"
+	"twinbox.dev/twinbox/internal/nap"
 )
 
 const (
@@ -176,18 +177,8 @@ func (c *Clients) add(e history.Event, err error) error {
 // retry calls try until it succeeds, and returns its last error if ctx ends first.
 func retry(ctx context.Context, try func() error) error {
 	for {
-		if err := try(); err == nil || !sleep(ctx, retryAfter) {
+		if err := try(); err == nil || !nap.For(ctx, retryAfter) {
 			return err
 		}
-	}
-}
-
-// sleep reports whether it slept the whole time.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
 	}
 }

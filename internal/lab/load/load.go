@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"twinbox.dev/twinbox/internal/nap"
 )
 
 // maxPending bounds the calls of one Pace that haven't returned.
@@ -38,10 +40,7 @@ func Pace(ctx context.Context, rate float64, f func(due time.Time) error) error 
 // Sleep returns early, with its error, if ctx ends.
 func Sleep(ctx context.Context, d time.Duration) error {
 	if d > 0 {
-		select {
-		case <-time.After(d):
-		case <-ctx.Done():
-		}
+		nap.For(ctx, d)
 	}
 	return ctx.Err()
 }

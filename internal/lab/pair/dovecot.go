@@ -15,6 +15,8 @@ import (
 	"syscall"
 	"text/template"
 	"time"
+
+	"twinbox.dev/twinbox/internal/nap"
 )
 
 // ErrNoDovecot is returned by New when Dovecot is asked for and not installed.
@@ -122,9 +124,7 @@ func (*dovecot) kick(ctx context.Context, s *Server) error {
 		if err == nil && !bytes.HasPrefix(out, []byte("0 ")) {
 			return nil
 		}
-		select {
-		case <-time.After(kickRetry):
-		case <-ctx.Done():
+		if !nap.For(ctx, kickRetry) {
 			return s.failure(fmt.Errorf("took no kick: %w: %s", errors.Join(err, ctx.Err()), out))
 		}
 	}

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"twinbox.dev/twinbox/internal/nap"
 )
 
 // burst is how much unused time a capped flow may make up for. Without it,
@@ -40,10 +42,7 @@ func (f *flow) release() {
 // await returns when the time has come and the flow is not silent.
 func (f *flow) await(ctx context.Context, due time.Time) error {
 	if wait := time.Until(due); wait > 0 {
-		select {
-		case <-time.After(wait):
-		case <-ctx.Done():
-		}
+		nap.For(ctx, wait)
 	}
 	f.mu.Lock()
 	held := f.held
