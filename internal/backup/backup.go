@@ -21,6 +21,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"twinbox.dev/twinbox/internal/disk"
 	"twinbox.dev/twinbox/internal/node"
 	"twinbox.dev/twinbox/internal/transfer"
 )
@@ -148,7 +149,7 @@ func Take(ctx context.Context, server transfer.Client, root string) (t Taken, er
 	if err := os.Rename(partial, t.Dir); err != nil {
 		return t, err
 	}
-	return t, syncDir(root)
+	return t, disk.SyncDir(vfs.Default, root)
 }
 
 // previous returns the files of the newest backup that are still there. If in doubt, they are copied again.
@@ -211,14 +212,6 @@ func syncDirs(root string) error {
 		if err != nil || !e.IsDir() {
 			return err
 		}
-		return syncDir(path)
+		return disk.SyncDir(vfs.Default, path)
 	})
-}
-
-func syncDir(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
 }

@@ -13,6 +13,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/backend"
 	"twinbox.dev/twinbox/internal/body"
+	"twinbox.dev/twinbox/internal/disk"
 	"twinbox.dev/twinbox/internal/ledger"
 	"twinbox.dev/twinbox/internal/mailbox"
 	"twinbox.dev/twinbox/internal/merge"
@@ -62,7 +63,7 @@ func Restore(path, data string) (from string, err error) {
 	parts, err := os.ReadDir(partial)
 	for _, part := range parts { // by name, so the mark of a backup and the bodies come before the metadata
 		if err == nil {
-			err = errors.Join(os.Rename(filepath.Join(partial, part.Name()), filepath.Join(data, part.Name())), syncDir(data))
+			err = errors.Join(os.Rename(filepath.Join(partial, part.Name()), filepath.Join(data, part.Name())), disk.SyncDir(vfs.Default, data))
 		}
 	}
 	if err != nil {

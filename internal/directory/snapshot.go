@@ -9,7 +9,10 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"twinbox.dev/twinbox/internal/codec"
+	"twinbox.dev/twinbox/internal/disk"
 )
 
 // snapshot is the keys under a prefix, at one revision of one directory. Its file is replaced
@@ -83,9 +86,5 @@ func writeSnapshot(path string, data []byte) error {
 	if err := os.Rename(file.Name(), path); err != nil {
 		return err
 	}
-	dir, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return disk.SyncDir(vfs.Default, filepath.Dir(path))
 }

@@ -1,4 +1,5 @@
-// Package disk works around Pebble: two faults of a disk that it does not survive by itself, and a slow lookup.
+// Package disk has what all users of the disk share. It syncs folders, and works around
+// Pebble: two faults of a disk that it does not survive by itself, and a slow lookup.
 package disk
 
 import (
@@ -7,6 +8,15 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
+
+// SyncDir makes the names in a folder durable.
+func SyncDir(fs vfs.FS, path string) error {
+	dir, err := fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
 
 // ForPebble returns the file system to give Pebble. When a write finds the disk full, which
 // Pebble would take as fatal, it deletes the ballast file and tries again.
@@ -22,11 +32,7 @@ type ordered struct{ vfs.FS }
 
 func (fs ordered) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if strings.HasPrefix(fs.PathBase(name), "marker.") {
-		dir, err := fs.OpenDir(fs.PathDir(name))
-		if err != nil {
-			return nil, err
-		}
-		if err := errors.Join(dir.Sync(), dir.Close()); err != nil {
+		if err := SyncDir(fs, fs.PathDir(name)); err != nil {
 			return nil, err
 		}
 	}

@@ -9,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinbox.dev/twinbox/internal/disk"
 )
 
 // backupFile marks a copy of a data folder. A server that starts on one is an old disk,
@@ -50,7 +52,7 @@ func (s *Store) unmark() error {
 	if err := s.opts.FS.Remove(s.opts.FS.PathJoin(s.opts.Dir, backupFile)); err != nil {
 		return err
 	}
-	return syncDir(s.opts.FS, s.opts.Dir)
+	return disk.SyncDir(s.opts.FS, s.opts.Dir)
 }
 
 // OpenBackup opens a copy for reading, and changes nothing in it. An account's writes must

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"twinbox.dev/twinbox/internal/disk"
 	"twinbox.dev/twinbox/internal/resync"
 )
 
@@ -67,5 +68,5 @@ func (s *Store) writeLabel(pair uint64) error {
 	if err := fsys.Rename(s.labelPath()+".new", s.labelPath()); err != nil {
 		return err
 	}
-	return syncDir(fsys, s.opts.Dir)
+	return disk.SyncDir(fsys, s.opts.Dir)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/codec"
+	"twinbox.dev/twinbox/internal/disk"
 	"twinbox.dev/twinbox/internal/resync"
 )
 
@@ -60,7 +61,7 @@ func openWitness(fsys vfs.FS, path string, atStart *resync.Witness) (*witness, e
 		w.file, err = fsys.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	}
 	if err == nil {
-		err = syncDir(fsys, fsys.PathDir(path))
+		err = disk.SyncDir(fsys, fsys.PathDir(path))
 	}
 	return w, w.explain(err)
 }
@@ -112,13 +113,5 @@ func makeDir(fsys vfs.FS, dir string) error {
 	if err := fsys.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	return syncDir(fsys, parent)
-}
-
-func syncDir(fsys vfs.FS, dir string) error {
-	d, err := fsys.OpenDir(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(d.Sync(), d.Close())
+	return disk.SyncDir(fsys, parent)
 }
