@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"twinbox.dev/twinbox/internal/console/consoletest"
+	"twinbox.dev/twinbox/internal/lab/must"
 )
 
 // upWithConsole returns the address of the first side's console, its token, and the LMTP addresses.
@@ -38,7 +39,7 @@ func TestANewcomerSeesAMerge(t *testing.T) {
 	tab.Type("#token", token+"\r")
 
 	const markup = `<img src=x onerror="document.title='run'"><b>bold</b>`
-	check(t, deliver(lmtp[0], "u0@example.test", markup))
+	must.Succeed(t, deliver(lmtp[0], "u0@example.test", markup))
 	tab.Await(fmt.Sprintf(`text(".folder.b .subject") == %q && count("#mail img, #mail b") == 0 && document.title == "Twinbox"`, markup))
 
 	tab.Click("#load")
@@ -46,7 +47,7 @@ func TestANewcomerSeesAMerge(t *testing.T) {
 	tab.Click("#cut")
 	tab.Await(`text("#state") == "apart"`)
 	for _, address := range lmtp { // sooner than the load would
-		check(t, deliver(address, "u0@example.test", "sent apart to "+address))
+		must.Succeed(t, deliver(address, "u0@example.test", "sent apart to "+address))
 	}
 	tab.Await(`count(".folder.a .lone") && count(".folder.b .lone") && count("#lag rect")`)
 	tab.Await(`(text("#folders").match(/served alone/g)).length == 2`)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/lab/client"
+	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
 )
@@ -43,22 +44,6 @@ func refuses(t *testing.T, why string, args ...string) {
 	t.Helper()
 	if out, err := command(t, args...).CombinedOutput(); err == nil || !strings.Contains(string(out), why) {
 		t.Errorf("twinbox %s: got %v, want a failure with %q\n%s", args, err, why, out)
-	}
-}
-
-func check(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func eventually(t *testing.T, what string, done func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(patience); !done(); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("gave up waiting until ", what)
-		}
 	}
 }
 
@@ -101,7 +86,7 @@ func TestInitWritesAGoodPair(t *testing.T) {
 		t.Error("the keys differ")
 	}
 	refuses(t, "not empty", "init", "--dir", dir, "a", "b")
-	check(t, os.WriteFile(filepath.Join(dir, "a", "passwd"), []byte("\nu@x:{ROT13}frperg\n"), 0o600))
+	must.Succeed(t, os.WriteFile(filepath.Join(dir, "a", "passwd"), []byte("\nu@x:{ROT13}frperg\n"), 0o600))
 	refuses(t, `line 2: unknown password scheme "ROT13"`, "config", "check", "--config", filepath.Join(dir, "a", "twinbox.toml"))
 }
 
@@ -113,21 +98,21 @@ func TestRunningServersFollowAccountCommands(t *testing.T) {
 	}
 	account("first\n", "add", "Ann@x", "--quota", "1KiB")
 	account("", "add", "help@x", "--members", "ann@x")
-	check(t, deliver(p.A.LMTP, "help@x", "hello"))
-	eventually(t, "a member sees the shared mail", func() bool { return inbox(p.B.IMAP, "help@x*ann@x", "first") == 1 })
+	must.Succeed(t, deliver(p.A.LMTP, "help@x", "hello"))
+	must.Await(t, "a member sees the shared mail", func() bool { return inbox(p.B.IMAP, "help@x*ann@x", "first") == 1 })
 	if reply, _ := deliver(p.A.LMTP, "ann@x", strings.Repeat("x", 2000)).(client.Reply); reply.Code != 452 {
 		t.Errorf("over quota: %v", reply)
 	}
 
 	account("second", "passwd", "ann@x", "--scheme", "SSHA")
-	eventually(t, "the new password works", func() bool { return inbox(p.A.IMAP, "ann@x", "second") == 0 })
+	must.Await(t, "the new password works", func() bool { return inbox(p.A.IMAP, "ann@x", "second") == 0 })
 	account("", "remove", "help@x")
-	eventually(t, "the removed account is unknown", func() bool {
+	must.Await(t, "the removed account is unknown", func() bool {
 		reply, _ := deliver(p.B.LMTP, "help@x", "hello").(client.Reply)
 		return reply.Code == 550
 	})
 	if got, want := account("", "list", "--json"), `{"name":"u0@example.test"}`+"\n"+`{"name":"ann@x","quota":1024}`+"\n"; got != want {
 		t.Errorf("listed %q, want %q", got, want)
 	}
-	check(t, p.Stop())
+	must.Succeed(t, p.Stop())
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
 )
@@ -25,7 +26,7 @@ func readyz(s *pair.Server) string {
 
 func awaitLink(t *testing.T, p *pair.Pair) {
 	t.Helper()
-	eventually(t, "the sides are linked", func() bool { return readyz(p.A) == "ready, linked" && readyz(p.B) == "ready, linked" })
+	must.Await(t, "the sides are linked", func() bool { return readyz(p.A) == "ready, linked" && readyz(p.B) == "ready, linked" })
 }
 
 // pairWithMail returns a linked pair whose first user has this many messages.
@@ -33,7 +34,7 @@ func pairWithMail(t *testing.T, messages int) *pair.Pair {
 	p := pairtest.Start(t, pair.Options{})
 	awaitLink(t, p)
 	for i := range messages {
-		check(t, deliver(p.A.LMTP, pair.User(0), fmt.Sprint(p.A.LMTP, i)))
+		must.Succeed(t, deliver(p.A.LMTP, pair.User(0), fmt.Sprint(p.A.LMTP, i)))
 	}
 	expectMail(t, p, messages)
 	return p
@@ -58,7 +59,7 @@ func TestRefusedStartChangesNothing(t *testing.T) {
 		"certificate":               `tls = {cert_file = "absent", key_file = "absent"}`,
 		"address already in use":    fmt.Sprintf("admin.listen = %q", p.A.LMTP),
 	} {
-		check(t, p.A.Configure(extra))
+		must.Succeed(t, p.A.Configure(extra))
 		refuses(t, why, "serve", "--config", p.A.ConfigFile)
 	}
 	if files, _ := os.ReadDir(p.A.Data); len(files) > 0 {
@@ -72,7 +73,7 @@ func TestRefusedStartChangesNothing(t *testing.T) {
 func TestFolderInUseIsRefused(t *testing.T) {
 	t.Parallel()
 	p, other := pairWithMail(t, 1), pairtest.New(t, pair.Options{})
-	check(t, other.A.Configure(fmt.Sprintf("data = %q", p.A.Data)))
+	must.Succeed(t, other.A.Configure(fmt.Sprintf("data = %q", p.A.Data)))
 	refuses(t, "in use", "serve", "--config", other.A.ConfigFile)
 	expectMail(t, p, 1)
 }
@@ -82,7 +83,7 @@ func TestFolderInUseIsRefused(t *testing.T) {
 func TestWrongPeerIsRefused(t *testing.T) {
 	t.Parallel()
 	p, other := pairWithMail(t, 1), pairWithMail(t, 2)
-	check(t, other.Stop())
+	must.Succeed(t, other.Stop())
 	fresh := func() string {
 		dir := t.TempDir()
 		return fmt.Sprintf("data = %q\nwitness = %q\n", filepath.Join(dir, "data"), filepath.Join(dir, "witness"))
@@ -93,21 +94,21 @@ func TestWrongPeerIsRefused(t *testing.T) {
 		"different pairs": fmt.Sprintf("data = %q\nwitness = %q", other.B.Data, other.B.Witness),
 		"side b":          `side = "a"`,
 	} {
-		check(t, p.B.Stop())
-		check(t, p.B.Configure(extra))
+		must.Succeed(t, p.B.Stop())
+		must.Succeed(t, p.B.Configure(extra))
 		before := len(p.B.Log())
-		check(t, p.B.Start())
-		eventually(t, "b logs "+why, func() bool { return strings.Contains(p.B.Log()[before:], why) })
+		must.Succeed(t, p.B.Start())
+		must.Await(t, "b logs "+why, func() bool { return strings.Contains(p.B.Log()[before:], why) })
 		if readyz(p.A) == "ready, linked" {
 			t.Errorf("%s: linked", why)
 		}
 		p.B.Kill()
-		check(t, p.B.Configure(""))
-		check(t, p.B.Start())
+		must.Succeed(t, p.B.Configure(""))
+		must.Succeed(t, p.B.Start())
 		awaitLink(t, p)
 		expectMail(t, p, 1)
 	}
-	check(t, other.Start(t.Context()))
+	must.Succeed(t, other.Start(t.Context()))
 	awaitLink(t, other)
 	expectMail(t, other, 2)
 }

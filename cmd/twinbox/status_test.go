@@ -20,6 +20,7 @@ import (
 	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/inspect"
 	"twinbox.dev/twinbox/internal/lab/client"
+	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
 	"twinbox.dev/twinbox/internal/status"
@@ -43,7 +44,7 @@ func expect(t *testing.T, s *pair.Server, line string, code int, patterns ...str
 
 func awaitStatus(t *testing.T, s *pair.Server, what string, holds func(status.Pair) bool) {
 	t.Helper()
-	eventually(t, what, func() bool {
+	must.Await(t, what, func() bool {
 		p, err := admin.Client{Address: s.Admin}.Status(t.Context())
 		return err == nil && holds(p)
 	})
@@ -66,12 +67,12 @@ func patientPair(t *testing.T) *pair.Pair {
 func page(t *testing.T, method, url string) (code int, text string) {
 	t.Helper()
 	request, err := http.NewRequest(method, url, nil)
-	check(t, err)
+	must.Succeed(t, err)
 	response, err := http.DefaultClient.Do(request)
-	check(t, err)
+	must.Succeed(t, err)
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
-	check(t, err)
+	must.Succeed(t, err)
 	return response.StatusCode, string(body)
 }
 
@@ -82,7 +83,7 @@ func TestStatusFollowsAnOutage(t *testing.T) {
 
 	p.Wire.Cut()
 	for i := range 3 {
-		check(t, deliver(p.A.LMTP, pair.User(0), fmt.Sprint(i)))
+		must.Succeed(t, deliver(p.A.LMTP, pair.User(0), fmt.Sprint(i)))
 	}
 	awaitStatus(t, p.A, "the mail has aged", func(p status.Pair) bool { return p.Sides[0].Backlog.Oldest >= 1 })
 	expect(t, p.A, "status", 1, "^WARNING: apart", `disk only +3 messages, \d+ B, for up to \d+s +\?`, "set admin.peer")
@@ -95,10 +96,10 @@ func TestStatusFollowsAnOutage(t *testing.T) {
 		t.Errorf("the metrics miss the three messages:\n%s", text)
 	}
 
-	check(t, p.B.Stop())
+	must.Succeed(t, p.B.Stop())
 	expect(t, p.B, "status", 2, "^CRITICAL: side b is down")
-	check(t, p.B.Configure(fmt.Sprintf("admin.peer = %q", p.A.Admin)))
-	check(t, p.B.Start())
+	must.Succeed(t, p.B.Configure(fmt.Sprintf("admin.peer = %q", p.A.Admin)))
+	must.Succeed(t, p.B.Start())
 	awaitStatus(t, p.B, "b sees a without a link", func(p status.Pair) bool { return p.Sides[0].Backlog.Messages == 3 })
 
 	p.Wire.Heal()
@@ -119,7 +120,7 @@ func TestStatusEstimatesACatchUp(t *testing.T) {
 	for i := range users {
 		noise := make([]byte, 48<<10)
 		rand.Read(noise)
-		check(t, deliver(p.A.LMTP, pair.User(i), "noise\r\n\r\n"+base64.StdEncoding.EncodeToString(noise)))
+		must.Succeed(t, deliver(p.A.LMTP, pair.User(i), "noise\r\n\r\n"+base64.StdEncoding.EncodeToString(noise)))
 	}
 	p.Wire.SetRate(512 << 10)
 	p.Wire.Heal()
@@ -134,13 +135,13 @@ func TestInspectChangesNothingAndExplainsPromotions(t *testing.T) {
 	t.Parallel()
 	p, user := patientPair(t), pair.User(0)
 	look := func(s *pair.Server) (found inspect.Pair) {
-		check(t, json.Unmarshal(expect(t, s, "inspect --json --folder INBOX "+user, 0), &found))
+		must.Succeed(t, json.Unmarshal(expect(t, s, "inspect --json --folder INBOX "+user, 0), &found))
 		return found
 	}
 	breakAndDeliver := func(subject string) {
 		p.Wire.Cut()
 		for _, s := range p.Servers() {
-			check(t, deliver(s.LMTP, user, subject+s.Side.String()))
+			must.Succeed(t, deliver(s.LMTP, user, subject+s.Side.String()))
 		}
 	}
 
@@ -181,19 +182,19 @@ func TestVerifyMendsTheOtherSide(t *testing.T) {
 	p := patientPair(t)
 	// Noise is stored as it is, so it can be found.
 	noise := string(config.NewKey()[:40])
-	check(t, deliver(p.A.LMTP, pair.User(0), noise))
+	must.Succeed(t, deliver(p.A.LMTP, pair.User(0), noise))
 	awaitCalm(t, p)
 	expect(t, p.A, "verify", 0, "side b: 1 accounts compared, 0 skipped", "whole and the same\n")
 
-	check(t, p.B.Stop())
+	must.Succeed(t, p.B.Stop())
 	expect(t, p.A, "verify", 1, "side b: not checked")
 	segments, _ := filepath.Glob(filepath.Join(p.B.Data, "*", "*.seg"))
 	for _, path := range segments {
 		data, err := os.ReadFile(path)
-		check(t, err)
-		check(t, os.WriteFile(path, bytes.ReplaceAll(data, []byte(noise), make([]byte, len(noise))), 0o600))
+		must.Succeed(t, err)
+		must.Succeed(t, os.WriteFile(path, bytes.ReplaceAll(data, []byte(noise), make([]byte, len(noise))), 0o600))
 	}
-	check(t, p.B.Start())
+	must.Succeed(t, p.B.Start())
 	awaitCalm(t, p)
 	expect(t, p.A, "verify", 0, "side b: .* 1 bodies mended, 0 lost")
 	expect(t, p.B, "verify --json", 0, `"side":"b".*"mended_bodies":0`)
@@ -203,12 +204,12 @@ func TestResumeAsksFirst(t *testing.T) {
 	t.Parallel()
 	p := pairWithMail(t, 1)
 	expect(t, p.A, "resume --yes", 0, "needs no override")
-	check(t, p.A.Snapshot("old"))
-	check(t, deliver(p.A.LMTP, pair.User(0), "lost with b"))
-	check(t, p.Stop())
-	check(t, p.A.Restore("old"))
-	check(t, p.A.Start())
-	check(t, p.A.WaitReady(t.Context()))
+	must.Succeed(t, p.A.Snapshot("old"))
+	must.Succeed(t, deliver(p.A.LMTP, pair.User(0), "lost with b"))
+	must.Succeed(t, p.Stop())
+	must.Succeed(t, p.A.Restore("old"))
+	must.Succeed(t, p.A.Start())
+	must.Succeed(t, p.A.WaitReady(t.Context()))
 
 	expect(t, p.A, "resume", 1, "gone for good", "stays missing", "nothing was changed")
 	for _, path := range []string{"POST /api/resume", "POST /api/verify", "POST /api/side", "GET /api/inspect?account=" + pair.User(0)} {
@@ -237,7 +238,7 @@ func TestPrometheusAcceptsTheMetricsAndAlerts(t *testing.T) {
 		}
 	}
 	text, err := os.ReadFile(rules)
-	check(t, err)
+	must.Succeed(t, err)
 	for _, name := range regexp.MustCompile(`twinbox_\w+`).FindAllString(string(text), -1) {
 		if !regexp.MustCompile(`\n` + name + `[ {]`).MatchString(metrics) {
 			t.Errorf("an alert needs %s, which the server doesn't have", name)
@@ -251,10 +252,10 @@ func TestLogsHoldNoPasswordsOrMail(t *testing.T) {
 	// Everything secret has this in it. So have a typo in the account file, and a password typed as the name.
 	const secret = "hush"
 	accounts := "ann@x:{PLAIN}hush-password\nfull@x:{PLAIN}hush::::::userdb_quota_rule=*:bytes=1\n"
-	check(t, os.WriteFile(p.Accounts, []byte(accounts), 0o600))
-	check(t, p.Start(t.Context()))
+	must.Succeed(t, os.WriteFile(p.Accounts, []byte(accounts), 0o600))
+	must.Succeed(t, p.Start(t.Context()))
 	awaitLink(t, p)
-	check(t, deliver(p.A.LMTP, "ann@x", "hush subject\r\n\r\nhush body"))
+	must.Succeed(t, deliver(p.A.LMTP, "ann@x", "hush subject\r\n\r\nhush body"))
 	if deliver(p.A.LMTP, "full@x", "hush") == nil || deliver(p.B.LMTP, "ann@x", strings.Repeat(secret, 2000)) == nil {
 		t.Error("took mail that is too large")
 	}
@@ -264,22 +265,22 @@ func TestLogsHoldNoPasswordsOrMail(t *testing.T) {
 		{"LOGIN ann@x hush-password", "APPEND INBOX {4+}\r\nhush", "SELECT INBOX", "SEARCH TEXT hush", "FETCH 1:* BODY[]", "HUSH hush"},
 	} {
 		c, err := client.DialIMAP(p.B.IMAP, patience)
-		check(t, err)
+		must.Succeed(t, err)
 		for _, line := range commands {
 			c.Do("%s", line) // many are refused, on purpose
 		}
 		c.Close()
 	}
 	expect(t, p.A, "inspect --folder INBOX ann@x", 0, "hush subject")
-	check(t, os.WriteFile(p.Accounts, []byte(accounts+"bob@x;{PLAIN}hush\n"), 0o600))
-	eventually(t, "the typo is logged", func() bool {
+	must.Succeed(t, os.WriteFile(p.Accounts, []byte(accounts+"bob@x;{PLAIN}hush\n"), 0o600))
+	must.Await(t, "the typo is logged", func() bool {
 		deliver(p.A.LMTP, "bob@x", secret)
 		return strings.Contains(p.A.Log(), "line 3")
 	})
-	check(t, p.Stop())
+	must.Succeed(t, p.Stop())
 
 	c, err := config.Load(p.A.ConfigFile)
-	check(t, err)
+	must.Succeed(t, err)
 	key, _ := c.Peer.Key()
 	token, _ := c.AdminToken()
 	for line := range strings.Lines(p.A.Log() + p.B.Log()) {
@@ -297,14 +298,14 @@ func TestLogsHoldNoPasswordsOrMail(t *testing.T) {
 func TestANewerDiskFormatIsRefused(t *testing.T) {
 	t.Parallel()
 	p := pairWithMail(t, 1)
-	check(t, p.A.Stop())
+	must.Succeed(t, p.A.Stop())
 	path := filepath.Join(p.A.Data, "label")
 	label, err := os.ReadFile(path)
-	check(t, err)
-	check(t, os.WriteFile(path, []byte("twinbox format 999 and who knows what\n"), 0o600))
+	must.Succeed(t, err)
+	must.Succeed(t, os.WriteFile(path, []byte("twinbox format 999 and who knows what\n"), 0o600))
 	refuses(t, "run a newer release", "serve", "--config", p.A.ConfigFile)
-	check(t, os.WriteFile(path, label, 0o600))
-	check(t, p.A.Start())
+	must.Succeed(t, os.WriteFile(path, label, 0o600))
+	must.Succeed(t, p.A.Start())
 	awaitLink(t, p)
 	expectMail(t, p, 1)
 }

@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
 	"twinbox.dev/twinbox/internal/listen"
@@ -25,9 +26,9 @@ func certificate(t *testing.T) (path string, trusting *tls.Config) {
 	donor := httptest.NewTLSServer(nil)
 	donor.Close()
 	key, err := x509.MarshalPKCS8PrivateKey(donor.TLS.Certificates[0].PrivateKey)
-	check(t, err)
+	must.Succeed(t, err)
 	path = filepath.Join(t.TempDir(), "server.pem")
-	check(t, os.WriteFile(path, append(
+	must.Succeed(t, os.WriteFile(path, append(
 		pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: donor.Certificate().Raw}),
 		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...), 0o600))
 	roots := x509.NewCertPool()
@@ -40,15 +41,15 @@ func TestLoginBehindAProxy(t *testing.T) {
 	t.Parallel()
 	file, trusting := certificate(t)
 	secure, err := listen.Reserve(0)
-	check(t, err)
+	must.Succeed(t, err)
 	p := pairtest.New(t, pair.Options{})
-	check(t, p.A.Configure(fmt.Sprintf("tls = {cert_file = %q, key_file = %[1]q}\nimap = {listen_tls = %q, proxy_from = ['127.0.0.1']}", file, secure)))
-	check(t, p.A.Start())
-	eventually(t, "it listens", func() bool { return listening([]string{secure}) })
+	must.Succeed(t, p.A.Configure(fmt.Sprintf("tls = {cert_file = %q, key_file = %[1]q}\nimap = {listen_tls = %q, proxy_from = ['127.0.0.1']}", file, secure)))
+	must.Succeed(t, p.A.Start())
+	must.Await(t, "it listens", func() bool { return listening([]string{secure}) })
 
 	dial := func(address, header string) net.Conn {
 		conn, err := net.Dial("tcp", address)
-		check(t, err)
+		must.Succeed(t, err)
 		t.Cleanup(func() { conn.Close() })
 		conn.SetDeadline(time.Now().Add(patience))
 		io.WriteString(conn, header)
@@ -69,11 +70,11 @@ func TestLoginBehindAProxy(t *testing.T) {
 		t.Errorf("with TLS: %q", got)
 	}
 	dial(p.A.IMAP, "") // a header that never comes must not spoil the stop
-	check(t, p.A.Stop())
+	must.Succeed(t, p.A.Stop())
 
-	check(t, p.A.Configure("imap = {proxy_from = ['127.0.0.1'], plain_from = ['127.0.0.1']}"))
-	check(t, p.A.Start())
-	eventually(t, "it listens", func() bool { return listening([]string{p.A.IMAP}) })
+	must.Succeed(t, p.A.Configure("imap = {proxy_from = ['127.0.0.1'], plain_from = ['127.0.0.1']}"))
+	must.Succeed(t, p.A.Start())
+	must.Await(t, "it listens", func() bool { return listening([]string{p.A.IMAP}) })
 	if got := login(dial(p.A.IMAP, header)); !strings.HasPrefix(got, "x OK") {
 		t.Errorf("from a proxy in plain_from: %q", got)
 	}

@@ -9,15 +9,17 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"twinbox.dev/twinbox/internal/lab/must"
 )
 
 // up starts `twinbox up`, and returns the IMAP and LMTP addresses that it prints.
 func up(t *testing.T, args ...string) (cmd *exec.Cmd, imap, lmtp []string) {
 	cmd = command(t, append([]string{"up", "--port", "0"}, args...)...)
 	out, err := cmd.StdoutPipe()
-	check(t, err)
+	must.Succeed(t, err)
 	cmd.Stderr = cmd.Stdout
-	check(t, cmd.Start())
+	must.Succeed(t, cmd.Start())
 	addresses := regexp.MustCompile(`IMAP (\S+) +LMTP (\S+)`)
 	var printed strings.Builder
 	for lines := bufio.NewScanner(io.TeeReader(out, &printed)); lines.Scan(); {
@@ -47,10 +49,10 @@ func TestUp(t *testing.T) {
 	const user, password, welcome = "u0@example.test", "secret", 3
 	dir := t.TempDir()
 	first, imap, lmtp := up(t, "--dir", dir)
-	check(t, deliver(lmtp[1], user, "mine"))
+	must.Succeed(t, deliver(lmtp[1], user, "mine"))
 	refuses(t, "in use", "up", "--dir", dir, "--port", "0")
-	check(t, first.Process.Signal(os.Interrupt))
-	check(t, first.Wait())
+	must.Succeed(t, first.Process.Signal(os.Interrupt))
+	must.Succeed(t, first.Wait())
 	if listening(imap) {
 		t.Error("a server outlived Ctrl-C")
 	}
@@ -61,10 +63,10 @@ func TestUp(t *testing.T) {
 			t.Errorf("server %d has %d messages, want %d", i, got, want)
 		}
 	}
-	check(t, second.Process.Kill())
+	must.Succeed(t, second.Process.Kill())
 	second.Wait()
 	for _, side := range []string{"1/a", "1/b", "2/a", "2/b"} {
-		eventually(t, "the servers have followed their parent", func() bool {
+		must.Await(t, "the servers have followed their parent", func() bool {
 			log, _ := os.ReadFile(dir + "/pair" + side + "/log")
 			return strings.Count(string(log), "msg=serving") == strings.Count(string(log), "msg=stopped")
 		})

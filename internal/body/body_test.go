@@ -16,6 +16,7 @@ import (
 	"twinbox.dev/twinbox/internal/body"
 	"twinbox.dev/twinbox/internal/body/bodytest"
 	"twinbox.dev/twinbox/internal/lab/fakeclock"
+	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/mailbox"
 )
 
@@ -33,7 +34,7 @@ func expect(t *testing.T, err, want error) {
 
 func scrub(t *testing.T, s *bodytest.Store) (bad []mailbox.ContentID) {
 	t.Helper()
-	bodytest.Must(t, s.Scrub(t.Context(), 0, func(id mailbox.ContentID) { bad = append(bad, id) }))
+	must.Succeed(t, s.Scrub(t.Context(), 0, func(id mailbox.ContentID) { bad = append(bad, id) }))
 	return bad
 }
 
@@ -57,7 +58,7 @@ func TestBodiesOfAnySizeSurviveARestart(t *testing.T) {
 	}
 	s = bodytest.Open(t, vfs.Default, dir)
 	for id, size := range sizes {
-		bodytest.Must(t, s.Get(id))
+		must.Succeed(t, s.Get(id))
 		if pin, ok := s.Hold(id); !ok || pin.Size() != size {
 			t.Errorf("a body of %d bytes is held as %v", size, pin)
 		}
@@ -86,10 +87,10 @@ func TestEarlyRecordIsWhatImportTakes(t *testing.T) {
 		_, err := there.Import(bodytest.ID(nil), record, true)
 		expect(t, err, body.ErrDamaged)
 		_, err = there.Import(id, record, true)
-		bodytest.Must(t, err)
+		must.Succeed(t, err)
 	})
-	bodytest.Must(t, err)
-	bodytest.Must(t, there.Get(bodytest.ID(data)))
+	must.Succeed(t, err)
+	must.Succeed(t, there.Get(bodytest.ID(data)))
 }
 
 func TestSlowSendersBlockNobodyAndLeaveNothing(t *testing.T) {
@@ -105,11 +106,11 @@ func TestSlowSendersBlockNobodyAndLeaveNothing(t *testing.T) {
 		if s.Stats().Bytes == 0 {
 			t.Error("nothing was spooled to disk")
 		}
-		bodytest.Must(t, s.Get(s.Deliver(bodytest.Noise(1000))))
+		must.Succeed(t, s.Get(s.Deliver(bodytest.Noise(1000))))
 		time.Sleep(2 * time.Hour) // collection must leave the unfinished alone
 		senders[39].Close()
 		synctest.Wait()
-		bodytest.Must(t, s.Get(bodytest.ID(part)))
+		must.Succeed(t, s.Get(bodytest.ID(part)))
 		for _, w := range senders {
 			w.CloseWithError(io.ErrUnexpectedEOF)
 		}
@@ -126,14 +127,14 @@ func TestDamageIsNeverServedOrReliedOn(t *testing.T) {
 		id := s.Deliver(data)
 		s.Flip(data[90_000:][:20])
 		old, err := s.Read(id)
-		bodytest.Must(t, err)
+		must.Succeed(t, err)
 		s.Deliver(data) // nobody has noticed the damage yet
 		_, err = old.ReadAt(make([]byte, 1), 90_000)
 		expect(t, errors.Join(err, old.Close()), body.ErrDamaged)
 		if _, ok := s.Hold(id); !ok {
 			t.Error("damage to the old copy was blamed on the new")
 		}
-		bodytest.Must(t, s.Get(id))
+		must.Succeed(t, s.Get(id))
 
 		s.Flip(data[90_000:][:20])
 		expect(t, s.Get(id), body.ErrDamaged)
@@ -143,7 +144,7 @@ func TestDamageIsNeverServedOrReliedOn(t *testing.T) {
 		_, err = s.Read(id)
 		expect(t, err, body.ErrDamaged)
 		s.Deliver(data)
-		bodytest.Must(t, s.Get(id))
+		must.Succeed(t, s.Get(id))
 	}
 }
 
@@ -155,9 +156,9 @@ func TestAnOnlyCopyIsKeptThoughDamaged(t *testing.T) {
 		s.Delete(pebble.Sync, dead)
 		time.Sleep(time.Minute)
 		expect(t, s.Get(id), body.ErrDamaged)
-		bodytest.Must(t, s.Get(sound))
+		must.Succeed(t, s.Get(sound))
 		undo()
-		bodytest.Must(t, s.Get(id))
+		must.Succeed(t, s.Get(id))
 		if _, ok := s.Hold(id); !ok {
 			t.Error("a copy that reads well again still counts as damaged")
 		}
@@ -167,7 +168,7 @@ func TestAnOnlyCopyIsKeptThoughDamaged(t *testing.T) {
 func TestScrubReportsWhatIsWantedAndLost(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *bodytest.Store) {
 		inLostFile := s.Deliver(bodytest.Noise(3 << 20))
-		bodytest.Must(t, s.Options.FS.Remove(s.Segments()[0]))
+		must.Succeed(t, s.Options.FS.Remove(s.Segments()[0]))
 		deliverMany(s, 1500, 10)
 		damaged, deleted, neverStored := bodytest.Noise(1000), bodytest.Noise(1000), bodytest.ID([]byte("elsewhere"))
 		s.Deliver(damaged)
@@ -187,7 +188,7 @@ func TestScrubReportsWhatIsWantedAndLost(t *testing.T) {
 			}
 		}
 		start := time.Now()
-		bodytest.Must(t, s.Scrub(t.Context(), 1<<20, func(mailbox.ContentID) {}))
+		must.Succeed(t, s.Scrub(t.Context(), 1<<20, func(mailbox.ContentID) {}))
 		if took := time.Since(start); took < 3*time.Second {
 			t.Errorf("a paced scrub took %v", took)
 		}

@@ -14,13 +14,14 @@ import (
 	"twinbox.dev/twinbox/internal/body"
 	"twinbox.dev/twinbox/internal/body/bodytest"
 	"twinbox.dev/twinbox/internal/lab/fakeclock"
+	"twinbox.dev/twinbox/internal/lab/must"
 )
 
 func TestSpaceComesBackAfterAGrace(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *bodytest.Store) {
 		ids := append(deliverMany(s, 300, 20_000), s.Deliver(bodytest.Noise(3<<20)))
 		reader, err := s.Read(ids[1])
-		bodytest.Must(t, err)
+		must.Succeed(t, err)
 		defer reader.Close()
 		for i, id := range ids {
 			if i%3 != 2 {
@@ -28,7 +29,7 @@ func TestSpaceComesBackAfterAGrace(t *testing.T) {
 			}
 		}
 		time.Sleep(2 * time.Second)
-		bodytest.Must(t, s.Get(ids[0]))
+		must.Succeed(t, s.Get(ids[0]))
 
 		time.Sleep(10 * time.Second)
 		if stored := s.Stats().Bytes; stored > 100*20_000*5/4 {
@@ -56,11 +57,11 @@ func TestPinsOwnersAndPausesKeepABody(t *testing.T) {
 		survives := func() {
 			t.Helper()
 			time.Sleep(time.Minute)
-			bodytest.Must(t, s.Get(id))
+			must.Succeed(t, s.Get(id))
 		}
 		batch := s.Options.DB.NewBatch()
 		body.Link(batch, id, nil)
-		bodytest.Must(t, batch.Commit(pebble.Sync))
+		must.Succeed(t, batch.Commit(pebble.Sync))
 		s.Delete(pebble.Sync, id)
 		survives()
 
@@ -70,7 +71,7 @@ func TestPinsOwnersAndPausesKeepABody(t *testing.T) {
 		pin.Release()
 		batch = s.Options.DB.NewBatch()
 		body.Unlink(batch, id, nil)
-		bodytest.Must(t, batch.Commit(pebble.Sync))
+		must.Succeed(t, batch.Commit(pebble.Sync))
 		s.Freed(1000)
 		survives()
 
@@ -92,14 +93,14 @@ func TestABodyLinkedDuringAPassSurvivesIt(t *testing.T) {
 		s.Link(pebble.Sync, id)
 		pin.Release()
 		time.Sleep(time.Minute)
-		bodytest.Must(t, s.Get(id))
+		must.Succeed(t, s.Get(id))
 	})
 }
 
 func TestALeakHealsWithoutAHint(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *bodytest.Store) {
 		pin, err := s.Put(t.Context(), bytes.NewReader(bodytest.Noise(1000)), nil)
-		bodytest.Must(t, err)
+		must.Succeed(t, err)
 		pin.Release()
 		if time.Sleep(61 * time.Minute); s.Stats().Bytes != 0 {
 			t.Errorf("left: %+v", s.Stats())
@@ -128,7 +129,7 @@ func TestCollectionRacesWithEverything(t *testing.T) {
 					i := rand.IntN(len(bodies))
 					id := bodytest.ID(bodies[i])
 					if linked[i] {
-						bodytest.Must(t, s.Get(id))
+						must.Succeed(t, s.Get(id))
 						s.Delete(pebble.NoSync, id)
 					} else if pin, ok := s.Hold(id); ok {
 						time.Sleep(time.Second)

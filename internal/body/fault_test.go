@@ -20,6 +20,7 @@ import (
 	"twinbox.dev/twinbox/internal/body"
 	"twinbox.dev/twinbox/internal/body/bodytest"
 	"twinbox.dev/twinbox/internal/lab/fakeclock"
+	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/mailbox"
 )
 
@@ -75,7 +76,7 @@ func TestPowerLossAtEverySync(t *testing.T) {
 			time.Sleep(time.Minute)
 			for id, saved := range c.acked {
 				if saved {
-					bodytest.Must(t, s.Get(id))
+					must.Succeed(t, s.Get(id))
 				}
 			}
 			// A deletion that the crash undid must find its body again.
@@ -143,8 +144,8 @@ func TestAWriteThatFindsNoSpaceIsDeferred(t *testing.T) {
 			expect(t, err, backend.ErrDiskFull)
 		}
 		full.Store(false)
-		bodytest.Must(t, s.Get(s.Deliver(bodytest.Noise(100))))
-		bodytest.Must(t, s.Get(before))
+		must.Succeed(t, s.Get(s.Deliver(bodytest.Noise(100))))
+		must.Succeed(t, s.Get(before))
 	}
 }
 
@@ -153,12 +154,12 @@ func TestAStoreOverBudgetRecoversAfterDeletions(t *testing.T) {
 		s := bodytest.Open(t, vfs.NewMem(), "", func(o *body.Options) { o.Budget = 1_000_000 })
 		ids := deliverMany(s, 50, 20_000)
 		expect(t, put(t, s, 100), backend.ErrDiskFull)
-		bodytest.Must(t, s.Get(ids[0]))
+		must.Succeed(t, s.Get(ids[0]))
 		s.Delete(pebble.Sync, ids[:3]...)
 		if time.Sleep(10 * time.Second); s.Full() {
 			t.Errorf("still full: %+v", s.Stats())
 		}
-		bodytest.Must(t, put(t, s, 100))
+		must.Succeed(t, put(t, s, 100))
 	})
 }
 

@@ -22,20 +22,14 @@ import (
 	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/directory"
 	"twinbox.dev/twinbox/internal/directory/directorytest"
+	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
 )
-
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func addPairs(t *testing.T, d *directorytest.Directory, names ...string) {
 	side := directory.Side{IMAP: "h:1", LMTP: "h:2", Admin: "h:3"}
 	for _, name := range names {
-		must(t, d.AddPair(t.Context(), directory.Pair{Name: name, Sides: [2]directory.Side{side, side}}, false))
+		must.Succeed(t, d.AddPair(t.Context(), directory.Pair{Name: name, Sides: [2]directory.Side{side, side}}, false))
 	}
 }
 
@@ -50,7 +44,7 @@ func start(t *testing.T) *directorytest.Directory {
 func add(t *testing.T, d *directorytest.Directory, name, pair string, members ...string) string {
 	t.Helper()
 	pair, err := d.Add(t.Context(), auth.Record{Account: auth.Account{Name: name}, Password: "{PLAIN}" + name, Members: members}, pair)
-	must(t, err)
+	must.Succeed(t, err)
 	return pair
 }
 
@@ -82,18 +76,9 @@ func follow(t *testing.T, d *directorytest.Directory, path string) *follower {
 	return f
 }
 
-func await(t *testing.T, what string, done func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("waited in vain for " + what)
-		}
-	}
-}
-
 func (f *follower) awaitAnswer(t *testing.T, name string, want error) {
 	t.Helper()
-	await(t, fmt.Sprint(name, " to give ", want), func() bool {
+	must.Await(t, fmt.Sprint(name, " to give ", want), func() bool {
 		_, err := f.Find(name)
 		return errors.Is(err, want)
 	})
@@ -101,7 +86,7 @@ func (f *follower) awaitAnswer(t *testing.T, name string, want error) {
 
 func (f *follower) awaitLogged(t *testing.T, phrase string) {
 	t.Helper()
-	await(t, phrase, func() bool {
+	must.Await(t, phrase, func() bool {
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		return strings.Contains(f.log.String(), phrase)
@@ -133,9 +118,9 @@ func TestOnlyTheDirectoryCallsANameUnknown(t *testing.T) {
 	f.stop()
 
 	text, err := os.ReadFile(path)
-	must(t, err)
+	must.Succeed(t, err)
 	text[len(text)/2] ^= 1
-	must(t, os.WriteFile(path, text, 0o600))
+	must.Succeed(t, os.WriteFile(path, text, 0o600))
 	f = follow(t, d, path)
 	f.answers(t, map[string]error{"ann": auth.ErrBusy, "nobody": auth.ErrBusy})
 	d.Restart()
@@ -149,16 +134,16 @@ func TestACopyCatchesUpAfterCompaction(t *testing.T) {
 	f.awaitAnswer(t, "ann", nil)
 	f.stop()
 
-	must(t, d.Remove(t.Context(), "ann"))
+	must.Succeed(t, d.Remove(t.Context(), "ann"))
 	add(t, d, "bob", "p")
 	add(t, d, "cy", "q")
 	last, err := d.Account(t.Context(), "cy")
-	must(t, err)
+	must.Succeed(t, err)
 	raw, err := etcd.NewFromURLs(d.Config.Endpoints)
-	must(t, err)
+	must.Succeed(t, err)
 	defer raw.Close()
 	_, err = raw.Compact(t.Context(), last.Revision, etcd.WithCompactPhysical())
-	must(t, err)
+	must.Succeed(t, err)
 
 	f = follow(t, d, path)
 	f.awaitAnswer(t, "ann", auth.ErrUnknown)
@@ -169,7 +154,7 @@ func TestACopyRefusesAWipedOrRestoredDirectory(t *testing.T) {
 	d, path := start(t), filepath.Join(t.TempDir(), "share")
 	backup := filepath.Join(t.TempDir(), "backup")
 	d.Stop()
-	must(t, os.CopyFS(backup, os.DirFS(d.Options.Dir)))
+	must.Succeed(t, os.CopyFS(backup, os.DirFS(d.Options.Dir)))
 	d.Restart()
 	add(t, d, "ann", "p")
 	f := follow(t, d, path)
@@ -201,8 +186,8 @@ func TestAMovingAccountIsInBothSharesAndHasOneOwner(t *testing.T) {
 			change(a)
 			return nil
 		})
-		must(t, err)
-		must(t, f.Wait(t.Context(), a.Revision))
+		must.Succeed(t, err)
+		must.Succeed(t, f.Wait(t.Context(), a.Revision))
 	}
 	step(func(a *directory.Account) { a.Move = &directory.Move{From: "q", To: "p"} })
 	if a, found := f.Account("ann"); !found || a.Move == nil {
@@ -214,7 +199,7 @@ func TestAMovingAccountIsInBothSharesAndHasOneOwner(t *testing.T) {
 	}
 	step(func(a *directory.Account) { a.Pair, a.Move = "p", nil })
 	f.answers(t, map[string]error{"ann": nil})
-	must(t, d.RemovePair(t.Context(), "q"))
+	must.Succeed(t, d.RemovePair(t.Context(), "q"))
 	_, err := d.Update(t.Context(), "ann", func(a *directory.Account) error {
 		a.Pair = "q"
 		return nil
@@ -248,11 +233,11 @@ func TestPlacement(t *testing.T) {
 	if pair := add(t, d, "bob", ""); pair != "q" {
 		t.Errorf("bob went to %s, not to the emptier pair", pair)
 	}
-	must(t, d.Remove(t.Context(), "bob"))
+	must.Succeed(t, d.Remove(t.Context(), "bob"))
 	if pair := add(t, d, "Bob", "p"); pair != "q" {
 		t.Errorf("bob came back on %s, away from his mail", pair)
 	}
-	must(t, d.DrainPair(t.Context(), "p"))
+	must.Succeed(t, d.DrainPair(t.Context(), "p"))
 	if pair := add(t, d, "cy", ""); pair != "q" {
 		t.Error("a draining pair got an account")
 	}
@@ -269,9 +254,9 @@ func TestASharedMailboxFollowsItsMembersPasswords(t *testing.T) {
 	add(t, d, "team", "p", "Ann")
 	add(t, d, "ann", "q")
 	has("{PLAIN}ann")
-	must(t, d.SetPassword(t.Context(), "ann", "{PLAIN}new"))
+	must.Succeed(t, d.SetPassword(t.Context(), "ann", "{PLAIN}new"))
 	has("{PLAIN}new")
-	must(t, d.Remove(t.Context(), "ann"))
+	must.Succeed(t, d.Remove(t.Context(), "ann"))
 	has("")
 }
 
@@ -299,7 +284,7 @@ func TestImportSkipsBadLinesAndResumes(t *testing.T) {
 	placed, err2 := d.Account(t.Context(), "placed")
 	pairs, err3 := d.Pairs(t.Context())
 	counts, err4 := d.Counts(t.Context(), pairs)
-	must(t, errors.Join(err1, err2, err3, err4))
+	must.Succeed(t, errors.Join(err1, err2, err3, err4))
 	if team.MemberPasswords["u999"] != "{PLAIN}password999" || placed.Pair != "q" || counts[0]+counts[1] != users+2 || slices.Min(counts) < users*45/100 {
 		t.Errorf("got %+v and %+v, and the counts %v", team, placed, counts)
 	}
@@ -313,14 +298,14 @@ func TestTLSBothWays(t *testing.T) {
 	list := func(patience time.Duration, c config.Directory) error {
 		c.Endpoints = []string{"https://" + d.Options.Listen}
 		client, err := directory.Open(c)
-		must(t, err)
+		must.Succeed(t, err)
 		defer client.Close()
 		ctx, cancel := context.WithTimeout(t.Context(), patience)
 		defer cancel()
 		_, err = client.Pairs(ctx)
 		return err
 	}
-	must(t, list(time.Minute, config.Directory{CAFile: cert, CertFile: cert, KeyFile: key}))
+	must.Succeed(t, list(time.Minute, config.Directory{CAFile: cert, CertFile: cert, KeyFile: key}))
 	if list(time.Second, config.Directory{CAFile: cert}) == nil {
 		t.Error("a client without a certificate got in")
 	}

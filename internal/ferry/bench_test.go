@@ -20,6 +20,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/body/bodytest"
 	"twinbox.dev/twinbox/internal/lab/mail"
+	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/wire"
 	"twinbox.dev/twinbox/internal/mailbox"
 )
@@ -51,7 +52,7 @@ func newRig(b *testing.B, shape func(*wire.Wire)) *rig {
 func (r *rig) put(i int, early func(mailbox.ContentID, []byte)) mailbox.ContentID {
 	unique := bytes.NewReader(binary.AppendUvarint(nil, rand.Uint64()))
 	pin, err := r.from.Put(r.Context(), io.MultiReader(unique, bytes.NewReader(r.samples[i%len(r.samples)])), early)
-	bodytest.Must(r, err)
+	must.Succeed(r, err)
 	return pin.Content()
 }
 
@@ -86,7 +87,7 @@ func parallel(workers, n int, do func(i int)) {
 func (r *rig) measure(work func() []time.Duration) {
 	cpu := func() int64 {
 		var usage syscall.Rusage
-		bodytest.Must(r, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+		must.Succeed(r, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 		return usage.Utime.Nano() + usage.Stime.Nano()
 	}
 	r.ResetTimer()
@@ -144,8 +145,8 @@ func catchUp(b *testing.B, shape func(*wire.Wire), sorted int) {
 	}
 	for _, path := range r.from.Segments() {
 		file, err := os.Open(path)
-		bodytest.Must(b, err)
-		bodytest.Must(b, unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
+		must.Succeed(b, err)
+		must.Succeed(b, unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
 		file.Close()
 	}
 	var deliveries sync.WaitGroup

@@ -19,6 +19,7 @@ import (
 	"twinbox.dev/twinbox/internal/backend"
 	"twinbox.dev/twinbox/internal/body"
 	"twinbox.dev/twinbox/internal/body/bodytest"
+	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/wire"
 	"twinbox.dev/twinbox/internal/mailbox"
 	"twinbox.dev/twinbox/internal/peer"
@@ -36,12 +37,12 @@ func connect(t testing.TB, a, b *bodytest.Store, shape func(*wire.Wire)) (side, 
 	var dial [2]string
 	for i := range listeners {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		bodytest.Must(t, err)
+		must.Succeed(t, err)
 		listeners[i], dial[1-i] = listener, listener.Addr().String()
 	}
 	if shape != nil {
 		w, err := wire.New(dial[1], dial[0])
-		bodytest.Must(t, err)
+		must.Succeed(t, err)
 		t.Cleanup(w.Close)
 		shape(w)
 		dial = [2]string{w.Address(wire.A), w.Address(wire.B)}
@@ -52,7 +53,7 @@ func connect(t testing.TB, a, b *bodytest.Store, shape func(*wire.Wire)) (side, 
 		connector := peer.Connect(peer.Options{Side: name, Key: "key", Listener: listeners[i], Address: dial[i], Silence: time.Minute})
 		linking.Go(func() {
 			link, err := connector.Next(t.Context())
-			bodytest.Must(t, err)
+			must.Succeed(t, err)
 			sides[i].Ferry = New(link, sides[i].Store.Store)
 			t.Cleanup(func() { connector.Close(); sides[i].Wait() })
 		})
@@ -89,15 +90,6 @@ func (s side) fetch(t testing.TB, isUrgent bool, ids ...mailbox.ContentID) {
 func (s side) sent() int {
 	sent, _ := s.link.Bytes()
 	return int(sent)
-}
-
-func waitFor(t *testing.T, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("timed out")
-		}
-	}
 }
 
 // gate holds up one kind of operation on segments, while it has a quota of them to hold.
@@ -145,7 +137,7 @@ func TestMoreIDsThanAWindowCross(t *testing.T) {
 		absent[i][0], absent[i][1] = byte(i), byte(i>>8)
 	}
 	_, err := b.Fetch(t.Context(), absent, false)
-	bodytest.Must(t, err)
+	must.Succeed(t, err)
 }
 
 func TestAWantThatCrossesAPushDoesNotDoubleIt(t *testing.T) {
@@ -156,7 +148,7 @@ func TestAWantThatCrossesAPushDoesNotDoubleIt(t *testing.T) {
 		deliveries.Go(func() {
 			for range each {
 				pin, err := a.Put(t.Context(), bytes.NewReader(bodytest.Noise(size)), a.Push)
-				bodytest.Must(t, err)
+				must.Succeed(t, err)
 				b.fetch(t, i%2 == 0, pin.Content())
 			}
 		})
@@ -181,7 +173,7 @@ func TestPushesThatAreDroppedArePulled(t *testing.T) {
 		t.Errorf("all %d pushes were queued for a silent peer", n)
 	}
 	dropped, err := a.Put(t.Context(), bytes.NewReader(bodytest.Noise(100)), a.Push)
-	bodytest.Must(t, err)
+	must.Succeed(t, err)
 	network.Heal()
 	b.fetch(t, true, dropped.Content())
 	if pins, err := b.Fetch(t.Context(), ids[:1], true); err != nil || pins[0] != nil {
@@ -223,7 +215,7 @@ func TestUrgentBodiesOvertakeABacklog(t *testing.T) {
 	for _, id := range backlog {
 		fetches.Go(func() { b.fetch(t, false, id) })
 	}
-	waitFor(t, func() bool {
+	must.Await(t, "every bulk worker is stuck", func() bool {
 		a.sender.mu.Lock()
 		defer a.sender.mu.Unlock()
 		return reads.held.Load() == bulkReads && len(a.sender.wanted) == len(backlog) && a.sender.outlets[bulk].workers == readers
@@ -240,7 +232,7 @@ func TestLiveMailPassesBulkThatWaitsForTheDisk(t *testing.T) {
 	syncs.quota.Store(1)
 	var bulk sync.WaitGroup
 	bulk.Go(func() { b.fetch(t, false, backlog...) })
-	waitFor(t, func() bool { return syncs.held.Load() == 1 })
+	must.Await(t, "a sync is held", func() bool { return syncs.held.Load() == 1 })
 	b.fetch(t, true, a.deliver(1, 1000)...)
 	syncs.open()
 	bulk.Wait()
@@ -253,7 +245,7 @@ func TestASmallBodyPassesAHugeOne(t *testing.T) {
 	reads.quota.Store(1)
 	var slow sync.WaitGroup
 	slow.Go(func() { b.fetch(t, true, huge...) })
-	waitFor(t, func() bool { return reads.held.Load() == 1 })
+	must.Await(t, "a read is held", func() bool { return reads.held.Load() == 1 })
 	b.fetch(t, true, small...)
 	reads.open()
 	slow.Wait()
@@ -277,7 +269,7 @@ func TestAFetchEndsWithItsContextOrTheLinkAndHoldsNothing(t *testing.T) {
 		}
 	}
 	b.Delete(pebble.Sync, here...)
-	waitFor(t, func() bool { return b.Stats().Bytes == 0 })
+	must.Await(t, "the bodies are collected", func() bool { return b.Stats().Bytes == 0 })
 }
 
 func TestAFullDiskFailsAFetchButStillServes(t *testing.T) {

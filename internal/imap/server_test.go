@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/imap"
+	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/node/nodetest"
 )
 
@@ -57,7 +58,7 @@ func TestConnectionLimits(t *testing.T) {
 
 	s.Disconnect("ann")
 	first.await("* BYE")
-	nodetest.Await(t, "one connection is left", func() bool { return s.Stats() == imap.Stats{Connections: 1} })
+	must.Await(t, "one connection is left", func() bool { return s.Stats() == imap.Stats{Connections: 1} })
 	second.do("LOGIN ann secret", "OK")
 }
 
@@ -85,7 +86,7 @@ func TestHalfAnAppendAddsNothing(t *testing.T) {
 	c := s.login(t)
 	c.send("t APPEND INBOX {100+}\r\nhalf")
 	c.Close()
-	nodetest.Await(t, "the session ends", func() bool { return s.Stats().Connections == 0 })
+	must.Await(t, "the session ends", func() bool { return s.Stats().Connections == 0 })
 	if got := s.login(t).do("STATUS INBOX (MESSAGES)", "OK"); !strings.Contains(got, "MESSAGES 0") {
 		t.Error(got)
 	}

@@ -15,17 +15,11 @@ import (
 	"testing"
 
 	"twinbox.dev/twinbox/internal/config"
+	"twinbox.dev/twinbox/internal/lab/must"
 )
 
 func networks(prefix string) config.Networks {
 	return config.Networks{{Prefix: netip.MustParsePrefix(prefix)}}
-}
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
 }
 
 func TestProxyProtocol(t *testing.T) {
@@ -42,11 +36,11 @@ func TestProxyProtocol(t *testing.T) {
 		"loopback needs no rule": {config.Listener{}, "hi", "hi", "127.0.0.1"},
 	} {
 		c.rules.Listen = "127.0.0.1:0"
-		l := must(TCP(c.rules, slog.New(slog.DiscardHandler)))
-		client := must(net.Dial("tcp", l.Addr().String()))
+		l := must.Value(TCP(c.rules, slog.New(slog.DiscardHandler)))
+		client := must.Value(net.Dial("tcp", l.Addr().String()))
 		io.WriteString(client, c.send)
 		client.Close()
-		conn := must(l.Accept())
+		conn := must.Value(l.Accept())
 		if got, _ := io.ReadAll(conn); string(got) != c.read || ipOf(conn.RemoteAddr()).String() != c.from {
 			t.Errorf("%s: read %q from %s", name, got, conn.RemoteAddr())
 		}
@@ -82,7 +76,7 @@ func TestStrangersAreTurnedAway(t *testing.T) {
 		rules:    config.Listener{Allow: networks("10.0.0.0/8")}, log: slog.New(slog.DiscardHandler),
 	}
 	for _, want := range []string{"10.0.0.1", "::1"} {
-		if got := ipOf(must(l.Accept()).RemoteAddr()).String(); got != want {
+		if got := ipOf(must.Value(l.Accept()).RemoteAddr()).String(); got != want {
 			t.Errorf("accepted %s, want %s", got, want)
 		}
 	}
@@ -98,18 +92,18 @@ func TestCertificateIsReloaded(t *testing.T) {
 	renew := func(serial int64) (writeKey func()) {
 		public, key, _ := ed25519.GenerateKey(nil)
 		template := &x509.Certificate{SerialNumber: big.NewInt(serial)}
-		write(files.CertFile, "CERTIFICATE", must(x509.CreateCertificate(nil, template, template, public, key)))
-		return func() { write(files.KeyFile, "PRIVATE KEY", must(x509.MarshalPKCS8PrivateKey(key))) }
+		write(files.CertFile, "CERTIFICATE", must.Value(x509.CreateCertificate(nil, template, template, public, key)))
+		return func() { write(files.KeyFile, "PRIVATE KEY", must.Value(x509.MarshalPKCS8PrivateKey(key))) }
 	}
 	log := slog.New(slog.DiscardHandler)
 	if _, err := TLS(files, log); err == nil {
 		t.Error("started without a certificate")
 	}
 	renew(1)()
-	settings := must(TLS(files, log))
+	settings := must.Value(TLS(files, log))
 	expect := func(serial int64) {
 		t.Helper()
-		if got := must(settings.GetCertificate(&tls.ClientHelloInfo{})).Leaf.SerialNumber.Int64(); got != serial {
+		if got := must.Value(settings.GetCertificate(&tls.ClientHelloInfo{})).Leaf.SerialNumber.Int64(); got != serial {
 			t.Errorf("serving certificate %d, want %d", got, serial)
 		}
 	}

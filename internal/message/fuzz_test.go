@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"twinbox.dev/twinbox/internal/lab/awkward"
+	"twinbox.dev/twinbox/internal/lab/must"
 )
 
 // FuzzMessage checks that any bytes are a message whose pieces add up.
@@ -18,30 +19,30 @@ func FuzzMessage(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, data string) {
 		m := fromString(data)
-		header := text(must(m.Section(Section{Piece: Header})))
-		if header+text(must(m.Section(Section{Piece: Text}))) != data {
+		header := text(must.Value(m.Section(Section{Piece: Header})))
+		if header+text(must.Value(m.Section(Section{Piece: Text}))) != data {
 			t.Error("HEADER and TEXT are not the message")
 		}
-		if text(must(m.Section(Section{Piece: HeaderFieldsNot}))) != header {
+		if text(must.Value(m.Section(Section{Piece: HeaderFieldsNot}))) != header {
 			t.Error("leaving out no fields changes the header")
 		}
-		checkEnvelope(t, must(m.Envelope()))
-		root := must(m.Structure())
+		checkEnvelope(t, must.Value(m.Envelope()))
+		root := must.Value(m.Structure())
 		checkPart(t, root, m.all())
 		for _, path := range [][]int{nil, {1}, {2}, {1, 1}, {2, 1, 2}} {
 			for piece := Whole; piece <= MIME; piece++ {
-				text(must(m.Section(Section{Path: path, Piece: piece, Fields: []string{"To"}})))
+				text(must.Value(m.Section(Section{Path: path, Piece: piece, Fields: []string{"To"}})))
 			}
 			if c, err := m.Binary(path); !errors.Is(err, ErrUnknownEncoding) {
-				text(must(c, err))
+				text(must.Value(c, err))
 			}
 		}
 		p := NewPattern("é")
-		if must(m.BodyContains(p)) && !must(m.TextContains(p)) {
+		if must.Value(m.BodyContains(p)) && !must.Value(m.TextContains(p)) {
 			t.Error("BODY matches, but TEXT doesn't")
 		}
-		must(m.EnvelopeContains("To", p))
-		must(m.SentDay())
+		must.Value(m.EnvelopeContains("To", p))
+		must.Value(m.SentDay())
 	})
 }
 
@@ -87,11 +88,11 @@ func FuzzDecoders(f *testing.F) {
 		var quoted strings.Builder
 		w := quotedprintable.NewWriter(&quoted)
 		w.Binary = true
-		must(w.Write(data))
-		must(0, w.Close())
+		must.Value(w.Write(data))
+		must.Value(0, w.Close())
 		for encoding, body := range map[string]string{"base64": base64.StdEncoding.EncodeToString(data), "quoted-printable": quoted.String()} {
 			m := fromString("Content-Transfer-Encoding: " + encoding + "\r\n\r\n" + body)
-			if got := text(must(m.Binary([]int{1}))); got != string(data) {
+			if got := text(must.Value(m.Binary([]int{1}))); got != string(data) {
 				t.Errorf("%s: got %q", encoding, got)
 			}
 		}

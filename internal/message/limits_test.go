@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+
+	"twinbox.dev/twinbox/internal/lab/must"
 )
 
 func count(p *Part) (parts, depth int) {
@@ -17,7 +19,7 @@ func count(p *Part) (parts, depth int) {
 
 func TestNestingIsLimited(t *testing.T) {
 	for _, level := range []string{"Content-Type: message/rfc822\n\n", "Content-Type: multipart/mixed; boundary=b\n\n--b\n"} {
-		if _, depth := count(must(fromString(strings.Repeat(level, 10*maxDepth)).Structure())); depth != maxDepth {
+		if _, depth := count(must.Value(fromString(strings.Repeat(level, 10*maxDepth)).Structure())); depth != maxDepth {
 			t.Errorf("%q: depth %d", level, depth)
 		}
 	}
@@ -25,17 +27,17 @@ func TestNestingIsLimited(t *testing.T) {
 
 func TestPartsAreLimited(t *testing.T) {
 	m := fromString("Content-Type: multipart/mixed; boundary=b\n\n" + strings.Repeat("--b\n\nx\n", 2*maxParts) + "the end")
-	if parts, _ := count(must(m.Structure())); parts != maxParts {
+	if parts, _ := count(must.Value(m.Structure())); parts != maxParts {
 		t.Errorf("%d parts", parts)
 	}
-	if !must(m.BodyContains(NewPattern("the end"))) {
+	if !must.Value(m.BodyContains(NewPattern("the end"))) {
 		t.Error("the text after the last part that counts is lost")
 	}
 }
 
 func TestHostileHeadersKeepLittleMemory(t *testing.T) {
 	m := fromString("Content-Type: message/rfc822\n\n" + strings.Repeat("To: "+strings.Repeat("a,", 10_000)+"\n", 200))
-	if n := len(must(m.Structure()).Envelope.To); n == 0 || n > 100_000 {
+	if n := len(must.Value(m.Structure()).Envelope.To); n == 0 || n > 100_000 {
 		t.Errorf("kept %d addresses", n)
 	}
 }
@@ -46,14 +48,14 @@ func TestAHugeLineIsStreamed(t *testing.T) {
 		m := fromString(start + strings.Repeat("x", size))
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
-		must(m.Structure())
+		must.Value(m.Structure())
 		if start == "X-Long: " {
-			c := must(m.Section(Section{Piece: HeaderFields, Fields: []string{"X-Long"}}))
+			c := must.Value(m.Section(Section{Piece: HeaderFields, Fields: []string{"X-Long"}}))
 			if c.Size != m.size {
 				t.Errorf("the field has %d bytes of %d", c.Size, m.size)
 			}
 		} else {
-			must(io.Copy(io.Discard, must(m.Binary([]int{1})).Slice(0, 10).Reader()))
+			must.Value(io.Copy(io.Discard, must.Value(m.Binary([]int{1})).Slice(0, 10).Reader()))
 		}
 		runtime.ReadMemStats(&after)
 		if allocated := after.TotalAlloc - before.TotalAlloc; allocated > size*3/4 {

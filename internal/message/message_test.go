@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"twinbox.dev/twinbox/internal/lab/awkward"
+	"twinbox.dev/twinbox/internal/lab/must"
 )
 
 func fromString(s string) *Message { return New(strings.NewReader(s), int64(len(s))) }
@@ -24,14 +25,7 @@ func named(t *testing.T, name string) *Message {
 	return nil
 }
 
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
-
-func text(c Content) string { return string(must(io.ReadAll(c.Reader()))) }
+func text(c Content) string { return string(must.Value(io.ReadAll(c.Reader()))) }
 
 // outline writes a structure as type:size, with what is inside in brackets.
 func outline(p *Part) string {
@@ -56,7 +50,7 @@ func TestStructure(t *testing.T) {
 		"empty-parts":         "mixed[plain:0 plain:0 plain:0 html:0 plain:0]",
 		"bare-lf":             "mixed[plain:7]",
 	} {
-		if got := outline(must(named(t, name).Structure())); got != want {
+		if got := outline(must.Value(named(t, name).Structure())); got != want {
 			t.Errorf("%s:\n got %s\nwant %s", name, got, want)
 		}
 	}
@@ -93,7 +87,7 @@ func TestAddresses(t *testing.T) {
 }
 
 func TestEnvelopeDefaults(t *testing.T) {
-	e := must(fromString("From: a@h\nSender:\nSubject:\n\nDate: in the body\n").Envelope())
+	e := must.Value(fromString("From: a@h\nSender:\nSubject:\n\nDate: in the body\n").Envelope())
 	if formatAddresses(e.Sender) != "<a@h>" || formatAddresses(e.ReplyTo) != "<a@h>" || *e.Subject != "" || e.Date != nil {
 		t.Errorf("got %+v", e)
 	}
@@ -119,7 +113,7 @@ func TestSection(t *testing.T) {
 		{"bare-lf", Section{Piece: HeaderFields, Fields: []string{"Subject"}}, "Subject: bare\n\n"},
 		{"nul", Section{Piece: Text}, "a\x00NUL\r\n"},
 	} {
-		if got := text(must(named(t, c.name).Section(c.section))); got != c.want {
+		if got := text(must.Value(named(t, c.name).Section(c.section))); got != c.want {
 			t.Errorf("%s %v: got %q, want %q", c.name, c.section, got, c.want)
 		}
 	}
@@ -132,7 +126,7 @@ func TestBinary(t *testing.T) {
 		"broken-quoted-printable": "1 + 1 = 2, =ZZ and so on\r\n",
 		"broken-base64":           "first halfsecond half",
 	} {
-		c := must(named(t, name).Binary([]int{1}))
+		c := must.Value(named(t, name).Binary([]int{1}))
 		if got := text(c); got != want || c.HasNUL != strings.Contains(want, "\x00") {
 			t.Errorf("%s: got %q (NUL: %v), want %q", name, got, c.HasNUL, want)
 		}
@@ -144,7 +138,7 @@ func TestBinary(t *testing.T) {
 
 func TestSliceOfALargeDecodedPart(t *testing.T) {
 	want := strings.Repeat("a b\x00c", maxBuffered)
-	c := must(fromString("Content-Transfer-Encoding: quoted-printable\n\n" + strings.Repeat("a b=00c=\r\n", maxBuffered)).Binary([]int{1}))
+	c := must.Value(fromString("Content-Transfer-Encoding: quoted-printable\n\n" + strings.Repeat("a b=00c=\r\n", maxBuffered)).Binary([]int{1}))
 	if got := text(c.Slice(70_001, 1<<62)); got != want[70_001:] || !c.HasNUL {
 		t.Errorf("got %d bytes, want %d", len(got), len(want)-70_001)
 	}
@@ -175,7 +169,7 @@ func TestFetchingInPiecesDoesNotStartOverEachTime(t *testing.T) {
 	for i := range int64(pieces) {
 		r := &countingReader{ReaderAt: data, total: &total}
 		m.Reopen(r)
-		if text(must(m.Binary([]int{1})).Slice(i*piece, piece)) != strings.Repeat("abc", piece/3) {
+		if text(must.Value(m.Binary([]int{1})).Slice(i*piece, piece)) != strings.Repeat("abc", piece/3) {
 			t.Fatalf("piece %d is wrong", i)
 		}
 		r.closed = true
@@ -184,7 +178,7 @@ func TestFetchingInPiecesDoesNotStartOverEachTime(t *testing.T) {
 		t.Errorf("read the message %d times", passes)
 	}
 	m.Reopen(data)
-	if got := text(must(m.Binary([]int{1})).Slice(1, 4)); got != "bcab" {
+	if got := text(must.Value(m.Binary([]int{1})).Slice(1, 4)); got != "bcab" {
 		t.Errorf("going back: got %q", got)
 	}
 }
@@ -207,12 +201,12 @@ func (f failsPast) ReadAt(p []byte, offset int64) (int, error) {
 func TestOnlyTheHeaderIsReadUnlessMoreIsNeeded(t *testing.T) {
 	data := []byte("Subject: s\r\n\r\n" + strings.Repeat("body\r\n", 50_000))
 	m := New(failsPast{data, headerBuffer}, int64(len(data)))
-	must(m.Envelope())
-	must(m.SentDay())
-	must(m.HeaderContains("To", NewPattern("x")))
-	must(m.Section(Section{Piece: Text}))
-	text(must(m.Section(Section{Piece: Header})))
-	text(must(m.Section(Section{Piece: HeaderFieldsNot})))
+	must.Value(m.Envelope())
+	must.Value(m.SentDay())
+	must.Value(m.HeaderContains("To", NewPattern("x")))
+	must.Value(m.Section(Section{Piece: Text}))
+	text(must.Value(m.Section(Section{Piece: Header})))
+	text(must.Value(m.Section(Section{Piece: HeaderFieldsNot})))
 
 	if _, err := m.Structure(); !errors.Is(err, errDisk) {
 		t.Errorf("Structure: got %v, want the read error", err)

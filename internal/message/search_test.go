@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"twinbox.dev/twinbox/internal/lab/must"
 )
 
 func TestSearch(t *testing.T) {
@@ -33,11 +35,11 @@ func TestSearch(t *testing.T) {
 		var got bool
 		switch c.key {
 		case "BODY":
-			got = must(m.BodyContains(p))
+			got = must.Value(m.BodyContains(p))
 		case "TEXT":
-			got = must(m.TextContains(p))
+			got = must.Value(m.TextContains(p))
 		default:
-			got = must(m.EnvelopeContains(c.key, p))
+			got = must.Value(m.EnvelopeContains(c.key, p))
 		}
 		if got != c.want {
 			t.Errorf("%s: %s %q is %v", c.name, c.key, c.text, got)
@@ -47,7 +49,7 @@ func TestSearch(t *testing.T) {
 
 func TestAnEmptyPatternAsksWhetherAFieldExists(t *testing.T) {
 	m := fromString("X-Empty:\r\n\r\n")
-	if !must(m.HeaderContains("x-empty", Pattern{})) || must(m.HeaderContains("X-Absent", Pattern{})) {
+	if !must.Value(m.HeaderContains("x-empty", Pattern{})) || must.Value(m.HeaderContains("X-Absent", Pattern{})) {
 		t.Error("wrong match")
 	}
 }
@@ -55,14 +57,14 @@ func TestAnEmptyPatternAsksWhetherAFieldExists(t *testing.T) {
 func TestAMatchMayStraddleReads(t *testing.T) {
 	for pad := bodyBuffer - 12; pad < bodyBuffer+6; pad++ {
 		m := fromString("\r\n" + strings.Repeat(".", pad) + "мир𐐨мир....")
-		if !must(m.BodyContains(NewPattern("МИР𐐀МИР"))) {
+		if !must.Value(m.BodyContains(NewPattern("МИР𐐀МИР"))) {
 			t.Errorf("not found at offset %d", pad)
 		}
 	}
 }
 
 func TestDecode(t *testing.T) {
-	if got := must(Decode("ISO-8859-1", "\xe9")); got != "é" {
+	if got := must.Value(Decode("ISO-8859-1", "\xe9")); got != "é" {
 		t.Errorf("got %q", got)
 	}
 	if _, err := Decode("nonsense", ""); !errors.Is(err, ErrUnknownCharset) {
@@ -78,7 +80,7 @@ func TestSentDay(t *testing.T) {
 		"30 Feb 2001 00:00 +0000":         "1970-01-01",
 		"":                                "1970-01-01",
 	} {
-		if got := must(fromString("Date: " + date).SentDay()).Format(time.DateOnly); got != want {
+		if got := must.Value(fromString("Date: " + date).SentDay()).Format(time.DateOnly); got != want {
 			t.Errorf("%q: got %s, want %s", date, got, want)
 		}
 	}

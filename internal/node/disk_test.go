@@ -13,9 +13,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"twinbox.dev/twinbox/internal/backend"
+	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/mailbox"
 	"twinbox.dev/twinbox/internal/node"
-	"twinbox.dev/twinbox/internal/node/nodetest"
 )
 
 // This runs on the real clock, as Pebble never comes back from a failed sync.
@@ -40,7 +40,7 @@ func TestAFailedSyncStopsTheServer(t *testing.T) {
 					t.Error("a delivery was acknowledged")
 				}
 			}
-			nodetest.Await(t, "the server to stop", func() bool { return len(r.sides[b].Failed()) > 0 })
+			must.Await(t, "the server to stop", func() bool { return len(r.sides[b].Failed()) > 0 })
 			if r.read(b, "u0") == nil {
 				t.Error("it still shows mail")
 			}

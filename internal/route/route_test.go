@@ -17,15 +17,9 @@ import (
 	"twinbox.dev/twinbox/internal/auth"
 	"twinbox.dev/twinbox/internal/directory"
 	"twinbox.dev/twinbox/internal/directory/directorytest"
+	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/mailbox"
 )
-
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // A running router is asked as Postfix and nginx would.
 type running struct {
@@ -39,7 +33,7 @@ func run(t *testing.T, d *directorytest.Directory, cache string) running {
 	for i := range listeners {
 		var err error
 		listeners[i], err = net.Listen("tcp", "127.0.0.1:0")
-		must(t, err)
+		must.Succeed(t, err)
 	}
 	quiet := slog.New(slog.DiscardHandler)
 	ctx, cancel := context.WithCancel(t.Context())
@@ -52,20 +46,20 @@ func run(t *testing.T, d *directorytest.Directory, cache string) running {
 
 func (r running) postfix(request string) string {
 	conn, err := net.Dial("tcp", r.socketmap)
-	must(r.t, err)
+	must.Succeed(r.t, err)
 	defer conn.Close()
 	fmt.Fprintf(conn, "%d:%s,", len(request), request)
 	reply, err := readNetstring(bufio.NewReader(conn))
-	must(r.t, err)
+	must.Succeed(r.t, err)
 	return reply
 }
 
 func (r running) nginx(user string) string {
 	request, err := http.NewRequest(http.MethodGet, "http://"+r.web+"/auth", nil)
-	must(r.t, err)
+	must.Succeed(r.t, err)
 	request.Header = http.Header{"Auth-Protocol": {"imap"}, "Auth-User": {user}}
 	response, err := http.DefaultClient.Do(request)
-	must(r.t, err)
+	must.Succeed(r.t, err)
 	response.Body.Close()
 	return response.Header.Get("Auth-Status") + " " + response.Header.Get("Auth-Server")
 }
@@ -95,9 +89,9 @@ func TestAnswers(t *testing.T) {
 		host := fmt.Sprint("192.0.2.", i)
 		p.Sides[int(mailbox.Home(ann))^i] = directory.Side{IMAP: host + ":143", LMTP: host + ":24", Admin: admin.Listener.Addr().String()}
 	}
-	must(t, d.AddPair(t.Context(), p, false))
+	must.Succeed(t, d.AddPair(t.Context(), p, false))
 	_, err := d.Add(t.Context(), auth.Record{Account: auth.Account{Name: ann}}, "")
-	must(t, err)
+	must.Succeed(t, err)
 	const usual, failedOver = "OK lmtp:inet:192.0.2.0:24, 192.0.2.1:24", "OK lmtp:inet:192.0.2.1:24, 192.0.2.0:24"
 
 	r := run(t, d, cache)

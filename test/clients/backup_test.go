@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/lab/client"
+	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 )
 
@@ -20,7 +21,7 @@ func TestABackupUnderLoadRestoresAServer(t *testing.T) {
 	p, backups := operated(t, ""), t.TempDir()
 	var delivered []string
 	stop, stopped := make(chan struct{}), make(chan error)
-	lmtp := must(client.DialLMTP(p.A.LMTP, patience))(t)
+	lmtp := must.Get(client.DialLMTP(p.A.LMTP, patience))(t)
 	defer lmtp.Close()
 	deliver(t, p.B, "first")
 	go func() {
@@ -40,22 +41,22 @@ func TestABackupUnderLoadRestoresAServer(t *testing.T) {
 		}
 	}()
 	for range 2 {
-		must(twinbox(t, p.A, "", "backup", backups))(t)
+		must.Get(twinbox(t, p.A, "", "backup", backups))(t)
 	}
 	close(stop)
-	check(t, <-stopped)
+	must.Succeed(t, <-stopped)
 	want := append(slices.Clone(delivered), "first")
 	slices.Sort(want)
 
 	// The second has the first's bodies by hard links, and doesn't need it.
-	taken := must(filepath.Glob(backups + "/2*"))(t)
-	for _, segment := range must(filepath.Glob(taken[0] + "/bodies/*.seg"))(t) {
-		if !os.SameFile(must(os.Stat(segment))(t), must(os.Stat(strings.Replace(segment, taken[0], taken[1], 1)))(t)) {
+	taken := must.Get(filepath.Glob(backups + "/2*"))(t)
+	for _, segment := range must.Get(filepath.Glob(taken[0] + "/bodies/*.seg"))(t) {
+		if !os.SameFile(must.Get(os.Stat(segment))(t), must.Get(os.Stat(strings.Replace(segment, taken[0], taken[1], 1)))(t)) {
 			t.Errorf("%s was copied twice", segment)
 		}
 	}
-	check(t, os.RemoveAll(taken[0]))
-	says(t, must(twinbox(t, p.A, "", "backup", "--check", backups))(t), "is sound")
+	must.Succeed(t, os.RemoveAll(taken[0]))
+	says(t, must.Get(twinbox(t, p.A, "", "backup", "--check", backups))(t), "is sound")
 
 	// Mail that is deleted after the backup must not come back with it.
 	s := login(t, p.A, user)
@@ -67,11 +68,11 @@ func TestABackupUnderLoadRestoresAServer(t *testing.T) {
 	says(t, out, "is not empty")
 	restore := func(s *pair.Server) {
 		s.Kill()
-		check(t, errors.Join(s.Wipe(), os.Remove(s.Witness)))
-		must(twinbox(t, s, "", "restore", "server", backups))(t)
+		must.Succeed(t, errors.Join(s.Wipe(), os.Remove(s.Witness)))
+		must.Get(twinbox(t, s, "", "restore", "server", backups))(t)
 	}
 	restore(p.A)
-	check(t, p.A.Start())
+	must.Succeed(t, p.A.Start())
 	after := converged(t, p, user)["INBOX"]
 	expect(t, "INBOX", after.contents(), want[:len(want)-1]...)
 	if after.UIDValidity != before.UIDValidity || !maps.Equal(after.Mail, before.Mail) {
@@ -80,9 +81,9 @@ func TestABackupUnderLoadRestoresAServer(t *testing.T) {
 
 	// With both machines gone, the backup is all there is. Every body that it names must be in it.
 	p.B.Kill()
-	check(t, errors.Join(p.B.Wipe(), os.Remove(p.B.Witness)))
+	must.Succeed(t, errors.Join(p.B.Wipe(), os.Remove(p.B.Witness)))
 	restore(p.A)
-	check(t, p.Start(t.Context()))
+	must.Succeed(t, p.Start(t.Context()))
 	last := converged(t, p, user)["INBOX"]
 	got := slices.DeleteFunc(last.contents(), func(subject string) bool { return subject == "first" })
 	expect(t, "INBOX", got, slices.Sorted(slices.Values(delivered[:len(got)]))...)
@@ -90,10 +91,10 @@ func TestABackupUnderLoadRestoresAServer(t *testing.T) {
 		t.Errorf("numbers may have been shown since the backup, yet INBOX is %v after %v", last, before.Folder)
 	}
 
-	segment := must(filepath.Glob(taken[1] + "/bodies/*.seg"))(t)[0]
-	damaged := must(os.ReadFile(segment))(t)
+	segment := must.Get(filepath.Glob(taken[1] + "/bodies/*.seg"))(t)[0]
+	damaged := must.Get(os.ReadFile(segment))(t)
 	damaged[len(damaged)/2] ^= 1
-	check(t, os.WriteFile(segment, damaged, 0o600))
+	must.Succeed(t, os.WriteFile(segment, damaged, 0o600))
 	out, _ = twinbox(t, p.A, "", "backup", "--check", backups)
 	says(t, out, "is damaged")
 }
@@ -107,15 +108,15 @@ func TestDeletedMailComesBackAsNewMessages(t *testing.T) {
 	s.append("Work", `\Seen Later`, "filed")
 	s.do("SELECT INBOX")
 	s.do(`STORE 3 +FLAGS (\Flagged \Deleted)`)
-	must(twinbox(t, p.B, "", "backup", backups))(t)
+	must.Get(twinbox(t, p.B, "", "backup", backups))(t)
 	s.do("EXPUNGE")
 	s.do("MOVE 2 Junk")
 	s.do("DELETE Work")
 	before := converged(t, p, user)
 
-	says(t, must(twinbox(t, p.A, "", "restore", "account", "--dry-run", backups, user))(t), "2 messages would be restored")
-	says(t, must(twinbox(t, p.A, "", "restore", "account", backups, user))(t), "2 messages restored")
-	says(t, must(twinbox(t, p.A, "", "restore", "account", backups, user))(t), "0 messages restored")
+	says(t, must.Get(twinbox(t, p.A, "", "restore", "account", "--dry-run", backups, user))(t), "2 messages would be restored")
+	says(t, must.Get(twinbox(t, p.A, "", "restore", "account", backups, user))(t), "2 messages restored")
+	says(t, must.Get(twinbox(t, p.A, "", "restore", "account", backups, user))(t), "0 messages restored")
 	after := converged(t, p, user)
 	expect(t, "INBOX", after["INBOX"].contents(), `deleted \Flagged`, "kept")
 	expect(t, "Work", after["Work"].contents(), `filed Later \Seen`)
@@ -136,12 +137,12 @@ func TestDovecotReadsAnExport(t *testing.T) {
 		s.append(name, `\Draft $Junk`, name)
 	}
 	home := homeOf(t, reader)
-	check(t, os.RemoveAll(home+"/Maildir"))
-	says(t, must(twinbox(t, p.A, "", "export", user, home+"/Maildir"))(t), "Wrote 6 messages")
+	must.Succeed(t, os.RemoveAll(home+"/Maildir"))
+	says(t, must.Get(twinbox(t, p.A, "", "export", user, home+"/Maildir"))(t), "Wrote 6 messages")
 	run(t, home, "chown", "-R", "--reference", home, "Maildir")
 	back := login(t, reader, user)
 	for name, want := range converged(t, p, user) {
-		got := must(look(back.IMAP, name))(t)
+		got := must.Get(look(back.IMAP, name))(t)
 		for uid, m := range got.Mail {
 			got.Mail[uid] = mail{m.Subject, strings.Join(slices.Sorted(strings.FieldsSeq(strings.ReplaceAll(m.Flags, `\Recent`, ""))), " ")}
 		}
@@ -156,5 +157,5 @@ func homeOf(t *testing.T, s *pair.Server) string {
 	c := login(t, s, user)
 	c.do("SELECT INBOX")
 	c.do("LOGOUT")
-	return must(filepath.Glob(s.Data + "/mail/*/u0"))(t)[0]
+	return must.Get(filepath.Glob(s.Data + "/mail/*/u0"))(t)[0]
 }

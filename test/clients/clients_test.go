@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/lab/client"
+	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
 )
@@ -26,30 +27,14 @@ const (
 	stayLinked = "[peer]\nlease = \"30s\"\n"
 )
 
-// must and check are for steps that are not what a test is about.
-func must[T any](value T, err error) func(*testing.T) T {
-	return func(t *testing.T) T {
-		t.Helper()
-		check(t, err)
-		return value
-	}
-}
-
-func check(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // startWithTLS starts a pair that has a certificate, and returns the certificate's file.
 func startWithTLS(t *testing.T, config string) (p *pair.Pair, certFile string) {
 	p = pairtest.New(t, pair.Options{})
 	certFile, keyFile := pairtest.Certificate(t)
 	for _, s := range p.Servers() {
-		check(t, s.Configure(config+fmt.Sprintf("[imap]\nlisten_tls = %q\n[tls]\ncert_file = %q\nkey_file = %q\n", s.IMAPS, certFile, keyFile)))
+		must.Succeed(t, s.Configure(config+fmt.Sprintf("[imap]\nlisten_tls = %q\n[tls]\ncert_file = %q\nkey_file = %q\n", s.IMAPS, certFile, keyFile)))
 	}
-	check(t, p.Start(t.Context()))
+	must.Succeed(t, p.Start(t.Context()))
 	return p, certFile
 }
 
@@ -66,10 +51,10 @@ func subjectOf(message []byte) string {
 
 func deliver(t *testing.T, s *pair.Server, subjects ...string) {
 	t.Helper()
-	c := must(client.DialLMTP(s.LMTP, patience))(t)
+	c := must.Get(client.DialLMTP(s.LMTP, patience))(t)
 	defer c.Close()
 	for _, subject := range subjects {
-		check(t, c.Deliver("ann@example.test", user, letter(subject)))
+		must.Succeed(t, c.Deliver("ann@example.test", user, letter(subject)))
 	}
 }
 
@@ -80,9 +65,9 @@ type session struct {
 
 func login(t *testing.T, s *pair.Server, name string) session {
 	t.Helper()
-	c := must(client.DialIMAP(s.IMAP, patience))(t)
+	c := must.Get(client.DialIMAP(s.IMAP, patience))(t)
 	t.Cleanup(func() { c.Close() })
-	check(t, c.Login(name, pair.Password))
+	must.Succeed(t, c.Login(name, pair.Password))
 	return session{c, t}
 }
 
@@ -194,5 +179,5 @@ func run(t *testing.T, dir, program string, args ...string) string {
 
 func write(t *testing.T, dir, name, text string) {
 	t.Helper()
-	check(t, os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600))
+	must.Succeed(t, os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600))
 }

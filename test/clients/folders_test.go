@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
 )
@@ -56,7 +57,7 @@ func perform(t *testing.T, s *pair.Server, name, steps string) {
 	c := login(t, s, name)
 	for step := range strings.SplitSeq(steps, "; ") {
 		if words := strings.Fields(step); len(words) == 3 && words[0] == "PUT" {
-			must(c.Append(words[1], "", letter(words[2])))(t)
+			must.Get(c.Append(words[1], "", letter(words[2])))(t)
 		} else if step != "" {
 			c.do("%s", step)
 		}
@@ -76,7 +77,7 @@ func TestFolderChangesMadeApartMerge(t *testing.T) {
 	for i, m := range merges {
 		for side, steps := range []string{m.a, m.b} {
 			perform(t, p.Servers()[side], pair.User(i), steps)
-			seen[i] = append(seen[i], must(survey(p.Servers()[side], pair.User(i)))(t))
+			seen[i] = append(seen[i], must.Get(survey(p.Servers()[side], pair.User(i)))(t))
 		}
 	}
 	p.Wire.Heal()

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/lab/client"
+	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
 )
@@ -22,9 +23,9 @@ import (
 func operated(t *testing.T, config string) *pair.Pair {
 	p := pairtest.New(t, pair.Options{})
 	for i, s := range p.Servers() {
-		check(t, s.Configure(fmt.Sprintf("admin.peer = %q\n%s", p.Servers()[1-i].Admin, config)))
+		must.Succeed(t, s.Configure(fmt.Sprintf("admin.peer = %q\n%s", p.Servers()[1-i].Admin, config)))
 	}
-	check(t, p.Start(t.Context()))
+	must.Succeed(t, p.Start(t.Context()))
 	converged(t, p, user)
 	return p
 }
@@ -52,27 +53,27 @@ func says(t *testing.T, out string, want ...string) {
 // dovecot starts one server, which doesn't replicate.
 func dovecot(t *testing.T, config string) *pair.Server {
 	s := pairtest.New(t, pair.Options{Dovecot: true, Config: "mail_plugins =\n" + config}).A
-	check(t, s.Start())
-	check(t, s.WaitReady(t.Context()))
+	must.Succeed(t, s.Start())
+	must.Succeed(t, s.WaitReady(t.Context()))
 	return s
 }
 
 func importFrom(t *testing.T, source *pair.Server, p *pair.Pair) string {
 	t.Helper()
-	return must(twinbox(t, p.B, user+":"+pair.Password+"\n", "import", "imap", "--plain", "imap://"+source.IMAP, "-"))(t)
+	return must.Get(twinbox(t, p.B, user+":"+pair.Password+"\n", "import", "imap", "--plain", "imap://"+source.IMAP, "-"))(t)
 }
 
 func (s session) append(folder, flags, subject string) {
 	s.t.Helper()
-	must(s.Append(folder, flags, letter(subject)))(s.t)
+	must.Get(s.Append(folder, flags, letter(subject)))(s.t)
 }
 
 // alike asserts that clients can't tell two servers' folders apart, but for modseqs that have risen.
 func alike(t *testing.T, source, target *pair.Server) {
 	t.Helper()
 	old, now := login(t, source, user), login(t, target, user)
-	for name, want := range must(survey(source, user))(t) {
-		got := must(look(now.IMAP, name))(t)
+	for name, want := range must.Get(survey(source, user))(t) {
+		got := must.Get(look(now.IMAP, name))(t)
 		if got.UIDValidity != want.UIDValidity || got.UIDNext != want.UIDNext || got.HighestModSeq <= want.HighestModSeq {
 			t.Errorf("%s is %+v, and at the source %+v", name, got.Folder, want.Folder)
 		}
@@ -180,8 +181,8 @@ func TestMbsyncDownloadsNothingAgainAfterAnImport(t *testing.T) {
 	// The imported UIDVALIDITY is lower than the one that a new disk starts with, and must survive that.
 	for _, s := range p.Servers() {
 		s.Kill()
-		check(t, s.Wipe())
-		check(t, s.Start())
+		must.Succeed(t, s.Wipe())
+		must.Succeed(t, s.Start())
 		if now := converged(t, p, user)["INBOX"]; now.UIDValidity != imported["INBOX"].UIDValidity {
 			t.Errorf("side %v's lost disk changed the UIDVALIDITY", s.Side)
 		}
@@ -250,7 +251,7 @@ passdb {
 	if says(t, out, "1024 new messages", "stranger@example.test: FAILED", "2 of 3 accounts"); err == nil {
 		t.Error("the command succeeded, though one account failed")
 	}
-	want, got := must(look(old.IMAP, "INBOX.Lists.Go"))(t), converged(t, p, user)["Lists/Go"]
+	want, got := must.Get(look(old.IMAP, "INBOX.Lists.Go"))(t), converged(t, p, user)["Lists/Go"]
 	if got.UIDValidity != want.UIDValidity || !slices.Equal(slices.Sorted(maps.Keys(got.Mail)), slices.Sorted(maps.Keys(want.Mail))) {
 		t.Errorf("the folder is %+v, and at the source %+v", got.Folder, want.Folder)
 	}
@@ -276,6 +277,6 @@ func TestAnImportFromAnEmptiedSourceDeletesNothingUnasked(t *testing.T) {
 		t.Fatalf("the import changed %v into %v", before, now)
 	}
 	says(t, out, "FAILED", "--replace")
-	must(again("import", "imap", "--replace"))(t)
+	must.Get(again("import", "imap", "--replace"))(t)
 	expect(t, "INBOX", converged(t, p, user)["INBOX"].contents())
 }

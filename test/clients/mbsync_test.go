@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
 )
@@ -48,8 +49,8 @@ func (m maildir) sync(s *pair.Server) {
 }
 
 func (m maildir) each(visit func(path, subject string)) {
-	for _, path := range must(filepath.Glob(m.dir + "/INBOX/[cn][ue][rw]/*"))(m.t) {
-		visit(path, subjectOf(must(os.ReadFile(path))(m.t)))
+	for _, path := range must.Get(filepath.Glob(m.dir + "/INBOX/[cn][ue][rw]/*"))(m.t) {
+		visit(path, subjectOf(must.Get(os.ReadFile(path))(m.t)))
 	}
 }
 
@@ -57,7 +58,7 @@ func (m maildir) each(visit func(path, subject string)) {
 func (m maildir) mark(subject, flags string) {
 	m.each(func(path, found string) {
 		if name, _, _ := strings.Cut(filepath.Base(path), ":"); found == subject {
-			check(m.t, os.Rename(path, m.dir+"/INBOX/cur/"+name+":2,"+flags))
+			must.Succeed(m.t, os.Rename(path, m.dir+"/INBOX/cur/"+name+":2,"+flags))
 		}
 	})
 }
@@ -95,8 +96,8 @@ func TestMbsyncThroughFailoverAndPromotion(t *testing.T) {
 	write(t, m.dir, "INBOX/new/written", strings.ReplaceAll(string(letter("5")), "\r", ""))
 	m.sync(p.B)
 	expect(t, "the Maildir", m.contents(), `1 \Seen`, "3", "4", "5")
-	check(t, p.A.Start())
-	check(t, p.A.WaitReady(t.Context()))
+	must.Succeed(t, p.A.Start())
+	must.Succeed(t, p.A.WaitReady(t.Context()))
 	inStep(p.A, `1 \Seen`, "3", "4", "5")
 
 	// A partition in which mbsync visits both sides, so that both serve the folder.
@@ -107,7 +108,7 @@ func TestMbsyncThroughFailoverAndPromotion(t *testing.T) {
 	m.mark("6a", "F")
 	m.mark("7a", "T")
 	m.sync(p.A)
-	apart := must(survey(p.A, user))(t)["INBOX"]
+	apart := must.Get(survey(p.A, user))(t)["INBOX"]
 	m.sync(p.B)
 	p.Wire.Heal()
 	if joined := converged(t, p, user)["INBOX"]; joined.uidOf("6a") < apart.UIDNext {

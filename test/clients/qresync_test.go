@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
 )
@@ -21,7 +22,7 @@ func resync(t *testing.T, s *pair.Server, cache *folder) (described int) {
 	for _, response := range result.Untagged {
 		if response.Kind == "VANISHED" {
 			uids, _, err := response.Vanished()
-			check(t, err)
+			must.Succeed(t, err)
 			maps.DeleteFunc(cache.Mail, func(uid uint32, _ mail) bool { return uids.Contains(uid) })
 		}
 	}
@@ -84,8 +85,8 @@ func TestCommandsInFlightSurviveAPromotion(t *testing.T) {
 	p.Wire.Cut()
 	deliver(t, p.A, "copied", "deleted", "moved")
 	deliver(t, p.B, "other")
-	apart := must(survey(p.A, user))(t)["INBOX"]
-	must(survey(p.B, user))(t)
+	apart := must.Get(survey(p.A, user))(t)["INBOX"]
+	must.Get(survey(p.B, user))(t)
 	var sessions [4]session
 	for i := range sessions {
 		sessions[i] = login(t, p.A, user)
@@ -106,8 +107,8 @@ func TestCommandsInFlightSurviveAPromotion(t *testing.T) {
 	sessions[2].do("UID EXPUNGE %d", apart.uidOf("deleted"))
 	sessions[3].Send("UID COPY %d Junk", apart.uidOf("copied"))
 	sessions[3].Send(`UID STORE %d +FLAGS (\Flagged)`, apart.uidOf("copied"))
-	must(sessions[3].Wait())(t)
-	must(sessions[3].Wait())(t)
+	must.Get(sessions[3].Wait())(t)
+	must.Get(sessions[3].Wait())(t)
 
 	folders := converged(t, p, user)
 	expect(t, "INBOX", folders["INBOX"].contents(), `copied \Flagged`, "old", "other")

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"twinbox.dev/twinbox/internal/lab/client"
+	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
 )
@@ -23,9 +24,9 @@ func TestIdlersOnASharedFolderKeepUp(t *testing.T) {
 		gap        = time.Second / 100
 	)
 	p := pairtest.New(t, pair.Options{Config: stayLinked})
-	accounts := must(os.ReadFile(p.Accounts))(t)
-	check(t, os.WriteFile(p.Accounts, fmt.Appendf(accounts, "%s:*::::::members=%s,%s\n", shared, pair.User(0), pair.User(1)), 0o600))
-	check(t, p.Start(t.Context()))
+	accounts := must.Get(os.ReadFile(p.Accounts))(t)
+	must.Succeed(t, os.WriteFile(p.Accounts, fmt.Appendf(accounts, "%s:*::::::members=%s,%s\n", shared, pair.User(0), pair.User(1)), 0o600))
+	must.Succeed(t, p.Start(t.Context()))
 	converged(t, p, shared+"*"+user)
 
 	var group errgroup.Group
@@ -33,7 +34,7 @@ func TestIdlersOnASharedFolderKeepUp(t *testing.T) {
 	for i := range idlers {
 		c := login(t, p.Servers()[i%2], shared+"*"+pair.User(i/2%2))
 		c.do("SELECT INBOX")
-		must(c.Idle())(t)
+		must.Get(c.Idle())(t)
 		group.Go(func() error {
 			for count := 0; count < deliveries; {
 				response, ok, err := c.Next(patience)
@@ -50,7 +51,7 @@ func TestIdlersOnASharedFolderKeepUp(t *testing.T) {
 	start := time.Now()
 	const senders = 4
 	for first := range senders {
-		c := must(client.DialLMTP(p.Servers()[first%2].LMTP, patience))(t)
+		c := must.Get(client.DialLMTP(p.Servers()[first%2].LMTP, patience))(t)
 		defer c.Close()
 		group.Go(func() (err error) {
 			for n := first; n < deliveries && err == nil; n += senders {
@@ -60,7 +61,7 @@ func TestIdlersOnASharedFolderKeepUp(t *testing.T) {
 			return err
 		})
 	}
-	check(t, group.Wait())
+	must.Succeed(t, group.Wait())
 
 	var lags []time.Duration
 	for i := range heard {

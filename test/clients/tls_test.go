@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
 )
@@ -19,7 +20,7 @@ func TestPythonImaplib(t *testing.T) {
 	t.Parallel()
 	p, certFile := startWithTLS(t, stayLinked)
 	converged(t, p, user)
-	run(t, t.TempDir(), "python3", must(filepath.Abs("testdata/client.py"))(t), certFile, p.A.IMAPS, p.B.IMAP, user, pair.Password)
+	run(t, t.TempDir(), "python3", must.Get(filepath.Abs("testdata/client.py"))(t), certFile, p.A.IMAPS, p.B.IMAP, user, pair.Password)
 	expect(t, "INBOX", converged(t, p, user)["INBOX"].contents(), `written \Draft \Seen`)
 }
 
@@ -55,7 +56,7 @@ set imap_condstore imap_qresync delete = yes quit = yes sort = mailbox-order mar
 
 // balancer gives both sides one address, as a provider would: neomutt keeps a cache for each address.
 func balancer(t *testing.T, target *atomic.Pointer[pair.Server]) (address string) {
-	l := must(net.Listen("tcp", "127.0.0.1:0"))(t)
+	l := must.Get(net.Listen("tcp", "127.0.0.1:0"))(t)
 	t.Cleanup(func() { l.Close() })
 	pipe := func(to, from net.Conn) {
 		io.Copy(to, from)
@@ -86,7 +87,7 @@ func TestNeomuttWithQResync(t *testing.T) {
 		target.Store(s)
 		write(t, dir, "neomuttrc", fmt.Sprintf(neomuttConfig, address, user, pair.Password, certFile)+"push '"+keys+"<sync-mailbox><quit>'\n")
 		run(t, dir, "script", "--quiet", "--return", "--command", "neomutt -n -F neomuttrc -d 2 -l log", os.DevNull) // it needs a terminal
-		return string(must(os.ReadFile(filepath.Join(dir, "log0")))(t))
+		return string(must.Get(os.ReadFile(filepath.Join(dir, "log0")))(t))
 	}
 	deliver(t, p.A, "one", "two", "three", "four")
 	converged(t, p, user)

@@ -13,24 +13,9 @@ import (
 	"twinbox.dev/twinbox/internal/lab/fleet"
 	"twinbox.dev/twinbox/internal/lab/fleet/fleettest"
 	"twinbox.dev/twinbox/internal/lab/mail"
+	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 )
-
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func eventually(t *testing.T, check func() error) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); check() != nil; time.Sleep(20 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			must(t, check())
-		}
-	}
-}
 
 // delivers returns an error unless a new message gets this reply.
 func delivers(s *pair.Server, to string, want int) error {
@@ -66,8 +51,8 @@ func holds(s *pair.Server, user, password string, want uint32) error {
 func restart(t *testing.T, s *pair.Server) {
 	t.Helper()
 	s.Kill()
-	must(t, s.Start())
-	must(t, s.WaitReady(t.Context()))
+	must.Succeed(t, s.Start())
+	must.Succeed(t, s.WaitReady(t.Context()))
 }
 
 func TestOnlyAdministrationWaitsForTheDirectory(t *testing.T) {
@@ -77,7 +62,7 @@ func TestOnlyAdministrationWaitsForTheDirectory(t *testing.T) {
 	twinbox := func(input string, args ...string) string {
 		t.Helper()
 		out, err := f.Run(t.Context(), input, args...)
-		must(t, err)
+		must.Succeed(t, err)
 		return out
 	}
 	const team, nobody = "team@example.test", "nobody@example.test"
@@ -90,23 +75,23 @@ func TestOnlyAdministrationWaitsForTheDirectory(t *testing.T) {
 		t.Error("a pair with accounts was removed")
 	}
 	for _, s := range p.Servers() {
-		eventually(t, func() error { return delivers(s, nobody, 550) })
-		eventually(t, func() error { return holds(s, team+"*"+theirs, "new", 0) })
+		must.Eventually(t, func() error { return delivers(s, nobody, 550) })
+		must.Eventually(t, func() error { return holds(s, team+"*"+theirs, "new", 0) })
 	}
-	must(t, errors.Join(delivers(p.A, ours, 250), delivers(p.A, theirs, 451)))
+	must.Succeed(t, errors.Join(delivers(p.A, ours, 250), delivers(p.A, theirs, 451)))
 
 	f.StopDirectory()
-	must(t, p.Stop())
+	must.Succeed(t, p.Stop())
 	restart(t, p.A) // with neither its peer nor the directory
-	must(t, errors.Join(delivers(p.A, ours, 250), delivers(p.A, theirs, 451), delivers(p.A, nobody, 451)))
-	eventually(t, func() error { return holds(p.A, ours, pair.Password, 2) })
-	must(t, holds(p.A, team+"*"+theirs, "new", 0))
+	must.Succeed(t, errors.Join(delivers(p.A, ours, 250), delivers(p.A, theirs, 451), delivers(p.A, nobody, 451)))
+	must.Eventually(t, func() error { return holds(p.A, ours, pair.Password, 2) })
+	must.Succeed(t, holds(p.A, team+"*"+theirs, "new", 0))
 
-	must(t, os.Remove(p.B.Witness+".share"))
+	must.Succeed(t, os.Remove(p.B.Witness+".share"))
 	restart(t, p.B)
-	must(t, errors.Join(delivers(p.B, ours, 451), delivers(p.B, nobody, 451)))
-	must(t, f.StartDirectory())
-	eventually(t, func() error { return holds(p.B, ours, pair.Password, 2) })
+	must.Succeed(t, errors.Join(delivers(p.B, ours, 451), delivers(p.B, nobody, 451)))
+	must.Succeed(t, f.StartDirectory())
+	must.Eventually(t, func() error { return holds(p.B, ours, pair.Password, 2) })
 }
 
 // TestTheDirectoryFindsOutARolledBackMachine rolls back a side with its witness, while its peer is down.
@@ -116,23 +101,23 @@ func TestTheDirectoryFindsOutARolledBackMachine(t *testing.T) {
 			t.Parallel()
 			f := fleettest.Start(t, fleet.Options{Pairs: 1, Options: pair.Options{Users: 1, Config: `peer.lease = "500ms"`}})
 			p, user := f.Pairs[0], pair.User(0)
-			must(t, delivers(p.A, user, 250))
-			must(t, p.A.Stop())
-			must(t, p.A.Snapshot("old"))
+			must.Succeed(t, delivers(p.A, user, 250))
+			must.Succeed(t, p.A.Stop())
+			must.Succeed(t, p.A.Snapshot("old"))
 			witness, err := os.ReadFile(p.A.Witness)
-			must(t, err)
+			must.Succeed(t, err)
 
 			restart(t, p.A)
-			must(t, delivers(p.A, user, 250))
-			eventually(t, func() error { return errors.Join(holds(p.B, user, pair.Password, 2), delivers(p.A, "no@one", 550)) })
-			must(t, p.Stop())
-			must(t, errors.Join(p.A.Restore("old"), os.WriteFile(p.A.Witness, witness, 0o600)))
+			must.Succeed(t, delivers(p.A, user, 250))
+			must.Eventually(t, func() error { return errors.Join(holds(p.B, user, pair.Password, 2), delivers(p.A, "no@one", 550)) })
+			must.Succeed(t, p.Stop())
+			must.Succeed(t, errors.Join(p.A.Restore("old"), os.WriteFile(p.A.Witness, witness, 0o600)))
 
 			if late {
 				f.StopDirectory()
 				restart(t, p.A)
-				must(t, f.StartDirectory())
-				eventually(t, func() error {
+				must.Succeed(t, f.StartDirectory())
+				must.Eventually(t, func() error {
 					if p.A.Running() {
 						return errors.New("the old disk is still being served")
 					}
@@ -144,12 +129,12 @@ func TestTheDirectoryFindsOutARolledBackMachine(t *testing.T) {
 				t.Fatalf("the old disk answered with %v, want UNAVAILABLE", err)
 			}
 			restart(t, p.B)
-			eventually(t, func() error { return holds(p.A, user, pair.Password, 2) })
+			must.Eventually(t, func() error { return holds(p.A, user, pair.Password, 2) })
 
 			// Once rebuilt it counts as current, and may serve alone.
-			must(t, p.Stop())
+			must.Succeed(t, p.Stop())
 			restart(t, p.A)
-			eventually(t, func() error { return holds(p.A, user, pair.Password, 2) })
+			must.Eventually(t, func() error { return holds(p.A, user, pair.Password, 2) })
 		})
 	}
 }

@@ -21,6 +21,7 @@ import (
 	"twinbox.dev/twinbox/internal/lab/fleet"
 	"twinbox.dev/twinbox/internal/lab/fleet/fleettest"
 	"twinbox.dev/twinbox/internal/lab/mail"
+	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
 	"twinbox.dev/twinbox/internal/listen"
@@ -75,7 +76,7 @@ func TestAFleetBehindPostfixAndNginx(t *testing.T) {
 	}
 	// Every user is served while the side is still down, if not yet with what only that side holds.
 	for u := range users {
-		mta.await(t, func() error {
+		must.Eventually(t, func() error {
 			_, err := readInbox(proxy, pair.User(u), source)
 			return err
 		})
@@ -85,7 +86,7 @@ func TestAFleetBehindPostfixAndNginx(t *testing.T) {
 		t.Fatal(err)
 	}
 	for u := range users {
-		mta.await(t, func() error { return holdsOnce(proxy, pair.User(u), source, perUser) })
+		must.Eventually(t, func() error { return holdsOnce(proxy, pair.User(u), source, perUser) })
 	}
 	stopReading()
 	if err := readers.Wait(); err != nil || sessions.Load() == 0 {

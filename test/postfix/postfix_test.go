@@ -19,6 +19,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/lab/client"
 	"twinbox.dev/twinbox/internal/lab/mail"
+	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
 	"twinbox.dev/twinbox/internal/listen"
@@ -56,7 +57,7 @@ func TestPostfixDeliversExactlyOnce(t *testing.T) {
 	for _, s := range p.Servers() {
 		dial := func() (*client.IMAP, error) { return client.DialIMAP(s.IMAP, time.Minute) }
 		for u := range users {
-			mta.await(t, func() error { return holdsOnce(dial, pair.User(u), source, messages/users) })
+			must.Eventually(t, func() error { return holdsOnce(dial, pair.User(u), source, messages/users) })
 		}
 	}
 }
@@ -155,29 +156,23 @@ postlog  unix-dgram n - n -  1 postlogd
 
 // startPostfix runs Postfix with the lines that we ship, pointed at the pair, and with more after them.
 func startPostfix(t *testing.T, p *pair.Pair, more string) *postfix {
-	must := func(err error) {
-		t.Helper()
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
 	dir, err := os.MkdirTemp("", "postfix") // not t.TempDir, which Postfix's user can't enter
-	must(err)
+	must.Succeed(t, err)
 	t.Cleanup(func() { os.RemoveAll(dir) })
-	must(os.Chmod(dir, 0o755))
+	must.Succeed(t, os.Chmod(dir, 0o755))
 	mta := &postfix{logFile: filepath.Join(dir, "log")}
 	mta.smtp, err = listen.Reserve(0)
-	must(err)
+	must.Succeed(t, err)
 
 	fill := strings.NewReplacer("DIR", dir, "SMTP ", mta.smtp+" ",
 		"mail-a.example.org:24", p.A.LMTP, "mail-b.example.org:24", p.B.LMTP, "example.org", "example.test")
 	conf := filepath.Join(dir, "conf")
-	must(os.Mkdir(conf, 0o755))
-	must(os.Mkdir(filepath.Join(dir, "queue"), 0o755))
+	must.Succeed(t, os.Mkdir(conf, 0o755))
+	must.Succeed(t, os.Mkdir(filepath.Join(dir, "queue"), 0o755))
 	for name, text := range map[string]string{"main.cf": shipped(t, "postfix-main.cf") + more + postfixMain, "master.cf": postfixMaster} {
 		path := filepath.Join(conf, name)
-		must(os.WriteFile(path, []byte(fill.Replace(text)), 0o644))
-		must(os.Chtimes(path, time.Time{}, time.Now().Add(-time.Minute))) // Postfix waits for a fresh file to settle
+		must.Succeed(t, os.WriteFile(path, []byte(fill.Replace(text)), 0o644))
+		must.Succeed(t, os.Chtimes(path, time.Time{}, time.Now().Add(-time.Minute))) // Postfix waits for a fresh file to settle
 	}
 	t.Cleanup(func() {
 		if log := mta.log(); t.Failed() {
@@ -188,16 +183,16 @@ func startPostfix(t *testing.T, p *pair.Pair, more string) *postfix {
 		t.Fatalf("making Postfix's queue: %v\n%s", err, out)
 	}
 	daemons, err := exec.Command("/usr/sbin/postconf", "-c", conf, "-h", "daemon_directory").Output()
-	must(err)
+	must.Succeed(t, err)
 
 	// With -e it ends by itself, should this process die.
 	master := exec.Command(filepath.Join(strings.TrimSpace(string(daemons)), "master"), "-c", conf, "-e", "600")
-	must(master.Start())
+	must.Succeed(t, master.Start())
 	t.Cleanup(func() {
 		master.Process.Signal(syscall.SIGTERM)
 		master.Wait()
 	})
-	mta.await(t, func() error {
+	must.Eventually(t, func() error {
 		c, err := smtp.Dial(mta.smtp)
 		if err != nil {
 			return err
@@ -240,25 +235,12 @@ func (m *postfix) count(phrase string) int { return strings.Count(m.log(), phras
 
 func (m *postfix) awaitLogged(t *testing.T, phrase string, times int) {
 	t.Helper()
-	m.await(t, func() error {
+	must.Eventually(t, func() error {
 		if got := m.count(phrase); got < times {
 			return fmt.Errorf("%q is in Postfix's log %d times, want %d", phrase, got, times)
 		}
 		return nil
 	})
-}
-
-func (*postfix) await(t *testing.T, check func() error) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); ; time.Sleep(20 * time.Millisecond) {
-		err := check()
-		if err == nil {
-			return
-		}
-		if time.Now().After(deadline) {
-			t.Fatal(err)
-		}
-	}
 }
 
 func portOf(address string) string {

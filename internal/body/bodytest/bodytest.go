@@ -17,6 +17,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/body"
 	"twinbox.dev/twinbox/internal/disk"
+	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/mailbox"
 )
 
@@ -43,7 +44,7 @@ func Open(t testing.TB, fs vfs.FS, dir string, tweaks ...func(*body.Options)) *S
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	db, err := pebble.Open(fs.PathJoin(dir, "meta"), options)
-	Must(t, err)
+	must.Succeed(t, err)
 	s := &Store{t: t, Options: body.Options{
 		FS: fs, Dir: bodies, DB: db,
 		Sync: func() error { return db.LogData(nil, pebble.Sync) },
@@ -54,22 +55,14 @@ func Open(t testing.TB, fs vfs.FS, dir string, tweaks ...func(*body.Options)) *S
 		tweak(&s.Options)
 	}
 	store, err := body.Open(s.Options)
-	Must(t, err)
+	must.Succeed(t, err)
 	s.Store = store
 	s.Stop = sync.OnceFunc(func() {
-		Must(t, s.Close())
-		Must(t, db.Close())
+		must.Succeed(t, s.Close())
+		must.Succeed(t, db.Close())
 	})
 	t.Cleanup(s.Stop)
 	return s
-}
-
-// Must ends the test on an error.
-func Must(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 // Noise returns bytes that don't compress.
@@ -89,7 +82,7 @@ func ID(data []byte) mailbox.ContentID { return sha256.Sum256(data) }
 func (s *Store) Deliver(data []byte) mailbox.ContentID {
 	s.t.Helper()
 	pin, err := s.Put(s.t.Context(), bytes.NewReader(data), nil)
-	Must(s.t, err)
+	must.Succeed(s.t, err)
 	defer pin.Release()
 	s.Link(pebble.Sync, pin.Content())
 	return pin.Content()
@@ -112,7 +105,7 @@ func (s *Store) commit(change func(*pebble.Batch, mailbox.ContentID, []byte), sy
 	for _, id := range ids {
 		change(batch, id, []byte("owner"))
 	}
-	Must(s.t, batch.Commit(sync))
+	must.Succeed(s.t, batch.Commit(sync))
 }
 
 // Get reads a whole body. Bytes that don't match the id fail the test.
@@ -132,7 +125,7 @@ func (s *Store) Get(id mailbox.ContentID) error {
 // Segments returns the paths of the segment files.
 func (s *Store) Segments() (paths []string) {
 	names, err := s.Options.FS.List(s.Options.Dir)
-	Must(s.t, err)
+	must.Succeed(s.t, err)
 	for _, name := range names {
 		if strings.HasSuffix(name, ".seg") {
 			paths = append(paths, s.Options.FS.PathJoin(s.Options.Dir, name))
@@ -146,14 +139,14 @@ func (s *Store) Flip(passage []byte) (undo func()) {
 	s.t.Helper()
 	for _, path := range s.Segments() {
 		file, err := s.Options.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
-		Must(s.t, err)
+		must.Succeed(s.t, err)
 		s.t.Cleanup(func() { file.Close() })
 		data, err := io.ReadAll(file)
-		Must(s.t, err)
+		must.Succeed(s.t, err)
 		if at := bytes.Index(data, passage); at >= 0 {
 			write := func(b byte) {
 				_, err := file.WriteAt([]byte{b}, int64(at))
-				Must(s.t, err)
+				must.Succeed(s.t, err)
 			}
 			write(^passage[0])
 			return func() { write(passage[0]) }

@@ -14,6 +14,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"twinbox.dev/twinbox/internal/lab/client"
+	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
 	"twinbox.dev/twinbox/internal/lab/wire"
@@ -21,38 +22,22 @@ import (
 
 const patience = time.Minute
 
-func check(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func eventually(t *testing.T, what string, ok func() bool) {
-	t.Helper()
-	for start := time.Now(); !ok(); time.Sleep(10 * time.Millisecond) {
-		if time.Since(start) > patience {
-			t.Fatalf("gave up waiting until %s", what)
-		}
-	}
-}
-
 func deliver(t *testing.T, s *pair.Server, subject string) {
 	t.Helper()
 	c, err := client.DialLMTP(s.LMTP, patience)
-	check(t, err)
+	must.Succeed(t, err)
 	defer c.Close()
-	check(t, c.Deliver("sender@example.org", pair.User(1), []byte("Subject: "+subject+"\r\n\r\nHello.\r\n")))
+	must.Succeed(t, c.Deliver("sender@example.org", pair.User(1), []byte("Subject: "+subject+"\r\n\r\nHello.\r\n")))
 }
 
 func messages(t *testing.T, s *pair.Server) int {
 	t.Helper()
 	c, err := client.DialIMAP(s.IMAP, patience)
-	check(t, err)
+	must.Succeed(t, err)
 	defer c.Close()
-	check(t, c.Login(pair.User(1), pair.Password))
+	must.Succeed(t, c.Login(pair.User(1), pair.Password))
 	result, err := c.Do("EXAMINE INBOX")
-	check(t, err)
+	must.Succeed(t, err)
 	return int(result.Folder().Messages)
 }
 
@@ -61,7 +46,7 @@ func TestPairReplicatesThroughAKill(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			p := pairtest.Start(t, pair.Options{Dovecot: dovecot})
 			deliver(t, p.A, "first")
-			eventually(t, "b has the first", func() bool { return messages(t, p.B) == 1 })
+			must.Await(t, "b has the first", func() bool { return messages(t, p.B) == 1 })
 			before := p.B.Usage()
 			if before.CPU == 0 || before.RSS == 0 || p.Wire.Bytes() == 0 {
 				t.Errorf("b has used %+v, and the wire has carried %d bytes", before, p.Wire.Bytes())
@@ -69,12 +54,12 @@ func TestPairReplicatesThroughAKill(t *testing.T) {
 
 			p.B.Kill()
 			deliver(t, p.A, "second")
-			check(t, p.B.Start())
-			check(t, p.B.WaitReady(t.Context()))
-			check(t, p.Kick(t.Context()))
-			eventually(t, "b has the second", func() bool { return messages(t, p.B) == 2 })
+			must.Succeed(t, p.B.Start())
+			must.Succeed(t, p.B.WaitReady(t.Context()))
+			must.Succeed(t, p.Kick(t.Context()))
+			must.Await(t, "b has the second", func() bool { return messages(t, p.B) == 2 })
 
-			check(t, p.Stop())
+			must.Succeed(t, p.Stop())
 			if after := p.B.Usage(); after.CPU < before.CPU || after.PeakRSS < before.PeakRSS || after.RSS != 0 {
 				t.Errorf("b's usage went from %+v to %+v", before, after)
 			}
@@ -86,7 +71,7 @@ func TestPairReplicatesThroughAKill(t *testing.T) {
 func scripted(t *testing.T, script string) *pair.Pair {
 	dir := t.TempDir()
 	program := filepath.Join(dir, "program")
-	check(t, os.WriteFile(program, []byte("#!/bin/sh\n"+script), 0o755))
+	must.Succeed(t, os.WriteFile(program, []byte("#!/bin/sh\n"+script), 0o755))
 	return pairtest.New(t, pair.Options{Dir: dir, Program: program, Env: []string{"DATA=" + filepath.Join(dir, "a", "data")}})
 }
 
@@ -106,26 +91,26 @@ func TestPauseAndDisks(t *testing.T) {
 		text, _ := os.ReadFile(filepath.Join(a.Data, "count"))
 		return len(text)
 	}
-	check(t, a.Start())
-	eventually(t, "it counts", func() bool { return count() > 0 })
+	must.Succeed(t, a.Start())
+	must.Await(t, "it counts", func() bool { return count() > 0 })
 	a.Pause()
 	paused := count()
-	check(t, a.Snapshot("early"))
+	must.Succeed(t, a.Snapshot("early"))
 	if count() != paused {
 		t.Error("it counts while paused")
 	}
 	a.Resume()
-	eventually(t, "it counts again", func() bool { return count() > paused })
+	must.Await(t, "it counts again", func() bool { return count() > paused })
 	if a.Restore("early") == nil || a.Wipe() == nil || a.Start() == nil {
 		t.Error("a running server was replaced, or its disk")
 	}
 	a.Pause()
-	check(t, a.Stop())
-	check(t, a.Restore("early"))
+	must.Succeed(t, a.Stop())
+	must.Succeed(t, a.Restore("early"))
 	if count() != paused {
 		t.Errorf("the snapshot has %d, not %d", count(), paused)
 	}
-	check(t, a.Wipe())
+	must.Succeed(t, a.Wipe())
 	if count() != 0 {
 		t.Error("wiping left data")
 	}
@@ -134,7 +119,7 @@ func TestPauseAndDisks(t *testing.T) {
 func TestExtraConfigurationJoinsTheTables(t *testing.T) {
 	p := pairtest.New(t, pair.Options{Program: "unused", Config: "top = 1\n[peer]\nmore = 2"})
 	text, err := os.ReadFile(p.B.ConfigFile)
-	check(t, err)
+	must.Succeed(t, err)
 	var got struct {
 		Side string
 		Top  int
@@ -143,7 +128,7 @@ func TestExtraConfigurationJoinsTheTables(t *testing.T) {
 			More    int
 		}
 	}
-	check(t, toml.Unmarshal(text, &got))
+	must.Succeed(t, toml.Unmarshal(text, &got))
 	if got.Side != "b" || got.Top != 1 || got.Peer.More != 2 || got.Peer.Address != p.Wire.Address(wire.B) {
 		t.Errorf("wrote:\n%s", text)
 	}
@@ -162,8 +147,8 @@ func TestServersDieWithTheirParent(t *testing.T) {
 	parent := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
 	parent.Env = append(os.Environ(), variable+"="+dir)
 	out, err := parent.StdoutPipe()
-	check(t, err)
-	check(t, parent.Start())
+	must.Succeed(t, err)
+	must.Succeed(t, parent.Start())
 	line, _ := bufio.NewReader(out).ReadString('\n')
 	parent.Process.Kill()
 	parent.Wait()
@@ -171,7 +156,7 @@ func TestServersDieWithTheirParent(t *testing.T) {
 		t.Fatalf("the parent says %q", line)
 	}
 	for address := range strings.FieldsSeq(line) {
-		eventually(t, "nothing listens at "+address, func() bool {
+		must.Await(t, "nothing listens at "+address, func() bool {
 			c, err := net.Dial("tcp", address)
 			if err == nil {
 				c.Close()

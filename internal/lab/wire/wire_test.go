@@ -11,6 +11,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"twinbox.dev/twinbox/internal/lab/must"
 )
 
 const patience = 30 * time.Second
@@ -21,20 +23,13 @@ type rig struct {
 	listeners [2]*net.TCPListener
 }
 
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
-
 func newRig(t testing.TB) *rig {
 	r := &rig{t: t}
 	for side := range r.listeners {
-		r.listeners[side] = must(net.Listen("tcp", "127.0.0.1:0")).(*net.TCPListener)
+		r.listeners[side] = must.Value(net.Listen("tcp", "127.0.0.1:0")).(*net.TCPListener)
 		t.Cleanup(func() { r.listeners[side].Close() })
 	}
-	r.Wire = must(New(r.listeners[A].Addr().String(), r.listeners[B].Addr().String()))
+	r.Wire = must.Value(New(r.listeners[A].Addr().String(), r.listeners[B].Addr().String()))
 	t.Cleanup(r.Close)
 	return r
 }
@@ -45,11 +40,13 @@ func (r *rig) keep(c net.Conn) *net.TCPConn {
 	return c.(*net.TCPConn)
 }
 
-func (r *rig) dial(from Side) *net.TCPConn { return r.keep(must(net.Dial("tcp", r.Address(from)))) }
+func (r *rig) dial(from Side) *net.TCPConn {
+	return r.keep(must.Value(net.Dial("tcp", r.Address(from))))
+}
 
 func (r *rig) answer(at Side) *net.TCPConn {
 	r.listeners[at].SetDeadline(time.Now().Add(patience))
-	return r.keep(must(r.listeners[at].Accept()))
+	return r.keep(must.Value(r.listeners[at].Accept()))
 }
 
 func (r *rig) connect(from Side) (near, far *net.TCPConn) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/mailbox"
 	"twinbox.dev/twinbox/internal/node"
 )
@@ -36,7 +37,7 @@ func Pair(t testing.TB, tweak ...func(*node.Options)) (a, b *node.Node) {
 		})
 		nodes[side] = n
 	}
-	Await(t, "the link", func() bool { return nodes[0].Status().CaughtUp && nodes[1].Status().CaughtUp })
+	must.Await(t, "the link", func() bool { return nodes[0].Status().CaughtUp && nodes[1].Status().CaughtUp })
 	return nodes[0], nodes[1]
 }
 
@@ -54,14 +55,4 @@ func Listen(t testing.TB) net.Listener {
 		t.Fatal(err)
 	}
 	return l
-}
-
-// Await waits for a condition, and fails the test if it doesn't come.
-func Await(t testing.TB, what string, done func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(2 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("gave up waiting for %s", what)
-		}
-	}
 }
