@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 	"syscall"
 	"text/tabwriter"
 
@@ -136,5 +137,13 @@ Or try this in another terminal:
 
 Ctrl-C stops everything.
 `, user(0), password, shared, a.config.IMAP.Listen, b.config.IMAP.Listen, a.pid.Load(), restartAfter,
-		console.Link(a.config.Admin.Listen, token), os.Args[0], a.configFile())
+		console.Link(a.config.Admin.Listen, token), command(), a.configFile())
+}
+
+// command is how to run this program again. Under `go run` its own path is a long one, in Go's cache.
+func command() string {
+	if strings.Contains(os.Args[0], "go-build") {
+		return "go run ./cmd/twinbox"
+	}
+	return os.Args[0]
 }

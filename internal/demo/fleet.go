@@ -106,9 +106,9 @@ func (f *fleet) describe(out io.Writer) {
 	fmt.Fprintf(out, `
 Each pair has %[1]d users: u0 to u%[2]d are on pair1, and so on. The directory knows where:
   export TWINBOX_DIRECTORY=%[3]s
-  twinbox pair list
-  twinbox account list
+  %[7]s pair list
+  %[7]s account list
 A router answers Postfix at %[4]s, and nginx:
   curl -i -H 'Auth-Protocol: imap' -H 'Auth-User: %[6]s' http://%[5]s/auth
-`, users, users-1, f.endpoint, f.socketmap, f.authHTTP, user(users))
+`, users, users-1, f.endpoint, f.socketmap, f.authHTTP, user(users), command())
 }
