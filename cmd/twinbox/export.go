@@ -8,6 +8,8 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/dustin/go-humanize/english"
+
 	"twinbox.dev/twinbox/internal/auth"
 	"twinbox.dev/twinbox/internal/maildir"
 	"twinbox.dev/twinbox/internal/merge"
@@ -17,7 +19,7 @@ type exportCommand struct {
 	mailFlags
 	Account string `arg:"" help:"The account."`
 	Dir     string `arg:"" help:"The new folder to write to."`
-	Pair    string `help:"Read what this pair of the fleet holds, though it doesn't own the account."`
+	Pair    string `placeholder:"NAME" help:"Read what this pair of the fleet holds, though it doesn't own the account."`
 }
 
 func (c exportCommand) Run() error {
@@ -46,7 +48,7 @@ func (c exportCommand) Run() error {
 		if len(w.Dropped) > 0 {
 			fmt.Fprintf(os.Stderr, "A Maildir has room for 26 keywords in a folder, so some messages lack: %s\n", strings.Join(w.Dropped, " "))
 		}
-		fmt.Printf("Wrote %d messages to %s\n", messages, c.Dir)
+		fmt.Printf("Wrote %s to %s\n", english.Plural(messages, "message", ""), c.Dir)
 		return nil
 	})
 }

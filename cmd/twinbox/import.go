@@ -34,7 +34,7 @@ type importIMAPCommand struct {
 	CAFile             string   `name:"ca-file" placeholder:"FILE" help:"The authority that signed the old server's certificate."`
 	Plain              bool     `help:"Use imap:// without STARTTLS."`
 	Replace            bool     `help:"Follow a source that has been emptied since the last import, which deletes the mail that came from it."`
-	Parallel           int      `default:"8" help:"How many accounts are copied at once (${default})."`
+	Parallel           int      `default:"8" placeholder:"N" help:"How many accounts are copied at once (${default})."`
 }
 
 func (c importIMAPCommand) Run() error {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/dustin/go-humanize/english"
 	"golang.org/x/sync/errgroup"
 
 	"twinbox.dev/twinbox/internal/directory"
@@ -23,7 +24,7 @@ func (c rebalanceCommand) Run() error {
 // planFlags is part of the commands that move many accounts.
 type planFlags struct {
 	DryRun   bool `help:"Print the moves, and change nothing."`
-	Parallel int  `default:"32" help:"How many accounts move at once (${default})."`
+	Parallel int  `default:"32" placeholder:"N" help:"How many accounts move at once (${default})."`
 }
 
 // rebalance finishes the moves that are under way, as they would upset the counts, and then makes its own.
@@ -47,7 +48,7 @@ func (f planFlags) rebalance(ctx context.Context, d *directory.Client, drain str
 		for _, p := range plan {
 			fmt.Printf("%s would move from pair %s to %s\n", p.Account, p.From, p.To)
 		}
-		fmt.Printf("%d accounts to move\n", len(plan))
+		fmt.Printf("%s to move\n", english.Plural(len(plan), "account", ""))
 		return nil
 	}
 	group, running := errgroup.WithContext(ctx)
@@ -60,6 +61,6 @@ func (f planFlags) rebalance(ctx context.Context, d *directory.Client, drain str
 	if err := cmp.Or(group.Wait(), ctx.Err()); err != nil {
 		return fmt.Errorf("%w; run the command again for the rest", err)
 	}
-	fmt.Printf("%d accounts moved\n", len(plan))
+	fmt.Printf("%s moved\n", english.Plural(len(plan), "account", ""))
 	return nil
 }

@@ -5,13 +5,15 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/dustin/go-humanize/english"
+
 	"twinbox.dev/twinbox/internal/auth"
 	"twinbox.dev/twinbox/internal/backup"
 	"twinbox.dev/twinbox/internal/config"
 )
 
 type restoreCommand struct {
-	Server  restoreServerCommand  `cmd:"" help:"Fill a stopped server's empty data folder. It then catches up from its twin."`
+	Server  restoreServerCommand  `cmd:"" help:"Fill a stopped server's empty data folder. It then catches up from its peer."`
 	Account restoreAccountCommand `cmd:"" help:"Bring an account's deleted mail back as new messages, while the servers run."`
 }
 
@@ -31,7 +33,7 @@ func (c restoreServerCommand) Run() error {
 	}
 	from, err := backup.Restore(c.Backup, server.Data)
 	if err == nil {
-		fmt.Printf("Restored %s to %s. Start the server: it takes mail at once, and answers IMAP as it catches up from its twin.\n", from, server.Data)
+		fmt.Printf("Restored %s to %s. Start the server: it takes mail at once, and answers IMAP as it catches up from its peer.\n", from, server.Data)
 	}
 	return err
 }
@@ -40,8 +42,8 @@ type restoreAccountCommand struct {
 	mailFlags
 	backupArg
 	Account string `arg:"" help:"The account."`
-	Folder  string `help:"Only the mail that was in this folder."`
-	Into    string `placeholder:"FOLDER" help:"Put it all in this folder, and not where it was."`
+	Folder  string `placeholder:"NAME" help:"Only the mail that was in this folder."`
+	Into    string `placeholder:"NAME" help:"Put it all in this folder, and not where it was."`
 	DryRun  bool   `help:"Count the messages, and change nothing."`
 }
 
@@ -74,10 +76,10 @@ func (c restoreAccountCommand) Run() error {
 					return fmt.Errorf("restoring %s: %w; running the command again adds only the rest", m.Folder, err)
 				}
 			}
-			fmt.Printf("%s: %d messages\n", m.Folder, len(m.Entries))
+			fmt.Printf("%s: %s\n", m.Folder, english.Plural(len(m.Entries), "message", ""))
 			total += len(m.Entries)
 		}
-		fmt.Printf("%d messages %s from %s\n", total, verb, then.Dir)
+		fmt.Printf("%s %s from %s\n", english.Plural(total, "message", ""), verb, then.Dir)
 		return nil
 	})
 }
