@@ -7,7 +7,7 @@ A move must keep every number, never leave two owners, survive a crash of anybod
 We considered copying an account's raw records to both new servers. They hold log positions, births and stamps that mean something
 only to the old pair's disks, and the import from IMAP would have needed a second mechanism. So an account travels as its **views**
 (`merge.Parcel`). The new pair's home records the facts that would have led to them, puts the numbers in its own view, and the next
-ordinary verdict takes both to its twin. A pass sends what lies above the copy's modseqs, so passes get short.
+ordinary verdict takes both to its peer. A pass sends what lies above the copy's modseqs, so passes get short.
 
 Two things did not fit the existing rules:
 - A name's highest UIDVALIDITY merged by maximum, and an arriving one is usually lower than the pair's default. A name now has an

@@ -17,7 +17,7 @@ virtual machines, and a power cut that drops whatever was not synced. The tester
   would. Afterwards both sides had to hold each message once, byte for byte, under the same UID. That was a page of Go around
   `load.Sender` and `tally.Tally` in `internal/lab`, and isn't kept. Its waits were not judged.
 - **Faults** were timed on the clients' clock. A separate process beside each server, which shared its power cuts and pauses, reported
-  by UDP every 20 ms, and said whether it heard its twin. So a crash or stall of the server's own, or a wrong clock, excuses nothing.
+  by UDP every 20 ms, and said whether it heard its peer. So a crash or stall of the server's own, or a wrong clock, excuses nothing.
 
 ## The runs
 1. **Power.** 14 cuts in 90 s: ten on b and four on a, one of each at the same moment. A side stayed down for 1 or 7 s, and the next

@@ -17,7 +17,7 @@ import (
 
 // ErrUnavailable means that this server can't give a right answer now; the client
 // should try again. Refusals that a retry won't change are mailbox's errors.
-var ErrUnavailable = errors.New("the mailbox is catching up with its twin; try again")
+var ErrUnavailable = errors.New("the mailbox is catching up with its peer; try again")
 
 // ErrMoved means that another pair has the account, or is about to. Nothing was changed.
 var ErrMoved = errors.New("the account has moved to another server; connect again")

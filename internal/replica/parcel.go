@@ -13,7 +13,7 @@ import (
 
 // Reasons why an account can't be taken out of the pair, or into it.
 var (
-	ErrApart   = errors.New("the server is not linked with its twin")
+	ErrApart   = errors.New("the server is not linked with its peer")
 	ErrNotHome = errors.New("the account's home is the other side")
 )
 
