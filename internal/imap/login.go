@@ -113,7 +113,7 @@ func (s *session) login(user, authzid, password string) (code string, err error)
 		return "", no("[AUTHENTICATIONFAILED] Authentication failed")
 	case err != nil:
 		return "", no("[UNAVAILABLE] The password can't be checked now; try again")
-	case !s.srv.admit(s, account.Name):
+	case !s.srv.admit(account.Name):
 		return "", no("[LIMIT] The account has too many connections")
 	}
 	s.user, s.account = account, s.srv.opts.Store.Open(account.Name)

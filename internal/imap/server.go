@@ -77,7 +77,7 @@ type Server struct {
 	closed    bool
 	listeners map[net.Listener]struct{}
 	sessions  map[*session]struct{}
-	accounts  map[string]map[*session]struct{} // the sessions that have logged in
+	accounts  map[string]int // how many sessions have logged in to each
 	loggedIn  int
 }
 
@@ -89,7 +89,7 @@ func NewServer(opts Options) *Server {
 		opts:      opts,
 		listeners: map[net.Listener]struct{}{},
 		sessions:  map[*session]struct{}{},
-		accounts:  map[string]map[*session]struct{}{},
+		accounts:  map[string]int{},
 	}
 }
 
@@ -141,16 +141,13 @@ func (srv *Server) start(conn net.Conn) {
 }
 
 // admit counts a session against its account, unless the account has too many.
-func (srv *Server) admit(s *session, account string) bool {
+func (srv *Server) admit(account string) bool {
 	srv.mu.Lock()
 	defer srv.mu.Unlock()
-	if len(srv.accounts[account]) >= srv.opts.Limits.AccountConnections {
+	if srv.accounts[account] >= srv.opts.Limits.AccountConnections {
 		return false
 	}
-	if srv.accounts[account] == nil {
-		srv.accounts[account] = map[*session]struct{}{}
-	}
-	srv.accounts[account][s] = struct{}{}
+	srv.accounts[account]++
 	srv.loggedIn++
 	return true
 }
@@ -159,21 +156,11 @@ func (srv *Server) forget(s *session) {
 	srv.mu.Lock()
 	defer srv.mu.Unlock()
 	delete(srv.sessions, s)
-	if peers, ok := srv.accounts[s.user.Name]; ok {
-		delete(peers, s)
+	if srv.accounts[s.user.Name] > 0 {
 		srv.loggedIn--
-		if len(peers) == 0 {
+		if srv.accounts[s.user.Name]--; srv.accounts[s.user.Name] == 0 {
 			delete(srv.accounts, s.user.Name)
 		}
-	}
-}
-
-// Disconnect ends an account's sessions with BYE, once their current commands are done.
-func (srv *Server) Disconnect(account string) {
-	srv.mu.Lock()
-	defer srv.mu.Unlock()
-	for s := range srv.accounts[account] {
-		s.end("[UNAVAILABLE] The account has changed; log in again")
 	}
 }
 

@@ -56,8 +56,7 @@ func TestConnectionLimits(t *testing.T) {
 	second.do("LOGIN ann secret", "NO [LIMIT]")
 	s.dial(t).await("* BYE [UNAVAILABLE]")
 
-	s.Disconnect("ann")
-	first.await("* BYE")
+	first.do("LOGOUT", "OK")
 	must.Await(t, "one connection is left", func() bool { return s.Stats() == imap.Stats{Connections: 1} })
 	second.do("LOGIN ann secret", "OK")
 }
