@@ -44,7 +44,7 @@ func Handler(o Options) http.Handler {
 	mux.Handle("GET /api/inspect", Guard(o.Token, answer(s.inspect)))
 	mux.Handle("POST /api/verify", Guard(o.Token, answer(s.verify)))
 	mux.Handle("POST /api/resume", Guard(o.Token, answer(s.resume)))
-	mux.Handle("POST /api/side", Guard(o.Token, answer(s.answerPeersPort)))
+	mux.Handle("POST /api/side", Guard(o.Token, answer(s.answerOverHTTP)))
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)

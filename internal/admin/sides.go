@@ -63,8 +63,8 @@ func (s *server) answerPeer(ctx context.Context, request []byte) ([]byte, error)
 	return json.Marshal(result)
 }
 
-// answerPeersPort answers the peer's admin port.
-func (s *server) answerPeersPort(ctx context.Context, r *http.Request) (json.RawMessage, error) {
+// answerOverHTTP is answerPeer for a peer that asks our admin port, as it does while apart.
+func (s *server) answerOverHTTP(ctx context.Context, r *http.Request) (json.RawMessage, error) {
 	request, err := io.ReadAll(io.LimitReader(r.Body, maxQuestion))
 	if err != nil {
 		return nil, err
