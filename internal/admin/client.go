@@ -10,13 +10,25 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"time"
 
 	"twinbox.dev/twinbox/internal/inspect"
+	"twinbox.dev/twinbox/internal/nap"
 	"twinbox.dev/twinbox/internal/status"
 )
 
 // Client asks one server's admin port. That server asks its peer.
 type Client struct{ Address, Token string }
+
+// AwaitReady returns once /readyz says so, or with the last error when ctx ends.
+func (c Client) AwaitReady(ctx context.Context) error {
+	for {
+		err := c.call(ctx, http.MethodGet, "/readyz", nil, nil)
+		if err == nil || !nap.For(ctx, 20*time.Millisecond) {
+			return err
+		}
+	}
+}
 
 // Status returns how the pair stands. It needs no token.
 func (c Client) Status(ctx context.Context) (p status.Pair, err error) {
@@ -55,6 +67,9 @@ func (c Client) call(ctx context.Context, method, path string, body []byte, resu
 	if response.StatusCode != http.StatusOK {
 		text, _ := io.ReadAll(io.LimitReader(response.Body, 1000))
 		return fmt.Errorf("%s: %s", c.Address, strings.TrimSpace(string(text)))
+	}
+	if result == nil {
+		return nil
 	}
 	return json.NewDecoder(response.Body).Decode(result)
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -12,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"twinbox.dev/twinbox/internal/admin"
 	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/nap"
 )
@@ -92,18 +92,9 @@ func thisProgram() string {
 func (s *side) waitReady(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+s.config.Admin.Listen+"/readyz", nil)
-	if err != nil {
-		return err
+	if (admin.Client{Address: s.config.Admin.Listen}).AwaitReady(ctx) != nil {
+		return fmt.Errorf("%s is not ready after %v; see %s", s.name, readyTimeout, s.logFile())
 	}
-	for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
-		if response, err := http.DefaultClient.Do(request); err == nil {
-			response.Body.Close()
-			if response.StatusCode == http.StatusOK {
-				s.wasReady.Store(true)
-				return nil
-			}
-		}
-	}
-	return fmt.Errorf("%s is not ready after %v; see %s", s.name, readyTimeout, s.logFile())
+	s.wasReady.Store(true)
+	return nil
 }

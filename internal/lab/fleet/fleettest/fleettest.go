@@ -4,11 +4,12 @@ package fleettest
 import (
 	"context"
 	"errors"
-	"net/http"
 	"testing"
 	"time"
 
+	"twinbox.dev/twinbox/internal/admin"
 	"twinbox.dev/twinbox/internal/lab/fleet"
+	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
 )
 
@@ -44,12 +45,7 @@ func Start(t testing.TB, opts fleet.Options) *fleet.Fleet {
 // AwaitReady waits until /readyz at an address answers 200.
 func AwaitReady(t testing.TB, address string) {
 	t.Helper()
-	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
-		if response, err := http.Get("http://" + address + "/readyz"); err == nil {
-			if response.Body.Close(); response.StatusCode == http.StatusOK {
-				return
-			}
-		}
-	}
-	t.Fatalf("%s did not become ready", address)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	must.Succeed(t, admin.Client{Address: address}.AwaitReady(ctx))
 }
