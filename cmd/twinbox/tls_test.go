@@ -4,13 +4,10 @@ import (
 	"bufio"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/pem"
 	"fmt"
 	"io"
 	"net"
-	"net/http/httptest"
 	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -21,29 +18,16 @@ import (
 	"twinbox.dev/twinbox/internal/listen"
 )
 
-// certificate writes a file that holds a certificate and its key, and returns a client's settings for it.
-func certificate(t *testing.T) (path string, trusting *tls.Config) {
-	donor := httptest.NewTLSServer(nil)
-	donor.Close()
-	key, err := x509.MarshalPKCS8PrivateKey(donor.TLS.Certificates[0].PrivateKey)
-	must.Succeed(t, err)
-	path = filepath.Join(t.TempDir(), "server.pem")
-	must.Succeed(t, os.WriteFile(path, append(
-		pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: donor.Certificate().Raw}),
-		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...), 0o600))
-	roots := x509.NewCertPool()
-	roots.AddCert(donor.Certificate())
-	return path, &tls.Config{RootCAs: roots, ServerName: "127.0.0.1"}
-}
-
 // A proxy on loopback must not lend its right to log in without TLS to the clients that it names.
 func TestLoginBehindAProxy(t *testing.T) {
 	t.Parallel()
-	file, trusting := certificate(t)
+	certFile, keyFile := pairtest.Certificate(t)
+	trusting := &tls.Config{RootCAs: x509.NewCertPool(), ServerName: "127.0.0.1"}
+	trusting.RootCAs.AppendCertsFromPEM(must.Get(os.ReadFile(certFile))(t))
 	secure, err := listen.Reserve(0)
 	must.Succeed(t, err)
 	p := pairtest.New(t, pair.Options{})
-	must.Succeed(t, p.A.Configure(fmt.Sprintf("tls = {cert_file = %q, key_file = %[1]q}\nimap = {listen_tls = %q, proxy_from = ['127.0.0.1']}", file, secure)))
+	must.Succeed(t, p.A.Configure(fmt.Sprintf("tls = {cert_file = %q, key_file = %q}\nimap = {listen_tls = %q, proxy_from = ['127.0.0.1']}", certFile, keyFile, secure)))
 	must.Succeed(t, p.A.Start())
 	must.Await(t, "it listens", func() bool { return listening([]string{secure}) })
 
