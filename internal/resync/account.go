@@ -222,6 +222,10 @@ func (a *Account) Advance() []*Message {
 	if a.rebuild() {
 		out = a.emit(out, a.status(true)) // so that the peer takes back a report that we dropped
 	}
+	if !a.spoken && !a.joined && !a.little() {
+		// The first chunk is taken only with its bodies. Until then the peer's clients would take us for stuck.
+		out = a.emit(out, a.status(true))
+	}
 	a.decide()
 	out = a.send(out, false)
 	ready := a.ready()
