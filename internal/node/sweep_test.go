@@ -1,10 +1,12 @@
 package node_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
+	"twinbox.dev/twinbox/internal/backend"
 	"twinbox.dev/twinbox/internal/mailbox"
 )
 
@@ -66,4 +68,36 @@ func TestASideCollectsAfterItsPeerHasDiedInMidSweep(t *testing.T) {
 		time.Sleep(10 * time.Minute)
 		r.awaitSpace(b)
 	})
+}
+
+// A client on b pulls forward a backlog that takes four leases to cross.
+func TestALargeBacklogEndsNoLinkAndHoldsUpNoDelivery(t *testing.T) {
+	t.Parallel()
+	const messages, size = 40, 128 << 10
+	for home := range 2 {
+		story(t, func(r *rig) {
+			stock(r)
+			r.wire.cut()
+			time.Sleep(bound)
+			for i := range messages {
+				r.must(r.send(a, accountAt(home), fmt.Sprint("kept ", i), size))
+			}
+			r.wire.limit(messages * size / 8)
+			r.wire.mend()
+			r.await("the link", func() bool { return r.sides[b].Status().Linked })
+			links := r.sides[b].Status().Links
+			if err := r.read(b, accountAt(home)); !errors.Is(err, backend.ErrUnavailable) {
+				t.Errorf("a client that came too early got %v", err)
+			}
+			began := time.Now()
+			r.must(r.send(b, accountAt(home), "live", 10))
+			if waited := time.Since(began); waited >= 2*time.Second {
+				t.Errorf("a delivery waited out the lease: %v", waited)
+			}
+			r.converge()
+			if n := r.sides[b].Status().Links - links; n != 0 {
+				t.Errorf("the link ended %d times", n)
+			}
+		})
+	}
 }

@@ -41,6 +41,7 @@ func (r *Replica) Deliver(ctx context.Context, d backend.Delivery) error {
 	}
 	var refusal error
 	var stored *signal
+	var own uint64
 	ticket, err := a.step(func(s *state) {
 		if !r.Owns(a.name) {
 			refusal = backend.ErrMoved
@@ -52,7 +53,7 @@ func (r *Replica) Deliver(ctx context.Context, d backend.Delivery) error {
 		if s.link == nil && a.Backlog.Messages > before {
 			a.kv.NoteUnsent(d.Body.(*body.Pin), a.Backlog.Messages)
 		}
-		if own := a.Own; refusal == nil && s.link != nil && !crossing {
+		if own = a.Own; refusal == nil && s.link != nil && !crossing {
 			stored = a.when(s, func() bool { return a.Stored >= own })
 		}
 	})
@@ -63,21 +64,33 @@ func (r *Replica) Deliver(ctx context.Context, d backend.Delivery) error {
 		return refusal
 	}
 	if stored != nil {
-		late := time.NewTimer(r.opts.Lease)
-		defer late.Stop()
-		select {
-		case <-stored.fired:
-		case <-late.C:
-			a.cancel(stored)
-		case <-ctx.Done():
-			a.cancel(stored)
-		}
+		a.awaitStored(ctx, stored, own)
 	}
 	if err := r.store.Wait(ticket); err != nil {
 		return err
 	}
 	r.counts.deliveries.Add(1)
 	return nil
+}
+
+// awaitStored waits, for a lease at most, until the peer has stored our log up to seq.
+// Its word may be in the inbox behind a backlog's bodies, which a delivery has no need of.
+func (a *account) awaitStored(ctx context.Context, stored *signal, seq uint64) {
+	const glances = 200
+	glance := time.NewTicker(a.r.opts.Lease / glances)
+	defer glance.Stop()
+	for late := a.r.now() + a.r.opts.Lease; ; {
+		select {
+		case <-stored.fired:
+			return
+		case <-glance.C:
+		case <-ctx.Done():
+		}
+		if ctx.Err() != nil || a.r.now() >= late || a.inbox.confirms(seq) {
+			a.cancel(stored)
+			return
+		}
+	}
 }
 
 // learnFolder waits, if a recipient names a folder that we don't have, until we know

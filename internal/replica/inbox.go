@@ -23,6 +23,7 @@ type inbox struct {
 	working bool
 	urgent  bool   // a client is waiting for the account to join
 	hurry   func() // makes the bodies that are being fetched urgent; nil if there is no need
+	stored  uint64 // the most of our log that these messages say the peer has stored
 }
 
 // post puts a message in its account's inbox. The account must then be served.
@@ -30,10 +31,18 @@ func (l *link) post(m *resync.Message) *account {
 	a := l.r.acquire(m.Account)
 	a.inbox.mu.Lock()
 	defer a.inbox.mu.Unlock()
+	a.inbox.stored = max(a.inbox.stored, m.Stored)
 	if a.inbox.queue = append(a.inbox.queue, m); m.Urgent && a.inbox.hurry != nil {
 		a.inbox.hurry()
 	}
 	return a
+}
+
+// confirms reports whether a message that is still waiting says that the peer has stored our log up to seq.
+func (in *inbox) confirms(seq uint64) bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.stored >= seq
 }
 
 // serve takes each account's messages. One that would hold up the rest gets a goroutine of its own.
@@ -124,7 +133,7 @@ func (in *inbox) take(again bool) (messages []*resync.Message, ids []mailbox.Con
 		ids = append(ids, bodies...)
 	}
 	if in.working = n > 0; !in.working {
-		in.queue = nil
+		in.queue, in.stored = nil, 0
 		return nil, nil
 	}
 	messages, in.queue = in.queue[:n:n], in.queue[n:]
