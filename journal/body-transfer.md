@@ -19,7 +19,7 @@ so that no account was finished until the end. One buffered run did gain much fr
 A spinning disk, or one with few operations a second, would favour disk order; we have not measured one.
 
 ## A full link with a short queue
-TCP fills whatever buffers the path has, and live mail shares them. So each lane keeps in flight what the path delivers in a round trip
+TCP fills whatever buffers the path has, and live mail shares them. So each track (urgent, and bulk) keeps in flight what the path delivers in a round trip
 and a little more, plus 1 MiB. At 1 Gbit/s, with 500 live deliveries a second (`-bench CatchUp/gigabit -benchtime 50000x`, two runs):
 
 | round trip | link full, start included | live body durable on the peer (one way): median, p99 |

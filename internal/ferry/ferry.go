@@ -1,8 +1,9 @@
 // Package ferry moves message bodies between the two sides of a pair.
 //
-// A new body is pushed at once. Any other is pulled, in one of two lanes: urgent, for what a
-// client waits for, and bulk. Each lane has its own connections, workers, memory and window,
+// A new body is pushed at once. Any other is pulled, on one of two tracks: urgent, for what a
+// client waits for, and bulk. Each track has its own connections, workers, memory and window,
 // so neither waits for the other. Requests always travel on the urgent connection.
+// A side with a backlog offers it in the order of its disk, and the peer pulls what it lacks.
 // Bodies cross as they are stored, and are checked against their ids on arrival.
 package ferry
 
@@ -37,9 +38,9 @@ func New(link *peer.Link, bodies *body.Store) *Ferry {
 		<-link.Done()
 		cancel()
 	})
-	for l := range lanes {
-		for _, stream := range f.streams(l) {
-			f.tasks.Go(func() { f.listen(l, stream) })
+	for t := range tracks {
+		for _, stream := range f.streams(t) {
+			f.tasks.Go(func() { f.listen(t, stream) })
 		}
 	}
 	return f
@@ -55,14 +56,14 @@ func (f *Ferry) Push(id mailbox.ContentID, record []byte) { f.sender.push(id, re
 // Fetch returns a pin for each id, once its body is durable here. The pin is nil if the peer
 // has no sound copy. It fails, holding no pins, if the link or ctx ends or the disk does not take a body.
 func (f *Ferry) Fetch(ctx context.Context, ids []mailbox.ContentID, isUrgent bool) ([]*body.Pin, error) {
-	l := bulk
+	t := bulk
 	if isUrgent {
-		l = urgent
+		t = urgent
 	}
 	pins := make([]*body.Pin, len(ids))
 	for start := 0; start < len(ids); start += maxIDs {
 		end := min(start+maxIDs, len(ids))
-		if err := f.receiver.fetch(ctx, l, ids[start:end], pins[start:end]); err != nil {
+		if err := f.receiver.fetch(ctx, t, ids[start:end], pins[start:end]); err != nil {
 			for _, pin := range pins {
 				pin.Release()
 			}
@@ -72,8 +73,8 @@ func (f *Ferry) Fetch(ctx context.Context, ids []mailbox.ContentID, isUrgent boo
 	return pins, nil
 }
 
-func (f *Ferry) streams(l lane) []*peer.Stream {
-	if l == urgent {
+func (f *Ferry) streams(t track) []*peer.Stream {
+	if t == urgent {
 		return []*peer.Stream{f.link.Urgent}
 	}
 	return f.link.Bulk
@@ -82,8 +83,8 @@ func (f *Ferry) streams(l lane) []*peer.Stream {
 // tell sends a frame without waiting. What it queues is bounded by the wants and pushes that may be outstanding.
 func (f *Ferry) tell(fr frame) { f.link.Urgent.Send(fr.head(), fr.data) }
 
-func (f *Ferry) listen(l lane, stream *peer.Stream) {
-	in := &inbox{receiver: f.receiver, lane: l, stream: stream}
+func (f *Ferry) listen(t track, stream *peer.Stream) {
+	in := &inbox{receiver: f.receiver, track: t, stream: stream}
 	defer in.close()
 	for {
 		raw, err := stream.Receive()

@@ -298,7 +298,7 @@ func TestAPeerThatBreaksTheRulesLosesTheLink(t *testing.T) {
 
 func FuzzDecode(f *testing.F) {
 	for k := range kinds {
-		head := frame{kind: k, lane: bulk, count: 300, ids: []mailbox.ContentID{{1}}}.head()
+		head := frame{kind: k, track: bulk, count: 300, ids: []mailbox.ContentID{{1}}}.head()
 		f.Add(head)
 		f.Add(append(head, "data"...))
 	}

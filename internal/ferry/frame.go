@@ -8,7 +8,7 @@ import (
 	"twinbox.dev/twinbox/internal/mailbox"
 )
 
-// kind is a frame's first byte. Then come a lane, a count, the number of ids, the ids, and data.
+// kind is a frame's first byte. Then come a track, a count, the number of ids, the ids, and data.
 type kind byte
 
 const (
@@ -23,8 +23,8 @@ const (
 	kindWant  // send these; with no ids, it only reports the count
 	kindHurry // these were wanted in bulk, and are now urgent
 
-	// For a lane's window.
-	kindTaken // the count is of the bytes of data taken on the lane
+	// For a track's window.
+	kindTaken // the count is of the bytes of data taken on the track
 	kindPing
 	kindPong
 
@@ -35,13 +35,13 @@ const (
 	kinds
 )
 
-// lane is how soon a body is needed.
-type lane byte
+// track is how soon a body is needed.
+type track byte
 
 const (
-	urgent lane = iota
+	urgent track = iota
 	bulk
-	lanes
+	tracks
 )
 
 const (
@@ -53,7 +53,7 @@ var errBadFrame = errors.New("the peer sent a malformed frame of bodies")
 
 type frame struct {
 	kind  kind
-	lane  lane
+	track track
 	count int64
 	ids   []mailbox.ContentID
 	data  []byte
@@ -61,7 +61,7 @@ type frame struct {
 
 // head encodes all but the data, which is sent from where it is.
 func (f frame) head() []byte {
-	b := append(make([]byte, 0, 16+len(f.ids)*idSize), byte(f.kind), byte(f.lane))
+	b := append(make([]byte, 0, 16+len(f.ids)*idSize), byte(f.kind), byte(f.track))
 	b = binary.AppendUvarint(b, uint64(f.count))
 	b = binary.AppendUvarint(b, uint64(len(f.ids)))
 	for _, id := range f.ids {
@@ -72,10 +72,10 @@ func (f frame) head() []byte {
 
 // decode returns a frame whose data is part of b.
 func decode(b []byte) (f frame, err error) {
-	if len(b) < 2 || b[0] >= byte(kinds) || b[1] >= byte(lanes) {
+	if len(b) < 2 || b[0] >= byte(kinds) || b[1] >= byte(tracks) {
 		return f, errBadFrame
 	}
-	f.kind, f.lane, b = kind(b[0]), lane(b[1]), b[2:]
+	f.kind, f.track, b = kind(b[0]), track(b[1]), b[2:]
 	var ids int64
 	for _, field := range [...]*int64{&f.count, &ids} {
 		n, used := binary.Uvarint(b)

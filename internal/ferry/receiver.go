@@ -15,9 +15,9 @@ import (
 )
 
 const (
-	// maxWanted bounds the bodies that one lane has asked for: several round trips' worth on a long, fast link.
+	// maxWanted bounds the bodies that one track has asked for: several round trips' worth on a long, fast link.
 	maxWanted = 8192
-	// storeMemory bounds the bytes that one lane has taken and not yet made durable.
+	// storeMemory bounds the bytes that one track has taken and not yet made durable.
 	storeMemory = 24 << 20
 	// The peer hears of pushes taken with every request, and otherwise after this many bytes.
 	reportPushesAfter = 1 << 20
@@ -31,7 +31,7 @@ func cost(record []byte) int64 { return int64(len(record)) + 8<<10 }
 // receiver is the half of a ferry that wants bodies.
 type receiver struct {
 	*Ferry
-	inlets [lanes]*inlet
+	inlets [tracks]*inlet
 
 	mu         sync.Mutex
 	flights    map[mailbox.ContentID]*flight
@@ -39,7 +39,7 @@ type receiver struct {
 	unreported int64 // their cost, since the peer was last told
 }
 
-// inlet is the receiving end of a lane.
+// inlet is the receiving end of a track.
 type inlet struct {
 	slots  *semaphore.Weighted // one for each flight
 	memory *semaphore.Weighted
@@ -56,7 +56,7 @@ type flight struct {
 
 	// Guarded by receiver.mu.
 	stage stage
-	lane  lane
+	track track
 
 	done chan struct{}
 	pin  *body.Pin
@@ -81,26 +81,26 @@ func (fl *flight) leave() {
 
 func newReceiver(f *Ferry) *receiver {
 	r := &receiver{Ferry: f, flights: map[mailbox.ContentID]*flight{}}
-	for l := range lanes {
-		r.inlets[l] = &inlet{slots: semaphore.NewWeighted(maxWanted), memory: semaphore.NewWeighted(storeMemory)}
+	for t := range tracks {
+		r.inlets[t] = &inlet{slots: semaphore.NewWeighted(maxWanted), memory: semaphore.NewWeighted(storeMemory)}
 	}
 	return r
 }
 
 // begin needs r.mu.
-func (r *receiver) begin(id mailbox.ContentID, l lane, slot *inlet) *flight {
-	fl := &flight{id: id, lane: l, slot: slot, done: make(chan struct{})}
+func (r *receiver) begin(id mailbox.ContentID, t track, slot *inlet) *flight {
+	fl := &flight{id: id, track: t, slot: slot, done: make(chan struct{})}
 	fl.users.Store(1)
 	r.flights[id] = fl
 	return fl
 }
 
-func (r *receiver) fetch(ctx context.Context, l lane, ids []mailbox.ContentID, pins []*body.Pin) error {
+func (r *receiver) fetch(ctx context.Context, t track, ids []mailbox.ContentID, pins []*body.Pin) error {
 	// The end of the link frees the slots of every fetch that waits, and so comes to be seen here.
-	if err := r.inlets[l].slots.Acquire(ctx, int64(len(ids))); err != nil {
+	if err := r.inlets[t].slots.Acquire(ctx, int64(len(ids))); err != nil {
 		return err
 	}
-	flights, begun := r.join(l, ids)
+	flights, begun := r.join(t, ids)
 	defer func() {
 		for _, fl := range flights {
 			fl.leave()
@@ -123,7 +123,7 @@ func (r *receiver) fetch(ctx context.Context, l lane, ids []mailbox.ContentID, p
 }
 
 // join returns the flight of each id, and those that it had to begin.
-func (r *receiver) join(l lane, ids []mailbox.ContentID) (flights, begun []*flight) {
+func (r *receiver) join(t track, ids []mailbox.ContentID) (flights, begun []*flight) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	flights = make([]*flight, len(ids))
@@ -131,17 +131,17 @@ func (r *receiver) join(l lane, ids []mailbox.ContentID) (flights, begun []*flig
 	for i, id := range ids {
 		fl := r.flights[id]
 		if fl == nil {
-			fl = r.begin(id, l, r.inlets[l])
+			fl = r.begin(id, t, r.inlets[t])
 			begun = append(begun, fl)
-		} else if l == urgent && fl.lane == bulk {
-			if fl.lane = urgent; fl.stage == asked {
+		} else if t == urgent && fl.track == bulk {
+			if fl.track = urgent; fl.stage == asked {
 				hurried = append(hurried, id)
 			}
 		}
 		fl.users.Add(1)
 		flights[i] = fl
 	}
-	r.inlets[l].slots.Release(int64(len(ids) - len(begun)))
+	r.inlets[t].slots.Release(int64(len(ids) - len(begun)))
 	if len(hurried) > 0 {
 		r.request(kindHurry, urgent, hurried)
 	}
@@ -164,17 +164,17 @@ func (r *receiver) ask(flights []*flight) {
 	if len(missing) == 0 {
 		return
 	}
-	var ids [lanes][]mailbox.ContentID
+	var ids [tracks][]mailbox.ContentID
 	r.mu.Lock()
 	for _, fl := range missing {
 		if fl.stage == looking {
 			fl.stage = asked
-			ids[fl.lane] = append(ids[fl.lane], fl.id)
+			ids[fl.track] = append(ids[fl.track], fl.id)
 		}
 	}
-	for l := range lanes {
-		if len(ids[l]) > 0 {
-			r.request(kindWant, l, ids[l])
+	for t := range tracks {
+		if len(ids[t]) > 0 {
+			r.request(kindWant, t, ids[t])
 		}
 	}
 	r.mu.Unlock()
@@ -184,9 +184,9 @@ func (r *receiver) ask(flights []*flight) {
 }
 
 // request needs r.mu, which keeps the count of pushes true to the flights' stages.
-func (r *receiver) request(k kind, l lane, ids []mailbox.ContentID) {
+func (r *receiver) request(k kind, t track, ids []mailbox.ContentID) {
 	r.unreported = 0
-	r.tell(frame{kind: k, lane: l, count: r.pushes, ids: ids})
+	r.tell(frame{kind: k, track: t, count: r.pushes, ids: ids})
 }
 
 // abandon fails every flight that waits for the peer, once the link has ended.
@@ -255,8 +255,8 @@ func (r *receiver) land(fl *flight, pin *body.Pin, err error) {
 }
 
 // took tells the peer's window, soon, that n more bytes have left the link.
-func (r *receiver) took(l lane, n int) {
-	in := r.inlets[l]
+func (r *receiver) took(t track, n int) {
+	in := r.inlets[t]
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if in.taken += int64(n); in.reportDue {
@@ -267,6 +267,6 @@ func (r *receiver) took(l lane, n int) {
 		in.mu.Lock()
 		defer in.mu.Unlock()
 		in.reportDue = false
-		r.tell(frame{kind: kindTaken, lane: l, count: in.taken})
+		r.tell(frame{kind: kindTaken, track: t, count: in.taken})
 	})
 }

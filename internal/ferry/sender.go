@@ -16,15 +16,15 @@ import (
 const (
 	// pushWindow bounds the pushes that the peer has yet to take.
 	pushWindow = 32 << 20
-	// readers is how many requests a lane serves at once.
+	// readers is how many requests a track serves at once.
 	readers = 16
-	// A lane has at most readAhead bytes on order from the disk, and no read counts as
+	// A track has at most readAhead bytes on order from the disk, and no read counts as
 	// less than minRead. That keeps the disk busy; any more would only queue ahead of live syncs.
 	readAhead = 1 << 20
 	minRead   = 128 << 10
 	// An urgent request gives way to the next after this many bodies.
 	turn = 8
-	// A record longer than body.Small crosses in parts, between other bodies; a lane sends maxLarge of them at once.
+	// A record longer than body.Small crosses in parts, between other bodies; a track sends maxLarge of them at once.
 	partSize = 256 << 10
 	maxLarge = 8
 	// maxQueued is far more than a receiver asks for at once.
@@ -34,7 +34,7 @@ const (
 // sender is the half of a ferry that has bodies.
 type sender struct {
 	*Ferry
-	outlets [lanes]*outlet
+	outlets [tracks]*outlet
 
 	mu     sync.Mutex
 	wanted map[mailbox.ContentID]bool // asked for and not yet begun; an id that is hurried is in both queues
@@ -52,9 +52,9 @@ type push struct {
 	cost int64
 }
 
-// outlet is the sending end of a lane.
+// outlet is the sending end of a track.
 type outlet struct {
-	lane    lane
+	track   track
 	streams []*peer.Stream
 	next    atomic.Uint32
 	window  *window
@@ -68,11 +68,11 @@ type outlet struct {
 
 func newSender(f *Ferry) *sender {
 	s := &sender{Ferry: f, wanted: map[mailbox.ContentID]bool{}, pushing: map[mailbox.ContentID]bool{}}
-	for l := range lanes {
-		s.outlets[l] = &outlet{
-			lane:    l,
-			streams: f.streams(l),
-			window:  newWindow(func() { f.tell(frame{kind: kindPing, lane: l}) }),
+	for t := range tracks {
+		s.outlets[t] = &outlet{
+			track:   t,
+			streams: f.streams(t),
+			window:  newWindow(func() { f.tell(frame{kind: kindPing, track: t}) }),
 			large:   make(chan struct{}, maxLarge),
 			reading: semaphore.NewWeighted(readAhead),
 		}
@@ -97,11 +97,11 @@ func (s *sender) push(id mailbox.ContentID, record []byte) {
 func (s *sender) obey(fr frame) error {
 	switch fr.kind {
 	case kindTaken:
-		return s.outlets[fr.lane].window.acknowledge(fr.count)
+		return s.outlets[fr.track].window.acknowledge(fr.count)
 	case kindPing:
-		s.tell(frame{kind: kindPong, lane: fr.lane})
+		s.tell(frame{kind: kindPong, track: fr.track})
 	case kindPong:
-		s.outlets[fr.lane].window.pong()
+		s.outlets[fr.track].window.pong()
 	case kindOffer:
 		return s.takeOffer(fr)
 	case kindAnswer:
@@ -140,7 +140,7 @@ func (s *sender) want(fr frame) error {
 	if s.queued += len(ids); s.queued > maxQueued {
 		return errors.New("the peer asked for too many bodies at once")
 	}
-	o := s.outlets[fr.lane]
+	o := s.outlets[fr.track]
 	o.queue = append(o.queue, ids)
 	for range min(len(ids), readers-o.workers) {
 		o.workers++
@@ -182,7 +182,7 @@ func (s *sender) sendRun(o *outlet, run body.Run) {
 	}
 }
 
-// claim reports whether a body is still to be sent. Until the last moment, the urgent lane may take it.
+// claim reports whether a body is still to be sent. Until the last moment, the urgent track may take it.
 func (s *sender) claim(id mailbox.ContentID) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -197,12 +197,12 @@ func (s *sender) next(o *outlet) (ids []mailbox.ContentID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(o.queue) == 0 || s.ctx.Err() != nil {
-		if o.workers--; len(s.wanted) == 0 && o.lane == bulk && o.workers == 0 {
+		if o.workers--; len(s.wanted) == 0 && o.track == bulk && o.workers == 0 {
 			s.wanted, o.queue = map[mailbox.ContentID]bool{}, nil // a map never shrinks
 		}
 		return nil
 	}
-	if ids, o.queue = o.queue[0], o.queue[1:]; o.lane == urgent && len(ids) > turn {
+	if ids, o.queue = o.queue[0], o.queue[1:]; o.track == urgent && len(ids) > turn {
 		ids, o.queue = ids[:turn], append(o.queue, ids[turn:])
 	}
 	s.queued -= len(ids)

@@ -13,14 +13,14 @@ const (
 	minWindow  = 1 << 20
 	minSlack   = 5 * time.Millisecond
 	slackShare = 8
-	// A round trip is measured with the lane empty, or it would include the lane's own queue.
-	// That idles the lane for about one round trip in every probeEvery.
+	// A round trip is measured with the track empty, or it would include the track's own queue.
+	// That idles the track for about one round trip in every probeEvery.
 	probeEvery = 8 * time.Second
 	// rateMemory is how many rounds the best rate is remembered for.
 	rateMemory = 16
 )
 
-// window paces one lane. TCP alone would fill every buffer on the path, including those that the other connections share.
+// window paces one track. TCP alone would fill every buffer on the path, including those that the other connections share.
 type window struct {
 	ping func()
 	turn chan struct{} // held by the sender at the head of the line
