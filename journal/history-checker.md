@@ -4,7 +4,7 @@
 The failure that matters is one lost, doubled or wrongly numbered message among thousands, and it may show for a moment
 only. Comparing the two sides at the end misses most of that: they can agree on a wrong answer. So `twinlab chaos` records
 every request with its start, end and outcome, and `internal/lab/history` judges every view that any client got.
-It was written from the brief and the design, without reading the server. [docs/promises.md](../docs/promises.md) is its specification.
+It was written from the promises and a description of the rules, without reading the server. [docs/promises.md](../docs/promises.md) is its specification.
 
 ## Choices
 These were reasoned, not measured.
@@ -30,7 +30,7 @@ These were reasoned, not measured.
   With no folder changes 45 of 160 still did: doubled mail and lost flags, which look like a MOVE racing with another session.
   With one user in an account at a time, 0 of 160 did. That control is in `make test`.
 - *Its own mistakes*, all false alarms: it overlooked an EXPUNGE whose SELECT came before the message; it blamed the server for a BYE
-  during an APPEND, when the session's selected folder had been deleted; and it compared dates under a UID that promotion had withdrawn, which the design leaves free.
+  during an APPEND, when the session's selected folder had been deleted; and it compared dates under a UID that promotion had withdrawn, of which nothing is promised.
 
 ## What it found in Twinbox
 132 runs with `--timing`, 5 h 22 min in all (many side by side, on one busy machine): 7.9 million events and 4,774 faults. The usual one
@@ -45,7 +45,7 @@ was `twinlab chaos --faults all --timing --duration 3m`. No run showed lost or d
 | Deleted mail back (once) | Expunges held by a restored backup were not handed over. | not seen again; cause not confirmed |
 | A wait of up to 2.2 s after the peer's SIGTERM (about 5 of 121) | A reset seems to have overtaken the lease that was being handed back. | not in 272 stops since `288716e` |
 | A wait of 3.11 s (once) | Two cuts a second apart, on an 80 ms link: the wait outlasted the first, and sat out the new lease. | not seen again; no fix confirmed |
-| A new UIDVALIDITY for a folder that only a restored backup knew | The simulator showed that keeping it is unsafe. | now the design: limit L6 |
+| A new UIDVALIDITY for a folder that only a restored backup knew | The simulator showed that keeping it is unsafe. | now a stated limit, L6 |
 
 The last 60 runs (3 h 17 min, from `303eb71` on) showed only the last three rows.
 

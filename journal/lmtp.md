@@ -1,6 +1,6 @@
 # LMTP: our own server, not go-smtp
 
-**The problem.** A pair should take 25,000 deliveries a second, and store exactly the bytes that it was sent. The design
+**The problem.** A pair should take 25,000 deliveries a second, and store exactly the bytes that it was sent. We first
 chose `emersion/go-smtp` v0.26.0, but had measured its DATA reader at 157 MB/s a core: five cores for 25,000 messages of 32 KiB.
 Postfix sends LMTP mail by DATA, never by BDAT, so that is the path that counts.
 

@@ -4,7 +4,7 @@
 
 **The number:** catch-up time after an outage, under live load, with no wrong answer.
 
-The customer has 3 million users on 600 pairs, and 25,000 deliveries a second at peak. After six hours without one server, 400,000
+The provider that we design for has 3 million users on 600 pairs, and 25,000 deliveries a second at peak. After six hours without one server, 400,000
 mailboxes have diverged. We take that as 900,000 messages of 32 KiB on average, about 29 GB, on one pair.
 
 | | must reach | aim for |

@@ -7,6 +7,7 @@ replicator numbers on arrival and repairs later; [history-checker.md](history-ch
 
 ## Guesses that were wrong
 A small model that explores every interleaving for one folder came before the code, and gave a counterexample to each of these.
+It is not in this repository: the simulator has taken its place.
 
 - *Odd and even numbers are enough.* They stop wrong messages, but a number that arrives below a shown UIDNEXT is never fetched.
 - *A linked side may show its own numbers at once.* A client that hops to the peer a moment later drops that message.
@@ -19,7 +20,7 @@ A small model that explores every interleaving for one folder came before the co
 
 ## What we chose
 Facts merge in any order and carry no numbers. Views are agreed in rounds while linked, extended in lanes while apart, and joined by one
-rule. [../ARCHITECTURE.md](../ARCHITECTURE.md) describes it. The model has whole states, one folder and no moves, so turning it into
+rule. [../ARCHITECTURE.md](../ARCHITECTURE.md) describes it. The model had whole states, one folder and no moves, so turning it into
 deltas took the decisions below. They were reasoned, not measured; [simulator.md](simulator.md) has what testing then found in them.
 
 **Home keeps no copy of the agreed view.** A verdict that never arrived has already changed home's view, and if the peer then served alone,
@@ -53,7 +54,7 @@ UIDVALIDITY the first time that it is renamed.
 
 **Twinbox adds no header to a delivery.** The MTA can add Return-Path, and the stored bytes are then exactly those received.
 
-**A promotion doesn't move the horizon,** though the first design had it do so. Lanes leave every other UID unused, so "every absent UID" is a
+**A promotion doesn't move the horizon,** though we first meant it to. Lanes leave every other UID unused, so "every absent UID" is a
 list as long as the folder, about 650 KB for 100,000 messages, for each client after each promotion. The join announces every number that
 vanished on either side anyway, and the simulator's roaming caches stay right without it. For the same reason a folder remembers as many vanished
 UIDs as it has messages, and at least a thousand.

@@ -1,7 +1,8 @@
 # The simulator
 
 ## The problem
-The model that came before the code has one folder, whole states and no old disks. The real rules work on deltas, through crashes, with folders
+The model that came before the code (it is not in this repository) had one folder, whole states and no old disks.
+The real rules work on deltas, through crashes, with folders
 that are renamed and merged. Their bugs need five or six things to happen in one order, which whole processes reach too slowly and can't replay.
 
 ## What it is
@@ -114,7 +115,7 @@ On the busy folder dsync's rule cascades, and renumbers so much that the caches 
 Promoting everything cost 2 to 16% more invalidations than promoting the low numbers.
 
 ## Sixteen for each second apart
-The design offered to start numbers issued alone at the agreed UIDNEXT plus 16 for each second apart. The measure is how often a client that
+One idea was to start numbers issued alone at the agreed UIDNEXT plus 16 for each second apart. The measure is how often a client that
 crosses between the sides during a cut fails to fetch mail that came since its last visit. It gets that mail at the join either way.
 
 | deliveries on each side | as built | with the rule |

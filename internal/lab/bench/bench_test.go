@@ -65,7 +65,7 @@ func passes(line string, nonZero ...string) func(*testing.T) {
 	}
 }
 
-// The rules for renumbering, at the customer's rate of 50 a second on each side.
+// The rules for renumbering, at 50 deliveries a second on each side.
 func TestBusyFolder(t *testing.T) {
 	t.Parallel()
 	const hot = "hot --mean 2000 --duration 7s --cases "

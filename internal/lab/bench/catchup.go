@@ -18,7 +18,7 @@ import (
 	"twinbox.dev/twinbox/internal/lab/wire"
 )
 
-// The customer's six-hour outage. The default is a twentieth of it.
+// The six-hour outage of journal/main-job.md. The default is a twentieth of it.
 const (
 	fullMailboxes, fullDeepMailboxes, fullMessages = 400_000, 5000, 900_000
 	defaultShrink                                  = 20
@@ -26,7 +26,7 @@ const (
 
 type catchup struct {
 	Shape     string  `enum:"wide,deep,split,two" default:"split" help:"wide: side b was down. deep: the same, in few mailboxes. split: a partition, with work and readers on both sides. two: two changes to one large folder."`
-	Full      bool    `help:"The customer's size, 900,000 messages in 400,000 mailboxes (deep: 5,000), which takes 60 GB. By default a twentieth."`
+	Full      bool    `help:"A six-hour outage: 900,000 messages in 400,000 mailboxes (deep: 5,000), which takes 60 GB. By default a twentieth."`
 	Mailboxes int     `help:"Mailboxes that change."`
 	Messages  int     `help:"Messages delivered during the outage: one to each mailbox, and the rest by Zipf's law."`
 	Depth     int     `help:"Small messages that each of them holds beforehand. By default 1 (two: 100,000)."`

@@ -14,7 +14,7 @@ import (
 	"sync"
 )
 
-// MeanSize is the mean size of the customer's mail.
+// MeanSize is the mean size of the mail that we design for (journal/main-job.md).
 const MeanSize = 32 << 10
 
 // Sender is the envelope sender of the lab's mail.

@@ -1,0 +1,26 @@
+# Journal
+
+Each entry is one subject: the problem, what was tried, the numbers, and what we guessed wrong. Start with the first two.
+
+| entry | |
+| --- | --- |
+| [The main job](main-job.md) | What Twinbox is for, the number that measures it, and the target. |
+| [Numbering](numbering.md) | Facts first and numbers by agreement, and five simpler ideas that fail. |
+| [Leases](leases.md) | Why no client waits more than 3 s, whatever is wrong with the peer. |
+| [Old disks](old-disks.md) | A server that comes back empty or out of date, and when a tombstone may go. |
+| [Body storage](body-storage.md) | Where bodies live on disk. |
+| [Body compression](body-compression.md) | One encoding for the disk and the link, and what it costs. |
+| [Body transfer](body-transfer.md) | A full link with a short queue, and each body sent once. |
+| [The link](link.md) | The transport between the sides, and how soon it comes back. |
+| [LMTP](lmtp.md) | Our own server, measured against a library's. |
+| [IMAP](imap.md) | One steady numbering for a session, at a cost that follows what changed. |
+| [MIME](mime.md) | Our own parser, measured against a library's. |
+| [Accounts](accounts.md) | A passwd file that may be rewritten while we read it. |
+| [Moves](moves.md) | Taking an account to another pair while its mail flows. |
+| [Import and backup](import-and-backup.md) | Where an import keeps its state, and why a backup copies files. |
+| [Status](status.md) | Seeing both sides, figures that can be believed, and the console. |
+| [The benchmark's clock](benchmark-clock.md) | Telling from outside when a pair has caught up. |
+| [The simulator](simulator.md) | The rules under seeded faults, and the bugs that it found. |
+| [The history checker](history-checker.md) | Holding what clients saw to the promises, and what it found in Twinbox and in Dovecot. |
+| [Separate machines](separate-machines.md) | The same check across machines, with real power cuts. |
+| [Reviews](review.md) | Reading the code to break it, with a test for each suspicion. |
