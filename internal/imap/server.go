@@ -8,7 +8,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"errors"
 	"log/slog"
 	"net"
 	"net/netip"
@@ -110,13 +109,8 @@ func (srv *Server) Serve(l net.Listener) error {
 		srv.mu.Lock()
 		closed = srv.closed
 		srv.mu.Unlock()
-		switch {
-		case closed:
-		case errors.Is(err, net.ErrClosed):
+		if !closed {
 			return err
-		default:
-			srv.opts.Log.Warn("can't accept an IMAP connection; check the limit on open files", "error", err)
-			time.Sleep(100 * time.Millisecond)
 		}
 	}
 	return nil

@@ -47,7 +47,9 @@ func (l *listener) Accept() (net.Conn, error) {
 		case errors.Is(err, net.ErrClosed):
 			return nil, err
 		case err != nil:
-			l.quiet.Do(func() { l.log.Error("can't accept connections", "listen", l.Addr(), "error", err) })
+			l.quiet.Do(func() {
+				l.log.Error("can't accept connections; check the limit on open files", "listen", l.Addr(), "error", err)
+			})
 			time.Sleep(acceptPause)
 		case l.rules.ProxyFrom.Contains(ipOf(conn.RemoteAddr())):
 			return proxyproto.NewConn(conn, proxyproto.WithPolicy(proxyproto.REQUIRE),
