@@ -141,7 +141,7 @@ func (c *collector) pass(ctx context.Context) (scanTime time.Duration, err error
 	}
 	nap.For(ctx, grace)
 	start := time.Now()
-	live, err := c.sweep(ctx, v)
+	live, err := c.cull(ctx, v)
 	v.Close()
 	scanTime = time.Since(start)
 	for victims := c.choose(sizes, live); err == nil && len(victims) > 0; {
@@ -155,8 +155,8 @@ func (c *collector) pass(ctx context.Context) (scanTime time.Duration, err error
 	return scanTime, err
 }
 
-// sweep deletes the entries of dead bodies, and adds up the rest.
-func (c *collector) sweep(ctx context.Context, v view) (map[segment.ID]usage, error) {
+// cull deletes the entries of dead bodies, and adds up the rest.
+func (c *collector) cull(ctx context.Context, v view) (map[segment.ID]usage, error) {
 	live := map[segment.ID]usage{}
 	count := func(it item) {
 		u := live[it.Segment]
@@ -229,7 +229,7 @@ func (c *collector) choose(sizes map[segment.ID]int64, live map[segment.ID]usage
 	return victims
 }
 
-// evacuate moves what is live out of the victims and removes them. The sweep's figures only
+// evacuate moves what is live out of the victims and removes them. The cull's figures only
 // chose them: what they hold is read afresh, once nothing can be added.
 func (c *collector) evacuate(ctx context.Context, victims []usage) error {
 	contents := map[segment.ID][]item{}
