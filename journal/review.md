@@ -99,3 +99,8 @@ The import's check is a rule of thumb: another source with as much mail still re
 | The same: a conditional STORE, and a move out and back (2f4d8ee, 011fe24) | **No**: both hid bugs. | Both had been taken back already (97b0466, b8dfcab). |
 | The same: suffixed names, and a second lost disk (ad5b61a) | Rarely: without them, 1 of 400,000 seeds raised a false alarm, over a suffixed name. | The promises didn't state them. L6 now does. |
 | The same: mail and changes, after a disk is lost while the other is being rebuilt | Yes. | The promises didn't state it. L1 now does. |
+
+### The whole suite
+On a machine that was busy with other work, `CI=true make test` passed in all of four runs on 32 cores (108-147 s) and three on two (512-582 s).
+The longest package on two cores is `test/moves`, at about 230 s of Go's 600. Every fake clock now gets one thread under `-race` (`lab/fakeclock`).
+After these fixes the simulator passed seeds 1 to 400,000.
