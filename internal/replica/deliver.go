@@ -40,15 +40,21 @@ func (r *Replica) Deliver(ctx context.Context, d backend.Delivery) error {
 		return err
 	}
 	var refusal error
+	var stored *signal
+	var own uint64
 	ticket, err := a.step(func(s *state) {
 		if !r.Owns(a.name) {
 			refusal = backend.ErrMoved
 			return
 		}
-		before := a.Backlog.Messages
+		a.WantStored()
+		crossing, before := a.Crossing(), a.Backlog.Messages
 		refusal = a.Deliver(id, mailOf(d.Body, a.Self.Now, nil), d.Detail, d.Quota)
 		if s.link == nil && a.Backlog.Messages > before {
 			a.kv.NoteUnsent(d.Body.(*body.Pin), a.Backlog.Messages)
+		}
+		if own = a.Own; refusal == nil && s.link != nil && !crossing {
+			stored = a.when(s, func() bool { return a.Stored >= own })
 		}
 	})
 	if err != nil {
@@ -56,6 +62,9 @@ func (r *Replica) Deliver(ctx context.Context, d backend.Delivery) error {
 	}
 	if refusal != nil {
 		return refusal
+	}
+	if stored != nil {
+		a.awaitStored(ctx, stored, own)
 	}
 	if err := r.store.Wait(ticket); err != nil {
 		return err
