@@ -45,10 +45,11 @@ func (s *Store) Put(ctx context.Context, r io.Reader, early func(id mailbox.Cont
 	}
 	copy(sp.record, header)
 	return s.keep(id, size, func(index func(segment.Location) error) error {
-		if early != nil {
+		err := s.segments.Live.Append(sp.record, index)
+		if err == nil && early != nil {
 			early(id, sp.record)
 		}
-		return s.segments.Live.Append(sp.record, index)
+		return err
 	})
 }
 
