@@ -45,11 +45,10 @@ func (s *Store) Put(ctx context.Context, r io.Reader, early func(id mailbox.Cont
 	}
 	copy(sp.record, header)
 	return s.keep(id, size, func(index func(segment.Location) error) error {
-		err := s.segments.Live.Append(sp.record, index)
-		if err == nil && early != nil {
+		if early != nil {
 			early(id, sp.record)
 		}
-		return err
+		return s.segments.Live.Append(sp.record, index)
 	})
 }
 
