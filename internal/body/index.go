@@ -85,7 +85,7 @@ func (s *Store) lookup(id mailbox.ContentID) (entry, error) {
 	if e, ok := s.shards[id[0]].recent.get(id); ok {
 		return e, nil
 	}
-	value, found, err := disk.Get(s.db, entryKey(id), nil, disk.Unlikely)
+	value, found, err := disk.Get(s.db, entryKey(id), disk.Unlikely)
 	if !found {
 		return entry{}, cmp.Or(err, ErrMissing)
 	}

@@ -54,6 +54,8 @@ func (a *account) step(work func(*state)) (store.Ticket, error) {
 	self.Now, self.Age = time.Now(), r.store.Age()
 	if a.Account == nil {
 		a.kv = r.store.Account(a.name)
+	}
+	if a.kv.Begin(); a.Account == nil {
 		a.Account = resync.Open(a.name, a.kv, self)
 	}
 	bytes, repairs := a.Bytes, a.Repairs

@@ -19,11 +19,14 @@ import (
 type Account struct {
 	s      *Store
 	name   string
-	prefix int    // the length of what all its keys begin with
-	key    []byte // the prefix, then room for the rest
-	value  []byte
-	batch  *pebble.Batch // nil until the first write
+	prefix int           // the length of what all its keys begin with
+	key    []byte        // the prefix, then room for the rest
+	batch  *pebble.Batch // nil until it is first needed
 	queued Queue         // what the batch adds to the totals
+
+	begun  bool
+	finder *pebble.Iterator
+	seen   uint32 // how many of the batch's writes the finder knows of
 	frozen *pebble.Snapshot
 }
 
@@ -72,13 +75,29 @@ func (a *Account) Fail(err error) {
 	a.s.Fail(fmt.Errorf("account %s: %w; if the disk is damaged, empty %s and the peer will refill it", a.name, err, a.s.opts.Dir))
 }
 
+// Begin promises a Commit. Until then all lookups share one iterator, which
+// keeps its place in each of Pebble's levels: an account's keys are neighbours.
+func (a *Account) Begin() { a.begun = true }
+
 // Get implements ledger.KV.
-func (a *Account) Get(key []byte) []byte {
-	value, found, err := disk.Get(a.reader(), a.full(key), a.value[:0], key[0] != ledger.MessageKey)
-	if a.check(err); !found {
-		return nil
+func (a *Account) Get(key []byte) (value []byte) {
+	var err error
+	switch {
+	case !a.begun:
+		value, _, err = disk.Get(a.reader(), a.full(key), disk.Likely)
+		a.check(err)
+		return value
+	case a.finder == nil:
+		if a.finder, err = a.writer().NewIter(disk.Finding()); err != nil {
+			a.Fail(err)
+			return nil
+		}
+	case a.seen != a.batch.Count():
+		a.finder.SetOptions(disk.Finding()) // which shows it the writes since
 	}
-	a.value = value
+	a.seen = a.batch.Count()
+	value, _ = disk.Find(a.finder, a.full(key))
+	a.check(a.finder.Error())
 	return value
 }
 
@@ -133,6 +152,14 @@ func (a *Account) Dismiss(r Reminder) { a.check(a.writer().Delete(r.key(), nil))
 
 // Commit applies the writes at once and together. The ticket is zero if there were none.
 func (a *Account) Commit() (Ticket, error) {
+	if a.begun = false; a.finder != nil {
+		a.check(a.finder.Close())
+		a.finder = nil
+	}
+	if a.batch != nil && a.batch.Empty() {
+		a.check(a.batch.Close())
+		a.batch = nil
+	}
 	if err := a.s.Err(); err != nil || a.batch == nil {
 		return 0, err
 	}

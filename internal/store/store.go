@@ -159,7 +159,7 @@ func (s *Store) start(seen *resync.Witness) (err error) {
 }
 
 func (s *Store) read(key []byte, r codec.Record) (found bool, err error) {
-	value, found, err := disk.Get(s.db, key, nil, disk.Likely)
+	value, found, err := disk.Get(s.db, key, disk.Likely)
 	if !found {
 		return false, err
 	}
