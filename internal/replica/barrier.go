@@ -231,7 +231,7 @@ func (c *call) wait(s *state, w *signal) (fired bool, err error) {
 	switch {
 	case !trusted:
 		bound = rebuildBound
-	case heavy && !joined && s.link != nil:
+	case !joined && s.link != nil && (heavy || s.link.flooded.Load()): // its own backlog, or other accounts'
 		bound = backlogBound
 	case heavy && joined:
 		patience = c.leases(heavyBound)

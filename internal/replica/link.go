@@ -37,6 +37,7 @@ type link struct {
 	granted     chan struct{} // closed at the first lease
 	peerDrained chan struct{}
 	fetching    atomic.Int64          // accounts that are waiting for bodies
+	flooded     atomic.Bool           // the backlog's bodies crossed during the last heartbeat
 	jobs        chan func()           // to the goroutines that wait for one
 	left        atomic.Pointer[error] // why we handed the lease back
 }
@@ -165,12 +166,17 @@ func (l *link) beat() {
 	r := l.r
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	for {
+	for bulk := l.bulkBytes(); ; {
 		select {
 		case <-timer.C:
 		case <-l.Done():
 			return
 		}
+		const moreThanKeepalives = 16 << 10
+		before := bulk
+		bulk = l.bulkBytes()
+		l.flooded.Store(bulk-before > moreThanKeepalives)
+
 		now := r.now()
 		left := r.lease.lapses() - now
 		if left <= 0 {
@@ -184,6 +190,13 @@ func (l *link) beat() {
 		l.tell(resync.Heartbeat{Asks: now, Stalled: max(r.store.Stalled(), r.opts.Bodies.Stalled())})
 		timer.Reset(min(left, r.lease.Interval()))
 	}
+}
+
+func (l *link) bulkBytes() (n int64) {
+	for _, s := range l.Bulk {
+		n += s.Sent() + s.Received()
+	}
+	return n
 }
 
 func (l *link) listen() error {
