@@ -17,7 +17,7 @@ There is nothing to gain on this disk with a read for each body, so at first bod
 not built then. Its limit is the ratio of 1 MiB reads to random 24 KiB ones, 2,680 to 2,030 MB/s, and only if the sender knew the whole backlog,
 so that no account was finished until the end. One buffered run did gain much from order (33,500 against 18,600), through read-ahead.
 A spinning disk, or one with few operations a second, would favour disk order; we had not measured one.
-Commit 2e057f5 later built it, as the sweep that [ARCHITECTURE.md](../ARCHITECTURE.md#catching-up) describes.
+We then met one, and built it: see [catch-up.md](catch-up.md).
 
 ## A full link with a short queue
 TCP fills whatever buffers the path has, and live mail shares them. So each track (urgent, and bulk) keeps in flight what the path delivers in a round trip

@@ -28,3 +28,7 @@ a rebuild or our own disk. The lesson is that ending the link is the dearest thi
 
 A third form: one STORE in five hours of chaos waited 3.11 s, across two quick cuts. By our reading a command's limit on grants was dropped between
 its change and its read, and one grant slipped through. The limit now lasts for the whole call. We never reproduced the wait, so the fix is unproven.
+
+A fourth: in the fleet's catch-up, 43 of 100 pairs ended their new link, we believe because a client waited behind *other* accounts' backlog on a full link or
+disk. While bulk bodies are crossing, a client whose account hasn't joined now gets `NO [UNAVAILABLE]` after 2.8 s, and the link stays. One run at 1 Gbit/s and 80 ms,
+where earlier runs had lost the link once or twice, kept it. The fleet run has not been repeated.

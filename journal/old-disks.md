@@ -39,3 +39,14 @@ excused it for the same reason. A side now keeps a position for each of the last
 
 ## What is kept for ever
 The fact of a deleted folder and the history of its name, about a hundred bytes together, and 20 bytes for each start of a server.
+
+## A month of deletions
+`twinlab bench churn --messages 3300000`, one run, with both sides' data in memory-backed files: 3.3 million small messages, each deleted three days
+later, a retry window of 6.9 days, and side b down from day 13 to day 21. No deleted message came back.
+
+| MiB | before the outage | at its end | in the last days |
+| --- | --- | --- | --- |
+| on disk | 372 | 502 | 381 |
+| of which metadata | 114 | 242 | 120 |
+
+Metadata came to 242 bytes for each live message and 108 for each tombstone within its retry window.
