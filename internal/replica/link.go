@@ -37,7 +37,7 @@ type link struct {
 	granted     chan struct{} // closed at the first lease
 	peerDrained chan struct{}
 	fetching    atomic.Int64          // accounts that are waiting for bodies
-	flooded     atomic.Bool           // the backlog's bodies crossed during the last heartbeat
+	flooded     atomic.Bool           // the backlog's bodies have been crossing for some time
 	jobs        chan func()           // to the goroutines that wait for one
 	left        atomic.Pointer[error] // why we handed the lease back
 }
@@ -166,16 +166,19 @@ func (l *link) beat() {
 	r := l.r
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	for bulk := l.bulkBytes(); ; {
+	for bulk, busyBeats := l.bulkBytes(), 0; ; {
 		select {
 		case <-timer.C:
 		case <-l.Done():
 			return
 		}
-		const moreThanKeepalives = 16 << 10
+		// A burst is no flood: on a flapping link it would restart a client's wait.
+		const moreThanKeepalives, floodBeats = 16 << 10, 4
 		before := bulk
-		bulk = l.bulkBytes()
-		l.flooded.Store(bulk-before > moreThanKeepalives)
+		if bulk, busyBeats = l.bulkBytes(), busyBeats+1; bulk-before <= moreThanKeepalives {
+			busyBeats = 0
+		}
+		l.flooded.Store(busyBeats >= floodBeats)
 
 		now := r.now()
 		left := r.lease.lapses() - now
