@@ -50,3 +50,9 @@ later, a retry window of 6.9 days, and side b down from day 13 to day 21. No del
 | of which metadata | 114 | 242 | 120 |
 
 Metadata came to 242 bytes for each live message and 108 for each tombstone within its retry window.
+
+## When two promises meet
+Taking a replaced disk's changes has a price, which one simulator seed in a million found (83498). A side stores a delivery, its reply is lost, and so is its
+disk. The retry lands on the peer, the user deletes it, and after the retry window the tombstone goes. Then the first disk turns up and hands over its copy. To the
+peer that is just like mail that only this disk ever had. It can drop both, keep both, or keep tombstones for ever. We keep both: a deleted message that shows again
+can be deleted again. The simulator's judge now allows that case, and limit L3 states it.

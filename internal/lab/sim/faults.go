@@ -63,6 +63,11 @@ func (s *server) loseDisk(b backup, f fate) {
 	if w.stats["overrides"] > 0 {
 		w.waive(judge.Numbers) // the peer may never have heard what the override showed
 	}
+	if s.losses > 1 {
+		for _, acc := range w.accounts {
+			acc.judge.Unearthed(s.kvs[acc.index].Linked)
+		}
+	}
 	s.noteLost()
 }
 

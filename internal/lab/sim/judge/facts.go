@@ -96,6 +96,14 @@ func (c *Change) Created(id mailbox.ID, content mailbox.ContentID, in mailbox.Fo
 	m.acked, m.folder.initial = append(m.acked, c), append(m.folder.initial, in)
 }
 
+// Unearthed notes that a disk is back for which another has stood in. If it holds a message that was
+// also retried elsewhere, the stand-in confirmed any deletion, and the peer's tombstone may have expired.
+func (j *Account) Unearthed(holds func(mailbox.ID) bool) {
+	for _, m := range j.order {
+		m.mayReturn = m.mayReturn || len(m.folder.initial) > 1 && holds(m.id)
+	}
+}
+
 // Repeated notes a retry on a side that knew the message.
 func (c *Change) Repeated(id mailbox.ID) {
 	if m := c.j.messages[id]; len(m.acked) > 0 { // else two lost disks have doomed it
