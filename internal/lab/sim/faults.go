@@ -63,12 +63,21 @@ func (s *server) loseDisk(b backup, f fate) {
 	if w.stats["overrides"] > 0 {
 		w.waive(judge.Numbers) // the peer may never have heard what the override showed
 	}
-	if s.losses > 1 {
-		for _, acc := range w.accounts {
-			acc.judge.Unearthed(s.kvs[acc.index].Linked)
-		}
-	}
 	s.noteLost()
+	for _, acc := range w.accounts {
+		s.noteUnearthed(acc)
+	}
+}
+
+// noteUnearthed tells the judge what a disk that is back after an earlier loss may hand over as
+// new mail: that of which the peer has no record, not even a tombstone.
+func (s *server) noteUnearthed(acc *account) {
+	if !s.lost || s.losses < 2 {
+		return
+	}
+	acc.judge.Unearthed(func(id mailbox.ID) bool {
+		return s.kvs[acc.index].Linked(id) && ledger.Open(s.peer().kvs[acc.index], 0).Message(id) == nil
+	})
 }
 
 // noteLost tells the judges what can no longer be promised.

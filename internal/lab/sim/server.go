@@ -252,6 +252,7 @@ func (s *server) expire() {
 					a.Expire(key, s.disk.Age-window)
 				}
 			})
+			s.peer().noteUnearthed(acc)
 		}
 	}
 }

@@ -96,11 +96,11 @@ func (c *Change) Created(id mailbox.ID, content mailbox.ContentID, in mailbox.Fo
 	m.acked, m.folder.initial = append(m.acked, c), append(m.folder.initial, in)
 }
 
-// Unearthed notes that a disk is back for which another has stood in. If it holds a message that was
-// also retried elsewhere, the stand-in confirmed any deletion, and the peer's tombstone may have expired.
-func (j *Account) Unearthed(holds func(mailbox.ID) bool) {
+// Unearthed notes what an old disk holds and its peer has forgotten. If such a message was stored twice
+// and deleted, a disk that stood in confirmed the deletion, and the first attempt is new mail (limit L3).
+func (j *Account) Unearthed(forgotten func(mailbox.ID) bool) {
 	for _, m := range j.order {
-		m.mayReturn = m.mayReturn || len(m.folder.initial) > 1 && holds(m.id)
+		m.mayReturn = m.mayReturn || len(m.folder.initial) > 1 && len(m.deletions) > 0 && forgotten(m.id)
 	}
 }
 
