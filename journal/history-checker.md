@@ -49,6 +49,25 @@ was `twinlab chaos --faults all --timing --duration 3m`. No run showed lost or d
 
 The last 60 runs (3 h 17 min, from `303eb71` on) showed only the last three rows.
 
+## The last two rounds
+Each run was `twinlab chaos --faults all --timing --duration 3m --seed N`, up to twelve side by side. Every other one had, in turn,
+`--pace 50ms`, `--accounts 12` or `--accounts 3 --pace 40ms`. The server is the same at `1351a83` and `6affae3`.
+
+| commit | seeds | runs | minutes | events | faults | violations |
+| --- | --- | ---: | ---: | ---: | ---: | --- |
+| `a2b81bd` | 9101-9112, 9201-9206, 9301-9306 | 24 | 72 | 2.04 million | 1,153 | `prompt`, 9 commands in seed 9306 |
+| `1351a83` | 9401-9408 | 8 | 24 | 0.72 million | 377 | `prompt`, 1 command in seed 9408 |
+| `6affae3` | 9501-9508; 9306; 9601 and 9602 with `--faults flap` | 11 | 33 | 1.08 million | 555 | none |
+
+Every other promise held in all 43 runs. Both failures were on a flapping link.
+
+- **9306** (`--accounts 3 --pace 40ms`): waits of 3.17 to 3.50 s. A burst was taken for a flood, which restarted them; `1351a83` changed that.
+  The same seed then waited 2.64 s at most. A seed fixes the faults but not the timing, so one clean run is weak evidence.
+- **9408** (`--pace 50ms`), after that fix, **is open**: a STORE waited 3.04 s. Counted from its start, the link was out from 0.08 to 1.02 s, from 1.16
+  to 2.12 s, and from 2.28 s on. Both sides began to serve alone at 3.04 s, so each seems to have given a whole lease after the first gap, although clients
+  of that account had waited since the start, which should have capped it at 2.5 s. The cause is not confirmed. One suspect is the longer
+  patience for a large round, in `call.wait`.
+
 ## A Dovecot 2.3 pair
 `twinlab chaos --rival dovecot --no-repeats --faults reset,kill --duration 30s --timing --seed N`, with 6, 6 and 9 faults and
 about 2,700 deliveries a run. (The load then had three MTAs and three users a side; it now has two and five.) The figures count messages or numbers, not sightings.

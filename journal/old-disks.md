@@ -56,3 +56,4 @@ Taking a replaced disk's changes has a price, which one simulator seed in a mill
 disk. The retry lands on the peer, the user deletes it, and after the retry window the tombstone goes. Then the first disk turns up and hands over its copy. To the
 peer that is just like mail that only this disk ever had. It can drop both, keep both, or keep tombstones for ever. We keep both: a deleted message that shows again
 can be deleted again. The simulator's judge now allows that case, and limit L3 states it.
+It would be enough to keep the identities of mail delivered from the break until a retry window after the loss, for as long as that disk may return. That is not built.

@@ -24,6 +24,20 @@ while the stale side's word was still on the link, and so allowed the resupply n
 Each run leaves out about half the kinds of event, so that rare combinations get their turn. The same machinery plays the stories in
 `internal/merge/testdata`.
 
+## The last two rounds
+| commit | seeds | time | failed |
+| --- | --- | --- | --- |
+| a2b81bd | 1 to 1,000,000 | 699 s, on a busy machine | 83498: deleted mail came back |
+| c96fff7 | the same | 361 s on 12 cores | none |
+
+Each had 19.6 million deliveries, 2.7 million cuts, 954,000 crashes and 519,000 lost disks. What changed between them is the judge, not the rules:
+that seed's mail still comes back, and is now [a stated limit](old-disks.md#when-two-promises-meet).
+
+The first form of that exception (6affae3) was too wide. It covered any message that was stored twice and lay on the returning disk, even one that was alive
+or whose tombstone the peer still had, and it applied in 105 of 30,000 seeds. Now the message must have been deleted, and the peer must have no record of it: 3 of 30,000.
+It still doesn't ask whether that copy had crossed before, in which case the peer must ignore it. Other messages check that rule: without it
+(`Heard.Has` in `Merge`), deleted mail came back in 8 of 10,000 seeds.
+
 ## What it found
 The rules had never run before. Of the first 3,000 seeds, 83 failed. These bugs needed no lost disk:
 
@@ -67,6 +81,7 @@ It now demands those, and the rule is in the table below. Lesson: each excuse in
 - After a second loss during a rebuild, or an override: flag changes, moves and deletions may be undone, and any UIDVALIDITY may change. The
   stale side forgets its mail before the peer's arrives, so mail may go too. With a further loss on top, numbers are not checked.
 - What a backup from before an earlier rebuild hands over. The server has taken that since dcc9f44, which a story checks; the judge does not demand it.
+- A deleted message that was stored twice, if a disk brings it back after an earlier loss and the peer's tombstone has expired (limit L3).
 - After a rollback that neither witness nor peer can know of, only convergence is checked. A peer that could have known must notice.
 - After injected damage, numbers are not checked, but facts and convergence are.
 
