@@ -58,3 +58,29 @@ The machines' network ran through tunnels, and their processors may differ by a 
   The sides refused each other and logged why, so nothing was rebuilt, and that record was never checked.
 - Each run was made once, for a few minutes, and only run 3 on two commits. Run 4 has no partition while the disk is lost, and so doesn't try limit L1.
   The power cut never tears a 4 KiB block.
+
+## The last round, at 6affae3
+Another tester, five trios of machines, and the same load and check. That tester wrote none of the server but two small changes to catching up, 5b4edd7 and b1a580a.
+
+5. **Power.** Ten cuts in 120 s: four on a, three on b, and three on both.
+6. **Link.** As run 2, without the short pause and the last cut.
+7. **Full disks.** a's for 18 s; b's for 28 s, with a power cut in it; then both for 10 s.
+8. **Power in mid-sweep,** on a link of 10 ms and 200 Mbit/s. b was down for 30 s, and as it caught up the power was cut on b, on a, and on both.
+   Then a partition of 30 s, and a cut on a and one on both. The logs show that all five fell before the sides had caught up.
+9. **Clocks, and a destroyed server.** As run 4. All three cuts fell within the rebuild.
+
+| run | seconds | bulk mail | events | longest wait | longest settling | renumbered | violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 5 | 170 | 254,999 at 1,500/s | 184,589 | 2.14 s | 1.8 s | 0 | 0 |
+| 6 | 170 | 84,999 at 500/s | 133,091 | 2.89 s | 2.2 s | 2,451 | **2** `prompt` |
+| 7 | 170 | 50,999 at 300/s | 299,800 | 2.27 s | never | 0 | **37,298**: a stopped |
+| 8 | 170 | 254,999 at 1,500/s | 233,582 | 2.43 s | 1.8 s | 1,345 | 0 |
+| 9 | 150 | 179,999 at 1,200/s | 142,369 | 1.94 s | 2.2 s | 1,684 | 0 |
+
+The bulk mail was read back right, except in run 7, where it couldn't be read from a.
+
+- **Run 7: a full disk stopped the server.** 17 s after its disk had been filled, a exited, as Pebble had no room for a new log. The ballast is there for that. But it was
+  deleted as soon as space ran low, and the program that was filling the disk took its blocks too. Run 3 was lucky. Nothing restarted a, as `deploy/twinbox.service`
+  would have, so 37,217 commands failed and the sides never converged. The other 51 violations were of `ascending`, `deleted`, `flags`, `moves` and `visible`. Those that we read are of
+  b lacking what a did alone in its last seconds. Started by hand afterwards, a caught up in 2.4 s; its mail was not checked then.
+- **Run 6: two STOREs waited 1.07 s,** where a planned restart is allowed 1 s. The stop cost nothing. They met b's return, when 525 accounts caught up in 1.2 s over the 80 ms link. Not fixed.
