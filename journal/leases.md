@@ -31,4 +31,5 @@ its change and its read, and one grant slipped through. The limit now lasts for 
 
 A fourth: in the fleet's catch-up, 43 of 100 pairs ended their new link, we believe because a client waited behind *other* accounts' backlog on a full link or
 disk. While bulk bodies are crossing, a client whose account hasn't joined now gets `NO [UNAVAILABLE]` after 2.8 s, and the link stays. One run at 1 Gbit/s and 80 ms,
-where earlier runs had lost the link once or twice, kept it. The fleet run has not been repeated.
+where earlier runs had lost the link once or twice, kept it. The fleet run has not been repeated. The first version of this rule took a 15 ms burst on a
+flapping link for a flood, and clients waited 3.5 s; the flood must now have lasted a second.
