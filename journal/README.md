@@ -6,7 +6,9 @@ Each entry is one subject: the problem, what was tried, the numbers, and what we
 | --- | --- |
 | [The main job](main-job.md) | What Twinbox is for, the number that measures it, and the target. |
 | [Numbering](numbering.md) | Facts first and numbers by agreement, and five simpler ideas that fail. |
+| [Where we started](baseline.md) | The baseline commit, and its figures. |
 | [Catching up](catch-up.md) | The main number: reading in disk order, and the goroutine that was in the way. |
+| [What a delivery waits for](acknowledging.md) | The price of both sides' syncs, and of sending a body late. |
 | [Leases](leases.md) | Bounding a client's wait, whatever is wrong with the peer. |
 | [Old disks](old-disks.md) | A server that comes back empty or out of date, and when a tombstone may go. |
 | [Body storage](body-storage.md) | Where bodies live on disk. |

@@ -6,8 +6,6 @@ shift
 small="catchup --quiet 500ms --mailboxes 3000 --messages 45000"
 case $row in
 split | wide | deep) bench="catchup --shape $row --full --quiet 1s" ;;
-split-fifth | wide-fifth) bench="catchup --shape ${row%-*} --mailboxes 80000 --messages 180000 --quiet 500ms" ;;
-deep-fifth) bench="catchup --shape deep --mailboxes 1000 --messages 180000 --quiet 500ms" ;;
 wide-20000) bench="catchup --shape wide" ;;
 plain) bench="$small --shape wide" ;;
 unchanged) bench="$small --shape wide --unchanged 30000" ;;
