@@ -109,7 +109,10 @@ func (c *Command) Run(ctx context.Context, cli *kong.Context) error {
 	}
 	o.Dir = filepath.Join(dir, "pair")
 
-	b := chosen.(benchmark)
+	b, named := chosen.(benchmark)
+	if !named {
+		return errors.New("name a benchmark; `twinlab bench --help` lists them")
+	}
 	ours, err := measure(ctx, b, o, cli.Stderr)
 	if err == nil && o.Rival != "" {
 		o.RivalOnly, o.Running = true, Running{}
