@@ -25,6 +25,8 @@ const (
 	staleAfter = 20 * time.Millisecond
 	// watchEvery is how often an idle store looks at the disk.
 	watchEvery = time.Second
+	// fillSettles is how long another program gets to finish filling the disk.
+	fillSettles = 750 * time.Millisecond
 )
 
 // space decides whether there is room for more bodies.
@@ -40,9 +42,10 @@ type space struct {
 
 	last atomic.Pointer[measurement]
 
-	mu      sync.Mutex // for measuring
-	ballast int64      // its size; -1 if unknown
-	wasFull bool
+	mu       sync.Mutex // for measuring
+	ballast  int64      // its size; -1 if unknown
+	wasFull  bool
+	lowSince time.Time // since when most of the reserve has been gone; zero if it isn't
 }
 
 // Ballast returns the path of the ballast of the store in dir, for disk.ForPebble.
@@ -54,6 +57,8 @@ type measurement struct {
 	free, reserve int64
 }
 
+func (m *measurement) nearlyGone() bool { return m.free < m.reserve/4 }
+
 func newSpace(o Options, segments *segment.Dir) *space {
 	s := &space{fs: o.FS, dir: o.Dir, budget: o.Budget, segments: segments, log: o.Log, ballast: -1}
 	s.measure()
@@ -61,8 +66,13 @@ func newSpace(o Options, segments *segment.Dir) *space {
 }
 
 func (s *space) watch(ctx context.Context) {
-	for nap.For(ctx, watchEvery) {
+	for pause := watchEvery; nap.For(ctx, pause); {
 		s.measure()
+		if m := s.last.Load(); m.nearlyGone() {
+			pause = fillSettles
+		} else {
+			pause = watchEvery
+		}
 	}
 }
 
@@ -93,8 +103,14 @@ func (s *space) measureLocked() {
 // trim drops the ballast when the reserve is going, and otherwise keeps it near the size of two segments.
 func (s *space) trim(m *measurement) {
 	want := min(2*s.segments.Limit(), m.reserve/2)
+	if !m.nearlyGone() {
+		s.lowSince = time.Time{}
+	} else if s.lowSince.IsZero() {
+		s.lowSince = m.when
+	}
 	switch {
-	case m.free < m.reserve/4:
+	// Not at once: whatever is filling the disk would take those blocks too. Pebble spends it sooner if it must.
+	case !s.lowSince.IsZero() && m.when.Sub(s.lowSince) >= fillSettles:
 		s.setBallast(0)
 	case m.free < m.reserve:
 		s.ballast = -1 // Pebble may have spent it
