@@ -1,8 +1,10 @@
 package listen
 
 import (
+	"errors"
 	"fmt"
 	"net"
+	"syscall"
 )
 
 // Reserve returns the loopback address of a port that is free, or of any if port is 0, for
@@ -23,5 +25,16 @@ func Reserve(port int) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	return l.Addr().String(), server.Close()
+	return l.Addr().String(), errors.Join(server.Close(), stopListening(l.(*net.TCPListener)))
+}
+
+// stopListening does what closing can't while a child that was just forked holds a copy of the socket.
+func stopListening(l *net.TCPListener) error {
+	raw, err := l.SyscallConn()
+	if err != nil {
+		return err
+	}
+	var stopErr error
+	err = raw.Control(func(fd uintptr) { stopErr = syscall.Shutdown(int(fd), syscall.SHUT_RD) })
+	return errors.Join(err, stopErr)
 }
