@@ -80,6 +80,9 @@ type Head struct {
 	Birth, PeerBirth, Jumped uint32
 	Rebuilding               bool // the views were discarded, and no verdict has replaced them
 	PeerNeedsAll             bool // the peer has said that its records are stale
+
+	// WaryUntil is set if the account came from a pair that had just lost a disk. See package merge's lasting.go.
+	WaryUntil Age
 }
 
 // Dirty reports whether the account needs a round.
@@ -101,7 +104,10 @@ func (h *Head) Code(c *codec.Coder) {
 	h.Backlog.Code(c)
 	h.Heard.Code(c)
 	codec.Ints(c, &h.Touched)
-	c.Bools(&h.TreeStale, &h.Rebuilding, &h.PeerNeedsAll)
+	wary := h.WaryUntil != 0
+	if c.Bools(&h.TreeStale, &h.Rebuilding, &h.PeerNeedsAll, &wary); wary {
+		codec.Int(c, &h.WaryUntil)
+	}
 	codec.Int(c, &h.Clock)
 	codec.Int(c, &h.Bytes)
 	codec.Int(c, &h.Messages)

@@ -17,10 +17,9 @@ func (l *Ledger) Wipe() {
 	l.Touched, l.TreeStale = nil, false
 }
 
-// Retries returns the deliveries that are deleted, and remembered in case they are retried.
-func (l *Ledger) Retries() []mailbox.ID {
+// Retries returns the deliveries that are deleted, and remembered in case they are retried, and those of them that last.
+func (l *Ledger) Retries() (ids, lasting []mailbox.ID) {
 	l.flushMessages()
-	var ids []mailbox.ID
 	l.scan(l.key(MessageKey), 0, func(key, value []byte) bool {
 		// A move waits for this scan, and a record that has room for a content id is no tombstone.
 		if len(value) > len(mailbox.ContentID{}) {
@@ -29,9 +28,11 @@ func (l *Ledger) Retries() []mailbox.ID {
 		var m Message
 		ok := l.decode(key, value, &m)
 		if m.Gone && m.Delivered && len(m.Places) == 0 {
-			ids = append(ids, mailbox.ID(key[1:]))
+			if ids = append(ids, mailbox.ID(key[1:])); m.Lasting {
+				lasting = append(lasting, mailbox.ID(key[1:]))
+			}
 		}
 		return ok
 	})
-	return ids
+	return ids, lasting
 }

@@ -11,11 +11,12 @@ import (
 // then the side as the lowest bit. Zero is the stamp of creation, which undoes nothing.
 type Stamp uint64
 
-// Message is the fact of a message. Once it is Gone, only ID and Delivered are kept.
+// Message is the fact of a message. Once it is Gone, only ID, Delivered and Lasting are kept.
 type Message struct {
 	ID        ID
 	Gone      bool
 	Delivered bool // it came by LMTP, so a retry may bring it again
+	Lasting   bool // a lost disk may hold another attempt at that delivery, so its tombstone never expires
 	Content   ContentID
 	Size      int64
 	Date      int64 // the internal date, in Unix seconds
@@ -60,7 +61,7 @@ func (m *Message) FlagsOn() []string {
 
 // Code implements codec.Record. It leaves out the ID, which on disk is in the key.
 func (m *Message) Code(c *codec.Coder) {
-	if c.Bools(&m.Gone, &m.Delivered); m.Gone {
+	if c.Bools(&m.Gone, &m.Delivered, &m.Lasting); m.Gone {
 		return
 	}
 	c.Array(m.Content[:])

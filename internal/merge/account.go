@@ -19,6 +19,8 @@ type Self struct {
 	Base  uint32 // the pair's first UIDVALIDITY; 0 until the pair is formed
 	Now   time.Time
 	Age   ledger.Age
+	// RetryWindow is how long after a delivery the MTA may repeat it.
+	RetryWindow ledger.Age
 	Births
 }
 
@@ -64,6 +66,9 @@ func (a *Account) recordMessage(fact mailbox.Message, creates bool, from origin)
 	ch := ledger.Change{Message: fact.ID, Creates: creates, Buries: fact.Gone}
 	if old := a.Message(fact.ID); old != nil {
 		ch.From, ch.Moves = old.Folder, fact.Moved > old.Moved
+		fact.Lasting = fact.Lasting || old.Lasting
+	} else if fact.Delivered && a.wary() > 0 {
+		fact.Lasting = true
 	}
 	m := a.PutFact(fact, a.Self.Age)
 	ch.To, ch.Size = m.Folder, m.Size

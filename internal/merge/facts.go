@@ -11,10 +11,14 @@ import (
 // mergeMessage returns a with what b adds, and whether that is anything.
 // The result is the same whichever comes first.
 func mergeMessage(a, b mailbox.Message) (merged mailbox.Message, changed bool) {
+	if b.Lasting && !a.Lasting {
+		a.Lasting, changed = true, true
+	}
 	switch {
 	case a.Gone: // a deletion is final
-		return a, false
+		return a, changed
 	case b.Gone:
+		b.Lasting = a.Lasting
 		return b, true
 	}
 	merged = a
@@ -188,7 +192,8 @@ func (a *Account) mergeMessage(fact mailbox.Message, creates bool) {
 		}
 	case m.Gone && !fact.Gone && creates:
 		// The peer took a retry, and may have forgotten the deletion.
-		a.recordMessage(m.Message, false, ours)
+		tombstone, _ := mergeMessage(m.Message, fact)
+		a.recordMessage(tombstone, false, ours)
 	default:
 		if merged, changed := mergeMessage(m.Message, fact); changed {
 			a.recordMessage(merged, false, theirs)

@@ -23,6 +23,9 @@ type Parcel struct {
 	Names   []mailbox.Name
 	// The identities that a retry may bring again: those in Folders, and all that are deleted.
 	Delivered, Deleted []mailbox.ID
+	// Those of them that last, and for how much longer new ones will.
+	Lasting []mailbox.ID
+	Wary    ledger.Age
 }
 
 // Packed is one folder of a parcel. One that was deleted has no View.Name.
@@ -61,7 +64,8 @@ func (a *Account) Pack(outline *Parcel) (p *Parcel, bodies []mailbox.ContentID) 
 		copies[f.ID] = f.View
 	}
 	p = a.Outline()
-	p.Deleted = a.Retries()
+	p.Deleted, p.Lasting = a.Retries()
+	p.Wary = a.wary()
 	for i := range p.Folders {
 		packed := &p.Folders[i]
 		f, has := a.Folder(packed.ID), copies[packed.ID]
@@ -72,11 +76,15 @@ func (a *Account) Pack(outline *Parcel) (p *Parcel, bodies []mailbox.ContentID) 
 			packed.Present = a.Index(f)[ledger.All].ToArray()
 		}
 		for _, e := range packed.Entries {
+			m := a.Message(e.Message)
+			if m != nil && m.Lasting {
+				p.Lasting = append(p.Lasting, m.ID)
+			}
 			if e.UID < has.Next {
 				continue
 			}
 			bodies = append(bodies, e.Content)
-			if m := a.Message(e.Message); m != nil && m.Delivered {
+			if m != nil && m.Delivered {
 				p.Delivered = append(p.Delivered, m.ID)
 			}
 		}
@@ -172,6 +180,7 @@ func (a *Account) Mirror(p *Parcel) error {
 			a.recordMessage(mailbox.Message{ID: id, Gone: true, Delivered: true}, false, ours)
 		}
 	}
+	a.mirrorLasting(p)
 	for _, name := range p.Names {
 		a.arrive(name)
 	}

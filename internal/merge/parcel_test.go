@@ -24,6 +24,27 @@ func TestWhatAnAccountLeftBehindIsNotMirrored(t *testing.T) {
 	}
 }
 
+// The account may go back to the pair that lost a disk, and that disk may turn up.
+func TestARetryLastsAfterAMoveFromAPairThatLostADisk(t *testing.T) {
+	old := merge.Account{Ledger: ledger.Open(new(memkv.KV), 3000), Self: merge.Self{Age: 54, RetryWindow: 7, Births: merge.Births{Birth: 1, Latest: 50}}}
+	kv := new(memkv.KV)
+	moved := merge.Account{Ledger: ledger.Open(kv, 3000), Self: merge.Self{Age: 900, RetryWindow: 7}}
+	moved.Vacate()
+	p, _ := old.Pack(moved.Outline())
+	if err := moved.Mirror(p); err != nil {
+		t.Fatal(err)
+	}
+	moved.Flush()
+	moved.Ledger = ledger.Open(kv, 3000)
+	for day, want := range []bool{true, true, true, false} {
+		id := mailbox.ID{byte(day)}
+		moved.Self.Age = ledger.Age(900 + day)
+		if err := moved.Deliver(id, merge.Mail{}, "", 0); err != nil || moved.Message(id).Lasting != want {
+			t.Errorf("day %d: got %+v and %v, want lasting to be %v", day, moved.Message(id), err, want)
+		}
+	}
+}
+
 // The cases that a real Dovecot won't produce on demand; test/clients has the rest.
 // Messages go by their sizes, and the source gives each its UID as its size.
 func TestImport(t *testing.T) {

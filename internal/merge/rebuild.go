@@ -20,6 +20,8 @@ const (
 // side takes a number above both. An account remembers the births that it has dealt with.
 type Births struct {
 	Birth, PeerBirth uint32
+	// Latest is our age at the meeting that brought the last of them.
+	Latest ledger.Age
 	// Old: our disk is old, and has no birth yet because the peer hasn't heard of it.
 	Old bool
 	// Rebuilt: every account that had records on either side has been dealt with.
@@ -100,10 +102,15 @@ func (a *Account) restart() {
 }
 
 // Retell logs every fact again, as if it were new.
-func (a *Account) Retell() {
+func (a *Account) Retell() { a.retell(false) }
+
+// retell makes every delivery lasting too, if a disk was lost.
+func (a *Account) retell(lost bool) {
 	a.retellTree()
 	for _, m := range inOrder(a.Recount()) {
-		a.recordMessage(m.Message, true, ours)
+		fact := m.Message
+		fact.Lasting = fact.Lasting || lost && fact.Delivered
+		a.recordMessage(fact, true, ours)
 	}
 }
 
@@ -170,7 +177,7 @@ func (a *Account) Empty() {
 
 // Salvage runs on each side when neither is sound. Both keep all their facts.
 func (a *Account) Salvage() {
-	a.Retell()
+	a.retell(true)
 	a.restart()
 	a.reborn()
 }
@@ -198,7 +205,7 @@ func (a *Account) withdrawMoved() {
 // itself the promotion that is due if the lost disk served alone, and offers everything.
 func (a *Account) Resupply() {
 	a.withdrawMoved()
-	a.Retell()
+	a.retell(true)
 	a.jumpAll(1)
 	for _, f := range a.Folders() {
 		a.withdraw(f, mailbox.Delta{Entries: a.Entries(f, 0, mailbox.MaxUID)}, mailbox.LostDisk)

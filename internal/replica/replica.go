@@ -67,6 +67,8 @@ type state struct {
 	replaced chan struct{}
 }
 
+func (s *state) caughtUp() bool { return s.drained && s.rounds.PeerDrained }
+
 // Start starts serving, and looking for the peer.
 func Start(o Options) *Replica {
 	r := &Replica{opts: o, store: o.Store, log: o.Log, started: time.Now()}
@@ -111,7 +113,7 @@ func (r *Replica) setState(change func(*state)) {
 
 func (r *Replica) setDisk(d resync.Disk) {
 	r.setState(func(s *state) {
-		s.self = merge.Self{Side: d.Side, Epoch: d.Position().Epoch, Base: d.Base, Births: d.Births}
+		s.self = merge.Self{Side: d.Side, Epoch: d.Position().Epoch, Base: d.Base, RetryWindow: r.retryWindow(), Births: d.Births}
 		s.mayServe = d.MayServe()
 	})
 	r.spareBodies()

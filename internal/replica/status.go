@@ -38,7 +38,7 @@ func (r *Replica) Status() Status {
 	s := r.state.Load()
 	status := Status{
 		Side: s.self.Side, Linked: s.link != nil, Since: s.since, Ready: s.mayServe && !s.closed,
-		CaughtUp: s.drained && s.rounds.PeerDrained, Rebuilding: !s.self.Rebuilt && (s.self.Base != 0 || s.self.Old),
+		CaughtUp: s.caughtUp(), Rebuilding: !s.self.Rebuilt && (s.self.Base != 0 || s.self.Old),
 		Backlog: r.store.Queue(), Bodies: r.opts.Bodies.Stats(),
 		Deliveries: r.counts.deliveries.Load(), Links: r.counts.links.Load(), RepairedFolders: r.counts.repairs.Load(),
 		MendedBodies: r.counts.mended.Load(), LostBodies: r.counts.lostBodies.Load(),

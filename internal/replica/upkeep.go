@@ -16,11 +16,16 @@ import (
 	"twinbox.dev/twinbox/internal/store"
 )
 
-// prune drops the tombstones and promotions that have outlived the retry window.
+func (r *Replica) retryWindow() ledger.Age {
+	return ledger.Age((r.opts.RetryWindow+time.Second-1)/time.Second) + 1 // an age is rounded down
+}
+
+// prune drops the tombstones and promotions that have outlived the retry window. It waits
+// until the sides have caught up: the peer may have lost its disk, and taken a retry on another.
 func (r *Replica) prune() {
-	window := ledger.Age((r.opts.RetryWindow+time.Second-1)/time.Second) + 1 // an age is rounded down
+	window := r.retryWindow()
 	for r.sleep(min(max(r.opts.RetryWindow/16, time.Second), time.Minute)) {
-		if age := r.store.Age(); age >= window {
+		if age := r.store.Age(); age >= window && r.state.Load().caughtUp() {
 			if err := r.expire(age - window); err != nil && !errors.Is(err, store.ErrClosed) {
 				r.log.Error("pruning tombstones", "error", err)
 			}

@@ -18,9 +18,9 @@ var ErrOtherPair = errors.New("the data folders belong to different pairs")
 // thing that each side sends on a link.
 type Disk struct {
 	Side mailbox.Side
-	Pair uint64 // 0 until it has met its peer
-	Base uint32 // the pair's first UIDVALIDITY
-	Age  ledger.Age
+	Pair uint64     // 0 until it has met its peer
+	Base uint32     // the pair's first UIDVALIDITY
+	Age  ledger.Age // not coded: the store keeps it apart, and the peer has no use for it
 	merge.Births
 
 	// Epochs has an item for each start, with how far the disk got in it. Numbers
@@ -51,7 +51,7 @@ func (d *Disk) Code(c *codec.Coder) {
 	codec.Int(c, &d.Side)
 	codec.Int(c, &d.Pair)
 	codec.Int(c, &d.Base)
-	codec.Int(c, &d.Age)
+	codec.Int(c, &d.Latest)
 	codec.Int(c, &d.Birth)
 	codec.Int(c, &d.PeerBirth)
 	c.Bools(&d.Old, &d.Rebuilt, &d.Resumed, &d.Unwitnessed, &d.Whole)
@@ -179,6 +179,9 @@ func (d *Disk) meet(p *Disk, ours, theirs Hello) {
 	}
 	d.Whole = ours.whole() && !weOld
 	d.Rebuilt = d.Rebuilt && !weOld && d.PeerBirth == p.Birth
+	if weOld || d.PeerBirth != p.Birth {
+		d.Latest = d.Age
+	}
 	d.Pair, d.PeerBirth = max(d.Pair, p.Pair), p.Birth
 	if (weOld || theyOld) && (weOld || !ours.whole()) && (theyOld || !theirs.whole()) {
 		// An account that neither disk remembers must take new UIDVALIDITYs too.

@@ -186,7 +186,7 @@ func (s *Store) Disk() resync.Disk {
 	s.diskMu.Lock()
 	defer s.diskMu.Unlock()
 	d := s.disk.Clone()
-	d.Position().Seq = s.Seq()
+	d.Position().Seq, d.Age = s.Seq(), s.Age()
 	return d
 }
 

@@ -25,7 +25,9 @@ type letter struct {
 func (w *world) newLetter(acc *account, size int64, folder string) letter {
 	w.mail++
 	content := mailbox.ContentID(sha256.Sum256(fmt.Append(nil, w.mail)))
-	return letter{mailbox.DeliveryID(acc.name, "", content), merge.Mail{Content: content, Size: size}, folder, w.now}
+	id := mailbox.DeliveryID(acc.name, "", content)
+	w.serials[id] = w.mail
+	return letter{id, merge.Mail{Content: content, Size: size}, folder, w.now}
 }
 
 // deliver makes one attempt.

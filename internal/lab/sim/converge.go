@@ -130,6 +130,12 @@ func (s *server) inspect(acc *account, a *resync.Account) {
 	}
 	a.Flush()
 	log, records := len(kv.Keys(string(ledger.LogKey))), len(kv.Keys(string(ledger.MessageKey)))
+	retries, _ := a.Retries()
+	for _, id := range retries {
+		if s.w.serials[id] <= s.w.exposed {
+			records--
+		}
+	}
 	if log > 0 || records > live || len(a.Promotions()) > 0 {
 		s.w.fail(Leftovers, "%s on %v has %d changes, %d tombstones and %d promotions", acc.name, s.side, log, records-live, len(a.Promotions()))
 	}

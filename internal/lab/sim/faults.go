@@ -64,20 +64,6 @@ func (s *server) loseDisk(b backup, f fate) {
 		w.waive(judge.Numbers) // the peer may never have heard what the override showed
 	}
 	s.noteLost()
-	for _, acc := range w.accounts {
-		s.noteUnearthed(acc)
-	}
-}
-
-// noteUnearthed tells the judge what a disk that is back after an earlier loss may hand over as
-// new mail: that of which the peer has no record, not even a tombstone.
-func (s *server) noteUnearthed(acc *account) {
-	if !s.lost || s.losses < 2 {
-		return
-	}
-	acc.judge.Unearthed(func(id mailbox.ID) bool {
-		return s.kvs[acc.index].Linked(id) && ledger.Open(s.peer().kvs[acc.index], 0).Message(id) == nil
-	})
 }
 
 // noteLost tells the judges what can no longer be promised.
@@ -114,8 +100,18 @@ func (w *world) noteMended() {
 		return
 	}
 	a.lost, a.blind, b.lost, b.blind = false, false, false, false
+	a.mended, b.mended = a.age()+1, b.age()+1
 	for _, acc := range w.accounts {
 		acc.judge.Mended()
+	}
+}
+
+// noteExposed notices that the mail so far may lie on a lost disk too.
+func (w *world) noteExposed() {
+	for _, s := range w.servers {
+		if s.lost || s.mended > 0 && s.synced.Age <= s.mended+w.window() {
+			w.exposed = w.mail
+		}
 	}
 }
 

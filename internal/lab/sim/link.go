@@ -60,6 +60,8 @@ func (e *end) send(f frame) {
 
 func (s *server) linked() bool { return s.link != nil && s.link.up }
 
+func (s *server) caughtUp() bool { return s.linked() && s.link.drained && s.link.peerDrained }
+
 func (w *world) dial() {
 	for i, s := range w.servers {
 		if !s.running() || s.link != nil || w.blocked[i] {

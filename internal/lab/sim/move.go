@@ -46,7 +46,7 @@ func (w *world) bring(acc *account, home *server, states ...*memkv.KV) (same boo
 	var sent *merge.Parcel
 	var err error
 	for _, kv := range states {
-		source := merge.Account{Ledger: ledger.Open(copyKV(kv), home.disk.Base)}
+		source := merge.Account{Ledger: ledger.Open(copyKV(kv), home.disk.Base), Self: home.self()}
 		install(func(a *resync.Account) {
 			if err == nil {
 				sent, _ = source.Pack(a.Outline())

@@ -52,13 +52,18 @@ var mutations = []struct {
 		{"merge/rebuild.go", "mailbox.ModSeq(n * jump)", "0"},
 	}},
 	{"waiting for the peer before pruning", judge.Undeleted, []edit{{"ledger/log.go", "m.buried = l.Seq", "l.kv.Remind(m.Seen, l.messageKey(m.ID))"}}},
+	{"lasting tombstones", judge.Undeleted, []edit{{"ledger/message.go", "m.Gone && !m.Lasting &&", "m.Gone &&"}}},
+	{"lasting from before a rebuild", judge.Undeleted, []edit{{"merge/rebuild.go", " || lost && fact.Delivered", ""}}},
+	{"lasting from after a rebuild", judge.Undeleted, []edit{{"merge/account.go", "a.wary() > 0", "false"}}},
+	{"an end to that", Leftovers, []edit{{"merge/lasting.go", "a.Self.Latest+a.Self.RetryWindow", "a.Self.Age+1"}}},
 	{"withdrawing what was moved back", judge.LowNumber, []edit{
 		{"merge/rebuild.go", "	a.withdrawMoved()\n", ""},
 		{"merge/rebuild.go", "a.withdraw(f, gone, mailbox.LostDisk)", ""},
 	}},
 	{"the witness", judge.Backwards, []edit{{"resync/disk.go", "case !d.has(w.Position):", "case false:"}}},
 	{"the peer's memory of a disk", Unnoticed, []edit{{"resync/disk.go", "!d.has(peer.PeerPosition())", "false"}}},
-	// This rule is the driver's, so here it is the simulator's own driver that is changed.
+	// These rules are the driver's, so here it is the simulator's own driver that is changed.
+	{"no expiry while apart", judge.Undeleted, []edit{{"lab/sim/server.go", " || !s.caughtUp()", ""}}},
 	{"fsync before the ack", judge.Lost, []edit{{"lab/sim/request.go", "ok = r.durable() && r.wait(", "ok = r.wait("}}},
 }
 

@@ -19,8 +19,12 @@ func Run(seed uint64, trace io.Writer) (Stats, error) {
 	w := newWorld(seed, trace, homes[:[...]int{1, 1, 2, 3}[seed/2%4]]...)
 	defer w.close()
 	err := w.guard(func() {
-		newStorm(w).run()
-		w.converge()
+		st := newStorm(w)
+		st.run()
+		if w.converge(); w.failure == nil && seed%11 == 0 {
+			st.unearth()
+			w.converge()
+		}
 	})
 	w.stats["links"] = int(w.links)
 	return w.stats, err

@@ -23,6 +23,7 @@ type server struct {
 	// Until the pair is whole again: it lost its disk, and its witness too.
 	lost, blind bool
 	losses      int
+	mended      ledger.Age // its age when the pair was last made whole, or 0
 	// doubted is set from when an old disk comes without its witness, until it meets the peer.
 	doubted bool
 
@@ -138,7 +139,7 @@ func (s *server) timeOfDay() time.Time { return time.Unix(dayOne, 0).Add(s.w.now
 func (s *server) age() ledger.Age { return s.ageWas + ledger.Age((s.w.now-s.started)/time.Second) }
 
 func (s *server) self() merge.Self {
-	return merge.Self{Side: s.side, Epoch: s.disk.Position().Epoch, Base: s.disk.Base, Now: s.timeOfDay(), Age: s.age(), Births: s.disk.Births}
+	return merge.Self{Side: s.side, Epoch: s.disk.Position().Epoch, Base: s.disk.Base, Now: s.timeOfDay(), Age: s.age(), RetryWindow: s.w.window(), Births: s.disk.Births}
 }
 
 // work does what is due.
@@ -241,7 +242,7 @@ func (w *world) window() ledger.Age { return ledger.Age(w.retryWindow / time.Sec
 // expire ends the retry window of what is old enough.
 func (s *server) expire() {
 	window := s.w.window()
-	if s.disk.Age <= window {
+	if s.disk.Age <= window || !s.caughtUp() {
 		return
 	}
 	for _, acc := range s.w.accounts {
@@ -252,7 +253,6 @@ func (s *server) expire() {
 					a.Expire(key, s.disk.Age-window)
 				}
 			})
-			s.peer().noteUnearthed(acc)
 		}
 	}
 }

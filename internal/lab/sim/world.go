@@ -57,7 +57,9 @@ type world struct {
 	links    uint64  // how many there have been
 	accounts []*account
 	tasks    []*task
-	mail     int // how many bodies have been made up
+	mail     int                // how many bodies have been made up
+	serials  map[mailbox.ID]int // each delivery's place among those
+	exposed  int                // the tombstones of that many may last, because of a lost disk
 }
 
 // pace is how slow the world is, at most.
@@ -79,7 +81,7 @@ type account struct {
 }
 
 func newWorld(seed uint64, trace io.Writer, homes ...mailbox.Side) *world {
-	w := &world{seed: seed, rand: rand.New(rand.NewPCG(seed, 0)), trace: trace, stats: Stats{}}
+	w := &world{seed: seed, rand: rand.New(rand.NewPCG(seed, 0)), trace: trace, stats: Stats{}, serials: map[mailbox.ID]int{}}
 	w.pace, w.retryWindow = pace{tick: 10 * time.Millisecond}, 8*time.Second
 	for n := 0; len(w.accounts) < len(homes); n++ {
 		if name := fmt.Sprint("u", n); mailbox.Home(name) == homes[len(w.accounts)] {
@@ -149,6 +151,7 @@ func pick[T any](w *world, from []T) T { return from[w.rand.IntN(len(from))] }
 func (w *world) advance() {
 	w.now += w.tick/2 + w.upTo(w.tick/2)
 	w.dial()
+	w.noteExposed()
 	w.noteMended()
 	first := w.rand.IntN(2)
 	for _, s := range [...]*server{w.servers[first], w.servers[1-first]} {

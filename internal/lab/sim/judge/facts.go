@@ -77,7 +77,6 @@ type message struct {
 	born      []string  // its first flags
 	acked     []*Change // the creations that count once they are acknowledged
 	deletions []*Change
-	mayReturn bool
 	folder    register[mailbox.FolderID]
 	flags     map[string]*register[bool]
 }
@@ -91,17 +90,7 @@ func (c *Change) Created(id mailbox.ID, content mailbox.ContentID, in mailbox.Fo
 	} else if m.content != content {
 		c.j.fail(0, Doubled, "%s was created with two contents", Short(id))
 	}
-	// A retry that finds an empty disk is new mail there, and the peer's tombstone may expire first.
-	m.mayReturn = m.mayReturn || c.j.mending && len(m.folder.initial) > 0
 	m.acked, m.folder.initial = append(m.acked, c), append(m.folder.initial, in)
-}
-
-// Unearthed notes what an old disk holds and its peer has forgotten. If such a message was stored twice
-// and deleted, a disk that stood in confirmed the deletion, and the first attempt is new mail (limit L3).
-func (j *Account) Unearthed(forgotten func(mailbox.ID) bool) {
-	for _, m := range j.order {
-		m.mayReturn = m.mayReturn || len(m.folder.initial) > 1 && len(m.deletions) > 0 && forgotten(m.id)
-	}
 }
 
 // Repeated notes a retry on a side that knew the message.
@@ -166,7 +155,7 @@ func (j *Account) checkFresh(v *View) {
 		switch {
 		case m == nil || m.content != e.Content || seen[m.id]:
 			j.fail(0, Doubled, "%s as UID %d", Short(e.Message), e.UID)
-		case !m.mayReturn && slices.ContainsFunc(m.deletions, known):
+		case slices.ContainsFunc(m.deletions, known):
 			j.fail(Changes|Numbers, Undeleted, "%s as UID %d", Short(m.id), e.UID)
 		}
 		seen[e.Message] = true
@@ -219,11 +208,8 @@ func (j *Account) Converged(a, b Copy) {
 }
 
 func (j *Account) checkMerged(m *message, in mailbox.FolderID, flags []string) {
-	if !m.mayReturn && slices.ContainsFunc(m.deletions, (*Change).sure) {
+	if slices.ContainsFunc(m.deletions, (*Change).sure) {
 		j.fail(Changes, Undeleted, "%s", Short(m.id))
-	}
-	if m.mayReturn {
-		return // as new
 	}
 	if allowed := m.folder.allowed(); !slices.Contains(allowed, in) && !j.mayMerge(m) {
 		j.fail(Changes, Unmerged, "%s is in folder %x, not %x", Short(m.id), in, allowed)
