@@ -42,10 +42,10 @@ func (l *lease) back(now resync.Moment) {
 	l.Back(now)
 }
 
-func (l *lease) link(now resync.Moment) {
+func (l *lease) link(now resync.Moment) (returned bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.Link(now)
+	return l.Link(now)
 }
 
 func (l *lease) lapses() resync.Moment {

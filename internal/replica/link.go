@@ -87,7 +87,7 @@ func (r *Replica) runLink(id uint64, conn *peer.Link) error {
 		return err
 	}
 	l.ferry = ferry.New(conn, r.opts.Bodies)
-	r.lease.link(r.now())
+	rounds := resync.Link{ID: id, PeerEpochs: disk.PeerEpochs, Returned: r.lease.link(r.now())}
 	l.workers.Go(l.beat)
 	l.workers.Go(func() { l.Calls.Serve(r.answer) })
 	l.workers.Go(func() { l.Close(l.listen()) })
@@ -95,7 +95,7 @@ func (r *Replica) runLink(id uint64, conn *peer.Link) error {
 	// The peer's first lease shows that it has stored the outcome of the meeting too.
 	select {
 	case <-l.granted:
-		r.setState(func(s *state) { s.link, s.rounds = l, resync.Link{ID: id, PeerEpochs: disk.PeerEpochs} })
+		r.setState(func(s *state) { s.link, s.rounds = l, rounds })
 		r.linkErr.Store(nil)
 		r.counts.links.Add(1)
 		r.log.Info("linked to the peer", "dirty_accounts", r.store.Queue().Accounts, "rebuilding", !disk.Rebuilt)

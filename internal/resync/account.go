@@ -13,6 +13,8 @@ type Link struct {
 	// PeerDrained says that the peer has joined every account that was dirty there when the
 	// link came up. Until then a side must ask about each account; after, a clean one is joined.
 	PeerDrained bool
+	// Returned says that this side linked straight after a start or a pause, so it was never alone.
+	Returned bool
 }
 
 // Account runs one account's rounds.
@@ -37,7 +39,8 @@ type Account struct {
 // session is what is forgotten when the link ends.
 type session struct {
 	backlog bool // it was dirty when the link came up, and has not joined since
-	bulky   bool // that backlog was large
+	lengthy bool // that backlog was more than a delivery waits behind
+	bulky   bool // it was large
 	wanted  bool // it has to talk to the peer
 	called  bool // somebody here needs it joined
 	urgent  bool
@@ -85,7 +88,7 @@ func (a *Account) Begin(self merge.Self, link Link) {
 	if link.ID != a.link.ID {
 		a.term++
 		cutOff := a.cutOff || a.flying().bytes > slowBytes
-		a.session = session{backlog: !a.clean(), bulky: !a.little(), stream: stream{sent: a.Stored, target: a.Own, cutOff: cutOff}}
+		a.session = session{backlog: !a.clean(), lengthy: !a.prompt(), bulky: !a.little(), stream: stream{sent: a.Stored, target: a.Own, cutOff: cutOff}}
 	}
 	if a.link = link; link.PeerDrained {
 		a.joinIfClean()

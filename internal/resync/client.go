@@ -37,17 +37,18 @@ func (a *Account) Heavy() bool {
 	return a.Seq-a.Covered > chunkChanges || !a.joined && (a.peer.More || !a.little())
 }
 
-// Crossing reports whether a large backlog of ours is on its way. A delivery
-// would be stored on the peer only after all that, so it doesn't wait.
-func (a *Account) Crossing() bool {
-	return a.backlog && (a.Backlog.Changes > chunkChanges || a.Backlog.Bytes > promptBytes)
-}
+// Crossing reports whether a large backlog of ours is on its way. A delivery would be stored on the
+// peer only after all that, so it doesn't wait. Live mail is no backlog, though it looks like one
+// while the peer's confirmations queue behind the peer's own.
+func (a *Account) Crossing() bool { return a.backlog && a.lengthy && !a.prompt() }
 
 // MayGoOnAlone reports whether this side may serve alone although it is linked: a large
-// backlog is crossing, clients were here before, and the peer can't be serving agreed views.
+// backlog is crossing, we were alone before, and the peer can't be serving agreed views.
+// A side that has shown nothing yet needs a backlog of its own, in the same sense as above.
 func (a *Account) MayGoOnAlone() bool {
+	ours := !a.link.Returned && !a.little() && (a.bulky || !a.peer.More)
 	return a.backlog && a.Health() == merge.Sound && (a.home || a.reported == 0) && a.Heavy() &&
-		(!a.little() || slices.ContainsFunc(a.Touched, func(id mailbox.FolderID) bool { return a.Folder(id).Served != 0 }))
+		(ours || slices.ContainsFunc(a.Touched, func(id mailbox.FolderID) bool { return a.Folder(id).Served != 0 }))
 }
 
 // Joined reports whether the account's views are agreed in rounds.

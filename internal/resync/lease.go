@@ -70,13 +70,14 @@ func (l *Lease) Back(now Moment) { l.given, l.woke, l.away = max(l.given, now+l.
 // pause, nor for the time that it then took to link.
 func (l *Lease) Blame(began Moment) Moment { return max(began, l.woke) }
 
-// Link starts on a new link, with no lease.
-func (l *Lease) Link(now Moment) {
+// Link starts on a new link, with no lease. See Link.Returned for the result.
+func (l *Lease) Link(now Moment) (returned bool) {
 	l.held, l.expected, l.working = 0, now+l.length, now+l.length
-	if l.away && now < l.woke+l.length {
+	if returned = l.away && now < l.woke+l.length; returned {
 		l.woke = now
 	}
 	l.away = false
+	return returned
 }
 
 // Hear takes a heartbeat, and returns the answer if it needs one. No lease is given

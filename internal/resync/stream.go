@@ -83,6 +83,11 @@ func (a *Account) confirm(seq uint64) {
 	}
 }
 
+// prompt reports whether what the peer lacks is no more than a delivery waits behind.
+func (a *Account) prompt() bool {
+	return a.Backlog.Changes <= chunkChanges && a.Backlog.Bytes <= promptBytes
+}
+
 // little reports whether what the peer lacks would cross in a moment.
 func (a *Account) little() bool {
 	return !a.cutOff && a.Backlog.Changes <= chunkChanges && a.Backlog.Bytes <= chunkBytes

@@ -25,6 +25,7 @@ type end struct {
 	hello       resync.Hello // ours
 	dialed      time.Duration
 	up          bool
+	returned    bool
 	beatAt      time.Duration
 	callAt      time.Duration
 	uncalled    []*account
@@ -209,7 +210,7 @@ func (s *server) meet(theirs resync.Hello) {
 	s.sync()
 	s.log("link %d is up, %+v", e.id, s.disk.Births)
 	e.up = true
-	s.lease.Link(s.moment())
+	e.returned = s.lease.Link(s.moment())
 	s.stepOpen()
 	for _, acc := range s.w.accounts {
 		if kv := s.kvs[acc.index]; kv.Queued() || !s.disk.Rebuilt && len(kv.Keys("")) > 0 {

@@ -192,7 +192,7 @@ func (s *server) step(acc *account, do func(*resync.Account)) {
 	var link resync.Link
 	e := s.link
 	if s.linked() {
-		link = resync.Link{ID: e.id, PeerEpochs: s.disk.PeerEpochs, PeerDrained: e.peerDrained}
+		link = resync.Link{ID: e.id, PeerEpochs: s.disk.PeerEpochs, PeerDrained: e.peerDrained, Returned: e.returned}
 	}
 	a.Begin(s.self(), link)
 	if do != nil {
