@@ -64,7 +64,9 @@ func (s *session) store(c command.Store, byUID bool) (code string, err error) {
 	missing := uids.GetCardinality()
 	// The flags are stored even if they can't be read back now; follow reports them later.
 	unread := eachEntry(s.ctx, s.account, v.ref, uids, func(e mailbox.Entry) error {
-		missing--
+		if missing--; byUID {
+			v.reached = append(v.reached, e.UID)
+		}
 		old, known := before[e.UID]
 		if !known || !explains(c.FlagChange, old.Flags, e.Flags) {
 			s.tellFlags(e, byUID)
@@ -120,7 +122,11 @@ func (s *session) expunge(c command.Expunge, byUID bool) error {
 
 func (s *session) copyMessages(c command.Copy, byUID bool) (code string, err error) {
 	return s.transfer(c, byUID, func(uids []mailbox.UID, to string) (backend.Placed, error) {
-		return s.account.Copy(s.ctx, s.view.ref, uids, to, s.user.Quota)
+		placed, err := s.account.Copy(s.ctx, s.view.ref, uids, to, s.user.Quota)
+		if err == nil && byUID {
+			s.view.reached = placed.From
+		}
+		return placed, err
 	})
 }
 

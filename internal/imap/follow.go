@@ -27,12 +27,16 @@ const (
 // may not hear of now are held back until a later call.
 func (s *session) follow(mayExpunge bool) error {
 	v := s.view
+	reached := v.reached
+	v.reached = nil
 	c, err := s.account.Changes(s.ctx, v.ref, v.modSeq)
 	if err != nil {
 		return err
 	}
 	v.gone.Or(v.vanished(c))
-	if mayExpunge {
+	// A UID that has gone and still worked was promoted. The client's next command probably
+	// names it again, as in COPY, STORE and EXPUNGE, and would miss if it were told now.
+	if mayExpunge && !v.gone.Intersects(bitmapOf(reached)) {
 		s.tellExpunges()
 	}
 	if err := s.tellArrivals(c); err != nil {

@@ -27,6 +27,8 @@ type view struct {
 	saved *roaring.Bitmap // the UIDs that "$" stands for
 	next  mailbox.UID     // above every UID that the client has heard of
 
+	reached []mailbox.UID // the messages that this command, a UID STORE or UID COPY, has acted on
+
 	modSeq   mailbox.ModSeq // how far the folder's changes have been read
 	complete mailbox.ModSeq // how far the client has been told all of them, expunges included
 	reported mailbox.ModSeq // the HIGHESTMODSEQ that the client believes

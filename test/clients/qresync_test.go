@@ -76,6 +76,34 @@ func TestAQResyncCacheCrossesSides(t *testing.T) {
 	agree(`1 \Flagged`, `3 \Flagged`, `5 \Flagged`, "7", "8a", "8b")
 }
 
+// Most clients wait for each answer. The first must not take away the UID that the next command names.
+func TestACopyAndDeletionInThreeCommandsSurviveAPromotion(t *testing.T) {
+	t.Parallel()
+	p := pairtest.Start(t, pair.Options{})
+	converged(t, p, user)
+	p.Wire.Cut()
+	deliver(t, p.A, "filed", "deleted")
+	deliver(t, p.B, "other")
+	apart := must.Get(survey(p.A, user))(t)["INBOX"]
+	must.Get(survey(p.B, user))(t)
+	filer, deleter := login(t, p.A, user), login(t, p.A, user)
+	filer.do("SELECT INBOX")
+	deleter.do("SELECT INBOX")
+	p.Wire.Heal()
+	if joined := converged(t, p, user)["INBOX"]; joined.uidOf("filed") < apart.UIDNext {
+		t.Fatalf("nothing was promoted: %v became %v", apart, joined)
+	}
+
+	filer.do("UID COPY %d Junk", apart.uidOf("filed"))
+	for subject, s := range map[string]session{"filed": filer, "deleted": deleter} {
+		s.do(`UID STORE %d +FLAGS (\Deleted)`, apart.uidOf(subject))
+		s.do("UID EXPUNGE %d", apart.uidOf(subject))
+	}
+	folders := converged(t, p, user)
+	expect(t, "INBOX", folders["INBOX"].contents(), "other")
+	expect(t, "Junk", folders["Junk"].contents(), "filed")
+}
+
 // A session that has not heard of a promotion can go on using the numbers that it knows.
 func TestCommandsInFlightSurviveAPromotion(t *testing.T) {
 	t.Parallel()
