@@ -263,13 +263,20 @@ func (a *Account) Move(ref mailbox.Ref, uids []mailbox.UID, name string) (mailbo
 	sent := make([]Sent, len(messages))
 	for i, m := range messages {
 		sent[i] = Sent{m.entry.UID, m.ID}
-		if to != ref.Folder {
+		// A move within a folder needs a new UID too (RFC 6851, section 3.3).
+		switch {
+		case to != ref.Folder:
 			a.move(m.Message, to)
-			continue
+		case a.Alone: // we issue the numbers, so it is as if the message had been away
+			f := a.Folder(to)
+			f.ModSeq++
+			f.Unagreed++
+			a.vanish(f, mailbox.Vanished{UID: m.UIDIn(to), ModSeq: f.ModSeq})
+			a.move(m.Message, to)
+		default: // a verdict gives one only to a new message
+			sent[i].ID = a.copy(m, to)
+			a.bury(m.Message)
 		}
-		// Within a folder only a new message can have a new UID (RFC 6851, section 3.3).
-		sent[i].ID = a.copy(m, to)
-		a.bury(m.Message)
 	}
 	return to, sent, nil
 }

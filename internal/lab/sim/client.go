@@ -260,7 +260,7 @@ func (r *request) record(a *resync.Account, c command, change *judge.Change) err
 			j.Waive(judge.Changes | judge.Mail)
 		case ch.Buries:
 			change.Deleted(ch.Message)
-		case ch.From != ch.To:
+		case ch.Moves:
 			change.Moved(ch.Message, ch.To)
 		default:
 			for _, f := range a.Message(ch.Message).Flags {
