@@ -13,6 +13,7 @@ import (
 	"twinbox.dev/twinbox/internal/backend"
 	"twinbox.dev/twinbox/internal/ledger"
 	"twinbox.dev/twinbox/internal/mailbox"
+	"twinbox.dev/twinbox/internal/node"
 	"twinbox.dev/twinbox/internal/replica"
 )
 
@@ -128,6 +129,50 @@ func TestASoundSideCollectsWhileItsPeerIsHalfRebuilt(t *testing.T) {
 		r.must(r.mark(a, "u0", "large", mailbox.Deleted))
 		r.awaitSpace(a)
 		cure()
+		r.wire.mend()
+		r.converge()
+	})
+}
+
+func TestADiskThatTurnsUpLateBringsNoDeletedMailBack(t *testing.T) {
+	t.Parallel()
+	story(t, func(r *rig) {
+		const window = 20 * time.Second
+		r.tweak = func(o *node.Options) { o.RetryWindow = window }
+		stock(r)
+		time.Sleep(2 * window)
+		r.wire.cut()
+		r.must(r.send(b, "u0", "retried", 100))
+		r.must(r.send(b, "u0", "only here", 100))
+		lost := r.image(b, 0)
+		r.restore(b, vfs.NewCrashableMem())
+		r.start(b)
+		r.wire.mend()
+		r.settle()
+		r.must(r.send(a, "u0", "retried", 0))
+		r.must(r.mark(a, "u0", "retried", mailbox.Deleted))
+		time.Sleep(2 * window)
+		r.restore(b, lost)
+		r.start(b)
+		r.converge()
+	})
+}
+
+// While the sides are apart, the peer may have an empty disk, to which a retry is new mail.
+func TestNoTombstoneExpiresWhileApart(t *testing.T) {
+	t.Parallel()
+	story(t, func(r *rig) {
+		const window = 20 * time.Second
+		r.tweak = func(o *node.Options) { o.RetryWindow = window }
+		stock(r)
+		r.must(r.send(a, "u0", "retried", 100))
+		r.must(r.mark(a, "u0", "retried", mailbox.Deleted))
+		r.settle()
+		r.wire.cut()
+		r.restore(b, vfs.NewCrashableMem())
+		r.start(b)
+		r.must(r.send(b, "u0", "retried", 0))
+		time.Sleep(2 * window)
 		r.wire.mend()
 		r.converge()
 	})
