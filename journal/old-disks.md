@@ -17,7 +17,7 @@ Two traps, found on paper:
 - An account with no records on either side may still have been served by the lost disk. So it jumps too, when first touched, once for each
   rebuild that there has ever been.
 
-## Deleted mail stays deleted, with no lasting tombstone
+## Deleted mail stays deleted, though its tombstone goes
 Changes travel in order and carry the message as it is *now*. Once the peer has confirmed a deletion it can never again speak of the message as
 alive, so the tombstone goes with the log line, a round after the deletion. Only an old disk breaks that order, by offering its log again. So
 each side remembers, for each account, the position of the peer's last change, and ignores anything at or before it.
@@ -38,7 +38,8 @@ excused it for the same reason. A side now keeps a position for each of the last
 - A server that has never met its peer can't tell a new pair from a lost disk and witness, so it answers no IMAP until they have met once.
 
 ## What is kept for ever
-The fact of a deleted folder and the history of its name, about a hundred bytes together, and 20 bytes for each start of a server.
+The fact of a deleted folder and the history of its name, about a hundred bytes together, and 20 bytes for each start of a server. After a lost disk,
+[some tombstones](#when-two-promises-meet) too.
 
 ## A month of deletions
 `twinlab bench churn --messages 3300000`, one run, with both sides' data in memory-backed files: 3.3 million small messages, each deleted three days
@@ -54,6 +55,25 @@ Metadata came to 242 bytes for each live message and 108 for each tombstone with
 ## When two promises meet
 Taking a replaced disk's changes has a price, which one simulator seed in a million found (83498). A side stores a delivery, its reply is lost, and so is its
 disk. The retry lands on the peer, the user deletes it, and after the retry window the tombstone goes. Then the first disk turns up and hands over its copy. To the
-peer that is just like mail that only this disk ever had. It can drop both, keep both, or keep tombstones for ever. We keep both: a deleted message that shows again
-can be deleted again. The simulator's judge now allows that case, and limit L3 states it.
-It would be enough to keep the identities of mail delivered from the break until a retry window after the loss, for as long as that disk may return. That is not built.
+peer that is just like mail that only this disk ever had.
+
+At first we called that a limit, and let the simulator's judge excuse it. That was wrong: the promise is that deleted mail never returns. The judge had an older
+excuse of the same kind, too. A retry that finds an empty disk is new mail there, and the peer's tombstone could expire before the two met. Both excuses are gone.
+
+Only the tombstone tells the two kinds of mail apart, so the question is which to keep.
+
+| option | |
+| --- | --- |
+| Refuse a replaced disk's deliveries, or those older than the window. | Loses acknowledged mail. |
+| Keep every tombstone. | Metadata never levels off. |
+| Keep those first seen between the break and a window after the loss, as spans of the server's age. | The fewest. But ages are each disk's own, so a span means nothing after the next rebuild, or a move. And it must start a window *before* the break, as a stand-in takes retries of mail that had crossed. |
+| **Mark the message itself as lasting.** | Chosen. The mark is one bit of the fact, so it reaches the peer, outlives a second rebuild, and goes along with a move. |
+
+There are three rules, in `internal/merge/lasting.go`:
+- A rebuild marks every delivery in the account, alive or deleted. It rewrites each of them anyway. Most are too old to need it, but to tell which we would have to know when the break began.
+- For a retry window after the meeting that found the loss, new deliveries are marked. An account that moves meanwhile takes the rest of that time with it.
+- Nothing expires until the sides are linked and have caught up, because until then a loss may be unknown. That holds back at most one window's tombstones; those of the outage waited already.
+
+A pair that has never lost a disk marks nothing, and a delivery costs it one more comparison. Each loss leaves, at most, a tombstone for each delivery held at the time and
+for one window's more. Each takes the place of a larger record when its message is deleted, and then metadata is level again. We have not run the month of deletions with a lost disk.
+The marks are never dropped, as nothing says that a disk or its backups are gone for good. So they add up over losses, and lengthen the list of deleted mail that a move sends.

@@ -35,6 +35,8 @@ var drift = []edit{{"merge/publish.go", "uid := f.Next\n", `uid := f.Next
 	}
 `}}
 
+var expireApart = edit{"lab/sim/server.go", " || !s.caughtUp()", ""}
+
 var mutations = []struct {
 	rule     string
 	caughtBy judge.Promise
@@ -51,7 +53,10 @@ var mutations = []struct {
 		{"merge/rebuild.go", "uint64(f.Next)+n*jump", "uint64(f.Next)"},
 		{"merge/rebuild.go", "mailbox.ModSeq(n * jump)", "0"},
 	}},
-	{"waiting for the peer before pruning", judge.Undeleted, []edit{{"ledger/log.go", "m.buried = l.Seq", "l.kv.Remind(m.Seen, l.messageKey(m.ID))"}}},
+	{"waiting for the peer before pruning", Mismatch, []edit{
+		{"ledger/log.go", "m.buried = l.Seq", "l.kv.Remind(m.Seen, l.messageKey(m.ID))"},
+		expireApart, // which would hide it
+	}},
 	{"lasting tombstones", judge.Undeleted, []edit{{"ledger/message.go", "m.Gone && !m.Lasting &&", "m.Gone &&"}}},
 	{"lasting from before a rebuild", judge.Undeleted, []edit{{"merge/rebuild.go", " || lost && fact.Delivered", ""}}},
 	{"lasting from after a rebuild", judge.Undeleted, []edit{{"merge/account.go", "a.wary() > 0", "false"}}},
@@ -63,7 +68,7 @@ var mutations = []struct {
 	{"the witness", judge.Backwards, []edit{{"resync/disk.go", "case !d.has(w.Position):", "case false:"}}},
 	{"the peer's memory of a disk", Unnoticed, []edit{{"resync/disk.go", "!d.has(peer.PeerPosition())", "false"}}},
 	// These rules are the driver's, so here it is the simulator's own driver that is changed.
-	{"no expiry while apart", judge.Undeleted, []edit{{"lab/sim/server.go", " || !s.caughtUp()", ""}}},
+	{"no expiry while apart", judge.Undeleted, []edit{expireApart}},
 	{"fsync before the ack", judge.Lost, []edit{{"lab/sim/request.go", "ok = r.durable() && r.wait(", "ok = r.wait("}}},
 }
 
