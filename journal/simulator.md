@@ -13,7 +13,7 @@ domain's words and checks every view that a client is shown. Each run ends by he
 ```
 go run ./cmd/twinlab sim --seeds 1000000    # `make test` plays 3,000
 go run ./cmd/twinlab sim --replay SEED      # all that happened, message by message
-make mutations                              # the two tables below
+make mutations                              # the tables below
 ```
 
 At f4610c2, seeds 1 to 1,000,000 passed, in 351 s on 12 cores: 19.6 million deliveries, 9.9 million commands, 33 million reads, 2.7 million cuts,
@@ -24,19 +24,30 @@ while the stale side's word was still on the link, and so allowed the resupply n
 Each run leaves out about half the kinds of event, so that rare combinations get their turn. The same machinery plays the stories in
 `internal/merge/testdata`.
 
-## The last two rounds
+## The last three rounds
 | commit | seeds | time | failed |
 | --- | --- | --- | --- |
 | a2b81bd | 1 to 1,000,000 | 699 s, on a busy machine | 83498: deleted mail came back |
-| c96fff7 | the same | 361 s on 12 cores | none |
+| c96fff7 | the same | 361 s on 12 cores | none, but only because the judge excused that seed |
+| 74bee96 | the same | 514 s on 12 cores of a busy machine | none, with no such excuse |
 
-Each had 19.6 million deliveries, 2.7 million cuts, 954,000 crashes and 519,000 lost disks. What changed between them is the judge, not the rules:
-that seed's mail still comes back, and is now [a stated limit](old-disks.md#when-two-promises-meet).
+The last had 20.2 million deliveries, 2.7 million cuts, 954,000 crashes and 746,000 lost disks. It has [the rules that keep such mail deleted](old-disks.md#when-two-promises-meet),
+and the judge has lost both that excuse and an older one, for a retry that finds an empty disk. One check had to give: tombstones may now be left at the end, but only of
+deliveries that were made before a rebuild was over, or within a retry window of that. The simulator works that out for itself, and doesn't go by the servers' marks.
 
-The first form of that exception (6affae3) was too wide. It covered any message that was stored twice and lay on the returning disk, even one that was alive
-or whose tombstone the peer still had, and it applied in 105 of 30,000 seeds. Now the message must have been deleted, and the peer must have no record of it: 3 of 30,000.
-It still doesn't ask whether that copy had crossed before, in which case the peer must ignore it. Other messages check that rule: without it
-(`Heard.Has` in `Merge`), deleted mail came back in 8 of 10,000 seeds.
+A storm seldom outlasts the retry window with a replaced disk in hand. So one seed in eleven now has a second act, after its run has been checked (`unearth.go`): a disk is
+replaced, its deliveries are retried and deleted, and much later it is put back. Fewer tombstones expire now, which changes a run's course, so that 83498 passes
+proves little. With its expiry steps left as they were, it follows its old course up to the disk's return, and passes too. Failing seeds of 10,000, at 74bee96:
+
+| without | failed | |
+| --- | ---: | --- |
+| lasting tombstones | 442 | deleted mail came back |
+| marking what a rebuild finds | 151 | the same |
+| marking for a window after it | 171 | the same |
+| an end to that window | 5 | tombstones were not pruned |
+| holding expiry while apart | 41 | deleted mail came back |
+
+The last rule hides the lack of an older one, waiting for the peer before pruning, in all but 1 seed of 10,000. That mutation now takes out both.
 
 ## What it found
 The rules had never run before. Of the first 3,000 seeds, 83 failed. These bugs needed no lost disk:
@@ -81,7 +92,6 @@ It now demands those, and the rule is in the table below. Lesson: each excuse in
 - After a second loss during a rebuild, or an override: flag changes, moves and deletions may be undone, and any UIDVALIDITY may change. The
   stale side forgets its mail before the peer's arrives, so mail may go too. With a further loss on top, numbers are not checked.
 - What a backup from before an earlier rebuild hands over. The server has taken that since dcc9f44, which a story checks; the judge does not demand it.
-- A deleted message that was stored twice, if a disk brings it back after an earlier loss and the peer's tombstone has expired (limit L3).
 - After a rollback that neither witness nor peer can know of, only convergence is checked. A peer that could have known must notice.
 - After injected damage, numbers are not checked, but facts and convergence are.
 
