@@ -24,7 +24,8 @@ type fetching struct {
 	command.Fetch
 	byUID     bool
 	marksSeen bool
-	expunged  bool // some of the messages no longer exist
+	expunged  bool            // some of the messages no longer exist
+	skipped   *roaring.Bitmap // these count as expunged; see superseded
 }
 
 func (s *session) fetch(c command.Fetch, byUID bool) (code string, err error) {
@@ -40,6 +41,9 @@ func (s *session) fetch(c command.Fetch, byUID bool) (code string, err error) {
 	f.marksSeen = !s.view.readOnly && slices.ContainsFunc(c.Items, func(item command.Item) bool { return item.MarksSeen })
 	uids, err := f.choose()
 	if err != nil {
+		return "", err
+	}
+	if f.skipped, err = s.superseded(uids); err != nil {
 		return "", err
 	}
 	size := batchSize
@@ -109,6 +113,7 @@ func (f *fetching) sendBatch(uids []mailbox.UID) error {
 			return err
 		}
 	}
+	entries = slices.DeleteFunc(entries, func(e mailbox.Entry) bool { return f.skipped.Contains(uint32(e.UID)) })
 	for _, uid := range uids {
 		if len(entries) == 0 || entries[0].UID != uid {
 			err = f.sendExpunged(uid)

@@ -69,6 +69,27 @@ func (s *session) lookAhead() error {
 	return s.tellArrivals(c)
 }
 
+// superseded returns the withdrawn UIDs whose messages are among uids under a later one too. That
+// happens while a promotion's expunge is held back, and a command must not find a message twice.
+func (s *session) superseded(uids *roaring.Bitmap) (*roaring.Bitmap, error) {
+	v, found := s.view, roaring.New()
+	withdrawn := map[mailbox.ID]mailbox.UID{}
+	note := func(e mailbox.Entry) error {
+		if uid, ok := withdrawn[e.Message]; ok {
+			found.Add(uint32(uid))
+		}
+		if v.gone.Contains(uint32(e.UID)) {
+			withdrawn[e.Message] = e.UID
+		}
+		return nil
+	}
+	err := eachEntry(s.ctx, s.account, v.ref, roaring.And(uids, v.gone), note)
+	if err == nil && len(withdrawn) > 0 {
+		err = eachEntry(s.ctx, s.account, v.ref, roaring.AndNot(uids, v.gone), note)
+	}
+	return found, err
+}
+
 func (s *session) tellExpunges() {
 	v := s.view
 	if s.qresync {

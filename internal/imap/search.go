@@ -134,6 +134,11 @@ func (s *session) find(c command.Search) (hits []hit, _ error) {
 	if err != nil {
 		return nil, err
 	}
+	skipped, err := s.superseded(uids)
+	if err != nil {
+		return nil, err
+	}
+	uids.AndNot(skipped)
 	try := func(e mailbox.Entry) error {
 		m := candidate{session: s, Entry: e}
 		if matches(&m) {

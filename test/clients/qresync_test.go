@@ -115,7 +115,7 @@ func TestCommandsInFlightSurviveAPromotion(t *testing.T) {
 	deliver(t, p.B, "other")
 	apart := must.Get(survey(p.A, user))(t)["INBOX"]
 	must.Get(survey(p.B, user))(t)
-	var sessions [4]session
+	var sessions [5]session
 	for i := range sessions {
 		sessions[i] = login(t, p.A, user)
 		sessions[i].do("SELECT INBOX")
@@ -130,6 +130,16 @@ func TestCommandsInFlightSurviveAPromotion(t *testing.T) {
 		fetched = append(fetched, subjectOf(m.Body))
 	}
 	expect(t, "the old numbering", fetched, "old", "copied", "deleted", "moved")
+	// These can announce new mail, but no expunge: the session then has both numbers.
+	sessions[4].do("FETCH 1 FLAGS")
+	if found := sessions[4].do("SEARCH SUBJECT moved").Untagged[0].Fields; len(found) != 1 {
+		t.Errorf("SEARCH found one message %d times", len(found))
+	}
+	fetched = nil
+	for _, m := range sessions[4].do("FETCH 1:* BODY.PEEK[]").Messages() {
+		fetched = append(fetched, subjectOf(m.Body))
+	}
+	expect(t, "both numberings", fetched, "old", "copied", "deleted", "moved", "other")
 	sessions[1].do("UID MOVE %d Trash", apart.uidOf("moved"))
 	sessions[2].do(`STORE 3 +FLAGS.SILENT (\Deleted)`)
 	sessions[2].do("UID EXPUNGE %d", apart.uidOf("deleted"))
