@@ -1,8 +1,8 @@
 // Package ferry moves message bodies between the two sides of a pair.
 //
 // A new body is pushed at once. Any other is pulled, on one of two tracks: urgent, for what a
-// client waits for, and bulk. Each track has its own connections, workers, memory and window,
-// so neither waits for the other. Requests always travel on the urgent connection.
+// client waits for, and bulk. Each track has its own workers and memory. They share
+// one window, in which urgent goes first. Pushes and requests always travel on the urgent connection.
 // A side with a backlog offers it in the order of its disk, and the peer pulls what it lacks.
 // Bodies cross as they are stored, and are checked against their ids on arrival.
 package ferry
@@ -38,10 +38,8 @@ func New(link *peer.Link, bodies *body.Store) *Ferry {
 		<-link.Done()
 		cancel()
 	})
-	for t := range tracks {
-		for _, stream := range f.streams(t) {
-			f.tasks.Go(func() { f.listen(t, stream) })
-		}
+	for _, stream := range append([]*peer.Stream{link.Urgent}, link.Bulk...) {
+		f.tasks.Go(func() { f.listen(stream) })
 	}
 	return f
 }
@@ -73,18 +71,11 @@ func (f *Ferry) Fetch(ctx context.Context, ids []mailbox.ContentID, isUrgent boo
 	return pins, nil
 }
 
-func (f *Ferry) streams(t track) []*peer.Stream {
-	if t == urgent {
-		return []*peer.Stream{f.link.Urgent}
-	}
-	return f.link.Bulk
-}
-
 // tell sends a frame without waiting. What it queues is bounded by the wants and pushes that may be outstanding.
 func (f *Ferry) tell(fr frame) { f.link.Urgent.Send(fr.head(), fr.data) }
 
-func (f *Ferry) listen(t track, stream *peer.Stream) {
-	in := &inbox{receiver: f.receiver, track: t, stream: stream}
+func (f *Ferry) listen(stream *peer.Stream) {
+	in := &inbox{receiver: f.receiver, stream: stream}
 	defer in.close()
 	for {
 		raw, err := stream.Receive()

@@ -23,7 +23,7 @@ const (
 	kindWant  // send these; with no ids, it only reports the count
 	kindHurry // these were wanted in bulk, and are now urgent
 
-	// For a track's window.
+	// For the window.
 	kindTaken // the count is of the bytes of data taken on the track
 	kindPing
 	kindPong

@@ -12,7 +12,6 @@ import (
 // inbox takes the bodies that arrive on one connection. It is for the goroutine that listens there.
 type inbox struct {
 	*receiver
-	track   track
 	stream  *peer.Stream
 	partial map[mailbox.ContentID]*partial
 }
@@ -38,17 +37,17 @@ func (in *inbox) take(fr frame, raw []byte) error {
 		}
 		return nil
 	}
-	memory := in.inlets[in.track].memory
+	memory := in.inlets[fr.track].memory
 	if err := memory.Acquire(in.ctx, cost(fr.data)); err != nil {
 		return err
 	}
 	if fr.kind == kindRecord {
-		in.took(in.track, len(fr.data))
+		in.took(fr.track, len(fr.data))
 	}
 	fl := in.claim(fr)
 	in.tasks.Go(func() {
 		if fl != nil {
-			pin, err := in.bodies.Import(id, fr.data, in.track == urgent)
+			pin, err := in.bodies.Import(id, fr.data, fr.track == urgent)
 			in.land(fl, pin, err)
 		}
 		memory.Release(cost(fr.data))
@@ -75,7 +74,7 @@ func (in *inbox) takePart(fr frame) error {
 	if p.err == nil {
 		_, p.err = p.spool.Write(fr.data)
 	}
-	in.took(in.track, len(fr.data))
+	in.took(fr.track, len(fr.data))
 	if fr.kind == kindPart {
 		return nil
 	}
@@ -86,7 +85,7 @@ func (in *inbox) takePart(fr frame) error {
 		if fl != nil && p.err != nil {
 			in.land(fl, nil, p.err)
 		} else if fl != nil {
-			pin, err := p.spool.Import(id, in.track == urgent)
+			pin, err := p.spool.Import(id, fr.track == urgent)
 			in.land(fl, pin, err)
 		}
 	})

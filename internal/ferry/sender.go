@@ -2,8 +2,11 @@ package ferry
 
 import (
 	"errors"
+	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -22,11 +25,14 @@ const (
 	// less than minRead. That keeps the disk busy; any more would only queue ahead of live syncs.
 	readAhead = 1 << 20
 	minRead   = 128 << 10
-	// An urgent request gives way to the next after this many bodies.
+	// Urgent requests are served one after another, as taking turns would make them all late. But each body
+	// puts its request back by handicap, so that a short one overtakes a long one, though not for ever.
+	handicap = 10 * time.Millisecond
+	// The workers share an urgent request, turn bodies at a time.
 	turn = 8
-	// A record longer than body.Small crosses in parts, between other bodies; a track sends maxLarge of them at once.
+	// A record longer than body.Small crosses in parts, between other bodies; the tracks send maxLarge of them at once.
 	partSize = 256 << 10
-	maxLarge = 8
+	maxLarge = 16
 	// maxQueued is far more than a receiver asks for at once.
 	maxQueued = 16 * maxWanted
 )
@@ -35,6 +41,8 @@ const (
 type sender struct {
 	*Ferry
 	outlets [tracks]*outlet
+	window  window
+	turns   atomic.Uint32 // of the bulk connections
 
 	mu     sync.Mutex
 	wanted map[mailbox.ContentID]bool // asked for and not yet begun; an id that is hurried is in both queues
@@ -55,27 +63,24 @@ type push struct {
 // outlet is the sending end of a track.
 type outlet struct {
 	track   track
-	streams []*peer.Stream
-	next    atomic.Uint32
-	window  *window
 	large   chan struct{}
 	reading *semaphore.Weighted
 
 	// Guarded by sender.mu.
-	queue   [][]mailbox.ContentID // a list for each request
+	queue   []request // in the order in which they are due
 	workers int
+}
+
+type request struct {
+	ids []mailbox.ContentID
+	due time.Time
 }
 
 func newSender(f *Ferry) *sender {
 	s := &sender{Ferry: f, wanted: map[mailbox.ContentID]bool{}, pushing: map[mailbox.ContentID]bool{}}
+	s.window.ping = func() { f.tell(frame{kind: kindPing}) }
 	for t := range tracks {
-		s.outlets[t] = &outlet{
-			track:   t,
-			streams: f.streams(t),
-			window:  newWindow(func() { f.tell(frame{kind: kindPing, track: t}) }),
-			large:   make(chan struct{}, maxLarge),
-			reading: semaphore.NewWeighted(readAhead),
-		}
+		s.outlets[t] = &outlet{track: t, large: make(chan struct{}, maxLarge/tracks), reading: semaphore.NewWeighted(readAhead)}
 	}
 	return s
 }
@@ -97,11 +102,11 @@ func (s *sender) push(id mailbox.ContentID, record []byte) {
 func (s *sender) obey(fr frame) error {
 	switch fr.kind {
 	case kindTaken:
-		return s.outlets[fr.track].window.acknowledge(fr.count)
+		return s.window.acknowledge(fr.track, fr.count)
 	case kindPing:
-		s.tell(frame{kind: kindPong, track: fr.track})
+		s.tell(frame{kind: kindPong})
 	case kindPong:
-		s.outlets[fr.track].window.pong()
+		s.window.pong()
 	case kindOffer:
 		return s.takeOffer(fr)
 	case kindAnswer:
@@ -140,8 +145,11 @@ func (s *sender) want(fr frame) error {
 	if s.queued += len(ids); s.queued > maxQueued {
 		return errors.New("the peer asked for too many bodies at once")
 	}
-	o := s.outlets[fr.track]
-	o.queue = append(o.queue, ids)
+	o, r := s.outlets[fr.track], request{ids, time.Now()}
+	if o.track == urgent {
+		r.due = r.due.Add(time.Duration(len(ids)) * handicap)
+	}
+	o.queue = slices.Insert(o.queue, sort.Search(len(o.queue), func(i int) bool { return o.queue[i].due.After(r.due) }), r)
 	for range min(len(ids), readers-o.workers) {
 		o.workers++
 		s.tasks.Go(func() { s.work(o) })
@@ -163,23 +171,29 @@ func (s *sender) sendRun(o *outlet, run body.Run) {
 	if o.reading.Acquire(s.ctx, cost) != nil {
 		return
 	}
-	stream := o.stream()
 	rest := s.bodies.LoadRun(run, func() { o.reading.Release(cost) }, func(id mailbox.ContentID, record []byte) {
-		if s.claim(id) {
-			_ = s.send(o, stream, kindRecord, id, record)
-		}
+		s.sendWhole(o, kindRecord, id, record)
 	})
 	for _, id := range rest {
-		if !s.claim(id) {
-			continue
-		}
-		err := s.bodies.Load(id, func(record []byte) { _ = s.send(o, stream, kindRecord, id, record) })
+		err := s.bodies.Load(id, func(record []byte) { s.sendWhole(o, kindRecord, id, record) })
 		if errors.Is(err, body.ErrLarge) {
 			s.tasks.Go(func() { s.sendLarge(o, id) })
 		} else if err != nil {
-			_ = s.send(o, stream, kindAbsent, id, nil)
+			s.sendWhole(o, kindAbsent, id, nil)
 		}
 	}
+}
+
+// sendWhole answers for a body in one frame, unless the other track has.
+func (s *sender) sendWhole(o *outlet, k kind, id mailbox.ContentID, data []byte) {
+	if s.window.admit(s.ctx, o.track, len(data)) != nil {
+		return
+	}
+	if !s.claim(id) {
+		s.window.refund(o.track, len(data))
+		return
+	}
+	_ = s.stream(o).SendWait(s.ctx, frame{kind: k, track: o.track, ids: []mailbox.ContentID{id}}.head(), data)
 }
 
 // claim reports whether a body is still to be sent. Until the last moment, the urgent track may take it.
@@ -191,8 +205,7 @@ func (s *sender) claim(id mailbox.ContentID) bool {
 	return wanted
 }
 
-// next returns the next bodies to send, or retires the worker. Bulk requests are served whole and
-// in order, so that each ends soon. Urgent ones take turns, so that a long one holds up no other.
+// next returns the next bodies to send, or retires the worker.
 func (s *sender) next(o *outlet) (ids []mailbox.ContentID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -202,27 +215,37 @@ func (s *sender) next(o *outlet) (ids []mailbox.ContentID) {
 		}
 		return nil
 	}
-	if ids, o.queue = o.queue[0], o.queue[1:]; o.track == urgent && len(ids) > turn {
-		ids, o.queue = ids[:turn], append(o.queue, ids[turn:])
+	if ids = o.queue[0].ids; o.track == urgent && len(ids) > turn {
+		ids, o.queue[0].ids = ids[:turn], ids[turn:]
+	} else {
+		o.queue = o.queue[1:]
 	}
 	s.queued -= len(ids)
-	return ids
+	return slices.DeleteFunc(ids, func(id mailbox.ContentID) bool { return !s.wanted[id] })
 }
 
-// stream picks a connection.
-func (o *outlet) stream() *peer.Stream { return o.streams[o.next.Add(1)%uint32(len(o.streams))] }
+// stream picks a connection. A crowd of urgent bodies would hold up live mail on the urgent
+// one, and be more than one connection can carry over a long path.
+func (s *sender) stream(o *outlet) *peer.Stream {
+	if o.track == urgent && !s.window.crowded() {
+		return s.link.Urgent
+	}
+	return s.bulkStream()
+}
+
+func (s *sender) bulkStream() *peer.Stream { return s.link.Bulk[s.turns.Add(1)%peer.BulkStreams] }
 
 func (s *sender) send(o *outlet, stream *peer.Stream, k kind, id mailbox.ContentID, data []byte) error {
-	if err := o.window.admit(s.ctx, len(data)); err != nil {
+	if err := s.window.admit(s.ctx, o.track, len(data)); err != nil {
 		return err
 	}
-	return stream.SendWait(s.ctx, frame{kind: k, ids: []mailbox.ContentID{id}}.head(), data)
+	return stream.SendWait(s.ctx, frame{kind: k, track: o.track, ids: []mailbox.ContentID{id}}.head(), data)
 }
 
 func (s *sender) sendLarge(o *outlet, id mailbox.ContentID) {
 	o.large <- struct{}{}
 	defer func() { <-o.large }()
-	if stream := o.stream(); s.ctx.Err() == nil && s.sendParts(o, stream, id) != nil {
+	if stream := s.bulkStream(); s.ctx.Err() == nil && s.claim(id) && s.sendParts(o, stream, id) != nil {
 		_ = s.send(o, stream, kindAbsent, id, nil)
 	}
 }

@@ -13,21 +13,27 @@ const (
 	minWindow  = 1 << 20
 	minSlack   = 5 * time.Millisecond
 	slackShare = 8
-	// A round trip is measured with the track empty, or it would include the track's own queue.
-	// That idles the track for about one round trip in every probeEvery.
+	// A round trip is measured with the path nearly empty, or it would include our own queue.
+	// That idles the link for about one round trip in every probeEvery.
 	probeEvery = 8 * time.Second
 	// rateMemory is how many rounds the best rate is remembered for.
 	rateMemory = 16
+	// Bulk gives way to this many times its own length. It must not stop: somebody may
+	// have come to wait for a body that is half sent.
+	giveWay = 15
 )
 
-// window paces one track. TCP alone would fill every buffer on the path, including those that the other connections share.
+// window paces the bodies that were asked for. TCP alone would fill every buffer on the path, including those
+// that the other connections share. Urgent bodies go first, and up to minWindow of them go whatever else is in flight.
 type window struct {
 	ping func()
-	turn chan struct{} // held by the sender at the head of the line
-	wake chan struct{}
 
-	mu              sync.Mutex
-	sent, taken     int64
+	mu          sync.Mutex
+	lines       [tracks][]waiter
+	passed      int // urgent bytes that the head of bulk's line has given way to
+	sent, taken [tracks]int64
+	opening     bool // a timer will call release
+
 	emptied, probed time.Time
 	roundTrip       time.Duration
 	rates           [rateMemory]float64 // bytes a second
@@ -36,51 +42,96 @@ type window struct {
 	roundTaken      int64
 }
 
-func newWindow(ping func()) *window {
-	return &window{ping: ping, turn: make(chan struct{}, 1), wake: make(chan struct{}, 1)}
+type waiter struct {
+	bytes    int
+	admitted chan struct{}
 }
 
-// admit waits until n more bytes may be sent. Senders are admitted in order.
-func (w *window) admit(ctx context.Context, n int) error {
-	w.turn <- struct{}{}
-	defer func() { <-w.turn }()
-	for {
-		admitted, opening := w.try(n)
-		if admitted {
-			return nil
-		}
-		var tick <-chan time.Time
-		if opening {
-			tick = time.After(time.Millisecond)
-		}
-		select {
-		case <-w.wake:
-		case <-tick:
-		case <-ctx.Done():
-			return ctx.Err()
+// admit waits until n more bytes may be sent. A track's senders are admitted in order. ctx must be the link's.
+func (w *window) admit(ctx context.Context, t track, n int) error {
+	admitted := make(chan struct{})
+	w.mu.Lock()
+	w.lines[t] = append(w.lines[t], waiter{n, admitted})
+	w.release()
+	w.mu.Unlock()
+	select {
+	case <-admitted:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// refund takes back bytes that were admitted, and won't be sent.
+func (w *window) refund(t track, n int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.sent[t] -= int64(n)
+	w.release()
+}
+
+// crowded reports whether there is more urgent mail than passes at once.
+func (w *window) crowded() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.flying(urgent) >= minWindow
+}
+
+func (w *window) flying(t track) int64 { return w.sent[t] - w.taken[t] }
+
+// release admits as many as there is room for. It needs w.mu.
+func (w *window) release() {
+	for len(w.lines[urgent])+len(w.lines[bulk]) > 0 {
+		room := w.room()
+		switch {
+		case room && len(w.lines[bulk]) > 0 && (len(w.lines[urgent]) == 0 || w.passed >= giveWay*w.lines[bulk][0].bytes):
+			w.pass(bulk)
+			w.passed = 0
+		case len(w.lines[urgent]) > 0 && (room || w.flying(urgent) < minWindow):
+			w.passed += w.pass(urgent)
+		default:
+			return
 		}
 	}
 }
 
-// try admits n bytes, or says whether time alone will make room for them.
-func (w *window) try(n int) (admitted, opening bool) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	now, flying := time.Now(), w.sent-w.taken
+func (w *window) pass(t track) (bytes int) {
+	head := w.lines[t][0]
+	w.lines[t] = w.lines[t][1:]
+	w.sent[t] += int64(head.bytes)
+	close(head.admitted)
+	return head.bytes
+}
+
+// room reports whether the path has room. If time alone will make some, it sees to that.
+func (w *window) room() bool {
+	now, flying := time.Now(), w.flying(urgent)+w.flying(bulk)
 	probe := now.Sub(w.probed) > probeEvery
-	// From empty the window opens over one round, or all of it would be queued at once.
-	span := min(w.round(), now.Sub(w.emptied))
-	if flying == 0 {
-		w.emptied, w.roundStart, w.roundTaken = now, now, w.taken
-	} else if probe || flying >= minWindow+int64(slices.Max(w.rates[:])*span.Seconds()) {
-		return false, !probe && span < w.round()
+	if probe && (w.flying(bulk) > 0 || flying >= minWindow) {
+		return false
 	}
 	if probe {
 		w.probed = now
 		w.ping()
 	}
-	w.sent += int64(n)
-	return true, false
+	if probe || flying == 0 {
+		w.emptied, w.roundStart, w.roundTaken = now, now, w.taken[urgent]+w.taken[bulk]
+	}
+	// From empty the window opens over one round, or all of it would be queued at once.
+	span := min(w.round(), now.Sub(w.emptied))
+	if flying < minWindow+int64(slices.Max(w.rates[:])*span.Seconds()) {
+		return true
+	}
+	if span < w.round() && !w.opening {
+		w.opening = true
+		time.AfterFunc(time.Millisecond, func() {
+			w.mu.Lock()
+			defer w.mu.Unlock()
+			w.opening = false
+			w.release()
+		})
+	}
+	return false
 }
 
 func (w *window) round() time.Duration {
@@ -93,22 +144,20 @@ func (w *window) pong() {
 	w.roundTrip = time.Since(w.probed)
 }
 
-// acknowledge takes the peer's count of the bytes that it has taken.
-func (w *window) acknowledge(taken int64) error {
+// acknowledge takes the peer's count of the bytes that it has taken on a track.
+func (w *window) acknowledge(t track, taken int64) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if taken < w.taken || taken > w.sent {
+	if taken < w.taken[t] || taken > w.sent[t] {
 		return errBadFrame
 	}
-	w.taken = taken
+	w.taken[t] = taken
 	if elapsed := time.Since(w.roundStart); elapsed >= w.round() {
-		w.rates[w.rounds%rateMemory] = float64(taken-w.roundTaken) / elapsed.Seconds()
+		all := w.taken[urgent] + w.taken[bulk]
+		w.rates[w.rounds%rateMemory] = float64(all-w.roundTaken) / elapsed.Seconds()
 		w.rounds++
-		w.roundStart, w.roundTaken = time.Now(), taken
+		w.roundStart, w.roundTaken = time.Now(), all
 	}
-	select {
-	case w.wake <- struct{}{}:
-	default:
-	}
+	w.release()
 	return nil
 }

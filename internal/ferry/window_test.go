@@ -1,6 +1,8 @@
 package ferry
 
 import (
+	"context"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,17 +17,17 @@ func TestWindowFillsALineWithoutADeepQueue(t *testing.T) {
 		var roundTrip time.Duration
 		var lineFree time.Time
 		var taken atomic.Int64
-		var w *window
-		w = newWindow(func() { time.AfterFunc(max(0, time.Until(lineFree))+roundTrip, w.pong) })
+		var w window
+		w.ping = func() { time.AfterFunc(max(0, time.Until(lineFree))+roundTrip, w.pong) }
 		send := func(period time.Duration) (use float64, deepest time.Duration) {
 			before := taken.Load()
 			for start := time.Now(); time.Since(start) < period; {
-				if err := w.admit(t.Context(), size); err != nil {
+				if err := w.admit(t.Context(), bulk, size); err != nil {
 					t.Fatal(err)
 				}
 				queue := max(0, time.Until(lineFree))
 				deepest, lineFree = max(deepest, queue), time.Now().Add(queue+size*time.Second/rate)
-				time.AfterFunc(time.Until(lineFree)+roundTrip, func() { _ = w.acknowledge(taken.Add(size)) })
+				time.AfterFunc(time.Until(lineFree)+roundTrip, func() { _ = w.acknowledge(bulk, taken.Add(size)) })
 			}
 			return float64(taken.Load()-before) / period.Seconds() / rate, deepest
 		}
@@ -36,5 +38,40 @@ func TestWindowFillsALineWithoutADeepQueue(t *testing.T) {
 			}
 		}
 		time.Sleep(time.Second)
+	})
+}
+
+// With both tracks busy, the line is nearly all urgent's.
+func TestUrgentBodiesGoFirstButBulkDoesNotStop(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		const rate, size, roundTrip = 125e6, 100_000, 80 * time.Millisecond
+		var mu sync.Mutex
+		var taken [tracks]int64
+		var lineFree time.Time
+		var w window
+		w.ping = func() { time.AfterFunc(roundTrip, w.pong) }
+		ctx, cancel := context.WithTimeout(t.Context(), probeEvery/2)
+		defer cancel()
+		for i := range 2 * readers {
+			go func(on track) {
+				for w.admit(ctx, on, size) == nil && ctx.Err() == nil {
+					mu.Lock()
+					lineFree = time.Now().Add(max(0, time.Until(lineFree)) + size*time.Second/rate)
+					time.AfterFunc(time.Until(lineFree)+roundTrip, func() {
+						mu.Lock()
+						defer mu.Unlock()
+						taken[on] += size
+						_ = w.acknowledge(on, taken[on])
+					})
+					mu.Unlock()
+				}
+			}(track(i) % tracks)
+		}
+		time.Sleep(probeEvery)
+		mu.Lock()
+		defer mu.Unlock()
+		if share := float64(taken[bulk]) / float64(taken[urgent]+taken[bulk]); share < 0.03 || share > 0.1 {
+			t.Errorf("bulk had %.2f of the line", share)
+		}
 	})
 }
