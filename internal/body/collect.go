@@ -45,13 +45,20 @@ type collector struct {
 	reclaimed, rewritten atomic.Int64
 
 	running sync.Mutex // held during a pass
-	mu      sync.Mutex
-	pauses  int
-	cancel  context.CancelFunc // ends the latest pass
+	// ends has, for each segment of an earlier run, how far the entries seen so far reach. Nothing is added
+	// to those, so after one whole scan the rest is a torn tail, or dead. It is guarded by running.
+	ends map[segment.ID]int64
+
+	mu     sync.Mutex
+	pauses int
+	cancel context.CancelFunc // ends the latest pass
 }
 
 func newCollector(s *Store, sync func() error) *collector {
-	c := &collector{Store: s, sync: sync, cancel: func() {}}
+	c := &collector{Store: s, sync: sync, cancel: func() {}, ends: map[segment.ID]int64{}}
+	for id := range s.segments.Sizes() {
+		c.ends[id] = 0
+	}
 	if s.segments.Bytes() > 0 {
 		c.freed.Store(1) // the last run may have left garbage
 	}
@@ -143,7 +150,9 @@ func (c *collector) pass(ctx context.Context) (scanTime time.Duration, err error
 	start := time.Now()
 	live, err := c.cull(ctx, v)
 	v.Close()
-	scanTime = time.Since(start)
+	if scanTime = time.Since(start); err == nil && len(c.ends) > 0 {
+		err = c.cutTails(sizes)
+	}
 	for victims := c.choose(sizes, live); err == nil && len(victims) > 0; {
 		n := 1
 		for entries := victims[0].entries; n < len(victims) && entries+victims[n].entries <= maxMoves; n++ {
@@ -153,6 +162,28 @@ func (c *collector) pass(ctx context.Context) (scanTime time.Duration, err error
 		victims = victims[n:]
 	}
 	return scanTime, err
+}
+
+// cutTails runs once after each start, and corrects sizes.
+func (c *collector) cutTails(sizes map[segment.ID]int64) error {
+	// A crash must not bring back an entry that had been replaced before the scan.
+	if err := c.sync(); err != nil {
+		return err
+	}
+	for id, end := range c.ends {
+		if end == 0 {
+			continue // the whole segment is about to go
+		}
+		if err := c.segments.Cut(id, end); err != nil {
+			c.log.Warn("can't cut off a segment's tail; it will go when the segment is collected", "err", err)
+		}
+	}
+	cut := c.segments.Sizes()
+	for id := range c.ends {
+		sizes[id] = cut[id]
+	}
+	c.ends = nil
+	return nil
 }
 
 // cull deletes the entries of dead bodies, and adds up the rest.
@@ -167,6 +198,9 @@ func (c *collector) cull(ctx context.Context, v view) (map[segment.ID]usage, err
 	err := v.scan(mailbox.ContentID{}, func(it item) bool {
 		if len(dead) == maxDrops || len(dead) > 0 && dead[0].id[0] != it.id[0] {
 			dropErr, dead = c.drop(dead, count), dead[:0]
+		}
+		if end, old := c.ends[it.Segment]; old && it.stored {
+			c.ends[it.Segment] = max(end, it.Offset+it.Length)
 		}
 		if it.stored && it.referenced {
 			count(it)

@@ -2,7 +2,10 @@ package body_test
 
 import (
 	"bytes"
+	"errors"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"sync"
 	"testing"
 	"time"
@@ -147,4 +150,40 @@ func TestCollectionRacesWithEverything(t *testing.T) {
 			t.Errorf("lost %v; %+v", bad, stats)
 		}
 	})
+}
+
+func TestATornTailIsCutOff(t *testing.T) {
+	for _, torn := range []int64{0, 1, 10_000} {
+		fakeclock.Test(t, func(t *testing.T) {
+			dir := t.TempDir()
+			s := bodytest.Open(t, vfs.Default, dir)
+			ids := deliverMany(s, 50, 20_000)
+			last, err := s.Put(t.Context(), bytes.NewReader(bodytest.Noise(100)), nil)
+			must.Succeed(t, err)
+			s.Link(pebble.Sync, last.Content())
+			ids = append(ids, last.Content())
+			path, end := filepath.Join(s.Options.Dir, last.At.Segment.String()), last.At.Offset+last.At.Length
+			last.Release()
+			s.Stop()
+			file, err := os.OpenFile(path, os.O_WRONLY, 0)
+			must.Succeed(t, err)
+			_, err = file.WriteAt(bytes.Repeat([]byte{1}, int(torn)), end)
+			padded := (end + torn + 4095) &^ 4095
+			must.Succeed(t, errors.Join(err, file.Truncate(padded), file.Close()))
+
+			s = bodytest.Open(t, vfs.Default, dir)
+			time.Sleep(time.Minute)
+			if torn == 0 {
+				end = padded // a segment that is whole stays as the last backup has it
+			}
+			info, err := os.Stat(path)
+			must.Succeed(t, err)
+			if info.Size() != end || s.Stats().Bytes != end {
+				t.Errorf("with %d bytes torn, the segment has %d and counts as %d; want %d", torn, info.Size(), s.Stats().Bytes, end)
+			}
+			for _, id := range ids {
+				must.Succeed(t, s.Get(id))
+			}
+		})
+	}
 }

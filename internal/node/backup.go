@@ -15,7 +15,7 @@ var ErrBackingUp = errors.New("another backup of this server is running")
 type File struct {
 	Name string // with slashes, from the data folder
 	Size int64
-	// Unique says that no other file, at any time, has the name and different bytes.
+	// Unique says that no other file, at any time, has the name and size but different bytes.
 	Unique bool
 	Open   func() (vfs.File, error)
 }

@@ -3,10 +3,11 @@
 // A segment is a short header and then records. The caller keeps the index, and learns a
 // record's location only once the record is durable. Nothing is ever added to a segment
 // from an earlier run, or to one whose write failed. So a torn tail is out of reach from
-// the start: no location names it, and it goes when the segment is collected.
+// the start: no location names it. Cut removes it, once the caller knows where it begins.
 package segment
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -14,6 +15,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -237,6 +239,37 @@ func (d *Dir) retire(s *segment) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	s.sealed = true
+}
+
+// Cut removes whatever follows end in a sealed segment. If a crash brings that back, it is only garbage.
+func (d *Dir) Cut(id ID, end int64) error {
+	s := d.find(id)
+	if s == nil || s.size.Load() <= end {
+		return nil
+	}
+	if info, err := d.fs.Stat(d.name(id)); err != nil || info.Size() <= end {
+		return err
+	}
+	file, err := d.fs.OpenReadWrite(d.name(id), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	// Zeros to the end of the page are how most segments end. Cutting those would make the next backup copy them all.
+	if s.size.Load() == roundUp(end) {
+		rest := make([]byte, roundUp(end)-end)
+		if _, err := file.ReadAt(rest, end); err != nil || len(bytes.Trim(rest, "\x00")) == 0 {
+			return err
+		}
+	}
+	if file.Fd() == vfs.InvalidFd {
+		return nil // only a real file can be shortened
+	}
+	if err := syscall.Ftruncate(int(file.Fd()), end); err != nil {
+		return fmt.Errorf("cutting the tail of %s: %w", d.name(id), err)
+	}
+	d.grow(s, end-s.size.Load())
+	return nil
 }
 
 // Remove deletes a sealed segment and returns its size. If a crash brings it back, it is only garbage.
