@@ -12,6 +12,7 @@ Each entry is one subject: the problem, what was tried, the numbers, and what we
 | [Leases](leases.md) | Bounding a client's wait, whatever is wrong with the peer. |
 | [Old disks](old-disks.md) | A server that comes back empty or out of date, and when a tombstone may go. |
 | [Body storage](body-storage.md) | Where bodies live on disk. |
+| [A full disk](full-disk.md) | Keeping a reserve that another program can't take, and cutting torn tails. |
 | [Body compression](body-compression.md) | One encoding for the disk and the link, and what it costs. |
 | [Body transfer](body-transfer.md) | A full link with a short queue, and each body sent once. |
 | [The link](link.md) | The transport between the sides, and how soon it comes back. |

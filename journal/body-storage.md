@@ -43,8 +43,8 @@ client's first read of new mail goes to the disk. Reads for clients and for coll
 ## Collection
 There are no reference counts to drift. References are keys beside the body's entry, and one ordered scan finds what is dead.
 A segment is rewritten once a fifth of it is garbage (2% when space is low), so that much can stay. Segments grow with the store
-from 2 to 64 MiB, which lets a small store be collected in little room. A torn tail is not truncated: nothing names it, no later
-run appends behind it, and it goes with its segment.
+from 2 to 64 MiB, which lets a small store be collected in little room. Nothing names a torn tail, and no later
+run appends behind it; collection [cuts it off](full-disk.md#torn-tails).
 
 On a 400 MB tmpfs holding a real pair, deliveries got 452 with 49 MB left. After `dd` took the rest, both sides still read mail and an expunge
 went through; deliveries were taken again 3 s later.

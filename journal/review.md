@@ -64,7 +64,7 @@ The slow-link tests are scaled down (5 MiB at 640 KiB/s, 4,096 messages at 80 Ki
 - A disk that hangs only on reads, or only on bodies over 2 MiB, is not reported to the peer. During a large round that costs its clients 30 s.
 - Pruning steps an account without asking for a sync. If that is its first step after `resume`, its new UIDVALIDITY can be shown up to a second before it is durable.
 - A delivery to `user+Folder` may wait for a slow peer twice: to learn of the folder, and for the second copy.
-- A full disk is tested here through `DiskBudget`, not by `ENOSPC` from Pebble's own writes.
+- A full disk is tested here through `DiskBudget`, not by `ENOSPC` from Pebble's own writes. That came [later](full-disk.md).
 
 ## A second review: catching up, moves and imports
 Someone who wrote none of it read the inbox, the sweep, the ferry, the index's cache, moves, imports, the directory's copy and the admin port.

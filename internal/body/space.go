@@ -8,12 +8,12 @@ import (
 	"math"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/backend"
+	"twinbox.dev/twinbox/internal/disk"
 	"twinbox.dev/twinbox/internal/nap"
 	"twinbox.dev/twinbox/internal/segment"
 )
@@ -31,8 +31,8 @@ const (
 
 // space decides whether there is room for more bodies.
 //
-// Another program can take the reserve from under us. For that there is the ballast: a
-// file that only holds blocks, and is deleted so that mail can still be read and deleted.
+// Another program can take the reserve from under us. For that there is the ballast: a file that only holds
+// blocks, and is deleted so that collection has room to copy. If those go too, see disk.PebbleFS.
 type space struct {
 	fs       vfs.FS
 	dir      string
@@ -171,7 +171,7 @@ func (s *space) canCopy(n int64) bool { return n == 0 || s.free(s.current()) > 2
 
 // explain turns the file system's word for a full disk into ours.
 func (s *space) explain(err error) error {
-	if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
+	if !disk.NoSpace(err) {
 		return err
 	}
 	s.measure()

@@ -2,6 +2,7 @@ package imap
 
 import (
 	"cmp"
+	"errors"
 	"io"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
+	"twinbox.dev/twinbox/internal/backend"
 	"twinbox.dev/twinbox/internal/imap/command"
 	"twinbox.dev/twinbox/internal/mailbox"
 	"twinbox.dev/twinbox/internal/message"
@@ -106,7 +108,10 @@ func (f *fetching) sendBatch(uids []mailbox.UID) error {
 		}
 	}
 	if len(unseen) > 0 {
-		if _, err := f.account.Store(f.ctx, f.view.ref, unseen, mailbox.FlagChange{Op: mailbox.AddFlags, Flags: []string{mailbox.Seen}}); err != nil {
+		_, err := f.account.Store(f.ctx, f.view.ref, unseen, mailbox.FlagChange{Op: mailbox.AddFlags, Flags: []string{mailbox.Seen}})
+		if errors.Is(err, backend.ErrDiskFull) {
+			unseen = nil // the mail can still be read
+		} else if err != nil {
 			return err
 		}
 		if entries, err = f.account.Entries(f.ctx, f.view.ref, uids); err != nil {

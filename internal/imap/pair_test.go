@@ -48,6 +48,11 @@ type side struct {
 }
 
 func startPair(t *testing.T, limits imap.Limits) *pair {
+	a, b := nodetest.Pair(t)
+	return serve(t, limits, a, b)
+}
+
+func serve(t *testing.T, limits imap.Limits, a, b backend.Store) *pair {
 	certificate, err := tls.LoadX509KeyPair(pairtest.Certificate(t))
 	if err != nil {
 		t.Fatal(err)
@@ -55,7 +60,6 @@ func startPair(t *testing.T, limits imap.Limits) *pair {
 	trust := &tls.Config{RootCAs: x509.NewCertPool(), ServerName: "localhost"}
 	trust.RootCAs.AddCert(certificate.Leaf)
 	p := &pair{}
-	a, b := nodetest.Pair(t)
 	for i, store := range []backend.Store{a, b} {
 		s := &side{store: store, trust: trust}
 		s.Server = imap.NewServer(imap.Options{Store: store, Auth: passwords{}, Limits: limits, TLS: &tls.Config{Certificates: []tls.Certificate{certificate}}})

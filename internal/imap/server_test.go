@@ -2,6 +2,7 @@ package imap_test
 
 import (
 	"bufio"
+	"context"
 	"crypto/tls"
 	"fmt"
 	"net"
@@ -9,8 +10,10 @@ import (
 	"testing"
 	"time"
 
+	"twinbox.dev/twinbox/internal/backend"
 	"twinbox.dev/twinbox/internal/imap"
 	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/mailbox"
 	"twinbox.dev/twinbox/internal/node/nodetest"
 )
 
@@ -114,4 +117,27 @@ func TestAClientThatStopsReadingBlocksNobody(t *testing.T) {
 	if got := s.Stats(); got != (imap.Stats{}) {
 		t.Errorf("after Close: %+v", got)
 	}
+}
+
+// fullStore has no room to change a flag.
+type fullStore struct{ backend.Store }
+
+type fullAccount struct{ backend.Account }
+
+func (s fullStore) Open(name string) backend.Account { return fullAccount{s.Store.Open(name)} }
+
+func (fullAccount) Store(context.Context, backend.Ref, []mailbox.UID, mailbox.FlagChange) ([]mailbox.UID, error) {
+	return nil, backend.ErrDiskFull
+}
+
+func TestMailThatCannotBeMarkedSeenIsStillSent(t *testing.T) {
+	a, b := nodetest.Pair(t)
+	s := serve(t, testLimits(), fullStore{a}, b).sides[0]
+	s.deliver(t, "Subject: hello\r\n\r\n")
+	c := s.login(t)
+	c.do("SELECT INBOX", "OK")
+	if got := c.do("FETCH 1 (FLAGS BODY[])", "OK"); !strings.Contains(got, "hello") || strings.Contains(got, `\Seen`) {
+		t.Errorf("got %q", got)
+	}
+	c.do(`STORE 1 +FLAGS (\Seen)`, "NO [UNAVAILABLE]")
 }

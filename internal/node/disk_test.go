@@ -21,8 +21,12 @@ import (
 // This runs on the real clock, as Pebble never comes back from a failed sync.
 func TestAFailedSyncStopsTheServer(t *testing.T) {
 	t.Parallel()
-	for _, part := range []string{metadata, bodies} {
-		t.Run(part, func(t *testing.T) {
+	// After a sync that has found the disk full, the kernel may have dropped the data too.
+	for _, c := range []struct {
+		part string
+		err  syscall.Errno
+	}{{metadata, syscall.EIO}, {bodies, syscall.EIO}, {metadata, syscall.ENOSPC}, {bodies, syscall.ENOSPC}} {
+		t.Run(fmt.Sprint(c.part, " ", c.err), func(t *testing.T) {
 			t.Parallel()
 			r := newRig(t)
 			r.tweak = func(o *node.Options) { o.Lease = time.Second / 2 }
@@ -30,8 +34,8 @@ func TestAFailedSyncStopsTheServer(t *testing.T) {
 			r.must(r.send(b, "u0", "before", 100))
 			var failed atomic.Bool // only once: the next sync would say that all is well
 			r.inject(func(side int, op errorfs.Op) error {
-				if side == b && syncs(op, part) && !failed.Swap(true) {
-					return syscall.EIO
+				if side == b && syncs(op, c.part) && !failed.Swap(true) {
+					return c.err
 				}
 				return nil
 			})

@@ -98,14 +98,21 @@ func (n *Node) shutDown() error {
 		defer n.backingUp.Unlock()
 		closed <- errors.Join(n.peer.Close(), n.bodies.Close(), n.store.Close())
 	}()
-	// After a failed sync, whoever is inside Pebble never comes back.
-	select {
-	case err := <-closed:
-		return err
-	case <-n.store.Stopped():
-		if err := n.store.Err(); !errors.Is(err, store.ErrClosed) {
+	// After a failed sync, whoever is inside Pebble never comes back. On a full disk they may not.
+	for stopped := n.store.Stopped(); ; {
+		select {
+		case err := <-closed:
 			return err
+		case <-stopped:
+			if err := n.store.Err(); !errors.Is(err, store.ErrClosed) {
+				return err
+			}
+			stopped = nil
+		case <-time.After(2 * time.Second):
+			if n.store.Cramped() {
+				n.store.Fail(store.ErrClosed)
+				return nil // all that was confirmed is in the logs
+			}
 		}
-		return <-closed
 	}
 }

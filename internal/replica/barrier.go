@@ -95,6 +95,9 @@ func (c *call) read(look func() error) error {
 
 func (c *call) change(change func() error) error {
 	for {
+		if err := c.r.store.Admit(); err != nil && !c.committed {
+			return err
+		}
 		try, err := c.admit(func() uint64 { return 0 }, func() error {
 			err := change()
 			c.committed = err == nil
@@ -175,7 +178,11 @@ func (c *call) confirm(try attempt) (ok bool, err error) {
 			return false, nil
 		}
 	}
-	if err := c.r.store.Wait(try.ticket); err != nil || try.alone {
+	durable := c.r.store.WaitUnlessFull
+	if c.committed {
+		durable = c.r.store.Wait
+	}
+	if err := durable(try.ticket); err != nil || try.alone {
 		return err == nil, err
 	}
 	// The lease is checked last: this process may have been paused at any point before.

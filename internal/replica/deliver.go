@@ -28,6 +28,9 @@ func (r *Replica) Receive(ctx context.Context, from io.Reader) (backend.Body, er
 // Deliver implements backend.Store. It waits for our disk, and while
 // the link is up for the peer's too, so that one lost disk loses nothing.
 func (r *Replica) Deliver(ctx context.Context, d backend.Delivery) error {
+	if err := r.store.Admit(); err != nil {
+		return err
+	}
 	a := r.acquire(d.Account)
 	defer a.release()
 	recipient := d.Account

@@ -122,6 +122,9 @@ func (r *Replica) runLink(id uint64, conn *peer.Link) error {
 // meet exchanges hellos, and stores what follows from them.
 func (l *link) meet() (resync.Disk, error) {
 	r := l.r
+	if err := r.store.Admit(); err != nil {
+		return resync.Disk{}, fmt.Errorf("%w: %w", errCannotStore, err)
+	}
 	timeout := time.AfterFunc(2*r.opts.Lease, func() { l.Close(errHandshake) })
 	defer timeout.Stop()
 	r.diskMu.Lock() // an override that is under way must be in the hello
@@ -184,6 +187,11 @@ func (l *link) beat() {
 		left := r.lease.lapses() - now
 		if left <= 0 {
 			l.Close(errLapsed)
+			return
+		}
+		// The peer's changes would use up the last log, and then its clients would wait for us.
+		if err := r.store.Admit(); err != nil {
+			l.leave(fmt.Errorf("%w: %w", errCannotStore, err))
 			return
 		}
 		// If it is our disk that holds those bodies up, a sync will show it.

@@ -57,15 +57,18 @@ func (s *Store) writeLabel(pair uint64) error {
 	if err := s.witness.file.SyncData(); err != nil {
 		return s.witness.explain(err)
 	}
-	f, err := fsys.Create(s.labelPath()+".new", vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = f.Write([]byte(text))
-	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
-		return err
-	}
-	if err := fsys.Rename(s.labelPath()+".new", s.labelPath()); err != nil {
+	// Each attempt starts afresh, so none trusts a sync that has failed.
+	if err := s.fs.Retry(func() error {
+		f, err := fsys.Create(s.labelPath()+".new", vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		_, err = f.Write([]byte(text))
+		if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+			return err
+		}
+		return fsys.Rename(s.labelPath()+".new", s.labelPath())
+	}); err != nil {
 		return err
 	}
 	return disk.SyncDir(fsys, s.opts.Dir)

@@ -38,6 +38,8 @@ const (
 	progressKey = 'z' // -> progress: the parts of Disk that change with every sync
 )
 
+const memTableSize = 32 << 20
+
 // ErrClosed is the error of a store that is shutting down.
 var ErrClosed = errors.New("the server is shutting down")
 
@@ -54,6 +56,7 @@ type Options struct {
 type Store struct {
 	opts    Options
 	lock    io.Closer
+	fs      *disk.PebbleFS
 	db      *pebble.DB
 	witness *witness
 	opened  time.Time
@@ -91,7 +94,12 @@ func Open(o Options) (s *Store, err error) {
 	if err := s.checkLabel(seen); err != nil {
 		return nil, err
 	}
-	if s.db, err = pebble.Open(o.FS.PathJoin(o.Dir, "meta"), s.pebbleOptions()); err != nil {
+	meta := o.FS.PathJoin(o.Dir, "meta")
+	s.fs = disk.ForPebble(disk.Options{FS: o.FS, Dir: meta, Ballast: body.Ballast(o.FS, s.BodyDir()), MemTableSize: memTableSize, Log: o.Log})
+	if err := s.fs.MakeRoom(); err != nil {
+		return nil, fmt.Errorf("the disk of %s is full, and %w", o.Dir, err)
+	}
+	if s.db, err = pebble.Open(meta, s.pebbleOptions()); err != nil {
 		return nil, fmt.Errorf("opening the metadata in %s: %w; if the disk is damaged, empty the folder and the peer will refill it", o.Dir, err)
 	}
 	if err := s.start(seen); err != nil {
@@ -102,16 +110,21 @@ func Open(o Options) (s *Store, err error) {
 
 func (s *Store) pebbleOptions() *pebble.Options {
 	o := &pebble.Options{
-		FS:                          disk.ForPebble(s.opts.FS, body.Ballast(s.opts.FS, s.BodyDir())),
+		FS:                          s.fs,
 		Logger:                      pebbleLog{s},
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		CacheSize:                   320 << 20, // memtables are counted in it
-		MemTableSize:                32 << 20,
+		MemTableSize:                memTableSize,
 		MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold:       4,
 		L0StopWritesThreshold:       100, // a stall would hold up live mail
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 4 },
 	}
+	o.EventListener = &pebble.EventListener{BackgroundError: func(err error) {
+		if !disk.NoSpace(err) { // a compaction, which will try again and again
+			o.Logger.Errorf("background error: %s", err)
+		}
+	}}
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // every new message is a lookup that finds nothing
 	o.Levels[0].BlockSize = 8 << 10
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
@@ -146,6 +159,7 @@ func (s *Store) start(seen *resync.Witness) (err error) {
 	if s.witness, err = openWitness(s.opts.FS, s.opts.Witness, seen); err != nil {
 		return err
 	}
+	s.fs.Restock()
 	queue, err := s.db.NewIter(prefixBounds(queueKey)) // now, so that it misses later commits
 	if err != nil {
 		return err

@@ -78,6 +78,7 @@ func (s *Store) startSyncer() {
 			if err := s.witness.sync(); err != nil {
 				s.Fail(err)
 			}
+			s.fs.Restock()
 		}
 	})
 }
@@ -103,7 +104,7 @@ func (s *Store) sync() error {
 	if err := batch.Commit(pebble.Sync); err != nil {
 		return err
 	}
-	if err := s.witness.write(seen); err != nil {
+	if err := s.fs.Retry(func() error { return s.witness.write(seen) }); err != nil {
 		return err
 	}
 

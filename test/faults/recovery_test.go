@@ -2,6 +2,7 @@ package faults_test
 
 import (
 	"errors"
+	"sync"
 	"testing"
 	"time"
 
@@ -145,8 +146,8 @@ func TestADamagedBodyIsFetchedFromThePeer(t *testing.T) {
 	s.finish()
 }
 
-func TestAFullDiskDefersMailButAllowsReadingAndDeleting(t *testing.T) {
-	s := newSceneWith(t, func(p *pair.Pair) error {
+func newSceneWithDisks(t *testing.T) *scene {
+	return newSceneWith(t, func(p *pair.Pair) error {
 		unmount, err := chaos.MountDisks(p, "")
 		if err != nil {
 			t.Skip(err)
@@ -154,6 +155,10 @@ func TestAFullDiskDefersMailButAllowsReadingAndDeleting(t *testing.T) {
 		t.Cleanup(unmount)
 		return nil
 	})
+}
+
+func TestAFullDiskDefersMailButAllowsReadingAndDeleting(t *testing.T) {
+	s := newSceneWithDisks(t)
 	doomed, stays := s.deliver(a), s.deliver(a)
 	free := s.Fill(a)
 	mail := []chaos.Message{stays}
@@ -174,6 +179,33 @@ func TestAFullDiskDefersMailButAllowsReadingAndDeleting(t *testing.T) {
 	s.eventually(func() error { return s.Deliver(a, s.account, inbox, deferred) })
 	s.relink()
 	s.bothHold(inbox, mail...)
+	s.finish()
+}
+
+func TestADiskThatIsKeptFullStopsNoServer(t *testing.T) {
+	s := newSceneWithDisks(t).underLoad()
+	doomed, stays := s.deliver(a), s.deliver(a)
+	free := sync.OnceValue(s.KeepFull(a))
+	t.Cleanup(func() { _ = free() })
+	session, view := s.open(a)
+	changes := 0
+	for entry := chaos.EntryOf(view, stays); session.Store(entry, `\Flagged`, changes%2 == 0) == nil; changes++ {
+		if changes == 500 { // more than its first log holds
+			s.remove(a, doomed)
+		} else if changes == 100_000 {
+			t.Fatal("a full disk takes changes without end")
+		}
+	}
+	t.Logf("it refused after %d changes", changes)
+	s.with(a, stays, (*chaos.Session).Fetch)
+	diverted := s.deliver(b)
+	s.look(b, inbox)
+
+	s.must(free())
+	deferred := s.NewMessage()
+	s.eventually(func() error { return s.Deliver(a, s.account, inbox, deferred) })
+	s.relink()
+	s.bothHold(inbox, stays, diverted, deferred)
 	s.finish()
 }
 

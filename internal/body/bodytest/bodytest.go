@@ -37,19 +37,20 @@ func (quiet) Infof(string, ...any) {}
 // Open opens a store in dir. Each tweak may change its options.
 func Open(t testing.TB, fs vfs.FS, dir string, tweaks ...func(*body.Options)) *Store {
 	t.Helper()
-	bodies := fs.PathJoin(dir, "bodies")
+	bodies, meta, log := fs.PathJoin(dir, "bodies"), fs.PathJoin(dir, "meta"), slog.New(slog.DiscardHandler)
+	const memTableSize = 32 << 20
 	options := &pebble.Options{
-		FS: disk.ForPebble(fs, body.Ballast(fs, bodies)), Logger: quiet{pebble.DefaultLogger},
-		MemTableSize: 32 << 20, CacheSize: 128 << 20,
+		FS:     disk.ForPebble(disk.Options{FS: fs, Dir: meta, Ballast: body.Ballast(fs, bodies), MemTableSize: memTableSize, Log: log}),
+		Logger: quiet{pebble.DefaultLogger}, MemTableSize: memTableSize, CacheSize: 128 << 20,
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
-	db, err := pebble.Open(fs.PathJoin(dir, "meta"), options)
+	db, err := pebble.Open(meta, options)
 	must.Succeed(t, err)
 	s := &Store{t: t, Options: body.Options{
 		FS: fs, Dir: bodies, DB: db,
 		Sync: func() error { return db.LogData(nil, pebble.Sync) },
 		Fail: func(err error) { t.Error(err) },
-		Log:  slog.New(slog.DiscardHandler),
+		Log:  log,
 	}}
 	for _, tweak := range tweaks {
 		tweak(&s.Options)

@@ -10,6 +10,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -148,4 +150,27 @@ func (l *Lab) Fill(side history.Side) Repair {
 			return resize(fmt.Sprint("nr_blocks=", stat.Blocks-stat.Bfree))
 		})
 	}, func() error { return resize(roomyDisk) })
+}
+
+// KeepFull is Fill, with a program that takes whatever is freed afterwards.
+func (l *Lab) KeepFull(side history.Side) Repair {
+	hog, err := os.Create(filepath.Join(filepath.Dir(l.Server(side).Data), "hog"))
+	if err != nil {
+		return func() error { return err }
+	}
+	free := l.Fill(side)
+	ctx, stop := context.WithCancel(context.Background())
+	var hogging sync.WaitGroup
+	hogging.Go(func() {
+		for block := make([]byte, 1<<20); ctx.Err() == nil; {
+			if _, err := hog.Write(block); err != nil {
+				time.Sleep(50 * time.Microsecond)
+			}
+		}
+	})
+	return func() error {
+		stop()
+		hogging.Wait()
+		return errors.Join(hog.Close(), os.Remove(hog.Name()), free())
+	}
 }

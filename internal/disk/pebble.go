@@ -1,0 +1,296 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// spareLogs is as many as Pebble can start, with no flush, before it stalls all commits.
+	spareLogs = 3
+	// someRoom is enough to go on with changes, which may be the deletions that make more.
+	someRoom = 1 << 20
+	// compactionPause follows one that found no room. Pebble would start the next at once.
+	compactionPause = 2 * time.Second
+	retryEvery      = 50 * time.Millisecond
+)
+
+// Options says where a database lives.
+type Options struct {
+	FS  vfs.FS
+	Dir string
+	// Ballast is a file that is deleted when a write finds the disk full.
+	Ballast string
+	// MemTableSize is Pebble's, which bounds the length of a log.
+	MemTableSize int64
+	Log          *slog.Logger
+}
+
+// PebbleFS is the file system to give Pebble, which takes a full disk as fatal.
+//
+// Here a write that finds no room waits for some. A flush can wait for long, but
+// commits need a log. So each log gets all its blocks when it starts, from a spare file if the disk has
+// none left. A spare changes only its name: blocks that were freed would go to whatever filled the disk.
+//
+// A sync is never tried again, whatever its error.
+type PebbleFS struct {
+	vfs.FS
+	o Options
+
+	waiting atomic.Int64 // writes that have found no room
+	started atomic.Int64 // logs, since writes began to wait
+	spares  atomic.Int64
+	spent   atomic.Bool // the disk is full, and the spares are gone
+	naming  sync.Mutex  // for taking or adding a spare
+
+	compactionFailed atomic.Pointer[time.Time]
+}
+
+// ForPebble returns the file system for one database. Call Restock now and then, once that is open.
+func ForPebble(o Options) *PebbleFS {
+	fs := &PebbleFS{FS: o.FS, o: o}
+	for ; fs.spares.Load() < spareLogs; fs.spares.Add(1) {
+		if info, err := fs.Stat(fs.spare(fs.spares.Load())); err != nil || hollow(info) {
+			break
+		}
+	}
+	return fs
+}
+
+// hollow reports whether a spare has no blocks, as when the folder has been copied.
+func hollow(info vfs.FileInfo) bool {
+	stat, ok := info.Sys().(*syscall.Stat_t)
+	return ok && stat.Blocks == 0
+}
+
+// Waiting reports whether a write is waiting for room.
+func (fs *PebbleFS) Waiting() bool { return fs.waiting.Load() > 0 }
+
+// LastLog reports whether commits will have to wait too, once the present log is full.
+func (fs *PebbleFS) LastLog() bool {
+	// Pebble may have had old logs to reuse. The one that led to the waiting flush is not counted.
+	return fs.spent.Load() || fs.Waiting() && fs.started.Load() >= spareLogs-1
+}
+
+// Retry calls write until it has another outcome than a full disk.
+func (fs *PebbleFS) Retry(write func() error) error {
+	err := write()
+	if !NoSpace(err) {
+		return err
+	}
+	_ = fs.FS.Remove(fs.o.Ballast) // it may be gone already
+	if err = write(); !NoSpace(err) {
+		return err
+	}
+	if fs.waiting.Add(1) == 1 {
+		fs.o.Log.Warn("the disk has no room even for metadata: waiting until space is freed", "err", err)
+	}
+	for NoSpace(err) {
+		time.Sleep(retryEvery)
+		err = write()
+	}
+	if fs.waiting.Add(-1) == 0 {
+		fs.o.Log.Info("the disk has room for metadata again")
+	}
+	return err
+}
+
+func (fs *PebbleFS) spare(i int64) string { return fs.PathJoin(fs.o.Dir, fmt.Sprint("spare-", i)) }
+
+// logSize is what Pebble itself would ask for, later and without minding a refusal.
+func (fs *PebbleFS) logSize() int64 { return fs.o.MemTableSize + fs.o.MemTableSize/10 }
+
+// Restock makes the spares that are missing, if the disk has ample room. The caller makes one call at a time.
+func (fs *PebbleFS) Restock() {
+	if fs.Waiting() {
+		return
+	}
+	fs.started.Store(0)
+	for fs.spares.Load() < spareLogs {
+		free := fs.free()
+		if free >= someRoom {
+			fs.spent.Store(false)
+		}
+		if free < 4*fs.logSize() || fs.addSpare() != nil {
+			return
+		}
+	}
+}
+
+func (fs *PebbleFS) free() int64 {
+	usage, err := fs.GetDiskUsage(fs.o.Dir)
+	if err != nil {
+		return someRoom // a write will tell
+	}
+	return int64(usage.AvailBytes)
+}
+
+func (fs *PebbleFS) addSpare() error {
+	return fs.allocate(fs.logSize(), func(name string) error {
+		fs.naming.Lock()
+		defer fs.naming.Unlock()
+		err := fs.FS.Rename(name, fs.spare(fs.spares.Load()))
+		if err == nil {
+			fs.spares.Add(1)
+		}
+		return err
+	})
+}
+
+// allocate makes an empty file that holds blocks, and removes it unless use renames it.
+func (fs *PebbleFS) allocate(size int64, use func(name string) error) error {
+	name := fs.PathJoin(fs.o.Dir, "spare-new")
+	f, err := fs.FS.Create(name, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	defer fs.FS.Remove(name)
+	if err := errors.Join(f.Preallocate(0, size), f.Close()); err != nil {
+		return err
+	}
+	return use(name)
+}
+
+// MakeRoom comes before opening, which flushes the old logs. It gives up the ballast and the
+// spares for that if it must. If they aren't enough it fails, as opening would only wait.
+func (fs *PebbleFS) MakeRoom() error {
+	var logs int64
+	names, _ := fs.List(fs.o.Dir) // opening reports all trouble but a full disk
+	for _, name := range names {
+		if !isLog(name) {
+			continue
+		}
+		if info, err := fs.Stat(fs.PathJoin(fs.o.Dir, name)); err == nil {
+			logs += info.Size()
+		}
+	}
+	need := min(logs, fs.o.MemTableSize) + someRoom
+	for ballast := true; ; ballast = false {
+		switch err := fs.allocate(need, func(string) error { return nil }); {
+		case !NoSpace(err):
+			return nil
+		case ballast:
+			_ = fs.FS.Remove(fs.o.Ballast) // it may be gone already
+		case fs.spares.Load() > 0:
+			_ = fs.FS.Remove(fs.spare(fs.spares.Add(-1))) // if it stays, the next attempt fails too
+		default:
+			return fmt.Errorf("starting takes %d MiB of free space: %w", need>>20+1, err)
+		}
+	}
+}
+
+// createLog returns an empty file, with all its blocks if there are any to be had.
+func (fs *PebbleFS) createLog(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	f, err := fs.FS.Create(name, category)
+	if err == nil && !NoSpace(f.Preallocate(0, fs.logSize())) || err != nil && !NoSpace(err) {
+		return f, err
+	}
+	fs.naming.Lock()
+	defer fs.naming.Unlock()
+	defer func() { fs.spent.Store(fs.spares.Load() == 0 && fs.free() < someRoom) }()
+	if fs.spares.Load() == 0 {
+		return f, err
+	}
+	spare, spareErr := fs.FS.ReuseForWrite(fs.spare(fs.spares.Add(-1)), name, category)
+	if spareErr != nil {
+		return f, err
+	}
+	if err == nil {
+		f.Close() // it is empty, and has lost its name
+	}
+	return spare, nil
+}
+
+// open waits for a file to be made, and makes its writes wait too.
+func (fs *PebbleFS) open(name string, open func() (vfs.File, error)) (f vfs.File, err error) {
+	if isLog(name) && fs.Waiting() {
+		fs.started.Add(1)
+	}
+	if err := fs.Retry(func() error { f, err = open(); return err }); err != nil {
+		return nil, err
+	}
+	return patientFile{f, fs}, nil
+}
+
+func isLog(name string) bool { return strings.HasSuffix(name, ".log") }
+
+// Create implements vfs.FS.
+func (fs *PebbleFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	dir := fs.PathDir(name)
+	// Pebble creates a manifest and the marker that names it under one
+	// sync, and won't open again if a power loss keeps only the marker.
+	if strings.HasPrefix(fs.PathBase(name), "marker.") {
+		if err := SyncDir(fs, dir); err != nil {
+			return nil, err
+		}
+	}
+	switch {
+	// A checkpoint or a compaction that waited would keep the room that it had. Pebble survives their failure.
+	case dir != fs.o.Dir:
+		return fs.FS.Create(name, category)
+	case category == "pebble-compaction":
+		if failed := fs.compactionFailed.Load(); failed != nil {
+			time.Sleep(compactionPause - time.Since(*failed))
+		}
+		f, err := fs.FS.Create(name, category)
+		if err != nil {
+			return nil, fs.compacted(err)
+		}
+		return compactionFile{f, fs}, nil
+	case isLog(name):
+		return fs.open(name, func() (vfs.File, error) { return fs.createLog(name, category) })
+	}
+	return fs.open(name, func() (vfs.File, error) { return fs.FS.Create(name, category) })
+}
+
+// ReuseForWrite implements vfs.FS.
+func (fs *PebbleFS) ReuseForWrite(from, to string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return fs.open(to, func() (vfs.File, error) { return fs.FS.ReuseForWrite(from, to, category) })
+}
+
+// Rename implements vfs.FS.
+func (fs *PebbleFS) Rename(from, to string) error {
+	return fs.Retry(func() error { return fs.FS.Rename(from, to) })
+}
+
+// Unwrap implements vfs.FS.
+func (fs *PebbleFS) Unwrap() vfs.FS { return fs.FS }
+
+type patientFile struct {
+	vfs.File
+	fs *PebbleFS
+}
+
+func (f patientFile) Write(p []byte) (written int, err error) {
+	err = f.fs.Retry(func() error {
+		n, err := f.File.Write(p[written:])
+		written += n
+		return err
+	})
+	return written, err
+}
+
+type compactionFile struct {
+	vfs.File
+	fs *PebbleFS
+}
+
+func (f compactionFile) Write(p []byte) (int, error) {
+	n, err := f.File.Write(p)
+	return n, f.fs.compacted(err)
+}
+
+func (fs *PebbleFS) compacted(err error) error {
+	if NoSpace(err) {
+		fs.compactionFailed.Store(new(time.Now()))
+	}
+	return err
+}
