@@ -104,3 +104,27 @@ The import's check is a rule of thumb: another source with as much mail still re
 On a machine that was busy with other work, `CI=true make test` passed in all of four runs on 32 cores (108-147 s) and three on two (512-582 s).
 The longest package on two cores is `test/moves`, at about 230 s of Go's 600. Every fake clock now gets one thread under `-race` (`lab/fakeclock`).
 After these fixes the simulator passed seeds 1 to 400,000.
+
+## A third review: large backlogs, and clients that wait for each answer
+Someone who wrote none of it read the protocol and the IMAP session again, and drove `twinbox up` from outside. Each test failed before its fix.
+
+| what happened | test | fix |
+| --- | --- | --- |
+| **A 250 from one disk.** While the peer's backlog crosses, its confirmations queue behind its bodies. So 256 KiB of live mail passed for a backlog of our own, and was lost with the disk. | `TestADeliveryIsOnBothDisksWhile…` | 05ffa9c |
+| **Stale mail and renumbering after a plain restart.** In the same way, 256 live changes or one large message let the side that had been down serve alone: 303 messages of 333. | `TestASideThatWasDownServesNothingStale…` | 05ffa9c |
+| **A deletion was lost.** The answer to UID STORE on a promoted UID announced its expunge, so the UID EXPUNGE after it deleted nothing. After UID COPY the mail stayed in both folders. | `TestACopyAndDeletionInThreeCommands…` | a9d6b6b |
+| **A message twice in one answer.** FETCH and SEARCH by sequence number found a promoted message under both its numbers. | `TestCommandsInFlightSurviveAPromotion` | 18c0a7d |
+| **Doubled and resurrected mail.** A MOVE within a folder was a copy and a deletion. While apart, two made two messages, and one outlived the peer's deletion. | `facts-moves.txt` | 0fe3e09 |
+
+The first two need a link on which 16 MiB take over a second. For the last we first made such a MOVE do nothing, and the simulator rightly said that it had
+missed its message. It now takes a new UID and keeps its identity. The simulator knew a move only by a change of folder, so that one line was changed; the judge was not.
+
+These were left, and are now stated:
+- **A linked side can show a stale folder.** After a cut in which both sides took 20 MiB for one account, each showed 22 of its 42 messages while those crossed,
+  and they were renumbered. `visible` had no such limit, and the benchmark's one repeated open may have been this. The other choice is to refuse that account on both sides (L10).
+- **A MOVE within a folder, on both sides of a linked pair at once,** can still double the message (by reading). The cure is for a verdict to renumber it.
+- Mail for a `+Folder` that a side doesn't have is deferred on an old disk, and behind a large backlog.
+- A folder takes 512 keywords in its life, and after a break the two sides may list different unused ones.
+
+`\Recent` stays unset, and SELECT, STATUS and SEARCH agree on that. Nothing was found in 7bfe1f6 or 5b4edd7. Two dozen sessions that mirrored their folders through
+60,000 random commands and cuts, with nested folders, saw no wrong sequence number or stale flag.
