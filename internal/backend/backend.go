@@ -50,14 +50,27 @@ type Delivery struct {
 	Sender  string
 	Body    Body
 	Quota   int64 // bytes; 0 is no limit
+
+	// Began, if set, is when the transaction's deliveries began. They share one limit on waiting.
+	Began time.Time
+	// Filed, if set, is called once the message has its place in the account, and only the disks
+	// are still waited for. It is not called after a refusal, nor for an account that has moved.
+	Filed func()
 }
 
-// Account is one session's handle on an account. It is safe for concurrent use.
+// Account is one session's handle on an account. Its calls are made one at a time.
 //
 // Folder names are UTF-8, with INBOX in capitals. System flags are spelled as in
 // package mailbox; keywords are kept as given and compared without regard to case.
 // Lists of UIDs ascend. A UID that names no message is passed over.
 type Account interface {
+	// Begin makes the calls up to End, or the next Begin, one command. They share one limit on
+	// waiting for the peer, and need reflect only what came before the first of them, and each other.
+	// A command of many parts begins anew for each, or a long one would end a healthy link.
+	Begin()
+	// End makes each call a command of its own again.
+	End()
+
 	// Tree lists the folders. A parent that exists only in its children's names is absent.
 	Tree(ctx context.Context) (Tree, error)
 	Create(ctx context.Context, name, use string) error

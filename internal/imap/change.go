@@ -46,7 +46,7 @@ func (s *session) store(c command.Store, byUID bool) (code string, err error) {
 	// .SILENT hides only this change. To tell it from another session's, note what the client knew.
 	before := map[mailbox.UID]mailbox.Entry{}
 	if c.Silent {
-		err := eachEntry(s.ctx, s.account, v.ref, uids, func(e mailbox.Entry) error {
+		err := s.eachEntry(v.ref, uids, func(e mailbox.Entry) error {
 			if v.knows(e) {
 				before[e.UID] = e
 			}
@@ -63,7 +63,7 @@ func (s *session) store(c command.Store, byUID bool) (code string, err error) {
 	uids.AndNot(bitmapOf(modified))
 	missing := uids.GetCardinality()
 	// The flags are stored even if they can't be read back now; follow reports them later.
-	unread := eachEntry(s.ctx, s.account, v.ref, uids, func(e mailbox.Entry) error {
+	unread := s.eachEntry(v.ref, uids, func(e mailbox.Entry) error {
 		if missing--; byUID {
 			v.reached = append(v.reached, e.UID)
 		}
@@ -175,7 +175,7 @@ func (s *session) transfer(c command.Copy, byUID bool, place func([]mailbox.UID,
 // (RFC 2180, section 4.4.1).
 func (s *session) requireAll(uids *roaring.Bitmap) error {
 	missing := uids.GetCardinality()
-	err := eachEntry(s.ctx, s.account, s.view.ref, uids, func(mailbox.Entry) error {
+	err := s.eachEntry(s.view.ref, uids, func(mailbox.Entry) error {
 		missing--
 		return nil
 	})

@@ -52,7 +52,7 @@ func (s *session) fetch(c command.Fetch, byUID bool) (code string, err error) {
 	if f.marksSeen {
 		size = seenBatchSize
 	}
-	for batch := range batches(uids, size) {
+	for batch := range s.batches(uids, size) {
 		if err := f.sendBatch(batch); err != nil {
 			return "", err
 		}

@@ -83,9 +83,9 @@ func (s *session) superseded(uids *roaring.Bitmap) (*roaring.Bitmap, error) {
 		}
 		return nil
 	}
-	err := eachEntry(s.ctx, s.account, v.ref, roaring.And(uids, v.gone), note)
+	err := s.eachEntry(v.ref, roaring.And(uids, v.gone), note)
 	if err == nil && len(withdrawn) > 0 {
-		err = eachEntry(s.ctx, s.account, v.ref, roaring.AndNot(uids, v.gone), note)
+		err = s.eachEntry(v.ref, roaring.AndNot(uids, v.gone), note)
 	}
 	return found, err
 }
@@ -205,6 +205,7 @@ func (s *session) highestModSeq(cmd command.Command) string {
 
 // idle is IDLE (RFC 2177).
 func (s *session) idle() error {
+	s.account.End() // each look at the folder must show all that came before it
 	if err := s.prompt("idling"); err != nil {
 		return err
 	}

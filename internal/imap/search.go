@@ -155,7 +155,7 @@ func (s *session) find(c command.Search) (hits []hit, _ error) {
 				return nil, err
 			}
 		}
-	} else if err := eachEntry(s.ctx, s.account, s.view.ref, uids, try); err != nil {
+	} else if err := s.eachEntry(s.view.ref, uids, try); err != nil {
 		return nil, err
 	}
 	return hits, nil

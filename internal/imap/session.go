@@ -124,6 +124,10 @@ func (s *session) next() {
 	}
 	tag := s.in.Next(limit)
 	cmd, err := command.Parse(s.in)
+	if account := s.account; account != nil {
+		account.Begin()
+		defer account.End()
+	}
 	var code string
 	if err == nil {
 		code, err = s.execute(tag, cmd)

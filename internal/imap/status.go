@@ -76,7 +76,7 @@ func (s *session) deletedStorage(name string) (size int64, err error) {
 	if err != nil {
 		return 0, err
 	}
-	err = eachEntry(s.ctx, s.account, status.Ref, index.All, func(e mailbox.Entry) error {
+	err = s.eachEntry(status.Ref, index.All, func(e mailbox.Entry) error {
 		if hasFlag(e.Flags, mailbox.Deleted) {
 			size += e.Size
 		}

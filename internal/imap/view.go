@@ -1,7 +1,6 @@
 package imap
 
 import (
-	"context"
 	"iter"
 	"math"
 	"slices"
@@ -158,7 +157,8 @@ func changedIn(c backend.Changes) *roaring.Bitmap {
 }
 
 // batches yields the UIDs in ascending groups, each of which is valid until the next.
-func batches(b *roaring.Bitmap, size int) iter.Seq[[]mailbox.UID] {
+// Each further group may wait for the peer as long as a whole command.
+func (s *session) batches(b *roaring.Bitmap, size int) iter.Seq[[]mailbox.UID] {
 	return func(yield func([]mailbox.UID) bool) {
 		var batch []mailbox.UID
 		for it := b.Iterator(); it.HasNext(); {
@@ -167,16 +167,18 @@ func batches(b *roaring.Bitmap, size int) iter.Seq[[]mailbox.UID] {
 				if !yield(batch) {
 					return
 				}
-				batch = batch[:0]
+				if batch = batch[:0]; it.HasNext() {
+					s.account.Begin()
+				}
 			}
 		}
 	}
 }
 
 // eachEntry visits those of the messages that still exist.
-func eachEntry(ctx context.Context, a backend.Account, f backend.Ref, uids *roaring.Bitmap, visit func(mailbox.Entry) error) error {
-	for batch := range batches(uids, batchSize) {
-		entries, err := a.Entries(ctx, f, batch)
+func (s *session) eachEntry(f backend.Ref, uids *roaring.Bitmap, visit func(mailbox.Entry) error) error {
+	for batch := range s.batches(uids, batchSize) {
+		entries, err := s.account.Entries(s.ctx, f, batch)
 		if err != nil {
 			return err
 		}

@@ -3,15 +3,11 @@ package lmtp
 import (
 	"errors"
 	"io"
+	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"twinbox.dev/twinbox/internal/backend"
 )
-
-// maxParallel is how many accounts of one transaction are delivered to at once.
-const maxParallel = 128
 
 var (
 	errCutOff = errors.New("the client broke off the message")
@@ -71,35 +67,36 @@ func (s *session) refuseAll(tx *transaction, r *limitedReader, why error) {
 	s.server.count(r, len(tx.recipients))
 }
 
-// deliver returns each recipient's result. Accounts go side by side, to share an fsync.
-// An account that is named twice gets its deliveries in order, so that chance decides nothing.
+// deliver returns each recipient's result. They all wait for the disks together. An account
+// that is named twice files its deliveries in order, so that chance decides nothing.
 func (s *Server) deliver(tx *transaction, body backend.Body) []error {
-	results := make([]error, len(tx.recipients))
-	deliverTo := func(i int) {
+	results, began := make([]error, len(tx.recipients)), time.Now()
+	deliverTo := func(i int, filed func()) {
 		r := tx.recipients[i]
 		results[i] = s.opts.Store.Deliver(s.aborted, backend.Delivery{
 			Account: r.account.Name, Detail: r.detail, Sender: tx.sender, Body: body, Quota: r.account.Quota,
+			Began: began, Filed: filed,
 		})
 	}
 	if len(results) == 1 { // the usual case, which needs no goroutine
-		deliverTo(0)
+		deliverTo(0, nil)
 		return results
 	}
-	byAccount := map[string][]int{}
+	var all sync.WaitGroup
+	latest := map[string]chan struct{}{} // closed once an account's latest delivery is filed, or over
 	for i, r := range tx.recipients {
-		byAccount[r.account.Name] = append(byAccount[r.account.Name], i)
-	}
-	var group errgroup.Group
-	group.SetLimit(maxParallel)
-	for _, indexes := range byAccount {
-		group.Go(func() error {
-			for _, i := range indexes {
-				deliverTo(i)
+		turn, next := latest[r.account.Name], make(chan struct{})
+		latest[r.account.Name] = next
+		all.Go(func() {
+			if turn != nil {
+				<-turn
 			}
-			return nil
+			filed := sync.OnceFunc(func() { close(next) })
+			defer filed()
+			deliverTo(i, filed)
 		})
 	}
-	group.Wait()
+	all.Wait()
 	return results
 }
 

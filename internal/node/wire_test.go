@@ -16,6 +16,7 @@ type wire struct {
 	ends     []net.Conn
 	carriers sync.WaitGroup
 	rate     int             // bytes a second each way, shared by all connections; 0 is no limit
+	latency  atomic.Int64    // each way, as a time.Duration
 	free     [2]time.Time    // when each way has sent what it has taken
 	carried  [2]atomic.Int64 // bytes, each way
 }
@@ -29,9 +30,15 @@ type port struct {
 	close    func()
 }
 
-func (w *wire) plug(side int) *port {
-	p := &port{wire: w, side: side, incoming: make(chan net.Conn), closed: make(chan struct{})}
+func newPort() *port {
+	p := &port{incoming: make(chan net.Conn), closed: make(chan struct{})}
 	p.close = sync.OnceFunc(func() { close(p.closed) })
+	return p
+}
+
+func (w *wire) plug(side int) *port {
+	p := newPort()
+	p.wire, p.side = w, side
 	w.change(func() { w.ports[side] = p })
 	return p
 }
@@ -55,6 +62,8 @@ func (w *wire) limit(rate int) {
 	defer w.mu.Unlock()
 	w.rate = rate
 }
+
+func (w *wire) setRoundTrip(d time.Duration) { w.latency.Store(int64(d / 2)) }
 
 // holdUp keeps back what a side sends next.
 func (w *wire) holdUp(side int, while time.Duration) {
@@ -103,7 +112,11 @@ func (p *port) dial(context.Context, string, string) (net.Conn, error) {
 
 // carry is one way of a connection. Like a socket, it takes some bytes before they are read.
 func (w *wire) carry(way int, from, to net.Conn) {
-	packets := make(chan []byte, 16)
+	type packet struct {
+		bytes []byte
+		due   time.Time
+	}
+	packets := make(chan packet, 16)
 	go func() {
 		defer close(packets)
 		var buffer [8 << 10]byte
@@ -112,14 +125,15 @@ func (w *wire) carry(way int, from, to net.Conn) {
 			if err != nil {
 				return
 			}
-			packets <- append([]byte(nil), buffer[:n]...)
+			packets <- packet{append([]byte(nil), buffer[:n]...), time.Now().Add(time.Duration(w.latency.Load()))}
 		}
 	}()
 	defer to.Close()
-	for packet := range packets {
-		time.Sleep(w.delay(way, len(packet)))
-		w.carried[way].Add(int64(len(packet)))
-		if _, err := to.Write(packet); err != nil {
+	for p := range packets {
+		time.Sleep(time.Until(p.due))
+		time.Sleep(w.delay(way, len(p.bytes)))
+		w.carried[way].Add(int64(len(p.bytes)))
+		if _, err := to.Write(p.bytes); err != nil {
 			from.Close()
 			for range packets {
 			}

@@ -2,65 +2,38 @@ package replica
 
 import (
 	"context"
-	"errors"
-	"time"
 
-	"twinbox.dev/twinbox/internal/backend"
-	"twinbox.dev/twinbox/internal/merge"
 	"twinbox.dev/twinbox/internal/resync"
 	"twinbox.dev/twinbox/internal/store"
 )
 
-// How long a client waits, in lease times, where that isn't the lease's own patience.
-const (
-	aloneAfter   = 0.5 // for a large backlog to cross, before this side goes on serving alone
-	backlogBound = 1.4 // for a large backlog to cross, before it is told to try again
-	rebuildBound = 7.5 // on a disk that can't be trusted yet, before the same
-	heavyBound   = 15  // for a large round, before the peer is presumed stuck
-	recheck      = 0.025
-)
-
-var errSlowPeer = errors.New("a client waited too long for the peer")
-
 // call is one client call's way through the read barrier; see resync's client.go.
 type call struct {
 	*account
-	ctx   context.Context
-	began resync.Moment
-	// From when the wait is the peer's fault, and how long that may go on.
-	blame    resync.Moment
-	patience time.Duration
+	*command
+	ctx    context.Context
+	ticked resync.Moment // how far the command's clocks have counted, or 0 if they stand still
 	// committed says that the call has changed something, so it must not fail if it can help it.
 	committed bool
 	ungated   bool // it is the operator's
-	awaited   bool // the lease knows of it
+	partial   bool // its command goes on after it
 }
 
-func (a *account) call(ctx context.Context) *call {
-	now := a.r.now()
-	return &call{account: a, ctx: ctx, began: now, blame: now}
-}
-
-// end comes after the call's last phase. Between two, a lease could be given that outlasts its patience.
-func (c *call) end() { c.r.lease.forget(c) }
-
-// read runs look on views that may be shown. It may run it more than once.
-func (a *account) read(ctx context.Context, look func() error) error {
-	c := a.call(ctx)
-	defer c.end()
-	return c.read(look)
-}
-
-// write runs change until it succeeds or its refusal may be shown,
-// and then look on views that reflect the change.
-func (a *account) write(ctx context.Context, change, look func() error) error {
-	c := a.call(ctx)
-	defer c.end()
-	if err := c.change(change); err != nil {
-		return err
+// call starts a call that is part of a command or, if that is nil, a command of its own.
+func (a *account) call(ctx context.Context, of *command) *call {
+	if of == nil {
+		return &call{account: a, command: new(command), ctx: ctx}
 	}
-	return c.read(look)
+	return &call{account: a, command: of, ctx: ctx, partial: true}
 }
+
+func (c *call) end() {
+	if !c.partial {
+		c.r.lease.forget(c.command)
+	}
+}
+
+func nothing() error { return nil }
 
 // attempt is one run of a call's work.
 type attempt struct {
@@ -72,16 +45,26 @@ type attempt struct {
 	proven *signal // nil if the proof held at once
 }
 
+// read runs look on views that may be shown. It may run it more than once.
 func (c *call) read(look func() error) error {
-	var asked *uint64
 	seq := func() uint64 {
-		if asked == nil {
-			asked = new(c.Seq)
+		if c.asked == nil {
+			c.asked = new(c.Seq)
 		}
-		return *asked
+		return *c.asked
 	}
+	return c.pass(seq, look, func() bool { return true })
+}
+
+// learn returns once this side knows all that clients of the peer have been told. That takes no round.
+func (c *call) learn() error { return c.pass(anyViews, nothing, func() bool { return false }) }
+
+func anyViews() uint64 { return 0 }
+
+// pass admits work and confirms it, until that succeeds.
+func (c *call) pass(seq func() uint64, work func() error, shows func() bool) error {
 	for {
-		try, err := c.admit(seq, look, func() bool { return true })
+		try, err := c.admit(seq, work, shows)
 		if err != nil {
 			return err
 		}
@@ -93,12 +76,14 @@ func (c *call) read(look func() error) error {
 	}
 }
 
+// change runs change until it succeeds or its refusal may be shown. A read must follow a success.
 func (c *call) change(change func() error) error {
+	c.asked = nil
 	for {
 		if err := c.r.store.Admit(); err != nil && !c.committed {
 			return err
 		}
-		try, err := c.admit(func() uint64 { return 0 }, func() error {
+		try, err := c.admit(anyViews, func() error {
 			err := change()
 			c.committed = err == nil
 			return err
@@ -132,9 +117,7 @@ func (c *call) admit(seq func() uint64, work func() error, shows func() bool) (t
 			} else if !admits {
 				try.alone, c.Alone = true, true
 			}
-			start := c.r.now()
-			try.result, try.proof = work(), c.Proof()
-			c.blame += c.r.now() - start // our own work is not the peer's delay
+			try.result, try.proof, c.ticked = work(), c.Proof(), 0
 			if holds, _ := c.Holds(try.proof); !holds && shows() {
 				try.proven = c.when(s, func() bool {
 					holds, void := c.Holds(try.proof)
@@ -193,70 +176,16 @@ func (c *call) confirm(try attempt) (ok bool, err error) {
 	return false, err
 }
 
-func (c *call) leases(n float64) time.Duration { return time.Duration(n * float64(c.r.opts.Lease)) }
-
-func (c *call) trusted(s *state) bool { return s.mayServe && c.Health() == merge.Sound }
-
 func (c *call) mayServeAlone(s *state) bool {
-	now := c.r.now()
 	switch {
 	case !c.trusted(s):
 		return false
 	case s.link == nil:
-		return c.r.lease.free(now)
+		return c.r.lease.free(c.r.now())
 	case s.drained || !c.MayGoOnAlone():
 		return false
 	}
 	// Most backlogs cross in a moment, and then nothing stale is shown.
-	c.goingOn = c.goingOn || now >= c.began+c.leases(aloneAfter)
+	c.goingOn = c.goingOn || c.waitedFor(aloneAfter)
 	return c.goingOn
-}
-
-// wait waits for a signal, a change of state or a short while, and enforces the
-// call's bounds. Most signals fire at once, so it looks at the bounds only after that.
-func (c *call) wait(s *state, w *signal) (fired bool, err error) {
-	timer := time.NewTimer(c.leases(recheck))
-	defer timer.Stop()
-	select {
-	case <-w.fired:
-		return true, nil
-	case <-c.ctx.Done():
-		return false, c.ctx.Err()
-	case <-c.r.store.Stopped():
-		return false, c.r.store.Err()
-	case <-s.replaced:
-	case <-timer.C:
-	}
-
-	// This step also notices the end of a link, as stepAll may be waiting for another account.
-	var trusted, heavy, joined bool
-	if _, err := c.step(func(latest *state) { s, trusted, heavy, joined = latest, c.trusted(latest), c.Heavy(), c.Joined() }); err != nil {
-		return false, err
-	}
-	now, patience := c.r.now(), c.r.lease.Patience()
-	var bound float64
-	switch {
-	case !trusted:
-		bound = rebuildBound
-	case !joined && s.link != nil && (heavy || s.link.flooded.Load()): // its own backlog, or other accounts'
-		bound = backlogBound
-	case heavy && joined:
-		patience = c.leases(heavyBound)
-	}
-	// Ending the link would help no client that waits for a backlog, or for our own disk.
-	if bound > 0 || c.r.store.Stalled() > c.r.lease.Interval() || c.patience > patience {
-		c.blame = now
-	}
-	if c.patience = patience; bound > 0 {
-		c.r.lease.forget(c)
-		if now-c.began > c.leases(bound) && !(trusted && c.committed) {
-			return false, backend.ErrUnavailable
-		}
-		return false, nil
-	}
-	// No lease is given beyond our patience, so ending the link then lets us serve at once.
-	if c.r.lease.await(c, now) && s.link != nil {
-		s.link.Close(errSlowPeer)
-	}
-	return false, nil
 }

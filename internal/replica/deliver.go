@@ -9,6 +9,7 @@ import (
 	"twinbox.dev/twinbox/internal/body"
 	"twinbox.dev/twinbox/internal/mailbox"
 	"twinbox.dev/twinbox/internal/merge"
+	"twinbox.dev/twinbox/internal/resync"
 )
 
 // Receive implements backend.Store. The body goes to the peer before it is durable
@@ -39,7 +40,13 @@ func (r *Replica) Deliver(ctx context.Context, d backend.Delivery) error {
 	}
 	id := mailbox.DeliveryID(recipient, d.Sender, d.Body.Content())
 
-	if err := a.learnFolder(ctx, d.Detail); err != nil {
+	// The limit is a little over the patience, so that a side that ends the link has time to serve alone.
+	began := r.now()
+	if !d.Began.IsZero() {
+		began -= time.Since(d.Began)
+	}
+	limit := began + r.lease.Patience() + r.lease.Interval()
+	if err := a.learnFolder(ctx, d.Detail, began, limit); err != nil {
 		return err
 	}
 	var refusal error
@@ -66,8 +73,11 @@ func (r *Replica) Deliver(ctx context.Context, d backend.Delivery) error {
 	if refusal != nil {
 		return refusal
 	}
+	if d.Filed != nil {
+		d.Filed()
+	}
 	if stored != nil {
-		a.awaitStored(ctx, stored, own)
+		a.awaitStored(ctx, stored, own, min(r.now()+r.opts.Lease, limit))
 	}
 	if err := r.store.Wait(ticket); err != nil {
 		return err
@@ -76,13 +86,13 @@ func (r *Replica) Deliver(ctx context.Context, d backend.Delivery) error {
 	return nil
 }
 
-// awaitStored waits, for a lease at most, until the peer has stored our log up to seq.
+// awaitStored waits until the peer has stored our log up to seq, or it is too late.
 // Its word may be in the inbox behind a backlog's bodies, which a delivery has no need of.
-func (a *account) awaitStored(ctx context.Context, stored *signal, seq uint64) {
+func (a *account) awaitStored(ctx context.Context, stored *signal, seq uint64, late resync.Moment) {
 	const glances = 200
 	glance := time.NewTicker(a.r.opts.Lease / glances)
 	defer glance.Stop()
-	for late := a.r.now() + a.r.opts.Lease; ; {
+	for {
 		select {
 		case <-stored.fired:
 			return
@@ -98,7 +108,7 @@ func (a *account) awaitStored(ctx context.Context, stored *signal, seq uint64) {
 
 // learnFolder waits, if a recipient names a folder that we don't have, until we know
 // all that the peer can tell us. Otherwise the mail would stay in INBOX for good.
-func (a *account) learnFolder(ctx context.Context, name string) error {
+func (a *account) learnFolder(ctx context.Context, name string, began, limit resync.Moment) error {
 	if name == "" {
 		return nil
 	}
@@ -106,9 +116,13 @@ func (a *account) learnFolder(ctx context.Context, name string) error {
 	if _, err := a.step(func(*state) { known = a.Lookup(name) != nil }); err != nil || known {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, a.r.lease.Patience()+a.r.lease.Interval())
+	now := a.r.now()
+	ctx, cancel := context.WithTimeout(ctx, limit-now)
 	defer cancel()
-	return a.read(ctx, nothing)
+	c := a.call(ctx, nil)
+	defer c.end()
+	c.waited, c.blamed = now-began, now-began // on the recipients before this one
+	return c.learn()
 }
 
 func mailOf(b backend.Body, date time.Time, flags []string) merge.Mail {

@@ -16,6 +16,7 @@ import (
 // handle implements backend.Account.
 type handle struct {
 	a       *account
+	command *command // nil unless one has begun
 	changed chan struct{}
 	closed  sync.Once
 }
@@ -34,6 +35,7 @@ func (r *Replica) Open(name string) backend.Account {
 
 func (h *handle) Close() {
 	h.closed.Do(func() {
+		h.End()
 		h.a.mu.Lock()
 		delete(h.a.watchers, h)
 		h.a.mu.Unlock()
@@ -50,10 +52,37 @@ func (h *handle) notify() {
 	}
 }
 
-func nothing() error { return nil }
+func (h *handle) Begin() {
+	h.End()
+	h.command = new(command)
+}
+
+func (h *handle) End() {
+	if h.command != nil {
+		h.a.r.lease.forget(h.command)
+		h.command = nil
+	}
+}
+
+// read runs look on views that may be shown. It may run it more than once.
+func (h *handle) read(ctx context.Context, look func() error) error {
+	c := h.a.call(ctx, h.command)
+	defer c.end()
+	return c.read(look)
+}
+
+// write runs change, and then look on views that reflect it.
+func (h *handle) write(ctx context.Context, change, look func() error) error {
+	c := h.a.call(ctx, h.command)
+	defer c.end()
+	if err := c.change(change); err != nil {
+		return err
+	}
+	return c.read(look)
+}
 
 func (h *handle) Tree(ctx context.Context) (tree backend.Tree, err error) {
-	err = h.a.read(ctx, func() error {
+	err = h.read(ctx, func() error {
 		tree = backend.Tree{}
 		for _, f := range h.a.Tree() {
 			tree.Folders = append(tree.Folders, backend.Folder{ID: f.ID(), Name: f.Name, Use: f.Fact.Use})
@@ -70,23 +99,23 @@ func (h *handle) Tree(ctx context.Context) (tree backend.Tree, err error) {
 }
 
 func (h *handle) Create(ctx context.Context, name, use string) error {
-	return h.a.write(ctx, func() error { return h.a.Create(name, use) }, nothing)
+	return h.write(ctx, func() error { return h.a.Create(name, use) }, nothing)
 }
 
 func (h *handle) Delete(ctx context.Context, name string) error {
-	return h.a.write(ctx, func() error { return h.a.Delete(name) }, nothing)
+	return h.write(ctx, func() error { return h.a.Delete(name) }, nothing)
 }
 
 func (h *handle) Rename(ctx context.Context, from, to string) error {
-	return h.a.write(ctx, func() error { return h.a.Rename(from, to) }, nothing)
+	return h.write(ctx, func() error { return h.a.Rename(from, to) }, nothing)
 }
 
 func (h *handle) Subscribe(ctx context.Context, name string, on bool) error {
-	return h.a.write(ctx, func() error { return h.a.Subscribe(name, on) }, nothing)
+	return h.write(ctx, func() error { return h.a.Subscribe(name, on) }, nothing)
 }
 
 func (h *handle) Usage(ctx context.Context) (bytes, messages int64, err error) {
-	err = h.a.read(ctx, func() error {
+	err = h.read(ctx, func() error {
 		bytes, messages = h.a.Bytes, h.a.Messages
 		return nil
 	})
@@ -108,7 +137,7 @@ func (h *handle) selected(ctx context.Context, ref backend.Ref, look func(*ledge
 }
 
 func (h *handle) look(ctx context.Context, open func() (*ledger.Folder, error), look func(*ledger.Folder)) error {
-	return h.a.read(ctx, func() error {
+	return h.read(ctx, func() error {
 		f, err := open()
 		if err == nil {
 			look(f)
@@ -150,7 +179,7 @@ func (h *handle) Entries(ctx context.Context, ref backend.Ref, uids []mailbox.UI
 }
 
 func (h *handle) Store(ctx context.Context, ref backend.Ref, uids []mailbox.UID, change mailbox.FlagChange) (modified []mailbox.UID, err error) {
-	a, c := h.a, h.a.call(ctx)
+	a, c := h.a, h.a.call(ctx, h.command)
 	defer c.end()
 	for {
 		var request uint64
@@ -205,14 +234,14 @@ func (c *call) answer(request uint64) (result *resync.Result, err error) {
 }
 
 func (h *handle) Expunge(ctx context.Context, ref backend.Ref, uids []mailbox.UID) error {
-	return h.a.write(ctx, func() error { return h.a.Expunge(ref, uids) }, nothing)
+	return h.write(ctx, func() error { return h.a.Expunge(ref, uids) }, nothing)
 }
 
 // place runs a command that puts messages in a folder, and finds the numbers that they get.
 func (h *handle) place(ctx context.Context, command func() (mailbox.FolderID, []merge.Sent, error)) (p backend.Placed, err error) {
 	var folder mailbox.FolderID
 	var sent []merge.Sent
-	err = h.a.write(ctx, func() (err error) {
+	err = h.write(ctx, func() (err error) {
 		folder, sent, err = command()
 		return err
 	}, func() error {

@@ -4,7 +4,6 @@ import (
 	"math"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"twinbox.dev/twinbox/internal/resync"
 )
@@ -13,14 +12,15 @@ import (
 type lease struct {
 	mu sync.Mutex
 	resync.Lease
-	waits   map[*call]wait
+	waits   map[*command]wait
 	meeting atomic.Bool // there is a connection to the peer, even if it isn't the link yet
 }
 
-// wait is a client's wait for the peer.
+// wait is a command's wait for the peer. It lasts between the command's calls, or a lease could be
+// given there that outlasts its patience. But not for long: a slow client must not cost the link.
 type wait struct {
-	began    resync.Moment
-	patience time.Duration
+	began resync.Moment // had it been all in one piece
+	last  resync.Moment // when it was last seen waiting
 }
 
 func (l *lease) held(now resync.Moment) bool {
@@ -60,25 +60,28 @@ func (l *lease) hear(now resync.Moment, h resync.Heartbeat) (resync.Heartbeat, b
 	limit := resync.Moment(math.MaxInt64)
 	l.Wake(now)
 	for _, w := range l.waits {
-		limit = min(limit, l.Blame(w.began)+w.patience)
+		if now < w.last+2*l.Interval() {
+			limit = min(limit, l.Blame(w.began)+l.Patience())
+		}
 	}
 	return l.Hear(now, h, limit)
 }
 
-// await keeps leases from being given beyond a call's patience, until
-// the call is forgotten. It reports whether that patience has run out.
-func (l *lease) await(c *call, now resync.Moment) bool {
+// await keeps leases from being given beyond a command's patience. It reports
+// whether that has run out, and an end of the link would let it be served now.
+func (l *lease) await(c *command, now resync.Moment) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.waits == nil {
-		l.waits = map[*call]wait{}
+		l.waits = map[*command]wait{}
 	}
-	l.waits[c], c.awaited = wait{c.blame, c.patience}, true
 	l.Wake(now)
-	return now >= l.Blame(c.blame)+c.patience
+	began := l.Blame(now - c.blamed)
+	l.waits[c], c.blamed, c.awaited = wait{began, now}, now-began, true
+	return c.blamed >= l.Patience() && now >= l.Free()
 }
 
-func (l *lease) forget(c *call) {
+func (l *lease) forget(c *command) {
 	if c.awaited {
 		l.mu.Lock()
 		defer l.mu.Unlock()

@@ -30,10 +30,9 @@ type Gate interface {
 func (r *Replica) Owns(account string) bool { return r.opts.Gate == nil || r.opts.Gate.Open(account) }
 
 func (c *call) awaitGate() error {
-	c.r.lease.forget(c)
-	err := c.r.opts.Gate.Await(c.ctx, c.name)
-	c.began = c.r.now() // that was not the peer's delay
-	return err
+	c.r.lease.forget(c.command)
+	c.ticked = 0 // this is not the peer's delay
+	return c.r.opts.Gate.Await(c.ctx, c.name)
 }
 
 // Look runs look on an account as clients would see it, whether or not the gate is open.
@@ -41,7 +40,7 @@ func (c *call) awaitGate() error {
 func (r *Replica) Look(ctx context.Context, name string, look func(*merge.Account)) error {
 	a := r.acquire(name)
 	defer a.release()
-	c := a.call(ctx)
+	c := a.call(ctx, nil)
 	defer c.end()
 	c.ungated = true
 	return c.read(func() error {

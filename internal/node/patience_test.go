@@ -1,0 +1,185 @@
+package node_test
+
+import (
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"twinbox.dev/twinbox/internal/mailbox"
+)
+
+const farAway = 80 * time.Millisecond
+
+// bustle keeps changing an account on a, so that a round is always under way, until it is stopped.
+func (r *rig) bustle(account string) (stop func()) {
+	stopped := make(chan struct{})
+	var clients sync.WaitGroup
+	clients.Go(func() {
+		for i := 0; ; i++ {
+			select {
+			case <-stopped:
+				return
+			case <-time.After(30 * time.Millisecond):
+			}
+			clients.Go(func() {
+				h := r.sides[a].Open(account)
+				defer h.Close()
+				_ = h.Subscribe(r.t.Context(), "bustle", i%2 == 0) // it is only load
+			})
+		}
+	})
+	stop = sync.OnceFunc(func() {
+		close(stopped)
+		clients.Wait()
+	})
+	r.t.Cleanup(stop)
+	return stop
+}
+
+// atEachHome tells a story about an account of a's, and about one of b's.
+func atEachHome(t *testing.T, name string, tell func(r *rig, account string)) {
+	for home := range 2 {
+		t.Run(fmt.Sprint(name, ", home ", home), func(t *testing.T) {
+			t.Parallel()
+			story(t, func(r *rig) {
+				stock(r)
+				tell(r, accountAt(home))
+			})
+		})
+	}
+}
+
+// keepsTheLink fails the test if the link ends during some work.
+func (r *rig) keepsTheLink(work func()) {
+	r.t.Helper()
+	links := r.sides[a].Status().Links
+	work()
+	if s := r.sides[a].Status(); !s.Linked || s.Links != links {
+		r.t.Error("the link ended")
+	}
+}
+
+// Each round is quick enough for any one call, but a command makes several.
+func TestACommandHasOnePatienceWithASlowPeer(t *testing.T) {
+	t.Parallel()
+	for name, command := range map[string]string{
+		"STORE":  "UID STORE 1:* +FLAGS.SILENT (k)",
+		"COPY":   "UID COPY 1:* Trash",
+		"FETCH":  "UID FETCH 1:* BODY[]",
+		"APPEND": "APPEND Trash {1+}\r\nx",
+	} {
+		atEachHome(t, name, func(r *rig, account string) {
+			c := r.login(account)
+			cure, stop := r.stall(time.Second/2, metadata), r.bustle(account)
+			time.Sleep(100 * time.Millisecond)
+			r.promptly("the command", func() error { return c.do(command) })
+			stop()
+			cure()
+			r.converge()
+		})
+	}
+}
+
+// The link comes back for just long enough to answer one of the command's calls, and for the peer to ask for a lease.
+func TestACommandHasOnePatienceOnAFlappingLink(t *testing.T) {
+	t.Parallel()
+	atEachHome(t, "APPEND", func(r *rig, account string) {
+		c := r.login(account)
+		r.wire.cut()
+		time.Sleep(time.Millisecond)
+		time.AfterFunc(1200*time.Millisecond, r.wire.mend)
+		r.promptly("the command", func() error { return c.append(300*time.Millisecond, r.wire.cut) })
+		r.wire.mend()
+		r.converge()
+	})
+}
+
+// Each of these waits far longer in all than one command may, and none of that is the peer's fault.
+func TestALongCommandEndsNoHealthyLink(t *testing.T) {
+	skipIfRacing(t)
+	t.Parallel()
+	const slowLink = 300 * time.Millisecond
+	for name, prepare := range map[string]func(r *rig, account string) (command string){
+		"FETCH": func(r *rig, account string) string {
+			r.multiply(account, 9)
+			return "FETCH 1:* BODY[HEADER.FIELDS (TO)]"
+		},
+		"LIST": func(r *rig, account string) string {
+			h := r.sides[a].Open(account)
+			defer h.Close()
+			for i := range 20 {
+				r.must(h.Create(r.t.Context(), fmt.Sprint(i), ""))
+			}
+			return `LIST "" * RETURN (STATUS (MESSAGES))`
+		},
+	} {
+		atEachHome(t, name, func(r *rig, account string) {
+			command, c := prepare(r, account), r.login(account)
+			r.must(c.do("SELECT Trash"))
+			r.wire.setRoundTrip(slowLink)
+			defer r.bustle(account)()
+			time.Sleep(time.Second)
+			r.keepsTheLink(func() { r.must(c.do(command)) })
+		})
+	}
+	atEachHome(t, "IDLE", func(r *rig, account string) {
+		c := r.login(account)
+		r.wire.setRoundTrip(slowLink)
+		defer r.bustle(account)()
+		time.AfterFunc(10*time.Second, func() { fmt.Fprint(c, "DONE\r\n") })
+		r.keepsTheLink(func() { r.must(c.do("IDLE")) })
+	})
+}
+
+func TestASlowClientEndsNoHealthyLink(t *testing.T) {
+	t.Parallel()
+	atEachHome(t, "APPEND", func(r *rig, account string) {
+		c := r.login(account)
+		r.wire.setRoundTrip(farAway)
+		defer r.bustle(account)()
+		time.Sleep(time.Second)
+		r.keepsTheLink(func() { r.must(c.append(10*time.Second, func() {})) })
+	})
+}
+
+// Only home has to wait again after a command's change, and then only for the verdict that is in flight.
+func TestACommandDoesNotWaitForLaterChanges(t *testing.T) {
+	t.Parallel()
+	atEachHome(t, "STORE", func(r *rig, account string) {
+		c := r.login(account)
+		r.wire.setRoundTrip(farAway)
+		defer r.bustle(account)()
+		roundTrips := map[mailbox.Side]time.Duration{mailbox.A: 4, mailbox.B: 2}[mailbox.Home(account)]
+		for i := range 20 {
+			time.Sleep(77 * time.Millisecond)
+			began := time.Now()
+			r.must(c.do(fmt.Sprintf("STORE 1 +FLAGS (k%d)", i)))
+			if took := time.Since(began); took > roundTrips*farAway {
+				r.t.Fatalf("it took %v", took)
+			}
+		}
+	})
+}
+
+func TestATransactionHasOnePatience(t *testing.T) {
+	t.Parallel()
+	atEachHome(t, "a slow peer", func(r *rig, account string) {
+		r.stall(900*time.Millisecond, metadata)
+		r.promptly("the transaction", func() error { return r.transact(account, 5) })
+	})
+	atEachHome(t, "a peer that is late, and then hangs", func(r *rig, account string) {
+		r.wire.cut()
+		time.Sleep(time.Millisecond)
+		r.stall(time.Hour, bodies)
+		time.AfterFunc(1500*time.Millisecond, r.wire.mend)
+		r.promptly("the transaction", func() error { return r.transact(account, 2) })
+	})
+	atEachHome(t, "a healthy peer", func(r *rig, account string) {
+		r.wire.setRoundTrip(farAway)
+		r.keepsTheLink(func() { r.promptly("the transaction", func() error { return r.transact(account, 100) }) })
+		if n := r.sides[a].Status().Backlog.Messages; n > 0 {
+			r.t.Errorf("%d messages were acknowledged on one disk", n)
+		}
+	})
+}
