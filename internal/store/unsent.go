@@ -11,6 +11,7 @@ import (
 	"twinbox.dev/twinbox/internal/codec"
 	"twinbox.dev/twinbox/internal/ledger"
 	"twinbox.dev/twinbox/internal/mailbox"
+	"twinbox.dev/twinbox/internal/segment"
 )
 
 // Unsent is a body that arrived while the peer was away. They are listed in the order in which
@@ -19,7 +20,8 @@ import (
 type Unsent struct {
 	Content mailbox.ContentID
 	Account string
-	Nth     int64 // of the account's messages that the peer lacked
+	Nth     int64            // of the account's messages that the peer lacked
+	At      segment.Location // collection may have moved it since
 	key     []byte
 }
 
@@ -28,6 +30,7 @@ func (u *Unsent) Code(c *codec.Coder) {
 	c.Array(u.Content[:])
 	codec.String(&u.Account, c)
 	codec.Int(c, &u.Nth)
+	codec.Int(c, &u.At.Length)
 }
 
 // NoteUnsent adds a body to the list.
@@ -36,7 +39,7 @@ func (a *Account) NoteUnsent(pin *body.Pin, nth int64) {
 	for _, part := range [...]uint64{uint64(a.s.Age()), uint64(pin.At.Segment), uint64(pin.At.Offset)} {
 		key = binary.BigEndian.AppendUint64(key, part)
 	}
-	a.check(a.writer().Set(append(key, a.name...), codec.Append(nil, &Unsent{Content: pin.Content(), Account: a.name, Nth: nth}), nil))
+	a.check(a.writer().Set(append(key, a.name...), codec.Append(nil, &Unsent{Content: pin.Content(), Account: a.name, Nth: nth, At: pin.At}), nil))
 }
 
 // Unsent returns the next page of the list. Start after the zero value.
@@ -48,6 +51,7 @@ func (s *Store) Unsent(last Unsent) ([]Unsent, error) {
 	return page(s, from, []byte{unsentKey + 1}, func(it *pebble.Iterator) (Unsent, error) {
 		defer it.Next()
 		u := Unsent{key: bytes.Clone(it.Key())}
+		u.At.Segment, u.At.Offset = segment.ID(binary.BigEndian.Uint64(u.key[9:])), int64(binary.BigEndian.Uint64(u.key[17:]))
 		err := codec.Decode(it.Value(), &u)
 		return u, err
 	})
