@@ -63,6 +63,9 @@ type Store struct {
 	shards    [256]shard
 	spare     *semaphore.Weighted // memory for spools beyond their allowance
 
+	// replacing keeps a new copy's entry from being written while an old one's is changed.
+	replacing sync.RWMutex
+
 	// open is held for reading during every use of db or segments, as Pebble panics once it is closed.
 	open   sync.RWMutex
 	closed bool

@@ -92,6 +92,9 @@ func (s *Store) Resume() {
 func (c *collector) run(ctx context.Context) {
 	var scanTime time.Duration
 	for last := time.Now(); nap.For(ctx, watchEvery); {
+		if !c.paused() { // a catch-up pauses collection, and its bodies wait long for their messages
+			c.ageEarly()
+		}
 		if !c.due(time.Since(last), scanTime) {
 			continue
 		}
@@ -101,6 +104,12 @@ func (c *collector) run(ctx context.Context) {
 		}
 		last, scanTime = time.Now(), took
 	}
+}
+
+func (c *collector) paused() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.pauses > 0
 }
 
 func (c *collector) due(waited, scanTime time.Duration) bool {
@@ -240,7 +249,7 @@ func (c *collector) drop(dead []item, spare func(item)) error {
 			spare(it)
 			c.Freed(0) // it may be let go without ever being linked
 		default:
-			shard.recent.forget(it.id)
+			shard.early.take(it.id)
 			_ = batch.Delete(entryKey(it.id), nil)
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -82,9 +81,6 @@ func decodeEntry(value []byte) (e entry, err error) {
 }
 
 func (s *Store) lookup(id mailbox.ContentID) (entry, error) {
-	if e, ok := s.shards[id[0]].recent.get(id); ok {
-		return e, nil
-	}
 	value, found, err := disk.Get(s.db, entryKey(id), disk.Unlikely)
 	if !found {
 		return entry{}, cmp.Or(err, ErrMissing)
@@ -92,19 +88,34 @@ func (s *Store) lookup(id mailbox.ContentID) (entry, error) {
 	return decodeEntry(value)
 }
 
-// set points the index at a new, good copy.
-func (s *Store) set(id mailbox.ContentID, e entry) error {
-	shard := s.lock(id)
-	defer shard.Unlock()
-	err := s.db.Set(entryKey(id), e.encode(), pebble.NoSync)
-	if err == nil {
-		shard.recent.put(id, e)
+// setAll points the index at the new, good copies that these pins hold. It skips nil ones.
+func (s *Store) setAll(pins []*Pin, fromPeer bool) error {
+	s.replacing.RLock()
+	defer s.replacing.RUnlock()
+	batch := s.db.NewBatch()
+	defer batch.Close()
+	for _, pin := range pins {
+		if pin != nil {
+			_ = batch.Set(entryKey(pin.id), entry{Location: pin.At, size: pin.size}.encode(), nil) // can't fail without an index
+		}
 	}
-	return err
+	if err := batch.Commit(pebble.NoSync); err != nil || !fromPeer {
+		return err
+	}
+	for _, pin := range pins {
+		if pin != nil {
+			shard := s.lock(pin.id)
+			shard.early.put(pin.id, pin.size)
+			shard.Unlock()
+		}
+	}
+	return nil
 }
 
 // replace changes an entry, unless it has stopped naming the copy at from.
 func (s *Store) replace(id mailbox.ContentID, from segment.Location, to entry) error {
+	s.replacing.Lock()
+	defer s.replacing.Unlock()
 	shard := s.lock(id)
 	defer shard.Unlock()
 	now, err := s.lookup(id)
@@ -113,42 +124,8 @@ func (s *Store) replace(id mailbox.ContentID, from segment.Location, to entry) e
 	} else if err != nil || now.Location != from {
 		return err
 	}
-	shard.recent.forget(id)
+	shard.early.take(id)
 	return s.db.Set(entryKey(id), to.encode(), pebble.NoSync)
-}
-
-// recent is the last entries that one shard has set. A body from the peer is looked up again
-// a moment after it is stored, when its message arrives. Changes are made under the shard's lock.
-type recent struct {
-	mu       sync.Mutex
-	new, old map[mailbox.ContentID]entry
-}
-
-const recentPerShard = 32
-
-func (r *recent) get(id mailbox.ContentID) (e entry, ok bool) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if e, ok = r.new[id]; !ok {
-		e, ok = r.old[id]
-	}
-	return e, ok
-}
-
-func (r *recent) put(id mailbox.ContentID, e entry) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.new == nil || len(r.new) == recentPerShard {
-		r.new, r.old = map[mailbox.ContentID]entry{}, r.new
-	}
-	r.new[id] = e
-}
-
-func (r *recent) forget(id mailbox.ContentID) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	delete(r.new, id)
-	delete(r.old, id)
 }
 
 // item is all that the index says about one body.

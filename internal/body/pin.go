@@ -1,18 +1,23 @@
 package body
 
 import (
+	"bytes"
+	"slices"
 	"sync"
 	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2"
+
+	"twinbox.dev/twinbox/internal/disk"
 	"twinbox.dev/twinbox/internal/mailbox"
 	"twinbox.dev/twinbox/internal/segment"
 )
 
-// shard holds the pins of the ids that begin with one byte. Its lock also covers every change to their entries.
+// shard holds the pins of the ids that begin with one byte. Its lock also covers every change to an entry that has none.
 type shard struct {
 	sync.Mutex
 	pinned map[mailbox.ContentID]*pinned
-	recent recent
+	early  early
 }
 
 type pinned struct {
@@ -56,18 +61,56 @@ func (s *Store) pin(id mailbox.ContentID, size int64) *Pin {
 // Hold pins a body, if it is here and not known to be damaged. Its bytes are durable,
 // and its entry is once the database next syncs.
 func (s *Store) Hold(id mailbox.ContentID) (*Pin, bool) {
+	pin := s.HoldAll([]mailbox.ContentID{id})[0]
+	return pin, pin != nil
+}
+
+// HoldAll is Hold for many, at less cost. The pin of one that isn't here is nil.
+func (s *Store) HoldAll(ids []mailbox.ContentID) []*Pin {
+	pins := make([]*Pin, len(ids))
 	if s.enter() != nil {
-		return nil, false
+		return pins
 	}
 	defer s.leave()
-	pin := s.pin(id, 0) // first, or collection could follow the lookup
-	e, err := s.locate(id)
-	if err != nil || e.damaged {
-		pin.Release()
-		return nil, false
+	var unknown []int
+	for i, id := range ids {
+		pins[i] = s.pin(id, 0) // first, or collection could follow the lookup
+		shard := s.lock(id)
+		size, known := shard.early.take(id)
+		shard.Unlock()
+		if pins[i].size = size; !known {
+			unknown = append(unknown, i)
+		}
+	}
+	if len(unknown) == 0 {
+		return pins
+	}
+	slices.SortFunc(unknown, func(a, b int) int { return bytes.Compare(ids[a][:], ids[b][:]) })
+	it, err := s.db.NewIter(disk.Finding())
+	if err == nil {
+		defer it.Close()
+	}
+	for _, i := range unknown {
+		if err != nil || !s.check(pins[i], it) {
+			pins[i].Release()
+			pins[i] = nil
+		}
+	}
+	return pins
+}
+
+// check reports whether a pin has a good copy, and if so gives it its size.
+func (s *Store) check(pin *Pin, it *pebble.Iterator) bool {
+	value, found := disk.Find(it, entryKey(pin.id))
+	if !found {
+		return false
+	}
+	e, err := decodeEntry(value)
+	if err == nil && !s.segments.Has(e.Location) {
+		e, err = s.locate(pin.id) // it has moved, or is lost
 	}
 	pin.size = e.size
-	return pin, true
+	return err == nil && !e.damaged
 }
 
 // Content returns the body's id.
@@ -91,5 +134,12 @@ func (p *Pin) Release() {
 		if len(shard.pinned) == 0 {
 			shard.pinned = nil // a map never shrinks
 		}
+	}
+}
+
+// ReleaseAll releases each of the pins.
+func ReleaseAll(pins []*Pin) {
+	for _, pin := range pins {
+		pin.Release()
 	}
 }

@@ -25,19 +25,29 @@ type Run struct {
 // Size returns how many bytes the run reads, as far as is known.
 func (r Run) Size() int64 { return r.at.Length }
 
-// Plan sorts bodies into runs, in the order in which they lie on disk.
-func (s *Store) Plan(ids []mailbox.ContentID) []Run {
+// Loaded is a record in memory.
+type Loaded struct {
+	ID    mailbox.ContentID
+	Bytes []byte
+}
+
+// Plan sorts bodies into runs, in the order in which they lie on disk. Each has a hint, which
+// saves looking it up unless it is zero. One that is wrong costs the body a read of its own.
+func (s *Store) Plan(ids []mailbox.ContentID, hints []segment.Location) []Run {
 	var runs []Run
 	var items []item
 	open := s.enter() == nil
-	for _, id := range ids {
-		if open {
-			if e, err := s.lookup(id); err == nil && e.Length <= runSize {
-				items = append(items, item{id: id, entry: e})
-				continue
-			}
+	for i, id := range ids {
+		at := hints[i]
+		if at.Length == 0 && open {
+			e, _ := s.lookup(id) // Load will meet the error again
+			at = e.Location
 		}
-		runs = append(runs, Run{IDs: []mailbox.ContentID{id}})
+		if at.Length > 0 && at.Length <= runSize {
+			items = append(items, item{id: id, entry: entry{Location: at}})
+		} else {
+			runs = append(runs, Run{IDs: []mailbox.ContentID{id}})
+		}
 	}
 	if open {
 		s.leave()
@@ -57,9 +67,9 @@ func (s *Store) Plan(ids []mailbox.ContentID) []Run {
 	return runs
 }
 
-// LoadRun reads a run, and passes use each of its records that is sound, valid only during the
+// LoadRun reads a run, and passes use those of its records that are sound, valid only during the
 // call. It returns the other ids, for Load: they may be large or damaged, or have moved.
-func (s *Store) LoadRun(run Run, read func(), use func(id mailbox.ContentID, record []byte)) (rest []mailbox.ContentID) {
+func (s *Store) LoadRun(run Run, read func(), use func([]Loaded)) (rest []mailbox.ContentID) {
 	if run.in == nil {
 		read()
 		return run.IDs
@@ -69,14 +79,16 @@ func (s *Store) LoadRun(run Run, read func(), use func(id mailbox.ContentID, rec
 		defer file.Close()
 		err = segment.Load(file, run.at, func(all []byte) error {
 			read()
+			sound := make([]Loaded, 0, len(run.IDs))
 			for i, id := range run.IDs {
 				record := all[run.in[i].Offset-run.at.Offset:][:run.in[i].Length]
 				if s.testRecord(id, record, (*segment.Reader).Check) == nil {
-					use(id, record)
+					sound = append(sound, Loaded{id, record})
 				} else {
 					rest = append(rest, id)
 				}
 			}
+			use(sound)
 			return nil
 		})
 	}
@@ -85,6 +97,37 @@ func (s *Store) LoadRun(run Run, read func(), use func(id mailbox.ContentID, rec
 		return run.IDs
 	}
 	return rest
+}
+
+// ImportRun is Import for records that this store lacks, with one write and one commit for them all.
+// They lie end to end in all. A record that is damaged gets no pin.
+func (s *Store) ImportRun(records []Loaded, all []byte, urgent bool) ([]*Pin, error) {
+	if err := s.space.admit(); err != nil {
+		return nil, err
+	}
+	if err := s.enter(); err != nil {
+		return nil, err
+	}
+	defer s.leave()
+	pins := make([]*Pin, len(records))
+	for i, r := range records {
+		if size, err := verify(s.codec.Parse(r.ID, r.Bytes)); err == nil {
+			pins[i] = s.pin(r.ID, size)
+		}
+	}
+	if err := s.stream(urgent).Append(all, func(at segment.Location) error {
+		for i, pin := range pins {
+			if at.Length = int64(len(records[i].Bytes)); pin != nil {
+				pin.At = at
+			}
+			at.Offset += at.Length
+		}
+		return s.setAll(pins, true)
+	}); err != nil {
+		ReleaseAll(pins)
+		return nil, s.space.explain(err)
+	}
+	return pins, nil
 }
 
 // InUse returns those of the bodies that some message refers to.

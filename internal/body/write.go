@@ -41,10 +41,10 @@ func (s *Store) Put(ctx context.Context, r io.Reader, early func(id mailbox.Cont
 		if err := sp.draft.SetHeader(header); err != nil {
 			return nil, s.space.explain(err)
 		}
-		return s.keep(id, size, sp.draft.Commit)
+		return s.keep(id, size, false, sp.draft.Commit)
 	}
 	copy(sp.record, header)
-	return s.keep(id, size, func(index func(segment.Location) error) error {
+	return s.keep(id, size, false, func(index func(segment.Location) error) error {
 		if early != nil {
 			early(id, sp.record)
 		}
@@ -62,11 +62,14 @@ func (s *Store) Import(id mailbox.ContentID, record []byte, urgent bool) (*Pin, 
 	if err != nil {
 		return nil, err
 	}
-	stream := s.segments.Bulk
+	return s.keep(id, size, true, func(index func(segment.Location) error) error { return s.stream(urgent).Append(record, index) })
+}
+
+func (s *Store) stream(urgent bool) *segment.Stream {
 	if urgent {
-		stream = s.segments.Live
+		return s.segments.Live
 	}
-	return s.keep(id, size, func(index func(segment.Location) error) error { return stream.Append(record, index) })
+	return s.segments.Bulk
 }
 
 func verify(r *segment.Reader, err error) (size int64, _ error) {
@@ -78,7 +81,7 @@ func verify(r *segment.Reader, err error) (size int64, _ error) {
 }
 
 // keep pins a body, and writes it unless a sound copy is here.
-func (s *Store) keep(id mailbox.ContentID, size int64, write func(index func(segment.Location) error) error) (*Pin, error) {
+func (s *Store) keep(id mailbox.ContentID, size int64, fromPeer bool, write func(index func(segment.Location) error) error) (*Pin, error) {
 	if err := s.enter(); err != nil {
 		return nil, err
 	}
@@ -91,7 +94,7 @@ func (s *Store) keep(id mailbox.ContentID, size int64, write func(index func(seg
 	}
 	if err := write(func(at segment.Location) error {
 		pin.At = at
-		return s.set(id, entry{Location: at, size: size})
+		return s.setAll([]*Pin{pin}, fromPeer)
 	}); err != nil {
 		pin.Release()
 		return nil, s.space.explain(err)
@@ -169,7 +172,7 @@ func (sp *Spool) Import(id mailbox.ContentID, urgent bool) (*Pin, error) {
 	if err != nil {
 		return nil, err
 	}
-	return sp.store.keep(id, size, sp.draft.Commit)
+	return sp.store.keep(id, size, true, sp.draft.Commit)
 }
 
 // Close frees whatever the spool holds that did not become a body.

@@ -62,9 +62,7 @@ func (f *Ferry) Fetch(ctx context.Context, ids []mailbox.ContentID, isUrgent boo
 	for start := 0; start < len(ids); start += maxIDs {
 		end := min(start+maxIDs, len(ids))
 		if err := f.receiver.fetch(ctx, t, ids[start:end], pins[start:end]); err != nil {
-			for _, pin := range pins {
-				pin.Release()
-			}
+			body.ReleaseAll(pins)
 			return nil, err
 		}
 	}

@@ -12,9 +12,9 @@ import (
 type kind byte
 
 const (
-	// From the side that has bodies. Each names one.
+	// From the side that has bodies. Each but kindRun names one.
 	kindPush     kind = iota // a record that nobody asked for
-	kindRecord               // a record that was asked for
+	kindRun                  // records that were asked for: the length of each (4), then the records
 	kindPart                 // a piece of a large record
 	kindLastPart             // its last piece
 	kindAbsent               // there is no sound copy; forget any pieces
@@ -57,6 +57,7 @@ type frame struct {
 	count int64
 	ids   []mailbox.ContentID
 	data  []byte
+	run   []body.Loaded // of a kindRun that has been received
 }
 
 // head encodes all but the data, which is sent from where it is.
@@ -92,8 +93,45 @@ func decode(b []byte) (f frame, err error) {
 		b = b[copy(f.ids[i][:], b):]
 	}
 	f.data = b
+	if f.kind == kindRun {
+		return f, f.splitRun()
+	}
 	if f.kind <= kindAbsent && ids != 1 || f.kind >= kindAbsent && len(b) > 0 || len(b) > body.Small {
 		return f, errBadFrame
 	}
 	return f, nil
+}
+
+// runParts returns the parts of a frame of records.
+func runParts(t track, run []body.Loaded) [][]byte {
+	f := frame{kind: kindRun, track: t}
+	parts := make([][]byte, 1, 1+len(run))
+	for _, r := range run {
+		f.ids, parts = append(f.ids, r.ID), append(parts, r.Bytes)
+	}
+	parts[0] = f.head()
+	for _, r := range run {
+		parts[0] = binary.LittleEndian.AppendUint32(parts[0], uint32(len(r.Bytes)))
+	}
+	return parts
+}
+
+// splitRun fills in run, and leaves only the records in data.
+func (f *frame) splitRun() error {
+	if len(f.data) < 4*len(f.ids) {
+		return errBadFrame
+	}
+	lengths, rest := f.data, f.data[4*len(f.ids):]
+	f.data = rest
+	for i, id := range f.ids {
+		n := int64(binary.LittleEndian.Uint32(lengths[4*i:]))
+		if n > int64(len(rest)) {
+			return errBadFrame
+		}
+		f.run, rest = append(f.run, body.Loaded{ID: id, Bytes: rest[:n]}), rest[n:]
+	}
+	if len(rest) > 0 || len(f.data) > body.Small {
+		return errBadFrame
+	}
+	return nil
 }

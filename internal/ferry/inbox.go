@@ -29,10 +29,9 @@ func (in *inbox) take(fr frame, raw []byte) error {
 		defer in.stream.Recycle(raw)
 		return in.takePart(fr)
 	}
-	id := fr.ids[0]
 	if fr.kind == kindAbsent {
-		in.discard(id)
-		if fl := in.claim(fr); fl != nil {
+		in.discard(fr.ids[0])
+		if fl := in.claim(fr, fr.ids[0]); fl != nil {
 			in.land(fl, nil, nil)
 		}
 		return nil
@@ -41,19 +40,49 @@ func (in *inbox) take(fr frame, raw []byte) error {
 	if err := memory.Acquire(in.ctx, cost(fr.data)); err != nil {
 		return err
 	}
-	if fr.kind == kindRecord {
+	if fr.kind == kindRun {
 		in.took(fr.track, len(fr.data))
 	}
-	fl := in.claim(fr)
+	flights := make([]*flight, len(fr.ids))
+	for i, id := range fr.ids {
+		flights[i] = in.claim(fr, id)
+	}
 	in.tasks.Go(func() {
-		if fl != nil {
-			pin, err := in.bodies.Import(id, fr.data, fr.track == urgent)
-			in.land(fl, pin, err)
+		if fr.kind == kindRun {
+			in.storeRun(fr, flights)
+		} else if flights[0] != nil {
+			pin, err := in.bodies.Import(fr.ids[0], fr.data, true)
+			in.land(flights[0], pin, err)
 		}
 		memory.Release(cost(fr.data))
 		in.stream.Recycle(raw)
 	})
 	return nil
+}
+
+// storeRun stores the records that have a flight. The others have been pushed meanwhile.
+func (in *inbox) storeRun(fr frame, flights []*flight) {
+	wanted, all := fr.run[:0], fr.data[:0]
+	for i, r := range fr.run {
+		if flights[i] != nil {
+			if all = all[:len(all)+len(r.Bytes)]; len(wanted) < i {
+				copy(all[len(all)-len(r.Bytes):], r.Bytes)
+			}
+			flights[len(wanted)] = flights[i]
+			wanted = append(wanted, body.Loaded{ID: r.ID, Bytes: all[len(all)-len(r.Bytes):]})
+		}
+	}
+	if len(wanted) == 0 {
+		return
+	}
+	pins, err := in.bodies.ImportRun(wanted, all, fr.track == urgent)
+	for i, fl := range flights[:len(wanted)] {
+		if err != nil {
+			in.land(fl, nil, err)
+		} else {
+			in.land(fl, pins[i], nil)
+		}
+	}
 }
 
 func (in *inbox) takePart(fr frame) error {
@@ -79,7 +108,7 @@ func (in *inbox) takePart(fr frame) error {
 		return nil
 	}
 	delete(in.partial, id)
-	fl := in.claim(fr)
+	fl := in.claim(fr, id)
 	in.tasks.Go(func() {
 		defer p.spool.Close()
 		if fl != nil && p.err != nil {

@@ -6,7 +6,9 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"twinbox.dev/twinbox/internal/body"
 	"twinbox.dev/twinbox/internal/mailbox"
+	"twinbox.dev/twinbox/internal/segment"
 )
 
 // MaxOffers is how many calls of Offer may be under way at once.
@@ -21,9 +23,11 @@ type offers struct {
 	taking, taken atomic.Int64 // of the peer's offers
 }
 
-// Offer has the peer pull those of the bodies that it lacks, in bulk. It returns
+// Offer has the peer pull those of the bodies that it lacks, in bulk. at says where each probably is. It returns
 // once the peer has them or has given up, or the link or ctx has ended.
-func (f *Ferry) Offer(ctx context.Context, ids []mailbox.ContentID) error {
+func (f *Ferry) Offer(ctx context.Context, ids []mailbox.ContentID, at []segment.Location) error {
+	f.sender.hint(ids, at)
+	defer f.sender.unhint(ids)
 	o, answered := &f.offers, make(chan struct{})
 	o.mu.Lock()
 	o.last++
@@ -50,9 +54,7 @@ func (f *Ferry) takeOffer(fr frame) error {
 	}
 	f.tasks.Go(func() {
 		pins, _ := f.Fetch(f.ctx, fr.ids, false) // whoever needs one of them will fetch it, and see the error
-		for _, pin := range pins {
-			pin.Release()
-		}
+		body.ReleaseAll(pins)
 		o.taking.Add(-1)
 		f.tell(frame{kind: kindAnswer, count: fr.count})
 	})
@@ -69,4 +71,37 @@ func (o *offers) answer(number int64) error {
 	delete(o.answered, number)
 	close(answered)
 	return nil
+}
+
+func (s *sender) hint(ids []mailbox.ContentID, at []segment.Location) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.hints == nil {
+		s.hints = map[mailbox.ContentID]segment.Location{}
+	}
+	for i, id := range ids {
+		s.hints[id] = at[i]
+	}
+}
+
+func (s *sender) unhint(ids []mailbox.ContentID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, id := range ids {
+		delete(s.hints, id)
+	}
+	if len(s.hints) == 0 {
+		s.hints = nil // a map never shrinks
+	}
+}
+
+// hinted returns where each body probably is, if it is on offer.
+func (s *sender) hinted(ids []mailbox.ContentID) []segment.Location {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	at := make([]segment.Location, len(ids))
+	for i, id := range ids {
+		at[i] = s.hints[id]
+	}
+	return at
 }

@@ -152,10 +152,15 @@ func (r *receiver) join(t track, ids []mailbox.ContentID) (flights, begun []*fli
 // looked at, so a push is found in one or the other, whenever it comes.
 func (r *receiver) ask(flights []*flight) {
 	var missing []*flight
-	for _, fl := range flights {
-		if pin, ok := r.bodies.Hold(fl.id); ok {
+	sought := make([]mailbox.ContentID, len(flights))
+	for i, fl := range flights {
+		sought[i] = fl.id
+	}
+	full := r.bodies.Full()
+	for i, pin := range r.bodies.HoldAll(sought) {
+		if fl := flights[i]; pin != nil {
 			r.settle(fl, pin, nil)
-		} else if r.bodies.Full() {
+		} else if full {
 			r.settle(fl, nil, backend.ErrDiskFull)
 		} else {
 			missing = append(missing, fl)
@@ -218,13 +223,13 @@ func (r *receiver) settle(fl *flight, pin *body.Pin, err error) {
 }
 
 // claim returns the flight that a frame from the peer ends, or nil if there is nothing to do.
-func (r *receiver) claim(fr frame) *flight {
+func (r *receiver) claim(fr frame, id mailbox.ContentID) *flight {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	fl := r.flights[fr.ids[0]]
+	fl := r.flights[id]
 	if fr.kind == kindPush {
 		if fl == nil {
-			fl = r.begin(fr.ids[0], urgent, nil)
+			fl = r.begin(id, urgent, nil)
 		}
 		r.pushes++
 		if r.unreported += cost(fr.data); r.unreported >= reportPushesAfter {

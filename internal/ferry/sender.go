@@ -14,6 +14,7 @@ import (
 	"twinbox.dev/twinbox/internal/mailbox"
 	"twinbox.dev/twinbox/internal/peer"
 	"twinbox.dev/twinbox/internal/pool"
+	"twinbox.dev/twinbox/internal/segment"
 )
 
 const (
@@ -47,6 +48,7 @@ type sender struct {
 	mu     sync.Mutex
 	wanted map[mailbox.ContentID]bool // asked for and not yet begun; an id that is hurried is in both queues
 	queued int
+	hints  map[mailbox.ContentID]segment.Location // of the bodies on offer
 
 	// The pushes that the peer had not taken when it last spoke. If it wants one, it is about to get it.
 	pushes      []push
@@ -159,7 +161,7 @@ func (s *sender) want(fr frame) error {
 
 func (s *sender) work(o *outlet) {
 	for ids := s.next(o); ids != nil; ids = s.next(o) {
-		for _, run := range s.bodies.Plan(ids) {
+		for _, run := range s.bodies.Plan(ids, s.hinted(ids)) {
 			s.sendRun(o, run)
 		}
 	}
@@ -171,29 +173,37 @@ func (s *sender) sendRun(o *outlet, run body.Run) {
 	if o.reading.Acquire(s.ctx, cost) != nil {
 		return
 	}
-	rest := s.bodies.LoadRun(run, func() { o.reading.Release(cost) }, func(id mailbox.ContentID, record []byte) {
-		s.sendWhole(o, kindRecord, id, record)
-	})
-	for _, id := range rest {
-		err := s.bodies.Load(id, func(record []byte) { s.sendWhole(o, kindRecord, id, record) })
+	send := func(run []body.Loaded) { s.sendLoaded(o, run) }
+	for _, id := range s.bodies.LoadRun(run, func() { o.reading.Release(cost) }, send) {
+		err := s.bodies.Load(id, func(record []byte) { send([]body.Loaded{{ID: id, Bytes: record}}) })
 		if errors.Is(err, body.ErrLarge) {
 			s.tasks.Go(func() { s.sendLarge(o, id) })
-		} else if err != nil {
-			s.sendWhole(o, kindAbsent, id, nil)
+		} else if err != nil && s.claim(id) {
+			_ = s.send(o, s.stream(o), kindAbsent, id, nil)
 		}
 	}
 }
 
-// sendWhole answers for a body in one frame, unless the other track has.
-func (s *sender) sendWhole(o *outlet, k kind, id mailbox.ContentID, data []byte) {
-	if s.window.admit(s.ctx, o.track, len(data)) != nil {
+// sendLoaded sends, in one frame, those of the records that the other track has not sent by their turn.
+func (s *sender) sendLoaded(o *outlet, run []body.Loaded) {
+	admitted := length(run)
+	if s.window.admit(s.ctx, o.track, admitted) != nil {
 		return
 	}
-	if !s.claim(id) {
-		s.window.refund(o.track, len(data))
-		return
+	run = slices.DeleteFunc(run, func(r body.Loaded) bool { return !s.claim(r.ID) })
+	if n := length(run); n < admitted {
+		s.window.refund(o.track, admitted-n)
 	}
-	_ = s.stream(o).SendWait(s.ctx, frame{kind: k, track: o.track, ids: []mailbox.ContentID{id}}.head(), data)
+	if len(run) > 0 {
+		_ = s.stream(o).SendWait(s.ctx, runParts(o.track, run)...)
+	}
+}
+
+func length(run []body.Loaded) (n int) {
+	for _, r := range run {
+		n += len(r.Bytes)
+	}
+	return n
 }
 
 // claim reports whether a body is still to be sent. Until the last moment, the urgent track may take it.

@@ -75,7 +75,7 @@ func (b *mendingReader) mend(cause error) (backend.Reader, error) {
 func (r *Replica) mend(ctx context.Context, id mailbox.ContentID) bool {
 	if l := r.state.Load().link; l != nil {
 		pins, err := l.ferry.Fetch(ctx, []mailbox.ContentID{id}, true)
-		defer releaseAll(pins)
+		defer body.ReleaseAll(pins)
 		if err == nil && pins[0] != nil && r.store.Sync() == nil { // or a crash would go back to the damaged copy
 			r.counts.mended.Add(1)
 			r.log.Warn("fetched a damaged or missing body from the peer", "content", id)

@@ -14,6 +14,7 @@ import (
 	"twinbox.dev/twinbox/internal/ferry"
 	"twinbox.dev/twinbox/internal/mailbox"
 	"twinbox.dev/twinbox/internal/resync"
+	"twinbox.dev/twinbox/internal/segment"
 	"twinbox.dev/twinbox/internal/store"
 )
 
@@ -86,6 +87,7 @@ func (j *joins) sweep() error {
 func (j *joins) offer(ctx context.Context, unsent []store.Unsent) error {
 	var ids, doubtful []mailbox.ContentID
 	var complete []store.Queued
+	where := map[mailbox.ContentID]segment.Location{}
 	for _, u := range unsent {
 		backlog, err := j.r.store.Backlog(u.Account)
 		if err != nil {
@@ -94,7 +96,7 @@ func (j *joins) offer(ctx context.Context, unsent []store.Unsent) error {
 		if backlog.Messages == 0 {
 			continue // a client has pulled the account forward
 		}
-		if backlog.Changes > backlog.Messages {
+		if where[u.Content] = u.At; backlog.Changes > backlog.Messages {
 			doubtful = append(doubtful, u.Content) // one of the other changes may have deleted it
 		} else {
 			ids = append(ids, u.Content)
@@ -105,7 +107,11 @@ func (j *joins) offer(ctx context.Context, unsent []store.Unsent) error {
 	}
 	used, err := j.r.opts.Bodies.InUse(doubtful)
 	if ids = append(ids, used...); err == nil && len(ids) > 0 {
-		err = j.ferry.Offer(ctx, ids)
+		at := make([]segment.Location, len(ids))
+		for i, id := range ids {
+			at[i] = where[id]
+		}
+		err = j.ferry.Offer(ctx, ids, at)
 	}
 	for _, q := range complete {
 		if err == nil {

@@ -51,7 +51,7 @@ func (l *link) serve(batch []*account) {
 		messages, ids := a.inbox.take(false)
 		if pins, quick := l.quick(a, messages, ids); quick {
 			l.done(a, messages, l.step(a, messages))
-			releaseAll(pins)
+			body.ReleaseAll(pins)
 			messages, ids = a.inbox.take(true)
 		}
 		if messages == nil {
@@ -83,13 +83,9 @@ func (l *link) quick(a *account, messages []*resync.Message, ids []mailbox.Conte
 	if a.mu.Unlock(); heavy {
 		return nil, false
 	}
-	for _, id := range ids {
-		pin, here := l.r.opts.Bodies.Hold(id)
-		if !here {
-			releaseAll(pins)
-			return nil, false
-		}
-		pins = append(pins, pin)
+	if pins = l.r.opts.Bodies.HoldAll(ids); slices.Contains(pins, nil) {
+		body.ReleaseAll(pins)
+		return nil, false
 	}
 	return pins, true
 }
@@ -146,7 +142,7 @@ func (l *link) take(a *account, messages []*resync.Message, ids []mailbox.Conten
 		if err != nil {
 			return err
 		}
-		defer releaseAll(pins)
+		defer body.ReleaseAll(pins)
 		for i, pin := range pins {
 			if pin == nil {
 				// It was deleted meanwhile, or the peer can't read it. It counts as lost once the fact is here.
@@ -200,12 +196,6 @@ func (l *link) fetch(a *account, ids []mailbox.ContentID, urgent bool) ([]*body.
 		if !errors.Is(err, backend.ErrDiskFull) || time.Now().After(deadline) || !l.r.sleep(l.r.opts.Lease/16) {
 			return pins, err
 		}
-	}
-}
-
-func releaseAll(pins []*body.Pin) {
-	for _, pin := range pins {
-		pin.Release()
 	}
 }
 
