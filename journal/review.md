@@ -122,7 +122,8 @@ missed its message. It now takes a new UID and keeps its identity. The simulator
 These were left, and are now stated:
 - **A linked side can show a stale folder.** After a cut in which both sides took 20 MiB for one account, each showed 22 of its 42 messages while those crossed,
   and they were renumbered. `visible` had no such limit, and the benchmark's one repeated open may have been this. The other choice is to refuse that account on both sides (L10).
-- **A MOVE within a folder, on both sides of a linked pair at once,** can still double the message (by reading). The cure is for a verdict to renumber it.
+- **A MOVE within a folder, on both sides of a linked pair at once,** still doubles the message. Giving both copies one identity cured that, but merged
+  their flags wrongly in 10 of 49,000 seeds, and was taken out. The cure is for a verdict to renumber the message.
 - Mail for a `+Folder` that a side doesn't have is deferred on an old disk, and behind a large backlog.
 - A folder takes 512 keywords in its life, and after a break the two sides may list different unused ones.
 
