@@ -11,6 +11,7 @@ import (
 	"golang.org/x/term"
 
 	"twinbox.dev/twinbox/internal/directory"
+	"twinbox.dev/twinbox/internal/words"
 )
 
 type accountImportCommand struct {
@@ -24,12 +25,12 @@ func (c accountImportCommand) Run() error {
 		lines, complaints, finish := showProgress(c.File)
 		n, err := d.Import(ctx, lines, func(line int, err error) { fmt.Fprintf(complaints, "line %d: %v\n", line, err) })
 		finish()
-		fmt.Printf("%d accounts added, %d there already, %d bad lines\n", n.Added, n.Present, n.Bad)
+		fmt.Printf("%s added, %d there already, %s\n", words.Count(n.Added, "account"), n.Present, words.Count(n.Bad, "bad line"))
 		switch {
 		case err != nil:
 			return fmt.Errorf("the import broke off, and resumes if you run it again: %w", err)
 		case n.Bad > 0:
-			return fmt.Errorf("%d lines were skipped; mend them, and run the import again", n.Bad)
+			return fmt.Errorf("skipped %s; mend the file, and run the import again", words.Count(n.Bad, "line"))
 		}
 		return nil
 	})

@@ -6,6 +6,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/backup"
 	"twinbox.dev/twinbox/internal/transfer"
+	"twinbox.dev/twinbox/internal/words"
 )
 
 type backupCommand struct {
@@ -31,9 +32,7 @@ func (c backupCommand) Run() error {
 	defer stop()
 	t, err := backup.Take(ctx, transfer.Client{Address: cmp.Or(c.Admin, server.Address), Token: server.Token}, c.Dir)
 	if err == nil {
-		fmt.Printf("Wrote %s: %s, of which %s is new\n", t.Dir, mebibytes(t.Bytes), mebibytes(t.Copied))
+		fmt.Printf("Wrote %s: %s, of which %s is new\n", t.Dir, words.Size(t.Bytes), words.Size(t.Copied))
 	}
 	return err
 }
-
-func mebibytes(n int64) string { return fmt.Sprintf("%.1f MiB", float64(n)/(1<<20)) }

@@ -19,6 +19,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/auth"
 	"twinbox.dev/twinbox/internal/migrate"
+	"twinbox.dev/twinbox/internal/words"
 )
 
 type importCommand struct {
@@ -70,7 +71,7 @@ func (c importIMAPCommand) Run() error {
 		}
 		group.Wait()
 		finish()
-		fmt.Printf("%d of %d accounts are up to date; fetched %s\n", done.Load(), len(logins), mebibytes(fetched.Load()))
+		fmt.Printf("%d of %s up to date; fetched %s\n", done.Load(), words.Count(len(logins), "account"), words.Size(fetched.Load()))
 		if int(done.Load()) < len(logins) {
 			return errors.New("some accounts are incomplete; the import resumes if you run it again")
 		}
@@ -79,7 +80,7 @@ func (c importIMAPCommand) Run() error {
 }
 
 func describeImport(name string, r migrate.Result, err error) string {
-	text := fmt.Sprintf("%s: %d new messages, %s, %d changes\n", name, r.Messages, mebibytes(r.Bytes), r.Changes)
+	text := fmt.Sprintf("%s: %s, %s, %s\n", name, words.Count(r.Messages, "new message"), words.Size(r.Bytes), words.Count(r.Changes, "change"))
 	for _, warning := range r.Warnings {
 		text += fmt.Sprintf("%s: note: %s\n", name, warning)
 	}
@@ -126,7 +127,7 @@ func showAccounts(total int, fetched *atomic.Int64) (out io.Writer, step, finish
 	}
 	screen := mpb.New()
 	bar := screen.AddBar(0, mpb.PrependDecorators(decor.CountersNoUnit("%d of %d accounts")), mpb.AppendDecorators(
-		decor.Any(func(decor.Statistics) string { return mebibytes(fetched.Load()) + " " }), decor.AverageETA(decor.ET_STYLE_GO)))
+		decor.Any(func(decor.Statistics) string { return words.Size(fetched.Load()) + " " }), decor.AverageETA(decor.ET_STYLE_GO)))
 	bar.SetTotal(int64(total), false)
 	return screen, bar.Increment, func() {
 		bar.Abort(true)

@@ -5,11 +5,10 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/dustin/go-humanize/english"
-
 	"twinbox.dev/twinbox/internal/auth"
 	"twinbox.dev/twinbox/internal/backup"
 	"twinbox.dev/twinbox/internal/config"
+	"twinbox.dev/twinbox/internal/words"
 )
 
 type restoreCommand struct {
@@ -76,10 +75,10 @@ func (c restoreAccountCommand) Run() error {
 					return fmt.Errorf("restoring %s: %w; running the command again adds only the rest", m.Folder, err)
 				}
 			}
-			fmt.Printf("%s: %s\n", m.Folder, english.Plural(len(m.Entries), "message", ""))
+			fmt.Printf("%s: %s\n", m.Folder, words.Count(len(m.Entries), "message"))
 			total += len(m.Entries)
 		}
-		fmt.Printf("%s %s from %s\n", english.Plural(total, "message", ""), verb, then.Dir)
+		fmt.Printf("%s %s from %s\n", words.Count(total, "message"), verb, then.Dir)
 		return nil
 	})
 }

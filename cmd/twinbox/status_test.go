@@ -184,7 +184,7 @@ func TestVerifyMendsTheOtherSide(t *testing.T) {
 	noise := string(config.NewKey()[:40])
 	must.Succeed(t, deliver(p.A.LMTP, pair.User(0), noise))
 	awaitCalm(t, p)
-	expect(t, p.A, "verify", 0, "side b: 1 accounts compared, 0 skipped", "whole and the same\n")
+	expect(t, p.A, "verify", 0, "side b: 1 account compared, 0 skipped", "whole and the same\n")
 
 	must.Succeed(t, p.B.Stop())
 	expect(t, p.A, "verify", 1, "side b: not checked")
@@ -196,7 +196,7 @@ func TestVerifyMendsTheOtherSide(t *testing.T) {
 	}
 	must.Succeed(t, p.B.Start())
 	awaitCalm(t, p)
-	expect(t, p.A, "verify", 0, "side b: .* 1 bodies mended, 0 lost")
+	expect(t, p.A, "verify", 0, "side b: .* 1 body mended, 0 lost")
 	expect(t, p.B, "verify --json", 0, `"side":"b".*"mended_bodies":0`)
 }
 

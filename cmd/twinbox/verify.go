@@ -6,6 +6,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/admin"
 	"twinbox.dev/twinbox/internal/status"
+	"twinbox.dev/twinbox/internal/words"
 )
 
 type verifyCommand struct {
@@ -44,8 +45,8 @@ func (c verifyCommand) Run() error {
 			fmt.Printf("side %s: not checked: %s\n", s.Side, s.Error)
 			continue
 		}
-		fmt.Printf("side %s: %d accounts compared, %d skipped; %d folders repaired; %d bodies mended, %d lost\n",
-			s.Side, s.Accounts, s.Skipped, s.RepairedFolders, s.MendedBodies, s.LostBodies)
+		fmt.Printf("side %s: %s compared, %d skipped; %s repaired; %s mended, %d lost\n", s.Side, words.Count(s.Accounts, "account"),
+			s.Skipped, words.Count(s.RepairedFolders, "folder"), words.Count(s.MendedBodies, "body"), s.LostBodies)
 	}
 	fmt.Printf("%v: %s\n", health, verdict)
 	return exitWith(health)

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"text/tabwriter"
 	"time"
+
+	"twinbox.dev/twinbox/internal/words"
 )
 
 // Print writes the pair for a person. Names and subjects are quoted where they could steer a terminal.
@@ -22,7 +24,7 @@ func (p Pair) Print(out io.Writer) {
 		case s.Error != "":
 			fmt.Fprintf(table, "  side %s could not be asked: %s\n", s.Side, s.Error)
 		case s.Pending > 0:
-			fmt.Fprintf(table, "  side %s has %d changes that its peer lacks\n", s.Side, s.Pending)
+			fmt.Fprintf(table, "  side %s has %s that its peer lacks\n", s.Side, words.Count(s.Pending, "change"))
 		}
 	}
 	p.printFolders(table)
@@ -86,7 +88,7 @@ func (p Pair) printPromotions(table io.Writer) {
 	}
 	for _, s := range p.Sides {
 		if s.Omitted > 0 {
-			fmt.Fprintf(table, "Side %s has %d earlier ones; see --limit and --folder.\n", s.Side, s.Omitted)
+			fmt.Fprintf(table, "Side %s has %s; see --limit and --folder.\n", s.Side, words.Count(s.Omitted, "earlier one"))
 		}
 	}
 }

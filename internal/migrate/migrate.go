@@ -21,6 +21,7 @@ import (
 	"twinbox.dev/twinbox/internal/mailbox"
 	"twinbox.dev/twinbox/internal/merge"
 	"twinbox.dev/twinbox/internal/transfer"
+	"twinbox.dev/twinbox/internal/words"
 )
 
 // A batch is what a run that breaks off has to fetch again.
@@ -125,8 +126,8 @@ func (j *job) recognise(folders []folder, have *merge.Parcel) error {
 	if theirs >= ours {
 		return nil
 	}
-	return fmt.Errorf("the source is not the mailbox that was imported before: it has other UIDVALIDITYs, and %d messages for our %d; "+
-		"to delete what came from the earlier one, repeat with --replace", theirs, ours)
+	return fmt.Errorf("the source is not the mailbox that was imported before: it has other UIDVALIDITYs, and %s for our %d; "+
+		"to delete what came from the earlier one, repeat with --replace", words.Count(theirs, "message"), ours)
 }
 
 func (j *job) have(ctx context.Context) (*merge.Parcel, error) {
@@ -259,10 +260,12 @@ func (j *job) send(ctx context.Context, in merge.Import, fresh []mailbox.Entry, 
 
 func (j *job) warn(folder string, lost merge.Imported) {
 	if lost.Renumbered > 0 {
-		j.Warnings = append(j.Warnings, fmt.Sprintf("%s has had mail of its own here, so %d messages have new UIDs, and clients will fetch them again", folder, lost.Renumbered))
+		j.Warnings = append(j.Warnings, fmt.Sprintf("%s has had mail of its own here, so clients will fetch %s again, under new UIDs",
+			folder, words.Count(lost.Renumbered, "message")))
 	}
 	if lost.Ignored > 0 {
-		j.Warnings = append(j.Warnings, fmt.Sprintf("%s is in use here, so %d messages were left as they are, though the source has other flags or has deleted them", folder, lost.Ignored))
+		j.Warnings = append(j.Warnings, fmt.Sprintf("%s is in use here, so the source's flag changes and deletions were left out for %s",
+			folder, words.Count(lost.Ignored, "message")))
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"twinbox.dev/twinbox/internal/nap"
 	"twinbox.dev/twinbox/internal/replica"
 	"twinbox.dev/twinbox/internal/transfer"
+	"twinbox.dev/twinbox/internal/words"
 )
 
 const (
@@ -160,8 +161,8 @@ func (s *Server) serveVacate(ctx context.Context, r transfer.Reader, _ *transfer
 			return fmt.Errorf("pair %s may hold the only copy, as the owner's was removed by an earlier move; "+
 				"if the directory was restored, see docs/runbook/grow.md", s.Pair)
 		case m.Phase == directory.Preparing && !m.Discard:
-			return fmt.Errorf("pair %s still holds %d messages of this account from earlier; "+
-				"save them with `twinbox export --pair %[1]s`, then repeat the move with --discard", s.Pair, a.Messages)
+			return fmt.Errorf("pair %s still holds %s of this account from earlier; "+
+				"save that mail with `twinbox export --pair %[1]s`, then repeat the move with --discard", s.Pair, words.Count(a.Messages, "message"))
 		}
 		a.Vacate()
 		return nil

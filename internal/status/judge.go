@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"twinbox.dev/twinbox/internal/mailbox"
+	"twinbox.dev/twinbox/internal/words"
 )
 
 // deploy/alerts.yml has the same limits.
@@ -92,11 +93,12 @@ func (p *Pair) judgeSide(s Side) {
 		p.note(Critical, "side %s has been waiting for its disk for %v", s.Side, s.Stalled)
 	}
 	if s.LostBodies > 0 {
-		p.note(Critical, "side %s has %d damaged messages that the peer could not replace: run `twinbox verify` while linked, and then restore from a backup", s.Side, s.LostBodies)
+		p.note(Critical, "side %s has %s that the peer could not replace: run `twinbox verify` while linked, and then restore from a backup",
+			s.Side, words.Count(s.LostBodies, "damaged message"))
 	}
 	switch b := s.Backlog; {
 	case !s.Linked && b.Messages > 0 && b.Oldest > exposedAfter:
-		p.note(Critical, "%d messages are on side %s's disk only, for up to %v", b.Messages, s.Side, b.Oldest)
+		p.note(Critical, "side %s has the only copy of %s, for up to %v", s.Side, words.Count(b.Messages, "message"), b.Oldest)
 	case s.CatchUp != nil && s.CatchUp.Idle > stuckAfter:
 		p.note(Critical, "stuck: nothing of side %s's backlog has crossed for %v; see its log", s.Side, s.CatchUp.Idle)
 	case s.CaughtUp && min(b.Oldest, s.For) > stuckAfter:

@@ -13,7 +13,7 @@ func TestJudge(t *testing.T) {
 	}{
 		{"OK: linked", func(a, _ *Side) { a.Backlog = Backlog{Changes: 9, Messages: 9, Oldest: 0.2} }},
 		{"WARNING: apart for 1h0m0s: refused", func(a, b *Side) { apart(a, b); a.Trouble = "refused" }},
-		{"CRITICAL: 7 messages are on side b's disk only, for up to 16m0s", func(a, b *Side) {
+		{"CRITICAL: side b has the only copy of 7 messages, for up to 16m0s", func(a, b *Side) {
 			apart(a, b)
 			b.Backlog = Backlog{Messages: 7, Oldest: 960}
 		}},

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"text/tabwriter"
 
-	"github.com/dustin/go-humanize"
+	"twinbox.dev/twinbox/internal/words"
 )
 
 // Headline is the one line that a monitor shows.
@@ -48,14 +48,14 @@ func (p Pair) Print(out io.Writer) {
 	row("lag", func(s Side) string { return either(s.Lag == 0, "none", s.Lag.String()) })
 	row("not on the peer yet", func(s Side) string {
 		b := s.Backlog
-		return either(b.Changes == 0, "nothing", count(b.Changes, "change")+" in "+count(b.Accounts, "account"))
+		return either(b.Changes == 0, "nothing", words.Count(b.Changes, "change")+" in "+words.Count(b.Accounts, "account"))
 	})
 	row("on this disk only", func(s Side) string {
 		b := s.Backlog
 		return either(b.Messages == 0, "no mail",
-			count(b.Messages, "message")+", "+size(b.Bytes)+either(b.Oldest < 1, "", ", for up to "+b.Oldest.String()))
+			words.Count(b.Messages, "message")+", "+words.Size(b.Bytes)+either(b.Oldest < 1, "", ", for up to "+b.Oldest.String()))
 	})
-	row("stored", func(s Side) string { return size(s.Stored) + either(s.DiskFull, " (full)", "") })
+	row("stored", func(s Side) string { return words.Size(s.Stored) + either(s.DiskFull, " (full)", "") })
 	row("release", func(s Side) string { return fmt.Sprint(s.Version, ", up ", max(1, s.Uptime)) })
 }
 
@@ -65,9 +65,3 @@ func either(condition bool, yes, no string) string {
 	}
 	return no
 }
-
-func count(n int64, noun string) string {
-	return humanize.Comma(n) + " " + noun + either(n == 1, "", "s")
-}
-
-func size(bytes int64) string { return humanize.IBytes(uint64(max(0, bytes))) }

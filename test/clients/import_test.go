@@ -141,7 +141,7 @@ func TestMbsyncDownloadsNothingAgainAfterAnImport(t *testing.T) {
 	old.do(`UID STORE 2,5 +FLAGS (\Deleted)`)
 	old.do("EXPUNGE")
 
-	says(t, importFrom(t, source, p), "8 new messages", "1 of 1 accounts")
+	says(t, importFrom(t, source, p), "8 new messages", "1 of 1 account up")
 	converged(t, p, user)
 	alike(t, source, p.A)
 
@@ -194,7 +194,7 @@ func TestAnImportNeverGivesOneNumberToTwoMessages(t *testing.T) {
 	source, p := dovecot(t, ""), operated(t, stayLinked)
 	deliver(t, p.A, "early")
 	deliver(t, source, "1", "2")
-	says(t, importFrom(t, source, p), "1 messages have new UIDs")
+	says(t, importFrom(t, source, p), "fetch 1 message again")
 	first := converged(t, p, user)["INBOX"]
 	if first.uidOf("1") != 1 || first.uidOf("2") != 2 || first.uidOf("early") < 3 {
 		t.Fatalf("INBOX is %v", first)
@@ -209,7 +209,7 @@ func TestAnImportNeverGivesOneNumberToTwoMessages(t *testing.T) {
 	now.do("SELECT INBOX")
 	now.do(`UID STORE 2 +FLAGS (\Deleted)`)
 	now.do("EXPUNGE")
-	says(t, importFrom(t, source, p), "4 messages have new UIDs", "1 messages were left")
+	says(t, importFrom(t, source, p), "fetch 4 messages again", "left out for 1 message")
 	says(t, importFrom(t, source, p), "0 new messages")
 	last := converged(t, p, user)["INBOX"]
 	expect(t, "INBOX", last.contents(), "1", "3", "4", "5", "early")
@@ -248,7 +248,7 @@ passdb {
 	_, port, _ := net.SplitHostPort(source.IMAP)
 	out, err := twinbox(t, p.A, "# a passwd-file\n"+user+":{SHA}x::\nstranger@example.test\n"+pair.User(1)+"\n",
 		"import", "imap", "--ca-file", certFile, "--master", "root", "--master-password-file", filepath.Join(dir, "password"), "imap://localhost:"+port, "-")
-	if says(t, out, "1024 new messages", "stranger@example.test: FAILED", "2 of 3 accounts"); err == nil {
+	if says(t, out, "1,024 new messages", "stranger@example.test: FAILED", "2 of 3 accounts"); err == nil {
 		t.Error("the command succeeded, though one account failed")
 	}
 	want, got := must.Get(look(old.IMAP, "INBOX.Lists.Go"))(t), converged(t, p, user)["Lists/Go"]
