@@ -82,7 +82,7 @@ Each test failed before its fix.
 | The promises didn't say that a delivery behind a crossing backlog is acknowledged from one disk. | | L1 |
 
 Nothing was found in the cache, `merge.Bury`, the gate on large backlogs or the witness. The simulator had never closed that gate; since 0c913e8 it does.
-Every call that carries mail is behind the token. `/debug/pprof/` is not: whoever may reach the port can start a profile.
+Every call that carries mail is behind the token. `/debug/pprof/` was not, so whoever might reach the port could start a profile; it is now.
 The import's check is a rule of thumb: another source with as much mail still replaces the first, and one that has lost only some folders deletes those.
 
 ### Tests that their own authors had changed

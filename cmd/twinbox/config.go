@@ -4,6 +4,7 @@ import "fmt"
 
 type configCommand struct {
 	Check configCheckCommand `cmd:"" help:"Check a configuration, and the key, accounts and certificate that it names."`
+	Token configTokenCommand `cmd:"" help:"Print the admin token, for a script that calls the admin port."`
 }
 
 type configCheckCommand struct {
@@ -20,4 +21,14 @@ func (c configCheckCommand) Run() error {
 	}
 	fmt.Println(c.Config, "is good")
 	return nil
+}
+
+type configTokenCommand struct{ configFlag }
+
+func (c configTokenCommand) Run() error {
+	server, err := c.local()
+	if err == nil {
+		fmt.Println(server.Token)
+	}
+	return err
 }

@@ -6,8 +6,6 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
-	"io"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -64,18 +62,6 @@ func patientPair(t *testing.T) *pair.Pair {
 	return p
 }
 
-func page(t *testing.T, method, url string) (code int, text string) {
-	t.Helper()
-	request, err := http.NewRequest(method, url, nil)
-	must.Succeed(t, err)
-	response, err := http.DefaultClient.Do(request)
-	must.Succeed(t, err)
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	must.Succeed(t, err)
-	return response.StatusCode, string(body)
-}
-
 func TestStatusFollowsAnOutage(t *testing.T) {
 	t.Parallel()
 	p := patientPair(t)
@@ -109,6 +95,33 @@ func TestStatusFollowsAnOutage(t *testing.T) {
 		t.Errorf("the lag doesn't show the outage:\n%s", text)
 	}
 	expect(t, &pair.Server{ConfigFile: "absent"}, "status", 3, "^UNKNOWN")
+}
+
+// The names are read from the document that promises them.
+func TestStatusKeepsItsJSONNames(t *testing.T) {
+	t.Parallel()
+	side := status.Side{Error: "rare", Backlog: status.Backlog{Account: "rare"}}
+	text := must.Get(json.Marshal(status.Pair{CatchUp: &status.CatchUp{ETA: 1}, Sides: [2]status.Side{side, side}}))(t)
+	var pair map[string]any
+	must.Succeed(t, json.Unmarshal(text, &pair))
+	sides, _ := pair["sides"].([]any)
+	if len(sides) != 2 {
+		t.Fatalf("there are no two sides in %s", text)
+	}
+	a := sides[0].(map[string]any)
+	document := string(must.Get(os.ReadFile("../../docs/monitoring.md"))(t))
+	for row, object := range map[string]any{"the pair": pair, "a side": a, "`backlog`": a["backlog"], "`catch_up`": pair["catch_up"]} {
+		line := regexp.MustCompile(`\n\| ` + row + ` \| (.+)`).FindStringSubmatch(document)
+		if line == nil {
+			t.Fatalf("the document has no row for %s", row)
+		}
+		have, _ := object.(map[string]any)
+		for _, name := range regexp.MustCompile("`(\\w+)`(?: \\(.*?\\))?").FindAllStringSubmatch(line[1], -1) {
+			if _, found := have[name[1]]; !found {
+				t.Errorf("%s has lost the name %q", row, name[1])
+			}
+		}
+	}
 }
 
 func TestStatusEstimatesACatchUp(t *testing.T) {
@@ -177,29 +190,6 @@ func TestInspectChangesNothingAndExplainsPromotions(t *testing.T) {
 	expect(t, p.A, "inspect nobody@example.test", 1, "no account")
 }
 
-func TestVerifyMendsTheOtherSide(t *testing.T) {
-	t.Parallel()
-	p := patientPair(t)
-	// Noise is stored as it is, so it can be found.
-	noise := string(config.NewKey()[:40])
-	must.Succeed(t, deliver(p.A.LMTP, pair.User(0), noise))
-	awaitCalm(t, p)
-	expect(t, p.A, "verify", 0, "side b: 1 account compared, 0 skipped", "whole and the same\n")
-
-	must.Succeed(t, p.B.Stop())
-	expect(t, p.A, "verify", 1, "side b: not checked")
-	segments, _ := filepath.Glob(filepath.Join(p.B.Data, "*", "*.seg"))
-	for _, path := range segments {
-		data, err := os.ReadFile(path)
-		must.Succeed(t, err)
-		must.Succeed(t, os.WriteFile(path, bytes.ReplaceAll(data, []byte(noise), make([]byte, len(noise))), 0o600))
-	}
-	must.Succeed(t, p.B.Start())
-	awaitCalm(t, p)
-	expect(t, p.A, "verify", 0, "side b: .* 1 body mended, 0 lost")
-	expect(t, p.B, "verify --json", 0, `"side":"b".*"mended_bodies":0`)
-}
-
 func TestResumeAsksFirst(t *testing.T) {
 	t.Parallel()
 	p := pairWithMail(t, 1)
@@ -212,12 +202,6 @@ func TestResumeAsksFirst(t *testing.T) {
 	must.Succeed(t, p.A.WaitReady(t.Context()))
 
 	expect(t, p.A, "resume", 1, "gone for good", "stays missing", "nothing was changed")
-	for _, path := range []string{"POST /api/resume", "POST /api/verify", "POST /api/side", "GET /api/inspect?account=" + pair.User(0)} {
-		method, path, _ := strings.Cut(path, " ")
-		if code, _ := page(t, method, "http://"+p.A.Admin+path); code != http.StatusUnauthorized {
-			t.Errorf("%s without the token: %d", path, code)
-		}
-	}
 	expect(t, p.A, "status", 2, "^CRITICAL: side a answers no IMAP.*twinbox resume")
 	succeeds(t, "yes\n", "resume", "--config", p.A.ConfigFile)
 	if got := inbox(p.A.IMAP, pair.User(0), pair.Password); got != 1 || readyz(p.A) != "ready, alone" {

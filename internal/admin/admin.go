@@ -1,7 +1,7 @@
 // Package admin serves a server's HTTP port for operators and monitors, and has its client.
 //
-// Figures are open to whoever may connect. Names of accounts, mail, and anything that
-// changes state need the token.
+// Figures are open to whoever may connect. Names of accounts, mail, profiles, and anything
+// that changes state need the token.
 package admin
 
 import (
@@ -45,9 +45,9 @@ func Handler(o Options) http.Handler {
 	mux.Handle("POST /api/verify", Guard(o.Token, answer(s.verify)))
 	mux.Handle("POST /api/resume", Guard(o.Token, answer(s.resume)))
 	mux.Handle("POST /api/side", Guard(o.Token, answer(s.answerOverHTTP)))
-	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
-	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
-	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	for path, profile := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
+		mux.Handle("GET /debug/pprof/"+path, Guard(o.Token, profile))
+	}
 	return mux
 }
 

@@ -11,7 +11,7 @@ func Guard(token string, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if !bears(r, token) {
 			w.Header().Set("WWW-Authenticate", "Bearer")
-			http.Error(w, "the admin token is missing or wrong; see admin.token_file in docs/configuration.md", http.StatusUnauthorized)
+			http.Error(w, "the admin token is missing or wrong; see `twinbox config token`, and admin.token_file in docs/configuration.md", http.StatusUnauthorized)
 			return
 		}
 		next.ServeHTTP(w, r)
