@@ -58,7 +58,7 @@ func (c restoreAccountCommand) Run() error {
 		if err != nil {
 			return err
 		}
-		missing, err := then.Missing(ctx, server)
+		missing, err := then.Missing(ctx, server, c.Folder)
 		if err != nil {
 			return err
 		}
@@ -67,9 +67,6 @@ func (c restoreAccountCommand) Run() error {
 			verb = "would be restored"
 		}
 		for _, m := range missing {
-			if c.Folder != "" && c.Folder != m.Folder {
-				continue
-			}
 			if !c.DryRun {
 				if err := then.Return(ctx, server, cmp.Or(c.Into, m.Folder), m.Entries); err != nil {
 					return fmt.Errorf("restoring %s: %w; running the command again adds only the rest", m.Folder, err)

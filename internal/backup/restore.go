@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -57,7 +58,7 @@ func Restore(path, data string) (from string, err error) {
 	if from, err = each(path, func(name string, content io.Reader) (file, error) { return save(partial, name, content) }); err != nil {
 		return from, err
 	}
-	if err := syncDirs(partial); err != nil {
+	if err := errors.Join(giveAway(partial, data), syncDirs(partial)); err != nil {
 		return from, err
 	}
 	parts, err := os.ReadDir(partial)
@@ -70,6 +71,18 @@ func Restore(path, data string) (from string, err error) {
 		return from, err
 	}
 	return from, os.Remove(partial)
+}
+
+// giveAway gives what root has written to the owner of the data folder, or the server couldn't open it.
+func giveAway(written, data string) error {
+	info, err := os.Stat(data)
+	if err != nil || os.Geteuid() != 0 {
+		return err
+	}
+	owner := info.Sys().(*syscall.Stat_t)
+	return filepath.WalkDir(written, func(path string, _ os.DirEntry, err error) error {
+		return errors.Join(err, os.Lchown(path, int(owner.Uid), int(owner.Gid)))
+	})
 }
 
 // Account is an account in a backup.
@@ -111,9 +124,9 @@ type Missing struct {
 	Entries []mailbox.Entry
 }
 
-// Missing compares the account with its present state. A message counts as present if any folder
-// has its bytes, so what the user has only moved stays where it is, and a second restore adds nothing.
-func (a *Account) Missing(ctx context.Context, server transfer.Client) (missing []Missing, err error) {
+// Missing compares the account, or only one folder of it, with its present state. A message counts as present if
+// any folder has its bytes, so what the user has only moved stays where it is, and a second restore adds nothing.
+func (a *Account) Missing(ctx context.Context, server transfer.Client, only string) (missing []Missing, err error) {
 	var now merge.Parcel
 	if err := server.Pack(ctx, a.name, &now, nil); err != nil {
 		return nil, err
@@ -124,9 +137,11 @@ func (a *Account) Missing(ctx context.Context, server transfer.Client) (missing 
 			present[e.Content] = true
 		}
 	}
-	total := 0
+	var names []string // of the folders that have mail
 	for _, f := range a.parcel.Folders {
-		total += len(f.Entries)
+		if len(f.Entries) > 0 {
+			names = append(names, f.LastName)
+		}
 		m := Missing{Folder: f.LastName}
 		for _, e := range f.Entries {
 			if !present[e.Content] {
@@ -134,12 +149,14 @@ func (a *Account) Missing(ctx context.Context, server transfer.Client) (missing 
 				m.Entries = append(m.Entries, e)
 			}
 		}
-		if len(m.Entries) > 0 {
+		if len(m.Entries) > 0 && (only == "" || only == m.Folder) {
 			missing = append(missing, m)
 		}
 	}
-	if total == 0 {
+	if len(names) == 0 {
 		return nil, fmt.Errorf("%s holds no mail of %s; is it a backup of the pair that had the account then?", a.Dir, a.name)
+	} else if only != "" && !slices.Contains(names, only) {
+		return nil, fmt.Errorf("%s has no mail in a folder %q, only in %q", a.Dir, only, slices.Sorted(slices.Values(names)))
 	}
 	return missing, nil
 }

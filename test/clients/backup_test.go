@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -99,6 +100,26 @@ func TestABackupUnderLoadRestoresAServer(t *testing.T) {
 	says(t, out, "is damaged")
 }
 
+func TestRootRestoresForTheOwnerOfTheDataFolder(t *testing.T) {
+	t.Parallel()
+	if os.Geteuid() != 0 {
+		t.Skip("only root can give files away")
+	}
+	const owner = 4321
+	p, backups := operated(t, ""), t.TempDir()
+	deliver(t, p.A, "kept")
+	must.Get(twinbox(t, p.A, "", "backup", backups))(t)
+	p.A.Kill()
+	must.Succeed(t, errors.Join(p.A.Wipe(), os.MkdirAll(p.A.Data, 0o700), os.Chown(p.A.Data, owner, owner)))
+	must.Get(twinbox(t, p.A, "", "restore", "server", backups))(t)
+	must.Succeed(t, filepath.Walk(p.A.Data, func(path string, info os.FileInfo, err error) error {
+		if err == nil && info.Sys().(*syscall.Stat_t).Uid != owner {
+			t.Errorf("the server's user doesn't own %s", path)
+		}
+		return err
+	}))
+}
+
 func TestDeletedMailComesBackAsNewMessages(t *testing.T) {
 	t.Parallel()
 	p, backups := operated(t, stayLinked), t.TempDir()
@@ -122,6 +143,30 @@ func TestDeletedMailComesBackAsNewMessages(t *testing.T) {
 	expect(t, "Work", after["Work"].contents(), `filed Later \Seen`)
 	if uid := after["INBOX"].uidOf("deleted"); uid < before["INBOX"].UIDNext {
 		t.Errorf("the message came back as UID %d, below %d", uid, before["INBOX"].UIDNext)
+	}
+}
+
+func TestOneFolderIsRestoredIntoAnother(t *testing.T) {
+	t.Parallel()
+	p, backups := operated(t, stayLinked), t.TempDir()
+	s := login(t, p.A, user)
+	for _, name := range []string{"Work", "Play"} {
+		s.do("CREATE %s", name)
+		s.append(name, `\Seen`, "in "+name)
+	}
+	must.Get(twinbox(t, p.A, "", "backup", backups))(t)
+	s.do("DELETE Work")
+	s.do("DELETE Play")
+
+	out, _ := twinbox(t, p.A, "", "restore", "account", "--folder", "work", backups, user)
+	says(t, out, `no mail in a folder "work", only in ["Play" "Work"]`)
+	says(t, must.Get(twinbox(t, p.A, "", "restore", "account", "--folder", "Work", "--into", "Recovered", backups, user))(t), "1 message restored")
+	after := converged(t, p, user)
+	expect(t, "Recovered", after["Recovered"].contents(), `in Work \Seen`)
+	for _, name := range []string{"Work", "Play"} {
+		if _, back := after[name]; back {
+			t.Errorf("%s has come back too", name)
+		}
 	}
 }
 
