@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 
 	"twinbox.dev/twinbox/internal/auth"
@@ -31,8 +32,14 @@ func (c accountListCommand) Run() error {
 
 func (c accountListCommand) listFile(out io.Writer, path string) error {
 	records, err := auth.List(path)
+	if err == nil && c.Name != "" {
+		records = slices.DeleteFunc(records, func(r auth.Record) bool { return r.Name != auth.Canonical(c.Name) })
+		if len(records) == 0 {
+			return fmt.Errorf("%s: %w in %s", c.Name, auth.ErrUnknown, path)
+		}
+	}
 	for _, r := range records {
-		if err == nil && (c.Name == "" || auth.Canonical(c.Name) == r.Name) {
+		if err == nil {
 			err = c.print(out, r, "")
 		}
 	}

@@ -38,6 +38,9 @@ type configFlag struct {
 }
 
 func main() {
+	if len(os.Args) == 1 {
+		os.Args = append(os.Args, "--help")
+	}
 	command := kong.Parse(&commands{},
 		kong.Name("twinbox"),
 		kong.Description("A mail server that keeps every mailbox on both sides of a pair. To see it work: twinbox up"),

@@ -114,5 +114,7 @@ func TestRunningServersFollowAccountCommands(t *testing.T) {
 	if got, want := account("", "list", "--json"), `{"name":"u0@example.test"}`+"\n"+`{"name":"ann@x","quota":1024}`+"\n"; got != want {
 		t.Errorf("listed %q, want %q", got, want)
 	}
+	expect(t, p.A, "account list Ann@x", 0, "^ann@x  quota 1KiB\n$")
+	expect(t, p.A, "account list help@x", 1, "no such account")
 	must.Succeed(t, p.Stop())
 }

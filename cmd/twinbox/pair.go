@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
@@ -76,9 +75,8 @@ func (c pairListCommand) Run() error {
 }
 
 func printPairsJSON(pairs []directory.Pair, counts []int) error {
-	out := json.NewEncoder(os.Stdout)
 	for i, p := range pairs {
-		err := out.Encode(struct {
+		err := printJSON(struct {
 			directory.Pair
 			Accounts int `json:"accounts"`
 		}{p, counts[i]})

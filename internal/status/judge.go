@@ -51,7 +51,7 @@ func Unasked(side mailbox.Side, why error) Side { return Side{Side: side.String(
 func Silent(side mailbox.Side, why error) Pair {
 	p := Pair{State: Down}
 	p.Sides[side], p.Sides[side.Peer()] = Unasked(side, why), Side{Side: side.Peer().String(), Error: "it is asked through its peer"}
-	p.note(Critical, "side %v is down: %v; for its peer, run this there", side, why)
+	p.note(Critical, "side %v is down: %v; ask its peer with `twinbox status` there", side, why)
 	return p
 }
 

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/directory"
 	"twinbox.dev/twinbox/internal/transfer"
 )
@@ -18,14 +17,11 @@ type finder func(ctx context.Context, account, pair string) ([2]transfer.Client,
 
 // withServers calls f, whose context ends at Ctrl-C.
 func (m mailFlags) withServers(f func(context.Context, finder) error) error {
-	c, err := config.Load(m.Config)
+	server, err := m.local()
 	if err != nil {
 		return err
 	}
-	token, err := c.AdminToken()
-	if err != nil {
-		return err
-	}
+	c, token := server.config, server.Token
 	ctx, stop := untilSignal()
 	defer stop()
 	if !c.InFleet() {
