@@ -53,7 +53,12 @@ func (s Source) connect(ctx context.Context, l Login) (c *imapclient.Client, err
 	secure.ServerName = s.URL.Hostname()
 	switch {
 	case s.URL.Scheme == "imaps":
-		c = imapclient.New(tls.Client(impatient{conn}, secure), nil)
+		// The library would shake hands by itself, but may not say why that has failed.
+		inside := tls.Client(impatient{conn}, secure)
+		if err := errors.Join(inside.SetReadDeadline(time.Now().Add(silence)), inside.HandshakeContext(ctx)); err != nil {
+			return nil, fmt.Errorf("TLS: %w; see --ca-file", err)
+		}
+		c = imapclient.New(inside, nil)
 	case s.Plain:
 		c = imapclient.New(impatient{conn}, nil)
 	default:

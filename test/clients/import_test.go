@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"net"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -246,6 +247,8 @@ passdb {
 	}
 	write(t, dir, "password", "sesame\n")
 	_, port, _ := net.SplitHostPort(source.IMAP)
+	untrusted, _ := twinbox(t, p.A, user+":x\n", "import", "imap", "imap://localhost:"+port, "-")
+	says(t, untrusted, "unknown authority", "--ca-file")
 	out, err := twinbox(t, p.A, "# a passwd-file\n"+user+":{SHA}x::\nstranger@example.test\n"+pair.User(1)+"\n",
 		"import", "imap", "--ca-file", certFile, "--master", "root", "--master-password-file", filepath.Join(dir, "password"), "imap://localhost:"+port, "-")
 	if says(t, out, "1,024 new messages", "stranger@example.test: FAILED", "2 of 3 accounts"); err == nil {
@@ -255,6 +258,15 @@ passdb {
 	if got.UIDValidity != want.UIDValidity || !slices.Equal(slices.Sorted(maps.Keys(got.Mail)), slices.Sorted(maps.Keys(want.Mail))) {
 		t.Errorf("the folder is %+v, and at the source %+v", got.Folder, want.Folder)
 	}
+}
+
+// The library's own error is sometimes only "use of closed network connection".
+func TestAnImportSaysThatItDistrustsTheCertificate(t *testing.T) {
+	t.Parallel()
+	source := httptest.NewTLSServer(nil) // it gets no further than the handshake
+	defer source.Close()
+	out, _ := twinbox(t, operated(t, stayLinked).A, user+":x\n", "import", "imap", "imaps://"+source.Listener.Addr().String(), "-")
+	says(t, out, "unknown authority", "--ca-file")
 }
 
 // Dovecot makes an empty mailbox for an account whose mail has been cleared away.

@@ -3,8 +3,8 @@ import { $ } from "./dom.js";
 // The walk through a merge: what to say, and which button comes next.
 function advice({ load, cut, healed }) {
   if (cut) return ["heal", "Each side still takes mail and serves readers, under its own numbers. Watch the folder below drift apart under load, then heal the link."];
+  if (healed) return [load ? "" : "load", "The sides merge by themselves. Where both had shown a folder, the mail that they numbered apart is promoted to fresh numbers, once."];
   if (!load) return ["load", "Start the load: mail then arrives on both sides, and a client on each keeps reading the folder below."];
-  if (healed) return ["", "The sides merge by themselves. Where both had shown a folder, the mail that they numbered apart is promoted to fresh numbers, once."];
   return ["cut", "While linked, both sides show every message under the same number. Now cut the link between them."];
 }
 
