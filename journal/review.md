@@ -119,11 +119,12 @@ Someone who wrote none of it read the protocol and the IMAP session again, and d
 The first two need a link on which 16 MiB take over a second. For the last we first made such a MOVE do nothing, and the simulator rightly said that it had
 missed its message. It now takes a new UID and keeps its identity. The simulator knew a move only by a change of folder, so that one line was changed; the judge was not.
 
+Two such MOVEs at once on a linked pair still doubled it. A first cure, for the verdict to renumber a message that had moved, failed 10 seeds of 49,000.
+Now the fact names the number that was given up (`Message.Left`), so a second move or a repeated verdict changes nothing, and apart is no special case.
+
 These were left, and are now stated:
 - **A linked side can show a stale folder.** After a cut in which both sides took 20 MiB for one account, each showed 22 of its 42 messages while those crossed,
   and they were renumbered. `visible` had no such limit, and the benchmark's one repeated open may have been this. The other choice is to refuse that account on both sides (L10).
-- **A MOVE within a folder, on both sides of a linked pair at once,** still doubles the message. Giving both copies one identity cured that, but merged
-  their flags wrongly in 10 of 49,000 seeds, and was taken out. The cure is for a verdict to renumber the message.
 - Mail for a `+Folder` that a side doesn't have is deferred on an old disk, and behind a large backlog.
 - A folder takes 512 keywords in its life, and after a break the two sides may list different unused ones.
 

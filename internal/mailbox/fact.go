@@ -23,7 +23,14 @@ type Message struct {
 	Arrived   Stamp
 	Folder    FolderID
 	Moved     Stamp
+	Left      Number // if that move was within its folder, the number that it gave up
 	Flags     []Flag
+}
+
+// Number is a UID, and the era of the view that issued it.
+type Number struct {
+	Era uint32
+	UID UID
 }
 
 // Flag is the last change of one flag.
@@ -61,7 +68,8 @@ func (m *Message) FlagsOn() []string {
 
 // Code implements codec.Record. It leaves out the ID, which on disk is in the key.
 func (m *Message) Code(c *codec.Coder) {
-	if c.Bools(&m.Gone, &m.Delivered, &m.Lasting); m.Gone {
+	left := m.Left != Number{}
+	if c.Bools(&m.Gone, &m.Delivered, &m.Lasting, &left); m.Gone {
 		return
 	}
 	c.Array(m.Content[:])
@@ -69,7 +77,10 @@ func (m *Message) Code(c *codec.Coder) {
 	codec.Int(c, &m.Date)
 	codec.Int(c, &m.Arrived)
 	codec.Int(c, &m.Folder)
-	codec.Int(c, &m.Moved)
+	if codec.Int(c, &m.Moved); left {
+		codec.Int(c, &m.Left.Era)
+		codec.Int(c, &m.Left.UID)
+	}
 	codec.List(c, &m.Flags, func(f *Flag, c *codec.Coder) {
 		codec.String(&f.Name, c)
 		c.Bools(&f.On)

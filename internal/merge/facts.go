@@ -24,7 +24,7 @@ func mergeMessage(a, b mailbox.Message) (merged mailbox.Message, changed bool) {
 	merged = a
 	// The same stamp means two creations: a retry that found another folder.
 	if b.Moved > a.Moved || b.Moved == a.Moved && b.Folder > a.Folder {
-		merged.Folder, merged.Moved, changed = b.Folder, b.Moved, true
+		merged.Folder, merged.Moved, merged.Left, changed = b.Folder, b.Moved, b.Left, true
 	}
 	if b.Arrived < a.Arrived {
 		merged.Arrived, merged.Date, changed = b.Arrived, b.Date, true

@@ -263,26 +263,17 @@ func (a *Account) Move(ref mailbox.Ref, uids []mailbox.UID, name string) (mailbo
 	sent := make([]Sent, len(messages))
 	for i, m := range messages {
 		sent[i] = Sent{m.entry.UID, m.ID}
-		// A move within a folder needs a new UID too (RFC 6851, section 3.3).
-		switch {
-		case to != ref.Folder:
-			a.move(m.Message, to)
-		case a.Alone: // we issue the numbers, so it is as if the message had been away
-			f := a.Folder(to)
-			f.ModSeq++
-			f.Unagreed++
-			a.vanish(f, mailbox.Vanished{UID: m.UIDIn(to), ModSeq: f.ModSeq})
-			a.move(m.Message, to)
-		default: // a verdict gives one only to a new message
-			sent[i].ID = a.copy(m, to)
-			a.bury(m.Message)
-		}
+		a.move(m.Message, to)
 	}
 	return to, sent, nil
 }
 
 func (a *Account) move(m *ledger.Message, to mailbox.FolderID) {
 	fact := m.Message
+	// A move within a folder needs a new UID too (RFC 6851, section 3.3).
+	if fact.Left = (mailbox.Number{}); to == fact.Folder {
+		fact.Left = mailbox.Number{Era: a.Folder(to).Era, UID: m.UIDIn(to)}
+	}
 	fact.Folder, fact.Moved = to, a.stamp()
 	a.recordMessage(fact, false, ours)
 }

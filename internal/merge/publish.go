@@ -27,7 +27,10 @@ func (a *Account) publish(f *ledger.Folder, ids []mailbox.ID) {
 			a.vanish(f, mailbox.Vanished{UID: uid, ModSeq: modseq})
 			changed = true
 		default:
-			if e, ok := a.Entry(f, uid); ok && !slices.Equal(e.Flags, m.FlagsOn()) {
+			if e, ok := a.Entry(f, uid); ok && m.Left == (mailbox.Number{Era: f.Era, UID: uid}) {
+				a.vanish(f, mailbox.Vanished{UID: uid, ModSeq: modseq})
+				fresh = append(fresh, m)
+			} else if ok && !slices.Equal(e.Flags, m.FlagsOn()) {
 				e.Flags, e.ModSeq = m.FlagsOn(), modseq
 				a.PutEntry(f, e)
 				changed = true

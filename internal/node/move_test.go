@@ -1,0 +1,36 @@
+package node_test
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"twinbox.dev/twinbox/internal/mailbox"
+)
+
+func TestTheSameMoveWithinAFolderOnBothLinkedSidesLeavesOneMessage(t *testing.T) {
+	t.Parallel()
+	story(t, func(r *rig) {
+		r.wire.setRoundTrip(80 * time.Millisecond) // so that neither has heard of the other's
+		account := accountAt(a)
+		r.must(r.send(a, account, "report", 10))
+		before, err := r.look(a, account)
+		r.must(err)
+		r.must(r.read(b, account))
+		var clients sync.WaitGroup
+		for _, s := range r.sides {
+			clients.Go(func() {
+				h := s.Open(account)
+				defer h.Close()
+				if _, err := h.Move(t.Context(), before.Ref, []mailbox.UID{before.messages[0].UID}, mailbox.Inbox); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		clients.Wait()
+		after, err := r.look(b, account)
+		if err != nil || len(after.messages) != 1 || after.messages[0].UID < before.Next {
+			t.Errorf("the folder shows %v, with error %v; want the message once, under a new UID", after.messages, err)
+		}
+	})
+}
