@@ -11,6 +11,7 @@ import (
 func TestTheSameMoveWithinAFolderOnBothLinkedSidesLeavesOneMessage(t *testing.T) {
 	t.Parallel()
 	story(t, func(r *rig) {
+		r.pair()
 		r.wire.setRoundTrip(80 * time.Millisecond) // so that neither has heard of the other's
 		account := accountAt(a)
 		r.must(r.send(a, account, "report", 10))
