@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"reflect"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -19,6 +20,7 @@ import (
 	"twinbox.dev/twinbox/internal/backend"
 	"twinbox.dev/twinbox/internal/body"
 	"twinbox.dev/twinbox/internal/body/bodytest"
+	"twinbox.dev/twinbox/internal/lab/fakeclock"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/wire"
 	"twinbox.dev/twinbox/internal/mailbox"
@@ -69,6 +71,15 @@ func inMemory(t testing.TB, tweaks ...func(*body.Options)) *bodytest.Store {
 func (s side) deliver(n, size int) (ids []mailbox.ContentID) {
 	for range n {
 		ids = append(ids, s.Deliver(bodytest.Noise(size)))
+	}
+	return ids
+}
+
+// absent returns ids that no side has.
+func absent(n int) []mailbox.ContentID {
+	ids := make([]mailbox.ContentID, n)
+	for i := range ids {
+		ids[i][0], ids[i][1] = byte(i), byte(i>>8)
 	}
 	return ids
 }
@@ -132,11 +143,7 @@ func TestBodiesOfAnySizeCrossOnceHoweverManyWantThem(t *testing.T) {
 func TestMoreIDsThanAWindowCross(t *testing.T) {
 	a, b := connect(t, inMemory(t), inMemory(t), nil)
 	b.fetch(t, false, a.deliver(maxIDs+100, 16)...)
-	absent := make([]mailbox.ContentID, 2*maxWanted)
-	for i := range absent {
-		absent[i][0], absent[i][1] = byte(i), byte(i>>8)
-	}
-	_, err := b.Fetch(t.Context(), absent, false)
+	_, err := b.Fetch(t.Context(), absent(2*maxWanted), false)
 	must.Succeed(t, err)
 }
 
@@ -223,6 +230,47 @@ func TestUrgentBodiesOvertakeABacklog(t *testing.T) {
 	b.fetch(t, true, append(other, backlog...)...)
 	reads.open()
 	fetches.Wait()
+}
+
+func TestAShortUrgentFetchPassesAWindowOfLongOnes(t *testing.T) {
+	var network *wire.Wire
+	_, b := connect(t, inMemory(t), inMemory(t), func(w *wire.Wire) { network = w })
+	network.Silence()
+	for ids := range slices.Chunk(absent(maxWanted), maxIDs) {
+		go b.Fetch(t.Context(), ids, true)
+	}
+	must.Await(t, "the window is full", func() bool {
+		b.receiver.mu.Lock()
+		defer b.receiver.mu.Unlock()
+		return len(b.receiver.flights) == maxWanted
+	})
+	b.fetch(t, true, b.deliver(1, 100)...)
+}
+
+func TestUrgentRequestsEndOneByOneAndShortOnesOvertakeForAWhile(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		s := newSender(&Ferry{ctx: t.Context()})
+		o := s.outlets[urgent]
+		o.workers = readers // so that none is started
+		const long = 10 * turn
+		ids := absent(2*long + 2)
+		first, second, short, late := ids[:long], ids[long:2*long], ids[2*long:][:1], ids[2*long+1:]
+		ask := func(ids []mailbox.ContentID) {
+			must.Succeed(t, s.want(frame{kind: kindWant, track: urgent, ids: slices.Clone(ids)}))
+		}
+		ask(first)
+		ask(second)
+		ask(short)
+		time.Sleep(long * handicap)
+		ask(late)
+		var served []mailbox.ContentID
+		for some := s.next(o); some != nil; some = s.next(o) {
+			served = append(served, some...)
+		}
+		if !slices.Equal(served, slices.Concat(short, first, second, late)) {
+			t.Errorf("they were served in the order %x", served)
+		}
+	})
 }
 
 func TestLiveMailPassesBulkThatWaitsForTheDisk(t *testing.T) {

@@ -17,6 +17,8 @@ import (
 const (
 	// maxWanted bounds the bodies that one track has asked for: several round trips' worth on a long, fast link.
 	maxWanted = 8192
+	// An urgent fetch of up to fewIDs, such as live mail's, has as many again, or it would queue behind long ones.
+	fewIDs = 32
 	// storeMemory bounds the bytes that one track has taken and not yet made durable.
 	storeMemory = 24 << 20
 	// The peer hears of pushes taken with every request, and otherwise after this many bytes.
@@ -32,6 +34,7 @@ func cost(record []byte) int64 { return int64(len(record)) + 8<<10 }
 type receiver struct {
 	*Ferry
 	inlets [tracks]*inlet
+	few    *semaphore.Weighted // the slots of short urgent fetches
 
 	mu         sync.Mutex
 	flights    map[mailbox.ContentID]*flight
@@ -52,7 +55,7 @@ type inlet struct {
 // A flight is a body on its way here. There is one for each id, however many want it.
 type flight struct {
 	id   mailbox.ContentID
-	slot *inlet // nil if it began with a push
+	slot *semaphore.Weighted // nil if it began with a push
 
 	// Guarded by receiver.mu.
 	stage stage
@@ -80,7 +83,7 @@ func (fl *flight) leave() {
 }
 
 func newReceiver(f *Ferry) *receiver {
-	r := &receiver{Ferry: f, flights: map[mailbox.ContentID]*flight{}}
+	r := &receiver{Ferry: f, few: semaphore.NewWeighted(maxWanted), flights: map[mailbox.ContentID]*flight{}}
 	for t := range tracks {
 		r.inlets[t] = &inlet{slots: semaphore.NewWeighted(maxWanted), memory: semaphore.NewWeighted(storeMemory)}
 	}
@@ -88,7 +91,7 @@ func newReceiver(f *Ferry) *receiver {
 }
 
 // begin needs r.mu.
-func (r *receiver) begin(id mailbox.ContentID, t track, slot *inlet) *flight {
+func (r *receiver) begin(id mailbox.ContentID, t track, slot *semaphore.Weighted) *flight {
 	fl := &flight{id: id, track: t, slot: slot, done: make(chan struct{})}
 	fl.users.Store(1)
 	r.flights[id] = fl
@@ -96,11 +99,15 @@ func (r *receiver) begin(id mailbox.ContentID, t track, slot *inlet) *flight {
 }
 
 func (r *receiver) fetch(ctx context.Context, t track, ids []mailbox.ContentID, pins []*body.Pin) error {
+	slots := r.inlets[t].slots
+	if t == urgent && len(ids) <= fewIDs {
+		slots = r.few
+	}
 	// The end of the link frees the slots of every fetch that waits, and so comes to be seen here.
-	if err := r.inlets[t].slots.Acquire(ctx, int64(len(ids))); err != nil {
+	if err := slots.Acquire(ctx, int64(len(ids))); err != nil {
 		return err
 	}
-	flights, begun := r.join(t, ids)
+	flights, begun := r.join(t, slots, ids)
 	defer func() {
 		for _, fl := range flights {
 			fl.leave()
@@ -123,7 +130,7 @@ func (r *receiver) fetch(ctx context.Context, t track, ids []mailbox.ContentID, 
 }
 
 // join returns the flight of each id, and those that it had to begin.
-func (r *receiver) join(t track, ids []mailbox.ContentID) (flights, begun []*flight) {
+func (r *receiver) join(t track, slots *semaphore.Weighted, ids []mailbox.ContentID) (flights, begun []*flight) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	flights = make([]*flight, len(ids))
@@ -131,7 +138,7 @@ func (r *receiver) join(t track, ids []mailbox.ContentID) (flights, begun []*fli
 	for i, id := range ids {
 		fl := r.flights[id]
 		if fl == nil {
-			fl = r.begin(id, t, r.inlets[t])
+			fl = r.begin(id, t, slots)
 			begun = append(begun, fl)
 		} else if t == urgent && fl.track == bulk {
 			if fl.track = urgent; fl.stage == asked {
@@ -141,7 +148,7 @@ func (r *receiver) join(t track, ids []mailbox.ContentID) (flights, begun []*fli
 		fl.users.Add(1)
 		flights[i] = fl
 	}
-	r.inlets[t].slots.Release(int64(len(ids) - len(begun)))
+	slots.Release(int64(len(ids) - len(begun)))
 	if len(hurried) > 0 {
 		r.request(kindHurry, urgent, hurried)
 	}
@@ -255,7 +262,7 @@ func (r *receiver) land(fl *flight, pin *body.Pin, err error) {
 	close(fl.done)
 	fl.leave()
 	if fl.slot != nil {
-		fl.slot.slots.Release(1)
+		fl.slot.Release(1)
 	}
 }
 
