@@ -37,6 +37,7 @@ type joins struct {
 	*link
 	window  *semaphore.Weighted
 	next    chan store.Queued
+	going   sync.Map // of the accounts' names
 	workers sync.WaitGroup
 }
 
@@ -45,14 +46,22 @@ func (l *link) startJoins() *joins {
 	for range catchUpWorkers {
 		j.workers.Go(func() {
 			for q := range j.next {
-				l.join(q.Account, func() { j.window.Release(slots(q)) })
+				l.join(q.Account, func() {
+					j.going.Delete(q.Account)
+					j.window.Release(slots(q))
+				})
 			}
 		})
 	}
 	return j
 }
 
+// start does nothing if the account is joining already. While a client pulls one forward, each of
+// its bodies looks like the last to the sweep, and that one account would fill the window.
 func (j *joins) start(q store.Queued) error {
+	if _, going := j.going.LoadOrStore(q.Account, nil); going {
+		return nil
+	}
 	err := j.window.Acquire(j.ctx, slots(q))
 	if err == nil {
 		j.next <- q
