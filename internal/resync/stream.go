@@ -3,10 +3,11 @@ package resync
 import "twinbox.dev/twinbox/internal/merge"
 
 // Changes travel in chunks, and a window of them may await the peer's confirmation.
+// A window takes a round trip, and the largest account has only that to keep a long link busy.
 const (
 	chunkChanges = 256
 	chunkBytes   = 4 << 20
-	windowChunks = 4
+	windowChunks = 16
 	// Less mail than this is not why a link ends.
 	slowBytes = 256 << 10
 	// promptBytes is as much backlog as a delivery waits behind.
