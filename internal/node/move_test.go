@@ -23,7 +23,7 @@ func TestTheSameMoveWithinAFolderOnBothLinkedSidesLeavesOneMessage(t *testing.T)
 			clients.Go(func() {
 				h := s.Open(account)
 				defer h.Close()
-				if _, err := h.Move(t.Context(), before.Ref, []mailbox.UID{before.messages[0].UID}, mailbox.Inbox); err != nil {
+				if _, err := h.Move(r.t.Context(), before.Ref, []mailbox.UID{before.messages[0].UID}, mailbox.Inbox); err != nil {
 					t.Error(err)
 				}
 			})
