@@ -22,13 +22,16 @@ A failed sync is never tried again, even for `ENOSPC`: the kernel may have dropp
 ## Results
 `TestADiskThatIsKeptFullStopsNoServer` has real servers under load, and a loop that takes every free block. A server that had just started took 1,177 changes
 on a tmpfs before it refused, and 1,158 on a loop-mounted ext4 (one run, with the test's mount changed by hand). It went on reading, recovered by itself,
-and broke no promise. That is the worst case: memtables start at 256 KiB and double up to 32 MiB, and a log ends with its memtable. A server with
-full-sized memtables was not measured; `TestCommitsGoOnWhileAFlushWaitsForRoom` plays its part in small. XFS, Btrfs and ZFS were not tried.
+and broke no promise. That is the worst case: memtables start at 256 KiB and double up to 32 MiB, and a log ends with its memtable. With full-sized
+memtables, Pebble alone on a tmpfs took 413,779 synced commits of 126 bytes before its last log, and 150,000 more in it (one run). `TestCommitsGoOnWhileAFlushWaitsForRoom` is that in small.
+In 90 s of `twinlab chaos --faults full-disk --pace 10ms`, with `KeepFull` put in place of `Fill`, 20 faults broke no promise in 152,674 events. XFS, Btrfs and ZFS were not tried.
 
 ## Wrong guesses
 - We first took a waiting flush as the sign of trouble. But Pebble doesn't flush small memtables, so a young server spent all its spares with no flush at all, and then hung.
 - Compactions first waited too. One that is larger than the free space would then hold all of it for ever, so they fail instead.
   We expected Pebble to back off after that. It tried again at once, without end, so there is a pause.
+- One flag said that the last log had begun, and a megabyte that was free for a moment cleared it for good. The fault test failed once on two cores, with that log
+  used up, and this is the only cause that we found. Now each change looks at the disk, once the spares are gone.
 - Waiting is wrong at the start, when the ports are open and nobody answers. So a start that has no room to flush the old logs is refused.
 
 ## Torn tails

@@ -174,3 +174,29 @@ func TestACopiedSpareIsMadeAgain(t *testing.T) {
 		t.Errorf("it holds no blocks: %v", err)
 	}
 }
+
+// Whatever fills the disk may be a moment late in taking what has been freed.
+func TestAMomentOfRoomDoesNotHideTheLastLog(t *testing.T) {
+	mem := vfs.NewMem()
+	must.Succeed(t, mem.MkdirAll("db", 0o700))
+	disk := disktest.Wrap(mem)
+	disk.SetFull(true)
+	fs := forPebble(usageOf{disk, mem})
+	mem.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 30})
+	log, err := fs.Create("db/000001.log", vfs.WriteCategoryUnspecified)
+	must.Succeed(t, err)
+	defer log.Close()
+	for _, free := range []uint64{0, someRoom, 0} {
+		mem.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: free})
+		if fs.Restock(); fs.LastLog() != (free == 0) {
+			t.Errorf("with %d free, LastLog is %v", free, fs.LastLog())
+		}
+	}
+}
+
+type usageOf struct {
+	vfs.FS
+	mem *vfs.MemFS
+}
+
+func (fs usageOf) GetDiskUsage(path string) (vfs.DiskUsage, error) { return fs.mem.GetDiskUsage(path) }

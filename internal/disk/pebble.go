@@ -48,7 +48,7 @@ type PebbleFS struct {
 	waiting atomic.Int64 // writes that have found no room
 	started atomic.Int64 // logs, since writes began to wait
 	spares  atomic.Int64
-	spent   atomic.Bool // the disk is full, and the spares are gone
+	lean    atomic.Bool // the disk had no blocks for the latest new log
 	naming  sync.Mutex  // for taking or adding a spare
 
 	compactionFailed atomic.Pointer[time.Time]
@@ -76,8 +76,11 @@ func (fs *PebbleFS) Waiting() bool { return fs.waiting.Load() > 0 }
 
 // LastLog reports whether commits will have to wait too, once the present log is full.
 func (fs *PebbleFS) LastLog() bool {
+	if fs.lean.Load() && fs.spares.Load() == 0 && fs.free() < someRoom {
+		return true
+	}
 	// Pebble may have had old logs to reuse. The one that led to the waiting flush is not counted.
-	return fs.spent.Load() || fs.Waiting() && fs.started.Load() >= spareLogs-1
+	return fs.Waiting() && fs.started.Load() >= spareLogs-1
 }
 
 // Retry calls write until it has another outcome than a full disk.
@@ -115,11 +118,7 @@ func (fs *PebbleFS) Restock() {
 	}
 	fs.started.Store(0)
 	for fs.spares.Load() < spareLogs {
-		free := fs.free()
-		if free >= someRoom {
-			fs.spent.Store(false)
-		}
-		if free < 4*fs.logSize() || fs.addSpare() != nil {
+		if fs.free() < 4*fs.logSize() || fs.addSpare() != nil {
 			return
 		}
 	}
@@ -190,12 +189,12 @@ func (fs *PebbleFS) MakeRoom() error {
 // createLog returns an empty file, with all its blocks if there are any to be had.
 func (fs *PebbleFS) createLog(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	f, err := fs.FS.Create(name, category)
-	if err == nil && !NoSpace(f.Preallocate(0, fs.logSize())) || err != nil && !NoSpace(err) {
+	lean := NoSpace(err) || err == nil && NoSpace(f.Preallocate(0, fs.logSize()))
+	if fs.lean.Store(lean); !lean {
 		return f, err
 	}
 	fs.naming.Lock()
 	defer fs.naming.Unlock()
-	defer func() { fs.spent.Store(fs.spares.Load() == 0 && fs.free() < someRoom) }()
 	if fs.spares.Load() == 0 {
 		return f, err
 	}

@@ -242,7 +242,7 @@ func (s *session) watch(done <-chan struct{}) error {
 	for {
 		var retry <-chan time.Time
 		if s.view != nil {
-			if err := s.follow(true); errors.Is(err, backend.ErrUnavailable) {
+			if err := s.follow(true); errors.Is(err, backend.ErrUnavailable) || errors.Is(err, backend.ErrDiskFull) {
 				retry = time.After(idleRetry)
 			} else if err != nil {
 				return err
