@@ -95,6 +95,28 @@ func TestACommandHasOnePatienceOnAFlappingLink(t *testing.T) {
 	})
 }
 
+// A backlog would excuse the peer, and let it have a whole lease just before the next cut.
+func TestABacklogIsNoExcuseOnAFlappingLink(t *testing.T) {
+	t.Parallel()
+	atEachHome(t, "NOOP", func(r *rig, account string) {
+		c := r.login(account)
+		r.wire.cut()
+		time.Sleep(bound)
+		r.must(r.send(b, account, "large", 5<<20))
+		r.wire.limit(1 << 20)
+		r.wire.mend()
+		r.await("the link", func() bool { return r.sides[a].Status().Linked })
+		time.AfterFunc(200*time.Millisecond, func() {
+			r.wire.holdUp(a, time.Second)
+			r.wire.holdUp(b, time.Second)
+		})
+		time.AfterFunc(1700*time.Millisecond, r.wire.cut)
+		r.promptly("the command", func() error { return c.do("NOOP") })
+		r.wire.mend()
+		r.converge()
+	})
+}
+
 // Each of these waits far longer in all than one command may, and none of that is the peer's fault.
 func TestALongCommandEndsNoHealthyLink(t *testing.T) {
 	skipIfRacing(t)

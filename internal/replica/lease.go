@@ -36,6 +36,12 @@ func (l *lease) free(now resync.Moment) bool {
 	return now >= l.Free()
 }
 
+func (l *lease) steady(now resync.Moment) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.Steady(now)
+}
+
 func (l *lease) back(now resync.Moment) {
 	l.mu.Lock()
 	defer l.mu.Unlock()

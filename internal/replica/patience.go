@@ -84,12 +84,14 @@ func (c *call) tick() {
 // excuse reports whether the call is waiting for something that an end of the link
 // would not cure, and if so whether its client had better be told to try again.
 func (c *call) excuse(s *state) (excused, givesUp bool) {
+	// On a flapping link size is no excuse, or the peer would get a whole lease just before the next cut.
+	heavy := c.Heavy() && c.r.lease.steady(c.r.now())
 	switch {
 	case !c.trusted(s): // our own rebuild
 		return true, c.waitedFor(rebuildBound)
-	case !c.Joined() && s.link != nil && (c.Heavy() || s.link.flooded.Load()): // a backlog, its own or other accounts'
+	case !c.Joined() && s.link != nil && (heavy || s.link.flooded.Load()): // a backlog, its own or other accounts'
 		return true, c.waitedFor(backlogBound) && !c.committed
-	case c.Joined() && c.Heavy() && !c.waitedFor(heavyBound): // a large round
+	case c.Joined() && heavy && !c.waitedFor(heavyBound): // a large round
 		return true, false
 	}
 	return c.r.store.Stalled() > c.r.lease.Interval(), false // our own disk

@@ -35,6 +35,8 @@ type Lease struct {
 	expected Moment // until when a new link may go without a lease
 	working  Moment // until when the peer's disk counts as working
 	given    Moment // until when we won't serve alone
+	heard    Moment // when the last heartbeat came
+	steady   Moment // since when they have come without a gap
 	awake    Moment // when we last looked at the clock
 	woke     Moment // when we were last back from a start or a pause
 	away     bool   // there has been no link since then
@@ -76,7 +78,7 @@ func (l *Lease) Link(now Moment) (returned bool) {
 	if returned = l.away && now < l.woke+l.length; returned {
 		l.woke = now
 	}
-	l.away = false
+	l.heard, l.steady, l.away = now, now, false
 	return returned
 }
 
@@ -87,7 +89,10 @@ func (l *Lease) Hear(now Moment, h Heartbeat, limit Moment) (answer Heartbeat, o
 		l.given = min(l.given, now)
 		return answer, false
 	}
-	if h.Answers != 0 {
+	if l.silent(now) {
+		l.steady = now
+	}
+	if l.heard = now; h.Answers != 0 {
 		l.held = max(l.held, h.Answers+h.Grants-h.Grants/16) // clocks run at slightly different rates
 	}
 	if h.Asks == 0 {
@@ -102,6 +107,12 @@ func (l *Lease) Hear(now Moment, h Heartbeat, limit Moment) (answer Heartbeat, o
 	l.given = max(l.given, until)
 	return Heartbeat{Answers: h.Asks, Grants: until - now}, true
 }
+
+// Steady reports whether the link has worked for long enough that it isn't just flapping. That is
+// well short of the patience, so that a client who has waited since it came up doesn't cost the lease.
+func (l *Lease) Steady(now Moment) bool { return !l.silent(now) && now-l.steady >= l.length-l.slack() }
+
+func (l *Lease) silent(now Moment) bool { return now-l.heard > 2*l.Interval() }
 
 // Held reports whether views that were read before now may be shown.
 func (l *Lease) Held(now Moment) bool { return now < l.held }
