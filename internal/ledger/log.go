@@ -121,6 +121,16 @@ func (l *Ledger) Log(after uint64, visit func(*Change) bool) {
 }
 
 func (l *Ledger) readLog(after uint64, visit func(*Change) bool) {
+	// A scan costs as much as several lookups.
+	const few = 4
+	if l.Seq-after <= few {
+		for seq := after + 1; seq <= l.Seq; seq++ {
+			if ch := new(Change); l.get(l.key(LogKey, seq), ch) && !visit(ch) {
+				return
+			}
+		}
+		return
+	}
 	l.scan(l.key(LogKey, after+1), 0, func(key, value []byte) bool {
 		var ch Change
 		return l.decode(key, value, &ch) && visit(&ch)

@@ -25,7 +25,7 @@ func (s *Store) Checkpoint() (dir string, err error) {
 	if err := fsys.RemoveAll(dir); err != nil {
 		return "", err
 	}
-	if err := s.db.Checkpoint(fsys.PathJoin(dir, "meta"), pebble.WithFlushedWAL()); err != nil {
+	if err := s.db.Checkpoint(fsys.PathJoin(dir, metaDir), pebble.WithFlushedWAL()); err != nil {
 		return "", err
 	}
 	if err := vfs.Copy(fsys, s.labelPath(), fsys.PathJoin(dir, labelFile)); err != nil {
@@ -61,7 +61,7 @@ func OpenBackup(fsys vfs.FS, dir string) (s *Store, err error) {
 	s = &Store{opts: Options{FS: unlocked{fsys}, Dir: dir, Log: slog.Default()}, stopped: make(chan struct{})}
 	o := s.pebbleOptions()
 	o.FS, o.ReadOnly = s.opts.FS, true
-	if s.db, err = pebble.Open(fsys.PathJoin(dir, "meta"), o); err != nil {
+	if s.db, err = pebble.Open(fsys.PathJoin(dir, metaDir), o); err != nil {
 		return nil, fmt.Errorf("opening the backup in %s: %w", dir, err)
 	}
 	return s, nil

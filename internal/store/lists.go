@@ -85,7 +85,10 @@ func (q *Queue) add(b *ledger.Backlog, sign int64) {
 	}
 }
 
-type queueTotals struct{ accounts, changes, messages, bytes atomic.Int64 }
+type queueTotals struct {
+	accounts, changes, messages, bytes atomic.Int64
+	counted                            chan struct{} // closed once they include what was dirty at the start
+}
 
 func (t *queueTotals) add(q Queue) {
 	if q != (Queue{}) {
@@ -104,6 +107,7 @@ func (s *Store) Queue() Queue {
 
 // countQueue adds what was dirty at the start to the totals.
 func (s *Store) countQueue(it *pebble.Iterator) {
+	defer close(s.queue.counted)
 	defer it.Close()
 	var q Queue
 	for it.First(); it.Valid(); it.Next() {

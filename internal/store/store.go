@@ -11,6 +11,7 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -39,6 +40,8 @@ const (
 )
 
 const memTableSize = 32 << 20
+
+const metaDir = "meta"
 
 // ErrClosed is the error of a store that is shutting down.
 var ErrClosed = errors.New("the server is shutting down")
@@ -94,7 +97,7 @@ func Open(o Options) (s *Store, err error) {
 	if err := s.checkLabel(seen); err != nil {
 		return nil, err
 	}
-	meta := o.FS.PathJoin(o.Dir, "meta")
+	meta := o.FS.PathJoin(o.Dir, metaDir)
 	s.fs = disk.ForPebble(disk.Options{FS: o.FS, Dir: meta, Ballast: body.Ballast(o.FS, s.BodyDir()), MemTableSize: memTableSize, Log: o.Log})
 	if err := s.fs.MakeRoom(); err != nil {
 		return nil, fmt.Errorf("the disk of %s is full, and %w", o.Dir, err)
@@ -108,12 +111,16 @@ func Open(o Options) (s *Store, err error) {
 	return s, nil
 }
 
+// cacheSize counts the memtables too. Pebble gives its cache four locks for each CPU,
+// but only four in all unless each then has 4 MiB, and on a large machine those are fought over.
+func cacheSize() int64 { return min(max(320, 16*int64(runtime.GOMAXPROCS(0))), 1024) << 20 }
+
 func (s *Store) pebbleOptions() *pebble.Options {
 	o := &pebble.Options{
 		FS:                          s.fs,
 		Logger:                      pebbleLog{s},
 		FormatMajorVersion:          pebble.FormatValueSeparation,
-		CacheSize:                   320 << 20, // memtables are counted in it
+		CacheSize:                   cacheSize(),
 		MemTableSize:                memTableSize,
 		MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold:       4,
@@ -164,6 +171,7 @@ func (s *Store) start(seen *resync.Witness) (err error) {
 	if err != nil {
 		return err
 	}
+	s.queue.counted = make(chan struct{})
 	s.workers.Go(func() { s.countQueue(queue) })
 	s.startSyncer()
 	if _, err = s.Update(func(*resync.Disk) error { return nil }); err == nil && restored {
