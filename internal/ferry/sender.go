@@ -24,7 +24,7 @@ const (
 	readers = 16
 	// A track has at most readAhead bytes on order from the disk, and no read counts as
 	// less than minRead. That keeps the disk busy; any more would only queue ahead of live syncs.
-	readAhead = 1 << 20
+	readAhead = 512 << 10
 	minRead   = 128 << 10
 	// Urgent requests are served one after another, as taking turns would make them all late. But each body
 	// puts its request back by handicap, so that a short one overtakes a long one, though not for ever.

@@ -67,7 +67,7 @@ type segment struct {
 // Open opens or creates a folder of segments. It calls fail if a sync ever fails, and writes nothing after that.
 func Open(fs vfs.FS, path string, fail func(error)) (*Dir, error) {
 	d := &Dir{fs: fs, path: path, fail: fail, segments: map[ID]*segment{}}
-	d.Live, d.Bulk = newStream(d, liveWriters), newStream(d, bulkWriters)
+	d.Live, d.Bulk = newStream(d, liveWriters, 0), newStream(d, bulkWriters, bulkPatience)
 	if err := fs.MkdirAll(path, 0o700); err != nil {
 		return nil, err
 	}

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -78,13 +79,13 @@ func TestAppendsShareASyncAndLiveOnesDoNotWaitForBulk(t *testing.T) {
 		})), "bodies")
 		for range 100 {
 			go d.Bulk.Append([]byte("bulk"), ignore)
-			synctest.Wait()
+			time.Sleep(time.Second)
 		}
 		if err := d.Live.Append([]byte("live"), ignore); err != nil {
 			t.Error(err)
 		}
 		close(release)
-		synctest.Wait()
+		time.Sleep(time.Second)
 		if n := syncs.Load(); n != 3 {
 			t.Errorf("%d syncs; want one for the first bulk record, one for the rest, and one for the live", n)
 		}

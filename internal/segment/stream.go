@@ -10,9 +10,12 @@ import (
 
 const (
 	liveWriters = 2
-	bulkWriters = 2
-	// groupSize bounds one write and sync, unless a single append is larger.
-	groupSize = 2 << 20
+	// A second would only lengthen the disk's queue.
+	bulkWriters = 1
+	// bulkPatience is how many milliseconds a bulk group waits to fill.
+	bulkPatience = 8
+	// groupSize bounds one write and sync, unless a single append is larger. With its padding it fits a pooled 4 MiB.
+	groupSize = 4<<20 - 4*pageSize
 	// writeSize bounds what one writer has queued at the disk, where every other sync waits behind it.
 	writeSize = 512 << 10
 	// crowd is how much must be waiting before another writer starts. Below it, sharing a sync is cheaper.
@@ -22,7 +25,8 @@ const (
 // Stream appends records to segments. Appends that arrive during a sync share the next one.
 // An idle stream has no goroutine and no buffer.
 type Stream struct {
-	dir *Dir
+	dir      *Dir
+	patience int // how many milliseconds a group may wait for more
 
 	mu     sync.Mutex
 	queue  []*request // bounded by the callers, which wait
@@ -50,8 +54,8 @@ type request struct {
 	err     error
 }
 
-func newStream(dir *Dir, writers int) *Stream {
-	s := &Stream{dir: dir}
+func newStream(dir *Dir, writers, patience int) *Stream {
+	s := &Stream{dir: dir, patience: patience}
 	for range writers {
 		s.all = append(s.all, &writer{})
 	}
@@ -97,6 +101,7 @@ func (s *Stream) Append(records []byte, index func(Location) error) error {
 
 func (s *Stream) run(w *writer) {
 	for {
+		s.gather()
 		group, size := s.take(w)
 		if group == nil {
 			return
@@ -106,6 +111,19 @@ func (s *Stream) run(w *writer) {
 			r.err = err
 			r.done.Done()
 		}
+	}
+}
+
+// gather gives a small group a moment to grow: a sync costs a disk as much as writing half a megabyte.
+func (s *Stream) gather() {
+	for range s.patience {
+		s.mu.Lock()
+		queued := s.queued
+		s.mu.Unlock()
+		if queued == 0 || queued >= groupSize {
+			return
+		}
+		time.Sleep(time.Millisecond)
 	}
 }
 
