@@ -1,6 +1,7 @@
 package body
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -130,12 +131,13 @@ func (s *Store) ImportRun(records []Loaded, all []byte, urgent bool) ([]*Pin, er
 	return pins, nil
 }
 
-// InUse returns those of the bodies that some message refers to.
+// InUse returns those of the bodies that some message refers to. It sorts ids.
 func (s *Store) InUse(ids []mailbox.ContentID) (used []mailbox.ContentID, err error) {
 	if err := s.enter(); err != nil {
 		return nil, err
 	}
 	defer s.leave()
+	slices.SortFunc(ids, func(a, b mailbox.ContentID) int { return bytes.Compare(a[:], b[:]) })
 	err = s.withView(func(v view) error {
 		for _, id := range ids {
 			if referenced, err := v.referenced(id); err != nil {

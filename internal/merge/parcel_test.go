@@ -82,7 +82,7 @@ func TestImport(t *testing.T) {
 		for _, step := range c.steps {
 			a.Begin(merge.Self{Epoch: 1, Base: base})
 			err = step(a)
-			a.Verdict(nil, nil)
+			a.Verdict(nil, nil, a.Seq)
 			a.Agree(a.Seq)
 			a.Flush()
 		}

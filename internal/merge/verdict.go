@@ -50,7 +50,9 @@ func (a *Account) Report() *Views {
 //
 // Broken folders start afresh from the facts, which both sides retell. Nobody knows
 // what clients saw in them, so their UIDVALIDITY changes.
-func (a *Account) Verdict(report *Views, broken []mailbox.FolderID) *Views {
+//
+// The log beyond through is left to later verdicts.
+func (a *Account) Verdict(report *Views, broken []mailbox.FolderID, through uint64) *Views {
 	due := map[mailbox.FolderID][]mailbox.ID{}
 	if report != nil {
 		a.raiseCounters(report)
@@ -71,7 +73,7 @@ func (a *Account) Verdict(report *Views, broken []mailbox.FolderID) *Views {
 		if ch.From != 0 && ch.From != ch.To {
 			due[ch.From] = append(due[ch.From], ch.Message)
 		}
-		return true
+		return ch.Seq < through
 	})
 	for _, id := range slices.Sorted(maps.Keys(due)) {
 		a.publish(a.Folder(id), due[id])

@@ -1,20 +1,14 @@
 package replica
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
-	"twinbox.dev/twinbox/internal/ferry"
-	"twinbox.dev/twinbox/internal/mailbox"
 	"twinbox.dev/twinbox/internal/resync"
-	"twinbox.dev/twinbox/internal/segment"
 	"twinbox.dev/twinbox/internal/store"
 )
 
@@ -28,27 +22,35 @@ const (
 
 	// An account's changes travel in order, so the largest start first or they would finish last.
 	largeBacklog = 16 << 20
-
-	offerSize = 256
 )
 
 // joins is the accounts that catching up has started to join.
 type joins struct {
 	*link
 	window  *semaphore.Weighted
-	next    chan store.Queued
+	next    chan turn
 	going   sync.Map // of the accounts' names
 	workers sync.WaitGroup
 }
 
+// turn is an account, and how much of the window it takes.
+type turn struct {
+	account string
+	slots   int64
+}
+
+func turnOf(account string, changes int64) turn {
+	return turn{account, min(1+changes/changesPerSlot, maxSlots)}
+}
+
 func (l *link) startJoins() *joins {
-	j := &joins{link: l, window: semaphore.NewWeighted(catchUpWindow), next: make(chan store.Queued, catchUpWorkers)}
+	j := &joins{link: l, window: semaphore.NewWeighted(catchUpWindow), next: make(chan turn, 32*catchUpWorkers)}
 	for range catchUpWorkers {
 		j.workers.Go(func() {
-			for q := range j.next {
-				l.join(q.Account, func() {
-					j.going.Delete(q.Account)
-					j.window.Release(slots(q))
+			for t := range j.next {
+				l.join(t.account, func() {
+					j.going.Delete(t.account)
+					j.window.Release(t.slots)
 				})
 			}
 		})
@@ -56,15 +58,14 @@ func (l *link) startJoins() *joins {
 	return j
 }
 
-// start does nothing if the account is joining already. While a client pulls one forward, each of
-// its bodies looks like the last to the sweep, and that one account would fill the window.
-func (j *joins) start(q store.Queued) error {
-	if _, going := j.going.LoadOrStore(q.Account, nil); going {
+// start does nothing if the account is joining already.
+func (j *joins) start(t turn) error {
+	if _, going := j.going.LoadOrStore(t.account, nil); going {
 		return nil
 	}
-	err := j.window.Acquire(j.ctx, slots(q))
+	err := j.window.Acquire(j.ctx, t.slots)
 	if err == nil {
-		j.next <- q
+		j.next <- t
 	}
 	return err
 }
@@ -73,64 +74,6 @@ func (j *joins) finish() error {
 	close(j.next)
 	j.workers.Wait()
 	return j.window.Acquire(j.ctx, catchUpWindow)
-}
-
-// sweep sends the bodies that arrived while the peer was away, in the order in which they lie on
-// disk: account by account, each would cost a read of its own. An account joins once its last has gone.
-func (j *joins) sweep() error {
-	offers, ctx := errgroup.WithContext(j.ctx)
-	offers.SetLimit(ferry.MaxOffers)
-	for last := (store.Unsent{}); ctx.Err() == nil; {
-		page, err := j.r.store.Unsent(last)
-		if err != nil || len(page) == 0 {
-			return cmp.Or(offers.Wait(), err)
-		}
-		for some := range slices.Chunk(page, offerSize) {
-			offers.Go(func() error { return j.offer(ctx, some) })
-		}
-		last = page[len(page)-1]
-	}
-	return cmp.Or(offers.Wait(), j.ctx.Err())
-}
-
-func (j *joins) offer(ctx context.Context, unsent []store.Unsent) error {
-	var ids, doubtful []mailbox.ContentID
-	var complete []store.Queued
-	where := map[mailbox.ContentID]segment.Location{}
-	for _, u := range unsent {
-		backlog, err := j.r.store.Backlog(u.Account)
-		if err != nil {
-			return err
-		}
-		if backlog.Messages == 0 {
-			continue // a client has pulled the account forward
-		}
-		if where[u.Content] = u.At; backlog.Changes > backlog.Messages {
-			doubtful = append(doubtful, u.Content) // one of the other changes may have deleted it
-		} else {
-			ids = append(ids, u.Content)
-		}
-		if u.Nth >= backlog.Messages {
-			complete = append(complete, store.Queued{Account: u.Account, Backlog: backlog})
-		}
-	}
-	used, err := j.r.opts.Bodies.InUse(doubtful)
-	if ids = append(ids, used...); err == nil && len(ids) > 0 {
-		at := make([]segment.Location, len(ids))
-		for i, id := range ids {
-			at[i] = where[id]
-		}
-		err = j.ferry.Offer(ctx, ids, at)
-	}
-	for _, q := range complete {
-		if err == nil {
-			err = j.start(q)
-		}
-	}
-	if err != nil {
-		return err
-	}
-	return j.r.store.Sent(unsent)
 }
 
 // catchUp joins every account that was dirty when the link came up, and then tells the
@@ -143,19 +86,20 @@ func (l *link) catchUp(rebuilt bool) {
 		list = r.store.Accounts
 	}
 
+	l.workers.Go(func() { r.store.Warm(l.ctx) })
 	j := l.startJoins()
-	err := j.sweep()
+	err := l.sweep.run(j)
 	swept := time.Since(began)
 	if err == nil {
 		err = each(l.ctx, r.store.Dirty, func(q store.Queued) error {
 			if q.Bytes < largeBacklog {
 				return nil
 			}
-			return j.start(q)
+			return j.start(turnOf(q.Account, q.Changes))
 		})
 	}
 	if err == nil {
-		err = each(l.ctx, list, j.start)
+		err = each(l.ctx, list, func(q store.Queued) error { return j.start(turnOf(q.Account, q.Changes)) })
 	}
 	if err != nil && !errors.Is(err, store.ErrClosed) { // a server that is closing leaves by itself
 		l.Close(err)
@@ -181,8 +125,6 @@ func (l *link) catchUp(rebuilt bool) {
 		}
 	}
 }
-
-func slots(q store.Queued) int64 { return min(1+q.Changes/changesPerSlot, maxSlots) }
 
 // join starts an account's join, and calls done when it is over. If the link ends first, it never does.
 func (l *link) join(name string, done func()) {

@@ -25,12 +25,19 @@ var (
 	errHandshake   = errors.New("the peer didn't finish the handshake")
 )
 
+// A long log is numbered in several verdicts, one to a round trip. On a long link they are larger, so that the waiting is no more than the work.
+const (
+	minVerdict    = 384
+	timePerChange = 25 * time.Microsecond
+)
+
 // link is one link's life: handshake, heartbeats, rounds and catching up.
 type link struct {
 	*peer.Link
 	r       *Replica
 	ctx     context.Context // ends with the link
 	ferry   *ferry.Ferry
+	sweep   *sweep
 	detour  detour
 	workers sync.WaitGroup
 
@@ -86,15 +93,17 @@ func (r *Replica) runLink(id uint64, conn *peer.Link) error {
 		conn.Goodbye(r.opts.Lease / 8) // so that the peer learns the reason too
 		return err
 	}
-	l.ferry = ferry.New(conn, r.opts.Bodies)
+	l.ferry, l.sweep = ferry.New(conn, r.opts.Bodies), newSweep(l)
 	rounds := resync.Link{ID: id, PeerEpochs: disk.PeerEpochs, Returned: r.lease.link(r.now())}
+	asked := time.Now()
 	l.workers.Go(l.beat)
-	l.workers.Go(func() { l.Calls.Serve(r.answer) })
+	l.workers.Go(func() { l.Calls.Serve(l.answer) })
 	l.workers.Go(func() { l.Close(l.listen()) })
 
 	// The peer's first lease shows that it has stored the outcome of the meeting too.
 	select {
 	case <-l.granted:
+		rounds.VerdictSize = minVerdict + uint64(time.Since(asked)/timePerChange)
 		r.setState(func(s *state) { s.link, s.rounds = l, rounds })
 		r.linkErr.Store(nil)
 		r.counts.links.Add(1)
@@ -160,6 +169,25 @@ func receive(s *peer.Stream, r codec.Record) error {
 		return err
 	}
 	return codec.Decode(frame, r)
+}
+
+// The first byte of a call.
+const (
+	callOperator  = iota
+	callRipe      // then names, each ended by a NUL
+	callSweepOver // answered once it is
+)
+
+func (l *link) answer(ctx context.Context, request []byte) ([]byte, error) {
+	switch {
+	case len(request) == 0:
+		return nil, codec.ErrMalformed
+	case request[0] == callRipe:
+		return l.sweep.answerRipe(ctx, request[1:])
+	case request[0] == callSweepOver:
+		return nil, await(ctx, l.sweep.over)
+	}
+	return l.r.answer(ctx, request[1:])
 }
 
 func (l *link) tell(h resync.Heartbeat) { l.Control.Send(codec.Append(nil, &h)) }

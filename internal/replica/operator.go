@@ -33,7 +33,7 @@ func (r *Replica) AskPeer(ctx context.Context, request []byte) ([]byte, error) {
 	if l == nil {
 		return nil, ErrApart
 	}
-	return l.Calls.Call(ctx, request)
+	return l.Calls.Call(ctx, append([]byte{callOperator}, request...))
 }
 
 // Peek runs look on an account's records as they are. It is not a client's read: it waits

@@ -1,6 +1,8 @@
 package resync
 
 import (
+	"math"
+
 	"twinbox.dev/twinbox/internal/ledger"
 	"twinbox.dev/twinbox/internal/mailbox"
 	"twinbox.dev/twinbox/internal/merge"
@@ -15,6 +17,8 @@ type Link struct {
 	PeerDrained bool
 	// Returned says that this side linked straight after a start or a pause, so it was never alone.
 	Returned bool
+	// VerdictSize is about how many changes a verdict covers, as deliveries wait while it is made. Zero is all.
+	VerdictSize uint64
 }
 
 // Account runs one account's rounds.
@@ -64,6 +68,7 @@ type homeSession struct {
 	owed     bool   // the peer waits for a verdict, even an empty one
 	inFlight uint64 // the verdict that is not acknowledged, or 0
 	covers   uint64 // how much of the log that one covers
+	rest     uint64 // how much of the log the last verdict left
 	audit    bool   // the next verdict is an audit
 	auditing bool   // the one in flight is
 	requests []Request
@@ -198,9 +203,12 @@ func (a *Account) receiveFromHome(m *Message) {
 		return
 	}
 	broken := append(a.Orphans(m.Verdict), a.Apply(m.Verdict)...)
-	if a.Stored >= a.Own {
+	switch {
+	case m.Partial:
+		a.Agree(a.Covered) // home's log is in another order, so there is no telling which of our changes it covers
+	case a.Stored >= a.Own:
 		a.Agree(a.Seq)
-	} else {
+	default:
 		a.Agree(a.Stored) // our later changes wait for the next verdict
 	}
 	a.joined, a.settled, a.backlog, a.reported = true, true, false, 0
@@ -265,12 +273,32 @@ func (a *Account) issue() {
 		a.Audit()
 	}
 	a.lastID++
-	a.next.Verdict, a.next.Round, a.next.Audit, a.due = a.Verdict(a.report, a.broken), a.lastID, a.audit, true
+	rest, through := a.leave(), uint64(math.MaxUint64) // a verdict may add to the log
+	if a.next.Partial = rest > 0; rest > 0 {
+		through = a.Seq - rest
+	}
+	a.next.Verdict = a.Verdict(a.report, a.broken, through)
+	a.next.Round, a.next.Audit, a.due = a.lastID, a.audit, true
 	if a.report != nil {
 		a.next.Answers = a.reported
 	}
 	a.joined, a.backlog = true, false
-	a.homeSession = homeSession{inFlight: a.lastID, covers: a.Seq, auditing: a.audit, requests: a.requests}
+	a.homeSession = homeSession{inFlight: a.lastID, covers: min(a.Seq, through), rest: rest, auditing: a.audit, requests: a.requests}
+}
+
+// leave returns how much of the log the next verdict leaves to later ones. That
+// shrinks each time, however fast the log grows, as readers wait for the last.
+func (a *Account) leave() uint64 {
+	size, rest := a.link.VerdictSize, a.rest
+	if all := a.Seq - a.Covered; rest == 0 && all > 2*size {
+		rest = all
+	}
+	// A rebuild, an audit or a repair ends with its verdict.
+	if size == 0 || a.Health() != merge.Sound || a.peer.Health != merge.Sound || a.audit || len(a.broken) > 0 {
+		return 0
+	}
+	const leastShare = 64 // or a huge log would take too many round trips
+	return rest - min(rest, max(size, rest/leastShare))
 }
 
 func (a *Account) status(more bool) status {

@@ -28,6 +28,7 @@ type Message struct {
 	Report *merge.Views
 	// A verdict comes from home. Round numbers it, and Answers names the report that it joins.
 	Verdict        *merge.Views
+	Partial        bool // more verdicts must follow before the views reflect the facts
 	Round, Answers uint64
 	Ack            uint64 // the verdict that is durable on the sender
 
@@ -76,7 +77,7 @@ func (m *Message) Bodies() []mailbox.ContentID {
 
 // MayTakeLong reports whether taking the message may mean going through all of the account, however short it is.
 func (m *Message) MayTakeLong() bool {
-	return m.Health != merge.Sound || m.Owes || m.Audit || len(m.Broken)+len(m.Requests) > 0 ||
+	return m.Health != merge.Sound || m.Owes || m.Audit || len(m.Broken)+len(m.Requests) > 0 || m.Partial ||
 		slices.ContainsFunc(m.Changes, func(ch merge.Change) bool { return ch.Vacates })
 }
 
@@ -84,7 +85,7 @@ func (m *Message) MayTakeLong() bool {
 func (m *Message) Code(c *codec.Coder) {
 	codec.String(&m.Account, c)
 	codec.Int(c, &m.Health)
-	c.Bools(&m.Joined, &m.More, &m.Urgent, &m.Called, &m.Audit, &m.Owes)
+	c.Bools(&m.Joined, &m.More, &m.Urgent, &m.Called, &m.Audit, &m.Owes, &m.Partial)
 	codec.List(c, &m.Changes, (*merge.Change).Code)
 	for _, v := range [...]*uint64{&m.Through, &m.Stored, &m.Round, &m.Answers, &m.Ack} {
 		codec.Int(c, v)

@@ -5,7 +5,7 @@ import "twinbox.dev/twinbox/internal/merge"
 // Changes travel in chunks, and a window of them may await the peer's confirmation.
 // A window takes a round trip, and the largest account has only that to keep a long link busy.
 const (
-	chunkChanges = 256
+	ChunkChanges = 256
 	chunkBytes   = 4 << 20
 	windowChunks = 16
 	// Less mail than this is not why a link ends.
@@ -18,6 +18,7 @@ const (
 type stream struct {
 	sent    uint64
 	flights []flight
+	allowed int // changes of a large backlog that may go before the account is called
 	// A pass is over when the peer has stored all that there was when it began.
 	target uint64
 	passes int
@@ -43,8 +44,11 @@ func (s *stream) flying() (all flight) {
 
 func (s *stream) windowOpen() bool {
 	all := s.flying()
-	return all.changes < windowChunks*chunkChanges && all.bytes < windowChunks*chunkBytes
+	return all.changes < windowChunks*ChunkChanges && all.bytes < windowChunks*chunkBytes
 }
+
+// Allow lets one more chunk of a large backlog go, as its bodies have.
+func (a *Account) Allow() { a.wanted, a.allowed = true, a.allowed+ChunkChanges }
 
 // send emits as much of the log as the window allows, or all of it. It leaves the
 // last chunk in the next message, for a report or a verdict to travel with.
@@ -52,11 +56,9 @@ func (a *Account) send(out []*Message, all bool) []*Message {
 	if a.Health() != merge.Stale && a.OwesResupply() {
 		return out // the peer would forget it again
 	}
-	if a.bulky && a.backlog && !a.called && !a.peer.Called && !all {
-		return out // catching up will call it in its turn
-	}
-	for a.sent < a.Own && (all || a.windowOpen()) {
-		changes, through := a.Outbox(a.sent, chunkChanges, chunkBytes)
+	held := a.bulky && a.backlog && !a.called && !a.peer.Called // catching up will call it in its turn
+	for a.sent < a.Own && (all || a.windowOpen() && (!held || a.allowed >= ChunkChanges)) {
+		changes, through := a.Outbox(a.sent, ChunkChanges, chunkBytes)
 		a.sent = through
 		if a.next.Through > 0 && !all {
 			out = a.emit(out, a.status(true))
@@ -67,7 +69,7 @@ func (a *Account) send(out []*Message, all bool) []*Message {
 				f.bytes += changes[i].Message.Size
 			}
 		}
-		a.flights = append(a.flights, f)
+		a.flights, a.allowed = append(a.flights, f), a.allowed-len(changes)
 		a.next.Changes, a.next.Through, a.due = append(a.next.Changes, changes...), through, true
 	}
 	return out
@@ -86,12 +88,12 @@ func (a *Account) confirm(seq uint64) {
 
 // prompt reports whether what the peer lacks is no more than a delivery waits behind.
 func (a *Account) prompt() bool {
-	return a.Backlog.Changes <= chunkChanges && a.Backlog.Bytes <= promptBytes
+	return a.Backlog.Changes <= ChunkChanges && a.Backlog.Bytes <= promptBytes
 }
 
 // little reports whether what the peer lacks would cross in a moment.
 func (a *Account) little() bool {
-	return !a.cutOff && a.Backlog.Changes <= chunkChanges && a.Backlog.Bytes <= chunkBytes
+	return !a.cutOff && a.Backlog.Changes <= ChunkChanges && a.Backlog.Bytes <= chunkBytes
 }
 
 // ready reports whether we could report or issue a verdict. To join is to stop serving
