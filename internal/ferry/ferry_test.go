@@ -20,7 +20,6 @@ import (
 	"twinbox.dev/twinbox/internal/backend"
 	"twinbox.dev/twinbox/internal/body"
 	"twinbox.dev/twinbox/internal/body/bodytest"
-	"twinbox.dev/twinbox/internal/lab/fakeclock"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/wire"
 	"twinbox.dev/twinbox/internal/mailbox"
@@ -247,30 +246,23 @@ func TestAShortUrgentFetchPassesAWindowOfLongOnes(t *testing.T) {
 	b.fetch(t, true, b.deliver(1, 100)...)
 }
 
-func TestUrgentRequestsEndOneByOneAndShortOnesOvertakeForAWhile(t *testing.T) {
-	fakeclock.Test(t, func(t *testing.T) {
-		s := newSender(&Ferry{ctx: t.Context()})
-		o := s.outlets[urgent]
-		o.workers = readers // so that none is started
-		const long = 10 * turn
-		ids := absent(2*long + 2)
-		first, second, short, late := ids[:long], ids[long:2*long], ids[2*long:][:1], ids[2*long+1:]
-		ask := func(ids []mailbox.ContentID) {
-			must.Succeed(t, s.want(frame{kind: kindWant, track: urgent, ids: slices.Clone(ids)}))
-		}
-		ask(first)
-		ask(second)
-		ask(short)
-		time.Sleep(long * handicap)
-		ask(late)
-		var served []mailbox.ContentID
-		for some := s.next(o); some != nil; some = s.next(o) {
-			served = append(served, some...)
-		}
-		if !slices.Equal(served, slices.Concat(short, first, second, late)) {
-			t.Errorf("they were served in the order %x", served)
-		}
-	})
+func TestUrgentRequestsEndOneByOneShortestFirst(t *testing.T) {
+	s := newSender(&Ferry{ctx: t.Context()})
+	o := s.outlets[urgent]
+	o.workers = readers // so that none is started
+	const long = 3 * turn
+	ids := absent(2*long + 1)
+	first, second, short := ids[:long], ids[long:2*long], ids[2*long:]
+	for _, ids := range [][]mailbox.ContentID{first, second, short} {
+		must.Succeed(t, s.want(frame{kind: kindWant, track: urgent, ids: slices.Clone(ids)}))
+	}
+	var served []mailbox.ContentID
+	for some := s.next(o); some != nil; some = s.next(o) {
+		served = append(served, some...)
+	}
+	if !slices.Equal(served, slices.Concat(short, first, second)) {
+		t.Errorf("they were served in the order %v", served)
+	}
 }
 
 func TestLiveMailPassesBulkThatWaitsForTheDisk(t *testing.T) {

@@ -6,7 +6,6 @@ import (
 	"sort"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -26,9 +25,6 @@ const (
 	// less than minRead. That keeps the disk busy; any more would only queue ahead of live syncs.
 	readAhead = 512 << 10
 	minRead   = 128 << 10
-	// Urgent requests are served one after another, as taking turns would make them all late. But each body
-	// puts its request back by handicap, so that a short one overtakes a long one, though not for ever.
-	handicap = 10 * time.Millisecond
 	// The workers share an urgent request, turn bodies at a time.
 	turn = 8
 	// A record longer than body.Small crosses in parts, between other bodies; the tracks send maxLarge of them at once.
@@ -69,13 +65,8 @@ type outlet struct {
 	reading *semaphore.Weighted
 
 	// Guarded by sender.mu.
-	queue   []request // in the order in which they are due
+	queue   [][]mailbox.ContentID // a list for each request
 	workers int
-}
-
-type request struct {
-	ids []mailbox.ContentID
-	due time.Time
 }
 
 func newSender(f *Ferry) *sender {
@@ -147,11 +138,13 @@ func (s *sender) want(fr frame) error {
 	if s.queued += len(ids); s.queued > maxQueued {
 		return errors.New("the peer asked for too many bodies at once")
 	}
-	o, r := s.outlets[fr.track], request{ids, time.Now()}
+	o := s.outlets[fr.track]
+	place := len(o.queue)
 	if o.track == urgent {
-		r.due = r.due.Add(time.Duration(len(ids)) * handicap)
+		// The shortest goes first. If they took turns, or kept their order, then under overload all would be late.
+		place = sort.Search(place, func(i int) bool { return len(o.queue[i]) > len(ids) })
 	}
-	o.queue = slices.Insert(o.queue, sort.Search(len(o.queue), func(i int) bool { return o.queue[i].due.After(r.due) }), r)
+	o.queue = slices.Insert(o.queue, place, ids)
 	for range min(len(ids), readers-o.workers) {
 		o.workers++
 		s.tasks.Go(func() { s.work(o) })
@@ -225,8 +218,8 @@ func (s *sender) next(o *outlet) (ids []mailbox.ContentID) {
 		}
 		return nil
 	}
-	if ids = o.queue[0].ids; o.track == urgent && len(ids) > turn {
-		ids, o.queue[0].ids = ids[:turn], ids[turn:]
+	if ids = o.queue[0]; o.track == urgent && len(ids) > turn {
+		ids, o.queue[0] = ids[:turn], ids[turn:]
 	} else {
 		o.queue = o.queue[1:]
 	}
