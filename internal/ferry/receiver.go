@@ -276,9 +276,19 @@ func (r *receiver) took(t track, n int) {
 	}
 	in.reportDue = true
 	time.AfterFunc(reportDelay, func() {
+		r.reportPushes()
 		in.mu.Lock()
 		defer in.mu.Unlock()
 		in.reportDue = false
 		r.tell(frame{kind: kindTaken, track: t, count: in.taken})
 	})
+}
+
+// reportPushes lets the peer's window see whether they are late.
+func (r *receiver) reportPushes() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.unreported > 0 {
+		r.request(kindWant, urgent, nil)
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"sort"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -56,6 +57,7 @@ type sender struct {
 type push struct {
 	id   mailbox.ContentID
 	cost int64
+	sent time.Time
 }
 
 // outlet is the sending end of a track.
@@ -84,7 +86,7 @@ func (s *sender) push(id mailbox.ContentID, record []byte) {
 	if s.pushBytes >= pushWindow || s.pushing[id] {
 		return
 	}
-	s.pushes = append(s.pushes, push{id, cost(record)})
+	s.pushes = append(s.pushes, push{id, cost(record), time.Now()})
 	s.pushing[id] = true
 	s.pushBytes += cost(record)
 	delete(s.wanted, id)
@@ -122,6 +124,7 @@ func (s *sender) want(fr frame) error {
 		s.pushBytes -= p.cost
 	}
 	s.pushes, s.pushesTaken = s.pushes[taken:], fr.count
+	s.window.yieldTo(s.pushes)
 
 	ids := fr.ids[:0]
 	for _, id := range fr.ids {

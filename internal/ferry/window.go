@@ -24,7 +24,8 @@ const (
 )
 
 // window paces the bodies that were asked for. TCP alone would fill every buffer on the path, including those
-// that the other connections share. Urgent bodies go first, and up to minWindow of them go whatever else is in flight.
+// that the other connections share. Pushes never wait for it. Urgent bodies go next, and up to minWindow
+// of them go however much bulk is in flight.
 type window struct {
 	ping func()
 
@@ -32,7 +33,8 @@ type window struct {
 	lines       [tracks][]waiter
 	passed      int // urgent bytes that the head of bulk's line has given way to
 	sent, taken [tracks]int64
-	opening     bool // a timer will call release
+	late        int64 // bytes of pushes
+	opening     bool  // a timer will call release
 
 	emptied, probed time.Time
 	roundTrip       time.Duration
@@ -70,6 +72,18 @@ func (w *window) refund(t track, n int) {
 	w.release()
 }
 
+// yieldTo takes the pushes that the peer has just said it lacks. Those that are late use up the window:
+// where a path shares itself out by connection, theirs would get only a fifth of it.
+func (w *window) yieldTo(pushes []push) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.late = 0
+	for due := time.Now().Add(-w.round()); len(pushes) > 0 && pushes[0].sent.Before(due); pushes = pushes[1:] {
+		w.late += pushes[0].cost
+	}
+	w.release()
+}
+
 // crowded reports whether there is more urgent mail than passes at once.
 func (w *window) crowded() bool {
 	w.mu.Lock()
@@ -87,7 +101,7 @@ func (w *window) release() {
 		case room && len(w.lines[bulk]) > 0 && (len(w.lines[urgent]) == 0 || w.passed >= giveWay*w.lines[bulk][0].bytes):
 			w.pass(bulk)
 			w.passed = 0
-		case len(w.lines[urgent]) > 0 && (room || w.flying(urgent) < minWindow):
+		case len(w.lines[urgent]) > 0 && (room || w.flying(urgent) == 0 || w.flying(urgent)+w.late < minWindow):
 			w.passed += w.pass(urgent)
 		default:
 			return
@@ -119,7 +133,7 @@ func (w *window) room() bool {
 	}
 	// From empty the window opens over one round, or all of it would be queued at once.
 	span := min(w.round(), now.Sub(w.emptied))
-	if flying < minWindow+int64(slices.Max(w.rates[:])*span.Seconds()) {
+	if flying == 0 || flying+w.late < minWindow+int64(slices.Max(w.rates[:])*span.Seconds()) {
 		return true
 	}
 	if span < w.round() && !w.opening {
