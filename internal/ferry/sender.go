@@ -73,7 +73,8 @@ type outlet struct {
 
 func newSender(f *Ferry) *sender {
 	s := &sender{Ferry: f, wanted: map[mailbox.ContentID]bool{}, pushing: map[mailbox.ContentID]bool{}}
-	s.window.ping = func() { f.tell(frame{kind: kindPing}) }
+	// Behind pushes, a ping would measure their queue.
+	s.window.ping = func() { s.bulkStream().Send(frame{kind: kindPing}.head()) }
 	for t := range tracks {
 		s.outlets[t] = &outlet{track: t, large: make(chan struct{}, maxLarge/tracks), reading: semaphore.NewWeighted(readAhead)}
 	}
