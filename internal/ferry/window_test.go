@@ -75,3 +75,23 @@ func TestUrgentBodiesGoFirstButBulkDoesNotStop(t *testing.T) {
 		}
 	})
 }
+
+func TestLatePushesUseUpTheWindow(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		w := window{ping: func() {}}
+		admits := func(on track) bool {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+			defer cancel()
+			return w.admit(ctx, on, 1000) == nil
+		}
+		pushes := []push{{cost: minWindow, sent: time.Now()}}
+		admits(bulk) // an empty window always takes one
+		if w.yieldTo(pushes); !admits(bulk) {
+			t.Error("a push that was on time held up the backlog")
+		}
+		time.Sleep(2 * w.round())
+		if w.yieldTo(pushes); !admits(urgent) || admits(urgent) || admits(bulk) {
+			t.Error("behind a late push, one urgent body should pass, and nothing more")
+		}
+	})
+}
