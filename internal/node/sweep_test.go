@@ -3,6 +3,7 @@ package node_test
 import (
 	"errors"
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -100,4 +101,52 @@ func TestALargeBacklogEndsNoLinkAndHoldsUpNoDelivery(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Each backlog is so small that home's verdict goes with it once b has asked, but together they take five leases to cross.
+func TestManyOpenedBacklogsEndNoLinkAndHoldUpNoDelivery(t *testing.T) {
+	skipIfRacing(t)
+	t.Parallel()
+	const count, messages, size = 6, 28, 128 << 10
+	var accounts []string
+	for i := 0; len(accounts) < count; i++ {
+		if name := fmt.Sprint("m", i); mailbox.Home(name) == mailbox.A {
+			accounts = append(accounts, name)
+		}
+	}
+	story(t, func(r *rig) {
+		r.pair()
+		r.wire.cut()
+		time.Sleep(bound)
+		for i := range count * messages {
+			r.must(r.send(a, accounts[i%count], fmt.Sprint("kept ", i), size))
+		}
+		r.wire.limit(count * messages * size / 10)
+		r.wire.mend()
+		r.await("the link", func() bool { return r.sides[a].Status().Linked })
+		links := r.sides[a].Status().Links
+		var clients sync.WaitGroup
+		for _, account := range accounts {
+			read := func(side int) {
+				if err := r.read(side, account); err != nil && !errors.Is(err, backend.ErrUnavailable) {
+					t.Error(err)
+				}
+			}
+			clients.Go(func() { read(b) })
+			clients.Go(func() {
+				time.Sleep(time.Second / 2)
+				read(a)
+				began := time.Now()
+				r.must(r.send(a, account, "live", 10))
+				if waited := time.Since(began); waited >= 2*time.Second {
+					t.Errorf("a delivery waited out the lease: %v", waited)
+				}
+			})
+		}
+		clients.Wait()
+		r.converge()
+		if n := r.sides[a].Status().Links - links; n != 0 {
+			t.Errorf("the link ended %d times", n)
+		}
+	})
 }

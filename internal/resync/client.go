@@ -40,7 +40,7 @@ func (a *Account) Heavy() bool {
 // Crossing reports whether a large backlog of ours is on its way. A delivery would be stored on the
 // peer only after all that, so it doesn't wait. Live mail is no backlog, though it looks like one
 // while the peer's confirmations queue behind the peer's own.
-func (a *Account) Crossing() bool { return a.backlog && a.lengthy && !a.prompt() }
+func (a *Account) Crossing() bool { return !a.settled && a.lengthy && !a.prompt() }
 
 // MayGoOnAlone reports whether this side may serve alone although it is linked: a large
 // backlog is crossing, we were alone before, and the peer can't be serving agreed views.
