@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -176,16 +177,21 @@ func TestPowerLossCatchesAnEarlyAcknowledgement(t *testing.T) {
 	story(t, func(r *rig) {
 		r.pair()
 		r.wire.cut()
-		var behind *vfs.MemFS
+		synctest.Wait() // or a sync that is left over could take the delivery along
+		var behind []*vfs.MemFS
 		r.inject(func(side int, op errorfs.Op) error {
 			if side == a && syncs(op, metadata) {
-				behind = r.image(a, 0)
+				behind = append(behind, r.image(a, 0))
 			}
 			return nil
 		})
 		r.must(r.send(a, "u0", "acknowledged", 100))
+		synctest.Wait()
 		r.fault.Store(nil)
-		r.restart(a, behind)
+		if len(behind) != 1 {
+			t.Fatalf("the delivery took %d syncs", len(behind))
+		}
+		r.restart(a, behind[0])
 		r.wire.mend()
 		r.settle()
 		if broken := r.check(); len(broken) != 1 || broken[0] != `u0: "acknowledged" is lost` {
