@@ -166,6 +166,9 @@ func TestALongStepHoldsUpNoOtherAccount(t *testing.T) {
 		r.wire.mend()
 		r.await("the link", func() bool { return r.sides[a].Status().Linked })
 		others("as the link starts")
+		links := r.sides[a].Status().Links
+		r.wire.mend() // which resets it
+		r.await("another link", func() bool { return r.sides[a].Status().Links > links })
 	})
 }
 

@@ -80,7 +80,9 @@ func (j *joins) finish() error {
 // peer. After an old or empty disk on either side, that is every account.
 func (l *link) catchUp(rebuilt bool) {
 	r, began := l.r, time.Now()
-	r.passFence() // so that the queue has all that was done while apart
+	if !l.passFence() { // so that the queue has all that was done while apart
+		return
+	}
 	list := r.store.Dirty
 	if !rebuilt {
 		list = r.store.Accounts

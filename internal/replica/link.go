@@ -118,7 +118,7 @@ func (r *Replica) runLink(id uint64, conn *peer.Link) error {
 	}
 	l.unlink()
 	cancel()
-	r.stepAll()
+	r.workers.Go(r.stepAll) // it waits for each account, and one long step must not keep the next link away
 	l.workers.Wait()
 	l.ferry.Wait()
 	l.noteEarlyBodies()
@@ -259,6 +259,21 @@ func (l *link) listen() error {
 		case h.Drained:
 			drain()
 		}
+	}
+}
+
+// passFence is the replica's, but reports false if the link ends first.
+func (l *link) passFence() bool {
+	passed := make(chan struct{})
+	l.r.workers.Go(func() {
+		l.r.passFence()
+		close(passed)
+	})
+	select {
+	case <-passed:
+		return true
+	case <-l.Done():
+		return false
 	}
 }
 
