@@ -13,9 +13,10 @@ import (
 )
 
 const (
-	// Enough accounts catch up at once to keep the disks and a long link busy. One
-	// with many changes counts as several, so that the window also bounds memory.
-	catchUpWindow  = 2048
+	// Enough accounts catch up at once to keep the processors busy, and on a long link more. Any beyond that would
+	// queue ahead of live mail. One with many changes counts as several, so that the window also bounds memory.
+	minWindow      = 384
+	timePerAccount = 40 * time.Microsecond
 	changesPerSlot = 16
 	maxSlots       = 64
 	catchUpWorkers = 8
@@ -28,6 +29,7 @@ const (
 type joins struct {
 	*link
 	window  *semaphore.Weighted
+	slots   int64 // in the window
 	next    chan turn
 	going   sync.Map // of the accounts' names
 	workers sync.WaitGroup
@@ -44,7 +46,8 @@ func turnOf(account string, changes int64) turn {
 }
 
 func (l *link) startJoins() *joins {
-	j := &joins{link: l, window: semaphore.NewWeighted(catchUpWindow), next: make(chan turn, 32*catchUpWorkers)}
+	slots := minWindow + int64(l.roundTrip/timePerAccount)
+	j := &joins{link: l, window: semaphore.NewWeighted(slots), slots: slots, next: make(chan turn, 32*catchUpWorkers)}
 	for range catchUpWorkers {
 		j.workers.Go(func() {
 			for t := range j.next {
@@ -73,7 +76,7 @@ func (j *joins) start(t turn) error {
 func (j *joins) finish() error {
 	close(j.next)
 	j.workers.Wait()
-	return j.window.Acquire(j.ctx, catchUpWindow)
+	return j.window.Acquire(j.ctx, j.slots)
 }
 
 // catchUp joins every account that was dirty when the link came up, and then tells the

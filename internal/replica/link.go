@@ -29,6 +29,7 @@ var (
 const (
 	minVerdict    = 384
 	timePerChange = 25 * time.Microsecond
+	maxRoundTrip  = 150 * time.Millisecond // that is allowed for
 )
 
 // link is one link's life: handshake, heartbeats, rounds and catching up.
@@ -41,6 +42,7 @@ type link struct {
 	detour  detour
 	workers sync.WaitGroup
 
+	roundTrip   time.Duration // of the first lease
 	granted     chan struct{} // closed at the first lease
 	peerDrained chan struct{}
 	fetching    atomic.Int64          // accounts that are waiting for bodies
@@ -103,7 +105,8 @@ func (r *Replica) runLink(id uint64, conn *peer.Link) error {
 	// The peer's first lease shows that it has stored the outcome of the meeting too.
 	select {
 	case <-l.granted:
-		rounds.VerdictSize = minVerdict + uint64(time.Since(asked)/timePerChange)
+		l.roundTrip = min(time.Since(asked), maxRoundTrip)
+		rounds.VerdictSize = minVerdict + uint64(l.roundTrip/timePerChange)
 		r.setState(func(s *state) { s.link, s.rounds = l, rounds })
 		r.linkErr.Store(nil)
 		r.counts.links.Add(1)

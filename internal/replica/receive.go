@@ -14,14 +14,15 @@ import (
 // Waking a goroutine costs as much as a small step, and one goroutine reads all messages.
 // So when it falls behind, it hands accounts on in batches.
 const (
-	urgentBatch = 8
-	quietBatch  = 32
+	urgentBatch  = 8
+	quietBatch   = 32
+	quietBatches = 8192 // more than the windows of both sides let wait
 )
 
 // receive hands each message to its account. Those that no client waits for go to a
 // few workers, so that however long their queue, it isn't in the way of the others.
 func (l *link) receive() error {
-	backlog := make(chan []*account, 4*catchUpWindow)
+	backlog := make(chan []*account, quietBatches)
 	for range max(2, runtime.GOMAXPROCS(0)/3) {
 		l.workers.Go(func() {
 			for batch := range backlog {

@@ -56,7 +56,8 @@ func (a *Account) send(out []*Message, all bool) []*Message {
 	if a.Health() != merge.Stale && a.OwesResupply() {
 		return out // the peer would forget it again
 	}
-	held := a.bulky && a.backlog && !a.called && !a.peer.Called // catching up will call it in its turn
+	// A delivery would not wait for this backlog, so it is no reason to read that out of the disk's order.
+	held := a.lengthy && a.backlog && !a.called && !a.peer.Called
 	for a.sent < a.Own && (all || a.windowOpen() && (!held || a.allowed >= ChunkChanges)) {
 		changes, through := a.Outbox(a.sent, ChunkChanges, chunkBytes)
 		a.sent = through
