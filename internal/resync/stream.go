@@ -3,11 +3,12 @@ package resync
 import "twinbox.dev/twinbox/internal/merge"
 
 // Changes travel in chunks, and a window of them may await the peer's confirmation.
-// A window takes a round trip, and the largest account has only that to keep a long link busy.
 const (
 	ChunkChanges = 256
 	chunkBytes   = 4 << 20
-	windowChunks = 16
+	// Other accounts' rounds queue behind a window's changes, but not behind its bodies.
+	windowChunks = 4
+	windowBytes  = 64 << 20
 	// Less mail than this is not why a link ends.
 	slowBytes = 256 << 10
 	// promptBytes is as much backlog as a delivery waits behind.
@@ -44,7 +45,7 @@ func (s *stream) flying() (all flight) {
 
 func (s *stream) windowOpen() bool {
 	all := s.flying()
-	return all.changes < windowChunks*ChunkChanges && all.bytes < windowChunks*chunkBytes
+	return all.changes < windowChunks*ChunkChanges && all.bytes < windowBytes
 }
 
 // Allow lets one more chunk of a large backlog go, as its bodies have.
