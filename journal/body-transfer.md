@@ -20,8 +20,8 @@ A spinning disk, or one with few operations a second, would favour disk order; w
 We then met one, and built it: see [catch-up.md](catch-up.md).
 
 ## A full link with a short queue
-TCP fills whatever buffers the path has, and live mail shares them. So each track (urgent, and bulk) keeps in flight what the path delivers in a round trip
-and a little more, plus 1 MiB. At 1 Gbit/s, with 500 live deliveries a second (`-bench CatchUp/gigabit -benchtime 50000x`, two runs):
+TCP fills whatever buffers the path has, and live mail shares them. So the ferry keeps in flight what the path delivers in a round trip
+and a little more, plus 1 MiB. Each track had its own window when this was measured; [now they share one](slow-links.md). At 1 Gbit/s, with 500 live deliveries a second (`-bench CatchUp/gigabit -benchtime 50000x`, two runs):
 
 | round trip | link full, start included | live body durable on the peer (one way): median, p99 |
 | --- | --- | --- |

@@ -1,0 +1,55 @@
+# Slow links
+
+Over a capped link a catch-up should keep the link full, let live mail flow, and make an opened mailbox current at once.
+[On two machines](../docs/two-machines.md) it did none of these in the deep shape. We looked for the causes on one machine, with the lab's wire and the
+data in memory, by printing the link's rate and the slowest ack and open of each quarter of a second:
+
+    twinlab bench catchup --shape wide --link-mbit 1000 --round-trip 80ms --messages 60000 --mailboxes 26000 --quiet 500ms --dir /dev/shm
+    # deep: --mailboxes 333.  overload: deep with --link-mbit 200 --messages 20000 --opens 200
+
+Each figure is one run, on eight cores that others were using. Before is 9480de4 and after is 1c1480a, which also has a new sweep.
+Full is counted to the link's last byte. Most of these runs skipped the read-back; the four that made it found nothing wrong.
+
+| | full, % | ack p99, ms | open p99, ms | opens repeated | breaks |
+| --- | --- | --- | --- | --- | --- |
+| 1 ms, wide | 97 → 93 | 212 → 29 | 263 → 40 | 0 → 0 | 0 |
+| 1 ms, split | 88 → 95 | 156 → 41 | 271 → 69 | 0 → 0 | 0 |
+| 1 ms, deep | 94 → 99 | 163 → 25 | 6,185 → 6,649 | 95 → 10 | 0 |
+| 80 ms, wide | 80 → 87 | 279 → 195 | 416 → 320 | 0 → 0 | 0 |
+| 80 ms, split | 67 → 79 | 367 → 195 | 649 → 391 | 0 → 1 | 0 |
+| 80 ms, deep, `--opens 10` | 68 → 81 | 267 → 104 | 8,032 → 726 | 7 → 0 | 0 |
+| 80 ms, deep | 69 → 86 | 1,456 → 105 | 10,327 → 5,007 | 203 → 16 | 1 → 0 |
+| 80 ms, overload | 90 → 94 | 1,917 → 249 | 24,592 → 14,299 | 2,988 → 717 | 3 → 0 |
+
+An uncapped split took no longer: 5.1 and 3.1 s with the shared window, against 5.7 and 4.6 just before it; and 2.5, 2.6 and 2.5 s with the rule for
+late pushes, against 2.4, 2.6 and 3.0 without.
+
+## What was in the way
+- **Opened mailboxes shared the link equally with the sweep, on one connection.** Now both tracks share one window, and the sweep gets a sixteenth
+  of it while anything urgent waits. More than 1 MiB of urgent bodies in flight spill onto the four bulk connections. A body is given to a track only
+  once the window has admitted it, or one that a client wants would wait behind the starved sweep.
+- **They took turns, so all were late.** Now the shortest request goes first. We first let requests age, by 10 ms for each body, so that none could starve.
+  Under overload all the long ones were then overdue, and a short one had to wait for them all. A backlog is finite, so starving is only waiting.
+- **Live mail got a fifth of the link.** We took the 2 s acks under overload for that ageing, and removing it cured nothing. The wire, like a router with
+  fair queues, shares by connection, and pushes have one of five: 40 Mbit/s, for 50 of live mail. Now pushes that are over a round late use up the window,
+  and the three breaks went. The ping also left the pushes' connection, where it had measured their queue and so let it grow.
+- **Home counted itself joined once it had sent its verdict**, though up to 4 MiB of bodies were still to cross ahead of it. A client that waited there ended the
+  link, and a delivery waited out the lease. Both now go by the verdict's acknowledgement. Under overload, ack p99 fell from 1,837 to 272 ms.
+- **An opened mailbox stopped the sweep.** As its backlog shrank, each of its bodies looked like its last, and it filled the window of joins by itself: 72% full, against 84.
+- **An account's window of 16 MiB** allowed a large mailbox 430 Mbit/s at 80 ms. It is now 64 MiB.
+
+## What failed, or wasn't worth it
+- **A window of 4,096 changes** (8a945aa) took deep at 80 ms from 72% to 86%. But other accounts' rounds queue behind it, and at 80 KB/s that broke the link:
+  `TestALargeRebuildLeavesTheLinkToOthers` failed 9 times in 20. It is 1,024 again. Since changes now follow the sweep, that costs 0.3 s in 14.
+- **Doubling the window while the rate rises** filled the link 0.1 to 0.2 s sooner at 80 ms. On a real path TCP's own slow start is likely to take that back.
+- **32 offers at once**, not 16, saved 0.1 s in 13, which one run can't tell from noise.
+
+## What is left
+- **At 80 ms these short runs aren't 90% full.** From 1.5 s until the sweep ends the link is at 99 to 100%, but for a round trip in every 8 s, when it is
+  measured. Meeting takes 0.5 s, the window's opening costs 0.6 s, and the last joins 0.5 s. The lab then often needs another 1.3 to 1.7 s to see that it is over.
+  At twice the size (942dbb9), `link_full_percent` was 91 for wide, 90 for deep and 78 for split, whose run lasts 13 s.
+- **Deep's slowest opens take seconds.** Its largest mailbox is 2 s of the whole link, and under overload the largest are served last.
+- **An open takes two or three round trips**, one of them to ask for the bodies. The sender could push them with the changes, if it knew which had been swept.
+- **A client can still end a link that is moving**: if it has changed something and waits for home's first verdict to be acknowledged, or if
+  the link is so slow that the first 1 MiB of urgent bodies takes most of its patience.
+- **The wire ends TCP at each side**, so none of this shows TCP's window or its losses. That needs separate machines.
