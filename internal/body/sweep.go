@@ -13,7 +13,7 @@ import (
 // together, up to runSize bytes at a time, and gaps of up to runGap are read and thrown away.
 const (
 	runSize = 512 << 10
-	runGap  = 64 << 10
+	runGap  = 128 << 10
 )
 
 // A Run is bodies that one read can fetch.
@@ -67,6 +67,9 @@ func (s *Store) Plan(ids []mailbox.ContentID, hints []segment.Location) []Run {
 	}
 	return runs
 }
+
+// Throttle is segment.Dir's.
+func (s *Store) Throttle(n int64) (done func()) { return s.segments.Throttle(n) }
 
 // LoadRun reads a run, and passes use those of its records that are sound, valid only during the
 // call. It returns the other ids, for Load: they may be large or damaged, or have moved.

@@ -24,8 +24,8 @@ const (
 	readers = 16
 	// A track has at most readAhead bytes on order from the disk, and no read counts as
 	// less than minRead. That keeps the disk busy; any more would only queue ahead of live syncs.
-	readAhead = 512 << 10
-	minRead   = 128 << 10
+	readAhead = 1 << 20
+	minRead   = 32 << 10
 	// The workers share an urgent request, turn bodies at a time.
 	turn = 8
 	// A record longer than body.Small crosses in parts, between other bodies; the tracks send maxLarge of them at once.
@@ -170,8 +170,16 @@ func (s *sender) sendRun(o *outlet, run body.Run) {
 	if o.reading.Acquire(s.ctx, cost) != nil {
 		return
 	}
+	done := func() {}
+	if o.track == bulk {
+		done = s.bodies.Throttle(cost)
+	}
+	read := func() {
+		done()
+		o.reading.Release(cost)
+	}
 	send := func(run []body.Loaded) { s.sendLoaded(o, run) }
-	for _, id := range s.bodies.LoadRun(run, func() { o.reading.Release(cost) }, send) {
+	for _, id := range s.bodies.LoadRun(run, read, send) {
 		err := s.bodies.Load(id, func(record []byte) { send([]body.Loaded{{ID: id, Bytes: record}}) })
 		if errors.Is(err, body.ErrLarge) {
 			s.tasks.Go(func() { s.sendLarge(o, id) })

@@ -17,7 +17,7 @@ const (
 	// queue ahead of live mail. One with many changes counts as several, so that the window also bounds memory.
 	minWindow      = 384
 	timePerAccount = 40 * time.Microsecond
-	changesPerSlot = 16
+	changesPerSlot = 4
 	maxSlots       = 64
 	catchUpWorkers = 8
 

@@ -18,6 +18,7 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
 )
 
 const (
@@ -48,6 +49,7 @@ type Dir struct {
 	fail   func(error)
 	failed atomic.Pointer[error]
 	bytes  atomic.Int64
+	queued *semaphore.Weighted // see Throttle
 
 	mu       sync.RWMutex
 	segments map[ID]*segment
@@ -66,8 +68,8 @@ type segment struct {
 
 // Open opens or creates a folder of segments. It calls fail if a sync ever fails, and writes nothing after that.
 func Open(fs vfs.FS, path string, fail func(error)) (*Dir, error) {
-	d := &Dir{fs: fs, path: path, fail: fail, segments: map[ID]*segment{}}
-	d.Live, d.Bulk = newStream(d, liveWriters, 0), newStream(d, bulkWriters, bulkPatience)
+	d := &Dir{fs: fs, path: path, fail: fail, queued: semaphore.NewWeighted(bulkQueue), segments: map[ID]*segment{}}
+	d.Live, d.Bulk = newStream(d, false), newStream(d, true)
 	if err := fs.MkdirAll(path, 0o700); err != nil {
 		return nil, err
 	}

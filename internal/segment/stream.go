@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"time"
@@ -9,15 +10,15 @@ import (
 )
 
 const (
-	liveWriters = 2
-	// A second would only lengthen the disk's queue.
-	bulkWriters = 1
+	writers = 2 // of each stream
 	// bulkPatience is how many milliseconds a bulk group waits to fill.
 	bulkPatience = 8
 	// groupSize bounds one write and sync, unless a single append is larger. With its padding it fits a pooled 4 MiB.
 	groupSize = 4<<20 - 4*pageSize
 	// writeSize bounds what one writer has queued at the disk, where every other sync waits behind it.
 	writeSize = 512 << 10
+	// bulkQueue bounds that for all reads and writes of a backlog together.
+	bulkQueue = 2 * writeSize
 	// crowd is how much must be waiting before another writer starts. Below it, sharing a sync is cheaper.
 	crowd = 512 << 10
 )
@@ -25,8 +26,8 @@ const (
 // Stream appends records to segments. Appends that arrive during a sync share the next one.
 // An idle stream has no goroutine and no buffer.
 type Stream struct {
-	dir      *Dir
-	patience int // how many milliseconds a group may wait for more
+	dir  *Dir
+	bulk bool
 
 	mu     sync.Mutex
 	queue  []*request // bounded by the callers, which wait
@@ -38,6 +39,7 @@ type Stream struct {
 
 // writer is a place at the end of one segment.
 type writer struct {
+	bulk  bool
 	began time.Time // when it took its group; guarded by Stream.mu
 
 	segment *segment
@@ -54,10 +56,10 @@ type request struct {
 	err     error
 }
 
-func newStream(dir *Dir, writers, patience int) *Stream {
-	s := &Stream{dir: dir, patience: patience}
+func newStream(dir *Dir, bulk bool) *Stream {
+	s := &Stream{dir: dir, bulk: bulk}
 	for range writers {
-		s.all = append(s.all, &writer{})
+		s.all = append(s.all, &writer{bulk: bulk})
 	}
 	s.idle = slices.Clone(s.all)
 	return s
@@ -101,7 +103,9 @@ func (s *Stream) Append(records []byte, index func(Location) error) error {
 
 func (s *Stream) run(w *writer) {
 	for {
-		s.gather()
+		if s.bulk {
+			s.gather()
+		}
 		group, size := s.take(w)
 		if group == nil {
 			return
@@ -116,7 +120,7 @@ func (s *Stream) run(w *writer) {
 
 // gather gives a small group a moment to grow: a sync costs a disk as much as writing half a megabyte.
 func (s *Stream) gather() {
-	for range s.patience {
+	for range bulkPatience {
 		s.mu.Lock()
 		queued := s.queued
 		s.mu.Unlock()
@@ -190,7 +194,12 @@ func (w *writer) append(d *Dir, group []*request, size int) error {
 		extend(w.segment.file, offset, w.length-offset)
 	}
 	for piece := range slices.Chunk(aligned, writeSize) {
-		if _, err := w.segment.file.WriteAt(piece, offset); err != nil {
+		done := func() {}
+		if w.bulk {
+			done = d.Throttle(int64(len(piece)))
+		}
+		_, err := w.segment.file.WriteAt(piece, offset)
+		if done(); err != nil {
 			return err
 		}
 		offset += int64(len(piece))
@@ -218,4 +227,11 @@ func (w *writer) claim(d *Dir, n int) (err error) {
 	w.segment.unindexed.Add(n)
 	d.list(w.segment)
 	return nil
+}
+
+// Throttle waits until n more bytes of a backlog may be queued at the disk. Call done, once, when they have left it.
+func (d *Dir) Throttle(n int64) (done func()) {
+	n = min(n, bulkQueue)
+	_ = d.queued.Acquire(context.Background(), n) // which never ends
+	return func() { d.queued.Release(n) }
 }
