@@ -35,15 +35,13 @@ type joins struct {
 	workers sync.WaitGroup
 }
 
-// turn is an account, and how much of the window it takes.
+// turn is an account, and the length of its backlog.
 type turn struct {
 	account string
-	slots   int64
+	changes int64
 }
 
-func turnOf(account string, changes int64) turn {
-	return turn{account, min(1+changes/changesPerSlot, maxSlots)}
-}
+func (t turn) slots() int64 { return min(1+t.changes/changesPerSlot, maxSlots) }
 
 func (l *link) startJoins() *joins {
 	slots := minWindow + int64(l.roundTrip/timePerAccount)
@@ -51,9 +49,10 @@ func (l *link) startJoins() *joins {
 	for range catchUpWorkers {
 		j.workers.Go(func() {
 			for t := range j.next {
+				l.r.store.GiveWay(l.ctx)
 				l.join(t.account, func() {
 					j.going.Delete(t.account)
-					j.window.Release(t.slots)
+					j.window.Release(t.slots())
 				})
 			}
 		})
@@ -66,7 +65,7 @@ func (j *joins) start(t turn) error {
 	if _, going := j.going.LoadOrStore(t.account, nil); going {
 		return nil
 	}
-	err := j.window.Acquire(j.ctx, t.slots)
+	err := j.window.Acquire(j.ctx, t.slots())
 	if err == nil {
 		j.next <- t
 	}
@@ -100,11 +99,11 @@ func (l *link) catchUp(rebuilt bool) {
 			if q.Bytes < largeBacklog {
 				return nil
 			}
-			return j.start(turnOf(q.Account, q.Changes))
+			return j.start(turn{q.Account, q.Changes})
 		})
 	}
 	if err == nil {
-		err = each(l.ctx, list, func(q store.Queued) error { return j.start(turnOf(q.Account, q.Changes)) })
+		err = each(l.ctx, list, func(q store.Queued) error { return j.start(turn{q.Account, q.Changes}) })
 	}
 	if err != nil && !errors.Is(err, store.ErrClosed) { // a server that is closing leaves by itself
 		l.Close(err)
@@ -140,7 +139,7 @@ func (l *link) join(name string, done func()) {
 			return
 		}
 		a.Want(false)
-		a.waiters = append(a.waiters, &waiter{link: l, ready: a.Settled, done: func(ready bool) {
+		a.waiters = append(a.waiters, &waiter{link: l, ready: a.CaughtUp, done: func(ready bool) {
 			if ready {
 				done()
 			}

@@ -26,6 +26,7 @@ func (l *link) receive() error {
 	for range max(2, runtime.GOMAXPROCS(0)/3) {
 		l.workers.Go(func() {
 			for batch := range backlog {
+				l.r.store.GiveWay(l.ctx)
 				l.serve(batch)
 			}
 		})

@@ -30,7 +30,7 @@ const (
 type sweep struct {
 	*link
 	planned, over chan struct{}
-	riper         chan struct{}
+	riper         chan struct{} // closed once all has been offered
 
 	mu   sync.Mutex
 	owed map[uint64]owed // by a hash of the account's name
@@ -51,24 +51,26 @@ func newSweep(l *link) *sweep {
 	return &sweep{link: l, planned: make(chan struct{}), over: make(chan struct{}), riper: make(chan struct{}, 1)}
 }
 
-// run returns when the peer's sweep is over too, as a join would pull its bodies out of order.
+// run returns when the peer's sweep is over too. Until then a join could pull its bodies out of order,
+// or start more than the window allows: only the side that has a backlog knows how large that is.
 func (s *sweep) run(j *joins) error {
-	ctx, stop := context.WithCancel(s.ctx)
-	var harvester sync.WaitGroup
-	defer harvester.Wait()
-	defer stop()
-	harvester.Go(func() { s.harvest(ctx, j) })
 	if err := s.plan(); err != nil {
 		return err
 	}
-	if err := s.offerAll(); err != nil {
+	both, ctx := errgroup.WithContext(s.ctx)
+	both.Go(func() error { return s.harvest(ctx, j) })
+	both.Go(func() error {
+		defer close(s.riper)
+		return s.offerAll(ctx)
+	})
+	if err := both.Wait(); err != nil {
 		return err
 	}
 	s.mu.Lock()
 	s.owed = nil
 	s.mu.Unlock()
 	close(s.over)
-	_, err := s.Calls.Call(ctx, []byte{callSweepOver})
+	_, err := s.Calls.Call(s.ctx, []byte{callSweepOver})
 	return err
 }
 
@@ -83,8 +85,8 @@ func (s *sweep) plan() error {
 	})
 }
 
-func (s *sweep) offerAll() error {
-	offers, ctx := errgroup.WithContext(s.ctx)
+func (s *sweep) offerAll(ctx context.Context) error {
+	offers, ctx := errgroup.WithContext(ctx)
 	offers.SetLimit(ferry.MaxOffers)
 	for last := (store.Unsent{}); ctx.Err() == nil; {
 		page, err := s.r.store.Unsent(last)
@@ -143,7 +145,7 @@ func (s *sweep) noteGone(page []store.Unsent) (chunks []string) {
 		}
 		owed.gone++
 		if owed.ripe = u.Nth >= int64(owed.messages); owed.ripe && len(s.ripe) < maxRipe {
-			s.ripe = append(s.ripe, turnOf(u.Account, int64(owed.changes)))
+			s.ripe = append(s.ripe, turn{u.Account, int64(owed.changes)})
 		} else if owed.gone%resync.ChunkChanges == 0 {
 			chunks = append(chunks, u.Account)
 		}
@@ -167,37 +169,40 @@ func (s *sweep) follow(name string) {
 	})
 }
 
-// harvest joins the ripe accounts in order of name, which is the order of their records. The sweep
-// doesn't wait for it: the further it falls behind, the more neighbours it finds, and the faster it goes.
-func (s *sweep) harvest(ctx context.Context, j *joins) {
-	for {
-		select {
-		case <-s.riper:
-		case <-ctx.Done():
-			return
-		}
+// harvest joins the ripe accounts: the large first, and the rest in order of name, which is the order of their records.
+// The sweep doesn't wait for it. The further it falls behind, the more neighbours it finds, and the faster it goes.
+func (s *sweep) harvest(ctx context.Context, j *joins) error {
+	size := func(t turn) int64 { return max(t.changes, resync.ChunkChanges) }
+	for range s.riper {
 		s.mu.Lock()
 		all := s.ripe
 		s.ripe = nil
 		s.mu.Unlock()
-		slices.SortFunc(all, func(a, b turn) int { return strings.Compare(a.account, b.account) })
+		slices.SortFunc(all, func(a, b turn) int {
+			return cmp.Or(cmp.Compare(size(b), size(a)), strings.Compare(a.account, b.account))
+		})
 		for some := range slices.Chunk(all, maxAsked) {
-			request := []byte{callRipe}
-			for _, t := range some {
-				request = append(append(request, t.account...), 0)
-			}
-			ripe, err := s.Calls.Call(ctx, request)
-			if err != nil || len(ripe) != len(some) {
-				return
-			}
-			for i, t := range some {
-				// One that isn't ripe there will be, and then the peer starts it.
-				if ctx.Err() != nil || ripe[i] != 0 && j.start(t) != nil {
-					return
-				}
+			if err := s.startIfRipe(ctx, j, some); err != nil {
+				return err
 			}
 		}
 	}
+	return nil
+}
+
+// startIfRipe starts those of the accounts that are ripe on the peer too. The peer will start the others.
+func (s *sweep) startIfRipe(ctx context.Context, j *joins, turns []turn) error {
+	request := []byte{callRipe}
+	for _, t := range turns {
+		request = append(append(request, t.account...), 0)
+	}
+	ripe, err := s.Calls.Call(ctx, request)
+	for i := 0; err == nil && i < min(len(ripe), len(turns)); i++ {
+		if ripe[i] != 0 {
+			err = j.start(turns[i])
+		}
+	}
+	return err
 }
 
 // answerRipe returns a byte for each name, which is 1 unless we still have bodies of that account to send.

@@ -50,6 +50,7 @@ type session struct {
 	urgent  bool
 	joined  bool
 	settled bool // both sides know that it has joined
+	partial bool // the last verdict was
 
 	told, peer    status
 	spoken, heard bool
@@ -134,6 +135,9 @@ func (a *Account) WantStored() {
 // Settled reports whether the account has been joined on this link, for both sides to know.
 func (a *Account) Settled() bool { return a.settled }
 
+// CaughtUp reports whether its backlog has been numbered too.
+func (a *Account) CaughtUp() bool { return a.settled && !a.partial }
+
 // Idle reports whether nothing is under way with the peer.
 func (a *Account) Idle() bool {
 	if a.link.ID == 0 || !a.joined {
@@ -212,7 +216,7 @@ func (a *Account) receiveFromHome(m *Message) {
 		a.Agree(a.Stored) // our later changes wait for the next verdict
 	}
 	a.joined, a.settled, a.backlog, a.reported = true, true, false, 0
-	a.next.Ack, a.due = m.Round, true
+	a.next.Ack, a.due, a.partial = m.Round, true, m.Partial
 	a.complain(broken)
 	if m.Audit {
 		a.Audits++
@@ -282,7 +286,7 @@ func (a *Account) issue() {
 	if a.report != nil {
 		a.next.Answers = a.reported
 	}
-	a.joined, a.backlog = true, false
+	a.joined, a.backlog, a.partial = true, false, rest > 0
 	a.homeSession = homeSession{inFlight: a.lastID, covers: min(a.Seq, through), rest: rest, auditing: a.audit, requests: a.requests}
 }
 

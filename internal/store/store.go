@@ -66,8 +66,9 @@ type Store struct {
 	bornAge ledger.Age
 
 	syncer
-	queue queueTotals
-	heard heard
+	queue   queueTotals
+	heard   heard
+	flushes flushes
 
 	failOnce sync.Once
 	err      atomic.Pointer[error]
@@ -132,6 +133,7 @@ func (s *Store) pebbleOptions() *pebble.Options {
 			o.Logger.Errorf("background error: %s", err)
 		}
 	}}
+	s.flushes.listen(o.EventListener)
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // every new message is a lookup that finds nothing
 	o.Levels[0].BlockSize = 8 << 10
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
