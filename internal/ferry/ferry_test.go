@@ -215,7 +215,7 @@ func TestUrgentBodiesOvertakeABacklog(t *testing.T) {
 	a, b := connect(t, inMemory(t, reads.on(t, errorfs.OpFileReadAt)), inMemory(t), nil)
 	backlog, other := a.deliver(3*readers, 100), a.deliver(1, 3<<20)
 	// A request for each, as neighbours would share a read: every bulk worker must be stuck, and all the reads in use.
-	const bulkReads = readAhead / minRead
+	const bulkReads = min(readers, readAhead/minRead)
 	reads.quota.Store(bulkReads)
 	var fetches sync.WaitGroup
 	for _, id := range backlog {
