@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/backend"
+	"twinbox.dev/twinbox/internal/mailbox"
 )
 
 // returnToABacklog restarts b after a has served alone, and has taken mail that needs half a
@@ -86,6 +87,30 @@ func TestADeliveryIsOnBothDisksWhileThePeersBacklogCrosses(t *testing.T) {
 			r.wire.limit(0)
 			r.wire.mend()
 			r.start(b)
+			r.converge()
+		})
+	}
+}
+
+func TestAReaderSeesAllOfABacklogThatIsNumberedInParts(t *testing.T) {
+	skipIfRacing(t)
+	t.Parallel()
+	for home := range 2 {
+		story(t, func(r *rig) {
+			const messages = 2000
+			account := accountAt(home)
+			r.pair()
+			r.stop(b)
+			for i := range messages {
+				r.must(r.send(a, account, fmt.Sprint(i), 10))
+			}
+			r.wire.setRoundTrip(2 * time.Millisecond)
+			r.start(b)
+			h := r.sides[b].Open(account)
+			defer h.Close()
+			if status, err := h.Status(r.t.Context(), mailbox.Inbox); err != nil || status.Messages != messages {
+				t.Errorf("b shows %d of %d messages, with error %v", status.Messages, messages, err)
+			}
 			r.converge()
 		})
 	}

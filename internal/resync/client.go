@@ -14,7 +14,8 @@ import (
 // Admits reports whether the views reflect the log up to seq. A command that
 // only records facts needs no more than Admits(0).
 func (a *Account) Admits(seq uint64) bool {
-	return a.joined && (seq <= a.Covered || a.inFlight != 0 && seq <= a.covers)
+	// A reader may have asked before the peer's backlog came, and a partial verdict leaves some of that out.
+	return a.joined && !a.partial && (seq <= a.Covered || a.inFlight != 0 && seq <= a.covers)
 }
 
 // Proof names the verdict that a reader saw.
