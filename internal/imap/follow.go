@@ -1,6 +1,7 @@
 package imap
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -25,11 +26,13 @@ const (
 
 // follow tells the client what has changed in its folder. Expunges that it
 // may not hear of now are held back until a later call.
-func (s *session) follow(mayExpunge bool) error {
+func (s *session) follow(mayExpunge bool) error { return s.followUntil(s.ctx, mayExpunge) }
+
+func (s *session) followUntil(ctx context.Context, mayExpunge bool) error {
 	v := s.view
 	reached := v.reached
 	v.reached = nil
-	c, err := s.account.Changes(s.ctx, v.ref, v.modSeq)
+	c, err := s.account.Changes(ctx, v.ref, v.modSeq)
 	if err != nil {
 		return err
 	}
@@ -212,11 +215,13 @@ func (s *session) idle() error {
 	var line string
 	var readErr error
 	done := make(chan struct{})
+	idling, stop := context.WithCancel(s.ctx)
 	go func() {
 		defer close(done)
+		defer stop()
 		line, readErr = s.in.Line(loginCommandSize)
 	}()
-	if err := s.watch(done); err != nil {
+	if err := s.watch(idling); err != nil {
 		if errors.Is(err, mailbox.ErrGone) {
 			s.end(folderGone)
 		} else if errors.Is(err, backend.ErrMoved) {
@@ -231,18 +236,21 @@ func (s *session) idle() error {
 	return readErr
 }
 
-// watch reports changes as they happen, until done.
-func (s *session) watch(done <-chan struct{}) error {
+// watch reports changes as they happen, while the client is idling. A look that is waiting for the
+// peer is then given up, or the client would wait for that one and for the command's last as well.
+func (s *session) watch(idling context.Context) error {
 	var changed <-chan struct{}
 	if s.view != nil {
 		changed = s.account.Changed()
 	}
 	keepAlive := time.NewTicker(idleKeepAlive)
 	defer keepAlive.Stop()
-	for {
+	for idling.Err() == nil {
 		var retry <-chan time.Time
 		if s.view != nil {
-			if err := s.follow(true); errors.Is(err, backend.ErrUnavailable) || errors.Is(err, backend.ErrDiskFull) {
+			if err := s.followUntil(idling, true); errors.Is(err, context.Canceled) {
+				return nil
+			} else if errors.Is(err, backend.ErrUnavailable) || errors.Is(err, backend.ErrDiskFull) {
 				retry = time.After(idleRetry)
 			} else if err != nil {
 				return err
@@ -255,12 +263,12 @@ func (s *session) watch(done <-chan struct{}) error {
 			return err
 		}
 		select {
-		case <-done:
-			return nil
+		case <-idling.Done():
 		case <-changed:
 		case <-retry:
 		case <-keepAlive.C:
 			s.out.Linef("* OK Still here")
 		}
 	}
+	return nil
 }

@@ -184,6 +184,25 @@ func TestACommandDoesNotWaitForLaterChanges(t *testing.T) {
 	})
 }
 
+// A look at the folder is nearly always under way when DONE comes, and another is due.
+func TestDoneWaitsForOneLookOnly(t *testing.T) {
+	t.Parallel()
+	atEachHome(t, "IDLE", func(r *rig, account string) {
+		c := r.login(account)
+		r.wire.setRoundTrip(farAway)
+		defer r.bustle(account)()
+		const idling = 333 * time.Millisecond
+		for range 10 {
+			began := time.Now()
+			time.AfterFunc(idling, func() { fmt.Fprint(c, "DONE\r\n") })
+			r.must(c.do("IDLE"))
+			if took := time.Since(began) - idling; took > 2*farAway {
+				r.t.Fatalf("it took %v", took)
+			}
+		}
+	})
+}
+
 func TestATransactionHasOnePatience(t *testing.T) {
 	t.Parallel()
 	atEachHome(t, "a slow peer", func(r *rig, account string) {
