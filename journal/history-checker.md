@@ -63,11 +63,11 @@ Every other promise held in all 43 runs. Both failures were on a flapping link.
 
 - **9306** (`--accounts 3 --pace 40ms`): waits of 3.17 to 3.50 s. A burst was taken for a flood, which restarted them; `1351a83` changed that.
   The same seed then waited 2.64 s at most. A seed fixes the faults but not the timing, so one clean run is weak evidence.
-- **9408** (`--pace 50ms`), after that fix, **is open**: a STORE waited 3.04 s. Counted from its start, the link was out from 0.08 to 1.02 s, from 1.16
+- **9408** (`--pace 50ms`), after that fix, was the last: a STORE waited 3.04 s. Counted from its start, the link was out from 0.08 to 1.02 s, from 1.16
   to 2.12 s, and from 2.28 s on. Both sides began to serve alone at 3.04 s, so each seems to have given a whole lease after the first gap, although clients
   of that account had waited since the start, which should have capped it at 2.5 s. By our reading of the times, the STORE's change finished in
   that gap, and reading back its result was a second call to the store, with a patience of its own. The cure is to carry one patience through a whole command.
-  That makes a side quicker to end the link, which has gone wrong three times ([leases.md](leases.md)), so it needs hours of chaos behind it. It is not built.
+  That makes a side quicker to end the link, which has gone wrong three times ([leases.md](leases.md)), so it needs hours of chaos behind it. It has been built since.
 
 ## A Dovecot 2.3 pair
 `twinlab chaos --rival dovecot --no-repeats --faults reset,kill --duration 30s --timing --seed N`, with 6, 6 and 9 faults and

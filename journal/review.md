@@ -53,7 +53,7 @@ The slow-link tests are scaled down (5 MiB at 640 KiB/s, 4,096 messages at 80 Ki
 ## Known, and not fixed
 - **The bound is for each call to the backend, and an IMAP command makes several.** A peer that hangs costs one wait. One that is slow but never slow enough
   to be dropped costs one for each call: on a busy folder, three calls took 2.3 s with 300 ms syncs on the peer, 5.6 s with 600 ms, and 7 s with 1.1 s. A bound for
-  the whole command would end the link, and renumber mail, for a peer that works.
+  the whole command would end the link, and renumber mail, for a peer that works. We have since chosen that: see [leases.md](leases.md#one-patience-for-a-whole-command).
 - **Mail that takes over 2.5 s to cross ends the link once**, if a client reads that account meanwhile.
 - **A full disk sees only the peer's first window of changes**: 1,024 changes or 64 MiB for each account, and about 2,000 accounts. Deletions beyond it
   wait for room. Deleting on the full side always works. Until there is room the sides are apart most of the time.

@@ -86,4 +86,5 @@ The bulk mail was read back right, except in run 7, where it couldn't be read fr
   disk has been nearly full for 0.75 s. That helps only against a filler that stops by then. One repeat at 7bfe1f6, by the fix's author, with the three fills and the
   power cut but no slow disk, had no violation in 180,921 events. Run 3 passed without the fix, so one clean run doesn't prove it.
   The real fix came later: see [A full disk](full-disk.md).
-- **Run 6: two STOREs waited 1.07 s,** where a planned restart is allowed 1 s. The stop cost nothing. They met b's return, when 525 accounts caught up in 1.2 s over the 80 ms link. Not fixed.
+- **Run 6: two STOREs waited 1.07 s,** where a planned restart is allowed 1 s. The stop cost nothing. They met b's return, when 525 accounts caught up in 1.2 s over the 80 ms link. A STORE now takes
+  [fewer round trips](leases.md#round-trips), but not in the worst case, and this run has not been repeated.
