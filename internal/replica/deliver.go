@@ -60,9 +60,7 @@ func (r *Replica) Deliver(ctx context.Context, d backend.Delivery) error {
 		a.WantStored()
 		crossing, before := a.Crossing(), a.Backlog.Messages
 		refusal = a.Deliver(id, mailOf(d.Body, a.Self.Now, nil), d.Detail, d.Quota)
-		if s.link == nil && a.Backlog.Messages > before {
-			a.kv.NoteUnsent(d.Body.(*body.Pin), a.Backlog.Messages)
-		}
+		a.noteUnsent(d.Body, before)
 		if own = a.Own; refusal == nil && s.link != nil && !crossing {
 			stored = a.when(s, func() bool { return a.Stored >= own })
 		}
@@ -84,6 +82,13 @@ func (r *Replica) Deliver(ctx context.Context, d backend.Delivery) error {
 	}
 	r.counts.deliveries.Add(1)
 	return nil
+}
+
+// noteUnsent lists a body for the next sweep, if we are apart and the backlog has more messages than before.
+func (a *account) noteUnsent(b backend.Body, before int64) {
+	if a.r.state.Load().link == nil && a.Backlog.Messages > before {
+		a.kv.NoteUnsent(b.(*body.Pin), a.Backlog.Messages)
+	}
 }
 
 // awaitStored waits until the peer has stored our log up to seq, or it is too late.

@@ -253,6 +253,7 @@ func (h *handle) place(ctx context.Context, command func() (mailbox.FolderID, []
 
 func (h *handle) Append(ctx context.Context, name string, m backend.NewMessage) (backend.Placed, error) {
 	p, err := h.place(ctx, func() (mailbox.FolderID, []merge.Sent, error) {
+		defer h.a.noteUnsent(m.Body, h.a.Backlog.Messages)
 		return h.a.Add(name, mailOf(m.Body, m.Date, m.Flags), m.Quota)
 	})
 	p.From = nil
