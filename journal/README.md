@@ -8,6 +8,8 @@ Each entry is one subject: the problem, what was tried, the numbers, and what we
 | [Numbering](numbering.md) | Facts first and numbers by agreement, and five simpler ideas that fail. |
 | [Where we started](baseline.md) | The baseline commit, and its figures. |
 | [Catching up](catch-up.md) | The main number: reading in disk order, and the goroutine that was in the way. |
+| [From a minute to half of one](sweep.md) | The disk's queue, and the scattered reads that stood in it. |
+| [Numbering a long log](verdicts-in-parts.md) | The largest account, without holding up its deliveries. |
 | [What a delivery waits for](acknowledging.md) | The price of both sides' syncs, and of sending a body late. |
 | [Leases](leases.md) | Bounding a client's wait, whatever is wrong with the peer. |
 | [Old disks](old-disks.md) | A server that comes back empty or out of date, and when a tombstone may go. |

@@ -42,9 +42,6 @@ disk dies, the accounts that are finished are safe, where bodies without their f
 - A delivery used to pull its account's whole backlog forward. The busiest accounts have the largest backlogs and the most deliveries, so that undid the
   disk order for half of all mail. Now only a reader does so, or a delivery behind at most 4 MiB.
 
-## What is still in the way
-- **Live acks miss their target of 50 ms.** An ack is three or four syncs in a row, and a sync takes about 10 ms while the sweep keeps the disk full. Slowing the
-  sweep would fix the median, at the cost of the main number. We didn't build that.
-- **The largest account finishes last.** Its facts wait until the sweep has passed its last body, and are then merged and numbered on one core, under its lock. At full size the
-  last 8 s of one run moved 3% of the bytes. Sending its facts close behind the sweep, and numbering in several verdicts, would shorten both that and the acks' tail.
-- **Point lookups in Pebble are a third of the CPU** at full size, and grow with the store.
+## What was still in the way
+At full size this took 57 to 67 s. Live syncs queued behind the sweep, the largest account finished last, and lookups were a third of the CPU.
+[The next entry](sweep.md) deals with those, and narrows the last rule above.
