@@ -192,9 +192,11 @@ func TestMbsyncDownloadsNothingAgainAfterAnImport(t *testing.T) {
 
 func TestAnImportNeverGivesOneNumberToTwoMessages(t *testing.T) {
 	t.Parallel()
-	source, p := dovecot(t, ""), operated(t, stayLinked)
-	deliver(t, p.A, "early")
+	// Both take a UIDVALIDITY from the clock, and the source's must not be ours: TestImport (merge) has that case.
+	source := dovecot(t, "")
 	deliver(t, source, "1", "2")
+	p := operated(t, stayLinked)
+	deliver(t, p.A, "early")
 	says(t, importFrom(t, source, p), "fetch 1 message again")
 	first := converged(t, p, user)["INBOX"]
 	if first.uidOf("1") != 1 || first.uidOf("2") != 2 || first.uidOf("early") < 3 {
