@@ -50,7 +50,7 @@ type session struct {
 	urgent  bool
 	joined  bool
 	settled bool // both sides know that it has joined
-	partial bool // the last verdict was
+	partial bool // its join is being numbered in parts, and the last is yet to come
 
 	told, peer    status
 	spoken, heard bool
@@ -215,8 +215,9 @@ func (a *Account) receiveFromHome(m *Message) {
 	default:
 		a.Agree(a.Stored) // our later changes wait for the next verdict
 	}
-	a.joined, a.settled, a.backlog, a.reported = true, true, false, 0
-	a.next.Ack, a.due, a.partial = m.Round, true, m.Partial
+	a.noteVerdict(m.Partial)
+	a.settled, a.reported = true, 0
+	a.next.Ack, a.due = m.Round, true
 	a.complain(broken)
 	if m.Audit {
 		a.Audits++
@@ -286,8 +287,13 @@ func (a *Account) issue() {
 	if a.report != nil {
 		a.next.Answers = a.reported
 	}
-	a.joined, a.backlog, a.partial = true, false, rest > 0
+	a.noteVerdict(a.next.Partial)
 	a.homeSession = homeSession{inFlight: a.lastID, covers: min(a.Seq, through), rest: rest, auditing: a.audit, requests: a.requests}
+}
+
+func (a *Account) noteVerdict(partial bool) {
+	a.partial = partial && (a.partial || !a.joined)
+	a.joined, a.backlog = true, false
 }
 
 // leave returns how much of the log the next verdict leaves to later ones. That

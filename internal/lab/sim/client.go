@@ -56,6 +56,7 @@ func (t *task) deliver(s *server, acc *account, l letter) error {
 		}
 		s.log("%s: acknowledges %s, on both=%v", acc.name, judge.Short(l.id), onBoth)
 		s.w.stats["deliveries"]++
+		change.Trails = !onBoth
 		change.Acked(false)
 		return nil
 	})

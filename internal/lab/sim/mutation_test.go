@@ -44,7 +44,8 @@ var mutations = []struct {
 }{
 	{"lanes", judge.WrongMessage, []edit{{"merge/publish.go", "if uid%2 == mailbox.UID(a.Self.Side) {", "if false {"}}},
 	{"read barrier", judge.Backwards, []edit{{"resync/client.go", "return p.verdict == 0 || p.verdict != a.inFlight, false", "return true, false"}}},
-	{"waiting for held facts", judge.Lost, []edit{{"resync/client.go", "a.joined && (seq <= a.Covered ||", "a.joined && (true ||"}}},
+	{"waiting for held facts", judge.Lost, []edit{{"resync/client.go", "(seq <= a.Covered ||", "(true ||"}}},
+	{"waiting for the last part of a join", judge.Lost, []edit{{"resync/client.go", " && !a.partial", ""}}},
 	{"lease held", judge.Backwards, []edit{{"resync/lease.go", "{ return now < l.held }", "{ return true }"}}},
 	{"lease given", judge.Backwards, []edit{{"resync/lease.go", "{ return l.given }", "{ return 0 }"}}},
 	{"promoting both sides", judge.WrongCache, promoteLow},

@@ -58,7 +58,11 @@ func (r *request) admit(seq uint64, do func(*resync.Account, judge.Visit)) bool 
 			alone = r.mayServeAlone(a)
 			if ran = alone || r.linked() && a.Admits(seq); ran {
 				a.Alone = alone
-				do(a, r.acc.judge.Visit(r.side, alone, r.asked))
+				visit := r.acc.judge.Visit(r.side, alone, r.asked)
+				if !alone {
+					visit.Linked = r.link.opened
+				}
+				do(a, visit)
 			}
 		})
 		if ran {

@@ -12,6 +12,8 @@ type Change struct {
 	Visit
 	// Forwarded says that the peer carried it out, at some time after the visit.
 	Forwarded bool
+	// Trails says that it is a delivery that was acknowledged from one disk (limit L1). Only a later link must show it at once.
+	Trails bool
 
 	j      *Account
 	acked  Tick
@@ -148,7 +150,9 @@ func (j *Account) unsettled(id mailbox.ID) bool {
 
 // checkFresh checks that a view reflects what its side must have known.
 func (j *Account) checkFresh(v *View) {
-	known := func(c *Change) bool { return c.sure() && c.acked < v.asked && c.before(v.Visit) }
+	known := func(c *Change) bool {
+		return c.sure() && c.acked < v.asked && (c.before(v.Visit) || v.Linked != 0 && (!c.Trails || c.acked < v.Linked))
+	}
 	seen := map[mailbox.ID]bool{}
 	for _, e := range v.Entries {
 		m := j.messages[e.Message]

@@ -101,6 +101,8 @@ func (j *Account) Waived(w Waiver) bool { return j.waived&w != 0 }
 type Visit struct {
 	Side  mailbox.Side
 	Alone bool
+	// Linked is when the link was opened on which the answer was agreed, if it was.
+	Linked Tick
 
 	asked, ran Tick
 	joined     [2]Tick
@@ -108,7 +110,7 @@ type Visit struct {
 
 // Visit notes that a side now carries out a request.
 func (j *Account) Visit(side mailbox.Side, alone bool, asked Tick) Visit {
-	return Visit{side, alone, asked, j.clock.Tick(), j.joined}
+	return Visit{Side: side, Alone: alone, asked: asked, ran: j.clock.Tick(), joined: j.joined}
 }
 
 // apart reports whether v could not have known of earlier: what can't be had.
