@@ -2,11 +2,13 @@ package store_test
 
 import (
 	"log/slog"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/resync"
 	"twinbox.dev/twinbox/internal/store"
 )
@@ -48,5 +50,17 @@ func TestAStepSurvivesOnlyWithThePeersPosition(t *testing.T) {
 	meet(s, 11, 12)
 	if seq := open(fs.CrashClone(vfs.CrashCloneCfg{})).Disk().PeerSeq; seq != 1 {
 		t.Errorf("in its next epoch the peer is at %d", seq)
+	}
+}
+
+// A sweep that couldn't read the list would end every link.
+func TestUnsentBodiesOfFormat1AreRead(t *testing.T) {
+	s, err := store.Open(store.Options{FS: vfs.NewMem(), Dir: "/data", Witness: "/state/witness", Log: slog.New(slog.DiscardHandler)})
+	must.Succeed(t, err)
+	defer s.Close()
+	key, value := "u"+strings.Repeat("\x00", 24)+"ann", strings.Repeat("c", 32)+"\x03ann\x07"
+	must.Succeed(t, s.DB().Set([]byte(key), []byte(value), nil))
+	if page, err := s.Unsent(store.Unsent{}); err != nil || len(page) != 1 || page[0].Account != "ann" || page[0].Nth != 7 {
+		t.Errorf("got %+v and %v", page, err)
 	}
 }

@@ -53,6 +53,9 @@ func (s *Store) Unsent(last Unsent) ([]Unsent, error) {
 		u := Unsent{key: bytes.Clone(it.Key())}
 		u.At.Segment, u.At.Offset = segment.ID(binary.BigEndian.Uint64(u.key[9:])), int64(binary.BigEndian.Uint64(u.key[17:]))
 		err := codec.Decode(it.Value(), &u)
+		if err != nil { // format 1 has no length, and a zero stands for none
+			err = codec.Decode(append(bytes.Clone(it.Value()), 0), &u)
+		}
 		return u, err
 	})
 }
