@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -40,10 +41,12 @@ func (s *Store) GiveWay(ctx context.Context) {
 	s.flushes.mu.Lock()
 	behind := s.flushes.behind
 	s.flushes.mu.Unlock()
-	if behind != nil && !s.Cramped() { // on a full disk, what waits may be deletions
+	for behind != nil && ctx.Err() == nil && !s.Cramped() { // on a full disk, what waits may be deletions
 		select {
 		case <-behind:
+			return
 		case <-ctx.Done():
+		case <-time.After(stuckAfter / 4):
 		}
 	}
 }
