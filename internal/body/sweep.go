@@ -63,7 +63,7 @@ func (s *Store) Plan(ids []mailbox.ContentID, hints []segment.Location) []Run {
 			runs = append(runs, Run{at: it.Location})
 			run = &runs[len(runs)-1]
 		}
-		run.IDs, run.in, run.at.Length = append(run.IDs, it.id), append(run.in, it.Location), end-run.at.Offset
+		run.IDs, run.in, run.at.Length = append(run.IDs, it.id), append(run.in, it.Location), max(run.at.Length, end-run.at.Offset)
 	}
 	return runs
 }
