@@ -150,3 +150,52 @@ func TestManyOpenedBacklogsEndNoLinkAndHoldUpNoDelivery(t *testing.T) {
 		}
 	})
 }
+
+// slowTail gives a side mail that takes four leases to cross, once the link is mended.
+func (r *rig) slowTail(side int, account string) {
+	time.Sleep(2 * time.Second) // the sweep goes by the second of arrival
+	const messages, size = 40, 128 << 10
+	for i := range messages {
+		r.must(r.send(side, account, fmt.Sprint("large ", i), size))
+	}
+	r.wire.limit(messages * size / 8)
+}
+
+// The first offer is all one account's. What is left of that is little, but shares an offer with slow mail.
+func TestChangesFollowTheSweepAndHoldUpNoDelivery(t *testing.T) {
+	skipIfRacing(t)
+	t.Parallel()
+	story(t, func(r *rig) {
+		r.pair()
+		r.deliverApart(a, "busy", 1100)
+		r.slowTail(a, "slow")
+		r.wire.mend()
+		r.await("the first changes", func() bool { return r.sides[a].Status().Backlog.Messages < 200 })
+		if had := r.sides[b].Status().Bodies.Bytes; had > r.sides[a].Status().Bodies.Bytes*3/4 {
+			r.t.Errorf("they came only after %d bytes", had)
+		}
+		began := time.Now()
+		r.must(r.send(a, "busy", "live", 10))
+		if waited := time.Since(began); waited >= 2*time.Second {
+			r.t.Errorf("a delivery waited out the lease: %v", waited)
+		}
+		r.converge()
+	})
+}
+
+// Otherwise the side with little would pull the other's bodies out of the disk's order.
+func TestNoAccountJoinsBeforeThePeersBodiesHaveGone(t *testing.T) {
+	t.Parallel()
+	story(t, func(r *rig) {
+		r.pair()
+		r.deliverApart(b, "slow", 1)
+		r.must(r.send(b, "quick", "kept", 10))
+		r.slowTail(a, "slow")
+		r.wire.mend()
+		time.Sleep(4 * time.Second)
+		if s := r.sides[b].Status(); s.Backlog.Accounts != 1 || s.Backlog.Messages != 1 {
+			r.t.Errorf("one of b's accounts should have joined, and one not begun: %+v", s.Backlog)
+		}
+		r.converge()
+	})
+}

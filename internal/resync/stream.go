@@ -57,8 +57,8 @@ func (a *Account) send(out []*Message, all bool) []*Message {
 	if a.Health() != merge.Stale && a.OwesResupply() {
 		return out // the peer would forget it again
 	}
-	// A delivery would not wait for this backlog, so it is no reason to read that out of the disk's order.
-	held := a.lengthy && a.backlog && !a.called && !a.peer.Called
+	// A delivery is no reason to read a backlog out of the disk's order, unless so little is left that it waits.
+	held := a.lengthy && a.backlog && !a.called && !a.urgent && !a.peer.Called
 	for a.sent < a.Own && (all || a.windowOpen() && (!held || a.allowed >= ChunkChanges)) {
 		changes, through := a.Outbox(a.sent, ChunkChanges, chunkBytes)
 		a.sent = through
