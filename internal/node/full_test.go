@@ -192,3 +192,20 @@ func TestAServerWithAFullDiskCanBeStopped(t *testing.T) {
 	r.restart(b, image)
 	r.converge()
 }
+
+// No join that brings mail can end, so those accounts must not take the whole window on every link.
+func TestDeletionsReachAFullDiskPastManyAccountsWithNewMail(t *testing.T) {
+	skipIfRacing(t)
+	t.Parallel()
+	story(t, func(r *rig) {
+		fill(r)
+		r.wire.cut()
+		time.Sleep(bound)
+		for i := range 500 {
+			r.must(r.send(a, fmt.Sprint("m", i), "diverted", 1))
+		}
+		together(func(account string) { r.must(r.mark(a, account, "filling", mailbox.Deleted)) })
+		r.wire.mend()
+		r.converge()
+	})
+}

@@ -43,6 +43,7 @@ type link struct {
 	workers sync.WaitGroup
 
 	roundTrip   time.Duration // of the first lease
+	peerFull    bool          // when we met
 	granted     chan struct{} // closed at the first lease
 	peerDrained chan struct{}
 	fetching    atomic.Int64          // accounts that are waiting for bodies
@@ -140,13 +141,14 @@ func (l *link) meet() (resync.Disk, error) {
 	timeout := time.AfterFunc(2*r.opts.Lease, func() { l.Close(errHandshake) })
 	defer timeout.Stop()
 	r.diskMu.Lock() // an override that is under way must be in the hello
-	ours := resync.Hello{Disk: r.store.Disk(), Now: uint32(time.Now().Unix())}
+	ours := resync.Hello{Disk: r.store.Disk(), Now: uint32(time.Now().Unix()), Full: r.opts.Bodies.Full()}
 	r.diskMu.Unlock()
 	l.Control.Send(codec.Append(nil, &ours))
 	var theirs resync.Hello
 	if err := receive(l.Control, &theirs); err != nil {
 		return resync.Disk{}, err
 	}
+	l.peerFull = theirs.Full
 	met, err := resync.Meet(ours, theirs)
 	if errors.Is(err, resync.ErrOtherPair) {
 		err = fmt.Errorf("%w (ours is %x, the peer's %x): correct `data` or `peer.address`, or empty the wrong folder and its witness", err, ours.Pair, theirs.Pair)

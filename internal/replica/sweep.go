@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"hash/maphash"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -57,6 +58,11 @@ func (s *sweep) run(j *joins) error {
 	if err := s.plan(); err != nil {
 		return err
 	}
+	if s.peerFull {
+		if err := s.startDeletions(j); err != nil {
+			return err
+		}
+	}
 	both, ctx := errgroup.WithContext(s.ctx)
 	both.Go(func() error { return s.harvest(ctx, j) })
 	both.Go(func() error {
@@ -83,6 +89,23 @@ func (s *sweep) plan() error {
 		}
 		return nil
 	})
+}
+
+// startDeletions joins the accounts that may make room on a full peer. Those with new mail too
+// keep their place in the window until the link ends, so each link tries another order.
+func (s *sweep) startDeletions(j *joins) error {
+	var turns []turn
+	err := each(s.ctx, s.r.store.Dirty, func(q store.Queued) error {
+		if q.Changes > q.Messages && len(turns) < maxRipe {
+			turns = append(turns, turn{q.Account, q.Changes})
+		}
+		return nil
+	})
+	rand.Shuffle(len(turns), func(a, b int) { turns[a], turns[b] = turns[b], turns[a] })
+	for i := 0; err == nil && i < len(turns); i++ {
+		err = j.start(turns[i])
+	}
+	return err
 }
 
 func (s *sweep) offerAll(ctx context.Context) error {

@@ -134,13 +134,15 @@ func (d *Disk) outdated(peer *Disk) bool {
 // Hello is a side's first word on a link.
 type Hello struct {
 	Disk
-	Now uint32 // in Unix seconds
+	Now  uint32 // in Unix seconds
+	Full bool   // it has no room for new mail
 }
 
 // Code implements codec.Record.
 func (h *Hello) Code(c *codec.Coder) {
 	h.Disk.Code(c)
 	codec.Int(c, &h.Now)
+	c.Bools(&h.Full)
 }
 
 // Meet returns our disk as it must be stored before anything else crosses the link.
