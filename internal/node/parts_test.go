@@ -9,8 +9,6 @@ import (
 	"twinbox.dev/twinbox/internal/mailbox"
 )
 
-const longLog = 1000 // on a short link, that takes three verdicts
-
 // deliverApart cuts the link, and gives a side some small messages that nobody looks at.
 func (r *rig) deliverApart(side int, account string, n int) {
 	r.wire.cut()
@@ -23,23 +21,26 @@ func (r *rig) deliverApart(side int, account string, n int) {
 func TestACutBetweenTwoPartsLosesAndRenumbersNothing(t *testing.T) {
 	skipIfRacing(t)
 	t.Parallel()
+	const messages = 2000 // on a short link, that takes five verdicts
 	for home := range 2 {
 		for reader := range 2 {
 			story(t, func(r *rig) {
 				account := accountAt(home)
 				stock(r)
-				r.deliverApart(a, account, 2*longLog)
+				r.deliverApart(a, account, messages)
 				r.must(r.mark(b, account, "old 0", mailbox.Deleted))
 				r.wire.setRoundTrip(2 * time.Millisecond)
 				r.wire.mend()
-				for numbered := 0; numbered < longLog/4; time.Sleep(time.Millisecond / 2) {
+				for numbered := 0; numbered < messages/8; time.Sleep(time.Millisecond / 2) {
 					r.must(r.sides[1-home].Peek(account, func(l *ledger.Ledger) { numbered = int(l.Folder(mailbox.InboxID).Messages) }))
-					if numbered > longLog {
+					if numbered > messages/2 {
 						r.t.Fatalf("the first verdict numbered %d", numbered)
 					}
 				}
 				r.wire.cut()
-				r.must(r.read(reader, account))
+				if v, err := r.look(reader, account); err != nil || len(v.messages) < messages {
+					t.Errorf("a side that is alone shows %d of the messages that it holds, with error %v", len(v.messages), err)
+				}
 				r.wire.mend()
 				r.converge()
 				if n := r.renumberings(); n != 0 {

@@ -130,8 +130,8 @@ func (s *server) inspect(acc *account, a *resync.Account) {
 	}
 	a.Flush()
 	log, records := len(kv.Keys(string(ledger.LogKey))), len(kv.Keys(string(ledger.MessageKey)))
-	retries, _ := a.Retries()
-	for _, id := range retries {
+	_, lasting := a.Retries()
+	for _, id := range lasting {
 		if s.w.serials[id] <= s.w.exposed {
 			records--
 		}
