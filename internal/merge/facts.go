@@ -130,6 +130,19 @@ func (a *Account) Outbox(after uint64, maxChanges int, maxBytes int64) (changes 
 	return changes, through
 }
 
+// Burials returns the first of our deletions after a position, for the peer's Bury.
+func (a *Account) Burials(after uint64, most int) (changes []Change) {
+	a.Log(after, func(logged *ledger.Change) bool {
+		if logged.Own && logged.Buries {
+			if m := a.Message(logged.Message); m != nil {
+				changes = append(changes, Change{Position: logged.Position, Message: new(m.Message)})
+			}
+		}
+		return len(changes) < most
+	})
+	return changes
+}
+
 // Merge stores the peer's changes. epochs lists the peer's starts, oldest first.
 func (a *Account) Merge(changes []Change, epochs []uint64) {
 	for _, ch := range changes {

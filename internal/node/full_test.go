@@ -193,19 +193,27 @@ func TestAServerWithAFullDiskCanBeStopped(t *testing.T) {
 	r.converge()
 }
 
-// No join that brings mail can end, so those accounts must not take the whole window on every link.
-func TestDeletionsReachAFullDiskPastManyAccountsWithNewMail(t *testing.T) {
+// No new mail can cross, so it must not take the whole of any window on every link.
+func TestDeletionsReachAFullDiskPastNewMail(t *testing.T) {
 	skipIfRacing(t)
 	t.Parallel()
-	story(t, func(r *rig) {
-		fill(r)
-		r.wire.cut()
-		time.Sleep(bound)
-		for i := range 500 {
-			r.must(r.send(a, fmt.Sprint("m", i), "diverted", 1))
-		}
-		together(func(account string) { r.must(r.mark(a, account, "filling", mailbox.Deleted)) })
-		r.wire.mend()
-		r.converge()
-	})
+	for name, recipient := range map[string]func(i int) string{
+		"of many accounts": func(i int) string { return fmt.Sprint("m", i%500) },
+		"of their own":     func(i int) string { return accountAt(i % 2) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			story(t, func(r *rig) {
+				fill(r)
+				r.wire.cut()
+				time.Sleep(bound)
+				for i := range 2100 {
+					r.must(r.send(a, recipient(i), fmt.Sprint(i), 0))
+				}
+				together(func(account string) { r.must(r.mark(a, account, "filling", mailbox.Deleted)) })
+				r.wire.mend()
+				r.converge()
+			})
+		})
+	}
 }

@@ -97,7 +97,7 @@ func (r *Replica) runLink(id uint64, conn *peer.Link) error {
 		return err
 	}
 	l.ferry, l.sweep = ferry.New(conn, r.opts.Bodies), newSweep(l)
-	rounds := resync.Link{ID: id, PeerEpochs: disk.PeerEpochs, Returned: r.lease.link(r.now())}
+	rounds := resync.Link{ID: id, PeerEpochs: disk.PeerEpochs, Returned: r.lease.link(r.now()), PeerFull: l.peerFull}
 	asked := time.Now()
 	l.workers.Go(l.beat)
 	l.workers.Go(func() { l.Calls.Serve(l.answer) })

@@ -17,6 +17,8 @@ type Link struct {
 	PeerDrained bool
 	// Returned says that this side linked straight after a start or a pause, so it was never alone.
 	Returned bool
+	// PeerFull says that the peer had no room for new mail when the link came up.
+	PeerFull bool
 	// VerdictSize is about how many changes a verdict covers, as deliveries wait while it is made. Zero is all.
 	VerdictSize uint64
 }
@@ -243,7 +245,7 @@ func (a *Account) Advance() []*Message {
 		out = a.emit(out, a.status(true))
 	}
 	a.decide()
-	out = a.send(out, false)
+	out = a.foretell(a.send(out, false))
 	ready := a.ready()
 	switch {
 	case a.home && !ready:

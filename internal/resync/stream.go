@@ -17,9 +17,10 @@ const (
 
 // stream is how far our log has been sent on this link.
 type stream struct {
-	sent    uint64
-	flights []flight
-	allowed int // changes of a large backlog that may go before the account is called
+	sent     uint64
+	flights  []flight
+	allowed  int // changes of a large backlog that may go before the account is called
+	foretold bool
 	// A pass is over when the peer has stored all that there was when it began.
 	target uint64
 	passes int
@@ -75,6 +76,18 @@ func (a *Account) send(out []*Message, all bool) []*Message {
 		a.next.Changes, a.next.Through, a.due = append(a.next.Changes, changes...), through, true
 	}
 	return out
+}
+
+// foretell shows a full peer the deletions that lie beyond the window, which may never open without them.
+// With no Through they are not merged. The peer buries them only if the link ends for want of room.
+func (a *Account) foretell(out []*Message) []*Message {
+	if !a.link.PeerFull || a.foretold || a.windowOpen() || a.sent >= a.Own {
+		return out
+	}
+	a.foretold = true
+	out = a.emit(out, a.status(true))
+	a.next.Changes = a.Burials(a.sent, windowChunks*ChunkChanges)
+	return a.emit(out, a.status(true))
 }
 
 // confirm notes that the peer has stored our log up to seq.
