@@ -130,3 +130,35 @@ These were left, and are now stated:
 
 `\Recent` stays unset, and SELECT, STATUS and SEARCH agree on that. Nothing was found in 7bfe1f6 or 5b4edd7. Two dozen sessions that mirrored their folders through
 60,000 random commands and cuts, with nested folders, saw no wrong sequence number or stale flag.
+
+## A fourth review: the faster catch-up
+Someone who wrote none of it read the changes to the protocol and the storage since 81b18d4. Each test failed before its fix.
+
+| what happened | test | fix |
+| --- | --- | --- |
+| **A linked side showed 469 of 1,000 messages.** A reader who came before the join was let in after its first part. The author found it too. | `TestAReaderSeesAllOfABacklog…` | b455508 |
+| **A full side never recovered** if the deletions were made on its peer, behind 500 accounts with new mail, or 1,024 changes of their own account. Both windows are older than these changes, but the first had shrunk from 2,048 to 384. | `TestDeletionsReachAFullDiskPastNewMail` | A hello says that its side is full, and deletions then go first. |
+| **After an upgrade with a backlog the sweep couldn't read its list,** which ends the link. Four records had changed and `store.Format` had not, nor had `peer.Version` since 74bee96. | `TestUnsentBodiesOfFormat1AreRead` | 17c7713 |
+| A delivery waited out the lease, and was then on one disk, when most of its account's backlog had followed the sweep and the rest was held back. | `TestChangesFollowTheSweep…` | b3dbb56 |
+| Catching up went on giving way to a flush that had since found the disk full. | `TestGiveWay…` | dfc45ec |
+| Two hints that overlap caused a panic. We know of no way to get such hints. | `TestARunLeavesOutOnly…` | 5a0d8ed |
+
+The simulator had missed the first, as its judge didn't hold a linked read to what the peer had acknowledged alone. Now it does, and a mutation shows that.
+The one exception is a delivery that was acknowledged from one disk after that link was opened. Without it 129 seeds of 20,000 fail, and `visible` now names L1.
+
+These were left. By our reading, a long step can still keep the next link away if the old link was itself waiting for that account. Only `internal/node`, and not the
+simulator, tests deletions that go first. Each link shows a full peer only the first 1,024 deletions beyond an account's window.
+
+| change to a test or a checker | as strict? |
+| --- | --- |
+| The judge's two excuses for deleted mail are gone, and a disk is unearthed (74bee96) | Stricter. |
+| Tombstones may be left over after a lost disk (74bee96) | Looser, as L3 now is, and a mutation shows that the excuse ends. It also excused tombstones that aren't lasting: no longer. |
+| The mutation of pruning expects another failure, and has a second edit (74bee96) | Yes. The second edit alone brings deleted mail back, so that would prove nothing. Only the first makes digests differ. |
+| A move is known by `Moves` (0fe3e09) | Stricter: every change of folder is still one. |
+| Verdicts in parts on a third of the seeds (b3af633) | Yes, but never the third that moves an account. They overlap now. |
+| The early acknowledgement starts from a quiet disk (8717f9a); a long step, and then another link (942dbb9) | Stricter: each asserts one thing more. |
+| A disk that is kept full; a sync that finds no room; latency on the tests' wire | Only additions. The latency is zero unless a test sets it. |
+| `segment` sleeps on its fake clock; `ferry` holds as many reads as there are readers | Yes: the same three syncs are counted, and every bulk reader is still stuck. |
+
+What was added to L6, L10 and `available` are choices, not hidden bugs. After an override nobody knows what clients saw, so the UIDVALIDITY must change. Behind a large
+backlog the alternatives are to refuse the account on both sides, and to file a `+Folder`'s mail in INBOX for good.

@@ -193,7 +193,7 @@ func (s *server) step(acc *account, do func(*resync.Account)) {
 	e := s.link
 	if s.linked() {
 		link = resync.Link{ID: e.id, PeerEpochs: s.disk.PeerEpochs, PeerDrained: e.peerDrained, Returned: e.returned}
-		if s.w.seed%3 == 2 {
+		if s.w.seed/3%3 == 2 {
 			link.VerdictSize = 1 // logs here are short
 		}
 	}
