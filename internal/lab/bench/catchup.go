@@ -119,6 +119,7 @@ func (c *catchup) run(ctx context.Context, r *rig) error {
 	r.figures.add("live_held_s", l.heldFor.Seconds())
 	l.addFigures()
 	r.figures.addLatencies("open", &o.took)
+	r.figures.add("open_refused", o.refused.Load())
 	r.figures.add("open_stale", o.stale.Load())
 	r.addCosts(began, end, end.delivered-outage.delivered)
 	// The backlog is stored once more, and live mail twice.
@@ -154,10 +155,13 @@ type opener struct {
 	backlog   mail.Token // its last message
 	bothSides bool       // have something to learn, not only b
 
-	linked time.Time
-	took   load.Latencies
-	stale  atomic.Int64 // opens that had to be repeated
+	linked  time.Time
+	took    load.Latencies
+	refused atomic.Int64 // opens that were repeated because a command was refused
+	stale   atomic.Int64 // opens that were repeated because they showed a folder without all of its backlog
 }
+
+var errStale = fmt.Errorf("%w: the folder lacks part of its backlog", tally.ErrBehind)
 
 // run begins when mail starts to cross: until then a side is rightly alone.
 func (o *opener) run(stop context.Context, began mark, rate float64) error {
@@ -170,16 +174,23 @@ func (o *opener) run(stop context.Context, began mark, rate float64) error {
 		if o.live.held.Load() {
 			return nil
 		}
-		side, account, tries := wire.B, r.intN(o.mailboxes), 0
+		side, account := wire.B, r.intN(o.mailboxes)
 		if o.bothSides {
 			side = wire.Side(r.intN(2))
 		}
+		var refused, stale bool
 		err := eventually(stop, 10*r.Patience, func() error {
-			if tries++; tries == 2 {
-				o.stale.Add(1)
-			}
-			return r.session(side, account, func(c *client.IMAP) error { return o.look(c, account) })
+			err := r.session(side, account, func(c *client.IMAP) error { return o.look(c, account) })
+			_, no := errors.AsType[client.Refusal](err)
+			refused, stale = refused || no, stale || errors.Is(err, errStale)
+			return err
 		})
+		if refused {
+			o.refused.Add(1)
+		}
+		if stale {
+			o.stale.Add(1)
+		}
 		o.took.Add(due, time.Since(due))
 		if stop.Err() != nil {
 			return nil // the servers may have been killed under it
@@ -205,7 +216,7 @@ func (o *opener) look(c *client.IMAP, account int) error {
 	uids := uidsOf(listed)
 	for _, e := range recent {
 		if e.Token <= o.backlog && uids[e.Token] == 0 {
-			return fmt.Errorf("%w: message %d is missing", tally.ErrBehind, e.Token)
+			return fmt.Errorf("%w: message %d is missing", errStale, e.Token)
 		}
 	}
 	return nil
