@@ -3,16 +3,16 @@
 # Further arguments go to twinlab: row.sh flat --server PATH --rival dovecot
 row=$1
 shift
-small="catchup --quiet 500ms --mailboxes 3000 --messages 45000"
+small="catchup --quiet 500ms --mailboxes 6000 --messages 150000"
 case $row in
 split | wide | deep) bench="catchup --shape $row --full --quiet 1s" ;;
 wide-20000) bench="catchup --shape wide" ;;
 plain) bench="$small --shape wide" ;;
-unchanged) bench="$small --shape wide --unchanged 30000" ;;
+unchanged) bench="$small --shape wide --unchanged 60000" ;;
 depth) bench="$small --shape wide --depth 100" ;;
 two) bench="catchup --shape two --quiet 500ms" ;;
-flat) bench="steady --duration 6s" ;;
-paced) bench="steady --duration 6s --rate 500" ;;
+flat) bench="steady --duration 15s" ;;
+paced) bench="steady --duration 15s --rate 500" ;;
 kill) bench="steady --duration 9s --kill" ;;
 hot-50 | hot-2000) bench="hot --cases flap,flap-one --duration 6s --rate ${row#*-}" ;;
 sessions) bench="sessions" ;;
