@@ -52,7 +52,7 @@ Here one side only reads and the other only writes, and the 50 opens a second pu
 | Only the side with the backlog starts its join (c75f9f0). | 35.4 | **39** | 310 |
 
 All deep accounts ripen in the last second. Their commits outran Pebble's flushes, which stalled every commit for 300 ms. And the side that had been down started
-384 of them at once, since to it each had one change. The last row is 4 s slower for numbering the largest account in step with live mail; we took the acks.
+384 of them at once, since to it each had one change. The last row is 4.6 s slower, half of it in the sweep, which that change doesn't touch. Its last 4 s number the largest account.
 
 ## What is left
 - The disk. On a disk for each side the sweep would have twice the room; the 1 MiB bound is fixed, and may be too little for a disk with a long latency.
