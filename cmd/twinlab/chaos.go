@@ -21,6 +21,7 @@ type trafficFlags struct {
 	Accounts  int           `default:"6" help:"How many accounts to use."`
 	Pace      time.Duration `default:"100ms" help:"A client's mean rest between requests; less is more load."`
 	NoRepeats bool          `help:"Never send acknowledged mail again. Dovecot doesn't promise to recognise it."`
+	Flood     int           `help:"Add about this many deliveries a second for the first three accounts, to build large backlogs."`
 }
 
 func (f trafficFlags) plan() (chaos.Plan, error) {
@@ -31,17 +32,18 @@ func (f trafficFlags) plan() (chaos.Plan, error) {
 		f.Seed = 1 + rand.Uint64N(1e9)
 	}
 	fmt.Printf("seed %d\n", f.Seed)
-	return chaos.Plan{Traffic: chaos.Traffic{Seed: f.Seed, Pace: f.Pace, NoRepeats: f.NoRepeats}, Duration: f.Duration}, nil
+	return chaos.Plan{Traffic: chaos.Traffic{Seed: f.Seed, Pace: f.Pace, NoRepeats: f.NoRepeats, Flood: f.Flood}, Duration: f.Duration}, nil
 }
 
 type chaosCommand struct {
 	trafficFlags
 	judgeFlags
-	Server string   `type:"existingfile" help:"The twinbox program (default: the one beside twinlab, or else one built from this tree)."`
-	Rival  string   `enum:",dovecot" default:"" help:"Run this in place of Twinbox: dovecot."`
-	Faults []string `help:"The faults to cause, or all (default: all but full-disk, which needs root). An unknown name lists them."`
-	Dir    string   `type:"existingdir" help:"Where to make the run's folder (default: the temporary folder)."`
-	Keep   bool     `help:"Keep the record, logs and data even if all is well."`
+	Server string        `type:"existingfile" help:"The twinbox program (default: the one beside twinlab, or else one built from this tree)."`
+	Rival  string        `enum:",dovecot" default:"" help:"Run this in place of Twinbox: dovecot."`
+	Faults []string      `help:"The faults to cause, or all (default: all but full-disk, which needs root). An unknown name lists them."`
+	Outage time.Duration `help:"Put an outage of this length before each fault, so that the fault hits a catch-up."`
+	Dir    string        `type:"existingdir" help:"Where to make the run's folder (default: the temporary folder)."`
+	Keep   bool          `help:"Keep the record, logs and data even if all is well."`
 }
 
 func (c *chaosCommand) Run(ctx context.Context) error {
@@ -55,6 +57,7 @@ func (c *chaosCommand) Run(ctx context.Context) error {
 	case slices.Equal(c.Faults, []string{"all"}):
 		plan.Faults = chaos.Faults()
 	}
+	plan.Outage = c.Outage
 	began := time.Now()
 	plan.Progress = func(fault string, side history.Side) {
 		fmt.Printf("%6.1fs  %s (%s)\n", time.Since(began).Seconds(), fault, side)

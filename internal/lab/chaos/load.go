@@ -33,6 +33,8 @@ type Traffic struct {
 	NoRepeats bool
 	// TakeTurns lets only one user into an account at a time. MTAs and caching clients go on meanwhile.
 	TakeTurns bool
+	// Flood adds about this many deliveries a second for the first few accounts, so that an outage leaves each a large backlog.
+	Flood int
 }
 
 // Load is uneven traffic on both sides: MTAs, users, and caching clients that roam.
@@ -83,6 +85,9 @@ func (c *Clients) StartLoad(ctx context.Context, accounts []string, traffic Traf
 				nap.For(ctx, between(r, 0, 8*l.Pace))
 			})
 		}
+	}
+	if l.Flood > 0 {
+		l.flood(ctx, start)
 	}
 	return l
 }

@@ -22,6 +22,8 @@ type Plan struct {
 	Traffic
 	Duration time.Duration // no fault begins after it; zero means each fault once
 	Faults   []string
+	// Outage, if set, is the length of an outage before each fault, which then hits the catch-up.
+	Outage time.Duration
 	// Progress, if set, is told of each fault as it begins.
 	Progress func(fault string, side history.Side)
 }
@@ -57,12 +59,17 @@ func (l *Lab) torment(ctx context.Context, plan Plan) error {
 			if !nap.For(ctx, between(r, 0, 2*time.Second)) || plan.Duration > 0 && time.Now().After(end) {
 				return nil
 			}
+			if plan.Outage > 0 {
+				if err := (script{l, ctx, r, pick(r, []history.Side{history.A, history.B})}).outage(plan.Outage); err != nil {
+					return fmt.Errorf("the outage before %s: %w", plan.Faults[i], err)
+				}
+			}
 			s := script{l, ctx, r, pick(r, []history.Side{history.A, history.B})}
 			if plan.Progress != nil {
 				plan.Progress(plan.Faults[i], s.side)
 			}
 			err := scripts()[plan.Faults[i]](s)
-			if err == nil && r.IntN(3) > 0 { // otherwise the next fault may hit the recovery
+			if err == nil && (r.IntN(3) > 0 || plan.Outage > 0) { // otherwise the next fault may hit the recovery
 				err = l.AwaitLink(ctx)
 			}
 			if err != nil {

@@ -384,6 +384,20 @@ func serviceTales() []tale {
 			})
 			s.end(2, uids{1: "m"})
 		}},
+		{"a side that was down shows its folder without the outage's mail", only(Visible), func(s *story) {
+			s.during(Kill, B, func() {
+				s.deliver(A, "m")
+				s.look(B, 1, nil)
+			})
+			s.end(2, uids{1: "m"})
+		}},
+		{"a side that is cut off lacks its peer's mail", nil, func(s *story) {
+			s.apart(func() {
+				s.deliver(A, "m")
+				s.look(B, 1, nil)
+			})
+			s.end(2, uids{1: "m"})
+		}},
 		{"mail bounces", only(NoBounce), func(s *story) {
 			s.during(BadDisk, A, func() { s.deliver(A, "m").Outcome = Bounced })
 			s.end(1, nil)

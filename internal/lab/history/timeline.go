@@ -166,7 +166,9 @@ func (t *timeline) certain(e *Event) bool { return e.Outcome == OK && !t.atRisk(
 func (t *timeline) landing(e *Event, side Side) Span {
 	lands := e.Span
 	episodes := t.during(e.Span)
-	if e.answered() && (side == e.Side || len(episodes) == 0) {
+	// A side that was merely away, from a peer with no trouble, catches up before it shows anything.
+	mayLag := t.anyFault(e.Span, func(f *Event) bool { return f.Side != side || f.Fault == BadDisk })
+	if e.answered() && (side == e.Side || !mayLag) {
 		return lands
 	}
 	if len(episodes) == 0 {
