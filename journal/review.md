@@ -162,3 +162,6 @@ simulator, tests deletions that go first. Each link shows a full peer only the f
 
 What was added to L6, L10 and `available` are choices, not hidden bugs. After an override nobody knows what clients saw, so the UIDVALIDITY must change. Behind a large
 backlog the alternatives are to refuse the account on both sides, and to file a `+Folder`'s mail in INBOX for good.
+
+The first `TestChangesFollowTheSweep…` failed 4 runs of 40 even with the fix. Its last bodies could be in flight among slow mail, on a link where one window takes
+most of a lease. Now the peer has that body already: it passes 80 of 80, and fails without the fix. On so slow a link a delivery can still wait out the lease (L1).

@@ -167,8 +167,10 @@ func TestChangesFollowTheSweepAndHoldUpNoDelivery(t *testing.T) {
 	t.Parallel()
 	story(t, func(r *rig) {
 		r.pair()
-		r.deliverApart(a, "busy", 1100)
+		r.must(r.send(b, "other", "last", 0)) // or its bytes could be in mid-flight, among the slow mail's
+		r.deliverApart(a, "busy", 1024)
 		r.slowTail(a, "slow")
+		r.must(r.send(a, "busy", "last", 0))
 		r.wire.mend()
 		r.await("the first changes", func() bool { return r.sides[a].Status().Backlog.Messages < 200 })
 		if had := r.sides[b].Status().Bodies.Bytes; had > r.sides[a].Status().Bodies.Bytes*3/4 {
