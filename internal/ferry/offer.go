@@ -12,7 +12,7 @@ import (
 )
 
 // MaxOffers is how many calls of Offer may be under way at once.
-const MaxOffers = 6
+const MaxOffers = 16
 
 // offers lets the side that has a backlog choose the order in which it is pulled.
 type offers struct {

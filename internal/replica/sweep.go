@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -23,6 +24,9 @@ const (
 	maxRipe = 1 << 18
 	// The peer is asked about so many at once.
 	maxAsked = 1 << 14
+	// A long link takes more offers at once: each lasts two round trips, and clients may have pulled most of its bodies already.
+	minOffers    = 6
+	timePerOffer = 8 * time.Millisecond
 )
 
 // sweep sends the bodies that arrived while the peer was away, in the order in which they lie on disk:
@@ -110,7 +114,7 @@ func (s *sweep) startDeletions(j *joins) error {
 
 func (s *sweep) offerAll(ctx context.Context) error {
 	offers, ctx := errgroup.WithContext(ctx)
-	offers.SetLimit(ferry.MaxOffers)
+	offers.SetLimit(min(minOffers+int(s.roundTrip/timePerOffer), ferry.MaxOffers))
 	for last := (store.Unsent{}); ctx.Err() == nil; {
 		page, err := s.r.store.Unsent(last)
 		if err != nil || len(page) == 0 {
