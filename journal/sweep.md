@@ -54,7 +54,11 @@ Here one side only reads and the other only writes, and the 50 opens a second pu
 All deep accounts ripen in the last second. Their commits outran Pebble's flushes, which stalled every commit for 300 ms. And the side that had been down started
 384 of them at once, since to it each had one change. The last row is 4.6 s slower, half of it in the sweep, which that change doesn't touch. Its last 4 s number the largest account.
 
+## A slower day
+Later the same disk gave only 1.4 GB/s. The split then took 35.8 s, with acks of 19 ms at the median and 55 at p99. With half as much queued, in pieces of 256 KiB, it took 37.6 s,
+and 11 and 41 ms. The time has slack and the acks have none, so we kept that. Reading the metadata before the sweep, and not beside it, gave 39.5 s and 38 ms, and was dropped.
+
 ## What is left
-- The disk. On a disk for each side the sweep would have twice the room; the 1 MiB bound is fixed, and may be too little for a disk with a long latency.
+- The disk. On a disk for each side the sweep would have twice the room; the bound of 512 KiB is fixed, and may be too little for a disk with a long latency.
 - Opening a mailbox with tens of megabytes in the backlog takes a read for each message, about 0.15 ms.
 - A rebuild doesn't use the sweep, and a sweep that is resumed takes large accounts for ripe too early. Both fall back to scattered reads.
