@@ -12,6 +12,7 @@ unchanged) bench="$small --shape wide --unchanged 60000" ;;
 depth) bench="$small --shape wide --depth 100" ;;
 two) bench="catchup --shape two --quiet 500ms" ;;
 flat) bench="steady --duration 15s" ;;
+flat-800) bench="steady --duration 15s --connections 800" ;;
 paced) bench="steady --duration 15s --rate 500" ;;
 kill) bench="steady --duration 9s --kill" ;;
 hot-50 | hot-2000) bench="hot --cases flap,flap-one --duration 6s --rate ${row#*-}" ;;
