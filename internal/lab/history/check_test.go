@@ -212,6 +212,16 @@ func numberTales() []tale {
 			})
 			s.end(12, uids{9: "m", 11: "n"})
 		}},
+		{"a promotion takes mail from before the break", only(Renumbering), func(s *story) {
+			s.deliver(A, "m")
+			s.look(A, 2, uids{1: "m"})
+			s.link()
+			s.apart(func() {
+				s.look(A, 2, uids{1: "m"})
+				s.look(B, 2, uids{1: "m"})
+			})
+			s.end(4, uids{3: "m"})
+		}},
 		{"promoted though one side only was read", only(Renumbering), func(s *story) {
 			s.apart(func() {
 				s.deliver(B, "m")

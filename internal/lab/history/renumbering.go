@@ -16,6 +16,8 @@ type placement struct {
 type showing struct {
 	first Time // the earliest end of a request that saw it
 	last  Time // the latest start of one
+	// agreed says that a linked pair showed it, so that no break explains its loss.
+	agreed bool
 }
 
 // checkRenumbering checks that each new UID for a message has a break of its own to blame.
@@ -32,8 +34,9 @@ func (a *account) checkRenumbering() {
 		uids := slices.Sorted(maps.Keys(shown[p]))
 		for i := 1; i < len(uids); i++ {
 			a.Renumbered++
-			window := Span{shown[p][uids[i-1]].last, shown[p][uids[i]].first}
-			if at := slices.IndexFunc(unused, window.overlaps); at >= 0 {
+			old := shown[p][uids[i-1]]
+			window := Span{old.last, shown[p][uids[i]].first}
+			if at := slices.IndexFunc(unused, window.overlaps); at >= 0 && !old.agreed {
 				unused = unused[at+1:]
 			} else {
 				explained = false
@@ -64,6 +67,7 @@ func (a *account) showings() map[placement]map[uint32]showing {
 		}
 		if s.first = min(s.first, e.End); e.Op != Watch { // an open session may lag behind
 			s.last = max(s.last, e.Start)
+			s.agreed = s.agreed || len(a.during(Span{e.Start, e.End.add(Calm)})) == 0
 		}
 		shown[p][uid] = s
 	}
