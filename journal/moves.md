@@ -20,6 +20,7 @@ directory's record, and the old pair's home side works from that. Any of the fou
 If the directory goes away in the freeze, the account waits: nobody can know whether the owner was changed.
 
 A deferred delivery waits for the MTA's next try, which is minutes. So one that meets the freeze is held, and then forwarded with its identity.
+At first it went to the home side. The record caught that: the new pair was apart, and side b lacked mail that a side b had acknowledged.
 
 ## Figures
 `twinbox up --pairs 2` on a shared machine with a load of about 60 on 32 cores. One account had 100,000 messages of 4 KiB, and got

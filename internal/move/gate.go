@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"time"
 
 	"twinbox.dev/twinbox/internal/auth"
 	"twinbox.dev/twinbox/internal/backend"
 	"twinbox.dev/twinbox/internal/directory"
+	"twinbox.dev/twinbox/internal/mailbox"
 	"twinbox.dev/twinbox/internal/transfer"
 )
 
@@ -66,6 +68,10 @@ func (f forwarder) Deliver(ctx context.Context, d backend.Delivery) error {
 	owners, err := f.s.reach(ctx, a.Pair, a.Name)
 	if err != nil {
 		return err
+	}
+	// Our own side first: that is where the MTA's users will look, if the new pair is apart.
+	if mailbox.Home(a.Name) != f.s.Side {
+		slices.Reverse(owners[:])
 	}
 	// The delivery keeps its identity, so trying twice makes one message.
 	for _, owner := range owners {

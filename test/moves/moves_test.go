@@ -132,6 +132,30 @@ func TestDeliveriesFollowAMovingAccount(t *testing.T) {
 	s.finish()
 }
 
+// Otherwise, while the new pair is apart, mail that a side has acknowledged would be missing there.
+func TestAForwardedDeliveryKeepsToItsSide(t *testing.T) {
+	s := newScene(t)
+	s.arrives(s.account, s.start(s.account))
+	home := history.Side(mailbox.Home(s.account).String())
+	repair := s.lab(1).Pause(home)
+	before := s.look(home.Other(), inbox)
+	_, err := s.directory.Update(s.ctx, s.account, func(record *directory.Account) error {
+		record.Move = &directory.Move{From: fleet.PairName(0), To: record.Pair, Phase: directory.Freeing, Step: "not over"}
+		return nil
+	})
+	s.must(err)
+	s.eventually("a forwarded delivery", func() bool {
+		lmtp, err := client.DialLMTP(s.lab(0).Server(home.Other()).LMTP, patience)
+		s.must(err)
+		defer lmtp.Close()
+		return lmtp.Deliver(mail.Sender, s.account, []byte("Subject: late\r\n\r\n")) == nil
+	})
+	if after := s.look(home.Other(), inbox); len(after.Entries) != len(before.Entries)+1 {
+		t.Errorf("INBOX was %+v, and is %+v", before, after)
+	}
+	s.must(repair())
+}
+
 // catch starts moves until strike hits one in a phase, and returns the repair and where that move is going.
 func (s *scene) catch(phase directory.Phase, strike func(from, to int) chaos.Repair) (repair chaos.Repair, to int) {
 	for {
