@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/http"
 	"os"
 	"strings"
 	"testing"
@@ -28,8 +29,15 @@ func TestLoginBehindAProxy(t *testing.T) {
 	must.Succeed(t, err)
 	p := pairtest.New(t, pair.Options{})
 	must.Succeed(t, p.A.Configure(fmt.Sprintf("tls = {cert_file = %q, key_file = %q}\nimap = {listen_tls = %q, proxy_from = ['127.0.0.1']}", certFile, keyFile, secure)))
-	must.Succeed(t, p.A.Start())
-	must.Await(t, "it listens", func() bool { return listening([]string{secure}) })
+	// An open port says nothing: a server that is starting tries its ports, and closes them again.
+	start := func() {
+		must.Succeed(t, p.A.Start())
+		must.Await(t, "it serves", func() bool {
+			answer, err := http.Get("http://" + p.A.Admin + "/healthz")
+			return err == nil && answer.Body.Close() == nil
+		})
+	}
+	start()
 
 	dial := func(address, header string) net.Conn {
 		conn, err := net.Dial("tcp", address)
@@ -57,8 +65,7 @@ func TestLoginBehindAProxy(t *testing.T) {
 	must.Succeed(t, p.A.Stop())
 
 	must.Succeed(t, p.A.Configure("imap = {proxy_from = ['127.0.0.1'], plain_from = ['127.0.0.1']}"))
-	must.Succeed(t, p.A.Start())
-	must.Await(t, "it listens", func() bool { return listening([]string{p.A.IMAP}) })
+	start()
 	if got := login(dial(p.A.IMAP, header)); !strings.HasPrefix(got, "x OK") {
 		t.Errorf("from a proxy in plain_from: %q", got)
 	}
