@@ -74,11 +74,19 @@ func (b *mendingReader) mend(cause error) (backend.Reader, error) {
 // mend fetches a body from the peer. If it can't now, it tries again later.
 func (r *Replica) mend(ctx context.Context, id mailbox.ContentID) bool {
 	if l := r.state.Load().link; l != nil {
+		// The scrub, a reader and keepMending may all come for one body, and it counts once.
+		_, shared := r.mending.LoadOrStore(id, nil)
+		if !shared {
+			defer r.mending.Delete(id)
+		}
+		lost, _ := r.opts.Bodies.Lost(id) // it is only for the count
 		pins, err := l.ferry.Fetch(ctx, []mailbox.ContentID{id}, true)
 		defer body.ReleaseAll(pins)
 		if err == nil && pins[0] != nil && r.store.Sync() == nil { // or a crash would go back to the damaged copy
-			r.counts.mended.Add(1)
-			r.log.Warn("fetched a damaged or missing body from the peer", "content", id)
+			if lost && !shared {
+				r.counts.mended.Add(1)
+				r.log.Warn("fetched a damaged or missing body from the peer", "content", id)
+			}
 			return true
 		}
 	}

@@ -46,6 +46,7 @@ type Replica struct {
 
 	spare   spare
 	lost    lostBodies
+	mending sync.Map // of the content ids that are being fetched again
 	counts  counts
 	hooks   hooks
 	linkErr atomic.Pointer[error]
