@@ -1,7 +1,8 @@
 # Slow links
 
 Over a capped link a catch-up should keep the link full, let live mail flow, and make an opened mailbox current at once.
-[On two machines](../docs/two-machines.md) it did none of these in the deep shape. We looked for the causes on one machine, with the lab's wire and the
+On two machines, at aa537d4, it did none of these in the deep shape: at 80 ms the link was 36% full, and broke 36 times in three runs.
+We looked for the causes on one machine, with the lab's wire and the
 data in memory, by printing the link's rate and the slowest ack and open of each quarter of a second:
 
     twinlab bench catchup --shape wide --link-mbit 1000 --round-trip 80ms --messages 60000 --mailboxes 26000 --quiet 500ms --dir /dev/shm
@@ -52,4 +53,17 @@ late pushes, against 2.4, 2.6 and 3.0 without.
 - **An open takes two or three round trips**, one of them to ask for the bodies. The sender could push them with the changes, if it knew which had been swept.
 - **A client can still end a link that is moving**: if it has changed something and waits for home's first verdict to be acknowledged, or if
   the link is so slow that the first 1 MiB of urgent bodies takes most of its patience.
-- **The wire ends TCP at each side**, so none of this shows TCP's window or its losses. That needs separate machines.
+- **The wire ends TCP at each side**, so none of this shows TCP's window or its losses.
+
+## Over real TCP
+[two-machines.md](../docs/two-machines.md) has the set-up and the results. All of this is at 80 ms and 1 Gbit/s.
+
+- **Deep's last quarter ran at two thirds of the link.** Clients had by then pulled most of each offer's bodies, and six offers at once left too little in flight.
+  A long link now has up to 16. Five runs before took 83 to 89 s; three after took 81 to 84, and one 133, with 6% of its bytes resent. It did nothing for wide or split
+  (before: 79 and 102 s; 52 and 54). A short link keeps six: more would take all of the slots that joins also fetch bodies with, which we have not tried there.
+- **Split is 70% full, and is still to be cured.** We suspect the window: it allows an eighth of a round trip for queues, and here the peer's reports queue behind its own backlog.
+  With half a round trip, a backlog of half the size took 23.0 s, against 28.5: one run each, on different machines. We left it, as that queue would stand in front of live mail.
+  A send buffer of 16 MiB, not 4, took 34 s in one run.
+- **Six runs timed out in the read-back,** on 15 mailboxes in all, which were therefore not checked; two of them were at 2 ms, and took 74 s. It was the relay's path:
+  128 fetches overran it, and TCP backed some connections off seven times running. On b itself, 128 at once never waited over 0.2 s. With the relay's answers
+  paced to 100 MB/s, none of 16 runs timed out. A relay also needs `net.ipv4.tcp_tw_reuse`, or it runs out of ports.
