@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"strings"
+	"syscall"
 
 	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/listen"
@@ -16,20 +18,32 @@ type ports struct {
 	opened      []net.Listener
 }
 
-// listenForPeer opens the peer's port, if the others can be opened too. They are closed again: while
-// the store opens, a client that is refused goes to the other side, and one that is not would wait.
+// listenForPeer opens the peer's port, if the others are free. They stay closed while the store
+// opens: a client that is refused goes to the other side, and one that is not would wait.
 func (s *Server) listenForPeer() (net.Listener, error) {
-	// The key guards this port, wherever the peer or a forwarder connects from.
-	peer, peerErr := listen.TCP(config.Listener{Listen: s.config.Peer.Listen, Allow: config.Everyone()}, s.log)
-	others, err := s.listen()
-	others.close()
-	if peerErr != nil {
-		return nil, errors.Join(err, fmt.Errorf("peer.listen: %w", peerErr))
-	} else if err != nil {
-		peer.Close()
-		return nil, err
+	c := s.config
+	var problems []error
+	taken := map[string]bool{}
+	for _, port := range [...]struct{ key, address string }{
+		{"lmtp.listen", c.LMTP.Listen}, {"imap.listen", c.IMAP.Listen}, {"imap.listen_tls", c.IMAP.ListenTLS},
+		{"admin.listen", c.Admin.Listen}, {"peer.listen", c.Peer.Listen},
+	} {
+		if port.address == "" || strings.HasSuffix(port.address, ":0") {
+			continue
+		}
+		err := listen.Free(port.address)
+		if taken[port.address] {
+			err = fmt.Errorf("%s: %w", port.address, syscall.EADDRINUSE)
+		}
+		if taken[port.address] = true; err != nil {
+			problems = append(problems, fmt.Errorf("%s: %w", port.key, err))
+		}
 	}
-	return peer, nil
+	if problems != nil {
+		return nil, errors.Join(problems...)
+	}
+	// The key guards this port, wherever the peer or a forwarder connects from.
+	return listen.TCP(config.Listener{Listen: c.Peer.Listen, Allow: config.Everyone()}, s.log)
 }
 
 // listen opens the clients' ports. The caller closes the result, even after an error.
