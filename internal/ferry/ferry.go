@@ -47,6 +47,9 @@ func New(link *peer.Link, bodies *body.Store) *Ferry {
 // Wait returns once the link has ended and the ferry has stopped using the store.
 func (f *Ferry) Wait() { f.tasks.Wait() }
 
+// Sent returns the size, as mail, of the small bodies that the peer has asked for and been sent.
+func (f *Ferry) Sent() int64 { return f.sender.sent.Load() }
+
 // Push sends a record that body.Store.Put has passed to its callback. It copies the record
 // and never blocks. If the peer is far behind it sends nothing, and the peer pulls the body.
 func (f *Ferry) Push(id mailbox.ContentID, record []byte) { f.sender.push(id, record) }

@@ -40,6 +40,7 @@ type sender struct {
 	*Ferry
 	outlets [tracks]*outlet
 	window  window
+	sent    atomic.Int64  // see Ferry.Sent
 	turns   atomic.Uint32 // of the bulk connections
 
 	mu     sync.Mutex
@@ -198,6 +199,9 @@ func (s *sender) sendLoaded(o *outlet, run []body.Loaded) {
 	run = slices.DeleteFunc(run, func(r body.Loaded) bool { return !s.claim(r.ID) })
 	if n := length(run); n < admitted {
 		s.window.refund(o.track, admitted-n)
+	}
+	for _, r := range run {
+		s.sent.Add(segment.BodySize(r.Bytes))
 	}
 	if len(run) > 0 {
 		_ = s.stream(o).SendWait(s.ctx, runParts(o.track, run)...)

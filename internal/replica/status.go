@@ -25,7 +25,9 @@ type Status struct {
 	// Rebuilding says that one side's disk was old or empty, and isn't refilled yet.
 	Rebuilding bool
 	Backlog    store.Queue
-	Bodies     body.Stats
+	// Uncrossed is about how many of the backlog's bytes have yet to be sent. Bodies go long before their messages leave it.
+	Uncrossed int64
+	Bodies    body.Stats
 
 	// Counted since the start.
 	Deliveries, Links, RepairedFolders, MendedBodies int64
@@ -42,6 +44,11 @@ func (r *Replica) Status() Status {
 		Backlog: r.store.Queue(), Bodies: r.opts.Bodies.Stats(),
 		Deliveries: r.counts.deliveries.Load(), Links: r.counts.links.Load(), RepairedFolders: r.counts.repairs.Load(),
 		MendedBodies: r.counts.mended.Load(), LostBodies: r.counts.lostBodies.Load(),
+	}
+	if status.Uncrossed = status.Backlog.Bytes; status.Linked && !status.CaughtUp {
+		if planned := s.link.sweep.bytes.Load(); planned > 0 {
+			status.Uncrossed = min(status.Uncrossed, max(0, planned-s.link.ferry.Sent()))
+		}
 	}
 	if !status.Linked {
 		if status.Trouble = r.opts.Peer.LastError(); r.linkErr.Load() != nil && status.Trouble == nil {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -36,6 +37,8 @@ type sweep struct {
 	*link
 	planned, over chan struct{}
 	riper         chan struct{} // closed once all has been offered
+
+	bytes atomic.Int64 // of the backlog, when the sweep began; zero until that is known
 
 	mu   sync.Mutex
 	owed map[uint64]owed // by a hash of the account's name
@@ -87,8 +90,10 @@ func (s *sweep) run(j *joins) error {
 func (s *sweep) plan() error {
 	defer close(s.planned)
 	s.owed = map[uint64]owed{}
+	var bytes int64
+	defer func() { s.bytes.Store(bytes) }()
 	return each(s.ctx, s.r.store.Dirty, func(q store.Queued) error {
-		if q.Messages > 0 {
+		if bytes += q.Bytes; q.Messages > 0 {
 			s.owed[hashOf(q.Account)] = owed{messages: int32(q.Messages), changes: int32(q.Changes)}
 		}
 		return nil

@@ -47,7 +47,7 @@ func (r *Reader) start() (*Reader, error) {
 		return nil, err
 	}
 	header = header[:HeaderSize]
-	r.size = int64(binary.LittleEndian.Uint32(header[sha256.Size:]))
+	r.size = BodySize(header)
 	if !bytes.Equal(header, Header(r.id, r.size)) {
 		return nil, ErrDamaged
 	}

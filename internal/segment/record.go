@@ -70,6 +70,9 @@ func Header(id mailbox.ContentID, size int64) []byte {
 	return binary.LittleEndian.AppendUint32(header, crc32.Checksum(header, castagnoli))
 }
 
+// BodySize returns the size that a record's header gives.
+func BodySize(record []byte) int64 { return int64(binary.LittleEndian.Uint32(record[sha256.Size:])) }
+
 // encoder is what encoding one body needs besides a packer, which a slow sender must not hold.
 type encoder struct {
 	hash  hash.Hash

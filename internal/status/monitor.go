@@ -111,7 +111,7 @@ func (m *Monitor) sample() replica.Status {
 	s := m.node.Status()
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	now := Sample{at: time.Now(), deliveries: s.Deliveries, work: work(s.Backlog.Bytes, s.Backlog.Changes), stored: s.Bodies.Bytes, crossed: m.crossed.Load(),
+	now := Sample{at: time.Now(), deliveries: s.Deliveries, work: work(s.Uncrossed, s.Backlog.Changes), stored: s.Bodies.Bytes, crossed: m.crossed.Load(),
 		Messages: s.Backlog.Messages, Linked: s.Linked}
 	if s.Backlog.Changes == 0 {
 		m.oldest = oldest{}
@@ -168,7 +168,7 @@ func (m *Monitor) Side(withHistory bool) Side {
 	if span := to.at.Sub(from.at).Seconds(); span > 0 {
 		side.Rate, side.Growth = float64(to.deliveries-from.deliveries)/span, float64(to.stored-from.stored)/span
 	}
-	if left := work(s.Backlog.Bytes, s.Backlog.Changes); s.Linked && !s.CaughtUp && left > 0 {
+	if left := work(s.Uncrossed, s.Backlog.Changes); s.Linked && !s.CaughtUp && left > 0 {
 		side.CatchUp = &CatchUp{Done: 1 - float64(left)/float64(max(m.peak, left)), Idle: seconds(time.Since(m.progressed))}
 		for _, then := range recent {
 			if then.Linked && then.work > left {
