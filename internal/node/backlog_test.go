@@ -115,3 +115,22 @@ func TestAReaderSeesAllOfABacklogThatIsNumberedInParts(t *testing.T) {
 		})
 	}
 }
+
+func TestAPeerThatReturnsToABacklogCostsLittleWait(t *testing.T) {
+	skipIfRacing(t)
+	t.Parallel()
+	for home := range 2 {
+		story(t, func(r *rig) {
+			account := accountAt(home)
+			r.returnToABacklog(account, 0, 10)
+			began := time.Now()
+			if err := r.read(a, account); err != nil || time.Since(began) > time.Second/2 {
+				t.Errorf("a read on the side that had stayed up took %v, with error %v", time.Since(began), err)
+			}
+			r.converge()
+			if n := r.renumberings(); n != 0 {
+				t.Errorf("a plain restart renumbered mail %d times", n)
+			}
+		})
+	}
+}

@@ -186,6 +186,6 @@ func (c *call) mayServeAlone(s *state) bool {
 		return false
 	}
 	// Most backlogs cross in a moment, and then nothing stale is shown.
-	c.goingOn = c.goingOn || c.waitedFor(aloneAfter)
+	c.goingOn = c.goingOn || c.waitedFor(aloneAfter) || s.link.peerRestarted && c.waitedFor(restartWait)
 	return c.goingOn
 }

@@ -42,14 +42,15 @@ type link struct {
 	detour  detour
 	workers sync.WaitGroup
 
-	roundTrip   time.Duration // of the first lease
-	peerFull    bool          // when we met
-	granted     chan struct{} // closed at the first lease
-	peerDrained chan struct{}
-	fetching    atomic.Int64          // accounts that are waiting for bodies
-	flooded     atomic.Bool           // the backlog's bodies have been crossing for some time
-	jobs        chan func()           // to the goroutines that wait for one
-	left        atomic.Pointer[error] // why we handed the lease back
+	roundTrip     time.Duration // of the first lease
+	peerFull      bool          // when we met
+	peerRestarted bool          // since we last met
+	granted       chan struct{} // closed at the first lease
+	peerDrained   chan struct{}
+	fetching      atomic.Int64          // accounts that are waiting for bodies
+	flooded       atomic.Bool           // the backlog's bodies have been crossing for some time
+	jobs          chan func()           // to the goroutines that wait for one
+	left          atomic.Pointer[error] // why we handed the lease back
 }
 
 func (r *Replica) keepLinked() {
@@ -148,7 +149,7 @@ func (l *link) meet() (resync.Disk, error) {
 	if err := receive(l.Control, &theirs); err != nil {
 		return resync.Disk{}, err
 	}
-	l.peerFull = theirs.Full
+	l.peerFull, l.peerRestarted = theirs.Full, theirs.Position().Epoch != ours.PeerPosition().Epoch
 	met, err := resync.Meet(ours, theirs)
 	if errors.Is(err, resync.ErrOtherPair) {
 		err = fmt.Errorf("%w (ours is %x, the peer's %x): correct `data` or `peer.address`, or empty the wrong folder and its witness", err, ours.Pair, theirs.Pair)

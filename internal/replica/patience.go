@@ -11,6 +11,7 @@ import (
 // How long a command waits, in lease times, where that isn't the lease's own patience.
 const (
 	aloneAfter   = 0.5 // for a large backlog to cross, before this side goes on serving alone
+	restartWait  = 0.2 // the same, if the peer has only just started and so has little to tell
 	backlogBound = 1.4 // for a large backlog to cross, before it is told to try again
 	rebuildBound = 7.5 // on a disk that can't be trusted yet, before the same
 	heavyBound   = 15  // for a large round, before its size is no excuse
