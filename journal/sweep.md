@@ -62,3 +62,7 @@ and 11 and 41 ms. The time has slack and the acks have none, so we kept that. Re
 - The disk. On a disk for each side the sweep would have twice the room; the bound of 512 KiB is fixed, and may be too little for a disk with a long latency.
 - Opening a mailbox with tens of megabytes in the backlog takes a read for each message, about 0.15 ms.
 - A rebuild doesn't use the sweep, and a sweep that is resumed takes large accounts for ripe too early. Both fall back to scattered reads.
+  The narrower window didn't slow a rebuild: 150,000 messages in 1,000 accounts took 7.6 and 9.4 s, against 9.4 and 10.9 before.
+- **Nothing bounds the work that clients pull forward.** After the outage in `bench churn`, 256 of them open deep backlogs at once. On 16 cores that took one link and
+  17 s. With both servers on two cores the heartbeats waited behind the steps, the link ended three times, and it took 70 s. On a machine with a load of 119 it made no
+  progress for 20 s, and the run failed on a `NO [UNAVAILABLE]`.
