@@ -3,12 +3,12 @@
 # Further arguments go to twinlab: row.sh flat --server PATH --rival dovecot
 row=$1
 shift
-small="catchup --quiet 500ms --mailboxes 6000 --messages 150000"
+small="catchup --quiet 500ms --mailboxes 4000 --messages 120000"
 case $row in
 split | wide | deep) bench="catchup --shape $row --full --quiet 1s" ;;
 wide-20000) bench="catchup --shape wide" ;;
 plain) bench="$small --shape wide" ;;
-unchanged) bench="$small --shape wide --unchanged 60000" ;;
+unchanged) bench="$small --shape wide --unchanged 40000" ;;
 depth) bench="$small --shape wide --depth 100" ;;
 two) bench="catchup --shape two --quiet 500ms" ;;
 flat) bench="steady --duration 15s" ;;
