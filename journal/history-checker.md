@@ -49,7 +49,7 @@ was `twinlab chaos --faults all --timing --duration 3m`. No run showed lost or d
 
 The last 60 runs (3 h 17 min, from `303eb71` on) showed only the last three rows.
 
-## The last two rounds
+## Two later rounds
 Each run was `twinlab chaos --faults all --timing --duration 3m --seed N`, up to twelve side by side. Every other one had, in turn,
 `--pace 50ms`, `--accounts 12` or `--accounts 3 --pace 40ms`. The server is the same at `1351a83` and `6affae3`.
 
@@ -68,6 +68,37 @@ Every other promise held in all 43 runs. Both failures were on a flapping link.
   of that account had waited since the start, which should have capped it at 2.5 s. By our reading of the times, the STORE's change finished in
   that gap, and reading back its result was a second call to the store, with a patience of its own. The cure is to carry one patience through a whole command.
   That makes a side quicker to end the link, which has gone wrong three times ([leases.md](leases.md)), so it needs hours of chaos behind it. It has been built since.
+
+## Large backlogs
+A reader who saw only the first part of a long backlog (b455508) got past hours of chaos, for two reasons. No account ever gathered 768 changes. And the checker
+let a side lag until the link was proven, even after a plain outage. So `--flood` and `--outage` now build backlogs of thousands, and put each fault into their catch-up.
+Two checks were added: a side that was only away must show all that its peer has acknowledged, and a UID that a linked pair has shown is never promoted.
+
+With b455508 taken out, `--faults damage --flood 400 --outage 6s --accounts 2 --pace 300ms --duration 70s` broke `visible` for seeds 6, 7 and 8, by the first new check alone.
+With it, none did. Two earlier runs with other seeds and settings had missed it. The second check first raised a false alarm, by timing a slow look from its end.
+
+## The final check, twice
+By someone who wrote none of the server, one run at a time on each virtual machine, all with `--timing`. Plain runs last 3 minutes on 4 cores, with paces and accounts varied as above.
+Floods last 90 s on 8 cores: `--flood` 150 to 600, `--outage` 6 to 20 s, and 2 to 6 accounts. "Mostly full" is `--faults` with `full-disk` four times, and `reset,kill,pause`.
+The seeds lie between 10121 and 10453, and then between 20121 and 20453. The server at c2c2434 is that of d63c1bc.
+
+| commit | load | faults | runs | events | faults caused | longest wait | violations |
+| --- | --- | --- | ---: | ---: | ---: | ---: | --- |
+| abcc169 | plain | all | 66 | 6.29 million | 3,159 | 2.55 s | none |
+| | plain | mostly full | 12 | 2.42 million | 430 | 2.54 s | none |
+| | flood | all (24), mostly full (8) | 32 | 4.99 million | 403 | 4.71 s | `prompt` 95, in 21 runs; `visible` 13, in 1 |
+| c2c2434 | plain | all | 66 | 6.40 million | 3,215 | 2.55 s | none |
+| | plain | mostly full | 12 | 2.44 million | 423 | 2.54 s | none |
+| | flood | all (24), mostly full (8) | 32 | 5.09 million | 425 | 6.71 s | `prompt` 69, in 18 runs; `available` 14, in 5; `visible` 11, in 2 |
+
+No run lost, doubled or misnumbered mail, and the longest settling took 34 s. What the floods broke:
+
+- **`visible`** (seeds 10142, 20182, 20193). A SELECT on the side that had returned lacked 1 to 13 deliveries, all made in the 0.3 s before it, on a new link, behind their account's backlog.
+  Those that we traced had been acknowledged from one disk, and were there at the next look. L1 allows that, in words that are as new as this check. The check makes no exception.
+- **`prompt`, on the flooded folder** (47 of the last 69): one FETCH of many thousands of headers, during or after a catch-up, took up to 6.7 s. L7 allows a patience for each thousand.
+- **`prompt` and `available`, on other commands.** Behind a backlog they waited up to 4.6 s (14 commands) or were refused (14), mostly in *small* accounts. L10 allows that. The first round had no refusals and at most 3.05 s.
+  Its seeds were others, and we don't know that the code made the difference. In seed 20123 the catch-up ended its own link twice, with no fault: a client had waited too long.
+- **A planned restart** with a flood behind it still kept 8 other commands of the survivor for 1.0 to 1.6 s, three of them deliveries. Before d63c1bc it was 31, mostly reads that waited out the second before a side goes on alone.
 
 ## A Dovecot 2.3 pair
 `twinlab chaos --rival dovecot --no-repeats --faults reset,kill --duration 30s --timing --seed N`, with 6, 6 and 9 faults and

@@ -165,3 +165,15 @@ backlog the alternatives are to refuse the account on both sides, and to file a 
 
 The first `TestChangesFollowTheSweep…` failed 4 runs of 40 even with the fix. Its last bodies could be in flight among slow mail, on a link where one window takes
 most of a lease. Now the peer has that body already: it passes 80 of 80, and fails without the fix. On so slow a link a delivery can still wait out the lease (L1).
+
+## A last look at the checks
+By the author of none of these. The fourth was run with and without its fix; the others were read.
+
+| change | as strict? |
+| --- | --- |
+| The judge holds a linked read to all that was acknowledged (0103827) | Stricter: it only adds a case. Its exception takes the server's word that a delivery was on one disk, so it wouldn't notice too many of those. |
+| Only lasting tombstones are excused; a cut between parts (3938bf2) | Stricter. The test's sizes are the same, and it asserts more. |
+| Which seeds have verdicts in parts (a06f133) | Yes: still a third, and now with and without moves. |
+| The workload of `TestChangesFollowTheSweep…` (f9925eb) | For its bug, yes: it failed 5 of 5 without b3dbb56, and passed 10 of 10 with it. But the case that made it fail was taken out, not cured: that wait is within L1, and has no test now. |
+| The order of starts in a test of imports (8f0e074) | Yes. No assertion changed, and `TestImport` has the equal UIDVALIDITYs. |
+| A test waits for `/healthz`, not a port (297963a); a forwarded delivery (8b7f977) | Yes: the first asserts what it did, and the second is an addition. |

@@ -59,7 +59,7 @@ The machines' network ran through tunnels, and their processors may differ by a 
 - Each run was made once, for a few minutes, and only run 3 on two commits. Run 4 has no partition while the disk is lost, and so doesn't try limit L1.
   The power cut never tears a 4 KiB block.
 
-## The last round, at 6affae3
+## A second round, at 6affae3
 Another tester, five trios of machines, and the same load and check. That tester wrote none of the server but two small changes to catching up, 5b4edd7 and b1a580a.
 
 5. **Power.** Ten cuts in 120 s: four on a, three on b, and three on both.
@@ -87,4 +87,35 @@ The bulk mail was read back right, except in run 7, where it couldn't be read fr
   power cut but no slow disk, had no violation in 180,921 events. Run 3 passed without the fix, so one clean run doesn't prove it.
   The real fix came later: see [A full disk](full-disk.md).
 - **Run 6: two STOREs waited 1.07 s,** where a planned restart is allowed 1 s. The stop cost nothing. They met b's return, when 525 accounts caught up in 1.2 s over the 80 ms link. A STORE now takes
-  [fewer round trips](leases.md#round-trips), but not in the worst case, and this run has not been repeated.
+  [fewer round trips](leases.md#round-trips), but not in the worst case; see below.
+
+## The final check, at abcc169 and again at c2c2434
+A third tester, who wrote none of the server. Four trios got the same faults at once, over links of **2 ms**, **80 ms**, 10 ms and 200 Mbit/s (**narrow**), and **40 ms**.
+The last always had `--flood 150` on its second `drive`. Faults were timed from the heartbeats, and a server that exited would have been restarted; none did exit.
+
+10. **Link and power,** 200 s, bulk mail at 500/s. SIGTERM for 6 s on each side and for 3 s on b; a partition, and one in each single direction; pauses of 6 and 1.7 s; eight power cuts, two of them in a partition.
+11. **A filler that never stops,** 175 s, 300/s. On a for 30 s; on b for 32 s, with a power cut; on both; and on b from within a partition, with a's power cut after it had healed.
+12. **Power in a large catch-up,** 160 s, 1,200/s, and a flood on all four. Outages of 20 and 26 s and a partition of 28 s. Seven more cuts followed the last two closely; on the two slowest links, before the sides had caught up.
+13. **Clocks, and a lost server,** 290 s, 600/s. Clocks as in run 4. Then b was destroyed and replaced (80 ms, narrow) or emptied (the others). On all but the 2 ms link, each side's power was cut in the rebuild.
+
+| run | commit | events | 2 ms | 80 ms | narrow | 40 ms, flood |
+| --- | --- | ---: | --- | --- | --- | --- |
+| 10 | abcc169 | 935,106 | none | **7** `prompt` | none | 8 `prompt` |
+| | c2c2434 | 980,808 | none | none | none | 1 `prompt`, 2 `visible` |
+| 11 | abcc169 | 1,125,439 | none | none | none | none |
+| | c2c2434 | 1,179,193 | none | none | none | none |
+| 12 | abcc169 | 1,102,020 | 4 `prompt` | 2 `prompt` | 1 `prompt` | 3 `prompt` |
+| | c2c2434 | 1,140,711 | 1 `prompt` | 1 `prompt` | none | none |
+| 13 | c2c2434 | 1,141,463 | 2 `available` | none | none | none |
+| 13, the loss again | c2c2434 | 267,708 | | 1 `available`, 4 `prompt` | none | |
+
+No record shows lost, doubled or misnumbered mail, and none took over 3 s to settle. The bulk mail was read back right, except as the last point says.
+
+- **Run 10 at 80 ms was a fault of the server's.** As a peer returned from SIGTERM, seven commands of the other side waited 1.01 to 1.10 s. Behind a backlog a side waited a whole second before going on alone;
+  since d63c1bc it waits 0.4 s for a peer that has restarted. One clean repeat is weak evidence: one of the seven was a delivery, which that change doesn't touch, and [floods](history-checker.md#the-final-check-twice) still go over.
+- **The rest is within the limits.** Fifteen were a FETCH of the whole flooded folder, at up to 4.1 s (L7). Nine commands waited up to 3.9 s, behind a backlog and then for a peer whose power was cut (L10).
+  The *sound* side refused three commands as its peer's rebuild began (L10). The two `visible` are deliveries that trailed their backlog, made 0.15 s or less before a SELECT (L1).
+- **In run 11,** b restarted on its full disk, and waited 16 s for room with its ports closed. It then recovered by itself.
+- **Run 13's bulk check failed twice, by the tester's mistake.** 94 and 123 messages were missing, all sent within 0.35 s as b was destroyed. The tool had waited 90 s on the dead machine, with up to 128 connections,
+  and then given up; it counted unacknowledged mail as sent. That fits, but it had not kept which those were. With retries after 5 s, both pairs lost b again, and all 115,201 messages of each were right.
+- Run 10 at 40 ms once had a nineteenth fault, a gap of 0.7 s in the heartbeats that nobody caused. The verdict is the same without it.

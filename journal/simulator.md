@@ -24,14 +24,15 @@ while the stale side's word was still on the link, and so allowed the resupply n
 Each run leaves out about half the kinds of event, so that rare combinations get their turn. The same machinery plays the stories in
 `internal/merge/testdata`.
 
-## The last three rounds
+## The last rounds
 | commit | seeds | time | failed |
 | --- | --- | --- | --- |
 | a2b81bd | 1 to 1,000,000 | 699 s, on a busy machine | 83498: deleted mail came back |
 | c96fff7 | the same | 361 s on 12 cores | none, but only because the judge excused that seed |
 | 74bee96 | the same | 514 s on 12 cores of a busy machine | none, with no such excuse |
+| abcc169, and again c2c2434 | the same | 44 to 73 s on each of eight machines with 8 cores | none, with a judge that holds a linked read to all that was acknowledged |
 
-The last had 20.2 million deliveries, 2.7 million cuts, 954,000 crashes and 746,000 lost disks. It has [the rules that keep such mail deleted](old-disks.md#when-two-promises-meet),
+The third had 20.2 million deliveries, 2.7 million cuts, 954,000 crashes and 746,000 lost disks. It has [the rules that keep such mail deleted](old-disks.md#when-two-promises-meet),
 and the judge has lost both that excuse and an older one, for a retry that finds an empty disk. One check had to give: tombstones may now be left at the end, but only of
 deliveries that were made before a rebuild was over, or within a retry window of that. The simulator works that out for itself, and doesn't go by the servers' marks.
 
