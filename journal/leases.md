@@ -36,7 +36,7 @@ flapping link for a flood, and clients waited 3.5 s; the flood must now have las
 
 ## One patience for a whole command
 The bound was on each call to the store, and a STORE makes three or four. So one waited 3.04 s on a flapping link
-([seed 9408](history-checker.md#the-last-two-rounds)). On the fake clock, with a busy account and a peer whose syncs take half a second, APPEND and COPY took 4.4 s,
+([seed 9408](history-checker.md#two-later-rounds)). On the fake clock, with a busy account and a peer whose syncs take half a second, APPEND and COPY took 4.4 s,
 STORE 5.4 s and FETCH 6.4 s. An LMTP transaction for 100 addresses of one account took 8 s over a healthy 80 ms link.
 
 A session now tells the store where a command begins and ends. The price is that a peer which is that slow loses the link, and mail may be renumbered.
@@ -69,7 +69,7 @@ STORE across a planned restart went from 0.56 to 0.39 s away from home, and stay
 
 ### The runs
 Each was `twinlab chaos --timing --duration 3m`, three to six at once on machines of four cores. A third or more had `--faults flap`, and the others `all` or `kill,stop,pause`,
-with the four loads of [the last rounds](history-checker.md#the-last-two-rounds). The checker was not changed.
+with the four loads of [the earlier rounds](history-checker.md#two-later-rounds). The checker was not changed.
 
 | server | runs | longest wait | violations |
 | --- | ---: | ---: | --- |

@@ -113,7 +113,7 @@ No record shows lost, doubled or misnumbered mail, and none took over 3 s to set
 
 - **Run 10 at 80 ms was a fault of the server's.** As a peer returned from SIGTERM, seven commands of the other side waited 1.01 to 1.10 s. Behind a backlog a side waited a whole second before going on alone;
   since d63c1bc it waits 0.4 s for a peer that has restarted. One clean repeat is weak evidence: one of the seven was a delivery, which that change doesn't touch, and [floods](history-checker.md#the-final-check-twice) still go over.
-- **The rest is within the limits.** Fifteen were a FETCH of the whole flooded folder, at up to 4.1 s (L7). Nine commands waited up to 3.9 s, behind a backlog and then for a peer whose power was cut (L10).
+- **The rest is within the limits.** Sixteen were a FETCH of the whole flooded folder, at up to 4.1 s (L7). Nine commands waited up to 3.9 s, behind a backlog and then for a peer whose power was cut (L10).
   The *sound* side refused three commands as its peer's rebuild began (L10). The two `visible` are deliveries that trailed their backlog, made 0.15 s or less before a SELECT (L1).
 - **In run 11,** b restarted on its full disk, and waited 16 s for room with its ports closed. It then recovered by itself.
 - **Run 13's bulk check failed twice, by the tester's mistake.** 94 and 123 messages were missing, all sent within 0.35 s as b was destroyed. The tool had waited 90 s on the dead machine, with up to 128 connections,
