@@ -6,12 +6,21 @@ HERE = Path(__file__).parent
 COLOURS = {"baseline": "#8c959f", "now": "#0969da", "dovecot": "#bf8700"}
 PLOTS = {  # panels of (title, row, key, the limit that must be reached)
     "catchup": [
-        ("Catch-up, seconds", "split", "catchup_s", 60),
-        ("Live ack p99 meanwhile, ms", "split", "ack_p99_ms", 50),
-        ("Opening a mailbox, p99, ms", "split", "open_p99_ms", 250),
+        ("Split: catch-up, seconds", "split", "catchup_s", 60),
+        ("Wide: catch-up, seconds", "wide", "catchup_s", 60),
+        ("Deep: catch-up, seconds", "deep", "catchup_s", 60),
+        ("Split: live ack p99 meanwhile, ms", "split", "ack_p99_ms", 50),
+        ("Split: opening a mailbox, p99, ms", "split", "open_p99_ms", 250),
+    ],
+    "smaller": [
+        ("20,000 mailboxes: catch-up, seconds", "wide-20000", "catchup_s", None),
+        ("Plain: catch-up, seconds", "plain", "catchup_s", None),
+        ("Among unchanged mailboxes, seconds", "unchanged", "catchup_s", None),
+        ("In deep folders, seconds", "depth", "catchup_s", None),
     ],
     "steady": [
         ("Flat out: replicated a second", "flat", "replicated_per_s", None),
+        ("With 800 senders: replicated a second", "flat-800", "replicated_per_s", None),
         ("Flat out: CPU seconds per 1,000", "flat", "cpu_s_per_1000", None),
         ("At 500 a second: ack p99, ms", "paced", "ack_p99_ms", None),
         ("At 500 a second: lag p99, ms", "paced", "lag_p99_ms", None),
