@@ -41,7 +41,7 @@ def draw(panels, runs):
         for build, value in bars:
             y += LINE
             length = float(value) * scale
-            parts.append(f'<text x="10" y="{y}">{build}</text><text x="{LEFT + length + 6:.0f}" y="{y}">{value}</text>')
+            parts.append(f'<text x="10" y="{y}">{build}</text><text x="{LEFT + WIDTH + 10}" y="{y}">{value}</text>')
             parts.append(f'<rect x="{LEFT}" y="{y - 11}" width="{length:.1f}" height="13" fill="{COLOURS[build]}"/>')
         if limit:
             parts.append(f'<path d="M{LEFT + limit * scale:.0f} {top}V{y + 4}" stroke="#cf222e" stroke-dasharray="3"/>')
