@@ -12,7 +12,7 @@ import (
 // A disk serves only so many reads a second, whatever their size. So neighbours are read
 // together, up to runSize bytes at a time, and gaps of up to runGap are read and thrown away.
 const (
-	runSize = 256 << 10
+	runSize = 512 << 10
 	runGap  = 128 << 10
 )
 

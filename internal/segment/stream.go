@@ -16,7 +16,7 @@ const (
 	// groupSize bounds one write and sync, unless a single append is larger. With its padding it fits a pooled 4 MiB.
 	groupSize = 4<<20 - 4*pageSize
 	// writeSize bounds what one writer has queued at the disk, where every other sync waits behind it.
-	writeSize = 256 << 10
+	writeSize = 512 << 10
 	// bulkQueue bounds that for all reads and writes of a backlog together.
 	bulkQueue = 2 * writeSize
 	// crowd is how much must be waiting before another writer starts. Below it, sharing a sync is cheaper.
