@@ -52,6 +52,9 @@ later, a retry window of 6.9 days, and side b down from day 13 to day 21. No del
 
 Metadata came to 242 bytes for each live message and 108 for each tombstone within its retry window.
 
+Once [some tombstones had to last](#when-two-promises-meet), we ran it again (3754e30, `--rate 8000`). Metadata was 129, 271 and 115 MiB, at 242 and 100 bytes.
+The disk held 421, 566 and 445 MiB more than when empty. No deleted message came back. An earlier try [failed on a starved machine](sweep.md#what-is-left).
+
 ## When two promises meet
 Taking a replaced disk's changes has a price, which one simulator seed in a million found (83498). A side stores a delivery, its reply is lost, and so is its
 disk. The retry lands on the peer, the user deletes it, and after the retry window the tombstone goes. Then the first disk turns up and hands over its copy. To the

@@ -56,10 +56,16 @@ All deep accounts ripen in the last second. Their commits outran Pebble's flushe
 
 ## A slower day
 Later the same disk gave only 1.4 GB/s. The split then took 35.8 s, with acks of 19 ms at the median and 55 at p99. With half as much queued, in pieces of 256 KiB, it took 37.6 s,
-and 11 and 41 ms. The time has slack and the acks have none, so we kept that. Reading the metadata before the sweep, and not beside it, gave 39.5 s and 38 ms, and was dropped.
+and 11 and 41 ms. The time had slack and the acks none, so we took that (1c16d7f). Reading the metadata before the sweep, and not beside it, gave 39.5 s and 38 ms, and was dropped.
+
+That was a mistake, as we had tried only the split. In checked runs its acks still missed, at 50 to 67 ms. And where one side only reads and the other only writes, the disk
+went idle: deep took 66.7 s and wide 52.8 (one run each), against 44 to 49 and 43. c6c9fc5 went back. The bound should follow the delay of live syncs; that is not built.
+
+The trials flattered us in another way. Their opens fetched two headers, where the benchmark's fetch one for each message of the backlog. That is the likely reason why deep opens
+took 0.3 s at p99 here, and 2.1 to 2.7 s there.
 
 ## What is left
-- The disk. On a disk for each side the sweep would have twice the room; the bound of 512 KiB is fixed, and may be too little for a disk with a long latency.
+- The disk. On a disk for each side the sweep would have twice the room; the bound of 1 MiB is fixed, and may be too little for a disk with a long latency.
 - Opening a mailbox with tens of megabytes in the backlog takes a read for each message, about 0.15 ms.
 - A rebuild doesn't use the sweep, and a sweep that is resumed takes large accounts for ripe too early. Both fall back to scattered reads.
   The narrower window didn't slow a rebuild: 150,000 messages in 1,000 accounts took 7.6 and 9.4 s, against 9.4 and 10.9 before.
