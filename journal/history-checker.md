@@ -100,6 +100,9 @@ No run lost, doubled or misnumbered mail, and the longest settling took 34 s. Wh
   Its seeds were others, and we don't know that the code made the difference. In seed 20123 the catch-up ended its own link twice, with no fault: a client had waited too long.
 - **A planned restart** with a flood behind it still kept 8 other commands of the survivor for 1.0 to 1.6 s, three of them deliveries. Before d63c1bc it was 31, mostly reads that waited out the second before a side goes on alone.
 
+After c6c9fc5 changed two sizes, the check was repeated briefly: four 2-minute runs with all faults, one with a flood, and 100 s on two machines with a power cut on each side and a
+partition. Their 470,676 events broke no promise, and the longest wait was 2.79 s. The two machines had no large backlog.
+
 ## A Dovecot 2.3 pair
 `twinlab chaos --rival dovecot --no-repeats --faults reset,kill --duration 30s --timing --seed N`, with 6, 6 and 9 faults and
 about 2,700 deliveries a run. (The load then had three MTAs and three users a side; it now has two and five.) The figures count messages or numbers, not sightings.
