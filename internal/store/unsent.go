@@ -9,7 +9,6 @@ import (
 
 	"twinbox.dev/twinbox/internal/body"
 	"twinbox.dev/twinbox/internal/codec"
-	"twinbox.dev/twinbox/internal/ledger"
 	"twinbox.dev/twinbox/internal/mailbox"
 	"twinbox.dev/twinbox/internal/segment"
 )
@@ -67,10 +66,4 @@ func (s *Store) Sent(sent []Unsent) error {
 		_ = batch.Delete(u.key, nil) // can't fail without an index
 	}
 	return errors.Join(batch.Commit(pebble.NoSync), batch.Close())
-}
-
-// Backlog returns what the peer lacks of an account.
-func (s *Store) Backlog(account string) (b ledger.Backlog, err error) {
-	_, err = s.read(append([]byte{queueKey}, account...), &b)
-	return b, err
 }
