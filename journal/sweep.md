@@ -17,7 +17,7 @@ We should have measured this first. With direct I/O of 512 KiB, and a small sync
 | 4, 4 | 585 + 1,431 | 7.7 and 18 ms |
 | 8, 8 | 553 + 1,433 | 21 and 83 ms |
 
-It serves one request at a time, at 2 GB/s in all. A longer queue adds nothing but delay, and a small read costs as much as 100 KiB of a large one.
+It serves one request at a time, at 2 GB/s in all. A longer queue adds nothing but delay, and at [the rate of small reads](catch-up.md) each costs as much as some 150 KiB of a large one.
 20 GiB read and written again can't take much under 22 s. Nor can one disk that does both reach 80% of its write rate.
 
 ## The split

@@ -1,11 +1,11 @@
 # Numbering a long log
 
-The busiest of 400,000 accounts has 4% of the backlog, and 7% of the live mail. Its changes waited for its last body, which is at the end of the sweep, and
+The busiest of 400,000 accounts has, by the benchmark's law, 4% of the backlog and 6% of the live mail. Its changes waited for its last body, which is at the end of the sweep, and
 were then numbered in one step on each side. That was the last 5 to 8 s of a catch-up, and its deliveries waited up to 2.4 s for the account's lock.
 
 | option | |
 | --- | --- |
-| Send the largest accounts' bodies first. | Not built: 37,000 scattered reads are 3 s of the disk. |
+| Send the largest accounts' bodies first. | Not built: some 37,000 scattered reads would be 3 s of the disk. |
 | Let changes follow the sweep, a chunk for each 256 bodies (`Allow`). | Kept. The tail after the last body fell to about 1 s in the split. |
 | Number the log in several verdicts (`leave`, in `internal/resync/account.go`). | Kept. The worst ack fell from 0.9-1.1 s to 0.3-0.5 s. |
 
@@ -13,7 +13,7 @@ A part is 384 changes, and more on a long link or in a huge log, so that round t
 mail arrives. The two logs are in different orders, so the other side keeps all of its own until the last part. A rebuild, an audit and a repair stay whole.
 
 The price is in the order of UIDs. Each part is sorted by arrival, but after a partition an account with over 768 changes may get one side's mail
-numbered before the other's. What was numbered alone still goes into the first verdict whole, which is the 0.3 s that remains.
+numbered before the other's. What was numbered alone still goes into the first verdict whole, which we take to be the 0.3 s that remains.
 
 ## What went wrong
 - **Mail was left out of a view.** A verdict can add to the log, so counting the rest back from its end skipped a change. The simulator, with parts of one change, found
