@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -113,6 +114,46 @@ func TestAReaderSeesAllOfABacklogThatIsNumberedInParts(t *testing.T) {
 			}
 			r.converge()
 		})
+	}
+}
+
+// Deliveries don't wait behind a backlog. One that comes just as it ends may not be in the verdict that lets readers in.
+func TestAReaderSeesMailThatWasAcknowledgedBehindABacklog(t *testing.T) {
+	skipIfRacing(t)
+	t.Parallel()
+	const size = 64 << 10
+	for _, kept := range []int64{24, 100} {
+		for home := range 2 {
+			t.Run(fmt.Sprint(kept, " messages, home ", home), func(t *testing.T) {
+				story(t, func(r *rig) {
+					account := accountAt(home)
+					r.pair()
+					r.stop(b)
+					for i := range kept {
+						r.must(r.send(a, account, fmt.Sprint("kept ", i), size))
+					}
+					r.wire.setRoundTrip(80 * time.Millisecond)
+					r.wire.limit(8 << 20)
+					r.start(b)
+					var acknowledged atomic.Int64
+					var clients sync.WaitGroup
+					for i := range 100 {
+						clients.Go(func() {
+							r.promptly("a delivery", func() error { return r.send(a, account, fmt.Sprint("live ", i), size/4) })
+							due := kept + acknowledged.Add(1)
+							h := r.sides[b].Open(account)
+							defer h.Close()
+							if status, err := h.Status(r.t.Context(), mailbox.Inbox); err != nil || int64(status.Messages) < due {
+								t.Errorf("b shows %d of %d messages, with error %v", status.Messages, due, err)
+							}
+						})
+						time.Sleep(20 * time.Millisecond)
+					}
+					clients.Wait()
+					r.converge()
+				})
+			})
+		}
 	}
 }
 

@@ -47,6 +47,7 @@ type session struct {
 	backlog bool // it was dirty when the link came up, and has not joined since
 	lengthy bool // that backlog was more than a delivery waits behind
 	bulky   bool // it was large
+	ahead   bool // see status.Ahead; once it is over, it stays so
 	wanted  bool // it has to talk to the peer
 	called  bool // somebody here needs it joined
 	urgent  bool
@@ -60,6 +61,7 @@ type session struct {
 	due           bool    // next has to be sent
 	stream                // our changes
 	received      uint64  // how much of the peer's log is stored here
+	trailed       uint64  // how long our log was when the peer ceased to be ahead
 	reported      uint64  // other: the report that awaits its verdict; home: the one in report
 	results       map[uint64]*Result
 	homeSession
@@ -96,7 +98,7 @@ func (a *Account) Begin(self merge.Self, link Link) {
 	if link.ID != a.link.ID {
 		a.term++
 		cutOff := a.cutOff || a.flying().bytes > slowBytes
-		a.session = session{backlog: !a.clean(), lengthy: !a.prompt(), bulky: !a.little(), stream: stream{sent: a.Stored, target: a.Own, cutOff: cutOff}}
+		a.session = session{backlog: !a.clean(), lengthy: !a.prompt(), ahead: !a.prompt(), bulky: !a.little(), stream: stream{sent: a.Stored, target: a.Own, cutOff: cutOff}}
 	}
 	if a.link = link; link.PeerDrained {
 		a.joinIfClean()
@@ -145,7 +147,7 @@ func (a *Account) Idle() bool {
 	if a.link.ID == 0 || !a.joined {
 		return a.link.ID == 0 || !a.wanted
 	}
-	return !a.Dirty() && a.inFlight == 0 && len(a.results) == 0
+	return !a.Dirty() && a.inFlight == 0 && len(a.results) == 0 && !a.peer.Ahead
 }
 
 // Receive takes a message from the peer.
@@ -153,6 +155,7 @@ func (a *Account) Receive(m *Message) {
 	if m.Joined {
 		a.joinIfClean()
 	}
+	wasAhead := a.peer.Ahead
 	a.wanted, a.heard, a.peer = true, true, m.status
 	if m.Health == merge.Stale {
 		a.PeerNeedsAll = true
@@ -164,6 +167,9 @@ func (a *Account) Receive(m *Message) {
 	if m.Through > 0 {
 		a.Merge(m.Changes, a.link.PeerEpochs)
 		a.received, a.due, a.owed = m.Through, true, true
+	}
+	if wasAhead {
+		a.trailed = a.Seq
 	}
 	a.confirm(m.Stored)
 	if a.home {
@@ -258,6 +264,9 @@ func (a *Account) Advance() []*Message {
 		a.reported = a.lastID
 		a.next.Report, a.next.Round, a.due = a.Report(), a.reported, true
 	}
+	if a.ahead && !a.Crossing() && a.sent >= a.Own {
+		a.ahead, a.due = false, true
+	}
 	if now := a.status(!ready); a.due || !a.joined && (!a.spoken || now != a.told) {
 		out = a.emit(out, now)
 	}
@@ -314,7 +323,7 @@ func (a *Account) leave() uint64 {
 }
 
 func (a *Account) status(more bool) status {
-	s := status{Health: a.Health(), Joined: a.joined, More: more, Urgent: a.urgent || a.joined && !more, Called: a.called, Owes: a.OwesResupply()}
+	s := status{Health: a.Health(), Joined: a.joined, More: more, Urgent: a.urgent || a.joined && !more, Called: a.called, Ahead: a.ahead, Owes: a.OwesResupply()}
 	if s.Health == merge.Sound && a.Self.Resumed {
 		s.Health = merge.Rebuilding // a stale peer must not trust us enough to forget its own
 	}

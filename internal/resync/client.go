@@ -15,7 +15,9 @@ import (
 // only records facts needs no more than Admits(0).
 func (a *Account) Admits(seq uint64) bool {
 	// A reader may have asked before the peer's backlog came, and a partial verdict leaves some of that out.
-	return a.joined && !a.partial && (seq <= a.Covered || a.inFlight != 0 && seq <= a.covers)
+	// So may any verdict leave out the mail that the peer has acknowledged behind it.
+	seq = max(seq, a.trailed)
+	return !a.Joining() && !a.partial && (seq <= a.Covered || a.inFlight != 0 && seq <= a.covers)
 }
 
 // Proof names the verdict that a reader saw.
@@ -35,13 +37,13 @@ func (a *Account) Holds(p Proof) (holds, void bool) {
 // Heavy reports whether the account's next round is a large one, so
 // that a slow answer is no sign of a peer in trouble.
 func (a *Account) Heavy() bool {
-	return a.Seq-a.Covered > ChunkChanges || a.partial || !a.joined && (a.peer.More || !a.little())
+	return a.Seq-a.Covered > ChunkChanges || a.partial || a.joined && a.peer.Ahead || !a.joined && (a.peer.More || !a.little())
 }
 
 // Crossing reports whether a large backlog of ours is on its way. A delivery would be stored on the
-// peer only after all that, so it doesn't wait. Live mail is no backlog, though it looks like one
-// while the peer's confirmations queue behind the peer's own.
-func (a *Account) Crossing() bool { return !a.settled && a.lengthy && !a.prompt() }
+// peer only after all that, so it doesn't wait; the peer's readers wait for it instead. Live mail is no
+// backlog, though it looks like one while the peer's confirmations queue behind the peer's own.
+func (a *Account) Crossing() bool { return a.ahead && !a.settled && !a.prompt() }
 
 // MayGoOnAlone reports whether this side may serve alone although it is linked: a large
 // backlog is crossing, we were alone before, and the peer can't be serving agreed views.
@@ -54,6 +56,9 @@ func (a *Account) MayGoOnAlone() bool {
 
 // Joined reports whether the account's views are agreed in rounds.
 func (a *Account) Joined() bool { return a.joined }
+
+// Joining reports whether some of the peer's backlog, or of the mail behind that, may be yet to come.
+func (a *Account) Joining() bool { return !a.joined || a.peer.Ahead }
 
 // Ask sends home a conditional STORE, and returns its number.
 func (a *Account) Ask(r Request) uint64 {

@@ -46,6 +46,7 @@ type status struct {
 	More   bool // much is still to come; a report that was sent before this is void
 	Urgent bool // a client is waiting
 	Called bool // somebody needs the account joined, and not only a delivery stored
+	Ahead  bool // it may acknowledge deliveries before we have them, so we must show nothing yet
 	Owes   bool // it has stored that it must resupply the account
 }
 
@@ -85,7 +86,7 @@ func (m *Message) MayTakeLong() bool {
 func (m *Message) Code(c *codec.Coder) {
 	codec.String(&m.Account, c)
 	codec.Int(c, &m.Health)
-	c.Bools(&m.Joined, &m.More, &m.Urgent, &m.Called, &m.Audit, &m.Owes, &m.Partial)
+	c.Bools(&m.Joined, &m.More, &m.Urgent, &m.Called, &m.Audit, &m.Owes, &m.Partial, &m.Ahead)
 	codec.List(c, &m.Changes, (*merge.Change).Code)
 	for _, v := range [...]*uint64{&m.Through, &m.Stored, &m.Round, &m.Answers, &m.Ack} {
 		codec.Int(c, v)

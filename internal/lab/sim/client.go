@@ -50,13 +50,13 @@ func (t *task) deliver(s *server, acc *account, l letter) error {
 			}
 			own = a.Own
 		})
-		ok, onBoth := r.confirmed(own)
+		ok, onBoth, ahead := r.confirmed(own)
 		if err != nil || !ok {
 			return errUnavailable
 		}
 		s.log("%s: acknowledges %s, on both=%v", acc.name, judge.Short(l.id), onBoth)
 		s.w.stats["deliveries"]++
-		change.Trails = !onBoth
+		change.Trails = !onBoth && !ahead
 		change.Acked(false)
 		return nil
 	})

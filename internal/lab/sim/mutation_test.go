@@ -46,6 +46,7 @@ var mutations = []struct {
 	{"read barrier", judge.Backwards, []edit{{"resync/client.go", "return p.verdict == 0 || p.verdict != a.inFlight, false", "return true, false"}}},
 	{"waiting for held facts", judge.Lost, []edit{{"resync/client.go", "(seq <= a.Covered ||", "(true ||"}}},
 	{"waiting for the last part of a join", judge.Lost, []edit{{"resync/client.go", " && !a.partial", ""}}},
+	{"waiting for a peer that is ahead", judge.Lost, []edit{{"resync/account.go", " Ahead: a.ahead,", ""}}},
 	{"lease held", judge.Backwards, []edit{{"resync/lease.go", "{ return now < l.held }", "{ return true }"}}},
 	{"lease given", judge.Backwards, []edit{{"resync/lease.go", "{ return l.given }", "{ return 0 }"}}},
 	{"promoting both sides", judge.WrongCache, promoteLow},

@@ -109,11 +109,11 @@ func (r *request) read(look func(*resync.Account, judge.Visit)) bool {
 	}
 }
 
-// confirmed waits until a delivery may be acknowledged, and says whether the peer has it.
-func (r *request) confirmed(own uint64) (ok, onBoth bool) {
+// confirmed waits until a delivery may be acknowledged, and says whether the peer has it, or must before it shows anything.
+func (r *request) confirmed(own uint64) (ok, onBoth, ahead bool) {
 	a := r.open[r.acc.index]
 	ok = r.durable() && r.wait(func() bool {
 		return a.Stored >= own || !r.linked() || a.Crossing() || r.moment() > r.since+leaseLength
 	})
-	return ok, ok && a.Stored >= own
+	return ok, ok && a.Stored >= own, ok && r.linked() && a.Crossing()
 }

@@ -12,7 +12,7 @@ type Change struct {
 	Visit
 	// Forwarded says that the peer carried it out, at some time after the visit.
 	Forwarded bool
-	// Trails says that it is a delivery that was acknowledged from one disk (limit L1). Only a later link must show it at once.
+	// Trails says that it is a delivery that was acknowledged from one disk, as the peer was away or late (limit L1). Only a later link must show it at once.
 	Trails bool
 
 	j      *Account
