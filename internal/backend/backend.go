@@ -66,8 +66,9 @@ type Delivery struct {
 type Account interface {
 	// Begin makes the calls up to End, or the next Begin, one command. They share one limit on
 	// waiting for the peer, and need reflect only what came before the first of them, and each other.
-	// A command of many parts begins anew for each, or a long one would end a healthy link.
 	Begin()
+	// Renew gives the next part of a command a limit of its own, or a long one would end a healthy link.
+	Renew()
 	// End makes each call a command of its own again.
 	End()
 

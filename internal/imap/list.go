@@ -103,7 +103,7 @@ func listNames(tree backend.Tree, c command.List) map[string]*listed {
 func (s *session) listName(name string, n *listed, c command.List) error {
 	var status string
 	if n.exists && n.selected && c.Status != nil {
-		defer s.account.Begin() // there may be thousands
+		defer s.account.Renew() // there may be thousands
 		var err error
 		if status, err = s.statusLine(name, c.Status); errors.Is(err, mailbox.ErrNoFolder) {
 			n.exists = false // it was deleted just now (RFC 5819, section 2)

@@ -168,7 +168,7 @@ func (s *session) batches(b *roaring.Bitmap, size int) iter.Seq[[]mailbox.UID] {
 					return
 				}
 				if batch = batch[:0]; it.HasNext() {
-					s.account.Begin()
+					s.account.Renew()
 				}
 			}
 		}

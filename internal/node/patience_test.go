@@ -184,6 +184,27 @@ func TestACommandDoesNotWaitForLaterChanges(t *testing.T) {
 	})
 }
 
+// Its parts need only what was there at the first. At home each still waits for the verdict that is in flight.
+func TestALongFetchDoesNotWaitForLaterChanges(t *testing.T) {
+	skipIfRacing(t)
+	t.Parallel()
+	atEachHome(t, "FETCH", func(r *rig, account string) {
+		const parts = 7
+		r.multiply(account, 11)
+		c := r.login(account)
+		r.must(c.do("SELECT Trash"))
+		r.wire.setRoundTrip(farAway)
+		defer r.bustle(account)()
+		time.Sleep(time.Second)
+		roundTrips := map[mailbox.Side]time.Duration{mailbox.A: parts + 3, mailbox.B: 2}[mailbox.Home(account)]
+		began := time.Now()
+		r.must(c.do("FETCH 1:* FLAGS"))
+		if took := time.Since(began); took > roundTrips*farAway {
+			r.t.Errorf("it took %v", took)
+		}
+	})
+}
+
 // A look at the folder is nearly always under way when DONE comes, and another is due.
 func TestDoneWaitsForOneLookOnly(t *testing.T) {
 	t.Parallel()

@@ -57,6 +57,14 @@ func (h *handle) Begin() {
 	h.command = new(command)
 }
 
+// Renew keeps what the command has asked for. On a busy account, each part would otherwise wait for a round of its own.
+func (h *handle) Renew() {
+	if c := h.command; c != nil {
+		h.a.r.lease.forget(c)
+		*c = command{asked: c.asked}
+	}
+}
+
 func (h *handle) End() {
 	if h.command != nil {
 		h.a.r.lease.forget(h.command)
