@@ -64,7 +64,9 @@ type Store struct {
 	spare     *semaphore.Weighted // memory for spools beyond their allowance
 
 	// replacing keeps a new copy's entry from being written while an old one's is changed.
-	replacing sync.RWMutex
+	replacing  sync.RWMutex
+	filter     atomic.Pointer[filter] // changes under replacing, like nextFilter
+	nextFilter *filter
 
 	// open is held for reading during every use of db or segments, as Pebble panics once it is closed.
 	open   sync.RWMutex
@@ -82,6 +84,10 @@ func Open(o Options) (*Store, error) {
 		return nil, fmt.Errorf("opening the message bodies: %w", err)
 	}
 	s := &Store{db: o.DB, log: o.Log, segments: segments, codec: segment.NewCodec(), spare: semaphore.NewWeighted(spareMemory)}
+	if err := s.startFilter(); err != nil {
+		segments.Close()
+		return nil, fmt.Errorf("opening the index of message bodies: %w", err)
+	}
 	s.space = newSpace(o, segments)
 	s.collector = newCollector(s, o.Sync)
 	var ctx context.Context

@@ -151,13 +151,16 @@ type usage struct {
 func (c *collector) pass(ctx context.Context) (scanTime time.Duration, err error) {
 	// A body is dead if it has no reference in this view, and still none after the grace.
 	sizes := c.segments.Sizes()
+	next := c.beginFilter()
 	v, err := c.view()
 	if err != nil {
+		c.endFilter(false)
 		return 0, err
 	}
 	nap.For(ctx, grace)
 	start := time.Now()
-	live, err := c.cull(ctx, v)
+	live, err := c.cull(ctx, v, next)
+	c.endFilter(err == nil)
 	v.Close()
 	if scanTime = time.Since(start); err == nil && len(c.ends) > 0 {
 		err = c.cutTails(sizes)
@@ -195,10 +198,11 @@ func (c *collector) cutTails(sizes map[segment.ID]int64) error {
 	return nil
 }
 
-// cull deletes the entries of dead bodies, and adds up the rest.
-func (c *collector) cull(ctx context.Context, v view) (map[segment.ID]usage, error) {
+// cull deletes the entries of dead bodies, adds up the rest, and puts them in a filter.
+func (c *collector) cull(ctx context.Context, v view, rest *filter) (map[segment.ID]usage, error) {
 	live := map[segment.ID]usage{}
 	count := func(it item) {
+		rest.add(it.id)
 		u := live[it.Segment]
 		live[it.Segment] = usage{it.Segment, u.bytes + it.Length, u.entries + 1}
 	}

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -186,4 +187,40 @@ func TestATornTailIsCutOff(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Hold and Put ask a filter before the index, and each pass makes that anew.
+func TestBodiesAreKnownWheneverTheyCame(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fs := vfs.NewMem()
+		s := bodytest.Open(t, fs, "")
+		pinned := bodytest.Noise(1000)
+		all := [][]byte{bodytest.Noise(1000)}
+		s.Deliver(all[0])
+		s.Stop()
+		s = bodytest.Open(t, fs, "")
+		pin, err := s.Put(t.Context(), bytes.NewReader(pinned), nil)
+		must.Succeed(t, err)
+		defer pin.Release()
+		all = append(all, pinned)
+		for second := range 40 {
+			if s.Freed(s.Stats().Bytes); second%7 == 6 {
+				s.Pause() // which cuts a pass short
+				s.Resume()
+			}
+			before := s.Stats().Bytes
+			for i, data := range all {
+				held, ok := s.Hold(bodytest.ID(data))
+				if held.Release(); !ok {
+					t.Fatalf("body %d is unknown after %d s", i, second)
+				}
+			}
+			if s.Deliver(all[0]); s.Stats().Bytes > before {
+				t.Fatalf("a body was stored again after %d s", second)
+			}
+			all = append(all, bodytest.Noise(1000))
+			s.Deliver(all[len(all)-1])
+			time.Sleep(time.Second)
+		}
+	})
 }

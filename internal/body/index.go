@@ -96,6 +96,8 @@ func (s *Store) setAll(pins []*Pin, fromPeer bool) error {
 	defer batch.Close()
 	for _, pin := range pins {
 		if pin != nil {
+			s.filter.Load().add(pin.id)
+			s.nextFilter.add(pin.id)
 			_ = batch.Set(entryKey(pin.id), entry{Location: pin.At, size: pin.size}.encode(), nil) // can't fail without an index
 		}
 	}

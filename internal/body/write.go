@@ -89,7 +89,7 @@ func (s *Store) keep(id mailbox.ContentID, size int64, fromPeer bool, write func
 	pin := s.pin(id, size)
 	pin.state.writing.Lock()
 	defer pin.state.writing.Unlock()
-	if s.inspect(id, (*segment.Reader).Check) == nil {
+	if !s.filter.Load().lacks(id) && s.inspect(id, (*segment.Reader).Check) == nil {
 		return pin, nil
 	}
 	if err := write(func(at segment.Location) error {
