@@ -27,8 +27,8 @@ const (
 
 // packer holds the scratch space for one block.
 type packer struct {
-	compressor   *zstd.Encoder // each is made when first needed
-	decompressor *zstd.Decoder
+	compressor   compressor
+	decompressor *zstd.Decoder // made when first needed
 	text         [blockSize]byte
 	joined, echo [blockSize + slack]byte
 }
@@ -58,11 +58,7 @@ func (p *packer) pack(dst, plain []byte) []byte {
 	}
 	dst, text = append(dst, 0, 0), append(text, plain[textStart:]...)
 	if len(text) >= minText {
-		if p.compressor == nil {
-			p.compressor = must(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
-				zstd.WithAllLitEntropyCompression(true), zstd.WithWindowSize(blockSize), zstd.WithEncoderCRC(false)))
-		}
-		if compressed := p.compressor.EncodeAll(text, p.joined[:0]); len(compressed) < len(text) {
+		if compressed, err := p.compressor.compress(p.joined[:0], text); err == nil && len(compressed) < len(text) {
 			text = compressed
 		}
 	}
