@@ -13,6 +13,7 @@ import (
 	"sync"
 
 	"twinbox.dev/twinbox/internal/body"
+	"twinbox.dev/twinbox/internal/crew"
 	"twinbox.dev/twinbox/internal/mailbox"
 	"twinbox.dev/twinbox/internal/peer"
 )
@@ -23,6 +24,7 @@ type Ferry struct {
 	bodies   *body.Store
 	ctx      context.Context // ends with the link
 	tasks    sync.WaitGroup
+	crew     *crew.Crew
 	sender   *sender
 	receiver *receiver
 	offers   offers
@@ -32,6 +34,7 @@ type Ferry struct {
 func New(link *peer.Link, bodies *body.Store) *Ferry {
 	ctx, cancel := context.WithCancel(context.Background())
 	f := &Ferry{link: link, bodies: bodies, ctx: ctx}
+	f.crew = crew.New(&f.tasks, link.Done())
 	f.offers.answered = map[int64]chan struct{}{}
 	f.sender, f.receiver = newSender(f), newReceiver(f)
 	f.tasks.Go(func() {

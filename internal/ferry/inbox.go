@@ -47,7 +47,7 @@ func (in *inbox) take(fr frame, raw []byte) error {
 	for i, id := range fr.ids {
 		flights[i] = in.claim(fr, id)
 	}
-	in.tasks.Go(func() {
+	in.crew.Go(func() {
 		if fr.kind == kindRun {
 			in.storeRun(fr, flights)
 		} else if flights[0] != nil {

@@ -58,7 +58,7 @@ func (l *link) serve(batch []*account) {
 			a.release()
 			continue
 		}
-		l.dispatch(func() {
+		l.crew.Go(func() {
 			defer a.release()
 			for ; messages != nil; messages, ids = a.inbox.take(true) {
 				l.done(a, messages, l.take(a, messages, ids))

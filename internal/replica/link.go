@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/codec"
+	"twinbox.dev/twinbox/internal/crew"
 	"twinbox.dev/twinbox/internal/ferry"
 	"twinbox.dev/twinbox/internal/peer"
 	"twinbox.dev/twinbox/internal/resync"
@@ -41,6 +42,7 @@ type link struct {
 	sweep   *sweep
 	detour  detour
 	workers sync.WaitGroup
+	crew    *crew.Crew
 
 	roundTrip     time.Duration // of the first lease
 	peerFull      bool          // when we met
@@ -49,7 +51,6 @@ type link struct {
 	peerDrained   chan struct{}
 	fetching      atomic.Int64          // accounts that are waiting for bodies
 	flooded       atomic.Bool           // the backlog's bodies have been crossing for some time
-	jobs          chan func()           // to the goroutines that wait for one
 	left          atomic.Pointer[error] // why we handed the lease back
 }
 
@@ -89,7 +90,8 @@ func (r *Replica) runLink(id uint64, conn *peer.Link) error {
 	ctx, cancel := context.WithCancel(r.ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { conn.Close(nil) })
-	l := &link{Link: conn, r: r, ctx: ctx, granted: make(chan struct{}), peerDrained: make(chan struct{}), jobs: make(chan func())}
+	l := &link{Link: conn, r: r, ctx: ctx, granted: make(chan struct{}), peerDrained: make(chan struct{})}
+	l.crew = crew.New(&l.workers, l.Done())
 	l.detour.queue, l.detour.waiting = make(chan detoured, maxDetoured), map[string]int{}
 
 	disk, err := l.meet()

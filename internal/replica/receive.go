@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"runtime"
 	"strings"
-	"time"
 
 	"twinbox.dev/twinbox/internal/codec"
 	"twinbox.dev/twinbox/internal/peer"
@@ -45,7 +44,7 @@ func (l *link) receive() error {
 		// Even after an error every batch is served, so that no inbox keeps anything for the next link.
 		more := err == nil && l.Rounds.Ready()
 		if batch := urgent; len(batch) == urgentBatch || len(batch) > 0 && !more {
-			l.dispatch(func() { l.serve(batch) })
+			l.crew.Go(func() { l.serve(batch) })
 			urgent = nil
 		}
 		if len(quiet) == quietBatch || len(quiet) > 0 && !more {
@@ -71,28 +70,4 @@ func (l *link) read(s *peer.Stream) (m *resync.Message, notice bool, err error) 
 	position := binary.BigEndian.Uint64(frame)
 	l.r.store.HeardPeer(position)
 	return m, position == 0, nil
-}
-
-// dispatch reuses goroutines, as growing a new one's stack is dear too.
-func (l *link) dispatch(job func()) {
-	select {
-	case l.jobs <- job:
-		return
-	default:
-	}
-	l.workers.Go(func() {
-		const linger = time.Second
-		idle := time.NewTimer(linger)
-		for {
-			job()
-			idle.Reset(linger)
-			select {
-			case job = <-l.jobs:
-			case <-idle.C:
-				return
-			case <-l.Done():
-				return
-			}
-		}
-	})
 }
