@@ -2,7 +2,7 @@
 //
 // A new body is pushed at once. Any other is pulled, on one of two tracks: urgent, for what a
 // client waits for, and bulk. Each track has its own workers and memory. They share
-// one window, in which urgent goes first. Pushes and requests always travel on the urgent connection.
+// one window, in which urgent goes first. Pushes always travel on the urgent connection, and requests on one of their own.
 // A side with a backlog offers it in the order of its disk, and the peer pulls what it lacks.
 // Bodies cross as they are stored, and are checked against their ids on arrival.
 package ferry
@@ -30,7 +30,7 @@ type Ferry struct {
 	offers   offers
 }
 
-// New takes over the link's Urgent and Bulk streams.
+// New takes over the link's Asks, Urgent and Bulk streams.
 func New(link *peer.Link, bodies *body.Store) *Ferry {
 	ctx, cancel := context.WithCancel(context.Background())
 	f := &Ferry{link: link, bodies: bodies, ctx: ctx}
@@ -41,7 +41,7 @@ func New(link *peer.Link, bodies *body.Store) *Ferry {
 		<-link.Done()
 		cancel()
 	})
-	for _, stream := range append([]*peer.Stream{link.Urgent}, link.Bulk...) {
+	for _, stream := range append([]*peer.Stream{link.Asks, link.Urgent}, link.Bulk...) {
 		f.tasks.Go(func() { f.listen(stream) })
 	}
 	return f
@@ -76,7 +76,8 @@ func (f *Ferry) Fetch(ctx context.Context, ids []mailbox.ContentID, isUrgent boo
 }
 
 // tell sends a frame without waiting. What it queues is bounded by the wants and pushes that may be outstanding.
-func (f *Ferry) tell(fr frame) { f.link.Urgent.Send(fr.head(), fr.data) }
+// Behind our own bodies, a receipt would make the peer take its way of the link for full.
+func (f *Ferry) tell(fr frame) { f.link.Asks.Send(fr.head(), fr.data) }
 
 func (f *Ferry) listen(stream *peer.Stream) {
 	in := &inbox{receiver: f.receiver, stream: stream}

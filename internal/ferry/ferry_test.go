@@ -187,6 +187,24 @@ func TestPushesThatAreDroppedArePulled(t *testing.T) {
 	}
 }
 
+// Nor then does a receipt, whose delay the peer would take for a full link, and send nothing.
+func TestARequestDoesNotQueueBehindTheAskersOwnMail(t *testing.T) {
+	a, b := connect(t, inMemory(t), inMemory(t), func(w *wire.Wire) { w.SetRate(256 << 10) })
+	wanted := a.deliver(1, 100)
+	const pushes = 64
+	for range pushes {
+		pin, err := b.Put(t.Context(), bytes.NewReader(bodytest.Noise(64<<10)), b.Push)
+		must.Succeed(t, err)
+		pin.Release()
+	}
+	b.fetch(t, true, wanted...)
+	a.receiver.mu.Lock()
+	defer a.receiver.mu.Unlock()
+	if a.receiver.pushes == pushes {
+		t.Error("the request came after all the pushes")
+	}
+}
+
 func TestWhatThePeerLacksIsNilAndDamageHereIsRepaired(t *testing.T) {
 	a, b := connect(t, inMemory(t), inMemory(t), nil)
 	ids := []mailbox.ContentID{bodytest.ID([]byte("nowhere"))}

@@ -92,7 +92,7 @@ func (s *sender) push(id mailbox.ContentID, record []byte) {
 	s.pushing[id] = true
 	s.pushBytes += cost(record)
 	delete(s.wanted, id)
-	s.tell(frame{kind: kindPush, ids: []mailbox.ContentID{id}, data: record})
+	s.link.Urgent.Send(frame{kind: kindPush, ids: []mailbox.ContentID{id}}.head(), record)
 }
 
 // obey acts on a frame from the peer's receiver. It does not block.

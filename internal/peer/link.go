@@ -22,6 +22,7 @@ const (
 	controlStream = iota
 	roundsStream
 	longStream
+	asksStream
 	urgentStream
 	callsStream
 	firstBulkStream
@@ -38,6 +39,7 @@ type Link struct {
 	Control *Stream   // heartbeats
 	Rounds  *Stream   // metadata
 	Long    *Stream   // the same, when it would hold up the rest
+	Asks    *Stream   // requests and receipts for bodies
 	Urgent  *Stream   // bodies that somebody waits for
 	Bulk    []*Stream // other bodies; Bulk[i] here talks to Bulk[i] there
 	Calls   *Calls    // an operator's requests
@@ -63,6 +65,7 @@ func newLink(conns [streamCount]conn, silence time.Duration) *Link {
 	l.Control = add(controlStream, "control", MaxFrame, 0)
 	l.Rounds = add(roundsStream, "rounds", MaxRoundsFrame, readAhead)
 	l.Long = add(longStream, "long", MaxRoundsFrame, 0)
+	l.Asks = add(asksStream, "asks", MaxFrame, readAhead)
 	l.Urgent = add(urgentStream, "urgent", MaxFrame, readAhead)
 	l.Calls = newCalls(add(callsStream, "calls", MaxFrame, 0))
 	for i := firstBulkStream; i < streamCount; i++ {
