@@ -4,7 +4,9 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -12,68 +14,79 @@ import (
 	"twinbox.dev/twinbox/internal/listen"
 )
 
+type port struct {
+	net.Listener // nil until it is opened
+
+	key   string // in the configuration
+	rules config.Listener
+	tls   *tls.Config // if it is implicit
+}
+
 type ports struct {
-	imap        []net.Listener // plain, with implicit TLS, or both
-	lmtp, admin net.Listener
-	opened      []net.Listener
+	lmtp, admin, peer *port
+	imap              []*port // plain, with implicit TLS, or both
+	log               *slog.Logger
 }
 
-// listenForPeer opens the peer's port, if the others are free. They stay closed while the store
-// opens: a client that is refused goes to the other side, and one that is not would wait.
-func (s *Server) listenForPeer() (net.Listener, error) {
+func (s *Server) ports() ports {
 	c := s.config
-	var problems []error
+	secure := c.IMAP.Listener
+	secure.Listen = c.IMAP.ListenTLS
+	imap := []*port{{key: "imap.listen", rules: c.IMAP.Listener}, {key: "imap.listen_tls", rules: secure, tls: s.tls}}
+	return ports{
+		lmtp:  &port{key: "lmtp.listen", rules: c.LMTP.Listener},
+		imap:  slices.DeleteFunc(imap, func(p *port) bool { return p.rules.Listen == "" }),
+		admin: &port{key: "admin.listen", rules: c.Admin.Listener},
+		// The key guards this one, wherever the peer or a forwarder connects from.
+		peer: &port{key: "peer.listen", rules: config.Listener{Listen: c.Peer.Listen, Allow: config.Everyone()}},
+		log:  s.log,
+	}
+}
+
+func (ps ports) forClients() []*port {
+	return slices.Concat([]*port{ps.lmtp}, ps.imap, []*port{ps.admin})
+}
+
+func (ps ports) all() []*port { return append(ps.forClients(), ps.peer) }
+
+// free returns an error for each port that couldn't be opened, without opening any.
+func (ps ports) free() error {
 	taken := map[string]bool{}
-	for _, port := range [...]struct{ key, address string }{
-		{"lmtp.listen", c.LMTP.Listen}, {"imap.listen", c.IMAP.Listen}, {"imap.listen_tls", c.IMAP.ListenTLS},
-		{"admin.listen", c.Admin.Listen}, {"peer.listen", c.Peer.Listen},
-	} {
-		if port.address == "" || strings.HasSuffix(port.address, ":0") {
-			continue
+	return each(ps.all(), func(p *port) error {
+		address := p.rules.Listen
+		if strings.HasSuffix(address, ":0") {
+			return nil
+		} else if taken[address] {
+			return fmt.Errorf("%s: %w", address, syscall.EADDRINUSE)
 		}
-		err := listen.Free(port.address)
-		if taken[port.address] {
-			err = fmt.Errorf("%s: %w", port.address, syscall.EADDRINUSE)
-		}
-		if taken[port.address] = true; err != nil {
-			problems = append(problems, fmt.Errorf("%s: %w", port.key, err))
-		}
-	}
-	if problems != nil {
-		return nil, errors.Join(problems...)
-	}
-	// The key guards this port, wherever the peer or a forwarder connects from.
-	return listen.TCP(config.Listener{Listen: c.Peer.Listen, Allow: config.Everyone()}, s.log)
+		taken[address] = true
+		return listen.Free(address)
+	})
 }
 
-// listen opens the clients' ports. The caller closes the result, even after an error.
-func (s *Server) listen() (*ports, error) {
-	p := &ports{}
-	var problems []error
-	open := func(key string, rules config.Listener) net.Listener {
-		l, err := listen.TCP(rules, s.log)
-		if err != nil {
-			problems = append(problems, fmt.Errorf("%s: %w", key, err))
-		} else {
-			p.opened = append(p.opened, l)
+func (ps ports) open(some ...*port) error {
+	return each(some, func(p *port) (err error) {
+		if p.Listener, err = listen.TCP(p.rules, ps.log); err == nil && p.tls != nil {
+			p.Listener = tls.NewListener(p.Listener, p.tls)
 		}
-		return l
-	}
-	c := s.config
-	p.lmtp = open("lmtp.listen", c.LMTP.Listener)
-	if c.IMAP.Listen != "" {
-		p.imap = append(p.imap, open("imap.listen", c.IMAP.Listener))
-	}
-	if rules := c.IMAP.Listener; c.IMAP.ListenTLS != "" {
-		rules.Listen = c.IMAP.ListenTLS
-		p.imap = append(p.imap, tls.NewListener(open("imap.listen_tls", rules), s.tls))
-	}
-	p.admin = open("admin.listen", c.Admin.Listener)
-	return p, errors.Join(problems...)
+		return err
+	})
 }
 
-func (p *ports) close() {
-	for _, l := range p.opened {
-		l.Close()
+func (ps ports) close() {
+	for _, p := range ps.all() {
+		if p.Listener != nil {
+			p.Close()
+		}
 	}
+}
+
+// each tries every port, so that the operator hears of all problems at once.
+func each(some []*port, try func(*port) error) (problems error) {
+	for _, p := range some {
+		if err := try(p); err != nil {
+			problems = errors.Join(problems, fmt.Errorf("%s: %w", p.key, err))
+		}
+	}
+	return problems
 }

@@ -69,25 +69,27 @@ func New(c *config.Config, version string, log *slog.Logger) (*Server, error) {
 // Run serves until ctx ends, and then stops in good order. After an error the process must exit.
 func (s *Server) Run(ctx context.Context) error {
 	// The ports come first, so that a start which fails on one has not touched the disk.
-	peerPort, err := s.listenForPeer()
-	if err != nil {
+	// The clients' stay closed while the store opens: a client that is refused goes to the other side, and one that is not would wait.
+	ports := s.ports()
+	defer ports.close()
+	if err := ports.free(); err != nil {
 		return err
 	}
-	defer peerPort.Close()
+	if err := ports.open(ports.peer); err != nil {
+		return err
+	}
 	c := s.config
 	testimony, heard := s.testimony(ctx)
 	n, err := node.Open(node.Options{
 		Side: c.Side(), FS: vfs.Default, Data: c.Data, Witness: c.Witness, Testimony: testimony, Gate: s.gate(),
-		Key: s.key, PeerListener: peerPort, PeerAddress: c.Peer.Address, Lease: c.Peer.Lease.Duration,
+		Key: s.key, PeerListener: ports.peer, PeerAddress: c.Peer.Address, Lease: c.Peer.Lease.Duration,
 		RetryWindow: c.RetryWindow.Duration, ScrubInterval: c.ScrubInterval.Duration,
 		DiskBudget: int64(c.DiskBudget), Log: s.log,
 	})
 	if err != nil {
 		return err
 	}
-	ports, err := s.listen()
-	defer ports.close()
-	if err != nil {
+	if err := ports.open(ports.forClients()...); err != nil {
 		return errors.Join(err, n.Close())
 	}
 	s.mover = s.newMover(n)
