@@ -44,5 +44,10 @@ difference, with crashes between: 23,334 moves in 40,000 seeds, and no failure. 
 load. With the freeze taken out it reports lost mail, and with forwarding taken out a deferral.
 
 ## Guessed wrong
+*An account has a quiet moment now and then.* Each pass waited for two at which no round was under way, on the pair that was still taking mail. With one sender
+on starved cores that took up to 5 s, so passes didn't shrink, and `TestDeliveriesFollowAMovingAccount` failed three runs of four (under the race detector, four copies
+and four busy loops on two cores). With changes that come faster than rounds it takes for ever, on any machine. A pass now packs whatever is numbered, and only the freeze waits
+for quiet, which it makes itself. Eight runs of eight then passed.
+
 *The directory's record is enough to say which copy may go.* An etcd that is restored from a snapshot taken during a move would have
 copied the emptied account over the real one. An emptied account is now marked as such, and then neither copied nor trusted as the owner.

@@ -32,10 +32,9 @@ func (g Gate) Await(ctx context.Context, account string) error {
 
 // Find is the share's, for LMTP: it also has the accounts whose mail we forward. It implements auth.Source.
 func (s *Server) Find(name string) (auth.Record, error) {
-	if !s.Share.Open(name) {
-		if a, found := s.Share.Account(name); found && a.Move != nil && a.Move.From == s.Pair {
-			return a.Record(), nil
-		}
+	// One look, as the owner may change between two.
+	if a, found := s.Share.Account(name); found && (a.Pair == s.Pair || a.Move != nil && a.Move.From == s.Pair) {
+		return a.Record(), nil
 	}
 	return s.Share.Find(name)
 }

@@ -125,8 +125,8 @@ func (s *Server) Serve(m *transfer.Mux) {
 	m.Handle("move/deliver", s.serveDeliver)
 }
 
-// serveSettle answers with an outline, once the caller's step is on our
-// disk and both sides agree on all that clients have done here before it.
+// serveSettle answers with an outline, once the caller's step is on our disk and both sides agree
+// on all that clients have done here before it. Only in a freeze is all of that in the outline.
 func (s *Server) serveSettle(ctx context.Context, r transfer.Reader, w *transfer.Writer) error {
 	var c call
 	if err := r.Read(&c, nil); err != nil {
@@ -140,10 +140,7 @@ func (s *Server) serveSettle(ctx context.Context, r transfer.Reader, w *transfer
 		return errors.New("the server doesn't follow the directory, or the move has gone on; if this lasts, see its log")
 	}
 	var outline *merge.Parcel
-	if err := s.Replica.Settle(ctx, c.Account, func(a *merge.Account) error {
-		outline = a.Outline()
-		return nil
-	}); err != nil {
+	if err := s.Replica.Survey(ctx, c.Account, func(a *merge.Account) { outline = a.Outline() }); err != nil {
 		return err
 	}
 	return w.Record(outline)

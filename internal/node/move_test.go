@@ -1,11 +1,13 @@
 package node_test
 
 import (
+	"context"
 	"sync"
 	"testing"
 	"time"
 
 	"twinbox.dev/twinbox/internal/mailbox"
+	"twinbox.dev/twinbox/internal/merge"
 )
 
 func TestTheSameMoveWithinAFolderOnBothLinkedSidesLeavesOneMessage(t *testing.T) {
@@ -32,6 +34,28 @@ func TestTheSameMoveWithinAFolderOnBothLinkedSidesLeavesOneMessage(t *testing.T)
 		after, err := r.look(b, account)
 		if err != nil || len(after.messages) != 1 || after.messages[0].UID < before.Next {
 			t.Errorf("the folder shows %v, with error %v; want the message once, under a new UID", after.messages, err)
+		}
+	})
+}
+
+// A move to another pair begins so, and a shared mailbox may never have a quiet moment.
+func TestABusyAccountCanBeSurveyed(t *testing.T) {
+	t.Parallel()
+	story(t, func(r *rig) {
+		r.pair()
+		r.wire.setRoundTrip(farAway)
+		account := accountAt(a)
+		r.must(r.send(a, account, "first", 10))
+		defer r.bustle(account)()
+		time.Sleep(time.Second)
+		ctx, cancel := context.WithTimeout(r.t.Context(), time.Minute)
+		defer cancel()
+		for side, s := range r.sides {
+			var bodies []mailbox.ContentID
+			err := s.Survey(ctx, account, func(a *merge.Account) { _, bodies = a.Pack(new(merge.Parcel)) })
+			if err != nil || len(bodies) == 0 {
+				t.Errorf("side %d packed %d messages, with error %v", side, len(bodies), err)
+			}
 		}
 	})
 }

@@ -49,21 +49,16 @@ func (r *Replica) Look(ctx context.Context, name string, look func(*merge.Accoun
 	})
 }
 
-// Settle runs work on an account at a moment when both sides have agreed on all that
-// this one knows, and returns once they have agreed on whatever it changed.
-func (r *Replica) Settle(ctx context.Context, name string, work func(*merge.Account) error) error {
-	a := r.acquire(name)
-	defer a.release()
-	return a.settle(ctx, func() error { return work(&a.Account.Account) })
-}
-
-// Survey is Settle for a look that takes long. It sees a snapshot, so clients don't wait for it.
+// Survey runs look on a snapshot that both sides have agreed on, so clients don't wait for it.
+// Once the gate has closed, that has all that this side knows.
 func (r *Replica) Survey(ctx context.Context, name string, look func(*merge.Account)) error {
 	a := r.acquire(name)
 	defer a.release()
 	var then merge.Account
 	var release func()
-	err := a.settle(ctx, func() error {
+	// While the gate is open, a busy account may never be idle.
+	ready := func() bool { return a.Idle() || r.Owns(name) && a.Admits(0) }
+	err := a.settle(ctx, ready, func() error {
 		r.surveys.RLock()
 		var kv ledger.KV
 		kv, release = a.kv.Snapshot()
@@ -81,13 +76,15 @@ func (r *Replica) Survey(ctx context.Context, name string, look func(*merge.Acco
 	return r.store.Err()
 }
 
-func (a *account) settle(ctx context.Context, work func() error) (result error) {
+// settle runs work at a moment when the account is joined and ready,
+// and returns once both sides have agreed on all that it had by then.
+func (a *account) settle(ctx context.Context, ready func() bool, work func() error) (result error) {
 	// A replica that is closing runs no more steps, so nothing else would end the wait.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(a.r.ctx, cancel)()
 	want := func() { a.Want(true) }
-	still := func() bool { return a.Joined() && a.Idle() }
+	still := func() bool { return a.Joined() && ready() }
 	var seq uint64
 	for done := false; !done; {
 		if !a.linkedWait(ctx, want, still) {
@@ -118,12 +115,14 @@ func apart(ctx context.Context) error {
 	return ErrApart
 }
 
-// Install is Settle for the rules that only home may run.
+// Install runs a rule that only home may run, between rounds, and returns once both sides have agreed on what it changed.
 func (r *Replica) Install(ctx context.Context, name string, rule func(*merge.Account) error) error {
 	if mailbox.Home(name) != r.state.Load().self.Side {
 		return ErrNotHome
 	}
-	return r.Settle(ctx, name, rule)
+	a := r.acquire(name)
+	defer a.release()
+	return a.settle(ctx, func() bool { return a.Idle() }, func() error { return rule(&a.Account.Account) })
 }
 
 // Keep stores a body that no client is waiting for.
