@@ -118,11 +118,14 @@ func (fs *PebbleFS) Restock() {
 	}
 	fs.started.Store(0)
 	for fs.spares.Load() < spareLogs {
-		if fs.free() < 4*fs.logSize() || fs.addSpare() != nil {
+		if !fs.Ample() || fs.addSpare() != nil {
 			return
 		}
 	}
 }
+
+// Ample reports whether the disk has room for several more logs.
+func (fs *PebbleFS) Ample() bool { return fs.free() >= 4*fs.logSize() }
 
 func (fs *PebbleFS) free() int64 {
 	usage, err := fs.GetDiskUsage(fs.o.Dir)

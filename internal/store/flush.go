@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"time"
 
@@ -47,6 +48,32 @@ func (s *Store) GiveWay(ctx context.Context) {
 			return
 		case <-ctx.Done():
 		case <-time.After(stuckAfter / 4):
+		}
+	}
+}
+
+// A start after a crash replays the log and flushes it, which for a full memtable takes nearly half a second.
+// Only a busy server gains from one so large. So a log of shortLog is flushed, unless it grows by more than calmBytes in a glance.
+const (
+	shortLog  = 4 << 20
+	calmBytes = 256 << 10
+	glance    = 250 * time.Millisecond
+)
+
+func (s *Store) keepLogShort() {
+	for logged := uint64(0); ; {
+		select {
+		case <-s.stopped:
+			return
+		case <-time.After(glance):
+		}
+		m := s.db.Metrics()
+		calm := m.WAL.BytesIn-logged <= calmBytes && m.Flush.NumInProgress == 0 && s.Stalled() < glance/2
+		// A flush starts a new log, and a full disk has few of those.
+		if logged = m.WAL.BytesIn; calm && m.WAL.Size >= shortLog && s.fs.Ample() {
+			if _, err := s.db.AsyncFlush(); err != nil {
+				s.Fail(fmt.Errorf("flushing the metadata in %s: %w", s.opts.Dir, err))
+			}
 		}
 	}
 }

@@ -175,6 +175,7 @@ func (s *Store) start(seen *resync.Witness) (err error) {
 	}
 	s.queue.counted = make(chan struct{})
 	s.workers.Go(func() { s.countQueue(queue) })
+	s.workers.Go(s.keepLogShort)
 	s.startSyncer()
 	if _, err = s.Update(func(*resync.Disk) error { return nil }); err == nil && restored {
 		err = s.unmark()

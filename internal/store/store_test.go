@@ -4,10 +4,13 @@ import (
 	"log/slog"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"twinbox.dev/twinbox/internal/disk/disktest"
+	"twinbox.dev/twinbox/internal/lab/fakeclock"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/resync"
 	"twinbox.dev/twinbox/internal/store"
@@ -51,6 +54,38 @@ func TestAStepSurvivesOnlyWithThePeersPosition(t *testing.T) {
 	if seq := open(fs.CrashClone(vfs.CrashCloneCfg{})).Disk().PeerSeq; seq != 1 {
 		t.Errorf("in its next epoch the peer is at %d", seq)
 	}
+}
+
+func TestACalmServerHasLittleToReplayAfterACrash(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		fs := disktest.Wrap(vfs.NewMem())
+		s, err := store.Open(store.Options{FS: fs, Dir: "/data", Witness: "/state/witness", Log: slog.New(slog.DiscardHandler)})
+		must.Succeed(t, err)
+		defer s.Close()
+		expect := func(when string, flushes int64) {
+			t.Helper()
+			if m := s.DB().Metrics(); m.Flush.Count != flushes {
+				t.Errorf("%s: %d flushes, and %d bytes to replay", when, m.Flush.Count, m.WAL.Size)
+			}
+		}
+		write := func(mebibytes int) {
+			for range 10 * mebibytes {
+				must.Succeed(t, s.DB().Set([]byte("k"), make([]byte, 100<<10), nil))
+				time.Sleep(10 * time.Millisecond)
+			}
+		}
+		write(1)
+		time.Sleep(time.Minute)
+		expect("with a short log", 0)
+		write(7)
+		expect("while busy", 0)
+		fs.SetFull(true)
+		time.Sleep(time.Minute)
+		expect("on a full disk", 0)
+		fs.SetFull(false)
+		time.Sleep(time.Minute)
+		expect("when calm", 1)
+	})
 }
 
 // A sweep that couldn't read the list would end every link.
