@@ -46,6 +46,7 @@ type link struct {
 
 	roundTrip     time.Duration // of the first lease
 	peerFull      bool          // when we met
+	peerDirty     int64         // accounts, when we met
 	peerRestarted bool          // since we last met
 	granted       chan struct{} // closed at the first lease
 	peerDrained   chan struct{}
@@ -144,14 +145,15 @@ func (l *link) meet() (resync.Disk, error) {
 	timeout := time.AfterFunc(2*r.opts.Lease, func() { l.Close(errHandshake) })
 	defer timeout.Stop()
 	r.diskMu.Lock() // an override that is under way must be in the hello
-	ours := resync.Hello{Disk: r.store.Disk(), Now: uint32(time.Now().Unix()), Full: r.opts.Bodies.Full()}
+	ours := resync.Hello{Disk: r.store.Disk(), Now: uint32(time.Now().Unix()), Full: r.opts.Bodies.Full(), Dirty: r.store.Queue().Accounts}
 	r.diskMu.Unlock()
 	l.Control.Send(codec.Append(nil, &ours))
 	var theirs resync.Hello
 	if err := receive(l.Control, &theirs); err != nil {
 		return resync.Disk{}, err
 	}
-	l.peerFull, l.peerRestarted = theirs.Full, theirs.Position().Epoch != ours.PeerPosition().Epoch
+	l.peerFull, l.peerDirty = theirs.Full, theirs.Dirty
+	l.peerRestarted = theirs.Position().Epoch != ours.PeerPosition().Epoch
 	met, err := resync.Meet(ours, theirs)
 	if errors.Is(err, resync.ErrOtherPair) {
 		err = fmt.Errorf("%w (ours is %x, the peer's %x): correct `data` or `peer.address`, or empty the wrong folder and its witness", err, ours.Pair, theirs.Pair)

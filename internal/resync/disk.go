@@ -134,8 +134,9 @@ func (d *Disk) outdated(peer *Disk) bool {
 // Hello is a side's first word on a link.
 type Hello struct {
 	Disk
-	Now  uint32 // in Unix seconds
-	Full bool   // it has no room for new mail
+	Now   uint32 // in Unix seconds
+	Full  bool   // it has no room for new mail
+	Dirty int64  // about how many accounts it has changes for
 }
 
 // Code implements codec.Record.
@@ -143,6 +144,7 @@ func (h *Hello) Code(c *codec.Coder) {
 	h.Disk.Code(c)
 	codec.Int(c, &h.Now)
 	c.Bools(&h.Full)
+	codec.Int(c, &h.Dirty)
 }
 
 // Meet returns our disk as it must be stored before anything else crosses the link.

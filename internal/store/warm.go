@@ -9,13 +9,13 @@ import (
 const scatteredCost = 128 << 10
 
 // Warm reads all the metadata into the page cache, if that is less work than the dirty accounts' own reads
-// would be. It is only a short cut, so it ignores errors: files come and go meanwhile.
-func (s *Store) Warm(ctx context.Context) {
+// would be. The peer's cost as much as ours. It is only a short cut, so it ignores errors: files come and go meanwhile.
+func (s *Store) Warm(ctx context.Context, peerDirty int64) {
 	select {
 	case <-s.queue.counted:
 	case <-ctx.Done():
 	}
-	if s.db.Metrics().Total().TablesSize > s.Queue().Accounts*scatteredCost {
+	if s.db.Metrics().Total().TablesSize > (s.Queue().Accounts+peerDirty)*scatteredCost {
 		return
 	}
 	dir := s.opts.FS.PathJoin(s.opts.Dir, metaDir)
