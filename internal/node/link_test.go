@@ -32,25 +32,10 @@ func (r *rig) multiply(account string, doublings int) {
 
 // bystanders keep using an account of their own on a, until they are stopped.
 func (r *rig) bystanders() (stop func()) {
-	stopped := make(chan struct{})
-	var clients sync.WaitGroup
-	clients.Go(func() {
-		for i := 0; ; i++ {
-			select {
-			case <-stopped:
-				return
-			case <-time.After(time.Second):
-			}
-			r.promptly("a bystander's delivery", func() error { return r.send(a, "bystander", fmt.Sprint(i), 10) })
-			r.promptly("a bystander's read", func() error { return r.read(a, "bystander") })
-		}
+	return r.every(time.Second, func(i int, _ *sync.WaitGroup) {
+		r.promptly("a bystander's delivery", func() error { return r.send(a, "bystander", fmt.Sprint(i), 10) })
+		r.promptly("a bystander's read", func() error { return r.read(a, "bystander") })
 	})
-	stop = sync.OnceFunc(func() {
-		close(stopped)
-		clients.Wait()
-	})
-	r.t.Cleanup(stop)
-	return stop
 }
 
 // rebuildOnOneLink gives b an empty disk, and refills it at some bytes a second.

@@ -13,28 +13,13 @@ const farAway = 80 * time.Millisecond
 
 // bustle keeps changing an account on a, so that a round is always under way, until it is stopped.
 func (r *rig) bustle(account string) (stop func()) {
-	stopped := make(chan struct{})
-	var clients sync.WaitGroup
-	clients.Go(func() {
-		for i := 0; ; i++ {
-			select {
-			case <-stopped:
-				return
-			case <-time.After(30 * time.Millisecond):
-			}
-			clients.Go(func() {
-				h := r.sides[a].Open(account)
-				defer h.Close()
-				_ = h.Subscribe(r.t.Context(), "bustle", i%2 == 0) // it is only load
-			})
-		}
+	return r.every(30*time.Millisecond, func(i int, clients *sync.WaitGroup) {
+		clients.Go(func() {
+			h := r.sides[a].Open(account)
+			defer h.Close()
+			_ = h.Subscribe(r.t.Context(), "bustle", i%2 == 0) // it is only load
+		})
 	})
-	stop = sync.OnceFunc(func() {
-		close(stopped)
-		clients.Wait()
-	})
-	r.t.Cleanup(stop)
-	return stop
 }
 
 // atEachHome tells a story about an account of a's, and about one of b's.

@@ -215,6 +215,28 @@ func (r *rig) promptly(what string, call func() error) {
 	}
 }
 
+// every pauses and calls do, until it is stopped. Stopping waits for the clients that do has started.
+func (r *rig) every(pause time.Duration, do func(i int, clients *sync.WaitGroup)) (stop func()) {
+	stopped := make(chan struct{})
+	var clients sync.WaitGroup
+	clients.Go(func() {
+		for i := 0; ; i++ {
+			select {
+			case <-stopped:
+				return
+			case <-time.After(pause):
+			}
+			do(i, &clients)
+		}
+	})
+	stop = sync.OnceFunc(func() {
+		close(stopped)
+		clients.Wait()
+	})
+	r.t.Cleanup(stop)
+	return stop
+}
+
 // together runs a client for each home, and waits for both.
 func together(client func(account string)) {
 	var clients sync.WaitGroup
