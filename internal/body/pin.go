@@ -17,6 +17,7 @@ import (
 type shard struct {
 	sync.Mutex
 	pinned map[mailbox.ContentID]*pinned
+	grown  bool // pinned has had more than a few
 	early  early
 }
 
@@ -53,6 +54,7 @@ func (s *Store) pin(id mailbox.ContentID, size int64) *Pin {
 		}
 		state = &pinned{}
 		shard.pinned[id] = state
+		shard.grown = shard.grown || len(shard.pinned) > 8
 	}
 	state.pins++
 	return &Pin{store: s, id: id, size: size, state: state}
@@ -134,8 +136,8 @@ func (p *Pin) Release() {
 	defer shard.Unlock()
 	if p.state.pins--; p.state.pins == 0 {
 		delete(shard.pinned, p.id)
-		if len(shard.pinned) == 0 {
-			shard.pinned = nil // a map never shrinks
+		if len(shard.pinned) == 0 && shard.grown {
+			shard.pinned, shard.grown = nil, false // a map never shrinks
 		}
 	}
 }

@@ -101,8 +101,7 @@ func (a *account) awaitStored(ctx context.Context, stored *signal, seq uint64, l
 		select {
 		case <-stored.fired:
 			return
-		case <-glance.C:
-		case <-ctx.Done():
+		case <-glance.C: // and not ctx.Done(), whose lock all deliveries would fight over
 		}
 		if ctx.Err() != nil || a.r.now() >= late || a.inbox.confirms(seq) {
 			a.cancel(stored)

@@ -61,6 +61,7 @@ type segment struct {
 
 	// The rest is for segments of this run.
 	file      vfs.File
+	name      string
 	closeFile sync.Once
 	sealed    bool           // takes no more records; guarded by Dir.mu
 	unindexed sync.WaitGroup // counts appends that have yet to return
@@ -133,11 +134,12 @@ func (d *Dir) create() (*segment, error) {
 		return nil, *err
 	}
 	id := ID(rand.Uint64())
-	file, err := d.fs.Create(d.name(id), vfs.WriteCategoryUnspecified)
+	name := d.name(id)
+	file, err := d.fs.Create(name, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
-	return &segment{id: id, file: file}, nil
+	return &segment{id: id, file: file, name: name}, nil
 }
 
 func (d *Dir) list(s *segment) {
@@ -148,7 +150,7 @@ func (d *Dir) list(s *segment) {
 
 // sync makes a segment's bytes durable, and its name too if it is new.
 func (d *Dir) sync(s *segment, isNew bool) error {
-	if err := d.synced(s.file.SyncData(), d.name(s.id)); err != nil || !isNew {
+	if err := d.synced(s.file.SyncData(), s.name); err != nil || !isNew {
 		return err
 	}
 	return d.syncDir(d.path)

@@ -36,7 +36,7 @@ func (d *Draft) Write(p []byte) (int, error) {
 	d.dir.grow(d.segment, int64(n))
 	if after := before + int64(n); err == nil && after/writeBehind > before/writeBehind {
 		_, err = d.segment.file.SyncTo(after)
-		err = d.dir.synced(err, d.dir.name(d.segment.id))
+		err = d.dir.synced(err, d.segment.name)
 	}
 	return n, err
 }
