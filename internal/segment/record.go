@@ -82,27 +82,33 @@ type encoder struct {
 // Codec encodes and decodes records. It recycles the memory that this takes, and is safe for concurrent use.
 type Codec struct {
 	encoders, packers sync.Pool
-	// first is tried before packers, which would come to hold one for each CPU even on a quiet server.
-	first atomic.Pointer[packer]
+	// first is all that a quiet server needs, where packers would come to hold one for each CPU.
+	// A busy one prefers those, as first would keep moving between the CPUs' caches.
+	firstBusy atomic.Bool
+	first     packer
 }
 
-// NewCodec returns a codec that holds no memory until it is used.
+// NewCodec returns a codec that touches no memory until it is used.
 func NewCodec() *Codec {
 	c := &Codec{}
 	c.encoders.New = func() any { return &encoder{hash: sha256.New()} }
-	c.packers.New = func() any { return new(packer) }
 	return c
 }
 
 func (c *Codec) takePacker() *packer {
-	if p := c.first.Swap(nil); p != nil {
+	if p, ok := c.packers.Get().(*packer); ok {
 		return p
 	}
-	return c.packers.Get().(*packer)
+	if !c.firstBusy.Swap(true) {
+		return &c.first
+	}
+	return new(packer)
 }
 
 func (c *Codec) returnPacker(p *packer) {
-	if !c.first.CompareAndSwap(nil, p) {
+	if p == &c.first {
+		c.firstBusy.Store(false)
+	} else {
 		c.packers.Put(p)
 	}
 }
