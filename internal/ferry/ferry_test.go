@@ -275,7 +275,7 @@ func TestUrgentRequestsEndOneByOneShortestFirst(t *testing.T) {
 		must.Succeed(t, s.want(frame{kind: kindWant, track: urgent, ids: slices.Clone(ids)}))
 	}
 	var served []mailbox.ContentID
-	for some := s.next(o); some != nil; some = s.next(o) {
+	for some, _ := s.next(o); some != nil; some, _ = s.next(o) {
 		served = append(served, some...)
 	}
 	if !slices.Equal(served, slices.Concat(short, first, second)) {

@@ -72,6 +72,12 @@ type outlet struct {
 	workers int
 }
 
+// job is a worker's share of a request.
+type job struct {
+	*outlet
+	rank int // how much of an urgent request was left
+}
+
 func newSender(f *Ferry) *sender {
 	s := &sender{Ferry: f, wanted: map[mailbox.ContentID]bool{}, pushing: map[mailbox.ContentID]bool{}}
 	// Behind pushes, a ping would measure their queue.
@@ -158,15 +164,15 @@ func (s *sender) want(fr frame) error {
 }
 
 func (s *sender) work(o *outlet) {
-	for ids := s.next(o); ids != nil; ids = s.next(o) {
+	for ids, rank := s.next(o); ids != nil; ids, rank = s.next(o) {
 		for _, run := range s.bodies.Plan(ids, s.hinted(ids)) {
-			s.sendRun(o, run)
+			s.sendRun(job{o, rank}, run)
 		}
 	}
 }
 
 // sendRun ignores errors in sending: they mean that the link has ended, and next then says so.
-func (s *sender) sendRun(o *outlet, run body.Run) {
+func (s *sender) sendRun(o job, run body.Run) {
 	cost := max(run.Size(), minRead)
 	if o.reading.Acquire(s.ctx, cost) != nil {
 		return
@@ -191,9 +197,9 @@ func (s *sender) sendRun(o *outlet, run body.Run) {
 }
 
 // sendLoaded sends, in one frame, those of the records that the other track has not sent by their turn.
-func (s *sender) sendLoaded(o *outlet, run []body.Loaded) {
+func (s *sender) sendLoaded(o job, run []body.Loaded) {
 	admitted := length(run)
-	if s.window.admit(s.ctx, o.track, admitted) != nil {
+	if s.window.admit(s.ctx, o.track, o.rank, admitted) != nil {
 		return
 	}
 	run = slices.DeleteFunc(run, func(r body.Loaded) bool { return !s.claim(r.ID) })
@@ -225,27 +231,30 @@ func (s *sender) claim(id mailbox.ContentID) bool {
 }
 
 // next returns the next bodies to send, or retires the worker.
-func (s *sender) next(o *outlet) (ids []mailbox.ContentID) {
+func (s *sender) next(o *outlet) (ids []mailbox.ContentID, rank int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(o.queue) == 0 || s.ctx.Err() != nil {
 		if o.workers--; len(s.wanted) == 0 && o.track == bulk && o.workers == 0 {
 			s.wanted, o.queue = map[mailbox.ContentID]bool{}, nil // a map never shrinks
 		}
-		return nil
+		return nil, 0
 	}
-	if ids = o.queue[0]; o.track == urgent && len(ids) > turn {
+	if ids = o.queue[0]; o.track == urgent {
+		rank = len(ids)
+	}
+	if rank > turn {
 		ids, o.queue[0] = ids[:turn], ids[turn:]
 	} else {
 		o.queue = o.queue[1:]
 	}
 	s.queued -= len(ids)
-	return slices.DeleteFunc(ids, func(id mailbox.ContentID) bool { return !s.wanted[id] })
+	return slices.DeleteFunc(ids, func(id mailbox.ContentID) bool { return !s.wanted[id] }), rank
 }
 
 // stream picks a connection. A crowd of urgent bodies would hold up live mail on the urgent
 // one, and be more than one connection can carry over a long path.
-func (s *sender) stream(o *outlet) *peer.Stream {
+func (s *sender) stream(o job) *peer.Stream {
 	if o.track == urgent && !s.window.crowded() {
 		return s.link.Urgent
 	}
@@ -254,14 +263,14 @@ func (s *sender) stream(o *outlet) *peer.Stream {
 
 func (s *sender) bulkStream() *peer.Stream { return s.link.Bulk[s.turns.Add(1)%peer.BulkStreams] }
 
-func (s *sender) send(o *outlet, stream *peer.Stream, k kind, id mailbox.ContentID, data []byte) error {
-	if err := s.window.admit(s.ctx, o.track, len(data)); err != nil {
+func (s *sender) send(o job, stream *peer.Stream, k kind, id mailbox.ContentID, data []byte) error {
+	if err := s.window.admit(s.ctx, o.track, o.rank, len(data)); err != nil {
 		return err
 	}
 	return stream.SendWait(s.ctx, frame{kind: k, track: o.track, ids: []mailbox.ContentID{id}}.head(), data)
 }
 
-func (s *sender) sendLarge(o *outlet, id mailbox.ContentID) {
+func (s *sender) sendLarge(o job, id mailbox.ContentID) {
 	o.large <- struct{}{}
 	defer func() { <-o.large }()
 	if stream := s.bulkStream(); s.ctx.Err() == nil && s.claim(id) && s.sendParts(o, stream, id) != nil {
@@ -269,7 +278,7 @@ func (s *sender) sendLarge(o *outlet, id mailbox.ContentID) {
 	}
 }
 
-func (s *sender) sendParts(o *outlet, stream *peer.Stream, id mailbox.ContentID) error {
+func (s *sender) sendParts(o job, stream *peer.Stream, id mailbox.ContentID) error {
 	record, err := s.bodies.Export(id)
 	if err != nil {
 		return err

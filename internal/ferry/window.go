@@ -3,6 +3,7 @@ package ferry
 import (
 	"context"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 )
@@ -45,15 +46,17 @@ type window struct {
 }
 
 type waiter struct {
-	bytes    int
-	admitted chan struct{}
+	rank, bytes int
+	admitted    chan struct{}
 }
 
-// admit waits until n more bytes may be sent. A track's senders are admitted in order. ctx must be the link's.
-func (w *window) admit(ctx context.Context, t track, n int) error {
+// admit waits until n more bytes may be sent. A track's senders are admitted lowest rank first, and then in order:
+// a small mailbox's bodies lie apart and go one by one, and would each wait for every reader of a large one. ctx must be the link's.
+func (w *window) admit(ctx context.Context, t track, rank, n int) error {
 	admitted := make(chan struct{})
 	w.mu.Lock()
-	w.lines[t] = append(w.lines[t], waiter{n, admitted})
+	place := sort.Search(len(w.lines[t]), func(i int) bool { return w.lines[t][i].rank > rank })
+	w.lines[t] = slices.Insert(w.lines[t], place, waiter{rank, n, admitted})
 	w.release()
 	w.mu.Unlock()
 	select {

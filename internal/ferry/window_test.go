@@ -22,7 +22,7 @@ func TestWindowFillsALineWithoutADeepQueue(t *testing.T) {
 		send := func(period time.Duration) (use float64, deepest time.Duration) {
 			before := taken.Load()
 			for start := time.Now(); time.Since(start) < period; {
-				if err := w.admit(t.Context(), bulk, size); err != nil {
+				if err := w.admit(t.Context(), bulk, 0, size); err != nil {
 					t.Fatal(err)
 				}
 				queue := max(0, time.Until(lineFree))
@@ -54,7 +54,7 @@ func TestUrgentBodiesGoFirstButBulkDoesNotStop(t *testing.T) {
 		defer cancel()
 		for i := range 2 * readers {
 			go func(on track) {
-				for w.admit(ctx, on, size) == nil && ctx.Err() == nil {
+				for w.admit(ctx, on, 0, size) == nil && ctx.Err() == nil {
 					mu.Lock()
 					lineFree = time.Now().Add(max(0, time.Until(lineFree)) + size*time.Second/rate)
 					time.AfterFunc(time.Until(lineFree)+roundTrip, func() {
@@ -76,13 +76,34 @@ func TestUrgentBodiesGoFirstButBulkDoesNotStop(t *testing.T) {
 	})
 }
 
+func TestAShortRequestPassesThoseThatWaitForTheWindow(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		w := window{ping: func() {}}
+		admitted := make(chan int, 3)
+		for _, rank := range []int{500, 400, 20} {
+			go func() {
+				if w.admit(t.Context(), urgent, rank, minWindow) == nil {
+					admitted <- rank
+				}
+			}()
+			time.Sleep(time.Second)
+		}
+		for i, want := range []int{500, 20, 400} {
+			if rank := <-admitted; rank != want {
+				t.Errorf("a request of %d went ahead of one of %d", rank, want)
+			}
+			_ = w.acknowledge(urgent, int64(i+1)*minWindow)
+		}
+	})
+}
+
 func TestLatePushesUseUpTheWindow(t *testing.T) {
 	fakeclock.Test(t, func(t *testing.T) {
 		w := window{ping: func() {}}
 		admits := func(on track) bool {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 			defer cancel()
-			return w.admit(ctx, on, 1000) == nil
+			return w.admit(ctx, on, 0, 1000) == nil
 		}
 		pushes := []push{{cost: minWindow, sent: time.Now()}}
 		admits(bulk) // an empty window always takes one
