@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/backend"
+	"twinbox.dev/twinbox/internal/ledger"
 	"twinbox.dev/twinbox/internal/mailbox"
 )
 
@@ -159,6 +160,68 @@ func (r *rig) slowTail(side int, account string) {
 		r.must(r.send(side, account, fmt.Sprint("large ", i), size))
 	}
 	r.wire.limit(messages * size / 8)
+}
+
+// Otherwise a client would wait for one backlog after the other.
+func TestBothBacklogsOfAnOpenedAccountCrossAtOnce(t *testing.T) {
+	t.Parallel()
+	atEachHome(t, "a read on b", func(r *rig, account string) {
+		const messages, size = 24, 128 << 10
+		held := func() (n int64) {
+			r.must(r.sides[b].Peek(account, func(l *ledger.Ledger) { n = l.Messages }))
+			return n
+		}
+		r.deliverApart(a, account, 1)
+		for i := range messages {
+			r.must(r.send(b, account, fmt.Sprint("large ", i), size))
+		}
+		before := held()
+		r.wire.limit(messages * size / 8)
+		r.wire.mend()
+		r.await("the link", func() bool { return r.sides[b].Status().Linked })
+		if err := r.read(b, account); !errors.Is(err, backend.ErrUnavailable) {
+			r.t.Errorf("a client that came too early got %v", err)
+		}
+		if held() == before {
+			r.t.Error("a's mail waits for b's")
+		}
+		r.converge()
+	})
+}
+
+// Mail that was on its way at a cut is not swept. So little is asked for that it all takes the urgent connection.
+func TestALinkThatIsFullOfUrgentBodiesIsKept(t *testing.T) {
+	t.Parallel()
+	story(t, func(r *rig) {
+		const accounts, size = 4, 200 << 10
+		each := func(client func(account string)) (wait func()) {
+			var clients sync.WaitGroup
+			for i := range accounts {
+				clients.Go(func() { client(fmt.Sprint("m", i)) })
+			}
+			time.Sleep(time.Millisecond)
+			return clients.Wait
+		}
+		r.pair()
+		r.wire.holdUp(a, time.Second/2)
+		sent := each(func(account string) { r.must(r.send(a, account, account, size)) })
+		r.wire.cut()
+		sent()
+		time.Sleep(time.Second)
+		links := r.sides[b].Status().Links
+		read := each(func(account string) {
+			if err := r.read(b, account); err != nil && !errors.Is(err, backend.ErrUnavailable) {
+				t.Error(err)
+			}
+		})
+		r.wire.limit(size)
+		r.wire.mend()
+		read()
+		r.converge()
+		if n := r.sides[b].Status().Links - links; n != 1 {
+			t.Errorf("it took %d links", n)
+		}
+	})
 }
 
 // The first offer is all one account's. What is left of that is little, but shares an offer with slow mail.

@@ -138,6 +138,9 @@ func (in *inbox) take(again bool) (messages []*resync.Message, ids []mailbox.Con
 
 func (l *link) take(a *account, messages []*resync.Message, ids []mailbox.ContentID) error {
 	if len(ids) > 0 {
+		if slices.ContainsFunc(messages, func(m *resync.Message) bool { return m.Urgent && m.Called && !m.Joined }) {
+			l.answerCall(a)
+		}
 		pins, err := l.fetch(a, ids, slices.ContainsFunc(messages, func(m *resync.Message) bool { return m.Urgent }))
 		if err != nil {
 			return err
@@ -151,6 +154,16 @@ func (l *link) take(a *account, messages []*resync.Message, ids []mailbox.Conten
 		}
 	}
 	return l.step(a, messages)
+}
+
+// answerCall sends our backlog of an account that a client of the peer waits for. It
+// crosses while we fetch the peer's, or that client would wait for one after the other.
+func (l *link) answerCall(a *account) {
+	_, _ = a.step(func(s *state) { // fails only if the server is stopping
+		if s.link == l && !a.Joined() {
+			a.Want(true)
+		}
+	})
 }
 
 func (l *link) step(a *account, messages []*resync.Message) error {

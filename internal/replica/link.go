@@ -51,7 +51,7 @@ type link struct {
 	granted       chan struct{} // closed at the first lease
 	peerDrained   chan struct{}
 	fetching      atomic.Int64          // accounts that are waiting for bodies
-	flooded       atomic.Bool           // the backlog's bodies have been crossing for some time
+	floodEnds     atomic.Int64          // a Moment; see flooded
 	left          atomic.Pointer[error] // why we handed the lease back
 }
 
@@ -207,7 +207,7 @@ func (l *link) beat() {
 	r := l.r
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	for bulk, busyBeats := l.bulkBytes(), 0; ; {
+	for bulk, urgent, busyBeats := l.bulkBytes(), l.Urgent.Received(), 0; ; {
 		select {
 		case <-timer.C:
 		case <-l.Done():
@@ -215,11 +215,19 @@ func (l *link) beat() {
 		}
 		// A burst is no flood: on a flapping link it would restart a client's wait.
 		const moreThanKeepalives, floodBeats = 16 << 10, 4
-		before := bulk
-		if bulk, busyBeats = l.bulkBytes(), busyBeats+1; bulk-before <= moreThanKeepalives {
+		bulkBefore, urgentBefore := bulk, urgent
+		bulk, urgent = l.bulkBytes(), l.Urgent.Received()
+		moved := bulk - bulkBefore
+		if l.fetching.Load() > 0 { // live mail alone is no flood
+			moved += urgent - urgentBefore
+		}
+		if busyBeats++; moved <= moreThanKeepalives {
 			busyBeats = 0
 		}
-		l.flooded.Store(busyBeats >= floodBeats)
+		flooded := busyBeats >= floodBeats
+		if flooded {
+			l.noteFlood()
+		}
 
 		now := r.now()
 		left := r.lease.lapses() - now
@@ -236,10 +244,17 @@ func (l *link) beat() {
 		if l.fetching.Load() > 0 {
 			r.store.Probe()
 		}
-		l.tell(resync.Heartbeat{Asks: now, Stalled: max(r.store.Stalled(), r.opts.Bodies.Stalled())})
+		l.tell(resync.Heartbeat{Asks: now, Flooded: flooded, Stalled: max(r.store.Stalled(), r.opts.Bodies.Stalled())})
 		timer.Reset(min(left, r.lease.Interval()))
 	}
 }
+
+// noteFlood lasts until the next beat, even one that is a little late.
+func (l *link) noteFlood() { l.floodEnds.Store(int64(l.r.now() + l.r.lease.Interval()*5/4)) }
+
+// flooded reports whether a backlog's bodies have been crossing for some time, by the count of either side.
+// Only the receiver sees them flow; the sender hands them to its sockets in bursts.
+func (l *link) flooded() bool { return int64(l.r.now()) < l.floodEnds.Load() }
 
 func (l *link) bulkBytes() (n int64) {
 	for _, s := range l.Bulk {
@@ -257,6 +272,9 @@ func (l *link) listen() error {
 		}
 		if h.Returns {
 			l.unlink() // first, or clients would take the link for alive
+		}
+		if h.Flooded {
+			l.noteFlood()
 		}
 		if answer, ok := l.r.lease.hear(l.r.now(), h); ok {
 			l.tell(answer)

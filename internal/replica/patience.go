@@ -90,9 +90,9 @@ func (c *call) excuse(s *state) (excused, givesUp bool) {
 	switch {
 	case !c.trusted(s): // our own rebuild
 		return true, c.waitedFor(rebuildBound)
-	case c.Joining() && s.link != nil && (heavy || s.link.flooded.Load()): // a backlog, its own or other accounts'
+	case c.Joining() && s.link != nil && (heavy || s.link.flooded()): // a backlog, its own or other accounts'
 		return true, c.waitedFor(backlogBound) && !c.committed
-	case !c.Settled() && !c.committed && s.link != nil && s.link.flooded.Load(): // the same, ahead of our first verdict
+	case !c.Settled() && !c.committed && s.link != nil && s.link.flooded(): // the same, ahead of our first verdict
 		return true, c.waitedFor(backlogBound)
 	case c.Joined() && heavy && !c.waitedFor(heavyBound): // a large round
 		return true, false

@@ -16,6 +16,7 @@ type Heartbeat struct {
 	Grants  time.Duration // counted from that request
 	Stalled time.Duration // how long the sender has been waiting for its disk
 	Drained bool          // see Link.PeerDrained
+	Flooded bool          // a backlog's bodies have filled the link for some time
 	Returns bool          // the sender has stopped using its lease, and is leaving
 }
 
@@ -24,7 +25,7 @@ func (h *Heartbeat) Code(c *codec.Coder) {
 	for _, v := range [...]*time.Duration{&h.Asks, &h.Answers, &h.Grants, &h.Stalled} {
 		codec.Int(c, v)
 	}
-	c.Bools(&h.Drained, &h.Returns)
+	c.Bools(&h.Drained, &h.Returns, &h.Flooded)
 }
 
 // Lease decides when a side may serve. It shows agreed views only while it holds a
