@@ -169,25 +169,59 @@ func TestACommandDoesNotWaitForLaterChanges(t *testing.T) {
 	})
 }
 
-// Its parts need only what was there at the first. At home each still waits for the verdict that is in flight.
+// Its parts need only what was there at the first.
 func TestALongFetchDoesNotWaitForLaterChanges(t *testing.T) {
 	skipIfRacing(t)
 	t.Parallel()
 	atEachHome(t, "FETCH", func(r *rig, account string) {
-		const parts = 7
-		r.multiply(account, 11)
+		r.multiply(account, 11) // seven parts
 		c := r.login(account)
 		r.must(c.do("SELECT Trash"))
 		r.wire.setRoundTrip(farAway)
 		defer r.bustle(account)()
 		time.Sleep(time.Second)
-		roundTrips := map[mailbox.Side]time.Duration{mailbox.A: parts + 3, mailbox.B: 2}[mailbox.Home(account)]
+		roundTrips := map[mailbox.Side]time.Duration{mailbox.A: 3, mailbox.B: 2}[mailbox.Home(account)]
 		began := time.Now()
 		r.must(c.do("FETCH 1:* FLAGS"))
 		if took := time.Since(began); took > roundTrips*farAway {
 			r.t.Errorf("it took %v", took)
 		}
 	})
+}
+
+// Home shows the entries that the peer holds too at once, but no others.
+func TestAnEntryIsShownOnlyOnceThePeerHoldsIt(t *testing.T) {
+	t.Parallel()
+	for _, flag := range []string{mailbox.Flagged, mailbox.Deleted} {
+		story(t, func(r *rig) {
+			const held = 400 * time.Millisecond
+			stock(r)
+			account := accountAt(a)
+			r.must(r.send(a, account, "chosen", 10))
+			h, ctx := r.sides[a].Open(account), r.t.Context()
+			defer h.Close()
+			v, err := r.look(a, account)
+			r.must(err)
+			uids := []mailbox.UID{v.messages[len(v.messages)-1].UID}
+			change := func() error {
+				_, err := h.Store(ctx, v.Ref, uids, mailbox.FlagChange{Op: mailbox.AddFlags, Flags: []string{flag}})
+				return err
+			}
+			if flag == mailbox.Deleted {
+				r.must(change())
+				change = func() error { return h.Expunge(ctx, v.Ref, nil) }
+			}
+			r.wire.holdUp(a, held)
+			began := time.Now()
+			var changing sync.WaitGroup
+			changing.Go(func() { r.must(change()) })
+			defer changing.Wait()
+			time.Sleep(held / 4)
+			if _, err := h.Entries(ctx, v.Ref, uids); err != nil || time.Since(began) < held {
+				t.Errorf("%s was shown after %v, with error %v", flag, time.Since(began), err)
+			}
+		})
+	}
 }
 
 // A look at the folder is nearly always under way when DONE comes, and another is due.

@@ -46,14 +46,17 @@ type attempt struct {
 }
 
 // read runs look on views that may be shown. It may run it more than once.
-func (c *call) read(look func() error) error {
+func (c *call) read(look func() error) error { return c.readIf(look, func() bool { return true }) }
+
+// readIf is read, but waits for the verdict that is in flight only if look saw something of it.
+func (c *call) readIf(look func() error, sawNews func() bool) error {
 	seq := func() uint64 {
 		if c.asked == nil {
 			c.asked = new(c.Seq)
 		}
 		return *c.asked
 	}
-	return c.pass(seq, look, func() bool { return true })
+	return c.pass(seq, look, sawNews)
 }
 
 // learn returns once this side knows all that clients of the peer have been told. That takes no round.

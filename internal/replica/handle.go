@@ -182,7 +182,18 @@ func (h *handle) Changes(ctx context.Context, ref backend.Ref, since mailbox.Mod
 }
 
 func (h *handle) Entries(ctx context.Context, ref backend.Ref, uids []mailbox.UID) (entries []mailbox.Entry, err error) {
-	err = h.selected(ctx, ref, func(f *ledger.Folder) { entries = h.a.Resolve(f, uids) })
+	c := h.a.call(ctx, h.command)
+	defer c.end()
+	var agreed bool // the peer holds the same; otherwise each part of a long FETCH would cost home a round trip
+	err = c.readIf(func() error {
+		f, err := h.a.Account.Open(ref)
+		if agreed = false; err == nil {
+			entries = h.a.Resolve(f, uids)
+			agreed = h.a.Settled() && len(entries) == len(uids) &&
+				!slices.ContainsFunc(entries, func(e mailbox.Entry) bool { return e.ModSeq > f.Agreed.ModSeq })
+		}
+		return err
+	}, func() bool { return !agreed })
 	return entries, err
 }
 
