@@ -119,6 +119,7 @@ func (c *catchup) run(ctx context.Context, r *rig) error {
 	r.figures.add("live_held_s", l.heldFor.Seconds())
 	l.addFigures()
 	r.figures.addLatencies("open", &o.took)
+	r.figures.addLatencies("select", &o.selected)
 	r.figures.add("open_refused", o.refused.Load())
 	r.figures.add("open_stale", o.stale.Load())
 	r.addCosts(began, end, end.delivered-outage.delivered)
@@ -155,10 +156,11 @@ type opener struct {
 	backlog   mail.Token // its last message
 	bothSides bool       // have something to learn, not only b
 
-	linked  time.Time
-	took    load.Latencies
-	refused atomic.Int64 // opens that were repeated because a command was refused
-	stale   atomic.Int64 // opens that were repeated because they showed a folder without all of its backlog
+	linked   time.Time
+	took     load.Latencies
+	selected load.Latencies // the part of that until the folder was selected, before it was listed
+	refused  atomic.Int64   // opens that were repeated because a command was refused
+	stale    atomic.Int64   // opens that were repeated because they showed a folder without all of its backlog
 }
 
 var errStale = fmt.Errorf("%w: the folder lacks part of its backlog", tally.ErrBehind)
@@ -179,8 +181,12 @@ func (o *opener) run(stop context.Context, began mark, rate float64) error {
 			side = wire.Side(r.intN(2))
 		}
 		var refused, stale bool
+		var listing time.Duration
 		err := eventually(stop, 10*r.Patience, func() error {
-			err := r.session(side, account, func(c *client.IMAP) error { return o.look(c, account) })
+			err := r.session(side, account, func(c *client.IMAP) (err error) {
+				listing, err = o.look(c, account)
+				return err
+			})
 			_, no := errors.AsType[client.Refusal](err)
 			refused, stale = refused || no, stale || errors.Is(err, errStale)
 			return err
@@ -192,6 +198,7 @@ func (o *opener) run(stop context.Context, began mark, rate float64) error {
 			o.stale.Add(1)
 		}
 		o.took.Add(due, time.Since(due))
+		o.selected.Add(due, time.Since(due)-listing)
 		if stop.Err() != nil {
 			return nil // the servers may have been killed under it
 		}
@@ -199,25 +206,26 @@ func (o *opener) run(stop context.Context, began mark, rate float64) error {
 	})
 }
 
-// look opens the inbox, and lists the part of it where the backlog should be.
-func (o *opener) look(c *client.IMAP, account int) error {
+// look opens the inbox, and lists the part of it where the backlog should be. It returns how long the listing took.
+func (o *opener) look(c *client.IMAP, account int) (listing time.Duration, _ error) {
 	opened, err := do(c, "EXAMINE INBOX")
 	if _, refused := errors.AsType[client.Refusal](err); refused {
-		return fmt.Errorf("%w: %w", tally.ErrBehind, err)
+		return 0, fmt.Errorf("%w: %w", tally.ErrBehind, err)
 	} else if err != nil {
-		return err
+		return 0, err
 	}
+	began := time.Now()
 	// Only old mail is small.
 	recent := slices.DeleteFunc(o.live.rig.tally.Entries(account), func(e tally.Entry) bool { return tally.SizeOf(e.Token) == tally.Small })
 	listed, err := do(c, fmt.Sprintf("FETCH %d:* %s", max(1, int(opened.Folder().Messages)-len(recent)+1), tokenItem))
 	if err != nil {
-		return fmt.Errorf("%w: %w", tally.ErrBehind, err) // a promotion may have expunged them
+		return 0, fmt.Errorf("%w: %w", tally.ErrBehind, err) // a promotion may have expunged them
 	}
 	uids := uidsOf(listed)
 	for _, e := range recent {
 		if e.Token <= o.backlog && uids[e.Token] == 0 {
-			return fmt.Errorf("%w: message %d is missing", errStale, e.Token)
+			return 0, fmt.Errorf("%w: message %d is missing", errStale, e.Token)
 		}
 	}
-	return nil
+	return time.Since(began), nil
 }
