@@ -95,6 +95,8 @@ type Account interface {
 	Entries(ctx context.Context, f Ref, uids []mailbox.UID) ([]mailbox.Entry, error)
 	// Read opens the bytes of an entry that this account returned.
 	Read(ctx context.Context, e mailbox.Entry) (Reader, error)
+	// ReadAhead hints that a few such entries are about to be read. It does not wait for them.
+	ReadAhead(entries []mailbox.Entry)
 
 	// The changes below also accept withdrawn UIDs.
 

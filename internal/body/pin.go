@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -36,6 +37,8 @@ func (s *Store) lock(id mailbox.ContentID) *shard {
 type Pin struct {
 	// At is where Put or Import wrote the body, if it did. Collection may have moved it since.
 	At segment.Location
+	// Received is when Put had read all of it, and began to wait for the disk.
+	Received time.Time
 
 	store    *Store
 	id       mailbox.ContentID

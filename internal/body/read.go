@@ -170,6 +170,9 @@ func (s *Store) Read(id mailbox.ContentID) (backend.Reader, error) {
 	if err != nil {
 		return nil, err
 	}
+	if record.Size() < runSize { // or the kernel may read megabytes of other people's mail
+		vfs.RandomReadsOption.Apply(record.file)
+	}
 	r := &reader{record: record}
 	if err := r.start(); err != nil {
 		record.Close()

@@ -3,6 +3,7 @@ package body
 import (
 	"context"
 	"io"
+	"time"
 
 	"twinbox.dev/twinbox/internal/mailbox"
 	"twinbox.dev/twinbox/internal/pool"
@@ -87,6 +88,7 @@ func (s *Store) keep(id mailbox.ContentID, size int64, fromPeer bool, write func
 	}
 	defer s.leave()
 	pin := s.pin(id, size)
+	pin.Received = time.Now()
 	pin.state.writing.Lock()
 	defer pin.state.writing.Unlock()
 	if !s.filter.Load().lacks(id) && s.inspect(id, (*segment.Reader).Check) == nil {

@@ -37,9 +37,12 @@ func New(link *peer.Link, bodies *body.Store) *Ferry {
 	f.crew = crew.New(&f.tasks, link.Done())
 	f.offers.answered = map[int64]chan struct{}{}
 	f.sender, f.receiver = newSender(f), newReceiver(f)
+	bodies.Throttle().Share(f.sender.tellPaused)
 	f.tasks.Go(func() {
 		<-link.Done()
 		cancel()
+		bodies.Throttle().Share(nil)
+		f.sender.peerPaused(false)
 	})
 	for _, stream := range append([]*peer.Stream{link.Asks, link.Urgent}, link.Bulk...) {
 		f.tasks.Go(func() { f.listen(stream) })

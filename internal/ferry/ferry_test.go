@@ -370,3 +370,22 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
+
+func TestAPauseReachesThePeerAndEndsWithTheLink(t *testing.T) {
+	a, b := connect(t, inMemory(t), inMemory(t), nil)
+	paused := func() bool {
+		b.sender.mu.Lock()
+		defer b.sender.mu.Unlock()
+		return b.sender.resume != nil
+	}
+	a.sender.tellPaused(true)
+	must.Await(t, "b pauses", paused)
+	a.sender.tellPaused(false)
+	must.Await(t, "b resumes", func() bool { return !paused() })
+	a.sender.tellPaused(true)
+	must.Await(t, "b pauses again", paused)
+	a.link.Close(nil)
+	if b.Wait(); paused() {
+		t.Error("the pause has outlived its link")
+	}
+}

@@ -32,6 +32,10 @@ const (
 	kindOffer  // pull these
 	kindAnswer // they are here
 
+	// For the disks. See segment.Throttle.
+	kindPause
+	kindResume
+
 	kinds
 )
 

@@ -47,6 +47,7 @@ type sender struct {
 	wanted map[mailbox.ContentID]bool // asked for and not yet begun; an id that is hurried is in both queues
 	queued int
 	hints  map[mailbox.ContentID]segment.Location // of the bodies on offer
+	resume func()                                 // ends the pause that the peer has asked for; nil if there is none
 
 	// The pushes that the peer had not taken when it last spoke. If it wants one, it is about to get it.
 	pushes      []push
@@ -106,6 +107,8 @@ func (s *sender) obey(fr frame) error {
 	switch fr.kind {
 	case kindTaken:
 		return s.window.acknowledge(fr.track, fr.count)
+	case kindPause, kindResume:
+		s.peerPaused(fr.kind == kindPause)
 	case kindPing:
 		s.tell(frame{kind: kindPong})
 	case kindPong:
@@ -118,6 +121,25 @@ func (s *sender) obey(fr frame) error {
 		return s.want(fr)
 	}
 	return nil
+}
+
+func (s *sender) tellPaused(paused bool) {
+	if paused {
+		s.tell(frame{kind: kindPause})
+	} else {
+		s.tell(frame{kind: kindResume})
+	}
+}
+
+func (s *sender) peerPaused(paused bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.resume != nil {
+		s.resume()
+	}
+	if s.resume = nil; paused && s.ctx.Err() == nil {
+		s.resume = s.bodies.Throttle().PeerPaused()
+	}
 }
 
 func (s *sender) want(fr frame) error {
@@ -179,7 +201,9 @@ func (s *sender) sendRun(o job, run body.Run) {
 	}
 	done := func() {}
 	if o.track == bulk {
-		done = s.bodies.Throttle(cost)
+		done = s.bodies.Throttle().Bulk(cost)
+	} else if s.window.crowded() { // with a backlog that a client has opened
+		s.bodies.Throttle().GiveWay()
 	}
 	read := func() {
 		done()

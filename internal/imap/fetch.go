@@ -20,7 +20,13 @@ import (
 // a round, but a client that hangs up leaves the rest of one marked and unread.
 const seenBatchSize = 64
 
-// fetching is a FETCH in progress.
+// A body that takes over slowOpen to open has come from the disk. So will the next ones: readAhead of them are ordered at once.
+const (
+	slowOpen  = 100 * time.Microsecond
+	readAhead = 32
+)
+
+// fetching is a FETCH in progress. in progress.
 type fetching struct {
 	*session
 	command.Fetch
@@ -28,6 +34,8 @@ type fetching struct {
 	marksSeen bool
 	expunged  bool            // some of the messages no longer exist
 	skipped   *roaring.Bitmap // these count as expunged; see superseded
+	upcoming  []mailbox.Entry // the rest of the batch
+	ordered   mailbox.UID     // the last that has been read ahead
 }
 
 func (s *session) fetch(c command.Fetch, byUID bool) (code string, err error) {
@@ -118,14 +126,15 @@ func (f *fetching) sendBatch(uids []mailbox.UID) error {
 			return err
 		}
 	}
-	entries = slices.DeleteFunc(entries, func(e mailbox.Entry) bool { return f.skipped.Contains(uint32(e.UID)) })
+	f.upcoming = slices.DeleteFunc(entries, func(e mailbox.Entry) bool { return f.skipped.Contains(uint32(e.UID)) })
 	for _, uid := range uids {
-		if len(entries) == 0 || entries[0].UID != uid {
+		if len(f.upcoming) == 0 || f.upcoming[0].UID != uid {
 			err = f.sendExpunged(uid)
-		} else if e := entries[0]; e.ModSeq > f.Since {
-			entries, err = entries[1:], f.send(e, slices.Contains(unseen, uid))
 		} else {
-			entries = entries[1:]
+			e := f.upcoming[0]
+			if f.upcoming = f.upcoming[1:]; e.ModSeq > f.Since {
+				err = f.send(e, slices.Contains(unseen, uid))
+			}
 		}
 		if err != nil {
 			return err
@@ -152,7 +161,7 @@ func (f *fetching) send(e mailbox.Entry, markedSeen bool) error {
 	}
 	values := make([]any, len(items))
 	if items[len(items)-1].Kind >= command.Envelope {
-		body, err := f.account.Read(f.ctx, e)
+		body, err := f.open(e)
 		if err != nil {
 			return err
 		}
@@ -181,6 +190,16 @@ func (f *fetching) send(e mailbox.Entry, markedSeen bool) error {
 	}
 	f.out.Raw(")\r\n")
 	return f.out.Err()
+}
+
+func (f *fetching) open(e mailbox.Entry) (backend.Reader, error) {
+	began := time.Now()
+	body, err := f.account.Read(f.ctx, e)
+	if next := f.upcoming[:min(readAhead, len(f.upcoming))]; len(next) > 1 && e.UID > f.ordered && time.Since(began) > slowOpen {
+		f.account.ReadAhead(next)
+		f.ordered = next[len(next)-1].UID
+	}
+	return body, err
 }
 
 // parse returns the message in body. One that is fetched in pieces is kept for the next

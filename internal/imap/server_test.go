@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -140,4 +141,49 @@ func TestMailThatCannotBeMarkedSeenIsStillSent(t *testing.T) {
 		t.Errorf("got %q", got)
 	}
 	c.do(`STORE 1 +FLAGS (\Seen)`, "NO [UNAVAILABLE]")
+}
+
+// coldStore has every body on a slow disk, and counts those that were not read ahead.
+type coldStore struct {
+	backend.Store
+	cold *atomic.Int64
+}
+
+type coldAccount struct {
+	backend.Account
+	cold  *atomic.Int64
+	ahead map[mailbox.UID]bool
+}
+
+func (s coldStore) Open(name string) backend.Account {
+	return coldAccount{s.Store.Open(name), s.cold, map[mailbox.UID]bool{}}
+}
+
+func (a coldAccount) ReadAhead(entries []mailbox.Entry) {
+	for _, e := range entries {
+		a.ahead[e.UID] = true
+	}
+	a.Account.ReadAhead(entries)
+}
+
+func (a coldAccount) Read(ctx context.Context, e mailbox.Entry) (backend.Reader, error) {
+	if !a.ahead[e.UID] {
+		a.cold.Add(1)
+	}
+	time.Sleep(time.Millisecond)
+	return a.Account.Read(ctx, e)
+}
+
+func TestAFetchFromASlowDiskReadsAhead(t *testing.T) {
+	a, b := nodetest.Pair(t)
+	var cold atomic.Int64
+	s := serve(t, testLimits(), coldStore{a, &cold}, b).sides[0]
+	for i := range 50 {
+		s.deliver(t, fmt.Sprintf("Subject: hello %d\r\n\r\n", i))
+	}
+	c := s.login(t)
+	c.do("EXAMINE INBOX", "OK")
+	if got := c.do("FETCH 1:* BODY[HEADER]", "OK"); strings.Count(got, "hello") != 50 || cold.Load() != 2 {
+		t.Errorf("%d were not read ahead; got %q", cold.Load(), got)
+	}
 }

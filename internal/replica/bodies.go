@@ -20,6 +20,14 @@ func (h *handle) Read(ctx context.Context, e mailbox.Entry) (backend.Reader, err
 	return h.a.r.Read(ctx, e.Content)
 }
 
+func (h *handle) ReadAhead(entries []mailbox.Entry) {
+	ids := make([]mailbox.ContentID, len(entries))
+	for i, e := range entries {
+		ids[i] = e.Content
+	}
+	h.a.r.opts.Bodies.ReadAhead(ids)
+}
+
 // Read opens a body.
 func (r *Replica) Read(ctx context.Context, id mailbox.ContentID) (backend.Reader, error) {
 	b := &mendingReader{r: r, ctx: ctx, id: id}

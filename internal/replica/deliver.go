@@ -32,6 +32,9 @@ func (r *Replica) Deliver(ctx context.Context, d backend.Delivery) error {
 	if err := r.store.Admit(); err != nil {
 		return err
 	}
+	if l := r.state.Load().link; l != nil { // no pause of the backlog would shorten a round trip
+		defer r.opts.Bodies.Throttle().Live(d.Body.(*body.Pin).Received.Add(l.roundTrip))()
+	}
 	a := r.acquire(d.Account)
 	defer a.release()
 	recipient := d.Account

@@ -18,7 +18,6 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sync/semaphore"
 )
 
 const (
@@ -43,13 +42,13 @@ type Location struct {
 type Dir struct {
 	// Live is for records that a client waits for, and Bulk for the rest. They never share a file or a sync.
 	Live, Bulk *Stream
+	Throttle   *Throttle
 
 	fs     vfs.FS
 	path   string
 	fail   func(error)
 	failed atomic.Pointer[error]
 	bytes  atomic.Int64
-	queued *semaphore.Weighted // see Throttle
 
 	mu       sync.RWMutex
 	segments map[ID]*segment
@@ -69,7 +68,7 @@ type segment struct {
 
 // Open opens or creates a folder of segments. It calls fail if a sync ever fails, and writes nothing after that.
 func Open(fs vfs.FS, path string, fail func(error)) (*Dir, error) {
-	d := &Dir{fs: fs, path: path, fail: fail, queued: semaphore.NewWeighted(bulkQueue), segments: map[ID]*segment{}}
+	d := &Dir{fs: fs, path: path, fail: fail, Throttle: newThrottle(), segments: map[ID]*segment{}}
 	d.Live, d.Bulk = newStream(d, false), newStream(d, true)
 	if err := fs.MkdirAll(path, 0o700); err != nil {
 		return nil, err

@@ -1,7 +1,6 @@
 package segment
 
 import (
-	"context"
 	"slices"
 	"sync"
 	"time"
@@ -17,8 +16,6 @@ const (
 	groupSize = 4<<20 - 4*pageSize
 	// writeSize bounds what one writer has queued at the disk, where every other sync waits behind it.
 	writeSize = 512 << 10
-	// bulkQueue bounds that for all reads and writes of a backlog together.
-	bulkQueue = 2 * writeSize
 	// crowd is how much must be waiting before another writer starts. Below it, sharing a sync is cheaper.
 	crowd = 512 << 10
 )
@@ -196,7 +193,7 @@ func (w *writer) append(d *Dir, group []*request, size int) error {
 	for piece := range slices.Chunk(aligned, writeSize) {
 		done := func() {}
 		if w.bulk {
-			done = d.Throttle(int64(len(piece)))
+			done = d.Throttle.Bulk(int64(len(piece)))
 		}
 		_, err := w.segment.file.WriteAt(piece, offset)
 		if done(); err != nil {
@@ -227,11 +224,4 @@ func (w *writer) claim(d *Dir, n int) (err error) {
 	w.segment.unindexed.Add(n)
 	d.list(w.segment)
 	return nil
-}
-
-// Throttle waits until n more bytes of a backlog may be queued at the disk. Call done, once, when they have left it.
-func (d *Dir) Throttle(n int64) (done func()) {
-	n = min(n, bulkQueue)
-	_ = d.queued.Acquire(context.Background(), n) // which never ends
-	return func() { d.queued.Release(n) }
 }

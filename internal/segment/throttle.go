@@ -1,0 +1,116 @@
+package segment
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+)
+
+const (
+	// bulkQueue bounds what all reads and writes of a backlog have queued at the disk. Less would leave it idle.
+	bulkQueue = 2 * writeSize
+	// A delivery is a chain of a dozen trips through that queue. Once it has taken too long
+	// the backlog pauses, and on an empty disk the rest of the chain is soon over.
+	patience = 22 * time.Millisecond
+	maxPause = 15 * time.Millisecond
+	// Each pause is a debt of pauseCost times its length, which time pays off. So pauses take a fifth of the time at most.
+	pauseCost = 5
+	maxDebt   = 400 * time.Millisecond
+	// A debt adds to the patience, so that on a slow disk the pauses go to the slowest deliveries.
+	debtPerPatience = 8
+)
+
+// Throttle keeps a backlog from holding up live mail at the disk. It is safe for concurrent use.
+type Throttle struct {
+	queued *semaphore.Weighted
+
+	turn   *semaphore.Weighted // to give way
+	repaid time.Time           // when the debt will be gone; guarded by turn
+
+	mu      sync.Mutex
+	waiting map[*delivery]struct{}
+	tell    func(paused bool)
+}
+
+// A delivery is given way to once, when it is late.
+type delivery struct {
+	since time.Time // zero for the peer's, which is late already
+	over  chan struct{}
+}
+
+func newThrottle() *Throttle {
+	return &Throttle{queued: semaphore.NewWeighted(bulkQueue), turn: semaphore.NewWeighted(1), waiting: map[*delivery]struct{}{}}
+}
+
+// Live notes a delivery that has been waiting for the disks since then. Call done, once, when it no longer does.
+func (t *Throttle) Live(since time.Time) (done func()) {
+	d := &delivery{since, make(chan struct{})}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.waiting[d] = struct{}{}
+	return func() {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		delete(t.waiting, d)
+		close(d.over)
+	}
+}
+
+// Share has tell, unless it is nil, hear of our pauses: a delivery waits for the peer's disk too. tell must not block.
+func (t *Throttle) Share(tell func(paused bool)) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.tell = tell
+}
+
+// PeerPaused is Live for the delivery that the peer has paused for.
+func (t *Throttle) PeerPaused() (done func()) { return t.Live(time.Time{}) }
+
+// Bulk waits until n more bytes of a backlog may be queued at the disk. Call done, once, when they have left it.
+func (t *Throttle) Bulk(n int64) (done func()) {
+	n = min(n, bulkQueue)
+	_ = t.queued.Acquire(context.Background(), n) // which never ends
+	t.GiveWay()
+	return func() { t.queued.Release(n) }
+}
+
+// GiveWay pauses while deliveries are late.
+func (t *Throttle) GiveWay() {
+	_ = t.turn.Acquire(context.Background(), 1)
+	defer t.turn.Release(1)
+	for {
+		now := time.Now()
+		debt := max(0, t.repaid.Sub(now))
+		if debt > maxDebt {
+			return
+		}
+		d, tell := t.takeLate(now.Add(-patience - debt/debtPerPatience))
+		if d == nil {
+			return
+		}
+		if tell == nil || d.since.IsZero() {
+			tell = func(bool) {}
+		}
+		tell(true)
+		select {
+		case <-d.over:
+		case <-time.After(maxPause):
+		}
+		tell(false)
+		t.repaid = now.Add(debt + pauseCost*min(time.Since(now), maxPause))
+	}
+}
+
+func (t *Throttle) takeLate(before time.Time) (_ *delivery, tell func(bool)) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for d := range t.waiting {
+		if d.since.Before(before) {
+			delete(t.waiting, d)
+			return d, t.tell
+		}
+	}
+	return nil, nil
+}

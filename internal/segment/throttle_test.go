@@ -1,0 +1,56 @@
+package segment
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// pause returns how long a piece of a backlog waits for its turn.
+func pause(t *Throttle) time.Duration {
+	began := time.Now()
+	t.Bulk(writeSize)()
+	return time.Since(began)
+}
+
+func TestABacklogPausesOnlyWhileADeliveryIsLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		throttle := newThrottle()
+		var told []bool
+		throttle.Share(func(paused bool) { told = append(told, paused) })
+		time.AfterFunc(patience+4*time.Millisecond, throttle.Live(time.Now()))
+		if got := pause(throttle); got != 0 {
+			t.Errorf("it paused %v for a new delivery", got)
+		}
+		time.Sleep(patience + time.Millisecond)
+		if got := pause(throttle); got != 3*time.Millisecond {
+			t.Errorf("it paused %v for one that needed 3 ms more", got)
+		}
+		defer throttle.PeerPaused()()
+		if first, second := pause(throttle), pause(throttle); first != maxPause || second != 0 {
+			t.Errorf("it paused %v and then %v for a peer that never resumes", first, second)
+		}
+		if !slices.Equal(told, []bool{true, false}) {
+			t.Errorf("the peer was told %v, and should hear only of our own pause", told)
+		}
+	})
+}
+
+func TestDeliveriesThatAreAlwaysLateCannotStarveABacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const run = 20 * time.Second
+		throttle := newThrottle()
+		var paused, longest time.Duration
+		for began := time.Now(); time.Since(began) < run; time.Sleep(time.Millisecond) {
+			for range 10 {
+				defer throttle.Live(began.Add(-time.Second))()
+			}
+			p := pause(throttle)
+			paused, longest = paused+p, max(longest, p)
+		}
+		if paused < run/6 || paused > run/4 || longest > 150*time.Millisecond {
+			t.Errorf("it paused %v of %v, and %v at once", paused, run, longest)
+		}
+	})
+}
