@@ -6,9 +6,9 @@ GO ?= go
 build:
 	$(GO) build -o bin/ ./cmd/...
 
-# A server that needs no C library, to copy to any Linux host.
+# A server that needs no shared library, to copy to any Linux host. It keeps cgo, as the build that we measure does.
 static:
-	CGO_ENABLED=0 $(GO) build -trimpath -ldflags='-s -w' -o bin/twinbox ./cmd/twinbox
+	CGO_ENABLED=1 $(GO) build -trimpath -tags netgo,osusergo -ldflags='-s -w -linkmode=external -extldflags=-static' -o bin/twinbox ./cmd/twinbox
 
 test: lint
 	$(GO) test -race ./...

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/base64"
 	"io"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -99,4 +100,21 @@ func BenchmarkCodec(b *testing.B) {
 		defer r.Release()
 		return r.Verify()
 	})
+}
+
+// A pair may mix builds, and the two compressors give different bytes.
+func TestRecordsOfBothCompressorsAreRead(t *testing.T) {
+	for _, name := range []string{"cgo", "other"} {
+		record, err := os.ReadFile("testdata/" + name + ".record")
+		if err != nil {
+			t.Fatal(err)
+		}
+		r, err := NewCodec().Parse(mailbox.ContentID(record[:len(mailbox.ContentID{})]), record)
+		if err == nil {
+			err = r.Verify()
+		}
+		if err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
 }
