@@ -16,6 +16,7 @@ Each entry is one subject: the problem, what was tried, the numbers, and what we
 | [Body storage](body-storage.md) | Where bodies live on disk. |
 | [A full disk](full-disk.md) | Keeping a reserve that another program can't take, and cutting torn tails. |
 | [Body compression](body-compression.md) | One encoding for the disk and the link, and what it costs. |
+| [The CPU of a delivery](delivery-cpu.md) | Cache misses, needless lookups and growing stacks, and what gained nothing. |
 | [Body transfer](body-transfer.md) | A full link with a short queue, and each body sent once. |
 | [Slow links](slow-links.md) | Who goes first when the link is the limit: live mail, opened mailboxes, then the sweep. |
 | [The link](link.md) | The transport between the sides, and how soon it comes back. |
