@@ -28,6 +28,7 @@ type Ferry struct {
 	sender   *sender
 	receiver *receiver
 	offers   offers
+	spread   spread
 }
 
 // New takes over the link's Asks, Urgent and Bulk streams.
@@ -36,6 +37,7 @@ func New(link *peer.Link, bodies *body.Store) *Ferry {
 	f := &Ferry{link: link, bodies: bodies, ctx: ctx}
 	f.crew = crew.New(&f.tasks, link.Done())
 	f.offers.answered = map[int64]chan struct{}{}
+	f.spread.streams = link.Bulk
 	f.sender, f.receiver = newSender(f), newReceiver(f)
 	bodies.Throttle().Share(f.sender.tellPaused)
 	f.tasks.Go(func() {

@@ -343,7 +343,7 @@ func TestAPeerThatBreaksTheRulesLosesTheLink(t *testing.T) {
 	for i := range maxLarge + 1 {
 		parts = append(parts, frame{kind: kindPart, ids: []mailbox.ContentID{{byte(i)}}})
 	}
-	for _, frames := range [][]frame{{{kind: kinds}}, {{kind: kindWant, count: 1}}, {{kind: kindTaken, count: 1}}, parts} {
+	for _, frames := range [][]frame{{{kind: kinds}}, {{kind: kindWant, count: 1}}, {{kind: kindTaken, count: 1, figures: make([]int64, peer.BulkStreams)}}, parts} {
 		a, b := connect(t, inMemory(t), inMemory(t), nil)
 		for _, fr := range frames {
 			a.tell(fr)

@@ -6,9 +6,10 @@ import (
 
 	"twinbox.dev/twinbox/internal/body"
 	"twinbox.dev/twinbox/internal/mailbox"
+	"twinbox.dev/twinbox/internal/peer"
 )
 
-// kind is a frame's first byte. Then come a track, a count, the number of ids, the ids, and data.
+// kind is a frame's first byte. Then come a track, a count, the number of ids, the ids, and data or figures.
 type kind byte
 
 const (
@@ -24,9 +25,9 @@ const (
 	kindHurry // these were wanted in bulk, and are now urgent
 
 	// For the window.
-	kindTaken // the count is of the bytes of data taken on the track
-	kindPing
-	kindPong
+	kindTaken // the count is of the bytes of data taken on the track; the figures are those on each bulk connection
+	kindPing  // the count numbers it
+	kindPong  // the figure is when it arrived, in nanoseconds of the ferry's life
 
 	// The count numbers the offer.
 	kindOffer  // pull these
@@ -38,6 +39,16 @@ const (
 
 	kinds
 )
+
+func (k kind) figures() int {
+	switch k {
+	case kindTaken:
+		return peer.BulkStreams
+	case kindPong:
+		return 1
+	}
+	return 0
+}
 
 // track is how soon a body is needed.
 type track byte
@@ -56,12 +67,13 @@ const (
 var errBadFrame = errors.New("the peer sent a malformed frame of bodies")
 
 type frame struct {
-	kind  kind
-	track track
-	count int64
-	ids   []mailbox.ContentID
-	data  []byte
-	run   []body.Loaded // of a kindRun that has been received
+	kind    kind
+	track   track
+	count   int64
+	ids     []mailbox.ContentID
+	data    []byte
+	figures []int64
+	run     []body.Loaded // of a kindRun that has been received
 }
 
 // head encodes all but the data, which is sent from where it is.
@@ -71,6 +83,9 @@ func (f frame) head() []byte {
 	b = binary.AppendUvarint(b, uint64(len(f.ids)))
 	for _, id := range f.ids {
 		b = append(b, id[:]...)
+	}
+	for _, n := range f.figures {
+		b = binary.LittleEndian.AppendUint64(b, uint64(n))
 	}
 	return b
 }
@@ -95,6 +110,12 @@ func decode(b []byte) (f frame, err error) {
 	f.ids = make([]mailbox.ContentID, ids)
 	for i := range f.ids {
 		b = b[copy(f.ids[i][:], b):]
+	}
+	for range f.kind.figures() {
+		if len(b) < 8 {
+			return f, errBadFrame
+		}
+		f.figures, b = append(f.figures, int64(binary.LittleEndian.Uint64(b))), b[8:]
 	}
 	f.data = b
 	if f.kind == kindRun {

@@ -41,7 +41,7 @@ func (in *inbox) take(fr frame, raw []byte) error {
 		return err
 	}
 	if fr.kind == kindRun {
-		in.took(fr.track, len(fr.data))
+		in.took(in.stream, fr.track, len(fr.data))
 	}
 	flights := make([]*flight, len(fr.ids))
 	for i, id := range fr.ids {
@@ -103,7 +103,7 @@ func (in *inbox) takePart(fr frame) error {
 	if p.err == nil {
 		_, p.err = p.spool.Write(fr.data)
 	}
-	in.took(fr.track, len(fr.data))
+	in.took(in.stream, fr.track, len(fr.data))
 	if fr.kind == kindPart {
 		return nil
 	}

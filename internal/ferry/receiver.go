@@ -12,6 +12,7 @@ import (
 	"twinbox.dev/twinbox/internal/backend"
 	"twinbox.dev/twinbox/internal/body"
 	"twinbox.dev/twinbox/internal/mailbox"
+	"twinbox.dev/twinbox/internal/peer"
 )
 
 const (
@@ -267,7 +268,8 @@ func (r *receiver) land(fl *flight, pin *body.Pin, err error) {
 }
 
 // took tells the peer's window, soon, that n more bytes have left the link.
-func (r *receiver) took(t track, n int) {
+func (r *receiver) took(stream *peer.Stream, t track, n int) {
+	r.spread.noteTook(stream, n)
 	in := r.inlets[t]
 	in.mu.Lock()
 	defer in.mu.Unlock()
@@ -280,7 +282,7 @@ func (r *receiver) took(t track, n int) {
 		in.mu.Lock()
 		defer in.mu.Unlock()
 		in.reportDue = false
-		r.tell(frame{kind: kindTaken, track: t, count: in.taken})
+		r.tell(frame{kind: kindTaken, track: t, count: in.taken, figures: r.spread.report()})
 	})
 }
 

@@ -40,8 +40,8 @@ type sender struct {
 	*Ferry
 	outlets [tracks]*outlet
 	window  window
-	sent    atomic.Int64  // see Ferry.Sent
-	turns   atomic.Uint32 // of the bulk connections
+	sent    atomic.Int64 // see Ferry.Sent
+	began   time.Time
 
 	mu     sync.Mutex
 	wanted map[mailbox.ContentID]bool // asked for and not yet begun; an id that is hurried is in both queues
@@ -80,9 +80,9 @@ type job struct {
 }
 
 func newSender(f *Ferry) *sender {
-	s := &sender{Ferry: f, wanted: map[mailbox.ContentID]bool{}, pushing: map[mailbox.ContentID]bool{}}
+	s := &sender{Ferry: f, began: time.Now(), wanted: map[mailbox.ContentID]bool{}, pushing: map[mailbox.ContentID]bool{}}
 	// Behind pushes, a ping would measure their queue.
-	s.window.ping = func() { s.bulkStream().Send(frame{kind: kindPing}.head()) }
+	s.window.ping = func(number int64) { s.spread.pick(0).Send(frame{kind: kindPing, count: number}.head()) }
 	for t := range tracks {
 		s.outlets[t] = &outlet{track: t, large: make(chan struct{}, maxLarge/tracks), reading: semaphore.NewWeighted(readAhead)}
 	}
@@ -106,13 +106,14 @@ func (s *sender) push(id mailbox.ContentID, record []byte) {
 func (s *sender) obey(fr frame) error {
 	switch fr.kind {
 	case kindTaken:
+		s.spread.acknowledge(fr.figures)
 		return s.window.acknowledge(fr.track, fr.count)
 	case kindPause, kindResume:
 		s.peerPaused(fr.kind == kindPause)
 	case kindPing:
-		s.tell(frame{kind: kindPong})
+		s.tell(frame{kind: kindPong, count: fr.count, figures: []int64{int64(time.Since(s.began))}})
 	case kindPong:
-		s.window.pong()
+		s.window.pong(fr.count, s.began.Add(time.Duration(fr.figures[0])))
 	case kindOffer:
 		return s.takeOffer(fr)
 	case kindAnswer:
@@ -215,7 +216,7 @@ func (s *sender) sendRun(o job, run body.Run) {
 		if errors.Is(err, body.ErrLarge) {
 			s.tasks.Go(func() { s.sendLarge(o, id) })
 		} else if err != nil && s.claim(id) {
-			_ = s.send(o, s.stream(o), kindAbsent, id, nil)
+			_ = s.send(o, s.stream(o, 0), kindAbsent, id, nil)
 		}
 	}
 }
@@ -234,7 +235,7 @@ func (s *sender) sendLoaded(o job, run []body.Loaded) {
 		s.sent.Add(segment.BodySize(r.Bytes))
 	}
 	if len(run) > 0 {
-		_ = s.stream(o).SendWait(s.ctx, runParts(o.track, run)...)
+		_ = s.stream(o, length(run)).SendWait(s.ctx, runParts(o.track, run)...)
 	}
 }
 
@@ -276,28 +277,27 @@ func (s *sender) next(o *outlet) (ids []mailbox.ContentID, rank int) {
 	return slices.DeleteFunc(ids, func(id mailbox.ContentID) bool { return !s.wanted[id] }), rank
 }
 
-// stream picks a connection. A crowd of urgent bodies would hold up live mail on the urgent
+// stream picks a connection for n bytes. A crowd of urgent bodies would hold up live mail on the urgent
 // one, and be more than one connection can carry over a long path.
-func (s *sender) stream(o job) *peer.Stream {
+func (s *sender) stream(o job, n int) *peer.Stream {
 	if o.track == urgent && !s.window.crowded() {
 		return s.link.Urgent
 	}
-	return s.bulkStream()
+	return s.spread.pick(n)
 }
-
-func (s *sender) bulkStream() *peer.Stream { return s.link.Bulk[s.turns.Add(1)%peer.BulkStreams] }
 
 func (s *sender) send(o job, stream *peer.Stream, k kind, id mailbox.ContentID, data []byte) error {
 	if err := s.window.admit(s.ctx, o.track, o.rank, len(data)); err != nil {
 		return err
 	}
+	s.spread.noteSent(stream, len(data))
 	return stream.SendWait(s.ctx, frame{kind: k, track: o.track, ids: []mailbox.ContentID{id}}.head(), data)
 }
 
 func (s *sender) sendLarge(o job, id mailbox.ContentID) {
 	o.large <- struct{}{}
 	defer func() { <-o.large }()
-	if stream := s.bulkStream(); s.ctx.Err() == nil && s.claim(id) && s.sendParts(o, stream, id) != nil {
+	if stream := s.spread.pick(0); s.ctx.Err() == nil && s.claim(id) && s.sendParts(o, stream, id) != nil {
 		_ = s.send(o, stream, kindAbsent, id, nil)
 	}
 }

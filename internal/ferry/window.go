@@ -9,16 +9,11 @@ import (
 )
 
 const (
-	// A window is what the path delivers in a round trip and a little more, plus minWindow.
-	// The excess is all that can queue in front of live mail and heartbeats, and is what lets the rate rise.
-	minWindow  = 1 << 20
-	minSlack   = 5 * time.Millisecond
-	slackShare = 8
-	// A round trip is measured with the path nearly empty, or it would include our own queue.
-	// That idles the link for about one round trip in every probeEvery.
+	// A window is what the gauge says that the path holds, plus minWindow.
+	minWindow = 1 << 20
+	// The path's own delay must be measured with it nearly empty, or would include our queue.
+	// If no ping has found it so for probeEvery, the link idles for a round trip.
 	probeEvery = 8 * time.Second
-	// rateMemory is how many rounds the best rate is remembered for.
-	rateMemory = 16
 	// Bulk gives way to this many times its own length. It must not stop: somebody may
 	// have come to wait for a body that is half sent.
 	giveWay = 15
@@ -28,21 +23,16 @@ const (
 // that the other connections share. Pushes never wait for it. Urgent bodies go next, and up to minWindow
 // of them go however much bulk is in flight.
 type window struct {
-	ping func()
+	ping func(number int64)
 
 	mu          sync.Mutex
 	lines       [tracks][]waiter
 	passed      int // urgent bytes that the head of bulk's line has given way to
 	sent, taken [tracks]int64
 	late        int64 // bytes of pushes
-	opening     bool  // a timer will call release
-
-	emptied, probed time.Time
-	roundTrip       time.Duration
-	rates           [rateMemory]float64 // bytes a second
-	rounds          int
-	roundStart      time.Time
-	roundTaken      int64
+	path        gauge
+	paced       time.Time // when all that was admitted will have left, at an even pace
+	waking      bool      // a timer will call release
 }
 
 type waiter struct {
@@ -72,6 +62,7 @@ func (w *window) refund(t track, n int) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.sent[t] -= int64(n)
+	w.paced = w.paced.Add(-w.pace(n))
 	w.release()
 }
 
@@ -81,7 +72,7 @@ func (w *window) yieldTo(pushes []push) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.late = 0
-	for due := time.Now().Add(-w.round()); len(pushes) > 0 && pushes[0].sent.Before(due); pushes = pushes[1:] {
+	for due := time.Now().Add(-w.path.round()); len(pushes) > 0 && pushes[0].sent.Before(due); pushes = pushes[1:] {
 		w.late += pushes[0].cost
 	}
 	w.release()
@@ -115,50 +106,62 @@ func (w *window) release() {
 func (w *window) pass(t track) (bytes int) {
 	head := w.lines[t][0]
 	w.lines[t] = w.lines[t][1:]
+	if number, due := w.path.nextPing(w.flying(urgent) + w.flying(bulk)); due {
+		w.ping(number)
+	}
 	w.sent[t] += int64(head.bytes)
+	// What passes without waiting can put the rest back by a round at most.
+	w.paced = time.Now().Add(min(max(0, time.Until(w.paced))+w.pace(head.bytes), w.path.round()))
 	close(head.admitted)
 	return head.bytes
 }
 
+// pace is how long n bytes should take to leave. After a stall the window has room for megabytes.
+// Sent at once they would overflow the path's queue, and the losses would make the next stall.
+func (w *window) pace(n int) time.Duration {
+	if rate := w.path.lineRate(); rate > 0 {
+		return time.Duration(float64(n) / rate * float64(time.Second))
+	}
+	return time.Duration(float64(n) / float64(minWindow+w.path.size()) * float64(w.path.roundTrip))
+}
+
 // room reports whether the path has room. If time alone will make some, it sees to that.
 func (w *window) room() bool {
-	now, flying := time.Now(), w.flying(urgent)+w.flying(bulk)
-	probe := now.Sub(w.probed) > probeEvery
+	flying := w.flying(urgent) + w.flying(bulk)
+	probe := time.Since(w.path.seenEmpty) > probeEvery
 	if probe && (w.flying(bulk) > 0 || flying >= minWindow) {
 		return false
 	}
 	if probe {
-		w.probed = now
-		w.ping()
+		w.path.remeasure()
 	}
 	if probe || flying == 0 {
-		w.emptied, w.roundStart, w.roundTaken = now, now, w.taken[urgent]+w.taken[bulk]
+		w.path.restart()
 	}
-	// From empty the window opens over one round, or all of it would be queued at once.
-	span := min(w.round(), now.Sub(w.emptied))
-	if flying == 0 || flying+w.late < minWindow+int64(slices.Max(w.rates[:])*span.Seconds()) {
+	if flying == 0 || flying+w.late < minWindow {
 		return true
+	} else if flying+w.late >= minWindow+w.path.size() {
+		return false
 	}
-	if span < w.round() && !w.opening {
-		w.opening = true
-		time.AfterFunc(time.Millisecond, func() {
+	early := time.Until(w.paced) - minSlack // timers are late
+	if early > 0 && !w.waking {
+		w.waking = true
+		time.AfterFunc(early, func() {
 			w.mu.Lock()
 			defer w.mu.Unlock()
-			w.opening = false
+			w.waking = false
 			w.release()
 		})
 	}
-	return false
+	return early <= 0
 }
 
-func (w *window) round() time.Duration {
-	return w.roundTrip + max(minSlack, w.roundTrip/slackShare)
-}
-
-func (w *window) pong() {
+// pong takes the time at which a ping arrived, by the peer's clock.
+func (w *window) pong(number int64, arrived time.Time) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.roundTrip = time.Since(w.probed)
+	w.path.answer(number, arrived)
+	w.release()
 }
 
 // acknowledge takes the peer's count of the bytes that it has taken on a track.
@@ -168,13 +171,8 @@ func (w *window) acknowledge(t track, taken int64) error {
 	if taken < w.taken[t] || taken > w.sent[t] {
 		return errBadFrame
 	}
+	w.path.count(taken - w.taken[t])
 	w.taken[t] = taken
-	if elapsed := time.Since(w.roundStart); elapsed >= w.round() {
-		all := w.taken[urgent] + w.taken[bulk]
-		w.rates[w.rounds%rateMemory] = float64(all-w.roundTaken) / elapsed.Seconds()
-		w.rounds++
-		w.roundStart, w.roundTaken = time.Now(), all
-	}
 	w.release()
 	return nil
 }
