@@ -91,7 +91,7 @@ The seeds lie between 10121 and 10453, and then between 20121 and 20453. The ser
 | | plain | mostly full | 12 | 2.44 million | 423 | 2.54 s | none |
 | | flood | all (24), mostly full (8) | 32 | 5.09 million | 425 | 6.71 s | `prompt` 69, in 18 runs; `available` 14, in 5; `visible` 11, in 2 |
 
-No run lost, doubled or misnumbered mail, and the longest settling took 34 s. What the floods broke:
+No run lost, doubled or misnumbered mail, and the longest settling took 34 s. What the floods broke ([since followed up](waits.md)):
 
 - **`visible`** (seeds 10142, 20182, 20193). A SELECT on the side that had returned lacked 1 to 13 deliveries, all made in the 0.3 s before it, on a new link, behind their account's backlog.
   Those that we traced had been acknowledged from one disk, and were there at the next look. L1 allows that, in words that are as new as this check. The check makes no exception.

@@ -26,7 +26,7 @@ const (
 	readAhead = 32
 )
 
-// fetching is a FETCH in progress. in progress.
+// fetching is a FETCH in progress.
 type fetching struct {
 	*session
 	command.Fetch
