@@ -90,7 +90,7 @@ func (l *link) catchUp(rebuilt bool) {
 		list = r.store.Accounts
 	}
 
-	l.workers.Go(func() { r.store.Warm(l.ctx, l.peerDirty) })
+	l.workers.Go(func() { r.store.Warm(l.ctx, l.peerDirty, r.opts.Bodies.Throttle()) })
 	j := l.startJoins()
 	err := l.sweep.run(j)
 	swept := time.Since(began)
