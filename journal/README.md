@@ -9,6 +9,7 @@ Each entry is one subject: the problem, what was tried, the numbers, and what we
 | [Where we started](baseline.md) | The baseline commit, and its figures. |
 | [Catching up](catch-up.md) | The main number: reading in disk order, and the goroutine that was in the way. |
 | [From a minute to half of one](sweep.md) | The disk's queue, and the scattered reads that stood in it. |
+| [Giving way at the disk](giving-way.md) | Quick acks during a catch-up, without a shorter queue. |
 | [Numbering a long log](verdicts-in-parts.md) | The largest account, without holding up its deliveries. |
 | [What old mail cost a catch-up](old-mail.md) | A long log at the start, and cold blocks on the side that was down. |
 | [What a delivery waits for](acknowledging.md) | The price of both sides' syncs, and of sending a body late. |

@@ -59,7 +59,7 @@ Later the same disk gave only 1.4 GB/s. The split then took 35.8 s, with acks of
 and 11 and 41 ms. The time had slack and the acks none, so we took that (1c16d7f). Reading the metadata before the sweep, and not beside it, gave 39.5 s and 38 ms, and was dropped.
 
 That was a mistake, as we had tried only the split. In checked runs its acks still missed, at 50 to 67 ms. And where one side only reads and the other only writes, the disk
-went idle: deep took 66.7 s and wide 52.8 (one run each), against 44 to 49 and 43. c6c9fc5 went back. The bound should follow the delay of live syncs; that is not built.
+went idle: deep took 66.7 s and wide 52.8 (one run each), against 44 to 49 and 43. c6c9fc5 went back. [Pausing for late deliveries](giving-way.md) did better.
 
 The trials flattered us in another way. Their opens fetched two headers, where the benchmark's fetch one for each message of the backlog. That is the likely reason why deep opens
 took 0.3 s at p99 here, and 2.1 to 2.7 s there.
