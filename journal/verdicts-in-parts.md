@@ -18,6 +18,8 @@ numbered before the other's. What was numbered alone still goes into the first v
 ## What went wrong
 - **Mail was left out of a view.** A verdict can add to the log, so counting the rest back from its end skipped a change. The simulator, with parts of one change, found
   it in 10 of 83,000 seeds before it was committed.
+- **Deleted mail was listed, with no body.** Home had numbered it alone, and its deletion lay in a later part when the link ended. The peer, alone, answered its FETCH with
+  `NO [UNAVAILABLE]` (flood seed 20182, by our reading). The first part now checks all that was numbered alone against the facts.
 - **A reader saw 464 of 2,000 messages.** It had asked before the peer's changes came, so the first part covered all that it knew to wait for. Now no reader is
   admitted between parts. This was in the tree for 20 minutes (b3af633), and 100,000 seeds passed with it: the judge did not ask a linked side for what only its
   peer had held. One repeated open in a benchmark gave it away, and a [review](review.md) found it at the same time.

@@ -60,6 +60,14 @@ func (a *Account) Verdict(report *Views, broken []mailbox.FolderID, through uint
 			due[report.Folders[i].ID] = a.joinFolder(&report.Folders[i])
 		}
 	}
+	if through < a.Seq {
+		// What we numbered alone goes whole, so it can't wait for its part. If it has since been deleted the
+		// peer has no body, and no change that would take it out of the view should the link end first.
+		for _, id := range a.Touched {
+			f := a.Folder(id)
+			due[id] = append(due[id], messagesOf(a.Since(f, f.Agreed.ModSeq).Entries)...)
+		}
+	}
 	a.publishTree()
 	for _, id := range broken {
 		if f := a.Folder(id); f.Fact.Name != "" {

@@ -50,3 +50,28 @@ func TestACutBetweenTwoPartsLosesAndRenumbersNothing(t *testing.T) {
 		}
 	}
 }
+
+// Home numbered it alone, and nobody has looked since it was deleted. Its body never crosses.
+func TestACutBetweenTwoPartsShowsNoMailThatWasDeletedApart(t *testing.T) {
+	skipIfRacing(t)
+	t.Parallel()
+	story(t, func(r *rig) {
+		const messages = 2000
+		account := accountAt(a)
+		stock(r)
+		r.deliverApart(a, account, messages)
+		r.must(r.send(a, account, "doomed", 10))
+		r.must(r.mark(a, account, "doomed", mailbox.Deleted))
+		r.wire.setRoundTrip(2 * time.Millisecond)
+		r.wire.mend()
+		for numbered := 0; numbered < messages/8; time.Sleep(time.Millisecond / 2) {
+			r.must(r.sides[b].Peek(account, func(l *ledger.Ledger) { numbered = int(l.Folder(mailbox.InboxID).Messages) }))
+		}
+		r.wire.cut()
+		if err := r.read(b, account); err != nil {
+			t.Error(err)
+		}
+		r.wire.mend()
+		r.converge()
+	})
+}
