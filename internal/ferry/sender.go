@@ -69,14 +69,21 @@ type outlet struct {
 	reading *semaphore.Weighted
 
 	// Guarded by sender.mu.
-	queue   [][]mailbox.ContentID // a list for each request
+	queue   []request
 	workers int
+}
+
+// request is what is left to send of one want.
+type request struct {
+	ids []mailbox.ContentID
+	// rank is an urgent one's whole length. If it were what is left, the first shares would wait in the window behind all later ones.
+	rank int
 }
 
 // job is a worker's share of a request.
 type job struct {
 	*outlet
-	rank int // how much of an urgent request was left
+	rank int
 }
 
 func newSender(f *Ferry) *sender {
@@ -173,12 +180,12 @@ func (s *sender) want(fr frame) error {
 		return errors.New("the peer asked for too many bodies at once")
 	}
 	o := s.outlets[fr.track]
-	place := len(o.queue)
+	place, rank := len(o.queue), 0
 	if o.track == urgent {
 		// The shortest goes first. If they took turns, or kept their order, then under overload all would be late.
-		place = sort.Search(place, func(i int) bool { return len(o.queue[i]) > len(ids) })
+		place, rank = sort.Search(place, func(i int) bool { return len(o.queue[i].ids) > len(ids) }), len(ids)
 	}
-	o.queue = slices.Insert(o.queue, place, ids)
+	o.queue = slices.Insert(o.queue, place, request{ids, rank})
 	for range min(len(ids), readers-o.workers) {
 		o.workers++
 		s.tasks.Go(func() { s.work(o) })
@@ -265,11 +272,8 @@ func (s *sender) next(o *outlet) (ids []mailbox.ContentID, rank int) {
 		}
 		return nil, 0
 	}
-	if ids = o.queue[0]; o.track == urgent {
-		rank = len(ids)
-	}
-	if rank > turn {
-		ids, o.queue[0] = ids[:turn], ids[turn:]
+	if ids, rank = o.queue[0].ids, o.queue[0].rank; o.track == urgent && len(ids) > turn {
+		ids, o.queue[0].ids = ids[:turn], ids[turn:]
 	} else {
 		o.queue = o.queue[1:]
 	}

@@ -2,9 +2,11 @@ package ferry
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"twinbox.dev/twinbox/internal/lab/fakeclock"
@@ -201,6 +203,41 @@ func TestLatePushesUseUpTheWindow(t *testing.T) {
 		time.Sleep(2 * w.path.round())
 		if w.yieldTo(pushes); !admits(urgent) || admits(urgent) || admits(bulk) {
 			t.Error("behind a late push, one urgent body should pass, and nothing more")
+		}
+	})
+}
+
+// On a full link, the readers hold the first shares of a request while they wait for the window.
+func TestRequestsOfOneLengthLeaveTheWindowOneByOne(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		const requests, length = 4, 4 * readers * turn
+		s := newSender(&Ferry{ctx: t.Context()})
+		s.window.ping = func(int64) {}
+		o := s.outlets[urgent]
+		o.workers = readers // so that none is started
+		ids := absent(requests * length)
+		for some := range slices.Chunk(ids, length) {
+			must.Succeed(t, s.want(frame{kind: kindWant, track: urgent, ids: slices.Clone(some)}))
+		}
+		sent := make(chan int, len(ids))
+		for range readers {
+			go func() {
+				for share, rank := s.next(o); share != nil; share, rank = s.next(o) {
+					if s.window.admit(t.Context(), urgent, rank, minWindow) == nil {
+						sent <- slices.Index(ids, share[0]) / length
+					}
+				}
+			}()
+			synctest.Wait()
+		}
+		var order []int
+		for i := range len(ids) / turn {
+			synctest.Wait()
+			order = append(order, <-sent)
+			must.Succeed(t, s.window.acknowledge(urgent, int64(i+1)*minWindow))
+		}
+		if !slices.IsSorted(order) {
+			t.Errorf("the shares were of the requests %v", order)
 		}
 	})
 }
