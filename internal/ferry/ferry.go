@@ -58,6 +58,19 @@ func (f *Ferry) Wait() { f.tasks.Wait() }
 // Sent returns the size, as mail, of the small bodies that the peer has asked for and been sent.
 func (f *Ferry) Sent() int64 { return f.sender.sent.Load() }
 
+// Expecting reports whether a body that was asked for has yet to arrive.
+func (f *Ferry) Expecting() bool {
+	r := f.receiver
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, fl := range r.flights {
+		if fl.stage == asked {
+			return true
+		}
+	}
+	return false
+}
+
 // Push sends a record that body.Store.Put has passed to its callback. It copies the record
 // and never blocks. If the peer is far behind it sends nothing, and the peer pulls the body.
 func (f *Ferry) Push(id mailbox.ContentID, record []byte) { f.sender.push(id, record) }

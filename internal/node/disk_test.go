@@ -108,6 +108,39 @@ func TestABadDiskHoldsUpNoClientOfThePeer(t *testing.T) {
 	}
 }
 
+// Pushes pile up at a slow disk. If they passed for a backlog, clients would be refused and not served alone.
+func TestLiveMailIsNoExcuseForASlowPeer(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{700 * time.Millisecond, 1100 * time.Millisecond} {
+		t.Run(fmt.Sprint(delay), func(t *testing.T) {
+			story(t, func(r *rig) {
+				r.pair()
+				cure := r.stall(delay, metadata, bodies)
+				time.AfterFunc(3*time.Second, func() {
+					r.wire.cut()
+					r.wire.mend()
+				})
+				stop := r.every(200*time.Millisecond, func(i int, clients *sync.WaitGroup) {
+					clients.Go(func() {
+						account := fmt.Sprint("m", i)
+						r.must(r.send(a, account, "live", 32<<10))
+						h := r.sides[a].Open(account)
+						defer h.Close()
+						r.promptly("a read", func() error {
+							_, err := h.Status(r.t.Context(), mailbox.Inbox)
+							return err
+						})
+					})
+				})
+				time.Sleep(15 * time.Second)
+				stop()
+				cure()
+				r.converge()
+			})
+		})
+	}
+}
+
 // Many changes make a round a large one, which the peer gets longer for.
 func TestHungBodiesUnderABusyAccount(t *testing.T) {
 	t.Parallel()

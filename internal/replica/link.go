@@ -218,7 +218,7 @@ func (l *link) beat() {
 		bulkBefore, urgentBefore := bulk, urgent
 		bulk, urgent = l.bulkBytes(), l.Urgent.Received()
 		moved := bulk - bulkBefore
-		if l.fetching.Load() > 0 { // live mail alone is no flood
+		if l.ferry.Expecting() { // live mail alone is no flood, even if it waits for our disk
 			moved += urgent - urgentBefore
 		}
 		if busyBeats++; moved <= moreThanKeepalives {
