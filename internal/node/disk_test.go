@@ -124,12 +124,7 @@ func TestLiveMailIsNoExcuseForASlowPeer(t *testing.T) {
 					clients.Go(func() {
 						account := fmt.Sprint("m", i)
 						r.must(r.send(a, account, "live", 32<<10))
-						h := r.sides[a].Open(account)
-						defer h.Close()
-						r.promptly("a read", func() error {
-							_, err := h.Status(r.t.Context(), mailbox.Inbox)
-							return err
-						})
+						r.promptly("a read", func() error { return r.status(a, account) })
 					})
 				})
 				time.Sleep(15 * time.Second)
@@ -139,6 +134,34 @@ func TestLiveMailIsNoExcuseForASlowPeer(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The backlog is enough to put b ahead, but is not a large one.
+func TestBeingAheadIsNoExcuseForASlowPeer(t *testing.T) {
+	t.Parallel()
+	atEachHome(t, "STATUS", func(r *rig, account string) {
+		r.wire.cut()
+		time.Sleep(bound)
+		r.must(r.send(b, account, "backlog", 384<<10))
+		cure := r.stall(time.Second, metadata)
+		r.wire.mend()
+		stop := r.every(200*time.Millisecond, func(i int, clients *sync.WaitGroup) {
+			clients.Go(func() { r.must(r.send(b, account, fmt.Sprint(i), 32<<10)) })
+			clients.Go(func() { r.promptly("a read", func() error { return r.status(a, account) }) })
+		})
+		time.Sleep(10 * time.Second)
+		stop()
+		cure()
+		r.converge()
+	})
+}
+
+// status is one call, where read is several, each with a patience of its own.
+func (r *rig) status(side int, account string) error {
+	h := r.sides[side].Open(account)
+	defer h.Close()
+	_, err := h.Status(r.t.Context(), mailbox.Inbox)
+	return err
 }
 
 // Many changes make a round a large one, which the peer gets longer for.

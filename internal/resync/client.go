@@ -37,7 +37,7 @@ func (a *Account) Holds(p Proof) (holds, void bool) {
 // Heavy reports whether the account's next round is a large one, so
 // that a slow answer is no sign of a peer in trouble.
 func (a *Account) Heavy() bool {
-	return a.Seq-a.Covered > ChunkChanges || a.partial || a.joined && a.peer.Ahead || !a.joined && (a.peer.More || !a.little())
+	return a.Seq-a.Covered > ChunkChanges || a.partial || a.Joining() && a.peer.More || !a.joined && !a.little()
 }
 
 // Crossing reports whether a large backlog of ours is on its way. A delivery would be stored on the
