@@ -46,7 +46,7 @@ late pushes, against 2.4, 2.6 and 3.0 without.
 - **32 offers at once**, not 16, saved 0.1 s in 13, which one run can't tell from noise.
 
 ## What is left
-- **At 80 ms these short runs aren't 90% full.** From 1.5 s until the sweep ends the link is at 99 to 100%, but for a round trip in every 8 s, when it is
+- **At 80 ms these short runs aren't 90% full.** From 1.5 s until the sweep ends the link is at 99 to 100%, but for a round trip in every 8 s, when it was
   measured. Meeting takes 0.5 s, the window's opening costs 0.6 s, and the last joins 0.5 s. The lab then often needs another 1.3 to 1.7 s to see that it is over.
   At twice the size (942dbb9), `link_full_percent` was 91 for wide, 90 for deep and 78 for split, whose run lasts 13 s.
 - **Deep's slowest opens take seconds.** Its largest mailbox is 2 s of the whole link, and under overload the largest are served last.
@@ -61,9 +61,45 @@ late pushes, against 2.4, 2.6 and 3.0 without.
 - **Deep's last quarter ran at two thirds of the link.** Clients had by then pulled most of each offer's bodies, and six offers at once left too little in flight.
   A long link now has up to 16. Five runs before took 83 to 89 s; three after took 81 to 84, and one 133, with 6% of its bytes resent. It did nothing for wide or split
   (before: 79 and 102 s; 52 and 54). A short link keeps six: more would take all of the slots that joins also fetch bodies with, which we have not tried there.
-- **Split is 70% full, and is still to be cured.** We suspect the window: it allows an eighth of a round trip for queues, and here the peer's reports queue behind its own backlog.
-  With half a round trip, a backlog of half the size took 23.0 s, against 28.5: one run each, on different machines. We left it, as that queue would stand in front of live mail.
-  A send buffer of 16 MiB, not 4, took 34 s in one run.
+- **Split was 70% full.** We suspected the window's slack, as the peer's reports queue behind its own backlog. With half a round trip of it, a backlog of half
+  the size took 23.0 s, against 28.5; with a send buffer of 16 MiB, 34 s. The next section has the cure.
 - **Six runs timed out in the read-back,** on 15 mailboxes in all, which were therefore not checked; two of them were at 2 ms, and took 74 s. It was the relay's path:
   128 fetches overran it, and TCP backed some connections off seven times running. On b itself, 128 at once never waited over 0.2 s. With the relay's answers
   paced to 100 MB/s, none of 16 runs timed out. A relay also needs `net.ipv4.tcp_tw_reuse`, or it runs out of ports.
+
+## A window that goes by the queue
+We printed the window's state four times a second, beside `ss -ti`, on four pairs of machines at 80 ms. The link idled in four ways.
+
+- **The first round trip was measured as 270 ms,** behind TCP's slow start, and stood for 8 s: a window of 37 MB, all in front of live mail. Now eight pings go in each round, and the least counts.
+- **Emptying the link to measure it** cost 2% and more. That is now done only if no ping has found it empty for 8 s.
+- **Connections took turns,** so one that had lost a packet, or that BBR had stopped to measure, soon held the whole window. A frame now goes to the one with least in flight.
+- **In split both directions swung between 50 and 130 MB/s, twice a second.** BBR never leaves its start-up on a connection that we hold back, and sends whatever
+  it is given at three times the rate. So each stall ended in a burst, which overflowed the path's queue and made the next stall. Now we pace.
+
+The window is what was in flight at a ping, scaled so that the ping would have queued for just the slack. Only the way there counts, by the peer's clock, so late reports
+enlarge the window and not the queue. These are single runs of split with 180,000 messages, in 80,000 mailboxes (*) or 20,000. The pairs differ by more than some rows do.
+
+| | seconds | ack p99, ms |
+| --- | --- | --- |
+| Before* | 32.1 | 666 |
+| Half a round trip of slack* | 26.1 | 783 |
+| By the queue one way* | 28.5 | 503 |
+| That on eight connections | 31.8*, 31.2, and 26.2 with half a round trip of slack | 739-853 |
+| On four, least in flight first | 26.4, 28.9 (on six, 27.7) | 550 |
+| Paced at a window in the least round trip | 26.0 | 467 |
+| Paced at a window in the mean round trip, as TCP is | 26.0, 25.2 | 477, 411 |
+| Paced at 115 MB/s; at 130, set by hand | 25.4, 29.8; 23.5 | 413-627 |
+| Paced at 1.10 times the best rate of eight rounds | 23.4 | 353 |
+| **At 1.05 times that** | 22.6 | 352 |
+
+We stopped a server during the read-back of the runs of 29.8 and 23.5 s, so 31 and 52 of their mailboxes were not checked. With 16 connections the lab never found the link silent, for their keepalives.
+
+**What it costs.** At 2 ms split's acks and opens are slower, as both directions now have a queue: p99 112 and 233 ms, against 82 and 137. With no cap, alternating on one machine, split took
+3.5, 3.8 and 7.6 s against 3.5, 3.8 and 4.1, and wide 4.5, 5.3 and 5.8 against 4.2, 4.6 and 5.1. On another, split took 6.0 to 7.8 against 9.6 to 11.8, and on a third 5.2 to 7.6 against 4.8 to 5.7.
+Those machines' speed changed from run to run, so a small cost could hide there. Under overload (the first table's last row) ack p99 was 311 ms against 282.
+
+**Deep, at half the size,** took 40.1 and 39.8 s at 80 ms; and 36.7 and 39.1 at 2 ms, against 36.9 before. One pair of machines was poor with either window: before, 56.7 s at 80 ms
+and 44.8 at 2 ms; after, at the full size, 135 and 104. So on a path that stalls and loses packets the new window may be the worse, and we don't know why. We suspect that the pace
+can't make up for a gap. Wide, with 120,000 messages at 80 ms, took 28.4 s before, 28.8 with half a round trip of slack, 29.3 by the queue on eight connections, and 28.1 on four with least in flight first.
+
+**What is left in split is its ends:** 1.5 s to meet and fill the link, and 3.5 s of joins after the last body, with b's six cores 80 to 90% busy. Three times the window of joins didn't shorten that (23.9 s*).
