@@ -37,6 +37,21 @@ Each thousand messages waited for a round of their own, and at home for the verd
 once if the peer holds the same. What is left is work: 50 to 130 µs for each header, on one goroutine, to look up, open and unpack its body. So 25,000 take 2 s, and a FETCH that
 also sits out a lease takes over 3 s. Reading them side by side is not built.
 
+## The runs
+All with `--timing`, by the author of these changes. Floods last 90 s on 8 cores, with `--flood` 150 to 600, `--outage` 6 to 20 s and 2 to 6 accounts; plain runs last 3 minutes on 4.
+The first two rows and the last have the same seeds: 10142, 20182, 20193, 20123 and 31001 to 31004.
+
+| server | load, faults | runs | longest wait | violations |
+| --- | --- | ---: | ---: | --- |
+| before (960a287) | flood, all | 8 | 8.5 s | `prompt` 54, in 5 runs; `available` 9 and `converges` 1, in seed 31001 |
+| 36e225f | flood, all | 8 | 5.6 s | `prompt` 26, in 4; `available` 2, [since fixed](verdicts-in-parts.md#what-went-wrong); `converges` 1, in seed 31001 |
+| | flood, `reset,stop,reset,kill` | 8 | 6.4 s | `prompt` 70, in 7 |
+| | plain, `flap` or all | 16 | 2.53 s | none |
+| with that fix, and a new window | flood, `stop,damage,reset,kill` | 8 | 5.4 s | `prompt` 54, in 7 |
+
+A report spells out five violations of a promise, and in these runs each under `prompt` was a look at the flooded folder. In seed 31001 a rebuild under the flood takes 61 s; we take the narrow link for the cause.
+Of 28 more floods on the way to 36e225f, one refused a command in a small account, and one kept two LISTs of a flooded account for 3.2 s.
+
 ## What is left
 - **A planned restart** into a flood on that link still costs small accounts up to 2 s. A new link starts with a megabyte in flight on each track, and live mail leaves 1.5 MB/s to drain it.
   A window that starts smaller would cure that, and slow every long link's start.
