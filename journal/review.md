@@ -177,3 +177,27 @@ By the author of none of these. The fourth was run with and without its fix; the
 | The workload of `TestChangesFollowTheSweep…` (f9925eb) | For its bug, yes: it failed 5 of 5 without b3dbb56, and passed 10 of 10 with it. But the case that made it fail was taken out, not cured: that wait is within L1, and has no test now. |
 | The order of starts in a test of imports (8f0e074) | Yes. No assertion changed, and `TestImport` has the equal UIDVALIDITYs. |
 | A test waits for `/healthz`, not a port (297963a); a forwarded delivery (8b7f977) | Yes: the first asserts what it did, and the second is an addition. |
+
+## A fifth review: shorter waits, less CPU and a fuller link
+Someone who wrote none of it read the changes to the protocol and the storage since 960a287. None lost, doubled or misnumbered mail. Each test failed before its fix.
+
+| what happened | test | fix |
+| --- | --- | --- |
+| **A healthy side refused its clients, with no backlog at all.** Live mail that waited for the peer's slow disk passed for a flood, which excuses the peer. | `TestLiveMailIsNoExcuseForASlowPeer` | 0d2b064 |
+| **The same, or a wait of 4.7 s, behind 384 KiB.** A peer that was ahead had the excuse of a large backlog, however little was left. | `TestBeingAheadIsNoExcuseForASlowPeer` | 3908925 |
+| On a full link, large mailboxes that were opened together all ended together: each one's first bodies waited behind all later ones. | `TestRequestsOfOneLengthLeave…` | f1c064b |
+
+The first two would have widened L10 without a word of it changing. Each new excuse needs a test with a slow peer *and* live mail; the old tests had one or the other.
+
+Nothing was found in the filter of bodies, the order of frames on the new connection, the throttle, the flush of a calm log, moves of busy accounts, or entries
+that are shown without a round. The simulator doesn't model that last short cut, so only `internal/node` and the fault tests check it.
+
+| change to a test or a checker | as strict? |
+| --- | --- |
+| One loop for `bustle` and `bystanders` (d6ce31c) | The same: pauses, order and waiting are unchanged. |
+| The judge no longer excuses mail that was acknowledged behind a backlog (4919bd2) | Stricter, as L1 now is, and a mutation shows it. |
+| The window's tests share one model of a line (a736fb1) | Yes: the same rates, round trips and limits. Pings now queue in the test of two tracks too. |
+| A side that was only away must show all of the outage's mail (67eb514) | Stricter. It skips a cut's lower bound only when there was no cut. Without `--flood` and `--outage` a seed draws the same faults. |
+| No break renumbers what a linked pair had shown (e35ef43) | Stricter: it only takes an explanation away. |
+
+No limit in promises.md was widened.
