@@ -296,3 +296,40 @@ func TestAPeerThatCannotWriteStaysAway(t *testing.T) {
 		r.converge()
 	})
 }
+
+// Here a small backlog is awaited all the while, as it trickles off the slow disk.
+func TestLiveMailBesideASlowDisksBacklogIsNoExcuse(t *testing.T) {
+	t.Parallel()
+	story(t, func(r *rig) {
+		r.pair()
+		r.wire.cut()
+		const accounts = 12
+		for i := range accounts {
+			r.must(r.send(b, fmt.Sprint("m", i), "backlog", 8<<10))
+		}
+		r.inject(func(side int, op errorfs.Op) error {
+			if side == b && isSync(op) {
+				time.Sleep(400 * time.Millisecond)
+			} else if side == b && op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, bodies) {
+				time.Sleep(6 * time.Second) // behind all those syncs
+			}
+			return nil
+		})
+		r.wire.mend()
+		stop := r.every(100*time.Millisecond, func(i int, clients *sync.WaitGroup) {
+			clients.Go(func() { r.must(r.send(b, fmt.Sprint("live", i), "live", 32<<10)) })
+			clients.Go(func() {
+				h := r.sides[a].Open(fmt.Sprint("m", i%accounts))
+				defer h.Close()
+				r.promptly("a read", func() error {
+					_, err := h.Status(r.t.Context(), mailbox.Inbox)
+					return err
+				})
+			})
+		})
+		time.Sleep(10 * time.Second)
+		stop()
+		r.inject(func(int, errorfs.Op) error { return nil })
+		r.converge()
+	})
+}

@@ -52,6 +52,7 @@ type link struct {
 	peerDrained   chan struct{}
 	fetching      atomic.Int64          // accounts that are waiting for bodies
 	floodEnds     atomic.Int64          // a Moment; see flooded
+	peerStalled   atomic.Int64          // from its last heartbeat
 	left          atomic.Pointer[error] // why we handed the lease back
 }
 
@@ -218,7 +219,9 @@ func (l *link) beat() {
 		bulkBefore, urgentBefore := bulk, urgent
 		bulk, urgent = l.bulkBytes(), l.Urgent.Received()
 		moved := bulk - bulkBefore
-		if l.ferry.Expecting() { // live mail alone is no flood, even if it waits for our disk
+		stalled := max(r.store.Stalled(), r.opts.Bodies.Stalled())
+		// Live mail alone is no flood. Nor is it beside bodies that are waiting for a slow disk, on either side.
+		if slowDisk := max(stalled, time.Duration(l.peerStalled.Load())) > r.lease.Interval()/2; !slowDisk && l.ferry.Expecting() {
 			moved += urgent - urgentBefore
 		}
 		if busyBeats++; moved <= moreThanKeepalives {
@@ -244,7 +247,7 @@ func (l *link) beat() {
 		if l.fetching.Load() > 0 {
 			r.store.Probe()
 		}
-		l.tell(resync.Heartbeat{Asks: now, Flooded: flooded, Stalled: max(r.store.Stalled(), r.opts.Bodies.Stalled())})
+		l.tell(resync.Heartbeat{Asks: now, Flooded: flooded, Stalled: stalled})
 		timer.Reset(min(left, r.lease.Interval()))
 	}
 }
@@ -272,6 +275,9 @@ func (l *link) listen() error {
 		}
 		if h.Returns {
 			l.unlink() // first, or clients would take the link for alive
+		}
+		if h.Asks != 0 {
+			l.peerStalled.Store(int64(h.Stalled))
 		}
 		if h.Flooded {
 			l.noteFlood()
