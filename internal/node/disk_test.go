@@ -333,26 +333,3 @@ func TestLiveMailBesideASlowDisksBacklogIsNoExcuse(t *testing.T) {
 		r.converge()
 	})
 }
-
-// Each new link is a break, and may promote the same mail again. It is b that ends these links, as a gives it no more leases.
-func TestAPeerThatKeepsClientsWaitingIsLinkedLessAndLessOften(t *testing.T) {
-	t.Parallel()
-	story(t, func(r *rig) {
-		r.pair()
-		cure := r.stall(810*time.Millisecond, metadata, bodies)
-		stop := r.every(930*time.Millisecond, func(i int, clients *sync.WaitGroup) {
-			clients.Go(func() {
-				account := fmt.Sprint("m", i%2)
-				r.must(r.send(a, account, fmt.Sprint(i), 100))
-				r.must(r.mark(a, account, fmt.Sprint(i), mailbox.Flagged))
-			})
-		})
-		time.Sleep(time.Minute)
-		if n := r.sides[a].Status().Links; n < 2 || n > 6 {
-			t.Errorf("there were %d links", n)
-		}
-		stop()
-		cure()
-		r.converge()
-	})
-}

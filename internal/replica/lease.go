@@ -63,11 +63,6 @@ func (l *lease) lapses() resync.Moment {
 func (l *lease) hear(now resync.Moment, h resync.Heartbeat) (resync.Heartbeat, bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.Hear(now, h, l.limit(now))
-}
-
-// limit returns when the client that has waited longest runs out of patience. It needs l.mu.
-func (l *lease) limit(now resync.Moment) resync.Moment {
 	limit := resync.Moment(math.MaxInt64)
 	l.Wake(now)
 	for _, w := range l.waits {
@@ -75,15 +70,7 @@ func (l *lease) limit(now resync.Moment) resync.Moment {
 			limit = min(limit, l.Blame(w.began)+l.Patience())
 		}
 	}
-	return limit
-}
-
-// withheld reports whether a peer that is there has had its last lease, for a client's sake.
-// It counts its lease a little short, so it ends the link just before we would.
-func (l *lease) withheld(now resync.Moment) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.limit(now) < now+l.Interval() && l.Steady(now)
+	return l.Hear(now, h, limit)
 }
 
 // await keeps leases from being given beyond a command's patience. It reports

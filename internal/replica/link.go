@@ -125,7 +125,6 @@ func (r *Replica) runLink(id uint64, conn *peer.Link) error {
 		<-l.Done()
 	case <-l.Done():
 	}
-	withheld := r.lease.withheld(r.now())
 	l.unlink()
 	cancel()
 	r.workers.Go(r.stepAll) // it waits for each account, and one long step must not keep the next link away
@@ -134,8 +133,6 @@ func (r *Replica) runLink(id uint64, conn *peer.Link) error {
 	l.noteEarlyBodies()
 	if why := l.left.Load(); why != nil {
 		return *why
-	} else if withheld {
-		return errSlowPeer
 	}
 	return l.Err()
 }
