@@ -58,3 +58,11 @@ UIDVALIDITY the first time that it is renamed.
 list as long as the folder, about 650 KB for 100,000 messages, for each client after each promotion. The join announces every number that
 vanished on either side anyway, and the simulator's roaming caches stay right without it. For the same reason a folder remembers as many vanished
 UIDs as it has messages, and at least a thousand.
+
+## A merge of folders must not outrank a client
+When two folders that were created under one name merge, the server moves the mail of one into the other. That move took a fresh stamp, and so beat a client's MOVE that home
+had not yet heard of. A chaos run with a flood (seed 60340) saw the message come back, and then go with a DELETE of the folder. The simulator's judge had let such a message be anywhere;
+now it must be where a client put it, or in that folder's twin.
+
+The server's move now takes the old stamp plus one, and every real stamp is at least three above the last, so it can't tie even with a clock that is behind.
+The folder's own facts still take fresh stamps. So, by our reading, a RENAME of the losing folder that home has yet to hear of is undone, and its mail stays under the old name.

@@ -33,9 +33,9 @@ type Account struct {
 	Alone bool
 }
 
-// stamp returns a stamp above every one that this account has made or heard of.
+// stamp returns a stamp above every one that this account has made or heard of. It leaves room between them for pour.
 func (a *Account) stamp() mailbox.Stamp {
-	tick := max(mailbox.Stamp(max(a.Self.Now.UnixMicro(), 0)), a.Clock>>1+1)
+	tick := max(mailbox.Stamp(max(a.Self.Now.UnixMicro(), 0)), a.Clock>>1+2)
 	a.Clock = tick<<1 | mailbox.Stamp(a.Self.Side)
 	return a.Clock
 }

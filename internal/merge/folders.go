@@ -92,7 +92,9 @@ func (a *Account) Rename(from, to string) error {
 	if from == mailbox.Inbox {
 		id, err := a.createFolder(to, "")
 		if err == nil {
-			a.moveAll(a.Folder(mailbox.InboxID), id)
+			for _, m := range a.members(a.Folder(mailbox.InboxID)) {
+				a.move(m, id)
+			}
 		}
 		return err
 	}
@@ -133,12 +135,6 @@ func (a *Account) rename(f *ledger.Folder, name string) {
 	fact := f.Fact
 	fact.Name, fact.Renamed = name, a.stamp()
 	a.recordFolder(fact, ours)
-}
-
-func (a *Account) moveAll(from *ledger.Folder, to mailbox.FolderID) {
-	for _, m := range a.members(from) {
-		a.move(m, to)
-	}
 }
 
 // members returns the messages that the facts put in a folder, numbered or not.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"twinbox.dev/twinbox/internal/ledger"
+	"twinbox.dev/twinbox/internal/mailbox"
 )
 
 // publishTree brings the views' names and UIDVALIDITYs up to date with the facts.
@@ -48,7 +49,7 @@ func (a *Account) settleNames(folders []*ledger.Folder) {
 	for _, f := range losers {
 		name := f.Fact.Name
 		if holder := holders[name]; f.Fact.Renamed == 0 { // both were created under this name
-			a.moveAll(f, holder.ID())
+			a.pour(f, holder)
 			a.setExists(f, false)
 			a.Show(f, "")
 			a.Show(holder, "")
@@ -63,6 +64,17 @@ func (a *Account) settleNames(folders []*ledger.Folder) {
 		if a.Name(name).Fact.Subscribed {
 			_ = a.Subscribe(suffixed, true) // at the limit, the folder is still listed
 		}
+	}
+}
+
+// pour moves a folder's mail to the one that takes its name. Nobody asked for that, so
+// it gets the least stamp that will do: a client's move that we haven't heard of must win.
+func (a *Account) pour(from, to *ledger.Folder) {
+	for _, m := range a.members(from) {
+		fact := m.Message
+		fact.Folder, fact.Moved, fact.Left = to.ID(), fact.Moved+1, mailbox.Number{}
+		a.Clock = max(a.Clock, fact.Moved)
+		a.recordMessage(fact, false, ours)
 	}
 }
 

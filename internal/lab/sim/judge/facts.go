@@ -215,7 +215,9 @@ func (j *Account) checkMerged(m *message, in mailbox.FolderID, flags []string) {
 	if slices.ContainsFunc(m.deletions, (*Change).sure) {
 		j.fail(Changes, Undeleted, "%s", Short(m.id))
 	}
-	if allowed := m.folder.allowed(); !slices.Contains(allowed, in) && !j.mayMerge(m) {
+	born := entry(j.folders, in).born
+	hereOrMerged := func(f mailbox.FolderID) bool { return f == in || j.twin(f) && entry(j.folders, f).born == born }
+	if allowed := m.folder.allowed(); !slices.ContainsFunc(allowed, hereOrMerged) {
 		j.fail(Changes, Unmerged, "%s is in folder %x, not %x", Short(m.id), in, allowed)
 	}
 	for _, flag := range slices.Concat(flags, m.born, slices.Sorted(maps.Keys(m.flags))) {
@@ -225,11 +227,13 @@ func (j *Account) checkMerged(m *message, in mailbox.FolderID, flags []string) {
 	}
 }
 
-// mayMerge reports whether the message was ever in a folder that may have merged with another.
+// twin reports whether another folder was created under the same name, so that the two may have merged.
+func (j *Account) twin(id mailbox.FolderID) bool {
+	return len(entry(j.names, entry(j.folders, id).born).created) > 1
+}
+
+// mayMerge reports whether the message was ever in such a folder.
 func (j *Account) mayMerge(m *message) bool {
-	twin := func(id mailbox.FolderID) bool {
-		return len(entry(j.names, entry(j.folders, id).born).created) > 1
-	}
-	return slices.ContainsFunc(m.folder.initial, twin) ||
-		slices.ContainsFunc(m.folder.writes, func(w write[mailbox.FolderID]) bool { return twin(w.value) })
+	return slices.ContainsFunc(m.folder.initial, j.twin) ||
+		slices.ContainsFunc(m.folder.writes, func(w write[mailbox.FolderID]) bool { return j.twin(w.value) })
 }
