@@ -23,6 +23,7 @@ type end struct {
 	closed bool
 
 	hello       resync.Hello // ours
+	knew        judge.Tick   // what our disk had heard by then; another may be in its place when the hello arrives
 	dialed      time.Duration
 	up          bool
 	returned    bool
@@ -78,7 +79,7 @@ func (w *world) dial() {
 		e := &ends[i]
 		*e = end{w: w, far: &ends[1-i], id: w.links, opened: opened, dialed: w.now}
 		e.hello = resync.Hello{Disk: s.disk.Clone(), Now: uint32(s.timeOfDay().Unix())}
-		s.link = e
+		s.link, e.knew = e, s.heard
 		s.whenDurable(func() { e.send(frame{hello: &e.hello}) })
 	}
 }
@@ -198,7 +199,7 @@ func (s *server) meet(theirs resync.Hello) {
 	}
 	*met.Position(), met.Age = *s.disk.Position(), s.disk.Age
 	if s.doubted && met.Birth == s.disk.Birth {
-		if s.peer().heard > s.copied {
+		if e.far.knew > s.copied {
 			s.w.fail(Unnoticed, "%v", s.side)
 		}
 		s.w.waiveAll() // the peer knew no better than the witness
