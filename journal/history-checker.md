@@ -91,17 +91,44 @@ The seeds lie between 10121 and 10453, and then between 20121 and 20453. The ser
 | | plain | mostly full | 12 | 2.44 million | 423 | 2.54 s | none |
 | | flood | all (24), mostly full (8) | 32 | 5.09 million | 425 | 6.71 s | `prompt` 69, in 18 runs; `available` 14, in 5; `visible` 11, in 2 |
 
-No run lost, doubled or misnumbered mail, and the longest settling took 34 s. What the floods broke ([since followed up](waits.md)):
+No run lost, doubled or misnumbered mail. In the floods, a SELECT missed deliveries that had been acknowledged behind a backlog (seeds 10142, 20182, 20193), small accounts
+waited or were refused, and a catch-up ended its own link (20123). [Those have been followed up](waits.md).
 
-- **`visible`** (seeds 10142, 20182, 20193). A SELECT on the side that had returned lacked 1 to 13 deliveries, all made in the 0.3 s before it, on a new link, behind their account's backlog.
-  Those that we traced had been acknowledged from one disk, and were there at the next look. L1 allows that, in words that are as new as this check. The check makes no exception.
-- **`prompt`, on the flooded folder** (47 of the last 69): one FETCH of many thousands of headers, during or after a catch-up, took up to 6.7 s. L7 allows a patience for each thousand.
-- **`prompt` and `available`, on other commands.** Behind a backlog they waited up to 4.6 s (14 commands) or were refused (14), mostly in *small* accounts. L10 allows that. The first round had no refusals and at most 3.05 s.
-  Its seeds were others, and we don't know that the code made the difference. In seed 20123 the catch-up ended its own link twice, with no fault: a client had waited too long.
-- **A planned restart** with a flood behind it still kept 8 other commands of the survivor for 1.0 to 1.6 s, three of them deliveries. Before d63c1bc it was 31, mostly reads that waited out the second before a side goes on alone.
+## The check after that
+By another tester, who wrote none of the server, with the same kinds of run, and with some of `flap,flap,reset,stop` (plain) and `reset,stop,reset,kill` (flood). Two plain runs shared
+8 cores, four each. The seeds lie between 40100 and 90400. The four old ones were run again at each of the first three commits, and broke only `prompt`, and `available` once.
 
-After c6c9fc5 changed two sizes, the check was repeated briefly: four 2-minute runs with all faults, one with a flood, and 100 s on two machines with a power cut on each side and a
-partition. Their 470,676 events broke no promise, and the longest wait was 2.79 s. The two machines had no large backlog.
+| commit | load | runs | events | faults caused | longest wait | violations |
+| --- | --- | ---: | ---: | ---: | ---: | --- |
+| 0d2b064 | plain: all faults 4, mostly full 2, flap 2 | 8 | 0.86 million | 390 | 2.54 s | none |
+| | flood | 28 | 5.26 million | 330 | 8.37 s | `prompt` 104, in 20 runs |
+| 603c523 | plain: 32, 4, 4 | 40 | 4.03 million | 1,918 | 2.55 s | none |
+| | flood | 44 | 7.58 million | 506 | 6.17 s | `prompt` 159, in 29; **`renumbering` 1** |
+| 82a5a40, since reverted | plain: 48, 12, 12 | 72 | 7.04 million | 3,425 | 2.58 s | none |
+| | flood | 44 | 8.26 million | 473 | 13.35 s | `prompt` 316, in 31; `available` 3, in 2; **`renumbering` 1; `kept` 1 and `visible` 1** |
+| a first form of the next | plain: 10, 0, 0 | 10 | 0.97 million | 500 | 2.57 s | none |
+| | flood | 9 | 1.85 million | 91 | 8.77 s | `prompt` 65, in 7 |
+| **70ce68f** | plain: 20, 4, 4 | 28 | 2.88 million | 1,339 | 2.55 s | none |
+| | flood, three with seed 60340 | 11 | 2.02 million | 131 | 4.99 s | `prompt` 33, in 7 |
+
+- **A message was lost** (seed 60340), by a rule that was there before these commits. The merge of two folders of one name undid an acknowledged MOVE, and a DELETE of the folder then took the message.
+  [70ce68f fixes that](numbering.md#a-merge-of-folders-must-not-outrank-a-client), much as the tester proposed. It showed once in 116 floods, so the evidence is `TestMergingTwoFoldersUndoesNoMove`, and not the three clean repeats.
+- **An agreed UID was replaced** (60438, 70124). **Not fixed.** A side expunged a message apart, and was restored from a backup that held the expunge. As the rebuild began, its peer showed the message under
+  a new UID, and it was gone in the end. By our reading `Suspect` withdraws the number before the deletion has been handed over. We have no test that shows it.
+- **`prompt`.** 603 of the 677 are a look at the whole flooded folder (L7). 58 are other commands, deliveries among them, that met a planned restart's backlog and took 1 to 2.2 s, where 1 s is allowed.
+  The other 16 waited up to 3.7 s in a flood. The three refusals say that the mailbox was catching up (L10).
+- **Settling took up to 58 s,** of 60. In seed 20182 a rebuild under the flood took 40 to 51 s, and 49 and 51 s at 960a287 too (`prompt` 12 and 11).
+
+`make mutations`, and `test/moves` and `test/faults` three times each, passed at 0d2b064, 603c523, 82a5a40 and 70ce68f. The simulator passed 144,000 seeds at the first, over 200,000 at the second, and 1,008,000 at the third.
+At 70ce68f **three seeds of a million failed** (91000000 to 91524999, 91600000 to 91924999, 92000000 to 92149999). All three fail in the same way at 960a287. `twinlab sim --replay` shows each:
+
+| seed | what happened | now |
+| --- | --- | --- |
+| 91377699 | A pair formed while one clock was 1,000 hours ahead. A side lost its disk and was resumed, and took a lower UIDVALIDITY from its own clock. | **Open.** |
+| 91707581 | The simulator blamed a side for what its peer's *next* disk knew. | aa54efe asks the disk that sent the hello. The tester agrees: the hello is all that a side can know. The mutation that it guards is caught in 209 seeds of 10,000, against 213. |
+| 92091311 | A MOVE on a lost disk turned up after a rebuild, and beat later ones by a peer whose clock was an hour behind. That peer had never heard of it, so `moves` lets either win. | **Open.** We take it for a false alarm. |
+
+At aa54efe, whose server is the same, `make mutations` passed and only the other two of that million failed. **The simulator doesn't guard the merge of folders:** with the old rule put back, its stricter judge passed 300,000 seeds.
 
 ## A Dovecot 2.3 pair
 `twinlab chaos --rival dovecot --no-repeats --faults reset,kill --duration 30s --timing --seed N`, with 6, 6 and 9 faults and

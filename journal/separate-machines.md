@@ -89,7 +89,7 @@ The bulk mail was read back right, except in run 7, where it couldn't be read fr
 - **Run 6: two STOREs waited 1.07 s,** where a planned restart is allowed 1 s. The stop cost nothing. They met b's return, when 525 accounts caught up in 1.2 s over the 80 ms link. A STORE now takes
   [fewer round trips](leases.md#round-trips), but not in the worst case; see below.
 
-## The final check, at abcc169 and again at c2c2434
+## A third round, at abcc169 and again at c2c2434
 A third tester, who wrote none of the server. Four trios got the same faults at once, over links of **2 ms**, **80 ms**, 10 ms and 200 Mbit/s (**narrow**), and **40 ms**.
 The last always had `--flood 150` on its second `drive`. Faults were timed from the heartbeats, and a server that exited would have been restarted; none did exit.
 
@@ -98,24 +98,51 @@ The last always had `--flood 150` on its second `drive`. Faults were timed from 
 12. **Power in a large catch-up,** 160 s, 1,200/s, and a flood on all four. Outages of 20 and 26 s and a partition of 28 s. Seven more cuts followed the last two closely; on the two slowest links, before the sides had caught up.
 13. **Clocks, and a lost server,** 290 s, 600/s. Clocks as in run 4. Then b was destroyed and replaced (80 ms, narrow) or emptied (the others). On all but the 2 ms link, each side's power was cut in the rebuild.
 
-| run | commit | events | 2 ms | 80 ms | narrow | 40 ms, flood |
-| --- | --- | ---: | --- | --- | --- | --- |
-| 10 | abcc169 | 935,106 | none | **7** `prompt` | none | 8 `prompt` |
-| | c2c2434 | 980,808 | none | none | none | 1 `prompt`, 2 `visible` |
-| 11 | abcc169 | 1,125,439 | none | none | none | none |
-| | c2c2434 | 1,179,193 | none | none | none | none |
-| 12 | abcc169 | 1,102,020 | 4 `prompt` | 2 `prompt` | 1 `prompt` | 3 `prompt` |
-| | c2c2434 | 1,140,711 | 1 `prompt` | 1 `prompt` | none | none |
-| 13 | c2c2434 | 1,141,463 | 2 `available` | none | none | none |
-| 13, the loss again | c2c2434 | 267,708 | | 1 `available`, 4 `prompt` | none | |
+Their 7.9 million events show no lost, doubled or misnumbered mail. At abcc169, runs 10 and 12 broke `prompt` 25 times. Seven of those were a fault of the server's: at 80 ms, commands waited just over a second as a peer returned
+from SIGTERM. Since d63c1bc a side waits only 0.4 s for a peer that has restarted. At c2c2434 there were 7 under `prompt`, 3 under `available` (L7, L10), and 2 under `visible`, [since fixed](waits.md).
+In run 11, b restarted on its full disk, and waited 16 s for room with its ports closed. Run 13's bulk check failed twice, as the tester's tool counted unacknowledged mail as sent; with retries, all was right.
 
-No record shows lost, doubled or misnumbered mail, and none took over 3 s to settle. The bulk mail was read back right, except as the last point says.
+## The check after that
+A fourth tester, who wrote none of the server. Four trios got the same faults and the same link at once, and the clients' machine had only 4 cores. Heartbeats timed the faults, as above.
 
-- **Run 10 at 80 ms was a fault of the server's.** As a peer returned from SIGTERM, seven commands of the other side waited 1.01 to 1.10 s. Behind a backlog a side waited a whole second before going on alone;
-  since d63c1bc it waits 0.4 s for a peer that has restarted. One clean repeat is weak evidence: one of the seven was a delivery, which that change doesn't touch, and [floods](history-checker.md#the-final-check-twice) still go over.
-- **The rest is within the limits.** Sixteen were a FETCH of the whole flooded folder, at up to 4.1 s (L7). Nine commands waited up to 3.9 s, behind a backlog and then for a peer whose power was cut (L10).
-  The *sound* side refused three commands as its peer's rebuild began (L10). The two `visible` are deliveries that trailed their backlog, made 0.15 s or less before a SELECT (L1).
-- **In run 11,** b restarted on its full disk, and waited 16 s for room with its ports closed. It then recovered by itself.
-- **Run 13's bulk check failed twice, by the tester's mistake.** 94 and 123 messages were missing, all sent within 0.35 s as b was destroyed. The tool had waited 90 s on the dead machine, with up to 128 connections,
-  and then given up; it counted unacknowledged mail as sent. That fits, but it had not kept which those were. With retries after 5 s, both pairs lost b again, and all 115,201 messages of each were right.
-- Run 10 at 40 ms once had a nineteenth fault, a gap of 0.7 s in the heartbeats that nobody caused. The verdict is the same without it.
+14. **Backlog,** 10 ms and 200 Mbit/s, bulk mail at 1,200/s, a flood on two trios. SIGTERM for 18 s, a power cut of 24 s, a partition of 28 s, four cuts in the catch-ups (two at once), and a pause.
+15. **Disks,** 4 ms, 300/s, one flood. 18 s each at 200 (not declared), 10 and 30 operations a second. Then a filler on a, and on b with a power cut.
+16. **A slow disk,** 4 ms, 300/s. 50 s at 30 operations and 4 MiB a second on b, and then at 50 on a.
+17. **Link and power,** 80 ms, 500/s, one flood. As run 10, with two SIGTERMs.
+18. **An upgrade and a lost disk,** 40 ms with jitter and 1% loss, 500/s, one flood. From 960a287, [as the runbook says](../docs/runbook/upgrade.md#another-peer-protocol). A partition with clocks ten minutes apart. Then b was emptied, and four cuts followed within 13 s.
+19. **Some of each,** 20 ms and 0.5% loss, 500/s, one flood. A SIGTERM, three partitions (two one-way), a pause, five power cuts, 18 s of the slow disk, and a emptied.
+
+| run | commit | events | longest wait | violations, trio by trio; the floods are last |
+| --- | --- | ---: | ---: | --- |
+| 14 | 0d2b064 | 928,999 | 2.97 s | `prompt` 0, 0, 0, 4 |
+| | 82a5a40 | 909,087 | 3.63 s | `prompt` 0, 5, 4, 0 |
+| | 603c523 | 949,374 | 2.78 s | `prompt` 1, 0, 0, 3 |
+| 15 | ed6269c | 810,625 | 4.07 s | `prompt` 3, 10, 0, 12; `available` 0, 0, 0, 9; `renumbering` 0, 1, 0, 1 |
+| | 603c523 | 811,745 | 4.22 s | `prompt` 0, 0, 1, 0; `renumbering` 0, 4, 4, 2 |
+| 17 | 603c523 | 677,044 | 3.05 s | `prompt` 2, 0, 0, 3 |
+| 18 | ed6269c | 475,563 | 3.77 s | `prompt` 0, 2, 2, 1 |
+| | 82a5a40 | 360,384 | 3.99 s | `prompt` 2, 1, 4, 1 |
+| | 603c523 | 348,610 | 4.06 s | `prompt` 1, 3, 4, 2 |
+| 19 | **70ce68f** | 773,263 | 14.70 s | in the flooded trio only: `renumbering` 160, `prompt` 28, `available` 4 |
+
+No record shows lost or doubled mail, or one number for two messages. Every trio's bulk mail was read back right, and no server exited.
+
+- **A planned restart still keeps a few commands for 1.0 to 1.5 s** as its backlog crosses, with or without a flood: 18 of those in runs 14 and 17. Three FETCHes in run 14 took 3.6 s with no fault, just as the tester's own read-back began.
+- **Run 18's** waited behind the rebuild, and then for a peer whose power was cut (L10).
+- **In run 19,** the sound side took up to 14.7 s to list the flooded folder during a rebuild of 31 s, and two other commands 3.0 and 3.3 s. Nearly all the rest came from the slow disk, as did run 15's.
+
+### A slow disk
+No earlier round had a disk that is too slow to keep up, but not hung. The link then lasts 2.5 s, until a client runs out of patience, and is back a second or two later. Run 16 had the same seeds each time:
+
+| commit | trios | links in b's 50 s | `renumbering`, messages | most UIDs for one | `prompt` | `available` | longest wait |
+| --- | ---: | --- | --- | ---: | --- | --- | ---: |
+| 960a287 | 2 | 11 to 12 | 92, 50 | 6 | none | none | 2.57 s |
+| ed6269c | 2 | 11 | 16, 21 | 3 | 0, 2 | 1, 5 | 3.29 s |
+| 603c523 | 4 | 11 to 12 | 14, 53, 19, 51 | 4 | none | none | 2.62 s |
+| 82a5a40 | 4 | 6 | 26, 0, 10, 44 | 4 | 33, 16, 71, 40 | 0, 0, 5, 0 | 4.47 s |
+
+- **The healthy side refused its clients** at ed6269c, as mail that trickled to the slow disk passed for a flood. 603c523 cures that, but not with a real backlog, as runs 15 and 19 show.
+- **The same mail is promoted again and again. That is not fixed.** By our reading, home promotes, the link ends before the slow side has stored the verdict, home shows the new numbers alone, and the next join withdraws them.
+  Each link's end is a break, so the promise's letter may hold. But this is the cascade that we set out to avoid, and the check, which counts one break for the fault, reports it.
+- **Linking less often was worse.** The wait between links never grew, as the slow side's lease lapses first (45 times of 45), and so nobody saw a slow peer. 82a5a40 made it grow. Each longer break then left a real backlog,
+  which excuses the peer (L10): 40% fewer messages were promoted again, for 160 long waits. It was reverted. Waiting whenever a disk was slow at the last heartbeat was dropped too, as it would delay the link after a plain pause or restart.
