@@ -103,3 +103,24 @@ and 44.8 at 2 ms; after, at the full size, 135 and 104. So on a path that stalls
 can't make up for a gap. Wide, with 120,000 messages at 80 ms, took 28.4 s before, 28.8 with half a round trip of slack, 29.3 by the queue on eight connections, and 28.1 on four with least in flight first.
 
 **What is left in split is its ends:** 1.5 s to meet and fill the link, and 3.5 s of joins after the last body, with b's six cores 80 to 90% busy. Three times the window of joins didn't shorten that (23.9 s*).
+
+## The last runs
+Link full, in %, for 11 GiB. Each column is on other machines, so only large differences mean anything. Near is 1.5 or 2 ms.
+
+| | before that window (b455508, 814f80d) | with it (a736fb1) | 82a5a40 |
+| --- | --- | --- | --- |
+| near, wide | 96, 95, 75 | 96 | 95, 94, 53 |
+| near, split | 79-81 | 86 | 87, 86, 52 |
+| near, deep | 97 | 70 (a poor pair) | 96, 95, 95 |
+| 80 ms, wide | 87-89 | 93, 90 | 93, 90, 89, 85 |
+| 80 ms, split | 68-72 | 82, 81 | 84, 80, 62 |
+| 80 ms, deep | 84-87, 55 | 92, 54 | 90, 85, 82, 48 |
+
+Before that window, 19 GiB of wide took 127 s near and 139 at 80 ms, as the formula said to within 3 s. With the slow disk, 3.7 GiB took 59 to 60 s, with acks of 153 to 219 ms at the median;
+now it takes 64 to 66, with 42 to 63 ms.
+
+**A poor pair turned up again,** and got half the link even when near. Between its runs, four plain TCP connections got 96% for 8 s. So we can't blame the path alone, and this is the first thing to look at next.
+
+**Ten of 17 runs at 80 ms failed on a client's connection to b,** four in the read-back and six while split's backlog was being delivered, on all six pairs but one. None of the 12 near runs did; they have 128 connections, not 1,000.
+We watched the sockets in five of the ten. In each, TCP had backed connections to or from the relay off seven or eight times running, which is about the 60 s that the lab waits.
+Two servers whose deliveries had timed out had no goroutine stuck afterwards. So we take it for the relay's path again, but have not shown that by running without it. Pacing the relay's answers wasn't enough.
