@@ -11,6 +11,7 @@ PLOTS = {  # panels of (title, row, key, the limit that must be reached)
         ("Deep: catch-up, seconds", "deep", "catchup_s", 60),
         ("Split: live ack p99 meanwhile, ms", "split", "ack_p99_ms", 50),
         ("Split: opening a mailbox, p99, ms", "split", "open_p99_ms", 250),
+        ("Deep: opening a mailbox, p99, ms", "deep", "open_p99_ms", 250),
     ],
     "smaller": [
         ("20,000 mailboxes: catch-up, seconds", "wide-20000", "catchup_s", None),
@@ -32,20 +33,21 @@ LEFT, WIDTH, LINE = 80, 480, 18
 def draw(panels, runs):
     parts, y = [], 0
     for title, row, key, limit in panels:
-        bars = [(b, r[key]) for b in COLOURS for r in runs if (r["build"], r["row"]) == (b, row)]
-        scale = WIDTH / max(float(value) for _, value in bars)
+        bars = [(b, r[key], r["result"]) for b in COLOURS for r in runs if (r["build"], r["row"]) == (b, row)]
+        scale = WIDTH / max(float(value) for _, value, _ in bars)
         y += 28
         top = y + 6
         note = f" (dashed: must be under {limit})" if limit else ""
         parts.append(f'<text x="10" y="{y}" font-weight="bold">{title}{note}</text>')
-        for build, value in bars:
+        for build, value, result in bars:
             y += LINE
+            label = value if result == "ok" else f"{value} {result}"
             length = float(value) * scale
-            parts.append(f'<text x="10" y="{y}">{build}</text><text x="{LEFT + WIDTH + 10}" y="{y}">{value}</text>')
+            parts.append(f'<text x="10" y="{y}">{build}</text><text x="{LEFT + WIDTH + 10}" y="{y}">{label}</text>')
             parts.append(f'<rect x="{LEFT}" y="{y - 11}" width="{length:.1f}" height="13" fill="{COLOURS[build]}"/>')
         if limit:
             parts.append(f'<path d="M{LEFT + limit * scale:.0f} {top}V{y + 4}" stroke="#cf222e" stroke-dasharray="3"/>')
-    head = f'<svg xmlns="http://www.w3.org/2000/svg" width="620" height="{y + LINE}" font-family="sans-serif" font-size="13">'
+    head = f'<svg xmlns="http://www.w3.org/2000/svg" width="650" height="{y + LINE}" font-family="sans-serif" font-size="13">'
     return "\n".join([head, '<rect width="100%" height="100%" fill="white"/>', *parts, "</svg>\n"])
 
 
