@@ -28,7 +28,7 @@ waits in the same queue. So shortening that for everybody pays for much that isn
 | The peer pauses too. | 34.1 | 12, 37 |
 | After 22 ms, and the metadata's warming pauses too. Kept; three trials, on a quieter machine. | 31.4 to 32.3 | 12, 34 to 36 |
 
-- **On an empty disk the rest of a chain takes some 5 ms,** and every other delivery under way finishes with it.
+- **On an empty disk the rest of a chain takes some 5 ms,** going by the mean length of a pause.
 - **15 ms was too eager.** In a wide trial whose acks were already good, it cost 5.6 s of 31 for a p99 of 28 ms, not 33.
 - **A pause is a debt**, which also lengthens the patience. Otherwise a disk or a link on which every delivery is late would stop the backlog.
 - **The peer must hear of it,** as a delivery waits for both disks, and an MTA may be using only one side.
@@ -40,9 +40,9 @@ We guess that a slower disk uses up the fifth of the time that pauses may take, 
 ## Opening a deep mailbox
 Most of a slow open was not the SELECT. It was the listing: a header from each message, one read at a time, each behind the backlog's queue.
 Now a FETCH that has had to wait for the disk orders the next 32 bodies at once. One that finds them in memory orders nothing. Deep's open p99 fell from 1.4-1.8 s to 0.5-1.0,
-of which the SELECT is 0.24 to 0.46. That still misses 250 ms. Such a mailbox has 2,000 scattered messages to read, which is 140 ms of the whole disk.
+of which the SELECT is 0.24 to 0.46. That still misses 250 ms. Worked out, and not measured: such a mailbox has 2,000 scattered messages to read, which is 140 ms of the whole disk.
 
 ## What didn't help
-- **Fewer syncs.** They take about a third of the disk's time, by the cost of one alone. But starting one only every 4 ms made wide take 39.9 s, and bulk groups of 8 MiB 39.0, against 31.5.
+- **Fewer syncs.** Worked out from the cost of one alone, they take about a third of the disk's time. But starting one only every 4 ms made wide take 39.9 s, and bulk groups of 8 MiB 39.0, against 31.5.
 - **More joins at once**, for the 3 s that follow the last body. 1,024 looked 5 s quicker in two pairs of wide trials, but that was the machine: in three quiet pairs of splits,
   768 took 30.3 to 32.0 s and 384 took 31.4 to 32.3, with slightly quicker acks.
