@@ -40,10 +40,7 @@ func (s *session) decodeName(text string) (string, error) {
 	case len(name) > maxNameSize || strings.Count(name, mailbox.Separator) >= maxNameDepth:
 		return "", no("[LIMIT] The folder name is too long")
 	}
-	if top, _, _ := strings.Cut(name, mailbox.Separator); strings.EqualFold(top, mailbox.Inbox) {
-		name = mailbox.Inbox + name[len(top):]
-	}
-	return name, nil
+	return mailbox.FolderName(name), nil
 }
 
 // decodeNewName is decodeName for a name that a folder is to get.

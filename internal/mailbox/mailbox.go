@@ -8,6 +8,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -68,6 +69,14 @@ const Inbox = "INBOX"
 
 // Separator divides the levels of a folder name. Names are UTF-8.
 const Separator = "/"
+
+// FolderName returns a name as it is stored. Only INBOX is the same in any case (RFC 9051, section 5.1).
+func FolderName(name string) string {
+	if top, _, _ := strings.Cut(name, Separator); strings.EqualFold(top, Inbox) {
+		return Inbox + name[len(top):]
+	}
+	return name
+}
 
 // The system flags of RFC 9051, section 2.3.2, as they are stored.
 const (

@@ -172,10 +172,7 @@ func localName(line *imap.ListData, spaces *imap.NamespaceData) (name string, ow
 	if line.Delim != 0 {
 		name = strings.NewReplacer(string(line.Delim), mailbox.Separator, mailbox.Separator, string(line.Delim)).Replace(name)
 	}
-	if top, _, _ := strings.Cut(name, mailbox.Separator); strings.EqualFold(top, mailbox.Inbox) {
-		name = mailbox.Inbox + name[len(top):]
-	}
-	return name, name != ""
+	return mailbox.FolderName(name), name != ""
 }
 
 // flagsOf drops \Recent, and whatever else only that server knows.
