@@ -2,10 +2,12 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"os"
 
 	"twinbox.dev/twinbox/internal/admin"
 	"twinbox.dev/twinbox/internal/inspect"
+	"twinbox.dev/twinbox/internal/mailbox"
 )
 
 type inspectCommand struct {
@@ -30,9 +32,13 @@ func (c inspectCommand) Run() error {
 			}
 			client = admin.Client(s)
 		}
-		p, err := client.Inspect(ctx, inspect.Request{Account: c.Account, Folder: c.Folder, Limit: c.Limit})
+		folder := mailbox.FolderName(c.Folder)
+		p, err := client.Inspect(ctx, inspect.Request{Account: c.Account, Folder: folder, Limit: c.Limit})
 		if err != nil {
 			return err
+		}
+		if folder != "" && !p.Has(folder) {
+			return fmt.Errorf("found no folder %q in %s; leave out --folder to see which there are", folder, p.Account)
 		}
 		if c.JSON {
 			return printJSON(p)

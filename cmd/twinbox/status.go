@@ -28,7 +28,9 @@ func (c statusCommand) Run() error {
 	// A monitor may well be unable to read the key. It then sees all but the names of accounts.
 	server, err := c.local()
 	if server.config == nil {
-		fmt.Printf("%v: %v\n", status.Unknown, err)
+		if err := c.print(status.Unchecked(err)); err != nil {
+			return err
+		}
 		return exitWith(status.Unknown)
 	}
 	ctx, stop := untilSignal()

@@ -95,6 +95,7 @@ func TestStatusFollowsAnOutage(t *testing.T) {
 		t.Errorf("the lag doesn't show the outage:\n%s", text)
 	}
 	expect(t, &pair.Server{ConfigFile: "absent"}, "status", 3, "^UNKNOWN")
+	expect(t, &pair.Server{ConfigFile: "absent"}, "status --json", 3, `^{"health":3,.*absent`)
 }
 
 // The names are read from the document that promises them.
@@ -187,6 +188,8 @@ func TestInspectChangesNothingAndExplainsPromotions(t *testing.T) {
 			t.Errorf("a subject reaches the terminal raw: %q", out)
 		}
 	}
+	expect(t, p.A, "inspect --folder Inbox "+user, 0, "both sides served")
+	expect(t, p.A, "inspect --folder Absent "+user, 1, `no folder "Absent"`)
 	expect(t, p.A, "inspect nobody@example.test", 1, "no account")
 }
 

@@ -31,6 +31,11 @@ type Pair struct {
 	Sides   [2]Side `json:"sides"`
 }
 
+// Has reports whether either side lists a folder.
+func (p Pair) Has(folder string) bool {
+	return slices.ContainsFunc(slices.Concat(p.Sides[0].Folders, p.Sides[1].Folders), func(f Folder) bool { return f.Name == folder })
+}
+
 // Side is one side's records.
 type Side struct {
 	Side    string `json:"side"`

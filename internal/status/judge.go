@@ -55,6 +55,13 @@ func Silent(side mailbox.Side, why error) Pair {
 	return p
 }
 
+// Unchecked is a pair of which no side could even be named.
+func Unchecked(why error) Pair {
+	p := Pair{State: Down, Sides: [2]Side{Unasked(mailbox.A, why), Unasked(mailbox.B, why)}}
+	p.note(Unknown, "%v", why)
+	return p
+}
+
 func (p *Pair) note(h Health, format string, args ...any) {
 	p.Health = max(p.Health, h)
 	p.Problems = append(p.Problems, Problem{h, fmt.Sprintf(format, args...)})
