@@ -19,3 +19,8 @@ restore, so those files are compared by hash. Hard links make every backup compl
 
 We first meant to leave it to the witness and the peer to find a restored disk old. With both machines lost, neither is left,
 and the backup would have issued numbers again that clients had seen. So a backup holds a mark that makes it old.
+
+## Restoring an account needs both sides
+`restore account` takes for deleted whatever the backup has and a server lacks. We tried it on a cut link, with a backup of b, and
+it asked a: a message that had not crossed was there twice after the heal. Asking both sides would miss what only one has deleted. So the
+command now refuses until the pair has caught up, and `--alone` is for a side whose peer is down.

@@ -28,6 +28,9 @@ func (c exportCommand) Run() error {
 		if err != nil {
 			return err
 		}
+		if err := inStep(ctx, server); err != nil {
+			fmt.Fprintf(os.Stderr, "This is the copy at %s, which may lack mail that only its peer has: %v\n", server.Address, err)
+		}
 		var p merge.Parcel
 		create := sync.OnceValues(func() (*maildir.Writer, error) { return maildir.Create(c.Dir, &p) })
 		messages := 0

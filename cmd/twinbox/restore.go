@@ -8,6 +8,7 @@ import (
 	"twinbox.dev/twinbox/internal/auth"
 	"twinbox.dev/twinbox/internal/backup"
 	"twinbox.dev/twinbox/internal/config"
+	"twinbox.dev/twinbox/internal/mailbox"
 	"twinbox.dev/twinbox/internal/words"
 )
 
@@ -44,6 +45,7 @@ type restoreAccountCommand struct {
 	Folder  string `placeholder:"NAME" help:"Only the mail that was in this folder."`
 	Into    string `placeholder:"NAME" help:"Put it all in this folder, and not where it was."`
 	DryRun  bool   `help:"Count the messages, and change nothing."`
+	Alone   bool   `help:"Go on though the sides are apart or catching up. Mail of the backup that has yet to reach the side that answers is then doubled."`
 }
 
 func (c restoreAccountCommand) Run() error {
@@ -58,7 +60,11 @@ func (c restoreAccountCommand) Run() error {
 		if err != nil {
 			return err
 		}
-		missing, err := then.Missing(ctx, server, c.Folder)
+		if err := inStep(ctx, server); err != nil && !c.Alone {
+			return fmt.Errorf("%w, so mail that has yet to cross could look deleted, and come back twice: wait until `twinbox status` says OK; "+
+				"or, if one side is down and this is a backup of the other, add --alone", err)
+		}
+		missing, err := then.Missing(ctx, server, mailbox.FolderName(c.Folder))
 		if err != nil {
 			return err
 		}
@@ -68,7 +74,7 @@ func (c restoreAccountCommand) Run() error {
 		}
 		for _, m := range missing {
 			if !c.DryRun {
-				if err := then.Return(ctx, server, cmp.Or(c.Into, m.Folder), m.Entries); err != nil {
+				if err := then.Return(ctx, server, cmp.Or(mailbox.FolderName(c.Into), m.Folder), m.Entries); err != nil {
 					return fmt.Errorf("restoring %s: %w; running the command again adds only the rest", m.Folder, err)
 				}
 			}

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 
+	"twinbox.dev/twinbox/internal/admin"
 	"twinbox.dev/twinbox/internal/directory"
+	"twinbox.dev/twinbox/internal/status"
 	"twinbox.dev/twinbox/internal/transfer"
 )
 
@@ -48,6 +50,20 @@ func (m mailFlags) withServers(f func(context.Context, finder) error) error {
 		p, err := d.Pair(ctx, pair)
 		return transfer.Reach(p.Admins(), token, account), err
 	})
+}
+
+// inStep returns an error unless a server is linked and caught up. Only then does it hold all of its pair's mail.
+func inStep(ctx context.Context, server transfer.Client) error {
+	p, err := admin.Client(server).Status(ctx)
+	switch {
+	case err != nil:
+		return err
+	case p.State != status.Linked:
+		return fmt.Errorf("the pair is %s", p.State)
+	case p.Sides[0].Error+p.Sides[1].Error != "":
+		return errors.New("one side doesn't answer, and may be apart")
+	}
+	return nil
 }
 
 // eitherSide returns a server of an account that can answer.

@@ -15,6 +15,7 @@ import (
 	"twinbox.dev/twinbox/internal/lab/client"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
+	"twinbox.dev/twinbox/internal/mailbox"
 )
 
 func TestABackupUnderLoadRestoresAServer(t *testing.T) {
@@ -146,6 +147,31 @@ func TestDeletedMailComesBackAsNewMessages(t *testing.T) {
 	}
 }
 
+func TestMailThatHasNotCrossedIsNotTakenForDeleted(t *testing.T) {
+	t.Parallel()
+	p, backups := operated(t, ""), t.TempDir()
+	other := p.Servers()[mailbox.Home(user).Peer()] // the commands ask home first
+	deliver(t, other, "deleted")
+	converged(t, p, user)
+	p.Wire.Cut()
+	deliver(t, other, "on one side")
+	must.Get(twinbox(t, other, "", "backup", backups))(t)
+
+	out, _ := twinbox(t, other, "", "restore", "account", backups, user)
+	says(t, out, "apart", "--alone")
+	says(t, must.Get(twinbox(t, other, "", "export", user, t.TempDir()))(t), "Wrote 1 message", "apart", "may lack")
+	p.Wire.Heal()
+	expect(t, "INBOX", converged(t, p, user)["INBOX"].contents(), "deleted", "on one side")
+
+	// With its peer down, the side that the backup is of can tell.
+	p.Servers()[mailbox.Home(user)].Kill()
+	s := login(t, other, user)
+	s.do("SELECT INBOX")
+	s.do(`STORE 1 +FLAGS (\Deleted)`)
+	s.do("EXPUNGE")
+	says(t, must.Get(twinbox(t, other, "", "restore", "account", "--alone", backups, user))(t), "1 message restored")
+}
+
 func TestOneFolderIsRestoredIntoAnother(t *testing.T) {
 	t.Parallel()
 	p, backups := operated(t, stayLinked), t.TempDir()
@@ -168,6 +194,10 @@ func TestOneFolderIsRestoredIntoAnother(t *testing.T) {
 			t.Errorf("%s has come back too", name)
 		}
 	}
+
+	// No client could open a folder that was spelt so.
+	must.Get(twinbox(t, p.A, "", "restore", "account", "--into", "Inbox", backups, user))(t)
+	expect(t, "INBOX", converged(t, p, user)["INBOX"].contents(), `in Play \Seen`)
 }
 
 func TestDovecotReadsAnExport(t *testing.T) {
