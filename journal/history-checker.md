@@ -113,8 +113,8 @@ By another tester, who wrote none of the server, with the same kinds of run, and
 
 - **A message was lost** (seed 60340), by a rule that was there before these commits. The merge of two folders of one name undid an acknowledged MOVE, and a DELETE of the folder then took the message.
   [70ce68f fixes that](numbering.md#a-merge-of-folders-must-not-outrank-a-client), much as the tester proposed. It showed once in 116 floods, so the evidence is `TestMergingTwoFoldersUndoesNoMove`, and not the three clean repeats.
-- **An agreed UID was replaced** (60438, 70124). **Not fixed.** A side expunged a message apart, and was restored from a backup that held the expunge. As the rebuild began, its peer showed the message under
-  a new UID, and it was gone in the end. By our reading `Suspect` withdraws the number before the deletion has been handed over. We have no test that shows it.
+- **An agreed UID was replaced** (60438, 70124). A side expunged a message apart, and was restored from a backup that held the expunge. As the rebuild began, its peer showed the message under
+  a new UID, and it was gone in the end. `Suspect` withdrew the number before the deletion had been handed over. [Fixed since](old-disks.md#a-rebuild-is-not-a-protocol).
 - **`prompt`.** 603 of the 677 are a look at the whole flooded folder (L7). 58 are other commands, deliveries among them, that met a planned restart's backlog and took 1 to 2.2 s, where 1 s is allowed.
   The other 16 waited up to 3.7 s in a flood. The three refusals say that the mailbox was catching up (L10).
 - **Settling took up to 58 s,** of 60. In seed 20182 a rebuild under the flood took 40 to 51 s, and 49 and 51 s at 960a287 too (`prompt` 12 and 11).

@@ -17,6 +17,10 @@ Two traps, found on paper:
 - An account with no records on either side may still have been served by the lost disk. So it jumps too, when first touched, once for each
   rebuild that there has ever been.
 
+A third was found by chaos (seeds 60438 and 70124). A number that the old disk showed as gone must never return, so the sound side withdrew it as soon as it had that disk's report.
+But the report comes before the hand-over. In between, the sound side still took the message for alive, and if it served alone it gave it a new UID. Sending the report last
+would have changed the protocol. Now the report only marks the message in the log, which outlives the link, and the resupply withdraws the number if the message is still there.
+
 ## Deleted mail stays deleted, though its tombstone goes
 Changes travel in order and carry the message as it is *now*. Once the peer has confirmed a deletion it can never again speak of the message as
 alive, so the tombstone goes with the log line, a round after the deletion. Only an old disk breaks that order, by offering its log again. So

@@ -1,6 +1,8 @@
 package merge
 
 import (
+	"slices"
+
 	"twinbox.dev/twinbox/internal/ledger"
 	"twinbox.dev/twinbox/internal/mailbox"
 )
@@ -138,15 +140,13 @@ func (a *Account) Suspect(report *Views) {
 				a.Touch(f)
 			}
 		}
-		// A number that vanished never returns, though its message may have been moved back.
-		var gone mailbox.Delta
+		// A number that vanished never returns, though its message may have been moved back. That is left to
+		// withdrawMoved: until all is handed over, a client would find a deleted message under a new number.
 		for _, shown := range v.Vanished {
 			if e, ok := a.Entry(f, shown.UID); ok {
-				gone.Vanished = append(gone.Vanished, mailbox.Vanished{UID: e.UID, Why: mailbox.LostDisk})
-				a.log(ledger.Change{Message: e.Message, From: f.ID(), To: f.ID()}, theirs)
+				a.log(ledger.Change{Message: e.Message, Moves: true, From: f.ID(), To: f.ID()}, theirs)
 			}
 		}
-		a.withdraw(f, gone, mailbox.LostDisk)
 	}
 }
 
@@ -186,16 +186,18 @@ func (a *Account) reborn() {
 	a.Birth, a.PeerBirth, a.PeerNeedsAll, a.Rebuilding = a.Self.Birth, a.Self.PeerBirth, false, true
 }
 
-// withdrawMoved takes the number from each message that has left
-// its folder and come back. The lost disk may have shown it gone.
+// withdrawMoved takes the numbers from each message that has left its
+// folder. It may be back, or come back, and the lost disk may have shown it gone.
 func (a *Account) withdrawMoved() {
 	a.Log(a.Covered, func(ch *ledger.Change) bool {
 		if !ch.Moves {
 			return true
 		}
-		if m := a.Message(ch.Message); m != nil && !m.Gone && m.UIDIn(m.Folder) != 0 {
-			gone := mailbox.Vanished{UID: m.UIDIn(m.Folder), Why: mailbox.LostDisk}
-			a.withdraw(a.Folder(m.Folder), mailbox.Delta{Vanished: []mailbox.Vanished{gone}}, gone.Why)
+		if m := a.Message(ch.Message); m != nil && !m.Gone {
+			for _, place := range slices.Clone(m.Places) {
+				gone := mailbox.Vanished{UID: place.UID, Why: mailbox.LostDisk}
+				a.withdraw(a.Folder(place.Folder), mailbox.Delta{Vanished: []mailbox.Vanished{gone}}, gone.Why)
+			}
 		}
 		return true
 	})

@@ -12,8 +12,8 @@ import (
 )
 
 // step runs a step on a link, or alone if that is 0, and returns what it sends, encoded.
-func step(a *Account, side int, link uint64, do func()) (sent [][]byte) {
-	a.Begin(testSelf(side), Link{ID: link})
+func step(a *Account, link uint64, do func()) (sent [][]byte) {
+	a.Begin(a.Self, Link{ID: link})
 	a.Want(true)
 	a.Alone = link == 0
 	do()
@@ -24,15 +24,19 @@ func step(a *Account, side int, link uint64, do func()) (sent [][]byte) {
 	return sent
 }
 
-func testSelf(side int) merge.Self {
-	return merge.Self{Side: mailbox.Side(side), Epoch: uint64(side + 1), Base: 1000, Now: time.Unix(1000, 0), Births: merge.Births{Rebuilt: true}}
+// empty returns a side's copy of an account that is new.
+func empty(side int) *Account {
+	self := merge.Self{Side: mailbox.Side(side), Epoch: uint64(side + 1), Base: 1000, Now: time.Unix(1000, 0), Births: merge.Births{Rebuilt: true}}
+	a := Open("u", new(memkv.KV), self)
+	a.Self = self
+	return a
 }
 
 // diverged returns two copies of an account that have each been served alone.
 func diverged() (pair [2]*Account) {
 	for side := range pair {
-		a := Open("u", new(memkv.KV), testSelf(side))
-		step(a, side, 0, func() {
+		a := empty(side)
+		step(a, 0, func() {
 			_ = a.Create("Work", "")
 			for i := range byte(3) {
 				_ = a.Deliver(mailbox.ID{byte(side) + i}, merge.Mail{Size: 1}, "", 0)
@@ -51,7 +55,7 @@ func diverged() (pair [2]*Account) {
 func exchange(pair [2]*Account, link uint64, limit int, heard func(side int, data []byte)) {
 	var inbox [2][][]byte
 	for side, a := range pair {
-		inbox[1-side] = step(a, side, link, func() {})
+		inbox[1-side] = step(a, link, func() {})
 	}
 	for side := 0; limit > 0 && len(inbox[0])+len(inbox[1]) > 0; side = 1 - side {
 		if len(inbox[side]) == 0 {
@@ -61,7 +65,7 @@ func exchange(pair [2]*Account, link uint64, limit int, heard func(side int, dat
 		heard(side, inbox[side][0])
 		_ = codec.Decode(inbox[side][0], &m)
 		inbox[side], limit = inbox[side][1:], limit-1
-		inbox[1-side] = append(inbox[1-side], step(pair[side], side, link, func() { pair[side].Receive(&m) })...)
+		inbox[1-side] = append(inbox[1-side], step(pair[side], link, func() { pair[side].Receive(&m) })...)
 	}
 }
 
@@ -85,8 +89,8 @@ func FuzzMessage(f *testing.F) {
 		exchange(pair, 1, int(after), func(int, []byte) {})
 		m.Bodies()
 		a := pair[side]
-		step(a, side, 1, func() { a.Receive(&m) })
-		step(a, side, 0, func() {
+		step(a, 1, func() { a.Receive(&m) })
+		step(a, 0, func() {
 			for _, folder := range a.Tree() {
 				_, _ = a.OpenName(folder.Name)
 				a.Index(folder)

@@ -63,10 +63,7 @@ var mutations = []struct {
 	{"lasting from before a rebuild", judge.Undeleted, []edit{{"merge/rebuild.go", " || lost && fact.Delivered", ""}}},
 	{"lasting from after a rebuild", judge.Undeleted, []edit{{"merge/account.go", "a.wary() > 0", "false"}}},
 	{"an end to that", Leftovers, []edit{{"merge/lasting.go", "a.Self.Latest+a.Self.RetryWindow", "a.Self.Age+1"}}},
-	{"withdrawing what was moved back", judge.LowNumber, []edit{
-		{"merge/rebuild.go", "	a.withdrawMoved()\n", ""},
-		{"merge/rebuild.go", "a.withdraw(f, gone, mailbox.LostDisk)", ""},
-	}},
+	{"withdrawing what was moved back", judge.LowNumber, []edit{{"merge/rebuild.go", "	a.withdrawMoved()\n", ""}}},
 	{"the witness", judge.Backwards, []edit{{"resync/disk.go", "case !d.has(w.Position):", "case false:"}}},
 	{"the peer's memory of a disk", Unnoticed, []edit{{"resync/disk.go", "!d.has(peer.PeerPosition())", "false"}}},
 	// These rules are the driver's, so here it is the simulator's own driver that is changed.
