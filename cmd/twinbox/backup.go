@@ -30,9 +30,12 @@ func (c backupCommand) Run() error {
 	}
 	ctx, stop := untilSignal()
 	defer stop()
-	t, err := backup.Take(ctx, transfer.Client{Address: cmp.Or(c.Admin, server.Address), Token: server.Token}, c.Dir)
+	from := transfer.Client{Address: cmp.Or(c.Admin, server.Address), Token: server.Token}
+	behind := inStep(ctx, from)
+	t, err := backup.Take(ctx, from, c.Dir)
 	if err == nil {
 		fmt.Printf("Wrote %s: %s, of which %s is new\n", t.Dir, words.Size(t.Bytes), words.Size(t.Copied))
+		warnOfLack(from, behind)
 	}
 	return err
 }

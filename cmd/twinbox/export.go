@@ -28,9 +28,7 @@ func (c exportCommand) Run() error {
 		if err != nil {
 			return err
 		}
-		if err := inStep(ctx, server); err != nil {
-			fmt.Fprintf(os.Stderr, "This is the copy at %s, which may lack mail that only its peer has: %v\n", server.Address, err)
-		}
+		behind := inStep(ctx, server)
 		var p merge.Parcel
 		create := sync.OnceValues(func() (*maildir.Writer, error) { return maildir.Create(c.Dir, &p) })
 		messages := 0
@@ -51,6 +49,7 @@ func (c exportCommand) Run() error {
 			fmt.Fprintf(os.Stderr, "A Maildir has room for 26 keywords in a folder, so some messages lack: %s\n", strings.Join(w.Dropped, " "))
 		}
 		fmt.Printf("Wrote %s to %s\n", words.Count(messages, "message"), c.Dir)
+		warnOfLack(server, behind)
 		return nil
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 
 	"twinbox.dev/twinbox/internal/admin"
 	"twinbox.dev/twinbox/internal/directory"
@@ -64,6 +65,13 @@ func inStep(ctx context.Context, server transfer.Client) error {
 		return errors.New("one side doesn't answer, and may be apart")
 	}
 	return nil
+}
+
+// warnOfLack follows a copy of a server's mail. behind is what inStep said before that began.
+func warnOfLack(server transfer.Client, behind error) {
+	if behind != nil {
+		fmt.Fprintf(os.Stderr, "This copy of %s may lack mail that only its peer has: %v\n", server.Address, behind)
+	}
 }
 
 // eitherSide returns a server of an account that can answer.

@@ -155,7 +155,7 @@ func TestMailThatHasNotCrossedIsNotTakenForDeleted(t *testing.T) {
 	converged(t, p, user)
 	p.Wire.Cut()
 	deliver(t, other, "on one side")
-	must.Get(twinbox(t, other, "", "backup", backups))(t)
+	says(t, must.Get(twinbox(t, other, "", "backup", backups))(t), "apart", "may lack")
 
 	out, _ := twinbox(t, other, "", "restore", "account", backups, user)
 	says(t, out, "apart", "--alone")
