@@ -18,7 +18,7 @@ import (
 
 // Version numbers everything that two servers say to each other, in this
 // package and on top of it.
-const Version = 9
+const Version = 10
 
 // The reasons to refuse a server. Each needs an operator.
 var (

@@ -183,7 +183,7 @@ func (c *call) mayServeAlone(s *state) bool {
 	switch {
 	case !c.trusted(s):
 		return false
-	case s.link == nil:
+	case !s.linked():
 		return c.r.lease.free(c.r.now())
 	case s.drained || !c.MayGoOnAlone():
 		return false

@@ -108,7 +108,7 @@ func (l *link) catchUp(rebuilt bool) {
 	if err != nil && !errors.Is(err, store.ErrClosed) { // a server that is closing leaves by itself
 		l.Close(err)
 	}
-	if j.finish() != nil || err != nil {
+	if j.finish() != nil || err != nil || l.loose {
 		return
 	}
 

@@ -4,6 +4,7 @@ import (
 	"math"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"twinbox.dev/twinbox/internal/resync"
 )
@@ -48,10 +49,41 @@ func (l *lease) back(now resync.Moment) {
 	l.Back(now)
 }
 
-func (l *lease) link(now resync.Moment) (returned bool) {
+func (l *lease) link(now resync.Moment, loose bool) (returned bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.Link(now)
+	return l.Link(now, loose)
+}
+
+func (l *lease) introduce(h *resync.Hello, now resync.Moment) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.Introduce(h, now)
+}
+
+func (l *lease) feel(now resync.Moment, stalled time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.Wake(now)
+	l.Feel(now, stalled)
+}
+
+func (l *lease) strained() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.Strained()
+}
+
+func (l *lease) slow(now resync.Moment) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.Slow(now)
+}
+
+func (l *lease) recovered(now resync.Moment) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.Recovered(now)
 }
 
 func (l *lease) lapses() resync.Moment {
@@ -96,9 +128,11 @@ func (l *lease) forget(c *command) {
 	}
 }
 
-// keepAwake looks at the clock often enough for the lease to tell a pause from a quiet spell.
+// keepAwake looks at the clock often enough for the lease to tell a pause from a quiet spell, and at the disk.
 func (r *Replica) keepAwake() {
-	for r.sleep(2 * r.lease.Interval()) {
-		r.lease.free(r.now())
+	for r.sleep(r.lease.Interval()) {
+		r.lease.feel(r.now(), r.stalled())
 	}
 }
+
+func (r *Replica) stalled() time.Duration { return max(r.store.Stalled(), r.opts.Bodies.Stalled()) }

@@ -23,6 +23,8 @@ var ErrLinked = errors.New("the peer is there, so no override is needed")
 var (
 	errLapsed      = errors.New("the lease lapsed: the peer doesn't answer, or its disk doesn't")
 	errCannotStore = errors.New("can't store the peer's mail")
+	errLoose       = errors.New("a disk is too slow for clients to wait for (see disk_stalled_seconds on each side): mail still crosses, but each side numbers it alone")
+	errRecovered   = errors.New("both disks keep up again, so the loose link makes way for a full one")
 	errHandshake   = errors.New("the peer didn't finish the handshake")
 )
 
@@ -48,6 +50,8 @@ type link struct {
 	peerFull      bool          // when we met
 	peerDirty     int64         // accounts, when we met
 	peerRestarted bool          // since we last met
+	afterOutage   bool          // one side had only been down or paused, and must not come to serve alone
+	loose         bool          // see resync.Loose
 	granted       chan struct{} // closed at the first lease
 	peerDrained   chan struct{}
 	fetching      atomic.Int64          // accounts that are waiting for bodies
@@ -102,7 +106,7 @@ func (r *Replica) runLink(id uint64, conn *peer.Link) error {
 		return err
 	}
 	l.ferry, l.sweep = ferry.New(conn, r.opts.Bodies), newSweep(l)
-	rounds := resync.Link{ID: id, PeerEpochs: disk.PeerEpochs, Returned: r.lease.link(r.now()), PeerFull: l.peerFull}
+	rounds := resync.Link{ID: id, PeerEpochs: disk.PeerEpochs, Returned: r.lease.link(r.now(), l.loose), PeerFull: l.peerFull, Loose: l.loose}
 	asked := time.Now()
 	l.workers.Go(l.beat)
 	l.workers.Go(func() { l.Calls.Serve(l.answer) })
@@ -116,7 +120,11 @@ func (r *Replica) runLink(id uint64, conn *peer.Link) error {
 		r.setState(func(s *state) { s.link, s.rounds = l, rounds })
 		r.linkErr.Store(nil)
 		r.counts.links.Add(1)
-		r.log.Info("linked to the peer", "dirty_accounts", r.store.Queue().Accounts, "rebuilding", !disk.Rebuilt)
+		if l.loose {
+			r.log.Warn("only a loose link to the peer", "reason", errLoose)
+		} else {
+			r.log.Info("linked to the peer", "dirty_accounts", r.store.Queue().Accounts, "rebuilding", !disk.Rebuilt)
+		}
 		l.workers.Go(func() { l.Close(l.receive()) })
 		l.workers.Go(func() { l.Close(l.receiveLong()) })
 		l.workers.Go(func() { l.catchUp(disk.Rebuilt) })
@@ -148,6 +156,7 @@ func (l *link) meet() (resync.Disk, error) {
 	r.diskMu.Lock() // an override that is under way must be in the hello
 	ours := resync.Hello{Disk: r.store.Disk(), Now: uint32(time.Now().Unix()), Full: r.opts.Bodies.Full(), Dirty: r.store.Queue().Accounts}
 	r.diskMu.Unlock()
+	r.lease.introduce(&ours, r.now())
 	l.Control.Send(codec.Append(nil, &ours))
 	var theirs resync.Hello
 	if err := receive(l.Control, &theirs); err != nil {
@@ -155,6 +164,7 @@ func (l *link) meet() (resync.Disk, error) {
 	}
 	l.peerFull, l.peerDirty = theirs.Full, theirs.Dirty
 	l.peerRestarted = theirs.Position().Epoch != ours.PeerPosition().Epoch
+	l.afterOutage, l.loose = ours.Away || theirs.Away, resync.Loose(ours, theirs)
 	met, err := resync.Meet(ours, theirs)
 	if errors.Is(err, resync.ErrOtherPair) {
 		err = fmt.Errorf("%w (ours is %x, the peer's %x): correct `data` or `peer.address`, or empty the wrong folder and its witness", err, ours.Pair, theirs.Pair)
@@ -219,7 +229,7 @@ func (l *link) beat() {
 		bulkBefore, urgentBefore := bulk, urgent
 		bulk, urgent = l.bulkBytes(), l.Urgent.Received()
 		moved := bulk - bulkBefore
-		stalled := max(r.store.Stalled(), r.opts.Bodies.Stalled())
+		stalled := r.stalled()
 		// Live mail alone is no flood. Nor is it beside bodies that are waiting for a slow disk, on either side.
 		if slowDisk := max(stalled, time.Duration(l.peerStalled.Load())) > r.lease.Interval()/2; !slowDisk && l.ferry.Expecting() {
 			moved += urgent - urgentBefore
@@ -243,11 +253,15 @@ func (l *link) beat() {
 			l.leave(fmt.Errorf("%w: %w", errCannotStore, err))
 			return
 		}
+		if l.loose && r.lease.recovered(now) {
+			l.leave(errRecovered)
+			return
+		}
 		// If it is our disk that holds those bodies up, a sync will show it.
 		if l.fetching.Load() > 0 {
 			r.store.Probe()
 		}
-		l.tell(resync.Heartbeat{Asks: now, Flooded: flooded, Stalled: stalled})
+		l.tell(resync.Heartbeat{Asks: now, Flooded: flooded, Stalled: stalled, Slow: r.lease.strained()})
 		timer.Reset(min(left, r.lease.Interval()))
 	}
 }

@@ -91,7 +91,7 @@ func (a *account) settle(ctx context.Context, ready func() bool, work func() err
 			return apart(ctx)
 		}
 		if _, err := a.step(func(s *state) {
-			if done = s.link != nil && still(); done {
+			if done = s.linked() && still(); done {
 				result, seq = work(), a.Seq
 			}
 		}); err != nil {

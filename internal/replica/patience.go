@@ -63,7 +63,7 @@ func (c *call) wait(s *state, w *signal) (fired bool, err error) {
 	if c.tick(); excused {
 		c.blamed = 0
 		c.r.lease.forget(c.command)
-	} else if c.r.lease.await(c.command, c.ticked) && s.link != nil {
+	} else if c.r.lease.await(c.command, c.ticked) && s.linked() {
 		s.link.Close(errSlowPeer)
 	}
 	if givesUp {
@@ -90,6 +90,8 @@ func (c *call) excuse(s *state) (excused, givesUp bool) {
 	switch {
 	case !c.trusted(s): // our own rebuild
 		return true, c.waitedFor(rebuildBound)
+	case s.link != nil && (!s.link.afterOutage || s.caughtUp()) && c.r.lease.slow(c.r.now()):
+		// A slow disk makes a backlog of anything, and a loose link does cure that.
 	case c.Joining() && s.link != nil && (heavy || s.link.flooded()): // a backlog, its own or other accounts'
 		return true, c.waitedFor(backlogBound) && !c.committed
 	case !c.Settled() && !c.committed && s.link != nil && s.link.flooded(): // the same, ahead of our first verdict

@@ -60,13 +60,16 @@ type Replica struct {
 type state struct {
 	self     merge.Self
 	mayServe bool  // the disk is known to be current
-	link     *link // nil while apart
+	link     *link // nil while apart, unless it is loose
 	since    time.Time
 	rounds   resync.Link
 	drained  bool // we have told the peer so, on this link
 	closed   bool
 	replaced chan struct{}
 }
+
+// linked reports whether there is a link on which accounts join.
+func (s *state) linked() bool { return s.link != nil && !s.rounds.Loose }
 
 func (s *state) caughtUp() bool { return s.drained && s.rounds.PeerDrained }
 

@@ -16,7 +16,7 @@ type Status struct {
 	Side   mailbox.Side
 	Linked bool
 	Since  time.Time // when it last became linked, or apart
-	// Trouble says why there is no link.
+	// Trouble says why the sides are apart.
 	Trouble error
 	// Ready says that the disk is known to be current, so that IMAP is answered.
 	Ready bool
@@ -39,7 +39,7 @@ type Status struct {
 func (r *Replica) Status() Status {
 	s := r.state.Load()
 	status := Status{
-		Side: s.self.Side, Linked: s.link != nil, Since: s.since, Ready: s.mayServe && !s.closed,
+		Side: s.self.Side, Linked: s.linked(), Since: s.since, Ready: s.mayServe && !s.closed,
 		CaughtUp: s.caughtUp(), Rebuilding: !s.self.Rebuilt && (s.self.Base != 0 || s.self.Old),
 		Backlog: r.store.Queue(), Bodies: r.opts.Bodies.Stats(),
 		Deliveries: r.counts.deliveries.Load(), Links: r.counts.links.Load(), RepairedFolders: r.counts.repairs.Load(),
@@ -50,7 +50,9 @@ func (r *Replica) Status() Status {
 			status.Uncrossed = min(status.Uncrossed, max(0, planned-s.link.ferry.Sent()))
 		}
 	}
-	if !status.Linked {
+	if s.rounds.Loose {
+		status.Trouble = errLoose
+	} else if !status.Linked {
 		if status.Trouble = r.opts.Peer.LastError(); r.linkErr.Load() != nil && status.Trouble == nil {
 			status.Trouble = *r.linkErr.Load()
 		}

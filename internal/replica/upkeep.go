@@ -156,7 +156,7 @@ func (r *Replica) audit(ctx context.Context, name string) bool {
 func (a *account) linkedWait(ctx context.Context, start func(), ready func() bool) bool {
 	outcome := make(chan bool, 1)
 	if _, err := a.step(func(s *state) {
-		if s.link == nil {
+		if !s.linked() {
 			outcome <- false
 			return
 		}

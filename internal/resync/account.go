@@ -19,6 +19,8 @@ type Link struct {
 	Returned bool
 	// PeerFull says that the peer had no room for new mail when the link came up.
 	PeerFull bool
+	// Loose says that only facts cross; see loose.go.
+	Loose bool
 	// VerdictSize is about how many changes a verdict covers, as deliveries wait while it is made. Zero is all.
 	VerdictSize uint64
 }
@@ -139,13 +141,13 @@ func (a *Account) WantStored() {
 // Settled reports whether the account has been joined on this link, for both sides to know.
 func (a *Account) Settled() bool { return a.settled }
 
-// CaughtUp reports whether its backlog has been numbered too.
-func (a *Account) CaughtUp() bool { return a.settled && !a.partial }
+// CaughtUp reports whether its backlog has been numbered too or, on a loose link, stored.
+func (a *Account) CaughtUp() bool { return a.settled && !a.partial || a.handedOver() }
 
 // Idle reports whether nothing is under way with the peer.
 func (a *Account) Idle() bool {
 	if a.link.ID == 0 || !a.joined {
-		return a.link.ID == 0 || !a.wanted
+		return a.link.ID == 0 || !a.wanted || a.handedOver()
 	}
 	return !a.Dirty() && a.inFlight == 0 && len(a.results) == 0 && !a.peer.Ahead
 }

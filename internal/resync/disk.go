@@ -136,6 +136,8 @@ type Hello struct {
 	Disk
 	Now   uint32 // in Unix seconds
 	Full  bool   // it has no room for new mail
+	Slow  bool   // its disk has been strained of late
+	Away  bool   // it is back from a start or a pause, and has not been alone since
 	Dirty int64  // about how many accounts it has changes for
 }
 
@@ -143,7 +145,7 @@ type Hello struct {
 func (h *Hello) Code(c *codec.Coder) {
 	h.Disk.Code(c)
 	codec.Int(c, &h.Now)
-	c.Bools(&h.Full)
+	c.Bools(&h.Full, &h.Slow, &h.Away)
 	codec.Int(c, &h.Dirty)
 }
 

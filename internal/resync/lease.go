@@ -17,6 +17,7 @@ type Heartbeat struct {
 	Stalled time.Duration // how long the sender has been waiting for its disk
 	Drained bool          // see Link.PeerDrained
 	Flooded bool          // a backlog's bodies have filled the link for some time
+	Slow    bool          // the sender's disk is strained
 	Returns bool          // the sender has stopped using its lease, and is leaving
 }
 
@@ -25,7 +26,7 @@ func (h *Heartbeat) Code(c *codec.Coder) {
 	for _, v := range [...]*time.Duration{&h.Asks, &h.Answers, &h.Grants, &h.Stalled} {
 		codec.Int(c, v)
 	}
-	c.Bools(&h.Drained, &h.Returns, &h.Flooded)
+	c.Bools(&h.Drained, &h.Returns, &h.Flooded, &h.Slow)
 }
 
 // Lease decides when a side may serve. It shows agreed views only while it holds a
@@ -41,6 +42,11 @@ type Lease struct {
 	awake    Moment // when we last looked at the clock
 	woke     Moment // when we were last back from a start or a pause
 	away     bool   // there has been no link since then
+
+	loose  bool          // the link is; see loose.go
+	strain time.Duration // the mean of what Feel was told
+	// When each disk was last strained, or 0.
+	strained, peerStrained Moment
 }
 
 // NewLease is for a server that has just started. It may have given a lease before,
@@ -73,11 +79,17 @@ func (l *Lease) Back(now Moment) { l.given, l.woke, l.away = max(l.given, now+l.
 // pause, nor for the time that it then took to link.
 func (l *Lease) Blame(began Moment) Moment { return max(began, l.woke) }
 
+// wasAway reports whether this side is back from a start or a pause, and has not been alone since.
+func (l *Lease) wasAway(now Moment) bool { return l.away && now < l.woke+l.length }
+
 // Link starts on a new link, with no lease. See Link.Returned for the result.
-func (l *Lease) Link(now Moment) (returned bool) {
+func (l *Lease) Link(now Moment, loose bool) (returned bool) {
 	l.held, l.expected, l.working = 0, now+l.length, now+l.length
-	if returned = l.away && now < l.woke+l.length; returned {
+	if returned = l.wasAway(now); returned {
 		l.woke = now
+	}
+	if l.loose = loose; loose {
+		l.peerStrained = now
 	}
 	l.heard, l.steady, l.away = now, now, false
 	return returned
@@ -99,7 +111,12 @@ func (l *Lease) Hear(now Moment, h Heartbeat, limit Moment) (answer Heartbeat, o
 	if h.Asks == 0 {
 		return answer, false
 	}
-	l.working = now + l.length - h.Stalled
+	if l.working = now + l.length - h.Stalled; h.Slow {
+		l.peerStrained = now
+	}
+	if l.loose { // the peer shows no agreed views, so this only tells it that we are here
+		return Heartbeat{Answers: h.Asks, Grants: l.length}, true
+	}
 	// A peer that doesn't answer us, or can't write, must not keep us from serving alone.
 	until := min(now+l.length, l.Lapses()+l.slack(), limit)
 	if until <= now {

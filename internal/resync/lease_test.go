@@ -15,7 +15,7 @@ const (
 // linkedAt returns a lease whose link has just come up, long after the start.
 func linkedAt(now Moment) *Lease {
 	l := NewLease(length, 0)
-	l.Link(now)
+	l.Link(now, false)
 	return &l
 }
 
@@ -33,7 +33,7 @@ func TestLeaseCountsFromTheRequest(t *testing.T) {
 	if !holder.Held(asked+length/2) || holder.Held(asked+length) {
 		t.Errorf("held until %v", holder.held)
 	}
-	if holder.Link(asked + length/2); holder.Held(asked + length/2) {
+	if holder.Link(asked+length/2, false); holder.Held(asked + length/2) {
 		t.Error("a lease outlived its link")
 	}
 }

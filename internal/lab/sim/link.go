@@ -26,6 +26,7 @@ type end struct {
 	knew        judge.Tick   // what our disk had heard by then; another may be in its place when the hello arrives
 	dialed      time.Duration
 	up          bool
+	loose       bool
 	returned    bool
 	beatAt      time.Duration
 	callAt      time.Duration
@@ -60,7 +61,10 @@ func (e *end) send(f frame) {
 	e.far.inbox = append(e.far.inbox, f)
 }
 
-func (s *server) linked() bool { return s.link != nil && s.link.up }
+// met reports whether there is a link, even a loose one.
+func (s *server) met() bool { return s.link != nil && s.link.up }
+
+func (s *server) linked() bool { return s.met() && !s.link.loose }
 
 func (s *server) caughtUp() bool { return s.linked() && s.link.drained && s.link.peerDrained }
 
@@ -79,6 +83,10 @@ func (w *world) dial() {
 		e := &ends[i]
 		*e = end{w: w, far: &ends[1-i], id: w.links, opened: opened, dialed: w.now}
 		e.hello = resync.Hello{Disk: s.disk.Clone(), Now: uint32(s.timeOfDay().Unix())}
+		s.lease.Introduce(&e.hello, s.moment())
+		if w.seed/9%4 == 3 && w.links%2 == 0 {
+			e.hello.Slow = true // disks here seldom are
+		}
 		s.link, e.knew = e, s.heard
 		s.whenDurable(func() { e.send(frame{hello: &e.hello}) })
 	}
@@ -96,6 +104,14 @@ func (s *server) unlink(why string) {
 	if e.up && s.w.chance(0.3) {
 		s.makeRoom(e.inbox)
 	}
+}
+
+// leave hands back the lease.
+func (s *server) leave(why string) {
+	if s.met() {
+		s.link.send(frame{beat: &resync.Heartbeat{Returns: true}})
+	}
+	s.unlink(why)
 }
 
 // makeRoom takes only the deletions from what was left on a link, as a server with a full disk does.
@@ -140,7 +156,11 @@ func (s *server) tendLink() {
 	if !e.up || e.closed {
 		return
 	}
-	if s.call(); !e.drained && len(e.undrained)+len(e.uncalled) == 0 {
+	if e.loose && s.lease.Recovered(s.moment()) {
+		s.leave("the disks keep up again")
+		return
+	}
+	if s.call(); !e.loose && !e.drained && len(e.undrained)+len(e.uncalled) == 0 {
 		s.log("has drained")
 		e.drained, e.beatAt = true, 0
 	}
@@ -150,10 +170,7 @@ func (s *server) tendLink() {
 		s.sync()
 	}
 	if s.w.now >= e.beatAt {
-		beat := resync.Heartbeat{Asks: s.moment(), Drained: e.drained}
-		if len(s.unsynced) > 0 {
-			beat.Stalled = s.w.now - s.syncFrom
-		}
+		beat := resync.Heartbeat{Asks: s.moment(), Drained: e.drained, Stalled: s.stalled(), Slow: s.lease.Strained()}
 		e.send(frame{beat: &beat})
 		e.beatAt = s.w.now + s.lease.Interval()
 	}
@@ -209,9 +226,11 @@ func (s *server) meet(theirs resync.Hello) {
 	}
 	s.disk, s.doubted = met, false
 	s.sync()
-	s.log("link %d is up, %+v", e.id, s.disk.Births)
-	e.up = true
-	e.returned = s.lease.Link(s.moment())
+	e.up, e.loose = true, resync.Loose(e.hello, theirs)
+	s.log("link %d is up, loose=%v %+v", e.id, e.loose, s.disk.Births)
+	if e.returned = s.lease.Link(s.moment(), e.loose); e.loose {
+		s.w.stats["loose_links"]++
+	}
 	s.stepOpen()
 	for _, acc := range s.w.accounts {
 		if kv := s.kvs[acc.index]; kv.Queued() || !s.disk.Rebuilt && len(kv.Keys("")) > 0 {

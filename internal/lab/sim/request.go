@@ -113,7 +113,7 @@ func (r *request) read(look func(*resync.Account, judge.Visit)) bool {
 func (r *request) confirmed(own uint64) (ok, onBoth, ahead bool) {
 	a := r.open[r.acc.index]
 	ok = r.durable() && r.wait(func() bool {
-		return a.Stored >= own || !r.linked() || a.Crossing() || r.moment() > r.since+leaseLength
+		return a.Stored >= own || !r.met() || a.Crossing() || r.moment() > r.since+leaseLength
 	})
 	return ok, ok && a.Stored >= own, ok && r.linked() && a.Crossing()
 }

@@ -226,7 +226,7 @@ func (st *storm) bounce() {
 			}
 			from, to = to, from
 		}
-		if s.running() && !s.linked() && st.stats["lost_disks"] == 0 && !s.peer().lost && st.chance(0.3) {
+		if s.running() && !s.met() && st.stats["lost_disks"] == 0 && !s.peer().lost && st.chance(0.3) {
 			s.loseDisk(s.justOld(), witnessKept)
 			st.restart(s)
 		}
@@ -348,7 +348,7 @@ func (st *storm) loseDisk() {
 // resume overrides a side that won't serve. Its peer is not really gone, and may come back.
 func (st *storm) resume() {
 	st.onRunning(func(s *server) {
-		if s.lost && !s.blind && !s.linked() && (!s.disk.MayServe() || !s.disk.Rebuilt) {
+		if s.lost && !s.blind && !s.met() && (!s.disk.MayServe() || !s.disk.Rebuilt) {
 			st.resumed = true
 			s.resume()
 		}

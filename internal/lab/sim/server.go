@@ -55,6 +55,7 @@ type process struct {
 	syncs    int
 	syncFrom time.Duration
 	syncAt   time.Duration
+	feelAt   time.Duration
 }
 
 func (s *server) emptyDrive() drive {
@@ -117,12 +118,8 @@ func (s *server) crash() {
 	s.synced.PeerSeq, s.process = heard, nil
 }
 
-// stop hands back the lease.
 func (s *server) stop() {
-	if s.linked() {
-		s.link.send(frame{beat: &resync.Heartbeat{Returns: true}})
-	}
-	s.unlink("stopping")
+	s.leave("stopping")
 	s.sync()
 	s.crash()
 }
@@ -144,7 +141,10 @@ func (s *server) self() merge.Self {
 
 // work does what is due.
 func (s *server) work() {
-	s.lease.Wake(s.moment())
+	if s.lease.Wake(s.moment()); s.w.now >= s.feelAt {
+		s.lease.Feel(s.moment(), s.stalled())
+		s.feelAt = s.w.now + s.lease.Interval()
+	}
 	if age := s.age(); age > s.disk.Age {
 		s.disk.Age = age
 		s.expire()
@@ -155,6 +155,13 @@ func (s *server) work() {
 	if s.link != nil {
 		s.tendLink()
 	}
+}
+
+func (s *server) stalled() time.Duration {
+	if len(s.unsynced) == 0 {
+		return 0
+	}
+	return s.w.now - s.syncFrom
 }
 
 // whenDurable runs f once all that has been written is.
@@ -191,8 +198,8 @@ func (s *server) step(acc *account, do func(*resync.Account)) {
 	}
 	var link resync.Link
 	e := s.link
-	if s.linked() {
-		link = resync.Link{ID: e.id, PeerEpochs: s.disk.PeerEpochs, PeerDrained: e.peerDrained, Returned: e.returned}
+	if s.met() {
+		link = resync.Link{ID: e.id, PeerEpochs: s.disk.PeerEpochs, PeerDrained: e.peerDrained, Returned: e.returned, Loose: e.loose}
 		if s.w.seed/3%3 == 2 {
 			link.VerdictSize = 1 // logs here are short
 		}
