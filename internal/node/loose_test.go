@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"fmt"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -67,7 +68,7 @@ func TestMailCrossesALooseLink(t *testing.T) {
 		time.Sleep(bound)
 		r.wire.mend()
 		time.Sleep(6 * time.Second)
-		if s := r.sides[a].Status(); s.Linked || s.Trouble == nil {
+		if s := r.sides[a].Status(); s.Linked || !strings.Contains(fmt.Sprint(s.Trouble), "side b's disk") {
 			r.t.Errorf("the operator is told %+v", s)
 		}
 		for side := range r.sides {
@@ -105,5 +106,27 @@ func TestASideThatReturnsToASlowPeerRenumbersNothing(t *testing.T) {
 		if r.converge(); r.renumberings() > 0 {
 			r.t.Error("mail was renumbered")
 		}
+	})
+}
+
+// The backlog would excuse the peer for as long as its disk is slow, and the healthy side would refuse its clients.
+func TestABacklogIsNoExcuseForASlowDisk(t *testing.T) {
+	t.Parallel()
+	atEachHome(t, "STATUS", func(r *rig, account string) {
+		r.wire.cut()
+		time.Sleep(bound)
+		r.must(r.send(b, account, "large", 5<<20))
+		r.wire.limit(256 << 10)
+		r.wire.mend()
+		r.await("the link", func() bool { return r.sides[a].Status().Linked })
+		cure := r.stall(900*time.Millisecond, metadata)
+		stop := r.every(time.Second/2, func(i int, clients *sync.WaitGroup) {
+			clients.Go(func() { r.must(r.send(b, "busy", fmt.Sprint(i), 10)) })
+		})
+		time.Sleep(bound)
+		r.promptly("the command", func() error { return r.status(a, account) })
+		stop()
+		cure()
+		r.converge()
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"twinbox.dev/twinbox/internal/codec"
 	"twinbox.dev/twinbox/internal/crew"
 	"twinbox.dev/twinbox/internal/ferry"
+	"twinbox.dev/twinbox/internal/mailbox"
 	"twinbox.dev/twinbox/internal/peer"
 	"twinbox.dev/twinbox/internal/resync"
 	"twinbox.dev/twinbox/internal/store"
@@ -23,7 +24,6 @@ var ErrLinked = errors.New("the peer is there, so no override is needed")
 var (
 	errLapsed      = errors.New("the lease lapsed: the peer doesn't answer, or its disk doesn't")
 	errCannotStore = errors.New("can't store the peer's mail")
-	errLoose       = errors.New("a disk is too slow for clients to wait for (see disk_stalled_seconds on each side): mail still crosses, but each side numbers it alone")
 	errRecovered   = errors.New("both disks keep up again, so the loose link makes way for a full one")
 	errHandshake   = errors.New("the peer didn't finish the handshake")
 )
@@ -52,6 +52,7 @@ type link struct {
 	peerRestarted bool          // since we last met
 	afterOutage   bool          // one side had only been down or paused, and must not come to serve alone
 	loose         bool          // see resync.Loose
+	slowSide      mailbox.Side  // whose disk made it so
 	granted       chan struct{} // closed at the first lease
 	peerDrained   chan struct{}
 	fetching      atomic.Int64          // accounts that are waiting for bodies
@@ -121,7 +122,7 @@ func (r *Replica) runLink(id uint64, conn *peer.Link) error {
 		r.linkErr.Store(nil)
 		r.counts.links.Add(1)
 		if l.loose {
-			r.log.Warn("only a loose link to the peer", "reason", errLoose)
+			r.log.Warn("only a loose link to the peer", "reason", l.whyLoose())
 		} else {
 			r.log.Info("linked to the peer", "dirty_accounts", r.store.Queue().Accounts, "rebuilding", !disk.Rebuilt)
 		}
@@ -165,6 +166,9 @@ func (l *link) meet() (resync.Disk, error) {
 	l.peerFull, l.peerDirty = theirs.Full, theirs.Dirty
 	l.peerRestarted = theirs.Position().Epoch != ours.PeerPosition().Epoch
 	l.afterOutage, l.loose = ours.Away || theirs.Away, resync.Loose(ours, theirs)
+	if l.slowSide = theirs.Side; ours.Slow {
+		l.slowSide = ours.Side
+	}
 	met, err := resync.Meet(ours, theirs)
 	if errors.Is(err, resync.ErrOtherPair) {
 		err = fmt.Errorf("%w (ours is %x, the peer's %x): correct `data` or `peer.address`, or empty the wrong folder and its witness", err, ours.Pair, theirs.Pair)
@@ -182,6 +186,10 @@ func (l *link) meet() (resync.Disk, error) {
 		*d = met
 		return nil
 	})
+}
+
+func (l *link) whyLoose() error {
+	return fmt.Errorf("side %v's disk is too slow for clients to wait for, so each side serves alone, though mail still crosses: mend that disk, or take load off it", l.slowSide)
 }
 
 func receive(s *peer.Stream, r codec.Record) error {

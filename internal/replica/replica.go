@@ -60,7 +60,7 @@ type Replica struct {
 type state struct {
 	self     merge.Self
 	mayServe bool  // the disk is known to be current
-	link     *link // nil while apart, unless it is loose
+	link     *link // nil if there is none, not even a loose one
 	since    time.Time
 	rounds   resync.Link
 	drained  bool // we have told the peer so, on this link

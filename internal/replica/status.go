@@ -51,7 +51,7 @@ func (r *Replica) Status() Status {
 		}
 	}
 	if s.rounds.Loose {
-		status.Trouble = errLoose
+		status.Trouble = s.link.whyLoose()
 	} else if !status.Linked {
 		if status.Trouble = r.opts.Peer.LastError(); r.linkErr.Load() != nil && status.Trouble == nil {
 			status.Trouble = *r.linkErr.Load()
