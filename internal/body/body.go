@@ -129,7 +129,6 @@ func (s *Store) Stalled() time.Duration { return s.segments.Live.Stalled() }
 // Stats describes a store. The counters start at zero when it opens.
 type Stats struct {
 	Bytes     int64 // in all segments, garbage included
-	Segments  int
 	Full      bool
 	Reclaimed int64 // bytes of the segments that collection has removed
 	Rewritten int64 // bytes that it copied to do so
@@ -140,7 +139,6 @@ type Stats struct {
 func (s *Store) Stats() Stats {
 	return Stats{
 		Bytes:     s.segments.Bytes(),
-		Segments:  len(s.segments.Sizes()),
 		Full:      s.Full(),
 		Reclaimed: s.collector.reclaimed.Load(),
 		Rewritten: s.collector.rewritten.Load(),

@@ -21,7 +21,7 @@ type Admin struct {
 // Unless a file is named it follows from the pair's key, so both sides have the same.
 func (c *Config) AdminToken() (string, error) {
 	if c.Admin.TokenFile != "" {
-		return ReadToken(c.Admin.TokenFile)
+		return readToken(c.Admin.TokenFile)
 	}
 	key, err := c.Peer.Key()
 	if err != nil {
@@ -32,8 +32,8 @@ func (c *Config) AdminToken() (string, error) {
 	return hex.EncodeToString(mac.Sum(nil)), nil
 }
 
-// ReadToken reads an admin token from a file.
-func ReadToken(path string) (string, error) {
+// readToken reads an admin token from a file.
+func readToken(path string) (string, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return "", fmt.Errorf("reading the admin token: %w", err)

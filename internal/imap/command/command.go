@@ -30,28 +30,23 @@ type Command struct {
 	Args any // the type below that is named for the command, or nil if it has no arguments
 }
 
-// Login is LOGIN.
 type Login struct{ User, Password string }
 
-// Authenticate is AUTHENTICATE.
 type Authenticate struct {
 	Mechanism string
 	Initial   string // in base64; "=" if it is empty, and "" if there is none (RFC 4959)
 }
 
-// Enable is ENABLE.
 type Enable struct{ Capabilities []string }
 
 // Folder is the argument of DELETE, SUBSCRIBE, UNSUBSCRIBE, and the quota commands.
 type Folder struct{ Name string }
 
-// Create is CREATE.
 type Create struct {
 	Name string
 	Uses []string // RFC 6154, section 3
 }
 
-// Rename is RENAME.
 type Rename struct{ From, To string }
 
 // Select is SELECT or EXAMINE.
@@ -68,7 +63,6 @@ type Resync struct {
 	Known    wire.Set
 }
 
-// Status is STATUS.
 type Status struct {
 	Name  string
 	Items []string
@@ -82,7 +76,6 @@ type Append struct {
 	Size  int64
 }
 
-// Store is STORE.
 type Store struct {
 	Set wire.Set
 	mailbox.FlagChange

@@ -11,7 +11,6 @@ import (
 	"twinbox.dev/twinbox/internal/message"
 )
 
-// Fetch is FETCH.
 type Fetch struct {
 	Set   wire.Set
 	Items []Item // without repeats

@@ -8,7 +8,6 @@ import (
 	"twinbox.dev/twinbox/internal/imap/wire"
 )
 
-// Search is SEARCH.
 type Search struct {
 	Extended                   bool // it has RETURN (RFC 4731)
 	Min, Max, All, Count, Save bool

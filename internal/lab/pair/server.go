@@ -101,14 +101,6 @@ func (s *Server) latest() *process {
 // Running reports whether there is a process, paused or not.
 func (s *Server) Running() bool { return s.latest().running() }
 
-// PID is the running server's process id, or zero.
-func (s *Server) PID() int {
-	if p := s.latest(); p.running() {
-		return p.pid
-	}
-	return 0
-}
-
 // Err is nil unless the latest process has ended without Stop or Kill.
 func (s *Server) Err() error {
 	p := s.latest()
