@@ -114,7 +114,18 @@ func TestRunningServersFollowAccountCommands(t *testing.T) {
 	if got, want := account("", "list", "--json"), `{"name":"u0@example.test"}`+"\n"+`{"name":"ann@x","quota":1024}`+"\n"; got != want {
 		t.Errorf("listed %q, want %q", got, want)
 	}
+	expect(t, p.A, "export help@x "+t.TempDir(), 0, "Wrote 1 message")
 	expect(t, p.A, "account list Ann@x", 0, "^ann@x  quota 1KiB\n$")
 	expect(t, p.A, "account list help@x", 1, "no such account")
 	must.Succeed(t, p.Stop())
+}
+
+func TestAnAddressCanNameAFolder(t *testing.T) {
+	t.Parallel()
+	p := patientPair(t)
+	for _, address := range []string{"u0+Junk@example.test", "u0+Absent@example.test", "U0@example.test"} {
+		must.Succeed(t, deliver(p.A.LMTP, address, "for "+address))
+	}
+	awaitCalm(t, p)
+	expect(t, p.B, "inspect "+pair.User(0), 0, `INBOX +both +2 `, `Junk +both +1 `)
 }
