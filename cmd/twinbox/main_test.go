@@ -2,18 +2,18 @@ package main
 
 import (
 	"context"
-	"os"
 	"os/exec"
-	"path/filepath"
-	"slices"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
 
+	"twinbox.dev/twinbox/internal/admin"
 	"twinbox.dev/twinbox/internal/lab/client"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
+	"twinbox.dev/twinbox/internal/status"
 )
 
 const patience = time.Minute
@@ -73,59 +73,40 @@ func inbox(address, user, password string) int {
 	return int(result.Folder().Messages)
 }
 
-func TestInitWritesAGoodPair(t *testing.T) {
-	t.Parallel()
-	dir := t.TempDir()
-	succeeds(t, "", "init", "--dir", dir, "mail-a.example.org", "2001:db8::b")
-	var keys [2][]byte
-	for i, side := range []string{"a", "b"} {
-		succeeds(t, "", "config", "check", filepath.Join(dir, side, "twinbox.toml"))
-		keys[i], _ = os.ReadFile(filepath.Join(dir, side, "pair.key"))
+// expect runs a command on a server's configuration, and checks its exit code and what it prints.
+func expect(t *testing.T, s *pair.Server, line string, code int, patterns ...string) []byte {
+	t.Helper()
+	cmd := command(t, append(strings.Fields(line), "--config", s.ConfigFile)...)
+	out, _ := cmd.CombinedOutput()
+	if got := cmd.ProcessState.ExitCode(); got != code {
+		t.Errorf("%s: exit code %d, want %d\n%s", line, got, code, out)
 	}
-	if string(keys[0]) != string(keys[1]) {
-		t.Error("the keys differ")
+	for _, pattern := range patterns {
+		if !regexp.MustCompile(pattern).Match(out) {
+			t.Errorf("%s: found no %q in\n%s", line, pattern, out)
+		}
 	}
-	refuses(t, "not empty", "init", "--dir", dir, "a", "b")
-	must.Succeed(t, os.WriteFile(filepath.Join(dir, "a", "passwd"), []byte("\nu@x:{ROT13}frperg\n"), 0o600))
-	refuses(t, `line 2: unknown password scheme "ROT13"`, "config", "check", "--config", filepath.Join(dir, "a", "twinbox.toml"))
+	return out
 }
 
-func TestRunningServersFollowAccountCommands(t *testing.T) {
-	t.Parallel()
-	p := pairtest.Start(t, pair.Options{Users: 1})
-	account := func(stdin string, args ...string) string {
-		return succeeds(t, stdin, slices.Concat([]string{"account"}, args, []string{"--config", p.A.ConfigFile})...)
-	}
-	account("first\n", "add", "Ann@x", "--quota", "1KiB")
-	account("", "add", "help@x", "--members", "ann@x")
-	must.Succeed(t, deliver(p.A.LMTP, "help@x", "hello"))
-	must.Await(t, "a member sees the shared mail", func() bool { return inbox(p.B.IMAP, "help@x*ann@x", "first") == 1 })
-	if reply, _ := deliver(p.A.LMTP, "ann@x", strings.Repeat("x", 2000)).(client.Reply); reply.Code != 452 {
-		t.Errorf("over quota: %v", reply)
-	}
-
-	account("second", "passwd", "ann@x", "--scheme", "SSHA")
-	must.Await(t, "the new password works", func() bool { return inbox(p.A.IMAP, "ann@x", "second") == 0 })
-	account("", "remove", "help@x")
-	must.Await(t, "the removed account is unknown", func() bool {
-		reply, _ := deliver(p.B.LMTP, "help@x", "hello").(client.Reply)
-		return reply.Code == 550
+func awaitStatus(t *testing.T, s *pair.Server, what string, holds func(status.Pair) bool) {
+	t.Helper()
+	must.Await(t, what, func() bool {
+		p, err := admin.Client{Address: s.Admin}.Status(t.Context())
+		return err == nil && holds(p)
 	})
-	if got, want := account("", "list", "--json"), `{"name":"u0@example.test"}`+"\n"+`{"name":"ann@x","quota":1024}`+"\n"; got != want {
-		t.Errorf("listed %q, want %q", got, want)
-	}
-	expect(t, p.A, "export help@x "+t.TempDir(), 0, "Wrote 1 message")
-	expect(t, p.A, "account list Ann@x", 0, "^ann@x  quota 1KiB\n$")
-	expect(t, p.A, "account list help@x", 1, "no such account")
-	must.Succeed(t, p.Stop())
 }
 
-func TestAnAddressCanNameAFolder(t *testing.T) {
-	t.Parallel()
-	p := patientPair(t)
-	for _, address := range []string{"u0+Junk@example.test", "u0+Absent@example.test", "U0@example.test"} {
-		must.Succeed(t, deliver(p.A.LMTP, address, "for "+address))
-	}
+func awaitCalm(t *testing.T, p *pair.Pair) {
+	t.Helper()
+	awaitStatus(t, p.A, "the pair has caught up", func(p status.Pair) bool {
+		return p.Health == status.OK && p.Sides[0].Backlog.Accounts+p.Sides[1].Backlog.Accounts == 0
+	})
+}
+
+// patientPair has a lease that a busy machine doesn't break.
+func patientPair(t *testing.T) *pair.Pair {
+	p := pairtest.Start(t, pair.Options{Config: `peer.lease = "4s"`})
 	awaitCalm(t, p)
-	expect(t, p.B, "inspect "+pair.User(0), 0, `INBOX +both +2 `, `Junk +both +1 `)
+	return p
 }

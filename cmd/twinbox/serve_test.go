@@ -112,3 +112,18 @@ func TestWrongPeerIsRefused(t *testing.T) {
 	awaitLink(t, other)
 	expectMail(t, other, 2)
 }
+
+func TestANewerDiskFormatIsRefused(t *testing.T) {
+	t.Parallel()
+	p := pairWithMail(t, 1)
+	must.Succeed(t, p.A.Stop())
+	path := filepath.Join(p.A.Data, "label")
+	label, err := os.ReadFile(path)
+	must.Succeed(t, err)
+	must.Succeed(t, os.WriteFile(path, []byte("twinbox format 999 and who knows what\n"), 0o600))
+	refuses(t, "run a newer release", "serve", "--config", p.A.ConfigFile)
+	must.Succeed(t, os.WriteFile(path, label, 0o600))
+	must.Succeed(t, p.A.Start())
+	awaitLink(t, p)
+	expectMail(t, p, 1)
+}
