@@ -65,4 +65,21 @@ had not yet heard of. A chaos run with a flood (seed 60340) saw the message come
 now it must be where a client put it, or in that folder's twin.
 
 The server's move now takes the old stamp plus one, and every real stamp is at least three above the last, so it can't tie even with a clock that is behind.
-The folder's own facts still take fresh stamps. So, by our reading, a RENAME of the losing folder that home has yet to hear of is undone, and its mail stays under the old name.
+
+The same went for a RENAME of the losing folder: the new name never appeared, and its mail stayed under the old one. We knew that only from reading, and `tree_test.go` then showed it.
+A low stamp is no help here, as a RENAME changes neither whether the folder exists nor where its mail is.
+
+| option | |
+| --- | --- |
+| Never merge, and call the loser `NAME (conflict)`. | The least code. But a folder that is deleted and made again, while the peer files mail in it, would split in two. |
+| Pass the RENAME on to the merged folder. | Two renames, one of each twin, become a race that one loses. Later renames need a rule too. |
+| **Take the merge back.** | Chosen. The pair ends as if the RENAME had been heard first. |
+
+So a message notes which folders a merge has taken it out of, until a client moves it, and a folder notes that it gave way. If it turns out to have been renamed, it is revived and that mail
+goes back (`part` in `tree.go`). This reads all of the account's facts once. If it is the other twin that was renamed, the merged mail goes along, as it does when both sides have one folder.
+
+The tests for this found four more faults of the kind, all fixed:
+- The server's rename to `NAME (conflict)` took a fresh stamp, and undid a client's later RENAME.
+- So did the revival of a folder, and undid a DELETE. That left an empty folder.
+- A linked side that had both twins' facts, and no verdict yet, could DELETE the twin that it didn't show, with its mail.
+- It would RENAME both, and the one that it showed could end as the conflict.

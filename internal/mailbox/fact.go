@@ -24,7 +24,9 @@ type Message struct {
 	Folder    FolderID
 	Moved     Stamp
 	Left      Number // if that move was within its folder, the number that it gave up
-	Flags     []Flag
+	// Poured lists the folders that a merge has taken it out of since a client placed it, oldest first.
+	Poured []FolderID
+	Flags  []Flag
 }
 
 // Number is a UID, and the era of the view that issued it.
@@ -68,8 +70,8 @@ func (m *Message) FlagsOn() []string {
 
 // Code implements codec.Record. It leaves out the ID, which on disk is in the key.
 func (m *Message) Code(c *codec.Coder) {
-	left := m.Left != Number{}
-	if c.Bools(&m.Gone, &m.Delivered, &m.Lasting, &left); m.Gone {
+	left, poured := m.Left != Number{}, len(m.Poured) > 0
+	if c.Bools(&m.Gone, &m.Delivered, &m.Lasting, &left, &poured); m.Gone {
 		return
 	}
 	c.Array(m.Content[:])
@@ -80,6 +82,9 @@ func (m *Message) Code(c *codec.Coder) {
 	if codec.Int(c, &m.Moved); left {
 		codec.Int(c, &m.Left.Era)
 		codec.Int(c, &m.Left.UID)
+	}
+	if poured {
+		codec.Ints(c, &m.Poured)
 	}
 	codec.List(c, &m.Flags, func(f *Flag, c *codec.Coder) {
 		codec.String(&f.Name, c)
@@ -98,6 +103,8 @@ type Folder struct {
 	Use     string // a special use (RFC 6154)
 	// FirstValidity is fixed at creation, so that it doesn't matter which side first shows the folder.
 	FirstValidity uint32
+	// Merged is the Changed with which it last gave way to a twin. Parted is the last such merge that a rename has dealt with.
+	Merged, Parted Stamp
 }
 
 // Code implements codec.Record.
@@ -105,7 +112,11 @@ func (f *Folder) Code(c *codec.Coder) {
 	codec.Int(c, &f.ID)
 	codec.String(&f.Name, c)
 	codec.Int(c, &f.Renamed)
-	c.Bools(&f.Exists)
+	merged := f.Merged != 0
+	if c.Bools(&f.Exists, &merged); merged {
+		codec.Int(c, &f.Merged)
+		codec.Int(c, &f.Parted)
+	}
 	codec.Int(c, &f.Changed)
 	codec.String(&f.Use, c)
 	codec.Int(c, &f.FirstValidity)

@@ -33,11 +33,18 @@ type Account struct {
 	Alone bool
 }
 
-// stamp returns a stamp above every one that this account has made or heard of. It leaves room between them for pour.
+// stamp returns a stamp above every one that this account has made or heard of. It leaves room between them for justAbove.
 func (a *Account) stamp() mailbox.Stamp {
 	tick := max(mailbox.Stamp(max(a.Self.Now.UnixMicro(), 0)), a.Clock>>1+2)
 	a.Clock = tick<<1 | mailbox.Stamp(a.Self.Side)
 	return a.Clock
+}
+
+// justAbove returns the stamp for a change that no client asked for. It is the least
+// that will do, as a client's change that we haven't heard of must win.
+func (a *Account) justAbove(old mailbox.Stamp) mailbox.Stamp {
+	a.Clock = max(a.Clock, old+1)
+	return old + 1
 }
 
 // newID returns an identity for the message that the next change creates.

@@ -24,7 +24,7 @@ func mergeMessage(a, b mailbox.Message) (merged mailbox.Message, changed bool) {
 	merged = a
 	// The same stamp means two creations: a retry that found another folder.
 	if b.Moved > a.Moved || b.Moved == a.Moved && b.Folder > a.Folder {
-		merged.Folder, merged.Moved, merged.Left, changed = b.Folder, b.Moved, b.Left, true
+		merged.Folder, merged.Moved, merged.Left, merged.Poured, changed = b.Folder, b.Moved, b.Left, b.Poured, true
 	}
 	if b.Arrived < a.Arrived {
 		merged.Arrived, merged.Date, changed = b.Arrived, b.Date, true
@@ -44,12 +44,14 @@ func mergeFolder(a, b mailbox.Folder) mailbox.Folder {
 	if a.Name == "" {
 		return b
 	}
-	if b.Renamed > a.Renamed {
+	// Stamps from justAbove can tie.
+	if b.Renamed > a.Renamed || b.Renamed == a.Renamed && b.Name > a.Name {
 		a.Name, a.Renamed = b.Name, b.Renamed
 	}
-	if b.Changed > a.Changed {
+	if b.Changed > a.Changed || b.Changed == a.Changed && b.Exists {
 		a.Exists, a.Changed = b.Exists, b.Changed
 	}
+	a.Merged, a.Parted = max(a.Merged, b.Merged), max(a.Parted, b.Parted)
 	a.Use, a.FirstValidity = max(a.Use, b.Use), max(a.FirstValidity, b.FirstValidity)
 	return a
 }

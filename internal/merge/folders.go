@@ -14,11 +14,12 @@ import (
 const maxFolders = 10_000
 
 // existing returns the folders that exist according to the facts, by name.
+// Of two that have yet to settle whose a name is, it takes the one that clients see.
 func (a *Account) existing() map[string]*ledger.Folder {
 	a.showTree()
 	named := map[string]*ledger.Folder{}
 	for _, f := range a.Folders() {
-		if f.Fact.Exists {
+		if f.Fact.Exists && (named[f.Fact.Name] == nil || f.Name == f.Fact.Name) {
 			named[f.Fact.Name] = f
 		}
 	}
@@ -77,13 +78,13 @@ func (a *Account) Delete(name string) error {
 	for _, m := range a.members(f) {
 		a.bury(m)
 	}
-	a.setExists(f, false)
+	a.remove(f)
 	return nil
 }
 
-func (a *Account) setExists(f *ledger.Folder, exists bool) {
+func (a *Account) remove(f *ledger.Folder) {
 	fact := f.Fact
-	fact.Exists, fact.Changed = exists, a.stamp()
+	fact.Exists, fact.Changed = false, a.stamp()
 	a.recordFolder(fact, ours)
 }
 
@@ -101,7 +102,7 @@ func (a *Account) Rename(from, to string) error {
 	named := a.existing()
 	var moving []*ledger.Folder
 	for _, f := range a.Folders() {
-		if f.Fact.Exists && within(f.Fact.Name, from) {
+		if named[f.Fact.Name] == f && within(f.Fact.Name, from) {
 			moving = append(moving, f)
 		}
 	}
@@ -133,6 +134,9 @@ func within(name, parent string) bool {
 
 func (a *Account) rename(f *ledger.Folder, name string) {
 	fact := f.Fact
+	if fact.Renamed == 0 {
+		fact.Parted = fact.Merged // it has been revived since, and the client knows what it holds
+	}
 	fact.Name, fact.Renamed = name, a.stamp()
 	a.recordFolder(fact, ours)
 }

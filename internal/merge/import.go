@@ -111,7 +111,7 @@ func (a *Account) importFolder(in *Import) (*ledger.Folder, error) {
 	for _, d := range mailbox.DefaultFolders() {
 		f := a.Folder(d.ID)
 		if in.Use != "" && d.Use == in.Use && f.Name == d.Name && f.Holds == 0 && a.Name(d.Name).Fact.Arrival.Validity == 0 {
-			a.setExists(f, false)
+			a.remove(f)
 			_ = a.Subscribe(d.Name, false) // only subscribing has a limit
 		}
 	}

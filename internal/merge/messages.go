@@ -274,7 +274,7 @@ func (a *Account) move(m *ledger.Message, to mailbox.FolderID) {
 	if fact.Left = (mailbox.Number{}); to == fact.Folder {
 		fact.Left = mailbox.Number{Era: a.Folder(to).Era, UID: m.UIDIn(to)}
 	}
-	fact.Folder, fact.Moved = to, a.stamp()
+	fact.Folder, fact.Moved, fact.Poured = to, a.stamp(), nil
 	a.recordMessage(fact, false, ours)
 }
 

@@ -16,11 +16,18 @@ func (a *Account) publishTree() {
 	}
 	folders := a.Folders()
 	for _, f := range folders {
+		if f.Fact.Merged > f.Fact.Parted && f.Fact.Renamed != 0 {
+			a.part(f)
+		}
+	}
+	for _, f := range folders {
 		if !f.Fact.Exists && f.Name != "" {
 			a.Show(f, "")
 		}
 		if !f.Fact.Exists && f.Holds > 0 {
-			a.setExists(f, true) // mail reached it on the peer meanwhile
+			fact := f.Fact // mail reached it on the peer meanwhile
+			fact.Exists, fact.Changed = true, a.justAbove(fact.Changed)
+			a.recordFolder(fact, ours)
 		}
 	}
 	a.settleNames(folders)
@@ -50,16 +57,15 @@ func (a *Account) settleNames(folders []*ledger.Folder) {
 		name := f.Fact.Name
 		if holder := holders[name]; f.Fact.Renamed == 0 { // both were created under this name
 			a.pour(f, holder)
-			a.setExists(f, false)
-			a.Show(f, "")
-			a.Show(holder, "")
 			continue
 		}
 		suffixed := name + " (conflict)"
 		for n := 2; holders[suffixed] != nil; n++ {
 			suffixed = fmt.Sprintf("%s (conflict %d)", name, n)
 		}
-		a.rename(f, suffixed)
+		fact := f.Fact
+		fact.Name, fact.Renamed = suffixed, a.justAbove(fact.Renamed)
+		a.recordFolder(fact, ours)
 		holders[suffixed] = f
 		if a.Name(name).Fact.Subscribed {
 			_ = a.Subscribe(suffixed, true) // at the limit, the folder is still listed
@@ -67,15 +73,39 @@ func (a *Account) settleNames(folders []*ledger.Folder) {
 	}
 }
 
-// pour moves a folder's mail to the one that takes its name. Nobody asked for that, so
-// it gets the least stamp that will do: a client's move that we haven't heard of must win.
+// pour merges a folder into its twin.
 func (a *Account) pour(from, to *ledger.Folder) {
 	for _, m := range a.members(from) {
-		fact := m.Message
-		fact.Folder, fact.Moved, fact.Left = to.ID(), fact.Moved+1, mailbox.Number{}
-		a.Clock = max(a.Clock, fact.Moved)
-		a.recordMessage(fact, false, ours)
+		a.shift(m, to, append(slices.Clip(m.Poured), from.ID()))
 	}
+	fact := from.Fact
+	fact.Exists, fact.Changed = false, a.justAbove(fact.Changed)
+	fact.Merged = fact.Changed
+	a.recordFolder(fact, ours)
+	a.Show(from, "")
+	a.Show(to, "")
+}
+
+// part takes back a merge, as the folder turns out to have been renamed, and so was no twin.
+// Mail that a client has moved or deleted since stays as it is.
+func (a *Account) part(f *ledger.Folder) {
+	for _, m := range inOrder(a.Recount()) {
+		if i := slices.Index(m.Poured, f.ID()); i >= 0 {
+			a.shift(m, f, m.Poured[:i])
+		}
+	}
+	fact := f.Fact
+	if fact.Parted = fact.Merged; fact.Changed == fact.Merged { // or else a client has had a later word
+		fact.Exists, fact.Changed = true, a.justAbove(fact.Changed)
+	}
+	a.recordFolder(fact, ours)
+}
+
+// shift is a move that no client asked for.
+func (a *Account) shift(m *ledger.Message, to *ledger.Folder, poured []mailbox.FolderID) {
+	fact := m.Message
+	fact.Folder, fact.Moved, fact.Left, fact.Poured = to.ID(), a.justAbove(fact.Moved), mailbox.Number{}, poured
+	a.recordMessage(fact, false, ours)
 }
 
 // publishName shows a folder under its name, with a UIDVALIDITY that has never meant

@@ -10,8 +10,8 @@ import (
 	"twinbox.dev/twinbox/internal/resync"
 )
 
-// Format numbers the layout of a data folder. 2 added fields to some records, and reads those of 1 as they are.
-const Format = 2
+// Format numbers the layout of a data folder. 2 and 3 added fields to some records, and read the older ones as they are.
+const Format = 3
 
 // The label says whose a data folder is. It can be read without opening the
 // metadata, which would change the folder, and an operator can read it too.
