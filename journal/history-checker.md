@@ -128,7 +128,7 @@ At 70ce68f **three seeds of a million failed** (91000000 to 91524999, 91600000 t
 | 91707581 | The simulator blamed a side for what its peer's *next* disk knew. | aa54efe asks the disk that sent the hello. The tester agrees: the hello is all that a side can know. The mutation that it guards is caught in 209 seeds of 10,000, against 213. |
 | 92091311 | A MOVE on a lost disk turned up after a rebuild, and beat later ones by a peer whose clock was an hour behind. That peer had never heard of it, so `moves` lets either win. | **Open.** We take it for a false alarm. |
 
-At aa54efe, whose server is the same, `make mutations` passed and only the other two of that million failed. **The simulator doesn't guard the merge of folders:** with the old rule put back, its stricter judge passed 300,000 seeds.
+At aa54efe, whose server is the same, `make mutations` passed and only the other two of that million failed. **The simulator didn't guard the merge of folders:** with the old rule put back, its stricter judge passed 300,000 seeds. [It does now](simulator.md#the-last-rounds).
 
 ## A Dovecot 2.3 pair
 `twinlab chaos --rival dovecot --no-repeats --faults reset,kill --duration 30s --timing --seed N`, with 6, 6 and 9 faults and

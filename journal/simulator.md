@@ -50,6 +50,16 @@ proves little. With its expiry steps left as they were, it follows its old cours
 
 The last rule hides the lack of an older one, waiting for the peer before pruning, in all but 1 seed of 10,000. That mutation now takes out both.
 
+Nor did a storm reach a command that races with [a merge of two folders](numbering.md#a-merge-of-folders-must-not-outrank-a-client). Another seed in eleven has a second act for that (`twins.go`), with links
+that carry one side's words only. The judge now follows each RENAME too. Failing seeds of 10,000:
+
+| without | failed | |
+| --- | ---: | --- |
+| a merge giving way to a MOVE | 23 | a change was undone |
+| a merge giving way to a RENAME | 49 | a RENAME was undone (42) |
+| the mail going back with it | 27 | a change was undone |
+| a conflict giving way to a RENAME | 4 | a RENAME was undone |
+
 ## What it found
 The rules had never run before. Of the first 3,000 seeds, 83 failed. These bugs needed no lost disk:
 

@@ -247,6 +247,11 @@ func (r *request) record(a *resync.Account, c command, change *judge.Change) err
 			if j.FolderChanged(ch.Folder.ID, ch.Folder.Name, old.Name == ""); old.Name != "" {
 				j.FolderChanged(ch.Folder.ID, old.Name, false)
 			}
+			if !ch.Folder.Exists {
+				j.FolderDeleted(old.ID)
+			} else if old.Name != "" {
+				change.Renamed(old.ID, ch.Folder.Name)
+			}
 		case ch.Name != nil:
 			if ch.Name.Changed > 0 && ch.Name.Changed == a.Clock {
 				change.Subscribed(ch.Name.Name, ch.Name.Subscribed)

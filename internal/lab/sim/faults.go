@@ -129,6 +129,19 @@ func (w *world) waiveAll() {
 	}
 }
 
+// sever cuts the link, and both sides know at once.
+func (s *server) sever() {
+	s.w.blocked = [2]bool{true, true}
+	s.unlink("it was reset")
+	s.peer().unlink("it was reset")
+}
+
+func (w *world) heal() {
+	w.blocked = [2]bool{}
+	w.settle()
+	w.sleep(w.tick)
+}
+
 // exhaust leaves INBOX a few UIDs. Both sides must be idle.
 func (w *world) exhaust(acc *account, left mailbox.UID) {
 	acc.judge.Waive(judge.Validities)

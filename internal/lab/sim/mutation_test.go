@@ -64,6 +64,10 @@ var mutations = []struct {
 	{"lasting from after a rebuild", judge.Undeleted, []edit{{"merge/account.go", "a.wary() > 0", "false"}}},
 	{"an end to that", Leftovers, []edit{{"merge/lasting.go", "a.Self.Latest+a.Self.RetryWindow", "a.Self.Age+1"}}},
 	{"withdrawing what was moved back", judge.LowNumber, []edit{{"merge/rebuild.go", "	a.withdrawMoved()\n", ""}}},
+	{"a merge giving way to a move", judge.Unmerged, []edit{{"merge/tree.go", "a.justAbove(fact.Moved)", "a.stamp()"}}},
+	{"a merge giving way to a rename", judge.Unrenamed, []edit{{"merge/tree.go", "			a.part(f)\n", ""}}},
+	{"the mail going back with it", judge.Unmerged, []edit{{"merge/tree.go", "			a.shift(m, f, m.Poured[:i])\n", ""}}},
+	{"a conflict giving way to a rename", judge.Unrenamed, []edit{{"merge/tree.go", "a.justAbove(fact.Renamed)", "a.stamp()"}}},
 	{"the witness", judge.Backwards, []edit{{"resync/disk.go", "case !d.has(w.Position):", "case false:"}}},
 	{"the peer's memory of a disk", Unnoticed, []edit{{"resync/disk.go", "!d.has(peer.PeerPosition())", "false"}}},
 	// These rules are the driver's, so here it is the simulator's own driver that is changed.

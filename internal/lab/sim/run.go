@@ -21,8 +21,9 @@ func Run(seed uint64, trace io.Writer) (Stats, error) {
 	err := w.guard(func() {
 		st := newStorm(w)
 		st.run()
-		if w.converge(); w.failure == nil && seed%11 == 0 {
-			st.unearth()
+		w.converge()
+		if act := map[uint64]func(){0: st.unearth, 1: st.twins}[seed%11]; act != nil && w.failure == nil {
+			act()
 			w.converge()
 		}
 	})

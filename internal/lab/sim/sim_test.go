@@ -20,7 +20,7 @@ func TestSeeds(t *testing.T) {
 		}
 		return failure == nil
 	})
-	for _, name := range []string{"deliveries", "commands", "swaps", "linked_reads", "alone_reads", "cuts", "crashes", "lost_disks", "unearthed_disks"} {
+	for _, name := range []string{"deliveries", "commands", "swaps", "linked_reads", "alone_reads", "cuts", "crashes", "lost_disks", "unearthed_disks", "twins"} {
 		if total[name] == 0 && !t.Failed() {
 			t.Errorf("the runs had no %s", name)
 		}

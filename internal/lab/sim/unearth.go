@@ -25,20 +25,13 @@ func (st *storm) unearth() {
 		s.loseDisk(b, witnessKept)
 		s.start()
 	}
-	heal := func() {
-		st.blocked = [2]bool{}
-		st.settle()
-		st.sleep(st.tick)
-	}
 	outlast := func() { st.sleep(st.retryWindow + 2*time.Second) }
 
 	spare := pick(st.world, []backup{{drive: s.emptyDrive()}, s.justOld()})
 	attempt(st.server(), 0.3)
 	st.deleteSome(acc, letters)
 	st.settle()
-	st.blocked = [2]bool{true, true}
-	s.unlink("it was reset")
-	s.peer().unlink("it was reset")
+	s.sever()
 	if st.chance(0.3) {
 		replace(s, spare) // it has forgotten even what it had confirmed
 	}
@@ -49,7 +42,7 @@ func (st *storm) unearth() {
 	if st.chance(0.3) {
 		outlast() // before the peer knows of any loss
 	}
-	heal()
+	st.heal()
 	attempt(st.server(), 0.5)
 	if st.chance(0.5) {
 		outlast()
@@ -58,7 +51,7 @@ func (st *storm) unearth() {
 	st.settle()
 	if st.chance(0.2) {
 		replace(s.peer(), backup{drive: s.emptyDrive()})
-		heal()
+		st.heal()
 	}
 	outlast()
 	replace(s, buried)

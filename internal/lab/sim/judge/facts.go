@@ -186,6 +186,7 @@ func (j *Account) Converged(a, b Copy) {
 	if !slices.Equal(a.Subscribed, b.Subscribed) || !slices.EqualFunc(a.Views, b.Views, (*View).equal) {
 		j.fail(0, Different, "a has %v, b has %v", a, b)
 	}
+	j.checkRenames(a.Views)
 	found := map[mailbox.ID]bool{}
 	for _, v := range a.Views {
 		for _, e := range v.Entries {
@@ -215,8 +216,12 @@ func (j *Account) checkMerged(m *message, in mailbox.FolderID, flags []string) {
 	if slices.ContainsFunc(m.deletions, (*Change).sure) {
 		j.fail(Changes, Undeleted, "%s", Short(m.id))
 	}
-	born := entry(j.folders, in).born
-	hereOrMerged := func(f mailbox.FolderID) bool { return f == in || j.twin(f) && entry(j.folders, f).born == born }
+	here := entry(j.folders, in)
+	hereOrMerged := func(id mailbox.FolderID) bool {
+		// A folder that was renamed keeps its mail, unless its twin had been renamed with that mail in it.
+		f := entry(j.folders, id)
+		return id == in || j.twin(id) && f.born == here.born && (!f.surelyRenamed() || len(here.name.writes) > 0)
+	}
 	if allowed := m.folder.allowed(); !slices.ContainsFunc(allowed, hereOrMerged) {
 		j.fail(Changes, Unmerged, "%s is in folder %x, not %x", Short(m.id), in, allowed)
 	}

@@ -23,6 +23,7 @@ const (
 	Doubled      Promise = "a message was doubled or invented"
 	Undeleted    Promise = "deleted mail came back"
 	Unmerged     Promise = "a change was undone"
+	Unrenamed    Promise = "a RENAME was undone"
 	BothSwapped  Promise = "two conditional STOREs both won"
 	WrongCache   Promise = "a client's cache is wrong after convergence"
 	Different    Promise = "the copies differ"

@@ -3,6 +3,7 @@ package judge
 import (
 	"fmt"
 	"hash/crc32"
+	"maps"
 	"slices"
 	"strings"
 
@@ -74,6 +75,8 @@ type folder struct {
 	born    string
 	made    bool // by a client
 	churned bool
+	deleted bool // by a client, at any time
+	name    register[string]
 	served  [2]Tick // when each side last served it alone
 }
 
@@ -94,8 +97,36 @@ func (j *Account) FolderChanged(id mailbox.FolderID, text string, created bool) 
 	}
 }
 
+// FolderDeleted notes a client's DELETE.
+func (j *Account) FolderDeleted(id mailbox.FolderID) { entry(j.folders, id).deleted = true }
+
+// Renamed notes a client's RENAME.
+func (c *Change) Renamed(id mailbox.FolderID, to string) { entry(c.j.folders, id).name.set(to, c) }
+
+func (f *folder) surelyRenamed() bool {
+	return slices.ContainsFunc(f.name.writes, func(w write[string]) bool { return w.by.sure() })
+}
+
+// checkRenames checks that each folder that was renamed ends under such a name, unless it was deleted.
+func (j *Account) checkRenames(views []*View) {
+	for _, id := range slices.Sorted(maps.Keys(j.folders)) {
+		f, shown := j.folders[id], ""
+		if i := slices.IndexFunc(views, func(v *View) bool { return v.Folder == id }); i >= 0 {
+			shown = views[i].Name
+		}
+		fits := func(name string) bool {
+			return shown == name || strings.HasPrefix(shown, name+suffix) || shown == "" && f.deleted
+		}
+		if f.surelyRenamed() && !slices.ContainsFunc(f.name.allowed(), fits) {
+			j.fail(Changes, Unrenamed, "folder %x is called %q, not %q", id, shown, f.name.allowed())
+		}
+	}
+}
+
+const suffix = " (conflict"
+
 // suffixed reports whether a server may give a folder this name by itself, when renames collide.
-func suffixed(name string) bool { return strings.Contains(name, " (conflict") }
+func suffixed(name string) bool { return strings.Contains(name, suffix) }
 
 // history is how many earlier views of a name each new one is compared with.
 const history = 24
