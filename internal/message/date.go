@@ -9,7 +9,8 @@ import (
 // SentDay is the day that the Date field names, whatever its time and zone, as
 // midnight UTC. Without a readable Date it is 1 January 1970.
 func (m *Message) SentDay() (time.Time, error) {
-	s := m.scan(m.all(), headerBuffer)
+	s := m.scan(m.all(), forHeader)
+	defer s.release()
 	for f := range s.fields {
 		if f.is("Date") {
 			if day, ok := parseDay(f.value()); ok {

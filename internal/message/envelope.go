@@ -12,7 +12,8 @@ type Envelope struct {
 
 // Envelope reads only the header.
 func (m *Message) Envelope() (*Envelope, error) {
-	s := m.scan(m.all(), headerBuffer)
+	s := m.scan(m.all(), forHeader)
+	defer s.release()
 	e, room := new(Envelope), budget(maxDescribed)
 	for f := range s.fields {
 		e.add(f, &room)

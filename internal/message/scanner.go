@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"io"
 	"strings"
+	"sync"
 )
 
 // How much is read at a time: little when only a header is wanted.
@@ -13,10 +14,19 @@ const (
 	bodyBuffer   = 64 << 10
 )
 
+// buffers recycles readers of one size.
+type buffers struct {
+	size int
+	pool sync.Pool
+}
+
+var forHeader, forBody = &buffers{size: headerBuffer}, &buffers{size: bodyBuffer}
+
 // scanner walks the lines of a span. A line ends with LF or CRLF and has any length.
 // After a failed read it acts as if at the end, and err is set.
 type scanner struct {
 	r     *bufio.Reader
+	from  *buffers
 	pos   int64
 	lines int64 // line endings passed
 	eol   int64 // the length of the last line's ending
@@ -24,8 +34,20 @@ type scanner struct {
 	err   error
 }
 
-func (m *Message) scan(s span, buffer int64) *scanner {
-	return &scanner{r: bufio.NewReaderSize(m.open(s), int(min(buffer, s.size()))), pos: s.start}
+func (m *Message) scan(s span, from *buffers) *scanner {
+	r, ok := from.pool.Get().(*bufio.Reader)
+	if !ok {
+		r = bufio.NewReaderSize(nil, from.size)
+	}
+	r.Reset(m.open(s))
+	return &scanner{r: r, from: from, pos: s.start}
+}
+
+// release gives back the buffer of a scanner that will read no more.
+func (s *scanner) release() {
+	s.r.Reset(nil)
+	s.from.pool.Put(s.r)
+	s.r = nil
 }
 
 // peek returns the next n bytes, or as many as there are.

@@ -98,7 +98,8 @@ func (m *Message) EnvelopeContains(name string, p Pattern) (bool, error) {
 }
 
 func (m *Message) anyField(header span, matches func(field) bool) (bool, error) {
-	s := m.scan(header, headerBuffer)
+	s := m.scan(header, forHeader)
+	defer s.release()
 	for f := range s.fields {
 		if matches(f) {
 			return true, nil

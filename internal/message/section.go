@@ -57,7 +57,8 @@ func (m *Message) Section(s Section) (Content, error) {
 			})
 		})
 	}
-	header := m.scan(within, headerBuffer)
+	header := m.scan(within, forHeader)
+	defer header.release()
 	for range header.fields {
 	}
 	if s.Piece == Text {
@@ -88,11 +89,13 @@ func (m *Message) find(path []int) (*Part, error) {
 
 // filter reads those fields of the header at the start of s that keep accepts.
 func (m *Message) filter(s span, keep func(field) bool) io.Reader {
-	header, ended := m.scan(s, headerBuffer), false
+	header, ended := m.scan(s, forHeader), false
 	return &chain{next: func() (io.Reader, error) {
 		for !ended {
 			f, ok := header.field()
-			ended = !ok || f.blank
+			if ended = !ok || f.blank; ended {
+				header.release()
+			}
 			switch {
 			case !ok || !keep(f):
 			case int64(len(f.raw)) < f.size():

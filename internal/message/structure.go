@@ -11,7 +11,8 @@ const maxBoundary = 200
 // Structure reads the whole message.
 func (m *Message) Structure() (*Part, error) {
 	if m.root == nil {
-		p := parser{scanner: m.scan(m.all(), bodyBuffer), room: maxDescribed}
+		p := parser{scanner: m.scan(m.all(), forBody), room: maxDescribed}
+		defer p.release()
 		root := p.part(1, false, nil)
 		if p.err != nil {
 			return nil, p.err
