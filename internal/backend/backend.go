@@ -97,6 +97,9 @@ type Account interface {
 	Read(ctx context.Context, e mailbox.Entry) (Reader, error)
 	// ReadAhead hints that a few such entries are about to be read. It does not wait for them.
 	ReadAhead(entries []mailbox.Entry)
+	// Skim is a cheaper Read for a few dozen entries. It passes visit their bytes, in any order, until that returns false.
+	// It never waits for the peer: a body that needs mending is passed over, or its ReadAt fails. Its calls may overlap any others.
+	Skim(entries []mailbox.Entry, visit func(i int, body io.ReaderAt) bool)
 
 	// The changes below also accept withdrawn UIDs.
 
@@ -112,6 +115,9 @@ type Account interface {
 	Changed() <-chan struct{}
 	Close()
 }
+
+// SlowOpen is how long a body takes to open only if it comes from the disk. The next ones are then worth reading ahead.
+const SlowOpen = 100 * time.Microsecond
 
 // Reader reads a message. It never returns damaged bytes, and reads little more than it is asked for.
 type Reader interface {

@@ -170,15 +170,20 @@ func (s *Store) Read(id mailbox.ContentID) (backend.Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	if record.Size() < runSize { // or the kernel may read megabytes of other people's mail
-		vfs.RandomReadsOption.Apply(record.file)
-	}
+	advise(record.file, record.entry.Location)
 	r := &reader{record: record}
 	if err := r.start(); err != nil {
 		record.Close()
 		return nil, err
 	}
 	return r, nil
+}
+
+// advise keeps the kernel from reading megabytes of other people's mail along with a short record.
+func advise(file vfs.File, at segment.Location) {
+	if at.Length < runSize {
+		vfs.RandomReadsOption.Apply(file)
+	}
 }
 
 type reader struct {

@@ -2,7 +2,6 @@ package body
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 
 	"twinbox.dev/twinbox/internal/mailbox"
@@ -53,9 +52,7 @@ func (s *Store) Plan(ids []mailbox.ContentID, hints []segment.Location) []Run {
 	if open {
 		s.leave()
 	}
-	slices.SortFunc(items, func(a, b item) int {
-		return cmp.Or(cmp.Compare(a.Segment, b.Segment), cmp.Compare(a.Offset, b.Offset))
-	})
+	slices.SortFunc(items, func(a, b item) int { return inDiskOrder(a.Location, b.Location) })
 	var run *Run
 	for _, it := range items {
 		end := it.Offset + it.Length
@@ -70,18 +67,6 @@ func (s *Store) Plan(ids []mailbox.ContentID, hints []segment.Location) []Run {
 
 // Throttle returns the disk's.
 func (s *Store) Throttle() *segment.Throttle { return s.segments.Throttle }
-
-// ReadAhead has the kernel start on the beginnings of bodies. It is only a hint, and so ignores errors.
-func (s *Store) ReadAhead(ids []mailbox.ContentID) {
-	const each = 64 << 10
-	s.Throttle().GiveWay()
-	for _, run := range s.Plan(ids, make([]segment.Location, len(ids))) {
-		if file, err := s.segments.Read(run.at.Segment); err == nil {
-			_ = file.Prefetch(run.at.Offset, min(run.at.Length, each*int64(len(run.IDs))))
-			file.Close()
-		}
-	}
-}
 
 // LoadRun reads a run, and passes use those of its records that are sound, valid only during the
 // call. It returns the other ids, for Load: they may be large or damaged, or have moved.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"slices"
 	"sync"
@@ -20,12 +21,18 @@ func (h *handle) Read(ctx context.Context, e mailbox.Entry) (backend.Reader, err
 	return h.a.r.Read(ctx, e.Content)
 }
 
-func (h *handle) ReadAhead(entries []mailbox.Entry) {
+func (h *handle) ReadAhead(entries []mailbox.Entry) { h.a.r.opts.Bodies.ReadAhead(contentsOf(entries)) }
+
+func (h *handle) Skim(entries []mailbox.Entry, visit func(int, io.ReaderAt) bool) {
+	h.a.r.opts.Bodies.Skim(contentsOf(entries), visit)
+}
+
+func contentsOf(entries []mailbox.Entry) []mailbox.ContentID {
 	ids := make([]mailbox.ContentID, len(entries))
 	for i, e := range entries {
 		ids[i] = e.Content
 	}
-	h.a.r.opts.Bodies.ReadAhead(ids)
+	return ids
 }
 
 // Read opens a body.

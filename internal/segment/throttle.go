@@ -20,6 +20,8 @@ const (
 	maxDebt   = 400 * time.Millisecond
 	// A debt adds to the patience, so that on a slow disk the pauses go to the slowest deliveries.
 	debtPerPatience = 8
+	// A backlog is over once it has not used the disk for this long.
+	backlogLull = 250 * time.Millisecond
 )
 
 // Throttle keeps a backlog from holding up live mail at the disk. It is safe for concurrent use.
@@ -32,6 +34,7 @@ type Throttle struct {
 	mu      sync.Mutex
 	waiting map[*delivery]struct{}
 	tell    func(paused bool)
+	bulkAt  time.Time // when a backlog last came for the disk
 }
 
 // A delivery is given way to once, when it is late.
@@ -72,8 +75,21 @@ func (t *Throttle) PeerPaused() (done func()) { return t.Live(time.Time{}) }
 func (t *Throttle) Bulk(n int64) (done func()) {
 	n = min(n, bulkQueue)
 	_ = t.queued.Acquire(context.Background(), n) // which never ends
+	t.mu.Lock()
+	t.bulkAt = time.Now()
+	t.mu.Unlock()
 	t.GiveWay()
 	return func() { t.queued.Release(n) }
+}
+
+// GiveWayBesideBacklog is GiveWay for a client's reads. They are live work too, unless they would fill a backlog's pauses.
+func (t *Throttle) GiveWayBesideBacklog() {
+	t.mu.Lock()
+	backlog := time.Since(t.bulkAt) < backlogLull
+	t.mu.Unlock()
+	if backlog {
+		t.GiveWay()
+	}
 }
 
 // GiveWay pauses while deliveries are late.
