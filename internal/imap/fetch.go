@@ -12,6 +12,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/backend"
 	"twinbox.dev/twinbox/internal/imap/command"
+	"twinbox.dev/twinbox/internal/imap/wire"
 	"twinbox.dev/twinbox/internal/mailbox"
 	"twinbox.dev/twinbox/internal/message"
 )
@@ -20,10 +21,9 @@ import (
 // a round, but a client that hangs up leaves the rest of one marked and unread.
 const seenBatchSize = 64
 
-// A body that takes over slowOpen to open has come from the disk. So will the next ones: readAhead of them are ordered at once.
 const (
-	slowOpen  = 100 * time.Microsecond
-	readAhead = 32
+	readAhead  = 32      // how many bodies are ordered at once from the disk
+	maxPreview = 8 << 10 // a longer piece of a body is streamed, and never prepared
 )
 
 // fetching is a FETCH in progress.
@@ -32,6 +32,7 @@ type fetching struct {
 	command.Fetch
 	byUID     bool
 	marksSeen bool
+	ofBytes   []command.Item  // the last of the items, which need the message's bytes
 	expunged  bool            // some of the messages no longer exist
 	skipped   *roaring.Bitmap // these count as expunged; see superseded
 	upcoming  []mailbox.Entry // the rest of the batch
@@ -48,6 +49,9 @@ func (s *session) fetch(c command.Fetch, byUID bool) (code string, err error) {
 	// Many clients look for UID and FLAGS only in front of the first literal.
 	slices.SortStableFunc(c.Items, func(a, b command.Item) int { return cmp.Compare(place(a), place(b)) })
 	f := &fetching{session: s, Fetch: c, byUID: byUID}
+	if i := slices.IndexFunc(c.Items, func(item command.Item) bool { return item.Kind >= command.Envelope }); i >= 0 {
+		f.ofBytes = c.Items[i:]
+	}
 	f.marksSeen = !s.view.readOnly && slices.ContainsFunc(c.Items, func(item command.Item) bool { return item.MarksSeen })
 	uids, err := f.choose()
 	if err != nil {
@@ -127,13 +131,19 @@ func (f *fetching) sendBatch(uids []mailbox.UID) error {
 		}
 	}
 	f.upcoming = slices.DeleteFunc(entries, func(e mailbox.Entry) bool { return f.skipped.Contains(uint32(e.UID)) })
+	var short []mailbox.Entry
+	if len(f.ofBytes) > 0 && !slices.ContainsFunc(f.ofBytes, mayBeLong) {
+		short = f.upcoming
+	}
+	answers := f.prepare(short, f.answerFromBytes)
+	defer answers.close()
 	for _, uid := range uids {
 		if len(f.upcoming) == 0 || f.upcoming[0].UID != uid {
 			err = f.sendExpunged(uid)
 		} else {
-			e := f.upcoming[0]
+			e, prepared := f.upcoming[0], answers.next()
 			if f.upcoming = f.upcoming[1:]; e.ModSeq > f.Since {
-				err = f.send(e, slices.Contains(unseen, uid))
+				err = f.send(e, slices.Contains(unseen, uid), prepared)
 			}
 		}
 		if err != nil {
@@ -143,6 +153,12 @@ func (f *fetching) sendBatch(uids []mailbox.UID) error {
 	return nil
 }
 
+// mayBeLong reports whether an item returns a body, and more than a preview of it.
+func mayBeLong(item command.Item) bool {
+	piece := item.Section.Piece
+	return item.Kind >= command.BodySection && (piece == message.Whole || piece == message.Text) && item.Length > maxPreview
+}
+
 // sendExpunged answers for a message whose expunge the client has yet to hear of. It keeps its
 // sequence number, and so its UID; all else about it is gone (RFC 2180, section 4.1).
 func (f *fetching) sendExpunged(uid mailbox.UID) error {
@@ -150,27 +166,25 @@ func (f *fetching) sendExpunged(uid mailbox.UID) error {
 	if f.byUID || slices.ContainsFunc(f.Items, func(item command.Item) bool { return item.Kind > command.Flags }) {
 		return nil
 	}
-	return f.send(mailbox.Entry{UID: uid, Flags: []string{mailbox.Deleted}}, false)
+	return f.send(mailbox.Entry{UID: uid, Flags: []string{mailbox.Deleted}}, false, nil)
 }
 
 // send writes one message's response. All that can be refused is done before it starts.
-func (f *fetching) send(e mailbox.Entry, markedSeen bool) error {
-	items := f.Items
+// Unless it is nil, prepared is what answerFromBytes has written.
+func (f *fetching) send(e mailbox.Entry, markedSeen bool, prepared []byte) error {
+	items := f.Items[:len(f.Items)-len(f.ofBytes)]
 	if markedSeen {
-		items = f.withFlags()
+		items = f.withFlags(items)
 	}
-	values := make([]any, len(items))
-	if items[len(items)-1].Kind >= command.Envelope {
+	var values []any
+	if len(f.ofBytes) > 0 && prepared == nil {
 		body, err := f.open(e)
 		if err != nil {
 			return err
 		}
 		defer body.Close()
-		m := f.parse(body, e)
-		for i, item := range items {
-			if values[i], err = extract(m, item); err != nil {
-				return err
-			}
+		if values, err = f.extractAll(f.parse(body, e)); err != nil {
+			return err
 		}
 	}
 	if markedSeen || f.Has(command.Flags) {
@@ -181,21 +195,34 @@ func (f *fetching) send(e mailbox.Entry, markedSeen bool) error {
 	}
 	f.out.Printf("* %d FETCH (", f.view.seq(e.UID))
 	for i, item := range items {
-		if i > 0 {
-			f.out.Raw(" ")
-		}
-		f.out.Raw(item.Label)
+		writeLabel(f.out, i, item)
+		f.writeFromEntry(item.Kind, e)
+	}
+	if len(items) > 0 && len(f.ofBytes) > 0 {
 		f.out.Raw(" ")
-		f.writeValue(item.Kind, e, values[i])
+	}
+	if prepared != nil {
+		f.out.Write(prepared)
+	} else {
+		f.writeExtracted(f.out, values)
 	}
 	f.out.Raw(")\r\n")
 	return f.out.Err()
 }
 
+// answerFromBytes writes the items that need a message's bytes.
+func (f *fetching) answerFromBytes(w *wire.Writer, _ mailbox.Entry, m *message.Message) error {
+	values, err := f.extractAll(m)
+	if err == nil {
+		f.writeExtracted(w, values)
+	}
+	return err
+}
+
 func (f *fetching) open(e mailbox.Entry) (backend.Reader, error) {
 	began := time.Now()
 	body, err := f.account.Read(f.ctx, e)
-	if next := f.upcoming[:min(readAhead, len(f.upcoming))]; len(next) > 1 && e.UID > f.ordered && time.Since(began) > slowOpen {
+	if next := f.upcoming[:min(readAhead, len(f.upcoming))]; len(next) > 1 && e.UID > f.ordered && time.Since(began) > backend.SlowOpen {
 		f.account.ReadAhead(next)
 		f.ordered = next[len(next)-1].UID
 	}
@@ -220,7 +247,8 @@ func (f *fetching) parse(body io.ReaderAt, e mailbox.Entry) *message.Message {
 }
 
 // withFlags returns the items, and those that report a change of flags (RFC 7162, section 3.1).
-func (f *fetching) withFlags() (items []command.Item) {
+func (f *fetching) withFlags(items []command.Item) []command.Item {
+	items = slices.Clone(items)
 	add := func(needed bool, kind command.ItemKind, label string) {
 		if needed && !f.Has(kind) {
 			items = append(items, command.Item{Kind: kind, Label: label})
@@ -229,11 +257,20 @@ func (f *fetching) withFlags() (items []command.Item) {
 	add(f.condStore || f.rev2, command.UID, "UID")
 	add(f.condStore, command.ModSeq, "MODSEQ")
 	add(true, command.Flags, "FLAGS")
-	small := slices.IndexFunc(f.Items, func(item command.Item) bool { return item.Kind >= command.Envelope })
-	return slices.Concat(f.Items[:small], items, f.Items[small:])
+	return items
 }
 
-// extract returns what an item needs from the message's bytes, if anything.
+func (f *fetching) extractAll(m *message.Message) (values []any, err error) {
+	values = make([]any, len(f.ofBytes))
+	for i, item := range f.ofBytes {
+		if values[i], err = extract(m, item); err != nil {
+			return nil, err
+		}
+	}
+	return values, nil
+}
+
+// extract returns what an item needs from the message's bytes.
 func extract(m *message.Message, item command.Item) (any, error) {
 	var content message.Content
 	var err error
@@ -246,8 +283,6 @@ func extract(m *message.Message, item command.Item) (any, error) {
 		content, err = m.Section(item.Section)
 	case command.BinarySection, command.BinarySize:
 		content, err = m.Binary(item.Section.Path)
-	default:
-		return nil, nil
 	}
 	if err != nil {
 		return nil, err
@@ -255,7 +290,16 @@ func extract(m *message.Message, item command.Item) (any, error) {
 	return content.Slice(item.Offset, item.Length), nil
 }
 
-func (f *fetching) writeValue(kind command.ItemKind, e mailbox.Entry, extracted any) {
+// writeLabel begins the ith item of a list.
+func writeLabel(w *wire.Writer, i int, item command.Item) {
+	if i > 0 {
+		w.Raw(" ")
+	}
+	w.Raw(item.Label)
+	w.Raw(" ")
+}
+
+func (f *fetching) writeFromEntry(kind command.ItemKind, e mailbox.Entry) {
 	w := f.out
 	switch kind {
 	case command.UID:
@@ -272,17 +316,25 @@ func (f *fetching) writeValue(kind command.ItemKind, e mailbox.Entry, extracted 
 		w.Printf("(%s)", emailID(e.Content))
 	case command.ThreadID:
 		w.Raw("NIL")
-	case command.Envelope:
-		writeEnvelope(w, extracted.(*message.Envelope))
-	case command.Body, command.BodyStructure:
-		writePart(w, extracted.(*message.Part), kind == command.BodyStructure)
-	case command.BinarySize:
-		w.Printf("%d", extracted.(message.Content).Size)
-	case command.BodySection, command.BinarySection:
-		content := extracted.(message.Content)
-		if content.HasNUL {
-			w.Raw("~")
+	}
+}
+
+func (f *fetching) writeExtracted(w *wire.Writer, values []any) {
+	for i, item := range f.ofBytes {
+		writeLabel(w, i, item)
+		switch item.Kind {
+		case command.Envelope:
+			writeEnvelope(w, values[i].(*message.Envelope))
+		case command.Body, command.BodyStructure:
+			writePart(w, values[i].(*message.Part), item.Kind == command.BodyStructure)
+		case command.BinarySize:
+			w.Printf("%d", values[i].(message.Content).Size)
+		case command.BodySection, command.BinarySection:
+			content := values[i].(message.Content)
+			if content.HasNUL {
+				w.Raw("~")
+			}
+			w.Literal(content.Reader(), content.Size)
 		}
-		w.Literal(content.Reader(), content.Size)
 	}
 }

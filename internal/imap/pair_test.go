@@ -52,7 +52,7 @@ func startPair(t *testing.T, limits imap.Limits) *pair {
 	return serve(t, limits, a, b)
 }
 
-func serve(t *testing.T, limits imap.Limits, a, b backend.Store) *pair {
+func serve(t testing.TB, limits imap.Limits, a, b backend.Store) *pair {
 	certificate, err := tls.LoadX509KeyPair(pairtest.Certificate(t))
 	if err != nil {
 		t.Fatal(err)
@@ -71,7 +71,7 @@ func serve(t *testing.T, limits imap.Limits, a, b backend.Store) *pair {
 	return p
 }
 
-func (s *side) deliver(t *testing.T, text string) {
+func (s *side) deliver(t testing.TB, text string) {
 	t.Helper()
 	body, err := s.store.Receive(t.Context(), strings.NewReader(text))
 	if err != nil {
@@ -85,11 +85,11 @@ func (s *side) deliver(t *testing.T, text string) {
 
 type client struct {
 	net.Conn
-	t  *testing.T
+	t  testing.TB
 	in *bufio.Reader
 }
 
-func (s *side) dial(t *testing.T) *client {
+func (s *side) dial(t testing.TB) *client {
 	conn, err := net.Dial("tcp", s.address)
 	if err != nil {
 		t.Fatal(err)
@@ -98,7 +98,7 @@ func (s *side) dial(t *testing.T) *client {
 	return &client{Conn: conn, t: t, in: bufio.NewReader(conn)}
 }
 
-func (s *side) login(t *testing.T) *client {
+func (s *side) login(t testing.TB) *client {
 	t.Helper()
 	c := s.dial(t)
 	c.do("LOGIN ann secret", "OK")

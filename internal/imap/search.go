@@ -2,11 +2,11 @@ package imap
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
-	"twinbox.dev/twinbox/internal/backend"
 	"twinbox.dev/twinbox/internal/imap/command"
 	"twinbox.dev/twinbox/internal/imap/wire"
 	"twinbox.dev/twinbox/internal/mailbox"
@@ -139,26 +139,75 @@ func (s *session) find(c command.Search) (hits []hit, _ error) {
 		return nil, err
 	}
 	uids.AndNot(skipped)
-	try := func(e mailbox.Entry) error {
-		m := candidate{session: s, Entry: e}
-		if matches(&m) {
-			hits = append(hits, hit{e.UID, e.ModSeq})
-		}
-		if m.body != nil {
-			m.body.Close()
-		}
-		return cmp.Or(m.err, s.ctx.Err())
-	}
 	if cost(c.Key) == 0 && s.view.gone.IsEmpty() {
 		for uid := range roaring.Values(uids) {
-			if err := try(mailbox.Entry{UID: mailbox.UID(uid)}); err != nil {
+			if matches(&candidate{Entry: mailbox.Entry{UID: mailbox.UID(uid)}}) {
+				hits = append(hits, hit{uid: mailbox.UID(uid)})
+			}
+			if err := s.ctx.Err(); err != nil {
 				return nil, err
 			}
 		}
-	} else if err := s.eachEntry(s.view.ref, uids, try); err != nil {
-		return nil, err
+		return hits, nil
+	}
+	for batch := range s.batches(uids, batchSize) {
+		entries, err := s.account.Entries(s.ctx, s.view.ref, batch)
+		if err != nil {
+			return nil, err
+		}
+		if hits, err = s.sift(hits, entries, matches); err != nil {
+			return nil, err
+		}
 	}
 	return hits, nil
+}
+
+// sift adds the entries that match to hits. A first pass tells which of them have to be read.
+func (s *session) sift(hits []hit, entries []mailbox.Entry, matches predicate) ([]hit, error) {
+	found := make([]bool, len(entries))
+	var unread []mailbox.Entry
+	var at []int
+	for i, e := range entries {
+		c := candidate{Entry: e}
+		if found[i] = matches(&c); c.err == errUnread {
+			unread, at = append(unread, e), append(at, i)
+		} else if err := s.ctx.Err(); err != nil {
+			return nil, err
+		}
+	}
+	answers := s.prepare(unread, func(w *wire.Writer, e mailbox.Entry, m *message.Message) error {
+		c := candidate{Entry: e, parsed: m}
+		if matches(&c) {
+			w.Raw("yes")
+		}
+		return c.err
+	})
+	defer answers.close()
+	for i, e := range unread {
+		var err error
+		if answer := answers.next(); answer != nil {
+			found[at[i]] = len(answer) > 0
+		} else if found[at[i]], err = s.readAndMatch(e, matches); err != nil {
+			return nil, err
+		}
+	}
+	for i, e := range entries {
+		if found[i] {
+			hits = append(hits, hit{e.UID, e.ModSeq})
+		}
+	}
+	return hits, s.ctx.Err()
+}
+
+func (s *session) readAndMatch(e mailbox.Entry, matches predicate) (bool, error) {
+	body, err := s.account.Read(s.ctx, e)
+	if err != nil {
+		return false, err
+	}
+	defer body.Close()
+	c := candidate{Entry: e, parsed: message.New(body, e.Size)}
+	found := matches(&c)
+	return found, cmp.Or(c.err, s.ctx.Err())
 }
 
 // candidates narrows a search by those of its keys that need no look at each message.
@@ -184,22 +233,19 @@ func (s *session) candidates(all command.Key) (*roaring.Bitmap, error) {
 	return uids, nil
 }
 
-// candidate is a message under test. Its bytes are opened only if a key needs them.
+var errUnread = errors.New("a key needs the message's bytes")
+
+// candidate is a message under test.
 type candidate struct {
-	session *session
 	mailbox.Entry
-	body   backend.Reader
-	parsed *message.Message
+	parsed *message.Message // nil until a key has needed it
 	err    error
 }
 
 // read applies a test to the message's bytes.
 func (c *candidate) read(test func(*message.Message) (bool, error)) (matches bool) {
-	if c.parsed == nil && c.err == nil {
-		body, err := c.session.account.Read(c.session.ctx, c.Entry)
-		if c.err = err; err == nil {
-			c.body, c.parsed = body, message.New(body, c.Size)
-		}
+	if c.parsed == nil {
+		c.err = errUnread
 	}
 	if c.err == nil {
 		matches, c.err = test(c.parsed)

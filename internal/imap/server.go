@@ -1,7 +1,7 @@
 // Package imap serves IMAP4rev1 (RFC 3501) and IMAP4rev2 (RFC 9051) from a backend.Store.
 //
-// Each connection is one session, run by one goroutine. A session shares nothing
-// with the others but the store, so a slow client delays only itself.
+// Each connection is one session, run by one goroutine. A session waits for nothing
+// that the others hold but the store, so a slow client delays only itself.
 package imap
 
 import (
@@ -68,9 +68,10 @@ type Stats struct {
 
 // Server accepts IMAP connections. It is safe for concurrent use.
 type Server struct {
-	opts    Options
-	buffers wire.Buffers
-	running sync.WaitGroup
+	opts     Options
+	buffers  wire.Buffers
+	workshop workshop
+	running  sync.WaitGroup
 
 	mu        sync.Mutex
 	closed    bool
@@ -86,6 +87,7 @@ func NewServer(opts Options) *Server {
 	opts.Log = cmp.Or(opts.Log, slog.New(slog.DiscardHandler))
 	return &Server{
 		opts:      opts,
+		workshop:  newWorkshop(),
 		listeners: map[net.Listener]struct{}{},
 		sessions:  map[*session]struct{}{},
 		accounts:  map[string]int{},

@@ -183,7 +183,7 @@ func TestAFetchFromASlowDiskReadsAhead(t *testing.T) {
 	}
 	c := s.login(t)
 	c.do("EXAMINE INBOX", "OK")
-	if got := c.do("FETCH 1:* BODY[HEADER]", "OK"); strings.Count(got, "hello") != 50 || cold.Load() != 2 {
+	if got := c.do("FETCH 1:* BODY[]", "OK"); strings.Count(got, "hello") != 50 || cold.Load() != 2 {
 		t.Errorf("%d were not read ahead; got %q", cold.Load(), got)
 	}
 }
