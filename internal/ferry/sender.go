@@ -217,7 +217,13 @@ func (s *sender) sendRun(o job, run body.Run) {
 		done()
 		o.reading.Release(cost)
 	}
-	send := func(run []body.Loaded) { s.sendLoaded(o, run) }
+	send := func(run []body.Loaded) {
+		for len(run) > 0 {
+			n := fitting(run, s.window.frameSize())
+			s.sendLoaded(o, run[:n])
+			run = run[n:]
+		}
+	}
 	for _, id := range s.bodies.LoadRun(run, read, send) {
 		err := s.bodies.Load(id, func(record []byte) { send([]body.Loaded{{ID: id, Bytes: record}}) })
 		if errors.Is(err, body.ErrLarge) {
@@ -251,6 +257,16 @@ func length(run []body.Loaded) (n int) {
 		n += len(r.Bytes)
 	}
 	return n
+}
+
+// fitting returns how many records from the front fit in room. That is at least one.
+func fitting(run []body.Loaded, room int) int {
+	for i, r := range run {
+		if room -= len(r.Bytes); room < 0 {
+			return max(i, 1)
+		}
+	}
+	return len(run)
 }
 
 // claim reports whether a body is still to be sent. Until the last moment, the urgent track may take it.
@@ -314,9 +330,9 @@ func (s *sender) sendParts(o job, stream *peer.Stream, id mailbox.ContentID) err
 	defer record.Close()
 	buffer := pool.Get(partSize)
 	defer pool.Put(buffer)
-	for offset := int64(0); offset < record.Size(); offset += partSize {
-		k, part := kindPart, buffer
-		if left := record.Size() - offset; left <= partSize {
+	for offset := int64(0); offset < record.Size(); {
+		k, part := kindPart, buffer[:min(partSize, s.window.frameSize())]
+		if left := record.Size() - offset; left <= int64(len(part)) {
 			k, part = kindLastPart, buffer[:left]
 		}
 		if n, err := record.ReadAt(part, offset); n < len(part) {
@@ -325,6 +341,7 @@ func (s *sender) sendParts(o job, stream *peer.Stream, id mailbox.ContentID) err
 		if err := s.send(o, stream, k, id, part); err != nil {
 			return err
 		}
+		offset += int64(len(part))
 	}
 	return nil
 }

@@ -9,8 +9,6 @@ import (
 )
 
 const (
-	// A window is what the gauge says that the path holds, plus minWindow.
-	minWindow = 1 << 20
 	// The path's own delay must be measured with it nearly empty, or would include our queue.
 	// If no ping has found it so for probeEvery, the link idles for a round trip.
 	probeEvery = 8 * time.Second
@@ -20,8 +18,8 @@ const (
 )
 
 // window paces the bodies that were asked for. TCP alone would fill every buffer on the path, including those
-// that the other connections share. Pushes never wait for it. Urgent bodies go next, and up to minWindow
-// of them go however much bulk is in flight.
+// that the other connections share. It is what the path holds, and a burst. Pushes never wait for it.
+// Urgent bodies go next, and a burst of them goes however much bulk is in flight.
 type window struct {
 	ping func(number int64)
 
@@ -31,6 +29,7 @@ type window struct {
 	sent, taken [tracks]int64
 	late        int64 // bytes of pushes
 	path        gauge
+	burst       burst
 	paced       time.Time // when all that was admitted will have left, at an even pace
 	waking      bool      // a timer will call release
 }
@@ -62,6 +61,7 @@ func (w *window) refund(t track, n int) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.sent[t] -= int64(n)
+	w.burst.refund(w.sent[urgent] + w.sent[bulk])
 	w.paced = w.paced.Add(-w.pace(n))
 	w.release()
 }
@@ -72,7 +72,7 @@ func (w *window) yieldTo(pushes []push) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.late = 0
-	for due := time.Now().Add(-w.path.round()); len(pushes) > 0 && pushes[0].sent.Before(due); pushes = pushes[1:] {
+	for due := time.Now().Add(-w.path.round()); w.path.measured && len(pushes) > 0 && pushes[0].sent.Before(due); pushes = pushes[1:] {
 		w.late += pushes[0].cost
 	}
 	w.release()
@@ -82,7 +82,14 @@ func (w *window) yieldTo(pushes []push) {
 func (w *window) crowded() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.flying(urgent) >= minWindow
+	return w.flying(urgent) >= w.burst.size()
+}
+
+// frameSize is how much to send at once.
+func (w *window) frameSize() int {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.burst.frameSize()
 }
 
 func (w *window) flying(t track) int64 { return w.sent[t] - w.taken[t] }
@@ -95,7 +102,7 @@ func (w *window) release() {
 		case room && len(w.lines[bulk]) > 0 && (len(w.lines[urgent]) == 0 || w.passed >= giveWay*w.lines[bulk][0].bytes):
 			w.pass(bulk)
 			w.passed = 0
-		case len(w.lines[urgent]) > 0 && (room || w.flying(urgent) == 0 || w.flying(urgent)+w.late < minWindow):
+		case len(w.lines[urgent]) > 0 && (room || w.flying(urgent) == 0 || w.flying(urgent)+w.late < w.burst.size()):
 			w.passed += w.pass(urgent)
 		default:
 			return
@@ -110,6 +117,7 @@ func (w *window) pass(t track) (bytes int) {
 		w.ping(number)
 	}
 	w.sent[t] += int64(head.bytes)
+	w.burst.sent(w.sent[urgent]+w.sent[bulk], w.flying(urgent)+w.flying(bulk))
 	// What passes without waiting can put the rest back by a round at most.
 	w.paced = time.Now().Add(min(max(0, time.Until(w.paced))+w.pace(head.bytes), w.path.round()))
 	close(head.admitted)
@@ -122,14 +130,14 @@ func (w *window) pace(n int) time.Duration {
 	if rate := w.path.lineRate(); rate > 0 {
 		return time.Duration(float64(n) / rate * float64(time.Second))
 	}
-	return time.Duration(float64(n) / float64(minWindow+w.path.size()) * float64(w.path.roundTrip))
+	return time.Duration(float64(n) / float64(w.burst.size()+w.path.size()) * float64(w.path.roundTrip))
 }
 
 // room reports whether the path has room. If time alone will make some, it sees to that.
 func (w *window) room() bool {
 	flying := w.flying(urgent) + w.flying(bulk)
 	probe := time.Since(w.path.seenEmpty) > probeEvery
-	if probe && (w.flying(bulk) > 0 || flying >= minWindow) {
+	if probe && (w.flying(bulk) > 0 || flying >= w.burst.size()) {
 		return false
 	}
 	if probe {
@@ -138,9 +146,9 @@ func (w *window) room() bool {
 	if probe || flying == 0 {
 		w.path.restart()
 	}
-	if flying == 0 || flying+w.late < minWindow {
+	if flying == 0 || flying+w.late < w.burst.size() {
 		return true
-	} else if flying+w.late >= minWindow+w.path.size() {
+	} else if flying+w.late >= w.burst.size()+w.path.size() {
 		return false
 	}
 	early := time.Until(w.paced) - minSlack // timers are late
@@ -173,6 +181,7 @@ func (w *window) acknowledge(t track, taken int64) error {
 	}
 	w.path.count(taken - w.taken[t])
 	w.taken[t] = taken
+	w.burst.taken(w.taken[urgent]+w.taken[bulk], w.path.roundTrip)
 	w.release()
 	return nil
 }

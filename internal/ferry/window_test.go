@@ -172,7 +172,7 @@ func TestAShortRequestPassesThoseThatWaitForTheWindow(t *testing.T) {
 		admitted := make(chan int, 3)
 		for _, rank := range []int{500, 400, 20} {
 			go func() {
-				if w.admit(t.Context(), urgent, rank, minWindow) == nil {
+				if w.admit(t.Context(), urgent, rank, maxBurst) == nil {
 					admitted <- rank
 				}
 			}()
@@ -182,7 +182,7 @@ func TestAShortRequestPassesThoseThatWaitForTheWindow(t *testing.T) {
 			if rank := <-admitted; rank != want {
 				t.Errorf("a request of %d went ahead of one of %d", rank, want)
 			}
-			_ = w.acknowledge(urgent, int64(i+1)*minWindow)
+			_ = w.acknowledge(urgent, int64(i+1)*maxBurst)
 		}
 	})
 }
@@ -195,12 +195,16 @@ func TestLatePushesUseUpTheWindow(t *testing.T) {
 			defer cancel()
 			return w.admit(ctx, on, 0, 1000) == nil
 		}
-		pushes := []push{{cost: minWindow, sent: time.Now()}}
+		pushes := []push{{cost: maxBurst, sent: time.Now()}}
 		admits(bulk) // an empty window always takes one
 		if w.yieldTo(pushes); !admits(bulk) {
 			t.Error("a push that was on time held up the backlog")
 		}
 		time.Sleep(2 * w.path.round())
+		if w.yieldTo(pushes); !admits(bulk) {
+			t.Error("a push was late before the round trip was known")
+		}
+		w.path.measured = true
 		if w.yieldTo(pushes); !admits(urgent) || admits(urgent) || admits(bulk) {
 			t.Error("behind a late push, one urgent body should pass, and nothing more")
 		}
@@ -223,7 +227,7 @@ func TestRequestsOfOneLengthLeaveTheWindowOneByOne(t *testing.T) {
 		for range readers {
 			go func() {
 				for share, rank := s.next(o); share != nil; share, rank = s.next(o) {
-					if s.window.admit(t.Context(), urgent, rank, minWindow) == nil {
+					if s.window.admit(t.Context(), urgent, rank, maxBurst) == nil {
 						sent <- slices.Index(ids, share[0]) / length
 					}
 				}
@@ -234,7 +238,7 @@ func TestRequestsOfOneLengthLeaveTheWindowOneByOne(t *testing.T) {
 		for i := range len(ids) / turn {
 			synctest.Wait()
 			order = append(order, <-sent)
-			must.Succeed(t, s.window.acknowledge(urgent, int64(i+1)*minWindow))
+			must.Succeed(t, s.window.acknowledge(urgent, int64(i+1)*maxBurst))
 		}
 		if !slices.IsSorted(order) {
 			t.Errorf("the shares were of the requests %v", order)
