@@ -40,6 +40,9 @@ excused it for the same reason. A side now keeps a position for each of the last
 - A *missing* witness could have meant "old". But then two machines that keep it on a disk that is cleared at boot would lose every
   UIDVALIDITY in one power cut. It means "unsure": the server waits for its peer to vouch for it, or for `twinbox resume`.
 - A server that has never met its peer can't tell a new pair from a lost disk and witness, so it answers no IMAP until they have met once.
+- An override took its new UIDVALIDITYs from the time of day. Those were lower than the old ones if the pair had been formed while a clock was far ahead (seed 91377699); an import can do the same.
+  The pair's first UIDVALIDITY would have been enough for that seed, but not for an import. So both witnesses now keep the highest of any account, and an override, or a meeting of two old disks, starts above that.
+  The price: after one, an import's very high UIDVALIDITY lifts all of the pair's. A side with no disk, witness, directory or peer has nothing but its clock, and that is in L4.
 
 ## What is kept for ever
 The fact of a deleted folder and the history of its name, about a hundred bytes together, and 20 bytes for each start of a server. After a lost disk,

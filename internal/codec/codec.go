@@ -60,6 +60,13 @@ func Int[T ~uint8 | ~uint32 | ~uint64 | ~int | ~int64](c *Coder, v *T) {
 	c.take(n)
 }
 
+// Added codes an integer at the very end of a record, where an earlier release wrote none.
+func Added(c *Coder, v *uint32) {
+	if !c.decoding || len(c.buf) > 0 {
+		Int(c, v)
+	}
+}
+
 // Bools codes up to 64 truth values as one integer.
 func (c *Coder) Bools(values ...*bool) {
 	var bits uint64

@@ -95,7 +95,7 @@ func (a *Account) jumpAll(least uint32) {
 // restart gives every folder a new UIDVALIDITY, when nobody is left who knows
 // what clients saw. The time of day is further slack: the counters may be very old.
 func (a *Account) restart() {
-	a.Counter = max(a.Counter, uint32(a.Self.Now.Unix()))
+	a.Counter = max(a.Counter, a.Self.Base, uint32(a.Self.Now.Unix()))
 	a.jumpAll(1)
 	for _, f := range a.Folders() {
 		a.renumber(f, nil)

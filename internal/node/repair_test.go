@@ -3,6 +3,7 @@ package node_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"testing"
 	"time"
@@ -113,6 +114,30 @@ func TestResume(t *testing.T) {
 		r.wire.mend() // the peer was not gone after all
 		r.views = map[string][]view{}
 		r.converge()
+	})
+}
+
+// Each override jumps, so the second leaves UIDVALIDITY ahead of all that the clock and an empty disk could give.
+func TestAnOverrideStartsAboveWhatTheWitnessHasSeen(t *testing.T) {
+	t.Parallel()
+	story(t, func(r *rig) {
+		stock(r)
+		r.wire.cut()
+		var shown uint32
+		override := func(disk *vfs.MemFS) {
+			r.must(r.send(b, "u0", fmt.Sprint("after ", shown), 100))
+			r.restore(b, disk)
+			r.start(b)
+			r.must(r.sides[b].Resume())
+			v, err := r.look(b, "u0")
+			if err != nil || v.Validity <= shown {
+				t.Fatalf("it shows UIDVALIDITY %d after %d (%v)", v.Validity, shown, err)
+			}
+			shown = v.Validity
+		}
+		override(r.image(b, 0))
+		override(r.image(b, 0))
+		override(vfs.NewCrashableMem())
 	})
 }
 

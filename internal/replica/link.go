@@ -155,7 +155,8 @@ func (l *link) meet() (resync.Disk, error) {
 	timeout := time.AfterFunc(2*r.opts.Lease, func() { l.Close(errHandshake) })
 	defer timeout.Stop()
 	r.diskMu.Lock() // an override that is under way must be in the hello
-	ours := resync.Hello{Disk: r.store.Disk(), Now: uint32(time.Now().Unix()), Full: r.opts.Bodies.Full(), Dirty: r.store.Queue().Accounts}
+	ours := r.store.Disk().Hello(uint32(time.Now().Unix()))
+	ours.Full, ours.Dirty = r.opts.Bodies.Full(), r.store.Queue().Accounts
 	r.diskMu.Unlock()
 	r.lease.introduce(&ours, r.now())
 	l.Control.Send(codec.Append(nil, &ours))

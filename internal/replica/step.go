@@ -64,6 +64,7 @@ func (a *account) step(work func(*state)) (store.Ticket, error) {
 	work(s)
 	out := append(a.out, a.Advance()...)
 	a.Flush()
+	r.store.NoteValidity(a.Counter)
 	ticket, err := a.kv.Commit()
 	quiet := a.quiet && len(out) == 0
 	if a.out, a.quiet = nil, false; err != nil {

@@ -22,6 +22,9 @@ type Disk struct {
 	Base uint32     // the pair's first UIDVALIDITY
 	Age  ledger.Age // not coded: the store keeps it apart, and the peer has no use for it
 	merge.Births
+	// Highest is the highest UIDVALIDITY that this side has known, of any account. It is not
+	// coded: it is for when the disk is lost, so the witnesses keep it.
+	Highest uint32
 
 	// Epochs has an item for each start, with how far the disk got in it. Numbers
 	// alone prove nothing: a restored disk counts upwards too.
@@ -38,12 +41,14 @@ type Disk struct {
 type Witness struct {
 	Pair uint64
 	ledger.Position
+	Highest uint32
 }
 
 // Code implements codec.Record.
 func (w *Witness) Code(c *codec.Coder) {
 	codec.Int(c, &w.Pair)
 	w.Position.Code(c)
+	codec.Added(c, &w.Highest)
 }
 
 // Code implements codec.Record.
@@ -78,7 +83,7 @@ func (d *Disk) PeerPosition() (p ledger.Position) {
 }
 
 // Witness returns what the witness should say once the disk is durable.
-func (d *Disk) Witness() Witness { return Witness{d.Pair, *d.Position()} }
+func (d *Disk) Witness() Witness { return Witness{d.Pair, *d.Position(), max(d.Highest, d.Base)} }
 
 func (d *Disk) has(p ledger.Position) bool {
 	return slices.ContainsFunc(d.Epochs, func(e ledger.Position) bool { return e.Epoch == p.Epoch && e.Seq >= p.Seq })
@@ -94,6 +99,9 @@ func (d *Disk) Start(epoch uint64, w *Witness) error {
 		return ErrOtherPair
 	case !d.has(w.Position):
 		d.FindOld()
+	}
+	if w != nil {
+		d.Highest = w.Highest
 	}
 	d.Epochs = append(d.Epochs, ledger.Position{Epoch: epoch})
 	return nil
@@ -119,7 +127,9 @@ func (d *Disk) Resume(w *Witness, now uint32) {
 	if d.Old {
 		d.Birth = max(d.Birth, d.PeerBirth) + 1
 	}
-	d.Resumed = d.Old || !d.whole()
+	if d.Resumed = d.Old || !d.whole(); d.Resumed {
+		d.Base = max(d.Base, d.Highest) // a wrong clock or an import may have put that far beyond now
+	}
 	d.Old, d.Unwitnessed = false, false
 }
 
@@ -134,12 +144,15 @@ func (d *Disk) outdated(peer *Disk) bool {
 // Hello is a side's first word on a link.
 type Hello struct {
 	Disk
-	Now   uint32 // in Unix seconds
+	Now   uint32 // in Unix seconds, or the disk's Highest if that is later: new UIDVALIDITYs start from it
 	Full  bool   // it has no room for new mail
 	Slow  bool   // its disk has been strained of late
 	Away  bool   // it is back from a start or a pause, and has not been alone since
 	Dirty int64  // about how many accounts it has changes for
 }
+
+// Hello returns the disk's part of a hello. now is in Unix seconds.
+func (d Disk) Hello(now uint32) Hello { return Hello{Disk: d.Clone(), Now: max(now, d.Highest)} }
 
 // Code implements codec.Record.
 func (h *Hello) Code(c *codec.Coder) {
@@ -194,6 +207,8 @@ func (d *Disk) meet(p *Disk, ours, theirs Hello) {
 		d.Base = max(ours.Base, theirs.Base, ours.Now, theirs.Now) + merge.ValidityJump
 	} else if weOld {
 		d.Base = theirs.Base
+	} else if !theyOld {
+		d.Base = max(ours.Base, theirs.Base) // they differ if both were overridden
 	}
 }
 

@@ -11,8 +11,10 @@ type Testimony struct {
 
 // Code implements codec.Record.
 func (t *Testimony) Code(c *codec.Coder) {
-	t.Witness.Code(c)
+	codec.Int(c, &t.Pair)
+	t.Position.Code(c)
 	codec.Int(c, &t.Birth)
+	codec.Added(c, &t.Highest)
 }
 
 // Testimony returns what the directory should hear, once the disk is durable.
@@ -26,7 +28,7 @@ func (d *Disk) Refuted(t Testimony) bool {
 
 // Hear comes after Start, and like it must be durable before the testimony is replaced.
 func (d *Disk) Hear(t Testimony) {
-	if d.Refuted(t) {
+	if d.Highest = max(d.Highest, t.Highest); d.Refuted(t) {
 		d.FindOld()
 	}
 }

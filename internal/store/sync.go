@@ -30,6 +30,7 @@ type syncer struct {
 	diskMu      sync.Mutex
 	disk        resync.Disk
 	diskChanged bool
+	highest     atomic.Uint32 // disk.Highest is at least this
 }
 
 type callback struct {
@@ -198,6 +199,7 @@ func (s *Store) Update(change func(*resync.Disk) error) (resync.Disk, error) {
 	d := s.disk.Clone()
 	err := change(&d)
 	if err == nil {
+		d.Highest = max(d.Highest, s.disk.Highest) // change may put back an earlier copy
 		s.disk, s.diskChanged = d.Clone(), true
 	}
 	t := s.ticket()
@@ -209,6 +211,16 @@ func (s *Store) Update(change func(*resync.Disk) error) (resync.Disk, error) {
 		err = s.writeLabel(d.Pair)
 	}
 	return d, err
+}
+
+// NoteValidity has the witness remember a UIDVALIDITY, from the next sync on.
+func (s *Store) NoteValidity(v uint32) {
+	if v > s.highest.Load() {
+		s.diskMu.Lock()
+		defer s.diskMu.Unlock()
+		s.disk.Highest = max(s.disk.Highest, v)
+		s.highest.Store(s.disk.Highest)
+	}
 }
 
 // WitnessAtStart returns what the witness said before this epoch, or nil.

@@ -82,7 +82,7 @@ func (w *world) dial() {
 	for i, s := range w.servers {
 		e := &ends[i]
 		*e = end{w: w, far: &ends[1-i], id: w.links, opened: opened, dialed: w.now}
-		e.hello = resync.Hello{Disk: s.disk.Clone(), Now: uint32(s.timeOfDay().Unix())}
+		e.hello = s.disk.Hello(uint32(s.timeOfDay().Unix()))
 		s.lease.Introduce(&e.hello, s.moment())
 		if w.seed/9%4 == 3 && w.links%2 == 0 {
 			e.hello.Slow = true // disks here seldom are
@@ -214,7 +214,7 @@ func (s *server) meet(theirs resync.Hello) {
 		s.w.fail(Stuck, "%v can't meet its peer: %v", s.side, err)
 		return
 	}
-	*met.Position(), met.Age = *s.disk.Position(), s.disk.Age
+	*met.Position(), met.Age, met.Highest = *s.disk.Position(), s.disk.Age, s.disk.Highest
 	if s.doubted && met.Birth == s.disk.Birth {
 		if e.far.knew > s.copied {
 			s.w.fail(Unnoticed, "%v", s.side)

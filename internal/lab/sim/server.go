@@ -90,6 +90,7 @@ func (s *server) start() {
 		started: s.w.now, rate: 0.98 + 0.04*s.w.rand.Float64(),
 		disk: s.synced.Clone(), ageWas: s.synced.Age, open: make([]*resync.Account, len(s.kvs)),
 	}
+	s.disk.Highest = 0 // it is not on the disk
 	s.lease = resync.NewLease(leaseLength, s.moment())
 	if err := s.disk.Start(s.w.rand.Uint64()|1, s.witness); err != nil {
 		s.w.fail(Stuck, "%v can't start: %v", s.side, err)
@@ -210,6 +211,7 @@ func (s *server) step(acc *account, do func(*resync.Account)) {
 	}
 	out := a.Advance()
 	a.Flush()
+	s.disk.Highest = max(s.disk.Highest, a.Counter)
 	if err := kv.Commit(); err != nil {
 		s.w.fail(Records, "%s on %v: %v", acc.name, s.side, err)
 	}
