@@ -126,7 +126,7 @@ At 70ce68f **three seeds of a million failed** (91000000 to 91524999, 91600000 t
 | --- | --- | --- |
 | 91377699 | A pair formed while one clock was 1,000 hours ahead. A side lost its disk and was resumed, and took a lower UIDVALIDITY from its own clock. | Fixed: [the witness remembers](old-disks.md#finding-out). |
 | 91707581 | The simulator blamed a side for what its peer's *next* disk knew. | aa54efe asks the disk that sent the hello. The tester agrees: the hello is all that a side can know. The mutation that it guards is caught in 209 seeds of 10,000, against 213. |
-| 92091311 | A MOVE on a lost disk turned up after a rebuild, and beat later ones by a peer whose clock was an hour behind. That peer had never heard of it, so `moves` lets either win. | **Open.** We take it for a false alarm. |
+| 92091311 | A MOVE on a lost disk turned up after a rebuild, and beat later ones by a peer whose clock was an hour behind. That peer had never heard of it, so `moves` lets either win. | A false alarm, and [the judge is mended](simulator.md#what-it-found). |
 
 At aa54efe, whose server is the same, `make mutations` passed and only the other two of that million failed. **The simulator didn't guard the merge of folders:** with the old rule put back, its stricter judge passed 300,000 seeds. [It does now](simulator.md#the-last-rounds).
 

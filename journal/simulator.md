@@ -97,6 +97,10 @@ And these two or more:
 then hit a plainer case. The judge had been counting every change that had not crossed as lost with its disk, even if the backup held it.
 It now demands those, and the rule is in the table below. Lesson: each excuse in a checker needs a mutation that shows what is still checked.
 
+**A false alarm** (92091311). The judge took a linked read as proof that all of that side's changes had crossed, even one that lay on a disk that had been taken out. When that disk turned up,
+its MOVE beat later ones from a clock that was behind, and the judge called them undone. But neither side had known of the other's. Now it sees what the peer has stored. Only a change
+that never crossed, and whose disk does turn up, counts as unknown in between. `facts-wrong-clock.txt` has both cases. With stamps that ignore the peer's, the old judge and the new fail the same 48 seeds of 60,000.
+
 ## What it excuses
 - While both sides serve a folder apart, neither knows the other's UIDNEXT.
 - What only a lost disk held. That includes a move or a deletion, so the old number can come back, and a rename, so UIDVALIDITY can go back down.

@@ -236,6 +236,7 @@ func (r *request) record(a *resync.Account, c command, change *judge.Change) err
 		folders[f.ID()] = f.Fact
 	}
 	err := c.run(a)
+	change.Logged = a.Own
 
 	hit := map[mailbox.ID]bool{}
 	a.Log(seq, func(ch *ledger.Change) bool {

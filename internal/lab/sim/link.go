@@ -192,6 +192,9 @@ func (s *server) receive(f frame) {
 		m := s.unpack(f)
 		s.log("%s hears %v", f.acc.name, said{m})
 		s.step(f.acc, func(a *resync.Account) { a.Receive(m) })
+		if m.Through > 0 {
+			s.whenDurable(func() { f.acc.judge.Heard(s.side.Peer(), f.sent, m.Through) })
+		}
 	default:
 		s.unlink("the peer closed it")
 	}

@@ -64,6 +64,7 @@ var mutations = []struct {
 	{"lasting from after a rebuild", judge.Undeleted, []edit{{"merge/account.go", "a.wary() > 0", "false"}}},
 	{"an end to that", Leftovers, []edit{{"merge/lasting.go", "a.Self.Latest+a.Self.RetryWindow", "a.Self.Age+1"}}},
 	{"withdrawing what was moved back", judge.LowNumber, []edit{{"merge/rebuild.go", "	a.withdrawMoved()\n", ""}}},
+	{"stamps above all that were heard of", judge.Unmerged, []edit{{"merge/facts.go", "max(a.Clock, fact.Arrived, fact.Moved)", "max(a.Clock, fact.Arrived)"}}},
 	{"a merge giving way to a move", judge.Unmerged, []edit{{"merge/tree.go", "a.justAbove(fact.Moved)", "a.stamp()"}}},
 	{"a merge giving way to a rename", judge.Unrenamed, []edit{{"merge/tree.go", "			a.part(f)\n", ""}}},
 	{"the mail going back with it", judge.Unmerged, []edit{{"merge/tree.go", "			a.shift(m, f, m.Poured[:i])\n", ""}}},

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -14,11 +15,17 @@ type Change struct {
 	Forwarded bool
 	// Trails says that it is a delivery that was acknowledged from one disk, as the peer was away or late (limit L1). Only a later link must show it at once.
 	Trails bool
+	// Logged is how far its side's log must cross for the peer to have it.
+	Logged uint64
 
 	j      *Account
 	acked  Tick
 	spread Tick // since when both sides have it
 	lost   bool // perhaps, with a disk
+
+	// If its disk was taken away before the peer had heard of it, and turned up again, nobody knew of it in between.
+	heard, missing bool
+	away, back     Tick
 }
 
 // Change starts the record of a change.
@@ -39,7 +46,29 @@ func (c *Change) sure() bool { return c.acked != 0 && !c.lost }
 
 // before reports whether the side of a visit must have known of c when it was asked.
 func (c *Change) before(v Visit) bool {
+	if c.away < v.ran && v.ran < c.back {
+		return false
+	}
 	return c.Side == v.Side && !c.Forwarded && c.ran < v.asked || c.spread != 0 && c.spread < v.asked
+}
+
+// Heard notes that the peer has stored a side's log up to through, as that was at the tick sent.
+func (j *Account) Heard(side mailbox.Side, sent Tick, through uint64) {
+	for _, c := range j.changes {
+		c.heard = c.heard || c.Side == side && c.ran < sent && c.Logged <= through && (!c.missing || sent < c.away)
+	}
+}
+
+// follow notes that c's side now has an empty disk, or one that was copied at that tick.
+func (c *Change) follow(copied, now Tick) {
+	holds := c.ran < copied && (c.away == 0 || copied < c.away)
+	switch {
+	case c.heard:
+	case c.missing && holds:
+		c.missing, c.back, c.spread = false, now, 0 // what a disk without it showed proves nothing
+	case c.spread == 0 && !holds:
+		c.missing, c.away = true, cmp.Or(c.away, now)
+	}
 }
 
 // register is a value that changes can race for.

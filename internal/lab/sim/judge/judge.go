@@ -131,6 +131,9 @@ func (j *Account) DiskLost(side mailbox.Side, copied Tick, survives func(mailbox
 		// After an earlier loss, the copy may be of a history that the peer has written off.
 		handedOver := j.losses == 1 && c.acked != 0 && c.acked < copied && !c.Forwarded
 		c.lost = c.lost || c.Side == side && c.spread == 0 && !handedOver
+		if c.Side == side {
+			c.follow(copied, j.diskLost)
+		}
 	}
 	for _, m := range j.order {
 		if !survives(m.id) {
