@@ -119,6 +119,7 @@ func (c *call) admit(seq func() uint64, work func() error, shows func() bool) (t
 				return
 			} else if !admits {
 				try.alone, c.Alone = true, true
+				c.r.lease.note(resync.Alone)
 			}
 			try.result, try.proof, c.ticked = work(), c.Proof(), 0
 			if holds, _ := c.Holds(try.proof); !holds && shows() {

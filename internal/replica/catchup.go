@@ -119,6 +119,7 @@ func (l *link) catchUp(rebuilt bool) {
 	case <-l.Done():
 		return
 	}
+	r.lease.note(resync.Present)
 	r.log.Info("caught up with the peer", "bodies_took", swept.Round(time.Millisecond), "took", time.Since(began).Round(time.Millisecond))
 	if !rebuilt {
 		if _, err := r.updateDisk(func(d *resync.Disk) error {

@@ -61,20 +61,20 @@ func (l *lease) introduce(h *resync.Hello, now resync.Moment) {
 	l.Introduce(h, now)
 }
 
-func (l *lease) feel(now resync.Moment, stalled time.Duration) {
+func (l *lease) note(p resync.Past) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.Note(p)
+}
+
+func (l *lease) feel(now resync.Moment, sync time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.Wake(now)
-	l.Feel(now, stalled)
+	l.Feel(now, sync)
 }
 
-func (l *lease) strained() bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.Strained()
-}
-
-func (l *lease) slow(now resync.Moment) bool {
+func (l *lease) slow(now resync.Moment) (ours, theirs bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.Slow(now)
@@ -130,9 +130,8 @@ func (l *lease) forget(c *command) {
 
 // keepAwake looks at the clock often enough for the lease to tell a pause from a quiet spell, and at the disk.
 func (r *Replica) keepAwake() {
+	const forgotten = 15 // lease times; with nothing to write, even a slow disk can join
 	for r.sleep(r.lease.Interval()) {
-		r.lease.feel(r.now(), r.stalled())
+		r.lease.feel(r.now(), r.store.Pace(forgotten*r.opts.Lease))
 	}
 }
-
-func (r *Replica) stalled() time.Duration { return max(r.store.Stalled(), r.opts.Bodies.Stalled()) }

@@ -50,7 +50,7 @@ type link struct {
 	peerFull      bool          // when we met
 	peerDirty     int64         // accounts, when we met
 	peerRestarted bool          // since we last met
-	afterOutage   bool          // one side had only been down or paused, and must not come to serve alone
+	mustJoin      bool          // its catch-up is not given up for a slow disk
 	loose         bool          // see resync.Loose
 	slowSide      mailbox.Side  // whose disk made it so
 	granted       chan struct{} // closed at the first lease
@@ -166,16 +166,18 @@ func (l *link) meet() (resync.Disk, error) {
 	}
 	l.peerFull, l.peerDirty = theirs.Full, theirs.Dirty
 	l.peerRestarted = theirs.Position().Epoch != ours.PeerPosition().Epoch
-	l.afterOutage, l.loose = ours.Away || theirs.Away, resync.Loose(ours, theirs)
-	if l.slowSide = theirs.Side; ours.Slow {
-		l.slowSide = ours.Side
-	}
 	met, err := resync.Meet(ours, theirs)
 	if errors.Is(err, resync.ErrOtherPair) {
 		err = fmt.Errorf("%w (ours is %x, the peer's %x): correct `data` or `peer.address`, or empty the wrong folder and its witness", err, ours.Pair, theirs.Pair)
 	}
 	if err != nil {
 		return met, err
+	}
+	// A large join takes long on a disk that is merely idle, and to give it up would promote its mail again.
+	l.loose = resync.Loose(ours, theirs)
+	l.mustJoin, r.wasLoose = resync.MustJoin(ours, theirs) || r.wasLoose, l.loose
+	if l.slowSide = theirs.Side; ours.Slow {
+		l.slowSide = ours.Side
 	}
 	if met.Birth != ours.Birth {
 		r.log.Warn("the data folder is old or empty: rebuilding it from the peer")
@@ -238,7 +240,7 @@ func (l *link) beat() {
 		bulkBefore, urgentBefore := bulk, urgent
 		bulk, urgent = l.bulkBytes(), l.Urgent.Received()
 		moved := bulk - bulkBefore
-		stalled := r.stalled()
+		stalled := max(r.store.Stalled(), r.opts.Bodies.Stalled())
 		// Live mail alone is no flood. Nor is it beside bodies that are waiting for a slow disk, on either side.
 		if slowDisk := max(stalled, time.Duration(l.peerStalled.Load())) > r.lease.Interval()/2; !slowDisk && l.ferry.Expecting() {
 			moved += urgent - urgentBefore
@@ -270,7 +272,8 @@ func (l *link) beat() {
 		if l.fetching.Load() > 0 {
 			r.store.Probe()
 		}
-		l.tell(resync.Heartbeat{Asks: now, Flooded: flooded, Stalled: stalled, Slow: r.lease.strained()})
+		slow, _ := r.lease.slow(now)
+		l.tell(resync.Heartbeat{Asks: now, Flooded: flooded, Stalled: stalled, Slow: slow})
 		timer.Reset(min(left, r.lease.Interval()))
 	}
 }

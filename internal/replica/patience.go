@@ -87,10 +87,11 @@ func (c *call) tick() {
 func (c *call) excuse(s *state) (excused, givesUp bool) {
 	// On a flapping link size is no excuse, or the peer would get a whole lease just before the next cut.
 	heavy := c.Heavy() && c.r.lease.steady(c.r.now())
+	_, slowDisk := c.r.lease.slow(c.r.now())
 	switch {
 	case !c.trusted(s): // our own rebuild
 		return true, c.waitedFor(rebuildBound)
-	case s.link != nil && (!s.link.afterOutage || s.caughtUp()) && c.r.lease.slow(c.r.now()):
+	case slowDisk && s.link != nil && (!s.link.mustJoin || s.caughtUp()):
 		// A slow disk makes a backlog of anything, and a loose link does cure that.
 	case c.Joining() && s.link != nil && (heavy || s.link.flooded()): // a backlog, its own or other accounts'
 		return true, c.waitedFor(backlogBound) && !c.committed

@@ -44,12 +44,13 @@ type Replica struct {
 	diskMu  sync.Mutex   // for changing the disk's record, and state to match
 	surveys sync.RWMutex // held for reading while a snapshot of the store is open
 
-	spare   spare
-	lost    lostBodies
-	mending sync.Map // of the content ids that are being fetched again
-	counts  counts
-	hooks   hooks
-	linkErr atomic.Pointer[error]
+	spare    spare
+	lost     lostBodies
+	mending  sync.Map // of the content ids that are being fetched again
+	counts   counts
+	hooks    hooks
+	linkErr  atomic.Pointer[error]
+	wasLoose bool // the last link; only keepLinked uses it
 
 	ctx     context.Context
 	stop    context.CancelFunc

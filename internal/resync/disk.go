@@ -146,9 +146,9 @@ type Hello struct {
 	Disk
 	Now   uint32 // in Unix seconds, or the disk's Highest if that is later: new UIDVALIDITYs start from it
 	Full  bool   // it has no room for new mail
-	Slow  bool   // its disk has been strained of late
-	Away  bool   // it is back from a start or a pause, and has not been alone since
-	Dirty int64  // about how many accounts it has changes for
+	Slow  bool   // its disk has been, of late; see loose.go
+	Past  Past
+	Dirty int64 // about how many accounts it has changes for
 }
 
 // Hello returns the disk's part of a hello. now is in Unix seconds.
@@ -158,7 +158,8 @@ func (d Disk) Hello(now uint32) Hello { return Hello{Disk: d.Clone(), Now: max(n
 func (h *Hello) Code(c *codec.Coder) {
 	h.Disk.Code(c)
 	codec.Int(c, &h.Now)
-	c.Bools(&h.Full, &h.Slow, &h.Away)
+	c.Bools(&h.Full, &h.Slow)
+	codec.Int(c, &h.Past)
 	codec.Int(c, &h.Dirty)
 }
 

@@ -17,7 +17,7 @@ type Heartbeat struct {
 	Stalled time.Duration // how long the sender has been waiting for its disk
 	Drained bool          // see Link.PeerDrained
 	Flooded bool          // a backlog's bodies have filled the link for some time
-	Slow    bool          // the sender's disk is strained
+	Slow    bool          // the sender's disk is; see loose.go
 	Returns bool          // the sender has stopped using its lease, and is leaving
 }
 
@@ -42,17 +42,13 @@ type Lease struct {
 	awake    Moment // when we last looked at the clock
 	woke     Moment // when we were last back from a start or a pause
 	away     bool   // there has been no link since then
-
-	loose  bool          // the link is; see loose.go
-	strain time.Duration // the mean of what Feel was told
-	// When each disk was last strained, or 0.
-	strained, peerStrained Moment
+	pace
 }
 
 // NewLease is for a server that has just started. It may have given a lease before,
 // and its peer is probably there, so it doesn't serve alone for one lease time.
 func NewLease(length time.Duration, now Moment) Lease {
-	return Lease{length: length, given: now + length, awake: now, woke: now, away: true}
+	return Lease{length: length, given: now + length, awake: now, woke: now, away: true, pace: pace{past: Away}}
 }
 
 // Interval is how often to ask, and the least often to call Wake.
@@ -73,23 +69,23 @@ func (l *Lease) Wake(now Moment) {
 }
 
 // Back is for a side that could not serve until now. It tries the peer for a lease time first.
-func (l *Lease) Back(now Moment) { l.given, l.woke, l.away = max(l.given, now+l.length), now, true }
+func (l *Lease) Back(now Moment) {
+	l.given, l.woke, l.away = max(l.given, now+l.length), now, true
+	l.Note(Away)
+}
 
 // Blame returns from when the peer is to blame for a wait that began then: not for our own
 // pause, nor for the time that it then took to link.
 func (l *Lease) Blame(began Moment) Moment { return max(began, l.woke) }
 
-// wasAway reports whether this side is back from a start or a pause, and has not been alone since.
-func (l *Lease) wasAway(now Moment) bool { return l.away && now < l.woke+l.length }
-
 // Link starts on a new link, with no lease. See Link.Returned for the result.
 func (l *Lease) Link(now Moment, loose bool) (returned bool) {
 	l.held, l.expected, l.working = 0, now+l.length, now+l.length
-	if returned = l.wasAway(now); returned {
+	if returned = l.away && now < l.woke+l.length; returned {
 		l.woke = now
 	}
 	if l.loose = loose; loose {
-		l.peerStrained = now
+		l.peerSlow = now
 	}
 	l.heard, l.steady, l.away = now, now, false
 	return returned
@@ -112,7 +108,7 @@ func (l *Lease) Hear(now Moment, h Heartbeat, limit Moment) (answer Heartbeat, o
 		return answer, false
 	}
 	if l.working = now + l.length - h.Stalled; h.Slow {
-		l.peerStrained = now
+		l.peerSlow = now
 	}
 	if l.loose { // the peer shows no agreed views, so this only tells it that we are here
 		return Heartbeat{Answers: h.Asks, Grants: l.length}, true

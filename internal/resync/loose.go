@@ -6,40 +6,67 @@ import "time"
 // is cut off must be made again, so the same mail would be renumbered for as long as that lasts. The sides then make
 // a loose link. Facts and bodies cross it, but no account joins and no lease binds, so both serve alone, and at once.
 
-// Loose reports whether the link that follows two hellos is loose. A side that has
-// only been away has nothing to promote, and must catch up before it shows anything.
+// Past is what has become of a side since the pair was last caught up.
+type Past uint8
+
+// The pasts.
+const (
+	Present Past = iota
+	Away         // it was started or paused
+	Alone        // it has served a client alone
+)
+
+// Loose reports whether the link that follows two hellos is loose. If nobody was served alone, nothing is due to be promoted.
 func Loose(ours, theirs Hello) bool {
-	return (ours.Slow || theirs.Slow) && !ours.Away && !theirs.Away
+	return (ours.Slow || theirs.Slow) && (ours.Past == Alone || theirs.Past == Alone) && !MustJoin(ours, theirs)
 }
 
-// Feel takes, at each Interval, how long we have been waiting for our disk. One bad moment counts for little.
-func (l *Lease) Feel(now Moment, stalled time.Duration) {
-	const samples = 8
-	if l.strain += (min(stalled, 2*l.Interval()) - l.strain) / samples; l.Strained() {
-		l.strained = now
+// MustJoin reports whether a side should show nothing until it has joined, as it was only away or is being rebuilt.
+func MustJoin(ours, theirs Hello) bool {
+	whole := func(one, other Hello) bool {
+		d, _ := Meet(one, other) // if that fails, there is no link
+		return d.Rebuilt && one.Past != Away
+	}
+	return !whole(ours, theirs) || !whole(theirs, ours)
+}
+
+// pace is what a lease knows of the two disks.
+type pace struct {
+	past           Past
+	loose          bool   // the link is
+	slow, peerSlow Moment // when each disk last was, or 0
+}
+
+// Note records what has become of this side.
+func (l *Lease) Note(p Past) {
+	if p != Away || l.past != Alone {
+		l.past = p
 	}
 }
 
-// Strained reports whether our disk's syncs have been taking more than an Interval.
-func (l *Lease) Strained() bool { return l.strain > l.Interval()/2 }
+// Feel takes, at each Interval, how long our disk's syncs are taking. A
+// join waits for up to six of them, which must fit in a client's patience.
+func (l *Lease) Feel(now Moment, sync time.Duration) {
+	if 6*sync > l.Patience()-l.Interval() {
+		l.slow = now
+	}
+}
 
-// Slow reports whether either side's disk is strained.
-func (l *Lease) Slow(now Moment) bool {
-	return l.Strained() || within(now, l.peerStrained, 2*l.Interval())
+// Slow reports whether our disk is too slow for a link to last, and whether the peer's is.
+func (l *Lease) Slow(now Moment) (ours, theirs bool) {
+	return within(now, l.slow, 2*l.Interval()), within(now, l.peerSlow, 2*l.Interval())
 }
 
 // Recovered reports whether neither has been for long enough to end a loose link.
-func (l *Lease) Recovered(now Moment) bool {
-	return !within(now, max(l.strained, l.peerStrained), l.length)
-}
+func (l *Lease) Recovered(now Moment) bool { return !within(now, max(l.slow, l.peerSlow), l.length) }
 
 // Introduce fills in our hello. It speaks only for our own disk, or each side would keep the other loose.
 func (l *Lease) Introduce(h *Hello, now Moment) {
 	l.Wake(now)
-	h.Slow, h.Away = within(now, l.strained, l.length), l.wasAway(now)
+	h.Slow, h.Past = within(now, l.slow, l.length), l.past
 }
 
 func within(now, then Moment, span time.Duration) bool { return then != 0 && now < then+span }
 
 // handedOver reports whether a loose link has done all that it can for the account.
-func (a *Account) handedOver() bool { return a.link.Loose && a.offered() && a.Stored >= a.Own }
+func (a *Account) handedOver() bool { return a.link.Loose && a.Stored >= a.Own }

@@ -114,10 +114,6 @@ func (a *Account) little() bool {
 // ready reports whether we could report or issue a verdict. To join is to stop serving
 // alone, so that waits until little is left, or new mail keeps pace with the link.
 func (a *Account) ready() bool {
-	return !a.link.Loose && a.offered() && (a.joined || a.little() || a.passes >= 2)
-}
-
-// offered reports whether we have sent all that the peer needs of us.
-func (a *Account) offered() bool {
-	return a.Health() != merge.Stale && !a.OwesResupply() && a.sent >= a.Own
+	return !a.link.Loose && a.Health() != merge.Stale && !a.OwesResupply() && a.sent >= a.Own &&
+		(a.joined || a.little() || a.passes >= 2)
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,6 +27,8 @@ type syncer struct {
 
 	mu      sync.Mutex
 	waiting []callback
+	took    [3]time.Duration // the last syncs, oldest first
+	synced  time.Time
 
 	diskMu      sync.Mutex
 	disk        resync.Disk
@@ -113,6 +116,7 @@ func (s *Store) sync() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.durable.Store(ticket)
+	s.took, s.synced = [...]time.Duration{s.took[1], s.took[2], s.Stalled()}, time.Now()
 	left := s.waiting[:0]
 	for _, c := range s.waiting {
 		if c.ticket <= Ticket(ticket) {
@@ -181,6 +185,20 @@ func (s *Store) Stalled() time.Duration {
 		return time.Since(s.opened) - time.Duration(since)
 	}
 	return 0
+}
+
+// Pace returns how long syncs are taking, or 0 if there has been none for a while.
+// It is the middle one of the last three, so that one bad moment doesn't count.
+func (s *Store) Pace(while time.Duration) time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if time.Since(s.synced) > while {
+		return 0
+	}
+	took := s.took
+	took[0] = max(took[0], s.Stalled())
+	slices.Sort(took[:])
+	return took[1]
 }
 
 // Disk returns what the data folder knows of itself, as far as is durable.

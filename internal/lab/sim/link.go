@@ -83,9 +83,8 @@ func (w *world) dial() {
 		e := &ends[i]
 		*e = end{w: w, far: &ends[1-i], id: w.links, opened: opened, dialed: w.now}
 		e.hello = s.disk.Hello(uint32(s.timeOfDay().Unix()))
-		s.lease.Introduce(&e.hello, s.moment())
 		if w.seed/9%4 == 3 && w.links%2 == 0 {
-			e.hello.Slow = true // disks here seldom are
+			e.hello.Slow, e.hello.Past = true, resync.Alone // safety must not rest on when a link is loose
 		}
 		s.link, e.knew = e, s.heard
 		s.whenDurable(func() { e.send(frame{hello: &e.hello}) })
@@ -170,7 +169,10 @@ func (s *server) tendLink() {
 		s.sync()
 	}
 	if s.w.now >= e.beatAt {
-		beat := resync.Heartbeat{Asks: s.moment(), Drained: e.drained, Stalled: s.stalled(), Slow: s.lease.Strained()}
+		beat := resync.Heartbeat{Asks: s.moment(), Drained: e.drained}
+		if len(s.unsynced) > 0 {
+			beat.Stalled = s.w.now - s.syncFrom
+		}
 		e.send(frame{beat: &beat})
 		e.beatAt = s.w.now + s.lease.Interval()
 	}

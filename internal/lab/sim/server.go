@@ -55,7 +55,6 @@ type process struct {
 	syncs    int
 	syncFrom time.Duration
 	syncAt   time.Duration
-	feelAt   time.Duration
 }
 
 func (s *server) emptyDrive() drive {
@@ -142,10 +141,7 @@ func (s *server) self() merge.Self {
 
 // work does what is due.
 func (s *server) work() {
-	if s.lease.Wake(s.moment()); s.w.now >= s.feelAt {
-		s.lease.Feel(s.moment(), s.stalled())
-		s.feelAt = s.w.now + s.lease.Interval()
-	}
+	s.lease.Wake(s.moment())
 	if age := s.age(); age > s.disk.Age {
 		s.disk.Age = age
 		s.expire()
@@ -156,13 +152,6 @@ func (s *server) work() {
 	if s.link != nil {
 		s.tendLink()
 	}
-}
-
-func (s *server) stalled() time.Duration {
-	if len(s.unsynced) == 0 {
-		return 0
-	}
-	return s.w.now - s.syncFrom
 }
 
 // whenDurable runs f once all that has been written is.
