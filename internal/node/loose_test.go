@@ -130,3 +130,22 @@ func TestABacklogIsNoExcuseForASlowDisk(t *testing.T) {
 		r.converge()
 	})
 }
+
+// The disk is slow enough to end links under load, and quick enough for a join.
+func TestADiskThatIsRatherSlowGetsAnotherTry(t *testing.T) {
+	skipIfRacing(t)
+	t.Parallel()
+	atEachHome(t, "after a cut", func(r *rig, account string) {
+		r.stall(250*time.Millisecond, metadata)
+		defer r.every(3*time.Second, func(i int, _ *sync.WaitGroup) { r.must(r.send(b, "busy", fmt.Sprint(i), 10)) })()
+		r.wire.cut()
+		time.Sleep(10 * time.Second)
+		r.must(r.read(a, account))
+		r.wire.mend()
+		time.Sleep(10 * time.Second)
+		if r.sides[a].Status().Linked {
+			r.t.Error("the link is not loose")
+		}
+		r.await("a full link", func() bool { return r.sides[a].Status().CaughtUp })
+	})
+}

@@ -55,9 +55,17 @@ func (l *lease) link(now resync.Moment, loose bool) (returned bool) {
 	return l.Link(now, loose)
 }
 
-func (l *lease) introduce(h *resync.Hello, now resync.Moment) {
+func (l *lease) unlink(now resync.Moment) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.Unlink(now)
+}
+
+func (l *lease) introduce(h *resync.Hello, now resync.Moment, sync time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.Wake(now)
+	l.Feel(now, sync)
 	l.Introduce(h, now)
 }
 
@@ -130,8 +138,12 @@ func (l *lease) forget(c *command) {
 
 // keepAwake looks at the clock often enough for the lease to tell a pause from a quiet spell, and at the disk.
 func (r *Replica) keepAwake() {
-	const forgotten = 15 // lease times; with nothing to write, even a slow disk can join
 	for r.sleep(r.lease.Interval()) {
-		r.lease.feel(r.now(), r.store.Pace(forgotten*r.opts.Lease))
+		r.lease.feel(r.now(), r.pace())
 	}
+}
+
+func (r *Replica) pace() time.Duration {
+	const forgotten = 15 // lease times; with nothing to write, even a slow disk can join
+	return r.store.Pace(forgotten * r.opts.Lease)
 }

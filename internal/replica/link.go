@@ -135,6 +135,7 @@ func (r *Replica) runLink(id uint64, conn *peer.Link) error {
 	case <-l.Done():
 	}
 	l.unlink()
+	r.lease.unlink(r.now())
 	cancel()
 	r.workers.Go(r.stepAll) // it waits for each account, and one long step must not keep the next link away
 	l.workers.Wait()
@@ -158,7 +159,7 @@ func (l *link) meet() (resync.Disk, error) {
 	ours := r.store.Disk().Hello(uint32(time.Now().Unix()))
 	ours.Full, ours.Dirty = r.opts.Bodies.Full(), r.store.Queue().Accounts
 	r.diskMu.Unlock()
-	r.lease.introduce(&ours, r.now())
+	r.lease.introduce(&ours, r.now(), r.pace())
 	l.Control.Send(codec.Append(nil, &ours))
 	var theirs resync.Hello
 	if err := receive(l.Control, &theirs); err != nil {

@@ -34,6 +34,7 @@ func MustJoin(ours, theirs Hello) bool {
 type pace struct {
 	past           Past
 	loose          bool   // the link is
+	ended          Moment // when the last full link did, or 0
 	slow, peerSlow Moment // when each disk last was, or 0
 }
 
@@ -44,10 +45,23 @@ func (l *Lease) Note(p Past) {
 	}
 }
 
-// Feel takes, at each Interval, how long our disk's syncs are taking. A
-// join waits for up to six of them, which must fit in a client's patience.
+// Unlink notes the end of a link.
+func (l *Lease) Unlink(now Moment) {
+	if !l.loose {
+		l.ended = now
+	}
+}
+
+// Feel takes, at each Interval, how long our disk's syncs are taking. A join waits for up to six of them, which
+// must fit in a client's patience. A busy account's commands wait for twice that, so for a minute after
+// a full link has ended we ask more of the disk. Then one is tried again, or such a pair would never converge.
 func (l *Lease) Feel(now Moment, sync time.Duration) {
-	if 6*sync > l.Patience()-l.Interval() {
+	const minute = 30 // lease times
+	syncs := time.Duration(6)
+	if within(now, l.ended, minute*l.length) {
+		syncs *= 2
+	}
+	if syncs*sync > l.Patience()-l.Interval() {
 		l.slow = now
 	}
 }
@@ -62,7 +76,6 @@ func (l *Lease) Recovered(now Moment) bool { return !within(now, max(l.slow, l.p
 
 // Introduce fills in our hello. It speaks only for our own disk, or each side would keep the other loose.
 func (l *Lease) Introduce(h *Hello, now Moment) {
-	l.Wake(now)
 	h.Slow, h.Past = within(now, l.slow, l.length), l.past
 }
 
