@@ -20,6 +20,8 @@ Two traps, found on paper:
 A third was found by chaos (seeds 60438 and 70124). A number that the old disk showed as gone must never return, so the sound side withdrew it as soon as it had that disk's report.
 But the report comes before the hand-over. In between, the sound side still took the message for alive, and if it served alone it gave it a new UID. Sending the report last
 would have changed the protocol. Now the report only marks the message in the log, which outlives the link, and the resupply withdraws the number if the message is still there.
+The simulator doesn't guard that, as its judge lets a lost disk renumber anything. A stricter one that we tried didn't reach the case either. It did show that the last verdict before a loss can be renumbered
+though clients saw it, if home never got the acknowledgement, or crashed before that was on disk. Home then can't know that it was agreed.
 
 ## Deleted mail stays deleted, though its tombstone goes
 Changes travel in order and carry the message as it is *now*. Once the peer has confirmed a deletion it can never again speak of the message as

@@ -55,10 +55,13 @@ that carry one side's words only. The judge now follows each RENAME too. Failing
 
 | without | failed | |
 | --- | ---: | --- |
-| a merge giving way to a MOVE | 23 | a change was undone |
-| a merge giving way to a RENAME | 49 | a RENAME was undone (42) |
-| the mail going back with it | 27 | a change was undone |
-| a conflict giving way to a RENAME | 4 | a RENAME was undone |
+| a merge giving way to a MOVE | 18 | a change was undone |
+| a merge giving way to a RENAME | 33 | a RENAME was undone (30) |
+| the mail going back with it | 20 | a change was undone |
+| a conflict giving way to a RENAME | 9 | a RENAME was undone |
+
+As first written, that act kept its disks and link slow while it waited for the pair to settle, and three seeds of 400,000 (138931, 171249, 224907) missed the 30 s. Each had a flood of changes
+and verdicts of one change, and did settle when given longer. The act now ends the slowness first, as the end of every run does. The 30 s are the same.
 
 ## What it found
 The rules had never run before. Of the first 3,000 seeds, 83 failed. These bugs needed no lost disk:

@@ -136,8 +136,9 @@ func (s *server) sever() {
 	s.peer().unlink("it was reset")
 }
 
+// heal ends the faults, slowness too, and waits for the pair to settle.
 func (w *world) heal() {
-	w.blocked = [2]bool{}
+	w.blocked, w.pace = [2]bool{}, pace{tick: w.tick}
 	w.settle()
 	w.sleep(w.tick)
 }

@@ -11,8 +11,8 @@ import (
 // them while the sides hear each other only in part, so that their commands race with the merge.
 func (st *storm) twins() {
 	st.log("FOLDERS ARE TO BE TWINS")
-	st.pace = pace{tick: st.tick, sync: 50 * time.Millisecond, delay: 50 * time.Millisecond}
 	for round := range 3 {
+		st.pace = pace{tick: st.tick, sync: 50 * time.Millisecond, delay: 50 * time.Millisecond}
 		st.stats["twins"]++
 		acc, name := st.account(), fmt.Sprint("T", round)
 		st.folders = []string{name, name, name, name + "a", name + "b", mailbox.Inbox}
