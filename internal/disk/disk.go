@@ -1,4 +1,4 @@
-// Package disk has what all users of the disk share. It syncs folders, and works around
+// Package disk has what all users of the disk share. It syncs folders, times syncs, and works around
 // Pebble: two faults of a disk that it does not survive by itself, and a slow lookup.
 package disk
 

@@ -149,3 +149,42 @@ func TestADiskThatIsRatherSlowGetsAnotherTry(t *testing.T) {
 		r.await("a full link", func() bool { return r.sides[a].Status().CaughtUp })
 	})
 }
+
+// Only its disk remembers that b has served alone, as it has no readers now.
+func TestASlowSideThatIsRestartedRenumbersMailOnceMore(t *testing.T) {
+	skipIfRacing(t)
+	t.Parallel()
+	atEachHome(t, "a is read", func(r *rig, account string) {
+		r.wire.cut()
+		time.Sleep(bound)
+		for side := range r.sides {
+			r.must(r.send(side, account, fmt.Sprint("apart", side), 10))
+			r.must(r.status(side, account))
+		}
+		r.restart(b, r.sides[b].disk)
+		cure := r.stall(900*time.Millisecond, metadata, bodies)
+		stop := r.every(400*time.Millisecond, func(i int, clients *sync.WaitGroup) {
+			clients.Go(func() { r.must(r.send(a, account, fmt.Sprint(i), 10)) })
+			clients.Go(func() { r.must(r.read(a, account)) })
+		})
+		r.wire.mend()
+		time.Sleep(22 * time.Second)
+		stop()
+		cure()
+		if r.converge(); r.renumberings() > 2 {
+			r.t.Errorf("a message was renumbered %d times", r.renumberings())
+		}
+	})
+}
+
+func TestSlowBodiesMakeASlowDisk(t *testing.T) {
+	skipIfRacing(t)
+	t.Parallel()
+	atEachHome(t, "quick metadata", func(r *rig, account string) {
+		cure, stop := r.stall(1500*time.Millisecond, bodies), r.share(account)
+		time.Sleep(20 * time.Second)
+		cure()
+		stop()
+		r.converge()
+	})
+}

@@ -143,7 +143,9 @@ func (r *Replica) keepAwake() {
 	}
 }
 
+// pace returns how long a sync takes. A client waits for two of metadata for each of bodies.
 func (r *Replica) pace() time.Duration {
-	const forgotten = 15 // lease times; with nothing to write, even a slow disk can join
-	return r.store.Pace(forgotten * r.opts.Lease)
+	forgotten := 10 * r.opts.Lease // with nothing to write, even a slow disk can join
+	metadata := r.store.Pace(forgotten)
+	return (2*metadata + max(metadata, r.opts.Bodies.Pace(forgotten))) / 3
 }

@@ -365,7 +365,9 @@ func (l *link) leave(why error) {
 func (l *link) send(ticket store.Ticket, messages []*resync.Message) {
 	frames := make([][]byte, len(messages))
 	for i, m := range messages {
-		frames[i] = codec.Append(make([]byte, 8, 512), m)
+		if frames[i] = codec.Append(make([]byte, 8, 512), m); m.ServedAlone() {
+			l.r.lease.note(resync.Alone) // perhaps before a restart
+		}
 	}
 	account := messages[0].Account
 	l.r.store.After(ticket, func() {

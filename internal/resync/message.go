@@ -7,6 +7,7 @@
 package resync
 
 import (
+	"cmp"
 	"slices"
 
 	"twinbox.dev/twinbox/internal/codec"
@@ -74,6 +75,12 @@ func (m *Message) Bodies() []mailbox.ContentID {
 		}
 	}
 	return ids
+}
+
+// ServedAlone reports whether the message has a view that its sender has served alone.
+func (m *Message) ServedAlone() bool {
+	views := cmp.Or(m.Report, m.Verdict)
+	return views != nil && slices.ContainsFunc(views.Folders, func(v merge.FolderView) bool { return v.Served != 0 })
 }
 
 // MayTakeLong reports whether taking the message may mean going through all of the account, however short it is.

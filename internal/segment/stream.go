@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"twinbox.dev/twinbox/internal/disk"
 	"twinbox.dev/twinbox/internal/pool"
 )
 
@@ -25,6 +26,7 @@ const (
 type Stream struct {
 	dir  *Dir
 	bulk bool
+	pace disk.Pace
 
 	mu     sync.Mutex
 	queue  []*request // bounded by the callers, which wait
@@ -74,6 +76,9 @@ func (s *Stream) Stalled() (longest time.Duration) {
 	return longest
 }
 
+// Pace returns how long writes are taking, or 0 if there has been none for a while.
+func (s *Stream) Pace(while time.Duration) time.Duration { return s.pace.Typical(s.Stalled(), while) }
+
 // Append makes one or more records durable and then calls index, whose error it returns.
 // The segment can't be collected before index has returned.
 func (s *Stream) Append(records []byte, index func(Location) error) error {
@@ -108,6 +113,7 @@ func (s *Stream) run(w *writer) {
 			return
 		}
 		err := s.write(w, group, size)
+		s.pace.Note(time.Since(w.began))
 		for _, r := range group {
 			r.err = err
 			r.done.Done()

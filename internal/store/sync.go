@@ -2,7 +2,6 @@ package store
 
 import (
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -10,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"twinbox.dev/twinbox/internal/codec"
+	"twinbox.dev/twinbox/internal/disk"
 	"twinbox.dev/twinbox/internal/ledger"
 	"twinbox.dev/twinbox/internal/resync"
 )
@@ -23,12 +23,11 @@ type syncer struct {
 	begun, durable atomic.Uint64 // tickets; durable is the watermark
 	unsynced       atomic.Bool
 	busySince      atomic.Int64 // since opening; 0 between syncs
+	pace           disk.Pace
 	wake           chan struct{}
 
 	mu      sync.Mutex
 	waiting []callback
-	took    [3]time.Duration // the last syncs, oldest first
-	synced  time.Time
 
 	diskMu      sync.Mutex
 	disk        resync.Disk
@@ -112,11 +111,12 @@ func (s *Store) sync() error {
 		return err
 	}
 
+	s.pace.Note(s.Stalled())
+
 	// Callbacks run under the lock, so that one account's messages leave in order.
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.durable.Store(ticket)
-	s.took, s.synced = [...]time.Duration{s.took[1], s.took[2], s.Stalled()}, time.Now()
 	left := s.waiting[:0]
 	for _, c := range s.waiting {
 		if c.ticket <= Ticket(ticket) {
@@ -188,18 +188,7 @@ func (s *Store) Stalled() time.Duration {
 }
 
 // Pace returns how long syncs are taking, or 0 if there has been none for a while.
-// It is the middle one of the last three, so that one bad moment doesn't count.
-func (s *Store) Pace(while time.Duration) time.Duration {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if time.Since(s.synced) > while {
-		return 0
-	}
-	took := s.took
-	took[0] = max(took[0], s.Stalled())
-	slices.Sort(took[:])
-	return took[1]
-}
+func (s *Store) Pace(while time.Duration) time.Duration { return s.pace.Typical(s.Stalled(), while) }
 
 // Disk returns what the data folder knows of itself, as far as is durable.
 func (s *Store) Disk() resync.Disk {
