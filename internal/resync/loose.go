@@ -53,12 +53,12 @@ func (l *Lease) Unlink(now Moment) {
 }
 
 // Feel takes, at each Interval, how long our disk's syncs are taking. A join waits for up to six of them, which
-// must fit in a client's patience. A busy account's commands wait for twice that, so for a minute after
-// a full link has ended we ask more of the disk. Then one is tried again, or such a pair would never converge.
+// must fit in a client's patience. A busy account's commands wait for twice that, so for a while after
+// a full link has ended we ask more of the disk. Then one is tried again, in time to converge within a minute.
 func (l *Lease) Feel(now Moment, sync time.Duration) {
-	const minute = 30 // lease times
+	const while = 25 // lease times
 	syncs := time.Duration(6)
-	if within(now, l.ended, minute*l.length) {
+	if within(now, l.ended, while*l.length) {
 		syncs *= 2
 	}
 	if syncs*sync > l.Patience()-l.Interval() {
