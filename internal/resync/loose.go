@@ -72,11 +72,16 @@ func (l *Lease) Slow(now Moment) (ours, theirs bool) {
 }
 
 // Recovered reports whether neither has been for long enough to end a loose link.
-func (l *Lease) Recovered(now Moment) bool { return !within(now, max(l.slow, l.peerSlow), l.length) }
+func (l *Lease) Recovered(now Moment) bool {
+	return !within(now, max(l.slow, l.peerSlow), l.probation())
+}
+
+// A disk that is relieved of rounds can look well for a second or two.
+func (l *Lease) probation() time.Duration { return 2 * l.length }
 
 // Introduce fills in our hello. It speaks only for our own disk, or each side would keep the other loose.
 func (l *Lease) Introduce(h *Hello, now Moment) {
-	h.Slow, h.Past = within(now, l.slow, l.length), l.past
+	h.Slow, h.Past = within(now, l.slow, l.probation()), l.past
 }
 
 func within(now, then Moment, span time.Duration) bool { return then != 0 && now < then+span }
