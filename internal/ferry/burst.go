@@ -50,13 +50,14 @@ func (b *burst) refund(through int64) {
 }
 
 // taken takes the count of all bytes that have left the path.
-func (b *burst) taken(through int64, roundTrip time.Duration) {
+func (b *burst) taken(through int64, path *gauge) {
 	for ; len(b.marks) > 0 && b.marks[0].through <= through; b.marks = b.marks[1:] {
 		m := b.marks[0]
-		took := max(time.Since(m.oldest)-roundTrip, burstTime/burstGrowth)
+		path.carried(m.flying, time.Since(m.sent)) // a burst has only one ping, with nothing ahead of it
+		took := max(time.Since(m.oldest)-path.roundTrip, burstTime/burstGrowth)
 		crosses := int64(float64(m.flying) * float64(burstTime) / float64(took))
 		// Unless the frame met a queue, more might have crossed.
-		if crosses > b.unbounded() || time.Since(m.sent)-roundTrip > burstTime {
+		if crosses > b.unbounded() || time.Since(m.sent)-path.roundTrip > burstTime {
 			b.crosses = max(crosses, minBurst)
 		}
 	}

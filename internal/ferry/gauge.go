@@ -49,7 +49,7 @@ type gauge struct {
 	// Of this round.
 	began    time.Time
 	taken    int64
-	mostHeld int64 // by any ping
+	mostHeld int64 // by any ping or frame
 	heard    bool
 	drained  bool // a ping queued for no more than the slack
 }
@@ -114,10 +114,15 @@ func (g *gauge) answer(number int64, arrived time.Time) {
 		g.seenEmpty = time.Now()
 	}
 	// The best ping counts: the others may have waited for a lost packet of their own connection.
-	took := max(g.roundTrip+queue, g.round()/2)
-	g.mostHeld = max(g.mostHeld, int64(float64(p.flying)*float64(g.round())/float64(took)))
-	g.holds = max(g.holds, g.mostHeld)
+	took := g.roundTrip + queue
+	g.carried(p.flying, took)
 	g.heard, g.drained = true, g.drained || took <= g.round()
+}
+
+// carried takes the time in which what was in flight left the path.
+func (g *gauge) carried(flying int64, took time.Duration) {
+	g.mostHeld = max(g.mostHeld, int64(float64(flying)*float64(g.round())/float64(max(took, g.round()/2))))
+	g.holds = max(g.holds, g.mostHeld)
 }
 
 // restart leaves a pause out of the round's rate.

@@ -41,6 +41,7 @@ type sender struct {
 	outlets [tracks]*outlet
 	window  window
 	sent    atomic.Int64 // see Ferry.Sent
+	jobs    atomic.Int64 // begun so far
 	began   time.Time
 
 	mu     sync.Mutex
@@ -83,7 +84,7 @@ type request struct {
 // job is a worker's share of a request.
 type job struct {
 	*outlet
-	rank int
+	place
 }
 
 func newSender(f *Ferry) *sender {
@@ -180,12 +181,12 @@ func (s *sender) want(fr frame) error {
 		return errors.New("the peer asked for too many bodies at once")
 	}
 	o := s.outlets[fr.track]
-	place, rank := len(o.queue), 0
+	at, rank := len(o.queue), 0
 	if o.track == urgent {
 		// The shortest goes first. If they took turns, or kept their order, then under overload all would be late.
-		place, rank = sort.Search(place, func(i int) bool { return len(o.queue[i].ids) > len(ids) }), len(ids)
+		at, rank = sort.Search(at, func(i int) bool { return len(o.queue[i].ids) > len(ids) }), len(ids)
 	}
-	o.queue = slices.Insert(o.queue, place, request{ids, rank})
+	o.queue = slices.Insert(o.queue, at, request{ids, rank})
 	for range min(len(ids), readers-o.workers) {
 		o.workers++
 		s.tasks.Go(func() { s.work(o) })
@@ -195,10 +196,19 @@ func (s *sender) want(fr frame) error {
 
 func (s *sender) work(o *outlet) {
 	for ids, rank := s.next(o); ids != nil; ids, rank = s.next(o) {
+		j := s.begin(o, rank)
 		for _, run := range s.bodies.Plan(ids, s.hinted(ids)) {
-			s.sendRun(job{o, rank}, run)
+			s.sendRun(j, run)
 		}
 	}
+}
+
+// begin starts a job. Bulk's all have one place, and so take turns: a slow offer must not hold up the rest.
+func (s *sender) begin(o *outlet, rank int) job {
+	if o.track == bulk {
+		return job{outlet: o}
+	}
+	return job{o, place{rank, s.jobs.Add(1)}}
 }
 
 // sendRun ignores errors in sending: they mean that the link has ended, and next then says so.
@@ -237,7 +247,7 @@ func (s *sender) sendRun(o job, run body.Run) {
 // sendLoaded sends, in one frame, those of the records that the other track has not sent by their turn.
 func (s *sender) sendLoaded(o job, run []body.Loaded) {
 	admitted := length(run)
-	if s.window.admit(s.ctx, o.track, o.rank, admitted) != nil {
+	if s.window.admit(s.ctx, o.track, o.place, admitted) != nil {
 		return
 	}
 	run = slices.DeleteFunc(run, func(r body.Loaded) bool { return !s.claim(r.ID) })
@@ -307,7 +317,7 @@ func (s *sender) stream(o job, n int) *peer.Stream {
 }
 
 func (s *sender) send(o job, stream *peer.Stream, k kind, id mailbox.ContentID, data []byte) error {
-	if err := s.window.admit(s.ctx, o.track, o.rank, len(data)); err != nil {
+	if err := s.window.admit(s.ctx, o.track, o.place, len(data)); err != nil {
 		return err
 	}
 	s.spread.noteSent(stream, len(data))
@@ -338,7 +348,8 @@ func (s *sender) sendParts(o job, stream *peer.Stream, id mailbox.ContentID) err
 		if n, err := record.ReadAt(part, offset); n < len(part) {
 			return err
 		}
-		if err := s.send(o, stream, k, id, part); err != nil {
+		// Each part goes to the back. It holds no worker, and must not hold up short bodies.
+		if err := s.send(s.begin(o.outlet, o.rank), stream, k, id, part); err != nil {
 			return err
 		}
 		offset += int64(len(part))

@@ -35,17 +35,26 @@ type window struct {
 }
 
 type waiter struct {
-	rank, bytes int
-	admitted    chan struct{}
+	place
+	bytes    int
+	admitted chan struct{}
 }
 
-// admit waits until n more bytes may be sent. A track's senders are admitted lowest rank first, and then in order:
-// a small mailbox's bodies lie apart and go one by one, and would each wait for every reader of a large one. ctx must be the link's.
-func (w *window) admit(ctx context.Context, t track, rank, n int) error {
+// place orders a track's senders. The lowest rank goes first: a small mailbox's bodies lie apart and go one by one, and would each
+// wait for every reader of a large one. Then the oldest job does: if they took turns, none would soon be free for that mailbox.
+type place struct {
+	rank  int
+	begun int64
+}
+
+func (p place) after(q place) bool { return p.rank > q.rank || p.rank == q.rank && p.begun > q.begun }
+
+// admit waits until n more bytes may be sent. ctx must be the link's.
+func (w *window) admit(ctx context.Context, t track, p place, n int) error {
 	admitted := make(chan struct{})
 	w.mu.Lock()
-	place := sort.Search(len(w.lines[t]), func(i int) bool { return w.lines[t][i].rank > rank })
-	w.lines[t] = slices.Insert(w.lines[t], place, waiter{rank, n, admitted})
+	at := sort.Search(len(w.lines[t]), func(i int) bool { return w.lines[t][i].after(p) })
+	w.lines[t] = slices.Insert(w.lines[t], at, waiter{p, n, admitted})
 	w.release()
 	w.mu.Unlock()
 	select {
@@ -181,7 +190,7 @@ func (w *window) acknowledge(t track, taken int64) error {
 	}
 	w.path.count(taken - w.taken[t])
 	w.taken[t] = taken
-	w.burst.taken(w.taken[urgent]+w.taken[bulk], w.path.roundTrip)
+	w.burst.taken(w.taken[urgent]+w.taken[bulk], &w.path)
 	w.release()
 	return nil
 }

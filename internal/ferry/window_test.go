@@ -66,7 +66,7 @@ func (l *line) carry(on track) (queued time.Duration) {
 func (l *line) send(period time.Duration) (use float64, deepest time.Duration) {
 	before := l.crossed[bulk].Load()
 	for start := time.Now(); time.Since(start) < period; {
-		must.Succeed(l, l.admit(l.Context(), bulk, 0, frameSize))
+		must.Succeed(l, l.admit(l.Context(), bulk, place{}, frameSize))
 		deepest = max(deepest, l.carry(bulk))
 	}
 	return float64(l.crossed[bulk].Load()-before) / period.Seconds() / lineRate, deepest
@@ -154,7 +154,7 @@ func TestUrgentBodiesGoFirstButBulkDoesNotStop(t *testing.T) {
 		defer cancel()
 		for i := range 2 * readers {
 			go func(on track) {
-				for w.admit(ctx, on, 0, frameSize) == nil && ctx.Err() == nil {
+				for w.admit(ctx, on, place{}, frameSize) == nil && ctx.Err() == nil {
 					w.carry(on)
 				}
 			}(track(i) % tracks)
@@ -172,7 +172,7 @@ func TestAShortRequestPassesThoseThatWaitForTheWindow(t *testing.T) {
 		admitted := make(chan int, 3)
 		for _, rank := range []int{500, 400, 20} {
 			go func() {
-				if w.admit(t.Context(), urgent, rank, maxBurst) == nil {
+				if w.admit(t.Context(), urgent, place{rank: rank}, maxBurst) == nil {
 					admitted <- rank
 				}
 			}()
@@ -193,7 +193,7 @@ func TestLatePushesUseUpTheWindow(t *testing.T) {
 		admits := func(on track) bool {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 			defer cancel()
-			return w.admit(ctx, on, 0, 1000) == nil
+			return w.admit(ctx, on, place{}, 1000) == nil
 		}
 		pushes := []push{{cost: maxBurst, sent: time.Now()}}
 		admits(bulk) // an empty window always takes one
@@ -227,7 +227,7 @@ func TestRequestsOfOneLengthLeaveTheWindowOneByOne(t *testing.T) {
 		for range readers {
 			go func() {
 				for share, rank := s.next(o); share != nil; share, rank = s.next(o) {
-					if s.window.admit(t.Context(), urgent, rank, maxBurst) == nil {
+					if s.window.admit(t.Context(), urgent, place{rank: rank}, maxBurst) == nil {
 						sent <- slices.Index(ids, share[0]) / length
 					}
 				}
