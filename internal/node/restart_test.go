@@ -5,6 +5,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"twinbox.dev/twinbox/internal/mailbox"
 )
 
 // plannedBound is the longest that a client may wait while the peer is stopped and started again.
@@ -54,4 +56,69 @@ func TestABacklogOnANarrowLinkHoldsUpNoOtherAccount(t *testing.T) {
 			})
 		})
 	}
+}
+
+// a's backlog is not a large one, but needs two seconds to cross. So does b's, if it has one.
+func TestALittleBacklogOnANarrowLinkCostsLittleWaitAndHidesNothing(t *testing.T) {
+	skipIfRacing(t)
+	t.Parallel()
+	const rate, messages = 1 << 20, 32
+	for _, early := range []int{10, 2 * rate} {
+		for home := range 2 {
+			t.Run(fmt.Sprint(early, " bytes on b, home ", home), func(t *testing.T) {
+				story(t, func(r *rig) {
+					account := accountAt(home)
+					r.pair()
+					r.stop(b)
+					for i := range messages {
+						r.must(r.send(a, account, fmt.Sprint("kept ", i), 2*rate/messages))
+					}
+					r.wire.cut()
+					r.wire.limit(rate)
+					r.wire.setRoundTrip(20 * time.Millisecond)
+					r.restart(b, r.sides[b].disk)
+					r.must(r.send(b, account, "early", early))
+					r.wire.mend()
+					r.await("the link", func() bool { return r.sides[a].Status().Linked })
+					h := r.sides[a].Open(account)
+					defer h.Close()
+					for due := messages + 1; !r.sides[a].Status().CaughtUp; due++ {
+						began := time.Now()
+						status, err := h.Status(r.t.Context(), mailbox.Inbox)
+						if err != nil || int(status.Messages) != due || early < rate && time.Since(began) > plannedBound {
+							t.Fatalf("after %v a shows %d of %d messages, with error %v", time.Since(began), status.Messages, due, err)
+						}
+						r.must(r.send(b, account, fmt.Sprint("live ", due), 10))
+					}
+					r.converge()
+					if n := r.renumberings(); n != 0 {
+						t.Errorf("a plain restart renumbered mail %d times", n)
+					}
+				})
+			})
+		}
+	}
+}
+
+// The first bodies leave together and arrive together, so no ping finds anything ahead of it.
+func TestANarrowLongLinkIsFilled(t *testing.T) {
+	skipIfRacing(t)
+	t.Parallel()
+	story(t, func(r *rig) {
+		const rate, size, seconds = 1 << 20, 64 << 10, 6
+		r.pair()
+		r.stop(b)
+		for i := range seconds * rate / size {
+			r.must(r.send(a, fmt.Sprint("m", i%20), fmt.Sprint(i), size))
+		}
+		r.wire.limit(rate)
+		r.wire.setRoundTrip(250 * time.Millisecond)
+		r.start(b)
+		r.await("the link", func() bool { return r.sides[a].Status().Linked })
+		began := time.Now()
+		r.await("the backlog", func() bool { return r.sides[a].Status().CaughtUp })
+		if took := time.Since(began); took > seconds*time.Second*5/3 {
+			t.Errorf("%d s of mail took %v", seconds, took)
+		}
+	})
 }

@@ -49,6 +49,7 @@ type link struct {
 	roundTrip     time.Duration // of the first lease
 	peerFull      bool          // when we met
 	peerDirty     int64         // accounts, when we met
+	peerAway      bool          // see resync.Link
 	peerRestarted bool          // since we last met
 	mustJoin      bool          // its catch-up is not given up for a slow disk
 	loose         bool          // see resync.Loose
@@ -107,7 +108,8 @@ func (r *Replica) runLink(id uint64, conn *peer.Link) error {
 		return err
 	}
 	l.ferry, l.sweep = ferry.New(conn, r.opts.Bodies), newSweep(l)
-	rounds := resync.Link{ID: id, PeerEpochs: disk.PeerEpochs, Returned: r.lease.link(r.now(), l.loose), PeerFull: l.peerFull, Loose: l.loose}
+	rounds := resync.Link{ID: id, PeerEpochs: disk.PeerEpochs, Returned: r.lease.link(r.now(), l.loose),
+		PeerAway: l.peerAway, PeerFull: l.peerFull, Loose: l.loose}
 	asked := time.Now()
 	l.workers.Go(l.beat)
 	l.workers.Go(func() { l.Calls.Serve(l.answer) })
@@ -165,7 +167,7 @@ func (l *link) meet() (resync.Disk, error) {
 	if err := receive(l.Control, &theirs); err != nil {
 		return resync.Disk{}, err
 	}
-	l.peerFull, l.peerDirty = theirs.Full, theirs.Dirty
+	l.peerFull, l.peerDirty, l.peerAway = theirs.Full, theirs.Dirty, theirs.Past == resync.Away
 	l.peerRestarted = theirs.Position().Epoch != ours.PeerPosition().Epoch
 	met, err := resync.Meet(ours, theirs)
 	if errors.Is(err, resync.ErrOtherPair) {

@@ -17,6 +17,8 @@ type Link struct {
 	PeerDrained bool
 	// Returned says that this side linked straight after a start or a pause, so it was never alone.
 	Returned bool
+	// PeerAway says that the peer is back from a start or a pause, and has served nobody alone since.
+	PeerAway bool
 	// PeerFull says that the peer had no room for new mail when the link came up.
 	PeerFull bool
 	// Loose says that only facts cross; see loose.go.
@@ -248,9 +250,9 @@ func (a *Account) Advance() []*Message {
 	if a.rebuild() {
 		out = a.emit(out, a.status(true)) // so that the peer takes back a report that we dropped
 	}
-	if !a.spoken && !a.joined && !a.little() {
-		// The first chunk is taken only with its bodies. Until then the peer's clients would take us for stuck.
-		out = a.emit(out, a.status(true))
+	if !a.spoken && !a.joined && (!a.little() || a.lingers()) {
+		// The first chunk is taken only with its bodies. Until then the peer wouldn't answer, and its clients would take us for stuck.
+		out = a.emit(out, a.status(!a.little()))
 	}
 	a.decide()
 	out = a.foretell(a.send(out, false))
@@ -258,6 +260,7 @@ func (a *Account) Advance() []*Message {
 	switch {
 	case a.home && !ready:
 		a.report = nil // the peer will hear More, and take it back
+	case a.lingers():
 	case a.home && a.verdictDue():
 		a.issue()
 		out = a.send(out, true)

@@ -48,10 +48,13 @@ func (a *Account) Crossing() bool { return a.ahead && !a.settled && !a.prompt() 
 // MayGoOnAlone reports whether this side may serve alone although it is linked: a large
 // backlog is crossing, we were alone before, and the peer can't be serving agreed views.
 // A side that has shown nothing yet needs a backlog of its own, in the same sense as above.
+// A little one will do if nothing of the peer's is still to come, as all is then shown.
 func (a *Account) MayGoOnAlone() bool {
 	ours := !a.link.Returned && !a.little() && (a.bulky || !a.peer.More)
-	return a.backlog && a.Health() == merge.Sound && (a.home || a.reported == 0) && a.Heavy() &&
-		(ours || slices.ContainsFunc(a.Touched, func(id mailbox.FolderID) bool { return a.Folder(id).Served != 0 }))
+	served := func(id mailbox.FolderID) bool { return a.Folder(id).Served != 0 }
+	current := a.heard && a.peer.Health == merge.Sound && !a.peer.More && !a.peer.Ahead
+	return a.backlog && a.Health() == merge.Sound && (a.home || a.reported == 0) &&
+		(a.lingers() && current || a.Heavy() && (ours || slices.ContainsFunc(a.Touched, served)))
 }
 
 // Joined reports whether the account's views are agreed in rounds.

@@ -117,3 +117,9 @@ func (a *Account) ready() bool {
 	return !a.link.Loose && a.Health() != merge.Stale && !a.OwesResupply() && a.sent >= a.Own &&
 		(a.joined || a.little() || a.passes >= 2)
 }
+
+// lingers reports whether we put off the join until a returning peer has our backlog. Even a little
+// one can take seconds on a narrow or busy link, and once we had joined our clients would wait for it.
+func (a *Account) lingers() bool {
+	return a.link.PeerAway && !a.link.Returned && !a.joined && a.passes == 0 && a.Crossing()
+}

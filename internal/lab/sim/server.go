@@ -189,7 +189,7 @@ func (s *server) step(acc *account, do func(*resync.Account)) {
 	var link resync.Link
 	e := s.link
 	if s.met() {
-		link = resync.Link{ID: e.id, PeerEpochs: s.disk.PeerEpochs, PeerDrained: e.peerDrained, Returned: e.returned, Loose: e.loose}
+		link = resync.Link{ID: e.id, PeerEpochs: s.disk.PeerEpochs, PeerDrained: e.peerDrained, Returned: e.returned, PeerAway: e.far.hello.Past == resync.Away, Loose: e.loose}
 		if s.w.seed/3%3 == 2 {
 			link.VerdictSize = 1 // logs here are short
 		}
