@@ -15,6 +15,8 @@ const (
 	// Bulk gives way to this many times its own length. It must not stop: somebody may
 	// have come to wait for a body that is half sent.
 	giveWay = 15
+	// A push that is this late takes the whole window. It is more than a lost packet costs on a long path.
+	overdue = 100 * time.Millisecond
 )
 
 // window paces the bodies that were asked for. TCP alone would fill every buffer on the path, including those
@@ -82,16 +84,18 @@ func (w *window) yieldTo(pushes []push) {
 	defer w.mu.Unlock()
 	w.late = 0
 	for due := time.Now().Add(-w.path.round()); w.path.measured && len(pushes) > 0 && pushes[0].sent.Before(due); pushes = pushes[1:] {
-		w.late += pushes[0].cost
+		if w.late += pushes[0].cost; due.Sub(pushes[0].sent) > overdue {
+			w.late = max(w.late, w.burst.size()+w.path.size())
+		}
 	}
 	w.release()
 }
 
-// crowded reports whether there is more urgent mail than passes at once.
+// crowded reports whether there is more urgent mail in flight than a push should wait behind.
 func (w *window) crowded() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.flying(urgent) >= w.burst.size()
+	return w.flying(urgent) >= min(int64(w.burst.frameSize()), maxBurst)
 }
 
 // frameSize is how much to send at once.
