@@ -14,6 +14,7 @@ Each entry is one subject: the problem, what was tried, the numbers, and what we
 | [What old mail cost a catch-up](old-mail.md) | A long log at the start, and cold blocks on the side that was down. |
 | [What a delivery waits for](acknowledging.md) | The price of both sides' syncs, and of sending a body late. |
 | [Leases](leases.md) | Bounding a client's wait, whatever is wrong with the peer. |
+| [A slow disk](slow-disk.md) | A link that carries mail but no numbers, and five tries at telling when. |
 | [Waits behind a backlog](waits.md) | A reader that missed acknowledged mail, and what stood in front of small accounts. |
 | [Old disks](old-disks.md) | A server that comes back empty or out of date, and when a tombstone may go. |
 | [Body storage](body-storage.md) | Where bodies live on disk. |

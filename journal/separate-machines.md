@@ -142,7 +142,7 @@ No earlier round had a disk that is too slow to keep up, but not hung. The link 
 | 82a5a40 | 4 | 6 | 26, 0, 10, 44 | 4 | 33, 16, 71, 40 | 0, 0, 5, 0 | 4.47 s |
 
 - **The healthy side refused its clients** at ed6269c, as mail that trickled to the slow disk passed for a flood. 603c523 cures that, but not with a real backlog, as runs 15 and 19 show.
-- **The same mail is promoted again and again. That is not fixed.** By our reading, home promotes, the link ends before the slow side has stored the verdict, home shows the new numbers alone, and the next join withdraws them.
+- **The same mail is promoted again and again.** That has [since been fixed](slow-disk.md). By our reading, home promotes, the link ends before the slow side has stored the verdict, home shows the new numbers alone, and the next join withdraws them.
   Each link's end is a break, so the promise's letter may hold. But this is the cascade that we set out to avoid, and the check, which counts one break for the fault, reports it.
 - **Linking less often was worse.** The wait between links never grew, as the slow side's lease lapses first (45 times of 45), and so nobody saw a slow peer. 82a5a40 made it grow. Each longer break then left a real backlog,
   which excuses the peer (L10): 40% fewer messages were promoted again, for 160 long waits. It was reverted. Waiting whenever a disk was slow at the last heartbeat was dropped too, as it would delay the link after a plain pause or restart.
