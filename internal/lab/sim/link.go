@@ -85,6 +85,8 @@ func (w *world) dial() {
 		e.hello = s.disk.Hello(uint32(s.timeOfDay().Unix()))
 		if w.seed/9%4 == 3 && w.links%2 == 0 {
 			e.hello.Slow, e.hello.Past = true, resync.Alone // safety must not rest on when a link is loose
+		} else if w.seed/9%4 == 2 {
+			e.hello.Past = resync.Away // nor on when a join is put off
 		}
 		s.link, e.knew = e, s.heard
 		s.whenDurable(func() { e.send(frame{hello: &e.hello}) })
