@@ -220,7 +220,7 @@ func (s *sender) sendRun(o job, run body.Run) {
 	done := func() {}
 	if o.track == bulk {
 		done = s.bodies.Throttle().Bulk(cost)
-	} else if s.window.crowded() { // with a backlog that a client has opened
+	} else if s.window.crowded(maxBurst) { // with a backlog that a client has opened; less may be what a late delivery waits for
 		s.bodies.Throttle().GiveWay()
 	}
 	read := func() {
@@ -310,7 +310,7 @@ func (s *sender) next(o *outlet) (ids []mailbox.ContentID, rank int) {
 // stream picks a connection for n bytes. A crowd of urgent bodies would hold up live mail on the urgent
 // one, and be more than one connection can carry over a long path.
 func (s *sender) stream(o job, n int) *peer.Stream {
-	if o.track == urgent && !s.window.crowded() {
+	if o.track == urgent && !s.window.crowded(min(s.window.frameSize(), maxBurst)) {
 		return s.link.Urgent
 	}
 	return s.spread.pick(n)

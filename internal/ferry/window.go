@@ -91,11 +91,11 @@ func (w *window) yieldTo(pushes []push) {
 	w.release()
 }
 
-// crowded reports whether there is more urgent mail in flight than a push should wait behind.
-func (w *window) crowded() bool {
+// crowded reports whether so many urgent bytes are in flight.
+func (w *window) crowded(bytes int) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.flying(urgent) >= min(int64(w.burst.frameSize()), maxBurst)
+	return w.flying(urgent) >= int64(bytes)
 }
 
 // frameSize is how much to send at once.
