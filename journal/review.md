@@ -201,3 +201,34 @@ that are shown without a round. The simulator doesn't model that last short cut,
 | No break renumbers what a linked pair had shown (e35ef43) | Stricter: it only takes an explanation away. |
 
 No limit in promises.md was widened.
+
+## A sixth review: the loose link, and the last known failures
+Someone who wrote none of it read every change since e1fa69b, and ran stories on both that commit and the new one. None of the changes lost, doubled or misnumbered mail.
+The stories only printed figures, most on the real clock and once for each shape and home, so they were not kept.
+
+| what happened | now |
+| --- | --- |
+| **A rebuild never ended** on a loose link, beside a slow and busy peer. | b580357 |
+| One reset made a working link loose for as long as there was load (syncs of 220 ms). One hang did for 4 s. An idle slow disk passed for well. | b580357 |
+| **A message had 12 UIDs** once the slow side had been restarted, and 14 if only the bodies were slow. | c09b137, with tests |
+| A catch-up at 1 MiB/s and 250 ms took 19.6 s, not 7.8. | faf6e19, `TestANarrowLongLinkIsFilled` |
+| The simulator never put off a join for a returning peer, as its hellos didn't say who had been away. | b9951f2 |
+| With syncs of 200 ms, a cut of 3.5 s keeps the sides apart for 51 s and renumbers mail; a large join takes 30 s, not 5. A disk that is cured and idle counts as slow for 22 s. | **Stays**: L12, and [the price](slow-disk.md#the-price). |
+| With live mail at 62% of a 1 MiB/s link, a catch-up takes 8 to 33% longer. Bodies of 3 MB take about 15% longer on a long link. | **Stays.** |
+| At 256 KiB/s and 250 ms, a lease can lapse behind the backlog, so a plain restart renumbers mail: 6 of 144 shapes of restart, against 8 before. | **Stays.** |
+
+64 storms on loose links, with cuts, restarts, an empty disk and every idle account dropped from memory, broke no promise about mail or numbers. In those without an empty disk, the healthy side answered within 2.6 s.
+No failed read of a body, in 49,769 tries, gave a FETCH or a SEARCH a wrong answer in place of an error. The new merge rules were only read, and simulated.
+
+| change to a test or a checker | as strict? |
+| --- | --- |
+| Loose links and put-off joins, each in a quarter of the simulator's seeds (debebff, b580357, b9951f2) | Yes: the judge is the same. Those seeds take another course, and each old mutation is caught about as often as before. Two are caught in only 1 seed of 10,000, as before. The reviewer wrote b9951f2. |
+| A second act for twins, and a judge of renames (83acda9) | Stricter. |
+| That act ends its slowness before the pair must settle (f233aa5) | Yes, though it followed three failures. The act was new, and its slow rounds outlasted the 30 s, which stay. The two seeds that still failed passed every check when given 60 s. |
+| Nobody knows of a change while its only disk is away (4651860) | It excuses only what `moves` allows, and a new mutation shows what is still checked. |
+| One mutation lost half of its edit (a23e7b4); the simulator's disks keep the highest UIDVALIDITY (6c48c43) | Yes. That half is no longer in the code. |
+| `TestMergingTwoFoldersUndoesNoMove` on shared helpers (2d2d074) | Yes: it still fails with the old rule. |
+| Tests moved between files (8b15a44); the window's tests (46558f8, faf6e19); reading ahead (7785638) | Yes. The last now fetches whole bodies, as headers take another path. |
+
+`test/faults` and the history checker didn't change. Three promises did get narrower: L12 is new, L4 has a case in which UIDVALIDITY can't be known, and a lost disk may take the last verdict's numbers with it (2bfec13).
+The last two describe what the server already did.
