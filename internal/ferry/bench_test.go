@@ -57,7 +57,7 @@ func (r *rig) put(i int, early func(mailbox.ContentID, []byte)) mailbox.ContentI
 }
 
 func (r *rig) fetch(isUrgent bool, ids ...mailbox.ContentID) {
-	pins, err := r.to.Fetch(r.Context(), ids, isUrgent)
+	pins, err := r.to.Fetch(r.Context(), ids, 0, isUrgent)
 	if err != nil || slices.Contains(pins, nil) {
 		r.Errorf("bodies did not arrive: %v", err)
 	}

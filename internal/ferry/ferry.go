@@ -77,7 +77,8 @@ func (f *Ferry) Push(id mailbox.ContentID, record []byte) { f.sender.push(id, re
 
 // Fetch returns a pin for each id, once its body is durable here. The pin is nil if the peer
 // has no sound copy. It fails, holding no pins, if the link or ctx ends or the disk does not take a body.
-func (f *Ferry) Fetch(ctx context.Context, ids []mailbox.ContentID, isUrgent bool) ([]*body.Pin, error) {
+// Urgent fetches are served in order of size, for which meanSize may be a guess.
+func (f *Ferry) Fetch(ctx context.Context, ids []mailbox.ContentID, meanSize int64, isUrgent bool) ([]*body.Pin, error) {
 	t := bulk
 	if isUrgent {
 		t = urgent
@@ -85,7 +86,7 @@ func (f *Ferry) Fetch(ctx context.Context, ids []mailbox.ContentID, isUrgent boo
 	pins := make([]*body.Pin, len(ids))
 	for start := 0; start < len(ids); start += maxIDs {
 		end := min(start+maxIDs, len(ids))
-		if err := f.receiver.fetch(ctx, t, ids[start:end], pins[start:end]); err != nil {
+		if err := f.receiver.fetch(ctx, t, ids[start:end], meanSize, pins[start:end]); err != nil {
 			body.ReleaseAll(pins)
 			return nil, err
 		}

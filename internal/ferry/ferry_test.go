@@ -85,7 +85,7 @@ func absent(n int) []mailbox.ContentID {
 
 // fetch fails the test unless every body arrives.
 func (s side) fetch(t testing.TB, isUrgent bool, ids ...mailbox.ContentID) {
-	pins, err := s.Fetch(t.Context(), ids, isUrgent)
+	pins, err := s.Fetch(t.Context(), ids, 0, isUrgent)
 	if err != nil {
 		t.Error(err)
 	}
@@ -142,7 +142,7 @@ func TestBodiesOfAnySizeCrossOnceHoweverManyWantThem(t *testing.T) {
 func TestMoreIDsThanAWindowCross(t *testing.T) {
 	a, b := connect(t, inMemory(t), inMemory(t), nil)
 	b.fetch(t, false, a.deliver(maxIDs+100, 16)...)
-	_, err := b.Fetch(t.Context(), absent(2*maxWanted), false)
+	_, err := b.Fetch(t.Context(), absent(2*maxWanted), 0, false)
 	must.Succeed(t, err)
 }
 
@@ -182,7 +182,7 @@ func TestPushesThatAreDroppedArePulled(t *testing.T) {
 	must.Succeed(t, err)
 	network.Heal()
 	b.fetch(t, true, dropped.Content())
-	if pins, err := b.Fetch(t.Context(), ids[:1], true); err != nil || pins[0] != nil {
+	if pins, err := b.Fetch(t.Context(), ids[:1], 0, true); err != nil || pins[0] != nil {
 		t.Errorf("a bad push gave %v, %v", pins, err)
 	}
 }
@@ -213,7 +213,7 @@ func TestWhatThePeerLacksIsNilAndDamageHereIsRepaired(t *testing.T) {
 		ids = append(ids, a.Deliver(data))
 		a.Flip(data[size-20:])
 	}
-	pins, err := b.Fetch(t.Context(), ids, false)
+	pins, err := b.Fetch(t.Context(), ids, 0, false)
 	if err != nil || !reflect.DeepEqual(pins, make([]*body.Pin, len(ids))) {
 		t.Errorf("got %v, %v", pins, err)
 	}
@@ -254,7 +254,7 @@ func TestAShortUrgentFetchPassesAWindowOfLongOnes(t *testing.T) {
 	_, b := connect(t, inMemory(t), inMemory(t), func(w *wire.Wire) { network = w })
 	network.Silence()
 	for ids := range slices.Chunk(absent(maxWanted), maxIDs) {
-		go b.Fetch(t.Context(), ids, true)
+		go b.Fetch(t.Context(), ids, 0, true)
 	}
 	must.Await(t, "the window is full", func() bool {
 		b.receiver.mu.Lock()
@@ -272,7 +272,7 @@ func TestUrgentRequestsEndOneByOneShortestFirst(t *testing.T) {
 	ids := absent(2*long + 1)
 	first, second, short := ids[:long], ids[long:2*long], ids[2*long:]
 	for _, ids := range [][]mailbox.ContentID{first, second, short} {
-		must.Succeed(t, s.want(frame{kind: kindWant, track: urgent, ids: slices.Clone(ids)}))
+		must.Succeed(t, s.want(frame{kind: kindWant, track: urgent, ids: slices.Clone(ids), figures: []int64{shortRequest}}))
 	}
 	var served []mailbox.ContentID
 	for some, _ := s.next(o); some != nil; some, _ = s.next(o) {
@@ -317,12 +317,12 @@ func TestAFetchEndsWithItsContextOrTheLinkAndHoldsNothing(t *testing.T) {
 	network.Silence()
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
 	defer cancel()
-	if _, err := b.Fetch(ctx, ids, false); !errors.Is(err, context.DeadlineExceeded) {
+	if _, err := b.Fetch(ctx, ids, 0, false); !errors.Is(err, context.DeadlineExceeded) {
 		t.Errorf("got %v", err)
 	}
 	time.AfterFunc(10*time.Millisecond, func() { b.link.Close(nil) })
 	for range 2 {
-		if _, err := b.Fetch(t.Context(), ids, true); !errors.Is(err, peer.ErrClosed) {
+		if _, err := b.Fetch(t.Context(), ids, 0, true); !errors.Is(err, peer.ErrClosed) {
 			t.Errorf("got %v", err)
 		}
 	}
@@ -333,7 +333,7 @@ func TestAFetchEndsWithItsContextOrTheLinkAndHoldsNothing(t *testing.T) {
 func TestAFullDiskFailsAFetchButStillServes(t *testing.T) {
 	a, b := connect(t, inMemory(t), inMemory(t, func(o *body.Options) { o.Budget = 1 }), nil)
 	a.fetch(t, true, b.deliver(1, 100)...)
-	if _, err := b.Fetch(t.Context(), a.deliver(1, 100), true); !errors.Is(err, backend.ErrDiskFull) {
+	if _, err := b.Fetch(t.Context(), a.deliver(1, 100), 0, true); !errors.Is(err, backend.ErrDiskFull) {
 		t.Errorf("got %v", err)
 	}
 }

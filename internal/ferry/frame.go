@@ -20,7 +20,7 @@ const (
 	kindLastPart             // its last piece
 	kindAbsent               // there is no sound copy; forget any pieces
 
-	// From the side that wants them. The count is of the pushes that it has taken.
+	// From the side that wants them. The count is of the pushes that it has taken, and the figure the bodies' mean size.
 	kindWant  // send these; with no ids, it only reports the count
 	kindHurry // these were wanted in bulk, and are now urgent
 
@@ -44,7 +44,7 @@ func (k kind) figures() int {
 	switch k {
 	case kindTaken:
 		return peer.BulkStreams
-	case kindPong:
+	case kindWant, kindHurry, kindPong:
 		return 1
 	}
 	return 0

@@ -53,7 +53,7 @@ func (f *Ferry) takeOffer(fr frame) error {
 		return errors.New("the peer made too many offers of bodies at once")
 	}
 	f.tasks.Go(func() {
-		pins, _ := f.Fetch(f.ctx, fr.ids, false) // whoever needs one of them will fetch it, and see the error
+		pins, _ := f.Fetch(f.ctx, fr.ids, 0, false) // whoever needs one of them will fetch it, and see the error
 		body.ReleaseAll(pins)
 		o.taking.Add(-1)
 		f.tell(frame{kind: kindAnswer, count: fr.count})

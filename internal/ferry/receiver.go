@@ -99,7 +99,7 @@ func (r *receiver) begin(id mailbox.ContentID, t track, slot *semaphore.Weighted
 	return fl
 }
 
-func (r *receiver) fetch(ctx context.Context, t track, ids []mailbox.ContentID, pins []*body.Pin) error {
+func (r *receiver) fetch(ctx context.Context, t track, ids []mailbox.ContentID, meanSize int64, pins []*body.Pin) error {
 	slots := r.inlets[t].slots
 	if t == urgent && len(ids) <= fewIDs {
 		slots = r.few
@@ -108,13 +108,13 @@ func (r *receiver) fetch(ctx context.Context, t track, ids []mailbox.ContentID, 
 	if err := slots.Acquire(ctx, int64(len(ids))); err != nil {
 		return err
 	}
-	flights, begun := r.join(t, slots, ids)
+	flights, begun := r.join(t, slots, ids, meanSize)
 	defer func() {
 		for _, fl := range flights {
 			fl.leave()
 		}
 	}()
-	r.ask(begun)
+	r.ask(begun, meanSize)
 	for i, fl := range flights {
 		select {
 		case <-fl.done:
@@ -131,7 +131,7 @@ func (r *receiver) fetch(ctx context.Context, t track, ids []mailbox.ContentID, 
 }
 
 // join returns the flight of each id, and those that it had to begin.
-func (r *receiver) join(t track, slots *semaphore.Weighted, ids []mailbox.ContentID) (flights, begun []*flight) {
+func (r *receiver) join(t track, slots *semaphore.Weighted, ids []mailbox.ContentID, meanSize int64) (flights, begun []*flight) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	flights = make([]*flight, len(ids))
@@ -151,14 +151,14 @@ func (r *receiver) join(t track, slots *semaphore.Weighted, ids []mailbox.Conten
 	}
 	slots.Release(int64(len(ids) - len(begun)))
 	if len(hurried) > 0 {
-		r.request(kindHurry, urgent, hurried)
+		r.request(kindHurry, urgent, hurried, meanSize)
 	}
 	return flights, begun
 }
 
 // ask requests the bodies that are not here. Their flights were begun before the store is
 // looked at, so a push is found in one or the other, whenever it comes.
-func (r *receiver) ask(flights []*flight) {
+func (r *receiver) ask(flights []*flight, meanSize int64) {
 	var missing []*flight
 	sought := make([]mailbox.ContentID, len(flights))
 	for i, fl := range flights {
@@ -187,7 +187,7 @@ func (r *receiver) ask(flights []*flight) {
 	}
 	for t := range tracks {
 		if len(ids[t]) > 0 {
-			r.request(kindWant, t, ids[t])
+			r.request(kindWant, t, ids[t], meanSize)
 		}
 	}
 	r.mu.Unlock()
@@ -197,9 +197,9 @@ func (r *receiver) ask(flights []*flight) {
 }
 
 // request needs r.mu, which keeps the count of pushes true to the flights' stages.
-func (r *receiver) request(k kind, t track, ids []mailbox.ContentID) {
+func (r *receiver) request(k kind, t track, ids []mailbox.ContentID, meanSize int64) {
 	r.unreported = 0
-	r.tell(frame{kind: k, track: t, count: r.pushes, ids: ids})
+	r.tell(frame{kind: k, track: t, count: r.pushes, ids: ids, figures: []int64{meanSize}})
 }
 
 // abandon fails every flight that waits for the peer, once the link has ended.
@@ -241,7 +241,7 @@ func (r *receiver) claim(fr frame, id mailbox.ContentID) *flight {
 		}
 		r.pushes++
 		if r.unreported += cost(fr.data); r.unreported >= reportPushesAfter {
-			r.request(kindWant, urgent, nil)
+			r.request(kindWant, urgent, nil, 0)
 		}
 	}
 	if fl == nil || fl.stage == landing || fl.stage == looking && fr.kind != kindPush {
@@ -291,6 +291,6 @@ func (r *receiver) reportPushes() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.unreported > 0 {
-		r.request(kindWant, urgent, nil)
+		r.request(kindWant, urgent, nil, 0)
 	}
 }

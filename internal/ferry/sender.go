@@ -28,6 +28,9 @@ const (
 	minRead   = 32 << 10
 	// The workers share an urgent request, turn bodies at a time.
 	turn = 8
+	// Urgent requests for up to shortRequest bytes keep their order. Deliveries wait behind those, and
+	// as a link comes up they can fill it for a second or two, in which the longest would never be served.
+	shortRequest = 512 << 10
 	// A record longer than body.Small crosses in parts, between other bodies; the tracks send maxLarge of them at once.
 	partSize = 256 << 10
 	maxLarge = 16
@@ -77,7 +80,7 @@ type outlet struct {
 // request is what is left to send of one want.
 type request struct {
 	ids []mailbox.ContentID
-	// rank is an urgent one's whole length. If it were what is left, the first shares would wait in the window behind all later ones.
+	// rank is an urgent one's whole size. If it were what is left, the first shares would wait in the window behind all later ones.
 	rank int
 }
 
@@ -184,7 +187,8 @@ func (s *sender) want(fr frame) error {
 	at, rank := len(o.queue), 0
 	if o.track == urgent {
 		// The shortest goes first. If they took turns, or kept their order, then under overload all would be late.
-		at, rank = sort.Search(at, func(i int) bool { return len(o.queue[i].ids) > len(ids) }), len(ids)
+		rank = max(len(ids)*int(fr.figures[0]), shortRequest)
+		at = sort.Search(at, func(i int) bool { return o.queue[i].rank > rank })
 	}
 	o.queue = slices.Insert(o.queue, at, request{ids, rank})
 	for range min(len(ids), readers-o.workers) {

@@ -221,7 +221,7 @@ func TestRequestsOfOneLengthLeaveTheWindowOneByOne(t *testing.T) {
 		o.workers = readers // so that none is started
 		ids := absent(requests * length)
 		for some := range slices.Chunk(ids, length) {
-			must.Succeed(t, s.want(frame{kind: kindWant, track: urgent, ids: slices.Clone(some)}))
+			must.Succeed(t, s.want(frame{kind: kindWant, track: urgent, ids: slices.Clone(some), figures: []int64{shortRequest}}))
 		}
 		sent := make(chan int, len(ids))
 		for range readers {
@@ -244,4 +244,22 @@ func TestRequestsOfOneLengthLeaveTheWindowOneByOne(t *testing.T) {
 			t.Errorf("the shares were of the requests %v", order)
 		}
 	})
+}
+
+func TestShortRequestsKeepTheirOrderAndTheRestGoBySize(t *testing.T) {
+	s := newSender(&Ferry{ctx: t.Context()})
+	o := s.outlets[urgent]
+	o.workers = readers // so that none is started
+	ids := absent(6 + 1 + 2 + 5 + 3)
+	for _, r := range []struct{ bodies, meanSize int }{{6, shortRequest}, {1, 8 * shortRequest}, {5, 10_000}, {2, 100}, {3, 100}} {
+		must.Succeed(t, s.want(frame{kind: kindWant, track: urgent, ids: ids[:r.bodies], figures: []int64{int64(r.meanSize)}}))
+		ids = ids[r.bodies:]
+	}
+	var order []int
+	for share, _ := s.next(o); share != nil; share, _ = s.next(o) {
+		order = append(order, len(share))
+	}
+	if want := []int{5, 2, 3, 6, 1}; !slices.Equal(order, want) {
+		t.Errorf("the requests went in the order %v, not %v", order, want)
+	}
 }

@@ -95,7 +95,7 @@ func (r *Replica) mend(ctx context.Context, id mailbox.ContentID) bool {
 			defer r.mending.Delete(id)
 		}
 		lost, _ := r.opts.Bodies.Lost(id) // it is only for the count
-		pins, err := l.ferry.Fetch(ctx, []mailbox.ContentID{id}, true)
+		pins, err := l.ferry.Fetch(ctx, []mailbox.ContentID{id}, 0, true)
 		defer body.ReleaseAll(pins)
 		if err == nil && pins[0] != nil && r.store.Sync() == nil { // or a crash would go back to the damaged copy
 			if lost && !shared {

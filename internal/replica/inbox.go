@@ -141,7 +141,7 @@ func (l *link) take(a *account, messages []*resync.Message, ids []mailbox.Conten
 		if slices.ContainsFunc(messages, func(m *resync.Message) bool { return m.Urgent && m.Called && !m.Joined }) {
 			l.answerCall(a)
 		}
-		pins, err := l.fetch(a, ids, slices.ContainsFunc(messages, func(m *resync.Message) bool { return m.Urgent }))
+		pins, err := l.fetch(a, ids, sizeOf(messages)/int64(len(ids)), slices.ContainsFunc(messages, func(m *resync.Message) bool { return m.Urgent }))
 		if err != nil {
 			return err
 		}
@@ -154,6 +154,13 @@ func (l *link) take(a *account, messages []*resync.Message, ids []mailbox.Conten
 		}
 	}
 	return l.step(a, messages)
+}
+
+func sizeOf(messages []*resync.Message) (bytes int64) {
+	for _, m := range messages {
+		bytes += m.BodyBytes()
+	}
+	return bytes
 }
 
 // answerCall sends our backlog of an account that a client of the peer waits for. It
@@ -187,7 +194,7 @@ func (l *link) step(a *account, messages []*resync.Message) error {
 	return err
 }
 
-func (l *link) fetch(a *account, ids []mailbox.ContentID, urgent bool) ([]*body.Pin, error) {
+func (l *link) fetch(a *account, ids []mailbox.ContentID, meanSize int64, urgent bool) ([]*body.Pin, error) {
 	l.fetching.Add(1)
 	defer l.fetching.Add(-1)
 	ctx := l.ctx
@@ -201,7 +208,7 @@ func (l *link) fetch(a *account, ids []mailbox.ContentID, urgent bool) ([]*body.
 	}
 	// On a full disk, other accounts' deletions get a moment to cross and make room.
 	for deadline := time.Now().Add(l.r.opts.Lease / 2); ; {
-		pins, err := l.ferry.Fetch(ctx, ids, urgent)
+		pins, err := l.ferry.Fetch(ctx, ids, meanSize, urgent)
 		if err != nil && !urgent && ctx.Err() != nil {
 			ctx, urgent = l.ctx, true
 			continue

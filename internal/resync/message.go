@@ -83,6 +83,18 @@ func (m *Message) ServedAlone() bool {
 	return views != nil && slices.ContainsFunc(views.Folders, func(v merge.FolderView) bool { return v.Served != 0 })
 }
 
+// BodyBytes returns the size of those, as mail.
+func (m *Message) BodyBytes() int64 { return bodyBytes(m.Changes) }
+
+func bodyBytes(changes []merge.Change) (bytes int64) {
+	for i := range changes {
+		if changes[i].NeedsBody() {
+			bytes += changes[i].Message.Size
+		}
+	}
+	return bytes
+}
+
 // MayTakeLong reports whether taking the message may mean going through all of the account, however short it is.
 func (m *Message) MayTakeLong() bool {
 	return m.Health != merge.Sound || m.Owes || m.Audit || len(m.Broken)+len(m.Requests) > 0 || m.Partial ||

@@ -66,12 +66,7 @@ func (a *Account) send(out []*Message, all bool) []*Message {
 		if a.next.Through > 0 && !all {
 			out = a.emit(out, a.status(true))
 		}
-		f := flight{through: through, changes: len(changes)}
-		for i := range changes {
-			if changes[i].NeedsBody() {
-				f.bytes += changes[i].Message.Size
-			}
-		}
+		f := flight{through: through, changes: len(changes), bytes: bodyBytes(changes)}
 		a.flights, a.allowed = append(a.flights, f), a.allowed-len(changes)
 		a.next.Changes, a.next.Through, a.due = append(a.next.Changes, changes...), through, true
 	}
