@@ -26,6 +26,7 @@ Each entry is one subject: the problem, what was tried, the numbers, and what we
 | [The link](link.md) | The transport between the sides, and how soon it comes back. |
 | [LMTP](lmtp.md) | Our own server, measured against a library's. |
 | [IMAP](imap.md) | One steady numbering for a session, at a cost that follows what changed. |
+| [A header of every message](long-fetch.md) | Long FETCHes and SEARCHes, prepared side by side with bounded memory. |
 | [MIME](mime.md) | Our own parser, measured against a library's. |
 | [Accounts](accounts.md) | A passwd file that may be rewritten while we read it. |
 | [The fleet](fleet.md) | A directory that is never on the mail path, and 600 pairs on 60 machines. |

@@ -41,6 +41,7 @@ What storing nothing still costs: Dovecot answers from its index cache. 5,000 me
 | `SEARCH BODY` | 1.26, 1.35 s | 0.71, 0.90 s |
 
 Clients ask for these once and keep them, so we left it. Webmail that keeps nothing would want a cache by content id.
+They have [since become five times as quick](long-fetch.md) on 8 cores.
 
 **Guessed wrong.**
 - *A part's header keeps its blank line.* If a boundary follows at once, that line ending is the boundary's. The first fix then took it from

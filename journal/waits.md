@@ -34,8 +34,8 @@ into a refusal, and widen L10.
 
 ## One long FETCH
 Each thousand messages waited for a round of their own, and at home for the verdict in flight too. Now the later parts need only what was there at the first, and home shows entries at
-once if the peer holds the same. What is left is work: 50 to 130 µs for each header, on one goroutine, to look up, open and unpack its body. So 25,000 take 2 s, and a FETCH that
-also sits out a lease takes over 3 s. Reading them side by side is not built.
+once if the peer holds the same. What was left was work: 50 to 130 µs for each header, on one goroutine, to look up, open and unpack its body. So 25,000 took 2 s, and a FETCH that
+also sat out a lease took over 3 s. They are now [read side by side](long-fetch.md).
 
 ## The runs
 All with `--timing`, by the author of these changes. Floods last 90 s on 8 cores, with `--flood` 150 to 600, `--outage` 6 to 20 s and 2 to 6 accounts; plain runs last 3 minutes on 4.
