@@ -31,6 +31,8 @@ const (
 	// Urgent requests for up to shortRequest bytes keep their order. Deliveries wait behind those, and
 	// as a link comes up they can fill it for a second or two, in which the longest would never be served.
 	shortRequest = 512 << 10
+	// A body counts as no more than this, or one large live message would wait behind every backlog that is smaller.
+	maxMeanSize = 64 << 10
 	// A record longer than body.Small crosses in parts, between other bodies; the tracks send maxLarge of them at once.
 	partSize = 256 << 10
 	maxLarge = 16
@@ -187,7 +189,7 @@ func (s *sender) want(fr frame) error {
 	at, rank := len(o.queue), 0
 	if o.track == urgent {
 		// The shortest goes first. If they took turns, or kept their order, then under overload all would be late.
-		rank = max(len(ids)*int(fr.figures[0]), shortRequest)
+		rank = max(len(ids)*int(min(fr.figures[0], maxMeanSize)), shortRequest)
 		at = sort.Search(at, func(i int) bool { return o.queue[i].rank > rank })
 	}
 	o.queue = slices.Insert(o.queue, at, request{ids, rank})

@@ -250,8 +250,8 @@ func TestShortRequestsKeepTheirOrderAndTheRestGoBySize(t *testing.T) {
 	s := newSender(&Ferry{ctx: t.Context()})
 	o := s.outlets[urgent]
 	o.workers = readers // so that none is started
-	ids := absent(6 + 1 + 2 + 5 + 3)
-	for _, r := range []struct{ bodies, meanSize int }{{6, shortRequest}, {1, 8 * shortRequest}, {5, 10_000}, {2, 100}, {3, 100}} {
+	ids := absent(12 + 20 + 5 + 1 + 3)
+	for _, r := range []struct{ bodies, meanSize int }{{12, maxMeanSize}, {20, maxMeanSize / 2}, {5, 10_000}, {1, 8 * shortRequest}, {3, 100}} {
 		must.Succeed(t, s.want(frame{kind: kindWant, track: urgent, ids: ids[:r.bodies], figures: []int64{int64(r.meanSize)}}))
 		ids = ids[r.bodies:]
 	}
@@ -259,7 +259,7 @@ func TestShortRequestsKeepTheirOrderAndTheRestGoBySize(t *testing.T) {
 	for share, _ := s.next(o); share != nil; share, _ = s.next(o) {
 		order = append(order, len(share))
 	}
-	if want := []int{5, 2, 3, 6, 1}; !slices.Equal(order, want) {
+	if want := []int{5, 1, 3, turn, turn, 20 - 2*turn, turn, 12 - turn}; !slices.Equal(order, want) {
 		t.Errorf("the requests went in the order %v, not %v", order, want)
 	}
 }

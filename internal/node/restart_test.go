@@ -122,3 +122,35 @@ func TestANarrowLongLinkIsFilled(t *testing.T) {
 		}
 	})
 }
+
+// Clients of b have opened many backlogs, each smaller than one live message.
+func TestALargeLiveMessagePassesOpenedBacklogs(t *testing.T) {
+	skipIfRacing(t)
+	atEachHome(t, "restart", func(r *rig, account string) {
+		r.stop(b)
+		const accounts = 40
+		for i := range accounts * 16 {
+			r.must(r.send(a, fmt.Sprint("m", i%accounts), fmt.Sprint(i), 64<<10))
+		}
+		r.wire.limit(8 << 20)
+		r.wire.setRoundTrip(2 * time.Millisecond)
+		r.restart(b, r.sides[b].disk)
+		r.await("the link", func() bool { return r.sides[a].Status().Linked })
+		r.must(r.read(a, account))
+		var clients sync.WaitGroup
+		defer clients.Wait()
+		for i := range accounts {
+			clients.Go(func() { _ = r.status(b, fmt.Sprint("m", i)) })
+		}
+		time.Sleep(300 * time.Millisecond)
+		r.keepsTheLink(func() {
+			began := time.Now()
+			r.must(r.send(a, account, "live", 2<<20))
+			acked := time.Since(began)
+			r.must(r.status(a, account))
+			if acked > plannedBound {
+				r.t.Error("the delivery waited behind the backlogs")
+			}
+		})
+	})
+}
