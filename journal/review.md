@@ -212,6 +212,7 @@ The stories only printed figures, most on the real clock and once for each shape
 | One reset made a working link loose for as long as there was load (syncs of 220 ms). One hang did for 4 s. An idle slow disk passed for well. | b580357 |
 | **A message had 12 UIDs** once the slow side had been restarted, and 14 if only the bodies were slow. | c09b137, with tests |
 | A catch-up at 1 MiB/s and 250 ms took 19.6 s, not 7.8. | faf6e19, `TestANarrowLongLinkIsFilled` |
+| **A live message of 2 MB waited a whole lease** behind smaller backlogs that clients had opened, and its reader then ended the link (f89d824). | 0441bc6, with a test |
 | The simulator never put off a join for a returning peer, as its hellos didn't say who had been away. | b9951f2 |
 | With syncs of 200 ms, a cut of 3.5 s keeps the sides apart for 51 s and renumbers mail; a large join takes 30 s, not 5. A disk that is cured and idle counts as slow for 22 s. | **Stays**: L12, and [the price](slow-disk.md#the-price). |
 | With live mail at 62% of a 1 MiB/s link, a catch-up takes 8 to 33% longer. Bodies of 3 MB take about 15% longer on a long link. | **Stays.** |
@@ -228,7 +229,7 @@ No failed read of a body, in 49,769 tries, gave a FETCH or a SEARCH a wrong answ
 | Nobody knows of a change while its only disk is away (4651860) | It excuses only what `moves` allows, and a new mutation shows what is still checked. |
 | One mutation lost half of its edit (a23e7b4); the simulator's disks keep the highest UIDVALIDITY (6c48c43) | Yes. That half is no longer in the code. |
 | `TestMergingTwoFoldersUndoesNoMove` on shared helpers (2d2d074) | Yes: it still fails with the old rule. |
-| Tests moved between files (8b15a44); the window's tests (46558f8, faf6e19); reading ahead (7785638) | Yes. The last now fetches whole bodies, as headers take another path. |
+| Tests moved between files (8b15a44); the window's tests (46558f8, faf6e19, f89d824, 0441bc6); reading ahead (7785638) | Yes. The last now fetches whole bodies, as headers take another path. |
 
 `test/faults` and the history checker didn't change. Three promises did get narrower: L12 is new, L4 has a case in which UIDVALIDITY can't be known, and a lost disk may take the last verdict's numbers with it (2bfec13).
 The last two describe what the server already did.
