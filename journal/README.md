@@ -16,6 +16,7 @@ Each entry is one subject: the problem, what was tried, the numbers, and what we
 | [Leases](leases.md) | Bounding a client's wait, whatever is wrong with the peer. |
 | [A slow disk](slow-disk.md) | A link that carries mail but no numbers, and five tries at telling when. |
 | [Waits behind a backlog](waits.md) | A reader that missed acknowledged mail, and what stood in front of small accounts. |
+| [A planned restart](planned-restart.md) | Three reasons why the side that had stayed up kept its clients waiting. |
 | [Old disks](old-disks.md) | A server that comes back empty or out of date, and when a tombstone may go. |
 | [Body storage](body-storage.md) | Where bodies live on disk. |
 | [A full disk](full-disk.md) | Keeping a reserve that another program can't take, and cutting torn tails. |

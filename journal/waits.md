@@ -53,7 +53,6 @@ A report spells out five violations of a promise, and in these runs each under `
 Of 28 more floods on the way to 36e225f, one refused a command in a small account, and one kept two LISTs of a flooded account for 3.2 s.
 
 ## What is left
-- **A planned restart** into a flood on that link still costs small accounts up to 2 s. A new link starts with a megabyte in flight on each track, and live mail leaves 1.5 MB/s to drain it.
-  A window that starts smaller would cure that, and slow every long link's start.
+- **A planned restart** into a flood on that link cost small accounts up to 2 s. [That has a page of its own](planned-restart.md).
 - **Nothing bounds the work that clients pull forward.** `bench churn` with both servers on two cores of an idle machine kept its link in two runs, and caught up in 6 and 7 s. With both on one core
   the link ended once and three times. Steps were only 40% of that CPU, and clients' FETCHes 27%, so a bound on steps alone would not do.
