@@ -55,6 +55,9 @@ Once urgent bodies had stopped giving way, three did (1.22 s). With short reques
 16 packets for each connection. In 144 restarts on poor links, the side that had stayed up refused clients in none, against 36; the returning side in 45, against 40.
 
 ## What is left
+- **On a link of 256 KiB/s and 250 ms, heartbeats still queue behind the first bursts** for a whole lease. The link ends, and in 6 of those 144 restarts mail was renumbered (8 before).
+  With the least and first bursts at 128 and 128 KiB it was 2, at 64 and 128 none, and at 32 and 128 it was 3; each refused more clients of the returning side (55 or 56, against 49).
+  That is one run of each, and looks like chance at the edge, not a cure. So we kept 128 and 256.
 - **A rush that the link can't carry** in a second still makes deliveries wait that long. The only other way is to acknowledge them from one disk.
 - **If the returning side has over 256 KiB of its own,** the other waits for that, and for its own little backlog.
 - **A rebuild under a flood is as fast as the link.** At 4 MiB/s the link was 98 to 100% full throughout, and at 80 ms 86 to 100%. Live mail took a quarter of it. So the 60 s are [L7](../docs/promises.md#the-limits)'s.
