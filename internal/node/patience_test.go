@@ -264,3 +264,30 @@ func TestATransactionHasOnePatience(t *testing.T) {
 		}
 	})
 }
+
+// A client that has waited through a cut ends the young link. If the peer's clients then had to sit out
+// the lease that it gave, they would end the next in the same way, and so on in turn.
+func TestOneImpatientClientEndsOneLink(t *testing.T) {
+	t.Parallel()
+	atEachHome(t, "STATUS", func(r *rig, account string) {
+		r.wire.cut()
+		r.must(r.send(a, "other", "backlog", 2<<20))
+		r.must(r.send(b, account, "backlog", 2<<20))
+		r.wire.limit(512 << 10)
+		r.wire.setRoundTrip(farAway)
+		links, began := r.sides[a].Status().Links, time.Now()
+		time.AfterFunc(1600*time.Millisecond, r.wire.mend)
+		stop := r.every(100*time.Millisecond, func(_ int, clients *sync.WaitGroup) {
+			clients.Go(func() { _ = r.status(a, account) }) // the backlog may have it refused
+			if time.Since(began) > 2100*time.Millisecond {
+				clients.Go(func() { _ = r.status(b, "other") })
+			}
+		})
+		r.await("the catch-up", func() bool { return r.sides[a].Status().CaughtUp })
+		stop()
+		if n := r.sides[a].Status().Links - links; n != 2 {
+			r.t.Errorf("it took %d links", n)
+		}
+		r.converge()
+	})
+}

@@ -304,6 +304,8 @@ func (l *link) listen() error {
 		}
 		if h.Returns {
 			l.unlink() // first, or clients would take the link for alive
+		} else if l.left.Load() != nil {
+			continue // a lease given now would only keep our own clients waiting
 		}
 		if h.Asks != 0 {
 			l.peerStalled.Store(int64(h.Stalled))
@@ -355,11 +357,27 @@ func (l *link) unlink() {
 
 // leave ends the link and hands the lease back, so that the peer may serve alone at once.
 func (l *link) leave(why error) {
-	if l.left.CompareAndSwap(nil, &why) {
-		l.unlink()
-		l.tell(resync.Heartbeat{Returns: true})
+	if l.handBack(why) {
 		l.Goodbye(l.r.opts.Lease / 8)
 	}
+}
+
+// giveUp is leave for a client that can wait no longer. If the peer's clients
+// had to sit out the lease, they would have no patience left for the next link.
+func (l *link) giveUp() {
+	if l.handBack(errSlowPeer) {
+		go l.Goodbye(l.r.opts.Lease / 8)
+	}
+}
+
+// handBack reports false if that has been done already.
+func (l *link) handBack(why error) bool {
+	if !l.left.CompareAndSwap(nil, &why) {
+		return false
+	}
+	l.unlink()
+	l.tell(resync.Heartbeat{Returns: true, Briefly: why == errSlowPeer})
+	return true
 }
 
 // send sends an account's messages once the ticket is durable. Each

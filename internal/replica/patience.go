@@ -64,7 +64,7 @@ func (c *call) wait(s *state, w *signal) (fired bool, err error) {
 		c.blamed = 0
 		c.r.lease.forget(c.command)
 	} else if c.r.lease.await(c.command, c.ticked) && s.linked() {
-		s.link.Close(errSlowPeer)
+		s.link.giveUp()
 	}
 	if givesUp {
 		return false, backend.ErrUnavailable

@@ -19,6 +19,7 @@ type Heartbeat struct {
 	Flooded bool          // a backlog's bodies have filled the link for some time
 	Slow    bool          // the sender's disk is; see loose.go
 	Returns bool          // the sender has stopped using its lease, and is leaving
+	Briefly bool          // it is leaving only to serve a client who has waited too long
 }
 
 // Code implements codec.Record.
@@ -26,7 +27,7 @@ func (h *Heartbeat) Code(c *codec.Coder) {
 	for _, v := range [...]*time.Duration{&h.Asks, &h.Answers, &h.Grants, &h.Stalled} {
 		codec.Int(c, v)
 	}
-	c.Bools(&h.Drained, &h.Returns, &h.Flooded, &h.Slow)
+	c.Bools(&h.Drained, &h.Returns, &h.Flooded, &h.Slow, &h.Briefly)
 }
 
 // Lease decides when a side may serve. It shows agreed views only while it holds a
@@ -95,7 +96,9 @@ func (l *Lease) Link(now Moment, loose bool) (returned bool) {
 // beyond limit, which is when the client that has waited longest runs out of patience.
 func (l *Lease) Hear(now Moment, h Heartbeat, limit Moment) (answer Heartbeat, ok bool) {
 	if h.Returns {
-		l.given = min(l.given, now)
+		if !h.Briefly || l.past != Away { // a side that has shown nothing alone had better wait for the next link
+			l.given = min(l.given, now)
+		}
 		return answer, false
 	}
 	if l.silent(now) {

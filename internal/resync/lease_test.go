@@ -123,3 +123,13 @@ func TestLeaseHandedBack(t *testing.T) {
 		t.Errorf("free at %v", l.Free())
 	}
 }
+
+func TestASideThatWasOnlyAwayWaitsForAnImpatientPeer(t *testing.T) {
+	for past, want := range map[Past]Moment{Away: length, Alone: 1} {
+		l := NewLease(length, 0)
+		l.Note(past)
+		if l.Hear(1, Heartbeat{Returns: true, Briefly: true}, 0); l.Free() != want {
+			t.Errorf("with past %d it serves alone from %v", past, l.Free())
+		}
+	}
+}
