@@ -83,6 +83,14 @@ The failures are rare, and the old server's runs had none, so the fake clock's t
 
 Needless breaks: in 28 pairs of runs with `--faults kill,stop,pause`, before and with one patience, neither server ended a link for a client, and they renumbered mail in the same runs.
 
+## One impatient client ended three links
+A client that has waited through a cut can run out of patience on a link that is too young to excuse a backlog, and ends it. The peer's clients then sat out the lease that the peer had given,
+met the next link with half a second of patience left, and ended that. [On separate machines](separate-machines.md), at 80 ms, the sides did so three times in turn, and both served alone seconds after the last fault.
+
+The side that gives up now hands its lease back, so the peer's clients are served at once and bring no wait to the next link (`TestOneImpatientClientEndsOneLink`: two links, where it took three).
+A peer that was only away ignores that, or a plain crash could make both sides serve alone. We thought of linking again with no back-off, but the next link is then steady in time only if the
+first was cut within a second. The first cut can still happen.
+
 ## A long step kept the next link away
 `TestALongStepHoldsUpNoOtherAccount` hung now and then under the race detector. When a link ended, we waited for every account in use to notice before making the next, so one step on a huge
 folder kept all the others apart. That now goes on in the background. The next link still waits if the old one was itself running that step, or had a message for that account, as an account's inbox belongs to one link at a time.
