@@ -91,6 +91,10 @@ The side that gives up now hands its lease back, so the peer's clients are serve
 A peer that was only away ignores that, or a plain crash could make both sides serve alone. We thought of linking again with no back-off, but the next link is then steady in time only if the
 first was cut within a second. The first cut can still happen.
 
+A review of that found three things. A grant could pass the hand-back, if two goroutines stalled for half a second at the wrong moments; it is now dropped, which only a story with injected pauses showed.
+The goodbye put the next link off, so a restarted side served alone in 3 of 42 stories; the back-off now includes it. And there is a price, which stays: after a cut of 1.8 s, a client
+of the peer that used to wait 0.9 s for the next link is now served alone, so its folder may be renumbered.
+
 ## A long step kept the next link away
 `TestALongStepHoldsUpNoOtherAccount` hung now and then under the race detector. When a link ended, we waited for every account in use to notice before making the next, so one step on a huge
 folder kept all the others apart. That now goes on in the background. The next link still waits if the old one was itself running that step, or had a message for that account, as an account's inbox belongs to one link at a time.

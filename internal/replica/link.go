@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -70,6 +71,7 @@ func (r *Replica) keepLinked() {
 			return
 		}
 		began := time.Now()
+		r.gaveUp.Store(0)
 		err = r.runLink(id, conn)
 		if r.state.Load().closed {
 			return
@@ -85,7 +87,9 @@ func (r *Replica) keepLinked() {
 		if time.Since(began) > 10*r.opts.Lease {
 			backoff = 0
 		}
-		if backoff = min(max(2*backoff, r.opts.Lease/2), 4*r.opts.Lease); !r.sleep(backoff) {
+		// The goodbye counts towards that, or a peer that was only away would come to serve alone.
+		since := cmp.Or(resync.Moment(r.gaveUp.Load()), r.now())
+		if backoff = min(max(2*backoff, r.opts.Lease/2), 4*r.opts.Lease); !r.sleep(since + backoff - r.now()) {
 			return
 		}
 	}
@@ -313,7 +317,7 @@ func (l *link) listen() error {
 		if h.Flooded {
 			l.noteFlood()
 		}
-		if answer, ok := l.r.lease.hear(l.r.now(), h); ok {
+		if answer, ok := l.r.lease.hear(l.r.now(), h); ok && l.left.Load() == nil { // or we may have served alone since
 			l.tell(answer)
 		}
 		switch {
@@ -366,6 +370,7 @@ func (l *link) leave(why error) {
 // had to sit out the lease, they would have no patience left for the next link.
 func (l *link) giveUp() {
 	if l.handBack(errSlowPeer) {
+		l.r.gaveUp.Store(int64(l.r.now()))
 		go l.Goodbye(l.r.opts.Lease / 8)
 	}
 }

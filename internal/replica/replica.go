@@ -50,7 +50,8 @@ type Replica struct {
 	counts   counts
 	hooks    hooks
 	linkErr  atomic.Pointer[error]
-	wasLoose bool // the last link; only keepLinked uses it
+	gaveUp   atomic.Int64 // the Moment at which a client ended this link, or 0
+	wasLoose bool         // the last link; only keepLinked uses it
 
 	ctx     context.Context
 	stop    context.CancelFunc
