@@ -265,16 +265,20 @@ func TestATransactionHasOnePatience(t *testing.T) {
 	})
 }
 
-// A client that has waited through a cut ends the young link. If the peer's clients then had to sit out
+// After a partition, a client that has waited through another cut ends the young link. If the peer's clients then had to sit out
 // the lease that it gave, they would end the next in the same way, and so on in turn.
 func TestOneImpatientClientEndsOneLink(t *testing.T) {
 	t.Parallel()
 	atEachHome(t, "STATUS", func(r *rig, account string) {
 		r.wire.cut()
+		r.must(r.status(b, "served alone"))
 		r.must(r.send(a, "other", "backlog", 2<<20))
 		r.must(r.send(b, account, "backlog", 2<<20))
 		r.wire.limit(512 << 10)
 		r.wire.setRoundTrip(farAway)
+		r.wire.mend()
+		r.await("the link", func() bool { return r.sides[a].Status().Linked && r.sides[b].Status().Linked })
+		r.wire.cut()
 		links, began := r.sides[a].Status().Links, time.Now()
 		time.AfterFunc(1600*time.Millisecond, r.wire.mend)
 		stop := r.every(100*time.Millisecond, func(_ int, clients *sync.WaitGroup) {

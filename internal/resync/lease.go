@@ -96,7 +96,7 @@ func (l *Lease) Link(now Moment, loose bool) (returned bool) {
 // beyond limit, which is when the client that has waited longest runs out of patience.
 func (l *Lease) Hear(now Moment, h Heartbeat, limit Moment) (answer Heartbeat, ok bool) {
 	if h.Returns {
-		if !h.Briefly || l.past != Away { // a side that was only away had better wait for the next link
+		if !h.Briefly || l.past == Alone { // or else nothing needs promoting yet, and the next link is worth the wait
 			l.given = min(l.given, now)
 		}
 		return answer, false

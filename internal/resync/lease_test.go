@@ -124,8 +124,8 @@ func TestLeaseHandedBack(t *testing.T) {
 	}
 }
 
-func TestASideThatWasOnlyAwayWaitsForAnImpatientPeer(t *testing.T) {
-	for past, want := range map[Past]Moment{Away: length, Alone: 1} {
+func TestASideThatHasNotServedAloneWaitsForAnImpatientPeer(t *testing.T) {
+	for past, want := range map[Past]Moment{Present: length, Away: length, Alone: 1} {
 		l := NewLease(length, 0)
 		l.Note(past)
 		if l.Hear(1, Heartbeat{Returns: true, Briefly: true}, 0); l.Free() != want {
