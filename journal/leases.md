@@ -87,13 +87,16 @@ Needless breaks: in 28 pairs of runs with `--faults kill,stop,pause`, before and
 A client that has waited through a cut can run out of patience on a link that is too young to excuse a backlog, and ends it. The peer's clients then sat out the lease that the peer had given,
 met the next link with half a second of patience left, and ended that. [On separate machines](separate-machines.md), at 80 ms, the sides did so three times in turn, and both served alone seconds after the last fault.
 
-The side that gives up now hands its lease back, so the peer's clients are served at once and bring no wait to the next link (`TestOneImpatientClientEndsOneLink`: two links, where it took three).
-A peer that was only away ignores that, or a plain crash could make both sides serve alone. We thought of linking again with no back-off, but the next link is then steady in time only if the
-first was cut within a second. The first cut can still happen.
+The side that gives up now hands its lease back. If the peer has served alone since the last catch-up, its clients are served at once, and bring no wait to the next link
+(`TestOneImpatientClientEndsOneLink`: two links, where it took three). Any other peer ignores that, as it has nothing to be promoted yet. So the first cut can still happen, and a second, but by our reading no third.
+We thought of linking again with no back-off, but the next link is then steady in time only if the first was cut within a second.
 
-A review of that found three things. A grant could pass the hand-back, if two goroutines stalled for half a second at the wrong moments; it is now dropped, which only a story with injected pauses showed.
-The goodbye put the next link off, so a restarted side served alone in 3 of 42 stories; the back-off now includes it. And there is a price, which stays: after a cut of 1.8 s, a client
-of the peer that used to wait 0.9 s for the next link is now served alone, so its folder may be renumbered.
+What we got wrong on the way:
+- **A grant could pass the hand-back,** if two goroutines stalled for half a second at the wrong moments. It is now dropped. Only a reviewer's story with injected pauses showed that, and no test guards it.
+- **The goodbye put the next link off,** so a restarted side served alone in 3 of 42 stories. The back-off now includes it.
+- **At first every peer but a restarted one was freed** (2e40338). `TestBusyFolder` then failed once in `make test` on two cores, with one promotion too many. Starving it on purpose, beside two busy loops, stalls the
+  test's own relay, and links end that it doesn't count. So it failed in 8 runs of 14, and in 3 of 12 at e1fa69b. With the present rule, and for longer, it failed in 13 of 29, and e1fa69b in 15 of 29.
+  The test is unchanged, and can still fail on a machine that is starved for seconds.
 
 ## A long step kept the next link away
 `TestALongStepHoldsUpNoOtherAccount` hung now and then under the race detector. When a link ended, we waited for every account in use to notice before making the next, so one step on a huge

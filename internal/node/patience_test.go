@@ -271,6 +271,7 @@ func TestOneImpatientClientEndsOneLink(t *testing.T) {
 	t.Parallel()
 	atEachHome(t, "STATUS", func(r *rig, account string) {
 		r.wire.cut()
+		time.Sleep(bound)
 		r.must(r.status(b, "served alone"))
 		r.must(r.send(a, "other", "backlog", 2<<20))
 		r.must(r.send(b, account, "backlog", 2<<20))
@@ -280,7 +281,7 @@ func TestOneImpatientClientEndsOneLink(t *testing.T) {
 		r.await("the link", func() bool { return r.sides[a].Status().Linked && r.sides[b].Status().Linked })
 		r.wire.cut()
 		links, began := r.sides[a].Status().Links, time.Now()
-		time.AfterFunc(1600*time.Millisecond, r.wire.mend)
+		time.AfterFunc(1450*time.Millisecond, r.wire.mend) // the link is up just before the lease ends
 		stop := r.every(100*time.Millisecond, func(_ int, clients *sync.WaitGroup) {
 			clients.Go(func() { _ = r.status(a, account) }) // the backlog may have it refused
 			if time.Since(began) > 2100*time.Millisecond {
