@@ -146,3 +146,44 @@ No earlier round had a disk that is too slow to keep up, but not hung. The link 
   Each link's end is a break, so the promise's letter may hold. But this is the cascade that we set out to avoid, and the check, which counts one break for the fault, reports it.
 - **Linking less often was worse.** The wait between links never grew, as the slow side's lease lapses first (45 times of 45), and so nobody saw a slow peer. 82a5a40 made it grow. Each longer break then left a real backlog,
   which excuses the peer (L10): 40% fewer messages were promoted again, for 160 long waits. It was reverted. Waiting whenever a disk was slow at the last heartbeat was dropped too, as it would delay the link after a plain pause or restart.
+
+## The check of the last fixes
+A fifth tester, who wrote none of the server. Every machine had 4 cores, and every other trio a flood. A run has the same faults and seeds each time. Runs 14, 16, 17 and 18 follow those above, but for this:
+14 has a SIGTERM of 18 s on each side. 18 upgrades from e1fa69b, also sets the clocks 20 days apart, and has two cuts in the rebuild.
+
+20. **More slow disks,** 4 ms, 300/s. 40 s at 100 operations a second on b (10 in two of the trios). Then 43 s at 30, from 5 s before a partition of 20 s heals.
+21. **Full disks, and restarts beside a slow one,** 4 ms, 300/s. 18 s at 200 (not declared). A filler on a, and on b with a power cut. Then 60 s at 30 on b, with the power cut on a and then on b.
+22. **A lost server,** 10 ms and 200 Mbit/s, 600/s. b was emptied (two trios) or destroyed and replaced (two), and was away for some 135 s. Each side's power was cut in the rebuild.
+
+| run | commit | trios | events | longest wait | violations |
+| --- | --- | ---: | ---: | ---: | --- |
+| 14 | 79002ce | 4 | 1,178,784 | 3.99 s | `prompt` 13, 7, 4, 5 |
+| | 98a488c | 4 | 1,104,046 | 2.56 s | none |
+| | **2e40338** | 12 | 3,331,700 | 2.56 s | none |
+| 16 | 98a488c | 4 | 555,039 | 2.51 s | none |
+| | **2e40338** | 12 | 1,825,261 | 5.00 s | `prompt` 3, in one flooded trio |
+| 17 | 686359e | 4 | 819,449 | 2.56 s | none |
+| | 98a488c | 4 | 766,727 | 2.58 s | in one flooded trio: **`visible` 143, `ascending` 115, `renumbering` 80, `deleted` 62** |
+| | a386cb0 | 12 | 2,362,215 | 2.75 s | none |
+| | **2e40338** | 12 | 2,250,080 | 2.66 s | none |
+| 18 | 79002ce | 4 | 628,953 | 3.66 s | `prompt` 2, 0, 0, 0 |
+| | 98a488c | 4 | 588,632 | 3.58 s | `prompt` 0, 2, 0, 0 |
+| 20 | 79002ce | 4 | 1,038,276 | 2.53 s | none |
+| | 98a488c | 4 | 867,722 | 2.56 s | none |
+| 21 | 79002ce | 4 | 993,631 | 2.56 s | **`renumbering` 20, 0, 3, 0** |
+| | 98a488c | 4 | 917,480 | 2.52 s | **`renumbering` 11, 0, 7, 0** |
+| 22 | d54f772 | 4 | 1,375,736 | 3.27 s | `prompt` 0, 3, 0, 0; `available` 0, 0, 1, 0 |
+| | 98a488c | 4 | 1,315,321 | 3.50 s | `prompt` 0, 1, 0, 0 |
+
+The earlier runs of 16 and 20 are in [A slow disk](slow-disk.md#the-runs), and those of 14's SIGTERMs alone in [the page on them](planned-restart.md). Runs 18 and 20 to 22 were not repeated on the last two commits, which change only what a side does when a client runs out of patience.
+No record shows lost or doubled mail, or one number for two messages. Every trio's bulk mail was read back right, and no server exited.
+
+- **Run 17: the sides parted with no fault.** A partition of 15 s healed, and b's power was cut 1.5 s later. When b was back, [impatient clients ended three young links in turn](leases.md#one-impatient-client-ended-three-links), while the heartbeats
+  showed a sound network. Some 4 to 7 s after the last fault, both sides served alone: three accounts had stale views and a promotion, as in a break. It is rare. Those faults alone, 24 times each on e1fa69b and 98a488c under a flood, ended no link
+  and broke nothing. So we don't know whether it was new, and the clean runs since don't prove the fix. Its test is the evidence, and the first of the three cuts can still happen.
+- **Run 21: a restart makes a full link,** though the disk is still slow. Its promotion is cut off, so some messages had three UIDs. Each restart may be called a break, but the check counts faults that overlap as one.
+- **Run 16's waits** came when a's disk, at 50 operations, passed for well after 23 s on a loose link. Three commands for the flooded account then waited 3.2 to 5.0 s behind its join, on the healthy side.
+- **The other waits over 3 s** were behind a backlog or a rebuild, and then for a peer whose power was cut (14, 18; L10), or were looks at the flooded folder (22; L7). The refusal came as a rebuild began.
+  The rest of run 14's at 79002ce, 20 of them, took 1.1 to 1.6 s as a side returned from SIGTERM.
+- **What it doesn't show.** Bulk mail shares its connections between the sides, so a slow disk holds back the healthy side's too. At a386cb0 the partition of two trios in run 17 lasted 18 s longer than meant, by their heartbeats.
+  Three attempts have no result: one had no program, run 16 at a386cb0 was given up for the next commit, and the tester started other faults in the middle of a first run 14 at 2e40338.

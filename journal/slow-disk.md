@@ -39,9 +39,9 @@ The variants are 100 and 10 operations, and a disk that slows during a partition
 | e1fa69b | before | 63, 1,232, 55, 374 | 0, 1, 0, 3 | none | 2, 2, 0, 62 | 2, 0, 0, 2 |
 | b580357, before a rebase | the second rule | 0, 920, 6, 477 | 0, 7, 0, 4 | 0, 0, 0, 5 | 0, 5, 22, 1 | 1 in all |
 | e5709e5 | the third | none | 0, 0, 0, 3 | none | none | none |
-| 79002ce | the last | none | none | none | | |
+| 79002ce | the last | none | none | none | none | none |
 
-The last round is [with the others](separate-machines.md).
+The last round is [with the others](separate-machines.md#the-check-of-the-last-fixes).
 
 ## The price
 - While it lasts, a client that crosses between the sides can miss mail (L5), and a busy pair whose disk stays slow never agrees on numbers. Status says so, and names the disk.
