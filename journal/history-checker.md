@@ -132,8 +132,8 @@ At aa54efe, whose server is the same, `make mutations` passed and only the other
 
 ## The check of the last fixes
 By a fifth tester, who wrote none of the server. The history checker is unchanged, but was built to print every violation. The kinds of run are as above, and some floods had `lose-apart,old-disk,lose-apart,rebuild-crash`.
-A flood's `--flood`, `--outage` and `--accounts` follow from its seed modulo 4: 150, 20s, 6; 400, 12s, 3; 600, 6s, 2; 300, 10s, 4. The seeds lie between 110100 and 140329.
-Two fixes followed 98a488c, for [a failure on separate machines](separate-machines.md#the-check-of-the-last-fixes). The round at a386cb0 was cut short by the second.
+A flood's `--flood`, `--outage` and `--accounts` follow from its seed modulo 4: 150, 20s, 6; 400, 12s, 3; 600, 6s, 2; 300, 10s, 4. The seeds lie between 110100 and 150305.
+Three changes followed 98a488c, for [a failure on separate machines](separate-machines.md#the-check-of-the-last-fixes). The round at a386cb0 was cut short by the second, and that at 0c19389, the final server, was short.
 
 | commit | load | runs | events | faults caused | longest wait | violations |
 | --- | --- | ---: | ---: | ---: | ---: | --- |
@@ -143,18 +143,20 @@ Two fixes followed 98a488c, for [a failure on separate machines](separate-machin
 | | flood | 70 | 11.87 million | 873 | 4.42 s | `prompt` 25, in 11 runs; in 110210, **`converges` 1** and `available` 1 |
 | a386cb0 | plain: 8, 2, 4 | 14 | 1.33 million | 688 | 2.55 s | none |
 | | flood | 16 | 2.87 million | 197 | 3.11 s | 110210 only: `prompt` 5, **`converges` 1**, `available` 5 |
-| **2e40338** | plain: 21, 7, 14 | 42 | 4.16 million | 2,098 | 2.55 s | none |
+| 2e40338 | plain: 21, 7, 14 | 42 | 4.16 million | 2,098 | 2.55 s | none |
 | | flood | 36 | 6.15 million | 444 | 4.74 s | `prompt` 13, in 8 runs; in 110210, **`converges` 2** and `available` 11 |
+| **0c19389** | plain: 5, 1, 4 | 10 | 1.05 million | 508 | 2.54 s | none |
+| | flood, without 110210 | 6 | 0.87 million | 69 | 2.67 s | none |
 
 No run lost, doubled or misnumbered mail.
 
 - **A rebuild under a flood of 600 a second can take over 60 s** (seed 110210), and the sound side then refuses a few commands or keeps them 3.5 s. That is not new. In three more runs each, e1fa69b missed the 60 s three times,
   with `available` 8 and `prompt` 78, and 79002ce twice, with 10 and 12. Other floods took up to 55 s.
 - **`prompt`.** Outside that seed, every one is a look at the whole flooded folder (L7): 21 at 98a488c, and 10 at 2e40338. Seven of those met a planned restart, and took 1 to 2.3 s. No delivery was late.
-- **The old seeds** 60438, 70124, 60340, 31001 and 20182 ran twice at 98a488c, and once at each later commit. They broke nothing, but for one such look. Their first settings were not written down, so these
+- **The old seeds** 60438, 70124, 60340, 31001 and 20182 ran twice at 98a488c, and once at a386cb0 and 2e40338. They broke nothing, but for one such look. Their first settings were not written down, so these
   may not be the same stories. The evidence for those fixes is their tests.
 
-`make mutations` passed at all four commits. `test/moves` and `test/faults` passed three times each at 98a488c and 2e40338. The simulator passed 91377699 and 92091311 at both, and a million seeds from 120000000 at 98a488c.
+`make mutations` passed at the first four commits. `test/moves` and `test/faults` passed three times each at 98a488c and 2e40338. The simulator passed 91377699 and 92091311 at both, and a million seeds from 120000000 at 98a488c.
 At 2e40338 **two seeds of the million from 140000000 failed**. Both fail in the same way at 98a488c and e1fa69b.
 
 | seed | what happened | now |

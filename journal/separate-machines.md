@@ -159,15 +159,18 @@ A fifth tester, who wrote none of the server. Every machine had 4 cores, and eve
 | --- | --- | ---: | ---: | ---: | --- |
 | 14 | 79002ce | 4 | 1,178,784 | 3.99 s | `prompt` 13, 7, 4, 5 |
 | | 98a488c | 4 | 1,104,046 | 2.56 s | none |
-| | **2e40338** | 12 | 3,331,700 | 2.56 s | none |
+| | 2e40338 | 12 | 3,331,700 | 2.56 s | none |
 | 16 | 98a488c | 4 | 555,039 | 2.51 s | none |
-| | **2e40338** | 12 | 1,825,261 | 5.00 s | `prompt` 3, in one flooded trio |
+| | 2e40338 | 12 | 1,825,261 | 5.00 s | `prompt` 3, in one flooded trio |
+| 16, at 80 ms | **0c19389** | 8 | 1,159,447 | 2.56 s | none |
 | 17 | 686359e | 4 | 819,449 | 2.56 s | none |
 | | 98a488c | 4 | 766,727 | 2.58 s | in one flooded trio: **`visible` 143, `ascending` 115, `renumbering` 80, `deleted` 62** |
 | | a386cb0 | 12 | 2,362,215 | 2.75 s | none |
-| | **2e40338** | 12 | 2,250,080 | 2.66 s | none |
+| | 2e40338 | 12 | 2,250,080 | 2.66 s | none |
+| | **0c19389** | 4 | 789,368 | 2.69 s | none |
 | 18 | 79002ce | 4 | 628,953 | 3.66 s | `prompt` 2, 0, 0, 0 |
 | | 98a488c | 4 | 588,632 | 3.58 s | `prompt` 0, 2, 0, 0 |
+| | 2e40338 | 12 | 1,803,956 | 3.22 s | `prompt` 3, in two flooded trios |
 | 20 | 79002ce | 4 | 1,038,276 | 2.53 s | none |
 | | 98a488c | 4 | 867,722 | 2.56 s | none |
 | 21 | 79002ce | 4 | 993,631 | 2.56 s | **`renumbering` 20, 0, 3, 0** |
@@ -175,15 +178,18 @@ A fifth tester, who wrote none of the server. Every machine had 4 cores, and eve
 | 22 | d54f772 | 4 | 1,375,736 | 3.27 s | `prompt` 0, 3, 0, 0; `available` 0, 0, 1, 0 |
 | | 98a488c | 4 | 1,315,321 | 3.50 s | `prompt` 0, 1, 0, 0 |
 
-The earlier runs of 16 and 20 are in [A slow disk](slow-disk.md#the-runs), and those of 14's SIGTERMs alone in [the page on them](planned-restart.md). Runs 18 and 20 to 22 were not repeated on the last two commits, which change only what a side does when a client runs out of patience.
+The earlier runs of 16 and 20 are in [A slow disk](slow-disk.md#the-runs), and those of 14's SIGTERMs alone in [the page on them](planned-restart.md). The commits after 98a488c change only what follows when a client runs out of patience. Runs 20 to 22 were not repeated on them, nor 14 and 18 on the last.
+In the later runs of 14, 17 and 18 no log shows a client ending a link, so they say little about those changes. At 0c19389, 16 and 17 ran side by side on one link setting, and 17's faults were up to 2 s longer.
 No record shows lost or doubled mail, or one number for two messages. Every trio's bulk mail was read back right, and no server exited.
 
 - **Run 17: the sides parted with no fault.** A partition of 15 s healed, and b's power was cut 1.5 s later. When b was back, [impatient clients ended three young links in turn](leases.md#one-impatient-client-ended-three-links), while the heartbeats
   showed a sound network. Some 4 to 7 s after the last fault, both sides served alone: three accounts had stale views and a promotion, as in a break. It is rare. Those faults alone, 24 times each on e1fa69b and 98a488c under a flood, ended no link
-  and broke nothing. So we don't know whether it was new, and the clean runs since don't prove the fix. Its test is the evidence, and the first of the three cuts can still happen.
+  and broke nothing. So we don't know whether it was new, and the clean runs since don't prove the fix. Its test is the evidence, and the first two cuts can still happen.
+  `TestOneImpatientClientEndsOneLink` was narrowed with the rule (0c19389), to a peer that has served alone, as in this run. The tester checked it: it passed 20 times, and failed 20 without the hand-back.
+  It is not as strict. Its first story, in which neither side had served alone, takes three links again (20 of 20).
 - **Run 21: a restart makes a full link,** though the disk is still slow. Its promotion is cut off, so some messages had three UIDs. Each restart may be called a break, but the check counts faults that overlap as one.
 - **Run 16's waits** came when a's disk, at 50 operations, passed for well after 23 s on a loose link. Three commands for the flooded account then waited 3.2 to 5.0 s behind its join, on the healthy side.
-- **The other waits over 3 s** were behind a backlog or a rebuild, and then for a peer whose power was cut (14, 18; L10), or were looks at the flooded folder (22; L7). The refusal came as a rebuild began.
+- **The other waits over 3 s** were behind a backlog or a rebuild, and then for a peer whose power was cut (14, 18; L10), or were looks at the flooded folder (18, 22; L7). The refusal came as a rebuild began.
   The rest of run 14's at 79002ce, 20 of them, took 1.1 to 1.6 s as a side returned from SIGTERM.
 - **What it doesn't show.** Bulk mail shares its connections between the sides, so a slow disk holds back the healthy side's too. At a386cb0 the partition of two trios in run 17 lasted 18 s longer than meant, by their heartbeats.
   Three attempts have no result: one had no program, run 16 at a386cb0 was given up for the next commit, and the tester started other faults in the middle of a first run 14 at 2e40338.
