@@ -180,8 +180,8 @@ func (l *link) meet() (resync.Disk, error) {
 	if err != nil {
 		return met, err
 	}
-	// A large join takes long on a disk that is merely idle, and to give it up would promote its mail again.
 	l.loose = resync.Loose(ours, theirs)
+	// After a loose link the disk may be merely idle. A large join then takes long, and to give it up would promote its mail again.
 	l.mustJoin, r.wasLoose = resync.MustJoin(ours, theirs) || r.wasLoose, l.loose
 	if l.slowSide = theirs.Side; ours.Slow {
 		l.slowSide = ours.Side

@@ -30,7 +30,7 @@ func MustJoin(ours, theirs Hello) bool {
 	return !whole(ours, theirs) || !whole(theirs, ours)
 }
 
-// pace is what a lease knows of the two disks.
+// pace is what a lease knows of the two disks, and of this side's past.
 type pace struct {
 	past           Past
 	loose          bool   // the link is

@@ -83,7 +83,7 @@ func (m *Message) ServedAlone() bool {
 	return views != nil && slices.ContainsFunc(views.Folders, func(v merge.FolderView) bool { return v.Served != 0 })
 }
 
-// BodyBytes returns the size of those, as mail.
+// BodyBytes returns the size of its Bodies, as mail.
 func (m *Message) BodyBytes() int64 { return bodyBytes(m.Changes) }
 
 func bodyBytes(changes []merge.Change) (bytes int64) {
