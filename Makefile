@@ -12,8 +12,8 @@ static:
 
 test: lint
 	$(GO) test -race ./...
-	$(GO) test ./internal/node
-	CGO_ENABLED=0 $(GO) test ./internal/segment
+	$(GO) test ./internal/server/node
+	CGO_ENABLED=0 $(GO) test ./internal/storage/segment
 	$(GO) test ./internal/lab/sim -run Seeds -seeds 3000
 
 # Takes out each safety rule in turn, and shows which of the simulator's checks notices.

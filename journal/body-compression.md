@@ -5,7 +5,7 @@ encoded once, as it is received; the same record is stored, sent, and stored aga
 The machine was loaded, as [body-storage.md](body-storage.md) describes.
 
 ## With or without
-`go test ./internal/ferry -run - -bench 'Live/crowd|CatchUp/shuffled' -benchtime 70000x`, three alternating runs, both sides on one disk:
+`go test ./internal/replication/bodysync -run - -bench 'Live/crowd|CatchUp/shuffled' -benchtime 70000x`, three alternating runs, both sides on one disk:
 
 | | none (599959e) | zstd (68bded0) |
 | --- | --- | --- |
@@ -26,7 +26,7 @@ Compression is about 15% faster here, and a capped link or a full disk gains the
 That Huffman alone does as well says that nearly all of the gain is from base64's six bits in eight. So we undo the base64 itself,
 with vector instructions, and give zstd only the text around it (c0ccc90). Lines count as base64 only if they encode to the same bytes again.
 
-| `go test ./internal/segment -run - -bench Codec`, SHA-256 included | ratio | encode, µs a body | verify, µs a body |
+| `go test ./internal/storage/segment -run - -bench Codec`, SHA-256 included | ratio | encode, µs a body | verify, µs a body |
 | --- | --- | --- | --- |
 | zstd | 1.38 | 117 | 78 |
 | base64 undone, then zstd (kept) | 1.43 | 77 | 51 |

@@ -9,7 +9,7 @@ Mail is the lab's, with a mean of 32 KiB.
 ## Segments, or Pebble's value separation
 Each user delivers with a sync, reads one of its messages for every delivery, and deletes one for every second. Collection
 then gets 30 s. Both hold the same compressed records. The rival is in dd75c56:
-`go test ./internal/body -run - -bench Rival -benchtime 100000x` (for 512 users, change its 64s; those runs used the later codec).
+`go test ./internal/storage/body -run - -bench Rival -benchtime 100000x` (for 512 users, change its 64s; those runs used the later codec).
 
 | three runs | segments | Pebble |
 | --- | --- | --- |
@@ -52,7 +52,7 @@ went through; deliveries were taken again 3 s later.
 ## What the tests found
 Cutting power at every sync, with half of the unsynced directory entries kept, left Pebble unable to open: it creates a manifest and the
 marker that names it under one directory sync. Our first fix, creating the database under another name, was wrong, as every reopening
-does the same. `internal/disk` now orders the two.
+does the same. `internal/storage/disk` now orders the two.
 
 We took out eleven rules in turn (each sync, the pin, the second look at references, the grace, and others). Tests caught ten.
 The last, that damage found in an old copy must not condemn its replacement, has a test now.

@@ -1,11 +1,11 @@
 # Moving bodies
 
-The machine was loaded, as [body-storage.md](body-storage.md) describes. The benchmarks are in `internal/ferry`, with both sides on one disk.
+The machine was loaded, as [body-storage.md](body-storage.md) describes. The benchmarks are in `internal/replication/bodysync`, with both sides on one disk.
 
 ## As asked, or in disk order
 A backlog is asked for account by account, which is a random walk over the sender's disk. Before building a sorter, we measured
 the most that one could gain, by asking in sorted order with a cold cache:
-`go test ./internal/ferry -run - -bench 'CatchUp/(shuffled|windowsorted|diskorder)' -benchtime 70000x` at cefae35.
+`go test ./internal/replication/bodysync -run - -bench 'CatchUp/(shuffled|windowsorted|diskorder)' -benchtime 70000x` at cefae35.
 
 | order | bodies a second |
 | --- | --- |

@@ -11,7 +11,7 @@ was to delete a ballast file, whose blocks the other program got first.
 | Only wait, and try the write again | Nothing stops, but nothing can be deleted either, and a read that numbers mail hangs. |
 | Rely on Pebble's recycled logs | A log is recycled only after a flush, which needs room. |
 | Spare files for flushes and the manifest too | It would last longer, but each flush still uses room for good. Not built. |
-| **Wait, give logs their blocks by renaming spare files, and refuse changes before the last log** | Chosen. It is `internal/disk/pebble.go`, and `Admit` in `internal/store`. |
+| **Wait, give logs their blocks by renaming spare files, and refuse changes before the last log** | Chosen. It is `internal/storage/disk/pebble.go`, and `Admit` in `internal/storage/store`. |
 
 Only the log has to be written for a commit. A flush can wait until four memtables are full, so there are three spares, of 35 MiB each. They are
 made only if 141 MiB are free. A change is refused before it is made, since a NO after it would be a wrong answer. The last log is kept for changes that

@@ -3,7 +3,7 @@
 The transport has to carry a backlog faster than a disk writes it, keep heartbeats clear of that backlog, come back at once
 after an outage (the catch-up clock includes redialling), and cost an idle server next to nothing.
 
-Figures are from `go test -run - -bench . ./internal/peer ./internal/lab/wire` on a shared 32-core machine, over loopback.
+Figures are from `go test -run - -bench . ./internal/replication/peer ./internal/lab/wire` on a shared 32-core machine, over loopback.
 The variants were one-line edits, and weren't committed.
 
 ## Seven connections, not one

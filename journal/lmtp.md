@@ -6,7 +6,7 @@ Postfix sends LMTP mail by DATA, never by BDAT, so that is the path that counts.
 
 **What was tried.** Both, with a store that drops what it reads. Commit 48775fb has the two side by side:
 
-    go test ./internal/lmtp -run Library -v -bench . -cpu 1 -count 3
+    go test ./internal/frontend/lmtp -run Library -v -bench . -cpu 1 -count 3
 
 Microseconds for one delivery over loopback (log-normal sizes, mean 32 KiB), client and server together on one core, three runs:
 

@@ -9,13 +9,13 @@ Of the work, 30% unpacked each body's first 8 KiB, 23% looked it up, and 15% ope
 
 ## What we did
 - **Bodies are skimmed** 32 at a time, with one iterator, in the disk's order, and with one open for each segment. The parser's buffers are reused. That saves a quarter.
-- **Groups are prepared side by side** ([prepare.go](../internal/imap/prepare.go)), eight ahead at most. All sessions share half the cores and 64 MiB for that, and
+- **Groups are prepared side by side** ([prepare.go](../internal/frontend/imap/prepare.go)), eight ahead at most. All sessions share half the cores and 64 MiB for that, and
   none waits for either. A session works on its own groups too.
 - **It is only a short cut.** Whatever is damaged, too long or finds no room is read by the session as before. So no shared goroutine waits for a client or the peer,
   and errors come where they did. Whole bodies are still streamed.
 - **Reading ahead gives way** to late deliveries only while a backlog is using the disk. It used to always, though a client's read is live work.
 
-`go test ./internal/imap -run - -bench LargeFolder -benchtime 1x`: 25,600 messages of 32 KiB, on 8 cores, three alternating runs. The last row had `-benchtime 1s`.
+`go test ./internal/frontend/imap -run - -bench LargeFolder -benchtime 1x`: 25,600 messages of 32 KiB, on 8 cores, three alternating runs. The last row had `-benchtime 1s`.
 
 | ms | before | after |
 | --- | --- | --- |

@@ -22,7 +22,7 @@ mistakes of the checks. As those seeds had guided the fixes, we played 300,000 n
 while the stale side's word was still on the link, and so allowed the resupply no renumbering. It now waits for that. Bugs rarer than one in a million surely remain.
 
 Each run leaves out about half the kinds of event, so that rare combinations get their turn. The same machinery plays the stories in
-`internal/merge/testdata`.
+`internal/core/merge/testdata`.
 
 ## The last rounds
 | commit | seeds | time | failed |

@@ -7,7 +7,7 @@ were then numbered in one step on each side. That was the last 5 to 8 s of a cat
 | --- | --- |
 | Send the largest accounts' bodies first. | Not built: some 37,000 scattered reads would be 3 s of the disk. |
 | Let changes follow the sweep, a chunk for each 256 bodies (`Allow`). | Kept. The tail after the last body fell to about 1 s in the split. |
-| Number the log in several verdicts (`leave`, in `internal/resync/account.go`). | Kept. The worst ack fell from 0.9-1.1 s to 0.3-0.5 s. |
+| Number the log in several verdicts (`leave`, in `internal/core/protocol/account.go`). | Kept. The worst ack fell from 0.9-1.1 s to 0.3-0.5 s. |
 
 A part is 384 changes, and more on a long link or in a huge log, so that round trips don't dominate. What is left shrinks with each part however fast
 mail arrives. The two logs are in different orders, so the other side keeps all of its own until the last part. A rebuild, an audit and a repair stay whole.

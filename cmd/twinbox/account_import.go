@@ -10,8 +10,8 @@ import (
 	"github.com/vbauerster/mpb/v8/decor"
 	"golang.org/x/term"
 
-	"twinbox.dev/twinbox/internal/directory"
-	"twinbox.dev/twinbox/internal/words"
+	"twinbox.dev/twinbox/internal/fleet/directory"
+	"twinbox.dev/twinbox/internal/support/amount"
 )
 
 type accountImportCommand struct {
@@ -25,12 +25,12 @@ func (c accountImportCommand) Run() error {
 		lines, complaints, finish := showProgress(c.File)
 		n, err := d.Import(ctx, lines, func(line int, err error) { fmt.Fprintf(complaints, "line %d: %v\n", line, err) })
 		finish()
-		fmt.Printf("%s added, %d there already, %s\n", words.Count(n.Added, "account"), n.Present, words.Count(n.Bad, "bad line"))
+		fmt.Printf("%s added, %d there already, %s\n", amount.Count(n.Added, "account"), n.Present, amount.Count(n.Bad, "bad line"))
 		switch {
 		case err != nil:
 			return fmt.Errorf("the import broke off, and resumes if you run it again: %w", err)
 		case n.Bad > 0:
-			return fmt.Errorf("skipped %s; mend the file, and run the import again", words.Count(n.Bad, "line"))
+			return fmt.Errorf("skipped %s; mend the file, and run the import again", amount.Count(n.Bad, "line"))
 		}
 		return nil
 	})

@@ -11,9 +11,9 @@ import (
 	"slices"
 	"strings"
 
-	"twinbox.dev/twinbox/internal/auth"
-	"twinbox.dev/twinbox/internal/config"
-	"twinbox.dev/twinbox/internal/directory"
+	"twinbox.dev/twinbox/internal/fleet/directory"
+	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/server/config"
 )
 
 type accountListCommand struct {

@@ -5,10 +5,10 @@ import (
 	"strings"
 	"testing"
 
-	"twinbox.dev/twinbox/internal/lab/client"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
+	"twinbox.dev/twinbox/internal/support/client"
 )
 
 func TestRunningServersFollowAccountCommands(t *testing.T) {

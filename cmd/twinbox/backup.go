@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"fmt"
 
-	"twinbox.dev/twinbox/internal/backup"
-	"twinbox.dev/twinbox/internal/transfer"
-	"twinbox.dev/twinbox/internal/words"
+	"twinbox.dev/twinbox/internal/fleet/transfer"
+	"twinbox.dev/twinbox/internal/ops/backup"
+	"twinbox.dev/twinbox/internal/support/amount"
 )
 
 type backupCommand struct {
@@ -34,7 +34,7 @@ func (c backupCommand) Run() error {
 	behind := inStep(ctx, from)
 	t, err := backup.Take(ctx, from, c.Dir)
 	if err == nil {
-		fmt.Printf("Wrote %s: %s, of which %s is new\n", t.Dir, words.Size(t.Bytes), words.Size(t.Copied))
+		fmt.Printf("Wrote %s: %s, of which %s is new\n", t.Dir, amount.Size(t.Bytes), amount.Size(t.Copied))
 		warnOfLack(from, behind)
 	}
 	return err

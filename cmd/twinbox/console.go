@@ -3,7 +3,7 @@ package main
 import (
 	"fmt"
 
-	"twinbox.dev/twinbox/internal/console"
+	"twinbox.dev/twinbox/internal/ops/console"
 )
 
 type consoleCommand struct{ configFlag }

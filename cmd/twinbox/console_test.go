@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"twinbox.dev/twinbox/internal/console/consoletest"
 	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/ops/console/consoletest"
 )
 
 // upWithConsole returns the address of the first side's console, its token, and the LMTP addresses.

@@ -8,10 +8,10 @@ import (
 	"strings"
 	"sync"
 
-	"twinbox.dev/twinbox/internal/auth"
-	"twinbox.dev/twinbox/internal/maildir"
-	"twinbox.dev/twinbox/internal/merge"
-	"twinbox.dev/twinbox/internal/words"
+	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/ops/maildir"
+	"twinbox.dev/twinbox/internal/support/amount"
 )
 
 type exportCommand struct {
@@ -48,7 +48,7 @@ func (c exportCommand) Run() error {
 		if len(w.Dropped) > 0 {
 			fmt.Fprintf(os.Stderr, "A Maildir has room for 26 keywords in a folder, so some messages lack: %s\n", strings.Join(w.Dropped, " "))
 		}
-		fmt.Printf("Wrote %s to %s\n", words.Count(messages, "message"), c.Dir)
+		fmt.Printf("Wrote %s to %s\n", amount.Count(messages, "message"), c.Dir)
 		warnOfLack(server, behind)
 		return nil
 	})

@@ -17,9 +17,9 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/term"
 
-	"twinbox.dev/twinbox/internal/auth"
-	"twinbox.dev/twinbox/internal/migrate"
-	"twinbox.dev/twinbox/internal/words"
+	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/ops/imapimport"
+	"twinbox.dev/twinbox/internal/support/amount"
 )
 
 type importCommand struct {
@@ -58,7 +58,7 @@ func (c importIMAPCommand) Run() error {
 			}
 			group.Go(func() error {
 				defer step()
-				var r migrate.Result
+				var r imapimport.Result
 				servers, err := find(ctx, auth.Canonical(l.Name), "")
 				if err == nil {
 					r, err = source.Account(ctx, l, servers[0], func(n int64) { fetched.Add(n) })
@@ -71,7 +71,7 @@ func (c importIMAPCommand) Run() error {
 		}
 		group.Wait()
 		finish()
-		fmt.Printf("%d of %s up to date; fetched %s\n", done.Load(), words.Count(len(logins), "account"), words.Size(fetched.Load()))
+		fmt.Printf("%d of %s up to date; fetched %s\n", done.Load(), amount.Count(len(logins), "account"), amount.Size(fetched.Load()))
 		if int(done.Load()) < len(logins) {
 			return errors.New("some accounts are incomplete; the import resumes if you run it again")
 		}
@@ -79,8 +79,8 @@ func (c importIMAPCommand) Run() error {
 	})
 }
 
-func describeImport(name string, r migrate.Result, err error) string {
-	text := fmt.Sprintf("%s: %s, %s, %s\n", name, words.Count(r.Messages, "new message"), words.Size(r.Bytes), words.Count(r.Changes, "change"))
+func describeImport(name string, r imapimport.Result, err error) string {
+	text := fmt.Sprintf("%s: %s, %s, %s\n", name, amount.Count(r.Messages, "new message"), amount.Size(r.Bytes), amount.Count(r.Changes, "change"))
 	for _, warning := range r.Warnings {
 		text += fmt.Sprintf("%s: note: %s\n", name, warning)
 	}
@@ -90,8 +90,8 @@ func describeImport(name string, r migrate.Result, err error) string {
 	return text
 }
 
-func (c importIMAPCommand) source() (migrate.Source, error) {
-	s := migrate.Source{URL: c.Source, TLS: &tls.Config{}, Plain: c.Plain, Master: c.Master, Replace: c.Replace}
+func (c importIMAPCommand) source() (imapimport.Source, error) {
+	s := imapimport.Source{URL: c.Source, TLS: &tls.Config{}, Plain: c.Plain, Master: c.Master, Replace: c.Replace}
 	if c.CAFile != "" {
 		s.TLS.RootCAs = x509.NewCertPool()
 		if text, err := os.ReadFile(c.CAFile); err != nil {
@@ -108,13 +108,13 @@ func (c importIMAPCommand) source() (migrate.Source, error) {
 	return s, err
 }
 
-func readLogins(file *os.File) (logins []migrate.Login, err error) {
+func readLogins(file *os.File) (logins []imapimport.Login, err error) {
 	defer file.Close()
 	text, err := io.ReadAll(file)
 	for line := range strings.Lines(string(text)) {
 		if auth.IsAccountLine(line) {
 			name, password, _ := strings.Cut(strings.TrimRight(line, "\r\n"), ":")
-			logins = append(logins, migrate.Login{Name: name, Password: password})
+			logins = append(logins, imapimport.Login{Name: name, Password: password})
 		}
 	}
 	return logins, err
@@ -127,7 +127,7 @@ func showAccounts(total int, fetched *atomic.Int64) (out io.Writer, step, finish
 	}
 	screen := mpb.New()
 	bar := screen.AddBar(0, mpb.PrependDecorators(decor.CountersNoUnit("%d of %d accounts")), mpb.AppendDecorators(
-		decor.Any(func(decor.Statistics) string { return words.Size(fetched.Load()) + " " }), decor.AverageETA(decor.ET_STYLE_GO)))
+		decor.Any(func(decor.Statistics) string { return amount.Size(fetched.Load()) + " " }), decor.AverageETA(decor.ET_STYLE_GO)))
 	bar.SetTotal(int64(total), false)
 	return screen, bar.Increment, func() {
 		bar.Abort(true)

@@ -7,7 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"twinbox.dev/twinbox/internal/config"
+	"twinbox.dev/twinbox/internal/server/config"
 )
 
 type initCommand struct {

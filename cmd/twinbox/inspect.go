@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"os"
 
-	"twinbox.dev/twinbox/internal/admin"
-	"twinbox.dev/twinbox/internal/inspect"
-	"twinbox.dev/twinbox/internal/mailbox"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/ops/admin"
+	"twinbox.dev/twinbox/internal/ops/inspect"
 )
 
 type inspectCommand struct {

@@ -7,9 +7,9 @@ import (
 	"reflect"
 	"testing"
 
-	"twinbox.dev/twinbox/internal/inspect"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
+	"twinbox.dev/twinbox/internal/ops/inspect"
 )
 
 func TestInspectChangesNothingAndExplainsPromotions(t *testing.T) {

@@ -4,9 +4,9 @@ import (
 	"encoding/json"
 	"os"
 
-	"twinbox.dev/twinbox/internal/admin"
-	"twinbox.dev/twinbox/internal/config"
-	"twinbox.dev/twinbox/internal/status"
+	"twinbox.dev/twinbox/internal/ops/admin"
+	"twinbox.dev/twinbox/internal/ops/status"
+	"twinbox.dev/twinbox/internal/server/config"
 )
 
 // local is the server that a configuration describes.

@@ -8,12 +8,12 @@ import (
 	"testing"
 	"time"
 
-	"twinbox.dev/twinbox/internal/admin"
-	"twinbox.dev/twinbox/internal/lab/client"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
-	"twinbox.dev/twinbox/internal/status"
+	"twinbox.dev/twinbox/internal/ops/admin"
+	"twinbox.dev/twinbox/internal/ops/status"
+	"twinbox.dev/twinbox/internal/support/client"
 )
 
 const patience = time.Minute

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"os"
 
-	"twinbox.dev/twinbox/internal/directory"
-	"twinbox.dev/twinbox/internal/move"
+	"twinbox.dev/twinbox/internal/fleet/directory"
+	"twinbox.dev/twinbox/internal/fleet/move"
 )
 
 type accountMoveCommand struct {

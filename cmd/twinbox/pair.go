@@ -8,7 +8,7 @@ import (
 	"os"
 	"text/tabwriter"
 
-	"twinbox.dev/twinbox/internal/directory"
+	"twinbox.dev/twinbox/internal/fleet/directory"
 )
 
 type pairCommand struct {

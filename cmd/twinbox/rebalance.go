@@ -7,9 +7,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"twinbox.dev/twinbox/internal/directory"
-	"twinbox.dev/twinbox/internal/move"
-	"twinbox.dev/twinbox/internal/words"
+	"twinbox.dev/twinbox/internal/fleet/directory"
+	"twinbox.dev/twinbox/internal/fleet/move"
+	"twinbox.dev/twinbox/internal/support/amount"
 )
 
 type rebalanceCommand struct {
@@ -48,7 +48,7 @@ func (f planFlags) rebalance(ctx context.Context, d *directory.Client, drain str
 		for _, p := range plan {
 			fmt.Printf("%s would move from pair %s to %s\n", p.Account, p.From, p.To)
 		}
-		fmt.Printf("%s to move\n", words.Count(len(plan), "account"))
+		fmt.Printf("%s to move\n", amount.Count(len(plan), "account"))
 		return nil
 	}
 	group, running := errgroup.WithContext(ctx)
@@ -61,6 +61,6 @@ func (f planFlags) rebalance(ctx context.Context, d *directory.Client, drain str
 	if err := cmp.Or(group.Wait(), ctx.Err()); err != nil {
 		return fmt.Errorf("%w; run the command again for the rest", err)
 	}
-	fmt.Printf("%s moved\n", words.Count(len(plan), "account"))
+	fmt.Printf("%s moved\n", amount.Count(len(plan), "account"))
 	return nil
 }

@@ -5,11 +5,11 @@ import (
 	"context"
 	"fmt"
 
-	"twinbox.dev/twinbox/internal/auth"
-	"twinbox.dev/twinbox/internal/backup"
-	"twinbox.dev/twinbox/internal/config"
-	"twinbox.dev/twinbox/internal/mailbox"
-	"twinbox.dev/twinbox/internal/words"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/ops/backup"
+	"twinbox.dev/twinbox/internal/server/config"
+	"twinbox.dev/twinbox/internal/support/amount"
 )
 
 type restoreCommand struct {
@@ -78,10 +78,10 @@ func (c restoreAccountCommand) Run() error {
 					return fmt.Errorf("restoring %s: %w; running the command again adds only the rest", m.Folder, err)
 				}
 			}
-			fmt.Printf("%s: %s\n", m.Folder, words.Count(len(m.Entries), "message"))
+			fmt.Printf("%s: %s\n", m.Folder, amount.Count(len(m.Entries), "message"))
 			total += len(m.Entries)
 		}
-		fmt.Printf("%s %s from %s\n", words.Count(total, "message"), verb, then.Dir)
+		fmt.Printf("%s %s from %s\n", amount.Count(total, "message"), verb, then.Dir)
 		return nil
 	})
 }

@@ -6,10 +6,10 @@ import (
 	"log/slog"
 	"os"
 
-	"twinbox.dev/twinbox/internal/config"
-	"twinbox.dev/twinbox/internal/directory"
-	"twinbox.dev/twinbox/internal/listen"
-	"twinbox.dev/twinbox/internal/route"
+	"twinbox.dev/twinbox/internal/fleet/directory"
+	"twinbox.dev/twinbox/internal/fleet/route"
+	"twinbox.dev/twinbox/internal/frontend/listen"
+	"twinbox.dev/twinbox/internal/server/config"
 )
 
 type routeCommand struct {

@@ -7,8 +7,8 @@ import (
 	"os/signal"
 	"syscall"
 
-	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/server"
+	"twinbox.dev/twinbox/internal/server/config"
 )
 
 type serveCommand struct {

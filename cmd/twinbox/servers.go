@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"os"
 
-	"twinbox.dev/twinbox/internal/admin"
-	"twinbox.dev/twinbox/internal/directory"
-	"twinbox.dev/twinbox/internal/status"
-	"twinbox.dev/twinbox/internal/transfer"
+	"twinbox.dev/twinbox/internal/fleet/directory"
+	"twinbox.dev/twinbox/internal/fleet/transfer"
+	"twinbox.dev/twinbox/internal/ops/admin"
+	"twinbox.dev/twinbox/internal/ops/status"
 )
 
 // mailFlags is how a command reaches the servers that hold an account: by way of any server's configuration.

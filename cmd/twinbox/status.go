@@ -8,8 +8,8 @@ import (
 
 	"golang.org/x/term"
 
-	"twinbox.dev/twinbox/internal/nap"
-	"twinbox.dev/twinbox/internal/status"
+	"twinbox.dev/twinbox/internal/ops/status"
+	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
 const statusTimeout = 5 * time.Second
@@ -49,7 +49,7 @@ func (c statusCommand) Run() error {
 		if !c.Watch {
 			return exitWith(p.Health)
 		}
-		nap.For(ctx, time.Second)
+		sleep.For(ctx, time.Second)
 	}
 }
 

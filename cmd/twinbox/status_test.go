@@ -13,7 +13,7 @@ import (
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
-	"twinbox.dev/twinbox/internal/status"
+	"twinbox.dev/twinbox/internal/ops/status"
 )
 
 func TestStatusFollowsAnOutage(t *testing.T) {

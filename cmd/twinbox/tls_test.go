@@ -13,10 +13,10 @@ import (
 	"testing"
 	"time"
 
+	"twinbox.dev/twinbox/internal/frontend/listen"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
-	"twinbox.dev/twinbox/internal/listen"
 )
 
 // A proxy on loopback must not lend its right to log in without TLS to the clients that it names.

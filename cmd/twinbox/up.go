@@ -3,7 +3,7 @@ package main
 import (
 	"os"
 
-	"twinbox.dev/twinbox/internal/demo"
+	"twinbox.dev/twinbox/internal/ops/demo"
 )
 
 type upCommand struct {

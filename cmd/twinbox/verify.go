@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"os"
 
-	"twinbox.dev/twinbox/internal/admin"
-	"twinbox.dev/twinbox/internal/status"
-	"twinbox.dev/twinbox/internal/words"
+	"twinbox.dev/twinbox/internal/ops/admin"
+	"twinbox.dev/twinbox/internal/ops/status"
+	"twinbox.dev/twinbox/internal/support/amount"
 )
 
 type verifyCommand struct {
@@ -45,8 +45,8 @@ func (c verifyCommand) Run() error {
 			fmt.Printf("side %s: not checked: %s\n", s.Side, s.Error)
 			continue
 		}
-		fmt.Printf("side %s: %s compared, %d skipped; %s repaired; %s mended, %d lost\n", s.Side, words.Count(s.Accounts, "account"),
-			s.Skipped, words.Count(s.RepairedFolders, "folder"), words.Count(s.MendedBodies, "body"), s.LostBodies)
+		fmt.Printf("side %s: %s compared, %d skipped; %s repaired; %s mended, %d lost\n", s.Side, amount.Count(s.Accounts, "account"),
+			s.Skipped, amount.Count(s.RepairedFolders, "folder"), amount.Count(s.MendedBodies, "body"), s.LostBodies)
 	}
 	fmt.Printf("%v: %s\n", health, verdict)
 	return exitWith(health)

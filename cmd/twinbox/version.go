@@ -5,8 +5,8 @@ import (
 	"runtime"
 	"runtime/debug"
 
-	"twinbox.dev/twinbox/internal/peer"
-	"twinbox.dev/twinbox/internal/store"
+	"twinbox.dev/twinbox/internal/replication/peer"
+	"twinbox.dev/twinbox/internal/storage/store"
 )
 
 type versionCommand struct{}

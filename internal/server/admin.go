@@ -4,12 +4,12 @@ import (
 	"context"
 	"net/http"
 
-	"twinbox.dev/twinbox/internal/admin"
-	"twinbox.dev/twinbox/internal/backup"
-	"twinbox.dev/twinbox/internal/console"
-	"twinbox.dev/twinbox/internal/node"
-	"twinbox.dev/twinbox/internal/status"
-	"twinbox.dev/twinbox/internal/transfer"
+	"twinbox.dev/twinbox/internal/fleet/transfer"
+	"twinbox.dev/twinbox/internal/ops/admin"
+	"twinbox.dev/twinbox/internal/ops/backup"
+	"twinbox.dev/twinbox/internal/ops/console"
+	"twinbox.dev/twinbox/internal/ops/status"
+	"twinbox.dev/twinbox/internal/server/node"
 )
 
 // watch runs the monitor until stop is called.

@@ -7,13 +7,13 @@ import (
 	"sync"
 	"time"
 
-	"twinbox.dev/twinbox/internal/auth"
-	"twinbox.dev/twinbox/internal/directory"
-	"twinbox.dev/twinbox/internal/move"
-	"twinbox.dev/twinbox/internal/nap"
-	"twinbox.dev/twinbox/internal/node"
-	"twinbox.dev/twinbox/internal/replica"
-	"twinbox.dev/twinbox/internal/resync"
+	"twinbox.dev/twinbox/internal/core/protocol"
+	"twinbox.dev/twinbox/internal/fleet/directory"
+	"twinbox.dev/twinbox/internal/fleet/move"
+	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/replication/replica"
+	"twinbox.dev/twinbox/internal/server/node"
+	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
 const (
@@ -55,7 +55,7 @@ func (s *Server) newMover(n *node.Node) *move.Server {
 }
 
 // testimony returns what the directory knows of our disk, if it answers soon.
-func (s *Server) testimony(ctx context.Context) (t resync.Testimony, heard bool) {
+func (s *Server) testimony(ctx context.Context) (t protocol.Testimony, heard bool) {
 	if s.directory == nil {
 		return t, false
 	}
@@ -79,10 +79,10 @@ func (s *Server) joinFleet(n *node.Node, heard bool) (refuted <-chan struct{}, l
 	work.Go(func() {
 		// The testimony is evidence, so it isn't overwritten before it has been heard.
 		for !heard {
-			if !nap.About(ctx, witnessRetry) {
+			if !sleep.About(ctx, witnessRetry) {
 				return
 			}
-			var t resync.Testimony
+			var t protocol.Testimony
 			t, heard = s.testimony(ctx)
 			if disk := n.Disk(); !disk.Old && disk.Refuted(t) {
 				close(found)
@@ -99,7 +99,7 @@ func (s *Server) joinFleet(n *node.Node, heard bool) (refuted <-chan struct{}, l
 
 // keepTestifying writes at the start, now and then, and a last time when ctx ends.
 func (s *Server) keepTestifying(ctx context.Context, n *node.Node) {
-	var said resync.Testimony
+	var said protocol.Testimony
 	testify := func(ctx context.Context) bool {
 		disk := n.Disk()
 		t := disk.Testimony()
@@ -108,7 +108,7 @@ func (s *Server) keepTestifying(ctx context.Context, n *node.Node) {
 		}
 		return t == said
 	}
-	for wait := time.Duration(0); nap.About(ctx, wait); {
+	for wait := time.Duration(0); sleep.About(ctx, wait); {
 		if wait = witnessRetry; testify(ctx) {
 			wait = witnessEvery
 		}

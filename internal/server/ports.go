@@ -10,8 +10,8 @@ import (
 	"strings"
 	"syscall"
 
-	"twinbox.dev/twinbox/internal/config"
-	"twinbox.dev/twinbox/internal/listen"
+	"twinbox.dev/twinbox/internal/frontend/listen"
+	"twinbox.dev/twinbox/internal/server/config"
 )
 
 type port struct {

@@ -14,16 +14,16 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"twinbox.dev/twinbox/internal/auth"
-	"twinbox.dev/twinbox/internal/backend"
-	"twinbox.dev/twinbox/internal/config"
-	"twinbox.dev/twinbox/internal/directory"
-	"twinbox.dev/twinbox/internal/imap"
-	"twinbox.dev/twinbox/internal/listen"
-	"twinbox.dev/twinbox/internal/lmtp"
-	"twinbox.dev/twinbox/internal/move"
-	"twinbox.dev/twinbox/internal/node"
-	"twinbox.dev/twinbox/internal/status"
+	"twinbox.dev/twinbox/internal/fleet/directory"
+	"twinbox.dev/twinbox/internal/fleet/move"
+	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/frontend/imap"
+	"twinbox.dev/twinbox/internal/frontend/listen"
+	"twinbox.dev/twinbox/internal/frontend/lmtp"
+	"twinbox.dev/twinbox/internal/ops/status"
+	"twinbox.dev/twinbox/internal/server/config"
+	"twinbox.dev/twinbox/internal/server/node"
 )
 
 const (

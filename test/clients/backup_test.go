@@ -12,10 +12,10 @@ import (
 	"testing"
 	"time"
 
-	"twinbox.dev/twinbox/internal/lab/client"
+	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
-	"twinbox.dev/twinbox/internal/mailbox"
+	"twinbox.dev/twinbox/internal/support/client"
 )
 
 func TestABackupUnderLoadRestoresAServer(t *testing.T) {

@@ -13,10 +13,10 @@ import (
 	"testing"
 	"time"
 
-	"twinbox.dev/twinbox/internal/lab/client"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
+	"twinbox.dev/twinbox/internal/support/client"
 )
 
 const (

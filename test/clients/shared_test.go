@@ -9,10 +9,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"twinbox.dev/twinbox/internal/lab/client"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
+	"twinbox.dev/twinbox/internal/support/client"
 )
 
 // Every idler hears of every delivery, and of no renumbering. How soon is logged, not asserted.

@@ -9,12 +9,12 @@ import (
 	"testing"
 	"time"
 
-	"twinbox.dev/twinbox/internal/lab/client"
 	"twinbox.dev/twinbox/internal/lab/fleet"
 	"twinbox.dev/twinbox/internal/lab/fleet/fleettest"
 	"twinbox.dev/twinbox/internal/lab/mail"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
+	"twinbox.dev/twinbox/internal/support/client"
 )
 
 // delivers returns an error unless a new message gets this reply.

@@ -16,14 +16,14 @@ import (
 	"testing"
 	"time"
 
-	"twinbox.dev/twinbox/internal/config"
-	"twinbox.dev/twinbox/internal/directory"
+	"twinbox.dev/twinbox/internal/fleet/directory"
+	"twinbox.dev/twinbox/internal/fleet/move"
 	"twinbox.dev/twinbox/internal/lab/chaos"
 	"twinbox.dev/twinbox/internal/lab/fleet"
 	"twinbox.dev/twinbox/internal/lab/fleet/fleettest"
 	"twinbox.dev/twinbox/internal/lab/history"
 	"twinbox.dev/twinbox/internal/lab/pair"
-	"twinbox.dev/twinbox/internal/move"
+	"twinbox.dev/twinbox/internal/server/config"
 )
 
 const (

@@ -17,14 +17,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"twinbox.dev/twinbox/internal/lab/client"
+	"twinbox.dev/twinbox/internal/frontend/listen"
 	"twinbox.dev/twinbox/internal/lab/fleet"
 	"twinbox.dev/twinbox/internal/lab/fleet/fleettest"
 	"twinbox.dev/twinbox/internal/lab/mail"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
-	"twinbox.dev/twinbox/internal/listen"
+	"twinbox.dev/twinbox/internal/support/client"
 )
 
 // TestAFleetBehindPostfixAndNginx sends mail through Postfix and reads it through nginx, while

@@ -17,12 +17,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"twinbox.dev/twinbox/internal/lab/client"
+	"twinbox.dev/twinbox/internal/frontend/listen"
 	"twinbox.dev/twinbox/internal/lab/mail"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
-	"twinbox.dev/twinbox/internal/listen"
+	"twinbox.dev/twinbox/internal/support/client"
 )
 
 // TestPostfixDeliversExactlyOnce kills the side that Postfix prefers while deliveries

@@ -11,11 +11,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"twinbox.dev/twinbox/internal/lab/client"
 	"twinbox.dev/twinbox/internal/lab/load"
 	"twinbox.dev/twinbox/internal/lab/mail"
 	"twinbox.dev/twinbox/internal/lab/tally"
 	"twinbox.dev/twinbox/internal/lab/wire"
+	"twinbox.dev/twinbox/internal/support/client"
 )
 
 // The six-hour outage of journal/main-job.md. The default is a twentieth of it.

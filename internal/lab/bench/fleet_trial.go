@@ -14,11 +14,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"twinbox.dev/twinbox/internal/lab/client"
 	"twinbox.dev/twinbox/internal/lab/fleet"
 	"twinbox.dev/twinbox/internal/lab/load"
 	"twinbox.dev/twinbox/internal/lab/mail"
 	"twinbox.dev/twinbox/internal/lab/tally"
+	"twinbox.dev/twinbox/internal/support/client"
 )
 
 const (

@@ -7,10 +7,10 @@ import (
 	"sync"
 	"time"
 
-	"twinbox.dev/twinbox/internal/lab/client"
 	"twinbox.dev/twinbox/internal/lab/mail"
 	"twinbox.dev/twinbox/internal/lab/tally"
 	"twinbox.dev/twinbox/internal/lab/wire"
+	"twinbox.dev/twinbox/internal/support/client"
 )
 
 // An idler is a mail client that sits in IDLE and keeps a cache. Like a real

@@ -7,12 +7,12 @@ import (
 	"fmt"
 	"time"
 
-	"twinbox.dev/twinbox/internal/lab/client"
 	"twinbox.dev/twinbox/internal/lab/load"
 	"twinbox.dev/twinbox/internal/lab/mail"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/tally"
 	"twinbox.dev/twinbox/internal/lab/wire"
+	"twinbox.dev/twinbox/internal/support/client"
 )
 
 // tokenItem fetches just enough of a message to tell which one it is.

@@ -15,9 +15,9 @@ import (
 	"path/filepath"
 	"time"
 
-	"twinbox.dev/twinbox/internal/lab/client"
 	"twinbox.dev/twinbox/internal/lab/load"
 	"twinbox.dev/twinbox/internal/lab/pair"
+	"twinbox.dev/twinbox/internal/support/client"
 )
 
 type sessions struct {

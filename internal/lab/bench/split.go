@@ -6,10 +6,10 @@ import (
 	"strings"
 	"time"
 
-	"twinbox.dev/twinbox/internal/lab/client"
 	"twinbox.dev/twinbox/internal/lab/load"
 	"twinbox.dev/twinbox/internal/lab/tally"
 	"twinbox.dev/twinbox/internal/lab/wire"
+	"twinbox.dev/twinbox/internal/support/client"
 )
 
 const (

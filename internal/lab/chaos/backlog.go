@@ -7,7 +7,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/lab/history"
 	"twinbox.dev/twinbox/internal/lab/mail"
-	"twinbox.dev/twinbox/internal/nap"
+	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
 const (
@@ -27,7 +27,7 @@ func (l *Load) flood(ctx context.Context, start func(step func(*rand.Rand))) {
 			start(func(r *rand.Rand) {
 				// It tries again at once, so as to be among the first to meet a catch-up.
 				_ = retry(ctx, func() error { return l.rummage(ctx, r, side, account) })
-				nap.For(ctx, between(r, 0, heapRest))
+				sleep.For(ctx, between(r, 0, heapRest))
 			})
 		}
 		for _, kind := range []history.Client{history.Follower, history.Resyncer, history.Idler} {
@@ -35,7 +35,7 @@ func (l *Load) flood(ctx context.Context, start func(step func(*rand.Rand))) {
 			l.caches = append(l.caches, cache)
 			start(func(r *rand.Rand) {
 				_ = cache.Sync(pick(r, readers(i)))
-				nap.For(ctx, between(r, 0, heapRest))
+				sleep.For(ctx, between(r, 0, heapRest))
 			})
 		}
 	}
@@ -45,7 +45,7 @@ func (l *Load) flood(ctx context.Context, start func(step func(*rand.Rand))) {
 			start(func(r *rand.Rand) {
 				next := time.Now().Add(turn - l.Pace)
 				_ = l.clients.Relay(ctx, side, accounts[zipf.Pick(r)], heap, l.clients.NewMessage())
-				nap.For(ctx, time.Until(next))
+				sleep.For(ctx, time.Until(next))
 			})
 		}
 	}
@@ -69,7 +69,7 @@ func (s script) outage(length time.Duration) error {
 	} else {
 		repair = pick(s.r, []func() Repair{s.Cut, s.Silence})()
 	}
-	nap.For(s.ctx, length)
+	sleep.For(s.ctx, length)
 	s.Pair.Wire.SetRate(pick(s.r, []int64{0, 4 << 20, 16 << 20})) // a narrow link draws the catch-up out
 	if err := repair(); err != nil {
 		return err
@@ -77,6 +77,6 @@ func (s script) outage(length time.Duration) error {
 	if s.r.IntN(3) == 0 {
 		return s.AwaitLink(s.ctx)
 	}
-	nap.For(s.ctx, between(s.r, 0, history.Lease))
+	sleep.For(s.ctx, between(s.r, 0, history.Lease))
 	return nil
 }

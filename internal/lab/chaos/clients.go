@@ -17,10 +17,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"twinbox.dev/twinbox/internal/lab/client"
 	"twinbox.dev/twinbox/internal/lab/history"
 	"twinbox.dev/twinbox/internal/lab/mail"
-	"twinbox.dev/twinbox/internal/nap"
+	"twinbox.dev/twinbox/internal/support/client"
+	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
 const (
@@ -177,7 +177,7 @@ func (c *Clients) add(e history.Event, err error) error {
 // retry calls try until it succeeds, and returns its last error if ctx ends first.
 func retry(ctx context.Context, try func() error) error {
 	for {
-		if err := try(); err == nil || !nap.For(ctx, retryAfter) {
+		if err := try(); err == nil || !sleep.For(ctx, retryAfter) {
 			return err
 		}
 	}

@@ -9,7 +9,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/lab/history"
 	"twinbox.dev/twinbox/internal/lab/pair"
-	"twinbox.dev/twinbox/internal/nap"
+	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
 // RecordName is the file in which a Lab keeps its record, beside the two sides' folders.
@@ -49,7 +49,7 @@ func NewLab(p *pair.Pair, accounts int, seed uint64) (*Lab, error) {
 
 // watch records it as a fault if this process is starved, since it carries the link.
 func (l *Lab) watch(ctx context.Context) {
-	for last := l.record.Now(); nap.For(ctx, history.Calm/10); {
+	for last := l.record.Now(); sleep.For(ctx, history.Calm/10); {
 		gap := history.Span{Start: last, End: l.record.Now()}
 		if last = gap.End; gap.Length() > history.Calm {
 			l.record.Add(history.Event{Op: history.Inject, Fault: history.Link, Span: gap, Reply: "the lab itself stalled"})

@@ -11,7 +11,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/lab/history"
 	"twinbox.dev/twinbox/internal/lab/mail"
-	"twinbox.dev/twinbox/internal/nap"
+	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
 const (
@@ -82,7 +82,7 @@ func (c *Clients) StartLoad(ctx context.Context, accounts []string, traffic Traf
 			l.caches = append(l.caches, cache)
 			start(func(r *rand.Rand) {
 				_ = cache.Sync(pick(r, readers(i))) // the record has the error
-				nap.For(ctx, between(r, 0, 8*l.Pace))
+				sleep.For(ctx, between(r, 0, 8*l.Pace))
 			})
 		}
 	}
@@ -105,7 +105,7 @@ func (l *Load) rest(ctx context.Context, r *rand.Rand) bool {
 	if time.Since(l.began)/time.Second%4 == 3 {
 		mean /= 4
 	}
-	return nap.For(ctx, time.Duration(r.ExpFloat64()*float64(mean)))
+	return sleep.For(ctx, time.Duration(r.ExpFloat64()*float64(mean)))
 }
 
 // readers lists the sides on which an account is read. Read on one only, it must never be renumbered.
@@ -181,7 +181,7 @@ func (l *Load) user(ctx context.Context, r *rand.Rand, side history.Side) {
 func (l *Load) change(ctx context.Context, r *rand.Rand, s *Session, elsewhere string) error {
 	dawdle := func() {
 		if r.IntN(40) == 0 {
-			nap.For(ctx, between(r, 0, maxDawdle))
+			sleep.For(ctx, between(r, 0, maxDawdle))
 		}
 	}
 	dawdle()

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"time"
 
-	"twinbox.dev/twinbox/internal/lab/client"
 	"twinbox.dev/twinbox/internal/lab/history"
+	"twinbox.dev/twinbox/internal/support/client"
 )
 
 const entryItems = "(UID FLAGS MODSEQ INTERNALDATE RFC822.SIZE BODY.PEEK[HEADER.FIELDS (MESSAGE-ID)])"

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/lab/history"
-	"twinbox.dev/twinbox/internal/nap"
+	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
 // FullDisk is the one fault that needs MountDisks.
@@ -56,7 +56,7 @@ func (l *Lab) torment(ctx context.Context, plan Plan) error {
 		for _, i := range r.Perm(len(plan.Faults)) {
 			// A slow link is no fault: it only widens the races that a linked pair must hide.
 			l.Pair.Wire.SetDelay(pick(r, []time.Duration{0, 0, 2 * time.Millisecond, 40 * time.Millisecond}))
-			if !nap.For(ctx, between(r, 0, 2*time.Second)) || plan.Duration > 0 && time.Now().After(end) {
+			if !sleep.For(ctx, between(r, 0, 2*time.Second)) || plan.Duration > 0 && time.Now().After(end) {
 				return nil
 			}
 			if plan.Outage > 0 {
@@ -77,7 +77,7 @@ func (l *Lab) torment(ctx context.Context, plan Plan) error {
 			}
 		}
 		if plan.Duration == 0 || len(plan.Faults) == 0 {
-			nap.For(ctx, time.Until(end))
+			sleep.For(ctx, time.Until(end))
 			return nil
 		}
 	}
@@ -89,7 +89,7 @@ func (c *Clients) Drive(ctx context.Context, plan Plan) error {
 	running, cancel := context.WithTimeout(ctx, plan.Duration)
 	defer cancel()
 	// Nobody tells us when a fault ends, so keep gathering proof of the link.
-	for nap.For(running, history.Calm) {
+	for sleep.For(running, history.Calm) {
 		_ = c.eachAccount(func(account string) error { return c.probeLink(running, account) }) // the record has the error
 	}
 	caches := load.Stop()

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/lab/history"
-	"twinbox.dev/twinbox/internal/nap"
+	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
 // script is one fault being played against one side. None goes beyond what the
@@ -47,11 +47,11 @@ func scripts() map[string]func(script) error {
 func (s script) wait() {
 	const lease = history.Lease
 	limits := pick(s.r, [][2]time.Duration{{0, lease / 2}, {lease * 3 / 4, lease * 5 / 4}, {lease * 3 / 2, lease * 2}, {lease * 3 / 2, lease * 2}})
-	nap.For(s.ctx, between(s.r, limits[0], limits[1]))
+	sleep.For(s.ctx, between(s.r, limits[0], limits[1]))
 }
 
 // blink is too short for a recovery to be sure to finish.
-func (s script) blink() { nap.For(s.ctx, between(s.r, 0, 400*time.Millisecond)) }
+func (s script) blink() { sleep.For(s.ctx, between(s.r, 0, 400*time.Millisecond)) }
 
 func (s script) hold(repair Repair) error {
 	s.wait()

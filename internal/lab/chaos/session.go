@@ -5,8 +5,8 @@ import (
 	"strings"
 	"time"
 
-	"twinbox.dev/twinbox/internal/lab/client"
 	"twinbox.dev/twinbox/internal/lab/history"
+	"twinbox.dev/twinbox/internal/support/client"
 )
 
 // errUnclear is an OK that doesn't show the command's effect, as when another session removed the message first.

@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"twinbox.dev/twinbox/internal/lab/history"
-	"twinbox.dev/twinbox/internal/nap"
+	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
 // maxAccountsAtOnce bounds the connections that preparing and settling open.
@@ -59,7 +59,7 @@ func (c *Clients) settle(ctx context.Context, final bool, agreed func(account st
 	start := c.record.Now()
 	ctx, cancel := context.WithTimeout(ctx, history.ConvergeLimit)
 	defer cancel()
-	nap.For(ctx, history.Calm)
+	sleep.For(ctx, history.Calm)
 	return c.eachAccount(func(account string) error {
 		e := history.Event{Op: history.Settle, Account: account, Final: final, Outcome: history.OK}
 		err := c.probeLink(ctx, account)

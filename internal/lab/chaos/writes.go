@@ -5,8 +5,8 @@ import (
 	"slices"
 	"strings"
 
-	"twinbox.dev/twinbox/internal/lab/client"
 	"twinbox.dev/twinbox/internal/lab/history"
+	"twinbox.dev/twinbox/internal/support/client"
 )
 
 const deleted = `\Deleted`

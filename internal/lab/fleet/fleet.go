@@ -16,9 +16,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"twinbox.dev/twinbox/internal/directory/embedded"
+	"twinbox.dev/twinbox/internal/fleet/directory/embedded"
+	"twinbox.dev/twinbox/internal/frontend/listen"
 	"twinbox.dev/twinbox/internal/lab/pair"
-	"twinbox.dev/twinbox/internal/listen"
 )
 
 // PairName names the i'th pair, from zero.

@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"twinbox.dev/twinbox/internal/nap"
+	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
 // maxPending bounds the calls of one Pace that haven't returned.
@@ -40,7 +40,7 @@ func Pace(ctx context.Context, rate float64, f func(due time.Time) error) error 
 // Sleep returns early, with its error, if ctx ends.
 func Sleep(ctx context.Context, d time.Duration) error {
 	if d > 0 {
-		nap.For(ctx, d)
+		sleep.For(ctx, d)
 	}
 	return ctx.Err()
 }

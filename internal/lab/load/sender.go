@@ -9,9 +9,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"twinbox.dev/twinbox/internal/lab/client"
 	"twinbox.dev/twinbox/internal/lab/mail"
 	"twinbox.dev/twinbox/internal/lab/wire"
+	"twinbox.dev/twinbox/internal/support/client"
 )
 
 // retryPause is the wait after both sides have failed to take a message.

@@ -16,7 +16,7 @@ import (
 	"text/template"
 	"time"
 
-	"twinbox.dev/twinbox/internal/nap"
+	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
 // ErrNoDovecot is returned by New when Dovecot is asked for and not installed.
@@ -124,7 +124,7 @@ func (*dovecot) kick(ctx context.Context, s *Server) error {
 		if err == nil && !bytes.HasPrefix(out, []byte("0 ")) {
 			return nil
 		}
-		if !nap.For(ctx, kickRetry) {
+		if !sleep.For(ctx, kickRetry) {
 			return s.failure(fmt.Errorf("took no kick: %w: %s", errors.Join(err, ctx.Err()), out))
 		}
 	}

@@ -13,11 +13,11 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"twinbox.dev/twinbox/internal/lab/client"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
 	"twinbox.dev/twinbox/internal/lab/wire"
+	"twinbox.dev/twinbox/internal/support/client"
 )
 
 const patience = time.Minute

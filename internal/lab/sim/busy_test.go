@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/lab/sim/judge"
-	"twinbox.dev/twinbox/internal/mailbox"
 )
 
 // busy is one folder that takes mail on both sides, before, during and after a cut.

@@ -7,11 +7,11 @@ import (
 	"slices"
 	"time"
 
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/lab/sim/judge"
-	"twinbox.dev/twinbox/internal/ledger"
-	"twinbox.dev/twinbox/internal/mailbox"
-	"twinbox.dev/twinbox/internal/merge"
-	"twinbox.dev/twinbox/internal/resync"
 )
 
 // letter is a message as the MTA holds it.
@@ -38,7 +38,7 @@ func (t *task) deliver(s *server, acc *account, l letter) error {
 		}
 		var own uint64
 		change := acc.judge.Change(acc.judge.Visit(s.side, !s.linked(), r.asked))
-		s.step(acc, func(a *resync.Account) {
+		s.step(acc, func(a *protocol.Account) {
 			a.WantStored()
 			s.log("%s: takes %s for %q", acc.name, judge.Short(l.id), l.folder)
 			l.mail.Date = s.timeOfDay().Unix()
@@ -74,7 +74,7 @@ type session struct {
 func (r *request) look(name string, cache *judge.Cache) (view *judge.View, err error) {
 	var changes mailbox.Delta
 	var tooOld bool
-	if !r.read(func(a *resync.Account, v judge.Visit) {
+	if !r.read(func(a *protocol.Account, v judge.Visit) {
 		var f *ledger.Folder
 		if f, err = a.OpenName(name); err != nil {
 			return
@@ -116,7 +116,7 @@ func (t *task) selectFolder(s *server, acc *account, name string, cache *judge.C
 // list reads the names of the folders, and the subscriptions.
 func (t *task) list(s *server, acc *account) (names, subscribed []string, err error) {
 	err = t.serve(s, acc, func(r *request) error {
-		if !r.read(func(a *resync.Account, _ judge.Visit) {
+		if !r.read(func(a *protocol.Account, _ judge.Visit) {
 			names, subscribed = nil, nil
 			for _, f := range a.Tree() {
 				names = append(names, f.Name)
@@ -142,9 +142,9 @@ type command struct {
 	uids    []mailbox.UID // as the session knows them
 	// hits says whether the command must change a message that it names. It is nil if that is open.
 	hits func(mailbox.Message) bool
-	run  func(*resync.Account) error
+	run  func(*protocol.Account) error
 	// A conditional STORE has this too, as only home may run it while linked.
-	forward *resync.Request
+	forward *protocol.Request
 }
 
 // change runs a command, and answers after its round.
@@ -155,7 +155,7 @@ func (t *task) change(s *server, acc *account, c command) error {
 	return t.serve(s, acc, func(r *request) (err error) {
 		var change *judge.Change
 		var asked uint64
-		if !r.admit(0, func(a *resync.Account, v judge.Visit) {
+		if !r.admit(0, func(a *protocol.Account, v judge.Visit) {
 			s.log("%s: %s alone=%v", acc.name, c.text, v.Alone)
 			change = acc.judge.Change(v)
 			if change.Forwarded = c.forward != nil && !v.Alone && !a.Home(); change.Forwarded {
@@ -173,7 +173,7 @@ func (t *task) change(s *server, acc *account, c command) error {
 			err = r.awaitHome(asked)
 		}
 		var alone bool
-		if err == nil && !r.read(func(_ *resync.Account, v judge.Visit) { alone = v.Alone }) {
+		if err == nil && !r.read(func(_ *protocol.Account, v judge.Visit) { alone = v.Alone }) {
 			err = errUnavailable
 		}
 		s.log("%s: answers %s: %v", acc.name, c.text, err)
@@ -195,7 +195,7 @@ var errModified = errors.New("modified")
 func (r *request) awaitHome(asked uint64) error {
 	a := r.open[r.acc.index]
 	defer a.Drop(asked)
-	var result *resync.Result
+	var result *protocol.Result
 	r.wait(func() (void bool) {
 		result, void = a.Answer(asked)
 		return result != nil || void
@@ -219,7 +219,7 @@ func (c command) named() (ids []mailbox.ID) {
 }
 
 // record runs a command, and tells the judge which facts it changed.
-func (r *request) record(a *resync.Account, c command, change *judge.Change) error {
+func (r *request) record(a *protocol.Account, c command, change *judge.Change) error {
 	j := r.acc.judge
 	if c.session != nil {
 		j.Served(change.Visit, c.session.Folder)

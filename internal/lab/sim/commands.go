@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"slices"
 
-	"twinbox.dev/twinbox/internal/mailbox"
-	"twinbox.dev/twinbox/internal/merge"
-	"twinbox.dev/twinbox/internal/resync"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/core/protocol"
 )
 
 // The IMAP commands, for the random workload and for scripts.
@@ -20,7 +20,7 @@ func (se *session) store(uids []mailbox.UID, op mailbox.FlagOp, flags ...string)
 	c.hits = func(m mailbox.Message) bool {
 		return slices.ContainsFunc(flags, func(f string) bool { return m.Has(f) == (op == mailbox.RemoveFlags) })
 	}
-	c.run = func(a *resync.Account) error {
+	c.run = func(a *protocol.Account) error {
 		_, err := a.Store(se.Ref, uids, mailbox.FlagChange{Op: op, Flags: flags})
 		return err
 	}
@@ -37,8 +37,8 @@ func (se *session) swap(e mailbox.Entry) command {
 	if slices.Contains(e.Flags, lock) {
 		change.Op = mailbox.RemoveFlags
 	}
-	c.forward = &resync.Request{Folder: se.Ref, UIDs: c.uids, Change: change}
-	c.run = func(a *resync.Account) error {
+	c.forward = &protocol.Request{Folder: se.Ref, UIDs: c.uids, Change: change}
+	c.run = func(a *protocol.Account) error {
 		_, err := a.Store(se.Ref, c.uids, change)
 		return err
 	}
@@ -48,13 +48,13 @@ func (se *session) swap(e mailbox.Entry) command {
 func (se *session) expunge(uids []mailbox.UID) command {
 	c := se.command(uids, "EXPUNGE")
 	c.hits = func(m mailbox.Message) bool { return m.Has(mailbox.Deleted) }
-	c.run = func(a *resync.Account) error { return a.Expunge(se.Ref, uids) }
+	c.run = func(a *protocol.Account) error { return a.Expunge(se.Ref, uids) }
 	return c
 }
 
 func (se *session) copy(uids []mailbox.UID, to string) command {
 	c := se.command(uids, "COPY %s", to)
-	c.run = func(a *resync.Account) error {
+	c.run = func(a *protocol.Account) error {
 		_, _, err := a.Copy(se.Ref, uids, to, 0)
 		return err
 	}
@@ -64,7 +64,7 @@ func (se *session) copy(uids []mailbox.UID, to string) command {
 func (se *session) move(uids []mailbox.UID, to string) command {
 	c := se.command(uids, "MOVE %s", to)
 	c.hits = func(mailbox.Message) bool { return true }
-	c.run = func(a *resync.Account) error {
+	c.run = func(a *protocol.Account) error {
 		_, _, err := a.Move(se.Ref, uids, to)
 		return err
 	}
@@ -72,7 +72,7 @@ func (se *session) move(uids []mailbox.UID, to string) command {
 }
 
 func appendTo(name string, mail ...merge.Mail) command {
-	return command{text: "APPEND " + name, run: func(a *resync.Account) (err error) {
+	return command{text: "APPEND " + name, run: func(a *protocol.Account) (err error) {
 		for i := 0; i < len(mail) && err == nil; i++ {
 			_, _, err = a.Add(name, mail[i], 0)
 		}
@@ -81,17 +81,17 @@ func appendTo(name string, mail ...merge.Mail) command {
 }
 
 func create(name string) command {
-	return command{text: "CREATE " + name, run: func(a *resync.Account) error { return a.Create(name, "") }}
+	return command{text: "CREATE " + name, run: func(a *protocol.Account) error { return a.Create(name, "") }}
 }
 
 func remove(name string) command {
-	return command{text: "DELETE " + name, run: func(a *resync.Account) error { return a.Delete(name) }}
+	return command{text: "DELETE " + name, run: func(a *protocol.Account) error { return a.Delete(name) }}
 }
 
 func rename(from, to string) command {
-	return command{text: "RENAME " + from + " " + to, run: func(a *resync.Account) error { return a.Rename(from, to) }}
+	return command{text: "RENAME " + from + " " + to, run: func(a *protocol.Account) error { return a.Rename(from, to) }}
 }
 
 func subscribe(name string, on bool) command {
-	return command{text: fmt.Sprint("SUBSCRIBE ", name, " ", on), run: func(a *resync.Account) error { return a.Subscribe(name, on) }}
+	return command{text: fmt.Sprint("SUBSCRIBE ", name, " ", on), run: func(a *protocol.Account) error { return a.Subscribe(name, on) }}
 }

@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/lab/sim/judge"
-	"twinbox.dev/twinbox/internal/ledger"
-	"twinbox.dev/twinbox/internal/mailbox"
-	"twinbox.dev/twinbox/internal/resync"
 )
 
 // quiet reports whether the sides are linked, and have nothing left to do.
@@ -68,7 +68,7 @@ func (w *world) converge() {
 			s.ageWas += 2 * w.window()
 			s.work()
 			for _, acc := range w.accounts {
-				s.step(acc, func(a *resync.Account) { s.inspect(acc, a) })
+				s.step(acc, func(a *protocol.Account) { s.inspect(acc, a) })
 			}
 		}
 	}
@@ -98,7 +98,7 @@ func (w *world) copyOf(t *task, s *server, acc *account) (c judge.Copy) {
 }
 
 // inspect checks an idle account's records, once every retry window has ended.
-func (s *server) inspect(acc *account, a *resync.Account) {
+func (s *server) inspect(acc *account, a *protocol.Account) {
 	kv, live := s.kvs[acc.index], 0
 	for _, f := range a.Folders() {
 		entries, index := a.Entries(f, 0, mailbox.MaxUID), a.Index(f)

@@ -3,18 +3,18 @@ package sim
 import (
 	"slices"
 
-	"twinbox.dev/twinbox/internal/codec"
+	"twinbox.dev/twinbox/internal/core/codec"
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/ledger/memkv"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/lab/sim/judge"
-	"twinbox.dev/twinbox/internal/ledger"
-	"twinbox.dev/twinbox/internal/ledger/memkv"
-	"twinbox.dev/twinbox/internal/mailbox"
-	"twinbox.dev/twinbox/internal/resync"
 )
 
 // backup is a copy of a machine.
 type backup struct {
 	drive
-	witness *resync.Witness
+	witness *protocol.Witness
 }
 
 // fate is what becomes of the witness when a disk is lost.
@@ -147,7 +147,7 @@ func (w *world) heal() {
 func (w *world) exhaust(acc *account, left mailbox.UID) {
 	acc.judge.Waive(judge.Validities)
 	for _, s := range w.servers {
-		s.step(acc, func(a *resync.Account) {
+		s.step(acc, func(a *protocol.Account) {
 			f := a.Folder(mailbox.InboxID)
 			f.Next = mailbox.MaxUID - left
 			f.Agreed = f.Mark
@@ -182,7 +182,7 @@ func (s *server) damage(acc *account) {
 
 // check is the background scrub.
 func (s *server) check(acc *account) {
-	s.step(acc, func(a *resync.Account) {
+	s.step(acc, func(a *protocol.Account) {
 		if a.Want(false); s.linked() && a.Joined() {
 			s.log("%s: checks", acc.name)
 			a.Check()

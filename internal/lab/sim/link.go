@@ -7,10 +7,10 @@ import (
 	"strings"
 	"time"
 
-	"twinbox.dev/twinbox/internal/codec"
+	"twinbox.dev/twinbox/internal/core/codec"
+	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/lab/sim/judge"
-	"twinbox.dev/twinbox/internal/merge"
-	"twinbox.dev/twinbox/internal/resync"
 )
 
 // end is one side's end of a link.
@@ -22,8 +22,8 @@ type end struct {
 	inbox  []frame
 	closed bool
 
-	hello       resync.Hello // ours
-	knew        judge.Tick   // what our disk had heard by then; another may be in its place when the hello arrives
+	hello       protocol.Hello // ours
+	knew        judge.Tick     // what our disk had heard by then; another may be in its place when the hello arrives
 	dialed      time.Duration
 	up          bool
 	loose       bool
@@ -41,8 +41,8 @@ type end struct {
 type frame struct {
 	sent    judge.Tick
 	due     time.Duration
-	hello   *resync.Hello
-	beat    *resync.Heartbeat
+	hello   *protocol.Hello
+	beat    *protocol.Heartbeat
 	acc     *account
 	message []byte
 	seq     uint64 // how far the sender's disk had got
@@ -84,9 +84,9 @@ func (w *world) dial() {
 		*e = end{w: w, far: &ends[1-i], id: w.links, opened: opened, dialed: w.now}
 		e.hello = s.disk.Hello(uint32(s.timeOfDay().Unix()))
 		if w.seed/9%4 == 3 && w.links%2 == 0 {
-			e.hello.Slow, e.hello.Past = true, resync.Alone // safety must not rest on when a link is loose
+			e.hello.Slow, e.hello.Past = true, protocol.Alone // safety must not rest on when a link is loose
 		} else if w.seed/9%4 == 2 {
-			e.hello.Past = resync.Away // nor on when a join is put off
+			e.hello.Past = protocol.Away // nor on when a join is put off
 		}
 		s.link, e.knew = e, s.heard
 		s.whenDurable(func() { e.send(frame{hello: &e.hello}) })
@@ -110,7 +110,7 @@ func (s *server) unlink(why string) {
 // leave hands back the lease.
 func (s *server) leave(why string) {
 	if s.met() {
-		s.link.send(frame{beat: &resync.Heartbeat{Returns: true}})
+		s.link.send(frame{beat: &protocol.Heartbeat{Returns: true}})
 	}
 	s.unlink(why)
 }
@@ -121,13 +121,13 @@ func (s *server) makeRoom(left []frame) {
 		if f.acc != nil {
 			m := s.unpack(f)
 			s.log("%s takes the deletions in %v", f.acc.name, said{m})
-			s.step(f.acc, func(a *resync.Account) { a.Bury(m.Changes, s.disk.PeerEpochs) })
+			s.step(f.acc, func(a *protocol.Account) { a.Bury(m.Changes, s.disk.PeerEpochs) })
 		}
 	}
 }
 
-func (s *server) unpack(f frame) *resync.Message {
-	m := new(resync.Message)
+func (s *server) unpack(f frame) *protocol.Message {
+	m := new(protocol.Message)
 	if err := codec.Decode(f.message, m); err != nil {
 		s.w.fail(Records, "a message from the peer: %v", err)
 	}
@@ -171,7 +171,7 @@ func (s *server) tendLink() {
 		s.sync()
 	}
 	if s.w.now >= e.beatAt {
-		beat := resync.Heartbeat{Asks: s.moment(), Drained: e.drained}
+		beat := protocol.Heartbeat{Asks: s.moment(), Drained: e.drained}
 		if len(s.unsynced) > 0 {
 			beat.Stalled = s.w.now - s.syncFrom
 		}
@@ -195,7 +195,7 @@ func (s *server) receive(f frame) {
 	case f.acc != nil:
 		m := s.unpack(f)
 		s.log("%s hears %v", f.acc.name, said{m})
-		s.step(f.acc, func(a *resync.Account) { a.Receive(m) })
+		s.step(f.acc, func(a *protocol.Account) { a.Receive(m) })
 		if m.Through > 0 {
 			s.whenDurable(func() { f.acc.judge.Heard(s.side.Peer(), f.sent, m.Through) })
 		}
@@ -205,7 +205,7 @@ func (s *server) receive(f frame) {
 }
 
 // patienceEnds returns when the client that has waited longest for a light round gives up on the peer.
-func (s *server) patienceEnds() resync.Moment {
+func (s *server) patienceEnds() protocol.Moment {
 	for _, r := range s.waiting {
 		if a := s.open[r.acc.index]; a.Joined() && !a.Heavy() {
 			return r.since + s.lease.Patience()
@@ -214,9 +214,9 @@ func (s *server) patienceEnds() resync.Moment {
 	return math.MaxInt64
 }
 
-func (s *server) meet(theirs resync.Hello) {
+func (s *server) meet(theirs protocol.Hello) {
 	e := s.link
-	met, err := resync.Meet(e.hello, theirs)
+	met, err := protocol.Meet(e.hello, theirs)
 	if err != nil {
 		s.w.fail(Stuck, "%v can't meet its peer: %v", s.side, err)
 		return
@@ -233,7 +233,7 @@ func (s *server) meet(theirs resync.Hello) {
 	}
 	s.disk, s.doubted = met, false
 	s.sync()
-	e.up, e.loose = true, resync.Loose(e.hello, theirs)
+	e.up, e.loose = true, protocol.Loose(e.hello, theirs)
 	s.log("link %d is up, loose=%v %+v", e.id, e.loose, s.disk.Births)
 	if e.returned = s.lease.Link(s.moment(), e.loose); e.loose {
 		s.w.stats["loose_links"]++
@@ -254,14 +254,14 @@ func (s *server) meet(theirs resync.Hello) {
 func (s *server) call() {
 	if e := s.link; s.w.now >= e.callAt {
 		for _, acc := range e.uncalled {
-			s.step(acc, func(a *resync.Account) { a.Want(false) })
+			s.step(acc, func(a *protocol.Account) { a.Want(false) })
 		}
 		e.uncalled = nil
 	}
 }
 
 // pack encodes a message, and checks that we have the bodies that must go ahead of it.
-func (s *server) pack(acc *account, m *resync.Message) frame {
+func (s *server) pack(acc *account, m *protocol.Message) frame {
 	for _, ch := range m.Changes {
 		if ch.NeedsBody() && !s.kvs[acc.index].Linked(ch.Message.ID) {
 			s.w.fail(Records, "%v offers %s without its body", s.side, judge.Short(ch.Message.ID))
@@ -271,7 +271,7 @@ func (s *server) pack(acc *account, m *resync.Message) frame {
 }
 
 // said describes a message for a trace.
-type said struct{ *resync.Message }
+type said struct{ *protocol.Message }
 
 func (m said) String() string {
 	var b strings.Builder

@@ -1,12 +1,12 @@
 package sim
 
 import (
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/ledger/memkv"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/lab/sim/judge"
-	"twinbox.dev/twinbox/internal/ledger"
-	"twinbox.dev/twinbox/internal/ledger/memkv"
-	"twinbox.dev/twinbox/internal/mailbox"
-	"twinbox.dev/twinbox/internal/merge"
-	"twinbox.dev/twinbox/internal/resync"
 )
 
 // Mismoved is the check of move.
@@ -31,7 +31,7 @@ func (w *world) move(acc *account) {
 
 // bring empties an account, mirrors each of the states in turn, and reports whether both sides then show the last.
 func (w *world) bring(acc *account, home *server, states ...*memkv.KV) (same bool) {
-	install := func(rule func(*resync.Account)) {
+	install := func(rule func(*protocol.Account)) {
 		w.join(acc)
 		home.step(acc, rule)
 		if s := pick(w, w.servers[:]); w.chance(0.5) {
@@ -42,12 +42,12 @@ func (w *world) bring(acc *account, home *server, states ...*memkv.KV) (same boo
 		}
 		w.settle()
 	}
-	install((*resync.Account).Vacate)
+	install((*protocol.Account).Vacate)
 	var sent *merge.Parcel
 	var err error
 	for _, kv := range states {
 		source := merge.Account{Ledger: ledger.Open(copyKV(kv), home.disk.Base), Self: home.self()}
-		install(func(a *resync.Account) {
+		install(func(a *protocol.Account) {
 			if err == nil {
 				sent, _ = source.Pack(a.Outline())
 				err = a.Mirror(sent)
@@ -56,14 +56,14 @@ func (w *world) bring(acc *account, home *server, states ...*memkv.KV) (same boo
 	}
 	same = err == nil
 	for _, s := range w.servers {
-		s.step(acc, func(a *resync.Account) { same = same && sent.Matches(a.Outline()) })
+		s.step(acc, func(a *protocol.Account) { same = same && sent.Matches(a.Outline()) })
 	}
 	return same
 }
 
 func (w *world) join(acc *account) {
 	for _, s := range w.servers {
-		s.step(acc, func(a *resync.Account) { a.Want(true) })
+		s.step(acc, func(a *protocol.Account) { a.Want(true) })
 	}
 	w.settle()
 }

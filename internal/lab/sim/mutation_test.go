@@ -22,14 +22,14 @@ type edit struct{ file, old, new string }
 
 // promoteLow is dsync's rule on our lanes: promote only what lies below the other side's UIDNEXT.
 var promoteLow = []edit{
-	{"merge/join.go", "f.Mark = f.Mark.Max(peer.Mark)", "lowest := min(f.Next, peer.Next); f.Mark = f.Mark.Max(peer.Mark)"},
-	{"merge/join.go", "a.withdraw(f, a.Since(f, f.Agreed.ModSeq), mailbox.BothAlone)", `all := a.Since(f, f.Agreed.ModSeq)
+	{"core/merge/join.go", "f.Mark = f.Mark.Max(peer.Mark)", "lowest := min(f.Next, peer.Next); f.Mark = f.Mark.Max(peer.Mark)"},
+	{"core/merge/join.go", "a.withdraw(f, a.Since(f, f.Agreed.ModSeq), mailbox.BothAlone)", `all := a.Since(f, f.Agreed.ModSeq)
 		all.Entries = slices.DeleteFunc(all.Entries, func(e mailbox.Entry) bool { return e.UID >= lowest })
 		a.withdraw(f, all, mailbox.BothAlone)`},
 }
 
 // drift starts numbers that are issued alone 16 higher for each second since busy_test.go's cut.
-var drift = []edit{{"merge/publish.go", "uid := f.Next\n", `uid := f.Next
+var drift = []edit{{"core/merge/publish.go", "uid := f.Next\n", `uid := f.Next
 	if a.Alone {
 		uid = max(uid, f.Agreed.Next+mailbox.UID(16*max(0, a.Self.Now.UnixMilli()-1_800_000_003_000)/1000))
 	}
@@ -42,35 +42,35 @@ var mutations = []struct {
 	caughtBy judge.Promise
 	edits    []edit
 }{
-	{"lanes", judge.WrongMessage, []edit{{"merge/publish.go", "if uid%2 == mailbox.UID(a.Self.Side) {", "if false {"}}},
-	{"read barrier", judge.Backwards, []edit{{"resync/client.go", "return p.verdict == 0 || p.verdict != a.inFlight, false", "return true, false"}}},
-	{"waiting for held facts", judge.Lost, []edit{{"resync/client.go", "(seq <= a.Covered ||", "(true ||"}}},
-	{"waiting for the last part of a join", judge.Lost, []edit{{"resync/client.go", " && !a.partial", ""}}},
-	{"waiting for a peer that is ahead", judge.Lost, []edit{{"resync/account.go", " Ahead: a.ahead,", ""}}},
-	{"lease held", judge.Backwards, []edit{{"resync/lease.go", "{ return now < l.held }", "{ return true }"}}},
-	{"lease given", judge.Backwards, []edit{{"resync/lease.go", "{ return l.given }", "{ return 0 }"}}},
+	{"lanes", judge.WrongMessage, []edit{{"core/merge/publish.go", "if uid%2 == mailbox.UID(a.Self.Side) {", "if false {"}}},
+	{"read barrier", judge.Backwards, []edit{{"core/protocol/client.go", "return p.verdict == 0 || p.verdict != a.inFlight, false", "return true, false"}}},
+	{"waiting for held facts", judge.Lost, []edit{{"core/protocol/client.go", "(seq <= a.Covered ||", "(true ||"}}},
+	{"waiting for the last part of a join", judge.Lost, []edit{{"core/protocol/client.go", " && !a.partial", ""}}},
+	{"waiting for a peer that is ahead", judge.Lost, []edit{{"core/protocol/account.go", " Ahead: a.ahead,", ""}}},
+	{"lease held", judge.Backwards, []edit{{"core/protocol/lease.go", "{ return now < l.held }", "{ return true }"}}},
+	{"lease given", judge.Backwards, []edit{{"core/protocol/lease.go", "{ return l.given }", "{ return 0 }"}}},
 	{"promoting both sides", judge.WrongCache, promoteLow},
-	{"restamping", judge.LowModSeq, []edit{{"merge/join.go", "if e.ModSeq = f.ModSeq; e.UID", "if e.UID"}}},
+	{"restamping", judge.LowModSeq, []edit{{"core/merge/join.go", "if e.ModSeq = f.ModSeq; e.UID", "if e.UID"}}},
 	{"the jump", judge.WrongMessage, []edit{
-		{"merge/rebuild.go", "uint64(f.Next)+n*jump", "uint64(f.Next)"},
-		{"merge/rebuild.go", "mailbox.ModSeq(n * jump)", "0"},
+		{"core/merge/rebuild.go", "uint64(f.Next)+n*jump", "uint64(f.Next)"},
+		{"core/merge/rebuild.go", "mailbox.ModSeq(n * jump)", "0"},
 	}},
 	{"waiting for the peer before pruning", Mismatch, []edit{
-		{"ledger/log.go", "m.buried = l.Seq", "l.kv.Remind(m.Seen, l.messageKey(m.ID))"},
+		{"core/ledger/log.go", "m.buried = l.Seq", "l.kv.Remind(m.Seen, l.messageKey(m.ID))"},
 		expireApart, // which would hide it
 	}},
-	{"lasting tombstones", judge.Undeleted, []edit{{"ledger/message.go", "m.Gone && !m.Lasting &&", "m.Gone &&"}}},
-	{"lasting from before a rebuild", judge.Undeleted, []edit{{"merge/rebuild.go", " || lost && fact.Delivered", ""}}},
-	{"lasting from after a rebuild", judge.Undeleted, []edit{{"merge/account.go", "a.wary() > 0", "false"}}},
-	{"an end to that", Leftovers, []edit{{"merge/lasting.go", "a.Self.Latest+a.Self.RetryWindow", "a.Self.Age+1"}}},
-	{"withdrawing what was moved back", judge.LowNumber, []edit{{"merge/rebuild.go", "	a.withdrawMoved()\n", ""}}},
-	{"stamps above all that were heard of", judge.Unmerged, []edit{{"merge/facts.go", "max(a.Clock, fact.Arrived, fact.Moved)", "max(a.Clock, fact.Arrived)"}}},
-	{"a merge giving way to a move", judge.Unmerged, []edit{{"merge/tree.go", "a.justAbove(fact.Moved)", "a.stamp()"}}},
-	{"a merge giving way to a rename", judge.Unrenamed, []edit{{"merge/tree.go", "			a.part(f)\n", ""}}},
-	{"the mail going back with it", judge.Unmerged, []edit{{"merge/tree.go", "			a.shift(m, f, m.Poured[:i])\n", ""}}},
-	{"a conflict giving way to a rename", judge.Unrenamed, []edit{{"merge/tree.go", "a.justAbove(fact.Renamed)", "a.stamp()"}}},
-	{"the witness", judge.Backwards, []edit{{"resync/disk.go", "case !d.has(w.Position):", "case false:"}}},
-	{"the peer's memory of a disk", Unnoticed, []edit{{"resync/disk.go", "!d.has(peer.PeerPosition())", "false"}}},
+	{"lasting tombstones", judge.Undeleted, []edit{{"core/ledger/message.go", "m.Gone && !m.Lasting &&", "m.Gone &&"}}},
+	{"lasting from before a rebuild", judge.Undeleted, []edit{{"core/merge/rebuild.go", " || lost && fact.Delivered", ""}}},
+	{"lasting from after a rebuild", judge.Undeleted, []edit{{"core/merge/account.go", "a.wary() > 0", "false"}}},
+	{"an end to that", Leftovers, []edit{{"core/merge/lasting.go", "a.Self.Latest+a.Self.RetryWindow", "a.Self.Age+1"}}},
+	{"withdrawing what was moved back", judge.LowNumber, []edit{{"core/merge/rebuild.go", "	a.withdrawMoved()\n", ""}}},
+	{"stamps above all that were heard of", judge.Unmerged, []edit{{"core/merge/facts.go", "max(a.Clock, fact.Arrived, fact.Moved)", "max(a.Clock, fact.Arrived)"}}},
+	{"a merge giving way to a move", judge.Unmerged, []edit{{"core/merge/tree.go", "a.justAbove(fact.Moved)", "a.stamp()"}}},
+	{"a merge giving way to a rename", judge.Unrenamed, []edit{{"core/merge/tree.go", "			a.part(f)\n", ""}}},
+	{"the mail going back with it", judge.Unmerged, []edit{{"core/merge/tree.go", "			a.shift(m, f, m.Poured[:i])\n", ""}}},
+	{"a conflict giving way to a rename", judge.Unrenamed, []edit{{"core/merge/tree.go", "a.justAbove(fact.Renamed)", "a.stamp()"}}},
+	{"the witness", judge.Backwards, []edit{{"core/protocol/disk.go", "case !d.has(w.Position):", "case false:"}}},
+	{"the peer's memory of a disk", Unnoticed, []edit{{"core/protocol/disk.go", "!d.has(peer.PeerPosition())", "false"}}},
 	// These rules are the driver's, so here it is the simulator's own driver that is changed.
 	{"no expiry while apart", judge.Undeleted, []edit{expireApart}},
 	{"fsync before the ack", judge.Lost, []edit{{"lab/sim/request.go", "ok = r.durable() && r.wait(", "ok = r.wait("}}},

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/lab/sim/judge"
-	"twinbox.dev/twinbox/internal/resync"
 )
 
 // errUnavailable is any way in which a client gets no answer.
@@ -19,7 +19,7 @@ type request struct {
 	task  *task
 	acc   *account
 	asked judge.Tick
-	since resync.Moment
+	since protocol.Moment
 	until time.Duration
 }
 
@@ -50,10 +50,10 @@ func (r *request) durable() bool {
 }
 
 // admit waits until the views reflect the log up to seq, or the side may serve alone. Then it runs do in a step.
-func (r *request) admit(seq uint64, do func(*resync.Account, judge.Visit)) bool {
+func (r *request) admit(seq uint64, do func(*protocol.Account, judge.Visit)) bool {
 	for {
 		ran, alone := false, false
-		r.step(r.acc, func(a *resync.Account) {
+		r.step(r.acc, func(a *protocol.Account) {
 			a.Want(true)
 			alone = r.mayServeAlone(a)
 			if ran = alone || r.linked() && a.Admits(seq); ran {
@@ -81,13 +81,13 @@ func (r *request) admit(seq uint64, do func(*resync.Account, judge.Visit)) bool 
 }
 
 // read is the read barrier. It reports whether the client is shown what the last call of look saw.
-func (r *request) read(look func(*resync.Account, judge.Visit)) bool {
+func (r *request) read(look func(*protocol.Account, judge.Visit)) bool {
 	var seq uint64
-	r.step(r.acc, func(a *resync.Account) { seq = a.Seq })
+	r.step(r.acc, func(a *protocol.Account) { seq = a.Seq })
 	for {
 		var alone bool
-		var proof resync.Proof
-		if !r.admit(seq, func(a *resync.Account, v judge.Visit) {
+		var proof protocol.Proof
+		if !r.admit(seq, func(a *protocol.Account, v judge.Visit) {
 			look(a, v)
 			alone, proof = v.Alone, a.Proof()
 		}) || !r.durable() {

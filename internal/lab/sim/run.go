@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/lab/sim/judge"
-	"twinbox.dev/twinbox/internal/mailbox"
-	"twinbox.dev/twinbox/internal/merge"
 )
 
 // Stats counts what happened, by name.

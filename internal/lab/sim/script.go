@@ -8,14 +8,14 @@ import (
 	"strings"
 	"time"
 
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/lab/sim/judge"
-	"twinbox.dev/twinbox/internal/ledger"
-	"twinbox.dev/twinbox/internal/mailbox"
-	"twinbox.dev/twinbox/internal/resync"
 )
 
 // Script plays a story on one account whose home is a, under the same checks as a
-// random run. internal/merge/testdata/README.md lists the steps.
+// random run. internal/core/merge/testdata/README.md lists the steps.
 type Script struct {
 	*world
 	acc      *account
@@ -107,7 +107,7 @@ func (sc *Script) onSide(s *server, verb string, args []string) {
 	case "clock":
 		s.skew = time.Duration(number(args[0])) * day
 	case "records":
-		s.step(sc.acc, func(a *resync.Account) {
+		s.step(sc.acc, func(a *protocol.Account) {
 			tombstones := len(s.kvs[0].Keys(string(ledger.MessageKey))) - int(a.Messages)
 			fmt.Fprintf(&sc.out, "%v keeps: messages %d, tombstones %d\n", s.side, a.Messages, tombstones)
 		})
@@ -217,7 +217,7 @@ func (sc *Script) changes(t *task, s *server, name string, since mailbox.ModSeq)
 	var delta mailbox.Delta
 	var tooOld bool
 	err := t.serve(s, sc.acc, func(r *request) error {
-		if !r.read(func(a *resync.Account, _ judge.Visit) {
+		if !r.read(func(a *protocol.Account, _ judge.Visit) {
 			f, _ := a.OpenName(name)
 			delta, tooOld = a.Since(f, since), since < f.Horizon
 		}) {

@@ -4,20 +4,20 @@ import (
 	"slices"
 	"time"
 
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/ledger/memkv"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/lab/sim/judge"
-	"twinbox.dev/twinbox/internal/ledger"
-	"twinbox.dev/twinbox/internal/ledger/memkv"
-	"twinbox.dev/twinbox/internal/mailbox"
-	"twinbox.dev/twinbox/internal/merge"
-	"twinbox.dev/twinbox/internal/resync"
 )
 
-// server is a machine. It drives package resync by the same rules as package replica.
+// server is a machine. It drives package protocol by the same rules as package replica.
 type server struct {
 	w    *world
 	side mailbox.Side
 	drive
-	witness *resync.Witness
+	witness *protocol.Witness
 	backups []backup
 	skew    time.Duration // of its time of day
 	// Until the pair is whole again: it lost its disk, and its witness too.
@@ -32,7 +32,7 @@ type server struct {
 
 // drive is a data folder.
 type drive struct {
-	synced resync.Disk
+	synced protocol.Disk
 	kvs    []*memkv.KV // by account
 	heard  judge.Tick  // when the peer sent the newest message that is durable here
 	copied judge.Tick  // when the backup was made that this came from
@@ -44,10 +44,10 @@ type process struct {
 	rate        float64 // of its monotonic clock
 	pausedUntil time.Duration
 
-	disk    resync.Disk
+	disk    protocol.Disk
 	ageWas  ledger.Age
-	lease   resync.Lease
-	open    []*resync.Account // by account
+	lease   protocol.Lease
+	open    []*protocol.Account // by account
 	waiting []*request
 	link    *end
 
@@ -58,7 +58,7 @@ type process struct {
 }
 
 func (s *server) emptyDrive() drive {
-	d := drive{synced: resync.Disk{Side: s.side}}
+	d := drive{synced: protocol.Disk{Side: s.side}}
 	for range s.w.accounts {
 		d.kvs = append(d.kvs, new(memkv.KV))
 	}
@@ -87,10 +87,10 @@ func (s *server) log(format string, args ...any) {
 func (s *server) start() {
 	s.process = &process{
 		started: s.w.now, rate: 0.98 + 0.04*s.w.rand.Float64(),
-		disk: s.synced.Clone(), ageWas: s.synced.Age, open: make([]*resync.Account, len(s.kvs)),
+		disk: s.synced.Clone(), ageWas: s.synced.Age, open: make([]*protocol.Account, len(s.kvs)),
 	}
 	s.disk.Highest = 0 // it is not on the disk
-	s.lease = resync.NewLease(leaseLength, s.moment())
+	s.lease = protocol.NewLease(leaseLength, s.moment())
 	if err := s.disk.Start(s.w.rand.Uint64()|1, s.witness); err != nil {
 		s.w.fail(Stuck, "%v can't start: %v", s.side, err)
 	}
@@ -124,7 +124,7 @@ func (s *server) stop() {
 	s.crash()
 }
 
-func (s *server) moment() resync.Moment {
+func (s *server) moment() protocol.Moment {
 	return time.Millisecond + time.Duration(float64(s.w.now-s.started)*s.rate)
 }
 
@@ -180,16 +180,16 @@ func (s *server) sync() {
 }
 
 // step runs one step of an account. do may be nil.
-func (s *server) step(acc *account, do func(*resync.Account)) {
+func (s *server) step(acc *account, do func(*protocol.Account)) {
 	kv, a := s.kvs[acc.index], s.open[acc.index]
 	if a == nil {
-		a = resync.Open(acc.name, kv, s.self())
+		a = protocol.Open(acc.name, kv, s.self())
 		s.open[acc.index] = a
 	}
-	var link resync.Link
+	var link protocol.Link
 	e := s.link
 	if s.met() {
-		link = resync.Link{ID: e.id, PeerEpochs: s.disk.PeerEpochs, PeerDrained: e.peerDrained, Returned: e.returned, PeerAway: e.far.hello.Past == resync.Away, Loose: e.loose}
+		link = protocol.Link{ID: e.id, PeerEpochs: s.disk.PeerEpochs, PeerDrained: e.peerDrained, Returned: e.returned, PeerAway: e.far.hello.Past == protocol.Away, Loose: e.loose}
 		if s.w.seed/3%3 == 2 {
 			link.VerdictSize = 1 // logs here are short
 		}
@@ -248,7 +248,7 @@ func (s *server) expire() {
 	}
 	for _, acc := range s.w.accounts {
 		if due := s.kvs[acc.index].Due(s.disk.Age - window); len(due) > 0 {
-			s.step(acc, func(a *resync.Account) {
+			s.step(acc, func(a *protocol.Account) {
 				s.log("%s: %d records expire", acc.name, len(due))
 				for _, key := range due {
 					a.Expire(key, s.disk.Age-window)
@@ -259,7 +259,7 @@ func (s *server) expire() {
 }
 
 // mayServeAlone is asked within a step, or between steps of an open account.
-func (s *server) mayServeAlone(a *resync.Account) bool {
+func (s *server) mayServeAlone(a *protocol.Account) bool {
 	switch {
 	case !s.disk.MayServe() || a.Health() != merge.Sound:
 		return false

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"twinbox.dev/twinbox/internal/mailbox"
+	"twinbox.dev/twinbox/internal/core/mailbox"
 )
 
 // twins is another second act. Two folders get one name, and clients go on using

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"twinbox.dev/twinbox/internal/mailbox"
+	"twinbox.dev/twinbox/internal/core/mailbox"
 )
 
 // unearth is a second act, for what a storm is too short to reach: a disk that is put back after

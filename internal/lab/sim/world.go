@@ -1,5 +1,5 @@
 // Package sim runs a pair of servers, their clients and their faults in one thread, on
-// simulated time, disks and network. The servers run the real ledger, merge and resync
+// simulated time, disks and network. The servers run the real ledger, merge and protocol
 // packages, and package judge checks what the clients see. A seed replays a run exactly.
 package sim
 
@@ -12,9 +12,9 @@ import (
 	"slices"
 	"time"
 
+	"twinbox.dev/twinbox/internal/core/ledger/memkv"
+	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/lab/sim/judge"
-	"twinbox.dev/twinbox/internal/ledger/memkv"
-	"twinbox.dev/twinbox/internal/mailbox"
 )
 
 const leaseLength = time.Second

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"slices"
 
-	"twinbox.dev/twinbox/internal/lab/client"
 	"twinbox.dev/twinbox/internal/lab/mail"
 	"twinbox.dev/twinbox/internal/lab/wire"
+	"twinbox.dev/twinbox/internal/support/client"
 )
 
 // ErrBehind marks a difference that replication could still put right. No

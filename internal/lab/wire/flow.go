@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"twinbox.dev/twinbox/internal/nap"
+	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
 // burst is how much unused time a capped flow may make up for. Without it,
@@ -42,7 +42,7 @@ func (f *flow) release() {
 // await returns when the time has come and the flow is not silent.
 func (f *flow) await(ctx context.Context, due time.Time) error {
 	if wait := time.Until(due); wait > 0 {
-		nap.For(ctx, wait)
+		sleep.For(ctx, wait)
 	}
 	f.mu.Lock()
 	held := f.held

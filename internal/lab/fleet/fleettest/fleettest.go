@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"twinbox.dev/twinbox/internal/admin"
 	"twinbox.dev/twinbox/internal/lab/fleet"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
+	"twinbox.dev/twinbox/internal/ops/admin"
 )
 
 // Start returns a fleet whose servers are all ready, and which ends with the test.

@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"twinbox.dev/twinbox/internal/mailbox"
+	"twinbox.dev/twinbox/internal/core/mailbox"
 )
 
 // Cache is what a roaming client keeps of a folder name, in both of the usual ways.

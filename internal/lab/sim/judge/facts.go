@@ -5,7 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"twinbox.dev/twinbox/internal/mailbox"
+	"twinbox.dev/twinbox/internal/core/mailbox"
 )
 
 // Change is what one delivery or command did.

@@ -5,7 +5,7 @@ package judge
 import (
 	"fmt"
 
-	"twinbox.dev/twinbox/internal/mailbox"
+	"twinbox.dev/twinbox/internal/core/mailbox"
 )
 
 // Promise names a check.

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"twinbox.dev/twinbox/internal/mailbox"
+	"twinbox.dev/twinbox/internal/core/mailbox"
 )
 
 // View is a folder as a client was shown it.

@@ -1,0 +1,199 @@
+package ledger
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"twinbox.dev/twinbox/internal/core/codec"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+)
+
+// Folder is a folder's fact and view, with the counts that STATUS needs.
+type Folder struct {
+	Fact mailbox.Folder
+	mailbox.View
+
+	Holds     int64  // messages whose facts put them here
+	Published uint64 // while alone: the view reflects the log up to here
+	Unagreed  uint64 // how many UIDs and modseqs were used since the last agreed verdict
+
+	// Of the entries.
+	Messages, Unseen, Deleted uint32
+	Size                      int64
+	Keywords                  []string // sorted
+
+	vanished uint32 // roughly how many vanished UIDs are remembered
+	recent   recent
+}
+
+// ID returns the folder's identity.
+func (f *Folder) ID() mailbox.FolderID { return f.Fact.ID }
+
+// Ref returns the folder as a session would know it.
+func (f *Folder) Ref() mailbox.Ref { return mailbox.Ref{Folder: f.ID(), Validity: f.Validity} }
+
+// Code implements codec.Record.
+func (f *Folder) Code(c *codec.Coder) {
+	f.Fact.Code(c)
+	f.View.Code(c)
+	codec.Int(c, &f.Holds)
+	codec.Int(c, &f.Published)
+	codec.Int(c, &f.Unagreed)
+	for _, v := range [...]*uint32{&f.Messages, &f.Unseen, &f.Deleted, &f.vanished} {
+		codec.Int(c, v)
+	}
+	codec.Int(c, &f.Size)
+	codec.List(c, &f.Keywords, codec.String)
+}
+
+// ValidityLanes is the stride of UIDVALIDITYs. The remainder says who issued one:
+// side a, side b, or (SharedLane) either, by a rule that gives both the same.
+const (
+	ValidityLanes = 3
+	SharedLane    = 2
+)
+
+// defaultValidity is in a's lane, below all that a will issue.
+func (l *Ledger) defaultValidity(id mailbox.FolderID) uint32 {
+	return (l.Base/ValidityLanes + uint32(id)) * ValidityLanes
+}
+
+func isDefault(id mailbox.FolderID) bool {
+	return id > 0 && id <= mailbox.LastDefaultID
+}
+
+// fillDefault completes a default folder that took mail before the pair was formed.
+func (l *Ledger) fillDefault(f *Folder) {
+	if isDefault(f.ID()) && f.Name != "" && f.Validity == 0 && l.Base != 0 {
+		f.Validity = l.defaultValidity(f.ID())
+	}
+}
+
+// Folder returns a folder. One that is unknown has no name, and doesn't exist.
+func (l *Ledger) Folder(id mailbox.FolderID) *Folder {
+	if f := l.folders.items[id]; f != nil {
+		return f
+	}
+	f := &Folder{}
+	if l.folders.complete || !l.get(l.key(folderKey, uint64(id)), f) {
+		f.Fact.ID = id
+		f.Mark = mailbox.Mark{Next: 1, ModSeq: 1}
+		f.Agreed = f.Mark
+		if isDefault(id) {
+			f.Fact = mailbox.DefaultFolders()[id-1]
+			f.Name = f.Fact.Name
+		}
+	}
+	return l.loaded(f)
+}
+
+func (l *Ledger) loaded(f *Folder) *Folder {
+	l.fillDefault(f)
+	f.forgetRecent()
+	return l.folders.keep(f.ID(), f)
+}
+
+// Folders returns all folders by ID, deleted ones too.
+func (l *Ledger) Folders() []*Folder {
+	if !l.folders.complete {
+		l.scan(l.key(folderKey), 0, func(key, value []byte) bool {
+			if f := new(Folder); l.folders.items[mailbox.FolderID(part(key, 0))] == nil && l.decode(key, value, f) {
+				l.loaded(f)
+			}
+			return true
+		})
+		l.folders.complete = true
+		for _, f := range mailbox.DefaultFolders() {
+			l.Folder(f.ID)
+		}
+	}
+	all := slices.DeleteFunc(slices.Collect(maps.Values(l.folders.items)), func(f *Folder) bool { return f.Fact.Name == "" })
+	slices.SortFunc(all, func(a, b *Folder) int { return cmp.Compare(a.ID(), b.ID()) })
+	return all
+}
+
+// PutFolder saves a change that the peer need not hear of as a change of view.
+func (l *Ledger) PutFolder(f *Folder) { l.folders.put(f.ID(), f) }
+
+// Touch saves a change of view, which the next verdict must cover.
+func (l *Ledger) Touch(f *Folder) {
+	l.PutFolder(f)
+	if i, found := slices.BinarySearch(l.Touched, f.ID()); !found {
+		l.Touched = slices.Insert(l.Touched, i, f.ID())
+	}
+}
+
+// Show sets the name under which clients see a folder; "" hides it.
+func (l *Ledger) Show(f *Folder, name string) {
+	if name != "" {
+		if n := l.Name(name); n.shows != f.ID() {
+			n.shows = f.ID()
+			l.PutName(n)
+		}
+	}
+	f.Name = name
+	l.Touch(f)
+}
+
+// Lookup returns the folder that clients see under a name, or nil.
+func (l *Ledger) Lookup(name string) *Folder {
+	if name == mailbox.Inbox {
+		return l.Folder(mailbox.InboxID)
+	}
+	if id := l.Name(name).shows; id != 0 && l.Folder(id).Name == name {
+		return l.Folder(id)
+	}
+	return nil
+}
+
+// Name is a name's fact.
+type Name struct {
+	Fact  mailbox.Name
+	shows mailbox.FolderID // the last folder whose view took the name
+}
+
+// Code implements codec.Record.
+func (n *Name) Code(c *codec.Coder) {
+	n.Fact.Code(c)
+	codec.Int(c, &n.shows)
+}
+
+// Name returns what is known of a name.
+func (l *Ledger) Name(name string) *Name {
+	if n := l.names.items[name]; n != nil {
+		return n
+	}
+	n := &Name{Fact: mailbox.Name{Name: name}}
+	if !l.names.complete && l.get(append(l.key(nameKey), name...), n) {
+		return l.names.keep(name, n)
+	}
+	for _, f := range mailbox.DefaultFolders() {
+		if f.Name == name {
+			n.shows, n.Fact.Subscribed = f.ID, f.ID != mailbox.InboxID
+			n.Fact.Highest = mailbox.Ref{Folder: f.ID, Validity: l.defaultValidity(f.ID)}
+			return l.names.keep(name, n)
+		}
+	}
+	return n // not cached until it is put: clients and senders can ask for any name
+}
+
+// Names returns all names that were ever used, sorted.
+func (l *Ledger) Names() []*Name {
+	if !l.names.complete {
+		l.scan(l.key(nameKey), 0, func(key, value []byte) bool {
+			if n := new(Name); l.names.items[string(key[1:])] == nil && l.decode(key, value, n) {
+				l.names.keep(n.Fact.Name, n)
+			}
+			return true
+		})
+		l.names.complete = true
+		for _, f := range mailbox.DefaultFolders() {
+			l.Name(f.Name)
+		}
+	}
+	return slices.SortedFunc(maps.Values(l.names.items), func(a, b *Name) int { return cmp.Compare(a.Fact.Name, b.Fact.Name) })
+}
+
+// PutName saves a name.
+func (l *Ledger) PutName(n *Name) { l.names.put(n.Fact.Name, n) }

@@ -1,0 +1,99 @@
+package ledger
+
+import (
+	"math/bits"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"twinbox.dev/twinbox/internal/core/codec"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+)
+
+// The sets of UIDs that are kept as bitmaps, so that SELECT and EXPUNGE read a few
+// bytes for each thousand messages and not their entries.
+const (
+	All = iota
+	Unseen
+	Deleted
+	sets
+)
+
+const chunkUIDs = 1024
+
+// chunk is those sets for a run of UIDs.
+type chunk [sets][chunkUIDs / 64]uint64
+
+func (k *chunk) Code(c *codec.Coder) {
+	for set := range k {
+		for i := range k[set] {
+			codec.Int(c, &k[set][i])
+		}
+	}
+}
+
+func (l *Ledger) chunkKey(p Place) []byte { return l.key(indexKey, uint64(p.Folder), uint64(p.UID)) }
+
+// chunkOf returns the chunk that has a place, where that begins, and the place's offset in it.
+func (l *Ledger) chunkOf(p Place) (k *chunk, first Place, offset mailbox.UID) {
+	offset = p.UID % chunkUIDs
+	p.UID -= offset
+	if k = l.chunks.items[p]; k == nil {
+		k = l.chunks.keep(p, new(chunk))
+		l.get(l.chunkKey(p), k)
+	}
+	return k, p, offset
+}
+
+// indexedEntry is Entry for a UID that is about to be written. That needs its chunk anyway, which can save the lookup.
+func (l *Ledger) indexedEntry(f *Folder, uid mailbox.UID) (e mailbox.Entry, ok bool) {
+	if k, _, offset := l.chunkOf(Place{f.ID(), uid}); k[All][offset/64]>>(offset%64)&1 == 0 {
+		return e, false
+	}
+	return l.Entry(f, uid)
+}
+
+func (l *Ledger) index(p Place, member [sets]bool) {
+	k, p, offset := l.chunkOf(p)
+	for set, in := range member {
+		if k[set][offset/64] &^= 1 << (offset % 64); in {
+			k[set][offset/64] |= 1 << (offset % 64)
+		}
+	}
+	l.chunks.put(p, k)
+}
+
+func (l *Ledger) writeChunk(p Place, k *chunk) {
+	if *k == (chunk{}) {
+		l.kv.Delete(l.chunkKey(p))
+	} else {
+		l.set(l.chunkKey(p), k)
+	}
+}
+
+// Index returns a folder's sets of UIDs.
+func (l *Ledger) Index(f *Folder) (index [sets]*roaring.Bitmap) {
+	for set := range index {
+		index[set] = roaring.New()
+	}
+	if f.Messages == 0 {
+		return index
+	}
+	l.chunks.flush(l.writeChunk)
+	var k chunk
+	var uids []uint32
+	l.scan(l.chunkKey(Place{Folder: f.ID()}), 1, func(key, value []byte) bool {
+		first := mailbox.UID(part(key, 1))
+		ok := l.decode(key, value, &k)
+		for set := range k {
+			uids = uids[:0]
+			for i, word := range k[set] {
+				for ; word != 0; word &= word - 1 {
+					uids = append(uids, uint32(first)+uint32(i*64+bits.TrailingZeros64(word)))
+				}
+			}
+			index[set].AddMany(uids)
+		}
+		return ok
+	})
+	return index
+}

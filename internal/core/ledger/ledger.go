@@ -1,0 +1,297 @@
+// Package ledger is one account's records: its facts, its views, and the log of
+// changes between them. It keeps their indexes and counts right, and holds no rules.
+//
+// It does no I/O of its own, so the server and the simulator run the same code.
+package ledger
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"twinbox.dev/twinbox/internal/core/codec"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+)
+
+// KV is an ordered map with one account's keys. Reads see earlier writes. Its owner
+// commits the writes together after Flush. No side keeps the other's slices.
+type KV interface {
+	// Get returns nil for a key that is absent. The value lasts until the next call.
+	Get(key []byte) []byte
+	// Scan visits from <= key < to in order, until visit returns false. The visitor may
+	// read, and may write any key but those still to be visited.
+	Scan(from, to []byte, visit func(key, value []byte) bool)
+	Set(key, value []byte)
+	Delete(key []byte)
+
+	// Link and Unlink record whether a message needs a body.
+	Link(mailbox.ContentID, mailbox.ID)
+	Unlink(mailbox.ContentID, mailbox.ID)
+	// Queue moves the account into, within or out of the queue of dirty accounts.
+	// Nil stands for "not in the queue".
+	Queue(was, now *Backlog)
+	// Remind asks for Expire(key) once the retry window has passed since age.
+	Remind(age Age, key []byte)
+	// Fail reports a record that can't be read. Nothing may be committed after it.
+	Fail(error)
+}
+
+// Age is how many seconds a server has run in all. Unlike the time of day it
+// never jumps, so a wrong clock can't cut the retry window short.
+type Age uint64
+
+// The first byte of a key.
+const (
+	headKey      = 'h' // -> Head
+	folderKey    = 'f' // folder -> Folder
+	nameKey      = 'n' // name -> Name
+	MessageKey   = 'm' // identity -> Message
+	LogKey       = 'l' // position -> Change
+	EntryKey     = 'e' // folder, UID -> Entry
+	modSeqKey    = 's' // folder, modseq, UID: the entries in order of change
+	vanishedKey  = 'v' // folder, modseq, UID -> Vanished
+	indexKey     = 'i' // folder, first UID -> chunk
+	promotionKey = 'p' // folder, UID -> Promotion
+)
+
+// Head is the account's summary.
+type Head struct {
+	// Positions in the log. Covered <= Stored <= Seq, and the log keeps what lies above Covered.
+	Seq     uint64 // the last change
+	Own     uint64 // the last change that is for the peer
+	Stored  uint64 // the peer has stored our changes up to here
+	Covered uint64 // the agreed views reflect the facts up to here
+	Backlog Backlog
+	Heard   Heard
+
+	Touched   []mailbox.FolderID // the folders whose views are not agreed, sorted
+	TreeStale bool               // folder facts may be ahead of the views' names
+
+	Clock           mailbox.Stamp
+	Bytes, Messages int64
+
+	// UIDVALIDITY: where the default folders' began, what a new folder's must
+	// exceed, the highest so far, and the highest that the peer knows of.
+	Base, Floor, Counter, AgreedCounter uint32
+
+	// The births of the two disks that these records belong to, and the one for which
+	// the numbers last jumped. See package merge's rebuild.go.
+	Birth, PeerBirth, Jumped uint32
+	Rebuilding               bool // the views were discarded, and no verdict has replaced them
+	PeerNeedsAll             bool // the peer has said that its records are stale
+
+	// WaryUntil is set if the account came from a pair that had just lost a disk. See package merge's lasting.go.
+	WaryUntil Age
+}
+
+// Dirty reports whether the account needs a round.
+func (h *Head) Dirty() bool { return h.Seq > h.Covered || len(h.Touched) > 0 || h.Rebuilding }
+
+func (h *Head) queued() *Backlog {
+	if !h.Dirty() {
+		return nil
+	}
+	backlog := h.Backlog
+	return &backlog
+}
+
+// Code implements codec.Record.
+func (h *Head) Code(c *codec.Coder) {
+	for _, v := range [...]*uint64{&h.Seq, &h.Own, &h.Stored, &h.Covered} {
+		codec.Int(c, v)
+	}
+	h.Backlog.Code(c)
+	h.Heard.Code(c)
+	codec.Ints(c, &h.Touched)
+	wary := h.WaryUntil != 0
+	if c.Bools(&h.TreeStale, &h.Rebuilding, &h.PeerNeedsAll, &wary); wary {
+		codec.Int(c, &h.WaryUntil)
+	}
+	codec.Int(c, &h.Clock)
+	codec.Int(c, &h.Bytes)
+	codec.Int(c, &h.Messages)
+	for _, v := range [...]*uint32{&h.Base, &h.Floor, &h.Counter, &h.AgreedCounter, &h.Birth, &h.PeerBirth, &h.Jumped} {
+		codec.Int(c, v)
+	}
+}
+
+// Ledger is an open account. It is not safe for concurrent use.
+//
+// Folders, names and messages are cached. Change one in place and Put it; it is
+// written at Flush. Pointers to them last until then.
+type Ledger struct {
+	Head
+	kv KV
+
+	savedHead  []byte
+	savedQueue *Backlog
+	folders    cache[mailbox.FolderID, Folder]
+	names      cache[string, Name]
+	messages   cache[mailbox.ID, Message]
+	chunks     cache[Place, chunk]
+	tail       []Change // the end of the log
+	keyBuf     []byte
+	valueBuf   []byte
+}
+
+// Open reads an account's head. An account with no records is an empty one.
+// base is the pair's first UIDVALIDITY, or 0 if this server has never met its peer.
+func Open(kv KV, base uint32) *Ledger {
+	l := &Ledger{kv: kv}
+	l.get(l.key(headKey), &l.Head)
+	l.savedQueue = l.queued()
+	l.SetBase(base)
+	l.savedHead = codec.Append(nil, &l.Head)
+	return l
+}
+
+// SetBase gives the default folders their UIDVALIDITYs, unless they have them.
+func (l *Ledger) SetBase(base uint32) {
+	if l.Base != 0 || base == 0 {
+		return
+	}
+	l.Base = base
+	l.Floor = max(l.Floor, l.defaultValidity(mailbox.LastDefaultID))
+	l.Counter = max(l.Counter, l.Floor)
+	l.AgreedCounter = l.Counter
+	for _, f := range l.folders.items {
+		l.fillDefault(f)
+	}
+	l.names = cache[string, Name]{}
+}
+
+// Flush writes what has changed.
+func (l *Ledger) Flush() {
+	l.folders.flush(func(id mailbox.FolderID, f *Folder) { l.set(l.key(folderKey, uint64(id)), f) })
+	l.names.flush(func(name string, n *Name) { l.set(append(l.key(nameKey), name...), n) })
+	l.flushMessages()
+	l.chunks.flush(l.writeChunk)
+
+	l.valueBuf = codec.Append(l.valueBuf[:0], &l.Head)
+	if !bytes.Equal(l.valueBuf, l.savedHead) {
+		l.savedHead = append(l.savedHead[:0], l.valueBuf...)
+		l.kv.Set(l.key(headKey), l.savedHead)
+	}
+	if was, now := l.savedQueue, l.queued(); (was == nil) != (now == nil) || was != nil && *was != *now {
+		l.kv.Queue(was, now)
+		l.savedQueue = now
+	}
+
+	if len(l.messages.items) > maxCached || !l.Dirty() {
+		l.messages.items = nil
+	}
+	if len(l.chunks.items) > maxCachedChunks {
+		l.chunks.items = nil
+	}
+}
+
+const (
+	maxCached       = 256
+	maxCachedChunks = 4
+)
+
+// Shrink drops what only a busy account needs. Call it after Flush.
+func (l *Ledger) Shrink() {
+	if len(l.folders.items)+len(l.names.items) > 16 {
+		l.folders, l.names = cache[mailbox.FolderID, Folder]{}, cache[string, Name]{}
+	}
+	for _, f := range l.folders.items {
+		f.forgetRecent()
+	}
+	l.messages.items, l.tail = nil, nil
+}
+
+// cache holds decoded records, and knows which have to be written.
+type cache[K comparable, V any] struct {
+	items    map[K]*V
+	dirty    []K
+	isDirty  map[K]struct{}
+	complete bool // every stored record is in items
+}
+
+func (c *cache[K, V]) keep(k K, v *V) *V {
+	if c.items == nil {
+		c.items = map[K]*V{}
+	}
+	c.items[k] = v
+	return v
+}
+
+func (c *cache[K, V]) put(k K, v *V) {
+	c.keep(k, v)
+	// Most steps change one or two records, which is no reason to build a map.
+	const few = 8
+	if len(c.dirty) == few && c.isDirty == nil {
+		c.isDirty = map[K]struct{}{}
+		for _, k := range c.dirty {
+			c.isDirty[k] = struct{}{}
+		}
+	}
+	if c.isDirty == nil {
+		if !slices.Contains(c.dirty, k) {
+			c.dirty = append(c.dirty, k)
+		}
+	} else if _, known := c.isDirty[k]; !known {
+		c.isDirty[k] = struct{}{}
+		c.dirty = append(c.dirty, k)
+	}
+}
+
+func (c *cache[K, V]) flush(write func(K, *V)) {
+	for _, k := range c.dirty {
+		write(k, c.items[k])
+	}
+	if c.dirty = c.dirty[:0]; c.isDirty != nil {
+		c.dirty, c.isDirty = nil, nil
+	}
+}
+
+// key builds a key in a buffer that the next call reuses.
+func (l *Ledger) key(kind byte, parts ...uint64) []byte {
+	l.keyBuf = append(l.keyBuf[:0], kind)
+	for _, p := range parts {
+		l.keyBuf = binary.BigEndian.AppendUint64(l.keyBuf, p)
+	}
+	return l.keyBuf
+}
+
+// part returns the ith number in a key.
+func part(key []byte, i int) uint64 { return binary.BigEndian.Uint64(key[1+8*i:]) }
+
+func (l *Ledger) get(key []byte, r codec.Record) bool {
+	value := l.kv.Get(key)
+	return value != nil && l.decode(key, value, r)
+}
+
+func (l *Ledger) decode(key, value []byte, r codec.Record) bool {
+	err := codec.Decode(value, r)
+	if err != nil {
+		l.kv.Fail(fmt.Errorf("record %q: %w", key, err))
+	}
+	return err == nil
+}
+
+func (l *Ledger) set(key []byte, r codec.Record) {
+	l.valueBuf = codec.Append(l.valueBuf[:0], r)
+	l.kv.Set(key, l.valueBuf)
+}
+
+// scan visits the keys from from on that share its first n numbers.
+func (l *Ledger) scan(from []byte, n int, visit func(key, value []byte) bool) {
+	from = bytes.Clone(from)
+	to := bytes.Clone(from[:1+8*n])
+	for to[len(to)-1] == 0xff {
+		to = to[:len(to)-1]
+	}
+	to[len(to)-1]++
+	l.kv.Scan(from, to, visit)
+}
+
+// deleteAll deletes the keys of one kind and folder.
+func (l *Ledger) deleteAll(kind byte, f mailbox.FolderID) {
+	l.scan(l.key(kind, uint64(f)), 1, func(key, _ []byte) bool {
+		l.kv.Delete(key)
+		return true
+	})
+}

@@ -1,0 +1,177 @@
+package ledger
+
+import (
+	"twinbox.dev/twinbox/internal/core/codec"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+)
+
+// Position is a place in a side's history: which start of the server, and how far.
+type Position struct{ Epoch, Seq uint64 }
+
+// Code implements codec.Record.
+func (p *Position) Code(c *codec.Coder) {
+	codec.Int(c, &p.Epoch)
+	codec.Int(c, &p.Seq)
+}
+
+// Change is a line of the log. The log says what the peer must be told, and what the
+// views must catch up with; its length is the cost of catching up.
+type Change struct {
+	Position
+	Own bool // the peer must be told
+
+	// It is about the whole account, a folder, a name, or else a message.
+	Vacates bool
+	Folder  *mailbox.Folder
+	Name    *mailbox.Name
+
+	Message  mailbox.ID
+	Creates  bool // only such a change can bring a message into being on the peer
+	Buries   bool
+	Moves    bool             // perhaps away and back again, if the peer did both
+	Size     int64            // of the body that it creates
+	From, To mailbox.FolderID // the folders whose views it affects
+}
+
+// AboutMessage reports whether the change is a message's.
+func (ch *Change) AboutMessage() bool { return !ch.Vacates && ch.Folder == nil && ch.Name == nil }
+
+// Code implements codec.Record.
+func (ch *Change) Code(c *codec.Coder) {
+	ch.Position.Code(c)
+	c.Bools(&ch.Own, &ch.Creates, &ch.Buries, &ch.Vacates, &ch.Moves)
+	codec.Optional(c, &ch.Folder, (*mailbox.Folder).Code)
+	codec.Optional(c, &ch.Name, (*mailbox.Name).Code)
+	if ch.AboutMessage() {
+		c.Array(ch.Message[:])
+		codec.Int(c, &ch.Size)
+		codec.Int(c, &ch.From)
+		codec.Int(c, &ch.To)
+	}
+}
+
+// Backlog is what the peer has not stored yet.
+type Backlog struct {
+	Changes  int64
+	Messages int64 // new ones: these are on one disk only
+	Bytes    int64 // of those
+	Since    int64 // when the peer last had everything, in Unix seconds
+}
+
+// Code implements codec.Record.
+func (b *Backlog) Code(c *codec.Coder) {
+	for _, v := range [...]*int64{&b.Changes, &b.Messages, &b.Bytes, &b.Since} {
+		codec.Int(c, v)
+	}
+}
+
+// Add counts a change in, or with a sign of -1 out.
+func (b *Backlog) Add(ch *Change, sign int64) {
+	b.Changes += sign
+	if ch.Creates && !ch.Buries {
+		b.Messages += sign
+		b.Bytes += sign * ch.Size
+	}
+}
+
+// Append adds a change to the log. The caller sets its epoch; now is in Unix seconds.
+func (l *Ledger) Append(ch Change, now int64) {
+	l.Seq++
+	ch.Seq = l.Seq
+	if ch.Own {
+		if l.Backlog.Changes == 0 {
+			l.Backlog.Since = now
+		}
+		l.Own = l.Seq
+		l.Backlog.Add(&ch, +1)
+	}
+	if ch.Buries {
+		m := l.Message(ch.Message)
+		m.buried = l.Seq
+		l.messages.put(m.ID, m)
+	}
+	l.set(l.key(LogKey, l.Seq), &ch)
+	if len(l.tail) == maxCached {
+		l.tail = l.tail[maxCached/2:]
+	}
+	l.tail = append(l.tail, ch)
+}
+
+// Log visits the changes that lie above after, in order, until visit returns false.
+// The visitor must not append.
+func (l *Ledger) Log(after uint64, visit func(*Change) bool) {
+	after = max(after, l.Covered)
+	if after >= l.Seq {
+		return
+	}
+	// A join reads the log three times. If it is short, once from disk will do.
+	if all := l.Seq - l.Covered; all <= maxCached && l.Seq-after > uint64(len(l.tail)) {
+		l.tail = make([]Change, 0, all)
+		l.readLog(l.Covered, func(ch *Change) bool {
+			l.tail = append(l.tail, *ch)
+			return ch.Seq < l.Seq
+		})
+	}
+	if n := l.Seq - after; n <= uint64(len(l.tail)) {
+		for i := len(l.tail) - int(n); i < len(l.tail) && visit(&l.tail[i]); i++ {
+		}
+		return
+	}
+	l.readLog(after, visit)
+}
+
+func (l *Ledger) readLog(after uint64, visit func(*Change) bool) {
+	// A scan costs as much as several lookups.
+	const few = 4
+	if l.Seq-after <= few {
+		for seq := after + 1; seq <= l.Seq; seq++ {
+			if ch := new(Change); l.get(l.key(LogKey, seq), ch) && !visit(ch) {
+				return
+			}
+		}
+		return
+	}
+	l.scan(l.key(LogKey, after+1), 0, func(key, value []byte) bool {
+		var ch Change
+		return l.decode(key, value, &ch) && visit(&ch)
+	})
+}
+
+// Confirm notes that the peer has stored our changes up to seq.
+func (l *Ledger) Confirm(seq uint64) {
+	if seq = min(seq, l.Seq); seq <= l.Stored {
+		return
+	}
+	if seq >= l.Own {
+		l.Backlog = Backlog{}
+	} else {
+		l.Log(l.Stored, func(ch *Change) bool {
+			if ch.Own && ch.Seq <= seq {
+				l.Backlog.Add(ch, -1)
+			}
+			return ch.Seq < seq
+		})
+	}
+	l.Stored = seq
+}
+
+// Trim drops the log up to seq, which both sides have stored and agreed on.
+func (l *Ledger) Trim(seq uint64) {
+	if seq <= l.Covered {
+		return
+	}
+	l.Confirm(seq)
+	var buried []mailbox.ID
+	l.Log(l.Covered, func(ch *Change) bool {
+		l.kv.Delete(l.key(LogKey, ch.Seq))
+		if ch.Buries {
+			buried = append(buried, ch.Message)
+		}
+		return ch.Seq < seq
+	})
+	l.Covered = seq
+	l.tail = l.tail[len(l.tail)-min(len(l.tail), int(l.Seq-seq)):]
+	for _, id := range buried {
+		l.prune(id)
+	}
+}

@@ -1,0 +1,180 @@
+// Package memkv is a ledger.KV in memory, for tests and the simulator. It can lose
+// what was not synced, and it checks that the ledger keeps its side of the contract.
+package memkv
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strings"
+
+	"twinbox.dev/twinbox/internal/core/codec"
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+)
+
+// Links, the queue and reminders are kept as keys too, so that a crash undoes
+// them with the rest. The ledger's own keys start with a small letter.
+const (
+	linkKey     = "L" // identity -> content
+	queueKey    = "Q" // -> Backlog
+	reminderKey = "R" // age, key
+)
+
+// KV is one account's keys. The zero value is empty.
+type KV struct {
+	items []item // by key
+	undo  []item // what each write since the last sync replaced
+	steps []int  // the length of undo after each of those steps
+	err   error
+}
+
+// item has a nil value if the key is absent.
+type item struct {
+	key   string
+	value []byte
+}
+
+func (kv *KV) find(key string) (int, bool) {
+	return slices.BinarySearchFunc(kv.items, key, func(it item, key string) int { return strings.Compare(it.key, key) })
+}
+
+func (kv *KV) swap(it item) (old item) {
+	i, found := kv.find(it.key)
+	old.key = it.key
+	switch {
+	case found && it.value == nil:
+		old = kv.items[i]
+		kv.items = slices.Delete(kv.items, i, i+1)
+	case found:
+		old, kv.items[i] = kv.items[i], it
+	case it.value != nil:
+		kv.items = slices.Insert(kv.items, i, it)
+	}
+	return old
+}
+
+func (kv *KV) write(key string, value []byte) (old []byte) {
+	kv.undo = append(kv.undo, kv.swap(item{key, value}))
+	return kv.undo[len(kv.undo)-1].value
+}
+
+// Get implements ledger.KV.
+func (kv *KV) Get(key []byte) []byte {
+	if i, found := kv.find(string(key)); found {
+		return kv.items[i].value
+	}
+	return nil
+}
+
+// Scan implements ledger.KV.
+func (kv *KV) Scan(from, to []byte, visit func(key, value []byte) bool) {
+	first, _ := kv.find(string(from))
+	end, _ := kv.find(string(to))
+	for _, it := range slices.Clone(kv.items[first:end]) {
+		if !visit([]byte(it.key), it.value) {
+			return
+		}
+	}
+}
+
+// Set implements ledger.KV.
+func (kv *KV) Set(key, value []byte) { kv.write(string(key), append([]byte{}, value...)) }
+
+// Delete implements ledger.KV.
+func (kv *KV) Delete(key []byte) { kv.write(string(key), nil) }
+
+// Link implements ledger.KV.
+func (kv *KV) Link(content mailbox.ContentID, id mailbox.ID) {
+	if kv.write(linkKey+string(id[:]), content[:]) != nil {
+		kv.Fail(fmt.Errorf("message %v was linked twice", id))
+	}
+}
+
+// Unlink implements ledger.KV.
+func (kv *KV) Unlink(content mailbox.ContentID, id mailbox.ID) {
+	if !bytes.Equal(kv.write(linkKey+string(id[:]), nil), content[:]) {
+		kv.Fail(fmt.Errorf("message %v was not linked to the body that it let go", id))
+	}
+}
+
+// Queue implements ledger.KV.
+func (kv *KV) Queue(was, now *ledger.Backlog) {
+	encode := func(b *ledger.Backlog) []byte {
+		if b == nil {
+			return nil
+		}
+		return codec.Append(nil, b)
+	}
+	if !bytes.Equal(kv.write(queueKey, encode(now)), encode(was)) {
+		kv.Fail(fmt.Errorf("the account was not queued as %+v", was))
+	}
+	if now != nil && (now.Changes < 0 || now.Messages < 0 || now.Bytes < 0) {
+		kv.Fail(fmt.Errorf("the backlog is negative: %+v", *now))
+	}
+}
+
+// Remind implements ledger.KV.
+func (kv *KV) Remind(age ledger.Age, key []byte) {
+	kv.write(string(append(binary.BigEndian.AppendUint64([]byte(reminderKey), uint64(age)), key...)), []byte{})
+}
+
+// Fail implements ledger.KV.
+func (kv *KV) Fail(err error) {
+	if kv.err == nil {
+		kv.err = err
+	}
+}
+
+// Commit ends a step. It returns the first failure, if there has been one.
+func (kv *KV) Commit() error {
+	kv.steps = append(kv.steps, len(kv.undo))
+	return kv.err
+}
+
+// Sync makes every step durable.
+func (kv *KV) Sync() { kv.undo, kv.steps = kv.undo[:0], kv.steps[:0] }
+
+// Unsynced returns how many steps a crash could lose.
+func (kv *KV) Unsynced() int { return len(kv.steps) }
+
+// Survivor returns a copy as a crash would leave it that spared so many unsynced steps.
+func (kv *KV) Survivor(spared int) *KV {
+	left, kept := &KV{items: slices.Clone(kv.items)}, 0
+	if spared > 0 {
+		kept = kv.steps[spared-1]
+	}
+	for _, it := range slices.Backward(kv.undo[kept:]) {
+		left.swap(it)
+	}
+	return left
+}
+
+// Keys returns the keys that have a prefix.
+func (kv *KV) Keys(prefix string) (keys []string) {
+	for i, _ := kv.find(prefix); i < len(kv.items) && strings.HasPrefix(kv.items[i].key, prefix); i++ {
+		keys = append(keys, kv.items[i].key)
+	}
+	return keys
+}
+
+// Queued reports whether the account is in the queue of dirty accounts.
+func (kv *KV) Queued() bool { return kv.Get([]byte(queueKey)) != nil }
+
+// Linked reports whether a message holds on to a body.
+func (kv *KV) Linked(id mailbox.ID) bool { return kv.Get(append([]byte(linkKey), id[:]...)) != nil }
+
+// Links returns how many messages hold on to a body.
+func (kv *KV) Links() int { return len(kv.Keys(linkKey)) }
+
+// Due removes the reminders that date from before, and returns their keys.
+func (kv *KV) Due(before ledger.Age) (keys [][]byte) {
+	for _, key := range kv.Keys(reminderKey) {
+		if rest := []byte(key[len(reminderKey):]); ledger.Age(binary.BigEndian.Uint64(rest)) <= before {
+			kv.write(key, nil)
+			keys = append(keys, rest[8:])
+		}
+	}
+	return keys
+}

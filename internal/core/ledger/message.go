@@ -1,0 +1,159 @@
+package ledger
+
+import (
+	"slices"
+
+	"twinbox.dev/twinbox/internal/core/codec"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+)
+
+// Message is a message's fact, and where the views show it. One that is Gone is a tombstone.
+type Message struct {
+	mailbox.Message
+	Places []Place // mostly one; a view that lags behind a move adds another
+	Seen   Age     // when this server first stored it
+	buried uint64  // the last position in the log that speaks of its deletion
+}
+
+// Place is a number in a folder.
+type Place struct {
+	Folder mailbox.FolderID
+	UID    mailbox.UID
+}
+
+// UIDIn returns the message's number in a folder, or 0.
+func (m *Message) UIDIn(f mailbox.FolderID) mailbox.UID {
+	if i := slices.IndexFunc(m.Places, func(p Place) bool { return p.Folder == f }); i >= 0 {
+		return m.Places[i].UID
+	}
+	return 0
+}
+
+// Code implements codec.Record.
+func (m *Message) Code(c *codec.Coder) {
+	m.Message.Code(c)
+	codec.List(c, &m.Places, func(p *Place, c *codec.Coder) {
+		codec.Int(c, &p.Folder)
+		codec.Int(c, &p.UID)
+	})
+	codec.Int(c, &m.Seen)
+	codec.Int(c, &m.buried)
+}
+
+func (l *Ledger) messageKey(id mailbox.ID) []byte {
+	l.keyBuf = append(l.key(MessageKey), id[:]...)
+	return l.keyBuf
+}
+
+// Message returns a message or its tombstone, or nil.
+func (l *Ledger) Message(id mailbox.ID) *Message {
+	m, cached := l.messages.items[id]
+	if !cached {
+		if m = (&Message{Message: mailbox.Message{ID: id}}); !l.get(l.messageKey(id), m) {
+			m = nil
+		}
+		l.messages.keep(id, m)
+	}
+	return m
+}
+
+// Recount returns every message and tombstone, and counts them afresh.
+func (l *Ledger) Recount() []*Message {
+	l.flushMessages()
+	l.Bytes, l.Messages = 0, 0
+	for _, f := range l.Folders() {
+		f.Holds = 0
+		l.PutFolder(f)
+	}
+	var all []*Message
+	l.scan(l.key(MessageKey), 0, func(key, value []byte) bool {
+		id := mailbox.ID(key[1:])
+		m := l.messages.items[id]
+		if m == nil {
+			m = l.messages.keep(id, &Message{Message: mailbox.Message{ID: id}})
+			l.decode(key, value, m)
+		}
+		l.countFact(&m.Message, +1)
+		all = append(all, m)
+		return true
+	})
+	return all
+}
+
+// PutFact stores a message's fact, and keeps counts and its body in step with it.
+func (l *Ledger) PutFact(fact mailbox.Message, now Age) *Message {
+	m := l.Message(fact.ID)
+	if m == nil {
+		m = &Message{Message: mailbox.Message{Gone: true}, Seen: now}
+	}
+	if fact.Gone {
+		fact = mailbox.Message{ID: fact.ID, Gone: true, Delivered: fact.Delivered, Lasting: fact.Lasting}
+	}
+	if m.Gone != fact.Gone || m.Folder != fact.Folder {
+		l.countFact(&m.Message, -1)
+		l.countFact(&fact, +1)
+	}
+	if m.Gone && !fact.Gone {
+		l.kv.Link(fact.Content, fact.ID)
+	} else if fact.Gone && !m.Gone {
+		l.kv.Unlink(m.Content, m.ID)
+	}
+	m.Message = fact
+	l.messages.put(fact.ID, m)
+	return m
+}
+
+func (l *Ledger) countFact(m *mailbox.Message, sign int64) {
+	if m.Gone {
+		return
+	}
+	f := l.Folder(m.Folder)
+	f.Holds += sign
+	l.PutFolder(f)
+	l.TreeStale = l.TreeStale || !f.Fact.Exists
+	l.Bytes += sign * m.Size
+	l.Messages += sign
+}
+
+// Forget removes every trace of a message that no view shows.
+func (l *Ledger) Forget(m *Message) {
+	l.PutFact(mailbox.Message{ID: m.ID, Gone: true}, m.Seen)
+	l.messages.put(m.ID, nil)
+}
+
+func (l *Ledger) flushMessages() {
+	l.messages.flush(func(id mailbox.ID, m *Message) {
+		if m == nil {
+			l.kv.Delete(l.messageKey(id))
+		} else {
+			l.set(l.messageKey(id), m)
+		}
+	})
+}
+
+// prunable reports whether the peer has stored the deletion, and so will never speak of
+// the message as alive again: what it said before came ahead of its confirmation.
+// That says nothing of a disk that the peer had before.
+func (l *Ledger) prunable(m *Message) bool {
+	return m != nil && m.Gone && !m.Lasting && m.buried <= l.Covered && len(m.Places) == 0
+}
+
+// prune drops a tombstone that the peer no longer needs, or leaves it to wait out the retry window.
+func (l *Ledger) prune(id mailbox.ID) {
+	switch m := l.Message(id); {
+	case !l.prunable(m):
+	case m.Delivered:
+		l.kv.Remind(m.Seen, l.messageKey(id))
+	default:
+		l.Forget(m)
+	}
+}
+
+// Expire is the answer to KV.Remind. It drops the record if that dates from before.
+func (l *Ledger) Expire(key []byte, before Age) {
+	if key[0] != MessageKey {
+		l.kv.Delete(key)
+	} else if m := l.Message(mailbox.ID(key[1:])); l.prunable(m) && m.Seen <= before {
+		l.Forget(m)
+	}
+}

@@ -1,0 +1,278 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	"twinbox.dev/twinbox/internal/core/codec"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+)
+
+func (l *Ledger) entryKey(f *Folder, uid mailbox.UID) []byte {
+	return l.key(EntryKey, uint64(f.ID()), uint64(uid))
+}
+
+func (l *Ledger) modSeqKey(kind byte, f *Folder, modseq mailbox.ModSeq, uid mailbox.UID) []byte {
+	return l.key(kind, uint64(f.ID()), uint64(modseq), uint64(uid))
+}
+
+// Entry returns the entry with a UID.
+func (l *Ledger) Entry(f *Folder, uid mailbox.UID) (e mailbox.Entry, ok bool) {
+	if uid >= f.Next {
+		return e, false
+	}
+	ok = l.get(l.entryKey(f, uid), &e)
+	return e, ok
+}
+
+// Entries returns the entries with first <= UID <= last.
+func (l *Ledger) Entries(f *Folder, first, last mailbox.UID) []mailbox.Entry {
+	var entries []mailbox.Entry
+	if f.Messages == 0 {
+		return nil
+	}
+	l.scan(l.entryKey(f, first), 1, func(key, value []byte) bool {
+		if part(key, 1) > uint64(last) {
+			return false
+		}
+		entries = append(entries, mailbox.Entry{})
+		return l.decode(key, value, &entries[len(entries)-1]) && part(key, 1) < uint64(last)
+	})
+	return entries
+}
+
+// Find returns the entries that have these UIDs, which ascend.
+func (l *Ledger) Find(f *Folder, uids []mailbox.UID) []mailbox.Entry {
+	// Stepping over a few entries is cheaper than seeking past them.
+	const near = 16
+	found := make([]mailbox.Entry, 0, len(uids))
+	for len(uids) > 0 {
+		n := 1
+		for n < len(uids) && uids[n]-uids[n-1] <= near {
+			n++
+		}
+		if n > 1 {
+			for _, e := range l.Entries(f, uids[0], uids[n-1]) {
+				if _, wanted := slices.BinarySearch(uids[:n], e.UID); wanted {
+					found = append(found, e)
+				}
+			}
+		} else if e, ok := l.Entry(f, uids[0]); ok {
+			found = append(found, e)
+		}
+		uids = uids[n:]
+	}
+	return found
+}
+
+// PutEntry adds or replaces an entry. The caller moves the folder's mark.
+func (l *Ledger) PutEntry(f *Folder, e mailbox.Entry) {
+	if old, ok := l.indexedEntry(f, e.UID); ok && l.digest(&old) == l.digest(&e) {
+		return // a view that stands comes back in the verdict
+	} else if ok {
+		l.dropEntry(f, &old)
+	}
+	l.set(l.entryKey(f, e.UID), &e)
+	l.kv.Set(l.modSeqKey(modSeqKey, f, e.ModSeq, e.UID), nil)
+	l.countEntry(f, &e, true)
+	for _, flag := range e.Flags {
+		if i, known := slices.BinarySearch(f.Keywords, flag); !known && !strings.HasPrefix(flag, `\`) {
+			f.Keywords = slices.Insert(slices.Clone(f.Keywords), i, flag) // readers hold the old list
+		}
+	}
+	f.remember(event{Entry: e})
+}
+
+// Vanish removes a number for good, and remembers that for clients. If the message is
+// promoted it also remembers which one the number meant; age and now date that record.
+func (l *Ledger) Vanish(f *Folder, v mailbox.Vanished, age Age, now int64) {
+	if e, ok := l.Entry(f, v.UID); ok {
+		l.dropEntry(f, &e)
+		l.kv.Delete(l.entryKey(f, e.UID))
+		if v.Why.Promoted() {
+			key := l.key(promotionKey, uint64(f.ID()), uint64(e.UID))
+			l.set(key, &Promotion{Message: e.Message, Why: v.Why, At: now})
+			l.kv.Remind(age, key)
+		}
+	}
+	l.set(l.modSeqKey(vanishedKey, f, v.ModSeq, v.UID), &v)
+	f.vanished++
+	f.remember(event{Entry: mailbox.Entry{UID: v.UID, ModSeq: v.ModSeq}, vanished: true, why: v.Why})
+	l.Touch(f)
+}
+
+func (l *Ledger) dropEntry(f *Folder, e *mailbox.Entry) {
+	l.kv.Delete(l.modSeqKey(modSeqKey, f, e.ModSeq, e.UID))
+	l.countEntry(f, e, false)
+}
+
+// countEntry adds an entry to, or takes it from, all that is derived from entries.
+func (l *Ledger) countEntry(f *Folder, e *mailbox.Entry, add bool) {
+	sign := int64(-1)
+	if add {
+		sign = 1
+	}
+	unseen, deleted := !slices.Contains(e.Flags, mailbox.Seen), slices.Contains(e.Flags, mailbox.Deleted)
+	f.Messages += uint32(sign)
+	f.Size += sign * e.Size
+	if unseen {
+		f.Unseen += uint32(sign)
+	}
+	if deleted {
+		f.Deleted += uint32(sign)
+	}
+	f.Digest ^= l.digest(e)
+	l.Touch(f)
+
+	place := Place{f.ID(), e.UID}
+	l.index(place, [...]bool{All: add, Unseen: add && unseen, Deleted: add && deleted})
+	if m := l.Message(e.Message); m != nil {
+		if m.Places = slices.DeleteFunc(m.Places, func(p Place) bool { return p == place }); add {
+			m.Places = append(m.Places, place)
+		}
+		l.messages.put(m.ID, m)
+	}
+}
+
+func (l *Ledger) digest(e *mailbox.Entry) uint64 {
+	l.valueBuf = codec.Append(l.valueBuf[:0], e)
+	return xxhash.Sum64(l.valueBuf)
+}
+
+// Sound reports whether the folder's entries still add up to its digest and its facts.
+func (l *Ledger) Sound(f *Folder) bool {
+	var digest uint64
+	var count uint32
+	l.scan(l.entryKey(f, 0), 1, func(key, value []byte) bool {
+		digest ^= xxhash.Sum64(value)
+		count++
+		return true
+	})
+	return digest == f.Digest && count == f.Messages && (l.Dirty() || int64(count) == f.Holds)
+}
+
+// Clear empties a view without telling clients, and returns the messages that it had.
+// Its numbers must never be shown again under the same UIDVALIDITY.
+func (l *Ledger) Clear(f *Folder) []mailbox.ID {
+	var had []mailbox.ID
+	for _, e := range l.Entries(f, 0, mailbox.MaxUID) {
+		l.countEntry(f, &e, false)
+		had = append(had, e.Message)
+	}
+	if f.Digest != 0 { // an entry is damaged, so only its message knows of it
+		for _, m := range l.Recount() {
+			if m.UIDIn(f.ID()) != 0 {
+				m.Places = slices.DeleteFunc(m.Places, func(p Place) bool { return p.Folder == f.ID() })
+				l.messages.put(m.ID, m)
+				had = append(had, m.ID)
+			}
+		}
+	}
+	l.chunks.flush(l.writeChunk)
+	l.chunks.items = nil
+	for _, kind := range [...]byte{EntryKey, modSeqKey, vanishedKey, indexKey, promotionKey} {
+		l.deleteAll(kind, f.ID())
+	}
+	*f = Folder{Fact: f.Fact, Holds: f.Holds, View: mailbox.View{
+		Name: f.Name, Validity: f.Validity, Era: f.Era, Mark: mailbox.Mark{Next: 1, ModSeq: 1},
+	}}
+	f.forgetRecent()
+	l.Touch(f)
+	return had
+}
+
+// A folder remembers about as many vanished UIDs as it has messages, or this many. A client that
+// is further behind is told which UIDs are left instead, which by then costs no more.
+const minVanished = 1000
+
+// PruneVanished moves the horizon up if the folder remembers too much. Its view must be agreed.
+func (l *Ledger) PruneVanished(f *Folder) {
+	limit := max(minVanished, f.Messages)
+	keep := int(limit / 2)
+	if f.Name == "" && f.vanished > 0 {
+		keep = 0
+	} else if f.vanished <= limit {
+		return
+	}
+	all := l.vanishedSince(f, 0)
+	drop := max(0, len(all)-keep)
+	for _, v := range all[:drop] {
+		l.kv.Delete(l.modSeqKey(vanishedKey, f, v.ModSeq, v.UID))
+		f.Horizon = max(f.Horizon, v.ModSeq)
+	}
+	f.vanished = uint32(len(all) - drop)
+	l.PutFolder(f)
+}
+
+func (l *Ledger) vanishedSince(f *Folder, since mailbox.ModSeq) []mailbox.Vanished {
+	var all []mailbox.Vanished
+	if f.vanished > 0 {
+		l.scan(l.modSeqKey(vanishedKey, f, since+1, 0), 1, func(key, value []byte) bool {
+			all = append(all, mailbox.Vanished{})
+			return l.decode(key, value, &all[len(all)-1])
+		})
+	}
+	return all
+}
+
+// Since returns what changed in a view above a modseq, at a cost that follows how much did.
+func (l *Ledger) Since(f *Folder, since mailbox.ModSeq) mailbox.Delta {
+	var d mailbox.Delta
+	switch {
+	case since >= f.ModSeq:
+		return d
+	case since >= f.recent.after:
+		d = f.recent.since(since)
+	default:
+		var uids []mailbox.UID
+		l.scan(l.modSeqKey(modSeqKey, f, since+1, 0), 1, func(key, _ []byte) bool {
+			uids = append(uids, mailbox.UID(part(key, 2)))
+			return true
+		})
+		slices.Sort(uids)
+		d = mailbox.Delta{Entries: l.Find(f, uids), Vanished: l.vanishedSince(f, since)}
+		// A UID may have been announced as vanished twice; the later time counts.
+		slices.Reverse(d.Vanished)
+		slices.SortStableFunc(d.Vanished, func(a, b mailbox.Vanished) int { return cmp.Compare(a.UID, b.UID) })
+		d.Vanished = slices.CompactFunc(d.Vanished, func(a, b mailbox.Vanished) bool { return a.UID == b.UID })
+	}
+	return d
+}
+
+// Promotion records which message a withdrawn number meant. It is kept for the retry
+// window: for sessions that have not been told yet, and for support.
+type Promotion struct {
+	Place
+	Message mailbox.ID
+	Why     mailbox.Reason
+	At      int64 // Unix seconds
+}
+
+// Code implements codec.Record. The place is in the key.
+func (p *Promotion) Code(c *codec.Coder) {
+	c.Array(p.Message[:])
+	codec.Int(c, &p.Why)
+	codec.Int(c, &p.At)
+}
+
+// Promoted returns the message that a withdrawn number meant, or nil.
+func (l *Ledger) Promoted(f *Folder, uid mailbox.UID) *Message {
+	var p Promotion
+	if !l.get(l.key(promotionKey, uint64(f.ID()), uint64(uid)), &p) {
+		return nil
+	}
+	return l.Message(p.Message)
+}
+
+// Promotions returns the account's recent promotions, by place.
+func (l *Ledger) Promotions() []Promotion {
+	var all []Promotion
+	l.scan(l.key(promotionKey), 0, func(key, value []byte) bool {
+		all = append(all, Promotion{Place: Place{mailbox.FolderID(part(key, 0)), mailbox.UID(part(key, 1))}})
+		return l.decode(key, value, &all[len(all)-1])
+	})
+	return all
+}

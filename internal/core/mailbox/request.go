@@ -1,0 +1,50 @@
+package mailbox
+
+import (
+	"errors"
+
+	"twinbox.dev/twinbox/internal/core/codec"
+)
+
+// Refusals of a client's request. Nothing was changed.
+var (
+	ErrNoFolder  = errors.New("no such folder")
+	ErrExists    = errors.New("a folder of that name exists")
+	ErrGone      = errors.New("the folder was deleted, or has a new UIDVALIDITY")
+	ErrCannot    = errors.New("that can't be done to this folder")
+	ErrLimit     = errors.New("too many folders or keywords")
+	ErrOverQuota = errors.New("the account is over its quota")
+)
+
+// Ref names a folder together with the numbering that a session knows it by.
+type Ref struct {
+	Folder   FolderID
+	Validity uint32
+}
+
+// FlagOp is how a STORE treats the flags that it lists.
+type FlagOp uint8
+
+// The three forms of STORE.
+const (
+	SetFlags FlagOp = iota
+	AddFlags
+	RemoveFlags
+)
+
+// FlagChange is a STORE.
+type FlagChange struct {
+	Op    FlagOp
+	Flags []string
+	// A conditional change passes over each message that changed after UnchangedSince.
+	Conditional    bool
+	UnchangedSince ModSeq
+}
+
+// Code implements codec.Record.
+func (f *FlagChange) Code(c *codec.Coder) {
+	codec.Int(c, &f.Op)
+	codec.List(c, &f.Flags, codec.String)
+	c.Bools(&f.Conditional)
+	codec.Int(c, &f.UnchangedSince)
+}

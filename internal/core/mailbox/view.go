@@ -1,0 +1,109 @@
+package mailbox
+
+import "twinbox.dev/twinbox/internal/core/codec"
+
+// Mark is how far a view has got: its UIDNEXT and HIGHESTMODSEQ.
+type Mark struct {
+	Next   UID
+	ModSeq ModSeq
+}
+
+// Max returns the mark that is at least as far as both.
+func (m Mark) Max(o Mark) Mark { return Mark{max(m.Next, o.Next), max(m.ModSeq, o.ModSeq)} }
+
+// Code implements codec.Record.
+func (m *Mark) Code(c *codec.Coder) {
+	codec.Int(c, &m.Next)
+	codec.Int(c, &m.ModSeq)
+}
+
+// Code implements codec.Record.
+func (r *Ref) Code(c *codec.Coder) {
+	codec.Int(c, &r.Folder)
+	codec.Int(c, &r.Validity)
+}
+
+// View is how clients see a folder, apart from its entries.
+type View struct {
+	Name     string // "" while clients can't see the folder
+	Validity uint32 // 0 until they first could
+	// Era is the UIDVALIDITY at which the numbers last started again from 1. Most
+	// changes of UIDVALIDITY keep the numbers, and so leave views that can be merged.
+	Era uint32
+	Mark
+	Horizon ModSeq // UIDs that vanished up to here may have been forgotten
+	Digest  uint64 // of the entries
+
+	Agreed Mark // of the newest verdict that this side knows both to hold
+	// Served is the modseq at which this side last showed the folder alone, or 0.
+	// A verdict that has since been agreed above it has dealt with it.
+	Served ModSeq
+}
+
+// Code implements codec.Record.
+func (v *View) Code(c *codec.Coder) {
+	codec.String(&v.Name, c)
+	codec.Int(c, &v.Validity)
+	codec.Int(c, &v.Era)
+	v.Mark.Code(c)
+	codec.Int(c, &v.Horizon)
+	codec.Int(c, &v.Digest)
+	v.Agreed.Code(c)
+	codec.Int(c, &v.Served)
+}
+
+// Entry is one number of a view: a message as clients see it in a folder.
+type Entry struct {
+	UID     UID
+	ModSeq  ModSeq
+	Message ID
+	Content ContentID
+	Size    int64
+	Date    int64    // the internal date, in Unix seconds
+	Flags   []string // sorted
+}
+
+// Code implements codec.Record.
+func (e *Entry) Code(c *codec.Coder) {
+	codec.Int(c, &e.UID)
+	codec.Int(c, &e.ModSeq)
+	c.Array(e.Message[:])
+	c.Array(e.Content[:])
+	codec.Int(c, &e.Size)
+	codec.Int(c, &e.Date)
+	codec.List(c, &e.Flags, codec.String)
+}
+
+// Vanished is a number that has left a view for good.
+type Vanished struct {
+	UID    UID
+	ModSeq ModSeq
+	Why    Reason
+}
+
+// Code implements codec.Record.
+func (v *Vanished) Code(c *codec.Coder) {
+	codec.Int(c, &v.UID)
+	codec.Int(c, &v.ModSeq)
+	codec.Int(c, &v.Why)
+}
+
+// Reason is why a number vanished. For all but Removed, the message gets a new one.
+type Reason uint8
+
+// The reasons.
+const (
+	Removed   Reason = iota // deleted or moved
+	Unshown                 // issued in a verdict that never arrived
+	BothAlone               // promoted: both sides served the folder while apart
+	LostDisk                // promoted: the peer's lost disk may have served it
+)
+
+// Promoted reports whether clients see the message renumbered.
+func (r Reason) Promoted() bool { return r >= BothAlone }
+
+// Delta is what a view has gained since some modseq.
+type Delta struct {
+	Entries  []Entry    // by UID
+	Vanished []Vanished // by UID
+}

@@ -1,0 +1,217 @@
+package merge
+
+import (
+	"slices"
+
+	"twinbox.dev/twinbox/internal/core/codec"
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+)
+
+// mergeMessage returns a with what b adds, and whether that is anything.
+// The result is the same whichever comes first.
+func mergeMessage(a, b mailbox.Message) (merged mailbox.Message, changed bool) {
+	if b.Lasting && !a.Lasting {
+		a.Lasting, changed = true, true
+	}
+	switch {
+	case a.Gone: // a deletion is final
+		return a, changed
+	case b.Gone:
+		b.Lasting = a.Lasting
+		return b, true
+	}
+	merged = a
+	// The same stamp means two creations: a retry that found another folder.
+	if b.Moved > a.Moved || b.Moved == a.Moved && b.Folder > a.Folder {
+		merged.Folder, merged.Moved, merged.Left, merged.Poured, changed = b.Folder, b.Moved, b.Left, b.Poured, true
+	}
+	if b.Arrived < a.Arrived {
+		merged.Arrived, merged.Date, changed = b.Arrived, b.Date, true
+	}
+	merged.Flags = slices.Clone(a.Flags)
+	for _, flag := range b.Flags {
+		if i := merged.FlagIndex(flag.Name); i < 0 {
+			merged.Flags, changed = append(merged.Flags, flag), true
+		} else if flag.Changed > merged.Flags[i].Changed {
+			merged.Flags[i], changed = flag, true
+		}
+	}
+	return merged, changed
+}
+
+func mergeFolder(a, b mailbox.Folder) mailbox.Folder {
+	if a.Name == "" {
+		return b
+	}
+	// Stamps from justAbove can tie.
+	if b.Renamed > a.Renamed || b.Renamed == a.Renamed && b.Name > a.Name {
+		a.Name, a.Renamed = b.Name, b.Renamed
+	}
+	if b.Changed > a.Changed || b.Changed == a.Changed && b.Exists {
+		a.Exists, a.Changed = b.Exists, b.Changed
+	}
+	a.Merged, a.Parted = max(a.Merged, b.Merged), max(a.Parted, b.Parted)
+	a.Use, a.FirstValidity = max(a.Use, b.Use), max(a.FirstValidity, b.FirstValidity)
+	return a
+}
+
+func mergeName(a, b mailbox.Name) mailbox.Name {
+	if b.Changed > a.Changed {
+		a.Subscribed, a.Changed = b.Subscribed, b.Changed
+	}
+	switch {
+	case b.Arrival.At < a.Arrival.At:
+	case b.Arrival.At > a.Arrival.At, b.Highest.Validity > a.Highest.Validity:
+		a.Highest, a.Arrival = b.Highest, b.Arrival
+	case b.Highest.Validity == a.Highest.Validity && b.Highest.Folder != a.Highest.Folder:
+		a.Highest.Folder = 0 // two folders showed it, so neither may keep it
+	}
+	return a
+}
+
+// Change is a line of the log as it travels. A message's carries the message as it
+// is now, so mail that has been deleted since never crosses.
+type Change struct {
+	ledger.Position
+	Creates bool
+	Vacates bool
+	Message *mailbox.Message
+	// Folder is the subject if there is no Message. Otherwise it is the message's
+	// folder, whose own change may be further back in the log.
+	Folder *mailbox.Folder
+	Name   *mailbox.Name
+}
+
+// Code implements codec.Record.
+func (ch *Change) Code(c *codec.Coder) {
+	ch.Position.Code(c)
+	c.Bools(&ch.Creates, &ch.Vacates)
+	codec.Optional(c, &ch.Message, func(m *mailbox.Message, c *codec.Coder) {
+		c.Array(m.ID[:])
+		m.Code(c)
+	})
+	codec.Optional(c, &ch.Folder, (*mailbox.Folder).Code)
+	codec.Optional(c, &ch.Name, (*mailbox.Name).Code)
+}
+
+// NeedsBody reports whether the receiver must hold the message's bytes before it merges the change.
+func (ch *Change) NeedsBody() bool { return ch.Creates && ch.Message != nil && !ch.Message.Gone }
+
+// Outbox returns our changes after a position, until it has about as many, or as many
+// bytes of new mail, as the limits say. through is how far it read.
+func (a *Account) Outbox(after uint64, maxChanges int, maxBytes int64) (changes []Change, through uint64) {
+	through = max(after, a.Covered)
+	if through >= a.Own {
+		return nil, through
+	}
+	var described mailbox.FolderID
+	a.Log(after, func(logged *ledger.Change) bool {
+		if through = logged.Seq; !logged.Own {
+			return true
+		}
+		ch := Change{Position: logged.Position, Creates: logged.Creates, Vacates: logged.Vacates, Folder: logged.Folder, Name: logged.Name}
+		if logged.AboutMessage() {
+			m := a.Message(logged.Message)
+			if m == nil {
+				return true
+			}
+			fact := m.Message
+			ch.Message = &fact
+			if !m.Gone && m.Folder != mailbox.InboxID && m.Folder != described {
+				folder := a.Folder(m.Folder).Fact
+				ch.Folder, described = &folder, m.Folder
+			}
+			if ch.Creates {
+				maxBytes -= m.Size
+			}
+		}
+		changes = append(changes, ch)
+		return len(changes) < maxChanges && maxBytes > 0
+	})
+	return changes, through
+}
+
+// Burials returns the first of our deletions after a position, for the peer's Bury.
+func (a *Account) Burials(after uint64, most int) (changes []Change) {
+	a.Log(after, func(logged *ledger.Change) bool {
+		if logged.Own && logged.Buries {
+			if m := a.Message(logged.Message); m != nil {
+				changes = append(changes, Change{Position: logged.Position, Message: new(m.Message)})
+			}
+		}
+		return len(changes) < most
+	})
+	return changes
+}
+
+// Merge stores the peer's changes. epochs lists the peer's starts, oldest first.
+func (a *Account) Merge(changes []Change, epochs []uint64) {
+	for _, ch := range changes {
+		if ch.Message != nil && ch.Folder != nil && a.Folder(ch.Folder.ID).Fact.Name == "" {
+			a.mergeFolder(*ch.Folder)
+		}
+		// An old disk offers changes that we stored long ago. Taking one again
+		// would bring back mail whose tombstone has since been pruned.
+		if a.Heard.Has(ch.Position, epochs) {
+			continue
+		}
+		if a.Heard.Add(ch.Position, epochs); a.Rebuilding {
+			a.Heard.AddAllBefore(ch.Epoch, epochs) // our lost disk had those, and the peer is telling us what came of them
+		}
+		switch {
+		case ch.Vacates:
+			a.vacate(theirs)
+		case ch.Message != nil:
+			a.mergeMessage(*ch.Message, ch.Creates)
+		case ch.Folder != nil:
+			a.mergeFolder(*ch.Folder)
+		case ch.Name != nil:
+			a.Clock = max(a.Clock, ch.Name.Changed, ch.Name.Arrival.At)
+			if old := a.Name(ch.Name.Name).Fact; mergeName(old, *ch.Name) != old {
+				a.recordName(mergeName(old, *ch.Name), theirs)
+			}
+		}
+	}
+}
+
+// Bury stores only the deletions among changes that can't be merged for want of room. They
+// are final, so their order doesn't matter. The link must have ended: the next sends them all again.
+func (a *Account) Bury(changes []Change, epochs []uint64) {
+	for _, ch := range changes {
+		if ch.Message != nil && ch.Message.Gone && !a.Heard.Has(ch.Position, epochs) && a.Message(ch.Message.ID) != nil {
+			a.mergeMessage(*ch.Message, false)
+		}
+	}
+}
+
+func (a *Account) mergeFolder(fact mailbox.Folder) {
+	a.Clock = max(a.Clock, fact.Renamed, fact.Changed)
+	if old := a.Folder(fact.ID).Fact; mergeFolder(old, fact) != old {
+		a.recordFolder(mergeFolder(old, fact), theirs)
+	}
+}
+
+func (a *Account) mergeMessage(fact mailbox.Message, creates bool) {
+	a.Clock = max(a.Clock, fact.Arrived, fact.Moved)
+	for _, flag := range fact.Flags {
+		a.Clock = max(a.Clock, flag.Changed)
+	}
+	switch m := a.Message(fact.ID); {
+	case m == nil:
+		// Only the change that created a message can create it here, so a late flag
+		// change revives nothing. A tombstone is kept even so: the peer's view may still
+		// show the message, and a delivery may be retried.
+		if fact.Gone || creates {
+			a.recordMessage(fact, creates, theirs)
+		}
+	case m.Gone && !fact.Gone && creates:
+		// The peer took a retry, and may have forgotten the deletion.
+		tombstone, _ := mergeMessage(m.Message, fact)
+		a.recordMessage(tombstone, false, ours)
+	default:
+		if merged, changed := mergeMessage(m.Message, fact); changed {
+			a.recordMessage(merged, false, theirs)
+		}
+	}
+}

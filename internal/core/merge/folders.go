@@ -1,0 +1,180 @@
+package merge
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"strings"
+
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+)
+
+// Clients' commands on folders. Like those on messages, they only record facts.
+
+const maxFolders = 10_000
+
+// existing returns the folders that exist according to the facts, by name.
+// Of two that have yet to settle whose a name is, it takes the one that clients see.
+func (a *Account) existing() map[string]*ledger.Folder {
+	a.showTree()
+	named := map[string]*ledger.Folder{}
+	for _, f := range a.Folders() {
+		if f.Fact.Exists && (named[f.Fact.Name] == nil || f.Name == f.Fact.Name) {
+			named[f.Fact.Name] = f
+		}
+	}
+	return named
+}
+
+// checkValidities refuses a change that could take the counter further beyond what
+// the peer knows than a lost disk is presumed to have gone.
+func (a *Account) checkValidities() error {
+	if a.Counter-max(a.AgreedCounter, a.Floor) > ValidityJump/2 {
+		return mailbox.ErrLimit
+	}
+	return nil
+}
+
+// Create makes a folder.
+func (a *Account) Create(name, use string) error {
+	_, err := a.createFolder(name, use)
+	return err
+}
+
+func (a *Account) createFolder(name, use string) (mailbox.FolderID, error) {
+	named := a.existing()
+	switch {
+	case name == "":
+		return 0, mailbox.ErrCannot
+	case named[name] != nil:
+		return 0, mailbox.ErrExists
+	case len(named) >= maxFolders || a.checkValidities() != nil:
+		return 0, mailbox.ErrLimit
+	}
+	for _, f := range mailbox.DefaultFolders() {
+		if f.Name == name && use == "" {
+			use = f.Use
+		}
+	}
+	// The id follows from the name, so the same new name on both sides is the same folder.
+	sum := sha256.Sum256([]byte(name))
+	id := mailbox.FolderID(binary.BigEndian.Uint64(sum[:])>>2 | 1<<62)
+	for a.Folder(id).Fact.Name != "" {
+		id++
+	}
+	a.recordFolder(mailbox.Folder{ID: id, Name: name, Use: use, Exists: true, Changed: a.stamp(), FirstValidity: a.firstValidity(name)}, ours)
+	return id, nil
+}
+
+// Delete removes a folder, and the messages that this side has in it.
+func (a *Account) Delete(name string) error {
+	f := a.existing()[name]
+	switch {
+	case f == nil:
+		return mailbox.ErrNoFolder
+	case f.ID() == mailbox.InboxID:
+		return mailbox.ErrCannot
+	}
+	for _, m := range a.members(f) {
+		a.bury(m)
+	}
+	a.remove(f)
+	return nil
+}
+
+func (a *Account) remove(f *ledger.Folder) {
+	fact := f.Fact
+	fact.Exists, fact.Changed = false, a.stamp()
+	a.recordFolder(fact, ours)
+}
+
+// Rename renames a folder and its children. INBOX stays, and its mail moves (RFC 9051, section 6.3.6).
+func (a *Account) Rename(from, to string) error {
+	if from == mailbox.Inbox {
+		id, err := a.createFolder(to, "")
+		if err == nil {
+			for _, m := range a.members(a.Folder(mailbox.InboxID)) {
+				a.move(m, id)
+			}
+		}
+		return err
+	}
+	named := a.existing()
+	var moving []*ledger.Folder
+	for _, f := range a.Folders() {
+		if named[f.Fact.Name] == f && within(f.Fact.Name, from) {
+			moving = append(moving, f)
+		}
+	}
+	switch {
+	case len(moving) == 0:
+		return mailbox.ErrNoFolder
+	case named[to] != nil || to == from:
+		return mailbox.ErrExists
+	case to == "" || within(to, from):
+		return mailbox.ErrCannot
+	}
+	for _, f := range moving {
+		if other := named[to+f.Fact.Name[len(from):]]; other != nil && !within(other.Fact.Name, from) {
+			return mailbox.ErrExists
+		}
+	}
+	if err := a.checkValidities(); err != nil {
+		return err
+	}
+	for _, f := range moving {
+		a.rename(f, to+f.Fact.Name[len(from):])
+	}
+	return nil
+}
+
+func within(name, parent string) bool {
+	return name == parent || strings.HasPrefix(name, parent+mailbox.Separator)
+}
+
+func (a *Account) rename(f *ledger.Folder, name string) {
+	fact := f.Fact
+	if fact.Renamed == 0 {
+		fact.Parted = fact.Merged // it has been revived since, and the client knows what it holds
+	}
+	fact.Name, fact.Renamed = name, a.stamp()
+	a.recordFolder(fact, ours)
+}
+
+// members returns the messages that the facts put in a folder, numbered or not.
+func (a *Account) members(f *ledger.Folder) []*ledger.Message {
+	return a.belonging(f, append(messagesOf(a.Entries(f, 0, mailbox.MaxUID)), a.pending(f)...))
+}
+
+// belonging returns those of the messages that the facts put in a folder, in order.
+func (a *Account) belonging(f *ledger.Folder, ids []mailbox.ID) []*ledger.Message {
+	var all []*ledger.Message
+	for _, id := range ids {
+		if m := a.Message(id); m != nil && m.In(f.ID()) {
+			all = append(all, m)
+		}
+	}
+	return inOrder(all)
+}
+
+// Subscribe changes a subscription. As IMAP has it, that belongs to a name.
+func (a *Account) Subscribe(name string, on bool) error {
+	fact := a.Name(name).Fact
+	if fact.Subscribed == on {
+		return nil
+	}
+	if on {
+		subscribed := 0
+		for _, n := range a.Names() {
+			if n.Fact.Subscribed {
+				subscribed++
+			}
+		}
+		if subscribed >= maxFolders {
+			return mailbox.ErrLimit
+		}
+	}
+	fact.Subscribed, fact.Changed = on, a.stamp()
+	a.recordName(fact, ours)
+	return nil
+}

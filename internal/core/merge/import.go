@@ -1,0 +1,179 @@
+package merge
+
+import (
+	"math"
+
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+)
+
+// maxImportedValidity leaves room for the jumps of a few lost disks.
+const maxImportedValidity = math.MaxUint32 - 64*ValidityJump
+
+// Import is news of one folder on another IMAP server.
+type Import struct {
+	Name, Use  string
+	Subscribed bool
+	// Validity is 0 if the source has no folder of the name, or no longer has.
+	Validity uint32
+	mailbox.Mark
+
+	// Entries has every message with From <= UID < Through, without identities or modseqs.
+	// One below From, like Vanished, is a change to a message that an earlier import brought.
+	From, Through mailbox.UID
+	Entries       []mailbox.Entry
+	Vanished      []mailbox.UID
+}
+
+// Imported says what an import could not keep.
+type Imported struct {
+	// Renumbered counts the messages, the source's or ours, that clients will fetch again.
+	Renumbered int
+	// Ignored counts the source's flag changes and deletions in a folder that is in use here.
+	Ignored int
+}
+
+// Import makes a folder follow another server's. New mail is always taken. It keeps its UIDs
+// unless we have issued any of our own since the last import, and the source's other changes
+// are taken unless anything has changed here: so an import after the switch undoes nothing.
+func (a *Account) Import(in *Import) (out Imported, err error) {
+	f, name := a.Lookup(in.Name), a.Name(in.Name).Fact
+	last := &name.Arrival
+	untouched := f != nil && f.Validity == last.Validity && f.ModSeq == last.ModSeq
+	if name.Changed <= last.At && (untouched || last.At == 0 || f == nil && last.Validity == 0) {
+		name.Subscribed = in.Subscribed
+	}
+	if in.Validity == 0 {
+		if untouched && a.Delete(in.Name) == nil {
+			*last = mailbox.Arrival{}
+		}
+		a.arrive(name)
+		return out, nil
+	}
+
+	fresh := last.Validity != in.Validity
+	if fresh {
+		*last = mailbox.Arrival{Validity: in.Validity, Next: 1}
+	}
+	switch {
+	case in.From > last.Next:
+		return out, ErrDiverged
+	case f == nil && !fresh && len(in.Entries) == 0: // deleted or renamed here
+		return out, nil
+	case f == nil:
+		if f, err = a.importFolder(in); err != nil {
+			return out, err
+		}
+	}
+	var displaced []mailbox.ID
+	if fresh {
+		displaced, untouched = a.takeValidity(f, in, untouched)
+	}
+
+	keep := f.Validity == in.Validity && f.Next <= last.Next && in.Next <= mailbox.MaxUID
+	modseq := max(f.ModSeq, min(in.ModSeq, mailbox.MaxModSeq/2)) + 1
+	if f.Validity == in.Validity && !keep {
+		displaced = append(displaced, a.yield(f, last.Next, in.Next, modseq)...)
+	}
+	out = a.importChanges(f, in, last.Next, untouched, modseq)
+	for _, e := range in.Entries {
+		if e.UID < last.Next {
+			continue
+		}
+		e.Message, e.ModSeq = a.newID(), modseq
+		a.create(mailbox.Message{ID: e.Message, Folder: f.ID()}, Mail{e.Content, e.Size, e.Date, e.Flags})
+		if e.Flags = a.Message(e.Message).FlagsOn(); keep {
+			a.PutEntry(f, e)
+		} else {
+			out.Renumbered++
+		}
+	}
+	if last.Next = max(last.Next, in.Through); keep {
+		f.Next = last.Next
+	}
+	// Only the source knows when its messages vanished, so its clients are told of every absent UID.
+	f.ModSeq, f.Horizon, last.ModSeq = modseq, modseq, 0
+	if a.Touch(f); untouched {
+		last.ModSeq = modseq
+	}
+	a.arrive(name)
+	a.publish(f, displaced)
+	out.Renumbered += len(displaced)
+	return out, nil
+}
+
+// importFolder creates a folder. It takes the place of an empty default one with the same special use.
+func (a *Account) importFolder(in *Import) (*ledger.Folder, error) {
+	id, err := a.createFolder(in.Name, in.Use)
+	if err != nil {
+		return nil, err
+	}
+	for _, d := range mailbox.DefaultFolders() {
+		f := a.Folder(d.ID)
+		if in.Use != "" && d.Use == in.Use && f.Name == d.Name && f.Holds == 0 && a.Name(d.Name).Fact.Arrival.Validity == 0 {
+			a.remove(f)
+			_ = a.Subscribe(d.Name, false) // only subscribing has a limit
+		}
+	}
+	a.publishTree()
+	return a.Folder(id), nil
+}
+
+// takeValidity starts a folder again under the source's UIDVALIDITY, unless we have issued numbers
+// under that. It returns our own messages, which need new ones, and whether there are none.
+// If replace is set they are an earlier import's, which the source is about to bring again.
+func (a *Account) takeValidity(f *ledger.Folder, in *Import, replace bool) (displaced []mailbox.ID, empty bool) {
+	if replace {
+		for _, m := range a.members(f) {
+			a.bury(m)
+		}
+	}
+	if f.Validity != in.Validity && in.Validity <= maxImportedValidity && in.Next <= mailbox.MaxUID {
+		if displaced = a.Clear(f); replace {
+			displaced = nil
+		}
+		f.Era, f.Validity = a.newValidity(), in.Validity
+		a.raiseCounters(&Views{Floor: in.Validity, Counter: in.Validity})
+	}
+	return displaced, f.Validity == in.Validity && f.Holds == 0
+}
+
+// yield promotes our messages that have numbers which the source has issued too.
+func (a *Account) yield(f *ledger.Folder, from, next mailbox.UID, modseq mailbox.ModSeq) []mailbox.ID {
+	if from >= next {
+		return nil
+	}
+	clashing := a.Entries(f, from, next-1)
+	for _, e := range clashing {
+		a.vanish(f, mailbox.Vanished{UID: e.UID, ModSeq: modseq, Why: mailbox.BothAlone})
+	}
+	f.Next = max(f.Next, min(next, mailbox.MaxUID))
+	return messagesOf(clashing)
+}
+
+// importChanges takes the source's changes to the messages below a UID, or counts them as ignored.
+func (a *Account) importChanges(f *ledger.Folder, in *Import, below mailbox.UID, take bool, modseq mailbox.ModSeq) (out Imported) {
+	change := func(uid mailbox.UID, apply func(mailbox.Entry, *ledger.Message)) {
+		switch e, ok := a.Entry(f, uid); {
+		case uid >= below || !ok:
+		case take:
+			apply(e, a.Message(e.Message))
+		default:
+			out.Ignored++
+		}
+	}
+	for _, now := range in.Entries {
+		change(now.UID, func(e mailbox.Entry, m *ledger.Message) {
+			a.changeFlags(m.Message, mailbox.FlagChange{Op: mailbox.SetFlags, Flags: now.Flags})
+			e.Flags, e.ModSeq = m.FlagsOn(), modseq
+			a.PutEntry(f, e)
+		})
+	}
+	for _, uid := range in.Vanished {
+		change(uid, func(_ mailbox.Entry, m *ledger.Message) {
+			a.bury(m)
+			a.vanish(f, mailbox.Vanished{UID: uid, ModSeq: modseq})
+		})
+	}
+	return out
+}

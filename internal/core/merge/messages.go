@@ -1,0 +1,307 @@
+package merge
+
+import (
+	"slices"
+	"strings"
+
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+)
+
+// Clients' commands on messages. They record facts and issue no numbers.
+// One that returns an error has changed no fact.
+
+const maxKeywords = 512 // in a folder
+
+// Mail is a new message whose bytes are on disk.
+type Mail struct {
+	Content mailbox.ContentID
+	Size    int64
+	Date    int64
+	Flags   []string
+}
+
+// Sent is a message that a command put in a folder, with the UID that it came from.
+type Sent struct {
+	From mailbox.UID
+	ID   mailbox.ID
+}
+
+// Deliver files mail in the named folder if there is one, or else in INBOX. It
+// needs no view. A retry changes nothing, even if the message has been deleted.
+func (a *Account) Deliver(id mailbox.ID, mail Mail, folder string, quota int64) error {
+	if a.Message(id) != nil {
+		return nil
+	}
+	if err := a.checkQuota(mail.Size, quota); err != nil {
+		return err
+	}
+	a.create(mailbox.Message{ID: id, Delivered: true, Folder: a.destination(folder)}, mail)
+	return nil
+}
+
+// destination goes by the facts, as the views may not have caught up with a CREATE or a RENAME.
+func (a *Account) destination(name string) mailbox.FolderID {
+	if name == "" {
+		return mailbox.InboxID
+	}
+	candidates := []*ledger.Folder{a.Lookup(name)}
+	if a.TreeStale {
+		candidates = append(candidates, a.Folders()...)
+	}
+	for _, f := range candidates {
+		if f != nil && f.Fact.Exists && f.Fact.Name == name {
+			return f.ID()
+		}
+	}
+	return mailbox.InboxID
+}
+
+// Add is APPEND.
+func (a *Account) Add(name string, mail Mail, quota int64) (mailbox.FolderID, []Sent, error) {
+	f, err := a.target(name)
+	if err != nil {
+		return 0, nil, err
+	}
+	if mail.Flags, err = spell(f, mail.Flags); err != nil {
+		return 0, nil, err
+	}
+	if err := a.checkQuota(mail.Size, quota); err != nil {
+		return 0, nil, err
+	}
+	id := a.newID()
+	a.create(mailbox.Message{ID: id, Folder: f.ID()}, mail)
+	return f.ID(), []Sent{{ID: id}}, nil
+}
+
+func (a *Account) create(m mailbox.Message, mail Mail) {
+	m.Content, m.Size, m.Date, m.Arrived = mail.Content, mail.Size, mail.Date, a.stamp()
+	for _, name := range mail.Flags {
+		if m.FlagIndex(name) < 0 {
+			m.Flags = append(m.Flags, mailbox.Flag{Name: name, On: true})
+		}
+	}
+	a.recordMessage(m, true, ours)
+}
+
+func (a *Account) checkQuota(size, quota int64) error {
+	if quota > 0 && a.Bytes+size > quota {
+		return mailbox.ErrOverQuota
+	}
+	return nil
+}
+
+// spell returns flags as the folder already spells them.
+func spell(f *ledger.Folder, flags []string) ([]string, error) {
+	flags = slices.Clone(flags)
+	room := max(0, maxKeywords-len(f.Keywords))
+	for i, flag := range flags {
+		if k := slices.IndexFunc(f.Keywords, func(k string) bool { return strings.EqualFold(k, flag) }); k >= 0 {
+			flags[i] = f.Keywords[k]
+		} else if !strings.HasPrefix(flag, `\`) {
+			room--
+		}
+	}
+	if room < 0 {
+		return nil, mailbox.ErrLimit
+	}
+	return flags, nil
+}
+
+// Resolve returns the entries with these UIDs. A withdrawn UID still addresses its
+// message, so that a command that was on its way during a promotion isn't lost.
+func (a *Account) Resolve(f *ledger.Folder, uids []mailbox.UID) []mailbox.Entry {
+	found := a.Find(f, uids)
+	if len(found) == len(uids) {
+		return found
+	}
+	all := make([]mailbox.Entry, 0, len(uids))
+	for _, uid := range uids {
+		if len(found) > 0 && found[0].UID == uid {
+			all, found = append(all, found[0]), found[1:]
+		} else if m := a.Promoted(f, uid); m != nil {
+			if e, ok := a.Entry(f, m.UIDIn(f.ID())); ok {
+				e.UID = uid
+				all = append(all, e)
+			}
+		}
+	}
+	return all
+}
+
+// chosen is a message that a command names.
+type chosen struct {
+	*ledger.Message
+	entry mailbox.Entry
+}
+
+// choose returns those of the messages that are still in the folder, each once.
+func (a *Account) choose(f *ledger.Folder, uids []mailbox.UID) []chosen {
+	var all []chosen
+	taken := map[mailbox.ID]bool{}
+	for _, e := range a.Resolve(f, uids) {
+		if m := a.Message(e.Message); m != nil && m.In(f.ID()) && !taken[m.ID] {
+			all, taken[m.ID] = append(all, chosen{m, e}), true
+		}
+	}
+	return all
+}
+
+// CheckFlags returns the error that Store would, without changing anything.
+func (a *Account) CheckFlags(ref mailbox.Ref, c *mailbox.FlagChange) (f *ledger.Folder, err error) {
+	if f, err = a.Open(ref); err == nil && c.Op != mailbox.RemoveFlags {
+		c.Flags, err = spell(f, c.Flags)
+	}
+	return f, err
+}
+
+// Store changes flags, and returns the UIDs that failed the condition, as one does
+// whose message has left. While the sides are linked only home may decide a condition.
+func (a *Account) Store(ref mailbox.Ref, uids []mailbox.UID, c mailbox.FlagChange) (modified []mailbox.UID, err error) {
+	f, err := a.CheckFlags(ref, &c)
+	if err != nil {
+		return nil, err
+	}
+	passed := map[mailbox.UID]bool{}
+	for _, m := range a.choose(f, uids) {
+		// A fact that has no modseq yet will get a higher one.
+		if !c.Conditional || m.entry.ModSeq <= c.UnchangedSince && slices.Equal(m.entry.Flags, m.FlagsOn()) {
+			a.changeFlags(m.Message.Message, c)
+			passed[m.entry.UID] = true
+		}
+	}
+	if c.Conditional {
+		modified = slices.DeleteFunc(slices.Clone(uids), func(uid mailbox.UID) bool { return passed[uid] })
+	}
+	return modified, nil
+}
+
+// changeFlags stamps only the flags that really change, so that the rest can't undo the peer's.
+func (a *Account) changeFlags(m mailbox.Message, c mailbox.FlagChange) {
+	m.Flags = slices.Clone(m.Flags)
+	changed := false
+	set := func(name string, on bool) {
+		if m.Has(name) == on {
+			return
+		}
+		flag := mailbox.Flag{Name: name, On: on, Changed: a.stamp()}
+		if i := m.FlagIndex(name); i >= 0 {
+			m.Flags[i] = flag
+		} else {
+			m.Flags = append(m.Flags, flag)
+		}
+		changed = true
+	}
+	if c.Op == mailbox.SetFlags {
+		for _, name := range m.FlagsOn() {
+			set(name, slices.ContainsFunc(c.Flags, func(listed string) bool { return strings.EqualFold(listed, name) }))
+		}
+	}
+	for _, name := range c.Flags {
+		set(name, c.Op != mailbox.RemoveFlags)
+	}
+	if changed {
+		a.recordMessage(m, false, ours)
+	}
+}
+
+// Expunge deletes those of the messages that have \Deleted; nil means all in the folder.
+func (a *Account) Expunge(ref mailbox.Ref, uids []mailbox.UID) error {
+	f, err := a.Open(ref)
+	if err != nil {
+		return err
+	}
+	if uids == nil && f.Deleted > 0 {
+		for _, uid := range a.Index(f)[ledger.Deleted].ToArray() {
+			uids = append(uids, mailbox.UID(uid))
+		}
+	}
+	for _, m := range a.choose(f, uids) {
+		if m.Has(mailbox.Deleted) {
+			a.bury(m.Message)
+		}
+	}
+	return nil
+}
+
+func (a *Account) bury(m *ledger.Message) {
+	a.recordMessage(mailbox.Message{ID: m.ID, Gone: true, Delivered: m.Delivered}, false, ours)
+}
+
+// Copy makes new messages: these are the copies made on purpose.
+func (a *Account) Copy(ref mailbox.Ref, uids []mailbox.UID, name string, quota int64) (mailbox.FolderID, []Sent, error) {
+	to, messages, err := a.route(ref, uids, name)
+	if err != nil {
+		return 0, nil, err
+	}
+	var size int64
+	for _, m := range messages {
+		size += m.Size
+	}
+	if err := a.checkQuota(size, quota); err != nil {
+		return 0, nil, err
+	}
+	sent := make([]Sent, len(messages))
+	for i, m := range messages {
+		sent[i] = Sent{m.entry.UID, a.copy(m, to)}
+	}
+	return to, sent, nil
+}
+
+func (a *Account) copy(m chosen, to mailbox.FolderID) mailbox.ID {
+	id := a.newID()
+	a.create(mailbox.Message{ID: id, Folder: to}, Mail{m.Content, m.Size, m.entry.Date, m.FlagsOn()})
+	return id
+}
+
+// Move keeps each message's identity, so the same move on both sides gives one message.
+func (a *Account) Move(ref mailbox.Ref, uids []mailbox.UID, name string) (mailbox.FolderID, []Sent, error) {
+	to, messages, err := a.route(ref, uids, name)
+	if err != nil {
+		return 0, nil, err
+	}
+	sent := make([]Sent, len(messages))
+	for i, m := range messages {
+		sent[i] = Sent{m.entry.UID, m.ID}
+		a.move(m.Message, to)
+	}
+	return to, sent, nil
+}
+
+func (a *Account) move(m *ledger.Message, to mailbox.FolderID) {
+	fact := m.Message
+	// A move within a folder needs a new UID too (RFC 6851, section 3.3).
+	if fact.Left = (mailbox.Number{}); to == fact.Folder {
+		fact.Left = mailbox.Number{Era: a.Folder(to).Era, UID: m.UIDIn(to)}
+	}
+	fact.Folder, fact.Moved, fact.Poured = to, a.stamp(), nil
+	a.recordMessage(fact, false, ours)
+}
+
+func (a *Account) route(ref mailbox.Ref, uids []mailbox.UID, name string) (mailbox.FolderID, []chosen, error) {
+	from, err := a.Open(ref)
+	if err != nil {
+		return 0, nil, err
+	}
+	to, err := a.target(name)
+	if err != nil {
+		return 0, nil, err
+	}
+	return to.ID(), a.choose(from, uids), nil
+}
+
+// Landed returns the numbers that sent messages got, for those that are still there.
+func (a *Account) Landed(id mailbox.FolderID, sent []Sent) (validity uint32, from, to []mailbox.UID) {
+	a.showTree()
+	f := a.Folder(id)
+	if f.Name == "" || len(sent) == 0 {
+		return f.Validity, nil, nil
+	}
+	a.showFolder(f)
+	for _, s := range sent {
+		if m := a.Message(s.ID); m != nil && m.UIDIn(id) != 0 {
+			from, to = append(from, s.From), append(to, m.UIDIn(id))
+		}
+	}
+	return f.Validity, from, to
+}

@@ -1,0 +1,252 @@
+package merge
+
+import (
+	"errors"
+	"slices"
+
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+)
+
+// An account travels between pairs as what its clients see, and arrives as ordinary changes
+// whose numbers are already in home's view. The next verdict takes both to the other side.
+// So the rules that change an account here and in import.go run on home, between rounds.
+
+// ErrDiverged means that a copy can't be brought up to date, and has to be made again.
+var ErrDiverged = errors.New("the copy no longer matches the account that it was made from")
+
+// Parcel is an account's views, or what an earlier copy lacks of them.
+// One without entries is an outline.
+type Parcel struct {
+	Counter uint32 // of UIDVALIDITY
+	Folders []Packed
+	Names   []mailbox.Name
+	// The identities that a retry may bring again: those in Folders, and all that are deleted.
+	Delivered, Deleted []mailbox.ID
+	// Those of them that last, and for how much longer new ones will.
+	Lasting []mailbox.ID
+	Wary    ledger.Age
+}
+
+// Packed is one folder of a parcel. One that was deleted has no View.Name.
+type Packed struct {
+	ID            mailbox.FolderID
+	LastName, Use string
+	mailbox.View
+	Messages uint32
+
+	mailbox.Delta
+	// If the copy is from before the horizon, the UIDs that are not Present have vanished too.
+	Present []uint32
+}
+
+// Outline returns how far each folder has got.
+func (a *Account) Outline() *Parcel {
+	for _, f := range a.Tree() {
+		a.showFolder(f)
+	}
+	p := &Parcel{Counter: a.Counter}
+	for _, f := range a.Folders() {
+		if f.Validity != 0 {
+			p.Folders = append(p.Folders, Packed{ID: f.ID(), LastName: f.Fact.Name, Use: f.Fact.Use, View: f.View, Messages: f.Messages})
+		}
+	}
+	for _, n := range a.Names() {
+		p.Names = append(p.Names, n.Fact)
+	}
+	return p
+}
+
+// Pack returns what the copy with an outline lacks, and the bodies that it needs for that.
+func (a *Account) Pack(outline *Parcel) (p *Parcel, bodies []mailbox.ContentID) {
+	copies := map[mailbox.FolderID]mailbox.View{}
+	for _, f := range outline.Folders {
+		copies[f.ID] = f.View
+	}
+	p = a.Outline()
+	p.Deleted, p.Lasting = a.Retries()
+	p.Wary = a.wary()
+	for i := range p.Folders {
+		packed := &p.Folders[i]
+		f, has := a.Folder(packed.ID), copies[packed.ID]
+		if has.Era != f.Era {
+			has = mailbox.View{}
+		}
+		if packed.Delta = a.Since(f, has.ModSeq); has.ModSeq < f.Horizon {
+			packed.Present = a.Index(f)[ledger.All].ToArray()
+		}
+		for _, e := range packed.Entries {
+			m := a.Message(e.Message)
+			if m != nil && m.Lasting {
+				p.Lasting = append(p.Lasting, m.ID)
+			}
+			if e.UID < has.Next {
+				continue
+			}
+			bodies = append(bodies, e.Content)
+			if m != nil && m.Delivered {
+				p.Delivered = append(p.Delivered, m.ID)
+			}
+		}
+	}
+	return p, bodies
+}
+
+// Matches reports whether clients would see no difference between two accounts.
+func (p *Parcel) Matches(o *Parcel) bool {
+	return slices.EqualFunc(p.Folders, o.Folders, func(x, y Packed) bool {
+		return x.ID == y.ID && x.Name == y.Name && x.Use == y.Use && x.Validity == y.Validity && x.Mark == y.Mark && x.Digest == y.Digest
+	}) && slices.Equal(p.Subscribed(), o.Subscribed())
+}
+
+// Vacated reports whether the account was emptied, and has not been mirrored since.
+func (p *Parcel) Vacated() bool {
+	return slices.ContainsFunc(p.Names, func(n mailbox.Name) bool { return n.Arrival.Vacated })
+}
+
+// Subscribed returns the names that are, in order.
+func (p *Parcel) Subscribed() (names []string) {
+	for _, n := range p.Names {
+		if n.Subscribed {
+			names = append(names, n.Name)
+		}
+	}
+	return names
+}
+
+// Vacate empties an account that this pair doesn't own, on both sides. Deletions
+// would not do: they are final, and the account may come back.
+func (a *Account) Vacate() {
+	a.vacate(ours)
+	a.MarkVacated(true)
+}
+
+// MarkVacated says whether what is here is only what an account has left behind. That is never mirrored.
+func (a *Account) MarkVacated(vacated bool) {
+	inbox := a.Name(mailbox.Inbox).Fact
+	inbox.Arrival.Vacated = vacated
+	a.arrive(inbox)
+}
+
+func (a *Account) vacate(from origin) {
+	a.Wipe()
+	a.log(ledger.Change{Vacates: true}, from)
+}
+
+// Mirror brings a copy up to date, number for number. The copy must have begun
+// with Vacate, and no client may have seen it since. After an error it is of no use.
+func (a *Account) Mirror(p *Parcel) error {
+	if p.Vacated() {
+		return ErrDiverged
+	}
+	delivered := map[mailbox.ID]bool{}
+	for _, id := range p.Delivered {
+		delivered[id] = true
+	}
+	var left []mailbox.ID
+	for i := range p.Folders {
+		packed := &p.Folders[i]
+		f := a.Folder(packed.ID)
+		if f.Era != packed.Era {
+			left, f.Era = append(left, a.Clear(f)...), packed.Era
+		}
+		if packed.Mark.Max(f.Mark) != packed.Mark {
+			return ErrDiverged
+		}
+		a.mirrorFolder(f, packed)
+		left = append(left, a.mirrorVanished(f, packed)...)
+		// The mark moves first, as even a copy that fails half way is replicated.
+		f.Mark, f.Horizon = packed.Mark, max(f.Horizon, packed.Horizon)
+		for _, e := range packed.Entries {
+			if old, ok := a.Entry(f, e.UID); ok && old.Message != e.Message {
+				return ErrDiverged
+			}
+			if err := a.mirrorMessage(f, e, delivered[e.Message]); err != nil {
+				return err
+			}
+			a.PutEntry(f, e)
+		}
+		if f.Digest != packed.Digest {
+			return ErrDiverged
+		}
+	}
+	for _, id := range left {
+		if m := a.Message(id); !m.Gone && len(m.Places) == 0 {
+			a.bury(m)
+		}
+	}
+	for _, id := range p.Deleted {
+		if a.Message(id) == nil {
+			a.recordMessage(mailbox.Message{ID: id, Gone: true, Delivered: true}, false, ours)
+		}
+	}
+	a.mirrorLasting(p)
+	for _, name := range p.Names {
+		a.arrive(name)
+	}
+	a.raiseCounters(&Views{Floor: p.Counter, Counter: p.Counter})
+	return nil
+}
+
+func (a *Account) mirrorFolder(f *ledger.Folder, packed *Packed) {
+	name, exists := packed.Name, packed.Name != ""
+	if !exists {
+		name = packed.LastName
+	}
+	if f.Fact.Name != name || f.Fact.Exists != exists {
+		a.recordFolder(mailbox.Folder{ID: f.ID(), Name: name, Renamed: a.stamp(), Exists: exists, Changed: a.stamp(), Use: packed.Use}, ours)
+	}
+	f.Validity = packed.Validity
+	a.Show(f, packed.Name)
+}
+
+// mirrorVanished returns the messages that lose their numbers.
+func (a *Account) mirrorVanished(f *ledger.Folder, packed *Packed) (left []mailbox.ID) {
+	vanish := func(v mailbox.Vanished) {
+		if e, ok := a.Entry(f, v.UID); ok {
+			left = append(left, e.Message)
+		}
+		a.vanish(f, v)
+	}
+	for _, v := range packed.Vanished {
+		vanish(v)
+	}
+	if f.ModSeq < packed.Horizon {
+		for _, uid := range a.Index(f)[ledger.All].ToArray() {
+			if _, present := slices.BinarySearch(packed.Present, uid); !present {
+				vanish(mailbox.Vanished{UID: mailbox.UID(uid), ModSeq: packed.Horizon})
+			}
+		}
+	}
+	return left
+}
+
+// mirrorMessage records the facts that would have led to an entry.
+func (a *Account) mirrorMessage(f *ledger.Folder, e mailbox.Entry, delivered bool) error {
+	m := a.Message(e.Message)
+	switch {
+	case m == nil:
+		a.create(mailbox.Message{ID: e.Message, Delivered: delivered, Folder: f.ID()}, Mail{e.Content, e.Size, e.Date, e.Flags})
+		return nil
+	case m.Gone:
+		return ErrDiverged
+	case m.Folder != f.ID():
+		a.move(m, f.ID())
+	}
+	a.changeFlags(m.Message, mailbox.FlagChange{Op: mailbox.SetFlags, Flags: e.Flags})
+	return nil
+}
+
+// arrive records a name so that it beats all that either side knew of it.
+func (a *Account) arrive(name mailbox.Name) {
+	if f := a.Lookup(name.Name); f != nil {
+		name.Highest = f.Ref()
+	}
+	old := a.Name(name.Name).Fact
+	if name.Changed, name.Arrival.At = old.Changed, old.Arrival.At; name == old && old.Arrival.At != 0 {
+		return
+	}
+	name.Arrival.At = a.stamp()
+	name.Changed = name.Arrival.At
+	a.recordName(name, ours)
+}

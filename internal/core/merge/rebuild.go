@@ -1,0 +1,218 @@
+package merge
+
+import (
+	"slices"
+
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+)
+
+// A rebuild after an old or empty disk is no protocol of its own. For each account
+// the stale side hands over its log and calls Empty, the sound side calls Resupply,
+// and an ordinary join follows, in which the sound side's view stands.
+
+// A lost disk may have shown numbers that nobody remembers, but no side ever goes this
+// far beyond what its peer knows. So after a jump, all numbers are new.
+const (
+	jump         = 1 << 24 // UIDs and modseqs
+	ValidityJump = 1 << 20
+)
+
+// Births says how often the pair's disks were found old or empty. Each time, that
+// side takes a number above both. An account remembers the births that it has dealt with.
+type Births struct {
+	Birth, PeerBirth uint32
+	// Latest is our age at the meeting that brought the last of them.
+	Latest ledger.Age
+	// Old: our disk is old, and has no birth yet because the peer hasn't heard of it.
+	Old bool
+	// Rebuilt: every account that had records on either side has been dealt with.
+	Rebuilt bool
+	// Whole: that has been so at some time since our birth, so only the peer's is left to deal with.
+	Whole bool
+	// Resumed: the operator says that the peer is gone, and to serve what we have.
+	Resumed bool
+}
+
+// Health is the state of one side's records of an account.
+type Health uint8
+
+// The states.
+const (
+	Sound      Health = iota
+	Stale             // they come from an old or empty disk
+	Rebuilding        // the stale views are gone, and no verdict has replaced them
+)
+
+// Health says whether our records may be shown.
+func (a *Account) Health() Health {
+	switch {
+	case a.Self.Old || a.Birth != a.Self.Birth:
+		return Stale
+	case a.Rebuilding:
+		return Rebuilding
+	}
+	return Sound
+}
+
+// OwesResupply reports whether the peer lost its records since it last had ours.
+func (a *Account) OwesResupply() bool { return a.PeerNeedsAll || a.PeerBirth != a.Self.PeerBirth }
+
+// Begin starts a step, and deals with the births that need no help from the peer.
+func (a *Account) Begin(self Self) {
+	a.Self, a.Alone = self, false
+	a.SetBase(self.Base)
+	switch {
+	case self.Old:
+	case self.Rebuilt && (a.Birth != self.Birth || a.PeerBirth != self.PeerBirth):
+		// The rebuild found no records, but a lost disk may have had the account to itself.
+		a.jumpAll(0)
+		a.Birth, a.PeerBirth = self.Birth, self.PeerBirth
+	case self.Whole && a.Birth != self.Birth:
+		a.jumpAll(0)
+		a.Birth = self.Birth
+	case self.Resumed && a.Health() != Sound:
+		a.restart()
+		a.Birth, a.Rebuilding = self.Birth, false
+	}
+}
+
+// jumpAll jumps once for each birth since the last time, and at least least times.
+func (a *Account) jumpAll(least uint32) {
+	births := max(a.Self.Birth, a.Self.PeerBirth, a.Jumped)
+	n := uint64(max(births-a.Jumped, least))
+	a.Jumped = births
+	a.Floor = max(a.Floor, a.Counter) + uint32(n*ValidityJump)
+	a.Counter = a.Floor
+	for _, f := range a.Folders() {
+		f.Next = mailbox.UID(min(uint64(f.Next)+n*jump, uint64(mailbox.MaxUID)))
+		f.ModSeq += mailbox.ModSeq(n * jump)
+		f.Horizon = f.ModSeq // nobody remembers what the lost disk showed and we lack
+		a.Touch(f)
+	}
+}
+
+// restart gives every folder a new UIDVALIDITY, when nobody is left who knows
+// what clients saw. The time of day is further slack: the counters may be very old.
+func (a *Account) restart() {
+	a.Counter = max(a.Counter, a.Self.Base, uint32(a.Self.Now.Unix()))
+	a.jumpAll(1)
+	for _, f := range a.Folders() {
+		a.renumber(f, nil)
+		a.markServed(f)
+	}
+}
+
+// Retell logs every fact again, as if it were new.
+func (a *Account) Retell() { a.retell(false) }
+
+// retell makes every delivery lasting too, if a disk was lost.
+func (a *Account) retell(lost bool) {
+	a.retellTree()
+	for _, m := range inOrder(a.Recount()) {
+		fact := m.Message
+		fact.Lasting = fact.Lasting || lost && fact.Delivered
+		a.recordMessage(fact, true, ours)
+	}
+}
+
+func (a *Account) retellTree() {
+	for _, f := range a.Folders() {
+		a.recordFolder(f.Fact, ours)
+	}
+	for _, n := range a.Names() {
+		a.recordName(n.Fact, ours)
+	}
+}
+
+// Suspect runs on the sound side, with the stale side's report. That view is never
+// merged, but clients saw it, and two things in it bear on our numbers.
+func (a *Account) Suspect(report *Views) {
+	for _, v := range report.Folders {
+		f := a.Folder(v.ID)
+		if v.Era != f.Era {
+			continue
+		}
+		// One number for two messages: a whole machine was rolled back unseen.
+		for _, shown := range v.Entries {
+			if e, ok := a.Entry(f, shown.UID); ok && e.Message != shown.Message {
+				f.Agreed.Next = min(f.Agreed.Next, v.Agreed.Next)
+				a.Touch(f)
+			}
+		}
+		// A number that vanished never returns, though its message may have been moved back. That is left to
+		// withdrawMoved: until all is handed over, a client would find a deleted message under a new number.
+		for _, shown := range v.Vanished {
+			if e, ok := a.Entry(f, shown.UID); ok {
+				a.log(ledger.Change{Message: e.Message, Moves: true, From: f.ID(), To: f.ID()}, theirs)
+			}
+		}
+	}
+}
+
+// Empty runs on the stale side once the peer has stored its changes. It forgets all
+// but the mail that has arrived since. Folder facts are never pruned, so they can stay.
+func (a *Account) Empty() {
+	for _, f := range a.Folders() {
+		a.Clear(f)
+		f.Validity, f.Era = 0, 0
+		a.Show(f, "")
+	}
+	unsent := map[mailbox.ID]bool{}
+	a.Log(a.Stored, func(ch *ledger.Change) bool {
+		if ch.Own && ch.AboutMessage() {
+			unsent[ch.Message] = true
+		}
+		return true
+	})
+	for _, m := range a.Recount() {
+		if !unsent[m.ID] {
+			a.Forget(m)
+		}
+	}
+	a.retellTree()
+	a.Jumped = max(a.Self.Birth, a.Self.PeerBirth)
+	a.reborn()
+}
+
+// Salvage runs on each side when neither is sound. Both keep all their facts.
+func (a *Account) Salvage() {
+	a.retell(true)
+	a.restart()
+	a.reborn()
+}
+
+func (a *Account) reborn() {
+	a.Birth, a.PeerBirth, a.PeerNeedsAll, a.Rebuilding = a.Self.Birth, a.Self.PeerBirth, false, true
+}
+
+// withdrawMoved takes the numbers from each message that has left its
+// folder. It may be back, or come back, and the lost disk may have shown it gone.
+func (a *Account) withdrawMoved() {
+	a.Log(a.Covered, func(ch *ledger.Change) bool {
+		if !ch.Moves {
+			return true
+		}
+		if m := a.Message(ch.Message); m != nil && !m.Gone {
+			for _, place := range slices.Clone(m.Places) {
+				gone := mailbox.Vanished{UID: place.UID, Why: mailbox.LostDisk}
+				a.withdraw(a.Folder(place.Folder), mailbox.Delta{Vanished: []mailbox.Vanished{gone}}, gone.Why)
+			}
+		}
+		return true
+	})
+}
+
+// Resupply runs on the sound side once the peer has emptied the account. It does by
+// itself the promotion that is due if the lost disk served alone, and offers everything.
+func (a *Account) Resupply() {
+	a.withdrawMoved()
+	a.retell(true)
+	a.jumpAll(1)
+	for _, f := range a.Folders() {
+		a.withdraw(f, mailbox.Delta{Entries: a.Entries(f, 0, mailbox.MaxUID)}, mailbox.LostDisk)
+		f.Horizon, f.Agreed.ModSeq = f.ModSeq, 0
+		a.markServed(f)
+	}
+	a.PeerBirth, a.PeerNeedsAll = a.Self.PeerBirth, false
+}

@@ -1,0 +1,161 @@
+package merge
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+)
+
+// publishTree brings the views' names and UIDVALIDITYs up to date with the facts.
+func (a *Account) publishTree() {
+	if !a.TreeStale {
+		return
+	}
+	folders := a.Folders()
+	for _, f := range folders {
+		if f.Fact.Merged > f.Fact.Parted && f.Fact.Renamed != 0 {
+			a.part(f)
+		}
+	}
+	for _, f := range folders {
+		if !f.Fact.Exists && f.Name != "" {
+			a.Show(f, "")
+		}
+		if !f.Fact.Exists && f.Holds > 0 {
+			fact := f.Fact // mail reached it on the peer meanwhile
+			fact.Exists, fact.Changed = true, a.justAbove(fact.Changed)
+			a.recordFolder(fact, ours)
+		}
+	}
+	a.settleNames(folders)
+	later := false
+	for _, f := range folders {
+		if f.Fact.Exists && !a.publishName(f) {
+			later = true
+		}
+	}
+	a.TreeStale = later
+}
+
+// settleNames records the facts that leave each name to one folder.
+func (a *Account) settleNames(folders []*ledger.Folder) {
+	claims := slices.DeleteFunc(slices.Clone(folders), func(f *ledger.Folder) bool { return !f.Fact.Exists })
+	slices.SortStableFunc(claims, func(x, y *ledger.Folder) int { return cmp.Compare(x.Fact.Renamed, y.Fact.Renamed) })
+	holders := map[string]*ledger.Folder{}
+	var losers []*ledger.Folder
+	for _, f := range claims {
+		if holders[f.Fact.Name] == nil {
+			holders[f.Fact.Name] = f
+		} else {
+			losers = append(losers, f)
+		}
+	}
+	for _, f := range losers {
+		name := f.Fact.Name
+		if holder := holders[name]; f.Fact.Renamed == 0 { // both were created under this name
+			a.pour(f, holder)
+			continue
+		}
+		suffixed := name + " (conflict)"
+		for n := 2; holders[suffixed] != nil; n++ {
+			suffixed = fmt.Sprintf("%s (conflict %d)", name, n)
+		}
+		fact := f.Fact
+		fact.Name, fact.Renamed = suffixed, a.justAbove(fact.Renamed)
+		a.recordFolder(fact, ours)
+		holders[suffixed] = f
+		if a.Name(name).Fact.Subscribed {
+			_ = a.Subscribe(suffixed, true) // at the limit, the folder is still listed
+		}
+	}
+}
+
+// pour merges a folder into its twin.
+func (a *Account) pour(from, to *ledger.Folder) {
+	for _, m := range a.members(from) {
+		a.shift(m, to, append(slices.Clip(m.Poured), from.ID()))
+	}
+	fact := from.Fact
+	fact.Exists, fact.Changed = false, a.justAbove(fact.Changed)
+	fact.Merged = fact.Changed
+	a.recordFolder(fact, ours)
+	a.Show(from, "")
+	a.Show(to, "")
+}
+
+// part takes back a merge, as the folder turns out to have been renamed, and so was no twin.
+// Mail that a client has moved or deleted since stays as it is.
+func (a *Account) part(f *ledger.Folder) {
+	for _, m := range inOrder(a.Recount()) {
+		if i := slices.Index(m.Poured, f.ID()); i >= 0 {
+			a.shift(m, f, m.Poured[:i])
+		}
+	}
+	fact := f.Fact
+	if fact.Parted = fact.Merged; fact.Changed == fact.Merged { // or else a client has had a later word
+		fact.Exists, fact.Changed = true, a.justAbove(fact.Changed)
+	}
+	a.recordFolder(fact, ours)
+}
+
+// shift is a move that no client asked for.
+func (a *Account) shift(m *ledger.Message, to *ledger.Folder, poured []mailbox.FolderID) {
+	fact := m.Message
+	fact.Folder, fact.Moved, fact.Left, fact.Poured = to.ID(), a.justAbove(fact.Moved), mailbox.Number{}, poured
+	a.recordMessage(fact, false, ours)
+}
+
+// publishName shows a folder under its name, with a UIDVALIDITY that has never meant
+// another folder there, and is no lower than any that has. It returns false if that
+// has to wait for a verdict.
+func (a *Account) publishName(f *ledger.Folder) bool {
+	highest := a.Name(f.Fact.Name).Fact.Highest
+	// A UIDVALIDITY from before a jump may have been shown with numbers that we know nothing of.
+	switch {
+	case f.Validity == 0 && f.Fact.Renamed == 0 && f.Fact.FirstValidity > max(highest.Validity, a.Floor):
+		f.Validity = f.Fact.FirstValidity
+	case f.Validity == 0 && highest.Folder == f.ID() && highest.Validity > a.Floor:
+		f.Validity = highest.Validity
+	case a.Alone && f.Name == f.Fact.Name && highest.Folder == f.ID() && highest.Validity > f.Validity:
+		return false // the peer raised it; outbidding each other would never end
+	case f.Name == "", // new, revived or merged
+		highest.Validity >= f.Validity && highest != f.Ref(),
+		// Another folder may have the same shared value, and the peer may rename that one here.
+		f.Name != f.Fact.Name && f.Validity%ledger.ValidityLanes == ledger.SharedLane:
+		f.Validity = a.newValidity()
+	case highest == f.Ref() && a.Lookup(f.Fact.Name) == f:
+		return true
+	}
+	a.show(f)
+	return true
+}
+
+func (a *Account) show(f *ledger.Folder) {
+	a.Show(f, f.Fact.Name)
+	if name := a.Name(f.Name).Fact; name.Highest != f.Ref() {
+		name.Highest = f.Ref()
+		a.recordName(name, ours)
+	}
+}
+
+func (a *Account) firstValidity(name string) uint32 {
+	if !a.Alone {
+		return a.newValidity()
+	}
+	// The peer, if it creates this name too, picks the same, and no client notices the merge.
+	return validityAbove(max(a.Name(name).Fact.Highest.Validity, a.Floor), ledger.SharedLane)
+}
+
+func (a *Account) newValidity() uint32 {
+	a.Counter = validityAbove(max(a.Counter, a.Floor), uint32(a.Self.Side))
+	return a.Counter
+}
+
+func validityAbove(v, lane uint32) uint32 {
+	for v++; v%ledger.ValidityLanes != lane; v++ {
+	}
+	return v
+}

@@ -1,0 +1,203 @@
+package merge_test
+
+import (
+	"fmt"
+	"math"
+	"strings"
+	"testing"
+	"time"
+
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/ledger/memkv"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
+)
+
+// race is a pair whose link ends when a has heard b, but b has not heard a. A scenario can't stop a link at that point.
+type race struct {
+	*testing.T
+	a, b *merge.Account
+}
+
+func newRace(t *testing.T) race {
+	side := func(s mailbox.Side) *merge.Account {
+		self := merge.Self{Side: s, Epoch: uint64(s) + 1, Base: 3000, Now: time.Unix(1000, 0)}
+		return &merge.Account{Ledger: ledger.Open(new(memkv.KV), 3000), Self: self, Alone: true}
+	}
+	return race{t, side(0), side(1)}
+}
+
+// must takes a command's outcome, and lets a second pass.
+func (r race) must(err error) {
+	r.Helper()
+	if err != nil {
+		r.Fatal(err)
+	}
+	r.a.Self.Now = r.a.Self.Now.Add(time.Second)
+	r.b.Self.Now = r.a.Self.Now
+}
+
+// A message goes by a letter.
+func (r race) deliver(to *merge.Account, letter byte, folder string) {
+	r.must(to.Deliver(mailbox.ID{letter}, merge.Mail{}, folder, 0))
+}
+
+func tell(from, to *merge.Account) {
+	changes, _ := from.Outbox(0, math.MaxInt, math.MaxInt64)
+	to.Merge(changes, []uint64{from.Self.Epoch})
+}
+
+// twins gives each side a folder called Work, with a message that has the side's letter, and a hears
+// of b's. The loser has used the name before, so its folder is another one, and will give way.
+func (r race) twins(loser, holder *merge.Account) {
+	r.must(loser.Create("Work", ""))
+	r.must(loser.Delete("Work"))
+	r.must(loser.Create("Work", ""))
+	r.must(holder.Create("Work", ""))
+	r.deliver(r.a, 'a', "Work")
+	r.deliver(r.b, 'b', "Work")
+	tell(r.b, r.a)
+}
+
+// ends lets the sides meet, and checks the folders that clients made, and INBOX.
+func (r race) ends(want string) {
+	r.Helper()
+	r.a.Tree() // later than all that b has done
+	for range 3 {
+		tell(r.a, r.b)
+		r.b.Tree()
+		tell(r.b, r.a)
+		r.a.Tree()
+	}
+	for _, side := range []*merge.Account{r.a, r.b} {
+		var shown []string
+		for _, n := range side.Names() {
+			f, err := side.OpenName(n.Fact.Name)
+			if err != nil || f.ID() <= mailbox.LastDefaultID && f.Messages == 0 {
+				continue
+			}
+			var letters []byte
+			for letter := byte('a'); letter <= 'z'; letter++ {
+				if m := side.Message(mailbox.ID{letter}); m != nil && m.UIDIn(f.ID()) != 0 {
+					letters = append(letters, letter)
+				}
+			}
+			shown = append(shown, fmt.Sprintf("%s[%s]", f.Name, letters))
+		}
+		if got := strings.Join(shown, " "); got != want {
+			r.Errorf("%v has %s, want %s", side.Self.Side, got, want)
+		}
+	}
+}
+
+func (r race) moveAll(on *merge.Account, from, to string) {
+	f, err := on.OpenName(from)
+	r.must(err)
+	_, _, err = on.Move(f.Ref(), []mailbox.UID{1, 2, 3, 4, 5, 6}, to)
+	r.must(err)
+}
+
+func TestMergingTwoFoldersUndoesNoMove(t *testing.T) {
+	r := newRace(t)
+	r.twins(r.b, r.a)
+	r.moveAll(r.b, "Work", mailbox.Inbox)
+	r.ends("INBOX[b] Work[a]")
+}
+
+func TestMergingTwoFoldersUndoesNoRename(t *testing.T) {
+	for _, c := range []struct {
+		name, want string
+		then       func(race)
+	}{
+		{"alone", "Old[b] Work[a]", func(race) {}},
+		{"twice", "Older[b] Work[a]", func(r race) { r.must(r.b.Rename("Old", "Older")) }},
+		{"with more mail", "Old[bc] Work[a]", func(r race) { r.deliver(r.b, 'c', "Old") }},
+		{"then deleted", "Work[a]", func(r race) { r.must(r.b.Delete("Old")) }},
+		{"the merged one is renamed", "New[a] Old[b]", func(r race) { r.must(r.a.Rename("Work", "New")) }},
+		{"the merged one is deleted", "Old[]", func(r race) { r.must(r.a.Delete("Work")) }},
+		{"the merged mail is moved", "INBOX[ab] Old[] Work[]", func(r race) { r.moveAll(r.a, "Work", mailbox.Inbox) }},
+		{"the merged mail is moved back", "Old[] Work[ab]", func(r race) {
+			r.moveAll(r.a, "Work", mailbox.Inbox)
+			r.moveAll(r.a, mailbox.Inbox, "Work")
+		}},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			r := newRace(t)
+			r.twins(r.b, r.a)
+			r.must(r.b.Rename("Work", "Old"))
+			c.then(r)
+			r.ends(c.want)
+		})
+	}
+
+	// As when both sides have one folder, the other side's mail follows.
+	t.Run("of the one that keeps the name", func(t *testing.T) {
+		r := newRace(t)
+		r.twins(r.a, r.b)
+		r.must(r.b.Rename("Work", "Old"))
+		r.ends("Old[ab]")
+	})
+
+	t.Run("while linked, before home has merged them", func(t *testing.T) {
+		r := newRace(t)
+		r.twins(r.b, r.a)
+		r.b.Tree()
+		tell(r.a, r.b)
+		r.b.Alone = false
+		r.must(r.b.Rename("Work", "Old"))
+		r.b.Alone = true
+		r.ends("Old[b] Work[a]")
+	})
+
+	t.Run("but a rename that knows of the merge takes nothing back", func(t *testing.T) {
+		r := newRace(t)
+		r.twins(r.b, r.a)
+		r.must(r.a.Rename("Work", "New"))
+		r.deliver(r.b, 'c', "Work")
+		r.ends("New[ab] Work[c]")
+		r.must(r.b.Rename("Work", "Old"))
+		r.ends("New[ab] Old[c]")
+	})
+}
+
+func TestDeletingATwinTakesOnlyTheMailThatItShowed(t *testing.T) {
+	for _, loses := range []bool{true, false} {
+		for _, heard := range []bool{true, false} {
+			r := newRace(t)
+			if loses {
+				r.twins(r.b, r.a)
+			} else {
+				r.twins(r.a, r.b)
+			}
+			if r.b.Tree(); heard { // while linked, so that it is not for b to merge them
+				tell(r.a, r.b)
+				r.b.Alone = false
+			}
+			r.must(r.b.Delete("Work"))
+			r.b.Alone = true
+			r.ends("Work[a]")
+		}
+	}
+}
+
+func TestSettlingAConflictUndoesNoRename(t *testing.T) {
+	r := newRace(t)
+	r.must(r.a.Create("Work", ""))
+	r.must(r.b.Create("Trips", ""))
+	r.deliver(r.b, 'b', "Trips")
+	r.must(r.b.Rename("Trips", "Work"))
+	tell(r.b, r.a)
+	r.must(r.b.Rename("Work", "Old"))
+	r.ends("Old[b] Work[]")
+}
+
+func TestRevivingAFolderUndoesNoDelete(t *testing.T) {
+	r := newRace(t)
+	r.must(r.a.Create("Work", ""))
+	tell(r.a, r.b)
+	r.must(r.a.Delete("Work"))
+	r.deliver(r.b, 'b', "Work")
+	tell(r.b, r.a)
+	r.must(r.b.Delete("Work"))
+	r.ends("")
+}

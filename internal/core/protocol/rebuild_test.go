@@ -1,0 +1,61 @@
+package protocol
+
+import (
+	"slices"
+	"testing"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
+)
+
+// Only a backup knows that a message has left INBOX. Wherever the link ends as that is handed over, the
+// peer shows the message under its agreed number or not at all. It takes a new one only if it came back.
+func TestAHandOverThatIsCutRenumbersNothingThatHasLeft(t *testing.T) {
+	id := mailbox.ID{1}
+	numbers := func(a *Account, name string) (ref mailbox.Ref, uids []mailbox.UID) {
+		f, _ := a.OpenName(name)
+		for _, e := range a.Entries(f, 0, mailbox.MaxUID) {
+			uids = append(uids, e.UID)
+		}
+		return f.Ref(), uids
+	}
+	inbox := func(a *Account) (uids []mailbox.UID) {
+		step(a, 0, func() { _, uids = numbers(a, mailbox.Inbox) })
+		return uids
+	}
+	move := func(a *Account, from, to string) {
+		ref, uids := numbers(a, from)
+		_, _, _ = a.Move(ref, uids, to)
+		numbers(a, from)
+	}
+	for name, leave := range map[string]func(*Account){
+		"deleted": func(a *Account) {
+			ref, uids := numbers(a, mailbox.Inbox)
+			_ = a.Expunge(ref, uids)
+		},
+		"moved": func(a *Account) { move(a, mailbox.Inbox, "Trash") },
+		"back":  func(a *Account) { move(a, mailbox.Inbox, "Trash"); move(a, "Trash", mailbox.Inbox) },
+	} {
+		for restored := range 2 {
+			for cut := range 20 {
+				pair := [2]*Account{empty(0), empty(1)}
+				old, sound := pair[restored], pair[1-restored]
+				step(old, 0, func() { _ = old.Deliver(id, merge.Mail{Flags: []string{mailbox.Deleted}}, "", 0) })
+				exchange(pair, 1, 100, func(int, []byte) {})
+				agreed := inbox(sound)
+				step(old, 0, func() { leave(old) })
+				inbox(old)
+				old.Self.Births, sound.Self.Births = merge.Births{Birth: 1}, merge.Births{PeerBirth: 1, Whole: true}
+
+				exchange(pair, 2, cut, func(int, []byte) {})
+				if uids := inbox(sound); name != "back" && len(uids) > 0 && !slices.Equal(uids, agreed) {
+					t.Errorf("%s on side %d, cut after %d: the peer shows it as %v, not %v", name, restored, cut, uids, agreed)
+				}
+				exchange(pair, 3, 100, func(int, []byte) {})
+				if uids := inbox(sound); old.Health() != merge.Sound || (len(uids) > 0) != (name == "back") || slices.Equal(uids, agreed) {
+					t.Errorf("%s on side %d, cut after %d: it was %v, and ends as %v", name, restored, cut, agreed, uids)
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,245 @@
+package directory
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	etcd "go.etcd.io/etcd/client/v3"
+
+	"twinbox.dev/twinbox/internal/frontend/auth"
+)
+
+// Account is the directory's record of one.
+type Account struct {
+	Name     string   `json:"-"` // canonical
+	Password string   `json:"password,omitempty"`
+	Quota    int64    `json:"quota,omitempty"`
+	Members  []string `json:"members,omitempty"`
+	// MemberPasswords repeats the members' own, since they may live on other pairs.
+	MemberPasswords map[string]string `json:"member_passwords,omitempty"`
+
+	Pair string `json:"pair"` // the one owner, to which routers send mail and clients
+	Move *Move  `json:"move,omitempty"`
+
+	// Revision is that of the record's last change. It is 0 in a server's Share.
+	Revision int64 `json:"-"`
+}
+
+// pairs returns those that have a part in the account.
+func (a Account) pairs() []string {
+	pairs := []string{a.Pair}
+	if a.Move != nil {
+		pairs = append(pairs, a.Move.From, a.Move.To)
+	}
+	slices.Sort(pairs)
+	return slices.Compact(pairs)
+}
+
+func newAccount(r auth.Record, pair string) Account {
+	return Account{Name: r.Name, Password: r.Password, Quota: r.Quota, Members: r.Members, Pair: pair}
+}
+
+// Record returns the account as package auth knows it.
+func (a Account) Record() auth.Record {
+	return auth.Record{Account: auth.Account{Name: a.Name, Quota: a.Quota},
+		Password: a.Password, Members: a.Members, MemberPasswords: a.MemberPasswords}
+}
+
+func decodeAccount(name string, value []byte, revision int64) (Account, error) {
+	a := Account{Name: name, Revision: revision}
+	if err := json.Unmarshal(value, &a); err != nil {
+		return a, fmt.Errorf("the directory's record of %s is damaged: %w", name, err)
+	}
+	return a, nil
+}
+
+func shareOf(pair string) string { return shareKey + pair + "/" }
+
+// A place is the name of an account's pair. A removed account keeps it, with this mark
+// in front, and returns there if it is added again: that is where its mail is, and where
+// a router or a server with an old copy would put more.
+const removedMark = "-"
+
+func isRemoved(place string) bool { return strings.HasPrefix(place, removedMark) }
+
+// Account fails with auth.ErrUnknown if there is none.
+func (c *Client) Account(ctx context.Context, name string) (Account, error) {
+	name = auth.Canonical(name)
+	place, err := c.get(ctx, placeKey+name)
+	if err != nil {
+		return Account{}, err
+	}
+	if len(place.Kvs) > 0 {
+		r, err := c.get(ctx, shareOf(string(place.Kvs[0].Value))+name, etcd.WithRev(place.Header.Revision))
+		if err != nil {
+			return Account{}, err
+		}
+		if len(r.Kvs) > 0 {
+			return decodeAccount(name, r.Kvs[0].Value, place.Kvs[0].ModRevision)
+		}
+	}
+	return Account{}, fmt.Errorf("%s: %w in the directory", name, auth.ErrUnknown)
+}
+
+// Accounts visits a pair's share by name: what it owns, and what is moving to or from it.
+func (c *Client) Accounts(ctx context.Context, pair string, visit func(Account) error) error {
+	_, err := c.scan(ctx, shareOf(pair), func(name string, value []byte, revision int64) error {
+		a, err := decodeAccount(name, value, revision)
+		if err != nil {
+			return err
+		}
+		return visit(a)
+	})
+	return err
+}
+
+// Moving returns the names of the accounts that have a Move.
+func (c *Client) Moving(ctx context.Context) ([]string, error) { return c.names(ctx, moveKey) }
+
+func (c *Client) names(ctx context.Context, prefix string) (names []string, err error) {
+	_, err = c.scan(ctx, prefix, func(name string, _ []byte, _ int64) error {
+		names = append(names, name)
+		return nil
+	})
+	return names, err
+}
+
+// Update changes an account by compare-and-swap, in all shares at once, and returns it as stored.
+// change gets the present record, again if another writer came between; its error ends the update.
+// If the directory's answer is lost, the change may have been made all the same.
+func (c *Client) Update(ctx context.Context, name string, change func(*Account) error) (Account, error) {
+	for {
+		a, err := c.Account(ctx, name)
+		if err != nil {
+			return a, err
+		}
+		before := a.pairs()
+		if err := change(&a); err != nil {
+			return a, err
+		}
+		if a.Revision, err = c.swap(ctx, a, before); !errors.Is(err, ErrConflict) {
+			return a, err
+		}
+	}
+}
+
+// swap stores an account if its Revision is still the last. before are the pairs that had a part in it.
+func (c *Client) swap(ctx context.Context, a Account, before []string) (revision int64, err error) {
+	conditions, ops, after := []etcd.Cmp{unchanged(placeKey+a.Name, a.Revision)}, a.puts(), a.pairs()
+	for _, pair := range after {
+		conditions = append(conditions, present(pairKey+pair))
+	}
+	for _, pair := range before {
+		if !slices.Contains(after, pair) {
+			ops = append(ops, etcd.OpDelete(shareOf(pair)+a.Name))
+		}
+	}
+	if a.Move != nil {
+		ops = append(ops, etcd.OpPut(moveKey+a.Name, ""))
+	} else {
+		ops = append(ops, etcd.OpDelete(moveKey+a.Name))
+	}
+	r, err := c.txn(ctx, conditions, ops)
+	if err != nil {
+		return 0, err
+	}
+	if r.Succeeded {
+		return r.Header.Revision, nil
+	}
+	for _, pair := range after {
+		if _, err := c.Pair(ctx, pair); err != nil {
+			return 0, err
+		}
+	}
+	return 0, fmt.Errorf("%s: %w", a.Name, ErrConflict)
+}
+
+func (a Account) puts() []etcd.Op {
+	ops := []etcd.Op{etcd.OpPut(placeKey+a.Name, a.Pair)}
+	for _, pair := range a.pairs() {
+		ops = append(ops, etcd.OpPut(shareOf(pair)+a.Name, encode(a)))
+	}
+	return ops
+}
+
+// Add adds an account to a pair or, if that is "", to the one with the fewest. It returns the pair.
+func (c *Client) Add(ctx context.Context, r auth.Record, pair string) (string, error) {
+	r, err := r.Checked()
+	if err != nil {
+		return "", err
+	}
+	a := newAccount(r, pair)
+	place, err := c.get(ctx, placeKey+a.Name)
+	if err != nil {
+		return "", err
+	}
+	for _, kv := range place.Kvs {
+		former, removed := strings.CutPrefix(string(kv.Value), removedMark)
+		if !removed {
+			return "", fmt.Errorf("%s is already on pair %s", a.Name, former)
+		}
+		a.Revision = kv.ModRevision
+		if _, err := c.Pair(ctx, former); err == nil {
+			a.Pair = former
+		} else if !errors.Is(err, ErrNoPair) {
+			return "", err
+		}
+	}
+	if a.Pair == "" {
+		p, err := c.placer(ctx)
+		if err != nil {
+			return "", err
+		}
+		a.Pair = p.next()
+	}
+	if err := c.noteMembers(ctx, a); err != nil {
+		return "", err
+	}
+	if _, err := c.swap(ctx, a, nil); err != nil {
+		return "", err
+	}
+	if len(a.Members) > 0 {
+		if err := c.gatherPasswords(ctx, a.Name); err != nil {
+			return "", err
+		}
+	}
+	return a.Pair, c.spreadPassword(ctx, a.Name)
+}
+
+// SetPassword replaces an account's stored password.
+func (c *Client) SetPassword(ctx context.Context, name, stored string) error {
+	a, err := c.Update(ctx, name, func(a *Account) error {
+		a.Password = stored
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return c.spreadPassword(ctx, a.Name)
+}
+
+// Remove ends an account's logins and deliveries. Its mail stays on its pair.
+func (c *Client) Remove(ctx context.Context, name string) error {
+	a, err := c.Account(ctx, name)
+	if errors.Is(err, auth.ErrUnknown) { // perhaps an earlier try broke off
+		return errors.Join(err, c.spreadPassword(ctx, auth.Canonical(name)))
+	} else if err != nil {
+		return err
+	}
+	if a.Move != nil {
+		return fmt.Errorf("%s is moving to pair %s; remove it when that has ended", a.Name, a.Move.To)
+	}
+	r, err := c.txn(ctx, []etcd.Cmp{unchanged(placeKey+a.Name, a.Revision)},
+		[]etcd.Op{etcd.OpPut(placeKey+a.Name, removedMark+a.Pair), etcd.OpDelete(shareOf(a.Pair) + a.Name)})
+	if err != nil {
+		return err
+	}
+	if !r.Succeeded {
+		return fmt.Errorf("%s: %w", a.Name, ErrConflict)
+	}
+	return c.spreadPassword(ctx, a.Name)
+}

@@ -1,0 +1,93 @@
+package directory
+
+import (
+	"context"
+	"log/slog"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"twinbox.dev/twinbox/internal/frontend/auth"
+)
+
+// Atlas is a router's copy: the pairs, and the place of every account. It has no passwords.
+// An old one does no harm, as a server defers mail that is not its own.
+type Atlas struct {
+	pairs, places *mirror
+	domains       map[string]bool // that have ever had an account; under the lock of places
+
+	decoded   map[string]Pair // for the one caller of Pairs
+	decodedAt int64
+}
+
+// Atlas reads the copy in a folder, unless that is "". Run keeps it up to date.
+func (c *Client) Atlas(dir string, log *slog.Logger) *Atlas {
+	file := func(name string) string {
+		if dir == "" {
+			return ""
+		}
+		return filepath.Join(dir, name)
+	}
+	a := &Atlas{domains: map[string]bool{}}
+	a.pairs = c.mirror(pairKey, file("pairs"), time.Second, func(string) {}, log)
+	a.places = c.mirror(placeKey, file("places"), time.Minute, func(name string) { a.domains[domainOf(name)] = true }, log)
+	return a
+}
+
+func domainOf(name string) string {
+	if at := strings.LastIndexByte(name, '@'); at >= 0 {
+		return name[at:]
+	}
+	return ""
+}
+
+// Foreign reports whether there is a copy, and it has no account in the domain of an address.
+func (a *Atlas) Foreign(address string) bool {
+	a.places.mu.RLock()
+	defer a.places.mu.RUnlock()
+	return a.places.revision > 0 && !a.domains[domainOf(auth.Canonical(address))]
+}
+
+// Run follows the directory until ctx ends.
+func (a *Atlas) Run(ctx context.Context) {
+	var both sync.WaitGroup
+	both.Go(func() { a.pairs.run(ctx) })
+	a.places.run(ctx)
+	both.Wait()
+}
+
+// Pairs returns the pairs by name, or nil before there is a copy of both them and the places.
+// It is for one goroutine, which must not change the result.
+func (a *Atlas) Pairs() map[string]Pair {
+	if a.places.at() == 0 {
+		return nil
+	}
+	a.pairs.mu.RLock()
+	defer a.pairs.mu.RUnlock()
+	if a.decodedAt != a.pairs.revision {
+		a.decoded, a.decodedAt = map[string]Pair{}, a.pairs.revision
+		for name, value := range a.pairs.entries {
+			if p, err := decodePair(name, []byte(value)); err == nil {
+				a.decoded[name] = p
+			}
+		}
+	}
+	return a.decoded
+}
+
+// Place returns the name of the pair that owns a canonical name. It fails with
+// auth.ErrUnknown only on the directory's own word, and otherwise with auth.ErrBusy.
+func (a *Atlas) Place(name string) (string, error) {
+	if pair, found := a.places.get(name); found && !isRemoved(pair) {
+		return pair, nil
+	}
+	switch pair, _, err := a.places.place(name); {
+	case err != nil:
+		return "", auth.ErrBusy
+	case pair == "":
+		return "", auth.ErrUnknown
+	default:
+		return pair, nil
+	}
+}

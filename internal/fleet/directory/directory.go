@@ -1,0 +1,132 @@
+// Package directory keeps a fleet's pairs and accounts in etcd, and says which pair holds
+// which account. Servers and routers work from copies, so it is never on the mail path.
+package directory
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	etcd "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+
+	"twinbox.dev/twinbox/internal/server/config"
+)
+
+// The keys. Each reader's part is a range of its own, so that it watches nothing else,
+// and so that etcd's roles can keep it from the password hashes of others.
+const (
+	root       = "/twinbox/1/"     // the number is the format's
+	idKey      = root + "id"       // -> a random name, which tells this directory from a new or foreign one
+	pairKey    = root + "pair/"    // pair -> Pair
+	placeKey   = root + "place/"   // account -> place; written with every change of the account
+	shareKey   = root + "share/"   // pair, "/", account -> Account, under each pair that has a part in it
+	moveKey    = root + "move/"    // account -> nothing; the accounts that are moving
+	memberKey  = root + "member/"  // member, "*", shared mailbox -> nothing
+	witnessKey = root + "witness/" // pair, "/", side -> what that side last said of its disk
+)
+
+const (
+	patience = 15 * time.Second // for one request
+	pageSize = 50_000
+	maxOps   = 128 // in one transaction: the default of etcd's --max-txn-ops
+)
+
+// ErrConflict means that somebody else has changed the record since it was read.
+var ErrConflict = errors.New("the record in the directory has changed meanwhile")
+
+// Client is safe for concurrent use.
+type Client struct {
+	etcd *etcd.Client
+}
+
+// Open does not wait for the directory, and succeeds while that is away.
+func Open(c config.Directory) (*Client, error) {
+	retry := backoff.DefaultConfig
+	retry.MaxDelay = 5 * time.Second
+	options := etcd.Config{
+		Endpoints: c.Endpoints, Logger: zap.NewNop(),
+		DialKeepAliveTime: 30 * time.Second, DialKeepAliveTimeout: 10 * time.Second,
+		DialOptions: []grpc.DialOption{grpc.WithConnectParams(grpc.ConnectParams{Backoff: retry, MinConnectTimeout: patience})},
+	}
+	if c.CAFile != "" || c.CertFile != "" {
+		var err error
+		files := transport.TLSInfo{TrustedCAFile: c.CAFile, CertFile: c.CertFile, KeyFile: c.KeyFile}
+		if options.TLS, err = files.ClientConfig(); err != nil {
+			return nil, fmt.Errorf("the certificates for the directory: %w", err)
+		}
+	}
+	client, err := etcd.New(options)
+	if err != nil {
+		return nil, fmt.Errorf("the directory: %w", err)
+	}
+	return &Client{client}, nil
+}
+
+// Close ends the connections.
+func (c *Client) Close() { _ = c.etcd.Close() }
+
+// txn does then if all conditions hold, and otherwise if not.
+func (c *Client) txn(ctx context.Context, conditions []etcd.Cmp, then []etcd.Op, otherwise ...etcd.Op) (*etcd.TxnResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	r, err := c.etcd.Txn(ctx).If(conditions...).Then(then...).Else(otherwise...).Commit()
+	return r, c.explain(err)
+}
+
+// get is linearizable: a member that is cut off from the majority gives no answer.
+func (c *Client) get(ctx context.Context, key string, options ...etcd.OpOption) (*etcd.GetResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	r, err := c.etcd.Get(ctx, key, options...)
+	return r, c.explain(err)
+}
+
+func (c *Client) explain(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("asking the directory at %s: %w", strings.Join(c.etcd.Endpoints(), ", "), err)
+}
+
+// scan visits what lies under a prefix at one revision, in order, and returns that revision.
+func (c *Client) scan(ctx context.Context, prefix string, visit func(name string, value []byte, revision int64) error) (int64, error) {
+	var revision int64
+	for from, end := prefix, etcd.GetPrefixRangeEnd(prefix); ; {
+		page, err := c.get(ctx, from, etcd.WithRange(end), etcd.WithRev(revision), etcd.WithLimit(pageSize))
+		if err != nil {
+			return 0, err
+		}
+		if revision == 0 {
+			revision = page.Header.Revision
+		}
+		for _, kv := range page.Kvs {
+			if err := visit(string(kv.Key[len(prefix):]), kv.Value, kv.ModRevision); err != nil {
+				return 0, err
+			}
+		}
+		if !page.More {
+			return revision, nil
+		}
+		from = string(page.Kvs[len(page.Kvs)-1].Key) + "\x00"
+	}
+}
+
+// found gives a new directory its id.
+func (c *Client) found(ctx context.Context) error {
+	_, err := c.txn(ctx, []etcd.Cmp{absent(idKey)}, []etcd.Op{etcd.OpPut(idKey, rand.Text())})
+	return err
+}
+
+func absent(key string) etcd.Cmp  { return etcd.Compare(etcd.CreateRevision(key), "=", 0) }
+func present(key string) etcd.Cmp { return etcd.Compare(etcd.CreateRevision(key), ">", 0) }
+
+func unchanged(key string, revision int64) etcd.Cmp {
+	return etcd.Compare(etcd.ModRevision(key), "=", revision)
+}

@@ -1,0 +1,293 @@
+package directory
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	etcd "go.etcd.io/etcd/client/v3"
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc"
+
+	"twinbox.dev/twinbox/internal/support/sleep"
+)
+
+const (
+	retryPause = time.Second
+	// A name that the copy lacks is looked up in the directory, briefly and only so many at once.
+	askPatience = time.Second
+	maxAsking   = 256
+)
+
+var (
+	errCompacted = errors.New("the changes since the copy are no longer kept")
+	errRefused   = errors.New("not following the directory")
+	errAway      = errors.New("the directory is away")
+)
+
+// mirror follows the keys under one prefix, and keeps them in memory and in a file.
+type mirror struct {
+	client    *Client
+	prefix    string
+	path      string        // "" for no file
+	savePause time.Duration // between two writes of the file
+	log       *slog.Logger
+	named     func(name string) // hears of every name in the copy, under the lock
+	asking    chan struct{}
+	unsaved   chan struct{} // holds a token while the file is behind
+
+	editing sync.Mutex // taken before mu, so that a change which waits for save keeps no reader waiting
+	mu      sync.RWMutex
+	snapshot
+	following bool          // the directory is there, and is the one that the copy came from
+	saved     int64         // the file's revision
+	changed   chan struct{} // closed, and replaced, with every change of the above
+}
+
+func (c *Client) mirror(prefix, path string, savePause time.Duration, named func(string), log *slog.Logger) *mirror {
+	m := &mirror{client: c, prefix: prefix, path: path, savePause: savePause, named: named, log: log,
+		asking: make(chan struct{}, maxAsking), unsaved: make(chan struct{}, 1), changed: make(chan struct{})}
+	if path != "" {
+		s, err := readSnapshot(path, prefix)
+		if m.replace(s); err != nil {
+			log.Warn("the copy of the directory is of no use, and will be fetched again", "file", path, "error", err)
+		}
+		m.saved = m.revision
+	}
+	return m
+}
+
+func (m *mirror) replace(s snapshot) {
+	m.snapshot = s
+	for name := range s.entries {
+		m.named(name)
+	}
+}
+
+// at returns the copy's revision, which is 0 while there is no copy.
+func (m *mirror) at() int64 {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.revision
+}
+
+func (m *mirror) get(name string) (value string, found bool) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	value, found = m.entries[name]
+	return value, found
+}
+
+func (m *mirror) change(f func()) {
+	m.editing.Lock()
+	defer m.editing.Unlock()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	before := m.revision
+	if f(); m.revision != before {
+		m.markUnsaved()
+	}
+	close(m.changed)
+	m.changed = make(chan struct{})
+}
+
+func (m *mirror) markUnsaved() {
+	select {
+	case m.unsaved <- struct{}{}:
+	default:
+	}
+}
+
+// wait returns when a condition on the fields holds.
+func (m *mirror) wait(ctx context.Context, done func() bool) error {
+	for {
+		m.mu.RLock()
+		ok, changed := done(), m.changed
+		m.mu.RUnlock()
+		if ok {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// run follows the directory until ctx ends.
+func (m *mirror) run(ctx context.Context) {
+	var saving sync.WaitGroup
+	defer saving.Wait()
+	if m.path != "" {
+		saving.Go(func() { m.keepSaving(ctx) })
+	}
+	// Apart, as a refusal tends to follow an outage, and needs an operator.
+	outages, refusals := rate.Sometimes{Interval: time.Minute}, rate.Sometimes{Interval: time.Minute}
+	for reload := m.revision == 0; ctx.Err() == nil; {
+		var err error
+		if reload {
+			err = m.load(ctx)
+		}
+		if err == nil {
+			err = m.follow(ctx)
+			reload = errors.Is(err, errCompacted)
+		}
+		m.change(func() { m.following = false })
+		const meanwhile = "working from the copy of the directory, and deferring mail for names not in it"
+		switch {
+		case ctx.Err() != nil, errors.Is(err, errCompacted):
+		case errors.Is(err, errRefused):
+			refusals.Do(func() { m.log.Error(meanwhile, "error", err) })
+		default:
+			outages.Do(func() { m.log.Warn(meanwhile, "error", err) })
+		}
+		sleep.About(ctx, retryPause)
+	}
+}
+
+// identify returns the directory's id, if the copy may follow it. An etcd that was wiped, or
+// restored from a backup, would otherwise make accounts vanish and their mail bounce.
+func (m *mirror) identify(ctx context.Context) (string, error) {
+	r, err := m.client.get(ctx, idKey)
+	switch {
+	case err != nil:
+		return "", err
+	case len(r.Kvs) == 0:
+		return "", fmt.Errorf("%w: it is empty; add a pair with `twinbox pair add`, or restore etcd", errRefused)
+	case m.id != "" && m.id != string(r.Kvs[0].Value):
+		return "", fmt.Errorf("%w: it is not the directory that the copy came from; if that is meant, stop, delete the copy and start again", errRefused)
+	case r.Header.Revision < m.revision:
+		return "", fmt.Errorf("%w: it is older than the copy; see docs/fleet.md on restoring etcd", errRefused)
+	}
+	return string(r.Kvs[0].Value), nil
+}
+
+func (m *mirror) load(ctx context.Context) error {
+	id, err := m.identify(ctx)
+	if err != nil {
+		return err
+	}
+	s := snapshot{id: id, prefix: m.prefix, entries: map[string]string{}}
+	s.revision, err = m.client.scan(ctx, m.prefix, func(name string, value []byte, _ int64) error {
+		s.entries[name] = string(value)
+		return nil
+	})
+	if err == nil {
+		m.change(func() { m.replace(s) })
+	}
+	return err
+}
+
+// follow applies changes until the connection fails. It uses a bare stream because the
+// client's own watch reconnects unseen, perhaps to a directory that identify would refuse.
+func (m *mirror) follow(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(etcd.WithRequireLeader(ctx))
+	defer cancel()
+	stream, err := etcdserverpb.NewWatchClient(m.client.etcd.ActiveConnection()).Watch(ctx, grpc.MaxCallRecvMsgSize(math.MaxInt32))
+	if err != nil {
+		return m.client.explain(err)
+	}
+	if _, err := m.identify(ctx); err != nil {
+		return err
+	}
+	err = stream.Send(&etcdserverpb.WatchRequest{RequestUnion: &etcdserverpb.WatchRequest_CreateRequest{
+		CreateRequest: &etcdserverpb.WatchCreateRequest{Key: []byte(m.prefix), RangeEnd: []byte(etcd.GetPrefixRangeEnd(m.prefix)),
+			StartRevision: m.revision + 1, ProgressNotify: true}}})
+	for err == nil {
+		var r *etcdserverpb.WatchResponse
+		switch r, err = stream.Recv(); {
+		case err != nil:
+		case r.CompactRevision != 0:
+			return errCompacted
+		case r.Canceled:
+			err = errors.New(r.CancelReason)
+		case r.Created:
+			m.change(func() { m.following = true })
+			m.log.Info("following the directory", "keys", m.prefix, "revision", m.revision)
+		default:
+			m.change(func() { m.apply(r) })
+		}
+	}
+	return m.client.explain(err)
+}
+
+func (m *mirror) apply(r *etcdserverpb.WatchResponse) {
+	if len(r.Events) == 0 { // word that nothing has changed, which keeps the copy ahead of compaction
+		m.revision = max(m.revision, r.Header.Revision)
+	}
+	for _, e := range r.Events {
+		if name := string(e.Kv.Key[len(m.prefix):]); e.Type == mvccpb.Event_DELETE {
+			delete(m.entries, name)
+		} else {
+			m.entries[name] = string(e.Kv.Value)
+			m.named(name)
+		}
+		m.revision = e.Kv.ModRevision
+	}
+}
+
+func (m *mirror) keepSaving(ctx context.Context) {
+	quiet := rate.Sometimes{Interval: time.Minute}
+	for ctx.Err() == nil {
+		select {
+		case <-ctx.Done():
+		case <-m.unsaved:
+			if err := m.save(); err != nil {
+				quiet.Do(func() { m.log.Error("can't save the copy of the directory", "file", m.path, "error", err) })
+				m.markUnsaved()
+				sleep.For(ctx, retryPause)
+			}
+			sleep.For(ctx, m.savePause)
+		}
+	}
+	if len(m.unsaved) > 0 {
+		_ = m.save() // the next start catches up from whichever copy it finds
+	}
+}
+
+func (m *mirror) save() error {
+	m.editing.Lock()
+	data, revision := m.snapshot.encode(), m.revision
+	m.editing.Unlock()
+	if err := writeSnapshot(m.path, data); err != nil {
+		return err
+	}
+	m.change(func() { m.saved = revision })
+	return nil
+}
+
+// place asks the directory itself where an account is, since a copy can't know that a name
+// does not exist. pair is "" if it certainly doesn't.
+func (m *mirror) place(name string) (pair string, revision int64, err error) {
+	m.mu.RLock()
+	id, following := m.id, m.following
+	m.mu.RUnlock()
+	if !following {
+		return "", 0, errAway
+	}
+	select {
+	case m.asking <- struct{}{}:
+		defer func() { <-m.asking }()
+	default:
+		return "", 0, errAway
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), askPatience)
+	defer cancel()
+	r, err := m.client.txn(ctx, []etcd.Cmp{etcd.Compare(etcd.Value(idKey), "=", id)}, []etcd.Op{etcd.OpGet(placeKey + name)})
+	if err != nil || !r.Succeeded {
+		return "", 0, errAway
+	}
+	for _, kv := range r.Responses[0].GetResponseRange().Kvs {
+		if !isRemoved(string(kv.Value)) {
+			return string(kv.Value), kv.ModRevision, nil
+		}
+	}
+	return "", 0, nil
+}

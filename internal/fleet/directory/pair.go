@@ -1,0 +1,195 @@
+package directory
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+
+	etcd "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+
+	"twinbox.dev/twinbox/internal/server/config"
+)
+
+// ErrNoPair means that the directory has no pair of that name.
+var ErrNoPair = errors.New("no such pair; see `twinbox pair list`")
+
+// Pair is two servers, as others reach them.
+type Pair struct {
+	Name     string  `json:"name"`
+	Sides    [2]Side `json:"sides"`              // a, then b
+	Draining bool    `json:"draining,omitempty"` // it gets no new accounts
+}
+
+// Side has a host and a port for each service.
+type Side struct {
+	IMAP  string `json:"imap"`
+	LMTP  string `json:"lmtp"`
+	Admin string `json:"admin"`
+}
+
+// Admins returns the addresses of the two admin ports.
+func (p Pair) Admins() [2]string { return [...]string{p.Sides[0].Admin, p.Sides[1].Admin} }
+
+func (p Pair) check() error {
+	if !config.IsPairName(p.Name) {
+		return fmt.Errorf("%q: a pair's name %s", p.Name, config.PairNameRule)
+	}
+	for _, s := range p.Sides {
+		for _, address := range []string{s.IMAP, s.LMTP, s.Admin} {
+			if host, port, _ := net.SplitHostPort(address); host == "" || port == "" {
+				return fmt.Errorf("pair %s: %q is not a host and a port", p.Name, address)
+			}
+		}
+	}
+	return nil
+}
+
+// AddPair adds a pair. One that is there already is an error, unless its addresses are
+// the same or replace is set; it then takes new accounts again.
+func (c *Client) AddPair(ctx context.Context, p Pair, replace bool) error {
+	if err := p.check(); err != nil {
+		return err
+	}
+	if err := c.found(ctx); err != nil {
+		return err
+	}
+	old, revision, err := c.pair(ctx, p.Name)
+	switch {
+	case err != nil && !errors.Is(err, ErrNoPair):
+		return err
+	case err == nil && old.Sides != p.Sides && !replace:
+		return fmt.Errorf("pair %s exists, with other addresses; to change them, add --replace", p.Name)
+	}
+	return c.putPair(ctx, p, revision)
+}
+
+// DrainPair keeps new accounts off a pair.
+func (c *Client) DrainPair(ctx context.Context, name string) error {
+	p, revision, err := c.pair(ctx, name)
+	if err != nil {
+		return err
+	}
+	p.Draining = true
+	return c.putPair(ctx, p, revision)
+}
+
+// RemovePair removes a pair that has no part in any account.
+func (c *Client) RemovePair(ctx context.Context, name string) error {
+	if _, err := c.Pair(ctx, name); err != nil {
+		return err
+	}
+	r, err := c.txn(ctx, []etcd.Cmp{absent(shareOf(name)).WithPrefix()},
+		[]etcd.Op{etcd.OpDelete(pairKey + name), etcd.OpDelete(witnessKey+name+"/", etcd.WithPrefix())})
+	if err == nil && !r.Succeeded {
+		return fmt.Errorf("pair %s still holds accounts; move them off with `twinbox pair drain %[1]s`", name)
+	}
+	return err
+}
+
+// Pair fails with ErrNoPair if there is none.
+func (c *Client) Pair(ctx context.Context, name string) (Pair, error) {
+	p, _, err := c.pair(ctx, name)
+	return p, err
+}
+
+// Pairs returns all of them, by name.
+func (c *Client) Pairs(ctx context.Context) ([]Pair, error) {
+	var pairs []Pair
+	_, err := c.scan(ctx, pairKey, func(name string, value []byte, _ int64) error {
+		p, err := decodePair(name, value)
+		pairs = append(pairs, p)
+		return err
+	})
+	return pairs, err
+}
+
+// Counts returns how many accounts each of the pairs has. One that is moving counts for both.
+func (c *Client) Counts(ctx context.Context, pairs []Pair) ([]int, error) {
+	counts := make([]int, len(pairs))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(8)
+	for i, p := range pairs {
+		group.Go(func() error {
+			r, err := c.get(ctx, shareOf(p.Name), etcd.WithPrefix(), etcd.WithCountOnly())
+			if err == nil {
+				counts[i] = int(r.Count)
+			}
+			return err
+		})
+	}
+	return counts, group.Wait()
+}
+
+func (c *Client) pair(ctx context.Context, name string) (Pair, int64, error) {
+	r, err := c.get(ctx, pairKey+name)
+	if err != nil {
+		return Pair{}, 0, err
+	}
+	if len(r.Kvs) == 0 {
+		return Pair{}, 0, fmt.Errorf("%s: %w", name, ErrNoPair)
+	}
+	p, err := decodePair(name, r.Kvs[0].Value)
+	return p, r.Kvs[0].ModRevision, err
+}
+
+func (c *Client) putPair(ctx context.Context, p Pair, revision int64) error {
+	r, err := c.txn(ctx, []etcd.Cmp{unchanged(pairKey+p.Name, revision)}, []etcd.Op{etcd.OpPut(pairKey+p.Name, encode(p))})
+	if err == nil && !r.Succeeded {
+		return fmt.Errorf("pair %s: %w", p.Name, ErrConflict)
+	}
+	return err
+}
+
+func decodePair(name string, value []byte) (p Pair, err error) {
+	if err := json.Unmarshal(value, &p); err != nil {
+		return p, fmt.Errorf("the directory's record of pair %s is damaged: %w", name, err)
+	}
+	return p, nil
+}
+
+func encode[T Pair | Account](record T) string {
+	text, _ := json.Marshal(record) // these hold nothing that it could refuse
+	return string(text)
+}
+
+// placer picks pairs for new accounts.
+type placer struct {
+	open   []Pair // those that are not draining
+	counts []int
+	known  map[string]bool
+	at     int // in open
+	left   int // of the present run
+}
+
+func (c *Client) placer(ctx context.Context) (*placer, error) {
+	pairs, err := c.Pairs(ctx)
+	if err != nil {
+		return nil, err
+	}
+	p := &placer{known: map[string]bool{}}
+	for _, pair := range pairs {
+		p.known[pair.Name] = true
+	}
+	p.open = slices.DeleteFunc(pairs, func(pair Pair) bool { return pair.Draining })
+	if len(p.open) == 0 {
+		return nil, errors.New("no pair takes new accounts; add one with `twinbox pair add`")
+	}
+	p.counts, err = c.Counts(ctx, p.open)
+	return p, err
+}
+
+// next returns the pair with the fewest accounts. It stays with that pair for a short run,
+// so that a bulk import wakes two servers with each transaction, and not a hundred.
+func (p *placer) next() string {
+	if p.left == 0 {
+		p.at = slices.Index(p.counts, slices.Min(p.counts))
+		p.left = min(1+p.counts[p.at]/32, importBatch)
+	}
+	p.left--
+	p.counts[p.at]++
+	return p.open[p.at].Name
+}

@@ -1,0 +1,90 @@
+package directory
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinbox.dev/twinbox/internal/core/codec"
+	"twinbox.dev/twinbox/internal/storage/disk"
+)
+
+// snapshot is the keys under a prefix, at one revision of one directory. Its file is replaced
+// whole and ends in a checksum, so damage can't pass for an older copy.
+type snapshot struct {
+	id       string
+	prefix   string // which has the format's number in it
+	revision int64
+	entries  map[string]string
+}
+
+// Code implements codec.Record.
+func (s *snapshot) Code(c *codec.Coder) {
+	codec.String(&s.prefix, c)
+	codec.String(&s.id, c)
+	codec.Int(c, &s.revision)
+	count := len(s.entries)
+	codec.Int(c, &count)
+	for name, value := range s.entries {
+		codec.String(&name, c)
+		codec.String(&value, c)
+	}
+	if s.entries != nil {
+		return
+	}
+	s.entries = make(map[string]string, count)
+	for range count {
+		var name, value string
+		codec.String(&name, c)
+		codec.String(&value, c)
+		s.entries[name] = value
+	}
+}
+
+func (s *snapshot) encode() []byte {
+	data := codec.Append(nil, s)
+	return binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data))
+}
+
+// readSnapshot returns an empty one if there is no file, or with an error.
+func readSnapshot(path, prefix string) (snapshot, error) {
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return snapshot{}, nil
+	} else if err != nil {
+		return snapshot{}, err
+	}
+	var s snapshot
+	end := len(data) - crc32.Size
+	if end < 0 || binary.BigEndian.Uint32(data[end:]) != crc32.ChecksumIEEE(data[:end]) || codec.Decode(data[:end], &s) != nil {
+		return snapshot{}, errors.New("it is damaged")
+	}
+	if s.prefix != prefix {
+		return snapshot{}, fmt.Errorf("it holds %s, not %s", s.prefix, prefix)
+	}
+	return s, nil
+}
+
+func writeSnapshot(path string, data []byte) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	file, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(file.Name(), path); err != nil {
+		return err
+	}
+	return disk.SyncDir(vfs.Default, filepath.Dir(path))
+}

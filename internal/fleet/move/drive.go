@@ -1,0 +1,236 @@
+package move
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/fleet/directory"
+	"twinbox.dev/twinbox/internal/fleet/transfer"
+	"twinbox.dev/twinbox/internal/support/sleep"
+)
+
+const (
+	// freezeLimit is how long clients may be kept waiting. A freeze that needs more is given up, and tried again.
+	freezeLimit = 1500 * time.Millisecond
+	// The freeze begins after a pass as short as shortPass, since it takes about as long, or else after maxPasses.
+	shortPass = freezeLimit / 5
+	maxPasses = 8
+	// For linger after the change of owner, we forward the mail of MTAs that were routed before it.
+	linger = time.Second
+	// settlePatience tells a server that hangs from one that is busy.
+	settlePatience = 30 * time.Second
+)
+
+// drive takes one account through the phases, until ctx ends. After any failure it starts from the record again.
+func (s *Server) drive(ctx context.Context, moving directory.Account) {
+	for ctx.Err() == nil {
+		a, err := s.Directory.Account(ctx, moving.Name)
+		if err == nil && (a.Move == nil || a.Move.From != s.Pair) {
+			sleep.For(ctx, pollEvery) // our share will say so too, or show a new move
+			continue
+		}
+		if err == nil {
+			if err = s.step(ctx, a); err == nil || errors.Is(err, errOvertaken) {
+				continue
+			}
+			s.report(ctx, a, err)
+		}
+		sleep.For(ctx, retryPause)
+	}
+}
+
+// report tells the operator why a move is waiting.
+func (s *Server) report(ctx context.Context, a directory.Account, trouble error) {
+	if ctx.Err() == nil && a.Move.Trouble != trouble.Error() {
+		s.Log.Warn("a move is waiting", "account", a.Name, "to", a.Move.To, "error", trouble)
+		_, _ = s.change(ctx, a, func(now *directory.Account) { now.Move.Trouble = trouble.Error() }) // the log has it
+	}
+}
+
+// trip is a move with the four servers that it needs. Home is the first of each pair.
+type trip struct {
+	*Server
+	directory.Account
+	from, to [2]transfer.Client
+}
+
+func (s *Server) step(ctx context.Context, a directory.Account) (err error) {
+	t := trip{Server: s, Account: a}
+	if t.from, err = s.reach(ctx, a.Move.From, a.Name); err != nil {
+		return err
+	}
+	if t.to, err = s.reach(ctx, a.Move.To, a.Name); err != nil {
+		return err
+	}
+	switch a.Move.Phase {
+	case directory.Preparing:
+		return t.prepare(ctx)
+	case directory.Copying:
+		return t.copy(ctx)
+	case directory.Frozen: // by an attempt that has failed
+		_, err = s.advance(ctx, a, directory.Copying, nil)
+		return err
+	case directory.Freeing:
+		return t.free(ctx)
+	}
+	return fmt.Errorf("the phase %q is of a newer release", a.Move.Phase)
+}
+
+func (s *Server) reach(ctx context.Context, pair, account string) ([2]transfer.Client, error) {
+	p, err := s.Directory.Pair(ctx, pair)
+	return transfer.Reach(p.Admins(), s.Token, account), err
+}
+
+func (t trip) prepare(ctx context.Context) error {
+	if _, err := t.settleAll(ctx); err != nil {
+		return err
+	}
+	if err := t.vacate(ctx); err != nil {
+		return err
+	}
+	_, err := t.advance(ctx, t.Account, directory.Copying, nil)
+	return err
+}
+
+// copy copies until little is left, and then hands the account over.
+func (t trip) copy(ctx context.Context) error {
+	select {
+	case t.copying <- struct{}{}:
+		defer func() { <-t.copying }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	var err error
+	for passes, took := 0, shortPass; err == nil && took >= shortPass && passes < maxPasses; passes++ {
+		began := time.Now()
+		_, err = t.pass(ctx)
+		took = time.Since(began)
+	}
+	if err == nil {
+		err = t.handOver(ctx)
+	}
+	if errors.Is(err, merge.ErrDiverged) { // as when one of the four has lost its disk
+		t.Log.Warn("starting a move again", "account", t.Name, "error", err)
+		sleep.For(ctx, retryPause)
+		_, err = t.advance(ctx, t.Account, directory.Preparing, func(a *directory.Account) { a.Move.Discard = true })
+	}
+	return err
+}
+
+// handOver freezes the account, and either changes its owner or thaws it.
+func (t *trip) handOver(ctx context.Context) error {
+	began := time.Now()
+	frozen, err := t.advance(ctx, t.Account, directory.Frozen, nil)
+	if err != nil {
+		return err
+	}
+	t.Account = frozen
+	if failure := t.lastPass(ctx); failure != nil {
+		if t.Account, err = t.advance(ctx, frozen, directory.Copying, func(a *directory.Account) { a.Move.Trouble = failure.Error() }); err != nil {
+			return err
+		}
+		return failure
+	}
+	if _, err = t.advance(ctx, frozen, directory.Freeing, func(a *directory.Account) { a.Pair = a.Move.To }); err == nil {
+		t.Log.Info("handed an account over", "account", t.Name, "to", t.Move.To, "frozen", time.Since(began).Round(time.Millisecond))
+	}
+	return err
+}
+
+func (t trip) lastPass(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, freezeLimit)
+	defer cancel()
+	sent, err := t.pass(ctx)
+	if err != nil {
+		return err
+	}
+	copies, err := t.settle(ctx, t.to[:]...)
+	if err == nil && !(sent.Matches(copies[0]) && sent.Matches(copies[1])) {
+		return merge.ErrDiverged
+	}
+	return err
+}
+
+// pass brings the new pair up to date, and returns what it sent.
+func (t trip) pass(ctx context.Context) (*merge.Parcel, error) {
+	outline, err := t.settleAll(ctx)
+	if err != nil {
+		return nil, err
+	}
+	c := callFor(t.Account)
+	var ids []mailbox.ContentID
+	if err := t.Replica.Survey(ctx, t.Name, func(a *merge.Account) { c.Parcel, ids = a.Pack(outline) }); err != nil {
+		return nil, err
+	}
+	var bodies transfer.Bodies
+	defer bodies.Release()
+	if err := bodies.Hold(ctx, t.Replica, ids); err != nil {
+		return nil, err
+	}
+	return c.Parcel, t.to[0].Call(ctx, "move/mirror", func(w *transfer.Writer) error {
+		if err := w.Record(c); err != nil {
+			return err
+		}
+		return bodies.Send(ctx, t.Replica, w, ids)
+	}, func(r transfer.Reader) error { return r.Read(nil, nil) })
+}
+
+// settleAll returns the new pair's outline, once all four servers have this step on disk.
+func (t trip) settleAll(ctx context.Context) (*merge.Parcel, error) {
+	outlines, err := t.settle(ctx, t.to[0], t.to[1], t.from[0], t.from[1])
+	return outlines[0], err
+}
+
+func (t trip) settle(ctx context.Context, servers ...transfer.Client) ([]*merge.Parcel, error) {
+	ctx, cancel := context.WithTimeout(ctx, settlePatience)
+	defer cancel()
+	outlines := make([]*merge.Parcel, len(servers))
+	group, ctx := errgroup.WithContext(ctx)
+	for i, server := range servers {
+		outlines[i] = new(merge.Parcel)
+		group.Go(func() error { return server.Ask(ctx, "move/settle", callFor(t.Account), outlines[i]) })
+	}
+	return outlines, group.Wait()
+}
+
+func (t trip) moved() bool { return t.Account.Pair == t.Move.To }
+
+// vacate empties the pair that is not the owner. It asks the owner first: a directory
+// that is put back to an earlier time would have us throw away the wrong copy.
+func (t trip) vacate(ctx context.Context) error {
+	owner, other := t.from[0], t.to[0]
+	if t.moved() {
+		owner, other = other, owner
+	}
+	outlines, err := t.settle(ctx, owner)
+	if err != nil {
+		return err
+	}
+	c := callFor(t.Account)
+	c.OwnerVacated = outlines[0].Vacated()
+	if err := other.Ask(ctx, "move/vacate", c, nil); err != nil || !c.OwnerVacated || t.moved() {
+		return err
+	}
+	// The other pair had no mail, so the account was removed there and later added here again.
+	return t.Replica.Install(ctx, t.Name, func(a *merge.Account) error {
+		a.MarkVacated(false)
+		return nil
+	})
+}
+
+func (t trip) free(ctx context.Context) error {
+	if err := t.vacate(ctx); err != nil {
+		return err
+	}
+	if t.moved() {
+		sleep.For(ctx, linger)
+	}
+	_, err := t.change(ctx, t.Account, func(a *directory.Account) { a.Move = nil })
+	return err
+}

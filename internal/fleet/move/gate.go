@@ -1,0 +1,121 @@
+package move
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"time"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/fleet/directory"
+	"twinbox.dev/twinbox/internal/fleet/transfer"
+	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/frontend/backend"
+)
+
+// A client waits clientPatience for a freeze to end, and is then told to try again.
+const clientPatience = freezeLimit + 300*time.Millisecond
+
+// Gate keeps clients from the accounts that a pair doesn't own, or is handing over. It implements replica.Gate.
+type Gate struct{ *directory.Share }
+
+// Await implements replica.Gate.
+func (g Gate) Await(ctx context.Context, account string) error {
+	ctx, cancel := context.WithTimeout(ctx, clientPatience)
+	defer cancel()
+	if g.Thawed(ctx, account) != nil || !g.Open(account) {
+		return backend.ErrMoved
+	}
+	return nil
+}
+
+// Find is the share's, for LMTP: it also has the accounts whose mail we forward. It implements auth.Source.
+func (s *Server) Find(name string) (auth.Record, error) {
+	// One look, as the owner may change between two.
+	if a, found := s.Share.Account(name); found && (a.Pair == s.Pair || a.Move != nil && a.Move.From == s.Pair) {
+		return a.Record(), nil
+	}
+	return s.Share.Find(name)
+}
+
+// Store returns the replica for LMTP. A delivery that meets a freeze waits for it, and then follows
+// the account: if it were deferred, the MTA would keep it for minutes.
+func (s *Server) Store() backend.Store { return forwarder{s.Replica, s} }
+
+type forwarder struct {
+	backend.Store
+	s *Server
+}
+
+type forwarded struct {
+	Account, Detail, Sender string
+	Quota                   int64
+}
+
+func (f forwarder) Deliver(ctx context.Context, d backend.Delivery) error {
+	err := f.s.deliver(ctx, d)
+	if !errors.Is(err, backend.ErrMoved) {
+		return err
+	}
+	a, found := f.s.Share.Account(d.Account)
+	if !found || a.Pair == f.s.Pair {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*clientPatience)
+	defer cancel()
+	owners, err := f.s.reach(ctx, a.Pair, a.Name)
+	if err != nil {
+		return err
+	}
+	// Our own side first: that is where the MTA's users will look, if the new pair is apart.
+	if mailbox.Home(a.Name) != f.s.Side {
+		slices.Reverse(owners[:])
+	}
+	// The delivery keeps its identity, so trying twice makes one message.
+	for _, owner := range owners {
+		err = owner.Call(ctx, "move/deliver", func(w *transfer.Writer) error {
+			if err := w.Record(forwarded{d.Account, d.Detail, d.Sender, d.Quota}); err != nil {
+				return err
+			}
+			return transfer.SendBody(ctx, f.s.Replica, w, d.Body.Content(), d.Body.Size())
+		}, func(r transfer.Reader) error { return r.Read(nil, nil) })
+		if err == nil {
+			break
+		}
+	}
+	return err
+}
+
+func (s *Server) deliver(ctx context.Context, d backend.Delivery) error {
+	for {
+		if !s.Share.Open(d.Account) {
+			if err := (Gate{s.Share}).Await(ctx, d.Account); err != nil {
+				return err
+			}
+		}
+		if err := s.Replica.Deliver(ctx, d); !errors.Is(err, backend.ErrMoved) {
+			return err
+		}
+	}
+}
+
+func (s *Server) serveDeliver(ctx context.Context, r transfer.Reader, _ *transfer.Writer) error {
+	var f forwarded
+	var body backend.Body
+	err := r.Read(&f, func(_ string, _ int64, content io.Reader) (err error) {
+		if body != nil {
+			return errors.New("a delivery has one body")
+		}
+		body, err = s.Replica.Receive(ctx, content)
+		return err
+	})
+	if body == nil {
+		return errors.Join(err, io.ErrUnexpectedEOF)
+	}
+	defer body.Release()
+	if err != nil {
+		return err
+	}
+	return s.deliver(ctx, backend.Delivery{Account: f.Account, Detail: f.Detail, Sender: f.Sender, Quota: f.Quota, Body: body})
+}

@@ -1,0 +1,117 @@
+// Package move takes accounts from one pair of a fleet to another while mail flows.
+//
+// The directory's record of the account is the only state. A command starts a move by
+// changing it, and may then go away: the account's home side on the old pair does the work
+// (drive.go), and after a crash goes on from the record. Three rules keep it safe:
+//
+//   - The owner changes in one write, and only after all four servers have the freeze on disk.
+//     So the old pair never again takes itself for the owner, with the directory or without.
+//   - It changes only once both new servers show, digest for digest, what the old ones do.
+//   - A server empties or overwrites an account only if, under the account's lock, its
+//     copy of the record names the caller's step and another pair as the owner.
+package move
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"time"
+
+	"twinbox.dev/twinbox/internal/fleet/directory"
+	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/support/sleep"
+)
+
+// pollEvery is how often a command looks at a move, and retryPause how long it or a server rests after trouble.
+const (
+	pollEvery  = 100 * time.Millisecond
+	retryPause = 500 * time.Millisecond
+)
+
+var (
+	errOvertaken = errors.New("the move has gone on to another step")
+	errNoChange  = errors.New("nothing to change")
+)
+
+// Start starts moving an account, unless it is on that pair or on its way there.
+func Start(ctx context.Context, d *directory.Client, name, to string, discard bool) error {
+	if p, err := d.Pair(ctx, to); err != nil {
+		return err
+	} else if p.Draining {
+		return fmt.Errorf("pair %s is being drained; to let it take accounts again, repeat its `twinbox pair add`", to)
+	}
+	return update(ctx, d, name, func(a *directory.Account) error {
+		switch m := a.Move; {
+		case m == nil && a.Pair != to:
+			a.Move = &directory.Move{From: a.Pair, To: to, Discard: discard}
+			enter(a, directory.Preparing)
+		case m != nil && (m.To != to || a.In(directory.Freeing) && a.Pair != to):
+			return fmt.Errorf("%s is in a move to pair %s (%s); wait for that to end, or end it with --cancel", a.Name, m.To, m.Phase)
+		case a.In(directory.Preparing) && discard:
+			m.Discard = true
+		default:
+			return errNoChange
+		}
+		return nil
+	})
+}
+
+// Cancel leaves an account on the pair that owns it now. The other pair's copy is then removed.
+// If that is all that was left to do, Cancel gives it up, so a pair that is gone for good holds up nothing.
+func Cancel(ctx context.Context, d *directory.Client, name string) error {
+	return update(ctx, d, name, func(a *directory.Account) error {
+		switch {
+		case a.Move == nil:
+			return errNoChange
+		case a.In(directory.Freeing), a.In(directory.Preparing) && !a.Move.Discard:
+			a.Move = nil
+		default:
+			enter(a, directory.Freeing)
+		}
+		return nil
+	})
+}
+
+// Assume names an account's owner, and ends any move, without asking the servers.
+// It is for putting right a directory that has been restored from a snapshot.
+func Assume(ctx context.Context, d *directory.Client, name, owner string) error {
+	return update(ctx, d, name, func(a *directory.Account) error {
+		a.Pair, a.Move = owner, nil
+		return nil
+	})
+}
+
+// Await returns an account's owner once it isn't moving. waiting hears each new reason for a delay.
+func Await(ctx context.Context, d *directory.Client, name string, waiting func(why string)) (owner string, err error) {
+	for told := ""; ; {
+		a, err := d.Account(ctx, name)
+		var why string
+		switch {
+		case err == nil && a.Move == nil:
+			return a.Pair, nil
+		case err == nil:
+			why = a.Move.Trouble
+		case ctx.Err() != nil || errors.Is(err, auth.ErrUnknown):
+			return "", err
+		default:
+			why = err.Error()
+		}
+		if why != "" && why != told {
+			waiting(why)
+			told = why
+		}
+		sleep.For(ctx, pollEvery)
+	}
+}
+
+func update(ctx context.Context, d *directory.Client, name string, change func(*directory.Account) error) error {
+	if _, err := d.Update(ctx, name, change); !errors.Is(err, errNoChange) {
+		return err
+	}
+	return nil
+}
+
+func enter(a *directory.Account, p directory.Phase) {
+	a.Move.Phase, a.Move.Step, a.Move.Trouble = p, rand.Text(), ""
+}

@@ -1,0 +1,91 @@
+package move
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"twinbox.dev/twinbox/internal/fleet/directory"
+)
+
+// Planned is one move of a plan.
+type Planned struct{ Account, From, To string }
+
+// Plan returns the fewest moves that empty the draining pairs, and leave the others with
+// equally many accounts. If drain names a pair, it only empties that one.
+func Plan(ctx context.Context, d *directory.Client, drain string) ([]Planned, error) {
+	pairs, err := d.Pairs(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if i := slices.IndexFunc(pairs, func(p directory.Pair) bool { return p.Name == drain }); i >= 0 {
+		pairs[i].Draining = true // in a dry run it isn't yet
+	} else if drain != "" {
+		return nil, fmt.Errorf("%s: %w", drain, directory.ErrNoPair)
+	}
+	counts, err := d.Counts(ctx, pairs)
+	if err != nil {
+		return nil, err
+	}
+	steps, err := balance(pairs, counts, drain)
+	if err != nil {
+		return nil, err
+	}
+	accounts := map[string][]string{}
+	var plan []Planned
+	for _, p := range steps {
+		names, listed := accounts[p.From]
+		if !listed {
+			if err := d.Accounts(ctx, p.From, func(a directory.Account) error {
+				if a.Move == nil {
+					names = append(names, a.Name)
+				}
+				return nil
+			}); err != nil {
+				return nil, err
+			}
+		}
+		if len(names) > 0 {
+			p.Account, names = names[0], names[1:]
+			plan = append(plan, p)
+		}
+		accounts[p.From] = names
+	}
+	return plan, nil
+}
+
+// balance takes from the fullest pair and gives to the emptiest, one account
+// at a time, so that moves which run side by side are spread over the fleet.
+func balance(pairs []directory.Pair, counts []int, drain string) (steps []Planned, err error) {
+	var givers, takers []int
+	for i, p := range pairs {
+		if !p.Draining {
+			takers = append(takers, i)
+		}
+		if drain == "" || p.Name == drain {
+			givers = append(givers, i)
+		}
+	}
+	if len(takers) == 0 {
+		return nil, errors.New("no pair takes accounts; add one with `twinbox pair add`")
+	}
+	counts = slices.Clone(counts)
+	mustGive := func(i int) int {
+		if pairs[i].Draining {
+			return min(counts[i], 1)
+		}
+		return 0
+	}
+	for {
+		from := slices.MaxFunc(givers, func(x, y int) int { return cmp.Or(mustGive(x)-mustGive(y), counts[x]-counts[y]) })
+		to := slices.MinFunc(takers, func(x, y int) int { return counts[x] - counts[y] })
+		if mustGive(from) == 0 && counts[from] <= counts[to]+1 {
+			return steps, nil
+		}
+		counts[from]--
+		counts[to]++
+		steps = append(steps, Planned{From: pairs[from].Name, To: pairs[to].Name})
+	}
+}

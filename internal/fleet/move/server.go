@@ -1,0 +1,201 @@
+package move
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/fleet/directory"
+	"twinbox.dev/twinbox/internal/fleet/transfer"
+	"twinbox.dev/twinbox/internal/replication/replica"
+	"twinbox.dev/twinbox/internal/support/amount"
+	"twinbox.dev/twinbox/internal/support/sleep"
+)
+
+const (
+	// maxCopying is how many accounts a server sends at once.
+	maxCopying = 8
+	// After thawAfter, any of the four servers ends a freeze: its driver must have failed.
+	thawAfter = 2 * freezeLimit
+)
+
+// Options describes a server of a fleet.
+type Options struct {
+	Pair      string
+	Side      mailbox.Side
+	Directory *directory.Client
+	Share     *directory.Share
+	Replica   *replica.Replica // its gate must be the share's
+	Token     string
+	Log       *slog.Logger
+}
+
+// Server is one server's part in moves.
+type Server struct {
+	Options
+	copying chan struct{}
+}
+
+// NewServer returns a server that does nothing until it is run.
+func NewServer(o Options) *Server { return &Server{o, make(chan struct{}, maxCopying)} }
+
+// Run drives the moves that are ours to drive, and watches over the others, until ctx ends.
+func (s *Server) Run(ctx context.Context) {
+	var work sync.WaitGroup
+	defer work.Wait()
+	type job struct{ account, step string }
+	running := map[job]context.CancelFunc{}
+	for revision := int64(0); ; {
+		moving, now, err := s.Share.Moving(ctx, revision)
+		if revision = now; err != nil {
+			return
+		}
+		needed := map[job]bool{}
+		for _, a := range moving {
+			j, run := job{account: a.Name}, s.drive
+			if a.Move.From != s.Pair || mailbox.Home(a.Name) != s.Side {
+				if j.step, run = a.Move.Step, s.thawLater; !a.In(directory.Frozen) {
+					continue
+				}
+			}
+			if needed[j] = true; running[j] == nil {
+				ctx, cancel := context.WithCancel(ctx)
+				running[j] = cancel
+				work.Go(func() { run(ctx, a) })
+			}
+		}
+		for j, cancel := range running {
+			if !needed[j] {
+				cancel()
+				delete(running, j)
+			}
+		}
+	}
+}
+
+func (s *Server) thawLater(ctx context.Context, a directory.Account) {
+	for sleep.For(ctx, thawAfter); ctx.Err() == nil; sleep.For(ctx, retryPause) {
+		if _, err := s.advance(ctx, a, directory.Copying, nil); err == nil {
+			s.Log.Warn("ended the freeze of a move that has stalled", "account", a.Name)
+			return
+		}
+	}
+}
+
+// advance takes a move to a phase, unless somebody has moved it on since a was read.
+func (s *Server) advance(ctx context.Context, a directory.Account, p directory.Phase, also func(*directory.Account)) (directory.Account, error) {
+	return s.change(ctx, a, func(now *directory.Account) {
+		if enter(now, p); also != nil {
+			also(now)
+		}
+	})
+}
+
+func (s *Server) change(ctx context.Context, a directory.Account, change func(*directory.Account)) (directory.Account, error) {
+	return s.Directory.Update(ctx, a.Name, func(now *directory.Account) error {
+		if now.Move == nil || now.Move.Step != a.Move.Step {
+			return errOvertaken
+		}
+		change(now)
+		return nil
+	})
+}
+
+// call is what the driver asks of a server.
+type call struct {
+	Account, Step string
+	Revision      int64
+	Parcel        *merge.Parcel // to mirror
+	OwnerVacated  bool          // the pair that the directory calls the owner has given the account away
+}
+
+func callFor(a directory.Account) call {
+	return call{Account: a.Name, Step: a.Move.Step, Revision: a.Revision}
+}
+
+// Serve answers the calls of other servers.
+func (s *Server) Serve(m *transfer.Mux) {
+	m.Handle("move/settle", s.serveSettle)
+	m.Handle("move/vacate", s.serveVacate)
+	m.Handle("move/mirror", s.serveMirror)
+	m.Handle("move/deliver", s.serveDeliver)
+}
+
+// serveSettle answers with an outline, once the caller's step is on our disk and both sides agree
+// on all that clients have done here before it. Only in a freeze is all of that in the outline.
+func (s *Server) serveSettle(ctx context.Context, r transfer.Reader, w *transfer.Writer) error {
+	var c call
+	if err := r.Read(&c, nil); err != nil {
+		return err
+	}
+	if err := s.Share.Wait(ctx, c.Revision); err != nil {
+		return err
+	}
+	// A copy that is ahead of a restored directory has that revision, but not the step.
+	if record, _ := s.Share.Account(c.Account); record.Move == nil || record.Move.Step != c.Step {
+		return errors.New("the server doesn't follow the directory, or the move has gone on; if this lasts, see its log")
+	}
+	var outline *merge.Parcel
+	if err := s.Replica.Survey(ctx, c.Account, func(a *merge.Account) { outline = a.Outline() }); err != nil {
+		return err
+	}
+	return w.Record(outline)
+}
+
+func (s *Server) serveVacate(ctx context.Context, r transfer.Reader, _ *transfer.Writer) error {
+	var c call
+	if err := r.Read(&c, nil); err != nil {
+		return err
+	}
+	return s.overwrite(ctx, c, func(a *merge.Account, m *directory.Move) error {
+		switch {
+		case a.Messages == 0:
+		case c.OwnerVacated:
+			return fmt.Errorf("pair %s may hold the only copy, as the owner's was removed by an earlier move; "+
+				"if the directory was restored, see docs/runbook/grow.md", s.Pair)
+		case m.Phase == directory.Preparing && !m.Discard:
+			return fmt.Errorf("pair %s still holds %s of this account from earlier; "+
+				"save that mail with `twinbox export --pair %[1]s`, then repeat the move with --discard", s.Pair, amount.Count(a.Messages, "message"))
+		}
+		a.Vacate()
+		return nil
+	})
+}
+
+func (s *Server) serveMirror(ctx context.Context, r transfer.Reader, _ *transfer.Writer) error {
+	var c call
+	var bodies transfer.Bodies
+	defer bodies.Release()
+	if err := bodies.Receive(ctx, s.Replica, r, &c); err != nil {
+		return err
+	}
+	if c.Parcel == nil {
+		return errors.New("the call has no parcel")
+	}
+	return s.overwrite(ctx, c, func(a *merge.Account, _ *directory.Move) error {
+		for _, f := range c.Parcel.Folders {
+			if bodies.Cover(a, f.Entries) != nil {
+				return merge.ErrDiverged
+			}
+		}
+		return a.Mirror(c.Parcel)
+	})
+}
+
+// overwrite runs a rule that destroys what is here. A call may arrive late, after its move has ended.
+func (s *Server) overwrite(ctx context.Context, c call, rule func(*merge.Account, *directory.Move) error) error {
+	if err := s.Share.Wait(ctx, c.Revision); err != nil {
+		return err
+	}
+	return s.Replica.Install(ctx, c.Account, func(a *merge.Account) error {
+		record, _ := s.Share.Account(c.Account)
+		if record.Move == nil || record.Move.Step != c.Step || record.Pair == s.Pair {
+			return errOvertaken
+		}
+		return rule(a, record.Move)
+	})
+}

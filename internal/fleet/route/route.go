@@ -1,0 +1,71 @@
+// Package route tells an MTA and an IMAP proxy which servers hold an account. It keeps
+// nothing that it couldn't fetch again, and any number of routers give the same answers.
+package route
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/fleet/directory"
+	"twinbox.dev/twinbox/internal/frontend/auth"
+)
+
+// Router is safe for concurrent use.
+type Router struct {
+	atlas     *directory.Atlas
+	addresses *auth.Accounts // so that user+detail is read as a server would read it
+	health    *health
+}
+
+// New returns a router. Run makes it work.
+func New(atlas *directory.Atlas, log *slog.Logger) *Router {
+	return &Router{atlas: atlas, addresses: auth.New(placed{atlas}), health: newHealth(log)}
+}
+
+// Run answers Postfix on one listener and nginx on the other, until ctx ends. It closes both.
+func (r *Router) Run(ctx context.Context, socketmap, authHTTP net.Listener) {
+	web := &http.Server{Handler: r.handler(), ReadHeaderTimeout: requestTimeout, IdleTimeout: time.Minute}
+	var all sync.WaitGroup
+	all.Go(func() { r.atlas.Run(ctx) })
+	all.Go(func() { r.health.watch(ctx, r.atlas.Pairs) })
+	all.Go(func() { r.serveSocketmap(ctx, socketmap) })
+	all.Go(func() { _ = web.Serve(authHTTP) })
+	<-ctx.Done()
+	_ = errors.Join(socketmap.Close(), web.Close())
+	all.Wait()
+}
+
+// sides returns the sides of an account's pair, the one to use first, and whether that one is well.
+// It fails with auth.ErrUnknown or auth.ErrBusy.
+//
+// An account stays on its home side for as long as that is well, since a folder
+// that is read on one side only is never renumbered.
+func (r *Router) sides(account string) (sides [2]directory.Side, well bool, err error) {
+	name, err := r.atlas.Place(account)
+	if err != nil {
+		return sides, false, err
+	}
+	pair, found := r.health.pair(name)
+	if !found {
+		return sides, false, auth.ErrBusy
+	}
+	first := mailbox.Home(account)
+	if !pair.well[first] && pair.well[1-first] {
+		first = 1 - first
+	}
+	return [2]directory.Side{pair.sides[first], pair.sides[1-first]}, pair.well[first], nil
+}
+
+// placed is an auth.Source that knows only which names exist.
+type placed struct{ atlas *directory.Atlas }
+
+func (p placed) Find(name string) (auth.Record, error) {
+	_, err := p.atlas.Place(name)
+	return auth.Record{Account: auth.Account{Name: name}}, err
+}

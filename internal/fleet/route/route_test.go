@@ -1,0 +1,149 @@
+package route
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/fleet/directory"
+	"twinbox.dev/twinbox/internal/fleet/directory/directorytest"
+	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/lab/must"
+)
+
+// A running router is asked as Postfix and nginx would.
+type running struct {
+	t              *testing.T
+	socketmap, web string
+	stop           func()
+}
+
+func run(t *testing.T, d *directorytest.Directory, cache string) running {
+	var listeners [2]net.Listener
+	for i := range listeners {
+		var err error
+		listeners[i], err = net.Listen("tcp", "127.0.0.1:0")
+		must.Succeed(t, err)
+	}
+	quiet := slog.New(slog.DiscardHandler)
+	ctx, cancel := context.WithCancel(t.Context())
+	var router sync.WaitGroup
+	router.Go(func() { New(d.Atlas(cache, quiet), quiet).Run(ctx, listeners[0], listeners[1]) })
+	r := running{t, listeners[0].Addr().String(), listeners[1].Addr().String(), func() { cancel(); router.Wait() }}
+	t.Cleanup(r.stop)
+	return r
+}
+
+func (r running) postfix(request string) string {
+	conn, err := net.Dial("tcp", r.socketmap)
+	must.Succeed(r.t, err)
+	defer conn.Close()
+	fmt.Fprintf(conn, "%d:%s,", len(request), request)
+	reply, err := readNetstring(bufio.NewReader(conn))
+	must.Succeed(r.t, err)
+	return reply
+}
+
+func (r running) nginx(user string) string {
+	request, err := http.NewRequest(http.MethodGet, "http://"+r.web+"/auth", nil)
+	must.Succeed(r.t, err)
+	request.Header = http.Header{"Auth-Protocol": {"imap"}, "Auth-User": {user}}
+	response, err := http.DefaultClient.Do(request)
+	must.Succeed(r.t, err)
+	response.Body.Close()
+	return response.Header.Get("Auth-Status") + " " + response.Header.Get("Auth-Server")
+}
+
+func (r running) await(ask func(string) string, question, want string) {
+	r.t.Helper()
+	for deadline := time.Now().Add(time.Minute); !strings.HasPrefix(ask(question), want); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			r.t.Fatalf("%q gets %q, want %q", question, ask(question), want)
+		}
+	}
+}
+
+func TestAnswers(t *testing.T) {
+	d, cache := directorytest.Start(t), t.TempDir()
+	const ann = "ann@example.org"
+	p := directory.Pair{Name: "p"}
+	var isDown [2]atomic.Bool // the home side first
+	for i := range isDown {
+		admin := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			if isDown[i].Load() {
+				w.WriteHeader(http.StatusServiceUnavailable)
+			}
+			fmt.Fprintln(w, "ready, linked")
+		}))
+		defer admin.Close()
+		host := fmt.Sprint("192.0.2.", i)
+		p.Sides[int(mailbox.Home(ann))^i] = directory.Side{IMAP: host + ":143", LMTP: host + ":24", Admin: admin.Listener.Addr().String()}
+	}
+	must.Succeed(t, d.AddPair(t.Context(), p, false))
+	_, err := d.Add(t.Context(), auth.Record{Account: auth.Account{Name: ann}}, "")
+	must.Succeed(t, err)
+	const usual, failedOver = "OK lmtp:inet:192.0.2.0:24, 192.0.2.1:24", "OK lmtp:inet:192.0.2.1:24, 192.0.2.0:24"
+
+	r := run(t, d, cache)
+	r.await(r.postfix, "transport Ann+Lists@example.org", usual)
+	r.await(r.postfix, "mailbox "+ann, "OK")
+	r.await(r.postfix, "mailbox bob@example.org", "NOTFOUND")
+	r.await(r.postfix, "other "+ann, "PERM")
+	r.await(r.nginx, "ann%40example.org*member", "OK 192.0.2.0")
+	r.await(r.nginx, "bob@example.org", "[AUTHENTICATIONFAILED]")
+	r.stop()
+
+	d.Stop()
+	r = run(t, d, cache)
+	r.await(r.postfix, "transport "+ann, usual)
+	for question, want := range map[string]string{
+		"transport bob@example.org": "TEMP", "mailbox bob@example.org": "TEMP", "mailbox bob@new.example": "TEMP",
+		"transport sender@elsewhere.example": "NOTFOUND", "transport *": "NOTFOUND",
+	} {
+		if got := r.postfix(question); !strings.HasPrefix(got, want) {
+			t.Errorf("with the directory away, %q gets %q, want %s", question, got, want)
+		}
+	}
+	r.await(r.nginx, "bob@example.org", "[UNAVAILABLE]")
+	isDown[0].Store(true)
+	r.await(r.postfix, "transport "+ann, failedOver)
+	r.await(r.nginx, ann, "OK 192.0.2.1")
+	isDown[1].Store(true)
+	r.await(r.nginx, ann, "[UNAVAILABLE]")
+	r.await(r.postfix, "transport "+ann, usual)
+
+	r = run(t, d, "")
+	if got := r.postfix("transport " + ann); !strings.HasPrefix(got, "TEMP") {
+		t.Errorf("a router that knows nothing answers %q", got)
+	}
+}
+
+func TestASideThatWasDownWaitsForTheLink(t *testing.T) {
+	p := pairHealth{well: [2]bool{true, true}}
+	for i, step := range []struct {
+		now  [2]condition
+		want [2]bool
+	}{
+		{[2]condition{alone, alone}, [2]bool{true, true}}, // each account stays at home
+		{[2]condition{down, alone}, [2]bool{false, true}},
+		{[2]condition{alone, alone}, [2]bool{false, true}},
+		{[2]condition{alone, down}, [2]bool{true, false}},
+		{[2]condition{down, down}, [2]bool{false, false}},
+		{[2]condition{alone, alone}, [2]bool{true, false}},
+		{[2]condition{linked, linked}, [2]bool{true, true}},
+	} {
+		if p.judge(step.now); p.well != step.want {
+			t.Fatalf("step %d: the well sides are %v, want %v", i, p.well, step.want)
+		}
+	}
+}

@@ -1,0 +1,125 @@
+package transfer
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/replication/replica"
+	"twinbox.dev/twinbox/internal/storage/body"
+)
+
+// Bodies up to smallBody are stored side by side, so that they share syncs.
+const (
+	smallBody    = 512 << 10
+	storeWorkers = 32
+)
+
+// Bodies is the bodies of one transfer, which stay on disk until they are released.
+type Bodies struct {
+	mu   sync.Mutex
+	pins map[mailbox.ContentID]*body.Pin
+}
+
+func (b *Bodies) add(pin *body.Pin) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.pins == nil {
+		b.pins = map[mailbox.ContentID]*body.Pin{}
+	}
+	b.pins[pin.Content()].Release()
+	b.pins[pin.Content()] = pin
+}
+
+// Release lets go of them all.
+func (b *Bodies) Release() {
+	for _, pin := range b.pins {
+		pin.Release()
+	}
+}
+
+// Body returns one that has come.
+func (b *Bodies) Body(id mailbox.ContentID) (*body.Pin, error) {
+	if pin := b.pins[id]; pin != nil {
+		return pin, nil
+	}
+	return nil, fmt.Errorf("the bytes of message %s did not come", id)
+}
+
+// Cover checks that the bytes have come for each of the entries that would be new to an account.
+func (b *Bodies) Cover(a *merge.Account, entries []mailbox.Entry) error {
+	for _, e := range entries {
+		if a.Message(e.Message) == nil {
+			if _, err := b.Body(e.Content); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// Receive reads a stream, and stores its files as bodies.
+func (b *Bodies) Receive(ctx context.Context, to *replica.Replica, r Reader, record any) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(storeWorkers)
+	keep := func(content io.Reader) error {
+		pin, err := to.Keep(ctx, content)
+		if err == nil {
+			b.add(pin)
+		}
+		return err
+	}
+	err := r.Read(record, func(_ string, size int64, content io.Reader) error {
+		if size > smallBody {
+			return keep(content)
+		}
+		data := make([]byte, size)
+		if _, err := io.ReadFull(content, data); err != nil {
+			return err
+		}
+		group.Go(func() error { return keep(bytes.NewReader(data)) })
+		return ctx.Err()
+	})
+	if failed := group.Wait(); failed != nil {
+		return failed
+	}
+	return err
+}
+
+// Hold pins bodies that are about to be sent, as their messages may be deleted meanwhile.
+func (b *Bodies) Hold(ctx context.Context, from *replica.Replica, ids []mailbox.ContentID) error {
+	for _, id := range ids {
+		pin, err := from.Hold(ctx, id)
+		if err != nil {
+			return fmt.Errorf("message %s: %w", id, err)
+		}
+		b.add(pin)
+	}
+	return nil
+}
+
+// Send writes bodies that are held, in the order given, each named by its content id.
+func (b *Bodies) Send(ctx context.Context, from *replica.Replica, w *Writer, ids []mailbox.ContentID) error {
+	for _, id := range ids {
+		if err := SendBody(ctx, from, w, id, b.pins[id].Size()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// SendBody writes one body, which the caller holds.
+func SendBody(ctx context.Context, from *replica.Replica, w *Writer, id mailbox.ContentID, size int64) error {
+	content, err := from.Read(ctx, id)
+	if err != nil {
+		return err
+	}
+	defer content.Close()
+	return w.File(id.String(), size, io.NewSectionReader(content, 0, size))
+}

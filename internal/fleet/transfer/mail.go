@@ -1,0 +1,180 @@
+package transfer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/replication/replica"
+)
+
+// mail serves the calls that show an account's mail, or add to it.
+type mail struct {
+	replica  *replica.Replica
+	accounts *auth.Accounts
+}
+
+// ServeMail serves Ready, Pack, Import and Append.
+func ServeMail(m *Mux, r *replica.Replica, accounts *auth.Accounts) {
+	s := mail{r, accounts}
+	m.Handle("ready", s.ready)
+	m.Handle("pack", s.pack)
+	m.Handle("import", s.importFolder)
+	m.Handle("append", s.append)
+}
+
+func (s mail) check(name string) error {
+	if account, _, err := s.accounts.Lookup(name); err != nil || account.Name != name {
+		return errors.New("this pair has no such account; see `twinbox account list`")
+	}
+	return nil
+}
+
+// receive reads a request that brings mail, and then checks the account that it names.
+func (s mail) receive(ctx context.Context, r Reader, bodies *Bodies, request any, account *string) error {
+	if err := bodies.Receive(ctx, s.replica, r, request); err != nil {
+		return err
+	}
+	return s.check(*account)
+}
+
+// Ready returns nil if the server can show mail.
+func (c Client) Ready(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	return c.Call(ctx, "ready", func(*Writer) error { return nil }, func(r Reader) error { return r.Read(nil, nil) })
+}
+
+func (s mail) ready(_ context.Context, r Reader, _ *Writer) error {
+	if err := r.Read(nil, nil); err != nil || s.replica.Status().Ready {
+		return err
+	}
+	return backend.ErrUnavailable
+}
+
+type packRequest struct {
+	Account string
+	Bodies  bool
+}
+
+// Pack returns all of an account's views. Unless visit is nil, p is filled
+// first, and the bytes of each entry follow in the order of p's folders.
+func (c Client) Pack(ctx context.Context, account string, p *merge.Parcel, visit Visitor) error {
+	return c.Call(ctx, "pack", func(w *Writer) error { return w.Record(packRequest{account, visit != nil}) },
+		func(r Reader) error { return r.Read(p, visit) })
+}
+
+func (s mail) pack(ctx context.Context, r Reader, w *Writer) error {
+	var request packRequest
+	if err := r.Read(&request, nil); err != nil {
+		return err
+	}
+	var p *merge.Parcel
+	var ids []mailbox.ContentID
+	if err := s.replica.Look(ctx, request.Account, func(a *merge.Account) { p, ids = a.Pack(&merge.Parcel{}) }); err != nil {
+		return err
+	}
+	// The mail of an account that was removed can still be taken out.
+	if err := s.check(request.Account); err != nil && len(ids) == 0 {
+		return err
+	}
+	if !request.Bodies {
+		ids = nil
+	}
+	var bodies Bodies
+	defer bodies.Release()
+	if err := bodies.Hold(ctx, s.replica, ids); err != nil {
+		return err
+	}
+	if err := w.Record(p); err != nil {
+		return err
+	}
+	return bodies.Send(ctx, s.replica, w, ids)
+}
+
+type importRequest struct {
+	Account string
+	merge.Import
+}
+
+// Import applies in to an account, on its home side. fill writes the bytes of new messages, and may complete in.
+func (c Client) Import(ctx context.Context, account string, in *merge.Import, fill func(*Writer) error) (out merge.Imported, err error) {
+	err = c.Call(ctx, "import", func(w *Writer) error {
+		if err := fill(w); err != nil {
+			return err
+		}
+		return w.Record(importRequest{account, *in})
+	}, func(r Reader) error { return r.Read(&out, nil) })
+	return out, err
+}
+
+func (s mail) importFolder(ctx context.Context, r Reader, w *Writer) error {
+	var request importRequest
+	var bodies Bodies
+	defer bodies.Release()
+	if err := s.receive(ctx, r, &bodies, &request, &request.Account); err != nil {
+		return err
+	}
+	var out merge.Imported
+	err := s.replica.Install(ctx, request.Account, func(a *merge.Account) (err error) {
+		fresh := slices.DeleteFunc(slices.Clone(request.Entries), func(e mailbox.Entry) bool { return e.UID < request.From })
+		if !s.replica.Owns(request.Account) {
+			return backend.ErrMoved
+		} else if err = bodies.Cover(a, fresh); err == nil {
+			out, err = a.Import(&request.Import)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return w.Record(out)
+}
+
+type appendRequest struct {
+	Account, Folder string
+	Entries         []mailbox.Entry
+}
+
+// Append adds new messages with the content, flags and dates of some entries, in
+// order, and creates their folder if need be. It ignores the quota. fill writes their bytes.
+func (c Client) Append(ctx context.Context, account, folder string, entries []mailbox.Entry, fill func(*Writer) error) error {
+	return c.Call(ctx, "append", func(w *Writer) error {
+		if err := w.Record(appendRequest{account, folder, entries}); err != nil {
+			return err
+		}
+		return fill(w)
+	}, func(r Reader) error { return r.Read(nil, nil) })
+}
+
+func (s mail) append(ctx context.Context, r Reader, _ *Writer) error {
+	var request appendRequest
+	var bodies Bodies
+	defer bodies.Release()
+	if err := s.receive(ctx, r, &bodies, &request, &request.Account); err != nil {
+		return err
+	}
+	account := s.replica.Open(request.Account)
+	defer account.Close()
+	if err := account.Create(ctx, request.Folder, ""); err == nil {
+		_ = account.Subscribe(ctx, request.Folder, true) // the mail matters more
+	} else if !errors.Is(err, mailbox.ErrExists) {
+		return fmt.Errorf("creating %s: %w", request.Folder, err)
+	}
+	for _, e := range request.Entries {
+		pin, err := bodies.Body(e.Content)
+		if err == nil {
+			_, err = account.Append(ctx, request.Folder, backend.NewMessage{Body: pin, Flags: e.Flags, Date: time.Unix(e.Date, 0)})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

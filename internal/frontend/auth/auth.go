@@ -1,0 +1,144 @@
+// Package auth knows which accounts exist, and who may open them.
+package auth
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"time"
+
+	"twinbox.dev/twinbox/internal/support/sleep"
+)
+
+var (
+	// ErrDenied means a wrong name or password, or a shared mailbox that the user is no member of.
+	ErrDenied = errors.New("authentication failed")
+	// ErrBusy means that there is no sure answer now; the client should try again.
+	ErrBusy = errors.New("the account can't be checked now; try again")
+	// ErrUnknown means that the account certainly doesn't exist.
+	ErrUnknown = errors.New("no such account")
+)
+
+// Account is a mailbox that may be opened or delivered to.
+type Account struct {
+	Name  string // canonical
+	Quota int64  // bytes; 0 is no limit
+}
+
+// Record is all that a Source knows of an account.
+type Record struct {
+	Account
+	Password string   // as Dovecot stores it; "" if nobody can log in with this name
+	Members  []string // canonical names of those who may open it with their own password
+	// MemberPasswords has those passwords, if the members may be unknown to the source.
+	MemberPasswords map[string]string
+}
+
+// Checked returns the record with its names canonical, or says which can't be an account's.
+func (r Record) Checked() (Record, error) {
+	names := append([]string{r.Name}, r.Members...)
+	for i, name := range names {
+		names[i] = Canonical(name)
+		if err := checkName(names[i]); err != nil {
+			return r, fmt.Errorf("%q: %w", name, err)
+		}
+	}
+	r.Name, r.Members = names[0], names[1:]
+	return r, nil
+}
+
+// Source holds the accounts. It is safe for concurrent use.
+type Source interface {
+	// Find returns an account by its canonical name. As ErrUnknown makes mail
+	// bounce, a source that is in any doubt returns another error.
+	Find(name string) (Record, error)
+}
+
+// Canonical returns the one spelling of an account's name.
+func Canonical(name string) string { return strings.ToLower(name) }
+
+// Accounts answers logins and recipients from a Source. It is safe for concurrent use.
+type Accounts struct {
+	source    Source
+	verifier  *verifier
+	penalties *penalties
+}
+
+// New returns the accounts of a source.
+func New(source Source) *Accounts {
+	return &Accounts{source: source, verifier: newVerifier(), penalties: newPenalties()}
+}
+
+// Lookup returns the account that takes mail for an address, and the detail of
+// user+detail@domain (RFC 5233) as it was spelled. It fails with ErrUnknown or ErrBusy.
+func (a *Accounts) Lookup(address string) (account Account, detail string, err error) {
+	local, domain := address, ""
+	if at := strings.LastIndexByte(address, '@'); at >= 0 {
+		local, domain = address[:at], address[at:]
+	}
+	user, detail, hasDetail := strings.Cut(local, "+")
+	r, err := a.find(user + domain)
+	if hasDetail && errors.Is(err, ErrUnknown) {
+		// The "+" may be part of the account's own name.
+		r, err = a.find(address)
+		detail = ""
+	}
+	return r.Account, detail, err
+}
+
+// Login checks a user's password and returns the account to open: the user's own, or
+// the shared mailbox named by authzid or by a user of the form shared*member.
+// It fails with ErrBusy or, after a delay, with ErrDenied.
+func (a *Accounts) Login(ctx context.Context, remote net.Addr, user, authzid, password string) (Account, error) {
+	start := time.Now()
+	account, err := a.login(ctx, user, authzid, password)
+	if !errors.Is(err, ErrDenied) && !errors.Is(err, ErrUnknown) {
+		return account, err
+	}
+	// Counting from the start hides whether there was a hash to check.
+	sleep.For(ctx, a.penalties.charge(remote)-time.Since(start))
+	return Account{}, ErrDenied
+}
+
+func (a *Accounts) login(ctx context.Context, user, authzid, password string) (Account, error) {
+	if shared, member, ok := strings.Cut(user, "*"); ok && (authzid == "" || authzid == user) {
+		authzid, user = shared, member
+	}
+	r, err := a.find(cmp.Or(authzid, user))
+	if err != nil {
+		return Account{}, err
+	}
+	stored := r.Password
+	if user = Canonical(user); user != r.Name {
+		if stored, err = a.memberPassword(r, user); err != nil {
+			return Account{}, err
+		}
+	}
+	if err := a.verifier.verify(ctx, stored, password); err != nil {
+		return Account{}, err
+	}
+	return r.Account, nil
+}
+
+func (a *Accounts) memberPassword(shared Record, member string) (string, error) {
+	if !slices.Contains(shared.Members, member) {
+		return "", ErrDenied
+	}
+	if stored, ok := shared.MemberPasswords[member]; ok {
+		return stored, nil
+	}
+	r, err := a.find(member)
+	return r.Password, err
+}
+
+func (a *Accounts) find(name string) (Record, error) {
+	r, err := a.source.Find(Canonical(name))
+	if err != nil && !errors.Is(err, ErrUnknown) {
+		return Record{}, ErrBusy
+	}
+	return r, err
+}

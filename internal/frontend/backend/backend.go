@@ -1,0 +1,185 @@
+// Package backend is all that the IMAP and LMTP front ends know of the mail store.
+//
+// Every answer is one that clients may be shown, and every change is durable when
+// its call returns. Calls may wait for the peer, but never for long.
+package backend
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+)
+
+// ErrUnavailable means that this server can't give a right answer now; the client
+// should try again. Refusals that a retry won't change are mailbox's errors.
+var ErrUnavailable = errors.New("the mailbox is catching up with its peer; try again")
+
+// ErrMoved means that another pair has the account, or is about to. Nothing was changed.
+var ErrMoved = errors.New("the account has moved to another server; connect again")
+
+// ErrDiskFull means that the server takes no new mail until space is freed.
+var ErrDiskFull = errors.New("the disk is full")
+
+// Store holds the accounts of one server. It is safe for concurrent use.
+type Store interface {
+	// Receive streams a message's bytes to disk. The caller releases the body
+	// after the Deliver or Append calls that use it.
+	Receive(ctx context.Context, r io.Reader) (Body, error)
+	// Deliver files a body. A repeat of an earlier delivery succeeds and changes nothing.
+	Deliver(ctx context.Context, d Delivery) error
+	// Open returns an account, by its canonical name. It does not wait.
+	Open(account string) Account
+}
+
+// Body is a received message, kept on disk until it is released.
+type Body interface {
+	Content() mailbox.ContentID
+	Size() int64
+	Release()
+}
+
+// Delivery is one recipient's share of an LMTP transaction.
+type Delivery struct {
+	Account string
+	Detail  string // what followed the "+"; the folder to use, if there is one of that name
+	Sender  string
+	Body    Body
+	Quota   int64 // bytes; 0 is no limit
+
+	// Began, if set, is when the transaction's deliveries began. They share one limit on waiting.
+	Began time.Time
+	// Filed, if set, is called once the message has its place in the account, and only the disks
+	// are still waited for. It is not called after a refusal, nor for an account that has moved.
+	Filed func()
+}
+
+// Account is one session's handle on an account. Its calls are made one at a time.
+//
+// Folder names are UTF-8, with INBOX in capitals. System flags are spelled as in
+// package mailbox; keywords are kept as given and compared without regard to case.
+// Lists of UIDs ascend. A UID that names no message is passed over.
+type Account interface {
+	// Begin makes the calls up to End, or the next Begin, one command. They share one limit on
+	// waiting for the peer, and need reflect only what came before the first of them, and each other.
+	Begin()
+	// Renew gives the next part of a command a limit of its own, or a long one would end a healthy link.
+	Renew()
+	// End makes each call a command of its own again.
+	End()
+
+	// Tree lists the folders. A parent that exists only in its children's names is absent.
+	Tree(ctx context.Context) (Tree, error)
+	Create(ctx context.Context, name, use string) error
+	// Delete removes a folder and its mail, but not its children.
+	Delete(ctx context.Context, name string) error
+	// Rename takes the children along. Renaming INBOX moves its mail instead.
+	Rename(ctx context.Context, from, to string) error
+	Subscribe(ctx context.Context, name string, on bool) error
+	// Usage returns the bytes and messages that count against the quota.
+	Usage(ctx context.Context) (bytes, messages int64, err error)
+
+	// Status describes a folder, at a cost that doesn't depend on its size.
+	Status(ctx context.Context, name string) (Status, error)
+	// Select is Status with the folder's index, from the same moment.
+	Select(ctx context.Context, name string) (Status, Index, error)
+	// Changes reports what happened in a folder after since.
+	Changes(ctx context.Context, f Ref, since mailbox.ModSeq) (Changes, error)
+	// Entries returns the entries with these UIDs. For a UID that promotion has
+	// withdrawn it returns the message's current state under the old UID, as the
+	// session may not have been told yet. Ask for a few thousand at a time.
+	Entries(ctx context.Context, f Ref, uids []mailbox.UID) ([]mailbox.Entry, error)
+	// Read opens the bytes of an entry that this account returned.
+	Read(ctx context.Context, e mailbox.Entry) (Reader, error)
+	// ReadAhead hints that a few such entries are about to be read. It does not wait for them.
+	ReadAhead(entries []mailbox.Entry)
+	// Skim is a cheaper Read for a few dozen entries. It passes visit their bytes, in any order, until that returns false.
+	// It never waits for the peer: a body that needs mending is passed over, or its ReadAt fails. Its calls may overlap any others.
+	Skim(entries []mailbox.Entry, visit func(i int, body io.ReaderAt) bool)
+
+	// The changes below also accept withdrawn UIDs.
+
+	// Store changes flags. It returns the UIDs that failed the condition.
+	Store(ctx context.Context, f Ref, uids []mailbox.UID, c mailbox.FlagChange) (modified []mailbox.UID, err error)
+	// Expunge deletes those of the messages that have \Deleted; nil means the whole folder.
+	Expunge(ctx context.Context, f Ref, uids []mailbox.UID) error
+	Append(ctx context.Context, name string, m NewMessage) (Placed, error)
+	Copy(ctx context.Context, f Ref, uids []mailbox.UID, to string, quota int64) (Placed, error)
+	Move(ctx context.Context, f Ref, uids []mailbox.UID, to string) (Placed, error)
+
+	// Changed receives when the account may have changed since it last did.
+	Changed() <-chan struct{}
+	Close()
+}
+
+// SlowOpen is how long a body takes to open only if it comes from the disk. The next ones are then worth reading ahead.
+const SlowOpen = 100 * time.Microsecond
+
+// Reader reads a message. It never returns damaged bytes, and reads little more than it is asked for.
+type Reader interface {
+	io.ReaderAt
+	io.Closer
+}
+
+// Tree is an account's folders, and the names that it subscribes to.
+type Tree struct {
+	Folders    []Folder // by name
+	Subscribed []string // sorted; they need not exist
+}
+
+// Folder is a line of a LIST response.
+type Folder struct {
+	ID   mailbox.FolderID
+	Name string
+	Use  string // a special use such as \Sent (RFC 6154), or ""
+}
+
+// Ref names a selected folder. Calls fail with mailbox.ErrGone once the folder is
+// deleted or has another UIDVALIDITY, and the session must then say BYE.
+type Ref = mailbox.Ref
+
+// Status is a folder's summary.
+type Status struct {
+	Ref
+	Next     mailbox.UID
+	ModSeq   mailbox.ModSeq // the highest
+	Messages uint32
+	Unseen   uint32
+	Deleted  uint32
+	Size     int64
+	Keywords []string // every keyword that the folder has had
+}
+
+// Index is the UIDs of a folder. The caller owns the bitmaps.
+type Index struct {
+	All, Unseen *roaring.Bitmap
+}
+
+// Changes is how a folder differs from what it was at some modseq.
+type Changes struct {
+	Status
+	Entries  []mailbox.Entry // new or changed, by UID
+	Vanished []mailbox.UID   // ascending; may include some that the session never saw
+	// Present is set, in place of Vanished, when the modseq is older than the
+	// folder's horizon. Every UID that it lacks has vanished (RFC 7162, section 5.3).
+	Present *roaring.Bitmap
+}
+
+// NewMessage is what APPEND adds.
+type NewMessage struct {
+	Body  Body
+	Flags []string
+	Date  time.Time
+	Quota int64 // bytes; 0 is no limit
+}
+
+// Placed tells where messages went, for APPENDUID and COPYUID (RFC 4315). From and To
+// pair up (Append has no From). A message that was removed at once is left out.
+type Placed struct {
+	Validity uint32
+	From, To []mailbox.UID
+}

@@ -1,0 +1,141 @@
+package imap
+
+import (
+	"errors"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/frontend/imap/command"
+	"twinbox.dev/twinbox/internal/frontend/imap/wire"
+)
+
+// execute runs a command if the session's state allows it (RFC 9051, section 6).
+// It returns the response code for the tagged OK, if there is one.
+func (s *session) execute(tag string, cmd command.Command) (code string, err error) {
+	switch cmd.Name {
+	case "NOOP":
+	case "CAPABILITY":
+		s.out.Linef("* CAPABILITY %s", s.capabilities())
+	case "ID":
+		s.id()
+	case "LOGOUT":
+		s.hangUp("Logging out")
+	case "STARTTLS", "LOGIN", "AUTHENTICATE":
+		return s.executeAnonymous(cmd)
+	default:
+		return s.executeAuthenticated(tag, cmd)
+	}
+	return "", nil
+}
+
+func (s *session) executeAnonymous(cmd command.Command) (code string, err error) {
+	switch {
+	case s.account != nil:
+		return "", bad("Already logged in")
+	case cmd.Name == "STARTTLS" && !s.offersTLS():
+		return "", bad("TLS is already on, or the server has no certificate")
+	case cmd.Name == "STARTTLS":
+		return "", nil
+	case !s.conn.private(s.srv.opts.PlainFrom):
+		return "", no("[PRIVACYREQUIRED] Passwords are accepted only over TLS")
+	case cmd.Name == "LOGIN":
+		c := cmd.Args.(command.Login)
+		return s.login(c.User, "", c.Password)
+	}
+	return s.authenticate(cmd.Args.(command.Authenticate))
+}
+
+func (s *session) executeAuthenticated(tag string, cmd command.Command) (code string, err error) {
+	if s.account == nil {
+		return "", bad("Log in first")
+	}
+	switch cmd.Name {
+	case "ENABLE":
+		s.enable(cmd.Args.(command.Enable))
+	case "NAMESPACE":
+		s.out.Linef(`* NAMESPACE (("" %s)) NIL NIL`, wire.Quote(mailbox.Separator))
+	case "SELECT", "EXAMINE":
+		return s.selectFolder(cmd.Args.(command.Select), cmd.Name == "EXAMINE")
+	case "CREATE":
+		return s.create(cmd.Args.(command.Create))
+	case "DELETE":
+		err = s.delete(cmd.Args.(command.Folder))
+	case "RENAME":
+		err = s.rename(cmd.Args.(command.Rename))
+	case "SUBSCRIBE", "UNSUBSCRIBE":
+		err = s.subscribe(cmd.Args.(command.Folder), cmd.Name == "SUBSCRIBE")
+	case "LIST", "LSUB":
+		err = s.list(cmd.Args.(command.List), cmd.Name == "LSUB")
+	case "STATUS":
+		err = s.status(cmd.Args.(command.Status))
+	case "APPEND":
+		return s.appendMessage(cmd.Args.(command.Append))
+	case "IDLE":
+		err = s.idle()
+	case "GETQUOTA":
+		err = s.getQuota(cmd.Args.(command.Folder))
+	case "GETQUOTAROOT":
+		err = s.getQuotaRoot(cmd.Args.(command.Folder))
+	case "SETQUOTA":
+		err = no("[NOPERM] Only the operator can set a quota")
+	default:
+		return s.executeSelected(tag, cmd)
+	}
+	return "", err
+}
+
+func (s *session) executeSelected(tag string, cmd command.Command) (code string, err error) {
+	if s.view == nil {
+		return "", bad("Select a folder first")
+	}
+	switch cmd.Name {
+	case "CHECK":
+	case "UNSELECT":
+		s.view = nil
+	case "CLOSE":
+		err = s.closeFolder()
+	case "EXPUNGE":
+		err = s.expunge(cmd.Args.(command.Expunge), cmd.UID)
+	case "FETCH":
+		return s.fetch(cmd.Args.(command.Fetch), cmd.UID)
+	case "SEARCH":
+		err = s.search(tag, cmd.Args.(command.Search), cmd.UID)
+	case "STORE":
+		return s.store(cmd.Args.(command.Store), cmd.UID)
+	case "COPY":
+		return s.copyMessages(cmd.Args.(command.Copy), cmd.UID)
+	case "MOVE":
+		err = s.move(cmd.Args.(command.Copy), cmd.UID)
+	}
+	return "", err
+}
+
+// update ends a successful command by telling the client what has changed in its folder.
+func (s *session) update(cmd command.Command) error {
+	switch cmd.Name {
+	case "NOOP", "CHECK": // they have no other purpose, so they fail if this does
+		return s.follow(true)
+	case "APPEND", "STATUS", "IDLE", "EXPUNGE", "FETCH", "SEARCH", "STORE", "COPY", "MOVE":
+		// The command is done whatever happens here, and must not be repeated.
+		if errors.Is(s.follow(s.mayExpunge(cmd)), mailbox.ErrGone) {
+			s.end(folderGone)
+		}
+	}
+	return nil
+}
+
+// mayExpunge reports whether the response to a command may renumber messages
+// (RFC 9051, section 7.5.1; RFC 7162, section 3.2.10.2).
+//
+// Expunges that may wait also do so while more commands are queued. If a promotion
+// were told in the middle of UID COPY, UID STORE and UID EXPUNGE, the rest would miss.
+func (s *session) mayExpunge(cmd command.Command) bool {
+	switch c := cmd.Args.(type) {
+	case command.Fetch:
+		return cmd.UID && (c.Vanished || !s.in.Pipelined())
+	case command.Store:
+		return cmd.UID && !s.in.Pipelined()
+	case command.Search:
+		return cmd.UID && !s.in.Pipelined() && !hasKey(c.Key, command.InSequence)
+	}
+	return !(cmd.Name == "COPY" && cmd.UID && s.in.Pipelined())
+}

@@ -1,0 +1,340 @@
+package imap
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/frontend/imap/command"
+	"twinbox.dev/twinbox/internal/frontend/imap/wire"
+	"twinbox.dev/twinbox/internal/frontend/message"
+)
+
+// seenBatchSize is how many messages are marked \Seen before they are sent. Each batch costs
+// a round, but a client that hangs up leaves the rest of one marked and unread.
+const seenBatchSize = 64
+
+const (
+	readAhead  = 32      // how many bodies are ordered at once from the disk
+	maxPreview = 8 << 10 // a longer piece of a body is streamed, and never prepared
+)
+
+// fetching is a FETCH in progress.
+type fetching struct {
+	*session
+	command.Fetch
+	byUID     bool
+	marksSeen bool
+	ofBytes   []command.Item  // the last of the items, which need the message's bytes
+	expunged  bool            // some of the messages no longer exist
+	skipped   *roaring.Bitmap // these count as expunged; see superseded
+	upcoming  []mailbox.Entry // the rest of the batch
+	ordered   mailbox.UID     // the last that has been read ahead
+}
+
+func (s *session) fetch(c command.Fetch, byUID bool) (code string, err error) {
+	if c.Vanished && !s.qresync {
+		return "", bad("ENABLE QRESYNC first")
+	}
+	if c.Has(command.ModSeq) {
+		s.enableCondStore()
+	}
+	// Many clients look for UID and FLAGS only in front of the first literal.
+	slices.SortStableFunc(c.Items, func(a, b command.Item) int { return cmp.Compare(place(a), place(b)) })
+	f := &fetching{session: s, Fetch: c, byUID: byUID}
+	if i := slices.IndexFunc(c.Items, func(item command.Item) bool { return item.Kind >= command.Envelope }); i >= 0 {
+		f.ofBytes = c.Items[i:]
+	}
+	f.marksSeen = !s.view.readOnly && slices.ContainsFunc(c.Items, func(item command.Item) bool { return item.MarksSeen })
+	uids, err := f.choose()
+	if err != nil {
+		return "", err
+	}
+	if f.skipped, err = s.superseded(uids); err != nil {
+		return "", err
+	}
+	size := batchSize
+	if f.marksSeen {
+		size = seenBatchSize
+	}
+	for batch := range s.batches(uids, size) {
+		if err := f.sendBatch(batch); err != nil {
+			return "", err
+		}
+	}
+	if f.expunged && !byUID {
+		code = "EXPUNGEISSUED"
+	}
+	return code, nil
+}
+
+func place(item command.Item) int {
+	switch {
+	case item.Kind < command.Envelope:
+		return 0
+	case item.Kind < command.BodySection:
+		return 1
+	}
+	return 2
+}
+
+// choose returns the messages to fetch, and sends the VANISHED that must come before them.
+func (f *fetching) choose() (*roaring.Bitmap, error) {
+	v := f.view
+	if f.byUID && v.reachesPast(f.Set) {
+		if err := f.lookAhead(); err != nil {
+			return nil, err
+		}
+	}
+	uids, err := v.resolve(f.Set, f.byUID)
+	if err != nil || f.Since == 0 && !f.Vanished {
+		return uids, err
+	}
+	changes, err := f.account.Changes(f.ctx, v.ref, min(f.Since, v.modSeq))
+	if err != nil {
+		return nil, err
+	}
+	if f.Vanished && f.Since < v.modSeq {
+		f.tellVanished("(EARLIER) ", v.vanishedEarlier(changes, f.Set))
+	}
+	uids.And(changedIn(changes))
+	return uids, nil
+}
+
+func (f *fetching) sendBatch(uids []mailbox.UID) error {
+	entries, err := f.account.Entries(f.ctx, f.view.ref, uids)
+	if err != nil {
+		return err
+	}
+	var unseen []mailbox.UID
+	for _, e := range entries {
+		if f.marksSeen && e.ModSeq > f.Since && !hasFlag(e.Flags, mailbox.Seen) {
+			unseen = append(unseen, e.UID)
+		}
+	}
+	if len(unseen) > 0 {
+		_, err := f.account.Store(f.ctx, f.view.ref, unseen, mailbox.FlagChange{Op: mailbox.AddFlags, Flags: []string{mailbox.Seen}})
+		if errors.Is(err, backend.ErrDiskFull) {
+			unseen = nil // the mail can still be read
+		} else if err != nil {
+			return err
+		}
+		if entries, err = f.account.Entries(f.ctx, f.view.ref, uids); err != nil {
+			return err
+		}
+	}
+	f.upcoming = slices.DeleteFunc(entries, func(e mailbox.Entry) bool { return f.skipped.Contains(uint32(e.UID)) })
+	var short []mailbox.Entry
+	if len(f.ofBytes) > 0 && !slices.ContainsFunc(f.ofBytes, mayBeLong) {
+		short = f.upcoming
+	}
+	answers := f.prepare(short, f.answerFromBytes)
+	defer answers.close()
+	for _, uid := range uids {
+		if len(f.upcoming) == 0 || f.upcoming[0].UID != uid {
+			err = f.sendExpunged(uid)
+		} else {
+			e, prepared := f.upcoming[0], answers.next()
+			if f.upcoming = f.upcoming[1:]; e.ModSeq > f.Since {
+				err = f.send(e, slices.Contains(unseen, uid), prepared)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// mayBeLong reports whether an item returns a body, and more than a preview of it.
+func mayBeLong(item command.Item) bool {
+	piece := item.Section.Piece
+	return item.Kind >= command.BodySection && (piece == message.Whole || piece == message.Text) && item.Length > maxPreview
+}
+
+// sendExpunged answers for a message whose expunge the client has yet to hear of. It keeps its
+// sequence number, and so its UID; all else about it is gone (RFC 2180, section 4.1).
+func (f *fetching) sendExpunged(uid mailbox.UID) error {
+	f.expunged = true
+	if f.byUID || slices.ContainsFunc(f.Items, func(item command.Item) bool { return item.Kind > command.Flags }) {
+		return nil
+	}
+	return f.send(mailbox.Entry{UID: uid, Flags: []string{mailbox.Deleted}}, false, nil)
+}
+
+// send writes one message's response. All that can be refused is done before it starts.
+// Unless it is nil, prepared is what answerFromBytes has written.
+func (f *fetching) send(e mailbox.Entry, markedSeen bool, prepared []byte) error {
+	items := f.Items[:len(f.Items)-len(f.ofBytes)]
+	if markedSeen {
+		items = f.withFlags(items)
+	}
+	var values []any
+	if len(f.ofBytes) > 0 && prepared == nil {
+		body, err := f.open(e)
+		if err != nil {
+			return err
+		}
+		defer body.Close()
+		if values, err = f.extractAll(f.parse(body, e)); err != nil {
+			return err
+		}
+	}
+	if markedSeen || f.Has(command.Flags) {
+		f.tellKeywords(e.Flags)
+		if markedSeen || !f.condStore || f.Has(command.ModSeq) {
+			f.view.tell(e)
+		}
+	}
+	f.out.Printf("* %d FETCH (", f.view.seq(e.UID))
+	for i, item := range items {
+		writeLabel(f.out, i, item)
+		f.writeFromEntry(item.Kind, e)
+	}
+	if len(items) > 0 && len(f.ofBytes) > 0 {
+		f.out.Raw(" ")
+	}
+	if prepared != nil {
+		f.out.Write(prepared)
+	} else {
+		f.writeExtracted(f.out, values)
+	}
+	f.out.Raw(")\r\n")
+	return f.out.Err()
+}
+
+// answerFromBytes writes the items that need a message's bytes.
+func (f *fetching) answerFromBytes(w *wire.Writer, _ mailbox.Entry, m *message.Message) error {
+	values, err := f.extractAll(m)
+	if err == nil {
+		f.writeExtracted(w, values)
+	}
+	return err
+}
+
+func (f *fetching) open(e mailbox.Entry) (backend.Reader, error) {
+	began := time.Now()
+	body, err := f.account.Read(f.ctx, e)
+	if next := f.upcoming[:min(readAhead, len(f.upcoming))]; len(next) > 1 && e.UID > f.ordered && time.Since(began) > backend.SlowOpen {
+		f.account.ReadAhead(next)
+		f.ordered = next[len(next)-1].UID
+	}
+	return body, err
+}
+
+// parse returns the message in body. One that is fetched in pieces is kept for the next
+// FETCH, or each piece would cost a pass over the whole message.
+func (f *fetching) parse(body io.ReaderAt, e mailbox.Entry) *message.Message {
+	v := f.view
+	m := v.inPieces
+	if m != nil && v.inPiecesID == e.Content {
+		m.Reopen(body)
+	} else {
+		m = message.New(body, e.Size)
+	}
+	v.inPieces = nil
+	if slices.ContainsFunc(f.Items, func(item command.Item) bool { return item.Length < e.Size-item.Offset }) {
+		v.inPieces, v.inPiecesID = m, e.Content
+	}
+	return m
+}
+
+// withFlags returns the items, and those that report a change of flags (RFC 7162, section 3.1).
+func (f *fetching) withFlags(items []command.Item) []command.Item {
+	items = slices.Clone(items)
+	add := func(needed bool, kind command.ItemKind, label string) {
+		if needed && !f.Has(kind) {
+			items = append(items, command.Item{Kind: kind, Label: label})
+		}
+	}
+	add(f.condStore || f.rev2, command.UID, "UID")
+	add(f.condStore, command.ModSeq, "MODSEQ")
+	add(true, command.Flags, "FLAGS")
+	return items
+}
+
+func (f *fetching) extractAll(m *message.Message) (values []any, err error) {
+	values = make([]any, len(f.ofBytes))
+	for i, item := range f.ofBytes {
+		if values[i], err = extract(m, item); err != nil {
+			return nil, err
+		}
+	}
+	return values, nil
+}
+
+// extract returns what an item needs from the message's bytes.
+func extract(m *message.Message, item command.Item) (any, error) {
+	var content message.Content
+	var err error
+	switch item.Kind {
+	case command.Envelope:
+		return m.Envelope()
+	case command.Body, command.BodyStructure:
+		return m.Structure()
+	case command.BodySection:
+		content, err = m.Section(item.Section)
+	case command.BinarySection, command.BinarySize:
+		content, err = m.Binary(item.Section.Path)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return content.Slice(item.Offset, item.Length), nil
+}
+
+// writeLabel begins the ith item of a list.
+func writeLabel(w *wire.Writer, i int, item command.Item) {
+	if i > 0 {
+		w.Raw(" ")
+	}
+	w.Raw(item.Label)
+	w.Raw(" ")
+}
+
+func (f *fetching) writeFromEntry(kind command.ItemKind, e mailbox.Entry) {
+	w := f.out
+	switch kind {
+	case command.UID:
+		w.Printf("%d", e.UID)
+	case command.Flags:
+		w.Printf("(%s)", strings.Join(e.Flags, " "))
+	case command.ModSeq:
+		w.Printf("(%d)", f.show(e.ModSeq))
+	case command.InternalDate:
+		w.Raw(time.Unix(e.Date, 0).UTC().Format(`"02-Jan-2006 15:04:05 -0700"`))
+	case command.Size:
+		w.Printf("%d", e.Size)
+	case command.EmailID:
+		w.Printf("(%s)", emailID(e.Content))
+	case command.ThreadID:
+		w.Raw("NIL")
+	}
+}
+
+func (f *fetching) writeExtracted(w *wire.Writer, values []any) {
+	for i, item := range f.ofBytes {
+		writeLabel(w, i, item)
+		switch item.Kind {
+		case command.Envelope:
+			writeEnvelope(w, values[i].(*message.Envelope))
+		case command.Body, command.BodyStructure:
+			writePart(w, values[i].(*message.Part), item.Kind == command.BodyStructure)
+		case command.BinarySize:
+			w.Printf("%d", values[i].(message.Content).Size)
+		case command.BodySection, command.BinarySection:
+			content := values[i].(message.Content)
+			if content.HasNUL {
+				w.Raw("~")
+			}
+			w.Literal(content.Reader(), content.Size)
+		}
+	}
+}

@@ -1,0 +1,274 @@
+package imap
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/frontend/imap/command"
+	"twinbox.dev/twinbox/internal/frontend/imap/wire"
+)
+
+const (
+	systemFlags = `\Answered \Flagged \Deleted \Seen \Draft`
+
+	rangesPerLine = 700 // keeps a VANISHED response near the 8 KiB of RFC 7162, section 4
+	idleRetry     = 250 * time.Millisecond
+	idleKeepAlive = 2 * time.Minute // so that NAT routers remember the connection
+)
+
+// follow tells the client what has changed in its folder. Expunges that it
+// may not hear of now are held back until a later call.
+func (s *session) follow(mayExpunge bool) error { return s.followUntil(s.ctx, mayExpunge) }
+
+func (s *session) followUntil(ctx context.Context, mayExpunge bool) error {
+	v := s.view
+	reached := v.reached
+	v.reached = nil
+	c, err := s.account.Changes(ctx, v.ref, v.modSeq)
+	if err != nil {
+		return err
+	}
+	v.gone.Or(v.vanished(c))
+	// A UID that has gone and still worked was promoted. The client's next command probably
+	// names it again, as in COPY, STORE and EXPUNGE, and would miss if it were told now.
+	if mayExpunge && !v.gone.Intersects(bitmapOf(reached)) {
+		s.tellExpunges()
+	}
+	if err := s.tellArrivals(c); err != nil {
+		return err
+	}
+	for _, e := range c.Entries {
+		if !v.knows(e) {
+			s.tellFlags(e, false)
+		}
+	}
+	v.modSeq, v.told = c.ModSeq, nil
+	if v.gone.IsEmpty() {
+		v.complete = v.modSeq
+	}
+	return nil
+}
+
+// lookAhead tells the client of new mail before a command that reads, so that the command
+// finds it. It does not while an expunge waits: if that is a promotion, the command
+// would find the same message under its old UID and its new one.
+func (s *session) lookAhead() error {
+	v := s.view
+	c, err := s.account.Changes(s.ctx, v.ref, v.modSeq)
+	if err != nil {
+		return err
+	}
+	if v.gone.Or(v.vanished(c)); !v.gone.IsEmpty() {
+		return nil
+	}
+	return s.tellArrivals(c)
+}
+
+// superseded returns the withdrawn UIDs whose messages are among uids under a later one too. That
+// happens while a promotion's expunge is held back, and a command must not find a message twice.
+func (s *session) superseded(uids *roaring.Bitmap) (*roaring.Bitmap, error) {
+	v, found := s.view, roaring.New()
+	withdrawn := map[mailbox.ID]mailbox.UID{}
+	note := func(e mailbox.Entry) error {
+		if uid, ok := withdrawn[e.Message]; ok {
+			found.Add(uint32(uid))
+		}
+		if v.gone.Contains(uint32(e.UID)) {
+			withdrawn[e.Message] = e.UID
+		}
+		return nil
+	}
+	err := s.eachEntry(v.ref, roaring.And(uids, v.gone), note)
+	if err == nil && len(withdrawn) > 0 {
+		err = s.eachEntry(v.ref, roaring.AndNot(uids, v.gone), note)
+	}
+	return found, err
+}
+
+func (s *session) tellExpunges() {
+	v := s.view
+	if s.qresync {
+		s.tellVanished("", v.gone)
+	} else {
+		// From the top down, so that none changes the number of the next.
+		for uid := range roaring.Backward(v.gone) {
+			s.out.Linef("* %d EXPUNGE", v.seq(mailbox.UID(uid)))
+		}
+	}
+	v.uids.AndNot(v.gone)
+	v.gone.Clear()
+}
+
+func (s *session) tellVanished(label string, uids *roaring.Bitmap) {
+	for line := range slices.Chunk(wire.NumbersOf(uids), rangesPerLine) {
+		s.out.Linef("* VANISHED %s%s", label, line)
+	}
+}
+
+func (s *session) tellArrivals(c backend.Changes) error {
+	v := s.view
+	s.tellKeywords(c.Keywords)
+	arrived := false
+	for _, e := range c.Entries {
+		if e.UID >= v.next {
+			v.uids.Add(uint32(e.UID))
+			v.tell(e)
+			arrived = true
+		} else if !v.uids.Contains(uint32(e.UID)) {
+			// IMAP has no way to say this, and every later sequence number would be wrong.
+			s.srv.opts.Log.Error("a message appeared below UIDNEXT; please report this", "account", s.user.Name, "uid", e.UID, "uidnext", v.next)
+			return mailbox.ErrGone
+		}
+	}
+	v.next = max(v.next, c.Next)
+	if arrived {
+		s.out.Linef("* %d EXISTS", v.count())
+	}
+	return nil
+}
+
+// tellFlags sends a FETCH response that no FETCH asked for.
+func (s *session) tellFlags(e mailbox.Entry, withUID bool) {
+	s.tellKeywords(e.Flags)
+	s.out.Printf("* %d FETCH (", s.view.seq(e.UID))
+	if withUID || s.condStore || s.rev2 {
+		s.out.Printf("UID %d ", e.UID)
+	}
+	if s.condStore {
+		s.out.Printf("MODSEQ (%d) ", s.show(e.ModSeq))
+	}
+	s.out.Linef("FLAGS (%s))", strings.Join(e.Flags, " "))
+	s.view.tell(e)
+}
+
+// tellKeywords sends FLAGS again if any of these flags is new to the client.
+func (s *session) tellKeywords(flags []string) {
+	if s.view.learnKeywords(flags) {
+		s.listFlags()
+	}
+}
+
+func (v *view) learnKeywords(flags []string) (learned bool) {
+	for _, flag := range flags {
+		if strings.HasPrefix(flag, `\`) {
+			continue
+		}
+		i, found := slices.BinarySearchFunc(v.keywords, flag, func(a, b string) int {
+			return strings.Compare(strings.ToLower(a), strings.ToLower(b))
+		})
+		if !found {
+			v.keywords, learned = slices.Insert(v.keywords, i, flag), true
+		}
+	}
+	return learned
+}
+
+func (s *session) listFlags() {
+	flags := strings.Join(append([]string{systemFlags}, s.view.keywords...), " ")
+	s.out.Linef("* FLAGS (%s)", flags)
+	if s.view.readOnly {
+		s.out.Linef("* OK [PERMANENTFLAGS ()] Read-only")
+	} else {
+		s.out.Linef(`* OK [PERMANENTFLAGS (%s \*)] Flags permitted`, flags)
+	}
+}
+
+// show notes a modseq that is being sent, for highestModSeq.
+func (s *session) show(m mailbox.ModSeq) mailbox.ModSeq {
+	s.view.shown = max(s.view.shown, m)
+	return m
+}
+
+// highestModSeq returns the HIGHESTMODSEQ code that must end a response, or "".
+//
+// A client takes the highest modseq that it saw for the folder's. If that is past a change
+// that it has not been told of, it would never ask for that change again, so it is given
+// a lower value (RFC 7162, sections 3.2 and 6). VANISHED and EXISTS carry no modseq,
+// so after those a QRESYNC client is given a higher one.
+func (s *session) highestModSeq(cmd command.Command) string {
+	v := s.view
+	if v == nil {
+		return ""
+	}
+	believed := max(v.reported, v.shown)
+	v.reported, v.shown = v.complete, 0
+	if believed > v.complete || s.qresync && (believed < v.complete || cmd.Name == "EXPUNGE") {
+		return fmt.Sprintf("HIGHESTMODSEQ %d", v.complete)
+	}
+	return ""
+}
+
+// idle is IDLE (RFC 2177).
+func (s *session) idle() error {
+	s.account.End() // each look at the folder must show all that came before it
+	if err := s.prompt("idling"); err != nil {
+		return err
+	}
+	var line string
+	var readErr error
+	done := make(chan struct{})
+	idling, stop := context.WithCancel(s.ctx)
+	go func() {
+		defer close(done)
+		defer stop()
+		line, readErr = s.in.Line(loginCommandSize)
+	}()
+	if err := s.watch(idling); err != nil {
+		if errors.Is(err, mailbox.ErrGone) {
+			s.end(folderGone)
+		} else if errors.Is(err, backend.ErrMoved) {
+			s.end(moved)
+		}
+		s.end("[UNAVAILABLE] The folder can't be read now")
+	}
+	<-done
+	if readErr == nil && !strings.EqualFold(line, "DONE") {
+		return bad("Expected DONE")
+	}
+	return readErr
+}
+
+// watch reports changes as they happen, while the client is idling. A look that is waiting for the
+// peer is then given up, or the client would wait for that one and for the command's last as well.
+func (s *session) watch(idling context.Context) error {
+	var changed <-chan struct{}
+	if s.view != nil {
+		changed = s.account.Changed()
+	}
+	keepAlive := time.NewTicker(idleKeepAlive)
+	defer keepAlive.Stop()
+	for idling.Err() == nil {
+		var retry <-chan time.Time
+		if s.view != nil {
+			if err := s.followUntil(idling, true); errors.Is(err, context.Canceled) {
+				return nil
+			} else if errors.Is(err, backend.ErrUnavailable) || errors.Is(err, backend.ErrDiskFull) {
+				retry = time.After(idleRetry)
+			} else if err != nil {
+				return err
+			}
+			if highest := s.highestModSeq(command.Command{}); highest != "" {
+				s.out.Linef("* OK [%s] Highest", highest)
+			}
+		}
+		if err := s.out.Flush(); err != nil {
+			return err
+		}
+		select {
+		case <-idling.Done():
+		case <-changed:
+		case <-retry:
+		case <-keepAlive.C:
+			s.out.Linef("* OK Still here")
+		}
+	}
+	return nil
+}

@@ -1,0 +1,173 @@
+package imap
+
+import (
+	"errors"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/frontend/imap/command"
+	"twinbox.dev/twinbox/internal/frontend/imap/wire"
+)
+
+const maxPatternSize = 8 << 10 // of all the patterns of one LIST
+
+// listed is what LIST knows of a name: a folder, a subscription, or a parent of either.
+type listed struct {
+	use                string
+	exists, subscribed bool
+	selected           bool // it meets the selection options
+	hasChildren        bool
+	hasSelected        bool // some name below it is selected
+}
+
+// list is LIST (RFC 9051, section 6.3.9) and LSUB.
+func (s *session) list(c command.List, lsub bool) error {
+	if !lsub && !c.Extended && c.Patterns[0] == "" {
+		s.out.Linef(`* LIST (\Noselect) %s ""`, wire.Quote(mailbox.Separator))
+		return nil
+	}
+	matches, err := s.compilePatterns(c)
+	if err != nil {
+		return err
+	}
+	tree, err := s.account.Tree(s.ctx)
+	if err != nil {
+		return err
+	}
+	c.OnlySubscribed = c.OnlySubscribed || lsub
+	names := listNames(tree, c)
+	// A parent that is not selected is shown only in place of a child that the patterns
+	// can't reach (RFC 3501, section 6.3.9; RFC 5258, section 3.5).
+	standsIn := map[string]bool{}
+	for name, n := range names {
+		if (lsub || c.Recursive) && n.selected && !matches(name) {
+			eachParent(name, func(parent string) { standsIn[parent] = true })
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(names)) {
+		switch n := names[name]; {
+		case !matches(name):
+		case lsub && n.selected:
+			s.out.Linef("* LSUB (%s) %s %s", n.use, wire.Quote(mailbox.Separator), s.encodeName(name))
+		case lsub && standsIn[name]:
+			s.out.Linef(`* LSUB (\Noselect) %s %s`, wire.Quote(mailbox.Separator), s.encodeName(name))
+		case n.selected || standsIn[name]:
+			if err := s.listName(name, n, c); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func eachParent(name string, visit func(string)) {
+	for i := range len(name) {
+		if name[i] == mailbox.Separator[0] {
+			visit(name[:i])
+		}
+	}
+}
+
+func listNames(tree backend.Tree, c command.List) map[string]*listed {
+	names := map[string]*listed{}
+	get := func(name string) *listed {
+		if names[name] == nil {
+			names[name] = &listed{}
+		}
+		return names[name]
+	}
+	for _, f := range tree.Folders {
+		n := get(f.Name)
+		n.exists, n.use = true, f.Use
+		eachParent(f.Name, func(parent string) { get(parent).hasChildren = true })
+	}
+	for _, name := range tree.Subscribed {
+		get(name).subscribed = true
+	}
+	for name, n := range maps.Clone(names) {
+		n.selected = n.exists || n.hasChildren
+		if c.OnlySubscribed {
+			n.selected = n.subscribed
+		}
+		if n.selected = n.selected && (!c.OnlySpecial || n.use != ""); n.selected {
+			eachParent(name, func(parent string) { get(parent).hasSelected = true })
+		}
+	}
+	return names
+}
+
+func (s *session) listName(name string, n *listed, c command.List) error {
+	var status string
+	if n.exists && n.selected && c.Status != nil {
+		defer s.account.Renew() // there may be thousands
+		var err error
+		if status, err = s.statusLine(name, c.Status); errors.Is(err, mailbox.ErrNoFolder) {
+			n.exists = false // it was deleted just now (RFC 5819, section 2)
+		} else if err != nil {
+			return err
+		}
+	}
+	s.out.Printf("* LIST (%s) %s %s", n.attributes(c), wire.Quote(mailbox.Separator), s.encodeName(name))
+	if c.Recursive && n.hasSelected {
+		var options []string
+		if c.OnlySubscribed {
+			options = append(options, `"SUBSCRIBED"`)
+		}
+		if c.OnlySpecial {
+			options = append(options, `"SPECIAL-USE"`)
+		}
+		s.out.Printf(` ("CHILDINFO" (%s))`, strings.Join(options, " "))
+	}
+	s.out.Raw("\r\n" + status)
+	return nil
+}
+
+func (n *listed) attributes(c command.List) string {
+	var list []string
+	add := func(holds bool, attribute string) {
+		if holds {
+			list = append(list, attribute)
+		}
+	}
+	children := c.ShowChildren || !c.Extended
+	add(c.ShowSubscribed && n.subscribed, `\Subscribed`)
+	add(!n.exists && c.Extended, `\NonExistent`)
+	add(!n.exists && !c.Extended, `\Noselect`)
+	add(n.hasChildren && (children || !n.exists), `\HasChildren`)
+	add(!n.hasChildren && children, `\HasNoChildren`)
+	add(n.use != "", n.use)
+	return strings.Join(list, " ")
+}
+
+// compilePatterns returns a test for the names that a LIST asks about. It takes time
+// in proportion to the name, however many wildcards there are.
+func (s *session) compilePatterns(c command.List) (func(name string) bool, error) {
+	wildcards := strings.NewReplacer(`\*`, `.*`, `%`, `[^`+mailbox.Separator+`]*`)
+	var plain, inbox []string
+	size := 0
+	for _, text := range c.Patterns {
+		if size += len(c.Reference) + len(text); size > maxPatternSize {
+			return nil, no("[LIMIT] The patterns are too long")
+		}
+		pattern, ok := s.decodeText(c.Reference + text)
+		if !ok || text == "" {
+			continue
+		}
+		top, _, _ := strings.Cut(pattern, mailbox.Separator)
+		plain = append(plain, wildcards.Replace(regexp.QuoteMeta(pattern)))
+		inbox = append(inbox, wildcards.Replace(regexp.QuoteMeta(strings.ToUpper(top)+pattern[len(top):])))
+	}
+	anyName, err := regexp.Compile(`^(?:` + strings.Join(plain, "|") + `)$`)
+	if err != nil {
+		return nil, err
+	}
+	inInbox, err := regexp.Compile(`^(?:` + strings.Join(inbox, "|") + `)$`)
+	return func(name string) bool {
+		top, _, _ := strings.Cut(name, mailbox.Separator)
+		return anyName.MatchString(name) || top == mailbox.Inbox && inInbox.MatchString(name)
+	}, err
+}

@@ -1,0 +1,152 @@
+package imap
+
+import (
+	"crypto/tls"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/frontend/imap/command"
+	"twinbox.dev/twinbox/internal/frontend/imap/wire"
+)
+
+const extensions = "IMAP4rev1 IMAP4rev2 LITERAL+ SASL-IR ID ENABLE IDLE NAMESPACE UNSELECT UIDPLUS MOVE " +
+	"CONDSTORE QRESYNC ESEARCH SEARCHRES CHILDREN LIST-EXTENDED LIST-STATUS SPECIAL-USE CREATE-SPECIAL-USE " +
+	"STATUS=SIZE BINARY OBJECTID QUOTA QUOTA=RES-STORAGE"
+
+// capabilities lists the extensions before login too, as some clients ask only once.
+func (s *session) capabilities() string {
+	if s.account != nil {
+		return fmt.Sprintf("%s APPENDLIMIT=%d", extensions, s.srv.opts.Limits.MessageSize)
+	}
+	list := extensions
+	if s.offersTLS() {
+		list += " STARTTLS"
+	}
+	if !s.conn.private(s.srv.opts.PlainFrom) {
+		return list + " LOGINDISABLED"
+	}
+	return list + " AUTH=PLAIN AUTH=LOGIN"
+}
+
+func (s *session) id() {
+	version := "NIL"
+	if s.srv.opts.Version != "" {
+		version = wire.Quote(s.srv.opts.Version)
+	}
+	s.out.Linef(`* ID ("name" "Twinbox" "version" %s)`, version)
+}
+
+func (s *session) offersTLS() bool { return s.srv.opts.TLS != nil && !s.conn.encrypted() }
+
+// startTLS follows the OK to STARTTLS. Input that came before the handshake is dropped,
+// or an attacker could have it run as the client's (RFC 9051, section 6.2.1).
+func (s *session) startTLS() {
+	if s.out.Flush() != nil {
+		return
+	}
+	s.conn.stream = tls.Server(s.conn.raw, s.srv.opts.TLS)
+	s.resetInput()
+	if s.conn.handshake() != nil {
+		s.end("")
+	}
+}
+
+func (s *session) authenticate(c command.Authenticate) (code string, err error) {
+	switch c.Mechanism {
+	case "PLAIN": // RFC 4616
+		response, err := s.challenge("", c.Initial)
+		if err != nil {
+			return "", err
+		}
+		fields := strings.Split(response, "\x00")
+		if len(fields) != 3 {
+			return "", no("[AUTHENTICATIONFAILED] PLAIN takes an identity, a name and a password")
+		}
+		return s.login(fields[1], fields[0], fields[2])
+	case "LOGIN":
+		user, err := s.challenge("Username:", c.Initial)
+		if err != nil {
+			return "", err
+		}
+		password, err := s.challenge("Password:", "")
+		if err != nil {
+			return "", err
+		}
+		return s.login(user, "", password)
+	}
+	return "", no("Unknown mechanism; use PLAIN or LOGIN")
+}
+
+// challenge returns the client's response to a SASL challenge, unless it has given it already.
+func (s *session) challenge(text, response string) (_ string, err error) {
+	if response == "=" {
+		return "", nil
+	}
+	if response == "" {
+		if err = s.prompt(base64.StdEncoding.EncodeToString([]byte(text))); err != nil {
+			return "", err
+		}
+		if response, err = s.in.Line(loginCommandSize); err != nil {
+			return "", err
+		}
+	}
+	if response == "*" {
+		return "", bad("Authentication cancelled")
+	}
+	decoded, err := base64.StdEncoding.DecodeString(response)
+	if err != nil {
+		return "", bad("The response is not base64")
+	}
+	return string(decoded), nil
+}
+
+func (s *session) login(user, authzid, password string) (code string, err error) {
+	account, err := s.srv.opts.Auth.Login(s.ending, s.conn.raw.RemoteAddr(), user, authzid, password)
+	switch {
+	case errors.Is(err, auth.ErrDenied):
+		// The name is left out, as it is often a password typed in the wrong field.
+		s.srv.opts.Log.Info("an IMAP login failed", "remote", s.conn.raw.RemoteAddr())
+		return "", no("[AUTHENTICATIONFAILED] Authentication failed")
+	case err != nil:
+		return "", no("[UNAVAILABLE] The password can't be checked now; try again")
+	case !s.srv.admit(account.Name):
+		return "", no("[LIMIT] The account has too many connections")
+	}
+	s.user, s.account = account, s.srv.opts.Store.Open(account.Name)
+	s.conn.loginBy = time.Time{}
+	return "CAPABILITY " + s.capabilities(), nil
+}
+
+// enable is ENABLE (RFC 5161).
+func (s *session) enable(c command.Enable) {
+	var enabled string
+	for _, name := range c.Capabilities {
+		switch name {
+		case "IMAP4REV2":
+			s.rev2, name = true, "IMAP4rev2"
+		case "QRESYNC":
+			s.qresync = true
+			s.enableCondStore()
+		case "CONDSTORE":
+			s.enableCondStore()
+		default:
+			continue
+		}
+		if !strings.Contains(enabled, name) {
+			enabled += " " + name
+		}
+	}
+	s.out.Linef("* ENABLED%s", enabled)
+}
+
+// enableCondStore is called by every command that uses modseqs (RFC 7162, section 3.1).
+func (s *session) enableCondStore() {
+	if !s.condStore && s.view != nil {
+		s.out.Linef("* OK [HIGHESTMODSEQ %d] Highest", s.view.complete)
+	}
+	s.condStore = true
+}

@@ -1,0 +1,61 @@
+package imap
+
+import (
+	"errors"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/frontend/imap/command"
+	"twinbox.dev/twinbox/internal/frontend/imap/wire"
+	"twinbox.dev/twinbox/internal/frontend/message"
+)
+
+// no is the text of a tagged NO, and bad of a tagged BAD.
+type (
+	no  string
+	bad = wire.SyntaxError
+)
+
+func (n no) Error() string { return string(n) }
+
+const (
+	errReadOnly  = no("[READ-ONLY] The folder was opened with EXAMINE")
+	errTryCreate = no("[TRYCREATE] No such folder")
+
+	folderGone = farewell("The selected folder was deleted, or has a new UIDVALIDITY")
+	moved      = farewell("[UNAVAILABLE] The account has moved to another server; connect again")
+)
+
+// explain returns the status and text for a failed command, with the codes of RFC 5530.
+func (s *session) explain(cmd command.Command, err error) string {
+	if text, ok := errors.AsType[bad](err); ok {
+		return "BAD " + string(text)
+	}
+	if text, ok := errors.AsType[no](err); ok {
+		return "NO " + string(text)
+	}
+	for _, known := range []struct {
+		err  error
+		code string
+	}{
+		{backend.ErrUnavailable, "UNAVAILABLE"},
+		{backend.ErrMoved, "UNAVAILABLE"},
+		{backend.ErrDiskFull, "UNAVAILABLE"},
+		{mailbox.ErrNoFolder, "NONEXISTENT"},
+		{mailbox.ErrGone, "NONEXISTENT"},
+		{mailbox.ErrExists, "ALREADYEXISTS"},
+		{mailbox.ErrCannot, "CANNOT"},
+		{mailbox.ErrLimit, "LIMIT"},
+		{mailbox.ErrOverQuota, "OVERQUOTA"},
+		{message.ErrUnknownEncoding, "UNKNOWN-CTE"},
+		{message.ErrUnknownCharset, "BADCHARSET (US-ASCII UTF-8)"},
+	} {
+		if errors.Is(err, known.err) {
+			return "NO [" + known.code + "] " + known.err.Error()
+		}
+	}
+	if s.ctx.Err() == nil && s.out.Err() == nil {
+		s.srv.opts.Log.Error("an IMAP command failed", "account", s.user.Name, "command", cmd.Name, "error", err)
+	}
+	return "NO [UNAVAILABLE] The server could not do that now; its log says why"
+}

@@ -1,0 +1,114 @@
+package imap
+
+import (
+	"errors"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/frontend/imap/command"
+	"twinbox.dev/twinbox/internal/frontend/imap/wire"
+)
+
+// selectFolder is SELECT and EXAMINE.
+func (s *session) selectFolder(c command.Select, readOnly bool) (code string, err error) {
+	s.leaveFolder() // even if the new one can't be opened (RFC 9051, section 6.3.2)
+	if c.Resync != nil && !s.qresync {
+		return "", bad("ENABLE QRESYNC first")
+	}
+	name, err := s.decodeName(c.Name)
+	if err != nil {
+		return "", err
+	}
+	status, index, err := s.account.Select(s.ctx, name)
+	if err != nil {
+		return "", err
+	}
+	if c.CondStore {
+		s.enableCondStore()
+	}
+	v := &view{ref: status.Ref, readOnly: readOnly, uids: index.All, gone: roaring.New(), saved: roaring.New()}
+	resync := c.Resync != nil && c.Resync.Validity == status.Validity && c.Resync.ModSeq < status.ModSeq
+	var changes backend.Changes
+	if resync {
+		changes, err = s.account.Changes(s.ctx, v.ref, c.Resync.ModSeq)
+		if errors.Is(err, mailbox.ErrGone) {
+			err = backend.ErrUnavailable // it was replaced just now, and a retry will find out by what
+		}
+		if err != nil {
+			return "", err
+		}
+		// The changes are from a later moment than the index, and the response must show one.
+		status = changes.Status
+		v.uids.AndNot(v.vanished(changes))
+		v.uids.Or(changedIn(changes))
+		for _, e := range changes.Entries {
+			if hasFlag(e.Flags, mailbox.Seen) {
+				index.Unseen.Remove(uint32(e.UID))
+			} else {
+				index.Unseen.Add(uint32(e.UID))
+			}
+		}
+		index.Unseen.And(v.uids)
+	}
+	v.next, v.modSeq, v.complete, v.reported = status.Next, status.ModSeq, status.ModSeq, status.ModSeq
+	v.learnKeywords(status.Keywords)
+	s.view = v
+	s.describeFolder(name, index.Unseen)
+	if resync {
+		s.tellResync(changes, c.Resync.Known)
+	}
+	if readOnly {
+		return "READ-ONLY", nil
+	}
+	return "READ-WRITE", nil
+}
+
+func (s *session) describeFolder(name string, unseen *roaring.Bitmap) {
+	v := s.view
+	s.listFlags()
+	s.out.Linef("* %d EXISTS", v.count())
+	if s.rev2 {
+		s.out.Linef("* LIST () %s %s", wire.Quote(mailbox.Separator), s.encodeName(name))
+	} else {
+		s.out.Linef("* 0 RECENT")
+		if !unseen.IsEmpty() {
+			s.out.Linef("* OK [UNSEEN %d] First unseen", v.seq(mailbox.UID(unseen.Minimum())))
+		}
+	}
+	s.out.Linef("* OK [UIDVALIDITY %d] UIDs valid", v.ref.Validity)
+	s.out.Linef("* OK [UIDNEXT %d] Predicted next UID", v.next)
+	s.out.Linef("* OK [HIGHESTMODSEQ %d] Highest", v.modSeq)
+	s.out.Linef("* OK [MAILBOXID (%s)] Folder id", mailboxID(v.ref.Folder))
+}
+
+// tellResync brings a QRESYNC client's cache up to date (RFC 7162, section 3.2.5.1).
+func (s *session) tellResync(c backend.Changes, known wire.Set) {
+	s.tellVanished("(EARLIER) ", s.view.vanishedEarlier(c, known))
+	wanted := s.view.match(known, true)
+	for _, e := range c.Entries {
+		if wanted.Contains(uint32(e.UID)) {
+			s.tellFlags(e, true)
+		}
+	}
+}
+
+// leaveFolder closes the selected folder when the client has not asked for just that.
+func (s *session) leaveFolder() {
+	if s.view != nil {
+		s.out.Linef("* OK [CLOSED] The previous folder is closed")
+		s.view = nil
+	}
+}
+
+// closeFolder is CLOSE.
+func (s *session) closeFolder() error {
+	if !s.view.readOnly {
+		if err := s.account.Expunge(s.ctx, s.view.ref, nil); err != nil && !errors.Is(err, mailbox.ErrGone) {
+			return err
+		}
+	}
+	s.view = nil
+	return nil
+}

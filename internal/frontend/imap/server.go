@@ -1,0 +1,202 @@
+// Package imap serves IMAP4rev1 (RFC 3501) and IMAP4rev2 (RFC 9051) from a backend.Store.
+//
+// Each connection is one session, run by one goroutine. A session waits for nothing
+// that the others hold but the store, so a slow client delays only itself.
+package imap
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+
+	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/frontend/imap/wire"
+)
+
+// Authenticator checks passwords. It fails with auth.ErrDenied if the credentials are
+// wrong; after any other error the client is told to try again.
+type Authenticator interface {
+	Login(ctx context.Context, remote net.Addr, user, authzid, password string) (auth.Account, error)
+}
+
+// Options configures a Server. Store and Auth are required.
+type Options struct {
+	Store   backend.Store
+	Auth    Authenticator
+	TLS     *tls.Config // for STARTTLS; nil if there is no certificate
+	Log     *slog.Logger
+	Version string // shown by ID
+	Limits  Limits
+	// PlainFrom, if set, names the proxies whose connections may carry passwords without TLS.
+	PlainFrom func(netip.Addr) bool
+}
+
+// Limits bounds what clients can cost. A zero field takes its default.
+type Limits struct {
+	Connections        int           // in all; 50,000
+	AccountConnections int           // logged in to one account; 1,000, as a shared one has many
+	MessageSize        int64         // of an APPEND; 128 MiB
+	CommandSize        int           // of a command with its literals, other than a message; 1 MiB
+	LoginTimeout       time.Duration // from connecting to logging in; 1 minute
+	IdleTimeout        time.Duration // without a word from the client; 31 minutes (RFC 9051, section 5.4)
+	WriteTimeout       time.Duration // for a client to take one buffer of output; 5 minutes
+}
+
+func (l Limits) withDefaults() Limits {
+	return Limits{
+		Connections:        cmp.Or(l.Connections, 50_000),
+		AccountConnections: cmp.Or(l.AccountConnections, 1000),
+		MessageSize:        cmp.Or(l.MessageSize, 128<<20),
+		CommandSize:        cmp.Or(l.CommandSize, 1<<20),
+		LoginTimeout:       cmp.Or(l.LoginTimeout, time.Minute),
+		IdleTimeout:        cmp.Or(l.IdleTimeout, 31*time.Minute),
+		WriteTimeout:       cmp.Or(l.WriteTimeout, 5*time.Minute),
+	}
+}
+
+// Stats counts a server's sessions.
+type Stats struct {
+	Connections int
+	LoggedIn    int
+}
+
+// Server accepts IMAP connections. It is safe for concurrent use.
+type Server struct {
+	opts     Options
+	buffers  wire.Buffers
+	workshop workshop
+	running  sync.WaitGroup
+
+	mu        sync.Mutex
+	closed    bool
+	listeners map[net.Listener]struct{}
+	sessions  map[*session]struct{}
+	accounts  map[string]int // how many sessions have logged in to each
+	loggedIn  int
+}
+
+// NewServer returns a server that has no listeners yet.
+func NewServer(opts Options) *Server {
+	opts.Limits = opts.Limits.withDefaults()
+	opts.Log = cmp.Or(opts.Log, slog.New(slog.DiscardHandler))
+	return &Server{
+		opts:      opts,
+		workshop:  newWorkshop(),
+		listeners: map[net.Listener]struct{}{},
+		sessions:  map[*session]struct{}{},
+		accounts:  map[string]int{},
+	}
+}
+
+// Serve accepts connections until the server shuts down, and then returns nil.
+// It may be called for several listeners. A listener for implicit TLS must yield *tls.Conn.
+func (srv *Server) Serve(l net.Listener) error {
+	defer l.Close()
+	srv.mu.Lock()
+	closed := srv.closed
+	srv.listeners[l] = struct{}{}
+	srv.mu.Unlock()
+	for !closed {
+		conn, err := l.Accept()
+		if err == nil {
+			srv.start(conn)
+			continue
+		}
+		srv.mu.Lock()
+		closed = srv.closed
+		srv.mu.Unlock()
+		if !closed {
+			return err
+		}
+	}
+	return nil
+}
+
+func (srv *Server) start(conn net.Conn) {
+	srv.mu.Lock()
+	defer srv.mu.Unlock()
+	if srv.closed {
+		conn.Close()
+		return
+	}
+	s := newSession(srv, conn)
+	if len(srv.sessions) >= srv.opts.Limits.Connections {
+		s.end("[UNAVAILABLE] Too many connections; try again later")
+	}
+	srv.sessions[s] = struct{}{}
+	srv.running.Go(func() {
+		defer srv.forget(s)
+		s.serve()
+	})
+}
+
+// admit counts a session against its account, unless the account has too many.
+func (srv *Server) admit(account string) bool {
+	srv.mu.Lock()
+	defer srv.mu.Unlock()
+	if srv.accounts[account] >= srv.opts.Limits.AccountConnections {
+		return false
+	}
+	srv.accounts[account]++
+	srv.loggedIn++
+	return true
+}
+
+func (srv *Server) forget(s *session) {
+	srv.mu.Lock()
+	defer srv.mu.Unlock()
+	delete(srv.sessions, s)
+	if srv.accounts[s.user.Name] > 0 {
+		srv.loggedIn--
+		if srv.accounts[s.user.Name]--; srv.accounts[s.user.Name] == 0 {
+			delete(srv.accounts, s.user.Name)
+		}
+	}
+}
+
+// Stats counts the sessions now.
+func (srv *Server) Stats() Stats {
+	srv.mu.Lock()
+	defer srv.mu.Unlock()
+	return Stats{Connections: len(srv.sessions), LoggedIn: srv.loggedIn}
+}
+
+// Shutdown stops accepting, lets commands finish, and says BYE. Sessions that are
+// left when ctx ends are cut off. Either way none is running when it returns.
+func (srv *Server) Shutdown(ctx context.Context) error {
+	srv.mu.Lock()
+	srv.closed = true
+	for l := range srv.listeners {
+		l.Close()
+	}
+	for s := range srv.sessions {
+		s.end("[UNAVAILABLE] The server is shutting down")
+	}
+	srv.mu.Unlock()
+
+	stop := context.AfterFunc(ctx, func() {
+		srv.mu.Lock()
+		defer srv.mu.Unlock()
+		for s := range srv.sessions {
+			s.abort()
+		}
+	})
+	srv.running.Wait()
+	if !stop() {
+		return ctx.Err()
+	}
+	return nil
+}
+
+// Close is Shutdown with a second's patience.
+func (srv *Server) Close() error {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	return srv.Shutdown(ctx)
+}

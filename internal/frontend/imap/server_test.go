@@ -1,0 +1,189 @@
+package imap_test
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/frontend/imap"
+	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/server/node/nodetest"
+)
+
+// afar makes clients seem to be on another host, as a PROXY header would.
+type afar struct{ net.Listener }
+
+type afarConn struct{ net.Conn }
+
+func (l afar) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return afarConn{conn}, err
+}
+
+func (afarConn) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(192, 0, 2, 1), Port: 1} }
+
+func TestPasswordsFromAfarNeedTLS(t *testing.T) {
+	t.Parallel()
+	s := startPair(t, testLimits()).sides[0]
+	l := nodetest.Listen(t)
+	s.address = l.Addr().String()
+	go s.Serve(afar{l})
+	c := s.dial(t)
+	if greeting := c.await("* OK"); !strings.Contains(greeting, "STARTTLS LOGINDISABLED") || strings.Contains(greeting, "AUTH=") {
+		t.Errorf("the greeting is %s", greeting)
+	}
+	c.do("LOGIN ann secret", "NO [PRIVACYREQUIRED]")
+	c.do("AUTHENTICATE PLAIN", "NO [PRIVACYREQUIRED]")
+
+	c.do("STARTTLS\r\ninjected LOGIN evil secret", "OK")
+	c.Conn = tls.Client(c.Conn, s.trust)
+	c.in = bufio.NewReader(c.Conn)
+	if got := c.do("CAPABILITY", "OK"); !strings.Contains(got, "AUTH=PLAIN") || strings.Contains(got, "STARTTLS") || strings.Contains(got, "injected") {
+		t.Errorf("after STARTTLS, got %s", got)
+	}
+	c.do("STARTTLS", "BAD")
+	c.do("LOGIN ann secret", "OK")
+}
+
+func TestConnectionLimits(t *testing.T) {
+	t.Parallel()
+	s := startPair(t, imap.Limits{Connections: 2, AccountConnections: 1}).sides[0]
+	first, second := s.login(t), s.dial(t)
+	second.do("LOGIN ann secret", "NO [LIMIT]")
+	s.dial(t).await("* BYE [UNAVAILABLE]")
+
+	first.do("LOGOUT", "OK")
+	must.Await(t, "one connection is left", func() bool { return s.Stats() == imap.Stats{Connections: 1} })
+	second.do("LOGIN ann secret", "OK")
+}
+
+func TestSilentClientsAreDropped(t *testing.T) {
+	t.Parallel()
+	startPair(t, imap.Limits{LoginTimeout: 10 * time.Millisecond}).sides[0].dial(t).await("* BYE")
+	c := startPair(t, imap.Limits{IdleTimeout: 10 * time.Millisecond}).sides[0].login(t)
+	c.await("* BYE")
+}
+
+func TestAnEndlessLineIsRefusedBeforeItEnds(t *testing.T) {
+	t.Parallel()
+	c := startPair(t, testLimits()).sides[0].login(t)
+	fmt.Fprintf(c, "t CREATE %s", strings.Repeat("x", 2*testLimits().CommandSize))
+	c.await("t BAD [LIMIT]")
+	c.send("")
+	c.do("NOOP", "OK")
+	c.send(strings.Repeat("x FROB\r\n", 99) + "x FROB")
+	c.await("* BYE")
+}
+
+func TestHalfAnAppendAddsNothing(t *testing.T) {
+	t.Parallel()
+	s := startPair(t, testLimits()).sides[0]
+	c := s.login(t)
+	c.send("t APPEND INBOX {100+}\r\nhalf")
+	c.Close()
+	must.Await(t, "the session ends", func() bool { return s.Stats().Connections == 0 })
+	if got := s.login(t).do("STATUS INBOX (MESSAGES)", "OK"); !strings.Contains(got, "MESSAGES 0") {
+		t.Error(got)
+	}
+}
+
+func TestAClientThatStopsReadingBlocksNobody(t *testing.T) {
+	t.Parallel()
+	s := startPair(t, testLimits()).sides[0]
+	s.deliver(t, "\r\n"+strings.Repeat("x", 1<<20))
+	stuck := s.login(t)
+	stuck.do("SELECT INBOX", "OK")
+	stuck.send(strings.Repeat("x FETCH 1 BODY[]\r\n", 100))
+	stuck.await("* 1 FETCH")
+
+	c := s.login(t)
+	c.do("SELECT INBOX", "OK")
+	c.do("IDLE\r\nDONE", "OK")
+	c.do(`STORE 1 +FLAGS (\Deleted)`, "OK")
+	c.do("EXPUNGE", "OK")
+	c.send("t IDLE")
+	s.deliver(t, "\r\nmore")
+	c.await("* 1 EXISTS")
+
+	s.Close()
+	c.await("* BYE [UNAVAILABLE]")
+	if got := s.Stats(); got != (imap.Stats{}) {
+		t.Errorf("after Close: %+v", got)
+	}
+}
+
+// fullStore has no room to change a flag.
+type fullStore struct{ backend.Store }
+
+type fullAccount struct{ backend.Account }
+
+func (s fullStore) Open(name string) backend.Account { return fullAccount{s.Store.Open(name)} }
+
+func (fullAccount) Store(context.Context, backend.Ref, []mailbox.UID, mailbox.FlagChange) ([]mailbox.UID, error) {
+	return nil, backend.ErrDiskFull
+}
+
+func TestMailThatCannotBeMarkedSeenIsStillSent(t *testing.T) {
+	a, b := nodetest.Pair(t)
+	s := serve(t, testLimits(), fullStore{a}, b).sides[0]
+	s.deliver(t, "Subject: hello\r\n\r\n")
+	c := s.login(t)
+	c.do("SELECT INBOX", "OK")
+	if got := c.do("FETCH 1 (FLAGS BODY[])", "OK"); !strings.Contains(got, "hello") || strings.Contains(got, `\Seen`) {
+		t.Errorf("got %q", got)
+	}
+	c.do(`STORE 1 +FLAGS (\Seen)`, "NO [UNAVAILABLE]")
+}
+
+// coldStore has every body on a slow disk, and counts those that were not read ahead.
+type coldStore struct {
+	backend.Store
+	cold *atomic.Int64
+}
+
+type coldAccount struct {
+	backend.Account
+	cold  *atomic.Int64
+	ahead map[mailbox.UID]bool
+}
+
+func (s coldStore) Open(name string) backend.Account {
+	return coldAccount{s.Store.Open(name), s.cold, map[mailbox.UID]bool{}}
+}
+
+func (a coldAccount) ReadAhead(entries []mailbox.Entry) {
+	for _, e := range entries {
+		a.ahead[e.UID] = true
+	}
+	a.Account.ReadAhead(entries)
+}
+
+func (a coldAccount) Read(ctx context.Context, e mailbox.Entry) (backend.Reader, error) {
+	if !a.ahead[e.UID] {
+		a.cold.Add(1)
+	}
+	time.Sleep(time.Millisecond)
+	return a.Account.Read(ctx, e)
+}
+
+func TestAFetchFromASlowDiskReadsAhead(t *testing.T) {
+	a, b := nodetest.Pair(t)
+	var cold atomic.Int64
+	s := serve(t, testLimits(), coldStore{a, &cold}, b).sides[0]
+	for i := range 50 {
+		s.deliver(t, fmt.Sprintf("Subject: hello %d\r\n\r\n", i))
+	}
+	c := s.login(t)
+	c.do("EXAMINE INBOX", "OK")
+	if got := c.do("FETCH 1:* BODY[]", "OK"); strings.Count(got, "hello") != 50 || cold.Load() != 2 {
+		t.Errorf("%d were not read ahead; got %q", cold.Load(), got)
+	}
+}

@@ -1,0 +1,187 @@
+package imap
+
+import (
+	"context"
+	"errors"
+	"net"
+	"os"
+	"runtime/debug"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/frontend/imap/command"
+	"twinbox.dev/twinbox/internal/frontend/imap/wire"
+)
+
+const (
+	loginCommandSize = 16 << 10 // strangers get less memory than users
+	maxBadCommands   = 100      // in a row
+)
+
+// session is one client. Only end and abort may be called from other goroutines.
+type session struct {
+	srv  *Server
+	conn *conn
+	in   *wire.Reader
+	out  *wire.Writer
+
+	ctx    context.Context // of calls to the backend; done once the session is aborted
+	cancel context.CancelFunc
+	ending context.Context // done once no new command may start; its cause is a farewell
+	finish context.CancelCauseFunc
+
+	user    auth.Account
+	account backend.Account // nil until logged in
+	view    *view           // nil unless a folder is selected
+
+	rev2, condStore, qresync bool // what the client has enabled
+	badCommands              int
+}
+
+// farewell is the text of the BYE that ends a session; if it is empty, there is none.
+type farewell string
+
+func (f farewell) Error() string { return string(f) }
+
+func newSession(srv *Server, c net.Conn) *session {
+	s := &session{srv: srv}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.ending, s.finish = context.WithCancelCause(s.ctx)
+	s.conn = newConn(s.ending, c, &srv.opts.Limits)
+	s.out = wire.NewWriter(s.conn, &srv.buffers)
+	s.resetInput()
+	return s
+}
+
+func (s *session) resetInput() {
+	s.in = wire.NewReader(s.conn, func() error { return s.prompt("OK") }, 2*s.srv.opts.Limits.MessageSize)
+}
+
+// prompt asks the client to go on with its command.
+func (s *session) prompt(text string) error {
+	s.out.Linef("+ %s", text)
+	return s.out.Flush()
+}
+
+// end makes the session say BYE after its current command. The first reason given stands.
+func (s *session) end(reason farewell) {
+	s.finish(reason)
+	s.conn.interrupt()
+}
+
+// abort cuts the session off.
+func (s *session) abort() {
+	s.cancel()
+	s.conn.raw.Close()
+}
+
+func (s *session) serve() {
+	defer s.release()
+	if s.conn.handshake() != nil {
+		return
+	}
+	if s.ending.Err() == nil {
+		s.out.Linef("* OK [CAPABILITY %s] Twinbox is ready", s.capabilities())
+	}
+	for s.out.Flush() == nil && s.ending.Err() == nil {
+		s.next()
+	}
+	s.sayBye()
+	if s.out.Flush() == nil {
+		s.conn.stream.Close()
+	}
+}
+
+// release frees the session. A bug that one client's input meets must not end the others.
+func (s *session) release() {
+	if cause := recover(); cause != nil {
+		s.srv.opts.Log.Error("an IMAP session crashed; please report this", "account", s.user.Name, "panic", cause, "stack", string(debug.Stack()))
+	}
+	s.abort()
+	if s.account != nil {
+		s.account.Close()
+	}
+}
+
+func (s *session) sayBye() {
+	if reason, _ := context.Cause(s.ending).(farewell); reason != "" {
+		s.out.Linef("* BYE %s", reason)
+	}
+}
+
+// hangUp says BYE at once. The current command still gets its tagged response.
+func (s *session) hangUp(reason farewell) {
+	s.out.Linef("* BYE %s", reason)
+	s.end("")
+}
+
+// next reads one command and answers it.
+func (s *session) next() {
+	limit := s.srv.opts.Limits.CommandSize
+	if s.account == nil {
+		limit = min(limit, loginCommandSize)
+	}
+	tag := s.in.Next(limit)
+	cmd, err := command.Parse(s.in)
+	if account := s.account; account != nil {
+		account.Begin()
+		defer account.End()
+	}
+	var code string
+	if err == nil {
+		code, err = s.execute(tag, cmd)
+	}
+	if s.inputEnded() {
+		return
+	}
+	if err == nil && s.view != nil {
+		err = s.update(cmd)
+	}
+	s.answer(tag, cmd, code, err)
+	if err == nil && cmd.Name == "STARTTLS" {
+		s.startTLS()
+	}
+}
+
+// inputEnded ends the session if nothing more can be read.
+func (s *session) inputEnded() bool {
+	switch err := s.in.Err(); {
+	case err == nil || errors.As(err, new(wire.SyntaxError)):
+		return false
+	case errors.Is(err, wire.ErrFlood):
+		s.end("[TOOBIG] The literal is far too large")
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		s.end("Disconnected for inactivity")
+	default:
+		s.end("")
+	}
+	return true
+}
+
+// answer sends a command's tagged response.
+func (s *session) answer(tag string, cmd command.Command, code string, err error) {
+	if highest := s.highestModSeq(cmd); highest != "" && code == "" && err == nil {
+		code = highest
+	} else if highest != "" {
+		s.out.Linef("* OK [%s] Highest", highest)
+	}
+	if errors.Is(err, mailbox.ErrGone) {
+		s.hangUp(folderGone)
+	} else if errors.Is(err, backend.ErrMoved) {
+		s.hangUp(moved)
+	}
+	if !errors.As(err, new(wire.SyntaxError)) {
+		s.badCommands = 0
+	} else if s.badCommands++; s.badCommands >= maxBadCommands {
+		s.end("Too many bad commands")
+	}
+	switch {
+	case err != nil:
+		s.out.Linef("%s %s", tag, s.explain(cmd, err))
+	case code != "":
+		s.out.Linef("%s OK [%s] %s completed", tag, code, cmd.Name)
+	default:
+		s.out.Linef("%s OK %s completed", tag, cmd.Name)
+	}
+}

@@ -1,0 +1,114 @@
+package imap
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/frontend/imap/command"
+)
+
+func (s *session) status(c command.Status) error {
+	name, err := s.decodeName(c.Name)
+	if err != nil {
+		return err
+	}
+	line, err := s.statusLine(name, c.Items)
+	if err == nil {
+		s.out.Raw(line)
+	}
+	return err
+}
+
+func (s *session) statusLine(name string, items []string) (string, error) {
+	status, err := s.account.Status(s.ctx, name)
+	if err != nil {
+		return "", err
+	}
+	if slices.Contains(items, "HIGHESTMODSEQ") {
+		s.enableCondStore()
+	}
+	pairs := make([]string, len(items))
+	for i, item := range items {
+		value, err := s.statusValue(name, status, item)
+		if err != nil {
+			return "", err
+		}
+		pairs[i] = fmt.Sprint(item, " ", value)
+	}
+	return fmt.Sprintf("* STATUS %s (%s)\r\n", s.encodeName(name), strings.Join(pairs, " ")), nil
+}
+
+func (s *session) statusValue(name string, status backend.Status, item string) (any, error) {
+	switch item {
+	case "MESSAGES":
+		return status.Messages, nil
+	case "UIDNEXT":
+		return status.Next, nil
+	case "UIDVALIDITY":
+		return status.Validity, nil
+	case "UNSEEN":
+		return status.Unseen, nil
+	case "DELETED":
+		return status.Deleted, nil
+	case "SIZE":
+		return status.Size, nil
+	case "HIGHESTMODSEQ":
+		return status.ModSeq, nil
+	case "MAILBOXID":
+		return "(" + mailboxID(status.Folder) + ")", nil
+	case "APPENDLIMIT":
+		return s.srv.opts.Limits.MessageSize, nil
+	case "DELETED-STORAGE":
+		if status.Deleted > 0 {
+			return s.deletedStorage(name)
+		}
+	}
+	return 0, nil // RECENT too
+}
+
+// deletedStorage adds up the messages that EXPUNGE would remove (RFC 9208, section 4.1.4).
+func (s *session) deletedStorage(name string) (size int64, err error) {
+	status, index, err := s.account.Select(s.ctx, name)
+	if err != nil {
+		return 0, err
+	}
+	err = s.eachEntry(status.Ref, index.All, func(e mailbox.Entry) error {
+		if hasFlag(e.Flags, mailbox.Deleted) {
+			size += e.Size
+		}
+		return nil
+	})
+	if errors.Is(err, mailbox.ErrGone) { // not of the selected folder, so no reason for BYE
+		err = mailbox.ErrNoFolder
+	}
+	return size, err
+}
+
+// getQuota is GETQUOTA (RFC 9208). An account has one quota root, whose name is empty.
+func (s *session) getQuota(root command.Folder) error {
+	if root.Name != "" {
+		return no(`[NONEXISTENT] The only quota root is ""`)
+	}
+	if s.user.Quota == 0 {
+		s.out.Linef(`* QUOTA "" ()`)
+		return nil
+	}
+	used, _, err := s.account.Usage(s.ctx)
+	if err == nil {
+		s.out.Linef(`* QUOTA "" (STORAGE %d %d)`, (used+1023)/1024, s.user.Quota/1024)
+	}
+	return err
+}
+
+func (s *session) getQuotaRoot(c command.Folder) error {
+	name, err := s.decodeName(c.Name)
+	if err != nil {
+		return err
+	}
+	s.out.Linef(`* QUOTAROOT %s ""`, s.encodeName(name))
+	return s.getQuota(command.Folder{})
+}

@@ -1,0 +1,192 @@
+package imap
+
+import (
+	"iter"
+	"math"
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/frontend/imap/wire"
+	"twinbox.dev/twinbox/internal/frontend/message"
+)
+
+// batchSize is how many entries a command holds at a time.
+const batchSize = 1000
+
+// view is the selected folder, as the client knows it.
+type view struct {
+	ref      backend.Ref
+	readOnly bool
+
+	uids  *roaring.Bitmap // a message's sequence number is its rank here
+	gone  *roaring.Bitmap // those of uids whose expunge is being held back
+	saved *roaring.Bitmap // the UIDs that "$" stands for
+	next  mailbox.UID     // above every UID that the client has heard of
+
+	reached []mailbox.UID // the messages that this command, a UID STORE or UID COPY, has acted on
+
+	modSeq   mailbox.ModSeq // how far the folder's changes have been read
+	complete mailbox.ModSeq // how far the client has been told all of them, expunges included
+	reported mailbox.ModSeq // the HIGHESTMODSEQ that the client believes
+	shown    mailbox.ModSeq // the highest in the responses to this command
+
+	// told holds the changes after modSeq that the client already knows of.
+	told     map[mailbox.UID]mailbox.ModSeq
+	keywords []string // those of the last FLAGS response, sorted without regard to case
+
+	inPieces   *message.Message // the last one fetched, if only in part
+	inPiecesID mailbox.ContentID
+}
+
+func (v *view) count() uint32 { return uint32(v.uids.GetCardinality()) }
+
+func (v *view) seq(uid mailbox.UID) uint32 { return uint32(v.uids.Rank(uint32(uid))) }
+
+// number returns what a command's results call a message.
+func (v *view) number(uid mailbox.UID, byUID bool) uint32 {
+	if byUID {
+		return uint32(uid)
+	}
+	return v.seq(uid)
+}
+
+// tell notes that the client knows an entry's flags.
+func (v *view) tell(e mailbox.Entry) {
+	if e.ModSeq <= v.modSeq {
+		return
+	}
+	if v.told == nil {
+		v.told = map[mailbox.UID]mailbox.ModSeq{}
+	}
+	v.told[e.UID] = e.ModSeq
+}
+
+// knows reports whether the client knows an entry's flags.
+func (v *view) knows(e mailbox.Entry) bool { return e.ModSeq <= max(v.modSeq, v.told[e.UID]) }
+
+// resolve returns the UIDs that a command's set names. Unlike a UID, a sequence number
+// that is not in use is an error (RFC 9051, section 9, "seq-number").
+func (v *view) resolve(set wire.Set, byUID bool) (*roaring.Bitmap, error) {
+	count := v.count()
+	if !byUID && slices.ContainsFunc(set.Ranges, func(r wire.Range) bool { return max(1, r.From, r.To) > count }) {
+		return nil, bad("No message has that sequence number")
+	}
+	return v.match(set, byUID), nil
+}
+
+// match returns the UIDs that a set names, and passes over numbers that are not in use.
+func (v *view) match(set wire.Set, byUID bool) *roaring.Bitmap {
+	found := roaring.New()
+	if v.uids.IsEmpty() {
+		return found
+	}
+	first, last := v.number(mailbox.UID(v.uids.Minimum()), byUID), v.number(mailbox.UID(v.uids.Maximum()), byUID)
+	for _, r := range set.Resolve(last) {
+		from, to := max(r.From, first), min(r.To, last)
+		if from > to {
+			continue
+		}
+		if !byUID {
+			from, _ = v.uids.Select(from - 1) // both are in range
+			to, _ = v.uids.Select(to - 1)
+		}
+		found.AddRange(uint64(from), uint64(to)+1)
+	}
+	if set.Saved {
+		found.Or(v.saved)
+	}
+	found.And(v.uids)
+	return found
+}
+
+// reachesPast reports whether a set of UIDs could name mail that the client has not heard of.
+func (v *view) reachesPast(set wire.Set) bool {
+	ranges := set.Resolve(math.MaxUint32)
+	return len(ranges) > 0 && ranges[len(ranges)-1].To >= uint32(v.next)
+}
+
+// vanished returns those of the client's UIDs that have gone.
+func (v *view) vanished(c backend.Changes) *roaring.Bitmap {
+	if c.Present != nil {
+		return roaring.AndNot(v.uids, c.Present)
+	}
+	gone := bitmapOf(c.Vanished)
+	gone.And(v.uids)
+	return gone
+}
+
+// vanishedEarlier returns the UIDs in a set that have gone, and that the view doesn't
+// hold. Here "*" reaches past the highest message, to those that were expunged above it.
+func (v *view) vanishedEarlier(c backend.Changes, set wire.Set) *roaring.Bitmap {
+	gone := roaring.New()
+	for _, r := range set.Resolve(math.MaxUint32) {
+		gone.AddRange(uint64(min(r.From, uint32(v.next))), min(uint64(r.To)+1, uint64(v.next)))
+	}
+	if c.Present == nil {
+		gone.And(bitmapOf(c.Vanished))
+	}
+	gone.AndNot(v.uids)
+	return gone
+}
+
+func bitmapOf(uids []mailbox.UID) *roaring.Bitmap {
+	b := roaring.New()
+	for _, uid := range uids {
+		b.Add(uint32(uid))
+	}
+	return b
+}
+
+func uidsOf(b *roaring.Bitmap) []mailbox.UID {
+	uids := make([]mailbox.UID, 0, b.GetCardinality())
+	for uid := range roaring.Values(b) {
+		uids = append(uids, mailbox.UID(uid))
+	}
+	return uids
+}
+
+func changedIn(c backend.Changes) *roaring.Bitmap {
+	b := roaring.New()
+	for _, e := range c.Entries {
+		b.Add(uint32(e.UID))
+	}
+	return b
+}
+
+// batches yields the UIDs in ascending groups, each of which is valid until the next.
+// Each further group may wait for the peer as long as a whole command.
+func (s *session) batches(b *roaring.Bitmap, size int) iter.Seq[[]mailbox.UID] {
+	return func(yield func([]mailbox.UID) bool) {
+		var batch []mailbox.UID
+		for it := b.Iterator(); it.HasNext(); {
+			batch = append(batch, mailbox.UID(it.Next()))
+			if len(batch) == size || !it.HasNext() {
+				if !yield(batch) {
+					return
+				}
+				if batch = batch[:0]; it.HasNext() {
+					s.account.Renew()
+				}
+			}
+		}
+	}
+}
+
+// eachEntry visits those of the messages that still exist.
+func (s *session) eachEntry(f backend.Ref, uids *roaring.Bitmap, visit func(mailbox.Entry) error) error {
+	for batch := range s.batches(uids, batchSize) {
+		entries, err := s.account.Entries(s.ctx, f, batch)
+		if err != nil {
+			return err
+		}
+		for _, e := range entries {
+			if err := visit(e); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

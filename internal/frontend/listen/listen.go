@@ -1,0 +1,86 @@
+// Package listen opens a server's ports: who may connect, the PROXY protocol, and certificates.
+package listen
+
+import (
+	"errors"
+	"log/slog"
+	"net"
+	"net/netip"
+	"time"
+
+	"github.com/pires/go-proxyproto"
+	"golang.org/x/time/rate"
+
+	"twinbox.dev/twinbox/internal/server/config"
+)
+
+const (
+	proxyTimeout = 10 * time.Second
+	acceptPause  = 50 * time.Millisecond
+)
+
+type listener struct {
+	net.Listener
+	rules config.Listener
+	log   *slog.Logger
+	quiet rate.Sometimes // keeps a flood of connections from flooding the log
+}
+
+// TCP listens for loopback clients, and for those that the rules allow.
+//
+// A connection from a listed proxy must begin with a PROXY header (version 1 or 2),
+// and counts as coming from the client that it names. Its RemoteAddr waits for that header.
+func TCP(rules config.Listener, log *slog.Logger) (net.Listener, error) {
+	l, err := net.Listen("tcp", rules.Listen)
+	if err != nil {
+		return nil, err
+	}
+	return &listener{Listener: l, rules: rules, log: log, quiet: rate.Sometimes{Interval: 10 * time.Second}}, nil
+}
+
+// Accept fails only when the listener is closed. It sits out other errors, such as
+// running out of file descriptors.
+func (l *listener) Accept() (net.Conn, error) {
+	for {
+		conn, err := l.Listener.Accept()
+		switch {
+		case errors.Is(err, net.ErrClosed):
+			return nil, err
+		case err != nil:
+			l.quiet.Do(func() {
+				l.log.Error("can't accept connections; check the limit on open files", "listen", l.Addr(), "error", err)
+			})
+			time.Sleep(acceptPause)
+		case l.rules.ProxyFrom.Contains(ipOf(conn.RemoteAddr())):
+			return proxyproto.NewConn(conn, proxyproto.WithPolicy(proxyproto.REQUIRE),
+				proxyproto.SetReadHeaderTimeout(proxyTimeout), proxyproto.ValidateHeader(l.checkProxied)), nil
+		case l.allows(conn.RemoteAddr()):
+			return conn, nil
+		default:
+			conn.Close()
+		}
+	}
+}
+
+func (l *listener) checkProxied(h *proxyproto.Header) error {
+	// A LOCAL header is the proxy speaking for itself, as in a health check.
+	if h.Command.IsLocal() || l.allows(h.SourceAddr) {
+		return nil
+	}
+	return errors.New("the proxy's client is not in the allow list")
+}
+
+func (l *listener) allows(client net.Addr) bool {
+	if ip := ipOf(client); ip.IsLoopback() || l.rules.Allow.Contains(ip) {
+		return true
+	}
+	l.quiet.Do(func() {
+		l.log.Warn("refused a client; to accept it, add it to this port's allow list", "listen", l.Addr(), "client", client)
+	})
+	return false
+}
+
+func ipOf(addr net.Addr) netip.Addr {
+	tcp, _ := addr.(*net.TCPAddr)
+	return tcp.AddrPort().Addr().Unmap().WithZone("")
+}

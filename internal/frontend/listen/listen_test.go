@@ -1,0 +1,114 @@
+package listen
+
+import (
+	"crypto/ed25519"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"io"
+	"log/slog"
+	"math/big"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/server/config"
+)
+
+func networks(prefix string) config.Networks {
+	return config.Networks{{Prefix: netip.MustParsePrefix(prefix)}}
+}
+
+func TestProxyProtocol(t *testing.T) {
+	const header = "PROXY TCP4 192.0.2.7 192.0.2.1 5000 24\r\n"
+	local := networks("127.0.0.1/32")
+	for name, c := range map[string]struct {
+		rules            config.Listener
+		send, read, from string // nothing is read from a refused client
+	}{
+		"from a listed proxy":    {config.Listener{ProxyFrom: local, Allow: networks("192.0.2.0/24")}, header + "hi", "hi", "192.0.2.7"},
+		"client is not allowed":  {config.Listener{ProxyFrom: local}, header + "hi", "", "127.0.0.1"},
+		"proxy sends no header":  {config.Listener{ProxyFrom: local}, "hi", "", "127.0.0.1"},
+		"others can't pretend":   {config.Listener{ProxyFrom: networks("10.0.0.0/8")}, header, header, "127.0.0.1"},
+		"loopback needs no rule": {config.Listener{}, "hi", "hi", "127.0.0.1"},
+	} {
+		c.rules.Listen = "127.0.0.1:0"
+		l := must.Value(TCP(c.rules, slog.New(slog.DiscardHandler)))
+		client := must.Value(net.Dial("tcp", l.Addr().String()))
+		io.WriteString(client, c.send)
+		client.Close()
+		conn := must.Value(l.Accept())
+		if got, _ := io.ReadAll(conn); string(got) != c.read || ipOf(conn.RemoteAddr()).String() != c.from {
+			t.Errorf("%s: read %q from %s", name, got, conn.RemoteAddr())
+		}
+		conn.Close()
+		l.Close()
+	}
+}
+
+// arrivals is a listener whose clients come from the given addresses.
+type arrivals struct {
+	net.Listener
+	from []string
+}
+
+type arrival struct {
+	net.Conn
+	from net.Addr
+}
+
+func (a arrival) RemoteAddr() net.Addr { return a.from }
+func (arrival) Close() error           { return nil }
+func (*arrivals) Addr() net.Addr       { return nil }
+
+func (a *arrivals) Accept() (net.Conn, error) {
+	from := a.from[0]
+	a.from = a.from[1:]
+	return arrival{from: net.TCPAddrFromAddrPort(netip.MustParseAddrPort(from))}, nil
+}
+
+func TestStrangersAreTurnedAway(t *testing.T) {
+	l := &listener{
+		Listener: &arrivals{from: []string{"192.0.2.1:1", "[::ffff:10.0.0.1]:1", "[2001:db8::1]:1", "[::1]:1"}},
+		rules:    config.Listener{Allow: networks("10.0.0.0/8")}, log: slog.New(slog.DiscardHandler),
+	}
+	for _, want := range []string{"10.0.0.1", "::1"} {
+		if got := ipOf(must.Value(l.Accept()).RemoteAddr()).String(); got != want {
+			t.Errorf("accepted %s, want %s", got, want)
+		}
+	}
+}
+
+func TestCertificateIsReloaded(t *testing.T) {
+	files := config.TLS{CertFile: filepath.Join(t.TempDir(), "cert"), KeyFile: filepath.Join(t.TempDir(), "key")}
+	write := func(path, kind string, der []byte) {
+		if err := os.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der}), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	renew := func(serial int64) (writeKey func()) {
+		public, key, _ := ed25519.GenerateKey(nil)
+		template := &x509.Certificate{SerialNumber: big.NewInt(serial)}
+		write(files.CertFile, "CERTIFICATE", must.Value(x509.CreateCertificate(nil, template, template, public, key)))
+		return func() { write(files.KeyFile, "PRIVATE KEY", must.Value(x509.MarshalPKCS8PrivateKey(key))) }
+	}
+	log := slog.New(slog.DiscardHandler)
+	if _, err := TLS(files, log); err == nil {
+		t.Error("started without a certificate")
+	}
+	renew(1)()
+	settings := must.Value(TLS(files, log))
+	expect := func(serial int64) {
+		t.Helper()
+		if got := must.Value(settings.GetCertificate(&tls.ClientHelloInfo{})).Leaf.SerialNumber.Int64(); got != serial {
+			t.Errorf("serving certificate %d, want %d", got, serial)
+		}
+	}
+	writeKey := renew(2)
+	expect(1)
+	writeKey()
+	expect(2)
+}

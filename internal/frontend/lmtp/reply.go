@@ -1,0 +1,70 @@
+package lmtp
+
+import (
+	"errors"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/frontend/backend"
+)
+
+// reply is a line for the client, with its enhanced status code (RFC 3463).
+type reply string
+
+const (
+	replyOK        reply = "250 2.0.0 OK"
+	replySenderOK  reply = "250 2.1.0 OK"
+	replyRcptOK    reply = "250 2.1.5 OK"
+	replySaved     reply = "250 2.0.0 Saved"
+	replyVerify    reply = "252 2.5.2 Try RCPT instead"
+	replyHelp      reply = "214 2.0.0 See RFC 2033"
+	replyStartTLS  reply = "220 2.0.0 Begin TLS"
+	replyBye       reply = "221 2.0.0 Bye"
+	replyStartData reply = "354 Send the message, and end it with <CRLF>.<CRLF>"
+
+	replyBusy          reply = "421 4.3.2 Not taking more connections; try again later"
+	replyStopping      reply = "421 4.3.2 Shutting down; try again later"
+	replyTimeout       reply = "421 4.4.2 Idle for too long"
+	replyTooManyErrors reply = "421 4.7.0 Too many bad commands"
+	replyNoLookup      reply = "451 4.3.0 Can't look up the recipient now; try again later"
+	replyNotSaved      reply = "451 4.3.0 Can't store the message now; try again later"
+	replyDiskFull      reply = "452 4.3.1 The disk is full; try again later"
+	replyOverQuota     reply = "452 4.2.2 The mailbox is over its quota"
+	replyTooManyRcpts  reply = "452 4.5.3 Too many recipients"
+
+	replyUnknownCommand reply = "500 5.5.1 Unknown command"
+	replyNotSMTP        reply = "500 5.5.1 This is LMTP; use LHLO"
+	replyLineTooLong    reply = "500 5.5.2 Line too long"
+	replyNeedDomain     reply = "501 5.5.4 Syntax: LHLO domain"
+	replyNoArguments    reply = "501 5.5.4 This command takes no arguments"
+	replyBadSender      reply = "501 5.1.7 Syntax: MAIL FROM:<address>"
+	replyBadRecipient   reply = "501 5.1.3 Syntax: RCPT TO:<address>"
+	replyBadValue       reply = "501 5.5.4 Bad value of a parameter"
+	replyBadChunk       reply = "501 5.5.4 Syntax: BDAT size [LAST]"
+	replyNoTLS          reply = "502 5.5.1 STARTTLS is not available"
+	replyNeedHello      reply = "503 5.5.1 Send LHLO first"
+	replyNeedSender     reply = "503 5.5.1 Send MAIL first"
+	replyNestedMail     reply = "503 5.5.1 A transaction is open; finish it, or send RSET"
+	replyNoRecipients   reply = "503 5.5.1 No valid recipients"
+	replyNeedChunks     reply = "503 5.5.1 This message must be sent with BDAT"
+	replyUnknownUser    reply = "550 5.1.1 No such user"
+	replyTooBig         reply = "552 5.3.4 The message is larger than SIZE allows"
+	replyBadParameter   reply = "555 5.5.4 Unknown parameter"
+)
+
+// isMisuse tells a broken client from one that has merely tried a wrong address.
+func (r reply) isMisuse() bool { return r[:2] == "50" && r != replyNoRecipients }
+
+// outcome is a recipient's final reply.
+func outcome(err error) reply {
+	switch {
+	case err == nil:
+		return replySaved
+	case errors.Is(err, errTooBig):
+		return replyTooBig
+	case errors.Is(err, mailbox.ErrOverQuota):
+		return replyOverQuota
+	case errors.Is(err, backend.ErrDiskFull):
+		return replyDiskFull
+	}
+	return replyNotSaved
+}

@@ -1,0 +1,75 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"twinbox.dev/twinbox/internal/ops/inspect"
+	"twinbox.dev/twinbox/internal/ops/status"
+	"twinbox.dev/twinbox/internal/support/sleep"
+)
+
+// Client asks one server's admin port. That server asks its peer.
+type Client struct{ Address, Token string }
+
+// AwaitReady returns once /readyz says so, or with the last error when ctx ends.
+func (c Client) AwaitReady(ctx context.Context) error {
+	for {
+		err := c.call(ctx, http.MethodGet, "/readyz", nil, nil)
+		if err == nil || !sleep.For(ctx, 20*time.Millisecond) {
+			return err
+		}
+	}
+}
+
+// Status returns how the pair stands. It needs no token.
+func (c Client) Status(ctx context.Context) (p status.Pair, err error) {
+	return p, c.call(ctx, http.MethodGet, "/api/status", nil, &p)
+}
+
+// Inspect returns both sides' records of an account.
+func (c Client) Inspect(ctx context.Context, q inspect.Request) (p inspect.Pair, err error) {
+	query := url.Values{"account": {q.Account}, "folder": {q.Folder}, "limit": {fmt.Sprint(q.Limit)}}
+	return p, c.call(ctx, http.MethodGet, "/api/inspect?"+query.Encode(), nil, &p)
+}
+
+// Verify has both sides check all that they hold. It stops when ctx ends.
+func (c Client) Verify(ctx context.Context) (sides [2]Verified, err error) {
+	return sides, c.call(ctx, http.MethodPost, "/api/verify", nil, &sides)
+}
+
+// Resume has this side serve what it has, without its peer.
+func (c Client) Resume(ctx context.Context) error {
+	return c.call(ctx, http.MethodPost, "/api/resume", nil, new(struct{}))
+}
+
+func (c Client) call(ctx context.Context, method, path string, body []byte, result any) error {
+	request, err := http.NewRequestWithContext(ctx, method, "http://"+c.Address+path, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	if c.Token != "" {
+		request.Header.Set("Authorization", "Bearer "+c.Token)
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return fmt.Errorf("no answer from the admin port %s (%w)", c.Address, errors.Unwrap(err)) // without the URL
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		text, _ := io.ReadAll(io.LimitReader(response.Body, 1000))
+		return fmt.Errorf("%s: %s", c.Address, strings.TrimSpace(string(text)))
+	}
+	if result == nil {
+		return nil
+	}
+	return json.NewDecoder(response.Body).Decode(result)
+}

@@ -1,0 +1,86 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"time"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/ops/inspect"
+	"twinbox.dev/twinbox/internal/ops/status"
+	"twinbox.dev/twinbox/internal/replication/replica"
+)
+
+// How long a peer that is frozen or out of reach can hold up an answer.
+const (
+	statusPatience  = 2 * time.Second
+	inspectPatience = 10 * time.Second
+)
+
+func (s *server) status(ctx context.Context, r *http.Request) (status.Pair, error) {
+	ctx, cancel := context.WithTimeout(ctx, statusPatience)
+	defer cancel()
+	sides, errs := askBoth[status.Side](ctx, s, question{Verb: statusVerb, History: r.URL.Query().Has("history")})
+	for i, err := range errs {
+		if err != nil {
+			sides[i] = status.Unasked(mailbox.Side(i), err)
+		}
+		if !bears(r, s.Token) {
+			sides[i].Backlog.Account = ""
+		}
+	}
+	return status.Judge(s.Pair, sides), nil
+}
+
+func (s *server) inspect(ctx context.Context, r *http.Request) (p inspect.Pair, err error) {
+	query := r.URL.Query()
+	account, _, err := s.Accounts.Lookup(query.Get("account"))
+	if errors.Is(err, auth.ErrUnknown) {
+		return p, refusal{http.StatusNotFound, fmt.Errorf("this pair has no account %q", query.Get("account"))}
+	} else if err != nil {
+		return p, fmt.Errorf("%q may be on another pair, or this server's list of accounts out of date: %w", query.Get("account"), err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, inspectPatience)
+	defer cancel()
+	limit, _ := strconv.Atoi(query.Get("limit"))
+	request := inspect.Request{Account: account.Name, Folder: query.Get("folder"), Limit: limit}
+	sides, errs := askBoth[inspect.Side](ctx, s, question{Verb: inspectVerb, Inspect: request})
+	for i, err := range errs {
+		if err != nil {
+			sides[i] = inspect.Side{Side: mailbox.Side(i).String(), Error: err.Error()}
+		}
+	}
+	return inspect.Pair{Account: account.Name, Sides: sides}, nil
+}
+
+// Verified is what one side found.
+type Verified struct {
+	Side  string `json:"side"`
+	Error string `json:"error,omitempty"`
+	replica.Findings
+}
+
+func (s *server) verify(ctx context.Context, _ *http.Request) (sides [2]Verified, _ error) {
+	found, errs := askBoth[replica.Findings](ctx, s, question{Verb: verifyVerb})
+	for i, err := range errs {
+		if sides[i] = (Verified{Side: mailbox.Side(i).String(), Findings: found[i]}); err != nil {
+			sides[i].Error = err.Error()
+		}
+	}
+	return sides, nil
+}
+
+func (s *server) resume(context.Context, *http.Request) (struct{}, error) {
+	if s.Monitor.Side(false).Serves() {
+		return struct{}{}, refusal{http.StatusConflict, errors.New("the server is serving, so no override is needed")}
+	}
+	err := s.Node.Resume()
+	if err == nil {
+		s.Log.Warn("the operator says that the peer is gone for good: serving what this disk has")
+	}
+	return struct{}{}, err
+}

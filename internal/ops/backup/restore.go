@@ -1,0 +1,185 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/fleet/transfer"
+	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/storage/body"
+	"twinbox.dev/twinbox/internal/storage/disk"
+	"twinbox.dev/twinbox/internal/storage/store"
+)
+
+// Check reads the backup at a path, or the newest in it, and returns its folder if no file is damaged.
+func Check(path string) (string, error) {
+	return each(path, func(_ string, content io.Reader) (file, error) { return pass(io.Discard, content) })
+}
+
+func each(path string, visit func(name string, content io.Reader) (file, error)) (string, error) {
+	dir, m, err := find(path)
+	for name, want := range m.Files {
+		content, err := os.Open(filepath.Join(dir, name))
+		if err != nil {
+			return dir, err
+		}
+		got, err := visit(name, content)
+		if content.Close(); err != nil {
+			return dir, err
+		} else if got != want {
+			return dir, fmt.Errorf("%s is damaged; later backups share it until you delete it", content.Name())
+		}
+	}
+	return dir, err
+}
+
+// Restore fills an empty data folder from the backup at a path, or the newest in it.
+func Restore(path, data string) (from string, err error) {
+	old, _ := os.ReadDir(data)
+	if slices.ContainsFunc(old, func(e os.DirEntry) bool { return e.Name() != "lost+found" && e.Name() != partialDir }) {
+		return "", fmt.Errorf("the data folder %s is not empty, and may hold mail that is nowhere else: stop the server, and move that aside", data)
+	}
+	// The folder may be a mount point, so it can't be renamed into place.
+	partial := filepath.Join(data, partialDir)
+	if err := os.RemoveAll(partial); err != nil {
+		return "", err
+	}
+	if from, err = each(path, func(name string, content io.Reader) (file, error) { return save(partial, name, content) }); err != nil {
+		return from, err
+	}
+	if err := errors.Join(giveAway(partial, data), syncDirs(partial)); err != nil {
+		return from, err
+	}
+	parts, err := os.ReadDir(partial)
+	for _, part := range parts { // by name, so the mark of a backup and the bodies come before the metadata
+		if err == nil {
+			err = errors.Join(os.Rename(filepath.Join(partial, part.Name()), filepath.Join(data, part.Name())), disk.SyncDir(vfs.Default, data))
+		}
+	}
+	if err != nil {
+		return from, err
+	}
+	return from, os.Remove(partial)
+}
+
+// giveAway gives what root has written to the owner of the data folder, or the server couldn't open it.
+func giveAway(written, data string) error {
+	info, err := os.Stat(data)
+	if err != nil || os.Geteuid() != 0 {
+		return err
+	}
+	owner := info.Sys().(*syscall.Stat_t)
+	return filepath.WalkDir(written, func(path string, _ os.DirEntry, err error) error {
+		return errors.Join(err, os.Lchown(path, int(owner.Uid), int(owner.Gid)))
+	})
+}
+
+// Account is an account in a backup.
+type Account struct {
+	Dir    string
+	name   string
+	parcel *merge.Parcel
+	store  *store.Store
+	read   func(mailbox.ContentID) (backend.Reader, error)
+}
+
+// OpenAccount opens one in the backup at a path, or the newest in it.
+func OpenAccount(path, name string) (a *Account, err error) {
+	a = &Account{name: name}
+	if a.Dir, _, err = find(path); err != nil {
+		return nil, err
+	}
+	if a.store, err = store.OpenBackup(vfs.Default, a.Dir); err != nil {
+		return nil, err
+	}
+	if a.read, err = body.OpenBackup(vfs.Default, a.store.BodyDir(), a.store.DB()); err == nil {
+		// As if alone, so that mail which had no number yet is in the views too.
+		then := merge.Account{Ledger: ledger.Open(a.store.Account(name), 1), Alone: true}
+		a.parcel, _ = then.Pack(&merge.Parcel{})
+		err = a.store.Err()
+	}
+	if err != nil {
+		return nil, errors.Join(err, a.Close())
+	}
+	return a, nil
+}
+
+// Close closes the backup.
+func (a *Account) Close() error { return a.store.DB().Close() }
+
+// Missing is the messages of a folder that an account no longer has.
+type Missing struct {
+	Folder  string
+	Entries []mailbox.Entry
+}
+
+// Missing compares the account, or only one folder of it, with its present state. A message counts as present if
+// any folder has its bytes, so what the user has only moved stays where it is, and a second restore adds nothing.
+func (a *Account) Missing(ctx context.Context, server transfer.Client, only string) (missing []Missing, err error) {
+	var now merge.Parcel
+	if err := server.Pack(ctx, a.name, &now, nil); err != nil {
+		return nil, err
+	}
+	present := map[mailbox.ContentID]bool{}
+	for _, f := range now.Folders {
+		for _, e := range f.Entries {
+			present[e.Content] = true
+		}
+	}
+	var names []string // of the folders that have mail
+	for _, f := range a.parcel.Folders {
+		if len(f.Entries) > 0 {
+			names = append(names, f.LastName)
+		}
+		m := Missing{Folder: f.LastName}
+		for _, e := range f.Entries {
+			if !present[e.Content] {
+				e.Flags = slices.DeleteFunc(e.Flags, func(flag string) bool { return flag == mailbox.Deleted })
+				m.Entries = append(m.Entries, e)
+			}
+		}
+		if len(m.Entries) > 0 && (only == "" || only == m.Folder) {
+			missing = append(missing, m)
+		}
+	}
+	if len(names) == 0 {
+		return nil, fmt.Errorf("%s holds no mail of %s; is it a backup of the pair that had the account then?", a.Dir, a.name)
+	} else if only != "" && !slices.Contains(names, only) {
+		return nil, fmt.Errorf("%s has no mail in a folder %q, only in %q", a.Dir, only, slices.Sorted(slices.Values(names)))
+	}
+	return missing, nil
+}
+
+// Return adds missing messages to a folder, as new ones: their old UIDs can't be used again.
+func (a *Account) Return(ctx context.Context, server transfer.Client, folder string, entries []mailbox.Entry) error {
+	const batchSize = 256
+	for batch := range slices.Chunk(entries, batchSize) {
+		err := server.Append(ctx, a.name, folder, batch, func(w *transfer.Writer) error {
+			for _, e := range batch {
+				content, err := a.read(e.Content)
+				if err == nil {
+					err = errors.Join(w.File("message", e.Size, io.NewSectionReader(content, 0, e.Size)), content.Close())
+				}
+				if err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

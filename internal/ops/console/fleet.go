@@ -1,0 +1,137 @@
+package console
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/fleet/directory"
+	"twinbox.dev/twinbox/internal/ops/admin"
+	"twinbox.dev/twinbox/internal/ops/status"
+)
+
+const (
+	freshFor = 2 * time.Second
+	// A survey that is older isn't shown while the next is made: nobody was looking meanwhile.
+	staleAfter = 30 * time.Second
+	patience   = 3 * time.Second // with the directory, and with each server
+	surveyors  = 200
+)
+
+// fleet asks every pair how it stands: only while somebody looks, and once for all who do.
+type fleet struct {
+	list func(context.Context) ([]directory.Pair, error)
+
+	mu      sync.Mutex
+	last    survey
+	running chan struct{} // closed when the survey under way is done; nil if there is none
+}
+
+type survey struct {
+	Pairs []cell `json:"pairs"`
+	Error string `json:"error,omitempty"` // the directory's; the pairs are then those last known
+
+	known []directory.Pair
+	ended time.Time
+}
+
+// cell is a pair in the grid.
+type cell struct {
+	Name    string        `json:"name"`
+	Health  status.Health `json:"health"`
+	State   status.State  `json:"state"`
+	Problem string        `json:"problem,omitempty"`
+	Rate    float64       `json:"deliveries_per_second"`
+	Exposed int64         `json:"messages_on_one_disk"`
+
+	address string // of the side that answered
+}
+
+func (s survey) address(name string) string {
+	if i := slices.IndexFunc(s.Pairs, func(c cell) bool { return c.Name == name }); i >= 0 {
+		return s.Pairs[i].address
+	}
+	return ""
+}
+
+func (f *fleet) latest(ctx context.Context) survey {
+	if f.list == nil {
+		return survey{}
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	age := time.Since(f.last.ended)
+	if age > freshFor && f.running == nil {
+		f.running = make(chan struct{})
+		go f.refresh(f.last)
+	}
+	if running := f.running; age > staleAfter {
+		f.mu.Unlock()
+		select {
+		case <-running:
+		case <-ctx.Done():
+		}
+		f.mu.Lock()
+	}
+	return f.last
+}
+
+func (f *fleet) refresh(last survey) {
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	var next survey
+	var err error
+	if next.known, err = f.list(ctx); err != nil {
+		next.known, next.Error = last.known, err.Error()
+	}
+	next.Pairs = make([]cell, len(next.known))
+	var group errgroup.Group
+	group.SetLimit(surveyors)
+	for i, p := range next.known {
+		group.Go(func() error {
+			next.Pairs[i] = visit(p, last.address(p.Name))
+			return nil
+		})
+	}
+	_ = group.Wait() // nothing fails
+	next.ended = time.Now()
+
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	close(f.running)
+	f.last, f.running = next, nil
+}
+
+// visit first asks the side that answered last time, so that a dead one costs one wait.
+func visit(p directory.Pair, answered string) cell {
+	first := mailbox.A
+	if p.Sides[mailbox.B].Admin == answered {
+		first = mailbox.B
+	}
+	var silent [2]status.Side
+	for _, side := range []mailbox.Side{first, first.Peer()} {
+		ctx, cancel := context.WithTimeout(context.Background(), patience)
+		found, err := admin.Client{Address: p.Sides[side].Admin}.Status(ctx)
+		if cancel(); err == nil {
+			return cellOf(p.Name, p.Sides[side].Admin, found)
+		}
+		silent[side] = status.Unasked(side, err)
+	}
+	return cellOf(p.Name, p.Sides[first].Admin, status.Judge(p.Name, silent))
+}
+
+func cellOf(name, address string, p status.Pair) cell {
+	c := cell{Name: name, Health: p.Health, State: p.State, address: address}
+	if len(p.Problems) > 0 {
+		c.Problem = p.Problems[0].Text
+	}
+	for _, s := range p.Sides {
+		c.Rate += s.Rate
+		c.Exposed += s.Backlog.Messages
+	}
+	return c
+}

@@ -1,0 +1,114 @@
+package demo
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"twinbox.dev/twinbox/internal/fleet/directory"
+	"twinbox.dev/twinbox/internal/fleet/directory/embedded"
+	"twinbox.dev/twinbox/internal/fleet/route"
+	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/frontend/listen"
+	"twinbox.dev/twinbox/internal/server/config"
+)
+
+// tokenFile is the same for all servers, as they call each other to move accounts.
+const tokenFile = "admin.token"
+
+// fleet is what several pairs need and a lone one doesn't: a directory and a router, both in this process.
+type fleet struct {
+	endpoint, socketmap, authHTTP string
+	stop                          func()
+}
+
+// startFleet also enters the pairs and their accounts, and points the servers at the directory.
+func startFleet(ctx context.Context, root string, pairs []*pair, ports *ports) (*fleet, error) {
+	f := &fleet{}
+	var address string
+	if err := ports.take(&address, &f.socketmap, &f.authHTTP); err != nil {
+		return nil, err
+	}
+	if err := os.WriteFile(filepath.Join(root, tokenFile), config.NewKey(), 0o600); err != nil {
+		return nil, err
+	}
+	f.endpoint = "http://" + address
+	member, err := embedded.Start(embedded.Options{Dir: filepath.Join(root, "directory"), Listen: address})
+	if err != nil {
+		return nil, err
+	}
+	where := config.Directory{Endpoints: []string{f.endpoint}}
+	client, err := directory.Open(where)
+	if err != nil {
+		member.Close()
+		return nil, err
+	}
+	routing, cancel := context.WithCancel(ctx)
+	var router sync.WaitGroup
+	f.stop = func() {
+		cancel()
+		router.Wait()
+		client.Close()
+		member.Close()
+	}
+	quiet := slog.New(slog.DiscardHandler)
+	socketmap, err1 := listen.TCP(config.Listener{Listen: f.socketmap}, quiet)
+	web, err2 := listen.TCP(config.Listener{Listen: f.authHTTP}, quiet)
+	err = errors.Join(err1, err2)
+	for _, p := range pairs {
+		if err == nil {
+			err = p.enter(ctx, client, where)
+		}
+	}
+	if err != nil {
+		f.stop()
+		return nil, err
+	}
+	router.Go(func() { route.New(client.Atlas("", quiet), quiet).Run(routing, socketmap, web) })
+	return f, nil
+}
+
+// enter puts a pair in the directory. Accounts that an earlier run has entered stay as they are.
+func (p *pair) enter(ctx context.Context, client *directory.Client, where config.Directory) error {
+	entry := directory.Pair{Name: p.name()}
+	for i, s := range p.sides {
+		c := &s.config
+		c.Pair, c.Directory, c.Accounts = entry.Name, where, ""
+		c.Admin.TokenFile = "../../" + tokenFile
+		entry.Sides[i] = directory.Side{IMAP: c.IMAP.Listen, LMTP: c.LMTP.Listen, Admin: c.Admin.Listen}
+	}
+	if err := client.AddPair(ctx, entry, true); err != nil {
+		return err
+	}
+	return p.once("entered", func(path string) error {
+		records, err := auth.List(filepath.Join(p.dir, accountFile))
+		if err != nil {
+			return err
+		}
+		for _, r := range records {
+			if _, err = client.Account(ctx, r.Name); errors.Is(err, auth.ErrUnknown) {
+				_, err = client.Add(ctx, r, entry.Name)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return touch(path)
+	})
+}
+
+func (f *fleet) describe(out io.Writer) {
+	fmt.Fprintf(out, `
+Each pair has %[1]d users: u0 to u%[2]d are on pair1, and so on. The directory knows where:
+  export TWINBOX_DIRECTORY=%[3]s
+  %[7]s pair list
+  %[7]s account list
+A router answers Postfix at %[4]s, and nginx:
+  curl -i -H 'Auth-Protocol: imap' -H 'Auth-User: %[6]s' http://%[5]s/auth
+`, users, users-1, f.endpoint, f.socketmap, f.authHTTP, user(users), command())
+}

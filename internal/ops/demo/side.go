@@ -1,0 +1,100 @@
+package demo
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"twinbox.dev/twinbox/internal/ops/admin"
+	"twinbox.dev/twinbox/internal/server/config"
+	"twinbox.dev/twinbox/internal/support/sleep"
+)
+
+const (
+	restartAfter = 10 * time.Second // long enough to try the other side alone
+	killAfter    = 15 * time.Second
+	readyTimeout = 2 * time.Minute
+	logTail      = 1000
+)
+
+// side is one server, through all its restarts.
+type side struct {
+	name, dir string
+	config    config.Config
+	controls  string // their address
+	pid       atomic.Int64
+	wasReady  atomic.Bool
+}
+
+func (s *side) configFile() string { return filepath.Join(s.dir, "twinbox.toml") }
+func (s *side) logFile() string    { return filepath.Join(s.dir, "log") }
+
+// supervise keeps the server running until ctx ends. It fails if the server never comes up.
+func (s *side) supervise(ctx context.Context, out io.Writer) error {
+	for {
+		how := s.run(ctx, out)
+		if ctx.Err() != nil {
+			return nil
+		}
+		if !s.wasReady.Load() {
+			log, _ := os.ReadFile(s.logFile())
+			return fmt.Errorf("%s did not start (%s); %s ends:\n%s", s.name, how, s.logFile(), log[max(0, len(log)-logTail):])
+		}
+		fmt.Fprintf(out, "%s has ended (%s; see %s), and starts again in %v.\n", s.name, how, s.logFile(), restartAfter)
+		if !sleep.For(ctx, restartAfter) {
+			return nil
+		}
+	}
+}
+
+// run runs the server once, and says how it ended.
+func (s *side) run(ctx context.Context, out io.Writer) (how string) {
+	log, err := os.OpenFile(s.logFile(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return err.Error()
+	}
+	defer log.Close()
+	cmd := exec.CommandContext(ctx, thisProgram(), "serve", "--config", s.configFile(), "--until-eof", "--demo", s.controls)
+	cmd.Args[0] = os.Args[0]
+	cmd.Stdout, cmd.Stderr = log, log
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // Ctrl-C is ours to pass on
+	// The server stops when this pipe closes, which it does however we die.
+	lifeline, err := cmd.StdinPipe()
+	if err != nil {
+		return err.Error()
+	}
+	cmd.Cancel, cmd.WaitDelay = lifeline.Close, killAfter
+	if err := cmd.Start(); err != nil {
+		return err.Error()
+	}
+	if s.pid.Swap(int64(cmd.Process.Pid)) != 0 {
+		fmt.Fprintf(out, "%s is back, as pid %d.\n", s.name, cmd.Process.Pid)
+	}
+	cmd.Wait()
+	return cmd.ProcessState.String()
+}
+
+// thisProgram prefers a path that still works if the program's file is replaced or removed.
+func thisProgram() string {
+	const running = "/proc/self/exe"
+	if _, err := os.Stat(running); err == nil {
+		return running
+	}
+	return os.Args[0]
+}
+
+func (s *side) waitReady(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
+	defer cancel()
+	if (admin.Client{Address: s.config.Admin.Listen}).AwaitReady(ctx) != nil {
+		return fmt.Errorf("%s is not ready after %v; see %s", s.name, readyTimeout, s.logFile())
+	}
+	s.wasReady.Store(true)
+	return nil
+}

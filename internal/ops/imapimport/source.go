@@ -1,0 +1,187 @@
+package imapimport
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/emersion/go-imap/v2"
+	"github.com/emersion/go-imap/v2/imapclient"
+	"github.com/emersion/go-sasl"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+)
+
+// silence is how long the source may take to begin an answer.
+const silence = 10 * time.Minute
+
+// Source is the server to import from.
+type Source struct {
+	URL *url.URL // imaps://, or imap:// for STARTTLS
+	TLS *tls.Config
+	// Plain allows imap:// without STARTTLS.
+	Plain bool
+	// If Master is set it logs in, on behalf of each account (RFC 4616).
+	Master, MasterPassword string
+	// Replace follows the source even if it seems to have been emptied, or to be another.
+	Replace bool
+}
+
+// Login is an account, under the name that it has on both servers.
+type Login struct{ Name, Password string }
+
+// connect returns a session that ends with ctx.
+func (s Source) connect(ctx context.Context, l Login) (c *imapclient.Client, err error) {
+	ports := map[string]string{"imap": "143", "imaps": "993"}
+	if ports[s.URL.Scheme] == "" || s.URL.Hostname() == "" {
+		return nil, fmt.Errorf("%q is not like imaps://host or imap://host:port", s.URL)
+	}
+	dialer := net.Dialer{Timeout: time.Minute}
+	conn, err := dialer.DialContext(ctx, "tcp", net.JoinHostPort(s.URL.Hostname(), cmp.Or(s.URL.Port(), ports[s.URL.Scheme])))
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, func() { conn.Close() })
+	secure := s.TLS.Clone()
+	secure.ServerName = s.URL.Hostname()
+	switch {
+	case s.URL.Scheme == "imaps":
+		// The library would shake hands by itself, but may not say why that has failed.
+		inside := tls.Client(impatient{conn}, secure)
+		if err := errors.Join(inside.SetReadDeadline(time.Now().Add(silence)), inside.HandshakeContext(ctx)); err != nil {
+			return nil, fmt.Errorf("TLS: %w; see --ca-file", err)
+		}
+		c = imapclient.New(inside, nil)
+	case s.Plain:
+		c = imapclient.New(impatient{conn}, nil)
+	default:
+		if c, err = imapclient.NewStartTLS(impatient{conn}, &imapclient.Options{TLSConfig: secure}); err != nil {
+			return nil, fmt.Errorf("STARTTLS: %w; see --ca-file and --plain", err)
+		}
+	}
+	if s.Master != "" {
+		err = c.Authenticate(sasl.NewPlainClient(l.Name, s.Master, s.MasterPassword))
+	} else {
+		err = c.Login(l.Name, l.Password).Wait()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("logging in to %s: %w", s.URL.Host, err)
+	}
+	return c, nil
+}
+
+// impatient has a deadline where the library would wait for ever.
+type impatient struct{ net.Conn }
+
+func (c impatient) SetReadDeadline(t time.Time) error {
+	if t.IsZero() {
+		t = time.Now().Add(silence)
+	}
+	return c.Conn.SetReadDeadline(t)
+}
+
+// folder is a line of the source's LIST.
+type folder struct {
+	there, here        string // its names
+	use                string
+	exists, subscribed bool
+}
+
+// list returns the user's own folders, and the names that are only subscribed to. The default folders come first.
+func list(c *imapclient.Client) (folders []folder, err error) {
+	spaces := &imap.NamespaceData{}
+	if c.Caps().Has(imap.CapNamespace) {
+		if spaces, err = c.Namespace().Wait(); err != nil {
+			return nil, err
+		}
+	}
+	extended := c.Caps().Has(imap.CapListExtended)
+	lines, err := c.List("", "*", &imap.ListOptions{ReturnSpecialUse: extended && c.Caps().Has(imap.CapSpecialUse)}).Collect()
+	if err != nil {
+		return nil, err
+	}
+	subscriptions := lines // the library has no LSUB, and a folder too many is better than one that is hidden
+	if extended {
+		if subscriptions, err = c.List("", "*", &imap.ListOptions{SelectSubscribed: true}).Collect(); err != nil {
+			return nil, err
+		}
+	}
+	at := map[string]int{}
+	for i, line := range slices.Concat(lines, subscriptions) {
+		name, own := localName(line, spaces)
+		if !own {
+			continue
+		}
+		if _, known := at[name]; !known {
+			at[name], folders = len(folders), append(folders, folder{there: line.Mailbox, here: name})
+		}
+		f := &folders[at[name]]
+		switch has := func(a imap.MailboxAttr) bool { return slices.Contains(line.Attrs, a) }; {
+		case i >= len(lines):
+			f.subscribed = true
+		case has(imap.MailboxAttrNoSelect) || has(imap.MailboxAttrNonExistent):
+		case f.exists && f.there != line.Mailbox:
+			return nil, fmt.Errorf("%q and %q would have the same name here; rename one of them", f.there, line.Mailbox)
+		default:
+			f.there, f.exists, f.use = line.Mailbox, true, useOf(line)
+		}
+	}
+	if i, listed := at[mailbox.Inbox]; !listed || !folders[i].exists {
+		return nil, errors.New("the source lists no INBOX, so its list can't be trusted")
+	}
+	slices.SortStableFunc(folders, func(x, y folder) int { return rank(x) - rank(y) })
+	return folders, nil
+}
+
+func rank(f folder) int {
+	for _, d := range mailbox.DefaultFolders() {
+		if d.Name == f.here {
+			return 0
+		}
+	}
+	return 1
+}
+
+func useOf(line *imap.ListData) string {
+	for _, use := range [...]imap.MailboxAttr{imap.MailboxAttrArchive, imap.MailboxAttrDrafts, imap.MailboxAttrJunk, imap.MailboxAttrSent, imap.MailboxAttrTrash} {
+		if slices.Contains(line.Attrs, use) {
+			return string(use)
+		}
+	}
+	return ""
+}
+
+// localName drops the prefix of the personal namespace (RFC 2342), and swaps the source's separator with ours.
+func localName(line *imap.ListData, spaces *imap.NamespaceData) (name string, own bool) {
+	name = line.Mailbox
+	for _, foreign := range slices.Concat(spaces.Other, spaces.Shared) {
+		if foreign.Prefix != "" && strings.HasPrefix(name+string(line.Delim), foreign.Prefix) {
+			return "", false
+		}
+	}
+	if len(spaces.Personal) > 0 {
+		name = strings.TrimPrefix(name, spaces.Personal[0].Prefix)
+	}
+	if line.Delim != 0 {
+		name = strings.NewReplacer(string(line.Delim), mailbox.Separator, mailbox.Separator, string(line.Delim)).Replace(name)
+	}
+	return mailbox.FolderName(name), name != ""
+}
+
+// flagsOf drops \Recent, and whatever else only that server knows.
+func flagsOf(flags []imap.Flag) (names []string) {
+	system := []string{mailbox.Seen, mailbox.Answered, mailbox.Flagged, mailbox.Deleted, mailbox.Draft}
+	for _, flag := range flags {
+		if name := string(flag); !strings.HasPrefix(name, `\`) || slices.Contains(system, name) {
+			names = append(names, name)
+		}
+	}
+	return names
+}

@@ -1,0 +1,120 @@
+// Package maildir writes an account as a Maildir++ tree. It adds the files in which Dovecot
+// keeps UIDs, keywords and subscriptions, so that clients of a Dovecot keep their caches.
+package maildir
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/frontend/imap/wire"
+)
+
+// maxKeywords is how many a folder's file names have letters for.
+const maxKeywords = 26
+
+// Writer writes one account.
+type Writer struct {
+	files []file // those still to come
+	// Dropped is the keywords for which a folder had no letter left.
+	Dropped []string
+}
+
+type file struct {
+	path string
+	date int64
+}
+
+// Create makes the folders of a parcel in root, which must be new or empty.
+func Create(root string, p *merge.Parcel) (*Writer, error) {
+	if old, _ := os.ReadDir(root); len(old) > 0 {
+		return nil, fmt.Errorf("%s is not empty; name a new folder", root)
+	}
+	w := &Writer{}
+	for i := range p.Folders {
+		if f := &p.Folders[i]; f.Name != "" {
+			if err := w.folder(root, f); err != nil {
+				return nil, err
+			}
+		}
+	}
+	var subscriptions []byte
+	for _, name := range p.Subscribed() {
+		subscriptions = fmt.Appendln(subscriptions, diskName(name))
+	}
+	return w, os.WriteFile(filepath.Join(root, "subscriptions"), subscriptions, 0o600)
+}
+
+// diskName escapes dots, which divide the levels here, as Dovecot's listescape plugin does.
+func diskName(name string) string {
+	return strings.NewReplacer(mailbox.Separator, ".", ".", `\2e`, `\`, `\5c`).Replace(wire.EncodeUTF7(name))
+}
+
+func (w *Writer) folder(root string, f *merge.Packed) error {
+	dir := root
+	if f.Name != mailbox.Inbox {
+		dir = filepath.Join(root, "."+diskName(f.Name))
+	}
+	for _, sub := range [...]string{"cur", "new", "tmp"} {
+		if err := os.MkdirAll(filepath.Join(dir, sub), 0o700); err != nil {
+			return err
+		}
+	}
+	var keywords []string
+	uids := fmt.Appendf(nil, "3 V%d N%d\n", f.Validity, f.Next)
+	for _, e := range f.Entries {
+		name := fmt.Sprintf("%d.%s.twinbox", max(e.Date, 0), e.Message)
+		uids = fmt.Appendf(uids, "%d :%s\n", e.UID, name)
+		w.files = append(w.files, file{filepath.Join(dir, "cur", name+":2,"+w.letters(e.Flags, &keywords)), e.Date})
+	}
+	var list []byte
+	for i, keyword := range keywords {
+		list = fmt.Appendln(list, i, keyword)
+	}
+	return errors.Join(os.WriteFile(filepath.Join(dir, "dovecot-uidlist"), uids, 0o600),
+		os.WriteFile(filepath.Join(dir, "dovecot-keywords"), list, 0o600))
+}
+
+// letters spells flags for a file name, and adds new keywords to the folder's list.
+func (w *Writer) letters(flags []string, keywords *[]string) string {
+	system := map[string]byte{mailbox.Draft: 'D', mailbox.Flagged: 'F', mailbox.Answered: 'R', mailbox.Seen: 'S', mailbox.Deleted: 'T'}
+	var letters []byte
+	for _, flag := range flags {
+		i := slices.IndexFunc(*keywords, func(k string) bool { return strings.EqualFold(k, flag) })
+		switch {
+		case system[flag] != 0:
+			letters = append(letters, system[flag])
+		case i >= 0:
+			letters = append(letters, 'a'+byte(i))
+		case len(*keywords) < maxKeywords:
+			letters, *keywords = append(letters, 'a'+byte(len(*keywords))), append(*keywords, flag)
+		case !slices.Contains(w.Dropped, flag):
+			w.Dropped = append(w.Dropped, flag)
+		}
+	}
+	slices.Sort(letters)
+	return string(letters)
+}
+
+// Write stores the next message, in the parcel's order. Its bytes stay as they are, line ends and all.
+func (w *Writer) Write(content io.Reader) error {
+	if len(w.files) == 0 {
+		return errors.New("more messages came than the folders list")
+	}
+	next := w.files[0]
+	w.files = w.files[1:]
+	f, err := os.OpenFile(next.path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(f, content)
+	date := time.Unix(next.date, 0)
+	return errors.Join(err, f.Close(), os.Chtimes(next.path, date, date))
+}

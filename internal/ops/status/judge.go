@@ -1,0 +1,146 @@
+package status
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/support/amount"
+)
+
+// deploy/alerts.yml has the same limits.
+const (
+	stuckAfter   Seconds = 60 // what the pair promises once it is linked
+	exposedAfter Seconds = 15 * 60
+	stalledAfter Seconds = 5
+)
+
+// Judge says what two sides' words amount to.
+func Judge(name string, sides [2]Side) Pair {
+	p := Pair{Name: name, State: state(sides), Sides: sides, Problems: []Problem{}}
+	switch p.State {
+	case Down:
+		p.note(Critical, "neither side answers: %s", cmp.Or(sides[0].Error, sides[1].Error))
+	case Apart:
+		s := sides[0]
+		if s.Error != "" || s.Linked {
+			s = sides[1]
+		}
+		p.note(Warning, "apart for %v: %s", s.For, cmp.Or(s.Trouble, "looking for the peer"))
+	case Rebuilding:
+		p.CatchUp = rebuild(sides)
+		p.note(Warning, "an old or empty disk is being rebuilt from its peer: %v", p.CatchUp)
+	case CatchingUp:
+		p.CatchUp = catchUp(sides)
+		p.note(Warning, "catching up: %v", p.CatchUp)
+	}
+	for _, s := range sides {
+		if p.State != Down {
+			p.judgeSide(s)
+		}
+	}
+	slices.SortStableFunc(p.Problems, func(a, b Problem) int { return cmp.Compare(b.Health, a.Health) })
+	return p
+}
+
+// Unasked is a side that gave no answer.
+func Unasked(side mailbox.Side, why error) Side { return Side{Side: side.String(), Error: why.Error()} }
+
+// Silent is all that can be said of a pair when the one side that we can reach gives no answer.
+func Silent(side mailbox.Side, why error) Pair {
+	p := Pair{State: Down}
+	p.Sides[side], p.Sides[side.Peer()] = Unasked(side, why), Side{Side: side.Peer().String(), Error: "it is asked through its peer"}
+	p.note(Critical, "side %v is down: %v; ask its peer with `twinbox status` there", side, why)
+	return p
+}
+
+// Unchecked is a pair of which no side could even be named.
+func Unchecked(why error) Pair {
+	p := Pair{State: Down, Sides: [2]Side{Unasked(mailbox.A, why), Unasked(mailbox.B, why)}}
+	p.note(Unknown, "%v", why)
+	return p
+}
+
+func (p *Pair) note(h Health, format string, args ...any) {
+	p.Health = max(p.Health, h)
+	p.Problems = append(p.Problems, Problem{h, fmt.Sprintf(format, args...)})
+}
+
+func state(sides [2]Side) State {
+	either := func(is func(Side) bool) bool {
+		return sides[0].Error == "" && is(sides[0]) || sides[1].Error == "" && is(sides[1])
+	}
+	switch {
+	case !either(func(Side) bool { return true }):
+		return Down
+	case either(func(s Side) bool { return !s.Linked }):
+		return Apart
+	case either(func(s Side) bool { return s.Rebuilding }):
+		return Rebuilding
+	case either(func(s Side) bool { return !s.CaughtUp }):
+		return CatchingUp
+	}
+	return Linked
+}
+
+func (p *Pair) judgeSide(s Side) {
+	if s.Error != "" {
+		p.note(Warning, "side %s could not be asked: %s", s.Side, s.Error)
+		return
+	}
+	if !s.Serves() {
+		p.note(Critical, "side %s answers no IMAP until it meets its peer, as its disk is new or may be old: "+
+			"start the peer or, if that is gone for good, see `twinbox resume`", s.Side)
+	}
+	if s.DiskFull {
+		p.note(Critical, "side %s is out of disk, and defers deliveries: add space, or raise disk_budget", s.Side)
+	}
+	if s.Stalled > stalledAfter {
+		p.note(Critical, "side %s has been waiting for its disk for %v", s.Side, s.Stalled)
+	}
+	if s.LostBodies > 0 {
+		p.note(Critical, "side %s has %s that the peer could not replace: run `twinbox verify` while linked, and then restore from a backup",
+			s.Side, amount.Count(s.LostBodies, "damaged message"))
+	}
+	switch b := s.Backlog; {
+	case !s.Linked && b.Messages > 0 && b.Oldest > exposedAfter:
+		p.note(Critical, "side %s has the only copy of %s, for up to %v", s.Side, amount.Count(b.Messages, "message"), b.Oldest)
+	case s.CatchUp != nil && s.CatchUp.Idle > stuckAfter:
+		p.note(Critical, "stuck: nothing of side %s's backlog has crossed for %v; see its log", s.Side, s.CatchUp.Idle)
+	case s.CaughtUp && min(b.Oldest, s.For) > stuckAfter:
+		p.note(Critical, "stuck: a change to %s on side %s has waited %v for the peer; see `twinbox inspect`",
+			cmp.Or(b.Account, "an account"), s.Side, b.Oldest)
+	}
+}
+
+// catchUp goes by the side with the most left. The other's backlog is often
+// only live mail that waits behind it, whose ups and downs say nothing.
+func catchUp(sides [2]Side) *CatchUp {
+	a, b := sides[0], sides[1]
+	if work(a.Backlog.Bytes, a.Backlog.Changes) < work(b.Backlog.Bytes, b.Backlog.Changes) {
+		a, b = b, a
+	}
+	return cmp.Or(a.CatchUp, b.CatchUp, &CatchUp{Done: 0.99})
+}
+
+// rebuild goes by the size of the two disks, since only a few accounts are in the backlog at a time.
+// That is an estimate: either may hold deleted mail.
+func rebuild(sides [2]Side) *CatchUp {
+	behind, ahead := sides[0], sides[1]
+	if behind.Stored > ahead.Stored {
+		behind, ahead = ahead, behind
+	}
+	c := &CatchUp{Done: min(0.99, float64(behind.Stored)/float64(max(1, ahead.Stored)))}
+	if gain := behind.Growth - ahead.Growth; gain > 0 {
+		c.ETA = Seconds(float64(ahead.Stored-behind.Stored) / gain)
+	}
+	return c
+}
+
+func (c *CatchUp) String() string {
+	if c.ETA == 0 {
+		return fmt.Sprintf("%d%% done", int(100*c.Done))
+	}
+	return fmt.Sprintf("%d%% done, about %v to go", int(100*c.Done), max(1, c.ETA))
+}

@@ -1,0 +1,109 @@
+package status
+
+import (
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"twinbox.dev/twinbox/internal/replication/replica"
+)
+
+// metrics are those that count as things happen. The others are read at each scrape.
+type metrics struct {
+	ack, lag prometheus.Histogram
+	refused  prometheus.Counter
+}
+
+func newMetrics() metrics {
+	buckets := []float64{.001, .0025, .005, .01, .025, .05, .1, .25, .5, 1, 2, 3, 10}
+	return metrics{
+		ack: prometheus.NewHistogram(prometheus.HistogramOpts{Name: "twinbox_ack_seconds",
+			Help: "From the end of a message over LMTP to our answer.", Buckets: buckets}),
+		lag: prometheus.NewHistogram(prometheus.HistogramOpts{Name: "twinbox_lag_seconds",
+			Help:    "From a change here until the peer has stored it. Each account times one change at a time.",
+			Buckets: append(buckets, 60, 600, 3600, 6*3600)}),
+		refused: prometheus.NewCounter(prometheus.CounterOpts{Name: "twinbox_deliveries_refused_total",
+			Help: "Recipients for whom a message that had been sent was not stored, for whatever reason."}),
+	}
+}
+
+// Answered counts one LMTP transaction.
+func (m *Monitor) Answered(took time.Duration, refused int) {
+	m.ack.Observe(took.Seconds())
+	if refused > 0 {
+		m.refused.Add(float64(refused))
+	}
+}
+
+// Metrics returns the page that Prometheus scrapes.
+func (m *Monitor) Metrics() http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(m.ack, m.lag, m.refused, scrape{m},
+		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
+}
+
+type scrape struct{ *Monitor }
+
+func (s scrape) Describe(to chan<- *prometheus.Desc) { prometheus.DescribeByCollect(s, to) }
+
+func (s scrape) Collect(to chan<- prometheus.Metric) {
+	side, counts := s.Side(false), s.node.Status()
+	to <- prometheus.MustNewConstMetric(prometheus.NewDesc("twinbox_info", "Which side this is, and its release.", nil,
+		prometheus.Labels{"side": side.Side, "version": side.Version}), prometheus.GaugeValue, 1)
+	for kind, values := range map[prometheus.ValueType][]value{prometheus.GaugeValue: gauges(side), prometheus.CounterValue: counters(counts)} {
+		for _, v := range values {
+			to <- prometheus.MustNewConstMetric(prometheus.NewDesc("twinbox_"+v.name, v.help, nil, nil), kind, v.value)
+		}
+	}
+}
+
+type value struct {
+	name  string
+	value float64
+	help  string
+}
+
+func gauges(s Side) []value {
+	var catchUp CatchUp
+	if s.CatchUp != nil {
+		catchUp = *s.CatchUp
+	}
+	return []value{
+		{"ready", bit(s.Serves()), "1 if the side answers IMAP for every account."},
+		{"linked", bit(s.Linked), "1 while the side is linked with its peer."},
+		{"caught_up", bit(s.CaughtUp), "1 once both sides are through the backlogs that they had when they linked."},
+		{"rebuilding", bit(s.Rebuilding), "1 while either side's old or empty disk is being rebuilt."},
+		{"backlog_accounts", float64(s.Backlog.Accounts), "Dirty accounts."},
+		{"backlog_changes", float64(s.Backlog.Changes), "Changes that the peer has not stored."},
+		{"backlog_messages", float64(s.Backlog.Messages), "Messages that are on this disk only."},
+		{"backlog_bytes", float64(s.Backlog.Bytes), "The size of the messages that are on this disk only."},
+		{"backlog_oldest_seconds", float64(s.Backlog.Oldest), "How long the oldest change has waited for the peer."},
+		{"catch_up_eta_seconds", float64(catchUp.ETA), "How long the backlog will take to cross; 0 if there is none, or no telling."},
+		{"catch_up_idle_seconds", float64(catchUp.Idle), "While catching up, how long nothing has crossed."},
+		{"stored_bytes", float64(s.Stored), "Bodies on disk, with those that have yet to be collected."},
+		{"disk_full", bit(s.DiskFull), "1 while deliveries are deferred for want of space."},
+		{"disk_stalled_seconds", float64(s.Stalled), "How long the sync that is under way has taken."},
+		{"lost_bodies", float64(s.LostBodies), "Damaged bodies that the last scrub could not fetch from the peer."},
+	}
+}
+
+func counters(s replica.Status) []value {
+	return []value{
+		{"deliveries_total", float64(s.Deliveries), "Deliveries acknowledged, one for each recipient."},
+		{"links_total", float64(s.Links), "Times that the sides have linked."},
+		{"repaired_folders_total", float64(s.RepairedFolders), "Folders that differed between the sides, and got a new UIDVALIDITY."},
+		{"mended_bodies_total", float64(s.MendedBodies), "Damaged or missing bodies that were fetched from the peer."},
+		{"reclaimed_bytes_total", float64(s.Bodies.Reclaimed), "Disk that collection has given back."},
+	}
+}
+
+func bit(b bool) float64 {
+	if b {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,184 @@
+package status
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"twinbox.dev/twinbox/internal/replication/replica"
+	"twinbox.dev/twinbox/internal/server/node"
+)
+
+const (
+	historyLength = 300
+	// Rates are taken over this many samples.
+	rateWindow = 5
+	// Finding the oldest change reads the whole queue, so it rests this many times as long as that took.
+	scanRest = 200
+	// A change without a body takes about as long to cross as this many bytes of one.
+	changeBytes = 4 << 10
+)
+
+// Monitor watches a running side. Asking it never touches the disk, which may be what is wrong.
+type Monitor struct {
+	node    *node.Node
+	version string
+	started time.Time
+	metrics
+
+	worstLag atomic.Int64 // since the last sample
+	crossed  atomic.Int64 // how many lags were measured
+
+	mu         sync.Mutex
+	history    []Sample
+	peak       int64     // the most work that this catch-up has had left
+	progressed time.Time // when it last got on
+	oldest     oldest
+}
+
+// oldest is the result of a scan. It is void once the phase has changed.
+type oldest struct {
+	phase   phase
+	account string
+	waited  time.Duration
+	found   time.Time
+}
+
+type phase struct{ linked, caughtUp bool }
+
+func phaseOf(s replica.Status) phase { return phase{s.Linked, s.CaughtUp} }
+
+// NewMonitor starts counting. Rates and ages need Run too.
+func NewMonitor(n *node.Node, version string) *Monitor {
+	m := &Monitor{node: n, version: version, started: time.Now(), metrics: newMetrics()}
+	n.OnLag(func(d time.Duration) {
+		m.lag.Observe(d.Seconds())
+		m.crossed.Add(1)
+		for worst := m.worstLag.Load(); int64(d) > worst && !m.worstLag.CompareAndSwap(worst, int64(d)); {
+			worst = m.worstLag.Load()
+		}
+	})
+	m.sample()
+	return m
+}
+
+// Run samples until ctx ends.
+func (m *Monitor) Run(ctx context.Context) {
+	var scanning sync.WaitGroup
+	defer scanning.Wait()
+	scan := make(chan phase)
+	defer close(scan)
+	scanning.Go(func() { m.scan(ctx, scan) })
+	tick := time.NewTicker(time.Second)
+	defer tick.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick.C:
+		}
+		if s := m.sample(); s.Backlog.Changes > 0 {
+			select {
+			case scan <- phaseOf(s):
+			default:
+			}
+		}
+	}
+}
+
+func (m *Monitor) scan(ctx context.Context, asked <-chan phase) {
+	var last phase
+	var rested time.Time
+	for p := range asked {
+		began := time.Now()
+		if p == last && began.Before(rested) {
+			continue
+		}
+		if account, since, err := m.node.Oldest(ctx); err == nil { // else the server is stopping
+			m.mu.Lock()
+			m.oldest = oldest{p, account, max(0, time.Since(since)), time.Now()}
+			m.mu.Unlock()
+		}
+		last, rested = p, time.Now().Add(min(scanRest*time.Since(began), time.Duration(stuckAfter/2)*time.Second))
+	}
+}
+
+func work(bytes, changes int64) int64 { return bytes + changeBytes*changes }
+
+func (m *Monitor) sample() replica.Status {
+	s := m.node.Status()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	now := Sample{at: time.Now(), deliveries: s.Deliveries, work: work(s.Uncrossed, s.Backlog.Changes), stored: s.Bodies.Bytes, crossed: m.crossed.Load(),
+		Messages: s.Backlog.Messages, Linked: s.Linked}
+	if s.Backlog.Changes == 0 {
+		m.oldest = oldest{}
+	}
+	if now.Lag = seconds(time.Duration(m.worstLag.Swap(0))); !s.CaughtUp {
+		now.Lag = max(now.Lag, m.backlog(s).Oldest)
+	}
+	last := now
+	if n := len(m.history); n > 0 {
+		last = m.history[n-1]
+		now.Rate = float64(now.deliveries-last.deliveries) / now.at.Sub(last.at).Seconds()
+	}
+	if m.peak = max(m.peak, now.work); s.CaughtUp {
+		m.peak = 0
+	}
+	if !s.Linked || !last.Linked || now.work == 0 || now.work < last.work || now.crossed > last.crossed {
+		m.progressed = now.at
+	}
+	m.history = append(m.history[max(0, len(m.history)+1-historyLength):], now)
+	return s
+}
+
+// backlog needs m.mu.
+func (m *Monitor) backlog(s replica.Status) Backlog {
+	q := s.Backlog
+	b := Backlog{Accounts: q.Accounts, Changes: q.Changes, Messages: q.Messages, Bytes: q.Bytes}
+	if o := m.oldest; q.Changes > 0 && o.account != "" && o.phase == phaseOf(s) {
+		// Once caught up, a scan shows that a change was waiting then, and not that it still is.
+		if b.Account, b.Oldest = o.account, seconds(o.waited); !s.CaughtUp {
+			b.Oldest += seconds(time.Since(o.found))
+		}
+	}
+	return b
+}
+
+// Side returns how this side stands.
+func (m *Monitor) Side(withHistory bool) Side {
+	s, disk := m.node.Status(), m.node.Disk()
+	side := Side{
+		Side: s.Side.String(), Version: m.version, Uptime: seconds(time.Since(m.started)),
+		Linked: s.Linked, For: seconds(time.Since(s.Since)), CaughtUp: s.CaughtUp,
+		Ready: s.Ready, Refilling: !disk.Rebuilt && !disk.Whole && !disk.Resumed, Rebuilding: s.Rebuilding,
+		Stored: s.Bodies.Bytes, DiskFull: s.Bodies.Full, Stalled: seconds(m.node.Stalled()), LostBodies: s.LostBodies,
+	}
+	if s.Trouble != nil {
+		side.Trouble = s.Trouble.Error()
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	side.Backlog = m.backlog(s)
+	recent := m.history[max(0, len(m.history)-1-rateWindow):]
+	from, to := recent[0], recent[len(recent)-1]
+	side.Lag = to.Lag
+	if span := to.at.Sub(from.at).Seconds(); span > 0 {
+		side.Rate, side.Growth = float64(to.deliveries-from.deliveries)/span, float64(to.stored-from.stored)/span
+	}
+	if left := work(s.Uncrossed, s.Backlog.Changes); s.Linked && !s.CaughtUp && left > 0 {
+		side.CatchUp = &CatchUp{Done: 1 - float64(left)/float64(max(m.peak, left)), Idle: seconds(time.Since(m.progressed))}
+		for _, then := range recent {
+			if then.Linked && then.work > left {
+				side.CatchUp.ETA = seconds(time.Since(then.at)) * Seconds(left) / Seconds(then.work-left)
+				break
+			}
+		}
+	}
+	if withHistory {
+		side.History = slices.Clone(m.history)
+	}
+	return side
+}

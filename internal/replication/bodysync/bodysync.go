@@ -1,0 +1,121 @@
+// Package bodysync moves message bodies between the two sides of a pair.
+//
+// A new body is pushed at once. Any other is pulled, on one of two tracks: urgent, for what a
+// client waits for, and bulk. Each track has its own workers and memory. They share
+// one window, in which urgent goes first. Pushes always travel on the urgent connection, and requests on one of their own.
+// A side with a backlog offers it in the order of its disk, and the peer pulls what it lacks.
+// Bodies cross as they are stored, and are checked against their ids on arrival.
+package bodysync
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/replication/peer"
+	"twinbox.dev/twinbox/internal/storage/body"
+	"twinbox.dev/twinbox/internal/support/workerpool"
+)
+
+// Ferry serves one link, and ends with it. It is safe for concurrent use.
+type Ferry struct {
+	link     *peer.Link
+	bodies   *body.Store
+	ctx      context.Context // ends with the link
+	tasks    sync.WaitGroup
+	crew     *workerpool.Crew
+	sender   *sender
+	receiver *receiver
+	offers   offers
+	spread   spread
+}
+
+// New takes over the link's Asks, Urgent and Bulk streams.
+func New(link *peer.Link, bodies *body.Store) *Ferry {
+	ctx, cancel := context.WithCancel(context.Background())
+	f := &Ferry{link: link, bodies: bodies, ctx: ctx}
+	f.crew = workerpool.New(&f.tasks, link.Done())
+	f.offers.answered = map[int64]chan struct{}{}
+	f.spread.streams = link.Bulk
+	f.sender, f.receiver = newSender(f), newReceiver(f)
+	bodies.Throttle().Share(f.sender.tellPaused)
+	f.tasks.Go(func() {
+		<-link.Done()
+		cancel()
+		bodies.Throttle().Share(nil)
+		f.sender.peerPaused(false)
+	})
+	for _, stream := range append([]*peer.Stream{link.Asks, link.Urgent}, link.Bulk...) {
+		f.tasks.Go(func() { f.listen(stream) })
+	}
+	return f
+}
+
+// Wait returns once the link has ended and the ferry has stopped using the store.
+func (f *Ferry) Wait() { f.tasks.Wait() }
+
+// Sent returns the size, as mail, of the small bodies that the peer has asked for and been sent.
+func (f *Ferry) Sent() int64 { return f.sender.sent.Load() }
+
+// Expecting reports whether a body that was asked for has yet to arrive.
+func (f *Ferry) Expecting() bool {
+	r := f.receiver
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, fl := range r.flights {
+		if fl.stage == asked {
+			return true
+		}
+	}
+	return false
+}
+
+// Push sends a record that body.Store.Put has passed to its callback. It copies the record
+// and never blocks. If the peer is far behind it sends nothing, and the peer pulls the body.
+func (f *Ferry) Push(id mailbox.ContentID, record []byte) { f.sender.push(id, record) }
+
+// Fetch returns a pin for each id, once its body is durable here. The pin is nil if the peer
+// has no sound copy. It fails, holding no pins, if the link or ctx ends or the disk does not take a body.
+// Urgent fetches are served in order of size, for which meanSize may be a guess.
+func (f *Ferry) Fetch(ctx context.Context, ids []mailbox.ContentID, meanSize int64, isUrgent bool) ([]*body.Pin, error) {
+	t := bulk
+	if isUrgent {
+		t = urgent
+	}
+	pins := make([]*body.Pin, len(ids))
+	for start := 0; start < len(ids); start += maxIDs {
+		end := min(start+maxIDs, len(ids))
+		if err := f.receiver.fetch(ctx, t, ids[start:end], meanSize, pins[start:end]); err != nil {
+			body.ReleaseAll(pins)
+			return nil, err
+		}
+	}
+	return pins, nil
+}
+
+// tell sends a frame without waiting. What it queues is bounded by the wants and pushes that may be outstanding.
+// Behind our own bodies, a receipt would make the peer take its way of the link for full.
+func (f *Ferry) tell(fr frame) { f.link.Asks.Send(fr.head(), fr.data) }
+
+func (f *Ferry) listen(stream *peer.Stream) {
+	in := &inbox{receiver: f.receiver, stream: stream}
+	defer in.close()
+	for {
+		raw, err := stream.Receive()
+		if err != nil {
+			return
+		}
+		fr, err := decode(raw)
+		if err == nil && fr.kind <= kindAbsent {
+			err = in.take(fr, raw)
+		} else if err == nil {
+			err = f.sender.obey(fr)
+			stream.Recycle(raw)
+		}
+		if err != nil {
+			f.link.Close(fmt.Errorf("moving bodies: %w", err))
+			return
+		}
+	}
+}

@@ -1,0 +1,391 @@
+package bodysync
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"net"
+	"reflect"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/lab/wire"
+	"twinbox.dev/twinbox/internal/replication/peer"
+	"twinbox.dev/twinbox/internal/storage/body"
+	"twinbox.dev/twinbox/internal/storage/body/bodytest"
+)
+
+// side is one end of a link.
+type side struct {
+	*bodytest.Store
+	*Ferry
+}
+
+// connect links two stores. If shape is given, the link runs through a wire that it sets up.
+func connect(t testing.TB, a, b *bodytest.Store, shape func(*wire.Wire)) (side, side) {
+	var listeners [2]net.Listener
+	var dial [2]string
+	for i := range listeners {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		must.Succeed(t, err)
+		listeners[i], dial[1-i] = listener, listener.Addr().String()
+	}
+	if shape != nil {
+		w, err := wire.New(dial[1], dial[0])
+		must.Succeed(t, err)
+		t.Cleanup(w.Close)
+		shape(w)
+		dial = [2]string{w.Address(wire.A), w.Address(wire.B)}
+	}
+	sides := [2]side{{Store: a}, {Store: b}}
+	var linking sync.WaitGroup
+	for i, name := range []mailbox.Side{mailbox.A, mailbox.B} {
+		connector := peer.Connect(peer.Options{Side: name, Key: "key", Listener: listeners[i], Address: dial[i], Silence: time.Minute})
+		linking.Go(func() {
+			link, err := connector.Next(t.Context())
+			must.Succeed(t, err)
+			sides[i].Ferry = New(link, sides[i].Store.Store)
+			t.Cleanup(func() { connector.Close(); sides[i].Wait() })
+		})
+	}
+	linking.Wait()
+	return sides[0], sides[1]
+}
+
+func inMemory(t testing.TB, tweaks ...func(*body.Options)) *bodytest.Store {
+	return bodytest.Open(t, vfs.NewMem(), "", tweaks...)
+}
+
+func (s side) deliver(n, size int) (ids []mailbox.ContentID) {
+	for range n {
+		ids = append(ids, s.Deliver(bodytest.Noise(size)))
+	}
+	return ids
+}
+
+// absent returns ids that no side has.
+func absent(n int) []mailbox.ContentID {
+	ids := make([]mailbox.ContentID, n)
+	for i := range ids {
+		ids[i][0], ids[i][1] = byte(i), byte(i>>8)
+	}
+	return ids
+}
+
+// fetch fails the test unless every body arrives.
+func (s side) fetch(t testing.TB, isUrgent bool, ids ...mailbox.ContentID) {
+	pins, err := s.Fetch(t.Context(), ids, 0, isUrgent)
+	if err != nil {
+		t.Error(err)
+	}
+	for i, pin := range pins {
+		if pin == nil || pin.Content() != ids[i] || s.Get(ids[i]) != nil {
+			t.Errorf("%v did not arrive", ids[i])
+		}
+		pin.Release()
+	}
+}
+
+func (s side) sent() int {
+	sent, _ := s.link.Bytes()
+	return int(sent)
+}
+
+// gate holds up one kind of operation on segments, while it has a quota of them to hold.
+type gate struct {
+	quota, held atomic.Int32
+	open        func()
+}
+
+func (g *gate) on(t *testing.T, kind errorfs.OpKind) func(*body.Options) {
+	ctx, cancel := context.WithCancel(t.Context())
+	g.open = cancel
+	return func(o *body.Options) {
+		o.FS = errorfs.Wrap(o.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == kind && strings.HasSuffix(op.Path, ".seg") && g.quota.Add(-1) >= 0 {
+				g.held.Add(1)
+				<-ctx.Done()
+			}
+			return nil
+		}))
+	}
+}
+
+func TestBodiesOfAnySizeCrossOnceHoweverManyWantThem(t *testing.T) {
+	a, b := connect(t, inMemory(t), inMemory(t), nil)
+	var ids []mailbox.ContentID
+	total := 0
+	for _, size := range []int{0, 1, 100_000, 1 << 20, body.Small, 3 << 20} {
+		ids, total = append(ids, a.deliver(1, size)...), total+size
+	}
+	var fetches sync.WaitGroup
+	for i := range 8 {
+		fetches.Go(func() { b.fetch(t, i%2 == 0, append(ids[:len(ids):len(ids)], ids[2])...) })
+	}
+	fetches.Wait()
+	if a.sent() > total+90_000 {
+		t.Errorf("%d bytes crossed for %d", a.sent(), total)
+	}
+}
+
+func TestMoreIDsThanAWindowCross(t *testing.T) {
+	a, b := connect(t, inMemory(t), inMemory(t), nil)
+	b.fetch(t, false, a.deliver(maxIDs+100, 16)...)
+	_, err := b.Fetch(t.Context(), absent(2*maxWanted), 0, false)
+	must.Succeed(t, err)
+}
+
+func TestAWantThatCrossesAPushDoesNotDoubleIt(t *testing.T) {
+	a, b := connect(t, inMemory(t), inMemory(t), func(w *wire.Wire) { w.SetDelay(5 * time.Millisecond) })
+	const senders, each, size = 10, 10, 50_000
+	var deliveries sync.WaitGroup
+	for i := range senders {
+		deliveries.Go(func() {
+			for range each {
+				pin, err := a.Put(t.Context(), bytes.NewReader(bodytest.Noise(size)), a.Push)
+				must.Succeed(t, err)
+				b.fetch(t, i%2 == 0, pin.Content())
+			}
+		})
+	}
+	deliveries.Wait()
+	if a.sent() > senders*each*size*102/100 {
+		t.Errorf("%d bytes crossed for %d", a.sent(), senders*each*size)
+	}
+}
+
+func TestPushesThatAreDroppedArePulled(t *testing.T) {
+	var network *wire.Wire
+	a, b := connect(t, inMemory(t), inMemory(t), func(w *wire.Wire) { network = w })
+	network.SilenceFrom(wire.B)
+	var ids []mailbox.ContentID
+	for range pushWindow/cost(nil) + 50 {
+		id := bodytest.ID(bodytest.Noise(16))
+		ids = append(ids, id)
+		a.Push(id, nil) // not its record, so the peer stores nothing
+	}
+	if n := len(a.sender.pushes); n == len(ids) {
+		t.Errorf("all %d pushes were queued for a silent peer", n)
+	}
+	dropped, err := a.Put(t.Context(), bytes.NewReader(bodytest.Noise(100)), a.Push)
+	must.Succeed(t, err)
+	network.Heal()
+	b.fetch(t, true, dropped.Content())
+	if pins, err := b.Fetch(t.Context(), ids[:1], 0, true); err != nil || pins[0] != nil {
+		t.Errorf("a bad push gave %v, %v", pins, err)
+	}
+}
+
+// Nor then does a receipt, whose delay the peer would take for a full link, and send nothing.
+func TestARequestDoesNotQueueBehindTheAskersOwnMail(t *testing.T) {
+	a, b := connect(t, inMemory(t), inMemory(t), func(w *wire.Wire) { w.SetRate(256 << 10) })
+	wanted := a.deliver(1, 100)
+	const pushes = 64
+	for range pushes {
+		pin, err := b.Put(t.Context(), bytes.NewReader(bodytest.Noise(64<<10)), b.Push)
+		must.Succeed(t, err)
+		pin.Release()
+	}
+	b.fetch(t, true, wanted...)
+	a.receiver.mu.Lock()
+	defer a.receiver.mu.Unlock()
+	if a.receiver.pushes == pushes {
+		t.Error("the request came after all the pushes")
+	}
+}
+
+func TestWhatThePeerLacksIsNilAndDamageHereIsRepaired(t *testing.T) {
+	a, b := connect(t, inMemory(t), inMemory(t), nil)
+	ids := []mailbox.ContentID{bodytest.ID([]byte("nowhere"))}
+	for _, size := range []int{1000, 3 << 20} {
+		data := bodytest.Noise(size)
+		ids = append(ids, a.Deliver(data))
+		a.Flip(data[size-20:])
+	}
+	pins, err := b.Fetch(t.Context(), ids, 0, false)
+	if err != nil || !reflect.DeepEqual(pins, make([]*body.Pin, len(ids))) {
+		t.Errorf("got %v, %v", pins, err)
+	}
+
+	data := bodytest.Noise(1000)
+	id := a.Deliver(data)
+	b.Deliver(data)
+	b.Flip(data[:20])
+	if b.Get(id) == nil {
+		t.Error("damage was served")
+	}
+	b.fetch(t, true, id)
+}
+
+func TestUrgentBodiesOvertakeABacklog(t *testing.T) {
+	var reads gate
+	a, b := connect(t, inMemory(t, reads.on(t, errorfs.OpFileReadAt)), inMemory(t), nil)
+	backlog, other := a.deliver(3*readers, 100), a.deliver(1, 3<<20)
+	// A request for each, as neighbours would share a read: every bulk worker must be stuck, and all the reads in use.
+	const bulkReads = min(readers, readAhead/minRead)
+	reads.quota.Store(bulkReads)
+	var fetches sync.WaitGroup
+	for _, id := range backlog {
+		fetches.Go(func() { b.fetch(t, false, id) })
+	}
+	must.Await(t, "every bulk worker is stuck", func() bool {
+		a.sender.mu.Lock()
+		defer a.sender.mu.Unlock()
+		return reads.held.Load() == bulkReads && len(a.sender.wanted) == len(backlog) && a.sender.outlets[bulk].workers == readers
+	})
+	b.fetch(t, true, append(other, backlog...)...)
+	reads.open()
+	fetches.Wait()
+}
+
+func TestAShortUrgentFetchPassesAWindowOfLongOnes(t *testing.T) {
+	var network *wire.Wire
+	_, b := connect(t, inMemory(t), inMemory(t), func(w *wire.Wire) { network = w })
+	network.Silence()
+	for ids := range slices.Chunk(absent(maxWanted), maxIDs) {
+		go b.Fetch(t.Context(), ids, 0, true)
+	}
+	must.Await(t, "the window is full", func() bool {
+		b.receiver.mu.Lock()
+		defer b.receiver.mu.Unlock()
+		return len(b.receiver.flights) == maxWanted
+	})
+	b.fetch(t, true, b.deliver(1, 100)...)
+}
+
+func TestUrgentRequestsEndOneByOneShortestFirst(t *testing.T) {
+	s := newSender(&Ferry{ctx: t.Context()})
+	o := s.outlets[urgent]
+	o.workers = readers // so that none is started
+	const long = 3 * turn
+	ids := absent(2*long + 1)
+	first, second, short := ids[:long], ids[long:2*long], ids[2*long:]
+	for _, ids := range [][]mailbox.ContentID{first, second, short} {
+		must.Succeed(t, s.want(frame{kind: kindWant, track: urgent, ids: slices.Clone(ids), figures: []int64{shortRequest}}))
+	}
+	var served []mailbox.ContentID
+	for some, _ := s.next(o); some != nil; some, _ = s.next(o) {
+		served = append(served, some...)
+	}
+	if !slices.Equal(served, slices.Concat(short, first, second)) {
+		t.Errorf("they were served in the order %v", served)
+	}
+}
+
+func TestLiveMailPassesBulkThatWaitsForTheDisk(t *testing.T) {
+	var syncs gate
+	a, b := connect(t, inMemory(t), inMemory(t, syncs.on(t, errorfs.OpFileSyncData)), nil)
+	backlog := a.deliver(3, 1000)
+	syncs.quota.Store(1)
+	var bulk sync.WaitGroup
+	bulk.Go(func() { b.fetch(t, false, backlog...) })
+	must.Await(t, "a sync is held", func() bool { return syncs.held.Load() == 1 })
+	b.fetch(t, true, a.deliver(1, 1000)...)
+	syncs.open()
+	bulk.Wait()
+}
+
+func TestASmallBodyPassesAHugeOne(t *testing.T) {
+	var reads gate
+	a, b := connect(t, inMemory(t, reads.on(t, errorfs.OpFileReadAt)), inMemory(t), nil)
+	huge, small := a.deliver(1, 3<<20), a.deliver(1, 100)
+	reads.quota.Store(1)
+	var slow sync.WaitGroup
+	slow.Go(func() { b.fetch(t, true, huge...) })
+	must.Await(t, "a read is held", func() bool { return reads.held.Load() == 1 })
+	b.fetch(t, true, small...)
+	reads.open()
+	slow.Wait()
+}
+
+func TestAFetchEndsWithItsContextOrTheLinkAndHoldsNothing(t *testing.T) {
+	var network *wire.Wire
+	a, b := connect(t, inMemory(t), inMemory(t), func(w *wire.Wire) { network = w })
+	here := b.deliver(1, 100)
+	ids := append(here, a.deliver(2, 100)...)
+	network.Silence()
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
+	defer cancel()
+	if _, err := b.Fetch(ctx, ids, 0, false); !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("got %v", err)
+	}
+	time.AfterFunc(10*time.Millisecond, func() { b.link.Close(nil) })
+	for range 2 {
+		if _, err := b.Fetch(t.Context(), ids, 0, true); !errors.Is(err, peer.ErrClosed) {
+			t.Errorf("got %v", err)
+		}
+	}
+	b.Delete(pebble.Sync, here...)
+	must.Await(t, "the bodies are collected", func() bool { return b.Stats().Bytes == 0 })
+}
+
+func TestAFullDiskFailsAFetchButStillServes(t *testing.T) {
+	a, b := connect(t, inMemory(t), inMemory(t, func(o *body.Options) { o.Budget = 1 }), nil)
+	a.fetch(t, true, b.deliver(1, 100)...)
+	if _, err := b.Fetch(t.Context(), a.deliver(1, 100), 0, true); !errors.Is(err, backend.ErrDiskFull) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAPeerThatBreaksTheRulesLosesTheLink(t *testing.T) {
+	var parts []frame
+	for i := range maxLarge + 1 {
+		parts = append(parts, frame{kind: kindPart, ids: []mailbox.ContentID{{byte(i)}}})
+	}
+	for _, frames := range [][]frame{{{kind: kinds}}, {{kind: kindWant, count: 1}}, {{kind: kindTaken, count: 1, figures: make([]int64, peer.BulkStreams)}}, parts} {
+		a, b := connect(t, inMemory(t), inMemory(t), nil)
+		for _, fr := range frames {
+			a.tell(fr)
+		}
+		if <-b.link.Done(); !strings.Contains(b.link.Err().Error(), "bodies") {
+			t.Errorf("the link ended with %v", b.link.Err())
+		}
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	for k := range kinds {
+		head := frame{kind: k, track: bulk, count: 300, ids: []mailbox.ContentID{{1}}}.head()
+		f.Add(head)
+		f.Add(append(head, "data"...))
+	}
+	f.Fuzz(func(t *testing.T, raw []byte) {
+		fr, err := decode(raw)
+		if err != nil {
+			return
+		}
+		if again, err := decode(append(fr.head(), fr.data...)); err != nil || !reflect.DeepEqual(again, fr) {
+			t.Errorf("%+v came back as %+v, %v", fr, again, err)
+		}
+	})
+}
+
+func TestAPauseReachesThePeerAndEndsWithTheLink(t *testing.T) {
+	a, b := connect(t, inMemory(t), inMemory(t), nil)
+	paused := func() bool {
+		b.sender.mu.Lock()
+		defer b.sender.mu.Unlock()
+		return b.sender.resume != nil
+	}
+	a.sender.tellPaused(true)
+	must.Await(t, "b pauses", paused)
+	a.sender.tellPaused(false)
+	must.Await(t, "b resumes", func() bool { return !paused() })
+	a.sender.tellPaused(true)
+	must.Await(t, "b pauses again", paused)
+	a.link.Close(nil)
+	if b.Wait(); paused() {
+		t.Error("the pause has outlived its link")
+	}
+}

@@ -1,0 +1,137 @@
+package bodysync
+
+import (
+	"errors"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/replication/peer"
+	"twinbox.dev/twinbox/internal/storage/body"
+	"twinbox.dev/twinbox/internal/storage/segment"
+)
+
+// inbox takes the bodies that arrive on one connection. It is for the goroutine that listens there.
+type inbox struct {
+	*receiver
+	stream  *peer.Stream
+	partial map[mailbox.ContentID]*partial
+}
+
+// partial is a large record that has begun to arrive.
+type partial struct {
+	spool  *body.Spool
+	length int64
+	err    error // the rest is thrown away
+}
+
+// take acts on a frame that names a body, and recycles its memory. It waits while the disk is behind.
+func (in *inbox) take(fr frame, raw []byte) error {
+	if fr.kind == kindPart || fr.kind == kindLastPart {
+		defer in.stream.Recycle(raw)
+		return in.takePart(fr)
+	}
+	if fr.kind == kindAbsent {
+		in.discard(fr.ids[0])
+		if fl := in.claim(fr, fr.ids[0]); fl != nil {
+			in.land(fl, nil, nil)
+		}
+		return nil
+	}
+	memory := in.inlets[fr.track].memory
+	if err := memory.Acquire(in.ctx, cost(fr.data)); err != nil {
+		return err
+	}
+	if fr.kind == kindRun {
+		in.took(in.stream, fr.track, len(fr.data))
+	}
+	flights := make([]*flight, len(fr.ids))
+	for i, id := range fr.ids {
+		flights[i] = in.claim(fr, id)
+	}
+	in.crew.Go(func() {
+		if fr.kind == kindRun {
+			in.storeRun(fr, flights)
+		} else if flights[0] != nil {
+			pin, err := in.bodies.Import(fr.ids[0], fr.data, true)
+			in.land(flights[0], pin, err)
+		}
+		memory.Release(cost(fr.data))
+		in.stream.Recycle(raw)
+	})
+	return nil
+}
+
+// storeRun stores the records that have a flight. The others have been pushed meanwhile.
+func (in *inbox) storeRun(fr frame, flights []*flight) {
+	wanted, all := fr.run[:0], fr.data[:0]
+	for i, r := range fr.run {
+		if flights[i] != nil {
+			if all = all[:len(all)+len(r.Bytes)]; len(wanted) < i {
+				copy(all[len(all)-len(r.Bytes):], r.Bytes)
+			}
+			flights[len(wanted)] = flights[i]
+			wanted = append(wanted, body.Loaded{ID: r.ID, Bytes: all[len(all)-len(r.Bytes):]})
+		}
+	}
+	if len(wanted) == 0 {
+		return
+	}
+	pins, err := in.bodies.ImportRun(wanted, all, fr.track == urgent)
+	for i, fl := range flights[:len(wanted)] {
+		if err != nil {
+			in.land(fl, nil, err)
+		} else {
+			in.land(fl, pins[i], nil)
+		}
+	}
+}
+
+func (in *inbox) takePart(fr frame) error {
+	id := fr.ids[0]
+	p := in.partial[id]
+	if p == nil {
+		if len(in.partial) == maxLarge {
+			return errors.New("the peer sent too many large bodies at once")
+		} else if in.partial == nil {
+			in.partial = map[mailbox.ContentID]*partial{}
+		}
+		p = &partial{spool: in.bodies.Spool()}
+		in.partial[id] = p
+	}
+	if p.length += int64(len(fr.data)); p.length > segment.MaxLength {
+		return errBadFrame
+	}
+	if p.err == nil {
+		_, p.err = p.spool.Write(fr.data)
+	}
+	in.took(in.stream, fr.track, len(fr.data))
+	if fr.kind == kindPart {
+		return nil
+	}
+	delete(in.partial, id)
+	fl := in.claim(fr, id)
+	in.tasks.Go(func() {
+		defer p.spool.Close()
+		if fl != nil && p.err != nil {
+			in.land(fl, nil, p.err)
+		} else if fl != nil {
+			pin, err := p.spool.Import(id, fr.track == urgent)
+			in.land(fl, pin, err)
+		}
+	})
+	return nil
+}
+
+func (in *inbox) discard(id mailbox.ContentID) {
+	if p := in.partial[id]; p != nil {
+		p.spool.Close()
+		delete(in.partial, id)
+	}
+}
+
+// close is called once the link has ended.
+func (in *inbox) close() {
+	in.abandon()
+	for id := range in.partial {
+		in.discard(id)
+	}
+}

@@ -1,0 +1,107 @@
+package bodysync
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/storage/body"
+	"twinbox.dev/twinbox/internal/storage/segment"
+)
+
+// MaxOffers is how many calls of Offer may be under way at once.
+const MaxOffers = 16
+
+// offers lets the side that has a backlog choose the order in which it is pulled.
+type offers struct {
+	mu       sync.Mutex
+	last     int64
+	answered map[int64]chan struct{}
+
+	taking, taken atomic.Int64 // of the peer's offers
+}
+
+// Offer has the peer pull those of the bodies that it lacks, in bulk. at says where each probably is. It returns
+// once the peer has them or has given up, or the link or ctx has ended.
+func (f *Ferry) Offer(ctx context.Context, ids []mailbox.ContentID, at []segment.Location) error {
+	f.sender.hint(ids, at)
+	defer f.sender.unhint(ids)
+	o, answered := &f.offers, make(chan struct{})
+	o.mu.Lock()
+	o.last++
+	o.answered[o.last] = answered
+	f.tell(frame{kind: kindOffer, count: o.last, ids: ids})
+	o.mu.Unlock()
+	select {
+	case <-answered:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-f.link.Done():
+		return f.link.Err()
+	}
+}
+
+// Offered reports whether the peer has offered any bodies on this link.
+func (f *Ferry) Offered() bool { return f.offers.taken.Load() > 0 }
+
+func (f *Ferry) takeOffer(fr frame) error {
+	o := &f.offers
+	if o.taken.Add(1); o.taking.Add(1) > MaxOffers {
+		return errors.New("the peer made too many offers of bodies at once")
+	}
+	f.tasks.Go(func() {
+		pins, _ := f.Fetch(f.ctx, fr.ids, 0, false) // whoever needs one of them will fetch it, and see the error
+		body.ReleaseAll(pins)
+		o.taking.Add(-1)
+		f.tell(frame{kind: kindAnswer, count: fr.count})
+	})
+	return nil
+}
+
+func (o *offers) answer(number int64) error {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	answered := o.answered[number]
+	if answered == nil {
+		return errBadFrame
+	}
+	delete(o.answered, number)
+	close(answered)
+	return nil
+}
+
+func (s *sender) hint(ids []mailbox.ContentID, at []segment.Location) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.hints == nil {
+		s.hints = map[mailbox.ContentID]segment.Location{}
+	}
+	for i, id := range ids {
+		s.hints[id] = at[i]
+	}
+}
+
+func (s *sender) unhint(ids []mailbox.ContentID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, id := range ids {
+		delete(s.hints, id)
+	}
+	if len(s.hints) == 0 {
+		s.hints = nil // a map never shrinks
+	}
+}
+
+// hinted returns where each body probably is, if it is on offer.
+func (s *sender) hinted(ids []mailbox.ContentID) []segment.Location {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	at := make([]segment.Location, len(ids))
+	for i, id := range ids {
+		at[i] = s.hints[id]
+	}
+	return at
+}

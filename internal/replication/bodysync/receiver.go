@@ -1,0 +1,296 @@
+package bodysync
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/replication/peer"
+	"twinbox.dev/twinbox/internal/storage/body"
+)
+
+const (
+	// maxWanted bounds the bodies that one track has asked for: several round trips' worth on a long, fast link.
+	maxWanted = 8192
+	// An urgent fetch of up to fewIDs, such as live mail's, has as many again, or it would queue behind long ones.
+	fewIDs = 32
+	// storeMemory bounds the bytes that one track has taken and not yet made durable.
+	storeMemory = 24 << 20
+	// The peer hears of pushes taken with every request, and otherwise after this many bytes.
+	reportPushesAfter = 1 << 20
+	// reportDelay lets one report cover many bodies.
+	reportDelay = time.Millisecond
+)
+
+// cost is the memory that a record takes while it is being stored, its goroutine included.
+func cost(record []byte) int64 { return int64(len(record)) + 8<<10 }
+
+// receiver is the half of a ferry that wants bodies.
+type receiver struct {
+	*Ferry
+	inlets [tracks]*inlet
+	few    *semaphore.Weighted // the slots of short urgent fetches
+
+	mu         sync.Mutex
+	flights    map[mailbox.ContentID]*flight
+	pushes     int64 // taken so far
+	unreported int64 // their cost, since the peer was last told
+}
+
+// inlet is the receiving end of a track.
+type inlet struct {
+	slots  *semaphore.Weighted // one for each flight
+	memory *semaphore.Weighted
+
+	mu        sync.Mutex
+	taken     int64
+	reportDue bool
+}
+
+// A flight is a body on its way here. There is one for each id, however many want it.
+type flight struct {
+	id   mailbox.ContentID
+	slot *semaphore.Weighted // nil if it began with a push
+
+	// Guarded by receiver.mu.
+	stage stage
+	track track
+
+	done chan struct{}
+	pin  *body.Pin
+	err  error
+	// users counts the fetches that wait, and one more until it lands. The last releases the pin.
+	users atomic.Int32
+}
+
+type stage byte
+
+const (
+	looking stage = iota // in our own store
+	asked
+	landing // somebody has undertaken to call land
+)
+
+func (fl *flight) leave() {
+	if fl.users.Add(-1) == 0 {
+		fl.pin.Release()
+	}
+}
+
+func newReceiver(f *Ferry) *receiver {
+	r := &receiver{Ferry: f, few: semaphore.NewWeighted(maxWanted), flights: map[mailbox.ContentID]*flight{}}
+	for t := range tracks {
+		r.inlets[t] = &inlet{slots: semaphore.NewWeighted(maxWanted), memory: semaphore.NewWeighted(storeMemory)}
+	}
+	return r
+}
+
+// begin needs r.mu.
+func (r *receiver) begin(id mailbox.ContentID, t track, slot *semaphore.Weighted) *flight {
+	fl := &flight{id: id, track: t, slot: slot, done: make(chan struct{})}
+	fl.users.Store(1)
+	r.flights[id] = fl
+	return fl
+}
+
+func (r *receiver) fetch(ctx context.Context, t track, ids []mailbox.ContentID, meanSize int64, pins []*body.Pin) error {
+	slots := r.inlets[t].slots
+	if t == urgent && len(ids) <= fewIDs {
+		slots = r.few
+	}
+	// The end of the link frees the slots of every fetch that waits, and so comes to be seen here.
+	if err := slots.Acquire(ctx, int64(len(ids))); err != nil {
+		return err
+	}
+	flights, begun := r.join(t, slots, ids, meanSize)
+	defer func() {
+		for _, fl := range flights {
+			fl.leave()
+		}
+	}()
+	r.ask(begun, meanSize)
+	for i, fl := range flights {
+		select {
+		case <-fl.done:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if fl.err != nil {
+			return fl.err
+		} else if fl.pin != nil {
+			pins[i] = fl.pin.Clone()
+		}
+	}
+	return nil
+}
+
+// join returns the flight of each id, and those that it had to begin.
+func (r *receiver) join(t track, slots *semaphore.Weighted, ids []mailbox.ContentID, meanSize int64) (flights, begun []*flight) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	flights = make([]*flight, len(ids))
+	var hurried []mailbox.ContentID
+	for i, id := range ids {
+		fl := r.flights[id]
+		if fl == nil {
+			fl = r.begin(id, t, slots)
+			begun = append(begun, fl)
+		} else if t == urgent && fl.track == bulk {
+			if fl.track = urgent; fl.stage == asked {
+				hurried = append(hurried, id)
+			}
+		}
+		fl.users.Add(1)
+		flights[i] = fl
+	}
+	slots.Release(int64(len(ids) - len(begun)))
+	if len(hurried) > 0 {
+		r.request(kindHurry, urgent, hurried, meanSize)
+	}
+	return flights, begun
+}
+
+// ask requests the bodies that are not here. Their flights were begun before the store is
+// looked at, so a push is found in one or the other, whenever it comes.
+func (r *receiver) ask(flights []*flight, meanSize int64) {
+	var missing []*flight
+	sought := make([]mailbox.ContentID, len(flights))
+	for i, fl := range flights {
+		sought[i] = fl.id
+	}
+	full := r.bodies.Full()
+	for i, pin := range r.bodies.HoldAll(sought) {
+		if fl := flights[i]; pin != nil {
+			r.settle(fl, pin, nil)
+		} else if full {
+			r.settle(fl, nil, backend.ErrDiskFull)
+		} else {
+			missing = append(missing, fl)
+		}
+	}
+	if len(missing) == 0 {
+		return
+	}
+	var ids [tracks][]mailbox.ContentID
+	r.mu.Lock()
+	for _, fl := range missing {
+		if fl.stage == looking {
+			fl.stage = asked
+			ids[fl.track] = append(ids[fl.track], fl.id)
+		}
+	}
+	for t := range tracks {
+		if len(ids[t]) > 0 {
+			r.request(kindWant, t, ids[t], meanSize)
+		}
+	}
+	r.mu.Unlock()
+	if r.link.Err() != nil {
+		r.abandon()
+	}
+}
+
+// request needs r.mu, which keeps the count of pushes true to the flights' stages.
+func (r *receiver) request(k kind, t track, ids []mailbox.ContentID, meanSize int64) {
+	r.unreported = 0
+	r.tell(frame{kind: k, track: t, count: r.pushes, ids: ids, figures: []int64{meanSize}})
+}
+
+// abandon fails every flight that waits for the peer, once the link has ended.
+func (r *receiver) abandon() {
+	var lost []*flight
+	r.mu.Lock()
+	for _, fl := range r.flights {
+		if fl.stage == asked {
+			fl.stage, lost = landing, append(lost, fl)
+		}
+	}
+	r.mu.Unlock()
+	for _, fl := range lost {
+		r.land(fl, nil, r.link.Err())
+	}
+}
+
+// settle lands a flight, unless a push has come for it.
+func (r *receiver) settle(fl *flight, pin *body.Pin, err error) {
+	r.mu.Lock()
+	ours := fl.stage != landing
+	fl.stage = landing
+	r.mu.Unlock()
+	if ours {
+		r.land(fl, pin, err)
+	} else {
+		pin.Release()
+	}
+}
+
+// claim returns the flight that a frame from the peer ends, or nil if there is nothing to do.
+func (r *receiver) claim(fr frame, id mailbox.ContentID) *flight {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	fl := r.flights[id]
+	if fr.kind == kindPush {
+		if fl == nil {
+			fl = r.begin(id, urgent, nil)
+		}
+		r.pushes++
+		if r.unreported += cost(fr.data); r.unreported >= reportPushesAfter {
+			r.request(kindWant, urgent, nil, 0)
+		}
+	}
+	if fl == nil || fl.stage == landing || fl.stage == looking && fr.kind != kindPush {
+		return nil
+	}
+	fl.stage = landing
+	return fl
+}
+
+// land ends a flight, which takes over the pin.
+func (r *receiver) land(fl *flight, pin *body.Pin, err error) {
+	if errors.Is(err, body.ErrDamaged) {
+		err = nil // the peer has no sound copy
+	}
+	r.mu.Lock()
+	delete(r.flights, fl.id)
+	r.mu.Unlock()
+	fl.pin, fl.err = pin, err
+	close(fl.done)
+	fl.leave()
+	if fl.slot != nil {
+		fl.slot.Release(1)
+	}
+}
+
+// took tells the peer's window, soon, that n more bytes have left the link.
+func (r *receiver) took(stream *peer.Stream, t track, n int) {
+	r.spread.noteTook(stream, n)
+	in := r.inlets[t]
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.taken += int64(n); in.reportDue {
+		return
+	}
+	in.reportDue = true
+	time.AfterFunc(reportDelay, func() {
+		r.reportPushes()
+		in.mu.Lock()
+		defer in.mu.Unlock()
+		in.reportDue = false
+		r.tell(frame{kind: kindTaken, track: t, count: in.taken, figures: r.spread.report()})
+	})
+}
+
+// reportPushes lets the peer's window see whether they are late.
+func (r *receiver) reportPushes() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.unreported > 0 {
+		r.request(kindWant, urgent, nil, 0)
+	}
+}

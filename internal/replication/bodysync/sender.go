@@ -1,0 +1,364 @@
+package bodysync
+
+import (
+	"errors"
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/replication/peer"
+	"twinbox.dev/twinbox/internal/storage/body"
+	"twinbox.dev/twinbox/internal/storage/segment"
+	"twinbox.dev/twinbox/internal/support/bufferpool"
+)
+
+const (
+	// pushWindow bounds the pushes that the peer has yet to take.
+	pushWindow = 32 << 20
+	// readers is how many requests a track serves at once.
+	readers = 16
+	// A track has at most readAhead bytes on order from the disk, and no read counts as
+	// less than minRead. That keeps the disk busy; any more would only queue ahead of live syncs.
+	readAhead = 1 << 20
+	minRead   = 32 << 10
+	// The workers share an urgent request, turn bodies at a time.
+	turn = 8
+	// Urgent requests for up to shortRequest bytes keep their order. Deliveries wait behind those, and
+	// as a link comes up they can fill it for a second or two, in which the longest would never be served.
+	shortRequest = 512 << 10
+	// A body counts as no more than this, or one large live message would wait behind every backlog that is smaller.
+	maxMeanSize = 64 << 10
+	// A record longer than body.Small crosses in parts, between other bodies; the tracks send maxLarge of them at once.
+	partSize = 256 << 10
+	maxLarge = 16
+	// maxQueued is far more than a receiver asks for at once.
+	maxQueued = 16 * maxWanted
+)
+
+// sender is the half of a ferry that has bodies.
+type sender struct {
+	*Ferry
+	outlets [tracks]*outlet
+	window  window
+	sent    atomic.Int64 // see Ferry.Sent
+	jobs    atomic.Int64 // begun so far
+	began   time.Time
+
+	mu     sync.Mutex
+	wanted map[mailbox.ContentID]bool // asked for and not yet begun; an id that is hurried is in both queues
+	queued int
+	hints  map[mailbox.ContentID]segment.Location // of the bodies on offer
+	resume func()                                 // ends the pause that the peer has asked for; nil if there is none
+
+	// The pushes that the peer had not taken when it last spoke. If it wants one, it is about to get it.
+	pushes      []push
+	pushing     map[mailbox.ContentID]bool
+	pushBytes   int64
+	pushesTaken int64
+}
+
+type push struct {
+	id   mailbox.ContentID
+	cost int64
+	sent time.Time
+}
+
+// outlet is the sending end of a track.
+type outlet struct {
+	track   track
+	large   chan struct{}
+	reading *semaphore.Weighted
+
+	// Guarded by sender.mu.
+	queue   []request
+	workers int
+}
+
+// request is what is left to send of one want.
+type request struct {
+	ids []mailbox.ContentID
+	// rank is an urgent one's whole size. If it were what is left, the first shares would wait in the window behind all later ones.
+	rank int
+}
+
+// job is a worker's share of a request.
+type job struct {
+	*outlet
+	place
+}
+
+func newSender(f *Ferry) *sender {
+	s := &sender{Ferry: f, began: time.Now(), wanted: map[mailbox.ContentID]bool{}, pushing: map[mailbox.ContentID]bool{}}
+	// Behind pushes, a ping would measure their queue.
+	s.window.ping = func(number int64) { s.spread.pick(0).Send(frame{kind: kindPing, count: number}.head()) }
+	for t := range tracks {
+		s.outlets[t] = &outlet{track: t, large: make(chan struct{}, maxLarge/tracks), reading: semaphore.NewWeighted(readAhead)}
+	}
+	return s
+}
+
+func (s *sender) push(id mailbox.ContentID, record []byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.pushBytes >= pushWindow || s.pushing[id] {
+		return
+	}
+	s.pushes = append(s.pushes, push{id, cost(record), time.Now()})
+	s.pushing[id] = true
+	s.pushBytes += cost(record)
+	delete(s.wanted, id)
+	s.link.Urgent.Send(frame{kind: kindPush, ids: []mailbox.ContentID{id}}.head(), record)
+}
+
+// obey acts on a frame from the peer's receiver. It does not block.
+func (s *sender) obey(fr frame) error {
+	switch fr.kind {
+	case kindTaken:
+		s.spread.acknowledge(fr.figures)
+		return s.window.acknowledge(fr.track, fr.count)
+	case kindPause, kindResume:
+		s.peerPaused(fr.kind == kindPause)
+	case kindPing:
+		s.tell(frame{kind: kindPong, count: fr.count, figures: []int64{int64(time.Since(s.began))}})
+	case kindPong:
+		s.window.pong(fr.count, s.began.Add(time.Duration(fr.figures[0])))
+	case kindOffer:
+		return s.takeOffer(fr)
+	case kindAnswer:
+		return s.offers.answer(fr.count)
+	default:
+		return s.want(fr)
+	}
+	return nil
+}
+
+func (s *sender) tellPaused(paused bool) {
+	if paused {
+		s.tell(frame{kind: kindPause})
+	} else {
+		s.tell(frame{kind: kindResume})
+	}
+}
+
+func (s *sender) peerPaused(paused bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.resume != nil {
+		s.resume()
+	}
+	if s.resume = nil; paused && s.ctx.Err() == nil {
+		s.resume = s.bodies.Throttle().PeerPaused()
+	}
+}
+
+func (s *sender) want(fr frame) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	taken := fr.count - s.pushesTaken
+	if taken < 0 || taken > int64(len(s.pushes)) {
+		return errBadFrame
+	}
+	for _, p := range s.pushes[:taken] {
+		delete(s.pushing, p.id)
+		s.pushBytes -= p.cost
+	}
+	s.pushes, s.pushesTaken = s.pushes[taken:], fr.count
+	s.window.yieldTo(s.pushes)
+
+	ids := fr.ids[:0]
+	for _, id := range fr.ids {
+		if fr.kind == kindWant && !s.pushing[id] {
+			s.wanted[id] = true
+		}
+		if s.wanted[id] {
+			ids = append(ids, id)
+		}
+	}
+	if len(ids) == 0 {
+		return nil
+	}
+	if s.queued += len(ids); s.queued > maxQueued {
+		return errors.New("the peer asked for too many bodies at once")
+	}
+	o := s.outlets[fr.track]
+	at, rank := len(o.queue), 0
+	if o.track == urgent {
+		// The shortest goes first. If they took turns, or kept their order, then under overload all would be late.
+		rank = max(len(ids)*int(min(fr.figures[0], maxMeanSize)), shortRequest)
+		at = sort.Search(at, func(i int) bool { return o.queue[i].rank > rank })
+	}
+	o.queue = slices.Insert(o.queue, at, request{ids, rank})
+	for range min(len(ids), readers-o.workers) {
+		o.workers++
+		s.tasks.Go(func() { s.work(o) })
+	}
+	return nil
+}
+
+func (s *sender) work(o *outlet) {
+	for ids, rank := s.next(o); ids != nil; ids, rank = s.next(o) {
+		j := s.begin(o, rank)
+		for _, run := range s.bodies.Plan(ids, s.hinted(ids)) {
+			s.sendRun(j, run)
+		}
+	}
+}
+
+// begin starts a job. Bulk's all have one place, and so take turns: a slow offer must not hold up the rest.
+func (s *sender) begin(o *outlet, rank int) job {
+	if o.track == bulk {
+		return job{outlet: o}
+	}
+	return job{o, place{rank, s.jobs.Add(1)}}
+}
+
+// sendRun ignores errors in sending: they mean that the link has ended, and next then says so.
+func (s *sender) sendRun(o job, run body.Run) {
+	cost := max(run.Size(), minRead)
+	if o.reading.Acquire(s.ctx, cost) != nil {
+		return
+	}
+	done := func() {}
+	if o.track == bulk {
+		done = s.bodies.Throttle().Bulk(cost)
+	} else if s.window.crowded(maxBurst) { // with a backlog that a client has opened; less may be what a late delivery waits for
+		s.bodies.Throttle().GiveWay()
+	}
+	read := func() {
+		done()
+		o.reading.Release(cost)
+	}
+	send := func(run []body.Loaded) {
+		for len(run) > 0 {
+			n := fitting(run, s.window.frameSize())
+			s.sendLoaded(o, run[:n])
+			run = run[n:]
+		}
+	}
+	for _, id := range s.bodies.LoadRun(run, read, send) {
+		err := s.bodies.Load(id, func(record []byte) { send([]body.Loaded{{ID: id, Bytes: record}}) })
+		if errors.Is(err, body.ErrLarge) {
+			s.tasks.Go(func() { s.sendLarge(o, id) })
+		} else if err != nil && s.claim(id) {
+			_ = s.send(o, s.stream(o, 0), kindAbsent, id, nil)
+		}
+	}
+}
+
+// sendLoaded sends, in one frame, those of the records that the other track has not sent by their turn.
+func (s *sender) sendLoaded(o job, run []body.Loaded) {
+	admitted := length(run)
+	if s.window.admit(s.ctx, o.track, o.place, admitted) != nil {
+		return
+	}
+	run = slices.DeleteFunc(run, func(r body.Loaded) bool { return !s.claim(r.ID) })
+	if n := length(run); n < admitted {
+		s.window.refund(o.track, admitted-n)
+	}
+	for _, r := range run {
+		s.sent.Add(segment.BodySize(r.Bytes))
+	}
+	if len(run) > 0 {
+		_ = s.stream(o, length(run)).SendWait(s.ctx, runParts(o.track, run)...)
+	}
+}
+
+func length(run []body.Loaded) (n int) {
+	for _, r := range run {
+		n += len(r.Bytes)
+	}
+	return n
+}
+
+// fitting returns how many records from the front fit in room. That is at least one.
+func fitting(run []body.Loaded, room int) int {
+	for i, r := range run {
+		if room -= len(r.Bytes); room < 0 {
+			return max(i, 1)
+		}
+	}
+	return len(run)
+}
+
+// claim reports whether a body is still to be sent. Until the last moment, the urgent track may take it.
+func (s *sender) claim(id mailbox.ContentID) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	wanted := s.wanted[id]
+	delete(s.wanted, id)
+	return wanted
+}
+
+// next returns the next bodies to send, or retires the worker.
+func (s *sender) next(o *outlet) (ids []mailbox.ContentID, rank int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(o.queue) == 0 || s.ctx.Err() != nil {
+		if o.workers--; len(s.wanted) == 0 && o.track == bulk && o.workers == 0 {
+			s.wanted, o.queue = map[mailbox.ContentID]bool{}, nil // a map never shrinks
+		}
+		return nil, 0
+	}
+	if ids, rank = o.queue[0].ids, o.queue[0].rank; o.track == urgent && len(ids) > turn {
+		ids, o.queue[0].ids = ids[:turn], ids[turn:]
+	} else {
+		o.queue = o.queue[1:]
+	}
+	s.queued -= len(ids)
+	return slices.DeleteFunc(ids, func(id mailbox.ContentID) bool { return !s.wanted[id] }), rank
+}
+
+// stream picks a connection for n bytes. A crowd of urgent bodies would hold up live mail on the urgent
+// one, and be more than one connection can carry over a long path.
+func (s *sender) stream(o job, n int) *peer.Stream {
+	if o.track == urgent && !s.window.crowded(min(s.window.frameSize(), maxBurst)) {
+		return s.link.Urgent
+	}
+	return s.spread.pick(n)
+}
+
+func (s *sender) send(o job, stream *peer.Stream, k kind, id mailbox.ContentID, data []byte) error {
+	if err := s.window.admit(s.ctx, o.track, o.place, len(data)); err != nil {
+		return err
+	}
+	s.spread.noteSent(stream, len(data))
+	return stream.SendWait(s.ctx, frame{kind: k, track: o.track, ids: []mailbox.ContentID{id}}.head(), data)
+}
+
+func (s *sender) sendLarge(o job, id mailbox.ContentID) {
+	o.large <- struct{}{}
+	defer func() { <-o.large }()
+	if stream := s.spread.pick(0); s.ctx.Err() == nil && s.claim(id) && s.sendParts(o, stream, id) != nil {
+		_ = s.send(o, stream, kindAbsent, id, nil)
+	}
+}
+
+func (s *sender) sendParts(o job, stream *peer.Stream, id mailbox.ContentID) error {
+	record, err := s.bodies.Export(id)
+	if err != nil {
+		return err
+	}
+	defer record.Close()
+	buffer := bufferpool.Get(partSize)
+	defer bufferpool.Put(buffer)
+	for offset := int64(0); offset < record.Size(); {
+		k, part := kindPart, buffer[:min(partSize, s.window.frameSize())]
+		if left := record.Size() - offset; left <= int64(len(part)) {
+			k, part = kindLastPart, buffer[:left]
+		}
+		if n, err := record.ReadAt(part, offset); n < len(part) {
+			return err
+		}
+		// Each part goes to the back. It holds no worker, and must not hold up short bodies.
+		if err := s.send(s.begin(o.outlet, o.rank), stream, k, id, part); err != nil {
+			return err
+		}
+		offset += int64(len(part))
+	}
+	return nil
+}

@@ -1,0 +1,109 @@
+package replica
+
+import (
+	"container/list"
+	"hash/maphash"
+	"sync"
+	"sync/atomic"
+
+	"twinbox.dev/twinbox/internal/storage/store"
+)
+
+const (
+	shards = 64
+	// A few accounts that nobody is using stay loaded, as mail comes in bursts.
+	idlePerShard = 128
+)
+
+// accounts is the accounts that are in memory.
+type accounts struct {
+	seedOnce sync.Once
+	seed     maphash.Seed
+	shards   [shards]shard
+	busy     atomic.Int64 // how many have something under way with the peer
+}
+
+type shard struct {
+	mu     sync.Mutex
+	loaded map[string]*account
+	idle   list.List // of *account, longest idle first
+	// An account that is loaded again may have commits that are not durable yet.
+	dropped store.Ticket
+}
+
+// acquire returns an account, which stays in memory until it is released.
+func (r *Replica) acquire(name string) *account {
+	all := &r.accounts
+	all.seedOnce.Do(func() { all.seed = maphash.MakeSeed() })
+	sh := &all.shards[maphash.String(all.seed, name)%shards]
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	a := sh.loaded[name]
+	if a == nil {
+		if sh.loaded == nil {
+			sh.loaded = map[string]*account{}
+		}
+		a = &account{r: r, shard: sh, name: name, ticket: sh.dropped}
+		sh.loaded[name] = a
+	} else if a.users == 0 {
+		sh.idle.Remove(a.idle)
+	}
+	a.users++
+	return a
+}
+
+// retain is acquire for a caller that holds the account already.
+func (a *account) retain() {
+	a.shard.mu.Lock()
+	defer a.shard.mu.Unlock()
+	a.users++
+}
+
+func (a *account) release() {
+	sh := a.shard
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	if a.users--; a.users > 0 {
+		return
+	}
+	if a.Account != nil {
+		a.Shrink()
+	}
+	if a.idle = sh.idle.PushBack(a); sh.idle.Len() > idlePerShard {
+		oldest := sh.idle.Remove(sh.idle.Front()).(*account)
+		delete(sh.loaded, oldest.name)
+		sh.dropped = max(sh.dropped, oldest.ticket)
+	}
+}
+
+// stepAll lets every account that is in use notice a change of state.
+func (r *Replica) stepAll() {
+	r.eachInUse(func(a *account) { _, _ = a.step(func(*state) {}) }) // fails only if the server is stopping
+}
+
+// passFence returns once no step is still working from an earlier state.
+func (r *Replica) passFence() {
+	r.eachInUse(func(a *account) {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+	})
+}
+
+func (r *Replica) eachInUse(visit func(*account)) {
+	for i := range r.accounts.shards {
+		sh := &r.accounts.shards[i]
+		var used []*account
+		sh.mu.Lock()
+		for _, a := range sh.loaded {
+			if a.users > 0 {
+				a.users++
+				used = append(used, a)
+			}
+		}
+		sh.mu.Unlock()
+		for _, a := range used {
+			visit(a)
+			a.release()
+		}
+	}
+}

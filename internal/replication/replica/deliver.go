@@ -1,0 +1,137 @@
+package replica
+
+import (
+	"context"
+	"io"
+	"time"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/core/protocol"
+	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/storage/body"
+)
+
+// Receive implements backend.Store. The body goes to the peer before it is durable
+// here, so that the two syncs overlap; without a fact that names it, it means nothing.
+func (r *Replica) Receive(ctx context.Context, from io.Reader) (backend.Body, error) {
+	pin, err := r.opts.Bodies.Put(ctx, from, func(id mailbox.ContentID, record []byte) {
+		if l := r.state.Load().link; l != nil {
+			l.ferry.Push(id, record)
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return pin, nil
+}
+
+// Deliver implements backend.Store. It waits for our disk, and while
+// the link is up for the peer's too, so that one lost disk loses nothing.
+func (r *Replica) Deliver(ctx context.Context, d backend.Delivery) error {
+	if err := r.store.Admit(); err != nil {
+		return err
+	}
+	if l := r.state.Load().link; l != nil { // no pause of the backlog would shorten a round trip
+		defer r.opts.Bodies.Throttle().Live(d.Body.(*body.Pin).Received.Add(l.roundTrip))()
+	}
+	a := r.acquire(d.Account)
+	defer a.release()
+	recipient := d.Account
+	if d.Detail != "" {
+		recipient += "\x00" + d.Detail
+	}
+	id := mailbox.DeliveryID(recipient, d.Sender, d.Body.Content())
+
+	// The limit is a little over the patience, so that a side that ends the link has time to serve alone.
+	began := r.now()
+	if !d.Began.IsZero() {
+		began -= time.Since(d.Began)
+	}
+	limit := began + r.lease.Patience() + r.lease.Interval()
+	if err := a.learnFolder(ctx, d.Detail, began, limit); err != nil {
+		return err
+	}
+	var refusal error
+	var stored *signal
+	var own uint64
+	ticket, err := a.step(func(s *state) {
+		if !r.Owns(a.name) {
+			refusal = backend.ErrMoved
+			return
+		}
+		a.WantStored()
+		crossing, before := a.Crossing(), a.Backlog.Messages
+		refusal = a.Deliver(id, mailOf(d.Body, a.Self.Now, nil), d.Detail, d.Quota)
+		a.noteUnsent(d.Body, before)
+		if own = a.Own; refusal == nil && s.link != nil && !crossing {
+			stored = a.when(s, func() bool { return a.Stored >= own })
+		}
+	})
+	if err != nil {
+		return err
+	}
+	if refusal != nil {
+		return refusal
+	}
+	if d.Filed != nil {
+		d.Filed()
+	}
+	if stored != nil {
+		a.awaitStored(ctx, stored, own, min(r.now()+r.opts.Lease, limit))
+	}
+	if err := r.store.Wait(ticket); err != nil {
+		return err
+	}
+	r.counts.deliveries.Add(1)
+	return nil
+}
+
+// noteUnsent lists a body for the next sweep, if we are apart and the backlog has more messages than before.
+func (a *account) noteUnsent(b backend.Body, before int64) {
+	if a.r.state.Load().link == nil && a.Backlog.Messages > before {
+		a.kv.NoteUnsent(b.(*body.Pin), a.Backlog.Messages)
+	}
+}
+
+// awaitStored waits until the peer has stored our log up to seq, or it is too late.
+// Its word may be in the inbox behind a backlog's bodies, which a delivery has no need of.
+func (a *account) awaitStored(ctx context.Context, stored *signal, seq uint64, late protocol.Moment) {
+	const glances = 200
+	glance := time.NewTicker(a.r.opts.Lease / glances)
+	defer glance.Stop()
+	for {
+		select {
+		case <-stored.fired:
+			return
+		case <-glance.C: // and not ctx.Done(), whose lock all deliveries would fight over
+		}
+		if ctx.Err() != nil || a.r.now() >= late || a.inbox.confirms(seq) {
+			a.cancel(stored)
+			return
+		}
+	}
+}
+
+// learnFolder waits, if a recipient names a folder that we don't have, until we know
+// all that the peer can tell us. Otherwise the mail would stay in INBOX for good.
+func (a *account) learnFolder(ctx context.Context, name string, began, limit protocol.Moment) error {
+	if name == "" {
+		return nil
+	}
+	var known bool
+	if _, err := a.step(func(*state) { known = a.Lookup(name) != nil }); err != nil || known {
+		return err
+	}
+	now := a.r.now()
+	ctx, cancel := context.WithTimeout(ctx, limit-now)
+	defer cancel()
+	c := a.call(ctx, nil)
+	defer c.end()
+	c.waited, c.blamed = now-began, now-began // on the recipients before this one
+	return c.learn()
+}
+
+func mailOf(b backend.Body, date time.Time, flags []string) merge.Mail {
+	return merge.Mail{Content: b.Content(), Size: b.Size(), Date: date.Unix(), Flags: flags}
+}

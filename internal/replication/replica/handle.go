@@ -1,0 +1,288 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/core/protocol"
+	"twinbox.dev/twinbox/internal/frontend/backend"
+)
+
+// handle implements backend.Account.
+type handle struct {
+	a       *account
+	command *command // nil unless one has begun
+	changed chan struct{}
+	closed  sync.Once
+}
+
+// Open implements backend.Store.
+func (r *Replica) Open(name string) backend.Account {
+	h := &handle{a: r.acquire(name), changed: make(chan struct{}, 1)}
+	h.a.mu.Lock()
+	defer h.a.mu.Unlock()
+	if h.a.watchers == nil {
+		h.a.watchers = map[*handle]struct{}{}
+	}
+	h.a.watchers[h] = struct{}{}
+	return h
+}
+
+func (h *handle) Close() {
+	h.closed.Do(func() {
+		h.End()
+		h.a.mu.Lock()
+		delete(h.a.watchers, h)
+		h.a.mu.Unlock()
+		h.a.release()
+	})
+}
+
+func (h *handle) Changed() <-chan struct{} { return h.changed }
+
+func (h *handle) notify() {
+	select {
+	case h.changed <- struct{}{}:
+	default:
+	}
+}
+
+func (h *handle) Begin() {
+	h.End()
+	h.command = new(command)
+}
+
+// Renew keeps what the command has asked for. On a busy account, each part would otherwise wait for a round of its own.
+func (h *handle) Renew() {
+	if c := h.command; c != nil {
+		h.a.r.lease.forget(c)
+		*c = command{asked: c.asked}
+	}
+}
+
+func (h *handle) End() {
+	if h.command != nil {
+		h.a.r.lease.forget(h.command)
+		h.command = nil
+	}
+}
+
+// read runs look on views that may be shown. It may run it more than once.
+func (h *handle) read(ctx context.Context, look func() error) error {
+	c := h.a.call(ctx, h.command)
+	defer c.end()
+	return c.read(look)
+}
+
+// write runs change, and then look on views that reflect it.
+func (h *handle) write(ctx context.Context, change, look func() error) error {
+	c := h.a.call(ctx, h.command)
+	defer c.end()
+	if err := c.change(change); err != nil {
+		return err
+	}
+	return c.read(look)
+}
+
+func (h *handle) Tree(ctx context.Context) (tree backend.Tree, err error) {
+	err = h.read(ctx, func() error {
+		tree = backend.Tree{}
+		for _, f := range h.a.Tree() {
+			tree.Folders = append(tree.Folders, backend.Folder{ID: f.ID(), Name: f.Name, Use: f.Fact.Use})
+		}
+		for _, n := range h.a.Names() {
+			if n.Fact.Subscribed {
+				tree.Subscribed = append(tree.Subscribed, n.Fact.Name)
+			}
+		}
+		return nil
+	})
+	slices.SortFunc(tree.Folders, func(a, b backend.Folder) int { return cmp.Compare(a.Name, b.Name) })
+	return tree, err
+}
+
+func (h *handle) Create(ctx context.Context, name, use string) error {
+	return h.write(ctx, func() error { return h.a.Create(name, use) }, nothing)
+}
+
+func (h *handle) Delete(ctx context.Context, name string) error {
+	return h.write(ctx, func() error { return h.a.Delete(name) }, nothing)
+}
+
+func (h *handle) Rename(ctx context.Context, from, to string) error {
+	return h.write(ctx, func() error { return h.a.Rename(from, to) }, nothing)
+}
+
+func (h *handle) Subscribe(ctx context.Context, name string, on bool) error {
+	return h.write(ctx, func() error { return h.a.Subscribe(name, on) }, nothing)
+}
+
+func (h *handle) Usage(ctx context.Context) (bytes, messages int64, err error) {
+	err = h.read(ctx, func() error {
+		bytes, messages = h.a.Bytes, h.a.Messages
+		return nil
+	})
+	return bytes, messages, err
+}
+
+func statusOf(f *ledger.Folder) backend.Status {
+	return backend.Status{Ref: f.Ref(), Next: f.Next, ModSeq: f.ModSeq,
+		Messages: f.Messages, Unseen: f.Unseen, Deleted: f.Deleted, Size: f.Size, Keywords: f.Keywords}
+}
+
+// named and selected run look on a folder, behind the read barrier.
+func (h *handle) named(ctx context.Context, name string, look func(*ledger.Folder)) error {
+	return h.look(ctx, func() (*ledger.Folder, error) { return h.a.OpenName(name) }, look)
+}
+
+func (h *handle) selected(ctx context.Context, ref backend.Ref, look func(*ledger.Folder)) error {
+	return h.look(ctx, func() (*ledger.Folder, error) { return h.a.Account.Open(ref) }, look)
+}
+
+func (h *handle) look(ctx context.Context, open func() (*ledger.Folder, error), look func(*ledger.Folder)) error {
+	return h.read(ctx, func() error {
+		f, err := open()
+		if err == nil {
+			look(f)
+		}
+		return err
+	})
+}
+
+func (h *handle) Status(ctx context.Context, name string) (status backend.Status, err error) {
+	err = h.named(ctx, name, func(f *ledger.Folder) { status = statusOf(f) })
+	return status, err
+}
+
+func (h *handle) Select(ctx context.Context, name string) (status backend.Status, index backend.Index, err error) {
+	err = h.named(ctx, name, func(f *ledger.Folder) {
+		sets := h.a.Index(f)
+		status, index = statusOf(f), backend.Index{All: sets[ledger.All], Unseen: sets[ledger.Unseen]}
+	})
+	return status, index, err
+}
+
+func (h *handle) Changes(ctx context.Context, ref backend.Ref, since mailbox.ModSeq) (c backend.Changes, err error) {
+	err = h.selected(ctx, ref, func(f *ledger.Folder) {
+		delta := h.a.Since(f, since)
+		if c = (backend.Changes{Status: statusOf(f), Entries: delta.Entries}); since < f.Horizon {
+			c.Present = h.a.Index(f)[ledger.All]
+			return
+		}
+		for _, v := range delta.Vanished {
+			c.Vanished = append(c.Vanished, v.UID)
+		}
+	})
+	return c, err
+}
+
+func (h *handle) Entries(ctx context.Context, ref backend.Ref, uids []mailbox.UID) (entries []mailbox.Entry, err error) {
+	c := h.a.call(ctx, h.command)
+	defer c.end()
+	var agreed bool // the peer holds the same; otherwise each part of a long FETCH would cost home a round trip
+	err = c.readIf(func() error {
+		f, err := h.a.Account.Open(ref)
+		if agreed = false; err == nil {
+			entries = h.a.Resolve(f, uids)
+			agreed = h.a.Settled() && len(entries) == len(uids) &&
+				!slices.ContainsFunc(entries, func(e mailbox.Entry) bool { return e.ModSeq > f.Agreed.ModSeq })
+		}
+		return err
+	}, func() bool { return !agreed })
+	return entries, err
+}
+
+func (h *handle) Store(ctx context.Context, ref backend.Ref, uids []mailbox.UID, change mailbox.FlagChange) (modified []mailbox.UID, err error) {
+	a, c := h.a, h.a.call(ctx, h.command)
+	defer c.end()
+	for {
+		var request uint64
+		err := c.change(func() (err error) {
+			if !change.Conditional || a.Alone || a.Home() {
+				modified, err = a.Store(ref, uids, change)
+			} else if _, err = a.CheckFlags(ref, &change); err == nil {
+				request = a.Ask(protocol.Request{Folder: ref, UIDs: uids, Change: change})
+			}
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+		if request == 0 {
+			return modified, c.read(nothing)
+		}
+		result, err := c.answer(request)
+		if err != nil {
+			return nil, err
+		}
+		if result != nil && !result.Refused {
+			return result.Modified, c.read(nothing)
+		}
+		// The link has ended, or home knows something that we will once the barrier lifts.
+		if c.committed = false; result != nil {
+			return nil, cmp.Or(h.selected(ctx, ref, func(*ledger.Folder) {}), mailbox.ErrLimit)
+		}
+	}
+}
+
+// answer waits for home's answer to a request. It is nil if the link ended first.
+func (c *call) answer(request uint64) (result *protocol.Result, err error) {
+	var answered *signal
+	if _, err := c.step(func(s *state) {
+		answered = c.when(s, func() bool {
+			r, void := c.Answer(request)
+			return r != nil || void
+		})
+	}); err != nil {
+		return nil, err
+	}
+	for fired := false; !fired && err == nil; {
+		fired, err = c.wait(c.r.state.Load(), answered)
+	}
+	c.cancel(answered)
+	_, stepErr := c.step(func(*state) {
+		result, _ = c.Answer(request)
+		c.Drop(request)
+	})
+	return result, cmp.Or(err, stepErr)
+}
+
+func (h *handle) Expunge(ctx context.Context, ref backend.Ref, uids []mailbox.UID) error {
+	return h.write(ctx, func() error { return h.a.Expunge(ref, uids) }, nothing)
+}
+
+// place runs a command that puts messages in a folder, and finds the numbers that they get.
+func (h *handle) place(ctx context.Context, command func() (mailbox.FolderID, []merge.Sent, error)) (p backend.Placed, err error) {
+	var folder mailbox.FolderID
+	var sent []merge.Sent
+	err = h.write(ctx, func() (err error) {
+		folder, sent, err = command()
+		return err
+	}, func() error {
+		p.Validity, p.From, p.To = h.a.Landed(folder, sent)
+		return nil
+	})
+	return p, err
+}
+
+func (h *handle) Append(ctx context.Context, name string, m backend.NewMessage) (backend.Placed, error) {
+	p, err := h.place(ctx, func() (mailbox.FolderID, []merge.Sent, error) {
+		defer h.a.noteUnsent(m.Body, h.a.Backlog.Messages)
+		return h.a.Add(name, mailOf(m.Body, m.Date, m.Flags), m.Quota)
+	})
+	p.From = nil
+	return p, err
+}
+
+func (h *handle) Copy(ctx context.Context, ref backend.Ref, uids []mailbox.UID, to string, quota int64) (backend.Placed, error) {
+	return h.place(ctx, func() (mailbox.FolderID, []merge.Sent, error) { return h.a.Copy(ref, uids, to, quota) })
+}
+
+func (h *handle) Move(ctx context.Context, ref backend.Ref, uids []mailbox.UID, to string) (backend.Placed, error) {
+	return h.place(ctx, func() (mailbox.FolderID, []merge.Sent, error) { return h.a.Move(ref, uids, to) })
+}

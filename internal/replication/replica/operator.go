@@ -1,0 +1,119 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/replication/peer"
+	"twinbox.dev/twinbox/internal/storage/store"
+)
+
+// hooks are set once the replica runs, by those who watch it.
+type hooks struct {
+	answer atomic.Pointer[peer.Answerer]
+	lag    atomic.Pointer[func(time.Duration)]
+}
+
+// AnswerWith says who answers the peer's AskPeer.
+func (r *Replica) AnswerWith(answer peer.Answerer) { r.hooks.answer.Store(&answer) }
+
+func (r *Replica) answer(ctx context.Context, request []byte) ([]byte, error) {
+	if answer := r.hooks.answer.Load(); answer != nil {
+		return (*answer)(ctx, request)
+	}
+	return nil, errors.New("the server is still starting")
+}
+
+// AskPeer carries an operator's request over the link. Without one it returns ErrApart.
+func (r *Replica) AskPeer(ctx context.Context, request []byte) ([]byte, error) {
+	l := r.state.Load().link
+	if l == nil {
+		return nil, ErrApart
+	}
+	return l.Calls.Call(ctx, append([]byte{callOperator}, request...))
+}
+
+// Peek runs look on an account's records as they are. It is not a client's read: it waits
+// for no round, numbers nothing, and marks nothing as served. look must only read.
+func (r *Replica) Peek(name string, look func(*ledger.Ledger)) error {
+	a := r.acquire(name)
+	defer a.release()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	s := r.state.Load()
+	if s.closed {
+		return store.ErrClosed
+	}
+	look(ledger.Open(r.store.Account(name), s.self.Base))
+	return nil
+}
+
+// OnLag has observe told how long changes took to reach the peer's disk. It runs inside a step.
+func (r *Replica) OnLag(observe func(time.Duration)) { r.hooks.lag.Store(&observe) }
+
+// stopwatch times one of an account's changes at a time, as TCP times one segment:
+// the log holds no times, and a busy account is never without a backlog.
+type stopwatch struct {
+	seq     uint64 // the change, in the log
+	started time.Time
+	running bool
+}
+
+// timeLag ends each step.
+func (a *account) timeLag(now time.Time) {
+	w := &a.stopwatch
+	if w.running && a.Stored >= w.seq {
+		w.running = false
+		if observe := a.r.hooks.lag.Load(); observe != nil {
+			(*observe)(now.Sub(w.started))
+		}
+	}
+	if w.running || a.Backlog.Changes == 0 {
+		return
+	}
+	if w.started.IsZero() && a.Backlog.Since < now.Unix()-1 { // it was loaded with this backlog
+		now = time.Unix(a.Backlog.Since, 0)
+	}
+	*w = stopwatch{a.Own, now, true}
+}
+
+// Oldest returns the account that has waited longest for the peer to store a change,
+// and since when. It reads the whole queue of dirty accounts.
+func (r *Replica) Oldest(ctx context.Context) (account string, since time.Time, err error) {
+	older := func(t time.Time) bool { return account == "" || t.Before(since) }
+	err = each(ctx, r.dirtyUnlessClosed, func(q store.Queued) error {
+		began := time.Unix(q.Since, 0)
+		if q.Changes == 0 || !older(began) {
+			return nil
+		}
+		a := r.acquire(q.Account)
+		defer a.release()
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		if a.stopwatch.running {
+			began = a.stopwatch.started
+		} else if a.Account != nil {
+			return nil // it has caught up since the page was read
+		}
+		if older(began) {
+			account, since = q.Account, began
+		}
+		return nil
+	})
+	return account, since, err
+}
+
+// dirtyUnlessClosed is for a caller that Close doesn't wait for.
+func (r *Replica) dirtyUnlessClosed(after string) ([]store.Queued, error) {
+	if !r.enlist() {
+		return nil, store.ErrClosed
+	}
+	defer r.workers.Done()
+	return r.store.Dirty(after)
+}
+
+// Stalled returns how long the sync that is under way has taken.
+func (r *Replica) Stalled() time.Duration { return r.store.Stalled() }

@@ -1,0 +1,180 @@
+// Package replica runs one side of a pair. It drives package protocol's state machines
+// with a real store, link and clock, and offers the result to the front ends.
+package replica
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/core/protocol"
+	"twinbox.dev/twinbox/internal/replication/peer"
+	"twinbox.dev/twinbox/internal/storage/body"
+	"twinbox.dev/twinbox/internal/storage/store"
+	"twinbox.dev/twinbox/internal/support/sleep"
+)
+
+// Options are a replica's parts and settings. The caller closes the parts, after the replica.
+type Options struct {
+	Store  *store.Store
+	Bodies *body.Store
+	Peer   *peer.Connector
+	Gate   Gate // nil in a lone pair
+
+	Lease         time.Duration
+	RetryWindow   time.Duration
+	ScrubInterval time.Duration
+	Log           *slog.Logger
+}
+
+// Replica implements backend.Store.
+type Replica struct {
+	opts     Options
+	store    *store.Store
+	log      *slog.Logger
+	started  time.Time
+	accounts accounts
+	lease    lease
+
+	stateMu sync.Mutex // for changing state
+	state   atomic.Pointer[state]
+	diskMu  sync.Mutex   // for changing the disk's record, and state to match
+	surveys sync.RWMutex // held for reading while a snapshot of the store is open
+
+	spare    spare
+	lost     lostBodies
+	mending  sync.Map // of the content ids that are being fetched again
+	counts   counts
+	hooks    hooks
+	linkErr  atomic.Pointer[error]
+	gaveUp   atomic.Int64 // the Moment at which a client ended this link, or 0
+	wasLoose bool         // the last link; only keepLinked uses it
+
+	ctx     context.Context
+	stop    context.CancelFunc
+	workers sync.WaitGroup
+}
+
+// state is how the server stands. It is replaced as a whole.
+type state struct {
+	self     merge.Self
+	mayServe bool  // the disk is known to be current
+	link     *link // nil if there is none, not even a loose one
+	since    time.Time
+	rounds   protocol.Link
+	drained  bool // we have told the peer so, on this link
+	closed   bool
+	replaced chan struct{}
+}
+
+// linked reports whether there is a link on which accounts join.
+func (s *state) linked() bool { return s.link != nil && !s.rounds.Loose }
+
+func (s *state) caughtUp() bool { return s.drained && s.rounds.PeerDrained }
+
+// Start starts serving, and looking for the peer.
+func Start(o Options) *Replica {
+	r := &Replica{opts: o, store: o.Store, log: o.Log, started: time.Now()}
+	r.ctx, r.stop = context.WithCancel(context.Background())
+	r.lease.Lease = protocol.NewLease(o.Lease, r.now())
+	r.state.Store(&state{since: r.started, replaced: make(chan struct{})})
+	disk := r.store.Disk()
+	r.setDisk(disk)
+	switch {
+	case disk.Old:
+		r.log.Warn("the data folder is old or empty: taking deliveries, but answering no IMAP until the peer has refilled it")
+	case disk.Unwitnessed:
+		r.log.Warn("the witness is missing: answering no IMAP until the peer has confirmed that the data folder is current")
+	}
+	r.workers.Go(r.keepLinked)
+	r.workers.Go(r.keepAwake)
+	r.workers.Go(func() {
+		for r.sleep(time.Second) {
+			r.spareBodies()
+		}
+	})
+	r.workers.Go(r.prune)
+	r.workers.Go(r.scrub)
+	return r
+}
+
+// now is never zero, which a heartbeat uses for "none".
+func (r *Replica) now() protocol.Moment { return time.Since(r.started) + 1 }
+
+func (r *Replica) setState(change func(*state)) {
+	r.stateMu.Lock()
+	defer r.stateMu.Unlock()
+	old := r.state.Load()
+	s := *old
+	change(&s)
+	if s.replaced = make(chan struct{}); s.link != old.link {
+		s.since = time.Now()
+	}
+	r.state.Store(&s)
+	close(old.replaced)
+}
+
+func (r *Replica) setDisk(d protocol.Disk) {
+	r.setState(func(s *state) {
+		s.self = merge.Self{Side: d.Side, Epoch: d.Position().Epoch, Base: d.Base, RetryWindow: r.retryWindow(), Births: d.Births}
+		s.mayServe = d.MayServe()
+	})
+	r.spareBodies()
+}
+
+func (r *Replica) updateDisk(change func(*protocol.Disk) error) (protocol.Disk, error) {
+	r.diskMu.Lock()
+	defer r.diskMu.Unlock()
+	d, err := r.store.Update(change)
+	if err == nil {
+		r.setDisk(d)
+	}
+	return d, err
+}
+
+// Resume makes a server whose disk is old or empty serve what it has, for when the
+// peer is gone for good. It does nothing while the peer is there.
+func (r *Replica) Resume() error {
+	_, err := r.updateDisk(func(d *protocol.Disk) error {
+		if r.lease.meeting.Load() {
+			return ErrLinked
+		}
+		d.Resume(r.store.WitnessAtStart(), uint32(time.Now().Unix()))
+		return nil
+	})
+	return err
+}
+
+// Close lets the rounds that are under way finish, and hands the lease back,
+// so that the peer's clients need not wait for it to run out.
+func (r *Replica) Close() {
+	for deadline := time.Now().Add(r.opts.Lease / 4); r.accounts.busy.Load() > 0 && time.Now().Before(deadline); {
+		time.Sleep(time.Millisecond)
+	}
+	r.setState(func(s *state) { s.closed = true })
+	if l := r.state.Load().link; l != nil {
+		l.leave(store.ErrClosed)
+	}
+	r.stop()
+	r.workers.Wait()
+	r.passFence()
+	r.surveys.Lock()
+	defer r.surveys.Unlock()
+}
+
+// enlist counts the caller among the workers that Close waits for, unless it is too late.
+func (r *Replica) enlist() bool {
+	r.stateMu.Lock()
+	defer r.stateMu.Unlock()
+	if r.state.Load().closed {
+		return false
+	}
+	r.workers.Add(1)
+	return true
+}
+
+// sleep reports false if the replica is closing.
+func (r *Replica) sleep(d time.Duration) bool { return sleep.For(r.ctx, d) }

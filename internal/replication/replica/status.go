@@ -1,0 +1,61 @@
+package replica
+
+import (
+	"sync/atomic"
+	"time"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/storage/body"
+	"twinbox.dev/twinbox/internal/storage/store"
+)
+
+type counts struct{ deliveries, links, repairs, mended, lostBodies atomic.Int64 }
+
+// Status is how a side stands.
+type Status struct {
+	Side   mailbox.Side
+	Linked bool
+	Since  time.Time // when it last became linked, or apart
+	// Trouble says why the sides are apart.
+	Trouble error
+	// Ready says that the disk is known to be current, so that IMAP is answered.
+	Ready bool
+	// CaughtUp says that both sides have joined every account that was dirty when the link came up.
+	CaughtUp bool
+	// Rebuilding says that one side's disk was old or empty, and isn't refilled yet.
+	Rebuilding bool
+	Backlog    store.Queue
+	// Uncrossed is about how many of the backlog's bytes have yet to be sent. Bodies go long before their messages leave it.
+	Uncrossed int64
+	Bodies    body.Stats
+
+	// Counted since the start.
+	Deliveries, Links, RepairedFolders, MendedBodies int64
+	// LostBodies is how many the last scrub could not mend.
+	LostBodies int64
+}
+
+// Status is cheap.
+func (r *Replica) Status() Status {
+	s := r.state.Load()
+	status := Status{
+		Side: s.self.Side, Linked: s.linked(), Since: s.since, Ready: s.mayServe && !s.closed,
+		CaughtUp: s.caughtUp(), Rebuilding: !s.self.Rebuilt && (s.self.Base != 0 || s.self.Old),
+		Backlog: r.store.Queue(), Bodies: r.opts.Bodies.Stats(),
+		Deliveries: r.counts.deliveries.Load(), Links: r.counts.links.Load(), RepairedFolders: r.counts.repairs.Load(),
+		MendedBodies: r.counts.mended.Load(), LostBodies: r.counts.lostBodies.Load(),
+	}
+	if status.Uncrossed = status.Backlog.Bytes; status.Linked && !status.CaughtUp {
+		if planned := s.link.sweep.bytes.Load(); planned > 0 {
+			status.Uncrossed = min(status.Uncrossed, max(0, planned-s.link.ferry.Sent()))
+		}
+	}
+	if s.rounds.Loose {
+		status.Trouble = s.link.whyLoose()
+	} else if !status.Linked {
+		if status.Trouble = r.opts.Peer.LastError(); r.linkErr.Load() != nil && status.Trouble == nil {
+			status.Trouble = *r.linkErr.Load()
+		}
+	}
+	return status
+}

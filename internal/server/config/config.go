@@ -1,0 +1,207 @@
+// Package config reads a server's configuration file. docs/configuration.md describes the keys.
+package config
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+	"github.com/pelletier/go-toml/v2/unstable"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+)
+
+// Config is a configuration file, with its defaults filled in and its paths made absolute.
+type Config struct {
+	SideName       string     `toml:"side"`
+	Pair           string     `toml:"pair"`
+	Data           string     `toml:"data"`
+	Witness        string     `toml:"witness"`
+	Accounts       string     `toml:"accounts"`
+	MaxMessageSize Size       `toml:"max_message_size"`
+	RetryWindow    Duration   `toml:"retry_window"`
+	ScrubInterval  Duration   `toml:"scrub_interval"`
+	DiskBudget     Size       `toml:"disk_budget"`
+	LogLevel       slog.Level `toml:"log_level"`
+	LogFormat      string     `toml:"log_format"`
+
+	IMAP  IMAP  `toml:"imap"`
+	LMTP  LMTP  `toml:"lmtp"`
+	Peer  Peer  `toml:"peer"`
+	Admin Admin `toml:"admin"`
+	TLS   TLS   `toml:"tls"`
+
+	Directory Directory `toml:"directory"`
+}
+
+// Listener is a port, and who may use it.
+type Listener struct {
+	Listen    string   `toml:"listen"`
+	Allow     Networks `toml:"allow"`
+	ProxyFrom Networks `toml:"proxy_from"`
+}
+
+// IMAP is the [imap] table.
+type IMAP struct {
+	Listener
+	PlainFrom             Networks `toml:"plain_from"`
+	ListenTLS             string   `toml:"listen_tls"`
+	MaxConnections        int      `toml:"max_connections"`
+	MaxAccountConnections int      `toml:"max_account_connections"`
+	IdleTimeout           Duration `toml:"idle_timeout"`
+}
+
+// LMTP is the [lmtp] table.
+type LMTP struct {
+	Listener
+	MaxConnections int      `toml:"max_connections"`
+	MaxRecipients  int      `toml:"max_recipients"`
+	IdleTimeout    Duration `toml:"idle_timeout"`
+}
+
+// Peer is the [peer] table.
+type Peer struct {
+	Listen  string   `toml:"listen"`
+	Address string   `toml:"address"`
+	KeyFile string   `toml:"key_file"`
+	Lease   Duration `toml:"lease"`
+}
+
+// TLS is the [tls] table: the certificate that IMAP and LMTP clients see.
+type TLS struct {
+	CertFile string `toml:"cert_file"`
+	KeyFile  string `toml:"key_file"`
+}
+
+const day = 24 * time.Hour
+
+func defaults() Config {
+	return Config{
+		MaxMessageSize: 256 << 20,
+		RetryWindow:    Duration{7 * day},
+		ScrubInterval:  Duration{7 * day},
+		LogFormat:      "text",
+		IMAP: IMAP{
+			Listener:              Listener{Allow: Everyone()},
+			MaxConnections:        50_000,
+			MaxAccountConnections: 1000,
+			IdleTimeout:           Duration{31 * time.Minute},
+		},
+		LMTP: LMTP{MaxConnections: 4000, MaxRecipients: 1000, IdleTimeout: Duration{5 * time.Minute}},
+		Peer: Peer{Lease: Duration{2 * time.Second}},
+	}
+}
+
+// Load reads and checks a file. Its error lists what is wrong, each with its line.
+func Load(path string) (*Config, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("reading the configuration: %w", err)
+	}
+	c, err := decode(text)
+	if err != nil {
+		return nil, explain(path, text, err)
+	}
+	dir, err := filepath.Abs(filepath.Dir(path))
+	if err != nil {
+		return nil, err
+	}
+	for _, p := range []*string{&c.Data, &c.Witness, &c.Accounts, &c.Peer.KeyFile, &c.Admin.TokenFile, &c.TLS.CertFile, &c.TLS.KeyFile,
+		&c.Directory.CAFile, &c.Directory.CertFile, &c.Directory.KeyFile} {
+		if *p != "" && !filepath.IsAbs(*p) {
+			*p = filepath.Join(dir, *p)
+		}
+	}
+	check := checker{path: path, lines: keyLines(text)}
+	check.all(&c)
+	if err := errors.Join(check.problems...); err != nil {
+		return nil, err
+	}
+	return &c, nil
+}
+
+// Side returns which side of its pair the server is.
+func (c *Config) Side() mailbox.Side {
+	if c.SideName == mailbox.A.String() {
+		return mailbox.A
+	}
+	return mailbox.B
+}
+
+// Key reads the pair's shared secret.
+func (p Peer) Key() ([]byte, error) {
+	text, err := os.ReadFile(p.KeyFile)
+	if err != nil {
+		return nil, fmt.Errorf("reading the pair's key: %w", err)
+	}
+	key := bytes.TrimSpace(text)
+	if len(key) == 0 {
+		return nil, fmt.Errorf("the pair's key %s is empty; make one with `openssl rand -base64 32`, and give both sides the same", p.KeyFile)
+	}
+	return key, nil
+}
+
+func decode(text []byte) (Config, error) {
+	c := defaults()
+	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&c)
+	return c, err
+}
+
+func explain(path string, text []byte, err error) error {
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		var all []error
+		for _, e := range unknown.Errors {
+			line, _ := e.Position()
+			all = append(all, atLine(path, line, fmt.Sprintf("unknown key %q", strings.Join(e.Key(), "."))))
+		}
+		return errors.Join(all...)
+	}
+	if e, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := e.Position()
+		return atLine(path, line, strings.TrimPrefix(e.Error(), "toml: "))
+	}
+	// The decoder gives no position when UnmarshalText refuses a value that isn't a
+	// string. It is on the first line up to which the text fails in the same way.
+	end, number := 0, 0
+	for line := range bytes.Lines(text) {
+		end, number = end+len(line), number+1
+		if _, e := decode(text[:end]); e != nil && e.Error() == err.Error() {
+			break
+		}
+	}
+	return atLine(path, number, err.Error())
+}
+
+func atLine(path string, line int, problem string) error {
+	if line == 0 {
+		return fmt.Errorf("%s: %s", path, problem)
+	}
+	return fmt.Errorf("%s, line %d: %s", path, line, problem)
+}
+
+// keyLines maps each dotted key of a valid document to its line.
+func keyLines(text []byte) map[string]int {
+	lines := map[string]int{}
+	var p unstable.Parser
+	p.Reset(text)
+	for table := ""; p.NextExpression(); {
+		var parts []string
+		var line int
+		for key := p.Expression().Key(); key.Next(); {
+			parts = append(parts, string(key.Node().Data))
+			line = p.Shape(key.Node().Raw).Start.Line
+		}
+		if name := strings.Join(parts, "."); p.Expression().Kind == unstable.KeyValue {
+			lines[table+name] = line
+		} else {
+			table = name + "."
+		}
+	}
+	return lines
+}

@@ -1,0 +1,118 @@
+// Package node wires one side of a pair from a file system and a way to reach its peer.
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/protocol"
+	"twinbox.dev/twinbox/internal/replication/peer"
+	"twinbox.dev/twinbox/internal/replication/replica"
+	"twinbox.dev/twinbox/internal/storage/body"
+	"twinbox.dev/twinbox/internal/storage/store"
+)
+
+// Options describes a node. Those from Lease on have defaults.
+type Options struct {
+	Side          mailbox.Side
+	FS            vfs.FS
+	Data, Witness string
+	Testimony     protocol.Testimony // of a second witness, if there is one
+	Key           []byte
+	PeerListener  net.Listener // the node closes it, once Open has succeeded
+	PeerAddress   string
+
+	Lease, RetryWindow, ScrubInterval time.Duration
+	DiskBudget                        int64 // for bodies; 0 leaves that to the disk
+	Gate                              replica.Gate
+	Dial                              func(ctx context.Context, network, address string) (net.Conn, error)
+	Log                               *slog.Logger
+}
+
+// Node is a running side. It implements backend.Store.
+type Node struct {
+	*replica.Replica
+	fs     vfs.FS
+	store  *store.Store
+	bodies *body.Store
+	peer   *peer.Connector
+	failed chan error
+	close  func() error
+
+	backingUp sync.Mutex
+}
+
+// Open starts a node.
+func Open(o Options) (*Node, error) {
+	const day = 24 * time.Hour
+	o.Lease, o.RetryWindow, o.ScrubInterval = cmp.Or(o.Lease, 2*time.Second), cmp.Or(o.RetryWindow, 7*day), cmp.Or(o.ScrubInterval, 7*day)
+	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
+
+	meta, err := store.Open(store.Options{FS: o.FS, Dir: o.Data, Witness: o.Witness, Testimony: o.Testimony, Side: o.Side, Log: o.Log})
+	if err != nil {
+		return nil, err
+	}
+	bodies, err := body.Open(body.Options{FS: o.FS, Dir: meta.BodyDir(), DB: meta.DB(),
+		Budget: o.DiskBudget, Sync: meta.Sync, Fail: meta.Fail, Log: o.Log})
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("opening the bodies in %s: %w", o.Data, err), meta.Close())
+	}
+	n := &Node{fs: o.FS, store: meta, bodies: bodies, failed: make(chan error, 1)}
+	n.peer = peer.Connect(peer.Options{Side: o.Side, Key: string(o.Key), Listener: o.PeerListener,
+		Address: o.PeerAddress, Dial: o.Dial, Silence: o.Lease, Log: o.Log})
+	n.Replica = replica.Start(replica.Options{Store: meta, Bodies: bodies, Peer: n.peer, Gate: o.Gate,
+		Lease: o.Lease, RetryWindow: o.RetryWindow, ScrubInterval: o.ScrubInterval, Log: o.Log})
+	n.close = sync.OnceValue(n.shutDown)
+	go func() {
+		if <-meta.Stopped(); !errors.Is(meta.Err(), store.ErrClosed) {
+			_ = n.peer.Close() // at once, so that the peer goes on without us
+			n.failed <- meta.Err()
+		}
+	}()
+	return n, nil
+}
+
+// Disk returns what the data folder knows of itself.
+func (n *Node) Disk() protocol.Disk { return n.store.Disk() }
+
+// Failed receives if the disk fails. The node then confirms nothing, and the process should exit.
+func (n *Node) Failed() <-chan error { return n.failed }
+
+// Close hands back the lease, and closes the data folder.
+func (n *Node) Close() error { return n.close() }
+
+func (n *Node) shutDown() error {
+	closed := make(chan error, 1)
+	go func() {
+		n.Replica.Close()
+		n.backingUp.Lock() // its connection has been closed, so it is about to end
+		defer n.backingUp.Unlock()
+		closed <- errors.Join(n.peer.Close(), n.bodies.Close(), n.store.Close())
+	}()
+	// After a failed sync, whoever is inside Pebble never comes back. On a full disk they may not.
+	for stopped := n.store.Stopped(); ; {
+		select {
+		case err := <-closed:
+			return err
+		case <-stopped:
+			if err := n.store.Err(); !errors.Is(err, store.ErrClosed) {
+				return err
+			}
+			stopped = nil
+		case <-time.After(2 * time.Second):
+			if n.store.Cramped() {
+				n.store.Fail(store.ErrClosed)
+				return nil // all that was confirmed is in the logs
+			}
+		}
+	}
+}

@@ -1,0 +1,77 @@
+package node_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/server/node"
+	"twinbox.dev/twinbox/internal/server/node/nodetest"
+)
+
+func deliver(ctx context.Context, n *node.Node, account, text string) error {
+	body, err := n.Receive(ctx, strings.NewReader(text))
+	if err != nil {
+		return err
+	}
+	defer body.Release()
+	return n.Deliver(ctx, backend.Delivery{Account: account, Sender: "s@example.test", Body: body})
+}
+
+// shown is a message as a client sees it.
+type shown struct {
+	mailbox.Entry
+	text string
+}
+
+func inbox(ctx context.Context, n *node.Node, account string) (backend.Status, []shown, error) {
+	h := n.Open(account)
+	defer h.Close()
+	status, err := h.Status(ctx, mailbox.Inbox)
+	if err != nil {
+		return status, nil, err
+	}
+	changes, err := h.Changes(ctx, status.Ref, 0)
+	var all []shown
+	for _, e := range changes.Entries {
+		r, err := h.Read(ctx, e)
+		if err != nil {
+			return status, nil, err
+		}
+		var text bytes.Buffer
+		_, err = text.ReadFrom(io.NewSectionReader(r, 0, e.Size))
+		if r.Close(); err != nil {
+			return status, nil, err
+		}
+		all = append(all, shown{e, text.String()})
+	}
+	return changes.Status, all, err
+}
+
+func TestLinkedPairLooksLikeOneServer(t *testing.T) {
+	t.Parallel()
+	a, b := nodetest.Pair(t)
+	sides := []*node.Node{a, b}
+	for i := range 40 {
+		account, text := fmt.Sprint("u", i%4), fmt.Sprint("message ", i)
+		if err := deliver(t.Context(), sides[i/4%2], account, text); err != nil {
+			t.Fatal(err)
+		}
+		var views [2]string
+		for side, n := range sides {
+			status, all, err := inbox(t.Context(), n, account)
+			if err != nil || len(all) != i/4+1 || all[i/4].text != text {
+				t.Fatalf("side %d shows %v (%v) after %q", side, all, err, text)
+			}
+			views[side] = fmt.Sprint(status, all)
+		}
+		if views[0] != views[1] {
+			t.Fatalf("the sides differ:\n%s\n%s", views[0], views[1])
+		}
+	}
+}

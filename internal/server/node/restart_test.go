@@ -1,0 +1,156 @@
+package node_test
+
+import (
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+)
+
+// plannedBound is the longest that a client may wait while the peer is stopped and started again.
+const plannedBound = time.Second
+
+// Live mail takes a third of the link, and shares it by connection with a backlog that b's client has opened and one that nobody has.
+func TestABacklogOnANarrowLinkHoldsUpNoOtherAccount(t *testing.T) {
+	skipIfRacing(t)
+	t.Parallel()
+	const rate, size = 2 << 20, 16 << 10
+	for _, roundTrip := range []time.Duration{2 * time.Millisecond, 80 * time.Millisecond} {
+		t.Run(roundTrip.String(), func(t *testing.T) {
+			story(t, func(r *rig) {
+				r.pair()
+				r.stop(b)
+				for i := range 300 {
+					r.must(r.send(a, "opened", fmt.Sprint(i), size))
+					r.must(r.send(a, "swept", fmt.Sprint(i), size))
+				}
+				r.wire.limit(rate)
+				r.wire.setRoundTrip(roundTrip)
+				var mu sync.Mutex
+				var longest time.Duration
+				timed := func(err error, began time.Time) {
+					mu.Lock()
+					defer mu.Unlock()
+					if longest = max(longest, time.Since(began)); err != nil {
+						t.Error(err)
+					}
+				}
+				stop := r.every(3*size*time.Second/rate, func(i int, clients *sync.WaitGroup) {
+					clients.Go(func() {
+						account, began := accountAt(i%2), time.Now()
+						timed(r.send(a, account, fmt.Sprint("live ", i), size), began)
+						began = time.Now()
+						timed(r.status(a, account), began)
+					})
+				})
+				r.start(b)
+				_ = r.status(b, "opened") // too much to wait for
+				r.await("the backlog", func() bool { return r.sides[a].Status().CaughtUp })
+				stop()
+				if longest > plannedBound {
+					t.Errorf("a client of the side that had stayed up waited %v", longest)
+				}
+				r.converge()
+			})
+		})
+	}
+}
+
+// a's backlog is not a large one, but needs two seconds to cross. So does b's, if it has one.
+func TestALittleBacklogOnANarrowLinkCostsLittleWaitAndHidesNothing(t *testing.T) {
+	skipIfRacing(t)
+	t.Parallel()
+	const rate, messages = 1 << 20, 32
+	for _, early := range []int{10, 2 * rate} {
+		for home := range 2 {
+			t.Run(fmt.Sprint(early, " bytes on b, home ", home), func(t *testing.T) {
+				story(t, func(r *rig) {
+					account := accountAt(home)
+					r.pair()
+					r.stop(b)
+					for i := range messages {
+						r.must(r.send(a, account, fmt.Sprint("kept ", i), 2*rate/messages))
+					}
+					r.wire.cut()
+					r.wire.limit(rate)
+					r.wire.setRoundTrip(20 * time.Millisecond)
+					r.restart(b, r.sides[b].disk)
+					r.must(r.send(b, account, "early", early))
+					r.wire.mend()
+					r.await("the link", func() bool { return r.sides[a].Status().Linked })
+					h := r.sides[a].Open(account)
+					defer h.Close()
+					for due := messages + 1; !r.sides[a].Status().CaughtUp; due++ {
+						began := time.Now()
+						status, err := h.Status(r.t.Context(), mailbox.Inbox)
+						if err != nil || int(status.Messages) != due || early < rate && time.Since(began) > plannedBound {
+							t.Fatalf("after %v a shows %d of %d messages, with error %v", time.Since(began), status.Messages, due, err)
+						}
+						r.must(r.send(b, account, fmt.Sprint("live ", due), 10))
+					}
+					r.converge()
+					if n := r.renumberings(); n != 0 {
+						t.Errorf("a plain restart renumbered mail %d times", n)
+					}
+				})
+			})
+		}
+	}
+}
+
+// The first bodies leave together and arrive together, so no ping finds anything ahead of it.
+func TestANarrowLongLinkIsFilled(t *testing.T) {
+	skipIfRacing(t)
+	t.Parallel()
+	story(t, func(r *rig) {
+		const rate, size, seconds = 1 << 20, 64 << 10, 6
+		r.pair()
+		r.stop(b)
+		for i := range seconds * rate / size {
+			r.must(r.send(a, fmt.Sprint("m", i%20), fmt.Sprint(i), size))
+		}
+		r.wire.limit(rate)
+		r.wire.setRoundTrip(250 * time.Millisecond)
+		r.start(b)
+		r.await("the link", func() bool { return r.sides[a].Status().Linked })
+		began := time.Now()
+		r.await("the backlog", func() bool { return r.sides[a].Status().CaughtUp })
+		if took := time.Since(began); took > seconds*time.Second*5/3 {
+			t.Errorf("%d s of mail took %v", seconds, took)
+		}
+	})
+}
+
+// Clients of b have opened many backlogs, each smaller than one live message.
+func TestALargeLiveMessagePassesOpenedBacklogs(t *testing.T) {
+	skipIfRacing(t)
+	atEachHome(t, "restart", func(r *rig, account string) {
+		r.stop(b)
+		const accounts = 40
+		for i := range accounts * 16 {
+			r.must(r.send(a, fmt.Sprint("m", i%accounts), fmt.Sprint(i), 64<<10))
+		}
+		r.wire.limit(8 << 20)
+		r.wire.setRoundTrip(2 * time.Millisecond)
+		r.restart(b, r.sides[b].disk)
+		r.await("the link", func() bool { return r.sides[a].Status().Linked })
+		r.must(r.read(a, account))
+		var clients sync.WaitGroup
+		defer clients.Wait()
+		for i := range accounts {
+			clients.Go(func() { _ = r.status(b, fmt.Sprint("m", i)) })
+		}
+		time.Sleep(300 * time.Millisecond)
+		r.keepsTheLink(func() {
+			began := time.Now()
+			r.must(r.send(a, account, "live", 2<<20))
+			acked := time.Since(began)
+			r.must(r.status(a, account))
+			if acked > plannedBound {
+				r.t.Error("the delivery waited behind the backlogs")
+			}
+		})
+	})
+}

@@ -1,0 +1,150 @@
+// Package body stores message bodies, one copy for each content id.
+//
+// The bytes are in segments. The index is in the caller's Pebble database, under keys
+// that begin with 'b', so that a message and its reference to a body commit together.
+//
+// Three rules make this safe in a crash:
+//   - a record is durable before an index entry names it;
+//   - an entry is deleted only while its body has neither a reference nor a pin;
+//   - a segment is removed only when no entry names it, and that is durable.
+package body
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
+
+	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/storage/segment"
+)
+
+var (
+	// ErrDamaged means that the copy here can't be trusted. Hold reports the body
+	// as absent from then on, so that it is fetched again.
+	ErrDamaged = segment.ErrDamaged
+	// ErrMissing means that there is no copy here.
+	ErrMissing = errors.New("the message has no stored copy")
+	// ErrLarge is Load's answer for a record that is not small.
+	ErrLarge = errors.New("the message is too large to hold in memory")
+
+	errClosed = fmt.Errorf("the body store is closed: %w", backend.ErrUnavailable)
+)
+
+// Options says where a store lives. Only Budget may be left out.
+type Options struct {
+	FS  vfs.FS
+	Dir string
+	DB  *pebble.DB
+	// Budget bounds the bytes of all segments; 0 leaves that to the disk.
+	Budget int64
+	// Sync makes all commits to DB so far durable.
+	Sync func() error
+	// Fail is called when a sync fails. The store takes nothing after that.
+	Fail func(error)
+	Log  *slog.Logger
+}
+
+// Store is safe for concurrent use.
+type Store struct {
+	db        *pebble.DB
+	log       *slog.Logger
+	segments  *segment.Dir
+	codec     *segment.Codec
+	space     *space
+	collector *collector
+	shards    [256]shard
+	spare     *semaphore.Weighted // memory for spools beyond their allowance
+
+	// replacing keeps a new copy's entry from being written while an old one's is changed.
+	replacing  sync.RWMutex
+	filter     atomic.Pointer[filter] // changes under replacing, like nextFilter
+	nextFilter *filter
+
+	// open is held for reading during every use of db or segments, as Pebble panics once it is closed.
+	open   sync.RWMutex
+	closed bool
+
+	stop       context.CancelFunc
+	background sync.WaitGroup
+	damaged    atomic.Int64
+}
+
+// Open opens or creates a store. Its cost does not depend on the number of bodies.
+func Open(o Options) (*Store, error) {
+	segments, err := segment.Open(o.FS, o.Dir, o.Fail)
+	if err != nil {
+		return nil, fmt.Errorf("opening the message bodies: %w", err)
+	}
+	s := &Store{db: o.DB, log: o.Log, segments: segments, codec: segment.NewCodec(), spare: semaphore.NewWeighted(spareMemory)}
+	if err := s.startFilter(); err != nil {
+		segments.Close()
+		return nil, fmt.Errorf("opening the index of message bodies: %w", err)
+	}
+	s.space = newSpace(o, segments)
+	s.collector = newCollector(s, o.Sync)
+	var ctx context.Context
+	ctx, s.stop = context.WithCancel(context.Background())
+	s.background.Go(func() { s.space.watch(ctx) })
+	s.background.Go(func() { s.collector.run(ctx) })
+	return s, nil
+}
+
+// Close stops the store's use of the database. Calls that come later fail.
+func (s *Store) Close() error {
+	s.stop()
+	s.background.Wait()
+	s.open.Lock()
+	defer s.open.Unlock()
+	s.closed = true
+	s.segments.Close()
+	return nil
+}
+
+// enter keeps the store open until leave. The two must not nest.
+func (s *Store) enter() error {
+	s.open.RLock()
+	if s.closed {
+		s.open.RUnlock()
+		return errClosed
+	}
+	return nil
+}
+
+func (s *Store) leave() { s.open.RUnlock() }
+
+// Full reports whether new bodies are being refused for want of space.
+func (s *Store) Full() bool { return s.space.admit() != nil }
+
+// Stalled returns how long the disk has been busy with a write that a client waits for.
+func (s *Store) Stalled() time.Duration { return s.segments.Live.Stalled() }
+
+// Pace returns how long such writes are taking, or 0 if there has been none for a while.
+func (s *Store) Pace(while time.Duration) time.Duration { return s.segments.Live.Pace(while) }
+
+// Stats describes a store. The counters start at zero when it opens.
+type Stats struct {
+	Bytes     int64 // in all segments, garbage included
+	Full      bool
+	Reclaimed int64 // bytes of the segments that collection has removed
+	Rewritten int64 // bytes that it copied to do so
+	Damaged   int64 // copies found damaged
+}
+
+// Stats is cheap.
+func (s *Store) Stats() Stats {
+	return Stats{
+		Bytes:     s.segments.Bytes(),
+		Full:      s.Full(),
+		Reclaimed: s.collector.reclaimed.Load(),
+		Rewritten: s.collector.rewritten.Load(),
+		Damaged:   s.damaged.Load(),
+	}
+}

@@ -1,0 +1,173 @@
+package body
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/storage/disk"
+	"twinbox.dev/twinbox/internal/storage/segment"
+)
+
+// A body's keys are adjacent, so one ordered scan tells the live from the dead:
+//
+//	'b' id          its entry
+//	'b' id 0 owner  a reference
+const (
+	prefix  = 'b'
+	keySize = 1 + len(mailbox.ContentID{})
+)
+
+func entryKey(id mailbox.ContentID) []byte {
+	return append(append(make([]byte, 0, keySize), prefix), id[:]...)
+}
+
+func referenceKey(id mailbox.ContentID, owner []byte) []byte {
+	key := append(make([]byte, 0, keySize+1+len(owner)), prefix)
+	return append(append(append(key, id[:]...), 0), owner...)
+}
+
+// Link records in batch that owner uses a body. Until the batch is committed, the caller must hold a
+// pin or another reference. A repeat changes nothing. Scrub reports a linked body that is not here.
+func Link(batch *pebble.Batch, id mailbox.ContentID, owner []byte) {
+	_ = batch.Set(referenceKey(id, owner), nil, nil) // a batch only appends to memory
+}
+
+// Unlink undoes Link. Tell Freed once the batch is committed.
+func Unlink(batch *pebble.Batch, id mailbox.ContentID, owner []byte) {
+	_ = batch.Delete(referenceKey(id, owner), nil)
+}
+
+// entry is where a body is.
+type entry struct {
+	segment.Location
+	size int64
+	// damaged means that a read failed. The entry stays until a good copy replaces it,
+	// because these bytes may be all that is left of the message.
+	damaged bool
+}
+
+func (e entry) encode() []byte {
+	value := binary.LittleEndian.AppendUint64(make([]byte, 0, 24), uint64(e.Segment))
+	for _, n := range [...]int64{e.Offset, e.Length, e.size} {
+		value = binary.AppendUvarint(value, uint64(n))
+	}
+	if e.damaged {
+		value = append(value, 1)
+	}
+	return value
+}
+
+func decodeEntry(value []byte) (e entry, err error) {
+	if len(value) < 8 {
+		return e, fmt.Errorf("bad entry %x in the body index", value)
+	}
+	e.Segment = segment.ID(binary.LittleEndian.Uint64(value))
+	rest := value[8:]
+	for _, field := range [...]*int64{&e.Offset, &e.Length, &e.size} {
+		n, used := binary.Uvarint(rest)
+		if used <= 0 {
+			return e, fmt.Errorf("bad entry %x in the body index", value)
+		}
+		*field, rest = int64(n), rest[used:]
+	}
+	e.damaged = len(rest) > 0
+	return e, nil
+}
+
+func (s *Store) lookup(id mailbox.ContentID) (entry, error) {
+	value, found, err := disk.Get(s.db, entryKey(id), disk.Unlikely)
+	if !found {
+		return entry{}, cmp.Or(err, ErrMissing)
+	}
+	return decodeEntry(value)
+}
+
+// setAll points the index at the new, good copies that these pins hold. It skips nil ones.
+func (s *Store) setAll(pins []*Pin, fromPeer bool) error {
+	s.replacing.RLock()
+	defer s.replacing.RUnlock()
+	batch := s.db.NewBatch()
+	defer batch.Close()
+	for _, pin := range pins {
+		if pin != nil {
+			s.filter.Load().add(pin.id)
+			s.nextFilter.add(pin.id)
+			_ = batch.Set(entryKey(pin.id), entry{Location: pin.At, size: pin.size}.encode(), nil) // can't fail without an index
+		}
+	}
+	if err := batch.Commit(pebble.NoSync); err != nil || !fromPeer {
+		return err
+	}
+	for _, pin := range pins {
+		if pin != nil {
+			shard := s.lock(pin.id)
+			shard.early.put(pin.id, pin.size)
+			shard.Unlock()
+		}
+	}
+	return nil
+}
+
+// replace changes an entry, unless it has stopped naming the copy at from.
+func (s *Store) replace(id mailbox.ContentID, from segment.Location, to entry) error {
+	s.replacing.Lock()
+	defer s.replacing.Unlock()
+	shard := s.lock(id)
+	defer shard.Unlock()
+	now, err := s.lookup(id)
+	if errors.Is(err, ErrMissing) {
+		return nil
+	} else if err != nil || now.Location != from {
+		return err
+	}
+	shard.early.take(id)
+	return s.db.Set(entryKey(id), to.encode(), pebble.NoSync)
+}
+
+// item is all that the index says about one body.
+type item struct {
+	id mailbox.ContentID
+	entry
+	stored, referenced bool
+}
+
+// view is the index as it was at one moment.
+type view struct{ *pebble.Iterator }
+
+func (s *Store) view() (view, error) {
+	iter, err := s.db.NewIter(&pebble.IterOptions{LowerBound: []byte{prefix}, UpperBound: []byte{prefix + 1}})
+	return view{iter}, err
+}
+
+// scan visits the bodies from id onwards, in order, while visit returns true.
+func (v view) scan(from mailbox.ContentID, visit func(item) bool) (err error) {
+	for v.SeekGE(entryKey(from)); v.Valid(); {
+		it := item{id: mailbox.ContentID(v.Key()[1:keySize])}
+		for ; v.Valid() && bytes.Equal(v.Key()[1:keySize], it.id[:]); v.Next() {
+			if len(v.Key()) > keySize {
+				it.referenced = true
+			} else if it.entry, err = decodeEntry(v.Value()); err != nil {
+				return err
+			} else {
+				it.stored = true
+			}
+		}
+		// After an error the item may lack its references.
+		if v.Error() != nil || !visit(it) {
+			break
+		}
+	}
+	return v.Error()
+}
+
+// referenced reports whether anything uses a body.
+func (v view) referenced(id mailbox.ContentID) (bool, error) {
+	first := referenceKey(id, nil)
+	return v.SeekGE(first) && bytes.HasPrefix(v.Key(), first), v.Error()
+}

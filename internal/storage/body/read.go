@@ -1,0 +1,233 @@
+package body
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/storage/segment"
+)
+
+// locate is lookup for an entry whose segment is here.
+func (s *Store) locate(id mailbox.ContentID) (entry, error) {
+	return s.follow(id, func(e entry) error {
+		if !s.segments.Has(e.Location) {
+			return fs.ErrNotExist
+		}
+		return nil
+	})
+}
+
+// follow calls use with a body's entry, and again if collection has removed the segment meanwhile.
+func (s *Store) follow(id mailbox.ContentID, use func(entry) error) (entry, error) {
+	for last := (entry{}); ; {
+		e, err := s.lookup(id)
+		if err != nil {
+			return e, err
+		}
+		if e.Location == last.Location {
+			s.judge(id, e, ErrDamaged) // it has not moved: the segment is lost
+			return e, ErrMissing
+		}
+		if err := use(e); !errors.Is(err, fs.ErrNotExist) {
+			return e, err
+		}
+		last = e
+	}
+}
+
+// judge records what reading a whole copy, or failing to read a part of it, has shown.
+func (s *Store) judge(id mailbox.ContentID, e entry, result error) {
+	damaged := errors.Is(result, ErrDamaged)
+	if damaged == e.damaged || result != nil && !damaged {
+		return
+	}
+	if damaged {
+		s.damaged.Add(1)
+		s.log.Error("a stored message is damaged; it will be fetched from the peer, but check the disk",
+			"content", id, "segment", e.Segment, "offset", e.Offset, "err", result)
+	}
+	e.damaged = damaged
+	if err := s.replace(id, e.Location, e); err != nil {
+		s.log.Error("can't update the body index", "content", id, "err", err)
+	}
+}
+
+// Record is an open copy of a body, in the form that Import takes. It stays readable
+// until it is closed, whatever collection does.
+type Record struct {
+	*io.SectionReader
+	store *Store
+	id    mailbox.ContentID
+	entry entry
+	file  vfs.File
+}
+
+func (s *Store) openRecord(id mailbox.ContentID) (*Record, error) {
+	var file vfs.File
+	e, err := s.follow(id, func(e entry) (err error) {
+		file, err = s.segments.Read(e.Segment)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &Record{io.NewSectionReader(file, e.Offset, e.Length), s, id, e, file}, nil
+}
+
+// Close closes the record's file.
+func (r *Record) Close() error { return r.file.Close() }
+
+// testRecord applies a test to a record in memory.
+func (s *Store) testRecord(id mailbox.ContentID, record []byte, test func(*segment.Reader) error) error {
+	reader, err := s.codec.Parse(id, record)
+	if err != nil {
+		return err
+	}
+	defer reader.Release()
+	return test(reader)
+}
+
+// test applies a test to the whole record, and notes the result. A small record can't be read afterwards.
+func (r *Record) test(test func(*segment.Reader) error) (err error) {
+	defer func() { r.store.judge(r.id, r.entry, err) }()
+	if r.Size() <= Small {
+		return segment.Load(r.file, r.entry.Location, func(record []byte) error { return r.store.testRecord(r.id, record, test) })
+	}
+	reader, err := r.store.codec.NewReader(r.id, r, r.Size())
+	if err != nil {
+		return err
+	}
+	defer reader.Release()
+	return test(reader)
+}
+
+// inspect tests the whole of a body's copy.
+func (s *Store) inspect(id mailbox.ContentID, test func(*segment.Reader) error) error {
+	r, err := s.openRecord(id)
+	if err != nil {
+		return err
+	}
+	defer r.Close()
+	return r.test(test)
+}
+
+// Load passes a body's record to use, after testing its checksums. The record is valid only
+// during the call. If it is longer than Small, Load returns ErrLarge: use Export.
+func (s *Store) Load(id mailbox.ContentID, use func(record []byte)) error {
+	if err := s.enter(); err != nil {
+		return err
+	}
+	leave := sync.OnceFunc(s.leave)
+	defer leave()
+	r, err := s.openRecord(id)
+	if err != nil {
+		return err
+	}
+	defer r.Close()
+	if r.Size() > Small {
+		return ErrLarge
+	}
+	err = segment.Load(r.file, r.entry.Location, func(record []byte) error {
+		if err := s.testRecord(id, record, (*segment.Reader).Check); err != nil {
+			return err
+		}
+		leave() // use may wait for the network
+		use(record)
+		return nil
+	})
+	if err != nil {
+		s.judge(id, r.entry, err)
+	}
+	return err
+}
+
+// Export opens a body's record, after testing its checksums.
+func (s *Store) Export(id mailbox.ContentID) (*Record, error) {
+	if err := s.enter(); err != nil {
+		return nil, err
+	}
+	defer s.leave()
+	if err := s.inspect(id, (*segment.Reader).Check); err != nil {
+		return nil, err
+	}
+	return s.openRecord(id)
+}
+
+// Read opens a body. It, and the reader's ReadAt, return ErrDamaged or ErrMissing when the
+// body has to be fetched again. The reader outlives the body's deletion.
+func (s *Store) Read(id mailbox.ContentID) (backend.Reader, error) {
+	if err := s.enter(); err != nil {
+		return nil, err
+	}
+	defer s.leave()
+	record, err := s.openRecord(id)
+	if err != nil {
+		return nil, err
+	}
+	advise(record.file, record.entry.Location)
+	r := &reader{record: record}
+	if err := r.start(); err != nil {
+		record.Close()
+		return nil, err
+	}
+	return r, nil
+}
+
+// advise keeps the kernel from reading megabytes of other people's mail along with a short record.
+func advise(file vfs.File, at segment.Location) {
+	if at.Length < runSize {
+		vfs.RandomReadsOption.Apply(file)
+	}
+}
+
+type reader struct {
+	record *Record
+	mu     sync.RWMutex
+	blocks *segment.Reader // nil once closed
+}
+
+func (r *reader) start() (err error) {
+	record := r.record
+	if record.entry.damaged {
+		// The fault may have passed. If not, it is better found before a reply has begun.
+		if err := record.store.inspect(record.id, (*segment.Reader).Verify); err != nil {
+			return err
+		}
+		record.entry.damaged = false
+	}
+	if r.blocks, err = record.store.codec.NewReader(record.id, record, record.Size()); err != nil {
+		record.store.judge(record.id, record.entry, err)
+	}
+	return err
+}
+
+func (r *reader) ReadAt(p []byte, offset int64) (int, error) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	if r.blocks == nil {
+		return 0, fs.ErrClosed
+	}
+	n, err := r.blocks.ReadAt(p, offset)
+	if s := r.record.store; errors.Is(err, ErrDamaged) && s.enter() == nil {
+		defer s.leave()
+		s.judge(r.record.id, r.record.entry, err)
+	}
+	return n, err
+}
+
+func (r *reader) Close() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.blocks == nil {
+		return nil
+	}
+	r.blocks.Release()
+	r.blocks = nil
+	return r.record.Close()
+}

@@ -1,0 +1,104 @@
+package body
+
+import (
+	"cmp"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/storage/disk"
+	"twinbox.dev/twinbox/internal/storage/segment"
+)
+
+// place is where one of a list of bodies lies.
+type place struct {
+	index int
+	id    mailbox.ContentID
+	segment.Location
+}
+
+// Skim passes visit each body and its index, in any order, until visit returns false. It costs less than Read, as the
+// bodies share their lookups and files. Any that gives trouble is passed over, or its ReadAt fails: Read will see to it.
+func (s *Store) Skim(ids []mailbox.ContentID, visit func(i int, body io.ReaderAt) bool) {
+	places, ordered := s.places(ids), false
+	var file vfs.File // of the segment of the last place, unless that would not open
+	closeFile := func() {
+		if file != nil {
+			file.Close()
+		}
+	}
+	defer closeFile()
+	for i, p := range places {
+		began := time.Now()
+		if i == 0 || p.Segment != places[i-1].Segment || max(p.Length, places[i-1].Length) >= runSize {
+			closeFile()
+			if file, _ = s.segments.Read(p.Segment); file != nil {
+				advise(file, p.Location)
+			}
+		}
+		if file == nil {
+			continue
+		}
+		reader, err := s.codec.NewReader(p.id, io.NewSectionReader(file, p.Offset, p.Length), p.Length)
+		if err != nil {
+			continue
+		}
+		if !ordered && time.Since(began) > backend.SlowOpen {
+			s.readAhead(places[i+1:])
+			ordered = true
+		}
+		more := visit(p.index, reader)
+		if reader.Release(); !more {
+			return
+		}
+	}
+}
+
+// places finds those of the bodies that are here and not known to be damaged, in the order in which they lie on disk.
+func (s *Store) places(ids []mailbox.ContentID) []place {
+	if s.enter() != nil {
+		return nil
+	}
+	defer s.leave()
+	index, err := s.db.NewIter(disk.Finding())
+	if err != nil {
+		return nil
+	}
+	defer index.Close()
+	places := make([]place, 0, len(ids))
+	for i, id := range ids {
+		if value, found := disk.Find(index, entryKey(id)); found {
+			if e, err := decodeEntry(value); err == nil && !e.damaged {
+				places = append(places, place{i, id, e.Location})
+			}
+		}
+	}
+	slices.SortFunc(places, func(a, b place) int { return inDiskOrder(a.Location, b.Location) })
+	return places
+}
+
+func inDiskOrder(a, b segment.Location) int {
+	return cmp.Or(cmp.Compare(a.Segment, b.Segment), cmp.Compare(a.Offset, b.Offset))
+}
+
+// ReadAhead has the kernel start on the beginnings of bodies. It is only a hint, and so ignores errors.
+func (s *Store) ReadAhead(ids []mailbox.ContentID) { s.readAhead(s.places(ids)) }
+
+func (s *Store) readAhead(places []place) {
+	const each = 64 << 10
+	ids, hints := make([]mailbox.ContentID, len(places)), make([]segment.Location, len(places))
+	for i, p := range places {
+		ids[i], hints[i] = p.id, p.Location
+	}
+	s.Throttle().GiveWayBesideBacklog()
+	for _, run := range s.Plan(ids, hints) {
+		if file, err := s.segments.Read(run.at.Segment); err == nil {
+			_ = file.Prefetch(run.at.Offset, min(run.at.Length, each*int64(len(run.IDs))))
+			file.Close()
+		}
+	}
+}

@@ -1,0 +1,179 @@
+package body
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/storage/disk"
+	"twinbox.dev/twinbox/internal/storage/segment"
+	"twinbox.dev/twinbox/internal/support/sleep"
+)
+
+const (
+	// The reserve is the free space that bodies leave for Pebble and for collection: an eighth of the disk, up to this.
+	maxReserve = 512 << 20
+	// staleAfter is how long a measurement stands for a store that is being written to.
+	staleAfter = 20 * time.Millisecond
+	// watchEvery is how often an idle store looks at the disk.
+	watchEvery = time.Second
+	// fillSettles is how long another program gets to finish filling the disk.
+	fillSettles = 750 * time.Millisecond
+)
+
+// space decides whether there is room for more bodies.
+//
+// Another program can take the reserve from under us. For that there is the ballast: a file that only holds
+// blocks, and is deleted so that collection has room to copy. If those go too, see disk.PebbleFS.
+type space struct {
+	fs       vfs.FS
+	dir      string
+	budget   int64
+	segments *segment.Dir
+	log      *slog.Logger
+
+	last atomic.Pointer[measurement]
+
+	mu       sync.Mutex // for measuring
+	ballast  int64      // its size; -1 if unknown
+	wasFull  bool
+	lowSince time.Time // since when most of the reserve has been gone; zero if it isn't
+}
+
+// Ballast returns the path of the ballast of the store in dir, for disk.ForPebble.
+func Ballast(fs vfs.FS, dir string) string { return fs.PathJoin(dir, "ballast") }
+
+type measurement struct {
+	when          time.Time
+	stored        int64 // the segments' bytes at the time
+	free, reserve int64
+}
+
+func (m *measurement) nearlyGone() bool { return m.free < m.reserve/4 }
+
+func newSpace(o Options, segments *segment.Dir) *space {
+	s := &space{fs: o.FS, dir: o.Dir, budget: o.Budget, segments: segments, log: o.Log, ballast: -1}
+	s.measure()
+	return s
+}
+
+func (s *space) watch(ctx context.Context) {
+	for pause := watchEvery; sleep.For(ctx, pause); {
+		s.measure()
+		if m := s.last.Load(); m.nearlyGone() {
+			pause = fillSettles
+		} else {
+			pause = watchEvery
+		}
+	}
+}
+
+func (s *space) measure() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.measureLocked()
+}
+
+func (s *space) measureLocked() {
+	m := &measurement{when: time.Now(), stored: s.segments.Bytes(), free: math.MaxInt64 / 2}
+	// A file system that can't tell still refuses a write when it is full.
+	if usage, err := s.fs.GetDiskUsage(s.dir); err == nil {
+		m.free, m.reserve = int64(usage.AvailBytes), min(int64(usage.TotalBytes/8), maxReserve)
+		s.trim(m)
+	}
+	s.last.Store(m)
+	if full := s.full(m); full != s.wasFull {
+		if s.wasFull = full; full {
+			s.log.Warn("the disk is full: new mail is deferred until mail is deleted or space is added",
+				"dir", s.dir, "free", m.free, "reserve", m.reserve, "stored", m.stored, "budget", s.budget)
+		} else {
+			s.log.Info("the disk has room again", "dir", s.dir)
+		}
+	}
+}
+
+// trim drops the ballast when the reserve is going, and otherwise keeps it near the size of two segments.
+func (s *space) trim(m *measurement) {
+	want := min(2*s.segments.Limit(), m.reserve/2)
+	if !m.nearlyGone() {
+		s.lowSince = time.Time{}
+	} else if s.lowSince.IsZero() {
+		s.lowSince = m.when
+	}
+	switch {
+	// Not at once: whatever is filling the disk would take those blocks too. Pebble spends it sooner if it must.
+	case !s.lowSince.IsZero() && m.when.Sub(s.lowSince) >= fillSettles:
+		s.setBallast(0)
+	case m.free < m.reserve:
+		s.ballast = -1 // Pebble may have spent it
+	case m.free > m.reserve+2*want && (s.ballast < want/2 || s.ballast > 2*want):
+		s.setBallast(want)
+	}
+}
+
+func (s *space) setBallast(size int64) {
+	if size == s.ballast {
+		return
+	}
+	name := Ballast(s.fs, s.dir)
+	err := s.fs.RemoveAll(name)
+	if err == nil && size > 0 {
+		var file vfs.File
+		if file, err = s.fs.Create(name, vfs.WriteCategoryUnspecified); err == nil {
+			err = errors.Join(file.Preallocate(0, size), file.Close())
+		}
+	}
+	if s.ballast = size; err != nil {
+		s.log.Warn("can't set space aside for a full disk", "file", name, "err", err)
+	}
+}
+
+// current returns a recent measurement. It never waits for another goroutine's.
+func (s *space) current() *measurement {
+	if time.Since(s.last.Load().when) > staleAfter && s.mu.TryLock() {
+		s.measureLocked()
+		s.mu.Unlock()
+	}
+	return s.last.Load()
+}
+
+// free estimates the disk's free space, the reserve included.
+func (s *space) free(m *measurement) int64 { return m.free - (s.segments.Bytes() - m.stored) }
+
+func (s *space) full(m *measurement) bool {
+	return s.free(m) < m.reserve || s.budget > 0 && s.segments.Bytes() >= s.budget
+}
+
+// admit refuses when there is no room for new bodies.
+func (s *space) admit() error {
+	if s.full(s.current()) {
+		return backend.ErrDiskFull
+	}
+	return nil
+}
+
+// low reports whether the store is full or soon will be.
+func (s *space) low() bool {
+	m := s.current()
+	return s.free(m) < 2*m.reserve || s.budget > 0 && s.segments.Bytes() > s.budget-s.budget/8
+}
+
+// canCopy reports whether collection may write n bytes, and still leave Pebble as much again.
+func (s *space) canCopy(n int64) bool { return n == 0 || s.free(s.current()) > 2*n }
+
+// explain turns the file system's word for a full disk into ours.
+func (s *space) explain(err error) error {
+	if !disk.NoSpace(err) {
+		return err
+	}
+	s.measure()
+	return fmt.Errorf("%w: %w", backend.ErrDiskFull, err)
+}

@@ -1,0 +1,152 @@
+package body
+
+import (
+	"bytes"
+	"slices"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/storage/segment"
+)
+
+// A disk serves only so many reads a second, whatever their size. So neighbours are read
+// together, up to runSize bytes at a time, and gaps of up to runGap are read and thrown away.
+const (
+	runSize = 512 << 10
+	runGap  = 128 << 10
+)
+
+// A Run is bodies that one read can fetch.
+type Run struct {
+	IDs []mailbox.ContentID
+	at  segment.Location // of them all; none if the run is one body that Load must see to
+	in  []segment.Location
+}
+
+// Size returns how many bytes the run reads, as far as is known.
+func (r Run) Size() int64 { return r.at.Length }
+
+// Loaded is a record in memory.
+type Loaded struct {
+	ID    mailbox.ContentID
+	Bytes []byte
+}
+
+// Plan sorts bodies into runs, in the order in which they lie on disk. Each has a hint, which
+// saves looking it up unless it is zero. One that is wrong costs the body a read of its own.
+func (s *Store) Plan(ids []mailbox.ContentID, hints []segment.Location) []Run {
+	var runs []Run
+	var items []item
+	open := s.enter() == nil
+	for i, id := range ids {
+		at := hints[i]
+		if at.Length == 0 && open {
+			e, _ := s.lookup(id) // Load will meet the error again
+			at = e.Location
+		}
+		if at.Length > 0 && at.Length <= runSize {
+			items = append(items, item{id: id, entry: entry{Location: at}})
+		} else {
+			runs = append(runs, Run{IDs: []mailbox.ContentID{id}})
+		}
+	}
+	if open {
+		s.leave()
+	}
+	slices.SortFunc(items, func(a, b item) int { return inDiskOrder(a.Location, b.Location) })
+	var run *Run
+	for _, it := range items {
+		end := it.Offset + it.Length
+		if run == nil || it.Segment != run.at.Segment || it.Offset > run.at.Offset+run.at.Length+runGap || end > run.at.Offset+runSize {
+			runs = append(runs, Run{at: it.Location})
+			run = &runs[len(runs)-1]
+		}
+		run.IDs, run.in, run.at.Length = append(run.IDs, it.id), append(run.in, it.Location), max(run.at.Length, end-run.at.Offset)
+	}
+	return runs
+}
+
+// Throttle returns the disk's.
+func (s *Store) Throttle() *segment.Throttle { return s.segments.Throttle }
+
+// LoadRun reads a run, and passes use those of its records that are sound, valid only during the
+// call. It returns the other ids, for Load: they may be large or damaged, or have moved.
+func (s *Store) LoadRun(run Run, read func(), use func([]Loaded)) (rest []mailbox.ContentID) {
+	if run.in == nil {
+		read()
+		return run.IDs
+	}
+	file, err := s.segments.Read(run.at.Segment)
+	if err == nil {
+		defer file.Close()
+		err = segment.Load(file, run.at, func(all []byte) error {
+			read()
+			sound := make([]Loaded, 0, len(run.IDs))
+			for i, id := range run.IDs {
+				record := all[run.in[i].Offset-run.at.Offset:][:run.in[i].Length]
+				if s.testRecord(id, record, (*segment.Reader).Check) == nil {
+					sound = append(sound, Loaded{id, record})
+				} else {
+					rest = append(rest, id)
+				}
+			}
+			use(sound)
+			return nil
+		})
+	}
+	if err != nil {
+		read()
+		return run.IDs
+	}
+	return rest
+}
+
+// ImportRun is Import for records that this store lacks, with one write and one commit for them all.
+// They lie end to end in all. A record that is damaged gets no pin.
+func (s *Store) ImportRun(records []Loaded, all []byte, urgent bool) ([]*Pin, error) {
+	if err := s.space.admit(); err != nil {
+		return nil, err
+	}
+	if err := s.enter(); err != nil {
+		return nil, err
+	}
+	defer s.leave()
+	pins := make([]*Pin, len(records))
+	for i, r := range records {
+		if size, err := verify(s.codec.Parse(r.ID, r.Bytes)); err == nil {
+			pins[i] = s.pin(r.ID, size)
+		}
+	}
+	if err := s.stream(urgent).Append(all, func(at segment.Location) error {
+		for i, pin := range pins {
+			if at.Length = int64(len(records[i].Bytes)); pin != nil {
+				pin.At = at
+			}
+			at.Offset += at.Length
+		}
+		return s.setAll(pins, true)
+	}); err != nil {
+		ReleaseAll(pins)
+		return nil, s.space.explain(err)
+	}
+	return pins, nil
+}
+
+// InUse returns those of the bodies that some message refers to. It sorts ids.
+func (s *Store) InUse(ids []mailbox.ContentID) (used []mailbox.ContentID, err error) {
+	if err := s.enter(); err != nil {
+		return nil, err
+	}
+	defer s.leave()
+	slices.SortFunc(ids, func(a, b mailbox.ContentID) int { return bytes.Compare(a[:], b[:]) })
+	err = s.withView(func(v view) error {
+		for _, id := range ids {
+			if referenced, err := v.referenced(id); err != nil {
+				return err
+			} else if referenced {
+				used = append(used, id)
+			}
+		}
+		return nil
+	})
+	return used, err
+}

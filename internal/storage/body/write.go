@@ -1,0 +1,187 @@
+package body
+
+import (
+	"context"
+	"io"
+	"time"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/storage/segment"
+	"twinbox.dev/twinbox/internal/support/bufferpool"
+)
+
+const (
+	// Small is the length of the longest record that is held in memory and shares a segment.
+	Small = 2 << 20
+	// allowance is the memory that any spool may use. Beyond it, spools share spareMemory;
+	// one that finds none left goes to disk, so a crowd of slow senders makes nobody wait.
+	allowance   = 128 << 10
+	spareMemory = 64 << 20
+)
+
+// Put stores a body. When it returns, the bytes are durable, and the index entry will be
+// once the database next syncs.
+//
+// If the body is new and small, Put calls early (which may be nil) before it waits for the
+// disk. The record that it passes is what Import takes, and is valid only during the call.
+func (s *Store) Put(ctx context.Context, r io.Reader, early func(id mailbox.ContentID, record []byte)) (*Pin, error) {
+	if err := s.space.admit(); err != nil {
+		return nil, err
+	}
+	sp := &Spool{store: s, record: bufferpool.Get(segment.HeaderSize)}
+	defer sp.Close()
+	id, size, err := s.codec.Encode(sp, r)
+	if err != nil {
+		return nil, err
+	}
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	header := segment.Header(id, size)
+	if sp.draft != nil {
+		if err := sp.draft.SetHeader(header); err != nil {
+			return nil, s.space.explain(err)
+		}
+		return s.keep(id, size, false, sp.draft.Commit)
+	}
+	copy(sp.record, header)
+	return s.keep(id, size, false, func(index func(segment.Location) error) error {
+		if early != nil {
+			early(id, sp.record)
+		}
+		return s.segments.Live.Append(sp.record, index)
+	})
+}
+
+// Import is Put for a record from the peer. It returns ErrDamaged unless that is the record of id.
+// A record that is not urgent doesn't share a sync with those that are.
+func (s *Store) Import(id mailbox.ContentID, record []byte, urgent bool) (*Pin, error) {
+	if err := s.space.admit(); err != nil {
+		return nil, err
+	}
+	size, err := verify(s.codec.Parse(id, record))
+	if err != nil {
+		return nil, err
+	}
+	return s.keep(id, size, true, func(index func(segment.Location) error) error { return s.stream(urgent).Append(record, index) })
+}
+
+func (s *Store) stream(urgent bool) *segment.Stream {
+	if urgent {
+		return s.segments.Live
+	}
+	return s.segments.Bulk
+}
+
+func verify(r *segment.Reader, err error) (size int64, _ error) {
+	if err != nil {
+		return 0, err
+	}
+	defer r.Release()
+	return r.Size(), r.Verify()
+}
+
+// keep pins a body, and writes it unless a sound copy is here.
+func (s *Store) keep(id mailbox.ContentID, size int64, fromPeer bool, write func(index func(segment.Location) error) error) (*Pin, error) {
+	if err := s.enter(); err != nil {
+		return nil, err
+	}
+	defer s.leave()
+	pin := s.pin(id, size)
+	pin.Received = time.Now()
+	pin.state.writing.Lock()
+	defer pin.state.writing.Unlock()
+	if !s.filter.Load().lacks(id) && s.inspect(id, (*segment.Reader).Check) == nil {
+		return pin, nil
+	}
+	if err := write(func(at segment.Location) error {
+		pin.At = at
+		return s.setAll([]*Pin{pin}, fromPeer)
+	}); err != nil {
+		pin.Release()
+		return nil, s.space.explain(err)
+	}
+	return pin, nil
+}
+
+// Spool gathers a record that arrives in pieces: in memory while it can, and then in a
+// segment of its own. It is for one goroutine.
+type Spool struct {
+	store    *Store
+	record   []byte
+	borrowed int64 // from Store.spare
+	draft    *segment.Draft
+}
+
+// Spool returns an empty spool, which the caller must close.
+func (s *Store) Spool() *Spool { return &Spool{store: s} }
+
+// Write adds to the record.
+func (sp *Spool) Write(p []byte) (int, error) {
+	if sp.draft == nil && sp.fits(len(sp.record)+len(p)) {
+		sp.record = append(bufferpool.Grow(sp.record, len(p)), p...)
+		return len(p), nil
+	}
+	space := sp.store.space
+	if err := space.admit(); err != nil {
+		return 0, err
+	}
+	if sp.draft == nil {
+		if err := sp.spill(); err != nil {
+			return 0, space.explain(err)
+		}
+	}
+	n, err := sp.draft.Write(p)
+	return n, space.explain(err)
+}
+
+func (sp *Spool) fits(length int) bool {
+	need := int64(length) - allowance - sp.borrowed
+	if need <= 0 {
+		return true
+	}
+	if length > Small || !sp.store.spare.TryAcquire(need) {
+		return false
+	}
+	sp.borrowed += need
+	return true
+}
+
+func (sp *Spool) spill() (err error) {
+	if sp.draft, err = sp.store.segments.Draft(); err != nil {
+		return err
+	}
+	_, err = sp.draft.Write(sp.record)
+	sp.freeMemory()
+	return err
+}
+
+func (sp *Spool) freeMemory() {
+	bufferpool.Put(sp.record)
+	if sp.borrowed > 0 {
+		sp.store.spare.Release(sp.borrowed)
+	}
+	sp.record, sp.borrowed = nil, 0
+}
+
+// Import is Store.Import for what has been written.
+func (sp *Spool) Import(id mailbox.ContentID, urgent bool) (*Pin, error) {
+	if sp.draft == nil {
+		return sp.store.Import(id, sp.record, urgent)
+	}
+	record := sp.draft.Record()
+	size, err := verify(sp.store.codec.NewReader(id, record, record.Size()))
+	if err != nil {
+		return nil, err
+	}
+	return sp.store.keep(id, size, true, sp.draft.Commit)
+}
+
+// Close frees whatever the spool holds that did not become a body.
+func (sp *Spool) Close() {
+	sp.freeMemory()
+	if sp.draft != nil {
+		sp.draft.Close()
+		sp.draft = nil
+	}
+}

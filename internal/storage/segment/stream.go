@@ -1,0 +1,233 @@
+package segment
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"twinbox.dev/twinbox/internal/storage/disk"
+	"twinbox.dev/twinbox/internal/support/bufferpool"
+)
+
+const (
+	writers = 2 // of each stream
+	// bulkPatience is how many milliseconds a bulk group waits to fill.
+	bulkPatience = 8
+	// groupSize bounds one write and sync, unless a single append is larger. With its padding it fits a pooled 4 MiB.
+	groupSize = 4<<20 - 4*pageSize
+	// writeSize bounds what one writer has queued at the disk, where every other sync waits behind it.
+	writeSize = 512 << 10
+	// crowd is how much must be waiting before another writer starts. Below it, sharing a sync is cheaper.
+	crowd = 512 << 10
+)
+
+// Stream appends records to segments. Appends that arrive during a sync share the next one.
+// An idle stream has no goroutine and no buffer.
+type Stream struct {
+	dir  *Dir
+	bulk bool
+	pace disk.Pace
+
+	mu     sync.Mutex
+	queue  []*request // bounded by the callers, which wait
+	queued int        // bytes
+	all    []*writer
+	idle   []*writer
+	busy   int
+}
+
+// writer is a place at the end of one segment.
+type writer struct {
+	bulk  bool
+	began time.Time // when it took its group; guarded by Stream.mu
+
+	segment *segment
+	direct  bool   // the file bypasses the cache; if so,
+	tail    []byte // this is its last, partial page, which the next write repeats,
+	length  int64  // and this is its length, with the room made ahead
+}
+
+type request struct {
+	records []byte
+	done    sync.WaitGroup
+	segment *segment
+	offset  int64
+	err     error
+}
+
+func newStream(dir *Dir, bulk bool) *Stream {
+	s := &Stream{dir: dir, bulk: bulk}
+	for range writers {
+		s.all = append(s.all, &writer{bulk: bulk})
+	}
+	s.idle = slices.Clone(s.all)
+	return s
+}
+
+// Stalled returns how long the slowest write that is under way has taken so far.
+func (s *Stream) Stalled() (longest time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, w := range s.all {
+		if !w.began.IsZero() {
+			longest = max(longest, time.Since(w.began))
+		}
+	}
+	return longest
+}
+
+// Pace returns how long writes are taking, or 0 if there has been none for a while.
+func (s *Stream) Pace(while time.Duration) time.Duration { return s.pace.Typical(s.Stalled(), while) }
+
+// Append makes one or more records durable and then calls index, whose error it returns.
+// The segment can't be collected before index has returned.
+func (s *Stream) Append(records []byte, index func(Location) error) error {
+	r := &request{records: records}
+	r.done.Add(1)
+	s.mu.Lock()
+	s.queue = append(s.queue, r)
+	s.queued += len(records)
+	if last := len(s.idle) - 1; last >= 0 && (s.busy == 0 || s.queued >= crowd) {
+		go s.run(s.idle[last])
+		s.idle, s.busy = s.idle[:last], s.busy+1
+	}
+	s.mu.Unlock()
+
+	r.done.Wait()
+	if r.segment != nil {
+		defer r.segment.unindexed.Done()
+	}
+	if r.err != nil {
+		return r.err
+	}
+	return index(Location{r.segment.id, r.offset, int64(len(records))})
+}
+
+func (s *Stream) run(w *writer) {
+	for {
+		if s.bulk {
+			s.gather()
+		}
+		group, size := s.take(w)
+		if group == nil {
+			return
+		}
+		err := s.write(w, group, size)
+		s.pace.Note(time.Since(w.began))
+		for _, r := range group {
+			r.err = err
+			r.done.Done()
+		}
+	}
+}
+
+// gather gives a small group a moment to grow: a sync costs a disk as much as writing half a megabyte.
+func (s *Stream) gather() {
+	for range bulkPatience {
+		s.mu.Lock()
+		queued := s.queued
+		s.mu.Unlock()
+		if queued == 0 || queued >= groupSize {
+			return
+		}
+		time.Sleep(time.Millisecond)
+	}
+}
+
+// take returns the next group, or makes w idle.
+func (s *Stream) take(w *writer) (group []*request, size int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.queue) == 0 || s.busy > 1 && s.queued < crowd {
+		s.idle, s.busy, w.began = append(s.idle, w), s.busy-1, time.Time{}
+		return nil, 0
+	}
+	w.began = time.Now()
+	n := 0
+	for ; n < len(s.queue) && (n == 0 || size+len(s.queue[n].records) <= groupSize); n++ {
+		size += len(s.queue[n].records)
+	}
+	group, s.queue = s.queue[:n], append([]*request(nil), s.queue[n:]...)
+	s.queued -= size
+	return group, size
+}
+
+func (s *Stream) write(w *writer, group []*request, size int) error {
+	d := s.dir
+	if err := w.claim(d, len(group)); err != nil {
+		return err
+	}
+	isNew := w.segment.size.Load() == 0
+	err := w.append(d, group, size)
+	if err == nil {
+		err = d.sync(w.segment, isNew)
+	}
+	if err != nil || w.segment.size.Load() >= d.Limit() {
+		d.retire(w.segment)
+		w.segment.close()
+	}
+	return err
+}
+
+// append writes a group at the end of w's segment.
+func (w *writer) append(d *Dir, group []*request, size int) error {
+	end := w.segment.size.Load()
+	offset := end - int64(len(w.tail))
+	aligned, buffer := pages(int64(len(w.tail) + len(magic) + size))
+	defer bufferpool.Put(buffer)
+	data := append(aligned[:0], w.tail...)
+	if end == 0 {
+		data = append(data, magic...)
+	}
+	for _, r := range group {
+		r.segment, r.offset = w.segment, offset+int64(len(data))
+		data = append(data, r.records...)
+	}
+	d.grow(w.segment, offset+int64(len(data))-end)
+	if !w.direct {
+		_, err := w.segment.file.Write(data)
+		return err
+	}
+	w.tail = append(w.tail[:0], data[len(data)&^(pageSize-1):]...)
+	aligned = aligned[:roundUp(int64(len(data)))]
+	clear(aligned[len(data):])
+	if need, limit := offset+int64(len(aligned)), d.Limit(); need > w.length && need < limit {
+		// A write that doesn't lengthen the file syncs in half the time.
+		w.length = min(need+limit/4, limit)
+		extend(w.segment.file, offset, w.length-offset)
+	}
+	for piece := range slices.Chunk(aligned, writeSize) {
+		done := func() {}
+		if w.bulk {
+			done = d.Throttle.Bulk(int64(len(piece)))
+		}
+		_, err := w.segment.file.WriteAt(piece, offset)
+		if done(); err != nil {
+			return err
+		}
+		offset += int64(len(piece))
+	}
+	return nil
+}
+
+// claim finds w a segment that is not sealed, and holds it for n appends.
+func (w *writer) claim(d *Dir, n int) (err error) {
+	if w.segment != nil {
+		d.mu.RLock()
+		open := !w.segment.sealed
+		if open {
+			w.segment.unindexed.Add(n)
+		}
+		d.mu.RUnlock()
+		if open {
+			return nil
+		}
+	}
+	if w.segment, err = d.create(); err != nil {
+		return err
+	}
+	w.direct, w.tail, w.length = bypassCache(w.segment.file), w.tail[:0], 0
+	w.segment.unindexed.Add(n)
+	d.list(w.segment)
+	return nil
+}

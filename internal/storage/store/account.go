@@ -1,0 +1,185 @@
+package store
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"twinbox.dev/twinbox/internal/core/codec"
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/storage/body"
+	"twinbox.dev/twinbox/internal/storage/disk"
+)
+
+// Account is one account's keys, as a ledger.KV. It gathers writes until Commit.
+// It is not safe for concurrent use, and an account must have only one.
+type Account struct {
+	s      *Store
+	name   string
+	prefix int           // the length of what all its keys begin with
+	key    []byte        // the prefix, then room for the rest
+	batch  *pebble.Batch // nil until it is first needed
+	queued Queue         // what the batch adds to the totals
+
+	begun  bool
+	finder *pebble.Iterator
+	seen   uint32 // how many of the batch's writes the finder knows of
+	frozen *pebble.Snapshot
+}
+
+// Account returns the keys of an account. The name has no NUL in it.
+func (s *Store) Account(name string) *Account {
+	key := append(append(append(make([]byte, 0, len(name)+32), accountKey), name...), 0)
+	return &Account{s: s, name: name, prefix: len(key), key: key}
+}
+
+func (a *Account) full(key []byte) []byte {
+	a.key = append(a.key[:a.prefix], key...)
+	return a.key
+}
+
+func (a *Account) reader() pebble.Reader {
+	if a.batch != nil {
+		return a.batch
+	} else if a.frozen != nil {
+		return a.frozen
+	}
+	return a.s.db
+}
+
+// Snapshot returns the keys as they are committed now, for reading only, until release is called.
+func (a *Account) Snapshot() (kv ledger.KV, release func()) {
+	then := a.s.Account(a.name)
+	then.frozen = a.s.db.NewSnapshot()
+	return then, func() { then.check(then.frozen.Close()) }
+}
+
+func (a *Account) writer() *pebble.Batch {
+	if a.batch == nil {
+		a.batch = a.s.db.NewIndexedBatch()
+	}
+	return a.batch
+}
+
+func (a *Account) check(err error) {
+	if err != nil {
+		a.Fail(err)
+	}
+}
+
+// Fail implements ledger.KV.
+func (a *Account) Fail(err error) {
+	a.s.Fail(fmt.Errorf("account %s: %w; if the disk is damaged, empty %s and the peer will refill it", a.name, err, a.s.opts.Dir))
+}
+
+// Begin promises a Commit. Until then all lookups share one iterator, which
+// keeps its place in each of Pebble's levels: an account's keys are neighbours.
+func (a *Account) Begin() { a.begun = true }
+
+// Get implements ledger.KV.
+func (a *Account) Get(key []byte) (value []byte) {
+	var err error
+	switch {
+	case !a.begun:
+		value, _, err = disk.Get(a.reader(), a.full(key), disk.Likely)
+		a.check(err)
+		return value
+	case a.finder == nil:
+		if a.finder, err = a.writer().NewIter(disk.Finding()); err != nil {
+			a.Fail(err)
+			return nil
+		}
+	case a.seen != a.batch.Count():
+		a.finder.SetOptions(disk.Finding()) // which shows it the writes since
+	}
+	a.seen = a.batch.Count()
+	value, _ = disk.Find(a.finder, a.full(key))
+	a.check(a.finder.Error())
+	return value
+}
+
+// Scan implements ledger.KV.
+func (a *Account) Scan(from, to []byte, visit func(key, value []byte) bool) {
+	prefix := a.key[:a.prefix]
+	it, err := a.reader().NewIter(&pebble.IterOptions{LowerBound: slices.Concat(prefix, from), UpperBound: slices.Concat(prefix, to)})
+	if err != nil {
+		a.Fail(err)
+		return
+	}
+	for ok := it.First(); ok && visit(it.Key()[a.prefix:], it.Value()); ok = it.Next() {
+	}
+	a.check(it.Close())
+}
+
+// Set implements ledger.KV.
+func (a *Account) Set(key, value []byte) { a.check(a.writer().Set(a.full(key), value, nil)) }
+
+// Delete implements ledger.KV.
+func (a *Account) Delete(key []byte) { a.check(a.writer().Delete(a.full(key), nil)) }
+
+// Link implements ledger.KV.
+func (a *Account) Link(content mailbox.ContentID, id mailbox.ID) {
+	body.Link(a.writer(), content, a.full(id[:]))
+}
+
+// Unlink implements ledger.KV.
+func (a *Account) Unlink(content mailbox.ContentID, id mailbox.ID) {
+	body.Unlink(a.writer(), content, a.full(id[:]))
+}
+
+// Queue implements ledger.KV.
+func (a *Account) Queue(was, now *ledger.Backlog) {
+	key := append([]byte{queueKey}, a.name...)
+	if now == nil {
+		a.check(a.writer().Delete(key, nil))
+	} else {
+		a.check(a.writer().Set(key, codec.Append(nil, now), nil))
+	}
+	a.queued.add(was, -1)
+	a.queued.add(now, +1)
+}
+
+// Remind implements ledger.KV.
+func (a *Account) Remind(age ledger.Age, key []byte) {
+	a.check(a.writer().Set(Reminder{age, a.name, key}.key(), nil, nil))
+}
+
+// Dismiss deletes a reminder, in the same commit as whatever it led to.
+func (a *Account) Dismiss(r Reminder) { a.check(a.writer().Delete(r.key(), nil)) }
+
+// Commit applies the writes at once and together. The ticket is zero if there were none.
+func (a *Account) Commit() (Ticket, error) {
+	if a.begun = false; a.finder != nil {
+		a.check(a.finder.Close())
+		a.finder = nil
+	}
+	if a.batch != nil && a.batch.Empty() {
+		a.check(a.batch.Close())
+		a.batch = nil
+	}
+	if err := a.s.Err(); err != nil || a.batch == nil {
+		return 0, err
+	}
+	a.check(a.s.logHeard())
+	a.check(a.batch.Commit(pebble.NoSync))
+	a.check(a.batch.Close())
+	a.s.queue.add(a.queued)
+	a.batch, a.queued = nil, Queue{}
+	a.s.unsynced.Store(true)
+	return a.s.ticket(), a.s.Err()
+}
+
+// Reminder is a record that waits for the retry window to pass.
+type Reminder struct {
+	age     ledger.Age
+	Account string
+	Key     []byte
+}
+
+func (r Reminder) key() []byte {
+	key := binary.BigEndian.AppendUint64([]byte{reminderKey}, uint64(r.age))
+	return append(append(append(key, r.Account...), 0), r.Key...)
+}

@@ -1,0 +1,73 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinbox.dev/twinbox/internal/storage/disk"
+)
+
+// backupFile marks a copy of a data folder. A server that starts on one is an old disk,
+// even if its witness and its peer have been lost or put back too.
+const backupFile = "backup"
+
+// Checkpoint makes a folder that holds the metadata as it is now, and hard links for most of
+// that. With the bodies it would be a data folder. There is one at a time; the caller removes it.
+func (s *Store) Checkpoint() (dir string, err error) {
+	fsys := s.opts.FS
+	dir = fsys.PathJoin(s.opts.Dir, "checkpoint")
+	if err := fsys.RemoveAll(dir); err != nil {
+		return "", err
+	}
+	if err := s.db.Checkpoint(fsys.PathJoin(dir, metaDir), pebble.WithFlushedWAL()); err != nil {
+		return "", err
+	}
+	if err := vfs.Copy(fsys, s.labelPath(), fsys.PathJoin(dir, labelFile)); err != nil {
+		return "", err
+	}
+	mark, err := fsys.Create(fsys.PathJoin(dir, backupFile), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return "", err
+	}
+	return dir, mark.Close()
+}
+
+// isBackup reports whether the data folder has been restored since its last start.
+func (s *Store) isBackup() (bool, error) {
+	_, err := s.opts.FS.Stat(s.opts.FS.PathJoin(s.opts.Dir, backupFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// unmark is for when the disk's record durably says that it is old.
+func (s *Store) unmark() error {
+	if err := s.opts.FS.Remove(s.opts.FS.PathJoin(s.opts.Dir, backupFile)); err != nil {
+		return err
+	}
+	return disk.SyncDir(s.opts.FS, s.opts.Dir)
+}
+
+// OpenBackup opens a copy for reading, and changes nothing in it. An account's writes must
+// not be committed. Close it by closing its DB.
+func OpenBackup(fsys vfs.FS, dir string) (s *Store, err error) {
+	s = &Store{opts: Options{FS: unlocked{fsys}, Dir: dir, Log: slog.Default()}, stopped: make(chan struct{})}
+	o := s.pebbleOptions()
+	o.FS, o.ReadOnly = s.opts.FS, true
+	if s.db, err = pebble.Open(fsys.PathJoin(dir, metaDir), o); err != nil {
+		return nil, fmt.Errorf("opening the backup in %s: %w", dir, err)
+	}
+	return s, nil
+}
+
+// unlocked lets several read a backup at once, from a disk that may be read-only.
+type unlocked struct{ vfs.FS }
+
+func (unlocked) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }

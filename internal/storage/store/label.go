@@ -1,0 +1,75 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinbox.dev/twinbox/internal/core/protocol"
+	"twinbox.dev/twinbox/internal/storage/disk"
+)
+
+// Format numbers the layout of a data folder. 2 and 3 added fields to some records, and read the older ones as they are.
+const Format = 3
+
+// The label says whose a data folder is. It can be read without opening the
+// metadata, which would change the folder, and an operator can read it too.
+const (
+	labelFile = "label"
+	labelText = "twinbox format %d side %s pair %x\n"
+)
+
+func (s *Store) labelPath() string { return s.opts.FS.PathJoin(s.opts.Dir, labelFile) }
+
+func (s *Store) checkLabel(seen *protocol.Witness) error {
+	data, err := readFile(s.opts.FS, s.labelPath())
+	if err != nil || data == nil {
+		return err
+	}
+	var format int
+	var side string
+	var pair uint64
+	_, err = fmt.Sscanf(string(data), labelText, &format, &side, &pair)
+	switch {
+	case format > Format:
+		return fmt.Errorf("data folder %s has format %d, and this release knows up to %d: run a newer release", s.opts.Dir, format, Format)
+	case err != nil:
+		return fmt.Errorf("%s is damaged: if this is the server's own data folder, delete that file", s.labelPath())
+	case side != s.opts.Side.String():
+		return fmt.Errorf("data folder %s belongs to side %s, but this server is side %s: correct `side` or `data`, or empty the folder and the peer will refill it", s.opts.Dir, side, s.opts.Side)
+	case seen != nil && seen.Pair != 0 && pair != 0 && seen.Pair != pair:
+		return s.otherPair()
+	}
+	return nil
+}
+
+func (s *Store) otherPair() error {
+	return fmt.Errorf("data folder %s belongs to another pair than the witness %s: correct `data` or `witness`", s.opts.Dir, s.opts.Witness)
+}
+
+func (s *Store) writeLabel(pair uint64) error {
+	fsys, text := s.opts.FS, fmt.Sprintf(labelText, Format, s.opts.Side, pair)
+	if old, err := readFile(fsys, s.labelPath()); err != nil || string(old) == text {
+		return err
+	}
+	// A label must never name a pair that the witness might not.
+	if err := s.witness.file.SyncData(); err != nil {
+		return s.witness.explain(err)
+	}
+	// Each attempt starts afresh, so none trusts a sync that has failed.
+	if err := s.fs.Retry(func() error {
+		f, err := fsys.Create(s.labelPath()+".new", vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		_, err = f.Write([]byte(text))
+		if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+			return err
+		}
+		return fsys.Rename(s.labelPath()+".new", s.labelPath())
+	}); err != nil {
+		return err
+	}
+	return disk.SyncDir(fsys, s.opts.Dir)
+}

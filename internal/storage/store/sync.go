@@ -1,0 +1,234 @@
+package store
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"twinbox.dev/twinbox/internal/core/codec"
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/protocol"
+	"twinbox.dev/twinbox/internal/storage/disk"
+)
+
+// Ticket is the number of the sync that makes a commit durable. Zero is always durable.
+type Ticket uint64
+
+// syncer runs one sync at a time, for everything that was committed before it began.
+// Pebble's log is sequential, so a synced write covers all that came before it.
+type syncer struct {
+	begun, durable atomic.Uint64 // tickets; durable is the watermark
+	unsynced       atomic.Bool
+	busySince      atomic.Int64 // since opening; 0 between syncs
+	pace           disk.Pace
+	wake           chan struct{}
+
+	mu      sync.Mutex
+	waiting []callback
+
+	diskMu      sync.Mutex
+	disk        protocol.Disk
+	diskChanged bool
+	highest     atomic.Uint32 // disk.Highest is at least this
+}
+
+type callback struct {
+	ticket Ticket
+	run    func()
+}
+
+type progress struct {
+	seq, peerSeq uint64
+	age          ledger.Age
+}
+
+func (p *progress) Code(c *codec.Coder) {
+	codec.Int(c, &p.seq)
+	codec.Int(c, &p.peerSeq)
+	codec.Int(c, &p.age)
+}
+
+func (s *Store) startSyncer() {
+	s.wake = make(chan struct{}, 1)
+	s.workers.Go(func() {
+		for {
+			select {
+			case <-s.stopped:
+				return
+			case <-s.wake:
+			}
+			if err := s.sync(); err != nil {
+				s.Fail(fmt.Errorf("syncing %s: %w", s.opts.Dir, err))
+				return
+			}
+		}
+	})
+	s.workers.Go(func() {
+		tick := time.NewTicker(time.Second)
+		defer tick.Stop()
+		for {
+			select {
+			case <-s.stopped:
+				return
+			case <-tick.C:
+			}
+			if s.unsynced.Load() {
+				s.Probe()
+			}
+			if err := s.witness.sync(); err != nil {
+				s.Fail(err)
+			}
+			s.fs.Restock()
+		}
+	})
+}
+
+func (s *Store) sync() error {
+	s.busySince.Store(int64(time.Since(s.opened)))
+	defer s.busySince.Store(0)
+	batch := s.db.NewBatch()
+	defer batch.Close()
+
+	s.diskMu.Lock()
+	s.unsynced.Store(false)
+	ticket := s.begun.Add(1)
+	s.disk.Position().Seq = ticket
+	if s.diskChanged {
+		_ = batch.Set([]byte{diskKey}, codec.Append(nil, &s.disk), nil) // can't fail without an index
+		s.diskChanged = false
+	}
+	_ = batch.Set([]byte{progressKey}, codec.Append(nil, &progress{ticket, s.disk.PeerSeq, s.Age()}), nil)
+	seen := s.disk.Witness()
+	s.diskMu.Unlock()
+
+	if err := batch.Commit(pebble.Sync); err != nil {
+		return err
+	}
+	if err := s.fs.Retry(func() error { return s.witness.write(seen) }); err != nil {
+		return err
+	}
+
+	s.pace.Note(s.Stalled())
+
+	// Callbacks run under the lock, so that one account's messages leave in order.
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.durable.Store(ticket)
+	left := s.waiting[:0]
+	for _, c := range s.waiting {
+		if c.ticket <= Ticket(ticket) {
+			c.run()
+		} else {
+			left = append(left, c)
+		}
+	}
+	clear(s.waiting[len(left):])
+	if s.waiting = left; len(left) > 0 {
+		s.Probe()
+	}
+	return nil
+}
+
+// ticket returns the ticket of whatever has been committed so far.
+func (s *Store) ticket() Ticket { return Ticket(s.begun.Load() + 1) }
+
+// Probe starts a sync without waiting for it.
+func (s *Store) Probe() {
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+}
+
+// After calls run once the ticket is durable, behind earlier calls for no later ticket.
+// run must not block or use the store. If the store stops first, it is never called.
+func (s *Store) After(t Ticket, run func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if uint64(t) <= s.durable.Load() {
+		run()
+		return
+	}
+	s.waiting = append(s.waiting, callback{t, run})
+	if uint64(t) > s.begun.Load() {
+		s.Probe()
+	}
+}
+
+// Wait returns once the ticket is durable.
+func (s *Store) Wait(t Ticket) error {
+	if uint64(t) <= s.durable.Load() {
+		return nil
+	}
+	done := make(chan struct{})
+	s.After(t, func() { close(done) })
+	select {
+	case <-done:
+		return nil
+	case <-s.stopped:
+		return s.Err()
+	}
+}
+
+// Sync makes everything that has been committed durable.
+func (s *Store) Sync() error { return s.Wait(s.ticket()) }
+
+// Seq returns how far the present epoch has durably got.
+func (s *Store) Seq() uint64 { return s.durable.Load() }
+
+// Stalled returns how long the sync that is running has taken so far.
+func (s *Store) Stalled() time.Duration {
+	if since := s.busySince.Load(); since != 0 {
+		return time.Since(s.opened) - time.Duration(since)
+	}
+	return 0
+}
+
+// Pace returns how long syncs are taking, or 0 if there has been none for a while.
+func (s *Store) Pace(while time.Duration) time.Duration { return s.pace.Typical(s.Stalled(), while) }
+
+// Disk returns what the data folder knows of itself, as far as is durable.
+func (s *Store) Disk() protocol.Disk {
+	s.diskMu.Lock()
+	defer s.diskMu.Unlock()
+	d := s.disk.Clone()
+	d.Position().Seq, d.Age = s.Seq(), s.Age()
+	return d
+}
+
+// Update changes that, unless change fails, and returns it once it is durable.
+// The caller makes one call at a time.
+func (s *Store) Update(change func(*protocol.Disk) error) (protocol.Disk, error) {
+	s.diskMu.Lock()
+	d := s.disk.Clone()
+	err := change(&d)
+	if err == nil {
+		d.Highest = max(d.Highest, s.disk.Highest) // change may put back an earlier copy
+		s.disk, s.diskChanged = d.Clone(), true
+	}
+	t := s.ticket()
+	s.diskMu.Unlock()
+	if err == nil {
+		err = s.Wait(t)
+	}
+	if err == nil {
+		err = s.writeLabel(d.Pair)
+	}
+	return d, err
+}
+
+// NoteValidity has the witness remember a UIDVALIDITY, from the next sync on.
+func (s *Store) NoteValidity(v uint32) {
+	if v > s.highest.Load() {
+		s.diskMu.Lock()
+		defer s.diskMu.Unlock()
+		s.disk.Highest = max(s.disk.Highest, v)
+		s.highest.Store(s.disk.Highest)
+	}
+}
+
+// WitnessAtStart returns what the witness said before this epoch, or nil.
+func (s *Store) WitnessAtStart() *protocol.Witness { return s.witness.atStart }

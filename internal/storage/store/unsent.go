@@ -1,0 +1,69 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"twinbox.dev/twinbox/internal/core/codec"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/storage/body"
+	"twinbox.dev/twinbox/internal/storage/segment"
+)
+
+// Unsent is a body that arrived while the peer was away. They are listed in the order in which
+// they lie on disk, so that catching up can read them in one sweep. The list is only a hint:
+// the peer pulls any body that it still lacks when it is told of the message.
+type Unsent struct {
+	Content mailbox.ContentID
+	Account string
+	Nth     int64            // of the account's messages that the peer lacked
+	At      segment.Location // collection may have moved it since
+	key     []byte
+}
+
+// Code implements codec.Record.
+func (u *Unsent) Code(c *codec.Coder) {
+	c.Array(u.Content[:])
+	codec.String(&u.Account, c)
+	codec.Int(c, &u.Nth)
+	codec.Int(c, &u.At.Length)
+}
+
+// NoteUnsent adds a body to the list.
+func (a *Account) NoteUnsent(pin *body.Pin, nth int64) {
+	key := []byte{unsentKey}
+	for _, part := range [...]uint64{uint64(a.s.Age()), uint64(pin.At.Segment), uint64(pin.At.Offset)} {
+		key = binary.BigEndian.AppendUint64(key, part)
+	}
+	a.check(a.writer().Set(append(key, a.name...), codec.Append(nil, &Unsent{Content: pin.Content(), Account: a.name, Nth: nth, At: pin.At}), nil))
+}
+
+// Unsent returns the next page of the list. Start after the zero value.
+func (s *Store) Unsent(last Unsent) ([]Unsent, error) {
+	from := []byte{unsentKey}
+	if last.key != nil {
+		from = append(bytes.Clone(last.key), 0)
+	}
+	return page(s, from, []byte{unsentKey + 1}, func(it *pebble.Iterator) (Unsent, error) {
+		defer it.Next()
+		u := Unsent{key: bytes.Clone(it.Key())}
+		u.At.Segment, u.At.Offset = segment.ID(binary.BigEndian.Uint64(u.key[9:])), int64(binary.BigEndian.Uint64(u.key[17:]))
+		err := codec.Decode(it.Value(), &u)
+		if err != nil { // format 1 has no length, and a zero stands for none
+			err = codec.Decode(append(bytes.Clone(it.Value()), 0), &u)
+		}
+		return u, err
+	})
+}
+
+// Sent takes bodies off the list.
+func (s *Store) Sent(sent []Unsent) error {
+	batch := s.db.NewBatch()
+	for _, u := range sent {
+		_ = batch.Delete(u.key, nil) // can't fail without an index
+	}
+	return errors.Join(batch.Commit(pebble.NoSync), batch.Close())
+}

@@ -1,0 +1,117 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinbox.dev/twinbox/internal/core/codec"
+	"twinbox.dev/twinbox/internal/core/protocol"
+	"twinbox.dev/twinbox/internal/storage/disk"
+)
+
+// The witness file is a checksum, a length and a protocol.Witness. It is
+// far smaller than a sector, so it is overwritten in place.
+const witnessSize = 64
+
+type witness struct {
+	file     vfs.File
+	path     string
+	atStart  *protocol.Witness
+	unsynced atomic.Bool
+}
+
+func readFile(fsys vfs.FS, path string) ([]byte, error) {
+	f, err := fsys.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	return io.ReadAll(f)
+}
+
+// readWitness returns nil if there is none. One that is damaged is as good as none.
+func readWitness(fsys vfs.FS, path string) (*protocol.Witness, error) {
+	data, err := readFile(fsys, path)
+	if err != nil {
+		return nil, fmt.Errorf("reading the witness: %w", err)
+	}
+	var w protocol.Witness
+	if len(data) != witnessSize || binary.BigEndian.Uint32(data) != crc32.ChecksumIEEE(data[4:]) ||
+		codec.Decode(data[5:min(5+int(data[4]), witnessSize)], &w) != nil {
+		return nil, nil
+	}
+	return &w, nil
+}
+
+func openWitness(fsys vfs.FS, path string, atStart *protocol.Witness) (*witness, error) {
+	w := &witness{path: path, atStart: atStart}
+	err := makeDir(fsys, fsys.PathDir(path))
+	if err == nil && atStart == nil {
+		w.file, err = fsys.Create(path, vfs.WriteCategoryUnspecified)
+	} else if err == nil {
+		w.file, err = fsys.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	}
+	if err == nil {
+		err = disk.SyncDir(fsys, fsys.PathDir(path))
+	}
+	return w, w.explain(err)
+}
+
+func (w *witness) explain(err error) error {
+	if err != nil {
+		return fmt.Errorf("writing the witness %s: %w", w.path, err)
+	}
+	return nil
+}
+
+func (w *witness) write(seen protocol.Witness) error {
+	if seen.Pair == 0 && w.atStart != nil {
+		seen.Pair = w.atStart.Pair // an empty disk doesn't know yet
+	}
+	var data [witnessSize]byte
+	data[4] = byte(len(codec.Append(data[5:5], &seen)))
+	binary.BigEndian.PutUint32(data[:], crc32.ChecksumIEEE(data[4:]))
+	_, err := w.file.WriteAt(data[:], 0)
+	w.unsynced.Store(true)
+	return w.explain(err)
+}
+
+func (w *witness) sync() error {
+	if !w.unsynced.Swap(false) {
+		return nil
+	}
+	return w.explain(w.file.SyncData())
+}
+
+func (w *witness) close() error {
+	if w.file == nil {
+		return nil
+	}
+	return errors.Join(w.sync(), w.file.Close())
+}
+
+// makeDir creates a folder and its parents, so that they survive a loss of power.
+func makeDir(fsys vfs.FS, dir string) error {
+	if _, err := fsys.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	parent := fsys.PathDir(dir)
+	if parent != dir {
+		if err := makeDir(fsys, parent); err != nil {
+			return err
+		}
+	}
+	if err := fsys.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	return disk.SyncDir(fsys, parent)
+}
