@@ -61,7 +61,7 @@ groups:
         annotations:
           summary: "One delivery in a hundred to {{ $labels.instance }} takes over a second."
       - alert: TwinboxDamageRepaired
-        expr: increase(twinbox_mended_bodies_total[1h]) > 0 or increase(twinbox_repaired_folders_total[1h]) > 0
+        expr: increase(twinbox_repaired_bodies_total[1h]) > 0 or increase(twinbox_repaired_folders_total[1h]) > 0
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} found damage and repaired it from its peer. Check its disk."

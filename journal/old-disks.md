@@ -81,7 +81,7 @@ Only the tombstone tells the two kinds of mail apart, so the question is which t
 | Keep those first seen between the break and a window after the loss, as spans of the server's age. | The fewest. But ages are each disk's own, so a span means nothing after the next rebuild, or a move. And it must start a window *before* the break, as a stand-in takes retries of mail that had crossed. |
 | **Mark the message itself as lasting.** | Chosen. The mark is one bit of the fact, so it reaches the peer, outlives a second rebuild, and goes along with a move. |
 
-There are three rules, in `internal/core/merge/lasting.go`:
+There are three rules, in `internal/core/merge/pinned.go`:
 - A rebuild marks every delivery in the account, alive or deleted. It rewrites each of them anyway. Most are too old to need it, but to tell which we would have to know when the break began.
 - For a retry window after the meeting that found the loss, new deliveries are marked. An account that moves meanwhile takes the rest of that time with it.
 - Nothing expires until the sides are linked and have caught up, because until then a loss may be unknown. That holds back at most one window's tombstones; those of the outage waited already.

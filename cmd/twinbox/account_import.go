@@ -30,7 +30,7 @@ func (c accountImportCommand) Run() error {
 		case err != nil:
 			return fmt.Errorf("the import broke off, and resumes if you run it again: %w", err)
 		case n.Bad > 0:
-			return fmt.Errorf("skipped %s; mend the file, and run the import again", amount.Count(n.Bad, "line"))
+			return fmt.Errorf("skipped %s; repair the file, and run the import again", amount.Count(n.Bad, "line"))
 		}
 		return nil
 	})

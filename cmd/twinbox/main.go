@@ -17,7 +17,7 @@ type commands struct {
 	Status    statusCommand    `cmd:"" help:"Say how a pair stands: link, backlog, catch-up, and anything stuck."`
 	Console   consoleCommand   `cmd:"" help:"Print a link to the web console, with the admin token in it."`
 	Inspect   inspectCommand   `cmd:"" help:"Show an account's folders on both sides, and where renumbered messages went."`
-	Verify    verifyCommand    `cmd:"" help:"Check and compare all mail on both sides, and mend what is damaged."`
+	Verify    verifyCommand    `cmd:"" help:"Check and compare all mail on both sides, and repair what is damaged."`
 	Resume    resumeCommand    `cmd:"" help:"Make a side with an old or empty disk serve, when its peer is gone for good."`
 	Init      initCommand      `cmd:"" help:"Write the configuration and the key for a new pair."`
 	Config    configCommand    `cmd:"" help:"Work with a configuration file."`

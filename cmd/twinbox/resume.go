@@ -40,7 +40,7 @@ func (c resumeCommand) Run() error {
 	}
 	fmt.Printf(resumeRisks, side)
 	if peer := p.Sides[side.Peer()]; peer.Error == "" {
-		fmt.Printf("\nSIDE %s IS RUNNING: its admin port answers. Mend the link instead.\n", peer.Side)
+		fmt.Printf("\nSIDE %s IS RUNNING: its admin port answers. Repair the link instead.\n", peer.Side)
 	}
 	if !c.Yes {
 		fmt.Print("\nType yes to go on: ")

@@ -15,8 +15,8 @@ type verifyCommand struct {
 }
 
 func (verifyCommand) Help() string {
-	return "Each side reads all its mail at full speed, and mends what it can from the other. Exits with 0 if both copies " +
-		"are now whole and the same, 1 if not everything could be checked, and 2 if some damage could not be mended."
+	return "Each side reads all its mail at full speed, and repairs what it can from the other. Exits with 0 if both copies " +
+		"are now whole and the same, 1 if not everything could be checked, and 2 if some damage could not be repaired."
 }
 
 func (c verifyCommand) Run() error {
@@ -45,8 +45,8 @@ func (c verifyCommand) Run() error {
 			fmt.Printf("side %s: not checked: %s\n", s.Side, s.Error)
 			continue
 		}
-		fmt.Printf("side %s: %s compared, %d skipped; %s repaired; %s mended, %d lost\n", s.Side, amount.Count(s.Accounts, "account"),
-			s.Skipped, amount.Count(s.RepairedFolders, "folder"), amount.Count(s.MendedBodies, "body"), s.LostBodies)
+		fmt.Printf("side %s: %s compared, %d skipped; %s repaired; %s repaired, %d lost\n", s.Side, amount.Count(s.Accounts, "account"),
+			s.Skipped, amount.Count(s.RepairedFolders, "folder"), amount.Count(s.RepairedBodies, "body"), s.LostBodies)
 	}
 	fmt.Printf("%v: %s\n", health, verdict)
 	return exitWith(health)
@@ -59,7 +59,7 @@ func judgeVerified(sides [2]admin.Verified) (status.Health, string) {
 		return status.Critical, "some mail is damaged, and the peer was away or has no good copy; if this lasts while linked, restore it from a backup"
 	case a.Error != "" || b.Error != "" || a.Skipped+b.Skipped > 0:
 		return status.Warning, "not everything was checked; run this again while the sides are linked"
-	case a.RepairedFolders+b.RepairedFolders+a.MendedBodies+b.MendedBodies > 0:
+	case a.RepairedFolders+b.RepairedFolders+a.RepairedBodies+b.RepairedBodies > 0:
 		return status.OK, "both copies are whole and the same, after repairs; have a look at the disk that needed them"
 	}
 	return status.OK, "both copies are whole and the same"

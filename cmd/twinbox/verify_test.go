@@ -31,27 +31,27 @@ func damagedPair(t *testing.T) *pair.Pair {
 	return p
 }
 
-func TestVerifyMendsTheOtherSide(t *testing.T) {
+func TestVerifyRepairsTheOtherSide(t *testing.T) {
 	t.Parallel()
 	p := damagedPair(t)
 	expect(t, p.A, "verify", 1, "side b: not checked")
 	must.Succeed(t, p.B.Start())
 	awaitCalm(t, p)
-	expect(t, p.A, "verify", 0, "side b: .* 1 body mended, 0 lost")
-	expect(t, p.B, "verify --json", 0, `"side":"b".*"mended_bodies":0`)
+	expect(t, p.A, "verify", 0, "side b: .* 1 body repaired, 0 lost")
+	expect(t, p.B, "verify --json", 0, `"side":"b".*"repaired_bodies":0`)
 }
 
-func TestTheScrubMendsWhatNobodyReads(t *testing.T) {
+func TestTheScrubRepairsWhatNobodyReads(t *testing.T) {
 	t.Parallel()
 	p := damagedPair(t)
-	// With the peer away the first scrub can only find the damage, so it takes a later one to mend it.
+	// With the peer away the first scrub can only find the damage, so it takes a later one to repair it.
 	p.Wire.Cut()
 	must.Succeed(t, p.B.Configure("peer.lease = \"4s\"\nscrub_interval = \"200ms\""))
 	must.Succeed(t, p.B.Start())
 	must.Await(t, "a scrub finds the damage", func() bool { return strings.Contains(p.B.Log(), "the scrub found trouble") })
 	p.Wire.Heal()
-	must.Await(t, "a scrub has mended it", func() bool {
+	must.Await(t, "a scrub has repaired it", func() bool {
 		_, metrics := page(t, "GET", "http://"+p.B.Admin+"/metrics")
-		return strings.Contains(metrics, "\ntwinbox_mended_bodies_total 1\n") && strings.Contains(metrics, "\ntwinbox_lost_bodies 0\n")
+		return strings.Contains(metrics, "\ntwinbox_repaired_bodies_total 1\n") && strings.Contains(metrics, "\ntwinbox_lost_bodies 0\n")
 	})
 }

@@ -78,8 +78,8 @@ func (l *Ledger) Folder(id mailbox.FolderID) *Folder {
 	f := &Folder{}
 	if l.folders.complete || !l.get(l.key(folderKey, uint64(id)), f) {
 		f.Fact.ID = id
-		f.Mark = mailbox.Mark{Next: 1, ModSeq: 1}
-		f.Agreed = f.Mark
+		f.HighWater = mailbox.HighWater{Next: 1, ModSeq: 1}
+		f.Agreed = f.HighWater
 		if isDefault(id) {
 			f.Fact = mailbox.DefaultFolders()[id-1]
 			f.Name = f.Fact.Name

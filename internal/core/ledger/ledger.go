@@ -81,7 +81,7 @@ type Head struct {
 	Rebuilding               bool // the views were discarded, and no verdict has replaced them
 	PeerNeedsAll             bool // the peer has said that its records are stale
 
-	// WaryUntil is set if the account came from a pair that had just lost a disk. See package merge's lasting.go.
+	// WaryUntil is set if the account came from a pair that had just lost a disk. See package merge's pinned.go.
 	WaryUntil Age
 }
 

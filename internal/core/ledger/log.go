@@ -27,7 +27,7 @@ type Change struct {
 
 	Message  mailbox.ID
 	Creates  bool // only such a change can bring a message into being on the peer
-	Buries   bool
+	Deletes  bool
 	Moves    bool             // perhaps away and back again, if the peer did both
 	Size     int64            // of the body that it creates
 	From, To mailbox.FolderID // the folders whose views it affects
@@ -39,7 +39,7 @@ func (ch *Change) AboutMessage() bool { return !ch.Vacates && ch.Folder == nil &
 // Code implements codec.Record.
 func (ch *Change) Code(c *codec.Coder) {
 	ch.Position.Code(c)
-	c.Bools(&ch.Own, &ch.Creates, &ch.Buries, &ch.Vacates, &ch.Moves)
+	c.Bools(&ch.Own, &ch.Creates, &ch.Deletes, &ch.Vacates, &ch.Moves)
 	codec.Optional(c, &ch.Folder, (*mailbox.Folder).Code)
 	codec.Optional(c, &ch.Name, (*mailbox.Name).Code)
 	if ch.AboutMessage() {
@@ -68,7 +68,7 @@ func (b *Backlog) Code(c *codec.Coder) {
 // Add counts a change in, or with a sign of -1 out.
 func (b *Backlog) Add(ch *Change, sign int64) {
 	b.Changes += sign
-	if ch.Creates && !ch.Buries {
+	if ch.Creates && !ch.Deletes {
 		b.Messages += sign
 		b.Bytes += sign * ch.Size
 	}
@@ -85,7 +85,7 @@ func (l *Ledger) Append(ch Change, now int64) {
 		l.Own = l.Seq
 		l.Backlog.Add(&ch, +1)
 	}
-	if ch.Buries {
+	if ch.Deletes {
 		m := l.Message(ch.Message)
 		m.buried = l.Seq
 		l.messages.put(m.ID, m)
@@ -164,7 +164,7 @@ func (l *Ledger) Trim(seq uint64) {
 	var buried []mailbox.ID
 	l.Log(l.Covered, func(ch *Change) bool {
 		l.kv.Delete(l.key(LogKey, ch.Seq))
-		if ch.Buries {
+		if ch.Deletes {
 			buried = append(buried, ch.Message)
 		}
 		return ch.Seq < seq

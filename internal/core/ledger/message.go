@@ -87,7 +87,7 @@ func (l *Ledger) PutFact(fact mailbox.Message, now Age) *Message {
 		m = &Message{Message: mailbox.Message{Gone: true}, Seen: now}
 	}
 	if fact.Gone {
-		fact = mailbox.Message{ID: fact.ID, Gone: true, Delivered: fact.Delivered, Lasting: fact.Lasting}
+		fact = mailbox.Message{ID: fact.ID, Gone: true, Delivered: fact.Delivered, Pinned: fact.Pinned}
 	}
 	if m.Gone != fact.Gone || m.Folder != fact.Folder {
 		l.countFact(&m.Message, -1)
@@ -135,7 +135,7 @@ func (l *Ledger) flushMessages() {
 // the message as alive again: what it said before came ahead of its confirmation.
 // That says nothing of a disk that the peer had before.
 func (l *Ledger) prunable(m *Message) bool {
-	return m != nil && m.Gone && !m.Lasting && m.buried <= l.Covered && len(m.Places) == 0
+	return m != nil && m.Gone && !m.Pinned && m.buried <= l.Covered && len(m.Places) == 0
 }
 
 // prune drops a tombstone that the peer no longer needs, or leaves it to wait out the retry window.

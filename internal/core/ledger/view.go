@@ -68,7 +68,7 @@ func (l *Ledger) Find(f *Folder, uids []mailbox.UID) []mailbox.Entry {
 	return found
 }
 
-// PutEntry adds or replaces an entry. The caller moves the folder's mark.
+// PutEntry adds or replaces an entry. The caller moves the folder's high water.
 func (l *Ledger) PutEntry(f *Folder, e mailbox.Entry) {
 	if old, ok := l.indexedEntry(f, e.UID); ok && l.digest(&old) == l.digest(&e) {
 		return // a view that stands comes back in the verdict
@@ -177,7 +177,7 @@ func (l *Ledger) Clear(f *Folder) []mailbox.ID {
 		l.deleteAll(kind, f.ID())
 	}
 	*f = Folder{Fact: f.Fact, Holds: f.Holds, View: mailbox.View{
-		Name: f.Name, Validity: f.Validity, Era: f.Era, Mark: mailbox.Mark{Next: 1, ModSeq: 1},
+		Name: f.Name, Validity: f.Validity, Era: f.Era, HighWater: mailbox.HighWater{Next: 1, ModSeq: 1},
 	}}
 	f.forgetRecent()
 	l.Touch(f)

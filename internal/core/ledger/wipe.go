@@ -18,7 +18,7 @@ func (l *Ledger) Wipe() {
 }
 
 // Retries returns the deliveries that are deleted, and remembered in case they are retried, and those of them that last.
-func (l *Ledger) Retries() (ids, lasting []mailbox.ID) {
+func (l *Ledger) Retries() (ids, pinned []mailbox.ID) {
 	l.flushMessages()
 	l.scan(l.key(MessageKey), 0, func(key, value []byte) bool {
 		// A move waits for this scan, and a record that has room for a content id is no tombstone.
@@ -28,11 +28,11 @@ func (l *Ledger) Retries() (ids, lasting []mailbox.ID) {
 		var m Message
 		ok := l.decode(key, value, &m)
 		if m.Gone && m.Delivered && len(m.Places) == 0 {
-			if ids = append(ids, mailbox.ID(key[1:])); m.Lasting {
-				lasting = append(lasting, mailbox.ID(key[1:]))
+			if ids = append(ids, mailbox.ID(key[1:])); m.Pinned {
+				pinned = append(pinned, mailbox.ID(key[1:]))
 			}
 		}
 		return ok
 	})
-	return ids, lasting
+	return ids, pinned
 }

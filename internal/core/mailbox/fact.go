@@ -11,12 +11,12 @@ import (
 // then the side as the lowest bit. Zero is the stamp of creation, which undoes nothing.
 type Stamp uint64
 
-// Message is the fact of a message. Once it is Gone, only ID, Delivered and Lasting are kept.
+// Message is the fact of a message. Once it is Gone, only ID, Delivered and Pinned are kept.
 type Message struct {
 	ID        ID
 	Gone      bool
 	Delivered bool // it came by LMTP, so a retry may bring it again
-	Lasting   bool // a lost disk may hold another attempt at that delivery, so its tombstone never expires
+	Pinned    bool // a lost disk may hold another attempt at that delivery, so its tombstone never expires
 	Content   ContentID
 	Size      int64
 	Date      int64 // the internal date, in Unix seconds
@@ -71,7 +71,7 @@ func (m *Message) FlagsOn() []string {
 // Code implements codec.Record. It leaves out the ID, which on disk is in the key.
 func (m *Message) Code(c *codec.Coder) {
 	left, poured := m.Left != Number{}, len(m.Poured) > 0
-	if c.Bools(&m.Gone, &m.Delivered, &m.Lasting, &left, &poured); m.Gone {
+	if c.Bools(&m.Gone, &m.Delivered, &m.Pinned, &left, &poured); m.Gone {
 		return
 	}
 	c.Array(m.Content[:])

@@ -2,17 +2,19 @@ package mailbox
 
 import "twinbox.dev/twinbox/internal/core/codec"
 
-// Mark is how far a view has got: its UIDNEXT and HIGHESTMODSEQ.
-type Mark struct {
+// HighWater is how far a view has got: its UIDNEXT and HIGHESTMODSEQ.
+type HighWater struct {
 	Next   UID
 	ModSeq ModSeq
 }
 
-// Max returns the mark that is at least as far as both.
-func (m Mark) Max(o Mark) Mark { return Mark{max(m.Next, o.Next), max(m.ModSeq, o.ModSeq)} }
+// Max returns the high water that is at least as far as both.
+func (m HighWater) Max(o HighWater) HighWater {
+	return HighWater{max(m.Next, o.Next), max(m.ModSeq, o.ModSeq)}
+}
 
 // Code implements codec.Record.
-func (m *Mark) Code(c *codec.Coder) {
+func (m *HighWater) Code(c *codec.Coder) {
 	codec.Int(c, &m.Next)
 	codec.Int(c, &m.ModSeq)
 }
@@ -30,11 +32,11 @@ type View struct {
 	// Era is the UIDVALIDITY at which the numbers last started again from 1. Most
 	// changes of UIDVALIDITY keep the numbers, and so leave views that can be merged.
 	Era uint32
-	Mark
+	HighWater
 	Horizon ModSeq // UIDs that vanished up to here may have been forgotten
 	Digest  uint64 // of the entries
 
-	Agreed Mark // of the newest verdict that this side knows both to hold
+	Agreed HighWater // of the newest verdict that this side knows both to hold
 	// Served is the modseq at which this side last showed the folder alone, or 0.
 	// A verdict that has since been agreed above it has dealt with it.
 	Served ModSeq
@@ -45,7 +47,7 @@ func (v *View) Code(c *codec.Coder) {
 	codec.String(&v.Name, c)
 	codec.Int(c, &v.Validity)
 	codec.Int(c, &v.Era)
-	v.Mark.Code(c)
+	v.HighWater.Code(c)
 	codec.Int(c, &v.Horizon)
 	codec.Int(c, &v.Digest)
 	v.Agreed.Code(c)

@@ -70,12 +70,12 @@ func (a *Account) log(ch ledger.Change, from origin) {
 }
 
 func (a *Account) recordMessage(fact mailbox.Message, creates bool, from origin) {
-	ch := ledger.Change{Message: fact.ID, Creates: creates, Buries: fact.Gone}
+	ch := ledger.Change{Message: fact.ID, Creates: creates, Deletes: fact.Gone}
 	if old := a.Message(fact.ID); old != nil {
 		ch.From, ch.Moves = old.Folder, fact.Moved > old.Moved
-		fact.Lasting = fact.Lasting || old.Lasting
+		fact.Pinned = fact.Pinned || old.Pinned
 	} else if fact.Delivered && a.wary() > 0 {
-		fact.Lasting = true
+		fact.Pinned = true
 	}
 	m := a.PutFact(fact, a.Self.Age)
 	ch.To, ch.Size = m.Folder, m.Size

@@ -11,14 +11,14 @@ import (
 // mergeMessage returns a with what b adds, and whether that is anything.
 // The result is the same whichever comes first.
 func mergeMessage(a, b mailbox.Message) (merged mailbox.Message, changed bool) {
-	if b.Lasting && !a.Lasting {
-		a.Lasting, changed = true, true
+	if b.Pinned && !a.Pinned {
+		a.Pinned, changed = true, true
 	}
 	switch {
 	case a.Gone: // a deletion is final
 		return a, changed
 	case b.Gone:
-		b.Lasting = a.Lasting
+		b.Pinned = a.Pinned
 		return b, true
 	}
 	merged = a
@@ -132,10 +132,10 @@ func (a *Account) Outbox(after uint64, maxChanges int, maxBytes int64) (changes 
 	return changes, through
 }
 
-// Burials returns the first of our deletions after a position, for the peer's Bury.
-func (a *Account) Burials(after uint64, most int) (changes []Change) {
+// Deletes returns the first of our deletions after a position, for the peer's ApplyDeletes.
+func (a *Account) Deletes(after uint64, most int) (changes []Change) {
 	a.Log(after, func(logged *ledger.Change) bool {
-		if logged.Own && logged.Buries {
+		if logged.Own && logged.Deletes {
 			if m := a.Message(logged.Message); m != nil {
 				changes = append(changes, Change{Position: logged.Position, Message: new(m.Message)})
 			}
@@ -175,9 +175,9 @@ func (a *Account) Merge(changes []Change, epochs []uint64) {
 	}
 }
 
-// Bury stores only the deletions among changes that can't be merged for want of room. They
+// ApplyDeletes stores only the deletions among changes that can't be merged for want of room. They
 // are final, so their order doesn't matter. The link must have ended: the next sends them all again.
-func (a *Account) Bury(changes []Change, epochs []uint64) {
+func (a *Account) ApplyDeletes(changes []Change, epochs []uint64) {
 	for _, ch := range changes {
 		if ch.Message != nil && ch.Message.Gone && !a.Heard.Has(ch.Position, epochs) && a.Message(ch.Message.ID) != nil {
 			a.mergeMessage(*ch.Message, false)

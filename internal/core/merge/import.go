@@ -16,7 +16,7 @@ type Import struct {
 	Subscribed bool
 	// Validity is 0 if the source has no folder of the name, or no longer has.
 	Validity uint32
-	mailbox.Mark
+	mailbox.HighWater
 
 	// Entries has every message with From <= UID < Through, without identities or modseqs.
 	// One below From, like Vanished, is a change to a message that an earlier import brought.

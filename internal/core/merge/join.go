@@ -12,7 +12,7 @@ import (
 func (a *Account) joinEntries(f *ledger.Folder, peer *FolderView) []mailbox.ID {
 	f.Agreed = f.Agreed.Max(peer.Agreed)
 	weServed := f.Served != 0 && f.Served >= f.Agreed.ModSeq
-	f.Mark = f.Mark.Max(peer.Mark)
+	f.HighWater = f.HighWater.Max(peer.HighWater)
 	f.Horizon = max(f.Horizon, peer.Horizon)
 
 	// Nobody saw the peer's view, so ours stands. Its mail is added above.

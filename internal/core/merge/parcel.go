@@ -24,8 +24,8 @@ type Parcel struct {
 	// The identities that a retry may bring again: those in Folders, and all that are deleted.
 	Delivered, Deleted []mailbox.ID
 	// Those of them that last, and for how much longer new ones will.
-	Lasting []mailbox.ID
-	Wary    ledger.Age
+	Pinned []mailbox.ID
+	Wary   ledger.Age
 }
 
 // Packed is one folder of a parcel. One that was deleted has no View.Name.
@@ -64,7 +64,7 @@ func (a *Account) Pack(outline *Parcel) (p *Parcel, bodies []mailbox.ContentID) 
 		copies[f.ID] = f.View
 	}
 	p = a.Outline()
-	p.Deleted, p.Lasting = a.Retries()
+	p.Deleted, p.Pinned = a.Retries()
 	p.Wary = a.wary()
 	for i := range p.Folders {
 		packed := &p.Folders[i]
@@ -77,8 +77,8 @@ func (a *Account) Pack(outline *Parcel) (p *Parcel, bodies []mailbox.ContentID) 
 		}
 		for _, e := range packed.Entries {
 			m := a.Message(e.Message)
-			if m != nil && m.Lasting {
-				p.Lasting = append(p.Lasting, m.ID)
+			if m != nil && m.Pinned {
+				p.Pinned = append(p.Pinned, m.ID)
 			}
 			if e.UID < has.Next {
 				continue
@@ -95,7 +95,7 @@ func (a *Account) Pack(outline *Parcel) (p *Parcel, bodies []mailbox.ContentID) 
 // Matches reports whether clients would see no difference between two accounts.
 func (p *Parcel) Matches(o *Parcel) bool {
 	return slices.EqualFunc(p.Folders, o.Folders, func(x, y Packed) bool {
-		return x.ID == y.ID && x.Name == y.Name && x.Use == y.Use && x.Validity == y.Validity && x.Mark == y.Mark && x.Digest == y.Digest
+		return x.ID == y.ID && x.Name == y.Name && x.Use == y.Use && x.Validity == y.Validity && x.HighWater == y.HighWater && x.Digest == y.Digest
 	}) && slices.Equal(p.Subscribed(), o.Subscribed())
 }
 
@@ -150,13 +150,13 @@ func (a *Account) Mirror(p *Parcel) error {
 		if f.Era != packed.Era {
 			left, f.Era = append(left, a.Clear(f)...), packed.Era
 		}
-		if packed.Mark.Max(f.Mark) != packed.Mark {
+		if packed.HighWater.Max(f.HighWater) != packed.HighWater {
 			return ErrDiverged
 		}
 		a.mirrorFolder(f, packed)
 		left = append(left, a.mirrorVanished(f, packed)...)
-		// The mark moves first, as even a copy that fails half way is replicated.
-		f.Mark, f.Horizon = packed.Mark, max(f.Horizon, packed.Horizon)
+		// The high water moves first, as even a copy that fails half way is replicated.
+		f.HighWater, f.Horizon = packed.HighWater, max(f.Horizon, packed.Horizon)
 		for _, e := range packed.Entries {
 			if old, ok := a.Entry(f, e.UID); ok && old.Message != e.Message {
 				return ErrDiverged
@@ -180,7 +180,7 @@ func (a *Account) Mirror(p *Parcel) error {
 			a.recordMessage(mailbox.Message{ID: id, Gone: true, Delivered: true}, false, ours)
 		}
 	}
-	a.mirrorLasting(p)
+	a.mirrorPinned(p)
 	for _, name := range p.Names {
 		a.arrive(name)
 	}

@@ -39,8 +39,8 @@ func TestARetryLastsAfterAMoveFromAPairThatLostADisk(t *testing.T) {
 	for day, want := range []bool{true, true, true, false} {
 		id := mailbox.ID{byte(day)}
 		moved.Self.Age = ledger.Age(900 + day)
-		if err := moved.Deliver(id, merge.Mail{}, "", 0); err != nil || moved.Message(id).Lasting != want {
-			t.Errorf("day %d: got %+v and %v, want lasting to be %v", day, moved.Message(id), err, want)
+		if err := moved.Deliver(id, merge.Mail{}, "", 0); err != nil || moved.Message(id).Pinned != want {
+			t.Errorf("day %d: got %+v and %v, want pinned to be %v", day, moved.Message(id), err, want)
 		}
 	}
 }
@@ -52,7 +52,7 @@ func TestImport(t *testing.T) {
 	from := func(validity uint32, uids ...mailbox.UID) func(*merge.Account) error {
 		return func(a *merge.Account) error {
 			next := uids[len(uids)-1] + 1
-			in := merge.Import{Name: mailbox.Inbox, Validity: validity, Mark: mailbox.Mark{Next: next}, From: uids[0], Through: next}
+			in := merge.Import{Name: mailbox.Inbox, Validity: validity, HighWater: mailbox.HighWater{Next: next}, From: uids[0], Through: next}
 			for _, uid := range uids {
 				in.Entries = append(in.Entries, mailbox.Entry{UID: uid, Size: int64(uid)})
 			}

@@ -106,12 +106,12 @@ func (a *Account) restart() {
 // Retell logs every fact again, as if it were new.
 func (a *Account) Retell() { a.retell(false) }
 
-// retell makes every delivery lasting too, if a disk was lost.
+// retell makes every delivery pinned too, if a disk was lost.
 func (a *Account) retell(lost bool) {
 	a.retellTree()
 	for _, m := range inOrder(a.Recount()) {
 		fact := m.Message
-		fact.Lasting = fact.Lasting || lost && fact.Delivered
+		fact.Pinned = fact.Pinned || lost && fact.Delivered
 		a.recordMessage(fact, true, ours)
 	}
 }

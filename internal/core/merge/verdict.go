@@ -104,9 +104,9 @@ func (a *Account) Apply(verdict *Views) (broken []mailbox.FolderID) {
 			a.Clear(f)
 		}
 		a.adopt(f, v.Delta, nil)
-		f.Validity, f.Era, f.Mark, f.Horizon = v.Validity, v.Era, f.Mark.Max(v.Mark), max(f.Horizon, v.Horizon)
+		f.Validity, f.Era, f.HighWater, f.Horizon = v.Validity, v.Era, f.HighWater.Max(v.HighWater), max(f.Horizon, v.Horizon)
 		a.Show(f, v.Name)
-		if f.Digest != v.Digest || f.Mark != v.Mark {
+		if f.Digest != v.Digest || f.HighWater != v.HighWater {
 			broken = append(broken, v.ID)
 		}
 	}
@@ -128,7 +128,7 @@ func (a *Account) Orphans(views *Views) (broken []mailbox.FolderID) {
 func (a *Account) Agree(seq uint64) {
 	for _, id := range a.Touched {
 		f := a.Folder(id)
-		f.Agreed, f.Served, f.Unagreed = f.Mark, 0, 0
+		f.Agreed, f.Served, f.Unagreed = f.HighWater, 0, 0
 		a.PutFolder(f)
 		a.PruneVanished(f)
 	}

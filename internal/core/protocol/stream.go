@@ -81,7 +81,7 @@ func (a *Account) foretell(out []*Message) []*Message {
 	}
 	a.foretold = true
 	out = a.emit(out, a.status(true))
-	a.next.Changes = a.Burials(a.sent, windowChunks*ChunkChanges)
+	a.next.Changes = a.Deletes(a.sent, windowChunks*ChunkChanges)
 	return a.emit(out, a.status(true))
 }
 

@@ -98,7 +98,7 @@ type Account interface {
 	// ReadAhead hints that a few such entries are about to be read. It does not wait for them.
 	ReadAhead(entries []mailbox.Entry)
 	// Skim is a cheaper Read for a few dozen entries. It passes visit their bytes, in any order, until that returns false.
-	// It never waits for the peer: a body that needs mending is passed over, or its ReadAt fails. Its calls may overlap any others.
+	// It never waits for the peer: a body that needs repairing is passed over, or its ReadAt fails. Its calls may overlap any others.
 	Skim(entries []mailbox.Entry, visit func(i int, body io.ReaderAt) bool)
 
 	// The changes below also accept withdrawn UIDs.

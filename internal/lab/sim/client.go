@@ -80,7 +80,7 @@ func (r *request) look(name string, cache *judge.Cache) (view *judge.View, err e
 			return
 		}
 		r.acc.judge.Served(v, f.ID())
-		view = &judge.View{Visit: v, Name: name, Ref: f.Ref(), Mark: f.Mark, Entries: a.Entries(f, 0, mailbox.MaxUID)}
+		view = &judge.View{Visit: v, Name: name, Ref: f.Ref(), HighWater: f.HighWater, Entries: a.Entries(f, 0, mailbox.MaxUID)}
 		if cache != nil {
 			since := cache.Since(f.Validity)
 			if changes, tooOld = a.Since(f, since), since < f.Horizon; tooOld {
@@ -265,7 +265,7 @@ func (r *request) record(a *protocol.Account, c command, change *judge.Change) e
 				r.w.fail(Misapplied, "%s changed %s", c.text, judge.Short(ch.Message))
 			}
 			j.Waive(judge.Changes | judge.Mail)
-		case ch.Buries:
+		case ch.Deletes:
 			change.Deleted(ch.Message)
 		case ch.Moves:
 			change.Moved(ch.Message, ch.To)

@@ -130,8 +130,8 @@ func (s *server) inspect(acc *account, a *protocol.Account) {
 	}
 	a.Flush()
 	log, records := len(kv.Keys(string(ledger.LogKey))), len(kv.Keys(string(ledger.MessageKey)))
-	_, lasting := a.Retries()
-	for _, id := range lasting {
+	_, pinned := a.Retries()
+	for _, id := range pinned {
 		if s.w.serials[id] <= s.w.exposed {
 			records--
 		}

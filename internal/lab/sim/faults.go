@@ -88,8 +88,8 @@ func (s *server) noteLost() {
 	}
 }
 
-// noteMended notices when a rebuild is over.
-func (w *world) noteMended() {
+// noteRepaired notices when a rebuild is over.
+func (w *world) noteRepaired() {
 	a, b := w.servers[0], w.servers[1]
 	whole := func(s *server) bool {
 		return s.process != nil && s.linked() && s.synced.Rebuilt && len(s.unsynced) == 0 &&
@@ -100,16 +100,16 @@ func (w *world) noteMended() {
 		return
 	}
 	a.lost, a.blind, b.lost, b.blind = false, false, false, false
-	a.mended, b.mended = a.age()+1, b.age()+1
+	a.repaired, b.repaired = a.age()+1, b.age()+1
 	for _, acc := range w.accounts {
-		acc.judge.Mended()
+		acc.judge.Repaired()
 	}
 }
 
 // noteExposed notices that the mail so far may lie on a lost disk too.
 func (w *world) noteExposed() {
 	for _, s := range w.servers {
-		if s.lost || s.mended > 0 && s.synced.Age <= s.mended+w.window() {
+		if s.lost || s.repaired > 0 && s.synced.Age <= s.repaired+w.window() {
 			w.exposed = w.mail
 		}
 	}
@@ -150,7 +150,7 @@ func (w *world) exhaust(acc *account, left mailbox.UID) {
 		s.step(acc, func(a *protocol.Account) {
 			f := a.Folder(mailbox.InboxID)
 			f.Next = mailbox.MaxUID - left
-			f.Agreed = f.Mark
+			f.Agreed = f.HighWater
 			a.PutFolder(f)
 		})
 		s.sync()

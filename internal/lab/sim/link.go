@@ -121,7 +121,7 @@ func (s *server) makeRoom(left []frame) {
 		if f.acc != nil {
 			m := s.unpack(f)
 			s.log("%s takes the deletions in %v", f.acc.name, said{m})
-			s.step(f.acc, func(a *protocol.Account) { a.Bury(m.Changes, s.disk.PeerEpochs) })
+			s.step(f.acc, func(a *protocol.Account) { a.ApplyDeletes(m.Changes, s.disk.PeerEpochs) })
 		}
 	}
 }
@@ -245,7 +245,7 @@ func (s *server) meet(theirs protocol.Hello) {
 		}
 	}
 	if s.w.chance(0.3) {
-		e.callAt = s.w.now + s.w.upTo(leaseLength) // other accounts, or the sweep of bodies, come first
+		e.callAt = s.w.now + s.w.upTo(leaseLength) // other accounts, or the backfill of bodies, come first
 	}
 	s.call()
 }
@@ -309,8 +309,8 @@ func (m said) String() string {
 	for _, views := range [...]*merge.Views{m.Report, m.Verdict} {
 		for i := 0; views != nil && i < len(views.Folders); i++ {
 			f := views.Folders[i]
-			add(true, "\n\t\tview %x %q validity=%d era=%d mark=%v agreed=%v served=%d %s vanished=%v",
-				f.ID, f.Name, f.Validity, f.Era, f.Mark, f.Agreed, f.Served, judge.List(f.Entries), f.Vanished)
+			add(true, "\n\t\tview %x %q validity=%d era=%d high=%v agreed=%v served=%d %s vanished=%v",
+				f.ID, f.Name, f.Validity, f.Era, f.HighWater, f.Agreed, f.Served, judge.List(f.Entries), f.Vanished)
 		}
 	}
 	return b.String()

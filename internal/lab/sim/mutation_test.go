@@ -22,7 +22,7 @@ type edit struct{ file, old, new string }
 
 // promoteLow is dsync's rule on our lanes: promote only what lies below the other side's UIDNEXT.
 var promoteLow = []edit{
-	{"core/merge/join.go", "f.Mark = f.Mark.Max(peer.Mark)", "lowest := min(f.Next, peer.Next); f.Mark = f.Mark.Max(peer.Mark)"},
+	{"core/merge/join.go", "f.HighWater = f.HighWater.Max(peer.HighWater)", "lowest := min(f.Next, peer.Next); f.HighWater = f.HighWater.Max(peer.HighWater)"},
 	{"core/merge/join.go", "a.withdraw(f, a.Since(f, f.Agreed.ModSeq), mailbox.BothAlone)", `all := a.Since(f, f.Agreed.ModSeq)
 		all.Entries = slices.DeleteFunc(all.Entries, func(e mailbox.Entry) bool { return e.UID >= lowest })
 		a.withdraw(f, all, mailbox.BothAlone)`},
@@ -59,10 +59,10 @@ var mutations = []struct {
 		{"core/ledger/log.go", "m.buried = l.Seq", "l.kv.Remind(m.Seen, l.messageKey(m.ID))"},
 		expireApart, // which would hide it
 	}},
-	{"lasting tombstones", judge.Undeleted, []edit{{"core/ledger/message.go", "m.Gone && !m.Lasting &&", "m.Gone &&"}}},
-	{"lasting from before a rebuild", judge.Undeleted, []edit{{"core/merge/rebuild.go", " || lost && fact.Delivered", ""}}},
-	{"lasting from after a rebuild", judge.Undeleted, []edit{{"core/merge/account.go", "a.wary() > 0", "false"}}},
-	{"an end to that", Leftovers, []edit{{"core/merge/lasting.go", "a.Self.Latest+a.Self.RetryWindow", "a.Self.Age+1"}}},
+	{"pinned tombstones", judge.Undeleted, []edit{{"core/ledger/message.go", "m.Gone && !m.Pinned &&", "m.Gone &&"}}},
+	{"pinned from before a rebuild", judge.Undeleted, []edit{{"core/merge/rebuild.go", " || lost && fact.Delivered", ""}}},
+	{"pinned from after a rebuild", judge.Undeleted, []edit{{"core/merge/account.go", "a.wary() > 0", "false"}}},
+	{"an end to that", Leftovers, []edit{{"core/merge/pinned.go", "a.Self.Latest+a.Self.RetryWindow", "a.Self.Age+1"}}},
 	{"withdrawing what was moved back", judge.LowNumber, []edit{{"core/merge/rebuild.go", "	a.withdrawMoved()\n", ""}}},
 	{"stamps above all that were heard of", judge.Unmerged, []edit{{"core/merge/facts.go", "max(a.Clock, fact.Arrived, fact.Moved)", "max(a.Clock, fact.Arrived)"}}},
 	{"a merge giving way to a move", judge.Unmerged, []edit{{"core/merge/tree.go", "a.justAbove(fact.Moved)", "a.stamp()"}}},

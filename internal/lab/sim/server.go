@@ -23,7 +23,7 @@ type server struct {
 	// Until the pair is whole again: it lost its disk, and its witness too.
 	lost, blind bool
 	losses      int
-	mended      ledger.Age // its age when the pair was last made whole, or 0
+	repaired    ledger.Age // its age when the pair was last made whole, or 0
 	// doubted is set from when an old disk comes without its witness, until it meets the peer.
 	doubted bool
 

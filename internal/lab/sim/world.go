@@ -152,7 +152,7 @@ func (w *world) advance() {
 	w.now += w.tick/2 + w.upTo(w.tick/2)
 	w.dial()
 	w.noteExposed()
-	w.noteMended()
+	w.noteRepaired()
 	first := w.rand.IntN(2)
 	for _, s := range [...]*server{w.servers[first], w.servers[1-first]} {
 		if s.running() {

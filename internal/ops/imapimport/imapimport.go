@@ -184,7 +184,7 @@ func (j *job) examine(f folder, in *merge.Import) (entries []mailbox.Entry, err 
 	if in.Validity = status.UIDValidity; in.Validity == 0 {
 		return nil, errors.New("the source gives no UIDVALIDITY")
 	}
-	in.Mark = mailbox.Mark{Next: max(mailbox.UID(status.UIDNext), 1), ModSeq: mailbox.ModSeq(status.HighestModSeq)}
+	in.HighWater = mailbox.HighWater{Next: max(mailbox.UID(status.UIDNext), 1), ModSeq: mailbox.ModSeq(status.HighestModSeq)}
 	if status.NumMessages == 0 {
 		return nil, nil
 	}

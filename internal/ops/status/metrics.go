@@ -96,7 +96,7 @@ func counters(s replica.Status) []value {
 		{"deliveries_total", float64(s.Deliveries), "Deliveries acknowledged, one for each recipient."},
 		{"links_total", float64(s.Links), "Times that the sides have linked."},
 		{"repaired_folders_total", float64(s.RepairedFolders), "Folders that differed between the sides, and got a new UIDVALIDITY."},
-		{"mended_bodies_total", float64(s.MendedBodies), "Damaged or missing bodies that were fetched from the peer."},
+		{"repaired_bodies_total", float64(s.RepairedBodies), "Damaged or missing bodies that were fetched from the peer."},
 		{"reclaimed_bytes_total", float64(s.Bodies.Reclaimed), "Disk that collection has given back."},
 	}
 }

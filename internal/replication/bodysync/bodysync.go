@@ -18,13 +18,13 @@ import (
 	"twinbox.dev/twinbox/internal/support/workerpool"
 )
 
-// Ferry serves one link, and ends with it. It is safe for concurrent use.
-type Ferry struct {
+// Carrier serves one link, and ends with it. It is safe for concurrent use.
+type Carrier struct {
 	link     *peer.Link
 	bodies   *body.Store
 	ctx      context.Context // ends with the link
 	tasks    sync.WaitGroup
-	crew     *workerpool.Crew
+	pool     *workerpool.Pool
 	sender   *sender
 	receiver *receiver
 	offers   offers
@@ -32,10 +32,10 @@ type Ferry struct {
 }
 
 // New takes over the link's Asks, Urgent and Bulk streams.
-func New(link *peer.Link, bodies *body.Store) *Ferry {
+func New(link *peer.Link, bodies *body.Store) *Carrier {
 	ctx, cancel := context.WithCancel(context.Background())
-	f := &Ferry{link: link, bodies: bodies, ctx: ctx}
-	f.crew = workerpool.New(&f.tasks, link.Done())
+	f := &Carrier{link: link, bodies: bodies, ctx: ctx}
+	f.pool = workerpool.New(&f.tasks, link.Done())
 	f.offers.answered = map[int64]chan struct{}{}
 	f.spread.streams = link.Bulk
 	f.sender, f.receiver = newSender(f), newReceiver(f)
@@ -52,14 +52,14 @@ func New(link *peer.Link, bodies *body.Store) *Ferry {
 	return f
 }
 
-// Wait returns once the link has ended and the ferry has stopped using the store.
-func (f *Ferry) Wait() { f.tasks.Wait() }
+// Wait returns once the link has ended and the carrier has stopped using the store.
+func (f *Carrier) Wait() { f.tasks.Wait() }
 
 // Sent returns the size, as mail, of the small bodies that the peer has asked for and been sent.
-func (f *Ferry) Sent() int64 { return f.sender.sent.Load() }
+func (f *Carrier) Sent() int64 { return f.sender.sent.Load() }
 
 // Expecting reports whether a body that was asked for has yet to arrive.
-func (f *Ferry) Expecting() bool {
+func (f *Carrier) Expecting() bool {
 	r := f.receiver
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -73,12 +73,12 @@ func (f *Ferry) Expecting() bool {
 
 // Push sends a record that body.Store.Put has passed to its callback. It copies the record
 // and never blocks. If the peer is far behind it sends nothing, and the peer pulls the body.
-func (f *Ferry) Push(id mailbox.ContentID, record []byte) { f.sender.push(id, record) }
+func (f *Carrier) Push(id mailbox.ContentID, record []byte) { f.sender.push(id, record) }
 
 // Fetch returns a pin for each id, once its body is durable here. The pin is nil if the peer
 // has no sound copy. It fails, holding no pins, if the link or ctx ends or the disk does not take a body.
 // Urgent fetches are served in order of size, for which meanSize may be a guess.
-func (f *Ferry) Fetch(ctx context.Context, ids []mailbox.ContentID, meanSize int64, isUrgent bool) ([]*body.Pin, error) {
+func (f *Carrier) Fetch(ctx context.Context, ids []mailbox.ContentID, meanSize int64, isUrgent bool) ([]*body.Pin, error) {
 	t := bulk
 	if isUrgent {
 		t = urgent
@@ -96,10 +96,10 @@ func (f *Ferry) Fetch(ctx context.Context, ids []mailbox.ContentID, meanSize int
 
 // tell sends a frame without waiting. What it queues is bounded by the wants and pushes that may be outstanding.
 // Behind our own bodies, a receipt would make the peer take its way of the link for full.
-func (f *Ferry) tell(fr frame) { f.link.Asks.Send(fr.head(), fr.data) }
+func (f *Carrier) tell(fr frame) { f.link.Asks.Send(fr.head(), fr.data) }
 
-func (f *Ferry) listen(stream *peer.Stream) {
-	in := &inbox{receiver: f.receiver, stream: stream}
+func (f *Carrier) listen(stream *peer.Stream) {
+	in := &queue{receiver: f.receiver, stream: stream}
 	defer in.close()
 	for {
 		raw, err := stream.Receive()

@@ -29,7 +29,7 @@ import (
 // side is one end of a link.
 type side struct {
 	*bodytest.Store
-	*Ferry
+	*Carrier
 }
 
 // connect links two stores. If shape is given, the link runs through a wire that it sets up.
@@ -55,7 +55,7 @@ func connect(t testing.TB, a, b *bodytest.Store, shape func(*wire.Wire)) (side, 
 		linking.Go(func() {
 			link, err := connector.Next(t.Context())
 			must.Succeed(t, err)
-			sides[i].Ferry = New(link, sides[i].Store.Store)
+			sides[i].Carrier = New(link, sides[i].Store.Store)
 			t.Cleanup(func() { connector.Close(); sides[i].Wait() })
 		})
 	}
@@ -265,7 +265,7 @@ func TestAShortUrgentFetchPassesAWindowOfLongOnes(t *testing.T) {
 }
 
 func TestUrgentRequestsEndOneByOneShortestFirst(t *testing.T) {
-	s := newSender(&Ferry{ctx: t.Context()})
+	s := newSender(&Carrier{ctx: t.Context()})
 	o := s.outlets[urgent]
 	o.workers = readers // so that none is started
 	const long = 3 * turn

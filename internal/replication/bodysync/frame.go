@@ -27,7 +27,7 @@ const (
 	// For the window.
 	kindTaken // the count is of the bytes of data taken on the track; the figures are those on each bulk connection
 	kindPing  // the count numbers it
-	kindPong  // the figure is when it arrived, in nanoseconds of the ferry's life
+	kindPong  // the figure is when it arrived, in nanoseconds of the carrier's life
 
 	// The count numbers the offer.
 	kindOffer  // pull these

@@ -25,7 +25,7 @@ type offers struct {
 
 // Offer has the peer pull those of the bodies that it lacks, in bulk. at says where each probably is. It returns
 // once the peer has them or has given up, or the link or ctx has ended.
-func (f *Ferry) Offer(ctx context.Context, ids []mailbox.ContentID, at []segment.Location) error {
+func (f *Carrier) Offer(ctx context.Context, ids []mailbox.ContentID, at []segment.Location) error {
 	f.sender.hint(ids, at)
 	defer f.sender.unhint(ids)
 	o, answered := &f.offers, make(chan struct{})
@@ -45,9 +45,9 @@ func (f *Ferry) Offer(ctx context.Context, ids []mailbox.ContentID, at []segment
 }
 
 // Offered reports whether the peer has offered any bodies on this link.
-func (f *Ferry) Offered() bool { return f.offers.taken.Load() > 0 }
+func (f *Carrier) Offered() bool { return f.offers.taken.Load() > 0 }
 
-func (f *Ferry) takeOffer(fr frame) error {
+func (f *Carrier) takeOffer(fr frame) error {
 	o := &f.offers
 	if o.taken.Add(1); o.taking.Add(1) > MaxOffers {
 		return errors.New("the peer made too many offers of bodies at once")

@@ -31,9 +31,9 @@ const (
 // cost is the memory that a record takes while it is being stored, its goroutine included.
 func cost(record []byte) int64 { return int64(len(record)) + 8<<10 }
 
-// receiver is the half of a ferry that wants bodies.
+// receiver is the half of a carrier that wants bodies.
 type receiver struct {
-	*Ferry
+	*Carrier
 	inlets [tracks]*inlet
 	few    *semaphore.Weighted // the slots of short urgent fetches
 
@@ -83,8 +83,8 @@ func (fl *flight) leave() {
 	}
 }
 
-func newReceiver(f *Ferry) *receiver {
-	r := &receiver{Ferry: f, few: semaphore.NewWeighted(maxWanted), flights: map[mailbox.ContentID]*flight{}}
+func newReceiver(f *Carrier) *receiver {
+	r := &receiver{Carrier: f, few: semaphore.NewWeighted(maxWanted), flights: map[mailbox.ContentID]*flight{}}
 	for t := range tracks {
 		r.inlets[t] = &inlet{slots: semaphore.NewWeighted(maxWanted), memory: semaphore.NewWeighted(storeMemory)}
 	}

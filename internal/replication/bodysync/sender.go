@@ -40,12 +40,12 @@ const (
 	maxQueued = 16 * maxWanted
 )
 
-// sender is the half of a ferry that has bodies.
+// sender is the half of a carrier that has bodies.
 type sender struct {
-	*Ferry
+	*Carrier
 	outlets [tracks]*outlet
 	window  window
-	sent    atomic.Int64 // see Ferry.Sent
+	sent    atomic.Int64 // see Carrier.Sent
 	jobs    atomic.Int64 // begun so far
 	began   time.Time
 
@@ -92,8 +92,8 @@ type job struct {
 	place
 }
 
-func newSender(f *Ferry) *sender {
-	s := &sender{Ferry: f, began: time.Now(), wanted: map[mailbox.ContentID]bool{}, pushing: map[mailbox.ContentID]bool{}}
+func newSender(f *Carrier) *sender {
+	s := &sender{Carrier: f, began: time.Now(), wanted: map[mailbox.ContentID]bool{}, pushing: map[mailbox.ContentID]bool{}}
 	// Behind pushes, a ping would measure their queue.
 	s.window.ping = func(number int64) { s.spread.pick(0).Send(frame{kind: kindPing, count: number}.head()) }
 	for t := range tracks {

@@ -215,7 +215,7 @@ func TestLatePushesUseUpTheWindow(t *testing.T) {
 func TestRequestsOfOneLengthLeaveTheWindowOneByOne(t *testing.T) {
 	fakeclock.Test(t, func(t *testing.T) {
 		const requests, length = 4, 4 * readers * turn
-		s := newSender(&Ferry{ctx: t.Context()})
+		s := newSender(&Carrier{ctx: t.Context()})
 		s.window.ping = func(int64) {}
 		o := s.outlets[urgent]
 		o.workers = readers // so that none is started
@@ -247,7 +247,7 @@ func TestRequestsOfOneLengthLeaveTheWindowOneByOne(t *testing.T) {
 }
 
 func TestShortRequestsKeepTheirOrderAndTheRestGoBySize(t *testing.T) {
-	s := newSender(&Ferry{ctx: t.Context()})
+	s := newSender(&Carrier{ctx: t.Context()})
 	o := s.outlets[urgent]
 	o.workers = readers // so that none is started
 	ids := absent(12 + 20 + 5 + 1 + 3)

@@ -37,10 +37,10 @@ func contentsOf(entries []mailbox.Entry) []mailbox.ContentID {
 
 // Read opens a body.
 func (r *Replica) Read(ctx context.Context, id mailbox.ContentID) (backend.Reader, error) {
-	b := &mendingReader{r: r, ctx: ctx, id: id}
+	b := &repairingReader{r: r, ctx: ctx, id: id}
 	opened, err := r.opts.Bodies.Read(id)
-	if needsMending(err) {
-		opened, err = b.mend(err)
+	if needsRepairing(err) {
+		opened, err = b.repair(err)
 	}
 	if err != nil {
 		return nil, err
@@ -49,57 +49,57 @@ func (r *Replica) Read(ctx context.Context, id mailbox.ContentID) (backend.Reade
 	return b, nil
 }
 
-// mendingReader reads a body, and fetches it from the peer if our copy turns out damaged.
-type mendingReader struct {
+// repairingReader reads a body, and fetches it from the peer if our copy turns out damaged.
+type repairingReader struct {
 	r      *Replica
 	ctx    context.Context
 	id     mailbox.ContentID
 	opened backend.Reader
 }
 
-func needsMending(err error) bool {
+func needsRepairing(err error) bool {
 	return errors.Is(err, body.ErrDamaged) || errors.Is(err, body.ErrMissing)
 }
 
-func (b *mendingReader) ReadAt(p []byte, offset int64) (int, error) {
+func (b *repairingReader) ReadAt(p []byte, offset int64) (int, error) {
 	n, err := b.opened.ReadAt(p, offset)
-	if !needsMending(err) {
+	if !needsRepairing(err) {
 		return n, err
 	}
-	mended, err := b.mend(err)
+	repaired, err := b.repair(err)
 	if err != nil {
 		return 0, err
 	}
 	_ = b.opened.Close() // it was only read
-	b.opened = mended
-	return mended.ReadAt(p, offset)
+	b.opened = repaired
+	return repaired.ReadAt(p, offset)
 }
 
-func (b *mendingReader) Close() error { return b.opened.Close() }
+func (b *repairingReader) Close() error { return b.opened.Close() }
 
-func (b *mendingReader) mend(cause error) (backend.Reader, error) {
+func (b *repairingReader) repair(cause error) (backend.Reader, error) {
 	ctx, cancel := context.WithTimeout(b.ctx, b.r.lease.Patience())
 	defer cancel()
-	if b.r.mend(ctx, b.id) {
+	if b.r.repair(ctx, b.id) {
 		return b.r.opts.Bodies.Read(b.id)
 	}
 	return nil, fmt.Errorf("%w (%w)", backend.ErrUnavailable, cause)
 }
 
-// mend fetches a body from the peer. If it can't now, it tries again later.
-func (r *Replica) mend(ctx context.Context, id mailbox.ContentID) bool {
+// repair fetches a body from the peer. If it can't now, it tries again later.
+func (r *Replica) repair(ctx context.Context, id mailbox.ContentID) bool {
 	if l := r.state.Load().link; l != nil {
-		// The scrub, a reader and keepMending may all come for one body, and it counts once.
-		_, shared := r.mending.LoadOrStore(id, nil)
+		// The scrub, a reader and keepRepairing may all come for one body, and it counts once.
+		_, shared := r.repairing.LoadOrStore(id, nil)
 		if !shared {
-			defer r.mending.Delete(id)
+			defer r.repairing.Delete(id)
 		}
 		lost, _ := r.opts.Bodies.Lost(id) // it is only for the count
-		pins, err := l.ferry.Fetch(ctx, []mailbox.ContentID{id}, 0, true)
+		pins, err := l.carrier.Fetch(ctx, []mailbox.ContentID{id}, 0, true)
 		defer body.ReleaseAll(pins)
 		if err == nil && pins[0] != nil && r.store.Sync() == nil { // or a crash would go back to the damaged copy
 			if lost && !shared {
-				r.counts.mended.Add(1)
+				r.counts.repaired.Add(1)
 				r.log.Warn("fetched a damaged or missing body from the peer", "content", id)
 			}
 			return true
@@ -109,13 +109,13 @@ func (r *Replica) mend(ctx context.Context, id mailbox.ContentID) bool {
 	return false
 }
 
-// keepMending asks again for as long as a body is wanted, since the peer's trouble in reading it may pass.
-func (l *link) keepMending() {
+// keepRepairing asks again for as long as a body is wanted, since the peer's trouble in reading it may pass.
+func (l *link) keepRepairing() {
 	const pause = 8 // lease times
 	for {
 		for _, id := range l.r.lost.takeAll() {
 			if lost, err := l.r.opts.Bodies.Lost(id); lost || err != nil {
-				l.r.mend(l.ctx, id)
+				l.r.repair(l.ctx, id)
 			}
 		}
 		select {
@@ -142,7 +142,7 @@ func (l *link) noteEarlyBodies() {
 	case <-l.peerDrained:
 		l.r.spare.until.Store(0)
 	default:
-		if l.ferry.Offered() {
+		if l.carrier.Offered() {
 			l.r.spare.until.Store(int64(l.r.now() + earlyPatience))
 		}
 	}

@@ -92,8 +92,8 @@ func (l *link) catchUp(rebuilt bool) {
 
 	l.workers.Go(func() { r.store.Warm(l.ctx, l.peerDirty, r.opts.Bodies.Throttle()) })
 	j := l.startJoins()
-	err := l.sweep.run(j)
-	swept := time.Since(began)
+	err := l.backfill.run(j)
+	backfilled := time.Since(began)
 	if err == nil {
 		err = each(l.ctx, r.store.Dirty, func(q store.Queued) error {
 			if q.Bytes < largeBacklog {
@@ -120,7 +120,7 @@ func (l *link) catchUp(rebuilt bool) {
 		return
 	}
 	r.lease.note(protocol.Present)
-	r.log.Info("caught up with the peer", "bodies_took", swept.Round(time.Millisecond), "took", time.Since(began).Round(time.Millisecond))
+	r.log.Info("caught up with the peer", "bodies_took", backfilled.Round(time.Millisecond), "took", time.Since(began).Round(time.Millisecond))
 	if !rebuilt {
 		if _, err := r.updateDisk(func(d *protocol.Disk) error {
 			d.Rebuilt, d.Resumed = true, false

@@ -17,7 +17,7 @@ import (
 func (r *Replica) Receive(ctx context.Context, from io.Reader) (backend.Body, error) {
 	pin, err := r.opts.Bodies.Put(ctx, from, func(id mailbox.ContentID, record []byte) {
 		if l := r.state.Load().link; l != nil {
-			l.ferry.Push(id, record)
+			l.carrier.Push(id, record)
 		}
 	})
 	if err != nil {
@@ -87,7 +87,7 @@ func (r *Replica) Deliver(ctx context.Context, d backend.Delivery) error {
 	return nil
 }
 
-// noteUnsent lists a body for the next sweep, if we are apart and the backlog has more messages than before.
+// noteUnsent lists a body for the next backfill, if we are apart and the backlog has more messages than before.
 func (a *account) noteUnsent(b backend.Body, before int64) {
 	if a.r.state.Load().link == nil && a.Backlog.Messages > before {
 		a.kv.NoteUnsent(b.(*body.Pin), a.Backlog.Messages)
@@ -95,7 +95,7 @@ func (a *account) noteUnsent(b backend.Body, before int64) {
 }
 
 // awaitStored waits until the peer has stored our log up to seq, or it is too late.
-// Its word may be in the inbox behind a backlog's bodies, which a delivery has no need of.
+// Its word may be in the queue behind a backlog's bodies, which a delivery has no need of.
 func (a *account) awaitStored(ctx context.Context, stored *signal, seq uint64, late protocol.Moment) {
 	const glances = 200
 	glance := time.NewTicker(a.r.opts.Lease / glances)
@@ -106,7 +106,7 @@ func (a *account) awaitStored(ctx context.Context, stored *signal, seq uint64, l
 			return
 		case <-glance.C: // and not ctx.Done(), whose lock all deliveries would fight over
 		}
-		if ctx.Err() != nil || a.r.now() >= late || a.inbox.confirms(seq) {
+		if ctx.Err() != nil || a.r.now() >= late || a.queue.confirms(seq) {
 			a.cancel(stored)
 			return
 		}

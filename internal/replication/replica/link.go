@@ -39,13 +39,13 @@ const (
 // link is one link's life: handshake, heartbeats, rounds and catching up.
 type link struct {
 	*peer.Link
-	r       *Replica
-	ctx     context.Context // ends with the link
-	ferry   *bodysync.Ferry
-	sweep   *sweep
-	detour  detour
-	workers sync.WaitGroup
-	crew    *workerpool.Crew
+	r        *Replica
+	ctx      context.Context // ends with the link
+	carrier  *bodysync.Carrier
+	backfill *backfill
+	detour   detour
+	workers  sync.WaitGroup
+	pool     *workerpool.Pool
 
 	roundTrip     time.Duration // of the first lease
 	peerFull      bool          // when we met
@@ -103,7 +103,7 @@ func (r *Replica) runLink(id uint64, conn *peer.Link) error {
 	defer cancel()
 	context.AfterFunc(ctx, func() { conn.Close(nil) })
 	l := &link{Link: conn, r: r, ctx: ctx, granted: make(chan struct{}), peerDrained: make(chan struct{})}
-	l.crew = workerpool.New(&l.workers, l.Done())
+	l.pool = workerpool.New(&l.workers, l.Done())
 	l.detour.queue, l.detour.waiting = make(chan detoured, maxDetoured), map[string]int{}
 
 	disk, err := l.meet()
@@ -111,7 +111,7 @@ func (r *Replica) runLink(id uint64, conn *peer.Link) error {
 		conn.Goodbye(r.opts.Lease / 8) // so that the peer learns the reason too
 		return err
 	}
-	l.ferry, l.sweep = bodysync.New(conn, r.opts.Bodies), newSweep(l)
+	l.carrier, l.backfill = bodysync.New(conn, r.opts.Bodies), newBackfill(l)
 	rounds := protocol.Link{ID: id, PeerEpochs: disk.PeerEpochs, Returned: r.lease.link(r.now(), l.loose),
 		PeerAway: l.peerAway, PeerFull: l.peerFull, Loose: l.loose}
 	asked := time.Now()
@@ -136,7 +136,7 @@ func (r *Replica) runLink(id uint64, conn *peer.Link) error {
 		l.workers.Go(func() { l.Close(l.receiveLong()) })
 		l.workers.Go(func() { l.catchUp(disk.Rebuilt) })
 		l.workers.Go(l.awaitPeerDrained)
-		l.workers.Go(l.keepMending)
+		l.workers.Go(l.keepRepairing)
 		<-l.Done()
 	case <-l.Done():
 	}
@@ -145,7 +145,7 @@ func (r *Replica) runLink(id uint64, conn *peer.Link) error {
 	cancel()
 	r.workers.Go(r.stepAll) // it waits for each account, and one long step must not keep the next link away
 	l.workers.Wait()
-	l.ferry.Wait()
+	l.carrier.Wait()
 	l.noteEarlyBodies()
 	if why := l.left.Load(); why != nil {
 		return *why
@@ -199,7 +199,7 @@ func (l *link) meet() (protocol.Disk, error) {
 }
 
 func (l *link) whyLoose() error {
-	return fmt.Errorf("side %v's disk is too slow for clients to wait for, so each side serves alone, though mail still crosses: mend that disk, or take load off it", l.slowSide)
+	return fmt.Errorf("side %v's disk is too slow for clients to wait for, so each side serves alone, though mail still crosses: repair that disk, or take load off it", l.slowSide)
 }
 
 func receive(s *peer.Stream, r codec.Record) error {
@@ -212,9 +212,9 @@ func receive(s *peer.Stream, r codec.Record) error {
 
 // The first byte of a call.
 const (
-	callOperator  = iota
-	callRipe      // then names, each ended by a NUL
-	callSweepOver // answered once it is
+	callOperator     = iota
+	callRipe         // then names, each ended by a NUL
+	callBackfillOver // answered once it is
 )
 
 func (l *link) answer(ctx context.Context, request []byte) ([]byte, error) {
@@ -222,9 +222,9 @@ func (l *link) answer(ctx context.Context, request []byte) ([]byte, error) {
 	case len(request) == 0:
 		return nil, codec.ErrMalformed
 	case request[0] == callRipe:
-		return l.sweep.answerRipe(ctx, request[1:])
-	case request[0] == callSweepOver:
-		return nil, await(ctx, l.sweep.over)
+		return l.backfill.answerRipe(ctx, request[1:])
+	case request[0] == callBackfillOver:
+		return nil, await(ctx, l.backfill.over)
 	}
 	return l.r.answer(ctx, request[1:])
 }
@@ -249,7 +249,7 @@ func (l *link) beat() {
 		moved := bulk - bulkBefore
 		stalled := max(r.store.Stalled(), r.opts.Bodies.Stalled())
 		// Live mail alone is no flood. Nor is it beside bodies that are waiting for a slow disk, on either side.
-		if slowDisk := max(stalled, time.Duration(l.peerStalled.Load())) > r.lease.Interval()/2; !slowDisk && l.ferry.Expecting() {
+		if slowDisk := max(stalled, time.Duration(l.peerStalled.Load())) > r.lease.Interval()/2; !slowDisk && l.carrier.Expecting() {
 			moved += urgent - urgentBefore
 		}
 		if busyBeats++; moved <= moreThanKeepalives {

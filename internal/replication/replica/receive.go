@@ -41,10 +41,10 @@ func (l *link) receive() error {
 		default:
 			quiet = append(quiet, l.post(m))
 		}
-		// Even after an error every batch is served, so that no inbox keeps anything for the next link.
+		// Even after an error every batch is served, so that no queue keeps anything for the next link.
 		more := err == nil && l.Rounds.Ready()
 		if batch := urgent; len(batch) == urgentBatch || len(batch) > 0 && !more {
-			l.crew.Go(func() { l.serve(batch) })
+			l.pool.Go(func() { l.serve(batch) })
 			urgent = nil
 		}
 		if len(quiet) == quietBatch || len(quiet) > 0 && !more {

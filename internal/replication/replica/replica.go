@@ -44,14 +44,14 @@ type Replica struct {
 	diskMu  sync.Mutex   // for changing the disk's record, and state to match
 	surveys sync.RWMutex // held for reading while a snapshot of the store is open
 
-	spare    spare
-	lost     lostBodies
-	mending  sync.Map // of the content ids that are being fetched again
-	counts   counts
-	hooks    hooks
-	linkErr  atomic.Pointer[error]
-	gaveUp   atomic.Int64 // the Moment at which a client ended this link, or 0
-	wasLoose bool         // the last link; only keepLinked uses it
+	spare     spare
+	lost      lostBodies
+	repairing sync.Map // of the content ids that are being fetched again
+	counts    counts
+	hooks     hooks
+	linkErr   atomic.Pointer[error]
+	gaveUp    atomic.Int64 // the Moment at which a client ended this link, or 0
+	wasLoose  bool         // the last link; only keepLinked uses it
 
 	ctx     context.Context
 	stop    context.CancelFunc

@@ -9,7 +9,7 @@ import (
 	"twinbox.dev/twinbox/internal/storage/store"
 )
 
-type counts struct{ deliveries, links, repairs, mended, lostBodies atomic.Int64 }
+type counts struct{ deliveries, links, repairs, repaired, lostBodies atomic.Int64 }
 
 // Status is how a side stands.
 type Status struct {
@@ -30,8 +30,8 @@ type Status struct {
 	Bodies    body.Stats
 
 	// Counted since the start.
-	Deliveries, Links, RepairedFolders, MendedBodies int64
-	// LostBodies is how many the last scrub could not mend.
+	Deliveries, Links, RepairedFolders, RepairedBodies int64
+	// LostBodies is how many the last scrub could not repair.
 	LostBodies int64
 }
 
@@ -43,11 +43,11 @@ func (r *Replica) Status() Status {
 		CaughtUp: s.caughtUp(), Rebuilding: !s.self.Rebuilt && (s.self.Base != 0 || s.self.Old),
 		Backlog: r.store.Queue(), Bodies: r.opts.Bodies.Stats(),
 		Deliveries: r.counts.deliveries.Load(), Links: r.counts.links.Load(), RepairedFolders: r.counts.repairs.Load(),
-		MendedBodies: r.counts.mended.Load(), LostBodies: r.counts.lostBodies.Load(),
+		RepairedBodies: r.counts.repaired.Load(), LostBodies: r.counts.lostBodies.Load(),
 	}
 	if status.Uncrossed = status.Backlog.Bytes; status.Linked && !status.CaughtUp {
-		if planned := s.link.sweep.bytes.Load(); planned > 0 {
-			status.Uncrossed = min(status.Uncrossed, max(0, planned-s.link.ferry.Sent()))
+		if planned := s.link.backfill.bytes.Load(); planned > 0 {
+			status.Uncrossed = min(status.Uncrossed, max(0, planned-s.link.carrier.Sent()))
 		}
 	}
 	if s.rounds.Loose {

@@ -17,7 +17,7 @@ type account struct {
 	shard *shard
 	users int // under the shard's lock, like idle
 	idle  *list.Element
-	inbox inbox
+	queue queue
 
 	mu sync.Mutex
 	*protocol.Account

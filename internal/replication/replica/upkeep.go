@@ -66,7 +66,7 @@ type Findings struct {
 	Accounts        int64 `json:"accounts"`         // compared with the peer
 	Skipped         int64 `json:"skipped"`          // not compared, for want of the peer
 	RepairedFolders int64 `json:"repaired_folders"` // differed, and now have a new UIDVALIDITY
-	MendedBodies    int64 `json:"mended_bodies"`    // damaged or missing, and fetched from the peer
+	RepairedBodies  int64 `json:"repaired_bodies"`  // damaged or missing, and fetched from the peer
 	LostBodies      int64 `json:"lost_bodies"`      // the same, but the peer had no copy or was away
 }
 
@@ -104,7 +104,7 @@ func (r *Replica) Verify(ctx context.Context) (Findings, error) {
 }
 
 func (r *Replica) verify(ctx context.Context, gently bool) (Findings, error) {
-	var compared, skipped, mended, lost atomic.Int64
+	var compared, skipped, repaired, lost atomic.Int64
 	repairs := r.counts.repairs.Load()
 	var pace int64
 	var group errgroup.Group
@@ -126,14 +126,14 @@ func (r *Replica) verify(ctx context.Context, gently bool) (Findings, error) {
 		return ctx.Err()
 	})
 	err = cmp.Or(err, group.Wait(), r.opts.Bodies.Scrub(ctx, pace, func(id mailbox.ContentID) {
-		if r.mend(ctx, id) {
-			mended.Add(1)
+		if r.repair(ctx, id) {
+			repaired.Add(1)
 		} else {
 			lost.Add(1)
 		}
 	}))
 	r.counts.lostBodies.Store(lost.Load())
-	return Findings{compared.Load(), skipped.Load(), r.counts.repairs.Load() - repairs, mended.Load(), lost.Load()}, err
+	return Findings{compared.Load(), skipped.Load(), r.counts.repairs.Load() - repairs, repaired.Load(), lost.Load()}, err
 }
 
 // audit compares one account with the peer's copy, and reports whether it could.

@@ -29,7 +29,7 @@ func (r *rig) returnToABacklog(account string, while time.Duration, early int) {
 	r.restart(b, r.sides[b].disk)
 	r.must(r.send(b, account, "early", early))
 	time.Sleep(while)
-	r.wire.mend()
+	r.wire.repair()
 	r.await("the link", func() bool { return r.sides[b].Status().Linked })
 	time.Sleep(time.Second)
 }
@@ -86,7 +86,7 @@ func TestADeliveryIsOnBothDisksWhileThePeersBacklogCrosses(t *testing.T) {
 			r.wire.cut()
 			r.restore(b, vfs.NewCrashableMem())
 			r.wire.limit(0)
-			r.wire.mend()
+			r.wire.repair()
 			r.start(b)
 			r.converge()
 		})

@@ -118,7 +118,7 @@ func TestLiveMailIsNoExcuseForASlowPeer(t *testing.T) {
 				cure := r.stall(delay, metadata, bodies)
 				time.AfterFunc(3*time.Second, func() {
 					r.wire.cut()
-					r.wire.mend()
+					r.wire.repair()
 				})
 				stop := r.every(200*time.Millisecond, func(i int, clients *sync.WaitGroup) {
 					clients.Go(func() {
@@ -144,7 +144,7 @@ func TestBeingAheadIsNoExcuseForASlowPeer(t *testing.T) {
 		time.Sleep(bound)
 		r.must(r.send(b, account, "backlog", 384<<10))
 		cure := r.stall(time.Second, metadata)
-		r.wire.mend()
+		r.wire.repair()
 		stop := r.every(200*time.Millisecond, func(i int, clients *sync.WaitGroup) {
 			clients.Go(func() { r.must(r.send(b, account, fmt.Sprint(i), 32<<10)) })
 			clients.Go(func() { r.promptly("a read", func() error { return r.status(a, account) }) })
@@ -264,7 +264,7 @@ func TestABodyThatCouldNotBeSentFollows(t *testing.T) {
 			}
 			return nil
 		})
-		r.wire.mend()
+		r.wire.repair()
 		time.Sleep(5 * time.Second)
 		r.fault.Store(nil)
 		r.await("the body to cross", func() bool { return r.sides[b].Status().Bodies.Bytes > 1000 })
@@ -315,7 +315,7 @@ func TestLiveMailBesideASlowDisksBacklogIsNoExcuse(t *testing.T) {
 			}
 			return nil
 		})
-		r.wire.mend()
+		r.wire.repair()
 		stop := r.every(100*time.Millisecond, func(i int, clients *sync.WaitGroup) {
 			clients.Go(func() { r.must(r.send(b, fmt.Sprint("live", i), "live", 32<<10)) })
 			clients.Go(func() {

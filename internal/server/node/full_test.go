@@ -160,7 +160,7 @@ func TestNoRoomForAnyWrite(t *testing.T) {
 				go func() { begun <- r.send(b, "other", "begun", 100) }()
 				time.Sleep(time.Millisecond)
 				r.refuses("a read that must be recorded", r.read(b, "unread"))
-				r.wire.mend()
+				r.wire.repair()
 				peerServes(r)
 				r.promptly("a read", func() error { return r.read(b, "u0") })
 				r.refuses("a change", churn(r, 0))
@@ -211,7 +211,7 @@ func TestDeletionsReachAFullDiskPastNewMail(t *testing.T) {
 					r.must(r.send(a, recipient(i), fmt.Sprint(i), 0))
 				}
 				together(func(account string) { r.must(r.mark(a, account, "filling", mailbox.Deleted)) })
-				r.wire.mend()
+				r.wire.repair()
 				r.converge()
 			})
 		})

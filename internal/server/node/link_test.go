@@ -148,11 +148,11 @@ func TestALongStepHoldsUpNoOtherAccount(t *testing.T) {
 	})
 	r.restart(a, r.sides[a].disk) // so that nothing is left of that link
 	during(func() {
-		r.wire.mend()
+		r.wire.repair()
 		r.await("the link", func() bool { return r.sides[a].Status().Linked })
 		others("as the link starts")
 		links := r.sides[a].Status().Links
-		r.wire.mend() // which resets it
+		r.wire.repair() // which resets it
 		r.await("another link", func() bool { return r.sides[a].Status().Links > links })
 	})
 }

@@ -44,7 +44,7 @@ func TestASlowDiskRenumbersMailOnce(t *testing.T) {
 				cure, stop := r.stall(delay, metadata, bodies), r.share(account)
 				if apart > 0 {
 					r.wire.cut()
-					time.AfterFunc(apart, r.wire.mend)
+					time.AfterFunc(apart, r.wire.repair)
 				}
 				time.Sleep(20 * time.Second)
 				cure()
@@ -66,7 +66,7 @@ func TestMailCrossesALooseLink(t *testing.T) {
 		r.stall(900*time.Millisecond, metadata, bodies)
 		stop := r.share(account)
 		time.Sleep(bound)
-		r.wire.mend()
+		r.wire.repair()
 		time.Sleep(6 * time.Second)
 		if s := r.sides[a].Status(); s.Linked || !strings.Contains(fmt.Sprint(s.Trouble), "side b's disk") {
 			r.t.Errorf("the operator is told %+v", s)
@@ -117,7 +117,7 @@ func TestABacklogIsNoExcuseForASlowDisk(t *testing.T) {
 		time.Sleep(bound)
 		r.must(r.send(b, account, "large", 5<<20))
 		r.wire.limit(256 << 10)
-		r.wire.mend()
+		r.wire.repair()
 		r.await("the link", func() bool { return r.sides[a].Status().Linked })
 		cure := r.stall(900*time.Millisecond, metadata)
 		stop := r.every(time.Second/2, func(i int, clients *sync.WaitGroup) {
@@ -141,7 +141,7 @@ func TestADiskThatIsRatherSlowGetsAnotherTry(t *testing.T) {
 		r.wire.cut()
 		time.Sleep(10 * time.Second)
 		r.must(r.read(a, account))
-		r.wire.mend()
+		r.wire.repair()
 		time.Sleep(10 * time.Second)
 		if r.sides[a].Status().Linked {
 			r.t.Error("the link is not loose")
@@ -167,7 +167,7 @@ func TestASlowSideThatIsRestartedRenumbersMailOnceMore(t *testing.T) {
 			clients.Go(func() { r.must(r.send(a, account, fmt.Sprint(i), 10)) })
 			clients.Go(func() { r.must(r.read(a, account)) })
 		})
-		r.wire.mend()
+		r.wire.repair()
 		time.Sleep(22 * time.Second)
 		stop()
 		cure()

@@ -30,7 +30,7 @@ func TestACutBetweenTwoPartsLosesAndRenumbersNothing(t *testing.T) {
 				r.deliverApart(a, account, messages)
 				r.must(r.mark(b, account, "old 0", mailbox.Deleted))
 				r.wire.setRoundTrip(2 * time.Millisecond)
-				r.wire.mend()
+				r.wire.repair()
 				for numbered := 0; numbered < messages/8; time.Sleep(time.Millisecond / 2) {
 					r.must(r.sides[1-home].Peek(account, func(l *ledger.Ledger) { numbered = int(l.Folder(mailbox.InboxID).Messages) }))
 					if numbered > messages/2 {
@@ -41,7 +41,7 @@ func TestACutBetweenTwoPartsLosesAndRenumbersNothing(t *testing.T) {
 				if v, err := r.look(reader, account); err != nil || len(v.messages) < messages {
 					t.Errorf("a side that is alone shows %d of the messages that it holds, with error %v", len(v.messages), err)
 				}
-				r.wire.mend()
+				r.wire.repair()
 				r.converge()
 				if n := r.renumberings(); n != 0 {
 					t.Errorf("mail was renumbered %d times", n)
@@ -63,7 +63,7 @@ func TestACutBetweenTwoPartsShowsNoMailThatWasDeletedApart(t *testing.T) {
 		r.must(r.send(a, account, "doomed", 10))
 		r.must(r.mark(a, account, "doomed", mailbox.Deleted))
 		r.wire.setRoundTrip(2 * time.Millisecond)
-		r.wire.mend()
+		r.wire.repair()
 		for numbered := 0; numbered < messages/8; time.Sleep(time.Millisecond / 2) {
 			r.must(r.sides[b].Peek(account, func(l *ledger.Ledger) { numbered = int(l.Folder(mailbox.InboxID).Messages) }))
 		}
@@ -71,7 +71,7 @@ func TestACutBetweenTwoPartsShowsNoMailThatWasDeletedApart(t *testing.T) {
 		if err := r.read(b, account); err != nil {
 			t.Error(err)
 		}
-		r.wire.mend()
+		r.wire.repair()
 		r.converge()
 	})
 }

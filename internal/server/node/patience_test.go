@@ -73,9 +73,9 @@ func TestACommandHasOnePatienceOnAFlappingLink(t *testing.T) {
 		c := r.login(account)
 		r.wire.cut()
 		time.Sleep(time.Millisecond)
-		time.AfterFunc(1200*time.Millisecond, r.wire.mend)
+		time.AfterFunc(1200*time.Millisecond, r.wire.repair)
 		r.promptly("the command", func() error { return c.append(300*time.Millisecond, r.wire.cut) })
-		r.wire.mend()
+		r.wire.repair()
 		r.converge()
 	})
 }
@@ -89,7 +89,7 @@ func TestABacklogIsNoExcuseOnAFlappingLink(t *testing.T) {
 		time.Sleep(bound)
 		r.must(r.send(b, account, "large", 5<<20))
 		r.wire.limit(1 << 20)
-		r.wire.mend()
+		r.wire.repair()
 		r.await("the link", func() bool { return r.sides[a].Status().Linked })
 		time.AfterFunc(200*time.Millisecond, func() {
 			r.wire.holdUp(a, time.Second)
@@ -97,7 +97,7 @@ func TestABacklogIsNoExcuseOnAFlappingLink(t *testing.T) {
 		})
 		time.AfterFunc(1700*time.Millisecond, r.wire.cut)
 		r.promptly("the command", func() error { return c.do("NOOP") })
-		r.wire.mend()
+		r.wire.repair()
 		r.converge()
 	})
 }
@@ -253,7 +253,7 @@ func TestATransactionHasOnePatience(t *testing.T) {
 		r.wire.cut()
 		time.Sleep(time.Millisecond)
 		r.stall(time.Hour, bodies)
-		time.AfterFunc(1500*time.Millisecond, r.wire.mend)
+		time.AfterFunc(1500*time.Millisecond, r.wire.repair)
 		r.promptly("the transaction", func() error { return r.transact(account, 2) })
 	})
 	atEachHome(t, "a healthy peer", func(r *rig, account string) {
@@ -277,11 +277,11 @@ func TestOneImpatientClientEndsOneLink(t *testing.T) {
 		r.must(r.send(b, account, "backlog", 2<<20))
 		r.wire.limit(512 << 10)
 		r.wire.setRoundTrip(farAway)
-		r.wire.mend()
+		r.wire.repair()
 		r.await("the link", func() bool { return r.sides[a].Status().Linked && r.sides[b].Status().Linked })
 		r.wire.cut()
 		links, began := r.sides[a].Status().Links, time.Now()
-		time.AfterFunc(1450*time.Millisecond, r.wire.mend) // the link is up just before the lease ends
+		time.AfterFunc(1450*time.Millisecond, r.wire.repair) // the link is up just before the lease ends
 		stop := r.every(100*time.Millisecond, func(_ int, clients *sync.WaitGroup) {
 			clients.Go(func() { _ = r.status(a, account) }) // the backlog may have it refused
 			if time.Since(began) > 2100*time.Millisecond {

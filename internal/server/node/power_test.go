@@ -56,7 +56,7 @@ var plots = []plot{
 			_ = r.send(b, account, "new at b", 100)
 			_ = r.mark(b, account, "old 1", mailbox.Flagged)
 		})
-		r.wire.mend()
+		r.wire.repair()
 		r.settle()
 	}},
 	{"an empty disk", func(r *rig) {
@@ -71,7 +71,7 @@ var plots = []plot{
 		together(func(account string) { r.must(r.read(b, account)) })
 		r.restore(b, backup)
 		r.must(r.mark(a, accountAt(b), "old 0", mailbox.Deleted))
-		r.wire.mend()
+		r.wire.repair()
 	}, rebuild},
 	{"collection", func(r *rig) {
 		stock(r)
@@ -160,7 +160,7 @@ func TestPowerLossAtEverySync(t *testing.T) {
 						story(t, func(r *rig) {
 							more = p.play(r, n, o)
 							r.converge()
-							if r.sides[a].Status().MendedBodies+r.sides[b].Status().MendedBodies > 0 {
+							if r.sides[a].Status().RepairedBodies+r.sides[b].Status().RepairedBodies > 0 {
 								r.t.Error("a body survived only on the peer")
 							}
 						})
@@ -192,7 +192,7 @@ func TestPowerLossCatchesAnEarlyAcknowledgement(t *testing.T) {
 			t.Fatalf("the delivery took %d syncs", len(behind))
 		}
 		r.restart(a, behind[0])
-		r.wire.mend()
+		r.wire.repair()
 		r.settle()
 		if broken := r.check(); len(broken) != 1 || broken[0] != `u0: "acknowledged" is lost` {
 			t.Errorf("the check found %q", broken)

@@ -47,7 +47,7 @@ func (r *rig) loseEntry(side int, account string) {
 	r.settle()
 }
 
-func TestVerifyFindsAndMendsDamage(t *testing.T) {
+func TestVerifyFindsAndRepairsDamage(t *testing.T) {
 	t.Parallel()
 	story(t, func(r *rig) {
 		verify := func(want replica.Findings) {
@@ -61,7 +61,7 @@ func TestVerifyFindsAndMendsDamage(t *testing.T) {
 		for home := range 2 {
 			r.damageBody(b, accountAt(home), "old 0")
 			r.loseEntry(b, accountAt(home))
-			verify(replica.Findings{Accounts: 2, RepairedFolders: 1, MendedBodies: 1})
+			verify(replica.Findings{Accounts: 2, RepairedFolders: 1, RepairedBodies: 1})
 			r.converge()
 			verify(replica.Findings{Accounts: 2})
 		}
@@ -73,8 +73,8 @@ func TestVerifyFindsAndMendsDamage(t *testing.T) {
 		if err := r.read(b, "u0"); !errors.Is(err, backend.ErrUnavailable) {
 			t.Errorf("reading a damaged body gave %v", err)
 		}
-		r.wire.mend()
-		r.await("the body to be mended", func() bool { return r.sides[b].Status().MendedBodies == 2 })
+		r.wire.repair()
+		r.await("the body to be repaired", func() bool { return r.sides[b].Status().RepairedBodies == 2 })
 		r.converge()
 
 		r.stop(b)
@@ -111,7 +111,7 @@ func TestResume(t *testing.T) {
 		r.must(r.mark(b, "u0", "large", mailbox.Deleted))
 		r.awaitSpace(b)
 
-		r.wire.mend() // the peer was not gone after all
+		r.wire.repair() // the peer was not gone after all
 		r.views = map[string][]view{}
 		r.converge()
 	})
@@ -154,7 +154,7 @@ func TestASoundSideCollectsWhileItsPeerIsHalfRebuilt(t *testing.T) {
 		r.must(r.mark(a, "u0", "large", mailbox.Deleted))
 		r.awaitSpace(a)
 		cure()
-		r.wire.mend()
+		r.wire.repair()
 		r.converge()
 	})
 }
@@ -172,7 +172,7 @@ func TestADiskThatTurnsUpLateBringsNoDeletedMailBack(t *testing.T) {
 		lost := r.image(b, 0)
 		r.restore(b, vfs.NewCrashableMem())
 		r.start(b)
-		r.wire.mend()
+		r.wire.repair()
 		r.settle()
 		r.must(r.send(a, "u0", "retried", 0))
 		r.must(r.mark(a, "u0", "retried", mailbox.Deleted))
@@ -198,7 +198,7 @@ func TestNoTombstoneExpiresWhileApart(t *testing.T) {
 		r.start(b)
 		r.must(r.send(b, "u0", "retried", 0))
 		time.Sleep(2 * window)
-		r.wire.mend()
+		r.wire.repair()
 		r.converge()
 	})
 }
@@ -227,7 +227,7 @@ func TestAMissingWitnessShowsNothingStale(t *testing.T) {
 		r.stop(b)
 		r.must(r.sides[b].disk.RemoveAll("/state"))
 		r.restart(b, r.sides[b].disk)
-		time.AfterFunc(2*bound, r.wire.mend)
+		time.AfterFunc(2*bound, r.wire.repair)
 		together(func(account string) {
 			r.must(r.send(a, account, "new at a", 100))
 			r.must(r.send(b, account, "new at b", 100))
@@ -262,7 +262,7 @@ func TestARolledBackMachine(t *testing.T) {
 				r.must(r.send(b, account, "after the rollback", 100))
 				r.must(r.read(b, account))
 			})
-			r.wire.mend()
+			r.wire.repair()
 			r.converge()
 		})
 	}

@@ -24,7 +24,7 @@ func TestABacklogOnANarrowLinkHoldsUpNoOtherAccount(t *testing.T) {
 				r.stop(b)
 				for i := range 300 {
 					r.must(r.send(a, "opened", fmt.Sprint(i), size))
-					r.must(r.send(a, "swept", fmt.Sprint(i), size))
+					r.must(r.send(a, "backfilled", fmt.Sprint(i), size))
 				}
 				r.wire.limit(rate)
 				r.wire.setRoundTrip(roundTrip)
@@ -78,7 +78,7 @@ func TestALittleBacklogOnANarrowLinkCostsLittleWaitAndHidesNothing(t *testing.T)
 					r.wire.setRoundTrip(20 * time.Millisecond)
 					r.restart(b, r.sides[b].disk)
 					r.must(r.send(b, account, "early", early))
-					r.wire.mend()
+					r.wire.repair()
 					r.await("the link", func() bool { return r.sides[a].Status().Linked })
 					h := r.sides[a].Open(account)
 					defer h.Close()

@@ -54,8 +54,8 @@ func (w *wire) change(change func()) {
 	w.ends = nil
 }
 
-func (w *wire) cut()  { w.change(func() { w.down = true }) }
-func (w *wire) mend() { w.change(func() { w.down = false }) }
+func (w *wire) cut()    { w.change(func() { w.down = true }) }
+func (w *wire) repair() { w.change(func() { w.down = false }) }
 
 func (w *wire) limit(rate int) {
 	w.mu.Lock()

@@ -88,7 +88,7 @@ func TestACalmServerHasLittleToReplayAfterACrash(t *testing.T) {
 	})
 }
 
-// A sweep that couldn't read the list would end every link.
+// A backfill that couldn't read the list would end every link.
 func TestUnsentBodiesOfFormat1AreRead(t *testing.T) {
 	s, err := store.Open(store.Options{FS: vfs.NewMem(), Dir: "/data", Witness: "/state/witness", Log: slog.New(slog.DiscardHandler)})
 	must.Succeed(t, err)

@@ -14,7 +14,7 @@ import (
 )
 
 // Unsent is a body that arrived while the peer was away. They are listed in the order in which
-// they lie on disk, so that catching up can read them in one sweep. The list is only a hint:
+// they lie on disk, so that catching up can read them in one backfill. The list is only a hint:
 // the peer pulls any body that it still lacks when it is told of the message.
 type Unsent struct {
 	Content mailbox.ContentID

@@ -9,20 +9,20 @@ import (
 // linger is how long a goroutine waits for another job.
 const linger = time.Second
 
-// Crew is safe for concurrent use.
-type Crew struct {
+// Pool is safe for concurrent use.
+type Pool struct {
 	workers *sync.WaitGroup
 	done    <-chan struct{}
 	jobs    chan func() // to the goroutines that wait for one
 }
 
-// New returns a crew whose goroutines count in workers. Once done is closed, none waits for another job.
-func New(workers *sync.WaitGroup, done <-chan struct{}) *Crew {
-	return &Crew{workers, done, make(chan func())}
+// New returns a pool whose goroutines count in workers. Once done is closed, none waits for another job.
+func New(workers *sync.WaitGroup, done <-chan struct{}) *Pool {
+	return &Pool{workers, done, make(chan func())}
 }
 
 // Go starts a job at once, however many are running.
-func (c *Crew) Go(job func()) {
+func (c *Pool) Go(job func()) {
 	select {
 	case c.jobs <- job:
 		return

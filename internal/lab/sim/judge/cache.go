@@ -12,10 +12,10 @@ type Cache struct {
 	// Trusting clients keep the marks that they saw last, and the others the highest.
 	Trusting bool
 
-	validity uint32
-	mark     mailbox.Mark
-	byUID    map[mailbox.UID]mailbox.Entry // fetches only above its UIDNEXT, and forgets what is missing
-	bySeq    map[mailbox.UID]mailbox.Entry // follows modseqs (RFC 7162)
+	validity  uint32
+	highWater mailbox.HighWater
+	byUID     map[mailbox.UID]mailbox.Entry // fetches only above its UIDNEXT, and forgets what is missing
+	bySeq     map[mailbox.UID]mailbox.Entry // follows modseqs (RFC 7162)
 }
 
 // Since returns the modseq to ask for changes from.
@@ -23,14 +23,14 @@ func (c *Cache) Since(validity uint32) mailbox.ModSeq {
 	if validity != c.validity {
 		return 0
 	}
-	return c.mark.ModSeq
+	return c.highWater.ModSeq
 }
 
 // Sync takes a view, and the changes that Since asked for. tooOld says that
 // its modseq lay below the horizon, so that the client is told of every absent UID.
 func (c *Cache) Sync(v *View, changes mailbox.Delta, tooOld bool) {
 	if v.Validity != c.validity {
-		*c = Cache{c.Trusting, v.Validity, mailbox.Mark{}, map[mailbox.UID]mailbox.Entry{}, map[mailbox.UID]mailbox.Entry{}}
+		*c = Cache{c.Trusting, v.Validity, mailbox.HighWater{}, map[mailbox.UID]mailbox.Entry{}, map[mailbox.UID]mailbox.Entry{}}
 	}
 	absent := func(uid mailbox.UID, _ mailbox.Entry) bool {
 		_, ok := v.Entry(uid)
@@ -38,7 +38,7 @@ func (c *Cache) Sync(v *View, changes mailbox.Delta, tooOld bool) {
 	}
 	maps.DeleteFunc(c.byUID, absent)
 	for _, e := range v.Entries {
-		if e.UID >= c.mark.Next {
+		if e.UID >= c.highWater.Next {
 			c.byUID[e.UID] = e
 		}
 	}
@@ -52,8 +52,8 @@ func (c *Cache) Sync(v *View, changes mailbox.Delta, tooOld bool) {
 	for _, e := range changes.Entries {
 		c.bySeq[e.UID] = e
 	}
-	if c.mark = c.mark.Max(v.Mark); c.Trusting {
-		c.mark = v.Mark
+	if c.highWater = c.highWater.Max(v.HighWater); c.Trusting {
+		c.highWater = v.HighWater
 	}
 }
 

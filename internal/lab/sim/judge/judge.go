@@ -59,10 +59,10 @@ type Account struct {
 	report func(Promise, string)
 	waived Waiver
 
-	joined   [2]Tick // when the link was opened on which each side last joined
-	diskLost Tick    // when one last was
-	losses   int
-	mending  bool // and has not been rebuilt yet
+	joined    [2]Tick // when the link was opened on which each side last joined
+	diskLost  Tick    // when one last was
+	losses    int
+	repairing bool // and has not been rebuilt yet
 
 	changes  []*Change
 	messages map[mailbox.ID]*message
@@ -126,7 +126,7 @@ func (j *Account) Joined(side mailbox.Side, opened Tick) { j.joined[side] = open
 // that tick. survives says whether any disk still holds a message.
 func (j *Account) DiskLost(side mailbox.Side, copied Tick, survives func(mailbox.ID) bool) {
 	j.losses++
-	j.diskLost, j.mending = j.clock.Tick(), true
+	j.diskLost, j.repairing = j.clock.Tick(), true
 	for _, c := range j.changes {
 		// After an earlier loss, the copy may be of a history that the peer has written off.
 		handedOver := j.losses == 1 && c.acked != 0 && c.acked < copied && !c.Forwarded
@@ -142,10 +142,10 @@ func (j *Account) DiskLost(side mailbox.Side, copied Tick, survives func(mailbox
 	}
 }
 
-// Mended notes that both disks are whole again.
-func (j *Account) Mended() {
-	if j.mending {
-		j.diskLost, j.mending = j.clock.Tick(), false
+// Repaired notes that both disks are whole again.
+func (j *Account) Repaired() {
+	if j.repairing {
+		j.diskLost, j.repairing = j.clock.Tick(), false
 	}
 }
 

@@ -15,7 +15,7 @@ type View struct {
 	Visit
 	Name string
 	mailbox.Ref
-	mailbox.Mark
+	mailbox.HighWater
 	Entries []mailbox.Entry
 
 	answered Tick
@@ -38,7 +38,7 @@ func (v *View) String() string {
 }
 
 func (v *View) equal(o *View) bool {
-	return v.Name == o.Name && v.Ref == o.Ref && v.Mark == o.Mark && slices.EqualFunc(v.Entries, o.Entries, func(a, b mailbox.Entry) bool {
+	return v.Name == o.Name && v.Ref == o.Ref && v.HighWater == o.HighWater && slices.EqualFunc(v.Entries, o.Entries, func(a, b mailbox.Entry) bool {
 		return a.UID == b.UID && a.ModSeq == b.ModSeq && a.Message == b.Message && a.Date == b.Date && slices.Equal(a.Flags, b.Flags)
 	})
 }
@@ -148,7 +148,7 @@ func (j *Account) Shown(v *View) {
 			j.fail(Numbers, WrongMessage, "%s UID %d was %s, and is %s", v.Name, e.UID, Short(was.message), Short(e.Message))
 		}
 		if n.meant[key] = now; e.UID >= v.Next || e.ModSeq > v.ModSeq {
-			j.fail(Numbers, Backwards, "an entry lies above the marks: %v", v)
+			j.fail(Numbers, Backwards, "an entry lies above the high water: %v", v)
 		}
 	}
 	for _, earlier := range n.views {
@@ -168,7 +168,7 @@ func (j *Account) Shown(v *View) {
 
 // checkFollows compares a view with one that a client could have cached before it asked.
 func (j *Account) checkFollows(n *name, old, v *View) {
-	lostDisk := j.mending || j.diskLost > old.ran
+	lostDisk := j.repairing || j.diskLost > old.ran
 	cause := suffixed(v.Name) || n.churned || entry(j.folders, v.Folder).churned || j.Waived(Validities)
 	switch {
 	case v.Validity < old.Validity:

@@ -15,9 +15,9 @@ import (
 	"twinbox.dev/twinbox/internal/storage/store"
 )
 
-// inbox is the peer's messages for one account. They wait here for their bodies, so that
+// queue is the peer's messages for one account. They wait here for their bodies, so that
 // no account holds up another. The peer's windows bound it.
-type inbox struct {
+type queue struct {
 	mu      sync.Mutex
 	queue   []*protocol.Message
 	working bool
@@ -26,20 +26,20 @@ type inbox struct {
 	stored  uint64 // the most of our log that these messages say the peer has stored
 }
 
-// post puts a message in its account's inbox. The account must then be served.
+// post puts a message in its account's queue. The account must then be served.
 func (l *link) post(m *protocol.Message) *account {
 	a := l.r.acquire(m.Account)
-	a.inbox.mu.Lock()
-	defer a.inbox.mu.Unlock()
-	a.inbox.stored = max(a.inbox.stored, m.Stored)
-	if a.inbox.queue = append(a.inbox.queue, m); m.Urgent && a.inbox.hurry != nil {
-		a.inbox.hurry()
+	a.queue.mu.Lock()
+	defer a.queue.mu.Unlock()
+	a.queue.stored = max(a.queue.stored, m.Stored)
+	if a.queue.queue = append(a.queue.queue, m); m.Urgent && a.queue.hurry != nil {
+		a.queue.hurry()
 	}
 	return a
 }
 
 // confirms reports whether a message that is still waiting says that the peer has stored our log up to seq.
-func (in *inbox) confirms(seq uint64) bool {
+func (in *queue) confirms(seq uint64) bool {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	return in.stored >= seq
@@ -48,19 +48,19 @@ func (in *inbox) confirms(seq uint64) bool {
 // serve takes each account's messages. One that would hold up the rest gets a goroutine of its own.
 func (l *link) serve(batch []*account) {
 	for _, a := range batch {
-		messages, ids := a.inbox.take(false)
+		messages, ids := a.queue.take(false)
 		if pins, quick := l.quick(a, messages, ids); quick {
 			l.done(a, messages, l.step(a, messages))
 			body.ReleaseAll(pins)
-			messages, ids = a.inbox.take(true)
+			messages, ids = a.queue.take(true)
 		}
 		if messages == nil {
 			a.release()
 			continue
 		}
-		l.crew.Go(func() {
+		l.pool.Go(func() {
 			defer a.release()
-			for ; messages != nil; messages, ids = a.inbox.take(true) {
+			for ; messages != nil; messages, ids = a.queue.take(true) {
 				l.done(a, messages, l.take(a, messages, ids))
 			}
 		})
@@ -106,7 +106,7 @@ func (a *account) makeRoom(messages []*protocol.Message) {
 	epochs := a.r.store.Disk().PeerEpochs
 	_, _ = a.step(func(*state) { // fails only if the server is stopping
 		for _, m := range messages {
-			a.Bury(m.Changes, epochs)
+			a.ApplyDeletes(m.Changes, epochs)
 		}
 	})
 }
@@ -114,7 +114,7 @@ func (a *account) makeRoom(messages []*protocol.Message) {
 // take returns the next messages and the bodies that they need. Those at the
 // front that need none go by themselves, as a client may be waiting for one.
 // Whoever gets some must come again, until there are none; nobody else gets any meanwhile.
-func (in *inbox) take(again bool) (messages []*protocol.Message, ids []mailbox.ContentID) {
+func (in *queue) take(again bool) (messages []*protocol.Message, ids []mailbox.ContentID) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if in.working && !again {
@@ -186,9 +186,9 @@ func (l *link) step(a *account, messages []*protocol.Message) error {
 			a.out = append(a.out, a.Advance()...)
 		}
 		if a.Joined() {
-			a.inbox.mu.Lock()
-			a.inbox.urgent = false
-			a.inbox.mu.Unlock()
+			a.queue.mu.Lock()
+			a.queue.urgent = false
+			a.queue.mu.Unlock()
 		}
 	})
 	return err
@@ -203,12 +203,12 @@ func (l *link) fetch(a *account, ids []mailbox.ContentID, meanSize int64, urgent
 		var hurry context.CancelFunc
 		ctx, hurry = context.WithCancel(ctx)
 		defer hurry()
-		a.inbox.setHurry(hurry)
-		defer a.inbox.setHurry(nil)
+		a.queue.setHurry(hurry)
+		defer a.queue.setHurry(nil)
 	}
 	// On a full disk, other accounts' deletions get a moment to cross and make room.
 	for deadline := time.Now().Add(l.r.opts.Lease / 2); ; {
-		pins, err := l.ferry.Fetch(ctx, ids, meanSize, urgent)
+		pins, err := l.carrier.Fetch(ctx, ids, meanSize, urgent)
 		if err != nil && !urgent && ctx.Err() != nil {
 			ctx, urgent = l.ctx, true
 			continue
@@ -219,7 +219,7 @@ func (l *link) fetch(a *account, ids []mailbox.ContentID, meanSize int64, urgent
 	}
 }
 
-func (in *inbox) setHurry(hurry func()) {
+func (in *queue) setHurry(hurry func()) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if in.hurry = hurry; in.urgent && hurry != nil {
@@ -229,9 +229,9 @@ func (in *inbox) setHurry(hurry func()) {
 
 // hurry pulls the account's bodies ahead of the backlog.
 func (a *account) hurry() {
-	a.inbox.mu.Lock()
-	defer a.inbox.mu.Unlock()
-	if a.inbox.urgent = true; a.inbox.hurry != nil {
-		a.inbox.hurry()
+	a.queue.mu.Lock()
+	defer a.queue.mu.Unlock()
+	if a.queue.urgent = true; a.queue.hurry != nil {
+		a.queue.hurry()
 	}
 }

@@ -9,8 +9,8 @@ import (
 	"twinbox.dev/twinbox/internal/storage/segment"
 )
 
-// inbox takes the bodies that arrive on one connection. It is for the goroutine that listens there.
-type inbox struct {
+// queue takes the bodies that arrive on one connection. It is for the goroutine that listens there.
+type queue struct {
 	*receiver
 	stream  *peer.Stream
 	partial map[mailbox.ContentID]*partial
@@ -24,7 +24,7 @@ type partial struct {
 }
 
 // take acts on a frame that names a body, and recycles its memory. It waits while the disk is behind.
-func (in *inbox) take(fr frame, raw []byte) error {
+func (in *queue) take(fr frame, raw []byte) error {
 	if fr.kind == kindPart || fr.kind == kindLastPart {
 		defer in.stream.Recycle(raw)
 		return in.takePart(fr)
@@ -47,7 +47,7 @@ func (in *inbox) take(fr frame, raw []byte) error {
 	for i, id := range fr.ids {
 		flights[i] = in.claim(fr, id)
 	}
-	in.crew.Go(func() {
+	in.pool.Go(func() {
 		if fr.kind == kindRun {
 			in.storeRun(fr, flights)
 		} else if flights[0] != nil {
@@ -61,7 +61,7 @@ func (in *inbox) take(fr frame, raw []byte) error {
 }
 
 // storeRun stores the records that have a flight. The others have been pushed meanwhile.
-func (in *inbox) storeRun(fr frame, flights []*flight) {
+func (in *queue) storeRun(fr frame, flights []*flight) {
 	wanted, all := fr.run[:0], fr.data[:0]
 	for i, r := range fr.run {
 		if flights[i] != nil {
@@ -85,7 +85,7 @@ func (in *inbox) storeRun(fr frame, flights []*flight) {
 	}
 }
 
-func (in *inbox) takePart(fr frame) error {
+func (in *queue) takePart(fr frame) error {
 	id := fr.ids[0]
 	p := in.partial[id]
 	if p == nil {
@@ -121,7 +121,7 @@ func (in *inbox) takePart(fr frame) error {
 	return nil
 }
 
-func (in *inbox) discard(id mailbox.ContentID) {
+func (in *queue) discard(id mailbox.ContentID) {
 	if p := in.partial[id]; p != nil {
 		p.spool.Close()
 		delete(in.partial, id)
@@ -129,7 +129,7 @@ func (in *inbox) discard(id mailbox.ContentID) {
 }
 
 // close is called once the link has ended.
-func (in *inbox) close() {
+func (in *queue) close() {
 	in.abandon()
 	for id := range in.partial {
 		in.discard(id)

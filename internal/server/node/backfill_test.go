@@ -13,56 +13,56 @@ import (
 )
 
 const (
-	sweptMessages = 600 // more than one offer
-	sweptSize     = 4 << 10
-	swept         = sweptMessages * sweptSize
+	backfilledMessages = 600 // more than one offer
+	backfilledSize     = 4 << 10
+	backfilled         = backfilledMessages * backfilledSize
 )
 
-// cutInMidSweep gives a a backlog, and cuts the link once b has a third of it, which takes under a second.
-func cutInMidSweep(r *rig) {
+// cutInMidBackfill gives a a backlog, and cuts the link once b has a third of it, which takes under a second.
+func cutInMidBackfill(r *rig) {
 	stock(r)
 	r.wire.cut()
 	time.Sleep(bound)
-	for i := range sweptMessages {
-		r.must(r.send(a, accountAt(i%2), fmt.Sprint("kept ", i), sweptSize))
+	for i := range backfilledMessages {
+		r.must(r.send(a, accountAt(i%2), fmt.Sprint("kept ", i), backfilledSize))
 	}
-	r.wire.limit(2 * swept)
-	r.wire.mend()
-	r.await("the sweep", func() bool { return r.sides[b].Status().Bodies.Bytes > swept/3 })
+	r.wire.limit(2 * backfilled)
+	r.wire.repair()
+	r.await("the backfill", func() bool { return r.sides[b].Status().Bodies.Bytes > backfilled/3 })
 	r.wire.cut()
-	if s := r.sides[a].Status(); s.Backlog.Messages != sweptMessages {
+	if s := r.sides[a].Status(); s.Backlog.Messages != backfilledMessages {
 		r.t.Fatalf("the cut came too late: %+v", s)
 	}
 }
 
-func TestASweepThatIsCutSendsNothingTwiceAndNothingDeleted(t *testing.T) {
+func TestABackfillThatIsCutSendsNothingTwiceAndNothingDeleted(t *testing.T) {
 	t.Parallel()
 	story(t, func(r *rig) {
-		cutInMidSweep(r)
+		cutInMidBackfill(r)
 		r.must(r.mark(b, accountAt(b), "old 0", mailbox.Deleted)) // so that b collects
-		r.must(r.send(a, accountAt(a), "doomed", swept/2))
+		r.must(r.send(a, accountAt(a), "doomed", backfilled/2))
 		had := r.sides[b].Status().Bodies.Bytes
 		time.Sleep(time.Minute)
 		r.must(r.mark(a, accountAt(a), "doomed", mailbox.Deleted)) // too late for a to collect it
 
 		before := r.wire.carried[a].Load()
-		r.wire.mend()
+		r.wire.repair()
 		r.settle()
 		const perMessage = 400 // its fact, its number and the framing
-		if sent, lacked := r.wire.carried[a].Load()-before, swept-had; sent > lacked+perMessage*sweptMessages {
+		if sent, lacked := r.wire.carried[a].Load()-before, backfilled-had; sent > lacked+perMessage*backfilledMessages {
 			t.Errorf("%d bytes crossed, and the peer lacked only %d", sent, lacked)
 		}
 		r.converge()
 	})
 }
 
-func TestASideCollectsAfterItsPeerHasDiedInMidSweep(t *testing.T) {
+func TestASideCollectsAfterItsPeerHasDiedInMidBackfill(t *testing.T) {
 	t.Parallel()
 	skipIfRacing(t)
 	story(t, func(r *rig) {
-		cutInMidSweep(r)
-		r.wire.limit(swept / 8)
-		r.wire.mend()
+		cutInMidBackfill(r)
+		r.wire.limit(backfilled / 8)
+		r.wire.repair()
 		r.await("the link", func() bool { return r.sides[b].Status().Linked })
 		time.Sleep(2 * time.Second)
 		r.wire.cut()
@@ -85,7 +85,7 @@ func TestALargeBacklogEndsNoLinkAndHoldsUpNoDelivery(t *testing.T) {
 				r.must(r.send(a, accountAt(home), fmt.Sprint("kept ", i), size))
 			}
 			r.wire.limit(messages * size / 8)
-			r.wire.mend()
+			r.wire.repair()
 			r.await("the link", func() bool { return r.sides[b].Status().Linked })
 			links := r.sides[b].Status().Links
 			if err := r.read(b, accountAt(home)); !errors.Is(err, backend.ErrUnavailable) {
@@ -123,7 +123,7 @@ func TestManyOpenedBacklogsEndNoLinkAndHoldUpNoDelivery(t *testing.T) {
 			r.must(r.send(a, accounts[i%count], fmt.Sprint("kept ", i), size))
 		}
 		r.wire.limit(count * messages * size / 10)
-		r.wire.mend()
+		r.wire.repair()
 		r.await("the link", func() bool { return r.sides[a].Status().Linked })
 		links := r.sides[a].Status().Links
 		var clients sync.WaitGroup
@@ -152,9 +152,9 @@ func TestManyOpenedBacklogsEndNoLinkAndHoldUpNoDelivery(t *testing.T) {
 	})
 }
 
-// slowTail gives a side mail that takes four leases to cross, once the link is mended.
+// slowTail gives a side mail that takes four leases to cross, once the link is repaired.
 func (r *rig) slowTail(side int, account string) {
-	time.Sleep(2 * time.Second) // the sweep goes by the second of arrival
+	time.Sleep(2 * time.Second) // the backfill goes by the second of arrival
 	const messages, size = 40, 128 << 10
 	for i := range messages {
 		r.must(r.send(side, account, fmt.Sprint("large ", i), size))
@@ -177,7 +177,7 @@ func TestBothBacklogsOfAnOpenedAccountCrossAtOnce(t *testing.T) {
 		}
 		before := held()
 		r.wire.limit(messages * size / 8)
-		r.wire.mend()
+		r.wire.repair()
 		r.await("the link", func() bool { return r.sides[b].Status().Linked })
 		if err := r.read(b, account); !errors.Is(err, backend.ErrUnavailable) {
 			r.t.Errorf("a client that came too early got %v", err)
@@ -189,7 +189,7 @@ func TestBothBacklogsOfAnOpenedAccountCrossAtOnce(t *testing.T) {
 	})
 }
 
-// Mail that was on its way at a cut is not swept. So little is asked for that it all takes the urgent connection.
+// Mail that was on its way at a cut is not backfilled. So little is asked for that it all takes the urgent connection.
 func TestALinkThatIsFullOfUrgentBodiesIsKept(t *testing.T) {
 	t.Parallel()
 	story(t, func(r *rig) {
@@ -215,7 +215,7 @@ func TestALinkThatIsFullOfUrgentBodiesIsKept(t *testing.T) {
 			}
 		})
 		r.wire.limit(size)
-		r.wire.mend()
+		r.wire.repair()
 		read()
 		r.converge()
 		if n := r.sides[b].Status().Links - links; n != 1 {
@@ -225,7 +225,7 @@ func TestALinkThatIsFullOfUrgentBodiesIsKept(t *testing.T) {
 }
 
 // The first offer is all one account's. What is left of that is little, but shares an offer with slow mail.
-func TestChangesFollowTheSweepAndHoldUpNoDelivery(t *testing.T) {
+func TestChangesFollowTheBackfillAndHoldUpNoDelivery(t *testing.T) {
 	skipIfRacing(t)
 	t.Parallel()
 	story(t, func(r *rig) {
@@ -234,7 +234,7 @@ func TestChangesFollowTheSweepAndHoldUpNoDelivery(t *testing.T) {
 		r.deliverApart(a, "busy", 1024)
 		r.slowTail(a, "slow")
 		r.must(r.send(a, "busy", "last", 0))
-		r.wire.mend()
+		r.wire.repair()
 		r.await("the first changes", func() bool { return r.sides[a].Status().Backlog.Messages < 200 })
 		if had := r.sides[b].Status().Bodies.Bytes; had > r.sides[a].Status().Bodies.Bytes*3/4 {
 			r.t.Errorf("they came only after %d bytes", had)
@@ -256,7 +256,7 @@ func TestNoAccountJoinsBeforeThePeersBodiesHaveGone(t *testing.T) {
 		r.deliverApart(b, "slow", 1)
 		r.must(r.send(b, "quick", "kept", 10))
 		r.slowTail(a, "slow")
-		r.wire.mend()
+		r.wire.repair()
 		time.Sleep(4 * time.Second)
 		if s := r.sides[b].Status(); s.Backlog.Accounts != 1 || s.Backlog.Messages != 1 {
 			r.t.Errorf("one of b's accounts should have joined, and one not begun: %+v", s.Backlog)

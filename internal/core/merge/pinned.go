@@ -4,7 +4,7 @@ import "twinbox.dev/twinbox/internal/core/ledger"
 
 // A lost disk, or a backup of it, may turn up at any time with a delivery that never crossed. If another
 // attempt at that delivery was stored here and deleted, only its tombstone tells it from mail that
-// nobody else has. We can't know which deliveries those are, so all that may be are made lasting:
+// nobody else has. We can't know which deliveries those are, so all that may be are made pinned:
 // those that we have at the rebuild, and those that come within a retry window of it.
 //
 // A loss shows only when the sides meet. So whoever drives these rules must let
@@ -19,15 +19,15 @@ func (a *Account) wary() ledger.Age {
 	return until - min(until, a.Self.Age)
 }
 
-// mirrorLasting takes over what a parcel's pair knew of lost disks, as the account may go back there.
-func (a *Account) mirrorLasting(p *Parcel) {
+// mirrorPinned takes over what a parcel's pair knew of lost disks, as the account may go back there.
+func (a *Account) mirrorPinned(p *Parcel) {
 	if p.Wary > 0 {
 		a.WaryUntil = max(a.WaryUntil, a.Self.Age+p.Wary)
 	}
-	for _, id := range p.Lasting {
-		if m := a.Message(id); m != nil && !m.Lasting {
+	for _, id := range p.Pinned {
+		if m := a.Message(id); m != nil && !m.Pinned {
 			fact := m.Message
-			fact.Lasting = true
+			fact.Pinned = true
 			a.recordMessage(fact, false, ours)
 		}
 	}

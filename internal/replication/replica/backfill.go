@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	// maxRipe bounds the accounts that wait to join. Any more are found when the sweep is over.
+	// maxRipe bounds the accounts that wait to join. Any more are found when the backfill is over.
 	maxRipe = 1 << 18
 	// The peer is asked about so many at once.
 	maxAsked = 1 << 14
@@ -30,22 +30,22 @@ const (
 	timePerOffer = 8 * time.Millisecond
 )
 
-// sweep sends the bodies that arrived while the peer was away, in the order in which they lie on disk:
+// backfill sends the bodies that arrived while the peer was away, in the order in which they lie on disk:
 // account by account, each would cost a read of its own. An account is ripe once its last has gone,
 // and joins once it is ripe on both sides. All of this is only a short cut, and no promise rests on it.
-type sweep struct {
+type backfill struct {
 	*link
 	planned, over chan struct{}
 	riper         chan struct{} // closed once all has been offered
 
-	bytes atomic.Int64 // of the backlog, when the sweep began; zero until that is known
+	bytes atomic.Int64 // of the backlog, when the backfill began; zero until that is known
 
 	mu   sync.Mutex
 	owed map[uint64]owed // by a hash of the account's name
 	ripe []turn
 }
 
-// owed is an account's backlog when the sweep began, and how much of it has gone.
+// owed is an account's backlog when the backfill began, and how much of it has gone.
 type owed struct {
 	messages, changes, gone int32
 	ripe                    bool
@@ -55,13 +55,13 @@ var nameSeed = maphash.MakeSeed()
 
 func hashOf(account string) uint64 { return maphash.String(nameSeed, account) }
 
-func newSweep(l *link) *sweep {
-	return &sweep{link: l, planned: make(chan struct{}), over: make(chan struct{}), riper: make(chan struct{}, 1)}
+func newBackfill(l *link) *backfill {
+	return &backfill{link: l, planned: make(chan struct{}), over: make(chan struct{}), riper: make(chan struct{}, 1)}
 }
 
-// run returns when the peer's sweep is over too. Until then a join could pull its bodies out of order,
+// run returns when the peer's backfill is over too. Until then a join could pull its bodies out of order,
 // or start more than the window allows: only the side that has a backlog knows how large that is.
-func (s *sweep) run(j *joins) error {
+func (s *backfill) run(j *joins) error {
 	if err := s.plan(); err != nil {
 		return err
 	}
@@ -83,11 +83,11 @@ func (s *sweep) run(j *joins) error {
 	s.owed = nil
 	s.mu.Unlock()
 	close(s.over)
-	_, err := s.Calls.Call(s.ctx, []byte{callSweepOver})
+	_, err := s.Calls.Call(s.ctx, []byte{callBackfillOver})
 	return err
 }
 
-func (s *sweep) plan() error {
+func (s *backfill) plan() error {
 	defer close(s.planned)
 	s.owed = map[uint64]owed{}
 	var bytes int64
@@ -102,7 +102,7 @@ func (s *sweep) plan() error {
 
 // startDeletions joins the accounts that may make room on a full peer. Those with new mail too
 // keep their place in the window until the link ends, so each link tries another order.
-func (s *sweep) startDeletions(j *joins) error {
+func (s *backfill) startDeletions(j *joins) error {
 	var turns []turn
 	err := each(s.ctx, s.r.store.Dirty, func(q store.Queued) error {
 		if q.Changes > q.Messages && len(turns) < maxRipe {
@@ -117,7 +117,7 @@ func (s *sweep) startDeletions(j *joins) error {
 	return err
 }
 
-func (s *sweep) offerAll(ctx context.Context) error {
+func (s *backfill) offerAll(ctx context.Context) error {
 	offers, ctx := errgroup.WithContext(ctx)
 	offers.SetLimit(min(minOffers+int(s.roundTrip/timePerOffer), bodysync.MaxOffers))
 	for last := (store.Unsent{}); ctx.Err() == nil; {
@@ -139,7 +139,7 @@ func (s *sweep) offerAll(ctx context.Context) error {
 	return cmp.Or(offers.Wait(), s.ctx.Err())
 }
 
-func (s *sweep) offer(ctx context.Context, page []store.Unsent) error {
+func (s *backfill) offer(ctx context.Context, page []store.Unsent) error {
 	var ids, doubtful []mailbox.ContentID
 	where := make(map[mailbox.ContentID]segment.Location, len(page))
 	s.mu.Lock()
@@ -162,11 +162,11 @@ func (s *sweep) offer(ctx context.Context, page []store.Unsent) error {
 	for i, id := range ids {
 		at[i] = where[id]
 	}
-	return s.ferry.Offer(ctx, ids, at)
+	return s.carrier.Offer(ctx, ids, at)
 }
 
 // noteGone ripens accounts, and returns those of which another chunk has gone.
-func (s *sweep) noteGone(page []store.Unsent) (chunks []string) {
+func (s *backfill) noteGone(page []store.Unsent) (chunks []string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, u := range page {
@@ -190,8 +190,8 @@ func (s *sweep) noteGone(page []store.Unsent) (chunks []string) {
 	return chunks
 }
 
-// follow sends a chunk of an account's changes. They travel in order, so the largest account would finish long after the sweep.
-func (s *sweep) follow(name string) {
+// follow sends a chunk of an account's changes. They travel in order, so the largest account would finish long after the backfill.
+func (s *backfill) follow(name string) {
 	a := s.r.acquire(name)
 	defer a.release()
 	_, _ = a.step(func(now *state) { // fails only if the server is stopping
@@ -202,8 +202,8 @@ func (s *sweep) follow(name string) {
 }
 
 // harvest joins the ripe accounts: the large first, and the rest in order of name, which is the order of their records.
-// The sweep doesn't wait for it. The further it falls behind, the more neighbours it finds, and the faster it goes.
-func (s *sweep) harvest(ctx context.Context, j *joins) error {
+// The backfill doesn't wait for it. The further it falls behind, the more neighbours it finds, and the faster it goes.
+func (s *backfill) harvest(ctx context.Context, j *joins) error {
 	size := func(t turn) int64 { return max(t.changes, protocol.ChunkChanges) }
 	for range s.riper {
 		s.mu.Lock()
@@ -223,7 +223,7 @@ func (s *sweep) harvest(ctx context.Context, j *joins) error {
 }
 
 // startIfRipe starts those of the accounts that are ripe on the peer too. The peer will start the others.
-func (s *sweep) startIfRipe(ctx context.Context, j *joins, turns []turn) error {
+func (s *backfill) startIfRipe(ctx context.Context, j *joins, turns []turn) error {
 	request := []byte{callRipe}
 	for _, t := range turns {
 		request = append(append(request, t.account...), 0)
@@ -238,7 +238,7 @@ func (s *sweep) startIfRipe(ctx context.Context, j *joins, turns []turn) error {
 }
 
 // answerRipe returns a byte for each name, which is 1 unless we still have bodies of that account to send.
-func (s *sweep) answerRipe(ctx context.Context, names []byte) (ripe []byte, err error) {
+func (s *backfill) answerRipe(ctx context.Context, names []byte) (ripe []byte, err error) {
 	if err := await(ctx, s.planned); err != nil {
 		return nil, err
 	}
