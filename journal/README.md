@@ -25,6 +25,7 @@ Each entry is one subject: the problem, what was tried, the numbers, and what we
 | [Body transfer](body-transfer.md) | A full link with a short queue, and each body sent once. |
 | [Slow links](slow-links.md) | Who goes first when the link is the limit: live mail, opened mailboxes, then the sweep. |
 | [The link](link.md) | The transport between the sides, and how soon it comes back. |
+| [Tagged fields](tagged-fields.md) | Protobuf on the link and the disk, and a version that the sides negotiate. |
 | [LMTP](lmtp.md) | Our own server, measured against a library's. |
 | [IMAP](imap.md) | One steady numbering for a session, at a cost that follows what changed. |
 | [A header of every message](long-fetch.md) | Long FETCHes and SEARCHes, prepared side by side with bounded memory. |

@@ -113,7 +113,7 @@ func TestWrongPeerIsRefused(t *testing.T) {
 	expectMail(t, other, 2)
 }
 
-func TestANewerDiskFormatIsRefused(t *testing.T) {
+func TestAnotherDiskFormatIsRefused(t *testing.T) {
 	t.Parallel()
 	p := pairWithMail(t, 1)
 	must.Succeed(t, p.A.Stop())
@@ -122,6 +122,8 @@ func TestANewerDiskFormatIsRefused(t *testing.T) {
 	must.Succeed(t, err)
 	must.Succeed(t, os.WriteFile(path, []byte("twinbox format 999 and who knows what\n"), 0o600))
 	refuses(t, "run a newer release", "serve", "--config", p.A.ConfigFile)
+	must.Succeed(t, os.WriteFile(path, []byte("twinbox format 3 side a pair 1\n"), 0o600))
+	refuses(t, "twinbox import imap", "serve", "--config", p.A.ConfigFile)
 	must.Succeed(t, os.WriteFile(path, label, 0o600))
 	must.Succeed(t, p.A.Start())
 	awaitLink(t, p)

@@ -35,16 +35,17 @@ func (f *Folder) Ref() mailbox.Ref { return mailbox.Ref{Folder: f.ID(), Validity
 
 // Code implements codec.Record.
 func (f *Folder) Code(c *codec.Coder) {
-	f.Fact.Code(c)
-	f.View.Code(c)
-	codec.Int(c, &f.Holds)
-	codec.Int(c, &f.Published)
-	codec.Int(c, &f.Unagreed)
-	for _, v := range [...]*uint32{&f.Messages, &f.Unseen, &f.Deleted, &f.vanished} {
-		codec.Int(c, v)
-	}
-	codec.Int(c, &f.Size)
-	codec.List(c, &f.Keywords, codec.String)
+	codec.Nested(c, 1, &f.Fact)
+	codec.Nested(c, 2, &f.View)
+	codec.Int(c, 3, &f.Holds)
+	codec.Int(c, 4, &f.Published)
+	codec.Int(c, 5, &f.Unagreed)
+	codec.Int(c, 6, &f.Messages)
+	codec.Int(c, 7, &f.Unseen)
+	codec.Int(c, 8, &f.Deleted)
+	codec.Int(c, 9, &f.Size)
+	codec.Strings(c, 10, &f.Keywords)
+	codec.Int(c, 11, &f.vanished)
 }
 
 // ValidityLanes is the stride of UIDVALIDITYs. The remainder says who issued one:
@@ -155,8 +156,8 @@ type Name struct {
 
 // Code implements codec.Record.
 func (n *Name) Code(c *codec.Coder) {
-	n.Fact.Code(c)
-	codec.Int(c, &n.shows)
+	codec.Nested(c, 1, &n.Fact)
+	codec.Int(c, 2, &n.shows)
 }
 
 // Name returns what is known of a name.

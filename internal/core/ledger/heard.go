@@ -19,8 +19,8 @@ const maxHeard = 8
 
 // Code implements codec.Record.
 func (h *Heard) Code(c *codec.Coder) {
-	codec.List(c, &h.last, (*Position).Code)
-	codec.Int(c, &h.from)
+	codec.List(c, 1, &h.last)
+	codec.Int(c, 2, &h.from)
 }
 
 func earlier(a, b uint64, epochs []uint64) bool {

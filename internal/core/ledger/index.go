@@ -25,8 +25,12 @@ type chunk [sets][chunkUIDs / 64]uint64
 
 func (k *chunk) Code(c *codec.Coder) {
 	for set := range k {
-		for i := range k[set] {
-			codec.Int(c, &k[set][i])
+		words := k[set][:]
+		for len(words) > 0 && words[len(words)-1] == 0 {
+			words = words[:len(words)-1]
+		}
+		if codec.Ints(c, codec.Tag(1+set), &words); c.Decoding() {
+			clear(k[set][copy(k[set][:], words):])
 		}
 	}
 }

@@ -98,22 +98,27 @@ func (h *Head) queued() *Backlog {
 
 // Code implements codec.Record.
 func (h *Head) Code(c *codec.Coder) {
-	for _, v := range [...]*uint64{&h.Seq, &h.Own, &h.Stored, &h.Covered} {
-		codec.Int(c, v)
-	}
-	h.Backlog.Code(c)
-	h.Heard.Code(c)
-	codec.Ints(c, &h.Touched)
-	wary := h.WaryUntil != 0
-	if c.Bools(&h.TreeStale, &h.Rebuilding, &h.PeerNeedsAll, &wary); wary {
-		codec.Int(c, &h.WaryUntil)
-	}
-	codec.Int(c, &h.Clock)
-	codec.Int(c, &h.Bytes)
-	codec.Int(c, &h.Messages)
-	for _, v := range [...]*uint32{&h.Base, &h.Floor, &h.Counter, &h.AgreedCounter, &h.Birth, &h.PeerBirth, &h.Jumped} {
-		codec.Int(c, v)
-	}
+	codec.Int(c, 1, &h.Seq)
+	codec.Int(c, 2, &h.Own)
+	codec.Int(c, 3, &h.Stored)
+	codec.Int(c, 4, &h.Covered)
+	codec.Nested(c, 5, &h.Backlog)
+	codec.Nested(c, 6, &h.Heard)
+	codec.Ints(c, 7, &h.Touched)
+	codec.Bool(c, 8, &h.TreeStale)
+	codec.Int(c, 9, &h.Clock)
+	codec.Int(c, 10, &h.Bytes)
+	codec.Int(c, 11, &h.Messages)
+	codec.Int(c, 12, &h.Base)
+	codec.Int(c, 13, &h.Floor)
+	codec.Int(c, 14, &h.Counter)
+	codec.Int(c, 15, &h.AgreedCounter)
+	codec.Int(c, 16, &h.Birth)
+	codec.Int(c, 17, &h.PeerBirth)
+	codec.Int(c, 18, &h.Jumped)
+	codec.Bool(c, 19, &h.Rebuilding)
+	codec.Bool(c, 20, &h.PeerNeedsAll)
+	codec.Int(c, 21, &h.WaryUntil)
 }
 
 // Ledger is an open account. It is not safe for concurrent use.

@@ -10,8 +10,8 @@ type Position struct{ Epoch, Seq uint64 }
 
 // Code implements codec.Record.
 func (p *Position) Code(c *codec.Coder) {
-	codec.Int(c, &p.Epoch)
-	codec.Int(c, &p.Seq)
+	codec.Int(c, 1, &p.Epoch)
+	codec.Int(c, 2, &p.Seq)
 }
 
 // Change is a line of the log. The log says what the peer must be told, and what the
@@ -38,16 +38,18 @@ func (ch *Change) AboutMessage() bool { return !ch.Vacates && ch.Folder == nil &
 
 // Code implements codec.Record.
 func (ch *Change) Code(c *codec.Coder) {
-	ch.Position.Code(c)
-	c.Bools(&ch.Own, &ch.Creates, &ch.Deletes, &ch.Vacates, &ch.Moves)
-	codec.Optional(c, &ch.Folder, (*mailbox.Folder).Code)
-	codec.Optional(c, &ch.Name, (*mailbox.Name).Code)
-	if ch.AboutMessage() {
-		c.Array(ch.Message[:])
-		codec.Int(c, &ch.Size)
-		codec.Int(c, &ch.From)
-		codec.Int(c, &ch.To)
-	}
+	codec.Nested(c, 1, &ch.Position)
+	codec.Bool(c, 2, &ch.Own)
+	codec.Bool(c, 3, &ch.Vacates)
+	codec.Optional(c, 4, &ch.Folder)
+	codec.Optional(c, 5, &ch.Name)
+	codec.Array(c, 6, ch.Message[:])
+	codec.Bool(c, 7, &ch.Creates)
+	codec.Bool(c, 8, &ch.Deletes)
+	codec.Bool(c, 9, &ch.Moves)
+	codec.Int(c, 10, &ch.Size)
+	codec.Int(c, 11, &ch.From)
+	codec.Int(c, 12, &ch.To)
 }
 
 // Backlog is what the peer has not stored yet.
@@ -60,9 +62,10 @@ type Backlog struct {
 
 // Code implements codec.Record.
 func (b *Backlog) Code(c *codec.Coder) {
-	for _, v := range [...]*int64{&b.Changes, &b.Messages, &b.Bytes, &b.Since} {
-		codec.Int(c, v)
-	}
+	codec.Int(c, 1, &b.Changes)
+	codec.Int(c, 2, &b.Messages)
+	codec.Int(c, 3, &b.Bytes)
+	codec.Int(c, 4, &b.Since)
 }
 
 // Add counts a change in, or with a sign of -1 out.

@@ -21,6 +21,12 @@ type Place struct {
 	UID    mailbox.UID
 }
 
+// Code implements codec.Record.
+func (p *Place) Code(c *codec.Coder) {
+	codec.Int(c, 1, &p.Folder)
+	codec.Int(c, 2, &p.UID)
+}
+
 // UIDIn returns the message's number in a folder, or 0.
 func (m *Message) UIDIn(f mailbox.FolderID) mailbox.UID {
 	if i := slices.IndexFunc(m.Places, func(p Place) bool { return p.Folder == f }); i >= 0 {
@@ -31,13 +37,10 @@ func (m *Message) UIDIn(f mailbox.FolderID) mailbox.UID {
 
 // Code implements codec.Record.
 func (m *Message) Code(c *codec.Coder) {
-	m.Message.Code(c)
-	codec.List(c, &m.Places, func(p *Place, c *codec.Coder) {
-		codec.Int(c, &p.Folder)
-		codec.Int(c, &p.UID)
-	})
-	codec.Int(c, &m.Seen)
-	codec.Int(c, &m.buried)
+	codec.Nested(c, 1, &m.Message)
+	codec.List(c, 2, &m.Places)
+	codec.Int(c, 3, &m.Seen)
+	codec.Int(c, 4, &m.buried)
 }
 
 func (l *Ledger) messageKey(id mailbox.ID) []byte {
@@ -45,12 +48,20 @@ func (l *Ledger) messageKey(id mailbox.ID) []byte {
 	return l.keyBuf
 }
 
+func (l *Ledger) decodeMessage(key, value []byte) *Message {
+	m := new(Message)
+	l.decode(key, value, m)
+	m.ID = mailbox.ID(key[1:])
+	return m
+}
+
 // Message returns a message or its tombstone, or nil.
 func (l *Ledger) Message(id mailbox.ID) *Message {
 	m, cached := l.messages.items[id]
 	if !cached {
-		if m = (&Message{Message: mailbox.Message{ID: id}}); !l.get(l.messageKey(id), m) {
-			m = nil
+		key := l.messageKey(id)
+		if value := l.kv.Get(key); value != nil {
+			m = l.decodeMessage(key, value)
 		}
 		l.messages.keep(id, m)
 	}
@@ -70,8 +81,7 @@ func (l *Ledger) Recount() []*Message {
 		id := mailbox.ID(key[1:])
 		m := l.messages.items[id]
 		if m == nil {
-			m = l.messages.keep(id, &Message{Message: mailbox.Message{ID: id}})
-			l.decode(key, value, m)
+			m = l.messages.keep(id, l.decodeMessage(key, value))
 		}
 		l.countFact(&m.Message, +1)
 		all = append(all, m)
@@ -126,7 +136,9 @@ func (l *Ledger) flushMessages() {
 		if m == nil {
 			l.kv.Delete(l.messageKey(id))
 		} else {
+			m.ID = mailbox.ID{} // it is in the key
 			l.set(l.messageKey(id), m)
+			m.ID = id
 		}
 	})
 }

@@ -253,9 +253,9 @@ type Promotion struct {
 
 // Code implements codec.Record. The place is in the key.
 func (p *Promotion) Code(c *codec.Coder) {
-	c.Array(p.Message[:])
-	codec.Int(c, &p.Why)
-	codec.Int(c, &p.At)
+	codec.Array(c, 1, p.Message[:])
+	codec.Int(c, 2, &p.Why)
+	codec.Int(c, 3, &p.At)
 }
 
 // Promoted returns the message that a withdrawn number meant, or nil.

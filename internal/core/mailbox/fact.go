@@ -35,11 +35,24 @@ type Number struct {
 	UID UID
 }
 
+// Code implements codec.Record.
+func (n *Number) Code(c *codec.Coder) {
+	codec.Int(c, 1, &n.Era)
+	codec.Int(c, 2, &n.UID)
+}
+
 // Flag is the last change of one flag.
 type Flag struct {
 	Name    string
 	On      bool
 	Changed Stamp
+}
+
+// Code implements codec.Record.
+func (f *Flag) Code(c *codec.Coder) {
+	codec.String(c, 1, &f.Name)
+	codec.Bool(c, 2, &f.On)
+	codec.Int(c, 3, &f.Changed)
 }
 
 // In reports whether the message belongs in the folder.
@@ -68,29 +81,21 @@ func (m *Message) FlagsOn() []string {
 	return names
 }
 
-// Code implements codec.Record. It leaves out the ID, which on disk is in the key.
+// Code implements codec.Record.
 func (m *Message) Code(c *codec.Coder) {
-	left, poured := m.Left != Number{}, len(m.Poured) > 0
-	if c.Bools(&m.Gone, &m.Delivered, &m.Pinned, &left, &poured); m.Gone {
-		return
-	}
-	c.Array(m.Content[:])
-	codec.Int(c, &m.Size)
-	codec.Int(c, &m.Date)
-	codec.Int(c, &m.Arrived)
-	codec.Int(c, &m.Folder)
-	if codec.Int(c, &m.Moved); left {
-		codec.Int(c, &m.Left.Era)
-		codec.Int(c, &m.Left.UID)
-	}
-	if poured {
-		codec.Ints(c, &m.Poured)
-	}
-	codec.List(c, &m.Flags, func(f *Flag, c *codec.Coder) {
-		codec.String(&f.Name, c)
-		c.Bools(&f.On)
-		codec.Int(c, &f.Changed)
-	})
+	codec.Array(c, 1, m.ID[:])
+	codec.Bool(c, 2, &m.Gone)
+	codec.Bool(c, 3, &m.Delivered)
+	codec.Bool(c, 4, &m.Pinned)
+	codec.Array(c, 5, m.Content[:])
+	codec.Int(c, 6, &m.Size)
+	codec.Int(c, 7, &m.Date)
+	codec.Int(c, 8, &m.Arrived)
+	codec.Int(c, 9, &m.Folder)
+	codec.Int(c, 10, &m.Moved)
+	codec.Nested(c, 11, &m.Left)
+	codec.Ints(c, 12, &m.Poured)
+	codec.List(c, 13, &m.Flags)
 }
 
 // Folder is the fact of a folder.
@@ -109,17 +114,15 @@ type Folder struct {
 
 // Code implements codec.Record.
 func (f *Folder) Code(c *codec.Coder) {
-	codec.Int(c, &f.ID)
-	codec.String(&f.Name, c)
-	codec.Int(c, &f.Renamed)
-	merged := f.Merged != 0
-	if c.Bools(&f.Exists, &merged); merged {
-		codec.Int(c, &f.Merged)
-		codec.Int(c, &f.Parted)
-	}
-	codec.Int(c, &f.Changed)
-	codec.String(&f.Use, c)
-	codec.Int(c, &f.FirstValidity)
+	codec.Int(c, 1, &f.ID)
+	codec.String(c, 2, &f.Name)
+	codec.Int(c, 3, &f.Renamed)
+	codec.Bool(c, 4, &f.Exists)
+	codec.Int(c, 5, &f.Changed)
+	codec.String(c, 6, &f.Use)
+	codec.Int(c, 7, &f.FirstValidity)
+	codec.Int(c, 8, &f.Merged)
+	codec.Int(c, 9, &f.Parted)
 }
 
 // The default folders have the same ids in every account.
@@ -164,14 +167,19 @@ type Arrival struct {
 }
 
 // Code implements codec.Record.
+func (a *Arrival) Code(c *codec.Coder) {
+	codec.Int(c, 1, &a.At)
+	codec.Bool(c, 2, &a.Vacated)
+	codec.Int(c, 3, &a.Validity)
+	codec.Int(c, 4, &a.Next)
+	codec.Int(c, 5, &a.ModSeq)
+}
+
+// Code implements codec.Record.
 func (n *Name) Code(c *codec.Coder) {
-	codec.String(&n.Name, c)
-	c.Bools(&n.Subscribed)
-	codec.Int(c, &n.Changed)
-	n.Highest.Code(c)
-	codec.Int(c, &n.Arrival.At)
-	c.Bools(&n.Arrival.Vacated)
-	codec.Int(c, &n.Arrival.Validity)
-	codec.Int(c, &n.Arrival.Next)
-	codec.Int(c, &n.Arrival.ModSeq)
+	codec.String(c, 1, &n.Name)
+	codec.Bool(c, 2, &n.Subscribed)
+	codec.Int(c, 3, &n.Changed)
+	codec.Nested(c, 4, &n.Highest)
+	codec.Nested(c, 5, &n.Arrival)
 }

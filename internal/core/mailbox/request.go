@@ -43,8 +43,8 @@ type FlagChange struct {
 
 // Code implements codec.Record.
 func (f *FlagChange) Code(c *codec.Coder) {
-	codec.Int(c, &f.Op)
-	codec.List(c, &f.Flags, codec.String)
-	c.Bools(&f.Conditional)
-	codec.Int(c, &f.UnchangedSince)
+	codec.Int(c, 1, &f.Op)
+	codec.Strings(c, 2, &f.Flags)
+	codec.Bool(c, 3, &f.Conditional)
+	codec.Int(c, 4, &f.UnchangedSince)
 }

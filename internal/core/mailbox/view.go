@@ -15,14 +15,14 @@ func (m HighWater) Max(o HighWater) HighWater {
 
 // Code implements codec.Record.
 func (m *HighWater) Code(c *codec.Coder) {
-	codec.Int(c, &m.Next)
-	codec.Int(c, &m.ModSeq)
+	codec.Int(c, 1, &m.Next)
+	codec.Int(c, 2, &m.ModSeq)
 }
 
 // Code implements codec.Record.
 func (r *Ref) Code(c *codec.Coder) {
-	codec.Int(c, &r.Folder)
-	codec.Int(c, &r.Validity)
+	codec.Int(c, 1, &r.Folder)
+	codec.Int(c, 2, &r.Validity)
 }
 
 // View is how clients see a folder, apart from its entries.
@@ -44,14 +44,14 @@ type View struct {
 
 // Code implements codec.Record.
 func (v *View) Code(c *codec.Coder) {
-	codec.String(&v.Name, c)
-	codec.Int(c, &v.Validity)
-	codec.Int(c, &v.Era)
-	v.HighWater.Code(c)
-	codec.Int(c, &v.Horizon)
-	codec.Int(c, &v.Digest)
-	v.Agreed.Code(c)
-	codec.Int(c, &v.Served)
+	codec.String(c, 1, &v.Name)
+	codec.Int(c, 2, &v.Validity)
+	codec.Int(c, 3, &v.Era)
+	codec.Nested(c, 4, &v.HighWater)
+	codec.Int(c, 5, &v.Horizon)
+	codec.Int(c, 6, &v.Digest)
+	codec.Nested(c, 7, &v.Agreed)
+	codec.Int(c, 8, &v.Served)
 }
 
 // Entry is one number of a view: a message as clients see it in a folder.
@@ -67,13 +67,13 @@ type Entry struct {
 
 // Code implements codec.Record.
 func (e *Entry) Code(c *codec.Coder) {
-	codec.Int(c, &e.UID)
-	codec.Int(c, &e.ModSeq)
-	c.Array(e.Message[:])
-	c.Array(e.Content[:])
-	codec.Int(c, &e.Size)
-	codec.Int(c, &e.Date)
-	codec.List(c, &e.Flags, codec.String)
+	codec.Int(c, 1, &e.UID)
+	codec.Int(c, 2, &e.ModSeq)
+	codec.Array(c, 3, e.Message[:])
+	codec.Array(c, 4, e.Content[:])
+	codec.Int(c, 5, &e.Size)
+	codec.Int(c, 6, &e.Date)
+	codec.Strings(c, 7, &e.Flags)
 }
 
 // Vanished is a number that has left a view for good.
@@ -85,9 +85,9 @@ type Vanished struct {
 
 // Code implements codec.Record.
 func (v *Vanished) Code(c *codec.Coder) {
-	codec.Int(c, &v.UID)
-	codec.Int(c, &v.ModSeq)
-	codec.Int(c, &v.Why)
+	codec.Int(c, 1, &v.UID)
+	codec.Int(c, 2, &v.ModSeq)
+	codec.Int(c, 3, &v.Why)
 }
 
 // Reason is why a number vanished. For all but Removed, the message gets a new one.

@@ -85,14 +85,12 @@ type Change struct {
 
 // Code implements codec.Record.
 func (ch *Change) Code(c *codec.Coder) {
-	ch.Position.Code(c)
-	c.Bools(&ch.Creates, &ch.Vacates)
-	codec.Optional(c, &ch.Message, func(m *mailbox.Message, c *codec.Coder) {
-		c.Array(m.ID[:])
-		m.Code(c)
-	})
-	codec.Optional(c, &ch.Folder, (*mailbox.Folder).Code)
-	codec.Optional(c, &ch.Name, (*mailbox.Name).Code)
+	codec.Nested(c, 1, &ch.Position)
+	codec.Bool(c, 2, &ch.Creates)
+	codec.Bool(c, 3, &ch.Vacates)
+	codec.Optional(c, 4, &ch.Message)
+	codec.Optional(c, 5, &ch.Folder)
+	codec.Optional(c, 6, &ch.Name)
 }
 
 // NeedsBody reports whether the receiver must hold the message's bytes before it merges the change.

@@ -24,15 +24,18 @@ type FolderView struct {
 }
 
 // Code implements codec.Record.
+func (f *FolderView) Code(c *codec.Coder) {
+	codec.Int(c, 1, &f.ID)
+	codec.Nested(c, 2, &f.View)
+	codec.List(c, 3, &f.Entries)
+	codec.List(c, 4, &f.Vanished)
+}
+
+// Code implements codec.Record.
 func (v *Views) Code(c *codec.Coder) {
-	codec.Int(c, &v.Floor)
-	codec.Int(c, &v.Counter)
-	codec.List(c, &v.Folders, func(f *FolderView, c *codec.Coder) {
-		codec.Int(c, &f.ID)
-		f.View.Code(c)
-		codec.List(c, &f.Entries, (*mailbox.Entry).Code)
-		codec.List(c, &f.Vanished, (*mailbox.Vanished).Code)
-	})
+	codec.Int(c, 1, &v.Floor)
+	codec.Int(c, 2, &v.Counter)
+	codec.List(c, 3, &v.Folders)
 }
 
 // Report returns this side's views beyond the agreed point.

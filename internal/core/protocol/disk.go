@@ -46,23 +46,27 @@ type Witness struct {
 
 // Code implements codec.Record.
 func (w *Witness) Code(c *codec.Coder) {
-	codec.Int(c, &w.Pair)
-	w.Position.Code(c)
-	codec.Added(c, &w.Highest)
+	codec.Int(c, 1, &w.Pair)
+	codec.Nested(c, 2, &w.Position)
+	codec.Int(c, 3, &w.Highest)
 }
 
 // Code implements codec.Record.
 func (d *Disk) Code(c *codec.Coder) {
-	codec.Int(c, &d.Side)
-	codec.Int(c, &d.Pair)
-	codec.Int(c, &d.Base)
-	codec.Int(c, &d.Latest)
-	codec.Int(c, &d.Birth)
-	codec.Int(c, &d.PeerBirth)
-	c.Bools(&d.Old, &d.Rebuilt, &d.Resumed, &d.Unwitnessed, &d.Whole)
-	codec.List(c, &d.Epochs, (*ledger.Position).Code)
-	codec.Ints(c, &d.PeerEpochs)
-	codec.Int(c, &d.PeerSeq)
+	codec.Int(c, 1, &d.Side)
+	codec.Int(c, 2, &d.Pair)
+	codec.Int(c, 3, &d.Base)
+	codec.Int(c, 4, &d.Latest)
+	codec.Int(c, 5, &d.Birth)
+	codec.Int(c, 6, &d.PeerBirth)
+	codec.Bool(c, 7, &d.Old)
+	codec.Bool(c, 8, &d.Rebuilt)
+	codec.Bool(c, 9, &d.Resumed)
+	codec.Bool(c, 10, &d.Unwitnessed)
+	codec.Bool(c, 11, &d.Whole)
+	codec.List(c, 12, &d.Epochs)
+	codec.Ints(c, 13, &d.PeerEpochs)
+	codec.Int(c, 14, &d.PeerSeq)
 }
 
 // Clone returns a copy that shares nothing that changes.
@@ -156,11 +160,12 @@ func (d Disk) Hello(now uint32) Hello { return Hello{Disk: d.Clone(), Now: max(n
 
 // Code implements codec.Record.
 func (h *Hello) Code(c *codec.Coder) {
-	h.Disk.Code(c)
-	codec.Int(c, &h.Now)
-	c.Bools(&h.Full, &h.Slow)
-	codec.Int(c, &h.Past)
-	codec.Int(c, &h.Dirty)
+	codec.Nested(c, 1, &h.Disk)
+	codec.Int(c, 2, &h.Now)
+	codec.Bool(c, 3, &h.Full)
+	codec.Bool(c, 4, &h.Slow)
+	codec.Int(c, 5, &h.Past)
+	codec.Int(c, 6, &h.Dirty)
 }
 
 // Meet returns our disk as it must be stored before anything else crosses the link.

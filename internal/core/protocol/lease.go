@@ -24,10 +24,15 @@ type Heartbeat struct {
 
 // Code implements codec.Record.
 func (h *Heartbeat) Code(c *codec.Coder) {
-	for _, v := range [...]*time.Duration{&h.Asks, &h.Answers, &h.Grants, &h.Stalled} {
-		codec.Int(c, v)
-	}
-	c.Bools(&h.Drained, &h.Returns, &h.Flooded, &h.Slow, &h.Briefly)
+	codec.Int(c, 1, &h.Asks)
+	codec.Int(c, 2, &h.Answers)
+	codec.Int(c, 3, &h.Grants)
+	codec.Int(c, 4, &h.Stalled)
+	codec.Bool(c, 5, &h.Drained)
+	codec.Bool(c, 6, &h.Flooded)
+	codec.Bool(c, 7, &h.Slow)
+	codec.Bool(c, 8, &h.Returns)
+	codec.Bool(c, 9, &h.Briefly)
 }
 
 // Lease decides when a side may serve. It shows agreed views only while it holds a

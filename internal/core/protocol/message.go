@@ -59,11 +59,26 @@ type Request struct {
 	Change mailbox.FlagChange
 }
 
+// Code implements codec.Record.
+func (r *Request) Code(c *codec.Coder) {
+	codec.Int(c, 1, &r.ID)
+	codec.Nested(c, 2, &r.Folder)
+	codec.Ints(c, 3, &r.UIDs)
+	codec.Nested(c, 4, &r.Change)
+}
+
 // Result answers a Request.
 type Result struct {
 	ID       uint64
 	Refused  bool
 	Modified []mailbox.UID
+}
+
+// Code implements codec.Record.
+func (r *Result) Code(c *codec.Coder) {
+	codec.Int(c, 1, &r.ID)
+	codec.Bool(c, 2, &r.Refused)
+	codec.Ints(c, 3, &r.Modified)
 }
 
 // Bodies returns what the receiver must hold before it takes the message.
@@ -103,25 +118,25 @@ func (m *Message) MayTakeLong() bool {
 
 // Code implements codec.Record.
 func (m *Message) Code(c *codec.Coder) {
-	codec.String(&m.Account, c)
-	codec.Int(c, &m.Health)
-	c.Bools(&m.Joined, &m.More, &m.Urgent, &m.Called, &m.Audit, &m.Owes, &m.Partial, &m.Ahead)
-	codec.List(c, &m.Changes, (*merge.Change).Code)
-	for _, v := range [...]*uint64{&m.Through, &m.Stored, &m.Round, &m.Answers, &m.Ack} {
-		codec.Int(c, v)
-	}
-	codec.Optional(c, &m.Report, (*merge.Views).Code)
-	codec.Optional(c, &m.Verdict, (*merge.Views).Code)
-	codec.List(c, &m.Requests, func(r *Request, c *codec.Coder) {
-		codec.Int(c, &r.ID)
-		r.Folder.Code(c)
-		codec.Ints(c, &r.UIDs)
-		r.Change.Code(c)
-	})
-	codec.List(c, &m.Results, func(r *Result, c *codec.Coder) {
-		codec.Int(c, &r.ID)
-		c.Bools(&r.Refused)
-		codec.Ints(c, &r.Modified)
-	})
-	codec.Ints(c, &m.Broken)
+	codec.String(c, 1, &m.Account)
+	codec.Int(c, 2, &m.Health)
+	codec.Bool(c, 3, &m.Joined)
+	codec.Bool(c, 4, &m.More)
+	codec.Bool(c, 5, &m.Urgent)
+	codec.Bool(c, 6, &m.Called)
+	codec.Bool(c, 7, &m.Ahead)
+	codec.Bool(c, 8, &m.Owes)
+	codec.List(c, 9, &m.Changes)
+	codec.Int(c, 10, &m.Through)
+	codec.Int(c, 11, &m.Stored)
+	codec.Optional(c, 12, &m.Report)
+	codec.Optional(c, 13, &m.Verdict)
+	codec.Bool(c, 14, &m.Partial)
+	codec.Int(c, 15, &m.Round)
+	codec.Int(c, 16, &m.Answers)
+	codec.Int(c, 17, &m.Ack)
+	codec.List(c, 18, &m.Requests)
+	codec.List(c, 19, &m.Results)
+	codec.Bool(c, 20, &m.Audit)
+	codec.Ints(c, 21, &m.Broken)
 }

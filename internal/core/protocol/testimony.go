@@ -11,10 +11,8 @@ type Testimony struct {
 
 // Code implements codec.Record.
 func (t *Testimony) Code(c *codec.Coder) {
-	codec.Int(c, &t.Pair)
-	t.Position.Code(c)
-	codec.Int(c, &t.Birth)
-	codec.Added(c, &t.Highest)
+	codec.Nested(c, 1, &t.Witness)
+	codec.Int(c, 2, &t.Birth)
 }
 
 // Testimony returns what the directory should hear, once the disk is durable.

@@ -26,24 +26,18 @@ type snapshot struct {
 
 // Code implements codec.Record.
 func (s *snapshot) Code(c *codec.Coder) {
-	codec.String(&s.prefix, c)
-	codec.String(&s.id, c)
-	codec.Int(c, &s.revision)
-	count := len(s.entries)
-	codec.Int(c, &count)
+	codec.String(c, 1, &s.prefix)
+	codec.String(c, 2, &s.id)
+	codec.Int(c, 3, &s.revision)
+	pairs := make([]string, 0, 2*len(s.entries)) // each name, and then its value
 	for name, value := range s.entries {
-		codec.String(&name, c)
-		codec.String(&value, c)
+		pairs = append(pairs, name, value)
 	}
-	if s.entries != nil {
-		return
-	}
-	s.entries = make(map[string]string, count)
-	for range count {
-		var name, value string
-		codec.String(&name, c)
-		codec.String(&value, c)
-		s.entries[name] = value
+	if codec.Strings(c, 4, &pairs); c.Decoding() {
+		s.entries = make(map[string]string, len(pairs)/2)
+		for ; len(pairs) >= 2; pairs = pairs[2:] {
+			s.entries[pairs[0]] = pairs[1]
+		}
 	}
 }
 

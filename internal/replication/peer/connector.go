@@ -56,16 +56,16 @@ type Connector struct {
 
 // Connect starts listening. Nothing is dialled, and every connection is turned
 // away, except while somebody waits in Next.
-func Connect(opts Options) *Connector { return connect(opts, Version) }
+func Connect(opts Options) *Connector { return connect(opts, spoken) }
 
-func connect(opts Options, version int64) *Connector {
+func connect(opts Options, speaks versions) *Connector {
 	opts.Silence = cmp.Or(opts.Silence, defaultSilence)
 	opts.Log = cmp.Or(opts.Log, slog.New(slog.DiscardHandler))
 	if opts.Dial == nil {
 		opts.Dial = new(net.Dialer).DialContext
 	}
 	c := &Connector{opts: opts, trouble: trouble{log: opts.Log}, turn: make(chan struct{}, 1)}
-	c.identity, c.unusable = newIdentity(opts.Side, opts.Key, version)
+	c.identity, c.unusable = newIdentity(opts.Side, opts.Key, speaks)
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.accepting.Go(c.accept)
 	return c
@@ -109,6 +109,7 @@ func (c *Connector) find(ctx context.Context) ([streamCount]conn, bool) {
 func (c *Connector) open(conns [streamCount]conn) *Link {
 	c.trouble.clear()
 	link := newLink(conns, c.opts.Silence)
+	link.Version = c.identity.versions.shared(versionsOf(conns[controlStream].tls.ConnectionState().PeerCertificates[0]))
 	go func() {
 		select {
 		case <-link.Done():

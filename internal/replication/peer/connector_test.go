@@ -57,7 +57,7 @@ func TestRefusals(t *testing.T) {
 		ErrWrongKey: func(r *rig) { r.opts[1].Key = "another key" },
 		ErrSameSide: func(r *rig) { r.opts[1].Side = mailbox.A },
 		ErrSelf:     func(r *rig) { r.opts[0].Address, r.opts[1].Address = r.listens(0), r.listens(1) },
-		ErrVersion:  func(r *rig) { r.versions[1]++ },
+		ErrVersion:  func(r *rig) { r.versions[1] = versions{spoken.newest + 1, spoken.newest + 1} },
 	} {
 		t.Run("", func(t *testing.T) {
 			t.Parallel()
@@ -83,12 +83,31 @@ func TestRefusals(t *testing.T) {
 	}
 }
 
+func TestALinkSpeaksTheNewestVersionThatBothEndsHave(t *testing.T) {
+	r := newRig(t)
+	r.versions = [2]versions{{11, 13}, {12, 14}}
+	if a, b := r.link(); a.Version != 13 || b.Version != 13 {
+		t.Errorf("the ends speak %d and %d", a.Version, b.Version)
+	}
+}
+
+func TestAPeerFromBeforeRelease1IsRefused(t *testing.T) {
+	r := newRig(t)
+	r.versions[1] = versions{0, 10} // its serial number was its one version
+	r.next(0)
+	r.next(1)
+	eventually(t, "it points to the import", func() bool {
+		err := r.connectors[0].LastError()
+		return errors.Is(err, ErrVersion) && strings.Contains(err.Error(), "twinbox import imap")
+	})
+}
+
 func TestCopiedCertificateIsUseless(t *testing.T) {
 	r := newRig(t)
 	r.opts[0].Dial = dialNowhere
 	r.next(0)
-	genuine, _ := newIdentity(mailbox.B, testKey, Version)
-	thief, _ := newIdentity(mailbox.B, "a guess", Version)
+	genuine, _ := newIdentity(mailbox.B, testKey, spoken)
+	thief, _ := newIdentity(mailbox.B, "a guess", spoken)
 	thief.config.Certificates[0].Certificate = genuine.config.Certificates[0].Certificate
 	var c *tls.Conn
 	eventually(t, "a answers", func() bool {
@@ -182,7 +201,7 @@ func TestHangingUpEndsTheSearch(t *testing.T) {
 	r := newRig(t)
 	r.opts[1].Dial = dialNowhere
 	r.next(1)
-	a, _ := newIdentity(mailbox.A, testKey, Version)
+	a, _ := newIdentity(mailbox.A, testKey, spoken)
 	var c *tls.Conn
 	eventually(t, "b answers", func() bool {
 		c, _ = tls.Dial("tcp", r.listens(1), a.config)

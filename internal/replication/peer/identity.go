@@ -16,32 +16,57 @@ import (
 	"twinbox.dev/twinbox/internal/core/mailbox"
 )
 
-// Version numbers everything that two servers say to each other, in this
-// package and on top of it.
-const Version = 10
+// versions is the range of protocol versions that a release speaks. A link speaks the newest that both ends have.
+type versions struct{ oldest, newest int64 }
+
+// spoken is ours. A new field in a message needs no new version (see package codec); a new rule does,
+// and waits until Link.Version says that both sides have it.
+var spoken = versions{firstTagged, Version}
+
+// Version is the newest that this release speaks.
+const Version = 11
+
+// firstTagged is the version of release 1.0. Those before it had no tags in their messages.
+const firstTagged = 11
+
+// The range travels as a certificate's serial number. An older release reads that as one version, and refuses it.
+func (v versions) serial() *big.Int { return big.NewInt(v.oldest<<32 | v.newest) }
+
+func versionsOf(c *x509.Certificate) versions {
+	serial := c.SerialNumber.Int64()
+	return versions{serial >> 32, serial & (1<<32 - 1)}
+}
+
+// shared returns the version that a link with the other release speaks, or 0 if there is none.
+func (v versions) shared(other versions) int64 {
+	if newest := min(v.newest, other.newest); newest >= max(v.oldest, other.oldest) {
+		return newest
+	}
+	return 0
+}
 
 // The reasons to refuse a server. Each needs an operator.
 var (
 	ErrWrongKey = errors.New("it has a different key: put the same line in peer.key_file on both sides")
 	ErrSameSide = errors.New(`it is the same side as this server: set side = "a" on one and side = "b" on the other`)
 	ErrSelf     = errors.New("it is this server itself: set peer.address to where the other side listens")
-	ErrVersion  = errors.New("it speaks another protocol version: run the same release on both sides")
+	ErrVersion  = errors.New("it speaks another protocol version")
 )
 
 // An identity proves to the peer who we are, and checks who it is.
 //
 // Each side's TLS key is derived from the shared key, so both know which public
-// key to expect. The certificate's serial number is the protocol version, and
+// key to expect. The certificate's serial number gives the protocol versions, and
 // its subject tells one process from another. TLS signs the certificate along
 // with the rest of the handshake (RFC 8446, section 4.4.3), so all of this is
 // authenticated without a further round trip.
 type identity struct {
 	config     *tls.Config
-	version    int64
+	versions   versions
 	own, other ed25519.PublicKey
 }
 
-func newIdentity(side mailbox.Side, key string, version int64) (*identity, error) {
+func newIdentity(side mailbox.Side, key string, speaks versions) (*identity, error) {
 	key = strings.TrimSpace(key)
 	if key == "" {
 		return nil, errors.New("the pair's key is empty: put a line of random text in peer.key_file")
@@ -55,16 +80,16 @@ func newIdentity(side mailbox.Side, key string, version int64) (*identity, error
 	if side != mailbox.A {
 		own, other = other, own
 	}
-	template := &x509.Certificate{SerialNumber: big.NewInt(version)}
+	template := &x509.Certificate{SerialNumber: speaks.serial()}
 	template.Subject.CommonName = rand.Text()[:12]
 	certificate, err := x509.CreateCertificate(rand.Reader, template, template, own.Public(), own)
 	if err != nil {
 		return nil, err
 	}
 	return &identity{
-		version: version,
-		own:     own.Public().(ed25519.PublicKey),
-		other:   other.Public().(ed25519.PublicKey),
+		versions: speaks,
+		own:      own.Public().(ed25519.PublicKey),
+		other:    other.Public().(ed25519.PublicKey),
 		config: &tls.Config{
 			MinVersion:   tls.VersionTLS13,
 			Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: own}},
@@ -81,15 +106,17 @@ func newIdentity(side mailbox.Side, key string, version int64) (*identity, error
 
 // check says why the holder of a certificate is not our peer, if it isn't.
 func (id *identity) check(theirs *x509.Certificate) error {
-	switch {
+	switch speaks := versionsOf(theirs); {
 	case bytes.Equal(theirs.Raw, id.config.Certificates[0].Certificate[0]):
 		return ErrSelf
 	case id.own.Equal(theirs.PublicKey):
 		return ErrSameSide
 	case !id.other.Equal(theirs.PublicKey):
 		return ErrWrongKey
-	case theirs.SerialNumber.Cmp(big.NewInt(id.version)) != 0:
-		return fmt.Errorf("%w (it has %v, this server has %d)", ErrVersion, theirs.SerialNumber, id.version)
+	case speaks.newest < firstTagged:
+		return fmt.Errorf("%w, from before release 1.0: keep the old pair together, and copy its mail to a new pair with `twinbox import imap`, which keeps the UIDs", ErrVersion)
+	case id.versions.shared(speaks) == 0:
+		return fmt.Errorf("%w (it has %d to %d, this server %d to %d): upgrade one release at a time", ErrVersion, speaks.oldest, speaks.newest, id.versions.oldest, id.versions.newest)
 	}
 	return nil
 }

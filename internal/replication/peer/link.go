@@ -43,6 +43,7 @@ type Link struct {
 	Urgent  *Stream   // bodies that somebody waits for
 	Bulk    []*Stream // other bodies; Bulk[i] here talks to Bulk[i] there
 	Calls   *Calls    // an operator's requests
+	Version int64     // of the protocol: the newest that both ends speak
 
 	streams []*Stream
 	pool    framePool

@@ -19,13 +19,13 @@ const (
 type rig struct {
 	testing.TB
 	opts       [2]Options
-	versions   [2]int64
+	versions   [2]versions
 	wire       *wire.Wire
 	connectors [2]*Connector
 }
 
 func newRig(t testing.TB) *rig {
-	r := &rig{TB: t, versions: [2]int64{Version, Version}}
+	r := &rig{TB: t, versions: [2]versions{spoken, spoken}}
 	for side := range r.opts {
 		l, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {

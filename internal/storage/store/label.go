@@ -10,8 +10,11 @@ import (
 	"twinbox.dev/twinbox/internal/storage/disk"
 )
 
-// Format numbers the layout of a data folder. 2 and 3 added fields to some records, and read the older ones as they are.
-const Format = 3
+// Format numbers the layout of a data folder. A new field in a record needs no new format: see package codec.
+const Format = 4
+
+// oldestFormat is that of release 1.0. Those before it had no tags in their records.
+const oldestFormat = 4
 
 // The label says whose a data folder is. It can be read without opening the
 // metadata, which would change the folder, and an operator can read it too.
@@ -36,6 +39,9 @@ func (s *Store) checkLabel(seen *protocol.Witness) error {
 		return fmt.Errorf("data folder %s has format %d, and this release knows up to %d: run a newer release", s.opts.Dir, format, Format)
 	case err != nil:
 		return fmt.Errorf("%s is damaged: if this is the server's own data folder, delete that file", s.labelPath())
+	case format < oldestFormat:
+		return fmt.Errorf("data folder %s was written before release 1.0, in format %d, and has been left as it is: keep the old servers running, "+
+			"and copy their mail to a new pair with `twinbox import imap`, which keeps the UIDs", s.opts.Dir, format)
 	case side != s.opts.Side.String():
 		return fmt.Errorf("data folder %s belongs to side %s, but this server is side %s: correct `side` or `data`, or empty the folder and the peer will refill it", s.opts.Dir, side, s.opts.Side)
 	case seen != nil && seen.Pair != 0 && pair != 0 && seen.Pair != pair:

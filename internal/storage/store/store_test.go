@@ -2,7 +2,6 @@ package store_test
 
 import (
 	"log/slog"
-	"strings"
 	"testing"
 	"time"
 
@@ -86,16 +85,4 @@ func TestACalmServerHasLittleToReplayAfterACrash(t *testing.T) {
 		time.Sleep(time.Minute)
 		expect("when calm", 1)
 	})
-}
-
-// A backfill that couldn't read the list would end every link.
-func TestUnsentBodiesOfFormat1AreRead(t *testing.T) {
-	s, err := store.Open(store.Options{FS: vfs.NewMem(), Dir: "/data", Witness: "/state/witness", Log: slog.New(slog.DiscardHandler)})
-	must.Succeed(t, err)
-	defer s.Close()
-	key, value := "u"+strings.Repeat("\x00", 24)+"ann", strings.Repeat("c", 32)+"\x03ann\x07"
-	must.Succeed(t, s.DB().Set([]byte(key), []byte(value), nil))
-	if page, err := s.Unsent(store.Unsent{}); err != nil || len(page) != 1 || page[0].Account != "ann" || page[0].Nth != 7 {
-		t.Errorf("got %+v and %v", page, err)
-	}
 }

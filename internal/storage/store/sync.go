@@ -46,9 +46,9 @@ type progress struct {
 }
 
 func (p *progress) Code(c *codec.Coder) {
-	codec.Int(c, &p.seq)
-	codec.Int(c, &p.peerSeq)
-	codec.Int(c, &p.age)
+	codec.Int(c, 1, &p.seq)
+	codec.Int(c, 2, &p.peerSeq)
+	codec.Int(c, 3, &p.age)
 }
 
 func (s *Store) startSyncer() {

@@ -26,10 +26,10 @@ type Unsent struct {
 
 // Code implements codec.Record.
 func (u *Unsent) Code(c *codec.Coder) {
-	c.Array(u.Content[:])
-	codec.String(&u.Account, c)
-	codec.Int(c, &u.Nth)
-	codec.Int(c, &u.At.Length)
+	codec.Array(c, 1, u.Content[:])
+	codec.String(c, 2, &u.Account)
+	codec.Int(c, 3, &u.Nth)
+	codec.Int(c, 4, &u.At.Length)
 }
 
 // NoteUnsent adds a body to the list.
@@ -52,9 +52,6 @@ func (s *Store) Unsent(last Unsent) ([]Unsent, error) {
 		u := Unsent{key: bytes.Clone(it.Key())}
 		u.At.Segment, u.At.Offset = segment.ID(binary.BigEndian.Uint64(u.key[9:])), int64(binary.BigEndian.Uint64(u.key[17:]))
 		err := codec.Decode(it.Value(), &u)
-		if err != nil { // format 1 has no length, and a zero stands for none
-			err = codec.Decode(append(bytes.Clone(it.Value()), 0), &u)
-		}
 		return u, err
 	})
 }

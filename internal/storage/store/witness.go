@@ -18,7 +18,7 @@ import (
 
 // The witness file is a checksum, a length and a protocol.Witness. It is
 // far smaller than a sector, so it is overwritten in place.
-const witnessSize = 64
+const witnessSize = 128
 
 type witness struct {
 	file     vfs.File

@@ -105,7 +105,7 @@ func (kv *KV) Queue(was, now *ledger.Backlog) {
 		if b == nil {
 			return nil
 		}
-		return codec.Append(nil, b)
+		return codec.Append([]byte{}, b) // never nil, even for a backlog of nothing
 	}
 	if !bytes.Equal(kv.write(queueKey, encode(now)), encode(was)) {
 		kv.Fail(fmt.Errorf("the account was not queued as %+v", was))
