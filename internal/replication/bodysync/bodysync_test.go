@@ -272,7 +272,7 @@ func TestUrgentRequestsEndOneByOneShortestFirst(t *testing.T) {
 	ids := absent(2*long + 1)
 	first, second, short := ids[:long], ids[long:2*long], ids[2*long:]
 	for _, ids := range [][]mailbox.ContentID{first, second, short} {
-		must.Succeed(t, s.want(frame{kind: kindWant, track: urgent, ids: slices.Clone(ids), figures: []int64{shortRequest}}))
+		must.Succeed(t, s.want(frame{kind: kindWant, track: urgent, ids: slices.Clone(ids), meanSize: shortRequest}))
 	}
 	var served []mailbox.ContentID
 	for some, _ := s.next(o); some != nil; some, _ = s.next(o) {
@@ -343,7 +343,7 @@ func TestAPeerThatBreaksTheRulesLosesTheLink(t *testing.T) {
 	for i := range maxLarge + 1 {
 		parts = append(parts, frame{kind: kindPart, ids: []mailbox.ContentID{{byte(i)}}})
 	}
-	for _, frames := range [][]frame{{{kind: kinds}}, {{kind: kindWant, count: 1}}, {{kind: kindTaken, count: 1, figures: make([]int64, peer.BulkStreams)}}, parts} {
+	for _, frames := range [][]frame{{{kind: kinds}}, {{kind: kindWant, count: 1}}, {{kind: kindTaken, count: 1, took: make([]int64, peer.BulkStreams)}}, parts} {
 		a, b := connect(t, inMemory(t), inMemory(t), nil)
 		for _, fr := range frames {
 			a.tell(fr)
@@ -359,6 +359,7 @@ func FuzzDecode(f *testing.F) {
 		head := frame{kind: k, track: bulk, count: 300, ids: []mailbox.ContentID{{1}}}.head()
 		f.Add(head)
 		f.Add(append(head, "data"...))
+		f.Add(slices.Concat(frame{kind: k}.with([]body.Loaded{{Bytes: []byte("one")}, {}, {Bytes: []byte("three")}})...))
 	}
 	f.Fuzz(func(t *testing.T, raw []byte) {
 		fr, err := decode(raw)
@@ -369,6 +370,15 @@ func FuzzDecode(f *testing.F) {
 			t.Errorf("%+v came back as %+v, %v", fr, again, err)
 		}
 	})
+}
+
+func TestAFrameSkipsNewFieldsAndDoesNotCopyItsData(t *testing.T) {
+	head := append(frame{kind: kindPush, ids: absent(1)}.head(), 15<<3, 1) // a number with tag 15
+	head[0] += 2
+	raw := append(head, "data"...)
+	if fr, err := decode(raw); err != nil || string(fr.data) != "data" || &fr.data[0] != &raw[len(head)] {
+		t.Errorf("got %+v, %v", fr, err)
+	}
 }
 
 func TestAPauseReachesThePeerAndEndsWithTheLink(t *testing.T) {

@@ -4,30 +4,31 @@ import (
 	"encoding/binary"
 	"errors"
 
+	"twinbox.dev/twinbox/internal/core/codec"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/replication/peer"
 	"twinbox.dev/twinbox/internal/storage/body"
 )
 
-// kind is a frame's first byte. Then come a track, a count, the number of ids, the ids, and data or figures.
+// kind says what a frame is for. The numbers are part of the peer protocol: add new ones at the end.
 type kind byte
 
 const (
 	// From the side that has bodies. Each but kindRun names one.
 	kindPush     kind = iota // a record that nobody asked for
-	kindRun                  // records that were asked for: the length of each (4), then the records
-	kindPart                 // a piece of a large record
+	kindRun                  // records that were asked for
+	kindPart                 // a piece of a long record
 	kindLastPart             // its last piece
 	kindAbsent               // there is no sound copy; forget any pieces
 
-	// From the side that wants them. The count is of the pushes that it has taken, and the figure the bodies' mean size.
+	// From the side that wants them. The count is of the pushes that it has taken.
 	kindWant  // send these; with no ids, it only reports the count
 	kindHurry // these were wanted in bulk, and are now urgent
 
 	// For the window.
-	kindTaken // the count is of the bytes of data taken on the track; the figures are those on each bulk connection
+	kindTaken // the count is of the bytes of data taken on the track
 	kindPing  // the count numbers it
-	kindPong  // the figure is when it arrived, in nanoseconds of the carrier's life
+	kindPong
 
 	// The count numbers the offer.
 	kindOffer  // pull these
@@ -39,16 +40,6 @@ const (
 
 	kinds
 )
-
-func (k kind) figures() int {
-	switch k {
-	case kindTaken:
-		return peer.BulkStreams
-	case kindWant, kindHurry, kindPong:
-		return 1
-	}
-	return 0
-}
 
 // track is how soon a body is needed.
 type track byte
@@ -66,97 +57,110 @@ const (
 
 var errBadFrame = errors.New("the peer sent a malformed frame of bodies")
 
+// A frame is the length of its tagged fields, those fields, and then data. The data stays
+// outside the fields, so that it is sent from where it lies and stored from where it arrives.
 type frame struct {
-	kind    kind
-	track   track
-	count   int64
-	ids     []mailbox.ContentID
-	data    []byte
-	figures []int64
-	run     []body.Loaded // of a kindRun that has been received
+	kind     kind
+	track    track
+	count    int64
+	ids      []mailbox.ContentID
+	lengths  []int   // of each id's share of the data, if there are several
+	meanSize int64   // of the bodies that are wanted
+	took     []int64 // for kindTaken: the bytes taken on each bulk connection
+	arrived  int64   // for kindPong: when the ping did, in nanoseconds of the carrier's life
+
+	data []byte
 }
 
-// head encodes all but the data, which is sent from where it is.
-func (f frame) head() []byte {
-	b := append(make([]byte, 0, 16+len(f.ids)*idSize), byte(f.kind), byte(f.track))
-	b = binary.AppendUvarint(b, uint64(f.count))
-	b = binary.AppendUvarint(b, uint64(len(f.ids)))
+// Code implements codec.Record.
+func (f *frame) Code(c *codec.Coder) {
+	codec.Int(c, 1, &f.kind)
+	codec.Int(c, 2, &f.track)
+	codec.Int(c, 3, &f.count)
+	f.codeIDs(c, 4)
+	codec.Ints(c, 5, &f.lengths)
+	codec.Int(c, 6, &f.meanSize)
+	codec.Ints(c, 7, &f.took)
+	codec.Int(c, 8, &f.arrived)
+}
+
+// codeIDs puts them end to end, in one field.
+func (f *frame) codeIDs(c *codec.Coder, tag codec.Tag) {
+	joined := make([]byte, 0, len(f.ids)*idSize)
 	for _, id := range f.ids {
-		b = append(b, id[:]...)
+		joined = append(joined, id[:]...)
 	}
-	for _, n := range f.figures {
-		b = binary.LittleEndian.AppendUint64(b, uint64(n))
+	codec.Bytes(c, tag, &joined)
+	for ; c.Decoding() && len(joined) >= idSize; joined = joined[idSize:] {
+		f.ids = append(f.ids, mailbox.ContentID(joined))
 	}
+}
+
+// head encodes all but the data.
+func (f frame) head() []byte {
+	b := codec.Append(make([]byte, 4, 64+len(f.ids)*(idSize+5)), &f)
+	binary.LittleEndian.PutUint32(b, uint32(len(b)-4))
 	return b
 }
 
 // decode returns a frame whose data is part of b.
 func decode(b []byte) (f frame, err error) {
-	if len(b) < 2 || b[0] >= byte(kinds) || b[1] >= byte(tracks) {
+	if len(b) < 4 {
 		return f, errBadFrame
 	}
-	f.kind, f.track, b = kind(b[0]), track(b[1]), b[2:]
-	var ids int64
-	for _, field := range [...]*int64{&f.count, &ids} {
-		n, used := binary.Uvarint(b)
-		if *field = int64(n); used <= 0 || *field < 0 {
-			return f, errBadFrame
-		}
-		b = b[used:]
-	}
-	if ids > int64(min(maxIDs, len(b)/idSize)) {
+	length, rest := int64(binary.LittleEndian.Uint32(b)), b[4:]
+	if length > int64(len(rest)) || codec.Decode(rest[:length], &f) != nil {
 		return f, errBadFrame
 	}
-	f.ids = make([]mailbox.ContentID, ids)
-	for i := range f.ids {
-		b = b[copy(f.ids[i][:], b):]
-	}
-	for range f.kind.figures() {
-		if len(b) < 8 {
-			return f, errBadFrame
-		}
-		f.figures, b = append(f.figures, int64(binary.LittleEndian.Uint64(b))), b[8:]
-	}
-	f.data = b
-	if f.kind == kindRun {
-		return f, f.splitRun()
-	}
-	if f.kind <= kindAbsent && ids != 1 || f.kind >= kindAbsent && len(b) > 0 || len(b) > body.Small {
+	if f.data = rest[length:]; !f.valid() {
 		return f, errBadFrame
 	}
 	return f, nil
 }
 
-// runParts returns the parts of a frame of records.
-func runParts(t track, run []body.Loaded) [][]byte {
-	f := frame{kind: kindRun, track: t}
-	parts := make([][]byte, 1, 1+len(run))
-	for _, r := range run {
-		f.ids, parts = append(f.ids, r.ID), append(parts, r.Bytes)
+func (f *frame) valid() bool {
+	if f.kind >= kinds || f.track >= tracks || f.count < 0 || len(f.ids) > maxIDs || len(f.data) > body.Small {
+		return false
+	}
+	switch f.kind {
+	case kindRun:
+		return f.lengthsAddUp()
+	case kindPush, kindPart, kindLastPart:
+		return len(f.ids) == 1
+	case kindAbsent:
+		return len(f.ids) == 1 && len(f.data) == 0
+	case kindTaken:
+		return len(f.took) == peer.BulkStreams && len(f.data) == 0
+	}
+	return len(f.data) == 0
+}
+
+func (f *frame) lengthsAddUp() bool {
+	left := len(f.data)
+	for _, n := range f.lengths {
+		if n < 0 || n > left {
+			return false
+		}
+		left -= n
+	}
+	return left == 0 && len(f.lengths) == len(f.ids)
+}
+
+// with returns the parts of a frame that carries bytes for each of several ids.
+func (f frame) with(shares []body.Loaded) [][]byte {
+	parts := make([][]byte, 1, 1+len(shares))
+	for _, s := range shares {
+		f.ids, f.lengths, parts = append(f.ids, s.ID), append(f.lengths, len(s.Bytes)), append(parts, s.Bytes)
 	}
 	parts[0] = f.head()
-	for _, r := range run {
-		parts[0] = binary.LittleEndian.AppendUint32(parts[0], uint32(len(r.Bytes)))
-	}
 	return parts
 }
 
-// splitRun fills in run, and leaves only the records in data.
-func (f *frame) splitRun() error {
-	if len(f.data) < 4*len(f.ids) {
-		return errBadFrame
+// shares undoes with.
+func (f frame) shares() []body.Loaded {
+	shares, rest := make([]body.Loaded, len(f.ids)), f.data
+	for i, n := range f.lengths {
+		shares[i], rest = body.Loaded{ID: f.ids[i], Bytes: rest[:n]}, rest[n:]
 	}
-	lengths, rest := f.data, f.data[4*len(f.ids):]
-	f.data = rest
-	for i, id := range f.ids {
-		n := int64(binary.LittleEndian.Uint32(lengths[4*i:]))
-		if n > int64(len(rest)) {
-			return errBadFrame
-		}
-		f.run, rest = append(f.run, body.Loaded{ID: id, Bytes: rest[:n]}), rest[n:]
-	}
-	if len(rest) > 0 || len(f.data) > body.Small {
-		return errBadFrame
-	}
-	return nil
+	return shares
 }

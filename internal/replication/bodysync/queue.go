@@ -62,8 +62,9 @@ func (in *queue) take(fr frame, raw []byte) error {
 
 // storeRun stores the records that have a flight. The others have been pushed meanwhile.
 func (in *queue) storeRun(fr frame, flights []*flight) {
-	wanted, all := fr.run[:0], fr.data[:0]
-	for i, r := range fr.run {
+	run := fr.shares()
+	wanted, all := run[:0], fr.data[:0]
+	for i, r := range run {
 		if flights[i] != nil {
 			if all = all[:len(all)+len(r.Bytes)]; len(wanted) < i {
 				copy(all[len(all)-len(r.Bytes):], r.Bytes)

@@ -199,7 +199,7 @@ func (r *receiver) ask(flights []*flight, meanSize int64) {
 // request needs r.mu, which keeps the count of pushes true to the flights' stages.
 func (r *receiver) request(k kind, t track, ids []mailbox.ContentID, meanSize int64) {
 	r.unreported = 0
-	r.tell(frame{kind: k, track: t, count: r.pushes, ids: ids, figures: []int64{meanSize}})
+	r.tell(frame{kind: k, track: t, count: r.pushes, ids: ids, meanSize: meanSize})
 }
 
 // abandon fails every flight that waits for the peer, once the link has ended.
@@ -282,7 +282,7 @@ func (r *receiver) took(stream *peer.Stream, t track, n int) {
 		in.mu.Lock()
 		defer in.mu.Unlock()
 		in.reportDue = false
-		r.tell(frame{kind: kindTaken, track: t, count: in.taken, figures: r.spread.report()})
+		r.tell(frame{kind: kindTaken, track: t, count: in.taken, took: r.spread.report()})
 	})
 }
 

@@ -119,14 +119,14 @@ func (s *sender) push(id mailbox.ContentID, record []byte) {
 func (s *sender) obey(fr frame) error {
 	switch fr.kind {
 	case kindTaken:
-		s.spread.acknowledge(fr.figures)
+		s.spread.acknowledge(fr.took)
 		return s.window.acknowledge(fr.track, fr.count)
 	case kindPause, kindResume:
 		s.peerPaused(fr.kind == kindPause)
 	case kindPing:
-		s.tell(frame{kind: kindPong, count: fr.count, figures: []int64{int64(time.Since(s.began))}})
+		s.tell(frame{kind: kindPong, count: fr.count, arrived: int64(time.Since(s.began))})
 	case kindPong:
-		s.window.pong(fr.count, s.began.Add(time.Duration(fr.figures[0])))
+		s.window.pong(fr.count, s.began.Add(time.Duration(fr.arrived)))
 	case kindOffer:
 		return s.takeOffer(fr)
 	case kindAnswer:
@@ -189,7 +189,7 @@ func (s *sender) want(fr frame) error {
 	at, rank := len(o.queue), 0
 	if o.track == urgent {
 		// The shortest goes first. If they took turns, or kept their order, then under overload all would be late.
-		rank = max(len(ids)*int(min(fr.figures[0], maxMeanSize)), shortRequest)
+		rank = max(len(ids)*int(min(fr.meanSize, maxMeanSize)), shortRequest)
 		at = sort.Search(at, func(i int) bool { return o.queue[i].rank > rank })
 	}
 	o.queue = slices.Insert(o.queue, at, request{ids, rank})
@@ -264,7 +264,7 @@ func (s *sender) sendLoaded(o job, run []body.Loaded) {
 		s.sent.Add(segment.BodySize(r.Bytes))
 	}
 	if len(run) > 0 {
-		_ = s.stream(o, length(run)).SendWait(s.ctx, runParts(o.track, run)...)
+		_ = s.stream(o, length(run)).SendWait(s.ctx, frame{kind: kindRun, track: o.track}.with(run)...)
 	}
 }
 

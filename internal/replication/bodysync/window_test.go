@@ -221,7 +221,7 @@ func TestRequestsOfOneLengthLeaveTheWindowOneByOne(t *testing.T) {
 		o.workers = readers // so that none is started
 		ids := absent(requests * length)
 		for some := range slices.Chunk(ids, length) {
-			must.Succeed(t, s.want(frame{kind: kindWant, track: urgent, ids: slices.Clone(some), figures: []int64{shortRequest}}))
+			must.Succeed(t, s.want(frame{kind: kindWant, track: urgent, ids: slices.Clone(some), meanSize: shortRequest}))
 		}
 		sent := make(chan int, len(ids))
 		for range readers {
@@ -252,7 +252,7 @@ func TestShortRequestsKeepTheirOrderAndTheRestGoBySize(t *testing.T) {
 	o.workers = readers // so that none is started
 	ids := absent(12 + 20 + 5 + 1 + 3)
 	for _, r := range []struct{ bodies, meanSize int }{{12, maxMeanSize}, {20, maxMeanSize / 2}, {5, 10_000}, {1, 8 * shortRequest}, {3, 100}} {
-		must.Succeed(t, s.want(frame{kind: kindWant, track: urgent, ids: ids[:r.bodies], figures: []int64{int64(r.meanSize)}}))
+		must.Succeed(t, s.want(frame{kind: kindWant, track: urgent, ids: ids[:r.bodies], meanSize: int64(r.meanSize)}))
 		ids = ids[r.bodies:]
 	}
 	var order []int
