@@ -81,7 +81,7 @@ func (c accountListCommand) print(out io.Writer, r auth.Record, pair string) err
 			Pair    string   `json:"pair,omitempty"`
 			Quota   int64    `json:"quota,omitempty"`
 			Members []string `json:"members,omitempty"`
-		}{r.Name, pair, r.Quota, r.Members})
+		}{r.Name, pair, r.Quota, r.MemberNames()})
 	}
 	line := r.Name
 	if pair != "" {
@@ -91,7 +91,7 @@ func (c accountListCommand) print(out io.Writer, r auth.Record, pair string) err
 		line += "  quota " + config.Size(r.Quota).String()
 	}
 	if len(r.Members) > 0 {
-		line += "  shared by " + strings.Join(r.Members, ", ")
+		line += "  shared by " + strings.Join(r.MemberNames(), ", ")
 	}
 	_, err := fmt.Fprintln(out, line)
 	return err

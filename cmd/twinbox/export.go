@@ -9,7 +9,6 @@ import (
 	"sync"
 
 	"twinbox.dev/twinbox/internal/core/merge"
-	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/ops/maildir"
 	"twinbox.dev/twinbox/internal/support/amount"
 )
@@ -23,8 +22,11 @@ type exportCommand struct {
 
 func (c exportCommand) Run() error {
 	return c.withServers(func(ctx context.Context, find finder) error {
-		name := auth.Canonical(c.Account)
-		server, err := eitherSide(ctx, find, name, c.Pair)
+		key, err := c.keyOf(c.Account)
+		if err != nil {
+			return err
+		}
+		server, err := eitherSide(ctx, find, key, c.Pair)
 		if err != nil {
 			return err
 		}
@@ -32,7 +34,7 @@ func (c exportCommand) Run() error {
 		var p merge.Parcel
 		create := sync.OnceValues(func() (*maildir.Writer, error) { return maildir.Create(c.Dir, &p) })
 		messages := 0
-		if err := server.Pack(ctx, name, &p, func(_ string, _ int64, content io.Reader) error {
+		if err := server.Pack(ctx, key, &p, func(_ string, _ int64, content io.Reader) error {
 			w, err := create()
 			if messages++; err != nil {
 				return err

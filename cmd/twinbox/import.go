@@ -47,21 +47,29 @@ func (c importIMAPCommand) Run() error {
 	if err != nil {
 		return err
 	}
+	names := make([]string, len(logins))
+	for i, l := range logins {
+		names[i] = l.Name
+	}
+	keys, err := c.keysOf(names)
+	if err != nil {
+		return err
+	}
 	return c.withServers(func(ctx context.Context, find finder) error {
 		var fetched, done atomic.Int64
 		out, step, finish := showAccounts(len(logins), &fetched)
 		var group errgroup.Group
 		group.SetLimit(max(c.Parallel, 1))
-		for _, l := range logins {
+		for i, l := range logins {
 			if ctx.Err() != nil {
 				break
 			}
 			group.Go(func() error {
 				defer step()
 				var r imapimport.Result
-				servers, err := find(ctx, auth.Canonical(l.Name), "")
+				servers, err := find(ctx, keys[i], "")
 				if err == nil {
-					r, err = source.Account(ctx, l, servers[0], func(n int64) { fetched.Add(n) })
+					r, err = source.Account(ctx, l, keys[i], servers[0], func(n int64) { fetched.Add(n) })
 				}
 				if io.WriteString(out, describeImport(l.Name, r, err)); err == nil {
 					done.Add(1)

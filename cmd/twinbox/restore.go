@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/ops/backup"
 	"twinbox.dev/twinbox/internal/server/config"
 	"twinbox.dev/twinbox/internal/support/amount"
@@ -49,14 +48,17 @@ type restoreAccountCommand struct {
 }
 
 func (c restoreAccountCommand) Run() error {
-	name := auth.Canonical(c.Account)
-	then, err := backup.OpenAccount(c.Backup, name)
+	key, err := c.keyOf(c.Account)
+	if err != nil {
+		return err
+	}
+	then, err := backup.OpenAccount(c.Backup, key)
 	if err != nil {
 		return err
 	}
 	defer then.Close()
 	return c.withServers(func(ctx context.Context, find finder) error {
-		server, err := eitherSide(ctx, find, name, "")
+		server, err := eitherSide(ctx, find, key, "")
 		if err != nil {
 			return err
 		}

@@ -7,6 +7,7 @@ import (
 	"os/signal"
 	"syscall"
 
+	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/server"
 	"twinbox.dev/twinbox/internal/server/config"
 )
@@ -36,13 +37,21 @@ func (c serveCommand) Run() error {
 	return s.Run(ctx)
 }
 
+// nameAccount makes the log say an account's name, where the mail store knows only its key.
+func nameAccount(_ []string, a slog.Attr) slog.Attr {
+	if a.Key == "account" {
+		a.Value = slog.StringValue(auth.NameOf(a.Value.String()))
+	}
+	return a
+}
+
 // server reads the configuration and the files that it names.
 func (f configFlag) server() (*server.Server, error) {
 	c, err := config.Load(f.Config)
 	if err != nil {
 		return nil, err
 	}
-	options := &slog.HandlerOptions{Level: c.LogLevel}
+	options := &slog.HandlerOptions{Level: c.LogLevel, ReplaceAttr: nameAccount}
 	var handler slog.Handler = slog.NewTextHandler(os.Stderr, options)
 	if c.LogFormat == "json" {
 		handler = slog.NewJSONHandler(os.Stderr, options)

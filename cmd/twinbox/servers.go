@@ -8,6 +8,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/fleet/transfer"
+	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/ops/admin"
 	"twinbox.dev/twinbox/internal/ops/status"
 )
@@ -15,7 +16,7 @@ import (
 // mailFlags is how a command reaches the servers that hold an account: by way of any server's configuration.
 type mailFlags struct{ configFlag }
 
-// finder returns the two servers of an account, its home first. In a fleet, pair overrides the directory's word.
+// finder returns the two servers of the account with a key, its home first. In a fleet, pair overrides the directory's word.
 type finder func(ctx context.Context, account, pair string) ([2]transfer.Client, error)
 
 // withServers calls f, whose context ends at Ctrl-C.
@@ -42,7 +43,7 @@ func (m mailFlags) withServers(f func(context.Context, finder) error) error {
 	defer d.Close()
 	return f(ctx, func(ctx context.Context, account, pair string) (none [2]transfer.Client, _ error) {
 		if pair == "" {
-			a, err := d.Account(ctx, account)
+			a, err := d.Account(ctx, auth.NameOf(account))
 			if err != nil {
 				return none, err
 			}

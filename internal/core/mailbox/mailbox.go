@@ -27,7 +27,7 @@ func (s Side) Peer() Side { return 1 - s }
 
 func (s Side) String() string { return [...]string{"a", "b"}[s] }
 
-// Home returns the side that issues an account's numbers while the pair is linked.
+// Home returns the side that issues an account's numbers while the pair is linked. It goes by the account's key.
 // Both sides must agree on it, so it is part of the peer protocol.
 func Home(account string) Side { return Side(xxhash.Sum64String(account) & 1) }
 

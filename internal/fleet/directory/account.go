@@ -15,10 +15,12 @@ import (
 
 // Account is the directory's record of one.
 type Account struct {
-	Name     string   `json:"-"` // canonical
-	Password string   `json:"password,omitempty"`
-	Quota    int64    `json:"quota,omitempty"`
-	Members  []string `json:"members,omitempty"`
+	Name string `json:"-"` // canonical
+	// AssignedKey is as in auth.Account. Use Key.
+	AssignedKey string   `json:"key,omitempty"`
+	Password    string   `json:"password,omitempty"`
+	Quota       int64    `json:"quota,omitempty"`
+	Members     []string `json:"members,omitempty"`
 	// MemberPasswords repeats the members' own, since they may live on other pairs.
 	MemberPasswords map[string]string `json:"member_passwords,omitempty"`
 
@@ -28,6 +30,9 @@ type Account struct {
 	// Revision is that of the record's last change. It is 0 in a server's Share.
 	Revision int64 `json:"-"`
 }
+
+// Key returns the key under which its pair has the account's mail.
+func (a Account) Key() string { return a.Record().Key() }
 
 // pairs returns those that have a part in the account.
 func (a Account) pairs() []string {
@@ -40,12 +45,12 @@ func (a Account) pairs() []string {
 }
 
 func newAccount(r auth.Record, pair string) Account {
-	return Account{Name: r.Name, Password: r.Password, Quota: r.Quota, Members: r.Members, Pair: pair}
+	return Account{Name: r.Name, AssignedKey: r.AssignedKey, Password: r.Password, Quota: r.Quota, Members: r.Members, Pair: pair}
 }
 
 // Record returns the account as package auth knows it.
 func (a Account) Record() auth.Record {
-	return auth.Record{Account: auth.Account{Name: a.Name, Quota: a.Quota},
+	return auth.Record{Account: auth.Account{Name: a.Name, Quota: a.Quota, AssignedKey: a.AssignedKey},
 		Password: a.Password, Members: a.Members, MemberPasswords: a.MemberPasswords}
 }
 
@@ -59,12 +64,27 @@ func decodeAccount(name string, value []byte, revision int64) (Account, error) {
 
 func shareOf(pair string) string { return shareKey + pair + "/" }
 
-// A place is the name of an account's pair. A removed account keeps it, with this mark
-// in front, and returns there if it is added again: that is where its mail is, and where
-// a router or a server with an old copy would put more.
-const removedMark = "-"
+// place is all that routers know of an account. It is stored as the pair's name, with a space and the key
+// after it if one was assigned, and a "-" in front if the account was removed. A name that is added again
+// returns to that pair, which is where a router with an old copy would send its mail.
+type place struct {
+	pair, assignedKey string
+	removed           bool
+}
 
-func isRemoved(place string) bool { return strings.HasPrefix(place, removedMark) }
+func readPlace(value string) (p place) {
+	value, p.removed = strings.CutPrefix(value, "-")
+	p.pair, p.assignedKey, _ = strings.Cut(value, " ")
+	return p
+}
+
+func (p place) String() string {
+	value := strings.TrimSpace(p.pair + " " + p.assignedKey)
+	if p.removed {
+		return "-" + value
+	}
+	return value
+}
 
 // Account fails with auth.ErrUnknown if there is none.
 func (c *Client) Account(ctx context.Context, name string) (Account, error) {
@@ -74,7 +94,7 @@ func (c *Client) Account(ctx context.Context, name string) (Account, error) {
 		return Account{}, err
 	}
 	if len(place.Kvs) > 0 {
-		r, err := c.get(ctx, shareOf(string(place.Kvs[0].Value))+name, etcd.WithRev(place.Header.Revision))
+		r, err := c.get(ctx, shareOf(readPlace(string(place.Kvs[0].Value)).pair)+name, etcd.WithRev(place.Header.Revision))
 		if err != nil {
 			return Account{}, err
 		}
@@ -159,7 +179,7 @@ func (c *Client) swap(ctx context.Context, a Account, before []string) (revision
 }
 
 func (a Account) puts() []etcd.Op {
-	ops := []etcd.Op{etcd.OpPut(placeKey+a.Name, a.Pair)}
+	ops := []etcd.Op{etcd.OpPut(placeKey+a.Name, place{a.Pair, a.AssignedKey, false}.String())}
 	for _, pair := range a.pairs() {
 		ops = append(ops, etcd.OpPut(shareOf(pair)+a.Name, encode(a)))
 	}
@@ -178,13 +198,13 @@ func (c *Client) Add(ctx context.Context, r auth.Record, pair string) (string, e
 		return "", err
 	}
 	for _, kv := range place.Kvs {
-		former, removed := strings.CutPrefix(string(kv.Value), removedMark)
-		if !removed {
-			return "", fmt.Errorf("%s is already on pair %s", a.Name, former)
+		former := readPlace(string(kv.Value))
+		if !former.removed {
+			return "", fmt.Errorf("%s is already on pair %s", a.Name, former.pair)
 		}
 		a.Revision = kv.ModRevision
-		if _, err := c.Pair(ctx, former); err == nil {
-			a.Pair = former
+		if _, err := c.Pair(ctx, former.pair); err == nil {
+			a.Pair = former.pair
 		} else if !errors.Is(err, ErrNoPair) {
 			return "", err
 		}
@@ -234,7 +254,7 @@ func (c *Client) Remove(ctx context.Context, name string) error {
 		return fmt.Errorf("%s is moving to pair %s; remove it when that has ended", a.Name, a.Move.To)
 	}
 	r, err := c.txn(ctx, []etcd.Cmp{unchanged(placeKey+a.Name, a.Revision)},
-		[]etcd.Op{etcd.OpPut(placeKey+a.Name, removedMark+a.Pair), etcd.OpDelete(shareOf(a.Pair) + a.Name)})
+		[]etcd.Op{etcd.OpPut(placeKey+a.Name, place{a.Pair, a.AssignedKey, true}.String()), etcd.OpDelete(shareOf(a.Pair) + a.Name)})
 	if err != nil {
 		return err
 	}

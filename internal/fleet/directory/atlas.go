@@ -76,18 +76,17 @@ func (a *Atlas) Pairs() map[string]Pair {
 	return a.decoded
 }
 
-// Place returns the name of the pair that owns a canonical name. It fails with
+// Place returns the name of the pair that owns a canonical name, and the account's key. It fails with
 // auth.ErrUnknown only on the directory's own word, and otherwise with auth.ErrBusy.
-func (a *Atlas) Place(name string) (string, error) {
-	if pair, found := a.places.get(name); found && !isRemoved(pair) {
-		return pair, nil
+func (a *Atlas) Place(name string) (pair, key string, err error) {
+	value, found := a.places.get(name)
+	p := readPlace(value)
+	if !found || p.removed {
+		if p, _, err = a.places.place(name); err != nil {
+			return "", "", auth.ErrBusy
+		} else if p.pair == "" {
+			return "", "", auth.ErrUnknown
+		}
 	}
-	switch pair, _, err := a.places.place(name); {
-	case err != nil:
-		return "", auth.ErrBusy
-	case pair == "":
-		return "", auth.ErrUnknown
-	default:
-		return pair, nil
-	}
+	return p.pair, auth.Account{Name: name, AssignedKey: p.assignedKey}.Key(), nil
 }

@@ -18,7 +18,7 @@ const memberMark = "*" // no name has one
 
 // noteMembers comes before the mailbox is stored: a note too many does no harm.
 func (c *Client) noteMembers(ctx context.Context, a Account) error {
-	for members := range slices.Chunk(slices.Compact(slices.Sorted(slices.Values(a.Members))), maxOps) {
+	for members := range slices.Chunk(slices.Compact(slices.Sorted(slices.Values(a.Record().MemberNames()))), maxOps) {
 		var ops []etcd.Op
 		for _, member := range members {
 			ops = append(ops, etcd.OpPut(memberKey+member+memberMark+a.Name, ""))
@@ -47,12 +47,14 @@ func (c *Client) spreadPassword(ctx context.Context, member string) error {
 func (c *Client) gatherPasswords(ctx context.Context, mailbox string) error {
 	_, err := c.Update(ctx, mailbox, func(a *Account) error {
 		a.MemberPasswords = map[string]string{}
-		for _, name := range a.Members {
-			member, err := c.Account(ctx, name)
+		for _, key := range a.Members {
+			member, err := c.Account(ctx, auth.NameOf(key))
 			if err != nil && !errors.Is(err, auth.ErrUnknown) {
 				return err
 			}
-			a.MemberPasswords[name] = member.Password
+			if err == nil && member.Key() == key {
+				a.MemberPasswords[member.Name] = member.Password
+			}
 		}
 		return nil
 	})

@@ -264,30 +264,30 @@ func (m *mirror) save() error {
 }
 
 // place asks the directory itself where an account is, since a copy can't know that a name
-// does not exist. pair is "" if it certainly doesn't.
-func (m *mirror) place(name string) (pair string, revision int64, err error) {
+// does not exist. The place has no pair if it certainly doesn't.
+func (m *mirror) place(name string) (_ place, revision int64, err error) {
 	m.mu.RLock()
 	id, following := m.id, m.following
 	m.mu.RUnlock()
 	if !following {
-		return "", 0, errAway
+		return place{}, 0, errAway
 	}
 	select {
 	case m.asking <- struct{}{}:
 		defer func() { <-m.asking }()
 	default:
-		return "", 0, errAway
+		return place{}, 0, errAway
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), askPatience)
 	defer cancel()
 	r, err := m.client.txn(ctx, []etcd.Cmp{etcd.Compare(etcd.Value(idKey), "=", id)}, []etcd.Op{etcd.OpGet(placeKey + name)})
 	if err != nil || !r.Succeeded {
-		return "", 0, errAway
+		return place{}, 0, errAway
 	}
 	for _, kv := range r.Responses[0].GetResponseRange().Kvs {
-		if !isRemoved(string(kv.Value)) {
-			return string(kv.Value), kv.ModRevision, nil
+		if p := readPlace(string(kv.Value)); !p.removed {
+			return p, kv.ModRevision, nil
 		}
 	}
-	return "", 0, nil
+	return place{}, 0, nil
 }

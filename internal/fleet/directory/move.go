@@ -3,6 +3,8 @@ package directory
 import (
 	"context"
 	"strings"
+
+	"twinbox.dev/twinbox/internal/frontend/auth"
 )
 
 // Move is an account's way from one pair to another; package move takes it
@@ -32,21 +34,22 @@ const (
 // In reports whether the account is moving, and in that phase.
 func (a Account) In(p Phase) bool { return a.Move != nil && a.Move.Phase == p }
 
-// isMoving saves decoding a record. Within a JSON string these quotes would be escaped.
-func isMoving(record string) bool { return strings.Contains(record, `"move":{`) }
+// These save decoding a record. Within a JSON string the quotes would be escaped.
+func hasAssignedKey(record string) bool { return strings.Contains(record, `"key":"`) }
+func isMoving(record string) bool       { return strings.Contains(record, `"move":{`) }
 
 // Open reports whether clients may use an account on this pair now. It is cheap.
-func (s *Share) Open(name string) bool {
-	record, found := s.copy.get(name)
-	if !found || !isMoving(record) {
-		return found
+func (s *Share) Open(key string) bool {
+	if record, found := s.copy.get(key); found && !isMoving(record) && !hasAssignedKey(record) {
+		return true
 	}
-	a, err := decodeAccount(name, []byte(record), 0)
-	return err == nil && a.Pair == s.pair && !a.In(Frozen)
+	a, found := s.WithKey(key)
+	return found && a.Pair == s.pair && !a.In(Frozen)
 }
 
 // Thawed returns once an account is not frozen.
-func (s *Share) Thawed(ctx context.Context, name string) error {
+func (s *Share) Thawed(ctx context.Context, key string) error {
+	name := auth.NameOf(key)
 	return s.copy.wait(ctx, func() bool {
 		a, _ := decodeAccount(name, []byte(s.copy.entries[name]), 0) // one that is absent isn't frozen
 		return !a.In(Frozen)

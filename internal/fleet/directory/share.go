@@ -36,6 +36,12 @@ func (s *Share) Account(name string) (Account, bool) {
 	return a, err == nil
 }
 
+// WithKey returns the account that has a key now.
+func (s *Share) WithKey(key string) (Account, bool) {
+	a, found := s.Account(auth.NameOf(key))
+	return a, found && a.Key() == key
+}
+
 // Wait returns when the copy on disk has the change of a revision, so that no restart
 // forgets it. The change must be of an account that is, or was until then, in this share.
 func (s *Share) Wait(ctx context.Context, revision int64) error {
@@ -48,11 +54,11 @@ func (s *Share) Find(name string) (auth.Record, error) {
 	if a, found := s.Account(name); found && a.Pair == s.pair {
 		return a.Record(), nil
 	}
-	pair, revision, err := s.copy.place(name)
-	if err == nil && pair == "" {
+	p, revision, err := s.copy.place(name)
+	if err == nil && p.pair == "" {
 		return auth.Record{}, auth.ErrUnknown
 	}
-	if pair == s.pair { // it has only just come
+	if p.pair == s.pair { // it has only just come
 		ctx, cancel := context.WithTimeout(context.Background(), askPatience)
 		defer cancel()
 		_ = s.copy.wait(ctx, func() bool { return s.copy.revision >= revision })

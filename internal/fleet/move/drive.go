@@ -62,10 +62,10 @@ type trip struct {
 
 func (s *Server) step(ctx context.Context, a directory.Account) (err error) {
 	t := trip{Server: s, Account: a}
-	if t.from, err = s.reach(ctx, a.Move.From, a.Name); err != nil {
+	if t.from, err = s.reach(ctx, a.Move.From, a.Key()); err != nil {
 		return err
 	}
-	if t.to, err = s.reach(ctx, a.Move.To, a.Name); err != nil {
+	if t.to, err = s.reach(ctx, a.Move.To, a.Key()); err != nil {
 		return err
 	}
 	switch a.Move.Phase {
@@ -165,7 +165,7 @@ func (t trip) pass(ctx context.Context) (*merge.Parcel, error) {
 	}
 	c := callFor(t.Account)
 	var ids []mailbox.ContentID
-	if err := t.Replica.Survey(ctx, t.Name, func(a *merge.Account) { c.Parcel, ids = a.Pack(outline) }); err != nil {
+	if err := t.Replica.Survey(ctx, t.Key(), func(a *merge.Account) { c.Parcel, ids = a.Pack(outline) }); err != nil {
 		return nil, err
 	}
 	var bodies transfer.Bodies
@@ -218,7 +218,7 @@ func (t trip) vacate(ctx context.Context) error {
 		return err
 	}
 	// The other pair had no mail, so the account was removed there and later added here again.
-	return t.Replica.Install(ctx, t.Name, func(a *merge.Account) error {
+	return t.Replica.Install(ctx, t.Key(), func(a *merge.Account) error {
 		a.MarkVacated(false)
 		return nil
 	})

@@ -58,18 +58,18 @@ func (f forwarder) Deliver(ctx context.Context, d backend.Delivery) error {
 	if !errors.Is(err, backend.ErrMoved) {
 		return err
 	}
-	a, found := f.s.Share.Account(d.Account)
+	a, found := f.s.Share.WithKey(d.Account)
 	if !found || a.Pair == f.s.Pair {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*clientPatience)
 	defer cancel()
-	owners, err := f.s.reach(ctx, a.Pair, a.Name)
+	owners, err := f.s.reach(ctx, a.Pair, a.Key())
 	if err != nil {
 		return err
 	}
 	// Our own side first: that is where the MTA's users will look, if the new pair is apart.
-	if mailbox.Home(a.Name) != f.s.Side {
+	if mailbox.Home(a.Key()) != f.s.Side {
 		slices.Reverse(owners[:])
 	}
 	// The delivery keeps its identity, so trying twice makes one message.

@@ -57,7 +57,7 @@ func (s *Server) Run(ctx context.Context) {
 		needed := map[job]bool{}
 		for _, a := range moving {
 			j, run := job{account: a.Name}, s.drive
-			if a.Move.From != s.Pair || mailbox.Home(a.Name) != s.Side {
+			if a.Move.From != s.Pair || mailbox.Home(a.Key()) != s.Side {
 				if j.step, run = a.Move.Step, s.thawLater; !a.In(directory.Frozen) {
 					continue
 				}
@@ -107,14 +107,14 @@ func (s *Server) change(ctx context.Context, a directory.Account, change func(*d
 
 // call is what the driver asks of a server.
 type call struct {
-	Account, Step string
+	Account, Step string // the account by its key
 	Revision      int64
 	Parcel        *merge.Parcel // to mirror
 	OwnerVacated  bool          // the pair that the directory calls the owner has given the account away
 }
 
 func callFor(a directory.Account) call {
-	return call{Account: a.Name, Step: a.Move.Step, Revision: a.Revision}
+	return call{Account: a.Key(), Step: a.Move.Step, Revision: a.Revision}
 }
 
 // Serve answers the calls of other servers.
@@ -136,7 +136,7 @@ func (s *Server) serveSettle(ctx context.Context, r transfer.Reader, w *transfer
 		return err
 	}
 	// A copy that is ahead of a restored directory has that revision, but not the step.
-	if record, _ := s.Share.Account(c.Account); record.Move == nil || record.Move.Step != c.Step {
+	if record, _ := s.Share.WithKey(c.Account); record.Move == nil || record.Move.Step != c.Step {
 		return errors.New("the server doesn't follow the directory, or the move has gone on; if this lasts, see its log")
 	}
 	var outline *merge.Parcel
@@ -192,7 +192,7 @@ func (s *Server) overwrite(ctx context.Context, c call, rule func(*merge.Account
 		return err
 	}
 	return s.Replica.Install(ctx, c.Account, func(a *merge.Account) error {
-		record, _ := s.Share.Account(c.Account)
+		record, _ := s.Share.WithKey(c.Account)
 		if record.Move == nil || record.Move.Step != c.Step || record.Pair == s.Pair {
 			return errOvertaken
 		}

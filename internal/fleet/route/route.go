@@ -47,7 +47,7 @@ func (r *Router) Run(ctx context.Context, socketmap, authHTTP net.Listener) {
 // An account stays on its home side for as long as that is well, since a folder
 // that is read on one side only is never renumbered.
 func (r *Router) sides(account string) (sides [2]directory.Side, well bool, err error) {
-	name, err := r.atlas.Place(account)
+	name, key, err := r.atlas.Place(account)
 	if err != nil {
 		return sides, false, err
 	}
@@ -55,7 +55,7 @@ func (r *Router) sides(account string) (sides [2]directory.Side, well bool, err 
 	if !found {
 		return sides, false, auth.ErrBusy
 	}
-	first := mailbox.Home(account)
+	first := mailbox.Home(key)
 	if !pair.well[first] && pair.well[1-first] {
 		first = 1 - first
 	}
@@ -66,6 +66,6 @@ func (r *Router) sides(account string) (sides [2]directory.Side, well bool, err 
 type placed struct{ atlas *directory.Atlas }
 
 func (p placed) Find(name string) (auth.Record, error) {
-	_, err := p.atlas.Place(name)
+	_, _, err := p.atlas.Place(name)
 	return auth.Record{Account: auth.Account{Name: name}}, err
 }

@@ -14,7 +14,7 @@ import (
 	"twinbox.dev/twinbox/internal/replication/replica"
 )
 
-// mail serves the calls that show an account's mail, or add to it.
+// mail serves the calls that show an account's mail, or add to it. They name an account by its key.
 type mail struct {
 	replica  *replica.Replica
 	accounts *auth.Accounts
@@ -29,8 +29,8 @@ func ServeMail(m *Mux, r *replica.Replica, accounts *auth.Accounts) {
 	m.Handle("append", s.append)
 }
 
-func (s mail) check(name string) error {
-	if account, _, err := s.accounts.Lookup(name); err != nil || account.Name != name {
+func (s mail) check(key string) error {
+	if account, _, err := s.accounts.Lookup(auth.NameOf(key)); err != nil || account.Key() != key {
 		return errors.New("this pair has no such account; see `twinbox account list`")
 	}
 	return nil

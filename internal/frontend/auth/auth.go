@@ -27,27 +27,31 @@ var (
 type Account struct {
 	Name  string // canonical
 	Quota int64  // bytes; 0 is no limit
+	// AssignedKey is "" for a name's first owner. Use Key.
+	AssignedKey string
 }
 
 // Record is all that a Source knows of an account.
 type Record struct {
 	Account
 	Password string   // as Dovecot stores it; "" if nobody can log in with this name
-	Members  []string // canonical names of those who may open it with their own password
-	// MemberPasswords has those passwords, if the members may be unknown to the source.
+	Members  []string // the keys of those who may open it with their own password
+	// MemberPasswords has those passwords by name, if the members may be unknown to the source.
 	MemberPasswords map[string]string
 }
 
 // Checked returns the record with its names canonical, or says which can't be an account's.
 func (r Record) Checked() (Record, error) {
-	names := append([]string{r.Name}, r.Members...)
-	for i, name := range names {
-		names[i] = Canonical(name)
-		if err := checkName(names[i]); err != nil {
-			return r, fmt.Errorf("%q: %w", name, err)
+	if err := checkName(Canonical(r.Name)); err != nil {
+		return r, fmt.Errorf("%q: %w", r.Name, err)
+	}
+	r.Name, r.Members = Canonical(r.Name), slices.Clone(r.Members)
+	for i, member := range r.Members {
+		r.Members[i] = Canonical(member)
+		if err := checkKey(r.Members[i]); err != nil {
+			return r, fmt.Errorf("%q: %w", member, err)
 		}
 	}
-	r.Name, r.Members = names[0], names[1:]
 	return r, nil
 }
 
@@ -125,13 +129,13 @@ func (a *Accounts) login(ctx context.Context, user, authzid, password string) (A
 }
 
 func (a *Accounts) memberPassword(shared Record, member string) (string, error) {
-	if !slices.Contains(shared.Members, member) {
-		return "", ErrDenied
-	}
-	if stored, ok := shared.MemberPasswords[member]; ok {
-		return stored, nil
+	if shared.MemberPasswords != nil || len(shared.Members) == 0 {
+		return shared.MemberPasswords[member], nil // none matches ""
 	}
 	r, err := a.find(member)
+	if err == nil && !slices.Contains(shared.Members, r.Key()) {
+		return "", ErrDenied
+	}
 	return r.Password, err
 }
 

@@ -85,10 +85,10 @@ func TestLogin(t *testing.T) {
 			user, authzid, password string
 			want                    Account
 		}{
-			{"ANN@x", "", "a", Account{"ann@x", 2 << 20}},
-			{"bob@x", "Bob@x", "b", Account{"bob@x", 10 << 10}},
-			{"ann@x", "help@x", "a", Account{"help@x", 77}},
-			{"help@x*ann@x", "", "a", Account{"help@x", 77}},
+			{"ANN@x", "", "a", Account{Name: "ann@x", Quota: 2 << 20}},
+			{"bob@x", "Bob@x", "b", Account{Name: "bob@x", Quota: 10 << 10}},
+			{"ann@x", "help@x", "a", Account{Name: "help@x", Quota: 77}},
+			{"help@x*ann@x", "", "a", Account{Name: "help@x", Quota: 77}},
 			{user: "ann@x", password: "b"},
 			{user: "bob@x", password: "second"},
 			{user: "help@x*bob@x", password: "b"},
@@ -192,7 +192,7 @@ func TestEdits(t *testing.T) {
 	var adders sync.WaitGroup
 	for i := range 4 {
 		adders.Go(func() {
-			if err := Add(path, Record{Account: Account{fmt.Sprint("U", i), 5}, Members: []string{"ann@x"}}); err != nil {
+			if err := Add(path, Record{Account: Account{Name: fmt.Sprint("U", i), Quota: 5}, Members: []string{"ann@x"}}); err != nil {
 				t.Error(err)
 			}
 		})

@@ -18,6 +18,7 @@ const (
 	quotaKey   = "userdb_quota_rule"
 	membersKey = "members"
 	noLoginKey = "nologin"
+	keyKey     = "key"
 )
 
 // IsAccountLine tells an account's line from a blank one or a comment.
@@ -56,6 +57,11 @@ func ParseLine(line string) (Record, string, error) {
 			}
 		case membersKey:
 			r.Members = strings.Split(Canonical(value), ",")
+		case keyKey:
+			if err := checkKey(value); err != nil {
+				return Record{}, "", err
+			}
+			r.AssignedKey = Canonical(value)
 		case noLoginKey:
 			r.Password = ""
 		}
@@ -70,6 +76,9 @@ func formatLine(r Record) string {
 	}
 	if len(r.Members) > 0 {
 		extra = append(extra, membersKey+"="+strings.Join(r.Members, ","))
+	}
+	if r.Key() != r.Name {
+		extra = append(extra, keyKey+"="+r.Key())
 	}
 	line := r.Name + ":" + r.Password
 	if len(extra) > 0 {

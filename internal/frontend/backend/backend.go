@@ -32,7 +32,7 @@ type Store interface {
 	Receive(ctx context.Context, r io.Reader) (Body, error)
 	// Deliver files a body. A repeat of an earlier delivery succeeds and changes nothing.
 	Deliver(ctx context.Context, d Delivery) error
-	// Open returns an account, by its canonical name. It does not wait.
+	// Open returns an account, by its key. It does not wait.
 	Open(account string) Account
 }
 
@@ -45,7 +45,7 @@ type Body interface {
 
 // Delivery is one recipient's share of an LMTP transaction.
 type Delivery struct {
-	Account string
+	Account string // its key
 	Detail  string // what followed the "+"; the folder to use, if there is one of that name
 	Sender  string
 	Body    Body

@@ -116,7 +116,7 @@ func (s *session) login(user, authzid, password string) (code string, err error)
 	case !s.srv.admit(account.Name):
 		return "", no("[LIMIT] The account has too many connections")
 	}
-	s.user, s.account = account, s.srv.opts.Store.Open(account.Name)
+	s.user, s.account = account, s.srv.opts.Store.Open(account.Key())
 	s.conn.loginBy = time.Time{}
 	return "CAPABILITY " + s.capabilities(), nil
 }

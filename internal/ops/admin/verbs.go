@@ -47,7 +47,7 @@ func (s *server) inspect(ctx context.Context, r *http.Request) (p inspect.Pair, 
 	ctx, cancel := context.WithTimeout(ctx, inspectPatience)
 	defer cancel()
 	limit, _ := strconv.Atoi(query.Get("limit"))
-	request := inspect.Request{Account: account.Name, Folder: query.Get("folder"), Limit: limit}
+	request := inspect.Request{Account: account.Key(), Folder: query.Get("folder"), Limit: limit}
 	sides, errs := askBoth[inspect.Side](ctx, s, question{Verb: inspectVerb, Inspect: request})
 	for i, err := range errs {
 		if err != nil {

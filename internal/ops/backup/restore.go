@@ -16,6 +16,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/fleet/transfer"
+	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/frontend/backend"
 	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/storage/disk"
@@ -94,7 +95,7 @@ type Account struct {
 	read   func(mailbox.ContentID) (backend.Reader, error)
 }
 
-// OpenAccount opens one in the backup at a path, or the newest in it.
+// OpenAccount opens one, by its key, in the backup at a path, or the newest in it.
 func OpenAccount(path, name string) (a *Account, err error) {
 	a = &Account{name: name}
 	if a.Dir, _, err = find(path); err != nil {
@@ -154,7 +155,7 @@ func (a *Account) Missing(ctx context.Context, server transfer.Client, only stri
 		}
 	}
 	if len(names) == 0 {
-		return nil, fmt.Errorf("%s holds no mail of %s; is it a backup of the pair that had the account then?", a.Dir, a.name)
+		return nil, fmt.Errorf("%s holds no mail of %s; is it a backup of the pair that had the account then?", a.Dir, auth.NameOf(a.name))
 	} else if only != "" && !slices.Contains(names, only) {
 		return nil, fmt.Errorf("%s has no mail in a folder %q, only in %q", a.Dir, only, slices.Sorted(slices.Values(names)))
 	}

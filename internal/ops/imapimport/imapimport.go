@@ -20,7 +20,6 @@ import (
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/fleet/transfer"
-	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/support/amount"
 )
 
@@ -52,12 +51,12 @@ type job struct {
 	progress func(bytes int64)
 }
 
-// Account imports one, by way of its home side. progress hears of each message that is fetched.
+// Account imports one into the account with a key, by way of its home side. progress hears of each message that is fetched.
 // A folder that fails doesn't stop the others.
-func (s Source) Account(ctx context.Context, l Login, home transfer.Client, progress func(bytes int64)) (Result, error) {
+func (s Source) Account(ctx context.Context, l Login, key string, home transfer.Client, progress func(bytes int64)) (Result, error) {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
-	j := &job{home: home, account: auth.Canonical(l.Name), progress: progress}
+	j := &job{home: home, account: key, progress: progress}
 	have, err := j.have(ctx)
 	if err != nil {
 		return Result{}, err

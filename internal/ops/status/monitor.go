@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/server/node"
 )
@@ -98,7 +99,7 @@ func (m *Monitor) scan(ctx context.Context, asked <-chan phase) {
 		}
 		if account, since, err := m.node.Oldest(ctx); err == nil { // else the server is stopping
 			m.mu.Lock()
-			m.oldest = oldest{p, account, max(0, time.Since(since)), time.Now()}
+			m.oldest = oldest{p, auth.NameOf(account), max(0, time.Since(since)), time.Now()}
 			m.mu.Unlock()
 		}
 		last, rested = p, time.Now().Add(min(scanRest*time.Since(began), time.Duration(stuckAfter/2)*time.Second))

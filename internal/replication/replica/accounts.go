@@ -52,6 +52,14 @@ func (r *Replica) acquire(name string) *account {
 	return a
 }
 
+// base returns an account's first UIDVALIDITY, or 0 until the pair is formed.
+func (r *Replica) base(s *state, name string) uint32 {
+	if s.self.Base == 0 || r.opts.ValidityOffset == nil {
+		return s.self.Base
+	}
+	return s.self.Base + r.opts.ValidityOffset(name)
+}
+
 // retain is acquire for a caller that holds the account already.
 func (a *account) retain() {
 	a.shard.mu.Lock()

@@ -47,7 +47,7 @@ func (r *Replica) Peek(name string, look func(*ledger.Ledger)) error {
 	if s.closed {
 		return store.ErrClosed
 	}
-	look(ledger.Open(r.store.Account(name), s.self.Base))
+	look(ledger.Open(r.store.Account(name), r.base(s, name)))
 	return nil
 }
 

@@ -23,6 +23,8 @@ type Options struct {
 	Bodies *body.Store
 	Peer   *peer.Connector
 	Gate   Gate // nil in a lone pair
+	// ValidityOffset, if set, says how far above the pair's first UIDVALIDITY those of an account begin.
+	ValidityOffset func(account string) uint32
 
 	Lease         time.Duration
 	RetryWindow   time.Duration

@@ -51,7 +51,7 @@ func (a *account) step(work func(*state)) (store.Ticket, error) {
 		return 0, store.ErrClosed
 	}
 	self := s.self
-	self.Now, self.Age = time.Now(), r.store.Age()
+	self.Now, self.Age, self.Base = time.Now(), r.store.Age(), r.base(s, a.name)
 	if a.Account == nil {
 		a.kv = r.store.Account(a.name)
 	}

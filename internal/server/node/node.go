@@ -15,6 +15,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/protocol"
+	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/replication/peer"
 	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/storage/body"
@@ -69,7 +70,7 @@ func Open(o Options) (*Node, error) {
 	n := &Node{fs: o.FS, store: meta, bodies: bodies, failed: make(chan error, 1)}
 	n.peer = peer.Connect(peer.Options{Side: o.Side, Key: string(o.Key), Listener: o.PeerListener,
 		Address: o.PeerAddress, Dial: o.Dial, Silence: o.Lease, Log: o.Log})
-	n.Replica = replica.Start(replica.Options{Store: meta, Bodies: bodies, Peer: n.peer, Gate: o.Gate,
+	n.Replica = replica.Start(replica.Options{Store: meta, Bodies: bodies, Peer: n.peer, Gate: o.Gate, ValidityOffset: auth.ValidityOffset,
 		Lease: o.Lease, RetryWindow: o.RetryWindow, ScrubInterval: o.ScrubInterval, Log: o.Log})
 	n.close = sync.OnceValue(n.shutDown)
 	go func() {

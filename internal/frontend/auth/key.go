@@ -1,0 +1,67 @@
+package auth
+
+import (
+	"cmp"
+	"fmt"
+	"strconv"
+	"strings"
+)
+
+// An account has a key that never changes. Its mail, its home side, the identities of its deliveries and
+// its rights follow the key, so whoever is given its name later gets none of them.
+//
+// No key is random, since sides that are apart must agree. A name's first key is the name itself,
+// and a command gives each later owner the name and a higher generation: ann@x, ann@x*1, ann@x*2.
+// Only this file knows that. To everything else a key is a string without NUL.
+const generationMark = "*" // no name has one
+
+// Key returns the account's key.
+func (a Account) Key() string { return cmp.Or(a.AssignedKey, a.Name) }
+
+// KeyOf returns the key of a generation of a name's owners. The first is 0.
+func KeyOf(name string, generation int) string {
+	if generation == 0 {
+		return name
+	}
+	return name + generationMark + strconv.Itoa(generation)
+}
+
+// NameOf returns the name that a key was made for.
+func NameOf(key string) string {
+	name, _, _ := strings.Cut(key, generationMark)
+	return name
+}
+
+// MemberNames returns the names of a shared mailbox's members.
+func (r Record) MemberNames() (names []string) {
+	for _, key := range r.Members {
+		names = append(names, NameOf(key))
+	}
+	return names
+}
+
+// Generation returns that of a key.
+func Generation(key string) int {
+	_, digits, later := strings.Cut(key, generationMark)
+	if !later {
+		return 0
+	}
+	generation, _ := strconv.Atoi(digits)
+	return max(generation, 0)
+}
+
+func checkKey(key string) error {
+	if KeyOf(NameOf(key), Generation(key)) != key {
+		return fmt.Errorf("%q is not a key that `twinbox account add` has made", key)
+	}
+	return checkName(NameOf(key))
+}
+
+// Each generation's UIDVALIDITYs begin a step above the last one's. There is room for so many steps above the time of day.
+const (
+	validityStep  = 1 << 20
+	validitySteps = 1 << 11
+)
+
+// ValidityOffset returns how far above its pair's first UIDVALIDITY those of an account begin.
+func ValidityOffset(key string) uint32 { return uint32(Generation(key)%validitySteps) * validityStep }
