@@ -77,11 +77,12 @@ func (c accountListCommand) listFleet(ctx context.Context, out io.Writer, d *dir
 func (c accountListCommand) print(out io.Writer, r auth.Record, pair string) error {
 	if c.JSON {
 		return json.NewEncoder(out).Encode(struct {
-			Name    string   `json:"name"`
-			Pair    string   `json:"pair,omitempty"`
-			Quota   int64    `json:"quota,omitempty"`
-			Members []string `json:"members,omitempty"`
-		}{r.Name, pair, r.Quota, r.MemberNames()})
+			Name     string   `json:"name"`
+			Pair     string   `json:"pair,omitempty"`
+			Quota    int64    `json:"quota,omitempty"`
+			Messages int64    `json:"message_quota,omitempty"`
+			Members  []string `json:"members,omitempty"`
+		}{r.Name, pair, r.Quota, r.MessageQuota, r.MemberNames()})
 	}
 	line := r.Name
 	if pair != "" {
@@ -89,6 +90,9 @@ func (c accountListCommand) print(out io.Writer, r auth.Record, pair string) err
 	}
 	if r.Quota > 0 {
 		line += "  quota " + config.Size(r.Quota).String()
+	}
+	if r.MessageQuota > 0 {
+		line += fmt.Sprintf("  at most %d messages", r.MessageQuota)
 	}
 	if len(r.Members) > 0 {
 		line += "  shared by " + strings.Join(r.MemberNames(), ", ")

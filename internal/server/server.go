@@ -140,7 +140,7 @@ func (s *Server) imapServer(n *node.Node) *imap.Server {
 	return imap.NewServer(imap.Options{
 		Store: n, Auth: s.accounts, TLS: s.tls, Log: s.log, Version: s.version, PlainFrom: c.IMAP.PlainFrom.Contains,
 		Limits: imap.Limits{
-			Connections: c.IMAP.MaxConnections, AccountConnections: c.IMAP.MaxAccountConnections,
+			Connections: c.IMAP.MaxConnections, AccountConnections: c.IMAP.MaxAccountConnections, AccountMessages: c.MaxAccountMessages,
 			MessageSize: int64(c.MaxMessageSize), IdleTimeout: c.IMAP.IdleTimeout.Duration,
 		},
 	})
@@ -158,7 +158,7 @@ func (s *Server) lmtpServer(n *node.Node) *lmtp.Server {
 	}
 	return lmtp.NewServer(lmtp.Options{
 		Store: store, Recipients: recipients, Hostname: hostname, TLS: s.tls, Log: s.log, Answered: s.monitor.Answered,
-		MaxConnections: c.LMTP.MaxConnections, MaxRecipients: c.LMTP.MaxRecipients,
+		MaxConnections: c.LMTP.MaxConnections, MaxRecipients: c.LMTP.MaxRecipients, MaxAccountMessages: c.MaxAccountMessages,
 		MaxMessageSize: int64(c.MaxMessageSize), IdleTimeout: c.LMTP.IdleTimeout.Duration,
 	})
 }

@@ -70,6 +70,7 @@ type Head struct {
 
 	Clock           mailbox.Stamp
 	Bytes, Messages int64
+	Surcharge       int64 // what the messages count for against a quota, beyond their bytes
 
 	// UIDVALIDITY: where the default folders' began, what a new folder's must
 	// exceed, the highest so far, and the highest that the peer knows of.
@@ -119,6 +120,7 @@ func (h *Head) Code(c *codec.Coder) {
 	codec.Bool(c, 19, &h.Rebuilding)
 	codec.Bool(c, 20, &h.PeerNeedsAll)
 	codec.Int(c, 21, &h.WaryUntil)
+	codec.Int(c, 22, &h.Surcharge)
 }
 
 // Ledger is an open account. It is not safe for concurrent use.

@@ -71,7 +71,7 @@ func (l *Ledger) Message(id mailbox.ID) *Message {
 // Recount returns every message and tombstone, and counts them afresh.
 func (l *Ledger) Recount() []*Message {
 	l.flushMessages()
-	l.Bytes, l.Messages = 0, 0
+	l.Bytes, l.Messages, l.Surcharge = 0, 0, 0
 	for _, f := range l.Folders() {
 		f.Holds = 0
 		l.PutFolder(f)
@@ -84,6 +84,7 @@ func (l *Ledger) Recount() []*Message {
 			m = l.messages.keep(id, l.decodeMessage(key, value))
 		}
 		l.countFact(&m.Message, +1)
+		l.Surcharge += m.Surcharge()
 		all = append(all, m)
 		return true
 	})
@@ -108,6 +109,7 @@ func (l *Ledger) PutFact(fact mailbox.Message, now Age) *Message {
 	} else if fact.Gone && !m.Gone {
 		l.kv.Unlink(m.Content, m.ID)
 	}
+	l.Surcharge += fact.Surcharge() - m.Surcharge()
 	m.Message = fact
 	l.messages.put(fact.ID, m)
 	return m

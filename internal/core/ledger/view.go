@@ -2,9 +2,11 @@ package ledger
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"strings"
 
+	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/cespare/xxhash/v2"
 
 	"twinbox.dev/twinbox/internal/core/codec"
@@ -79,7 +81,7 @@ func (l *Ledger) PutEntry(f *Folder, e mailbox.Entry) {
 	l.kv.Set(l.modSeqKey(modSeqKey, f, e.ModSeq, e.UID), nil)
 	l.countEntry(f, &e, true)
 	for _, flag := range e.Flags {
-		if i, known := slices.BinarySearch(f.Keywords, flag); !known && !strings.HasPrefix(flag, `\`) {
+		if i, known := slices.BinarySearch(f.Keywords, flag); !known && !strings.HasPrefix(flag, `\`) && len(f.Keywords) < mailbox.MaxListedKeywords {
 			f.Keywords = slices.Insert(slices.Clone(f.Keywords), i, flag) // readers hold the old list
 		}
 	}
@@ -220,10 +222,14 @@ func (l *Ledger) vanishedSince(f *Folder, since mailbox.ModSeq) []mailbox.Vanish
 
 // Since returns what changed in a view above a modseq, at a cost that follows how much did.
 func (l *Ledger) Since(f *Folder, since mailbox.ModSeq) mailbox.Delta {
-	var d mailbox.Delta
+	d, _ := l.SinceAtMost(f, since, math.MaxInt)
+	return d
+}
+
+// SinceAtMost is Since, but if it would have to read more entries than most, it returns their UIDs instead.
+func (l *Ledger) SinceAtMost(f *Folder, since mailbox.ModSeq, most int) (d mailbox.Delta, unread *roaring.Bitmap) {
 	switch {
 	case since >= f.ModSeq:
-		return d
 	case since >= f.recent.after:
 		d = f.recent.since(since)
 	default:
@@ -232,14 +238,21 @@ func (l *Ledger) Since(f *Folder, since mailbox.ModSeq) mailbox.Delta {
 			uids = append(uids, mailbox.UID(part(key, 2)))
 			return true
 		})
-		slices.Sort(uids)
-		d = mailbox.Delta{Entries: l.Find(f, uids), Vanished: l.vanishedSince(f, since)}
+		if slices.Sort(uids); len(uids) <= most {
+			d.Entries = l.Find(f, uids)
+		} else {
+			unread = roaring.New()
+			for _, uid := range uids {
+				unread.Add(uint32(uid))
+			}
+		}
+		d.Vanished = l.vanishedSince(f, since)
 		// A UID may have been announced as vanished twice; the later time counts.
 		slices.Reverse(d.Vanished)
 		slices.SortStableFunc(d.Vanished, func(a, b mailbox.Vanished) int { return cmp.Compare(a.UID, b.UID) })
 		d.Vanished = slices.CompactFunc(d.Vanished, func(a, b mailbox.Vanished) bool { return a.UID == b.UID })
 	}
-	return d
+	return d, unread
 }
 
 // Promotion records which message a withdrawn number meant. It is kept for the retry

@@ -58,15 +58,9 @@ func (f *Flag) Code(c *codec.Coder) {
 // In reports whether the message belongs in the folder.
 func (m *Message) In(f FolderID) bool { return !m.Gone && m.Folder == f }
 
-// FlagIndex returns where in Flags the named flag is, or -1.
-func (m *Message) FlagIndex(name string) int {
-	return slices.IndexFunc(m.Flags, func(f Flag) bool { return strings.EqualFold(f.Name, name) })
-}
-
 // Has reports whether the flag is on.
 func (m *Message) Has(name string) bool {
-	i := m.FlagIndex(name)
-	return i >= 0 && m.Flags[i].On
+	return slices.ContainsFunc(m.Flags, func(f Flag) bool { return f.On && strings.EqualFold(f.Name, name) })
 }
 
 // FlagsOn returns the flags that are on, sorted.

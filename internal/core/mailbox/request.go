@@ -39,6 +39,7 @@ type FlagChange struct {
 	// A conditional change passes over each message that changed after UnchangedSince.
 	Conditional    bool
 	UnchangedSince ModSeq
+	Quota          int64 // bytes, which new keywords count against; 0 is no limit
 }
 
 // Code implements codec.Record.
@@ -47,4 +48,5 @@ func (f *FlagChange) Code(c *codec.Coder) {
 	codec.Strings(c, 2, &f.Flags)
 	codec.Bool(c, 3, &f.Conditional)
 	codec.Int(c, 4, &f.UnchangedSince)
+	codec.Int(c, 5, &f.Quota)
 }

@@ -30,8 +30,9 @@ func mergeMessage(a, b mailbox.Message) (merged mailbox.Message, changed bool) {
 		merged.Arrived, merged.Date, changed = b.Arrived, b.Date, true
 	}
 	merged.Flags = slices.Clone(a.Flags)
+	had := a.FindFlags()
 	for _, flag := range b.Flags {
-		if i := merged.FlagIndex(flag.Name); i < 0 {
+		if i := had.Index(flag.Name); i < 0 {
 			merged.Flags, changed = append(merged.Flags, flag), true
 		} else if flag.Changed > merged.Flags[i].Changed {
 			merged.Flags[i], changed = flag, true

@@ -29,11 +29,11 @@ type Sent struct {
 
 // Deliver files mail in the named folder if there is one, or else in INBOX. It
 // needs no view. A retry changes nothing, even if the message has been deleted.
-func (a *Account) Deliver(id mailbox.ID, mail Mail, folder string, quota int64) error {
+func (a *Account) Deliver(id mailbox.ID, mail Mail, folder string, quota mailbox.Quota) error {
 	if a.Message(id) != nil {
 		return nil
 	}
-	if err := a.checkQuota(mail.Size, quota); err != nil {
+	if err := a.checkMail(mail, quota); err != nil {
 		return err
 	}
 	a.create(mailbox.Message{ID: id, Delivered: true, Folder: a.destination(folder)}, mail)
@@ -58,7 +58,7 @@ func (a *Account) destination(name string) mailbox.FolderID {
 }
 
 // Add is APPEND.
-func (a *Account) Add(name string, mail Mail, quota int64) (mailbox.FolderID, []Sent, error) {
+func (a *Account) Add(name string, mail Mail, quota mailbox.Quota) (mailbox.FolderID, []Sent, error) {
 	f, err := a.target(name)
 	if err != nil {
 		return 0, nil, err
@@ -66,7 +66,7 @@ func (a *Account) Add(name string, mail Mail, quota int64) (mailbox.FolderID, []
 	if mail.Flags, err = spell(f, mail.Flags); err != nil {
 		return 0, nil, err
 	}
-	if err := a.checkQuota(mail.Size, quota); err != nil {
+	if err := a.checkMail(mail, quota); err != nil {
 		return 0, nil, err
 	}
 	id := a.newID()
@@ -76,27 +76,21 @@ func (a *Account) Add(name string, mail Mail, quota int64) (mailbox.FolderID, []
 
 func (a *Account) create(m mailbox.Message, mail Mail) {
 	m.Content, m.Size, m.Date, m.Arrived = mail.Content, mail.Size, mail.Date, a.stamp()
-	for _, name := range mail.Flags {
-		if m.FlagIndex(name) < 0 {
+	listed := mailbox.FindNames(mail.Flags)
+	for i, name := range mail.Flags {
+		if listed.Index(name) == i {
 			m.Flags = append(m.Flags, mailbox.Flag{Name: name, On: true})
 		}
 	}
 	a.recordMessage(m, true, ours)
 }
 
-func (a *Account) checkQuota(size, quota int64) error {
-	if quota > 0 && a.Bytes+size > quota {
-		return mailbox.ErrOverQuota
-	}
-	return nil
-}
-
 // spell returns flags as the folder already spells them.
 func spell(f *ledger.Folder, flags []string) ([]string, error) {
 	flags = slices.Clone(flags)
-	room := max(0, maxKeywords-len(f.Keywords))
+	room, known := max(0, maxKeywords-len(f.Keywords)), mailbox.FindNames(f.Keywords)
 	for i, flag := range flags {
-		if k := slices.IndexFunc(f.Keywords, func(k string) bool { return strings.EqualFold(k, flag) }); k >= 0 {
+		if k := known.Index(flag); k >= 0 {
 			flags[i] = f.Keywords[k]
 		} else if !strings.HasPrefix(flag, `\`) {
 			room--
@@ -162,8 +156,12 @@ func (a *Account) Store(ref mailbox.Ref, uids []mailbox.UID, c mailbox.FlagChang
 	if err != nil {
 		return nil, err
 	}
+	messages := a.choose(f, uids)
+	if err := a.checkKeywords(messages, c); err != nil {
+		return nil, err
+	}
 	passed := map[mailbox.UID]bool{}
-	for _, m := range a.choose(f, uids) {
+	for _, m := range messages {
 		// A fact that has no modseq yet will get a higher one.
 		if !c.Conditional || m.entry.ModSeq <= c.UnchangedSince && slices.Equal(m.entry.Flags, m.FlagsOn()) {
 			a.changeFlags(m.Message.Message, c)
@@ -179,13 +177,14 @@ func (a *Account) Store(ref mailbox.Ref, uids []mailbox.UID, c mailbox.FlagChang
 // changeFlags stamps only the flags that really change, so that the rest can't undo the peer's.
 func (a *Account) changeFlags(m mailbox.Message, c mailbox.FlagChange) {
 	m.Flags = slices.Clone(m.Flags)
-	changed := false
+	had, listed, changed := m.FindFlags(), mailbox.FindNames(c.Flags), false
 	set := func(name string, on bool) {
-		if m.Has(name) == on {
+		i := had.Index(name)
+		if was := i >= 0 && m.Flags[i].On; was == on {
 			return
 		}
 		flag := mailbox.Flag{Name: name, On: on, Changed: a.stamp()}
-		if i := m.FlagIndex(name); i >= 0 {
+		if i >= 0 {
 			m.Flags[i] = flag
 		} else {
 			m.Flags = append(m.Flags, flag)
@@ -194,11 +193,13 @@ func (a *Account) changeFlags(m mailbox.Message, c mailbox.FlagChange) {
 	}
 	if c.Op == mailbox.SetFlags {
 		for _, name := range m.FlagsOn() {
-			set(name, slices.ContainsFunc(c.Flags, func(listed string) bool { return strings.EqualFold(listed, name) }))
+			set(name, listed.Has(name))
 		}
 	}
-	for _, name := range c.Flags {
-		set(name, c.Op != mailbox.RemoveFlags)
+	for i, name := range c.Flags {
+		if listed.Index(name) == i {
+			set(name, c.Op != mailbox.RemoveFlags)
+		}
 	}
 	if changed {
 		a.recordMessage(m, false, ours)
@@ -224,21 +225,33 @@ func (a *Account) Expunge(ref mailbox.Ref, uids []mailbox.UID) error {
 	return nil
 }
 
+// Remove deletes the messages, whatever their flags.
+func (a *Account) Remove(ref mailbox.Ref, uids []mailbox.UID) error {
+	f, err := a.Open(ref)
+	if err != nil {
+		return err
+	}
+	for _, m := range a.choose(f, uids) {
+		a.bury(m.Message)
+	}
+	return nil
+}
+
 func (a *Account) bury(m *ledger.Message) {
 	a.recordMessage(mailbox.Message{ID: m.ID, Gone: true, Delivered: m.Delivered}, false, ours)
 }
 
 // Copy makes new messages: these are the copies made on purpose.
-func (a *Account) Copy(ref mailbox.Ref, uids []mailbox.UID, name string, quota int64) (mailbox.FolderID, []Sent, error) {
+func (a *Account) Copy(ref mailbox.Ref, uids []mailbox.UID, name string, quota mailbox.Quota) (mailbox.FolderID, []Sent, error) {
 	to, messages, err := a.route(ref, uids, name)
 	if err != nil {
 		return 0, nil, err
 	}
-	var size int64
+	more := mailbox.Usage{Messages: int64(len(messages))}
 	for _, m := range messages {
-		size += m.Size
+		more.Bytes += mailbox.Charge(m.Size, mailbox.KeywordBytes(m.FlagsOn()...))
 	}
-	if err := a.checkQuota(size, quota); err != nil {
+	if err := quota.Check(a.Usage(), more); err != nil {
 		return 0, nil, err
 	}
 	sent := make([]Sent, len(messages))

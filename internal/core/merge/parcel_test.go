@@ -39,7 +39,7 @@ func TestARetryLastsAfterAMoveFromAPairThatLostADisk(t *testing.T) {
 	for day, want := range []bool{true, true, true, false} {
 		id := mailbox.ID{byte(day)}
 		moved.Self.Age = ledger.Age(900 + day)
-		if err := moved.Deliver(id, merge.Mail{}, "", 0); err != nil || moved.Message(id).Pinned != want {
+		if err := moved.Deliver(id, merge.Mail{}, "", mailbox.Quota{}); err != nil || moved.Message(id).Pinned != want {
 			t.Errorf("day %d: got %+v and %v, want pinned to be %v", day, moved.Message(id), err, want)
 		}
 	}
@@ -60,7 +60,9 @@ func TestImport(t *testing.T) {
 			return err
 		}
 	}
-	deliver := func(a *merge.Account) error { return a.Deliver(mailbox.ID{1}, merge.Mail{Size: 99}, "", 0) }
+	deliver := func(a *merge.Account) error {
+		return a.Deliver(mailbox.ID{1}, merge.Mail{Size: 99}, "", mailbox.Quota{})
+	}
 	type steps []func(*merge.Account) error
 	for _, c := range []struct {
 		name string

@@ -39,7 +39,7 @@ func (r race) must(err error) {
 
 // A message goes by a letter.
 func (r race) deliver(to *merge.Account, letter byte, folder string) {
-	r.must(to.Deliver(mailbox.ID{letter}, merge.Mail{}, folder, 0))
+	r.must(to.Deliver(mailbox.ID{letter}, merge.Mail{}, folder, mailbox.Quota{}))
 }
 
 func tell(from, to *merge.Account) {

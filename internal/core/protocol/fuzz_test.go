@@ -39,7 +39,7 @@ func diverged() (pair [2]*Account) {
 		step(a, 0, func() {
 			_ = a.Create("Work", "")
 			for i := range byte(3) {
-				_ = a.Deliver(mailbox.ID{byte(side) + i}, merge.Mail{Size: 1}, "", 0)
+				_ = a.Deliver(mailbox.ID{byte(side) + i}, merge.Mail{Size: 1}, "", mailbox.Quota{})
 			}
 			f, _ := a.OpenName(mailbox.Inbox)
 			_, _, _ = a.Move(f.Ref(), []mailbox.UID{1, 2}, "Work")

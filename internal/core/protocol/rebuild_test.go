@@ -40,7 +40,7 @@ func TestAHandOverThatIsCutRenumbersNothingThatHasLeft(t *testing.T) {
 			for cut := range 20 {
 				pair := [2]*Account{empty(0), empty(1)}
 				old, sound := pair[restored], pair[1-restored]
-				step(old, 0, func() { _ = old.Deliver(id, merge.Mail{Flags: []string{mailbox.Deleted}}, "", 0) })
+				step(old, 0, func() { _ = old.Deliver(id, merge.Mail{Flags: []string{mailbox.Deleted}}, "", mailbox.Quota{}) })
 				exchange(pair, 1, 100, func(int, []byte) {})
 				agreed := inbox(sound)
 				step(old, 0, func() { leave(old) })

@@ -20,6 +20,7 @@ type Account struct {
 	AssignedKey string   `json:"key,omitempty"`
 	Password    string   `json:"password,omitempty"`
 	Quota       int64    `json:"quota,omitempty"`
+	Messages    int64    `json:"message_quota,omitempty"`
 	Members     []string `json:"members,omitempty"`
 	// MemberPasswords repeats the members' own, since they may live on other pairs.
 	MemberPasswords map[string]string `json:"member_passwords,omitempty"`
@@ -45,12 +46,12 @@ func (a Account) pairs() []string {
 }
 
 func newAccount(r auth.Record, pair string) Account {
-	return Account{Name: r.Name, AssignedKey: r.AssignedKey, Password: r.Password, Quota: r.Quota, Members: r.Members, Pair: pair}
+	return Account{Name: r.Name, AssignedKey: r.AssignedKey, Password: r.Password, Quota: r.Quota, Messages: r.MessageQuota, Members: r.Members, Pair: pair}
 }
 
 // Record returns the account as package auth knows it.
 func (a Account) Record() auth.Record {
-	return auth.Record{Account: auth.Account{Name: a.Name, Quota: a.Quota, AssignedKey: a.AssignedKey},
+	return auth.Record{Account: auth.Account{Name: a.Name, Quota: a.Quota, MessageQuota: a.Messages, AssignedKey: a.AssignedKey},
 		Password: a.Password, Members: a.Members, MemberPasswords: a.MemberPasswords}
 }
 

@@ -50,7 +50,7 @@ type forwarder struct {
 
 type forwarded struct {
 	Account, Detail, Sender string
-	Quota                   int64
+	Quota                   mailbox.Quota
 }
 
 func (f forwarder) Deliver(ctx context.Context, d backend.Delivery) error {

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
@@ -25,10 +26,16 @@ var (
 
 // Account is a mailbox that may be opened or delivered to.
 type Account struct {
-	Name  string // canonical
-	Quota int64  // bytes; 0 is no limit
+	Name         string // canonical
+	Quota        int64  // bytes; 0 is no limit
+	MessageQuota int64  // 0 is the server's default
 	// AssignedKey is "" for a name's first owner. Use Key.
 	AssignedKey string
+}
+
+// Limit returns the account's quota, on a server that allows so many messages by default.
+func (a Account) Limit(messages int64) mailbox.Quota {
+	return mailbox.Quota{Bytes: a.Quota, Messages: cmp.Or(a.MessageQuota, messages)}
 }
 
 // Record is all that a Source knows of an account.

@@ -86,7 +86,7 @@ func TestLogin(t *testing.T) {
 			want                    Account
 		}{
 			{"ANN@x", "", "a", Account{Name: "ann@x", Quota: 2 << 20}},
-			{"bob@x", "Bob@x", "b", Account{Name: "bob@x", Quota: 10 << 10}},
+			{"bob@x", "Bob@x", "b", Account{Name: "bob@x", Quota: 10 << 10, MessageQuota: 5}},
 			{"ann@x", "help@x", "a", Account{Name: "help@x", Quota: 77}},
 			{"help@x*ann@x", "", "a", Account{Name: "help@x", Quota: 77}},
 			{user: "ann@x", password: "b"},
@@ -192,7 +192,7 @@ func TestEdits(t *testing.T) {
 	var adders sync.WaitGroup
 	for i := range 4 {
 		adders.Go(func() {
-			if err := Add(path, Record{Account: Account{Name: fmt.Sprint("U", i), Quota: 5}, Members: []string{"ann@x"}}); err != nil {
+			if err := Add(path, Record{Account: Account{Name: fmt.Sprint("U", i), Quota: 5, MessageQuota: 6}, Members: []string{"ann@x"}}); err != nil {
 				t.Error(err)
 			}
 		})
@@ -206,7 +206,7 @@ func TestEdits(t *testing.T) {
 	}
 	text, _ := os.ReadFile(path)
 	records, err := List(path)
-	if err != nil || len(records) != 4 || records[3].Quota != 5 || records[3].Members[0] != "ann@x" ||
+	if err != nil || len(records) != 4 || records[3].Quota != 5 || records[3].MessageQuota != 6 || records[3].Members[0] != "ann@x" ||
 		!strings.HasPrefix(string(text), "# keep\nann@x:{PLAIN}new:7:7::::members=bob@x\n") {
 		t.Errorf("got %v, %v from %q", records, err, text)
 	}

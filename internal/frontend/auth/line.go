@@ -51,8 +51,7 @@ func ParseLine(line string) (Record, string, error) {
 	for pair := range strings.FieldsSeq(rest) {
 		switch key, value, _ := strings.Cut(pair, "="); key {
 		case quotaKey:
-			var err error
-			if r.Quota, err = parseQuotaRule(value); err != nil {
+			if err := r.parseQuotaRule(value); err != nil {
 				return Record{}, "", err
 			}
 		case membersKey:
@@ -71,7 +70,9 @@ func ParseLine(line string) (Record, string, error) {
 
 func formatLine(r Record) string {
 	var extra []string
-	if r.Quota > 0 {
+	if r.MessageQuota > 0 {
+		extra = append(extra, fmt.Sprintf("%s=*:bytes=%d:messages=%d", quotaKey, r.Quota, r.MessageQuota))
+	} else if r.Quota > 0 {
 		extra = append(extra, fmt.Sprintf("%s=*:bytes=%d", quotaKey, r.Quota))
 	}
 	if len(r.Members) > 0 {
@@ -97,16 +98,16 @@ func checkName(name string) error {
 	return nil
 }
 
-// parseQuotaRule reads a rule such as *:storage=2G. A number without a unit counts
-// kilobytes after storage=, and bytes after bytes=. Other limits are passed over.
-func parseQuotaRule(rule string) (int64, error) {
+// parseQuotaRule reads a rule such as *:storage=2G:messages=100000. A number without a unit
+// counts kilobytes after storage=, and bytes after bytes=. Other limits are passed over.
+func (a *Account) parseQuotaRule(rule string) error {
 	limits, ok := strings.CutPrefix(rule, "*:")
 	if !ok {
-		return 0, nil // a rule for one folder
+		return nil // a rule for one folder
 	}
 	for limit := range strings.SplitSeq(limits, ":") {
 		key, value, _ := strings.Cut(limit, "=")
-		if key != "storage" && key != "bytes" {
+		if key != "storage" && key != "bytes" && key != "messages" {
 			continue
 		}
 		digits := strings.TrimRightFunc(value, unicode.IsLetter)
@@ -117,9 +118,13 @@ func parseQuotaRule(rule string) (int64, error) {
 		power := strings.Index("BKMGT", strings.TrimSuffix(strings.TrimSuffix(unit, "B"), "I"))
 		n, err := strconv.ParseInt(digits, 10, 64)
 		if err != nil || n < 0 || power < 0 || n > math.MaxInt64>>(10*power) {
-			return 0, fmt.Errorf("bad quota %q; write it as *:storage=2G", rule)
+			return fmt.Errorf("bad quota %q; write it as *:storage=2G", rule)
 		}
-		return n << (10 * power), nil
+		if n <<= 10 * power; key == "messages" {
+			a.MessageQuota = n
+		} else {
+			a.Quota = n
+		}
 	}
-	return 0, nil
+	return nil
 }

@@ -49,7 +49,7 @@ type Delivery struct {
 	Detail  string // what followed the "+"; the folder to use, if there is one of that name
 	Sender  string
 	Body    Body
-	Quota   int64 // bytes; 0 is no limit
+	Quota   mailbox.Quota
 
 	// Began, if set, is when the transaction's deliveries began. They share one limit on waiting.
 	Began time.Time
@@ -81,14 +81,16 @@ type Account interface {
 	Rename(ctx context.Context, from, to string) error
 	Subscribe(ctx context.Context, name string, on bool) error
 	// Usage returns the bytes and messages that count against the quota.
-	Usage(ctx context.Context) (bytes, messages int64, err error)
+	Usage(ctx context.Context) (mailbox.Usage, error)
 
 	// Status describes a folder, at a cost that doesn't depend on its size.
 	Status(ctx context.Context, name string) (Status, error)
 	// Select is Status with the folder's index, from the same moment.
 	Select(ctx context.Context, name string) (Status, Index, error)
-	// Changes reports what happened in a folder after since.
-	Changes(ctx context.Context, f Ref, since mailbox.ModSeq) (Changes, error)
+	// Changes reports what happened in a folder after since. It reads no more entries than most.
+	Changes(ctx context.Context, f Ref, since mailbox.ModSeq, most int) (Changes, error)
+	// Deleted returns the UIDs that have \Deleted.
+	Deleted(ctx context.Context, f Ref) (*roaring.Bitmap, error)
 	// Entries returns the entries with these UIDs. For a UID that promotion has
 	// withdrawn it returns the message's current state under the old UID, as the
 	// session may not have been told yet. Ask for a few thousand at a time.
@@ -107,8 +109,10 @@ type Account interface {
 	Store(ctx context.Context, f Ref, uids []mailbox.UID, c mailbox.FlagChange) (modified []mailbox.UID, err error)
 	// Expunge deletes those of the messages that have \Deleted; nil means the whole folder.
 	Expunge(ctx context.Context, f Ref, uids []mailbox.UID) error
+	// Remove deletes the messages, whatever their flags.
+	Remove(ctx context.Context, f Ref, uids []mailbox.UID) error
 	Append(ctx context.Context, name string, m NewMessage) (Placed, error)
-	Copy(ctx context.Context, f Ref, uids []mailbox.UID, to string, quota int64) (Placed, error)
+	Copy(ctx context.Context, f Ref, uids []mailbox.UID, to string, quota mailbox.Quota) (Placed, error)
 	Move(ctx context.Context, f Ref, uids []mailbox.UID, to string) (Placed, error)
 
 	// Changed receives when the account may have changed since it last did.
@@ -151,7 +155,7 @@ type Status struct {
 	Unseen   uint32
 	Deleted  uint32
 	Size     int64
-	Keywords []string // every keyword that the folder has had
+	Keywords []string // those that the folder has had
 }
 
 // Index is the UIDs of a folder. The caller owns the bitmaps.
@@ -163,6 +167,7 @@ type Index struct {
 type Changes struct {
 	Status
 	Entries  []mailbox.Entry // new or changed, by UID
+	Unread   *roaring.Bitmap // their UIDs, in place of Entries, if they are too many
 	Vanished []mailbox.UID   // ascending; may include some that the session never saw
 	// Present is set, in place of Vanished, when the modseq is older than the
 	// folder's horizon. Every UID that it lacks has vanished (RFC 7162, section 5.3).
@@ -174,7 +179,7 @@ type NewMessage struct {
 	Body  Body
 	Flags []string
 	Date  time.Time
-	Quota int64 // bytes; 0 is no limit
+	Quota mailbox.Quota
 }
 
 // Placed tells where messages went, for APPENDUID and COPYUID (RFC 4315). From and To

@@ -40,6 +40,7 @@ func (s *session) store(c command.Store, byUID bool) (code string, err error) {
 	if err := checkKeywords(c.Flags); err != nil {
 		return "", err
 	}
+	c.Quota = s.user.Quota
 	if c.Conditional {
 		s.enableCondStore()
 	}
@@ -94,12 +95,13 @@ func (s *session) store(c command.Store, byUID bool) (code string, err error) {
 
 // explains reports whether a change alone turns one list of flags into the other.
 func explains(c mailbox.FlagChange, before, after []string) bool {
+	listed, had, has := mailbox.FindNames(c.Flags), mailbox.FindNames(before), mailbox.FindNames(after)
 	for _, flag := range slices.Concat(c.Flags, before, after) {
-		want := c.Op != mailbox.SetFlags && hasFlag(before, flag)
-		if hasFlag(c.Flags, flag) {
+		want := c.Op != mailbox.SetFlags && had.Has(flag)
+		if listed.Has(flag) {
 			want = c.Op != mailbox.RemoveFlags
 		}
-		if hasFlag(after, flag) != want {
+		if has.Has(flag) != want {
 			return false
 		}
 	}
@@ -122,7 +124,7 @@ func (s *session) expunge(c command.Expunge, byUID bool) error {
 
 func (s *session) copyMessages(c command.Copy, byUID bool) (code string, err error) {
 	return s.transfer(c, byUID, func(uids []mailbox.UID, to string) (backend.Placed, error) {
-		placed, err := s.account.Copy(s.ctx, s.view.ref, uids, to, s.user.Quota)
+		placed, err := s.account.Copy(s.ctx, s.view.ref, uids, to, s.quota())
 		if err == nil && byUID {
 			s.view.reached = placed.From
 		}
@@ -232,7 +234,7 @@ func (s *session) appendMessage(c command.Append) (code string, err error) {
 	if c.Size == 0 {
 		return "", no("[CANNOT] A message can't be empty")
 	}
-	m := backend.NewMessage{Body: body, Flags: c.Flags, Date: time.Now(), Quota: s.user.Quota}
+	m := backend.NewMessage{Body: body, Flags: c.Flags, Date: time.Now(), Quota: s.quota()}
 	if c.Date != nil {
 		m.Date = *c.Date
 	}

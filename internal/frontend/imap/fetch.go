@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"io"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -97,7 +98,7 @@ func (f *fetching) choose() (*roaring.Bitmap, error) {
 	if err != nil || f.Since == 0 && !f.Vanished {
 		return uids, err
 	}
-	changes, err := f.account.Changes(f.ctx, v.ref, min(f.Since, v.modSeq))
+	changes, err := f.account.Changes(f.ctx, v.ref, min(f.Since, v.modSeq), math.MaxInt)
 	if err != nil {
 		return nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -32,7 +33,7 @@ func (s *session) followUntil(ctx context.Context, mayExpunge bool) error {
 	v := s.view
 	reached := v.reached
 	v.reached = nil
-	c, err := s.account.Changes(ctx, v.ref, v.modSeq)
+	c, err := s.account.Changes(ctx, v.ref, v.modSeq, math.MaxInt)
 	if err != nil {
 		return err
 	}
@@ -62,7 +63,7 @@ func (s *session) followUntil(ctx context.Context, mayExpunge bool) error {
 // would find the same message under its old UID and its new one.
 func (s *session) lookAhead() error {
 	v := s.view
-	c, err := s.account.Changes(s.ctx, v.ref, v.modSeq)
+	c, err := s.account.Changes(s.ctx, v.ref, v.modSeq, math.MaxInt)
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package imap
 import (
 	"cmp"
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -224,7 +225,7 @@ func (s *session) candidates(all command.Key) (*roaring.Bitmap, error) {
 		}
 	}
 	if least > 1 {
-		changes, err := s.account.Changes(s.ctx, v.ref, min(least-1, v.modSeq))
+		changes, err := s.account.Changes(s.ctx, v.ref, min(least-1, v.modSeq), math.MaxInt)
 		if err != nil {
 			return nil, err
 		}

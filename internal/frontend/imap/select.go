@@ -2,6 +2,7 @@ package imap
 
 import (
 	"errors"
+	"math"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -32,7 +33,7 @@ func (s *session) selectFolder(c command.Select, readOnly bool) (code string, er
 	resync := c.Resync != nil && c.Resync.Validity == status.Validity && c.Resync.ModSeq < status.ModSeq
 	var changes backend.Changes
 	if resync {
-		changes, err = s.account.Changes(s.ctx, v.ref, c.Resync.ModSeq)
+		changes, err = s.account.Changes(s.ctx, v.ref, c.Resync.ModSeq, math.MaxInt)
 		if errors.Is(err, mailbox.ErrGone) {
 			err = backend.ErrUnavailable // it was replaced just now, and a retry will find out by what
 		}

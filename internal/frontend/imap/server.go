@@ -41,6 +41,7 @@ type Options struct {
 type Limits struct {
 	Connections        int           // in all; 50,000
 	AccountConnections int           // logged in to one account; 1,000, as a shared one has many
+	AccountMessages    int64         // in an account whose quota doesn't say; no limit
 	MessageSize        int64         // of an APPEND; 128 MiB
 	CommandSize        int           // of a command with its literals, other than a message; 1 MiB
 	LoginTimeout       time.Duration // from connecting to logging in; 1 minute
@@ -52,6 +53,7 @@ func (l Limits) withDefaults() Limits {
 	return Limits{
 		Connections:        cmp.Or(l.Connections, 50_000),
 		AccountConnections: cmp.Or(l.AccountConnections, 1000),
+		AccountMessages:    l.AccountMessages,
 		MessageSize:        cmp.Or(l.MessageSize, 128<<20),
 		CommandSize:        cmp.Or(l.CommandSize, 1<<20),
 		LoginTimeout:       cmp.Or(l.LoginTimeout, time.Minute),

@@ -93,16 +93,28 @@ func (s *session) getQuota(root command.Folder) error {
 	if root.Name != "" {
 		return no(`[NONEXISTENT] The only quota root is ""`)
 	}
-	if s.user.Quota == 0 {
-		s.out.Linef(`* QUOTA "" ()`)
-		return nil
+	var resources []string
+	if s.hasQuota() {
+		used, err := s.account.Usage(s.ctx)
+		if err != nil {
+			return err
+		}
+		if s.user.Quota > 0 {
+			resources = append(resources, fmt.Sprintf("STORAGE %d %d", (used.Bytes+1023)/1024, s.user.Quota/1024))
+		}
+		if s.user.MessageQuota > 0 {
+			resources = append(resources, fmt.Sprintf("MESSAGE %d %d", used.Messages, s.user.MessageQuota))
+		}
 	}
-	used, _, err := s.account.Usage(s.ctx)
-	if err == nil {
-		s.out.Linef(`* QUOTA "" (STORAGE %d %d)`, (used+1023)/1024, s.user.Quota/1024)
-	}
-	return err
+	s.out.Linef(`* QUOTA "" (%s)`, strings.Join(resources, " "))
+	return nil
 }
+
+// hasQuota reports whether the account has a quota of its own. The server's limit on messages
+// is not shown, or every client would draw a gauge that is always empty.
+func (s *session) hasQuota() bool { return s.user.Quota > 0 || s.user.MessageQuota > 0 }
+
+func (s *session) quota() mailbox.Quota { return s.user.Limit(s.srv.opts.Limits.AccountMessages) }
 
 func (s *session) getQuotaRoot(c command.Folder) error {
 	name, err := s.decodeName(c.Name)

@@ -74,7 +74,7 @@ func (s *Server) deliver(tx *transaction, body backend.Body) []error {
 	deliverTo := func(i int, filed func()) {
 		r := tx.recipients[i]
 		results[i] = s.opts.Store.Deliver(s.aborted, backend.Delivery{
-			Account: r.account.Key(), Detail: r.detail, Sender: tx.sender, Body: body, Quota: r.account.Quota,
+			Account: r.account.Key(), Detail: r.detail, Sender: tx.sender, Body: body, Quota: r.account.Limit(s.opts.MaxAccountMessages),
 			Began: began, Filed: filed,
 		})
 	}

@@ -33,10 +33,11 @@ type Options struct {
 	// Answered, if set, hears how long each message waited for its answer, and how many recipients were refused.
 	Answered func(took time.Duration, refused int)
 
-	MaxConnections int
-	MaxRecipients  int
-	MaxMessageSize int64
-	IdleTimeout    time.Duration // for each read and write
+	MaxConnections     int
+	MaxRecipients      int
+	MaxMessageSize     int64
+	MaxAccountMessages int64         // in an account whose quota doesn't say
+	IdleTimeout        time.Duration // for each read and write
 }
 
 // Server is an LMTP server.

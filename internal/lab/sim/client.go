@@ -43,7 +43,7 @@ func (t *task) deliver(s *server, acc *account, l letter) error {
 			s.log("%s: takes %s for %q", acc.name, judge.Short(l.id), l.folder)
 			l.mail.Date = s.timeOfDay().Unix()
 			known := a.Message(l.id) != nil
-			if err = a.Deliver(l.id, l.mail, l.folder, 0); known {
+			if err = a.Deliver(l.id, l.mail, l.folder, mailbox.Quota{}); known {
 				change.Repeated(l.id)
 			} else {
 				change.Created(l.id, l.mail.Content, a.Message(l.id).Folder, nil)

@@ -55,7 +55,7 @@ func (se *session) expunge(uids []mailbox.UID) command {
 func (se *session) copy(uids []mailbox.UID, to string) command {
 	c := se.command(uids, "COPY %s", to)
 	c.run = func(a *protocol.Account) error {
-		_, _, err := a.Copy(se.Ref, uids, to, 0)
+		_, _, err := a.Copy(se.Ref, uids, to, mailbox.Quota{})
 		return err
 	}
 	return c
@@ -74,7 +74,7 @@ func (se *session) move(uids []mailbox.UID, to string) command {
 func appendTo(name string, mail ...merge.Mail) command {
 	return command{text: "APPEND " + name, run: func(a *protocol.Account) (err error) {
 		for i := 0; i < len(mail) && err == nil; i++ {
-			_, _, err = a.Add(name, mail[i], 0)
+			_, _, err = a.Add(name, mail[i], mailbox.Quota{})
 		}
 		return err
 	}}

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
@@ -122,12 +124,12 @@ func (h *handle) Subscribe(ctx context.Context, name string, on bool) error {
 	return h.write(ctx, func() error { return h.a.Subscribe(name, on) }, nothing)
 }
 
-func (h *handle) Usage(ctx context.Context) (bytes, messages int64, err error) {
+func (h *handle) Usage(ctx context.Context) (used mailbox.Usage, err error) {
 	err = h.read(ctx, func() error {
-		bytes, messages = h.a.Bytes, h.a.Messages
+		used = h.a.Usage()
 		return nil
 	})
-	return bytes, messages, err
+	return used, err
 }
 
 func statusOf(f *ledger.Folder) backend.Status {
@@ -167,10 +169,10 @@ func (h *handle) Select(ctx context.Context, name string) (status backend.Status
 	return status, index, err
 }
 
-func (h *handle) Changes(ctx context.Context, ref backend.Ref, since mailbox.ModSeq) (c backend.Changes, err error) {
+func (h *handle) Changes(ctx context.Context, ref backend.Ref, since mailbox.ModSeq, most int) (c backend.Changes, err error) {
 	err = h.selected(ctx, ref, func(f *ledger.Folder) {
-		delta := h.a.Since(f, since)
-		if c = (backend.Changes{Status: statusOf(f), Entries: delta.Entries}); since < f.Horizon {
+		delta, unread := h.a.SinceAtMost(f, since, most)
+		if c = (backend.Changes{Status: statusOf(f), Entries: delta.Entries, Unread: unread}); since < f.Horizon {
 			c.Present = h.a.Index(f)[ledger.All]
 			return
 		}
@@ -179,6 +181,11 @@ func (h *handle) Changes(ctx context.Context, ref backend.Ref, since mailbox.Mod
 		}
 	})
 	return c, err
+}
+
+func (h *handle) Deleted(ctx context.Context, ref backend.Ref) (uids *roaring.Bitmap, err error) {
+	err = h.selected(ctx, ref, func(f *ledger.Folder) { uids = h.a.Index(f)[ledger.Deleted] })
+	return uids, err
 }
 
 func (h *handle) Entries(ctx context.Context, ref backend.Ref, uids []mailbox.UID) (entries []mailbox.Entry, err error) {
@@ -256,6 +263,10 @@ func (h *handle) Expunge(ctx context.Context, ref backend.Ref, uids []mailbox.UI
 	return h.write(ctx, func() error { return h.a.Expunge(ref, uids) }, nothing)
 }
 
+func (h *handle) Remove(ctx context.Context, ref backend.Ref, uids []mailbox.UID) error {
+	return h.write(ctx, func() error { return h.a.Remove(ref, uids) }, nothing)
+}
+
 // place runs a command that puts messages in a folder, and finds the numbers that they get.
 func (h *handle) place(ctx context.Context, command func() (mailbox.FolderID, []merge.Sent, error)) (p backend.Placed, err error) {
 	var folder mailbox.FolderID
@@ -279,7 +290,7 @@ func (h *handle) Append(ctx context.Context, name string, m backend.NewMessage) 
 	return p, err
 }
 
-func (h *handle) Copy(ctx context.Context, ref backend.Ref, uids []mailbox.UID, to string, quota int64) (backend.Placed, error) {
+func (h *handle) Copy(ctx context.Context, ref backend.Ref, uids []mailbox.UID, to string, quota mailbox.Quota) (backend.Placed, error) {
 	return h.place(ctx, func() (mailbox.FolderID, []merge.Sent, error) { return h.a.Copy(ref, uids, to, quota) })
 }
 

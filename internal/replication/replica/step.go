@@ -19,6 +19,8 @@ type account struct {
 	idle  *list.Element
 	queue queue
 
+	clients sync.Mutex // see call.step
+
 	mu sync.Mutex
 	*protocol.Account
 	kv       *store.Account

@@ -19,17 +19,18 @@ import (
 
 // Config is a configuration file, with its defaults filled in and its paths made absolute.
 type Config struct {
-	SideName       string     `toml:"side"`
-	Pair           string     `toml:"pair"`
-	Data           string     `toml:"data"`
-	Witness        string     `toml:"witness"`
-	Accounts       string     `toml:"accounts"`
-	MaxMessageSize Size       `toml:"max_message_size"`
-	RetryWindow    Duration   `toml:"retry_window"`
-	ScrubInterval  Duration   `toml:"scrub_interval"`
-	DiskBudget     Size       `toml:"disk_budget"`
-	LogLevel       slog.Level `toml:"log_level"`
-	LogFormat      string     `toml:"log_format"`
+	SideName           string     `toml:"side"`
+	Pair               string     `toml:"pair"`
+	Data               string     `toml:"data"`
+	Witness            string     `toml:"witness"`
+	Accounts           string     `toml:"accounts"`
+	MaxMessageSize     Size       `toml:"max_message_size"`
+	MaxAccountMessages int64      `toml:"max_account_messages"`
+	RetryWindow        Duration   `toml:"retry_window"`
+	ScrubInterval      Duration   `toml:"scrub_interval"`
+	DiskBudget         Size       `toml:"disk_budget"`
+	LogLevel           slog.Level `toml:"log_level"`
+	LogFormat          string     `toml:"log_format"`
 
 	IMAP  IMAP  `toml:"imap"`
 	LMTP  LMTP  `toml:"lmtp"`
@@ -83,10 +84,11 @@ const day = 24 * time.Hour
 
 func defaults() Config {
 	return Config{
-		MaxMessageSize: 256 << 20,
-		RetryWindow:    Duration{7 * day},
-		ScrubInterval:  Duration{7 * day},
-		LogFormat:      "text",
+		MaxMessageSize:     256 << 20,
+		MaxAccountMessages: 5_000_000,
+		RetryWindow:        Duration{7 * day},
+		ScrubInterval:      Duration{7 * day},
+		LogFormat:          "text",
 		IMAP: IMAP{
 			Listener:              Listener{Allow: Everyone()},
 			MaxConnections:        50_000,

@@ -25,7 +25,7 @@ func (r *rig) multiply(account string, doublings int) {
 		for _, uid := range index.All.ToArray() {
 			uids = append(uids, mailbox.UID(uid))
 		}
-		_, err = h.Copy(ctx, status.Ref, uids, "Trash", 0)
+		_, err = h.Copy(ctx, status.Ref, uids, "Trash", mailbox.Quota{})
 		r.must(err)
 	}
 }

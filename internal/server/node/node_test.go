@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"strings"
 	"testing"
 
@@ -36,7 +37,7 @@ func inbox(ctx context.Context, n *node.Node, account string) (backend.Status, [
 	if err != nil {
 		return status, nil, err
 	}
-	changes, err := h.Changes(ctx, status.Ref, 0)
+	changes, err := h.Changes(ctx, status.Ref, 0, math.MaxInt)
 	var all []shown
 	for _, e := range changes.Entries {
 		r, err := h.Read(ctx, e)

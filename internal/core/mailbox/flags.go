@@ -1,0 +1,49 @@
+package mailbox
+
+import (
+	"slices"
+	"strings"
+)
+
+// FlagFinder finds names in a list without regard to case, at a cost that doesn't grow with the list.
+type FlagFinder[T any] struct {
+	list   []T
+	nameOf func(T) string
+	places map[string]int // nil for a short list, as nearly all are
+}
+
+// FindNames returns a finder for a list of flags' names.
+func FindNames(names []string) FlagFinder[string] {
+	return newFlagFinder(names, func(name string) string { return name })
+}
+
+// FindFlags returns a finder for the flags that the message has now.
+func (m *Message) FindFlags() FlagFinder[Flag] {
+	return newFlagFinder(m.Flags, func(f Flag) string { return f.Name })
+}
+
+func newFlagFinder[T any](list []T, nameOf func(T) string) FlagFinder[T] {
+	const short = 16
+	f := FlagFinder[T]{list: list, nameOf: nameOf}
+	if len(list) > short {
+		f.places = make(map[string]int, len(list))
+		for i, each := range slices.Backward(list) {
+			f.places[strings.ToLower(nameOf(each))] = i
+		}
+	}
+	return f
+}
+
+// Index returns where the name first is, or -1.
+func (f FlagFinder[T]) Index(name string) int {
+	if f.places == nil {
+		return slices.IndexFunc(f.list, func(each T) bool { return strings.EqualFold(f.nameOf(each), name) })
+	}
+	if i, found := f.places[strings.ToLower(name)]; found {
+		return i
+	}
+	return -1
+}
+
+// Has reports whether the name is in the list.
+func (f FlagFinder[T]) Has(name string) bool { return f.Index(name) >= 0 }

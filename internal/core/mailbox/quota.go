@@ -1,0 +1,60 @@
+package mailbox
+
+import "strings"
+
+// Quota is the most that an account may hold (RFC 9208). A zero field is no limit.
+type Quota struct{ Bytes, Messages int64 }
+
+// Usage is what an account holds, or what a command would add to it.
+type Usage struct{ Bytes, Messages int64 }
+
+// Check returns ErrOverQuota unless more fits beside used. What takes no room always does.
+func (q Quota) Check(used, more Usage) error {
+	exceeds := func(limit, used, more int64) bool { return limit > 0 && more > 0 && used+more > limit }
+	if exceeds(q.Bytes, used.Bytes, more.Bytes) || exceeds(q.Messages, used.Messages, more.Messages) {
+		return ErrOverQuota
+	}
+	return nil
+}
+
+// About how many bytes of metadata a message takes, and each keyword besides its name.
+const (
+	messageOverhead = 256
+	keywordOverhead = 16
+)
+
+// MaxKeywordBytes bounds the keywords that clients can give one message, those since removed included.
+const MaxKeywordBytes = 16 << 10
+
+// MaxListedKeywords bounds those that a folder lists. COPY and MOVE can bring it more than STORE may.
+const MaxListedKeywords = 1024
+
+// Charge is what a message counts for against a quota: its size or its metadata's, whichever
+// is more. So real mail counts for just its size, and no message is free.
+func Charge(size, keywordBytes int64) int64 { return max(size, messageOverhead+keywordBytes) }
+
+// KeywordBytes weighs the keywords among some flags.
+func KeywordBytes(flags ...string) (n int64) {
+	for _, name := range flags {
+		if !strings.HasPrefix(name, `\`) {
+			n += keywordOverhead + int64(len(name))
+		}
+	}
+	return n
+}
+
+// KeywordBytes weighs the message's keywords. One that is off still has its record.
+func (m *Message) KeywordBytes() (n int64) {
+	for _, f := range m.Flags {
+		n += KeywordBytes(f.Name)
+	}
+	return n
+}
+
+// Surcharge is how much more than its size the message counts for.
+func (m *Message) Surcharge() int64 {
+	if m.Gone {
+		return 0
+	}
+	return Charge(m.Size, m.KeywordBytes()) - m.Size
+}
