@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/lab/chaos"
@@ -334,13 +336,15 @@ func TestAMoveWaitsForAServerThatDoesNotFollowTheDirectory(t *testing.T) {
 func (s *scene) writeCopyFromTheFuture(path string) {
 	data, err := os.ReadFile(path)
 	s.must(err)
-	for at, field := 0, 0; ; field++ { // two strings come first
-		n, size := binary.Uvarint(data[at:])
-		if field == 2 {
-			data = slices.Concat(data[:at], binary.AppendUvarint(nil, 1<<40), data[at+size:len(data)-crc32.Size])
+	const revisionTag = 3
+	for at := 0; ; {
+		tag, _, size := protowire.ConsumeField(data[at:])
+		if tag == revisionTag {
+			revision := protowire.AppendVarint(protowire.AppendTag(nil, tag, protowire.VarintType), 1<<40)
+			data = slices.Concat(data[:at], revision, data[at+size:len(data)-crc32.Size])
 			break
 		}
-		at += size + int(n)
+		at += size
 	}
 	s.must(os.WriteFile(path, binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data)), 0o600))
 }
