@@ -61,6 +61,9 @@ func New(c *config.Config, version string, log *slog.Logger) (*Server, error) {
 		return nil, err
 	}
 	s.key, s.accounts, s.tls = key, auth.New(source), secure
+	s.accounts.SetFailureLimits(auth.FailureLimits{
+		NameAndAddress: c.Login.MaxFailures, Address: c.Login.MaxAddressFailures, Name: c.Login.MaxAccountFailures,
+	})
 	var err error
 	s.token, err = c.AdminToken()
 	return s, err
@@ -141,7 +144,7 @@ func (s *Server) imapServer(n *node.Node) *imap.Server {
 		Store: n, Auth: s.accounts, TLS: s.tls, Log: s.log, Version: s.version, PlainFrom: c.IMAP.PlainFrom.Contains,
 		Limits: imap.Limits{
 			Connections: c.IMAP.MaxConnections, AccountConnections: c.IMAP.MaxAccountConnections, AccountMessages: c.MaxAccountMessages,
-			MessageSize: int64(c.MaxMessageSize), IdleTimeout: c.IMAP.IdleTimeout.Duration,
+			MessageSize: int64(c.MaxMessageSize), IdleTimeout: c.IMAP.IdleTimeout.Duration, Strangers: c.Login.MaxAddressConnections,
 		},
 	})
 }

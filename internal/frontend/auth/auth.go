@@ -74,15 +74,18 @@ func Canonical(name string) string { return strings.ToLower(name) }
 
 // Accounts answers logins and recipients from a Source. It is safe for concurrent use.
 type Accounts struct {
-	source    Source
-	verifier  *verifier
-	penalties *penalties
+	source   Source
+	verifier *verifier
+	throttle *throttle
 }
 
 // New returns the accounts of a source.
 func New(source Source) *Accounts {
-	return &Accounts{source: source, verifier: newVerifier(), penalties: newPenalties()}
+	return &Accounts{source: source, verifier: newVerifier(), throttle: newThrottle(FailureLimits{})}
 }
+
+// SetFailureLimits replaces the defaults. Call it before any Login.
+func (a *Accounts) SetFailureLimits(l FailureLimits) { a.throttle = newThrottle(l) }
 
 // Lookup returns the account that takes mail for an address, and the detail of
 // user+detail@domain (RFC 5233) as it was spelled. It fails with ErrUnknown or ErrBusy.
@@ -103,22 +106,35 @@ func (a *Accounts) Lookup(address string) (account Account, detail string, err e
 
 // Login checks a user's password and returns the account to open: the user's own, or
 // the shared mailbox named by authzid or by a user of the form shared*member.
-// It fails with ErrBusy or, after a delay, with ErrDenied.
+// It fails with ErrBusy or, after a delay, with ErrDenied. See throttle.go for the delays.
 func (a *Accounts) Login(ctx context.Context, remote net.Addr, user, authzid, password string) (Account, error) {
-	start := time.Now()
-	account, err := a.login(ctx, user, authzid, password)
-	if !errors.Is(err, ErrDenied) && !errors.Is(err, ErrUnknown) {
-		return account, err
-	}
-	// Counting from the start hides whether there was a hash to check.
-	sleep.For(ctx, a.penalties.charge(remote)-time.Since(start))
-	return Account{}, ErrDenied
-}
-
-func (a *Accounts) login(ctx context.Context, user, authzid, password string) (Account, error) {
 	if shared, member, ok := strings.Cut(user, "*"); ok && (authzid == "" || authzid == user) {
 		authzid, user = shared, member
 	}
+	try := a.throttle.enter(ctx, Origin(remote), Canonical(user))
+	if try == nil {
+		return Account{}, ErrBusy
+	}
+	// Counting the delays from here hides whether there was a hash to check.
+	start := time.Now()
+	account, err := a.login(ctx, try.doubt, user, authzid, password)
+	denied := errors.Is(err, ErrDenied) || errors.Is(err, ErrUnknown)
+	if denied || err == nil {
+		a.throttle.judge(try, !denied)
+	}
+	cutShort := try.suspect && !sleep.For(ctx, suspectDelay-time.Since(start))
+	a.throttle.leave(try)
+	switch {
+	case cutShort:
+		return Account{}, ErrBusy
+	case denied:
+		sleep.For(ctx, failureDelay-time.Since(start))
+		return Account{}, ErrDenied
+	}
+	return account, err
+}
+
+func (a *Accounts) login(ctx context.Context, doubt int, user, authzid, password string) (Account, error) {
 	r, err := a.find(cmp.Or(authzid, user))
 	if err != nil {
 		return Account{}, err
@@ -129,7 +145,7 @@ func (a *Accounts) login(ctx context.Context, user, authzid, password string) (A
 			return Account{}, err
 		}
 	}
-	if err := a.verifier.verify(ctx, stored, password); err != nil {
+	if err := a.verifier.verify(ctx, doubt, stored, password); err != nil {
 		return Account{}, err
 	}
 	return r.Account, nil

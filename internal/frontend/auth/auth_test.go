@@ -1,14 +1,11 @@
 package auth
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -60,10 +57,10 @@ func TestDovecotsHashes(t *testing.T) {
 	}
 	v := newVerifier()
 	for stored, password := range made {
-		if err := v.verify(t.Context(), stored, password); err != nil {
+		if err := v.verify(t.Context(), 0, stored, password); err != nil {
 			t.Errorf("%s: %v", stored, err)
 		}
-		if err := v.verify(t.Context(), stored, "wrong"); err != ErrDenied {
+		if err := v.verify(t.Context(), 0, stored, "wrong"); err != ErrDenied {
 			t.Errorf("%s with a wrong password: %v", stored, err)
 		}
 	}
@@ -107,30 +104,15 @@ func TestLogin(t *testing.T) {
 	})
 }
 
-func TestOnlyFailuresAreSlowed(t *testing.T) {
-	fakeclock.Test(t, func(t *testing.T) {
-		accounts, _ := open(t, staff)
-		var took []time.Duration
-		for _, password := range []string{"x", "x", "a", "x", "x"} {
-			start := time.Now()
-			accounts.Login(t.Context(), &net.TCPAddr{IP: net.IPv4(192, 0, 2, 1)}, "ann@x", "", password)
-			took = append(took, time.Since(start)/time.Second)
-		}
-		if want := []time.Duration{1, 2, 0, 4, 4}; !slices.Equal(took, want) {
-			t.Errorf("took %d seconds, want %d", took, want)
-		}
-	})
-}
-
 func TestHashingIsBounded(t *testing.T) {
 	fakeclock.Test(t, func(t *testing.T) {
 		v := newVerifier()
-		v.memory.Acquire(context.Background(), hashMemory-32<<20)
+		v.free = 32 << 20
 		const needs64MiB = "{ARGON2ID}$argon2id$v=19$m=65536,t=3,p=1$c2FsdHNhbHQ$a2V5a2V5"
-		if err := v.verify(t.Context(), needs64MiB, "p"); err != ErrBusy {
+		if err := v.verify(t.Context(), 0, needs64MiB, "p"); err != ErrBusy {
 			t.Errorf("with too little memory left: %v", err)
 		}
-		if err := v.verify(t.Context(), "{PLAIN}p", "p"); err != nil {
+		if err := v.verify(t.Context(), 0, "{PLAIN}p", "p"); err != nil {
 			t.Errorf("a cheap check: %v", err)
 		}
 	})

@@ -118,6 +118,7 @@ func (s *session) login(user, authzid, password string) (code string, err error)
 	}
 	s.user, s.account = account, s.srv.opts.Store.Open(account.Key())
 	s.conn.loginBy = time.Time{}
+	s.recognised()
 	return "CAPABILITY " + s.capabilities(), nil
 }
 

@@ -17,6 +17,7 @@ import (
 	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/frontend/backend"
 	"twinbox.dev/twinbox/internal/frontend/imap/wire"
+	"twinbox.dev/twinbox/internal/frontend/listen"
 )
 
 // Authenticator checks passwords. It fails with auth.ErrDenied if the credentials are
@@ -41,6 +42,7 @@ type Options struct {
 type Limits struct {
 	Connections        int           // in all; 50,000
 	AccountConnections int           // logged in to one account; 1,000, as a shared one has many
+	Strangers          int           // connections from one address that have not logged in; 10,000
 	AccountMessages    int64         // in an account whose quota doesn't say; no limit
 	MessageSize        int64         // of an APPEND; 128 MiB
 	CommandSize        int           // of a command with its literals, other than a message; 1 MiB
@@ -53,6 +55,7 @@ func (l Limits) withDefaults() Limits {
 	return Limits{
 		Connections:        cmp.Or(l.Connections, 50_000),
 		AccountConnections: cmp.Or(l.AccountConnections, 1000),
+		Strangers:          cmp.Or(l.Strangers, 10_000),
 		AccountMessages:    l.AccountMessages,
 		MessageSize:        cmp.Or(l.MessageSize, 128<<20),
 		CommandSize:        cmp.Or(l.CommandSize, 1<<20),
@@ -70,10 +73,11 @@ type Stats struct {
 
 // Server accepts IMAP connections. It is safe for concurrent use.
 type Server struct {
-	opts     Options
-	buffers  wire.Buffers
-	workshop workshop
-	running  sync.WaitGroup
+	opts      Options
+	buffers   wire.Buffers
+	workshop  workshop
+	strangers *listen.Strangers
+	running   sync.WaitGroup
 
 	mu        sync.Mutex
 	closed    bool
@@ -90,6 +94,7 @@ func NewServer(opts Options) *Server {
 	return &Server{
 		opts:      opts,
 		workshop:  newWorkshop(),
+		strangers: listen.NewStrangers(opts.Limits.Strangers),
 		listeners: map[net.Listener]struct{}{},
 		sessions:  map[*session]struct{}{},
 		accounts:  map[string]int{},

@@ -65,6 +65,21 @@ func TestConnectionLimits(t *testing.T) {
 	second.do("LOGIN ann secret", "OK")
 }
 
+func TestAnAddressWithTooManyStrangersLosesItsOldest(t *testing.T) {
+	t.Parallel()
+	s := startPair(t, imap.Limits{Strangers: 2}).sides[0]
+	user := s.login(t)
+	var strangers [3]*client
+	for i := range strangers {
+		strangers[i] = s.dial(t)
+		strangers[i].await("* OK")
+	}
+	strangers[0].await("* BYE [LIMIT]")
+	strangers[1].do("LOGIN ann secret", "OK")
+	strangers[2].do("LOGIN ann secret", "OK")
+	user.do("NOOP", "OK")
+}
+
 func TestSilentClientsAreDropped(t *testing.T) {
 	t.Parallel()
 	startPair(t, imap.Limits{LoginTimeout: 10 * time.Millisecond}).sides[0].dial(t).await("* BYE")

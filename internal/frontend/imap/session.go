@@ -31,6 +31,8 @@ type session struct {
 	ending context.Context // done once no new command may start; its cause is a farewell
 	finish context.CancelCauseFunc
 
+	recognised func() // takes it off the list of strangers
+
 	user    auth.Account
 	account backend.Account // nil until logged in
 	view    *view           // nil unless a folder is selected
@@ -78,6 +80,11 @@ func (s *session) abort() {
 
 func (s *session) serve() {
 	defer s.release()
+	// Not before: behind a proxy, the address has to be read first.
+	s.recognised = s.srv.strangers.Add(auth.Origin(s.conn.raw.RemoteAddr()), func() {
+		s.end("[LIMIT] Too many connections have yet to log in")
+	})
+	defer s.recognised()
 	if s.conn.handshake() != nil {
 		return
 	}

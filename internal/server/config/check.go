@@ -45,6 +45,11 @@ func (k *checker) all(c *Config) {
 	k.want(c.IMAP.MaxAccountConnections > 0, "imap.max_account_connections", "must be above 0")
 	k.want(c.IMAP.IdleTimeout.Duration > 0, "imap.idle_timeout", "must be above 0")
 
+	k.want(c.Login.MaxAddressConnections > 0, "login.max_address_connections", "must be above 0")
+	k.want(c.Login.MaxFailures > 0, "login.max_failures", "must be above 0")
+	k.want(c.Login.MaxAddressFailures > 0, "login.max_address_failures", "must be above 0")
+	k.want(c.Login.MaxAccountFailures > 0, "login.max_account_failures", "must be above 0")
+
 	k.address("lmtp.listen", c.LMTP.Listen)
 	k.want(c.LMTP.MaxConnections > 0, "lmtp.max_connections", "must be above 0")
 	k.want(c.LMTP.MaxRecipients > 0, "lmtp.max_recipients", "must be above 0")

@@ -33,6 +33,7 @@ type Config struct {
 	LogFormat          string     `toml:"log_format"`
 
 	IMAP  IMAP  `toml:"imap"`
+	Login Login `toml:"login"`
 	LMTP  LMTP  `toml:"lmtp"`
 	Peer  Peer  `toml:"peer"`
 	Admin Admin `toml:"admin"`
@@ -56,6 +57,14 @@ type IMAP struct {
 	MaxConnections        int      `toml:"max_connections"`
 	MaxAccountConnections int      `toml:"max_account_connections"`
 	IdleTimeout           Duration `toml:"idle_timeout"`
+}
+
+// Login is the [login] table: what those who have not logged in may cost.
+type Login struct {
+	MaxAddressConnections int `toml:"max_address_connections"`
+	MaxFailures           int `toml:"max_failures"`
+	MaxAddressFailures    int `toml:"max_address_failures"`
+	MaxAccountFailures    int `toml:"max_account_failures"`
 }
 
 // LMTP is the [lmtp] table.
@@ -95,8 +104,9 @@ func defaults() Config {
 			MaxAccountConnections: 1000,
 			IdleTimeout:           Duration{31 * time.Minute},
 		},
-		LMTP: LMTP{MaxConnections: 4000, MaxRecipients: 1000, IdleTimeout: Duration{5 * time.Minute}},
-		Peer: Peer{Lease: Duration{2 * time.Second}},
+		Login: Login{MaxAddressConnections: 10_000, MaxFailures: 5, MaxAddressFailures: 100, MaxAccountFailures: 20},
+		LMTP:  LMTP{MaxConnections: 4000, MaxRecipients: 1000, IdleTimeout: Duration{5 * time.Minute}},
+		Peer:  Peer{Lease: Duration{2 * time.Second}},
 	}
 }
 
