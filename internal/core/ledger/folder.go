@@ -15,6 +15,7 @@ type Folder struct {
 	mailbox.View
 
 	Holds     int64  // messages whose facts put them here
+	Heaviest  int64  // the most bytes of keywords that any of those has had
 	Published uint64 // while alone: the view reflects the log up to here
 	Unagreed  uint64 // how many UIDs and modseqs were used since the last agreed verdict
 
@@ -46,6 +47,7 @@ func (f *Folder) Code(c *codec.Coder) {
 	codec.Int(c, 9, &f.Size)
 	codec.Strings(c, 10, &f.Keywords)
 	codec.Int(c, 11, &f.vanished)
+	codec.Int(c, 12, &f.Heaviest)
 }
 
 // ValidityLanes is the stride of UIDVALIDITYs. The remainder says who issued one:

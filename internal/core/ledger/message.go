@@ -109,6 +109,10 @@ func (l *Ledger) PutFact(fact mailbox.Message, now Age) *Message {
 	} else if fact.Gone && !m.Gone {
 		l.kv.Unlink(m.Content, m.ID)
 	}
+	if weight := fact.KeywordBytes(); weight > 0 && weight > l.Folder(fact.Folder).Heaviest {
+		l.Folder(fact.Folder).Heaviest = weight
+		l.PutFolder(l.Folder(fact.Folder))
+	}
 	l.Surcharge += fact.Surcharge() - m.Surcharge()
 	m.Message = fact
 	l.messages.put(fact.ID, m)

@@ -156,6 +156,7 @@ type Status struct {
 	Deleted  uint32
 	Size     int64
 	Keywords []string // those that the folder has had
+	Heaviest int64    // no message has more bytes of keywords; the sides may differ in this
 }
 
 // Index is the UIDs of a folder. The caller owns the bitmaps.

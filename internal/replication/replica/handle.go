@@ -134,7 +134,7 @@ func (h *handle) Usage(ctx context.Context) (used mailbox.Usage, err error) {
 
 func statusOf(f *ledger.Folder) backend.Status {
 	return backend.Status{Ref: f.Ref(), Next: f.Next, ModSeq: f.ModSeq,
-		Messages: f.Messages, Unseen: f.Unseen, Deleted: f.Deleted, Size: f.Size, Keywords: f.Keywords}
+		Messages: f.Messages, Unseen: f.Unseen, Deleted: f.Deleted, Size: f.Size, Keywords: f.Keywords, Heaviest: f.Heaviest}
 }
 
 // named and selected run look on a folder, behind the read barrier.
