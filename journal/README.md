@@ -35,6 +35,7 @@ Each entry is one subject: the problem, what was tried, the numbers, and what we
 | [Moves](moves.md) | Taking an account to another pair while its mail flows. |
 | [Import and backup](import-and-backup.md) | Where an import keeps its state, and why a backup copies files. |
 | [Status](status.md) | Seeing both sides, figures that can be believed, and the console. |
+| [Empty and replaced](empty-and-replaced.md) | Unmounted disks, a replaced machine that boots again, and a rebuild that renumbers nothing. |
 | [The runbook](runbook.md) | Each page tried as written, under systemd, and what didn't work. |
 | [The benchmark's clock](benchmark-clock.md) | Telling from outside when a pair has caught up. |
 | [The simulator](simulator.md) | The rules under seeded faults, and the bugs that it found. |

@@ -12,24 +12,26 @@ import (
 
 // commands lists the subcommands, each in a file of its own with a Run method.
 type commands struct {
-	Up        upCommand        `cmd:"" help:"Start a pair on this machine, with a few accounts and some mail."`
-	Serve     serveCommand     `cmd:"" help:"Run one side of a pair in the foreground."`
-	Status    statusCommand    `cmd:"" help:"Say how a pair stands: link, backlog, catch-up, and anything stuck."`
-	Console   consoleCommand   `cmd:"" help:"Print a link to the web console, with the admin token in it."`
-	Inspect   inspectCommand   `cmd:"" help:"Show an account's folders on both sides, and where renumbered messages went."`
-	Verify    verifyCommand    `cmd:"" help:"Check and compare all mail on both sides, and repair what is damaged."`
-	Resume    resumeCommand    `cmd:"" help:"Make a side with an old or empty disk serve, when its peer is gone for good."`
-	Init      initCommand      `cmd:"" help:"Write the configuration and the key for a new pair."`
-	Config    configCommand    `cmd:"" help:"Work with a configuration file."`
-	Account   accountCommand   `cmd:"" help:"Edit the accounts: in a fleet's directory, or in the file of each side of a lone pair."`
-	Pair      pairCommand      `cmd:"" help:"Work with the pairs of a fleet."`
-	Rebalance rebalanceCommand `cmd:"" help:"Move accounts until the pairs of a fleet have equally many."`
-	Route     routeCommand     `cmd:"" help:"Tell Postfix and nginx which servers of a fleet hold an account."`
-	Import    importCommand    `cmd:"" help:"Move in from another mail server."`
-	Export    exportCommand    `cmd:"" help:"Write an account as a Maildir."`
-	Backup    backupCommand    `cmd:"" help:"Copy a running server's data, or what is new since its last backup."`
-	Restore   restoreCommand   `cmd:"" help:"Bring back a server, or an account's deleted mail, from a backup."`
-	Version   versionCommand   `cmd:"" help:"Print the version."`
+	Up          upCommand          `cmd:"" help:"Start a pair on this machine, with a few accounts and some mail."`
+	Serve       serveCommand       `cmd:"" help:"Run one side of a pair in the foreground."`
+	Status      statusCommand      `cmd:"" help:"Say how a pair stands: link, backlog, catch-up, and anything stuck."`
+	Console     consoleCommand     `cmd:"" help:"Print a link to the web console, with the admin token in it."`
+	Inspect     inspectCommand     `cmd:"" help:"Show an account's folders on both sides, and where renumbered messages went."`
+	Verify      verifyCommand      `cmd:"" help:"Check and compare all mail on both sides, and repair what is damaged."`
+	Resume      resumeCommand      `cmd:"" help:"Make a side with an old or empty disk serve, when its peer is gone for good."`
+	DeclareGone declareGoneCommand `cmd:"" help:"Say that the peer's machine is lost, so that mail which comes until it is replaced keeps its UIDs."`
+	Reinstate   reinstateCommand   `cmd:"" help:"Put a machine that has been replaced back into service."`
+	Init        initCommand        `cmd:"" help:"Write the configuration and the key for a new pair."`
+	Config      configCommand      `cmd:"" help:"Work with a configuration file."`
+	Account     accountCommand     `cmd:"" help:"Edit the accounts: in a fleet's directory, or in the file of each side of a lone pair."`
+	Pair        pairCommand        `cmd:"" help:"Work with the pairs of a fleet."`
+	Rebalance   rebalanceCommand   `cmd:"" help:"Move accounts until the pairs of a fleet have equally many."`
+	Route       routeCommand       `cmd:"" help:"Tell Postfix and nginx which servers of a fleet hold an account."`
+	Import      importCommand      `cmd:"" help:"Move in from another mail server."`
+	Export      exportCommand      `cmd:"" help:"Write an account as a Maildir."`
+	Backup      backupCommand      `cmd:"" help:"Copy a running server's data, or what is new since its last backup."`
+	Restore     restoreCommand     `cmd:"" help:"Bring back a server, or an account's deleted mail, from a backup."`
+	Version     versionCommand     `cmd:"" help:"Print the version."`
 }
 
 // configFlag is part of every command that works on one server.

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"os"
 	"strings"
+
+	"twinbox.dev/twinbox/internal/ops/status"
 )
 
 const resumeRisks = `This tells side %s that its peer is gone for good, and makes it serve what its disk holds now.
@@ -16,12 +18,32 @@ const resumeRisks = `This tells side %s that its peer is gone for good, and make
   - If the peer is in fact serving, a client that visits both may see a wrong message under a cached
     number until they meet. The peer's copy then stands, and mail taken here meanwhile is added to it.
 
-If the peer or its disk can be brought back, do that instead: deliveries are being taken meanwhile.
+If the peer or its disk can be brought back, do that instead.
 `
+
+// riskFlag is part of the commands that take the operator's word for something.
+type riskFlag struct {
+	Yes bool `short:"y" help:"Accept the risks without being asked."`
+}
+
+// confirm asks whether the peer is really gone.
+func (f riskFlag) confirm(peer status.Side) error {
+	if peer.Error == "" && !peer.AwaitsDisk && !peer.Replaced {
+		fmt.Printf("\nSIDE %s IS RUNNING: its admin port answers. Repair the link instead.\n", peer.Side)
+	}
+	if f.Yes {
+		return nil
+	}
+	fmt.Print("\nType yes to go on: ")
+	if answer, _ := bufio.NewReader(os.Stdin).ReadString('\n'); strings.TrimSpace(answer) != "yes" {
+		return errors.New("nothing was changed; type yes, or give --yes")
+	}
+	return nil
+}
 
 type resumeCommand struct {
 	configFlag
-	Yes bool `short:"y" help:"Accept the risks without being asked."`
+	riskFlag
 }
 
 func (c resumeCommand) Run() error {
@@ -39,14 +61,8 @@ func (c resumeCommand) Run() error {
 		return nil
 	}
 	fmt.Printf(resumeRisks, side)
-	if peer := p.Sides[side.Peer()]; peer.Error == "" {
-		fmt.Printf("\nSIDE %s IS RUNNING: its admin port answers. Repair the link instead.\n", peer.Side)
-	}
-	if !c.Yes {
-		fmt.Print("\nType yes to go on: ")
-		if answer, _ := bufio.NewReader(os.Stdin).ReadString('\n'); strings.TrimSpace(answer) != "yes" {
-			return errors.New("nothing was changed; type yes, or give --yes")
-		}
+	if err := c.confirm(p.Sides[side.Peer()]); err != nil {
+		return err
 	}
 	if err := server.Resume(ctx); err != nil {
 		return err

@@ -76,11 +76,12 @@ type Head struct {
 	// exceed, the highest so far, and the highest that the peer knows of.
 	Base, Floor, Counter, AgreedCounter uint32
 
-	// The births of the two disks that these records belong to, and the one for which
-	// the numbers last jumped. See package merge's rebuild.go.
+	// The births of the two disks that these records belong to, and for how many harmful ones
+	// the numbers have jumped. See package merge's rebuild.go.
 	Birth, PeerBirth, Jumped uint32
-	Rebuilding               bool // the views were discarded, and no verdict has replaced them
-	PeerNeedsAll             bool // the peer has said that its records are stale
+	Declared                 uint32 // the last declaration that the peer is gone for which they have
+	Rebuilding               bool   // the views were discarded, and no verdict has replaced them
+	PeerNeedsAll             bool   // the peer has said that its records are stale
 
 	// WaryUntil is set if the account came from a pair that had just lost a disk. See package merge's pinned.go.
 	WaryUntil Age
@@ -121,6 +122,7 @@ func (h *Head) Code(c *codec.Coder) {
 	codec.Bool(c, 20, &h.PeerNeedsAll)
 	codec.Int(c, 21, &h.WaryUntil)
 	codec.Int(c, 22, &h.Surcharge)
+	codec.Int(c, 30, &h.Declared)
 }
 
 // Ledger is an open account. It is not safe for concurrent use.

@@ -22,6 +22,13 @@ const (
 // side takes a number above both. An account remembers the births that it has dealt with.
 type Births struct {
 	Birth, PeerBirth uint32
+	// Harmful counts those at which the lost disk may have shown numbers that its peer knows nothing of.
+	// An account jumps once for each, so Harmful less its Jumped is how many it has yet to jump for.
+	Harmful uint32
+	// Declared counts how often the operator has said that the peer's machine is gone, and PeerGone says
+	// that we have met no peer since. Foreseen is then what Harmful came to, if that meeting raised it.
+	Declared, Foreseen uint32
+	PeerGone           bool
 	// Latest is our age at the meeting that brought the last of them.
 	Latest ledger.Age
 	// Old: our disk is old, and has no birth yet because the peer hasn't heard of it.
@@ -75,13 +82,23 @@ func (a *Account) Begin(self Self) {
 		a.restart()
 		a.Birth, a.Rebuilding = self.Birth, false
 	}
+	if a.Declared != self.Declared && (self.PeerGone || a.Jumped < self.Foreseen) && a.Health() == Sound {
+		a.foresee()
+	}
 }
 
-// jumpAll jumps once for each birth since the last time, and at least least times.
+// jumpAll jumps once for each harmful birth since the last time, and at least least times.
 func (a *Account) jumpAll(least uint32) {
-	births := max(a.Self.Birth, a.Self.PeerBirth, a.Jumped)
-	n := uint64(max(births-a.Jumped, least))
+	births := max(a.Self.Harmful, a.Jumped)
+	if n := max(births-a.Jumped, least); n > 0 {
+		a.jumpBy(uint64(n))
+	} else {
+		a.Audit() // the peer may be waiting for a join
+	}
 	a.Jumped = births
+}
+
+func (a *Account) jumpBy(n uint64) {
 	a.Floor = max(a.Floor, a.Counter) + uint32(n*ValidityJump)
 	a.Counter = a.Floor
 	for _, f := range a.Folders() {
@@ -171,7 +188,7 @@ func (a *Account) Empty() {
 		}
 	}
 	a.retellTree()
-	a.Jumped = max(a.Self.Birth, a.Self.PeerBirth)
+	a.Jumped = a.Self.Harmful
 	a.reborn()
 }
 
@@ -188,9 +205,9 @@ func (a *Account) reborn() {
 
 // withdrawMoved takes the numbers from each message that has left its
 // folder. It may be back, or come back, and the lost disk may have shown it gone.
-func (a *Account) withdrawMoved() {
+func (a *Account) withdrawMoved(ownToo bool) {
 	a.Log(a.Covered, func(ch *ledger.Change) bool {
-		if !ch.Moves {
+		if !ch.Moves || ch.Own && !ownToo {
 			return true
 		}
 		if m := a.Message(ch.Message); m != nil && !m.Gone {
@@ -203,16 +220,45 @@ func (a *Account) withdrawMoved() {
 	})
 }
 
-// Resupply runs on the sound side once the peer has emptied the account. It does by
-// itself the promotion that is due if the lost disk served alone, and offers everything.
-func (a *Account) Resupply() {
-	a.withdrawMoved()
-	a.retell(true)
-	a.jumpAll(1)
+// withdrawUnagreed does by itself the promotion that is due if the lost disk served alone.
+func (a *Account) withdrawUnagreed() {
 	for _, f := range a.Folders() {
 		a.withdraw(f, mailbox.Delta{Entries: a.Entries(f, 0, mailbox.MaxUID)}, mailbox.LostDisk)
+		f.Horizon, f.Published = f.ModSeq, 0
+		a.markServed(f)
+	}
+}
+
+// foresee does now what the peer's rebuild would do, so that the numbers shown until then can stay.
+func (a *Account) foresee() {
+	a.Declared = a.Self.Declared
+	for _, f := range a.Folders() {
+		for _, e := range a.Entries(f, f.Agreed.Next, mailbox.MaxUID) { // to be numbered again
+			a.log(ledger.Change{Message: e.Message, To: f.ID()}, theirs)
+		}
+	}
+	a.withdrawMoved(true)
+	a.jumpBy(1)
+	a.withdrawUnagreed()
+}
+
+// Resupply runs on the sound side once the peer has emptied the account, and offers everything.
+func (a *Account) Resupply() {
+	switch harmful := a.Self.Harmful; {
+	case a.Jumped >= harmful: // the lost disk showed nothing that we don't know of
+	case a.Jumped+1 == harmful && a.Self.Foreseen == harmful && a.Declared == a.Self.Declared:
+		a.withdrawMoved(false) // only what a backup has handed over since is news
+		a.Jumped = harmful
+	default:
+		a.withdrawMoved(true)
+		a.jumpAll(0)
+		a.withdrawUnagreed()
+	}
+	a.retell(true)
+	for _, f := range a.Folders() {
 		f.Horizon, f.Agreed.ModSeq = f.ModSeq, 0
 		a.markServed(f)
+		a.Touch(f)
 	}
 	a.PeerBirth, a.PeerNeedsAll = a.Self.PeerBirth, false
 }

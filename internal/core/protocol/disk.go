@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -11,8 +12,11 @@ import (
 	"twinbox.dev/twinbox/internal/core/merge"
 )
 
-// ErrOtherPair means that two disks must not be merged.
-var ErrOtherPair = errors.New("the data folders belong to different pairs")
+// Why two disks must not be merged.
+var (
+	ErrOtherPair = errors.New("the data folders belong to different pairs")
+	ErrBothEmpty = errors.New("both data folders are empty, though this pair has had mail")
+)
 
 // Disk is what a data folder knows of itself and its peer. It is the first
 // thing that each side sends on a link.
@@ -26,29 +30,19 @@ type Disk struct {
 	// coded: it is for when the disk is lost, so the witnesses keep it.
 	Highest uint32
 
-	// Epochs has an item for each start, with how far the disk got in it. Numbers
-	// alone prove nothing: a restored disk counts upwards too.
-	Epochs []ledger.Position
+	Epochs History
 	// The peer's epochs, and how far we know it to have got in the last.
 	PeerEpochs []uint64
 	PeerSeq    uint64
 
-	// Unwitnessed: the witness was missing at this start, so only the peer can vouch for the disk.
-	Unwitnessed bool
-}
+	// What the witness said at this start; see witness.go.
+	Unwitnessed bool    // it was missing, so only the peer can vouch for the disk
+	Awaits      uint64  // the pair that it names, for as long as this folder is empty
+	Witnessed   History // its epochs
+	Clear       bool    // as it is now
+	Vouched     bool    // it found the disk old by itself, at this start or an earlier one since the last birth
 
-// Witness is kept outside the data folder, so that it isn't rolled back with it.
-type Witness struct {
-	Pair uint64
-	ledger.Position
-	Highest uint32
-}
-
-// Code implements codec.Record.
-func (w *Witness) Code(c *codec.Coder) {
-	codec.Int(c, 1, &w.Pair)
-	codec.Nested(c, 2, &w.Position)
-	codec.Int(c, 3, &w.Highest)
+	Machines
 }
 
 // Code implements codec.Record.
@@ -64,9 +58,18 @@ func (d *Disk) Code(c *codec.Coder) {
 	codec.Bool(c, 9, &d.Resumed)
 	codec.Bool(c, 10, &d.Unwitnessed)
 	codec.Bool(c, 11, &d.Whole)
-	codec.List(c, 12, &d.Epochs)
+	codec.List(c, 12, (*[]ledger.Position)(&d.Epochs))
 	codec.Ints(c, 13, &d.PeerEpochs)
 	codec.Int(c, 14, &d.PeerSeq)
+	codec.Int(c, 15, &d.Awaits)
+	codec.List(c, 16, (*[]ledger.Position)(&d.Witnessed))
+	codec.Bool(c, 17, &d.Clear)
+	codec.Bool(c, 18, &d.Vouched)
+	codec.Nested(c, 19, &d.Machines)
+	codec.Int(c, 20, &d.Harmful)
+	codec.Int(c, 21, &d.Declared)
+	codec.Bool(c, 22, &d.PeerGone)
+	codec.Int(c, 23, &d.Foreseen)
 }
 
 // Clone returns a copy that shares nothing that changes.
@@ -86,55 +89,48 @@ func (d *Disk) PeerPosition() (p ledger.Position) {
 	return p
 }
 
-// Witness returns what the witness should say once the disk is durable.
-func (d *Disk) Witness() Witness { return Witness{d.Pair, *d.Position(), max(d.Highest, d.Base)} }
-
-func (d *Disk) has(p ledger.Position) bool {
-	return slices.ContainsFunc(d.Epochs, func(e ledger.Position) bool { return e.Epoch == p.Epoch && e.Seq >= p.Seq })
-}
-
-// Start opens an epoch with a random id. w is nil if there is no witness. The result
-// must be durable before the witness is written again, so that a crash can't hide the finding.
-func (d *Disk) Start(epoch uint64, w *Witness) error {
-	switch {
-	case w == nil:
-		d.Unwitnessed = d.Pair != 0
-	case w.Pair != 0 && d.Pair != 0 && w.Pair != d.Pair && !d.has(w.Position):
-		return ErrOtherPair
-	case !d.has(w.Position):
-		d.FindOld()
-	}
-	if w != nil {
-		d.Highest = w.Highest
-	}
-	d.Epochs = append(d.Epochs, ledger.Position{Epoch: epoch})
-	return nil
-}
+func (d *Disk) has(p ledger.Position) bool { return d.Epochs.has(p) }
 
 // FindOld notes that the disk lacks something that it once held.
-func (d *Disk) FindOld() { d.Old, d.Rebuilt, d.Whole, d.Resumed = true, false, false, false }
+func (d *Disk) FindOld() {
+	d.Old, d.Rebuilt, d.Whole, d.Resumed, d.PeerGone = true, false, false, false, false
+}
 
-func (d *Disk) whole() bool { return d.Whole || d.Rebuilt }
+// Refilled reports whether the disk has every account, though its peer's may not.
+func (d *Disk) Refilled() bool { return d.Whole || d.Rebuilt }
 
 // MayServe reports whether the disk is known to be current. If not, IMAP waits for the peer.
-func (d *Disk) MayServe() bool { return d.Pair != 0 && !d.Old && !d.Unwitnessed }
+func (d *Disk) MayServe() bool { return d.Pair != 0 && !d.Old && !d.Unwitnessed && !d.Replaced }
+
+// TakesMail reports whether deliveries may be stored. An empty folder may be only a mount
+// point, and what is put there is hidden as soon as the disk is mounted.
+func (d *Disk) TakesMail() bool { return d.Awaits == 0 && !d.Replaced }
 
 // Resume is the operator's word that the peer is gone for good. now is in Unix seconds.
 // An empty disk gets its pair from the witness, if that is left.
-func (d *Disk) Resume(w *Witness, now uint32) {
+func (d *Disk) Resume(now uint32) {
 	if d.Pair == 0 {
-		d.Old, d.Pair, d.Base = true, d.Position().Epoch, now
-		if w != nil && w.Pair != 0 {
-			d.Pair = w.Pair
-		}
+		d.Old, d.Pair, d.Base = true, cmp.Or(d.Awaits, d.Position().Epoch), now
 	}
 	if d.Old {
-		d.Birth = max(d.Birth, d.PeerBirth) + 1
+		d.Birth, d.Harmful = max(d.Birth, d.PeerBirth)+1, d.Harmful+1
 	}
-	if d.Resumed = d.Old || !d.whole(); d.Resumed {
+	if d.Resumed = d.Old || !d.Refilled(); d.Resumed {
 		d.Base = max(d.Base, d.Highest) // a wrong clock or an import may have put that far beyond now
 	}
-	d.Old, d.Unwitnessed = false, false
+	d.Old, d.Unwitnessed, d.Awaits, d.Vouched, d.Clear = false, false, 0, false, false
+}
+
+// DeclarePeerGone is the operator's word that the peer's machine is lost, witness and all. The accounts
+// then jump at once, and not at its rebuild. It reports false if this disk is in no state to stand alone.
+func (d *Disk) DeclarePeerGone() bool {
+	if !d.MayServe() || !d.Refilled() {
+		return false
+	}
+	if !d.PeerGone {
+		d.PeerGone, d.Declared, d.Foreseen, d.Clear = true, d.Declared+1, 0, false
+	}
+	return true
 }
 
 // outdated reports whether the disk lacks something that its peer knows it to have had.
@@ -175,6 +171,12 @@ func Meet(ours, theirs Hello) (Disk, error) {
 	switch {
 	case len(p.Epochs) == 0:
 		return d, codec.ErrMalformed
+	case d.Replaced || p.Replaces(&d):
+		return d, ErrReplaced
+	case d.Replaces(&p):
+		return d, ErrPeerReplaced
+	case d.Pair == 0 && p.Pair == 0 && (d.Awaits != 0 || p.Awaits != 0):
+		return d, ErrBothEmpty
 	case d.Pair == 0 && p.Pair == 0:
 		d.Pair, d.Base = d.Position().Epoch^p.Position().Epoch|1, max(ours.Now, theirs.Now)
 		d.Births = merge.Births{Rebuilt: true}
@@ -183,7 +185,9 @@ func Meet(ours, theirs Hello) (Disk, error) {
 	default:
 		d.meet(&p, ours, theirs)
 	}
-	d.Unwitnessed, d.PeerSeq, d.PeerEpochs = false, p.Position().Seq, nil
+	d.Machines = meetMachines(&ours.Disk, &theirs.Disk)
+	d.Unwitnessed, d.Awaits, d.Vouched, d.PeerGone = false, 0, false, false
+	d.PeerSeq, d.PeerEpochs = p.Position().Seq, nil
 	for _, e := range p.Epochs {
 		d.PeerEpochs = append(d.PeerEpochs, e.Epoch)
 	}
@@ -202,13 +206,22 @@ func (d *Disk) meet(p *Disk, ours, theirs Hello) {
 	if theyOld {
 		p.reborn(birth, &ours.Disk)
 	}
-	d.Whole = ours.whole() && !weOld
+	d.Whole = ours.Refilled() && !weOld
 	d.Rebuilt = d.Rebuilt && !weOld && d.PeerBirth == p.Birth
 	if weOld || d.PeerBirth != p.Birth {
 		d.Latest = d.Age
 	}
 	d.Pair, d.PeerBirth = max(d.Pair, p.Pair), p.Birth
-	if (weOld || theyOld) && (weOld || !ours.whole()) && (theyOld || !theirs.whole()) {
+	noneSound := (weOld || theyOld) && (weOld || !ours.Refilled()) && (theyOld || !theirs.Refilled())
+	d.Harmful = max(ours.Harmful, theirs.Harmful)
+	if noneSound || weOld && !ours.harmless(&theirs.Disk) || theyOld && !theirs.harmless(&ours.Disk) {
+		d.Harmful++
+		d.Clear = d.Clear && !weOld
+	}
+	if ours.PeerGone && !weOld && d.Harmful > ours.Harmful { // at this meeting, or one that only the peer stored
+		d.Foreseen = d.Harmful
+	}
+	if noneSound {
 		// An account that neither disk remembers must take new UIDVALIDITYs too.
 		d.Base = max(ours.Base, theirs.Base, ours.Now, theirs.Now) + merge.ValidityJump
 	} else if weOld {
@@ -222,7 +235,7 @@ func (d *Disk) meet(p *Disk, ours, theirs Hello) {
 // peer that is later restored from a backup would find them missing, and call us old.
 func (d *Disk) reborn(birth uint32, peer *Disk) {
 	present := *d.Position()
-	var epochs []ledger.Position
+	var epochs History
 	for _, id := range peer.PeerEpochs {
 		if id != present.Epoch {
 			epochs = append(epochs, ledger.Position{Epoch: id, Seq: math.MaxUint64})

@@ -45,7 +45,7 @@ func TestAHandOverThatIsCutRenumbersNothingThatHasLeft(t *testing.T) {
 				agreed := inbox(sound)
 				step(old, 0, func() { leave(old) })
 				inbox(old)
-				old.Self.Births, sound.Self.Births = merge.Births{Birth: 1}, merge.Births{PeerBirth: 1, Whole: true}
+				old.Self.Births, sound.Self.Births = merge.Births{Birth: 1, Harmful: 1}, merge.Births{PeerBirth: 1, Harmful: 1, Whole: true}
 
 				exchange(pair, 2, cut, func(int, []byte) {})
 				if uids := inbox(sound); name != "back" && len(uids) > 0 && !slices.Equal(uids, agreed) {

@@ -1,22 +1,34 @@
 package protocol
 
-import "twinbox.dev/twinbox/internal/core/codec"
+import (
+	"twinbox.dev/twinbox/internal/core/codec"
+	"twinbox.dev/twinbox/internal/core/ledger"
+)
 
 // Testimony is what a second witness, the fleet's directory, has heard of a disk. It is written
 // rarely, so it can show that a disk is old, but never that one is current.
 type Testimony struct {
-	Witness
-	Birth uint32
+	Pair uint64
+	ledger.Position
+	Highest, Birth uint32
 }
 
 // Code implements codec.Record.
 func (t *Testimony) Code(c *codec.Coder) {
-	codec.Nested(c, 1, &t.Witness)
-	codec.Int(c, 2, &t.Birth)
+	codec.Int(c, 1, &t.Pair)
+	codec.Nested(c, 2, &t.Position)
+	codec.Int(c, 3, &t.Highest)
+	codec.Int(c, 4, &t.Birth)
 }
 
-// Testimony returns what the directory should hear, once the disk is durable.
-func (d *Disk) Testimony() Testimony { return Testimony{d.Witness(), d.Birth} }
+// Testimony returns what the directory should hear, once the disk is durable. Its Pair is 0 if
+// there is nothing to say: the folder is empty, or it is for the machine's successor to speak.
+func (d *Disk) Testimony() Testimony {
+	if d.Replaced {
+		return Testimony{}
+	}
+	return Testimony{d.Pair, *d.Position(), max(d.Highest, d.Base), d.Birth}
+}
 
 // Refuted reports whether the disk lacks something that it has had. What was said
 // before its latest birth is of a disk whose loss has been dealt with.
@@ -28,5 +40,9 @@ func (d *Disk) Refuted(t Testimony) bool {
 func (d *Disk) Hear(t Testimony) {
 	if d.Highest = max(d.Highest, t.Highest); d.Refuted(t) {
 		d.FindOld()
+		d.Vouched = d.Vouched && d.Witnessed.has(t.Position)
+	}
+	if d.Pair == 0 && d.Awaits == 0 {
+		d.Awaits = t.Pair
 	}
 }

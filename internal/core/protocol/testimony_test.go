@@ -13,7 +13,7 @@ func TestAnOverrideWithoutAWitnessGoesByTheDirectory(t *testing.T) {
 	lost.Pair, lost.Highest = 1, 5000
 	_ = codec.Decode(codec.Append(nil, new(lost.Testimony())), &heard)
 	empty.Hear(heard)
-	if empty.Resume(nil, 1000); empty.Base < lost.Highest {
+	if empty.Resume(1000); empty.Base < lost.Highest {
 		t.Errorf("it starts from %d", empty.Base)
 	}
 }

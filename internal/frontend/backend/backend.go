@@ -7,6 +7,7 @@ package backend
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"time"
 
@@ -21,6 +22,9 @@ var ErrUnavailable = errors.New("the mailbox is catching up with its peer; try a
 
 // ErrMoved means that another pair has the account, or is about to. Nothing was changed.
 var ErrMoved = errors.New("the account has moved to another server; connect again")
+
+// ErrOutOfService means that the server takes no mail until its peer or an operator has seen to it.
+var ErrOutOfService = fmt.Errorf("this server's disk is missing, or the machine has been replaced (%w)", ErrUnavailable)
 
 // ErrDiskFull means that the server takes no new mail until space is freed.
 var ErrDiskFull = errors.New("the disk is full")

@@ -36,6 +36,9 @@ func (t *task) deliver(s *server, acc *account, l letter) error {
 		if s.w.now > l.sent+s.w.retryWindow-2*time.Second {
 			return errUnavailable // the MTA has given up
 		}
+		if !s.disk.TakesMail() {
+			return errUnavailable
+		}
 		var own uint64
 		change := acc.judge.Change(acc.judge.Visit(s.side, !s.linked(), r.asked))
 		s.step(acc, func(a *protocol.Account) {

@@ -11,7 +11,10 @@ import (
 )
 
 // quiet reports whether the sides are linked, and have nothing left to do.
-func (w *world) quiet() bool {
+func (w *world) quiet() bool { return w.agreed() && len(w.tasks) == 0 }
+
+// agreed is quiet, but for the clients.
+func (w *world) agreed() bool {
 	for _, s := range w.servers {
 		if !s.running() || !s.linked() || s.link.far.closed || !s.link.peerDrained || !s.disk.Rebuilt || len(s.unsynced) > 0 ||
 			slices.ContainsFunc(s.link.inbox, func(f frame) bool { return f.acc != nil }) {
@@ -23,7 +26,7 @@ func (w *world) quiet() bool {
 			}
 		}
 	}
-	return len(w.tasks) == 0
+	return true
 }
 
 func (w *world) settle() {

@@ -56,7 +56,7 @@ func (s *server) loseDisk(b backup, f fate) {
 	case witnessMissing:
 		s.witness = nil
 	case witnessRolledBack:
-		s.witness = b.witness
+		s.witness, s.misled = b.witness, s.misled || b.witness != nil && b.witness.Clear
 	}
 	s.blind = s.blind || f != witnessKept
 	s.doubted = s.blind && b.synced.Pair != 0
@@ -100,6 +100,7 @@ func (w *world) noteRepaired() {
 		return
 	}
 	a.lost, a.blind, b.lost, b.blind = false, false, false, false
+	a.misled, b.misled = false, false
 	a.repaired, b.repaired = a.age()+1, b.age()+1
 	for _, acc := range w.accounts {
 		acc.judge.Repaired()

@@ -218,10 +218,12 @@ func (s *server) meet(theirs protocol.Hello) {
 	e := s.link
 	met, err := protocol.Meet(e.hello, theirs)
 	if err != nil {
-		s.w.fail(Stuck, "%v can't meet its peer: %v", s.side, err)
+		s.turnedAway(err)
 		return
 	}
 	*met.Position(), met.Age, met.Highest = *s.disk.Position(), s.disk.Age, s.disk.Highest
+	met.Clear = met.Clear && s.disk.Clear
+	s.w.noteMisled(e.hello, theirs, met)
 	if s.doubted && met.Birth == s.disk.Birth {
 		if e.far.knew > s.copied {
 			s.w.fail(Unnoticed, "%v", s.side)

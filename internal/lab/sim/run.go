@@ -22,7 +22,7 @@ func Run(seed uint64, trace io.Writer) (Stats, error) {
 		st := newStorm(w)
 		st.run()
 		w.converge()
-		if act := map[uint64]func(){0: st.unearth, 1: st.twins}[seed%11]; act != nil && w.failure == nil {
+		if act := map[uint64]func(){0: st.unearth, 1: st.twins, 2: st.unmount, 3: st.replaceQuietly, 4: st.declareWrongly, 5: st.haunt}[seed%11]; act != nil && w.failure == nil {
 			act()
 			w.converge()
 		}

@@ -79,6 +79,8 @@ func (sc *Script) onPair(verb string, args []string) {
 			s.ageWas += ledger.Age(time.Duration(number(args[0])) * day / time.Second)
 		}
 		sc.sleep(leaseLength)
+	case "calm":
+		sc.clearWitnesses()
 	case "move":
 		sc.move(sc.acc)
 	case "uids-left":
@@ -102,6 +104,10 @@ func (sc *Script) onSide(s *server, verb string, args []string) {
 		s.loseDisk(s.backups[len(s.backups)-1], witnessRolledBack)
 	case "wipe":
 		s.loseDisk(backup{drive: s.emptyDrive()}, witnessKept)
+	case "replace":
+		s.loseDisk(backup{drive: s.emptyDrive()}, witnessMissing)
+	case "declare-gone":
+		s.declarePeerGone()
 	case "resume":
 		s.resume()
 	case "clock":

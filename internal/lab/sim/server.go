@@ -26,6 +26,7 @@ type server struct {
 	repaired    ledger.Age // its age when the pair was last made whole, or 0
 	// doubted is set from when an old disk comes without its witness, until it meets the peer.
 	doubted bool
+	misled  bool // until the pair is whole again: a clear witness was put back from a snapshot
 
 	*process // nil while it is down
 }
@@ -169,9 +170,6 @@ func (s *server) sync() {
 		kv.Sync()
 	}
 	witness, due := s.disk.Witness(), s.unsynced
-	if witness.Pair == 0 && s.witness != nil {
-		witness.Pair = s.witness.Pair // an empty disk doesn't know yet
-	}
 	s.witness, s.unsynced = &witness, nil
 	s.syncs++
 	for _, f := range due {
@@ -198,6 +196,7 @@ func (s *server) step(acc *account, do func(*protocol.Account)) {
 	if do != nil {
 		do(a)
 	}
+	s.disk.Clear = s.disk.Clear && !a.Alone
 	out := a.Advance()
 	a.Flush()
 	s.disk.Highest = max(s.disk.Highest, a.Counter)
@@ -277,7 +276,7 @@ func (s *server) resume() {
 		s.w.waive(judge.Numbers) // it can't know how far an earlier loss made the numbers jump
 	}
 	s.unlink("resuming")
-	s.disk.Resume(s.witness, uint32(s.timeOfDay().Unix()))
+	s.disk.Resume(uint32(s.timeOfDay().Unix()))
 	s.log("is resumed, %+v", s.disk.Births)
 	s.sync()
 	s.stepOpen()

@@ -153,6 +153,9 @@ func (w *world) advance() {
 	w.dial()
 	w.noteExposed()
 	w.noteRepaired()
+	if w.seed != 0 { // a script says when
+		w.clearWitnesses()
+	}
 	first := w.rand.IntN(2)
 	for _, s := range [...]*server{w.servers[first], w.servers[1-first]} {
 		if s.running() {

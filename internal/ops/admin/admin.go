@@ -44,6 +44,8 @@ func Handler(o Options) http.Handler {
 	mux.Handle("GET /api/inspect", Guard(o.Token, answer(s.inspect)))
 	mux.Handle("POST /api/verify", Guard(o.Token, answer(s.verify)))
 	mux.Handle("POST /api/resume", Guard(o.Token, answer(s.resume)))
+	mux.Handle("POST /api/declare-gone", Guard(o.Token, answer(s.declareGone)))
+	mux.Handle("POST /api/reinstate", Guard(o.Token, answer(s.reinstate)))
 	mux.Handle("POST /api/side", Guard(o.Token, answer(s.answerOverHTTP)))
 	for path, profile := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
 		mux.Handle("GET /debug/pprof/"+path, Guard(o.Token, profile))
@@ -54,6 +56,8 @@ func Handler(o Options) http.Handler {
 // A side without its peer is ready: that is what the pair is for.
 func (s *server) readyz(w http.ResponseWriter, _ *http.Request) {
 	switch side := s.Monitor.Side(false); {
+	case side.Replaced:
+		http.Error(w, "not ready: this machine has been replaced", http.StatusServiceUnavailable)
 	case !side.Serves():
 		http.Error(w, "not ready: waiting for the peer, or catching up with it", http.StatusServiceUnavailable)
 	case side.Linked:

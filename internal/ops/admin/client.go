@@ -51,6 +51,16 @@ func (c Client) Resume(ctx context.Context) error {
 	return c.call(ctx, http.MethodPost, "/api/resume", nil, new(struct{}))
 }
 
+// DeclareGone tells this side that its peer's machine is lost.
+func (c Client) DeclareGone(ctx context.Context) error {
+	return c.call(ctx, http.MethodPost, "/api/declare-gone", nil, new(struct{}))
+}
+
+// Reinstate puts a machine that has been replaced back into service.
+func (c Client) Reinstate(ctx context.Context) error {
+	return c.call(ctx, http.MethodPost, "/api/reinstate", nil, new(struct{}))
+}
+
 func (c Client) call(ctx context.Context, method, path string, body []byte, result any) error {
 	request, err := http.NewRequestWithContext(ctx, method, "http://"+c.Address+path, bytes.NewReader(body))
 	if err != nil {

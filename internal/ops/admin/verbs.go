@@ -84,3 +84,19 @@ func (s *server) resume(context.Context, *http.Request) (struct{}, error) {
 	}
 	return struct{}{}, err
 }
+
+func (s *server) declareGone(context.Context, *http.Request) (struct{}, error) {
+	if err := s.Node.DeclarePeerGone(); err != nil {
+		return struct{}{}, refusal{http.StatusConflict, err}
+	}
+	s.Log.Warn("the operator says that the peer's machine is gone: UIDs jump now, and not when it is replaced")
+	return struct{}{}, nil
+}
+
+func (s *server) reinstate(context.Context, *http.Request) (struct{}, error) {
+	if err := s.Node.Reinstate(); err != nil {
+		return struct{}{}, refusal{http.StatusConflict, err}
+	}
+	s.Log.Warn("the operator has put this machine back into service: it answers no IMAP until the peer has refilled it")
+	return struct{}{}, nil
+}

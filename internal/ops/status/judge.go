@@ -16,6 +16,8 @@ const (
 	stalledAfter Seconds = 5
 )
 
+const replaced = "this machine was replaced as side %s, so it answers no IMAP and defers deliveries: "
+
 // Judge says what two sides' words amount to.
 func Judge(name string, sides [2]Side) Pair {
 	p := Pair{Name: name, State: state(sides), Sides: sides, Problems: []Problem{}}
@@ -89,9 +91,20 @@ func (p *Pair) judgeSide(s Side) {
 		p.note(Warning, "side %s could not be asked: %s", s.Side, s.Error)
 		return
 	}
-	if !s.Serves() {
+	switch {
+	case s.Replaced && s.Backlog.Changes > 0:
+		p.note(Critical, replaced+"leave it running, as it has yet to hand %s to the other side", s.Side, amount.Count(s.Backlog.Changes, "change"))
+	case s.Replaced:
+		p.note(Critical, replaced+"it has handed over all that it held, so switch it off, or see `twinbox reinstate`", s.Side)
+	case s.AwaitsDisk:
+		p.note(Critical, "side %s answers no IMAP and defers deliveries, as its data folder is empty though it has had mail: "+
+			"mount its disk, or start a peer that has the mail; if both disks are gone for good, restore a backup or see `twinbox resume`", s.Side)
+	case !s.Serves():
 		p.note(Critical, "side %s answers no IMAP until it meets its peer, as its disk is new or may be old: "+
 			"start the peer or, if that is gone for good, see `twinbox resume`", s.Side)
+	}
+	if s.PeerGone {
+		p.note(Warning, "side %s has been told that its peer's machine is gone: all mail is on one disk until that is replaced", s.Side)
 	}
 	if s.DiskFull {
 		p.note(Critical, "side %s is out of disk, and defers deliveries: add space, or raise disk_budget", s.Side)

@@ -38,6 +38,13 @@ type Side struct {
 	Rebuilding bool `json:"rebuilding"` // its disk, or its peer's
 	CaughtUp   bool `json:"caught_up"`
 
+	// Either of these two defers deliveries.
+	AwaitsDisk bool `json:"awaits_disk"` // its data folder is empty, though it has had mail
+	Replaced   bool `json:"replaced"`    // by another machine
+	// WitnessClear says that replacing its disk now would change no UID.
+	WitnessClear bool `json:"witness_clear"`
+	PeerGone     bool `json:"peer_declared_gone"`
+
 	Backlog Backlog  `json:"backlog"`
 	CatchUp *CatchUp `json:"catch_up,omitempty"` // of this side's backlog
 	Rate    float64  `json:"deliveries_per_second"`

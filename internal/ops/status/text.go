@@ -42,7 +42,7 @@ func (p Pair) Print(out io.Writer) {
 	}
 	row("link", func(s Side) string { return fmt.Sprint(either(s.Linked, "linked", "apart"), " for ", max(1, s.For)) })
 	row("IMAP", func(s Side) string {
-		return either(s.Ready, either(s.Refilling, "as accounts are refilled", "serving"), "waits for the peer")
+		return either(s.Ready, either(s.Refilling, "as accounts are refilled", "serving"), either(s.Replaced, "none: replaced", "waits for the peer"))
 	})
 	row("deliveries", func(s Side) string { return fmt.Sprintf("%.1f/s", s.Rate) })
 	row("lag", func(s Side) string { return either(s.Lag == 0, "none", s.Lag.String()) })
@@ -56,6 +56,7 @@ func (p Pair) Print(out io.Writer) {
 			amount.Count(b.Messages, "message")+", "+amount.Size(b.Bytes)+either(b.Oldest < 1, "", ", for up to "+b.Oldest.String()))
 	})
 	row("stored", func(s Side) string { return amount.Size(s.Stored) + either(s.DiskFull, " (full)", "") })
+	row("a new disk here", func(s Side) string { return either(s.WitnessClear, "keeps every UID", "may change recent UIDs") })
 	row("release", func(s Side) string { return fmt.Sprint(s.Version, ", up ", max(1, s.Uptime)) })
 }
 

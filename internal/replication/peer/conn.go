@@ -66,7 +66,11 @@ func (s *socket) flush() error {
 // reset closes the socket and drops what the kernel has yet to send, which
 // would only compete with the next link.
 func (s *socket) reset() {
-	if tcp, ok := s.Conn.(*net.TCPConn); ok {
+	raw := s.Conn
+	if p, ok := raw.(*peeked); ok {
+		raw = p.Conn
+	}
+	if tcp, ok := raw.(*net.TCPConn); ok {
 		tcp.SetLinger(0)
 	}
 	s.Close()

@@ -52,10 +52,12 @@ type Connector struct {
 	accepting sync.WaitGroup
 	turn      chan struct{}          // held by a call of Next, then by the link that it returns
 	search    atomic.Pointer[search] // nil unless somebody waits in Next
+	lobby     lobby
+	host      atomic.Pointer[func(*Visit)]
 }
 
-// Connect starts listening. Nothing is dialled, and every connection is turned
-// away, except while somebody waits in Next.
+// Connect starts listening. Visits aside, nothing is dialled and every connection
+// is turned away, except while somebody waits in Next.
 func Connect(opts Options) *Connector { return connect(opts, spoken) }
 
 func connect(opts Options, speaks versions) *Connector {
@@ -139,11 +141,8 @@ func (c *Connector) accept() {
 	for {
 		raw, err := c.opts.Listener.Accept()
 		if err == nil {
-			if s := c.search.Load(); s != nil {
-				s.admit(raw)
-			} else {
-				raw.Close()
-			}
+			c.lobby.enter(raw)
+			c.accepting.Go(func() { c.sort(raw) })
 			continue
 		}
 		if errors.Is(err, net.ErrClosed) {

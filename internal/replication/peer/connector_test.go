@@ -258,12 +258,13 @@ func TestStrangersAreBoundedAndLockNobodyOut(t *testing.T) {
 		defer c.Close()
 		strangers = append(strangers, c)
 	}
-	s := r.connectors[0].search.Load()
-	s.mu.Lock()
-	if len(s.inbound) > maxInbound {
-		t.Errorf("a holds %d strangers", len(s.inbound))
+	for _, l := range []*lobby{&r.connectors[0].lobby, &r.connectors[0].search.Load().inbound} {
+		l.mu.Lock()
+		if len(l.waiting) > maxInbound {
+			t.Errorf("a holds %d strangers", len(l.waiting))
+		}
+		l.mu.Unlock()
 	}
-	s.mu.Unlock()
 	r.await(a, r.next(1))
 	for _, c := range strangers {
 		c.SetDeadline(time.Now().Add(patience))

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"io"
 	"net"
-	"slices"
 	"sync"
 	"time"
 
@@ -65,7 +64,7 @@ type search struct {
 	mu      sync.Mutex
 	conns   [streamCount]conn
 	count   int
-	inbound []net.Conn // oldest first
+	inbound lobby
 }
 
 func newSearch(ctx context.Context, c *Connector) *search {
@@ -179,8 +178,7 @@ func (s *search) dial(agree func(conn) (label, error)) bool {
 	return err == nil
 }
 
-// admit takes an accepted connection. When there are too many, the oldest goes:
-// were it the newest, idle strangers could lock the peer out.
+// admit takes an accepted connection.
 func (s *search) admit(raw net.Conn) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -188,11 +186,7 @@ func (s *search) admit(raw net.Conn) {
 		raw.Close()
 		return
 	}
-	if len(s.inbound) == maxInbound {
-		s.inbound[0].Close()
-		s.inbound = s.inbound[1:]
-	}
-	s.inbound = append(s.inbound, raw)
+	s.inbound.enter(raw)
 	s.tasks.Go(func() {
 		ctx, cancel := context.WithTimeout(s.ctx, attemptTimeout)
 		defer cancel()
@@ -200,9 +194,7 @@ func (s *search) admit(raw net.Conn) {
 		s.establish(ctx, raw, raw.RemoteAddr().String(), tls.Server, func(c conn) (label, error) {
 			return s.answer(ctx, c)
 		})
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.inbound = slices.DeleteFunc(s.inbound, func(c net.Conn) bool { return c == raw })
+		s.inbound.leave(raw)
 	})
 }
 

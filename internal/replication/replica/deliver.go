@@ -15,6 +15,9 @@ import (
 // Receive implements backend.Store. The body goes to the peer before it is durable
 // here, so that the two syncs overlap; without a fact that names it, it means nothing.
 func (r *Replica) Receive(ctx context.Context, from io.Reader) (backend.Body, error) {
+	if err := r.admitMail(ctx); err != nil {
+		return nil, err
+	}
 	pin, err := r.opts.Bodies.Put(ctx, from, func(id mailbox.ContentID, record []byte) {
 		if l := r.state.Load().link; l != nil {
 			l.carrier.Push(id, record)

@@ -3,7 +3,6 @@ package replica
 import (
 	"math"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/protocol"
@@ -13,8 +12,7 @@ import (
 type lease struct {
 	mu sync.Mutex
 	protocol.Lease
-	waits   map[*command]wait
-	meeting atomic.Bool // there is a connection to the peer, even if it isn't the link yet
+	waits map[*command]wait
 }
 
 // wait is a command's wait for the peer. It lasts between the command's calls, or a lease could be

@@ -19,9 +19,6 @@ import (
 	"twinbox.dev/twinbox/internal/support/workerpool"
 )
 
-// ErrLinked is Resume's refusal.
-var ErrLinked = errors.New("the peer is there, so no override is needed")
-
 var (
 	errLapsed      = errors.New("the lease lapsed: the peer doesn't answer, or its disk doesn't")
 	errCannotStore = errors.New("can't store the peer's mail")
@@ -66,7 +63,7 @@ type link struct {
 func (r *Replica) keepLinked() {
 	var backoff time.Duration
 	for id := uint64(1); ; id++ {
-		conn, err := r.opts.Peer.Next(r.ctx)
+		conn, err := r.nextLink()
 		if err != nil {
 			return
 		}
@@ -81,7 +78,7 @@ func (r *Replica) keepLinked() {
 		}
 		// An outage is redialled at once. But a peer that answers and can't do
 		// its part would hold our clients up again with every new link.
-		if !errors.Is(err, errSlowPeer) && !errors.Is(err, errCannotStore) && !errors.Is(err, protocol.ErrOtherPair) {
+		if !errors.Is(err, errSlowPeer) && !errors.Is(err, errCannotStore) && !needsOperator(err) {
 			continue
 		}
 		if time.Since(began) > 10*r.opts.Lease {
@@ -97,8 +94,6 @@ func (r *Replica) keepLinked() {
 
 // runLink returns why the link ended, once nothing is left of it.
 func (r *Replica) runLink(id uint64, conn *peer.Link) error {
-	r.lease.meeting.Store(true)
-	defer r.lease.meeting.Store(false)
 	ctx, cancel := context.WithCancel(r.ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { conn.Close(nil) })
@@ -161,41 +156,23 @@ func (l *link) meet() (protocol.Disk, error) {
 	}
 	timeout := time.AfterFunc(2*r.opts.Lease, func() { l.Close(errHandshake) })
 	defer timeout.Stop()
-	r.diskMu.Lock() // an override that is under way must be in the hello
-	ours := r.store.Disk().Hello(uint32(time.Now().Unix()))
-	ours.Full, ours.Dirty = r.opts.Bodies.Full(), r.store.Queue().Accounts
-	r.diskMu.Unlock()
-	r.lease.introduce(&ours, r.now(), r.pace())
-	l.Control.Send(codec.Append(nil, &ours))
-	var theirs protocol.Hello
-	if err := receive(l.Control, &theirs); err != nil {
-		return protocol.Disk{}, err
+	m, err := r.meet(l.ctx, l.Link, func(ours *protocol.Hello) {
+		ours.Full, ours.Dirty = r.opts.Bodies.Full(), r.store.Queue().Accounts
+		r.lease.introduce(ours, r.now(), r.pace())
+	})
+	if err != nil {
+		return m.disk, err
 	}
+	ours, theirs := m.ours, m.theirs
 	l.peerFull, l.peerDirty, l.peerAway = theirs.Full, theirs.Dirty, theirs.Past == protocol.Away
 	l.peerRestarted = theirs.Position().Epoch != ours.PeerPosition().Epoch
-	met, err := protocol.Meet(ours, theirs)
-	if errors.Is(err, protocol.ErrOtherPair) {
-		err = fmt.Errorf("%w (ours is %x, the peer's %x): correct `data` or `peer.address`, or empty the wrong folder and its witness", err, ours.Pair, theirs.Pair)
-	}
-	if err != nil {
-		return met, err
-	}
 	l.loose = protocol.Loose(ours, theirs)
 	// After a loose link the disk may be merely idle. A large join then takes long, and to give it up would promote its mail again.
 	l.mustJoin, r.wasLoose = protocol.MustJoin(ours, theirs) || r.wasLoose, l.loose
 	if l.slowSide = theirs.Side; ours.Slow {
 		l.slowSide = ours.Side
 	}
-	if met.Birth != ours.Birth {
-		r.log.Warn("the data folder is old or empty: rebuilding it from the peer")
-	}
-	if !ours.MayServe() {
-		r.lease.back(r.now()) // or the clients that are waiting would be served alone, a moment before the link
-	}
-	return r.updateDisk(func(d *protocol.Disk) error {
-		*d = met
-		return nil
-	})
+	return m.disk, nil
 }
 
 func (l *link) whyLoose() error {

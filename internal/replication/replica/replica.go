@@ -51,6 +51,7 @@ type Replica struct {
 	repairing sync.Map // of the content ids that are being fetched again
 	counts    counts
 	hooks     hooks
+	met       atomic.Pointer[context.Context] // of the last link on which the disks met
 	linkErr   atomic.Pointer[error]
 	gaveUp    atomic.Int64 // the Moment at which a client ended this link, or 0
 	wasLoose  bool         // the last link; only keepLinked uses it
@@ -70,6 +71,9 @@ type state struct {
 	drained  bool // we have told the peer so, on this link
 	closed   bool
 	replaced chan struct{}
+
+	takesMail bool
+	retired   bool // this machine has had a successor
 }
 
 // linked reports whether there is a link on which accounts join.
@@ -85,12 +89,9 @@ func Start(o Options) *Replica {
 	r.state.Store(&state{since: r.started, replaced: make(chan struct{})})
 	disk := r.store.Disk()
 	r.setDisk(disk)
-	switch {
-	case disk.Old:
-		r.log.Warn("the data folder is old or empty: taking deliveries, but answering no IMAP until the peer has refilled it")
-	case disk.Unwitnessed:
-		r.log.Warn("the witness is missing: answering no IMAP until the peer has confirmed that the data folder is current")
-	}
+	r.explainDisk(disk)
+	o.Peer.OnVisit(r.host)
+	r.workers.Go(r.keepVisiting)
 	r.workers.Go(r.keepLinked)
 	r.workers.Go(r.keepAwake)
 	r.workers.Go(func() {
@@ -122,32 +123,9 @@ func (r *Replica) setState(change func(*state)) {
 func (r *Replica) setDisk(d protocol.Disk) {
 	r.setState(func(s *state) {
 		s.self = merge.Self{Side: d.Side, Epoch: d.Position().Epoch, Base: d.Base, RetryWindow: r.retryWindow(), Births: d.Births}
-		s.mayServe = d.MayServe()
+		s.mayServe, s.takesMail, s.retired = d.MayServe(), d.TakesMail(), d.Replaced
 	})
 	r.spareBodies()
-}
-
-func (r *Replica) updateDisk(change func(*protocol.Disk) error) (protocol.Disk, error) {
-	r.diskMu.Lock()
-	defer r.diskMu.Unlock()
-	d, err := r.store.Update(change)
-	if err == nil {
-		r.setDisk(d)
-	}
-	return d, err
-}
-
-// Resume makes a server whose disk is old or empty serve what it has, for when the
-// peer is gone for good. It does nothing while the peer is there.
-func (r *Replica) Resume() error {
-	_, err := r.updateDisk(func(d *protocol.Disk) error {
-		if r.lease.meeting.Load() {
-			return ErrLinked
-		}
-		d.Resume(r.store.WitnessAtStart(), uint32(time.Now().Unix()))
-		return nil
-	})
-	return err
 }
 
 // Close lets the rounds that are under way finish, and hands the lease back,

@@ -183,7 +183,7 @@ func TestADiskThatTurnsUpLateBringsNoDeletedMailBack(t *testing.T) {
 	})
 }
 
-// While the sides are apart, the peer may have an empty disk, to which a retry is new mail.
+// While the sides are apart, the peer may be a new machine, to which a retry is new mail.
 func TestNoTombstoneExpiresWhileApart(t *testing.T) {
 	t.Parallel()
 	story(t, func(r *rig) {
@@ -194,8 +194,7 @@ func TestNoTombstoneExpiresWhileApart(t *testing.T) {
 		r.must(r.mark(a, "u0", "retried", mailbox.Deleted))
 		r.settle()
 		r.wire.cut()
-		r.restore(b, vfs.NewCrashableMem())
-		r.start(b)
+		r.restart(b, vfs.NewCrashableMem())
 		r.must(r.send(b, "u0", "retried", 0))
 		time.Sleep(2 * window)
 		r.wire.repair()

@@ -33,6 +33,7 @@ type syncer struct {
 	disk        protocol.Disk
 	diskChanged bool
 	highest     atomic.Uint32 // disk.Highest is at least this
+	marks       marks
 }
 
 type callback struct {
@@ -207,6 +208,9 @@ func (s *Store) Update(change func(*protocol.Disk) error) (protocol.Disk, error)
 	err := change(&d)
 	if err == nil {
 		d.Highest = max(d.Highest, s.disk.Highest) // change may put back an earlier copy
+		if d.Clear = d.Clear && s.disk.Clear; d.Clear != s.disk.Clear {
+			s.marks.ticket = s.ticket()
+		}
 		s.disk, s.diskChanged = d.Clone(), true
 	}
 	t := s.ticket()
@@ -229,6 +233,3 @@ func (s *Store) NoteValidity(v uint32) {
 		s.highest.Store(s.disk.Highest)
 	}
 }
-
-// WitnessAtStart returns what the witness said before this epoch, or nil.
-func (s *Store) WitnessAtStart() *protocol.Witness { return s.witness.atStart }

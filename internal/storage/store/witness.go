@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"reflect"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,14 +17,17 @@ import (
 	"twinbox.dev/twinbox/internal/storage/disk"
 )
 
-// The witness file is a checksum, a length and a protocol.Witness. It is
-// far smaller than a sector, so it is overwritten in place.
-const witnessSize = 128
+// The witness file is a checksum, a length and a protocol.Witness. It fits
+// in a sector, so it is overwritten in place.
+const (
+	witnessSize   = 512
+	witnessHeader = 4 + 2
+)
 
 type witness struct {
 	file     vfs.File
 	path     string
-	atStart  *protocol.Witness
+	last     protocol.Witness // only the syncer uses it
 	unsynced atomic.Bool
 }
 
@@ -46,18 +50,19 @@ func readWitness(fsys vfs.FS, path string) (*protocol.Witness, error) {
 	}
 	var w protocol.Witness
 	if len(data) != witnessSize || binary.BigEndian.Uint32(data) != crc32.ChecksumIEEE(data[4:]) ||
-		codec.Decode(data[5:min(5+int(data[4]), witnessSize)], &w) != nil {
+		codec.Decode(data[witnessHeader:min(witnessHeader+int(binary.BigEndian.Uint16(data[4:])), witnessSize)], &w) != nil {
 		return nil, nil
 	}
 	return &w, nil
 }
 
 func openWitness(fsys vfs.FS, path string, atStart *protocol.Witness) (*witness, error) {
-	w := &witness{path: path, atStart: atStart}
+	w := &witness{path: path}
 	err := makeDir(fsys, fsys.PathDir(path))
 	if err == nil && atStart == nil {
 		w.file, err = fsys.Create(path, vfs.WriteCategoryUnspecified)
 	} else if err == nil {
+		w.last = *atStart
 		w.file, err = fsys.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	}
 	if err == nil {
@@ -73,15 +78,22 @@ func (w *witness) explain(err error) error {
 	return nil
 }
 
+// write leaves the sync for later, except where a witness that was behind would mislead.
 func (w *witness) write(seen protocol.Witness) error {
-	if seen.Pair == 0 && w.atStart != nil {
-		seen.Pair = w.atStart.Pair // an empty disk doesn't know yet
+	if reflect.DeepEqual(seen, w.last) {
+		return nil
 	}
 	var data [witnessSize]byte
-	data[4] = byte(len(codec.Append(data[5:5], &seen)))
+	binary.BigEndian.PutUint16(data[4:], uint16(len(codec.Append(data[witnessHeader:witnessHeader], &seen))))
 	binary.BigEndian.PutUint32(data[:], crc32.ChecksumIEEE(data[4:]))
 	_, err := w.file.WriteAt(data[:], 0)
 	w.unsynced.Store(true)
+	if err == nil && (w.last.Clear && !seen.Clear || w.last.Machine != seen.Machine) {
+		err = w.file.SyncData()
+	}
+	if err == nil {
+		w.last = seen
+	}
 	return w.explain(err)
 }
 

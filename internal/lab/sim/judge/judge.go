@@ -142,6 +142,9 @@ func (j *Account) DiskLost(side mailbox.Side, copied Tick, survives func(mailbox
 	}
 }
 
+// Declared notes that a side was told that its peer is gone. Until Repaired, that may renumber as a lost disk does.
+func (j *Account) Declared() { j.diskLost, j.repairing = j.clock.Tick(), true }
+
 // Repaired notes that both disks are whole again.
 func (j *Account) Repaired() {
 	if j.repairing {

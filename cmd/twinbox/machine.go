@@ -1,0 +1,61 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"twinbox.dev/twinbox/internal/replication/replica"
+)
+
+const declareGoneRisks = `This tells side %s that its peer's machine is lost, witness and all.
+
+  - Mail that has been shown here since the sides last agreed gets new UIDs now, once. Mail that comes from now on
+    keeps its UIDs when the new machine is rebuilt, however long that takes.
+  - If the peer comes back with its disk after all, the sides merge as after any outage. But if either disk is
+    lost before they have, a client may see a wrong message under a cached number.
+
+If only the peer's disk is lost, don't do this: replace the disk, and leave the witness as it is.
+`
+
+type declareGoneCommand struct {
+	configFlag
+	riskFlag
+}
+
+func (c declareGoneCommand) Run() error {
+	server, err := c.local()
+	if err != nil {
+		return err
+	}
+	ctx, side := context.Background(), server.config.Side()
+	p, err := server.status(ctx)
+	if err != nil {
+		return fmt.Errorf("%w; the server must be running", err)
+	}
+	if p.Sides[side].Linked {
+		return replica.ErrLinked
+	}
+	fmt.Printf(declareGoneRisks, side)
+	if err := c.confirm(p.Sides[side.Peer()]); err != nil {
+		return err
+	}
+	if err := server.DeclareGone(ctx); err != nil {
+		return err
+	}
+	fmt.Printf("Side %s has noted that. Its mail is on one disk until it has a peer: see docs/runbook/replace-a-disk.md.\n", side)
+	return nil
+}
+
+type reinstateCommand struct{ configFlag }
+
+func (c reinstateCommand) Run() error {
+	server, err := c.local()
+	if err != nil {
+		return err
+	}
+	if err := server.Reinstate(context.Background()); err != nil {
+		return err
+	}
+	fmt.Printf("This machine is side %s again. It is rebuilt from its peer as soon as the machine that replaced it has stopped.\n", server.config.Side())
+	return nil
+}

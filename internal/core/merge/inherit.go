@@ -1,0 +1,22 @@
+package merge
+
+import "slices"
+
+// Inherit takes over the changes that a replaced machine never got to tell. They count as an old
+// disk's would. But our peer is its successor, which lacks them too, so they go into our log as our own.
+func (a *Account) Inherit(changes []Change, epochs []uint64) {
+	news := slices.DeleteFunc(slices.Clone(changes), func(ch Change) bool { return ch.Vacates || a.Heard.Has(ch.Position, epochs) })
+	if len(news) == 0 {
+		return
+	}
+	a.Merge(news, epochs)
+	a.retellTree()
+	for _, ch := range news {
+		if ch.Message == nil {
+			continue
+		}
+		if m := a.Message(ch.Message.ID); m != nil {
+			a.recordMessage(m.Message, ch.Creates, ours)
+		}
+	}
+}

@@ -1,0 +1,91 @@
+package protocol
+
+import (
+	"slices"
+
+	"twinbox.dev/twinbox/internal/core/codec"
+	"twinbox.dev/twinbox/internal/core/ledger"
+)
+
+// maxWitnessed is how many epochs a witness remembers. It must fit in a sector.
+const maxWitnessed = 16
+
+// Witness is kept outside the data folder, so that it isn't rolled back with it.
+type Witness struct {
+	Pair uint64
+	// Epochs has the machine's latest starts, on whatever disk, with how far each got.
+	Epochs  History
+	Highest uint32
+	Machine uint64
+	// Clear says that this side has no live mark: clients have seen nothing that the peer doesn't account for.
+	Clear bool
+}
+
+// Code implements codec.Record.
+func (w *Witness) Code(c *codec.Coder) {
+	codec.Int(c, 1, &w.Pair)
+	codec.List(c, 2, (*[]ledger.Position)(&w.Epochs))
+	codec.Int(c, 3, &w.Highest)
+	codec.Int(c, 4, &w.Machine)
+	codec.Bool(c, 5, &w.Clear)
+}
+
+// History has an item for each start, oldest first. Numbers alone prove nothing: a restored disk counts upwards too.
+type History []ledger.Position
+
+func (h History) has(p ledger.Position) bool {
+	return slices.ContainsFunc(h, func(e ledger.Position) bool { return e.Epoch == p.Epoch && e.Seq >= p.Seq })
+}
+
+func (h History) last() (p ledger.Position) {
+	if len(h) > 0 {
+		p = h[len(h)-1]
+	}
+	return p
+}
+
+// Witness returns what the witness should say once the disk is durable. An empty
+// folder leaves it as it was, so that the real disk is still sound when it is mounted.
+func (d *Disk) Witness() Witness {
+	w := Witness{Pair: max(d.Pair, d.Awaits), Epochs: d.Witnessed, Highest: max(d.Highest, d.Base), Machine: d.Machine, Clear: d.Clear}
+	if d.Awaits == 0 || len(w.Epochs) == 0 {
+		w.Epochs = slices.Concat(w.Epochs[max(0, len(w.Epochs)+1-maxWitnessed):], History{*d.Position()})
+	}
+	return w
+}
+
+// Start opens an epoch with a random id. w is nil if there is no witness. The result
+// must be durable before the witness is written again, so that a crash can't hide the finding.
+func (d *Disk) Start(epoch uint64, w *Witness) error {
+	switch {
+	case w == nil:
+		d.Unwitnessed, d.Vouched = d.Pair != 0, false
+		w = &Witness{Machine: epoch}
+	case d.has(w.Epochs.last()):
+	case w.Pair != 0 && d.Pair != 0 && w.Pair != d.Pair:
+		return ErrOtherPair
+	default:
+		d.FindOld()
+		d.Vouched = true
+	}
+	if d.Awaits = 0; d.Pair == 0 {
+		d.Awaits = w.Pair
+	}
+	d.Witnessed, d.Highest, d.Machine, d.Clear = w.Epochs, w.Highest, w.Machine, w.Clear
+	d.Epochs = append(d.Epochs, ledger.Position{Epoch: epoch})
+	return nil
+}
+
+// MayClear reports whether the disk is in a state to say that its side has no live mark.
+func (d *Disk) MayClear() bool { return d.MayServe() && d.Refilled() && !d.Resumed }
+
+// harmless reports whether the disk that d stands in for is known to have shown clients nothing beyond
+// what the peer has. A clear witness proves that only if it is not itself old: it must have found
+// the disk old by itself, and have got as far as the peer knows this side to have got.
+func (d *Disk) harmless(peer *Disk) bool {
+	known := peer.PeerPosition()
+	if d.Pair == 0 && d.has(known) && !peer.Rebuilt {
+		return true // the peer has counted this loss already, at a meeting that broke off
+	}
+	return d.Vouched && d.Clear && d.Witness().Epochs.has(known)
+}

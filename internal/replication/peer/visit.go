@@ -1,0 +1,144 @@
+package peer
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"time"
+)
+
+// A Visit is one connection between machines of the two sides, authenticated like a link but no part of one.
+// So it can be made while the other side is linked to somebody else. The two ends take turns.
+type Visit struct {
+	conn
+	pool   framePool
+	detach func() bool
+}
+
+// knock is a visit's first byte. No TLS record begins with it.
+const knock = 'V'
+
+// visitPatience is how long one end waits for the other's next frame, which may wait for a disk.
+const visitPatience = time.Minute
+
+// Visit connects to the other side. The visit ends with ctx at the latest.
+func (c *Connector) Visit(ctx context.Context) (*Visit, error) {
+	if c.unusable != nil {
+		return nil, c.unusable
+	}
+	dialling, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	raw, err := c.opts.Dial(dialling, "tcp", c.opts.Address)
+	if err != nil {
+		return nil, err
+	}
+	return c.beginVisit(ctx, raw, true)
+}
+
+// OnVisit says who receives visits. It may be called for several at once, and Close waits for it.
+func (c *Connector) OnVisit(host func(*Visit)) { c.host.Store(&host) }
+
+func (c *Connector) beginVisit(ctx context.Context, raw net.Conn, visiting bool) (_ *Visit, err error) {
+	v := &Visit{conn: conn{socket: newSocket(raw)}, detach: context.AfterFunc(ctx, func() { raw.Close() })}
+	raw.SetDeadline(time.Now().Add(attemptTimeout))
+	if v.tls = tls.Server(v.socket, c.identity.config); visiting {
+		v.tls = tls.Client(v.socket, c.identity.config)
+		_, err = raw.Write([]byte{knock})
+	}
+	if v.in = bufio.NewReader(v.tls); err == nil {
+		err = v.tls.Handshake()
+	}
+	if err == nil {
+		err = c.identity.check(v.tls.ConnectionState().PeerCertificates[0])
+	}
+	if err != nil {
+		v.Close()
+		return nil, err
+	}
+	return v, nil
+}
+
+// Send sends a frame.
+func (v *Visit) Send(frame []byte) error {
+	v.socket.SetDeadline(time.Now().Add(visitPatience))
+	_, err := v.tls.Write(appendFrame(nil, frame))
+	return err
+}
+
+// Receive returns the next frame.
+func (v *Visit) Receive() ([]byte, error) {
+	v.socket.SetDeadline(time.Now().Add(visitPatience))
+	return readFrame(v.in, MaxFrame, &v.pool)
+}
+
+// Close ends the visit.
+func (v *Visit) Close() {
+	v.detach()
+	v.socket.Close()
+}
+
+// A lobby holds accepted connections until it is known what they are for.
+type lobby struct {
+	mu      sync.Mutex
+	waiting []net.Conn // oldest first
+}
+
+// enter makes room by closing the oldest: were it the newest, idle strangers could lock the peer out.
+func (l *lobby) enter(raw net.Conn) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.waiting) == maxInbound {
+		l.waiting[0].Close()
+		l.waiting = l.waiting[1:]
+	}
+	l.waiting = append(l.waiting, raw)
+}
+
+func (l *lobby) leave(raw net.Conn) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.waiting = slices.DeleteFunc(l.waiting, func(c net.Conn) bool { return c == raw })
+}
+
+// sort takes a connection from the lobby to the host of visits, or to the search for a link, or else closes it.
+func (c *Connector) sort(raw net.Conn) {
+	var first [1]byte
+	detach := context.AfterFunc(c.ctx, func() { raw.Close() })
+	raw.SetReadDeadline(time.Now().Add(attemptTimeout))
+	_, err := io.ReadFull(raw, first[:])
+	raw.SetReadDeadline(time.Time{})
+	detach()
+	switch host, s := c.host.Load(), c.search.Load(); {
+	case err == nil && first[0] == knock && host != nil && c.unusable == nil:
+		v, err := c.beginVisit(c.ctx, raw, false)
+		if c.lobby.leave(raw); err == nil {
+			defer v.Close()
+			(*host)(v)
+		}
+	case err == nil && first[0] != knock && s != nil:
+		c.lobby.leave(raw)
+		s.admit(&peeked{raw, first[:]})
+	default:
+		c.lobby.leave(raw)
+		raw.Close()
+	}
+}
+
+// peeked is a connection with its first byte put back.
+type peeked struct {
+	net.Conn
+	first []byte
+}
+
+func (p *peeked) Read(into []byte) (int, error) {
+	if len(p.first) == 0 {
+		return p.Conn.Read(into)
+	}
+	n := copy(into, p.first)
+	p.first = p.first[n:]
+	return n, nil
+}

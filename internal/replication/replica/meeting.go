@@ -1,0 +1,166 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"twinbox.dev/twinbox/internal/core/codec"
+	"twinbox.dev/twinbox/internal/core/protocol"
+	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/replication/peer"
+)
+
+// This file has what two disks make of each other, and what the operator can say of them.
+
+// Why an operator's word is refused.
+var (
+	ErrLinked      = errors.New("the peer is there, so nothing was changed")
+	ErrReplaced    = errors.New("this machine has been replaced: to put it back into service, run `twinbox reinstate` first")
+	ErrNotReplaced = errors.New("this machine has not been replaced, so nothing was changed")
+	ErrNotSound    = errors.New("this side's own disk is not known to be current and complete: see `twinbox resume`")
+)
+
+// meeting is how a link began.
+type meeting struct {
+	ours, theirs protocol.Hello
+	disk         protocol.Disk // as it is stored now
+}
+
+// meet exchanges hellos, and stores what follows from them. introduce adds to ours what isn't the disk's.
+// ctx must end once the link has, and no step can use it any more.
+func (r *Replica) meet(ctx context.Context, conn *peer.Link, introduce func(*protocol.Hello)) (m meeting, err error) {
+	r.diskMu.Lock() // an operator's word comes before the hello, or after the outcome
+	defer r.diskMu.Unlock()
+	m.ours = r.store.Disk().Hello(uint32(time.Now().Unix()))
+	introduce(&m.ours)
+	conn.Control.Send(codec.Append(nil, &m.ours))
+	if err := receive(conn.Control, &m.theirs); err != nil {
+		return m, err
+	}
+	met, err := protocol.Meet(m.ours, m.theirs)
+	switch {
+	case errors.Is(err, protocol.ErrOtherPair):
+		return m, fmt.Errorf("%w (ours is %x, the peer's %x): correct `data` or `peer.address`, or empty the wrong folder and its witness", err, m.ours.Pair, m.theirs.Pair)
+	case errors.Is(err, protocol.ErrBothEmpty):
+		return m, fmt.Errorf("%w: stop both sides and mount their disks, or restore a backup; to start again with no mail, run `twinbox resume` on one side", err)
+	case errors.Is(err, protocol.ErrReplaced):
+		return m, errors.Join(err, r.retire())
+	case err != nil:
+		return m, err
+	}
+	if met.Birth != m.ours.Birth {
+		r.log.Warn("the data folder is old or empty: rebuilding it from the peer", "uids_jump", met.Harmful != m.theirs.Harmful)
+	}
+	if !m.ours.MayServe() {
+		r.lease.back(r.now()) // or the clients that are waiting would be served alone, a moment before the link
+	}
+	r.met.Store(&ctx)
+	m.disk, err = r.changeDisk(func(d *protocol.Disk) error {
+		*d = met
+		return nil
+	})
+	return m, err
+}
+
+// needsOperator reports whether a meeting failed in a way that the next one will too.
+func needsOperator(err error) bool {
+	return errors.Is(err, protocol.ErrOtherPair) || errors.Is(err, protocol.ErrBothEmpty)
+}
+
+// withPeer reports whether the link of the last meeting is still there.
+func (r *Replica) withPeer() bool {
+	link := r.met.Load()
+	return link != nil && (*link).Err() == nil
+}
+
+func (r *Replica) updateDisk(change func(*protocol.Disk) error) (protocol.Disk, error) {
+	r.diskMu.Lock()
+	defer r.diskMu.Unlock()
+	return r.changeDisk(change)
+}
+
+// changeDisk needs diskMu.
+func (r *Replica) changeDisk(change func(*protocol.Disk) error) (protocol.Disk, error) {
+	d, err := r.store.Update(change)
+	if err == nil {
+		r.setDisk(d)
+	}
+	return d, err
+}
+
+// explainDisk says at the start why clients won't be served.
+func (r *Replica) explainDisk(d protocol.Disk) {
+	switch {
+	case d.Replaced:
+		r.log.Error(replacedAdvice)
+	case d.Awaits != 0:
+		r.log.Warn("the data folder is empty, though this side has had mail: deferring deliveries and answering no IMAP until a peer that has the mail refills it. Is the disk mounted?")
+	case d.Old:
+		r.log.Warn("the data folder is old or empty: taking deliveries, but answering no IMAP until the peer has refilled it")
+	case d.Unwitnessed:
+		r.log.Warn("the witness is missing: answering no IMAP until the peer has confirmed that the data folder is current")
+	}
+}
+
+// admitMail refuses mail that would be stranded here. An empty folder gives its peer a lease to turn up, as it mostly does at once.
+func (r *Replica) admitMail(ctx context.Context) error {
+	s := r.state.Load()
+	if s.takesMail {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, r.opts.Lease)
+	defer cancel()
+	for ; !s.takesMail; s = r.state.Load() {
+		if s.retired || await(ctx, s.replaced) != nil {
+			return backend.ErrOutOfService
+		}
+	}
+	return nil
+}
+
+// Resume makes a server whose disk is old or empty serve what it has, for when the
+// peer is gone for good. It does nothing while the peer is there.
+func (r *Replica) Resume() error {
+	return r.withoutPeer(func(d *protocol.Disk) error {
+		d.Resume(uint32(time.Now().Unix()))
+		return nil
+	})
+}
+
+// DeclarePeerGone has the UIDs jump now, and not when the peer's machine is replaced. It does nothing while the peer is there.
+func (r *Replica) DeclarePeerGone() error {
+	return r.withoutPeer(func(d *protocol.Disk) error {
+		if !d.DeclarePeerGone() {
+			return ErrNotSound
+		}
+		return nil
+	})
+}
+
+func (r *Replica) withoutPeer(change func(*protocol.Disk) error) error {
+	_, err := r.updateDisk(func(d *protocol.Disk) error {
+		switch {
+		case r.withPeer():
+			return ErrLinked
+		case d.Replaced:
+			return ErrReplaced
+		}
+		return change(d)
+	})
+	return err
+}
+
+// Reinstate puts a machine that has been replaced back into service, as an old disk.
+func (r *Replica) Reinstate() error {
+	_, err := r.updateDisk(func(d *protocol.Disk) error {
+		if !d.Replaced {
+			return ErrNotReplaced
+		}
+		d.Reinstate(rand.Uint64() | 1)
+		return nil
+	})
+	return err
+}

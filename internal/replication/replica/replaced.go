@@ -1,0 +1,297 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"strings"
+
+	"twinbox.dev/twinbox/internal/core/codec"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/core/protocol"
+	"twinbox.dev/twinbox/internal/replication/peer"
+	"twinbox.dev/twinbox/internal/storage/body"
+	"twinbox.dev/twinbox/internal/storage/store"
+)
+
+// A side that has no link may be a machine that was replaced, whose peer is linked to the successor (see protocol's
+// machine.go). So it visits the other side, sends its hello, and is answered yes or no. After a yes it hands over its log:
+// a bequest and the bodies that it needs, which the host answers with yes once they are durable, and then the next.
+
+const replacedAdvice = "this machine has been replaced by another: deferring deliveries, answering no IMAP, and handing over the mail that only it has. " +
+	"Switch it off when `twinbox status` says so, or see `twinbox reinstate`"
+
+const (
+	bequestBytes = 4 << 20   // of bodies, or one large one
+	bodyFrame    = 256 << 10 // a body is several, and then an empty one
+)
+
+// bequest is a part of one account's log.
+type bequest struct {
+	account string
+	changes []merge.Change
+}
+
+func (b *bequest) Code(c *codec.Coder) {
+	codec.String(c, 1, &b.account)
+	codec.List(c, 2, &b.changes)
+}
+
+func say(v *peer.Visit, yes bool) error {
+	if yes {
+		return v.Send([]byte{1})
+	}
+	return v.Send(nil)
+}
+
+func hear(v *peer.Visit) (yes bool, err error) {
+	frame, err := v.Receive()
+	return len(frame) > 0, err
+}
+
+// nextLink waits for a connection to the peer. A replaced machine looks for none, or it might get in before its successor.
+func (r *Replica) nextLink() (*peer.Link, error) {
+	for {
+		if err := r.awaitRetired(r.ctx, false); err != nil {
+			return nil, err
+		}
+		ctx, cancel := context.WithCancel(r.ctx)
+		go func() {
+			_ = r.awaitRetired(ctx, true) // either way the search is over
+			cancel()
+		}()
+		conn, err := r.opts.Peer.Next(ctx)
+		if cancel(); !errors.Is(err, context.Canceled) {
+			return conn, err
+		}
+	}
+}
+
+func (r *Replica) awaitRetired(ctx context.Context, retired bool) error {
+	for s := r.state.Load(); s.retired != retired; s = r.state.Load() {
+		if err := await(ctx, s.replaced); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// retire needs diskMu.
+func (r *Replica) retire() error {
+	if r.state.Load().retired {
+		return nil
+	}
+	r.log.Error(replacedAdvice)
+	_, err := r.changeDisk(func(d *protocol.Disk) error {
+		d.Replaced = true
+		return nil
+	})
+	return err
+}
+
+// keepVisiting begins at once and is frequent, so that a replaced machine hears of it within the lease that it waits before it serves alone.
+func (r *Replica) keepVisiting() {
+	for ok := true; ok; ok = r.sleep(r.opts.Lease / 2) {
+		if handedOver := r.state.Load().retired && r.store.Queue().Changes == 0; r.withPeer() || handedOver {
+			continue
+		}
+		if err := r.visit(); err != nil {
+			r.log.Debug("visiting the other side", "error", err) // the search for a link reports the same trouble
+		}
+	}
+}
+
+func (r *Replica) visit() error {
+	v, err := r.opts.Peer.Visit(r.ctx)
+	if err != nil {
+		return err
+	}
+	defer v.Close()
+	asked := r.store.Disk()
+	if err := v.Send(codec.Append(nil, &asked)); err != nil {
+		return err
+	}
+	if replaced, err := hear(v); !replaced {
+		return err
+	}
+	r.diskMu.Lock()
+	now := r.store.Disk()
+	stands := now.Machine == asked.Machine && now.Birth == asked.Birth && !r.withPeer()
+	if stands {
+		err = r.retire()
+	}
+	if r.diskMu.Unlock(); err != nil || !stands {
+		return err
+	}
+	return each(r.ctx, r.store.Dirty, func(q store.Queued) error { return r.bequeath(v, q.Account) })
+}
+
+// bequeath hands over one account's log, unless the host can't take it now.
+func (r *Replica) bequeath(v *peer.Visit, name string) error {
+	a := r.acquire(name)
+	defer a.release()
+	for {
+		b, through := bequest{account: name}, uint64(0)
+		ticket, err := a.step(func(s *state) {
+			if s.retired && a.Stored < a.Own {
+				b.changes, through = a.Outbox(a.Stored, protocol.ChunkChanges, bequestBytes)
+			}
+		})
+		if err != nil || through == 0 {
+			return err
+		}
+		if err := r.store.Wait(ticket); err != nil {
+			return err
+		}
+		if err := r.sendBequest(v, b); err != nil {
+			return err
+		}
+		if taken, err := hear(v); !taken {
+			return err
+		}
+		if ticket, err = a.step(func(*state) { a.Confirm(through) }); err != nil {
+			return err
+		}
+		r.store.After(ticket, func() {})
+	}
+}
+
+func (r *Replica) sendBequest(v *peer.Visit, b bequest) error {
+	var err error
+	// One damaged body must not hold back the rest.
+	b.changes = slices.DeleteFunc(b.changes, func(ch merge.Change) bool {
+		if !ch.NeedsBody() || err != nil {
+			return false
+		}
+		if err = r.readBody(ch.Message, func([]byte) error { return nil }); !errors.Is(err, body.ErrDamaged) && !errors.Is(err, body.ErrMissing) {
+			return false
+		}
+		r.log.Error("can't hand over a message: if the other side never had it, it is lost", "account", b.account, "content", ch.Message.Content, "error", err)
+		err = nil
+		return true
+	})
+	if err == nil {
+		err = v.Send(codec.Append(nil, &b))
+	}
+	for _, ch := range b.changes {
+		if err == nil && ch.NeedsBody() {
+			err = errors.Join(r.readBody(ch.Message, v.Send), v.Send(nil))
+		}
+	}
+	return err
+}
+
+func (r *Replica) readBody(m *mailbox.Message, use func([]byte) error) error {
+	opened, err := r.opts.Bodies.Read(m.Content)
+	if err != nil {
+		return err
+	}
+	defer opened.Close()
+	buffer := make([]byte, min(m.Size, bodyFrame))
+	for at := int64(0); at < m.Size; at += bodyFrame {
+		part := buffer[:min(m.Size-at, bodyFrame)]
+		if n, err := opened.ReadAt(part, at); n < len(part) {
+			return err
+		}
+		if err := use(part); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// host answers a visit.
+func (r *Replica) host(v *peer.Visit) {
+	if !r.enlist() {
+		return
+	}
+	defer r.workers.Done()
+	defer context.AfterFunc(r.ctx, v.Close)()
+	var visitor protocol.Disk
+	if frame, err := v.Receive(); err != nil || codec.Decode(frame, &visitor) != nil {
+		return
+	}
+	disk := r.store.Disk()
+	replaced := disk.Replaces(&visitor) && !disk.Replaced
+	if say(v, replaced) != nil || !replaced {
+		return
+	}
+	if !visitor.Replaced {
+		r.log.Warn("a machine that has been replaced is running again: told it so, and taking over the mail that only it has")
+	}
+	for {
+		frame, err := v.Receive()
+		if err != nil {
+			return
+		}
+		taken, err := r.inherit(v, frame, &visitor)
+		if err != nil {
+			r.log.Warn("can't take over a replaced machine's mail now; it will try again", "error", err)
+		}
+		if err != nil || say(v, taken) != nil {
+			return
+		}
+	}
+}
+
+// inherit stores a bequest, unless the account is not ours, or our own records of it are being rebuilt.
+func (r *Replica) inherit(v *peer.Visit, frame []byte, visitor *protocol.Disk) (taken bool, err error) {
+	var b bequest
+	if codec.Decode(frame, &b) != nil || strings.ContainsRune(b.account, 0) {
+		return false, codec.ErrMalformed
+	}
+	for _, ch := range b.changes {
+		if !ch.NeedsBody() {
+			continue
+		}
+		frames := &bodyFrames{visit: v}
+		pin, err := r.opts.Bodies.Put(r.ctx, frames, nil)
+		if err != nil {
+			return false, err
+		}
+		defer pin.Release()
+		if pin.Content() != ch.Message.Content {
+			return false, body.ErrDamaged
+		}
+	}
+	if err := r.store.Admit(); err != nil {
+		return false, err
+	}
+	disk := r.store.Disk()
+	a := r.acquire(b.account)
+	defer a.release()
+	ticket, err := a.step(func(s *state) {
+		if taken = s.mayServe && a.Health() == merge.Sound && r.Owns(a.name); taken {
+			a.Want(false)
+			a.Inherit(b.changes, disk.EpochsWith(visitor))
+		}
+	})
+	if err != nil {
+		return false, err
+	}
+	return taken, r.store.Wait(ticket)
+}
+
+// bodyFrames reads one body of a bequest.
+type bodyFrames struct {
+	visit *peer.Visit
+	left  []byte
+	ended bool
+}
+
+func (f *bodyFrames) Read(p []byte) (n int, err error) {
+	if len(f.left) == 0 && !f.ended {
+		if f.left, err = f.visit.Receive(); err != nil {
+			return 0, errors.Join(io.ErrUnexpectedEOF, err)
+		}
+		f.ended = len(f.left) == 0
+	}
+	if f.ended {
+		return 0, io.EOF
+	}
+	n = copy(p, f.left)
+	f.left = f.left[n:]
+	return n, nil
+}

@@ -1,0 +1,45 @@
+package store
+
+// The witness says whether this side may have a live mark. If it doesn't, the loss of this disk renumbers nothing.
+
+// marks is guarded by diskMu.
+type marks struct {
+	noted  MarksNoted
+	ticket Ticket // at which the witness durably says so
+}
+
+// MarksNoted stands for the calls of NoteLiveMark so far.
+type MarksNoted uint64
+
+// NoteLiveMark has the witness say that this side may have a live mark. Call it whenever a view is to be shown under
+// one. It waits for no disk: that is durable with the ticket, and so with that of any commit that is made after the call.
+func (s *Store) NoteLiveMark() Ticket {
+	s.diskMu.Lock()
+	defer s.diskMu.Unlock()
+	if s.marks.noted++; s.disk.Clear {
+		s.disk.Clear, s.marks.ticket = false, s.ticket()
+	}
+	return s.marks.ticket
+}
+
+// MarksNoted is for ClearLiveMarks. Ask for it before finding out that no mark is live.
+func (s *Store) MarksNoted() MarksNoted {
+	s.diskMu.Lock()
+	defer s.diskMu.Unlock()
+	return s.marks.noted
+}
+
+// ClearLiveMarks has the witness say, soon, that this side has no live mark. It reports false, and
+// does nothing, if one has been noted since, or the disk is old or not yet rebuilt.
+func (s *Store) ClearLiveMarks(since MarksNoted) bool {
+	s.diskMu.Lock()
+	defer s.diskMu.Unlock()
+	if s.marks.noted != since || !s.disk.MayClear() {
+		return false
+	}
+	if !s.disk.Clear {
+		s.disk.Clear = true
+		s.Probe()
+	}
+	return true
+}
