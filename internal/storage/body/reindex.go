@@ -1,0 +1,42 @@
+package body
+
+import (
+	"runtime"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/storage/segment"
+)
+
+// Reindex gives every sound body in a folder of segments an entry in db, and returns their number. It
+// adds no references: deleted and refused mail lies there too, and only facts can tell which is which.
+func Reindex(fs vfs.FS, dir string, db *pebble.DB) (int64, error) {
+	segments, err := segment.Open(fs, dir, func(error) {}) // Scan returns the error too
+	if err != nil {
+		return 0, err
+	}
+	defer segments.Close()
+	codec := segment.NewCodec()
+	var found atomic.Int64
+	var scans errgroup.Group
+	scans.SetLimit(min(runtime.GOMAXPROCS(0), 8))
+	for id := range segments.Sizes() {
+		scans.Go(func() error {
+			batch := db.NewBatch()
+			defer batch.Close()
+			if err := segments.Scan(codec, id, func(content mailbox.ContentID, size int64, at segment.Location) {
+				_ = batch.Set(entryKey(content), entry{Location: at, size: size}.encode(), nil) // can't fail without an index
+				found.Add(1)
+			}); err != nil {
+				return err
+			}
+			return batch.Commit(pebble.NoSync)
+		})
+	}
+	err = scans.Wait()
+	return found.Load(), err
+}

@@ -1,0 +1,67 @@
+package segment
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"io"
+	"slices"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+)
+
+// Scan visits each sound record of a segment, for an index that has been lost. It goes on past damage.
+// A crash may have left records that were never synced, so it makes them durable first.
+func (d *Dir) Scan(c *Codec, id ID, visit func(content mailbox.ContentID, size int64, at Location)) error {
+	file, err := d.Read(id)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := d.synced(file.SyncData(), d.name(id)); err != nil {
+		return err
+	}
+	end := d.find(id).size.Load()
+	ahead := bufio.NewReaderSize(nil, pageSize)
+	seek := func(offset int64) int64 {
+		ahead.Reset(io.NewSectionReader(file, offset, end-offset))
+		return offset
+	}
+	for offset := seek(int64(len(magic))); offset+HeaderSize <= end; {
+		header, err := ahead.Peek(HeaderSize)
+		if err != nil {
+			offset = seek(min(roundUp(offset+1), end)) // a bad sector
+			continue
+		}
+		content, size := mailbox.ContentID(header), BodySize(header)
+		// Most segments end in zeros, which aren't worth a checksum at every byte.
+		if !slices.ContainsFunc(header, func(b byte) bool { return b != 0 }) || !bytes.Equal(header, Header(content, size)) {
+			_, _ = ahead.Discard(1) // it has been read
+			offset++
+			continue
+		}
+		length, err := c.measure(content, io.NewSectionReader(file, offset, end-offset))
+		if err != nil {
+			offset = seek(offset + 1)
+			continue
+		}
+		visit(content, size, Location{id, offset, length})
+		offset = seek(offset + length)
+	}
+	return nil
+}
+
+// measure returns the length of the record at the start of some bytes, if it is sound. Checksums
+// would not do: a message can contain what looks like a record, under the id of another's body.
+func (c *Codec) measure(id mailbox.ContentID, rest *io.SectionReader) (int64, error) {
+	r, err := c.NewReader(id, rest, rest.Size())
+	if err != nil {
+		return 0, err
+	}
+	defer r.Release()
+	if r.size > 0 {
+		_, err = r.block(blockAt(r.size - 1))
+	}
+	r.length = r.starts[len(r.starts)-1]
+	return r.length, errors.Join(err, r.Verify())
+}
