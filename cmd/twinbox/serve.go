@@ -1,15 +1,19 @@
 package main
 
 import (
+	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"os"
 	"os/signal"
+	"runtime"
 	"syscall"
 
 	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/server"
 	"twinbox.dev/twinbox/internal/server/config"
+	"twinbox.dev/twinbox/internal/storage/store"
 )
 
 type serveCommand struct {
@@ -34,8 +38,28 @@ func (c serveCommand) Run() error {
 		return err
 	}
 	s.Demo = c.Demo
-	return s.Run(ctx)
+	if err := s.Run(ctx); !errors.Is(err, store.ErrDamaged) {
+		return err
+	}
+	told := ctx.Err() != nil
+	stop() // from here on a signal ends the process, and isn't lost in the restart
+	if told {
+		return nil
+	}
+	return restart()
 }
+
+// restart runs this program afresh under the same process id, so that recovering from damage needs no supervisor.
+func restart() error {
+	if program, err := os.Executable(); err == nil {
+		_ = syscall.Exec(program, os.Args, os.Environ()) // by its own name if it still has one, as ps shows that
+	}
+	err := syscall.Exec("/proc/self/exe", os.Args, os.Environ())
+	return fmt.Errorf("%w, and the server can't restart itself (%w): start it again, and it will recover", store.ErrDamaged, err)
+}
+
+// An exec keeps the signal that was asked for at the parent's death only if the main thread makes it.
+func init() { runtime.LockOSThread() }
 
 // nameAccount makes the log say an account's name, where the mail store knows only its key.
 func nameAccount(_ []string, a slog.Attr) slog.Attr {

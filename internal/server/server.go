@@ -29,7 +29,9 @@ import (
 const (
 	// stopPatience is how long commands that are under way may take, once we are told to stop.
 	stopPatience = 3 * time.Second
-	adminTimeout = 10 * time.Second
+	// closePatience is how long the data folder may then take to close. The shipped systemd unit allows 30 s in all.
+	closePatience = 20 * time.Second
+	adminTimeout  = 10 * time.Second
 )
 
 // Server is a configuration with the files that it names read and found good.
@@ -69,7 +71,7 @@ func New(c *config.Config, version string, log *slog.Logger) (*Server, error) {
 	return s, err
 }
 
-// Run serves until ctx ends, and then stops in good order. After an error the process must exit.
+// Run serves until ctx ends, and then stops in good order. The process must then exit or, after store.ErrDamaged, start afresh.
 func (s *Server) Run(ctx context.Context) error {
 	// The ports come first, so that a start which fails on one has not touched the disk.
 	// The clients' stay closed while the store opens: a client that is refused goes to the other side, and one that is not would wait.
@@ -83,13 +85,20 @@ func (s *Server) Run(ctx context.Context) error {
 	}
 	c := s.config
 	testimony, heard := s.testimony(ctx)
-	n, err := node.Open(node.Options{
+	options := node.Options{
 		Side: c.Side(), FS: vfs.Default, Data: c.Data, Witness: c.Witness, Testimony: testimony, Gate: s.gate(),
 		Key: s.key, PeerListener: ports.peer, PeerAddress: c.Peer.Address, Lease: c.Peer.Lease.Duration,
 		RetryWindow: c.RetryWindow.Duration, ScrubInterval: c.ScrubInterval.Duration,
 		DiskBudget: int64(c.DiskBudget), Log: s.log,
-	})
-	if err != nil {
+	}
+	var n *node.Node
+	if err := unlessStopped(ctx, stopPatience, func() (err error) {
+		n, err = node.Open(options)
+		return err
+	}); errors.Is(err, errAbandoned) {
+		s.log.Info("stopped while opening the data folder: the next start goes on from there")
+		return nil
+	} else if err != nil {
 		return err
 	}
 	if err := ports.open(ports.forClients()...); err != nil {
@@ -131,11 +140,31 @@ func (s *Server) Run(ctx context.Context) error {
 	stopping.Go(func() { imapServer.Shutdown(patience) })
 	stopping.Go(func() { lmtpServer.Shutdown(patience) })
 	stopping.Wait()
-	if err := n.Close(); err != nil {
+	if err := unlessStopped(ctx, closePatience, n.Close); err != nil {
 		return err
 	}
 	s.log.Info("stopped")
 	return nil
+}
+
+var errAbandoned = errors.New("gave up waiting for the disk; all that was confirmed is on it")
+
+// unlessStopped leaves work running if it outlasts ctx by more than the patience. The
+// process must then exit, which to the data folder is a crash like any other.
+func unlessStopped(ctx context.Context, patience time.Duration, work func() error) error {
+	done := make(chan error, 1)
+	go func() { done <- work() }()
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+	}
+	select {
+	case err := <-done:
+		return err
+	case <-time.After(patience):
+		return errAbandoned
+	}
 }
 
 func (s *Server) imapServer(n *node.Node) *imap.Server {

@@ -135,6 +135,7 @@ type Ledger struct {
 
 	savedHead  []byte
 	savedQueue *Backlog
+	copied     copied
 	folders    cache[mailbox.FolderID, Folder]
 	names      cache[string, Name]
 	messages   cache[mailbox.ID, Message]
@@ -149,7 +150,7 @@ type Ledger struct {
 func Open(kv KV, base uint32) *Ledger {
 	l := &Ledger{kv: kv}
 	l.get(l.key(headKey), &l.Head)
-	l.savedQueue = l.queued()
+	l.savedQueue, l.copied = l.queued(), copied{l.Seq, l.Own, l.Stored}
 	l.SetBase(base)
 	l.savedHead = codec.Append(nil, &l.Head)
 	return l

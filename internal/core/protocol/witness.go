@@ -37,6 +37,14 @@ func (h History) has(p ledger.Position) bool {
 	return slices.ContainsFunc(h, func(e ledger.Position) bool { return e.Epoch == p.Epoch && e.Seq >= p.Seq })
 }
 
+// Reached returns how far an epoch got, or 0 if it isn't there.
+func (h History) Reached(epoch uint64) uint64 {
+	if i := slices.IndexFunc(h, func(e ledger.Position) bool { return e.Epoch == epoch }); i >= 0 {
+		return h[i].Seq
+	}
+	return 0
+}
+
 func (h History) last() (p ledger.Position) {
 	if len(h) > 0 {
 		p = h[len(h)-1]

@@ -106,6 +106,9 @@ func (p *Pair) judgeSide(s Side) {
 	if s.PeerGone {
 		p.note(Warning, "side %s has been told that its peer's machine is gone: all mail is on one disk until that is replaced", s.Side)
 	}
+	if s.MetadataDamaged {
+		p.note(Warning, "side %s has set its damaged metadata aside, and needs its peer to rebuild it: check that disk", s.Side)
+	}
 	if s.DiskFull {
 		p.note(Critical, "side %s is out of disk, and defers deliveries: add space, or raise disk_budget", s.Side)
 	}

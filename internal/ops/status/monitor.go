@@ -155,7 +155,7 @@ func (m *Monitor) Side(withHistory bool) Side {
 		Side: s.Side.String(), Version: m.version, Uptime: seconds(time.Since(m.started)),
 		Linked: s.Linked, For: seconds(time.Since(s.Since)), CaughtUp: s.CaughtUp,
 		Ready: s.Ready, Refilling: !disk.Rebuilt && !disk.Whole && !disk.Resumed, Rebuilding: s.Rebuilding,
-		AwaitsDisk: disk.Awaits != 0, Replaced: disk.Replaced, WitnessClear: disk.Clear, PeerGone: disk.PeerGone,
+		AwaitsDisk: disk.Awaits != 0, Replaced: disk.Replaced, WitnessClear: disk.Clear, PeerGone: disk.PeerGone, MetadataDamaged: m.node.Recovering(),
 		Stored: s.Bodies.Bytes, DiskFull: s.Bodies.Full, Stalled: seconds(m.node.Stalled()), LostBodies: s.LostBodies,
 	}
 	if s.Trouble != nil {

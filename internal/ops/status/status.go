@@ -37,6 +37,8 @@ type Side struct {
 	Refilling  bool `json:"refilling"`
 	Rebuilding bool `json:"rebuilding"` // its disk, or its peer's
 	CaughtUp   bool `json:"caught_up"`
+	// MetadataDamaged lasts from when that is found until the peer has rebuilt it.
+	MetadataDamaged bool `json:"metadata_damaged"`
 
 	// Either of these two defers deliveries.
 	AwaitsDisk bool `json:"awaits_disk"` // its data folder is empty, though it has had mail

@@ -65,6 +65,7 @@ func (a *account) step(work func(*state)) (store.Ticket, error) {
 	a.Begin(self, s.rounds)
 	work(s)
 	out := append(a.out, a.Advance()...)
+	a.kv.Keep(a.Ledger)
 	a.Flush()
 	r.store.NoteValidity(a.Counter)
 	ticket, err := a.kv.Commit()

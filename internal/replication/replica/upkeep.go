@@ -104,6 +104,9 @@ func (r *Replica) Verify(ctx context.Context) (Findings, error) {
 }
 
 func (r *Replica) verify(ctx context.Context, gently bool) (Findings, error) {
+	if err := r.store.Check(ctx); err != nil {
+		return Findings{}, err
+	}
 	var compared, skipped, repaired, lost atomic.Int64
 	repairs := r.counts.repairs.Load()
 	var pace int64

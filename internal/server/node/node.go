@@ -63,7 +63,7 @@ func Open(o Options) (*Node, error) {
 		return nil, err
 	}
 	bodies, err := body.Open(body.Options{FS: o.FS, Dir: meta.BodyDir(), DB: meta.DB(),
-		Budget: o.DiskBudget, Sync: meta.Sync, Fail: meta.Fail, Log: o.Log})
+		Budget: o.DiskBudget, KeepAll: meta.Recovering, Sync: meta.Sync, Fail: meta.Fail, Log: o.Log})
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("opening the bodies in %s: %w", o.Data, err), meta.Close())
 	}
@@ -84,6 +84,9 @@ func Open(o Options) (*Node, error) {
 
 // Disk returns what the data folder knows of itself.
 func (n *Node) Disk() protocol.Disk { return n.store.Disk() }
+
+// Recovering reports whether the metadata was found damaged, and the peer has yet to rebuild it.
+func (n *Node) Recovering() bool { return n.store.Recovering() }
 
 // Failed receives if the disk fails. The node then confirms nothing, and the process should exit.
 func (n *Node) Failed() <-chan error { return n.failed }

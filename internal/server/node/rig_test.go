@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -16,6 +17,7 @@ import (
 	"twinbox.dev/twinbox/internal/lab/fakeclock"
 	"twinbox.dev/twinbox/internal/server/node"
 	"twinbox.dev/twinbox/internal/server/node/nodetest"
+	"twinbox.dev/twinbox/internal/storage/store"
 )
 
 const (
@@ -118,7 +120,9 @@ func (r *rig) start(side int) {
 	o.Lease, o.PeerListener, o.Dial = 0, port, port.dial
 	r.tweak(&o)
 	var err error
-	s.Node, err = node.Open(o)
+	if s.Node, err = node.Open(o); errors.Is(err, store.ErrDamaged) {
+		s.Node, err = node.Open(o) // as `twinbox serve` does
+	}
 	r.must(err)
 }
 

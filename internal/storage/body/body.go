@@ -38,13 +38,15 @@ var (
 	errClosed = fmt.Errorf("the body store is closed: %w", backend.ErrUnavailable)
 )
 
-// Options says where a store lives. Only Budget may be left out.
+// Options says where a store lives. Budget and KeepAll may be left out.
 type Options struct {
 	FS  vfs.FS
 	Dir string
 	DB  *pebble.DB
 	// Budget bounds the bytes of all segments; 0 leaves that to the disk.
 	Budget int64
+	// KeepAll forbids collection, even on a full disk, for as long as references may be missing.
+	KeepAll func() bool
 	// Sync makes all commits to DB so far durable.
 	Sync func() error
 	// Fail is called when a sync fails. The store takes nothing after that.
@@ -89,7 +91,7 @@ func Open(o Options) (*Store, error) {
 		return nil, fmt.Errorf("opening the index of message bodies: %w", err)
 	}
 	s.space = newSpace(o, segments)
-	s.collector = newCollector(s, o.Sync)
+	s.collector = newCollector(s, o)
 	var ctx context.Context
 	ctx, s.stop = context.WithCancel(context.Background())
 	s.background.Go(func() { s.space.watch(ctx) })

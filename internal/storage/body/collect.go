@@ -41,6 +41,7 @@ const (
 type collector struct {
 	*Store
 	sync                 func() error
+	keepAll              func() bool
 	freed                atomic.Int64 // since the last pass began
 	reclaimed, rewritten atomic.Int64
 
@@ -54,8 +55,8 @@ type collector struct {
 	cancel context.CancelFunc // ends the latest pass
 }
 
-func newCollector(s *Store, sync func() error) *collector {
-	c := &collector{Store: s, sync: sync, cancel: func() {}, ends: map[segment.ID]int64{}}
+func newCollector(s *Store, o Options) *collector {
+	c := &collector{Store: s, sync: o.Sync, keepAll: o.KeepAll, cancel: func() {}, ends: map[segment.ID]int64{}}
 	for id := range s.segments.Sizes() {
 		c.ends[id] = 0
 	}
@@ -129,7 +130,7 @@ func (c *collector) passUnlessPaused(ctx context.Context) (scanTime time.Duratio
 	c.running.Lock()
 	defer c.running.Unlock()
 	c.mu.Lock()
-	paused := c.pauses > 0 && !c.Full()
+	paused := c.pauses > 0 && !c.Full() || c.keepAll != nil && c.keepAll()
 	c.cancel = cancel
 	c.mu.Unlock()
 	if paused {

@@ -65,6 +65,14 @@ func ForPebble(o Options) *PebbleFS {
 	return fs
 }
 
+// DropSpares frees the blocks that were set aside for a database that will never be written to again.
+func DropSpares(fs vfs.FS, dir string) {
+	closed := PebbleFS{FS: fs, o: Options{Dir: dir}}
+	for i := range int64(spareLogs) {
+		_ = fs.Remove(closed.spare(i)) // it may be gone already
+	}
+}
+
 // hollow reports whether a spare has no blocks, as when the folder has been copied.
 func hollow(info vfs.FileInfo) bool {
 	stat, ok := info.Sys().(*syscall.Stat_t)

@@ -2,6 +2,7 @@ package store
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -28,6 +29,10 @@ type Account struct {
 	finder *pebble.Iterator
 	seen   uint32 // how many of the batch's writes the finder knows of
 	frozen *pebble.Snapshot
+
+	copy    *ledger.Unconfirmed // for the outbox, with the next commit
+	keptAll bool                // the outbox has had all of the account since the start
+	kept    Ticket              // makes the last copy durable
 }
 
 // Account returns the keys of an account. The name has no NUL in it.
@@ -72,7 +77,7 @@ func (a *Account) check(err error) {
 
 // Fail implements ledger.KV.
 func (a *Account) Fail(err error) {
-	a.s.Fail(fmt.Errorf("account %s: %w; if the disk is damaged, empty %s and the peer will refill it", a.name, err, a.s.opts.Dir))
+	a.s.failRead(fmt.Errorf("account %s: %w", a.name, err))
 }
 
 // Begin promises a Commit. Until then all lookups share one iterator, which
@@ -150,7 +155,7 @@ func (a *Account) Remind(age ledger.Age, key []byte) {
 // Dismiss deletes a reminder, in the same commit as whatever it led to.
 func (a *Account) Dismiss(r Reminder) { a.check(a.writer().Delete(r.key(), nil)) }
 
-// Commit applies the writes at once and together. The ticket is zero if there were none.
+// Commit applies the writes at once and together. The ticket is zero if there is nothing to wait for.
 func (a *Account) Commit() (Ticket, error) {
 	if a.begun = false; a.finder != nil {
 		a.check(a.finder.Close())
@@ -160,14 +165,24 @@ func (a *Account) Commit() (Ticket, error) {
 		a.check(a.batch.Close())
 		a.batch = nil
 	}
-	if err := a.s.Err(); err != nil || a.batch == nil {
+	if err := a.s.Err(); err != nil {
 		return 0, err
 	}
-	a.check(a.s.logHeard())
-	a.check(a.batch.Commit(pebble.NoSync))
-	a.check(a.batch.Close())
-	a.s.queue.add(a.queued)
-	a.batch, a.queued = nil, Queue{}
+	wrote := a.batch != nil
+	if wrote {
+		if err := errors.Join(a.s.logHeard(), a.batch.Commit(pebble.NoSync), a.batch.Close()); err != nil {
+			a.s.Fail(err)
+		}
+		a.s.queue.add(a.queued)
+		a.batch, a.queued = nil, Queue{}
+	}
+	if a.copy != nil && a.s.outbox.add(a.name, a.copy) {
+		a.kept = a.s.ticket()
+	}
+	// What a step only reads may be an earlier run's change, whose copy has only just been made.
+	if a.copy = nil; !wrote && uint64(a.kept) <= a.s.Seq() {
+		return 0, nil
+	}
 	a.s.unsynced.Store(true)
 	return a.s.ticket(), a.s.Err()
 }

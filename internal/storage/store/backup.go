@@ -1,10 +1,9 @@
 package store
 
 import (
-	"errors"
+	"context"
 	"fmt"
 	"io"
-	"io/fs"
 	"log/slog"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -20,6 +19,9 @@ const backupFile = "backup"
 // Checkpoint makes a folder that holds the metadata as it is now, and hard links for most of
 // that. With the bodies it would be a data folder. There is one at a time; the caller removes it.
 func (s *Store) Checkpoint() (dir string, err error) {
+	if err := s.Check(context.Background()); err != nil { // or the copy would be damaged too
+		return "", err
+	}
 	fsys := s.opts.FS
 	dir = fsys.PathJoin(s.opts.Dir, "checkpoint")
 	if err := fsys.RemoveAll(dir); err != nil {
@@ -38,18 +40,9 @@ func (s *Store) Checkpoint() (dir string, err error) {
 	return dir, mark.Close()
 }
 
-// isBackup reports whether the data folder has been restored since its last start.
-func (s *Store) isBackup() (bool, error) {
-	_, err := s.opts.FS.Stat(s.opts.FS.PathJoin(s.opts.Dir, backupFile))
-	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
-	}
-	return err == nil, err
-}
-
-// unmark is for when the disk's record durably says that it is old.
-func (s *Store) unmark() error {
-	if err := s.opts.FS.Remove(s.opts.FS.PathJoin(s.opts.Dir, backupFile)); err != nil {
+// unmark removes a mark from the data folder.
+func (s *Store) unmark(name string) error {
+	if err := s.opts.FS.Remove(s.path(name)); err != nil {
 		return err
 	}
 	return disk.SyncDir(s.opts.FS, s.opts.Dir)
@@ -58,10 +51,9 @@ func (s *Store) unmark() error {
 // OpenBackup opens a copy for reading, and changes nothing in it. An account's writes must
 // not be committed. Close it by closing its DB.
 func OpenBackup(fsys vfs.FS, dir string) (s *Store, err error) {
-	s = &Store{opts: Options{FS: unlocked{fsys}, Dir: dir, Log: slog.Default()}, stopped: make(chan struct{})}
-	o := s.pebbleOptions()
-	o.FS, o.ReadOnly = s.opts.FS, true
-	if s.db, err = pebble.Open(fsys.PathJoin(dir, metaDir), o); err != nil {
+	s = newStore(Options{FS: unlocked{fsys}, Dir: dir, Log: slog.Default()})
+	s.readOnly = true
+	if s.db, err = openPebble(s.path(metaDir), s.pebbleOptions()); err != nil {
 		return nil, fmt.Errorf("opening the backup in %s: %w", dir, err)
 	}
 	return s, nil

@@ -3,6 +3,8 @@ package store
 import (
 	"errors"
 	"fmt"
+	"hash/crc32"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -23,31 +25,45 @@ const (
 	labelText = "twinbox format %d side %s pair %x\n"
 )
 
-func (s *Store) labelPath() string { return s.opts.FS.PathJoin(s.opts.Dir, labelFile) }
+func (s *Store) labelPath() string { return s.path(labelFile) }
 
-func (s *Store) checkLabel(seen *protocol.Witness) error {
+// withChecksum adds a label's second line. Later formats must keep that as it is.
+func withChecksum(line string) string {
+	return fmt.Sprintf("%schecksum %08x\n", line, crc32.ChecksumIEEE([]byte(line)))
+}
+
+// checkLabel passes over a damaged label if the folder is known to be of our format: the metadata says the rest.
+func (s *Store) checkLabel(seen *protocol.Witness, ours bool) error {
 	data, err := readFile(s.opts.FS, s.labelPath())
-	if err != nil || data == nil {
+	if data == nil && err == nil || err != nil && !isDamage(err) {
 		return err
 	}
 	var format int
 	var side string
 	var pair uint64
-	_, err = fmt.Sscanf(string(data), labelText, &format, &side, &pair)
-	switch {
+	line, rest, ended := strings.Cut(string(data), "\n")
+	_, _ = fmt.Sscanf(string(data), labelText, &format, &side, &pair) // the checksum will tell
+	foreign := ended && rest == "" && format != 0 && (format < oldestFormat || format > Format)
+	switch sound := foreign || string(data) == withChecksum(line+"\n"); {
+	case !sound && ours:
+		s.opts.Log.Warn("the data folder's label is damaged: writing it again", "file", s.labelPath())
+	case !sound:
+		return fmt.Errorf("%s is damaged: if this is the server's own data folder, delete that file", s.labelPath())
 	case format > Format:
 		return fmt.Errorf("data folder %s has format %d, and this release knows up to %d: run a newer release", s.opts.Dir, format, Format)
-	case err != nil:
-		return fmt.Errorf("%s is damaged: if this is the server's own data folder, delete that file", s.labelPath())
 	case format < oldestFormat:
 		return fmt.Errorf("data folder %s was written before release 1.0, in format %d, and has been left as it is: keep the old servers running, "+
 			"and copy their mail to a new pair with `twinbox import imap`, which keeps the UIDs", s.opts.Dir, format)
 	case side != s.opts.Side.String():
-		return fmt.Errorf("data folder %s belongs to side %s, but this server is side %s: correct `side` or `data`, or empty the folder and the peer will refill it", s.opts.Dir, side, s.opts.Side)
+		return s.otherSide(side)
 	case seen != nil && seen.Pair != 0 && pair != 0 && seen.Pair != pair:
 		return s.otherPair()
 	}
 	return nil
+}
+
+func (s *Store) otherSide(side string) error {
+	return fmt.Errorf("data folder %s belongs to side %s, but this server is side %s: correct `side` or `data`, or empty the folder and the peer will refill it", s.opts.Dir, side, s.opts.Side)
 }
 
 func (s *Store) otherPair() error {
@@ -55,9 +71,9 @@ func (s *Store) otherPair() error {
 }
 
 func (s *Store) writeLabel(pair uint64) error {
-	fsys, text := s.opts.FS, fmt.Sprintf(labelText, Format, s.opts.Side, pair)
-	if old, err := readFile(fsys, s.labelPath()); err != nil || string(old) == text {
-		return err
+	fsys, text := s.opts.FS, withChecksum(fmt.Sprintf(labelText, Format, s.opts.Side, pair))
+	if old, _ := readFile(fsys, s.labelPath()); string(old) == text { // one that can't be read is replaced
+		return nil
 	}
 	// A label must never name a pair that the witness might not.
 	if err := s.witness.file.SyncData(); err != nil {

@@ -15,7 +15,7 @@ func (s *Store) Cramped() bool { return s.fs.Waiting() }
 // Admit refuses changes that can be put off, once a full disk has left only one log. That one is for
 // those that have begun, and for reading, which has to number mail and mark folders as served alone.
 func (s *Store) Admit() error {
-	if s.fs.LastLog() || s.stuck() {
+	if s.fs.LastLog() || s.outbox.Cramped() || s.stuck() {
 		return backend.ErrDiskFull
 	}
 	return nil

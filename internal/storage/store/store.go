@@ -6,6 +6,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -30,16 +31,21 @@ import (
 
 // The first byte of a key. Package body has 'b'.
 const (
-	accountKey  = 'a' // account, 0, the ledger's key
-	heardKey    = 'h' // -> ledger.Position: the peer's, which may be ahead of progress
-	queueKey    = 'q' // account -> Backlog: the dirty accounts
-	reminderKey = 'r' // age, account, 0, the ledger's key
-	unsentKey   = 'u' // age, segment, offset, account -> Unsent
-	diskKey     = 'y' // -> protocol.Disk
-	progressKey = 'z' // -> progress: the parts of Disk that change with every sync
+	accountKey    = 'a' // account, 0, the ledger's key
+	chainKey      = 'c' // nothing, or a ledger.Position: see damage.go
+	recoveringKey = 'd' // is there from a recovery until its rebuild has ended
+	heardKey      = 'h' // -> ledger.Position: the peer's, which may be ahead of progress
+	queueKey      = 'q' // account -> Backlog: the dirty accounts
+	reminderKey   = 'r' // age, account, 0, the ledger's key
+	unsentKey     = 'u' // age, segment, offset, account -> Unsent
+	diskKey       = 'y' // -> protocol.Disk
+	progressKey   = 'z' // -> progress: the parts of Disk that change with every sync
 )
 
-const memTableSize = 32 << 20
+const (
+	memTableSize = 32 << 20
+	pebbleFormat = pebble.FormatValueSeparation
+)
 
 const metaDir = "meta"
 
@@ -69,47 +75,133 @@ type Store struct {
 	queue   queueTotals
 	heard   heard
 	flushes flushes
+	outbox  copier
+
+	readOnly   bool // it is a backup, or has been set aside
+	recovering atomic.Bool
 
 	failOnce sync.Once
 	err      atomic.Pointer[error]
 	stopped  chan struct{} // closed once err is set
+	wedged   chan struct{} // gets a value once a goroutine is lost inside Pebble
 	workers  sync.WaitGroup
 }
 
+func newStore(o Options) *Store {
+	return &Store{opts: o, opened: time.Now(), stopped: make(chan struct{}), wedged: make(chan struct{}, 1)}
+}
+
+func (s *Store) path(name string) string { return s.opts.FS.PathJoin(s.opts.Dir, name) }
+
 // Open opens or creates a data folder, and starts an epoch in it.
-// If it refuses the folder, it has changed nothing there.
-func Open(o Options) (s *Store, err error) {
-	s = &Store{opts: o, opened: time.Now(), stopped: make(chan struct{})}
-	defer func(s *Store) {
-		if err != nil {
-			_ = s.release()
+// If it refuses the folder, it has changed nothing there. See ErrDamaged too.
+func Open(o Options) (*Store, error) {
+	s := newStore(o)
+	if err := s.unlessWedged(func() error {
+		err := s.open()
+		if err == nil {
+			return nil
 		}
-	}(s)
-	if err := makeDir(o.FS, o.Dir); err != nil {
-		return nil, fmt.Errorf("data folder: %w", err)
-	}
-	if s.lock, err = o.FS.Lock(o.FS.PathJoin(o.Dir, "lock")); err != nil {
-		return nil, fmt.Errorf("data folder %s is in use by another process, or can't be locked: stop that one, or give this server its own folder (%w)", o.Dir, err)
-	}
-	seen, err := readWitness(o.FS, o.Witness)
-	if err != nil {
-		return nil, err
-	}
-	if err := s.checkLabel(seen); err != nil {
-		return nil, err
-	}
-	meta := o.FS.PathJoin(o.Dir, metaDir)
-	s.fs = disk.ForPebble(disk.Options{FS: o.FS, Dir: meta, Ballast: body.Ballast(o.FS, s.BodyDir()), MemTableSize: memTableSize, Log: o.Log})
-	if err := s.fs.MakeRoom(); err != nil {
-		return nil, fmt.Errorf("the disk of %s is full, and %w", o.Dir, err)
-	}
-	if s.db, err = pebble.Open(meta, s.pebbleOptions()); err != nil {
-		return nil, fmt.Errorf("opening the metadata in %s: %w; if the disk is damaged, empty the folder and the peer will refill it", o.Dir, err)
-	}
-	if err := s.start(seen); err != nil {
+		_ = s.release()
+		if errors.Is(s.Err(), ErrDamaged) {
+			return s.Err() // whoever was the first to notice
+		}
+		return err
+	}); err != nil {
 		return nil, err
 	}
 	return s, nil
+}
+
+// unlessWedged runs work on a goroutine that we can afford to lose to Pebble's Fatalf.
+func (s *Store) unlessWedged(work func() error) error {
+	done := make(chan error, 1)
+	go func() { done <- work() }()
+	select {
+	case err := <-done:
+		return err
+	case <-s.wedged:
+		return s.Err()
+	}
+}
+
+func (s *Store) open() (err error) {
+	o := s.opts
+	if err := disk.MakeDir(o.FS, o.Dir); err != nil {
+		return fmt.Errorf("data folder: %w", err)
+	}
+	if s.lock, err = o.FS.Lock(s.path("lock")); err != nil {
+		return fmt.Errorf("data folder %s is in use by another process, or can't be locked: stop that one, or give this server its own folder (%w)", o.Dir, err)
+	}
+	seen, err := readWitness(o.FS, o.Witness)
+	if err != nil {
+		return err
+	}
+	last, err := s.openOutbox()
+	if err != nil {
+		return fmt.Errorf("reading %s: %w", s.path(outboxDir), err)
+	}
+	if err := s.checkLabel(seen, last != nil); err != nil {
+		return err
+	}
+	if err := s.recover(); err != nil {
+		return fmt.Errorf("recovering from the damaged metadata in %s: %w; put that right, and start the server again", o.Dir, err)
+	}
+	s.useFolder(metaDir)
+	if err := s.fs.MakeRoom(); err != nil {
+		return fmt.Errorf("the disk of %s is full, and %w", o.Dir, err)
+	}
+	if err := s.load(last, seen); err != nil {
+		s.failRead(err)
+		return s.Err()
+	}
+	return s.start(seen)
+}
+
+func (s *Store) useFolder(name string) {
+	s.fs = disk.ForPebble(disk.Options{FS: s.opts.FS, Dir: s.path(name), Ballast: body.Ballast(s.opts.FS, s.BodyDir()), MemTableSize: memTableSize, Log: s.opts.Log})
+	s.chained = ledger.Position{}
+}
+
+// load opens the metadata, reads what the disk knows of itself, and checks that nothing is missing.
+func (s *Store) load(last *frame, seen *protocol.Witness) (err error) {
+	o := s.pebbleOptions()
+	o.ErrorIfNotExists = last != nil // or else, with a marker gone, Pebble would start afresh and delete the tables
+	if s.db, err = openPebble(s.path(metaDir), o); err != nil {
+		return err
+	}
+	d, p, err := s.readDisk()
+	if err != nil {
+		return err
+	}
+	if s.disk, s.bornAge = (protocol.Disk{Side: s.opts.Side}), p.age; d != nil {
+		s.disk = *d
+	}
+	_, recovering, err := disk.Get(s.db, []byte{recoveringKey}, disk.Likely)
+	s.recovering.Store(recovering)
+	return cmp.Or(err, s.readHeard(), s.checkChain(), s.checkEnd(last, seen))
+}
+
+// openPebble is pebble.Open, which some damage to its files makes panic.
+func openPebble(dir string, o *pebble.Options) (db *pebble.DB, err error) {
+	defer func() {
+		if why := recover(); why != nil {
+			err = fmt.Errorf("opening %s: %v", dir, why)
+		}
+	}()
+	return pebble.Open(dir, o)
+}
+
+// readDisk returns nil for a new store.
+func (s *Store) readDisk() (*protocol.Disk, progress, error) {
+	var d protocol.Disk
+	var p progress
+	if found, err := s.read([]byte{diskKey}, &d); err != nil || !found {
+		return nil, p, err
+	}
+	_, err := s.read([]byte{progressKey}, &p)
+	d.Position().Seq, d.PeerSeq = p.seq, p.peerSeq
+	return &d, p, err
 }
 
 // cacheSize counts the memtables too. Pebble gives its cache four locks for each CPU,
@@ -118,9 +210,8 @@ func cacheSize() int64 { return min(max(320, 16*int64(runtime.GOMAXPROCS(0))), 1
 
 func (s *Store) pebbleOptions() *pebble.Options {
 	o := &pebble.Options{
-		FS:                          s.fs,
 		Logger:                      pebbleLog{s},
-		FormatMajorVersion:          pebble.FormatValueSeparation,
+		FormatMajorVersion:          pebbleFormat,
 		CacheSize:                   cacheSize(),
 		MemTableSize:                memTableSize,
 		MemTableStopWritesThreshold: 4,
@@ -133,7 +224,12 @@ func (s *Store) pebbleOptions() *pebble.Options {
 			o.Logger.Errorf("background error: %s", err)
 		}
 	}}
+	if o.FS = s.opts.FS; !s.readOnly {
+		o.FS = s.fs
+	}
+	o.ReadOnly = s.readOnly
 	s.flushes.listen(o.EventListener)
+	s.listenForDamage(o)
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // every new message is a lookup that finds nothing
 	o.Levels[0].BlockSize = 8 << 10
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
@@ -142,23 +238,13 @@ func (s *Store) pebbleOptions() *pebble.Options {
 
 // start opens the epoch. Whether the disk is old is durable before the witness is overwritten.
 func (s *Store) start(seen *protocol.Witness) (err error) {
-	s.disk = protocol.Disk{Side: s.opts.Side}
-	var p progress
-	if found, err := s.read([]byte{diskKey}, &s.disk); err != nil {
-		return err
-	} else if found {
-		if _, err := s.read([]byte{progressKey}, &p); err != nil {
-			return err
-		}
-		s.disk.Position().Seq, s.disk.PeerSeq, s.bornAge = p.seq, p.peerSeq, p.age
-		if err := s.readHeard(); err != nil {
-			return err
-		}
+	if s.disk.Side != s.opts.Side { // the label would have said so
+		return s.otherSide(s.disk.Side.String())
 	}
 	if s.disk.Start(rand.Uint64()|1, seen) != nil {
 		return s.otherPair()
 	}
-	restored, err := s.isBackup()
+	restored, err := s.exists(backupFile)
 	if err != nil {
 		return err
 	} else if restored {
@@ -178,8 +264,9 @@ func (s *Store) start(seen *protocol.Witness) (err error) {
 	s.workers.Go(s.keepLogShort)
 	s.startSyncer()
 	if _, err = s.Update(func(*protocol.Disk) error { return nil }); err == nil && restored {
-		err = s.unmark()
+		err = s.unmark(backupFile) // the disk's record now says that it is old
 	}
+	s.workers.Go(s.keepOutboxShort)
 	return err
 }
 
@@ -192,7 +279,7 @@ func (s *Store) read(key []byte, r codec.Record) (found bool, err error) {
 }
 
 // BodyDir is where package body keeps its files.
-func (s *Store) BodyDir() string { return s.opts.FS.PathJoin(s.opts.Dir, "bodies") }
+func (s *Store) BodyDir() string { return s.path("bodies") }
 
 // DB is for package body, which keeps its index here.
 func (s *Store) DB() *pebble.DB { return s.db }
@@ -201,9 +288,13 @@ func (s *Store) DB() *pebble.DB { return s.db }
 func (s *Store) Age() ledger.Age { return s.bornAge + ledger.Age(time.Since(s.opened)/time.Second) }
 
 // Fail stops the store for good: after a failed write, nobody knows what is on disk.
-func (s *Store) Fail(err error) {
+func (s *Store) Fail(err error) { s.stop(err, func() error { return err }) }
+
+// stop refuses all commits at once. Only once explain has returned the final error does it tell whoever waits.
+func (s *Store) stop(cause error, explain func() error) {
 	s.failOnce.Do(func() {
-		s.err.Store(&err)
+		s.err.Store(&cause)
+		s.err.Store(new(explain()))
 		close(s.stopped)
 	})
 }
@@ -221,16 +312,14 @@ func (s *Store) Err() error {
 
 // Close makes all commits durable. Nobody may use the store any more.
 func (s *Store) Close() error {
-	if err := s.Sync(); err != nil {
+	err := s.Sync()
+	if err != nil && !errors.Is(err, ErrDamaged) {
 		return err // Pebble may be stuck for good, and the process is about to exit
 	}
-	return s.release()
+	return errors.Join(err, s.unlessWedged(s.release))
 }
 
 func (s *Store) release() (err error) {
-	if s.Err() != nil {
-		return s.Err()
-	}
 	s.Fail(ErrClosed)
 	s.workers.Wait()
 	if s.witness != nil {
@@ -238,6 +327,9 @@ func (s *Store) release() (err error) {
 	}
 	if s.db != nil {
 		err = errors.Join(err, s.db.Close())
+	}
+	if s.outbox.Outbox != nil {
+		err = errors.Join(err, s.outbox.Close())
 	}
 	if s.lock != nil {
 		err = errors.Join(err, s.lock.Close())
@@ -256,6 +348,10 @@ func (l pebbleLog) Errorf(format string, args ...any) {
 // Fatalf is how Pebble reports a failed sync. It must not return.
 func (l pebbleLog) Fatalf(format string, args ...any) {
 	l.s.Fail(fmt.Errorf("the metadata store failed: "+format, args...))
+	select {
+	case l.s.wedged <- struct{}{}:
+	default:
+	}
 	select {}
 }
 

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -34,6 +35,7 @@ type syncer struct {
 	diskChanged bool
 	highest     atomic.Uint32 // disk.Highest is at least this
 	marks       marks
+	chained     ledger.Position // the last sync's; only the syncer uses it, once started
 }
 
 type callback struct {
@@ -97,16 +99,34 @@ func (s *Store) sync() error {
 	s.unsynced.Store(false)
 	ticket := s.begun.Add(1)
 	s.disk.Position().Seq = ticket
+	end := frame{at: *s.disk.Position(), progress: progress{ticket, s.disk.PeerSeq, s.Age()}}
 	if s.diskChanged {
-		_ = batch.Set([]byte{diskKey}, codec.Append(nil, &s.disk), nil) // can't fail without an index
-		s.diskChanged = false
+		end.disk, s.diskChanged = new(s.disk.Clone()), false
 	}
-	_ = batch.Set([]byte{progressKey}, codec.Append(nil, &progress{ticket, s.disk.PeerSeq, s.Age()}), nil)
 	seen := s.disk.Witness()
 	s.diskMu.Unlock()
 
-	if err := batch.Commit(pebble.Sync); err != nil {
+	// The copies are taken first, so that the batch follows all their commits in Pebble's log.
+	copies := s.outbox.take(&end)
+	s.record(batch, &end)
+	recovered := end.disk != nil && end.disk.Rebuilt && s.Recovering()
+	if recovered {
+		_ = batch.Delete([]byte{recoveringKey}, nil) // can't fail without an index
+	}
+	// The two syncs run side by side.
+	err := s.db.ApplyNoSyncWait(batch, pebble.Sync)
+	if err != nil {
 		return err
+	}
+	if copies != nil {
+		err = s.outbox.Append(copies)
+	}
+	if err = errors.Join(err, batch.SyncWait()); err != nil {
+		return err
+	}
+	if recovered {
+		s.recovering.Store(false)
+		s.opts.Log.Info("rebuilt after the damage to the metadata: what was set aside can be deleted", "dir", s.path(damagedDir))
 	}
 	if err := s.fs.Retry(func() error { return s.witness.write(seen) }); err != nil {
 		return err
@@ -131,6 +151,15 @@ func (s *Store) sync() error {
 		s.Probe()
 	}
 	return nil
+}
+
+// record adds to a batch what every sync writes.
+func (s *Store) record(batch *pebble.Batch, end *frame) {
+	if end.disk != nil {
+		_ = batch.Set([]byte{diskKey}, codec.Append(nil, end.disk), nil) // can't fail without an index
+	}
+	_ = batch.Set([]byte{progressKey}, codec.Append(nil, &end.progress), nil)
+	s.extendChain(batch, end.at)
 }
 
 // ticket returns the ticket of whatever has been committed so far.

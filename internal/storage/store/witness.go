@@ -45,7 +45,7 @@ func readFile(fsys vfs.FS, path string) ([]byte, error) {
 // readWitness returns nil if there is none. One that is damaged is as good as none.
 func readWitness(fsys vfs.FS, path string) (*protocol.Witness, error) {
 	data, err := readFile(fsys, path)
-	if err != nil {
+	if err != nil && !isDamage(err) {
 		return nil, fmt.Errorf("reading the witness: %w", err)
 	}
 	var w protocol.Witness
@@ -58,7 +58,7 @@ func readWitness(fsys vfs.FS, path string) (*protocol.Witness, error) {
 
 func openWitness(fsys vfs.FS, path string, atStart *protocol.Witness) (*witness, error) {
 	w := &witness{path: path}
-	err := makeDir(fsys, fsys.PathDir(path))
+	err := disk.MakeDir(fsys, fsys.PathDir(path))
 	if err == nil && atStart == nil {
 		w.file, err = fsys.Create(path, vfs.WriteCategoryUnspecified)
 	} else if err == nil {
@@ -109,21 +109,4 @@ func (w *witness) close() error {
 		return nil
 	}
 	return errors.Join(w.sync(), w.file.Close())
-}
-
-// makeDir creates a folder and its parents, so that they survive a loss of power.
-func makeDir(fsys vfs.FS, dir string) error {
-	if _, err := fsys.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	parent := fsys.PathDir(dir)
-	if parent != dir {
-		if err := makeDir(fsys, parent); err != nil {
-			return err
-		}
-	}
-	if err := fsys.MkdirAll(dir, 0o700); err != nil {
-		return err
-	}
-	return disk.SyncDir(fsys, parent)
 }

@@ -1,0 +1,183 @@
+package ledger
+
+import (
+	"slices"
+
+	"twinbox.dev/twinbox/internal/core/codec"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+)
+
+// Unconfirmed is a copy of log lines that the peer has not stored, with all that it takes to hand them
+// over. The server keeps these apart from the account's records, for when those are damaged.
+type Unconfirmed struct {
+	After   uint64 // it replaces what earlier copies say of the log above this
+	Stored  uint64
+	Clock   mailbox.Stamp
+	Counter uint32
+	Lines   []Change
+	// What the lines are about, as it was when the copy was made.
+	Messages []mailbox.Message
+	Folders  []mailbox.Folder
+	Names    []mailbox.Name
+}
+
+// Code implements codec.Record.
+func (u *Unconfirmed) Code(c *codec.Coder) {
+	codec.Int(c, 1, &u.After)
+	codec.Int(c, 2, &u.Stored)
+	codec.Int(c, 3, &u.Clock)
+	codec.Int(c, 4, &u.Counter)
+	codec.List(c, 5, &u.Lines)
+	codec.List(c, 6, &u.Messages)
+	codec.List(c, 7, &u.Folders)
+	codec.List(c, 8, &u.Names)
+}
+
+// copied is where the log stood when the account was opened, or last copied.
+type copied struct{ seq, own, stored uint64 }
+
+// CopyNews returns what has been logged or confirmed since the last copy, or nil if that is nothing.
+func (l *Ledger) CopyNews() *Unconfirmed {
+	was := l.copied
+	confirmed := was.own > was.stored && l.Stored > was.stored
+	if u := l.copyAfter(was.seq); len(u.Lines) > 0 || confirmed {
+		return new(u)
+	}
+	return nil
+}
+
+// CopyAll returns a copy that makes all earlier ones void.
+func (l *Ledger) CopyAll() *Unconfirmed { return new(l.copyAfter(0)) }
+
+func (l *Ledger) copyAfter(seq uint64) Unconfirmed {
+	l.copied = copied{l.Seq, l.Own, l.Stored}
+	u := Unconfirmed{After: seq, Stored: l.Stored, Clock: l.Clock, Counter: l.Counter}
+	if l.Own <= l.Stored {
+		return u
+	}
+	l.Log(max(seq, l.Stored), func(ch *Change) bool {
+		// The peer's deletions are copied too, or an earlier line would bring their mail back.
+		if !ch.Own && !ch.Deletes && !ch.Vacates {
+			return true
+		}
+		u.Lines = append(u.Lines, *ch)
+		switch {
+		case ch.Folder != nil:
+			l.copyFolder(&u, ch.Folder.ID)
+		case ch.Name != nil:
+			u.Names = append(u.Names, l.Name(ch.Name.Name).Fact)
+		case ch.AboutMessage():
+			l.copyMessage(&u, ch.Message)
+		}
+		return true
+	})
+	return u
+}
+
+func (l *Ledger) copyMessage(u *Unconfirmed, id mailbox.ID) {
+	if m := l.Message(id); m != nil {
+		u.Messages = append(u.Messages, m.Message)
+		if !m.Gone && m.Folder != mailbox.InboxID {
+			l.copyFolder(u, m.Folder)
+		}
+	}
+}
+
+func (l *Ledger) copyFolder(u *Unconfirmed, id mailbox.FolderID) {
+	if last := len(u.Folders) - 1; last < 0 || u.Folders[last].ID != id {
+		u.Folders = append(u.Folders, l.Folder(id).Fact)
+	}
+}
+
+// Recover fills an empty account from what can be read of its damaged records, which may be
+// nil, and from its copies, oldest first. The result is an old disk's: facts, no views, and the
+// unconfirmed lines under their old positions, by which the peer knows those that it has had.
+func (l *Ledger) Recover(damaged *Ledger, copies []*Unconfirmed, age Age, now int64) {
+	if damaged != nil {
+		copies = append([]*Unconfirmed{damaged.CopyAll()}, copies...)
+	}
+	lines, messages := l.replay(copies)
+	if damaged != nil && !slices.ContainsFunc(lines, func(ch Change) bool { return ch.Vacates }) {
+		l.salvage(damaged, age)
+	}
+	for _, u := range copies {
+		l.putTree(u.Folders, u.Names)
+	}
+	logged := map[mailbox.ID]bool{}
+	for _, ch := range lines {
+		// The log has no gaps. These stand for the peer's lines, which were not copied.
+		for l.Seq+1 < ch.Seq {
+			l.Append(Change{}, now)
+		}
+		if fact, found := messages[ch.Message]; ch.AboutMessage() && !found {
+			continue
+		} else if found {
+			l.PutFact(fact, age)
+			logged[fact.ID] = ch.To == fact.Folder
+		}
+		l.Append(ch, now)
+	}
+	// Should these facts have to be shown, views are made from the log.
+	for _, m := range l.Recount() {
+		if !m.Gone && !logged[m.ID] {
+			l.Append(Change{Message: m.ID, To: m.Folder}, now)
+		}
+	}
+	l.TreeStale = true
+}
+
+// replay returns the lines that are left at the end of the copies, and the last word on each
+// message. It starts the log where those lines do.
+func (l *Ledger) replay(copies []*Unconfirmed) (lines []Change, messages map[mailbox.ID]mailbox.Message) {
+	messages = map[mailbox.ID]mailbox.Message{}
+	for _, u := range copies {
+		for len(lines) > 0 && lines[len(lines)-1].Seq > u.After {
+			lines = lines[:len(lines)-1]
+		}
+		for lines = append(lines, u.Lines...); len(lines) > 0 && lines[0].Seq <= u.Stored; {
+			lines = lines[1:]
+		}
+		if slices.ContainsFunc(u.Lines, func(ch Change) bool { return ch.Vacates }) {
+			clear(messages)
+		}
+		for _, m := range u.Messages {
+			messages[m.ID] = m
+		}
+		l.Clock, l.Counter = max(l.Clock, u.Clock), max(l.Counter, u.Counter)
+	}
+	if len(lines) > 0 {
+		l.Seq = lines[0].Seq - 1
+		l.Stored, l.Covered = l.Seq, l.Seq
+	}
+	return lines, messages
+}
+
+// salvage takes over the facts that can be read. A sound peer has them all, but the peer may not be sound.
+func (l *Ledger) salvage(damaged *Ledger, age Age) {
+	for _, f := range damaged.Folders() {
+		l.putTree([]mailbox.Folder{f.Fact}, nil)
+	}
+	for _, n := range damaged.Names() {
+		l.putTree(nil, []mailbox.Name{n.Fact})
+	}
+	damaged.scan(damaged.key(MessageKey), 0, func(key, value []byte) bool {
+		if m := new(Message); damaged.decode(key, value, m) {
+			m.ID = mailbox.ID(key[1:])
+			l.PutFact(m.Message, age)
+		}
+		return true
+	})
+}
+
+func (l *Ledger) putTree(folders []mailbox.Folder, names []mailbox.Name) {
+	for _, fact := range folders {
+		f := l.Folder(fact.ID)
+		f.Fact = fact
+		l.PutFolder(f)
+	}
+	for _, fact := range names {
+		n := l.Name(fact.Name)
+		n.Fact = fact
+		l.PutName(n)
+	}
+}

@@ -1,0 +1,330 @@
+// Package outbox has the files that hold a second copy of what the peer has not confirmed. They
+// share nothing with Pebble's, so damage to one file never takes both copies.
+//
+// Frames are added to numbered files of changes. Now and then a base is written, which holds all
+// that is still unconfirmed, and replaces every file with a lower number.
+package outbox
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinbox.dev/twinbox/internal/storage/disk"
+)
+
+// A file's name is its kind and its number.
+const (
+	changes = "changes-"
+	base    = "base-"
+
+	spareFile = "spare" // holds the blocks of the next file of changes
+	draftFile = "draft" // a base that is being written
+)
+
+const (
+	// fileSize is where a file of changes ends, if there is room for another.
+	fileSize = 8 << 20
+	// lastRoom is for the changes that have begun, once new ones are refused.
+	lastRoom = 1 << 20
+)
+
+// A frame is a checksum (4), the length of its payload (4), and the payload. The checksum
+// covers the file's number too, so what is left of a reused file's past is never taken for frames.
+const headerSize = 8
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func checksum(number uint64, frame []byte) uint32 {
+	return crc32.Update(uint32(number), castagnoli, frame[4:])
+}
+
+func appendFrame(buf []byte, number uint64, payload []byte) []byte {
+	start := len(buf)
+	buf = append(binary.LittleEndian.AppendUint32(append(buf, 0, 0, 0, 0), uint32(len(payload))), payload...)
+	binary.LittleEndian.PutUint32(buf[start:], checksum(number, buf[start:]))
+	return buf
+}
+
+// Outbox is a folder. It is safe for one goroutine that appends, and one that renews and restocks.
+type Outbox struct {
+	fs    vfs.FS
+	dir   string
+	retry func(write func() error) error
+
+	mu      sync.Mutex
+	file    vfs.File // nil until the first Append
+	number  uint64   // the highest in use
+	buf     []byte
+	written atomic.Int64 // to file
+	spare   atomic.Bool
+}
+
+// Open changes nothing, and the folder need not exist. retry waits for room on a full disk.
+func Open(fsys vfs.FS, dir string, retry func(write func() error) error) (*Outbox, error) {
+	o := &Outbox{fs: fsys, dir: dir, retry: retry}
+	numbers, err := o.numbers(changes)
+	bases, baseErr := o.numbers(base)
+	o.number = slices.Max(slices.Concat(numbers, bases, []uint64{0}))
+	_, missing := fsys.Stat(o.path(spareFile))
+	o.spare.Store(missing == nil)
+	return o, errors.Join(err, baseErr)
+}
+
+func (o *Outbox) path(name string) string { return o.fs.PathJoin(o.dir, name) }
+
+func (o *Outbox) name(kind string, number uint64) string {
+	return o.path(fmt.Sprintf("%s%08d", kind, number))
+}
+
+// numbers lists the files of a kind, oldest first.
+func (o *Outbox) numbers(kind string) (numbers []uint64, err error) {
+	names, err := o.fs.List(o.dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, name := range names {
+		if digits, ok := strings.CutPrefix(name, kind); ok {
+			if n, err := strconv.ParseUint(digits, 10, 64); err == nil {
+				numbers = append(numbers, n)
+			}
+		}
+	}
+	slices.Sort(numbers)
+	return numbers, err
+}
+
+// Append makes a frame durable. After an error nothing more may be appended.
+func (o *Outbox) Append(payload []byte) error {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.file == nil || o.written.Load() >= fileSize && o.mayAdvance() {
+		if err := o.retry(o.advance); err != nil {
+			return err
+		}
+	}
+	o.buf = appendFrame(o.buf[:0], o.number, payload)
+	rest := o.buf
+	if err := o.retry(func() error {
+		n, err := o.file.Write(rest)
+		rest = rest[n:]
+		return err
+	}); err != nil {
+		return err
+	}
+	if o.written.Add(int64(len(o.buf))); cap(o.buf) > lastRoom {
+		o.buf = nil
+	}
+	return o.file.SyncData()
+}
+
+func (o *Outbox) free() int64 {
+	usage, err := o.fs.GetDiskUsage(o.dir)
+	if err != nil {
+		return 4 * fileSize // a write will tell
+	}
+	return int64(usage.AvailBytes)
+}
+
+// mayAdvance reports whether a new file would have room. If not, the present one may have some left.
+func (o *Outbox) mayAdvance() bool { return o.spare.Load() || o.free() >= lastRoom }
+
+// Cramped reports whether a full disk has left little room for frames.
+func (o *Outbox) Cramped() bool { return o.written.Load() > fileSize-lastRoom && !o.mayAdvance() }
+
+// advance starts the next file of changes. It prefers the spare, whose blocks
+// are there already: that survives a full disk, and makes each sync cheaper.
+func (o *Outbox) advance() (err error) {
+	name := o.name(changes, o.number+1)
+	var next vfs.File
+	if o.spare.Swap(false) {
+		next, err = o.fs.ReuseForWrite(o.path(spareFile), name, vfs.WriteCategoryUnspecified)
+	}
+	if next == nil || err != nil {
+		if next, err = o.create(name); err != nil {
+			return err
+		}
+	}
+	if err := disk.SyncDir(o.fs, o.dir); err != nil {
+		return errors.Join(err, next.Close())
+	}
+	if o.file != nil {
+		o.file.Close() // all that is in it has been synced
+	}
+	o.file = next
+	o.number++
+	o.written.Store(0)
+	return nil
+}
+
+func (o *Outbox) ample() bool { return o.free() >= 4*fileSize }
+
+func (o *Outbox) create(name string) (vfs.File, error) {
+	if err := disk.MakeDir(o.fs, o.dir); err != nil {
+		return nil, err
+	}
+	f, err := o.fs.Create(name, vfs.WriteCategoryUnspecified)
+	if err == nil && o.ample() {
+		_ = f.Preallocate(0, fileSize) // without it, writes find their own room
+	}
+	return f, err
+}
+
+// Restock makes a spare if there is none, and the disk has ample room.
+func (o *Outbox) Restock() {
+	if o.spare.Load() || !o.ample() {
+		return
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if f, err := o.create(o.path(spareFile)); err == nil {
+		o.spare.Store(f.Close() == nil)
+	}
+}
+
+// Renew writes a base, and drops all before it. The frames that fill adds must
+// cover whatever was appended before fill was called. After an error nothing is lost.
+func (o *Outbox) Renew(fill func(add func(payload []byte) error) error) error {
+	if o.free() < lastRoom { // a new file would give up the room that the present one has
+		return fmt.Errorf("%s: %w", o.dir, syscall.ENOSPC)
+	}
+	o.mu.Lock()
+	var err error
+	if o.file == nil || o.written.Load() > 0 {
+		err = o.advance()
+	}
+	number := o.number
+	o.mu.Unlock()
+	if err == nil {
+		err = o.writeBase(number, fill)
+	}
+	if err != nil {
+		_ = o.fs.Remove(o.path(draftFile)) // there may be none
+		return err
+	}
+	return errors.Join(o.drop(base, number), o.drop(changes, number))
+}
+
+func (o *Outbox) writeBase(number uint64, fill func(add func(payload []byte) error) error) error {
+	f, err := o.fs.Create(o.path(draftFile), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	f = vfs.NewSyncingFile(f, vfs.SyncingFileOptions{BytesPerSync: lastRoom}) // so that its last sync holds up no other
+	var buf []byte
+	if err = fill(func(payload []byte) error {
+		buf = appendFrame(buf[:0], number, payload)
+		_, err := f.Write(buf)
+		return err
+	}); err == nil {
+		err = f.Sync()
+	}
+	if err = errors.Join(err, f.Close()); err != nil {
+		return err
+	}
+	if err := o.fs.Rename(o.path(draftFile), o.name(base, number)); err != nil {
+		return err
+	}
+	return disk.SyncDir(o.fs, o.dir)
+}
+
+// drop removes the files of a kind below a number. If a crash brings one back, the base passes it over.
+func (o *Outbox) drop(kind string, below uint64) error {
+	numbers, err := o.numbers(kind)
+	for _, n := range numbers {
+		if name := o.name(kind, n); n < below && (kind == base || !o.recycle(name)) {
+			err = errors.Join(err, o.fs.Remove(name))
+		}
+	}
+	return err
+}
+
+// recycle reports whether it has made the spare of a file of changes.
+func (o *Outbox) recycle(name string) bool {
+	if info, err := o.fs.Stat(name); err != nil || info.Size() > 2*fileSize {
+		return false
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.fs.Rename(name, o.path(spareFile)) != nil {
+		return false
+	}
+	o.spare.Store(true)
+	return true
+}
+
+// Replay visits the frames of the latest base, and those appended since it was begun.
+func (o *Outbox) Replay(visit func(payload []byte) error) error {
+	bases, err := o.numbers(base)
+	first := slices.Max(append(bases, 0))
+	if err == nil && first > 0 {
+		err = o.read(base, first, visit)
+	}
+	numbers, listErr := o.numbers(changes)
+	for _, n := range numbers {
+		if err == nil && n >= first {
+			err = o.read(changes, n, visit)
+		}
+	}
+	return errors.Join(err, listErr)
+}
+
+// Last returns the last frame that Replay would, or nil. It reads as little as it can.
+func (o *Outbox) Last() (last []byte, err error) {
+	note := func(payload []byte) error {
+		last = payload
+		return nil
+	}
+	bases, baseErr := o.numbers(base)
+	first := slices.Max(append(bases, 0))
+	numbers, err := o.numbers(changes)
+	for _, n := range slices.Backward(numbers) {
+		if err == nil && last == nil && n >= first {
+			err = o.read(changes, n, note)
+		}
+	}
+	if err == nil && last == nil && first > 0 {
+		err = o.read(base, first, note)
+	}
+	return last, errors.Join(err, baseErr)
+}
+
+// read stops at the first frame that is torn, damaged or unreadable. That is
+// how every file of changes ends, and whatever damage hides is in Pebble too.
+func (o *Outbox) read(kind string, number uint64, visit func(payload []byte) error) error {
+	f, err := o.fs.Open(o.name(kind, number))
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	data, _ := io.ReadAll(f)
+	for err == nil && len(data) > headerSize {
+		size := headerSize + int(binary.LittleEndian.Uint32(data[4:]))
+		if size == headerSize || size > len(data) || binary.LittleEndian.Uint32(data) != checksum(number, data[:size]) {
+			break
+		}
+		err, data = visit(data[headerSize:size]), data[size:]
+	}
+	return err
+}
+
+// Close closes the file that is being appended to.
+func (o *Outbox) Close() error {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.file == nil {
+		return nil
+	}
+	return o.file.Close()
+}

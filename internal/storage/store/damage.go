@@ -1,0 +1,148 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/protocol"
+	"twinbox.dev/twinbox/internal/storage/disk"
+)
+
+// ErrDamaged means that the metadata can't be trusted, and that the next Open will recover from that. It
+// should be in a new process, as there is no telling what Pebble's goroutines are doing in this one.
+var ErrDamaged = errors.New("the metadata is damaged")
+
+// damageFile marks a data folder whose metadata has to be set aside.
+const damageFile = "damage-found"
+
+// isDamage tells what is wrong with the files from what may pass, such as a lack of descriptors, memory or rights.
+func isDamage(err error) bool {
+	var errno syscall.Errno
+	var op *fs.PathError
+	switch {
+	case pebble.IsCorruptionError(err), !errors.As(err, &errno), errno == syscall.ENOENT:
+		return true
+	case errors.As(err, &op) && op.Op == "read": // a bad sector, or the file system's own checksum
+		return errno == syscall.EIO || errno == syscall.EBADMSG || errno == syscall.EUCLEAN
+	}
+	return false
+}
+
+// failRead is Fail for an error in reading the metadata. If that is damage, it leaves word for the next start.
+func (s *Store) failRead(err error) {
+	if !isDamage(err) || s.readOnly {
+		s.Fail(fmt.Errorf("reading the metadata in %s: %w", s.opts.Dir, err))
+		return
+	}
+	s.stop(err, func() error {
+		s.opts.Log.Error("the metadata is damaged", "dir", s.path(metaDir), "err", err.Error()) // as an error, Pebble's would come with a stack
+		mark, markErr := s.opts.FS.Create(s.path(damageFile), vfs.WriteCategoryUnspecified)
+		if markErr == nil {
+			markErr = errors.Join(mark.Close(), disk.SyncDir(s.opts.FS, s.opts.Dir))
+		}
+		if markErr != nil {
+			return fmt.Errorf("the metadata in %s is damaged (%w), and can't be set aside: %w", s.opts.Dir, err, markErr)
+		}
+		return fmt.Errorf("%w in %s: %w", ErrDamaged, s.opts.Dir, err)
+	})
+}
+
+// listenForDamage catches it whoever was reading. Left to itself, Pebble calls Fatalf, or tries again for ever.
+func (s *Store) listenForDamage(o *pebble.Options) {
+	o.EventListener.DataCorruption = func(info pebble.DataCorruptionInfo) {
+		s.failRead(fmt.Errorf("%s: %w", info.Path, info.Details))
+	}
+	o.FS = watchedFS{o.FS, s}
+}
+
+// watchedFS reports the tables that are cut short or unreadable, which Pebble takes for passing errors.
+type watchedFS struct {
+	vfs.FS
+	s *Store
+}
+
+func (w watchedFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
+	f, err := w.FS.Open(name, opts...)
+	if err != nil || !strings.HasSuffix(name, ".sst") {
+		return f, err
+	}
+	return watchedTable{f, name, w.s}, nil
+}
+
+func (w watchedFS) Unwrap() vfs.FS { return w.FS }
+
+type watchedTable struct {
+	vfs.File
+	name string
+	s    *Store
+}
+
+func (t watchedTable) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := t.File.ReadAt(p, offset)
+	if n < len(p) && (err == io.EOF || isDamage(err)) {
+		t.s.failRead(fmt.Errorf("%s: %w", t.name, err))
+	}
+	return n, err
+}
+
+// Pebble opens without complaint when a log is cut short or missing, or the manifest is. What that
+// takes from the end of its history shows against the outbox. For what it takes from the middle
+// there is a chain: each sync writes a key, and deletes that of the sync before. So a gap leaves a
+// key too many or, if it goes back to the beginning, takes the anchor that a new store gets.
+
+func chainKeyOf(at ledger.Position) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{chainKey}, at.Epoch), at.Seq)
+}
+
+// extendChain is part of each sync.
+func (s *Store) extendChain(batch *pebble.Batch, at ledger.Position) {
+	// None of these can fail without an index.
+	if s.chained == (ledger.Position{}) {
+		_ = batch.Set([]byte{chainKey}, nil, nil)
+	} else {
+		_ = batch.SingleDelete(chainKeyOf(s.chained), nil) // unlike Delete, it is gone at the next flush
+	}
+	_ = batch.Set(chainKeyOf(at), nil, nil)
+	s.chained = at
+}
+
+// checkChain comes once the disk's record has been read.
+func (s *Store) checkChain() error {
+	var want []string
+	if len(s.disk.Epochs) > 0 {
+		s.chained = *s.disk.Position()
+		want = []string{string(rune(chainKey)), string(chainKeyOf(s.chained))}
+	}
+	have, err := page(s, []byte{chainKey}, []byte{chainKey + 1}, func(it *pebble.Iterator) (string, error) {
+		defer it.Next()
+		return string(it.Key()), nil
+	})
+	if err == nil && !slices.Equal(have, want) {
+		return errors.New("part of its history is missing: a log or the manifest has been cut short or deleted")
+	}
+	return err
+}
+
+// checkEnd compares the end of Pebble's history with the outbox's last frame, if there is one. The two
+// are synced side by side, so a crash may leave Pebble one sync behind. But not once the witness has been told of it.
+func (s *Store) checkEnd(last *frame, seen *protocol.Witness) error {
+	if last == nil {
+		return nil
+	}
+	reached := s.disk.Epochs.Reached(last.at.Epoch)
+	witnessed := seen != nil && seen.Epochs.Reached(last.at.Epoch) >= last.at.Seq
+	if reached < last.at.Seq && (witnessed || reached+1 < last.at.Seq) {
+		return errors.New("its latest changes are missing: a log has been cut short or deleted")
+	}
+	return nil
+}

@@ -1,0 +1,178 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"twinbox.dev/twinbox/internal/core/codec"
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/protocol"
+	"twinbox.dev/twinbox/internal/storage/outbox"
+)
+
+const outboxDir = "outbox"
+
+const (
+	// The outbox is renewed once it has this many lines for each that is still unconfirmed, and some slack.
+	// Renewing reads those that are, so a catch-up pays for it with a seventh more reads of the log.
+	renewRatio = 8
+	renewSlack = 16 << 10
+	// frameSize is how much is gathered before it is written, if no answer waits for it.
+	frameSize = 256 << 10
+)
+
+// frame is what one sync adds to the outbox.
+type frame struct {
+	copies   []accountCopy
+	at       ledger.Position
+	progress progress
+	disk     *protocol.Disk // if it has changed, and at the end of a base
+}
+
+func (f *frame) Code(c *codec.Coder) {
+	codec.List(c, 1, &f.copies)
+	codec.Nested(c, 2, &f.at)
+	codec.Nested(c, 3, &f.progress)
+	codec.Optional(c, 4, &f.disk)
+}
+
+type accountCopy struct {
+	account string
+	*ledger.Unconfirmed
+}
+
+func (a *accountCopy) Code(c *codec.Coder) {
+	codec.String(c, 1, &a.account)
+	codec.Optional(c, 2, &a.Unconfirmed)
+}
+
+// appendCopy adds to a frame that is being built. Its other fields are appended last.
+func appendCopy(buf []byte, account string, u *ledger.Unconfirmed) []byte {
+	return codec.Append(buf, &frame{copies: []accountCopy{{account, u}}})
+}
+
+// copier keeps the outbox in step with Pebble.
+type copier struct {
+	*outbox.Outbox
+	lines atomic.Int64 // in the outbox, confirmed or not
+	// inStep says that it has been renewed since the start. Until then it may be
+	// damaged, or a crash may have left it a sync ahead of Pebble, or behind.
+	inStep atomic.Bool
+	// doubted asks for a renewal, which heals whatever has happened to the files.
+	doubted atomic.Bool
+
+	mu     sync.Mutex
+	gather []byte // the copies of the next frame
+	due    bool   // an answer may wait for one of them
+}
+
+// openOutbox returns its last frame, or nil.
+func (s *Store) openOutbox() (last *frame, err error) {
+	if s.outbox.Outbox, err = outbox.Open(s.opts.FS, s.path(outboxDir), func(write func() error) error { return s.fs.Retry(write) }); err != nil {
+		return nil, err
+	}
+	payload, err := s.outbox.Last()
+	if err != nil || payload == nil {
+		return nil, err
+	}
+	last = new(frame)
+	return last, codec.Decode(payload, last)
+}
+
+// Keep gives the changes that the peer has not confirmed their second copy. It comes before each Flush.
+func (a *Account) Keep(l *ledger.Ledger) {
+	if a.s.outbox.inStep.Load() || a.keptAll {
+		a.copy = l.CopyNews()
+	} else {
+		a.copy, a.keptAll = l.CopyAll(), true
+	}
+}
+
+// add comes after the commit to Pebble, so that a renewal finds there all that it replaces.
+// It reports whether the commit's answer must wait for the copy: a mere confirmation can be lost.
+func (c *copier) add(account string, u *ledger.Unconfirmed) (due bool) {
+	due = len(u.Lines) > 0 || u.After == 0
+	c.lines.Add(int64(max(1, len(u.Lines))))
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.gather, c.due = appendCopy(c.gather, account, u), c.due || due
+	return due
+}
+
+// take returns the next frame, or nil if nothing need be written.
+func (c *copier) take(end *frame) (payload []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.due && end.disk == nil && len(c.gather) < frameSize {
+		return nil
+	}
+	payload = codec.Append(c.gather, end)
+	c.gather, c.due = make([]byte, 0, min(len(payload), frameSize)), false
+	return payload
+}
+
+// keepOutboxShort renews the outbox at each start, and then whenever the peer has confirmed most of it.
+func (s *Store) keepOutboxShort() {
+	c := &s.outbox
+	for pause := time.Duration(0); ; {
+		select {
+		case <-s.stopped:
+			return
+		case <-time.After(pause):
+		}
+		pause = time.Second
+		if c.doubted.Swap(false) || !c.inStep.Load() || c.lines.Load() > renewRatio*s.Queue().Changes+renewSlack {
+			if err := s.renewOutbox(); err != nil && s.Err() == nil {
+				s.opts.Log.Warn("can't tidy the second copy of unconfirmed changes yet", "err", err)
+				c.doubted.Store(true)
+				pause = time.Minute
+			}
+		}
+		c.Restock()
+	}
+}
+
+func (s *Store) renewOutbox() error {
+	before, kept := s.outbox.lines.Load(), int64(0)
+	err := s.outbox.Renew(func(add func([]byte) error) error {
+		var buf []byte
+		for last := ""; ; {
+			page, err := s.Dirty(last)
+			if err = errors.Join(err, s.Err()); err != nil {
+				return err
+			} else if len(page) == 0 {
+				break
+			}
+			for _, q := range page {
+				if last = q.Account; q.Changes == 0 {
+					continue
+				}
+				kv, release := s.Account(q.Account).Snapshot()
+				u := ledger.Open(kv, 0).CopyAll()
+				release()
+				kept += int64(len(u.Lines))
+				if buf = appendCopy(buf, q.Account, u); len(buf) >= frameSize {
+					if err := add(buf); err != nil {
+						return err
+					}
+					buf = buf[:0]
+				}
+			}
+		}
+		// The base must hold nothing that a crash could take from Pebble, nor what a failed read made up.
+		if err := errors.Join(s.Sync(), s.Err()); err != nil {
+			return err
+		}
+		d := s.Disk()
+		return add(codec.Append(buf, &frame{at: *d.Position(), progress: progress{d.Position().Seq, d.PeerSeq, d.Age}, disk: &d}))
+	})
+	if err != nil {
+		return fmt.Errorf("renewing %s: %w", s.path(outboxDir), err)
+	}
+	s.outbox.lines.Add(kept - before)
+	s.outbox.inStep.Store(true)
+	return nil
+}
