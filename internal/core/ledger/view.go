@@ -126,7 +126,7 @@ func (l *Ledger) countEntry(f *Folder, e *mailbox.Entry, add bool) {
 	if deleted {
 		f.Deleted += uint32(sign)
 	}
-	f.Digest ^= l.digest(e)
+	f.Digest += uint64(sign) * l.digest(e) // a sum, as under XOR an entry that damage has had counted twice would cancel out
 	l.Touch(f)
 
 	place := Place{f.ID(), e.UID}
@@ -149,7 +149,7 @@ func (l *Ledger) Sound(f *Folder) bool {
 	var digest uint64
 	var count uint32
 	l.scan(l.entryKey(f, 0), 1, func(key, value []byte) bool {
-		digest ^= xxhash.Sum64(value)
+		digest += xxhash.Sum64(value)
 		count++
 		return true
 	})
@@ -164,7 +164,7 @@ func (l *Ledger) Clear(f *Folder) []mailbox.ID {
 		l.countEntry(f, &e, false)
 		had = append(had, e.Message)
 	}
-	if f.Digest != 0 { // an entry is damaged, so only its message knows of it
+	if f.Digest != 0 || f.Messages != 0 { // an entry is damaged, so only its message knows of it
 		for _, m := range l.Recount() {
 			if m.UIDIn(f.ID()) != 0 {
 				m.Places = slices.DeleteFunc(m.Places, func(p Place) bool { return p.Folder == f.ID() })

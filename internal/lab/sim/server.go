@@ -189,7 +189,7 @@ func (s *server) step(acc *account, do func(*protocol.Account)) {
 	if s.met() {
 		link = protocol.Link{ID: e.id, PeerEpochs: s.disk.PeerEpochs, PeerDrained: e.peerDrained, Returned: e.returned, PeerAway: e.far.hello.Past == protocol.Away, Loose: e.loose}
 		if s.w.seed/3%3 == 2 {
-			link.VerdictSize = 1 // logs here are short
+			link.VerdictSize = 1 + a.Seq/128 // most logs here are short, but a flood's would take hundreds of round trips
 		}
 	}
 	a.Begin(s.self(), link)
