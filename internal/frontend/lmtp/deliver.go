@@ -20,7 +20,9 @@ func (s *session) accept(message io.Reader) {
 	tx := s.tx
 	s.tx = nil
 	r := &limitedReader{r: message, left: s.server.opts.MaxMessageSize}
-	body, err := s.server.opts.Store.Receive(s.server.aborted, r)
+	stored := withReturnPath(tx.sender, r)
+	body, err := s.server.opts.Store.Receive(s.server.aborted, stored)
+	stored.release()
 	if err != nil {
 		s.refuseAll(tx, r, err)
 		return

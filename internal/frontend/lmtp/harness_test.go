@@ -78,7 +78,11 @@ func (m *memStore) Deliver(ctx context.Context, d backend.Delivery) error {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.stored = append(m.stored, d.Account+"/"+d.Detail+"<"+d.Sender+">"+string(d.Body.(memBody).bytes))
+	sent, added := strings.CutPrefix(string(d.Body.(memBody).bytes), "Return-Path: <"+quoteAddress(d.Sender)+">\r\n")
+	if !added {
+		sent = "(no Return-Path)" + sent
+	}
+	m.stored = append(m.stored, d.Account+"/"+d.Detail+"<"+d.Sender+">"+sent)
 	return nil
 }
 
