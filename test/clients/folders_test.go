@@ -25,6 +25,10 @@ func merges() []merge {
 	return []merge{
 		{name: "create against create", a: "CREATE x; PUT x 1", b: "CREATE x; PUT x 2",
 			want: map[string]string{"1": "x", "2": "x"}},
+		{name: "two new folders, renamed differently", a: "CREATE new; PUT new 1; RENAME new taxes", b: "CREATE new; PUT new 2; RENAME new holiday",
+			want: map[string]string{"1": "taxes", "2": "holiday"}},
+		{name: "delete against a move out", before: "CREATE x; PUT x 1; PUT x 2", a: "DELETE x", b: "SELECT x; MOVE 1 INBOX",
+			want: map[string]string{"1": "INBOX"}},
 		{name: "delete against new mail", before: "CREATE x; PUT x 1", a: "DELETE x", b: "PUT x 2",
 			want: map[string]string{"2": "x"}},
 		{name: "rename against new mail", before: "CREATE x; PUT x 1", a: "RENAME x y", b: "PUT x 2",

@@ -115,7 +115,7 @@ func TestDeletionsWinAndFlagsMergeOneByOne(t *testing.T) {
 			s.remove(b, marked)
 		})
 		s.bothHold(inbox)
-		s.bothHold(work)
+		s.bothHold(work, movedAway) // a deleted only what it had seen in INBOX
 		if got, want := s.entry(a, kept, flagged).Flags, []string{"Later", `\Answered`}; !slices.Equal(got, want) {
 			s.t.Errorf("the flags are %v, want %v", got, want)
 		}

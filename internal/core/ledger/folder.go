@@ -17,6 +17,7 @@ type Folder struct {
 	Holds     int64  // messages whose facts put them here
 	Heaviest  int64  // the most bytes of keywords that any of those has had
 	Published uint64 // while alone: the view reflects the log up to here
+	Created   uint64 // where in our log a client created it, or 0
 	Unagreed  uint64 // how many UIDs and modseqs were used since the last agreed verdict
 
 	// Of the entries.
@@ -48,6 +49,7 @@ func (f *Folder) Code(c *codec.Coder) {
 	codec.Strings(c, 10, &f.Keywords)
 	codec.Int(c, 11, &f.vanished)
 	codec.Int(c, 12, &f.Heaviest)
+	codec.Int(c, 13, &f.Created)
 }
 
 // ValidityLanes is the stride of UIDVALIDITYs. The remainder says who issued one:

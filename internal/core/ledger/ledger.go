@@ -53,6 +53,7 @@ const (
 	vanishedKey  = 'v' // folder, modseq, UID -> Vanished
 	indexKey     = 'i' // folder, first UID -> chunk
 	promotionKey = 'p' // folder, UID -> Promotion
+	RepeatKey    = 'r' // a delivery's identity -> that of the latest message that repeats it
 )
 
 // Head is the account's summary.

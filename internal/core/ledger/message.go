@@ -12,6 +12,7 @@ type Message struct {
 	mailbox.Message
 	Places []Place // mostly one; a view that lags behind a move adds another
 	Seen   Age     // when this server first stored it
+	Prior  Age     // how long before that it was delivered, to the peer or to another pair
 	buried uint64  // the last position in the log that speaks of its deletion
 }
 
@@ -41,6 +42,7 @@ func (m *Message) Code(c *codec.Coder) {
 	codec.List(c, 2, &m.Places)
 	codec.Int(c, 3, &m.Seen)
 	codec.Int(c, 4, &m.buried)
+	codec.Int(c, 5, &m.Prior)
 }
 
 func (l *Ledger) messageKey(id mailbox.ID) []byte {
@@ -98,7 +100,7 @@ func (l *Ledger) PutFact(fact mailbox.Message, now Age) *Message {
 		m = &Message{Message: mailbox.Message{Gone: true}, Seen: now}
 	}
 	if fact.Gone {
-		fact = mailbox.Message{ID: fact.ID, Gone: true, Delivered: fact.Delivered, Pinned: fact.Pinned}
+		fact = fact.Tombstone()
 	}
 	if m.Gone != fact.Gone || m.Folder != fact.Folder {
 		l.countFact(&m.Message, -1)
@@ -133,6 +135,7 @@ func (l *Ledger) countFact(m *mailbox.Message, sign int64) {
 
 // Forget removes every trace of a message that no view shows.
 func (l *Ledger) Forget(m *Message) {
+	l.forgetRepeat(m)
 	l.PutFact(mailbox.Message{ID: m.ID, Gone: true}, m.Seen)
 	l.messages.put(m.ID, nil)
 }
@@ -149,17 +152,17 @@ func (l *Ledger) flushMessages() {
 	})
 }
 
-// prunable reports whether the peer has stored the deletion, and so will never speak of
+// Prunable reports whether the peer has stored the deletion, and so will never speak of
 // the message as alive again: what it said before came ahead of its confirmation.
 // That says nothing of a disk that the peer had before.
-func (l *Ledger) prunable(m *Message) bool {
+func (l *Ledger) Prunable(m *Message) bool {
 	return m != nil && m.Gone && !m.Pinned && m.buried <= l.Covered && len(m.Places) == 0
 }
 
 // prune drops a tombstone that the peer no longer needs, or leaves it to wait out the retry window.
 func (l *Ledger) prune(id mailbox.ID) {
 	switch m := l.Message(id); {
-	case !l.prunable(m):
+	case !l.Prunable(m):
 	case m.Delivered:
 		l.kv.Remind(m.Seen, l.messageKey(id))
 	default:
@@ -171,7 +174,7 @@ func (l *Ledger) prune(id mailbox.ID) {
 func (l *Ledger) Expire(key []byte, before Age) {
 	if key[0] != MessageKey {
 		l.kv.Delete(key)
-	} else if m := l.Message(mailbox.ID(key[1:])); l.prunable(m) && m.Seen <= before {
+	} else if m := l.Message(mailbox.ID(key[1:])); l.Prunable(m) && m.Seen <= before {
 		l.Forget(m)
 	}
 }

@@ -112,7 +112,7 @@ func (l *Ledger) Recover(damaged *Ledger, copies []*Unconfirmed, age Age, now in
 		if fact, found := messages[ch.Message]; ch.AboutMessage() && !found {
 			continue
 		} else if found {
-			l.PutFact(fact, age)
+			l.NoteDelivery(l.PutFact(fact, age), 0, age)
 			logged[fact.ID] = ch.To == fact.Folder
 		}
 		l.Append(ch, now)
@@ -163,7 +163,7 @@ func (l *Ledger) salvage(damaged *Ledger, age Age) {
 	damaged.scan(damaged.key(MessageKey), 0, func(key, value []byte) bool {
 		if m := new(Message); damaged.decode(key, value, m) {
 			m.ID = mailbox.ID(key[1:])
-			l.PutFact(m.Message, age)
+			l.NoteDelivery(l.PutFact(m.Message, age), m.Elapsed(age), age)
 		}
 		return true
 	})

@@ -178,7 +178,7 @@ func (l *Ledger) Clear(f *Folder) []mailbox.ID {
 	for _, kind := range [...]byte{EntryKey, modSeqKey, vanishedKey, indexKey, promotionKey} {
 		l.deleteAll(kind, f.ID())
 	}
-	*f = Folder{Fact: f.Fact, Holds: f.Holds, Heaviest: f.Heaviest, View: mailbox.View{
+	*f = Folder{Fact: f.Fact, Holds: f.Holds, Heaviest: f.Heaviest, Created: f.Created, View: mailbox.View{
 		Name: f.Name, Validity: f.Validity, Era: f.Era, HighWater: mailbox.HighWater{Next: 1, ModSeq: 1},
 	}}
 	f.forgetRecent()

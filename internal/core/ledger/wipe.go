@@ -16,23 +16,3 @@ func (l *Ledger) Wipe() {
 	}
 	l.Touched, l.TreeStale = nil, false
 }
-
-// Retries returns the deliveries that are deleted, and remembered in case they are retried, and those of them that last.
-func (l *Ledger) Retries() (ids, pinned []mailbox.ID) {
-	l.flushMessages()
-	l.scan(l.key(MessageKey), 0, func(key, value []byte) bool {
-		// A move waits for this scan, and a record that has room for a content id is no tombstone.
-		if len(value) > len(mailbox.ContentID{}) {
-			return true
-		}
-		var m Message
-		ok := l.decode(key, value, &m)
-		if m.Gone && m.Delivered && len(m.Places) == 0 {
-			if ids = append(ids, mailbox.ID(key[1:])); m.Pinned {
-				pinned = append(pinned, mailbox.ID(key[1:]))
-			}
-		}
-		return ok
-	})
-	return ids, pinned
-}

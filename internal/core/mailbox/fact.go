@@ -11,7 +11,7 @@ import (
 // then the side as the lowest bit. Zero is the stamp of creation, which undoes nothing.
 type Stamp uint64
 
-// Message is the fact of a message. Once it is Gone, only ID, Delivered and Pinned are kept.
+// Message is the fact of a message. Once it is Gone, only its Tombstone is kept.
 type Message struct {
 	ID        ID
 	Gone      bool
@@ -22,12 +22,24 @@ type Message struct {
 	Date      int64 // the internal date, in Unix seconds
 	Arrived   Stamp
 	Folder    FolderID
-	Moved     Stamp
+	Moved     Stamp  // when it came to that folder, by a client's doing or ours
 	Left      Number // if that move was within its folder, the number that it gave up
 	// Poured lists the folders that a merge has taken it out of since a client placed it, oldest first.
 	Poured []FolderID
 	Flags  []Flag
+	// Moves has the stamp of each side's last MOVE by a client. In a tombstone, those are the moves that the deletion knew of.
+	Moves [2]Stamp
+	// Repeats is the identity of its delivery, if that was taken: the same mail had come before, over a retry window earlier.
+	Repeats ID
 }
+
+// Tombstone returns what is kept of the message once it is deleted.
+func (m *Message) Tombstone() Message {
+	return Message{ID: m.ID, Gone: true, Delivered: m.Delivered, Pinned: m.Pinned, Folder: m.Folder, Moves: m.Moves, Repeats: m.Repeats}
+}
+
+// LastMove returns the stamp of the last MOVE by a client, or 0.
+func (m *Message) LastMove() Stamp { return max(m.Moves[A], m.Moves[B]) }
 
 // Number is a UID, and the era of the view that issued it.
 type Number struct {
@@ -90,6 +102,9 @@ func (m *Message) Code(c *codec.Coder) {
 	codec.Nested(c, 11, &m.Left)
 	codec.Ints(c, 12, &m.Poured)
 	codec.List(c, 13, &m.Flags)
+	codec.Int(c, 14, &m.Moves[A])
+	codec.Int(c, 15, &m.Moves[B])
+	codec.Array(c, 16, m.Repeats[:])
 }
 
 // Folder is the fact of a folder.
@@ -104,6 +119,8 @@ type Folder struct {
 	FirstValidity uint32
 	// Merged is the Changed with which it last gave way to a twin. Parted is the last such merge that a rename has dealt with.
 	Merged, Parted Stamp
+	// Both sides can create one folder. Made says which have, and Unmade which of those creations a removal knew of.
+	Made, Unmade Sides
 }
 
 // Code implements codec.Record.
@@ -117,6 +134,8 @@ func (f *Folder) Code(c *codec.Coder) {
 	codec.Int(c, 7, &f.FirstValidity)
 	codec.Int(c, 8, &f.Merged)
 	codec.Int(c, 9, &f.Parted)
+	codec.Int(c, 10, &f.Made)
+	codec.Int(c, 11, &f.Unmade)
 }
 
 // The default folders have the same ids in every account.

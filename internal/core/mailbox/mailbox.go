@@ -27,6 +27,15 @@ func (s Side) Peer() Side { return 1 - s }
 
 func (s Side) String() string { return [...]string{"a", "b"}[s] }
 
+// Sides is a set of sides.
+type Sides uint8
+
+// Both has both sides.
+const Both Sides = 1<<A | 1<<B
+
+// Only returns the set that has just this side.
+func (s Side) Only() Sides { return 1 << s }
+
 // Home returns the side that issues an account's numbers while the pair is linked. It goes by the account's key.
 // Both sides must agree on it, so it is part of the peer protocol.
 func Home(account string) Side { return Side(xxhash.Sum64String(account) & 1) }
@@ -58,6 +67,18 @@ func (id ID) String() string { return hex.EncodeToString(id[:]) }
 func DeliveryID(recipient, sender string, content ContentID) ID {
 	text := binary.AppendUvarint(content[:], uint64(len(recipient)))
 	sum := sha256.Sum256(append(append(text, recipient...), sender...))
+	return ID(sum[:len(ID{})])
+}
+
+// Rescued returns the identity of the copy that is kept when a move and a deletion of the message cross.
+func (id ID) Rescued() ID { return id.derive("rescued") }
+
+// Repeated returns the next identity to try for a delivery whose mail has come before.
+func (id ID) Repeated() ID { return id.derive("repeated") }
+
+// derive gives the same identity on both sides, so that if both make the message there is still only one.
+func (id ID) derive(how string) ID {
+	sum := sha256.Sum256(append(id[:], how...))
 	return ID(sum[:len(ID{})])
 }
 

@@ -69,17 +69,22 @@ func (a *Account) log(ch ledger.Change, from origin) {
 	a.Append(ch, a.Self.Now.Unix())
 }
 
-func (a *Account) recordMessage(fact mailbox.Message, creates bool, from origin) {
+func (a *Account) recordMessage(fact mailbox.Message, creates bool, from origin) *ledger.Message {
 	ch := ledger.Change{Message: fact.ID, Creates: creates, Deletes: fact.Gone}
 	if old := a.Message(fact.ID); old != nil {
-		ch.From, ch.Moves = old.Folder, fact.Moved > old.Moved
+		if !old.Gone {
+			ch.From, ch.Moves = old.Folder, !fact.Gone && fact.Moved != old.Moved
+		}
 		fact.Pinned = fact.Pinned || old.Pinned
 	} else if fact.Delivered && a.wary() > 0 {
 		fact.Pinned = true
 	}
 	m := a.PutFact(fact, a.Self.Age)
-	ch.To, ch.Size = m.Folder, m.Size
+	if !m.Gone {
+		ch.To, ch.Size = m.Folder, m.Size
+	}
 	a.log(ch, from)
+	return m
 }
 
 func (a *Account) recordFolder(fact mailbox.Folder, from origin) {

@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"cmp"
 	"slices"
 
 	"twinbox.dev/twinbox/internal/core/codec"
@@ -22,15 +23,27 @@ func mergeMessage(a, b mailbox.Message) (merged mailbox.Message, changed bool) {
 		return b, true
 	}
 	merged = a
-	// The same stamp means two creations: a retry that found another folder.
-	if b.Moved > a.Moved || b.Moved == a.Moved && b.Folder > a.Folder {
+	// A client's move beats one of ours. The same stamps mean two creations: a retry that found another folder.
+	lastMove := cmp.Compare(b.LastMove(), a.LastMove())
+	if cmp.Or(lastMove, cmp.Compare(b.Moved, a.Moved), cmp.Compare(b.Folder, a.Folder)) > 0 {
 		merged.Folder, merged.Moved, merged.Left, merged.Poured, changed = b.Folder, b.Moved, b.Left, b.Poured, true
+	}
+	for side, move := range b.Moves {
+		if move > a.Moves[side] {
+			merged.Moves[side], changed = move, true
+		}
 	}
 	if b.Arrived < a.Arrived {
 		merged.Arrived, merged.Date, changed = b.Arrived, b.Date, true
 	}
 	merged.Flags = slices.Clone(a.Flags)
-	had := a.FindFlags()
+	// \Deleted stays behind when the other side moves the message, or the next EXPUNGE would take it from its new folder.
+	if lastMove > 0 {
+		merged.Flags = withoutDeleted(a.Flags)
+	} else if lastMove < 0 {
+		b.Flags = withoutDeleted(b.Flags)
+	}
+	had := merged.FindFlags()
 	for _, flag := range b.Flags {
 		if i := had.Index(flag.Name); i < 0 {
 			merged.Flags, changed = append(merged.Flags, flag), true
@@ -39,6 +52,10 @@ func mergeMessage(a, b mailbox.Message) (merged mailbox.Message, changed bool) {
 		}
 	}
 	return merged, changed
+}
+
+func withoutDeleted(flags []mailbox.Flag) []mailbox.Flag {
+	return slices.DeleteFunc(slices.Clone(flags), func(f mailbox.Flag) bool { return f.Name == mailbox.Deleted })
 }
 
 func mergeFolder(a, b mailbox.Folder) mailbox.Folder {
@@ -53,6 +70,7 @@ func mergeFolder(a, b mailbox.Folder) mailbox.Folder {
 		a.Exists, a.Changed = b.Exists, b.Changed
 	}
 	a.Merged, a.Parted = max(a.Merged, b.Merged), max(a.Parted, b.Parted)
+	a.Made, a.Unmade = a.Made|b.Made, a.Unmade|b.Unmade
 	a.Use, a.FirstValidity = max(a.Use, b.Use), max(a.FirstValidity, b.FirstValidity)
 	return a
 }
@@ -82,6 +100,8 @@ type Change struct {
 	// folder, whose own change may be further back in the log.
 	Folder *mailbox.Folder
 	Name   *mailbox.Name
+	// Elapsed is how long ago the message was delivered.
+	Elapsed ledger.Age
 }
 
 // Code implements codec.Record.
@@ -92,6 +112,7 @@ func (ch *Change) Code(c *codec.Coder) {
 	codec.Optional(c, 4, &ch.Message)
 	codec.Optional(c, 5, &ch.Folder)
 	codec.Optional(c, 6, &ch.Name)
+	codec.Int(c, 7, &ch.Elapsed)
 }
 
 // NeedsBody reports whether the receiver must hold the message's bytes before it merges the change.
@@ -116,7 +137,7 @@ func (a *Account) Outbox(after uint64, maxChanges int, maxBytes int64) (changes 
 				return true
 			}
 			fact := m.Message
-			ch.Message = &fact
+			ch.Message, ch.Elapsed = &fact, m.Receipt(a.Self.Age).Elapsed
 			if !m.Gone && m.Folder != mailbox.InboxID && m.Folder != described {
 				folder := a.Folder(m.Folder).Fact
 				ch.Folder, described = &folder, m.Folder
@@ -163,6 +184,9 @@ func (a *Account) Merge(changes []Change, epochs []uint64) {
 			a.vacate(theirs)
 		case ch.Message != nil:
 			a.mergeMessage(*ch.Message, ch.Creates)
+			if m := a.Message(ch.Message.ID); m != nil && m.Delivered {
+				a.NoteDelivery(m, ch.Elapsed, a.Self.Age)
+			}
 		case ch.Folder != nil:
 			a.mergeFolder(*ch.Folder)
 		case ch.Name != nil:
@@ -192,7 +216,7 @@ func (a *Account) mergeFolder(fact mailbox.Folder) {
 }
 
 func (a *Account) mergeMessage(fact mailbox.Message, creates bool) {
-	a.Clock = max(a.Clock, fact.Arrived, fact.Moved)
+	a.Clock = max(a.Clock, fact.Arrived, fact.Moved, fact.LastMove())
 	for _, flag := range fact.Flags {
 		a.Clock = max(a.Clock, flag.Changed)
 	}
@@ -204,13 +228,34 @@ func (a *Account) mergeMessage(fact mailbox.Message, creates bool) {
 		if fact.Gone || creates {
 			a.recordMessage(fact, creates, theirs)
 		}
+	case creates && a.comesAgain(m, fact):
+		a.Forget(m)
+		a.recordMessage(fact, true, theirs)
 	case m.Gone && !fact.Gone && creates:
 		// The peer took a retry, and may have forgotten the deletion.
 		tombstone, _ := mergeMessage(m.Message, fact)
 		a.recordMessage(tombstone, false, ours)
 	default:
-		if merged, changed := mergeMessage(m.Message, fact); changed {
+		held := m.Message
+		if merged, changed := mergeMessage(held, fact); changed {
 			a.recordMessage(merged, false, theirs)
 		}
+		if fact.Gone && !held.Gone {
+			a.rescue(held, fact)
+		}
 	}
+}
+
+// rescue keeps a message that was moved while the peer deleted it. A MOVE is a copy and a deletion
+// (RFC 6851), and the peer's deletion takes only what its side had seen. The tombstone stays
+// final, so the copy is new mail. It must be made in the step that stores the tombstone.
+func (a *Account) rescue(m, tombstone mailbox.Message) {
+	mover := slices.Index(m.Moves[:], m.LastMove())
+	seen := tombstone.Moves[mover] >= m.Moves[mover]
+	if seen || m.Folder == tombstone.Folder || a.Message(m.ID.Rescued()) != nil {
+		return
+	}
+	m.ID, m.Left = m.ID.Rescued(), mailbox.Number{}
+	m.Delivered, m.Pinned, m.Repeats = false, false, mailbox.ID{} // the tombstone answers for the delivery
+	a.recordMessage(m, true, ours)
 }

@@ -56,14 +56,21 @@ func (a *Account) createFolder(name, use string) (mailbox.FolderID, error) {
 			use = f.Use
 		}
 	}
+	return a.newFolder(name, use).ID(), nil
+}
+
+func (a *Account) newFolder(name, use string) *ledger.Folder {
 	// The id follows from the name, so the same new name on both sides is the same folder.
 	sum := sha256.Sum256([]byte(name))
 	id := mailbox.FolderID(binary.BigEndian.Uint64(sum[:])>>2 | 1<<62)
 	for a.Folder(id).Fact.Name != "" {
 		id++
 	}
-	a.recordFolder(mailbox.Folder{ID: id, Name: name, Use: use, Exists: true, Changed: a.stamp(), FirstValidity: a.firstValidity(name)}, ours)
-	return id, nil
+	a.recordFolder(mailbox.Folder{ID: id, Name: name, Use: use, Exists: true, Changed: a.stamp(), FirstValidity: a.firstValidity(name),
+		Made: a.Self.Side.Only()}, ours)
+	f := a.Folder(id)
+	f.Created = a.Seq
+	return f
 }
 
 // Delete removes a folder, and the messages that this side has in it.
@@ -84,7 +91,7 @@ func (a *Account) Delete(name string) error {
 
 func (a *Account) remove(f *ledger.Folder) {
 	fact := f.Fact
-	fact.Exists, fact.Changed = false, a.stamp()
+	fact.Exists, fact.Changed, fact.Unmade = false, a.stamp(), fact.Unmade|fact.Made
 	a.recordFolder(fact, ours)
 }
 
@@ -133,12 +140,26 @@ func within(name, parent string) bool {
 }
 
 func (a *Account) rename(f *ledger.Folder, name string) {
+	if f.Created > a.Stored && f.Fact.Made == a.Self.Side.Only() && f.Fact.Renamed == 0 {
+		a.remake(f, name)
+		return
+	}
 	fact := f.Fact
 	if fact.Renamed == 0 {
 		fact.Parted = fact.Merged // it has been revived since, and the client knows what it holds
 	}
 	fact.Name, fact.Renamed = name, a.stamp()
 	a.recordFolder(fact, ours)
+}
+
+// remake renames a folder that the peer has yet to hear of, by creating it again under the new name.
+// The peer may have made its own "New Folder", with the same id, and that must not be renamed with ours.
+func (a *Account) remake(f *ledger.Folder, name string) {
+	renamed := a.newFolder(name, f.Fact.Use)
+	for _, m := range a.members(f) {
+		a.shift(m, renamed, m.Poured, a.stamp()) // it is the client's doing, so it beats a merge
+	}
+	a.remove(f)
 }
 
 // members returns the messages that the facts put in a folder, numbered or not.

@@ -9,6 +9,12 @@ func (a *Account) Inherit(changes []Change, epochs []uint64) {
 	if len(news) == 0 {
 		return
 	}
+	for i, ch := range news {
+		// That machine never stored our tombstones, so what meets one is a retry, and no repeat.
+		if ch.NeedsBody() && a.Prunable(a.Message(ch.Message.ID)) {
+			news[i].Creates = false
+		}
+	}
 	a.Merge(news, epochs)
 	a.retellTree()
 	for _, ch := range news {

@@ -27,36 +27,6 @@ type Sent struct {
 	ID   mailbox.ID
 }
 
-// Deliver files mail in the named folder if there is one, or else in INBOX. It
-// needs no view. A retry changes nothing, even if the message has been deleted.
-func (a *Account) Deliver(id mailbox.ID, mail Mail, folder string, quota mailbox.Quota) error {
-	if a.Message(id) != nil {
-		return nil
-	}
-	if err := a.checkMail(mail, quota); err != nil {
-		return err
-	}
-	a.create(mailbox.Message{ID: id, Delivered: true, Folder: a.destination(folder)}, mail)
-	return nil
-}
-
-// destination goes by the facts, as the views may not have caught up with a CREATE or a RENAME.
-func (a *Account) destination(name string) mailbox.FolderID {
-	if name == "" {
-		return mailbox.InboxID
-	}
-	candidates := []*ledger.Folder{a.Lookup(name)}
-	if a.TreeStale {
-		candidates = append(candidates, a.Folders()...)
-	}
-	for _, f := range candidates {
-		if f != nil && f.Fact.Exists && f.Fact.Name == name {
-			return f.ID()
-		}
-	}
-	return mailbox.InboxID
-}
-
 // Add is APPEND.
 func (a *Account) Add(name string, mail Mail, quota mailbox.Quota) (mailbox.FolderID, []Sent, error) {
 	f, err := a.target(name)
@@ -74,7 +44,7 @@ func (a *Account) Add(name string, mail Mail, quota mailbox.Quota) (mailbox.Fold
 	return f.ID(), []Sent{{ID: id}}, nil
 }
 
-func (a *Account) create(m mailbox.Message, mail Mail) {
+func (a *Account) create(m mailbox.Message, mail Mail) *ledger.Message {
 	m.Content, m.Size, m.Date, m.Arrived = mail.Content, mail.Size, mail.Date, a.stamp()
 	listed := mailbox.FindNames(mail.Flags)
 	for i, name := range mail.Flags {
@@ -82,7 +52,7 @@ func (a *Account) create(m mailbox.Message, mail Mail) {
 			m.Flags = append(m.Flags, mailbox.Flag{Name: name, On: true})
 		}
 	}
-	a.recordMessage(m, true, ours)
+	return a.recordMessage(m, true, ours)
 }
 
 // spell returns flags as the folder already spells them.
@@ -237,9 +207,7 @@ func (a *Account) Remove(ref mailbox.Ref, uids []mailbox.UID) error {
 	return nil
 }
 
-func (a *Account) bury(m *ledger.Message) {
-	a.recordMessage(mailbox.Message{ID: m.ID, Gone: true, Delivered: m.Delivered}, false, ours)
-}
+func (a *Account) bury(m *ledger.Message) { a.recordMessage(m.Tombstone(), false, ours) }
 
 // Copy makes new messages: these are the copies made on purpose.
 func (a *Account) Copy(ref mailbox.Ref, uids []mailbox.UID, name string, quota mailbox.Quota) (mailbox.FolderID, []Sent, error) {
@@ -288,6 +256,7 @@ func (a *Account) move(m *ledger.Message, to mailbox.FolderID) {
 		fact.Left = mailbox.Number{Era: a.Folder(to).Era, UID: m.UIDIn(to)}
 	}
 	fact.Folder, fact.Moved, fact.Poured = to, a.stamp(), nil
+	fact.Moves[a.Self.Side] = fact.Moved
 	a.recordMessage(fact, false, ours)
 }
 

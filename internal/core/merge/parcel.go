@@ -21,8 +21,8 @@ type Parcel struct {
 	Counter uint32 // of UIDVALIDITY
 	Folders []Packed
 	Names   []mailbox.Name
-	// The identities that a retry may bring again: those in Folders, and all that are deleted.
-	Delivered, Deleted []mailbox.ID
+	// The deliveries that may come again: those in Folders, and all that are deleted.
+	Delivered, Deleted []ledger.Receipt
 	// Those of them that last, and for how much longer new ones will.
 	Pinned []mailbox.ID
 	Wary   ledger.Age
@@ -64,7 +64,11 @@ func (a *Account) Pack(outline *Parcel) (p *Parcel, bodies []mailbox.ContentID) 
 		copies[f.ID] = f.View
 	}
 	p = a.Outline()
-	p.Deleted, p.Pinned = a.Retries()
+	for _, m := range a.DeletedDeliveries() {
+		if p.Deleted = append(p.Deleted, m.Receipt(a.Self.Age)); m.Pinned {
+			p.Pinned = append(p.Pinned, m.ID)
+		}
+	}
 	p.Wary = a.wary()
 	for i := range p.Folders {
 		packed := &p.Folders[i]
@@ -85,7 +89,7 @@ func (a *Account) Pack(outline *Parcel) (p *Parcel, bodies []mailbox.ContentID) 
 			}
 			bodies = append(bodies, e.Content)
 			if m != nil && m.Delivered {
-				p.Delivered = append(p.Delivered, m.ID)
+				p.Delivered = append(p.Delivered, m.Receipt(a.Self.Age))
 			}
 		}
 	}
@@ -136,12 +140,12 @@ func (a *Account) vacate(from origin) {
 // Mirror brings a copy up to date, number for number. The copy must have begun
 // with Vacate, and no client may have seen it since. After an error it is of no use.
 func (a *Account) Mirror(p *Parcel) error {
-	if p.Vacated() {
+	if p.Vacated() || slices.ContainsFunc(p.Delivered, a.outdates) || slices.ContainsFunc(p.Deleted, a.outdates) {
 		return ErrDiverged
 	}
-	delivered := map[mailbox.ID]bool{}
-	for _, id := range p.Delivered {
-		delivered[id] = true
+	delivered := map[mailbox.ID]*ledger.Receipt{}
+	for i, r := range p.Delivered {
+		delivered[r.Message] = &p.Delivered[i]
 	}
 	var left []mailbox.ID
 	for i := range p.Folders {
@@ -175,9 +179,10 @@ func (a *Account) Mirror(p *Parcel) error {
 			a.bury(m)
 		}
 	}
-	for _, id := range p.Deleted {
-		if a.Message(id) == nil {
-			a.recordMessage(mailbox.Message{ID: id, Gone: true, Delivered: true}, false, ours)
+	for _, r := range p.Deleted {
+		if a.Message(r.Message) == nil {
+			m := a.recordMessage(mailbox.Message{ID: r.Message, Gone: true, Delivered: true, Repeats: r.Repeats}, false, ours)
+			a.NoteDelivery(m, r.Elapsed, a.Self.Age)
 		}
 	}
 	a.mirrorPinned(p)
@@ -188,13 +193,21 @@ func (a *Account) Mirror(p *Parcel) error {
 	return nil
 }
 
+// outdates reports whether the identity that we copied has since been pruned, and taken by a repeat.
+// Two records of one delivery differ by seconds, and those of two by a whole retry window.
+func (a *Account) outdates(r ledger.Receipt) bool {
+	m := a.Message(r.Message)
+	return m != nil && m.Elapsed(a.Self.Age) > r.Elapsed+a.Self.RetryWindow/2
+}
+
 func (a *Account) mirrorFolder(f *ledger.Folder, packed *Packed) {
 	name, exists := packed.Name, packed.Name != ""
 	if !exists {
 		name = packed.LastName
 	}
 	if f.Fact.Name != name || f.Fact.Exists != exists {
-		a.recordFolder(mailbox.Folder{ID: f.ID(), Name: name, Renamed: a.stamp(), Exists: exists, Changed: a.stamp(), Use: packed.Use}, ours)
+		a.recordFolder(mailbox.Folder{ID: f.ID(), Name: name, Renamed: a.stamp(), Exists: exists, Changed: a.stamp(), Use: packed.Use,
+			Unmade: mailbox.Both}, ours) // whatever an old disk of ours may say of its creation
 	}
 	f.Validity = packed.Validity
 	a.Show(f, packed.Name)
@@ -221,12 +234,16 @@ func (a *Account) mirrorVanished(f *ledger.Folder, packed *Packed) (left []mailb
 	return left
 }
 
-// mirrorMessage records the facts that would have led to an entry.
-func (a *Account) mirrorMessage(f *ledger.Folder, e mailbox.Entry, delivered bool) error {
-	m := a.Message(e.Message)
+// mirrorMessage records the facts that would have led to an entry. delivered is nil if no delivery made it.
+func (a *Account) mirrorMessage(f *ledger.Folder, e mailbox.Entry, delivered *ledger.Receipt) error {
+	m, mail := a.Message(e.Message), Mail{e.Content, e.Size, e.Date, e.Flags}
 	switch {
+	case m == nil && delivered != nil:
+		m = a.create(mailbox.Message{ID: e.Message, Delivered: true, Repeats: delivered.Repeats, Folder: f.ID()}, mail)
+		a.NoteDelivery(m, delivered.Elapsed, a.Self.Age)
+		return nil
 	case m == nil:
-		a.create(mailbox.Message{ID: e.Message, Delivered: delivered, Folder: f.ID()}, Mail{e.Content, e.Size, e.Date, e.Flags})
+		a.create(mailbox.Message{ID: e.Message, Folder: f.ID()}, mail)
 		return nil
 	case m.Gone:
 		return ErrDiverged

@@ -24,8 +24,8 @@ func (a *Account) publishTree() {
 		if !f.Fact.Exists && f.Name != "" {
 			a.Show(f, "")
 		}
-		if !f.Fact.Exists && f.Holds > 0 {
-			fact := f.Fact // mail reached it on the peer meanwhile
+		if !f.Fact.Exists && (f.Holds > 0 || f.Fact.Made&^f.Fact.Unmade != 0) {
+			fact := f.Fact // meanwhile mail reached it on the peer, or the peer created it too
 			fact.Exists, fact.Changed = true, a.justAbove(fact.Changed)
 			a.recordFolder(fact, ours)
 		}
@@ -76,11 +76,11 @@ func (a *Account) settleNames(folders []*ledger.Folder) {
 // pour merges a folder into its twin.
 func (a *Account) pour(from, to *ledger.Folder) {
 	for _, m := range a.members(from) {
-		a.shift(m, to, append(slices.Clip(m.Poured), from.ID()))
+		a.shift(m, to, append(slices.Clip(m.Poured), from.ID()), a.justAbove(m.Moved))
 	}
 	fact := from.Fact
 	fact.Exists, fact.Changed = false, a.justAbove(fact.Changed)
-	fact.Merged = fact.Changed
+	fact.Merged, fact.Unmade = fact.Changed, fact.Unmade|fact.Made
 	a.recordFolder(fact, ours)
 	a.Show(from, "")
 	a.Show(to, "")
@@ -91,7 +91,7 @@ func (a *Account) pour(from, to *ledger.Folder) {
 func (a *Account) part(f *ledger.Folder) {
 	for _, m := range inOrder(a.Recount()) {
 		if i := slices.Index(m.Poured, f.ID()); i >= 0 {
-			a.shift(m, f, m.Poured[:i])
+			a.shift(m, f, m.Poured[:i], a.justAbove(m.Moved))
 		}
 	}
 	fact := f.Fact
@@ -101,10 +101,10 @@ func (a *Account) part(f *ledger.Folder) {
 	a.recordFolder(fact, ours)
 }
 
-// shift is a move that no client asked for.
-func (a *Account) shift(m *ledger.Message, to *ledger.Folder, poured []mailbox.FolderID) {
+// shift is a move that no client asked for. So it loses to any MOVE, and rescues nothing from a deletion.
+func (a *Account) shift(m *ledger.Message, to *ledger.Folder, poured []mailbox.FolderID, at mailbox.Stamp) {
 	fact := m.Message
-	fact.Folder, fact.Moved, fact.Left, fact.Poured = to.ID(), a.justAbove(fact.Moved), mailbox.Number{}, poured
+	fact.Folder, fact.Moved, fact.Left, fact.Poured = to.ID(), at, mailbox.Number{}, poured
 	a.recordMessage(fact, false, ours)
 }
 

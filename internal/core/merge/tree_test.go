@@ -13,7 +13,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/merge"
 )
 
-// race is a pair whose link ends when a has heard b, but b has not heard a. A scenario can't stop a link at that point.
+// race is a pair whose link ends when a has heard b, but b has heard no more than that. A scenario can't stop a link at that point.
 type race struct {
 	*testing.T
 	a, b *merge.Account
@@ -21,7 +21,7 @@ type race struct {
 
 func newRace(t *testing.T) race {
 	side := func(s mailbox.Side) *merge.Account {
-		self := merge.Self{Side: s, Epoch: uint64(s) + 1, Base: 3000, Now: time.Unix(1000, 0)}
+		self := merge.Self{Side: s, Epoch: uint64(s) + 1, Base: 3000, Now: time.Unix(1000, 0), RetryWindow: 7}
 		return &merge.Account{Ledger: ledger.Open(new(memkv.KV), 3000), Self: self, Alone: true}
 	}
 	return race{t, side(0), side(1)}
@@ -57,6 +57,7 @@ func (r race) twins(loser, holder *merge.Account) {
 	r.deliver(r.a, 'a', "Work")
 	r.deliver(r.b, 'b', "Work")
 	tell(r.b, r.a)
+	r.b.Confirm(r.b.Seq)
 }
 
 // ends lets the sides meet, and checks the folders that clients made, and INBOX.
@@ -200,4 +201,28 @@ func TestRevivingAFolderUndoesNoDelete(t *testing.T) {
 	tell(r.b, r.a)
 	r.must(r.b.Delete("Work"))
 	r.ends("")
+}
+
+// The peer may have heard of a folder, and even merged it, without its word of that getting through.
+func TestRenamingAFolderThatThePeerHasNotConfirmed(t *testing.T) {
+	for _, c := range []struct {
+		name, want string
+		onPeer     func(race)
+	}{
+		{"the peer does nothing", "Old[b]", func(race) {}},
+		{"it files mail there", "Old[b] Work[a]", func(r race) { r.deliver(r.a, 'a', "Work") }},
+		{"it renames it too", "Old[b]", func(r race) { r.must(r.a.Rename("Work", "New")) }},
+		{"it moves the mail", "INBOX[b] Old[]", func(r race) { r.moveAll(r.a, "Work", mailbox.Inbox) }},
+		{"it deletes it", "Old[]", func(r race) { r.must(r.a.Delete("Work")) }},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			r := newRace(t)
+			r.must(r.b.Create("Work", ""))
+			r.deliver(r.b, 'b', "Work")
+			tell(r.b, r.a)
+			c.onPeer(r)
+			r.must(r.b.Rename("Work", "Old"))
+			r.ends(c.want)
+		})
+	}
 }

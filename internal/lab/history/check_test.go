@@ -17,7 +17,9 @@ type tale struct {
 func only(promises ...Promise) []Promise { return promises }
 
 // Each tale that breaks a promise stands beside the nearest one that the documents permit.
-func tales() []tale { return slices.Concat(mailTales(), numberTales(), mergeTales(), serviceTales()) }
+func tales() []tale {
+	return slices.Concat(mailTales(), numberTales(), mergeTales(), moveTales(), serviceTales())
+}
 
 func TestTales(t *testing.T) {
 	for _, tale := range tales() {
@@ -288,15 +290,6 @@ func numberTales() []tale {
 }
 
 func mergeTales() []tale {
-	deleteAgainstMove := func(s *story) {
-		s.deliver(A, "m")
-		s.apart(func() {
-			s.do(Move, B, "m", "Work")
-			s.do(Expunge, A, "m", "")
-			s.lookIn(B, "Work", 3, uids{2: "m"})
-		})
-		s.end(2, nil)
-	}
 	deleteAgainstMail := func(s *story) {
 		s.folder(Create, A, "Box")
 		s.add(Event{Op: Append, Side: A, Folder: "Box", Message: "old"})
@@ -317,11 +310,6 @@ func mergeTales() []tale {
 		})
 	}
 	return []tale{
-		{"a deletion beats a move", nil, deleteAgainstMove},
-		{"a move beats a deletion", only(Deleted), func(s *story) {
-			deleteAgainstMove(s)
-			s.endIn("Work", 3, uids{2: "m"})
-		}},
 		{"an EXPUNGE that raced with a move may have missed", nil, func(s *story) {
 			s.deliver(A, "m")
 			selected := s.do(Move, B, "m", "Work").Start

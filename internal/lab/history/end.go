@@ -97,6 +97,9 @@ func (a *account) checkCounts(side Side, survey Survey) {
 		if m.mustExist(end) && !a.holds(Kept, len(folders) > 0) {
 			a.blame(Kept, a.about(name), "nowhere on %s at the end, after %v", side, m.origin)
 		}
+		if move := a.escape(m); move != nil && len(m.removals) > 0 && !a.holds(Kept, len(folders) > 0) {
+			a.blame(Kept, a.about(name), "nowhere on %s at the end, though nobody deleted it after %v", side, move)
+		}
 		if !a.holds(Once, len(folders) <= 1) {
 			a.blame(Once, a.about(name), "ends up in %q on %s", folders, side)
 		}

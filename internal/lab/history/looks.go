@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 )
@@ -40,7 +41,7 @@ func (a *account) checkEntry(look *Event, entry Entry, nth int) {
 	if m == nil || !m.single() {
 		return
 	}
-	if removal := m.removal(look); !a.holds(Deleted, removal == nil) {
+	if removal := cmp.Or(m.removal(look), a.misplaced(m, look)); !a.holds(Deleted, removal == nil) {
 		a.blame(Deleted, a.about(entry.Message), "%v shows it at UID %d, after %v", look, entry.UID, removal)
 	}
 
@@ -56,9 +57,9 @@ func (a *account) checkEntry(look *Event, entry Entry, nth int) {
 	for _, name := range entry.Flags {
 		m.flag(name) // so that a flag which nobody set is checked too
 	}
-	for name, flag := range m.flags {
+	for name := range m.flags {
 		set := slices.Contains(entry.Flags, name)
-		if !a.holds(flags, slices.Contains(flag.values(look), set)) {
+		if !a.holds(flags, slices.Contains(m.flagValues(name, look), set)) {
 			a.blame(flags, a.about(entry.Message+" "+name), "%v has it set=%t at UID %d", look, set, entry.UID)
 		}
 	}

@@ -8,6 +8,7 @@ type message struct {
 	arrivals []effect // attempts to deliver it, or else to append it; and the first sightings
 	copies   []effect // COPYs, and APPENDs but for the first
 	removals []effect // EXPUNGEs, and DELETEs of a folder that may have held it
+	escaped  []effect // those of them that a move may have escaped
 	folder   register[string]
 	flags    map[string]*register[bool]
 }
@@ -40,11 +41,13 @@ func (a *account) readMessages() map[string]*message {
 	}
 	a.addSightings(messages)
 	for _, m := range messages {
+		m.doubtExpunges()
+		a.addFolderDeletes(m)
+		a.allowRescues(m)
+		m.doubtMarks()
 		for _, flag := range m.flags {
 			flag.dropIdle()
 		}
-		m.doubtExpunges()
-		a.addFolderDeletes(m)
 	}
 	return messages
 }

@@ -31,6 +31,7 @@ func (a *account) checkRenumbering() {
 			breaks[p.folder] = a.promotingBreaks(p.folder)
 		}
 		unused, explained := breaks[p.folder], true
+		rescues := len(a.messages[p.message].escaped) // each is new mail, with a new UID
 		uids := slices.Sorted(maps.Keys(shown[p]))
 		for i := 1; i < len(uids); i++ {
 			a.Renumbered++
@@ -38,6 +39,8 @@ func (a *account) checkRenumbering() {
 			window := Span{old.last, shown[p][uids[i]].first}
 			if at := slices.IndexFunc(unused, window.overlaps); at >= 0 && !old.agreed {
 				unused = unused[at+1:]
+			} else if rescues > 0 {
+				rescues--
 			} else {
 				explained = false
 			}

@@ -20,6 +20,7 @@ type letter struct {
 	mail   merge.Mail
 	folder string
 	sent   time.Duration
+	round  int // how often it was sent before, in earlier retry windows
 }
 
 func (w *world) newLetter(acc *account, size int64, folder string) letter {
@@ -27,7 +28,13 @@ func (w *world) newLetter(acc *account, size int64, folder string) letter {
 	content := mailbox.ContentID(sha256.Sum256(fmt.Append(nil, w.mail)))
 	id := mailbox.DeliveryID(acc.name, "", content)
 	w.serials[id] = w.mail
-	return letter{id, merge.Mail{Content: content, Size: size}, folder, w.now}
+	return letter{id, merge.Mail{Content: content, Size: size}, folder, w.now, 0}
+}
+
+// again returns the same mail, for sending after its retry window.
+func (w *world) again(l letter) letter {
+	l.sent, l.round = w.now, l.round+1
+	return l
 }
 
 // deliver makes one attempt.
@@ -45,12 +52,15 @@ func (t *task) deliver(s *server, acc *account, l letter) error {
 			a.WantStored()
 			s.log("%s: takes %s for %q", acc.name, judge.Short(l.id), l.folder)
 			l.mail.Date = s.timeOfDay().Unix()
-			known := a.Message(l.id) != nil
-			if err = a.Deliver(l.id, l.mail, l.folder, mailbox.Quota{}); known {
-				change.Repeated(l.id)
-			} else {
-				change.Created(l.id, l.mail.Content, a.Message(l.id).Folder, nil)
+			delivery, seq := judge.Delivery{ID: l.id, Round: l.round}, a.Seq
+			err = a.Deliver(l.id, l.mail, l.folder, mailbox.Quota{})
+			if a.Seq == seq {
+				change.Retried(delivery, a.Delivered(l.id).ID)
 			}
+			a.Log(seq, func(made *ledger.Change) bool {
+				change.Delivered(delivery, made.Message, l.mail.Content, made.To)
+				return true
+			})
 			own = a.Own
 		})
 		ok, onBoth, ahead := r.confirmed(own)
@@ -146,6 +156,8 @@ type command struct {
 	// hits says whether the command must change a message that it names. It is nil if that is open.
 	hits func(mailbox.Message) bool
 	run  func(*protocol.Account) error
+	// renames says that the messages whose folder it changes are not thereby moved, as a client sees it.
+	renames bool
 	// A conditional STORE has this too, as only home may run it while linked.
 	forward *protocol.Request
 }
@@ -269,9 +281,11 @@ func (r *request) record(a *protocol.Account, c command, change *judge.Change) e
 			}
 			j.Waive(judge.Changes | judge.Mail)
 		case ch.Deletes:
-			change.Deleted(ch.Message)
-		case ch.Moves:
+			change.Deleted(ch.Message, ch.From)
+		case ch.Moves && !c.renames:
 			change.Moved(ch.Message, ch.To)
+		case ch.Moves:
+			change.Carried(ch.Message, ch.To)
 		default:
 			for _, f := range a.Message(ch.Message).Flags {
 				if f.On != was.Has(f.Name) {

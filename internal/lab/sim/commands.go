@@ -89,7 +89,7 @@ func remove(name string) command {
 }
 
 func rename(from, to string) command {
-	return command{text: "RENAME " + from + " " + to, run: func(a *protocol.Account) error { return a.Rename(from, to) }}
+	return command{text: "RENAME " + from + " " + to, renames: from != mailbox.Inbox, run: func(a *protocol.Account) error { return a.Rename(from, to) }}
 }
 
 func subscribe(name string, on bool) command {

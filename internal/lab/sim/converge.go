@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -133,10 +134,14 @@ func (s *server) inspect(acc *account, a *protocol.Account) {
 	}
 	a.Flush()
 	log, records := len(kv.Keys(string(ledger.LogKey))), len(kv.Keys(string(ledger.MessageKey)))
-	_, pinned := a.Retries()
-	for _, id := range pinned {
-		if s.w.serials[id] <= s.w.exposed {
+	for _, m := range a.DeletedDeliveries() {
+		if m.Pinned && s.w.serials[cmp.Or(m.Repeats, m.ID)] <= s.w.exposed {
 			records--
+		}
+	}
+	for _, key := range kv.Keys(string(ledger.RepeatKey)) {
+		if a.Repeat(mailbox.ID([]byte(key[1:]))) == nil {
+			records++
 		}
 	}
 	if log > 0 || records > live || len(a.Promotions()) > 0 {

@@ -269,6 +269,7 @@ func (s *server) pack(acc *account, m *protocol.Message) frame {
 			s.w.fail(Records, "%v offers %s without its body", s.side, judge.Short(ch.Message.ID))
 		}
 	}
+	s.noteTold(acc, m.Changes)
 	return frame{acc: acc, message: codec.Append(nil, m)}
 }
 

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"time"
+
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/ledger/memkv"
 	"twinbox.dev/twinbox/internal/core/mailbox"
@@ -15,12 +17,23 @@ const Mismoved judge.Promise = "a move changed what clients see"
 // copyKV returns an account's records as they are now.
 func copyKV(kv *memkv.KV) *memkv.KV { return kv.Survivor(kv.Unsynced()) }
 
+// snapshot is an account's records on a server, at some moment.
+type snapshot struct {
+	kv   *memkv.KV
+	self merge.Self
+	at   time.Duration
+}
+
+func (s *server) snapshot(acc *account) *snapshot {
+	return &snapshot{copyKV(s.kvs[acc.index]), s.self(), s.w.now}
+}
+
 // move takes a quiet account out of the pair and brings it back, as two moves would, with
 // crashes in between. If it has an earlier state, that comes first, as in a pass before the freeze.
 func (w *world) move(acc *account) {
 	home := w.servers[mailbox.Home(acc.name)]
 	w.join(acc)
-	earlier, now := acc.earlier, copyKV(home.kvs[acc.index])
+	earlier, now := acc.earlier, home.snapshot(acc)
 	w.stats["moves"]++
 	if earlier != nil && w.bring(acc, home, earlier, now) {
 		w.stats["moves_in_two_passes"]++
@@ -30,7 +43,7 @@ func (w *world) move(acc *account) {
 }
 
 // bring empties an account, mirrors each of the states in turn, and reports whether both sides then show the last.
-func (w *world) bring(acc *account, home *server, states ...*memkv.KV) (same bool) {
+func (w *world) bring(acc *account, home *server, states ...*snapshot) (same bool) {
 	install := func(rule func(*protocol.Account)) {
 		w.join(acc)
 		home.step(acc, rule)
@@ -45,10 +58,12 @@ func (w *world) bring(acc *account, home *server, states ...*memkv.KV) (same boo
 	install((*protocol.Account).Vacate)
 	var sent *merge.Parcel
 	var err error
-	for _, kv := range states {
-		source := merge.Account{Ledger: ledger.Open(copyKV(kv), home.disk.Base), Self: home.self()}
+	for _, state := range states {
+		source := merge.Account{Ledger: ledger.Open(copyKV(state.kv), home.disk.Base), Self: state.self}
 		install(func(a *protocol.Account) {
 			if err == nil {
+				// Home's age may have leapt since then, or have begun again with another disk.
+				source.Self.Age = max(home.age(), state.self.Age+ledger.Age((w.now-state.at)/time.Second))
 				sent, _ = source.Pack(a.Outline())
 				err = a.Mirror(sent)
 			}

@@ -22,7 +22,7 @@ func Run(seed uint64, trace io.Writer) (Stats, error) {
 		st := newStorm(w)
 		st.run()
 		w.converge()
-		if act := map[uint64]func(){0: st.unearth, 1: st.twins, 2: st.unmount, 3: st.replaceQuietly, 4: st.declareWrongly, 5: st.haunt}[seed%11]; act != nil && w.failure == nil {
+		if act := map[uint64]func(){0: st.unearth, 1: st.twins, 2: st.unmount, 3: st.replaceQuietly, 4: st.declareWrongly, 5: st.haunt, 6: st.crossings, 7: st.repeats}[seed%11]; act != nil && w.failure == nil {
 			act()
 			w.converge()
 		}
@@ -185,7 +185,7 @@ func (st *storm) change(s *server, acc *account, commands ...command) {
 func (st *storm) store() {
 	st.inSession(func(se *session, uids []mailbox.UID) []command {
 		op := pick(st.world, []mailbox.FlagOp{mailbox.AddFlags, mailbox.AddFlags, mailbox.RemoveFlags, mailbox.SetFlags})
-		flags := []string{pick(st.world, []string{mailbox.Seen, mailbox.Flagged, "$Todo"})}
+		flags := []string{pick(st.world, []string{mailbox.Seen, mailbox.Flagged, mailbox.Deleted, "$Todo"})}
 		if op == mailbox.SetFlags {
 			for _, acc := range st.accounts {
 				acc.judge.Waive(judge.Swaps) // it turns the lock off

@@ -22,6 +22,8 @@ type Script struct {
 	out      strings.Builder
 	letters  map[string]letter
 	subjects map[mailbox.ContentID]string
+	sentOn   map[string]int // the day on which each letter's retry window began
+	today    int
 	sessions [2]map[string]*session // by folder
 }
 
@@ -34,7 +36,7 @@ func NewScript() *Script {
 	w.settle()
 	return &Script{
 		world: w, acc: w.accounts[0], letters: map[string]letter{}, subjects: map[mailbox.ContentID]string{},
-		sessions: [2]map[string]*session{{}, {}},
+		sentOn: map[string]int{}, sessions: [2]map[string]*session{{}, {}},
 	}
 }
 
@@ -75,6 +77,7 @@ func (sc *Script) onPair(verb string, args []string) {
 	case "heal":
 		sc.blocked = [2]bool{}
 	case "days":
+		sc.today += number(args[0])
 		for _, s := range sc.servers {
 			s.ageWas += ledger.Age(time.Duration(number(args[0])) * day / time.Second)
 		}
@@ -135,11 +138,16 @@ func number(word string) int {
 }
 
 func (sc *Script) letter(subject, folder string) letter {
-	l, retry := sc.letters[subject]
-	if !retry {
+	l, known := sc.letters[subject]
+	switch {
+	case !known:
 		l = sc.newLetter(sc.acc, 1000, folder)
-		sc.letters[subject], sc.subjects[l.mail.Content] = l, subject
+	case time.Duration(sc.today-sc.sentOn[subject])*day >= sc.retryWindow:
+		l = sc.again(l)
+	default:
+		return l
 	}
+	sc.letters[subject], sc.subjects[l.mail.Content], sc.sentOn[subject] = l, subject, sc.today
 	return l
 }
 

@@ -207,7 +207,7 @@ func (s *server) step(acc *account, do func(*protocol.Account)) {
 		s.w.fail(Mismatch, "%s on %v", acc.name, s.side)
 	}
 	if a.Home() && a.Joined() && a.Idle() && a.Seq < 8+s.w.seed%32 {
-		acc.earlier = copyKV(kv)
+		acc.earlier = s.snapshot(acc)
 	}
 	frames, settled := make([]frame, len(out)), link.ID != 0 && a.Settled()
 	for i, m := range out {

@@ -70,7 +70,7 @@ func (st *storm) deleteSome(acc *account, letters []letter) {
 				if err != nil {
 					continue
 				}
-				if i := slices.IndexFunc(se.Entries, func(e mailbox.Entry) bool { return e.Message == l.id }); i >= 0 {
+				if i := slices.IndexFunc(se.Entries, func(e mailbox.Entry) bool { return e.Content == l.mail.Content }); i >= 0 {
 					uids := []mailbox.UID{se.Entries[i].UID}
 					_ = t.change(s, acc, se.store(uids, mailbox.AddFlags, mailbox.Deleted)) // the judge knows what came of them
 					_ = t.change(s, acc, se.expunge(uids))

@@ -12,7 +12,6 @@ import (
 	"slices"
 	"time"
 
-	"twinbox.dev/twinbox/internal/core/ledger/memkv"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/lab/sim/judge"
 )
@@ -77,7 +76,7 @@ type account struct {
 	sessions []*session
 	roamers  []*roamer
 	damaged  bool
-	earlier  *memkv.KV // home's records at some moment between rounds, for move
+	earlier  *snapshot // home's records at some moment between rounds, for move
 }
 
 func newWorld(seed uint64, trace io.Writer, homes ...mailbox.Side) *world {

@@ -94,6 +94,7 @@ func gauges(s Side) []value {
 func counters(s replica.Status) []value {
 	return []value{
 		{"deliveries_total", float64(s.Deliveries), "Deliveries acknowledged, one for each recipient."},
+		{"duplicates_dropped_total", float64(s.Duplicates), "Deliveries that got a 250 and made no message, as the same had come within the retry window."},
 		{"links_total", float64(s.Links), "Times that the sides have linked."},
 		{"repaired_folders_total", float64(s.RepairedFolders), "Folders that differed between the sides, and got a new UIDVALIDITY."},
 		{"repaired_bodies_total", float64(s.RepairedBodies), "Damaged or missing bodies that were fetched from the peer."},

@@ -157,6 +157,7 @@ func (m *Monitor) Side(withHistory bool) Side {
 		Ready: s.Ready, Refilling: !disk.Rebuilt && !disk.Whole && !disk.Resumed, Rebuilding: s.Rebuilding,
 		AwaitsDisk: disk.Awaits != 0, Replaced: disk.Replaced, WitnessClear: disk.Clear, PeerGone: disk.PeerGone, MetadataDamaged: m.node.Recovering(),
 		Stored: s.Bodies.Bytes, DiskFull: s.Bodies.Full, Stalled: seconds(m.node.Stalled()), LostBodies: s.LostBodies,
+		Duplicates: s.Duplicates,
 	}
 	if s.Trouble != nil {
 		side.Trouble = s.Trouble.Error()

@@ -52,6 +52,8 @@ type Side struct {
 	Rate    float64  `json:"deliveries_per_second"`
 	Lag     Seconds  `json:"lag_seconds"`
 
+	Duplicates int64 `json:"duplicates_dropped"` // since the start
+
 	Stored     int64   `json:"stored_bytes"`
 	Growth     float64 `json:"stored_bytes_per_second"`
 	DiskFull   bool    `json:"disk_full"`

@@ -45,6 +45,7 @@ func (p Pair) Print(out io.Writer) {
 		return either(s.Ready, either(s.Refilling, "as accounts are refilled", "serving"), either(s.Replaced, "none: replaced", "waits for the peer"))
 	})
 	row("deliveries", func(s Side) string { return fmt.Sprintf("%.1f/s", s.Rate) })
+	row("duplicates dropped", func(s Side) string { return fmt.Sprint(s.Duplicates) })
 	row("lag", func(s Side) string { return either(s.Lag == 0, "none", s.Lag.String()) })
 	row("not on the peer yet", func(s Side) string {
 		b := s.Backlog

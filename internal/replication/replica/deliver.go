@@ -58,14 +58,16 @@ func (r *Replica) Deliver(ctx context.Context, d backend.Delivery) error {
 	var refusal error
 	var stored *signal
 	var own uint64
+	var retry bool
 	ticket, err := a.step(func(s *state) {
 		if !r.Owns(a.name) {
 			refusal = backend.ErrMoved
 			return
 		}
 		a.WantStored()
-		crossing, before := a.Crossing(), a.Backlog.Messages
+		crossing, before, seq := a.Crossing(), a.Backlog.Messages, a.Seq
 		refusal = a.Deliver(id, mailOf(d.Body, a.Self.Now, nil), d.Detail, d.Quota)
+		retry = a.Seq == seq
 		a.noteUnsent(d.Body, before)
 		if own = a.Own; refusal == nil && s.link != nil && !crossing {
 			stored = a.when(s, func() bool { return a.Stored >= own })
@@ -86,7 +88,24 @@ func (r *Replica) Deliver(ctx context.Context, d backend.Delivery) error {
 	if err := r.store.Wait(ticket); err != nil {
 		return err
 	}
+	if retry {
+		if err := r.dropRetry(d); err != nil {
+			return err
+		}
+	}
 	r.counts.deliveries.Add(1)
+	return nil
+}
+
+// dropRetry comes before the 250 for a delivery that made no message. It may have brought a body
+// that this side had lost, and no change of the account has made the index entry of that durable.
+func (r *Replica) dropRetry(d backend.Delivery) error {
+	if err := r.store.Sync(); err != nil {
+		return err
+	}
+	r.counts.retries.Add(1)
+	r.log.Info("dropped a duplicate: the same sender, recipient and bytes came within the retry window",
+		"account", d.Account, "sender", d.Sender, "content", d.Body.Content())
 	return nil
 }
 

@@ -9,7 +9,7 @@ import (
 	"twinbox.dev/twinbox/internal/storage/store"
 )
 
-type counts struct{ deliveries, links, repairs, repaired, lostBodies atomic.Int64 }
+type counts struct{ deliveries, retries, links, repairs, repaired, lostBodies atomic.Int64 }
 
 // Status is how a side stands.
 type Status struct {
@@ -31,6 +31,8 @@ type Status struct {
 
 	// Counted since the start.
 	Deliveries, Links, RepairedFolders, RepairedBodies int64
+	// Duplicates is how many of the Deliveries were retries, and made no message.
+	Duplicates int64
 	// LostBodies is how many the last scrub could not repair.
 	LostBodies int64
 }
@@ -41,7 +43,7 @@ func (r *Replica) Status() Status {
 	status := Status{
 		Side: s.self.Side, Linked: s.linked(), Since: s.since, Ready: s.mayServe && !s.closed,
 		CaughtUp: s.caughtUp(), Rebuilding: !s.self.Rebuilt && (s.self.Base != 0 || s.self.Old),
-		Backlog: r.store.Queue(), Bodies: r.opts.Bodies.Stats(),
+		Backlog: r.store.Queue(), Bodies: r.opts.Bodies.Stats(), Duplicates: r.counts.retries.Load(),
 		Deliveries: r.counts.deliveries.Load(), Links: r.counts.links.Load(), RepairedFolders: r.counts.repairs.Load(),
 		RepairedBodies: r.counts.repaired.Load(), LostBodies: r.counts.lostBodies.Load(),
 	}

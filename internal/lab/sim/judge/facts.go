@@ -107,9 +107,16 @@ type message struct {
 	content   mailbox.ContentID
 	born      []string  // its first flags
 	acked     []*Change // the creations that count once they are acknowledged
-	deletions []*Change
+	deletions []placement
 	folder    register[mailbox.FolderID]
 	flags     map[string]*register[bool]
+
+	moves    []placement // those writes of folder that were a client's MOVE
+	marks    []act       // the writes of \Deleted
+	told     [2]Tick     // when each side last told its peer of the message as alive
+	original *message    // if this is a rescued copy
+	shown    bool
+	round    int // how often the same mail had been delivered before, in earlier retry windows
 }
 
 // Created notes a new message, or a retry of its delivery.
@@ -117,37 +124,32 @@ func (c *Change) Created(id mailbox.ID, content mailbox.ContentID, in mailbox.Fo
 	m := entry(c.j.messages, id)
 	if m.flags == nil {
 		*m = message{id: id, content: content, born: flags, flags: map[string]*register[bool]{}}
-		c.j.order = append(c.j.order, m)
+		c.j.order, c.j.rescuable[id.Rescued()] = append(c.j.order, m), m
 	} else if m.content != content {
 		c.j.fail(0, Doubled, "%s was created with two contents", Short(id))
 	}
 	m.acked, m.folder.initial = append(m.acked, c), append(m.folder.initial, in)
 }
 
-// Repeated notes a retry on a side that knew the message.
-func (c *Change) Repeated(id mailbox.ID) {
-	if m := c.j.messages[id]; len(m.acked) > 0 { // else two lost disks have doomed it
-		m.acked = append(m.acked, c)
-	}
-}
-
-// Deleted notes a deletion.
-func (c *Change) Deleted(id mailbox.ID) {
-	m := c.j.messages[id]
-	m.deletions = append(m.deletions, c)
-}
-
-// Moved notes a move.
-func (c *Change) Moved(id mailbox.ID, to mailbox.FolderID) { c.j.messages[id].folder.set(to, c) }
-
 // Flagged notes the change of a flag.
 func (c *Change) Flagged(id mailbox.ID, flag string, on bool) {
-	c.j.messages[id].flag(flag).set(on, c)
+	m := c.j.message(id)
+	m.flag(flag).set(on, c)
+	if flag == mailbox.Deleted {
+		m.marks = append(m.marks, m.act(c))
+	}
 }
 
 func (m *message) flag(name string) *register[bool] {
 	r := entry(m.flags, name)
 	r.initial = []bool{slices.Contains(m.born, name)}
+	if m.original != nil { // it has the flags that its side knew of
+		from := m.original.flag(name)
+		r.initial = from.initial
+		for _, w := range from.writes {
+			r.initial = append(r.initial, w.value)
+		}
+	}
 	return r
 }
 
@@ -173,7 +175,7 @@ func (j *Account) Swapped(ref mailbox.Ref, e mailbox.Entry) {
 // unsettled reports whether a lost disk may have taken with it the message's leaving a folder.
 func (j *Account) unsettled(id mailbox.ID) bool {
 	m := j.messages[id]
-	return m != nil && (slices.ContainsFunc(m.deletions, func(c *Change) bool { return c.lost }) ||
+	return m != nil && (slices.ContainsFunc(m.deletions, func(d placement) bool { return d.lost }) ||
 		slices.ContainsFunc(m.folder.writes, func(w write[mailbox.FolderID]) bool { return w.by.lost }))
 }
 
@@ -184,12 +186,14 @@ func (j *Account) checkFresh(v *View) {
 	}
 	seen := map[mailbox.ID]bool{}
 	for _, e := range v.Entries {
-		m := j.messages[e.Message]
+		m := j.message(e.Message)
 		switch {
 		case m == nil || m.content != e.Content || seen[m.id]:
 			j.fail(0, Doubled, "%s as UID %d", Short(e.Message), e.UID)
-		case slices.ContainsFunc(m.deletions, known):
+		case slices.ContainsFunc(m.deletions, func(d placement) bool { return known(d.Change) }):
 			j.fail(Changes|Numbers, Undeleted, "%s as UID %d", Short(m.id), e.UID)
+		default:
+			m.shown = true
 		}
 		seen[e.Message] = true
 	}
@@ -232,6 +236,7 @@ func (j *Account) Converged(a, b Copy) {
 		if !found[m.id] && len(m.deletions) == 0 && slices.ContainsFunc(m.acked, func(c *Change) bool { return c.acked != 0 }) {
 			j.fail(Mail, Lost, "%s is in no folder", Short(m.id))
 		}
+		j.checkRescued(m, found)
 	}
 	for _, text := range slices.Sorted(maps.Keys(j.names)) {
 		n, on := j.names[text], slices.Contains(a.Subscribed, text)
@@ -242,7 +247,7 @@ func (j *Account) Converged(a, b Copy) {
 }
 
 func (j *Account) checkMerged(m *message, in mailbox.FolderID, flags []string) {
-	if slices.ContainsFunc(m.deletions, (*Change).sure) {
+	if slices.ContainsFunc(m.deletions, placement.sure) {
 		j.fail(Changes, Undeleted, "%s", Short(m.id))
 	}
 	here := entry(j.folders, in)
@@ -255,8 +260,12 @@ func (j *Account) checkMerged(m *message, in mailbox.FolderID, flags []string) {
 		j.fail(Changes, Unmerged, "%s is in folder %x, not %x", Short(m.id), in, allowed)
 	}
 	for _, flag := range slices.Concat(flags, m.born, slices.Sorted(maps.Keys(m.flags))) {
-		if on := slices.Contains(flags, flag); !slices.Contains(m.flag(flag).allowed(), on) {
-			j.fail(Changes, Unmerged, "%s has %s %v", Short(m.id), flag, on)
+		if on := slices.Contains(flags, flag); !slices.Contains(j.allowedFlag(m, flag), on) {
+			broken := Unmerged
+			if on && flag == mailbox.Deleted {
+				broken = Marked
+			}
+			j.fail(Changes, broken, "%s has %s %v", Short(m.id), flag, on)
 		}
 	}
 }

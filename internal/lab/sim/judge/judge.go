@@ -23,6 +23,9 @@ const (
 	Doubled      Promise = "a message was doubled or invented"
 	Undeleted    Promise = "deleted mail came back"
 	Unmerged     Promise = "a change was undone"
+	Unrescued    Promise = "a deletion took mail that had been moved away"
+	Marked       Promise = `\Deleted followed a message to another folder`
+	Dropped      Promise = "a repeat after the retry window was dropped"
 	Unrenamed    Promise = "a RENAME was undone"
 	BothSwapped  Promise = "two conditional STOREs both won"
 	WrongCache   Promise = "a client's cache is wrong after convergence"
@@ -61,6 +64,7 @@ type Account struct {
 
 	joined    [2]Tick // when the link was opened on which each side last joined
 	diskLost  Tick    // when one last was
+	lostOn    [2]Tick // and on each side
 	losses    int
 	repairing bool // and has not been rebuilt yet
 
@@ -70,6 +74,9 @@ type Account struct {
 	names    map[string]*name
 	folders  map[mailbox.FolderID]*folder
 	swapped  map[swap]bool
+
+	rescuable  map[mailbox.ID]*message // by the identity that a rescued copy would have
+	deliveries map[Delivery]mailbox.ID
 }
 
 // New returns a judge that calls report for each broken promise.
@@ -78,6 +85,7 @@ func New(clock *Clock, report func(Promise, string)) *Account {
 		clock: clock, report: report,
 		messages: map[mailbox.ID]*message{}, names: map[string]*name{},
 		folders: map[mailbox.FolderID]*folder{}, swapped: map[swap]bool{},
+		rescuable: map[mailbox.ID]*message{}, deliveries: map[Delivery]mailbox.ID{},
 	}
 	for _, f := range mailbox.DefaultFolders() {
 		j.FolderChanged(f.ID, f.Name, true)
@@ -127,6 +135,7 @@ func (j *Account) Joined(side mailbox.Side, opened Tick) { j.joined[side] = open
 func (j *Account) DiskLost(side mailbox.Side, copied Tick, survives func(mailbox.ID) bool) {
 	j.losses++
 	j.diskLost, j.repairing = j.clock.Tick(), true
+	j.lostOn[side] = j.diskLost
 	for _, c := range j.changes {
 		// After an earlier loss, the copy may be of a history that the peer has written off.
 		handedOver := j.losses == 1 && c.acked != 0 && c.acked < copied && !c.Forwarded

@@ -77,6 +77,7 @@ type folder struct {
 	churned bool
 	deleted bool // by a client, at any time
 	name    register[string]
+	told    bool    // by either side to its peer
 	served  [2]Tick // when each side last served it alone
 }
 
@@ -100,8 +101,18 @@ func (j *Account) FolderChanged(id mailbox.FolderID, text string, created bool) 
 // FolderDeleted notes a client's DELETE.
 func (j *Account) FolderDeleted(id mailbox.FolderID) { entry(j.folders, id).deleted = true }
 
-// Renamed notes a client's RENAME.
-func (c *Change) Renamed(id mailbox.FolderID, to string) { entry(c.j.folders, id).name.set(to, c) }
+// Renamed notes a client's RENAME. If each side renames a folder that it made, and that neither
+// has told the other of, then to the user those are two folders, and they can't have one id.
+func (c *Change) Renamed(id mailbox.FolderID, to string) {
+	f := entry(c.j.folders, id)
+	f.name.set(to, c)
+	if f.made && !f.told && slices.ContainsFunc(f.name.writes, func(w write[string]) bool { return w.by.Side != c.Side }) {
+		c.j.fail(Changes, Unrenamed, "the folders that each side made and renamed are both %x", id)
+	}
+}
+
+// ToldFolder notes that a side sends its peer the fact of a folder. It may never arrive.
+func (j *Account) ToldFolder(id mailbox.FolderID) { entry(j.folders, id).told = true }
 
 func (f *folder) surelyRenamed() bool {
 	return slices.ContainsFunc(f.name.writes, func(w write[string]) bool { return w.by.sure() })
@@ -205,8 +216,8 @@ func (j *Account) checkFollows(n *name, old, v *View) {
 }
 
 // Stayed reports whether a message has only ever been in one folder.
-func (j *Account) Stayed(id mailbox.ID) bool { return j.stayed(j.messages[id]) }
+func (j *Account) Stayed(id mailbox.ID) bool { return j.stayed(j.message(id)) }
 
 func (j *Account) stayed(m *message) bool {
-	return len(m.folder.writes) == 0 && slices.Min(m.folder.initial) == slices.Max(m.folder.initial) && !j.mayMerge(m)
+	return m.round == 0 && m.original == nil && len(m.folder.writes) == 0 && slices.Min(m.folder.initial) == slices.Max(m.folder.initial) && !j.mayMerge(m)
 }

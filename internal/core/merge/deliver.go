@@ -1,0 +1,58 @@
+package merge
+
+import (
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+)
+
+// A delivery is known by mailbox.DeliveryID. Within the retry window another with that identity is
+// a retry, whatever has become of the message. After it, it is a repeat, and new mail.
+
+// Deliver files mail in the named folder if there is one, or else in INBOX. It needs no view. A retry changes nothing.
+func (a *Account) Deliver(delivery mailbox.ID, mail Mail, folder string, quota mailbox.Quota) error {
+	if a.Delivered(delivery) != nil {
+		return nil
+	}
+	if err := a.checkMail(mail, quota); err != nil {
+		return err
+	}
+	m := mailbox.Message{ID: delivery, Delivered: true, Folder: a.destination(folder)}
+	for a.Message(m.ID) != nil { // both sides walk the same chain, so a retry of the repeat is one message too
+		m.ID, m.Repeats = m.ID.Repeated(), delivery
+	}
+	a.NoteDelivery(a.create(m, mail), 0, a.Self.Age)
+	return nil
+}
+
+// Delivered returns the message, or tombstone, that a delivery has made within the retry window, or nil.
+func (a *Account) Delivered(delivery mailbox.ID) *ledger.Message {
+	for _, m := range [...]*ledger.Message{a.Message(delivery), a.Repeat(delivery)} {
+		if m != nil && m.Elapsed(a.Self.Age) < a.Self.RetryWindow {
+			return m
+		}
+	}
+	return nil
+}
+
+// comesAgain reports whether the peer's new message is a repeat, under an identity that it has pruned
+// and we have yet to. It can't be a retry: the peer has stored our tombstone, and has lost no disk since.
+func (a *Account) comesAgain(held *ledger.Message, fact mailbox.Message) bool {
+	return !fact.Gone && !fact.Pinned && a.Prunable(held) && a.Health() == Sound && !a.OwesResupply()
+}
+
+// destination goes by the facts, as the views may not have caught up with a CREATE or a RENAME.
+func (a *Account) destination(name string) mailbox.FolderID {
+	if name == "" {
+		return mailbox.InboxID
+	}
+	candidates := []*ledger.Folder{a.Lookup(name)}
+	if a.TreeStale {
+		candidates = append(candidates, a.Folders()...)
+	}
+	for _, f := range candidates {
+		if f != nil && f.Fact.Exists && f.Fact.Name == name {
+			return f.ID()
+		}
+	}
+	return mailbox.InboxID
+}

@@ -1,0 +1,70 @@
+package history
+
+func moveTales() []tale {
+	// race has b move a message to Work, while a does something else to it.
+	race := func(s *story, onA func()) {
+		s.deliver(A, "m")
+		s.apart(func() {
+			s.do(Move, B, "m", "Work")
+			s.lookIn(B, "Work", 3, uids{2: "m"})
+			onA()
+		})
+		s.end(2, nil)
+	}
+	expunged := func(s *story) { race(s, func() { s.do(Expunge, A, "m", "") }) }
+	expungedIn := func(s *story, folder string) {
+		race(s, func() {
+			s.do(Move, A, "m", folder)
+			s.do(Expunge, A, "m", "").Folder = folder
+		})
+	}
+	marked := func(s *story) { race(s, func() { s.store(A, "m", deletedFlag, true) }) }
+	folderDeleted := func(s *story) {
+		s.folder(Create, A, "Box")
+		s.add(Event{Op: Append, Side: A, Folder: "Box", Message: "m"})
+		s.apart(func() {
+			s.do(Move, B, "m", "INBOX").Folder = "Box"
+			s.folder(Delete, A, "Box")
+		})
+	}
+	then := func(first func(*story), folder string, messages uids, flags ...string) func(*story) {
+		return func(s *story) {
+			first(s)
+			s.endIn(folder, 9, messages, flags...)
+		}
+	}
+	return []tale{
+		{"moved mail is rescued from a deletion", nil, then(expunged, "Work", uids{5: "m"})},
+		{"a deletion takes mail that had been moved away", only(Kept), expunged},
+		{"it is rescued twice", only(Once, Renumbering), then(expunged, "Work", uids{5: "m", 7: "m"})},
+		{"it is rescued in a folder that nobody moved it to", only(Deleted, Moves), then(expunged, "Other", uids{5: "m"})},
+		{"a move that the deleting side made hides the other", only(Kept), func(s *story) { expungedIn(s, "Trash") }},
+		{"mail is rescued where it was deleted", only(Deleted), then(func(s *story) { expungedIn(s, "Trash") }, "Trash", uids{5: "m"})},
+		{"a deletion wins in its own folder", nil, func(s *story) { expungedIn(s, "Work") }},
+		{"the same move undoes it", only(Deleted), then(func(s *story) { expungedIn(s, "Work") }, "Work", uids{5: "m"})},
+		{"mail that was moved out of a deleted folder is rescued", nil, func(s *story) {
+			folderDeleted(s)
+			s.end(4, uids{3: "m"})
+		}},
+		{"it goes with that folder", only(Kept), func(s *story) {
+			folderDeleted(s)
+			s.end(4, nil)
+		}},
+		{"a move that the deletion knew of rescues it", only(Deleted), func(s *story) {
+			s.deliver(A, "m")
+			s.do(Move, B, "m", "Work")
+			s.do(Expunge, A, "m", "").Folder = "Work"
+			s.end(2, nil)
+			s.endIn("Work", 4, uids{3: "m"})
+		}},
+		{"the mark stays behind", nil, then(marked, "Work", uids{2: "m"})},
+		{"the mark follows a move that had not seen it", only(Flags), then(marked, "Work", uids{2: "m"}, deletedFlag)},
+		{"a move drops the mark that it had seen", only(Flags), func(s *story) {
+			s.deliver(A, "m")
+			s.store(A, "m", deletedFlag, true)
+			s.do(Move, B, "m", "Work")
+			s.end(2, nil)
+			s.endIn("Work", 2, uids{1: "m"})
+		}},
+	}
+}

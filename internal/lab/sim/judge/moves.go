@@ -1,0 +1,159 @@
+package judge
+
+import (
+	"slices"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+)
+
+// A MOVE is a copy and a deletion. So a deletion takes only the copy that its side had seen,
+// and \Deleted marks only that one. These checks go by who could know what, and read no stamps.
+
+// act is a change to one message.
+type act struct {
+	*Change
+	peerTold Tick // when the peer had last told of the message
+}
+
+func (m *message) act(c *Change) act { return act{c, m.told[c.Side.Peer()]} }
+
+// blindTo reports whether a's side can't have known of the peer's change.
+func (a act) blindTo(other act) bool { return a.Side != other.Side && a.peerTold < other.ran }
+
+// placement is a move to a folder, or a deletion from one.
+type placement struct {
+	act
+	folder mailbox.FolderID
+}
+
+// Told notes that a side sends its peer the fact of a message that is not deleted. It may never arrive.
+func (j *Account) Told(side mailbox.Side, id mailbox.ID) {
+	if m := j.message(id); m != nil {
+		m.told[side] = j.clock.Tick()
+	}
+}
+
+// Deleted notes a deletion.
+func (c *Change) Deleted(id mailbox.ID, from mailbox.FolderID) {
+	m := c.j.message(id)
+	m.deletions = append(m.deletions, placement{m.act(c), from})
+}
+
+// Moved notes a MOVE.
+func (c *Change) Moved(id mailbox.ID, to mailbox.FolderID) {
+	c.Carried(id, to)
+	m := c.j.message(id)
+	m.moves = append(m.moves, placement{m.act(c), to})
+}
+
+// Carried notes that a RENAME took the message to a folder with another id.
+func (c *Change) Carried(id mailbox.ID, to mailbox.FolderID) { c.j.message(id).folder.set(to, c) }
+
+// message returns a message, or nil. No client makes a rescued copy, so its record begins when it is first met.
+func (j *Account) message(id mailbox.ID) *message {
+	original := j.rescuable[id]
+	if j.messages[id] != nil || original == nil {
+		return j.messages[id]
+	}
+	m := &message{id: id, content: original.content, original: original, flags: map[string]*register[bool]{}}
+	if m.folder.initial = j.refuges(original); len(m.folder.initial) == 0 {
+		j.fail(Changes, Undeleted, "%s as %s, though no move had taken it from its deletion", Short(original.id), Short(id))
+		m.folder.initial = original.folder.initial
+	}
+	j.messages[id], j.rescuable[id.Rescued()], j.order = m, m, append(j.order, m)
+	return m
+}
+
+// shifted reports whether the message may have changed folders without a MOVE.
+func (j *Account) shifted(m *message) bool {
+	return len(m.folder.writes) > len(m.moves) || j.mayMerge(m)
+}
+
+// lastMove reports whether the ith move is its side's last.
+func (m *message) lastMove(i int) bool {
+	return !slices.ContainsFunc(m.moves[i+1:], func(later placement) bool { return later.Side == m.moves[i].Side && later.sure() })
+}
+
+// refuges returns the folders in which the message may be rescued.
+func (j *Account) refuges(m *message) (folders []mailbox.FolderID) {
+	for i, move := range m.moves {
+		escapes := func(d placement) bool {
+			return (j.losses > 0 || m.lastMove(i) && !move.before(d.Visit)) && (move.folder != d.folder || j.shifted(m))
+		}
+		if slices.ContainsFunc(m.deletions, escapes) {
+			folders = append(folders, move.folder)
+		}
+	}
+	if len(folders) > 0 && j.shifted(m) {
+		for _, w := range m.folder.writes {
+			folders = append(folders, w.value)
+		}
+	}
+	return folders
+}
+
+// mustBeRescued reports whether a move took the message out of the reach of every deletion.
+func (j *Account) mustBeRescued(m *message) bool {
+	if len(m.deletions) == 0 || j.shifted(m) {
+		return false
+	}
+	return slices.ContainsFunc(m.moves, func(move placement) bool {
+		reaches := func(d placement) bool { return !d.blindTo(move.act) || d.folder == move.folder }
+		overrules := func(other placement) bool {
+			crossed := other.Side == move.Side || m.told[other.Side] > other.ran
+			return other != move && crossed && !other.before(move.Visit)
+		}
+		return move.sure() && j.lostOn[move.Side] < move.ran &&
+			!slices.ContainsFunc(m.deletions, reaches) && !slices.ContainsFunc(m.moves, overrules)
+	})
+}
+
+// checkRescued runs at the end, with the messages that are shown then.
+func (j *Account) checkRescued(m *message, found map[mailbox.ID]bool) {
+	accounted := func(m *message) bool { return m != nil && (found[m.id] || len(m.deletions) > 0) }
+	if j.mustBeRescued(m) && !found[m.id] && !accounted(j.messages[m.id.Rescued()]) {
+		j.fail(Changes|Mail, Unrescued, "%s", Short(m.id))
+	}
+	if m.original != nil && m.shown && j.losses == 0 && !accounted(m) {
+		j.fail(Mail, Lost, "%s, which was rescued, is in no folder", Short(m.id))
+	}
+}
+
+// allowedFlag returns the values that a flag may end with.
+func (j *Account) allowedFlag(m *message, name string) []bool {
+	all := m.flag(name)
+	if name != mailbox.Deleted {
+		return all.allowed()
+	}
+	firm := register[bool]{initial: all.initial}
+	var doubtful []bool
+	for i, mark := range m.marks {
+		crosses := func(move placement) bool { return !move.before(mark.Visit) && !mark.before(move.Visit) }
+		switch w := all.writes[i]; {
+		case j.losses == 0 && m.leftBehind(mark):
+		case j.losses > 0 && len(m.moves) > 0, slices.ContainsFunc(m.moves, crosses), m.movesCross():
+			doubtful = append(doubtful, w.value)
+		default:
+			firm.writes = append(firm.writes, w)
+		}
+	}
+	return append(firm.allowed(), doubtful...)
+}
+
+// leftBehind reports whether the peer moved the message while a side changed \Deleted, and that move won.
+func (m *message) leftBehind(mark act) bool {
+	return slices.ContainsFunc(m.moves, func(move placement) bool {
+		rivals := func(other placement) bool { return other.Side == mark.Side && !other.before(move.Visit) }
+		return move.sure() && move.blindTo(mark) && mark.blindTo(move.act) && !slices.ContainsFunc(m.moves, rivals)
+	})
+}
+
+// movesCross reports whether two moves may have been made in ignorance of each other. The loser's \Deleted goes with it.
+func (m *message) movesCross() bool {
+	for i, move := range m.moves {
+		if slices.ContainsFunc(m.moves[:i], func(earlier placement) bool { return !earlier.before(move.Visit) }) {
+			return true
+		}
+	}
+	return false
+}

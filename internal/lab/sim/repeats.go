@@ -1,0 +1,64 @@
+package sim
+
+import (
+	"time"
+
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/protocol"
+)
+
+// repeats is another second act. The same mail is sent in one retry window after another, and retried
+// in each. In between its earlier copies may be deleted, the account moved, or a disk replaced.
+func (st *storm) repeats() {
+	st.log("MAIL IS TO BE REPEATED")
+	st.stats["repeats"]++
+	st.heal()
+	acc := st.account()
+	letters := []letter{st.letter(acc), st.letter(acc)}
+	attempt := func(on *server) {
+		for _, l := range letters {
+			st.do(func(t *task) { _ = t.deliver(on, acc, l) }) // the MTA loses the reply, if there is one
+		}
+	}
+	for range 2 {
+		if st.chance(0.3) {
+			st.server().sever()
+		}
+		attempt(st.server())
+		attempt(st.server())
+		st.heal()
+		st.deleteSome(acc, letters)
+		st.upset(acc)
+		st.sleep(time.Second)
+		attempt(st.server())
+
+		st.sleep(st.retryWindow + 4*time.Second) // each change of hands may add two seconds
+		st.upset(acc)
+		for i := range letters {
+			letters[i] = st.again(letters[i])
+		}
+	}
+	st.deleteSome(acc, letters)
+	st.settle()
+	// One side may prune a tombstone well before the other.
+	s := st.server()
+	s.step(acc, func(a *protocol.Account) {
+		for _, l := range letters {
+			a.Expire(append([]byte{ledger.MessageKey}, l.id[:]...), s.age())
+		}
+	})
+	attempt(s)
+}
+
+// upset sometimes has the records of deliveries change hands.
+func (st *storm) upset(acc *account) {
+	st.settle()
+	switch s := st.server(); st.rand.IntN(6) {
+	case 0:
+		st.world.move(acc)
+	case 1:
+		s.loseDisk(backup{drive: s.emptyDrive()}, witnessKept)
+		s.start()
+		st.heal()
+	}
+}
