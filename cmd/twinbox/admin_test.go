@@ -20,10 +20,15 @@ func pageWithToken(t *testing.T, method, url, token string) (code int, text stri
 	t.Helper()
 	request, err := http.NewRequest(method, url, nil)
 	must.Succeed(t, err)
+	return answerTo(t, http.DefaultClient, request, token)
+}
+
+func answerTo(t *testing.T, from *http.Client, request *http.Request, token string) (code int, text string) {
+	t.Helper()
 	if token != "" {
 		request.Header.Set("Authorization", "Bearer "+token)
 	}
-	response, err := http.DefaultClient.Do(request)
+	response, err := from.Do(request)
 	must.Succeed(t, err)
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)

@@ -10,7 +10,7 @@ import (
 )
 
 type backupCommand struct {
-	configFlag
+	adminFlags
 	Dir   string `arg:"" help:"The folder that holds this server's backups. Each is a folder in it."`
 	Admin string `placeholder:"HOST:PORT" help:"The server's admin port, if this runs on another machine."`
 	Check bool   `help:"Take none, but read the newest (or the one named) and check every file."`
@@ -30,7 +30,7 @@ func (c backupCommand) Run() error {
 	}
 	ctx, stop := untilSignal()
 	defer stop()
-	from := transfer.Client{Address: cmp.Or(c.Admin, server.Address), Token: server.Token}
+	from := transfer.Client{Address: cmp.Or(c.Admin, server.Address), Via: server.Via}
 	behind := inStep(ctx, from)
 	t, err := backup.Take(ctx, from, c.Dir)
 	if err == nil {

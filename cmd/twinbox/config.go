@@ -1,10 +1,19 @@
 package main
 
-import "fmt"
+import (
+	"encoding/pem"
+	"fmt"
+	"os"
+
+	"twinbox.dev/twinbox/internal/server/config"
+	"twinbox.dev/twinbox/internal/support/trust"
+)
 
 type configCommand struct {
-	Check configCheckCommand `cmd:"" help:"Check a configuration, and the key, accounts and certificate that it names."`
-	Token configTokenCommand `cmd:"" help:"Print the admin token, for a script that calls the admin port."`
+	Check       configCheckCommand       `cmd:"" help:"Check a configuration, and the key, accounts and certificate that it names."`
+	Token       configTokenCommand       `cmd:"" help:"Print the admin token, for a script that calls the admin port."`
+	Certificate configCertificateCommand `cmd:"" help:"Print the pair's certificate, by which Prometheus or a command can know its admin ports."`
+	PublicKey   configPublicKeyCommand   `cmd:"" help:"Print the public key of a token, for admin.operators or admin.monitors."`
 }
 
 type configCheckCommand struct {
@@ -23,12 +32,56 @@ func (c configCheckCommand) Run() error {
 	return nil
 }
 
-type configTokenCommand struct{ configFlag }
+type configTokenCommand struct {
+	configFlag
+	Monitor bool `help:"Print the read-only one, which shows status and metrics."`
+}
 
 func (c configTokenCommand) Run() error {
-	server, err := c.local()
-	if err == nil {
-		fmt.Println(server.Token)
+	server, err := config.Load(c.Config)
+	if err != nil {
+		return err
+	}
+	tokens, err := server.AdminTokens()
+	if err != nil {
+		return err
+	}
+	if c.Monitor {
+		fmt.Println(config.MonitorToken(tokens[0]))
+	} else {
+		fmt.Println(tokens[0])
+	}
+	return nil
+}
+
+type configCertificateCommand struct{ configFlag }
+
+func (c configCertificateCommand) Run() error {
+	server, err := config.Load(c.Config)
+	if err != nil {
+		return err
+	}
+	keys, err := server.Peer.Keys()
+	for _, key := range keys { // both, during a rotation
+		if err == nil {
+			err = pem.Encode(os.Stdout, &pem.Block{Type: "CERTIFICATE", Bytes: trust.OfPair(server.Pair, key).Certificate.Certificate[0]})
+		}
 	}
 	return err
+}
+
+type configPublicKeyCommand struct {
+	File string `arg:"" help:"Holds the token. Make one with: openssl rand -hex 32"`
+}
+
+func (c configPublicKeyCommand) Run() error {
+	token, err := config.ReadToken(c.File)
+	if err != nil {
+		return err
+	}
+	if len(token) < config.MinSecret {
+		return fmt.Errorf("the token in %s is so short that it could be guessed from its public key; make one with `openssl rand -hex 32`", c.File)
+	}
+	fmt.Println(trust.KeyOfToken(token))
+	return nil
 }

@@ -4,14 +4,19 @@ import (
 	"fmt"
 
 	"twinbox.dev/twinbox/internal/ops/console"
+	"twinbox.dev/twinbox/internal/server/config"
 )
 
-type consoleCommand struct{ configFlag }
+type consoleCommand struct{ adminFlags }
 
 func (c consoleCommand) Run() error {
-	server, err := c.local()
+	server, err := config.Load(c.Config)
+	if err != nil {
+		return err
+	}
+	tokens, err := c.tokens(server)
 	if err == nil {
-		fmt.Println(console.Link(server.Address, server.Token))
+		fmt.Println(console.Link(server.AdminAddresses()[server.Side()], tokens[0]))
 	}
 	return err
 }

@@ -13,8 +13,7 @@ import (
 )
 
 // upWithConsole returns the address of the first side's console, its token, and the LMTP addresses.
-func upWithConsole(t *testing.T, args ...string) (url, token string, lmtp []string) {
-	dir := t.TempDir()
+func upWithConsole(t *testing.T, dir string, args ...string) (url, token string, lmtp []string) {
 	cmd, _, lmtp := up(t, append(args, "--dir", dir)...)
 	t.Cleanup(func() {
 		cmd.Process.Signal(os.Interrupt)
@@ -28,7 +27,7 @@ func upWithConsole(t *testing.T, args ...string) (url, token string, lmtp []stri
 func TestANewcomerSeesAMerge(t *testing.T) {
 	t.Parallel()
 	tab := consoletest.Open(t)
-	url, token, lmtp := upWithConsole(t)
+	url, token, lmtp := upWithConsole(t, t.TempDir())
 	if code, _ := page(t, "POST", url+"api/demo?action=cut"); code != http.StatusUnauthorized {
 		t.Errorf("cutting the link without the token: %d", code)
 	}
@@ -65,8 +64,9 @@ func TestANewcomerSeesAMerge(t *testing.T) {
 func TestTheConsoleReachesOtherPairs(t *testing.T) {
 	t.Parallel()
 	tab := consoletest.Open(t)
-	url, token, _ := upWithConsole(t, "--pairs", "2")
-	tab.Visit(url + "#token=" + token)
+	dir := t.TempDir()
+	url, ownToken, _ := upWithConsole(t, dir, "--pairs", "2")
+	tab.Visit(url + "#token=" + strings.TrimSpace(string(must.Get(os.ReadFile(filepath.Join(dir, "operator.token")))(t))))
 	tab.Await(`count("#grid .ok") == 2 && location.hash == ""`)
 	tab.Click("#grid a:last-child")
 	tab.Await(`text("#name") == "pair2" && $("#account").value == "u3@example.test" && count(".folder.b .subject") == 3`)
@@ -75,5 +75,8 @@ func TestTheConsoleReachesOtherPairs(t *testing.T) {
 	tab.Shoot("two-pairs")
 	if code, _ := page(t, "GET", url+"pairs/pair2/api/inspect?account=u3@example.test"); code != http.StatusUnauthorized {
 		t.Errorf("another pair's mail without the token: %d", code)
+	}
+	if code, _ := pageWithToken(t, "GET", url+"pairs/pair2/api/inspect?account=u3@example.test", ownToken); code != http.StatusForbidden {
+		t.Errorf("another pair's mail with this pair's token: %d", code)
 	}
 }

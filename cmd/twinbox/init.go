@@ -24,8 +24,8 @@ func (c initCommand) Run() error {
 		return fmt.Errorf("%s is not empty, and may hold a pair's key; name another folder with --dir", c.Dir)
 	}
 	key := config.NewKey()
-	for side, peer := range map[string]string{"a": c.HostB, "b": c.HostA} {
-		if err := writeSide(filepath.Join(c.Dir, side), side, peer, key); err != nil {
+	for side, hosts := range map[string][2]string{"a": {c.HostA, c.HostB}, "b": {c.HostB, c.HostA}} {
+		if err := writeSide(filepath.Join(c.Dir, side), side, hosts[0], hosts[1], key); err != nil {
 			return err
 		}
 	}
@@ -37,13 +37,14 @@ func (c initCommand) Run() error {
 	return nil
 }
 
-func writeSide(dir, side, peer string, key []byte) error {
+func writeSide(dir, side, own, peer string, key []byte) error {
 	const peerPort = "7001"
 	c := config.Config{
 		SideName: side, Data: "/srv/twinbox", Witness: "/var/lib/twinbox/witness", Accounts: "passwd",
 		Peer: config.Peer{Listen: ":" + peerPort, Address: net.JoinHostPort(peer, peerPort), KeyFile: "pair.key"},
 	}
 	c.IMAP.Listen, c.LMTP.Listen, c.Admin.Listen = ":143", ":24", "127.0.0.1:7080"
+	c.Admin.Hosts = []string{own}
 	if err := os.MkdirAll(dir, 0o750); err != nil {
 		return err
 	}

@@ -19,18 +19,10 @@ type inspectCommand struct {
 }
 
 func (c inspectCommand) Run() error {
-	local, err := c.local()
-	if err != nil {
-		return err
-	}
 	return c.withServers(func(ctx context.Context, find finder) error {
-		client := local.Client
-		if local.config.InFleet() {
-			s, err := eitherSide(ctx, find, c.Account, "")
-			if err != nil {
-				return err
-			}
-			client = admin.Client(s)
+		client, err := c.toAsk(ctx, find)
+		if err != nil {
+			return err
 		}
 		folder := mailbox.FolderName(c.Folder)
 		p, err := client.Inspect(ctx, inspect.Request{Account: c.Account, Folder: folder, Limit: c.Limit})
@@ -46,4 +38,13 @@ func (c inspectCommand) Run() error {
 		p.Print(os.Stdout)
 		return nil
 	})
+}
+
+// toAsk returns the server of a lone pair that the configuration names, as its peer may be out of reach.
+func (c inspectCommand) toAsk(ctx context.Context, find finder) (admin.Client, error) {
+	if local, err := c.local(); local.config == nil || !local.config.InFleet() {
+		return local.Client, err
+	}
+	s, err := eitherSide(ctx, find, c.Account, "")
+	return admin.Client(s), err
 }

@@ -18,7 +18,7 @@ If only the peer's disk is lost, don't do this: replace the disk, and leave the 
 `
 
 type declareGoneCommand struct {
-	configFlag
+	adminFlags
 	riskFlag
 }
 
@@ -46,7 +46,7 @@ func (c declareGoneCommand) Run() error {
 	return nil
 }
 
-type reinstateCommand struct{ configFlag }
+type reinstateCommand struct{ adminFlags }
 
 func (c reinstateCommand) Run() error {
 	server, err := c.local()

@@ -40,6 +40,7 @@ type configFlag struct {
 }
 
 func main() {
+	syscall.Umask(0o077) // nearly all that we, or Pebble, write is mail or a secret
 	if len(os.Args) == 1 {
 		os.Args = append(os.Args, "--help")
 	}

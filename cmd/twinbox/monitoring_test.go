@@ -72,10 +72,10 @@ func TestLogsHoldNoPasswordsOrMail(t *testing.T) {
 
 	c, err := config.Load(p.A.ConfigFile)
 	must.Succeed(t, err)
-	key, _ := c.Peer.Key()
-	token, _ := c.AdminToken()
+	keys, _ := c.Peer.Keys()
+	tokens, _ := c.AdminTokens()
 	for line := range strings.Lines(p.A.Log() + p.B.Log()) {
-		for _, s := range []string{secret, plain, string(key), token} {
+		for _, s := range []string{secret, plain, keys[0], tokens[0]} {
 			if strings.Contains(strings.ToLower(line), strings.ToLower(s)) {
 				t.Errorf("%q is in the log: %s", s, line)
 			}

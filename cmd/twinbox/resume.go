@@ -42,7 +42,7 @@ func (f riskFlag) confirm(peer status.Side) error {
 }
 
 type resumeCommand struct {
-	configFlag
+	adminFlags
 	riskFlag
 }
 

@@ -5,35 +5,41 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"sync"
 
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/fleet/transfer"
 	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/ops/admin"
 	"twinbox.dev/twinbox/internal/ops/status"
+	"twinbox.dev/twinbox/internal/support/trust"
 )
 
 // mailFlags is how a command reaches the servers that hold an account: by way of any server's configuration.
-type mailFlags struct{ configFlag }
+type mailFlags struct{ adminFlags }
 
 // finder returns the two servers of the account with a key, its home first. In a fleet, pair overrides the directory's word.
 type finder func(ctx context.Context, account, pair string) ([2]transfer.Client, error)
 
 // withServers calls f, whose context ends at Ctrl-C.
 func (m mailFlags) withServers(f func(context.Context, finder) error) error {
-	server, err := m.local()
+	we, err := m.caller()
 	if err != nil {
 		return err
 	}
-	c, token := server.config, server.Token
+	c := we.config
 	ctx, stop := untilSignal()
 	defer stop()
 	if !c.InFleet() {
+		server, err := m.local()
+		if err != nil {
+			return err
+		}
 		return f(ctx, func(_ context.Context, account, pair string) ([2]transfer.Client, error) {
 			if pair != "" {
 				return [2]transfer.Client{}, fmt.Errorf("%s is of a lone pair, so --pair means nothing", m.Config)
 			}
-			return transfer.Reach(c.AdminAddresses(), token, account), nil
+			return transfer.Reach(c.AdminAddresses(), server.Via, account), nil
 		})
 	}
 	d, err := directory.Open(c.Directory)
@@ -41,6 +47,7 @@ func (m mailFlags) withServers(f func(context.Context, finder) error) error {
 		return err
 	}
 	defer d.Close()
+	var channels sync.Map // by pair
 	return f(ctx, func(ctx context.Context, account, pair string) (none [2]transfer.Client, _ error) {
 		if pair == "" {
 			a, err := d.Account(ctx, auth.NameOf(account))
@@ -50,7 +57,18 @@ func (m mailFlags) withServers(f func(context.Context, finder) error) error {
 			pair = a.Pair
 		}
 		p, err := d.Pair(ctx, pair)
-		return transfer.Reach(p.Admins(), token, account), err
+		if err != nil {
+			return none, err
+		}
+		via, known := channels.Load(pair)
+		if !known {
+			keys, err := d.PublicKeys(ctx, pair)
+			if err != nil {
+				return none, err
+			}
+			via, _ = channels.LoadOrStore(pair, we.channel(keys))
+		}
+		return transfer.Reach(p.Admins(), via.(*trust.Channel), account), nil
 	})
 }
 

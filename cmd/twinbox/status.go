@@ -15,7 +15,7 @@ import (
 const statusTimeout = 5 * time.Second
 
 type statusCommand struct {
-	configFlag
+	adminFlags
 	JSON  bool `help:"Print one line of JSON."`
 	Watch bool `short:"w" help:"Print it again every second, until Ctrl-C."`
 }

@@ -10,7 +10,7 @@ import (
 )
 
 type verifyCommand struct {
-	configFlag
+	adminFlags
 	JSON bool `help:"Print JSON."`
 }
 

@@ -4,12 +4,15 @@ import (
 	"context"
 	"net/http"
 
+	"twinbox.dev/twinbox/internal/fleet/move"
 	"twinbox.dev/twinbox/internal/fleet/transfer"
+	"twinbox.dev/twinbox/internal/frontend/access"
 	"twinbox.dev/twinbox/internal/ops/admin"
 	"twinbox.dev/twinbox/internal/ops/backup"
 	"twinbox.dev/twinbox/internal/ops/console"
 	"twinbox.dev/twinbox/internal/ops/status"
 	"twinbox.dev/twinbox/internal/server/node"
+	"twinbox.dev/twinbox/internal/support/trust"
 )
 
 // watch runs the monitor until stop is called.
@@ -20,22 +23,36 @@ func (s *Server) watch(n *node.Node) (stop func()) {
 	return cancel
 }
 
+// identity is how this server proves to others that it is of its pair.
+func (s *Server) identity() trust.Identity { return s.keys.Keys().Server }
+
+func (s *Server) adminGate() *access.Gate {
+	o := access.Options{Config: s.config, Keys: s.keys, TLS: s.tls, Log: s.log}
+	if s.keyring != nil {
+		o.Fleet = s.keyring.OfPair
+	}
+	return access.NewGate(o)
+}
+
 func (s *Server) adminHandler(n *node.Node) http.Handler {
 	calls := new(transfer.Mux)
 	transfer.ServeMail(calls, n.Replica, s.accounts)
 	backup.Serve(calls, n)
-	if s.mover != nil {
-		s.mover.Serve(calls)
-	}
 	mux := http.NewServeMux()
-	mux.Handle(transfer.Prefix, admin.Guard(s.token, calls))
+	mux.Handle(transfer.Prefix, access.Need(access.Operator, calls))
+	if s.mover != nil {
+		moves := new(transfer.Mux)
+		s.mover.Serve(moves)
+		mux.Handle(move.Calls, access.NeedServer(func(string) bool { return true }, moves))
+	}
+	ownPair := trust.NewChannel(trust.Ends{We: s.identity, They: func() []trust.PublicKey { return s.identity().Keys }})
 	mux.Handle("/", s.needShare(admin.Handler(admin.Options{
-		Node: n, Monitor: s.monitor, Accounts: s.accounts, Token: s.token, Log: s.log,
-		Peer: s.config.AdminAddresses()[s.config.Side().Peer()], Pair: s.config.Pair,
+		Node: n, Monitor: s.monitor, Accounts: s.accounts, Keys: s.keys, Log: s.log,
+		Peer: admin.Client{Address: s.config.AdminAddresses()[s.config.Side().Peer()], Via: ownPair}, Pair: s.config.Pair,
 	})))
-	page := console.Options{Demo: s.Demo}
+	page := console.Options{Demo: admin.Client{Address: s.Demo, Via: ownPair}}
 	if s.directory != nil {
-		page.Pairs = s.directory.Pairs
+		page.Pairs, page.Keyring = s.directory.Pairs, s.keyring
 	}
 	console.Mount(mux, page)
 	return mux

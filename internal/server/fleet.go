@@ -4,8 +4,11 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/fleet/directory"
@@ -36,6 +39,7 @@ func (s *Server) openAccounts() (_ auth.Source, err error) {
 		return nil, err
 	}
 	s.share = s.directory.Share(s.config.Pair, s.config.ShareFile(), s.log)
+	s.keyring = s.directory.Keyring("", s.identity, s.log)
 	return s.share, nil
 }
 
@@ -51,7 +55,7 @@ func (s *Server) newMover(n *node.Node) *move.Server {
 		return nil
 	}
 	return move.NewServer(move.Options{Pair: s.config.Pair, Side: s.config.Side(),
-		Directory: s.directory, Share: s.share, Replica: n.Replica, Token: s.token, Log: s.log})
+		Directory: s.directory, Share: s.share, Replica: n.Replica, Keyring: s.keyring, Log: s.log})
 }
 
 // testimony returns what the directory knows of our disk, if it answers soon.
@@ -76,6 +80,8 @@ func (s *Server) joinFleet(n *node.Node, heard bool) (refuted <-chan struct{}, l
 	var work sync.WaitGroup
 	work.Go(func() { s.share.Run(ctx) })
 	work.Go(func() { s.mover.Run(ctx) })
+	work.Go(func() { s.keyring.Run(ctx) })
+	work.Go(func() { s.keepAnnouncing(ctx) })
 	work.Go(func() {
 		// The testimony is evidence, so it isn't overwritten before it has been heard.
 		for !heard {
@@ -94,6 +100,22 @@ func (s *Server) joinFleet(n *node.Node, heard bool) (refuted <-chan struct{}, l
 	return found, func() {
 		cancel()
 		work.Wait()
+	}
+}
+
+// keepAnnouncing sees that the directory has our public keys: at the start, after a rotation, and after it is restored.
+func (s *Server) keepAnnouncing(ctx context.Context) {
+	quiet := rate.Sometimes{Interval: time.Minute}
+	for ok := true; ok; ok = sleep.About(ctx, witnessRetry) {
+		keys := s.identity().Keys
+		if slices.Equal(keys, s.keyring.OfSide(s.config.Pair, s.config.Side())) {
+			continue
+		}
+		if err := s.directory.Announce(ctx, s.config.Pair, s.config.Side(), keys); err != nil && ctx.Err() == nil {
+			quiet.Do(func() {
+				s.log.Warn("can't tell the directory this server's public key, which routers and moves need", "error", err)
+			})
+		}
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net/http"
 	"os"
 	"sync"
 	"time"
@@ -16,6 +15,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/fleet/move"
+	"twinbox.dev/twinbox/internal/frontend/access"
 	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/frontend/backend"
 	"twinbox.dev/twinbox/internal/frontend/imap"
@@ -31,7 +31,6 @@ const (
 	stopPatience = 3 * time.Second
 	// closePatience is how long the data folder may then take to close. The shipped systemd unit allows 30 s in all.
 	closePatience = 20 * time.Second
-	adminTimeout  = 10 * time.Second
 )
 
 // Server is a configuration with the files that it names read and found good.
@@ -42,37 +41,36 @@ type Server struct {
 	config   *config.Config
 	log      *slog.Logger
 	version  string
-	key      []byte
-	token    string // for the admin port
+	keys     *access.KeyFiles
 	accounts *auth.Accounts
 	monitor  *status.Monitor
 	tls      *tls.Config // nil without a certificate
 
-	directory *directory.Client // nil for a lone pair, as are share and mover
+	directory *directory.Client // nil for a lone pair, as are those below
 	share     *directory.Share
+	keyring   *directory.Keyring
 	mover     *move.Server
 }
 
 // New reads the key, the accounts and the certificate. It opens no port and writes nothing.
 func New(c *config.Config, version string, log *slog.Logger) (*Server, error) {
-	key, keyErr := c.Peer.Key()
+	keys, keyErr := access.OpenKeyFiles(c, log)
 	s := &Server{config: c, log: log, version: version}
 	source, sourceErr := s.openAccounts()
 	secure, tlsErr := listen.TLS(c.TLS, log)
 	if err := errors.Join(keyErr, sourceErr, tlsErr); err != nil {
 		return nil, err
 	}
-	s.key, s.accounts, s.tls = key, auth.New(source), secure
+	s.keys, s.accounts, s.tls = keys, auth.New(source), secure
 	s.accounts.SetFailureLimits(auth.FailureLimits{
 		NameAndAddress: c.Login.MaxFailures, Address: c.Login.MaxAddressFailures, Name: c.Login.MaxAccountFailures,
 	})
-	var err error
-	s.token, err = c.AdminToken()
-	return s, err
+	return s, nil
 }
 
 // Run serves until ctx ends, and then stops in good order. The process must then exit or, after store.ErrDamaged, start afresh.
 func (s *Server) Run(ctx context.Context) error {
+	s.warnOfExposures()
 	// The ports come first, so that a start which fails on one has not touched the disk.
 	// The clients' stay closed while the store opens: a client that is refused goes to the other side, and one that is not would wait.
 	ports := s.ports()
@@ -87,7 +85,7 @@ func (s *Server) Run(ctx context.Context) error {
 	testimony, heard := s.testimony(ctx)
 	options := node.Options{
 		Side: c.Side(), FS: vfs.Default, Data: c.Data, Witness: c.Witness, Testimony: testimony, Gate: s.gate(),
-		Key: s.key, PeerListener: ports.peer, PeerAddress: c.Peer.Address, Lease: c.Peer.Lease.Duration,
+		Keys: func() []string { return s.keys.Keys().Link }, PeerListener: ports.peer, PeerAddress: c.Peer.Address, Lease: c.Peer.Lease.Duration,
 		RetryWindow: c.RetryWindow.Duration, ScrubInterval: c.ScrubInterval.Duration,
 		DiskBudget: int64(c.DiskBudget), Log: s.log,
 	}
@@ -101,6 +99,7 @@ func (s *Server) Run(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
+	s.keepPrivate(c.Data)
 	if err := ports.open(ports.forClients()...); err != nil {
 		return errors.Join(err, n.Close())
 	}
@@ -110,13 +109,15 @@ func (s *Server) Run(ctx context.Context) error {
 	defer s.watch(n)()
 
 	imapServer, lmtpServer := s.imapServer(n), s.lmtpServer(n)
-	adminServer := &http.Server{Handler: s.adminHandler(n), ReadHeaderTimeout: adminTimeout, IdleTimeout: time.Minute}
+	adminHandler := s.adminHandler(n)
+	adminOpen, closeAdmin := context.WithCancel(context.Background())
+	defer closeAdmin()
 	ended := make(chan error, len(ports.imap)+2)
 	for _, l := range ports.imap {
 		go func() { ended <- imapServer.Serve(l) }()
 	}
 	go func() { ended <- lmtpServer.Serve(ports.lmtp) }()
-	go func() { ended <- adminServer.Serve(ports.admin) }()
+	go func() { ended <- s.adminGate().Serve(adminOpen, ports.admin, adminHandler) }()
 	s.log.Info("serving", "version", s.version, "side", c.SideName, "imap", ports.imap[0].Addr().String(),
 		"lmtp", ports.lmtp.Addr().String(), "admin", ports.admin.Addr().String())
 
@@ -136,7 +137,7 @@ func (s *Server) Run(ctx context.Context) error {
 	patience, cancel := context.WithTimeout(context.Background(), stopPatience)
 	defer cancel()
 	var stopping sync.WaitGroup
-	stopping.Go(func() { adminServer.Close() })
+	closeAdmin()
 	stopping.Go(func() { imapServer.Shutdown(patience) })
 	stopping.Go(func() { lmtpServer.Shutdown(patience) })
 	stopping.Wait()

@@ -11,9 +11,11 @@ import (
 	"twinbox.dev/twinbox/internal/frontend/auth"
 )
 
-// Atlas is a router's copy: the pairs, and the place of every account. It has no passwords.
+// Atlas is a router's copy: the pairs, their public keys, and the place of every account. It has no passwords.
 // An old one does no harm, as a server defers mail that is not its own.
 type Atlas struct {
+	Keyring *Keyring
+
 	pairs, places *mirror
 	domains       map[string]bool // that have ever had an account; under the lock of places
 
@@ -29,7 +31,7 @@ func (c *Client) Atlas(dir string, log *slog.Logger) *Atlas {
 		}
 		return filepath.Join(dir, name)
 	}
-	a := &Atlas{domains: map[string]bool{}}
+	a := &Atlas{Keyring: c.Keyring(file("keys"), nil, log), domains: map[string]bool{}}
 	a.pairs = c.mirror(pairKey, file("pairs"), time.Second, func(string) {}, log)
 	a.places = c.mirror(placeKey, file("places"), time.Minute, func(name string) { a.domains[domainOf(name)] = true }, log)
 	return a
@@ -51,16 +53,17 @@ func (a *Atlas) Foreign(address string) bool {
 
 // Run follows the directory until ctx ends.
 func (a *Atlas) Run(ctx context.Context) {
-	var both sync.WaitGroup
-	both.Go(func() { a.pairs.run(ctx) })
+	var all sync.WaitGroup
+	all.Go(func() { a.pairs.run(ctx) })
+	all.Go(func() { a.Keyring.Run(ctx) })
 	a.places.run(ctx)
-	both.Wait()
+	all.Wait()
 }
 
-// Pairs returns the pairs by name, or nil before there is a copy of both them and the places.
+// Pairs returns the pairs by name, or nil before there is a copy of them, their keys and the places.
 // It is for one goroutine, which must not change the result.
 func (a *Atlas) Pairs() map[string]Pair {
-	if a.places.at() == 0 {
+	if a.places.at() == 0 || a.Keyring.copy.at() == 0 {
 		return nil
 	}
 	a.pairs.mu.RLock()

@@ -29,6 +29,7 @@ const (
 	shareKey   = root + "share/"   // pair, "/", account -> Account, under each pair that has a part in it
 	moveKey    = root + "move/"    // account -> nothing; the accounts that are moving
 	memberKey  = root + "member/"  // member, "*", shared mailbox -> nothing
+	publicKey  = root + "key/"     // pair, "/", side -> the public keys that it has announced, one to a line
 	witnessKey = root + "witness/" // pair, "/", side -> what that side last said of its disk
 )
 

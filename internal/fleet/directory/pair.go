@@ -83,7 +83,7 @@ func (c *Client) RemovePair(ctx context.Context, name string) error {
 		return err
 	}
 	r, err := c.txn(ctx, []etcd.Cmp{absent(shareOf(name)).WithPrefix()},
-		[]etcd.Op{etcd.OpDelete(pairKey + name), etcd.OpDelete(witnessKey+name+"/", etcd.WithPrefix())})
+		[]etcd.Op{etcd.OpDelete(pairKey + name), etcd.OpDelete(witnessKey+name+"/", etcd.WithPrefix()), etcd.OpDelete(publicKey+name+"/", etcd.WithPrefix())})
 	if err == nil && !r.Succeeded {
 		return fmt.Errorf("pair %s still holds accounts; move them off with `twinbox pair drain %[1]s`", name)
 	}

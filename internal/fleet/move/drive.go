@@ -84,7 +84,7 @@ func (s *Server) step(ctx context.Context, a directory.Account) (err error) {
 
 func (s *Server) reach(ctx context.Context, pair, account string) ([2]transfer.Client, error) {
 	p, err := s.Directory.Pair(ctx, pair)
-	return transfer.Reach(p.Admins(), s.Token, account), err
+	return transfer.Reach(p.Admins(), s.Keyring.Channel(pair), account), err
 }
 
 func (t trip) prepare(ctx context.Context) error {

@@ -103,7 +103,14 @@ func (s *Server) deliver(ctx context.Context, d backend.Delivery) error {
 func (s *Server) serveDeliver(ctx context.Context, r transfer.Reader, _ *transfer.Writer) error {
 	var f forwarded
 	var body backend.Body
-	err := r.Read(&f, func(_ string, _ int64, content io.Reader) (err error) {
+	// The MTA was routed before the owner changed, by this move or by one the other way just before it.
+	inMove := func() error {
+		if a, _ := s.Share.WithKey(f.Account); a.Move != nil {
+			return s.calledBy(ctx, f.Account, a.Move.From, a.Move.To)
+		}
+		return errNoMove
+	}
+	err := r.Checked(inMove).Read(&f, func(_ string, _ int64, content io.Reader) (err error) {
 		if body != nil {
 			return errors.New("a delivery has one body")
 		}

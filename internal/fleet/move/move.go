@@ -31,6 +31,7 @@ const (
 
 var (
 	errOvertaken = errors.New("the move has gone on to another step")
+	errNoMove    = errors.New("the server knows of no such move by the caller's pair: it doesn't follow the directory, or the move has gone on; if this lasts, see its log")
 	errNoChange  = errors.New("nothing to change")
 )
 

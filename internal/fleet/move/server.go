@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/fleet/transfer"
+	"twinbox.dev/twinbox/internal/frontend/access"
 	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/support/amount"
 	"twinbox.dev/twinbox/internal/support/sleep"
@@ -30,7 +32,7 @@ type Options struct {
 	Directory *directory.Client
 	Share     *directory.Share
 	Replica   *replica.Replica // its gate must be the share's
-	Token     string
+	Keyring   *directory.Keyring
 	Log       *slog.Logger
 }
 
@@ -117,6 +119,9 @@ func callFor(a directory.Account) call {
 	return call{Account: a.Key(), Step: a.Move.Step, Revision: a.Revision}
 }
 
+// Calls begins the path of each call that Serve answers. Any server of the fleet can make one, so each begins with admit.
+const Calls = transfer.Prefix + "move/"
+
 // Serve answers the calls of other servers.
 func (s *Server) Serve(m *transfer.Mux) {
 	m.Handle("move/settle", s.serveSettle)
@@ -125,19 +130,36 @@ func (s *Server) Serve(m *transfer.Mux) {
 	m.Handle("move/deliver", s.serveDeliver)
 }
 
+// admit lets in a server only for an account that the directory says its pair is moving away.
+func (s *Server) admit(ctx context.Context, c *call) func() error {
+	return func() error {
+		if err := s.Share.Wait(ctx, c.Revision); err != nil {
+			return err
+		}
+		// A copy that is ahead of a restored directory has that revision, but not the step.
+		record, _ := s.Share.WithKey(c.Account)
+		if record.Move == nil || record.Move.Step != c.Step {
+			return errNoMove
+		}
+		return s.calledBy(ctx, c.Account, record.Move.From)
+	}
+}
+
+func (s *Server) calledBy(ctx context.Context, account string, pairs ...string) error {
+	caller := access.CallerOf(ctx)
+	if caller.Server && slices.Contains(pairs, caller.Pair) {
+		return nil
+	}
+	s.Log.Warn("refused a call for a move that is not the caller's", "account", account, "caller", caller.Name)
+	return errNoMove
+}
+
 // serveSettle answers with an outline, once the caller's step is on our disk and both sides agree
 // on all that clients have done here before it. Only in a freeze is all of that in the outline.
 func (s *Server) serveSettle(ctx context.Context, r transfer.Reader, w *transfer.Writer) error {
 	var c call
-	if err := r.Read(&c, nil); err != nil {
+	if err := r.Checked(s.admit(ctx, &c)).Read(&c, nil); err != nil {
 		return err
-	}
-	if err := s.Share.Wait(ctx, c.Revision); err != nil {
-		return err
-	}
-	// A copy that is ahead of a restored directory has that revision, but not the step.
-	if record, _ := s.Share.WithKey(c.Account); record.Move == nil || record.Move.Step != c.Step {
-		return errors.New("the server doesn't follow the directory, or the move has gone on; if this lasts, see its log")
 	}
 	var outline *merge.Parcel
 	if err := s.Replica.Survey(ctx, c.Account, func(a *merge.Account) { outline = a.Outline() }); err != nil {
@@ -148,7 +170,7 @@ func (s *Server) serveSettle(ctx context.Context, r transfer.Reader, w *transfer
 
 func (s *Server) serveVacate(ctx context.Context, r transfer.Reader, _ *transfer.Writer) error {
 	var c call
-	if err := r.Read(&c, nil); err != nil {
+	if err := r.Checked(s.admit(ctx, &c)).Read(&c, nil); err != nil {
 		return err
 	}
 	return s.overwrite(ctx, c, func(a *merge.Account, m *directory.Move) error {
@@ -170,7 +192,7 @@ func (s *Server) serveMirror(ctx context.Context, r transfer.Reader, _ *transfer
 	var c call
 	var bodies transfer.Bodies
 	defer bodies.Release()
-	if err := bodies.Receive(ctx, s.Replica, r, &c); err != nil {
+	if err := bodies.Receive(ctx, s.Replica, r.Checked(s.admit(ctx, &c)), &c); err != nil {
 		return err
 	}
 	if c.Parcel == nil {
@@ -188,9 +210,6 @@ func (s *Server) serveMirror(ctx context.Context, r transfer.Reader, _ *transfer
 
 // overwrite runs a rule that destroys what is here. A call may arrive late, after its move has ended.
 func (s *Server) overwrite(ctx context.Context, c call, rule func(*merge.Account, *directory.Move) error) error {
-	if err := s.Share.Wait(ctx, c.Revision); err != nil {
-		return err
-	}
 	return s.Replica.Install(ctx, c.Account, func(a *merge.Account) error {
 		record, _ := s.Share.WithKey(c.Account)
 		if record.Move == nil || record.Move.Step != c.Step || record.Pair == s.Pair {

@@ -30,8 +30,8 @@ const (
 
 // health knows which sides are well.
 type health struct {
-	log    *slog.Logger
-	client *http.Client
+	log     *slog.Logger
+	keyring *directory.Keyring
 
 	mu    sync.RWMutex
 	pairs map[string]*pairHealth // nil until there is a copy of the directory
@@ -56,10 +56,6 @@ func (p *pairHealth) judge(now [2]condition) {
 	}
 }
 
-func newHealth(log *slog.Logger) *health {
-	return &health{log: log, client: &http.Client{Timeout: probeTimeout, Transport: &http.Transport{IdleConnTimeout: time.Minute}}}
-}
-
 func (h *health) loaded() bool {
 	h.mu.RLock()
 	defer h.mu.RUnlock()
@@ -78,7 +74,6 @@ func (h *health) pair(name string) (pairHealth, bool) {
 // watch probes every pair that list returns, until ctx ends.
 func (h *health) watch(ctx context.Context, list func() map[string]directory.Pair) {
 	var probes sync.WaitGroup
-	defer h.client.CloseIdleConnections()
 	defer probes.Wait()
 	for ok := true; ok; ok = sleep.For(ctx, pairsEvery) {
 		listed := list()
@@ -108,10 +103,11 @@ func (h *health) watch(ctx context.Context, list func() map[string]directory.Pai
 }
 
 func (h *health) follow(ctx context.Context, name string, p *pairHealth) {
+	client := &http.Client{Timeout: probeTimeout, Transport: h.keyring.Channel(name)}
 	for ok := true; ok; ok = sleep.About(ctx, probeEvery) {
 		b := make(chan condition)
-		go func() { b <- h.probe(ctx, p.sides[1].Admin) }()
-		now := [2]condition{h.probe(ctx, p.sides[0].Admin), <-b}
+		go func() { b <- probe(ctx, client, p.sides[1].Admin) }()
+		now := [2]condition{probe(ctx, client, p.sides[0].Admin), <-b}
 		if ctx.Err() != nil {
 			return
 		}
@@ -125,12 +121,13 @@ func (h *health) follow(ctx context.Context, name string, p *pairHealth) {
 	}
 }
 
-func (h *health) probe(ctx context.Context, admin string) condition {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+admin+"/readyz", nil)
+// probe takes a side for down unless it proves that it is of its pair, as the next thing sent there is a password.
+func probe(ctx context.Context, client *http.Client, admin string) condition {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+admin+"/readyz", nil)
 	if err != nil {
 		return down
 	}
-	response, err := h.client.Do(request)
+	response, err := client.Do(request)
 	if err != nil {
 		return down
 	}

@@ -25,7 +25,7 @@ type Router struct {
 
 // New returns a router. Run makes it work.
 func New(atlas *directory.Atlas, log *slog.Logger) *Router {
-	return &Router{atlas: atlas, addresses: auth.New(placed{atlas}), health: newHealth(log)}
+	return &Router{atlas: atlas, addresses: auth.New(placed{atlas}), health: &health{log: log, keyring: atlas.Keyring}}
 }
 
 // Run answers Postfix on one listener and nginx on the other, until ctx ends. It closes both.

@@ -3,7 +3,10 @@ package route
 import (
 	"bufio"
 	"context"
+	"crypto/tls"
 	"fmt"
+	"io"
+	"log"
 	"log/slog"
 	"net"
 	"net/http"
@@ -19,6 +22,7 @@ import (
 	"twinbox.dev/twinbox/internal/fleet/directory/directorytest"
 	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/support/trust"
 )
 
 // A running router is asked as Postfix and nginx would.
@@ -78,13 +82,17 @@ func TestAnswers(t *testing.T) {
 	const ann = "ann@example.org"
 	p := directory.Pair{Name: "p"}
 	var isDown [2]atomic.Bool // the home side first
+	identity := trust.OfPair(p.Name, "the pair's key")
+	must.Succeed(t, d.Announce(t.Context(), p.Name, mailbox.A, identity.Keys))
 	for i := range isDown {
-		admin := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		admin := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 			if isDown[i].Load() {
 				w.WriteHeader(http.StatusServiceUnavailable)
 			}
 			fmt.Fprintln(w, "ready, linked")
 		}))
+		admin.TLS, admin.Config.ErrorLog = &tls.Config{Certificates: []tls.Certificate{identity.Certificate}}, log.New(io.Discard, "", 0)
+		admin.StartTLS()
 		defer admin.Close()
 		host := fmt.Sprint("192.0.2.", i)
 		p.Sides[int(mailbox.Home(ann))^i] = directory.Side{IMAP: host + ":143", LMTP: host + ":24", Admin: admin.Listener.Addr().String()}

@@ -9,30 +9,39 @@ import (
 	"strings"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/frontend/access"
+	"twinbox.dev/twinbox/internal/support/trust"
 )
 
 // Prefix begins the path of every call. Its number is the version of their records.
 const Prefix = "/transfer/1/"
 
-// Mux serves calls. It must be behind the admin token.
+// Mux serves calls. It must be behind access.Need, or access.NeedServer.
 type Mux struct{ http.ServeMux }
 
 // Handle serves a verb. serve must have read the request before it writes.
 func (m *Mux) Handle(verb string, serve func(context.Context, Reader, *Writer) error) {
 	m.HandleFunc("POST "+Prefix+verb, func(w http.ResponseWriter, r *http.Request) {
 		_ = write(w, func(answer *Writer) error { // the caller gets the error, or a stream without an end
-			return serve(r.Context(), Reader{r.Body}, answer)
+			err := serve(r.Context(), Reader{from: r.Body}, answer)
+			if err != nil {
+				access.Note(r.Context(), "error", err)
+			}
+			return err
 		})
 	})
 }
 
 // Client calls one server.
-type Client struct{ Address, Token string }
+type Client struct {
+	Address string
+	Via     *trust.Channel
+}
 
 // Reach returns the servers at the admin addresses of side a and side b, with an account's home first.
-func Reach(addresses [2]string, token, account string) [2]Client {
+func Reach(addresses [2]string, via *trust.Channel, account string) [2]Client {
 	home := mailbox.Home(account)
-	return [...]Client{{addresses[home], token}, {addresses[home.Peer()], token}}
+	return [...]Client{{addresses[home], via}, {addresses[home.Peer()], via}}
 }
 
 // Call sends a request, and reads the answer.
@@ -55,19 +64,18 @@ func (c Client) Call(ctx context.Context, verb string, send func(*Writer) error,
 }
 
 func (c Client) exchange(ctx context.Context, verb string, body io.Reader, receive func(Reader) error) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+c.Address+Prefix+verb, body)
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+c.Address+Prefix+verb, body)
 	if err != nil {
 		return err
 	}
-	request.Header.Set("Authorization", "Bearer "+c.Token)
-	response, err := http.DefaultClient.Do(request)
+	response, err := c.Via.RoundTrip(request)
 	if err != nil {
-		return errors.Unwrap(err) // without the URL
+		return err
 	}
 	defer response.Body.Close()
 	switch response.StatusCode {
 	case http.StatusOK:
-		return receive(Reader{response.Body})
+		return receive(Reader{from: response.Body})
 	case http.StatusNotFound:
 		return fmt.Errorf("the server doesn't know %s%s; it may run another release, or be in no fleet", Prefix, verb)
 	}

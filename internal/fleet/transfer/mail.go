@@ -9,6 +9,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/frontend/access"
 	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/frontend/backend"
 	"twinbox.dev/twinbox/internal/replication/replica"
@@ -38,7 +39,9 @@ func (s mail) check(key string) error {
 
 // receive reads a request that brings mail, and then checks the account that it names.
 func (s mail) receive(ctx context.Context, r Reader, bodies *Bodies, request any, account *string) error {
-	if err := bodies.Receive(ctx, s.replica, r, request); err != nil {
+	err := bodies.Receive(ctx, s.replica, r, request)
+	access.Note(ctx, "account", *account)
+	if err != nil {
 		return err
 	}
 	return s.check(*account)
@@ -75,6 +78,12 @@ func (s mail) pack(ctx context.Context, r Reader, w *Writer) error {
 	if err := r.Read(&request, nil); err != nil {
 		return err
 	}
+	if request.Bodies {
+		access.Describe(ctx, "export")
+	} else {
+		access.Describe(ctx, "list")
+	}
+	access.Note(ctx, "account", request.Account)
 	var p *merge.Parcel
 	var ids []mailbox.ContentID
 	if err := s.replica.Look(ctx, request.Account, func(a *merge.Account) { p, ids = a.Pack(&merge.Parcel{}) }); err != nil {
@@ -154,12 +163,15 @@ func (c Client) Append(ctx context.Context, account, folder string, entries []ma
 }
 
 func (s mail) append(ctx context.Context, r Reader, _ *Writer) error {
+	access.Describe(ctx, "restore")
 	var request appendRequest
 	var bodies Bodies
 	defer bodies.Release()
 	if err := s.receive(ctx, r, &bodies, &request, &request.Account); err != nil {
 		return err
 	}
+	access.Note(ctx, "folder", request.Folder)
+	access.Note(ctx, "messages", len(request.Entries))
 	account := s.replica.Open(request.Account)
 	defer account.Close()
 	if err := account.Create(ctx, request.Folder, ""); err == nil {

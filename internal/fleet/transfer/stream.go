@@ -82,19 +82,34 @@ func (w *Writer) File(name string, size int64, from io.Reader) error {
 type Visitor func(name string, size int64, content io.Reader) error
 
 // Reader reads a stream.
-type Reader struct{ from io.Reader }
+type Reader struct {
+	from  io.Reader
+	check func() error
+}
+
+// Checked returns a reader that wants the record first, and reads no file unless check, called then, succeeds.
+func (r Reader) Checked(check func() error) Reader { return Reader{r.from, check} }
 
 // Read fills record, and visits the files. If the record was written first, it is filled
 // before the first visit. Either may be nil if the stream has none.
 func (r Reader) Read(record any, visit Visitor) error {
 	items := tar.NewReader(bufio.NewReaderSize(r.from, bufferSize))
-	for {
+	for unchecked := r.check != nil; ; {
 		item, err := items.Next()
 		switch {
 		case err == io.EOF:
 			return io.ErrUnexpectedEOF
 		case err != nil:
 			return err
+		case item.Name == recordItem && r.check != nil:
+			if !unchecked {
+				return errors.New("the stream has a second record")
+			}
+			if err = gob.NewDecoder(items).Decode(record); err == nil {
+				unchecked, err = false, r.check()
+			}
+		case unchecked:
+			return errors.New("the stream doesn't begin with its record")
 		case item.Name == endItem:
 			text, err := io.ReadAll(io.LimitReader(items, maxErrorLen))
 			if err == nil && len(text) > 0 {

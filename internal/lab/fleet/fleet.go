@@ -5,7 +5,6 @@ package fleet
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
 	"fmt"
 	"io"
 	"net"
@@ -75,9 +74,6 @@ func (f *Fleet) prepare(ctx context.Context) error {
 	if err := f.StartDirectory(); err != nil {
 		return err
 	}
-	if err := os.WriteFile(f.tokenFile(), []byte(rand.Text()), 0o600); err != nil {
-		return err
-	}
 	var names []string
 	for i := range f.opts.Pairs {
 		names = append(names, PairName(i))
@@ -91,14 +87,12 @@ func (f *Fleet) prepare(ctx context.Context) error {
 	return err
 }
 
-func (f *Fleet) tokenFile() string { return filepath.Join(f.opts.Dir, "admin.token") }
-
 // AddPair enters one more pair, which has no accounts and is not started.
 func (f *Fleet) AddPair(ctx context.Context) (*pair.Pair, error) {
 	name, o := PairName(len(f.Pairs)), f.opts.Options
 	o.Dir, o.Users = filepath.Join(o.Dir, name), 0
-	o.Config = fmt.Sprintf("accounts = \"\"\npair = %q\ndirectory.endpoints = [%q]\nadmin.token_file = %q\n%s",
-		name, f.Endpoint, f.tokenFile(), o.Config)
+	o.Config = fmt.Sprintf("accounts = \"\"\npair = %q\ndirectory.endpoints = [%q]\n%s",
+		name, f.Endpoint, o.Config)
 	p, err := pair.New(o)
 	if err != nil {
 		return nil, err

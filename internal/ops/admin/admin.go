@@ -1,7 +1,6 @@
 // Package admin serves a server's HTTP port for operators and monitors, and has its client.
 //
-// Figures are open to whoever may connect. Names of accounts, mail, profiles, and anything
-// that changes state need the token.
+// Package access says who is calling. A page needs an operator, and is audited, unless Handler says otherwise.
 package admin
 
 import (
@@ -13,6 +12,7 @@ import (
 	"net/http"
 	"net/http/pprof"
 
+	"twinbox.dev/twinbox/internal/frontend/access"
 	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/ops/status"
 	"twinbox.dev/twinbox/internal/server/node"
@@ -23,8 +23,8 @@ type Options struct {
 	Node     *node.Node
 	Monitor  *status.Monitor
 	Accounts *auth.Accounts
-	Token    string
-	Peer     string // where the peer's admin port probably is, for when there is no link
+	Keys     *access.KeyFiles
+	Peer     Client // where the peer's admin port probably is, for when there is no link
 	Pair     string // its name, in a fleet
 	Log      *slog.Logger
 }
@@ -39,16 +39,20 @@ func Handler(o Options) http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", s.readyz)
-	mux.Handle("GET /metrics", o.Monitor.Metrics())
-	mux.Handle("GET /api/status", answer(s.status))
-	mux.Handle("GET /api/inspect", Guard(o.Token, answer(s.inspect)))
-	mux.Handle("POST /api/verify", Guard(o.Token, answer(s.verify)))
-	mux.Handle("POST /api/resume", Guard(o.Token, answer(s.resume)))
-	mux.Handle("POST /api/declare-gone", Guard(o.Token, answer(s.declareGone)))
-	mux.Handle("POST /api/reinstate", Guard(o.Token, answer(s.reinstate)))
-	mux.Handle("POST /api/side", Guard(o.Token, answer(s.answerOverHTTP)))
+	mux.Handle("GET /metrics", access.Need(access.Viewer, o.Monitor.Metrics()))
+	mux.Handle("GET /api/status", access.Need(access.Viewer, answer(s.status)))
+	mux.Handle("POST /api/side", access.NeedServer(func(pair string) bool { return pair == o.Pair }, answer(s.answerOverHTTP)))
+
+	verbs := http.NewServeMux()
+	mux.Handle("/api/", access.Need(access.Operator, verbs))
+	mux.Handle("/debug/", access.Need(access.Operator, verbs))
+	verbs.Handle("GET /api/inspect", answer(s.inspect))
+	verbs.Handle("POST /api/verify", answer(s.verify))
+	verbs.Handle("POST /api/resume", answer(s.resume))
+	verbs.Handle("POST /api/declare-gone", answer(s.declareGone))
+	verbs.Handle("POST /api/reinstate", answer(s.reinstate))
 	for path, profile := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
-		mux.Handle("GET /debug/pprof/"+path, Guard(o.Token, profile))
+		verbs.Handle("GET /debug/pprof/"+path, profile)
 	}
 	return mux
 }
@@ -79,6 +83,7 @@ func answer[T any](work func(context.Context, *http.Request) (T, error)) http.Ha
 		w.Header().Set("Cache-Control", "no-store")
 		result, err := work(r.Context(), r)
 		if err != nil {
+			access.Note(r.Context(), "error", err)
 			why := refusal{code: http.StatusServiceUnavailable}
 			errors.As(err, &why)
 			http.Error(w, err.Error(), why.code)

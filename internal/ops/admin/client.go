@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -15,10 +14,14 @@ import (
 	"twinbox.dev/twinbox/internal/ops/inspect"
 	"twinbox.dev/twinbox/internal/ops/status"
 	"twinbox.dev/twinbox/internal/support/sleep"
+	"twinbox.dev/twinbox/internal/support/trust"
 )
 
 // Client asks one server's admin port. That server asks its peer.
-type Client struct{ Address, Token string }
+type Client struct {
+	Address string
+	Via     *trust.Channel
+}
 
 // AwaitReady returns once /readyz says so, or with the last error when ctx ends.
 func (c Client) AwaitReady(ctx context.Context) error {
@@ -30,7 +33,7 @@ func (c Client) AwaitReady(ctx context.Context) error {
 	}
 }
 
-// Status returns how the pair stands. It needs no token.
+// Status returns how the pair stands. On loopback it needs no token.
 func (c Client) Status(ctx context.Context) (p status.Pair, err error) {
 	return p, c.call(ctx, http.MethodGet, "/api/status", nil, &p)
 }
@@ -62,16 +65,13 @@ func (c Client) Reinstate(ctx context.Context) error {
 }
 
 func (c Client) call(ctx context.Context, method, path string, body []byte, result any) error {
-	request, err := http.NewRequestWithContext(ctx, method, "http://"+c.Address+path, bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, method, "https://"+c.Address+path, bytes.NewReader(body))
 	if err != nil {
 		return err
 	}
-	if c.Token != "" {
-		request.Header.Set("Authorization", "Bearer "+c.Token)
-	}
-	response, err := http.DefaultClient.Do(request)
+	response, err := c.Via.RoundTrip(request)
 	if err != nil {
-		return fmt.Errorf("no answer from the admin port %s (%w)", c.Address, errors.Unwrap(err)) // without the URL
+		return fmt.Errorf("no answer from the admin port %s (%w)", c.Address, err)
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {

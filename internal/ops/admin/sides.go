@@ -38,7 +38,9 @@ const (
 func (s *server) answerSelf(ctx context.Context, q question) (any, error) {
 	switch q.Verb {
 	case statusVerb:
-		return s.Monitor.Side(q.History), nil
+		side := s.Monitor.Side(q.History)
+		side.Warnings, side.Keys = s.Keys.Warnings(), s.Keys.Keys().Fingerprints()
+		return side, nil
 	case inspectVerb:
 		return inspect.Look(ctx, s.Node.Replica, q.Inspect)
 	case verifyVerb:
@@ -79,7 +81,7 @@ func (s *server) askPeer(ctx context.Context, q question, result any) error {
 	}
 	answer, err := s.Node.AskPeer(ctx, request)
 	if errors.Is(err, replica.ErrApart) {
-		return Client{s.Peer, s.Token}.call(ctx, http.MethodPost, "/api/side", request, result)
+		return s.Peer.call(ctx, http.MethodPost, "/api/side", request, result)
 	} else if err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/frontend/access"
 	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/ops/inspect"
 	"twinbox.dev/twinbox/internal/ops/status"
@@ -29,7 +30,7 @@ func (s *server) status(ctx context.Context, r *http.Request) (status.Pair, erro
 		if err != nil {
 			sides[i] = status.Unasked(mailbox.Side(i), err)
 		}
-		if !bears(r, s.Token) {
+		if access.CallerOf(ctx).Role < access.Monitor {
 			sides[i].Backlog.Account = ""
 		}
 	}

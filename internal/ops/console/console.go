@@ -5,12 +5,17 @@ import (
 	"context"
 	"embed"
 	"encoding/json"
+	"net"
 	"net/http"
 	"net/http/httputil"
 	"net/url"
 	"path"
 
 	"twinbox.dev/twinbox/internal/fleet/directory"
+	"twinbox.dev/twinbox/internal/frontend/access"
+	"twinbox.dev/twinbox/internal/ops/admin"
+	"twinbox.dev/twinbox/internal/server/config"
+	"twinbox.dev/twinbox/internal/support/trust"
 )
 
 //go:embed page
@@ -20,14 +25,22 @@ var page embed.FS
 // in it could run, or reach another host.
 const policy = "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'"
 
-// Options says what the console has besides this pair.
+// Options says what the console has besides this pair. A lone pair has neither Pairs nor Keyring.
 type Options struct {
-	Pairs func(context.Context) ([]directory.Pair, error) // nil for a lone pair
-	Demo  string                                          // the address of the controls of `twinbox up`
+	Pairs   func(context.Context) ([]directory.Pair, error)
+	Keyring Keyring
+	Demo    admin.Client // the controls of `twinbox up`, if that has started this server
+}
+
+// Keyring is how this server knows the other pairs. A directory.Keyring is one.
+type Keyring interface {
+	OfPair(pair string) []trust.PublicKey
+	Channel(pair string) *trust.Channel
 }
 
 // Mount adds the console to a mux that serves this pair's /api/status and /api/inspect.
-// It holds no token: it passes the browser's on, to whoever has the mail or the controls.
+// It asks other pairs for their figures as this server. For anything else it speaks as the browser's token,
+// without sending that, and the other pair decides.
 func Mount(mux *http.ServeMux, o Options) {
 	serve := func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Security-Policy", policy)
@@ -37,35 +50,62 @@ func Mount(mux *http.ServeMux, o Options) {
 	mux.HandleFunc("GET /{$}", serve)
 	mux.HandleFunc("GET /page/{file}", serve)
 
-	f := &fleet{list: o.Pairs}
-	mux.HandleFunc("GET /api/fleet", func(w http.ResponseWriter, r *http.Request) {
+	f := &fleet{list: o.Pairs, keyring: o.Keyring}
+	handle := func(pattern string, role access.Role, h http.HandlerFunc) { mux.Handle(pattern, access.Need(role, h)) }
+	handle("GET /api/fleet", access.Viewer, func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Type", "application/json")
 		_ = json.NewEncoder(w).Encode(struct { // fails only if the browser has gone
 			survey
 			Demo bool `json:"demo"`
-		}{f.latest(r.Context()), o.Demo != ""})
+		}{f.latest(r.Context()), o.Demo.Address != ""})
 	})
-	for _, api := range []string{"/api/status", "/api/inspect"} {
-		mux.HandleFunc("GET /pairs/{name}"+api, func(w http.ResponseWriter, r *http.Request) {
-			forward(w, r, f.latest(r.Context()).address(r.PathValue("name")), api)
-		})
+	handle("GET /pairs/{name}/api/status", access.Viewer, func(w http.ResponseWriter, r *http.Request) {
+		forward(w, r, f.latest(r.Context()).server(r.PathValue("name")), "/api/status")
+	})
+	asBrowser := func(path string) http.HandlerFunc {
+		return func(w http.ResponseWriter, r *http.Request) {
+			pair := r.PathValue("name")
+			access.Note(r.Context(), "pair", pair)
+			server := f.latest(r.Context()).server(pair)
+			server.Via = trust.NewChannel(trust.Ends{
+				We:   func() trust.Identity { return trust.OfToken(access.Bearer(r)) },
+				They: func() []trust.PublicKey { return o.Keyring.OfPair(pair) },
+			})
+			defer server.Via.Close()
+			forward(w, r, server, path)
+		}
 	}
-	mux.HandleFunc("/api/demo", func(w http.ResponseWriter, r *http.Request) { forward(w, r, o.Demo, "/") })
+	handle("GET /pairs/{name}/api/inspect", access.Operator, asBrowser("/api/inspect"))
+	if o.Demo.Address != "" {
+		handle("/pairs/{name}/api/demo", access.Operator, asBrowser("/api/demo"))
+		handle("/api/demo", access.Operator, func(w http.ResponseWriter, r *http.Request) { forward(w, r, o.Demo, "/") })
+	}
 }
 
 // Link returns the address of a server's console, unlocked.
 func Link(address, token string) string {
-	return "http://" + address + "/#token=" + url.QueryEscape(token)
+	scheme := "https"
+	if host, _, _ := net.SplitHostPort(address); config.IsLoopback(host) {
+		scheme = "http"
+	}
+	return scheme + "://" + address + "/#token=" + url.QueryEscape(token)
 }
 
-func forward(w http.ResponseWriter, r *http.Request, address, path string) {
-	if address == "" {
+func forward(w http.ResponseWriter, r *http.Request, to admin.Client, path string) {
+	if to.Address == "" {
 		http.NotFound(w, r)
 		return
 	}
 	proxy := httputil.ReverseProxy{
+		Transport: to.Via,
 		Rewrite: func(p *httputil.ProxyRequest) {
-			p.Out.URL, p.Out.Host = &url.URL{Scheme: "http", Host: address, Path: path, RawQuery: r.URL.RawQuery}, ""
+			p.Out.URL, p.Out.Host = &url.URL{Host: to.Address, Path: path, RawQuery: r.URL.RawQuery}, ""
+		},
+		ModifyResponse: func(answer *http.Response) error {
+			if answer.StatusCode == http.StatusUnauthorized { // the page would drop a token that is good here
+				answer.StatusCode = http.StatusForbidden
+			}
+			return nil
 		},
 		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) {
 			http.Error(w, err.Error(), http.StatusBadGateway)

@@ -6,14 +6,19 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 
 	"twinbox.dev/twinbox/internal/fleet/directory"
+	"twinbox.dev/twinbox/internal/frontend/access"
+	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/ops/console/consoletest"
 	"twinbox.dev/twinbox/internal/ops/status"
+	"twinbox.dev/twinbox/internal/server/config"
+	"twinbox.dev/twinbox/internal/support/trust"
 )
 
 // madeUp returns a pair's status. Most are healthy.
@@ -54,16 +59,16 @@ func TestSixHundredPairs(t *testing.T) {
 	var away atomic.Bool
 	mux := http.NewServeMux()
 	mux.Handle("/api/status", statusOf(1))
-	Mount(mux, Options{Pairs: func(context.Context) ([]directory.Pair, error) {
+	Mount(mux, Options{Keyring: plain{}, Pairs: func(context.Context) ([]directory.Pair, error) {
 		if away.Load() {
 			return nil, errors.New("no quorum")
 		}
 		return pairs, nil
 	}})
-	server := httptest.NewServer(mux)
-	t.Cleanup(server.Close)
+	l := must.Get(net.Listen("tcp", "127.0.0.1:0"))(t)
+	go access.NewGate(access.Options{Config: new(config.Config)}).Serve(t.Context(), l, mux)
 
-	page.Visit(server.URL)
+	page.Visit("http://" + l.Addr().String())
 	page.Await(`[["ok", 581], ["busy", 5], ["warning", 12], ["critical", 1], ["down", 1]].every(([tone, n]) => count("#grid ." + tone) == n)`)
 	page.Await(`$("#grid").getBoundingClientRect().bottom < innerHeight && $("#grid a").offsetWidth >= 20 && $("#demo").hidden`)
 	page.Await(`text("#worst a") == "pair500"`)
@@ -78,6 +83,12 @@ func TestSixHundredPairs(t *testing.T) {
 	away.Store(true)
 	page.Await(`text("#worst").includes("no quorum") && count("#grid a") == 600`)
 }
+
+// plain is the keyring of pairs that have no TLS.
+type plain struct{}
+
+func (plain) OfPair(string) []trust.PublicKey { return nil }
+func (plain) Channel(string) *trust.Channel   { return nil }
 
 func statusOf(i int) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

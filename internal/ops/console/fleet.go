@@ -12,6 +12,7 @@ import (
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/ops/admin"
 	"twinbox.dev/twinbox/internal/ops/status"
+	"twinbox.dev/twinbox/internal/support/trust"
 )
 
 const (
@@ -24,7 +25,8 @@ const (
 
 // fleet asks every pair how it stands: only while somebody looks, and once for all who do.
 type fleet struct {
-	list func(context.Context) ([]directory.Pair, error)
+	list    func(context.Context) ([]directory.Pair, error)
+	keyring Keyring
 
 	mu      sync.Mutex
 	last    survey
@@ -48,14 +50,14 @@ type cell struct {
 	Rate    float64       `json:"deliveries_per_second"`
 	Exposed int64         `json:"messages_on_one_disk"`
 
-	address string // of the side that answered
+	server admin.Client // the side that answered
 }
 
-func (s survey) address(name string) string {
+func (s survey) server(name string) admin.Client {
 	if i := slices.IndexFunc(s.Pairs, func(c cell) bool { return c.Name == name }); i >= 0 {
-		return s.Pairs[i].address
+		return s.Pairs[i].server
 	}
-	return ""
+	return admin.Client{}
 }
 
 func (f *fleet) latest(ctx context.Context) survey {
@@ -93,7 +95,7 @@ func (f *fleet) refresh(last survey) {
 	group.SetLimit(surveyors)
 	for i, p := range next.known {
 		group.Go(func() error {
-			next.Pairs[i] = visit(p, last.address(p.Name))
+			next.Pairs[i] = visit(p, f.keyring.Channel(p.Name), last.server(p.Name).Address)
 			return nil
 		})
 	}
@@ -107,7 +109,7 @@ func (f *fleet) refresh(last survey) {
 }
 
 // visit first asks the side that answered last time, so that a dead one costs one wait.
-func visit(p directory.Pair, answered string) cell {
+func visit(p directory.Pair, via *trust.Channel, answered string) cell {
 	first := mailbox.A
 	if p.Sides[mailbox.B].Admin == answered {
 		first = mailbox.B
@@ -115,17 +117,18 @@ func visit(p directory.Pair, answered string) cell {
 	var silent [2]status.Side
 	for _, side := range []mailbox.Side{first, first.Peer()} {
 		ctx, cancel := context.WithTimeout(context.Background(), patience)
-		found, err := admin.Client{Address: p.Sides[side].Admin}.Status(ctx)
+		server := admin.Client{Address: p.Sides[side].Admin, Via: via}
+		found, err := server.Status(ctx)
 		if cancel(); err == nil {
-			return cellOf(p.Name, p.Sides[side].Admin, found)
+			return cellOf(p.Name, server, found)
 		}
 		silent[side] = status.Unasked(side, err)
 	}
-	return cellOf(p.Name, p.Sides[first].Admin, status.Judge(p.Name, silent))
+	return cellOf(p.Name, admin.Client{Address: p.Sides[first].Admin, Via: via}, status.Judge(p.Name, silent))
 }
 
-func cellOf(name, address string, p status.Pair) cell {
-	c := cell{Name: name, Health: p.Health, State: p.State, address: address}
+func cellOf(name string, server admin.Client, p status.Pair) cell {
+	c := cell{Name: name, Health: p.Health, State: p.State, server: server}
 	if len(p.Problems) > 0 {
 		c.Problem = p.Problems[0].Text
 	}

@@ -3,13 +3,13 @@ package demo
 import (
 	"context"
 	"encoding/json"
+	"log/slog"
 	"net"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
-	"twinbox.dev/twinbox/internal/ops/admin"
+	"twinbox.dev/twinbox/internal/frontend/access"
 	"twinbox.dev/twinbox/internal/server/config"
 )
 
@@ -19,12 +19,11 @@ const (
 	longestLoad = 15 * time.Minute
 )
 
-// controls is what the console's buttons do. The servers pass the browser's requests on to it.
+// controls is what the console's buttons do to one pair. Its servers pass the browser's requests on to it.
 type controls struct {
-	ctx   context.Context
-	pairs []*pair
-	token string
-	mu    sync.Mutex // for the pairs' switches
+	ctx  context.Context
+	pair *pair
+	mu   sync.Mutex // for the pair's switches
 }
 
 // switches is how one pair's controls stand.
@@ -34,34 +33,31 @@ type switches struct {
 	healed   bool
 }
 
-// serveControls serves until ctx ends. The pairs must have been configured.
-func serveControls(ctx context.Context, pairs []*pair) (*controls, error) {
-	c := &controls{ctx: ctx, pairs: pairs}
-	first, err := config.Load(pairs[0].sides[0].configFile())
+// serveControls serves until ctx ends. The pair must have been configured.
+func (p *pair) serveControls(ctx context.Context) error {
+	c, err := config.Load(p.sides[0].configFile())
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if c.token, err = first.AdminToken(); err != nil {
-		return nil, err
+	quiet := slog.New(slog.DiscardHandler)
+	keys, err := access.OpenKeyFiles(c, quiet)
+	if err != nil {
+		return err
 	}
 	l, err := net.Listen("tcp", anyPort)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	for _, p := range pairs {
-		for _, s := range p.sides {
-			s.controls = l.Addr().String()
-		}
+	for _, s := range p.sides {
+		s.controls = l.Addr().String()
 	}
-	server := &http.Server{Handler: admin.Guard(c.token, c), ReadHeaderTimeout: time.Minute}
-	context.AfterFunc(ctx, func() { server.Close() })
-	go server.Serve(l)
-	return c, nil
+	ours := func(name string) bool { return name == c.Pair }
+	go access.NewGate(access.Options{Config: c, Keys: keys, Log: quiet}).Serve(ctx, l, access.NeedServer(ours, &controls{ctx: ctx, pair: p}))
+	return nil
 }
 
 func (c *controls) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	// A lone pair doesn't know its name.
-	p := c.pairs[max(0, slices.IndexFunc(c.pairs, func(p *pair) bool { return p.name() == r.FormValue("pair") }))]
+	p := c.pair
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if r.Method == http.MethodPost {

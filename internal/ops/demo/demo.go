@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"twinbox.dev/twinbox/internal/ops/console"
+	"twinbox.dev/twinbox/internal/server/config"
 )
 
 // Options says what to start.
@@ -55,8 +56,11 @@ func Run(ctx context.Context, opts Options) error {
 		if err := p.configure(plugged); err != nil {
 			return err
 		}
+		if err := p.serveControls(plugged); err != nil {
+			return err
+		}
 	}
-	controls, err := serveControls(plugged, pairs)
+	token, err := consoleToken(pairs[0], f)
 	if err != nil {
 		return err
 	}
@@ -75,7 +79,7 @@ func Run(ctx context.Context, opts Options) error {
 				return err
 			}
 		}
-		describe(opts, pairs, f, controls.token)
+		describe(opts, pairs, f, token)
 		return nil
 	})
 	if err := group.Wait(); err != nil {
@@ -83,6 +87,22 @@ func Run(ctx context.Context, opts Options) error {
 	}
 	fmt.Fprintf(opts.Out, "\nStopped. The mail stays in %s for the next run.\n", opts.Dir)
 	return nil
+}
+
+// consoleToken returns one that opens all the pairs.
+func consoleToken(first *pair, f *fleet) (string, error) {
+	if f != nil {
+		return config.ReadToken(f.tokenFile)
+	}
+	c, err := config.Load(first.sides[0].configFile())
+	if err != nil {
+		return "", err
+	}
+	tokens, err := c.AdminTokens()
+	if err != nil {
+		return "", err
+	}
+	return tokens[0], nil
 }
 
 // lockDir keeps a second run from rewriting the files of one that is going on.

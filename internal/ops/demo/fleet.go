@@ -2,6 +2,7 @@ package demo
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -16,25 +17,25 @@ import (
 	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/frontend/listen"
 	"twinbox.dev/twinbox/internal/server/config"
+	"twinbox.dev/twinbox/internal/support/trust"
 )
-
-// tokenFile is the same for all servers, as they call each other to move accounts.
-const tokenFile = "admin.token"
 
 // fleet is what several pairs need and a lone one doesn't: a directory and a router, both in this process.
 type fleet struct {
 	endpoint, socketmap, authHTTP string
+	tokenFile                     string // of the operator, who may open every pair
 	stop                          func()
 }
 
 // startFleet also enters the pairs and their accounts, and points the servers at the directory.
 func startFleet(ctx context.Context, root string, pairs []*pair, ports *ports) (*fleet, error) {
-	f := &fleet{}
+	f := &fleet{tokenFile: filepath.Join(root, "operator.token")}
 	var address string
 	if err := ports.take(&address, &f.socketmap, &f.authHTTP); err != nil {
 		return nil, err
 	}
-	if err := os.WriteFile(filepath.Join(root, tokenFile), config.NewKey(), 0o600); err != nil {
+	token := rand.Text()
+	if err := os.WriteFile(f.tokenFile, []byte(token+"\n"), 0o600); err != nil {
 		return nil, err
 	}
 	f.endpoint = "http://" + address
@@ -62,7 +63,7 @@ func startFleet(ctx context.Context, root string, pairs []*pair, ports *ports) (
 	err = errors.Join(err1, err2)
 	for _, p := range pairs {
 		if err == nil {
-			err = p.enter(ctx, client, where)
+			err = p.enter(ctx, client, where, trust.KeyOfToken(token))
 		}
 	}
 	if err != nil {
@@ -74,12 +75,12 @@ func startFleet(ctx context.Context, root string, pairs []*pair, ports *ports) (
 }
 
 // enter puts a pair in the directory. Accounts that an earlier run has entered stay as they are.
-func (p *pair) enter(ctx context.Context, client *directory.Client, where config.Directory) error {
+func (p *pair) enter(ctx context.Context, client *directory.Client, where config.Directory, operator trust.PublicKey) error {
 	entry := directory.Pair{Name: p.name()}
 	for i, s := range p.sides {
 		c := &s.config
 		c.Pair, c.Directory, c.Accounts = entry.Name, where, ""
-		c.Admin.TokenFile = "../../" + tokenFile
+		c.Admin.Operators = map[string]trust.PublicKey{"operator": operator}
 		entry.Sides[i] = directory.Side{IMAP: c.IMAP.Listen, LMTP: c.LMTP.Listen, Admin: c.Admin.Listen}
 	}
 	if err := client.AddPair(ctx, entry, true); err != nil {
@@ -108,7 +109,9 @@ Each pair has %[1]d users: u0 to u%[2]d are on pair1, and so on. The directory k
   export TWINBOX_DIRECTORY=%[3]s
   %[7]s pair list
   %[7]s account list
+Each pair has its own key and token. To inspect or export any account through any server, be the operator:
+  export TWINBOX_TOKEN_FILE=%[8]s
 A router answers Postfix at %[4]s, and nginx:
   curl -i -H 'Auth-Protocol: imap' -H 'Auth-User: %[6]s' http://%[5]s/auth
-`, users, users-1, f.endpoint, f.socketmap, f.authHTTP, user(users), command())
+`, users, users-1, f.endpoint, f.socketmap, f.authHTTP, user(users), command(), f.tokenFile)
 }

@@ -60,6 +60,11 @@ type Side struct {
 	Stalled    Seconds `json:"disk_stalled_seconds"`
 	LostBodies int64   `json:"lost_bodies"`
 
+	// Warnings are of secrets that lie open. They leave the pair's health as it is, since mail is safe and flows.
+	Warnings []string `json:"warnings,omitempty"`
+	// Keys names the pair's key without giving it away. During a rotation it has the new one, and then the old.
+	Keys []string `json:"keys,omitempty"`
+
 	History []Sample `json:"history,omitempty"` // a second apart, oldest first
 }
 

@@ -24,6 +24,11 @@ func (p Pair) Print(out io.Writer) {
 	for _, problem := range p.Problems[min(1, len(p.Problems)):] {
 		fmt.Fprintf(out, "%v: %s\n", problem.Health, problem.Text)
 	}
+	for _, s := range p.Sides {
+		for _, warning := range s.Warnings {
+			fmt.Fprintf(out, "warning for side %s: %s\n", s.Side, warning)
+		}
+	}
 	if p.State == Down {
 		return
 	}
@@ -58,6 +63,7 @@ func (p Pair) Print(out io.Writer) {
 	})
 	row("stored", func(s Side) string { return amount.Size(s.Stored) + either(s.DiskFull, " (full)", "") })
 	row("a new disk here", func(s Side) string { return either(s.WitnessClear, "keeps every UID", "may change recent UIDs") })
+	row("key", func(s Side) string { return strings.Join(s.Keys, ", replacing ") })
 	row("release", func(s Side) string { return fmt.Sprint(s.Version, ", up ", max(1, s.Uptime)) })
 }
 

@@ -51,7 +51,7 @@ func connect(t testing.TB, a, b *bodytest.Store, shape func(*wire.Wire)) (side, 
 	sides := [2]side{{Store: a}, {Store: b}}
 	var linking sync.WaitGroup
 	for i, name := range []mailbox.Side{mailbox.A, mailbox.B} {
-		connector := peer.Connect(peer.Options{Side: name, Key: "key", Listener: listeners[i], Address: dial[i], Silence: time.Minute})
+		connector := peer.Connect(peer.Options{Side: name, Keys: func() []string { return []string{"key"} }, Listener: listeners[i], Address: dial[i], Silence: time.Minute})
 		linking.Go(func() {
 			link, err := connector.Next(t.Context())
 			must.Succeed(t, err)

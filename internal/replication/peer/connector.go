@@ -9,6 +9,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,8 +26,9 @@ const (
 // Options say who we are and where the peer is.
 type Options struct {
 	Side mailbox.Side
-	// Key is the pair's secret. White space around it is ignored.
-	Key string
+	// Keys returns the pair's secret, or during a rotation the new and the old. White
+	// space around them is ignored. It is asked for each handshake; a link outlives its key.
+	Keys func() []string
 	// Listener takes the peer's connections. The Connector closes it.
 	Listener net.Listener
 	// Address is where the peer listens, or a TCP forwarder to there.
@@ -43,7 +45,7 @@ type Options struct {
 // A Connector makes links to the peer, one at a time.
 type Connector struct {
 	opts     Options
-	identity *identity
+	identity atomic.Pointer[identity]
 	unusable error // why there is no identity
 	trouble  trouble
 
@@ -67,7 +69,9 @@ func connect(opts Options, speaks versions) *Connector {
 		opts.Dial = new(net.Dialer).DialContext
 	}
 	c := &Connector{opts: opts, trouble: trouble{log: opts.Log}, turn: make(chan struct{}, 1)}
-	c.identity, c.unusable = newIdentity(opts.Side, opts.Key, speaks)
+	id, err := newIdentity(opts.Side, opts.Keys(), speaks)
+	c.identity.Store(id)
+	c.unusable = err
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.accepting.Go(c.accept)
 	return c
@@ -108,10 +112,24 @@ func (c *Connector) find(ctx context.Context) ([streamCount]conn, bool) {
 	return s.run()
 }
 
+// identityNow follows the keys as they are rotated.
+func (c *Connector) identityNow() *identity {
+	keys, last := c.opts.Keys(), c.identity.Load()
+	if slices.Equal(keys, last.keys) {
+		return last
+	}
+	next, err := newIdentity(c.opts.Side, keys, last.versions)
+	if err != nil {
+		return last
+	}
+	c.identity.Store(next)
+	return next
+}
+
 func (c *Connector) open(conns [streamCount]conn) *Link {
 	c.trouble.clear()
 	link := newLink(conns, c.opts.Silence)
-	link.Version = c.identity.versions.shared(versionsOf(conns[controlStream].tls.ConnectionState().PeerCertificates[0]))
+	link.Version = c.identity.Load().versions.shared(versionsOf(conns[controlStream].tls.ConnectionState().PeerCertificates[0]))
 	go func() {
 		select {
 		case <-link.Done():

@@ -23,11 +23,13 @@ import (
 
 func TestLinksAgainAndAgain(t *testing.T) {
 	for name, prepare := range map[string]func(*rig){
-		"both dial":         func(*rig) {},
-		"only a can dial":   func(r *rig) { r.opts[1].Dial = dialNowhere },
-		"only b can dial":   func(r *rig) { r.opts[0].Dial = dialNowhere },
-		"attempts overlap":  func(r *rig) { r.wire.SetDelay(40 * time.Millisecond) },
-		"a key has newline": func(r *rig) { r.opts[0].Key += "\r\n" },
+		"both dial":                     func(*rig) {},
+		"only a can dial":               func(r *rig) { r.opts[1].Dial = dialNowhere },
+		"only b can dial":               func(r *rig) { r.opts[0].Dial = dialNowhere },
+		"attempts overlap":              func(r *rig) { r.wire.SetDelay(40 * time.Millisecond) },
+		"a key has newline":             func(r *rig) { r.opts[0].Keys = keys(testKey + "\r\n") },
+		"one side has begun a rotation": func(r *rig) { r.opts[0].Keys = keys("the new key", testKey) },
+		"one side has ended a rotation": func(r *rig) { r.opts[0].Keys, r.opts[1].Keys = keys("the new key", testKey), keys("the new key") },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -54,7 +56,7 @@ func countDials(r *rig, side int) *atomic.Int32 {
 
 func TestRefusals(t *testing.T) {
 	for want, prepare := range map[error]func(*rig){
-		ErrWrongKey: func(r *rig) { r.opts[1].Key = "another key" },
+		ErrWrongKey: func(r *rig) { r.opts[1].Keys = keys("another key") },
 		ErrSameSide: func(r *rig) { r.opts[1].Side = mailbox.A },
 		ErrSelf:     func(r *rig) { r.opts[0].Address, r.opts[1].Address = r.listens(0), r.listens(1) },
 		ErrVersion:  func(r *rig) { r.versions[1] = versions{spoken.newest + 1, spoken.newest + 1} },
@@ -106,8 +108,8 @@ func TestCopiedCertificateIsUseless(t *testing.T) {
 	r := newRig(t)
 	r.opts[0].Dial = dialNowhere
 	r.next(0)
-	genuine, _ := newIdentity(mailbox.B, testKey, spoken)
-	thief, _ := newIdentity(mailbox.B, "a guess", spoken)
+	genuine, _ := newIdentity(mailbox.B, []string{testKey}, spoken)
+	thief, _ := newIdentity(mailbox.B, []string{"a guess"}, spoken)
 	thief.config.Certificates[0].Certificate = genuine.config.Certificates[0].Certificate
 	var c *tls.Conn
 	eventually(t, "a answers", func() bool {
@@ -201,7 +203,7 @@ func TestHangingUpEndsTheSearch(t *testing.T) {
 	r := newRig(t)
 	r.opts[1].Dial = dialNowhere
 	r.next(1)
-	a, _ := newIdentity(mailbox.A, testKey, spoken)
+	a, _ := newIdentity(mailbox.A, []string{testKey}, spoken)
 	var c *tls.Conn
 	eventually(t, "b answers", func() bool {
 		c, _ = tls.Dial("tcp", r.listens(1), a.config)

@@ -11,9 +11,11 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"slices"
 	"strings"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/support/trust"
 )
 
 // versions is the range of protocol versions that a release speaks. A link speaks the newest that both ends have.
@@ -59,59 +61,75 @@ var (
 // key to expect. The certificate's serial number gives the protocol versions, and
 // its subject tells one process from another. TLS signs the certificate along
 // with the rest of the handshake (RFC 8446, section 4.4.3), so all of this is
-// authenticated without a further round trip.
+// authenticated without a further round trip. While the key is being rotated
+// a side has two, and one in common with its peer is enough.
 type identity struct {
 	config     *tls.Config
+	keys       []string
 	versions   versions
-	own, other ed25519.PublicKey
+	own, other []ed25519.PublicKey // for each of the keys
 }
 
-func newIdentity(side mailbox.Side, key string, speaks versions) (*identity, error) {
-	key = strings.TrimSpace(key)
-	if key == "" {
-		return nil, errors.New("the pair's key is empty: put a line of random text in peer.key_file")
+// newIdentity takes the pair's keys, newest first.
+func newIdentity(side mailbox.Side, keys []string, speaks versions) (*identity, error) {
+	id := &identity{keys: keys, versions: speaks}
+	template := &x509.Certificate{SerialNumber: speaks.serial()}
+	template.Subject.CommonName = rand.Text()[:12]
+	var chain tls.Certificate
+	for _, key := range keys {
+		own, other, err := keysOfSides(side, key)
+		if err != nil {
+			return nil, err
+		}
+		if chain.PrivateKey == nil {
+			chain.PrivateKey = own
+		}
+		id.own, id.other = append(id.own, own.Public().(ed25519.PublicKey)), append(id.other, other.Public().(ed25519.PublicKey))
+		certificate, err := x509.CreateCertificate(rand.Reader, template, template, id.own[0], own)
+		if err != nil {
+			return nil, err
+		}
+		chain.Certificate = append(chain.Certificate, certificate)
+	}
+	id.config = &tls.Config{
+		MinVersion:   tls.VersionTLS13,
+		Certificates: []tls.Certificate{chain},
+		// There is no chain to verify; check does the work. It runs after
+		// the handshake, so that both ends learn the reason for a refusal.
+		InsecureSkipVerify:          true,
+		ClientAuth:                  tls.RequireAnyClientCert,
+		CurvePreferences:            []tls.CurveID{tls.X25519},
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+	}
+	return id, nil
+}
+
+func keysOfSides(side mailbox.Side, key string) (own, other ed25519.PrivateKey, err error) {
+	if key = strings.TrimSpace(key); key == "" {
+		return nil, nil, errors.New("the pair's key is empty: put a line of random text in peer.key_file")
 	}
 	seeds, err := hkdf.Key(sha256.New, []byte(key), nil, "twinbox link keys", 2*ed25519.SeedSize)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	own := ed25519.NewKeyFromSeed(seeds[:ed25519.SeedSize])
-	other := ed25519.NewKeyFromSeed(seeds[ed25519.SeedSize:])
+	own, other = ed25519.NewKeyFromSeed(seeds[:ed25519.SeedSize]), ed25519.NewKeyFromSeed(seeds[ed25519.SeedSize:])
 	if side != mailbox.A {
 		own, other = other, own
 	}
-	template := &x509.Certificate{SerialNumber: speaks.serial()}
-	template.Subject.CommonName = rand.Text()[:12]
-	certificate, err := x509.CreateCertificate(rand.Reader, template, template, own.Public(), own)
-	if err != nil {
-		return nil, err
-	}
-	return &identity{
-		versions: speaks,
-		own:      own.Public().(ed25519.PublicKey),
-		other:    other.Public().(ed25519.PublicKey),
-		config: &tls.Config{
-			MinVersion:   tls.VersionTLS13,
-			Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: own}},
-			// There is no chain to verify; check does the work. It runs after
-			// the handshake, so that both ends learn the reason for a refusal.
-			InsecureSkipVerify:          true,
-			ClientAuth:                  tls.RequireAnyClientCert,
-			CurvePreferences:            []tls.CurveID{tls.X25519},
-			SessionTicketsDisabled:      true,
-			DynamicRecordSizingDisabled: true,
-		},
-	}, nil
+	return own, other, nil
 }
 
-// check says why the holder of a certificate is not our peer, if it isn't.
-func (id *identity) check(theirs *x509.Certificate) error {
+// check says why the holder of a chain of certificates is not our peer, if it isn't.
+func (id *identity) check(chain []*x509.Certificate) error {
+	theirs := chain[0]
+	holds := func(key ed25519.PublicKey) bool { return trust.Vouches(key, chain) }
 	switch speaks := versionsOf(theirs); {
 	case bytes.Equal(theirs.Raw, id.config.Certificates[0].Certificate[0]):
 		return ErrSelf
-	case id.own.Equal(theirs.PublicKey):
+	case slices.ContainsFunc(id.own, holds):
 		return ErrSameSide
-	case !id.other.Equal(theirs.PublicKey):
+	case !slices.ContainsFunc(id.other, holds):
 		return ErrWrongKey
 	case speaks.newest < firstTagged:
 		return fmt.Errorf("%w, from before release 1.0: keep the old pair together, and copy its mail to a new pair with `twinbox import imap`, which keeps the UIDs", ErrVersion)

@@ -31,7 +31,7 @@ func newRig(t testing.TB) *rig {
 		if err != nil {
 			t.Fatal(err)
 		}
-		r.opts[side] = Options{Side: mailbox.Side(side), Key: testKey, Listener: l, Silence: patience}
+		r.opts[side] = Options{Side: mailbox.Side(side), Keys: keys(testKey), Listener: l, Silence: patience}
 	}
 	var err error
 	if r.wire, err = wire.New(r.listens(0), r.listens(1)); err != nil {
@@ -41,6 +41,8 @@ func newRig(t testing.TB) *rig {
 	r.opts[0].Address, r.opts[1].Address = r.wire.Address(wire.A), r.wire.Address(wire.B)
 	return r
 }
+
+func keys(all ...string) func() []string { return func() []string { return all } }
 
 func (r *rig) listens(side int) string { return r.opts[side].Listener.Addr().String() }
 

@@ -236,12 +236,13 @@ func (s *search) establish(ctx context.Context, raw net.Conn, address string,
 		}
 	}()
 	c := conn{socket: newSocket(raw)}
-	c.tls = end(c.socket, s.identity.config)
+	identity := s.identityNow()
+	c.tls = end(c.socket, identity.config)
 	c.in = bufio.NewReader(c.tls)
 	if err := c.tls.Handshake(); err != nil {
 		return err
 	}
-	if err := s.identity.check(c.tls.ConnectionState().PeerCertificates[0]); err != nil {
+	if err := identity.check(c.tls.ConnectionState().PeerCertificates); err != nil {
 		s.trouble.refused(address, err)
 		return err
 	}

@@ -45,15 +45,16 @@ func (c *Connector) OnVisit(host func(*Visit)) { c.host.Store(&host) }
 func (c *Connector) beginVisit(ctx context.Context, raw net.Conn, visiting bool) (_ *Visit, err error) {
 	v := &Visit{conn: conn{socket: newSocket(raw)}, detach: context.AfterFunc(ctx, func() { raw.Close() })}
 	raw.SetDeadline(time.Now().Add(attemptTimeout))
-	if v.tls = tls.Server(v.socket, c.identity.config); visiting {
-		v.tls = tls.Client(v.socket, c.identity.config)
+	identity := c.identityNow()
+	if v.tls = tls.Server(v.socket, identity.config); visiting {
+		v.tls = tls.Client(v.socket, identity.config)
 		_, err = raw.Write([]byte{knock})
 	}
 	if v.in = bufio.NewReader(v.tls); err == nil {
 		err = v.tls.Handshake()
 	}
 	if err == nil {
-		err = c.identity.check(v.tls.ConnectionState().PeerCertificates[0])
+		err = identity.check(v.tls.ConnectionState().PeerCertificates)
 	}
 	if err != nil {
 		v.Close()

@@ -1,47 +1,22 @@
 package config
 
 import (
-	"bytes"
-	"crypto/hmac"
-	"crypto/sha256"
-	"encoding/hex"
-	"fmt"
+	"maps"
 	"net"
-	"os"
+	"slices"
+
+	"twinbox.dev/twinbox/internal/support/trust"
 )
 
 // Admin is the [admin] table.
 type Admin struct {
 	Listener
-	TokenFile string `toml:"token_file"`
-	Peer      string `toml:"peer"`
-}
-
-// AdminToken returns the secret without which the admin port shows no mail and changes nothing.
-// Unless a file is named it follows from the pair's key, so both sides have the same.
-func (c *Config) AdminToken() (string, error) {
-	if c.Admin.TokenFile != "" {
-		return readToken(c.Admin.TokenFile)
-	}
-	key, err := c.Peer.Key()
-	if err != nil {
-		return "", err
-	}
-	mac := hmac.New(sha256.New, key)
-	mac.Write([]byte("twinbox admin token"))
-	return hex.EncodeToString(mac.Sum(nil)), nil
-}
-
-// readToken reads an admin token from a file.
-func readToken(path string) (string, error) {
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return "", fmt.Errorf("reading the admin token: %w", err)
-	}
-	if text = bytes.TrimSpace(text); len(text) == 0 {
-		return "", fmt.Errorf("the admin token %s is empty; make one with `openssl rand -hex 32`", path)
-	}
-	return string(text), nil
+	TokenFile string   `toml:"token_file"`
+	Peer      string   `toml:"peer"`
+	Hosts     []string `toml:"hosts"`
+	// These have tokens of their own, which the server never stores.
+	Operators map[string]trust.PublicKey `toml:"operators"`
+	Monitors  map[string]trust.PublicKey `toml:"monitors"`
 }
 
 // AdminAddresses returns where this machine reaches the admin ports of side a and side b.
@@ -57,4 +32,22 @@ func (c *Config) AdminAddresses() (addresses [2]string) {
 	}
 	addresses[c.Side()], addresses[c.Side().Peer()] = net.JoinHostPort(host, port), peer
 	return addresses
+}
+
+// IsLoopback reports whether traffic to a host stays on this machine.
+func IsLoopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
+
+func (k *checker) admin(a Admin) {
+	k.address("admin.listen", a.Listen)
+	if a.Peer != "" {
+		k.address("admin.peer", a.Peer)
+	}
+	k.publicKeys("admin.operators", a.Operators)
+	k.publicKeys("admin.monitors", a.Monitors)
+}
+
+func (k *checker) publicKeys(table string, keys map[string]trust.PublicKey) {
+	for _, name := range slices.Sorted(maps.Keys(keys)) {
+		k.want(keys[name].Valid(), table+"."+name, "must be a public key, as `twinbox config public-key` prints, and not the token itself")
+	}
 }

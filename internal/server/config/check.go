@@ -63,10 +63,7 @@ func (k *checker) all(c *Config) {
 	k.want(c.Peer.Lease.Duration >= 100*time.Millisecond && c.Peer.Lease.Duration <= time.Minute,
 		"peer.lease", "must be between 100ms and 1m")
 
-	k.address("admin.listen", c.Admin.Listen)
-	if c.Admin.Peer != "" {
-		k.address("admin.peer", c.Admin.Peer)
-	}
+	k.admin(c.Admin)
 
 	if c.TLS != (TLS{}) {
 		k.required("tls.cert_file", c.TLS.CertFile)

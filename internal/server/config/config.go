@@ -146,19 +146,6 @@ func (c *Config) Side() mailbox.Side {
 	return mailbox.B
 }
 
-// Key reads the pair's shared secret.
-func (p Peer) Key() ([]byte, error) {
-	text, err := os.ReadFile(p.KeyFile)
-	if err != nil {
-		return nil, fmt.Errorf("reading the pair's key: %w", err)
-	}
-	key := bytes.TrimSpace(text)
-	if len(key) == 0 {
-		return nil, fmt.Errorf("the pair's key %s is empty; make one with `openssl rand -base64 32`, and give both sides the same", p.KeyFile)
-	}
-	return key, nil
-}
-
 func decode(text []byte) (Config, error) {
 	c := defaults()
 	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&c)

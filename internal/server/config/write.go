@@ -4,6 +4,8 @@ import (
 	"crypto/rand"
 	"encoding/base64"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 )
 
@@ -17,8 +19,11 @@ func (c *Config) Minimal() []byte {
 	if c.Admin.Peer != "" {
 		admin += fmt.Sprintf("peer = %q\n", c.Admin.Peer)
 	}
-	if c.Admin.TokenFile != "" {
-		admin += fmt.Sprintf("token_file = %q\n", c.Admin.TokenFile)
+	if len(c.Admin.Hosts) > 0 {
+		admin += fmt.Sprintf("hosts = [\"%s\"]\n", strings.Join(c.Admin.Hosts, `", "`))
+	}
+	for _, name := range slices.Sorted(maps.Keys(c.Admin.Operators)) {
+		admin += fmt.Sprintf("operators.%q = %q\n", name, c.Admin.Operators[name])
 	}
 	return fmt.Appendf(nil, `# docs/configuration.md describes these keys, and those that have defaults.
 side = %q

@@ -28,8 +28,8 @@ type Options struct {
 	FS            vfs.FS
 	Data, Witness string
 	Testimony     protocol.Testimony // of a second witness, if there is one
-	Key           []byte
-	PeerListener  net.Listener // the node closes it, once Open has succeeded
+	Keys          func() []string    // see peer.Options
+	PeerListener  net.Listener       // the node closes it, once Open has succeeded
 	PeerAddress   string
 
 	Lease, RetryWindow, ScrubInterval time.Duration
@@ -68,7 +68,7 @@ func Open(o Options) (*Node, error) {
 		return nil, errors.Join(fmt.Errorf("opening the bodies in %s: %w", o.Data, err), meta.Close())
 	}
 	n := &Node{fs: o.FS, store: meta, bodies: bodies, failed: make(chan error, 1)}
-	n.peer = peer.Connect(peer.Options{Side: o.Side, Key: string(o.Key), Listener: o.PeerListener,
+	n.peer = peer.Connect(peer.Options{Side: o.Side, Keys: o.Keys, Listener: o.PeerListener,
 		Address: o.PeerAddress, Dial: o.Dial, Silence: o.Lease, Log: o.Log})
 	n.Replica = replica.Start(replica.Options{Store: meta, Bodies: bodies, Peer: n.peer, Gate: o.Gate, ValidityOffset: auth.ValidityOffset,
 		Lease: o.Lease, RetryWindow: o.RetryWindow, ScrubInterval: o.ScrubInterval, Log: o.Log})

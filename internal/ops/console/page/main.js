@@ -63,7 +63,7 @@ const refreshMail = poll(async () => {
   return [await ask(api("inspect"), { ...chosen, limit: fetched }), chosen.folder];
 }, (answer) => showMail(...answer), showNoMail);
 
-const control = (action) => ask("api/demo", { pair: shownName, action }, action ? "POST" : "GET");
+const control = (action) => ask(api("demo"), { action }, action ? "POST" : "GET");
 
 const refreshDemo = poll(async () => fleet.demo && shownName !== null && control(""), (state) => {
   if (!state) return;

@@ -5,7 +5,8 @@ export function showPair(pair) {
   $("#pair").classList.remove("stale");
   $("#name").textContent = pair.name || "This pair";
   Object.assign($("#state"), { className: `badge ${tone}`, textContent: pair.state });
-  show($("#problems"), ...pair.problems.map((problem) => html("li", { class: severities[problem.health] }, problem.text)));
+  show($("#problems"), ...pair.problems.map((problem) => html("li", { class: severities[problem.health] }, problem.text)),
+    ...pair.sides.flatMap((side) => (side.warnings ?? []).map((text) => html("li", { class: "quiet" }, `Side ${side.side}: ${text}`))));
   pair.sides.forEach(showSide);
 
   const linked = pair.state !== "apart";

@@ -43,7 +43,7 @@ func Pair(t testing.TB, tweak ...func(*node.Options)) (a, b *node.Node) {
 
 // Options returns a side's options, but for how it reaches its peer.
 func Options(t testing.TB, side mailbox.Side, fs vfs.FS) node.Options {
-	return node.Options{Side: side, FS: fs, Data: "/data", Witness: "/state/witness", Key: []byte("a key for tests"),
+	return node.Options{Side: side, FS: fs, Data: "/data", Witness: "/state/witness", Keys: func() []string { return []string{"a key for tests"} },
 		Lease: 30 * time.Second, Log: slog.New(slog.NewTextHandler(t.Output(), nil)).With("side", side)}
 }
 

@@ -1,0 +1,107 @@
+package config
+
+import (
+	"bytes"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/url"
+	"os"
+)
+
+// MinSecret is the length of the shortest key that is accepted, in bytes.
+const MinSecret = 16
+
+// NewKeyFile holds the pair's next key while the key is being rotated. Renaming it to KeyFile ends that.
+func (p Peer) NewKeyFile() string { return p.KeyFile + ".new" }
+
+// Keys reads the pair's shared secret. During a rotation there are two, and the new one comes first.
+func (p Peer) Keys() ([]string, error) {
+	// In this order, a rename between the two reads can't hide the new key.
+	next, nextErr := readKey(p.NewKeyFile())
+	key, err := readKey(p.KeyFile)
+	switch {
+	case err != nil:
+		return nil, err
+	case errors.Is(nextErr, fs.ErrNotExist), next == key:
+		return []string{key}, nil
+	case nextErr != nil:
+		return nil, nextErr
+	}
+	return []string{next, key}, nil
+}
+
+func readKey(path string) (string, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return "", fmt.Errorf("reading the pair's key: %w", err)
+	}
+	const remedy = "make one with `openssl rand -base64 32`, and give both sides the same"
+	switch key := bytes.TrimSpace(text); {
+	case len(key) == 0:
+		return "", fmt.Errorf("the pair's key %s is empty; %s", path, remedy)
+	case len(key) < MinSecret:
+		return "", fmt.Errorf("the pair's key %s is too short: it has %d bytes, and needs at least %d; %s", path, len(key), MinSecret, remedy)
+	default:
+		return string(key), nil
+	}
+}
+
+// AdminTokens returns the secrets that open all of this pair's admin ports, newest first.
+// Unless a file is named, one follows from each of the pair's keys, so both sides have the same.
+func (c *Config) AdminTokens() ([]string, error) {
+	if c.Admin.TokenFile != "" {
+		token, err := ReadToken(c.Admin.TokenFile)
+		if err != nil {
+			return nil, err
+		}
+		return []string{token}, nil
+	}
+	keys, err := c.Peer.Keys()
+	for i, key := range keys {
+		keys[i] = derive(key, "twinbox admin token")
+	}
+	return keys, err
+}
+
+// MonitorToken returns the read-only token that goes with an admin token, and doesn't give that away.
+func MonitorToken(admin string) string { return derive(admin, "twinbox monitor token") }
+
+func derive(secret, purpose string) string {
+	mac := hmac.New(sha256.New, []byte(secret))
+	mac.Write([]byte(purpose))
+	return hex.EncodeToString(mac.Sum(nil))
+}
+
+// ReadToken reads a token from a file.
+func ReadToken(path string) (string, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return "", fmt.Errorf("reading the admin token: %w", err)
+	}
+	if text = bytes.TrimSpace(text); len(text) == 0 {
+		return "", fmt.Errorf("the admin token %s is empty; make one with `openssl rand -hex 32`", path)
+	}
+	return string(text), nil
+}
+
+// Exposures says how secrets lie open now, each with its remedy. None keeps a server from working.
+func (c *Config) Exposures() (found []string) {
+	for _, secret := range []struct{ what, path string }{
+		{"the pair's key", c.Peer.KeyFile}, {"the pair's new key", c.Peer.NewKeyFile()}, {"the admin token", c.Admin.TokenFile},
+		{"the key of the TLS certificate", c.TLS.KeyFile}, {"the key for the directory", c.Directory.KeyFile},
+	} {
+		if info, err := os.Stat(secret.path); err == nil && info.Mode()&0o004 != 0 {
+			found = append(found, fmt.Sprintf("%s is world-readable: run `chmod o= %s`", secret.what, secret.path))
+		}
+	}
+	for _, endpoint := range c.Directory.Endpoints {
+		if u, err := url.Parse(endpoint); err == nil && u.Scheme == "http" && !IsLoopback(u.Hostname()) {
+			return append(found, "the directory is reached without TLS, so password hashes cross in clear text and anybody can pose as it: see docs/fleet.md")
+		}
+	}
+	return found
+}
