@@ -1,0 +1,187 @@
+package fleet_test
+
+import (
+	"cmp"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	etcd "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/fleet/directory/directorytest"
+	"twinbox.dev/twinbox/internal/lab/fleet/fleettest"
+	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/lab/pair"
+	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
+)
+
+func twinbox(t *testing.T, args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(t.Context(), pairtest.Program(t), args...)
+	cmd.Env = append(cmd.Environ(), "GORACE=atexit_sleep_ms=0")
+	return cmd
+}
+
+// guarded is an etcd that knows its users by their certificates.
+type guarded struct {
+	t             *testing.T
+	dir, endpoint string
+}
+
+func startGuarded(t *testing.T, users ...string) guarded {
+	g, authorities := guarded{t: t, dir: t.TempDir()}, []byte{}
+	for _, name := range append(users, "etcd") {
+		key := must.Get(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))(t)
+		self := &x509.Certificate{Subject: pkix.Name{CommonName: name}, IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}, NotAfter: time.Now().Add(time.Hour)}
+		certificate := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: must.Get(x509.CreateCertificate(rand.Reader, self, self, key.Public(), key))(t)})
+		private := pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: must.Get(x509.MarshalPKCS8PrivateKey(key))(t)})
+		must.Succeed(t, os.WriteFile(g.file(name), slices.Concat(certificate, private), 0o600))
+		authorities = append(authorities, certificate...)
+	}
+	must.Succeed(t, os.WriteFile(g.file("ca"), authorities, 0o600))
+	d := directorytest.Start(t)
+	d.Options.TLS = g.tls("etcd")
+	d.Options.TLS.ClientCertAuth = true
+	d.Restart()
+	g.endpoint = "https://" + d.Options.Listen
+	return g
+}
+
+func (g guarded) file(name string) string { return filepath.Join(g.dir, name+".pem") }
+
+func (g guarded) tls(user string) transport.TLSInfo {
+	return transport.TLSInfo{TrustedCAFile: g.file("ca"), CertFile: g.file(user), KeyFile: g.file(user)}
+}
+
+func (g guarded) client(user string) *etcd.Client {
+	c := must.Get(etcd.New(etcd.Config{Endpoints: []string{g.endpoint}, TLS: must.Get(g.tls(user).ClientConfig())(g.t), Logger: zap.NewNop()}))(g.t)
+	g.t.Cleanup(func() { c.Close() })
+	return c
+}
+
+func (g guarded) flags(user string) []string {
+	return []string{"--directory", g.endpoint, "--directory-ca", g.file("ca"), "--directory-cert", g.file(user), "--directory-key", g.file(user)}
+}
+
+func (g guarded) asRoot(input string, args ...string) {
+	cmd := twinbox(g.t, append(args, g.flags("root")...)...)
+	cmd.Stdin = strings.NewReader(input)
+	if out, err := cmd.CombinedOutput(); err != nil {
+		g.t.Fatalf("twinbox %s: %v\n%s", args, err, out)
+	}
+}
+
+// etcdctl does what that program would, for the commands that the guide uses.
+func (g guarded) etcdctl(c *etcd.Client, line string) {
+	ctx, prefix := g.t.Context(), strings.Contains(line, " --prefix ")
+	var err error
+	switch w := strings.Fields(strings.Replace(line, " --prefix ", " ", 1))[1:]; w[0] + " " + w[1] {
+	case "user add":
+		_, err = c.UserAddWithOptions(ctx, w[2], "", &etcd.UserAddOptions{NoPassword: true})
+	case "user grant-role":
+		_, err = c.UserGrantRole(ctx, w[2], w[3])
+	case "role add":
+		_, err = c.RoleAdd(ctx, w[2])
+	case "role grant-permission":
+		var end string
+		if prefix {
+			end = etcd.GetPrefixRangeEnd(w[4])
+		}
+		_, err = c.RoleGrantPermission(ctx, w[2], w[4], end, must.Get(etcd.StrToPermissionType(w[3]))(g.t))
+	case "auth enable":
+		_, err = c.AuthEnable(ctx)
+	default:
+		err = errors.New("the test doesn't know this command")
+	}
+	if err != nil {
+		g.t.Fatalf("%s: %v", line, err)
+	}
+}
+
+// The roles are read from the guide. They must be enough for real routers and servers, and no more.
+func TestTheGuidesRoles(t *testing.T) {
+	t.Parallel()
+	ctx, names := t.Context(), []string{"p17", "p18"}
+	g := startGuarded(t, "root", "router", "p17", "p18")
+	root := g.client("root")
+	for _, line := range regexp.MustCompile(`(?m)^etcdctl .*`).FindAllString(string(must.Get(os.ReadFile("../../docs/fleet.md"))(t)), -1) {
+		if g.etcdctl(root, line); strings.Contains(line, "p17") {
+			g.etcdctl(root, strings.ReplaceAll(line, "p17", "p18"))
+		}
+	}
+	var pairs []*pair.Pair
+	for _, name := range names {
+		p := pairtest.New(t, pair.Options{Config: fmt.Sprintf("accounts = ''\npair = %q\ndirectory = {endpoints = [%q], ca_file = %q, cert_file = %q, key_file = %[4]q}",
+			name, g.endpoint, g.file("ca"), g.file(name))})
+		both := func(a, b string) string { return port(a) + "," + port(b) }
+		g.asRoot("", "pair", "add", name, "127.0.0.1", "127.0.0.1", "--imap", both(p.A.IMAP, p.B.IMAP), "--lmtp", both(p.A.LMTP, p.B.LMTP), "--admin", both(p.A.Admin, p.B.Admin))
+		must.Succeed(t, cmp.Or(p.A.Start(), p.B.Start()))
+		pairs = append(pairs, p)
+	}
+	const ann, hash = "ann@example.org", "{PLAIN}hers"
+	g.asRoot(ann+":"+hash+"::::::pair=p17\nhelp@example.org:::::::pair=p17 members="+ann+"\ngone@example.org:"+hash+"::::::pair=p17\n", "account", "import", "-")
+	g.asRoot("", "account", "remove", "gone@example.org")
+
+	denied := func(err error) bool { return errors.Is(err, rpctypes.ErrPermissionDenied) }
+	secrets := 0
+	for _, user := range []string{"router", "p18"} {
+		c := g.client(user)
+		for _, kv := range must.Get(root.Get(ctx, "", etcd.WithPrefix()))(t).Kvs {
+			key := string(kv.Key)
+			if strings.Contains(string(kv.Value), hash) {
+				secrets++
+				_, err := c.Get(ctx, key)
+				watching := <-c.Watch(ctx, key, etcd.WithRev(1))
+				if !denied(err) || len(watching.Events) > 0 {
+					t.Errorf("%s can read the hash in %s: %v", user, key, err)
+				}
+			}
+			if _, err := c.Put(ctx, key, string(kv.Value)); !denied(err) && !strings.Contains(key, "/"+user+"/") {
+				t.Errorf("%s can write %s: %v", user, key, err)
+			}
+		}
+		if _, err := c.Put(ctx, "/twinbox/1/share/p18/new@example.org", "{}"); !denied(err) {
+			t.Errorf("%s can add an account: %v", user, err)
+		}
+	}
+	if secrets == 0 {
+		t.Error("the test has found no hash to try")
+	}
+
+	for _, p := range pairs {
+		fleettest.AwaitReady(t, p.A.Admin)
+		fleettest.AwaitReady(t, p.B.Admin)
+	}
+	portOf, home := startRouter(t, g.flags("router")...), mailbox.Home(ann)
+	must.Await(t, "the router knows Ann's server", func() bool { return portOf(ann) == port(pairs[0].Servers()[home].IMAP) })
+	must.Succeed(t, delivers(pairs[0].A, ann, 250))
+	must.Await(t, "a name can be called unknown", func() bool { return delivers(pairs[1].A, "nobody@example.org", 550) == nil })
+	for _, name := range names {
+		g.etcdctl(root, "etcdctl user grant-role "+name+" mover")
+	}
+	g.asRoot("", "account", "move", ann, "p18")
+	must.Await(t, "the router follows the move", func() bool { return portOf(ann) == port(pairs[1].Servers()[home].IMAP) })
+	must.Succeed(t, holds(pairs[1].B, ann, "hers", 1))
+	for _, p := range pairs {
+		if log := p.A.Log() + p.B.Log(); strings.Contains(log, "permission denied") {
+			t.Errorf("a server lacks a right:\n%s", log)
+		}
+	}
+}
