@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 )
 
@@ -47,8 +46,5 @@ func replaceTree(to, from string) error {
 	if err := os.RemoveAll(to); err != nil {
 		return err
 	}
-	if out, err := exec.Command("cp", "-a", from, to).CombinedOutput(); err != nil {
-		return fmt.Errorf("copying %s: %w: %s", from, err, out)
-	}
-	return nil
+	return run("cp", "-a", from, to)
 }

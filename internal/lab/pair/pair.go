@@ -51,13 +51,15 @@ type Pair struct {
 	Wire *wire.Wire
 	// Accounts is the passwd file of both.
 	Accounts string
+	// Dovecot is as in Options.
+	Dovecot bool
 
 	ports ports
 }
 
 // New writes a pair's files and reserves its ports. It starts no server.
 func New(opts Options) (*Pair, error) {
-	p := &Pair{}
+	p := &Pair{Dovecot: opts.Dovecot}
 	if err := p.prepare(opts); err != nil {
 		p.Close()
 		return nil, fmt.Errorf("preparing a pair in %s: %w", opts.Dir, err)
@@ -138,8 +140,12 @@ func (p *Pair) Kick(ctx context.Context) error {
 // Close kills what still runs, and frees the ports.
 func (p *Pair) Close() {
 	if p.Wire != nil { // without one, nothing was ever started
-		p.A.Kill()
-		p.B.Kill()
+		for _, s := range p.Servers() {
+			if s.Volume != nil {
+				s.Volume.remove()
+			}
+			s.Kill()
+		}
 		p.Wire.Close()
 	}
 	p.ports.release()

@@ -31,6 +31,8 @@ type Server struct {
 	IMAPS string
 	// Dir holds the other four.
 	Dir, Data, Witness, ConfigFile, LogFile string
+	// Volume is nil unless MountVolume has been called.
+	Volume *Volume
 
 	dials   string
 	product product
@@ -89,6 +91,9 @@ func (s *Server) Start() error {
 		return fmt.Errorf("starting side %v: %w", s.Side, err)
 	}
 	s.past, s.process = s.past.then(s.process.usage()), next
+	if s.Volume != nil {
+		return s.Volume.admit(next.pid)
+	}
 	return nil
 }
 

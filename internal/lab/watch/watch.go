@@ -1,0 +1,126 @@
+// Package watch reads what a Twinbox server says of itself on its admin port. The lab takes
+// that as a claim, which says when to look, and then proves it over IMAP with the link cut.
+package watch
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"twinbox.dev/twinbox/internal/support/sleep"
+)
+
+const (
+	// Every is how often the lab asks.
+	Every   = 50 * time.Millisecond
+	timeout = 5 * time.Second
+)
+
+// Side is one side's part of `twinbox status --json`.
+type Side struct {
+	Error      string `json:"error"`
+	Linked     bool   `json:"linked"`
+	CaughtUp   bool   `json:"caught_up"`
+	Rebuilding bool   `json:"rebuilding"`
+	// WitnessClear is nil for a server whose witness keeps no such note.
+	WitnessClear *bool `json:"witness_clear"`
+	Backlog      struct {
+		Changes  int64   `json:"changes"`
+		Messages int64   `json:"messages"` // whose fact or body is on this disk only
+		Oldest   float64 `json:"oldest_seconds"`
+	} `json:"backlog"`
+}
+
+// Status returns both sides, a and then b, as the server at this admin address sees them.
+func Status(ctx context.Context, admin string) ([2]Side, error) {
+	var status struct {
+		Sides [2]Side `json:"sides"`
+	}
+	text, err := get(ctx, admin, "/api/status")
+	if err == nil {
+		err = json.Unmarshal(text, &status)
+	}
+	return status.Sides, err
+}
+
+// Await asks for the status until ready has no complaint about either side, or ctx ends.
+func Await(ctx context.Context, admin string, ready func(Side) bool) error {
+	for complaint := ctx.Err(); ; {
+		sides, err := Status(ctx, admin)
+		switch {
+		case err == nil && ready(sides[0]) && ready(sides[1]):
+			return nil
+		case err == nil:
+			complaint = fmt.Errorf("status says %+v", sides)
+		case complaint == nil || ctx.Err() == nil:
+			complaint = err
+		}
+		if !sleep.For(ctx, Every) {
+			return complaint
+		}
+	}
+}
+
+// AwaitSafe waits until status claims that all that was done before the call is on both disks, bodies too.
+func AwaitSafe(ctx context.Context, admin string) error {
+	began := time.Now()
+	err := Await(ctx, admin, func(s Side) bool {
+		// Under load something is always on its way. The second allows for an answer that is slow.
+		nothingOld := s.Backlog.Messages+s.Backlog.Changes == 0 || s.Backlog.Oldest+1 < time.Since(began).Seconds()
+		return s.Linked && s.CaughtUp && !s.Rebuilding && nothingOld
+	})
+	if err != nil {
+		return fmt.Errorf("not all mail is on both disks after %v: %w", time.Since(began).Round(time.Second), err)
+	}
+	return nil
+}
+
+// Link is what one side says of its link. Unlike a status, it needs no answer from the peer.
+type Link struct {
+	Up    bool
+	Count int // of links since the process started
+}
+
+// LinkOf reads a side's metrics.
+func LinkOf(ctx context.Context, admin string) (Link, error) {
+	text, err := get(ctx, admin, "/metrics")
+	if err != nil {
+		return Link{}, err
+	}
+	metrics := map[string]int{}
+	for line := range strings.Lines(string(text)) {
+		name, _, _ := strings.Cut(line, " ")
+		name, _, _ = strings.Cut(name, "{")
+		if n, err := strconv.Atoi(strings.TrimSpace(line[strings.LastIndex(line, " ")+1:])); err == nil {
+			metrics[name] = n
+		}
+	}
+	count, ok := metrics["twinbox_links_total"]
+	if !ok {
+		return Link{}, fmt.Errorf("%s has no twinbox_links_total among its metrics", admin)
+	}
+	return Link{Up: metrics["twinbox_linked"] == 1, Count: count}, nil
+}
+
+func get(ctx context.Context, admin, path string) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+admin+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("%s%s answers %s", admin, path, response.Status)
+	}
+	return io.ReadAll(response.Body)
+}
