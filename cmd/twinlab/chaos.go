@@ -40,7 +40,7 @@ type chaosCommand struct {
 	judgeFlags
 	Server string        `type:"existingfile" help:"The twinbox program (default: the one beside twinlab, or else one built from this tree)."`
 	Rival  string        `enum:",dovecot" default:"" help:"Run this in place of Twinbox: dovecot."`
-	Faults []string      `help:"The faults to cause, or all (default: all but full-disk, which needs root). An unknown name lists them."`
+	Faults []string      `help:"The faults to cause, or all (default: all but full-disk, slow-disk, hung-disk and power-cut, which need root). An unknown name lists them."`
 	Outage time.Duration `help:"Put an outage of this length before each fault, so that the fault hits a catch-up."`
 	Dir    string        `type:"existingdir" help:"Where to make the run's folder (default: the temporary folder)."`
 	Keep   bool          `help:"Keep the record, logs and data even if all is well."`
@@ -53,7 +53,7 @@ func (c *chaosCommand) Run(ctx context.Context) error {
 	}
 	switch plan.Faults = c.Faults; {
 	case len(c.Faults) == 0:
-		plan.Faults = slices.DeleteFunc(chaos.Faults(), func(name string) bool { return name == chaos.FullDisk })
+		plan.Faults = slices.DeleteFunc(chaos.Faults(), chaos.NeedsVolumes)
 	case slices.Equal(c.Faults, []string{"all"}):
 		plan.Faults = chaos.Faults()
 	}
@@ -88,12 +88,10 @@ func (c *chaosCommand) run(ctx context.Context, dir string, plan chaos.Plan) (er
 		return err
 	}
 	defer p.Close()
-	if slices.Contains(plan.Faults, chaos.FullDisk) {
-		unmount, err := chaos.MountDisks(p, opts.Config)
-		if err != nil {
+	if slices.ContainsFunc(plan.Faults, chaos.NeedsVolumes) {
+		if err := chaos.MountVolumes(p, opts.Config); err != nil {
 			return err
 		}
-		defer unmount()
 	}
 	if err := p.Start(ctx); err != nil {
 		return err

@@ -7,13 +7,13 @@ import (
 	"twinbox.dev/twinbox/internal/lab/chaos"
 )
 
-// Between them the seeds play each fault once, but for the one that needs root.
+// Between them the seeds play each fault once, but for those that need root.
 func TestChaos(t *testing.T) {
 	t.Parallel()
 	const seeds = 4
 	var faults [seeds][]string
 	for i, name := range chaos.Faults() {
-		if name != chaos.FullDisk {
+		if !chaos.NeedsVolumes(name) {
 			faults[i%seeds] = append(faults[i%seeds], name)
 		}
 	}

@@ -114,6 +114,7 @@ func TestAPlannedRestartCostsNoWaitAndNoRenumbering(t *testing.T) {
 	// With a lease this long, waiting it out would make the clients below time out.
 	const config = "[peer]\nlease = '1m'"
 	s := newSceneWith(t, func(p *pair.Pair) error { return errors.Join(p.A.Configure(config), p.B.Configure(config)) }).underLoad()
+	s.Part = nil                                // so would the last reading, if it cut the link
 	s.Pair.Wire.SetDelay(20 * time.Millisecond) // so that its last word is still on the way when a side exits
 	var mail []chaos.Message
 	for _, side := range history.Sides() {
@@ -220,6 +221,7 @@ func TestMailCrossesWithNobodyReading(t *testing.T) {
 		time.Sleep(min(wait, history.ConvergeLimit))
 		heal = s.Cut()
 		if chaos.EntryOf(s.look(b, inbox), m).UID != 0 {
+			s.with(b, m, (*chaos.Session).Fetch)
 			break
 		}
 		if wait >= history.ConvergeLimit {

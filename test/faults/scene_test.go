@@ -104,13 +104,14 @@ func (s *scene) judge(runErr error) *history.Report {
 	return report
 }
 
-// relink repairs faults, and waits until the sides are linked again.
+// relink repairs faults, and waits until the sides are linked again, and both have all bodies.
 func (s *scene) relink(repairs ...chaos.Repair) {
 	s.t.Helper()
 	for _, repair := range repairs {
 		s.must(repair())
 	}
 	s.must(s.AwaitLink(s.t.Context()))
+	s.must(s.AwaitSafe(s.t.Context()))
 }
 
 // eventually retries for as long as convergence may take.

@@ -23,6 +23,7 @@ import (
 	"twinbox.dev/twinbox/internal/lab/fleet/fleettest"
 	"twinbox.dev/twinbox/internal/lab/history"
 	"twinbox.dev/twinbox/internal/lab/pair"
+	"twinbox.dev/twinbox/internal/lab/watch"
 	"twinbox.dev/twinbox/internal/server/config"
 )
 
@@ -179,6 +180,21 @@ func (s *scene) finish() *history.Report {
 	var caches []*chaos.Cache
 	if s.load != nil {
 		caches = s.load.Stop()
+	}
+	s.Part = func() chaos.Repair {
+		var heals []chaos.Repair
+		for i, p := range s.fleet.Pairs {
+			ctx, cancel := context.WithTimeout(s.ctx, patience)
+			s.must(watch.AwaitSafe(ctx, p.A.Admin))
+			cancel()
+			heals = append(heals, s.lab(i).Cut())
+		}
+		return func() (err error) {
+			for _, heal := range heals {
+				err = errors.Join(err, heal())
+			}
+			return err
+		}
 	}
 	runErr := s.Finish(s.ctx, caches...)
 	report, err := s.Check(history.Options{})

@@ -46,6 +46,8 @@ type Target struct {
 	Sides    map[history.Side]Endpoint
 	Accounts []string
 	Password string
+	// Admin, if set, is either side's admin address, where status says when all mail is on both disks.
+	Admin string
 	// Route, if set, says where each connection goes, for accounts that move between pairs.
 	Route func(side history.Side, account string) Endpoint
 }
@@ -60,10 +62,14 @@ func (t Target) endpoint(side history.Side, account string) Endpoint {
 // Clients makes requests of a pair and records each one. It is safe for concurrent use.
 type Clients struct {
 	Target
-	record *history.Recorder
-	path   string
-	source *mail.Source
-	tokens atomic.Uint64
+	// Part, if set, cuts the link. Without it Finish can't prove that each side has the bodies.
+	Part func() Repair
+
+	record  *history.Recorder
+	path    string
+	source  *mail.Source
+	tokens  atomic.Uint64
+	damaged map[history.Side]uint64 // the last token before the side's disk was last damaged
 }
 
 // NewClients starts a record at path. The seed decides what the mail says.
@@ -72,8 +78,11 @@ func NewClients(target Target, path string, seed uint64) (*Clients, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Clients{Target: target, record: record, path: path, source: mail.NewSource(seed, meanSize)}, nil
+	return &Clients{Target: target, record: record, path: path, source: mail.NewSource(seed, meanSize), damaged: map[history.Side]uint64{}}, nil
 }
+
+// Now is the time on the record's clock.
+func (c *Clients) Now() history.Time { return c.record.Now() }
 
 // Close ends the record.
 func (c *Clients) Close() error { return c.record.Close() }
@@ -181,4 +190,10 @@ func retry(ctx context.Context, try func() error) error {
 			return err
 		}
 	}
+}
+
+// SumOf returns the record's Sum for a message as a server has stored it.
+func SumOf(stored []byte) string {
+	_, sent := splitTrace(stored)
+	return sum(sent)
 }

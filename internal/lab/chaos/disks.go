@@ -69,7 +69,7 @@ func (l *Lab) Damage(ctx context.Context, side history.Side, account string) (Me
 	noise = slices.DeleteFunc(noise, func(b byte) bool { return b == 0 || b == '\r' || b == '\n' })
 	m := l.NewMessage()
 	m.Bytes = slices.Concat(m.Bytes, noise, []byte("\r\n"))
-	if err := errors.Join(l.Relay(ctx, side, account, probe, m), l.AwaitLink(ctx)); err != nil {
+	if err := errors.Join(l.Relay(ctx, side, account, probe, m), l.AwaitLink(ctx), l.AwaitSafe(ctx)); err != nil {
 		return m, err
 	}
 	needle := noise[len(noise)-1024:][:16]
@@ -135,9 +135,14 @@ func MountDisks(p *pair.Pair, config string) (unmount func(), err error) {
 	return unmount, nil
 }
 
-// Fill shrinks a side's file system to what it holds.
+// Fill shrinks a side's tmpfs to what it holds, or takes all that is free on its volume.
 func (l *Lab) Fill(side history.Side) Repair {
 	disk := filepath.Dir(l.Server(side).Data)
+	if l.Server(side).Volume != nil {
+		filler := filepath.Join(disk, "filler")
+		return l.inject(&history.Event{Fault: history.BadDisk, Side: side},
+			func() error { return takeAll(filler) }, func() error { return os.Remove(filler) })
+	}
 	resize := func(size string) error { return unix.Mount("", disk, "", unix.MS_REMOUNT, size) }
 	return l.inject(&history.Event{Fault: history.BadDisk, Side: side}, func() error {
 		ctx, cancel := context.WithTimeout(context.Background(), timeout)
@@ -150,6 +155,19 @@ func (l *Lab) Fill(side history.Side) Repair {
 			return resize(fmt.Sprint("nr_blocks=", stat.Blocks-stat.Bfree))
 		})
 	}, func() error { return resize(roomyDisk) })
+}
+
+// takeAll makes a file of all the free blocks. They are never written, so they cost the machine nothing.
+func takeAll(path string) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := unix.Fallocate(int(file.Fd()), 0, 0, 1<<40); err != unix.ENOSPC {
+		return fmt.Errorf("filling the disk with %s did not run out of room: %v", path, err)
+	}
+	return nil
 }
 
 // KeepFull is Fill, with a program that takes whatever is freed afterwards.

@@ -37,12 +37,16 @@ func NewLab(p *pair.Pair, accounts int, seed uint64) (*Lab, error) {
 	for i := range accounts {
 		target.Accounts = append(target.Accounts, pair.User(i))
 	}
+	if !p.Dovecot {
+		target.Admin = p.A.Admin
+	}
 	clients, err := NewClients(target, filepath.Join(filepath.Dir(p.A.Dir), RecordName), seed)
 	if err != nil {
 		return nil, err
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	l := &Lab{Clients: clients, Pair: p, stop: stop}
+	l.Part = l.Cut
 	l.watchdog.Go(func() { l.watch(ctx) })
 	return l, nil
 }
@@ -87,15 +91,23 @@ func (l *Lab) Server(side history.Side) *pair.Server {
 type Repair func() error
 
 // inject causes a fault, and records it from before its cause until after its repair.
-func (l *Lab) inject(fault *history.Event, cause, repair func() error) Repair {
-	fault.Op, fault.Start = history.Inject, l.record.Now()
-	err := errors.Join(l.died(), cause())
+func (c *Clients) inject(fault *history.Event, cause, repair func() error) Repair {
+	fault.Op, fault.Start = history.Inject, c.record.Now()
+	err := cause()
+	if fault.Fault == history.Damage {
+		c.damaged[fault.Side] = c.tokens.Load()
+	}
 	return func() error {
 		err = errors.Join(err, repair())
-		fault.End = l.record.Now()
-		l.record.Add(*fault)
+		fault.End = c.record.Now()
+		c.record.Add(*fault)
 		return err
 	}
+}
+
+// inject also reports a server that has died by itself, before a restart hides that.
+func (l *Lab) inject(fault *history.Event, cause, repair func() error) Repair {
+	return l.Clients.inject(fault, func() error { return errors.Join(l.died(), cause()) }, repair)
 }
 
 func infallible(f func()) func() error {

@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -30,17 +31,29 @@ func (s *Session) List() ([]string, error) {
 }
 
 // Look selects a folder, and returns the messages that it had at that moment.
-func (s *Session) Look(folder string) (*history.View, error) {
+func (s *Session) Look(folder string) (*history.View, error) { return s.look(folder, 0) }
+
+// Glance is Look for only so many of the newest messages, as a mail program's first screen has.
+func (s *Session) Glance(folder string, newest int) (*history.View, error) {
+	return s.look(folder, newest)
+}
+
+func (s *Session) look(folder string, newest int) (*history.View, error) {
 	var view *history.View
 	err := s.request(history.Event{Op: history.Look, Folder: folder, Final: s.final}, func(e *history.Event) error {
 		result, err := s.open(folder, "")
 		if err != nil {
 			return err
 		}
-		view, err = s.fetchEntries("1:*")
+		exists := int(result.Folder().Messages)
+		if newest > 0 && exists > newest {
+			view, err = s.fetchBy("FETCH", fmt.Sprintf("%d:%d", exists-newest+1, exists))
+		} else {
+			view, err = s.fetchEntries("1:*")
+		}
 		view.Next, view.ModSeq = s.view.Next, s.view.ModSeq
 		view.Entries = slices.DeleteFunc(view.Entries, func(e history.Entry) bool { return e.UID >= view.Next })
-		view.Partial = len(view.Entries) != int(result.Folder().Messages)
+		view.Exists, view.Partial = exists, len(view.Entries) != exists
 		if err == nil {
 			e.View = view
 		}
@@ -68,7 +81,11 @@ func (s *Session) open(folder, parameters string) (client.Result, error) {
 
 // fetchEntries returns what the server shows under some UIDs, even if it goes on to say that they have vanished.
 func (s *Session) fetchEntries(uids string) (*history.View, error) {
-	result, err := s.do("UID FETCH %s %s", uids, entryItems)
+	return s.fetchBy("UID FETCH", uids)
+}
+
+func (s *Session) fetchBy(command, set string) (*history.View, error) {
+	result, err := s.do("%s %s %s", command, set, entryItems)
 	view := &history.View{Validity: s.view.Validity, Partial: true}
 	for _, response := range result.Untagged {
 		if response.Kind == "FETCH" {

@@ -13,8 +13,12 @@ import (
 	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
-// FullDisk is the one fault that needs MountDisks.
-const FullDisk = "full-disk"
+const fullDisk, slowDisk, hungDisk, powerCut = "full-disk", "slow-disk", "hung-disk", "power-cut"
+
+// NeedsVolumes tells the faults that need MountVolumes, and so root.
+func NeedsVolumes(fault string) bool {
+	return slices.Contains([]string{fullDisk, slowDisk, hungDisk, powerCut}, fault)
+}
 
 // Plan describes a run. The seed fixes the faults, their order and lengths, and
 // each worker's choices; how those interleave is up to the machine.

@@ -39,7 +39,11 @@ func scripts() map[string]func(script) error {
 		"lose-apart":    func(s script) error { return s.linked(s.loseApart) },
 		"rebuild-crash": func(s script) error { return s.linked(s.crashRebuild) },
 		"damage":        script.damage,
-		FullDisk:        func(s script) error { return s.hold(s.Fill(s.side)) },
+		"narrow-link":   script.narrowLink,
+		slowDisk:        script.slowDisk,
+		hungDisk:        func(s script) error { return s.hold(s.Hang(s.side)) },
+		powerCut:        func(s script) error { return s.hold(s.CutPower(s.side)) },
+		fullDisk:        func(s script) error { return s.hold(s.Fill(s.side)) },
 	}
 }
 
@@ -47,11 +51,13 @@ func scripts() map[string]func(script) error {
 func (s script) wait() {
 	const lease = history.Lease
 	limits := pick(s.r, [][2]time.Duration{{0, lease / 2}, {lease * 3 / 4, lease * 5 / 4}, {lease * 3 / 2, lease * 2}, {lease * 3 / 2, lease * 2}})
-	sleep.For(s.ctx, between(s.r, limits[0], limits[1]))
+	s.rest(limits[0], limits[1])
 }
 
+func (s script) rest(least, most time.Duration) { sleep.For(s.ctx, between(s.r, least, most)) }
+
 // blink is too short for a recovery to be sure to finish.
-func (s script) blink() { sleep.For(s.ctx, between(s.r, 0, 400*time.Millisecond)) }
+func (s script) blink() { s.rest(0, 400*time.Millisecond) }
 
 func (s script) hold(repair Repair) error {
 	s.wait()
@@ -67,13 +73,20 @@ func (s script) apart(fault func() error) error {
 
 // linked plays a fault of a disk with the other disk up to date, before and after.
 func (s script) linked(fault func() error) error {
+	for _, step := range []func() error{s.awaitBoth, fault, s.awaitBoth} {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// awaitBoth waits until both disks have all mail so far.
+func (s script) awaitBoth() error {
 	if err := s.AwaitLink(s.ctx); err != nil {
 		return err
 	}
-	if err := fault(); err != nil {
-		return err
-	}
-	return s.AwaitLink(s.ctx)
+	return s.AwaitSafe(s.ctx)
 }
 
 func (s script) killBoth() error {

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 
 	"golang.org/x/sync/errgroup"
 
 	"twinbox.dev/twinbox/internal/lab/history"
+	"twinbox.dev/twinbox/internal/lab/watch"
 	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
@@ -52,6 +54,21 @@ func (c *Clients) Prepare(ctx context.Context) error {
 // AwaitLink waits until the record proves that every account's sides are linked. No fault may be in force.
 func (c *Clients) AwaitLink(ctx context.Context) error {
 	return c.settle(ctx, false, func(string) error { return nil })
+}
+
+// AwaitSafe waits until status says that all mail so far is on both disks. A link doesn't prove that: bodies follow their facts.
+func (c *Clients) AwaitSafe(ctx context.Context) error {
+	if c.Admin == "" {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, history.ConvergeLimit)
+	defer cancel()
+	start := c.record.Now()
+	err := watch.AwaitSafe(ctx, c.Admin)
+	if err == nil {
+		c.record.Add(history.Event{Op: history.Safe, Span: history.Span{Start: start, End: c.record.Now()}})
+	}
+	return err
 }
 
 // settle waits until each account is linked, and then until agreed has no complaint about it.
@@ -106,6 +123,7 @@ func EntryOf(view *history.View, m Message) history.Entry {
 
 // Finish ends a run, after all faults and changes. It waits for the sides to agree, lets
 // each cache synchronise once more, and reads every folder and body on both sides.
+// It cuts the link for that, as a side that lacks a body would read it from its peer.
 // If they never agree it reads them all the same, so that the check can say what is wrong.
 func (c *Clients) Finish(ctx context.Context, caches ...*Cache) error {
 	errs := []error{c.settle(ctx, true, func(account string) error {
@@ -133,10 +151,50 @@ func (c *Clients) Finish(ctx context.Context, caches ...*Cache) error {
 			}
 			cache.confess()
 		}
-		_, errA := c.survey(history.A, account, true)
-		_, errB := c.survey(history.B, account, true)
-		return errors.Join(errA, errB)
+		return nil
 	}))
+	errs = append(errs, c.AwaitSafe(ctx))
+	heal := func() error { return nil }
+	if c.Part != nil {
+		errs = append(errs, c.eachAccount(c.readDamaged))
+		heal = c.Part()
+	}
+	errs = append(errs, c.eachAccount(func(account string) error {
+		var both errgroup.Group // at once, as each may have a lease to wait out
+		for _, side := range history.Sides() {
+			both.Go(func() error {
+				_, err := c.survey(side, account, true)
+				return err
+			})
+		}
+		return both.Wait()
+	}))
+	return errors.Join(append(errs, heal())...)
+}
+
+// readDamaged reads whatever lay on a disk when it was damaged. Only the peer can repair that, and need not until it is read.
+func (c *Clients) readDamaged(account string) error {
+	var errs []error
+	for side, last := range c.damaged {
+		survey, err := c.survey(side, account, false)
+		errs = append(errs, err, c.Visit(side, account, func(s *Session) error {
+			for folder := range survey {
+				view, err := s.Look(folder)
+				if err != nil {
+					return err
+				}
+				for _, entry := range view.Entries {
+					if token, _ := strconv.ParseUint(entry.Message, 10, 64); token <= last {
+						err = errors.Join(err, s.Fetch(entry))
+					}
+				}
+				if err != nil {
+					return err
+				}
+			}
+			return nil
+		}))
+	}
 	return errors.Join(errs...)
 }
 

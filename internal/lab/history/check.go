@@ -15,8 +15,10 @@ const (
 	ConvergeLimit = 60 * time.Second
 	// Calm is how long after a fault a lease may still lapse because of it.
 	Calm = Lease / 2
-
-	waitLimit = 3 * time.Second
+	// WaitLimit is how long a healthy server may keep a client waiting.
+	WaitLimit = 3 * time.Second
+	// Current is how long after the link is back a side may still show a stale folder, if the account's facts can cross in a second.
+	Current = 2 * time.Second
 )
 
 // Options adapt a check to the machines that made the record.
@@ -57,9 +59,10 @@ func Check(events []Event, opts Options) *Report {
 	for _, e := range sorted {
 		if e.Op == Inject {
 			widened := *e
+			widened.Fault = cmp.Or(map[Fault]Fault{SlowDisk: BadDisk, NarrowLink: Link}[e.Fault], e.Fault) // L7 and L12
 			widened.Span = Span{e.Start.add(-opts.Skew), e.End.add(opts.Skew)}
 			faults = append(faults, &widened)
-		} else {
+		} else if e.Op != Safe {
 			accounts[e.Account] = append(accounts[e.Account], e)
 		}
 	}
@@ -131,7 +134,7 @@ func (a *account) checkService(opts Options) {
 			continue
 		}
 		a.LongestWait = max(a.LongestWait, e.Wait)
-		limit := waitLimit
+		limit := WaitLimit
 		if a.onlyPlanned(e.Span) {
 			limit = Calm // waiting out a lease would take longer
 		}

@@ -79,6 +79,7 @@ const (
 const (
 	Inject Op = "fault"  // from before a fault began until after it ended: Fault, Side, Severed, AsOf
 	Settle Op = "settle" // waited, free of faults, for an account's sides to agree
+	Safe   Op = "safe"   // status said by End that all from before Start was on both disks; it has no Account
 	Cache  Op = "cache"  // what a caching client believes at the end: Client, Folder, View
 )
 
@@ -101,13 +102,15 @@ type Fault string
 
 // Faults.
 const (
-	Link     Fault = "link"      // the sides can't talk, in one direction or both
-	Kill     Fault = "kill"      // Side crashed or lost power, and came back with its disk
-	Stop     Fault = "stop"      // Side was stopped with SIGTERM, and came back
-	Pause    Fault = "pause"     // Side was frozen
-	LoseDisk Fault = "lose-disk" // Side was down, and came back with its disk as of AsOf, or an empty one
-	BadDisk  Fault = "bad-disk"  // Side ran with a full or hung disk
-	Damage   Fault = "damage"    // bodies on Side's disk were overwritten; this permits nothing
+	Link       Fault = "link"        // the sides can't talk, in one direction or both
+	Kill       Fault = "kill"        // Side crashed or lost power, and came back with its disk
+	Stop       Fault = "stop"        // Side was stopped with SIGTERM, and came back
+	Pause      Fault = "pause"       // Side was frozen
+	LoseDisk   Fault = "lose-disk"   // Side was down, and came back with its disk as of AsOf, or an empty one
+	BadDisk    Fault = "bad-disk"    // Side ran with a full or hung disk
+	SlowDisk   Fault = "slow-disk"   // Side's disk was slow
+	NarrowLink Fault = "narrow-link" // the link could not carry all that there was to send
+	Damage     Fault = "damage"      // bodies on Side's disk were overwritten; this permits nothing
 )
 
 // Client is a kind of caching client.
@@ -162,6 +165,7 @@ type View struct {
 	Validity uint32  `json:"validity"`
 	Next     uint32  `json:"next,omitempty"`
 	ModSeq   uint64  `json:"modseq,omitempty"`
+	Exists   int     `json:"exists,omitempty"`  // what SELECT said
 	Partial  bool    `json:"partial,omitempty"` // a message's absence proves nothing
 	Entries  []Entry `json:"entries"`           // by ascending UID
 }

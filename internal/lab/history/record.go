@@ -100,9 +100,9 @@ func (e *Event) validate() error {
 		return nil
 	}
 	switch e.Fault {
-	case Link:
+	case Link, NarrowLink:
 		return nil
-	case Kill, Stop, Pause, LoseDisk, BadDisk, Damage:
+	case Kill, Stop, Pause, LoseDisk, BadDisk, SlowDisk, Damage:
 		if e.Side != A && e.Side != B {
 			return fmt.Errorf(`the fault %q needs a side, "a" or "b"`, e.Fault)
 		}

@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 
+	"twinbox.dev/twinbox/internal/lab/watch"
 	"twinbox.dev/twinbox/internal/lab/wire"
 )
 
@@ -135,6 +136,14 @@ func (p *Pair) Stop() error { return p.each((*Server).Stop) }
 // otherwise. Both sides must be running. Twinbox needs no kick, and gets none.
 func (p *Pair) Kick(ctx context.Context) error {
 	return p.each(func(s *Server) error { return s.product.kick(ctx, s) })
+}
+
+// Part cuts the link, once status says that all mail is on both disks. Only then
+// does a read prove that a side has a body: on a link it would ask its peer.
+func (p *Pair) Part(ctx context.Context) error {
+	err := watch.AwaitSafe(ctx, p.A.Admin)
+	p.Wire.Cut()
+	return err
 }
 
 // Close kills what still runs, and frees the ports.

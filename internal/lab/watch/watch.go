@@ -3,6 +3,7 @@
 package watch
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -27,6 +28,8 @@ type Side struct {
 	Linked     bool   `json:"linked"`
 	CaughtUp   bool   `json:"caught_up"`
 	Rebuilding bool   `json:"rebuilding"`
+	// Current is nil for a server whose bodies cross before their facts, and which so has only one clock.
+	Current *bool `json:"current"`
 	// WitnessClear is nil for a server whose witness keeps no such note.
 	WitnessClear *bool `json:"witness_clear"`
 	Backlog      struct {
@@ -64,6 +67,11 @@ func Await(ctx context.Context, admin string, ready func(Side) bool) error {
 			return complaint
 		}
 	}
+}
+
+// AwaitCurrent waits until status claims that every mailbox is right on both sides. Bodies may still be crossing.
+func AwaitCurrent(ctx context.Context, admin string) error {
+	return Await(ctx, admin, func(s Side) bool { return s.Linked && *cmp.Or(s.Current, &s.CaughtUp) })
 }
 
 // AwaitSafe waits until status claims that all that was done before the call is on both disks, bodies too.

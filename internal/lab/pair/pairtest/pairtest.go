@@ -56,6 +56,16 @@ func New(t testing.TB, opts pair.Options) *pair.Pair {
 	return p
 }
 
+// Part is Pair.Part, for a test.
+func Part(t testing.TB, p *pair.Pair) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), readyTimeout)
+	defer cancel()
+	if err := p.Part(ctx); err != nil {
+		t.Fatal(err)
+	}
+}
+
 // WithDefaults fills in what a test has left out.
 func WithDefaults(t testing.TB, opts pair.Options) pair.Options {
 	t.Helper()
