@@ -75,7 +75,11 @@ func TestABackupUnderLoadRestoresAServer(t *testing.T) {
 	}
 	restore(p.A)
 	must.Succeed(t, p.A.Start())
-	after := converged(t, p, user)["INBOX"]
+	var after folder
+	withoutPeer(t, p, p.A, func() { after = must.Get(survey(p.A, user))(t)["INBOX"] })
+	if both := converged(t, p, user)["INBOX"]; !maps.Equal(both.Mail, after.Mail) {
+		t.Errorf("the restored side has %v by itself, and %v with its peer", after, both)
+	}
 	expect(t, "INBOX", after.contents(), want[:len(want)-1]...)
 	if after.UIDValidity != before.UIDValidity || !maps.Equal(after.Mail, before.Mail) {
 		t.Errorf("restoring one side renumbered %v as %v", before, after)

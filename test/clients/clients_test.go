@@ -16,6 +16,7 @@ import (
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
+	"twinbox.dev/twinbox/internal/lab/watch"
 	"twinbox.dev/twinbox/internal/support/client"
 )
 
@@ -154,6 +155,20 @@ func converged(t *testing.T, p *pair.Pair, name string) map[string]folder {
 			t.Fatalf("the sides still differ:\na: %v, %v\nb: %v, %v", a, errA, b, errB)
 		}
 	}
+}
+
+// withoutPeer stops a side's peer for a check, once status says that both have all mail.
+// On a link, a side that lacks a body would read it from there.
+func withoutPeer(t *testing.T, p *pair.Pair, s *pair.Server, check func()) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	peer := p.Servers()[s.Side.Other()]
+	must.Succeed(t, watch.AwaitSafe(ctx, s.Admin))
+	must.Succeed(t, peer.Stop())
+	check()
+	must.Succeed(t, peer.Start())
+	must.Succeed(t, watch.AwaitSafe(ctx, s.Admin))
 }
 
 func expect(t *testing.T, what string, got []string, want ...string) {

@@ -160,7 +160,7 @@ func TestMbsyncDownloadsNothingAgainAfterAnImport(t *testing.T) {
 	if again := converged(t, p, user); !reflect.DeepEqual(imported, again) {
 		t.Errorf("a run with nothing to do changed %v into %v", imported, again)
 	}
-	alike(t, source, p.B)
+	withoutPeer(t, p, p.B, func() { alike(t, source, p.B) })
 	expect(t, "the tree", slices.Sorted(maps.Keys(imported)), "Drafts", "Empty", "Entw&APw-rfe", "INBOX", "Junk", "Sent", "Trash", "Work/2026")
 	var subscribed []string
 	for _, line := range login(t, p.A, user).do(`LSUB "" *`).Untagged {

@@ -53,7 +53,7 @@ func TestPostfixDeliversExactlyOnce(t *testing.T) {
 	if err := p.A.Start(); err != nil {
 		t.Fatal(err)
 	}
-	// Side a goes first: once it has all the mail it has caught up, and b has what only a held.
+	pairtest.Part(t, p)
 	for _, s := range p.Servers() {
 		dial := func() (*client.IMAP, error) { return client.DialIMAP(s.IMAP, time.Minute) }
 		for u := range users {

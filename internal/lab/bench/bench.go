@@ -56,6 +56,7 @@ type Running struct {
 	LMTP         []string `name:"lmtp" placeholder:"ADDR" help:"Their LMTP addresses."`
 	Peer         []string `placeholder:"ADDR" help:"Where each listens for its peer."`
 	Wire         []string `placeholder:"ADDR" help:"Where twinlab listens, to carry the link: each side's peer.address."`
+	Admin        string   `placeholder:"ADDR" help:"Either side's admin address, whose status says when a catch-up is current."`
 	FirstAccount int      `placeholder:"N" help:"Use accounts from uN@example.test up. They must be empty, with the password \"secret\"."`
 }
 

@@ -14,6 +14,7 @@ import (
 	"twinbox.dev/twinbox/internal/lab/load"
 	"twinbox.dev/twinbox/internal/lab/mail"
 	"twinbox.dev/twinbox/internal/lab/tally"
+	"twinbox.dev/twinbox/internal/lab/watch"
 	"twinbox.dev/twinbox/internal/lab/wire"
 	"twinbox.dev/twinbox/internal/support/client"
 )
@@ -97,6 +98,12 @@ func (c *catchup) run(ctx context.Context, r *rig) error {
 	var end mark
 	all.Go(func() error { return r.repair(running) })
 	all.Go(func() error { return l.run(running, stop, c.Live) })
+	all.Go(func() error {
+		if r.admin != "" && watch.AwaitCurrent(stop, r.admin) == nil {
+			o.current.Store(new(time.Now()))
+		}
+		return nil
+	})
 	all.Go(func() error { return o.run(stop, began, c.Opens) })
 	all.Go(func() (err error) {
 		lastUsed, err = r.awaitQuiet(running, outage, l)
@@ -114,6 +121,10 @@ func (c *catchup) run(ctx context.Context, r *rig) error {
 	r.figures.add("messages", c.Messages)
 	r.figures.add("backlog_mib", float64(began.bytes-outage.bytes)/mebibyte)
 	r.figures.add("catchup_s", took.Seconds())
+	if r.admin != "" { // what is safe is current too, even if status had yet to say so
+		r.figures.add("current_s", min(took, cmp.Or(o.current.Load(), &end.at).Sub(began.at)).Seconds())
+	}
+	r.figures.add("safe_s", took.Seconds())
 	r.figures.add("first_byte_s", o.linked.Sub(began.at).Seconds())
 	r.figures.add("last_byte_s", lastUsed.Sub(began.at).Seconds())
 	r.figures.add("live_held_s", l.heldFor.Seconds())
@@ -156,6 +167,7 @@ type opener struct {
 	backlog   mail.Token // its last message
 	bothSides bool       // have something to learn, not only b
 
+	current  atomic.Pointer[time.Time] // since when status has claimed that
 	linked   time.Time
 	took     load.Latencies
 	selected load.Latencies // the part of that until the folder was selected, before it was listed
@@ -182,6 +194,7 @@ func (o *opener) run(stop context.Context, began mark, rate float64) error {
 		}
 		var refused, stale bool
 		var listing time.Duration
+		claimed := o.current.Load() != nil
 		err := eventually(stop, 10*r.Patience, func() error {
 			err := r.session(side, account, func(c *client.IMAP) (err error) {
 				listing, err = o.look(c, account)
@@ -201,6 +214,9 @@ func (o *opener) run(stop context.Context, began mark, rate float64) error {
 		o.selected.Add(due, time.Since(due)-listing)
 		if stop.Err() != nil {
 			return nil // the servers may have been killed under it
+		}
+		if claimed && stale {
+			return fmt.Errorf("%w: status said that the pair was current, and then %s lacked mail on side %v", errWrong, r.user(account), side)
 		}
 		return err
 	})

@@ -58,15 +58,17 @@ func (c *churn) run(ctx context.Context, r *rig) error {
 	zipf, began := mail.NewZipf(c.Mailboxes), time.Now()
 	var lastOfDay []mail.Token
 	var used []diskUse
+	var outage mark
 	for day := range monthDays {
 		dawn, side := time.Now(), usualSide
 		if day == outageFrom {
 			r.takeDown()
+			outage = r.mark()
 		} else if day == outageUntil {
 			if err := r.repair(ctx); err != nil {
 				return err
 			}
-			if err := r.checkAll(ctx, r.Patience); err != nil {
+			if err := r.checkApart(ctx, outage); err != nil {
 				return err
 			}
 		}
@@ -110,7 +112,7 @@ func (c *churn) run(ctx context.Context, r *rig) error {
 	windowDays := retryDays * dayLength.Seconds() / (time.Since(began).Seconds() / monthDays)
 	r.figures.add("window_days", windowDays)
 	r.figures.addChurn(used, daily, windowDays, r.deliveredBytes.Load()/monthDays)
-	return r.note(r.checkAll(ctx, r.Patience))
+	return r.note(r.checkApart(ctx, outage))
 }
 
 // deleteUpTo checks that an inbox holds what it should, and deletes its old mail.

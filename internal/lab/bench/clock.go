@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/lab/load"
+	"twinbox.dev/twinbox/internal/lab/watch"
 )
 
 // Asking a pair whether it has caught up changes the answer: opening a mailbox
@@ -148,6 +149,40 @@ func (r *rig) prove(ctx context.Context) error {
 	}
 	return r.note(fmt.Errorf("%w\n(the link had been silent for %v; if the servers can stall that long, raise --quiet)",
 		errors.Join(wrong[:min(len(wrong), 5)]...), r.Quiet))
+}
+
+// apart runs a check with the link cut, once all mail since a mark has crossed: on a link, a side
+// that lacks a body reads it from its peer. Dovecot doesn't, and is checked as it runs.
+func (r *rig) apart(ctx context.Context, since mark, check func() error) error {
+	if r.RivalOnly {
+		return check()
+	}
+	if err := r.awaitSafe(ctx, since); err != nil {
+		return err
+	}
+	r.wire.Cut()
+	err := check()
+	r.wire.Heal()
+	if r.admin == "" {
+		return errors.Join(err, load.Sleep(ctx, stallLimit))
+	}
+	return errors.Join(err, r.awaitSafe(ctx, since))
+}
+
+// awaitSafe is for checks that are on no clock. It takes status at its word, if there is one.
+func (r *rig) awaitSafe(ctx context.Context, since mark) error {
+	if r.admin == "" {
+		_, err := r.awaitQuiet(ctx, since, nil)
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, r.Patience)
+	defer cancel()
+	return watch.AwaitSafe(ctx, r.admin)
+}
+
+// checkApart is checkAll with the link cut.
+func (r *rig) checkApart(ctx context.Context, since mark) error {
+	return r.apart(ctx, since, func() error { return r.checkAll(ctx, r.Patience) })
 }
 
 // note keeps a wrong answer for the end of the run, and returns any other error.

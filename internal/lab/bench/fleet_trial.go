@@ -118,6 +118,9 @@ func (t *trial) measure(ctx context.Context, o *outcome) (err error) {
 		return err
 	}
 	fmt.Fprintf(t.progress, "checking %d messages on both sides\n", o.Messages)
+	if err := t.part(ctx); err != nil {
+		return err
+	}
 	if err := t.check(ctx, o); err != nil || t.local == nil {
 		return err
 	}
@@ -224,6 +227,22 @@ func (m *member) readNewest(c *client.IMAP, account int) error {
 		defer m.mu.Unlock()
 		m.unsure[token] = true
 		return err
+	}
+	return nil
+}
+
+// part cuts each pair's link once its mail has crossed, so that no side can read a body from its peer.
+// A running fleet's links are its operator's to cut, during --check-after.
+func (t *trial) part(ctx context.Context) error {
+	if t.local == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, t.opts.Patience)
+	defer cancel()
+	for _, p := range t.local.Pairs {
+		if err := p.Part(ctx); err != nil {
+			return err
+		}
 	}
 	return nil
 }

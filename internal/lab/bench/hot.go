@@ -68,6 +68,7 @@ func (c *hotCase) run(ctx context.Context) error {
 		idlers = append(idlers, i)
 		idling.Go(func() { i.follow(reading) })
 	}
+	began := r.mark()
 	if err := c.deliver(ctx); err != nil {
 		return err
 	}
@@ -81,7 +82,8 @@ func (c *hotCase) run(ctx context.Context) error {
 		return err
 	}
 	unread := eventually(ctx, r.Patience, cachesMatch)
-	if err := eventually(ctx, r.Patience, func() error { return r.check(c.account) }); err != nil {
+	check := func() error { return eventually(ctx, r.Patience, func() error { return r.check(c.account) }) }
+	if err := r.apart(ctx, began, check); err != nil {
 		unread = errors.Join(unread, err)
 	} else if unread == nil {
 		unread = eventually(ctx, r.Patience, cachesMatch) // now with the final UIDs

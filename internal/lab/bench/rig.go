@@ -32,6 +32,7 @@ type rig struct {
 	pair    *pair.Pair // nil for servers that were already running
 	wire    *wire.Wire
 	imap    [2]string
+	admin   string // empty if there is no status to ask
 	sender  *load.Sender
 	tally   *tally.Tally
 	figures figures
@@ -63,7 +64,7 @@ func newRig(o Options, accounts int, progress io.Writer) (r *rig, err error) {
 	r = blankRig(o, accounts, progress)
 	var lmtp [2]string
 	if at := o.Running; at.IMAP != nil {
-		r.imap, lmtp = [2]string(at.IMAP), [2]string(at.LMTP)
+		r.imap, lmtp, r.admin = [2]string(at.IMAP), [2]string(at.LMTP), at.Admin
 		if r.wire, err = wire.NewAt([2]string(at.Wire), at.Peer[wire.A], at.Peer[wire.B]); err != nil {
 			return nil, err
 		}
@@ -75,6 +76,9 @@ func newRig(o Options, accounts int, progress io.Writer) (r *rig, err error) {
 			return nil, err
 		}
 		r.wire = r.pair.Wire
+		if !o.RivalOnly {
+			r.admin = r.pair.A.Admin
+		}
 		for side, s := range r.pair.Servers() {
 			r.imap[side], lmtp[side] = s.IMAP, s.LMTP
 		}

@@ -116,7 +116,7 @@ func (s *steady) failOver(ctx context.Context, r *rig) error {
 	if _, err := r.awaitQuiet(ctx, outage, nil); err != nil {
 		return err
 	}
-	return r.note(r.checkAll(ctx, r.Patience))
+	return r.note(r.checkApart(ctx, outage))
 }
 
 // recovery returns how long after a kill the p99 was normal again, give or take
