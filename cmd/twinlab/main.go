@@ -11,15 +11,17 @@ import (
 	"github.com/alecthomas/kong"
 
 	"twinbox.dev/twinbox/internal/lab/bench"
+	"twinbox.dev/twinbox/internal/lab/scenario"
 )
 
 // commands lists the subcommands. Each has a Run method, which may take a context.Context.
 type commands struct {
-	Sim   simCommand    `cmd:"" help:"Play random faults against the replication rules, in simulated time."`
-	Bench bench.Command `cmd:"" help:"Measure a pair, and check every answer."`
-	Chaos chaosCommand  `cmd:"" help:"Run a pair under load and faults, and check what its clients saw against each promise."`
-	Drive driveCommand  `cmd:"" help:"Put the load of chaos on a pair that is already running, and record it for check."`
-	Check checkCommand  `cmd:"" help:"Check records against each promise."`
+	Sim      simCommand       `cmd:"" help:"Play random faults against the replication rules, in simulated time."`
+	Bench    bench.Command    `cmd:"" help:"Measure a pair, and check every answer."`
+	Chaos    chaosCommand     `cmd:"" help:"Run a pair under load and faults, and check what its clients saw against each promise."`
+	Scenario scenario.Command `cmd:"" help:"Play one case of a peer that is behind, slow or silent, and hold the pair to its limits."`
+	Drive    driveCommand     `cmd:"" help:"Put the load of chaos on a pair that is already running, and record it for check."`
+	Check    checkCommand     `cmd:"" help:"Check records against each promise."`
 }
 
 func main() {

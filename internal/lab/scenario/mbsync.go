@@ -1,0 +1,138 @@
+package scenario
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"time"
+
+	"twinbox.dev/twinbox/internal/lab/chaos"
+	"twinbox.dev/twinbox/internal/lab/history"
+	"twinbox.dev/twinbox/internal/lab/mail"
+	"twinbox.dev/twinbox/internal/lab/watch"
+)
+
+const mbsyncConfig = `IMAPStore far
+Host %s
+Port %s
+User %s
+Pass %s
+SSLType None
+AuthMechs LOGIN
+
+MaildirStore near
+Path ./
+Inbox ./INBOX
+
+Channel all
+Far :far:
+Near :near:
+Patterns INBOX
+Create Near
+Sync Pull
+Expunge Near
+SyncState *
+`
+
+// crossingFor is how long the bodies cross before the link fails.
+const crossingFor = 4 * time.Second
+
+type mbsync struct {
+	Mbit     float64 `default:"10" help:"The link's width."`
+	Messages int     `default:"1000" help:"The backlog of mbsync's account."`
+}
+
+func (c *mbsync) needs() needs { return needs{accounts: 1} }
+
+// play has mbsync follow side b, which has heard of mail whose bodies it lacks when the link
+// fails. mbsync asks for no UID twice, so it never gets a message that was refused under a UID that stands.
+func (c *mbsync) play(s *stage) func(*judge) {
+	account, dir := s.Accounts[0], filepath.Join(s.Dir, "mbsync")
+	host, port, err := net.SplitHostPort(s.Sides[b].IMAP)
+	s.try(errors.Join(err, os.Mkdir(dir, 0o755)))
+	defer os.RemoveAll(dir)
+	s.try(os.WriteFile(filepath.Join(dir, "config"), fmt.Appendf(nil, mbsyncConfig, host, port, account, s.Password), 0o600))
+	sync := func() error {
+		ctx, cancel := context.WithTimeout(s.ctx, s.Patience)
+		defer cancel()
+		cmd := exec.CommandContext(ctx, "mbsync", "--config", "config", "all")
+		cmd.Dir = dir
+		if out, err := cmd.CombinedOutput(); err != nil {
+			return fmt.Errorf("mbsync: %w: %s", err, out)
+		}
+		return nil
+	}
+	const old = 10
+	s.fill(old, s.Accounts, a)
+	s.try(sync())
+	s.awaitCalm()
+
+	start := s.kill(b)
+	s.fill(c.Messages, s.Accounts, a)
+	widen := s.narrow(c.Mbit)
+	s.relink(s.comeBack(start))
+	t := s.startTraffic()
+	t.repeat(time.Second/2, func() { _ = sync() }) // it may fail now and then, so long as it ends right
+	s.sleep(crossingFor)
+	status, err := watch.Status(s.ctx, s.admin[a])
+	s.try(err)
+	heal := s.silence()
+	s.sleep(4 * history.Lease)
+	apart, _ := readMaildir(dir)
+	heal()
+	s.awaitSafe()
+	t.end()
+	widen()
+	s.try(s.AwaitLink(s.ctx))
+	s.try(sync())
+	held, err := readMaildir(dir)
+	s.try(err)
+
+	return func(j *judge) {
+		j.figure("messages", old+c.Messages)
+		j.atLeast("on_one_disk_at_the_cut", int(status[0].Backlog.Messages), 1)
+		j.figure("held_while_apart", len(apart))
+		missing, doubled, changed := 0, 0, 0
+		for _, e := range j.all.deliveries() {
+			switch copies := held[e.Message]; {
+			case len(copies) == 0:
+				missing++
+			case len(copies) > 1:
+				doubled++
+			case copies[0] != e.Sum:
+				changed++
+			}
+		}
+		j.atMost("missing", missing, 0)
+		j.atMost("doubled", doubled, 0)
+		j.atMost("changed", changed, 0)
+	}
+}
+
+// readMaildir returns, by message, the sum of each copy as it was sent.
+func readMaildir(dir string) (map[string][]string, error) {
+	paths, err := filepath.Glob(filepath.Join(dir, "INBOX", "[cn][ue][rw]", "*"))
+	if err != nil {
+		return nil, err
+	}
+	ownHeader := regexp.MustCompile("X-TUID: .{12}\n")
+	held := map[string][]string{}
+	for _, path := range paths {
+		text, err := os.ReadFile(path)
+		if err != nil {
+			return held, err
+		}
+		token, _ := mail.TokenOf(text)
+		name := strconv.FormatUint(uint64(token), 10)
+		text = bytes.ReplaceAll(ownHeader.ReplaceAll(text, nil), []byte("\n"), []byte("\r\n"))
+		held[name] = append(held[name], chaos.SumOf(text))
+	}
+	return held, nil
+}
