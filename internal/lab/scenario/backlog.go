@@ -35,7 +35,7 @@ func (c *backlog) play(s *stage) func(*judge) {
 	opens, live := min(width/3/mail.MeanSize, 100), min(width/10/mail.MeanSize, 100)
 	accounts := s.Accounts[:min(len(s.Accounts), max(1, messages/4))]
 
-	s.awaitCalm()
+	s.awaitSafe()
 	var end repair
 	took, lacking, newUIDs := []history.Side{a}, []history.Side{b}, 0
 	if c.After == "outage" {

@@ -75,7 +75,9 @@ func (s *stage) slow(side history.Side, iops int) repair {
 		func(l *chaos.Lab, side history.Side) chaos.Repair { return l.Slow(side, iops) })
 }
 
+// replaceDisk waits for the witness first, as the runbook has an operator do.
 func (s *stage) replaceDisk(side history.Side) repair {
+	s.awaitClear()
 	return s.onSide(side, history.LoseDisk, "kill %s and empty its data folder, but keep its witness", startSide,
 		func(l *chaos.Lab, side history.Side) chaos.Repair { return l.LoseDisk(side, chaos.Disk{}) })
 }

@@ -72,7 +72,7 @@ func (c *mbsync) play(s *stage) func(*judge) {
 	const old = 10
 	s.fill(old, s.Accounts, a)
 	s.try(sync())
-	s.awaitCalm()
+	s.awaitSafe()
 
 	start := s.kill(b)
 	s.fill(c.Messages, s.Accounts, a)

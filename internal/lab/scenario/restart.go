@@ -23,7 +23,7 @@ func (c *restart) play(s *stage) func(*judge) {
 	var recoveries []history.Span
 	for _, name := range c.Faults {
 		for _, side := range []history.Side{b, a} {
-			s.awaitCalm()
+			s.awaitSafe()
 			start := causes[name](side)
 			survivor := s.everyday(rate, side.Other())
 			s.sleep(c.Outage)

@@ -11,8 +11,11 @@ import (
 	"twinbox.dev/twinbox/internal/support/client"
 )
 
-// The longest keyword, and how many of those a message may have (docs/imap.md).
-const longestKeyword, mostKeywords = 255, 60
+const (
+	// The longest keyword, and how many of those a message may have (docs/imap.md).
+	longestKeyword, mostKeywords = 255, 60
+	storedKeywords               = 160
+)
 
 type size struct {
 	Of       string  `enum:"message,store,views,rebuild" default:"message" help:"message: one huge one, whose recipient polls. store: one STORE of many keywords on a whole large folder. views: an account that is huge, and full of keywords, after an outage. rebuild: a huge account, and an empty disk."`
@@ -33,14 +36,14 @@ func (c *size) play(s *stage) func(*judge) {
 	switch c.Of {
 	case "store":
 		s.large.grow(a, messages, "")
-		s.awaitCalm()
+		s.awaitSafe()
 	case "views":
-		s.awaitCalm()
+		s.awaitSafe()
 		end = s.kill(b)
 		s.large.grow(a, messages, keywords(mostKeywords, longestKeyword))
 	case "rebuild":
 		s.large.grow(a, messages, "")
-		s.awaitCalm()
+		s.awaitSafe()
 		end = s.replaceDisk(b)
 	}
 	widen := s.narrow(mbit)
@@ -64,9 +67,9 @@ func (c *size) play(s *stage) func(*judge) {
 		s.large.poll(t, b)
 	}
 	if c.Of == "store" {
-		s.say("storing %d keywords in each message", mostKeywords)
+		s.say("storing %d keywords in each message", storedKeywords)
 		s.try(s.large.session(a, func(conn *client.IMAP, _ client.Folder) error {
-			return do(conn, "STORE 1:* +FLAGS.SILENT (%s)", keywords(mostKeywords, 32))
+			return do(conn, "STORE 1:* +FLAGS.SILENT (%s)", keywords(storedKeywords, 8))
 		}))
 	}
 	s.awaitSafe()

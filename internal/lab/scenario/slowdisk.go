@@ -26,7 +26,7 @@ func (c *slowDisk) needs() needs { return needs{accounts: 200, volumes: true} }
 func (c *slowDisk) play(s *stage) func(*judge) {
 	// The slow side has clients for only a quarter of the accounts, so its mark can't be live in the others.
 	shared, others := s.Accounts[:len(s.Accounts)/4], s.Accounts[len(s.Accounts)/4:]
-	s.awaitCalm()
+	s.awaitSafe()
 	var start repair
 	if c.When == "returning" {
 		start = s.kill(b)

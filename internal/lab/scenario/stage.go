@@ -172,9 +172,8 @@ func (s *stage) awaitSafe() {
 	s.await("all mail to be on both disks", func(ctx context.Context) error { return watch.AwaitSafe(ctx, s.admin[a]) })
 }
 
-// awaitCalm waits until both disks have everything, and the witnesses are clear. No traffic may be running.
-func (s *stage) awaitCalm() {
-	s.awaitSafe()
+// awaitClear waits until status shows both witnesses as clear, if it shows them at all. No traffic may be running.
+func (s *stage) awaitClear() {
 	s.await("the witnesses to be clear", func(ctx context.Context) error {
 		return watch.Await(ctx, s.admin[a], func(side watch.Side) bool {
 			return side.Linked && (side.WitnessClear == nil || *side.WitnessClear)

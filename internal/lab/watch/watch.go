@@ -59,7 +59,8 @@ func Await(ctx context.Context, admin string, ready func(Side) bool) error {
 		case err == nil && ready(sides[0]) && ready(sides[1]):
 			return nil
 		case err == nil:
-			complaint = fmt.Errorf("status says %+v", sides)
+			said, _ := json.Marshal(sides) // it came as JSON
+			complaint = fmt.Errorf("status says %s", said)
 		case complaint == nil || ctx.Err() == nil:
 			complaint = err
 		}
