@@ -41,7 +41,7 @@ func TestTheAdminPortAsksForItsToken(t *testing.T) {
 	p := pairtest.Start(t, pair.Options{})
 	token := strings.TrimSpace(string(expect(t, p.A, "config token", 0)))
 	for _, request := range []string{
-		"POST /api/resume", "POST /api/verify", "POST /api/side", "GET /api/inspect?account=" + pair.User(0), "POST /transfer/1/ready",
+		"POST /api/resume", "POST /api/verify", "GET /api/loss", "POST /api/loss/acknowledge", "POST /api/side", "GET /api/inspect?account=" + pair.User(0), "POST /transfer/1/ready",
 		"GET /debug/pprof/", "GET /debug/pprof/heap", "GET /debug/pprof/profile?seconds=1", "GET /debug/pprof/trace?seconds=0.01",
 	} {
 		method, path, _ := strings.Cut(request, " ")

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/fleet/transfer"
 	"twinbox.dev/twinbox/internal/ops/backup"
 	"twinbox.dev/twinbox/internal/server/config"
 	"twinbox.dev/twinbox/internal/support/amount"
@@ -13,7 +14,7 @@ import (
 
 type restoreCommand struct {
 	Server  restoreServerCommand  `cmd:"" help:"Fill a stopped server's empty data folder. It then catches up from its peer."`
-	Account restoreAccountCommand `cmd:"" help:"Bring an account's deleted mail back as new messages, while the servers run."`
+	Account restoreAccountCommand `cmd:"" help:"Bring back an account's lost mail, and its deleted mail as new messages, while the servers run."`
 }
 
 type backupArg struct {
@@ -66,7 +67,7 @@ func (c restoreAccountCommand) Run() error {
 			return fmt.Errorf("%w, so mail that has yet to cross could look deleted, and come back twice: wait until `twinbox status` says OK; "+
 				"or, if one side is down and this is a backup of the other, add --alone", err)
 		}
-		missing, err := then.Missing(ctx, server, mailbox.FolderName(c.Folder))
+		missing, lacking, err := then.Missing(ctx, server, mailbox.FolderName(c.Folder))
 		if err != nil {
 			return err
 		}
@@ -75,15 +76,31 @@ func (c restoreAccountCommand) Run() error {
 			verb = "would be restored"
 		}
 		for _, m := range missing {
-			if !c.DryRun {
-				if err := then.Return(ctx, server, cmp.Or(mailbox.FolderName(c.Into), m.Folder), m.Entries); err != nil {
-					return fmt.Errorf("restoring %s: %w; running the command again adds only the rest", m.Folder, err)
-				}
+			if err := c.restore(ctx, then, server, m); err != nil {
+				return fmt.Errorf("restoring %s: %w; running the command again adds only the rest", m.Folder, err)
 			}
-			fmt.Printf("%s: %s\n", m.Folder, amount.Count(len(m.Entries), "message"))
-			total += len(m.Entries)
+			if len(m.Lost) > 0 {
+				fmt.Printf("%s: %s that neither disk had\n", m.Folder, amount.Count(len(m.Lost), "message"))
+			}
+			if len(m.Deleted) > 0 {
+				fmt.Printf("%s: %s\n", m.Folder, amount.Count(len(m.Deleted), "message"))
+			}
+			total, lacking = total+len(m.Lost)+len(m.Deleted), lacking+m.Lacking
 		}
 		fmt.Printf("%s %s from %s\n", amount.Count(total, "message"), verb, then.Dir)
+		if lacking > 0 {
+			return fmt.Errorf("this backup lacks %s too, so that mail is still missing: try another backup, or see `twinbox loss`", amount.Count(lacking, "message"))
+		}
 		return nil
 	})
+}
+
+func (c restoreAccountCommand) restore(ctx context.Context, then *backup.Account, server transfer.Client, m backup.Missing) error {
+	if c.DryRun {
+		return nil
+	}
+	if err := then.Supply(ctx, server, m.Lost); err != nil {
+		return err
+	}
+	return then.Return(ctx, server, cmp.Or(mailbox.FolderName(c.Into), m.Folder), m.Deleted)
 }

@@ -56,7 +56,7 @@ func judgeVerified(sides [2]admin.Verified) (status.Health, string) {
 	a, b := sides[0], sides[1]
 	switch {
 	case a.LostBodies+b.LostBodies > 0:
-		return status.Critical, "some mail is damaged, and the peer was away or has no good copy; if this lasts while linked, restore it from a backup"
+		return status.Critical, "some mail is damaged, and the peer was away or has no good copy; `twinbox loss` lists it"
 	case a.Error != "" || b.Error != "" || a.Skipped+b.Skipped > 0:
 		return status.Warning, "not everything was checked; run this again while the sides are linked"
 	case a.RepairedFolders+b.RepairedFolders+a.RepairedBodies+b.RepairedBodies > 0:

@@ -93,6 +93,19 @@ func (l *Ledger) Recount() []*Message {
 	return all
 }
 
+// Contents returns the bodies that the messages use, each once.
+func (l *Ledger) Contents() (ids []mailbox.ContentID) {
+	l.flushMessages()
+	seen := map[mailbox.ContentID]bool{}
+	l.scan(l.key(MessageKey), 0, func(key, value []byte) bool {
+		if m := l.decodeMessage(key, value); !m.Gone && !seen[m.Content] {
+			ids, seen[m.Content] = append(ids, m.Content), true
+		}
+		return true
+	})
+	return ids
+}
+
 // PutFact stores a message's fact, and keeps counts and its body in step with it.
 func (l *Ledger) PutFact(fact mailbox.Message, now Age) *Message {
 	m := l.Message(fact.ID)

@@ -21,13 +21,15 @@ type mail struct {
 	accounts *auth.Accounts
 }
 
-// ServeMail serves Ready, Pack, Import and Append.
+// ServeMail serves Ready, Pack, Import, Append, Inventory and Supply.
 func ServeMail(m *Mux, r *replica.Replica, accounts *auth.Accounts) {
 	s := mail{r, accounts}
 	m.Handle("ready", s.ready)
 	m.Handle("pack", s.pack)
 	m.Handle("import", s.importFolder)
 	m.Handle("append", s.append)
+	m.Handle("inventory", s.inventory)
+	m.Handle("supply", s.supply)
 }
 
 func (s mail) check(key string) error {

@@ -2,6 +2,7 @@ package imap
 
 import (
 	"errors"
+	"strings"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/frontend/backend"
@@ -58,4 +59,16 @@ func (s *session) explain(cmd command.Command, err error) string {
 		s.srv.opts.Log.Error("an IMAP command failed", "account", s.user.Name, "command", cmd.Name, "error", err)
 	}
 	return "NO [UNAVAILABLE] The server could not do that now; its log says why"
+}
+
+// mayRefuseFetch reports whether a FETCH that has failed may get a tagged answer. After a NO, mbsync takes the
+// UID for done, never asks for it again, and exits 0. So the session ends instead, unless the command is at fault,
+// the folder has gone with its UIDs, or only BINARY can't serve the message (RFC 3516, section 4.3).
+func mayRefuseFetch(err error) bool {
+	return errors.As(err, new(bad)) || errors.Is(err, mailbox.ErrGone) || errors.Is(err, message.ErrUnknownEncoding)
+}
+
+// explainBye is explain for a failure that ends the session.
+func (s *session) explainBye(cmd command.Command, err error) farewell {
+	return farewell(strings.TrimPrefix(s.explain(cmd, err), "NO "))
 }

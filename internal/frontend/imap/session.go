@@ -117,7 +117,7 @@ func (s *session) sayBye() {
 	}
 }
 
-// hangUp says BYE at once. The current command still gets its tagged response.
+// hangUp says BYE at once. The current command may still get its tagged response.
 func (s *session) hangUp(reason farewell) {
 	s.out.Linef("* BYE %s", reason)
 	s.end("")
@@ -172,6 +172,10 @@ func (s *session) answer(tag string, cmd command.Command, code string, err error
 		code = highest
 	} else if highest != "" {
 		s.out.Linef("* OK [%s] Highest", highest)
+	}
+	if cmd.Name == "FETCH" && err != nil && !mayRefuseFetch(err) {
+		s.hangUp(s.explainBye(cmd, err))
+		return
 	}
 	if errors.Is(err, mailbox.ErrGone) {
 		s.hangUp(folderGone)

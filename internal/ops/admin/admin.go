@@ -48,6 +48,8 @@ func Handler(o Options) http.Handler {
 	mux.Handle("/debug/", access.Need(access.Operator, verbs))
 	verbs.Handle("GET /api/inspect", answer(s.inspect))
 	verbs.Handle("POST /api/verify", answer(s.verify))
+	verbs.Handle("GET /api/loss", answer(s.losses))
+	verbs.Handle("POST /api/loss/acknowledge", answer(s.acknowledge))
 	verbs.Handle("POST /api/resume", answer(s.resume))
 	verbs.Handle("POST /api/declare-gone", answer(s.declareGone))
 	verbs.Handle("POST /api/reinstate", answer(s.reinstate))

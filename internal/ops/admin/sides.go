@@ -25,6 +25,7 @@ type question struct {
 	Verb    verb
 	History bool
 	Inspect inspect.Request
+	Account string // its key
 }
 
 type verb string
@@ -33,6 +34,9 @@ const (
 	statusVerb  verb = "status"
 	inspectVerb verb = "inspect"
 	verifyVerb  verb = "verify"
+
+	lossVerb        verb = "loss"
+	acknowledgeVerb verb = "acknowledge"
 )
 
 func (s *server) answerSelf(ctx context.Context, q question) (any, error) {
@@ -45,6 +49,10 @@ func (s *server) answerSelf(ctx context.Context, q question) (any, error) {
 		return inspect.Look(ctx, s.Node.Replica, q.Inspect)
 	case verifyVerb:
 		return s.Node.Verify(ctx)
+	case lossVerb:
+		return s.Node.LostMail(ctx, q.Account)
+	case acknowledgeVerb:
+		return s.Node.Acknowledge(ctx, q.Account, false)
 	}
 	return nil, fmt.Errorf("this release doesn't know %q", q.Verb)
 }

@@ -31,7 +31,7 @@ func (s *server) status(ctx context.Context, r *http.Request) (status.Pair, erro
 			sides[i] = status.Unasked(mailbox.Side(i), err)
 		}
 		if access.CallerOf(ctx).Role < access.Monitor {
-			sides[i].Backlog.Account = ""
+			sides[i].Backlog.Account, sides[i].LossNames = "", nil
 		}
 	}
 	return status.Judge(s.Pair, sides), nil

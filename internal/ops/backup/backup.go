@@ -47,12 +47,12 @@ type file struct {
 
 // Serve lets Take copy a node.
 func Serve(m *transfer.Mux, n *node.Node) {
-	m.Handle("backup", func(_ context.Context, r transfer.Reader, w *transfer.Writer) error {
+	m.Handle("backup", func(ctx context.Context, r transfer.Reader, w *transfer.Writer) error {
 		var last manifest
 		if err := r.Read(&last, nil); err != nil {
 			return err
 		}
-		return n.Backup(func(files []node.File) error {
+		return n.Backup(ctx, func(files []node.File) error {
 			var same []string
 			for _, f := range files {
 				if sent, err := send(w, f, last.Files[f.Name]); err != nil {

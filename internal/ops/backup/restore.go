@@ -17,16 +17,8 @@ import (
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/fleet/transfer"
 	"twinbox.dev/twinbox/internal/frontend/auth"
-	"twinbox.dev/twinbox/internal/frontend/backend"
-	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/storage/disk"
-	"twinbox.dev/twinbox/internal/storage/store"
 )
-
-// Check reads the backup at a path, or the newest in it, and returns its folder if no file is damaged.
-func Check(path string) (string, error) {
-	return each(path, func(_ string, content io.Reader) (file, error) { return pass(io.Discard, content) })
-}
 
 func each(path string, visit func(name string, content io.Reader) (file, error)) (string, error) {
 	dir, m, err := find(path)
@@ -91,8 +83,7 @@ type Account struct {
 	Dir    string
 	name   string
 	parcel *merge.Parcel
-	store  *store.Store
-	read   func(mailbox.ContentID) (backend.Reader, error)
+	contents
 }
 
 // OpenAccount opens one, by its key, in the backup at a path, or the newest in it.
@@ -101,43 +92,35 @@ func OpenAccount(path, name string) (a *Account, err error) {
 	if a.Dir, _, err = find(path); err != nil {
 		return nil, err
 	}
-	if a.store, err = store.OpenBackup(vfs.Default, a.Dir); err != nil {
+	if a.contents, err = open(a.Dir); err != nil {
 		return nil, err
 	}
-	if a.read, err = body.OpenBackup(vfs.Default, a.store.BodyDir(), a.store.DB()); err == nil {
-		// As if alone, so that mail which had no number yet is in the views too.
-		then := merge.Account{Ledger: ledger.Open(a.store.Account(name), 1), Alone: true}
-		a.parcel, _ = then.Pack(&merge.Parcel{})
-		err = a.store.Err()
-	}
-	if err != nil {
+	// As if alone, so that mail which had no number yet is in the views too.
+	then := merge.Account{Ledger: ledger.Open(a.store.Account(name), 1), Alone: true}
+	a.parcel, _ = then.Pack(&merge.Parcel{})
+	if err := a.store.Err(); err != nil {
 		return nil, errors.Join(err, a.Close())
 	}
 	return a, nil
 }
 
-// Close closes the backup.
-func (a *Account) Close() error { return a.store.DB().Close() }
-
-// Missing is the messages of a folder that an account no longer has.
+// Missing is the messages of a folder in the backup that an account no longer has whole.
 type Missing struct {
 	Folder  string
-	Entries []mailbox.Entry
+	Deleted []mailbox.Entry
+	Lost    []mailbox.Entry // these are still in the account, but neither disk has their bytes
+	Lacking int             // how many more there are of either kind, whose bytes the backup lacks too
 }
 
-// Missing compares the account, or only one folder of it, with its present state. A message counts as present if
-// any folder has its bytes, so what the user has only moved stays where it is, and a second restore adds nothing.
-func (a *Account) Missing(ctx context.Context, server transfer.Client, only string) (missing []Missing, err error) {
-	var now merge.Parcel
-	if err := server.Pack(ctx, a.name, &now, nil); err != nil {
-		return nil, err
+// Missing compares the account, or only one folder of it, with its present state. A message counts as present if any
+// of the account's has its bytes, so what the user has only moved stays where it is, and a second restore adds nothing.
+// It also returns how many lost bodies this backup knows nothing of.
+func (a *Account) Missing(ctx context.Context, server transfer.Client, only string) (missing []Missing, unknown int, err error) {
+	now, err := server.Inventory(ctx, a.name)
+	if err != nil {
+		return nil, 0, err
 	}
-	present := map[mailbox.ContentID]bool{}
-	for _, f := range now.Folders {
-		for _, e := range f.Entries {
-			present[e.Content] = true
-		}
-	}
+	used, lost, neverSeen := setOf(now.Used), setOf(now.Lacking), setOf(now.Lacking)
 	var names []string // of the folders that have mail
 	for _, f := range a.parcel.Folders {
 		if len(f.Entries) > 0 {
@@ -145,42 +128,76 @@ func (a *Account) Missing(ctx context.Context, server transfer.Client, only stri
 		}
 		m := Missing{Folder: f.LastName}
 		for _, e := range f.Entries {
-			if !present[e.Content] {
+			if delete(neverSeen, e.Content); used[e.Content] && !lost[e.Content] || only != "" && only != m.Folder {
+				continue
+			}
+			switch lacks, err := a.bodies.Lacks(e.Content); {
+			case err != nil:
+				return nil, 0, err
+			case lacks:
+				m.Lacking++
+			case used[e.Content]:
+				m.Lost = append(m.Lost, e)
+			default:
 				e.Flags = slices.DeleteFunc(e.Flags, func(flag string) bool { return flag == mailbox.Deleted })
-				m.Entries = append(m.Entries, e)
+				m.Deleted = append(m.Deleted, e)
 			}
 		}
-		if len(m.Entries) > 0 && (only == "" || only == m.Folder) {
+		if len(m.Deleted)+len(m.Lost)+m.Lacking > 0 {
 			missing = append(missing, m)
 		}
 	}
 	if len(names) == 0 {
-		return nil, fmt.Errorf("%s holds no mail of %s; is it a backup of the pair that had the account then?", a.Dir, auth.NameOf(a.name))
+		return nil, 0, fmt.Errorf("%s holds no mail of %s; is it a backup of the pair that had the account then?", a.Dir, auth.NameOf(a.name))
 	} else if only != "" && !slices.Contains(names, only) {
-		return nil, fmt.Errorf("%s has no mail in a folder %q, only in %q", a.Dir, only, slices.Sorted(slices.Values(names)))
+		return nil, 0, fmt.Errorf("%s has no mail in a folder %q, only in %q", a.Dir, only, slices.Sorted(slices.Values(names)))
 	}
-	return missing, nil
+	return missing, len(neverSeen), nil
 }
 
-// Return adds missing messages to a folder, as new ones: their old UIDs can't be used again.
-func (a *Account) Return(ctx context.Context, server transfer.Client, folder string, entries []mailbox.Entry) error {
-	const batchSize = 256
+func setOf(ids []mailbox.ContentID) map[mailbox.ContentID]bool {
+	set := make(map[mailbox.ContentID]bool, len(ids))
+	for _, id := range ids {
+		set[id] = true
+	}
+	return set
+}
+
+// batchSize is how many messages go to the server in one call.
+const batchSize = 256
+
+// Supply gives a server the bytes of lost messages, which stay the messages that they were.
+func (a *Account) Supply(ctx context.Context, server transfer.Client, entries []mailbox.Entry) error {
 	for batch := range slices.Chunk(entries, batchSize) {
-		err := server.Append(ctx, a.name, folder, batch, func(w *transfer.Writer) error {
-			for _, e := range batch {
-				content, err := a.read(e.Content)
-				if err == nil {
-					err = errors.Join(w.File("message", e.Size, io.NewSectionReader(content, 0, e.Size)), content.Close())
-				}
-				if err != nil {
-					return err
-				}
-			}
-			return nil
-		})
-		if err != nil {
+		if err := server.Supply(ctx, a.writing(batch)); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// Return adds deleted messages to a folder, as new ones: their old UIDs can't be used again.
+func (a *Account) Return(ctx context.Context, server transfer.Client, folder string, entries []mailbox.Entry) error {
+	for batch := range slices.Chunk(entries, batchSize) {
+		if err := server.Append(ctx, a.name, folder, batch, a.writing(batch)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// writing returns a function that writes the entries' bytes.
+func (a *Account) writing(entries []mailbox.Entry) func(*transfer.Writer) error {
+	return func(w *transfer.Writer) error {
+		for _, e := range entries {
+			content, err := a.bodies.Read(e.Content)
+			if err == nil {
+				err = errors.Join(w.File("message", e.Size, io.NewSectionReader(content, 0, e.Size)), content.Close())
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	}
 }

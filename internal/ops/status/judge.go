@@ -115,9 +115,14 @@ func (p *Pair) judgeSide(s Side) {
 	if s.Stalled > stalledAfter {
 		p.note(Critical, "side %s has been waiting for its disk for %v", s.Side, s.Stalled)
 	}
-	if s.LostBodies > 0 {
-		p.note(Critical, "side %s has %s that the peer could not replace: run `twinbox verify` while linked, and then restore from a backup",
-			s.Side, amount.Count(s.LostBodies, "damaged message"))
+	switch whose := amount.Some(s.LossNames, s.LossAccounts, "account"); {
+	case s.LostBodies > 0:
+		p.note(Critical, "side %s has %s that the peer could not replace, in %s: see `twinbox loss`, and restore them from a backup or acknowledge the loss",
+			s.Side, amount.Count(s.LostBodies, "damaged message"), whose)
+	case s.DamagedBodies > 0:
+		p.note(Warning, "side %s is fetching %s from its peer, in %s: check its disk", s.Side, amount.Count(s.DamagedBodies, "damaged message"), whose)
+	case s.Checking:
+		p.note(Warning, "side %s is still checking that it has all its mail", s.Side)
 	}
 	switch b := s.Backlog; {
 	case !s.Linked && b.Messages > 0 && b.Oldest > exposedAfter:

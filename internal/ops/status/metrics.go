@@ -87,7 +87,7 @@ func gauges(s Side) []value {
 		{"stored_bytes", float64(s.Stored), "Bodies on disk, with those that have yet to be collected."},
 		{"disk_full", bit(s.DiskFull), "1 while deliveries are deferred for want of space."},
 		{"disk_stalled_seconds", float64(s.Stalled), "How long the sync that is under way has taken."},
-		{"lost_bodies", float64(s.LostBodies), "Damaged bodies that the last scrub could not fetch from the peer."},
+		{"lost_bodies", float64(s.LostBodies), "Bodies that are lost on both sides, or damaged here while the peer is away."},
 	}
 }
 
@@ -97,7 +97,7 @@ func counters(s replica.Status) []value {
 		{"duplicates_dropped_total", float64(s.Duplicates), "Deliveries that got a 250 and made no message, as the same had come within the retry window."},
 		{"links_total", float64(s.Links), "Times that the sides have linked."},
 		{"repaired_folders_total", float64(s.RepairedFolders), "Folders that differed between the sides, and got a new UIDVALIDITY."},
-		{"repaired_bodies_total", float64(s.RepairedBodies), "Damaged or missing bodies that were fetched from the peer."},
+		{"repaired_bodies_total", float64(s.RepairedBodies), "Damaged or lost bodies that have a good copy again."},
 		{"reclaimed_bytes_total", float64(s.Bodies.Reclaimed), "Disk that collection has given back."},
 	}
 }

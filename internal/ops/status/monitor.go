@@ -20,6 +20,8 @@ const (
 	scanRest = 200
 	// A change without a body takes about as long to cross as this many bytes of one.
 	changeBytes = 4 << 10
+	// Of the accounts that have lost mail. `twinbox loss` lists the rest.
+	namesShown = 10
 )
 
 // Monitor watches a running side. Asking it never touches the disk, which may be what is wrong.
@@ -156,8 +158,16 @@ func (m *Monitor) Side(withHistory bool) Side {
 		Linked: s.Linked, For: seconds(time.Since(s.Since)), CaughtUp: s.CaughtUp,
 		Ready: s.Ready, Refilling: !disk.Rebuilt && !disk.Whole && !disk.Resumed, Rebuilding: s.Rebuilding,
 		AwaitsDisk: disk.Awaits != 0, Replaced: disk.Replaced, WitnessClear: disk.Clear, PeerGone: disk.PeerGone, MetadataDamaged: m.node.Recovering(),
-		Stored: s.Bodies.Bytes, DiskFull: s.Bodies.Full, Stalled: seconds(m.node.Stalled()), LostBodies: s.LostBodies,
+		Stored: s.Bodies.Bytes, DiskFull: s.Bodies.Full, Stalled: seconds(m.node.Stalled()),
 		Duplicates: s.Duplicates,
+		LostBodies: s.Losses.Lost, DamagedBodies: s.Losses.Damaged, Checking: s.Checking,
+		LossAccounts: len(s.Losses.Accounts),
+	}
+	for _, key := range s.Losses.Accounts[:min(namesShown, len(s.Losses.Accounts))] {
+		side.LossNames = append(side.LossNames, auth.NameOf(key))
+	}
+	if !s.Linked {
+		side.LostBodies, side.DamagedBodies = side.LostBodies+side.DamagedBodies, 0
 	}
 	if s.Trouble != nil {
 		side.Trouble = s.Trouble.Error()

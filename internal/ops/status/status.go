@@ -54,11 +54,18 @@ type Side struct {
 
 	Duplicates int64 `json:"duplicates_dropped"` // since the start
 
-	Stored     int64   `json:"stored_bytes"`
-	Growth     float64 `json:"stored_bytes_per_second"`
-	DiskFull   bool    `json:"disk_full"`
-	Stalled    Seconds `json:"disk_stalled_seconds"`
-	LostBodies int64   `json:"lost_bodies"`
+	Stored   int64   `json:"stored_bytes"`
+	Growth   float64 `json:"stored_bytes_per_second"`
+	DiskFull bool    `json:"disk_full"`
+	Stalled  Seconds `json:"disk_stalled_seconds"`
+
+	// LostBodies can't be had from either side, or are damaged here while the peer is away. DamagedBodies are being fetched from it.
+	LostBodies    int64    `json:"lost_bodies"`
+	DamagedBodies int64    `json:"damaged_bodies"`
+	LossAccounts  int      `json:"loss_accounts"`                // how many have either
+	LossNames     []string `json:"loss_account_names,omitempty"` // the first few
+	// Checking says that those may be too low, for a moment after the start or after damage is found.
+	Checking bool `json:"checking,omitempty"`
 
 	// Warnings are of secrets that lie open. They leave the pair's health as it is, since mail is safe and flows.
 	Warnings []string `json:"warnings,omitempty"`

@@ -15,6 +15,7 @@ import (
 	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/storage/segment"
 	"twinbox.dev/twinbox/internal/support/bufferpool"
+	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
 const (
@@ -36,6 +37,8 @@ const (
 	// A record longer than body.Small crosses in parts, between other bodies; the tracks send maxLarge of them at once.
 	partSize = 256 << 10
 	maxLarge = 16
+	// retryPause is how long a body that can't be read for the moment waits for the next try.
+	retryPause = time.Second
 	// maxQueued is far more than a receiver asks for at once.
 	maxQueued = 16 * maxWanted
 )
@@ -244,9 +247,23 @@ func (s *sender) sendRun(o job, run body.Run) {
 		err := s.bodies.Load(id, func(record []byte) { send([]body.Loaded{{ID: id, Bytes: record}}) })
 		if errors.Is(err, body.ErrLarge) {
 			s.tasks.Go(func() { s.sendLarge(o, id) })
-		} else if err != nil && s.claim(id) {
-			_ = s.send(o, s.stream(o, 0), kindAbsent, id, nil)
+		} else if err != nil {
+			s.failed(o, id, err)
 		}
+	}
+}
+
+// failed follows an error in reading a body. The peer takes kindAbsent to mean
+// that the body is lost, so trouble that may pass, such as a lack of descriptors, is waited out.
+func (s *sender) failed(o job, id mailbox.ContentID, err error) {
+	if !body.Absent(err) {
+		s.tasks.Go(func() {
+			if sleep.For(s.ctx, retryPause) {
+				s.sendRun(o, body.Run{IDs: []mailbox.ContentID{id}})
+			}
+		})
+	} else if s.claim(id) {
+		_ = s.send(o, s.stream(o, 0), kindAbsent, id, nil)
 	}
 }
 
@@ -333,17 +350,21 @@ func (s *sender) send(o job, stream *peer.Stream, k kind, id mailbox.ContentID, 
 func (s *sender) sendLarge(o job, id mailbox.ContentID) {
 	o.large <- struct{}{}
 	defer func() { <-o.large }()
-	if stream := s.spread.pick(0); s.ctx.Err() == nil && s.claim(id) && s.sendParts(o, stream, id) != nil {
+	if s.ctx.Err() != nil {
+		return
+	}
+	record, err := s.bodies.Export(id)
+	if err != nil {
+		s.failed(o, id, err)
+		return
+	}
+	defer record.Close()
+	if stream := s.spread.pick(0); s.claim(id) && s.sendParts(o, stream, id, record) != nil {
 		_ = s.send(o, stream, kindAbsent, id, nil)
 	}
 }
 
-func (s *sender) sendParts(o job, stream *peer.Stream, id mailbox.ContentID) error {
-	record, err := s.bodies.Export(id)
-	if err != nil {
-		return err
-	}
-	defer record.Close()
+func (s *sender) sendParts(o job, stream *peer.Stream, id mailbox.ContentID, record *body.Record) error {
 	buffer := bufferpool.Get(partSize)
 	defer bufferpool.Put(buffer)
 	for offset := int64(0); offset < record.Size(); {

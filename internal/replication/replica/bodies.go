@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -39,7 +37,7 @@ func contentsOf(entries []mailbox.Entry) []mailbox.ContentID {
 func (r *Replica) Read(ctx context.Context, id mailbox.ContentID) (backend.Reader, error) {
 	b := &repairingReader{r: r, ctx: ctx, id: id}
 	opened, err := r.opts.Bodies.Read(id)
-	if needsRepairing(err) {
+	if body.Absent(err) {
 		opened, err = b.repair(err)
 	}
 	if err != nil {
@@ -57,13 +55,9 @@ type repairingReader struct {
 	opened backend.Reader
 }
 
-func needsRepairing(err error) bool {
-	return errors.Is(err, body.ErrDamaged) || errors.Is(err, body.ErrMissing)
-}
-
 func (b *repairingReader) ReadAt(p []byte, offset int64) (int, error) {
 	n, err := b.opened.ReadAt(p, offset)
-	if !needsRepairing(err) {
+	if !body.Absent(err) {
 		return n, err
 	}
 	repaired, err := b.repair(err)
@@ -78,52 +72,33 @@ func (b *repairingReader) ReadAt(p []byte, offset int64) (int, error) {
 func (b *repairingReader) Close() error { return b.opened.Close() }
 
 func (b *repairingReader) repair(cause error) (backend.Reader, error) {
-	ctx, cancel := context.WithTimeout(b.ctx, b.r.lease.Patience())
-	defer cancel()
-	if b.r.repair(ctx, b.id) {
-		return b.r.opts.Bodies.Read(b.id)
+	if err := b.r.obtain(b.ctx, b.id, true); err != nil {
+		return nil, fmt.Errorf("%w (%w, and %w)", backend.ErrUnavailable, cause, err)
 	}
-	return nil, fmt.Errorf("%w (%w)", backend.ErrUnavailable, cause)
+	return b.r.opts.Bodies.Read(b.id)
 }
 
-// repair fetches a body from the peer. If it can't now, it tries again later.
-func (r *Replica) repair(ctx context.Context, id mailbox.ContentID) bool {
-	if l := r.state.Load().link; l != nil {
-		// The scrub, a reader and keepRepairing may all come for one body, and it counts once.
-		_, shared := r.repairing.LoadOrStore(id, nil)
-		if !shared {
-			defer r.repairing.Delete(id)
-		}
-		lost, _ := r.opts.Bodies.Lost(id) // it is only for the count
-		pins, err := l.carrier.Fetch(ctx, []mailbox.ContentID{id}, 0, true)
-		defer body.ReleaseAll(pins)
-		if err == nil && pins[0] != nil && r.store.Sync() == nil { // or a crash would go back to the damaged copy
-			if lost && !shared {
-				r.counts.repaired.Add(1)
-				r.log.Warn("fetched a damaged or missing body from the peer", "content", id)
-			}
-			return true
-		}
-	}
-	r.lost.add(id)
-	return false
-}
+var errPeerLacks = errors.New("the peer has no sound copy either")
 
-// keepRepairing asks again for as long as a body is wanted, since the peer's trouble in reading it may pass.
-func (l *link) keepRepairing() {
-	const pause = 8 // lease times
-	for {
-		for _, id := range l.r.lost.takeAll() {
-			if lost, err := l.r.opts.Bodies.Lost(id); lost || err != nil {
-				l.r.repair(l.ctx, id)
-			}
-		}
-		select {
-		case <-time.After(pause * l.r.opts.Lease):
-		case <-l.Done():
-			return
-		}
+// obtain pulls one body. It waits for as long as the link lives.
+func (r *Replica) obtain(ctx context.Context, id mailbox.ContentID, urgent bool) error {
+	l := r.state.Load().link
+	if l == nil {
+		return ErrApart
 	}
+	damaged := r.opts.Bodies.Listed(id)
+	pins, err := l.pull(ctx, []mailbox.ContentID{id}, 0, urgent)
+	defer body.ReleaseAll(pins)
+	switch {
+	case err != nil:
+		return err
+	case pins[0] == nil:
+		return errPeerLacks
+	case damaged:
+		r.log.Warn("fetched a damaged or missing body from the peer", "content", id)
+		return r.store.Sync() // or a crash would go back to the damaged copy
+	}
+	return nil
 }
 
 // spare keeps bodies that no message names yet from being collected.
@@ -167,30 +142,4 @@ func (r *Replica) spareBodies() {
 		r.opts.Bodies.Resume()
 	}
 	r.spare.paused = pause
-}
-
-// lostBodies is the bodies to ask the peer for.
-// It is only a short cut: the scrub finds those that don't fit.
-type lostBodies struct {
-	mu  sync.Mutex
-	ids map[mailbox.ContentID]struct{}
-}
-
-func (l *lostBodies) add(id mailbox.ContentID) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.ids == nil {
-		l.ids = map[mailbox.ContentID]struct{}{}
-	}
-	if len(l.ids) < 10_000 {
-		l.ids[id] = struct{}{}
-	}
-}
-
-func (l *lostBodies) takeAll() []mailbox.ContentID {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	ids := slices.Collect(maps.Keys(l.ids))
-	l.ids = nil
-	return ids
 }

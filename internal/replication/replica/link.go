@@ -192,12 +192,15 @@ const (
 	callOperator     = iota
 	callRipe         // then names, each ended by a NUL
 	callBackfillOver // answered once it is
+	callRepair       // answered once the lost bodies have been asked for again
 )
 
 func (l *link) answer(ctx context.Context, request []byte) ([]byte, error) {
 	switch {
 	case len(request) == 0:
 		return nil, codec.ErrMalformed
+	case request[0] == callRepair:
+		return nil, l.answerRepair(ctx)
 	case request[0] == callRipe:
 		return l.backfill.answerRipe(ctx, request[1:])
 	case request[0] == callBackfillOver:

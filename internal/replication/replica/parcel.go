@@ -133,7 +133,7 @@ func (r *Replica) Keep(ctx context.Context, from io.Reader) (*body.Pin, error) {
 // Hold pins a body, after fetching it from the peer if our copy is damaged or missing.
 func (r *Replica) Hold(ctx context.Context, id mailbox.ContentID) (*body.Pin, error) {
 	pin, ok := r.opts.Bodies.Hold(id)
-	if !ok && r.repair(ctx, id) {
+	if !ok && r.obtain(ctx, id, true) == nil {
 		pin, ok = r.opts.Bodies.Hold(id)
 	}
 	if !ok {

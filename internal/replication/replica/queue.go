@@ -149,7 +149,7 @@ func (l *link) take(a *account, messages []*protocol.Message, ids []mailbox.Cont
 		for i, pin := range pins {
 			if pin == nil {
 				// It was deleted meanwhile, or the peer can't read it. It counts as lost once the fact is here.
-				defer l.r.lost.add(ids[i])
+				defer l.r.lose(ids[i])
 			}
 		}
 	}

@@ -46,15 +46,14 @@ type Replica struct {
 	diskMu  sync.Mutex   // for changing the disk's record, and state to match
 	surveys sync.RWMutex // held for reading while a snapshot of the store is open
 
-	spare     spare
-	lost      lostBodies
-	repairing sync.Map // of the content ids that are being fetched again
-	counts    counts
-	hooks     hooks
-	met       atomic.Pointer[context.Context] // of the last link on which the disks met
-	linkErr   atomic.Pointer[error]
-	gaveUp    atomic.Int64 // the Moment at which a client ended this link, or 0
-	wasLoose  bool         // the last link; only keepLinked uses it
+	spare    spare
+	losses   losses
+	counts   counts
+	hooks    hooks
+	met      atomic.Pointer[context.Context] // of the last link on which the disks met
+	linkErr  atomic.Pointer[error]
+	gaveUp   atomic.Int64 // the Moment at which a client ended this link, or 0
+	wasLoose bool         // the last link; only keepLinked uses it
 
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -90,6 +89,7 @@ func Start(o Options) *Replica {
 	disk := r.store.Disk()
 	r.setDisk(disk)
 	r.explainDisk(disk)
+	r.startLosses()
 	o.Peer.OnVisit(r.host)
 	r.workers.Go(r.keepVisiting)
 	r.workers.Go(r.keepLinked)

@@ -9,7 +9,7 @@ import (
 	"twinbox.dev/twinbox/internal/storage/store"
 )
 
-type counts struct{ deliveries, retries, links, repairs, repaired, lostBodies atomic.Int64 }
+type counts struct{ deliveries, retries, links, repairs, repaired atomic.Int64 }
 
 // Status is how a side stands.
 type Status struct {
@@ -33,8 +33,10 @@ type Status struct {
 	Deliveries, Links, RepairedFolders, RepairedBodies int64
 	// Duplicates is how many of the Deliveries were retries, and made no message.
 	Duplicates int64
-	// LostBodies is how many the last scrub could not repair.
-	LostBodies int64
+
+	Losses LossSummary
+	// Checking says that Losses may lack something: the files have yet to be checked, or damage has only just been found.
+	Checking bool
 }
 
 // Status is cheap.
@@ -45,8 +47,9 @@ func (r *Replica) Status() Status {
 		CaughtUp: s.caughtUp(), Rebuilding: !s.self.Rebuilt && (s.self.Base != 0 || s.self.Old),
 		Backlog: r.store.Queue(), Bodies: r.opts.Bodies.Stats(), Duplicates: r.counts.retries.Load(),
 		Deliveries: r.counts.deliveries.Load(), Links: r.counts.links.Load(), RepairedFolders: r.counts.repairs.Load(),
-		RepairedBodies: r.counts.repaired.Load(), LostBodies: r.counts.lostBodies.Load(),
+		RepairedBodies: r.counts.repaired.Load(), Losses: *r.losses.summary.Load(),
 	}
+	status.Checking = status.Bodies.Unchecked || status.Bodies.LossVersion > status.Losses.version
 	if status.Uncrossed = status.Backlog.Bytes; status.Linked && !status.CaughtUp {
 		if planned := s.link.backfill.bytes.Load(); planned > 0 {
 			status.Uncrossed = min(status.Uncrossed, max(0, planned-s.link.carrier.Sent()))

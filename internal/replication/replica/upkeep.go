@@ -1,18 +1,12 @@
 package replica
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"math/rand/v2"
 	"slices"
-	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"twinbox.dev/twinbox/internal/core/ledger"
-	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/storage/store"
 )
 
@@ -59,84 +53,6 @@ func (r *Replica) expire(before ledger.Age) error {
 			page = page[n:]
 		}
 	}
-}
-
-// Findings is the outcome of a scrub.
-type Findings struct {
-	Accounts        int64 `json:"accounts"`         // compared with the peer
-	Skipped         int64 `json:"skipped"`          // not compared, for want of the peer
-	RepairedFolders int64 `json:"repaired_folders"` // differed, and now have a new UIDVALIDITY
-	RepairedBodies  int64 `json:"repaired_bodies"`  // damaged or missing, and fetched from the peer
-	LostBodies      int64 `json:"lost_bodies"`      // the same, but the peer had no copy or was away
-}
-
-// The background scrub leaves the disk to live mail.
-const (
-	scrubBytesPerSecond = 8 << 20
-	scrubPause          = 10 * time.Millisecond // after each account
-)
-
-func (r *Replica) scrub() {
-	// The first comes early, or a server that restarts often would never have one.
-	for pause := rand.N(r.opts.ScrubInterval/2) + r.opts.ScrubInterval/16; r.sleep(pause); pause = r.opts.ScrubInterval {
-		found, err := r.verify(r.ctx, true)
-		switch {
-		case r.ctx.Err() != nil:
-		case err != nil || found.LostBodies > 0:
-			r.log.Error("the scrub found trouble", "findings", found, "error", err)
-		default:
-			r.log.Info("scrubbed", "findings", found)
-		}
-	}
-}
-
-// Verify checks every body on this side against its content id, and compares every
-// account that has records here with the peer's copy. It repairs what it can.
-func (r *Replica) Verify(ctx context.Context) (Findings, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer context.AfterFunc(r.ctx, cancel)()
-	if !r.enlist() {
-		return Findings{}, store.ErrClosed
-	}
-	defer r.workers.Done()
-	return r.verify(ctx, false)
-}
-
-func (r *Replica) verify(ctx context.Context, gently bool) (Findings, error) {
-	if err := r.store.Check(ctx); err != nil {
-		return Findings{}, err
-	}
-	var compared, skipped, repaired, lost atomic.Int64
-	repairs := r.counts.repairs.Load()
-	var pace int64
-	var group errgroup.Group
-	if group.SetLimit(64); gently {
-		pace = scrubBytesPerSecond
-	}
-	err := each(ctx, r.store.Accounts, func(q store.Queued) error {
-		if gently {
-			r.sleep(scrubPause)
-		}
-		group.Go(func() error {
-			if r.audit(ctx, q.Account) {
-				compared.Add(1)
-			} else {
-				skipped.Add(1)
-			}
-			return nil
-		})
-		return ctx.Err()
-	})
-	err = cmp.Or(err, group.Wait(), r.opts.Bodies.Scrub(ctx, pace, func(id mailbox.ContentID) {
-		if r.repair(ctx, id) {
-			repaired.Add(1)
-		} else {
-			lost.Add(1)
-		}
-	}))
-	r.counts.lostBodies.Store(lost.Load())
-	return Findings{compared.Load(), skipped.Load(), r.counts.repairs.Load() - repairs, repaired.Load(), lost.Load()}, err
 }
 
 // audit compares one account with the peer's copy, and reports whether it could.

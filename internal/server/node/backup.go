@@ -1,11 +1,15 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"path"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinbox.dev/twinbox/internal/storage/body"
+	"twinbox.dev/twinbox/internal/storage/store"
 )
 
 // ErrBackingUp means that another backup is running.
@@ -22,7 +26,7 @@ type File struct {
 
 // Backup calls use with the files of a data folder that is this one as it stands now. Mail flows
 // meanwhile, but the space of deleted mail isn't freed.
-func (n *Node) Backup(use func([]File) error) error {
+func (n *Node) Backup(ctx context.Context, use func([]File) error) error {
 	if !n.backingUp.TryLock() {
 		return ErrBackingUp
 	}
@@ -38,6 +42,9 @@ func (n *Node) Backup(use func([]File) error) error {
 		return err
 	}
 	defer n.fs.RemoveAll(dir) // or else the next backup does
+	if err := n.fill(ctx, dir); err != nil {
+		return err
+	}
 	files, err := n.files(dir, "", false)
 	for _, name := range n.bodies.Seal() {
 		if err != nil {
@@ -46,13 +53,33 @@ func (n *Node) Backup(use func([]File) error) error {
 		var more []File
 		more, err = n.files(n.fs.PathJoin(n.store.BodyDir(), name), path.Join(n.fs.PathBase(n.store.BodyDir()), name), true)
 		if files = append(files, more...); errors.Is(err, fs.ErrNotExist) {
-			err = nil // lost: the scrub fetches its bodies again, and the rest is still worth saving
+			err = nil // lost just now: the command will say so, and the rest is still worth saving
 		}
 	}
 	if err != nil {
 		return err
 	}
 	return use(files)
+}
+
+// fill waits for the bodies that a checkpoint uses and this disk lacks, if the peer can send them.
+func (n *Node) fill(ctx context.Context, dir string) error {
+	checkpoint, err := store.OpenBackup(n.fs, dir)
+	if err != nil {
+		return err
+	}
+	ids, err := body.Unfilled(ctx, checkpoint.DB())
+	if err = errors.Join(err, checkpoint.DB().Close()); err != nil {
+		return err
+	}
+	if lacking, err := n.Gather(ctx, ids); err != nil || len(lacking) == len(ids) {
+		return err
+	}
+	if checkpoint, err = store.AmendCheckpoint(n.fs, dir); err != nil {
+		return err
+	}
+	err = n.bodies.Fill(checkpoint.DB(), ids)
+	return errors.Join(err, checkpoint.DB().Close())
 }
 
 // files lists a file, or all in a folder.

@@ -298,7 +298,7 @@ func TestABackupOfDamagedMetadataFails(t *testing.T) {
 		r.restart(b, r.sides[b].disk)
 		r.settle()
 		r.spoil(r.sides[b].disk, r.files(r.sides[b].disk, "/data/meta/*.sst")[0], flipAt(10))
-		if err := r.sides[b].Backup(func([]node.File) error { return nil }); !errors.Is(err, store.ErrDamaged) {
+		if err := r.sides[b].Backup(r.t.Context(), func([]node.File) error { return nil }); !errors.Is(err, store.ErrDamaged) {
 			t.Errorf("the backup gave %v", err)
 		}
 		r.findDamage()

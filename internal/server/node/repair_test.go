@@ -30,7 +30,7 @@ func (r *rig) damageBody(side int, account, name string) {
 		if at := bytes.Index(data, []byte(text[len(text)-32:])); at >= 0 {
 			_, err = file.WriteAt(make([]byte, 32), int64(at))
 		}
-		r.must(errors.Join(err, file.Close()))
+		r.must(errors.Join(err, file.Sync(), file.Close()))
 	}
 }
 

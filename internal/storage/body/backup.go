@@ -1,7 +1,10 @@
 package body
 
 import (
+	"context"
+	"errors"
 	"log/slog"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,9 +18,78 @@ import (
 // They stay for as long as collection is paused.
 func (s *Store) Seal() []string { return s.segments.SealAll() }
 
-// OpenBackup returns Read for a copy of a store.
-func OpenBackup(fs vfs.FS, dir string, db *pebble.DB) (func(mailbox.ContentID) (backend.Reader, error), error) {
+// Unfilled returns the bodies that a checkpoint of the database uses, and of which it knows no good copy.
+func Unfilled(ctx context.Context, checkpoint *pebble.DB) (ids []mailbox.ContentID, err error) {
+	err = (&Store{db: checkpoint}).eachUsed(ctx, mailbox.ContentID{}, func(it item) error {
+		if !it.stored || it.damaged {
+			ids = append(ids, it.id)
+		}
+		return nil
+	})
+	return ids, err
+}
+
+// Fill tells a checkpoint where those of the bodies are that have come since it was made.
+func (s *Store) Fill(checkpoint *pebble.DB, ids []mailbox.ContentID) error {
+	for some := range slices.Chunk(ids, lossPage) {
+		batch := checkpoint.NewBatch()
+		for _, p := range s.places(some) {
+			_ = batch.Set(entryKey(p.id), p.encode(), nil) // can't fail without an index
+		}
+		if err := errors.Join(batch.Commit(pebble.Sync), batch.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Backup is a copy of a store, open for reading.
+type Backup struct{ store *Store }
+
+// OpenBackup opens one. db is its database.
+func OpenBackup(fs vfs.FS, dir string, db *pebble.DB) (Backup, error) {
 	segments, err := segment.Open(fs, dir, func(error) {})
-	s := &Store{db: db, log: slog.New(slog.DiscardHandler), segments: segments, codec: segment.NewCodec()}
-	return s.Read, err
+	return Backup{&Store{db: db, log: slog.New(slog.DiscardHandler), segments: segments, codec: segment.NewCodec()}}, err
+}
+
+// Read is Store.Read.
+func (b Backup) Read(id mailbox.ContentID) (backend.Reader, error) { return b.store.Read(id) }
+
+// Lacks is Store.Lacks.
+func (b Backup) Lacks(id mailbox.ContentID) (bool, error) { return b.store.Lacks(id) }
+
+// Missing visits the owners of each body that the backup lacks. Unless readAll is set, it believes
+// the index about any body that lies within its file and was not known to be damaged.
+func (b Backup) Missing(ctx context.Context, readAll bool, visit func(owners [][]byte)) error {
+	const sortedAtOnce = 1 << 18 // in the order of their ids, every read would be a seek
+	s := b.store
+	var suspects []item
+	read := func() error {
+		slices.SortFunc(suspects, func(a, b item) int { return inDiskOrder(a.Location, b.Location) })
+		for _, it := range suspects {
+			lacks, err := s.Lacks(it.id)
+			if lacks {
+				var owners [][]byte
+				owners, err = s.Owners(it.id)
+				visit(owners)
+			}
+			if err != nil || ctx.Err() != nil {
+				return errors.Join(err, ctx.Err())
+			}
+		}
+		suspects = suspects[:0]
+		return nil
+	}
+	if err := s.eachUsed(ctx, mailbox.ContentID{}, func(it item) error {
+		if readAll || !it.stored || it.damaged || !s.segments.Has(it.Location) {
+			suspects = append(suspects, it)
+		}
+		if len(suspects) < sortedAtOnce {
+			return nil
+		}
+		return read()
+	}); err != nil {
+		return err
+	}
+	return read()
 }

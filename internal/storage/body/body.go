@@ -1,7 +1,7 @@
 // Package body stores message bodies, one copy for each content id.
 //
 // The bytes are in segments. The index is in the caller's Pebble database, under keys
-// that begin with 'b', so that a message and its reference to a body commit together.
+// that begin with 'b' (and 'l', for losses), so that a message and its reference to a body commit together.
 //
 // Three rules make this safe in a crash:
 //   - a record is durable before an index entry names it;
@@ -77,6 +77,7 @@ type Store struct {
 	stop       context.CancelFunc
 	background sync.WaitGroup
 	damaged    atomic.Int64
+	losses     losses
 }
 
 // Open opens or creates a store. Its cost does not depend on the number of bodies.
@@ -90,6 +91,8 @@ func Open(o Options) (*Store, error) {
 		segments.Close()
 		return nil, fmt.Errorf("opening the index of message bodies: %w", err)
 	}
+	s.losses.grew = make(chan struct{}, 1)
+	s.losses.unchecked.Store(s.filter.Load() == nil) // an empty index has its filter
 	s.space = newSpace(o, segments)
 	s.collector = newCollector(s, o)
 	var ctx context.Context
@@ -137,7 +140,10 @@ type Stats struct {
 	Full      bool
 	Reclaimed int64 // bytes of the segments that collection has removed
 	Rewritten int64 // bytes that it copied to do so
-	Damaged   int64 // copies found damaged
+	Damaged   int64 // copies that a read found damaged
+
+	Unchecked   bool  // CheckFiles has work to do
+	LossVersion int64 // rises whenever the list of losses gets worse
 }
 
 // Stats is cheap.
@@ -148,5 +154,8 @@ func (s *Store) Stats() Stats {
 		Reclaimed: s.collector.reclaimed.Load(),
 		Rewritten: s.collector.rewritten.Load(),
 		Damaged:   s.damaged.Load(),
+
+		Unchecked:   s.losses.unchecked.Load(), // first, as it ends only after the version has risen
+		LossVersion: s.losses.version.Load(),
 	}
 }

@@ -34,7 +34,11 @@ func expect(t *testing.T, err, want error) {
 
 func scrub(t *testing.T, s *bodytest.Store) (bad []mailbox.ContentID) {
 	t.Helper()
-	must.Succeed(t, s.Scrub(t.Context(), 0, func(id mailbox.ContentID) { bad = append(bad, id) }))
+	must.Succeed(t, s.Scrub(t.Context(), mailbox.ContentID{}, 0, func(id mailbox.ContentID, lacks bool) {
+		if lacks {
+			bad = append(bad, id)
+		}
+	}))
 	return bad
 }
 
@@ -188,7 +192,7 @@ func TestScrubReportsWhatIsWantedAndLost(t *testing.T) {
 			}
 		}
 		start := time.Now()
-		must.Succeed(t, s.Scrub(t.Context(), 1<<20, func(mailbox.ContentID) {}))
+		must.Succeed(t, s.Scrub(t.Context(), mailbox.ContentID{}, 1<<20, func(mailbox.ContentID, bool) {}))
 		if took := time.Since(start); took < 3*time.Second {
 			t.Errorf("a paced scrub took %v", took)
 		}

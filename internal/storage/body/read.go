@@ -1,10 +1,13 @@
 package body
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"sync"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -44,16 +47,20 @@ func (s *Store) follow(id mailbox.ContentID, use func(entry) error) (entry, erro
 // judge records what reading a whole copy, or failing to read a part of it, has shown.
 func (s *Store) judge(id mailbox.ContentID, e entry, result error) {
 	damaged := errors.Is(result, ErrDamaged)
-	if damaged == e.damaged || result != nil && !damaged {
+	if !damaged && (result != nil || !e.damaged) {
 		return
 	}
-	if damaged {
+	if damaged && !e.damaged {
 		s.damaged.Add(1)
 		s.log.Error("a stored message is damaged; it will be fetched from the peer, but check the disk",
 			"content", id, "segment", e.Segment, "offset", e.Offset, "err", result)
 	}
-	e.damaged = damaged
-	if err := s.replace(id, e.Location, e); err != nil {
+	var err error
+	if damaged != e.damaged {
+		e.damaged = damaged
+		err = s.replace(id, e.Location, e)
+	}
+	if err = cmp.Or(err, s.listIfDamaged(id)); err != nil {
 		s.log.Error("can't update the body index", "content", id, "err", err)
 	}
 }
@@ -72,6 +79,10 @@ func (s *Store) openRecord(id mailbox.ContentID) (*Record, error) {
 	var file vfs.File
 	e, err := s.follow(id, func(e entry) (err error) {
 		file, err = s.segments.Read(e.Segment)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) && !passing(err) {
+			err = fmt.Errorf("%w: %w", ErrDamaged, err)
+			s.judge(id, e, err)
+		}
 		return err
 	})
 	if err != nil {
@@ -79,6 +90,14 @@ func (s *Store) openRecord(id mailbox.ContentID) (*Record, error) {
 	}
 	return &Record{io.NewSectionReader(file, e.Offset, e.Length), s, id, e, file}, nil
 }
+
+// passing reports whether a file would not open for a reason that says nothing about the file.
+func passing(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
+}
+
+// Absent reports whether an error from reading a body means that there is no sound copy here. After any other, try again.
+func Absent(err error) bool { return errors.Is(err, ErrDamaged) || errors.Is(err, ErrMissing) }
 
 // Close closes the record's file.
 func (r *Record) Close() error { return r.file.Close() }

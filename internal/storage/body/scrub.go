@@ -2,7 +2,6 @@ package body
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
@@ -18,14 +17,31 @@ const (
 	seekCost = 16 << 10
 )
 
-// Scrub checks every referenced body against its content id, and calls bad for each that is
-// damaged or missing. It reads about pace bytes a second, or flat out if pace is 0.
-func (s *Store) Scrub(ctx context.Context, pace int64, bad func(mailbox.ContentID)) error {
-	var from mailbox.ContentID
+// Scrub checks every referenced body, from an id onwards, against its content id. It tells checked of
+// each, and whether it is damaged or missing. It reads about pace bytes a second, or flat out if pace is 0.
+func (s *Store) Scrub(ctx context.Context, from mailbox.ContentID, pace int64, checked func(id mailbox.ContentID, lacks bool)) error {
 	var owed time.Duration
+	return s.eachUsed(ctx, from, func(it item) error {
+		lacks, err := s.Lacks(it.id)
+		if err != nil {
+			return err
+		}
+		if checked(it.id, lacks); pace > 0 {
+			owed += time.Duration(it.Length+seekCost) * time.Second / time.Duration(pace)
+		}
+		if owed > 100*time.Millisecond { // few, long sleeps keep an idle server idle
+			sleep.For(ctx, owed)
+			owed = 0
+		}
+		return nil
+	})
+}
+
+// eachUsed visits the referenced bodies in order, from an id onwards. No view is open during a visit.
+func (s *Store) eachUsed(ctx context.Context, from mailbox.ContentID, visit func(item) error) error {
+	var page []item
 	for more := true; more; {
-		var page []item
-		more = false
+		page, more = page[:0], false
 		err := s.withView(func(v view) error {
 			return v.scan(from, func(it item) bool {
 				if len(page) == scrubPage {
@@ -40,19 +56,10 @@ func (s *Store) Scrub(ctx context.Context, pace int64, bad func(mailbox.ContentI
 			return err
 		}
 		for _, it := range page {
-			if lost, err := s.Lost(it.id); err != nil {
-				return err
-			} else if lost {
-				bad(it.id)
-			}
-			if pace > 0 {
-				owed += time.Duration(it.Length+seekCost) * time.Second / time.Duration(pace)
-			}
-			if owed > 100*time.Millisecond { // few, long sleeps keep an idle server idle
-				sleep.For(ctx, owed)
-				owed = 0
-			}
 			if err := ctx.Err(); err != nil {
+				return err
+			}
+			if err := visit(it); err != nil {
 				return err
 			}
 		}
@@ -73,14 +80,14 @@ func (s *Store) withView(use func(view) error) error {
 	return use(v)
 }
 
-// Lost reports whether a body is still wanted but has no sound copy.
-func (s *Store) Lost(id mailbox.ContentID) (wanted bool, err error) {
+// Lacks reads a body, and reports whether it is still wanted but has no sound copy here.
+func (s *Store) Lacks(id mailbox.ContentID) (wanted bool, err error) {
 	if err := s.enter(); err != nil {
 		return false, err
 	}
 	err = s.inspect(id, (*segment.Reader).Verify)
 	s.leave()
-	if errors.Is(err, ErrDamaged) || errors.Is(err, ErrMissing) {
+	if Absent(err) {
 		err = s.withView(func(v view) (err error) {
 			wanted, err = v.referenced(id)
 			return err

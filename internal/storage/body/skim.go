@@ -18,7 +18,7 @@ import (
 type place struct {
 	index int
 	id    mailbox.ContentID
-	segment.Location
+	entry
 }
 
 // Skim passes visit each body and its index, in any order, until visit returns false. It costs less than Read, as the
@@ -73,7 +73,7 @@ func (s *Store) places(ids []mailbox.ContentID) []place {
 	for i, id := range ids {
 		if value, found := disk.Find(index, entryKey(id)); found {
 			if e, err := decodeEntry(value); err == nil && !e.damaged {
-				places = append(places, place{i, id, e.Location})
+				places = append(places, place{i, id, e})
 			}
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"strconv"
 	"strings"
 	"sync"
@@ -31,6 +32,12 @@ const (
 type ID uint64
 
 func (id ID) String() string { return fmt.Sprintf("%016x%s", uint64(id), suffix) }
+
+// parseID reports false if a file is not a segment.
+func parseID(name string) (ID, bool) {
+	number, _ := strconv.ParseUint(strings.TrimSuffix(name, suffix), 16, 64)
+	return ID(number), ID(number).String() == name
+}
 
 // Location is where a record lies.
 type Location struct {
@@ -105,10 +112,9 @@ func (d *Dir) mark() error {
 }
 
 func (d *Dir) load(name string) error {
-	number, _ := strconv.ParseUint(strings.TrimSuffix(name, suffix), 16, 64)
-	id := ID(number)
-	if id.String() != name {
-		return nil // not a segment
+	id, ok := parseID(name)
+	if !ok {
+		return nil
 	}
 	info, err := d.fs.Stat(d.name(id))
 	if err != nil {
@@ -287,11 +293,38 @@ func (d *Dir) remove(s *segment) error {
 	if err := d.fs.RemoveAll(d.name(s.id)); err != nil { // unlike Remove, content with a file that is gone
 		return err
 	}
+	d.forget(s)
+	return nil
+}
+
+// forget may be called twice.
+func (d *Dir) forget(s *segment) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	delete(d.segments, s.id)
-	d.bytes.Add(-s.size.Load())
-	return nil
+	d.bytes.Add(-s.size.Swap(0))
+}
+
+// DropMissing forgets the segments whose files somebody else has removed, and reports whether there were any.
+func (d *Dir) DropMissing() (dropped bool) {
+	missing := d.Sizes() // first, as a segment's file is made before it is listed
+	names, err := d.fs.List(d.path)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return false
+	}
+	for _, name := range names {
+		if id, ok := parseID(name); ok {
+			delete(missing, id)
+		}
+	}
+	for id := range missing {
+		if s := d.find(id); s != nil {
+			d.Seal(id) // or new mail would go on into a file that has no name
+			d.forget(s)
+			dropped = true
+		}
+	}
+	return dropped
 }
 
 // Close closes the files that are open for writing. No append may be running.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -133,6 +134,23 @@ func (a *Account) Link(content mailbox.ContentID, id mailbox.ID) {
 // Unlink implements ledger.KV.
 func (a *Account) Unlink(content mailbox.ContentID, id mailbox.ID) {
 	body.Unlink(a.writer(), content, a.full(id[:]))
+}
+
+// User is a message that uses a body.
+type User struct {
+	Account string
+	Message mailbox.ID
+}
+
+// Users returns the messages that package body knows as these owners.
+func Users(owners [][]byte) []User {
+	users := make([]User, len(owners))
+	for i, owner := range owners {
+		account, id, _ := bytes.Cut(owner[1:], []byte{0})
+		users[i].Account = string(account)
+		copy(users[i].Message[:], id)
+	}
+	return users
 }
 
 // Queue implements ledger.KV.

@@ -50,10 +50,17 @@ func (s *Store) unmark(name string) error {
 
 // OpenBackup opens a copy for reading, and changes nothing in it. An account's writes must
 // not be committed. Close it by closing its DB.
-func OpenBackup(fsys vfs.FS, dir string) (s *Store, err error) {
+func OpenBackup(fsys vfs.FS, dir string) (*Store, error) { return openCopy(fsys, dir, true) }
+
+// AmendCheckpoint is OpenBackup for adding to what Checkpoint has made.
+func AmendCheckpoint(fsys vfs.FS, dir string) (*Store, error) { return openCopy(fsys, dir, false) }
+
+func openCopy(fsys vfs.FS, dir string, readOnly bool) (s *Store, err error) {
 	s = newStore(Options{FS: unlocked{fsys}, Dir: dir, Log: slog.Default()})
-	s.readOnly = true
-	if s.db, err = openPebble(s.path(metaDir), s.pebbleOptions()); err != nil {
+	s.readOnly = true // so that nothing but Pebble writes there
+	o := s.pebbleOptions()
+	o.ReadOnly, o.DisableAutomaticCompactions = readOnly, true
+	if s.db, err = openPebble(s.path(metaDir), o); err != nil {
 		return nil, fmt.Errorf("opening the backup in %s: %w", dir, err)
 	}
 	return s, nil

@@ -29,7 +29,7 @@ import (
 	"twinbox.dev/twinbox/internal/storage/disk"
 )
 
-// The first byte of a key. Package body has 'b'.
+// The first byte of a key. Package body has 'b' and 'l'.
 const (
 	accountKey    = 'a' // account, 0, the ledger's key
 	chainKey      = 'c' // nothing, or a ledger.Position: see damage.go
@@ -37,6 +37,7 @@ const (
 	heardKey      = 'h' // -> ledger.Position: the peer's, which may be ahead of progress
 	queueKey      = 'q' // account -> Backlog: the dirty accounts
 	reminderKey   = 'r' // age, account, 0, the ledger's key
+	scrubKey      = 's' // -> Scrub
 	unsentKey     = 'u' // age, segment, offset, account -> Unsent
 	diskKey       = 'y' // -> protocol.Disk
 	progressKey   = 'z' // -> progress: the parts of Disk that change with every sync

@@ -1,0 +1,155 @@
+package main
+
+import (
+	"bufio"
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/ops/admin"
+	"twinbox.dev/twinbox/internal/ops/status"
+	"twinbox.dev/twinbox/internal/replication/replica"
+	"twinbox.dev/twinbox/internal/support/amount"
+)
+
+type lossCommand struct {
+	List        lossListCommand        `cmd:"" default:"withargs" help:"List the messages that are damaged or lost. Exits with 2 if there are any."`
+	Acknowledge lossAcknowledgeCommand `cmd:"" help:"Give up the lost messages: delete them on both sides."`
+}
+
+type lossFlags struct {
+	adminFlags
+	Account string `placeholder:"NAME" help:"Only this account's."`
+}
+
+// key returns "" for all accounts.
+func (f lossFlags) key() (string, error) {
+	if f.Account == "" {
+		return "", nil
+	}
+	return f.keyOf(f.Account)
+}
+
+type lossListCommand struct {
+	lossFlags
+	JSON bool `help:"Print JSON."`
+}
+
+func (c lossListCommand) Run() error {
+	server, err := c.local()
+	if err != nil {
+		return err
+	}
+	key, err := c.key()
+	if err != nil {
+		return err
+	}
+	ctx, stop := untilSignal()
+	defer stop()
+	sides, err := server.Losses(ctx, key)
+	if err != nil {
+		return err
+	}
+	health := status.OK
+	if sides[0].Count+sides[1].Count > 0 {
+		health = status.Critical
+	} else if sides[0].Error+sides[1].Error != "" {
+		health = status.Warning
+	}
+	if c.JSON {
+		return cmp.Or(printJSON(map[string]any{"health": health, "sides": sides}), exitWith(health))
+	}
+	switch printLosses(sides); health {
+	case status.OK:
+		fmt.Println("No mail is known to be damaged or lost.")
+	case status.Critical:
+		fmt.Println("\n`twinbox restore account` brings these back from a backup. If none has them, see `twinbox loss acknowledge`.")
+	}
+	return exitWith(health)
+}
+
+type lossAcknowledgeCommand struct {
+	lossFlags
+	Yes   bool `short:"y" help:"Delete them without being asked."`
+	Alone bool `help:"Go on though the peer is away. If it comes back, its good copies are deleted too."`
+}
+
+func (c lossAcknowledgeCommand) Run() error {
+	server, err := c.local()
+	if err != nil {
+		return err
+	}
+	key, err := c.key()
+	if err != nil {
+		return err
+	}
+	if !c.Yes {
+		fmt.Print("This deletes the messages that `twinbox loss` lists as lost, on both sides. A backup that has them can bring them back\n" +
+			"later, as new messages.\n\nType yes to go on: ")
+		if answer, _ := bufio.NewReader(os.Stdin).ReadString('\n'); strings.TrimSpace(answer) != "yes" {
+			return errors.New("nothing was changed; type yes, or give --yes")
+		}
+	}
+	ctx, stop := untilSignal()
+	defer stop()
+	sides, err := server.Acknowledge(ctx, key, c.Alone)
+	if err != nil {
+		return err
+	}
+	fmt.Printf("%s deleted\n", amount.Count(printLosses(sides), "message"))
+	if sides[0].Error+sides[1].Error != "" {
+		return errors.New("not all of it was done; run this again")
+	}
+	return nil
+}
+
+// printLosses prints each message once, and returns how many there are.
+func printLosses(sides [2]admin.Lost) (total int64) {
+	type row struct {
+		replica.LostMessage
+		where string
+	}
+	var rows []row
+	for _, s := range sides {
+		if s.Error != "" {
+			fmt.Printf("side %s: %s\n", s.Side, s.Error)
+		}
+		for _, m := range s.Messages {
+			i := slices.IndexFunc(rows, func(r row) bool { return r.Account == m.Account && r.ID == m.ID })
+			if i < 0 {
+				i, rows = len(rows), append(rows, row{m, "damaged on side " + s.Side})
+			} else {
+				m.PeerToo = true
+			}
+			if m.PeerToo {
+				rows[i].where = "lost on both sides"
+			}
+		}
+	}
+	if len(rows) == 0 {
+		return 0
+	}
+	slices.SortFunc(rows, func(a, b row) int {
+		return cmp.Or(cmp.Compare(a.Account, b.Account), cmp.Compare(a.Folder, b.Folder), a.Date.Compare(b.Date))
+	})
+	table := tabwriter.NewWriter(os.Stdout, 0, 0, 3, ' ', 0)
+	fmt.Fprintln(table, "ACCOUNT\tFOLDER\tUID\tARRIVED (UTC)\tSIZE\tSTATE")
+	for _, r := range rows {
+		uid := "none"
+		if r.UID != 0 {
+			uid = fmt.Sprint(r.UID)
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", auth.NameOf(r.Account), r.Folder, uid, r.Date.Format(time.DateTime), amount.Size(r.Size), r.where)
+	}
+	table.Flush()
+	if total = max(int64(len(rows)), sides[0].Count, sides[1].Count); total > int64(len(rows)) {
+		fmt.Printf("and at least %d more\n", total-int64(len(rows)))
+	}
+	return total
+}

@@ -1,0 +1,46 @@
+package transfer
+
+import (
+	"context"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+)
+
+// Inventory is the bodies that an account's messages use, and those of them that neither disk can give.
+type Inventory struct{ Used, Lacking []mailbox.ContentID }
+
+// Inventory has the server read all of an account's mail, and repair what it can from its peer.
+func (c Client) Inventory(ctx context.Context, account string) (in Inventory, err error) {
+	err = c.Call(ctx, "inventory", func(w *Writer) error { return w.Record(account) }, func(r Reader) error { return r.Read(&in, nil) })
+	return in, err
+}
+
+func (s mail) inventory(ctx context.Context, r Reader, w *Writer) (err error) {
+	var account string
+	if err := r.Read(&account, nil); err != nil {
+		return err
+	}
+	var in Inventory
+	if in.Used, in.Lacking, err = s.replica.Inventory(ctx, account); err != nil {
+		return err
+	}
+	// As in pack, an account that was removed still has its mail.
+	if err := s.check(account); err != nil && len(in.Used) == 0 {
+		return err
+	}
+	return w.Record(in)
+}
+
+// Supply gives the server bodies that its messages use and that it lacks. fill writes their bytes.
+func (c Client) Supply(ctx context.Context, fill func(*Writer) error) error {
+	return c.Call(ctx, "supply", fill, func(r Reader) error { return r.Read(nil, nil) })
+}
+
+func (s mail) supply(ctx context.Context, r Reader, _ *Writer) error {
+	var bodies Bodies
+	defer bodies.Release()
+	if err := bodies.Receive(ctx, s.replica, r, nil); err != nil {
+		return err
+	}
+	return s.replica.Supplied(ctx)
+}

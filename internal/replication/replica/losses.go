@@ -1,0 +1,199 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/storage/body"
+	"twinbox.dev/twinbox/internal/storage/store"
+)
+
+// A body that a message here uses, and that can't be read here, is in one of three states:
+//
+//	awaited  It has never been here, and the peer has yet to answer. Nothing is wrong, and it is not listed.
+//	damaged  Our copy is bad or gone, and the peer has yet to answer. That is known loss while there is no link.
+//	lost     The peer has answered that it has no sound copy either. That is known loss.
+//
+// Package body lists the last two on disk. A body becomes lost only in lose, and leaves either state only in
+// find, or when its last message is deleted. The peer is asked again for as long as it is listed.
+
+// LossSummary counts the bodies that are damaged or lost.
+type LossSummary struct {
+	Damaged, Lost int64
+	Accounts      []string // whose mail they are, sorted; the caller must not change it
+
+	version int64 // of the list that was counted
+}
+
+type losses struct {
+	mu      sync.Mutex // keeps lose and find of one body in order
+	summary atomic.Pointer[LossSummary]
+	// turn is held by the review that is running. Unlike a mutex it can be waited for with a context.
+	turn   chan struct{}
+	repair chan struct{} // tells the link that there is damage
+}
+
+// pull is Carrier.Fetch for bodies whose facts are stored here. One whose pin is nil has become lost.
+func (l *link) pull(ctx context.Context, ids []mailbox.ContentID, meanSize int64, urgent bool) ([]*body.Pin, error) {
+	pins, err := l.carrier.Fetch(ctx, ids, meanSize, urgent)
+	for i, pin := range pins {
+		if pin == nil {
+			l.r.lose(ids[i])
+		}
+	}
+	return pins, err
+}
+
+// lose is called each time that the peer answers that it has no sound copy of a body.
+// Whatever a crash cuts short is therefore done again at the next link.
+func (r *Replica) lose(id mailbox.ContentID) {
+	r.losses.mu.Lock()
+	defer r.losses.mu.Unlock()
+	// Our own trouble may have passed, or the message have been deleted. After an error the next answer will tell.
+	if lacks, _ := r.opts.Bodies.Lacks(id); !lacks {
+		return
+	}
+	owners, _ := r.opts.Bodies.Owners(id)
+	users := store.Users(owners)
+	if news, _ := r.opts.Bodies.NotePeerLacks(id); news {
+		r.log.Error("neither side has a sound copy of a message; see `twinbox loss`", "content", id, "accounts", accountsOf(users))
+	}
+}
+
+// find is called once a body that was damaged or lost has a good copy here, from wherever that came.
+// The body stays listed until this has finished, so it too is done again after a crash.
+func (r *Replica) find(loss body.Loss) error {
+	r.losses.mu.Lock()
+	defer r.losses.mu.Unlock()
+	users := store.Users(loss.Owners)
+	if loss.PeerToo {
+		r.log.Warn("a message that was lost has been found", "content", loss.ID, "accounts", accountsOf(users))
+	}
+	r.counts.repaired.Add(1)
+	return r.opts.Bodies.ForgetLoss(loss.ID)
+}
+
+func accountsOf(users []store.User) (accounts []string) {
+	for _, u := range users {
+		accounts = append(accounts, u.Account)
+	}
+	return slices.Compact(accounts) // the index keeps them sorted
+}
+
+// startLosses reads the list before anybody can ask for the status, which would otherwise forget it for a moment.
+func (r *Replica) startLosses() {
+	r.losses.turn, r.losses.repair = make(chan struct{}, 1), make(chan struct{}, 1)
+	r.losses.summary.Store(&LossSummary{})
+	_, _ = r.review(r.ctx) // watchLosses will meet the error again
+	r.workers.Go(r.watchLosses)
+}
+
+// watchLosses notices files that have gone, and bodies that have come back or been deleted.
+func (r *Replica) watchLosses() {
+	const rest = 50 // times as long as the work took, which grows with the list
+	for {
+		err := r.opts.Bodies.CheckFiles(r.ctx)
+		began := time.Now()
+		if err == nil {
+			_, err = r.review(r.ctx)
+		}
+		if err != nil && r.ctx.Err() == nil && r.store.Err() == nil {
+			r.log.Error("looking for damaged mail", "error", err)
+		}
+		select {
+		case <-r.opts.Bodies.LossGrew():
+		case <-time.After(min(max(time.Second, rest*time.Since(began)), time.Minute)):
+		case <-r.ctx.Done():
+			return
+		}
+	}
+}
+
+// review takes off the list what has been repaired or deleted, and counts the rest.
+func (r *Replica) review(ctx context.Context) (LossSummary, error) {
+	select {
+	case r.losses.turn <- struct{}{}:
+		defer func() { <-r.losses.turn }()
+	case <-ctx.Done():
+		return LossSummary{}, ctx.Err()
+	}
+	sum := LossSummary{version: r.opts.Bodies.Stats().LossVersion}
+	accounts := map[string]bool{}
+	err := r.opts.Bodies.Losses(ctx, func(page []body.Loss) (err error) {
+		for _, loss := range page {
+			switch {
+			case len(loss.Owners) == 0:
+				err = cmp.Or(err, r.opts.Bodies.ForgetLoss(loss.ID))
+				continue
+			case loss.Repaired:
+				err = cmp.Or(err, r.find(loss))
+				continue
+			case loss.PeerToo:
+				sum.Lost++
+			default:
+				sum.Damaged++
+			}
+			for _, u := range store.Users(loss.Owners) {
+				accounts[u.Account] = true
+			}
+		}
+		return err
+	})
+	if err != nil {
+		return sum, err
+	}
+	if sum.Damaged > 0 {
+		select {
+		case r.losses.repair <- struct{}{}:
+		default:
+		}
+	}
+	// What the status has once said must outlast a crash.
+	if last := r.losses.summary.Load(); sum.version != last.version || sum.Damaged+sum.Lost < last.Damaged+last.Lost {
+		if err := r.store.Sync(); err != nil {
+			return sum, err
+		}
+	}
+	sum.Accounts = slices.Sorted(maps.Keys(accounts))
+	r.losses.summary.Store(&sum)
+	return sum, nil
+}
+
+// keepRepairing asks for damaged bodies at once, and for lost ones now and then: the peer may have been restored.
+func (l *link) keepRepairing() {
+	const pause = 8 // lease times
+	again := time.NewTicker(pause * l.r.opts.Lease)
+	defer again.Stop()
+	for lostToo := true; ; {
+		_ = l.repair(l.ctx, lostToo) // the link has ended, or the disk is full and the status says so
+		select {
+		case <-l.r.losses.repair:
+			lostToo = false
+		case <-again.C:
+			lostToo = true
+		case <-l.Done():
+			return
+		}
+	}
+}
+
+// repair pulls the bodies that are damaged, and perhaps the lost ones too.
+func (l *link) repair(ctx context.Context, lostToo bool) error {
+	return l.r.opts.Bodies.Losses(ctx, func(page []body.Loss) error {
+		var ids []mailbox.ContentID
+		for _, loss := range page {
+			if !loss.Repaired && len(loss.Owners) > 0 && (lostToo || !loss.PeerToo) {
+				ids = append(ids, loss.ID)
+			}
+		}
+		pins, err := l.pull(ctx, ids, 0, false)
+		body.ReleaseAll(pins)
+		return err
+	})
+}

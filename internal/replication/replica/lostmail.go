@@ -1,0 +1,183 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/storage/body"
+	"twinbox.dev/twinbox/internal/storage/store"
+)
+
+// What an operator can do about lost bodies: list their messages, supply them from a backup, or give them up.
+
+// ErrPeerMayHaveIt is Acknowledge's refusal.
+var ErrPeerMayHaveIt = errors.New("the peer is away, and may have good copies, which would be deleted too")
+
+// maxListed bounds an answer, which may have to cross the link.
+const maxListed = 1000
+
+// LostMail is the messages that can't be read on a side.
+type LostMail struct {
+	Count    int64         `json:"count"`
+	Messages []LostMessage `json:"messages"` // the first thousand
+}
+
+// LostMessage is what is still known of one.
+type LostMessage struct {
+	Account string      `json:"account"`
+	ID      string      `json:"id"`
+	Folder  string      `json:"folder"`
+	UID     mailbox.UID `json:"uid,omitempty"`
+	Date    time.Time   `json:"date"`
+	Size    int64       `json:"size"`
+	PeerToo bool        `json:"lost_on_both"`
+}
+
+// LostMail lists the damaged and lost messages of an account, or of all if that is "".
+func (r *Replica) LostMail(ctx context.Context, account string) (LostMail, error) {
+	return r.eachLost(ctx, account, func(body.Loss, store.User) (bool, error) { return true, nil })
+}
+
+// Acknowledge deletes the lost messages of an account, or of all, and returns them. It asks the peer
+// once more first. Only if the operator says that the peer is gone does it go on without that.
+func (r *Replica) Acknowledge(ctx context.Context, account string, peerGone bool) (LostMail, error) {
+	l := r.state.Load().link
+	if l == nil && !peerGone {
+		return LostMail{}, ErrPeerMayHaveIt
+	}
+	if l != nil {
+		if err := l.repair(ctx, true); err != nil {
+			return LostMail{}, err
+		}
+	}
+	deleted, err := r.eachLost(ctx, account, func(loss body.Loss, u store.User) (bool, error) {
+		if l != nil && !loss.PeerToo {
+			return false, nil // it was found damaged just now
+		}
+		if lacks, err := r.opts.Bodies.Lacks(loss.ID); !lacks {
+			return false, err
+		}
+		r.log.Warn("the operator has acknowledged that a message is lost: deleting it", "account", u.Account, "message", u.Message)
+		return true, r.discard(ctx, u)
+	})
+	_, reviewErr := r.review(ctx)
+	return deleted, errors.Join(err, reviewErr)
+}
+
+func (r *Replica) discard(ctx context.Context, u store.User) error {
+	h := r.Open(u.Account).(*handle)
+	defer h.Close()
+	return h.write(ctx, func() error {
+		h.a.Discard(u.Message)
+		return nil
+	}, nothing)
+}
+
+// eachLost returns those of the messages that take accepts.
+func (r *Replica) eachLost(ctx context.Context, account string, take func(body.Loss, store.User) (bool, error)) (taken LostMail, err error) {
+	err = r.opts.Bodies.Losses(ctx, func(page []body.Loss) error {
+		for _, loss := range page {
+			for _, u := range store.Users(loss.Owners) {
+				if loss.Repaired || account != "" && u.Account != account {
+					continue
+				}
+				m, err := r.describe(u, loss)
+				if err != nil {
+					return err
+				}
+				if ok, err := take(loss, u); err != nil {
+					return err
+				} else if ok {
+					taken.add(m)
+				}
+			}
+		}
+		return nil
+	})
+	return taken, err
+}
+
+func (l *LostMail) add(m LostMessage) {
+	if l.Count++; len(l.Messages) < maxListed {
+		l.Messages = append(l.Messages, m)
+	}
+}
+
+func (r *Replica) describe(u store.User, loss body.Loss) (LostMessage, error) {
+	d := LostMessage{Account: u.Account, ID: u.Message.String(), PeerToo: loss.PeerToo}
+	err := r.Peek(u.Account, func(l *ledger.Ledger) {
+		if m := l.Message(u.Message); m != nil && !m.Gone {
+			d.Folder, d.UID, d.Date, d.Size = l.Folder(m.Folder).Fact.Name, m.UIDIn(m.Folder), time.Unix(m.Date, 0).UTC(), m.Size
+		}
+	})
+	return d, err
+}
+
+// Inventory returns the bodies that an account's messages use, whether or not a view shows
+// them, and those of them that can't be had from either disk. It reads them all.
+func (r *Replica) Inventory(ctx context.Context, account string) (used, lacking []mailbox.ContentID, err error) {
+	if err := r.Look(ctx, account, func(a *merge.Account) { used = a.Contents() }); err != nil {
+		return nil, nil, err
+	}
+	for _, id := range used {
+		if lacks, err := r.opts.Bodies.Lacks(id); err != nil || ctx.Err() != nil {
+			return nil, nil, errors.Join(err, ctx.Err())
+		} else if lacks {
+			lacking = append(lacking, id)
+		}
+	}
+	lacking, err = r.Gather(ctx, lacking)
+	return used, lacking, err
+}
+
+// Gather pulls bodies that no client waits for, and returns those that the peer lacks: all, if it is away.
+func (r *Replica) Gather(ctx context.Context, ids []mailbox.ContentID) (lacking []mailbox.ContentID, err error) {
+	const atOnce = 4096 // pins take memory
+	l := r.state.Load().link
+	for some := range slices.Chunk(ids, atOnce) {
+		pins := make([]*body.Pin, len(some))
+		if l != nil {
+			if got, err := l.pull(ctx, some, 0, false); err == nil {
+				pins = got
+			}
+		}
+		for i, pin := range pins {
+			if pin.Release(); pin == nil {
+				lacking = append(lacking, some[i])
+			}
+		}
+	}
+	return lacking, ctx.Err()
+}
+
+// Supplied follows calls of Keep for bodies that were lacking. Once it returns they
+// are durable and no longer count as lost, on both sides if there is a link.
+func (r *Replica) Supplied(ctx context.Context) error {
+	if _, err := r.review(ctx); err != nil {
+		return err
+	}
+	if l := r.state.Load().link; l != nil {
+		if _, err := l.Calls.Call(ctx, []byte{callRepair}); err != nil {
+			r.log.Warn("the peer has yet to fetch the restored mail, and will go on trying", "error", err)
+		}
+	}
+	return r.store.Sync()
+}
+
+// answerRepair is the peer's side of Supplied.
+func (l *link) answerRepair(ctx context.Context) error {
+	if !l.r.enlist() {
+		return store.ErrClosed
+	}
+	defer l.r.workers.Done()
+	if err := l.repair(ctx, true); err != nil {
+		return err
+	}
+	_, err := l.r.review(ctx)
+	return err
+}

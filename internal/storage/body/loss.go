@@ -1,0 +1,208 @@
+package body
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/storage/disk"
+)
+
+// The store keeps a list of losses, so that they outlast a restart and can be found without a scan:
+//
+//	'l' id -> empty, or one byte if the peer has no sound copy either
+//
+// A body is listed when its copy here is found damaged, or when the caller says that the peer lacks it.
+// One that has merely not arrived yet is not. It stays listed, even once it is repaired, until ForgetLoss.
+const (
+	lossPrefix = 'l'
+	lossPage   = 1024
+)
+
+func lossKey(id mailbox.ContentID) []byte { return append([]byte{lossPrefix}, id[:]...) }
+
+// A Loss is a body that is on the list.
+type Loss struct {
+	ID       mailbox.ContentID
+	PeerToo  bool     // the peer has answered that it has no sound copy
+	Repaired bool     // there is a good copy here again
+	Owners   [][]byte // as given to Link; none if it is no longer used
+}
+
+type losses struct {
+	mu      sync.Mutex // for changing the list
+	version atomic.Int64
+	grew    chan struct{}
+	// unchecked says that entries may name files which are missing or too short, and not be listed yet.
+	unchecked atomic.Bool
+}
+
+// LossGrew receives when Stats().LossVersion has changed. It is for one goroutine.
+func (s *Store) LossGrew() <-chan struct{} { return s.losses.grew }
+
+// list reports whether it had to change the list.
+func (s *Store) list(id mailbox.ContentID, peerToo bool) (changed bool, err error) {
+	s.losses.mu.Lock()
+	defer s.losses.mu.Unlock()
+	value, listed, err := disk.Get(s.db, lossKey(id), disk.Unlikely)
+	if err != nil || listed && (len(value) > 0 || !peerToo) {
+		return false, err
+	}
+	if peerToo {
+		value = []byte{1}
+	}
+	if err := s.db.Set(lossKey(id), value, pebble.NoSync); err != nil {
+		return false, err
+	}
+	s.losses.version.Add(1)
+	select {
+	case s.losses.grew <- struct{}{}:
+	default:
+	}
+	return true, nil
+}
+
+// listIfDamaged goes by the entry as it is now, since a good copy may have replaced the one that was read.
+func (s *Store) listIfDamaged(id mailbox.ContentID) error {
+	e, err := s.lookup(id)
+	if err == nil && e.damaged {
+		_, err = s.list(id, false)
+	}
+	if errors.Is(err, ErrMissing) {
+		return nil
+	}
+	return err
+}
+
+// NotePeerLacks lists a body as lost on both sides, and reports whether that is news.
+func (s *Store) NotePeerLacks(id mailbox.ContentID) (news bool, err error) {
+	if err := s.enter(); err != nil {
+		return false, err
+	}
+	defer s.leave()
+	return s.list(id, true)
+}
+
+// Listed reports whether a body is on the list of losses.
+func (s *Store) Listed(id mailbox.ContentID) bool {
+	if s.enter() != nil {
+		return false
+	}
+	defer s.leave()
+	_, listed, _ := disk.Get(s.db, lossKey(id), disk.Unlikely)
+	return listed
+}
+
+// Owners returns those that use a body.
+func (s *Store) Owners(id mailbox.ContentID) (owners [][]byte, err error) {
+	err = s.withView(func(v view) error {
+		loss, err := v.describe(id)
+		owners = loss.Owners
+		return err
+	})
+	return owners, err
+}
+
+// describe fills in all of a Loss but PeerToo.
+func (v view) describe(id mailbox.ContentID) (Loss, error) {
+	loss, key := Loss{ID: id}, entryKey(id)
+	for v.SeekGE(key); v.Valid() && bytes.HasPrefix(v.Key(), key); v.Next() {
+		if len(v.Key()) > keySize {
+			loss.Owners = append(loss.Owners, bytes.Clone(v.Key()[keySize+1:]))
+		} else if e, err := decodeEntry(v.Value()); err == nil {
+			loss.Repaired = !e.damaged
+		}
+	}
+	return loss, v.Error()
+}
+
+// Losses visits the list, a page at a time.
+func (s *Store) Losses(ctx context.Context, visit func([]Loss) error) error {
+	for from := []byte{lossPrefix}; ctx.Err() == nil; {
+		page, err := s.lossesFrom(from)
+		if err != nil || len(page) == 0 {
+			return err
+		}
+		from = append(lossKey(page[len(page)-1].ID), 0)
+		if err := visit(page); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+func (s *Store) lossesFrom(from []byte) (page []Loss, err error) {
+	err = s.withView(func(v view) error {
+		list, err := s.db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: []byte{lossPrefix + 1}})
+		if err != nil {
+			return err
+		}
+		for list.First(); list.Valid() && err == nil && len(page) < lossPage; list.Next() {
+			var loss Loss
+			loss, err = v.describe(mailbox.ContentID(list.Key()[1:]))
+			loss.PeerToo = len(list.Value()) > 0
+			page = append(page, loss)
+		}
+		return errors.Join(err, list.Close())
+	})
+	return page, err
+}
+
+// ForgetLoss takes a body off the list if it is still repaired, or unused.
+func (s *Store) ForgetLoss(id mailbox.ContentID) error {
+	if err := s.enter(); err != nil {
+		return err
+	}
+	defer s.leave()
+	s.losses.mu.Lock() // before the view, so that new damage is either seen or listed again
+	defer s.losses.mu.Unlock()
+	v, err := s.view()
+	if err != nil {
+		return err
+	}
+	defer v.Close()
+	if now, err := v.describe(id); err != nil || !now.Repaired && len(now.Owners) > 0 {
+		return err
+	}
+	return s.db.Delete(lossKey(id), pebble.NoSync)
+}
+
+// CheckFiles lists the bodies whose files are missing or too short. That takes a scan of the index, which it makes
+// the first time, and whenever a file has gone since. It reads no body. It is for one goroutine.
+func (s *Store) CheckFiles(ctx context.Context) error {
+	if s.segments.DropMissing() {
+		s.losses.unchecked.Store(true)
+	}
+	if !s.losses.unchecked.Load() {
+		return nil
+	}
+	files := map[string]int{}
+	err := s.eachUsed(ctx, mailbox.ContentID{}, func(it item) error {
+		if !it.stored || !it.damaged && s.segments.Has(it.Location) {
+			return nil
+		}
+		if err := s.enter(); err != nil {
+			return err
+		}
+		defer s.leave()
+		// If collection removed the file, the entry has changed since the scan.
+		if now, err := s.lookup(it.id); err == nil && now == it.entry && !now.damaged {
+			files[now.Segment.String()]++
+			now.damaged = true
+			if err := s.replace(it.id, now.Location, now); err != nil {
+				return err
+			}
+		}
+		return s.listIfDamaged(it.id)
+	})
+	for file, bodies := range files {
+		s.log.Error("a file of stored mail is missing or cut short; its messages will be fetched from the peer, but check the disk", "file", file, "bodies", bodies)
+	}
+	s.losses.unchecked.Store(err != nil)
+	return err
+}

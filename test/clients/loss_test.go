@@ -1,0 +1,153 @@
+package clients
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/lab/pair"
+	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
+)
+
+// spoil stops a server, and applies harm to each file that holds a letter whose subject begins so. Letters are too short to be compressed.
+func spoil(t *testing.T, s *pair.Server, subject string, harm func(path string, data []byte) error) {
+	t.Helper()
+	must.Succeed(t, s.Stop())
+	found := false
+	for _, path := range must.Get(filepath.Glob(s.Data + "/bodies/*.seg"))(t) {
+		if data := must.Get(os.ReadFile(path))(t); bytes.Contains(data, []byte("About "+subject)) {
+			found = true
+			must.Succeed(t, harm(path, data))
+		}
+	}
+	if !found {
+		t.Fatalf("no file holds %q", subject)
+	}
+}
+
+func remove(path string, _ []byte) error { return os.Remove(path) }
+
+// rot is damage that only reading the message can find.
+func rot(path string, data []byte) error {
+	return os.WriteFile(path, bytes.ReplaceAll(data, []byte("About"), []byte("Abuot")), 0o600)
+}
+
+// awaitStatus waits until `twinbox status` says all of some things.
+func awaitStatus(t *testing.T, s *pair.Server, want ...string) {
+	t.Helper()
+	must.Eventually(t, func() error {
+		out, _ := twinbox(t, s, "", "status")
+		for _, text := range want {
+			if !strings.Contains(out, text) {
+				return fmt.Errorf("the status lacks %q:\n%s", text, out)
+			}
+		}
+		return nil
+	})
+}
+
+func fails(t *testing.T, s *pair.Server, args ...string) string {
+	t.Helper()
+	out, err := twinbox(t, s, "", args...)
+	if err == nil {
+		t.Fatalf("twinbox %v exits with 0, and says %q", args, out)
+	}
+	return out
+}
+
+func TestMbsyncGetsAMessageThatCouldNotBeReadAtFirst(t *testing.T) {
+	pairtest.Need(t, "mbsync", "isync")
+	t.Parallel()
+	p, certFile := startWithTLS(t, "")
+	m := maildir{t, t.TempDir(), certFile}
+	deliver(t, p.A, "1")
+	converged(t, p, user)
+	m.sync(p.A)
+	deliver(t, p.A, "2")
+	converged(t, p, user)
+	must.Succeed(t, p.B.Stop())
+	spoil(t, p.A, "2", remove)
+	must.Succeed(t, errors.Join(p.A.Start(), p.A.WaitReady(t.Context())))
+	deliver(t, p.A, "3")
+
+	mbsync := exec.CommandContext(t.Context(), "mbsync", "--config", "mbsyncrc", "all")
+	mbsync.Dir = m.dir
+	if out, err := mbsync.CombinedOutput(); err == nil {
+		t.Errorf("mbsync is content with %q, and says %q", m.contents(), out)
+	}
+	must.Succeed(t, p.B.Start())
+	converged(t, p, user)
+	m.sync(p.A)
+	expect(t, "the Maildir", m.contents(), "1", "2", "3")
+}
+
+func TestLostMailIsNamedUntilItIsRestored(t *testing.T) {
+	t.Parallel()
+	p, good, bad := operated(t, ""), t.TempDir(), t.TempDir()
+	deliver(t, p.A, "precious")
+	before := converged(t, p, user)["INBOX"]
+	must.Get(twinbox(t, p.A, "", "backup", good))(t)
+
+	// One file goes, and then the other side's disk.
+	must.Succeed(t, errors.Join(p.B.Stop(), p.B.Wipe()))
+	spoil(t, p.A, "precious", remove)
+	must.Succeed(t, p.A.Start())
+	awaitStatus(t, p.A, "CRITICAL: side a has 1 damaged message", user)
+	says(t, fails(t, p.A, "backup", bad), "Wrote", "lacks 1 message", user)
+	says(t, fails(t, p.A, "backup", "--check", bad), "lacks 1 message", user)
+	says(t, fails(t, p.A, "loss", "acknowledge", "--yes"), "the peer is away")
+	must.Succeed(t, p.B.Start())
+	must.Eventually(t, func() error {
+		if out, _ := twinbox(t, p.B, "", "status", "--json"); !strings.Contains(out, `"state":"linked"`) || strings.Count(out, `"lost_bodies":1`) != 2 {
+			return errors.New(out)
+		}
+		return nil
+	})
+	says(t, fails(t, p.B, "loss"), user, "INBOX", "lost on both sides")
+
+	says(t, fails(t, p.A, "restore", "account", bad, user), "this backup lacks 1 message too")
+	says(t, must.Get(twinbox(t, p.A, "", "restore", "account", good, user))(t), "1 message restored")
+	says(t, must.Get(twinbox(t, p.A, "", "loss"))(t), "No mail is known")
+	awaitStatus(t, p.A, "OK: linked")
+	says(t, must.Get(twinbox(t, p.A, "", "restore", "account", good, user))(t), "0 messages restored")
+	p.Wire.Cut() // so that each side must have it
+	after := converged(t, p, user)["INBOX"]
+	expect(t, "INBOX", after.contents(), "precious")
+	if after.UIDValidity != before.UIDValidity {
+		t.Errorf("INBOX was %v, and is %v", before, after)
+	}
+}
+
+// Nobody has read these, so neither side knows of its damage.
+func TestRotOnBothDisksIsFoundByARestoreOrAcknowledged(t *testing.T) {
+	t.Parallel()
+	p, good, bad := operated(t, ""), t.TempDir(), t.TempDir()
+	deliver(t, p.A, "saved")
+	converged(t, p, user)
+	must.Get(twinbox(t, p.A, "", "backup", good))(t)
+	deliver(t, p.A, "doomed")
+	awaitStatus(t, p.A, "OK: linked")
+	converged(t, p, user)
+	for _, s := range p.Servers() {
+		spoil(t, s, "", rot)
+	}
+	must.Succeed(t, p.Start(t.Context()))
+	awaitStatus(t, p.A, "OK: linked")
+	must.Get(twinbox(t, p.A, "", "backup", bad))(t)
+	says(t, fails(t, p.A, "backup", "--check", bad), "lacks 2 messages", user)
+
+	says(t, fails(t, p.A, "restore", "account", good, user), "1 message restored", "lacks 1 message")
+	deliver(t, p.B, "later")
+	awaitStatus(t, p.B, "CRITICAL", user)
+	says(t, fails(t, p.B, "loss", "acknowledge"), "nothing was changed")
+	says(t, must.Get(twinbox(t, p.B, "", "loss", "acknowledge", "--yes", "--account", "u1@example.test"))(t), "0 messages deleted")
+	says(t, must.Get(twinbox(t, p.B, "", "loss", "acknowledge", "--yes"))(t), user, "1 message deleted")
+	awaitStatus(t, p.A, "OK: linked")
+	expect(t, "INBOX", converged(t, p, user)["INBOX"].contents(), "later", "saved")
+}
