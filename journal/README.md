@@ -25,6 +25,7 @@ Each entry is one subject: the problem, what was tried, the numbers, and what we
 | [The CPU of a delivery](delivery-cpu.md) | Cache misses, needless lookups and growing stacks, and what gained nothing. |
 | [Body transfer](body-transfer.md) | A full link with a short queue, and each body sent once. |
 | [Slow links](slow-links.md) | Who goes first when the link is the limit: live mail, opened mailboxes, then the sweep. |
+| [Reading through](reading-through.md) | Listing and reading mail that is still on the peer, beside a backlog and a huge message. |
 | [The link](link.md) | The transport between the sides, and how soon it comes back. |
 | [Tagged fields](tagged-fields.md) | Protobuf on the link and the disk, and a version that the sides negotiate. |
 | [LMTP](lmtp.md) | Our own server, measured against a library's. |

@@ -1,7 +1,7 @@
 // Package backend is all that the IMAP and LMTP front ends know of the mail store.
 //
 // Every answer is one that clients may be shown, and every change is durable when
-// its call returns. Calls may wait for the peer, but never for long.
+// its call returns. Calls may wait for the peer, but only those that read bytes wait long.
 package backend
 
 import (
@@ -99,12 +99,15 @@ type Account interface {
 	// withdrawn it returns the message's current state under the old UID, as the
 	// session may not have been told yet. Ask for a few thousand at a time.
 	Entries(ctx context.Context, f Ref, uids []mailbox.UID) ([]mailbox.Entry, error)
-	// Read opens the bytes of an entry that this account returned.
+	// Read opens the bytes of an entry that this account returned. If only the peer has them, it waits for as long as the link lives.
 	Read(ctx context.Context, e mailbox.Entry) (Reader, error)
 	// ReadAhead hints that a few such entries are about to be read. It does not wait for them.
 	ReadAhead(entries []mailbox.Entry)
+	// RemoteHeaders fetches the headers of those entries whose bytes only the peer has, in one round trip.
+	// Each ends with its blank line. For any that it leaves out, use Read.
+	RemoteHeaders(ctx context.Context, entries []mailbox.Entry) map[mailbox.ContentID][]byte
 	// Skim is a cheaper Read for a few dozen entries. It passes visit their bytes, in any order, until that returns false.
-	// It never waits for the peer: a body that needs repairing is passed over, or its ReadAt fails. Its calls may overlap any others.
+	// It never waits for the peer: a body that only the peer has is passed over, or its ReadAt fails. Its calls may overlap any others.
 	Skim(entries []mailbox.Entry, visit func(i int, body io.ReaderAt) bool)
 
 	// The changes below also accept withdrawn UIDs.

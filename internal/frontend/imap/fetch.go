@@ -22,10 +22,7 @@ import (
 // a round, but a client that hangs up leaves the rest of one marked and unread.
 const seenBatchSize = 64
 
-const (
-	readAhead  = 32      // how many bodies are ordered at once from the disk
-	maxPreview = 8 << 10 // a longer piece of a body is streamed, and never prepared
-)
+const maxPreview = 8 << 10 // a longer piece of a body is streamed, and never prepared
 
 // fetching is a FETCH in progress.
 type fetching struct {
@@ -37,7 +34,7 @@ type fetching struct {
 	expunged  bool            // some of the messages no longer exist
 	skipped   *roaring.Bitmap // these count as expunged; see superseded
 	upcoming  []mailbox.Entry // the rest of the batch
-	ordered   mailbox.UID     // the last that has been read ahead
+	opener    opener
 }
 
 func (s *session) fetch(c command.Fetch, byUID bool) (code string, err error) {
@@ -52,6 +49,7 @@ func (s *session) fetch(c command.Fetch, byUID bool) (code string, err error) {
 	f := &fetching{session: s, Fetch: c, byUID: byUID}
 	if i := slices.IndexFunc(c.Items, func(item command.Item) bool { return item.Kind >= command.Envelope }); i >= 0 {
 		f.ofBytes = c.Items[i:]
+		f.opener.headersOnly = !slices.ContainsFunc(f.ofBytes, readsPastHeader)
 	}
 	f.marksSeen = !s.view.readOnly && slices.ContainsFunc(c.Items, func(item command.Item) bool { return item.MarksSeen })
 	uids, err := f.choose()
@@ -179,7 +177,7 @@ func (f *fetching) send(e mailbox.Entry, markedSeen bool, prepared []byte) error
 	}
 	var values []any
 	if len(f.ofBytes) > 0 && prepared == nil {
-		body, err := f.open(e)
+		body, err := f.opener.open(f.session, e, f.upcoming)
 		if err != nil {
 			return err
 		}
@@ -218,16 +216,6 @@ func (f *fetching) answerFromBytes(w *wire.Writer, _ mailbox.Entry, m *message.M
 		f.writeExtracted(w, values)
 	}
 	return err
-}
-
-func (f *fetching) open(e mailbox.Entry) (backend.Reader, error) {
-	began := time.Now()
-	body, err := f.account.Read(f.ctx, e)
-	if next := f.upcoming[:min(readAhead, len(f.upcoming))]; len(next) > 1 && e.UID > f.ordered && time.Since(began) > backend.SlowOpen {
-		f.account.ReadAhead(next)
-		f.ordered = next[len(next)-1].UID
-	}
-	return body, err
 }
 
 // parse returns the message in body. One that is fetched in pieces is kept for the next

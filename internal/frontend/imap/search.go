@@ -18,6 +18,8 @@ func hasKey(k command.Key, kind command.KeyKind) bool {
 	return k.Kind == kind || slices.ContainsFunc(k.Keys, func(k command.Key) bool { return hasKey(k, kind) })
 }
 
+const readsBody = 3 // the highest cost
+
 // cost ranks a key by how much it has to read: nothing, the entry, the header, or the body.
 func cost(k command.Key) (rank int) {
 	switch k.Kind {
@@ -29,7 +31,7 @@ func cost(k command.Key) (rank int) {
 	case command.InEnvelope, command.InHeader, command.BySentDate:
 		return 2
 	case command.InBody, command.InText:
-		return 3
+		return readsBody
 	}
 	return 1
 }
@@ -156,7 +158,7 @@ func (s *session) find(c command.Search) (hits []hit, _ error) {
 		if err != nil {
 			return nil, err
 		}
-		if hits, err = s.sift(hits, entries, matches); err != nil {
+		if hits, err = s.sift(hits, entries, matches, &opener{headersOnly: cost(c.Key) < readsBody}); err != nil {
 			return nil, err
 		}
 	}
@@ -164,7 +166,7 @@ func (s *session) find(c command.Search) (hits []hit, _ error) {
 }
 
 // sift adds the entries that match to hits. A first pass tells which of them have to be read.
-func (s *session) sift(hits []hit, entries []mailbox.Entry, matches predicate) ([]hit, error) {
+func (s *session) sift(hits []hit, entries []mailbox.Entry, matches predicate, o *opener) ([]hit, error) {
 	found := make([]bool, len(entries))
 	var unread []mailbox.Entry
 	var at []int
@@ -188,7 +190,7 @@ func (s *session) sift(hits []hit, entries []mailbox.Entry, matches predicate) (
 		var err error
 		if answer := answers.next(); answer != nil {
 			found[at[i]] = len(answer) > 0
-		} else if found[at[i]], err = s.readAndMatch(e, matches); err != nil {
+		} else if found[at[i]], err = s.readAndMatch(o, e, unread[i+1:], matches); err != nil {
 			return nil, err
 		}
 	}
@@ -200,8 +202,8 @@ func (s *session) sift(hits []hit, entries []mailbox.Entry, matches predicate) (
 	return hits, s.ctx.Err()
 }
 
-func (s *session) readAndMatch(e mailbox.Entry, matches predicate) (bool, error) {
-	body, err := s.account.Read(s.ctx, e)
+func (s *session) readAndMatch(o *opener, e mailbox.Entry, upcoming []mailbox.Entry, matches predicate) (bool, error) {
+	body, err := o.open(s, e, upcoming)
 	if err != nil {
 		return false, err
 	}

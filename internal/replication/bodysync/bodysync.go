@@ -4,7 +4,7 @@
 // client waits for, and bulk. Each track has its own workers and memory. They share
 // one window, in which urgent goes first. Pushes always travel on the urgent connection, and requests on one of their own.
 // A side with a backlog offers it in the order of its disk, and the peer pulls what it lacks.
-// Bodies cross as they are stored, and are checked against their ids on arrival.
+// Bodies cross as they are stored, and are checked against their ids on arrival. For a listing, only their headers cross.
 package bodysync
 
 import (
@@ -29,6 +29,7 @@ type Carrier struct {
 	receiver *receiver
 	offers   offers
 	spread   spread
+	listings listings
 }
 
 // New takes over the link's Asks, Urgent and Bulk streams.
@@ -37,6 +38,7 @@ func New(link *peer.Link, bodies *body.Store) *Carrier {
 	f := &Carrier{link: link, bodies: bodies, ctx: ctx}
 	f.pool = workerpool.New(&f.tasks, link.Done())
 	f.offers.answered = map[int64]chan struct{}{}
+	f.listings.slots, f.listings.waiting = make(chan struct{}, maxListings), map[int64]*listing{}
 	f.spread.streams = link.Bulk
 	f.sender, f.receiver = newSender(f), newReceiver(f)
 	bodies.Throttle().Share(f.sender.tellPaused)
@@ -107,9 +109,14 @@ func (f *Carrier) listen(stream *peer.Stream) {
 			return
 		}
 		fr, err := decode(raw)
-		if err == nil && fr.kind <= kindAbsent {
+		switch {
+		case err != nil:
+		case fr.kind <= kindAbsent:
 			err = in.take(fr, raw)
-		} else if err == nil {
+		case fr.kind == kindHeaders:
+			err = f.takeHeaders(fr, stream)
+			stream.Recycle(raw)
+		default:
 			err = f.sender.obey(fr)
 			stream.Recycle(raw)
 		}

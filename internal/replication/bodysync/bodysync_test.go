@@ -340,7 +340,7 @@ func TestAFullDiskFailsAFetchButStillServes(t *testing.T) {
 
 func TestAPeerThatBreaksTheRulesLosesTheLink(t *testing.T) {
 	var parts []frame
-	for i := range maxLarge + 1 {
+	for i := range maxPartial + 1 {
 		parts = append(parts, frame{kind: kindPart, ids: []mailbox.ContentID{{byte(i)}}})
 	}
 	for _, frames := range [][]frame{{{kind: kinds}}, {{kind: kindWant, count: 1}}, {{kind: kindTaken, count: 1, took: make([]int64, peer.BulkStreams)}}, parts} {

@@ -38,6 +38,10 @@ const (
 	kindPause
 	kindResume
 
+	// The count numbers the request.
+	kindWantHeaders
+	kindHeaders // the next few, in the order asked for
+
 	kinds
 )
 
@@ -123,12 +127,14 @@ func (f *frame) valid() bool {
 		return false
 	}
 	switch f.kind {
-	case kindRun:
+	case kindRun, kindHeaders:
 		return f.lengthsAddUp()
 	case kindPush, kindPart, kindLastPart:
 		return len(f.ids) == 1
 	case kindAbsent:
 		return len(f.ids) == 1 && len(f.data) == 0
+	case kindWantHeaders:
+		return len(f.ids) > 0 && len(f.data) == 0
 	case kindTaken:
 		return len(f.took) == peer.BulkStreams && len(f.data) == 0
 	}

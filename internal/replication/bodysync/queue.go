@@ -16,7 +16,7 @@ type queue struct {
 	partial map[mailbox.ContentID]*partial
 }
 
-// partial is a large record that has begun to arrive.
+// partial is a long record that has begun to arrive.
 type partial struct {
 	spool  *body.Spool
 	length int64
@@ -90,7 +90,7 @@ func (in *queue) takePart(fr frame) error {
 	id := fr.ids[0]
 	p := in.partial[id]
 	if p == nil {
-		if len(in.partial) == maxLarge {
+		if len(in.partial) == maxPartial {
 			return errors.New("the peer sent too many large bodies at once")
 		} else if in.partial == nil {
 			in.partial = map[mailbox.ContentID]*partial{}
@@ -108,9 +108,14 @@ func (in *queue) takePart(fr frame) error {
 	if fr.kind == kindPart {
 		return nil
 	}
+	memory, held := in.inlets[fr.track].memory, min(p.length, body.Small)
+	if err := memory.Acquire(in.ctx, held); err != nil {
+		return err
+	}
 	delete(in.partial, id)
 	fl := in.claim(fr, id)
 	in.tasks.Go(func() {
+		defer memory.Release(held)
 		defer p.spool.Close()
 		if fl != nil && p.err != nil {
 			in.land(fl, nil, p.err)

@@ -14,7 +14,6 @@ import (
 	"twinbox.dev/twinbox/internal/replication/peer"
 	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/storage/segment"
-	"twinbox.dev/twinbox/internal/support/bufferpool"
 	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
@@ -34,9 +33,6 @@ const (
 	shortRequest = 512 << 10
 	// A body counts as no more than this, or one large live message would wait behind every backlog that is smaller.
 	maxMeanSize = 64 << 10
-	// A record longer than body.Small crosses in parts, between other bodies; the tracks send maxLarge of them at once.
-	partSize = 256 << 10
-	maxLarge = 16
 	// retryPause is how long a body that can't be read for the moment waits for the next try.
 	retryPause = time.Second
 	// maxQueued is far more than a receiver asks for at once.
@@ -52,11 +48,12 @@ type sender struct {
 	jobs    atomic.Int64 // begun so far
 	began   time.Time
 
-	mu     sync.Mutex
-	wanted map[mailbox.ContentID]bool // asked for and not yet begun; an id that is hurried is in both queues
-	queued int
-	hints  map[mailbox.ContentID]segment.Location // of the bodies on offer
-	resume func()                                 // ends the pause that the peer has asked for; nil if there is none
+	mu      sync.Mutex
+	wanted  map[mailbox.ContentID]bool // asked for and not yet begun; an id that is hurried is in both queues
+	queued  int
+	hurried map[mailbox.ContentID]bool             // has those that are crossing in parts; true once a client waits
+	hints   map[mailbox.ContentID]segment.Location // of the bodies on offer
+	resume  func()                                 // ends the pause that the peer has asked for; nil if there is none
 
 	// The pushes that the peer had not taken when it last spoke. If it wants one, it is about to get it.
 	pushes      []push
@@ -96,7 +93,7 @@ type job struct {
 }
 
 func newSender(f *Carrier) *sender {
-	s := &sender{Carrier: f, began: time.Now(), wanted: map[mailbox.ContentID]bool{}, pushing: map[mailbox.ContentID]bool{}}
+	s := &sender{Carrier: f, began: time.Now(), wanted: map[mailbox.ContentID]bool{}, pushing: map[mailbox.ContentID]bool{}, hurried: map[mailbox.ContentID]bool{}}
 	// Behind pushes, a ping would measure their queue.
 	s.window.ping = func(number int64) { s.spread.pick(0).Send(frame{kind: kindPing, count: number}.head()) }
 	for t := range tracks {
@@ -132,6 +129,8 @@ func (s *sender) obey(fr frame) error {
 		s.window.pong(fr.count, s.began.Add(time.Duration(fr.arrived)))
 	case kindOffer:
 		return s.takeOffer(fr)
+	case kindWantHeaders:
+		return s.wantHeaders(fr)
 	case kindAnswer:
 		return s.offers.answer(fr.count)
 	default:
@@ -178,6 +177,9 @@ func (s *sender) want(fr frame) error {
 		if fr.kind == kindWant && !s.pushing[id] {
 			s.wanted[id] = true
 		}
+		if _, crossing := s.hurried[id]; crossing && fr.kind == kindHurry {
+			s.hurried[id] = true
+		}
 		if s.wanted[id] {
 			ids = append(ids, id)
 		}
@@ -217,7 +219,7 @@ func (s *sender) begin(o *outlet, rank int) job {
 	if o.track == bulk {
 		return job{outlet: o}
 	}
-	return job{o, place{rank, s.jobs.Add(1)}}
+	return job{o, place{rank: rank, begun: s.jobs.Add(1)}}
 }
 
 // sendRun ignores errors in sending: they mean that the link has ended, and next then says so.
@@ -238,8 +240,13 @@ func (s *sender) sendRun(o job, run body.Run) {
 	}
 	send := func(run []body.Loaded) {
 		for len(run) > 0 {
-			n := fitting(run, s.window.frameSize())
-			s.sendLoaded(o, run[:n])
+			frameSize := s.window.frameSize()
+			n := fitting(run, frameSize)
+			if first := run[0]; len(first.Bytes) <= burstFrames*frameSize {
+				s.sendLoaded(o, run[:n])
+			} else if s.sendInParts(o, first.ID, first.Bytes) {
+				s.sent.Add(segment.BodySize(first.Bytes))
+			}
 			run = run[n:]
 		}
 	}
@@ -345,41 +352,4 @@ func (s *sender) send(o job, stream *peer.Stream, k kind, id mailbox.ContentID, 
 	}
 	s.spread.noteSent(stream, len(data))
 	return stream.SendWait(s.ctx, frame{kind: k, track: o.track, ids: []mailbox.ContentID{id}}.head(), data)
-}
-
-func (s *sender) sendLarge(o job, id mailbox.ContentID) {
-	o.large <- struct{}{}
-	defer func() { <-o.large }()
-	if s.ctx.Err() != nil {
-		return
-	}
-	record, err := s.bodies.Export(id)
-	if err != nil {
-		s.failed(o, id, err)
-		return
-	}
-	defer record.Close()
-	if stream := s.spread.pick(0); s.claim(id) && s.sendParts(o, stream, id, record) != nil {
-		_ = s.send(o, stream, kindAbsent, id, nil)
-	}
-}
-
-func (s *sender) sendParts(o job, stream *peer.Stream, id mailbox.ContentID, record *body.Record) error {
-	buffer := bufferpool.Get(partSize)
-	defer bufferpool.Put(buffer)
-	for offset := int64(0); offset < record.Size(); {
-		k, part := kindPart, buffer[:min(partSize, s.window.frameSize())]
-		if left := record.Size() - offset; left <= int64(len(part)) {
-			k, part = kindLastPart, buffer[:left]
-		}
-		if n, err := record.ReadAt(part, offset); n < len(part) {
-			return err
-		}
-		// Each part goes to the back. It holds no worker, and must not hold up short bodies.
-		if err := s.send(s.begin(o.outlet, o.rank), stream, k, id, part); err != nil {
-			return err
-		}
-		offset += int64(len(part))
-	}
-	return nil
 }

@@ -28,6 +28,7 @@ type window struct {
 	mu          sync.Mutex
 	lines       [tracks][]waiter
 	passed      int // urgent bytes that the head of bulk's line has given way to
+	owed        int // bytes that the last urgent part owes to whole bodies, whatever their rank
 	sent, taken [tracks]int64
 	late        int64 // bytes of pushes
 	path        gauge
@@ -47,6 +48,7 @@ type waiter struct {
 type place struct {
 	rank  int
 	begun int64
+	part  bool // of a long record
 }
 
 func (p place) after(q place) bool { return p.rank > q.rank || p.rank == q.rank && p.begun > q.begun }
@@ -113,19 +115,34 @@ func (w *window) release() {
 		room := w.room()
 		switch {
 		case room && len(w.lines[bulk]) > 0 && (len(w.lines[urgent]) == 0 || w.passed >= giveWay*w.lines[bulk][0].bytes):
-			w.pass(bulk)
+			w.pass(bulk, 0)
 			w.passed = 0
 		case len(w.lines[urgent]) > 0 && (room || w.flying(urgent) == 0 || w.flying(urgent)+w.late < w.burst.size()):
-			w.passed += w.pass(urgent)
+			w.passed += w.passUrgent()
 		default:
 			return
 		}
 	}
 }
 
-func (w *window) pass(t track) (bytes int) {
-	head := w.lines[t][0]
-	w.lines[t] = w.lines[t][1:]
+// passUrgent gives long records half the link at most. By its rank alone, one would keep all longer requests waiting to its end.
+func (w *window) passUrgent() (bytes int) {
+	i := 0
+	if w.owed > 0 {
+		i = max(0, slices.IndexFunc(w.lines[urgent], func(next waiter) bool { return !next.part }))
+	}
+	if next := w.lines[urgent][i]; next.part {
+		w.owed = next.bytes
+	} else {
+		w.owed -= min(w.owed, next.bytes)
+	}
+	return w.pass(urgent, i)
+}
+
+// pass admits the ith in a track's line.
+func (w *window) pass(t track, i int) (bytes int) {
+	head := w.lines[t][i]
+	w.lines[t] = slices.Delete(w.lines[t], i, i+1)
 	if number, due := w.path.nextPing(w.flying(urgent) + w.flying(bulk)); due {
 		w.ping(number)
 	}

@@ -19,7 +19,38 @@ func (h *handle) Read(ctx context.Context, e mailbox.Entry) (backend.Reader, err
 	return h.a.r.Read(ctx, e.Content)
 }
 
-func (h *handle) ReadAhead(entries []mailbox.Entry) { h.a.r.opts.Bodies.ReadAhead(contentsOf(entries)) }
+func (h *handle) ReadAhead(entries []mailbox.Entry) {
+	r := h.a.r
+	ids, l := r.opts.Bodies.ReadAhead(contentsOf(entries)), r.state.Load().link
+	if len(ids) == 0 || l == nil || !r.enlist() {
+		return
+	}
+	var size int64
+	for _, e := range entries {
+		size += e.Size
+	}
+	go func() {
+		defer r.workers.Done()
+		pins, _ := l.pull(l.ctx, ids, size/int64(len(entries)), true) // Read will meet the error again
+		body.ReleaseAll(pins)
+	}()
+}
+
+func (h *handle) RemoteHeaders(ctx context.Context, entries []mailbox.Entry) map[mailbox.ContentID][]byte {
+	r := h.a.r
+	ids, l := r.opts.Bodies.NotHere(contentsOf(entries)), r.state.Load().link
+	if len(ids) == 0 || l == nil {
+		return nil
+	}
+	texts, _ := l.carrier.Headers(ctx, ids) // Read will meet the error again
+	headers := map[mailbox.ContentID][]byte{}
+	for i, text := range texts {
+		if len(text) > 0 {
+			headers[ids[i]] = text
+		}
+	}
+	return headers
+}
 
 func (h *handle) Skim(entries []mailbox.Entry, visit func(int, io.ReaderAt) bool) {
 	h.a.r.opts.Bodies.Skim(contentsOf(entries), visit)
@@ -35,10 +66,10 @@ func contentsOf(entries []mailbox.Entry) []mailbox.ContentID {
 
 // Read opens a body.
 func (r *Replica) Read(ctx context.Context, id mailbox.ContentID) (backend.Reader, error) {
-	b := &repairingReader{r: r, ctx: ctx, id: id}
+	b := &readThrough{r: r, ctx: ctx, id: id}
 	opened, err := r.opts.Bodies.Read(id)
 	if body.Absent(err) {
-		opened, err = b.repair(err)
+		opened, err = b.pull(err)
 	}
 	if err != nil {
 		return nil, err
@@ -47,20 +78,20 @@ func (r *Replica) Read(ctx context.Context, id mailbox.ContentID) (backend.Reade
 	return b, nil
 }
 
-// repairingReader reads a body, and fetches it from the peer if our copy turns out damaged.
-type repairingReader struct {
+// readThrough reads a body, and fetches it from the peer if it is not here, or our copy turns out damaged.
+type readThrough struct {
 	r      *Replica
 	ctx    context.Context
 	id     mailbox.ContentID
 	opened backend.Reader
 }
 
-func (b *repairingReader) ReadAt(p []byte, offset int64) (int, error) {
+func (b *readThrough) ReadAt(p []byte, offset int64) (int, error) {
 	n, err := b.opened.ReadAt(p, offset)
 	if !body.Absent(err) {
 		return n, err
 	}
-	repaired, err := b.repair(err)
+	repaired, err := b.pull(err)
 	if err != nil {
 		return 0, err
 	}
@@ -69,9 +100,9 @@ func (b *repairingReader) ReadAt(p []byte, offset int64) (int, error) {
 	return repaired.ReadAt(p, offset)
 }
 
-func (b *repairingReader) Close() error { return b.opened.Close() }
+func (b *readThrough) Close() error { return b.opened.Close() }
 
-func (b *repairingReader) repair(cause error) (backend.Reader, error) {
+func (b *readThrough) pull(cause error) (backend.Reader, error) {
 	if err := b.r.obtain(b.ctx, b.id, true); err != nil {
 		return nil, fmt.Errorf("%w (%w, and %w)", backend.ErrUnavailable, cause, err)
 	}

@@ -85,8 +85,30 @@ func inDiskOrder(a, b segment.Location) int {
 	return cmp.Or(cmp.Compare(a.Segment, b.Segment), cmp.Compare(a.Offset, b.Offset))
 }
 
-// ReadAhead has the kernel start on the beginnings of bodies. It is only a hint, and so ignores errors.
-func (s *Store) ReadAhead(ids []mailbox.ContentID) { s.readAhead(s.places(ids)) }
+// NotHere returns those of the bodies that have not arrived, or are known to be damaged. It reads only the index.
+func (s *Store) NotHere(ids []mailbox.ContentID) []mailbox.ContentID {
+	return without(ids, s.places(ids))
+}
+
+func without(ids []mailbox.ContentID, places []place) (rest []mailbox.ContentID) {
+	here := make([]bool, len(ids))
+	for _, p := range places {
+		here[p.index] = true
+	}
+	for i, id := range ids {
+		if !here[i] {
+			rest = append(rest, id)
+		}
+	}
+	return rest
+}
+
+// ReadAhead has the kernel start on the beginnings of bodies, and returns what NotHere would. It is only a hint, and so ignores errors.
+func (s *Store) ReadAhead(ids []mailbox.ContentID) (notHere []mailbox.ContentID) {
+	places := s.places(ids)
+	s.readAhead(places)
+	return without(ids, places)
+}
 
 func (s *Store) readAhead(places []place) {
 	const each = 64 << 10

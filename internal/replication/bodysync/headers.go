@@ -1,0 +1,163 @@
+package bodysync
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"sync"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/replication/peer"
+	"twinbox.dev/twinbox/internal/storage/body"
+)
+
+// A listing needs a kilobyte or two of each message. Those cross as plain text, on the urgent track, and are not stored.
+const (
+	maxHeader    = 32 << 10 // a longer one is not sent: whoever needs it fetches the body
+	headerChunk  = 4 << 10  // is read at a time
+	maxHeaderIDs = 128      // in one request
+	maxListings  = 32       // requests that a side has under way
+)
+
+// listings is the requests for headers, ours and the peer's.
+type listings struct {
+	slots chan struct{} // ours
+
+	mu      sync.Mutex
+	last    int64
+	waiting map[int64]*listing
+	serving int
+}
+
+// listing is one of our requests. The peer answers each id in turn, in any number of frames.
+type listing struct {
+	headers [][]byte
+	asked   int
+	done    chan struct{}
+}
+
+// Headers returns the header of each body as the peer has it, with the blank line that ends it.
+// It is empty if it is very long, or the peer can't read it. That says nothing certain about the body.
+func (f *Carrier) Headers(ctx context.Context, ids []mailbox.ContentID) (headers [][]byte, err error) {
+	for some := range slices.Chunk(ids, maxHeaderIDs) {
+		more, err := f.askHeaders(ctx, some)
+		if err != nil {
+			return nil, err
+		}
+		headers = append(headers, more...)
+	}
+	return headers, nil
+}
+
+func (f *Carrier) askHeaders(ctx context.Context, ids []mailbox.ContentID) ([][]byte, error) {
+	all, l := &f.listings, &listing{asked: len(ids), done: make(chan struct{})}
+	select {
+	case all.slots <- struct{}{}: // the answer frees it, even if we have stopped waiting
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case <-f.link.Done():
+		return nil, f.link.Err()
+	}
+	all.mu.Lock()
+	all.last++
+	all.waiting[all.last] = l
+	f.tell(frame{kind: kindWantHeaders, count: all.last, ids: ids})
+	all.mu.Unlock()
+	select {
+	case <-l.done:
+		return l.headers, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case <-f.link.Done():
+		return nil, f.link.Err()
+	}
+}
+
+func (f *Carrier) takeHeaders(fr frame, from *peer.Stream) error {
+	f.receiver.took(from, urgent, len(fr.data))
+	all := &f.listings
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	l := all.waiting[fr.count]
+	if l == nil || len(l.headers)+len(fr.ids) > l.asked {
+		return errBadFrame
+	}
+	for _, header := range fr.shares() {
+		l.headers = append(l.headers, bytes.Clone(header.Bytes))
+	}
+	if len(l.headers) == l.asked {
+		delete(all.waiting, fr.count)
+		close(l.done)
+		<-all.slots
+	}
+	return nil
+}
+
+func (s *sender) wantHeaders(fr frame) error {
+	if s.listings.serve(+1) > maxListings || len(fr.ids) > maxHeaderIDs {
+		return errors.New("the peer asked for too many headers at once")
+	}
+	s.tasks.Go(func() { s.sendHeaders(fr.count, fr.ids) })
+	return nil
+}
+
+func (l *listings) serve(more int) int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.serving += more
+	return l.serving
+}
+
+// sendHeaders ignores errors in sending, which mean that the link has ended.
+func (s *sender) sendHeaders(number int64, ids []mailbox.ContentID) {
+	headers := make([]body.Loaded, len(ids))
+	for i, id := range ids {
+		headers[i].ID = id
+	}
+	s.bodies.Skim(ids, func(i int, message io.ReaderAt) bool {
+		headers[i].Bytes = readHeader(message)
+		return s.ctx.Err() == nil
+	})
+	o := s.begin(s.outlets[urgent], shortRequest)
+	stream := s.stream(o, 0) // one for them all, which keeps them in order
+	for len(headers) > 0 {
+		n := fitting(headers, min(s.window.frameSize(), partSize))
+		some, rest := headers[:n], headers[n:]
+		if s.window.admit(s.ctx, urgent, o.place, length(some)) != nil {
+			return
+		}
+		if headers = rest; len(rest) == 0 {
+			s.listings.serve(-1) // before the peer can ask again
+		}
+		s.spread.noteSent(stream, length(some))
+		_ = stream.SendWait(s.ctx, frame{kind: kindHeaders, count: number}.with(some)...)
+	}
+}
+
+// readHeader returns a message up to the end of its first empty line, or all of one that has none.
+func readHeader(message io.ReaderAt) []byte {
+	text := make([]byte, 0, headerChunk)
+	for line := 0; len(text) < maxHeader; {
+		text = slices.Grow(text, headerChunk)
+		n, err := message.ReadAt(text[len(text):][:headerChunk], int64(len(text)))
+		text = text[:len(text)+n]
+		for {
+			end := line + bytes.IndexByte(text[line:], '\n') + 1
+			if end == line {
+				break
+			}
+			if blank := string(text[line:end]); blank == "\n" || blank == "\r\n" {
+				return text[:end]
+			}
+			line = end
+		}
+		if err == io.EOF {
+			return text
+		} else if err != nil {
+			return nil
+		}
+	}
+	return nil
+}
