@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"twinbox.dev/twinbox/internal/lab/must"
@@ -51,12 +52,7 @@ func TestTheKeyIsRotatedWithNoBreak(t *testing.T) {
 			expect(t, p.A, "status", 0, `key +\S+, replacing \S+ +\S+, replacing`)
 		}
 		// Should the link break by chance at this step, the sides must still know each other.
-		p.Wire.Cut()
-		awaitStatus(t, p.A, "a sees b without a link", func(p status.Pair) bool {
-			return !p.Sides[0].Linked && !p.Sides[1].Linked && p.Sides[1].Error == ""
-		})
-		p.Wire.Heal()
-		awaitCalm(t, p)
+		relink(t, p)
 		links++
 	}
 	if got := inbox(p.B.IMAP, pair.User(0), pair.Password); got != delivered {
@@ -97,8 +93,19 @@ func TestWeakKeys(t *testing.T) {
 	// A slip in a running server's file costs nothing but a warning.
 	must.Succeed(t, os.WriteFile(files[1], []byte("oops"), 0))
 	expect(t, p.A, "status", 0, "warning for side b: .*too short")
+	relink(t, p)
+
+	// Nor does a file that can't be read for a long time, as on a disk that hangs.
+	must.Succeed(t, syscall.Mkfifo(files[1]+".new", 0o600))
+	relink(t, p)
+	expect(t, p.A, "status", 0)
+}
+
+func relink(t *testing.T, p *pair.Pair) {
 	p.Wire.Cut()
-	awaitStatus(t, p.A, "the link has ended", func(p status.Pair) bool { return p.State == status.Apart })
+	awaitStatus(t, p.A, "a sees b without a link", func(p status.Pair) bool {
+		return !p.Sides[0].Linked && !p.Sides[1].Linked && p.Sides[1].Error == ""
+	})
 	p.Wire.Heal()
 	awaitCalm(t, p)
 }

@@ -1,9 +1,11 @@
 package access
 
 import (
+	"context"
 	"log/slog"
 	"slices"
 	"sync"
+	"time"
 
 	"twinbox.dev/twinbox/internal/server/config"
 	"twinbox.dev/twinbox/internal/support/trust"
@@ -13,6 +15,8 @@ import (
 type Keys struct {
 	Link   []string       // the pair's own keys, newest first
 	Server trust.Identity // of both sides
+	// Warnings is what the operator should know of the files that they came from.
+	Warnings []string
 
 	tokens         []string
 	admin, monitor []trust.PublicKey
@@ -26,67 +30,77 @@ func (k *Keys) Fingerprints() (short []string) {
 	return short
 }
 
+// readPatience is how long a caller waits for the files. Their disk may be slow or hung, and that must not hold up the link, or status.
+const readPatience = 200 * time.Millisecond
+
 // KeyFiles follows the files that hold those secrets, so that changing one takes no restart.
 type KeyFiles struct {
-	config *config.Config
-	log    *slog.Logger
+	config  *config.Config
+	log     *slog.Logger
+	trouble string // the last that was logged; for the one reader
 
 	mu      sync.Mutex
 	keys    *Keys
-	trouble string // why they are not what the files say
+	reading context.Context // nil unless a read is under way; done when that ends, or is overdue
 }
 
 // OpenKeyFiles fails unless the files are good now.
 func OpenKeyFiles(c *config.Config, log *slog.Logger) (*KeyFiles, error) {
-	f := &KeyFiles{config: c, log: log}
-	return f, f.read()
+	keys, err := readKeys(c, Keys{})
+	return &KeyFiles{config: c, log: log, keys: &keys}, err
 }
 
 // Keys returns those in the files or, while one is unreadable or half written, the last that were good.
 func (f *KeyFiles) Keys() *Keys {
-	keys, _ := f.refresh()
-	return keys
-}
-
-// Warnings returns what the operator should know of the server's secrets.
-func (f *KeyFiles) Warnings() []string {
-	warnings := f.config.Exposures()
-	if _, trouble := f.refresh(); trouble != "" {
-		warnings = append(warnings, "the keys that were read earlier are still in use, and the next start would fail: "+trouble)
+	f.mu.Lock()
+	if f.reading == nil {
+		var done context.CancelFunc
+		f.reading, done = context.WithTimeout(context.Background(), readPatience)
+		go f.refresh(*f.keys, done)
 	}
-	return warnings
-}
-
-func (f *KeyFiles) refresh() (_ *Keys, trouble string) {
+	reading := f.reading
+	f.mu.Unlock()
+	<-reading.Done()
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	before := f.keys
-	switch err := f.read(); {
-	case err == nil:
-		f.trouble = ""
-	case err.Error() != f.trouble:
-		f.trouble = err.Error()
-		f.log.Error("keeping the keys read earlier", "error", err)
-	}
-	if f.keys != before {
-		f.log.Info("the pair's key or the admin token has changed", "rotating", len(f.keys.Link) > 1)
-	}
-	return f.keys, f.trouble
+	return f.keys
 }
 
-func (f *KeyFiles) read() error {
-	link, err := f.config.Peer.Keys()
+func (f *KeyFiles) refresh(last Keys, done func()) {
+	defer done()
+	keys, err := readKeys(f.config, last)
+	if !slices.Equal(keys.Link, last.Link) || !slices.Equal(keys.tokens, last.tokens) {
+		f.log.Info("the pair's key or the admin token has changed", "rotating", len(keys.Link) > 1)
+	}
+	if err == nil {
+		f.trouble = ""
+	} else {
+		warning := "the keys that were read earlier are still in use, and the next start would fail: " + err.Error()
+		if keys.Warnings = append(keys.Warnings, warning); warning != f.trouble {
+			f.log.Error(warning)
+		}
+		f.trouble = warning
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.keys, f.reading = &keys, nil
+}
+
+// readKeys returns last, with fresh warnings, if the files say the same or can't be read.
+func readKeys(c *config.Config, last Keys) (Keys, error) {
+	last.Warnings = c.Exposures()
+	link, err := c.Peer.Keys()
 	if err != nil {
-		return err
+		return last, err
 	}
-	tokens, err := f.config.AdminTokens()
-	if err != nil || f.keys != nil && slices.Equal(link, f.keys.Link) && slices.Equal(tokens, f.keys.tokens) {
-		return err
+	tokens, err := c.AdminTokens()
+	if err != nil || slices.Equal(link, last.Link) && slices.Equal(tokens, last.tokens) {
+		return last, err
 	}
-	f.keys = &Keys{Link: link, Server: trust.OfPair(f.config.Pair, link...), tokens: tokens}
+	keys := Keys{Link: link, Server: trust.OfPair(c.Pair, link...), Warnings: last.Warnings, tokens: tokens}
 	for _, token := range tokens {
-		f.keys.admin = append(f.keys.admin, trust.KeyOfToken(token))
-		f.keys.monitor = append(f.keys.monitor, trust.KeyOfToken(config.MonitorToken(token)))
+		keys.admin = append(keys.admin, trust.KeyOfToken(token))
+		keys.monitor = append(keys.monitor, trust.KeyOfToken(config.MonitorToken(token)))
 	}
-	return nil
+	return keys, nil
 }

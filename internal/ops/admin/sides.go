@@ -42,8 +42,8 @@ const (
 func (s *server) answerSelf(ctx context.Context, q question) (any, error) {
 	switch q.Verb {
 	case statusVerb:
-		side := s.Monitor.Side(q.History)
-		side.Warnings, side.Keys = s.Keys.Warnings(), s.Keys.Keys().Fingerprints()
+		side, keys := s.Monitor.Side(q.History), s.Keys.Keys()
+		side.Warnings, side.Keys = keys.Warnings, keys.Fingerprints()
 		return side, nil
 	case inspectVerb:
 		return inspect.Look(ctx, s.Node.Replica, q.Inspect)
