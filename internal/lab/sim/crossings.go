@@ -24,6 +24,9 @@ func (st *storm) crossings() {
 			st.do(func(t *task) { _ = t.deliver(st.server(), acc, st.newLetter(acc, 1000, name)) })
 		}
 		st.server().sever()
+		if st.chance(0.5) {
+			st.jumpClock() // so that the later move can have the lower stamp
+		}
 		for spells := 1 + st.rand.IntN(2); spells > 0; spells-- {
 			for range 2 + st.rand.IntN(8) {
 				st.do(func(t *task) { st.tidy(t, st.server(), acc) })
@@ -33,6 +36,9 @@ func (st *storm) crossings() {
 			}
 		}
 		st.heal()
+		for range st.rand.IntN(4) {
+			st.do(func(t *task) { st.tidy(t, st.server(), acc) })
+		}
 	}
 }
 
