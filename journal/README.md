@@ -18,6 +18,7 @@ Each entry is one subject: the problem, what was tried, the numbers, and what we
 | [Waits behind a backlog](waits.md) | A reader that missed acknowledged mail, and what stood in front of small accounts. |
 | [A planned restart](planned-restart.md) | Three reasons why the side that had stayed up kept its clients waiting. |
 | [Old disks](old-disks.md) | A server that comes back empty or out of date, and when a tombstone may go. |
+| [When changes cross](crossing-changes.md) | Moved mail against a deletion, two "New Folder"s, and the end of the retry window. |
 | [Body storage](body-storage.md) | Where bodies live on disk. |
 | [A full disk](full-disk.md) | Keeping a reserve that another program can't take, and cutting torn tails. |
 | [Lost bodies](lost-bodies.md) | Loss that is known, kept and named, and backups that say what they lack. |
