@@ -24,5 +24,8 @@ certificates, so the thief of the old key would keep the new key's word for ever
 **Wrong guess.** We thought that asking for the keys at each handshake was enough. But a connection that stayed open through a rotation went on showing the old key,
 and was refused from then on. `TestTheKeyIsRotatedWithNoBreak` found it. A channel now drops its connections when either end's keys change.
 
+**Backups** are encrypted file by file, and not as one stream: so the next one can share files by hard links, and `restore account` decrypts only what it reads.
+The machine that takes one can't read it, so the server now says which mail it lacks.
+
 **Left open.** The servers of a move write its steps into the directory, in records that also hold passwords. So a pair that may move accounts can change
 any. The guide grants that right only for the time of a move; closing it for good needs the steps under keys of their own.

@@ -2,6 +2,8 @@ package main
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"fmt"
 
 	"twinbox.dev/twinbox/internal/fleet/transfer"
@@ -11,20 +13,38 @@ import (
 
 type backupCommand struct {
 	adminFlags
-	Dir   string `arg:"" help:"The folder that holds this server's backups. Each is a folder in it."`
-	Admin string `placeholder:"HOST:PORT" help:"The server's admin port, if this runs on another machine."`
-	Check bool   `help:"Take none, but read the newest (or the one named) and check every file and every message."`
+	Dir       string   `arg:"" help:"The folder that holds this server's backups. Each is a folder in it."`
+	Admin     string   `placeholder:"HOST:PORT" help:"The server's admin port, if this runs on another machine."`
+	Check     bool     `help:"Take none, but read the newest (or the one named) and check every file and every message."`
+	EncryptTo []string `placeholder:"RECIPIENT" help:"Encrypt with age, to this public key (age1...) or those in this file. May be repeated."`
+	identityFlag
+}
+
+// identityFlag is part of the commands that read a backup.
+type identityFlag struct {
+	Identity string `placeholder:"FILE" help:"The private key of an encrypted backup, as age-keygen wrote it."`
+}
+
+func (f identityFlag) findBackup(path string) (*backup.Backup, error) {
+	b, err := backup.Find(path)
+	if err != nil || f.Identity == "" {
+		return b, err
+	}
+	return b, b.Unlock(f.Identity)
 }
 
 func (c backupCommand) Run() error {
 	ctx, stop := untilSignal()
 	defer stop()
 	if c.Check {
-		dir, err := backup.Check(ctx, c.Dir)
-		if err == nil {
-			fmt.Printf("%s is sound\n", dir)
-		}
+		return c.check(ctx)
+	}
+	to, err := backup.ParseRecipients(c.EncryptTo)
+	if err != nil {
 		return err
+	}
+	if c.Identity != "" {
+		return errors.New("--identity is for reading a backup; to encrypt one, give --encrypt-to")
 	}
 	server, err := c.local()
 	if err != nil {
@@ -32,11 +52,27 @@ func (c backupCommand) Run() error {
 	}
 	from := transfer.Client{Address: cmp.Or(c.Admin, server.Address), Via: server.Via}
 	behind := inStep(ctx, from)
-	t, err := backup.Take(ctx, from, c.Dir)
+	t, err := backup.Take(ctx, from, c.Dir, to)
 	if err != nil {
 		return err
 	}
 	fmt.Printf("Wrote %s: %s, of which %s is new\n", t.Dir, amount.Size(t.Bytes), amount.Size(t.Copied))
 	warnOfLack(from, behind)
-	return t.Whole(ctx)
+	return t.Whole()
+}
+
+func (c backupCommand) check(ctx context.Context) error {
+	b, err := c.findBackup(c.Dir)
+	if err != nil {
+		return err
+	}
+	if err := b.Check(ctx); err != nil {
+		return err
+	}
+	if b.Locked() {
+		fmt.Printf("The files of %s are as they were written. To check the messages too, and that you can decrypt them, add --identity.\n", b.Dir)
+	} else {
+		fmt.Printf("%s is sound\n", b.Dir)
+	}
+	return nil
 }

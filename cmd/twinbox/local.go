@@ -105,17 +105,17 @@ func (c caller) channel(keys []trust.PublicKey) *trust.Channel {
 }
 
 func (c caller) ends() trust.Ends {
-	return trust.Ends{We: func() trust.Identity { return c.we }, Agent: "twinbox, run by " + person()}
+	return trust.Ends{We: func() trust.Identity { return c.we }, Agent: agent()}
 }
 
-// person is who runs this command, for the audit log.
-func person() string {
+// agent says who runs this command, for the audit log.
+func agent() string {
 	name := os.Getenv("SUDO_USER")
 	if u, err := user.Current(); name == "" && err == nil {
 		name = u.Username
 	}
 	host, _ := os.Hostname()
-	return name + "@" + host
+	return "twinbox, run by " + name + "@" + host
 }
 
 func printJSON(v any) error { return json.NewEncoder(os.Stdout).Encode(v) }

@@ -19,6 +19,7 @@ type restoreCommand struct {
 
 type backupArg struct {
 	Backup string `arg:"" help:"A backup, or the folder that holds them for the newest."`
+	identityFlag
 }
 
 type restoreServerCommand struct {
@@ -31,9 +32,12 @@ func (c restoreServerCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	from, err := backup.Restore(c.Backup, server.Data)
-	if err == nil {
-		fmt.Printf("Restored %s to %s. Start the server: it takes mail at once, and answers IMAP as it catches up from its peer.\n", from, server.Data)
+	from, err := c.findBackup(c.Backup)
+	if err != nil {
+		return err
+	}
+	if err = from.Restore(server.Data, agent()); err == nil {
+		fmt.Printf("Restored %s to %s. Start the server: it takes mail at once, and answers IMAP as it catches up from its peer.\n", from.Dir, server.Data)
 	}
 	return err
 }
@@ -53,7 +57,11 @@ func (c restoreAccountCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	then, err := backup.OpenAccount(c.Backup, key)
+	from, err := c.findBackup(c.Backup)
+	if err != nil {
+		return err
+	}
+	then, err := from.OpenAccount(key)
 	if err != nil {
 		return err
 	}

@@ -21,6 +21,7 @@ import (
 	"twinbox.dev/twinbox/internal/frontend/imap"
 	"twinbox.dev/twinbox/internal/frontend/listen"
 	"twinbox.dev/twinbox/internal/frontend/lmtp"
+	"twinbox.dev/twinbox/internal/ops/backup"
 	"twinbox.dev/twinbox/internal/ops/status"
 	"twinbox.dev/twinbox/internal/server/config"
 	"twinbox.dev/twinbox/internal/server/node"
@@ -100,6 +101,7 @@ func (s *Server) Run(ctx context.Context) error {
 		return err
 	}
 	s.keepPrivate(c.Data)
+	backup.AuditRestore(c.Data, s.log)
 	if err := ports.open(ports.forClients()...); err != nil {
 		return errors.Join(err, n.Close())
 	}

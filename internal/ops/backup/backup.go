@@ -7,8 +7,6 @@ package backup
 import (
 	"bytes"
 	"context"
-	"crypto/sha256"
-	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -27,41 +25,38 @@ import (
 )
 
 const (
-	manifestFile = "manifest.json"
-	partialDir   = "partial"
-	lockFile     = "lock"
-	nameLayout   = "20060102T150405.000Z"
-	format       = 1
+	partialDir = "partial"
+	lockFile   = "lock"
+	nameLayout = "20060102T150405.000Z"
 )
 
-// manifest lists a backup's files.
-type manifest struct {
-	Format int             `json:"format"`
-	Files  map[string]file `json:"files"`
-}
-
-type file struct {
-	Size   int64  `json:"size"`
-	SHA256 string `json:"sha256"`
+// outcome ends the server's answer, after the files that it has sent.
+type outcome struct {
+	Same []string // the files that the caller has
+	Lack lack     // the server looks, as the caller may be unable to read what it has stored
 }
 
 // Serve lets Take copy a node.
 func Serve(m *transfer.Mux, n *node.Node) {
 	m.Handle("backup", func(ctx context.Context, r transfer.Reader, w *transfer.Writer) error {
-		var last manifest
-		if err := r.Read(&last, nil); err != nil {
+		var has map[string]file
+		if err := r.Read(&has, nil); err != nil {
 			return err
 		}
 		return n.Backup(ctx, func(files []node.File) error {
 			var same []string
 			for _, f := range files {
-				if sent, err := send(w, f, last.Files[f.Name]); err != nil {
+				if sent, err := send(w, f, has[f.Name]); err != nil {
 					return err
 				} else if !sent {
 					same = append(same, f.Name)
 				}
 			}
-			return w.Record(same)
+			lacking, err := lackOf(ctx, files)
+			if err != nil {
+				lacking.Unknown = err.Error() // the copy is still worth keeping
+			}
+			return w.Record(outcome{same, lacking})
 		})
 	})
 }
@@ -85,21 +80,15 @@ func send(w *transfer.Writer, f node.File, has file) (sent bool, err error) {
 	return true, w.File(f.Name, f.Size, io.NewSectionReader(content, 0, f.Size))
 }
 
-// pass copies, and describes what went by.
-func pass(to io.Writer, from io.Reader) (file, error) {
-	hash := sha256.New()
-	size, err := io.Copy(io.MultiWriter(to, hash), from)
-	return file{size, hex.EncodeToString(hash.Sum(nil))}, err
-}
-
 // Taken describes a new backup.
 type Taken struct {
 	Dir           string
 	Bytes, Copied int64
+	lack          lack
 }
 
 // Take adds a backup of a server to the folder root.
-func Take(ctx context.Context, server transfer.Client, root string) (t Taken, err error) {
+func Take(ctx context.Context, server transfer.Client, root string, to Recipients) (t Taken, err error) {
 	if err := os.MkdirAll(root, 0o700); err != nil {
 		return t, err
 	}
@@ -112,27 +101,26 @@ func Take(ctx context.Context, server transfer.Client, root string) (t Taken, er
 	if err := os.RemoveAll(partial); err != nil {
 		return t, err
 	}
-	lastDir, last := previous(root)
+	last, err := previous(root, to)
+	if err != nil {
+		return t, err
+	}
 	t.Dir = filepath.Join(root, time.Now().UTC().Format(nameLayout))
 
-	next := manifest{format, map[string]file{}}
-	var same []string
-	err = server.Call(ctx, "backup", func(w *transfer.Writer) error { return w.Record(last) }, func(r transfer.Reader) error {
-		return r.Read(&same, func(name string, size int64, content io.Reader) (err error) {
+	next := manifest{Format: format, Files: map[string]file{}, Recipients: to.names, Encrypted: map[string]file{}}
+	var end outcome
+	err = server.Call(ctx, "backup", func(w *transfer.Writer) error { return w.Record(last.Files) }, func(r transfer.Reader) error {
+		return r.Read(&end, func(name string, size int64, content io.Reader) error {
 			t.Copied += size
-			next.Files[name], err = save(partial, name, content)
-			return err
+			return to.save(partial, name, content, next)
 		})
 	})
 	if err != nil {
 		return t, err
 	}
-	for _, name := range same {
-		to, err := place(partial, name)
-		if err == nil {
-			err = os.Link(filepath.Join(lastDir, name), to)
-		}
-		if next.Files[name] = last.Files[name]; err != nil {
+	t.lack = end.Lack
+	for _, name := range end.Same {
+		if err := last.share(partial, name, next); err != nil {
 			return t, fmt.Errorf("%w; backups need a file system with hard links", err)
 		}
 	}
@@ -152,36 +140,34 @@ func Take(ctx context.Context, server transfer.Client, root string) (t Taken, er
 	return t, disk.SyncDir(vfs.Default, root)
 }
 
-// previous returns the files of the newest backup that are still there. If in doubt, they are copied again.
-func previous(root string) (dir string, m manifest) {
-	dir, m, _ = find(root)
-	maps.DeleteFunc(m.Files, func(name string, f file) bool {
-		info, err := os.Stat(filepath.Join(dir, name))
+// previous returns the newest backup, with the files that the next can share. If in doubt, they are copied again.
+func previous(root string, to Recipients) (*Backup, error) {
+	last, err := Find(root)
+	switch {
+	case err == nil && last.encrypted() && len(to.keys) == 0:
+		return nil, fmt.Errorf("the last backup in %s is encrypted, and this one wouldn't be: add --encrypt-to, or name another folder", root)
+	case err != nil, !slices.Equal(last.Recipients, to.names):
+		return new(Backup), nil
+	}
+	maps.DeleteFunc(last.Files, func(name string, _ file) bool {
+		stored, f := last.stored(name)
+		info, err := os.Stat(filepath.Join(last.Dir, stored))
 		return err != nil || info.Size() != f.Size
 	})
-	return dir, m
+	return last, nil
 }
 
-// find returns the backup at a path, or the newest in it.
-func find(path string) (dir string, m manifest, err error) {
-	dir = path
-	entries, _ := os.ReadDir(path) // reading the manifest says what is wrong
-	for _, e := range slices.Backward(entries) {
-		if _, err := time.Parse(nameLayout, e.Name()); err == nil {
-			dir = filepath.Join(path, e.Name())
-			break
-		}
+// share gives the backup in a folder one of this one's files, and enters it in that backup's manifest.
+func (b *Backup) share(dir, name string, m manifest) error {
+	stored, f := b.stored(name)
+	if m.Files[name] = b.Files[name]; b.encrypted() {
+		m.Encrypted[name] = f
 	}
-	text, err := os.ReadFile(filepath.Join(dir, manifestFile))
-	if err == nil {
-		err = json.Unmarshal(text, &m)
-	}
+	to, err := place(dir, stored)
 	if err != nil {
-		return dir, manifest{}, fmt.Errorf("found no backup in %s: %w", path, err)
-	} else if m.Format > format {
-		return dir, manifest{}, fmt.Errorf("%s has format %d, and this release knows up to %d: run a newer release", dir, m.Format, format)
+		return err
 	}
-	return dir, m, nil
+	return os.Link(filepath.Join(b.Dir, stored), to)
 }
 
 // place makes room for a file whose name comes from elsewhere.

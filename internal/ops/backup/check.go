@@ -1,16 +1,19 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
+	"path/filepath"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/server/node"
 	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/storage/store"
 	"twinbox.dev/twinbox/internal/support/amount"
@@ -22,49 +25,128 @@ type contents struct {
 	bodies body.Backup
 }
 
-func open(dir string) (c contents, err error) {
-	if c.store, err = store.OpenBackup(vfs.Default, dir); err != nil {
+func openContents(fs vfs.FS, dir string) (c contents, err error) {
+	if c.store, err = store.OpenBackup(fs, dir); err != nil {
 		return c, err
 	}
-	if c.bodies, err = body.OpenBackup(vfs.Default, c.store.BodyDir(), c.store.DB()); err != nil {
+	if c.bodies, err = body.OpenBackup(fs, c.store.BodyDir(), c.store.DB()); err != nil {
 		return c, errors.Join(err, c.Close())
 	}
 	return c, nil
 }
 
+func contentsOf(files []node.File) (contents, error) {
+	v, err := newView(files)
+	if err != nil {
+		return contents{}, err
+	}
+	return openContents(v, viewRoot)
+}
+
+func (b *Backup) contents() (contents, error) {
+	if !b.encrypted() {
+		return openContents(vfs.Default, b.Dir)
+	} else if b.Locked() {
+		return contents{}, b.errLocked()
+	}
+	var files []node.File
+	for name, f := range b.Files {
+		files = append(files, node.File{Name: name, Size: f.Size, Open: func() (vfs.File, error) { return b.open(name) }})
+	}
+	return contentsOf(files)
+}
+
 // Close closes the backup.
 func (c contents) Close() error { return c.store.DB().Close() }
 
-// Check reads the backup at a path, or the newest in it. It returns its folder if no file is damaged, and every message has its bytes.
-func Check(ctx context.Context, path string) (string, error) {
-	dir, err := each(path, func(_ string, content io.Reader) (file, error) { return pass(io.Discard, content) })
-	if err != nil {
-		return dir, err
+// Check returns nil if no file is damaged and, unless the backup is locked, every message has its bytes.
+func (b *Backup) Check(ctx context.Context) error {
+	discard := func(_ string, content io.Reader) (file, error) { return pass(io.Discard, content) }
+	if b.Locked() {
+		return b.asStored().each(discard)
+	}
+	if err := b.each(discard); err != nil {
+		return err
 	}
 	// A file may be a true copy of one that was damaged on the server.
-	return dir, checkBodies(ctx, dir, true)
-}
-
-// Whole returns an error if a message in a new backup is known to lack its bytes. Unlike Check, it reads no mail.
-func (t Taken) Whole(ctx context.Context) error { return checkBodies(ctx, t.Dir, false) }
-
-func checkBodies(ctx context.Context, dir string, readAll bool) error {
-	c, err := open(dir)
+	c, err := b.contents()
 	if err != nil {
 		return err
 	}
 	defer c.Close()
+	lacking, err := c.lack(ctx, true)
+	return cmp.Or(err, lacking.of(b.Dir))
+}
+
+// asStored takes the age files of an encrypted backup for plain ones.
+func (b *Backup) asStored() *Backup {
+	outer := &Backup{Dir: b.Dir, manifest: manifest{Files: map[string]file{}}}
+	for name := range b.Files {
+		stored, f := b.stored(name)
+		outer.Files[stored] = f
+	}
+	return outer
+}
+
+// each visits the files as the server had them. visit describes what it has read.
+func (b *Backup) each(visit func(name string, content io.Reader) (file, error)) error {
+	if b.Locked() {
+		return b.errLocked()
+	}
+	for name, want := range b.Files {
+		content, err := b.open(name)
+		if err != nil {
+			return err
+		}
+		stored, _ := b.stored(name)
+		got, err := visit(name, content)
+		if content.Close(); err != nil {
+			return fmt.Errorf("%s: %w", filepath.Join(b.Dir, stored), err)
+		} else if got != want {
+			return fmt.Errorf("%s is damaged; later backups share it until you delete it", filepath.Join(b.Dir, stored))
+		}
+	}
+	return nil
+}
+
+// Whole returns an error if a message in a new backup is known to lack its bytes. Unlike Check, that took reading no mail.
+func (t Taken) Whole() error { return t.lack.of(t.Dir) }
+
+// lack is the mail that a backup names, and doesn't hold.
+type lack struct {
+	Messages, Accounts int
+	Names              []string // of the first few accounts
+	Unknown            string   // why there is no telling
+}
+
+func lackOf(ctx context.Context, files []node.File) (lack, error) {
+	c, err := contentsOf(files)
+	if err != nil {
+		return lack{}, err
+	}
+	defer c.Close()
+	return c.lack(ctx, false)
+}
+
+func (c contents) lack(ctx context.Context, readAll bool) (lack, error) {
 	messages, accounts := 0, map[string]bool{}
-	if err := c.bodies.Missing(ctx, readAll, func(owners [][]byte) {
+	err := c.bodies.Missing(ctx, readAll, func(owners [][]byte) {
 		for _, u := range store.Users(owners) {
 			messages, accounts[auth.NameOf(u.Account)] = messages+1, true
 		}
-	}); err != nil || messages == 0 {
-		return err
-	}
+	})
 	const shown = 20
 	names := slices.Sorted(maps.Keys(accounts))
+	return lack{Messages: messages, Accounts: len(names), Names: names[:min(shown, len(names))]}, err
+}
+
+func (l lack) of(dir string) error {
+	if l.Unknown != "" {
+		return fmt.Errorf("%s may be incomplete, as the server couldn't tell: %s. Keep your older backups, and run `twinbox backup --check`", dir, l.Unknown)
+	} else if l.Messages == 0 {
+		return nil
+	}
 	return fmt.Errorf("%s is incomplete: it lacks %s, of %s. That mail was damaged or missing on the server, or had yet to arrive from its peer. "+
 		"The rest can be restored. Keep your older backups, run `twinbox verify`, and take another",
-		dir, amount.Count(messages, "message"), amount.Some(names[:min(shown, len(names))], len(names), "account"))
+		dir, amount.Count(l.Messages, "message"), amount.Some(l.Names, l.Accounts, "account"))
 }

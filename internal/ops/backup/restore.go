@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,43 +18,43 @@ import (
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/fleet/transfer"
+	"twinbox.dev/twinbox/internal/frontend/access"
 	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/storage/disk"
 )
 
-func each(path string, visit func(name string, content io.Reader) (file, error)) (string, error) {
-	dir, m, err := find(path)
-	for name, want := range m.Files {
-		content, err := os.Open(filepath.Join(dir, name))
-		if err != nil {
-			return dir, err
-		}
-		got, err := visit(name, content)
-		if content.Close(); err != nil {
-			return dir, err
-		} else if got != want {
-			return dir, fmt.Errorf("%s is damaged; later backups share it until you delete it", content.Name())
-		}
+// restoredByFile tells a server who has filled its data folder, as it wasn't running to see.
+const restoredByFile = "restored-by"
+
+// AuditRestore logs that a data folder has been restored since its server last ran, if it has.
+func AuditRestore(data string, log *slog.Logger) {
+	path := filepath.Join(data, restoredByFile)
+	if text, err := os.ReadFile(path); err == nil {
+		agent, from, _ := strings.Cut(string(text), "\n")
+		access.Audit(log, "action", "restore-server", "backup", from, "who", "a user of this machine", "agent", agent)
+		_ = os.Remove(path) // or else the next start says it again
 	}
-	return dir, err
 }
 
-// Restore fills an empty data folder from the backup at a path, or the newest in it.
-func Restore(path, data string) (from string, err error) {
+// Restore fills an empty data folder. agent is who does that, for the audit log.
+func (b *Backup) Restore(data, agent string) error {
 	old, _ := os.ReadDir(data)
 	if slices.ContainsFunc(old, func(e os.DirEntry) bool { return e.Name() != "lost+found" && e.Name() != partialDir }) {
-		return "", fmt.Errorf("the data folder %s is not empty, and may hold mail that is nowhere else: stop the server, and move that aside", data)
+		return fmt.Errorf("the data folder %s is not empty, and may hold mail that is nowhere else: stop the server, and move that aside", data)
 	}
 	// The folder may be a mount point, so it can't be renamed into place.
 	partial := filepath.Join(data, partialDir)
 	if err := os.RemoveAll(partial); err != nil {
-		return "", err
+		return err
 	}
-	if from, err = each(path, func(name string, content io.Reader) (file, error) { return save(partial, name, content) }); err != nil {
-		return from, err
+	if err := b.each(func(name string, content io.Reader) (file, error) { return save(partial, name, content) }); err != nil {
+		return err
+	}
+	if _, err := save(partial, restoredByFile, strings.NewReader(agent+"\n"+b.Dir)); err != nil {
+		return err
 	}
 	if err := errors.Join(giveAway(partial, data), syncDirs(partial)); err != nil {
-		return from, err
+		return err
 	}
 	parts, err := os.ReadDir(partial)
 	for _, part := range parts { // by name, so the mark of a backup and the bodies come before the metadata
@@ -61,9 +63,9 @@ func Restore(path, data string) (from string, err error) {
 		}
 	}
 	if err != nil {
-		return from, err
+		return err
 	}
-	return from, os.Remove(partial)
+	return os.Remove(partial)
 }
 
 // giveAway gives what root has written to the owner of the data folder, or the server couldn't open it.
@@ -86,13 +88,10 @@ type Account struct {
 	contents
 }
 
-// OpenAccount opens one, by its key, in the backup at a path, or the newest in it.
-func OpenAccount(path, name string) (a *Account, err error) {
-	a = &Account{name: name}
-	if a.Dir, _, err = find(path); err != nil {
-		return nil, err
-	}
-	if a.contents, err = open(a.Dir); err != nil {
+// OpenAccount opens one, by its key.
+func (b *Backup) OpenAccount(name string) (a *Account, err error) {
+	a = &Account{Dir: b.Dir, name: name}
+	if a.contents, err = b.contents(); err != nil {
 		return nil, err
 	}
 	// As if alone, so that mail which had no number yet is in the views too.

@@ -1,0 +1,116 @@
+package backup
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"filippo.io/age"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Each file of an encrypted backup is an age file of its own. So the next backup can share it without
+// the private key, one account can be read without decrypting the rest, and the age program can open it.
+const ageSuffix = ".age"
+
+// Recipients is whom a backup is encrypted to. The zero value is for one that is not encrypted.
+type Recipients struct {
+	names []string // sorted
+	keys  []age.Recipient
+}
+
+// ParseRecipients takes public keys, as age-keygen prints them, and files that list such keys.
+func ParseRecipients(keysOrFiles []string) (r Recipients, err error) {
+	for _, given := range keysOrFiles {
+		text := []byte(given)
+		if strings.HasPrefix(given, "AGE-SECRET-KEY-") {
+			return r, errors.New("that is a private key; encrypt to its public key, which `age-keygen -y` prints")
+		} else if !strings.HasPrefix(given, "age1") {
+			if text, err = os.ReadFile(given); err != nil {
+				return r, fmt.Errorf("a recipient is a public key (age1...), or a file of them: %w", err)
+			}
+		}
+		keys, err := age.ParseRecipients(strings.NewReader(string(text)))
+		if err != nil {
+			return r, fmt.Errorf("the recipient %s: %w", given, err)
+		}
+		for _, key := range keys {
+			r.names, r.keys = append(r.names, fmt.Sprint(key)), append(r.keys, key)
+		}
+	}
+	slices.Sort(r.names)
+	return r, nil
+}
+
+// save writes one file of a new backup, and enters it in that backup's manifest.
+func (r Recipients) save(dir, name string, content io.Reader, m manifest) (err error) {
+	if len(r.keys) == 0 {
+		m.Files[name], err = save(dir, name, content)
+		return err
+	}
+	plain := newTally()
+	encrypted, err := age.EncryptReader(io.TeeReader(content, plain), r.keys...)
+	if err != nil {
+		return err
+	}
+	m.Encrypted[name], err = save(dir, name+ageSuffix, encrypted)
+	m.Files[name] = plain.file()
+	return err
+}
+
+// Unlock reads the private keys for an encrypted backup, from a file that age-keygen has written.
+func (b *Backup) Unlock(identityFile string) error {
+	text, err := os.Open(identityFile)
+	if err != nil {
+		return err
+	}
+	defer text.Close()
+	if b.identities, err = age.ParseIdentities(text); err != nil {
+		return fmt.Errorf("%s: %w", identityFile, err)
+	}
+	return nil
+}
+
+// Locked reports whether the backup is encrypted, and no private key has been given.
+func (b *Backup) Locked() bool { return b.encrypted() && len(b.identities) == 0 }
+
+func (b *Backup) errLocked() error {
+	return fmt.Errorf("%s is encrypted to %s: name the file with the private key, with --identity", b.Dir, strings.Join(b.Recipients, " and "))
+}
+
+// open returns a file as the server had it.
+func (b *Backup) open(name string) (vfs.File, error) {
+	stored, _ := b.stored(name)
+	f, err := vfs.Default.Open(filepath.Join(b.Dir, stored))
+	if err != nil || !b.encrypted() {
+		return f, err
+	}
+	plain, size, err := age.DecryptReaderAt(f, b.Encrypted[name].Size, b.identities...)
+	if err == nil {
+		return decrypted{f, io.NewSectionReader(plain, 0, size)}, nil
+	}
+	f.Close()
+	if _, wrongKey := errors.AsType[*age.NoIdentityMatchError](err); wrongKey {
+		return nil, b.errLocked()
+	}
+	return nil, fmt.Errorf("%s is damaged: %w", filepath.Join(b.Dir, stored), err)
+}
+
+// decrypted is read from an age file, and never touches a disk.
+type decrypted struct {
+	vfs.File
+	plain *io.SectionReader
+}
+
+func (d decrypted) Read(p []byte) (int, error)             { return d.plain.Read(p) }
+func (d decrypted) ReadAt(p []byte, at int64) (int, error) { return d.plain.ReadAt(p, at) }
+func (d decrypted) Fd() uintptr                            { return vfs.InvalidFd }
+
+func (d decrypted) Stat() (vfs.FileInfo, error) {
+	info, err := d.File.Stat()
+	return resized{info, d.plain.Size()}, err
+}

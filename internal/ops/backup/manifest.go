@@ -1,0 +1,96 @@
+package backup
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"hash"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"filippo.io/age"
+)
+
+const (
+	manifestFile = "manifest.json"
+	format       = 1
+)
+
+// manifest lists a backup's files. It is never encrypted.
+type manifest struct {
+	Format int             `json:"format"`
+	Files  map[string]file `json:"files"` // as the server had them
+
+	Recipients []string        `json:"recipients,omitempty"`
+	Encrypted  map[string]file `json:"encrypted,omitempty"` // the same files, as they are stored
+}
+
+type file struct {
+	Size   int64  `json:"size"`
+	SHA256 string `json:"sha256"`
+}
+
+func (m manifest) encrypted() bool { return len(m.Recipients) > 0 }
+
+// stored returns what the backup's folder holds for one of the server's files.
+func (m manifest) stored(name string) (string, file) {
+	if m.encrypted() {
+		return name + ageSuffix, m.Encrypted[name]
+	}
+	return name, m.Files[name]
+}
+
+// Backup is one that has been taken.
+type Backup struct {
+	Dir string
+	manifest
+	identities []age.Identity
+}
+
+// Find returns the backup at a path, or the newest in it.
+func Find(path string) (*Backup, error) {
+	b := &Backup{Dir: path}
+	entries, _ := os.ReadDir(path) // reading the manifest says what is wrong
+	for _, e := range slices.Backward(entries) {
+		if _, err := time.Parse(nameLayout, e.Name()); err == nil {
+			b.Dir = filepath.Join(path, e.Name())
+			break
+		}
+	}
+	text, err := os.ReadFile(filepath.Join(b.Dir, manifestFile))
+	if err == nil {
+		err = json.Unmarshal(text, &b.manifest)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("found no backup in %s: %w", path, err)
+	} else if b.Format > format {
+		return nil, fmt.Errorf("%s has format %d, and this release knows up to %d: run a newer release", b.Dir, b.Format, format)
+	}
+	return b, nil
+}
+
+// A tally describes what is written to it.
+type tally struct {
+	hash hash.Hash
+	size int64
+}
+
+func newTally() *tally { return &tally{hash: sha256.New()} }
+
+func (t *tally) Write(p []byte) (int, error) {
+	t.size += int64(len(p))
+	return t.hash.Write(p)
+}
+
+func (t *tally) file() file { return file{t.size, hex.EncodeToString(t.hash.Sum(nil))} }
+
+// pass copies, and describes what went by.
+func pass(to io.Writer, from io.Reader) (file, error) {
+	seen := newTally()
+	_, err := io.Copy(io.MultiWriter(to, seen), from)
+	return seen.file(), err
+}
