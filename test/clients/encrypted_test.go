@@ -2,6 +2,7 @@ package clients
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"io/fs"
 	"os"
@@ -33,6 +34,9 @@ func TestAnEncryptedBackup(t *testing.T) {
 	}
 	for _, subject := range []string{"first", "second"} {
 		deliver(t, p.A, subject)
+		// After a restart the metadata has tables, which are read from their ends, and not only a log.
+		must.Succeed(t, errors.Join(p.A.Stop(), p.A.Start(), p.A.WaitReady(t.Context())))
+		converged(t, p, user)
 		must.Get(twinbox(t, p.A, "", "backup", "--encrypt-to", key.Recipient().String(), backups))(t)
 	}
 	refuses("add --encrypt-to", "backup", backups)
@@ -56,6 +60,10 @@ func TestAnEncryptedBackup(t *testing.T) {
 	}))
 	says(t, must.Get(twinbox(t, p.A, "", "backup", "--check", backups))(t), "as they were written")
 	says(t, must.Get(twinbox(t, p.A, "", "backup", "--check", "--identity", keyFile, backups))(t), "is sound")
+
+	if tables := must.Get(filepath.Glob(taken[1] + "/meta/*.sst.age"))(t); len(tables) == 0 {
+		t.Error("the backup has no table")
+	}
 
 	c := login(t, p.B, user)
 	for _, line := range []string{"SELECT INBOX", `STORE 1 +FLAGS (\Deleted)`, "EXPUNGE"} {

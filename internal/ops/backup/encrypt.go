@@ -106,9 +106,17 @@ type decrypted struct {
 	plain *io.SectionReader
 }
 
-func (d decrypted) Read(p []byte) (int, error)             { return d.plain.Read(p) }
-func (d decrypted) ReadAt(p []byte, at int64) (int, error) { return d.plain.ReadAt(p, at) }
-func (d decrypted) Fd() uintptr                            { return vfs.InvalidFd }
+func (d decrypted) Read(p []byte) (int, error) { return d.plain.Read(p) }
+func (d decrypted) Fd() uintptr                { return vfs.InvalidFd }
+
+// ReadAt may say EOF after a full read, but a real file never does, and Pebble relies on that.
+func (d decrypted) ReadAt(p []byte, at int64) (int, error) {
+	n, err := d.plain.ReadAt(p, at)
+	if n == len(p) && err == io.EOF {
+		return n, nil
+	}
+	return n, err
+}
 
 func (d decrypted) Stat() (vfs.FileInfo, error) {
 	info, err := d.File.Stat()
