@@ -1,13 +1,11 @@
 package main
 
 import (
-	"bufio"
 	"cmp"
 	"errors"
 	"fmt"
 	"os"
 	"slices"
-	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -76,7 +74,7 @@ func (c lossListCommand) Run() error {
 
 type lossAcknowledgeCommand struct {
 	lossFlags
-	Yes   bool `short:"y" help:"Delete them without being asked."`
+	riskFlag
 	Alone bool `help:"Go on though the peer is away. If it comes back, its good copies are deleted too."`
 }
 
@@ -89,12 +87,9 @@ func (c lossAcknowledgeCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	if !c.Yes {
-		fmt.Print("This deletes the messages that `twinbox loss` lists as lost, on both sides. A backup that has them can bring them back\n" +
-			"later, as new messages.\n\nType yes to go on: ")
-		if answer, _ := bufio.NewReader(os.Stdin).ReadString('\n'); strings.TrimSpace(answer) != "yes" {
-			return errors.New("nothing was changed; type yes, or give --yes")
-		}
+	fmt.Println("This deletes the messages that `twinbox loss` lists as lost, on both sides. A backup that has them can still bring them back, as new messages.")
+	if err := c.ask(); err != nil {
+		return err
 	}
 	ctx, stop := untilSignal()
 	defer stop()

@@ -31,6 +31,11 @@ func (f riskFlag) confirm(peer status.Side) error {
 	if peer.Error == "" && !peer.AwaitsDisk && !peer.Replaced {
 		fmt.Printf("\nSIDE %s IS RUNNING: its admin port answers. Repair the link instead.\n", peer.Side)
 	}
+	return f.ask()
+}
+
+// ask returns nil if the operator says yes.
+func (f riskFlag) ask() error {
 	if f.Yes {
 		return nil
 	}
