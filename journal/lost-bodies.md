@@ -21,3 +21,7 @@ that path. The test watches the calls on a real one instead. With the sync left 
 
 **A wrong guess.** The scrub's timetable first went by the disk's age, to be safe from wrong clocks. Its test then failed now and then: an idle server writes
 nothing, so each crash set its age back, and the scrub never fell due. It now goes by the time of day, and waits one interval at most.
+
+**Under load**, with real processes: 38,400 messages of 8 KB, every segment on one side deleted or cut short, and eight senders and four readers at work.
+Status was OK again 7.8 s after the start, and no delivery or FETCH was refused. A backup that began in the first half second said that it was incomplete,
+where it could have waited: it had believed the index before the files were checked. It now looks at the files itself.

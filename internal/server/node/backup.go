@@ -8,7 +8,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/storage/store"
 )
 
@@ -68,7 +67,7 @@ func (n *Node) fill(ctx context.Context, dir string) error {
 	if err != nil {
 		return err
 	}
-	ids, err := body.Unfilled(ctx, checkpoint.DB())
+	ids, err := n.bodies.Unfilled(ctx, checkpoint.DB())
 	if err = errors.Join(err, checkpoint.DB().Close()); err != nil {
 		return err
 	}

@@ -19,9 +19,9 @@ import (
 func (s *Store) Seal() []string { return s.segments.SealAll() }
 
 // Unfilled returns the bodies that a checkpoint of the database uses, and of which it knows no good copy.
-func Unfilled(ctx context.Context, checkpoint *pebble.DB) (ids []mailbox.ContentID, err error) {
+func (s *Store) Unfilled(ctx context.Context, checkpoint *pebble.DB) (ids []mailbox.ContentID, err error) {
 	err = (&Store{db: checkpoint}).eachUsed(ctx, mailbox.ContentID{}, func(it item) error {
-		if !it.stored || it.damaged {
+		if !s.seemsSound(it) {
 			ids = append(ids, it.id)
 		}
 		return nil
@@ -81,7 +81,7 @@ func (b Backup) Missing(ctx context.Context, readAll bool, visit func(owners [][
 		return nil
 	}
 	if err := s.eachUsed(ctx, mailbox.ContentID{}, func(it item) error {
-		if readAll || !it.stored || it.damaged || !s.segments.Has(it.Location) {
+		if readAll || !s.seemsSound(it) {
 			suspects = append(suspects, it)
 		}
 		if len(suspects) < sortedAtOnce {

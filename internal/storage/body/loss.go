@@ -172,6 +172,11 @@ func (s *Store) ForgetLoss(id mailbox.ContentID) error {
 	return s.db.Delete(lossKey(id), pebble.NoSync)
 }
 
+// seemsSound is as much as can be told without reading the body.
+func (s *Store) seemsSound(it item) bool {
+	return it.stored && !it.damaged && s.segments.Has(it.Location)
+}
+
 // CheckFiles lists the bodies whose files are missing or too short. That takes a scan of the index, which it makes
 // the first time, and whenever a file has gone since. It reads no body. It is for one goroutine.
 func (s *Store) CheckFiles(ctx context.Context) error {
@@ -183,7 +188,7 @@ func (s *Store) CheckFiles(ctx context.Context) error {
 	}
 	files := map[string]int{}
 	err := s.eachUsed(ctx, mailbox.ContentID{}, func(it item) error {
-		if !it.stored || !it.damaged && s.segments.Has(it.Location) {
+		if !it.stored || s.seemsSound(it) {
 			return nil
 		}
 		if err := s.enter(); err != nil {
