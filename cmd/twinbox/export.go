@@ -50,6 +50,9 @@ func (c exportCommand) Run() error {
 		if len(w.Dropped) > 0 {
 			fmt.Fprintf(os.Stderr, "A Maildir has room for 26 keywords in a folder, so some messages lack: %s\n", strings.Join(w.Dropped, " "))
 		}
+		for _, folder := range w.Shortened {
+			fmt.Fprintf(os.Stderr, "The name of the folder %q is too long for a file system, so it is in %s\n", folder[0], folder[1])
+		}
 		fmt.Printf("Wrote %s to %s\n", amount.Count(messages, "message"), c.Dir)
 		warnOfLack(server, behind)
 		return nil

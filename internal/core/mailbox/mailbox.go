@@ -91,6 +91,12 @@ const Inbox = "INBOX"
 // Separator divides the levels of a folder name. Names are UTF-8.
 const Separator = "/"
 
+// NameFits reports whether a client may give a folder that name.
+func NameFits(name string) bool {
+	const maxSize, maxDepth = 1024, 64
+	return len(name) <= maxSize && strings.Count(name, Separator) < maxDepth
+}
+
 // FolderName returns a name as it is stored. Only INBOX is the same in any case (RFC 9051, section 5.1).
 func FolderName(name string) string {
 	if top, _, _ := strings.Cut(name, Separator); strings.EqualFold(top, Inbox) {

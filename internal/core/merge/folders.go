@@ -122,7 +122,11 @@ func (a *Account) Rename(from, to string) error {
 		return mailbox.ErrCannot
 	}
 	for _, f := range moving {
-		if other := named[to+f.Fact.Name[len(from):]]; other != nil && !within(other.Fact.Name, from) {
+		name := to + f.Fact.Name[len(from):]
+		if !mailbox.NameFits(name) {
+			return mailbox.ErrLongName
+		}
+		if other := named[name]; other != nil && !within(other.Fact.Name, from) {
 			return mailbox.ErrExists
 		}
 	}

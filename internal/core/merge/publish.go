@@ -42,8 +42,7 @@ func (a *Account) publish(f *ledger.Folder, ids []mailbox.ID) {
 	}
 	fresh = inOrder(fresh)
 	need := 2*uint64(len(fresh)) + 1
-	// Half the jump leaves slack for the few numbers that a join uses.
-	if f.Unagreed += need; uint64(f.Next)+need > uint64(mailbox.MaxUID) || modseq >= mailbox.MaxModSeq || f.Unagreed > jump/2 {
+	if f.Unagreed += need; uint64(f.Next)+need > uint64(mailbox.MaxUID) || modseq >= mailbox.MaxModSeq || f.Unagreed > MaxUnagreed {
 		a.renumber(f, ids)
 		return
 	}

@@ -98,7 +98,7 @@ func (s *session) executeSelected(tag string, cmd command.Command) (code string,
 	case "FETCH":
 		return s.fetch(cmd.Args.(command.Fetch), cmd.UID)
 	case "SEARCH":
-		err = s.search(tag, cmd.Args.(command.Search), cmd.UID)
+		return s.search(tag, cmd.Args.(command.Search), cmd.UID)
 	case "STORE":
 		return s.store(cmd.Args.(command.Store), cmd.UID)
 	case "COPY":

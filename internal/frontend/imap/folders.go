@@ -16,11 +16,6 @@ import (
 	"twinbox.dev/twinbox/internal/frontend/imap/wire"
 )
 
-const (
-	maxNameSize  = 1024
-	maxNameDepth = 64
-)
-
 // decodeText returns the UTF-8 of a folder name or a pattern.
 func (s *session) decodeText(text string) (_ string, ok bool) {
 	if s.rev2 {
@@ -37,8 +32,6 @@ func (s *session) decodeName(text string) (string, error) {
 		return "", no("[CANNOT] A folder name must be modified UTF-7, or UTF-8 after ENABLE IMAP4rev2")
 	case strings.ContainsFunc(name, func(c rune) bool { return unicode.IsControl(c) || unicode.In(c, unicode.Zl, unicode.Zp) }):
 		return "", no("[CANNOT] A folder name can't hold control characters")
-	case len(name) > maxNameSize || strings.Count(name, mailbox.Separator) >= maxNameDepth:
-		return "", no("[LIMIT] The folder name is too long")
 	}
 	return mailbox.FolderName(name), nil
 }
@@ -48,6 +41,9 @@ func (s *session) decodeNewName(text string) (string, error) {
 	name, err := s.decodeName(strings.TrimSuffix(text, mailbox.Separator))
 	if err != nil {
 		return "", err
+	}
+	if !mailbox.NameFits(name) { // only here, as a merge's "(conflict)" can take a name beyond that
+		return "", mailbox.ErrLongName
 	}
 	for level := range strings.SplitSeq(name, mailbox.Separator) {
 		if level == "" || level == "." || level == ".." {

@@ -47,6 +47,7 @@ func (s *session) explain(cmd command.Command, err error) string {
 		{mailbox.ErrExists, "ALREADYEXISTS"},
 		{mailbox.ErrCannot, "CANNOT"},
 		{mailbox.ErrLimit, "LIMIT"},
+		{mailbox.ErrLongName, "LIMIT"},
 		{mailbox.ErrOverQuota, "OVERQUOTA"},
 		{message.ErrUnknownEncoding, "UNKNOWN-CTE"},
 		{message.ErrUnknownCharset, "BADCHARSET (US-ASCII UTF-8)"},

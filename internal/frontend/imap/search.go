@@ -42,12 +42,15 @@ type hit struct {
 	modSeq mailbox.ModSeq
 }
 
-func (s *session) search(tag string, c command.Search, byUID bool) error {
+func (s *session) search(tag string, c command.Search, byUID bool) (code string, _ error) {
 	withModSeq := hasKey(c.Key, command.ByModSeq)
 	if withModSeq {
 		s.enableCondStore()
 	}
-	hits, err := s.find(c)
+	hits, leftOut, err := s.find(c)
+	if leftOut {
+		code = "EXPUNGEISSUED" // RFC 5530, section 3
+	}
 	count := len(hits)
 	if !c.All && !c.Count && (c.Min || c.Max) && count > 0 {
 		// Only these are returned, so only they are saved or count for MODSEQ (RFC 5182, section 2.4).
@@ -67,7 +70,7 @@ func (s *session) search(tag string, c command.Search, byUID bool) error {
 		}
 	}
 	if err != nil {
-		return err
+		return "", err
 	}
 	numbers := make([]uint32, len(hits))
 	var highest mailbox.ModSeq
@@ -83,7 +86,7 @@ func (s *session) search(tag string, c command.Search, byUID bool) error {
 	case c.Min || c.Max || c.All || c.Count:
 		s.writeESearch(tag, c, byUID, numbers, highest)
 	}
-	return nil
+	return code, nil
 }
 
 func (s *session) writeSearch(numbers []uint32, highest mailbox.ModSeq) {
@@ -121,25 +124,25 @@ func (s *session) writeESearch(tag string, c command.Search, byUID bool, numbers
 	s.out.Raw("\r\n")
 }
 
-// find returns the messages that match, in order.
-func (s *session) find(c command.Search) (hits []hit, _ error) {
+// find returns the messages that match, in order, and whether any that might have was expunged by another session.
+func (s *session) find(c command.Search) (hits []hit, leftOut bool, _ error) {
 	if _, err := message.Decode(c.Charset, ""); err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	if err := s.lookAhead(); err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	matches, err := s.compile(c.Key, c.Charset)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	uids, err := s.candidates(c.Key)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	skipped, err := s.superseded(uids)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	uids.AndNot(skipped)
 	if cost(c.Key) == 0 && s.view.gone.IsEmpty() {
@@ -148,21 +151,22 @@ func (s *session) find(c command.Search) (hits []hit, _ error) {
 				hits = append(hits, hit{uid: mailbox.UID(uid)})
 			}
 			if err := s.ctx.Err(); err != nil {
-				return nil, err
+				return nil, false, err
 			}
 		}
-		return hits, nil
+		return hits, false, nil
 	}
 	for batch := range s.batches(uids, batchSize) {
 		entries, err := s.account.Entries(s.ctx, s.view.ref, batch)
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		}
+		leftOut = leftOut || len(entries) < len(batch)
 		if hits, err = s.sift(hits, entries, matches, &opener{headersOnly: cost(c.Key) < readsBody}); err != nil {
-			return nil, err
+			return nil, false, err
 		}
 	}
-	return hits, nil
+	return hits, leftOut, nil
 }
 
 // sift adds the entries that match to hits. A first pass tells which of them have to be read.

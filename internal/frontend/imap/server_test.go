@@ -202,3 +202,22 @@ func TestAFetchFromASlowDiskReadsAhead(t *testing.T) {
 		t.Errorf("%d were not read ahead; got %q", cold.Load(), got)
 	}
 }
+
+// RFC 2971, section 3.3 allows 30 fields of 30 and 1,024 bytes, and each byte may need a backslash.
+func TestTheLongestIDIsTakenBeforeLogin(t *testing.T) {
+	t.Parallel()
+	c := startPair(t, imap.Limits{}).sides[0].dial(t)
+	c.await("* OK")
+	field := fmt.Sprintf("%q %q ", strings.Repeat(`"`, 30), strings.Repeat(`"`, 1024))
+	c.do("ID ("+strings.TrimSpace(strings.Repeat(field, 30))+")", "OK")
+}
+
+func TestRenameKeepsChildrenWithinTheLimitOnNames(t *testing.T) {
+	t.Parallel()
+	c := startPair(t, imap.Limits{}).sides[0].login(t)
+	for parent, child := range map[string]string{"long": strings.Repeat("x", 1000), "deep": strings.Repeat("x/", 62) + "x"} {
+		c.do("CREATE "+parent+"/"+child, "OK")
+		c.do("RENAME "+parent+" a/"+strings.Repeat("y", 30), "NO [LIMIT]")
+		c.do("STATUS "+parent+"/"+child+" (MESSAGES)", "OK")
+	}
+}

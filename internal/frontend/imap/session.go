@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	loginCommandSize = 16 << 10 // strangers get less memory than users
+	loginCommandSize = 64 << 10 // strangers get less memory than users, but enough for any ID (RFC 2971, section 3.3)
 	maxBadCommands   = 100      // in a row
 )
 

@@ -32,6 +32,9 @@ func (s *server) status(ctx context.Context, r *http.Request) (status.Pair, erro
 		}
 		if access.CallerOf(ctx).Role < access.Monitor {
 			sides[i].Backlog.Account, sides[i].LossNames = "", nil
+			if near := sides[i].NearLimit; near != nil {
+				near.Account, near.Folder = "", ""
+			}
 		}
 	}
 	return status.Judge(s.Pair, sides), nil

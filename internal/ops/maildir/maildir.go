@@ -3,6 +3,7 @@
 package maildir
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -25,6 +26,8 @@ type Writer struct {
 	files []file // those still to come
 	// Dropped is the keywords for which a folder had no letter left.
 	Dropped []string
+	// Shortened is the folders whose names were too long, and where each is.
+	Shortened [][2]string
 }
 
 type file struct {
@@ -52,15 +55,29 @@ func Create(root string, p *merge.Parcel) (*Writer, error) {
 	return w, os.WriteFile(filepath.Join(root, "subscriptions"), subscriptions, 0o600)
 }
 
-// diskName escapes dots, which divide the levels here, as Dovecot's listescape plugin does.
-func diskName(name string) string {
+// escape escapes dots, which divide the levels here, as Dovecot's listescape plugin does.
+func escape(name string) string {
 	return strings.NewReplacer(mailbox.Separator, ".", ".", `\2e`, `\`, `\5c`).Replace(wire.EncodeUTF7(name))
+}
+
+// diskName cuts short a name that no file system would take, and ends it with a hash, so that it stays its own.
+func diskName(name string) string {
+	const longest = 255 - len(".")
+	suffix := fmt.Sprintf("-%.4x", sha256.Sum256([]byte(name)))
+	spelt := escape(name)
+	for kept := []rune(name); len(spelt) > longest; spelt = escape(string(kept) + suffix) {
+		kept = kept[:len(kept)-1]
+	}
+	return spelt
 }
 
 func (w *Writer) folder(root string, f *merge.Packed) error {
 	dir := root
 	if f.Name != mailbox.Inbox {
 		dir = filepath.Join(root, "."+diskName(f.Name))
+	}
+	if diskName(f.Name) != escape(f.Name) {
+		w.Shortened = append(w.Shortened, [2]string{f.Name, dir})
 	}
 	for _, sub := range [...]string{"cur", "new", "tmp"} {
 		if err := os.MkdirAll(filepath.Join(dir, sub), 0o700); err != nil {

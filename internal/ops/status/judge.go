@@ -103,6 +103,10 @@ func (p *Pair) judgeSide(s Side) {
 		p.note(Critical, "side %s answers no IMAP until it meets its peer, as its disk is new or may be old: "+
 			"start the peer or, if that is gone for good, see `twinbox resume`", s.Side)
 	}
+	if near := s.NearLimit; near != nil {
+		p.note(Warning, "side %s has used %d%% of the UIDs that %s of %s may have without the peer: at 100%% it gets a new UIDVALIDITY, and clients fetch it again; bring the peer back",
+			s.Side, int(100*near.Used), cmp.Or(near.Folder, "a folder"), cmp.Or(near.Account, "an account"))
+	}
 	if s.PeerGone {
 		p.note(Warning, "side %s has been told that its peer's machine is gone: all mail is on one disk until that is replaced", s.Side)
 	}

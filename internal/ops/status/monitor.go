@@ -169,6 +169,9 @@ func (m *Monitor) Side(withHistory bool) Side {
 	if !s.Linked {
 		side.LostBodies, side.DamagedBodies = side.LostBodies+side.DamagedBodies, 0
 	}
+	if near := m.node.NearestLimit(); near.Share > 0 {
+		side.NearLimit = &NearLimit{min(1, near.Share), auth.NameOf(near.Account), near.Folder}
+	}
 	if s.Trouble != nil {
 		side.Trouble = s.Trouble.Error()
 	}

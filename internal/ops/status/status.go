@@ -47,6 +47,8 @@ type Side struct {
 	WitnessClear bool `json:"witness_clear"`
 	PeerGone     bool `json:"peer_declared_gone"`
 
+	NearLimit *NearLimit `json:"uid_limit,omitempty"`
+
 	Backlog Backlog  `json:"backlog"`
 	CatchUp *CatchUp `json:"catch_up,omitempty"` // of this side's backlog
 	Rate    float64  `json:"deliveries_per_second"`
@@ -86,6 +88,13 @@ type Backlog struct {
 	Bytes    int64   `json:"bytes"`
 	Oldest   Seconds `json:"oldest_seconds"`
 	Account  string  `json:"oldest_account,omitempty"`
+}
+
+// NearLimit is the folder that is nearest to a new UIDVALIDITY, for having had so many UIDs that the peer doesn't know of.
+type NearLimit struct {
+	Used    float64 `json:"used"` // from 0.5 to 1
+	Account string  `json:"account,omitempty"`
+	Folder  string  `json:"folder,omitempty"`
 }
 
 // CatchUp is how far a backlog has crossed.

@@ -50,6 +50,7 @@ type Replica struct {
 	losses   losses
 	counts   counts
 	hooks    hooks
+	headroom headroom
 	met      atomic.Pointer[context.Context] // of the last link on which the disks met
 	linkErr  atomic.Pointer[error]
 	gaveUp   atomic.Int64 // the Moment at which a client ended this link, or 0

@@ -66,6 +66,7 @@ func (a *account) step(work func(*state)) (store.Ticket, error) {
 	work(s)
 	out := append(a.out, a.Advance()...)
 	a.kv.Keep(a.Ledger)
+	a.noteHeadroom()
 	a.Flush()
 	r.store.NoteValidity(a.Counter)
 	ticket, err := a.kv.Commit()

@@ -1,0 +1,31 @@
+package maildir
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/lab/must"
+)
+
+func TestFoldersWithLongNamesStayApart(t *testing.T) {
+	var p merge.Parcel
+	names := []string{strings.Repeat("x", 300) + "1", strings.Repeat("x", 300) + "2", strings.Repeat("é.", 100), strings.Repeat("y", 254)}
+	for _, name := range names {
+		var f merge.Packed
+		f.Name, f.Entries = name, []mailbox.Entry{{UID: 1}}
+		p.Folders = append(p.Folders, f)
+	}
+	root := t.TempDir()
+	w := must.Get(Create(root, &p))(t)
+	for _, name := range names {
+		must.Succeed(t, w.Write(strings.NewReader(name)))
+	}
+	if files := must.Get(filepath.Glob(root + "/.*/cur/*"))(t); len(files) != len(names) {
+		t.Errorf("the export has %v", files)
+	}
+	must.Get(os.Stat(filepath.Join(root, "."+names[3])))(t)
+}
