@@ -1,6 +1,8 @@
 GO ?= go
 
-.PHONY: mutations build static test lint clean
+FUZZTIME ?= 5s
+
+.PHONY: fuzz mutations build static test lint clean
 
 # Both programs, into bin/.
 build:
@@ -15,6 +17,16 @@ test: lint
 	$(GO) test ./internal/server/node
 	CGO_ENABLED=0 $(GO) test ./internal/storage/segment
 	$(GO) test ./internal/lab/sim -run Seeds -seeds 3000
+
+# Runs every fuzzer in the tree for FUZZTIME. One that fails leaves its input under testdata/fuzz, where it becomes a test.
+fuzz:
+	@grep -rE --include='*_test.go' '^func Fuzz' . | sed -E 's|^(.*)/[^/]*:func (Fuzz[A-Za-z0-9_]*).*|\1 \2|' | sort | { \
+		failed=; \
+		while read -r package name; do \
+			echo "$$package $$name"; \
+			out=$$($(GO) test "$$package" -run '^$$' -fuzz "^$$name\$$" -fuzztime $(FUZZTIME) 2>&1 </dev/null) || { echo "$$out"; failed=yes; }; \
+		done; \
+		test -z "$$failed"; }
 
 # Takes out each safety rule in turn, and shows which of the simulator's checks notices.
 mutations:
