@@ -1,7 +1,10 @@
 package main
 
 import (
+	"bytes"
+	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"net/http"
 	"os"
@@ -128,4 +131,22 @@ func TestAnotherDiskFormatIsRefused(t *testing.T) {
 	must.Succeed(t, p.A.Start())
 	awaitLink(t, p)
 	expectMail(t, p, 1)
+}
+
+func TestAnOldBackupOrWitnessIsRefused(t *testing.T) {
+	t.Parallel()
+	p, backup := pairtest.New(t, pair.Options{}), t.TempDir()
+	must.Succeed(t, os.WriteFile(filepath.Join(backup, "manifest.json"), []byte(`{"format": 1}`), 0o600))
+	must.Succeed(t, os.WriteFile(filepath.Join(backup, "label"), []byte("twinbox format 3 side a pair 1\n"), 0o600))
+	for _, line := range []string{"restore server " + backup, "restore account " + backup + " " + pair.User(0), "backup --check " + backup} {
+		expect(t, p.A, line, 1, "twinbox import imap")
+	}
+
+	witness := make([]byte, 128)
+	binary.BigEndian.PutUint32(witness, crc32.ChecksumIEEE(witness[4:]))
+	must.Succeed(t, os.WriteFile(p.A.Witness, witness, 0o600))
+	expect(t, p.A, "serve", 1, "twinbox import imap")
+	if !bytes.Equal(witness, must.Get(os.ReadFile(p.A.Witness))(t)) {
+		t.Error("the witness has changed")
+	}
 }

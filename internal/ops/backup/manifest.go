@@ -13,6 +13,9 @@ import (
 	"time"
 
 	"filippo.io/age"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinbox.dev/twinbox/internal/storage/store"
 )
 
 const (
@@ -69,6 +72,9 @@ func Find(path string) (*Backup, error) {
 		return nil, fmt.Errorf("found no backup in %s: %w", path, err)
 	} else if b.Format > format {
 		return nil, fmt.Errorf("%s has format %d, and this release knows up to %d: run a newer release", b.Dir, b.Format, format)
+	}
+	if err := store.RefuseOld(vfs.Default, b.Dir); err != nil {
+		return nil, err
 	}
 	return b, nil
 }

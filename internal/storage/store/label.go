@@ -33,6 +33,21 @@ func withChecksum(line string) string {
 }
 
 // checkLabel passes over a damaged label if the folder is known to be of our format: the metadata says the rest.
+// beforeRelease1 ends the refusal of anything that was written then.
+const beforeRelease1 = "before release 1.0, and has been left as it is: run the old servers with the old release, " +
+	"and copy their mail to a new pair with `twinbox import imap`, which keeps the UIDs (see docs/runbook/upgrade.md)"
+
+// RefuseOld fails for a data folder, or a backup of one, from before release 1.0. Those had no checksum in their labels.
+func RefuseOld(fsys vfs.FS, dir string) error {
+	data, _ := readFile(fsys, fsys.PathJoin(dir, labelFile)) // any other trouble is for those who go on to read the folder
+	var format int
+	_, _ = fmt.Sscanf(string(data), "twinbox format %d", &format)
+	if _, rest, ended := strings.Cut(string(data), "\n"); ended && rest == "" && format != 0 && format < oldestFormat {
+		return fmt.Errorf("%s was written %s", dir, beforeRelease1)
+	}
+	return nil
+}
+
 func (s *Store) checkLabel(seen *protocol.Witness, ours bool) error {
 	data, err := readFile(s.opts.FS, s.labelPath())
 	if data == nil && err == nil || err != nil && !isDamage(err) {
@@ -43,7 +58,7 @@ func (s *Store) checkLabel(seen *protocol.Witness, ours bool) error {
 	var pair uint64
 	line, rest, ended := strings.Cut(string(data), "\n")
 	_, _ = fmt.Sscanf(string(data), labelText, &format, &side, &pair) // the checksum will tell
-	foreign := ended && rest == "" && format != 0 && (format < oldestFormat || format > Format)
+	foreign := ended && rest == "" && format != 0 && format > Format
 	switch sound := foreign || string(data) == withChecksum(line+"\n"); {
 	case !sound && ours:
 		s.opts.Log.Warn("the data folder's label is damaged: writing it again", "file", s.labelPath())
@@ -51,9 +66,6 @@ func (s *Store) checkLabel(seen *protocol.Witness, ours bool) error {
 		return fmt.Errorf("%s is damaged: if this is the server's own data folder, delete that file", s.labelPath())
 	case format > Format:
 		return fmt.Errorf("data folder %s has format %d, and this release knows up to %d: run a newer release", s.opts.Dir, format, Format)
-	case format < oldestFormat:
-		return fmt.Errorf("data folder %s was written before release 1.0, in format %d, and has been left as it is: keep the old servers running, "+
-			"and copy their mail to a new pair with `twinbox import imap`, which keeps the UIDs", s.opts.Dir, format)
 	case side != s.opts.Side.String():
 		return s.otherSide(side)
 	case seen != nil && seen.Pair != 0 && pair != 0 && seen.Pair != pair:

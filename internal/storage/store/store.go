@@ -128,6 +128,9 @@ func (s *Store) unlessWedged(work func() error) error {
 
 func (s *Store) open() (err error) {
 	o := s.opts
+	if err := RefuseOld(o.FS, o.Dir); err != nil {
+		return err
+	}
 	if err := disk.MakeDir(o.FS, o.Dir); err != nil {
 		return fmt.Errorf("data folder: %w", err)
 	}

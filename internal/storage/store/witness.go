@@ -48,8 +48,12 @@ func readWitness(fsys vfs.FS, path string) (*protocol.Witness, error) {
 	if err != nil && !isDamage(err) {
 		return nil, fmt.Errorf("reading the witness: %w", err)
 	}
+	sound := len(data) > witnessHeader && binary.BigEndian.Uint32(data) == crc32.ChecksumIEEE(data[4:])
+	if sound && len(data) < witnessSize { // its data folder may be merely unmounted
+		return nil, fmt.Errorf("the witness %s was written %s; if its mail has been copied, delete it", path, beforeRelease1)
+	}
 	var w protocol.Witness
-	if len(data) != witnessSize || binary.BigEndian.Uint32(data) != crc32.ChecksumIEEE(data[4:]) ||
+	if !sound || len(data) != witnessSize ||
 		codec.Decode(data[witnessHeader:min(witnessHeader+int(binary.BigEndian.Uint16(data[4:])), witnessSize)], &w) != nil {
 		return nil, nil
 	}
