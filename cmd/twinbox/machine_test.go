@@ -3,9 +3,7 @@ package main
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -104,13 +102,6 @@ func TestResumeGivesUpBothDisks(t *testing.T) {
 	}
 }
 
-// retired moves side b's disk and witness to a machine of their own, which can reach side a, and leaves b a new machine.
-func retired(t *testing.T, p *pair.Pair) *pair.Server {
-	old := pairtest.New(t, pair.Options{Config: fmt.Sprintf("[peer]\nlease = '1s'\naddress = %q\nkey_file = %q", p.A.Peer, filepath.Join(filepath.Dir(p.Accounts), "pair.key"))}).B
-	must.Succeed(t, errors.Join(os.Remove(old.Data), os.Rename(p.B.Data, old.Data), os.Rename(p.B.Witness, old.Witness), p.B.Wipe()))
-	return old
-}
-
 func TestAReplacedMachineOnlyHandsOverItsMail(t *testing.T) {
 	t.Parallel()
 	p := pairtest.Start(t, pair.Options{Config: `peer.lease = "1s"`})
@@ -119,7 +110,8 @@ func TestAReplacedMachineOnlyHandsOverItsMail(t *testing.T) {
 	p.Wire.Cut()
 	must.Succeed(t, deliver(p.B.LMTP, pair.User(0), "only on the old machine"+strings.Repeat("\r\n and long", 60_000)))
 	p.B.Kill()
-	old := retired(t, p)
+	old := pairtest.CloneB(t, p, `peer.lease = "1s"`)
+	must.Succeed(t, errors.Join(p.B.Wipe(), os.Remove(p.B.Witness)))
 	p.Wire.Heal()
 	start(t, p.B)
 	awaitCalm(t, p)

@@ -68,9 +68,12 @@ func (d *Disk) Replaces(other *Disk) bool {
 		case f.Reached.Epoch == 0:
 			return f.Machine != d.PeerMachine
 		}
-		return !other.Old && other.Birth <= f.Birth && other.has(f.Reached)
+		return other.trustedByWitness() && other.Birth <= f.Birth && other.has(f.Reached)
 	})
 }
+
+// trustedByWitness holds for a disk that has come with its own witness, whatever a fleet's directory has made of the two.
+func (d *Disk) trustedByWitness() bool { return !d.Vouched && !d.Resumed }
 
 // predecessor returns the machine whose place next takes, if there is one.
 func (d *Disk) predecessor(next *Disk) (f Former, found bool) {
@@ -79,7 +82,7 @@ func (d *Disk) predecessor(next *Disk) (f Former, found bool) {
 		return f, false
 	case d.PeerMachine != next.Machine:
 		return Former{Machine: d.PeerMachine}, true
-	case !next.Old && !next.has(known): // its witness was put back with its disk
+	case next.trustedByWitness() && !next.has(known): // its witness was put back with its disk
 		return Former{d.PeerMachine, known, d.PeerBirth}, true
 	}
 	return f, false

@@ -47,7 +47,7 @@ type Side struct {
 	WitnessClear bool `json:"witness_clear"`
 	PeerGone     bool `json:"peer_declared_gone"`
 
-	NearLimit *NearLimit `json:"uid_limit,omitempty"`
+	NearLimit *NearLimit `json:"uid_limit"`
 
 	Backlog Backlog  `json:"backlog"`
 	CatchUp *CatchUp `json:"catch_up,omitempty"` // of this side's backlog

@@ -66,6 +66,21 @@ func Part(t testing.TB, p *pair.Pair) {
 	}
 }
 
+// CloneB copies side b's disk and witness to a machine of their own, which can reach side a, and isn't running yet.
+func CloneB(t testing.TB, p *pair.Pair, config string) *pair.Server {
+	t.Helper()
+	config += fmt.Sprintf("\npeer.address = %q\npeer.key_file = %q", p.A.Peer, filepath.Join(filepath.Dir(p.Accounts), "pair.key"))
+	clone := New(t, pair.Options{Config: config}).B
+	if p.B.Running() {
+		p.B.Pause()
+		defer p.B.Resume()
+	}
+	if out, err := exec.Command("cp", "-a", p.B.Data, p.B.Witness, clone.Dir).CombinedOutput(); err != nil {
+		t.Fatalf("copying side b: %v: %s", err, out)
+	}
+	return clone
+}
+
 // WithDefaults fills in what a test has left out.
 func WithDefaults(t testing.TB, opts pair.Options) pair.Options {
 	t.Helper()

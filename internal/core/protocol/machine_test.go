@@ -1,0 +1,78 @@
+package protocol
+
+import (
+	"errors"
+	"testing"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+)
+
+// machine is a disk and its witness.
+type machine struct {
+	disk    Disk
+	witness *Witness
+}
+
+func (m *machine) sync() {
+	m.disk.Position().Seq++
+	m.witness = new(m.disk.Witness())
+}
+
+func (m machine) boot(t *testing.T, epoch uint64) *machine {
+	m.disk = m.disk.Clone()
+	if err := m.disk.Start(epoch, m.witness); err != nil {
+		t.Fatal(err)
+	}
+	m.sync()
+	return &m
+}
+
+func meeting(a, b *machine) error {
+	ours, theirs := a.disk.Hello(0), b.disk.Hello(0)
+	metA, _ := Meet(ours, theirs)
+	metB, err := Meet(theirs, ours)
+	if err == nil {
+		a.disk, b.disk = metA, metB
+		a.sync()
+		b.sync()
+	}
+	return err
+}
+
+func TestAReplacedMachineIsToldFromARestoredOne(t *testing.T) {
+	empty := Disk{Side: mailbox.B}
+	var earlier, last, successor *machine // side b: a snapshot, its end, and what takes its place
+	foundOld := func(m machine) machine {
+		m.disk.FindOld()
+		return m
+	}
+	newMachine := func() machine { return machine{disk: empty} }
+	snapshot, original := func() machine { return *earlier }, func() machine { return *last }
+	for name, story := range map[string]struct {
+		successor, then func() machine
+		replaced        bool
+	}{
+		"the old machine":                   {newMachine, original, true},
+		"the old machine, without its disk": {newMachine, func() machine { return machine{empty, last.witness} }, true},
+		"the old disk in the new machine":   {newMachine, func() machine { return machine{last.disk, successor.witness} }, false},
+		"the original of a snapshot":        {snapshot, original, true},
+		"the same snapshot again":           {snapshot, snapshot, false},
+		"a snapshot and its original, both found old by a directory": {
+			func() machine { return foundOld(*earlier) }, func() machine { return foundOld(*last) }, true},
+		"a witness that was missing for one start": {
+			func() machine { return machine{disk: last.disk} }, func() machine { return machine{successor.disk, last.witness} }, false},
+	} {
+		a := machine{}.boot(t, 1)
+		earlier = newMachine().boot(t, 2)
+		err := meeting(a, earlier)
+		last = earlier.boot(t, 3)
+		err = errors.Join(err, meeting(a, last))
+		successor = story.successor().boot(t, 4)
+		if err := errors.Join(err, meeting(a, successor)); err != nil {
+			t.Fatalf("%s: %v", name, err)
+		}
+		if err := meeting(a, story.then().boot(t, 5)); errors.Is(err, ErrReplaced) != story.replaced {
+			t.Errorf("%s: the meeting ends with %v", name, err)
+		}
+	}
+}
