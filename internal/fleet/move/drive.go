@@ -30,6 +30,10 @@ const (
 // drive takes one account through the phases, until ctx ends. After any failure it starts from the record again.
 func (s *Server) drive(ctx context.Context, moving directory.Account) {
 	for ctx.Err() == nil {
+		if s.Replica.Replaced() { // the move is its successor's to drive
+			sleep.For(ctx, retryPause)
+			continue
+		}
 		a, err := s.Directory.Account(ctx, moving.Name)
 		if err == nil && (a.Move == nil || a.Move.From != s.Pair) {
 			sleep.For(ctx, pollEvery) // our share will say so too, or show a new move

@@ -78,6 +78,9 @@ func (r *Replica) awaitRetired(ctx context.Context, retired bool) error {
 	return ctx.Err()
 }
 
+// Replaced reports whether this machine has been told that it has a successor.
+func (r *Replica) Replaced() bool { return r.state.Load().retired }
+
 // retire needs diskMu.
 func (r *Replica) retire() error {
 	if r.state.Load().retired {
