@@ -23,15 +23,12 @@ type declareGoneCommand struct {
 }
 
 func (c declareGoneCommand) Run() error {
-	server, err := c.local()
+	ctx := context.Background()
+	server, p, err := c.running(ctx)
 	if err != nil {
 		return err
 	}
-	ctx, side := context.Background(), server.config.Side()
-	p, err := server.status(ctx)
-	if err != nil {
-		return fmt.Errorf("%w; the server must be running", err)
-	}
+	side := server.config.Side()
 	if p.Sides[side].Linked {
 		return replica.ErrLinked
 	}

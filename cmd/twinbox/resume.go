@@ -46,21 +46,29 @@ func (f riskFlag) ask() error {
 	return nil
 }
 
+// running returns the local server, and how it says that the pair stands.
+func (f adminFlags) running(ctx context.Context) (server local, p status.Pair, err error) {
+	if server, err = f.local(); err != nil {
+		return server, p, err
+	}
+	if p, err = server.status(ctx); err != nil {
+		err = fmt.Errorf("%w; the server must be running", err)
+	}
+	return server, p, err
+}
+
 type resumeCommand struct {
 	adminFlags
 	riskFlag
 }
 
 func (c resumeCommand) Run() error {
-	server, err := c.local()
+	ctx := context.Background()
+	server, p, err := c.running(ctx)
 	if err != nil {
 		return err
 	}
-	ctx, side := context.Background(), server.config.Side()
-	p, err := server.status(ctx)
-	if err != nil {
-		return fmt.Errorf("%w; the server must be running", err)
-	}
+	side := server.config.Side()
 	if p.Sides[side].Serves() {
 		fmt.Printf("Side %s is serving, and needs no override. Nothing was changed.\n", side)
 		return nil
