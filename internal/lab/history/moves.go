@@ -86,7 +86,7 @@ func (a *account) escape(m *message) *Event {
 		reaches := func(removal effect) bool { return a.folders.mayHold(move.To, removal.Folder) }
 		overrules := func(other write[string]) bool {
 			buried := func(r effect) bool { // before it could cross
-				return r.certain && r.Side == other.Side && r.Side != move.Side && r.End <= other.on(move.Side).Start
+				return r.certain && r.Side == other.Side && r.Side != move.Side && r.knew(other.effect) && r.End <= other.on(move.Side).Start
 			}
 			return other.Event != move.Event && !move.knew(other.effect) && !slices.ContainsFunc(m.escaped, buried)
 		}

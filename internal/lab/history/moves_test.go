@@ -57,6 +57,16 @@ func moveTales() []tale {
 			s.end(2, nil)
 			s.endIn("Work", 4, uids{3: "m"})
 		}},
+		{"the rescued copy is moved, and deleted there", nil, func(s *story) {
+			s.deliver(A, "m")
+			s.apart(func() {
+				s.do(Move, B, "m", "Work")
+				s.do(Expunge, A, "m", "")
+			})
+			s.do(Move, A, "m", "Trash").Folder = "Work"
+			s.do(Expunge, B, "m", "").Folder = "Trash"
+			s.end(2, nil)
+		}},
 		{"the mark stays behind", nil, then(marked, "Work", uids{2: "m"})},
 		{"the mark follows a move that had not seen it", only(Flags), then(marked, "Work", uids{2: "m"}, deletedFlag)},
 		{"a move drops the mark that it had seen", only(Flags), func(s *story) {
