@@ -21,6 +21,7 @@ import (
 	"twinbox.dev/twinbox/internal/frontend/imap"
 	"twinbox.dev/twinbox/internal/frontend/listen"
 	"twinbox.dev/twinbox/internal/frontend/lmtp"
+	"twinbox.dev/twinbox/internal/frontend/share"
 	"twinbox.dev/twinbox/internal/ops/backup"
 	"twinbox.dev/twinbox/internal/ops/status"
 	"twinbox.dev/twinbox/internal/server/config"
@@ -174,6 +175,9 @@ func (s *Server) imapServer(n *node.Node) *imap.Server {
 	c := s.config
 	return imap.NewServer(imap.Options{
 		Store: n, Auth: s.accounts, TLS: s.tls, Log: s.log, Version: s.version, PlainFrom: c.IMAP.PlainFrom.Contains,
+		Shares: share.Limits{
+			Cores: c.Shares.Cores, Memory: int64(c.Shares.Memory), Upload: int64(c.Shares.Upload), UploadRate: int64(c.Shares.UploadRate),
+		},
 		Limits: imap.Limits{
 			Connections: c.IMAP.MaxConnections, AccountConnections: c.IMAP.MaxAccountConnections, AccountMessages: c.MaxAccountMessages,
 			MessageSize: int64(c.MaxMessageSize), IdleTimeout: c.IMAP.IdleTimeout.Duration, Strangers: c.Login.MaxAddressConnections,

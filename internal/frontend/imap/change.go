@@ -1,8 +1,11 @@
 package imap
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -13,6 +16,7 @@ import (
 	"twinbox.dev/twinbox/internal/frontend/backend"
 	"twinbox.dev/twinbox/internal/frontend/imap/command"
 	"twinbox.dev/twinbox/internal/frontend/imap/wire"
+	"twinbox.dev/twinbox/internal/frontend/share"
 )
 
 const maxKeywordSize = 255
@@ -44,40 +48,20 @@ func (s *session) store(c command.Store, byUID bool) (code string, err error) {
 	if c.Conditional {
 		s.enableCondStore()
 	}
-	// .SILENT hides only this change. To tell it from another session's, note what the client knew.
-	before := map[mailbox.UID]mailbox.Entry{}
-	if c.Silent {
-		err := s.eachEntry(v.ref, uids, func(e mailbox.Entry) error {
-			if v.knows(e) {
-				before[e.UID] = e
-			}
-			return nil
-		})
-		if err != nil {
-			return "", err
-		}
-	}
-	modified, err := s.account.Store(s.ctx, v.ref, uidsOf(uids), c.FlagChange)
+	size, err := s.plan(v.ref, uids, c.Flags)
 	if err != nil {
 		return "", err
 	}
-	uids.AndNot(bitmapOf(modified))
-	missing := uids.GetCardinality()
-	// The flags are stored even if they can't be read back now; follow reports them later.
-	unread := s.eachEntry(v.ref, uids, func(e mailbox.Entry) error {
-		if missing--; byUID {
-			v.reached = append(v.reached, e.UID)
-		}
-		old, known := before[e.UID]
-		if !known || !explains(c.FlagChange, old.Flags, e.Flags) {
-			s.tellFlags(e, byUID)
-		} else if c.Conditional || s.condStore && e.ModSeq != old.ModSeq { // RFC 7162, section 3.1.3
-			s.out.Linef("* %d FETCH (UID %d MODSEQ (%d))", v.seq(e.UID), e.UID, s.show(e.ModSeq))
-		}
-		v.tell(e)
-		return nil
+	var modified []mailbox.UID
+	var expunged bool
+	err = s.inParts(uids, size, func(part []mailbox.UID) error {
+		failed, missing, err := s.storePart(c, part, byUID)
+		modified, expunged = append(modified, failed...), expunged || missing && !byUID
+		return err
 	})
-	expunged := missing > 0 && unread == nil && !byUID
+	if err != nil {
+		return "", err
+	}
 	if len(modified) > 0 {
 		var failed wire.Numbers
 		for _, uid := range modified {
@@ -91,6 +75,44 @@ func (s *session) store(c command.Store, byUID bool) (code string, err error) {
 		return "", no("[" + code + "] Some of the messages no longer exist")
 	}
 	return code, nil
+}
+
+// storePart changes flags and reports them. It returns the UIDs that failed the condition, and whether any name no message.
+func (s *session) storePart(c command.Store, part []mailbox.UID, byUID bool) (modified []mailbox.UID, missing bool, err error) {
+	v, uids := s.view, bitmapOf(part)
+	// .SILENT hides only this change. To tell it from another session's, note what the client knew.
+	before := map[mailbox.UID]mailbox.Entry{}
+	if c.Silent {
+		err := s.eachEntry(v.ref, uids, func(e mailbox.Entry) error {
+			if v.knows(e) {
+				before[e.UID] = e
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, false, err
+		}
+	}
+	if modified, err = s.account.Store(s.ctx, v.ref, slices.Clone(part), c.FlagChange); err != nil {
+		return nil, false, err
+	}
+	uids.AndNot(bitmapOf(modified))
+	left := uids.GetCardinality()
+	// The flags are stored even if they can't be read back now; follow reports them later.
+	unread := s.eachEntry(v.ref, uids, func(e mailbox.Entry) error {
+		if left--; byUID {
+			v.reached = append(v.reached, e.UID)
+		}
+		old, known := before[e.UID]
+		if !known || !explains(c.FlagChange, old.Flags, e.Flags) {
+			s.tellFlags(e, byUID)
+		} else if c.Conditional || s.condStore && e.ModSeq != old.ModSeq { // RFC 7162, section 3.1.3
+			s.out.Linef("* %d FETCH (UID %d MODSEQ (%d))", v.seq(e.UID), e.UID, s.show(e.ModSeq))
+		}
+		v.tell(e)
+		return nil
+	})
+	return modified, left > 0 && unread == nil, nil
 }
 
 // explains reports whether a change alone turns one list of flags into the other.
@@ -113,23 +135,17 @@ func (s *session) expunge(c command.Expunge, byUID bool) error {
 		return errReadOnly
 	}
 	if !byUID {
-		return s.account.Expunge(s.ctx, s.view.ref, nil)
+		return s.expungeAll(nil)
 	}
-	uids := s.view.match(c.Set, true)
-	if uids.IsEmpty() { // which must never be taken for the whole folder
-		return nil
-	}
-	return s.account.Expunge(s.ctx, s.view.ref, uidsOf(uids))
+	return s.expungeAll(s.view.match(c.Set, true))
 }
 
 func (s *session) copyMessages(c command.Copy, byUID bool) (code string, err error) {
-	return s.transfer(c, byUID, func(uids []mailbox.UID, to string) (backend.Placed, error) {
-		placed, err := s.account.Copy(s.ctx, s.view.ref, uids, to, s.quota())
-		if err == nil && byUID {
-			s.view.reached = placed.From
-		}
-		return placed, err
-	})
+	placed, err := s.transfer(c, byUID, s.copyAll)
+	if byUID {
+		s.view.reached = placed.From
+	}
+	return placed.code(), err
 }
 
 // move is MOVE (RFC 6851). Its COPYUID comes before the expunges, which follow sends.
@@ -137,40 +153,30 @@ func (s *session) move(c command.Copy, byUID bool) error {
 	if s.view.readOnly {
 		return errReadOnly
 	}
-	code, err := s.transfer(c, byUID, func(uids []mailbox.UID, to string) (backend.Placed, error) {
-		return s.account.Move(s.ctx, s.view.ref, uids, to)
-	})
-	if code != "" {
+	placed, err := s.transfer(c, byUID, s.moveAll)
+	if code := placed.code(); code != "" {
 		s.out.Linef("* OK [%s] Moved", code)
 	}
 	return err
 }
 
-// transfer is what COPY and MOVE share. It returns their COPYUID (RFC 4315), if anything was placed.
-func (s *session) transfer(c command.Copy, byUID bool, place func([]mailbox.UID, string) (backend.Placed, error)) (code string, err error) {
+// transfer is what COPY and MOVE share.
+func (s *session) transfer(c command.Copy, byUID bool, place func(*roaring.Bitmap, string) (placement, error)) (p placement, _ error) {
 	uids, err := s.view.resolve(c.Set, byUID)
 	if err != nil {
-		return "", err
+		return p, err
 	}
 	to, err := s.destination(c.To)
 	if err != nil || uids.IsEmpty() {
-		return "", err
+		return p, err
 	}
 	if !byUID {
 		if err := s.requireAll(uids); err != nil {
-			return "", err
+			return p, err
 		}
 	}
-	placed, err := place(uidsOf(uids), to)
-	if err != nil || len(placed.To) == 0 {
-		return "", orTryCreate(err)
-	}
-	var sources, copies wire.Numbers
-	for i := range placed.To {
-		sources.Add(uint32(placed.From[i]))
-		copies.Add(uint32(placed.To[i]))
-	}
-	return fmt.Sprintf("COPYUID %d %s %s", placed.Validity, sources, copies), nil
+	p, err = place(uids, to)
+	return p, orTryCreate(err)
 }
 
 // requireAll refuses a command, and says why, if some of its messages have been expunged
@@ -222,7 +228,12 @@ func (s *session) appendMessage(c command.Append) (code string, err error) {
 	if err != nil {
 		return "", err
 	}
-	body, err := s.srv.opts.Store.Receive(s.ctx, s.in.Literal())
+	upload, err := s.awaitUpload(c)
+	defer upload.Release()
+	if err != nil {
+		return "", err
+	}
+	body, err := s.srv.opts.Store.Receive(s.ctx, s.turn.Upload(s.ctx, s.in.Literal(), s.user.Quota))
 	if err != nil {
 		return "", err
 	}
@@ -243,4 +254,34 @@ func (s *session) appendMessage(c command.Append) (code string, err error) {
 		return "", orTryCreate(err)
 	}
 	return fmt.Sprintf("APPENDUID %d %d", placed.Validity, placed.To[0]), nil
+}
+
+// uploadWait is how long an APPEND waits for its account's earlier ones.
+const uploadWait = 30 * time.Second
+
+// awaitUpload returns once a message may be sent. One that won't fit never reaches the disk, which others need.
+func (s *session) awaitUpload(c command.Append) (upload share.Claim, _ error) {
+	room, err := s.roomFor(c)
+	if err != nil {
+		return upload, err
+	}
+	patience, cancel := context.WithTimeout(s.ending, uploadWait)
+	defer cancel()
+	s.turn.Rest()
+	if upload, err = s.share.AwaitUpload(patience, c.Size, room); err != nil {
+		return upload, no("[LIMIT] The account is uploading too much at once; try again")
+	}
+	// Those that it waited for have taken room.
+	_, err = s.roomFor(c)
+	return upload, cmp.Or(err, s.pace())
+}
+
+// roomFor returns what is left of the quota, or ErrOverQuota.
+func (s *session) roomFor(c command.Append) (int64, error) {
+	if !s.hasQuota() {
+		return math.MaxInt64, nil
+	}
+	used, err := s.account.Usage(s.ctx)
+	more := mailbox.Usage{Bytes: mailbox.Charge(c.Size, mailbox.KeywordBytes(c.Flags...)), Messages: 1}
+	return cmp.Or(s.user.Quota, math.MaxInt64) - used.Bytes, cmp.Or(err, s.quota().Check(used, more))
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"io"
-	"math"
 	"slices"
 	"strings"
 	"time"
@@ -22,7 +21,10 @@ import (
 // a round, but a client that hangs up leaves the rest of one marked and unread.
 const seenBatchSize = 64
 
-const maxPreview = 8 << 10 // a longer piece of a body is streamed, and never prepared
+const (
+	maxKept    = 256 << 10 // of memory, for a message that stays parsed between commands
+	maxPreview = 8 << 10   // a longer piece of a body is streamed, and never prepared
+)
 
 // fetching is a FETCH in progress.
 type fetching struct {
@@ -96,7 +98,7 @@ func (f *fetching) choose() (*roaring.Bitmap, error) {
 	if err != nil || f.Since == 0 && !f.Vanished {
 		return uids, err
 	}
-	changes, err := f.account.Changes(f.ctx, v.ref, min(f.Since, v.modSeq), math.MaxInt)
+	changes, err := f.changes(f.ctx, v.ref, min(f.Since, v.modSeq))
 	if err != nil {
 		return nil, err
 	}
@@ -108,7 +110,7 @@ func (f *fetching) choose() (*roaring.Bitmap, error) {
 }
 
 func (f *fetching) sendBatch(uids []mailbox.UID) error {
-	entries, err := f.account.Entries(f.ctx, f.view.ref, uids)
+	entries, err := f.entries(f.view.ref, uids)
 	if err != nil {
 		return err
 	}
@@ -125,7 +127,7 @@ func (f *fetching) sendBatch(uids []mailbox.UID) error {
 		} else if err != nil {
 			return err
 		}
-		if entries, err = f.account.Entries(f.ctx, f.view.ref, uids); err != nil {
+		if entries, err = f.entries(f.view.ref, uids); err != nil {
 			return err
 		}
 	}
@@ -177,12 +179,12 @@ func (f *fetching) send(e mailbox.Entry, markedSeen bool, prepared []byte) error
 	}
 	var values []any
 	if len(f.ofBytes) > 0 && prepared == nil {
-		body, err := f.opener.open(f.session, e, f.upcoming)
+		body, err := f.open(&f.opener, e, f.upcoming)
 		if err != nil {
 			return err
 		}
 		defer body.Close()
-		if values, err = f.extractAll(f.parse(body, e)); err != nil {
+		if values, err = f.extractWithinShare(body, e); err != nil {
 			return err
 		}
 	}
@@ -192,6 +194,8 @@ func (f *fetching) send(e mailbox.Entry, markedSeen bool, prepared []byte) error
 			f.view.tell(e)
 		}
 	}
+	f.midResponse = true
+	defer func() { f.midResponse = false }()
 	f.out.Printf("* %d FETCH (", f.view.seq(e.UID))
 	for i, item := range items {
 		writeLabel(f.out, i, item)
@@ -218,21 +222,31 @@ func (f *fetching) answerFromBytes(w *wire.Writer, _ mailbox.Entry, m *message.M
 	return err
 }
 
-// parse returns the message in body. One that is fetched in pieces is kept for the next
-// FETCH, or each piece would cost a pass over the whole message.
-func (f *fetching) parse(body io.ReaderAt, e mailbox.Entry) *message.Message {
+// extractWithinShare is extractAll for the session's own goroutine. A message that is fetched
+// in pieces is kept for the next FETCH, or each piece would cost a pass over the whole of it.
+func (f *fetching) extractWithinShare(body io.ReaderAt, e mailbox.Entry) ([]any, error) {
+	type parsed struct {
+		*message.Message
+		values []any
+	}
 	v := f.view
-	m := v.inPieces
-	if m != nil && v.inPiecesID == e.Content {
-		m.Reopen(body)
-	} else {
-		m = message.New(body, e.Size)
+	m, err := hold(f.session, func() (m parsed, _ error) {
+		if m.Message, v.inPieces = v.inPieces, nil; m.Message != nil && v.inPiecesID == e.Content {
+			m.Reopen(body)
+		} else {
+			m.Message = message.New(body, e.Size)
+		}
+		err := f.parsingMessages(func() (err error) {
+			m.values, err = f.extractAll(m.Message)
+			return err
+		})
+		return m, err
+	}, func(m parsed) int64 { return m.Memory() })
+	inPieces := slices.ContainsFunc(f.Items, func(item command.Item) bool { return item.Length < e.Size-item.Offset })
+	if err == nil && inPieces && m.Memory() <= maxKept {
+		v.inPieces, v.inPiecesID = m.Message, e.Content
 	}
-	v.inPieces = nil
-	if slices.ContainsFunc(f.Items, func(item command.Item) bool { return item.Length < e.Size-item.Offset }) {
-		v.inPieces, v.inPiecesID = m, e.Content
-	}
-	return m
+	return m.values, err
 }
 
 // withFlags returns the items, and those that report a change of flags (RFC 7162, section 3.1).

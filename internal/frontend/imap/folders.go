@@ -118,7 +118,7 @@ func (s *session) delete(c command.Folder) error {
 	if !exists && hasChildren(tree, name) {
 		return no("[HASCHILDREN] That name is only the parent of other folders")
 	}
-	if err := s.account.Delete(s.ctx, name); err != nil {
+	if err := s.deleteFolder(name); err != nil {
 		return err
 	}
 	if s.view != nil && s.view.ref.Folder == f.ID {
@@ -136,7 +136,7 @@ func (s *session) rename(c command.Rename) error {
 	if err != nil {
 		return err
 	}
-	if err := s.account.Rename(s.ctx, from, to); err != nil {
+	if err := s.renameFolder(from, to); err != nil {
 		return err
 	}
 	// A new name can bring a new UIDVALIDITY. The client did that itself, so it needs no BYE.

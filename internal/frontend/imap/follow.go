@@ -33,7 +33,7 @@ func (s *session) followUntil(ctx context.Context, mayExpunge bool) error {
 	v := s.view
 	reached := v.reached
 	v.reached = nil
-	c, err := s.account.Changes(ctx, v.ref, v.modSeq, math.MaxInt)
+	c, err := s.changes(ctx, v.ref, v.modSeq)
 	if err != nil {
 		return err
 	}
@@ -46,10 +46,18 @@ func (s *session) followUntil(ctx context.Context, mayExpunge bool) error {
 	if err := s.tellArrivals(c); err != nil {
 		return err
 	}
-	for _, e := range c.Entries {
+	older := v.uids
+	if c.Unread != nil && v.arrivals.ModSeq == c.ModSeq { // no need to read those
+		older = v.uids.Clone()
+		older.RemoveRange(uint64(v.arrivals.Next), math.MaxUint32+1)
+	}
+	err = s.eachChanged(v.ref, c, older, func(e mailbox.Entry) {
 		if !v.knows(e) {
 			s.tellFlags(e, false)
 		}
+	})
+	if err != nil {
+		return err
 	}
 	v.modSeq, v.told = c.ModSeq, nil
 	if v.gone.IsEmpty() {
@@ -63,7 +71,7 @@ func (s *session) followUntil(ctx context.Context, mayExpunge bool) error {
 // would find the same message under its old UID and its new one.
 func (s *session) lookAhead() error {
 	v := s.view
-	c, err := s.account.Changes(s.ctx, v.ref, v.modSeq, math.MaxInt)
+	c, err := s.changes(s.ctx, v.ref, v.modSeq)
 	if err != nil {
 		return err
 	}
@@ -117,23 +125,33 @@ func (s *session) tellVanished(label string, uids *roaring.Bitmap) {
 func (s *session) tellArrivals(c backend.Changes) error {
 	v := s.view
 	s.tellKeywords(c.Keywords)
-	arrived := false
-	for _, e := range c.Entries {
-		if e.UID >= v.next {
-			v.uids.Add(uint32(e.UID))
-			v.tell(e)
-			arrived = true
-		} else if !v.uids.Contains(uint32(e.UID)) {
+	if len(c.Entries) > 0 || c.Unread != nil {
+		arrived := changedIn(c)
+		arrived.AndNot(v.uids)
+		if !arrived.IsEmpty() && arrived.Minimum() < uint32(v.next) {
 			// IMAP has no way to say this, and every later sequence number would be wrong.
-			s.srv.opts.Log.Error("a message appeared below UIDNEXT; please report this", "account", s.user.Name, "uid", e.UID, "uidnext", v.next)
+			s.srv.opts.Log.Error("a message appeared below UIDNEXT; please report this", "account", s.user.Name, "uid", arrived.Minimum(), "uidnext", v.next)
 			return mailbox.ErrGone
+		} else if !arrived.IsEmpty() {
+			v.noteArrivals(c, arrived)
+			s.out.Linef("* %d EXISTS", v.count())
 		}
 	}
 	v.next = max(v.next, c.Next)
-	if arrived {
-		s.out.Linef("* %d EXISTS", v.count())
-	}
 	return nil
+}
+
+// noteArrivals adds new messages. Nobody is told of their flags until those change.
+func (v *view) noteArrivals(c backend.Changes, arrived *roaring.Bitmap) {
+	v.uids.Or(arrived)
+	if c.Unread != nil {
+		v.arrivals = mailbox.HighWater{Next: v.next, ModSeq: c.ModSeq}
+	}
+	for _, e := range c.Entries {
+		if e.UID >= v.next {
+			v.tell(e)
+		}
+	}
 }
 
 // tellFlags sends a FETCH response that no FETCH asked for.
@@ -165,7 +183,7 @@ func (v *view) learnKeywords(flags []string) (learned bool) {
 		i, found := slices.BinarySearchFunc(v.keywords, flag, func(a, b string) int {
 			return strings.Compare(strings.ToLower(a), strings.ToLower(b))
 		})
-		if !found {
+		if !found && len(v.keywords) < mailbox.MaxListedKeywords {
 			v.keywords, learned = slices.Insert(v.keywords, i, flag), true
 		}
 	}
@@ -213,6 +231,7 @@ func (s *session) idle() error {
 	if err := s.prompt("idling"); err != nil {
 		return err
 	}
+	s.idling, s.checkAt = true, time.Time{}
 	var line string
 	var readErr error
 	done := make(chan struct{})
@@ -230,7 +249,9 @@ func (s *session) idle() error {
 		}
 		s.end("[UNAVAILABLE] The folder can't be read now")
 	}
+	s.rest()
 	<-done
+	s.idling = false
 	if readErr == nil && !strings.EqualFold(line, "DONE") {
 		return bad("Expected DONE")
 	}
@@ -263,6 +284,7 @@ func (s *session) watch(idling context.Context) error {
 		if err := s.out.Flush(); err != nil {
 			return err
 		}
+		s.rest()
 		select {
 		case <-idling.Done():
 		case <-changed:

@@ -30,16 +30,20 @@ func (s *session) list(c command.List, lsub bool) error {
 		s.out.Linef(`* LIST (\Noselect) %s ""`, wire.Quote(mailbox.Separator))
 		return nil
 	}
+	tree, err := hold(s, func() (backend.Tree, error) { return s.account.Tree(s.ctx) },
+		func(tree backend.Tree) int64 { return listMemory(tree, c) })
+	if err != nil {
+		return err
+	}
 	matches, err := s.compilePatterns(c)
 	if err != nil {
 		return err
 	}
-	tree, err := s.account.Tree(s.ctx)
+	c.OnlySubscribed = c.OnlySubscribed || lsub
+	names, err := s.listNames(tree, c)
 	if err != nil {
 		return err
 	}
-	c.OnlySubscribed = c.OnlySubscribed || lsub
-	names := listNames(tree, c)
 	// A parent that is not selected is shown only in place of a child that the patterns
 	// can't reach (RFC 3501, section 6.3.9; RFC 5258, section 3.5).
 	standsIn := map[string]bool{}
@@ -47,8 +51,14 @@ func (s *session) list(c command.List, lsub bool) error {
 		if (lsub || c.Recursive) && n.selected && !matches(name) {
 			eachParent(name, func(parent string) { standsIn[parent] = true })
 		}
+		if err := s.pace(); err != nil {
+			return err
+		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(names)) {
+		if err := s.pace(); err != nil {
+			return err
+		}
 		switch n := names[name]; {
 		case !matches(name):
 		case lsub && n.selected:
@@ -72,7 +82,22 @@ func eachParent(name string, visit func(string)) {
 	}
 }
 
-func listNames(tree backend.Tree, c command.List) map[string]*listed {
+// listMemory is about the most that a LIST takes. Each level of a name may be a name of its own.
+func listMemory(tree backend.Tree, c command.List) (n int64) {
+	const perName, perPatternByte = 250, 500
+	for _, f := range tree.Folders {
+		n += perName * int64(1+strings.Count(f.Name, mailbox.Separator))
+	}
+	for _, name := range tree.Subscribed {
+		n += perName * int64(1+strings.Count(name, mailbox.Separator))
+	}
+	for _, pattern := range c.Patterns {
+		n += perPatternByte * int64(min(len(c.Reference)+len(pattern), maxPatternSize))
+	}
+	return n
+}
+
+func (s *session) listNames(tree backend.Tree, c command.List) (map[string]*listed, error) {
 	names := map[string]*listed{}
 	get := func(name string) *listed {
 		if names[name] == nil {
@@ -84,6 +109,9 @@ func listNames(tree backend.Tree, c command.List) map[string]*listed {
 		n := get(f.Name)
 		n.exists, n.use = true, f.Use
 		eachParent(f.Name, func(parent string) { get(parent).hasChildren = true })
+		if err := s.pace(); err != nil {
+			return nil, err
+		}
 	}
 	for _, name := range tree.Subscribed {
 		get(name).subscribed = true
@@ -96,8 +124,11 @@ func listNames(tree backend.Tree, c command.List) map[string]*listed {
 		if n.selected = n.selected && (!c.OnlySpecial || n.use != ""); n.selected {
 			eachParent(name, func(parent string) { get(parent).hasSelected = true })
 		}
+		if err := s.pace(); err != nil {
+			return nil, err
+		}
 	}
-	return names
+	return names, nil
 }
 
 func (s *session) listName(name string, n *listed, c command.List) error {

@@ -50,6 +50,7 @@ func (s *session) startTLS() {
 	}
 	s.conn.stream = tls.Server(s.conn.raw, s.srv.opts.TLS)
 	s.resetInput()
+	s.rest()
 	if s.conn.handshake() != nil {
 		s.end("")
 	}
@@ -105,6 +106,7 @@ func (s *session) challenge(text, response string) (_ string, err error) {
 }
 
 func (s *session) login(user, authzid, password string) (code string, err error) {
+	s.rest()
 	account, err := s.srv.opts.Auth.Login(s.ending, s.conn.raw.RemoteAddr(), user, authzid, password)
 	switch {
 	case errors.Is(err, auth.ErrDenied):
@@ -119,6 +121,7 @@ func (s *session) login(user, authzid, password string) (code string, err error)
 	s.user, s.account = account, s.srv.opts.Store.Open(account.Key())
 	s.conn.loginBy = time.Time{}
 	s.recognised()
+	s.joinShare(account.Key())
 	return "CAPABILITY " + s.capabilities(), nil
 }
 

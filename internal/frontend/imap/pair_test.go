@@ -31,6 +31,8 @@ func (passwords) Login(_ context.Context, _ net.Addr, user, authzid, password st
 		return auth.Account{}, auth.ErrDenied
 	case user == "busy":
 		return auth.Account{}, auth.ErrBusy
+	case user == "few":
+		return auth.Account{Name: user, MessageQuota: 200}, nil
 	case user == "small":
 		return auth.Account{Name: user, Quota: 1024}, nil
 	}

@@ -5,12 +5,14 @@ import (
 	"io"
 	"runtime"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/frontend/imap/wire"
 	"twinbox.dev/twinbox/internal/frontend/message"
+	"twinbox.dev/twinbox/internal/frontend/share"
 )
 
 // A command that reads many messages has its answers prepared a group at a time, side by side. That is only
@@ -95,30 +97,56 @@ func (p *preparing) handOut() {
 	for n := len(p.todo); n > 1 && hands.TryAcquire(1); n-- {
 		go func() {
 			defer hands.Release(1)
-			for p.fillOne() {
-			}
+			p.lendHand()
 		}()
+	}
+}
+
+// lendHand fills groups for as long as that keeps nobody else from a core.
+func (p *preparing) lendHand() {
+	var turn *share.Turn
+	if p.s.share != nil {
+		turn = p.s.share.Turn()
+	}
+	defer turn.Rest()
+	pace := func() error {
+		if p.abandoned() || !turn.TryWork() {
+			return errNoTurn
+		}
+		return nil
+	}
+	for pace() == nil && p.fillOne(turn, pace) {
 	}
 }
 
 // await has the session work too, until a group is done.
 func (p *preparing) await(g *group) {
+	s := p.s
 	for {
 		select {
 		case <-g.done:
 			return
 		default:
-			if !p.fillOne() {
-				<-g.done
+		}
+		if len(p.todo) > 0 {
+			if s.parsingMessages(func() error { p.fillOne(s.turn, s.pace); return nil }) != nil {
+				p.fillOne(nil, nil) // the session is over, so this only gives the group up
 			}
+			continue
+		}
+		s.turn.Rest()
+		select {
+		case <-g.done:
+		case <-time.After(checkEvery):
+			_ = s.checkClient() // the hands notice an abort
 		}
 	}
 }
 
-func (p *preparing) fillOne() bool {
+func (p *preparing) fillOne(turn *share.Turn, pace func() error) bool {
 	select {
 	case g := <-p.todo:
-		p.fill(g)
+		p.fill(g, turn, pace)
 		return true
 	default:
 		return false
@@ -126,7 +154,7 @@ func (p *preparing) fillOne() bool {
 }
 
 // fill prepares a group's answers, up to the first that fails or doesn't fit.
-func (p *preparing) fill(g *group) {
+func (p *preparing) fill(g *group, turn *share.Turn, pace func() error) {
 	defer close(g.done)
 	memory := p.s.srv.workshop.memory
 	if p.abandoned() || !memory.TryAcquire(groupMemory) {
@@ -138,10 +166,12 @@ func (p *preparing) fill(g *group) {
 	}()
 	out := &boundedText{room: groupMemory}
 	w := wire.NewWriter(out, &p.s.srv.buffers)
+	turn.BeginIO()
 	p.s.account.Skim(g.entries, func(i int, body io.ReaderAt) bool {
+		defer turn.BeginIO()
 		out.text = []byte{}
 		e := g.entries[i]
-		if p.abandoned() || p.answer(w, e, message.New(body, e.Size)) != nil || w.Flush() != nil {
+		if p.abandoned() || pace() != nil || p.answer(w, e, message.New(pacedBody{body, turn, pace}, e.Size)) != nil || w.Flush() != nil {
 			return false
 		}
 		g.answers[i] = out.text

@@ -3,7 +3,7 @@ package imap
 import (
 	"cmp"
 	"errors"
-	"math"
+	"iter"
 	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -42,57 +42,83 @@ type hit struct {
 	modSeq mailbox.ModSeq
 }
 
+// hits is all that it found, which may be a million messages.
+type hits struct {
+	uids        roaring.Bitmap
+	first, last hit
+	highest     mailbox.ModSeq
+	leftOut     bool // some that might have matched were expunged by another session
+}
+
+// add takes them in order.
+func (h *hits) add(found hit) {
+	if h.uids.IsEmpty() {
+		h.first = found
+	}
+	h.uids.Add(uint32(found.uid))
+	h.last, h.highest = found, max(h.highest, found.modSeq)
+}
+
 func (s *session) search(tag string, c command.Search, byUID bool) (code string, _ error) {
 	withModSeq := hasKey(c.Key, command.ByModSeq)
 	if withModSeq {
 		s.enableCondStore()
 	}
-	hits, leftOut, err := s.find(c)
-	if leftOut {
+	found := new(hits)
+	err := s.find(c, found)
+	if found.leftOut {
 		code = "EXPUNGEISSUED" // RFC 5530, section 3
 	}
-	count := len(hits)
-	if !c.All && !c.Count && (c.Min || c.Max) && count > 0 {
+	if all := found; err != nil {
+		found = new(hits)
+	} else if !c.All && !c.Count && (c.Min || c.Max) && !all.uids.IsEmpty() {
 		// Only these are returned, so only they are saved or count for MODSEQ (RFC 5182, section 2.4).
-		switch first, last := hits[0], hits[count-1]; {
-		case !c.Max:
-			hits = []hit{first}
-		case !c.Min:
-			hits = []hit{last}
-		default:
-			hits = []hit{first, last}
+		if found = new(hits); c.Min {
+			found.add(all.first)
+		}
+		if c.Max {
+			found.add(all.last)
 		}
 	}
 	if c.Save { // a failure leaves it empty (RFC 5182, section 2.1)
-		s.view.saved.Clear()
-		for _, h := range hits {
-			s.view.saved.Add(uint32(h.uid))
-		}
+		s.view.saved = found.uids.Clone()
 	}
 	if err != nil {
 		return "", err
 	}
-	numbers := make([]uint32, len(hits))
 	var highest mailbox.ModSeq
-	for i, h := range hits {
-		numbers[i] = s.view.number(h.uid, byUID)
-		if withModSeq {
-			highest = max(highest, s.show(h.modSeq))
-		}
+	if withModSeq {
+		highest = s.show(found.highest)
 	}
 	switch {
 	case !c.Extended && !s.rev2:
-		s.writeSearch(numbers, highest)
+		s.writeSearch(&found.uids, byUID, highest)
 	case c.Min || c.Max || c.All || c.Count:
-		s.writeESearch(tag, c, byUID, numbers, highest)
+		s.writeESearch(tag, c, byUID, &found.uids, highest)
 	}
 	return code, nil
 }
 
-func (s *session) writeSearch(numbers []uint32, highest mailbox.ModSeq) {
+// numbers yields what a command's results call some of the messages, in order.
+func (v *view) numbers(uids *roaring.Bitmap, byUID bool) iter.Seq[uint32] {
+	if byUID {
+		return roaring.Values(uids)
+	}
+	return func(yield func(uint32) bool) {
+		for uid := range roaring.Values(uids) {
+			if !yield(v.seq(mailbox.UID(uid))) {
+				return
+			}
+		}
+	}
+}
+
+func (s *session) writeSearch(uids *roaring.Bitmap, byUID bool, highest mailbox.ModSeq) {
 	s.out.Raw("* SEARCH")
-	for _, n := range numbers {
-		s.out.Printf(" %d", n)
+	for n := range s.view.numbers(uids, byUID) {
+		if s.out.Printf(" %d", n); s.out.Err() != nil {
+			return
+		}
 	}
 	if highest > 0 {
 		s.out.Printf(" (MODSEQ %d)", highest)
@@ -100,23 +126,42 @@ func (s *session) writeSearch(numbers []uint32, highest mailbox.ModSeq) {
 	s.out.Raw("\r\n")
 }
 
+// writeRanges writes ascending numbers as a sequence set, without holding them all.
+func (s *session) writeRanges(numbers iter.Seq[uint32]) {
+	var run wire.Range
+	for n := range numbers {
+		switch {
+		case s.out.Err() != nil:
+			return
+		case run.From == 0:
+			run.From = n
+		case n > run.To+1:
+			s.out.Printf("%s,", wire.Numbers{run})
+			run.From = n
+		}
+		run.To = n
+	}
+	s.out.Raw(wire.Numbers{run}.String())
+}
+
 // writeESearch writes the response of RFC 4731.
-func (s *session) writeESearch(tag string, c command.Search, byUID bool, numbers []uint32, highest mailbox.ModSeq) {
+func (s *session) writeESearch(tag string, c command.Search, byUID bool, uids *roaring.Bitmap, highest mailbox.ModSeq) {
 	s.out.Printf("* ESEARCH (TAG %s)", wire.Quote(tag))
 	if byUID {
 		s.out.Raw(" UID")
 	}
-	if c.Min && len(numbers) > 0 {
-		s.out.Printf(" MIN %d", numbers[0])
+	if c.Min && !uids.IsEmpty() {
+		s.out.Printf(" MIN %d", s.view.number(mailbox.UID(uids.Minimum()), byUID))
 	}
-	if c.Max && len(numbers) > 0 {
-		s.out.Printf(" MAX %d", numbers[len(numbers)-1])
+	if c.Max && !uids.IsEmpty() {
+		s.out.Printf(" MAX %d", s.view.number(mailbox.UID(uids.Maximum()), byUID))
 	}
-	if c.All && len(numbers) > 0 {
-		s.out.Printf(" ALL %s", wire.NumbersOf(roaring.BitmapOf(numbers...)))
+	if c.All && !uids.IsEmpty() {
+		s.out.Raw(" ALL ")
+		s.writeRanges(s.view.numbers(uids, byUID))
 	}
 	if c.Count {
-		s.out.Printf(" COUNT %d", len(numbers))
+		s.out.Printf(" COUNT %d", uids.GetCardinality())
 	}
 	if highest > 0 {
 		s.out.Printf(" MODSEQ %d", highest)
@@ -124,53 +169,59 @@ func (s *session) writeESearch(tag string, c command.Search, byUID bool, numbers
 	s.out.Raw("\r\n")
 }
 
-// find returns the messages that match, in order, and whether any that might have was expunged by another session.
-func (s *session) find(c command.Search) (hits []hit, leftOut bool, _ error) {
+// find gathers the messages that match.
+func (s *session) find(c command.Search, found *hits) error {
 	if _, err := message.Decode(c.Charset, ""); err != nil {
-		return nil, false, err
+		return err
 	}
 	if err := s.lookAhead(); err != nil {
-		return nil, false, err
+		return err
+	}
+	// For the candidates, the hits and a batch.
+	if n := int64(s.view.count()); n > batchSize {
+		if err := s.claim(&s.memory, n+batchSize*entryMemory); err != nil {
+			return err
+		}
 	}
 	matches, err := s.compile(c.Key, c.Charset)
 	if err != nil {
-		return nil, false, err
+		return err
 	}
 	uids, err := s.candidates(c.Key)
 	if err != nil {
-		return nil, false, err
+		return err
 	}
 	skipped, err := s.superseded(uids)
 	if err != nil {
-		return nil, false, err
+		return err
 	}
 	uids.AndNot(skipped)
 	if cost(c.Key) == 0 && s.view.gone.IsEmpty() {
 		for uid := range roaring.Values(uids) {
 			if matches(&candidate{Entry: mailbox.Entry{UID: mailbox.UID(uid)}}) {
-				hits = append(hits, hit{uid: mailbox.UID(uid)})
+				found.add(hit{uid: mailbox.UID(uid)})
 			}
-			if err := s.ctx.Err(); err != nil {
-				return nil, false, err
+			if err := s.pace(); err != nil {
+				return err
 			}
 		}
-		return hits, false, nil
+		return nil
 	}
 	for batch := range s.batches(uids, batchSize) {
-		entries, err := s.account.Entries(s.ctx, s.view.ref, batch)
+		entries, err := s.entries(s.view.ref, batch)
 		if err != nil {
-			return nil, false, err
+			return err
 		}
-		leftOut = leftOut || len(entries) < len(batch)
-		if hits, err = s.sift(hits, entries, matches, &opener{headersOnly: cost(c.Key) < readsBody}); err != nil {
-			return nil, false, err
+		found.leftOut = found.leftOut || len(entries) < len(batch)
+		if err := s.sift(found, entries, matches, &opener{headersOnly: cost(c.Key) < readsBody}); err != nil {
+			return err
 		}
 	}
-	return hits, leftOut, nil
+	return nil
 }
 
 // sift adds the entries that match to hits. A first pass tells which of them have to be read.
-func (s *session) sift(hits []hit, entries []mailbox.Entry, matches predicate, o *opener) ([]hit, error) {
+func (s *session) sift(hits *hits, entries []mailbox.Entry, matches predicate, o *opener) error {
 	found := make([]bool, len(entries))
 	var unread []mailbox.Entry
 	var at []int
@@ -178,8 +229,9 @@ func (s *session) sift(hits []hit, entries []mailbox.Entry, matches predicate, o
 		c := candidate{Entry: e}
 		if found[i] = matches(&c); c.err == errUnread {
 			unread, at = append(unread, e), append(at, i)
-		} else if err := s.ctx.Err(); err != nil {
-			return nil, err
+		}
+		if err := s.pace(); err != nil {
+			return err
 		}
 	}
 	answers := s.prepare(unread, func(w *wire.Writer, e mailbox.Entry, m *message.Message) error {
@@ -195,26 +247,29 @@ func (s *session) sift(hits []hit, entries []mailbox.Entry, matches predicate, o
 		if answer := answers.next(); answer != nil {
 			found[at[i]] = len(answer) > 0
 		} else if found[at[i]], err = s.readAndMatch(o, e, unread[i+1:], matches); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	for i, e := range entries {
 		if found[i] {
-			hits = append(hits, hit{e.UID, e.ModSeq})
+			hits.add(hit{e.UID, e.ModSeq})
 		}
 	}
-	return hits, s.ctx.Err()
+	return s.ctx.Err()
 }
 
-func (s *session) readAndMatch(o *opener, e mailbox.Entry, upcoming []mailbox.Entry, matches predicate) (bool, error) {
-	body, err := o.open(s, e, upcoming)
-	if err != nil {
-		return false, err
-	}
-	defer body.Close()
-	c := candidate{Entry: e, parsed: message.New(body, e.Size)}
-	found := matches(&c)
-	return found, cmp.Or(c.err, s.ctx.Err())
+func (s *session) readAndMatch(o *opener, e mailbox.Entry, upcoming []mailbox.Entry, matches predicate) (found bool, _ error) {
+	err := s.parsingMessages(func() error {
+		body, err := s.open(o, e, upcoming)
+		if err != nil {
+			return err
+		}
+		defer body.Close()
+		c := candidate{Entry: e, parsed: message.New(body, e.Size)}
+		found = matches(&c)
+		return c.err
+	})
+	return found, err
 }
 
 // candidates narrows a search by those of its keys that need no look at each message.
@@ -223,6 +278,9 @@ func (s *session) candidates(all command.Key) (*roaring.Bitmap, error) {
 	uids := v.uids.Clone()
 	var least mailbox.ModSeq
 	for _, k := range all.Keys {
+		if err := s.pace(); err != nil {
+			return nil, err
+		}
 		switch k.Kind {
 		case command.InSequence, command.InUIDs:
 			uids.And(v.match(k.Set, k.Kind == command.InUIDs))
@@ -231,7 +289,7 @@ func (s *session) candidates(all command.Key) (*roaring.Bitmap, error) {
 		}
 	}
 	if least > 1 {
-		changes, err := s.account.Changes(s.ctx, v.ref, min(least-1, v.modSeq), math.MaxInt)
+		changes, err := s.changes(s.ctx, v.ref, min(least-1, v.modSeq))
 		if err != nil {
 			return nil, err
 		}
@@ -268,8 +326,13 @@ func (s *session) compile(k command.Key, charset string) (predicate, error) {
 	case command.And, command.Or, command.Not:
 		return s.compileGroup(k, charset)
 	case command.InSequence, command.InUIDs:
-		uids := s.view.match(k.Set, k.Kind == command.InUIDs)
-		return func(c *candidate) bool { return uids.Contains(uint32(c.UID)) }, nil
+		// Ranges, as a bitmap for each of thousands of keys could take a gigabyte.
+		ranges, saved := s.view.ranges(k.Set, k.Kind == command.InUIDs), s.view.saved
+		return func(c *candidate) bool {
+			uid := uint32(c.UID)
+			i, _ := slices.BinarySearchFunc(ranges, uid, func(r wire.Range, uid uint32) int { return cmp.Compare(r.To, uid) })
+			return i < len(ranges) && ranges[i].From <= uid || k.Set.Saved && saved.Contains(uid)
+		}, s.pace()
 	case command.HasFlag:
 		return func(c *candidate) bool { return hasFlag(c.Flags, k.Text) }, nil
 	case command.HasEmailID:

@@ -2,7 +2,6 @@ package imap
 
 import (
 	"errors"
-	"math"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -33,7 +32,7 @@ func (s *session) selectFolder(c command.Select, readOnly bool) (code string, er
 	resync := c.Resync != nil && c.Resync.Validity == status.Validity && c.Resync.ModSeq < status.ModSeq
 	var changes backend.Changes
 	if resync {
-		changes, err = s.account.Changes(s.ctx, v.ref, c.Resync.ModSeq, math.MaxInt)
+		changes, err = s.changes(s.ctx, v.ref, c.Resync.ModSeq)
 		if errors.Is(err, mailbox.ErrGone) {
 			err = backend.ErrUnavailable // it was replaced just now, and a retry will find out by what
 		}
@@ -44,21 +43,28 @@ func (s *session) selectFolder(c command.Select, readOnly bool) (code string, er
 		status = changes.Status
 		v.uids.AndNot(v.vanished(changes))
 		v.uids.Or(changedIn(changes))
-		for _, e := range changes.Entries {
+		err = s.eachChanged(v.ref, changes, v.uids, func(e mailbox.Entry) {
 			if hasFlag(e.Flags, mailbox.Seen) {
 				index.Unseen.Remove(uint32(e.UID))
 			} else {
 				index.Unseen.Add(uint32(e.UID))
 			}
+		})
+		if err != nil {
+			return "", orNoFolder(err)
 		}
 		index.Unseen.And(v.uids)
 	}
 	v.next, v.modSeq, v.complete, v.reported = status.Next, status.ModSeq, status.ModSeq, status.ModSeq
+	v.uids.RunOptimize()
 	v.learnKeywords(status.Keywords)
 	s.view = v
 	s.describeFolder(name, index.Unseen)
 	if resync {
-		s.tellResync(changes, c.Resync.Known)
+		if err := s.tellResync(changes, c.Resync.Known); err != nil {
+			s.view = nil
+			return "", orNoFolder(err)
+		}
 	}
 	if readOnly {
 		return "READ-ONLY", nil
@@ -85,14 +91,9 @@ func (s *session) describeFolder(name string, unseen *roaring.Bitmap) {
 }
 
 // tellResync brings a QRESYNC client's cache up to date (RFC 7162, section 3.2.5.1).
-func (s *session) tellResync(c backend.Changes, known wire.Set) {
+func (s *session) tellResync(c backend.Changes, known wire.Set) error {
 	s.tellVanished("(EARLIER) ", s.view.vanishedEarlier(c, known))
-	wanted := s.view.match(known, true)
-	for _, e := range c.Entries {
-		if wanted.Contains(uint32(e.UID)) {
-			s.tellFlags(e, true)
-		}
-	}
+	return s.eachChanged(s.view.ref, c, s.view.match(known, true), func(e mailbox.Entry) { s.tellFlags(e, true) })
 }
 
 // leaveFolder closes the selected folder when the client has not asked for just that.
@@ -106,7 +107,7 @@ func (s *session) leaveFolder() {
 // closeFolder is CLOSE.
 func (s *session) closeFolder() error {
 	if !s.view.readOnly {
-		if err := s.account.Expunge(s.ctx, s.view.ref, nil); err != nil && !errors.Is(err, mailbox.ErrGone) {
+		if err := s.expungeAll(nil); err != nil && !errors.Is(err, mailbox.ErrGone) {
 			return err
 		}
 	}

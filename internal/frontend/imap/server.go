@@ -1,7 +1,7 @@
 // Package imap serves IMAP4rev1 (RFC 3501) and IMAP4rev2 (RFC 9051) from a backend.Store.
 //
-// Each connection is one session, run by one goroutine. A session waits for nothing
-// that the others hold but the store, so a slow client delays only itself.
+// Each connection is one session, run by one goroutine. Sessions share the server
+// by account (see share.go), so a slow or greedy client delays no other account.
 package imap
 
 import (
@@ -18,6 +18,7 @@ import (
 	"twinbox.dev/twinbox/internal/frontend/backend"
 	"twinbox.dev/twinbox/internal/frontend/imap/wire"
 	"twinbox.dev/twinbox/internal/frontend/listen"
+	"twinbox.dev/twinbox/internal/frontend/share"
 )
 
 // Authenticator checks passwords. It fails with auth.ErrDenied if the credentials are
@@ -34,6 +35,7 @@ type Options struct {
 	Log     *slog.Logger
 	Version string // shown by ID
 	Limits  Limits
+	Shares  share.Limits
 	// PlainFrom, if set, names the proxies whose connections may carry passwords without TLS.
 	PlainFrom func(netip.Addr) bool
 }
@@ -76,6 +78,7 @@ type Server struct {
 	opts      Options
 	buffers   wire.Buffers
 	workshop  workshop
+	pool      *share.Pool
 	strangers *listen.Strangers
 	running   sync.WaitGroup
 
@@ -94,6 +97,7 @@ func NewServer(opts Options) *Server {
 	return &Server{
 		opts:      opts,
 		workshop:  newWorkshop(),
+		pool:      share.NewPool(opts.Shares),
 		strangers: listen.NewStrangers(opts.Limits.Strangers),
 		listeners: map[net.Listener]struct{}{},
 		sessions:  map[*session]struct{}{},

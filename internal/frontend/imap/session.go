@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"runtime/debug"
+	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/frontend/auth"
@@ -31,6 +32,7 @@ type session struct {
 	ending context.Context // done once no new command may start; its cause is a farewell
 	finish context.CancelCauseFunc
 
+	allotment
 	recognised func() // takes it off the list of strangers
 
 	user    auth.Account
@@ -48,16 +50,16 @@ func (f farewell) Error() string { return string(f) }
 
 func newSession(srv *Server, c net.Conn) *session {
 	s := &session{srv: srv}
-	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.ctx, s.cancel = context.WithCancel(backend.WithMeter(context.Background(), func(took time.Duration) { s.turn.Worked(took) }))
 	s.ending, s.finish = context.WithCancelCause(s.ctx)
 	s.conn = newConn(s.ending, c, &srv.opts.Limits)
-	s.out = wire.NewWriter(s.conn, &srv.buffers)
+	s.out = wire.NewWriter(output{s}, &srv.buffers)
 	s.resetInput()
 	return s
 }
 
 func (s *session) resetInput() {
-	s.in = wire.NewReader(s.conn, func() error { return s.prompt("OK") }, 2*s.srv.opts.Limits.MessageSize)
+	s.in = wire.NewReader(input{s}, func() error { return s.prompt("OK") }, 2*s.srv.opts.Limits.MessageSize)
 }
 
 // prompt asks the client to go on with its command.
@@ -106,6 +108,7 @@ func (s *session) release() {
 		s.srv.opts.Log.Error("an IMAP session crashed; please report this", "account", s.user.Name, "panic", cause, "stack", string(debug.Stack()))
 	}
 	s.abort()
+	s.leaveShare()
 	if s.account != nil {
 		s.account.Close()
 	}
@@ -129,7 +132,12 @@ func (s *session) next() {
 	if s.account == nil {
 		limit = min(limit, loginCommandSize)
 	}
+	s.rest()
 	tag := s.in.Next(limit)
+	s.checkAt = time.Now().Add(checkEvery)
+	if s.pace() != nil {
+		return
+	}
 	cmd, err := command.Parse(s.in)
 	if account := s.account; account != nil {
 		account.Begin()

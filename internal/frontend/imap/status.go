@@ -1,7 +1,6 @@
 package imap
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -82,10 +81,7 @@ func (s *session) deletedStorage(name string) (size int64, err error) {
 		}
 		return nil
 	})
-	if errors.Is(err, mailbox.ErrGone) { // not of the selected folder, so no reason for BYE
-		err = mailbox.ErrNoFolder
-	}
-	return size, err
+	return size, orNoFolder(err)
 }
 
 // getQuota is GETQUOTA (RFC 9208). An account has one quota root, whose name is empty.

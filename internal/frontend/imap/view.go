@@ -1,6 +1,7 @@
 package imap
 
 import (
+	"cmp"
 	"iter"
 	"math"
 	"slices"
@@ -33,8 +34,11 @@ type view struct {
 	reported mailbox.ModSeq // the HIGHESTMODSEQ that the client believes
 	shown    mailbox.ModSeq // the highest in the responses to this command
 
-	// told holds the changes after modSeq that the client already knows of.
-	told     map[mailbox.UID]mailbox.ModSeq
+	// The changes after modSeq that the client already knows of: those in told, and all
+	// up to arrivals.ModSeq of the messages from arrivals.Next on, as it has yet to ask about them.
+	told     map[mailbox.ModSeq]*roaring.Bitmap
+	arrivals mailbox.HighWater
+
 	keywords []string // those of the last FLAGS response, sorted without regard to case
 
 	inPieces   *message.Message // the last one fetched, if only in part
@@ -55,17 +59,25 @@ func (v *view) number(uid mailbox.UID, byUID bool) uint32 {
 
 // tell notes that the client knows an entry's flags.
 func (v *view) tell(e mailbox.Entry) {
-	if e.ModSeq <= v.modSeq {
+	if v.knows(e) {
 		return
 	}
 	if v.told == nil {
-		v.told = map[mailbox.UID]mailbox.ModSeq{}
+		v.told = map[mailbox.ModSeq]*roaring.Bitmap{}
 	}
-	v.told[e.UID] = e.ModSeq
+	if v.told[e.ModSeq] == nil {
+		v.told[e.ModSeq] = roaring.New()
+	}
+	v.told[e.ModSeq].Add(uint32(e.UID))
 }
 
 // knows reports whether the client knows an entry's flags.
-func (v *view) knows(e mailbox.Entry) bool { return e.ModSeq <= max(v.modSeq, v.told[e.UID]) }
+func (v *view) knows(e mailbox.Entry) bool {
+	if e.ModSeq <= v.modSeq || e.UID >= v.arrivals.Next && e.ModSeq <= v.arrivals.ModSeq {
+		return true
+	}
+	return v.told[e.ModSeq] != nil && v.told[e.ModSeq].Contains(uint32(e.UID))
+}
 
 // resolve returns the UIDs that a command's set names. Unlike a UID, a sequence number
 // that is not in use is an error (RFC 9051, section 9, "seq-number").
@@ -80,8 +92,20 @@ func (v *view) resolve(set wire.Set, byUID bool) (*roaring.Bitmap, error) {
 // match returns the UIDs that a set names, and passes over numbers that are not in use.
 func (v *view) match(set wire.Set, byUID bool) *roaring.Bitmap {
 	found := roaring.New()
+	for _, r := range v.ranges(set, byUID) {
+		found.AddRange(uint64(r.From), uint64(r.To)+1)
+	}
+	if set.Saved {
+		found.Or(v.saved)
+	}
+	found.And(v.uids)
+	return found
+}
+
+// ranges returns a set's ranges as ascending ones of UIDs.
+func (v *view) ranges(set wire.Set, byUID bool) (found []wire.Range) {
 	if v.uids.IsEmpty() {
-		return found
+		return nil
 	}
 	first, last := v.number(mailbox.UID(v.uids.Minimum()), byUID), v.number(mailbox.UID(v.uids.Maximum()), byUID)
 	for _, r := range set.Resolve(last) {
@@ -93,12 +117,8 @@ func (v *view) match(set wire.Set, byUID bool) *roaring.Bitmap {
 			from, _ = v.uids.Select(from - 1) // both are in range
 			to, _ = v.uids.Select(to - 1)
 		}
-		found.AddRange(uint64(from), uint64(to)+1)
+		found = append(found, wire.Range{From: from, To: to})
 	}
-	if set.Saved {
-		found.Or(v.saved)
-	}
-	found.And(v.uids)
 	return found
 }
 
@@ -140,15 +160,11 @@ func bitmapOf(uids []mailbox.UID) *roaring.Bitmap {
 	return b
 }
 
-func uidsOf(b *roaring.Bitmap) []mailbox.UID {
-	uids := make([]mailbox.UID, 0, b.GetCardinality())
-	for uid := range roaring.Values(b) {
-		uids = append(uids, mailbox.UID(uid))
-	}
-	return uids
-}
-
+// changedIn returns the UIDs that are new or changed. The caller owns the bitmap.
 func changedIn(c backend.Changes) *roaring.Bitmap {
+	if c.Unread != nil {
+		return c.Unread.Clone()
+	}
 	b := roaring.New()
 	for _, e := range c.Entries {
 		b.Add(uint32(e.UID))
@@ -178,14 +194,31 @@ func (s *session) batches(b *roaring.Bitmap, size int) iter.Seq[[]mailbox.UID] {
 // eachEntry visits those of the messages that still exist.
 func (s *session) eachEntry(f backend.Ref, uids *roaring.Bitmap, visit func(mailbox.Entry) error) error {
 	for batch := range s.batches(uids, batchSize) {
-		entries, err := s.account.Entries(s.ctx, f, batch)
+		entries, err := s.entries(f, batch)
 		if err != nil {
 			return err
 		}
 		for _, e := range entries {
-			if err := visit(e); err != nil {
+			if err := cmp.Or(visit(e), s.pace()); err != nil {
 				return err
 			}
+		}
+	}
+	return nil
+}
+
+// eachChanged visits those of the changed messages that are wanted. If they were too many to come
+// with the changes, they are visited as they are now.
+func (s *session) eachChanged(f backend.Ref, c backend.Changes, wanted *roaring.Bitmap, visit func(mailbox.Entry)) error {
+	if c.Unread != nil {
+		return s.eachEntry(f, roaring.And(c.Unread, wanted), func(e mailbox.Entry) error {
+			visit(e)
+			return nil
+		})
+	}
+	for _, e := range c.Entries {
+		if wanted.Contains(uint32(e.UID)) {
+			visit(e)
 		}
 	}
 	return nil

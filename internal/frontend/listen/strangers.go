@@ -4,12 +4,13 @@ import (
 	"container/list"
 	"net/netip"
 	"sync"
+	"syscall"
 )
 
 // Strangers bounds the connections that have not logged in: so many from one address, and twice that in all.
 // A newcomer pushes the oldest out. Refusing it instead would let a guesser shut out all who share his address.
 type Strangers struct {
-	limit int
+	limit, total int
 
 	mu        sync.Mutex
 	all       list.List // of *stranger, oldest first, as are the others
@@ -24,7 +25,12 @@ type stranger struct {
 
 // NewStrangers takes the limit for one address.
 func NewStrangers(limit int) *Strangers {
-	return &Strangers{limit: limit, byAddress: map[netip.Addr]*list.List{}}
+	s := &Strangers{limit: limit, total: 2 * limit, byAddress: map[netip.Addr]*list.List{}}
+	// Deliveries and the store need files too.
+	if files := new(syscall.Rlimit); syscall.Getrlimit(syscall.RLIMIT_NOFILE, files) == nil {
+		s.total = int(min(uint64(s.total), uint64(files.Cur)/2))
+	}
+	return s
 }
 
 // Add counts a connection until leave is first called. It calls evict, which must not wait, if it has to go.
@@ -39,7 +45,7 @@ func (s *Strangers) Add(from netip.Addr, evict func()) (leave func()) {
 	switch {
 	case neighbours.Len() > s.limit:
 		s.evictOldest(neighbours)
-	case s.all.Len() > 2*s.limit:
+	case s.all.Len() > s.total:
 		s.evictOldest(&s.all)
 	}
 	return func() {

@@ -35,7 +35,7 @@ func (m *Message) decodeAll(path []int) (Content, error) {
 	if err := d.add(part, len(path) == 0); err != nil {
 		return Content{}, err
 	}
-	return measure(func() io.Reader {
+	return m.measure(func() io.Reader {
 		steps := d.steps
 		return &chain{next: func() (io.Reader, error) {
 			if len(steps) == 0 {

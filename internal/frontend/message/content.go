@@ -38,12 +38,13 @@ func (m *Message) content(s span) Content {
 }
 
 // measure makes a Content of bytes that have to be computed to know their size.
-func measure(compute func() io.Reader) (Content, error) {
+func (m *Message) measure(compute func() io.Reader) (Content, error) {
 	r := compute()
 	head, err := io.ReadAll(io.LimitReader(r, maxBuffered))
 	var t tally
 	t.count(head)
 	if err != nil || len(head) < maxBuffered {
+		m.memory += int64(len(head))
 		t.open = func(offset int64) io.Reader { return bytes.NewReader(head[offset:]) }
 		return t.Content, err
 	}

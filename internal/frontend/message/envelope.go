@@ -19,6 +19,7 @@ func (m *Message) Envelope() (*Envelope, error) {
 		e.add(f, &room)
 	}
 	e.finish()
+	m.memory += int64(maxDescribed - room)
 	return e, s.err
 }
 

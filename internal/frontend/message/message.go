@@ -24,6 +24,7 @@ type Message struct {
 	source struct{ io.ReaderAt } // readers in progress point here, and so outlast Reopen
 	size   int64
 	root   *Part // nil until the whole message has been parsed
+	memory int64
 
 	// The last answer of Binary, and what it was asked.
 	binary     Content
@@ -39,6 +40,9 @@ func New(r io.ReaderAt, size int64) *Message {
 
 // Reopen gives the message another reader of the same bytes. What it has parsed stays.
 func (m *Message) Reopen(r io.ReaderAt) { m.source.ReaderAt = r }
+
+// Memory returns about how many bytes the message and the answers that it has given take.
+func (m *Message) Memory() int64 { return m.memory }
 
 // span is a range of offsets in the message.
 type span struct{ start, end int64 }

@@ -51,7 +51,7 @@ func (m *Message) Section(s Section) (Content, error) {
 	case Whole:
 		return m.content(within), nil
 	case HeaderFields, HeaderFieldsNot:
-		return measure(func() io.Reader {
+		return m.measure(func() io.Reader {
 			return m.filter(within, func(f field) bool {
 				return f.blank || slices.ContainsFunc(s.Fields, f.is) == (s.Piece == HeaderFields)
 			})

@@ -3,6 +3,7 @@ package message
 import (
 	"bytes"
 	"slices"
+	"unsafe"
 )
 
 // maxBoundary is how much of a boundary is compared. RFC 2046 allows 70 characters.
@@ -18,6 +19,7 @@ func (m *Message) Structure() (*Part, error) {
 			return nil, p.err
 		}
 		m.root = root
+		m.memory += int64(maxDescribed-p.room) + int64(p.parts)*int64(unsafe.Sizeof(*root))
 	}
 	return m.root, nil
 }

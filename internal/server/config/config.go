@@ -32,12 +32,13 @@ type Config struct {
 	LogLevel           slog.Level `toml:"log_level"`
 	LogFormat          string     `toml:"log_format"`
 
-	IMAP  IMAP  `toml:"imap"`
-	Login Login `toml:"login"`
-	LMTP  LMTP  `toml:"lmtp"`
-	Peer  Peer  `toml:"peer"`
-	Admin Admin `toml:"admin"`
-	TLS   TLS   `toml:"tls"`
+	IMAP   IMAP   `toml:"imap"`
+	Login  Login  `toml:"login"`
+	Shares Shares `toml:"shares"`
+	LMTP   LMTP   `toml:"lmtp"`
+	Peer   Peer   `toml:"peer"`
+	Admin  Admin  `toml:"admin"`
+	TLS    TLS    `toml:"tls"`
 
 	Directory Directory `toml:"directory"`
 }
@@ -65,6 +66,14 @@ type Login struct {
 	MaxFailures           int `toml:"max_failures"`
 	MaxAddressFailures    int `toml:"max_address_failures"`
 	MaxAccountFailures    int `toml:"max_account_failures"`
+}
+
+// Shares is the [shares] table: how much of the machine IMAP clients may take.
+type Shares struct {
+	Cores      int  `toml:"cores"` // 0 follows the machine's
+	Memory     Size `toml:"account_memory"`
+	Upload     Size `toml:"account_upload"`
+	UploadRate Size `toml:"account_upload_rate"`
 }
 
 // LMTP is the [lmtp] table.
@@ -104,9 +113,10 @@ func defaults() Config {
 			MaxAccountConnections: 1000,
 			IdleTimeout:           Duration{31 * time.Minute},
 		},
-		Login: Login{MaxAddressConnections: 10_000, MaxFailures: 5, MaxAddressFailures: 100, MaxAccountFailures: 20},
-		LMTP:  LMTP{MaxConnections: 4000, MaxRecipients: 1000, IdleTimeout: Duration{5 * time.Minute}},
-		Peer:  Peer{Lease: Duration{2 * time.Second}},
+		Shares: Shares{Memory: 64 << 20, Upload: 512 << 20, UploadRate: 64 << 20},
+		Login:  Login{MaxAddressConnections: 10_000, MaxFailures: 5, MaxAddressFailures: 100, MaxAccountFailures: 20},
+		LMTP:   LMTP{MaxConnections: 4000, MaxRecipients: 1000, IdleTimeout: Duration{5 * time.Minute}},
+		Peer:   Peer{Lease: Duration{2 * time.Second}},
 	}
 }
 

@@ -40,6 +40,7 @@ type Reader struct {
 	literal bool   // the input holds the rest of a literal, and then a line
 	unread  int64  // how much of that literal
 	budget  int    // how many more bytes the command may have
+	limit   int    // and how many it began with
 	err     error
 }
 
@@ -74,7 +75,7 @@ func (r *Reader) Line(limit int) (string, error) {
 // unasked is skipped too: its bytes must never be taken for commands (RFC 7888, section 4).
 func (r *Reader) start(limit int) {
 	for r.err == nil || errors.As(r.err, new(SyntaxError)) {
-		r.err, r.budget = nil, limit
+		r.err, r.budget, r.limit = nil, limit, limit
 		switch {
 		case r.literal && r.unread > r.maxSkip:
 			r.err = ErrFlood
@@ -116,6 +117,9 @@ func (r *Reader) readLine(start []byte) {
 		}
 	}
 }
+
+// Size returns how long the command is so far, with all of a string that is being read.
+func (r *Reader) Size() int { return r.limit - r.budget }
 
 // Pipelined reports whether the client has already sent more than the current command.
 func (r *Reader) Pipelined() bool { return r.in.Buffered() > 0 }
@@ -266,8 +270,10 @@ func (r *Reader) literalText() string {
 	if size > int64(r.budget) {
 		r.Fail("[TOOBIG] The literal is too large")
 	}
+	if r.err == nil {
+		r.budget -= int(size)
+	}
 	text, _ := io.ReadAll(r.Literal()) // an error sticks
-	r.budget -= len(text)
 	r.EndLiteral()
 	if bytes.IndexByte(text, 0) >= 0 {
 		r.Fail("A string can't hold NUL")

@@ -1,0 +1,235 @@
+package imap
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/frontend/imap/wire"
+)
+
+// A change is one commit, and one verdict, which all accounts' mail waits behind.
+// So a command that changes very many messages is carried out in parts.
+const (
+	partBytes = 1 << 20 // of metadata: 4,096 messages without keywords
+	// fewMessages fit in a part whatever their keywords, and so need no look at their folder.
+	fewMessages = partBytes / mailbox.MaxKeywordBytes
+	// partMemory is about what a part takes on its way. The rest is for each message of the whole.
+	partMemory, resultMemory = 16 * partBytes, 48
+)
+
+// summary returns the status of a selected folder.
+func (s *session) summary(f backend.Ref) (backend.Status, error) {
+	c, err := s.account.Changes(s.ctx, f, mailbox.MaxModSeq, 0)
+	return c.Status, err
+}
+
+// partSize is how many messages make a part, if none has more bytes of keywords than this.
+func partSize(keywordBytes int64) int { return int(max(1, partBytes/mailbox.Charge(0, keywordBytes))) }
+
+// plan returns how many of these messages to change at a time, if they may gain some flags.
+func (s *session) plan(f backend.Ref, uids *roaring.Bitmap, flags []string) (size int, _ error) {
+	n := int64(uids.GetCardinality())
+	if n <= fewMessages {
+		return fewMessages, nil
+	}
+	status, err := s.summary(f)
+	if err != nil {
+		return 0, err
+	}
+	size = partSize(status.Heaviest + mailbox.KeywordBytes(flags...))
+	return size, s.claim(&s.memory, partMemory*min(n, int64(size))/int64(size)+n*resultMemory)
+}
+
+// inParts makes a change to so many messages at a time.
+func (s *session) inParts(uids *roaring.Bitmap, size int, change func([]mailbox.UID) error) error {
+	for part := range s.batches(uids, size) {
+		if err := s.pace(); err != nil {
+			return err
+		}
+		if err := change(part); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// changeAll is plan and inParts.
+func (s *session) changeAll(f backend.Ref, uids *roaring.Bitmap, change func([]mailbox.UID) error) error {
+	size, err := s.plan(f, uids, nil)
+	if err != nil {
+		return err
+	}
+	return s.inParts(uids, size, change)
+}
+
+// expungeAll removes those of the messages that have \Deleted; nil means the whole folder.
+func (s *session) expungeAll(uids *roaring.Bitmap) error {
+	f := s.view.ref
+	if uids == nil {
+		// A disk that is too full to show the folder must still be able to empty it.
+		status, err := s.summary(f)
+		if err != nil || int(status.Deleted) <= partSize(status.Heaviest) {
+			return s.account.Expunge(s.ctx, f, nil)
+		}
+		if uids, err = s.account.Deleted(s.ctx, f); err != nil {
+			return err
+		}
+	}
+	return s.changeAll(f, uids, func(part []mailbox.UID) error { return s.account.Expunge(s.ctx, f, part) })
+}
+
+func (s *session) removeAll(f backend.Ref, uids *roaring.Bitmap) error {
+	return s.changeAll(f, uids, func(part []mailbox.UID) error { return s.account.Remove(s.ctx, f, part) })
+}
+
+// largeFolder returns a folder's messages if they are more than a part, and otherwise nil.
+func (s *session) largeFolder(name string) (backend.Ref, *roaring.Bitmap) {
+	// Not to look at a folder, where that can be helped, keeps its UIDs out of a later promotion.
+	if used, err := s.account.Usage(s.ctx); err != nil || used.Messages <= fewMessages {
+		return backend.Ref{}, nil
+	}
+	status, index, err := s.account.Select(s.ctx, name)
+	if err != nil || int(status.Messages) <= partSize(status.Heaviest) {
+		return backend.Ref{}, nil
+	}
+	return status.Ref, index.All
+}
+
+// deleteFolder empties a large folder first.
+func (s *session) deleteFolder(name string) error {
+	if name != mailbox.Inbox {
+		if f, uids := s.largeFolder(name); uids != nil {
+			if err := s.removeAll(f, uids); err != nil {
+				return orNoFolder(err)
+			}
+		}
+	}
+	return s.account.Delete(s.ctx, name)
+}
+
+// renameFolder moves a large INBOX's mail in parts (RFC 9051, section 6.3.6).
+func (s *session) renameFolder(from, to string) error {
+	if from != mailbox.Inbox {
+		return s.account.Rename(s.ctx, from, to)
+	}
+	f, uids := s.largeFolder(from)
+	if uids == nil {
+		return s.account.Rename(s.ctx, from, to)
+	}
+	if err := s.account.Create(s.ctx, to, ""); err != nil {
+		return err
+	}
+	return orNoFolder(s.changeAll(f, uids, func(part []mailbox.UID) error {
+		_, err := s.account.Move(s.ctx, f, part, to)
+		return err
+	}))
+}
+
+// orNoFolder is for a folder other than the selected one, whose going is no reason for BYE.
+func orNoFolder(err error) error {
+	if errors.Is(err, mailbox.ErrGone) {
+		return mailbox.ErrNoFolder
+	}
+	return err
+}
+
+// placement gathers where the parts of a COPY or MOVE went.
+type placement struct {
+	backend.Placed
+	parts  int
+	unsure bool // a part's numbers are missing, or aren't of the same folder
+}
+
+func (p *placement) add(part backend.Placed) {
+	p.unsure = p.unsure || len(part.To) == 0 || p.parts > 0 && part.Validity != p.Validity
+	p.Validity, p.From, p.To = part.Validity, append(p.From, part.From...), append(p.To, part.To...)
+	p.parts++
+}
+
+// code returns COPYUID (RFC 4315), or "".
+func (p *placement) code() string {
+	if p.parts == 0 || p.unsure {
+		return ""
+	}
+	var sources, copies wire.Numbers
+	for i := range p.To {
+		sources.Add(uint32(p.From[i]))
+		copies.Add(uint32(p.To[i]))
+	}
+	return fmt.Sprintf("COPYUID %d %s %s", p.Validity, sources, copies)
+}
+
+// moveAll may fail with some of the messages moved (RFC 6851, section 3.3).
+func (s *session) moveAll(uids *roaring.Bitmap, to string) (p placement, err error) {
+	err = s.changeAll(s.view.ref, uids, func(part []mailbox.UID) error {
+		placed, err := s.account.Move(s.ctx, s.view.ref, part, to)
+		if err == nil {
+			p.add(placed)
+		}
+		return err
+	})
+	return p, err
+}
+
+// copyAll copies all of the messages or none (RFC 9051, section 6.4.7).
+func (s *session) copyAll(uids *roaring.Bitmap, to string) (p placement, err error) {
+	size, err := s.plan(s.view.ref, uids, nil)
+	if err != nil {
+		return p, err
+	}
+	var target backend.Status
+	if uids.GetCardinality() > uint64(size) {
+		if target, err = s.account.Status(s.ctx, to); err != nil {
+			return p, err
+		}
+		if err := s.prepareLargeCopy(uids); err != nil {
+			return p, err
+		}
+		s.checkAt = time.Time{} // a client that leaves must not find half of them
+	}
+	err = s.inParts(uids, size, func(part []mailbox.UID) error {
+		placed, err := s.account.Copy(s.ctx, s.view.ref, part, to, s.quota())
+		if err == nil {
+			p.add(placed)
+		}
+		return err
+	})
+	if err != nil && p.parts > 0 {
+		s.account.Renew()
+		if p.unsure || p.Validity != target.Validity || s.removeAll(target.Ref, bitmapOf(p.To)) != nil {
+			// NO would say that nothing was copied.
+			s.hangUp("[UNAVAILABLE] The COPY failed, and some of the messages have been copied")
+			s.out.Flush()
+			s.abort()
+		}
+		p = placement{}
+	}
+	return p, err
+}
+
+// prepareLargeCopy sees to what the store can't when it is given only parts:
+// that all of them fit, and that no message is in two, under its old UID and its new one.
+func (s *session) prepareLargeCopy(uids *roaring.Bitmap) error {
+	twice, err := s.superseded(uids)
+	if err != nil {
+		return err
+	}
+	uids.AndNot(twice)
+	var more mailbox.Usage
+	err = s.eachEntry(s.view.ref, uids, func(e mailbox.Entry) error {
+		more.Bytes += mailbox.Charge(e.Size, mailbox.KeywordBytes(e.Flags...))
+		more.Messages++
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	used, err := s.account.Usage(s.ctx)
+	return cmp.Or(err, s.quota().Check(used, more))
+}

@@ -1,0 +1,223 @@
+package imap
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/frontend/listen"
+	"twinbox.dev/twinbox/internal/frontend/share"
+)
+
+// How a session keeps to its account's share of the server. A loop that may run long calls pace,
+// and whatever may be large is loaded with hold. Claims are taken in the order of allotment's fields.
+const (
+	// checkEvery is how often a long command makes sure that its client is still there.
+	checkEvery = 200 * time.Millisecond
+
+	// What a session may use without a claim.
+	freeMemory  = 64 << 10
+	freeCommand = 16 << 10
+	// freeInput is more than it takes to log in. Strangers who send more share one account's turns.
+	freeInput = 1 << 10
+
+	entryMemory = 200 // about, without keywords
+)
+
+// allotment is what a session has of its account's share.
+type allotment struct {
+	share *share.Account // nil for a stranger who has cost little, as is turn
+	turn  *share.Turn
+
+	longCommand, memory, parsing share.Claim
+
+	strangersInput int
+	checkAt        time.Time // zero if the work must go on without the client
+	midResponse    bool      // no line may be written now
+	idling         bool      // another goroutine reads the input
+}
+
+// joinShare makes the session's work count against an account.
+func (s *session) joinShare(key string) {
+	s.leaveShare()
+	a := s.srv.pool.Open(key)
+	s.allotment = allotment{share: a, turn: a.Turn(), longCommand: a.LongCommand(), memory: a.Memory(), parsing: a.Parsing()}
+}
+
+func (s *session) leaveShare() {
+	s.longCommand.Release()
+	s.parsing.Release()
+	if s.rest(); s.share != nil {
+		s.share.Close()
+	}
+}
+
+// rest gives back the turn and the memory, before a wait for the client or for news.
+func (s *session) rest() {
+	s.turn.Rest()
+	s.memory.Release()
+}
+
+// pace waits for the session's turn to work. It fails once the client has gone.
+func (s *session) pace() error {
+	if err := s.turn.Work(s.ctx); err != nil {
+		return err
+	}
+	return s.checkClient()
+}
+
+// checkClient aborts the session if nobody is left to read the answer.
+func (s *session) checkClient() error {
+	if s.checkAt.IsZero() || time.Until(s.checkAt) > 0 {
+		return nil
+	}
+	s.checkAt = time.Now().Add(checkEvery)
+	presence := listen.PresenceOf(s.conn.raw)
+	if presence == listen.Silent && !s.midResponse {
+		s.out.Linef("* OK Still working")
+		s.out.Flush()
+		presence = listen.PresenceOf(s.conn.raw)
+	}
+	if presence == listen.Gone || s.out.Err() != nil {
+		s.abort()
+	}
+	return s.ctx.Err()
+}
+
+// claim raises a claim, and waits for that if it must.
+func (s *session) claim(c *share.Claim, n int64) error {
+	if !c.Try(n) {
+		s.turn.Rest()
+		if err := c.Await(s.ctx, n); err != nil {
+			return err
+		}
+	}
+	return s.pace()
+}
+
+// hold returns what load does, once the command has a claim on the memory for it. A session
+// that has to wait for that drops the result meanwhile, so any number of them can wait.
+func hold[T any](s *session, load func() (T, error), memory func(T) int64) (none T, _ error) {
+	for err := s.pace(); ; {
+		if err != nil {
+			return none, err
+		}
+		loaded, loadErr := load()
+		if loadErr != nil {
+			return none, loadErr
+		}
+		n := memory(loaded)
+		if n <= freeMemory || s.memory.Try(n) {
+			return loaded, s.pace()
+		}
+		err = s.claim(&s.memory, n)
+	}
+}
+
+func memoryOf(entries []mailbox.Entry) (n int64) {
+	for _, e := range entries {
+		n += entryMemory + mailbox.KeywordBytes(e.Flags...)
+	}
+	return n
+}
+
+// entries is backend.Account's Entries, within the share.
+func (s *session) entries(f backend.Ref, uids []mailbox.UID) ([]mailbox.Entry, error) {
+	return hold(s, func() ([]mailbox.Entry, error) { return s.account.Entries(s.ctx, f, uids) }, memoryOf)
+}
+
+// changes is its Changes.
+func (s *session) changes(ctx context.Context, f backend.Ref, since mailbox.ModSeq) (backend.Changes, error) {
+	return hold(s, func() (backend.Changes, error) { return s.account.Changes(ctx, f, since, batchSize) },
+		func(c backend.Changes) int64 {
+			n := memoryOf(c.Entries) + 16*int64(len(c.Vanished))
+			if c.Unread != nil {
+				n += batchSize*entryMemory + 2*int64(c.Unread.GetSizeInBytes())
+			}
+			return n
+		})
+}
+
+// input is the client's bytes.
+type input struct{ *session }
+
+func (s input) Read(p []byte) (int, error) {
+	if s.idling {
+		return s.conn.Read(p)
+	}
+	if s.in.Size() <= freeCommand {
+		s.longCommand.Release()
+	} else if !s.longCommand.Try(1) {
+		s.turn.Rest()
+		if err := s.longCommand.Await(s.ending, 1); err != nil {
+			return 0, err
+		}
+	}
+	s.turn.BeginIO()
+	n, err := s.conn.Read(p)
+	if s.share == nil {
+		if s.strangersInput += n; s.strangersInput > freeInput {
+			s.joinShare("")
+			s.longCommand = share.Claim{} // or a few of them could hold up the rest
+		}
+	}
+	if err == nil {
+		err = s.turn.Work(s.ctx)
+	}
+	return n, err
+}
+
+// output is the way to the client.
+type output struct{ *session }
+
+func (s output) Write(p []byte) (int, error) {
+	s.turn.BeginIO()
+	n, err := s.conn.Write(p)
+	if err == nil {
+		err = s.turn.Work(s.ctx)
+	}
+	return n, err
+}
+
+var errNoTurn = errors.New("the cores are wanted for other work")
+
+// pacedBody paces whoever reads a message, however long that is.
+type pacedBody struct {
+	io.ReaderAt
+	turn *share.Turn
+	pace func() error
+}
+
+func (b pacedBody) ReadAt(p []byte, offset int64) (int, error) {
+	b.turn.BeginIO()
+	n, err := b.ReaderAt.ReadAt(p, offset)
+	if stop := b.pace(); stop != nil {
+		return 0, stop
+	}
+	return n, err
+}
+
+// open opens a message for the session's own goroutine.
+func (s *session) open(o *opener, e mailbox.Entry, upcoming []mailbox.Entry) (backend.Reader, error) {
+	s.turn.BeginIO()
+	body, err := o.open(s, e, upcoming)
+	if err != nil {
+		return nil, err
+	}
+	return struct {
+		pacedBody
+		io.Closer
+	}{pacedBody{body, s.turn, s.pace}, body}, nil
+}
+
+// parsingMessages runs work that parses messages, and never waits for the client. That can take megabytes for each.
+func (s *session) parsingMessages(work func() error) error {
+	defer s.parsing.Release()
+	if err := s.claim(&s.parsing, 1); err != nil {
+		return err
+	}
+	return work()
+}

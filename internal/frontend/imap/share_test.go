@@ -1,0 +1,193 @@
+package imap_test
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/frontend/imap"
+	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/server/node/nodetest"
+)
+
+func (s *side) selected(t testing.TB, user string) *client {
+	t.Helper()
+	c := s.dial(t)
+	c.do("LOGIN "+user+" secret", "OK")
+	c.do("SELECT INBOX", "OK")
+	return c
+}
+
+// fill appends a message, and doubles the selected INBOX so many times.
+func (c *client) fill(flags, text string, doublings int) {
+	c.t.Helper()
+	c.do(fmt.Sprintf("APPEND INBOX (%s) {%d+}\r\n%s", flags, len(text), text), "OK")
+	for range doublings {
+		c.do("COPY 1:* INBOX", "OK")
+	}
+}
+
+// says runs a command, whose answer must hold some text so many times.
+func (c *client) says(command, text string, times int) {
+	c.t.Helper()
+	if got := c.do(command, "OK"); strings.Count(got, text) != times {
+		c.t.Errorf("%s: %q comes %d times, not %d, in %.300q", command, text, strings.Count(got, text), times, got)
+	}
+}
+
+func TestWorkStopsWhenTheClientHasGone(t *testing.T) {
+	t.Parallel()
+	s := startPair(t, testLimits()).sides[0]
+	c := s.selected(t, "ann")
+	c.fill("", "\r\n"+strings.Repeat("x", 1<<20-2), 8)
+	for i := range 300 {
+		c.send(fmt.Sprintf("c CREATE %d%s", i, strings.Repeat("/"+strings.Repeat("a", 15), 60)))
+	}
+	c.do("LOGOUT", "OK")
+	// Each would take many minutes.
+	for _, command := range []string{"SEARCH " + strings.Repeat("NOT BODY y ", 2000) + "ALL", `LIST "" ` + strings.Repeat("*a", 2000) + "b"} {
+		for range 4 {
+			c := s.selected(t, "ann")
+			c.send("t " + command + "\r\nt NOOP")
+			c.Close()
+		}
+		s.selected(t, "bob").do("LOGOUT", "OK")
+		must.Await(t, "the sessions end", func() bool { return s.Stats() == imap.Stats{} })
+	}
+}
+
+func TestAClientThatHasOnlyStoppedSendingGetsItsAnswer(t *testing.T) {
+	t.Parallel()
+	a, b := nodetest.Pair(t)
+	s := serve(t, testLimits(), coldStore{a, new(atomic.Int64)}, b).sides[0]
+	c := s.selected(t, "ann")
+	c.fill("", "\r\nhello", 9)
+	c.send("t FETCH 1:* BODY.PEEK[]")
+	must.Succeed(t, c.Conn.(*net.TCPConn).CloseWrite())
+	if got := c.await("t OK"); strings.Count(got, "hello") != 512 || !strings.Contains(got, "\n* OK Still working\n") {
+		t.Errorf("got %q", got)
+	}
+}
+
+func TestAnAppendThatWillNotFitIsNeverSent(t *testing.T) {
+	t.Parallel()
+	s := startPair(t, testLimits()).sides[0]
+	first, second := s.selected(t, "small"), s.selected(t, "small")
+	first.send("t APPEND INBOX {1025}")
+	if line, _ := first.read(); !strings.HasPrefix(line, "t NO [OVERQUOTA]") {
+		t.Fatalf("got %q", line)
+	}
+	first.send("t APPEND INBOX {600}")
+	first.await("+")
+	second.send("t APPEND INBOX {600}")
+	second.SetReadDeadline(time.Now().Add(100 * time.Millisecond))
+	if line, err := second.in.ReadString('\n'); err == nil {
+		t.Fatalf("while the room may be taken, got %q", line)
+	}
+	first.send(strings.Repeat("x", 600))
+	first.await("t OK")
+	if line, _ := second.read(); !strings.HasPrefix(line, "t NO [OVERQUOTA]") {
+		t.Errorf("once it is, got %q", line)
+	}
+}
+
+// heavy is so many keywords that a part has some 66 messages.
+var heavy = func() string {
+	var names []string
+	for i := range 57 {
+		names = append(names, fmt.Sprintf("k%0254d", i))
+	}
+	return strings.Join(names, " ")
+}()
+
+// partStore notes the most messages in one change, and fails a COPY once it has made so many.
+type partStore struct {
+	backend.Store
+	most, copiesLeft atomic.Int64
+}
+
+type partAccount struct {
+	backend.Account
+	store *partStore
+}
+
+func (s *partStore) Open(name string) backend.Account { return partAccount{s.Store.Open(name), s} }
+
+func (a partAccount) Copy(ctx context.Context, f backend.Ref, uids []mailbox.UID, to string, quota mailbox.Quota) (backend.Placed, error) {
+	if a.store.most.Store(max(a.store.most.Load(), int64(len(uids)))); a.store.copiesLeft.Add(-int64(len(uids))) < 0 {
+		return backend.Placed{}, backend.ErrUnavailable
+	}
+	return a.Account.Copy(ctx, f, uids, to, quota)
+}
+
+func TestLargeChangesAreMadeInParts(t *testing.T) {
+	t.Parallel()
+	a, b := nodetest.Pair(t)
+	store := &partStore{Store: a}
+	store.copiesLeft.Store(127 + 100)
+	p := serve(t, testLimits(), store, b)
+	c := p.sides[0].selected(t, "ann")
+	c.fill(heavy, "x", 7)
+	far := p.sides[1].selected(t, "ann")
+
+	c.do("COPY 1:* Trash", "NO [UNAVAILABLE]")
+	far.says("STATUS Trash (MESSAGES)", "MESSAGES 0", 1)
+	store.copiesLeft.Store(128)
+	c.says("COPY 1:* Trash", "[COPYUID ", 1)
+	far.says("STATUS Trash (MESSAGES)", "MESSAGES 128", 1)
+	if store.most.Load() >= 128 {
+		t.Errorf("%d messages were copied at once", store.most.Load())
+	}
+
+	c.says(`STORE 2:* +FLAGS.SILENT (\Deleted)`, "FETCH", 0)
+	c.says("EXPUNGE", " EXPUNGE\n", 127)
+	c.do("SELECT Trash", "OK")
+	c.says("MOVE 1:* INBOX", "[COPYUID ", 1)
+	c.do("RENAME INBOX Old", "OK")
+	far.says(`LIST "" (INBOX Old Trash) RETURN (STATUS (MESSAGES))`, "MESSAGES 0", 2)
+	far.says("STATUS Old (MESSAGES)", "MESSAGES 129", 1)
+	c.do("DELETE Old", "OK")
+	far.do("STATUS Old (MESSAGES)", "NO")
+}
+
+func TestTheQuotaOnMessages(t *testing.T) {
+	t.Parallel()
+	c := startPair(t, testLimits()).sides[0].selected(t, "few")
+	c.fill(heavy, "x", 7)
+	c.do("COPY 1:* INBOX", "NO [OVERQUOTA]")
+	c.says(`GETQUOTA ""`, `* QUOTA "" (MESSAGE 128 200)`, 1)
+	c.do("COPY 1:72 INBOX", "OK")
+	c.do("APPEND INBOX {1}", "NO [OVERQUOTA]")
+
+	c = startPair(t, imap.Limits{AccountMessages: 2}).sides[0].selected(t, "ann")
+	c.fill("", "x", 1)
+	c.do("COPY 1 INBOX", "NO [OVERQUOTA]")
+}
+
+func TestASessionFollowsMoreChangesThanItCanHold(t *testing.T) {
+	t.Parallel()
+	s := startPair(t, testLimits()).sides[0]
+	c, watcher, searcher := s.selected(t, "ann"), s.selected(t, "ann"), s.selected(t, "ann")
+	c.fill("", "x", 11)
+	if got := watcher.do("NOOP", "OK"); got != "* 2048 EXISTS\nt OK NOOP completed\n" {
+		t.Errorf("of new mail, got %.200q", got)
+	}
+	if got := searcher.do("SEARCH RETURN (ALL COUNT) UNSEEN NOT 5,9:10", "OK"); strings.Contains(got, "FETCH") || !strings.Contains(got, "ALL 1:4,6:8,11:2048 COUNT 2045") {
+		t.Errorf("a search got %.200q", got)
+	}
+	c.says(`STORE 2:* +FLAGS.SILENT (\Seen)`, "FETCH", 0)
+	watcher.says("NOOP", `(FLAGS (\Seen))`, 2047)
+	watcher.says("NOOP", "FETCH", 0)
+
+	watcher.do("ENABLE QRESYNC", "OK")
+	_, validity, _ := strings.Cut(watcher.do("SELECT INBOX", "OK"), "[UIDVALIDITY ")
+	validity, _, _ = strings.Cut(validity, "]")
+	watcher.says("SELECT INBOX (QRESYNC ("+validity+" 1))", " FETCH (UID", 2048)
+	watcher.says("FETCH 1:* UID (CHANGEDSINCE 1)", " FETCH (UID", 2048)
+}

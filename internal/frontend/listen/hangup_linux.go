@@ -1,0 +1,15 @@
+package listen
+
+import "golang.org/x/sys/unix"
+
+func poll(fd uintptr) Presence {
+	socket := []unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}
+	_, _ = unix.Poll(socket, 0) // a failure shows nothing, and the caller asks again soon
+	switch events := socket[0].Revents; {
+	case events&(unix.POLLHUP|unix.POLLERR) != 0:
+		return Gone
+	case events&unix.POLLRDHUP != 0:
+		return Silent
+	}
+	return Present
+}

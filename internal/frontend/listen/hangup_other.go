@@ -1,0 +1,6 @@
+//go:build !linux
+
+package listen
+
+// poll can't tell here, so it has the caller find out by writing.
+func poll(uintptr) Presence { return Silent }

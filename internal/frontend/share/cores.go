@@ -1,0 +1,137 @@
+package share
+
+import (
+	"container/list"
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// An account is busy while it has worked for longer than allowance, less a tenth of the time since.
+const (
+	allowance = 250 * time.Millisecond
+	recovery  = 10
+)
+
+// work is how long an account has worked lately.
+type work struct {
+	mu     sync.Mutex
+	amount time.Duration
+	at     time.Time
+}
+
+func (w *work) add(more time.Duration) (total time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	now := time.Now()
+	w.amount, w.at = min(max(0, w.amount-now.Sub(w.at)/recovery)+more, 2*allowance), now
+	return w.amount
+}
+
+// cores gives busy accounts their turns. Go's scheduler knows no priorities, so the
+// only way to put other work first is to keep some cores free of theirs.
+type cores struct {
+	each    int          // the most for one account, so that a second one finds a core free
+	waiters atomic.Int64 // turns
+
+	mu      sync.Mutex
+	free    int
+	waiting []*Account
+	served  time.Duration // of the account that was last given a core
+}
+
+// queue is an account's standing with the cores.
+type queue struct {
+	running int
+	served  time.Duration // how long it has had cores for; the least goes first
+	turns   list.List     // of *Turn, oldest first
+}
+
+// acquire waits until the turn has a core.
+func (c *cores) acquire(ctx context.Context, t *Turn) error {
+	q := &t.account.queue
+	c.mu.Lock()
+	if q.turns.Len() == 0 {
+		q.served = max(q.served, c.served) // a rest earns no credit
+		c.waiting = append(c.waiting, t.account)
+	}
+	place := q.turns.PushBack(t)
+	c.waiters.Add(1)
+	c.dispatch()
+	c.mu.Unlock()
+
+	select {
+	case <-t.granted:
+		return nil
+	case <-ctx.Done():
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	select {
+	case <-t.granted:
+		return nil
+	default:
+		c.dequeue(t.account, place)
+		return ctx.Err()
+	}
+}
+
+// acquireSpare gives the turn a core that nobody wants, if there is one.
+func (c *cores) acquireSpare(t *Turn) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	spare := c.free > 0 && len(c.waiting) == 0
+	if spare {
+		c.grant(t)
+	}
+	return spare
+}
+
+// release takes the turn's core, if it has one. Any goroutine may call it.
+func (c *cores) release(t *Turn) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !t.hasCore.Swap(false) {
+		return
+	}
+	q := &t.account.queue
+	q.served += time.Since(t.grantedAt)
+	q.running--
+	c.free++
+	c.dispatch()
+}
+
+func (c *cores) dispatch() {
+	for c.free > 0 {
+		var next *Account
+		for _, a := range c.waiting {
+			if a.queue.running < c.each && (next == nil || a.queue.served < next.queue.served) {
+				next = a
+			}
+		}
+		if next == nil {
+			return
+		}
+		t := c.dequeue(next, next.queue.turns.Front())
+		c.served = max(c.served, next.queue.served)
+		c.grant(t)
+		t.granted <- struct{}{}
+	}
+}
+
+func (c *cores) grant(t *Turn) {
+	c.free--
+	t.account.queue.running++
+	t.grantedAt = time.Now()
+	t.hasCore.Store(true)
+}
+
+func (c *cores) dequeue(a *Account, place *list.Element) *Turn {
+	t := a.queue.turns.Remove(place).(*Turn)
+	if c.waiters.Add(-1); a.queue.turns.Len() == 0 {
+		c.waiting = slices.DeleteFunc(c.waiting, func(other *Account) bool { return other == a })
+	}
+	return t
+}

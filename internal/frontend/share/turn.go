@@ -1,0 +1,143 @@
+package share
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// slice is how long a turn lasts, if its work calls Work often enough.
+	slice = 2 * time.Millisecond
+	// shortIO is the longest that a read or write is taken for work. Beyond it, it is waiting.
+	shortIO = 500 * time.Microsecond
+	// overstay ends any turn, so that nothing which hangs keeps a core from others.
+	overstay = 250 * time.Millisecond
+)
+
+// Turn is one goroutine's right to work for an account. It times that work, and while the
+// account is busy it holds one of the pool's cores for it. A nil Turn is always free to work.
+type Turn struct {
+	account *Account
+	began   time.Time // zero while it rests
+	ioBegan time.Time // zero unless BeginIO was the last call
+	counted bool      // this slice began with a core
+
+	granted   chan struct{}
+	grantedAt time.Time // under the lock of the cores
+	hasCore   atomic.Bool
+	lapse     *time.Timer // takes the core away
+}
+
+// Turn returns a turn that is at rest.
+func (a *Account) Turn() *Turn { return &Turn{account: a} }
+
+// Work returns when the goroutine may work, or go on working. Call it every millisecond or so.
+func (t *Turn) Work(ctx context.Context) error {
+	if t == nil || t.renew() {
+		return ctx.Err()
+	}
+	if t.granted == nil {
+		t.granted = make(chan struct{}, 1)
+	}
+	if err := t.account.pool.cores.acquire(ctx, t); err != nil {
+		return err
+	}
+	t.begin(true)
+	return ctx.Err()
+}
+
+// TryWork is Work for a helper, which had better give up than wait or make others wait.
+func (t *Turn) TryWork() bool {
+	if t == nil || t.renew() {
+		return true
+	}
+	if !t.account.pool.cores.acquireSpare(t) {
+		return false
+	}
+	t.begin(true)
+	return true
+}
+
+// renew reports whether work may go on without asking for a core. If not, the turn is at rest.
+func (t *Turn) renew() bool {
+	t.endIO()
+	if !t.began.IsZero() && time.Since(t.began) < slice && t.counted == t.hasCore.Load() {
+		return true
+	}
+	switch busy := t.charge(); {
+	case !busy:
+		t.giveUpCore()
+		t.begin(false)
+	case t.hasCore.Load() && t.account.pool.cores.waiters.Load() == 0:
+		t.begin(true)
+	default:
+		t.giveUpCore()
+		return false
+	}
+	return true
+}
+
+func (t *Turn) begin(withCore bool) {
+	t.began, t.counted = time.Now(), withCore
+	if withCore && t.lapse == nil {
+		t.lapse = time.AfterFunc(overstay, func() { t.account.pool.cores.release(t) })
+	} else if withCore {
+		t.lapse.Reset(overstay)
+	}
+}
+
+// BeginIO comes before a read or write that may have to wait; call Work after it. The turn lapses if it does wait.
+// To rest instead would leave copying, encrypting and decompressing out of the count.
+func (t *Turn) BeginIO() {
+	if t == nil || t.began.IsZero() || !t.ioBegan.IsZero() {
+		return
+	}
+	if t.ioBegan = time.Now(); t.counted {
+		t.lapse.Reset(shortIO)
+	}
+}
+
+func (t *Turn) endIO() {
+	if t.ioBegan.IsZero() {
+		return
+	}
+	t.began, t.ioBegan = t.began.Add(max(0, time.Since(t.ioBegan)-shortIO)), time.Time{}
+	if t.counted {
+		t.lapse.Reset(overstay)
+	}
+}
+
+// Rest ends the turn, before a wait or when the work is done.
+func (t *Turn) Rest() {
+	if t != nil && !t.began.IsZero() {
+		t.endIO()
+		t.charge()
+		t.giveUpCore()
+	}
+}
+
+// Worked is Rest, after a piece of work that may have been done without calling Work.
+func (t *Turn) Worked(took time.Duration) {
+	if t != nil && t.began.IsZero() {
+		t.account.work.add(took)
+	}
+	t.Rest()
+}
+
+// charge adds the slice to the account's work.
+func (t *Turn) charge() (busy bool) {
+	var took time.Duration
+	if !t.began.IsZero() {
+		took, t.began = time.Since(t.began), time.Time{}
+	}
+	return t.account.work.add(took) > allowance
+}
+
+func (t *Turn) giveUpCore() {
+	if t.counted {
+		t.counted = false
+		t.lapse.Stop()
+		t.account.pool.cores.release(t)
+	}
+}
