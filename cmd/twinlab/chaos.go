@@ -57,6 +57,9 @@ func (c *chaosCommand) Run(ctx context.Context) error {
 	case slices.Equal(c.Faults, []string{"all"}):
 		plan.Faults = chaos.Faults()
 	}
+	if c.Rival != "" {
+		plan.Faults = slices.DeleteFunc(plan.Faults, func(name string) bool { return slices.Contains(chaos.FileFaults(), name) })
+	}
 	plan.Outage = c.Outage
 	began := time.Now()
 	plan.Progress = func(fault string, side history.Side) {

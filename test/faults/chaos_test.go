@@ -2,17 +2,18 @@ package faults_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"twinbox.dev/twinbox/internal/lab/chaos"
 )
 
-// Between them the seeds play each fault once, but for those that need root.
+// Between them the seeds play each fault once, but for those that need root, and those of the next test.
 func TestChaos(t *testing.T) {
 	t.Parallel()
 	const seeds = 4
 	var faults [seeds][]string
-	for i, name := range chaos.Faults() {
+	for i, name := range slices.DeleteFunc(chaos.Faults(), func(name string) bool { return slices.Contains(chaos.FileFaults(), name) }) {
 		if !chaos.NeedsVolumes(name) {
 			faults[i%seeds] = append(faults[i%seeds], name)
 		}
@@ -24,4 +25,11 @@ func TestChaos(t *testing.T) {
 			t.Log(plan.Faults, "\n", s.judge(s.Run(t.Context(), plan)))
 		})
 	}
+}
+
+func TestDamagedAndDeletedFilesLoseNothingUnderLoad(t *testing.T) {
+	t.Parallel()
+	s := newScene(t)
+	plan := chaos.Plan{Traffic: chaos.Traffic{Seed: 5, Pace: pace}, Faults: chaos.FileFaults()}
+	t.Log(s.judge(s.Run(t.Context(), plan)))
 }

@@ -44,6 +44,11 @@ func scripts() map[string]func(script) error {
 		hungDisk:        func(s script) error { return s.hold(s.Hang(s.side)) },
 		powerCut:        func(s script) error { return s.hold(s.CutPower(s.side)) },
 		fullDisk:        func(s script) error { return s.hold(s.Fill(s.side)) },
+
+		metadata:        func(s script) error { return s.linked(s.damageMetadata) },
+		metadataApart:   func(s script) error { return s.linked(func() error { return s.apart(s.damageMetadata) }) },
+		metadataRunning: script.damageTable,
+		lostSegment:     script.deleteSegment,
 	}
 }
 

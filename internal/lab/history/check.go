@@ -61,6 +61,9 @@ func Check(events []Event, opts Options) *Report {
 			widened := *e
 			widened.Fault = cmp.Or(map[Fault]Fault{SlowDisk: BadDisk, NarrowLink: Link}[e.Fault], e.Fault) // L7 and L12
 			widened.Span = Span{e.Start.add(-opts.Skew), e.End.add(opts.Skew)}
+			if e.Fault == BadMetadata {
+				widened.Fault, widened.AsOf = LoseDisk, never // the disk that comes back lacks nothing
+			}
 			faults = append(faults, &widened)
 		} else if e.Op != Safe {
 			accounts[e.Account] = append(accounts[e.Account], e)

@@ -124,6 +124,13 @@ func mailTales() []tale {
 			})
 			s.end(1, nil)
 		}},
+		{"a delivery is lost with the metadata of the only disk that held it", only(Kept), func(s *story) {
+			s.apart(func() {
+				s.deliver(A, "m")
+				s.loseDisk(A).Fault = BadMetadata
+			})
+			s.end(1, nil)
+		}},
 		{"a session deletes mail that came after its SELECT", nil, func(s *story) {
 			selected := s.look(A, 1, nil).Start
 			s.deliver(A, "m")

@@ -113,6 +113,10 @@ const (
 	Damage     Fault = "damage"      // bodies on Side's disk were overwritten; this permits nothing
 )
 
+// BadMetadata says that one file of Side's metadata was damaged or deleted, and that Side had found
+// that out by the end. It permits what a lost disk does to numbers and to service, but no loss.
+const BadMetadata Fault = "bad-metadata"
+
 // Client is a kind of caching client.
 type Client string
 

@@ -102,7 +102,7 @@ func (e *Event) validate() error {
 	switch e.Fault {
 	case Link, NarrowLink:
 		return nil
-	case Kill, Stop, Pause, LoseDisk, BadDisk, SlowDisk, Damage:
+	case Kill, Stop, Pause, LoseDisk, BadDisk, SlowDisk, Damage, BadMetadata:
 		if e.Side != A && e.Side != B {
 			return fmt.Errorf(`the fault %q needs a side, "a" or "b"`, e.Fault)
 		}

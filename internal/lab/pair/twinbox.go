@@ -3,10 +3,12 @@ package pair
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 
 	"github.com/pelletier/go-toml/v2"
 )
@@ -63,6 +65,27 @@ func (t *twinbox) command(s *Server) (*exec.Cmd, error) {
 func (*twinbox) kick(context.Context, *Server) error { return nil }
 
 func (*twinbox) forks() bool { return false }
+
+// Verify runs `twinbox verify` until the server has checked all its own files, which it may restart for.
+func (s *Server) Verify(ctx context.Context) error {
+	t, ok := s.product.(*twinbox)
+	if !ok {
+		return errors.New("only Twinbox can be verified")
+	}
+	checked := regexp.MustCompile(fmt.Sprintf(`(?m)^side %v: \d`, s.Side))
+	for {
+		if err := s.WaitReady(ctx); err != nil {
+			return err
+		}
+		cmd := exec.CommandContext(ctx, t.program, "verify", "--config", s.ConfigFile)
+		cmd.Env = append(cmd.Environ(), s.env...)
+		if out, _ := cmd.CombinedOutput(); checked.Match(out) { // its exit status speaks of the peer too
+			return nil
+		} else if ctx.Err() != nil {
+			return s.failure(fmt.Errorf("was not verified: %s", out))
+		}
+	}
+}
 
 // FindProgram returns the twinbox beside the running program, or else builds one from this source tree into dir.
 func FindProgram(ctx context.Context, dir string) (string, error) {
