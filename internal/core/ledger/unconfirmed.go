@@ -16,7 +16,7 @@ type Unconfirmed struct {
 	Counter uint32
 	Lines   []Change
 	// What the lines are about, as it was when the copy was made.
-	Messages []mailbox.Message
+	Messages []Message // with no places
 	Folders  []mailbox.Folder
 	Names    []mailbox.Name
 }
@@ -76,7 +76,7 @@ func (l *Ledger) copyAfter(seq uint64) Unconfirmed {
 
 func (l *Ledger) copyMessage(u *Unconfirmed, id mailbox.ID) {
 	if m := l.Message(id); m != nil {
-		u.Messages = append(u.Messages, m.Message)
+		u.Messages = append(u.Messages, Message{Message: m.Message, Seen: m.Seen, Prior: m.Prior})
 		if !m.Gone && m.Folder != mailbox.InboxID {
 			l.copyFolder(u, m.Folder)
 		}
@@ -109,11 +109,13 @@ func (l *Ledger) Recover(damaged *Ledger, copies []*Unconfirmed, age Age, now in
 		for l.Seq+1 < ch.Seq {
 			l.Append(Change{}, now)
 		}
-		if fact, found := messages[ch.Message]; ch.AboutMessage() && !found {
-			continue
-		} else if found {
-			l.NoteDelivery(l.PutFact(fact, age), 0, age)
-			logged[fact.ID] = ch.To == fact.Folder
+		if ch.AboutMessage() {
+			m := messages[ch.Message]
+			if m == nil {
+				continue // it has been forgotten
+			}
+			l.putMessage(m, age)
+			logged[m.ID] = logged[m.ID] || ch.To == m.Folder
 		}
 		l.Append(ch, now)
 	}
@@ -128,8 +130,8 @@ func (l *Ledger) Recover(damaged *Ledger, copies []*Unconfirmed, age Age, now in
 
 // replay returns the lines that are left at the end of the copies, and the last word on each
 // message. It starts the log where those lines do.
-func (l *Ledger) replay(copies []*Unconfirmed) (lines []Change, messages map[mailbox.ID]mailbox.Message) {
-	messages = map[mailbox.ID]mailbox.Message{}
+func (l *Ledger) replay(copies []*Unconfirmed) (lines []Change, messages map[mailbox.ID]*Message) {
+	messages = map[mailbox.ID]*Message{}
 	for _, u := range copies {
 		for len(lines) > 0 && lines[len(lines)-1].Seq > u.After {
 			lines = lines[:len(lines)-1]
@@ -140,8 +142,8 @@ func (l *Ledger) replay(copies []*Unconfirmed) (lines []Change, messages map[mai
 		if slices.ContainsFunc(u.Lines, func(ch Change) bool { return ch.Vacates }) {
 			clear(messages)
 		}
-		for _, m := range u.Messages {
-			messages[m.ID] = m
+		for i, m := range u.Messages {
+			messages[m.ID] = &u.Messages[i]
 		}
 		l.Clock, l.Counter = max(l.Clock, u.Clock), max(l.Counter, u.Counter)
 	}
@@ -163,10 +165,15 @@ func (l *Ledger) salvage(damaged *Ledger, age Age) {
 	damaged.scan(damaged.key(MessageKey), 0, func(key, value []byte) bool {
 		if m := new(Message); damaged.decode(key, value, m) {
 			m.ID = mailbox.ID(key[1:])
-			l.NoteDelivery(l.PutFact(m.Message, age), m.Elapsed(age), age)
+			l.putMessage(m, age)
 		}
 		return true
 	})
+}
+
+// putMessage keeps the record of the delivery too, so that the retry window ends when it would have.
+func (l *Ledger) putMessage(m *Message, age Age) {
+	l.NoteDelivery(l.PutFact(m.Message, age), m.Elapsed(age), age)
 }
 
 func (l *Ledger) putTree(folders []mailbox.Folder, names []mailbox.Name) {

@@ -130,8 +130,10 @@ func (s *Store) fillDraft() error {
 		return err
 	}
 	defer damaged.close()
-	if saved.disk == nil { // as in a backup that has just been restored
-		saved.disk, saved.progress = damaged.disk()
+	if d, p := damaged.disk(); saved.disk == nil { // as in a backup that has just been restored
+		saved.disk, saved.progress = d, p
+	} else {
+		saved.progress.age = max(saved.progress.age, p.age) // a side that changes nothing adds no frames
 	}
 
 	readable := damaged.accounts()
