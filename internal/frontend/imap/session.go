@@ -181,6 +181,11 @@ func (s *session) answer(tag string, cmd command.Command, code string, err error
 	} else if highest != "" {
 		s.out.Linef("* OK [%s] Highest", highest)
 	}
+	if errors.Is(err, backend.ErrStopped) {
+		// A NO would say that nothing was changed (RFC 9051, 6.3.12), and a client would APPEND again.
+		s.hangUp("[UNAVAILABLE] The mail store has stopped; connect again")
+		return
+	}
 	if cmd.Name == "FETCH" && err != nil && !mayRefuseFetch(err) {
 		s.hangUp(s.explainBye(cmd, err))
 		return

@@ -25,6 +25,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/protocol"
+	"twinbox.dev/twinbox/internal/frontend/backend"
 	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/storage/disk"
 )
@@ -297,11 +298,16 @@ func (s *Store) Fail(err error) { s.stop(err, func() error { return err }) }
 // stop refuses all commits at once. Only once explain has returned the final error does it tell whoever waits.
 func (s *Store) stop(cause error, explain func() error) {
 	s.failOnce.Do(func() {
-		s.err.Store(&cause)
-		s.err.Store(new(explain()))
+		s.err.Store(new(error(stoppedError{cause})))
+		s.err.Store(new(error(stoppedError{explain()})))
 		close(s.stopped)
 	})
 }
+
+// stoppedError is its cause, and backend.ErrStopped too.
+type stoppedError struct{ error }
+
+func (e stoppedError) Unwrap() []error { return []error{e.error, backend.ErrStopped} }
 
 // Stopped is closed when the store has failed or is closed. Err then says which.
 func (s *Store) Stopped() <-chan struct{} { return s.stopped }
