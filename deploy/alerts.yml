@@ -65,6 +65,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} found damage and repaired it from its peer. Check its disk."
+      - alert: TwinboxMetadataDamaged
+        expr: twinbox_metadata_set_aside == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} found its metadata damaged, and set it aside. Check its disk."
       - alert: TwinboxMailDamaged
         expr: twinbox_lost_bodies > 0
         labels: {severity: critical}

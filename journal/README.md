@@ -22,6 +22,7 @@ Each entry is one subject: the problem, what was tried, the numbers, and what we
 | [Body storage](body-storage.md) | Where bodies live on disk. |
 | [A full disk](full-disk.md) | Keeping a reserve that another program can't take, and cutting torn tails. |
 | [Lost bodies](lost-bodies.md) | Loss that is known, kept and named, and backups that say what they lack. |
+| [Damaged metadata](damaged-metadata.md) | A second copy of unconfirmed changes, and the damage that Pebble opens without complaint. |
 | [Body compression](body-compression.md) | One encoding for the disk and the link, and what it costs. |
 | [The CPU of a delivery](delivery-cpu.md) | Cache misses, needless lookups and growing stacks, and what gained nothing. |
 | [Body transfer](body-transfer.md) | A full link with a short queue, and each body sent once. |

@@ -57,6 +57,9 @@ func TestAServerRecoversFromDamagedMetadataByItself(t *testing.T) {
 				}
 			}
 			expect(t, p.A, "verify", 0, "whole and the same\n")
+			awaitStatus(t, p.B, "the damage is remembered", func(p status.Pair) bool { return p.Sides[1].MetadataSetAside })
+			must.Succeed(t, os.RemoveAll(filepath.Join(p.B.Data, "meta-damaged")))
+			awaitStatus(t, p.B, "it is forgotten", func(p status.Pair) bool { return !p.Sides[1].MetadataSetAside })
 			must.Succeed(t, p.B.Stop())
 		})
 	}

@@ -110,7 +110,7 @@ const (
 	BadDisk    Fault = "bad-disk"    // Side ran with a full or hung disk
 	SlowDisk   Fault = "slow-disk"   // Side's disk was slow
 	NarrowLink Fault = "narrow-link" // the link could not carry all that there was to send
-	Damage     Fault = "damage"      // bodies on Side's disk were overwritten; this permits nothing
+	Damage     Fault = "damage"      // bodies on Side's disk were overwritten or deleted; this permits nothing
 )
 
 // BadMetadata says that one file of Side's metadata was damaged or deleted, and that Side had found

@@ -37,8 +37,9 @@ type Side struct {
 	Refilling  bool `json:"refilling"`
 	Rebuilding bool `json:"rebuilding"` // its disk, or its peer's
 	CaughtUp   bool `json:"caught_up"`
-	// MetadataDamaged lasts from when that is found until the peer has rebuilt it.
-	MetadataDamaged bool `json:"metadata_damaged"`
+	// MetadataDamaged lasts until the peer has rebuilt the side, and MetadataSetAside until the operator deletes what was damaged.
+	MetadataDamaged  bool `json:"metadata_damaged"`
+	MetadataSetAside bool `json:"metadata_set_aside"`
 
 	// Either of these two defers deliveries.
 	AwaitsDisk bool `json:"awaits_disk"` // its data folder is empty, though it has had mail

@@ -88,6 +88,9 @@ func (n *Node) Disk() protocol.Disk { return n.store.Disk() }
 // Recovering reports whether the metadata was found damaged, and the peer has yet to rebuild it.
 func (n *Node) Recovering() bool { return n.store.Recovering() }
 
+// HasSetAside reports whether the damaged metadata is still in the data folder.
+func (n *Node) HasSetAside() bool { return n.store.HasSetAside() }
+
 // Failed receives if the disk fails. The node then confirms nothing, and the process should exit.
 func (n *Node) Failed() <-chan error { return n.failed }
 

@@ -177,3 +177,11 @@ func (s *Store) fillDraft() error {
 // Recovering reports whether the metadata was found damaged, and the rebuild that follows has yet to end.
 // Until then nobody can say which of the bodies on this disk are still needed.
 func (s *Store) Recovering() bool { return s.recovering.Load() }
+
+// HasSetAside reports whether damaged metadata lies in the data folder, for the operator to take note of and delete.
+func (s *Store) HasSetAside() bool { return s.setAside.Load() }
+
+func (s *Store) lookForSetAside() {
+	there, _ := s.exists(damagedDir) // it is looked for again in a moment
+	s.setAside.Store(there)
+}

@@ -81,6 +81,7 @@ type Store struct {
 
 	readOnly   bool // it is a backup, or has been set aside
 	recovering atomic.Bool
+	setAside   atomic.Bool
 
 	failOnce sync.Once
 	err      atomic.Pointer[error]
@@ -260,6 +261,7 @@ func (s *Store) start(seen *protocol.Witness) (err error) {
 		return err
 	}
 	s.fs.Restock()
+	s.lookForSetAside()
 	queue, err := s.db.NewIter(prefixBounds(queueKey)) // now, so that it misses later commits
 	if err != nil {
 		return err

@@ -85,6 +85,7 @@ func (s *Store) startSyncer() {
 				s.Fail(err)
 			}
 			s.fs.Restock()
+			s.lookForSetAside()
 		}
 	})
 }
