@@ -28,7 +28,6 @@ func TestChaos(t *testing.T) {
 }
 
 func TestDamagedAndDeletedFilesLoseNothingUnderLoad(t *testing.T) {
-	t.Parallel()
 	s := newScene(t)
 	plan := chaos.Plan{Traffic: chaos.Traffic{Seed: 5, Pace: pace}, Faults: chaos.FileFaults()}
 	t.Log(s.judge(s.Run(t.Context(), plan)))
