@@ -39,7 +39,7 @@ type Options struct {
 	Dir      string        `type:"existingdir" help:"Where to make the run's folder. By default the temporary folder."`
 	Keep     bool          `help:"Keep the record and the logs even if all is well."`
 	Seed     uint64        `help:"Fixes what the mail says. By default it is new each run."`
-	Patience time.Duration `default:"2m" help:"How long a catch-up, or one huge command, may take before the run gives up."`
+	Patience time.Duration `default:"5m" help:"How long a catch-up, or one huge command, may take before the run gives up."`
 
 	Running Running `embed:"" group:"Servers that are already running (lists are A,B). The run asks you for each fault."`
 }
