@@ -46,4 +46,5 @@ Each entry is one subject: the problem, what was tried, the numbers, and what we
 | [The simulator](simulator.md) | The rules under seeded faults, and the bugs that it found. |
 | [The history checker](history-checker.md) | Holding what clients saw to the promises, and what it found in Twinbox and in Dovecot. |
 | [Separate machines](separate-machines.md) | The same check across machines, with real power cuts. |
+| [The two designs, measured](two-designs-measured.md) | A peer that is behind, slow or silent, case by case, and a slow disk on one machine. |
 | [Reviews](review.md) | Reading the code to break it, with a test for each suspicion. |
