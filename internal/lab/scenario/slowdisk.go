@@ -69,6 +69,7 @@ func (c *slowDisk) play(s *stage) func(*judge) {
 		held, breaks = others, powerCuts
 		s.sleep(c.Duration / 6)
 		for range powerCuts {
+			s.sleep(healthyLimit) // so that a request which was measured, and is on time, doesn't meet the cut
 			restore := s.cutPower(b)
 			s.sleep(2 * history.Lease)
 			measureLinked(s.comeBack(restore), c.Duration/powerCuts)
