@@ -147,3 +147,16 @@ func TestARouterSendsNobodyToAnImpostor(t *testing.T) {
 	portOf := startRouter(t, "--directory", f.Endpoint)
 	must.Await(t, "the router uses the side that is genuine", func() bool { return portOf(user) == port(away.IMAP) })
 }
+
+// Fleets were once told to give every server the same token. Those that do can go on, and are warned.
+func TestATokenThatAllPairsShareStillWorks(t *testing.T) {
+	t.Parallel()
+	tokenFile := filepath.Join(t.TempDir(), "token")
+	must.Succeed(t, os.WriteFile(tokenFile, []byte("short\n"), 0o600))
+	f := fleettest.Start(t, fleet.Options{Pairs: 2, Options: pair.Options{Users: 1, Config: fmt.Sprintf("admin.token_file = %q", tokenFile)}})
+	must.Get(f.Run(t.Context(), "", "account", "move", pair.User(0), fleet.PairName(1)))(t)
+	must.Get(f.Run(t.Context(), "", "export", "--config", f.Pairs[0].A.ConfigFile, pair.User(0), t.TempDir()))(t)
+	if !strings.Contains(f.Pairs[0].A.Log(), "each can open them all") {
+		t.Error("there is no warning")
+	}
+}

@@ -9,11 +9,15 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
+	"twinbox.dev/twinbox/internal/server/config"
 	"twinbox.dev/twinbox/internal/support/sleep"
+	"twinbox.dev/twinbox/internal/support/trust"
 )
 
 const (
@@ -116,19 +120,36 @@ func LinkOf(ctx context.Context, admin string) (Link, error) {
 	return Link{Up: metrics["twinbox_linked"] == 1, Count: count}, nil
 }
 
+// channel is plain HTTP, which every release answers on loopback, unless we are given a token for servers on other machines.
+var channel = sync.OnceValues(func() (*trust.Channel, error) {
+	path := os.Getenv("TWINBOX_TOKEN_FILE")
+	if path == "" {
+		return nil, nil
+	}
+	token, err := config.ReadToken(path)
+	we := trust.OfToken(token)
+	return trust.NewChannel(trust.Ends{We: func() trust.Identity { return we }}), err
+})
+
 func get(ctx context.Context, admin, path string) ([]byte, error) {
+	via, err := channel()
+	if err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+admin+path, nil)
 	if err != nil {
 		return nil, err
 	}
-	response, err := http.DefaultClient.Do(request)
+	response, err := via.RoundTrip(request)
 	if err != nil {
 		return nil, err
 	}
 	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
+	if response.StatusCode == http.StatusUnauthorized || response.StatusCode == http.StatusForbidden {
+		return nil, fmt.Errorf("%s wants a token: save what `twinbox config token --monitor` prints, and name that file in TWINBOX_TOKEN_FILE", admin)
+	} else if response.StatusCode != http.StatusOK {
 		return nil, fmt.Errorf("%s%s answers %s", admin, path, response.Status)
 	}
 	return io.ReadAll(response.Body)
