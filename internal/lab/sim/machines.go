@@ -212,6 +212,9 @@ func (st *storm) haunt() {
 	if err := ghost.synced.Start(st.rand.Uint64()|1, ghost.witness); err != nil || !host.disk.Replaces(&ghost.synced) || host.disk.Replaces(&s.disk) {
 		st.fail(Unnoticed, "%v can't tell its peer from the machine that it replaced", host.side)
 	}
+	for _, acc := range st.accounts {
+		acc.judge.HandedOver(s.side, ghost.copied)
+	}
 	for range 2 { // the answer to the first may be lost
 		for _, acc := range st.accounts {
 			host.inherit(acc, ghost.kvs[acc.index], &ghost.synced)

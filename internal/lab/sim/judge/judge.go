@@ -151,6 +151,16 @@ func (j *Account) DiskLost(side mailbox.Side, copied Tick, survives func(mailbox
 	}
 }
 
+// HandedOver notes that a side's replaced machine, whose disk dates from that tick, now tells what only it knew.
+func (j *Account) HandedOver(side mailbox.Side, copied Tick) {
+	now := j.clock.Tick()
+	for _, c := range j.changes {
+		if c.Side == side && c.missing {
+			c.follow(copied, now)
+		}
+	}
+}
+
 // Declared notes that a side was told that its peer is gone. Until Repaired, that may renumber as a lost disk does.
 func (j *Account) Declared() { j.diskLost, j.repairing = j.clock.Tick(), true }
 
