@@ -2,9 +2,12 @@ package sim
 
 import (
 	"fmt"
+	"math"
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/core/protocol"
 )
 
 // twins is another second act. Two folders get one name, and clients go on using
@@ -37,19 +40,36 @@ func (st *storm) makeTwins(acc *account, name string) {
 	if st.chance(0.5) {
 		run(s, create(name))
 	}
+	run(s, create(name+"c")) // the peer must know of it, or renaming it would be creating it
 	s.sever()
 	run(s, create(name))
 	run(s, remove(name))
 	if st.chance(0.7) {
 		run(s, create(name))
 	} else { // then the two don't merge, but conflict
-		run(s, create(name+"c"))
 		run(s, rename(name+"c", name))
 	}
 	run(s.peer(), create(name))
 	for range st.rand.IntN(8) {
 		st.do(func(t *task) { _ = t.deliver(st.server(), acc, st.newLetter(acc, 1000, name)) })
 	}
+	if st.chance(0.5) {
+		s.tellOneWay(acc)
+	}
+}
+
+// tellOneWay has the peer store and confirm our log, as on a link that ends while the peer's own is still behind a backlog.
+// Only a folder that the peer has confirmed keeps its id when it is renamed, and so races with a merge.
+func (s *server) tellOneWay(acc *account) {
+	var changes []merge.Change
+	var through uint64
+	s.step(acc, func(a *protocol.Account) { changes, through = a.Outbox(a.Stored, math.MaxInt, math.MaxInt64) })
+	s.sync()
+	s.noteTold(acc, changes)
+	peer := s.peer()
+	peer.step(acc, func(a *protocol.Account) { a.Merge(changes, peer.disk.PeerEpochs) })
+	peer.sync()
+	s.step(acc, func(a *protocol.Account) { a.Confirm(through) })
 }
 
 // overhear brings up a link for a moment, and returns the side whose words it soon lost.
