@@ -122,12 +122,13 @@ func (a *Accounts) Login(ctx context.Context, remote net.Addr, user, authzid, pa
 	if denied || err == nil {
 		a.throttle.judge(try, !denied)
 	}
-	cutShort := try.suspect && !sleep.For(ctx, suspectDelay-time.Since(start))
-	a.throttle.leave(try)
-	switch {
-	case cutShort:
+	if try.suspect && !sleep.For(ctx, suspectDelay-time.Since(start)) {
+		time.AfterFunc(suspectDelay-time.Since(start), func() { a.throttle.leave(try) }) // hanging up frees no place
 		return Account{}, ErrBusy
-	case denied:
+	}
+	// Before the answer, or a guesser's next attempt would be the newest, and pass those who wait.
+	a.throttle.leave(try)
+	if denied {
 		sleep.For(ctx, failureDelay-time.Since(start))
 		return Account{}, ErrDenied
 	}

@@ -84,7 +84,7 @@ type attempt struct {
 
 	// Set once it is admitted.
 	suspect bool
-	doubt   int // 0 for an owner at a known address; more for a busy or failing address
+	doubt   int // the other attempts under way at its gates, and the failures there
 }
 
 type throttle struct {
@@ -170,9 +170,7 @@ func (t *throttle) advance(a *attempt) {
 		}
 		g.running++
 		a.suspect = a.suspect || g.left() <= 0
-		if key.kind == byAddress {
-			a.doubt = g.running + int(g.recentFailures())
-		}
+		a.doubt += g.running - 1 + int(g.recentFailures())
 	}
 	a.at = nil
 	close(a.admitted)

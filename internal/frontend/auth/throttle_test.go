@@ -133,11 +133,14 @@ func TestACrowdOfHonestLoginsIsNotSlowed(t *testing.T) {
 
 func TestTheLeastDoubtedAreHashedFirst(t *testing.T) {
 	fakeclock.Test(t, func(t *testing.T) {
-		v, order := newVerifier(), make(chan int, 3)
-		job := func(doubt int) *hashing { return &hashing{hashMemory, doubt, make(chan struct{})} }
+		v, order := newVerifier(), make(chan int, 4)
+		job := func(doubt int) *hashing { return newHashing(hashMemory, doubt) }
 		first := job(0)
 		v.begin(t.Context(), first)
-		for _, doubt := range []int{9, 0, 4} {
+		for _, doubt := range []int{9, 0, 4, 1} {
+			if doubt == 1 { // so much later that it is last even so
+				time.Sleep(time.Second)
+			}
 			go func() {
 				next := job(doubt)
 				defer v.end(next)
@@ -147,7 +150,7 @@ func TestTheLeastDoubtedAreHashedFirst(t *testing.T) {
 			synctest.Wait()
 		}
 		v.end(first)
-		if got := []int{<-order, <-order, <-order}; !slices.IsSorted(got) {
+		if got := []int{<-order, <-order, <-order, <-order}; !slices.Equal(got, []int{0, 4, 9, 1}) {
 			t.Errorf("they went in the order %v", got)
 		}
 	})

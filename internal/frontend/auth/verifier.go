@@ -12,6 +12,8 @@ const (
 	hashMemory  = 256 << 20 // bytes that all running hashes may use
 	maxHashing  = 8
 	maxHashWait = 20 * time.Second
+	// doubtCost is how far back in the queue each degree of doubt puts a login. All get their turn.
+	doubtCost   = 25 * time.Millisecond
 	maxPassword = 1024 // the cost of SHA-crypt grows with the square of the length
 )
 
@@ -22,13 +24,17 @@ type verifier struct {
 
 	mu      sync.Mutex
 	free    int64      // of hashMemory
-	waiting []*hashing // by doubt, and then oldest first
+	waiting []*hashing // by due
 }
 
 type hashing struct {
 	memory int64
-	doubt  int
+	due    time.Time
 	begun  chan struct{}
+}
+
+func newHashing(memory int64, doubt int) *hashing {
+	return &hashing{memory, time.Now().Add(time.Duration(doubt) * doubtCost), make(chan struct{})}
 }
 
 func newVerifier() *verifier {
@@ -45,7 +51,7 @@ func (v *verifier) verify(ctx context.Context, doubt int, stored, password strin
 		return ErrDenied
 	}
 	if h.slow {
-		job := &hashing{memory: min(max(h.memory, v.share), hashMemory), doubt: doubt, begun: make(chan struct{})}
+		job := newHashing(min(max(h.memory, v.share), hashMemory), doubt)
 		defer v.end(job)
 		if !v.begin(ctx, job) {
 			return ErrBusy
@@ -59,7 +65,7 @@ func (v *verifier) verify(ctx context.Context, doubt int, stored, password strin
 
 func (v *verifier) begin(ctx context.Context, job *hashing) bool {
 	v.mu.Lock()
-	i, _ := slices.BinarySearchFunc(v.waiting, job.doubt+1, func(h *hashing, doubt int) int { return h.doubt - doubt })
+	i, _ := slices.BinarySearchFunc(v.waiting, job.due, func(h *hashing, due time.Time) int { return h.due.Compare(due) })
 	v.waiting = slices.Insert(v.waiting, i, job)
 	v.startNext()
 	v.mu.Unlock()

@@ -106,8 +106,10 @@ func (s *session) challenge(text, response string) (_ string, err error) {
 }
 
 func (s *session) login(user, authzid, password string) (code string, err error) {
-	s.rest()
-	account, err := s.srv.opts.Auth.Login(s.ending, s.conn.raw.RemoteAddr(), user, authzid, password)
+	var account auth.Account
+	s.watchingClient(func() {
+		account, err = s.srv.opts.Auth.Login(s.ending, s.conn.raw.RemoteAddr(), user, authzid, password)
+	})
 	switch {
 	case errors.Is(err, auth.ErrDenied):
 		// The name is left out, as it is often a password typed in the wrong field.

@@ -88,10 +88,10 @@ func (s *session) removeAll(f backend.Ref, uids *roaring.Bitmap) error {
 	return s.changeAll(f, uids, func(part []mailbox.UID) error { return s.account.Remove(s.ctx, f, part) })
 }
 
-// largeFolder returns a folder's messages if they are more than a part, and otherwise nil.
-func (s *session) largeFolder(name string) (backend.Ref, *roaring.Bitmap) {
-	// Not to look at a folder, where that can be helped, keeps its UIDs out of a later promotion.
-	if used, err := s.account.Usage(s.ctx); err != nil || used.Messages <= fewMessages {
+// largeFolder returns a folder's messages if they are more than a part, and otherwise nil. It doesn't
+// look if the account has only so few, as a folder that is looked at while apart may be promoted later.
+func (s *session) largeFolder(name string, few int) (backend.Ref, *roaring.Bitmap) {
+	if used, err := s.account.Usage(s.ctx); err != nil || used.Messages <= int64(few) {
 		return backend.Ref{}, nil
 	}
 	status, index, err := s.account.Select(s.ctx, name)
@@ -104,7 +104,7 @@ func (s *session) largeFolder(name string) (backend.Ref, *roaring.Bitmap) {
 // deleteFolder empties a large folder first.
 func (s *session) deleteFolder(name string) error {
 	if name != mailbox.Inbox {
-		if f, uids := s.largeFolder(name); uids != nil {
+		if f, uids := s.largeFolder(name, partSize(0)); uids != nil { // tombstones have no keywords
 			if err := s.removeAll(f, uids); err != nil {
 				return orNoFolder(err)
 			}
@@ -118,7 +118,7 @@ func (s *session) renameFolder(from, to string) error {
 	if from != mailbox.Inbox {
 		return s.account.Rename(s.ctx, from, to)
 	}
-	f, uids := s.largeFolder(from)
+	f, uids := s.largeFolder(from, fewMessages)
 	if uids == nil {
 		return s.account.Rename(s.ctx, from, to)
 	}

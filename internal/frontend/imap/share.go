@@ -75,16 +75,44 @@ func (s *session) checkClient() error {
 		return nil
 	}
 	s.checkAt = time.Now().Add(checkEvery)
-	presence := listen.PresenceOf(s.conn.raw)
-	if presence == listen.Silent && !s.midResponse {
-		s.out.Linef("* OK Still working")
-		s.out.Flush()
-		presence = listen.PresenceOf(s.conn.raw)
-	}
-	if presence == listen.Gone || s.out.Err() != nil {
+	switch presence := listen.PresenceOf(s.conn.raw); {
+	case presence == listen.Gone:
 		s.abort()
+	case presence == listen.Silent && !s.midResponse:
+		s.probeClient()
 	}
 	return s.ctx.Err()
+}
+
+// probeClient finds out by writing, which a closed socket answers with a reset.
+func (s *session) probeClient() {
+	s.out.Linef("* OK Still working")
+	if s.out.Flush() != nil || listen.PresenceOf(s.conn.raw) == listen.Gone {
+		s.abort()
+	}
+}
+
+// watchingClient runs a call that may wait for long, and that uses nothing of the session's but its context.
+func (s *session) watchingClient(call func()) {
+	s.rest()
+	done, watched := make(chan struct{}), make(chan struct{})
+	watcher := time.AfterFunc(checkEvery, func() {
+		defer close(watched)
+		for s.checkClient() == nil {
+			s.turn.Rest()
+			select {
+			case <-done:
+				return
+			case <-time.After(2 * checkEvery):
+			}
+		}
+	})
+	defer func() {
+		if close(done); !watcher.Stop() {
+			<-watched
+		}
+	}()
+	call()
 }
 
 // claim raises a claim, and waits for that if it must.
@@ -155,6 +183,7 @@ func (s input) Read(p []byte) (int, error) {
 		if err := s.longCommand.Await(s.ending, 1); err != nil {
 			return 0, err
 		}
+		s.probeClient() // if it has left meanwhile, its goodbye is behind the rest of the command
 	}
 	s.turn.BeginIO()
 	n, err := s.conn.Read(p)

@@ -109,7 +109,7 @@ var heavy = func() string {
 // partStore notes the most messages in one change, and fails a COPY once it has made so many.
 type partStore struct {
 	backend.Store
-	most, copiesLeft atomic.Int64
+	most, copiesLeft, removals atomic.Int64
 }
 
 type partAccount struct {
@@ -124,6 +124,11 @@ func (a partAccount) Copy(ctx context.Context, f backend.Ref, uids []mailbox.UID
 		return backend.Placed{}, backend.ErrUnavailable
 	}
 	return a.Account.Copy(ctx, f, uids, to, quota)
+}
+
+func (a partAccount) Remove(ctx context.Context, f backend.Ref, uids []mailbox.UID) error {
+	a.store.removals.Add(1)
+	return a.Account.Remove(ctx, f, uids)
 }
 
 func TestLargeChangesAreMadeInParts(t *testing.T) {
@@ -152,7 +157,12 @@ func TestLargeChangesAreMadeInParts(t *testing.T) {
 	c.do("RENAME INBOX Old", "OK")
 	far.says(`LIST "" (INBOX Old Trash) RETURN (STATUS (MESSAGES))`, "MESSAGES 0", 2)
 	far.says("STATUS Old (MESSAGES)", "MESSAGES 129", 1)
-	c.do("DELETE Old", "OK")
+
+	far.fill("", "x", 12) // which makes the account large
+	removals := store.removals.Load()
+	if c.do("DELETE Old", "OK"); store.removals.Load() != removals+2 {
+		t.Errorf("it was emptied in %d parts", store.removals.Load()-removals)
+	}
 	far.do("STATUS Old (MESSAGES)", "NO")
 }
 

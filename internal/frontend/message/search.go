@@ -5,6 +5,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"sync"
 	"unicode"
 	"unicode/utf8"
 
@@ -43,10 +44,22 @@ func fold(dst, text []byte) []byte {
 
 func (p Pattern) in(s string) bool { return bytes.Contains(fold(nil, []byte(s)), p.folded) }
 
+// A search would otherwise leave two of these for each key and message, and all sessions pay for collecting them.
+type searchBuffer struct {
+	text   [bodyBuffer + utf8.UTFMax]byte
+	window []byte
+}
+
+var searchBuffers = sync.Pool{New: func() any { return new(searchBuffer) }}
+
 // inStream searches the size bytes, or thereabouts, of r.
 func (p Pattern) inStream(r io.Reader, size int64) (bool, error) {
-	buf := make([]byte, min(size, bodyBuffer)+utf8.UTFMax)
-	var window []byte
+	b := searchBuffers.Get().(*searchBuffer)
+	buf, window := b.text[:min(size, bodyBuffer)+utf8.UTFMax], b.window[:0]
+	defer func() {
+		b.window = window
+		searchBuffers.Put(b)
+	}()
 	for held := 0; ; {
 		n, err := r.Read(buf[held:])
 		if err != nil && err != io.EOF {
