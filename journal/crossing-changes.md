@@ -55,11 +55,14 @@ Seeds of 10,000 that fail with a rule taken out (`make mutations`):
 
 | without | seeds |
 | --- | --- |
-| the rescue | 241 |
-| the tombstone's folder; its stamps | 379; 8 |
-| a stamp for each side | 10 |
-| `\Deleted` staying behind | 75 |
-| renaming by creating again | 65 |
+| the rescue | 248 |
+| the tombstone's folder; its stamps | 374; 7 |
+| a stamp for each side | 13 |
+| `\Deleted` staying behind | 50 |
+| renaming by creating again | 72 |
 | an end to the window; its surviving a rebuild; a move | 859; 382; 275 |
 | the key for a repeat | 731 |
 | a repeat passing an old tombstone | 167 |
+
+With all of them in, one of 1,000,000 seeds failed. That was the judge's mistake: nobody had told it when a replaced machine hands over.
+The checker had one too, which `twinlab chaos` found: it lost track of a rescued message that was moved on and then deleted.
