@@ -43,6 +43,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The link of {{ $labels.instance }} keeps breaking, and each break can renumber mail."
+      - alert: TwinboxAccountsDiffer
+        expr: twinbox_account_troubles > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The accounts of {{ $labels.instance }} need attention, and mail for some may be deferred."
       - alert: TwinboxDiskFull
         expr: twinbox_disk_full == 1
         for: 1m

@@ -36,6 +36,7 @@ Each entry is one subject: the problem, what was tried, the numbers, and what we
 | [MIME](mime.md) | Our own parser, measured against a library's. |
 | [Accounts](accounts.md) | A passwd file that may be rewritten while we read it. |
 | [The fleet](fleet.md) | A directory that is never on the mail path, and 600 pairs on 60 machines. |
+| [Account keys](account-keys.md) | A reused name, two files that differ, and mail that must stay erased. |
 | [Moves](moves.md) | Taking an account to another pair while its mail flows. |
 | [Import and backup](import-and-backup.md) | Where an import keeps its state, and why a backup copies files. |
 | [Status](status.md) | Seeing both sides, figures that can be believed, and the console. |

@@ -8,21 +8,27 @@ import (
 	"io"
 	"os"
 	"strings"
+	"time"
 
 	"golang.org/x/term"
 
 	"twinbox.dev/twinbox/internal/fleet/directory"
+	"twinbox.dev/twinbox/internal/fleet/transfer"
 	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/frontend/roster"
+	"twinbox.dev/twinbox/internal/server"
 	"twinbox.dev/twinbox/internal/server/config"
 )
 
 type accountCommand struct {
-	Add    accountAddCommand    `cmd:"" help:"Add an account. The password is asked for, or read from standard input."`
-	Passwd accountPasswdCommand `cmd:"" help:"Change an account's password."`
-	Remove accountRemoveCommand `cmd:"" help:"Stop an account's logins and deliveries. Its mail is kept."`
-	Move   accountMoveCommand   `cmd:"" help:"Move an account to another pair of the fleet, while its mail flows."`
-	List   accountListCommand   `cmd:"" help:"List the accounts."`
-	Import accountImportCommand `cmd:"" help:"Add the accounts of a passwd-file to a fleet. Run it again to resume."`
+	Add     accountAddCommand     `cmd:"" help:"Add an account. The password is asked for, or read from standard input."`
+	Passwd  accountPasswdCommand  `cmd:"" help:"Change an account's password, and end its sessions."`
+	Remove  accountRemoveCommand  `cmd:"" help:"Stop an account's logins and deliveries, and end its sessions. Its mail is erased after keep_removed (30 days)."`
+	Restore accountRestoreCommand `cmd:"" help:"Undo a removal, with the account's password and mail."`
+	Erase   accountEraseCommand   `cmd:"" help:"Erase a removed account's mail now, on both sides and for good."`
+	Move    accountMoveCommand    `cmd:"" help:"Move an account to another pair of the fleet, while its mail flows."`
+	List    accountListCommand    `cmd:"" help:"List the accounts."`
+	Import  accountImportCommand  `cmd:"" help:"Add the accounts of a passwd-file to a fleet. Run it again to resume."`
 }
 
 // accountFlags is how a command finds the accounts to work on.
@@ -31,10 +37,16 @@ type accountFlags struct {
 	File string `placeholder:"FILE" help:"An account file, in place of what the configuration names."`
 }
 
-// edit calls the one function that suits where the accounts are.
-func (f accountFlags) edit(inFile func(path string) error, inFleet func(context.Context, *directory.Client) error) error {
+// side is one side of a lone pair.
+type side struct {
+	roster.Files
+	config *config.Config // nil with --file
+}
+
+// with calls the one function that suits where the accounts are.
+func (f accountFlags) with(inFile func(side) error, inFleet func(context.Context, *directory.Client) error) error {
 	if f.File != "" {
-		return inFile(f.File)
+		return inFile(side{Files: roster.Files{Accounts: f.File}})
 	}
 	if len(f.Directory) == 0 {
 		c, err := config.Load(f.Config)
@@ -42,10 +54,46 @@ func (f accountFlags) edit(inFile func(path string) error, inFleet func(context.
 			return err
 		}
 		if !c.InFleet() {
-			return inFile(c.Accounts)
+			return inFile(side{server.AccountFiles(c), c})
 		}
 	}
 	return f.withDirectory(inFleet)
+}
+
+// edit is with for a change. In a lone pair it then has both servers follow, or says which didn't.
+func (f accountFlags) edit(verb, name string, inFile func(side) error, inFleet func(context.Context, *directory.Client) error) error {
+	return f.with(func(s side) error {
+		if err := inFile(s); err != nil {
+			return err
+		}
+		if err := f.spread(s, verb, name); err != nil {
+			fmt.Fprintf(os.Stderr, "Changed %s, but %v.\nThe other side makes the same change when the two are next linked. "+
+				"If it takes mail before then, run this command there too.\n", s.Accounts, err)
+		}
+		return nil
+	}, inFleet)
+}
+
+// spreadPatience is longer than any lease that a frozen peer may hold.
+const spreadPatience = 90 * time.Second
+
+func (f accountFlags) spread(s side, verb, name string) error {
+	if s.config == nil {
+		return errors.New("with --file no server is told")
+	}
+	local, err := adminFlags{configFlag: f.configFlag}.local()
+	if err == nil {
+		ctx, cancel := context.WithTimeout(context.Background(), spreadPatience)
+		defer cancel()
+		var peer string
+		if peer, err = transfer.Client(local.Client).SyncAccounts(ctx, verb, auth.Canonical(name)); peer != "" {
+			return fmt.Errorf("could not reach or change side %v: %s", s.config.Side().Peer(), peer)
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("could not reach side %v's server, nor through it side %v: %w", s.config.Side(), s.config.Side().Peer(), err)
+	}
+	return nil
 }
 
 // newPassword is part of the commands that set one. It is no flag, as others can read those.
@@ -53,14 +101,21 @@ type newPassword struct {
 	Scheme string `default:"ARGON2ID" help:"How to store the password: ARGON2ID, BLF-CRYPT, SHA512-CRYPT, SHA256-CRYPT, SSHA or PLAIN."`
 }
 
-// read returns the password as it is to be stored.
-func (p newPassword) read() (string, error) {
+// read returns the password as it was typed, and as it is to be stored.
+func (p newPassword) read() (typed, stored string, err error) {
+	if typed, err = askPassword(); err == nil {
+		stored, err = auth.Hash(p.Scheme, typed)
+	}
+	return typed, stored, err
+}
+
+func askPassword() (string, error) {
 	if !term.IsTerminal(int(os.Stdin.Fd())) {
 		line, err := bufio.NewReader(os.Stdin).ReadString('\n')
 		if err != nil && (err != io.EOF || line == "") {
 			return "", fmt.Errorf("reading the password from standard input: %w", err)
 		}
-		return auth.Hash(p.Scheme, strings.TrimRight(line, "\r\n"))
+		return strings.TrimRight(line, "\r\n"), nil
 	}
 	var typed [2]string
 	for i, prompt := range []string{"Password: ", "Again: "} {
@@ -75,7 +130,7 @@ func (p newPassword) read() (string, error) {
 	if typed[0] != typed[1] {
 		return "", errors.New("the two passwords differ")
 	}
-	return auth.Hash(p.Scheme, typed[0])
+	return typed[0], nil
 }
 
 type accountAddCommand struct {
@@ -90,13 +145,14 @@ type accountAddCommand struct {
 
 func (c accountAddCommand) Run() error {
 	r := auth.Record{Account: auth.Account{Name: c.Name, Quota: int64(c.Quota), MessageQuota: int64(c.Messages)}, Members: c.Members}
+	var typed string
 	if len(c.Members) == 0 {
 		var err error
-		if r.Password, err = c.read(); err != nil {
+		if typed, r.Password, err = c.read(); err != nil {
 			return err
 		}
 	}
-	return c.edit(func(path string) error { return auth.Add(path, r) }, func(ctx context.Context, d *directory.Client) error {
+	return c.edit("add", c.Name, func(s side) error { return s.Add(r, typed) }, func(ctx context.Context, d *directory.Client) error {
 		pair, err := d.Add(ctx, r, c.Pair)
 		if err == nil {
 			fmt.Printf("%s is on pair %s.\n", r.Name, pair)
@@ -112,20 +168,10 @@ type accountPasswdCommand struct {
 }
 
 func (c accountPasswdCommand) Run() error {
-	stored, err := c.read()
+	_, stored, err := c.read()
 	if err != nil {
 		return err
 	}
-	return c.edit(func(path string) error { return auth.SetPassword(path, c.Name, stored) },
+	return c.edit("passwd", c.Name, func(s side) error { return s.SetPassword(c.Name, stored) },
 		func(ctx context.Context, d *directory.Client) error { return d.SetPassword(ctx, c.Name, stored) })
-}
-
-type accountRemoveCommand struct {
-	accountFlags
-	Name string `arg:"" help:"The account."`
-}
-
-func (c accountRemoveCommand) Run() error {
-	return c.edit(func(path string) error { return auth.Remove(path, c.Name) },
-		func(ctx context.Context, d *directory.Client) error { return d.Remove(ctx, c.Name) })
 }

@@ -10,6 +10,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/frontend/auth"
@@ -18,14 +19,18 @@ import (
 
 type accountListCommand struct {
 	accountFlags
-	Name string `arg:"" optional:"" help:"List only this account."`
-	Pair string `placeholder:"NAME" help:"In a fleet, list only this pair's."`
-	JSON bool   `name:"json" help:"Print a JSON object for each account."`
+	Name    string `arg:"" optional:"" help:"List only this account."`
+	Pair    string `placeholder:"NAME" help:"In a fleet, list only this pair's."`
+	Removed bool   `help:"List the removed accounts, with their keys."`
+	JSON    bool   `name:"json" help:"Print a JSON object for each account."`
 }
 
 func (c accountListCommand) Run() error {
 	out := bufio.NewWriter(os.Stdout)
-	err := c.edit(func(path string) error { return c.listFile(out, path) },
+	if c.Removed {
+		return errors.Join(c.listRemoved(out), out.Flush())
+	}
+	err := c.with(func(s side) error { return c.listFile(out, s.Accounts) },
 		func(ctx context.Context, d *directory.Client) error { return c.listFleet(ctx, out, d) })
 	return errors.Join(err, out.Flush())
 }
@@ -54,11 +59,7 @@ func (c accountListCommand) listFleet(ctx context.Context, out io.Writer, d *dir
 		}
 		return c.print(out, a.Record(), a.Pair)
 	}
-	pairs, err := d.Pairs(ctx)
-	if c.Pair != "" {
-		pairs = make([]directory.Pair, 1)
-		pairs[0], err = d.Pair(ctx, c.Pair)
-	}
+	pairs, err := c.pairs(ctx, d)
 	for _, p := range pairs {
 		if err != nil {
 			break
@@ -69,6 +70,48 @@ func (c accountListCommand) listFleet(ctx context.Context, out io.Writer, d *dir
 			}
 			return c.print(out, a.Record(), a.Pair)
 		})
+	}
+	return err
+}
+
+func (c accountListCommand) pairs(ctx context.Context, d *directory.Client) ([]directory.Pair, error) {
+	if c.Pair == "" {
+		return d.Pairs(ctx)
+	}
+	p, err := d.Pair(ctx, c.Pair)
+	return []directory.Pair{p}, err
+}
+
+func (c accountListCommand) listRemoved(out io.Writer) error {
+	var all []auth.Removed
+	err := c.with(func(s side) (err error) {
+		all, err = s.removed(c.Name)
+		return err
+	}, func(ctx context.Context, d *directory.Client) (err error) {
+		if c.Name != "" {
+			all, err = d.Removed(ctx, c.Name)
+			return err
+		}
+		pairs, err := c.pairs(ctx, d)
+		for i := 0; err == nil && i < len(pairs); i++ {
+			var more []auth.Removed
+			more, err = d.RemovedFrom(ctx, pairs[i].Name)
+			all = append(all, more...)
+		}
+		return err
+	})
+	for i := 0; err == nil && i < len(all); i++ {
+		r, state := all[i], "removed"
+		if r.Erased && r.Emptied {
+			state = "erased"
+		} else if r.Erased {
+			state = "erasing"
+		}
+		if c.JSON {
+			err = json.NewEncoder(out).Encode(map[string]any{"name": r.Name, "key": r.Key, "state": state, "at": r.At})
+		} else {
+			_, err = fmt.Fprintf(out, "%s  %s %s  key %s\n", r.Name, state, r.At.Format(time.RFC3339), r.Key)
+		}
 	}
 	return err
 }

@@ -25,8 +25,16 @@ func (c configCheckCommand) Run() error {
 	if c.File != "" {
 		c.Config = c.File
 	}
-	if _, err := c.server(); err != nil {
+	s, err := c.server()
+	if err != nil {
 		return err
+	}
+	unused, err := s.Unused()
+	if err != nil {
+		return err
+	}
+	for _, note := range unused {
+		fmt.Println(note)
 	}
 	fmt.Println(c.Config, "is good")
 	return nil

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/ops/maildir"
 	"twinbox.dev/twinbox/internal/support/amount"
 )
@@ -17,6 +18,7 @@ type exportCommand struct {
 	mailFlags
 	Account string `arg:"" help:"The account."`
 	Dir     string `arg:"" help:"The new folder to write to."`
+	Key     string `placeholder:"KEY" help:"Read the mail of an earlier owner of the name; see account list --removed."`
 	Pair    string `placeholder:"NAME" help:"Read what this pair of the fleet holds, though it doesn't own the account."`
 }
 
@@ -25,6 +27,11 @@ func (c exportCommand) Run() error {
 		key, err := c.keyOf(c.Account)
 		if err != nil {
 			return err
+		}
+		if c.Key != "" {
+			if key = c.Key; auth.NameOf(key) != auth.Canonical(c.Account) {
+				return fmt.Errorf("%s is no key of %s; see `twinbox account list --removed`", key, c.Account)
+			}
 		}
 		server, err := eitherSide(ctx, find, key, c.Pair)
 		if err != nil {

@@ -32,7 +32,7 @@ func (c initCommand) Run() error {
 	fmt.Printf(`Wrote the files of a new pair. Next:
   1. Copy the files in %s to /etc/twinbox on %s, and those in %s to %s.
   2. In each twinbox.toml, name a certificate under [tls] and your MTAs in lmtp.allow (docs/configuration.md).
-  3. On both, add accounts with "twinbox account add", and start the server (docs/runbook/deploy.md).
+  3. Start both servers, and add accounts on either with "twinbox account add" (docs/runbook/deploy.md).
 `, filepath.Join(c.Dir, "a"), c.HostA, filepath.Join(c.Dir, "b"), c.HostB)
 	return nil
 }
@@ -51,6 +51,6 @@ func writeSide(dir, side, own, peer string, key []byte) error {
 	return errors.Join(
 		os.WriteFile(filepath.Join(dir, "twinbox.toml"), c.Minimal(), 0o644),
 		os.WriteFile(filepath.Join(dir, c.Peer.KeyFile), key, 0o600),
-		os.WriteFile(filepath.Join(dir, c.Accounts), []byte("# Edit with `twinbox account`; keep it the same on both sides.\n"), 0o600),
+		os.WriteFile(filepath.Join(dir, c.Accounts), []byte("# `twinbox account` edits this on both sides. Make any edit by hand on both.\n"), 0o600),
 	)
 }

@@ -1,41 +1,49 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 
 	"twinbox.dev/twinbox/internal/fleet/directory"
-	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/fleet/transfer"
 )
 
 // keyOf returns the key under which the servers have the mail of a name.
-func (f configFlag) keyOf(name string) (string, error) {
+func (f adminFlags) keyOf(name string) (string, error) {
 	keys, err := f.keysOf([]string{name})
-	return keys[0], err
+	if err != nil {
+		return "", err
+	}
+	return keys[0], nil
 }
 
-// keysOf is keyOf for many names. One that is unknown gets its first key, and is left to the servers to refuse.
-func (f configFlag) keysOf(names []string) ([]string, error) {
-	keys := make([]string, len(names))
-	return keys, accountFlags{directoryFlags: directoryFlags{configFlag: f}}.edit(func(path string) error {
-		records, err := auth.List(path)
-		assigned := map[string]string{}
-		for _, r := range records {
-			assigned[r.Name] = r.AssignedKey
+// keysOf is keyOf for many names. Of a name that nobody has, it returns the last owner's key, or else the first
+// key, which the servers will refuse. It asks a server, as whoever has a token may not be able to read the accounts.
+func (f adminFlags) keysOf(names []string) (keys []string, err error) {
+	err = accountFlags{directoryFlags: directoryFlags{configFlag: f.configFlag}}.with(func(s side) error {
+		local, err := f.local()
+		if err != nil {
+			return err
 		}
-		for i, name := range names {
-			keys[i] = cmp.Or(assigned[auth.Canonical(name)], auth.Canonical(name))
+		own := transfer.Client(local.Client)
+		if keys, err = own.Keys(context.Background(), names); err == nil {
+			return nil
 		}
-		return err
+		peer := transfer.Client{Address: s.config.AdminAddresses()[s.config.Side().Peer()], Via: own.Via}
+		var peerErr error
+		if keys, peerErr = peer.Keys(context.Background(), names); peerErr == nil {
+			return nil
+		}
+		return errors.Join(err, peerErr)
 	}, func(ctx context.Context, d *directory.Client) error {
-		for i, name := range names {
-			a, err := d.Account(ctx, name)
-			if err != nil && !errors.Is(err, auth.ErrUnknown) {
+		for _, name := range names {
+			key, err := d.LastKey(ctx, name)
+			if err != nil {
 				return err
 			}
-			keys[i] = cmp.Or(a.AssignedKey, auth.Canonical(name))
+			keys = append(keys, key)
 		}
 		return nil
 	})
+	return keys, err
 }

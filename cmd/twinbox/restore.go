@@ -53,11 +53,11 @@ type restoreAccountCommand struct {
 }
 
 func (c restoreAccountCommand) Run() error {
-	key, err := c.keyOf(c.Account)
+	from, err := c.findBackup(c.Backup)
 	if err != nil {
 		return err
 	}
-	from, err := c.findBackup(c.Backup)
+	key, err := c.keyOf(c.Account)
 	if err != nil {
 		return err
 	}

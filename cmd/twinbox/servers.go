@@ -9,7 +9,6 @@ import (
 
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/fleet/transfer"
-	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/ops/admin"
 	"twinbox.dev/twinbox/internal/ops/status"
 	"twinbox.dev/twinbox/internal/support/trust"
@@ -50,11 +49,10 @@ func (m mailFlags) withServers(f func(context.Context, finder) error) error {
 	var channels sync.Map // by pair
 	return f(ctx, func(ctx context.Context, account, pair string) (none [2]transfer.Client, _ error) {
 		if pair == "" {
-			a, err := d.Account(ctx, auth.NameOf(account))
-			if err != nil {
+			var err error
+			if pair, err = d.PairOf(ctx, account); err != nil {
 				return none, err
 			}
-			pair = a.Pair
 		}
 		p, err := d.Pair(ctx, pair)
 		if err != nil {

@@ -38,6 +38,10 @@ func (s *Server) adminHandler(n *node.Node) http.Handler {
 	calls := new(transfer.Mux)
 	transfer.ServeMail(calls, n.Replica, s.accounts)
 	backup.Serve(calls, n)
+	if s.roster != nil {
+		transfer.ServeSync(calls, s.syncAccounts)
+		transfer.ServeKeys(calls, s.roster.LastKey)
+	}
 	mux := http.NewServeMux()
 	mux.Handle(transfer.Prefix, access.Need(access.Operator, calls))
 	if s.mover != nil {

@@ -11,9 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"twinbox.dev/twinbox/internal/core/protocol"
-	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/fleet/move"
-	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/server/node"
 	"twinbox.dev/twinbox/internal/support/sleep"
@@ -29,19 +27,6 @@ const (
 
 var errRefuted = errors.New("the directory, which was away at the start, has seen this disk hold more than it does now: " +
 	"start the server again, and it will rebuild from its peer")
-
-// openAccounts returns the account file or, in a fleet, the server's share of the directory.
-func (s *Server) openAccounts() (_ auth.Source, err error) {
-	if !s.config.InFleet() {
-		return auth.OpenFile(s.config.Accounts, s.log)
-	}
-	if s.directory, err = directory.Open(s.config.Directory); err != nil {
-		return nil, err
-	}
-	s.share = s.directory.Share(s.config.Pair, s.config.ShareFile(), s.log)
-	s.keyring = s.directory.Keyring("", s.identity, s.log)
-	return s.share, nil
-}
 
 func (s *Server) gate() replica.Gate {
 	if s.share == nil {

@@ -21,6 +21,7 @@ import (
 	"twinbox.dev/twinbox/internal/frontend/imap"
 	"twinbox.dev/twinbox/internal/frontend/listen"
 	"twinbox.dev/twinbox/internal/frontend/lmtp"
+	"twinbox.dev/twinbox/internal/frontend/roster"
 	"twinbox.dev/twinbox/internal/frontend/share"
 	"twinbox.dev/twinbox/internal/ops/backup"
 	"twinbox.dev/twinbox/internal/ops/status"
@@ -47,6 +48,9 @@ type Server struct {
 	accounts *auth.Accounts
 	monitor  *status.Monitor
 	tls      *tls.Config // nil without a certificate
+
+	roster       *roster.Roster              // nil in a fleet
+	syncAccounts func(context.Context) error // likewise
 
 	directory *directory.Client // nil for a lone pair, as are those below
 	share     *directory.Share
@@ -112,6 +116,7 @@ func (s *Server) Run(ctx context.Context) error {
 	defer s.watch(n)()
 
 	imapServer, lmtpServer := s.imapServer(n), s.lmtpServer(n)
+	defer s.followAccounts(n, imapServer)()
 	adminHandler := s.adminHandler(n)
 	adminOpen, closeAdmin := context.WithCancel(context.Background())
 	defer closeAdmin()
@@ -191,12 +196,12 @@ func (s *Server) lmtpServer(n *node.Node) *lmtp.Server {
 	if err != nil {
 		hostname = "localhost"
 	}
-	store, recipients := backend.Store(n), s.accounts
+	store, recipients := backend.Store(n), auth.Source(s.roster)
 	if s.mover != nil {
-		store, recipients = s.mover.Store(), auth.New(s.mover)
+		store, recipients = s.mover.Store(), s.mover
 	}
 	return lmtp.NewServer(lmtp.Options{
-		Store: store, Recipients: recipients, Hostname: hostname, TLS: s.tls, Log: s.log, Answered: s.monitor.Answered,
+		Store: store, Recipients: auth.New(recipients), Hostname: hostname, TLS: s.tls, Log: s.log, Answered: s.monitor.Answered,
 		MaxConnections: c.LMTP.MaxConnections, MaxRecipients: c.LMTP.MaxRecipients, MaxAccountMessages: c.MaxAccountMessages,
 		MaxMessageSize: int64(c.MaxMessageSize), IdleTimeout: c.LMTP.IdleTimeout.Duration,
 	})

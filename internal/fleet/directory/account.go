@@ -22,8 +22,10 @@ type Account struct {
 	Quota       int64    `json:"quota,omitempty"`
 	Messages    int64    `json:"message_quota,omitempty"`
 	Members     []string `json:"members,omitempty"`
-	// MemberPasswords repeats the members' own, since they may live on other pairs.
-	MemberPasswords map[string]string `json:"member_passwords,omitempty"`
+	Nets        []string `json:"allow_nets,omitempty"`
+	// These repeat the members' own, since they may live on other pairs.
+	MemberNets      map[string][]string `json:"member_nets,omitempty"`
+	MemberPasswords map[string]string   `json:"member_passwords,omitempty"`
 
 	Pair string `json:"pair"` // the one owner, to which routers send mail and clients
 	Move *Move  `json:"move,omitempty"`
@@ -46,13 +48,13 @@ func (a Account) pairs() []string {
 }
 
 func newAccount(r auth.Record, pair string) Account {
-	return Account{Name: r.Name, AssignedKey: r.AssignedKey, Password: r.Password, Quota: r.Quota, Messages: r.MessageQuota, Members: r.Members, Pair: pair}
+	return Account{Name: r.Name, AssignedKey: r.AssignedKey, Password: r.Password, Quota: r.Quota, Messages: r.MessageQuota, Members: r.Members, Nets: r.Nets, Pair: pair}
 }
 
 // Record returns the account as package auth knows it.
 func (a Account) Record() auth.Record {
 	return auth.Record{Account: auth.Account{Name: a.Name, Quota: a.Quota, MessageQuota: a.Messages, AssignedKey: a.AssignedKey},
-		Password: a.Password, Members: a.Members, MemberPasswords: a.MemberPasswords}
+		Password: a.Password, Members: a.Members, Nets: a.Nets, MemberPasswords: a.MemberPasswords, MemberNets: a.MemberNets}
 }
 
 func decodeAccount(name string, value []byte, revision int64) (Account, error) {
@@ -142,15 +144,21 @@ func (c *Client) Update(ctx context.Context, name string, change func(*Account) 
 		if err := change(&a); err != nil {
 			return a, err
 		}
-		if a.Revision, err = c.swap(ctx, a, before); !errors.Is(err, ErrConflict) {
+		if a.Revision, err = c.swap(ctx, a, before, writes{}); !errors.Is(err, ErrConflict) {
 			return a, err
 		}
 	}
 }
 
+// writes is part of a transaction.
+type writes struct {
+	conditions []etcd.Cmp
+	ops        []etcd.Op
+}
+
 // swap stores an account if its Revision is still the last. before are the pairs that had a part in it.
-func (c *Client) swap(ctx context.Context, a Account, before []string) (revision int64, err error) {
-	conditions, ops, after := []etcd.Cmp{unchanged(placeKey+a.Name, a.Revision)}, a.puts(), a.pairs()
+func (c *Client) swap(ctx context.Context, a Account, before []string, also writes) (revision int64, err error) {
+	conditions, ops, after := append(also.conditions, unchanged(placeKey+a.Name, a.Revision)), append(also.ops, a.puts()...), a.pairs()
 	for _, pair := range after {
 		conditions = append(conditions, present(pairKey+pair))
 	}
@@ -188,6 +196,7 @@ func (a Account) puts() []etcd.Op {
 }
 
 // Add adds an account to a pair or, if that is "", to the one with the fewest. It returns the pair.
+// A name that was removed gets a new key, and so none of the old mail.
 func (c *Client) Add(ctx context.Context, r auth.Record, pair string) (string, error) {
 	r, err := r.Checked()
 	if err != nil {
@@ -217,18 +226,44 @@ func (c *Client) Add(ctx context.Context, r auth.Record, pair string) (string, e
 		}
 		a.Pair = p.next()
 	}
-	if err := c.noteMembers(ctx, a); err != nil {
-		return "", err
-	}
-	if _, err := c.swap(ctx, a, nil); err != nil {
-		return "", err
-	}
-	if len(a.Members) > 0 {
-		if err := c.gatherPasswords(ctx, a.Name); err != nil {
+	for i, member := range a.Members {
+		if a.Members[i], err = c.keyFor(ctx, auth.NameOf(member)); err != nil {
 			return "", err
 		}
 	}
-	return a.Pair, c.spreadPassword(ctx, a.Name)
+	former, err := c.removals(ctx, a.Name)
+	if err != nil {
+		return "", err
+	}
+	if len(former) > 0 {
+		a.AssignedKey = auth.NextKey(a.Name, records(former))
+	}
+	return a.Pair, c.open(ctx, a, reuse(former))
+}
+
+// open stores an account that is new or restored, and lets it into its shared mailboxes, and its members into it.
+func (c *Client) open(ctx context.Context, a Account, also writes) error {
+	if err := c.noteMembers(ctx, a); err != nil {
+		return err
+	}
+	if _, err := c.swap(ctx, a, nil, also); err != nil {
+		return err
+	}
+	if len(a.Members) > 0 {
+		if err := c.gatherPasswords(ctx, a.Name); err != nil {
+			return err
+		}
+	}
+	return c.spreadPassword(ctx, a.Name)
+}
+
+// keyFor returns the key that a name has, or would get if it were added.
+func (c *Client) keyFor(ctx context.Context, name string) (string, error) {
+	if a, err := c.Account(ctx, name); !errors.Is(err, auth.ErrUnknown) {
+		return a.Key(), err
+	}
+	former, err := c.Removed(ctx, name)
+	return auth.NextKey(name, former), err
 }
 
 // SetPassword replaces an account's stored password.
@@ -239,28 +274,6 @@ func (c *Client) SetPassword(ctx context.Context, name, stored string) error {
 	})
 	if err != nil {
 		return err
-	}
-	return c.spreadPassword(ctx, a.Name)
-}
-
-// Remove ends an account's logins and deliveries. Its mail stays on its pair.
-func (c *Client) Remove(ctx context.Context, name string) error {
-	a, err := c.Account(ctx, name)
-	if errors.Is(err, auth.ErrUnknown) { // perhaps an earlier try broke off
-		return errors.Join(err, c.spreadPassword(ctx, auth.Canonical(name)))
-	} else if err != nil {
-		return err
-	}
-	if a.Move != nil {
-		return fmt.Errorf("%s is moving to pair %s; remove it when that has ended", a.Name, a.Move.To)
-	}
-	r, err := c.txn(ctx, []etcd.Cmp{unchanged(placeKey+a.Name, a.Revision)},
-		[]etcd.Op{etcd.OpPut(placeKey+a.Name, place{a.Pair, a.AssignedKey, true}.String()), etcd.OpDelete(shareOf(a.Pair) + a.Name)})
-	if err != nil {
-		return err
-	}
-	if !r.Succeeded {
-		return fmt.Errorf("%s: %w", a.Name, ErrConflict)
 	}
 	return c.spreadPassword(ctx, a.Name)
 }

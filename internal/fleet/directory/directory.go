@@ -30,6 +30,8 @@ const (
 	moveKey    = root + "move/"    // account -> nothing; the accounts that are moving
 	memberKey  = root + "member/"  // member, "*", shared mailbox -> nothing
 	publicKey  = root + "key/"     // pair, "/", side -> the public keys that it has announced, one to a line
+	removedKey = root + "removed/" // pair, "/", key -> removal; kept for good
+	formerKey  = root + "former/"  // name, " ", key -> the pair that has its removal
 	witnessKey = root + "witness/" // pair, "/", side -> what that side last said of its disk
 )
 

@@ -46,14 +46,17 @@ func (c *Client) spreadPassword(ctx context.Context, member string) error {
 
 func (c *Client) gatherPasswords(ctx context.Context, mailbox string) error {
 	_, err := c.Update(ctx, mailbox, func(a *Account) error {
-		a.MemberPasswords = map[string]string{}
+		a.MemberPasswords, a.MemberNets = map[string]string{}, map[string][]string{}
 		for _, key := range a.Members {
 			member, err := c.Account(ctx, auth.NameOf(key))
 			if err != nil && !errors.Is(err, auth.ErrUnknown) {
 				return err
 			}
-			if err == nil && member.Key() == key {
-				a.MemberPasswords[member.Name] = member.Password
+			if member.Key() != key { // removed, or a later owner of the name
+				member = Account{}
+			}
+			if a.MemberPasswords[auth.NameOf(key)] = member.Password; member.Nets != nil {
+				a.MemberNets[member.Name] = member.Nets
 			}
 		}
 		return nil

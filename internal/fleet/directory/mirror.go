@@ -121,6 +121,14 @@ func (m *mirror) wait(ctx context.Context, done func() bool) error {
 	}
 }
 
+func (m *mirror) beyond(ctx context.Context, after int64) (revision int64, err error) {
+	err = m.wait(ctx, func() bool {
+		revision = m.revision
+		return revision > after
+	})
+	return revision, err
+}
+
 // run follows the directory until ctx ends.
 func (m *mirror) run(ctx context.Context) {
 	var saving sync.WaitGroup

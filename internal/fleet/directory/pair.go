@@ -11,6 +11,7 @@ import (
 	etcd "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
+	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/server/config"
 )
 
@@ -82,6 +83,14 @@ func (c *Client) RemovePair(ctx context.Context, name string) error {
 	if _, err := c.Pair(ctx, name); err != nil {
 		return err
 	}
+	removed, err := c.RemovedFrom(ctx, name)
+	if err != nil {
+		return err
+	}
+	if i := slices.IndexFunc(removed, func(r auth.Removed) bool { return !r.Erased }); i >= 0 {
+		return fmt.Errorf("pair %s still holds the mail of removed accounts, such as %s; wait until that is erased, "+
+			"or see `twinbox account list --removed --pair %[1]s` and `twinbox account erase`", name, removed[i].Name)
+	}
 	r, err := c.txn(ctx, []etcd.Cmp{absent(shareOf(name)).WithPrefix()},
 		[]etcd.Op{etcd.OpDelete(pairKey + name), etcd.OpDelete(witnessKey+name+"/", etcd.WithPrefix()), etcd.OpDelete(publicKey+name+"/", etcd.WithPrefix())})
 	if err == nil && !r.Succeeded {
@@ -151,7 +160,7 @@ func decodePair(name string, value []byte) (p Pair, err error) {
 	return p, nil
 }
 
-func encode[T Pair | Account](record T) string {
+func encode[T Pair | Account | removal](record T) string {
 	text, _ := json.Marshal(record) // these hold nothing that it could refuse
 	return string(text)
 }

@@ -42,6 +42,20 @@ func (s *Share) WithKey(key string) (Account, bool) {
 	return a, found && a.Key() == key
 }
 
+// Current implements auth.Follower.
+func (s *Share) Current(name string) (auth.Record, error) {
+	a, found := s.Account(name)
+	if !found {
+		return auth.Record{}, auth.ErrUnknown
+	}
+	return a.Record(), nil
+}
+
+// Changed returns the copy's revision, once that is beyond after.
+func (s *Share) Changed(ctx context.Context, after int64) (int64, error) {
+	return s.copy.beyond(ctx, after)
+}
+
 // Wait returns when the copy on disk has the change of a revision, so that no restart
 // forgets it. The change must be of an account that is, or was until then, in this share.
 func (s *Share) Wait(ctx context.Context, revision int64) error {

@@ -49,9 +49,12 @@ func (s mail) receive(ctx context.Context, r Reader, bodies *Bodies, request any
 	return s.check(*account)
 }
 
+// readyPatience is how long a frozen server can keep a command from asking its peer.
+const readyPatience = 10 * time.Second
+
 // Ready returns nil if the server can show mail.
 func (c Client) Ready(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	ctx, cancel := context.WithTimeout(ctx, readyPatience)
 	defer cancel()
 	return c.Call(ctx, "ready", func(*Writer) error { return nil }, func(r Reader) error { return r.Read(nil, nil) })
 }

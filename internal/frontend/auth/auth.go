@@ -43,8 +43,12 @@ type Record struct {
 	Account
 	Password string   // as Dovecot stores it; "" if nobody can log in with this name
 	Members  []string // the keys of those who may open it with their own password
-	// MemberPasswords has those passwords by name, if the members may be unknown to the source.
+	Nets     []string // where logins may come from, as in allow_nets; nil is anywhere
+	// These have the members' passwords and networks by name, if the members may be unknown to the source.
 	MemberPasswords map[string]string
+	MemberNets      map[string][]string
+	// EarlierHash is how the same password was stored before. Sessions that it let in go on.
+	EarlierHash string
 }
 
 // Checked returns the record with its names canonical, or says which can't be an account's.
@@ -107,60 +111,44 @@ func (a *Accounts) Lookup(address string) (account Account, detail string, err e
 // Login checks a user's password and returns the account to open: the user's own, or
 // the shared mailbox named by authzid or by a user of the form shared*member.
 // It fails with ErrBusy or, after a delay, with ErrDenied. See throttle.go for the delays.
-func (a *Accounts) Login(ctx context.Context, remote net.Addr, user, authzid, password string) (Account, error) {
+func (a *Accounts) Login(ctx context.Context, remote net.Addr, user, authzid, password string) (Grant, error) {
 	if shared, member, ok := strings.Cut(user, "*"); ok && (authzid == "" || authzid == user) {
 		authzid, user = shared, member
 	}
 	try := a.throttle.enter(ctx, Origin(remote), Canonical(user))
 	if try == nil {
-		return Account{}, ErrBusy
+		return Grant{}, ErrBusy
 	}
 	// Counting the delays from here hides whether there was a hash to check.
 	start := time.Now()
-	account, err := a.login(ctx, try.doubt, user, authzid, password)
+	grant, err := a.login(ctx, try.doubt, remote, user, authzid, password)
 	denied := errors.Is(err, ErrDenied) || errors.Is(err, ErrUnknown)
 	if denied || err == nil {
 		a.throttle.judge(try, !denied)
 	}
 	if try.suspect && !sleep.For(ctx, suspectDelay-time.Since(start)) {
 		time.AfterFunc(suspectDelay-time.Since(start), func() { a.throttle.leave(try) }) // hanging up frees no place
-		return Account{}, ErrBusy
+		return Grant{}, ErrBusy
 	}
 	// Before the answer, or a guesser's next attempt would be the newest, and pass those who wait.
 	a.throttle.leave(try)
 	if denied {
 		sleep.For(ctx, failureDelay-time.Since(start))
-		return Account{}, ErrDenied
+		return Grant{}, ErrDenied
 	}
-	return account, err
+	return grant, err
 }
 
-func (a *Accounts) login(ctx context.Context, doubt int, user, authzid, password string) (Account, error) {
-	r, err := a.find(cmp.Or(authzid, user))
+func (a *Accounts) login(ctx context.Context, doubt int, remote net.Addr, user, authzid, password string) (Grant, error) {
+	user, from := Canonical(user), addressOf(remote)
+	account, holder, err := admit(a.find, cmp.Or(authzid, user), user, from)
 	if err != nil {
-		return Account{}, err
+		return Grant{}, err
 	}
-	stored := r.Password
-	if user = Canonical(user); user != r.Name {
-		if stored, err = a.memberPassword(r, user); err != nil {
-			return Account{}, err
-		}
+	if err := a.verifier.verify(ctx, doubt, holder.Password, password); err != nil {
+		return Grant{}, err
 	}
-	if err := a.verifier.verify(ctx, doubt, stored, password); err != nil {
-		return Account{}, err
-	}
-	return r.Account, nil
-}
-
-func (a *Accounts) memberPassword(shared Record, member string) (string, error) {
-	if shared.MemberPasswords != nil || len(shared.Members) == 0 {
-		return shared.MemberPasswords[member], nil // none matches ""
-	}
-	r, err := a.find(member)
-	if err == nil && !slices.Contains(shared.Members, r.Key()) {
-		return "", ErrDenied
-	}
-	return r.Password, err
+	return Grant{account, user, from, holder.Password}, nil
 }
 
 func (a *Accounts) find(name string) (Record, error) {

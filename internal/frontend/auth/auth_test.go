@@ -34,6 +34,13 @@ func open(t testing.TB, text string) (*Accounts, string) {
 	return New(f), path
 }
 
+func remove(path, name string) error {
+	return Edit(path, func(e *Editor) error {
+		e.Delete(name)
+		return nil
+	})
+}
+
 func TestDovecotsHashes(t *testing.T) {
 	// From `doveadm pw -s SCHEME`.
 	made := map[string]string{
@@ -97,7 +104,7 @@ func TestLogin(t *testing.T) {
 			{user: "nobody@x", password: "a"},
 		} {
 			got, err := accounts.Login(t.Context(), nil, c.user, c.authzid, c.password)
-			if got != c.want || (err == ErrDenied) != (c.want == Account{}) {
+			if got.Account != c.want || (err == ErrDenied) != (c.want == Account{}) {
 				t.Errorf("%+v: got %v, %v", c, got, err)
 			}
 		}
@@ -162,11 +169,19 @@ func TestFileIsFollowed(t *testing.T) {
 
 	write(t, path, ann+bob+cy)
 	expect("appended", "cy@x", nil)
-	if err := Remove(path, "Cy@x"); err != nil {
+	if err := remove(path, "Cy@x"); err != nil {
 		t.Fatal(err)
 	}
 	expect("removed", "nobody@x", ErrUnknown)
 	expect("removed", "cy@x", ErrUnknown)
+
+	if err := Add(path, Record{Account: Account{Name: "dee@x"}}); err != nil {
+		t.Fatal(err)
+	}
+	expect("added", "dee@x", nil)
+	os.Remove(path)
+	expect("missing before it had settled", "nobody@x", ErrBusy)
+	expect("missing before it had settled", "dee@x", nil)
 }
 
 func TestEdits(t *testing.T) {
@@ -180,10 +195,15 @@ func TestEdits(t *testing.T) {
 		})
 	}
 	adders.Wait()
-	if err := errors.Join(SetPassword(path, "ann@x", "{PLAIN}new"), Remove(path, "u0")); err != nil {
+	setPassword := func(e *Editor) error {
+		_, line := e.Find("ann@x")
+		e.Put(WithPassword(line, "{PLAIN}new"))
+		return nil
+	}
+	if err := errors.Join(Edit(path, setPassword), remove(path, "u0")); err != nil {
 		t.Fatal(err)
 	}
-	if Add(path, Record{Account: Account{Name: "u1"}}) == nil || Add(path, Record{Account: Account{Name: "a:b"}}) == nil || Remove(path, "u0") == nil {
+	if Add(path, Record{Account: Account{Name: "u1"}}) == nil || Add(path, Record{Account: Account{Name: "a:b"}}) == nil {
 		t.Error("a bad edit succeeded")
 	}
 	text, _ := os.ReadFile(path)

@@ -18,65 +18,31 @@ func List(path string) ([]Record, error) {
 		return nil, err
 	}
 	var records []Record
-	for line := range strings.Lines(v.text) {
-		if r, _, err := ParseLine(line); err == nil && IsAccountLine(line) {
-			records = append(records, r)
-		}
+	for r := range v.all {
+		records = append(records, r)
 	}
 	return records, nil
 }
 
-// Add adds accounts to a passwd-file, which it creates if need be.
-func Add(path string, records ...Record) error {
-	return edit(path, func(lines []string) ([]string, error) {
-		for _, r := range records {
-			r, err := r.Checked()
-			if err != nil {
-				return nil, err
-			}
-			if slices.ContainsFunc(lines, named(r.Name)) {
-				return nil, fmt.Errorf("%s is already in %s", r.Name, path)
-			}
-			lines = append(lines, formatLine(r))
-		}
-		return lines, nil
-	})
+// Editor changes a passwd-file, which no other editor touches meanwhile.
+type Editor struct {
+	path    string
+	info    os.FileInfo // nil if there is no file yet
+	lines   []string
+	changed bool
 }
 
-// SetPassword replaces an account's stored password, and keeps the rest of its line.
-func SetPassword(path, name, stored string) error {
-	return edit(path, func(lines []string) ([]string, error) {
-		i := slices.IndexFunc(lines, named(name))
-		if i < 0 {
-			return nil, fmt.Errorf("%s: %w in %s", name, ErrUnknown, path)
-		}
-		fields := strings.Split(strings.TrimSuffix(lines[i], "\n"), ":")
-		fields[passwordField] = stored
-		lines[i] = strings.Join(fields, ":") + "\n"
-		return lines, nil
-	})
-}
-
-// Remove takes an account out of a passwd-file.
-func Remove(path, name string) error {
-	return edit(path, func(lines []string) ([]string, error) {
-		if !slices.ContainsFunc(lines, named(name)) {
-			return nil, fmt.Errorf("%s: %w in %s", name, ErrUnknown, path)
-		}
-		return slices.DeleteFunc(lines, named(name)), nil
-	})
-}
-
-func named(name string) func(line string) bool {
-	name = Canonical(name)
-	return func(line string) bool { return IsAccountLine(line) && nameOf(line) == name }
-}
-
-// edit replaces the file in one step, so that a server never reads half of it.
-func edit(path string, change func(lines []string) ([]string, error)) error {
+// RealPath follows symbolic links, as edits do.
+func RealPath(path string) string {
 	if target, err := filepath.EvalSymlinks(path); err == nil {
-		path = target
+		return target
 	}
+	return path
+}
+
+// Edit calls change, and then saves the file, which it creates if need be.
+func Edit(path string, change func(*Editor) error) error {
+	path = RealPath(path)
 	// The lock is on the folder, because each edit makes a new file.
 	dir, err := os.Open(filepath.Dir(path))
 	if err != nil {
@@ -86,37 +52,113 @@ func edit(path string, change func(lines []string) ([]string, error)) error {
 	if err := syscall.Flock(int(dir.Fd()), syscall.LOCK_EX); err != nil {
 		return fmt.Errorf("locking %s: %w", dir.Name(), err)
 	}
-	text, old, err := readFile(path)
+	text, info, err := readFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	if text != "" && !strings.HasSuffix(text, "\n") {
 		text += "\n"
 	}
-	lines, err := change(slices.Collect(strings.Lines(text)))
-	if err != nil {
+	e := &Editor{path: path, info: info, lines: slices.Collect(strings.Lines(text))}
+	if err := change(e); err != nil {
 		return err
 	}
-	if err := replace(path, strings.Join(lines, ""), old); err != nil {
-		return fmt.Errorf("writing %s: %w", path, err)
-	}
-	return dir.Sync()
+	return e.Save()
 }
 
-// replace keeps the old file's owner and mode: root may edit what the server must read.
-func replace(path, text string, old os.FileInfo) error {
+// Exists reports whether there was a file.
+func (e *Editor) Exists() bool { return e.info != nil }
+
+// Find returns an account's line, or "". The record has only the name if the line is bad.
+func (e *Editor) Find(name string) (Record, string) {
+	i := slices.IndexFunc(e.lines, named(name))
+	if i < 0 {
+		return Record{}, ""
+	}
+	r, _, _ := ParseLine(e.lines[i])
+	r.Name = nameOf(e.lines[i])
+	return r, e.lines[i]
+}
+
+// Put stores a line in place of its account's, or else at the end.
+func (e *Editor) Put(line string) {
+	if i := slices.IndexFunc(e.lines, named(nameOf(line))); i < 0 {
+		e.lines, e.changed = append(e.lines, line), true
+	} else if e.lines[i] != line {
+		e.lines[i], e.changed = line, true
+	}
+}
+
+// Delete takes an account out.
+func (e *Editor) Delete(name string) {
+	before := len(e.lines)
+	e.lines = slices.DeleteFunc(e.lines, named(name))
+	e.changed = e.changed || len(e.lines) < before
+}
+
+// Save writes the changes so far.
+func (e *Editor) Save() error {
+	if !e.changed {
+		return nil
+	}
+	e.changed = false
+	return e.WriteLike(e.path, strings.Join(e.lines, ""))
+}
+
+// WriteLike is Replace, for a file that is to have the owner and mode of the passwd-file.
+func (e *Editor) WriteLike(path, text string) error { return Replace(path, text, e.info) }
+
+// Add adds accounts to a passwd-file.
+func Add(path string, records ...Record) error {
+	return Edit(path, func(e *Editor) error {
+		for _, r := range records {
+			r, err := r.Checked()
+			if err != nil {
+				return err
+			}
+			if _, line := e.Find(r.Name); line != "" {
+				return fmt.Errorf("%s is already in %s", r.Name, path)
+			}
+			e.Put(r.Line())
+		}
+		return nil
+	})
+}
+
+func named(name string) func(line string) bool {
+	name = Canonical(name)
+	return func(line string) bool { return IsAccountLine(line) && nameOf(line) == name }
+}
+
+// Replace writes a file in one step and durably, so that nobody reads half of it.
+// It takes the owner and mode from like, unless that is nil: root may edit what the server must read.
+func Replace(path, text string, like os.FileInfo) (err error) {
+	defer func() {
+		if err != nil {
+			err = fmt.Errorf("writing %s: %w", path, err)
+		}
+	}()
 	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path))
 	if err != nil {
 		return err
 	}
 	defer os.Remove(file.Name())
 	_, err = file.WriteString(text)
-	if old != nil {
-		owner := old.Sys().(*syscall.Stat_t)
-		err = errors.Join(err, file.Chown(int(owner.Uid), int(owner.Gid)), file.Chmod(old.Mode()))
+	if like != nil {
+		if owner := like.Sys().(*syscall.Stat_t); int(owner.Uid) != os.Geteuid() || int(owner.Gid) != os.Getegid() {
+			err = errors.Join(err, file.Chown(int(owner.Uid), int(owner.Gid)))
+		}
+		err = errors.Join(err, file.Chmod(like.Mode()))
 	}
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	return os.Rename(file.Name(), path)
+	if err := os.Rename(file.Name(), path); err != nil {
+		return err
+	}
+	dir, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
 }

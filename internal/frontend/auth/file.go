@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"log/slog"
 	"os"
 	"strings"
@@ -92,6 +93,42 @@ func (f *File) Find(name string) (Record, error) {
 	}
 }
 
+// Current implements Follower.
+func (f *File) Current(name string) (Record, error) {
+	s := f.state.Load()
+	r, found, ended := s.newest.find(name)
+	if !(found && ended) && !s.settled() {
+		r, found, _ = s.whole.find(name)
+	}
+	if !found {
+		return Record{}, ErrUnknown
+	}
+	return r, nil
+}
+
+// Contents is what a file held when it was looked at. Two that are equal give the same answers.
+type Contents struct {
+	lines   *table
+	settled bool
+}
+
+// Look reads the file if it has changed.
+func (f *File) Look() Contents {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	s := f.refresh()
+	return Contents{s.newest.table, s.settled()}
+}
+
+// Find returns an account by its canonical name.
+func (c Contents) Find(name string) (Record, bool) {
+	r, found, _ := c.lines.find(name)
+	return r, found
+}
+
+// All returns the accounts, each with its line.
+func (c Contents) All() iter.Seq2[Record, string] { return c.lines.all }
+
 func (s *fileState) settled() bool { return s.err == nil && !s.checked.Before(s.settles) }
 
 // refresh looks at the file, and reads it if it has changed. The caller holds mu.
@@ -101,6 +138,10 @@ func (f *File) refresh() *fileState {
 	if s.newest.outdated(f.path) {
 		v, err := readVersion(f.path)
 		s.settles = v.after(settle)
+		// A file that was renamed into place, and has left it again, never had the time to settle.
+		if last := s.newest; s.err == nil && !os.SameFile(last.info, s.whole.info) && !os.SameFile(last.info, v.info) {
+			s.whole = last
+		}
 		if err == nil && os.SameFile(v.info, s.whole.info) && len(v.text) < len(s.whole.text) {
 			switch {
 			case v.text == "", !strings.HasSuffix(v.text, "\n") && strings.HasSuffix(s.whole.text, "\n"):
@@ -111,6 +152,9 @@ func (f *File) refresh() *fileState {
 		}
 		if err != nil && (s.err == nil || s.err.Error() != err.Error()) {
 			f.log.Error("keeping the accounts read earlier, and deferring mail for unknown ones", "error", err)
+		}
+		if v.text == s.newest.text {
+			v.table = s.newest.table // so that Contents stay equal
 		}
 		s.newest, s.err = v, err
 	}

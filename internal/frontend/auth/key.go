@@ -3,6 +3,7 @@ package auth
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"strconv"
 	"strings"
 )
@@ -65,3 +66,13 @@ const (
 
 // ValidityOffset returns how far above its pair's first UIDVALIDITY those of an account begin.
 func ValidityOffset(key string) uint32 { return uint32(Generation(key)%validitySteps) * validityStep }
+
+// GenerationAbove returns the first generation after a key's whose UIDVALIDITYs begin above highest,
+// on a pair whose own begin at base. If there is no room for that they are at least others.
+func GenerationAbove(key string, highest, base uint32) int {
+	next, above := Generation(key)+1, int((max(highest, base)-base)/validityStep)+1
+	if above >= validitySteps || uint64(base)+uint64(above+1)*validityStep > math.MaxUint32 {
+		return next
+	}
+	return max(next, above)
+}

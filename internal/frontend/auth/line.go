@@ -19,6 +19,7 @@ const (
 	membersKey = "members"
 	noLoginKey = "nologin"
 	keyKey     = "key"
+	netsKey    = "allow_nets"
 )
 
 // IsAccountLine tells an account's line from a blank one or a comment.
@@ -61,6 +62,8 @@ func ParseLine(line string) (Record, string, error) {
 				return Record{}, "", err
 			}
 			r.AssignedKey = Canonical(value)
+		case netsKey:
+			r.Nets = strings.Split(value, ",")
 		case noLoginKey:
 			r.Password = ""
 		}
@@ -68,7 +71,21 @@ func ParseLine(line string) (Record, string, error) {
 	return r, rest, nil
 }
 
-func formatLine(r Record) string {
+// PasswordIn returns a line's password as it is written, even if it is locked.
+func PasswordIn(line string) string {
+	_, rest, _ := strings.Cut(strings.TrimRight(line, "\r\n"), ":")
+	stored, _, _ := strings.Cut(rest, ":")
+	return stored
+}
+
+// WithPassword returns a line with another stored password, and the rest as it was.
+func WithPassword(line, stored string) string {
+	name, rest, _ := strings.Cut(strings.TrimRight(line, "\r\n"), ":")
+	return name + ":" + stored + rest[len(PasswordIn(line)):] + "\n"
+}
+
+// Line returns the record as a line of a passwd-file.
+func (r Record) Line() string {
 	var extra []string
 	if r.MessageQuota > 0 {
 		extra = append(extra, fmt.Sprintf("%s=*:bytes=%d:messages=%d", quotaKey, r.Quota, r.MessageQuota))
@@ -77,6 +94,9 @@ func formatLine(r Record) string {
 	}
 	if len(r.Members) > 0 {
 		extra = append(extra, membersKey+"="+strings.Join(r.Members, ","))
+	}
+	if r.Nets != nil {
+		extra = append(extra, netsKey+"="+strings.Join(r.Nets, ","))
 	}
 	if r.Key() != r.Name {
 		extra = append(extra, keyKey+"="+r.Key())
@@ -98,6 +118,8 @@ func checkName(name string) error {
 	return nil
 }
 
+func isQuotaLimit(key string) bool { return key == "storage" || key == "bytes" || key == "messages" }
+
 // parseQuotaRule reads a rule such as *:storage=2G:messages=100000. A number without a unit
 // counts kilobytes after storage=, and bytes after bytes=. Other limits are passed over.
 func (a *Account) parseQuotaRule(rule string) error {
@@ -107,7 +129,7 @@ func (a *Account) parseQuotaRule(rule string) error {
 	}
 	for limit := range strings.SplitSeq(limits, ":") {
 		key, value, _ := strings.Cut(limit, "=")
-		if key != "storage" && key != "bytes" && key != "messages" {
+		if !isQuotaLimit(key) {
 			continue
 		}
 		digits := strings.TrimRightFunc(value, unicode.IsLetter)

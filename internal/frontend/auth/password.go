@@ -111,6 +111,12 @@ func Hash(schemeName, password string) (string, error) {
 	return prefix + data, err
 }
 
+// Matches reports whether a stored password is this one. It is for commands: logins go by a verifier.
+func Matches(stored, password string) bool {
+	h, err := parseHash(stored)
+	return err == nil && h.match(password)
+}
+
 func parsePlain(data string) (storedHash, error) {
 	return storedHash{match: func(password string) bool {
 		return subtle.ConstantTimeCompare([]byte(password), []byte(data)) == 1

@@ -50,6 +50,17 @@ func (t *table) slot(name string) *uint32 {
 	}
 }
 
+// all visits the lines that count, in their order.
+func (t *table) all(visit func(Record, string) bool) {
+	var offset uint32
+	for line := range strings.Lines(t.text) {
+		if r, _, err := ParseLine(line); err == nil && *t.slot(r.Name) == offset+1 && !visit(r, line) {
+			return
+		}
+		offset += uint32(len(line))
+	}
+}
+
 // find returns an account, and whether its line has its end.
 func (t *table) find(name string) (r Record, found, ended bool) {
 	slot := *t.slot(name)

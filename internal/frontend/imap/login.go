@@ -106,9 +106,9 @@ func (s *session) challenge(text, response string) (_ string, err error) {
 }
 
 func (s *session) login(user, authzid, password string) (code string, err error) {
-	var account auth.Account
+	var grant auth.Grant
 	s.watchingClient(func() {
-		account, err = s.srv.opts.Auth.Login(s.ending, s.conn.raw.RemoteAddr(), user, authzid, password)
+		grant, err = s.srv.opts.Auth.Login(s.ending, s.conn.raw.RemoteAddr(), user, authzid, password)
 	})
 	switch {
 	case errors.Is(err, auth.ErrDenied):
@@ -117,14 +117,22 @@ func (s *session) login(user, authzid, password string) (code string, err error)
 		return "", no("[AUTHENTICATIONFAILED] Authentication failed")
 	case err != nil:
 		return "", no("[UNAVAILABLE] The password can't be checked now; try again")
-	case !s.srv.admit(account.Name):
+	case !s.srv.admit(grant.Name):
 		return "", no("[LIMIT] The account has too many connections")
 	}
-	s.user, s.account = account, s.srv.opts.Store.Open(account.Key())
+	s.user, s.account = grant.Account, s.srv.opts.Store.Open(grant.Key())
+	s.grant.Store(&grant)
+	s.recheck() // the account may have changed while the password was checked
 	s.conn.loginBy = time.Time{}
 	s.recognised()
-	s.joinShare(account.Key())
+	s.joinShare(grant.Key())
 	return "CAPABILITY " + s.capabilities(), nil
+}
+
+func (s *session) recheck() {
+	if grant := s.grant.Load(); grant != nil && !s.srv.opts.Auth.Holds(*grant) {
+		s.end("The account or its password has changed; log in again")
+	}
 }
 
 // enable is ENABLE (RFC 5161).

@@ -25,18 +25,20 @@ func testLimits() imap.Limits { return imap.Limits{MessageSize: 1 << 20, Command
 // passwords lets anybody in with "secret", at once.
 type passwords struct{}
 
-func (passwords) Login(_ context.Context, _ net.Addr, user, authzid, password string) (auth.Account, error) {
+func (passwords) Holds(auth.Grant) bool { return true }
+
+func (passwords) Login(_ context.Context, _ net.Addr, user, authzid, password string) (auth.Grant, error) {
 	switch {
 	case password != "secret":
-		return auth.Account{}, auth.ErrDenied
+		return auth.Grant{}, auth.ErrDenied
 	case user == "busy":
-		return auth.Account{}, auth.ErrBusy
+		return auth.Grant{}, auth.ErrBusy
 	case user == "few":
-		return auth.Account{Name: user, MessageQuota: 200}, nil
+		return auth.Grant{Account: auth.Account{Name: user, MessageQuota: 200}}, nil
 	case user == "small":
-		return auth.Account{Name: user, Quota: 1024}, nil
+		return auth.Grant{Account: auth.Account{Name: user, Quota: 1024}}, nil
 	}
-	return auth.Account{Name: cmp.Or(authzid, user)}, nil
+	return auth.Grant{Account: auth.Account{Name: cmp.Or(authzid, user)}}, nil
 }
 
 // pair is an IMAP server on each side of a real pair.

@@ -9,8 +9,10 @@ import (
 	"context"
 	"crypto/tls"
 	"log/slog"
+	"maps"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -24,7 +26,9 @@ import (
 // Authenticator checks passwords. It fails with auth.ErrDenied if the credentials are
 // wrong; after any other error the client is told to try again.
 type Authenticator interface {
-	Login(ctx context.Context, remote net.Addr, user, authzid, password string) (auth.Account, error)
+	Login(ctx context.Context, remote net.Addr, user, authzid, password string) (auth.Grant, error)
+	// Holds reports whether the login would still succeed. It doesn't wait.
+	Holds(auth.Grant) bool
 }
 
 // Options configures a Server. Store and Auth are required.
@@ -168,6 +172,16 @@ func (srv *Server) forget(s *session) {
 		if srv.accounts[s.user.Name]--; srv.accounts[s.user.Name] == 0 {
 			delete(srv.accounts, s.user.Name)
 		}
+	}
+}
+
+// Recheck ends the sessions whose logins no longer hold. Call it after the accounts have changed.
+func (srv *Server) Recheck() {
+	srv.mu.Lock()
+	sessions := slices.Collect(maps.Keys(srv.sessions))
+	srv.mu.Unlock()
+	for _, s := range sessions {
+		s.recheck()
 	}
 }
 

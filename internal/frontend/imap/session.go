@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"runtime/debug"
+	"sync/atomic"
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
@@ -20,7 +21,7 @@ const (
 	maxBadCommands   = 100      // in a row
 )
 
-// session is one client. Only end and abort may be called from other goroutines.
+// session is one client. Only end, abort and recheck may be called from other goroutines.
 type session struct {
 	srv  *Server
 	conn *conn
@@ -35,6 +36,7 @@ type session struct {
 	allotment
 	recognised func() // takes it off the list of strangers
 
+	grant   atomic.Pointer[auth.Grant] // nil until logged in
 	user    auth.Account
 	account backend.Account // nil until logged in
 	view    *view           // nil unless a folder is selected

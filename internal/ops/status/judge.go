@@ -128,6 +128,9 @@ func (p *Pair) judgeSide(s Side) {
 	case s.Checking:
 		p.note(Warning, "side %s is still checking that it has all its mail", s.Side)
 	}
+	for _, t := range s.Accounts {
+		p.note(Warning, "side %s: %v", s.Side, t)
+	}
 	switch b := s.Backlog; {
 	case !s.Linked && b.Messages > 0 && b.Oldest > exposedAfter:
 		p.note(Critical, "side %s has the only copy of %s, for up to %v", s.Side, amount.Count(b.Messages, "message"), b.Oldest)

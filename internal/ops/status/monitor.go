@@ -26,6 +26,9 @@ const (
 
 // Monitor watches a running side. Asking it never touches the disk, which may be what is wrong.
 type Monitor struct {
+	// Accounts, if set before the monitor is first asked, says what is wrong with the accounts.
+	Accounts func() []auth.Trouble
+
 	node    *node.Node
 	version string
 	started time.Time
@@ -172,6 +175,9 @@ func (m *Monitor) Side(withHistory bool) Side {
 	}
 	if near := m.node.NearestLimit(); near.Share > 0 {
 		side.NearLimit = &NearLimit{min(1, near.Share), auth.NameOf(near.Account), near.Folder}
+	}
+	if m.Accounts != nil {
+		side.Accounts = m.Accounts()
 	}
 	if s.Trouble != nil {
 		side.Trouble = s.Trouble.Error()

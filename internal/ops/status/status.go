@@ -2,7 +2,11 @@
 // The JSON names are a contract; docs/monitoring.md lists them.
 package status
 
-import "time"
+import (
+	"time"
+
+	"twinbox.dev/twinbox/internal/frontend/auth"
+)
 
 // Seconds is a length of time.
 type Seconds float64
@@ -74,6 +78,8 @@ type Side struct {
 	Warnings []string `json:"warnings,omitempty"`
 	// Keys names the pair's key without giving it away. During a rotation it has the new one, and then the old.
 	Keys []string `json:"keys,omitempty"`
+
+	Accounts []auth.Trouble `json:"account_troubles"`
 
 	History []Sample `json:"history,omitempty"` // a second apart, oldest first
 }

@@ -1,8 +1,10 @@
 package replica
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -14,6 +16,7 @@ import (
 // hooks are set once the replica runs, by those who watch it.
 type hooks struct {
 	answer atomic.Pointer[peer.Answerer]
+	topics sync.Map // name -> peer.Answerer
 	lag    atomic.Pointer[func(time.Duration)]
 }
 
@@ -21,6 +24,9 @@ type hooks struct {
 func (r *Replica) AnswerWith(answer peer.Answerer) { r.hooks.answer.Store(&answer) }
 
 func (r *Replica) answer(ctx context.Context, request []byte) ([]byte, error) {
+	if rest, onTopic := bytes.CutPrefix(request, topicMark); onTopic {
+		return r.answerTopic(ctx, rest)
+	}
 	if answer := r.hooks.answer.Load(); answer != nil {
 		return (*answer)(ctx, request)
 	}

@@ -30,6 +30,7 @@ func (k *checker) all(c *Config) {
 	k.want(c.MaxMessageSize > 0 && c.MaxMessageSize < 2<<30, "max_message_size", "must be above 0 and below 2GiB")
 	k.want(c.MaxAccountMessages > 0, "max_account_messages", "must be above 0")
 	k.want(c.RetryWindow.Duration > 0, "retry_window", "must be above 0")
+	k.want(c.KeepRemoved.Duration > 0, "keep_removed", "must be above 0")
 	k.want(c.ScrubInterval.Duration > 0, "scrub_interval", "must be above 0")
 	k.want(c.DiskBudget >= 0, "disk_budget", "can't be negative")
 	k.want(c.LogFormat == "text" || c.LogFormat == "json", "log_format", `must be "text" or "json"`)

@@ -27,6 +27,7 @@ type Config struct {
 	MaxMessageSize     Size       `toml:"max_message_size"`
 	MaxAccountMessages int64      `toml:"max_account_messages"`
 	RetryWindow        Duration   `toml:"retry_window"`
+	KeepRemoved        Duration   `toml:"keep_removed"`
 	ScrubInterval      Duration   `toml:"scrub_interval"`
 	DiskBudget         Size       `toml:"disk_budget"`
 	LogLevel           slog.Level `toml:"log_level"`
@@ -105,6 +106,7 @@ func defaults() Config {
 		MaxMessageSize:     256 << 20,
 		MaxAccountMessages: 5_000_000,
 		RetryWindow:        Duration{7 * day},
+		KeepRemoved:        Duration{30 * day},
 		ScrubInterval:      Duration{7 * day},
 		LogFormat:          "text",
 		IMAP: IMAP{

@@ -17,6 +17,17 @@ func (c *Config) InFleet() bool { return len(c.Directory.Endpoints) > 0 }
 // it lies outside the data folder, so that restoring that doesn't roll it back.
 func (c *Config) ShareFile() string { return c.Witness + ".share" }
 
+// Unused returns a sentence for each key that is set, and has no effect.
+func (c *Config) Unused() (notes []string) {
+	d := c.Directory
+	for _, key := range [][2]string{{"pair", c.Pair}, {"directory.ca_file", d.CAFile}, {"directory.cert_file", d.CertFile}, {"directory.key_file", d.KeyFile}} {
+		if key[1] != "" && !c.InFleet() {
+			notes = append(notes, key[0]+" has no effect without directory.endpoints")
+		}
+	}
+	return notes
+}
+
 // PairNameRule says what IsPairName accepts.
 const PairNameRule = `has 1 to 63 small letters, digits, "." and "-", and doesn't begin with "-"`
 

@@ -23,8 +23,10 @@ func (anybody) Find(name string) (auth.Record, error) {
 	return auth.Record{Account: auth.Account{Name: name}}, nil
 }
 
-func (anybody) Login(_ context.Context, _ net.Addr, user, _, _ string) (auth.Account, error) {
-	return auth.Account{Name: user}, nil
+func (anybody) Holds(auth.Grant) bool { return true }
+
+func (anybody) Login(_ context.Context, _ net.Addr, user, _, _ string) (auth.Grant, error) {
+	return auth.Grant{Account: auth.Account{Name: user}}, nil
 }
 
 // client talks to one of a's front ends, for promises about whole commands.

@@ -91,6 +91,9 @@ func (n *Node) Recovering() bool { return n.store.Recovering() }
 // HasSetAside reports whether the damaged metadata is still in the data folder.
 func (n *Node) HasSetAside() bool { return n.store.HasSetAside() }
 
+// Collect has the space of bodies that no message needs given back soon, however little that may be.
+func (n *Node) Collect() { n.bodies.Freed(n.bodies.Stats().Bytes) }
+
 // Failed receives if the disk fails. The node then confirms nothing, and the process should exit.
 func (n *Node) Failed() <-chan error { return n.failed }
 

@@ -1,0 +1,86 @@
+package auth
+
+import (
+	"net"
+	"net/netip"
+	"slices"
+	"strings"
+)
+
+// Grant is the account that a login has opened, with what that login rested on.
+type Grant struct {
+	Account
+	user     string // canonical; of a shared mailbox, the member
+	from     netip.Addr
+	password string // as stored
+}
+
+// Follower is a Source whose accounts change while sessions are open.
+type Follower interface {
+	// Current is Find from what is known here and now. It doesn't wait, and goes by
+	// the last sure answer if there is no fresh one: a broken file must end no session.
+	Current(name string) (Record, error)
+}
+
+// Holds reports whether a login would still succeed: the account is there under the
+// same key, and the password, the membership and the allowed networks still let the user in.
+func (a *Accounts) Holds(g Grant) bool {
+	source, follows := a.source.(Follower)
+	if !follows {
+		return true
+	}
+	account, holder, err := admit(source.Current, g.Name, g.user, g.from)
+	return err == nil && account.Key() == g.Key() && holder.Password != "" &&
+		(holder.Password == g.password || holder.EarlierHash == g.password)
+}
+
+// admit checks all of a login but the password. It returns the account, and the
+// record whose password must be given: the account's own, or a member's.
+func admit(find func(name string) (Record, error), name, user string, from netip.Addr) (_ Account, holder Record, err error) {
+	r, err := find(name)
+	if holder = r; err == nil && user != r.Name {
+		holder, err = member(find, r, user)
+	}
+	if err == nil && !(r.allows(from) && holder.allows(from)) {
+		err = ErrDenied
+	}
+	return r.Account, holder, err
+}
+
+func member(find func(name string) (Record, error), shared Record, name string) (Record, error) {
+	if !slices.Contains(shared.MemberNames(), name) {
+		return Record{}, ErrDenied
+	}
+	if password, carried := shared.MemberPasswords[name]; carried {
+		return Record{Password: password, Nets: shared.MemberNets[name]}, nil
+	}
+	r, err := find(name)
+	if err == nil && !slices.Contains(shared.Members, r.Key()) {
+		return Record{}, ErrDenied // it was an earlier owner of the name who was the member
+	}
+	return r, err
+}
+
+// localNet stands for a client that has no address, as in Dovecot.
+const localNet = "local"
+
+// allows obeys allow_nets. An entry that can't be read lets nobody in.
+func (r Record) allows(from netip.Addr) bool {
+	return r.Nets == nil || slices.ContainsFunc(r.Nets, func(entry string) bool {
+		network, _ := parseNet(entry)
+		return network.Contains(from) || entry == localNet && !from.IsValid()
+	})
+}
+
+func parseNet(entry string) (netip.Prefix, error) {
+	if strings.Contains(entry, "/") {
+		return netip.ParsePrefix(entry)
+	}
+	ip, err := netip.ParseAddr(entry)
+	return netip.PrefixFrom(ip.Unmap(), ip.Unmap().BitLen()), err
+}
+
+func addressOf(remote net.Addr) netip.Addr {
+	tcp, _ := remote.(*net.TCPAddr)
+	return tcp.AddrPort().Addr().Unmap().WithZone("")
+}

@@ -1,0 +1,38 @@
+package auth
+
+import (
+	"errors"
+	"time"
+)
+
+// ErrNameInUse means that a removed account can't be restored.
+var ErrNameInUse = errors.New("the name belongs to another account now: remove that one first, or take the old mail out with `twinbox export --key`")
+
+// Removed is an account that a command has removed. Its mail is out of every client's reach, and
+// can be restored until it is erased. The record stays for good, so that its key is never used again.
+type Removed struct {
+	Name     string    `json:"name"`
+	Key      string    `json:"key"`
+	At       time.Time `json:"at"` // of the removal, or else of the latest erasure
+	Erased   bool      `json:"erased,omitempty"`
+	ErasedBy string    `json:"erased_by,omitempty"` // for the log
+	Reused   time.Time `json:"reused,omitzero"`     // when its name went to another account
+	Notes
+}
+
+// Notes is what the servers have found out about a removed account, and done.
+type Notes struct {
+	// Next is the first generation whose UIDVALIDITYs are above all that the account has had.
+	Next int `json:"next,omitempty"`
+	// Emptied says that both sides have deleted its mail.
+	Emptied bool `json:"emptied,omitempty"`
+}
+
+// NextKey returns the key for a new owner of a name, given all who had it before.
+func NextKey(name string, former []Removed) string {
+	generation := 0
+	for _, r := range former {
+		generation = max(generation, Generation(r.Key)+1, r.Next)
+	}
+	return KeyOf(name, generation)
+}

@@ -1,0 +1,33 @@
+package auth
+
+import (
+	"fmt"
+
+	"twinbox.dev/twinbox/internal/support/amount"
+)
+
+// Trouble is something that is wrong with some accounts, for status to show.
+type Trouble struct {
+	What     string `json:"what"` // and what to do
+	Accounts int    `json:"accounts"`
+	Example  string `json:"example,omitempty"` // the name of one
+}
+
+func (t Trouble) String() string {
+	switch {
+	case t.Accounts == 0:
+		return t.What
+	case t.Example == "":
+		return fmt.Sprintf("%s: %s", amount.Count(t.Accounts, "account"), t.What)
+	case t.Accounts == 1:
+		return fmt.Sprintf("%s: %s", t.Example, t.What)
+	}
+	return fmt.Sprintf("%s and %d more: %s", t.Example, t.Accounts-1, t.What)
+}
+
+// Count adds an account.
+func (t *Trouble) Count(name string) {
+	if t.Accounts++; t.Example == "" || name < t.Example {
+		t.Example = name
+	}
+}

@@ -1,0 +1,84 @@
+package auth
+
+import (
+	"fmt"
+	"strings"
+)
+
+// Unused returns a sentence for each kind of field in a passwd-file that has no effect, with the line that first has it.
+func Unused(path string) ([]string, error) {
+	v, err := readVersion(path)
+	if err != nil {
+		return nil, err
+	}
+	var kinds []string
+	lines, seen := map[string][]int{}, map[string]bool{}
+	number := 0
+	for line := range strings.Lines(v.text) {
+		if number++; !IsAccountLine(line) {
+			continue
+		}
+		unused := []string{"a second line for a name"}
+		if !seen[nameOf(line)] {
+			unused = v.unusedIn(line)
+		}
+		seen[nameOf(line)] = true
+		for _, kind := range unused {
+			if lines[kind] = append(lines[kind], number); len(lines[kind]) == 1 {
+				kinds = append(kinds, kind)
+			}
+		}
+	}
+	for i, kind := range kinds {
+		kinds[i] = fmt.Sprintf("%s, line %d: %s has no effect", path, lines[kind][0], kind)
+		if all := len(lines[kind]); all > 1 {
+			kinds[i] += fmt.Sprintf(" (%d times in all)", all)
+		}
+	}
+	return kinds, nil
+}
+
+func (t *table) unusedIn(line string) (unused []string) {
+	fields := strings.Split(strings.TrimRight(line, "\r\n"), ":")
+	for i, name := range []string{"uid", "gid", "gecos", "home", "shell"} {
+		if at := passwordField + 1 + i; at < len(fields) && fields[at] != "" {
+			unused = append(unused, "the field "+name)
+		}
+	}
+	r, extra, _ := ParseLine(line)
+	for pair := range strings.FieldsSeq(extra) {
+		switch key, value, _ := strings.Cut(pair, "="); key {
+		case membersKey, noLoginKey, keyKey, netsKey:
+		case quotaKey:
+			unused = append(unused, unusedInQuotaRule(value)...)
+		default:
+			unused = append(unused, "the field "+key)
+		}
+	}
+	for _, entry := range r.Nets {
+		if _, err := parseNet(entry); err != nil && entry != localNet {
+			unused = append(unused, fmt.Sprintf("%q in %s is no network, lets nobody in, and so", entry, netsKey))
+		}
+	}
+	for _, key := range r.Members {
+		if member, found, _ := t.find(NameOf(key)); !found {
+			unused = append(unused, fmt.Sprintf("the member %s, who has no line,", key))
+		} else if member.Key() != key {
+			unused = append(unused, fmt.Sprintf("the member %s, whose name now belongs to %s,", key, member.Key()))
+		}
+	}
+	return unused
+}
+
+func unusedInQuotaRule(rule string) (unused []string) {
+	limits, forAll := strings.CutPrefix(rule, "*:")
+	if !forAll {
+		return []string{"a " + quotaKey + " for one folder"}
+	}
+	for limit := range strings.SplitSeq(limits, ":") {
+		if key, _, _ := strings.Cut(limit, "="); !isQuotaLimit(key) {
+			unused = append(unused, fmt.Sprintf("%q in %s", key, quotaKey))
+		}
+	}
+	return unused
+}

@@ -1,0 +1,164 @@
+package roster
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"twinbox.dev/twinbox/internal/frontend/auth"
+)
+
+// The commands change one side's files, and need no server. Add and Remove may be repeated once on the
+// side that heard of them from its peer, as scripts run them on both sides in turn.
+
+// Add adds an account. password is the one that r has stored. A name whose line had only gone
+// missing gets its mail back, and a name that was removed gets a new key and no mail.
+func (f Files) Add(r auth.Record, password string) error {
+	r, err := r.Checked()
+	if err != nil {
+		return err
+	}
+	return f.edit(func(b book) error {
+		for i, member := range r.Members {
+			r.Members[i] = b.keyFor(auth.NameOf(member))
+		}
+		r.AssignedKey = b.keyFor(r.Name)
+		e := b.entryOf(r.Name, r.Key())
+		if old, line := b.Find(r.Name); line != "" && old.Key() == r.Key() {
+			if auth.Matches(old.Password, password) {
+				r.Password = old.Password
+			}
+			if e.Added && old.Line() == r.Line() && b.repeats(e) {
+				return nil
+			}
+			return fmt.Errorf("%s is already in %s", r.Name, f.Accounts)
+		}
+		b.Put(r.Line())
+		e = e.becomes(active)
+		e.Added, e.Began = true, cmp.Or(e.Began, e.At)
+		b.history[e.Key] = e
+		return nil
+	})
+}
+
+// SetPassword replaces an account's stored password, and keeps the rest of its line.
+func (f Files) SetPassword(name, stored string) error {
+	return f.edit(func(b book) error {
+		r, line := b.Find(name)
+		if line == "" || b.history[r.Key()].gone() {
+			return b.unknown(name)
+		}
+		b.Put(auth.WithPassword(line, stored))
+		b.history[r.Key()] = b.entryOf(r.Name, r.Key()).becomes(active)
+		return nil
+	})
+}
+
+// Remove retires an account, even if its line has gone missing.
+func (f Files) Remove(name string) error {
+	name = auth.Canonical(name)
+	return f.edit(func(b book) error {
+		r, line := b.Find(name)
+		key := b.owner(name)
+		switch {
+		case key != "":
+			e := b.entryOf(name, key).becomes(removed)
+			if r.Key() == key {
+				e.Line = line
+			}
+			b.history[key] = e
+			if err := b.record(); err != nil {
+				return err
+			}
+		case line != "": // an earlier try broke off, or the line was put back by hand
+		case !slices.ContainsFunc(b.history.byName()[name], b.repeats):
+			return b.unknown(name)
+		}
+		b.Delete(name)
+		return nil
+	})
+}
+
+// Restore gives a removed account its name, its line and its mail back.
+// It reports whether this side had the line; if not, the account has no password.
+func (f Files) Restore(r auth.Removed) (whole bool, err error) {
+	err = f.edit(func(b book) error {
+		e := b.history[r.Key]
+		if e.State != removed {
+			return fmt.Errorf("%s has just been restored or erased", r.Name)
+		} else if b.owner(r.Name) != "" {
+			return auth.ErrNameInUse
+		}
+		whole = e.Line != ""
+		b.Put(cmp.Or(e.Line, auth.Record{Account: auth.Account{Name: e.Name, AssignedKey: e.Key}}.Line()))
+		e = e.becomes(active)
+		e.Began = e.At
+		b.history[e.Key] = e
+		return nil
+	})
+	return whole, err
+}
+
+// Erase makes a removal final, unless the account has been restored or removed anew since r was read.
+func (f Files) Erase(r auth.Removed) error {
+	return f.amend(r, func(e entry) entry {
+		e = e.becomes(erased)
+		e.ErasedBy = r.ErasedBy
+		return e
+	})
+}
+
+func (f Files) amend(r auth.Removed, change func(entry) entry) error {
+	return f.edit(func(b book) error {
+		e := b.history[r.Key]
+		if !e.gone() || !e.At.Equal(r.At) {
+			return fmt.Errorf("the record of %s has just changed; try again", r.Name)
+		}
+		b.history[r.Key] = change(e)
+		return nil
+	})
+}
+
+// Removed returns the removed accounts, the latest last.
+func (f Files) Removed() ([]auth.Removed, error) {
+	h, err := f.history()
+	return h.removed(), err
+}
+
+// owner returns the key of the account that has a name, or "" if none has.
+func (b book) owner(name string) string {
+	if r, line := b.Find(name); line != "" && !b.history[r.Key()].gone() {
+		return r.Key()
+	}
+	for _, e := range b.history {
+		if e.Name == name && e.State == active {
+			return e.Key
+		}
+	}
+	known, _ := b.readNames() // only the server's user may be able to
+	for other, key := range known.all {
+		if other == name && !b.history[key].gone() {
+			return key
+		}
+	}
+	return ""
+}
+
+// keyFor returns the key that a name has, or would get if it were added.
+func (b book) keyFor(name string) string {
+	return cmp.Or(b.owner(name), auth.NextKey(name, removedAmong(b.history.byName()[name])))
+}
+
+// repeats reports whether a command was run on the peer and not yet here, and notes that now it has been.
+func (b book) repeats(e entry) bool {
+	heard := e.Heard
+	if heard {
+		e.Heard = false
+		b.history[e.Key] = e
+	}
+	return heard
+}
+
+func (b book) unknown(name string) error {
+	return fmt.Errorf("%s: %w in %s", name, auth.ErrUnknown, b.Accounts)
+}

@@ -1,0 +1,33 @@
+package roster
+
+import (
+	"encoding/json"
+
+	"github.com/cespare/xxhash/v2"
+
+	"twinbox.dev/twinbox/internal/frontend/auth"
+)
+
+// The sides compare their accounts by buckets of names, so that what crosses the link follows what differs.
+const buckets = 256
+
+func bucketOf(name string) int { return int(xxhash.Sum64String(name) % buckets) }
+
+// digests sums up the lines and the history of each bucket, in any order.
+type digests [buckets]uint64
+
+func (d *digests) add(name string, digest uint64) { d[bucketOf(name)] += digest }
+
+func (d *digests) total() (sum uint64) {
+	for _, digest := range d {
+		sum += digest
+	}
+	return sum
+}
+
+func digestOf(r auth.Record) uint64 { return xxhash.Sum64String(r.Line()) }
+
+func (e entry) digest() uint64 {
+	text, _ := json.Marshal(e.shared()) // an entry holds nothing that it could refuse
+	return xxhash.Sum64(text)
+}

@@ -1,0 +1,109 @@
+package roster
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"strings"
+
+	"twinbox.dev/twinbox/internal/frontend/auth"
+)
+
+// Files says where a side keeps its accounts. None of it is in the data folder, so no old disk rolls it back.
+type Files struct {
+	// Accounts is the passwd-file. The history lies beside it, where a command finds it with no server and no configuration.
+	Accounts string
+	// Memory begins the names of the files that only the server writes: its copy of the history, for
+	// when it may not write beside the accounts, and the names that it knows. A command can do without.
+	Memory string
+}
+
+func (f Files) historyPath() string     { return auth.RealPath(f.Accounts) + ".history" }
+func (f Files) historyCopyPath() string { return f.Memory + ".history" }
+func (f Files) namesPath() string       { return f.Memory + ".names" }
+
+// history returns all that this side has recorded. With an error, that is what could be read.
+func (f Files) history() (history, error) {
+	h, err := readHistory(f.historyPath())
+	if f.Memory != "" {
+		copied, _ := readHistory(f.historyCopyPath()) // the server repairs it from the other, or from its peer
+		h.take(copied)
+	}
+	return h, err
+}
+
+// book is a side's files, open for a change.
+type book struct {
+	*auth.Editor
+	Files
+	history history
+}
+
+// edit saves the lines before the history, unless change calls record earlier.
+// After a crash between the two, mail is deferred, and the same command finishes the work.
+func (f Files) edit(change func(book) error) error {
+	return auth.Edit(f.Accounts, func(e *auth.Editor) error {
+		h, err := f.history()
+		if err != nil {
+			return err
+		}
+		b := book{e, f, h}
+		if err := change(b); err != nil {
+			return err
+		}
+		if err := b.Save(); err != nil {
+			return err
+		}
+		return b.record()
+	})
+}
+
+func (b book) record() error {
+	text := b.history.String()
+	if old, _ := os.ReadFile(b.historyPath()); string(old) == text {
+		return nil
+	}
+	return b.WriteLike(b.historyPath(), text)
+}
+
+// entryOf returns the history's entry for an account, or a blank one.
+func (b book) entryOf(name, key string) entry {
+	e := b.history[key]
+	e.Name, e.Key = name, key
+	return e
+}
+
+// names is every name that either side has had, and that no command has removed. It stays text, since there
+// may be 400,000. Each has a line: the name, and after a space the key if one was assigned.
+type names string
+
+// compared begins the text once the peer's names are in it. No name begins with "#".
+const compared = "#compared\n"
+
+func (f Files) readNames() (names, error) {
+	if f.Memory == "" {
+		return "", nil
+	}
+	text, err := os.ReadFile(f.namesPath())
+	if errors.Is(err, fs.ErrNotExist) {
+		return "", nil
+	}
+	return names(text), err
+}
+
+// all visits each name with its key.
+func (n names) all(visit func(name, key string) bool) {
+	for line := range strings.Lines(strings.TrimPrefix(string(n), compared)) {
+		name, key, _ := strings.Cut(strings.TrimSuffix(line, "\n"), " ")
+		if !visit(name, auth.Account{Name: name, AssignedKey: key}.Key()) {
+			return
+		}
+	}
+}
+
+func writeName(to *strings.Builder, name, key string) {
+	if to.WriteString(name); key != name {
+		to.WriteString(" " + key)
+	}
+	to.WriteByte('\n')
+}

@@ -1,0 +1,166 @@
+package roster
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"twinbox.dev/twinbox/internal/frontend/auth"
+)
+
+// state is what the commands have made of an account.
+//
+//	active -> removed: account remove     removed -> active: account restore
+//	removed -> erased: account erase, or keep_removed has passed. That is final.
+type state string
+
+const (
+	active  state = "active"
+	removed state = "removed"
+	erased  state = "erased"
+)
+
+// entry is the latest command for a key.
+type entry struct {
+	Key      string    `json:"key"`
+	Name     string    `json:"name"`
+	State    state     `json:"state"`
+	Turn     int       `json:"turn,omitempty"` // counts removals and restores, so that no clock decides between them
+	At       time.Time `json:"at"`
+	Began    time.Time `json:"began,omitzero"`  // when a command last gave it the name
+	Added    bool      `json:"added,omitempty"` // the command was `account add`
+	ErasedBy string    `json:"erased_by,omitempty"`
+	auth.Notes
+
+	// The sides need not agree on these.
+	Line  string `json:"line,omitempty"`  // of a removed account, to restore
+	Heard bool   `json:"heard,omitempty"` // the command was run on the peer, and may be repeated here
+}
+
+func (e entry) gone() bool { return e.State == removed || e.State == erased }
+
+// compare orders two commands for a key.
+func (e entry) compare(o entry) int {
+	final := func(e entry) int {
+		if e.State == erased {
+			return 1
+		}
+		return 0
+	}
+	return cmp.Or(final(e)-final(o), e.Turn-o.Turn, e.At.Compare(o.At))
+}
+
+// merged is the same on both sides, whichever of the two each had.
+func (e entry) merged(o entry) entry {
+	if e.compare(o) < 0 {
+		e, o = o, e
+	}
+	if e.Turn != o.Turn {
+		return e
+	}
+	if e.Began.IsZero() || !o.Began.IsZero() && o.Began.Before(e.Began) {
+		e.Began = o.Began
+	}
+	e.Next, e.Emptied = max(e.Next, o.Next), e.Emptied || o.Emptied && e.compare(o) == 0
+	if e.State == removed {
+		e.Line = cmp.Or(e.Line, o.Line)
+	}
+	return e
+}
+
+// shared returns the part that the sides agree on.
+func (e entry) shared() entry {
+	e.Line, e.Heard = "", false
+	return e
+}
+
+// becomes returns the entry of a new command, which comes after e's whatever the clock says.
+func (e entry) becomes(s state) entry {
+	now := time.Now().UTC()
+	if !now.After(e.At) {
+		now = e.At.Add(1)
+	}
+	next := entry{Key: e.Key, Name: e.Name, State: s, Turn: e.Turn, At: now, Began: e.Began}
+	if s == erased {
+		next.Next = e.Next
+	} else if e.gone() != next.gone() {
+		next.Turn++
+	}
+	return next
+}
+
+// history has an entry for each key that a command has touched. Its file has a line of JSON for each.
+type history map[string]entry
+
+func readHistory(path string) (history, error) {
+	h := history{}
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return h, nil
+	}
+	for line := range strings.Lines(string(text)) {
+		var e entry
+		if json.Unmarshal([]byte(line), &e) != nil || e.Key == "" || e.State == "" {
+			err = fmt.Errorf("%s has a damaged line; delete the file while the server runs, and it will write it again", path)
+			continue
+		}
+		h[e.Key] = e
+	}
+	return h, err
+}
+
+func (h history) String() string {
+	var text strings.Builder
+	for _, key := range slices.Sorted(maps.Keys(h)) {
+		_ = json.NewEncoder(&text).Encode(h[key]) // an entry holds nothing that it could refuse
+	}
+	return text.String()
+}
+
+// take merges another history into h. Where both have the same command, h's own fields stand.
+func (h history) take(other history) {
+	for key, theirs := range other {
+		h[key] = h[key].merged(theirs)
+	}
+}
+
+// byName groups the entries, the oldest command first.
+func (h history) byName() map[string][]entry {
+	names := map[string][]entry{}
+	for _, e := range slices.SortedFunc(maps.Values(h), func(x, y entry) int { return x.At.Compare(y.At) }) {
+		names[e.Name] = append(names[e.Name], e)
+	}
+	return names
+}
+
+// removedAmong returns the removed accounts among the entries of one name.
+func removedAmong(owners []entry) (all []auth.Removed) {
+	for _, e := range owners {
+		if !e.gone() {
+			continue
+		}
+		r := auth.Removed{Name: e.Name, Key: e.Key, At: e.At, Erased: e.State == erased, ErasedBy: e.ErasedBy, Notes: e.Notes}
+		for _, later := range owners {
+			if later.Began.After(e.Began) && (r.Reused.IsZero() || later.Began.Before(r.Reused)) {
+				r.Reused = later.Began
+			}
+		}
+		all = append(all, r)
+	}
+	return all
+}
+
+func (h history) removed() (all []auth.Removed) {
+	for _, owners := range h.byName() {
+		all = append(all, removedAmong(owners)...)
+	}
+	slices.SortFunc(all, func(x, y auth.Removed) int { return x.At.Compare(y.At) })
+	return all
+}

@@ -1,0 +1,294 @@
+package roster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/replication/replica"
+)
+
+// Each side pulls from the other. A round is one short call unless something differs.
+const (
+	roundEvery     = 250 * time.Millisecond
+	bucketsPerCall = 16
+)
+
+const differing = "not the same in the two sides' account files (password, quota, members, allow_nets or key): " +
+	"run `twinbox account passwd`, or copy the right line to the other side"
+
+// Link is what a roster needs of its server.
+type Link struct {
+	Replica *replica.Replica
+	// Resumed reports whether the operator has said that the peer is gone, so that its names will never be heard.
+	Resumed func() bool
+	// Changed is called after each change of the accounts. It must not wait.
+	Changed func()
+}
+
+// peer is the part of a Roster that talks to the other side.
+type peer struct {
+	link    Link
+	ask     func(context.Context, question) (answer, error)
+	next    atomic.Pointer[round]
+	hurry   chan struct{}
+	started chan struct{} // closed once the peer has been heard, or has had its time
+	apart   atomic.Bool   // the last round found no link
+
+	between  atomic.Pointer[[]auth.Trouble]
+	settled  [2]uint64 // our total and the peer's, when a round last left nothing to do; only Run uses it
+	rehashed sync.Map  // a stored password -> the one that it replaced, where both sides had added the account
+}
+
+// round is one comparison with the peer. All who ask for it before it begins share it.
+type round struct {
+	done chan struct{}
+	err  error
+}
+
+func newRound() *round { return &round{done: make(chan struct{})} }
+
+type question struct {
+	Total   uint64 // of the asker's digests
+	Buckets []int  // to be listed
+}
+
+type answer struct {
+	Digests *digests `json:",omitempty"` // if the total differs
+	Lines   []listed `json:",omitempty"`
+	History history  `json:",omitempty"`
+}
+
+type listed struct {
+	Name, Key string
+	Digest    uint64
+	Line      string `json:",omitempty"` // if a command has touched it
+}
+
+// Connect comes before Run and any lookup.
+func (r *Roster) Connect(link Link) {
+	r.link, r.started = link, make(chan struct{})
+	r.ask = replica.Topic(link.Replica, "roster", r.answer)
+}
+
+// Run follows the files and the peer until ctx ends.
+func (r *Roster) Run(ctx context.Context) {
+	start := sync.OnceFunc(func() { close(r.started) })
+	defer start()
+	starting := time.AfterFunc(patience, start)
+	defer starting.Stop()
+	for began := time.Now(); ; {
+		this := r.next.Swap(newRound())
+		this.err = r.compare(ctx)
+		r.apart.Store(errors.Is(this.err, replica.ErrApart))
+		close(this.done)
+		pause := roundEvery
+		if this.err == nil {
+			start()
+		} else if time.Since(began) < patience {
+			pause /= 25 // logins are waiting for the link
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-r.hurry:
+		case <-time.After(pause):
+		}
+	}
+}
+
+// prompt returns a round that has not begun yet, and will at once.
+func (r *Roster) prompt() *round {
+	next := r.next.Load()
+	select {
+	case r.hurry <- struct{}{}:
+	default:
+	}
+	return next
+}
+
+// await reports whether we now know all that can be known: the peer has answered, or there is no link.
+func (r *Roster) await(round *round) bool {
+	select {
+	case <-round.done:
+		return round.err == nil || errors.Is(round.err, replica.ErrApart) || errors.As(round.err, new(notApplied))
+	case <-time.After(patience):
+		return false
+	}
+}
+
+// Sync returns once this side has read its files, and has taken over what commands have done on the other.
+func (r *Roster) Sync(ctx context.Context) error {
+	round := r.prompt()
+	select {
+	case <-round.done:
+		return round.err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (r *Roster) answer(_ context.Context, q question) (a answer, _ error) {
+	v := r.review()
+	if len(q.Buckets) > 0 {
+		return v.list(q.Buckets), nil
+	} else if q.Total != v.digests.total() {
+		a.Digests = &v.digests
+	}
+	return a, nil
+}
+
+func (v *view) list(wanted []int) answer {
+	a := answer{History: history{}}
+	for key, e := range v.history {
+		if slices.Contains(wanted, bucketOf(e.Name)) {
+			e.Heard = false
+			a.History[key] = e
+		}
+	}
+	for r, line := range v.contents.All() {
+		if !slices.Contains(wanted, bucketOf(r.Name)) {
+			continue
+		}
+		if v.history[r.Key()].State != active {
+			line = ""
+		}
+		a.Lines = append(a.Lines, listed{r.Name, r.Key(), digestOf(r), line})
+	}
+	return a
+}
+
+func (r *Roster) compare(ctx context.Context) error {
+	v := r.review()
+	summary, err := r.ask(ctx, question{Total: v.digests.total()})
+	switch {
+	case err != nil:
+		return err
+	case summary.Digests == nil:
+		if r.between.Store(nil); !v.compared {
+			r.reviewWith(&news{})
+		}
+		r.settled = [2]uint64{}
+		return nil
+	case r.settled == [2]uint64{v.digests.total(), summary.Digests.total()}:
+		return nil
+	}
+
+	var differ []int
+	for i, digest := range summary.Digests {
+		if digest != v.digests[i] {
+			differ = append(differ, i)
+		}
+	}
+	heard := news{map[string]listed{}, history{}}
+	for some := range slices.Chunk(differ, bucketsPerCall) {
+		a, err := r.ask(ctx, question{Buckets: some})
+		if err != nil {
+			return err
+		}
+		maps.Copy(heard.history, a.History)
+		for _, l := range a.Lines {
+			heard.lines[l.Name] = l
+		}
+	}
+	err = r.follow(v, heard.history, heard.lines)
+	// A removal counts even if our files can't be written. Other commands are tried again.
+	maps.DeleteFunc(heard.history, func(_ string, e entry) bool { return !e.gone() })
+	v = r.reviewWith(&heard)
+
+	troubles := v.differences(differ, heard.lines)
+	if err != nil {
+		troubles = append(troubles, auth.Trouble{What: err.Error()})
+	} else {
+		r.settled = [2]uint64{v.digests.total(), summary.Digests.total()}
+	}
+	r.between.Store(&troubles)
+	return err
+}
+
+// differences leaves out the lines that only one side has, as the other reports those.
+func (v *view) differences(buckets []int, theirs map[string]listed) []auth.Trouble {
+	t := auth.Trouble{What: differing}
+	for _, ours := range v.list(buckets).Lines {
+		if l, found := theirs[ours.Name]; found && l.Digest != ours.Digest {
+			t.Count(ours.Name)
+		}
+	}
+	if t.Accounts == 0 {
+		return nil
+	}
+	return []auth.Trouble{t}
+}
+
+type notApplied struct{ error }
+
+func (e notApplied) Error() string {
+	return "a command that was run on the peer can't be carried out, as the server must be able to write the account file and its folder: " + e.error.Error()
+}
+
+// follow carries out the peer's commands that we lack.
+func (r *Roster) follow(v *view, theirs history, lines map[string]listed) error {
+	entries := slices.Collect(maps.Values(theirs))
+	changes := func(e entry) bool { return v.history[e.Key].merged(e).shared() != v.history[e.Key].shared() }
+	if !slices.ContainsFunc(entries, changes) {
+		return nil
+	}
+	// Removals come first, since a name may have gone to another key.
+	slices.SortFunc(entries, func(x, y entry) int {
+		if x.gone() == y.gone() {
+			return x.At.Compare(y.At)
+		} else if x.gone() {
+			return -1
+		}
+		return 1
+	})
+	err := r.files.edit(func(b book) error {
+		if !b.Exists() {
+			return fmt.Errorf("%s: %w", b.Accounts, fs.ErrNotExist)
+		}
+		for _, e := range entries {
+			if b.history[e.Key].compare(e) < 0 {
+				e.Heard = true
+				e = r.carryOut(b, e, lines[e.Name])
+			}
+			b.history.take(history{e.Key: e})
+		}
+		return nil
+	})
+	if err != nil {
+		return notApplied{err}
+	}
+	return nil
+}
+
+// carryOut changes no more of a line than a command would have, as the rest may have been edited here.
+func (r *Roster) carryOut(b book, e entry, theirs listed) entry {
+	ours, line := b.Find(e.Name)
+	have := line != "" && ours.Key() == e.Key
+	switch {
+	case e.gone():
+		if have && e.State == removed {
+			e.Line = line
+		}
+		if have {
+			b.Delete(e.Name)
+		}
+	case theirs.Key != e.Key || theirs.Line == "": // the line has gone missing there since
+	case have:
+		// Two sides that were each given the account have salted its password differently.
+		if e.Added && b.history[e.Key].Added {
+			r.rehashed.Store(auth.PasswordIn(theirs.Line), ours.Password)
+		}
+		b.Put(auth.WithPassword(line, auth.PasswordIn(theirs.Line)))
+	case line == "" || b.history[ours.Key()].gone():
+		b.Put(auth.WithPassword(theirs.Line, auth.PasswordIn(theirs.Line))) // which ends it with a line break
+	}
+	return e
+}

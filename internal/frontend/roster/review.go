@@ -1,0 +1,185 @@
+package roster
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"twinbox.dev/twinbox/internal/frontend/auth"
+)
+
+// doubt is why a name's mail is deferred, in the words of status.
+type doubt string
+
+const (
+	missing doubt = "missing from this side's account file, so mail is deferred: put the line back, " +
+		"or run `twinbox account add` to keep the mail, or `twinbox account remove` to retire it"
+	revived doubt = "removed by a command, but in this side's account file, so mail is deferred: " +
+		"run `twinbox account restore` for the old owner, or `twinbox account add` for a new one"
+	rekeyed doubt = "in this side's account file with a key= that no command gave, so mail is deferred: put the line back as it was"
+)
+
+// view is what lookups go by. It is immutable once it is stored.
+type view struct {
+	history history
+	// The rest is missing until the first review.
+	reviewed time.Time
+	contents auth.Contents
+	removed  []auth.Removed
+	doubts   map[string]doubt
+	troubles []auth.Trouble
+	digests  digests
+	compared bool // the peer's names have been heard, at some time
+}
+
+// vouches reports whether a line is right, without a review of the file that it is in.
+func (v *view) vouches(r auth.Record) bool {
+	return v.objection(r) == "" && (r.Key() == r.Name || v.history[r.Key()].State == active)
+}
+
+// objection returns what speaks against a line.
+func (v *view) objection(r auth.Record) doubt {
+	switch e := v.history[r.Key()]; {
+	case e.gone():
+		return revived
+	case v.doubts[r.Name] == rekeyed && e.State != active:
+		return rekeyed
+	case e.Name != r.Name && (e.Name != "" || auth.NameOf(r.Key()) != r.Name): // another name's key
+		return rekeyed
+	}
+	return ""
+}
+
+// memory is what one review leaves for the next.
+type memory struct {
+	names   names       // as in their file
+	history os.FileInfo // of the file beside the accounts
+	unsaved bool
+}
+
+// news is what the peer has said.
+type news struct {
+	lines   map[string]listed
+	history history
+}
+
+// review returns a view of the files as they are now.
+func (r *Roster) review() *view { return r.reviewWith(nil) }
+
+func (r *Roster) reviewWith(heard *news) *view {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	last := r.view.Load()
+	info, _ := os.Stat(r.files.historyPath())
+	// What couldn't be saved is tried again, but not so often that a full disk keeps us busy.
+	retry := r.memory.unsaved && time.Since(last.reviewed) > time.Minute
+	if heard == nil && !retry && r.file.Look() == last.contents && sameVersion(info, r.memory.history) {
+		return last
+	}
+
+	recorded, damage := readHistory(r.files.historyPath())
+	// Commands write the line first, so the peer is never told of one without its line.
+	v := &view{history: maps.Clone(recorded), reviewed: time.Now(), contents: r.file.Look()}
+	v.history.take(last.history)
+	v.compared = heard != nil || strings.HasPrefix(string(r.memory.names), compared)
+	heard = cmp.Or(heard, new(news))
+	v.history.take(heard.history)
+	known := v.judge(r.memory.names, heard.lines)
+	v.troubles = troublesOf(v.doubts)
+
+	err := errors.Join(damage, r.remember(v.history, known))
+	if err == nil && !maps.Equal(recorded, v.history) { // somebody has deleted the file, or put an old one back
+		err = r.files.edit(func(book) error { return nil })
+	}
+	r.memory.history, r.memory.unsaved = info, err != nil
+	if err != nil {
+		r.log.Error("can't keep the record of the accounts", "error", err)
+		v.troubles = append(v.troubles, auth.Trouble{What: "the record of the accounts can't be kept: " + err.Error()})
+	}
+	r.view.Store(v)
+	r.link.Changed()
+	return v
+}
+
+func sameVersion(x, y os.FileInfo) bool {
+	if x == nil || y == nil {
+		return x == y
+	}
+	return os.SameFile(x, y) && x.Size() == y.Size() && x.ModTime().Equal(y.ModTime())
+}
+
+// judge holds the file against the history and the known names, and returns those as they now are.
+func (v *view) judge(known names, peers map[string]listed) names {
+	v.doubts, v.removed = map[string]doubt{}, v.history.removed()
+	unmatched := map[string]string{} // the names, with their keys, that the file doesn't have so
+	expect := func(name, key string) {
+		r, found := v.contents.Find(name)
+		if unmatched[name] != "" || v.history[key].gone() || found && (r.Key() == key || v.history[r.Key()].State == active) {
+			return
+		}
+		name = strings.Clone(name)
+		if unmatched[name], v.doubts[name] = key, missing; found {
+			v.doubts[name] = rekeyed
+		}
+	}
+	for _, e := range v.history {
+		v.digests.add(e.Name, e.digest())
+		expect(e.Name, e.Key)
+	}
+	for name, key := range known.all {
+		expect(name, key)
+	}
+	for name, l := range peers {
+		if r, found := v.contents.Find(name); !found || v.history[r.Key()].gone() {
+			expect(name, l.Key)
+		}
+	}
+
+	var text strings.Builder
+	if text.Grow(len(known)); v.compared {
+		text.WriteString(compared)
+	}
+	for r := range v.contents.All() {
+		v.digests.add(r.Name, digestOf(r))
+		if objection := v.objection(r); objection != "" {
+			v.doubts[strings.Clone(r.Name)] = objection
+		} else {
+			writeName(&text, r.Name, r.Key())
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(unmatched)) {
+		writeName(&text, name, unmatched[name])
+	}
+	return names(text.String())
+}
+
+func troublesOf(doubts map[string]doubt) (troubles []auth.Trouble) {
+	for _, why := range []doubt{missing, revived, rekeyed} {
+		t := auth.Trouble{What: string(why)}
+		for name, doubt := range doubts {
+			if doubt == why {
+				t.Count(name)
+			}
+		}
+		if t.Accounts > 0 {
+			troubles = append(troubles, t)
+		}
+	}
+	return troubles
+}
+
+// remember writes the server's own files, where they have changed.
+func (r *Roster) remember(h history, known names) (err error) {
+	if known != r.memory.names || r.memory.unsaved {
+		r.memory.names = known
+		err = auth.Replace(r.files.namesPath(), string(known), nil)
+	}
+	if old, _ := os.ReadFile(r.files.historyCopyPath()); string(old) != h.String() {
+		err = errors.Join(err, auth.Replace(r.files.historyCopyPath(), h.String(), nil))
+	}
+	return err
+}

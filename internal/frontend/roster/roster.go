@@ -1,0 +1,146 @@
+// Package roster keeps the accounts of a lone pair, whose sides each have a passwd-file that anything may edit.
+//
+// A file says who may log in, but its silence proves nothing. So a side also keeps the history of
+// what commands have done to each key, which the sides merge, and every name that either has had.
+// Only the history removes an account. Where a file disagrees with those two, the name's
+// mail is deferred, its logins are refused, and status says so.
+package roster
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"twinbox.dev/twinbox/internal/frontend/auth"
+)
+
+// patience is how long a lookup waits for word from the peer.
+const patience = time.Second
+
+// Roster is a running side's accounts. It implements auth.Source and auth.Follower, and needs Run.
+type Roster struct {
+	files Files
+	file  *auth.File
+	log   *slog.Logger
+
+	view atomic.Pointer[view]
+
+	mu     sync.Mutex // for making the next view
+	memory memory
+
+	peer
+}
+
+// Open reads a side's files, and writes nothing.
+func Open(f Files, log *slog.Logger) (*Roster, error) {
+	file, err := auth.OpenFile(f.Accounts, log)
+	if err != nil {
+		return nil, err
+	}
+	r := &Roster{files: f, file: file, log: log}
+	if r.memory.names, err = f.readNames(); err != nil {
+		return nil, err
+	}
+	h, _ := f.history() // the first review reports any damage
+	r.view.Store(&view{history: h})
+	r.next.Store(newRound())
+	r.hurry = make(chan struct{}, 1)
+	return r, nil
+}
+
+// Find implements auth.Source. Only a name that is in doubt, or seems unknown, waits for the peer.
+func (r *Roster) Find(name string) (auth.Record, error) {
+	record, err := r.file.Find(name)
+	if v := r.view.Load(); err == nil && v.vouches(record) {
+		return record, nil
+	} else if errors.Is(err, auth.ErrBusy) {
+		return record, err
+	}
+	// The line, or the command that explains it, may be a moment old on either side.
+	heard := r.await(r.prompt())
+	record, err = r.file.Find(name)
+	switch v := r.view.Load(); {
+	case v.reviewed.IsZero():
+	case err == nil && v.objection(record) == "":
+		return record, nil
+	case errors.Is(err, auth.ErrUnknown) && v.doubts[name] == "" && heard && (v.compared || r.link.Resumed()):
+		return auth.Record{}, auth.ErrUnknown
+	}
+	return auth.Record{}, auth.ErrBusy
+}
+
+// Current implements auth.Follower.
+func (r *Roster) Current(name string) (auth.Record, error) {
+	record, err := r.file.Current(name)
+	if err == nil && r.view.Load().history[record.Key()].gone() {
+		return auth.Record{}, auth.ErrUnknown
+	}
+	if earlier, found := r.rehashed.Load(record.Password); found {
+		record.EarlierHash = earlier.(string)
+	}
+	return record, err
+}
+
+// ForLogins returns the source for IMAP. A side that has just started or linked
+// first asks its peer, which may have removed the account or changed its password.
+func (r *Roster) ForLogins() auth.Source { return logins{r} }
+
+type logins struct{ *Roster }
+
+func (l logins) Find(name string) (auth.Record, error) {
+	select {
+	case <-l.started:
+		if l.apart.Load() {
+			l.await(l.prompt())
+		}
+	default:
+		<-l.started
+	}
+	return l.Roster.Find(name)
+}
+
+// LastKey returns the key of a name's owner, or of its last one. A name that never had one gets its first key.
+func (r *Roster) LastKey(name string) string {
+	v := r.review()
+	if record, err := r.Current(name); err == nil {
+		return record.Key()
+	}
+	last := entry{Key: name}
+	for _, e := range v.history {
+		if e.Name == name && (e.State == active || last.State != active && e.At.After(last.At)) {
+			last = e
+		}
+	}
+	return last.Key
+}
+
+// Removed returns the removed accounts. The caller must not change them.
+func (r *Roster) Removed() []auth.Removed { return r.view.Load().removed }
+
+// Erase is that of Files, for the server.
+func (r *Roster) Erase(_ context.Context, account auth.Removed) error {
+	defer r.review()
+	return r.files.Erase(account)
+}
+
+// Note stores the Notes of a removed account.
+func (r *Roster) Note(_ context.Context, account auth.Removed) error {
+	defer r.review()
+	return r.files.amend(account, func(e entry) entry {
+		e.Notes = account.Notes
+		return e
+	})
+}
+
+// Troubles returns what is wrong with the accounts. It doesn't touch the disk.
+func (r *Roster) Troubles() []auth.Trouble {
+	troubles := slices.Clone(r.view.Load().troubles)
+	if between := r.between.Load(); between != nil {
+		return append(troubles, *between...)
+	}
+	return troubles
+}

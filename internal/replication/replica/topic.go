@@ -1,0 +1,49 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"twinbox.dev/twinbox/internal/replication/peer"
+)
+
+// A request on a topic is this mark, the topic's name, the mark again, and JSON. No other request begins so.
+var topicMark = []byte{0}
+
+// Topic lets a part of the server talk to the same part of its peer, over the link. It has answer
+// reply to the peer, and returns how to ask. Asking fails with ErrApart while there is no link.
+func Topic[Q, A any](r *Replica, name string, answer func(context.Context, Q) (A, error)) (ask func(context.Context, Q) (A, error)) {
+	r.hooks.topics.Store(name, peer.Answerer(func(ctx context.Context, request []byte) ([]byte, error) {
+		var q Q
+		if err := json.Unmarshal(request, &q); err != nil {
+			return nil, err
+		}
+		a, err := answer(ctx, q)
+		if err != nil {
+			return nil, err
+		}
+		return json.Marshal(a)
+	}))
+	return func(ctx context.Context, q Q) (a A, err error) {
+		request, err := json.Marshal(q)
+		if err != nil {
+			return a, err
+		}
+		reply, err := r.AskPeer(ctx, slices.Concat(topicMark, []byte(name), topicMark, request))
+		if err == nil {
+			err = json.Unmarshal(reply, &a)
+		}
+		return a, err
+	}
+}
+
+func (r *Replica) answerTopic(ctx context.Context, request []byte) ([]byte, error) {
+	name, request, _ := bytes.Cut(request, topicMark)
+	if answer, found := r.hooks.topics.Load(string(name)); found {
+		return answer.(peer.Answerer)(ctx, request)
+	}
+	return nil, fmt.Errorf("the peer is still starting, or its release knows nothing of %s", name)
+}

@@ -1,0 +1,122 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"time"
+
+	"twinbox.dev/twinbox/internal/fleet/directory"
+	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/frontend/imap"
+	"twinbox.dev/twinbox/internal/frontend/roster"
+	"twinbox.dev/twinbox/internal/ops/removal"
+	"twinbox.dev/twinbox/internal/replication/replica"
+	"twinbox.dev/twinbox/internal/server/config"
+	"twinbox.dev/twinbox/internal/server/node"
+	"twinbox.dev/twinbox/internal/support/sleep"
+)
+
+// AccountFiles returns where a side of a lone pair keeps its accounts.
+func AccountFiles(c *config.Config) roster.Files {
+	return roster.Files{Accounts: c.Accounts, Memory: c.Witness}
+}
+
+// openAccounts returns the source for logins: the roster or, in a fleet, the server's share of the directory.
+func (s *Server) openAccounts() (_ auth.Source, err error) {
+	if !s.config.InFleet() {
+		if s.roster, err = roster.Open(AccountFiles(s.config), s.log); err != nil {
+			return nil, err
+		}
+		return s.roster.ForLogins(), nil
+	}
+	if s.directory, err = directory.Open(s.config.Directory); err != nil {
+		return nil, err
+	}
+	s.share = s.directory.Share(s.config.Pair, s.config.ShareFile(), s.log)
+	s.keyring = s.directory.Keyring("", s.identity, s.log)
+	return s.share, nil
+}
+
+// Unused returns a sentence for each thing in the configuration and the account file that has no effect.
+func (s *Server) Unused() ([]string, error) {
+	if s.config.InFleet() {
+		return s.config.Unused(), nil
+	}
+	fields, err := auth.Unused(s.config.Accounts)
+	return append(s.config.Unused(), fields...), err
+}
+
+// bell tells one goroutine that something has changed, however often it has.
+type bell chan struct{}
+
+func (b bell) ring() {
+	select {
+	case b <- struct{}{}:
+	default:
+	}
+}
+
+// followAccounts keeps the accounts up to date, ends the sessions that a change has
+// shut out, and looks after the mail of removed accounts, until stop is called.
+func (s *Server) followAccounts(n *node.Node, sessions *imap.Server) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var work sync.WaitGroup
+	var keeper *removal.Keeper
+	changed, removed := make(bell, 1), make(bell, 1)
+	if s.roster != nil {
+		s.roster.Connect(roster.Link{Replica: n.Replica, Resumed: func() bool { return n.Disk().Resumed }, Changed: changed.ring})
+		keeper = removal.NewKeeper(n, s.roster, s.config.KeepRemoved.Duration, s.log)
+		s.monitor.Accounts = func() []auth.Trouble { return append(s.roster.Troubles(), keeper.Troubles()...) }
+		s.syncAccounts = s.bothSidesFollow(n, sessions, keeper)
+		work.Go(func() { s.roster.Run(ctx) })
+	} else {
+		removals := s.directory.Removals(s.config.Pair)
+		keeper = removal.NewKeeper(n, removals, s.config.KeepRemoved.Duration, s.log)
+		s.monitor.Accounts = keeper.Troubles
+		work.Go(func() { removals.Run(ctx, removed.ring) })
+		work.Go(func() {
+			for revision, err := s.share.Changed(ctx, 0); err == nil; revision, err = s.share.Changed(ctx, revision) {
+				changed.ring()
+			}
+		})
+	}
+	work.Go(func() { keeper.Run(ctx, removed) })
+	work.Go(func() { recheck(ctx, sessions, changed) })
+	return func() {
+		cancel()
+		work.Wait()
+	}
+}
+
+// recheck rests for longer than it works, as an import or a rebalance changes the accounts without pause.
+func recheck(ctx context.Context, sessions *imap.Server, changed bell) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-changed:
+		}
+		began := time.Now()
+		sessions.Recheck()
+		sleep.For(ctx, 4*time.Since(began))
+	}
+}
+
+// bothSidesFollow returns what a command calls, so that it ends only when all that would follow by itself has happened.
+func (s *Server) bothSidesFollow(n *node.Node, sessions *imap.Server, keeper *removal.Keeper) func(context.Context) error {
+	follow := func(ctx context.Context, _ struct{}) (struct{}, error) {
+		err := s.roster.Sync(ctx)
+		sessions.Recheck()
+		_ = keeper.Pass(ctx) // its own next pass logs any trouble
+		return struct{}{}, err
+	}
+	peerFollows := replica.Topic(n.Replica, "accounts", follow)
+	return func(ctx context.Context) error {
+		// Either side may be a removed account's home, and note something that the other must then hear.
+		_, first := peerFollows(ctx, struct{}{})
+		_, _ = follow(ctx, struct{}{}) // status shows any trouble of ours
+		_, last := peerFollows(ctx, struct{}{})
+		return cmp.Or(first, last)
+	}
+}
