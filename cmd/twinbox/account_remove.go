@@ -101,7 +101,7 @@ func (c accountRestoreCommand) Run() error {
 		if err != nil {
 			return err
 		}
-		return d.Restore(ctx, r)
+		return d.Restore(ctx, r, agent())
 	})
 }
 

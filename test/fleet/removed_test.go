@@ -2,6 +2,7 @@ package fleet_test
 
 import (
 	"errors"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -77,6 +78,11 @@ func TestARemovedAccountIsRestoredErasedAndSucceeded(t *testing.T) {
 	twinbox("", "account erase "+user)
 	if out, err := export(); err == nil {
 		t.Errorf("exporting erased mail: %s", out)
+	}
+	for _, action := range []string{`"account restore"`, "erase"} {
+		if !regexp.MustCompile(`msg=audit action=` + action + ` account=` + user + `.* by="twinbox, run by`).MatchString(p.A.Log() + p.B.Log()) {
+			t.Errorf("the audit log doesn't say who ran %s", action)
+		}
 	}
 	must.Succeed(t, holds(other.B, user, "new", 2))
 	twinbox("", "pair remove "+fleet.PairName(0))

@@ -30,6 +30,8 @@ type Account struct {
 	Pair string `json:"pair"` // the one owner, to which routers send mail and clients
 	Move *Move  `json:"move,omitempty"`
 
+	RestoredBy string `json:"restored_by,omitempty"` // if it was ever removed
+
 	// Revision is that of the record's last change. It is 0 in a server's Share.
 	Revision int64 `json:"-"`
 }

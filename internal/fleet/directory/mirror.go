@@ -38,7 +38,8 @@ type mirror struct {
 	path      string        // "" for no file
 	savePause time.Duration // between two writes of the file
 	log       *slog.Logger
-	named     func(name string) // hears of every name in the copy, under the lock
+	named     func(name string)        // hears of every name in the copy, under the lock
+	added     func(name, value string) // if set, hears of each that the directory adds while we follow it, under the lock
 	asking    chan struct{}
 	unsaved   chan struct{} // holds a token while the file is behind
 
@@ -236,6 +237,9 @@ func (m *mirror) apply(r *etcdserverpb.WatchResponse) {
 		} else {
 			m.entries[name] = string(e.Kv.Value)
 			m.named(name)
+			if m.added != nil && e.Kv.Version == 1 {
+				m.added(name, m.entries[name])
+			}
 		}
 		m.revision = e.Kv.ModRevision
 	}

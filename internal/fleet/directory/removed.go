@@ -142,8 +142,8 @@ func reuse(former []removal) (w writes) {
 	return w
 }
 
-// Restore gives a removed account its name and its mail back.
-func (c *Client) Restore(ctx context.Context, account auth.Removed) error {
+// Restore gives a removed account its name and its mail back. by is who does that, for its pair's audit log.
+func (c *Client) Restore(ctx context.Context, account auth.Removed, by string) error {
 	now, err := c.get(ctx, placeKey+account.Name)
 	if err != nil {
 		return err
@@ -160,7 +160,7 @@ func (c *Client) Restore(ctx context.Context, account auth.Removed) error {
 	}
 	r := all[i]
 	a, w := *r.Account, reuse(slices.Delete(all, i, i+1))
-	a.Name, a.Pair, a.Revision = r.Name, r.pair, now.Kvs[0].ModRevision
+	a.Name, a.Pair, a.Revision, a.RestoredBy = r.Name, r.pair, now.Kvs[0].ModRevision, by
 	w.conditions = append(w.conditions, unchanged(r.path(), r.revision))
 	w.ops = append(w.ops, etcd.OpDelete(r.path()), etcd.OpDelete(formerOwners(r.Name)+r.Key))
 	return c.open(ctx, a, w)

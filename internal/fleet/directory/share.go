@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"time"
 
+	"twinbox.dev/twinbox/internal/frontend/access"
 	"twinbox.dev/twinbox/internal/frontend/auth"
 )
 
@@ -17,7 +18,14 @@ type Share struct {
 
 // Share reads the copy in a file, if there is one. Run keeps it up to date.
 func (c *Client) Share(pair, path string, log *slog.Logger) *Share {
-	return &Share{pair, c.mirror(shareOf(pair), path, 20*time.Millisecond, func(string) {}, log)}
+	s := &Share{pair, c.mirror(shareOf(pair), path, 20*time.Millisecond, func(string) {}, log)}
+	// A restore is made in the directory, and passes no admin port.
+	s.copy.added = func(name, record string) {
+		if a, err := decodeAccount(name, []byte(record), 0); err == nil && a.RestoredBy != "" && a.Move == nil {
+			access.Audit(log, "action", "account restore", "account", name, "by", a.RestoredBy)
+		}
+	}
+	return s
 }
 
 // Run follows the directory until ctx ends.
