@@ -39,12 +39,13 @@ func (s *Server) openAccounts() (_ auth.Source, err error) {
 }
 
 // Unused returns a sentence for each thing in the configuration and the account file that has no effect.
+// A bad line, which a server would start with, is an error.
 func (s *Server) Unused() ([]string, error) {
 	if s.config.InFleet() {
 		return s.config.Unused(), nil
 	}
 	fields, err := auth.Unused(s.config.Accounts)
-	return append(s.config.Unused(), fields...), err
+	return append(s.config.Unused(), fields...), cmp.Or(err, auth.Check(s.config.Accounts))
 }
 
 // bell tells one goroutine that something has changed, however often it has.

@@ -19,6 +19,7 @@ type Account struct {
 	// AssignedKey is as in auth.Account. Use Key.
 	AssignedKey string   `json:"key,omitempty"`
 	Password    string   `json:"password,omitempty"`
+	Disabled    bool     `json:"disabled,omitempty"`
 	Quota       int64    `json:"quota,omitempty"`
 	Messages    int64    `json:"message_quota,omitempty"`
 	Members     []string `json:"members,omitempty"`
@@ -50,13 +51,14 @@ func (a Account) pairs() []string {
 }
 
 func newAccount(r auth.Record, pair string) Account {
-	return Account{Name: r.Name, AssignedKey: r.AssignedKey, Password: r.Password, Quota: r.Quota, Messages: r.MessageQuota, Members: r.Members, Nets: r.Nets, Pair: pair}
+	return Account{Name: r.Name, AssignedKey: r.AssignedKey, Password: r.Password, Disabled: r.Disabled,
+		Quota: r.Quota, Messages: r.MessageQuota, Members: r.Members, Nets: r.Nets, Pair: pair}
 }
 
 // Record returns the account as package auth knows it.
 func (a Account) Record() auth.Record {
 	return auth.Record{Account: auth.Account{Name: a.Name, Quota: a.Quota, MessageQuota: a.Messages, AssignedKey: a.AssignedKey},
-		Password: a.Password, Members: a.Members, Nets: a.Nets, MemberPasswords: a.MemberPasswords, MemberNets: a.MemberNets}
+		Password: a.Password, Disabled: a.Disabled, Members: a.Members, Nets: a.Nets, MemberPasswords: a.MemberPasswords, MemberNets: a.MemberNets}
 }
 
 func decodeAccount(name string, value []byte, revision int64) (Account, error) {
@@ -271,7 +273,7 @@ func (c *Client) keyFor(ctx context.Context, name string) (string, error) {
 // SetPassword replaces an account's stored password.
 func (c *Client) SetPassword(ctx context.Context, name, stored string) error {
 	a, err := c.Update(ctx, name, func(a *Account) error {
-		a.Password = stored
+		a.Password, a.Disabled = stored, false
 		return nil
 	})
 	if err != nil {

@@ -44,12 +44,19 @@ type Record struct {
 	Password string   // as Dovecot stores it; "" if nobody can log in with this name
 	Members  []string // the keys of those who may open it with their own password
 	Nets     []string // where logins may come from, as in allow_nets; nil is anywhere
+	Disabled bool     // not even a token lets its owner in
+	Held     Hold     // "" unless its mail is deferred
 	// These have the members' passwords and networks by name, if the members may be unknown to the source.
 	MemberPasswords map[string]string
 	MemberNets      map[string][]string
 	// EarlierHash is how the same password was stored before. Sessions that it let in go on.
 	EarlierHash string
 }
+
+// Hold is why it is in doubt whose mail a name's is. Its mail is then deferred, and its logins are told to try again.
+type Hold string
+
+const unreadableKey Hold = "bad-key"
 
 // Checked returns the record with its names canonical, or says which can't be an account's.
 func (r Record) Checked() (Record, error) {
@@ -145,7 +152,7 @@ func (a *Accounts) login(ctx context.Context, doubt int, remote net.Addr, user, 
 	if err != nil {
 		return Grant{}, err
 	}
-	if err := a.verifier.verify(ctx, doubt, holder.Password, password); err != nil {
+	if err := a.verifier.verify(ctx, doubt, holder.Password, user, password); err != nil {
 		return Grant{}, err
 	}
 	return Grant{account, user, from, holder.Password}, nil
@@ -153,7 +160,7 @@ func (a *Accounts) login(ctx context.Context, doubt int, remote net.Addr, user, 
 
 func (a *Accounts) find(name string) (Record, error) {
 	r, err := a.source.Find(Canonical(name))
-	if err != nil && !errors.Is(err, ErrUnknown) {
+	if r.Held != "" || err != nil && !errors.Is(err, ErrUnknown) {
 		return Record{}, ErrBusy
 	}
 	return r, err

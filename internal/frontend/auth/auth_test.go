@@ -64,10 +64,10 @@ func TestDovecotsHashes(t *testing.T) {
 	}
 	v := newVerifier()
 	for stored, password := range made {
-		if err := v.verify(t.Context(), 0, stored, password); err != nil {
+		if err := v.verify(t.Context(), 0, stored, "ann@x", password); err != nil {
 			t.Errorf("%s: %v", stored, err)
 		}
-		if err := v.verify(t.Context(), 0, stored, "wrong"); err != ErrDenied {
+		if err := v.verify(t.Context(), 0, stored, "ann@x", "wrong"); err != ErrDenied {
 			t.Errorf("%s with a wrong password: %v", stored, err)
 		}
 	}
@@ -116,10 +116,10 @@ func TestHashingIsBounded(t *testing.T) {
 		v := newVerifier()
 		v.free = 32 << 20
 		const needs64MiB = "{ARGON2ID}$argon2id$v=19$m=65536,t=3,p=1$c2FsdHNhbHQ$a2V5a2V5"
-		if err := v.verify(t.Context(), 0, needs64MiB, "p"); err != ErrBusy {
+		if err := v.verify(t.Context(), 0, needs64MiB, "u", "p"); err != ErrBusy {
 			t.Errorf("with too little memory left: %v", err)
 		}
-		if err := v.verify(t.Context(), 0, "{PLAIN}p", "p"); err != nil {
+		if err := v.verify(t.Context(), 0, "{PLAIN}p", "u", "p"); err != nil {
 			t.Errorf("a cheap check: %v", err)
 		}
 	})
@@ -137,11 +137,32 @@ func TestLookup(t *testing.T) {
 }
 
 func TestBadLinesAreNamed(t *testing.T) {
-	for _, line := range []string{"u@x:{ROT13}frperg", "u@x:secret", "u@x", "u x:{PLAIN}p", "u@x:{PLAIN}p::::::userdb_quota_rule=*:storage=lots"} {
-		if _, err := newTable("ok@x:{PLAIN}p\n" + line); err == nil || !strings.HasPrefix(err.Error(), "line 2: ") {
+	for _, line := range []string{"u@x:{ROT13}frperg", "u@x:secret", "u@x:{SSHA}!", "u@x", "u x:{PLAIN}p", "u@x:{PLAIN}p::::::userdb_quota_rule=*:storage=lots"} {
+		_, path := open(t, "ok@x:{PLAIN}p\n"+line)
+		if err := Check(path); err == nil || !strings.Contains(err.Error(), "line 2: ") {
 			t.Errorf("%s: %v", line, err)
 		}
 	}
+}
+
+func TestABadLineStopsOnlyItsOwnLogin(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		accounts, _ := open(t, "otp@x:{OTP}p\nnonsense\nquota@x:{PLAIN}p::::::userdb_quota_rule=*:storage=lots key=quota@x*1\n"+
+			"key@x:{PLAIN}p::::::key=key@x*one\nok@x:{PLAIN}p\n")
+		for name, want := range map[string]struct {
+			key          string
+			mail, logins error
+		}{
+			"ok@x": {"ok@x", nil, nil}, "otp@x": {"otp@x", nil, ErrDenied}, "quota@x": {"quota@x*1", nil, ErrDenied},
+			"key@x": {"", ErrBusy, ErrBusy}, "nobody@x": {"", ErrUnknown, ErrDenied},
+		} {
+			account, _, mail := accounts.Lookup(name)
+			_, logins := accounts.Login(t.Context(), nil, name, "", "p")
+			if account.Key() != want.key || mail != want.mail || logins != want.logins {
+				t.Errorf("%s: key %q, mail %v and logins %v; want %v", name, account.Key(), mail, logins, want)
+			}
+		}
+	})
 }
 
 func TestFileIsFollowed(t *testing.T) {
@@ -157,7 +178,6 @@ func TestFileIsFollowed(t *testing.T) {
 		"emptied":          func() { write(t, path, "") },
 		"cut in a line":    func() { write(t, path, ann+"bob@x:{PLAIN}"[:3]) },
 		"cut after a line": func() { write(t, path, ann) },
-		"with a bad line":  func() { write(t, path, ann+"bob@x:{TYPO}b\n") },
 	} {
 		damage()
 		expect(when, "nobody@x", ErrBusy)

@@ -69,7 +69,7 @@ func Edit(path string, change func(*Editor) error) error {
 // Exists reports whether there was a file.
 func (e *Editor) Exists() bool { return e.info != nil }
 
-// Find returns an account's line, or "". The record has only the name if the line is bad.
+// Find returns an account's line, or "". Of a bad line the record has what could be read.
 func (e *Editor) Find(name string) (Record, string) {
 	i := slices.IndexFunc(e.lines, named(name))
 	if i < 0 {

@@ -51,7 +51,7 @@ type version struct {
 	read time.Time
 }
 
-// OpenFile reads a passwd-file. A bad line is an error now; later it is only logged.
+// OpenFile reads a passwd-file, and logs its bad lines.
 func OpenFile(path string, log *slog.Logger) (*File, error) {
 	v, err := readVersion(path)
 	if err != nil {
@@ -59,6 +59,7 @@ func OpenFile(path string, log *slog.Logger) (*File, error) {
 	}
 	f := &File{path: path, log: log}
 	f.state.Store(&fileState{newest: v, whole: v, settles: v.after(settle)})
+	f.logBadLines(v.bad, nil)
 	return f, nil
 }
 
@@ -126,6 +127,9 @@ func (c Contents) Find(name string) (Record, bool) {
 	return r, found
 }
 
+// BadLines returns those that let nobody in. The caller must not change them.
+func (c Contents) BadLines() []BadLine { return c.lines.bad }
+
 // All returns the accounts, each with its line.
 func (c Contents) All() iter.Seq2[Record, string] { return c.lines.all }
 
@@ -153,6 +157,7 @@ func (f *File) refresh() *fileState {
 		if err != nil && (s.err == nil || s.err.Error() != err.Error()) {
 			f.log.Error("keeping the accounts read earlier, and deferring mail for unknown ones", "error", err)
 		}
+		f.logBadLines(v.bad, s.newest.bad)
 		if v.text == s.newest.text {
 			v.table = s.newest.table // so that Contents stay equal
 		}
@@ -164,6 +169,12 @@ func (f *File) refresh() *fileState {
 	}
 	f.state.Store(&s)
 	return &s
+}
+
+func (f *File) logBadLines(bad, before []BadLine) {
+	if len(bad) > 0 && (len(bad) != len(before) || bad[0].Error() != before[0].Error()) {
+		f.log.Error("a bad line lets nobody in; `twinbox config check` lists them all", "file", f.path, "bad_lines", len(bad), "first", bad[0].Error())
+	}
 }
 
 func (v version) outdated(path string) bool {
@@ -181,7 +192,7 @@ func (v version) after(d time.Duration) time.Time {
 	return v.read.Add(d)
 }
 
-// readVersion always returns a table: with an error, that of the lines that were good.
+// readVersion always returns a table, which with an error is empty.
 func readVersion(path string) (version, error) {
 	v := version{read: time.Now()}
 	text, info, readErr := readFile(path)

@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -31,6 +32,7 @@ func nameOf(line string) string {
 }
 
 // ParseLine reads an account's line. It also returns the extra fields as they are.
+// A bad line whose name can be read comes back with its error, as an account that takes mail and no login.
 func ParseLine(line string) (Record, string, error) {
 	var fields [extraField]string
 	rest := strings.TrimRight(line, "\r\n")
@@ -40,35 +42,52 @@ func ParseLine(line string) (Record, string, error) {
 	for i := range extraField {
 		fields[i], rest, _ = strings.Cut(rest, ":")
 	}
-	r := Record{Account: Account{Name: Canonical(fields[0])}, Password: fields[passwordField]}
+	r := Record{Account: Account{Name: Canonical(fields[0])}}
 	if err := checkName(r.Name); err != nil {
 		return Record{}, "", err
 	}
-	if r.Password == "" || r.Password[0] == '*' || r.Password[0] == '!' { // locked, as in shadow(5)
-		r.Password = ""
-	} else if _, _, err := findScheme(r.Password); err != nil {
-		return Record{}, "", err
-	}
+	err := r.SetPassword(fields[passwordField])
 	for pair := range strings.FieldsSeq(rest) {
-		switch key, value, _ := strings.Cut(pair, "="); key {
-		case quotaKey:
-			if err := r.parseQuotaRule(value); err != nil {
-				return Record{}, "", err
-			}
-		case membersKey:
-			r.Members = strings.Split(Canonical(value), ",")
-		case keyKey:
-			if err := checkKey(value); err != nil {
-				return Record{}, "", err
-			}
-			r.AssignedKey = Canonical(value)
-		case netsKey:
-			r.Nets = strings.Split(value, ",")
-		case noLoginKey:
-			r.Password = ""
+		err = cmp.Or(err, r.parseField(pair))
+	}
+	if r.Disabled = r.Disabled || err != nil; r.Disabled {
+		r.Password = ""
+	}
+	return r, rest, err
+}
+
+// SetPassword takes a password as it is stored. As in shadow(5), "*" is none, and "!" locks the account.
+func (r *Record) SetPassword(stored string) (err error) {
+	switch r.Password = ""; {
+	case stored == "", stored[0] == '*':
+	case stored[0] == '!':
+		r.Disabled = true
+	default:
+		if _, _, err = findScheme(stored); err == nil {
+			r.Password = stored
 		}
 	}
-	return r, rest, nil
+	return err
+}
+
+func (r *Record) parseField(pair string) error {
+	switch key, value, _ := strings.Cut(pair, "="); key {
+	case quotaKey:
+		return r.parseQuotaRule(value)
+	case membersKey:
+		r.Members = strings.Split(Canonical(value), ",")
+	case keyKey:
+		if err := checkKey(value); err != nil {
+			r.Held = unreadableKey
+			return err
+		}
+		r.AssignedKey = Canonical(value)
+	case netsKey:
+		r.Nets = strings.Split(value, ",")
+	case noLoginKey:
+		r.Disabled = true
+	}
+	return nil
 }
 
 // PasswordIn returns a line's password as it is written, even if it is locked.
@@ -100,6 +119,9 @@ func (r Record) Line() string {
 	}
 	if r.Key() != r.Name {
 		extra = append(extra, keyKey+"="+r.Key())
+	}
+	if r.Disabled {
+		extra = append(extra, noLoginKey)
 	}
 	line := r.Name + ":" + r.Password
 	if len(extra) > 0 {

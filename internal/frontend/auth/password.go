@@ -1,15 +1,14 @@
 package auth
 
 import (
-	"crypto/rand"
+	"crypto/md5"
 	"crypto/sha1"
 	"crypto/sha256"
 	"crypto/sha512"
-	"crypto/subtle"
 	"encoding/base64"
+	"encoding/hex"
 	"errors"
 	"fmt"
-	"hash"
 	"strings"
 
 	"github.com/go-crypt/crypt/algorithm"
@@ -21,69 +20,113 @@ import (
 
 // storedHash is a password as the account file holds it.
 type storedHash struct {
-	match  func(password string) bool
+	match  func(user, password string) bool
 	slow   bool
 	memory int64 // bytes that match needs, if they are many
 }
 
 // scheme is one of Dovecot's ways to store a password.
 type scheme struct {
-	parse func(data string) (storedHash, error)
-	hash  func(password string) (string, error) // nil if it is too weak for new passwords
+	parse  func(data string) (storedHash, error)
+	hash   func(password string) (string, error) // nil if it is too weak for new passwords
+	binary bool                                  // parse takes base64, and not text
 }
 
-// findScheme splits "{SCHEME}data". As in Dovecot, no prefix means CRYPT.
-func findScheme(stored string) (s scheme, data string, err error) {
-	name, data := "CRYPT", stored
+// schemes has all that `doveadm pw -l` lists, but for OTP, PLAIN-TRUNC and PLAIN-MD4.
+var schemes = map[string]scheme{
+	"PLAIN":         {parse: parsePlain, hash: hashPlain},
+	"CLEAR":         {parse: parsePlain, hash: hashPlain},
+	"CLEARTEXT":     {parse: parsePlain, hash: hashPlain},
+	"ARGON2ID":      {parse: parseArgon2, hash: hashArgon2id},
+	"ARGON2I":       {parse: parseArgon2},
+	"ARGON2":        {parse: parseArgon2},
+	"BLF-CRYPT":     {parse: parseBcrypt, hash: hashBcrypt},
+	"SHA512-CRYPT":  {parse: parseSHACrypt, hash: hashSHA512Crypt},
+	"SHA256-CRYPT":  {parse: parseSHACrypt, hash: hashSHA256Crypt},
+	"MD5-CRYPT":     {parse: parseMD5Crypt},
+	"DES-CRYPT":     {parse: parseDESCrypt},
+	"CRYPT":         {parse: parseCrypt},
+	"MD5":           {parse: parseMD5},
+	"PBKDF2":        {parse: parsePBKDF2},
+	"SCRAM-SHA-1":   scram(sha1.New),
+	"SCRAM-SHA-256": scram(sha256.New),
+	"SSHA":          salted(sha1.New),
+	"SSHA256":       salted(sha256.New),
+	"SSHA512":       salted(sha512.New),
+	"SMD5":          {parse: salted(md5.New).parse, binary: true},
+	"SHA":           unsalted(sha1.New),
+	"SHA1":          unsalted(sha1.New),
+	"SHA256":        unsalted(sha256.New),
+	"SHA512":        unsalted(sha512.New),
+	"PLAIN-MD5":     unsalted(md5.New),
+	"LDAP-MD5":      unsalted(md5.New),
+	"CRAM-MD5":      fixed(2*md5.Size, cramMD5),
+	"HMAC-MD5":      fixed(2*md5.Size, cramMD5),
+	"DIGEST-MD5":    fixed(md5.Size, digestMD5),
+}
+
+// encodings may follow a scheme's name, as in {SSHA.HEX}.
+var encodings = map[string]func(string) ([]byte, error){
+	"HEX": hex.DecodeString, "B64": base64.StdEncoding.DecodeString, "BASE64": base64.StdEncoding.DecodeString,
+}
+
+// cutScheme splits "{SCHEME}data". As in Dovecot, no prefix means CRYPT.
+func cutScheme(stored string) (name, data string) {
 	if end := strings.IndexByte(stored, '}'); end > 0 && stored[0] == '{' {
-		name, data = strings.ToUpper(stored[1:end]), stored[end+1:]
+		return strings.ToUpper(stored[1:end]), stored[end+1:]
 	}
-	if name == "CRYPT" {
-		if name = cryptScheme(data); name == "" {
-			return s, "", errors.New("unknown kind of CRYPT password; if it is plain text, put {PLAIN} before it")
+	return "CRYPT", stored
+}
+
+// findScheme is cheap enough for every lookup, and so doesn't notice a damaged hash.
+func findScheme(stored string) (s scheme, data string, err error) {
+	whole, data := cutScheme(stored)
+	name, encoding, encoded := strings.Cut(whole, ".")
+	s, known := schemes[name]
+	if !known || encoded && encodings[encoding] == nil {
+		return s, "", fmt.Errorf("unknown password scheme %q; set a new password, or see docs/configuration.md for the schemes", whole)
+	}
+	if encoded {
+		raw, err := encodings[encoding](data)
+		if err != nil {
+			return s, "", errDamagedHash
+		}
+		if data = string(raw); s.binary {
+			data = base64.StdEncoding.EncodeToString(raw)
 		}
 	}
-	switch name {
-	case "PLAIN", "CLEAR", "CLEARTEXT":
-		return scheme{parsePlain, hashPlain}, data, nil
-	case "ARGON2ID":
-		return scheme{parseArgon2, hashArgon2id}, data, nil
-	case "ARGON2", "ARGON2I":
-		return scheme{parse: parseArgon2}, data, nil
-	case "BLF-CRYPT":
-		return scheme{parseBcrypt, hashBcrypt}, data, nil
-	case "SHA512-CRYPT":
-		return scheme{parseSHACrypt, hashSHA512Crypt}, data, nil
-	case "SHA256-CRYPT":
-		return scheme{parseSHACrypt, hashSHA256Crypt}, data, nil
-	case "MD5-CRYPT":
-		return scheme{parse: parseMD5Crypt}, data, nil
-	case "SSHA":
-		return salted(sha1.New), data, nil
-	case "SSHA256":
-		return salted(sha256.New), data, nil
-	case "SSHA512":
-		return salted(sha512.New), data, nil
+	if name == "CRYPT" && cryptParser(data) == nil {
+		return s, "", errors.New("unknown kind of CRYPT password; if it is plain text, put {PLAIN} before it")
 	}
-	return s, "", fmt.Errorf("unknown password scheme %q; use ARGON2ID, BLF-CRYPT, SHA512-CRYPT, SHA256-CRYPT, SSHA or PLAIN", name)
+	return s, data, nil
 }
 
-// cryptScheme names the scheme of a crypt(3) string.
-func cryptScheme(data string) string {
-	id, _, _ := strings.Cut(strings.TrimPrefix(data, "$"), "$")
-	switch id {
-	case "1":
-		return "MD5-CRYPT"
-	case "2a", "2b", "2y":
-		return "BLF-CRYPT"
-	case "5":
-		return "SHA256-CRYPT"
-	case "6":
-		return "SHA512-CRYPT"
-	case "argon2i", "argon2id":
-		return "ARGON2"
+// cryptParser returns the one for a crypt(3) string, or nil.
+func cryptParser(data string) func(string) (storedHash, error) {
+	if isDESCrypt(data) {
+		return parseDESCrypt
 	}
-	return ""
+	switch id, _, _ := strings.Cut(strings.TrimPrefix(data, "$"), "$"); id {
+	case "1":
+		return parseMD5Crypt
+	case "2a", "2b", "2y":
+		return parseBcrypt
+	case "5", "6":
+		return parseSHACrypt
+	case "argon2i", "argon2id":
+		return parseArgon2
+	}
+	return nil
+}
+
+func parseCrypt(data string) (storedHash, error) { return cryptParser(data)(data) }
+
+// parseMD5 reads what Dovecot writes under that name, and what OpenLDAP does.
+func parseMD5(data string) (storedHash, error) {
+	if strings.HasPrefix(data, "$1$") {
+		return parseMD5Crypt(data)
+	}
+	return unsalted(md5.New).parse(data)
 }
 
 func parseHash(stored string) (storedHash, error) {
@@ -91,7 +134,11 @@ func parseHash(stored string) (storedHash, error) {
 	if err != nil {
 		return storedHash{}, err
 	}
-	return s.parse(data)
+	h, err := s.parse(data)
+	if err != nil {
+		return h, errDamagedHash // a library's own words may quote it
+	}
+	return h, nil
 }
 
 // Hash returns a password as the account file stores it, in one of Dovecot's schemes.
@@ -99,28 +146,25 @@ func Hash(schemeName, password string) (string, error) {
 	if password == "" || len(password) > maxPassword {
 		return "", fmt.Errorf("a password has 1 to %d bytes", maxPassword)
 	}
-	prefix := "{" + strings.ToUpper(schemeName) + "}"
-	s, _, err := findScheme(prefix)
-	if err != nil {
-		return "", err
-	}
-	if s.hash == nil {
+	schemeName = strings.ToUpper(schemeName)
+	switch s, known := schemes[schemeName]; {
+	case !known:
+		return "", fmt.Errorf("unknown password scheme %q; use ARGON2ID, BLF-CRYPT, SHA512-CRYPT, SHA256-CRYPT, SSHA or PLAIN", schemeName)
+	case s.hash == nil:
 		return "", fmt.Errorf("%s is only read, not written; use ARGON2ID", schemeName)
 	}
-	data, err := s.hash(password)
-	return prefix + data, err
+	data, err := schemes[schemeName].hash(password)
+	return "{" + schemeName + "}" + data, err
 }
 
 // Matches reports whether a stored password is this one. It is for commands: logins go by a verifier.
-func Matches(stored, password string) bool {
+func Matches(stored, user, password string) bool {
 	h, err := parseHash(stored)
-	return err == nil && h.match(password)
+	return err == nil && h.match(user, password)
 }
 
 func parsePlain(data string) (storedHash, error) {
-	return storedHash{match: func(password string) bool {
-		return subtle.ConstantTimeCompare([]byte(password), []byte(data)) == 1
-	}}, nil
+	return storedHash{match: func(_, password string) bool { return same([]byte(password), []byte(data)) }}, nil
 }
 
 func hashPlain(password string) (string, error) {
@@ -128,29 +172,6 @@ func hashPlain(password string) (string, error) {
 		return "", errors.New("a PLAIN password can't hold a colon or a line break; use another scheme")
 	}
 	return password, nil
-}
-
-// salted is the SSHA family: base64 of digest(password + salt) + salt.
-func salted(newHash func() hash.Hash) scheme {
-	digest := func(password string, salt []byte) []byte {
-		h := newHash()
-		h.Write([]byte(password))
-		h.Write(salt)
-		return append(h.Sum(nil), salt...)
-	}
-	parse := func(data string) (storedHash, error) {
-		raw, err := base64.StdEncoding.DecodeString(data)
-		size := newHash().Size()
-		if err != nil || len(raw) <= size {
-			return storedHash{}, errors.New("damaged salted hash")
-		}
-		return storedHash{match: func(password string) bool {
-			return subtle.ConstantTimeCompare(digest(password, raw[size:]), raw) == 1
-		}}, nil
-	}
-	return scheme{parse, func(password string) (string, error) {
-		return base64.StdEncoding.EncodeToString(digest(password, []byte(rand.Text()[:8]))), nil
-	}}
 }
 
 func parseArgon2(data string) (storedHash, error) {
@@ -174,7 +195,7 @@ func slowHash(d algorithm.Digest, err error) (storedHash, error) {
 	if err != nil {
 		return storedHash{}, err
 	}
-	return storedHash{match: d.Match, slow: true}, nil
+	return storedHash{match: func(_, password string) bool { return d.Match(password) }, slow: true}, nil
 }
 
 // hashArgon2id uses OWASP's parameters: 19 MiB, two passes, one thread.

@@ -13,31 +13,39 @@ type table struct {
 	text  string
 	seed  maphash.Seed
 	slots []uint32 // a line's offset + 1, or 0; linear probing, at most half full
+	bad   []BadLine
 }
 
-// newTable indexes the good lines, and returns an error for the first bad one.
-// Of two lines with one name the first counts, as in Dovecot.
-func newTable(text string) (*table, error) {
-	var bad error
+// BadLine is a line of a passwd-file that lets nobody in.
+type BadLine struct {
+	Number int
+	Name   string // "" if not even that can be read
+	Err    error
+}
+
+func (b BadLine) Error() string { return fmt.Sprintf("line %d: %v", b.Number, b.Err) }
+
+// newTable indexes the lines that have a name. Of two with one name the first counts, as in Dovecot.
+func newTable(text string) (_ *table, err error) {
 	if uint64(len(text)) >= math.MaxUint32 {
-		text, bad = "", fmt.Errorf("%d bytes are too many for one file", len(text))
+		text, err = "", fmt.Errorf("%d bytes are too many for one file", len(text))
 	}
 	t := &table{text: text, seed: maphash.MakeSeed(), slots: make([]uint32, 2*strings.Count(text, "\n")+2)}
 	offset, number := 0, 0
 	for line := range strings.Lines(text) {
 		number++
 		if IsAccountLine(line) {
-			if r, _, err := ParseLine(line); err == nil {
-				if slot := t.slot(r.Name); *slot == 0 {
-					*slot = uint32(offset) + 1
-				}
-			} else if bad == nil {
-				bad = fmt.Errorf("line %d: %w", number, err)
+			r, _, err := ParseLine(line)
+			if err != nil {
+				t.bad = append(t.bad, BadLine{number, r.Name, err})
+			}
+			if slot := t.slot(r.Name); r.Name != "" && *slot == 0 {
+				*slot = uint32(offset) + 1
 			}
 		}
 		offset += len(line)
 	}
-	return t, bad
+	return t, err
 }
 
 // slot returns the slot that holds a name, or the empty one where it belongs.
@@ -54,7 +62,7 @@ func (t *table) slot(name string) *uint32 {
 func (t *table) all(visit func(Record, string) bool) {
 	var offset uint32
 	for line := range strings.Lines(t.text) {
-		if r, _, err := ParseLine(line); err == nil && *t.slot(r.Name) == offset+1 && !visit(r, line) {
+		if r, _, _ := ParseLine(line); r.Name != "" && *t.slot(r.Name) == offset+1 && !visit(r, line) {
 			return
 		}
 		offset += uint32(len(line))
@@ -69,6 +77,6 @@ func (t *table) find(name string) (r Record, found, ended bool) {
 	}
 	line, _, ended := strings.Cut(t.text[slot-1:], "\n")
 	// The clone lets the table go while a session still holds the name.
-	r, _, err := ParseLine(strings.Clone(line))
-	return r, err == nil, ended
+	r, _, _ = ParseLine(strings.Clone(line))
+	return r, true, ended
 }

@@ -1,9 +1,29 @@
 package auth
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 )
+
+// Check returns an error for each bad line of a passwd-file. Unlike a server, it looks inside every hash.
+func Check(path string) error {
+	v, err := readVersion(path)
+	problems, number := []error{err}, 0
+	for line := range strings.Lines(v.text) {
+		if number++; !IsAccountLine(line) {
+			continue
+		}
+		r, _, err := ParseLine(line)
+		if r.Password != "" {
+			_, err = parseHash(r.Password)
+		}
+		if err != nil {
+			problems = append(problems, fmt.Errorf("accounts file %s: %w", path, BadLine{number, r.Name, err}))
+		}
+	}
+	return errors.Join(problems...)
+}
 
 // Unused returns a sentence for each kind of field in a passwd-file that has no effect, with the line that first has it.
 func Unused(path string) ([]string, error) {

@@ -42,7 +42,7 @@ func newVerifier() *verifier {
 }
 
 // verify returns nil, ErrDenied or ErrBusy.
-func (v *verifier) verify(ctx context.Context, doubt int, stored, password string) error {
+func (v *verifier) verify(ctx context.Context, doubt int, stored, user, password string) error {
 	if password == "" || len(password) > maxPassword {
 		return ErrDenied
 	}
@@ -57,7 +57,7 @@ func (v *verifier) verify(ctx context.Context, doubt int, stored, password strin
 			return ErrBusy
 		}
 	}
-	if !h.match(password) {
+	if !h.match(user, password) {
 		return ErrDenied
 	}
 	return nil

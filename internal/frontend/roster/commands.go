@@ -25,7 +25,7 @@ func (f Files) Add(r auth.Record, password string) error {
 		r.AssignedKey = b.keyFor(r.Name)
 		e := b.entryOf(r.Name, r.Key())
 		if old, line := b.Find(r.Name); line != "" && old.Key() == r.Key() {
-			if auth.Matches(old.Password, password) {
+			if auth.Matches(old.Password, r.Name, password) {
 				r.Password = old.Password
 			}
 			if e.Added && old.Line() == r.Line() && b.repeats(e) {

@@ -3,6 +3,7 @@ package roster
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"maps"
 	"os"
 	"slices"
@@ -89,7 +90,7 @@ func (r *Roster) reviewWith(heard *news) *view {
 	heard = cmp.Or(heard, new(news))
 	v.history.take(heard.history)
 	known := v.judge(r.memory.names, heard.lines)
-	v.troubles = troublesOf(v.doubts)
+	v.troubles = append(troublesOf(v.doubts), troublesOfLines(v.contents.BadLines())...)
 
 	err := errors.Join(damage, r.remember(v.history, known))
 	if err == nil && !maps.Equal(recorded, v.history) { // somebody has deleted the file, or put an old one back
@@ -170,6 +171,14 @@ func troublesOf(doubts map[string]doubt) (troubles []auth.Trouble) {
 		}
 	}
 	return troubles
+}
+
+func troublesOfLines(bad []auth.BadLine) []auth.Trouble {
+	if len(bad) == 0 {
+		return nil
+	}
+	return []auth.Trouble{{Accounts: len(bad), Example: bad[0].Name,
+		What: fmt.Sprintf("can't log in, as the line in this side's account file is bad (the first is line %d): run `twinbox config check`", bad[0].Number)}}
 }
 
 // remember writes the server's own files, where they have changed.
