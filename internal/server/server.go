@@ -68,6 +68,7 @@ func New(c *config.Config, version string, log *slog.Logger) (*Server, error) {
 		return nil, err
 	}
 	s.keys, s.accounts, s.tls = keys, auth.New(source), secure
+	s.accounts.RememberLogins(c.Login.Remember.Duration)
 	s.accounts.SetFailureLimits(auth.FailureLimits{
 		NameAndAddress: c.Login.MaxFailures, Address: c.Login.MaxAddressFailures, Name: c.Login.MaxAccountFailures,
 	})
@@ -181,7 +182,8 @@ func (s *Server) imapServer(n *node.Node) *imap.Server {
 	return imap.NewServer(imap.Options{
 		Store: n, Auth: s.accounts, TLS: s.tls, Log: s.log, Version: s.version, PlainFrom: c.IMAP.PlainFrom.Contains,
 		Shares: share.Limits{
-			Cores: c.Shares.Cores, Memory: int64(c.Shares.Memory), Upload: int64(c.Shares.Upload), UploadRate: int64(c.Shares.UploadRate),
+			Cores: c.Shares.Cores, LoginRate: c.Shares.LoginRate,
+			Memory: int64(c.Shares.Memory), Upload: int64(c.Shares.Upload), UploadRate: int64(c.Shares.UploadRate),
 		},
 		Limits: imap.Limits{
 			Connections: c.IMAP.MaxConnections, AccountConnections: c.IMAP.MaxAccountConnections, AccountMessages: c.MaxAccountMessages,

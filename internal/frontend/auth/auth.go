@@ -98,6 +98,9 @@ func New(source Source) *Accounts {
 // SetFailureLimits replaces the defaults. Call it before any Login.
 func (a *Accounts) SetFailureLimits(l FailureLimits) { a.throttle = newThrottle(l) }
 
+// RememberLogins has a good login count for so long without being hashed again. Call it before any Login.
+func (a *Accounts) RememberLogins(d time.Duration) { a.verifier.recent.keep = d }
+
 // Lookup returns the account that takes mail for an address, and the detail of
 // user+detail@domain (RFC 5233) as it was spelled. It fails with ErrUnknown or ErrBusy.
 func (a *Accounts) Lookup(address string) (account Account, detail string, err error) {
@@ -128,7 +131,7 @@ func (a *Accounts) Login(ctx context.Context, remote net.Addr, user, authzid, pa
 	}
 	// Counting the delays from here hides whether there was a hash to check.
 	start := time.Now()
-	grant, err := a.login(ctx, try.doubt, remote, user, authzid, password)
+	grant, err := a.login(ctx, try, remote, user, authzid, password)
 	denied := errors.Is(err, ErrDenied) || errors.Is(err, ErrUnknown)
 	if denied || err == nil {
 		a.throttle.judge(try, !denied)
@@ -146,13 +149,13 @@ func (a *Accounts) Login(ctx context.Context, remote net.Addr, user, authzid, pa
 	return grant, err
 }
 
-func (a *Accounts) login(ctx context.Context, doubt int, remote net.Addr, user, authzid, password string) (Grant, error) {
+func (a *Accounts) login(ctx context.Context, try *attempt, remote net.Addr, user, authzid, password string) (Grant, error) {
 	user, from := Canonical(user), addressOf(remote)
 	account, holder, err := admit(a.find, cmp.Or(authzid, user), user, from)
 	if err != nil {
 		return Grant{}, err
 	}
-	if err := a.verifier.verify(ctx, doubt, holder.Password, user, password); err != nil {
+	if err := a.verifier.verify(ctx, try, holder.Password, user, password); err != nil {
 		return Grant{}, err
 	}
 	return Grant{account, user, from, holder.Password}, nil

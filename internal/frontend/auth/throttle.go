@@ -194,7 +194,7 @@ func (t *throttle) judge(a *attempt, right bool) {
 }
 
 // forgetBeyond deletes an entry at random, if there are too many.
-func forgetBeyond(m map[uint64]bool, most int) {
+func forgetBeyond[V any](m map[uint64]V, most int) {
 	for key := range m {
 		if len(m) <= most {
 			return

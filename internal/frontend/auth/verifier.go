@@ -20,7 +20,8 @@ const (
 // verifier checks passwords. It lets a storm of logins use at most half of the cores and
 // hashMemory, so that deliveries go on. Those that the throttle doubts least go first.
 type verifier struct {
-	share int64 // the least that a hash is charged, which bounds how many run
+	share  int64 // the least that a hash is charged, which bounds how many run
+	recent *recentLogins
 
 	mu      sync.Mutex
 	free    int64      // of hashMemory
@@ -38,11 +39,11 @@ func newHashing(memory int64, doubt int) *hashing {
 }
 
 func newVerifier() *verifier {
-	return &verifier{free: hashMemory, share: hashMemory / int64(min(max(runtime.GOMAXPROCS(0)/2, 1), maxHashing))}
+	return &verifier{recent: newRecentLogins(), free: hashMemory, share: hashMemory / int64(min(max(runtime.GOMAXPROCS(0)/2, 1), maxHashing))}
 }
 
 // verify returns nil, ErrDenied or ErrBusy.
-func (v *verifier) verify(ctx context.Context, doubt int, stored, user, password string) error {
+func (v *verifier) verify(ctx context.Context, try *attempt, stored, user, password string) error {
 	if password == "" || len(password) > maxPassword {
 		return ErrDenied
 	}
@@ -51,15 +52,27 @@ func (v *verifier) verify(ctx context.Context, doubt int, stored, user, password
 		return ErrDenied
 	}
 	if h.slow {
-		job := newHashing(min(max(h.memory, v.share), hashMemory), doubt)
-		defer v.end(job)
-		if !v.begin(ctx, job) {
-			return ErrBusy
-		}
+		return v.verifySlowly(ctx, try, h, v.recent.proof(try.both, stored, password), user, password)
 	}
 	if !h.match(user, password) {
 		return ErrDenied
 	}
+	return nil
+}
+
+func (v *verifier) verifySlowly(ctx context.Context, try *attempt, h storedHash, proof []byte, user, password string) error {
+	if v.recent.has(try.both, proof) {
+		return nil
+	}
+	job := newHashing(min(max(h.memory, v.share), hashMemory), try.doubt)
+	defer v.end(job)
+	if !v.begin(ctx, job) {
+		return ErrBusy
+	}
+	if !h.match(user, password) {
+		return ErrDenied
+	}
+	v.recent.add(try.both, proof)
 	return nil
 }
 

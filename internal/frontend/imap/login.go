@@ -109,6 +109,9 @@ func (s *session) login(user, authzid, password string) (code string, err error)
 	var grant auth.Grant
 	s.watchingClient(func() {
 		grant, err = s.srv.opts.Auth.Login(s.ending, s.conn.raw.RemoteAddr(), user, authzid, password)
+		if err == nil {
+			err = s.srv.pool.AwaitLogin(s.ending, grant.Key())
+		}
 	})
 	switch {
 	case errors.Is(err, auth.ErrDenied):

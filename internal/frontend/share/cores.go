@@ -38,6 +38,8 @@ type cores struct {
 
 	mu      sync.Mutex
 	free    int
+	holders []*Turn
+	watched bool // a timer will look for turns that have lapsed
 	waiting []*Account
 	served  time.Duration // of the account that was last given a core
 }
@@ -82,6 +84,7 @@ func (c *cores) acquire(ctx context.Context, t *Turn) error {
 func (c *cores) acquireSpare(t *Turn) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.dispatch()
 	spare := c.free > 0 && len(c.waiting) == 0
 	if spare {
 		c.grant(t)
@@ -89,21 +92,45 @@ func (c *cores) acquireSpare(t *Turn) bool {
 	return spare
 }
 
-// release takes the turn's core, if it has one. Any goroutine may call it.
+// release takes the turn's core, if it still has it.
 func (c *cores) release(t *Turn) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !t.hasCore.Swap(false) {
-		return
+	if i := slices.Index(c.holders, t); i >= 0 {
+		c.takeBack(i)
+		c.dispatch()
 	}
-	q := &t.account.queue
-	q.served += time.Since(t.grantedAt)
-	q.running--
-	c.free++
-	c.dispatch()
 }
 
+func (c *cores) takeBack(holder int) {
+	t := c.holders[holder]
+	c.holders = slices.Delete(c.holders, holder, holder+1)
+	t.hasCore.Store(false)
+	t.account.queue.served += time.Since(t.grantedAt)
+	t.account.queue.running--
+	c.free++
+}
+
+// dispatch takes back the cores of turns that have lapsed, and hands out those that are free.
 func (c *cores) dispatch() {
+	now := clock(time.Now())
+	for i := len(c.holders) - 1; i >= 0; i-- {
+		if c.holders[i].lapses.Load() <= now {
+			c.takeBack(i)
+		}
+	}
+	if c.handOut(); len(c.waiting) > 0 && !c.watched {
+		c.watched = true
+		time.AfterFunc(shortIO, func() {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			c.watched = false
+			c.dispatch()
+		})
+	}
+}
+
+func (c *cores) handOut() {
 	for c.free > 0 {
 		var next *Account
 		for _, a := range c.waiting {
@@ -125,7 +152,9 @@ func (c *cores) grant(t *Turn) {
 	c.free--
 	t.account.queue.running++
 	t.grantedAt = time.Now()
+	t.lapseIn(t.grantedAt, overstay)
 	t.hasCore.Store(true)
+	c.holders = append(c.holders, t)
 }
 
 func (c *cores) dequeue(a *Account, place *list.Element) *Turn {

@@ -27,6 +27,7 @@ type Limits struct {
 	Cores      int   // for all busy accounts together; three quarters of the machine's
 	Memory     int64 // for one account's commands; 64 MiB
 	Upload     int64 // bytes that one account may be uploading at a time; 512 MiB
+	LoginRate  int   // a second for one account, once it has had as many; 1,000
 	UploadRate int64 // bytes a second for one account, once it has sent as much as Upload; 64 MiB
 }
 
@@ -45,6 +46,7 @@ func NewPool(l Limits) *Pool {
 		Cores:      cmp.Or(l.Cores, max(2, runtime.GOMAXPROCS(0)*3/4)),
 		Memory:     cmp.Or(l.Memory, 64<<20),
 		Upload:     cmp.Or(l.Upload, 512<<20),
+		LoginRate:  cmp.Or(l.LoginRate, 1000),
 		UploadRate: cmp.Or(l.UploadRate, 64<<20),
 	}}
 	p.cores.free, p.cores.each = p.limits.Cores, max(1, p.limits.Cores*2/3)
@@ -58,7 +60,7 @@ type Account struct {
 	users int // under the pool's lock
 
 	memory, long, parsing, uploads *semaphore.Weighted
-	uploadRate                     *rate.Limiter
+	uploadRate, logins             *rate.Limiter
 
 	work  work
 	queue queue // under the lock of the cores
@@ -73,6 +75,7 @@ func (p *Pool) Open(key string) *Account {
 		a = &Account{pool: p, key: key, memory: semaphore.NewWeighted(p.limits.Memory),
 			long: semaphore.NewWeighted(longCommands), parsing: semaphore.NewWeighted(int64(parsersPerCore * p.cores.each)),
 			uploads:    semaphore.NewWeighted(p.limits.Upload),
+			logins:     rate.NewLimiter(rate.Limit(p.limits.LoginRate), p.limits.LoginRate),
 			uploadRate: rate.NewLimiter(rate.Limit(p.limits.UploadRate), int(p.limits.Upload))}
 		p.accounts[key] = a
 	}
@@ -83,7 +86,7 @@ func (p *Pool) Open(key string) *Account {
 // Close undoes Open.
 func (a *Account) Close() {
 	p := a.pool
-	inDebt := a.work.add(0) > allowance/2 || a.uploadRate.Tokens() < float64(a.uploadRate.Burst()/2)
+	inDebt := a.work.add(0) > allowance/2 || halfSpent(a.uploadRate) || halfSpent(a.logins)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	switch {
@@ -94,6 +97,15 @@ func (a *Account) Close() {
 	default:
 		delete(p.accounts, a.key)
 	}
+}
+
+func halfSpent(l *rate.Limiter) bool { return l.Tokens() < float64(l.Burst()/2) }
+
+// AwaitLogin delays an account that logs in without pause. Making a connection is work that no turn covers.
+func (p *Pool) AwaitLogin(ctx context.Context, key string) error {
+	a := p.Open(key)
+	defer a.Close()
+	return a.logins.Wait(ctx)
 }
 
 // Claim is one session's part of something that its account has a limited amount of.

@@ -142,3 +142,17 @@ func TestASmallQuotaCannotBeFilledOverAndOverAtFullSpeed(t *testing.T) {
 		}
 	})
 }
+
+func TestLoginsWithoutPauseWait(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		pool, began := NewPool(Limits{LoginRate: 10}), time.Now()
+		session := pool.Open("ann")
+		for range 30 {
+			pool.AwaitLogin(t.Context(), "ann")
+		}
+		session.Close()
+		if pool.AwaitLogin(t.Context(), "bob"); time.Since(began).Round(time.Millisecond) != 2*time.Second {
+			t.Errorf("they took %v", time.Since(began))
+		}
+	})
+}

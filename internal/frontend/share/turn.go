@@ -26,7 +26,7 @@ type Turn struct {
 	granted   chan struct{}
 	grantedAt time.Time // under the lock of the cores
 	hasCore   atomic.Bool
-	lapse     *time.Timer // takes the core away
+	lapses    atomic.Int64 // when the core may be taken away, by clock
 }
 
 // Turn returns a turn that is at rest.
@@ -61,8 +61,9 @@ func (t *Turn) TryWork() bool {
 
 // renew reports whether work may go on without asking for a core. If not, the turn is at rest.
 func (t *Turn) renew() bool {
-	t.endIO()
-	if !t.began.IsZero() && time.Since(t.began) < slice && t.counted == t.hasCore.Load() {
+	now := time.Now()
+	t.endIO(now)
+	if !t.began.IsZero() && now.Sub(t.began) < slice && t.counted == t.hasCore.Load() {
 		return true
 	}
 	switch busy := t.charge(); {
@@ -80,12 +81,15 @@ func (t *Turn) renew() bool {
 
 func (t *Turn) begin(withCore bool) {
 	t.began, t.counted = time.Now(), withCore
-	if withCore && t.lapse == nil {
-		t.lapse = time.AfterFunc(overstay, func() { t.account.pool.cores.release(t) })
-	} else if withCore {
-		t.lapse.Reset(overstay)
-	}
+	t.lapseIn(t.began, overstay)
 }
+
+var epoch = time.Now()
+
+// clock makes a number of a time, without the jumps of the time of day.
+func clock(t time.Time) int64 { return int64(t.Sub(epoch)) }
+
+func (t *Turn) lapseIn(now time.Time, d time.Duration) { t.lapses.Store(clock(now) + int64(d)) }
 
 // BeginIO comes before a read or write that may have to wait; call Work after it. The turn lapses if it does wait.
 // To rest instead would leave copying, encrypting and decompressing out of the count.
@@ -93,25 +97,22 @@ func (t *Turn) BeginIO() {
 	if t == nil || t.began.IsZero() || !t.ioBegan.IsZero() {
 		return
 	}
-	if t.ioBegan = time.Now(); t.counted {
-		t.lapse.Reset(shortIO)
-	}
+	t.ioBegan = time.Now()
+	t.lapseIn(t.ioBegan, shortIO)
 }
 
-func (t *Turn) endIO() {
+func (t *Turn) endIO(now time.Time) {
 	if t.ioBegan.IsZero() {
 		return
 	}
-	t.began, t.ioBegan = t.began.Add(max(0, time.Since(t.ioBegan)-shortIO)), time.Time{}
-	if t.counted {
-		t.lapse.Reset(overstay)
-	}
+	t.began, t.ioBegan = t.began.Add(max(0, now.Sub(t.ioBegan)-shortIO)), time.Time{}
+	t.lapseIn(now, overstay)
 }
 
 // Rest ends the turn, before a wait or when the work is done.
 func (t *Turn) Rest() {
 	if t != nil && !t.began.IsZero() {
-		t.endIO()
+		t.endIO(time.Now())
 		t.charge()
 		t.giveUpCore()
 	}
@@ -137,7 +138,6 @@ func (t *Turn) charge() (busy bool) {
 func (t *Turn) giveUpCore() {
 	if t.counted {
 		t.counted = false
-		t.lapse.Stop()
 		t.account.pool.cores.release(t)
 	}
 }

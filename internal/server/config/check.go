@@ -54,6 +54,7 @@ func (k *checker) all(c *Config) {
 	k.want(c.Shares.Cores >= 0, "shares.cores", "can't be negative")
 	k.want(c.Shares.Memory > 0, "shares.account_memory", "must be above 0")
 	k.want(c.Shares.Upload >= 1<<20, "shares.account_upload", "must be 1MiB or more")
+	k.want(c.Shares.LoginRate > 0, "shares.account_login_rate", "must be above 0")
 	k.want(c.Shares.UploadRate > 0, "shares.account_upload_rate", "must be above 0")
 
 	k.address("lmtp.listen", c.LMTP.Listen)

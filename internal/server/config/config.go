@@ -63,10 +63,11 @@ type IMAP struct {
 
 // Login is the [login] table: what those who have not logged in may cost.
 type Login struct {
-	MaxAddressConnections int `toml:"max_address_connections"`
-	MaxFailures           int `toml:"max_failures"`
-	MaxAddressFailures    int `toml:"max_address_failures"`
-	MaxAccountFailures    int `toml:"max_account_failures"`
+	MaxAddressConnections int      `toml:"max_address_connections"`
+	MaxFailures           int      `toml:"max_failures"`
+	MaxAddressFailures    int      `toml:"max_address_failures"`
+	MaxAccountFailures    int      `toml:"max_account_failures"`
+	Remember              Duration `toml:"remember"`
 }
 
 // Shares is the [shares] table: how much of the machine IMAP clients may take.
@@ -75,6 +76,7 @@ type Shares struct {
 	Memory     Size `toml:"account_memory"`
 	Upload     Size `toml:"account_upload"`
 	UploadRate Size `toml:"account_upload_rate"`
+	LoginRate  int  `toml:"account_login_rate"`
 }
 
 // LMTP is the [lmtp] table.
@@ -115,8 +117,8 @@ func defaults() Config {
 			MaxAccountConnections: 1000,
 			IdleTimeout:           Duration{31 * time.Minute},
 		},
-		Shares: Shares{Memory: 64 << 20, Upload: 512 << 20, UploadRate: 64 << 20},
-		Login:  Login{MaxAddressConnections: 10_000, MaxFailures: 5, MaxAddressFailures: 100, MaxAccountFailures: 20},
+		Shares: Shares{Memory: 64 << 20, Upload: 512 << 20, UploadRate: 64 << 20, LoginRate: 1000},
+		Login:  Login{MaxAddressConnections: 10_000, MaxFailures: 5, MaxAddressFailures: 100, MaxAccountFailures: 20, Remember: Duration{time.Hour}},
 		LMTP:   LMTP{MaxConnections: 4000, MaxRecipients: 1000, IdleTimeout: Duration{5 * time.Minute}},
 		Peer:   Peer{Lease: Duration{2 * time.Second}},
 	}
