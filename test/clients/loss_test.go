@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -76,11 +75,8 @@ func TestMbsyncGetsAMessageThatCouldNotBeReadAtFirst(t *testing.T) {
 	must.Succeed(t, errors.Join(p.A.Start(), p.A.WaitReady(t.Context())))
 	deliver(t, p.A, "3")
 
-	mbsync := exec.CommandContext(t.Context(), "mbsync", "--config", "mbsyncrc", "all")
-	mbsync.Dir = m.dir
-	if out, err := mbsync.CombinedOutput(); err == nil {
-		t.Errorf("mbsync is content with %q, and says %q", m.contents(), out)
-	}
+	m.sync(p.A)
+	expect(t, "the Maildir while the peer is away", m.contents(), "1", "3")
 	must.Succeed(t, p.B.Start())
 	converged(t, p, user)
 	m.sync(p.A)

@@ -14,6 +14,7 @@ import (
 	"twinbox.dev/twinbox/internal/lab/mail"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
+	"twinbox.dev/twinbox/internal/lab/watch"
 	"twinbox.dev/twinbox/internal/support/client"
 )
 
@@ -131,7 +132,8 @@ func TestTheDirectoryFindsOutARolledBackMachine(t *testing.T) {
 			restart(t, p.B)
 			must.Eventually(t, func() error { return holds(p.A, user, pair.Password, 2) })
 
-			// Once rebuilt it counts as current, and may serve alone.
+			// Once rebuilt, bodies too, it counts as current, and may serve alone.
+			must.Succeed(t, watch.AwaitSafe(t.Context(), p.A.Admin))
 			must.Succeed(t, p.Stop())
 			restart(t, p.A)
 			must.Eventually(t, func() error { return holds(p.A, user, pair.Password, 2) })

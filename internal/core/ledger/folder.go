@@ -16,9 +16,13 @@ type Folder struct {
 
 	Holds     int64  // messages whose facts put them here
 	Heaviest  int64  // the most bytes of keywords that any of those has had
-	Published uint64 // while alone: the view reflects the log up to here
+	Lost      int64  // of those, how many have no body
+	Published uint64 // ahead of the verdicts, the view reflects the log up to here
+	Withholds bool   // but for messages that had to go without a number
 	Created   uint64 // where in our log a client created it, or 0
 	Unagreed  uint64 // how many UIDs and modseqs were used since the last agreed verdict
+	// Revision is the ledger's at the view's last change, or 0 if that is agreed. It is not stored.
+	Revision uint64
 
 	// Of the entries.
 	Messages, Unseen, Deleted uint32
@@ -50,6 +54,8 @@ func (f *Folder) Code(c *codec.Coder) {
 	codec.Int(c, 11, &f.vanished)
 	codec.Int(c, 12, &f.Heaviest)
 	codec.Int(c, 13, &f.Created)
+	codec.Bool(c, 20, &f.Withholds)
+	codec.Int(c, 21, &f.Lost)
 }
 
 // ValidityLanes is the stride of UIDVALIDITYs. The remainder says who issued one:
@@ -94,6 +100,9 @@ func (l *Ledger) Folder(id mailbox.FolderID) *Folder {
 }
 
 func (l *Ledger) loaded(f *Folder) *Folder {
+	if _, touched := slices.BinarySearch(l.Touched, f.ID()); touched {
+		f.Revision = l.revision
+	}
 	l.fillDefault(f)
 	f.forgetRecent()
 	return l.folders.keep(f.ID(), f)
@@ -123,6 +132,13 @@ func (l *Ledger) PutFolder(f *Folder) { l.folders.put(f.ID(), f) }
 
 // Touch saves a change of view, which the next verdict must cover.
 func (l *Ledger) Touch(f *Folder) {
+	l.Mention(f)
+	f.Revision = l.revision
+}
+
+// Mention saves a folder that the next report or verdict must have, though clients would see no change.
+func (l *Ledger) Mention(f *Folder) {
+	l.revision++
 	l.PutFolder(f)
 	if i, found := slices.BinarySearch(l.Touched, f.ID()); !found {
 		l.Touched = slices.Insert(l.Touched, i, f.ID())
@@ -137,8 +153,11 @@ func (l *Ledger) Show(f *Folder, name string) {
 			l.PutName(n)
 		}
 	}
+	renamed := f.Name != name
 	f.Name = name
-	l.Touch(f)
+	if l.Touch(f); renamed {
+		l.TreeRevision = l.revision
+	}
 }
 
 // Lookup returns the folder that clients see under a name, or nil.

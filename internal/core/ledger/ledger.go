@@ -30,7 +30,7 @@ type KV interface {
 	Unlink(mailbox.ContentID, mailbox.ID)
 	// Queue moves the account into, within or out of the queue of dirty accounts.
 	// Nil stands for "not in the queue".
-	Queue(was, now *Backlog)
+	Queue(was, now *Due)
 	// Remind asks for Expire(key) once the retry window has passed since age.
 	Remind(age Age, key []byte)
 	// Fail reports a record that can't be read. Nothing may be committed after it.
@@ -54,6 +54,8 @@ const (
 	indexKey     = 'i' // folder, first UID -> chunk
 	promotionKey = 'p' // folder, UID -> Promotion
 	RepeatKey    = 'r' // a delivery's identity -> that of the latest message that repeats it
+	lackingKey   = 'w' // identity -> content id
+	lostKey      = 'x' // identity
 )
 
 // Head is the account's summary.
@@ -64,7 +66,14 @@ type Head struct {
 	Stored  uint64 // the peer has stored our changes up to here
 	Covered uint64 // the agreed views reflect the facts up to here
 	Backlog Backlog
-	Heard   Heard
+	Safe    uint64 // the peer has said, while joined, that it has the bodies too up to here
+	// The bodies that this side lacks, and those that the peer last said it does.
+	Lacking, PeerLacks Tally
+	Heard              Heard
+
+	// Mark rises before a view is shown that the peer has not stored. It is live until the peer has absorbed it.
+	// Absorbed is how much of the peer's mark our views account for, and Confirmed how much of ours the peer's are known to.
+	Mark, Absorbed, Confirmed uint64
 
 	Touched   []mailbox.FolderID // the folders whose views are not agreed, sorted
 	TreeStale bool               // folder facts may be ahead of the views' names
@@ -83,20 +92,37 @@ type Head struct {
 	Declared                 uint32 // the last declaration that the peer is gone for which they have
 	Rebuilding               bool   // the views were discarded, and no verdict has replaced them
 	PeerNeedsAll             bool   // the peer has said that its records are stale
+	Refilling                bool   // since then, this side has never had all of the account's bodies
 
 	// WaryUntil is set if the account came from a pair that had just lost a disk. See package merge's pinned.go.
 	WaryUntil Age
 }
 
 // Dirty reports whether the account needs a round.
-func (h *Head) Dirty() bool { return h.Seq > h.Covered || len(h.Touched) > 0 || h.Rebuilding }
+func (h *Head) Dirty() bool {
+	return h.Seq > h.Covered || len(h.Touched) > 0 || h.Rebuilding || h.Mark > h.Confirmed
+}
 
-func (h *Head) queued() *Backlog {
-	if !h.Dirty() {
+func (h *Head) queued() *Due {
+	if !h.Dirty() && h.Lacking.Messages == 0 && h.PeerLacks.Messages == 0 {
 		return nil
 	}
-	backlog := h.Backlog
-	return &backlog
+	return &Due{h.Backlog, h.Lacking, h.PeerLacks, h.Mark > h.Confirmed}
+}
+
+// Due is why an account is in the queue.
+type Due struct {
+	Backlog
+	Lacking, PeerLacks Tally
+	Marked             bool // its mark is live, as far as we know
+}
+
+// Code implements codec.Record.
+func (d *Due) Code(c *codec.Coder) {
+	codec.Nested(c, 1, &d.Backlog)
+	codec.Nested(c, 2, &d.Lacking)
+	codec.Nested(c, 3, &d.PeerLacks)
+	codec.Bool(c, 4, &d.Marked)
 }
 
 // Code implements codec.Record.
@@ -124,6 +150,13 @@ func (h *Head) Code(c *codec.Coder) {
 	codec.Int(c, 21, &h.WaryUntil)
 	codec.Int(c, 22, &h.Surcharge)
 	codec.Int(c, 30, &h.Declared)
+	codec.Int(c, 31, &h.Mark)
+	codec.Int(c, 32, &h.Absorbed)
+	codec.Int(c, 33, &h.Confirmed)
+	codec.Int(c, 34, &h.Safe)
+	codec.Nested(c, 35, &h.Lacking)
+	codec.Nested(c, 36, &h.PeerLacks)
+	codec.Bool(c, 37, &h.Refilling)
 }
 
 // Ledger is an open account. It is not safe for concurrent use.
@@ -132,10 +165,13 @@ func (h *Head) Code(c *codec.Coder) {
 // written at Flush. Pointers to them last until then.
 type Ledger struct {
 	Head
-	kv KV
+	// TreeRevision is the Revision at which the list of folders last changed, or 0 if that is agreed.
+	TreeRevision uint64
+	revision     uint64
+	kv           KV
 
 	savedHead  []byte
-	savedQueue *Backlog
+	savedQueue *Due
 	copied     copied
 	folders    cache[mailbox.FolderID, Folder]
 	names      cache[string, Name]
@@ -152,10 +188,16 @@ func Open(kv KV, base uint32) *Ledger {
 	l := &Ledger{kv: kv}
 	l.get(l.key(headKey), &l.Head)
 	l.savedQueue, l.copied = l.queued(), copied{l.Seq, l.Own, l.Stored}
+	if len(l.Touched) > 0 {
+		l.revision, l.TreeRevision = 1, 1
+	}
 	l.SetBase(base)
 	l.savedHead = codec.Append(nil, &l.Head)
 	return l
 }
+
+// Revision counts the changes of views since the account was opened.
+func (l *Ledger) Revision() uint64 { return l.revision }
 
 // SetBase gives the default folders their UIDVALIDITYs, unless they have them.
 func (l *Ledger) SetBase(base uint32) {

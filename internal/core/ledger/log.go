@@ -82,7 +82,7 @@ func (l *Ledger) Append(ch Change, now int64) {
 	l.Seq++
 	ch.Seq = l.Seq
 	if ch.Own {
-		if l.Backlog.Changes == 0 {
+		if l.Backlog.Changes == 0 && l.PeerLacks.Messages == 0 {
 			l.Backlog.Since = now
 		}
 		l.Own = l.Seq
@@ -146,7 +146,7 @@ func (l *Ledger) Confirm(seq uint64) {
 		return
 	}
 	if seq >= l.Own {
-		l.Backlog = Backlog{}
+		l.Backlog = Backlog{Since: l.Backlog.Since}
 	} else {
 		l.Log(l.Stored, func(ch *Change) bool {
 			if ch.Own && ch.Seq <= seq {

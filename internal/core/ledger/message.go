@@ -14,6 +14,9 @@ type Message struct {
 	Seen   Age     // when this server first stored it
 	Prior  Age     // how long before that it was delivered, to the peer or to another pair
 	buried uint64  // the last position in the log that speaks of its deletion
+	Origin uint64  // the position in our log that created it, or 0 if the peer did
+	// Withdrawn says that this side has taken its number back for want of the body, and no verdict has given it another.
+	Withdrawn bool
 }
 
 // Place is a number in a folder.
@@ -43,6 +46,8 @@ func (m *Message) Code(c *codec.Coder) {
 	codec.Int(c, 3, &m.Seen)
 	codec.Int(c, 4, &m.buried)
 	codec.Int(c, 5, &m.Prior)
+	codec.Int(c, 10, &m.Origin)
+	codec.Bool(c, 11, &m.Withdrawn)
 }
 
 func (l *Ledger) messageKey(id mailbox.ID) []byte {
@@ -75,7 +80,7 @@ func (l *Ledger) Recount() []*Message {
 	l.flushMessages()
 	l.Bytes, l.Messages, l.Surcharge = 0, 0, 0
 	for _, f := range l.Folders() {
-		f.Holds = 0
+		f.Holds, f.Lost = 0, 0
 		l.PutFolder(f)
 	}
 	var all []*Message
@@ -115,7 +120,8 @@ func (l *Ledger) PutFact(fact mailbox.Message, now Age) *Message {
 	if fact.Gone {
 		fact = fact.Tombstone()
 	}
-	if m.Gone != fact.Gone || m.Folder != fact.Folder {
+	l.listBody(m, &fact)
+	if m.Gone != fact.Gone || m.Lost() != fact.Lost() || m.Folder != fact.Folder {
 		l.countFact(&m.Message, -1)
 		l.countFact(&fact, +1)
 	}
@@ -139,7 +145,9 @@ func (l *Ledger) countFact(m *mailbox.Message, sign int64) {
 		return
 	}
 	f := l.Folder(m.Folder)
-	f.Holds += sign
+	if f.Holds += sign; m.Lost() {
+		f.Lost += sign
+	}
 	l.PutFolder(f)
 	l.TreeStale = l.TreeStale || !f.Fact.Exists
 	l.Bytes += sign * m.Size

@@ -133,7 +133,7 @@ func (l *Ledger) countEntry(f *Folder, e *mailbox.Entry, add bool) {
 	l.index(place, [...]bool{All: add, Unseen: add && unseen, Deleted: add && deleted})
 	if m := l.Message(e.Message); m != nil {
 		if m.Places = slices.DeleteFunc(m.Places, func(p Place) bool { return p == place }); add {
-			m.Places = append(m.Places, place)
+			m.Places, m.Withdrawn = append(m.Places, place), false
 		}
 		l.messages.put(m.ID, m)
 	}
@@ -153,7 +153,7 @@ func (l *Ledger) Sound(f *Folder) bool {
 		count++
 		return true
 	})
-	return digest == f.Digest && count == f.Messages && (l.Dirty() || int64(count) == f.Holds)
+	return digest == f.Digest && count == f.Messages && (l.Dirty() || int64(count) == f.Holds-f.Lost)
 }
 
 // Clear empties a view without telling clients, and returns the messages that it had.
@@ -178,7 +178,7 @@ func (l *Ledger) Clear(f *Folder) []mailbox.ID {
 	for _, kind := range [...]byte{EntryKey, modSeqKey, vanishedKey, indexKey, promotionKey} {
 		l.deleteAll(kind, f.ID())
 	}
-	*f = Folder{Fact: f.Fact, Holds: f.Holds, Heaviest: f.Heaviest, Created: f.Created, View: mailbox.View{
+	*f = Folder{Fact: f.Fact, Holds: f.Holds, Lost: f.Lost, Heaviest: f.Heaviest, Created: f.Created, View: mailbox.View{
 		Name: f.Name, Validity: f.Validity, Era: f.Era, HighWater: mailbox.HighWater{Next: 1, ModSeq: 1},
 	}}
 	f.forgetRecent()
@@ -251,6 +251,11 @@ func (l *Ledger) SinceAtMost(f *Folder, since mailbox.ModSeq, most int) (d mailb
 		slices.Reverse(d.Vanished)
 		slices.SortStableFunc(d.Vanished, func(a, b mailbox.Vanished) int { return cmp.Compare(a.UID, b.UID) })
 		d.Vanished = slices.CompactFunc(d.Vanished, func(a, b mailbox.Vanished) bool { return a.UID == b.UID })
+		// One that no client saw go may have been put back by a join, at a later modseq.
+		d.Vanished = slices.DeleteFunc(d.Vanished, func(v mailbox.Vanished) bool {
+			_, back := slices.BinarySearch(uids, v.UID)
+			return back
+		})
 	}
 	return d, unread
 }
@@ -274,7 +279,8 @@ func (p *Promotion) Code(c *codec.Coder) {
 // Promoted returns the message that a withdrawn number meant, or nil.
 func (l *Ledger) Promoted(f *Folder, uid mailbox.UID) *Message {
 	var p Promotion
-	if !l.get(l.key(promotionKey, uint64(f.ID()), uint64(uid)), &p) {
+	// A COPY by a number that went for want of a body passes it over, so the deletion that follows must too.
+	if !l.get(l.key(promotionKey, uint64(f.ID()), uint64(uid)), &p) || p.Why == mailbox.NoBody {
 		return nil
 	}
 	return l.Message(p.Message)

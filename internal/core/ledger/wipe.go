@@ -14,5 +14,6 @@ func (l *Ledger) Wipe() {
 			return true
 		})
 	}
-	l.Touched, l.TreeStale = nil, false
+	l.revision++
+	l.Touched, l.TreeStale, l.TreeRevision = nil, false, l.revision
 }

@@ -31,6 +31,8 @@ type Message struct {
 	Moves [2]Stamp
 	// Repeats is the identity of its delivery, if that was taken: the same mail had come before, over a retry window earlier.
 	Repeats ID
+	// Losses counts the losses of its last body and the repairs, so it is odd while there is none.
+	Losses uint32
 }
 
 // Tombstone returns what is kept of the message once it is deleted.
@@ -66,6 +68,12 @@ func (f *Flag) Code(c *codec.Coder) {
 	codec.Bool(c, 2, &f.On)
 	codec.Int(c, 3, &f.Changed)
 }
+
+// Lost reports whether neither side has the message's body. It then has no number.
+func (m *Message) Lost() bool { return m.Losses%2 == 1 }
+
+// ShownIn reports whether the folder's view should have the message.
+func (m *Message) ShownIn(f FolderID) bool { return m.In(f) && !m.Lost() }
 
 // In reports whether the message belongs in the folder.
 func (m *Message) In(f FolderID) bool { return !m.Gone && m.Folder == f }
@@ -105,6 +113,7 @@ func (m *Message) Code(c *codec.Coder) {
 	codec.Int(c, 14, &m.Moves[A])
 	codec.Int(c, 15, &m.Moves[B])
 	codec.Array(c, 16, m.Repeats[:])
+	codec.Int(c, 20, &m.Losses)
 }
 
 // Folder is the fact of a folder.

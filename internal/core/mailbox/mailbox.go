@@ -36,12 +36,20 @@ const Both Sides = 1<<A | 1<<B
 // Only returns the set that has just this side.
 func (s Side) Only() Sides { return 1 << s }
 
-// Home returns the side that issues an account's numbers while the pair is linked. It goes by the account's key.
+// Home returns the side that usually leads an account, and has its first block of UIDs. It goes by the account's key.
 // Both sides must agree on it, so it is part of the peer protocol.
 func Home(account string) Side { return Side(xxhash.Sum64String(account) & 1) }
 
 // UID is a message's number in a folder.
 type UID uint32
+
+// BlockUIDs is the length of a block. The sides own alternating blocks, so that one UID never names two messages,
+// whatever else goes wrong. Within one, UIDs are consecutive and clients can write them as ranges. Each change of
+// the side that numbers a folder wastes the rest of one, so they are short.
+const BlockUIDs = 1024
+
+// OfHome reports whether a UID is in one of the blocks of the account's home.
+func (u UID) OfHome() bool { return (u-1)/BlockUIDs%2 == 0 }
 
 // ModSeq is a modification sequence (RFC 7162). It means the same on both sides.
 type ModSeq uint64

@@ -37,9 +37,8 @@ type View struct {
 	Digest  uint64 // of the entries
 
 	Agreed HighWater // of the newest verdict that this side knows both to hold
-	// Served is the modseq at which this side last showed the folder alone, or 0.
-	// A verdict that has since been agreed above it has dealt with it.
-	Served ModSeq
+	// Served is the mark under which this side last showed the folder, or 0 if it has been agreed since.
+	Served uint64
 }
 
 // Code implements codec.Record.
@@ -96,9 +95,10 @@ type Reason uint8
 // The reasons.
 const (
 	Removed   Reason = iota // deleted or moved
-	Unshown                 // issued in a verdict that never arrived
+	Unshown                 // issued, but never shown
 	BothAlone               // promoted: both sides served the folder while apart
 	LostDisk                // promoted: the peer's lost disk may have served it
+	NoBody                  // withdrawn: its body could not be had
 )
 
 // Promoted reports whether clients see the message renumbered.

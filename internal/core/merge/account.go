@@ -22,16 +22,36 @@ type Self struct {
 	// RetryWindow is how long after a delivery the MTA may repeat it.
 	RetryWindow ledger.Age
 	Births
+	// Holds reports whether a body is on this disk, and keeps it there until the step is committed. Nil says that all are.
+	Holds func(mailbox.ContentID) bool
 }
 
 // Account is one side's copy of an account.
 type Account struct {
 	*ledger.Ledger
 	Self Self
-	// Alone says that clients are being served without the peer's consent. Opening
-	// a folder then numbers its new mail, and marks it as served alone.
-	Alone bool
+	Home bool // this side is the account's
+
+	// For a client's call: how it may number, and whether what it opens is shown under this side's mark.
+	Stance Stance
+	Marked bool
+	// Saw is the latest revision that the call has seen of views that aren't agreed, or 0.
+	Saw uint64
+
+	merging bool
 }
+
+// Stance says whether opening a folder numbers its new mail, and how much this side then knows of the peer's views.
+type Stance uint8
+
+// The stances.
+const (
+	Following Stance = iota // it numbers nothing
+	Joined                  // a leader that has absorbed the peer's views
+	Unjoined                // a leader that has yet to
+	Alone                   // the peer may be numbering too
+	Apart                   // the same, with no link to fetch bodies over
+)
 
 // stamp returns a stamp above every one that this account has made or heard of. It leaves room between them for justAbove.
 func (a *Account) stamp() mailbox.Stamp {
@@ -71,7 +91,9 @@ func (a *Account) log(ch ledger.Change, from origin) {
 
 func (a *Account) recordMessage(fact mailbox.Message, creates bool, from origin) *ledger.Message {
 	ch := ledger.Change{Message: fact.ID, Creates: creates, Deletes: fact.Gone}
-	if old := a.Message(fact.ID); old != nil {
+	old := a.Message(fact.ID)
+	isNew, needsBody := old == nil, old == nil || old.Lost()
+	if old != nil {
 		if !old.Gone {
 			ch.From, ch.Moves = old.Folder, !fact.Gone && fact.Moved != old.Moved
 		}
@@ -83,7 +105,12 @@ func (a *Account) recordMessage(fact mailbox.Message, creates bool, from origin)
 	if !m.Gone {
 		ch.To, ch.Size = m.Folder, m.Size
 	}
-	a.log(ch, from)
+	if a.log(ch, from); isNew && from == ours {
+		m.Origin = a.Seq
+	}
+	if needsBody && !m.Gone && a.merging && !a.holds(m) { // a client's new message comes with its body
+		a.Lack(m)
+	}
 	return m
 }
 
@@ -149,27 +176,45 @@ func (a *Account) Tree() []*ledger.Folder {
 }
 
 func (a *Account) showTree() {
-	if a.Alone {
+	if a.Stance != Following {
 		a.publishTree()
 	}
+	a.Saw = max(a.Saw, a.TreeRevision)
 }
 
 // showFolder numbers on first sight: mail that nobody has looked at has no number to lose.
 func (a *Account) showFolder(f *ledger.Folder) {
-	if !a.Alone {
-		return
+	if a.Stance != Following {
+		if f.Withholds && a.Stance != Apart {
+			f.Published, f.Withholds = 0, false
+		}
+		a.publishPending(f, nil)
 	}
-	if max(f.Published, a.Covered) < a.Seq {
-		a.publish(f, a.pending(f))
+	if a.Saw = max(a.Saw, f.Revision); a.Marked {
+		a.markServed(f)
+	}
+}
+
+// publishPending brings a view up to date with the log, and with some more messages.
+func (a *Account) publishPending(f *ledger.Folder, also []mailbox.ID) {
+	if max(f.Published, a.Covered) < a.Seq || len(also) > 0 {
+		a.publish(f, append(a.pending(f), also...))
 		f.Published = a.Seq
 		a.PutFolder(f)
 	}
-	a.markServed(f)
 }
 
+// markServed notes that a folder is shown under the present mark.
 func (a *Account) markServed(f *ledger.Folder) {
-	if f.Served != f.ModSeq {
-		f.Served = f.ModSeq
-		a.Touch(f)
+	if f.Served != a.Mark {
+		f.Served = a.Mark
+		a.Mention(f)
+	}
+}
+
+// MarkTouched makes the numbers that came from outside the pair count as shown, so that no join takes them back.
+func (a *Account) MarkTouched() {
+	for _, id := range a.Touched {
+		a.markServed(a.Folder(id))
 	}
 }

@@ -8,9 +8,10 @@ import (
 // A delivery is known by mailbox.DeliveryID. Within the retry window another with that identity is
 // a retry, whatever has become of the message. After it, it is a repeat, and new mail.
 
-// Deliver files mail in the named folder if there is one, or else in INBOX. It needs no view. A retry changes nothing.
+// Deliver files mail in the named folder if there is one, or else in INBOX. It needs no view. A retry only supplies the body.
 func (a *Account) Deliver(delivery mailbox.ID, mail Mail, folder string, quota mailbox.Quota) error {
-	if a.Delivered(delivery) != nil {
+	if m := a.Delivered(delivery); m != nil {
+		a.Arrived(m.ID)
 		return nil
 	}
 	if err := a.checkMail(mail, quota); err != nil {

@@ -33,6 +33,9 @@ func mergeMessage(a, b mailbox.Message) (merged mailbox.Message, changed bool) {
 			merged.Moves[side], changed = move, true
 		}
 	}
+	if b.Losses > a.Losses {
+		merged.Losses, changed = b.Losses, true
+	}
 	if b.Arrived < a.Arrived {
 		merged.Arrived, merged.Date, changed = b.Arrived, b.Date, true
 	}
@@ -115,12 +118,17 @@ func (ch *Change) Code(c *codec.Coder) {
 	codec.Int(c, 7, &ch.Elapsed)
 }
 
-// NeedsBody reports whether the receiver must hold the message's bytes before it merges the change.
-func (ch *Change) NeedsBody() bool { return ch.Creates && ch.Message != nil && !ch.Message.Gone }
+// NeedsBody reports whether the change may bring a body into use on the receiver.
+func (ch *Change) NeedsBody() bool {
+	return ch.Creates && ch.Message != nil && !ch.Message.Gone && !ch.Message.Lost()
+}
 
-// Outbox returns our changes after a position, until it has about as many, or as many
-// bytes of new mail, as the limits say. through is how far it read.
-func (a *Account) Outbox(after uint64, maxChanges int, maxBytes int64) (changes []Change, through uint64) {
+// plainBytes is about what a change or an entry takes without its keywords.
+const plainBytes = 128
+
+// Outbox returns our changes after a position, until it has about as many as room
+// says; one with many keywords counts as several. through is how far it read.
+func (a *Account) Outbox(after uint64, room int) (changes []Change, through uint64) {
 	through = max(after, a.Covered)
 	if through >= a.Own {
 		return nil, through
@@ -142,31 +150,18 @@ func (a *Account) Outbox(after uint64, maxChanges int, maxBytes int64) (changes 
 				folder := a.Folder(m.Folder).Fact
 				ch.Folder, described = &folder, m.Folder
 			}
-			if ch.Creates {
-				maxBytes -= m.Size
-			}
+			room -= int(fact.KeywordBytes()) / plainBytes
 		}
 		changes = append(changes, ch)
-		return len(changes) < maxChanges && maxBytes > 0
+		return len(changes) < room
 	})
 	return changes, through
 }
 
-// Deletes returns the first of our deletions after a position, for the peer's ApplyDeletes.
-func (a *Account) Deletes(after uint64, most int) (changes []Change) {
-	a.Log(after, func(logged *ledger.Change) bool {
-		if logged.Own && logged.Deletes {
-			if m := a.Message(logged.Message); m != nil {
-				changes = append(changes, Change{Position: logged.Position, Message: new(m.Message)})
-			}
-		}
-		return len(changes) < most
-	})
-	return changes
-}
-
 // Merge stores the peer's changes. epochs lists the peer's starts, oldest first.
 func (a *Account) Merge(changes []Change, epochs []uint64) {
+	a.merging = true
+	defer func() { a.merging = false }()
 	for _, ch := range changes {
 		if ch.Message != nil && ch.Folder != nil && a.Folder(ch.Folder.ID).Fact.Name == "" {
 			a.mergeFolder(*ch.Folder)
@@ -194,16 +189,6 @@ func (a *Account) Merge(changes []Change, epochs []uint64) {
 			if old := a.Name(ch.Name.Name).Fact; mergeName(old, *ch.Name) != old {
 				a.recordName(mergeName(old, *ch.Name), theirs)
 			}
-		}
-	}
-}
-
-// ApplyDeletes stores only the deletions among changes that can't be merged for want of room. They
-// are final, so their order doesn't matter. The link must have ended: the next sends them all again.
-func (a *Account) ApplyDeletes(changes []Change, epochs []uint64) {
-	for _, ch := range changes {
-		if ch.Message != nil && ch.Message.Gone && !a.Heard.Has(ch.Position, epochs) && a.Message(ch.Message.ID) != nil {
-			a.mergeMessage(*ch.Message, false)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package merge
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 	"strings"
 
 	"twinbox.dev/twinbox/internal/core/ledger"
@@ -73,7 +74,7 @@ func (a *Account) newFolder(name, use string) *ledger.Folder {
 	return f
 }
 
-// Delete removes a folder, and the messages that this side has in it.
+// Delete removes a folder, and the messages that this side shows in it. Any that it hides bring the folder back.
 func (a *Account) Delete(name string) error {
 	f := a.existing()[name]
 	switch {
@@ -83,7 +84,9 @@ func (a *Account) Delete(name string) error {
 		return mailbox.ErrCannot
 	}
 	for _, m := range a.members(f) {
-		a.bury(m)
+		if !a.hides(f, m) {
+			a.bury(m)
+		}
 	}
 	a.remove(f)
 	return nil
@@ -98,13 +101,7 @@ func (a *Account) remove(f *ledger.Folder) {
 // Rename renames a folder and its children. INBOX stays, and its mail moves (RFC 9051, section 6.3.6).
 func (a *Account) Rename(from, to string) error {
 	if from == mailbox.Inbox {
-		id, err := a.createFolder(to, "")
-		if err == nil {
-			for _, m := range a.members(a.Folder(mailbox.InboxID)) {
-				a.move(m, id)
-			}
-		}
-		return err
+		return a.renameInbox(to)
 	}
 	named := a.existing()
 	var moving []*ledger.Folder
@@ -139,6 +136,19 @@ func (a *Account) Rename(from, to string) error {
 	return nil
 }
 
+func (a *Account) renameInbox(to string) error {
+	inbox := a.Folder(mailbox.InboxID)
+	moving := slices.DeleteFunc(a.members(inbox), func(m *ledger.Message) bool { return a.hides(inbox, m) })
+	if err := a.checkBodies(moving); err != nil {
+		return err
+	}
+	id, err := a.createFolder(to, "")
+	for i := 0; err == nil && i < len(moving); i++ {
+		a.move(moving[i], id)
+	}
+	return err
+}
+
 func within(name, parent string) bool {
 	return name == parent || strings.HasPrefix(name, parent+mailbox.Separator)
 }
@@ -168,7 +178,7 @@ func (a *Account) remake(f *ledger.Folder, name string) {
 
 // members returns the messages that the facts put in a folder, numbered or not.
 func (a *Account) members(f *ledger.Folder) []*ledger.Message {
-	return a.belonging(f, append(messagesOf(a.Entries(f, 0, mailbox.MaxUID)), a.pending(f)...))
+	return a.belonging(f, append(messagesOf(a.Entries(f, 0, mailbox.MaxUID)), a.unnumbered(f)...))
 }
 
 // belonging returns those of the messages that the facts put in a folder, in order.

@@ -1,56 +1,107 @@
 package merge
 
 import (
+	"maps"
 	"slices"
 
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 )
 
-// joinEntries is the promotion rule. It runs on home, and makes one view of ours and
-// the peer's. It returns the messages that must then be checked against their facts.
-func (a *Account) joinEntries(f *ledger.Folder, peer *FolderView) []mailbox.ID {
+// Join makes one view of ours and the follower's report, on the leader. All the follower's facts must be here.
+func (a *Account) Join(report *Views) {
+	a.Stance = Joined
+	a.raiseCounters(report)
+	due := map[mailbox.FolderID][]mailbox.ID{}
+	for i := range report.Folders {
+		due[report.Folders[i].ID] = a.joinFolder(&report.Folders[i], report.Absorbed)
+	}
+	a.absorb(report)
+	a.publishTree()
+	for _, id := range slices.Sorted(maps.Keys(due)) {
+		if f := a.Folder(id); len(due[id]) > 0 {
+			f.Published = 0 // so that the messages get their numbers in the order in which they came
+			a.publishPending(f, due[id])
+		}
+	}
+}
+
+// absorb notes that our views now account for all that the peer has shown. Its mark may have fallen, with a lost disk.
+func (a *Account) absorb(views *Views) {
+	a.Absorbed, a.Confirmed = views.Mark, max(a.Confirmed, min(views.Absorbed, a.Mark))
+}
+
+// joinEntries is the promotion rule. It returns the messages that must then be checked against their facts.
+// A folder counts as shown only under a live mark: one that the other side has yet to absorb.
+func (a *Account) joinEntries(f *ledger.Folder, peer *FolderView, weShowed, theyShowed bool) []mailbox.ID {
 	f.Agreed = f.Agreed.Max(peer.Agreed)
-	weServed := f.Served != 0 && f.Served >= f.Agreed.ModSeq
 	f.HighWater = f.HighWater.Max(peer.HighWater)
 	f.Horizon = max(f.Horizon, peer.Horizon)
-
-	// Nobody saw the peer's view, so ours stands. Its mail is added above.
-	if peer.Served == 0 {
-		return nil
+	due := messagesOf(peer.Entries)
+	if !theyShowed {
+		// Ours stands, and the peer's mail is added above. All that the peer can have beyond it is numbers that nobody saw.
+		return append(due, a.overrule(f, peer.Delta)...)
 	}
 
 	own := a.Since(f, f.Agreed.ModSeq)
-	a.adopt(f, peer.Delta, own.Vanished)
-	if weServed {
+	due = slices.Concat(due, messagesOf(own.Entries), messagesOf(a.Find(f, uidsOf(peer.Vanished))))
+	if weShowed {
 		// Clients saw both. A client that visited both has forgotten whatever one of them
 		// lacked, so every number issued since the agreed point must go, not just the low ones.
+		// One that either side has removed never returns. One that it took for unshown has been shown after all, and is promoted too.
+		entries := without(peer.Delta, mailbox.Delta{Vanished: removed(own.Vanished)}).Entries
+		a.adopt(f, mailbox.Delta{Entries: entries, Vanished: removed(peer.Vanished)})
 		a.withdraw(f, a.Since(f, f.Agreed.ModSeq), mailbox.BothAlone)
-	} else {
-		// The peer's view stands. All that we can have beyond it is a verdict that never arrived.
-		a.withdraw(f, without(own, peer.Delta), mailbox.Unshown)
+		return due
 	}
-	return append(messagesOf(own.Entries), messagesOf(peer.Entries)...)
+	// The peer's stands, even where we had taken a number back, as nobody saw that.
+	a.adopt(f, peer.Delta)
+	a.withdraw(f, without(own, peer.Delta), mailbox.Unshown)
+	a.announce(f, mailbox.Delta{Entries: a.Find(f, uidsOf(own.Vanished))})
+	return due
 }
 
-// Contested reports whether both sides have served one of the report's folders alone.
-func (a *Account) Contested(report *Views) bool {
-	return slices.ContainsFunc(report.Folders, func(v FolderView) bool { return v.Served != 0 && a.Folder(v.ID).Served != 0 })
+// overrule announces how our view has each number that the peer's has otherwise, so that the verdict puts it right.
+// It returns the messages whose numbers the peer had taken back.
+func (a *Account) overrule(f *ledger.Folder, theirs mailbox.Delta) []mailbox.ID {
+	if len(theirs.Entries)+len(theirs.Vanished) == 0 {
+		return nil
+	}
+	d := mailbox.Delta{Entries: a.Find(f, uidsOf(theirs.Vanished))}
+	kept := messagesOf(d.Entries)
+	for _, e := range without(theirs, a.Since(f, f.Agreed.ModSeq)).Entries {
+		if own, ok := a.Entry(f, e.UID); !ok {
+			d.Vanished = append(d.Vanished, mailbox.Vanished{UID: e.UID, Why: mailbox.Unshown})
+		} else if own.ModSeq != e.ModSeq || !slices.Equal(own.Flags, e.Flags) {
+			d.Entries = append(d.Entries, own)
+		}
+	}
+	a.announce(f, d)
+	return kept
 }
 
-// withdraw takes back each number in d that is not agreed, for publish to replace. It
-// announces the rest of d again, at a modseq above any that a client can have cached.
+// withdraw takes back each number in d that is not agreed, for publish to replace, and announces the rest of d again.
 func (a *Account) withdraw(f *ledger.Folder, d mailbox.Delta, why mailbox.Reason) {
+	again := mailbox.Delta{Vanished: slices.Clip(d.Vanished)}
+	for _, e := range d.Entries {
+		if e.UID < f.Agreed.Next {
+			again.Entries = append(again.Entries, e)
+		} else {
+			again.Vanished = append(again.Vanished, mailbox.Vanished{UID: e.UID, Why: why})
+		}
+	}
+	a.announce(f, again)
+}
+
+// announce puts d in the view at a modseq above any that a client can have cached.
+func (a *Account) announce(f *ledger.Folder, d mailbox.Delta) {
 	if len(d.Entries)+len(d.Vanished) == 0 {
 		return
 	}
 	f.ModSeq++
 	for _, e := range d.Entries {
-		if e.ModSeq = f.ModSeq; e.UID < f.Agreed.Next {
-			a.PutEntry(f, e)
-		} else {
-			a.vanish(f, mailbox.Vanished{UID: e.UID, ModSeq: f.ModSeq, Why: why})
-		}
+		e.ModSeq = f.ModSeq
+		a.PutEntry(f, e)
 	}
 	for _, v := range d.Vanished {
 		v.ModSeq = f.ModSeq
@@ -58,39 +109,49 @@ func (a *Account) withdraw(f *ledger.Folder, d mailbox.Delta, why mailbox.Reason
 	}
 }
 
-// adopt copies d into our view, except for numbers that have vanished here: those never return.
-func (a *Account) adopt(f *ledger.Folder, d mailbox.Delta, vanished []mailbox.Vanished) {
+// adopt copies d into our view.
+func (a *Account) adopt(f *ledger.Folder, d mailbox.Delta) {
 	for _, v := range d.Vanished {
 		a.vanish(f, v)
 	}
-	for _, e := range without(d, mailbox.Delta{Vanished: vanished}).Entries {
+	for _, e := range d.Entries {
 		a.PutEntry(f, e)
 	}
 }
 
-// without returns d less the entries that other speaks of, and the numbers that vanished in both.
+// without returns d less the numbers that other speaks of.
 func without(d, other mailbox.Delta) mailbox.Delta {
 	if len(other.Entries)+len(other.Vanished) == 0 {
 		return d
 	}
-	live := map[mailbox.UID]bool{}
+	spoken := map[mailbox.UID]bool{}
 	for _, e := range other.Entries {
-		live[e.UID] = true
+		spoken[e.UID] = true
 	}
-	gone := map[mailbox.UID]bool{}
 	for _, v := range other.Vanished {
-		gone[v.UID] = true
+		spoken[v.UID] = true
 	}
 	return mailbox.Delta{
-		Entries:  slices.DeleteFunc(slices.Clone(d.Entries), func(e mailbox.Entry) bool { return live[e.UID] || gone[e.UID] }),
-		Vanished: slices.DeleteFunc(slices.Clone(d.Vanished), func(v mailbox.Vanished) bool { return gone[v.UID] }),
+		Entries:  slices.DeleteFunc(slices.Clone(d.Entries), func(e mailbox.Entry) bool { return spoken[e.UID] }),
+		Vanished: slices.DeleteFunc(slices.Clone(d.Vanished), func(v mailbox.Vanished) bool { return spoken[v.UID] }),
 	}
 }
 
-// joinFolder settles name and numbering, and then the entries.
-func (a *Account) joinFolder(peer *FolderView) []mailbox.ID {
+func removed(vanished []mailbox.Vanished) []mailbox.Vanished {
+	return slices.DeleteFunc(slices.Clone(vanished), func(v mailbox.Vanished) bool { return v.Why == mailbox.Unshown })
+}
+
+func uidsOf(vanished []mailbox.Vanished) []mailbox.UID {
+	uids := make([]mailbox.UID, len(vanished))
+	for i, v := range vanished {
+		uids[i] = v.UID
+	}
+	return uids
+}
+
+// joinFolder settles name and numbering, and then the entries. The peer has absorbed our mark up to theirAbsorbed.
+func (a *Account) joinFolder(peer *FolderView, theirAbsorbed uint64) []mailbox.ID {
 	f := a.Folder(peer.ID)
-	f.Published = 0 // what was numbered alone may lose its number, and is then pending again
 	a.Touch(f)
 	ours := f.Validity
 	if peer.Validity != 0 && (peer.Name != f.Name || peer.Validity != f.Validity) {
@@ -106,13 +167,13 @@ func (a *Account) joinFolder(peer *FolderView) []mailbox.ID {
 	if peer.Era < f.Era && peer.Validity >= ours || peer.Era > f.Era && ours >= peer.Validity {
 		f.Validity, a.TreeStale = a.newValidity(), true
 	}
-	if peer.Era < f.Era {
+	switch {
+	case peer.Era < f.Era:
 		return messagesOf(peer.Entries)
-	}
-	var displaced []mailbox.ID
-	if peer.Era > f.Era {
-		displaced = a.Clear(f)
+	case peer.Era > f.Era:
+		displaced := a.Clear(f)
 		f.Era = peer.Era
+		return append(displaced, a.joinEntries(f, peer, false, true)...)
 	}
-	return append(displaced, a.joinEntries(f, peer)...)
+	return a.joinEntries(f, peer, f.Served > theirAbsorbed, peer.Served > a.Absorbed)
 }

@@ -120,7 +120,7 @@ func (a *Account) CheckFlags(ref mailbox.Ref, c *mailbox.FlagChange) (f *ledger.
 }
 
 // Store changes flags, and returns the UIDs that failed the condition, as one does
-// whose message has left. While the sides are linked only home may decide a condition.
+// whose message has left. Only a joined leader, or a side that is alone, may decide a condition.
 func (a *Account) Store(ref mailbox.Ref, uids []mailbox.UID, c mailbox.FlagChange) (modified []mailbox.UID, err error) {
 	f, err := a.CheckFlags(ref, &c)
 	if err != nil {
@@ -269,7 +269,12 @@ func (a *Account) route(ref mailbox.Ref, uids []mailbox.UID, name string) (mailb
 	if err != nil {
 		return 0, nil, err
 	}
-	return to.ID(), a.choose(from, uids), nil
+	all := a.choose(from, uids)
+	messages := make([]*ledger.Message, len(all))
+	for i, m := range all {
+		messages[i] = m.Message
+	}
+	return to.ID(), all, a.checkBodies(messages)
 }
 
 // Landed returns the numbers that sent messages got, for those that are still there.

@@ -73,19 +73,19 @@ func TestImport(t *testing.T) {
 		{"a batch that comes twice", steps{from(7, 1, 2), from(7, 1, 2)}, "7: 1=1 2=2", nil},
 		{"a batch that is missing", steps{from(7, 1, 2), from(7, 8)}, "7: 1=1 2=2", merge.ErrDiverged},
 		{"the source starts again", steps{from(7, 1, 2), from(8, 1, 3)}, "8: 1=1 3=3", nil},
-		{"it does so after mail came here", steps{from(7, 1), deliver, from(8, 1, 2)}, "8: 1=1 2=2 3=1 5=99", nil},
+		{"it does so after mail came here", steps{from(7, 1), deliver, from(8, 1, 2)}, "8: 1=1 2=2 3=1 4=99", nil},
 		{"our own UIDVALIDITY, unused", steps{from(inboxValidity, 1, 2)}, "3003: 1=1 2=2", nil},
-		{"our own UIDVALIDITY, used", steps{deliver, from(inboxValidity, 1, 2)}, "3003: 3=99 5=1 7=2", nil},
-		{"a UID that clients break on", steps{from(7, 1, 1<<31)}, "3003: 1=1 3=2147483648", nil},
-		{"a UIDVALIDITY with no room above", steps{from(1<<32-1, 1, 2)}, "3003: 1=1 3=2", nil},
+		{"our own UIDVALIDITY, used", steps{deliver, from(inboxValidity, 1, 2)}, "3003: 3=99 4=1 5=2", nil},
+		{"a UID that clients break on", steps{from(7, 1, 1<<31)}, "3003: 1=1 2=2147483648", nil},
+		{"a UIDVALIDITY with no room above", steps{from(1<<32-1, 1, 2)}, "3003: 1=1 2=2", nil},
 	} {
-		a := &merge.Account{Ledger: ledger.Open(new(memkv.KV), base)}
+		a := &merge.Account{Ledger: ledger.Open(new(memkv.KV), base), Home: true}
 		var err error
 		for _, step := range c.steps {
 			a.Begin(merge.Self{Epoch: 1, Base: base})
 			err = step(a)
-			a.Verdict(nil, nil, a.Seq)
-			a.Agree(a.Seq)
+			a.Verdict(nil, a.Seq)
+			a.Agree(a.Issue(a.Seq))
 			a.Flush()
 		}
 		f := a.Folder(mailbox.InboxID)

@@ -20,16 +20,20 @@ func (a *Account) publish(f *ledger.Folder, ids []mailbox.ID) {
 		}
 		switch uid := m.UIDIn(f.ID()); {
 		case uid == 0:
-			if m.In(f.ID()) {
+			if m.ShownIn(f.ID()) {
 				fresh = append(fresh, m)
 			}
-		case !m.In(f.ID()):
-			a.vanish(f, mailbox.Vanished{UID: uid, ModSeq: modseq})
+		case !m.ShownIn(f.ID()):
+			why := mailbox.Removed
+			if m.In(f.ID()) {
+				why = mailbox.NoBody
+			}
+			a.vanish(f, mailbox.Vanished{UID: uid, ModSeq: modseq, Why: why})
 			changed = true
 		default:
 			if e, ok := a.Entry(f, uid); ok && m.Left == (mailbox.Number{Era: f.Era, UID: uid}) {
 				a.vanish(f, mailbox.Vanished{UID: uid, ModSeq: modseq})
-				fresh = append(fresh, m)
+				fresh, changed = append(fresh, m), true
 			} else if ok && !slices.Equal(e.Flags, m.FlagsOn()) {
 				e.Flags, e.ModSeq = m.FlagsOn(), modseq
 				a.PutEntry(f, e)
@@ -37,26 +41,35 @@ func (a *Account) publish(f *ledger.Folder, ids []mailbox.ID) {
 			}
 		}
 	}
-	if !changed && len(fresh) == 0 {
+	due := len(fresh)
+	fresh = slices.DeleteFunc(fresh, a.withholds)
+	if f.Withholds = f.Withholds || len(fresh) < due; !changed && len(fresh) == 0 {
 		return
 	}
 	fresh = inOrder(fresh)
-	need := 2*uint64(len(fresh)) + 1
-	if f.Unagreed += need; uint64(f.Next)+need > uint64(mailbox.MaxUID) || modseq >= mailbox.MaxModSeq || f.Unagreed > MaxUnagreed {
+	next := uint64(f.Next)
+	for range fresh {
+		next = uint64(a.inLane(mailbox.UID(next))) + 1
+	}
+	if f.Unagreed += next - uint64(f.Next) + 1; next > uint64(mailbox.MaxUID) || modseq >= mailbox.MaxModSeq || f.Unagreed > MaxUnagreed {
 		a.renumber(f, ids)
 		return
 	}
 	a.number(f, fresh, modseq)
 }
 
-// number issues UIDs in this side's lane: a's are odd and b's even, so that whatever
-// else goes wrong, one number never names two messages.
+// inLane returns the first UID from uid on that is in one of this side's blocks.
+func (a *Account) inLane(uid mailbox.UID) mailbox.UID {
+	if uid.OfHome() != a.Home {
+		uid += mailbox.BlockUIDs - (uid-1)%mailbox.BlockUIDs
+	}
+	return uid
+}
+
+// number issues UIDs.
 func (a *Account) number(f *ledger.Folder, messages []*ledger.Message, modseq mailbox.ModSeq) {
 	for _, m := range messages {
-		uid := f.Next
-		if uid%2 == mailbox.UID(a.Self.Side) {
-			uid++
-		}
+		uid := a.inLane(f.Next)
 		a.PutEntry(f, mailbox.Entry{UID: uid, ModSeq: modseq, Message: m.ID,
 			Content: m.Content, Size: m.Size, Date: m.Date, Flags: m.FlagsOn()})
 		f.Next = uid + 1
@@ -68,7 +81,7 @@ func (a *Account) number(f *ledger.Folder, messages []*ledger.Message, modseq ma
 // renumber starts a folder again from UID 1 under a new UIDVALIDITY, with the
 // messages that belong in it: those that it shows or is due to, and these.
 func (a *Account) renumber(f *ledger.Folder, also []mailbox.ID) {
-	messages := a.belonging(f, slices.Concat(also, a.pending(f), a.Clear(f)))
+	messages := slices.DeleteFunc(a.belonging(f, slices.Concat(also, a.unnumbered(f), a.Clear(f))), (*ledger.Message).Lost)
 	f.Validity = a.newValidity()
 	f.Era = f.Validity
 	a.number(f, messages, f.ModSeq+1)
@@ -84,9 +97,23 @@ func (a *Account) vanish(f *ledger.Folder, v mailbox.Vanished) {
 }
 
 // pending returns the messages whose facts may be ahead of a folder's view.
-func (a *Account) pending(f *ledger.Folder) []mailbox.ID {
+func (a *Account) pending(f *ledger.Folder) []mailbox.ID { return a.logged(f, f.Published) }
+
+// unnumbered is pending, with the messages that go without a number for want of their bodies.
+func (a *Account) unnumbered(f *ledger.Folder) []mailbox.ID {
 	var ids []mailbox.ID
-	a.Log(f.Published, func(ch *ledger.Change) bool {
+	if f.Lost > 0 {
+		ids = a.AllLost()
+	}
+	if f.Withholds {
+		return append(ids, a.logged(f, 0)...)
+	}
+	return append(ids, a.pending(f)...)
+}
+
+func (a *Account) logged(f *ledger.Folder, after uint64) []mailbox.ID {
+	var ids []mailbox.ID
+	a.Log(after, func(ch *ledger.Change) bool {
 		// One that left another folder may be here too, by a verdict that knew nothing of that.
 		if ch.To == f.ID() || ch.From != 0 && ch.From != ch.To {
 			ids = append(ids, ch.Message)

@@ -21,7 +21,7 @@ func TestPure(t *testing.T) {
 	}
 	// Of these packages, only so much is pure.
 	partly := map[string][]string{
-		"time": {"Time", "Duration", "Second", "Millisecond"},
+		"time": {"Time", "Duration", "Second", "Millisecond", "Microsecond"},
 		"fmt":  {"Errorf", "Sprintf", "Sprint"},
 	}
 

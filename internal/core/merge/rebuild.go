@@ -67,7 +67,7 @@ func (a *Account) OwesResupply() bool { return a.PeerNeedsAll || a.PeerBirth != 
 
 // Begin starts a step, and deals with the births that need no help from the peer.
 func (a *Account) Begin(self Self) {
-	a.Self, a.Alone = self, false
+	a.Self, a.Stance, a.Marked = self, Following, false
 	a.SetBase(self.Base)
 	switch {
 	case self.Old:
@@ -80,7 +80,7 @@ func (a *Account) Begin(self Self) {
 		a.Birth = self.Birth
 	case self.Resumed && a.Health() != Sound:
 		a.restart()
-		a.Birth, a.Rebuilding = self.Birth, false
+		a.Birth, a.Rebuilding, a.Refilling = self.Birth, false, false
 	}
 	if a.Declared != self.Declared && (self.PeerGone || a.Jumped < self.Foreseen) && a.Health() == Sound {
 		a.foresee()
@@ -114,6 +114,7 @@ func (a *Account) jumpBy(n uint64) {
 func (a *Account) restart() {
 	a.Counter = max(a.Counter, a.Self.Base, uint32(a.Self.Now.Unix()))
 	a.jumpAll(1)
+	a.Mark++
 	for _, f := range a.Folders() {
 		a.renumber(f, nil)
 		a.markServed(f)
@@ -145,16 +146,23 @@ func (a *Account) retellTree() {
 // Suspect runs on the sound side, with the stale side's report. That view is never
 // merged, but clients saw it, and two things in it bear on our numbers.
 func (a *Account) Suspect(report *Views) {
+	var clash bool
 	for _, v := range report.Folders {
 		f := a.Folder(v.ID)
 		if v.Era != f.Era {
 			continue
 		}
-		// One number for two messages: a whole machine was rolled back unseen.
-		for _, shown := range v.Entries {
-			if e, ok := a.Entry(f, shown.UID); ok && e.Message != shown.Message {
-				f.Agreed.Next = min(f.Agreed.Next, v.Agreed.Next)
-				a.Touch(f)
+		// It has shown a number for another message, or gone past one of ours without it: a whole machine was rolled back unseen.
+		shown := map[mailbox.UID]mailbox.ID{}
+		for _, e := range v.Entries {
+			shown[e.UID] = e.Message
+		}
+		for _, gone := range v.Vanished {
+			shown[gone.UID] = mailbox.ID{}
+		}
+		for _, e := range a.Entries(f, v.Agreed.Next, v.Next-1) {
+			if id, knew := shown[e.UID]; knew && id != e.Message && id != (mailbox.ID{}) || !knew && v.Served != 0 {
+				f.Agreed.Next, clash = min(f.Agreed.Next, v.Agreed.Next), true
 			}
 		}
 		// A number that vanished never returns, though its message may have been moved back. That is left to
@@ -164,6 +172,9 @@ func (a *Account) Suspect(report *Views) {
 				a.log(ledger.Change{Message: e.Message, Moves: true, From: f.ID(), To: f.ID()}, theirs)
 			}
 		}
+	}
+	if clash && a.Health() == Sound {
+		a.overtake(1)
 	}
 }
 
@@ -201,6 +212,7 @@ func (a *Account) Salvage() {
 
 func (a *Account) reborn() {
 	a.Birth, a.PeerBirth, a.PeerNeedsAll, a.Rebuilding = a.Self.Birth, a.Self.PeerBirth, false, true
+	a.Absorbed, a.Refilling = 0, true
 }
 
 // withdrawMoved takes the numbers from each message that has left its
@@ -222,6 +234,7 @@ func (a *Account) withdrawMoved(ownToo bool) {
 
 // withdrawUnagreed does by itself the promotion that is due if the lost disk served alone.
 func (a *Account) withdrawUnagreed() {
+	a.withdrawUnconfirmed()
 	for _, f := range a.Folders() {
 		a.withdraw(f, mailbox.Delta{Entries: a.Entries(f, 0, mailbox.MaxUID)}, mailbox.LostDisk)
 		f.Horizon, f.Published = f.ModSeq, 0
@@ -229,31 +242,42 @@ func (a *Account) withdrawUnagreed() {
 	}
 }
 
-// foresee does now what the peer's rebuild would do, so that the numbers shown until then can stay.
-func (a *Account) foresee() {
-	a.Declared = a.Self.Declared
+// overtake puts all our numbers above any that a lost disk may have shown, after so many jumps.
+func (a *Account) overtake(jumps uint32) {
+	a.Mark++
 	for _, f := range a.Folders() {
 		for _, e := range a.Entries(f, f.Agreed.Next, mailbox.MaxUID) { // to be numbered again
 			a.log(ledger.Change{Message: e.Message, To: f.ID()}, theirs)
 		}
 	}
 	a.withdrawMoved(true)
-	a.jumpBy(1)
+	a.jumpBy(uint64(jumps))
 	a.withdrawUnagreed()
+}
+
+// foresee does now what the peer's rebuild would do, so that the numbers shown until then can stay.
+func (a *Account) foresee() {
+	a.Declared = a.Self.Declared
+	a.overtake(1)
+}
+
+// Overtake deals with the harmful losses of the peer's disk that have come to light. It is due
+// before the account's rebuild, and before a leader shows anything while that is still to come.
+func (a *Account) Overtake() {
+	harmful := a.Self.Harmful
+	foreseen := a.Jumped+1 == harmful && a.Self.Foreseen == harmful && a.Declared == a.Self.Declared
+	if a.Jumped < harmful && !foreseen {
+		a.overtake(harmful - a.Jumped)
+	}
+	a.Jumped = max(a.Jumped, harmful)
 }
 
 // Resupply runs on the sound side once the peer has emptied the account, and offers everything.
 func (a *Account) Resupply() {
-	switch harmful := a.Self.Harmful; {
-	case a.Jumped >= harmful: // the lost disk showed nothing that we don't know of
-	case a.Jumped+1 == harmful && a.Self.Foreseen == harmful && a.Declared == a.Self.Declared:
-		a.withdrawMoved(false) // only what a backup has handed over since is news
-		a.Jumped = harmful
-	default:
-		a.withdrawMoved(true)
-		a.jumpAll(0)
-		a.withdrawUnagreed()
-	}
+	a.Mark++
+	a.Absorbed = 0 // the new disk's mark may be lower
+	a.Overtake()
+	a.withdrawMoved(false) // what a backup has handed over may be news
 	a.retell(true)
 	for _, f := range a.Folders() {
 		f.Horizon, f.Agreed.ModSeq = f.ModSeq, 0

@@ -119,7 +119,7 @@ func (a *Account) publishName(f *ledger.Folder) bool {
 		f.Validity = f.Fact.FirstValidity
 	case f.Validity == 0 && highest.Folder == f.ID() && highest.Validity > a.Floor:
 		f.Validity = highest.Validity
-	case a.Alone && f.Name == f.Fact.Name && highest.Folder == f.ID() && highest.Validity > f.Validity:
+	case a.Stance > Joined && f.Name == f.Fact.Name && highest.Folder == f.ID() && highest.Validity > f.Validity:
 		return false // the peer raised it; outbidding each other would never end
 	case f.Name == "", // new, revived or merged
 		highest.Validity >= f.Validity && highest != f.Ref(),
@@ -142,7 +142,7 @@ func (a *Account) show(f *ledger.Folder) {
 }
 
 func (a *Account) firstValidity(name string) uint32 {
-	if !a.Alone {
+	if a.Stance < Alone {
 		return a.newValidity()
 	}
 	// The peer, if it creates this name too, picks the same, and no client notices the merge.

@@ -22,7 +22,7 @@ type race struct {
 func newRace(t *testing.T) race {
 	side := func(s mailbox.Side) *merge.Account {
 		self := merge.Self{Side: s, Epoch: uint64(s) + 1, Base: 3000, Now: time.Unix(1000, 0), RetryWindow: 7}
-		return &merge.Account{Ledger: ledger.Open(new(memkv.KV), 3000), Self: self, Alone: true}
+		return &merge.Account{Ledger: ledger.Open(new(memkv.KV), 3000), Self: self, Home: s == mailbox.A, Stance: merge.Apart}
 	}
 	return race{t, side(0), side(1)}
 }
@@ -43,7 +43,7 @@ func (r race) deliver(to *merge.Account, letter byte, folder string) {
 }
 
 func tell(from, to *merge.Account) {
-	changes, _ := from.Outbox(0, math.MaxInt, math.MaxInt64)
+	changes, _ := from.Outbox(0, math.MaxInt)
 	to.Merge(changes, []uint64{from.Self.Epoch})
 }
 
@@ -94,7 +94,11 @@ func (r race) ends(want string) {
 func (r race) moveAll(on *merge.Account, from, to string) {
 	f, err := on.OpenName(from)
 	r.must(err)
-	_, _, err = on.Move(f.Ref(), []mailbox.UID{1, 2, 3, 4, 5, 6}, to)
+	var all []mailbox.UID
+	for _, e := range on.Entries(f, 0, mailbox.MaxUID) {
+		all = append(all, e.UID)
+	}
+	_, _, err = on.Move(f.Ref(), all, to)
 	r.must(err)
 }
 
@@ -144,9 +148,9 @@ func TestMergingTwoFoldersUndoesNoRename(t *testing.T) {
 		r.twins(r.b, r.a)
 		r.b.Tree()
 		tell(r.a, r.b)
-		r.b.Alone = false
+		r.b.Stance = merge.Following
 		r.must(r.b.Rename("Work", "Old"))
-		r.b.Alone = true
+		r.b.Stance = merge.Apart
 		r.ends("Old[b] Work[a]")
 	})
 
@@ -172,10 +176,10 @@ func TestDeletingATwinTakesOnlyTheMailThatItShowed(t *testing.T) {
 			}
 			if r.b.Tree(); heard { // while linked, so that it is not for b to merge them
 				tell(r.a, r.b)
-				r.b.Alone = false
+				r.b.Stance = merge.Following
 			}
 			r.must(r.b.Delete("Work"))
-			r.b.Alone = true
+			r.b.Stance = merge.Apart
 			r.ends("Work[a]")
 		}
 	}

@@ -9,11 +9,12 @@ import (
 	"twinbox.dev/twinbox/internal/core/mailbox"
 )
 
-// Views is all that one side's views have beyond the agreed point. The other side's is
-// its report at a join, and home's is a verdict. Storing one twice changes nothing.
+// Views is all that one side's views have beyond the agreed point. The follower's is
+// its report, and the leader's is a verdict. Storing one twice changes nothing.
 type Views struct {
 	Floor, Counter uint32 // of UIDVALIDITY
 	Folders        []FolderView
+	Mark, Absorbed uint64 // see ledger.Head
 }
 
 // FolderView is one folder's share.
@@ -36,11 +37,13 @@ func (v *Views) Code(c *codec.Coder) {
 	codec.Int(c, 1, &v.Floor)
 	codec.Int(c, 2, &v.Counter)
 	codec.List(c, 3, &v.Folders)
+	codec.Int(c, 4, &v.Mark)
+	codec.Int(c, 5, &v.Absorbed)
 }
 
 // Report returns this side's views beyond the agreed point.
 func (a *Account) Report() *Views {
-	v := &Views{Floor: a.Floor, Counter: a.Counter}
+	v := &Views{Floor: a.Floor, Counter: a.Counter, Mark: a.Mark, Absorbed: a.Absorbed}
 	for _, id := range a.Touched {
 		f := a.Folder(id)
 		v.Folders = append(v.Folders, FolderView{id, f.View, a.Since(f, f.Agreed.ModSeq)})
@@ -48,23 +51,18 @@ func (a *Account) Report() *Views {
 	return v
 }
 
-// Verdict turns all facts into views, on home. At a join it is given the peer's report.
-// It may record facts of its own, which the peer must have before the verdict.
+// Verdict turns the facts into views, on a leader that has joined. It may record facts
+// of its own, which the peer must have before the verdict.
 //
 // Broken folders start afresh from the facts, which both sides retell. Nobody knows
 // what clients saw in them, so their UIDVALIDITY changes.
 //
 // The log beyond through is left to later verdicts.
-func (a *Account) Verdict(report *Views, broken []mailbox.FolderID, through uint64) *Views {
+func (a *Account) Verdict(broken []mailbox.FolderID, through uint64) *Views {
+	a.Stance = Joined
 	due := map[mailbox.FolderID][]mailbox.ID{}
-	if report != nil {
-		a.raiseCounters(report)
-		for i := range report.Folders {
-			due[report.Folders[i].ID] = a.joinFolder(&report.Folders[i])
-		}
-	}
 	if through < a.Seq {
-		// What we numbered alone goes whole, so it can't wait for its part. If it has since been deleted the
+		// What we numbered ahead of the verdicts goes whole, so it can't wait for its part. If it has since been deleted the
 		// peer has no body, and no change that would take it out of the view should the link end first.
 		for _, id := range a.Touched {
 			f := a.Folder(id)
@@ -96,9 +94,9 @@ func (a *Account) raiseCounters(v *Views) {
 	a.Floor, a.Counter = max(a.Floor, v.Floor), max(a.Counter, v.Counter)
 }
 
-// Apply stores a verdict, on the other side. It returns the folders that then
-// differ from home's, which takes a bug or a bad disk.
-func (a *Account) Apply(verdict *Views) (broken []mailbox.FolderID) {
+// Apply stores a verdict, on the follower. It covers our log up to through.
+// It returns the folders that then differ from the leader's, which takes a bug or a bad disk.
+func (a *Account) Apply(verdict *Views, through uint64) (broken []mailbox.FolderID) {
 	a.raiseCounters(verdict)
 	for i := range verdict.Folders {
 		v := &verdict.Folders[i]
@@ -106,13 +104,16 @@ func (a *Account) Apply(verdict *Views) (broken []mailbox.FolderID) {
 		if v.Era != f.Era {
 			a.Clear(f)
 		}
-		a.adopt(f, v.Delta, nil)
+		a.adopt(f, v.Delta)
+		f.Published = 0 // we may have numbered ahead, as the leader or alone
 		f.Validity, f.Era, f.HighWater, f.Horizon = v.Validity, v.Era, f.HighWater.Max(v.HighWater), max(f.Horizon, v.Horizon)
 		a.Show(f, v.Name)
 		if f.Digest != v.Digest || f.HighWater != v.HighWater {
 			broken = append(broken, v.ID)
 		}
 	}
+	a.absorb(verdict)
+	a.Agree(a.Issue(through))
 	return broken
 }
 
@@ -127,16 +128,54 @@ func (a *Account) Orphans(views *Views) (broken []mailbox.FolderID) {
 	return broken
 }
 
-// Agree notes that both sides hold the last verdict, which covers our log up to seq.
-func (a *Account) Agree(seq uint64) {
+// Issued is how far the views had got at a verdict. The leader may go on numbering before that is acknowledged.
+type Issued struct {
+	Revision      uint64
+	through, mark uint64
+	counter       uint32
+	folders       []issuedFolder
+}
+
+type issuedFolder struct {
+	id  mailbox.FolderID
+	era uint32
+	mailbox.HighWater
+	unagreed uint64
+}
+
+// Issue describes the verdict that has just been made, which covers our log up to through.
+func (a *Account) Issue(through uint64) Issued {
+	v := Issued{Revision: a.Revision(), through: min(through, a.Seq), mark: a.Mark, counter: a.Counter}
 	for _, id := range a.Touched {
 		f := a.Folder(id)
-		f.Agreed, f.Served, f.Unagreed = f.HighWater, 0, 0
-		a.PutFolder(f)
-		a.PruneVanished(f)
+		v.folders = append(v.folders, issuedFolder{id, f.Era, f.HighWater, f.Unagreed})
 	}
-	a.Touched, a.Rebuilding, a.AgreedCounter = nil, false, a.Counter
-	a.Trim(seq)
+	return v
+}
+
+// Agree notes that both sides hold a verdict.
+func (a *Account) Agree(v Issued) {
+	var agreed []mailbox.FolderID
+	for _, then := range v.folders {
+		f := a.Folder(then.id)
+		if f.Era == then.era {
+			f.Agreed, f.Unagreed = then.HighWater, f.Unagreed-min(f.Unagreed, then.unagreed)
+		}
+		if a.PutFolder(f); f.Revision <= v.Revision {
+			f.Served, f.Revision, agreed = 0, 0, append(agreed, then.id)
+			a.PruneVanished(f)
+		}
+	}
+	a.Touched = slices.DeleteFunc(a.Touched, func(id mailbox.FolderID) bool {
+		_, found := slices.BinarySearch(agreed, id)
+		return found
+	})
+	if a.TreeRevision <= v.Revision {
+		a.TreeRevision = 0
+	}
+	a.Confirmed, a.AgreedCounter = max(a.Confirmed, v.mark), v.counter
+	a.Rebuilding, a.Refilling = false, a.Refilling && a.Lacking.Messages > 0
+	a.Trim(v.through)
 	a.TreeStale = a.TreeStale && a.Covered < a.Seq
 }
 

@@ -1,365 +1,343 @@
 package protocol
 
 import (
-	"math"
-
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
 )
 
-// Link is what the rounds need to know of the link. The zero value is none.
-type Link struct {
-	ID         uint64
-	PeerEpochs []uint64
-	// PeerDrained says that the peer has joined every account that was dirty there when the
-	// link came up. Until then a side must ask about each account; after, a clean one is joined.
-	PeerDrained bool
-	// Returned says that this side linked straight after a start or a pause, so it was never alone.
-	Returned bool
-	// PeerAway says that the peer is back from a start or a pause, and has served nobody alone since.
-	PeerAway bool
-	// PeerFull says that the peer had no room for new mail when the link came up.
-	PeerFull bool
-	// Loose says that only facts cross; see loose.go.
-	Loose bool
-	// VerdictSize is about how many changes a verdict covers, as deliveries wait while it is made. Zero is all.
-	VerdictSize uint64
-}
-
 // Account runs one account's rounds.
 //
-// A step is Begin, then a client's command or Receive, then Advance and Flush. An
-// account that is Idle can be dropped from memory between steps.
+// A step is Begin; then a client's call, or Receive, or nothing; then End, Flush, the commit and Committed.
+// An account that is Idle can be dropped from memory between steps.
 type Account struct {
 	merge.Account
 	name string
-	home bool
+	side *Side
 
-	// term changes whenever a verdict that is in flight will never be acknowledged.
-	term    uint64
-	lastID  uint64 // numbers our reports, verdicts and requests
-	link    Link
-	session // with the peer, on that link
+	step
+	session
+	// exported says that our views may have been sent since the mark last rose.
+	exported bool
+	// durable is how much of our own log is, and unsynced the commits beyond that.
+	durable  uint64
+	unsynced []commit
+	requests uint64 // numbers ours
 
 	// Audits counts finished comparisons of all digests, and Repairs the folders found broken.
 	Audits, Repairs int
 }
 
-// session is what is forgotten when the link ends.
+// Setting is what a step needs to know of the server.
+type Setting struct {
+	merge.Self
+	Trusted    bool // Disk.MayServe
+	PeerEpochs []uint64
+	Synced     uint64 // commits up to this ticket are durable
+	// Small makes chunks, parts and verdicts as small as they go, so that the simulator's short logs need several.
+	Small bool
+}
+
+// step is what lasts from Begin to End.
+type step struct {
+	place   Place
+	setting Setting
+	began   progress
+	loud    bool // it has written something that isn't in its progress, and that a message or a client may rely on
+	out     []*Message
+}
+
+// progress moves with each change of a fact or a view, and with each body that arrives.
+type progress struct {
+	seq, revision, mark uint64
+	lacking             int64
+}
+
+type commit struct{ ticket, own uint64 }
+
+// session is what is forgotten when the sitting ends.
 type session struct {
-	backlog bool // it was dirty when the link came up, and has not joined since
-	lengthy bool // that backlog was more than a delivery waits behind
-	bulky   bool // it was large
-	ahead   bool // see status.Ahead; once it is over, it stays so
-	wanted  bool // it has to talk to the peer
-	called  bool // somebody here needs it joined
-	urgent  bool
-	joined  bool
-	settled bool // both sides know that it has joined
-	partial bool // its join is being numbered in parts, and the last is yet to come
-
-	told, peer    status
-	spoken, heard bool
-	next          Message // what the next Advance will add to
-	due           bool    // next has to be sent
-	stream                // our changes
-	received      uint64  // how much of the peer's log is stored here
-	trailed       uint64  // how long our log was when the peer ceased to be ahead
-	reported      uint64  // other: the report that awaits its verdict; home: the one in report
-	results       map[uint64]*Result
-	homeSession
+	kept
+	wanted bool // it has to talk to the peer
+	urgent bool // a client is waiting, on either side
+	// contested says that the peer may have shown numbers that we know nothing of.
+	contested bool
+	ours      *Bid // until the peer's has come
+	peer      struct {
+		health merge.Health
+		owes   bool
+		Holding
+	}
+	next Message // what End will add to
+	due  bool    // next has to be sent
+	stream
+	arrivals
+	term
 }
 
-// homeSession is the part that only home uses.
-type homeSession struct {
-	report   *merge.Views
-	owed     bool   // the peer waits for a verdict, even an empty one
-	inFlight uint64 // the verdict that is not acknowledged, or 0
-	covers   uint64 // how much of the log that one covers
-	rest     uint64 // how much of the log the last verdict left
-	audit    bool   // the next verdict is an audit
-	auditing bool   // the one in flight is
-	requests []Request
-	broken   []mailbox.FolderID
+// kept is the part of a session that an idle account leaves at its seat.
+type kept struct {
+	spoken          bool   // our bid has left
+	numbered, taken uint64 // messages, each way
+	received        uint64 // how much of the peer's log is stored here
+	rounds          uint64 // our verdicts
+	settled         bool   // a verdict that covers all the backlog has been agreed
+	idleIn          uint64 // the term in which it was last idle, plus one
 }
+
+// term is what is forgotten when the lead changes hands.
+type term struct {
+	phase phase
+	// covers is what the last whole verdict of this term was made from.
+	covers position
+	parts  *merge.Views // of a report or a verdict that is still arriving
+	leader
+	results map[uint64]*Result // the follower's requests, and their answers
+}
+
+// position is a place in both logs.
+type position struct{ own, peer uint64 }
+
+func (p position) includes(o position) bool { return p.own >= o.own && p.peer >= o.peer }
+
+// phase is how far a term has got.
+//
+//	the leader:   unjoined -> joined (it has absorbed the report) -> current (it has issued a verdict that leaves nothing out)
+//	the follower: unjoined -> joined (it has sent the report)     -> current (it has stored such a verdict)
+type phase uint8
+
+const (
+	unjoined phase = iota
+	joined
+	current
+)
 
 // Open loads an account.
-func Open(name string, kv ledger.KV, self merge.Self) *Account {
-	return &Account{
-		Account: merge.Account{Ledger: ledger.Open(kv, self.Base)},
-		name:    name,
-		home:    mailbox.Home(name) == self.Side,
+func Open(name string, kv ledger.KV, base uint32, side *Side) *Account {
+	a := &Account{Account: merge.Account{Ledger: ledger.Open(kv, base)}, name: name, side: side, exported: true}
+	a.durable = a.Own // if it isn't yet, the peer only waits a little for it
+	return a
+}
+
+// Begin starts a step. The setting must be no older than the place.
+func (a *Account) Begin(place Place, setting Setting) {
+	was := a.place
+	a.step = step{place: place, setting: setting, began: a.progress()}
+	for ; len(a.unsynced) > 0 && a.unsynced[0].ticket <= setting.Synced; a.unsynced = a.unsynced[1:] {
+		a.durable = a.unsynced[0].own
+	}
+	births := [...]uint32{a.Birth, a.PeerBirth}
+	a.Home = mailbox.Home(a.name) == setting.Side
+	a.Account.Begin(setting.Self)
+	a.loud = births != [...]uint32{a.Birth, a.PeerBirth}
+	if place.sitting != was.sitting {
+		a.sit()
+	} else if place.term != was.term {
+		a.term = term{}
 	}
 }
 
-// Home reports whether this side issues the account's numbers while linked.
-func (a *Account) Home() bool { return a.home }
-
-// Begin starts a step.
-func (a *Account) Begin(self merge.Self, link Link) {
-	a.Account.Begin(self)
-	if link.ID != a.link.ID {
-		a.term++
-		cutOff := a.cutOff || a.flying().bytes > slowBytes
-		a.session = session{backlog: !a.clean(), lengthy: !a.prompt(), ahead: !a.prompt(), bulky: !a.little(), stream: stream{sent: a.Stored, target: a.Own, cutOff: cutOff}}
-	}
-	if a.link = link; link.PeerDrained {
-		a.joinIfClean()
+// sit starts a session, or takes one up again for an account that was dropped from memory.
+func (a *Account) sit() {
+	a.session, a.exported = session{stream: stream{sent: a.Stored, backlog: a.Own}}, true
+	if t := a.place.seat; t != nil && t.kept.spoken {
+		a.kept, a.wanted = t.kept, true
+		if a.idleIn == a.place.term+1 {
+			a.phase, a.covers = current, position{a.Own, a.received}
+		}
 	}
 }
 
-func (a *Account) clean() bool {
-	return !a.Dirty() && a.Health() == merge.Sound && !a.OwesResupply()
+func (a *Account) progress() progress {
+	return progress{a.Seq, a.Revision(), a.Mark, a.Lacking.Messages}
 }
 
-// joinIfClean is for when the peer is known to have nothing of its own to report.
-func (a *Account) joinIfClean() {
-	if !a.joined && !a.spoken && a.clean() {
-		a.joined, a.settled = true, true
-	}
-}
+func (a *Account) sound() bool { return a.Health() == merge.Sound }
 
-// unjoin makes the account join again, and abandons a verdict that is in flight.
-func (a *Account) unjoin() {
-	if a.inFlight != 0 {
-		a.term++
-		a.audit = a.audit || a.auditing
-	}
-	a.wanted, a.joined, a.inFlight = true, false, 0
-}
+// clean reports whether the account has nothing to tell the peer.
+func (a *Account) clean() bool { return !a.Dirty() && a.sound() && !a.OwesResupply() }
 
 // Want asks for the account to be joined. Urgent means that a client is waiting.
 func (a *Account) Want(urgent bool) {
-	a.wanted, a.called, a.urgent = true, true, a.urgent || urgent
+	a.wanted = true
+	if urgent && !a.urgent {
+		a.urgent, a.due = true, a.due || a.spoken && !a.settled // so that the peer hurries too
+	}
 }
 
-// WantStored is Want for a delivery. A large backlog keeps its place in the queue: the busiest
-// accounts have the largest, and pulling those forward would undo the disk's order.
-func (a *Account) WantStored() {
-	a.wanted, a.urgent = true, a.urgent || !a.Crossing()
-}
+// Urgent reports whether the account's messages go ahead of the backlog.
+func (a *Account) Urgent() bool { return a.urgent || a.settled }
 
-// Settled reports whether the account has been joined on this link, for both sides to know.
+// Link returns the id of the link that the step is on, or 0.
+func (a *Account) Link() uint64 { return a.place.link }
+
+// Current reports whether a verdict of this term has covered all that came before the term.
+func (a *Account) Current() bool { return a.phase == current }
+
+// Settled reports whether both sides have agreed, on this link, on all that either had when it came up.
 func (a *Account) Settled() bool { return a.settled }
 
-// CaughtUp reports whether its backlog has been numbered too or, on a loose link, stored.
-func (a *Account) CaughtUp() bool { return a.settled && !a.partial || a.handedOver() }
+// Aside reports whether the account is set aside.
+func (a *Account) Aside() bool { return a.place.aside }
 
 // Idle reports whether nothing is under way with the peer.
 func (a *Account) Idle() bool {
-	if a.link.ID == 0 || !a.joined {
-		return a.link.ID == 0 || !a.wanted || a.handedOver()
+	if a.place.link == 0 || a.place.aside || !a.wanted {
+		return true
 	}
-	return !a.Dirty() && a.inFlight == 0 && len(a.results) == 0 && !a.peer.Ahead
+	return a.phase == current && !a.Dirty() && a.flight == nil && a.parts == nil && len(a.results) == 0 && !a.arrivals.pending()
 }
 
-// Receive takes a message from the peer.
-func (a *Account) Receive(m *Message) {
-	if m.Joined {
-		a.joinIfClean()
+// Receive takes a message that Side.Heard has returned.
+func (a *Account) Receive(link uint64, m *Message) {
+	if a.place.sitting != (sitting{link, m.Attempt}) {
+		return
 	}
-	wasAhead := a.peer.Ahead
-	a.wanted, a.heard, a.peer = true, true, m.status
-	if m.Health == merge.Stale {
-		a.PeerNeedsAll = true
-		a.unjoin()
-		if m.Report != nil {
-			a.Suspect(m.Report)
+	a.wanted, a.urgent, a.taken = true, a.urgent || m.Urgent, m.Number
+	a.peer.health, a.peer.owes = m.Health, a.peer.owes || m.Owes
+	if m.Health == merge.Stale && !a.PeerNeedsAll {
+		a.PeerNeedsAll, a.loud = true, true
+	}
+	if m.Bid != nil && a.place.role == Unelected {
+		if !a.spoken {
+			a.bid()
+		}
+		if a.ours != nil {
+			a.elect(m.Bid)
+			a.due = true // the peer may be waiting to hear what we hold, or that we owe it everything
 		}
 	}
 	if m.Through > 0 {
-		a.Merge(m.Changes, a.link.PeerEpochs)
-		a.received, a.due, a.owed = m.Through, true, true
+		a.takeChanges(m)
 	}
-	if wasAhead {
-		a.trailed = a.Seq
-	}
-	a.confirm(m.Stored)
-	if a.home {
-		a.receiveAtHome(m)
-	} else {
-		a.receiveFromHome(m)
+	if m.Holding != nil {
+		a.confirm(m.Holding)
 	}
 	if len(m.Broken) > 0 {
 		a.retell(m.Broken)
 	}
+	switch {
+	case m.Report != nil && m.Health == merge.Stale:
+		if report := a.assemble(m.Report, m.More); report != nil {
+			a.Suspect(report)
+		}
+	case m.Term != a.place.term:
+	case a.place.role == Leading:
+		a.hearFollower(m)
+	case a.place.role == Following:
+		a.hearLeader(m)
+	}
+	a.advance()
 }
 
-func (a *Account) receiveAtHome(m *Message) {
-	if m.Ack != 0 && m.Ack == a.inFlight {
-		a.Agree(a.covers)
-		a.inFlight, a.settled = 0, true
-		if a.auditing {
-			a.Audits++
-		}
+// assemble returns a report or a verdict once its last part has come.
+func (a *Account) assemble(part *merge.Views, more bool) (whole *merge.Views) {
+	if a.parts = a.parts.With(part); !more {
+		whole, a.parts = a.parts, nil
 	}
-	if m.Report != nil && m.Health != merge.Stale {
-		a.unjoin()
-		a.report, a.reported = m.Report, m.Round
-	}
-	a.requests = append(a.requests, m.Requests...)
-	a.audit = a.audit || m.Audit
+	return whole
 }
 
-func (a *Account) receiveFromHome(m *Message) {
-	for _, r := range m.Results {
-		if _, waiting := a.results[r.ID]; waiting {
-			a.results[r.ID] = &r
-		}
+// End ends a step, and returns what to send. A quiet step has written nothing that anybody relies on: if that is lost, the next join repeats it.
+func (a *Account) End() (out []*Message, quiet bool) {
+	a.wanted = a.wanted || a.progress() != a.began
+	a.due = a.due || a.Lacking.Messages != a.began.lacking && a.place.role != Unelected
+	if a.advance(); a.spoken && a.Idle() {
+		a.idleIn = a.place.term + 1
+		a.place.seat.kept = a.kept
 	}
-	if !m.Joined {
-		a.unjoin()
-		if m.More {
-			a.reported = 0 // so that we may go on serving alone while home's backlog crosses
-		}
+	out, a.out = a.out, nil
+	return out, !a.loud && a.progress() == a.began
+}
+
+// Committed says which sync will make the step durable.
+func (a *Account) Committed(ticket uint64) {
+	switch n := len(a.unsynced); {
+	case a.Own == a.durable || n > 0 && a.unsynced[n-1].own == a.Own:
+	case n > 0 && a.unsynced[n-1].ticket == ticket:
+		a.unsynced[n-1].own = a.Own
+	default:
+		a.unsynced = append(a.unsynced, commit{ticket, a.Own})
 	}
-	// A verdict that was made without our latest report may not fit our view.
-	if m.Verdict == nil || m.Answers != a.reported || m.Answers == 0 && !a.joined {
+}
+
+// advance does and says whatever is due.
+func (a *Account) advance() {
+	a.Stance, a.Marked = merge.Following, false
+	if a.place.link == 0 || a.place.aside || !a.wanted {
 		return
 	}
-	broken := append(a.Orphans(m.Verdict), a.Apply(m.Verdict)...)
-	switch {
-	case m.Partial:
-		a.Agree(a.Covered) // home's log is in another order, so there is no telling which of our changes it covers
-	case a.Stored >= a.Own:
-		a.Agree(a.Seq)
+	if !a.spoken {
+		if a.bid(); !a.spoken {
+			return
+		}
+	}
+	a.rebuild()
+	switch a.place.role {
+	case Leading:
+		a.lead()
+	case Following:
+		a.follow()
 	default:
-		a.Agree(a.Stored) // our later changes wait for the next verdict
+		a.send(false)
 	}
-	a.noteVerdict(m.Partial)
-	a.settled, a.reported = true, 0
-	a.next.Ack, a.due = m.Round, true
-	a.complain(broken)
-	if m.Audit {
-		a.Audits++
+	if a.due {
+		a.next.Holding = a.holding()
+		a.emitViews(a.next)
+		a.next, a.due = Message{}, false
 	}
 }
 
-// Advance ends a step, and returns what to send.
-func (a *Account) Advance() []*Message {
-	a.Alone = false
-	if a.link.ID == 0 || !a.wanted && !a.joined {
-		return nil
-	}
-	var out []*Message
-	if a.Health() == merge.Stale && !a.spoken {
-		a.next.Report = a.Report() // while we still have it; see Suspect
-		out = a.emit(out, a.status(true))
-	}
-	if a.rebuild() {
-		out = a.emit(out, a.status(true)) // so that the peer takes back a report that we dropped
-	}
-	if !a.spoken && !a.joined && (!a.little() || a.lingers()) {
-		// The first chunk is taken only with its bodies. Until then the peer wouldn't answer, and its clients would take us for stuck.
-		out = a.emit(out, a.status(!a.little()))
-	}
-	a.decide()
-	out = a.foretell(a.send(out, false))
-	ready := a.ready()
-	switch {
-	case a.home && !ready:
-		a.report = nil // the peer will hear More, and take it back
-	case a.lingers():
-	case a.home && a.verdictDue():
-		a.issue()
-		out = a.send(out, true)
-	case !a.home && ready && !a.joined && a.reported == 0 && !a.peer.More:
-		a.lastID++
-		a.reported = a.lastID
-		a.next.Report, a.next.Round, a.due = a.Report(), a.reported, true
-	}
-	if a.ahead && !a.Crossing() && a.sent >= a.Own {
-		a.ahead, a.due = false, true
-	}
-	if now := a.status(!ready); a.due || !a.joined && (!a.spoken || now != a.told) {
-		out = a.emit(out, now)
-	}
-	return out
+// ready reports whether the peer has been sent all that our views rest on.
+func (a *Account) ready() bool {
+	return a.Health() != merge.Stale && !a.OwesResupply() && a.sent >= a.Own
 }
 
-func (a *Account) verdictDue() bool {
-	if !a.joined {
-		// A peer that can't store our mail can't store the verdict, and each new link would promote again.
-		return a.report != nil && !a.peer.More && (a.passes > 0 || !a.Contested(a.report))
+// emitViews emits a message, in several parts if its report or verdict is large.
+func (a *Account) emitViews(m Message) {
+	views := &m.Report
+	if m.Verdict != nil {
+		views = &m.Verdict
 	}
-	return a.inFlight == 0 && (a.owed || a.audit || len(a.broken) > 0 || a.Dirty())
+	if *views == nil {
+		a.emit(m)
+		return
+	}
+	parts := (*views).Split(a.sizes().part)
+	for i, part := range parts {
+		if *views = part; i == len(parts)-1 {
+			a.emit(m)
+			break
+		}
+		// The changes go ahead of the first part, and all else with the last.
+		a.emit(Message{Report: m.Report, Verdict: m.Verdict, More: true, Changes: m.Changes, Through: m.Through, Backlog: m.Backlog, live: m.live})
+		m.Changes, m.Through, m.Backlog = nil, 0, 0
+	}
 }
 
-func (a *Account) issue() {
-	if a.report != nil {
-		a.complain(a.Orphans(a.report))
+func (a *Account) emit(m Message) {
+	a.numbered++
+	m.Account, m.Attempt, m.Number, m.Taken, m.Term, m.Urgent = a.name, a.place.attempt, a.numbered, a.taken, a.place.term, a.Urgent()
+	if m.Health = a.Health(); m.Health == merge.Sound && a.Self.Resumed {
+		m.Health = merge.Rebuilding // a stale peer must not trust us enough to forget its own
 	}
-	if a.audit {
-		a.Audit()
-	}
-	a.lastID++
-	rest, through := a.leave(), uint64(math.MaxUint64) // a verdict may add to the log
-	if a.next.Partial = rest > 0; rest > 0 {
-		through = a.Seq - rest
-	}
-	a.next.Verdict = a.Verdict(a.report, a.broken, through)
-	a.next.Round, a.next.Audit, a.due = a.lastID, a.audit, true
-	if a.report != nil {
-		a.next.Answers = a.reported
-	}
-	a.noteVerdict(a.next.Partial)
-	a.homeSession = homeSession{inFlight: a.lastID, covers: min(a.Seq, through), rest: rest, auditing: a.audit, requests: a.requests}
+	m.Owes = m.Bid == nil && a.OwesResupply() // a bid doesn't wait until that is stored
+	a.out = append(a.out, &m)
 }
 
-func (a *Account) noteVerdict(partial bool) {
-	a.partial = partial && (a.partial || !a.joined)
-	a.joined, a.backlog = true, false
-}
-
-// leave returns how much of the log the next verdict leaves to later ones. That
-// shrinks each time, however fast the log grows, as readers wait for the last.
-func (a *Account) leave() uint64 {
-	size, rest := a.link.VerdictSize, a.rest
-	if all := a.Seq - a.Covered; rest == 0 && all > 2*size {
-		rest = all
-	}
-	// A rebuild, an audit or a repair ends with its verdict.
-	if size == 0 || a.Health() != merge.Sound || a.peer.Health != merge.Sound || a.audit || len(a.broken) > 0 {
-		return 0
-	}
-	const leastShare = 64 // or a huge log would take too many round trips
-	return rest - min(rest, max(size, rest/leastShare))
-}
-
-func (a *Account) status(more bool) status {
-	s := status{Health: a.Health(), Joined: a.joined, More: more, Urgent: a.urgent || a.joined && !more, Called: a.called, Ahead: a.ahead, Owes: a.OwesResupply()}
-	if s.Health == merge.Sound && a.Self.Resumed {
-		s.Health = merge.Rebuilding // a stale peer must not trust us enough to forget its own
-	}
-	return s
-}
-
-// emit completes the next message.
-func (a *Account) emit(out []*Message, s status) []*Message {
-	m := a.next
-	m.Account, m.status, m.Stored = a.name, s, a.received
-	a.next, a.due, a.told, a.spoken = Message{}, false, s, true
-	a.urgent = a.urgent && !a.joined
-	return append(out, &m)
-}
-
-// rebuild takes the next step after an old or empty disk, on either side, if one is due.
-func (a *Account) rebuild() bool {
-	switch stale := a.Health() == merge.Stale; {
-	case !a.heard:
-		return false
-	case stale && a.peer.Health != merge.Sound,
-		a.Health() == merge.Rebuilding && a.OwesResupply() && a.peer.Health != merge.Stale:
+// rebuild takes the next step after an old or empty disk, on either side, if one is due. All of them come before the join.
+func (a *Account) rebuild() {
+	switch stale, peer := a.Health() == merge.Stale, a.peer.health; {
+	case a.place.role == Unelected:
+		return
+	case stale && peer != merge.Sound, a.Health() == merge.Rebuilding && a.OwesResupply() && peer != merge.Stale:
 		a.Salvage()
-	case stale && a.passes > 0 && a.peer.Owes:
-		a.Empty()
-	case !stale && a.OwesResupply() && a.peer.Health != merge.Stale:
+	case stale && a.peer.owes && a.peer.Whole && a.peer.Fresh >= a.backlog:
+		a.Empty() // the peer has what only this disk held, bodies too
+	case !stale && a.OwesResupply() && peer != merge.Stale:
 		a.Resupply()
 	default:
-		return false
+		return
 	}
-	a.unjoin()
-	a.report, a.reported, a.passes, a.target = nil, 0, 0, a.Own
-	return true
+	a.backlog, a.due, a.loud = a.Own, true, true
 }

@@ -145,10 +145,7 @@ func (d *Disk) outdated(peer *Disk) bool {
 type Hello struct {
 	Disk
 	Now   uint32 // in Unix seconds, or the disk's Highest if that is later: new UIDVALIDITYs start from it
-	Full  bool   // it has no room for new mail
-	Slow  bool   // its disk has been, of late; see loose.go
-	Past  Past
-	Dirty int64 // about how many accounts it has changes for
+	Dirty int64  // about how many accounts it has changes for
 }
 
 // Hello returns the disk's part of a hello. now is in Unix seconds.
@@ -158,9 +155,6 @@ func (d Disk) Hello(now uint32) Hello { return Hello{Disk: d.Clone(), Now: max(n
 func (h *Hello) Code(c *codec.Coder) {
 	codec.Nested(c, 1, &h.Disk)
 	codec.Int(c, 2, &h.Now)
-	codec.Bool(c, 3, &h.Full)
-	codec.Bool(c, 4, &h.Slow)
-	codec.Int(c, 5, &h.Past)
 	codec.Int(c, 6, &h.Dirty)
 }
 

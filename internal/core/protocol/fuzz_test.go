@@ -3,82 +3,43 @@ package protocol
 import (
 	"bytes"
 	"testing"
-	"time"
 
 	"twinbox.dev/twinbox/internal/core/codec"
-	"twinbox.dev/twinbox/internal/core/ledger/memkv"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
 )
 
-// step runs a step on a link, or alone if that is 0, and returns what it sends, encoded.
-func step(a *Account, link uint64, do func()) (sent [][]byte) {
-	a.Begin(a.Self, Link{ID: link})
-	a.Want(true)
-	a.Alone = link == 0
-	do()
-	for _, m := range a.Advance() {
-		sent = append(sent, codec.Append(nil, m))
-	}
-	a.Flush()
-	return sent
-}
-
-// empty returns a side's copy of an account that is new.
-func empty(side int) *Account {
-	self := merge.Self{Side: mailbox.Side(side), Epoch: uint64(side + 1), Base: 1000, Now: time.Unix(1000, 0), Births: merge.Births{Rebuilt: true}}
-	a := Open("u", new(memkv.KV), self)
-	a.Self = self
-	return a
-}
-
 // diverged returns two copies of an account that have each been served alone.
-func diverged() (pair [2]*Account) {
+func diverged() (pair [2]*server) {
 	for side := range pair {
-		a := empty(side)
-		step(a, 0, func() {
+		s := newServer(side)
+		a := s.account
+		s.alone(func() {
 			_ = a.Create("Work", "")
 			for i := range byte(3) {
 				_ = a.Deliver(mailbox.ID{byte(side) + i}, merge.Mail{Size: 1}, "", mailbox.Quota{})
 			}
 			f, _ := a.OpenName(mailbox.Inbox)
-			_, _, _ = a.Move(f.Ref(), []mailbox.UID{1, 2}, "Work")
-			_, _ = a.Store(f.Ref(), []mailbox.UID{3, 4}, mailbox.FlagChange{Flags: []string{mailbox.Seen}})
+			first := a.Entries(f, 0, mailbox.MaxUID)[0].UID
+			_, _, _ = a.Move(f.Ref(), []mailbox.UID{first}, "Work")
+			_, _ = a.Store(f.Ref(), []mailbox.UID{first + 1}, mailbox.FlagChange{Flags: []string{mailbox.Seen}})
 			_, _ = a.OpenName(mailbox.Inbox)
 		})
-		pair[side] = a
+		pair[side] = s
 	}
 	return pair
-}
-
-// exchange lets the two talk, for at most so many messages, and calls heard with each.
-func exchange(pair [2]*Account, link uint64, limit int, heard func(side int, data []byte)) {
-	var inbox [2][][]byte
-	for side, a := range pair {
-		inbox[1-side] = step(a, link, func() {})
-	}
-	for side := 0; limit > 0 && len(inbox[0])+len(inbox[1]) > 0; side = 1 - side {
-		if len(inbox[side]) == 0 {
-			continue
-		}
-		var m Message
-		heard(side, inbox[side][0])
-		_ = codec.Decode(inbox[side][0], &m)
-		inbox[side], limit = inbox[side][1:], limit-1
-		inbox[1-side] = append(inbox[1-side], step(pair[side], link, func() { pair[side].Receive(&m) })...)
-	}
 }
 
 // FuzzMessage gives a side any message, at any point of a join. The
 // peer is authenticated, but a bug there must not bring this side down.
 func FuzzMessage(f *testing.F) {
 	var n uint8
-	exchange(diverged(), 1, 100, func(side int, data []byte) {
+	exchange(diverged(), 100, func(side int, data []byte) {
 		f.Add(side == 1, n, data)
 		n++
 	})
 	f.Add(false, n, codec.Append(nil, &Message{Requests: []Request{{ID: 1, UIDs: []mailbox.UID{1}}}, Audit: true, Broken: []mailbox.FolderID{1}}))
-	f.Add(true, n, codec.Append(nil, &Message{status: status{Health: merge.Stale}, Report: &merge.Views{}}))
+	f.Add(true, n, codec.Append(nil, &Message{Health: merge.Stale, Report: &merge.Views{}}))
 
 	f.Fuzz(func(t *testing.T, toB bool, after uint8, data []byte) {
 		var m Message
@@ -86,17 +47,18 @@ func FuzzMessage(f *testing.F) {
 			return
 		}
 		pair, side := diverged(), map[bool]int{true: 1}[toB]
-		exchange(pair, 1, int(after), func(int, []byte) {})
+		exchange(pair, int(after), func(int, []byte) {})
 		m.Bodies()
-		a := pair[side]
-		step(a, 1, func() { a.Receive(&m) })
-		step(a, 0, func() {
-			for _, folder := range a.Tree() {
-				_, _ = a.OpenName(folder.Name)
-				a.Index(folder)
+		s := pair[side]
+		m.Account, m.Number = "u", s.account.taken+1
+		s.receive(&m)
+		s.alone(func() {
+			for _, folder := range s.account.Tree() {
+				_, _ = s.account.OpenName(folder.Name)
+				s.account.Index(folder)
 			}
 		})
-		exchange(pair, 2, 20, func(int, []byte) {})
+		exchange(pair, 20, func(int, []byte) {})
 	})
 }
 
@@ -122,17 +84,21 @@ func FuzzHello(f *testing.F) {
 	})
 }
 
-func FuzzHeartbeat(f *testing.F) {
-	f.Add(codec.Append(nil, &Heartbeat{Asks: 1, Answers: 2, Grants: length, Stalled: 4, Drained: true}))
+func FuzzSignal(f *testing.F) {
+	f.Add(codec.Append(nil, &Signal{Asked: 1, Ready: true, Through: true}))
+	f.Add(codec.Append(nil, &Signal{Kind: Yield, Account: "u", Term: 1}))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		var h Heartbeat
-		if !decodes(t, data, &h, new(Heartbeat)) {
+		var g Signal
+		if !decodes(t, data, &g, new(Signal)) {
 			return
 		}
-		l := linkedAt(time.Minute)
-		if l.Hear(time.Minute, h, noLimit); l.Free() > time.Minute+length {
-			t.Errorf("%+v got a lease until %v", h, l.Free())
+		pair := diverged()
+		exchange(pair, 100, func(int, []byte) {})
+		s := pair[0]
+		if _, _ = s.Hear(s.id, s.now, &g); s.given > s.now+timing.Lease {
+			t.Errorf("%+v got a lease until %v", g, s.given)
 		}
+		s.step(func() {})
 	})
 }
 

@@ -1,146 +1,121 @@
 package protocol
 
-import (
-	"time"
+import "time"
 
-	"twinbox.dev/twinbox/internal/core/codec"
-)
-
-// Moment is a reading of this process's monotonic clock. The peer only ever echoes one.
+// Moment is a reading of this process's monotonic clock, and never zero. The peer only ever echoes one.
 type Moment = time.Duration
 
-// Heartbeat asks for a lease, or grants one.
-type Heartbeat struct {
-	Asks    Moment        // when the sender asked, or 0
-	Answers Moment        // the request that this grants, or 0
-	Grants  time.Duration // counted from that request
-	Stalled time.Duration // how long the sender has been waiting for its disk
-	Drained bool          // see Link.PeerDrained
-	Flooded bool          // a backlog's bodies have filled the link for some time
-	Slow    bool          // the sender's disk is; see loose.go
-	Returns bool          // the sender has stopped using its lease, and is leaving
-	Briefly bool          // it is leaving only to serve a client who has waited too long
+const never = Moment(1<<63 - 1)
+
+// Timing is all the settings that waiting depends on.
+type Timing struct {
+	// Lease is how long a silence is.
+	Lease time.Duration
+	// Wait is how far behind the peer may be before nobody waits for it.
+	Wait time.Duration
 }
 
-// Code implements codec.Record.
-func (h *Heartbeat) Code(c *codec.Coder) {
-	codec.Int(c, 1, &h.Asks)
-	codec.Int(c, 2, &h.Answers)
-	codec.Int(c, 3, &h.Grants)
-	codec.Int(c, 4, &h.Stalled)
-	codec.Bool(c, 5, &h.Drained)
-	codec.Bool(c, 6, &h.Flooded)
-	codec.Bool(c, 7, &h.Slow)
-	codec.Bool(c, 8, &h.Returns)
-	codec.Bool(c, 9, &h.Briefly)
+// Interval is the time between heartbeats.
+func (t Timing) Interval() time.Duration { return t.Lease / 8 }
+
+// Glance is how often a client that is waiting should look again.
+func (t Timing) Glance() time.Duration { return t.Lease / 64 }
+
+// A link that dies within its youth doesn't break a silence.
+func (t Timing) youth() time.Duration { return min(t.Lease/4, time.Second/2) }
+
+// joinTime is how long a side that is alone gives a join.
+func (t Timing) joinTime() time.Duration { return t.Lease / 2 }
+
+// asideTime is how long an account is set aside for.
+func (t Timing) asideTime() time.Duration { return 4 * t.Lease }
+
+// lease decides when a side may serve. It needs a lease from the peer to show anything, unless it is alone. It becomes
+// alone only after a silence or a goodbye, and once the lease that it gave has run out. Nothing here looks at a client.
+type lease struct {
+	Timing
+	held   Moment // until when the peer won't be alone
+	given  Moment // until when the peer may show views without asking us
+	silent Moment // when the silence will be complete, unless the peer is heard
+	rested Moment // when we will have been back from a start or a pause for a whole lease
+	awake  Moment // when we last looked at the clock
+
+	// Of the present link.
+	born      Moment
+	mature    bool
+	roundTrip time.Duration
+
+	backOff time.Duration // after the last link, if it died young in a silence
+	next    Moment        // when there may be another
 }
 
-// Lease decides when a side may serve. It shows agreed views only while it holds a
-// lease from the peer, and serves alone only once the one that it gave has run out.
-type Lease struct {
-	length   time.Duration
-	held     Moment // until when the peer won't serve alone
-	expected Moment // until when a new link may go without a lease
-	working  Moment // until when the peer's disk counts as working
-	given    Moment // until when we won't serve alone
-	heard    Moment // when the last heartbeat came
-	steady   Moment // since when they have come without a gap
-	awake    Moment // when we last looked at the clock
-	woke     Moment // when we were last back from a start or a pause
-	away     bool   // there has been no link since then
-	pace
+// newLease is for a process that has just started. The one before it may have given a lease.
+func newLease(t Timing, now Moment) lease {
+	return lease{Timing: t, given: now + t.Lease, rested: now + t.Lease, awake: now}
 }
 
-// NewLease is for a server that has just started. It may have given a lease before,
-// and its peer is probably there, so it doesn't serve alone for one lease time.
-func NewLease(length time.Duration, now Moment) Lease {
-	return Lease{length: length, given: now + length, awake: now, woke: now, away: true, pace: pace{past: Away}}
-}
-
-// Interval is how often to ask, and the least often to call Wake.
-func (l *Lease) Interval() time.Duration { return l.length / 8 }
-
-// Patience is the longest that a client should wait for the peer.
-func (l *Lease) Patience() time.Duration { return l.length + l.slack() }
-
-func (l *Lease) slack() time.Duration { return l.length / 4 }
-
-// Wake notices a pause. After one the link has lapsed through no fault of the
-// peer's, and one stray reader served alone would renumber a folder.
-func (l *Lease) Wake(now Moment) {
-	if now-l.awake > l.length/2 {
-		l.Back(now)
+// wake notices a pause. Our own absence is no silence of the peer's.
+func (l *lease) wake(now Moment) {
+	switch gap := now - l.awake; {
+	case gap > l.Lease/2:
+		l.back(now)
+	case gap > l.Interval()*3/2 && l.silent > l.awake:
+		l.silent += gap - l.Interval()
 	}
 	l.awake = max(l.awake, now)
 }
 
-// Back is for a side that could not serve until now. It tries the peer for a lease time first.
-func (l *Lease) Back(now Moment) {
-	l.given, l.woke, l.away = max(l.given, now+l.length), now, true
-	l.Note(Away)
-}
+// back is for a side that could not serve until now. It waits a whole lease for a link, whatever it hears.
+func (l *lease) back(now Moment) { l.rested = max(l.rested, now+l.Lease) }
 
-// Blame returns from when the peer is to blame for a wait that began then: not for our own
-// pause, nor for the time that it then took to link.
-func (l *Lease) Blame(began Moment) Moment { return max(began, l.woke) }
+// free returns from when this side may become alone, if there is no link by then.
+func (l *lease) free() Moment { return max(l.silent, l.rested, l.given) }
 
-// Link starts on a new link, with no lease. See Link.Returned for the result.
-func (l *Lease) Link(now Moment, loose bool) (returned bool) {
-	l.held, l.expected, l.working = 0, now+l.length, now+l.length
-	if returned = l.away && now < l.woke+l.length; returned {
-		l.woke = now
-	}
-	if l.loose = loose; loose {
-		l.peerSlow = now
-	}
-	l.heard, l.steady, l.away = now, now, false
-	return returned
-}
+func (l *lease) connect(now Moment) { l.born, l.mature, l.roundTrip = now, false, 0 }
 
-// Hear takes a heartbeat, and returns the answer if it needs one. No lease is given
-// beyond limit, which is when the client that has waited longest runs out of patience.
-func (l *Lease) Hear(now Moment, h Heartbeat, limit Moment) (answer Heartbeat, ok bool) {
-	if h.Returns {
-		if !h.Briefly || l.past == Alone { // or else nothing needs promoting yet, and the next link is worth the wait
-			l.given = min(l.given, now)
-		}
-		return answer, false
-	}
-	if l.silent(now) {
-		l.steady = now
-	}
-	if l.heard = now; h.Answers != 0 {
-		l.held = max(l.held, h.Answers+h.Grants-h.Grants/16) // clocks run at slightly different rates
-	}
-	if h.Asks == 0 {
-		return answer, false
-	}
-	if l.working = now + l.length - h.Stalled; h.Slow {
-		l.peerSlow = now
-	}
-	if l.loose { // the peer shows no agreed views, so this only tells it that we are here
-		return Heartbeat{Answers: h.Asks, Grants: l.length}, true
-	}
-	// A peer that doesn't answer us, or can't write, must not keep us from serving alone.
-	until := min(now+l.length, l.Lapses()+l.slack(), limit)
-	if until <= now {
-		return answer, false
+// youngEnd is when a young link's leases run out. It leaves time for the heartbeat that finds the link mature.
+func (l *lease) youngEnd() Moment { return l.born + l.Lease*3/8 }
+
+// grant returns the lease to give for a heartbeat. A peer that doesn't answer ours must not keep us from becoming alone.
+func (l *lease) grant(now Moment) time.Duration {
+	until := l.youngEnd()
+	if l.mature {
+		until = min(now+l.Lease, l.silent+l.Interval())
 	}
 	l.given = max(l.given, until)
-	return Heartbeat{Answers: h.Asks, Grants: until - now}, true
+	return max(0, until-now)
 }
 
-// Steady reports whether the link has worked for long enough that it isn't just flapping. That is
-// well short of the patience, so that a client who has waited since it came up doesn't cost the lease.
-func (l *Lease) Steady(now Moment) bool { return !l.silent(now) && now-l.steady >= l.length-l.slack() }
+// granted takes the peer's answer to a heartbeat. Only answers break a silence, as only they show that the link works both ways.
+func (l *lease) granted(now, asked Moment, length time.Duration) {
+	l.held = max(l.held, asked+length-length/16) // clocks run at slightly different rates
+	if l.roundTrip == 0 {
+		l.roundTrip = now - asked
+	}
+	l.roundTrip += (now - asked - l.roundTrip) / 4
+	if l.mature = l.mature || now >= l.born+l.youth(); l.mature {
+		l.silent, l.backOff = now+l.Lease, 0
+	}
+}
 
-func (l *Lease) silent(now Moment) bool { return now-l.heard > 2*l.Interval() }
+// lapses returns when the link must end, unless the peer is heard.
+func (l *lease) lapses(alone bool) Moment {
+	switch {
+	case l.mature:
+		return l.silent
+	case alone: // no client is waiting for the outcome
+		return l.born + l.Lease
+	}
+	return max(l.silent, l.rested, l.youngEnd())
+}
 
-// Held reports whether views that were read before now may be shown.
-func (l *Lease) Held(now Moment) bool { return now < l.held }
+// disconnect ends a link. If links kept dying young with no pause between them, their leases would keep us from ever being alone.
+func (l *lease) disconnect(now Moment) {
+	if l.held = 0; !l.mature && now >= max(l.silent, l.rested) {
+		l.backOff = min(max(2*l.backOff, l.Lease/2), 4*l.Lease)
+		l.next = now + l.backOff
+	}
+}
 
-// Lapses returns when the link must end, unless the peer is heard from.
-func (l *Lease) Lapses() Moment { return min(max(l.held, l.expected), l.working) }
-
-// Free returns from when this side may serve alone, once the link has ended.
-func (l *Lease) Free() Moment { return l.given }
+// patience is how old the peer's oldest debt may be while clients still wait for it.
+func (l *lease) patience() time.Duration { return max(l.Wait, min(3*l.roundTrip, l.joinTime())) }

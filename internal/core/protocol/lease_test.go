@@ -1,135 +1,143 @@
 package protocol
 
 import (
-	"math"
-	"math/rand/v2"
+	"errors"
 	"testing"
 	"time"
 )
 
-const (
-	length  = 2 * time.Second
-	noLimit = Moment(math.MaxInt64)
-)
+const tick = 10 * time.Millisecond
 
-// linkedAt returns a lease whose link has just come up, long after the start.
-func linkedAt(now Moment) *Lease {
-	l := NewLease(length, 0)
-	l.Link(now, false)
-	return &l
-}
-
-func TestLeaseCountsFromTheRequest(t *testing.T) {
-	const asked = time.Minute
-	holder, giver := linkedAt(asked), linkedAt(time.Hour)
-	if holder.Held(asked) {
-		t.Error("a new link has a lease")
-	}
-	answer, ok := giver.Hear(time.Hour, Heartbeat{Asks: asked}, noLimit)
-	if !ok || giver.Free() != time.Hour+length {
-		t.Fatalf("granted %v, free at %v", ok, giver.Free())
-	}
-	holder.Hear(asked+length/2, answer, noLimit) // a slow answer gains no time
-	if !holder.Held(asked+length/2) || holder.Held(asked+length) {
-		t.Errorf("held until %v", holder.held)
-	}
-	if holder.Link(asked+length/2, false); holder.Held(asked + length/2) {
-		t.Error("a lease outlived its link")
-	}
-}
-
-// The one promise: whatever the delays, the giver is not free while the holder holds.
-func TestLeaseEndsBeforeItsGiverIsFree(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 2))
-	held := 0
-	for range 10_000 {
-		rate := 0.97 + 0.06*random.Float64()
-		holderAt := func(now Moment) Moment { return time.Hour + Moment(float64(now)*rate) }
-		delay := func() Moment { return Moment(random.Int64N(int64(length))) }
-		holder, giver := linkedAt(holderAt(time.Minute)), linkedAt(time.Minute)
-		heard := time.Minute + delay()/8
-		answer, ok := giver.Hear(heard, Heartbeat{Asks: holderAt(time.Minute), Stalled: delay()}, heard+2*delay())
-		if !ok {
-			continue
+// run lets time pass, in which only the listed sides are heard. It returns why each side ended its link, if it did.
+func run(t *testing.T, pair [2]*server, d time.Duration, heard ...int) (ended [2]error) {
+	t.Helper()
+	for ; d > 0; d -= tick {
+		for side, s := range pair {
+			s.now += tick
+			if _, err := s.Tick(s.now, s.disk); err != nil {
+				ended[side] = err
+			}
 		}
-		holder.Hear(holderAt(heard+delay()), answer, noLimit)
-		if holder.Held(holderAt(heard)) {
-			held++
-		}
-		if holder.Held(holderAt(giver.Free())) {
-			t.Fatalf("at clock rate %v, %+v is held when the giver is free", rate, answer)
+		signal(pair, heard...)
+		for side, s := range pair {
+			if peer := pair[1-side]; s.Standing(s.now).Alone && s.contact == apart && peer.now < peer.held {
+				t.Fatalf("side %d is alone while its peer holds a lease", side)
+			}
 		}
 	}
-	if held == 0 {
-		t.Error("no lease was ever held")
+	return ended
+}
+
+// calm returns a pair that has been linked for a while.
+func calm(t *testing.T) [2]*server {
+	pair := [2]*server{newServer(0), newServer(1)}
+	connect(pair)
+	run(t, pair, 2*timing.Lease, 0, 1)
+	return pair
+}
+
+func (s *server) isAlone() bool { return s.Standing(s.now).Alone }
+
+func TestALeaseCountsFromTheRequest(t *testing.T) {
+	l := newLease(timing, 1)
+	if l.granted(time.Minute+time.Second, time.Minute, timing.Lease); l.held >= time.Minute+timing.Lease || l.held < time.Minute+timing.Lease*7/8 {
+		t.Errorf("it is held until %v", l.held)
 	}
 }
 
-// A peer that keeps asking must not keep us from serving alone if it is of no use.
-func TestLeaseIsWithheld(t *testing.T) {
-	const linked = time.Minute
-	for name, c := range map[string]struct {
-		answers, stalls bool
-		limit           Moment
-	}{
-		"from a peer that can't hear us":  {limit: noLimit},
-		"from a peer whose disk hangs":    {answers: true, stalls: true, limit: noLimit},
-		"beyond a waiting client's limit": {answers: true, limit: linked + length},
-	} {
-		t.Run(name, func(t *testing.T) {
-			l := linkedAt(linked)
-			for now := linked; now < linked+10*length; now += l.Interval() {
-				h := Heartbeat{Asks: now}
-				if c.answers {
-					h.Answers, h.Grants = now, length
-				}
-				if c.stalls {
-					h.Stalled = now - linked
-				}
-				l.Hear(now, h, c.limit)
+func TestOnlyAWholeLeaseOfSilenceMakesASideAlone(t *testing.T) {
+	pair := calm(t)
+	pair[0].Broken(pair[0].id, pair[0].now) // the other end knows nothing of that
+	if run(t, pair, timing.Lease-timing.Interval()-tick); pair[0].isAlone() || pair[1].isAlone() {
+		t.Error("a side is alone early")
+	}
+	if ended := run(t, pair, timing.Interval()+2*tick); !pair[0].isAlone() || !pair[1].isAlone() || !errors.Is(ended[1], ErrSilence) {
+		t.Errorf("after a lease, the link ended with %v", ended)
+	}
+}
+
+func TestAOneWayLinkLeavesBothSidesAloneAfterOneLease(t *testing.T) {
+	pair := calm(t)
+	if run(t, pair, timing.Lease+timing.Interval()+tick, 0); !pair[0].isAlone() || !pair[1].isAlone() {
+		t.Errorf("alone: %v and %v", pair[0].isAlone(), pair[1].isAlone())
+	}
+}
+
+func TestAGoodbyeHandsTheLeaseBack(t *testing.T) {
+	pair := calm(t)
+	pair[1].Leave(pair[1].id, pair[1].now)
+	if signal(pair, 1); !pair[0].isAlone() || pair[1].isAlone() {
+		t.Errorf("alone: %v and %v", pair[0].isAlone(), pair[1].isAlone())
+	}
+}
+
+func TestASideThatWasAwayWaitsALeaseEvenAfterAGoodbye(t *testing.T) {
+	paused := calm(t)
+	paused[0].now += time.Minute
+	started := [2]*server{newServer(0), newServer(1)}
+	connect(started)
+	for name, pair := range map[string][2]*server{"paused": paused, "started": started} {
+		pair[1].Leave(pair[1].id, pair[1].now)
+		signal(pair, 1)
+		if run(t, pair, timing.Lease-tick); pair[0].isAlone() {
+			t.Errorf("%s: it is alone early", name)
+		}
+		if run(t, pair, 2*tick); !pair[0].isAlone() {
+			t.Errorf("%s: it is not alone after a lease", name)
+		}
+	}
+}
+
+func TestOurOwnShortPausesAreNoSilence(t *testing.T) {
+	pair := calm(t)
+	s := pair[0]
+	for range 3 {
+		s.now += timing.Lease * 2 / 5
+		if _, ended := s.Tick(s.now, s.disk); ended != nil || s.isAlone() {
+			t.Fatalf("a side that was starved ended the link with %v", ended)
+		}
+	}
+}
+
+func TestOnlyADiskThatHangsForALeaseEndsTheLink(t *testing.T) {
+	pair := calm(t)
+	pair[1].disk.Stalled = timing.Lease - tick
+	if ended := run(t, pair, 5*timing.Lease, 0, 1); ended != [2]error{} {
+		t.Errorf("a slow disk ended the link: %v", ended)
+	}
+	pair[1].disk.Stalled = timing.Lease
+	if ended := run(t, pair, tick, 0, 1); !errors.Is(ended[1], ErrHung) || !pair[0].isAlone() {
+		t.Errorf("a hung disk ended the link with %v", ended)
+	}
+	if run(t, pair, 5*timing.Lease); pair[1].isAlone() || pair[1].NextLink() <= pair[1].now {
+		t.Error("the side whose disk hangs is alone, or is linking again")
+	}
+}
+
+func TestLinksThatDieYoungDoNotKeepASideFromBeingAlone(t *testing.T) {
+	for life := tick; life < timing.youth(); life += 7 * tick {
+		pair := calm(t)
+		s, began := pair[0], pair[0].now
+		for !s.isAlone() {
+			if s.now >= s.NextLink() {
+				connect(pair)
+				run(t, pair, life, 0, 1)
+				s.Broken(s.id, s.now)
+				pair[1].Broken(pair[1].id, pair[1].now)
 			}
-			if l.Free() > linked+l.Patience() {
-				t.Errorf("a client waits %v", l.Free()-linked)
+			if run(t, pair, tick); s.now > began+timing.Lease*3/2 {
+				t.Fatalf("with links that live for %v, the side is not alone after %v", life, s.now-began)
 			}
-			if c.limit == noLimit && l.Lapses() > linked+length {
-				t.Errorf("the link lasts %v", l.Lapses()-linked)
-			}
-		})
+		}
 	}
 }
 
-func TestLeaseAfterAStartOrAPause(t *testing.T) {
-	l := NewLease(length, time.Second)
-	if l.Free() != time.Second+length {
-		t.Errorf("after a start, free at %v", l.Free())
-	}
-	now := time.Second
-	for ; now < time.Minute; now += l.Interval() {
-		l.Wake(now)
-	}
-	if l.Free() > now {
-		t.Error("running was taken for a pause")
-	}
-	now += length
-	if l.Wake(now); l.Free() != now+length {
-		t.Errorf("after a pause, free in %v", l.Free()-now)
-	}
-}
-
-func TestLeaseHandedBack(t *testing.T) {
-	l := linkedAt(time.Minute)
-	l.Hear(time.Minute, Heartbeat{Asks: 1}, noLimit)
-	if l.Hear(time.Minute+1, Heartbeat{Returns: true}, noLimit); l.Free() != time.Minute+1 {
-		t.Errorf("free at %v", l.Free())
-	}
-}
-
-func TestASideThatHasNotServedAloneWaitsForAnImpatientPeer(t *testing.T) {
-	for past, want := range map[Past]Moment{Present: length, Away: length, Alone: 1} {
-		l := NewLease(length, 0)
-		l.Note(past)
-		if l.Hear(1, Heartbeat{Returns: true, Briefly: true}, 0); l.Free() != want {
-			t.Errorf("with past %d it serves alone from %v", past, l.Free())
+func TestTheOldestDebtIsTheOldestThatIsUnpaid(t *testing.T) {
+	var d debts
+	first, same, second, third := d.add(100, 10), d.add(105, 10), d.add(110, 10), d.add(200, 10)
+	for _, step := range []struct{ paid, oldest Moment }{{second, 100}, {first, 100}, {same, 200}, {third, never}} {
+		if d.settle(step.paid); d.oldest() != step.oldest {
+			t.Fatalf("after paying one from %d, the oldest is from %d", step.paid, d.oldest())
 		}
 	}
 }

@@ -1,57 +1,166 @@
-// Package protocol is the peer protocol as state machines with no I/O: how two disks meet
-// (disk.go), when a side may serve (lease.go), and an account's rounds (account.go).
+// Package protocol is everything that two servers say to each other, and every decision about waiting, as
+// state machines with no I/O. The server and the simulator drive the same code.
 //
-// Whoever drives them must keep three rules. One account's messages arrive in order, or
-// not at all once the link has ended. Nothing that a step returns is sent or shown before
-// the step's writes are durable. A message's bodies are durable before it is received.
+//   - disk.go: how two disks meet.
+//   - side.go and lease.go: links, leases and silence, for the whole server.
+//   - seat.go: who leads each account on a link, and the notices about it.
+//   - account.go: an account's rounds.
+//   - call.go: when a client may be answered.
+//
+// Whoever drives them keeps these rules. Signals arrive in order. Messages may overtake each other or come twice, but
+// none is lost unless the link ends. A message leaves only once the writes of its step, and of the account's earlier
+// steps, are durable; but a bid leaves at once, and a Quiet step's writes don't count.
 package protocol
 
 import (
 	"cmp"
-	"slices"
+	"time"
 
 	"twinbox.dev/twinbox/internal/core/codec"
+	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
 )
 
-// Message is what one side says about one account. A round is up to three: the other
-// side's changes, home's changes with its verdict, and the acknowledgement.
+// Message is what one side says about one account. The first on a link is a bid. After that, a round
+// is up to three: the follower's changes, the leader's changes with its verdict, and the acknowledgement.
 type Message struct {
 	Account string
-	status
+	Attempt uint64 // how often the account has been set aside on this link
+	Number  uint64 // counts the sender's messages, from 1
+	Taken   uint64 // the last Number that the sender has received
+	Term    uint64 // how often the lead has changed hands; it scopes all from Report on
+	Urgent  bool   // a client is waiting
+
+	Bid    *Bid
+	Health merge.Health
+	Owes   bool // the sender has stored that it must resupply the account
 
 	Changes []merge.Change
 	Through uint64 // the sender's log has been sent up to here
-	Stored  uint64 // the receiver's log is durable on the sender up to here
+	Backlog uint64 // up to here, that log is from before this link or is a rebuild's
 
-	// A report comes from the other side, or from a stale one. Round numbers it.
-	Report *merge.Views
-	// A verdict comes from home. Round numbers it, and Answers names the report that it joins.
-	Verdict        *merge.Views
-	Partial        bool // more verdicts must follow before the views reflect the facts
-	Round, Answers uint64
-	Ack            uint64 // the verdict that is durable on the sender
+	Holding *Holding
+
+	Report  *merge.Views // from the follower, or from a stale side
+	Verdict *merge.Views // from the leader
+	More    bool         // the rest of that report or verdict is in the next message
+	Partial bool         // more verdicts must follow before the views reflect the facts
+	Round   uint64       // numbers the verdict
+	Ack     uint64       // the verdict that is durable on the sender
+	// Absorbed comes with Ack. It says how much of the leader's mark that verdict accounted for.
+	Absorbed uint64
 
 	Requests []Request
 	Results  []Result
 
 	Audit  bool               // asks for a verdict with every digest, or marks one
 	Broken []mailbox.FolderID // their views differ, and need repair
+
+	// live says that its changes or its verdict are new work, and so become the peer's debt. It doesn't travel.
+	live bool
 }
 
-// status is how the sender stands. Until it has joined, it says so whenever that changes.
-type status struct {
-	Health merge.Health
-	Joined bool
-	More   bool // much is still to come; a report that was sent before this is void
-	Urgent bool // a client is waiting
-	Called bool // somebody needs the account joined, and not only a delivery stored
-	Ahead  bool // it may acknowledge deliveries before we have them, so we must show nothing yet
-	Owes   bool // it has stored that it must resupply the account
+// Code implements codec.Record.
+func (m *Message) Code(c *codec.Coder) {
+	codec.String(c, 1, &m.Account)
+	codec.Int(c, 2, &m.Attempt)
+	codec.Int(c, 3, &m.Number)
+	codec.Int(c, 4, &m.Taken)
+	codec.Int(c, 5, &m.Term)
+	codec.Bool(c, 6, &m.Urgent)
+	codec.Optional(c, 7, &m.Bid)
+	codec.Int(c, 8, &m.Health)
+	codec.Bool(c, 9, &m.Owes)
+	codec.List(c, 10, &m.Changes)
+	codec.Int(c, 11, &m.Through)
+	codec.Int(c, 12, &m.Backlog)
+	codec.Optional(c, 13, &m.Holding)
+	codec.Optional(c, 14, &m.Report)
+	codec.Optional(c, 15, &m.Verdict)
+	codec.Bool(c, 16, &m.More)
+	codec.Bool(c, 17, &m.Partial)
+	codec.Int(c, 18, &m.Round)
+	codec.Int(c, 19, &m.Ack)
+	codec.Int(c, 20, &m.Absorbed)
+	codec.List(c, 21, &m.Requests)
+	codec.List(c, 22, &m.Results)
+	codec.Bool(c, 23, &m.Audit)
+	codec.Ints(c, 24, &m.Broken)
 }
 
-// Request is a conditional STORE, for home to decide.
+// Bodies returns those that the message's changes bring into use.
+func (m *Message) Bodies() []mailbox.ContentID {
+	var ids []mailbox.ContentID
+	for i := range m.Changes {
+		if m.Changes[i].NeedsBody() {
+			ids = append(ids, m.Changes[i].Message.Content)
+		}
+	}
+	return ids
+}
+
+// AwaitsReply reports whether the account stays in memory until the peer has answered the message.
+func (m *Message) AwaitsReply() bool {
+	return m.Bid != nil || m.Through > 0 || m.Report != nil || m.Verdict != nil
+}
+
+// Size counts the message, its changes and its entries.
+func (m *Message) Size() int {
+	n := 1 + len(m.Changes)
+	if views := cmp.Or(m.Report, m.Verdict); views != nil {
+		for i := range views.Folders {
+			n += len(views.Folders[i].Entries) + len(views.Folders[i].Vanished)
+		}
+	}
+	return n
+}
+
+// MayTakeLong reports whether taking the message may mean going through all of the account, however short it is.
+func (m *Message) MayTakeLong() bool {
+	long := m.Health != merge.Sound || m.Owes || m.Audit || len(m.Broken)+len(m.Requests) > 0 || m.Partial || m.More
+	for i := range m.Changes {
+		long = long || m.Changes[i].Vacates
+	}
+	return long
+}
+
+// Bid is what a side says of itself in an election. Nothing in it may change until the peer's has come,
+// so that both sides work out the same from the same two.
+type Bid struct {
+	Old, Alone     bool
+	Mark, Absorbed uint64
+	// The sender's log has been confirmed up to From, and is durable up to Position. That makes the bid a notice too.
+	From, Position uint64
+}
+
+// Code implements codec.Record.
+func (b *Bid) Code(c *codec.Coder) {
+	codec.Bool(c, 1, &b.Old)
+	codec.Bool(c, 2, &b.Alone)
+	codec.Int(c, 3, &b.Mark)
+	codec.Int(c, 4, &b.Absorbed)
+	codec.Int(c, 5, &b.From)
+	codec.Int(c, 6, &b.Position)
+}
+
+// Holding says how much of the receiver's log the sender has on its disk.
+type Holding struct {
+	Facts uint64 // all changes up to here
+	Fresh uint64 // and the bodies of those that are no backlog, up to here
+	Whole bool   // it has the backlog's bodies too
+	Lacks ledger.Tally
+}
+
+// Code implements codec.Record.
+func (h *Holding) Code(c *codec.Coder) {
+	codec.Int(c, 1, &h.Facts)
+	codec.Int(c, 2, &h.Fresh)
+	codec.Bool(c, 3, &h.Whole)
+	codec.Nested(c, 4, &h.Lacks)
+}
+
+// Request is a conditional STORE, for the leader to decide.
 type Request struct {
 	ID     uint64
 	Folder mailbox.Ref
@@ -72,6 +181,7 @@ type Result struct {
 	ID       uint64
 	Refused  bool
 	Modified []mailbox.UID
+	Position uint64 // of the leader's log, after the change
 }
 
 // Code implements codec.Record.
@@ -79,64 +189,46 @@ func (r *Result) Code(c *codec.Coder) {
 	codec.Int(c, 1, &r.ID)
 	codec.Bool(c, 2, &r.Refused)
 	codec.Ints(c, 3, &r.Modified)
+	codec.Int(c, 4, &r.Position)
 }
 
-// Bodies returns what the receiver must hold before it takes the message.
-func (m *Message) Bodies() []mailbox.ContentID {
-	var ids []mailbox.ContentID
-	for i := range m.Changes {
-		if m.Changes[i].NeedsBody() {
-			ids = append(ids, m.Changes[i].Message.Content)
-		}
-	}
-	return ids
-}
+// Kind is what a signal says.
+type Kind uint8
 
-// ServedAlone reports whether the message has a view that its sender has served alone.
-func (m *Message) ServedAlone() bool {
-	views := cmp.Or(m.Report, m.Verdict)
-	return views != nil && slices.ContainsFunc(views.Folders, func(v merge.FolderView) bool { return v.Served != 0 })
-}
+// The kinds. Those from Notice on are about one account.
+const (
+	Heartbeat Kind = iota // asks for a lease
+	Grant                 // answers a heartbeat
+	Goodbye               // hands the lease back, and ends the link
+	Notice                // the sender is going ahead; show nothing without its log up to Position
+	Receipt               // for a notice
+	Take                  // the follower asks for the lead; it has absorbed the leader's mark up to Position
+	Yield                 // the leader gives it up, and Term begins
+	Aside                 // the sender can't deal with the account for now, and Attempt is over
+)
 
-// BodyBytes returns the size of its Bodies, as mail.
-func (m *Message) BodyBytes() int64 { return bodyBytes(m.Changes) }
+// Signal is what a side says from memory. Signals have a connection of their own, and wait for no disk and no account.
+type Signal struct {
+	Kind Kind
 
-func bodyBytes(changes []merge.Change) (bytes int64) {
-	for i := range changes {
-		if changes[i].NeedsBody() {
-			bytes += changes[i].Message.Size
-		}
-	}
-	return bytes
-}
+	Asked   Moment        // when the heartbeat was sent
+	Lease   time.Duration // granted, counted from Asked
+	Ready   bool          // the sender has stored the outcome of the meeting
+	Through bool          // it has joined every account that it had changes for when the link came up
 
-// MayTakeLong reports whether taking the message may mean going through all of the account, however short it is.
-func (m *Message) MayTakeLong() bool {
-	return m.Health != merge.Sound || m.Owes || m.Audit || len(m.Broken)+len(m.Requests) > 0 || m.Partial ||
-		slices.ContainsFunc(m.Changes, func(ch merge.Change) bool { return ch.Vacates })
+	Account                 string
+	Attempt, Term, Position uint64
 }
 
 // Code implements codec.Record.
-func (m *Message) Code(c *codec.Coder) {
-	codec.String(c, 1, &m.Account)
-	codec.Int(c, 2, &m.Health)
-	codec.Bool(c, 3, &m.Joined)
-	codec.Bool(c, 4, &m.More)
-	codec.Bool(c, 5, &m.Urgent)
-	codec.Bool(c, 6, &m.Called)
-	codec.Bool(c, 7, &m.Ahead)
-	codec.Bool(c, 8, &m.Owes)
-	codec.List(c, 9, &m.Changes)
-	codec.Int(c, 10, &m.Through)
-	codec.Int(c, 11, &m.Stored)
-	codec.Optional(c, 12, &m.Report)
-	codec.Optional(c, 13, &m.Verdict)
-	codec.Bool(c, 14, &m.Partial)
-	codec.Int(c, 15, &m.Round)
-	codec.Int(c, 16, &m.Answers)
-	codec.Int(c, 17, &m.Ack)
-	codec.List(c, 18, &m.Requests)
-	codec.List(c, 19, &m.Results)
-	codec.Bool(c, 20, &m.Audit)
-	codec.Ints(c, 21, &m.Broken)
+func (s *Signal) Code(c *codec.Coder) {
+	codec.Int(c, 1, &s.Kind)
+	codec.Int(c, 2, &s.Asked)
+	codec.Int(c, 3, &s.Lease)
+	codec.Bool(c, 4, &s.Ready)
+	codec.Bool(c, 5, &s.Through)
+	codec.String(c, 6, &s.Account)
+	codec.Int(c, 7, &s.Attempt)
+	codec.Int(c, 8, &s.Term)
+	codec.Int(c, 9, &s.Position)
 }

@@ -19,8 +19,8 @@ func TestAHandOverThatIsCutRenumbersNothingThatHasLeft(t *testing.T) {
 		}
 		return f.Ref(), uids
 	}
-	inbox := func(a *Account) (uids []mailbox.UID) {
-		step(a, 0, func() { _, uids = numbers(a, mailbox.Inbox) })
+	inbox := func(s *server) (uids []mailbox.UID) {
+		s.alone(func() { _, uids = numbers(s.account, mailbox.Inbox) })
 		return uids
 	}
 	move := func(a *Account, from, to string) {
@@ -38,21 +38,21 @@ func TestAHandOverThatIsCutRenumbersNothingThatHasLeft(t *testing.T) {
 	} {
 		for restored := range 2 {
 			for cut := range 20 {
-				pair := [2]*Account{empty(0), empty(1)}
+				pair := [2]*server{newServer(0), newServer(1)}
 				old, sound := pair[restored], pair[1-restored]
-				step(old, 0, func() { _ = old.Deliver(id, merge.Mail{Flags: []string{mailbox.Deleted}}, "", mailbox.Quota{}) })
-				exchange(pair, 1, 100, func(int, []byte) {})
+				old.alone(func() { _ = old.account.Deliver(id, merge.Mail{Flags: []string{mailbox.Deleted}}, "", mailbox.Quota{}) })
+				exchange(pair, 100, func(int, []byte) {})
 				agreed := inbox(sound)
-				step(old, 0, func() { leave(old) })
+				old.alone(func() { leave(old.account) })
 				inbox(old)
-				old.Self.Births, sound.Self.Births = merge.Births{Birth: 1, Harmful: 1}, merge.Births{PeerBirth: 1, Harmful: 1, Whole: true}
+				old.self.Births, sound.self.Births = merge.Births{Birth: 1, Harmful: 1}, merge.Births{PeerBirth: 1, Harmful: 1, Whole: true}
 
-				exchange(pair, 2, cut, func(int, []byte) {})
+				exchange(pair, cut, func(int, []byte) {})
 				if uids := inbox(sound); name != "back" && len(uids) > 0 && !slices.Equal(uids, agreed) {
 					t.Errorf("%s on side %d, cut after %d: the peer shows it as %v, not %v", name, restored, cut, uids, agreed)
 				}
-				exchange(pair, 3, 100, func(int, []byte) {})
-				if uids := inbox(sound); old.Health() != merge.Sound || (len(uids) > 0) != (name == "back") || slices.Equal(uids, agreed) {
+				exchange(pair, 100, func(int, []byte) {})
+				if uids := inbox(sound); old.account.Health() != merge.Sound || (len(uids) > 0) != (name == "back") || slices.Equal(uids, agreed) {
 					t.Errorf("%s on side %d, cut after %d: it was %v, and ends as %v", name, restored, cut, agreed, uids)
 				}
 			}

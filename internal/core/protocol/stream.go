@@ -1,120 +1,145 @@
 package protocol
 
-import "twinbox.dev/twinbox/internal/core/merge"
+import (
+	"slices"
+	"time"
 
-// Changes travel in chunks, and a window of them may await the peer's confirmation.
-const (
-	ChunkChanges = 256
-	chunkBytes   = 4 << 20
-	// Other accounts' rounds queue behind a window's changes, but not behind its bodies.
-	windowChunks = 4
-	windowBytes  = 64 << 20
-	// Less mail than this is not why a link ends.
-	slowBytes = 256 << 10
-	// promptBytes is as much backlog as a delivery waits behind.
-	promptBytes = 256 << 10
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/merge"
 )
 
-// stream is how far our log has been sent on this link.
-type stream struct {
-	sent     uint64
-	flights  []flight
-	allowed  int // changes of a large backlog that may go before the account is called
-	foretold bool
-	// A pass is over when the peer has stored all that there was when it began.
-	target uint64
-	passes int
-	// cutOff says that an earlier link ended while large mail was crossing, and no pass has ended
-	// since. It may be too slow for a client to wait for, who would end every link in the same way.
-	cutOff bool
+// sizes bounds what one message holds, however large the account.
+type sizes struct {
+	chunk   int    // changes
+	window  int    // changes that may await the peer's confirmation
+	part    int    // entries of a report or a verdict
+	verdict uint64 // changes that one verdict numbers, roughly
 }
 
-// flight is a chunk that the peer has not confirmed.
-type flight struct {
+// sizes makes windows and verdicts larger on a long link, so that the waiting is no more than the work.
+func (a *Account) sizes() sizes {
+	if a.setting.Small {
+		n := 1 + int(a.Seq/128) // or a long log would take hundreds of round trips
+		return sizes{chunk: 2 * n, window: 8 * n, part: 2 * n, verdict: uint64(n)}
+	}
+	const timePerChange, longest = 25 * time.Microsecond, 150 * time.Millisecond
+	perTrip := int(min(a.place.roundTrip, longest) / timePerChange)
+	return sizes{chunk: 256, window: 1024 + perTrip, part: 512, verdict: uint64(384 + perTrip)}
+}
+
+// stream is how far our log has been sent.
+type stream struct {
+	sent    uint64
+	backlog uint64 // up to here it is no new work: it is from before the link, or a rebuild's
+	chunks  []chunk
+	flying  int // their changes
+}
+
+// chunk is changes that the peer has not confirmed.
+type chunk struct {
 	through uint64
 	changes int
-	bytes   int64
 }
 
-func (s *stream) flying() (all flight) {
-	for _, f := range s.flights {
-		all.changes += f.changes
-		all.bytes += f.bytes
-	}
-	return all
+// behind reports whether new work would cross only after more backlog than anybody should wait for.
+func (a *Account) behind() bool {
+	return a.Stored < a.backlog && a.Backlog.Changes > int64(a.sizes().chunk)
 }
-
-func (s *stream) windowOpen() bool {
-	all := s.flying()
-	return all.changes < windowChunks*ChunkChanges && all.bytes < windowBytes
-}
-
-// Allow lets one more chunk of a large backlog go, as its bodies have.
-func (a *Account) Allow() { a.wanted, a.allowed = true, a.allowed+ChunkChanges }
 
 // send emits as much of the log as the window allows, or all of it. It leaves the
 // last chunk in the next message, for a report or a verdict to travel with.
-func (a *Account) send(out []*Message, all bool) []*Message {
+func (a *Account) send(all bool) {
 	if a.Health() != merge.Stale && a.OwesResupply() {
-		return out // the peer would forget it again
+		return // the peer would forget it again
 	}
-	// A delivery is no reason to read a backlog out of the disk's order, unless so little is left that it waits.
-	held := a.lengthy && a.backlog && !a.called && !a.urgent && !a.peer.Called
-	for a.sent < a.Own && (all || a.windowOpen() && (!held || a.allowed >= ChunkChanges)) {
-		changes, through := a.Outbox(a.sent, ChunkChanges, chunkBytes)
-		a.sent = through
-		if a.next.Through > 0 && !all {
-			out = a.emit(out, a.status(true))
+	for size := a.sizes(); a.sent < a.Own && (all || a.flying < size.window); {
+		if m := &a.next; m.Through > 0 && !all {
+			a.emit(Message{Changes: m.Changes, Through: m.Through, Backlog: m.Backlog, live: m.live})
+			m.Changes = nil
 		}
-		f := flight{through: through, changes: len(changes), bytes: bodyBytes(changes)}
-		a.flights, a.allowed = append(a.flights, f), a.allowed-len(changes)
-		a.next.Changes, a.next.Through, a.due = append(a.next.Changes, changes...), through, true
-	}
-	return out
-}
-
-// foretell shows a full peer the deletions that lie beyond the window, which may never open without them.
-// With no Through they are not merged. The peer buries them only if the link ends for want of room.
-func (a *Account) foretell(out []*Message) []*Message {
-	if !a.link.PeerFull || a.foretold || a.windowOpen() || a.sent >= a.Own {
-		return out
-	}
-	a.foretold = true
-	out = a.emit(out, a.status(true))
-	a.next.Changes = a.Deletes(a.sent, windowChunks*ChunkChanges)
-	return a.emit(out, a.status(true))
-}
-
-// confirm notes that the peer has stored our log up to seq.
-func (a *Account) confirm(seq uint64) {
-	for len(a.flights) > 0 && a.flights[0].through <= seq {
-		a.flights = a.flights[1:]
-	}
-	a.Confirm(seq)
-	if a.Stored >= a.target {
-		a.passes, a.target, a.cutOff = a.passes+1, a.Own, false
+		changes, through := a.Outbox(a.sent, size.chunk)
+		a.sent, a.chunks, a.flying = through, append(a.chunks, chunk{through, len(changes)}), a.flying+len(changes)
+		a.next.Changes, a.next.Through, a.next.Backlog, a.due = append(a.next.Changes, changes...), through, a.backlog, true
+		a.next.live = a.Own > a.backlog && !a.behind()
 	}
 }
 
-// prompt reports whether what the peer lacks is no more than a delivery waits behind.
-func (a *Account) prompt() bool {
-	return a.Backlog.Changes <= ChunkChanges && a.Backlog.Bytes <= promptBytes
+// confirm notes what the peer holds of our log.
+func (a *Account) confirm(h *Holding) {
+	for ; len(a.chunks) > 0 && a.chunks[0].through <= h.Facts; a.chunks = a.chunks[1:] {
+		a.flying -= a.chunks[0].changes
+	}
+	a.peer.Holding = *h
+	a.PeerLacks = h.Lacks
+	a.Confirm(h.Facts)
+	a.noteSafe()
 }
 
-// little reports whether what the peer lacks would cross in a moment.
-func (a *Account) little() bool {
-	return !a.cutOff && a.Backlog.Changes <= ChunkChanges && a.Backlog.Bytes <= chunkBytes
+// noteSafe records which of our bodies the peer has. That counts only once the account has joined:
+// until then the peer may have withdrawn a UID for want of one, and not have told us.
+func (a *Account) noteSafe() {
+	if a.settled && a.peer.Whole {
+		a.Safe = max(a.Safe, min(a.peer.Fresh, a.Seq))
+	}
 }
 
-// ready reports whether we could report or issue a verdict. To join is to stop serving
-// alone, so that waits until little is left, or new mail keeps pace with the link.
-func (a *Account) ready() bool {
-	return !a.link.Loose && a.Health() != merge.Stale && !a.OwesResupply() && a.sent >= a.Own &&
-		(a.joined || a.little() || a.passes >= 2)
+// Facts never wait for their bodies. The ledger lists those that this side lacks, and the driver pulls them.
+
+// arrivals is the peer's new mail whose bodies are still on their way. Its deliveries are waiting to hear of them.
+type arrivals struct {
+	fresh []arrival // in order
+	// overflow is the first of the peer's changes that didn't fit there, or 0. It stays until nothing is lacking.
+	overflow uint64
 }
 
-// lingers reports whether we put off the join until a returning peer has our backlog. Even a little
-// one can take seconds on a narrow or busy link, and once we had joined our clients would wait for it.
-func (a *Account) lingers() bool {
-	return a.link.PeerAway && !a.link.Returned && !a.joined && a.passes == 0 && a.Crossing()
+type arrival struct {
+	position uint64
+	ledger.Lack
+}
+
+const maxArrivals = 1024
+
+func (r *arrivals) pending() bool { return len(r.fresh) > 0 || r.overflow != 0 }
+
+func (a *Account) takeChanges(m *Message) {
+	a.Merge(m.Changes, a.setting.PeerEpochs)
+	a.received, a.owed, a.due, a.loud = m.Through, true, true, true
+	for i := range m.Changes {
+		switch ch := &m.Changes[i]; {
+		case ch.Seq <= m.Backlog || a.overflow != 0 || !ch.NeedsBody() || !a.Lacks(ch.Message.ID):
+		case len(a.fresh) == maxArrivals:
+			a.overflow = ch.Seq
+		case !slices.ContainsFunc(a.fresh, func(r arrival) bool { return r.Message == ch.Message.ID }):
+			a.fresh = append(a.fresh, arrival{ch.Seq, ledger.Lack{Message: ch.Message.ID, Content: ch.Message.Content}})
+		}
+	}
+}
+
+func (a *Account) holding() *Holding {
+	a.fresh = slices.DeleteFunc(a.fresh, func(r arrival) bool { return !a.Lacks(r.Message) })
+	if a.Lacking.Messages == 0 {
+		a.overflow = 0
+	}
+	h := &Holding{Facts: a.received, Fresh: a.received, Whole: a.Whole(), Lacks: a.Lacking}
+	if len(a.fresh) > 0 {
+		h.Fresh = a.fresh[0].position - 1
+	} else if a.overflow != 0 {
+		h.Fresh = a.overflow - 1
+	}
+	return h
+}
+
+// Whole reports whether this side has all the account's bodies, but for those of new mail that are on their way.
+func (a *Account) Whole() bool { return a.Lacking.Messages == int64(len(a.fresh)) }
+
+// Pressing returns up to so many messages whose bodies should be pulled ahead of the
+// backlog: the peer's new mail, or what an old disk holds and may forget only once we have it.
+func (a *Account) Pressing(most int) (lines []ledger.Lack) {
+	if a.peer.health == merge.Stale {
+		return a.AllLacking(most)
+	}
+	for _, r := range a.fresh[:min(most, len(a.fresh))] {
+		lines = append(lines, r.Lack)
+	}
+	return lines
 }

@@ -12,6 +12,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/fleet/transfer"
+	"twinbox.dev/twinbox/internal/support/amount"
 	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
@@ -169,8 +170,15 @@ func (t trip) pass(ctx context.Context) (*merge.Parcel, error) {
 	}
 	c := callFor(t.Account)
 	var ids []mailbox.ContentID
-	if err := t.Replica.Survey(ctx, t.Key(), func(a *merge.Account) { c.Parcel, ids = a.Pack(outline) }); err != nil {
+	var lost int
+	if err := t.Replica.Survey(ctx, t.Key(), func(a *merge.Account) {
+		c.Parcel, ids = a.Pack(outline)
+		lost = len(a.AllLost())
+	}); err != nil {
 		return nil, err
+	}
+	if lost > 0 { // they are in no view, so the parcel would drop them in silence
+		return nil, fmt.Errorf("the account has %s that neither side can read: see `twinbox loss`", amount.Count(lost, "message"))
 	}
 	var bodies transfer.Bodies
 	defer bodies.Release()

@@ -1,7 +1,7 @@
 // Package backend is all that the IMAP and LMTP front ends know of the mail store.
 //
 // Every answer is one that clients may be shown, and every change is durable when
-// its call returns. Calls may wait for the peer, but only those that read bytes wait long.
+// its call returns. Calls wait for the peer only while it keeps up, or holds what they need.
 package backend
 
 import (
@@ -19,6 +19,9 @@ import (
 // ErrUnavailable means that this server can't give a right answer now; the client
 // should try again. Refusals that a retry won't change are mailbox's errors.
 var ErrUnavailable = errors.New("the mailbox is catching up with its peer; try again")
+
+// ErrWithdrawn means that a message's bytes can't be had, and that it has given up its UID as if it had been expunged. It will get a new one when they can.
+var ErrWithdrawn = errors.New("a message can't be read for now, and has been taken out of the folder")
 
 // ErrMoved means that another pair has the account, or is about to. Nothing was changed.
 var ErrMoved = errors.New("the account has moved to another server; connect again")
@@ -71,11 +74,9 @@ type Delivery struct {
 // package mailbox; keywords are kept as given and compared without regard to case.
 // Lists of UIDs ascend. A UID that names no message is passed over.
 type Account interface {
-	// Begin makes the calls up to End, or the next Begin, one command. They share one limit on
-	// waiting for the peer, and need reflect only what came before the first of them, and each other.
+	// Begin makes the calls up to End, or the next Begin, one command. They need
+	// reflect only what came before the first of them, and each other.
 	Begin()
-	// Renew gives the next part of a command a limit of its own, or a long one would end a healthy link.
-	Renew()
 	// End makes each call a command of its own again.
 	End()
 

@@ -65,7 +65,7 @@ func (s *session) fetch(c command.Fetch, byUID bool) (code string, err error) {
 	if f.marksSeen {
 		size = seenBatchSize
 	}
-	for batch := range s.batches(uids, size) {
+	for batch := range batches(uids, size) {
 		if err := f.sendBatch(batch); err != nil {
 			return "", err
 		}
@@ -145,6 +145,9 @@ func (f *fetching) sendBatch(uids []mailbox.UID) error {
 			e, prepared := f.upcoming[0], answers.next()
 			if f.upcoming = f.upcoming[1:]; e.ModSeq > f.Since {
 				err = f.send(e, slices.Contains(unseen, uid), prepared)
+			}
+			if errors.Is(err, backend.ErrWithdrawn) && f.out.Err() == nil { // none of the response has been written
+				err = f.sendExpunged(uid)
 			}
 		}
 		if err != nil {

@@ -134,7 +134,6 @@ func (s *session) listNames(tree backend.Tree, c command.List) (map[string]*list
 func (s *session) listName(name string, n *listed, c command.List) error {
 	var status string
 	if n.exists && n.selected && c.Status != nil {
-		defer s.account.Renew() // there may be thousands
 		var err error
 		if status, err = s.statusLine(name, c.Status); errors.Is(err, mailbox.ErrNoFolder) {
 			n.exists = false // it was deleted just now (RFC 5819, section 2)

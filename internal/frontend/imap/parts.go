@@ -48,7 +48,7 @@ func (s *session) plan(f backend.Ref, uids *roaring.Bitmap, flags []string) (siz
 
 // inParts makes a change to so many messages at a time.
 func (s *session) inParts(uids *roaring.Bitmap, size int, change func([]mailbox.UID) error) error {
-	for part := range s.batches(uids, size) {
+	for part := range batches(uids, size) {
 		if err := s.pace(); err != nil {
 			return err
 		}
@@ -201,7 +201,6 @@ func (s *session) copyAll(uids *roaring.Bitmap, to string) (p placement, err err
 		return err
 	})
 	if err != nil && p.parts > 0 {
-		s.account.Renew()
 		if p.unsure || p.Validity != target.Validity || s.removeAll(target.Ref, bitmapOf(p.To)) != nil {
 			// NO would say that nothing was copied.
 			s.hangUp("[UNAVAILABLE] The COPY failed, and some of the messages have been copied")

@@ -39,6 +39,7 @@ func (s *session) explain(cmd command.Command, err error) string {
 		err  error
 		code string
 	}{
+		{backend.ErrWithdrawn, "EXPUNGEISSUED"},
 		{backend.ErrUnavailable, "UNAVAILABLE"},
 		{backend.ErrMoved, "UNAVAILABLE"},
 		{backend.ErrDiskFull, "UNAVAILABLE"},

@@ -9,6 +9,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/frontend/backend"
 	"twinbox.dev/twinbox/internal/frontend/imap/command"
 	"twinbox.dev/twinbox/internal/frontend/imap/wire"
 	"twinbox.dev/twinbox/internal/frontend/message"
@@ -207,7 +208,7 @@ func (s *session) find(c command.Search, found *hits) error {
 		}
 		return nil
 	}
-	for batch := range s.batches(uids, batchSize) {
+	for batch := range batches(uids, batchSize) {
 		entries, err := s.entries(s.view.ref, batch)
 		if err != nil {
 			return err
@@ -246,7 +247,9 @@ func (s *session) sift(hits *hits, entries []mailbox.Entry, matches predicate, o
 		var err error
 		if answer := answers.next(); answer != nil {
 			found[at[i]] = len(answer) > 0
-		} else if found[at[i]], err = s.readAndMatch(o, e, unread[i+1:], matches); err != nil {
+		} else if found[at[i]], err = s.readAndMatch(o, e, unread[i+1:], matches); errors.Is(err, backend.ErrWithdrawn) {
+			found[at[i]], hits.leftOut = false, true
+		} else if err != nil {
 			return err
 		}
 	}

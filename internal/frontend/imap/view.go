@@ -173,8 +173,7 @@ func changedIn(c backend.Changes) *roaring.Bitmap {
 }
 
 // batches yields the UIDs in ascending groups, each of which is valid until the next.
-// Each further group may wait for the peer as long as a whole command.
-func (s *session) batches(b *roaring.Bitmap, size int) iter.Seq[[]mailbox.UID] {
+func batches(b *roaring.Bitmap, size int) iter.Seq[[]mailbox.UID] {
 	return func(yield func([]mailbox.UID) bool) {
 		var batch []mailbox.UID
 		for it := b.Iterator(); it.HasNext(); {
@@ -183,9 +182,7 @@ func (s *session) batches(b *roaring.Bitmap, size int) iter.Seq[[]mailbox.UID] {
 				if !yield(batch) {
 					return
 				}
-				if batch = batch[:0]; it.HasNext() {
-					s.account.Renew()
-				}
+				batch = batch[:0]
 			}
 		}
 	}
@@ -193,7 +190,7 @@ func (s *session) batches(b *roaring.Bitmap, size int) iter.Seq[[]mailbox.UID] {
 
 // eachEntry visits those of the messages that still exist.
 func (s *session) eachEntry(f backend.Ref, uids *roaring.Bitmap, visit func(mailbox.Entry) error) error {
-	for batch := range s.batches(uids, batchSize) {
+	for batch := range batches(uids, batchSize) {
 		entries, err := s.entries(f, batch)
 		if err != nil {
 			return err

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -46,10 +47,13 @@ func (t *task) deliver(s *server, acc *account, l letter) error {
 		if !s.disk.TakesMail() {
 			return errUnavailable
 		}
-		var own uint64
-		change := acc.judge.Change(acc.judge.Visit(s.side, !s.linked(), r.asked))
-		s.step(acc, func(a *protocol.Account) {
-			a.WantStored()
+		var change *judge.Change
+		call := r.call(protocol.ToDeliver)
+		r.admit(call, func(a *protocol.Account, v judge.Visit) {
+			change, s.bodies[l.mail.Content] = acc.judge.Change(v), true
+			if s.linked() && s.peer().process != nil && !s.w.chance(s.w.bodyLag) {
+				s.peer().bodies[l.mail.Content] = true // it was pushed ahead
+			}
 			s.log("%s: takes %s for %q", acc.name, judge.Short(l.id), l.folder)
 			l.mail.Date = s.timeOfDay().Unix()
 			delivery, seq := judge.Delivery{ID: l.id, Round: l.round}, a.Seq
@@ -61,15 +65,12 @@ func (t *task) deliver(s *server, acc *account, l letter) error {
 				change.Delivered(delivery, made.Message, l.mail.Content, made.To)
 				return true
 			})
-			own = a.Own
 		})
-		ok, onBoth, ahead := r.confirmed(own)
-		if err != nil || !ok {
+		if r.confirm(call) != protocol.Answer || err != nil {
 			return errUnavailable
 		}
-		s.log("%s: acknowledges %s, on both=%v", acc.name, judge.Short(l.id), onBoth)
+		s.log("%s: acknowledges %s", acc.name, judge.Short(l.id))
 		s.w.stats["deliveries"]++
-		change.Trails = !onBoth && !ahead
 		change.Acked(false)
 		return nil
 	})
@@ -94,6 +95,13 @@ func (r *request) look(name string, cache *judge.Cache) (view *judge.View, err e
 		}
 		r.acc.judge.Served(v, f.ID())
 		view = &judge.View{Visit: v, Name: name, Ref: f.Ref(), HighWater: f.HighWater, Entries: a.Entries(f, 0, mailbox.MaxUID)}
+		if v.Alone && !r.linked() {
+			for _, lack := range a.AllLacking(math.MaxInt) {
+				if !r.bodies[lack.Content] {
+					view.Bodiless = append(view.Bodiless, lack.Message)
+				}
+			}
+		}
 		if cache != nil {
 			since := cache.Since(f.Validity)
 			if changes, tooOld = a.Since(f, since), since < f.Horizon; tooOld {
@@ -107,13 +115,41 @@ func (r *request) look(name string, cache *judge.Cache) (view *judge.View, err e
 		r.log("%s: has no %s", r.acc.name, name)
 		return nil, err
 	}
-	r.log("%s: SHOWS %v alone=%v cached=%v", r.acc.name, view, view.Alone, cache != nil)
-	r.w.stats[map[bool]string{false: "linked_reads", true: "alone_reads"}[view.Alone]]++
+	view.Stored = r.stored()
+	r.log("%s: SHOWS %v alone=%v marked=%v cached=%v", r.acc.name, view, view.Alone, view.Marked, cache != nil)
+	switch {
+	case view.Alone:
+		r.w.stats["alone_reads"]++
+	case view.Marked:
+		r.w.stats["reads_ahead"]++
+	default:
+		r.w.stats["linked_reads"]++
+	}
 	r.acc.judge.Shown(view)
 	if cache != nil {
 		cache.Sync(view, changes, tooOld)
 	}
 	return view, nil
+}
+
+// fetch reads a message that a session knows. If its body can't be had, the UID is withdrawn.
+func (t *task) fetch(se *session, acc *account, e mailbox.Entry) {
+	s := se.server
+	if se.of != s.process || s.bodies[e.Content] {
+		return
+	}
+	_ = t.serve(s, acc, func(r *request) error { // the judge knows what came of it
+		r.read(func(a *protocol.Account, v judge.Visit) {
+			if m := a.Message(e.Message); m != nil && !m.Gone && !s.bodies[e.Content] && v.Alone && !s.linked() && a.Withdraw(e.Message) {
+				s.log("%s: WITHDRAWS %s", acc.name, judge.Short(e.Message))
+				s.w.stats["withdrawals"]++
+				acc.judge.Served(v, m.Folder)
+				acc.judge.Served(v, se.Folder)
+				acc.judge.Withdrawn(e.Message)
+			}
+		})
+		return nil
+	})
 }
 
 // selectFolder opens a session.
@@ -158,8 +194,9 @@ type command struct {
 	run  func(*protocol.Account) error
 	// renames says that the messages whose folder it changes are not thereby moved, as a client sees it.
 	renames bool
-	// A conditional STORE has this too, as only home may run it while linked.
+	// A conditional STORE has this too, as a follower may not run it.
 	forward *protocol.Request
+	bodies  []mailbox.ContentID // that the client brings
 }
 
 // change runs a command, and answers after its round.
@@ -170,10 +207,17 @@ func (t *task) change(s *server, acc *account, c command) error {
 	return t.serve(s, acc, func(r *request) (err error) {
 		var change *judge.Change
 		var asked uint64
-		if !r.admit(0, func(a *protocol.Account, v judge.Visit) {
+		call := r.call(protocol.ToChange)
+		if c.forward != nil {
+			call.Need = protocol.ToDecide
+		}
+		if !r.admit(call, func(a *protocol.Account, v judge.Visit) {
+			for _, id := range c.bodies {
+				s.bodies[id] = true
+			}
 			s.log("%s: %s alone=%v", acc.name, c.text, v.Alone)
 			change = acc.judge.Change(v)
-			if change.Forwarded = c.forward != nil && !v.Alone && !a.Home(); change.Forwarded {
+			if change.Forwarded = c.forward != nil && !a.Decides(); change.Forwarded {
 				for _, id := range c.named() {
 					change.Flagged(id, c.forward.Change.Flags[0], c.forward.Change.Op == mailbox.AddFlags)
 				}
@@ -185,17 +229,17 @@ func (t *task) change(s *server, acc *account, c command) error {
 			return errUnavailable
 		}
 		if change.Forwarded {
-			err = r.awaitHome(asked)
+			err = r.awaitLeader(call, asked)
 		}
-		var alone bool
-		if err == nil && !r.read(func(_ *protocol.Account, v judge.Visit) { alone = v.Alone }) {
+		var last judge.Visit
+		if err == nil && !r.read(func(_ *protocol.Account, v judge.Visit) { last = v }) {
 			err = errUnavailable
 		}
 		s.log("%s: answers %s: %v", acc.name, c.text, err)
 		if err == nil {
 			s.w.stats["commands"]++
-			change.Acked(!alone)
-			if c.forward != nil && !alone && !change.Alone {
+			change.Acked(r.stored() && !change.Forwarded || change.Forwarded && !last.Marked)
+			if c.forward != nil && !last.Alone && !change.Alone {
 				e, _ := c.session.Entry(c.uids[0])
 				s.w.stats["swaps"]++
 				acc.judge.Swapped(c.session.Ref, e)
@@ -207,13 +251,12 @@ func (t *task) change(s *server, acc *account, c command) error {
 
 var errModified = errors.New("modified")
 
-func (r *request) awaitHome(asked uint64) error {
-	a := r.open[r.acc.index]
-	defer a.Drop(asked)
+func (r *request) awaitLeader(call *protocol.Call, asked uint64) error {
+	defer r.open[r.acc.index].Drop(asked)
 	var result *protocol.Result
-	r.wait(func() (void bool) {
-		result, void = a.Answer(asked)
-		return result != nil || void
+	r.poll(func(a *protocol.Account) (done bool) {
+		result, done = a.Result(call, asked)
+		return done
 	})
 	switch {
 	case result == nil || result.Refused:

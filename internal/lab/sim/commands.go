@@ -72,7 +72,11 @@ func (se *session) move(uids []mailbox.UID, to string) command {
 }
 
 func appendTo(name string, mail ...merge.Mail) command {
-	return command{text: "APPEND " + name, run: func(a *protocol.Account) (err error) {
+	var bodies []mailbox.ContentID
+	for _, m := range mail {
+		bodies = append(bodies, m.Content)
+	}
+	return command{text: "APPEND " + name, bodies: bodies, run: func(a *protocol.Account) (err error) {
 		for i := 0; i < len(mail) && err == nil; i++ {
 			_, _, err = a.Add(name, mail[i], mailbox.Quota{})
 		}

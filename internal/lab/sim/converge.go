@@ -17,17 +17,27 @@ func (w *world) quiet() bool { return w.agreed() && len(w.tasks) == 0 }
 // agreed is quiet, but for the clients.
 func (w *world) agreed() bool {
 	for _, s := range w.servers {
-		if !s.running() || !s.linked() || s.link.far.closed || !s.link.peerDrained || !s.disk.Rebuilt || len(s.unsynced) > 0 ||
-			slices.ContainsFunc(s.link.inbox, func(f frame) bool { return f.acc != nil }) {
+		if !s.running() || !s.caughtUp() || s.link.far.closed || len(s.Aside()) > 0 || !s.disk.Rebuilt || len(s.unsynced) > 0 ||
+			slices.ContainsFunc(s.link.queue, func(f frame) bool { return f.acc != nil }) {
 			return false
 		}
 		for i, a := range s.open {
-			if s.kvs[i].Queued() || a != nil && !a.Idle() {
+			if s.kvs[i].Queued() || s.findable(i) || a != nil && !a.Idle() {
 				return false
 			}
 		}
 	}
 	return true
+}
+
+// findable reports whether an account has a message that counts as lost, though a disk has its body.
+func (s *server) findable(account int) bool {
+	kv := s.kvs[account]
+	found := s.w.stats["lost_bodies"] > 0 && slices.ContainsFunc(ledger.Open(kv, 0).AllLost(), func(id mailbox.ID) bool {
+		return s.bodies[kv.Content(id)] || s.peer().bodies[kv.Content(id)]
+	})
+	s.needsBodies[account] = s.needsBodies[account] || found
+	return found
 }
 
 func (w *world) settle() {
@@ -50,18 +60,24 @@ func (w *world) converge() {
 		if s.process == nil {
 			s.start()
 		}
+		if s.slowness = 0; s.link != nil { // a narrow link widens
+			for i := range s.link.queue {
+				s.link.queue[i].due = min(s.link.queue[i].due, w.now+leaseLength/2)
+			}
+			s.link.free = 0
+		}
 	}
 	w.sleep(3 * leaseLength) // a pause, and the lapse that follows, could end a scrub
 	w.settle()
 	for _, acc := range w.accounts {
 		for _, s := range w.servers {
 			if w.failure == nil && (acc.damaged || w.chance(0.3)) {
-				w.do(func(t *task) { _, _, _ = t.list(s, acc) }) // to join it
+				w.join(acc)
 				s.check(acc)
 				w.settle()
 			}
 		}
-		if w.failure == nil && w.seed%3 == 0 {
+		if w.failure == nil && w.seed%3 == 0 && len(ledger.Open(w.servers[0].kvs[acc.index], 0).AllLost()) == 0 {
 			w.move(acc)
 		}
 		w.do(func(t *task) { acc.judge.Converged(w.copyOf(t, w.servers[0], acc), w.copyOf(t, w.servers[1], acc)) })
@@ -103,13 +119,15 @@ func (w *world) copyOf(t *task, s *server, acc *account) (c judge.Copy) {
 
 // inspect checks an idle account's records, once every retry window has ended.
 func (s *server) inspect(acc *account, a *protocol.Account) {
-	kv, live := s.kvs[acc.index], 0
+	kv, live := s.kvs[acc.index], len(a.AllLost())
 	for _, f := range a.Folders() {
 		entries, index := a.Entries(f, 0, mailbox.MaxUID), a.Index(f)
 		var want [3]uint32
 		var size int64
 		for _, e := range entries {
-			size += e.Size
+			if size += e.Size; !s.bodies[e.Content] {
+				s.w.fail(NotSafe, "%s on %v: %s", acc.name, s.side, judge.Short(e.Message))
+			}
 			for set, in := range [...]bool{ledger.All: true, ledger.Unseen: !slices.Contains(e.Flags, mailbox.Seen), ledger.Deleted: slices.Contains(e.Flags, mailbox.Deleted)} {
 				if in && index[set].Contains(uint32(e.UID)) {
 					want[set]++
@@ -120,7 +138,7 @@ func (s *server) inspect(acc *account, a *protocol.Account) {
 			}
 		}
 		for set, count := range [...]uint32{ledger.All: f.Messages, ledger.Unseen: f.Unseen, ledger.Deleted: f.Deleted} {
-			if want[set] != count || index[set].GetCardinality() != uint64(count) || size != f.Size || f.Holds != int64(len(entries)) {
+			if want[set] != count || index[set].GetCardinality() != uint64(count) || size != f.Size || f.Holds-f.Lost != int64(len(entries)) {
 				s.w.fail(Records, "%s on %v: the counts of %+v don't fit %s", acc.name, s.side, f, judge.List(entries))
 			}
 		}

@@ -83,7 +83,9 @@ func (s *server) noteLost() {
 	forgetting := s.peer().lost && s.peer().process != nil && s.peer().link != nil
 	for _, acc := range w.accounts {
 		acc.judge.DiskLost(s.side, s.copied, func(id mailbox.ID) bool {
-			return s.losses <= 1 && s.kvs[acc.index].Linked(id) || !forgetting && s.peer().kvs[acc.index].Linked(id) && s.peer().kvs[acc.index].Survivor(0).Linked(id)
+			own, other := s.kvs[acc.index], s.peer().kvs[acc.index]
+			here, there := s.losses <= 1 && own.Linked(id), !forgetting && other.Linked(id) && other.Survivor(0).Linked(id)
+			return here && (s.bodies[own.Content(id)] || there && s.peer().bodies[own.Content(id)]) || there && s.peer().bodies[other.Content(id)]
 		})
 	}
 }
@@ -93,7 +95,7 @@ func (w *world) noteRepaired() {
 	a, b := w.servers[0], w.servers[1]
 	whole := func(s *server) bool {
 		return s.process != nil && s.linked() && s.synced.Rebuilt && len(s.unsynced) == 0 &&
-			!slices.ContainsFunc(s.link.inbox, func(f frame) bool { return f.acc != nil }) &&
+			!slices.ContainsFunc(s.link.queue, func(f frame) bool { return f.acc != nil }) &&
 			!slices.ContainsFunc(s.kvs, func(kv *memkv.KV) bool { return kv.Queued() || ledger.Open(kv, 0).PeerNeedsAll })
 	}
 	if !a.lost && !b.lost || !whole(a) || !whole(b) || a.link.id != b.link.id {
@@ -184,7 +186,7 @@ func (s *server) damage(acc *account) {
 // check is the background scrub.
 func (s *server) check(acc *account) {
 	s.step(acc, func(a *protocol.Account) {
-		if a.Want(false); s.linked() && a.Joined() {
+		if a.Want(false); s.linked() && a.Settled() {
 			s.log("%s: checks", acc.name)
 			a.Check()
 		}

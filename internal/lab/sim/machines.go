@@ -16,14 +16,19 @@ import (
 
 // This file has the second acts about disks and machines that an operator mounts, replaces or writes off.
 
-// clearWitnesses does so whenever both sides hold all that either has shown.
+// clearWitnesses does so, by the server's rule, on each side whose marks are all confirmed.
 func (w *world) clearWitnesses() {
 	for _, s := range w.servers {
-		if s.running() && !s.disk.Clear && s.disk.MayClear() && w.agreed() {
+		if s.running() && !s.disk.Clear && s.disk.MayClear() && !slices.ContainsFunc(s.kvs, marked) {
 			s.disk.Clear = true
 			s.sync()
 		}
 	}
+}
+
+func marked(kv *memkv.KV) bool {
+	head := ledger.Open(kv, 0)
+	return head.Mark > head.Confirmed
 }
 
 func (s *server) declarePeerGone() {
@@ -230,7 +235,7 @@ func (st *storm) haunt() {
 
 func (s *server) inherit(acc *account, from *memkv.KV, former *protocol.Disk) {
 	old := merge.Account{Ledger: ledger.Open(from, former.Base)}
-	changes, _ := old.Outbox(old.Stored, math.MaxInt, math.MaxInt64)
+	changes, _ := old.Outbox(old.Stored, math.MaxInt)
 	s.step(acc, func(a *protocol.Account) {
 		a.Want(false)
 		a.Inherit(changes, s.disk.EpochsWith(former))

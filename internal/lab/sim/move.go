@@ -46,7 +46,12 @@ func (w *world) move(acc *account) {
 func (w *world) bring(acc *account, home *server, states ...*snapshot) (same bool) {
 	install := func(rule func(*protocol.Account)) {
 		w.join(acc)
-		home.step(acc, rule)
+		w.do(func(t *task) {
+			_ = t.serve(home, acc, func(r *request) error { // the outcome is compared below
+				r.admit(r.call(protocol.ToInstall), func(a *protocol.Account, _ judge.Visit) { rule(a) })
+				return nil
+			})
+		})
 		if s := pick(w, w.servers[:]); w.chance(0.5) {
 			home.sync()
 			w.sleep(w.upTo(4 * w.tick))

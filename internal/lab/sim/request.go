@@ -12,18 +12,19 @@ import (
 // errUnavailable is any way in which a client gets no answer.
 var errUnavailable = errors.New("unavailable")
 
-// request is a client's call, as a server carries it out.
+// request is a client's command, as a server carries it out.
 type request struct {
 	*server
-	of    *process
-	task  *task
-	acc   *account
-	asked judge.Tick
-	since protocol.Moment
-	until time.Duration
+	of      *process
+	task    *task
+	acc     *account
+	asked   judge.Tick
+	until   time.Duration
+	command protocol.Command
+	own     uint64 // how long our log was at its last call
 }
 
-// serve runs a call on a server.
+// serve runs a command on a server.
 func (t *task) serve(s *server, acc *account, call func(*request) error) error {
 	if s.process == nil {
 		return errUnavailable
@@ -32,8 +33,7 @@ func (t *task) serve(s *server, acc *account, call func(*request) error) error {
 	if !r.wait(func() bool { return true }) {
 		return errUnavailable
 	}
-	s.lease.Wake(s.moment())
-	r.since, s.waiting = s.moment(), append(s.waiting, r)
+	s.waiting = append(s.waiting, r)
 	defer func() { r.of.waiting = slices.DeleteFunc(r.of.waiting, func(o *request) bool { return o == r }) }()
 	return call(r)
 }
@@ -44,76 +44,66 @@ func (r *request) wait(ready func() bool) bool {
 	return r.task.wait(func() bool { return failed() || r.running() && ready() }) && !failed()
 }
 
-func (r *request) durable() bool {
-	syncs := r.syncs
-	return len(r.unsynced) == 0 || r.wait(func() bool { return r.syncs > syncs })
+// poll runs steps until done, as the server does: when something has happened to the account, and otherwise now and then.
+func (r *request) poll(done func(*protocol.Account) bool) bool {
+	for {
+		var ok bool
+		if r.step(r.acc, func(a *protocol.Account) { ok = done(a) }); ok {
+			return true
+		}
+		news, due := r.news[r.acc.index], r.w.now+3*r.w.tick
+		if !r.wait(func() bool { return r.news[r.acc.index] != news || r.w.now >= due }) {
+			return false
+		}
+	}
 }
 
-// admit waits until the views reflect the log up to seq, or the side may serve alone. Then it runs do in a step.
-func (r *request) admit(seq uint64, do func(*protocol.Account, judge.Visit)) bool {
-	for {
-		ran, alone := false, false
-		r.step(r.acc, func(a *protocol.Account) {
-			a.Want(true)
-			alone = r.mayServeAlone(a)
-			if ran = alone || r.linked() && a.Admits(seq); ran {
-				a.Alone = alone
-				visit := r.acc.judge.Visit(r.side, alone, r.asked)
-				if !alone {
-					visit.Linked = r.link.opened
-				}
-				do(a, visit)
+func (r *request) call(need protocol.Need) *protocol.Call {
+	return &protocol.Call{Command: &r.command, Need: need}
+}
+
+// admit runs do in a step, once the call may go on.
+func (r *request) admit(c *protocol.Call, do func(*protocol.Account, judge.Visit)) bool {
+	return r.poll(func(a *protocol.Account) bool {
+		return a.Admit(c, func() {
+			visit := r.acc.judge.Visit(r.side, r.asked)
+			if visit.Alone, visit.Marked = c.Alone(), c.Marked(); visit.Marked {
+				r.disk.Clear = false
 			}
-		})
-		if ran {
-			if alone && r.doubted {
+			if r.Standing(r.moment()).Alone {
+				r.acc.judge.Split()
+			}
+			if visit.Alone && r.doubted {
 				r.w.waive(judge.Numbers | judge.Changes)
 			}
-			return true
-		}
-		a, link, linked := r.open[r.acc.index], r.link, r.linked()
-		if !r.wait(func() bool {
-			return r.link != link || r.linked() != linked || r.mayServeAlone(a) || linked && a.Admits(seq)
-		}) {
-			return false
-		}
-	}
-}
-
-// read is the read barrier. It reports whether the client is shown what the last call of look saw.
-func (r *request) read(look func(*protocol.Account, judge.Visit)) bool {
-	var seq uint64
-	r.step(r.acc, func(a *protocol.Account) { seq = a.Seq })
-	for {
-		var alone bool
-		var proof protocol.Proof
-		if !r.admit(seq, func(a *protocol.Account, v judge.Visit) {
-			look(a, v)
-			alone, proof = v.Alone, a.Proof()
-		}) || !r.durable() {
-			return false
-		}
-		if alone {
-			return true
-		}
-		a, holds, void := r.open[r.acc.index], false, false
-		if !r.wait(func() bool {
-			holds, void = a.Holds(proof)
-			return void || holds && r.lease.Held(r.moment())
-		}) {
-			return false
-		}
-		if holds {
-			return true
-		}
-	}
-}
-
-// confirmed waits until a delivery may be acknowledged, and says whether the peer has it, or must before it shows anything.
-func (r *request) confirmed(own uint64) (ok, onBoth, ahead bool) {
-	a := r.open[r.acc.index]
-	ok = r.durable() && r.wait(func() bool {
-		return a.Stored >= own || !r.met() || a.Crossing() || r.moment() > r.since+leaseLength
+			do(a, visit)
+			r.own = a.Own
+		})
 	})
-	return ok, ok && a.Stored >= own, ok && r.linked() && a.Crossing()
+}
+
+// confirm waits for our disk, and then for the peer. It returns Wait if the client is gone first.
+func (r *request) confirm(c *protocol.Call) (outcome protocol.Outcome) {
+	if ticket := r.tickets[r.acc.index]; !r.wait(func() bool { return r.syncs >= ticket }) {
+		return protocol.Wait
+	}
+	if !r.wait(func() bool {
+		outcome, _ = r.Confirm(c, r.moment())
+		return outcome != protocol.Wait
+	}) {
+		return protocol.Wait
+	}
+	return outcome
+}
+
+func (r *request) stored() bool { return r.open[r.acc.index].Stored >= r.own }
+
+// read reports whether the client is shown what the last call of look saw.
+func (r *request) read(look func(*protocol.Account, judge.Visit)) bool {
+	for c := r.call(protocol.ToLook); r.admit(c, look); {
+		if outcome := r.confirm(c); outcome != protocol.Again {
+			return outcome == protocol.Answer
+		}
+	}
+	return false
 }

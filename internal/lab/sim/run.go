@@ -22,7 +22,7 @@ func Run(seed uint64, trace io.Writer) (Stats, error) {
 		st := newStorm(w)
 		st.run()
 		w.converge()
-		if act := map[uint64]func(){0: st.unearth, 1: st.twins, 2: st.unmount, 3: st.replaceQuietly, 4: st.declareWrongly, 5: st.haunt, 6: st.crossings, 7: st.repeats}[seed%11]; act != nil && w.failure == nil {
+		if act := map[uint64]func(){0: st.unearth, 1: st.twins, 2: st.unmount, 3: st.replaceQuietly, 4: st.declareWrongly, 5: st.haunt, 6: st.crossings, 7: st.repeats, 8: st.limp}[seed%11]; act != nil && w.failure == nil {
 			act()
 			w.converge()
 		}
@@ -36,7 +36,6 @@ func Run(seed uint64, trace io.Writer) (Stats, error) {
 type storm struct {
 	*world
 	folders []string
-	heavy   float64 // the share of mail that is large enough to make a backlog
 	events  []func()
 	resumed bool
 }
@@ -48,8 +47,10 @@ func newStorm(w *world) *storm {
 		sync:    pick(w, []time.Duration{0, 50 * ms, 200 * ms}),
 		delay:   pick(w, []time.Duration{0, 50 * ms, 300 * ms}),
 		fragile: pick(w, []float64{0, 0, 0.02, 0.15}),
+		perByte: pick(w, []time.Duration{0, 0, 0, ms}),
+		bodyLag: pick(w, []float64{0, 0.5, 0.97}),
 	}
-	st := &storm{world: w, heavy: pick(w, []float64{0, 0, 0.3, 0.9})}
+	st := &storm{world: w}
 	st.folders = pick(w, [][]string{{"INBOX"}, {"INBOX", "Trash"}, {"INBOX", "X", "Y"}, {"X", "Y"}, {"INBOX", "Trash", "X", "Y", "X/Z", "X (conflict)"}})
 	harsh := pick(w, []int{1, 1, 2, 4})
 	for _, kind := range []struct {
@@ -62,6 +63,7 @@ func newStorm(w *world) *storm {
 		{0.6, 6, st.create}, {0.4, 4, st.remove}, {0.4, 4, st.rename}, {0.2, 3, st.subscribe},
 		{0.6, 8, st.evict}, {0.2, 2, st.check}, {0.004, 2, st.flood},
 		{0.7, 2 * harsh, st.cut}, {0.5, 2 * harsh, st.reset}, {0.5, harsh, st.crash}, {0.3, harsh, st.pause}, {0.2, harsh, st.hangDisk},
+		{0.4, 2 * harsh, st.slowDisk}, {0.15, harsh, st.setAside}, {0.3, 2, st.collect},
 		{0.3, harsh, st.jumpClock}, {0.35, harsh, st.loseDisk}, {0.2, 8, st.resume}, {0.05, 1, st.damage},
 	} {
 		if w.chance(kind.odds) {
@@ -104,13 +106,7 @@ func (st *storm) after(limit time.Duration, f func()) {
 	})
 }
 
-func (st *storm) letter(acc *account) letter {
-	size := int64(1000)
-	if st.chance(st.heavy) {
-		size = st.rand.Int64N(12 << 20)
-	}
-	return st.newLetter(acc, size, st.folder())
-}
+func (st *storm) letter(acc *account) letter { return st.newLetter(acc, 1000, st.folder()) }
 
 // deliver is an MTA, which tries again on either side if it loses the reply.
 func (st *storm) deliver() {
@@ -129,6 +125,7 @@ func (st *storm) read() {
 	st.spawn(func(t *task) {
 		if se, err := t.selectFolder(st.server(), acc, st.folder(), nil); err == nil && len(se.Entries) > 0 {
 			acc.sessions = append(acc.sessions[max(0, len(acc.sessions)-5):], se)
+			t.fetch(se, acc, pick(st.world, se.Entries))
 		}
 	})
 }
@@ -318,6 +315,24 @@ func (st *storm) hangDisk() {
 	st.onRunning(func(s *server) {
 		s.syncAt = st.now + st.upTo(3*leaseLength)
 		s.log("its disk hangs until %v", s.syncAt)
+	})
+}
+
+func (st *storm) slowDisk() {
+	st.onRunning(func(s *server) {
+		s.slowness = pick(st.world, []time.Duration{0, leaseLength / 8, leaseLength / 2})
+		s.log("its syncs take %v longer", s.slowness)
+	})
+}
+
+func (st *storm) collect() { st.onRunning((*server).collect) }
+
+func (st *storm) setAside() {
+	st.onRunning(func(s *server) {
+		acc := st.account()
+		s.log("sets %s aside", acc.name)
+		s.SetAside(acc.name, s.moment())
+		s.step(acc, nil)
 	})
 }
 

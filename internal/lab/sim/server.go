@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 	"time"
 
+	"twinbox.dev/twinbox/internal/core/codec"
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/ledger/memkv"
 	"twinbox.dev/twinbox/internal/core/mailbox"
@@ -35,8 +37,9 @@ type server struct {
 type drive struct {
 	synced protocol.Disk
 	kvs    []*memkv.KV // by account
-	heard  judge.Tick  // when the peer sent the newest message that is durable here
-	copied judge.Tick  // when the backup was made that this came from
+	bodies map[mailbox.ContentID]bool
+	heard  judge.Tick // when the peer sent the newest message that is durable here
+	copied judge.Tick // when the backup was made that this came from
 }
 
 // process is what a crash forgets.
@@ -45,21 +48,28 @@ type process struct {
 	rate        float64 // of its monotonic clock
 	pausedUntil time.Duration
 
-	disk    protocol.Disk
-	ageWas  ledger.Age
-	lease   protocol.Lease
+	disk   protocol.Disk
+	ageWas ledger.Age
+	*protocol.Side
 	open    []*protocol.Account // by account
 	waiting []*request
 	link    *end
+	sentAt  map[*protocol.Message]judge.Tick
+
+	// By account: the sync that its answers wait for, how often something has happened to it, and whether it may lack bodies.
+	tickets, news []int
+	needsBodies   []bool
 
 	unsynced []func() // what to do once the steps so far are durable
 	syncs    int
+	syncedAt judge.Tick
 	syncFrom time.Duration
 	syncAt   time.Duration
+	slowness time.Duration // added to each sync
 }
 
 func (s *server) emptyDrive() drive {
-	d := drive{synced: protocol.Disk{Side: s.side}}
+	d := drive{synced: protocol.Disk{Side: s.side}, bodies: map[mailbox.ContentID]bool{}}
 	for range s.w.accounts {
 		d.kvs = append(d.kvs, new(memkv.KV))
 	}
@@ -68,7 +78,7 @@ func (s *server) emptyDrive() drive {
 
 // survivor returns the drive after a crash. spared says how many of some unsynced steps it keeps.
 func (d drive) survivor(spared func(steps int) int) drive {
-	left := drive{synced: d.synced.Clone(), heard: d.heard, copied: d.copied}
+	left := drive{synced: d.synced.Clone(), bodies: maps.Clone(d.bodies), heard: d.heard, copied: d.copied}
 	for _, kv := range d.kvs {
 		left.kvs = append(left.kvs, kv.Survivor(spared(kv.Unsynced())))
 	}
@@ -85,13 +95,19 @@ func (s *server) log(format string, args ...any) {
 	}
 }
 
+type oneThread struct{}
+
+func (oneThread) Lock()   {}
+func (oneThread) Unlock() {}
+
 func (s *server) start() {
 	s.process = &process{
 		started: s.w.now, rate: 0.98 + 0.04*s.w.rand.Float64(),
 		disk: s.synced.Clone(), ageWas: s.synced.Age, open: make([]*protocol.Account, len(s.kvs)),
+		tickets: make([]int, len(s.kvs)), news: make([]int, len(s.kvs)), needsBodies: make([]bool, len(s.kvs)), sentAt: map[*protocol.Message]judge.Tick{},
 	}
 	s.disk.Highest = 0 // it is not on the disk
-	s.lease = protocol.NewLease(leaseLength, s.moment())
+	s.Side = protocol.NewSide(timing, oneThread{}, s.moment())
 	if err := s.disk.Start(s.w.rand.Uint64()|1, s.witness); err != nil {
 		s.w.fail(Stuck, "%v can't start: %v", s.side, err)
 	}
@@ -137,12 +153,16 @@ func (s *server) timeOfDay() time.Time { return time.Unix(dayOne, 0).Add(s.w.now
 func (s *server) age() ledger.Age { return s.ageWas + ledger.Age((s.w.now-s.started)/time.Second) }
 
 func (s *server) self() merge.Self {
-	return merge.Self{Side: s.side, Epoch: s.disk.Position().Epoch, Base: s.disk.Base, Now: s.timeOfDay(), Age: s.age(), RetryWindow: s.w.window(), Births: s.disk.Births}
+	return merge.Self{Side: s.side, Epoch: s.disk.Position().Epoch, Base: s.disk.Base, Now: s.timeOfDay(), Age: s.age(), RetryWindow: s.w.window(), Births: s.disk.Births,
+		Holds: func(id mailbox.ContentID) bool { return s.bodies[id] }}
 }
 
 // work does what is due.
 func (s *server) work() {
-	s.lease.Wake(s.moment())
+	// The server's timer can be late, as it is after a pause: safety must not rest on it.
+	if s.w.chance(0.7) {
+		s.tick()
+	}
 	if age := s.age(); age > s.disk.Age {
 		s.disk.Age = age
 		s.expire()
@@ -158,7 +178,7 @@ func (s *server) work() {
 // whenDurable runs f once all that has been written is.
 func (s *server) whenDurable(f func()) {
 	if len(s.unsynced) == 0 {
-		s.syncFrom, s.syncAt = s.w.now, max(s.syncAt, s.w.now+s.w.upTo(s.w.sync))
+		s.syncFrom, s.syncAt = s.w.now, max(s.syncAt, s.w.now+s.slowness+s.w.upTo(s.w.sync))
 	}
 	s.unsynced = append(s.unsynced, f)
 }
@@ -171,7 +191,7 @@ func (s *server) sync() {
 	}
 	witness, due := s.disk.Witness(), s.unsynced
 	s.witness, s.unsynced = &witness, nil
-	s.syncs++
+	s.syncs, s.syncedAt = s.syncs+1, s.w.clock.Tick()
 	for _, f := range due {
 		f()
 	}
@@ -179,50 +199,76 @@ func (s *server) sync() {
 
 // step runs one step of an account. do may be nil.
 func (s *server) step(acc *account, do func(*protocol.Account)) {
-	kv, a := s.kvs[acc.index], s.open[acc.index]
-	if a == nil {
-		a = protocol.Open(acc.name, kv, s.self())
-		s.open[acc.index] = a
+	i, kv, e := acc.index, s.kvs[acc.index], s.link
+	if s.open[i] == nil {
+		s.open[i] = protocol.Open(acc.name, kv, s.disk.Base, s.Side)
 	}
-	var link protocol.Link
-	e := s.link
-	if s.met() {
-		link = protocol.Link{ID: e.id, PeerEpochs: s.disk.PeerEpochs, PeerDrained: e.peerDrained, Returned: e.returned, PeerAway: e.far.hello.Past == protocol.Away, Loose: e.loose}
-		if s.w.seed/3%3 == 2 {
-			link.VerdictSize = 1 + a.Seq/128 // most logs here are short, but a flood's would take hundreds of round trips
-		}
-	}
-	a.Begin(s.self(), link)
+	a, place := s.open[i], s.Place(acc.name, s.moment())
+	mark := a.Mark
+	a.Begin(place, protocol.Setting{Self: s.self(), Trusted: s.disk.MayServe(), PeerEpochs: s.disk.PeerEpochs, Synced: uint64(s.syncs), Small: s.w.seed/3%3 == 2})
 	if do != nil {
 		do(a)
 	}
-	s.disk.Clear = s.disk.Clear && !a.Alone
-	out := a.Advance()
+	out, quiet := a.End()
 	a.Flush()
-	s.disk.Highest = max(s.disk.Highest, a.Counter)
 	if err := kv.Commit(); err != nil {
 		s.w.fail(Records, "%s on %v: %v", acc.name, s.side, err)
 	}
+	a.Committed(uint64(s.syncs + 1))
+	s.disk.Highest, s.disk.Clear = max(s.disk.Highest, a.Counter), s.disk.Clear && a.Mark == mark
+	s.needsBodies[i] = a.Lacking.Messages > 0 || s.w.stats["lost_bodies"] > 0 && s.w.chance(0.9) && len(a.AllLost()) > 0
 	if a.Repairs > 0 && !acc.damaged {
 		s.w.fail(Mismatch, "%s on %v", acc.name, s.side)
 	}
-	if a.Home() && a.Joined() && a.Idle() && a.Seq < 8+s.w.seed%32 {
+	if a.Home && a.Settled() && a.Idle() && a.Seq < 8+s.w.seed%32 && len(a.AllLost()) == 0 {
 		acc.earlier = s.snapshot(acc)
 	}
-	frames, settled := make([]frame, len(out)), link.ID != 0 && a.Settled()
-	for i, m := range out {
-		frames[i] = s.pack(acc, m)
+	if !quiet {
+		s.tickets[i] = s.syncs + 1
 	}
-	s.whenDurable(func() {
-		for _, f := range frames {
-			f.seq = s.disk.Position().Seq
+	if !quiet || len(out) > 0 {
+		s.news[i]++
+	}
+	for _, m := range out {
+		s.noteTold(acc, m.Changes)
+		f := frame{acc: acc, message: codec.Append(nil, m)}
+		s.after(m.Bid == nil && s.tickets[i] > s.syncs, func() {
+			f.seq, f.synced = s.disk.Position().Seq, s.syncedAt
+			s.Sent(e.id, s.moment(), m)
 			e.send(f)
+		})
+	}
+	if kv.Unsynced() > 0 {
+		s.whenDurable(func() {})
+	}
+	if settled := a.Settled(); place.Link() != 0 && (settled || a.Aside()) {
+		s.after(s.tickets[i] > s.syncs, func() {
+			if e.unjoined = slices.DeleteFunc(e.unjoined, func(o *account) bool { return o == acc }); settled {
+				acc.judge.Joined(s.side, e.opened)
+			}
+		})
+	}
+}
+
+// after runs f at the next sync if it has to wait for one, and otherwise now.
+func (s *server) after(waits bool, f func()) {
+	if waits {
+		s.whenDurable(f)
+	} else {
+		f()
+	}
+}
+
+// collect frees the bodies that no message uses. A disk that is being rebuilt puts that off, unless it is full.
+func (s *server) collect() {
+	s.sync()
+	used := map[mailbox.ContentID]bool{}
+	for _, kv := range s.kvs {
+		for _, content := range kv.Contents() {
+			used[content] = true
 		}
-		if settled {
-			e.undrained = slices.DeleteFunc(e.undrained, func(o *account) bool { return o == acc })
-			acc.judge.Joined(s.side, e.opened)
-		}
-	})
+	}
+	maps.DeleteFunc(s.bodies, func(id mailbox.ContentID, _ bool) bool { return !used[id] })
 }
 
 // evict drops an account from memory if it may be, or else shrinks it.
@@ -255,17 +301,6 @@ func (s *server) expire() {
 			})
 		}
 	}
-}
-
-// mayServeAlone is asked within a step, or between steps of an open account.
-func (s *server) mayServeAlone(a *protocol.Account) bool {
-	switch {
-	case !s.disk.MayServe() || a.Health() != merge.Sound:
-		return false
-	case s.linked():
-		return !s.link.drained && a.MayGoOnAlone()
-	}
-	return s.moment() >= s.lease.Free()
 }
 
 // resume is the operator's override.

@@ -13,10 +13,13 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/lab/sim/judge"
 )
 
 const leaseLength = time.Second
+
+var timing = protocol.Timing{Lease: leaseLength, Wait: leaseLength / 8}
 
 // The checks that look inside the servers. Package judge has the rest.
 const (
@@ -26,6 +29,8 @@ const (
 	Leftovers  judge.Promise = "logs or tombstones were not pruned"
 	Misapplied judge.Promise = "a command missed its message, or hit another"
 	Unnoticed  judge.Promise = "an old disk went unnoticed by a peer that knew better"
+	NotSafe    judge.Promise = "a body that was said to be on both disks is not"
+	Disturbed  judge.Promise = "a slow peer ended a link, or held up the healthy side"
 	Panicked   judge.Promise = "a server panicked"
 )
 
@@ -64,6 +69,8 @@ type world struct {
 // pace is how slow the world is, at most.
 type pace struct {
 	tick, sync, delay time.Duration
+	perByte           time.Duration // of the accounts' messages, on a narrow link
+	bodyLag           float64       // the chance that no body crosses in a tick
 	// fragile is the chance that the link breaks just as something of note has crossed it.
 	fragile float64
 }
@@ -134,6 +141,10 @@ func (w *world) log(format string, args ...any) {
 	if w.trace != nil {
 		fmt.Fprintf(w.trace, "%7.3f %s\n", w.now.Seconds(), fmt.Sprintf(format, args...))
 	}
+}
+
+func (w *world) account(name string) *account {
+	return w.accounts[slices.IndexFunc(w.accounts, func(acc *account) bool { return acc.name == name })]
 }
 
 func (w *world) chance(p float64) bool { return w.rand.Float64() < p }

@@ -94,8 +94,8 @@ func (b *Backup) OpenAccount(name string) (a *Account, err error) {
 	if a.contents, err = b.contents(); err != nil {
 		return nil, err
 	}
-	// As if alone, so that mail which had no number yet is in the views too.
-	then := merge.Account{Ledger: ledger.Open(a.store.Account(name), 1), Alone: true}
+	// As a leader, so that mail which had no number yet is in the views too.
+	then := merge.Account{Ledger: ledger.Open(a.store.Account(name), 1), Stance: merge.Joined}
 	a.parcel, _ = then.Pack(&merge.Parcel{})
 	if err := a.store.Err(); err != nil {
 		return nil, errors.Join(err, a.Close())

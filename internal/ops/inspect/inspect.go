@@ -118,7 +118,7 @@ func folders(l *ledger.Ledger) (all []Folder) {
 		if f.Name != "" || f.Fact.Exists {
 			all = append(all, Folder{Name: name(f), Validity: f.Validity, Next: f.Next, ModSeq: f.ModSeq, Messages: f.Messages,
 				Digest: fmt.Sprintf("%016x", f.Digest), Unnumbered: max(0, f.Holds-int64(f.Messages)),
-				ServedAlone: f.Served != 0 && f.Served >= f.Agreed.ModSeq})
+				ServedAlone: f.Served > l.Confirmed})
 		}
 	}
 	slices.SortFunc(all, func(a, b Folder) int { return cmp.Compare(a.Name, b.Name) })
@@ -144,6 +144,8 @@ func follow(l *ledger.Ledger, p ledger.Promotion) Promotion {
 		Reason: "both sides served the folder while apart"}
 	if p.Why == mailbox.LostDisk {
 		out.Reason = "a disk was lost that may have served the folder"
+	} else if p.Why == mailbox.NoBody {
+		out.Reason = "the message could not be read"
 	}
 	if m := l.Message(p.Message); m != nil && !m.Gone {
 		out.NowIn, out.New = name(l.Folder(m.Folder)), m.UIDIn(m.Folder)

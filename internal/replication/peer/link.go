@@ -22,6 +22,7 @@ const (
 	controlStream = iota
 	roundsStream
 	longStream
+	backlogStream
 	asksStream
 	urgentStream
 	callsStream
@@ -36,9 +37,10 @@ const keepalivesPerSilence = 8
 // A Link is a bundle of connections to the peer, which live and end together.
 // Each stream has its own, so that none queues behind another.
 type Link struct {
-	Control *Stream   // heartbeats
+	Control *Stream   // heartbeats and other signals
 	Rounds  *Stream   // metadata
 	Long    *Stream   // the same, when it would hold up the rest
+	Backlog *Stream   // the same, when nobody waits for it
 	Asks    *Stream   // requests and receipts for bodies
 	Urgent  *Stream   // bodies that somebody waits for
 	Bulk    []*Stream // other bodies; Bulk[i] here talks to Bulk[i] there
@@ -66,6 +68,7 @@ func newLink(conns [streamCount]conn, silence time.Duration) *Link {
 	l.Control = add(controlStream, "control", MaxFrame, 0)
 	l.Rounds = add(roundsStream, "rounds", MaxRoundsFrame, readAhead)
 	l.Long = add(longStream, "long", MaxRoundsFrame, 0)
+	l.Backlog = add(backlogStream, "backlog", MaxRoundsFrame, readAhead)
 	l.Asks = add(asksStream, "asks", MaxFrame, readAhead)
 	l.Urgent = add(urgentStream, "urgent", MaxFrame, readAhead)
 	l.Calls = newCalls(add(callsStream, "calls", MaxFrame, 0))

@@ -60,6 +60,15 @@ func (r *Replica) base(s *state, name string) uint32 {
 	return s.self.Base + r.opts.ValidityOffset(name)
 }
 
+// tellNews wakes the calls that wait for the peer's word on an account.
+func (r *Replica) tellNews(name string) {
+	a := r.acquire(name)
+	defer a.release()
+	a.queue.mu.Lock()
+	defer a.queue.mu.Unlock()
+	a.queue.tell()
+}
+
 // retain is acquire for a caller that holds the account already.
 func (a *account) retain() {
 	a.shard.mu.Lock()

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/frontend/backend"
@@ -16,7 +18,40 @@ import (
 )
 
 func (h *handle) Read(ctx context.Context, e mailbox.Entry) (backend.Reader, error) {
-	return h.a.r.Read(ctx, e.Content)
+	return h.a.r.read(e.Content, func() error {
+		return h.obtainAll(ctx, []ledger.Lack{{Message: e.Message, Content: e.Content}})
+	})
+}
+
+// obtainAll returns once the bodies are here. While the peer is only slow, or not yet known to be gone, it waits. If
+// a body can't be had it returns backend.ErrWithdrawn, once that message has no UID: a client would never ask again for one that stood.
+func (h *handle) obtainAll(ctx context.Context, lacking []ledger.Lack) error {
+	r, a := h.a.r, h.a
+	for {
+		if l := r.state.Load().link; l != nil {
+			if all, err := l.obtain(ctx, contentsLacking(lacking), true); all || err != nil && l.Err() == nil {
+				return err
+			}
+		}
+		var absent, withdrawn bool
+		if err := a.call(ctx, nil).read(func() error {
+			absent, withdrawn = false, false
+			for _, line := range lacking {
+				if !a.holds(line.Content) {
+					absent, withdrawn = true, a.Withdraw(line.Message) || withdrawn
+				}
+			}
+			return nil
+		}); err != nil || !absent {
+			return err
+		}
+		if withdrawn {
+			return backend.ErrWithdrawn
+		}
+		if err := r.pause(ctx, r.state.Load(), nil, r.timing.Glance()); err != nil {
+			return err
+		}
+	}
 }
 
 func (h *handle) ReadAhead(entries []mailbox.Entry) {
@@ -64,9 +99,13 @@ func contentsOf(entries []mailbox.Entry) []mailbox.ContentID {
 	return ids
 }
 
-// Read opens a body.
+// Read opens a body for the operator.
 func (r *Replica) Read(ctx context.Context, id mailbox.ContentID) (backend.Reader, error) {
-	b := &readThrough{r: r, ctx: ctx, id: id}
+	return r.read(id, func() error { return r.obtain(ctx, id, true) })
+}
+
+func (r *Replica) read(id mailbox.ContentID, obtain func() error) (backend.Reader, error) {
+	b := &readThrough{r: r, obtain: obtain, id: id}
 	opened, err := r.opts.Bodies.Read(id)
 	if body.Absent(err) {
 		opened, err = b.pull(err)
@@ -81,7 +120,7 @@ func (r *Replica) Read(ctx context.Context, id mailbox.ContentID) (backend.Reade
 // readThrough reads a body, and fetches it from the peer if it is not here, or our copy turns out damaged.
 type readThrough struct {
 	r      *Replica
-	ctx    context.Context
+	obtain func() error
 	id     mailbox.ContentID
 	opened backend.Reader
 }
@@ -103,7 +142,11 @@ func (b *readThrough) ReadAt(p []byte, offset int64) (int, error) {
 func (b *readThrough) Close() error { return b.opened.Close() }
 
 func (b *readThrough) pull(cause error) (backend.Reader, error) {
-	if err := b.r.obtain(b.ctx, b.id, true); err != nil {
+	err := b.obtain()
+	if l := b.r.state.Load().link; l != nil && errors.Is(err, backend.ErrDiskFull) {
+		return &remoteBody{link: l, id: b.id}, nil
+	}
+	if err != nil {
 		return nil, fmt.Errorf("%w (%w, and %w)", backend.ErrUnavailable, cause, err)
 	}
 	return b.r.opts.Bodies.Read(b.id)
@@ -117,19 +160,26 @@ func (r *Replica) obtain(ctx context.Context, id mailbox.ContentID, urgent bool)
 	if l == nil {
 		return ErrApart
 	}
-	damaged := r.opts.Bodies.Listed(id)
-	pins, err := l.pull(ctx, []mailbox.ContentID{id}, 0, urgent)
-	defer body.ReleaseAll(pins)
-	switch {
-	case err != nil:
-		return err
-	case pins[0] == nil:
+	all, err := l.obtain(ctx, []mailbox.ContentID{id}, urgent)
+	if err == nil && !all {
 		return errPeerLacks
-	case damaged:
-		r.log.Warn("fetched a damaged or missing body from the peer", "content", id)
-		return r.store.Sync() // or a crash would go back to the damaged copy
 	}
-	return nil
+	return err
+}
+
+// obtain reports whether the peer had them all.
+func (l *link) obtain(ctx context.Context, ids []mailbox.ContentID, urgent bool) (all bool, err error) {
+	damaged := slices.IndexFunc(ids, l.r.opts.Bodies.Listed)
+	pins, err := l.pull(ctx, ids, 0, urgent)
+	defer body.ReleaseAll(pins)
+	if err != nil || slices.Contains(pins, nil) {
+		return false, err
+	}
+	if damaged >= 0 {
+		l.r.log.Warn("fetched a damaged or missing body from the peer", "content", ids[damaged])
+		err = l.r.store.Sync() // or a crash would go back to the damaged copy
+	}
+	return true, err
 }
 
 // spare keeps bodies that no message names yet from being collected.
@@ -145,7 +195,7 @@ const earlyPatience = 5 * time.Minute
 // noteEarlyBodies is called now and then, and when the link has ended.
 func (l *link) noteEarlyBodies() {
 	select {
-	case <-l.peerDrained:
+	case <-l.current:
 		l.r.spare.until.Store(0)
 	default:
 		if l.carrier.Offered() {

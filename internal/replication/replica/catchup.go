@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -10,19 +11,20 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/storage/store"
+	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
 const (
-	// Enough accounts catch up at once to keep the processors busy, and on a long link more. Any beyond that would
-	// queue ahead of live mail. One with many changes counts as several, so that the window also bounds memory.
+	// Enough accounts join at once to keep the processors busy, and on a long link more: some 8,000 at 80 ms.
+	// One with many changes counts as several, so that the window also bounds memory.
 	minWindow      = 384
-	timePerAccount = 40 * time.Microsecond
+	timePerAccount = 10 * time.Microsecond
 	changesPerSlot = 4
 	maxSlots       = 64
 	catchUpWorkers = 8
 
 	// An account's changes travel in order, so the largest start first or they would finish last.
-	largeBacklog = 16 << 20
+	largeBacklog = 1024
 )
 
 // joins is the accounts that catching up has started to join.
@@ -78,81 +80,102 @@ func (j *joins) finish() error {
 	return j.window.Acquire(j.ctx, j.slots)
 }
 
-// catchUp joins every account that was dirty when the link came up, and then tells the
-// peer. After an old or empty disk on either side, that is every account.
-func (l *link) catchUp(rebuilt bool) {
+// catchUp has two clocks. The pair is current once every account that was dirty when the link came up
+// has joined; after an old or empty disk, that is every account. It is safe once their bodies have crossed too.
+func (l *link) catchUp(m meeting) {
 	r, began := l.r, time.Now()
 	if !l.passFence() { // so that the queue has all that was done while apart
 		return
 	}
-	list := r.store.Dirty
-	if !rebuilt {
-		list = r.store.Accounts
+	l.workers.Go(func() { r.store.Warm(l.ctx, m.theirs.Dirty, r.opts.Bodies.Throttle()) })
+	l.workers.Go(func() { l.fail(l.backfill.run()) })
+	if l.fail(l.joinAll(m.disk.Rebuilt)) {
+		return
 	}
+	r.side.Through(l.id, r.now())
+	if l.note(); await(l.ctx, l.current) != nil {
+		return
+	}
+	current := time.Since(began)
+	l.update(func(s *state) { s.current = true })
+	if !m.disk.Rebuilt && l.fail(l.finishRebuild()) {
+		return
+	}
+	if _, err := l.Calls.Call(l.ctx, []byte{callWhole}); err != nil || await(l.ctx, l.whole) != nil {
+		return
+	}
+	l.update(func(s *state) { s.safe, s.rebuilding = true, false })
+	r.log.Info("caught up with the peer", "current_after", current.Round(time.Millisecond), "safe_after", time.Since(began).Round(time.Millisecond))
+}
 
-	l.workers.Go(func() { r.store.Warm(l.ctx, l.peerDirty, r.opts.Bodies.Throttle()) })
-	j := l.startJoins()
-	err := l.backfill.run(j)
-	backfilled := time.Since(began)
-	if err == nil {
-		err = each(l.ctx, r.store.Dirty, func(q store.Queued) error {
-			if q.Bytes < largeBacklog {
-				return nil
-			}
-			return j.start(turn{q.Account, q.Changes})
-		})
-	}
-	if err == nil {
-		err = each(l.ctx, list, func(q store.Queued) error { return j.start(turn{q.Account, q.Changes}) })
-	}
+// fail ends the link if err is one, and reports whether it is.
+func (l *link) fail(err error) bool {
 	if err != nil && !errors.Is(err, store.ErrClosed) { // a server that is closing leaves by itself
 		l.Close(err)
 	}
-	if j.finish() != nil || err != nil || l.loose {
-		return
-	}
-
-	l.update(func(s *state) { s.drained = true })
-	l.tell(protocol.Heartbeat{Drained: true})
-	select {
-	case <-l.peerDrained:
-	case <-l.Done():
-		return
-	}
-	r.lease.note(protocol.Present)
-	r.log.Info("caught up with the peer", "bodies_took", backfilled.Round(time.Millisecond), "took", time.Since(began).Round(time.Millisecond))
-	if !rebuilt {
-		if _, err := r.updateDisk(func(d *protocol.Disk) error {
-			d.Rebuilt, d.Resumed = true, false
-			return nil
-		}); err != nil {
-			l.Close(err)
-		}
-	}
+	return err != nil
 }
 
-// join starts an account's join, and calls done when it is over. If the link ends first, it never does.
+func (l *link) joinAll(rebuilt bool) error {
+	list := l.r.store.Dirty
+	if !rebuilt {
+		list = l.r.store.Accounts
+	}
+	j := l.startJoins()
+	err := each(l.ctx, l.r.store.Dirty, func(q store.Queued) error {
+		if q.Changes < largeBacklog {
+			return nil
+		}
+		return j.start(turn{q.Account, q.Changes})
+	})
+	if err == nil {
+		err = each(l.ctx, list, func(q store.Queued) error { return j.start(turn{q.Account, q.Changes}) })
+	}
+	return cmp.Or(j.finish(), err)
+}
+
+// finishRebuild waits for the accounts that are set aside, as they would pass for ones that had no records.
+func (l *link) finishRebuild() error {
+	for len(l.r.side.Aside()) > 0 && sleep.For(l.ctx, l.r.timing.Interval()) {
+	}
+	if l.standing().Link == 0 {
+		return ErrApart
+	}
+	_, err := l.r.updateDisk(func(d *protocol.Disk) error {
+		d.Rebuilt, d.Resumed = true, false
+		return nil
+	})
+	return err
+}
+
+// passFence is the replica's, but reports false if the link ends first.
+func (l *link) passFence() bool {
+	passed := make(chan struct{})
+	l.r.workers.Go(func() {
+		l.r.passFence()
+		close(passed)
+	})
+	return await(l.ctx, passed) == nil
+}
+
+// join starts an account's join, and calls done when it is over, the account is set aside or the link has ended.
 func (l *link) join(name string, done func()) {
 	a := l.r.acquire(name)
 	defer a.release()
-	_, _ = a.step(func(s *state) { // fails only if the server is stopping
-		if s.link != l {
-			return
-		}
+	done = sync.OnceFunc(done)
+	if _, err := a.step(func(*state) {
 		a.Want(false)
-		a.waiters = append(a.waiters, &waiter{link: l, ready: a.CaughtUp, done: func(ready bool) {
-			if ready {
-				done()
-			}
-		}})
-	})
+		a.waiters = append(a.waiters, &waiter{func() bool { return a.Settled() || a.Aside() || a.Link() != l.id }, done})
+	}); err != nil {
+		done()
+	}
 }
 
-func (l *link) awaitPeerDrained() {
-	select {
-	case <-l.peerDrained:
-		l.update(func(s *state) { s.rounds.PeerDrained = true })
-	case <-l.Done():
+func (l *link) retryAside() {
+	for sleep.For(l.ctx, l.r.timing.Lease) {
+		for _, name := range l.r.side.Aside() {
+			l.r.nudge(name, func(a *account) { a.Want(false) })
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"time"
@@ -29,8 +30,7 @@ func (r *Replica) Receive(ctx context.Context, from io.Reader) (backend.Body, er
 	return pin, nil
 }
 
-// Deliver implements backend.Store. It waits for our disk, and while
-// the link is up for the peer's too, so that one lost disk loses nothing.
+// Deliver implements backend.Store. It waits for our disk and, unless that is too far behind, for the peer's too.
 func (r *Replica) Deliver(ctx context.Context, d backend.Delivery) error {
 	if err := r.store.Admit(); err != nil {
 		return err
@@ -46,32 +46,23 @@ func (r *Replica) Deliver(ctx context.Context, d backend.Delivery) error {
 	}
 	id := mailbox.DeliveryID(recipient, d.Sender, d.Body.Content())
 
-	// The limit is a little over the patience, so that a side that ends the link has time to serve alone.
-	began := r.now()
-	if !d.Began.IsZero() {
-		began -= time.Since(d.Began)
-	}
-	limit := began + r.lease.Patience() + r.lease.Interval()
-	if err := a.learnFolder(ctx, d.Detail, began, limit); err != nil {
+	if err := a.learnFolder(ctx, d); err != nil {
 		return err
 	}
 	var refusal error
-	var stored *signal
-	var own uint64
 	var retry bool
-	ticket, err := a.step(func(s *state) {
+	call := protocol.Call{Command: new(protocol.Command), Need: protocol.ToDeliver}
+	ticket, err := a.step(func(*state) {
 		if !r.Owns(a.name) {
 			refusal = backend.ErrMoved
 			return
 		}
-		a.WantStored()
-		crossing, before, seq := a.Crossing(), a.Backlog.Messages, a.Seq
-		refusal = a.Deliver(id, mailOf(d.Body, a.Self.Now, nil), d.Detail, d.Quota)
-		retry = a.Seq == seq
-		a.noteUnsent(d.Body, before)
-		if own = a.Own; refusal == nil && s.link != nil && !crossing {
-			stored = a.when(s, func() bool { return a.Stored >= own })
-		}
+		a.Admit(&call, func() {
+			before, seq := a.Backlog.Messages, a.Seq
+			refusal = a.Deliver(id, mailOf(d.Body, a.Self.Now, nil), d.Detail, d.Quota)
+			retry = a.Seq == seq
+			a.noteUnsent(d.Body, before)
+		})
 	})
 	if err != nil {
 		return err
@@ -82,10 +73,10 @@ func (r *Replica) Deliver(ctx context.Context, d backend.Delivery) error {
 	if d.Filed != nil {
 		d.Filed()
 	}
-	if stored != nil {
-		a.awaitStored(ctx, stored, own, min(r.now()+r.opts.Lease, limit))
-	}
 	if err := r.store.Wait(ticket); err != nil {
+		return err
+	}
+	if _, err := a.confirm(ctx, &call); err != nil {
 		return err
 	}
 	if retry {
@@ -112,46 +103,25 @@ func (r *Replica) dropRetry(d backend.Delivery) error {
 // noteUnsent lists a body for the next backfill, if we are apart and the backlog has more messages than before.
 func (a *account) noteUnsent(b backend.Body, before int64) {
 	if a.r.state.Load().link == nil && a.Backlog.Messages > before {
-		a.kv.NoteUnsent(b.(*body.Pin), a.Backlog.Messages)
-	}
-}
-
-// awaitStored waits until the peer has stored our log up to seq, or it is too late.
-// Its word may be in the queue behind a backlog's bodies, which a delivery has no need of.
-func (a *account) awaitStored(ctx context.Context, stored *signal, seq uint64, late protocol.Moment) {
-	const glances = 200
-	glance := time.NewTicker(a.r.opts.Lease / glances)
-	defer glance.Stop()
-	for {
-		select {
-		case <-stored.fired:
-			return
-		case <-glance.C: // and not ctx.Done(), whose lock all deliveries would fight over
-		}
-		if ctx.Err() != nil || a.r.now() >= late || a.queue.confirms(seq) {
-			a.cancel(stored)
-			return
-		}
+		a.kv.NoteUnsent(b.(*body.Pin))
 	}
 }
 
 // learnFolder waits, if a recipient names a folder that we don't have, until we know
 // all that the peer can tell us. Otherwise the mail would stay in INBOX for good.
-func (a *account) learnFolder(ctx context.Context, name string, began, limit protocol.Moment) error {
-	if name == "" {
+func (a *account) learnFolder(ctx context.Context, d backend.Delivery) error {
+	if d.Detail == "" {
 		return nil
 	}
 	var known bool
-	if _, err := a.step(func(*state) { known = a.Lookup(name) != nil }); err != nil || known {
+	if _, err := a.step(func(*state) { known = a.Lookup(d.Detail) != nil }); err != nil || known {
 		return err
 	}
-	now := a.r.now()
-	ctx, cancel := context.WithTimeout(ctx, limit-now)
+	// The MTA had better try again than wait behind a backlog. The limit is for all recipients, and outlasts a silence.
+	ctx, cancel := context.WithDeadline(ctx, cmp.Or(d.Began, time.Now()).Add(a.r.timing.Lease*3/2))
 	defer cancel()
-	c := a.call(ctx, nil)
-	defer c.end()
-	c.waited, c.blamed = now-began, now-began // on the recipients before this one
-	return c.learn()
+	_, err := a.call(ctx, nil).pass(protocol.ToLearn, nothing)
+	return err
 }
 
 func mailOf(b backend.Body, date time.Time, flags []string) merge.Mail {

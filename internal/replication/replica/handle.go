@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 
@@ -18,7 +19,7 @@ import (
 // handle implements backend.Account.
 type handle struct {
 	a       *account
-	command *command // nil unless one has begun
+	command *protocol.Command // nil unless one has begun
 	changed chan struct{}
 	closed  sync.Once
 }
@@ -37,7 +38,6 @@ func (r *Replica) Open(name string) backend.Account {
 
 func (h *handle) Close() {
 	h.closed.Do(func() {
-		h.End()
 		h.a.mu.Lock()
 		delete(h.a.watchers, h)
 		h.a.mu.Unlock()
@@ -54,41 +54,27 @@ func (h *handle) notify() {
 	}
 }
 
-func (h *handle) Begin() {
-	h.End()
-	h.command = new(command)
-}
-
-// Renew keeps what the command has asked for. On a busy account, each part would otherwise wait for a round of its own.
-func (h *handle) Renew() {
-	if c := h.command; c != nil {
-		h.a.r.lease.forget(c)
-		*c = command{asked: c.asked}
-	}
-}
-
-func (h *handle) End() {
-	if h.command != nil {
-		h.a.r.lease.forget(h.command)
-		h.command = nil
-	}
-}
+func (h *handle) Begin() { h.command = new(protocol.Command) }
+func (h *handle) End()   { h.command = nil }
 
 // read runs look on views that may be shown. It may run it more than once.
 func (h *handle) read(ctx context.Context, look func() error) error {
-	c := h.a.call(ctx, h.command)
-	defer c.end()
-	return c.read(look)
+	return h.a.call(ctx, h.command).read(look)
 }
 
 // write runs change, and then look on views that reflect it.
 func (h *handle) write(ctx context.Context, change, look func() error) error {
-	c := h.a.call(ctx, h.command)
-	defer c.end()
-	if err := c.change(change); err != nil {
-		return err
+	for c := h.a.call(ctx, h.command); ; {
+		_, err := c.change(protocol.ToChange, change)
+		if lacking, ok := errors.AsType[merge.Bodiless](err); ok {
+			err = h.obtainAll(ctx, lacking)
+		} else if err == nil {
+			return c.read(look)
+		}
+		if err != nil {
+			return err
+		}
 	}
-	return c.read(look)
 }
 
 func (h *handle) Tree(ctx context.Context) (tree backend.Tree, err error) {
@@ -137,7 +123,7 @@ func statusOf(f *ledger.Folder) backend.Status {
 		Messages: f.Messages, Unseen: f.Unseen, Deleted: f.Deleted, Size: f.Size, Keywords: f.Keywords, Heaviest: f.Heaviest}
 }
 
-// named and selected run look on a folder, behind the read barrier.
+// named and selected run look on a folder that may be shown.
 func (h *handle) named(ctx context.Context, name string, look func(*ledger.Folder)) error {
 	return h.look(ctx, func() (*ledger.Folder, error) { return h.a.OpenName(name) }, look)
 }
@@ -189,28 +175,25 @@ func (h *handle) Deleted(ctx context.Context, ref backend.Ref) (uids *roaring.Bi
 }
 
 func (h *handle) Entries(ctx context.Context, ref backend.Ref, uids []mailbox.UID) (entries []mailbox.Entry, err error) {
-	c := h.a.call(ctx, h.command)
-	defer c.end()
-	var agreed bool // the peer holds the same; otherwise each part of a long FETCH would cost home a round trip
-	err = c.readIf(func() error {
-		f, err := h.a.Account.Open(ref)
-		if agreed = false; err == nil {
-			entries = h.a.Resolve(f, uids)
-			agreed = h.a.Settled() && len(entries) == len(uids) &&
-				!slices.ContainsFunc(entries, func(e mailbox.Entry) bool { return e.ModSeq > f.Agreed.ModSeq })
+	err = h.selected(ctx, ref, func(f *ledger.Folder) {
+		entries = h.a.Resolve(f, uids)
+		// If the peer holds the same there is nothing to wait for, or each part of a long FETCH would cost the leader a round trip.
+		if len(entries) == len(uids) && !slices.ContainsFunc(entries, func(e mailbox.Entry) bool { return e.ModSeq > f.Agreed.ModSeq }) {
+			h.a.Saw = 0
 		}
-		return err
-	}, func() bool { return !agreed })
+	})
 	return entries, err
 }
 
 func (h *handle) Store(ctx context.Context, ref backend.Ref, uids []mailbox.UID, change mailbox.FlagChange) (modified []mailbox.UID, err error) {
-	a, c := h.a, h.a.call(ctx, h.command)
-	defer c.end()
+	a, c, need := h.a, h.a.call(ctx, h.command), protocol.ToChange
+	if change.Conditional {
+		need = protocol.ToDecide
+	}
 	for {
 		var request uint64
-		err := c.change(func() (err error) {
-			if !change.Conditional || a.Alone || a.Home() {
+		admitted, err := c.change(need, func() (err error) {
+			if !change.Conditional || a.Decides() {
 				modified, err = a.Store(ref, uids, change)
 			} else if _, err = a.CheckFlags(ref, &change); err == nil {
 				request = a.Ask(protocol.Request{Folder: ref, UIDs: uids, Change: change})
@@ -223,40 +206,38 @@ func (h *handle) Store(ctx context.Context, ref backend.Ref, uids []mailbox.UID,
 		if request == 0 {
 			return modified, c.read(nothing)
 		}
-		result, err := c.answer(request)
+		result, err := c.answer(admitted, request)
 		if err != nil {
 			return nil, err
 		}
 		if result != nil && !result.Refused {
 			return result.Modified, c.read(nothing)
 		}
-		// The link has ended, or home knows something that we will once the barrier lifts.
+		// The term has ended, or the leader knows something that a look will show us too.
 		if c.committed = false; result != nil {
 			return nil, cmp.Or(h.selected(ctx, ref, func(*ledger.Folder) {}), mailbox.ErrLimit)
 		}
 	}
 }
 
-// answer waits for home's answer to a request. It is nil if the link ended first.
-func (c *call) answer(request uint64) (result *protocol.Result, err error) {
-	var answered *signal
-	if _, err := c.step(func(s *state) {
-		answered = c.when(s, func() bool {
-			r, void := c.Answer(request)
-			return r != nil || void
+// answer waits for the leader's answer to a request. It is nil if the term ended first.
+func (c *call) answer(admitted *protocol.Call, request uint64) (result *protocol.Result, err error) {
+	for done := false; !done && err == nil; {
+		var answered *signal
+		var seen *state
+		_, err = c.step(func(s *state) {
+			if result, done = c.Result(admitted, request); !done {
+				seen, answered = s, c.when(func() bool { return c.Answered(request) })
+			}
 		})
-	}); err != nil {
-		return nil, err
+		if err == nil && !done {
+			err = c.await(c.ctx, seen, answered)
+		}
 	}
-	for fired := false; !fired && err == nil; {
-		fired, err = c.wait(c.r.state.Load(), answered)
+	if err != nil {
+		_, _ = c.step(func(*state) { c.Drop(request) }) // the first error says more
 	}
-	c.cancel(answered)
-	_, stepErr := c.step(func(*state) {
-		result, _ = c.Answer(request)
-		c.Drop(request)
-	})
-	return result, cmp.Or(err, stepErr)
+	return result, err
 }
 
 func (h *handle) Expunge(ctx context.Context, ref backend.Ref, uids []mailbox.UID) error {

@@ -61,6 +61,7 @@ func (r *Replica) lose(id mailbox.ContentID) {
 	}
 	owners, _ := r.opts.Bodies.Owners(id)
 	users := store.Users(owners)
+	r.setLost(users, true)
 	if news, _ := r.opts.Bodies.NotePeerLacks(id); news {
 		r.log.Error("neither side has a sound copy of a message; see `twinbox loss`", "content", id, "accounts", accountsOf(users))
 	}
@@ -75,8 +76,19 @@ func (r *Replica) find(loss body.Loss) error {
 	if loss.PeerToo {
 		r.log.Warn("a message that was lost has been found", "content", loss.ID, "accounts", accountsOf(users))
 	}
+	r.setLost(users, false)
 	r.counts.repaired.Add(1)
 	return r.opts.Bodies.ForgetLoss(loss.ID)
+}
+
+// setLost has the messages' UIDs withdrawn, or new ones issued.
+func (r *Replica) setLost(users []store.User, lost bool) {
+	for _, u := range users {
+		r.nudge(u.Account, func(a *account) {
+			a.SetLost(u.Message, lost)
+			a.Arrived(u.Message)
+		})
+	}
 }
 
 func accountsOf(users []store.User) (accounts []string) {

@@ -29,17 +29,19 @@ type meeting struct {
 	disk         protocol.Disk // as it is stored now
 }
 
-// meet exchanges hellos, and stores what follows from them. introduce adds to ours what isn't the disk's.
+// meet exchanges hellos, and stores what follows from them. It calls greeted once ours has left, and answered once theirs has come.
 // ctx must end once the link has, and no step can use it any more.
-func (r *Replica) meet(ctx context.Context, conn *peer.Link, introduce func(*protocol.Hello)) (m meeting, err error) {
+func (r *Replica) meet(ctx context.Context, conn *peer.Link, greeted, answered func()) (m meeting, err error) {
 	r.diskMu.Lock() // an operator's word comes before the hello, or after the outcome
 	defer r.diskMu.Unlock()
 	m.ours = r.store.Disk().Hello(uint32(time.Now().Unix()))
-	introduce(&m.ours)
+	m.ours.Dirty = r.store.Queue().Accounts
 	conn.Control.Send(codec.Append(nil, &m.ours))
+	greeted()
 	if err := receive(conn.Control, &m.theirs); err != nil {
 		return m, err
 	}
+	answered()
 	met, err := protocol.Meet(m.ours, m.theirs)
 	switch {
 	case errors.Is(err, protocol.ErrOtherPair):
@@ -53,9 +55,6 @@ func (r *Replica) meet(ctx context.Context, conn *peer.Link, introduce func(*pro
 	}
 	if met.Birth != m.ours.Birth {
 		r.log.Warn("the data folder is old or empty: rebuilding it from the peer", "uids_jump", met.Harmful != m.theirs.Harmful)
-	}
-	if !m.ours.MayServe() {
-		r.lease.back(r.now()) // or the clients that are waiting would be served alone, a moment before the link
 	}
 	r.met.Store(&ctx)
 	m.disk, err = r.changeDisk(func(d *protocol.Disk) error {

@@ -71,13 +71,13 @@ type stopwatch struct {
 // timeLag ends each step.
 func (a *account) timeLag(now time.Time) {
 	w := &a.stopwatch
-	if w.running && a.Stored >= w.seq {
+	if w.running && (a.Safe >= w.seq || a.Stored >= w.seq && a.PeerLacks.Messages == 0) {
 		w.running = false
 		if observe := a.r.hooks.lag.Load(); observe != nil {
 			(*observe)(now.Sub(w.started))
 		}
 	}
-	if w.running || a.Backlog.Changes == 0 {
+	if w.running || a.Backlog.Changes+a.PeerLacks.Messages == 0 {
 		return
 	}
 	if w.started.IsZero() && a.Backlog.Since < now.Unix()-1 { // it was loaded with this backlog
@@ -92,7 +92,7 @@ func (r *Replica) Oldest(ctx context.Context) (account string, since time.Time, 
 	older := func(t time.Time) bool { return account == "" || t.Before(since) }
 	err = each(ctx, r.dirtyUnlessClosed, func(q store.Queued) error {
 		began := time.Unix(q.Since, 0)
-		if q.Changes == 0 || !older(began) {
+		if q.Changes+q.PeerLacks.Messages == 0 || !older(began) {
 			return nil
 		}
 		a := r.acquire(q.Account)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -8,6 +9,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/storage/body"
 )
 
@@ -29,19 +31,12 @@ type Gate interface {
 // Owns reports whether the gate is open for an account.
 func (r *Replica) Owns(account string) bool { return r.opts.Gate == nil || r.opts.Gate.Open(account) }
 
-func (c *call) awaitGate() error {
-	c.r.lease.forget(c.command)
-	c.ticked = 0 // this is not the peer's delay
-	return c.r.opts.Gate.Await(c.ctx, c.name)
-}
-
 // Look runs look on an account as clients would see it, whether or not the gate is open.
 // It may run it more than once.
 func (r *Replica) Look(ctx context.Context, name string, look func(*merge.Account)) error {
 	a := r.acquire(name)
 	defer a.release()
 	c := a.call(ctx, nil)
-	defer c.end()
 	c.ungated = true
 	return c.read(func() error {
 		look(&a.Account.Account)
@@ -56,14 +51,16 @@ func (r *Replica) Survey(ctx context.Context, name string, look func(*merge.Acco
 	defer a.release()
 	var then merge.Account
 	var release func()
-	// While the gate is open, a busy account may never be idle.
-	ready := func() bool { return a.Idle() || r.Owns(name) && a.Admits(0) }
-	err := a.settle(ctx, ready, func() error {
+	err := a.settle(ctx, func() bool {
+		// While the gate is open, a busy account may never be idle.
+		if a.Want(true); !a.Current() || !a.Idle() && !r.Owns(name) {
+			return false
+		}
 		r.surveys.RLock()
 		var kv ledger.KV
 		kv, release = a.kv.Snapshot()
 		then = merge.Account{Ledger: ledger.Open(kv, a.Base), Self: a.Self}
-		return nil
+		return true
 	})
 	if release != nil {
 		defer r.surveys.RUnlock()
@@ -76,53 +73,38 @@ func (r *Replica) Survey(ctx context.Context, name string, look func(*merge.Acco
 	return r.store.Err()
 }
 
-// settle runs work at a moment when the account is joined and ready,
-// and returns once both sides have agreed on all that it had by then.
-func (a *account) settle(ctx context.Context, ready func() bool, work func() error) (result error) {
-	// A replica that is closing runs no more steps, so nothing else would end the wait.
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer context.AfterFunc(a.r.ctx, cancel)()
-	want := func() { a.Want(true) }
-	still := func() bool { return a.Joined() && ready() }
+// settle runs try in step after step until it reports true, and returns once both sides have agreed on all that the account had by then.
+func (a *account) settle(ctx context.Context, try func() bool) error {
+	var done bool
 	var seq uint64
-	for done := false; !done; {
-		if !a.linkedWait(ctx, want, still) {
-			return apart(ctx)
+	if err := a.whileLinked(ctx, func() bool {
+		if !done {
+			done, seq = try(), a.Seq
+			return done && a.Agreed(seq) && a.Idle()
 		}
-		if _, err := a.step(func(s *state) {
-			if done = s.linked() && still(); done {
-				result, seq = work(), a.Seq
-			}
-		}); err != nil {
-			return err
-		}
-	}
-	if result != nil {
-		return result
-	}
-	// Home's verdict follows in the same step, or else the log is not covered yet.
-	if !a.linkedWait(ctx, want, func() bool { return a.Joined() && a.Covered >= seq && (a.Covered > seq || a.Idle()) }) {
-		return apart(ctx)
+		return a.Agreed(seq)
+	}); err != nil {
+		return err
 	}
 	return a.r.store.Sync()
 }
 
-func apart(ctx context.Context) error {
-	if err := ctx.Err(); err != nil {
-		return err
-	}
-	return ErrApart
-}
-
-// Install runs a rule that only home may run, between rounds, and returns once both sides have agreed on what it changed.
-func (r *Replica) Install(ctx context.Context, name string, rule func(*merge.Account) error) error {
+// Install runs a rule that only home may run, as the leader and between rounds. It returns once both sides have what it changed, bodies too.
+func (r *Replica) Install(ctx context.Context, name string, rule func(*merge.Account) error) (result error) {
 	if mailbox.Home(name) != r.state.Load().self.Side {
 		return ErrNotHome
 	}
 	a := r.acquire(name)
 	defer a.release()
-	return a.settle(ctx, func() bool { return a.Idle() }, func() error { return rule(&a.Account.Account) })
+	call := protocol.Call{Command: new(protocol.Command), Need: protocol.ToInstall}
+	var own uint64
+	err := a.settle(ctx, func() bool {
+		return a.Admit(&call, func() { result, own = rule(&a.Account.Account), a.Own })
+	})
+	if err == nil && result == nil {
+		err = a.whileLinked(ctx, func() bool { return a.Safe >= own })
+	}
+	return cmp.Or(result, err)
 }
 
 // Keep stores a body that no client is waiting for.

@@ -10,18 +10,19 @@ import (
 	"twinbox.dev/twinbox/internal/replication/peer"
 )
 
-// Waking a goroutine costs as much as a small step, and one goroutine reads all messages.
-// So when it falls behind, it hands accounts on in batches.
+// Waking a goroutine costs as much as a small step, and one goroutine reads a connection's
+// messages. So when it falls behind, it hands accounts on in batches.
 const (
 	urgentBatch  = 8
 	quietBatch   = 32
-	quietBatches = 8192 // more than the windows of both sides let wait
+	quietBatches = 32768 // more than the windows of both sides let wait
 )
 
-// receive hands each message to its account. Those that no client waits for go to a
-// few workers, so that however long their queue, it isn't in the way of the others.
-func (l *link) receive() error {
+// receiveAll hands each message to its account, until the link ends. Those that no client waits
+// for go to a few workers, so that however long their queue, it isn't in the way of the others.
+func (l *link) receiveAll() {
 	backlog := make(chan []*account, quietBatches)
+	defer close(backlog)
 	for range max(2, runtime.GOMAXPROCS(0)/3) {
 		l.workers.Go(func() {
 			for batch := range backlog {
@@ -30,19 +31,29 @@ func (l *link) receive() error {
 			}
 		})
 	}
-	defer close(backlog)
+	ended := make(chan error)
+	streams := []*peer.Stream{l.Rounds, l.Long, l.Backlog}
+	for _, s := range streams {
+		go func() { ended <- l.receive(s, backlog) }()
+	}
+	for range streams {
+		l.Close(<-ended)
+	}
+}
+
+func (l *link) receive(s *peer.Stream, backlog chan<- []*account) error {
 	var urgent, quiet []*account
 	for {
-		m, notice, err := l.read(l.Rounds)
-		switch {
-		case err != nil || l.divert(m, notice):
-		case m.Urgent:
-			urgent = append(urgent, l.post(m))
-		default:
-			quiet = append(quiet, l.post(m))
+		m, err := l.read(s)
+		if m != nil {
+			if a, isUrgent := l.post(m); isUrgent {
+				urgent = append(urgent, a)
+			} else {
+				quiet = append(quiet, a)
+			}
 		}
 		// Even after an error every batch is served, so that no queue keeps anything for the next link.
-		more := err == nil && l.Rounds.Ready()
+		more := err == nil && s.Ready()
 		if batch := urgent; len(batch) == urgentBatch || len(batch) > 0 && !more {
 			l.pool.Go(func() { l.serve(batch) })
 			urgent = nil
@@ -57,17 +68,27 @@ func (l *link) receive() error {
 	}
 }
 
-func (l *link) read(s *peer.Stream) (m *protocol.Message, notice bool, err error) {
+// read returns no message and no error for one that only its account need suffer for.
+func (l *link) read(s *peer.Stream) (*protocol.Message, error) {
 	frame, err := s.Receive()
 	if err != nil {
-		return nil, false, err
+		return nil, err
 	}
 	defer s.Recycle(frame)
-	m = new(protocol.Message)
-	if len(frame) < 8 || codec.Decode(frame[8:], m) != nil || strings.ContainsRune(m.Account, 0) {
-		return nil, false, codec.ErrMalformed
+	m := new(protocol.Message)
+	if len(frame) < positionSize {
+		return nil, codec.ErrMalformed
 	}
-	position := binary.BigEndian.Uint64(frame)
-	l.r.store.HeardPeer(position)
-	return m, position == 0, nil
+	err = codec.Decode(frame[positionSize:], m)
+	switch {
+	case m.Account == "" || strings.ContainsRune(m.Account, 0):
+		return nil, codec.ErrMalformed
+	case err != nil:
+		l.r.log.Error("setting an account aside, as the peer's message about it makes no sense", "account", m.Account)
+		l.r.side.SetAside(m.Account, l.r.now())
+		l.pool.Go(func() { l.r.nudge(m.Account, func(*account) {}) })
+		return nil, nil
+	}
+	l.r.store.HeardPeer(binary.BigEndian.Uint64(frame))
+	return m, nil
 }

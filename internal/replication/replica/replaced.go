@@ -24,8 +24,8 @@ const replacedAdvice = "this machine has been replaced by another: deferring del
 	"Switch it off when `twinbox status` says so, or see `twinbox reinstate`"
 
 const (
-	bequestBytes = 4 << 20   // of bodies, or one large one
-	bodyFrame    = 256 << 10 // a body is several, and then an empty one
+	bequestChanges = 64
+	bodyFrame      = 256 << 10 // a body is several, and then an empty one
 )
 
 // bequest is a part of one account's log.
@@ -139,7 +139,7 @@ func (r *Replica) bequeath(v *peer.Visit, name string) error {
 		b, through := bequest{account: name}, uint64(0)
 		ticket, err := a.step(func(s *state) {
 			if s.retired && a.Stored < a.Own {
-				b.changes, through = a.Outbox(a.Stored, protocol.ChunkChanges, bequestBytes)
+				b.changes, through = a.Outbox(a.Stored, bequestChanges)
 			}
 		})
 		if err != nil || through == 0 {

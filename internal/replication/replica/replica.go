@@ -26,7 +26,7 @@ type Options struct {
 	// ValidityOffset, if set, says how far above the pair's first UIDVALIDITY those of an account begin.
 	ValidityOffset func(account string) uint32
 
-	Lease         time.Duration
+	protocol.Timing
 	RetryWindow   time.Duration
 	ScrubInterval time.Duration
 	Log           *slog.Logger
@@ -34,12 +34,15 @@ type Options struct {
 
 // Replica implements backend.Store.
 type Replica struct {
-	opts     Options
-	store    *store.Store
-	log      *slog.Logger
-	started  time.Time
-	accounts accounts
-	lease    lease
+	opts      Options
+	store     *store.Store
+	log       *slog.Logger
+	started   time.Time
+	accounts  accounts
+	timing    protocol.Timing
+	side      *protocol.Side
+	conn      atomic.Pointer[link] // from the hellos on, where state has only one that is up
+	connected chan struct{}        // tells keepTime
 
 	stateMu sync.Mutex // for changing state
 	state   atomic.Pointer[state]
@@ -53,8 +56,6 @@ type Replica struct {
 	headroom headroom
 	met      atomic.Pointer[context.Context] // of the last link on which the disks met
 	linkErr  atomic.Pointer[error]
-	gaveUp   atomic.Int64 // the Moment at which a client ended this link, or 0
-	wasLoose bool         // the last link; only keepLinked uses it
 
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -63,29 +64,25 @@ type Replica struct {
 
 // state is how the server stands. It is replaced as a whole.
 type state struct {
-	self     merge.Self
-	mayServe bool  // the disk is known to be current
-	link     *link // nil if there is none, not even a loose one
-	since    time.Time
-	rounds   protocol.Link
-	drained  bool // we have told the peer so, on this link
-	closed   bool
-	replaced chan struct{}
+	self       merge.Self
+	mayServe   bool // the disk is known to be current
+	peerEpochs []uint64
+	link       *link // nil if there is none
+	since      time.Time
+	// On that link: every account has joined; their bodies have crossed too; until then, a disk is being rebuilt.
+	current, safe, rebuilding bool
+	closed                    bool
+	replaced                  chan struct{}
 
 	takesMail bool
 	retired   bool // this machine has had a successor
 }
 
-// linked reports whether there is a link on which accounts join.
-func (s *state) linked() bool { return s.link != nil && !s.rounds.Loose }
-
-func (s *state) caughtUp() bool { return s.drained && s.rounds.PeerDrained }
-
 // Start starts serving, and looking for the peer.
 func Start(o Options) *Replica {
-	r := &Replica{opts: o, store: o.Store, log: o.Log, started: time.Now()}
+	r := &Replica{opts: o, store: o.Store, log: o.Log, started: time.Now(), timing: o.Timing, connected: make(chan struct{}, 1)}
 	r.ctx, r.stop = context.WithCancel(context.Background())
-	r.lease.Lease = protocol.NewLease(o.Lease, r.now())
+	r.side = protocol.NewSide(o.Timing, new(sync.Mutex), r.now())
 	r.state.Store(&state{since: r.started, replaced: make(chan struct{})})
 	disk := r.store.Disk()
 	r.setDisk(disk)
@@ -94,7 +91,8 @@ func Start(o Options) *Replica {
 	o.Peer.OnVisit(r.host)
 	r.workers.Go(r.keepVisiting)
 	r.workers.Go(r.keepLinked)
-	r.workers.Go(r.keepAwake)
+	r.workers.Go(r.keepTime)
+	r.workers.Go(r.clearWitness)
 	r.workers.Go(func() {
 		for r.sleep(time.Second) {
 			r.spareBodies()
@@ -125,6 +123,7 @@ func (r *Replica) setDisk(d protocol.Disk) {
 	r.setState(func(s *state) {
 		s.self = merge.Self{Side: d.Side, Epoch: d.Position().Epoch, Base: d.Base, RetryWindow: r.retryWindow(), Births: d.Births}
 		s.mayServe, s.takesMail, s.retired = d.MayServe(), d.TakesMail(), d.Replaced
+		s.peerEpochs = d.PeerEpochs
 	})
 	r.spareBodies()
 }
@@ -136,7 +135,7 @@ func (r *Replica) Close() {
 		time.Sleep(time.Millisecond)
 	}
 	r.setState(func(s *state) { s.closed = true })
-	if l := r.state.Load().link; l != nil {
+	if l := r.conn.Load(); l != nil {
 		l.leave(store.ErrClosed)
 	}
 	r.stop()

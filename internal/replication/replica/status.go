@@ -20,11 +20,18 @@ type Status struct {
 	Trouble error
 	// Ready says that the disk is known to be current, so that IMAP is answered.
 	Ready bool
-	// CaughtUp says that both sides have joined every account that was dirty when the link came up.
+	// Current says that both sides have joined every account that was dirty when the link came up, so that every mailbox is right.
+	Current bool
+	// CaughtUp says that those accounts' bodies are on both disks too.
 	CaughtUp bool
 	// Rebuilding says that one side's disk was old or empty, and isn't refilled yet.
 	Rebuilding bool
-	Backlog    store.Queue
+	// Behind is the age of the oldest new work that the peer has yet to confirm. KeepsUp says that clients still wait for it.
+	Behind  time.Duration
+	KeepsUp bool
+	// Aside is the accounts that could not be joined, and are being tried again.
+	Aside   []string
+	Backlog store.Queue
 	// Uncrossed is about how many of the backlog's bytes have yet to be sent. Bodies go long before their messages leave it.
 	Uncrossed int64
 	Bodies    body.Stats
@@ -41,10 +48,11 @@ type Status struct {
 
 // Status is cheap.
 func (r *Replica) Status() Status {
-	s := r.state.Load()
+	s, standing := r.state.Load(), r.side.Standing(r.now())
 	status := Status{
-		Side: s.self.Side, Linked: s.linked(), Since: s.since, Ready: s.mayServe && !s.closed,
-		CaughtUp: s.caughtUp(), Rebuilding: !s.self.Rebuilt && (s.self.Base != 0 || s.self.Old),
+		Side: s.self.Side, Linked: s.link != nil, Since: s.since, Ready: s.mayServe && !s.closed,
+		Current: s.current, CaughtUp: s.safe, Rebuilding: s.rebuilding || !s.self.Rebuilt && (s.self.Base != 0 || s.self.Old),
+		Behind: standing.Behind, KeepsUp: standing.Behind < standing.Patience, Aside: r.side.Aside(),
 		Backlog: r.store.Queue(), Bodies: r.opts.Bodies.Stats(), Duplicates: r.counts.retries.Load(),
 		Deliveries: r.counts.deliveries.Load(), Links: r.counts.links.Load(), RepairedFolders: r.counts.repairs.Load(),
 		RepairedBodies: r.counts.repaired.Load(), Losses: *r.losses.summary.Load(),
@@ -55,9 +63,7 @@ func (r *Replica) Status() Status {
 			status.Uncrossed = min(status.Uncrossed, max(0, planned-s.link.carrier.Sent()))
 		}
 	}
-	if s.rounds.Loose {
-		status.Trouble = s.link.whyLoose()
-	} else if !status.Linked {
+	if !status.Linked {
 		if status.Trouble = r.opts.Peer.LastError(); r.linkErr.Load() != nil && status.Trouble == nil {
 			status.Trouble = *r.linkErr.Load()
 		}

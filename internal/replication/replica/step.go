@@ -2,22 +2,28 @@ package replica
 
 import (
 	"container/list"
+	"fmt"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
 
+	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/protocol"
+	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/storage/store"
 )
 
 // account is an account in memory.
 type account struct {
-	r     *Replica
-	name  string
-	shard *shard
-	users int // under the shard's lock, like idle
-	idle  *list.Element
-	queue queue
+	r      *Replica
+	name   string
+	shard  *shard
+	users  int // under the shard's lock, like idle
+	idle   *list.Element
+	queue  queue
+	outbox outbox
 
 	clients sync.Mutex // see call.step
 
@@ -26,65 +32,55 @@ type account struct {
 	kv       *store.Account
 	ticket   store.Ticket // covers all that clients or the peer may learn of
 	busy     bool         // it holds itself in memory until its round is over
-	out      []*protocol.Message
-	quiet    bool // this step only takes an acknowledgement
-	goingOn  bool // it is being served alone while its backlog crosses
+	pulling  bool         // a goroutine is fetching its pressing bodies
 	waiters  []*waiter
 	watchers map[*handle]struct{}
+	steps    uint64
+
+	// Of the step that is running.
+	held     map[mailbox.ContentID]*body.Pin // what the caller has looked up already; nil for a body that isn't here
+	pins     []*body.Pin
+	eventful bool // it has taken a message from the peer, or changed something
 
 	stopwatch stopwatch
 }
 
-// waiter waits for something to become true of an account, for as long as the link stays the same.
+// waiter waits for something to become true of an account.
 type waiter struct {
-	link  *link
-	ready func() bool      // called at the end of each step
-	done  func(ready bool) // called once, under the account's lock
+	ready func() bool // called at the end of each step
+	done  func()      // called once, under the account's lock
 }
 
 // step is the one path by which an account is read or changed. Whatever work
 // learns may leave the server only once the returned ticket is durable.
-func (a *account) step(work func(*state)) (store.Ticket, error) {
+func (a *account) step(work func(*state)) (_ store.Ticket, err error) {
 	r := a.r
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	place := r.side.Place(a.name, r.now())
 	s := r.state.Load()
 	if s.closed {
 		return 0, store.ErrClosed
 	}
-	self := s.self
-	self.Now, self.Age, self.Base = time.Now(), r.store.Age(), r.base(s, a.name)
-	if a.Account == nil {
-		a.kv = r.store.Account(a.name)
-	}
-	if a.kv.Begin(); a.Account == nil {
-		a.Account = protocol.Open(a.name, a.kv, self)
-	}
-	bytes, repairs := a.Bytes, a.Repairs
-
-	a.Begin(self, s.rounds)
+	defer func() {
+		body.ReleaseAll(a.pins)
+		a.held, a.pins, a.eventful = nil, nil, false
+		if panicked := recover(); panicked != nil {
+			err = a.setAside(panicked)
+		}
+	}()
+	a.load(s)
+	bytes, repairs, mark := a.Bytes, a.Repairs, a.Mark
+	a.Begin(place, a.setting(s))
 	work(s)
-	out := append(a.out, a.Advance()...)
-	a.kv.Keep(a.Ledger)
-	a.noteHeadroom()
-	a.Flush()
-	r.store.NoteValidity(a.Counter)
-	ticket, err := a.kv.Commit()
-	quiet := a.quiet && len(out) == 0
-	if a.out, a.quiet = nil, false; err != nil {
+	out, quiet := a.End()
+	if err := a.commit(quiet, a.Mark != mark); err != nil {
 		return 0, err
 	}
 
-	// An acknowledgement changes nothing that anybody sees, and if it is lost the
-	// next join repeats it. So it needs no sync of its own, and wakes no session.
-	if ticket != 0 && !quiet {
-		a.ticket = ticket
-		for h := range a.watchers {
-			h.notify()
-		}
-	}
-	if len(out) > 0 {
-		s.link.send(a.ticket, out)
+	if l := r.conn.Load(); l != nil && l.id == place.Link() {
+		l.send(a, out)
+		l.pullPressing(a)
 	}
 	if a.Bytes < bytes {
 		r.opts.Bodies.Freed(bytes - a.Bytes)
@@ -93,17 +89,81 @@ func (a *account) step(work func(*state)) (store.Ticket, error) {
 		r.counts.repairs.Add(int64(n))
 		r.log.Error("the two sides' views of a folder differ, which takes a bug or a bad disk: repairing it under a new UIDVALIDITY", "account", a.name, "folders", n)
 	}
+	a.eventful = a.eventful || !quiet
 	a.waiters = slices.DeleteFunc(a.waiters, func(w *waiter) bool {
-		if w.link == s.link && !w.ready() {
-			return false
+		ready := w.ready()
+		if ready {
+			w.done()
 		}
-		w.done(w.link == s.link)
-		return true
+		return ready
 	})
-	a.goingOn = a.goingOn && s.link != nil && !a.Joined()
-	a.timeLag(self.Now)
+	a.steps++
+	a.noteHeadroom()
+	a.timeLag(a.Self.Now)
 	a.setBusy(!a.Idle())
 	return a.ticket, nil
+}
+
+func (a *account) load(s *state) {
+	if a.Account == nil {
+		a.kv = a.r.store.Account(a.name)
+	}
+	if a.kv.Begin(); a.Account == nil {
+		a.Account = protocol.Open(a.name, a.kv, a.r.base(s, a.name), a.r.side)
+	}
+}
+
+func (a *account) setting(s *state) protocol.Setting {
+	set := protocol.Setting{Self: s.self, Trusted: s.mayServe, PeerEpochs: s.peerEpochs, Synced: a.r.store.Seq()}
+	set.Now, set.Age, set.Base, set.Holds = time.Now(), a.r.store.Age(), a.r.base(s, a.name), a.holds
+	return set
+}
+
+// holds implements merge.Self.Holds.
+func (a *account) holds(id mailbox.ContentID) bool {
+	pin, known := a.held[id]
+	if !known {
+		pin, _ = a.r.opts.Bodies.Hold(id)
+		a.pins = append(a.pins, pin)
+	}
+	return pin != nil
+}
+
+// commit stores a step. A quiet one needs no sync of its own, and wakes no session.
+func (a *account) commit(quiet, marked bool) error {
+	a.kv.Keep(a.Ledger)
+	a.Flush()
+	a.r.store.NoteValidity(a.Counter)
+	ticket, err := a.kv.Commit()
+	if err != nil {
+		return err
+	}
+	a.Committed(uint64(ticket))
+	if marked { // after the commit, so that whoever clears the witness sees either the mark or this
+		ticket = max(ticket, a.r.store.NoteLiveMark())
+	}
+	if ticket != 0 && !quiet {
+		a.ticket = ticket
+		for h := range a.watchers {
+			h.notify()
+		}
+	}
+	return nil
+}
+
+// setAside undoes a step that has met a bug, so that it costs only this account, and only until it is tried again.
+func (a *account) setAside(panicked any) error {
+	a.r.log.Error("setting an account aside, and trying it again later: please report this", "account", a.name, "error", panicked, "stack", string(debug.Stack()))
+	if a.kv != nil {
+		a.kv.Discard()
+	}
+	a.r.side.SetAside(a.name, a.r.now())
+	for _, w := range a.waiters {
+		w.done()
+	}
+	a.Account, a.waiters = nil, nil
+	a.setBusy(false)
+	return fmt.Errorf("%w (%v)", backend.ErrUnavailable, panicked)
 }
 
 func (a *account) setBusy(busy bool) {
@@ -115,6 +175,7 @@ func (a *account) setBusy(busy bool) {
 		a.retain()
 	} else {
 		a.r.accounts.busy.Add(-1)
+		a.outbox.forget()
 		a.release() // never the last: whoever steps an account holds it
 	}
 }
@@ -125,10 +186,10 @@ type signal struct {
 	fired chan struct{}
 }
 
-// when returns a signal that fires once ready holds, or the link changes. Call it in a step.
-func (a *account) when(s *state, ready func() bool) *signal {
+// when returns a signal that fires once ready holds. Call it in a step.
+func (a *account) when(ready func() bool) *signal {
 	w := &signal{fired: make(chan struct{})}
-	w.waiter = waiter{s.link, ready, func(bool) { close(w.fired) }}
+	w.waiter = waiter{ready, func() { close(w.fired) }}
 	a.waiters = append(a.waiters, &w.waiter)
 	return w
 }
@@ -138,4 +199,11 @@ func (a *account) cancel(w *signal) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.waiters = slices.DeleteFunc(a.waiters, func(other *waiter) bool { return other == &w.waiter })
+}
+
+// nudge runs a step in which the account notices what has changed around it.
+func (r *Replica) nudge(name string, work func(*account)) {
+	a := r.acquire(name)
+	defer a.release()
+	_, _ = a.step(func(*state) { work(a) }) // the server is stopping, or the account is set aside
 }

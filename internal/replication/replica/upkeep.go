@@ -19,7 +19,7 @@ func (r *Replica) retryWindow() ledger.Age {
 func (r *Replica) prune() {
 	window := r.retryWindow()
 	for r.sleep(min(max(r.opts.RetryWindow/16, time.Second), time.Minute)) {
-		if age := r.store.Age(); age >= window && r.state.Load().caughtUp() {
+		if age := r.store.Age(); age >= window && r.state.Load().current {
 			if err := r.expire(age - window); err != nil && !errors.Is(err, store.ErrClosed) {
 				r.log.Error("pruning tombstones", "error", err)
 			}
@@ -41,7 +41,6 @@ func (r *Replica) expire(before ledger.Age) error {
 			}
 			a := r.acquire(page[0].Account)
 			_, err := a.step(func(*state) {
-				a.quiet = true
 				for _, due := range page[:n] {
 					a.Expire(due.Key, before)
 					a.kv.Dismiss(due)
@@ -56,38 +55,34 @@ func (r *Replica) expire(before ledger.Age) error {
 }
 
 // audit compares one account with the peer's copy, and reports whether it could.
-func (r *Replica) audit(ctx context.Context, name string) bool {
+func (r *Replica) audit(ctx context.Context, name string) (compared bool) {
 	a := r.acquire(name)
 	defer a.release()
-	var audits int
-	return a.linkedWait(ctx, func() { a.Want(false) }, func() bool { return a.Joined() }) &&
-		a.linkedWait(ctx, func() {
-			if audits = a.Audits; a.Joined() {
-				a.Check()
-			} else {
-				audits = -1 // it is joining again, and the next scrub will get to it
-			}
-		}, func() bool { return a.Audits > audits }) && audits >= 0
+	var outcome func() (compared, void bool)
+	err := a.whileLinked(ctx, func() (void bool) {
+		if a.Want(false); outcome == nil && a.Current() {
+			outcome = a.Check()
+		}
+		if outcome != nil {
+			compared, void = outcome()
+		}
+		return compared || void || a.Aside() // the next scrub will get to it
+	})
+	return err == nil && compared
 }
 
-// linkedWait runs start in a step and waits for ready, without the bounds
-// of a client's call. It reports false if there is no link, or it ends.
-func (a *account) linkedWait(ctx context.Context, start func(), ready func() bool) bool {
-	outcome := make(chan bool, 1)
-	if _, err := a.step(func(s *state) {
-		if !s.linked() {
-			outcome <- false
+// clearWitness has the witness say that no mark is live, once none has been for a while. This disk can then be replaced with no new UIDs.
+func (r *Replica) clearWitness() {
+	if await(r.ctx, r.store.Counted()) != nil {
+		return
+	}
+	for {
+		noted, live := r.store.MarksNoted(), r.store.Queue().Marked > 0
+		if !r.sleep(r.timing.Lease / 2) {
 			return
 		}
-		start()
-		a.waiters = append(a.waiters, &waiter{s.link, ready, func(ready bool) { outcome <- ready }})
-	}); err != nil {
-		return false
-	}
-	select {
-	case ok := <-outcome:
-		return ok
-	case <-ctx.Done():
-		return false
+		if !live && r.store.Queue().Marked == 0 && r.state.Load().current {
+			r.store.ClearLiveMarks(noted)
+		}
 	}
 }

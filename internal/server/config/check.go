@@ -69,6 +69,8 @@ func (k *checker) all(c *Config) {
 	k.required("peer.key_file", c.Peer.KeyFile)
 	k.want(c.Peer.Lease.Duration >= 100*time.Millisecond && c.Peer.Lease.Duration <= time.Minute,
 		"peer.lease", "must be between 100ms and 1m")
+	k.want(c.Peer.Wait.Duration == 0 || c.Peer.Wait.Duration >= time.Millisecond && c.Peer.Wait.Duration <= time.Minute,
+		"peer.wait", "must be between 1ms and 1m")
 
 	k.admin(c.Admin)
 

@@ -93,6 +93,7 @@ type Peer struct {
 	Address string   `toml:"address"`
 	KeyFile string   `toml:"key_file"`
 	Lease   Duration `toml:"lease"`
+	Wait    Duration `toml:"wait"` // 0 is an eighth of the lease
 }
 
 // TLS is the [tls] table: the certificate that IMAP and LMTP clients see.

@@ -32,11 +32,11 @@ type Options struct {
 	PeerListener  net.Listener       // the node closes it, once Open has succeeded
 	PeerAddress   string
 
-	Lease, RetryWindow, ScrubInterval time.Duration
-	DiskBudget                        int64 // for bodies; 0 leaves that to the disk
-	Gate                              replica.Gate
-	Dial                              func(ctx context.Context, network, address string) (net.Conn, error)
-	Log                               *slog.Logger
+	Lease, Wait, RetryWindow, ScrubInterval time.Duration
+	DiskBudget                              int64 // for bodies; 0 leaves that to the disk
+	Gate                                    replica.Gate
+	Dial                                    func(ctx context.Context, network, address string) (net.Conn, error)
+	Log                                     *slog.Logger
 }
 
 // Node is a running side. It implements backend.Store.
@@ -71,7 +71,7 @@ func Open(o Options) (*Node, error) {
 	n.peer = peer.Connect(peer.Options{Side: o.Side, Keys: o.Keys, Listener: o.PeerListener,
 		Address: o.PeerAddress, Dial: o.Dial, Silence: o.Lease, Log: o.Log})
 	n.Replica = replica.Start(replica.Options{Store: meta, Bodies: bodies, Peer: n.peer, Gate: o.Gate, ValidityOffset: auth.ValidityOffset,
-		Lease: o.Lease, RetryWindow: o.RetryWindow, ScrubInterval: o.ScrubInterval, Log: o.Log})
+		Timing: protocol.Timing{Lease: o.Lease, Wait: cmp.Or(o.Wait, o.Lease/8)}, RetryWindow: o.RetryWindow, ScrubInterval: o.ScrubInterval, Log: o.Log})
 	n.close = sync.OnceValue(n.shutDown)
 	go func() {
 		if <-meta.Stopped(); !errors.Is(meta.Err(), store.ErrClosed) {

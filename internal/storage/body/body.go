@@ -131,9 +131,6 @@ func (s *Store) Full() bool { return s.space.admit() != nil }
 // Stalled returns how long the disk has been busy with a write that a client waits for.
 func (s *Store) Stalled() time.Duration { return s.segments.Live.Stalled() }
 
-// Pace returns how long such writes are taking, or 0 if there has been none for a while.
-func (s *Store) Pace(while time.Duration) time.Duration { return s.segments.Live.Pace(while) }
-
 // Stats describes a store. The counters start at zero when it opens.
 type Stats struct {
 	Bytes     int64 // in all segments, garbage included

@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"twinbox.dev/twinbox/internal/storage/disk"
 	"twinbox.dev/twinbox/internal/support/bufferpool"
 )
 
@@ -26,7 +25,6 @@ const (
 type Stream struct {
 	dir  *Dir
 	bulk bool
-	pace disk.Pace
 
 	mu     sync.Mutex
 	queue  []*request // bounded by the callers, which wait
@@ -76,9 +74,6 @@ func (s *Stream) Stalled() (longest time.Duration) {
 	return longest
 }
 
-// Pace returns how long writes are taking, or 0 if there has been none for a while.
-func (s *Stream) Pace(while time.Duration) time.Duration { return s.pace.Typical(s.Stalled(), while) }
-
 // Append makes one or more records durable and then calls index, whose error it returns.
 // The segment can't be collected before index has returned.
 func (s *Stream) Append(records []byte, index func(Location) error) error {
@@ -113,7 +108,6 @@ func (s *Stream) run(w *writer) {
 			return
 		}
 		err := s.write(w, group, size)
-		s.pace.Note(time.Since(w.began))
 		for _, r := range group {
 			r.err = err
 			r.done.Done()

@@ -154,7 +154,7 @@ func Users(owners [][]byte) []User {
 }
 
 // Queue implements ledger.KV.
-func (a *Account) Queue(was, now *ledger.Backlog) {
+func (a *Account) Queue(was, now *ledger.Due) {
 	key := append([]byte{queueKey}, a.name...)
 	if now == nil {
 		a.check(a.writer().Delete(key, nil))
@@ -172,6 +172,16 @@ func (a *Account) Remind(age ledger.Age, key []byte) {
 
 // Dismiss deletes a reminder, in the same commit as whatever it led to.
 func (a *Account) Dismiss(r Reminder) { a.check(a.writer().Delete(r.key(), nil)) }
+
+// Discard ends a step with none of its writes. The Account must not be used again.
+func (a *Account) Discard() {
+	if a.finder != nil {
+		_ = a.finder.Close() // it was only read
+	}
+	if a.batch != nil {
+		_ = a.batch.Close() // which only frees memory
+	}
+}
 
 // Commit applies the writes at once and together. The ticket is zero if there is nothing to wait for.
 func (a *Account) Commit() (Ticket, error) {

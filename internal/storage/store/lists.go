@@ -36,7 +36,7 @@ func after(kind byte, account string) []byte { return append(append([]byte{kind}
 // Queued is an account, with what the peer lacks of it.
 type Queued struct {
 	Account string
-	ledger.Backlog
+	ledger.Due
 }
 
 // Dirty returns the next page of accounts that need a round. Start after "".
@@ -44,7 +44,7 @@ func (s *Store) Dirty(afterAccount string) ([]Queued, error) {
 	return page(s, after(queueKey, afterAccount), []byte{queueKey + 1}, func(it *pebble.Iterator) (Queued, error) {
 		defer it.Next()
 		q := Queued{Account: string(it.Key()[1:])}
-		err := codec.Decode(it.Value(), &q.Backlog)
+		err := codec.Decode(it.Value(), &q.Due)
 		return q, err
 	})
 }
@@ -73,37 +73,51 @@ func (s *Store) Reminders(last Reminder, before ledger.Age) ([]Reminder, error) 
 // Queue is the total of all dirty accounts' backlogs.
 type Queue struct {
 	Accounts, Changes int64
-	Messages, Bytes   int64 // the mail that is on this disk only
+	Messages, Bytes   int64 // the mail that is on this disk only: the peer lacks its fact, or its body
+	Lacking           int64 // messages whose bodies are still to come from the peer
+	Marked            int64 // accounts whose marks are live
 }
 
-func (q *Queue) add(b *ledger.Backlog, sign int64) {
-	if b != nil {
-		q.Accounts += sign
-		q.Changes += sign * b.Changes
-		q.Messages += sign * b.Messages
-		q.Bytes += sign * b.Bytes
+func (q *Queue) fields() [6]*int64 {
+	return [...]*int64{&q.Accounts, &q.Changes, &q.Messages, &q.Bytes, &q.Lacking, &q.Marked}
+}
+
+func (q *Queue) add(d *ledger.Due, sign int64) {
+	if d == nil {
+		return
+	}
+	q.Accounts += sign
+	q.Changes += sign * d.Changes
+	q.Messages += sign * (d.Messages + d.PeerLacks.Messages)
+	q.Bytes += sign * (d.Bytes + d.PeerLacks.Bytes)
+	if q.Lacking += sign * d.Lacking.Messages; d.Marked {
+		q.Marked += sign
 	}
 }
 
 type queueTotals struct {
-	accounts, changes, messages, bytes atomic.Int64
-	counted                            chan struct{} // closed once they include what was dirty at the start
+	fields  [6]atomic.Int64
+	counted chan struct{} // closed once they include what was dirty at the start
 }
 
 func (t *queueTotals) add(q Queue) {
-	if q != (Queue{}) {
-		t.accounts.Add(q.Accounts)
-		t.changes.Add(q.Changes)
-		t.messages.Add(q.Messages)
-		t.bytes.Add(q.Bytes)
+	for i, n := range q.fields() {
+		if *n != 0 {
+			t.fields[i].Add(*n)
+		}
 	}
 }
 
-// Queue returns the totals. They are too low for a moment after the start.
-func (s *Store) Queue() Queue {
-	t := &s.queue
-	return Queue{max(0, t.accounts.Load()), max(0, t.changes.Load()), max(0, t.messages.Load()), max(0, t.bytes.Load())}
+// Queue returns the totals. They are too low until Counted is closed, a moment after the start.
+func (s *Store) Queue() (q Queue) {
+	for i, n := range q.fields() {
+		*n = max(0, s.queue.fields[i].Load())
+	}
+	return q
 }
+
+// Counted is closed once Queue is right.
+func (s *Store) Counted() <-chan struct{} { return s.queue.counted }
 
 // countQueue adds what was dirty at the start to the totals.
 func (s *Store) countQueue(it *pebble.Iterator) {
@@ -111,7 +125,7 @@ func (s *Store) countQueue(it *pebble.Iterator) {
 	defer it.Close()
 	var q Queue
 	for it.First(); it.Valid(); it.Next() {
-		if b := new(ledger.Backlog); codec.Decode(it.Value(), b) == nil {
+		if b := new(ledger.Due); codec.Decode(it.Value(), b) == nil {
 			q.add(b, +1)
 		}
 	}

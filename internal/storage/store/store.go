@@ -36,10 +36,10 @@ const (
 	chainKey      = 'c' // nothing, or a ledger.Position: see damage.go
 	recoveringKey = 'd' // is there from a recovery until its rebuild has ended
 	heardKey      = 'h' // -> ledger.Position: the peer's, which may be ahead of progress
-	queueKey      = 'q' // account -> Backlog: the dirty accounts
+	queueKey      = 'q' // account -> ledger.Due: the dirty accounts
 	reminderKey   = 'r' // age, account, 0, the ledger's key
 	scrubKey      = 's' // -> Scrub
-	unsentKey     = 'u' // age, segment, offset, account -> Unsent
+	unsentKey     = 'u' // age, segment, offset -> Unsent
 	diskKey       = 'y' // -> protocol.Disk
 	progressKey   = 'z' // -> progress: the parts of Disk that change with every sync
 )

@@ -12,7 +12,6 @@ import (
 	"twinbox.dev/twinbox/internal/core/codec"
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/protocol"
-	"twinbox.dev/twinbox/internal/storage/disk"
 )
 
 // Ticket is the number of the sync that makes a commit durable. Zero is always durable.
@@ -24,7 +23,6 @@ type syncer struct {
 	begun, durable atomic.Uint64 // tickets; durable is the watermark
 	unsynced       atomic.Bool
 	busySince      atomic.Int64 // since opening; 0 between syncs
-	pace           disk.Pace
 	wake           chan struct{}
 
 	mu      sync.Mutex
@@ -133,8 +131,6 @@ func (s *Store) sync() error {
 		return err
 	}
 
-	s.pace.Note(s.Stalled())
-
 	// Callbacks run under the lock, so that one account's messages leave in order.
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -217,9 +213,6 @@ func (s *Store) Stalled() time.Duration {
 	}
 	return 0
 }
-
-// Pace returns how long syncs are taking, or 0 if there has been none for a while.
-func (s *Store) Pace(while time.Duration) time.Duration { return s.pace.Typical(s.Stalled(), while) }
 
 // Disk returns what the data folder knows of itself, as far as is durable.
 func (s *Store) Disk() protocol.Disk {

@@ -18,8 +18,6 @@ import (
 // the peer pulls any body that it still lacks when it is told of the message.
 type Unsent struct {
 	Content mailbox.ContentID
-	Account string
-	Nth     int64            // of the account's messages that the peer lacked
 	At      segment.Location // collection may have moved it since
 	key     []byte
 }
@@ -27,18 +25,19 @@ type Unsent struct {
 // Code implements codec.Record.
 func (u *Unsent) Code(c *codec.Coder) {
 	codec.Array(c, 1, u.Content[:])
-	codec.String(c, 2, &u.Account)
-	codec.Int(c, 3, &u.Nth)
-	codec.Int(c, 4, &u.At.Length)
+	codec.Int(c, 2, &u.At.Length)
 }
 
 // NoteUnsent adds a body to the list.
-func (a *Account) NoteUnsent(pin *body.Pin, nth int64) {
+func (a *Account) NoteUnsent(pin *body.Pin) {
+	if pin.At.Length == 0 {
+		return // it was here already
+	}
 	key := []byte{unsentKey}
 	for _, part := range [...]uint64{uint64(a.s.Age()), uint64(pin.At.Segment), uint64(pin.At.Offset)} {
 		key = binary.BigEndian.AppendUint64(key, part)
 	}
-	a.check(a.writer().Set(append(key, a.name...), codec.Append(nil, &Unsent{Content: pin.Content(), Account: a.name, Nth: nth, At: pin.At}), nil))
+	a.check(a.writer().Set(key, codec.Append(nil, &Unsent{Content: pin.Content(), At: pin.At}), nil))
 }
 
 // Unsent returns the next page of the list. Start after the zero value.

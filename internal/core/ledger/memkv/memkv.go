@@ -100,8 +100,8 @@ func (kv *KV) Unlink(content mailbox.ContentID, id mailbox.ID) {
 }
 
 // Queue implements ledger.KV.
-func (kv *KV) Queue(was, now *ledger.Backlog) {
-	encode := func(b *ledger.Backlog) []byte {
+func (kv *KV) Queue(was, now *ledger.Due) {
+	encode := func(b *ledger.Due) []byte {
 		if b == nil {
 			return nil
 		}
@@ -129,7 +129,9 @@ func (kv *KV) Fail(err error) {
 
 // Commit ends a step. It returns the first failure, if there has been one.
 func (kv *KV) Commit() error {
-	kv.steps = append(kv.steps, len(kv.undo))
+	if n := len(kv.steps); n == 0 && len(kv.undo) > 0 || n > 0 && len(kv.undo) > kv.steps[n-1] {
+		kv.steps = append(kv.steps, len(kv.undo))
+	}
 	return kv.err
 }
 
@@ -164,6 +166,20 @@ func (kv *KV) Queued() bool { return kv.Get([]byte(queueKey)) != nil }
 
 // Linked reports whether a message holds on to a body.
 func (kv *KV) Linked(id mailbox.ID) bool { return kv.Get(append([]byte(linkKey), id[:]...)) != nil }
+
+// Contents returns the bodies that messages hold on to.
+func (kv *KV) Contents() (all []mailbox.ContentID) {
+	for _, key := range kv.Keys(linkKey) {
+		all = append(all, mailbox.ContentID(kv.Get([]byte(key))))
+	}
+	return all
+}
+
+// Content returns the body that a message holds on to, if it does.
+func (kv *KV) Content(id mailbox.ID) (content mailbox.ContentID) {
+	copy(content[:], kv.Get(append([]byte(linkKey), id[:]...)))
+	return content
+}
 
 // Links returns how many messages hold on to a body.
 func (kv *KV) Links() int { return len(kv.Keys(linkKey)) }

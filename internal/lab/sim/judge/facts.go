@@ -13,8 +13,6 @@ type Change struct {
 	Visit
 	// Forwarded says that the peer carried it out, at some time after the visit.
 	Forwarded bool
-	// Trails says that it is a delivery that was acknowledged from one disk, as the peer was away or late (limit L1). Only a later link must show it at once.
-	Trails bool
 	// Logged is how far its side's log must cross for the peer to have it.
 	Logged uint64
 
@@ -108,6 +106,7 @@ type message struct {
 	born      []string  // its first flags
 	acked     []*Change // the creations that count once they are acknowledged
 	deletions []placement
+	withdrawn bool
 	folder    register[mailbox.FolderID]
 	flags     map[string]*register[bool]
 
@@ -182,7 +181,7 @@ func (j *Account) unsettled(id mailbox.ID) bool {
 // checkFresh checks that a view reflects what its side must have known.
 func (j *Account) checkFresh(v *View) {
 	known := func(c *Change) bool {
-		return c.sure() && c.acked < v.asked && (c.before(v.Visit) || v.Linked != 0 && (!c.Trails || c.acked < v.Linked))
+		return c.sure() && c.acked < v.asked && (c.before(v.Visit) || !v.Alone)
 	}
 	seen := map[mailbox.ID]bool{}
 	for _, e := range v.Entries {
@@ -201,7 +200,7 @@ func (j *Account) checkFresh(v *View) {
 		return
 	}
 	for _, m := range j.order {
-		if !seen[m.id] && len(m.deletions)+len(m.folder.writes) == 0 && slices.ContainsFunc(m.acked, known) &&
+		if !seen[m.id] && !m.withdrawn && !slices.Contains(v.Bodiless, m.id) && len(m.deletions)+len(m.folder.writes) == 0 && slices.ContainsFunc(m.acked, known) &&
 			slices.Max(m.folder.initial) == mailbox.InboxID {
 			j.fail(Mail|Numbers|Changes, Lost, "%v does not show %s", v.Side, Short(m.id))
 		}

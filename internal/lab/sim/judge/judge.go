@@ -63,6 +63,7 @@ type Account struct {
 	waived Waiver
 
 	joined    [2]Tick // when the link was opened on which each side last joined
+	alone     Tick    // when a side last served alone
 	diskLost  Tick    // when one last was
 	lostOn    [2]Tick // and on each side
 	losses    int
@@ -108,24 +109,32 @@ func (j *Account) Waived(w Waiver) bool { return j.waived&w != 0 }
 
 // Visit is how a server came to answer a request.
 type Visit struct {
-	Side  mailbox.Side
-	Alone bool
-	// Linked is when the link was opened on which the answer was agreed, if it was.
-	Linked Tick
+	Side mailbox.Side
+	// Alone says that it knew nothing of what the peer had done, and Marked that the peer may lack what it saw.
+	Alone, Marked bool
 
 	asked, ran Tick
 	joined     [2]Tick
 }
 
 // Visit notes that a side now carries out a request.
-func (j *Account) Visit(side mailbox.Side, alone bool, asked Tick) Visit {
-	return Visit{Side: side, Alone: alone, asked: asked, ran: j.clock.Tick(), joined: j.joined}
+func (j *Account) Visit(side mailbox.Side, asked Tick) Visit {
+	return Visit{Side: side, asked: asked, ran: j.clock.Tick(), joined: j.joined}
 }
 
-// apart reports whether v could not have known of earlier: what can't be had.
-func (v Visit) apart(earlier Visit) bool {
-	return v.Alone && earlier.Alone && v.Side != earlier.Side && earlier.ran > v.joined[v.Side]
+// Split notes that a side is serving after a silence or a goodbye, and has not caught up since.
+func (j *Account) Split() { j.alone = j.clock.Tick() }
+
+// split reports whether either side has been alone since both had joined, as far as a visit knew.
+func (j *Account) split(v Visit) bool { return j.alone > min(v.joined[0], v.joined[1]) }
+
+// apart reports whether v could not have known of the numbers that earlier was shown: what can't be had.
+func (j *Account) apart(v, earlier Visit) bool {
+	return v.Marked && earlier.Marked && v.Side != earlier.Side && earlier.ran > v.joined[v.Side] && j.split(v)
 }
+
+// Withdrawn notes that a message's body could not be had, so that it may be without a number for a while, and then get another.
+func (j *Account) Withdrawn(id mailbox.ID) { j.message(id).withdrawn = true }
 
 // Joined notes that a side has durably joined, on a link that was opened at that tick.
 func (j *Account) Joined(side mailbox.Side, opened Tick) { j.joined[side] = opened }

@@ -17,6 +17,10 @@ type View struct {
 	mailbox.Ref
 	mailbox.HighWater
 	Entries []mailbox.Entry
+	// Stored says that the peer had by then confirmed all that the side had done before it was asked.
+	Stored bool
+	// Bodiless are the messages whose bodies its side lacked, and had no link to fetch.
+	Bodiless []mailbox.ID
 
 	answered Tick
 }
@@ -78,12 +82,12 @@ type folder struct {
 	deleted bool // by a client, at any time
 	name    register[string]
 	told    bool    // by either side to its peer
-	served  [2]Tick // when each side last served it alone
+	served  [2]Tick // when each side last showed it under a mark
 }
 
 // Served notes that a visit depended on a folder's view, whether or not it was answered.
 func (j *Account) Served(v Visit, id mailbox.FolderID) {
-	if v.Alone {
+	if v.Marked {
 		entry(j.folders, id).served[v.Side] = v.ran
 	}
 }
@@ -163,12 +167,12 @@ func (j *Account) Shown(v *View) {
 		}
 	}
 	for _, earlier := range n.views {
-		if earlier.answered < v.asked && !v.apart(earlier.Visit) {
+		if earlier.answered < v.asked && !j.apart(v.Visit, earlier.Visit) {
 			j.checkFollows(n, earlier, v)
 		}
 	}
 	n.views = append(n.views[max(0, len(n.views)-history):], v)
-	if !v.Alone {
+	if v.Stored {
 		for _, c := range j.changes {
 			if c.spread == 0 && c.Side == v.Side && c.ran < v.asked && !c.Forwarded {
 				c.spread = v.answered
@@ -183,12 +187,12 @@ func (j *Account) checkFollows(n *name, old, v *View) {
 	cause := suffixed(v.Name) || n.churned || entry(j.folders, v.Folder).churned || j.Waived(Validities)
 	switch {
 	case v.Validity < old.Validity:
-		if !cause || !lostDisk || !old.Alone { // else the cause was lost with the disk
+		if !cause || !lostDisk || !old.Marked { // else the cause was lost with the disk
 			j.fail(Numbers, Backwards, "%v after %v", v, old)
 		}
 		return
 	case v.Validity > old.Validity:
-		if !cause && !(lostDisk && (old.Alone || j.losses > 1) && entry(j.folders, v.Folder).made) { // else a lost disk numbered it too
+		if !cause && !(lostDisk && (old.Marked || j.losses > 1) && entry(j.folders, v.Folder).made) { // else a lost disk numbered it too
 			j.fail(Numbers, NewValidity, "%v after %v", v, old)
 		}
 		return
@@ -207,16 +211,18 @@ func (j *Account) checkFollows(n *name, old, v *View) {
 			j.fail(Numbers, LowNumber, "UID %d in %v after %v", e.UID, v, old)
 		}
 		// A number that was shown while linked is final, so a break renumbers a message at most once.
-		bothAlone := old.Alone && entry(j.folders, old.Folder).served[old.Side.Peer()] > min(old.joined[0], old.joined[1])
-		if m := j.messages[e.Message]; !bothAlone && !lostDisk && m != nil && j.stayed(m) &&
+		bothAlone := old.Marked && j.split(old.Visit) && entry(j.folders, old.Folder).served[old.Side.Peer()] > min(old.joined[0], old.joined[1])
+		if m := j.messages[e.Message]; !bothAlone && !lostDisk && m != nil && !m.withdrawn && j.stayed(m) &&
 			slices.ContainsFunc(old.Entries, func(o mailbox.Entry) bool { return o.Message == e.Message }) {
 			j.fail(Numbers, Renumbered, "%s in %v after %v", Short(m.id), v, old)
 		}
 	}
 }
 
-// Stayed reports whether a message has only ever been in one folder.
-func (j *Account) Stayed(id mailbox.ID) bool { return j.stayed(j.message(id)) }
+// Stayed reports whether a message has only ever been in one folder, and listed there.
+func (j *Account) Stayed(id mailbox.ID) bool {
+	return j.stayed(j.message(id)) && !j.message(id).withdrawn
+}
 
 func (j *Account) stayed(m *message) bool {
 	return m.round == 0 && m.original == nil && len(m.folder.writes) == 0 && slices.Min(m.folder.initial) == slices.Max(m.folder.initial) && !j.mayMerge(m)

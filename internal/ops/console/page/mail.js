@@ -17,13 +17,14 @@ export function showMail({ sides }, name) {
     hidden: sides.some((side) => side.error) || !folders.some(Boolean),
     className: `badge ${same ? "ok" : "warning"}`, textContent: same ? "identical" : "different",
   });
-  $("#mail-note").textContent = "Newest first. Side a only ever issues odd UIDs and side b even ones, so one number never means two messages.";
+  $("#mail-note").textContent = "Newest first. The sides issue UIDs from alternating blocks of 1,024, so a UID never names two messages.";
   show($("#folders"), ...sides.map((side, i) => column(side, folders[i], sides[1 - i])));
 }
 
-const lane = (uid) => (uid % 2 ? "a" : "b");
-
 function column(side, folder, other) {
+  // The account's home has the first block.
+  const home = side.home ? side : other, guest = home === side ? other : side;
+  const lane = (uid) => (Math.floor((uid - 1) / 1024) % 2 ? guest : home).side;
   const summary = side.error ?? (!folder ? "has no such folder" : [
     plural(folder.messages, "message"), `UIDNEXT ${folder.uidnext}`,
     folder.unnumbered > 0 && `${folder.unnumbered} not numbered yet`, folder.served_alone && "served alone",

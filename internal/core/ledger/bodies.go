@@ -1,0 +1,89 @@
+package ledger
+
+import (
+	"twinbox.dev/twinbox/internal/core/codec"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+)
+
+// A fact may be here before its body, or outlive it. The ledger lists the messages whose bodies are still to be
+// fetched from the peer (they are lacking), and those whose bodies neither side has (they are lost).
+
+// Tally counts messages, and the size of their bodies.
+type Tally struct{ Messages, Bytes int64 }
+
+// Code implements codec.Record.
+func (t *Tally) Code(c *codec.Coder) {
+	codec.Int(c, 1, &t.Messages)
+	codec.Int(c, 2, &t.Bytes)
+}
+
+func (t *Tally) add(m *mailbox.Message, sign int64) {
+	t.Messages += sign
+	t.Bytes += sign * m.Size
+}
+
+func (l *Ledger) listKey(kind byte, id mailbox.ID) []byte {
+	l.keyBuf = append(l.key(kind), id[:]...)
+	return l.keyBuf
+}
+
+// Lacks reports whether a message's body is listed as still to be fetched.
+func (l *Ledger) Lacks(id mailbox.ID) bool {
+	return l.Lacking.Messages > 0 && l.kv.Get(l.listKey(lackingKey, id)) != nil
+}
+
+// Lack lists a message's body as still to be fetched.
+func (l *Ledger) Lack(m *Message) {
+	if !m.Gone && !m.Lost() && !l.Lacks(m.ID) {
+		l.kv.Set(l.listKey(lackingKey, m.ID), m.Content[:])
+		l.Lacking.add(&m.Message, +1)
+	}
+}
+
+// Unlack takes a message off that list.
+func (l *Ledger) Unlack(m *Message) {
+	if l.Lacks(m.ID) {
+		l.kv.Delete(l.listKey(lackingKey, m.ID))
+		l.Lacking.add(&m.Message, -1)
+	}
+}
+
+// Lack is a line of that list.
+type Lack struct {
+	Message mailbox.ID
+	Content mailbox.ContentID
+}
+
+// AllLacking returns up to so many lines of that list.
+func (l *Ledger) AllLacking(most int) (lines []Lack) {
+	if l.Lacking.Messages > 0 {
+		l.scan(l.key(lackingKey), 0, func(key, value []byte) bool {
+			lines = append(lines, Lack{Message: mailbox.ID(key[1:])})
+			copy(lines[len(lines)-1].Content[:], value)
+			return len(lines) < most
+		})
+	}
+	return lines
+}
+
+// AllLost returns the messages whose bodies neither side has. They are in no view.
+func (l *Ledger) AllLost() (ids []mailbox.ID) {
+	l.scan(l.key(lostKey), 0, func(key, _ []byte) bool {
+		ids = append(ids, mailbox.ID(key[1:]))
+		return true
+	})
+	return ids
+}
+
+// listBody keeps both lists in step with a message's new fact.
+func (l *Ledger) listBody(old *Message, fact *mailbox.Message) {
+	if !old.Gone && (fact.Gone || fact.Lost()) {
+		l.Unlack(old)
+	}
+	switch {
+	case fact.Lost() && !old.Lost():
+		l.kv.Set(l.listKey(lostKey, fact.ID), nil)
+	case old.Lost() && !fact.Lost():
+		l.kv.Delete(l.listKey(lostKey, fact.ID))
+	}
+}

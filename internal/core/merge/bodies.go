@@ -1,0 +1,120 @@
+package merge
+
+import (
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+)
+
+// A UID that is listed must be one whose message can be fetched: mbsync never asks again for one that it was refused.
+// So a message whose body can't be had gives its UID back, and gets a new one when the body can be had again.
+
+// holds reports whether a body is on this side's disk.
+func (a *Account) holds(m *ledger.Message) bool {
+	return a.Self.Holds == nil || a.Self.Holds(m.Content)
+}
+
+// Arrived takes a message off the list of those that lack their bodies, if its body is here now.
+func (a *Account) Arrived(id mailbox.ID) {
+	if m := a.Message(id); m != nil && a.Lacks(id) && a.holds(m) {
+		a.Unlack(m)
+		if f := a.Folder(m.Folder); f.Withholds {
+			f.Published = 0
+			a.PutFolder(f)
+		}
+	}
+	a.Refilling = a.Refilling && (a.Rebuilding || a.Lacking.Messages > 0)
+}
+
+// SetLost records that neither side has a message's body, or that one has again. It is an ordinary change, which the leader carries out.
+func (a *Account) SetLost(id mailbox.ID, lost bool) {
+	if m := a.Message(id); m != nil && !m.Gone && m.Lost() != lost {
+		fact := m.Message
+		fact.Losses++
+		a.recordMessage(fact, false, ours)
+	}
+}
+
+// Withdraw takes back the UIDs of a message whose body isn't here, if this side is apart from its peer.
+// On a link that is the leader's to do, once the body is known to be lost. It reports whether the message now has no UID.
+func (a *Account) Withdraw(id mailbox.ID) bool {
+	m := a.Message(id)
+	if m == nil {
+		return true
+	}
+	if !m.Gone {
+		a.showFolder(a.Folder(m.Folder))
+	}
+	for a.Stance == Apart && len(m.Places) > 0 {
+		place := m.Places[0]
+		f := a.Folder(place.Folder)
+		f.ModSeq++
+		a.vanish(f, mailbox.Vanished{UID: place.UID, ModSeq: f.ModSeq, Why: mailbox.NoBody})
+		if m.UIDIn(f.ID()) != 0 { // its entry is damaged, and the scrub will see to it
+			break
+		}
+		f.Withholds, m.Withdrawn = true, true
+		a.markServed(f)
+		a.Lack(m)
+		a.log(ledger.Change{Message: id, To: m.Folder}, theirs) // or no verdict would number it again
+	}
+	return m.Gone || len(m.Places) == 0
+}
+
+// Bodiless refuses a COPY or a MOVE until these bodies have been fetched, so that no new fact names one that its side lacks.
+type Bodiless []ledger.Lack
+
+func (Bodiless) Error() string { return "some of the messages are still on the other server" }
+
+// checkBodies returns Bodiless if any of the messages is.
+func (a *Account) checkBodies(messages []*ledger.Message) error {
+	var lacking Bodiless
+	for _, m := range messages {
+		if a.lacks(m) {
+			lacking = append(lacking, ledger.Lack{Message: m.ID, Content: m.Content})
+		}
+	}
+	if lacking == nil {
+		return nil
+	}
+	return lacking
+}
+
+// lacks looks again, as a body that is listed as lacking may have come since.
+func (a *Account) lacks(m *ledger.Message) bool {
+	if !a.Lacks(m.ID) {
+		return false
+	}
+	a.Arrived(m.ID)
+	return a.Lacks(m.ID)
+}
+
+// hides reports whether a message belongs in a folder, but has no number there for want of its body.
+func (a *Account) hides(f *ledger.Folder, m *ledger.Message) bool {
+	return m.Lost() || m.UIDIn(f.ID()) == 0 && a.withholds(m)
+}
+
+// withholds reports whether a message must go without a number for now. Until the account has joined, a second number
+// for one that was withdrawn might have to be taken back again. And with no link, a body that isn't here can't be read through.
+func (a *Account) withholds(m *ledger.Message) bool {
+	if a.Stance == Joined || a.Stance == Following {
+		return false
+	}
+	return m.Withdrawn || a.Stance == Apart && a.lacks(m)
+}
+
+// withdrawUnconfirmed runs when the peer's disk is lost. It may have withdrawn the UID of any message whose body it never said it had.
+func (a *Account) withdrawUnconfirmed() {
+	gone := map[mailbox.FolderID][]mailbox.Vanished{}
+	for _, m := range a.Recount() {
+		if m.Origin <= a.Safe || len(m.Places) == 0 {
+			continue
+		}
+		for _, place := range m.Places {
+			gone[place.Folder] = append(gone[place.Folder], mailbox.Vanished{UID: place.UID, Why: mailbox.LostDisk})
+		}
+		a.log(ledger.Change{Message: m.ID, To: m.Folder}, theirs)
+	}
+	for _, f := range a.Folders() {
+		a.announce(f, mailbox.Delta{Vanished: gone[f.ID()]})
+	}
+}

@@ -1,0 +1,353 @@
+package protocol
+
+import (
+	"cmp"
+
+	"twinbox.dev/twinbox/internal/core/merge"
+)
+
+// A client's call has two halves. In a step, Admit runs its work once this side may. When that step is durable,
+// Confirm says whether the client may be answered. Neither waits: the driver asks again when something has happened.
+
+// Need is what a call wants to do.
+type Need uint8
+
+// The needs.
+const (
+	ToLook    Need = iota // at views, which must reflect all that either side had acknowledged when the command came
+	ToChange              // facts, going by such views; a look must follow before the client is answered
+	ToDecide              // a conditional change, which only one side may
+	ToLearn               // all the facts that the peer has acknowledged, and nothing else
+	ToDeliver             // which needs no view and no role
+	ToInstall             // numbers from outside the pair, for which this side takes the lead
+)
+
+// Command is what the calls that serve one request of a client's have in common. They need reflect only what came before the first, and each other.
+type Command struct {
+	sitting sitting // on which asked holds
+	known   bool
+	asked   position
+	changed uint64 // where in our log its last change is, until a look has followed that
+}
+
+// Call is one call's way to its answer.
+type Call struct {
+	*Command
+	Need Need
+
+	began     Moment
+	owedSince Moment // since when the leader has had all that this call needs it to, or 0
+	impatient bool   // it has waited long enough for the peer to store what it saw
+	passage
+}
+
+// passage is how a call was admitted, and what is left to wait for.
+type passage struct {
+	way    way
+	name   string
+	link   uint64
+	seat   *seat
+	term   uint64
+	round  uint64 // the verdict that the peer must acknowledge, or 0
+	own    uint64 // how much of our log the peer must have stored, or have notice of
+	onBoth bool   // and should have on its disk, bodies too, unless it is too far behind
+
+	synced Moment // when our own disk was done
+	lapses Moment // when the last lease runs out that the peer got without our notice, or 0
+}
+
+// way is the ground on which a call goes on.
+type way uint8
+
+const (
+	waiting    way = iota
+	agreed         // the peer holds what it sees, or is about to: the answer waits for that, and for a lease
+	ahead          // the leader shows what the peer lacks: under its mark, with a notice and a lease
+	alone          // the same with no role and no lease, so the peer's changes may be missing
+	delivering     // nothing is shown
+)
+
+// Alone reports whether the call was admitted with no regard for what the peer has done.
+func (c *Call) Alone() bool { return c.way == alone }
+
+// Marked reports whether it saw a view that the peer may lack.
+func (c *Call) Marked() bool { return c.way == alone || c.way == ahead }
+
+// Trusted reports whether the account's records are known to be current. If not, only deliveries are admitted.
+func (a *Account) Trusted() bool { return a.setting.Trusted && a.sound() }
+
+// Admits reports whether Admit would. If not, time alone may change that, so ask again at least every Timing.Glance.
+func (a *Account) Admits(c *Call) bool { return a.way(c) != waiting }
+
+func (a *Account) way(c *Call) way {
+	if c.Need == ToDeliver {
+		return delivering
+	}
+	if !a.Trusted() {
+		return waiting
+	}
+	p := &a.place
+	if w := a.wayOnLink(c); w != waiting && p.leased {
+		return w
+	}
+	// A side that is being refilled would have to withdraw most of what it showed.
+	if p.alone && !a.Refilling && c.Need != ToInstall && (p.link == 0 || p.now >= a.joinEnds(c)) {
+		return alone
+	}
+	return waiting
+}
+
+// joinEnds is until when a side that is alone waits for a join, which may save a promotion and shows the peer's mail.
+func (a *Account) joinEnds(c *Call) Moment {
+	return min(c.began, cmp.Or(a.place.called, never)) + a.side.joinTime()
+}
+
+func (a *Account) wayOnLink(c *Call) way {
+	p := &a.place
+	if p.role == Unelected {
+		// If the peer had anything to tell of this account, it would have before it was through, or would have sent a notice.
+		untouched := p.peerThrough && p.attempt == 0 && p.noticed == 0 && !a.spoken && a.clean()
+		if untouched && c.Need != ToDecide && c.Need != ToInstall {
+			return agreed
+		}
+		return waiting
+	}
+	if !c.known || c.Command.sitting != p.sitting {
+		if !p.leased {
+			return waiting // the peer may have answered clients whose notices are still on their way, ahead of the next lease
+		}
+		c.Command.sitting, c.known, c.asked = p.sitting, true, position{a.Own, max(a.received, p.noticed)}
+	}
+	switch {
+	case a.received < c.asked.peer:
+	case c.Need == ToLearn:
+		return agreed
+	case p.role == Following:
+		// A change need not wait for the verdicts on this side's others, as no client has been told of those.
+		if c.Need == ToLook && a.covered(c.asked) || c.Need != ToLook && c.Need != ToInstall && a.covered(position{peer: c.asked.peer}) {
+			return agreed
+		}
+	case c.Need == ToInstall:
+		if a.Idle() {
+			return ahead
+		}
+	case c.Need == ToChange, c.Need == ToDecide && a.phase != unjoined:
+		return agreed
+	case c.Need == ToDecide:
+	case a.covered(c.asked) && !c.impatient:
+		return agreed
+	case c.impatient || p.now >= a.deadline(c):
+		return ahead
+	}
+	return waiting
+}
+
+// covered reports whether a verdict of this term was made from so much of both logs.
+func (a *Account) covered(p position) bool {
+	return a.phase == current && (a.covers.includes(p) || !a.Dirty())
+}
+
+// deadline is when a leader stops waiting to issue the verdict that a call needs. Only the peer's delay may count, or a
+// slow leader's mark would always be live. But a report, or a backlog of ours, may take any time with no debt at all.
+func (a *Account) deadline(c *Call) Moment {
+	switch {
+	case a.place.alone && a.contested:
+		return a.joinEnds(c)
+	case a.phase != unjoined && a.sent >= a.Own:
+		return a.place.overdue
+	}
+	return min(a.place.overdue, c.began+a.place.patience)
+}
+
+// Admit runs work and reports true, if the call may go on. Otherwise it does what may get it there.
+func (a *Account) Admit(c *Call, work func()) bool {
+	p := &a.place
+	if c.began == 0 {
+		c.began = p.now
+	}
+	w := a.way(c)
+	if w == alone && c.Need == ToLearn {
+		w = delivering // it shows nothing, so it needs no mark
+	}
+	if (w == ahead || w == alone) && !a.claim(w == ahead) {
+		w = waiting
+	}
+	if w == waiting {
+		a.press(c)
+		return false
+	}
+	if w == agreed && p.role == Unelected {
+		a.joinUp()
+	}
+	c.passage = passage{way: w, name: a.name, link: p.link, seat: p.seat, term: p.term}
+	a.Stance, a.Marked, a.Saw = a.stance(c, w), c.Marked(), 0
+	seq := a.Seq
+	if work(); c.Need == ToInstall {
+		a.MarkTouched()
+	}
+	changed := c.Need != ToLook && a.Seq > seq
+	if changed || w != agreed {
+		a.Want(w != delivering || !a.behind())
+	}
+
+	c.onBoth = !a.behind()
+	switch {
+	case w == delivering && c.Need == ToDeliver && a.Own > a.Safe, c.Marked() && a.Own > a.Stored:
+		c.own = a.Own
+	case c.Need == ToLook && c.changed > a.Safe:
+		c.own = c.changed
+	}
+	if w == agreed && c.Need == ToLook && p.role == Leading && a.Saw != 0 {
+		if c.round = a.rounds + 1; a.flight != nil && a.Saw <= a.flight.Revision {
+			c.round = a.flight.round
+		}
+	}
+	if changed {
+		c.asked.own, c.changed = a.Own, a.Own
+	}
+	return true
+}
+
+// stance says how the work may number. A leader's change brings the views up to date
+// first, since it may have answered for facts that no verdict has covered. That shows nothing.
+func (a *Account) stance(c *Call, w way) merge.Stance {
+	switch {
+	case c.Need == ToDeliver, c.Need == ToLearn:
+		return merge.Following
+	case w == alone && a.place.link == 0:
+		return merge.Apart
+	case w == alone:
+		return merge.Alone
+	case a.place.role != Leading, w == agreed && c.Need == ToLook:
+		return merge.Following
+	case a.phase == unjoined:
+		return merge.Unjoined
+	}
+	return merge.Joined
+}
+
+// press is for a call that has to wait.
+func (a *Account) press(c *Call) {
+	p := &a.place
+	if p.link == 0 || a.wayOnLink(c) == agreed {
+		return // only the lease is missing
+	}
+	if a.Want(true); p.called == 0 {
+		a.atSeat(func(_ *Side, t *seat) { t.called = p.now })
+	}
+	a.pressed = true
+	if p.role != Following || !a.Trusted() || !c.known || a.received < c.asked.peer || min(a.sent, a.durable) < c.asked.own && a.Stored < c.asked.own {
+		return
+	}
+	if c.owedSince == 0 {
+		c.owedSince = p.now
+	}
+	a.askForLead(c.owedSince)
+}
+
+// Outcome is what Confirm says.
+type Outcome uint8
+
+// The outcomes.
+const (
+	Wait   Outcome = iota
+	Answer         // the client may be told
+	Again          // what the work saw may never be shown: admit the call again
+)
+
+// Confirm is for a call whose step is durable. With Wait it says when to ask again, unless the peer is heard of the account before.
+func (s *Side) Confirm(c *Call, now Moment) (Outcome, Moment) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.look(now); c.synced == 0 {
+		c.synced = now
+	}
+	glance, t := now+s.Glance(), s.link.seats[c.name]
+	leased := c.way == agreed || c.way == ahead
+	if leased && (!s.on(c.link) || c.seat != nil && t != c.seat) {
+		return Again, 0
+	}
+	if c.round != 0 {
+		switch overdue := s.overdue(t, never); {
+		case t.term != c.term:
+			return Again, 0
+		case t.acked >= c.round:
+			c.round = 0
+		case now >= overdue:
+			c.impatient = true
+			return Again, 0
+		default:
+			return Wait, min(overdue, glance)
+		}
+	}
+	// A view that goes ahead has done its waiting. A delivery, or a change that is agreed, waits for the peer's disk.
+	if overdue := s.overdue(t, c.synced); c.onBoth && !c.Marked() && s.on(c.link) && t != nil && t.fresh < c.own && now < overdue {
+		return Wait, min(overdue, glance)
+	}
+	// The lease is checked last: this process may have been paused at any point before.
+	if !s.warned(c, now) || leased && now >= s.held {
+		return Wait, glance
+	}
+	if c.Need == ToLook {
+		c.changed = 0
+	}
+	return Answer, 0
+}
+
+// warned reports whether the peer can't show the account without our log up to the call's position.
+// It has stored that, or has notice of it, or its lease has run out. No later lease can overtake the notice.
+func (s *Side) warned(c *Call, now Moment) bool {
+	if c.own == 0 {
+		return true
+	}
+	if c.lapses == 0 {
+		c.lapses = max(s.given, 1)
+	}
+	if s.contact == linked {
+		t := s.seat(c.name)
+		if max(t.facts, t.receipts) >= c.own {
+			return true
+		}
+		if t.warned < c.own {
+			t.warned = c.own
+			s.link.send(&Signal{Kind: Notice, Account: c.name, Position: c.own})
+		}
+	}
+	return now >= min(c.lapses, s.given)
+}
+
+// Decides reports whether a call that was admitted ToDecide may do so itself. If not, it must Ask the leader.
+func (a *Account) Decides() bool { return a.Stance != merge.Following }
+
+// Ask sends the leader a conditional STORE, and returns its number.
+func (a *Account) Ask(r Request) uint64 {
+	a.requests++
+	if r.ID = a.requests; a.results == nil {
+		a.results = map[uint64]*Result{}
+	}
+	a.results[r.ID] = nil
+	a.next.Requests, a.due = append(a.next.Requests, r), true
+	return r.ID
+}
+
+// Answered reports whether Result would be done.
+func (a *Account) Answered(id uint64) bool {
+	r, asked := a.results[id]
+	return r != nil || !asked
+}
+
+// Result returns the leader's decision, and is done once there is one. If the term has ended there is none, and the call starts again.
+func (a *Account) Result(c *Call, id uint64) (r *Result, done bool) {
+	if !a.Answered(id) {
+		a.askForLead(c.began)
+		return nil, false
+	}
+	if r = a.results[id]; r != nil {
+		c.asked.peer = max(c.asked.peer, r.Position)
+	}
+	a.Drop(id)
+	return r, true
+}
+
+// Drop forgets a request.
+func (a *Account) Drop(id uint64) { delete(a.results, id) }

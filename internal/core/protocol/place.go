@@ -1,0 +1,161 @@
+package protocol
+
+import (
+	"time"
+
+	"twinbox.dev/twinbox/internal/core/merge"
+)
+
+// sitting is one account's time on one link. It ends with the link, or when the account is set aside. The zero value is no link.
+type sitting struct{ link, attempt uint64 }
+
+// Place is what the Side knows of an account as a step begins. Signals may change that at any moment,
+// so whatever rests on it is checked again under the Side's lock: by the calls below, and by Confirm.
+type Place struct {
+	sitting
+	now  Moment
+	seat *seat // nil until the account is spoken of
+
+	alone, aside, leased, peerThrough bool
+
+	role      Role
+	term      uint64
+	noticed   uint64
+	called    Moment
+	overdue   Moment // when the peer will be too far behind to wait for, as things stand
+	patience  time.Duration
+	roundTrip time.Duration
+}
+
+// Link returns the id of the link on which the step's messages go, or 0.
+func (p *Place) Link() uint64 { return p.link }
+
+// Place is the first thing that a step asks.
+func (s *Side) Place(name string, now Moment) Place {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.look(now)
+	p := Place{now: now, alone: s.isAlone(name)}
+	if s.contact != linked {
+		return p
+	}
+	p.link, p.leased, p.peerThrough, p.patience, p.roundTrip = s.link.id, now < s.held, s.link.peerThrough, s.patience(), s.roundTrip
+	if t := s.link.seats[name]; t != nil {
+		p.seat, p.attempt, p.aside, p.called, p.overdue = t, t.attempt, now < t.retry, t.called, s.overdue(t, never)
+		p.read(t)
+	}
+	return p
+}
+
+func (p *Place) read(t *seat) { p.role, p.term, p.noticed = t.role, t.term, t.noticed }
+
+// overdue returns when the oldest of the peer's debts will have run out our patience:
+// those on the link, the account's verdict even if it is a backlog's, and one more that arose at since.
+func (s *Side) overdue(t *seat, since Moment) Moment {
+	if since = min(since, s.link.debts.oldest()); t != nil && t.verdict.since != 0 {
+		since = min(since, t.verdict.since)
+	}
+	return min(since, never-s.patience()) + s.patience()
+}
+
+// atSeat runs do under the Side's lock, unless the sitting has ended since the step began.
+func (a *Account) atSeat(do func(s *Side, t *seat)) {
+	s := a.side
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.on(a.place.link) {
+		return
+	}
+	if t := s.seat(a.name); t.attempt == a.place.attempt {
+		a.place.seat = t
+		do(s, t)
+	}
+}
+
+// bid opens the election, or answers the peer's bid.
+func (a *Account) bid() {
+	a.atSeat(func(s *Side, t *seat) {
+		a.ours = &Bid{Old: !a.sound(), Alone: s.isAlone(a.name) && !a.Refilling, Mark: a.Mark, Absorbed: a.Absorbed, From: a.Stored, Position: a.durable}
+		a.spoken = true
+	})
+	if !a.spoken {
+		return
+	}
+	if a.emit(Message{Bid: a.ours}); a.Health() == merge.Stale {
+		a.emitViews(Message{Report: a.Report()}) // while we still have it; see Suspect
+	}
+}
+
+// rank is from lowest to highest: an old or empty disk; no live mark; a live mark; alone, whether or not it has shown anything.
+func (b *Bid) rank(other *Bid) int {
+	switch {
+	case b.Old:
+		return 0
+	case b.Alone:
+		return 3
+	case b.Mark > other.Absorbed:
+		return 2
+	}
+	return 1
+}
+
+// elect gives the lead to the higher rank, and to home in a tie.
+func (a *Account) elect(theirs *Bid) {
+	role := Following
+	if lead := a.ours.rank(theirs) - theirs.rank(a.ours); lead > 0 || lead == 0 && a.Home {
+		role = Leading
+	}
+	a.atSeat(func(s *Side, t *seat) {
+		t.role, t.noticed = role, max(t.noticed, theirs.Position)
+		t.mark, t.absorbed = a.Mark, max(t.absorbed, min(a.Confirmed, theirs.Absorbed))
+		s.yield(t) // the request may have overtaken the bid
+		a.place.read(t)
+	})
+	a.ours, a.received, a.contested = nil, theirs.From, theirs.Alone || theirs.Mark > a.Absorbed
+}
+
+// claim raises the mark for a view that the peer has not stored, if that is still ours to do.
+// Once is enough, until the view is sent or the link or process is new.
+func (a *Account) claim(asLeader bool) (ok bool) {
+	if asLeader && a.OwesResupply() { // and so has all that the lost disk's successor can hand over
+		a.Overtake()
+	}
+	mark := a.Mark
+	if a.exported {
+		mark++
+	}
+	s := a.side
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	t := s.link.seats[a.name]
+	if asLeader {
+		ok = t != nil && t == a.place.seat && t.role == Leading && t.term == a.place.term
+	} else {
+		ok = s.isAlone(a.name)
+	}
+	if ok && t != nil {
+		t.mark = mark
+	}
+	if ok {
+		a.Mark, a.exported = mark, false
+	}
+	return ok
+}
+
+// joinUp ends the account's being alone.
+func (a *Account) joinUp() {
+	if a.place.alone {
+		a.atSeat(func(s *Side, _ *seat) { s.joinUp(a.name) })
+		a.place.alone = false
+	}
+}
+
+// askForLead does so once the leader has owed us a verdict for too long, counting from since at the earliest.
+func (a *Account) askForLead(since Moment) {
+	a.atSeat(func(s *Side, t *seat) {
+		if t.role == Following && !t.takes && t.turn != 0 && a.place.now >= max(t.turn, since)+s.patience() {
+			t.takes = true
+			s.link.send(&Signal{Kind: Take, Account: a.name, Attempt: t.attempt, Term: t.term, Position: a.Absorbed})
+		}
+	})
+}

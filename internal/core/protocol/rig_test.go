@@ -1,0 +1,107 @@
+package protocol
+
+import (
+	"sync"
+	"time"
+
+	"twinbox.dev/twinbox/internal/core/codec"
+	"twinbox.dev/twinbox/internal/core/ledger/memkv"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
+)
+
+var timing = Timing{Lease: 2 * time.Second, Wait: 250 * time.Millisecond}
+
+// server is one side with one account, whose disk takes no time. Package sim has the full-size rig.
+type server struct {
+	*Side
+	account *Account
+	self    merge.Self
+	now     Moment
+	disk    Condition
+	id      uint64
+	signals []*Signal // that it has sent, and that have yet to arrive
+}
+
+func newServer(side int) *server {
+	s := &server{now: time.Second, disk: Condition{Trusted: true},
+		self: merge.Self{Side: mailbox.Side(side), Epoch: uint64(side + 1), Base: 1000, Now: time.Unix(1000, 0), Births: merge.Births{Rebuilt: true}}}
+	s.Side = NewSide(timing, new(sync.Mutex), s.now)
+	s.account = Open("u", new(memkv.KV), s.self.Base, s.Side)
+	return s
+}
+
+// step returns what it sends, encoded.
+func (s *server) step(do func()) (sent [][]byte) {
+	a := s.account
+	a.Begin(s.Place("u", s.now), Setting{Self: s.self, Trusted: true, Synced: 1})
+	do()
+	out, _ := a.End()
+	a.Flush()
+	a.Committed(1)
+	for _, m := range out {
+		s.Sent(s.id, s.now, m)
+		sent = append(sent, codec.Append(nil, m))
+	}
+	return sent
+}
+
+func (s *server) receive(m *Message) (sent [][]byte) {
+	for _, m := range s.Heard(s.id, m) {
+		sent = append(sent, s.step(func() { s.account.Receive(s.id, m) })...)
+	}
+	return sent
+}
+
+// alone ends the link, waits out the silence, and runs a client's call.
+func (s *server) alone(call func()) {
+	s.Broken(s.id, s.now)
+	for !s.Standing(s.now).Alone || s.together != nil {
+		s.now += timing.Interval()
+	}
+	s.step(func() { s.account.Admit(&Call{Command: new(Command)}, call) })
+}
+
+// connect makes a new link.
+func connect(pair [2]*server) {
+	for _, s := range pair {
+		s.Broken(s.id, s.now)
+		s.signals = nil
+		s.id = s.Connect(s.now, func(g *Signal) { s.signals = append(s.signals, g) })
+		s.Met(s.id, s.now, false)
+	}
+	signal(pair, 0, 1)
+}
+
+// signal delivers the signals of the sides that are listed, and those that they give rise to. It loses the others'.
+func signal(pair [2]*server, from ...int) {
+	for more := true; more; {
+		more = false
+		for _, side := range from {
+			s, peer := pair[side], pair[1-side]
+			for ; len(s.signals) > 0; s.signals, more = s.signals[1:], true {
+				_, _ = peer.Hear(peer.id, peer.now, s.signals[0])
+			}
+		}
+	}
+	pair[0].signals, pair[1].signals = nil, nil
+}
+
+// exchange lets the two talk on a new link, for at most so many messages, and calls heard with each.
+func exchange(pair [2]*server, limit int, heard func(side int, data []byte)) {
+	connect(pair)
+	var queue [2][][]byte
+	for side, s := range pair {
+		queue[1-side] = s.step(func() { s.account.Want(true) })
+	}
+	for side := 0; limit > 0 && len(queue[0])+len(queue[1]) > 0; side = 1 - side {
+		if len(queue[side]) == 0 {
+			continue
+		}
+		var m Message
+		heard(side, queue[side][0])
+		_ = codec.Decode(queue[side][0], &m)
+		queue[side], limit = queue[side][1:], limit-1
+		queue[1-side] = append(queue[1-side], pair[side].receive(&m)...)
+	}
+}

@@ -1,0 +1,257 @@
+package protocol
+
+import (
+	"maps"
+	"slices"
+
+	"twinbox.dev/twinbox/internal/core/merge"
+)
+
+// Role is what a side does for an account on a link.
+//
+//	Unelected -> Leading or Following  both bids are known
+//	Leading   -> Following             the follower has asked, and our mark is not live
+//	Following -> Leading               the leader has yielded
+//	any       -> Unelected             the link ends, or the account is set aside
+type Role uint8
+
+// The roles.
+const (
+	Unelected Role = iota
+	Leading        // it issues the numbers
+	Following      // it shows only verdicts that it has stored
+)
+
+// seat is an account's place in the link's table. It is kept apart from the account for two reasons: an account that is dropped
+// from memory must not forget it, and notices and hand-overs must not wait for an account's lock. The Side's lock guards it.
+type seat struct {
+	name    string
+	attempt uint64
+	retry   Moment // if it is set aside, until when
+
+	heard uint64              // the Number up to which the peer's messages have come
+	early map[uint64]*Message // those that have overtaken one
+
+	role Role
+	term uint64
+	// Our mark, and how much of it the peer has absorbed. A leader yields only if that is all of it.
+	mark, absorbed uint64
+	takes          bool // the follower has asked for the lead: we have, or the peer has
+
+	noticed          uint64 // of the peer's log: what it may have answered its clients for
+	warned, receipts uint64 // of our log: what our notices have named, and what the peer has noted
+
+	facts, fresh uint64 // see Holding; as the peer last said
+	owed         []debt // for our changes, in order
+	verdict      debt   // the one that has left and is not acknowledged; position is its round
+	acked        uint64 // the last round that was, in this term
+	// turn is since when the leader has had all that it needs from us for a verdict: our report, and our last acknowledgement.
+	turn Moment
+
+	called Moment // when a client first waited for the account
+
+	kept kept // under the account's lock, and not the Side's
+}
+
+// debt is something that we have sent, and the peer has yet to confirm.
+type debt struct {
+	position uint64
+	since    Moment
+	counted  bool // among the link's debts
+}
+
+// seat returns an account's seat on the link.
+func (s *Side) seat(name string) *seat {
+	t := s.link.seats[name]
+	if t == nil {
+		t = &seat{name: name}
+		s.link.seats[name] = t
+	}
+	return t
+}
+
+// holds reports whether a seat is still the account's.
+func (s *Side) holds(t *seat) bool { return t != nil && s.link.seats[t.name] == t }
+
+// hearOfAccount reports whether the account's role has changed.
+func (s *Side) hearOfAccount(now Moment, g *Signal) bool {
+	t := s.seat(g.Account)
+	switch {
+	case g.Kind == Notice: // it outlives terms and attempts
+		t.noticed = max(t.noticed, g.Position)
+		s.link.send(&Signal{Kind: Receipt, Account: t.name, Position: g.Position})
+	case g.Kind == Receipt:
+		t.receipts = max(t.receipts, g.Position)
+	case g.Attempt < t.attempt:
+	case g.Kind == Aside:
+		s.setAside(t, g.Attempt+1).retry = now + s.asideTime()
+		return true
+	case g.Attempt > t.attempt: // its bid is on its way, so it has no role to give or take
+	case g.Kind == Take && g.Term == t.term:
+		t.takes, t.absorbed = true, max(t.absorbed, g.Position)
+		return s.yield(t)
+	case g.Kind == Yield && g.Term > t.term:
+		s.newTerm(t, Leading)
+		return true
+	}
+	return false
+}
+
+// yield gives up the lead, if the follower has asked and may have it. With our mark live, both sides' numbers
+// would have been shown. So the request stands until the follower has stored the verdict that has ours.
+func (s *Side) yield(t *seat) bool {
+	if t.role != Leading || !t.takes || t.mark > t.absorbed {
+		return false
+	}
+	s.newTerm(t, Following)
+	s.joinUp(t.name)
+	s.link.send(&Signal{Kind: Yield, Account: t.name, Attempt: t.attempt, Term: t.term})
+	return true
+}
+
+func (s *Side) newTerm(t *seat, role Role) {
+	s.settle(&t.verdict)
+	t.role, t.term, t.takes, t.acked, t.turn = role, t.term+1, false, 0, 0
+}
+
+// joinUp ends an account's being alone.
+func (s *Side) joinUp(name string) {
+	if !s.alone {
+		return
+	}
+	if s.together == nil {
+		s.together = map[string]struct{}{}
+	}
+	s.together[name] = struct{}{}
+}
+
+func (s *Side) isAlone(name string) bool {
+	_, together := s.together[name]
+	return s.alone && !together
+}
+
+// Sent notes that a message is leaving now. Debts date from here, so that our own disk's time is not held against the peer.
+func (s *Side) Sent(id uint64, now Moment, m *Message) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	t := s.link.seats[m.Account]
+	if !s.on(id) || t == nil || t.attempt != m.Attempt {
+		return
+	}
+	if m.live && m.Through > t.fresh {
+		t.owed = append(t.owed, s.owe(m.Through, now, true))
+	}
+	switch {
+	case m.Term != t.term || m.More:
+	case m.Verdict != nil:
+		s.settle(&t.verdict)
+		t.verdict = s.owe(m.Round, now, m.live)
+	case m.Ack != 0, m.Report != nil && m.Health != merge.Stale:
+		t.turn = now
+	}
+}
+
+func (s *Side) owe(position uint64, now Moment, counted bool) debt {
+	if counted {
+		now = s.link.debts.add(now, s.Wait/32)
+	}
+	return debt{position, now, counted}
+}
+
+func (s *Side) settle(d *debt) {
+	if d.counted {
+		s.link.debts.settle(d.since)
+	}
+	*d = debt{}
+}
+
+// Heard takes a message off the link, and returns those that are now in order, for their account to Receive.
+// What they confirm counts at once: the account's step may be a while in coming, and that is not the peer's delay.
+func (s *Side) Heard(id uint64, m *Message) (due []*Message) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.on(id) {
+		return nil
+	}
+	t := s.seat(m.Account)
+	if m.Attempt > t.attempt { // the peer has set it aside and tried again, ahead of its signal
+		t = s.setAside(t, m.Attempt)
+	}
+	switch {
+	case m.Attempt < t.attempt || m.Number <= t.heard:
+		return nil
+	case m.Number > t.heard+1:
+		if t.early == nil {
+			t.early = map[uint64]*Message{}
+		}
+		t.early[m.Number] = m
+		return nil
+	}
+	for t.retry = 0; m != nil; m = t.early[t.heard+1] {
+		t.heard++
+		delete(t.early, t.heard)
+		s.hear(t, m)
+		due = append(due, m)
+	}
+	if len(t.early) == 0 {
+		t.early = nil
+	}
+	return due
+}
+
+func (s *Side) hear(t *seat, m *Message) {
+	if m.Term > t.term { // the yield is still on its way
+		s.newTerm(t, Leading)
+	}
+	if h := m.Holding; h != nil {
+		t.facts, t.fresh = max(t.facts, h.Facts), max(t.fresh, h.Fresh)
+		for ; len(t.owed) > 0 && t.owed[0].position <= t.fresh; t.owed = t.owed[1:] {
+			s.settle(&t.owed[0])
+		}
+		if len(t.owed) == 0 {
+			t.owed = nil
+		}
+	}
+	switch {
+	case m.Term != t.term:
+	case m.Ack != 0:
+		s.settle(&t.verdict)
+		t.acked, t.absorbed = m.Ack, max(t.absorbed, m.Absorbed)
+		s.yield(t)
+	case m.Verdict != nil:
+		t.turn = 0
+	}
+}
+
+// An account that a side can't deal with is set aside, on both sides. It is as if its own link had ended: it loses its role and
+// what was under way, and owes nothing, so that it costs the other accounts nothing. Its next bid renews its notices. It is tried again after a while.
+
+// SetAside gives up on an account for now.
+func (s *Side) SetAside(name string, now Moment) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.contact != linked {
+		return
+	}
+	if t := s.seat(name); now >= t.retry {
+		s.link.send(&Signal{Kind: Aside, Account: name, Attempt: t.attempt})
+		s.setAside(t, t.attempt+1).retry = now + s.asideTime()
+	}
+}
+
+func (s *Side) setAside(old *seat, attempt uint64) *seat {
+	for i := range old.owed {
+		s.settle(&old.owed[i])
+	}
+	s.settle(&old.verdict)
+	t := &seat{name: old.name, attempt: attempt, warned: old.warned, receipts: old.receipts}
+	s.link.seats[t.name], s.link.aside[t.name] = t, t
+	return t
+}
+
+// Aside returns the accounts that have been set aside and have not joined since, in order. Wanting one tries it again, if that is due.
+func (s *Side) Aside() []string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Sorted(maps.Keys(s.link.aside))
+}

@@ -1,0 +1,261 @@
+package protocol
+
+import (
+	"errors"
+	"time"
+)
+
+// Why a side ends a link by itself.
+var (
+	ErrSilence = errors.New("the peer has not answered a heartbeat for a whole lease")
+	ErrHung    = errors.New("this side's disk has hung")
+	ErrGoodbye = errors.New("the peer said goodbye")
+)
+
+// Locker is a sync.Locker. The simulator has one thread, and needs none.
+type Locker interface {
+	Lock()
+	Unlock()
+}
+
+// contact is how far a link has got.
+//
+//	apart    -> greeting  Connect: hellos are crossing, and then heartbeats, but no lease is given
+//	greeting -> linked    both sides have stored the outcome of the meeting
+//	either   -> apart     a broken connection, a goodbye, a silence or a hung disk; nothing else
+type contact uint8
+
+const (
+	apart contact = iota
+	greeting
+	linked
+)
+
+// Side is what a server knows of its peer without reading a disk. It is safe for concurrent use, and never waits.
+type Side struct {
+	mu Locker
+	lease
+	contact contact
+	link    link
+
+	// alone is set by a silence or a goodbye. It lasts until both sides are through their queues,
+	// even across links, but for the accounts that are together with the peer again.
+	alone    bool
+	together map[string]struct{}
+}
+
+// link is what a side forgets when the link ends.
+type link struct {
+	id   uint64
+	send func(*Signal)
+	met  Moment // when we had stored the outcome of the meeting
+	beat Moment // when the next heartbeat is due
+
+	ready, peerReady     bool
+	through, peerThrough bool
+	seats                map[string]*seat
+	aside                map[string]*seat
+	debts                debts
+}
+
+// NewSide is for a process that has just started.
+func NewSide(t Timing, mu Locker, now Moment) *Side { return &Side{mu: mu, lease: newLease(t, now)} }
+
+// NextLink returns from when there may be a new link.
+func (s *Side) NextLink() Moment {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.next
+}
+
+// Connect begins a link, once our hello has left, and returns its id. send must not block, and must keep the signals in order.
+func (s *Side) Connect(now Moment, send func(*Signal)) uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.look(now)
+	s.contact, s.link = greeting, link{id: s.link.id + 1, send: send, seats: map[string]*seat{}, aside: map[string]*seat{}}
+	s.connect(now)
+	s.heartbeat(now)
+	return s.link.id
+}
+
+func (s *Side) on(id uint64) bool { return s.contact != apart && s.link.id == id }
+
+// Met says that the outcome of the meeting is durable. If that found our disk old, whatever we showed alone counts for nothing.
+func (s *Side) Met(id uint64, now Moment, old bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if old {
+		s.alone, s.together = false, nil
+	}
+	if s.on(id) {
+		s.link.ready, s.link.met = true, now
+		s.open()
+		s.heartbeat(now)
+	}
+}
+
+func (s *Side) open() {
+	if s.link.ready && s.link.peerReady {
+		s.contact = linked
+	}
+}
+
+// Through says that every account that was in our queue when the link came up has joined, or is set aside.
+func (s *Side) Through(id uint64, now Moment) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.on(id) {
+		s.link.through = true
+		s.reunite()
+		s.heartbeat(now)
+	}
+}
+
+func (s *Side) reunite() {
+	if !s.link.through || !s.link.peerThrough {
+		return
+	}
+	if s.alone, s.together = false, nil; s.rested <= s.link.met+s.Lease {
+		s.silent, s.rested = max(s.silent, s.rested), 0 // this is the link that we were waiting for
+	}
+}
+
+func (s *Side) heartbeat(now Moment) {
+	s.link.send(&Signal{Kind: Heartbeat, Asked: now, Ready: s.link.ready, Through: s.link.through})
+	if s.link.beat = now + s.Interval(); !s.mature {
+		s.link.beat = now + s.youth()/8 // so that an answer finds it mature well before its leases run out
+	}
+}
+
+// Condition is how this side's disk is.
+type Condition struct {
+	Stalled time.Duration // how long the write that is under way has taken
+	Trusted bool          // Disk.MayServe
+}
+
+// Tick lets time pass, and returns when to call it again at the latest. If it has ended the link, with a goodbye, it says why.
+func (s *Side) Tick(now Moment, disk Condition) (again Moment, ended error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	hung := disk.Stalled >= s.Lease
+	if hung || !disk.Trusted {
+		s.back(now)
+	}
+	if hung {
+		s.next = max(s.next, now+2*s.Interval())
+	}
+	switch s.look(now); {
+	case s.contact == apart:
+		return now + s.Interval(), nil
+	case hung:
+		ended = ErrHung
+	case now >= s.lapses(s.alone):
+		ended = ErrSilence
+	default:
+		if now >= s.link.beat {
+			s.heartbeat(now)
+		}
+		return min(s.link.beat, s.lapses(s.alone)), nil
+	}
+	s.leave(now)
+	return now + s.Interval(), ended
+}
+
+// look reads the clock, and is the one place where a side becomes alone.
+func (s *Side) look(now Moment) {
+	if s.wake(now); s.contact == apart && now >= s.free() {
+		s.alone, s.together = true, nil
+	}
+}
+
+// Leave ends a link and hands the lease back, so that the peer's clients need not wait for it to run out.
+func (s *Side) Leave(id uint64, now Moment) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.on(id) {
+		s.leave(now)
+	}
+}
+
+func (s *Side) leave(now Moment) {
+	s.link.send(&Signal{Kind: Goodbye})
+	s.end(now)
+}
+
+// Broken says that a link's connections are gone.
+func (s *Side) Broken(id uint64, now Moment) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.on(id) {
+		s.end(now)
+	}
+}
+
+func (s *Side) end(now Moment) {
+	s.wake(now)
+	s.disconnect(now)
+	s.contact, s.link = apart, link{id: s.link.id}
+}
+
+// Hear takes a signal. It reports whether the signal's account now needs a step, and returns ErrGoodbye if the link has ended.
+func (s *Side) Hear(id uint64, now Moment, g *Signal) (step bool, ended error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.on(id) {
+		return false, nil
+	}
+	if s.wake(now); s.contact == greeting || g.Kind == Goodbye {
+		s.given = min(s.given, now) // the peer's lease has ended with its last link
+	}
+	switch g.Kind {
+	case Heartbeat:
+		s.answer(now, g)
+	case Grant:
+		s.granted(now, g.Asked, g.Lease)
+	case Goodbye:
+		s.end(now)
+		s.silent, s.next = min(s.silent, now), 0 // it has left no lease that could stand in our way
+		return false, ErrGoodbye
+	default:
+		return s.contact == linked && s.hearOfAccount(now, g), nil
+	}
+	return false, nil
+}
+
+func (s *Side) answer(now Moment, beat *Signal) {
+	was := s.contact
+	s.link.peerReady, s.link.peerThrough = beat.Ready, beat.Through
+	s.open()
+	s.reunite()
+	grant := Signal{Kind: Grant, Asked: beat.Asked}
+	if s.contact == linked {
+		grant.Lease = s.grant(now)
+	}
+	if s.link.send(&grant); s.contact != was {
+		s.heartbeat(now) // our earlier ones got no lease
+	}
+}
+
+// Standing is how a side stands with its peer.
+type Standing struct {
+	Link                 uint64 // its id, or 0 unless the sides are linked
+	Through, PeerThrough bool
+	Alone                bool
+	// Behind is the age of the peer's oldest debt. Clients wait for the peer until that is Patience.
+	Behind, Patience, RoundTrip time.Duration
+}
+
+// Current reports whether every mailbox is right on both sides, whatever bodies are still to cross.
+func (s Standing) Current() bool { return s.Through && s.PeerThrough }
+
+// Standing is for status, and for the driver to learn what a signal has changed.
+func (s *Side) Standing(now Moment) Standing {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.look(now); s.contact != linked {
+		return Standing{Alone: s.alone}
+	}
+	l := &s.link
+	return Standing{l.id, l.through, l.peerThrough, s.alone, max(0, now-l.debts.oldest()), s.patience(), s.roundTrip}
+}

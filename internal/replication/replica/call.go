@@ -1,0 +1,190 @@
+package replica
+
+import (
+	"context"
+	"time"
+
+	"twinbox.dev/twinbox/internal/core/protocol"
+	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/storage/store"
+)
+
+// hopeless is how many leases a client waits for an account that only the peer's return can make servable.
+const hopeless = 7.5
+
+// call is one call of a client's. Package protocol decides when it may go on; this only waits.
+type call struct {
+	*account
+	ctx     context.Context
+	command *protocol.Command
+	// committed says that the call has changed something, so it must not fail if it can help it.
+	committed bool
+	ungated   bool // it is the operator's
+}
+
+// call starts a call that is part of a command or, if that is nil, a command of its own.
+func (a *account) call(ctx context.Context, of *protocol.Command) *call {
+	if of == nil {
+		of = new(protocol.Command)
+	}
+	return &call{account: a, ctx: ctx, command: of}
+}
+
+// step is account.step for a client. Clients queue among themselves first, so however many there
+// are, a delivery or the peer's message waits behind only one of them for the account's lock.
+func (c *call) step(work func(*state)) (store.Ticket, error) {
+	c.clients.Lock()
+	began := time.Now()
+	defer func() {
+		c.clients.Unlock()
+		backend.Worked(c.ctx, time.Since(began))
+	}()
+	return c.account.step(work)
+}
+
+func nothing() error { return nil }
+
+// read runs look on views that may be shown. It may run it more than once.
+func (c *call) read(look func() error) error {
+	_, err := c.pass(protocol.ToLook, look)
+	return err
+}
+
+// change runs change until it succeeds or its refusal may be shown. A read must follow a success.
+func (c *call) change(need protocol.Need, change func() error) (*protocol.Call, error) {
+	if err := c.r.store.Admit(); err != nil && !c.committed {
+		return nil, err
+	}
+	return c.pass(need, change)
+}
+
+// pass admits work and confirms it, until that succeeds.
+func (c *call) pass(need protocol.Need, work func() error) (*protocol.Call, error) {
+	for p := (&protocol.Call{Command: c.command, Need: need}); ; {
+		var result error
+		ticket, err := c.admit(p, func() { result = work() })
+		if err != nil {
+			return nil, err
+		}
+		if result == nil && (need == protocol.ToChange || need == protocol.ToDecide) {
+			c.committed = true
+			return p, nil
+		}
+		durable := c.r.store.WaitUnlessFull
+		if c.committed {
+			durable = c.r.store.Wait
+		}
+		if err := durable(ticket); err != nil {
+			return nil, err
+		}
+		if answer, err := c.confirm(c.ctx, p); err != nil {
+			return nil, err
+		} else if answer {
+			return p, result
+		}
+	}
+}
+
+// admit waits until the call may go on, and runs work in a step.
+func (c *call) admit(p *protocol.Call, work func()) (store.Ticket, error) {
+	for began := time.Now(); ; {
+		var admitted, barred, stranded bool
+		var ready *signal
+		var seen *state
+		ticket, err := c.step(func(s *state) {
+			if barred = !c.committed && !c.ungated && !c.r.Owns(c.name); barred {
+				return
+			}
+			if admitted = c.Admit(p, work); !admitted {
+				seen, stranded = s, s.link == nil || c.Aside()
+				ready = c.when(func() bool { return c.Admits(p) })
+			}
+		})
+		switch {
+		case err != nil || admitted:
+			return ticket, err
+		case barred:
+			err = c.r.opts.Gate.Await(c.ctx, c.name)
+		default:
+			if err = c.await(c.ctx, seen, ready); err == nil && stranded && time.Since(began) > time.Duration(hopeless*float64(c.r.timing.Lease)) {
+				err = backend.ErrUnavailable
+			}
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
+}
+
+// await waits for a signal, a change of state or a glance's time.
+func (a *account) await(ctx context.Context, s *state, w *signal) error {
+	err := a.r.pause(ctx, s, w.fired, a.r.timing.Glance())
+	select {
+	case <-w.fired:
+	default:
+		a.cancel(w)
+	}
+	return err
+}
+
+// confirm waits until the client may be answered. It reports false if the call has to be admitted again.
+func (a *account) confirm(ctx context.Context, p *protocol.Call) (bool, error) {
+	var news <-chan struct{} // most calls never wait, so the first look asks for none
+	for {
+		s, now := a.r.state.Load(), a.r.now()
+		outcome, again := a.r.side.Confirm(p, now)
+		if outcome != protocol.Wait {
+			return outcome == protocol.Answer, nil
+		}
+		if news != nil {
+			if err := a.r.pause(ctx, s, news, again-now); err != nil {
+				return false, err
+			}
+		}
+		news = a.queue.awaitNews()
+	}
+}
+
+func (r *Replica) pause(ctx context.Context, s *state, event <-chan struct{}, most time.Duration) error {
+	if s.closed {
+		return store.ErrClosed
+	}
+	timer := time.NewTimer(most)
+	defer timer.Stop()
+	select {
+	case <-event:
+	case <-s.replaced:
+	case <-timer.C: // and not ctx.Done(), whose lock all deliveries would fight over
+	}
+	if err := r.store.Err(); err != nil {
+		return err
+	}
+	return ctx.Err()
+}
+
+// whileLinked runs done in step after step until it reports true. It is for the operator's work, which needs the peer.
+func (a *account) whileLinked(ctx context.Context, done func() bool) error {
+	l := a.r.state.Load().link
+	for {
+		var seen *state
+		var next *signal
+		var finished bool
+		if _, err := a.step(func(s *state) {
+			if seen = s; s.link == nil || s.link != l {
+				return
+			}
+			if finished = done(); !finished {
+				steps := a.steps
+				next = a.when(func() bool { return a.steps > steps && a.eventful })
+			}
+		}); err != nil || finished {
+			return err
+		}
+		if next == nil {
+			return ErrApart
+		}
+		if err := a.await(ctx, seen, next); err != nil {
+			return err
+		}
+	}
+}
