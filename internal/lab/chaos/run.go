@@ -74,7 +74,7 @@ func (l *Lab) torment(ctx context.Context, plan Plan) error {
 			}
 			err := scripts()[plan.Faults[i]](s)
 			if err == nil && (r.IntN(3) > 0 || plan.Outage > 0) { // otherwise the next fault may hit the recovery
-				err = l.AwaitLink(ctx)
+				err = s.awaitBoth()
 			}
 			if err != nil {
 				return fmt.Errorf("%s of %s: %w", plan.Faults[i], s.side, err)
@@ -95,6 +95,7 @@ func (c *Clients) Drive(ctx context.Context, plan Plan) error {
 	// Nobody tells us when a fault ends, so keep gathering proof of the link.
 	for sleep.For(running, history.Calm) {
 		_ = c.eachAccount(func(account string) error { return c.probeLink(running, account) }) // the record has the error
+		_ = c.AwaitSafe(running)                                                               // a fault may be in force
 	}
 	caches := load.Stop()
 	if ctx.Err() != nil {

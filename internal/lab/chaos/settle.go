@@ -48,7 +48,7 @@ func (c *Clients) Prepare(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.AwaitLink(ctx)
+	return errors.Join(c.AwaitLink(ctx), c.AwaitSafe(ctx))
 }
 
 // AwaitLink waits until the record proves that every account's sides are linked. No fault may be in force.
@@ -58,11 +58,16 @@ func (c *Clients) AwaitLink(ctx context.Context) error {
 
 // AwaitSafe waits until status says that all mail so far is on both disks. A link doesn't prove that: bodies follow their facts.
 func (c *Clients) AwaitSafe(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, history.ConvergeLimit)
+	defer cancel()
+	return c.AwaitBacklog(ctx)
+}
+
+// AwaitBacklog is AwaitSafe for a backlog that may take the link more than the promised minute.
+func (c *Clients) AwaitBacklog(ctx context.Context) error {
 	if c.Admin == "" {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, history.ConvergeLimit)
-	defer cancel()
 	start := c.record.Now()
 	err := watch.AwaitSafe(ctx, c.Admin)
 	if err == nil {

@@ -17,6 +17,7 @@ func (s *Session) Append(folder string, m Message, flags ...string) error {
 	return s.request(event, func(e *history.Event) error {
 		result, err := s.timed(func() (client.Result, error) { return s.conn.Append(folder, strings.Join(flags, " "), m.Bytes) })
 		e.Placed = placed(result, "APPENDUID")
+		e.Unnumbered = err == nil && e.Placed.UID == 0
 		return err
 	})
 }
@@ -90,7 +91,10 @@ func (s *Session) transfer(op history.Op, entry history.Entry, to string) error 
 	event.To = to
 	return s.request(event, func(e *history.Event) error {
 		result, err := s.do("UID %s %d %s", strings.ToUpper(string(op)), entry.UID, client.Quote(to))
-		if e.Placed = placed(result, "COPYUID"); e.Placed.UID == 0 {
+		e.Placed = placed(result, "COPYUID")
+		// A side that follows may have no UID to give yet. If the original still stands, a COPY can't have missed it.
+		e.Unnumbered = err == nil && e.Placed.UID == 0 && op == history.Copy && s.has(entry)
+		if e.Placed.UID == 0 && !e.Unnumbered {
 			return cmp.Or(err, errUnclear)
 		}
 		return err

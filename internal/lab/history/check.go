@@ -15,6 +15,8 @@ const (
 	ConvergeLimit = 60 * time.Second
 	// Calm is how long after a fault a lease may still lapse because of it.
 	Calm = Lease / 2
+	// PeerWait is how long a side waits for its peer's disk before it goes ahead, at the least.
+	PeerWait = 250 * time.Millisecond
 	// WaitLimit is how long a healthy server may keep a client waiting.
 	WaitLimit = 3 * time.Second
 	// Current is how long after the link is back a side may still show a stale folder, if the account's facts can cross in a second.
@@ -59,7 +61,6 @@ func Check(events []Event, opts Options) *Report {
 	for _, e := range sorted {
 		if e.Op == Inject {
 			widened := *e
-			widened.Fault = cmp.Or(map[Fault]Fault{SlowDisk: BadDisk, NarrowLink: Link}[e.Fault], e.Fault) // L7 and L12
 			widened.Span = Span{e.Start.add(-opts.Skew), e.End.add(opts.Skew)}
 			if e.Fault == BadMetadata {
 				widened.Fault, widened.AsOf = LoseDisk, never // the disk that comes back lacks nothing
@@ -78,6 +79,7 @@ func Check(events []Event, opts Options) *Report {
 		report.blame(Converges, "the record", "it holds no requests")
 	}
 
+	arrears := newArrears(faults, sorted)
 	for _, name := range slices.Sorted(maps.Keys(accounts)) {
 		a := &account{Report: report, name: name, events: accounts[name]}
 		for _, e := range a.events {
@@ -85,7 +87,7 @@ func Check(events []Event, opts Options) *Report {
 				a.looks = append(a.looks, e)
 			}
 		}
-		a.timeline = newTimeline(faults, a.events)
+		a.timeline = newTimeline(faults, a.events, arrears, opts)
 		a.folders = a.readFolders()
 		a.messages = a.readMessages()
 
@@ -133,16 +135,12 @@ func (a *account) checkService(opts Options) {
 		if e.Op == Deliver && !a.holds(NoBounce, e.Outcome != Bounced) {
 			a.blame(NoBounce, a.about(e.Message), "%v got %q", e, e.Reply)
 		}
-		if !a.healthy(e.Side, e.Span) {
+		if !a.serving(e.Side, e.Span) {
 			continue
 		}
-		a.LongestWait = max(a.LongestWait, e.Wait)
-		limit := WaitLimit
-		if a.onlyPlanned(e.Span) {
-			limit = Calm // waiting out a lease would take longer
-		}
-		if opts.Timing && !a.holds(Prompt, e.Wait <= limit) {
-			a.blame(Prompt, a.about(e.String()), "waited %v, and the limit is %v", e.Wait, limit)
+		a.checkWait(e, opts)
+		if e.Unnumbered && !a.holds(Available, len(a.during(e.Span)) > 0 || slices.ContainsFunc(a.ahead, e.overlaps)) {
+			a.blame(Available, a.about(e.String()), "gave no new UID, though the peer was keeping up")
 		}
 		// A folder that comes and goes may be missing, or end the sessions in it.
 		fleeting := slices.ContainsFunc(e.folders(), func(name string) bool { return !a.folders.fixed(name) })
@@ -152,9 +150,23 @@ func (a *account) checkService(opts Options) {
 		} else if fleeting {
 			served = e.Outcome != Deferred && e.Outcome != Unreached
 		}
-		if e.Outcome != Bounced && !a.holds(Available, served) {
+		if e.Outcome != Bounced && !a.holds(Available, served || a.gaveUpOnSlowBody(e)) {
 			a.blame(Available, a.about(e.String()), "a healthy server left it %s: %s", e.Outcome, e.Reply)
 		}
+	}
+}
+
+func (a *account) checkWait(e *Event, opts Options) {
+	limit := WaitLimit
+	if a.onlyPlanned(e.Span) && !a.sickDuring(e.Span, anySickness) {
+		limit = Calm // waiting out a lease would take longer
+	}
+	if !a.healthy(e.Side, e.Span) || e.Wait > limit && a.mayWaitForSlowLeader(e) {
+		return
+	}
+	a.LongestWait = max(a.LongestWait, e.Wait)
+	if opts.Timing && !a.holds(Prompt, e.Wait <= limit) {
+		a.blame(Prompt, a.about(e.String()), "waited %v, and the limit is %v", e.Wait, limit)
 	}
 }
 

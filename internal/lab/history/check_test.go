@@ -18,7 +18,7 @@ func only(promises ...Promise) []Promise { return promises }
 
 // Each tale that breaks a promise stands beside the nearest one that the documents permit.
 func tales() []tale {
-	return slices.Concat(mailTales(), numberTales(), mergeTales(), moveTales(), serviceTales())
+	return slices.Concat(mailTales(), numberTales(), mergeTales(), moveTales(), serviceTales(), behindTales())
 }
 
 func TestTales(t *testing.T) {

@@ -138,20 +138,21 @@ type Event struct {
 	Wait    time.Duration `json:"wait,omitempty"`  // the longest that one command took
 	Final   bool          `json:"final,omitempty"` // the last Settle, and the Looks after it
 
-	Folder   string   `json:"folder,omitempty"`
-	To       string   `json:"to,omitempty"`
-	Selected string   `json:"selected,omitempty"` // the folder that an APPEND's session had open
-	Validity uint32   `json:"validity,omitempty"`
-	UID      uint32   `json:"uid,omitempty"`
-	Message  string   `json:"message,omitempty"` // names the bytes; retries and copies share it
-	Sum      string   `json:"sum,omitempty"`     // a hash of the bytes, without Added
-	Added    string   `json:"added,omitempty"`   // what the server put in front of them
-	Flag     string   `json:"flag,omitempty"`
-	Set      bool     `json:"set,omitempty"`
-	Flags    []string `json:"flags,omitempty"`
-	Placed   Number   `json:"placed,omitzero"` // from APPENDUID or COPYUID
-	View     *View    `json:"view,omitempty"`
-	Client   Client   `json:"client,omitempty"`
+	Folder     string   `json:"folder,omitempty"`
+	To         string   `json:"to,omitempty"`
+	Selected   string   `json:"selected,omitempty"` // the folder that an APPEND's session had open
+	Validity   uint32   `json:"validity,omitempty"`
+	UID        uint32   `json:"uid,omitempty"`
+	Message    string   `json:"message,omitempty"` // names the bytes; retries and copies share it
+	Sum        string   `json:"sum,omitempty"`     // a hash of the bytes, without Added
+	Added      string   `json:"added,omitempty"`   // what the server put in front of them
+	Flag       string   `json:"flag,omitempty"`
+	Set        bool     `json:"set,omitempty"`
+	Flags      []string `json:"flags,omitempty"`
+	Placed     Number   `json:"placed,omitzero"`      // from APPENDUID or COPYUID
+	Unnumbered bool     `json:"unnumbered,omitempty"` // it took effect, but the reply had neither
+	View       *View    `json:"view,omitempty"`
+	Client     Client   `json:"client,omitempty"`
 
 	Fault   Fault `json:"fault,omitempty"`
 	Severed Span  `json:"severed,omitzero"` // when certainly nothing crossed the link

@@ -25,7 +25,7 @@ func (a *account) checkLooks() {
 		}
 		for i, m := range messages {
 			due := m.single() && m.mustExist(look) && slices.Equal(m.folder.values(look), []string{look.Folder})
-			if due && !a.holds(Visible, shown[names[i]] > 0) {
+			if due && !a.holds(Visible, shown[names[i]] > 0 || m.mayHide(look)) {
 				a.blame(Visible, a.about(names[i]), "missing from %v, after %v", look, m.origin)
 			}
 		}

@@ -11,6 +11,8 @@ type message struct {
 	escaped  []effect // those of them that a move may have escaped
 	folder   register[string]
 	flags    map[string]*register[bool]
+
+	withdrawals []withdrawal
 }
 
 // single reports whether the bytes are one message. Copies can't be told apart, only counted.
@@ -41,9 +43,17 @@ func (a *account) readMessages() map[string]*message {
 	}
 	a.addSightings(messages)
 	for _, m := range messages {
+		for _, stored := range slices.Concat(m.arrivals, m.copies) {
+			a.allowWithdrawals(m, stored.Event)
+		}
 		m.doubtExpunges()
 		a.addFolderDeletes(m)
 		a.allowRescues(m)
+		for _, move := range m.folder.writes {
+			if len(m.escaped) > 0 { // a rescued message is new mail, whose body has to cross
+				a.allowWithdrawals(m, move.Event)
+			}
+		}
 		m.doubtMarks()
 		for _, flag := range m.flags {
 			flag.dropIdle()
@@ -79,7 +89,10 @@ func (a *account) addSightings(messages map[string]*message) {
 		for _, entry := range look.View.Entries {
 			if m := messages[entry.Message]; m != nil && m.single() && !seen[look.Side][entry.Message] {
 				seen[look.Side][entry.Message] = true
-				m.arrivals = append(m.arrivals, sighting)
+				// A side shows mail before it has the body, so it may not have kept what its peer then lost.
+				if slices.ContainsFunc(m.arrivals, func(e effect) bool { return e.Op != Look && !a.atRisk(e.Event) }) {
+					m.arrivals = append(m.arrivals, sighting)
+				}
 			}
 		}
 	}
@@ -107,7 +120,7 @@ func (a *account) addFolderDeletes(m *message) {
 		if !slices.ContainsFunc(places, func(put string) bool { return a.folders.mayHold(put, del.Folder) }) {
 			continue
 		}
-		del.certain = del.certain && m.single() && len(places) == 1 && a.folders.traceable(del.Folder) && m.arrived(del.Event)
+		del.certain = del.certain && m.single() && len(places) == 1 && a.folders.traceable(del.Folder) && m.arrived(del.Event) && !m.mayHide(del.Event)
 		m.removals = append(m.removals, del)
 	}
 }

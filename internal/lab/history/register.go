@@ -22,10 +22,11 @@ type effect struct {
 	*Event
 	certain  bool
 	onA, onB Span
+	timeline *timeline
 }
 
 func (t *timeline) effect(e *Event) effect {
-	return effect{e, t.certain(e), t.landing(e, A), t.landing(e, B)}
+	return effect{e, t.certain(e), t.landing(e, A), t.landing(e, B), t}
 }
 
 func (e effect) on(side Side) Span {
@@ -39,7 +40,10 @@ func (e effect) on(side Side) Span {
 func (e effect) mayShow(read *Event) bool { return e.on(read.Side).Start <= read.End }
 
 // mustShow reports whether the effect had certainly reached the server of a read.
-func (e effect) mustShow(read *Event) bool { return e.certain && e.on(read.Side).End < read.Start }
+// On a link that is as soon as it is answered, even if a later break finds it on one disk.
+func (e effect) mustShow(read *Event) bool {
+	return e.certain && (e.on(read.Side).End < read.Start || e.End < read.Start && len(e.timeline.during(read.Span)) == 0)
+}
 
 // values lists what a read may find.
 func (r *register[T]) values(read *Event) []T {

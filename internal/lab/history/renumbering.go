@@ -30,14 +30,15 @@ func (a *account) checkRenumbering() {
 		if _, ok := breaks[p.folder]; !ok {
 			breaks[p.folder] = a.promotingBreaks(p.folder)
 		}
-		unused, explained := breaks[p.folder], true
+		unused, explained := a.causes(a.messages[p.message], breaks[p.folder]), true
 		rescues := len(a.messages[p.message].escaped) // each is new mail, with a new UID
 		uids := slices.Sorted(maps.Keys(shown[p]))
 		for i := 1; i < len(uids); i++ {
 			a.Renumbered++
 			old := shown[p][uids[i-1]]
 			window := Span{old.last, shown[p][uids[i]].first}
-			if at := slices.IndexFunc(unused, window.overlaps); at >= 0 && !old.agreed {
+			explains := func(c cause) bool { return c.overlaps(window) && (c.withdraws || !old.agreed) }
+			if at := slices.IndexFunc(unused, explains); at >= 0 {
 				unused = unused[at+1:]
 			} else if rescues > 0 {
 				rescues--
@@ -50,6 +51,30 @@ func (a *account) checkRenumbering() {
 				uids, p.folder, p.side, shown[p][uids[len(uids)-1]].first)
 		}
 	}
+}
+
+// A cause is a break that may cost a message one UID.
+type cause struct {
+	Span
+	withdraws bool // even one that the sides had agreed on
+}
+
+// causes lists them in order, each once, whether it may promote the message or withdraw it or both.
+func (a *account) causes(m *message, promoting []Span) (causes []cause) {
+	for _, ep := range a.episodes {
+		for i, start := range ep.breaks {
+			next := ep.End
+			if i+1 < len(ep.breaks) {
+				next = ep.breaks[i+1] - 1
+			}
+			if at := slices.IndexFunc(m.withdrawals, func(w withdrawal) bool { return start <= w.Start && w.Start <= next }); at >= 0 {
+				causes = append(causes, cause{Span{start, max(ep.End, m.withdrawals[at].End)}, true})
+			} else if span := (Span{start, ep.End}); slices.Contains(promoting, span) {
+				causes = append(causes, cause{span, false})
+			}
+		}
+	}
+	return causes
 }
 
 // showings collects the UIDs of messages that were put in a folder just once, since each placement gets its own.
@@ -70,7 +95,7 @@ func (a *account) showings() map[placement]map[uint32]showing {
 		}
 		if s.first = min(s.first, e.End); e.Op != Watch { // an open session may lag behind
 			s.last = max(s.last, e.Start)
-			s.agreed = s.agreed || len(a.during(Span{e.Start, e.End.add(Calm)})) == 0
+			s.agreed = s.agreed || len(a.threats(Span{e.Start, e.End.add(Calm)})) == 0
 		}
 		shown[p][uid] = s
 	}
@@ -91,7 +116,8 @@ func (a *account) showings() map[placement]map[uint32]showing {
 func (a *account) promotingBreaks(folder string) []Span {
 	var breaks []Span
 	for _, ep := range a.episodes {
-		if ep.lostDisk() || ep.split() && a.served(folder, A, ep.Span) && a.served(folder, B, ep.Span) {
+		marked := Span{ep.ahead, ep.End}
+		if ep.lostDisk() || ep.split() && a.served(folder, A, marked) && a.served(folder, B, marked) {
 			for _, start := range ep.breaks {
 				breaks = append(breaks, Span{start, ep.End})
 			}

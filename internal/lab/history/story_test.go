@@ -34,8 +34,14 @@ func (s *story) add(e Event) *Event {
 	return &s.events[len(s.events)-1]
 }
 
-// link proves that the sides are linked, as the lab does, in a folder that the end leaves out.
+// link proves that the sides are linked, and that both have all bodies.
 func (s *story) link() {
+	s.join()
+	s.add(Event{Op: Safe})
+}
+
+// join proves only the first, as the lab does, in a folder that the end leaves out.
+func (s *story) join() {
 	s.now = s.now.add(Calm)
 	name := "probe " + s.now.String()
 	s.add(Event{Op: Append, Side: A, Folder: name, Message: name})
@@ -47,13 +53,17 @@ func (s *story) link() {
 
 // during tells what happens while a fault lasts, and then links the sides again.
 func (s *story) during(fault Fault, side Side, meanwhile func()) {
+	s.fault(fault, side, meanwhile)
+	s.link()
+}
+
+func (s *story) fault(fault Fault, side Side, meanwhile func()) {
 	start := s.now + 1
 	meanwhile()
 	e := s.add(Event{Op: Inject, Fault: fault, Side: side})
 	if e.Start = start; fault == Link {
 		e.Severed = e.Span
 	}
-	s.link()
 }
 
 func (s *story) apart(meanwhile func()) { s.during(Link, "", meanwhile) }

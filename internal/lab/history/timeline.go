@@ -9,6 +9,10 @@ type episode struct {
 	faults []*Event
 	breaks []Time // when each break of the link began; faults that overlap make one
 	healed Time   // when the last fault ended
+	// ahead is since when a side may have been going ahead of its peer as it began, or else its Start.
+	ahead Time
+	// current is when each side must show what the other had acknowledged.
+	current Time
 }
 
 func (ep *episode) add(f *Event) {
@@ -20,8 +24,11 @@ func (ep *episode) add(f *Event) {
 }
 
 // split reports whether both sides may have served alone. A side that merely
-// was away did not: it tries its peer first.
+// was away did not: it tries its peer first. But if it had gone ahead of that peer, it comes to the same.
 func (ep *episode) split() bool {
+	if ep.ahead < ep.Start {
+		return true
+	}
 	away := map[Side]bool{}
 	for _, f := range ep.faults {
 		if f.Fault == Link || f.Fault == BadDisk {
@@ -38,12 +45,13 @@ func (ep *episode) lostDisk() bool {
 
 // timeline knows when an account's sides were certainly linked, and so what each could know when.
 type timeline struct {
+	*arrears
 	episodes []*episode
 	settled  Time // the end of the final Settle
 }
 
-func newTimeline(faults, events []*Event) *timeline {
-	t := &timeline{settled: never}
+func newTimeline(faults, events []*Event, arrears *arrears, opts Options) *timeline {
+	t := &timeline{arrears: arrears, settled: never}
 	for _, e := range events {
 		if e.Op == Settle && e.Final {
 			t.settled = e.End
@@ -66,7 +74,7 @@ func newTimeline(faults, events []*Event) *timeline {
 		ep.add(&Event{Op: Inject, Fault: Kill, Side: side, Span: Span{always, events[0].Start}})
 	}
 	for _, f := range faults {
-		if f.Fault == Damage {
+		if !isBreak(f) {
 			continue
 		}
 		if ep.End = finish(ep); ep.End < f.Start {
@@ -77,7 +85,26 @@ func newTimeline(faults, events []*Event) *timeline {
 	}
 	ep.End = finish(ep)
 	t.episodes = append(t.episodes, ep)
+	for _, ep := range t.episodes {
+		ep.ahead, ep.current = widen(Span{ep.Start, ep.Start}, t.ahead).Start, ep.End
+		if opts.Timing && t.joinsAtOnce(ep, events) {
+			ep.current = min(ep.End, ep.healed.add(Current))
+		}
+	}
 	return t
+}
+
+// joinsAtOnce reports whether the account's facts can cross in a second after an episode, and nothing else may hold up its join.
+func (t *timeline) joinsAtOnce(ep *episode, events []*Event) bool {
+	const fewChanges = 1000 // some 300 kB
+	changes := 0
+	for _, e := range events {
+		if e.overlaps(Span{ep.ahead, ep.End}) && !slices.Contains([]Op{Login, List, Look, Watch, Fetch}, e.Op) {
+			changes++
+		}
+	}
+	// After links that die young, the wait for the next one grows.
+	return changes <= fewChanges && len(ep.faults) == 1 && ep.faults[0].Fault != BadDisk && !ep.lostDisk() && !t.sickDuring(ep.Span, anySickness)
 }
 
 // linkProofs returns spans within which the sides agreed on a verdict: from the
@@ -130,9 +157,21 @@ func (t *timeline) during(s Span) []*episode {
 	return t.episodes[from:to]
 }
 
+// threats adds to those the episodes that may have come while the peer had yet to store what was done during s.
+func (t *timeline) threats(s Span) []*episode { return t.during(Span{s.Start, widen(s, t.ahead).End}) }
+
 // anyFault reports whether a fault of the episodes that overlap s matches.
-func (t *timeline) anyFault(s Span, match func(*Event) bool) bool {
-	return slices.ContainsFunc(t.during(s), func(ep *episode) bool { return slices.ContainsFunc(ep.faults, match) })
+func (t *timeline) anyFault(s Span, match func(*Event) bool) bool { return anyOf(t.during(s), match) }
+
+func anyOf(episodes []*episode, match func(*Event) bool) bool {
+	return slices.ContainsFunc(episodes, func(ep *episode) bool { return slices.ContainsFunc(ep.faults, match) })
+}
+
+// serving reports whether side may refuse nothing during s. One that was only away may not, from when it is back.
+func (t *timeline) serving(side Side, s Span) bool {
+	return !t.sickDuring(s, slowDiskOf(side)) && !t.anyFault(s, func(f *Event) bool {
+		return f.Side == side && f.Start <= s.End && (f.End >= s.Start || f.Fault == LoseDisk || f.Fault == BadDisk)
+	})
 }
 
 // healthy reports whether side has no trouble of its own during s, and has caught up after any.
@@ -145,16 +184,20 @@ func (t *timeline) onlyPlanned(s Span) bool {
 	return len(t.during(s)) > 0 && !t.anyFault(s, func(f *Event) bool { return f.Fault != Stop })
 }
 
-// apart reports whether x and y may have been served by two sides that were both alone.
+// apart reports whether x, and then y, may have been served by two sides that knew nothing of each other.
 func (t *timeline) apart(x, y *Event) bool {
-	return x.Side != y.Side && slices.ContainsFunc(t.during(x.Span), func(ep *episode) bool {
+	return x.Side != y.Side && slices.ContainsFunc(t.threats(x.Span), func(ep *episode) bool {
 		return ep.overlaps(y.Span) && ep.split()
 	})
 }
 
 // atRisk reports whether what e did or saw may have been held by one disk only, which was then lost.
 func (t *timeline) atRisk(e *Event) bool {
-	return t.anyFault(e.Span, func(f *Event) bool {
+	oneDisk := e.Span
+	if e.Op == Deliver || e.Op == Append || e.Op == Copy {
+		oneDisk.End = t.onBothDisks(e)
+	}
+	return anyOf(t.threats(oneDisk), func(f *Event) bool {
 		return f.Fault == LoseDisk && f.Side == e.Side && e.Start <= f.End && f.AsOf <= e.End
 	})
 }
@@ -165,16 +208,20 @@ func (t *timeline) certain(e *Event) bool { return e.Outcome == OK && !t.atRisk(
 // landing is when e's effect, if it has one, reaches side: not before Start, and by End.
 func (t *timeline) landing(e *Event, side Side) Span {
 	lands := e.Span
-	episodes := t.during(e.Span)
+	episodes := t.threats(e.Span)
 	// A side that was merely away, from a peer with no trouble, catches up before it shows anything.
-	mayLag := t.anyFault(e.Span, func(f *Event) bool { return f.Side != side || f.Fault == BadDisk })
+	mayLag := anyOf(episodes, func(f *Event) bool { return f.Side != side || f.Fault == BadDisk })
 	if e.answered() && (side == e.Side || !mayLag) {
 		return lands
 	}
 	if len(episodes) == 0 {
 		return Span{e.Start, max(e.End, t.settled)}
 	}
-	lands.End = max(e.End, episodes[len(episodes)-1].End)
+	if last := episodes[len(episodes)-1]; e.answered() {
+		lands.End = max(e.End, last.current)
+	} else {
+		lands.End = max(e.End, last.End)
+	}
 	for _, f := range episodes[0].faults {
 		if side != e.Side && f.Severed.overlaps(Span{e.Start, e.Start}) {
 			lands.Start = max(lands.Start, f.Severed.End)

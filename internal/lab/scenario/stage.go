@@ -169,7 +169,7 @@ func (s *stage) await(what string, wait func(context.Context) error) {
 }
 
 func (s *stage) awaitSafe() {
-	s.await("all mail to be on both disks", func(ctx context.Context) error { return watch.AwaitSafe(ctx, s.admin[a]) })
+	s.await("all mail to be on both disks", s.AwaitBacklog)
 }
 
 // awaitClear waits until status shows both witnesses as clear, if it shows them at all. No traffic may be running.
