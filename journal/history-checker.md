@@ -187,3 +187,27 @@ To be fair to it: Dovecot replicates in the background and doesn't promise `visi
 differences that we looked at under `identical` were in modseqs, which it doesn't promise to share. All seven lost messages had been put in
 a scratch folder, of those that the load creates, renames and deletes on both sides. Its longest wait was 26 ms; ours is a lease.
 The first row needs no excuse and no fault: it happens while the link is up. With repeats left on, about 200 deliveries were doubled in a 15 s run.
+
+## The second design
+The checker was changed from the design's own statement of what must hold, before there was a server to try it on. `behind.go` has the new rules, and
+`behind_test.go` a tale on either side of each.
+
+| no longer excused | |
+| --- | --- |
+| A slow disk, or a narrow link | Neither is a break. Nothing may be stale or renumbered, on either side. |
+| A refusal by a side that is back from a crash, a stop or a pause | It is judged from the moment that it listens. It may still wait. |
+| A stale folder until the link is proven | With `--timing`, only for 2 s after a single fault, in an account with at most 1,000 changes. |
+| A missing APPENDUID or COPYUID on a calm pair | It used to go unnoticed. |
+
+| now allowed | only if |
+| --- | --- |
+| A crash or pause counts as a partition, and a lost disk may take acknowledged mail. | The side may have gone ahead: since a slow disk, a narrow link, or a request that waited 250 ms, status has not said that all is on both disks. |
+| A UID is withdrawn, and the message is hidden for a while. | The break may have come between its fact and its body. It still gets one new UID at most for that break. |
+| Mail that was shown is lost. | Every attempt to store it was on a disk that was lost before its body had to have crossed. |
+| A client waits over 3 s. | The peer's disk is slow, and the peer has served that account. |
+| A read ends with BYE. | A disk is slow, or the link narrow. NO is never allowed. |
+
+From outside there is no telling when a body has crossed, as a read would fetch it. So the record has status's word for that (`safe`), and the checker holds the pair to it.
+A record without it, as from `twinlab drive` without `--admin`, allows 60 s.
+
+A reply that is slow for no recorded reason still counts as a break without `--timing`. That is for starved machines, which do lose their leases.
