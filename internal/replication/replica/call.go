@@ -106,7 +106,7 @@ func (c *call) admit(p *protocol.Call, work func()) (store.Ticket, error) {
 		case barred:
 			err = c.r.opts.Gate.Await(c.ctx, c.name)
 		default:
-			if err = c.await(c.ctx, seen, ready); err == nil && stranded && time.Since(began) > time.Duration(hopeless*float64(c.r.timing.Lease)) {
+			if err = c.await(c.ctx, seen, ready); err == nil && stranded && (seen.retired || time.Since(began) > time.Duration(hopeless*float64(c.r.timing.Lease))) {
 				err = backend.ErrUnavailable
 			}
 		}
