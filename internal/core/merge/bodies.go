@@ -115,6 +115,7 @@ func (a *Account) withdrawUnconfirmed() {
 		a.log(ledger.Change{Message: m.ID, To: m.Folder}, theirs)
 	}
 	for _, f := range a.Folders() {
+		f.Withholds = f.Withholds || len(gone[f.ID()]) > 0
 		a.announce(f, mailbox.Delta{Vanished: gone[f.ID()]})
 	}
 }

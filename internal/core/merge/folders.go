@@ -178,7 +178,11 @@ func (a *Account) remake(f *ledger.Folder, name string) {
 
 // members returns the messages that the facts put in a folder, numbered or not.
 func (a *Account) members(f *ledger.Folder) []*ledger.Message {
-	return a.belonging(f, append(messagesOf(a.Entries(f, 0, mailbox.MaxUID)), a.unnumbered(f)...))
+	found := a.belonging(f, append(messagesOf(a.Entries(f, 0, mailbox.MaxUID)), a.unnumbered(f)...))
+	if int64(len(found)) < f.Holds { // in mid-join, one may have given up its number, and be in no line of the log that is still due
+		found = inOrder(slices.DeleteFunc(a.Recount(), func(m *ledger.Message) bool { return !m.In(f.ID()) }))
+	}
+	return found
 }
 
 // belonging returns those of the messages that the facts put in a folder, in order.

@@ -67,6 +67,9 @@ func (a *Account) Verdict(broken []mailbox.FolderID, through uint64) *Views {
 		for _, id := range a.Touched {
 			f := a.Folder(id)
 			due[id] = append(due[id], messagesOf(a.Since(f, f.Agreed.ModSeq).Entries)...)
+			if f.Withholds { // a number that we took back is replaced in the same verdict: the peer's log knows nothing of it
+				due[id] = append(due[id], a.unnumbered(f)...)
+			}
 		}
 	}
 	a.publishTree()

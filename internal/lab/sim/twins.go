@@ -63,7 +63,7 @@ func (st *storm) makeTwins(acc *account, name string) {
 func (s *server) tellOneWay(acc *account) {
 	var changes []merge.Change
 	var through uint64
-	s.step(acc, func(a *protocol.Account) { changes, through = a.Outbox(a.Stored, math.MaxInt, math.MaxInt64) })
+	s.step(acc, func(a *protocol.Account) { changes, through = a.Outbox(a.Stored, math.MaxInt) })
 	s.sync()
 	s.noteTold(acc, changes)
 	peer := s.peer()
