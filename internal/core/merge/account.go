@@ -92,7 +92,7 @@ func (a *Account) log(ch ledger.Change, from origin) {
 func (a *Account) recordMessage(fact mailbox.Message, creates bool, from origin) *ledger.Message {
 	ch := ledger.Change{Message: fact.ID, Creates: creates, Deletes: fact.Gone}
 	old := a.Message(fact.ID)
-	isNew, needsBody := old == nil, old == nil || old.Lost()
+	isNew, needsBody, cameUnpinned := old == nil, old == nil || old.Lost(), from == theirs && !fact.Pinned
 	if old != nil {
 		if !old.Gone {
 			ch.From, ch.Moves = old.Folder, !fact.Gone && fact.Moved != old.Moved
@@ -107,6 +107,9 @@ func (a *Account) recordMessage(fact mailbox.Message, creates bool, from origin)
 	}
 	if a.log(ch, from); isNew && from == ours {
 		m.Origin = a.Seq
+	}
+	if isNew && cameUnpinned && fact.Pinned { // or the peer would prune its tombstone, and ours would swallow a repeat
+		a.log(ledger.Change{Message: fact.ID}, ours)
 	}
 	if needsBody && !m.Gone && a.merging && !a.holds(m) { // a client's new message comes with its body
 		a.Lack(m)

@@ -130,7 +130,7 @@ func (s *Side) heartbeat(now Moment) {
 
 // Condition is how this side's disk is.
 type Condition struct {
-	Stalled time.Duration // how long the write that is under way has taken
+	Stalled time.Duration // how long it has had work, and finished none of it
 	Trusted bool          // Disk.MayServe
 }
 

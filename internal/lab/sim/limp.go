@@ -9,6 +9,8 @@ import (
 // limp is a second act with one fault only: a disk whose syncs take most of a lease. No link may end, nobody
 // may be alone, nothing may be renumbered, and the healthy side's clients must not wait for that disk.
 func (st *storm) limp() {
+	st.sleep(leaseLength) // what came before may have begun a silence, or left a side alone
+	st.settle()
 	st.log("A DISK IS TO LIMP")
 	st.stats["limping_disks"]++
 	slow, links := st.server(), st.links

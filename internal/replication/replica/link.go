@@ -73,7 +73,8 @@ func (r *Replica) keepTime() {
 			return
 		}
 		l := r.conn.Load()
-		disk := protocol.Condition{Stalled: max(r.store.Stalled(), r.opts.Bodies.Stalled()), Trusted: r.state.Load().mayServe}
+		waited := max(r.store.Stalled(), r.opts.Bodies.Stalled())
+		disk := protocol.Condition{Stalled: min(waited, r.store.Quiet(), r.opts.Bodies.Quiet()), Trusted: r.state.Load().mayServe}
 		again, ended := r.side.Tick(r.now(), disk)
 		// The peer's changes would use up the last log, which reading needs.
 		if err := r.store.Admit(); err != nil && ended == nil {

@@ -128,6 +128,9 @@ func (s *Store) leave() { s.open.RUnlock() }
 // Full reports whether new bodies are being refused for want of space.
 func (s *Store) Full() bool { return s.space.admit() != nil }
 
+// Quiet returns how long ago the disk last finished a write.
+func (s *Store) Quiet() time.Duration { return s.segments.Pulse.Quiet() }
+
 // Stalled returns how long the disk has been busy with a write that a client waits for.
 func (s *Store) Stalled() time.Duration { return s.segments.Live.Stalled() }
 

@@ -19,6 +19,7 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"twinbox.dev/twinbox/internal/storage/disk"
 )
 
 const (
@@ -50,6 +51,7 @@ type Dir struct {
 	// Live is for records that a client waits for, and Bulk for the rest. They never share a file or a sync.
 	Live, Bulk *Stream
 	Throttle   *Throttle
+	Pulse      disk.Pulse
 
 	fs     vfs.FS
 	path   string
@@ -172,7 +174,7 @@ func (d *Dir) syncDir(path string) error {
 
 // synced makes a failed sync final: the kernel may have dropped the data, and a second sync would not say so.
 func (d *Dir) synced(result error, path string) error {
-	if result != nil {
+	if d.Pulse.Beat(); result != nil {
 		err := fmt.Errorf("syncing %s: %w; check the disk before restarting", path, result)
 		if d.failed.CompareAndSwap(nil, &err) {
 			d.fail(err)

@@ -199,6 +199,7 @@ func (w *writer) append(d *Dir, group []*request, size int) error {
 		if done(); err != nil {
 			return err
 		}
+		d.Pulse.Beat()
 		offset += int64(len(piece))
 	}
 	return nil

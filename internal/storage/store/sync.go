@@ -12,6 +12,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/codec"
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/protocol"
+	"twinbox.dev/twinbox/internal/storage/disk"
 )
 
 // Ticket is the number of the sync that makes a commit durable. Zero is always durable.
@@ -22,6 +23,7 @@ type Ticket uint64
 type syncer struct {
 	begun, durable atomic.Uint64 // tickets; durable is the watermark
 	unsynced       atomic.Bool
+	pulse          disk.Pulse
 	busySince      atomic.Int64 // since opening; 0 between syncs
 	wake           chan struct{}
 
@@ -91,6 +93,7 @@ func (s *Store) startSyncer() {
 func (s *Store) sync() error {
 	s.busySince.Store(int64(time.Since(s.opened)))
 	defer s.busySince.Store(0)
+	defer s.pulse.Beat()
 	batch := s.db.NewBatch()
 	defer batch.Close()
 
@@ -119,6 +122,7 @@ func (s *Store) sync() error {
 	}
 	if copies != nil {
 		err = s.outbox.Append(copies)
+		s.pulse.Beat()
 	}
 	if err = errors.Join(err, batch.SyncWait()); err != nil {
 		return err
@@ -205,6 +209,9 @@ func (s *Store) Sync() error { return s.Wait(s.ticket()) }
 
 // Seq returns how far the present epoch has durably got.
 func (s *Store) Seq() uint64 { return s.durable.Load() }
+
+// Quiet returns how long ago the disk last finished a sync.
+func (s *Store) Quiet() time.Duration { return s.pulse.Quiet() }
 
 // Stalled returns how long the sync that is running has taken so far.
 func (s *Store) Stalled() time.Duration {
