@@ -82,8 +82,12 @@ func (l *link) pullBacklog() {
 	if _, err := l.Calls.Call(l.ctx, []byte{callBackfillOver}); err != nil || await(l.ctx, l.r.store.Counted()) != nil {
 		return
 	}
-	for whole := false; ; {
-		current := l.standing().Current() // then every fact of the backlog is here
+	for whole, current := false, false; ; {
+		select {
+		case <-l.current: // then every fact of the backlog is here
+			current = true
+		default:
+		}
 		lacking := l.r.store.Queue().Lacking > 0
 		if lacking {
 			lacking = !l.pullPass()
