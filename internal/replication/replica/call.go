@@ -154,7 +154,8 @@ func (r *Replica) pause(ctx context.Context, s *state, event <-chan struct{}, mo
 	select {
 	case <-event:
 	case <-s.replaced:
-	case <-timer.C: // and not ctx.Done(), whose lock all deliveries would fight over
+	case <-timer.C:
+	case <-ctx.Done():
 	}
 	if err := r.store.Err(); err != nil {
 		return err

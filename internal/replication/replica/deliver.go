@@ -76,7 +76,8 @@ func (r *Replica) Deliver(ctx context.Context, d backend.Delivery) error {
 	if err := r.store.Wait(ticket); err != nil {
 		return err
 	}
-	if _, err := a.confirm(ctx, &call); err != nil {
+	// This takes a lease at most, and all deliveries would fight over the lock of ctx.Done().
+	if _, err := a.confirm(context.WithoutCancel(ctx), &call); err != nil {
 		return err
 	}
 	if retry {
