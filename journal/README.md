@@ -48,4 +48,5 @@ Each entry is one subject: the problem, what was tried, the numbers, and what we
 | [The history checker](history-checker.md) | Holding what clients saw to the promises, and what it found in Twinbox and in Dovecot. |
 | [Separate machines](separate-machines.md) | The same check across machines, with real power cuts. |
 | [The two designs, measured](two-designs-measured.md) | A peer that is behind, slow or silent, case by case, and a slow disk on one machine. |
+| [Replacing the tests](second-design-tests.md) | What each test of the first design became, and what the new ones found. |
 | [Reviews](review.md) | Reading the code to break it, with a test for each suspicion. |

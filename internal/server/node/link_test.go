@@ -33,8 +33,8 @@ func (r *rig) multiply(account string, doublings int) {
 // bystanders keep using an account of their own on a, until they are stopped.
 func (r *rig) bystanders() (stop func()) {
 	return r.every(time.Second, func(i int, _ *sync.WaitGroup) {
-		r.promptly("a bystander's delivery", func() error { return r.send(a, "bystander", fmt.Sprint(i), 10) })
-		r.promptly("a bystander's read", func() error { return r.read(a, "bystander") })
+		r.quickly("a bystander's delivery", func() error { return r.send(a, "bystander", fmt.Sprint(i), 10) })
+		r.quickly("a bystander's read", func() error { return r.read(a, "bystander") })
 	})
 }
 
@@ -91,18 +91,18 @@ func TestALargeMessageCrossesASlowLink(t *testing.T) {
 					stock(r)
 					r.wire.limit(size / 8)
 					account := accountAt(home)
-					r.promptly("the delivery", func() error { return r.send(a, account, "large", size) })
+					links := r.sides[a].Status().Links
+					r.quickly("the delivery", func() error { return r.send(a, account, "large", size) })
 					r.await("it to cross while a client polls", func() bool {
-						h := r.sides[a].Open(account)
-						defer h.Close()
-						r.promptly("a poll", func() error {
-							_, err := h.Status(r.t.Context(), mailbox.Inbox)
-							return err
-						})
+						for side := range r.sides {
+							r.quickly("a poll", func() error { return r.current(side, account) })
+						}
 						time.Sleep(time.Second)
 						return r.sides[b].Status().Bodies.Bytes > int64(size)
 					})
-					r.converge()
+					if r.convergeWithin(0); r.sides[a].Status().Links != links {
+						t.Error("the link ended")
+					}
 				})
 			})
 		}

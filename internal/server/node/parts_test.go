@@ -11,43 +11,68 @@ import (
 
 // deliverApart cuts the link, and gives a side some small messages that nobody looks at.
 func (r *rig) deliverApart(side int, account string, n int) {
-	r.wire.cut()
-	time.Sleep(bound)
+	r.part()
 	for i := range n {
 		r.must(r.send(side, account, fmt.Sprint("kept ", i), 10))
+	}
+}
+
+// cutAtEachStage times a join, and then tells its story again with the link cut at each quarter of that.
+func cutAtEachStage(t *testing.T, before, afterCut func(*rig)) {
+	const stages = 4
+	begin := func(r *rig) {
+		before(r)
+		r.wire.setRoundTrip(2 * time.Millisecond)
+		r.wire.limit(4 << 20) // so that parts arrive one by one
+		r.rejoin()
+	}
+	var whole time.Duration
+	story(t, func(r *rig) {
+		begin(r)
+		r.await("the join", func() bool { return r.sides[a].Status().Current })
+		whole = time.Since(r.sides[a].Status().Since)
+	})
+	for stage := range time.Duration(stages - 1) {
+		t.Run(fmt.Sprint("stage ", int(stage)), func(t *testing.T) {
+			t.Parallel()
+			story(t, func(r *rig) {
+				begin(r)
+				time.Sleep(time.Until(r.sides[a].Status().Since.Add(whole * (stage + 1) / stages)))
+				r.wire.cut()
+				afterCut(r)
+			})
+		})
 	}
 }
 
 func TestACutBetweenTwoPartsLosesAndRenumbersNothing(t *testing.T) {
 	skipIfRacing(t)
 	t.Parallel()
-	const messages = 2000 // on a short link, that takes five verdicts
-	for home := range 2 {
-		for reader := range 2 {
-			story(t, func(r *rig) {
-				account := accountAt(home)
+	const messages = 2000 // on a short link, that takes five verdicts, or one of four parts
+	for i := range 8 {
+		home, reader, servedApart := i%2, i/2%2, i/4 == 1
+		t.Run(fmt.Sprint("home ", home, ", reader ", reader, ", b has served: ", servedApart), func(t *testing.T) {
+			t.Parallel()
+			account := accountAt(home)
+			cutAtEachStage(t, func(r *rig) {
 				stock(r)
-				r.deliverApart(a, account, messages)
-				r.must(r.mark(b, account, "old 0", mailbox.Deleted))
-				r.wire.setRoundTrip(2 * time.Millisecond)
-				r.wire.repair()
-				for numbered := 0; numbered < messages/8; time.Sleep(time.Millisecond / 2) {
-					r.must(r.sides[1-home].Peek(account, func(l *ledger.Ledger) { numbered = int(l.Folder(mailbox.InboxID).Messages) }))
-					if numbered > messages/2 {
-						r.t.Fatalf("the first verdict numbered %d", numbered)
+				if r.deliverApart(a, account, messages); servedApart {
+					r.must(r.mark(b, account, "old 0", mailbox.Deleted))
+				}
+			}, func(r *rig) {
+				newUIDs := 0
+				r.must(r.sides[a].Peek(account, func(l *ledger.Ledger) {
+					if servedApart && reader == a && l.Absorbed == 0 {
+						newUIDs = 1 // the cut came before a heard what b has shown, so both serve in one partition
 					}
-				}
-				r.wire.cut()
-				if v, err := r.look(reader, account); err != nil || len(v.messages) < messages {
-					t.Errorf("a side that is alone shows %d of the messages that it holds, with error %v", len(v.messages), err)
+				}))
+				if v := r.readWhatIsLeft(reader, account); reader == a && len(v.messages) < messages {
+					r.t.Errorf("a side that is alone shows %d of the messages that it holds", len(v.messages))
 				}
 				r.wire.repair()
-				r.converge()
-				if n := r.renumberings(); n != 0 {
-					t.Errorf("mail was renumbered %d times", n)
-				}
+				r.convergeWithin(newUIDs)
 			})
-		}
+		})
 	}
 }
 

@@ -3,7 +3,6 @@ package node_test
 import (
 	"errors"
 	"fmt"
-	"io"
 	"strings"
 	"sync"
 	"testing"
@@ -193,29 +192,30 @@ func TestMailThatHasNotArrivedIsNotLostUntilThePeerSaysSo(t *testing.T) {
 		r.must(r.send(b, "u0", "damaged there", 100))
 		r.unsend()
 		r.damageBody(b, "u0", "damaged there")
-		bye := func(command string) {
-			t.Helper()
+		before, err := r.list(a, "u0")
+		r.must(err)
+
+		// mbsync would never ask again for a UID that stood after a refusal.
+		r.wire.cut()
+		for _, command := range []string{"FETCH 1 BODY.PEEK[]", "FETCH 1:* ENVELOPE"} {
 			c := r.login("u0")
-			if got := c.ask(command); !strings.HasPrefix(got, "* BYE [UNAVAILABLE]") || strings.Contains(got, "tag ") {
+			if got := c.ask(command) + c.ask("NOOP"); strings.Contains(got, " FETCH (") || strings.Contains(got, "tag NO") || !strings.Contains(got, "* 1 EXPUNGE") {
 				t.Errorf("%s gave %q", command, got)
 			}
-			if _, err := c.in.ReadByte(); err != io.EOF {
-				t.Errorf("the session goes on: %v", err)
-			}
 		}
-
-		r.wire.cut()
-		bye("FETCH 1 BODY.PEEK[]")
-		bye("FETCH 1:2 ENVELOPE")
 		if found, err := r.sides[a].Verify(r.t.Context()); err != nil || found.LostBodies > 0 {
 			t.Errorf("it found %+v (%v)", found, err)
 		}
 		r.awaitLosses(a, 0, 0)
 
 		r.wire.repair()
-		r.settle()
-		r.within(bound, r.login("u0"), "FETCH 1 BODY.PEEK[]")
-		bye("FETCH 2 ENVELOPE")
 		r.awaitLosses(a, 0, 1, "u0")
+		r.settle()
+		for side := range r.sides {
+			v, err := r.look(side, "u0")
+			if err != nil || len(v.messages) != 1 || nameOf(v.messages[0].text) != "on its way" || v.messages[0].UID < before.Next {
+				t.Errorf("side %d shows %+v, with error %v", side, v, err)
+			}
+		}
 	})
 }

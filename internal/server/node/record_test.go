@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"reflect"
 	"slices"
 	"strings"
@@ -19,6 +20,7 @@ type record struct {
 	mu    sync.Mutex
 	fates map[subject]*fate
 	views map[string][]view
+	texts map[mailbox.ContentID]string
 }
 
 type subject struct{ account, name string }
@@ -45,7 +47,7 @@ func (r *record) note(account, name string, change func(*fate)) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.fates == nil {
-		r.fates, r.views = map[subject]*fate{}, map[string][]view{}
+		r.fates, r.views, r.texts = map[subject]*fate{}, map[string][]view{}, map[mailbox.ContentID]string{}
 	}
 	if r.fates[subject{account, name}] == nil {
 		r.fates[subject{account, name}] = &fate{}
@@ -67,6 +69,7 @@ func (r *rig) send(side int, account, name string, size int) error {
 	r.note(account, name, func(f *fate) {
 		if f.text == "" {
 			f.text = name + "\n" + string(bodytest.Noise(size))
+			r.texts[bodytest.ID([]byte(f.text))] = f.text
 		}
 		text = f.text
 	})
@@ -96,12 +99,82 @@ func (r *rig) read(side int, account string) error {
 	return err
 }
 
+// readWhatIsLeft is look for a client that goes on when a message is taken out of the folder as it asks for it.
+func (r *rig) readWhatIsLeft(side int, account string) view {
+	r.t.Helper()
+	for range 10_000 {
+		if v, err := r.look(side, account); !errors.Is(err, backend.ErrWithdrawn) {
+			r.must(err)
+			return v
+		}
+	}
+	r.t.Fatal("mail that can't be read stays in the folder")
+	return view{}
+}
+
+// list is look for a client that fetches no body.
+func (r *rig) list(side int, account string) (view, error) {
+	s := r.sides[side]
+	h := s.Open(account)
+	defer h.Close()
+	h.Begin()
+	status, err := h.Status(r.t.Context(), mailbox.Inbox)
+	if err != nil {
+		return view{}, err
+	}
+	changes, err := h.Changes(r.t.Context(), status.Ref, 0, math.MaxInt)
+	if err = s.heard(err); err != nil {
+		return view{}, err
+	}
+	v := view{Status: changes.Status}
+	r.note(account, "", func(*fate) {
+		for _, e := range changes.Entries {
+			v.messages = append(v.messages, shown{e, r.texts[e.Content]})
+		}
+		r.views[account] = append(r.views[account], v)
+	})
+	return v, nil
+}
+
+// status is one call, where read is several.
+func (r *rig) status(side int, account string) error {
+	h := r.sides[side].Open(account)
+	defer h.Close()
+	_, err := h.Status(r.t.Context(), mailbox.Inbox)
+	return err
+}
+
+// current lists an inbox, and fails if that lacks mail which a client had been told of before, on either side.
+func (r *rig) current(side int, account string) error {
+	due := map[string]bool{}
+	r.note(account, "", func(*fate) {
+		for s, f := range r.fates {
+			if s.account == account && f.kept && !f.doomed {
+				due[s.name] = true
+			}
+		}
+	})
+	v, err := r.list(side, account)
+	for _, m := range v.messages {
+		delete(due, nameOf(m.text))
+	}
+	if err == nil && len(due) > 0 {
+		err = fmt.Errorf("side %d shows %d messages of %s, and lacks %d", side, len(v.messages), account, len(due))
+	}
+	return err
+}
+
 // mark sets \Flagged or \Deleted on the messages whose names begin with prefix, and expunges after the latter.
 func (r *rig) mark(side int, account, prefix, flag string) error {
 	v, err := r.look(side, account)
 	if err != nil {
 		return err
 	}
+	return r.markIn(v, side, account, prefix, flag)
+}
+
+// markIn is mark for a client that has its view already.
+func (r *rig) markIn(v view, side int, account, prefix, flag string) (err error) {
 	chosen := slices.DeleteFunc(slices.Clone(v.messages), func(m shown) bool { return !strings.HasPrefix(m.text, prefix) })
 	deletes := flag == mailbox.Deleted
 	var uids []mailbox.UID

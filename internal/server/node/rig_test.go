@@ -24,6 +24,8 @@ const (
 	a, b = 0, 1
 	// bound is the longest that a healthy server's client may wait.
 	bound = 3 * time.Second
+	// linkedBound is the same while there is a link, however far behind the peer is.
+	linkedBound = 600 * time.Millisecond
 )
 
 // rig is a pair of whole servers, with the default lease, on disks and a network that can fail.
@@ -210,13 +212,48 @@ func (r *rig) converge() {
 	}
 }
 
-// promptly fails the test if a client's call fails, or takes longer than the bound.
-func (r *rig) promptly(what string, call func() error) {
+// inTime fails the test if a client's call fails, or takes longer than limit.
+func (r *rig) inTime(limit time.Duration, what string, call func() error) {
 	r.t.Helper()
 	began := time.Now()
-	if err := call(); err != nil || time.Since(began) > bound {
-		r.t.Errorf("%s took %v, with error %v", what, time.Since(began), err)
+	if err := call(); err != nil || time.Since(began) > limit {
+		r.t.Errorf("%s at %s took %v, with error %v", what, began.Format("04:05.000"), time.Since(began), err)
 	}
+}
+
+func (r *rig) promptly(what string, call func() error) {
+	r.t.Helper()
+	r.inTime(bound, what, call)
+}
+
+func (r *rig) quickly(what string, call func() error) {
+	r.t.Helper()
+	r.inTime(linkedBound, what, call)
+}
+
+// convergeWithin is converge, and fails the test if a message has had more than so many new UIDs.
+func (r *rig) convergeWithin(newUIDs int) {
+	r.t.Helper()
+	if r.converge(); r.renumberings() > newUIDs {
+		r.t.Errorf("a message was renumbered %d times", r.renumberings())
+	}
+}
+
+func (r *rig) awaitLink() {
+	r.t.Helper()
+	r.await("the link", func() bool { return r.sides[a].Status().Linked && r.sides[b].Status().Linked })
+}
+
+// part cuts the link, and waits until both sides are alone.
+func (r *rig) part() {
+	r.wire.cut()
+	time.Sleep(bound)
+}
+
+func (r *rig) rejoin() {
+	r.t.Helper()
+	r.wire.repair()
+	r.awaitLink()
 }
 
 // every pauses and calls do, until it is stopped. Stopping waits for the clients that do has started.
@@ -255,5 +292,28 @@ func accountAt(home int) string {
 		if name := fmt.Sprint("u", i); mailbox.Home(name) == mailbox.Side(home) {
 			return name
 		}
+	}
+}
+
+// keepsTheLink fails the test if the link ends during some work.
+func (r *rig) keepsTheLink(work func()) {
+	r.t.Helper()
+	links := r.sides[a].Status().Links
+	work()
+	if s := r.sides[a].Status(); !s.Linked || s.Links != links {
+		r.t.Error("the link ended")
+	}
+}
+
+// atEachHome tells a story about an account of a's, and about one of b's.
+func atEachHome(t *testing.T, name string, tell func(r *rig, account string)) {
+	for home := range 2 {
+		t.Run(fmt.Sprint(name, ", home ", home), func(t *testing.T) {
+			t.Parallel()
+			story(t, func(r *rig) {
+				stock(r)
+				tell(r, accountAt(home))
+			})
+		})
 	}
 }

@@ -9,9 +9,6 @@ import (
 	"twinbox.dev/twinbox/internal/core/mailbox"
 )
 
-// plannedBound is the longest that a client may wait while the peer is stopped and started again.
-const plannedBound = time.Second
-
 // Live mail takes a third of the link, and shares it by connection with a backlog that b's client has opened and one that nobody has.
 func TestABacklogOnANarrowLinkHoldsUpNoOtherAccount(t *testing.T) {
 	skipIfRacing(t)
@@ -46,19 +43,20 @@ func TestABacklogOnANarrowLinkHoldsUpNoOtherAccount(t *testing.T) {
 					})
 				})
 				r.start(b)
-				_ = r.status(b, "opened") // too much to wait for
+				r.inTime(2*time.Second, "the first listing on b", func() error { return r.current(b, "opened") })
+				r.must(r.read(b, "opened"))
 				r.await("the backlog", func() bool { return r.sides[a].Status().CaughtUp })
 				stop()
-				if longest > plannedBound {
+				if longest > linkedBound {
 					t.Errorf("a client of the side that had stayed up waited %v", longest)
 				}
-				r.converge()
+				r.convergeWithin(0)
 			})
 		})
 	}
 }
 
-// a's backlog is not a large one, but needs two seconds to cross. So does b's, if it has one.
+// a's backlog needs two seconds to cross. So does b's, if it has one.
 func TestALittleBacklogOnANarrowLinkCostsLittleWaitAndHidesNothing(t *testing.T) {
 	skipIfRacing(t)
 	t.Parallel()
@@ -85,15 +83,12 @@ func TestALittleBacklogOnANarrowLinkCostsLittleWaitAndHidesNothing(t *testing.T)
 					for due := messages + 1; !r.sides[a].Status().CaughtUp; due++ {
 						began := time.Now()
 						status, err := h.Status(r.t.Context(), mailbox.Inbox)
-						if err != nil || int(status.Messages) != due || early < rate && time.Since(began) > plannedBound {
+						if err != nil || int(status.Messages) != due || time.Since(began) > linkedBound {
 							t.Fatalf("after %v a shows %d of %d messages, with error %v", time.Since(began), status.Messages, due, err)
 						}
 						r.must(r.send(b, account, fmt.Sprint("live ", due), 10))
 					}
-					r.converge()
-					if n := r.renumberings(); n != 0 {
-						t.Errorf("a plain restart renumbered mail %d times", n)
-					}
+					r.convergeWithin(0)
 				})
 			})
 		}
@@ -123,7 +118,7 @@ func TestANarrowLongLinkIsFilled(t *testing.T) {
 	})
 }
 
-// Clients of b have opened many backlogs, each smaller than one live message.
+// Clients of b are reading through many backlogs, each smaller than one live message.
 func TestALargeLiveMessagePassesOpenedBacklogs(t *testing.T) {
 	skipIfRacing(t)
 	atEachHome(t, "restart", func(r *rig, account string) {
@@ -140,7 +135,7 @@ func TestALargeLiveMessagePassesOpenedBacklogs(t *testing.T) {
 		var clients sync.WaitGroup
 		defer clients.Wait()
 		for i := range accounts {
-			clients.Go(func() { _ = r.status(b, fmt.Sprint("m", i)) })
+			clients.Go(func() { r.must(r.read(b, fmt.Sprint("m", i))) })
 		}
 		time.Sleep(300 * time.Millisecond)
 		r.keepsTheLink(func() {
@@ -148,7 +143,7 @@ func TestALargeLiveMessagePassesOpenedBacklogs(t *testing.T) {
 			r.must(r.send(a, account, "live", 2<<20))
 			acked := time.Since(began)
 			r.must(r.status(a, account))
-			if acked > plannedBound {
+			if acked > linkedBound {
 				r.t.Error("the delivery waited behind the backlogs")
 			}
 		})

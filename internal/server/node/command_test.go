@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
@@ -22,31 +23,8 @@ func (r *rig) bustle(account string) (stop func()) {
 	})
 }
 
-// atEachHome tells a story about an account of a's, and about one of b's.
-func atEachHome(t *testing.T, name string, tell func(r *rig, account string)) {
-	for home := range 2 {
-		t.Run(fmt.Sprint(name, ", home ", home), func(t *testing.T) {
-			t.Parallel()
-			story(t, func(r *rig) {
-				stock(r)
-				tell(r, accountAt(home))
-			})
-		})
-	}
-}
-
-// keepsTheLink fails the test if the link ends during some work.
-func (r *rig) keepsTheLink(work func()) {
-	r.t.Helper()
-	links := r.sides[a].Status().Links
-	work()
-	if s := r.sides[a].Status(); !s.Linked || s.Links != links {
-		r.t.Error("the link ended")
-	}
-}
-
-// Each round is quick enough for any one call, but a command makes several.
-func TestACommandHasOnePatienceWithASlowPeer(t *testing.T) {
+// A command makes several calls, and must not wait for the peer in each.
+func TestASlowPeerDoesNotDelayAWholeCommand(t *testing.T) {
 	t.Parallel()
 	for name, command := range map[string]string{
 		"STORE":  "UID STORE 1:* +FLAGS.SILENT (k)",
@@ -58,16 +36,16 @@ func TestACommandHasOnePatienceWithASlowPeer(t *testing.T) {
 			c := r.login(account)
 			cure, stop := r.stall(time.Second/2, metadata), r.bustle(account)
 			time.Sleep(100 * time.Millisecond)
-			r.promptly("the command", func() error { return c.do(command) })
+			r.keepsTheLink(func() { r.quickly("the command", func() error { return c.do(command) }) })
 			stop()
 			cure()
-			r.converge()
+			r.convergeWithin(0)
 		})
 	}
 }
 
 // The link comes back for just long enough to answer one of the command's calls, and for the peer to ask for a lease.
-func TestACommandHasOnePatienceOnAFlappingLink(t *testing.T) {
+func TestAFlappingLinkDelaysAWholeCommandOnce(t *testing.T) {
 	t.Parallel()
 	atEachHome(t, "APPEND", func(r *rig, account string) {
 		c := r.login(account)
@@ -76,33 +54,39 @@ func TestACommandHasOnePatienceOnAFlappingLink(t *testing.T) {
 		time.AfterFunc(1200*time.Millisecond, r.wire.repair)
 		r.promptly("the command", func() error { return c.append(300*time.Millisecond, r.wire.cut) })
 		r.wire.repair()
-		r.converge()
+		r.convergeWithin(0)
 	})
 }
 
-// A backlog would excuse the peer, and let it have a whole lease just before the next cut.
-func TestABacklogIsNoExcuseOnAFlappingLink(t *testing.T) {
+// The link stalls, recovers for just long enough to renew the leases, and is cut. A command comes at every moment of that.
+func TestALinkThatFailsDuringACatchUpDelaysNoCommandForLong(t *testing.T) {
 	t.Parallel()
 	atEachHome(t, "NOOP", func(r *rig, account string) {
-		c := r.login(account)
-		r.wire.cut()
-		time.Sleep(bound)
+		clients := make([]*client, 25)
+		for i := range clients {
+			clients[i] = r.login(account)
+		}
+		r.part()
 		r.must(r.send(b, account, "large", 5<<20))
 		r.wire.limit(1 << 20)
-		r.wire.repair()
-		r.await("the link", func() bool { return r.sides[a].Status().Linked })
+		r.rejoin()
 		time.AfterFunc(200*time.Millisecond, func() {
 			r.wire.holdUp(a, time.Second)
 			r.wire.holdUp(b, time.Second)
 		})
 		time.AfterFunc(1700*time.Millisecond, r.wire.cut)
-		r.promptly("the command", func() error { return c.do("NOOP") })
+		var commands sync.WaitGroup
+		for _, c := range clients {
+			commands.Go(func() { r.promptly("the command", func() error { return c.do("NOOP") }) })
+			time.Sleep(100 * time.Millisecond)
+		}
+		commands.Wait()
 		r.wire.repair()
-		r.converge()
+		r.convergeWithin(0)
 	})
 }
 
-// Each of these waits far longer in all than one command may, and none of that is the peer's fault.
+// Each of these waits for the peer many times, and for far longer in all than a lease.
 func TestALongCommandEndsNoHealthyLink(t *testing.T) {
 	skipIfRacing(t)
 	t.Parallel()
@@ -150,7 +134,7 @@ func TestASlowClientEndsNoHealthyLink(t *testing.T) {
 	})
 }
 
-// Only home has to wait again after a command's change, and then only for the verdict that is in flight.
+// Only the leader has to wait again after a command's change, and then only for the verdict that is in flight.
 func TestACommandDoesNotWaitForLaterChanges(t *testing.T) {
 	t.Parallel()
 	atEachHome(t, "STORE", func(r *rig, account string) {
@@ -189,8 +173,8 @@ func TestALongFetchDoesNotWaitForLaterChanges(t *testing.T) {
 	})
 }
 
-// Home shows the entries that the peer holds too at once, but no others.
-func TestAnEntryIsShownOnlyOnceThePeerHoldsIt(t *testing.T) {
+// The leader shows the entries that the peer holds too at once. Of any other, the peer must have notice first.
+func TestAnEntryIsShownOnlyOnceThePeerHasHeardOfIt(t *testing.T) {
 	t.Parallel()
 	for _, flag := range []string{mailbox.Flagged, mailbox.Deleted} {
 		story(t, func(r *rig) {
@@ -243,11 +227,11 @@ func TestDoneWaitsForOneLookOnly(t *testing.T) {
 	})
 }
 
-func TestATransactionHasOnePatience(t *testing.T) {
+func TestATransactionWaitsForThePeerOnceForAllRecipients(t *testing.T) {
 	t.Parallel()
 	atEachHome(t, "a slow peer", func(r *rig, account string) {
 		r.stall(900*time.Millisecond, metadata)
-		r.promptly("the transaction", func() error { return r.transact(account, 5) })
+		r.keepsTheLink(func() { r.quickly("the transaction", func() error { return r.transact(account, 5) }) })
 	})
 	atEachHome(t, "a peer that is late, and then hangs", func(r *rig, account string) {
 		r.wire.cut()
@@ -259,40 +243,38 @@ func TestATransactionHasOnePatience(t *testing.T) {
 	atEachHome(t, "a healthy peer", func(r *rig, account string) {
 		r.wire.setRoundTrip(farAway)
 		r.keepsTheLink(func() { r.promptly("the transaction", func() error { return r.transact(account, 100) }) })
+		synctest.Wait() // no time passes, but the status takes in what has been heard
 		if n := r.sides[a].Status().Backlog.Messages; n > 0 {
 			r.t.Errorf("%d messages were acknowledged on one disk", n)
 		}
 	})
 }
 
-// After a partition, a client that has waited through another cut ends the young link. If the peer's clients then had to sit out
-// the lease that it gave, they would end the next in the same way, and so on in turn.
-func TestOneImpatientClientEndsOneLink(t *testing.T) {
+// After a partition the link comes back, is cut again, and is up once more just before the lease ends. Both sides have a backlog.
+func TestClientsThatWaitedThroughACutEndNoLink(t *testing.T) {
 	t.Parallel()
 	atEachHome(t, "STATUS", func(r *rig, account string) {
-		r.wire.cut()
-		time.Sleep(bound)
+		r.part()
 		r.must(r.status(b, "served alone"))
 		r.must(r.send(a, "other", "backlog", 2<<20))
 		r.must(r.send(b, account, "backlog", 2<<20))
 		r.wire.limit(512 << 10)
 		r.wire.setRoundTrip(farAway)
-		r.wire.repair()
-		r.await("the link", func() bool { return r.sides[a].Status().Linked && r.sides[b].Status().Linked })
+		r.rejoin()
 		r.wire.cut()
 		links, began := r.sides[a].Status().Links, time.Now()
-		time.AfterFunc(1450*time.Millisecond, r.wire.repair) // the link is up just before the lease ends
+		time.AfterFunc(1450*time.Millisecond, r.wire.repair)
 		stop := r.every(100*time.Millisecond, func(_ int, clients *sync.WaitGroup) {
-			clients.Go(func() { _ = r.status(a, account) }) // the backlog may have it refused
+			clients.Go(func() { r.promptly("a STATUS on a", func() error { return r.status(a, account) }) })
 			if time.Since(began) > 2100*time.Millisecond {
-				clients.Go(func() { _ = r.status(b, "other") })
+				clients.Go(func() { r.promptly("a STATUS on b", func() error { return r.status(b, "other") }) })
 			}
 		})
 		r.await("the catch-up", func() bool { return r.sides[a].Status().CaughtUp })
 		stop()
-		if n := r.sides[a].Status().Links - links; n != 2 {
+		if n := r.sides[a].Status().Links - links; n != 1 {
 			r.t.Errorf("it took %d links", n)
 		}
-		r.converge()
+		r.convergeWithin(0)
 	})
 }
