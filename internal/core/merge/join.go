@@ -175,5 +175,8 @@ func (a *Account) joinFolder(peer *FolderView, theirAbsorbed uint64) []mailbox.I
 		f.Era = peer.Era
 		return append(displaced, a.joinEntries(f, peer, false, true)...)
 	}
-	return a.joinEntries(f, peer, f.Served > theirAbsorbed, peer.Served > a.Absorbed)
+	// The peer may not have heard that we stored its last verdict, and report that too. We may have changed those entries since.
+	news := *peer
+	news.Entries = slices.DeleteFunc(slices.Clone(peer.Entries), func(e mailbox.Entry) bool { return e.ModSeq <= f.Agreed.ModSeq })
+	return a.joinEntries(f, &news, f.Served > theirAbsorbed, peer.Served > a.Absorbed)
 }

@@ -178,16 +178,16 @@ func (a *Account) Suspect(report *Views) {
 	}
 }
 
-// Empty runs on the stale side once the peer has stored its changes. It forgets all
-// but the mail that has arrived since. Folder facts are never pruned, so they can stay.
-func (a *Account) Empty() {
+// Empty runs on the stale side once the peer has stored its changes, with their bodies, up to crossed. It forgets
+// all but the mail that has arrived since. Folder facts are never pruned, so they can stay.
+func (a *Account) Empty(crossed uint64) {
 	for _, f := range a.Folders() {
 		a.Clear(f)
 		f.Validity, f.Era = 0, 0
 		a.Show(f, "")
 	}
 	unsent := map[mailbox.ID]bool{}
-	a.Log(a.Stored, func(ch *ledger.Change) bool {
+	a.Log(min(a.Stored, crossed), func(ch *ledger.Change) bool {
 		if ch.Own && ch.AboutMessage() {
 			unsent[ch.Message] = true
 		}

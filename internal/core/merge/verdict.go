@@ -82,8 +82,11 @@ func (a *Account) Verdict(broken []mailbox.FolderID, through uint64) *Views {
 		if ch.To != 0 {
 			due[ch.To] = append(due[ch.To], ch.Message)
 		}
-		if ch.From != 0 && ch.From != ch.To {
-			due[ch.From] = append(due[ch.From], ch.Message)
+		// Not only the folder that it left: the last leader may have numbered it in another, before it knew of this change.
+		for _, place := range a.placesOf(ch) {
+			if place.Folder != ch.To {
+				due[place.Folder] = append(due[place.Folder], ch.Message)
+			}
 		}
 		return ch.Seq < through
 	})
@@ -91,6 +94,16 @@ func (a *Account) Verdict(broken []mailbox.FolderID, through uint64) *Views {
 		a.publish(a.Folder(id), due[id])
 	}
 	return a.Report()
+}
+
+func (a *Account) placesOf(ch *ledger.Change) []ledger.Place {
+	if !ch.AboutMessage() {
+		return nil
+	}
+	if m := a.Message(ch.Message); m != nil {
+		return m.Places
+	}
+	return nil
 }
 
 func (a *Account) raiseCounters(v *Views) {

@@ -333,7 +333,7 @@ func (a *Account) rebuild() {
 	case stale && peer != merge.Sound, a.Health() == merge.Rebuilding && a.OwesResupply() && peer != merge.Stale:
 		a.Salvage()
 	case stale && a.peer.owes && a.peer.Whole && a.peer.Fresh >= a.backlog:
-		a.Empty() // the peer has what only this disk held, bodies too
+		a.Empty(a.peer.Fresh) // the peer has what only this disk held, bodies too
 	case !stale && a.OwesResupply() && peer != merge.Stale:
 		a.Resupply()
 	default:

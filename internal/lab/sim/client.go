@@ -342,7 +342,7 @@ func (r *request) record(a *protocol.Account, c command, change *judge.Change) e
 		// A withdrawn number works for as long as the retry window.
 		inTime := r.disk.Age < c.session.age+r.w.window()
 		if m, ok := before[id]; ok && err == nil && c.hits != nil && m.In(c.session.Folder) && c.hits(m) && !hit[id] &&
-			inTime && j.Stayed(id) && !j.Waived(judge.Numbers|judge.Changes) {
+			inTime && j.Stayed(id) && !withheld(a, id) && !j.Waived(judge.Numbers|judge.Changes) {
 			r.w.fail(Misapplied, "%s missed %s", c.text, judge.Short(id))
 		}
 	}
@@ -350,4 +350,9 @@ func (r *request) record(a *protocol.Account, c command, change *judge.Change) e
 		return errModified
 	}
 	return err
+}
+
+// withheld reports whether a message has lost its number and gets no other until its body has come. Clients are told that it is gone.
+func withheld(a *protocol.Account, id mailbox.ID) bool {
+	return a.Lacks(id) && len(a.Message(id).Places) == 0
 }
