@@ -29,9 +29,9 @@ var promoteLow = []edit{
 }
 
 // drift starts numbers that are issued alone 16 higher for each second since busy_test.go's cut.
-var drift = []edit{{"core/merge/publish.go", "uid := f.Next\n", `uid := f.Next
-	if a.Alone {
-		uid = max(uid, f.Agreed.Next+mailbox.UID(16*max(0, a.Self.Now.UnixMilli()-1_800_000_003_000)/1000))
+var drift = []edit{{"core/merge/publish.go", "uid := a.inLane(f.Next)\n", `uid := a.inLane(f.Next)
+	if a.Stance >= Alone {
+		uid = a.inLane(max(uid, f.Agreed.Next+mailbox.UID(16*max(0, a.Self.Now.UnixMilli()-1_800_000_003_000)/1000)))
 	}
 `}}
 
@@ -42,15 +42,34 @@ var mutations = []struct {
 	caughtBy judge.Promise
 	edits    []edit
 }{
-	{"lanes", judge.WrongMessage, []edit{{"core/merge/publish.go", "if uid%2 == mailbox.UID(a.Self.Side) {", "if false {"}}},
-	{"read barrier", judge.Backwards, []edit{{"core/protocol/client.go", "return p.verdict == 0 || p.verdict != a.inFlight, false", "return true, false"}}},
-	{"waiting for held facts", judge.Lost, []edit{{"core/protocol/client.go", "(seq <= a.Covered ||", "(true ||"}}},
-	{"waiting for the last part of a join", judge.Lost, []edit{{"core/protocol/client.go", " && !a.partial", ""}}},
-	{"waiting for a peer that is ahead", judge.Lost, []edit{{"core/protocol/account.go", " Ahead: a.ahead,", ""}}},
-	{"lease held", judge.Backwards, []edit{{"core/protocol/lease.go", "{ return now < l.held }", "{ return true }"}}},
-	{"lease given", judge.Backwards, []edit{{"core/protocol/lease.go", "{ return l.given }", "{ return 0 }"}}},
+	{"lanes", judge.WrongMessage, []edit{{"core/merge/publish.go", "if uid.OfHome() != a.Home {", "if false {"}}},
+	{"waiting for the verdict's ack", judge.Renumbered, []edit{{"core/protocol/call.go", "p.role == Leading && a.Saw != 0 {", "false {"}}},
+	{"waiting for noticed facts", judge.Lost, []edit{{"core/protocol/call.go", "max(a.received, p.noticed)}", "a.received}"}}},
+	{"notices", judge.Lost, []edit{{"core/protocol/call.go", "if !s.warned(c, now) || leased", "if leased"}}},
+	{"a bid as a notice", judge.Lost, []edit{{"core/protocol/place.go", "max(t.noticed, theirs.Position)", "t.noticed"}}},
+	{"no notice overtaken by a lease", judge.Lost, []edit{{"core/protocol/call.go", "		if !p.leased {\n", "if false {\n"}}},
+	{"waiting for the peer's queue", judge.Lost, []edit{{"core/protocol/call.go", "p.peerThrough && p.attempt", "p.attempt"}}},
+	{"waiting for the last part of a join", judge.Lost, []edit{{"core/protocol/rounds.go", "	if !m.Partial {\n", "if true {\n"}}},
+	{"lease held", judge.Lost, []edit{
+		{"core/protocol/call.go", " || leased && now >= s.held {", " {"},
+		{"core/protocol/place.go", "now < s.held", "true"},
+	}},
+	{"lease given", judge.Lost, []edit{{"core/protocol/lease.go", "l.given = max(l.given, until)", ""}}},
+	{"raising the mark", judge.WrongCache, []edit{{"core/protocol/place.go", "	if a.exported {\n", "if false {\n"}}},
+	{"a live mark leading", judge.Renumbered, []edit{{"core/protocol/place.go", "case b.Mark > other.Absorbed:", "case false:"}}},
+	{"a side that is alone leading", judge.Renumbered, []edit{{"core/protocol/place.go", "case b.Alone:", "case false:"}}},
+	{"no yielding under a live mark", judge.Renumbered, []edit{{"core/protocol/seat.go", " || t.mark > t.absorbed {", " {"}}},
+	{"absorbing a mark", judge.Renumbered, []edit{{"core/merge/join.go", "f.Served > theirAbsorbed, peer.Served > a.Absorbed", "f.Served > 0, peer.Served > 0"}}},
+	{"handing over", Disturbed, []edit{{"core/protocol/place.go", "t.role == Following && !t.takes", "false && !t.takes"}}},
+	{"going ahead", Disturbed, []edit{{"core/protocol/seat.go", "t.verdict = s.owe(m.Round, now, m.live)", ""},
+		{"core/protocol/place.go", "return min(since, never-s.patience()) + s.patience()", "return never"}}},
+	{"overruling unshown numbers", Mismatch, []edit{{"core/merge/join.go", "a.overrule(f, peer.Delta)...", "messagesOf(nil)..."}}},
+	{"no second number before the join", judge.Renumbered, []edit{{"core/merge/bodies.go", "return m.Withdrawn || a.Stance", "return a.Stance"}}},
+	{"logging a withdrawal", judge.Lost, []edit{{"core/merge/bodies.go", "a.log(ledger.Change{Message: id, To: m.Folder}, theirs)", ""}}},
+	{"withdrawing what a lost disk lacked", judge.LowNumber, []edit{{"core/merge/rebuild.go", "	a.withdrawUnconfirmed()\n", ""}}},
+	{"an old disk keeping bodies that have not crossed", judge.Lost, []edit{{"core/protocol/account.go", " && a.peer.Whole && a.peer.Fresh >= a.backlog:", " && a.Stored >= a.backlog:"}}},
 	{"promoting both sides", judge.WrongCache, promoteLow},
-	{"restamping", judge.LowModSeq, []edit{{"core/merge/join.go", "if e.ModSeq = f.ModSeq; e.UID", "if e.UID"}}},
+	{"restamping", judge.LowModSeq, []edit{{"core/merge/join.go", "		e.ModSeq = f.ModSeq\n", ""}}},
 	{"the jump", judge.WrongMessage, []edit{
 		{"core/merge/rebuild.go", "uint64(f.Next)+n*jump", "uint64(f.Next)"},
 		{"core/merge/rebuild.go", "mailbox.ModSeq(n * jump)", "0"},
@@ -63,7 +82,7 @@ var mutations = []struct {
 	{"pinned from before a rebuild", judge.Undeleted, []edit{{"core/merge/rebuild.go", " || lost && fact.Delivered", ""}}},
 	{"pinned from after a rebuild", judge.Undeleted, []edit{{"core/merge/account.go", "a.wary() > 0", "false"}}},
 	{"an end to that", Leftovers, []edit{{"core/merge/pinned.go", "a.Self.Latest+a.Self.RetryWindow", "a.Self.Age+1"}}},
-	{"withdrawing what was moved back", judge.LowNumber, []edit{{"core/merge/rebuild.go", "		a.withdrawMoved(true)\n		a.jumpAll(0)\n", "a.jumpAll(0)\n"}}},
+	{"withdrawing what was moved back", judge.LowNumber, []edit{{"core/merge/rebuild.go", "	a.withdrawMoved(true)\n", ""}}},
 	{"the witness's live mark", judge.LowNumber, []edit{{"core/protocol/witness.go", "d.Vouched && d.Clear &&", "d.Vouched &&"}}},
 	{"an empty folder sparing the witness", judge.Renumbered, []edit{{"core/protocol/witness.go", "d.Awaits == 0 || len(w.Epochs) == 0", "true"}}},
 	{"no new pair beside old witnesses", Unnoticed, []edit{{"core/protocol/disk.go", " && (d.Awaits != 0 || p.Awaits != 0)", " && false"}}},
@@ -89,7 +108,7 @@ var mutations = []struct {
 	{"the peer's memory of a disk", Unnoticed, []edit{{"core/protocol/disk.go", "!d.has(peer.PeerPosition())", "false"}}},
 	// These rules are the driver's, so here it is the simulator's own driver that is changed.
 	{"no expiry while apart", judge.Undeleted, []edit{expireApart}},
-	{"fsync before the ack", judge.Lost, []edit{{"lab/sim/request.go", "ok = r.durable() && r.wait(", "ok = r.wait("}}},
+	{"fsync before the ack", judge.Lost, []edit{{"lab/sim/request.go", "return r.syncs >= ticket }", "return ticket >= 0 }"}}},
 }
 
 // overlay writes the edited files, and returns the flag that makes the go command use them.

@@ -105,6 +105,9 @@ func (r *Replica) runLink(conn *peer.Link) error {
 		l.run(m)
 	case <-l.Done():
 	}
+	if errors.Is(l.Err(), peer.ErrGoodbye) { // the end of the stream may have overtaken the signal
+		_, _ = r.side.Hear(l.id, r.now(), &protocol.Signal{Kind: protocol.Goodbye})
+	}
 	r.side.Broken(l.id, r.now())
 	r.conn.Store(nil)
 	r.setState(func(s *state) { s.link, s.current, s.safe = nil, false, false })

@@ -22,6 +22,10 @@ import (
 	"twinbox.dev/twinbox/internal/storage/store"
 )
 
+// deadConnection is how many leases one connection of a link may hear nothing for, while heartbeats still cross on another.
+// It is well above one, as a full link can starve a connection for a while. A silent peer is package protocol's to notice.
+const deadConnection = 4
+
 // Options describes a node. Those from Lease on have defaults.
 type Options struct {
 	Side          mailbox.Side
@@ -69,7 +73,7 @@ func Open(o Options) (*Node, error) {
 	}
 	n := &Node{fs: o.FS, store: meta, bodies: bodies, failed: make(chan error, 1)}
 	n.peer = peer.Connect(peer.Options{Side: o.Side, Keys: o.Keys, Listener: o.PeerListener,
-		Address: o.PeerAddress, Dial: o.Dial, Silence: o.Lease, Log: o.Log})
+		Address: o.PeerAddress, Dial: o.Dial, Silence: deadConnection * o.Lease, Log: o.Log})
 	n.Replica = replica.Start(replica.Options{Store: meta, Bodies: bodies, Peer: n.peer, Gate: o.Gate, ValidityOffset: auth.ValidityOffset,
 		Timing: protocol.Timing{Lease: o.Lease, Wait: cmp.Or(o.Wait, o.Lease/8)}, RetryWindow: o.RetryWindow, ScrubInterval: o.ScrubInterval, Log: o.Log})
 	n.close = sync.OnceValue(n.shutDown)
