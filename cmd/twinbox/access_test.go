@@ -19,6 +19,7 @@ import (
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
+	"twinbox.dev/twinbox/internal/lab/watch"
 	"twinbox.dev/twinbox/internal/ops/status"
 	"twinbox.dev/twinbox/internal/support/client"
 	"twinbox.dev/twinbox/internal/support/trust"
@@ -68,6 +69,7 @@ func TestWhatAnotherMachineGetsFromTheAdminPort(t *testing.T) {
 	pinned := trusting(expect(t, p.B, "config certificate", 0), trust.ServerName)
 	browser := trusting(must.Get(os.ReadFile(certFile))(t), "")
 	inspect := "/api/inspect?account=" + pair.User(0)
+	must.Succeed(t, watch.AwaitSafe(t.Context(), p.A.Admin)) // a side that is still meeting its peer isn't ready
 	for _, c := range []struct {
 		tls            *tls.Config
 		request, token string
