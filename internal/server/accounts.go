@@ -3,7 +3,6 @@ package server
 import (
 	"cmp"
 	"context"
-	"sync"
 	"time"
 
 	"twinbox.dev/twinbox/internal/fleet/directory"
@@ -60,9 +59,9 @@ func (b bell) ring() {
 
 // followAccounts keeps the accounts up to date, ends the sessions that a change has
 // shut out, and looks after the mail of removed accounts, until stop is called.
+// That waits for nothing: a hung disk must not keep the process from ending, and none of this needs an orderly end.
 func (s *Server) followAccounts(n *node.Node, sessions *imap.Server) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
-	var work sync.WaitGroup
 	var keeper *removal.Keeper
 	changed, removed := make(bell, 1), make(bell, 1)
 	if s.roster != nil {
@@ -70,24 +69,21 @@ func (s *Server) followAccounts(n *node.Node, sessions *imap.Server) (stop func(
 		keeper = removal.NewKeeper(n, s.roster, s.config.KeepRemoved.Duration, s.log)
 		s.monitor.Accounts = func() []auth.Trouble { return append(s.roster.Troubles(), keeper.Troubles()...) }
 		s.syncAccounts = s.bothSidesFollow(n, sessions, keeper)
-		work.Go(func() { s.roster.Run(ctx) })
+		go s.roster.Run(ctx)
 	} else {
 		removals := s.directory.Removals(s.config.Pair)
 		keeper = removal.NewKeeper(n, removals, s.config.KeepRemoved.Duration, s.log)
 		s.monitor.Accounts = keeper.Troubles
-		work.Go(func() { removals.Run(ctx, removed.ring) })
-		work.Go(func() {
+		go removals.Run(ctx, removed.ring)
+		go func() {
 			for revision, err := s.share.Changed(ctx, 0); err == nil; revision, err = s.share.Changed(ctx, revision) {
 				changed.ring()
 			}
-		})
+		}()
 	}
-	work.Go(func() { keeper.Run(ctx, removed) })
-	work.Go(func() { recheck(ctx, sessions, changed) })
-	return func() {
-		cancel()
-		work.Wait()
-	}
+	go keeper.Run(ctx, removed)
+	go recheck(ctx, sessions, changed)
+	return cancel
 }
 
 // recheck rests for longer than it works, as an import or a rebalance changes the accounts without pause.

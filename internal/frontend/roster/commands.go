@@ -101,20 +101,14 @@ func (f Files) Restore(r auth.Removed) (whole bool, err error) {
 
 // Erase makes a removal final, unless the account has been restored or removed anew since r was read.
 func (f Files) Erase(r auth.Removed) error {
-	return f.amend(r, func(e entry) entry {
-		e = e.becomes(erased)
-		e.ErasedBy = r.ErasedBy
-		return e
-	})
-}
-
-func (f Files) amend(r auth.Removed, change func(entry) entry) error {
 	return f.edit(func(b book) error {
 		e := b.history[r.Key]
 		if !e.gone() || !e.At.Equal(r.At) {
 			return fmt.Errorf("the record of %s has just changed; try again", r.Name)
 		}
-		b.history[r.Key] = change(e)
+		e = e.becomes(erased)
+		e.ErasedBy = r.ErasedBy
+		b.history[r.Key] = e
 		return nil
 	})
 }

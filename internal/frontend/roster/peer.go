@@ -43,8 +43,15 @@ type peer struct {
 	apart   atomic.Bool   // the last round found no link
 
 	between  atomic.Pointer[[]auth.Trouble]
-	settled  [2]uint64 // our total and the peer's, when a round last left nothing to do; only Run uses it
-	rehashed sync.Map  // a stored password -> the one that it replaced, where both sides had added the account
+	last     outcome  // only Run uses it
+	rehashed sync.Map // a stored password -> the one that it replaced, where both sides had added the account
+}
+
+// outcome is how the last round ended that found the sides to differ. It holds until either changes.
+type outcome struct {
+	totals [2]uint64 // ours and the peer's
+	err    error
+	at     time.Time
 }
 
 // round is one comparison with the peer. All who ask for it before it begins share it.
@@ -173,12 +180,12 @@ func (r *Roster) compare(ctx context.Context) error {
 		return err
 	case summary.Digests == nil:
 		if r.between.Store(nil); !v.compared {
-			r.reviewWith(&news{})
+			r.reviewWith(&news{lines: map[string]listed{}})
 		}
-		r.settled = [2]uint64{}
+		r.last = outcome{}
 		return nil
-	case r.settled == [2]uint64{v.digests.total(), summary.Digests.total()}:
-		return nil
+	case r.last.totals == [2]uint64{v.digests.total(), summary.Digests.total()} && (r.last.err == nil || time.Since(r.last.at) < retryAfter):
+		return r.last.err
 	}
 
 	var differ []int
@@ -206,9 +213,8 @@ func (r *Roster) compare(ctx context.Context) error {
 	troubles := v.differences(differ, heard.lines)
 	if err != nil {
 		troubles = append(troubles, auth.Trouble{What: err.Error()})
-	} else {
-		r.settled = [2]uint64{v.digests.total(), summary.Digests.total()}
 	}
+	r.last = outcome{[2]uint64{v.digests.total(), summary.Digests.total()}, err, time.Now()}
 	r.between.Store(&troubles)
 	return err
 }

@@ -55,6 +55,9 @@ func (v *view) objection(r auth.Record) doubt {
 	return ""
 }
 
+// retryAfter keeps a full or read-only disk from keeping us busy.
+const retryAfter = 10 * time.Second
+
 // memory is what one review leaves for the next.
 type memory struct {
 	names   names       // as in their file
@@ -64,7 +67,7 @@ type memory struct {
 
 // news is what the peer has said.
 type news struct {
-	lines   map[string]listed
+	lines   map[string]listed // by name, of the buckets that differ; nil if the files were not compared
 	history history
 }
 
@@ -76,8 +79,7 @@ func (r *Roster) reviewWith(heard *news) *view {
 	defer r.mu.Unlock()
 	last := r.view.Load()
 	info, _ := os.Stat(r.files.historyPath())
-	// What couldn't be saved is tried again, but not so often that a full disk keeps us busy.
-	retry := r.memory.unsaved && time.Since(last.reviewed) > time.Minute
+	retry := r.memory.unsaved && time.Since(last.reviewed) > retryAfter
 	if heard == nil && !retry && r.file.Look() == last.contents && sameVersion(info, r.memory.history) {
 		return last
 	}
@@ -86,8 +88,8 @@ func (r *Roster) reviewWith(heard *news) *view {
 	// Commands write the line first, so the peer is never told of one without its line.
 	v := &view{history: maps.Clone(recorded), reviewed: time.Now(), contents: r.file.Look()}
 	v.history.take(last.history)
-	v.compared = heard != nil || strings.HasPrefix(string(r.memory.names), compared)
 	heard = cmp.Or(heard, new(news))
+	v.compared = heard.lines != nil || strings.HasPrefix(string(r.memory.names), compared)
 	v.history.take(heard.history)
 	known := v.judge(r.memory.names, heard.lines)
 	v.troubles = append(troublesOf(v.doubts), troublesOfLines(v.contents.BadLines())...)
@@ -96,9 +98,11 @@ func (r *Roster) reviewWith(heard *news) *view {
 	if err == nil && !maps.Equal(recorded, v.history) { // somebody has deleted the file, or put an old one back
 		err = r.files.edit(func(book) error { return nil })
 	}
+	if err != nil && !r.memory.unsaved {
+		r.log.Error("can't keep the record of the accounts", "error", err)
+	}
 	r.memory.history, r.memory.unsaved = info, err != nil
 	if err != nil {
-		r.log.Error("can't keep the record of the accounts", "error", err)
 		v.troubles = append(v.troubles, auth.Trouble{What: "the record of the accounts can't be kept: " + err.Error()})
 	}
 	r.view.Store(v)

@@ -127,13 +127,13 @@ func (r *Roster) Erase(_ context.Context, account auth.Removed) error {
 	return r.files.Erase(account)
 }
 
-// Note stores the Notes of a removed account.
+// Note stores the Notes of a removed account. They merge like the peer's news, so they need no lock on the files.
 func (r *Roster) Note(_ context.Context, account auth.Removed) error {
-	defer r.review()
-	return r.files.amend(account, func(e entry) entry {
+	if e := r.view.Load().history[account.Key]; e.At.Equal(account.At) {
 		e.Notes = account.Notes
-		return e
-	})
+		r.reviewWith(&news{history: history{e.Key: e}})
+	}
+	return nil
 }
 
 // Troubles returns what is wrong with the accounts. It doesn't touch the disk.
