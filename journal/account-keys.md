@@ -21,7 +21,8 @@ which generation is, and `account add` skips to it.
 ## Two files
 Copying one file over the other would undo hand edits, and turn a lost line into a removal. So only commands travel. Each leaves an entry for its key beside the file;
 the sides merge entries (erased is final, then the count of removals and restores, then the time), and change only the field that the command did. Lines that differ for any other
-reason are reported, never repaired. The sides compare 256 digests four times a second, and before any 550.
+reason are reported, never repaired. The sides compare 256 digests on each new link, after a change, and before any 550.
+At first they did so four times a second. That hung every benchmark, since those wait for a quiet link.
 
 We first meant to put the line in the entry. A line that was edited by hand after the command would then have reached the peer without its `allow_nets`. Now the present line is sent.
 

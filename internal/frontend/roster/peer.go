@@ -15,9 +15,10 @@ import (
 	"twinbox.dev/twinbox/internal/replication/replica"
 )
 
-// Each side pulls from the other. A round is one short call unless something differs.
+// Each side pulls from the other. A round is one short call unless something differs, and there is
+// none without a cause: a new link, a change on either side, or a lookup that is in doubt.
 const (
-	roundEvery     = 250 * time.Millisecond
+	lookEvery      = 250 * time.Millisecond
 	bucketsPerCall = 16
 )
 
@@ -42,9 +43,10 @@ type peer struct {
 	started chan struct{} // closed once the peer has been heard, or has had its time
 	apart   atomic.Bool   // the last round found no link
 
-	between  atomic.Pointer[[]auth.Trouble]
-	last     outcome  // only Run uses it
-	rehashed sync.Map // a stored password -> the one that it replaced, where both sides had added the account
+	peerTotal atomic.Uint64 // in its last question
+	between   atomic.Pointer[[]auth.Trouble]
+	last      outcome  // only Run uses it
+	rehashed  sync.Map // a stored password -> the one that it replaced, where both sides had added the account
 }
 
 // outcome is how the last round ended that found the sides to differ. It holds until either changes.
@@ -92,23 +94,39 @@ func (r *Roster) Run(ctx context.Context) {
 	starting := time.AfterFunc(patience, start)
 	defer starting.Stop()
 	for began := time.Now(); ; {
-		this := r.next.Swap(newRound())
+		this, asked := r.next.Swap(newRound()), r.standing()
 		this.err = r.compare(ctx)
 		r.apart.Store(errors.Is(this.err, replica.ErrApart))
 		close(this.done)
-		pause := roundEvery
+		pause := lookEvery
 		if this.err == nil {
 			start()
 		} else if time.Since(began) < patience {
 			pause /= 25 // logins are waiting for the link
 		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-r.hurry:
-		case <-time.After(pause):
+		for cause := false; !cause; {
+			select {
+			case <-ctx.Done():
+				return
+			case <-r.hurry:
+				cause = true
+			case <-time.After(pause):
+				cause = this.err != nil || r.standing() != asked
+			}
 		}
 	}
+}
+
+// standing is what calls for a round when it changes.
+type standing struct {
+	total  uint64
+	linked bool
+	links  int64
+}
+
+func (r *Roster) standing() standing {
+	s := r.link.Replica.Status()
+	return standing{r.review().digests.total(), s.Linked, s.Links}
 }
 
 // prompt returns a round that has not begun yet, and will at once.
@@ -146,7 +164,11 @@ func (r *Roster) answer(_ context.Context, q question) (a answer, _ error) {
 	v := r.review()
 	if len(q.Buckets) > 0 {
 		return v.list(q.Buckets), nil
-	} else if q.Total != v.digests.total() {
+	}
+	if r.peerTotal.Swap(q.Total) != q.Total {
+		r.prompt()
+	}
+	if q.Total != v.digests.total() {
 		a.Digests = &v.digests
 	}
 	return a, nil
