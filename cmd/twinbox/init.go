@@ -41,9 +41,9 @@ func writeSide(dir, side, own, peer string, key []byte) error {
 	const peerPort = "7001"
 	c := config.Config{
 		SideName: side, Data: "/srv/twinbox", Witness: "/var/lib/twinbox/witness", Accounts: "passwd",
-		Peer: config.Peer{Listen: ":" + peerPort, Address: net.JoinHostPort(peer, peerPort), KeyFile: "pair.key"},
+		Peer: config.Peer{Listen: config.Addresses{":" + peerPort}, Address: net.JoinHostPort(peer, peerPort), KeyFile: "pair.key"},
 	}
-	c.IMAP.Listen, c.LMTP.Listen, c.Admin.Listen = ":143", ":24", "127.0.0.1:7080"
+	c.IMAP.Listen, c.LMTP.Listen, c.Admin.Listen = config.Addresses{":143"}, config.Addresses{":24"}, config.Addresses{"127.0.0.1:7080"}
 	c.Admin.Hosts = []string{own}
 	if err := os.MkdirAll(dir, 0o750); err != nil {
 		return err

@@ -14,8 +14,8 @@ import (
 
 type routeCommand struct {
 	directoryFlags
-	Socketmap string           `default:"127.0.0.1:7090" placeholder:"ADDR" help:"Where to answer Postfix (${default})."`
-	HTTP      string           `name:"http" default:"127.0.0.1:7091" placeholder:"ADDR" help:"Where to answer nginx (${default})."`
+	Socketmap []string         `default:"127.0.0.1:7090" placeholder:"ADDR" help:"Where to answer Postfix (${default}). Either may be a list, and have sockets such as unix:/run/twinbox/route."`
+	HTTP      []string         `name:"http" default:"127.0.0.1:7091" placeholder:"ADDR" help:"Where to answer nginx (${default})."`
 	Allow     []config.Network `placeholder:"NET" help:"Who may ask, besides loopback, such as 10.0.5.0/24."`
 	Cache     string           `placeholder:"DIR" help:"Keep a copy of the directory here, so as to answer after a restart while that is away."`
 }
@@ -23,11 +23,11 @@ type routeCommand struct {
 func (c routeCommand) Run() error {
 	log := slog.New(slog.NewTextHandler(os.Stderr, nil))
 	return c.withDirectory(func(ctx context.Context, d *directory.Client) error {
-		socketmap, err := listen.TCP(config.Listener{Listen: c.Socketmap, Allow: c.Allow}, log)
+		socketmap, err := listen.Open(config.Listener{Listen: c.Socketmap, Allow: c.Allow}, log)
 		if err != nil {
 			return fmt.Errorf("--socketmap: %w", err)
 		}
-		web, err := listen.TCP(config.Listener{Listen: c.HTTP, Allow: c.Allow}, log)
+		web, err := listen.Open(config.Listener{Listen: c.HTTP, Allow: c.Allow}, log)
 		if err != nil {
 			return fmt.Errorf("--http: %w", err)
 		}

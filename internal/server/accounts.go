@@ -37,6 +37,12 @@ func (s *Server) openAccounts() (_ auth.Source, err error) {
 	return s.share, nil
 }
 
+func (s *Server) newAccounts(source auth.Source) *auth.Accounts {
+	accounts := auth.New(source)
+	accounts.SetDefaultQuota(int64(s.config.Quota.Default))
+	return accounts
+}
+
 // Unused returns a sentence for each thing in the configuration and the account file that has no effect.
 // A bad line, which a server would start with, is an error.
 func (s *Server) Unused() ([]string, error) {

@@ -15,7 +15,7 @@ import (
 )
 
 type port struct {
-	net.Listener // nil until it is opened
+	net.Listener // nil until it is opened, and for good if it has no address
 
 	key   string // in the configuration
 	rules config.Listener
@@ -24,6 +24,7 @@ type port struct {
 
 type ports struct {
 	lmtp, admin, peer *port
+	sasl, policy      *port
 	imap              []*port // plain, with implicit TLS, or both
 	log               *slog.Logger
 }
@@ -34,9 +35,11 @@ func (s *Server) ports() ports {
 	secure.Listen = c.IMAP.ListenTLS
 	imap := []*port{{key: "imap.listen", rules: c.IMAP.Listener}, {key: "imap.listen_tls", rules: secure, tls: s.tls}}
 	return ports{
-		lmtp:  &port{key: "lmtp.listen", rules: c.LMTP.Listener},
-		imap:  slices.DeleteFunc(imap, func(p *port) bool { return p.rules.Listen == "" }),
-		admin: &port{key: "admin.listen", rules: c.Admin.Listener},
+		lmtp:   &port{key: "lmtp.listen", rules: c.LMTP.Listener},
+		imap:   slices.DeleteFunc(imap, func(p *port) bool { return len(p.rules.Listen) == 0 }),
+		sasl:   &port{key: "sasl.listen", rules: c.SASL.Listener},
+		policy: &port{key: "quota.listen", rules: c.Quota.Listener},
+		admin:  &port{key: "admin.listen", rules: c.Admin.Listener},
 		// The key guards this one, wherever the peer or a forwarder connects from.
 		peer: &port{key: "peer.listen", rules: config.Listener{Listen: c.Peer.Listen, Allow: config.Everyone()}},
 		log:  s.log,
@@ -44,7 +47,7 @@ func (s *Server) ports() ports {
 }
 
 func (ps ports) forClients() []*port {
-	return slices.Concat([]*port{ps.lmtp}, ps.imap, []*port{ps.admin})
+	return slices.Concat([]*port{ps.lmtp, ps.sasl, ps.policy}, ps.imap, []*port{ps.admin})
 }
 
 func (ps ports) all() []*port { return append(ps.forClients(), ps.peer) }
@@ -52,21 +55,24 @@ func (ps ports) all() []*port { return append(ps.forClients(), ps.peer) }
 // free returns an error for each port that couldn't be opened, without opening any.
 func (ps ports) free() error {
 	taken := map[string]bool{}
-	return each(ps.all(), func(p *port) error {
-		address := p.rules.Listen
-		if strings.HasSuffix(address, ":0") {
-			return nil
-		} else if taken[address] {
-			return fmt.Errorf("%s: %w", address, syscall.EADDRINUSE)
+	return each(ps.all(), func(p *port) (problems error) {
+		for _, address := range p.rules.Listen {
+			if taken[address] {
+				problems = errors.Join(problems, fmt.Errorf("%s: %w", address, syscall.EADDRINUSE))
+			} else if !strings.HasSuffix(address, ":0") {
+				taken[address], problems = true, errors.Join(problems, listen.Free(address))
+			}
 		}
-		taken[address] = true
-		return listen.Free(address)
+		return problems
 	})
 }
 
 func (ps ports) open(some ...*port) error {
 	return each(some, func(p *port) (err error) {
-		if p.Listener, err = listen.TCP(p.rules, ps.log); err == nil && p.tls != nil {
+		if len(p.rules.Listen) == 0 {
+			return nil
+		}
+		if p.Listener, err = listen.Open(p.rules, ps.log); err == nil && p.tls != nil {
 			p.Listener = tls.NewListener(p.Listener, p.tls)
 		}
 		return err

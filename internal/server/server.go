@@ -67,7 +67,7 @@ func New(c *config.Config, version string, log *slog.Logger) (*Server, error) {
 	if err := errors.Join(keyErr, sourceErr, tlsErr); err != nil {
 		return nil, err
 	}
-	s.keys, s.accounts, s.tls = keys, auth.New(source), secure
+	s.keys, s.accounts, s.tls = keys, s.newAccounts(source), secure
 	s.accounts.RememberLogins(c.Login.Remember.Duration)
 	s.accounts.SetFailureLimits(auth.FailureLimits{
 		NameAndAddress: c.Login.MaxFailures, Address: c.Login.MaxAddressFailures, Name: c.Login.MaxAccountFailures,
@@ -118,6 +118,8 @@ func (s *Server) Run(ctx context.Context) error {
 
 	imapServer, lmtpServer := s.imapServer(n), s.lmtpServer(n)
 	defer s.followAccounts(n, imapServer)()
+	stopPostfix := s.servePostfix(ports, lmtpServer)
+	defer stopPostfix()
 	adminHandler := s.adminHandler(n)
 	adminOpen, closeAdmin := context.WithCancel(context.Background())
 	defer closeAdmin()
@@ -147,6 +149,7 @@ func (s *Server) Run(ctx context.Context) error {
 	defer cancel()
 	var stopping sync.WaitGroup
 	closeAdmin()
+	stopping.Go(stopPostfix)
 	stopping.Go(func() { imapServer.Shutdown(patience) })
 	stopping.Go(func() { lmtpServer.Shutdown(patience) })
 	stopping.Wait()
@@ -203,7 +206,7 @@ func (s *Server) lmtpServer(n *node.Node) *lmtp.Server {
 		store, recipients = s.mover.Store(), s.mover
 	}
 	return lmtp.NewServer(lmtp.Options{
-		Store: store, Recipients: auth.New(recipients), Hostname: hostname, TLS: s.tls, Log: s.log, Answered: s.monitor.Answered,
+		Store: store, Recipients: s.newAccounts(recipients), Quota: s.quota(n), Hostname: hostname, TLS: s.tls, Log: s.log, Answered: s.monitor.Answered,
 		MaxConnections: c.LMTP.MaxConnections, MaxRecipients: c.LMTP.MaxRecipients, MaxAccountMessages: c.MaxAccountMessages,
 		MaxMessageSize: int64(c.MaxMessageSize), IdleTimeout: c.LMTP.IdleTimeout.Duration,
 	})

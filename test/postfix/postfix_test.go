@@ -155,7 +155,8 @@ postlog  unix-dgram n - n -  1 postlogd
 `
 
 // startPostfix runs Postfix with the lines that we ship, pointed at the pair, and with more after them.
-func startPostfix(t *testing.T, p *pair.Pair, more string) *postfix {
+// Just before, it calls any prepare with the queue's folder.
+func startPostfix(t *testing.T, p *pair.Pair, more string, prepare ...func(queue string)) *postfix {
 	dir, err := os.MkdirTemp("", "postfix") // not t.TempDir, which Postfix's user can't enter
 	must.Succeed(t, err)
 	t.Cleanup(func() { os.RemoveAll(dir) })
@@ -181,6 +182,9 @@ func startPostfix(t *testing.T, p *pair.Pair, more string) *postfix {
 	})
 	if out, err := exec.Command(postfixProgram, "-c", conf, "post-install", "create-missing").CombinedOutput(); err != nil {
 		t.Fatalf("making Postfix's queue: %v\n%s", err, out)
+	}
+	for _, f := range prepare {
+		f(filepath.Join(dir, "queue"))
 	}
 	daemons, err := exec.Command("/usr/sbin/postconf", "-c", conf, "-h", "daemon_directory").Output()
 	must.Succeed(t, err)

@@ -15,6 +15,7 @@ import (
 	"strings"
 	"time"
 
+	"twinbox.dev/twinbox/internal/frontend/listen"
 	"twinbox.dev/twinbox/internal/server/config"
 	"twinbox.dev/twinbox/internal/support/trust"
 )
@@ -57,8 +58,12 @@ type Gate struct {
 // NewGate returns a gate for the server that a configuration describes.
 func NewGate(o Options) *Gate {
 	own, _ := os.Hostname()
-	listening, _, _ := net.SplitHostPort(o.Config.Admin.Listen)
-	return &Gate{Options: o, hosts: append([]string{"localhost", own, listening}, o.Config.Admin.Hosts...), audit: newAuditLog(o.Log)}
+	hosts := append([]string{"localhost", own}, o.Config.Admin.Hosts...)
+	for _, address := range o.Config.Admin.Listen {
+		listening, _, _ := net.SplitHostPort(address)
+		hosts = append(hosts, listening)
+	}
+	return &Gate{Options: o, hosts: hosts, audit: newAuditLog(o.Log)}
 }
 
 // Serve answers TLS and plain HTTP on one listener, until ctx ends or the listener fails.
@@ -87,13 +92,14 @@ func (g *Gate) tlsFor(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 }
 
 func (g *Gate) admit(w http.ResponseWriter, r *http.Request, next http.Handler) {
-	secure := r.Context().Value(connKey{}).(*conn).state()
+	c := r.Context().Value(connKey{}).(*conn)
+	secure, local := c.state(), listen.IsLocal(c.RemoteAddr())
 	from, _ := netip.ParseAddrPort(r.RemoteAddr)
 	v := &visit{audit: g.audit, from: from.Addr().Unmap()}
 	switch {
 	case r.URL.Path == "/healthz" || r.URL.Path == "/readyz":
 		// Many load balancers can do no TLS, and send any Host. These two pages say only "yes" or "no".
-	case secure == nil && !v.from.IsLoopback():
+	case secure == nil && !local:
 		http.Error(w, "from another machine this port needs https://; if this request had a token, that has crossed in clear text, so replace it", http.StatusForbidden)
 		return
 	case !g.goesBy(r.Host, secure):
@@ -101,7 +107,7 @@ func (g *Gate) admit(w http.ResponseWriter, r *http.Request, next http.Handler) 
 		return
 	default:
 		v.caller = g.identify(r, secure)
-		if v.from.IsLoopback() {
+		if local {
 			v.caller.Role = max(v.caller.Role, Viewer)
 		}
 	}

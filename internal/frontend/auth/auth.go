@@ -88,6 +88,7 @@ type Accounts struct {
 	source   Source
 	verifier *verifier
 	throttle *throttle
+	quota    int64 // of accounts that have none of their own
 }
 
 // New returns the accounts of a source.
@@ -100,6 +101,9 @@ func (a *Accounts) SetFailureLimits(l FailureLimits) { a.throttle = newThrottle(
 
 // RememberLogins has a good login count for so long without being hashed again. Call it before any Login.
 func (a *Accounts) RememberLogins(d time.Duration) { a.verifier.recent.keep = d }
+
+// SetDefaultQuota gives so many bytes to each account that has no quota. Call it before any Lookup or Login.
+func (a *Accounts) SetDefaultQuota(bytes int64) { a.quota = bytes }
 
 // Lookup returns the account that takes mail for an address, and the detail of
 // user+detail@domain (RFC 5233) as it was spelled. It fails with ErrUnknown or ErrBusy.
@@ -166,5 +170,6 @@ func (a *Accounts) find(name string) (Record, error) {
 	if r.Held != "" || err != nil && !errors.Is(err, ErrUnknown) {
 		return Record{}, ErrBusy
 	}
+	r.Quota = cmp.Or(r.Quota, a.quota)
 	return r, err
 }

@@ -7,6 +7,8 @@ import (
 	"net/netip"
 	"os"
 	"time"
+
+	"twinbox.dev/twinbox/internal/frontend/listen"
 )
 
 // farewellTime is how long a connection that is being turned away may take to hear why.
@@ -76,7 +78,7 @@ func (c *conn) private(plainFrom func(netip.Addr) bool) bool {
 	if proxied, ok := hop.(interface{ Raw() net.Conn }); ok { // RemoteAddr names the proxy's client
 		hop = proxied.Raw()
 	}
-	return c.encrypted() || remoteIP(c.raw).IsLoopback() || plainFrom != nil && plainFrom(remoteIP(hop))
+	return c.encrypted() || listen.IsLocal(c.raw.RemoteAddr()) || plainFrom != nil && plainFrom(remoteIP(hop))
 }
 
 func remoteIP(c net.Conn) netip.Addr {

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"net"
 	"syscall"
+
+	"twinbox.dev/twinbox/internal/server/config"
 )
 
 var errFree = errors.New("the address is free")
@@ -13,6 +15,9 @@ var errFree = errors.New("the address is free")
 // Free returns the error that listening on an address would. It only binds, as
 // whoever could connect for a moment would take the server for ready.
 func Free(address string) error {
+	if path, unix := config.SocketPath(address); unix {
+		return socketFree(path)
+	}
 	probe := net.ListenConfig{Control: func(network, resolved string, raw syscall.RawConn) error {
 		at, err := net.ResolveTCPAddr("tcp", resolved)
 		if err != nil || at.Zone != "" {

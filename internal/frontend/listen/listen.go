@@ -3,6 +3,7 @@ package listen
 
 import (
 	"errors"
+	"io/fs"
 	"log/slog"
 	"net"
 	"net/netip"
@@ -26,16 +27,30 @@ type listener struct {
 	quiet rate.Sometimes // keeps a flood of connections from flooding the log
 }
 
-// TCP listens for loopback clients, and for those that the rules allow.
+// Open listens at all the addresses of the rules: for clients on this machine, and for those that the rules allow.
 //
 // A connection from a listed proxy must begin with a PROXY header (version 1 or 2),
 // and counts as coming from the client that it names. Its RemoteAddr waits for that header.
-func TCP(rules config.Listener, log *slog.Logger) (net.Listener, error) {
-	l, err := net.Listen("tcp", rules.Listen)
-	if err != nil {
-		return nil, err
+func Open(rules config.Listener, log *slog.Logger) (net.Listener, error) {
+	if len(rules.Listen) == 0 {
+		return nil, errors.New("there is no address to listen at")
 	}
-	return &listener{Listener: l, rules: rules, log: log, quiet: rate.Sometimes{Interval: 10 * time.Second}}, nil
+	var all []net.Listener
+	for _, address := range rules.Listen {
+		l, err := open(address, fs.FileMode(rules.SocketMode))
+		if err != nil {
+			return nil, errors.Join(err, closeAll(all))
+		}
+		all = append(all, &listener{Listener: l, rules: rules, log: log, quiet: rate.Sometimes{Interval: 10 * time.Second}})
+	}
+	return merge(all), nil
+}
+
+func open(address string, mode fs.FileMode) (net.Listener, error) {
+	if path, unix := config.SocketPath(address); unix {
+		return openSocket(path, mode)
+	}
+	return net.Listen("tcp", address)
 }
 
 // Accept fails only when the listener is closed. It sits out other errors, such as
@@ -63,15 +78,15 @@ func (l *listener) Accept() (net.Conn, error) {
 }
 
 func (l *listener) checkProxied(h *proxyproto.Header) error {
-	// A LOCAL header is the proxy speaking for itself, as in a health check.
-	if h.Command.IsLocal() || l.allows(h.SourceAddr) {
+	// A LOCAL header is the proxy speaking for itself, as in a health check. A socket on the proxy's machine is none on ours.
+	if _, socket := h.SourceAddr.(*net.UnixAddr); h.Command.IsLocal() || !socket && l.allows(h.SourceAddr) {
 		return nil
 	}
 	return errors.New("the proxy's client is not in the allow list")
 }
 
 func (l *listener) allows(client net.Addr) bool {
-	if ip := ipOf(client); ip.IsLoopback() || l.rules.Allow.Contains(ip) {
+	if IsLocal(client) || l.rules.Allow.Contains(ipOf(client)) {
 		return true
 	}
 	l.quiet.Do(func() {

@@ -35,8 +35,8 @@ func TestProxyProtocol(t *testing.T) {
 		"others can't pretend":   {config.Listener{ProxyFrom: networks("10.0.0.0/8")}, header, header, "127.0.0.1"},
 		"loopback needs no rule": {config.Listener{}, "hi", "hi", "127.0.0.1"},
 	} {
-		c.rules.Listen = "127.0.0.1:0"
-		l := must.Value(TCP(c.rules, slog.New(slog.DiscardHandler)))
+		c.rules.Listen = config.Addresses{"127.0.0.1:0"}
+		l := must.Value(Open(c.rules, slog.New(slog.DiscardHandler)))
 		client := must.Value(net.Dial("tcp", l.Addr().String()))
 		io.WriteString(client, c.send)
 		client.Close()

@@ -37,7 +37,7 @@ func (s *session) accept(message io.Reader) {
 				s.server.opts.Log.Warn("deferred a delivery", "account", tx.recipients[i].account.Name, "error", err)
 			})
 		}
-		s.answer(outcome(err))
+		s.answer(s.server.outcome(err))
 	}
 	// Don't let these wait for a transaction that is pipelined behind this one.
 	s.flush()

@@ -12,6 +12,7 @@ import (
 type transaction struct {
 	sender     string
 	binary     bool
+	size       int64       // as announced, or 0
 	recipients []recipient // as accepted; each gets a final reply, even a repeated one
 }
 
@@ -42,6 +43,7 @@ func (s *session) mail(args string) reply {
 			if size > uint64(s.server.opts.MaxMessageSize) {
 				return replyTooBig
 			}
+			tx.size = int64(size)
 		case "BODY":
 			tx.binary = value == "BINARYMIME"
 			if !tx.binary && value != "7BIT" && value != "8BITMIME" {
@@ -79,6 +81,11 @@ func (s *session) rcpt(args string) reply {
 		return replyUnknownUser
 	case err != nil:
 		return replyNoLookup
+	}
+	if s.server.opts.Quota.AtRcpt {
+		if refusal := s.server.Refusal(account, s.tx.size); refusal != "" {
+			return reply(refusal)
+		}
 	}
 	s.tx.recipients = append(s.tx.recipients, recipient{account, detail})
 	return replyRcptOK

@@ -48,6 +48,7 @@ const (
 	replyNoRecipients   reply = "503 5.5.1 No valid recipients"
 	replyNeedChunks     reply = "503 5.5.1 This message must be sent with BDAT"
 	replyUnknownUser    reply = "550 5.1.1 No such user"
+	replyBounceQuota    reply = "552 5.2.2 The mailbox is over its quota"
 	replyTooBig         reply = "552 5.3.4 The message is larger than SIZE allows"
 	replyBadParameter   reply = "555 5.5.4 Unknown parameter"
 )

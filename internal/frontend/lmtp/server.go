@@ -23,11 +23,12 @@ type Recipients interface {
 	Lookup(address string) (account auth.Account, detail string, err error)
 }
 
-// Options configures a Server. All but TLS must be set.
+// Options configures a Server. All but TLS and Quota must be set.
 type Options struct {
 	Store      backend.Store
 	Recipients Recipients
 	Hostname   string
+	Quota      Quota
 	TLS        *tls.Config // offers STARTTLS
 	Log        *slog.Logger
 	// Answered, if set, hears how long each message waited for its answer, and how many recipients were refused.

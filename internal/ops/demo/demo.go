@@ -127,7 +127,7 @@ func describe(opts Options, pairs []*pair, f *fleet, token string) {
 	for _, p := range pairs {
 		for _, s := range p.sides {
 			fmt.Fprintf(table, "  %s\tIMAP %s\tLMTP %s\tadmin http://%s\tpid %d\n",
-				s.name, s.config.IMAP.Listen, s.config.LMTP.Listen, s.config.Admin.Listen, s.pid.Load())
+				s.name, s.config.IMAP.Listen.Port(), s.config.LMTP.Listen.Port(), s.config.Admin.Listen.Port(), s.pid.Load())
 		}
 	}
 	table.Flush()
@@ -156,8 +156,8 @@ Or try this in another terminal:
   kill -9 %[6]d
 
 Ctrl-C stops everything.
-`, user(0), password, shared, a.config.IMAP.Listen, b.config.IMAP.Listen, a.pid.Load(), restartAfter,
-		console.Link(a.config.Admin.Listen, token), command(), a.configFile())
+`, user(0), password, shared, a.config.IMAP.Listen.Port(), b.config.IMAP.Listen.Port(), a.pid.Load(), restartAfter,
+		console.Link(a.config.Admin.Listen.Port(), token), command(), a.configFile())
 }
 
 // command is how to run this program again. Under `go run` its own path is a long one, in Go's cache.

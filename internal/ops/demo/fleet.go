@@ -22,15 +22,16 @@ import (
 
 // fleet is what several pairs need and a lone one doesn't: a directory and a router, both in this process.
 type fleet struct {
-	endpoint, socketmap, authHTTP string
-	tokenFile                     string // of the operator, who may open every pair
-	stop                          func()
+	endpoint            string
+	socketmap, authHTTP config.Addresses
+	tokenFile           string // of the operator, who may open every pair
+	stop                func()
 }
 
 // startFleet also enters the pairs and their accounts, and points the servers at the directory.
 func startFleet(ctx context.Context, root string, pairs []*pair, ports *ports) (*fleet, error) {
 	f := &fleet{tokenFile: filepath.Join(root, "operator.token")}
-	var address string
+	var address config.Addresses
 	if err := ports.take(&address, &f.socketmap, &f.authHTTP); err != nil {
 		return nil, err
 	}
@@ -38,8 +39,8 @@ func startFleet(ctx context.Context, root string, pairs []*pair, ports *ports) (
 	if err := os.WriteFile(f.tokenFile, []byte(token+"\n"), 0o600); err != nil {
 		return nil, err
 	}
-	f.endpoint = "http://" + address
-	member, err := embedded.Start(embedded.Options{Dir: filepath.Join(root, "directory"), Listen: address})
+	f.endpoint = "http://" + address.Port()
+	member, err := embedded.Start(embedded.Options{Dir: filepath.Join(root, "directory"), Listen: address.Port()})
 	if err != nil {
 		return nil, err
 	}
@@ -58,8 +59,8 @@ func startFleet(ctx context.Context, root string, pairs []*pair, ports *ports) (
 		member.Close()
 	}
 	quiet := slog.New(slog.DiscardHandler)
-	socketmap, err1 := listen.TCP(config.Listener{Listen: f.socketmap}, quiet)
-	web, err2 := listen.TCP(config.Listener{Listen: f.authHTTP}, quiet)
+	socketmap, err1 := listen.Open(config.Listener{Listen: f.socketmap}, quiet)
+	web, err2 := listen.Open(config.Listener{Listen: f.authHTTP}, quiet)
 	err = errors.Join(err1, err2)
 	for _, p := range pairs {
 		if err == nil {
@@ -81,7 +82,7 @@ func (p *pair) enter(ctx context.Context, client *directory.Client, where config
 		c := &s.config
 		c.Pair, c.Directory, c.Accounts = entry.Name, where, ""
 		c.Admin.Operators = map[string]trust.PublicKey{"operator": operator}
-		entry.Sides[i] = directory.Side{IMAP: c.IMAP.Listen, LMTP: c.LMTP.Listen, Admin: c.Admin.Listen}
+		entry.Sides[i] = directory.Side{IMAP: c.IMAP.Listen.Port(), LMTP: c.LMTP.Listen.Port(), Admin: c.Admin.Listen.Port()}
 	}
 	if err := client.AddPair(ctx, entry, true); err != nil {
 		return err

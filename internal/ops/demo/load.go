@@ -32,7 +32,7 @@ func repeat(ctx context.Context, about time.Duration, do func()) {
 }
 
 func (s *side) read(user string) {
-	c, err := client.DialIMAP(s.config.IMAP.Listen, time.Minute)
+	c, err := client.DialIMAP(s.config.IMAP.Listen.Port(), time.Minute)
 	if err != nil {
 		return
 	}

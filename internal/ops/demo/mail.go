@@ -36,7 +36,7 @@ func (p *pair) open(ctx context.Context) error {
 }
 
 func (s *side) deliver(to, id, subject, text string) error {
-	c, err := client.DialLMTP(s.config.LMTP.Listen, time.Minute)
+	c, err := client.DialLMTP(s.config.LMTP.Listen.Port(), time.Minute)
 	if err != nil {
 		return err
 	}

@@ -58,10 +58,10 @@ func preparePair(root string, number int, ports *ports) (*pair, error) {
 func (p *pair) configure(ctx context.Context) (err error) {
 	p.cable.heal(ctx)
 	for i, s := range p.sides {
-		if s.config.Peer.Address, err = p.cable.plug(ctx, p.sides[1-i].config.Peer.Listen); err != nil {
+		if s.config.Peer.Address, err = p.cable.plug(ctx, p.sides[1-i].config.Peer.Listen.Port()); err != nil {
 			return err
 		}
-		s.config.Admin.Peer = p.sides[1-i].config.Admin.Listen
+		s.config.Admin.Peer = p.sides[1-i].config.Admin.Listen.Port()
 		if err := os.WriteFile(s.configFile(), s.config.Minimal(), 0o644); err != nil {
 			return err
 		}
@@ -97,12 +97,13 @@ func (p *pair) accounts() (records []auth.Record) {
 // ports hands out addresses on loopback: rising from next or, if that is 0, any.
 type ports struct{ next int }
 
-func (p *ports) take(addresses ...*string) (err error) {
+func (p *ports) take(addresses ...*config.Addresses) error {
 	for _, address := range addresses {
-		if *address, err = listen.Reserve(p.next); err != nil {
+		free, err := listen.Reserve(p.next)
+		if err != nil {
 			return fmt.Errorf("%w; move the ports with --port, or use --port 0 for free ones", err)
 		}
-		if p.next != 0 {
+		if *address = (config.Addresses{free}); p.next != 0 {
 			p.next++
 		}
 	}

@@ -92,7 +92,7 @@ func thisProgram() string {
 func (s *side) waitReady(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
 	defer cancel()
-	if (admin.Client{Address: s.config.Admin.Listen}).AwaitReady(ctx) != nil {
+	if (admin.Client{Address: s.config.Admin.Listen.Port()}).AwaitReady(ctx) != nil {
 		return fmt.Errorf("%s is not ready after %v; see %s", s.name, readyTimeout, s.logFile())
 	}
 	s.wasReady.Store(true)

@@ -21,7 +21,7 @@ type Admin struct {
 
 // AdminAddresses returns where this machine reaches the admin ports of side a and side b.
 func (c *Config) AdminAddresses() (addresses [2]string) {
-	host, port, _ := net.SplitHostPort(c.Admin.Listen)
+	host, port, _ := net.SplitHostPort(c.Admin.Listen.Port())
 	if host == "" || net.ParseIP(host).IsUnspecified() {
 		host = "localhost"
 	}
@@ -38,7 +38,8 @@ func (c *Config) AdminAddresses() (addresses [2]string) {
 func IsLoopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
 
 func (k *checker) admin(a Admin) {
-	k.address("admin.listen", a.Listen)
+	k.listens("admin.listen", a.Listen)
+	k.want(len(a.Listen) == 0 || a.Listen.Port() != "", "admin.listen", "must have a host and a port besides its sockets, as commands and the peer use that")
 	if a.Peer != "" {
 		k.address("admin.peer", a.Peer)
 	}

@@ -1,9 +1,8 @@
 package config
 
 import (
-	"net"
 	"path/filepath"
-	"strconv"
+	"slices"
 	"time"
 )
 
@@ -35,11 +34,11 @@ func (k *checker) all(c *Config) {
 	k.want(c.DiskBudget >= 0, "disk_budget", "can't be negative")
 	k.want(c.LogFormat == "text" || c.LogFormat == "json", "log_format", `must be "text" or "json"`)
 
-	if c.IMAP.Listen != "" || c.IMAP.ListenTLS == "" {
-		k.address("imap.listen", c.IMAP.Listen)
+	if len(c.IMAP.Listen) > 0 || len(c.IMAP.ListenTLS) == 0 {
+		k.listens("imap.listen", c.IMAP.Listen)
 	}
-	if c.IMAP.ListenTLS != "" {
-		k.address("imap.listen_tls", c.IMAP.ListenTLS)
+	if len(c.IMAP.ListenTLS) > 0 {
+		k.listens("imap.listen_tls", c.IMAP.ListenTLS)
 		k.want(c.TLS.CertFile != "", "imap.listen_tls", "needs a certificate: set cert_file and key_file under [tls]")
 	}
 	k.want(c.IMAP.MaxConnections > 0, "imap.max_connections", "must be above 0")
@@ -57,14 +56,14 @@ func (k *checker) all(c *Config) {
 	k.want(c.Shares.LoginRate > 0, "shares.account_login_rate", "must be above 0")
 	k.want(c.Shares.UploadRate > 0, "shares.account_upload_rate", "must be above 0")
 
-	k.address("lmtp.listen", c.LMTP.Listen)
+	k.listens("lmtp.listen", c.LMTP.Listen)
 	k.want(c.LMTP.MaxConnections > 0, "lmtp.max_connections", "must be above 0")
 	k.want(c.LMTP.MaxRecipients > 0, "lmtp.max_recipients", "must be above 0")
 	k.want(c.LMTP.IdleTimeout.Duration > 0, "lmtp.idle_timeout", "must be above 0")
 
-	k.address("peer.listen", c.Peer.Listen)
+	k.listens("peer.listen", c.Peer.Listen)
 	if k.address("peer.address", c.Peer.Address) {
-		k.want(c.Peer.Address != c.Peer.Listen, "peer.address", "must be the other side's address, not this side's own")
+		k.want(!slices.Contains(c.Peer.Listen, c.Peer.Address), "peer.address", "must be the other side's address, not this side's own")
 	}
 	k.required("peer.key_file", c.Peer.KeyFile)
 	k.want(c.Peer.Lease.Duration >= 100*time.Millisecond && c.Peer.Lease.Duration <= time.Minute,
@@ -73,6 +72,7 @@ func (k *checker) all(c *Config) {
 		"peer.wait", "must be between 1ms and 1m")
 
 	k.admin(c.Admin)
+	k.postfix(c)
 
 	if c.TLS != (TLS{}) {
 		k.required("tls.cert_file", c.TLS.CertFile)
@@ -90,7 +90,5 @@ func (k *checker) want(ok bool, key, problem string) bool {
 func (k *checker) required(key, value string) bool { return k.want(value != "", key, "is missing") }
 
 func (k *checker) address(key, value string) bool {
-	_, port, _ := net.SplitHostPort(value)
-	_, err := strconv.ParseUint(port, 10, 16)
-	return k.required(key, value) && k.want(err == nil, key, `must be a host and a port, such as "127.0.0.1:1143"`)
+	return k.required(key, value) && k.want(isHostAndPort(value), key, `must be a host and a port, such as "127.0.0.1:1143"`)
 }

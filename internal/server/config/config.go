@@ -37,6 +37,8 @@ type Config struct {
 	Login  Login  `toml:"login"`
 	Shares Shares `toml:"shares"`
 	LMTP   LMTP   `toml:"lmtp"`
+	SASL   SASL   `toml:"sasl"`
+	Quota  Quota  `toml:"quota"`
 	Peer   Peer   `toml:"peer"`
 	Admin  Admin  `toml:"admin"`
 	TLS    TLS    `toml:"tls"`
@@ -44,21 +46,14 @@ type Config struct {
 	Directory Directory `toml:"directory"`
 }
 
-// Listener is a port, and who may use it.
-type Listener struct {
-	Listen    string   `toml:"listen"`
-	Allow     Networks `toml:"allow"`
-	ProxyFrom Networks `toml:"proxy_from"`
-}
-
 // IMAP is the [imap] table.
 type IMAP struct {
 	Listener
-	PlainFrom             Networks `toml:"plain_from"`
-	ListenTLS             string   `toml:"listen_tls"`
-	MaxConnections        int      `toml:"max_connections"`
-	MaxAccountConnections int      `toml:"max_account_connections"`
-	IdleTimeout           Duration `toml:"idle_timeout"`
+	PlainFrom             Networks  `toml:"plain_from"`
+	ListenTLS             Addresses `toml:"listen_tls"`
+	MaxConnections        int       `toml:"max_connections"`
+	MaxAccountConnections int       `toml:"max_account_connections"`
+	IdleTimeout           Duration  `toml:"idle_timeout"`
 }
 
 // Login is the [login] table: what those who have not logged in may cost.
@@ -89,11 +84,11 @@ type LMTP struct {
 
 // Peer is the [peer] table.
 type Peer struct {
-	Listen  string   `toml:"listen"`
-	Address string   `toml:"address"`
-	KeyFile string   `toml:"key_file"`
-	Lease   Duration `toml:"lease"`
-	Wait    Duration `toml:"wait"` // 0 is an eighth of the lease
+	Listen  Addresses `toml:"listen"`
+	Address string    `toml:"address"`
+	KeyFile string    `toml:"key_file"`
+	Lease   Duration  `toml:"lease"`
+	Wait    Duration  `toml:"wait"` // 0 is an eighth of the lease
 }
 
 // TLS is the [tls] table: the certificate that IMAP and LMTP clients see.
@@ -121,6 +116,7 @@ func defaults() Config {
 		Shares: Shares{Memory: 64 << 20, Upload: 512 << 20, UploadRate: 64 << 20, LoginRate: 1000},
 		Login:  Login{MaxAddressConnections: 10_000, MaxFailures: 5, MaxAddressFailures: 100, MaxAccountFailures: 20, Remember: Duration{time.Hour}},
 		LMTP:   LMTP{MaxConnections: 4000, MaxRecipients: 1000, IdleTimeout: Duration{5 * time.Minute}},
+		Quota:  Quota{Reply: DeferFull},
 		Peer:   Peer{Lease: Duration{2 * time.Second}},
 	}
 }

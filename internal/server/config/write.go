@@ -44,8 +44,8 @@ key_file = %q
 
 [admin]
 listen = %q
-%s`, c.SideName, c.Data, c.Witness, accounts, c.IMAP.Listen, c.LMTP.Listen,
-		c.Peer.Listen, c.Peer.Address, c.Peer.KeyFile, c.Admin.Listen, admin)
+%s`, c.SideName, c.Data, c.Witness, accounts, c.IMAP.Listen.Port(), c.LMTP.Listen.Port(),
+		c.Peer.Listen.Port(), c.Peer.Address, c.Peer.KeyFile, c.Admin.Listen.Port(), admin)
 }
 
 // NewKey returns the text of a key file for a new pair.

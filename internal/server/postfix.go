@@ -1,0 +1,48 @@
+package server
+
+import (
+	"context"
+	"sync"
+
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/frontend/lmtp"
+	"twinbox.dev/twinbox/internal/frontend/postfix"
+	"twinbox.dev/twinbox/internal/server/config"
+	"twinbox.dev/twinbox/internal/server/node"
+)
+
+func (s *Server) quota(n *node.Node) lmtp.Quota {
+	q := lmtp.Quota{AtRcpt: s.config.Quota.AtRcpt, Usage: func(key string) (used mailbox.Usage, err error) {
+		err = n.Peek(key, func(l *ledger.Ledger) { used = (&merge.Account{Ledger: l}).Usage() })
+		return used, err
+	}}
+	if s.config.Quota.Reply == config.BounceFull {
+		// A side that is apart or behind may not know that the owner has made room on the other.
+		q.Bounce = func() bool {
+			status := n.Status()
+			return status.Linked && status.CaughtUp && !status.Rebuilding
+		}
+	}
+	return q
+}
+
+// servePostfix answers on the SASL socket and the policy service, if they are configured, until stop is called.
+func (s *Server) servePostfix(ps ports, deliveries *lmtp.Server) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var work sync.WaitGroup
+	// Our listeners fail only by being closed.
+	if ps.sasl.Listener != nil {
+		sasl := &postfix.SASL{Login: s.accounts.Login}
+		work.Go(func() { _ = sasl.Serve(ctx, ps.sasl) })
+	}
+	if ps.policy.Listener != nil {
+		policy := &postfix.Policy{Lookup: s.accounts.Lookup, Refusal: deliveries.Refusal}
+		work.Go(func() { _ = policy.Serve(ctx, ps.policy) })
+	}
+	return func() {
+		cancel()
+		work.Wait()
+	}
+}

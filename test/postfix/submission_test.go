@@ -1,0 +1,167 @@
+package postfix_test
+
+import (
+	"bytes"
+	"encoding/base64"
+	"fmt"
+	"net"
+	"net/textproto"
+	"os"
+	"os/user"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"twinbox.dev/twinbox/internal/frontend/listen"
+	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/lab/pair"
+	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
+	"twinbox.dev/twinbox/internal/support/client"
+)
+
+// startSubmission sets up side a and Postfix as docs/postfix.md says, but without TLS. more is for both sides.
+func startSubmission(t *testing.T, more string) (*pair.Pair, *postfix) {
+	needPostfix(t)
+	t.Parallel()
+	p := pairtest.New(t, pair.Options{Users: 4, Config: more})
+	mta := startPostfix(t, p, shipped(t, "postfix-submission.cf")+`
+smtpd_tls_auth_only = no
+smtpd_relay_restrictions = permit_sasl_authenticated, reject_unauth_destination
+smtpd_authorized_xclient_hosts = 127.0.0.1
+default_transport = lmtp:inet:127.0.0.1:1
+`, func(queue string) {
+		sockets, group := filepath.Join(queue, "twinbox"), must.Get(user.LookupGroup("postfix"))(t)
+		must.Succeed(t, os.Mkdir(sockets, 0o750))
+		must.Succeed(t, os.Chown(sockets, -1, must.Value(strconv.Atoi(group.Gid))))
+		must.Succeed(t, os.Chmod(sockets, 0o750|os.ModeSetgid))
+		must.Succeed(t, p.A.Configure(fmt.Sprintf("%s\nsasl.listen = 'unix:%s/auth'\nquota.listen = 'unix:%[2]s/quota'", more, sockets)))
+		must.Succeed(t, p.Start(t.Context()))
+	})
+	return p, mta
+}
+
+// sender is a client of Postfix.
+type sender struct{ *textproto.Conn }
+
+// dial connects as if from an address.
+func (m *postfix) dial(t *testing.T, from string) sender {
+	conn := must.Get(net.Dial("tcp", m.smtp))(t)
+	t.Cleanup(func() { conn.Close() })
+	conn.SetDeadline(time.Now().Add(2 * time.Minute))
+	s := sender{textproto.NewConn(conn)}
+	s.ReadResponse(0)
+	s.expect(t, "XCLIENT ADDR="+from, "220", "EHLO client.test", "250")
+	return s
+}
+
+func (s sender) say(line string) string {
+	s.PrintfLine("%s", line)
+	code, text, err := s.ReadResponse(0)
+	return fmt.Sprint(code, " ", text, " ", err)
+}
+
+// expect takes lines, each followed by how its answer begins.
+func (s sender) expect(t *testing.T, dialogue ...string) {
+	t.Helper()
+	for ; len(dialogue) > 0; dialogue = dialogue[2:] {
+		if got := s.say(dialogue[0]); !strings.HasPrefix(got, dialogue[1]) {
+			t.Fatalf("%.60q got %q, want %s", dialogue[0], got, dialogue[1])
+		}
+	}
+}
+
+func encode(text string) string { return base64.StdEncoding.EncodeToString([]byte(text)) }
+
+func plain(user, password string) string { return encode("\x00" + user + "\x00" + password) }
+
+func TestSendersLogInThroughPostfix(t *testing.T) {
+	p, mta := startSubmission(t, "")
+	ann, relay := pair.User(0), "RCPT TO:<friend@elsewhere.test>"
+	mta.dial(t, "192.0.2.1").expect(t, "MAIL FROM:<"+ann+">", "250", relay, "554")
+	mta.dial(t, "192.0.2.1").expect(t,
+		"AUTH PLAIN "+plain(ann, "wrong"), "535",
+		"AUTH PLAIN "+plain("nobody@example.test", pair.Password), "535",
+		"AUTH PLAIN "+encode(pair.User(1)+"\x00"+ann+"\x00"+pair.Password), "535",
+		"AUTH LOGIN", "334", "*", "501",
+		"AUTH PLAIN "+plain(strings.ToUpper(ann), pair.Password), "235",
+		"MAIL FROM:<"+ann+">", "250", relay, "250")
+	mta.awaitLogged(t, "sasl_username="+ann, 1)
+	mta.dial(t, "192.0.2.2").expect(t, "AUTH PLAIN", "334", plain(ann, pair.Password), "235")
+	mta.dial(t, "192.0.2.1").expect(t, "AUTH LOGIN", "334 "+encode("Username:"), encode(ann), "334", encode(pair.Password), "235")
+
+	// A killed server leaves its sockets behind.
+	p.A.Kill()
+	must.Succeed(t, p.A.Start())
+	must.Succeed(t, p.A.WaitReady(t.Context()))
+	must.Eventually(t, func() error { // each smtpd finds out once that its connection has gone
+		if got := mta.dial(t, "192.0.2.1").say("AUTH PLAIN " + plain(ann, pair.Password)); strings.HasPrefix(got, "535") {
+			t.Fatalf("a restart made a right password wrong: %s", got)
+		} else if !strings.HasPrefix(got, "235") {
+			return fmt.Errorf("got %s", got)
+		}
+		return nil
+	})
+}
+
+func TestGuessingThroughPostfixIsThrottled(t *testing.T) {
+	_, mta := startSubmission(t, "")
+	ann := pair.User(0)
+	var all []sender
+	for range 30 {
+		all = append(all, mta.dial(t, "198.51.100.7"))
+	}
+	answers := make(chan string, len(all))
+	for i, s := range all {
+		go func() { answers <- s.say("AUTH PLAIN " + plain(ann, fmt.Sprint("guess", i)))[:3] }()
+	}
+	mta.dial(t, "192.0.2.1").expect(t, "AUTH PLAIN "+plain(ann, pair.Password), "235")
+	count := map[string]int{}
+	for range all {
+		count[<-answers]++
+	}
+	// The throttle lets five through, and then one a second. The rest are told to try again.
+	if count["454"] == 0 || count["535"]+count["454"] != len(all) {
+		t.Errorf("the guessers got %v", count)
+	}
+}
+
+func TestPostfixRefusesMailForAFullAccount(t *testing.T) {
+	p, mta := startSubmission(t, "quota.default = '10KB'\nquota.reply = 552")
+	full, empty := "RCPT TO:<"+pair.User(0)+">", "RCPT TO:<"+pair.User(1)+">"
+	text := "Subject: large\r\n\r\n" + strings.Repeat(strings.Repeat("x", 78)+"\r\n", 80)
+	mta.dial(t, "192.0.2.1").expect(t, "MAIL FROM:<x@elsewhere.test> SIZE=6500", "250", full, "250", "DATA", "354", text+".", "250")
+	mta.awaitLogged(t, "status=sent", 1)
+
+	announced := func() string {
+		s := mta.dial(t, "192.0.2.1")
+		defer s.Close()
+		s.expect(t, "MAIL FROM:<x@elsewhere.test> SIZE=6500", "250", empty, "250")
+		return s.say(full)[:9]
+	}
+	must.Await(t, "mail for the full account bounces", func() bool { return announced() == "552 5.2.2" })
+	mta.dial(t, "192.0.2.1").expect(t, "MAIL FROM:<x@elsewhere.test>", "250", full, "250", "DATA", "354", text+".", "552 5.2.2")
+
+	p.B.Kill()
+	must.Await(t, "a side that is alone only defers it", func() bool { return announced() == "452 4.2.2" })
+}
+
+func TestLMTPRefusesAtRcpt(t *testing.T) {
+	t.Parallel()
+	p := pairtest.New(t, pair.Options{Users: 2})
+	socket, second := filepath.Join(t.TempDir(), "s"), must.Get(listen.Reserve(0))(t)
+	must.Succeed(t, p.A.Configure(fmt.Sprintf("quota = {default = '1KB', at_rcpt = true}\nlmtp.listen = [%q, %q, 'unix:%s']", p.A.LMTP, second, socket)))
+	must.Succeed(t, p.Start(t.Context()))
+	lmtp := must.Get(client.DialLMTP(second, time.Minute))(t)
+	defer lmtp.Close()
+	must.Succeed(t, lmtp.Deliver("x@elsewhere.test", pair.User(0), append(bytes.Repeat([]byte("x"), 900), "\r\n"...)))
+
+	for _, at := range [][2]string{{"unix", socket}, {"tcp", p.A.LMTP}} {
+		s := sender{must.Get(textproto.Dial(at[0], at[1]))(t)}
+		defer s.Close()
+		s.ReadResponse(220)
+		s.expect(t, "LHLO mx.test", "250", "MAIL FROM:<>", "250", "RCPT TO:<"+pair.User(0)+">", "452 4.2.2", "RCPT TO:<"+pair.User(1)+">", "250",
+			"RSET", "250", "MAIL FROM:<> SIZE=2000", "250", "RCPT TO:<"+pair.User(1)+">", "452 4.2.2")
+	}
+}
