@@ -57,8 +57,19 @@ func (a *Account) joinEntries(f *ledger.Folder, peer *FolderView, weShowed, they
 	// The peer's stands, even where we had taken a number back, as nobody saw that.
 	a.adopt(f, peer.Delta)
 	a.withdraw(f, without(own, peer.Delta), mailbox.Unshown)
-	a.announce(f, mailbox.Delta{Entries: a.Find(f, uidsOf(own.Vanished))})
+	a.announce(f, mailbox.Delta{Entries: a.overtaken(f, own)})
 	return due
+}
+
+// overtaken returns the entries that are now older than what our view had said of their UIDs. A client that asks for changes would miss them.
+func (a *Account) overtaken(f *ledger.Folder, said mailbox.Delta) []mailbox.Entry {
+	entries := a.Find(f, uidsOf(said.Vanished))
+	for _, e := range said.Entries {
+		if now, ok := a.Entry(f, e.UID); ok && now.ModSeq < e.ModSeq {
+			entries = append(entries, now)
+		}
+	}
+	return entries
 }
 
 // overrule announces how our view has each number that the peer's has otherwise, so that the verdict puts it right.
@@ -155,7 +166,8 @@ func (a *Account) joinFolder(peer *FolderView, theirAbsorbed uint64) []mailbox.I
 	a.Touch(f)
 	ours := f.Validity
 	if peer.Validity != 0 && (peer.Name != f.Name || peer.Validity != f.Validity) {
-		if f.Validity == 0 || peer.Name == "" { // new to us, or clients saw it go
+		// It is new to us, or clients saw it go, or it came to the peer with its name and its numbers.
+		if f.Validity == 0 || peer.Name == "" || peer.Name == f.Fact.Name && peer.Validity == f.Validity && f.Next == 1 {
 			a.Show(f, peer.Name)
 		}
 		f.Validity = max(f.Validity, peer.Validity)

@@ -116,6 +116,9 @@ func (s *Side) reunite() {
 	if !s.link.through || !s.link.peerThrough {
 		return
 	}
+	if s.alone { // the link may still be young, and has earned the whole lease that it had while nobody depended on it
+		s.silent = max(s.silent, s.born+s.Lease)
+	}
 	if s.alone, s.together = false, nil; s.rested <= s.link.met+s.Lease {
 		s.silent, s.rested = max(s.silent, s.rested), 0 // this is the link that we were waiting for
 	}

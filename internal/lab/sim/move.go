@@ -70,11 +70,14 @@ func (w *world) bring(acc *account, home *server, states ...*snapshot) (same boo
 				// Home's age may have leapt since then, or have begun again with another disk.
 				source.Self.Age = max(home.age(), state.self.Age+ledger.Age((w.now-state.at)/time.Second))
 				sent, _ = source.Pack(a.Outline())
+				for _, content := range state.kv.Contents() { // a move brings the bodies first
+					home.bodies[content] = true
+				}
 				err = a.Mirror(sent)
 			}
 		})
 	}
-	same = err == nil
+	same = err == nil && sent != nil
 	for _, s := range w.servers {
 		s.step(acc, func(a *protocol.Account) { same = same && sent.Matches(a.Outline()) })
 	}
