@@ -46,6 +46,11 @@ func (s *Server) newAccounts(source auth.Source) *auth.Accounts {
 // Unused returns a sentence for each thing in the configuration and the account file that has no effect.
 // A bad line, which a server would start with, is an error.
 func (s *Server) Unused() ([]string, error) {
+	if s.masters != nil {
+		if err := auth.Check(s.config.Login.Masters); err != nil {
+			return nil, err
+		}
+	}
 	if s.config.InFleet() {
 		return s.config.Unused(), nil
 	}
@@ -88,6 +93,7 @@ func (s *Server) followAccounts(n *node.Node, sessions *imap.Server) (stop func(
 		}()
 	}
 	go keeper.Run(ctx, removed)
+	go s.followMasters(ctx, changed)
 	go recheck(ctx, sessions, changed)
 	return cancel
 }

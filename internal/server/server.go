@@ -46,6 +46,7 @@ type Server struct {
 	version  string
 	keys     *access.KeyFiles
 	accounts *auth.Accounts
+	masters  *auth.File // nil if there are none
 	monitor  *status.Monitor
 	tls      *tls.Config // nil without a certificate
 
@@ -72,6 +73,9 @@ func New(c *config.Config, version string, log *slog.Logger) (*Server, error) {
 	s.accounts.SetFailureLimits(auth.FailureLimits{
 		NameAndAddress: c.Login.MaxFailures, Address: c.Login.MaxAddressFailures, Name: c.Login.MaxAccountFailures,
 	})
+	if err := s.openLogins(); err != nil {
+		return nil, err
+	}
 	return s, nil
 }
 

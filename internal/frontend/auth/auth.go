@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"slices"
 	"strings"
 	"time"
@@ -89,6 +90,8 @@ type Accounts struct {
 	verifier *verifier
 	throttle *throttle
 	quota    int64 // of accounts that have none of their own
+	masters  Masters
+	tokens   Tokens // nil if none are taken
 }
 
 // New returns the accounts of a source.
@@ -123,19 +126,31 @@ func (a *Accounts) Lookup(address string) (account Account, detail string, err e
 }
 
 // Login checks a user's password and returns the account to open: the user's own, or
-// the shared mailbox named by authzid or by a user of the form shared*member.
+// for a member or a master user the one named by authzid, or by a user of the form account*user.
 // It fails with ErrBusy or, after a delay, with ErrDenied. See throttle.go for the delays.
 func (a *Accounts) Login(ctx context.Context, remote net.Addr, user, authzid, password string) (Grant, error) {
 	if shared, member, ok := strings.Cut(user, "*"); ok && (authzid == "" || authzid == user) {
 		authzid, user = shared, member
 	}
-	try := a.throttle.enter(ctx, Origin(remote), Canonical(user))
+	user, from := Canonical(user), addressOf(remote)
+	return a.throttled(ctx, remote, user, func(try *attempt) (Grant, error) {
+		if authzid != "" {
+			if grant, err := a.loginAsMaster(ctx, try, from, authzid, user, password); !errors.Is(err, ErrDenied) {
+				return grant, err
+			}
+		}
+		return a.login(ctx, try, from, cmp.Or(authzid, user), user, password)
+	})
+}
+
+func (a *Accounts) throttled(ctx context.Context, remote net.Addr, user string, login func(try *attempt) (Grant, error)) (Grant, error) {
+	try := a.throttle.enter(ctx, Origin(remote), user)
 	if try == nil {
 		return Grant{}, ErrBusy
 	}
 	// Counting the delays from here hides whether there was a hash to check.
 	start := time.Now()
-	grant, err := a.login(ctx, try, remote, user, authzid, password)
+	grant, err := login(try)
 	denied := errors.Is(err, ErrDenied) || errors.Is(err, ErrUnknown)
 	if denied || err == nil {
 		a.throttle.judge(try, !denied)
@@ -153,16 +168,15 @@ func (a *Accounts) Login(ctx context.Context, remote net.Addr, user, authzid, pa
 	return grant, err
 }
 
-func (a *Accounts) login(ctx context.Context, try *attempt, remote net.Addr, user, authzid, password string) (Grant, error) {
-	user, from := Canonical(user), addressOf(remote)
-	account, holder, err := admit(a.find, cmp.Or(authzid, user), user, from)
+func (a *Accounts) login(ctx context.Context, try *attempt, from netip.Addr, name, user, password string) (Grant, error) {
+	account, holder, err := admit(a.find, name, user, from)
 	if err != nil {
 		return Grant{}, err
 	}
 	if err := a.verifier.verify(ctx, try, holder.Password, user, password); err != nil {
 		return Grant{}, err
 	}
-	return Grant{account, user, from, holder.Password}, nil
+	return Grant{account, user, from, byPassword, holder.Password}, nil
 }
 
 func (a *Accounts) find(name string) (Record, error) {

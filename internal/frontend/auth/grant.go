@@ -12,8 +12,21 @@ type Grant struct {
 	Account
 	user     string // canonical; of a shared mailbox, the member
 	from     netip.Addr
+	by       proof
 	password string // as stored
 }
+
+// proof is how a user has shown who they are.
+type proof int
+
+const (
+	byPassword proof = iota
+	byToken
+	byMaster // with a master user's password
+)
+
+// User returns who has logged in: the account's owner, a member or a master user.
+func (g Grant) User() string { return g.user }
 
 // Follower is a Source whose accounts change while sessions are open.
 type Follower interface {
@@ -29,9 +42,16 @@ func (a *Accounts) Holds(g Grant) bool {
 	if !follows {
 		return true
 	}
+	if g.by == byMaster {
+		r, err := source.Current(g.Name)
+		master, found := a.masters.master(g.user, g.from)
+		return err == nil && r.Key() == g.Key() && found && master.Password == g.password
+	}
 	account, holder, err := admit(source.Current, g.Name, g.user, g.from)
-	return err == nil && account.Key() == g.Key() && holder.Password != "" &&
-		(holder.Password == g.password || holder.EarlierHash == g.password)
+	if err != nil || account.Key() != g.Key() || holder.Disabled {
+		return false
+	}
+	return g.by == byToken || holder.Password != "" && (holder.Password == g.password || holder.EarlierHash == g.password)
 }
 
 // admit checks all of a login but the password. It returns the account, and the
@@ -52,7 +72,7 @@ func member(find func(name string) (Record, error), shared Record, name string) 
 		return Record{}, ErrDenied
 	}
 	if password, carried := shared.MemberPasswords[name]; carried {
-		return Record{Password: password, Nets: shared.MemberNets[name]}, nil
+		return Record{Password: password, Disabled: password == "", Nets: shared.MemberNets[name]}, nil
 	}
 	r, err := find(name)
 	if err == nil && !slices.Contains(shared.Members, r.Key()) {

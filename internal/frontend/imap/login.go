@@ -29,6 +29,9 @@ func (s *session) capabilities() string {
 	if !s.conn.private(s.srv.opts.PlainFrom) {
 		return list + " LOGINDISABLED"
 	}
+	if s.tokens() != nil {
+		list += " AUTH=OAUTHBEARER AUTH=XOAUTH2"
+	}
 	return list + " AUTH=PLAIN AUTH=LOGIN"
 }
 
@@ -78,6 +81,10 @@ func (s *session) authenticate(c command.Authenticate) (code string, err error) 
 			return "", err
 		}
 		return s.login(user, "", password)
+	case "OAUTHBEARER", "XOAUTH2":
+		if s.tokens() != nil {
+			return s.loginWithToken(c)
+		}
 	}
 	return "", no("Unknown mechanism; use PLAIN or LOGIN")
 }
@@ -113,6 +120,11 @@ func (s *session) login(user, authzid, password string) (code string, err error)
 			err = s.srv.pool.AwaitLogin(s.ending, grant.Key())
 		}
 	})
+	return s.enter(grant, err)
+}
+
+// enter answers a login.
+func (s *session) enter(grant auth.Grant, err error) (code string, _ error) {
 	switch {
 	case errors.Is(err, auth.ErrDenied):
 		// The name is left out, as it is often a password typed in the wrong field.

@@ -73,6 +73,7 @@ func (k *checker) all(c *Config) {
 
 	k.admin(c.Admin)
 	k.postfix(c)
+	k.oauth(c.OAuth)
 
 	if c.TLS != (TLS{}) {
 		k.required("tls.cert_file", c.TLS.CertFile)

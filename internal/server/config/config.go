@@ -34,6 +34,7 @@ type Config struct {
 	LogFormat          string     `toml:"log_format"`
 
 	IMAP   IMAP   `toml:"imap"`
+	OAuth  OAuth  `toml:"oauth"`
 	Login  Login  `toml:"login"`
 	Shares Shares `toml:"shares"`
 	LMTP   LMTP   `toml:"lmtp"`
@@ -56,8 +57,10 @@ type IMAP struct {
 	IdleTimeout           Duration  `toml:"idle_timeout"`
 }
 
-// Login is the [login] table: what those who have not logged in may cost.
+// Login is the [login] table: the master users, and what those who have not logged in may cost.
 type Login struct {
+	Masters string `toml:"masters"` // a passwd-file
+
 	MaxAddressConnections int      `toml:"max_address_connections"`
 	MaxFailures           int      `toml:"max_failures"`
 	MaxAddressFailures    int      `toml:"max_address_failures"`
@@ -136,7 +139,7 @@ func Load(path string) (*Config, error) {
 		return nil, err
 	}
 	for _, p := range []*string{&c.Data, &c.Witness, &c.Accounts, &c.Peer.KeyFile, &c.Admin.TokenFile, &c.TLS.CertFile, &c.TLS.KeyFile,
-		&c.Directory.CAFile, &c.Directory.CertFile, &c.Directory.KeyFile} {
+		&c.Login.Masters, &c.Directory.CAFile, &c.Directory.CertFile, &c.Directory.KeyFile} {
 		if *p != "" && !filepath.IsAbs(*p) {
 			*p = filepath.Join(dir, *p)
 		}

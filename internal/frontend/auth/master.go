@@ -1,0 +1,44 @@
+package auth
+
+import (
+	"context"
+	"net/netip"
+)
+
+// Masters may open any account with their own password, as account*master or by SASL's authorization identity.
+// They are in a passwd-file of their own, so that nobody becomes one by being given an address.
+type Masters struct {
+	File *File
+	// Opened hears of each such login.
+	Opened func(master string, account Account, from netip.Addr)
+}
+
+// SetMasters lets master users in. Call it before any login.
+func (a *Accounts) SetMasters(m Masters) { a.masters = m }
+
+// master returns the line of a master user who may log in from an address.
+func (m Masters) master(user string, from netip.Addr) (Record, bool) {
+	if m.File == nil {
+		return Record{}, false
+	}
+	m.File.Look()
+	r, err := m.File.Current(user)
+	return r, err == nil && r.Password != "" && r.allows(from)
+}
+
+// loginAsMaster opens an account even if its owner can't: that is what a master user is for.
+func (a *Accounts) loginAsMaster(ctx context.Context, try *attempt, from netip.Addr, name, user, password string) (Grant, error) {
+	master, found := a.masters.master(user, from)
+	if !found {
+		return Grant{}, ErrDenied
+	}
+	if err := a.verifier.verify(ctx, try, master.Password, user, password); err != nil {
+		return Grant{}, err
+	}
+	r, err := a.find(name)
+	if err != nil {
+		return Grant{}, err
+	}
+	a.masters.Opened(user, r.Account, from)
+	return Grant{r.Account, user, from, byMaster, master.Password}, nil
+}

@@ -1,0 +1,68 @@
+package auth
+
+import (
+	"cmp"
+	"context"
+	"net"
+	"strings"
+)
+
+// Tokens checks OAuth access tokens.
+type Tokens interface {
+	// Owner returns the name of the user whom a token was given to. It fails with ErrDenied or ErrBusy.
+	Owner(ctx context.Context, token string) (string, error)
+}
+
+// BearerRefusal is the challenge that tells a client to fetch a new token. The client answers
+// it with anything, and only then is told that the login has failed (RFC 7628, section 3.2.3).
+const BearerRefusal = `{"status":"invalid_token","schemes":"bearer"}`
+
+// SetTokens lets users log in with tokens. Call it before any login.
+func (a *Accounts) SetTokens(t Tokens) { a.tokens = t }
+
+// TakesTokens reports whether to offer OAUTHBEARER and XOAUTH2.
+func (a *Accounts) TakesTokens() bool { return a.tokens != nil }
+
+// ParseBearer reads a client's response for OAUTHBEARER (RFC 7628, section 3.1) or XOAUTH2.
+// The user may be "". So is the token, if the response can't be read.
+func ParseBearer(mechanism, response string) (user, token string) {
+	fields := strings.Split(response, "\x01")
+	if mechanism == "OAUTHBEARER" {
+		header := strings.Split(fields[0], ",")
+		if len(header) != 3 || header[0] != "n" && header[0] != "y" { // "p" asks for channel binding
+			return "", ""
+		}
+		user, fields = strings.NewReplacer("=2C", ",", "=3D", "=").Replace(strings.TrimPrefix(header[1], "a=")), fields[1:]
+	}
+	for _, field := range fields {
+		key, value, _ := strings.Cut(field, "=")
+		if kind, rest, _ := strings.Cut(value, " "); key == "auth" && strings.EqualFold(kind, "Bearer") {
+			token = strings.TrimLeft(rest, " ")
+		} else if key == "user" {
+			user = cmp.Or(user, value)
+		}
+	}
+	return user, token
+}
+
+// LoginWithToken is Login for the owner of a token. name is the account to open: the owner's
+// own, which may be left out, or a shared mailbox, with or without *member.
+func (a *Accounts) LoginWithToken(ctx context.Context, remote net.Addr, name, token string) (Grant, error) {
+	name, member, _ := strings.Cut(Canonical(name), "*")
+	return a.throttled(ctx, remote, cmp.Or(member, name), func(*attempt) (Grant, error) {
+		if a.tokens == nil || token == "" {
+			return Grant{}, ErrDenied
+		}
+		owner, err := a.tokens.Owner(ctx, token)
+		if err != nil {
+			return Grant{}, err
+		}
+		g := Grant{user: Canonical(owner), from: addressOf(remote), by: byToken}
+		account, holder, err := admit(a.find, cmp.Or(name, g.user), g.user, g.from)
+		if err != nil || holder.Disabled {
+			return Grant{}, cmp.Or(err, ErrDenied)
+		}
+		g.Account = account
+		return g, nil
+	})
+}

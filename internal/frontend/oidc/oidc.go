@@ -1,0 +1,107 @@
+// Package oidc checks the access tokens of an OpenID Connect provider. They must be signed JWTs,
+// so a login needs only the provider's public keys, which are fetched once and then when they change.
+package oidc
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/coreos/go-oidc/v3/oidc"
+	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
+
+	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/server/config"
+)
+
+// Provider implements auth.Tokens.
+type Provider struct {
+	config config.OAuth
+	log    *slog.Logger
+	quiet  rate.Sometimes
+
+	fetching singleflight.Group
+	tried    time.Time // by the one fetch that runs
+	keys     atomic.Pointer[keys]
+}
+
+// New asks the provider nothing, so a server starts while that is away.
+func New(c config.OAuth, log *slog.Logger) *Provider {
+	return &Provider{config: c, log: log, quiet: rate.Sometimes{Interval: time.Minute}}
+}
+
+// Owner implements auth.Tokens.
+func (p *Provider) Owner(ctx context.Context, token string) (string, error) {
+	k := p.keys.Load()
+	if k != nil && time.Since(k.fetched) > keysLast {
+		p.fetching.DoChan("", p.fetch) // the old keys serve meanwhile
+	}
+	verified, err := p.verify(ctx, k, token)
+	if errors.Is(err, errNoKey) {
+		if k, err = p.newerKeys(ctx); err != nil {
+			return "", auth.ErrBusy
+		}
+		verified, err = p.verify(ctx, k, token)
+	}
+	var owner string
+	if err == nil {
+		owner, err = p.ownerOf(verified)
+	}
+	if err != nil {
+		p.log.Debug("refused a token", "reason", err)
+		return "", auth.ErrDenied
+	}
+	return owner, nil
+}
+
+var errNoKey = errors.New("no key of the provider's has signed it")
+
+func (p *Provider) verify(ctx context.Context, k *keys, token string) (*oidc.IDToken, error) {
+	if k == nil {
+		return nil, errNoKey
+	}
+	if _, err := k.set.VerifySignature(ctx, token); err != nil && strings.Count(token, ".") == 2 {
+		return nil, errNoKey
+	}
+	// The audience is ownerOf's, as there may be several to accept.
+	return oidc.NewVerifier(p.config.Issuer, k.set, &oidc.Config{SkipClientIDCheck: true, SupportedSigningAlgs: algorithms}).Verify(ctx, token)
+}
+
+var algorithms = []string{oidc.RS256, oidc.RS384, oidc.RS512, oidc.PS256, oidc.PS384, oidc.PS512, oidc.ES256, oidc.ES384, oidc.ES512, oidc.EdDSA}
+
+func (p *Provider) ownerOf(token *oidc.IDToken) (string, error) {
+	var claims map[string]any
+	if err := token.Claims(&claims); err != nil {
+		return "", err
+	}
+	claim := cmp.Or(p.config.Claim, "email")
+	owner, _ := claims[claim].(string)
+	verified, said := claims["email_verified"]
+	switch {
+	case !slices.ContainsFunc(token.Audience, func(audience string) bool { return slices.Contains(p.config.Audiences, audience) }):
+		return "", fmt.Errorf("it is meant for %q", token.Audience)
+	case p.config.Scope != "" && !hasScope(claims, p.config.Scope):
+		return "", fmt.Errorf("it lacks the scope %s", p.config.Scope)
+	case owner == "":
+		return "", fmt.Errorf("it lacks the claim %s", claim)
+	case claim == "email" && said && fmt.Sprint(verified) != "true":
+		return "", errors.New("the provider has not verified its email address")
+	}
+	return owner, nil
+}
+
+// hasScope reads "scope" (RFC 9068, section 2.2.3) and the "scp" that some providers write, as a string or a list.
+func hasScope(claims map[string]any, want string) bool {
+	return slices.ContainsFunc([]any{claims["scope"], claims["scp"]}, func(claim any) bool {
+		text, _ := claim.(string)
+		list, _ := claim.([]any)
+		return slices.Contains(strings.Fields(text), want) || slices.Contains(list, any(want))
+	})
+}

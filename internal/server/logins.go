@@ -1,0 +1,40 @@
+package server
+
+import (
+	"context"
+	"net/netip"
+	"time"
+
+	"twinbox.dev/twinbox/internal/frontend/access"
+	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/frontend/oidc"
+	"twinbox.dev/twinbox/internal/support/sleep"
+)
+
+// openLogins sets up the ways in besides an account's own password.
+func (s *Server) openLogins() (err error) {
+	c := s.config
+	if c.OAuth.Issuer != "" {
+		s.accounts.SetTokens(oidc.New(c.OAuth, s.log))
+	}
+	if c.Login.Masters == "" {
+		return nil
+	}
+	if s.masters, err = auth.OpenFile(c.Login.Masters, s.log); err != nil {
+		return err
+	}
+	s.accounts.SetMasters(auth.Masters{File: s.masters, Opened: func(master string, account auth.Account, from netip.Addr) {
+		access.Audit(s.log, "action", "master login", "account", account.Name, "by", master, "remote", from)
+	}})
+	return nil
+}
+
+// followMasters rings whenever the file of master users has changed, until ctx ends.
+func (s *Server) followMasters(ctx context.Context, changed bell) {
+	for last := (auth.Contents{}); s.masters != nil && sleep.For(ctx, time.Second); {
+		if now := s.masters.Look(); now != last {
+			last = now
+			changed.ring()
+		}
+	}
+}

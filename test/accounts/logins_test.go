@@ -1,0 +1,222 @@
+// Package accounts_test logs in to real servers, whose accounts are in real databases.
+package accounts_test
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"encoding/base64"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/emersion/go-imap/v2/imapclient"
+	"github.com/emersion/go-sasl"
+	"github.com/go-jose/go-jose/v4"
+
+	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/lab/pair"
+	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
+	"twinbox.dev/twinbox/internal/support/client"
+)
+
+const patience = 30 * time.Second
+
+func write(t *testing.T, path, text string) {
+	t.Helper()
+	must.Succeed(t, os.WriteFile(path+".new", []byte(text), 0o600))
+	must.Succeed(t, os.Rename(path+".new", path))
+}
+
+func startWithFile(t *testing.T, config, accounts string) *pair.Pair {
+	p := pairtest.New(t, pair.Options{Config: config})
+	write(t, p.Accounts, accounts)
+	must.Succeed(t, p.Start(t.Context()))
+	return p
+}
+
+// authenticate returns a session of a client that isn't ours.
+func authenticate(t *testing.T, s *pair.Server, mechanism sasl.Client) (*imapclient.Client, error) {
+	c, err := imapclient.DialInsecure(s.IMAP, nil)
+	if err != nil {
+		return nil, err
+	}
+	t.Cleanup(func() { c.Close() })
+	return c, c.Authenticate(mechanism)
+}
+
+// outcome is "OK", or a refusal's response code.
+func outcome(err error) string {
+	if err == nil {
+		return "OK"
+	}
+	for _, code := range []string{"AUTHENTICATIONFAILED", "UNAVAILABLE"} {
+		if strings.Contains(err.Error(), code) {
+			return code
+		}
+	}
+	return err.Error()
+}
+
+const (
+	accepted = "OK"
+	refused  = "AUTHENTICATIONFAILED"
+	tryAgain = "UNAVAILABLE"
+)
+
+// login returns the outcome, and the number of messages in the inbox.
+func login(s *pair.Server, user, password string) (string, int) {
+	c, err := client.DialIMAP(s.IMAP, patience)
+	if err != nil {
+		return outcome(err), 0
+	}
+	defer c.Close()
+	if err := c.Login(user, password); err != nil {
+		return outcome(err), 0
+	}
+	r, err := c.Do("SELECT INBOX")
+	if err != nil {
+		return outcome(err), 0
+	}
+	return accepted, int(r.Folder().Messages)
+}
+
+func logsIn(t *testing.T, s *pair.Server, user, password, want string) {
+	t.Helper()
+	if got, _ := login(s, user, password); got != want {
+		t.Errorf("side %v answers %s to %s with %q, want %s", s.Side, got, user, password, want)
+	}
+}
+
+func awaitEnd(t *testing.T, c *imapclient.Client) {
+	t.Helper()
+	must.Await(t, "the session ends", func() bool { return c.Noop().Wait() != nil })
+}
+
+func TestMasterUsers(t *testing.T) {
+	t.Parallel()
+	masters := filepath.Join(t.TempDir(), "masters")
+	write(t, masters, "admin:{PLAIN}master\nfar:{PLAIN}master::::::allow_nets=192.0.2.1\n")
+	p := startWithFile(t, fmt.Sprintf("login.masters = %q", masters), "ann@x:{PLAIN}a\nbob@x:{PLAIN}b\noff@x:{PLAIN}o::::::nologin\n")
+
+	var all sync.WaitGroup
+	for _, c := range [][3]string{
+		{"ann@x*admin", "master", accepted}, {"off@x*admin", "master", accepted}, {"ann@x", "a", accepted},
+		{"ann@x*admin", "a", refused}, {"ann@x", "master", refused}, {"admin", "master", refused},
+		{"ann@x*far", "master", refused}, {"ann@x*bob@x", "b", refused}, {"nobody@x*admin", "master", refused},
+	} {
+		all.Go(func() { logsIn(t, p.A, c[0], c[1], c[2]) })
+	}
+	all.Wait()
+	session := must.Get(authenticate(t, p.B, sasl.NewPlainClient("bob@x", "admin", "master")))(t)
+	if log := p.B.Log(); !strings.Contains(log, `action="master login" account=bob@x by=admin`) {
+		t.Errorf("the login was not audited:\n%s", log)
+	}
+	write(t, masters, "other:{PLAIN}master\n")
+	awaitEnd(t, session)
+}
+
+// provider is as much of an OpenID provider as a server sees.
+type provider struct {
+	*httptest.Server
+	key atomic.Pointer[ecdsa.PrivateKey]
+}
+
+func newKey() *ecdsa.PrivateKey { return must.Value(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)) }
+
+func newProvider(t *testing.T) *provider {
+	p := new(provider)
+	p.key.Store(newKey())
+	p.Server = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		answer := any(map[string]string{"issuer": p.URL, "jwks_uri": p.URL + "/keys"})
+		if r.URL.Path == "/keys" {
+			answer = jose.JSONWebKeySet{Keys: []jose.JSONWebKey{{Key: p.key.Load().Public(), Use: "sig"}}}
+		}
+		json.NewEncoder(w).Encode(answer)
+	}))
+	t.Cleanup(p.Close)
+	return p
+}
+
+type claims map[string]any
+
+// token returns a good one for Ann, but for the changes.
+func (p *provider) token(key *ecdsa.PrivateKey, changes claims) string {
+	all := claims{"iss": p.URL, "aud": []string{"account", "imap"}, "exp": time.Now().Add(time.Hour).Unix(), "email": "Ann@x", "scope": "openid mail"}
+	maps.Copy(all, changes)
+	signer := must.Value(jose.NewSigner(jose.SigningKey{Algorithm: jose.ES256, Key: key}, nil))
+	return must.Value(must.Value(signer.Sign(must.Value(json.Marshal(all)))).CompactSerialize())
+}
+
+// bearer goes on after a refusal, as RFC 7628 has clients do.
+type bearer struct{ sasl.Client }
+
+func (bearer) Next([]byte) ([]byte, error) { return []byte{1}, nil }
+
+func TestTokensOfAnOpenIDProvider(t *testing.T) {
+	t.Parallel()
+	idp := newProvider(t)
+	const others = "bob@x:{PLAIN}b\noff@x:{PLAIN}o::::::nologin\nhelp@x:::::::members=ann@x\n"
+	p := startWithFile(t, fmt.Sprintf("[login]\nmax_failures = 100\n[oauth]\nissuer = %q\naudiences = ['imap']\nscope = 'mail'", idp.URL), "ann@x:\n"+others)
+	try := func(s *pair.Server, why, user, token, want string) *imapclient.Client {
+		c, err := authenticate(t, s, bearer{sasl.NewOAuthBearerClient(&sasl.OAuthBearerOptions{Username: user, Token: token})})
+		if outcome(err) != want {
+			t.Errorf("%s: got %v, want %s", why, err, want)
+		}
+		return c
+	}
+	key := idp.key.Load()
+	good := idp.token(key, nil)
+	session := try(p.A, "a good token", "ann@x", good, accepted)
+	try(p.A, "no name", "", good, accepted)
+	try(p.A, "a shared mailbox", "help@x", good, accepted)
+
+	var all sync.WaitGroup
+	all.Go(func() { try(p.A, "another's account", "bob@x", good, refused) })
+	for why, token := range map[string]string{
+		"expired":          idp.token(key, claims{"exp": time.Now().Add(-time.Minute).Unix()}),
+		"another audience": idp.token(key, claims{"aud": "wiki"}),
+		"another issuer":   idp.token(key, claims{"iss": "https://example.org"}),
+		"another scope":    idp.token(key, claims{"scope": "openid email"}),
+		"unverified":       idp.token(key, claims{"email_verified": false}),
+		"disabled":         idp.token(key, claims{"email": "off@x"}),
+		"unknown":          idp.token(key, claims{"email": "nobody@x"}),
+		"forged":           idp.token(newKey(), nil),
+		"unsigned":         base64.RawURLEncoding.EncodeToString([]byte(`{"alg":"none"}`)) + "." + strings.Split(good, ".")[1] + ".",
+		"opaque":           "abc",
+	} {
+		all.Go(func() { try(p.A, why, "", token, refused) })
+	}
+	all.Wait()
+
+	for _, mechanism := range []string{"XOAUTH2", "OAUTHBEARER"} {
+		t.Run("curl "+mechanism, func(t *testing.T) {
+			pairtest.Need(t, "curl", "curl")
+			out, err := exec.Command("curl", "-sS", "--login-options", "AUTH="+mechanism, "--user", "ann@x", "--oauth2-bearer", good, "imap://"+p.A.IMAP).CombinedOutput()
+			if err != nil || !strings.Contains(string(out), "INBOX") {
+				t.Errorf("%v: %s", err, out)
+			}
+		})
+	}
+
+	idp.key.Store(newKey())
+	rotated := idp.token(idp.key.Load(), nil)
+	try(p.A, "a new key", "", rotated, accepted)
+	try(p.A, "a withdrawn key", "", good, refused)
+	idp.Close()
+	try(p.A, "the provider is away", "", rotated, accepted)
+	try(p.B, "the provider is away, and was never asked", "", rotated, tryAgain)
+
+	write(t, p.Accounts, "ann@x:::::::nologin\n"+others)
+	awaitEnd(t, session)
+}
