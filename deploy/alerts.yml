@@ -22,12 +22,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has no link to its peer. `twinbox status` says why."
       - alert: TwinboxMailOnOneDisk
-        expr: twinbox_backlog_messages > 0 and twinbox_backlog_oldest_seconds > 900 and twinbox_linked == 0
+        expr: twinbox_backlog_messages > 0 and twinbox_backlog_oldest_seconds > 60
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} messages are only on {{ $labels.instance }}, some for over 15 minutes."
+          summary: "{{ $value }} messages are only on {{ $labels.instance }}, some for over a minute."
       - alert: TwinboxStuck
-        expr: twinbox_catch_up_idle_seconds > 60 or (twinbox_backlog_oldest_seconds > 60 and twinbox_caught_up == 1)
+        expr: twinbox_catch_up_idle_seconds > 60 or (twinbox_backlog_oldest_seconds > 60 and twinbox_caught_up == 1 and twinbox_backlog_messages == 0)
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -38,6 +38,24 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has been catching up for half an hour."
+      - alert: TwinboxNotCurrent
+        expr: twinbox_linked == 1 and twinbox_current == 0 and twinbox_rebuilding == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is linked, but some mailboxes are still not current, and their clients wait."
+      - alert: TwinboxPeerLags
+        expr: avg_over_time(twinbox_peer_lags[5m]) > 0.5
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The peer of {{ $labels.instance }} doesn't keep up, so mail is answered from one disk. Check the peer's disk, and the link."
+      - alert: TwinboxAccountSetAside
+        expr: twinbox_accounts_set_aside > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has set accounts aside, and their IMAP is refused. `twinbox status` names them."
       - alert: TwinboxLinkFlapping
         expr: increase(twinbox_links_total[15m]) > 5
         labels: {severity: warning}

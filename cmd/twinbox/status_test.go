@@ -9,10 +9,12 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
+	"twinbox.dev/twinbox/internal/ops/admin"
 	"twinbox.dev/twinbox/internal/ops/status"
 )
 
@@ -79,6 +81,63 @@ func TestStatusKeepsItsJSONNames(t *testing.T) {
 	}
 }
 
+// noise is the rest of a message that doesn't compress.
+func noise(size int) string {
+	bytes := make([]byte, size)
+	rand.Read(bytes)
+	return "noise\r\n\r\n" + base64.StdEncoding.EncodeToString(bytes)
+}
+
+// Facts cross in a moment, and leave no change in the backlog. The mail is still on one disk, and growing old there.
+func TestStatusCountsBodiesThatHaveNotCrossed(t *testing.T) {
+	t.Parallel()
+	p := patientPair(t)
+	p.Wire.Cut()
+	must.Succeed(t, deliver(p.A.LMTP, pair.User(0), noise(8<<20)))
+	delivered := time.Now()
+	p.Wire.SetRate(256 << 10)
+	p.Wire.Heal()
+	awaitStatus(t, p.A, "only the body is left, and has aged", func(p status.Pair) bool {
+		return p.Sides[0].Current && p.Sides[1].Current && p.Sides[0].Backlog.Changes == 0 && time.Since(delivered) > 3*time.Second
+	})
+	expect(t, p.B, "status", 1, "^WARNING: catching up.*every mailbox is current", `mailboxes current +\S+ after linking`, `both disks +not yet +not yet`,
+		`this disk only +1 message, \S+ MiB, for up to \d+s +no mail`, `peer's disk only +no mail +1 message`)
+	age := time.Since(delivered).Seconds()
+	if a := must.Get(admin.Client{Address: p.A.Admin}.Status(t.Context()))(t).Sides[0]; a.Backlog.Messages != 1 || float64(a.Backlog.Oldest) < age {
+		t.Errorf("after %.1f s, the backlog is %+v", age, a.Backlog)
+	}
+	_, metrics := page(t, "GET", "http://"+p.B.Admin+"/metrics")
+	for _, want := range []string{"current 1", "caught_up 0", "safe_after_seconds 0", "bodies_awaited 1"} {
+		if !strings.Contains(metrics, "\ntwinbox_"+want+"\n") {
+			t.Errorf("the metrics lack twinbox_%s", want)
+		}
+	}
+
+	p.Wire.SetRate(0)
+	awaitCalm(t, p)
+	awaitStatus(t, p.A, "both clocks have stopped", func(p status.Pair) bool {
+		return 0 < p.Sides[0].CurrentAfter && p.Sides[0].CurrentAfter < p.Sides[0].SafeAfter
+	})
+}
+
+// An account that is always busy has a queue of its own. When the head of that has crossed, the rest is no younger.
+func TestStatusNeverMakesMailOnOneDiskYounger(t *testing.T) {
+	t.Parallel()
+	p := patientPair(t)
+	p.Wire.SetRate(256 << 10)
+	must.Succeed(t, deliver(p.A.LMTP, pair.User(0), noise(768<<10)))
+	must.Succeed(t, deliver(p.A.LMTP, pair.User(0), noise(1<<20)))
+	delivered := time.Now()
+	must.Await(t, "both have crossed", func() bool {
+		age := time.Since(delivered).Seconds()
+		b := must.Get(admin.Client{Address: p.A.Admin}.Status(t.Context()))(t).Sides[0].Backlog
+		if b.Messages > 0 && float64(b.Oldest) < age {
+			t.Fatalf("after %.1f s, the backlog is %+v", age, b)
+		}
+		return b.Messages == 0
+	})
+}
+
 func TestStatusEstimatesACatchUp(t *testing.T) {
 	t.Parallel()
 	const users = 100
@@ -86,9 +145,7 @@ func TestStatusEstimatesACatchUp(t *testing.T) {
 	awaitCalm(t, p)
 	p.Wire.Cut()
 	for i := range users {
-		noise := make([]byte, 48<<10)
-		rand.Read(noise)
-		must.Succeed(t, deliver(p.A.LMTP, pair.User(i), "noise\r\n\r\n"+base64.StdEncoding.EncodeToString(noise)))
+		must.Succeed(t, deliver(p.A.LMTP, pair.User(i), noise(48<<10)))
 	}
 	p.Wire.SetRate(512 << 10)
 	p.Wire.Heal()

@@ -14,11 +14,33 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: a}
             exp_annotations: {summary: "a has no link to its peer. `twinbox status` says why."}
-      - {eval_time: 14m, alertname: TwinboxMailOnOneDisk}
-      - eval_time: 16m
+      - {eval_time: 1m, alertname: TwinboxMailOnOneDisk}
+      - eval_time: 2m
         alertname: TwinboxMailOnOneDisk
         exp_alerts:
           - exp_labels: {severity: critical, instance: a}
-            exp_annotations: {summary: "160 messages are only on a, some for over 15 minutes."}
-      - {eval_time: 24m, alertname: TwinboxMailOnOneDisk}
+            exp_annotations: {summary: "20 messages are only on a, some for over a minute."}
+      - eval_time: 24m
+        alertname: TwinboxMailOnOneDisk
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations: {summary: "240 messages are only on a, some for over a minute."}
+      - {eval_time: 27m, alertname: TwinboxMailOnOneDisk}
       - {eval_time: 24m, alertname: TwinboxStuck}
+  - name: a peer that lags for a minute is no alert, and one that goes on is; so is an account that stays set aside
+    interval: 1m
+    input_series:
+      - {series: 'twinbox_peer_lags{instance="a"}', values: 0x5 1 0x10 1x15}
+      - {series: 'twinbox_accounts_set_aside{instance="a"}', values: 0x5 2x5}
+    alert_rule_test:
+      - {eval_time: 12m, alertname: TwinboxPeerLags}
+      - eval_time: 30m
+        alertname: TwinboxPeerLags
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "The peer of a doesn't keep up, so mail is answered from one disk. Check the peer's disk, and the link."}
+      - eval_time: 8m
+        alertname: TwinboxAccountSetAside
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations: {summary: "a has set accounts aside, and their IMAP is refused. `twinbox status` names them."}

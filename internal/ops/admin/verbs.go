@@ -31,7 +31,7 @@ func (s *server) status(ctx context.Context, r *http.Request) (status.Pair, erro
 			sides[i] = status.Unasked(mailbox.Side(i), err)
 		}
 		if access.CallerOf(ctx).Role < access.Monitor {
-			sides[i].Backlog.Account, sides[i].LossNames = "", nil
+			sides[i].Backlog.Account, sides[i].LossNames, sides[i].AsideNames = "", nil, nil
 			if near := sides[i].NearLimit; near != nil {
 				near.Account, near.Folder = "", ""
 			}

@@ -25,11 +25,12 @@ import (
 func madeUp(i int) status.Pair {
 	var sides [2]status.Side
 	for n := range sides {
-		s := status.Side{Side: "ab"[n : n+1], Linked: true, Ready: true, CaughtUp: true, For: 9000, Uptime: 90000, Rate: 21, Stored: 66 << 30}
+		s := status.Side{Side: "ab"[n : n+1], Linked: true, Ready: true, Current: true, CaughtUp: true, PeerKeepsUp: i%101 != 0, For: 9000, Uptime: 90000, Rate: 21, Stored: 66 << 30}
 		switch {
 		case i%101 == 0:
 			s.CaughtUp, s.For, s.CatchUp = false, 40, &status.CatchUp{Done: 0.62, ETA: 25}
-			s.Backlog = status.Backlog{Messages: 1500, Oldest: 220}
+			s.Backlog = status.Backlog{Messages: 1500, Oldest: 50}
+			s.Current, s.CurrentAfter, s.PeerBehind, s.Awaited = true, 0.8, 3, 1500
 		case i > 240 && i <= 252:
 			s.Linked, s.For, s.Trouble, s.Backlog.Messages = false, 200, "no route to host", 4200
 		case i == 77:
@@ -74,6 +75,7 @@ func TestSixHundredPairs(t *testing.T) {
 	page.Await(`text("#worst a") == "pair500"`)
 	page.Click("#grid .busy")
 	page.Await(`text("#name") == "pair101" && $("progress").value == 0.62 && text("#catch-up").includes("25 s to go")`)
+	page.Await(`/current: after 800 ms.*both disks: not yet/s.test(text("#clocks")) && text("#side-a").includes("3 s behind")`)
 	page.Shoot("fleet")
 	page.Type("#find", "pair59")
 	page.Await(`count("#grid a:not(.dim)") == 11`)

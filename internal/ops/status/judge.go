@@ -12,7 +12,7 @@ import (
 // deploy/alerts.yml has the same limits.
 const (
 	stuckAfter   Seconds = 60 // what the pair promises once it is linked
-	exposedAfter Seconds = 15 * 60
+	exposedAfter Seconds = 60 // on one disk, linked or not
 	stalledAfter Seconds = 5
 )
 
@@ -35,12 +35,16 @@ func Judge(name string, sides [2]Side) Pair {
 		p.note(Warning, "an old or empty disk is being rebuilt from its peer: %v", p.CatchUp)
 	case CatchingUp:
 		p.CatchUp = catchUp(sides)
-		p.note(Warning, "catching up: %v", p.CatchUp)
+		p.note(Warning, "catching up: %v; %s", p.CatchUp,
+			either(sides[0].Current || sides[1].Current, "every mailbox is current, and only bodies are left", "not every mailbox is current yet"))
 	}
 	for _, s := range sides {
 		if p.State != Down {
 			p.judgeSide(s)
 		}
+	}
+	if i := slices.IndexFunc(sides[:], func(s Side) bool { return s.Aside > 0 }); i >= 0 { // the sides do that together
+		p.note(Critical, "set aside, and refusing IMAP until a retry succeeds: %s; see both sides' logs", amount.Some(sides[i].AsideNames, sides[i].Aside, "account"))
 	}
 	slices.SortStableFunc(p.Problems, func(a, b Problem) int { return cmp.Compare(b.Health, a.Health) })
 	return p
@@ -131,11 +135,25 @@ func (p *Pair) judgeSide(s Side) {
 	for _, t := range s.Accounts {
 		p.note(Warning, "side %s: %v", s.Side, t)
 	}
+	p.judgeReplication(s)
+}
+
+func (p *Pair) judgeReplication(s Side) {
+	if s.PeerLags {
+		p.note(Warning, "side %s's peer is lagging, so new mail is answered from one disk: check the peer's disk, and the link", s.Side)
+	}
+	if !s.Linked && s.Awaited > 0 {
+		health := Warning
+		if s.For > exposedAfter {
+			health = Critical
+		}
+		p.note(health, "side %s can't show %s, whose bodies only its peer has: bring the peer back", s.Side, amount.Count(s.Awaited, "message"))
+	}
 	switch b := s.Backlog; {
-	case !s.Linked && b.Messages > 0 && b.Oldest > exposedAfter:
-		p.note(Critical, "side %s has the only copy of %s, for up to %v", s.Side, amount.Count(b.Messages, "message"), b.Oldest)
 	case s.CatchUp != nil && s.CatchUp.Idle > stuckAfter:
 		p.note(Critical, "stuck: nothing of side %s's backlog has crossed for %v; see its log", s.Side, s.CatchUp.Idle)
+	case b.Messages > 0 && b.Oldest > exposedAfter:
+		p.note(Critical, "side %s has the only copy of %s, for up to %v", s.Side, amount.Count(b.Messages, "message"), b.Oldest)
 	case s.CaughtUp && min(b.Oldest, s.For) > stuckAfter:
 		p.note(Critical, "stuck: a change to %s on side %s has waited %v for the peer; see `twinbox inspect`",
 			cmp.Or(b.Account, "an account"), s.Side, b.Oldest)

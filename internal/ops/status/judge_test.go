@@ -13,10 +13,17 @@ func TestJudge(t *testing.T) {
 	}{
 		{"OK: linked", func(a, _ *Side) { a.Backlog = Backlog{Changes: 9, Messages: 9, Oldest: 0.2} }},
 		{"WARNING: apart for 1h0m0s: refused", func(a, b *Side) { apart(a, b); a.Trouble = "refused" }},
-		{"CRITICAL: side b has the only copy of 7 messages, for up to 16m0s", func(a, b *Side) {
+		{"CRITICAL: side b has the only copy of 7 messages, for up to 1m1s", func(a, b *Side) {
 			apart(a, b)
-			b.Backlog = Backlog{Messages: 7, Oldest: 960}
+			b.Backlog = Backlog{Messages: 7, Oldest: 61}
 		}},
+		{"CRITICAL: side a has the only copy of 7 messages", func(a, _ *Side) { a.Backlog = Backlog{Messages: 7, Oldest: 61} }},
+		{"CRITICAL: side a has the only copy of 7 messages", func(a, _ *Side) { a.CaughtUp, a.Backlog = false, Backlog{Messages: 7, Oldest: 61} }},
+		{"WARNING: catching up: 99% done; every mailbox is current", func(a, _ *Side) { a.CaughtUp, a.Current = false, true }},
+		{"WARNING: side a's peer is lagging", func(a, _ *Side) { a.PeerLags = true }},
+		{"OK: linked", func(a, _ *Side) { a.PeerBehind, a.Awaited = 0.7, 3 }},
+		{"CRITICAL: side b can't show 3 messages", func(a, b *Side) { apart(a, b); b.Awaited = 3 }},
+		{"CRITICAL: set aside, and refusing IMAP until a retry succeeds: ann and 1 more account", func(_, b *Side) { b.Aside, b.AsideNames = 2, []string{"ann"} }},
 		{"WARNING: catching up: 50% done, about 10s to go", func(a, b *Side) {
 			a.CaughtUp, a.CatchUp, a.Backlog.Oldest = false, &CatchUp{Done: 0.1, ETA: 90}, 9999
 			b.CaughtUp, b.CatchUp, b.Backlog.Bytes = false, &CatchUp{Done: 0.5, ETA: 10}, 1<<30

@@ -20,7 +20,7 @@ const (
 	scanRest = 200
 	// A change without a body takes about as long to cross as this many bytes of one.
 	changeBytes = 4 << 10
-	// Of the accounts that have lost mail. `twinbox loss` lists the rest.
+	// Of the accounts that have lost mail, or are set aside. `twinbox loss` and the log have the rest.
 	namesShown = 10
 )
 
@@ -42,14 +42,15 @@ type Monitor struct {
 	peak       int64     // the most work that this catch-up has had left
 	progressed time.Time // when it last got on
 	oldest     oldest
+	pace       pace
 }
 
-// oldest is the result of a scan. It is void once the phase has changed.
+// oldest is the last look at the backlog. Nothing that waits for the peer, then or later, is from before since.
+// So an age that is taken from it may be too high, but never too low: people and programs act on it.
 type oldest struct {
 	phase   phase
 	account string
-	waited  time.Duration
-	found   time.Time
+	since   time.Time
 }
 
 type phase struct{ linked, caughtUp bool }
@@ -59,6 +60,7 @@ func phaseOf(s replica.Status) phase { return phase{s.Linked, s.CaughtUp} }
 // NewMonitor starts counting. Rates and ages need Run too.
 func NewMonitor(n *node.Node, version string) *Monitor {
 	m := &Monitor{node: n, version: version, started: time.Now(), metrics: newMetrics()}
+	m.oldest.since = m.started
 	n.OnLag(func(d time.Duration) {
 		m.lag.Observe(d.Seconds())
 		m.crossed.Add(1)
@@ -79,13 +81,13 @@ func (m *Monitor) Run(ctx context.Context) {
 	scanning.Go(func() { m.scan(ctx, scan) })
 	tick := time.NewTicker(time.Second)
 	defer tick.Stop()
-	for {
+	for scan <- phaseOf(m.node.Status()); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-tick.C:
 		}
-		if s := m.sample(); s.Backlog.Changes > 0 {
+		if s := m.sample(); s.Backlog.Changes+s.Backlog.Messages > 0 {
 			select {
 			case scan <- phaseOf(s):
 			default:
@@ -103,8 +105,11 @@ func (m *Monitor) scan(ctx context.Context, asked <-chan phase) {
 			continue
 		}
 		if account, since, err := m.node.Oldest(ctx); err == nil { // else the server is stopping
+			if account == "" || since.After(began) { // the scan may have passed an account before it was changed
+				since = began
+			}
 			m.mu.Lock()
-			m.oldest = oldest{p, auth.NameOf(account), max(0, time.Since(since)), time.Now()}
+			m.oldest = oldest{p, auth.NameOf(account), since}
 			m.mu.Unlock()
 		}
 		last, rested = p, time.Now().Add(min(scanRest*time.Since(began), time.Duration(stuckAfter/2)*time.Second))
@@ -114,15 +119,18 @@ func (m *Monitor) scan(ctx context.Context, asked <-chan phase) {
 func work(bytes, changes int64) int64 { return bytes + changeBytes*changes }
 
 func (m *Monitor) sample() replica.Status {
+	began := time.Now()
 	s := m.node.Status()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	now := Sample{at: time.Now(), deliveries: s.Deliveries, work: work(s.Uncrossed, s.Backlog.Changes), stored: s.Bodies.Bytes, crossed: m.crossed.Load(),
 		Messages: s.Backlog.Messages, Linked: s.Linked}
-	if s.Backlog.Changes == 0 {
-		m.oldest = oldest{}
+	if s.Backlog.Changes+s.Backlog.Messages == 0 {
+		m.oldest = oldest{phase: phaseOf(s), since: began}
 	}
-	if now.Lag = seconds(time.Duration(m.worstLag.Swap(0))); !s.CaughtUp {
+	worstLag := time.Duration(m.worstLag.Swap(0))
+	m.pace.observe(now.at, s, worstLag)
+	if now.Lag = seconds(worstLag); !s.CaughtUp {
 		now.Lag = max(now.Lag, m.backlog(s).Oldest)
 	}
 	last := now
@@ -144,13 +152,22 @@ func (m *Monitor) sample() replica.Status {
 func (m *Monitor) backlog(s replica.Status) Backlog {
 	q := s.Backlog
 	b := Backlog{Accounts: q.Accounts, Changes: q.Changes, Messages: q.Messages, Bytes: q.Bytes}
-	if o := m.oldest; q.Changes > 0 && o.account != "" && o.phase == phaseOf(s) {
-		// Once caught up, a scan shows that a change was waiting then, and not that it still is.
-		if b.Account, b.Oldest = o.account, seconds(o.waited); !s.CaughtUp {
-			b.Oldest += seconds(time.Since(o.found))
-		}
+	if q.Changes+q.Messages == 0 {
+		return b
 	}
+	o := m.oldest
+	if s.CaughtUp && o.phase != phaseOf(s) && o.since.Before(s.Since) { // what that scan found has crossed
+		o = oldest{since: s.Since}
+	}
+	b.Account, b.Oldest = o.account, seconds(time.Since(o.since))
 	return b
+}
+
+func someNames(keys []string) (names []string) {
+	for _, key := range keys[:min(namesShown, len(keys))] {
+		names = append(names, auth.NameOf(key))
+	}
+	return names
 }
 
 // Side returns how this side stands.
@@ -158,17 +175,22 @@ func (m *Monitor) Side(withHistory bool) Side {
 	s, disk := m.node.Status(), m.node.Disk()
 	side := Side{
 		Side: s.Side.String(), Version: m.version, Uptime: seconds(time.Since(m.started)),
-		Linked: s.Linked, For: seconds(time.Since(s.Since)), CaughtUp: s.CaughtUp,
+		Linked: s.Linked, For: seconds(time.Since(s.Since)), CaughtUp: s.CaughtUp, Current: s.Current,
+		PeerBehind: seconds(s.Behind), PeerKeepsUp: s.KeepsUp, Awaited: s.Backlog.Lacking, Ahead: s.Backlog.Marked,
+		Aside: len(s.Aside), AsideNames: someNames(s.Aside),
 		Ready: s.Ready, Refilling: !disk.Rebuilt && !disk.Whole && !disk.Resumed, Rebuilding: s.Rebuilding,
 		AwaitsDisk: disk.Awaits != 0, Replaced: disk.Replaced, WitnessClear: disk.Clear, PeerGone: disk.PeerGone,
 		MetadataDamaged: m.node.Recovering(), MetadataSetAside: m.node.HasSetAside(),
 		Stored: s.Bodies.Bytes, DiskFull: s.Bodies.Full, Stalled: seconds(m.node.Stalled()),
 		Duplicates: s.Duplicates,
 		LostBodies: s.Losses.Lost, DamagedBodies: s.Losses.Damaged, Checking: s.Checking,
-		LossAccounts: len(s.Losses.Accounts),
+		LossAccounts: len(s.Losses.Accounts), LossNames: someNames(s.Losses.Accounts),
 	}
-	for _, key := range s.Losses.Accounts[:min(namesShown, len(s.Losses.Accounts))] {
-		side.LossNames = append(side.LossNames, auth.NameOf(key))
+	if s.Current {
+		side.CurrentAfter = seconds(s.Clocks.Current)
+	}
+	if s.CaughtUp {
+		side.SafeAfter = seconds(s.Clocks.Safe)
 	}
 	if !s.Linked {
 		side.LostBodies, side.DamagedBodies = side.LostBodies+side.DamagedBodies, 0
@@ -184,7 +206,7 @@ func (m *Monitor) Side(withHistory bool) Side {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	side.Backlog = m.backlog(s)
+	side.Backlog, side.PeerLags = m.backlog(s), m.pace.lags(s)
 	recent := m.history[max(0, len(m.history)-1-rateWindow):]
 	from, to := recent[0], recent[len(recent)-1]
 	side.Lag = to.Lag

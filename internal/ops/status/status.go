@@ -40,7 +40,28 @@ type Side struct {
 	Ready      bool `json:"ready"`
 	Refilling  bool `json:"refilling"`
 	Rebuilding bool `json:"rebuilding"` // its disk, or its peer's
-	CaughtUp   bool `json:"caught_up"`
+
+	// A catch-up has two clocks. The pair is Current once every mailbox is right on both sides, and CaughtUp, or safe, once their
+	// bodies are on both disks too. Each time counts from when the sides linked, and is 0 until then.
+	Current      bool    `json:"current"`
+	CurrentAfter Seconds `json:"current_after_seconds"`
+	CaughtUp     bool    `json:"caught_up"`
+	SafeAfter    Seconds `json:"safe_after_seconds"`
+
+	// PeerBehind is the age of the oldest new work that the peer has yet to confirm. While PeerKeepsUp, clients wait for the peer's disk.
+	// PeerLags is the same over time: see pace.
+	PeerBehind  Seconds `json:"peer_behind_seconds"`
+	PeerKeepsUp bool    `json:"peer_keeps_up"`
+	PeerLags    bool    `json:"peer_lags"`
+
+	// Awaited is the messages that are listed here, but whose bodies are on the peer's disk only.
+	Awaited int64 `json:"bodies_awaited"`
+	// Ahead is the accounts in which clients have seen numbers that the peer is not known to have stored.
+	Ahead int64 `json:"accounts_ahead"`
+	// Aside is the accounts that could not be joined, and are being tried again.
+	Aside      int      `json:"accounts_set_aside"`
+	AsideNames []string `json:"set_aside_names,omitempty"` // the first few
+
 	// MetadataDamaged lasts until the peer has rebuilt the side, and MetadataSetAside until the operator deletes what was damaged.
 	MetadataDamaged  bool `json:"metadata_damaged"`
 	MetadataSetAside bool `json:"metadata_set_aside"`
@@ -87,13 +108,13 @@ type Side struct {
 // Serves reports whether a client can open any account.
 func (s Side) Serves() bool { return s.Ready && (s.Linked || !s.Refilling) }
 
-// Backlog is what the peer has not stored yet.
+// Backlog is what the peer has not stored yet. It has a message once it has the body too.
 type Backlog struct {
 	Accounts int64   `json:"accounts"`
 	Changes  int64   `json:"changes"`
 	Messages int64   `json:"messages"` // on this disk only
 	Bytes    int64   `json:"bytes"`
-	Oldest   Seconds `json:"oldest_seconds"`
+	Oldest   Seconds `json:"oldest_seconds"` // at most
 	Account  string  `json:"oldest_account,omitempty"`
 }
 

@@ -49,22 +49,33 @@ func (p Pair) Print(out io.Writer) {
 	row("IMAP", func(s Side) string {
 		return either(s.Ready, either(s.Refilling, "as accounts are refilled", "serving"), either(s.Replaced, "none: replaced", "waits for the peer"))
 	})
+	row("mailboxes current", func(s Side) string { return clock(s, s.Current, s.CurrentAfter) })
+	row("backlog on both disks", func(s Side) string { return clock(s, s.CaughtUp, s.SafeAfter) })
+	row("its peer", func(s Side) string {
+		return either(s.Linked, either(s.PeerKeepsUp, either(s.PeerLags, "was lagging", "keeps up"), s.PeerBehind.String()+" behind"), "away")
+	})
 	row("deliveries", func(s Side) string { return fmt.Sprintf("%.1f/s", s.Rate) })
 	row("duplicates dropped", func(s Side) string { return fmt.Sprint(s.Duplicates) })
 	row("lag", func(s Side) string { return either(s.Lag == 0, "none", s.Lag.String()) })
 	row("not on the peer yet", func(s Side) string {
 		b := s.Backlog
-		return either(b.Changes == 0, "nothing", amount.Count(b.Changes, "change")+" in "+amount.Count(b.Accounts, "account"))
+		return either(b.Changes == 0, either(b.Messages == 0, "nothing", "only bodies"), amount.Count(b.Changes, "change")+" in "+amount.Count(b.Accounts, "account"))
 	})
 	row("on this disk only", func(s Side) string {
 		b := s.Backlog
 		return either(b.Messages == 0, "no mail",
 			amount.Count(b.Messages, "message")+", "+amount.Size(b.Bytes)+either(b.Oldest < 1, "", ", for up to "+b.Oldest.String()))
 	})
+	row("on the peer's disk only", func(s Side) string { return either(s.Awaited == 0, "no mail", amount.Count(s.Awaited, "message")) })
 	row("stored", func(s Side) string { return amount.Size(s.Stored) + either(s.DiskFull, " (full)", "") })
 	row("a new disk here", func(s Side) string { return either(s.WitnessClear, "keeps every UID", "may change recent UIDs") })
 	row("key", func(s Side) string { return strings.Join(s.Keys, ", replacing ") })
 	row("release", func(s Side) string { return fmt.Sprint(s.Version, ", up ", max(1, s.Uptime)) })
+}
+
+// clock is one of a catch-up's two.
+func clock(s Side, reached bool, after Seconds) string {
+	return either(reached, after.String()+" after linking", either(s.Linked, "not yet", "no"))
 }
 
 func either(condition bool, yes, no string) string {

@@ -97,14 +97,14 @@ func (l *link) catchUp(m meeting) {
 		return
 	}
 	current := time.Since(began)
-	l.update(func(s *state) { s.current = true })
+	l.update(func(s *state) { s.current, s.clocks = true, Clocks{Current: current} })
 	if !m.disk.Rebuilt && l.fail(l.finishRebuild()) {
 		return
 	}
 	if _, err := l.Calls.Call(l.ctx, []byte{callWhole}); err != nil || await(l.ctx, l.whole) != nil {
 		return
 	}
-	l.update(func(s *state) { s.safe, s.rebuilding = true, false })
+	l.update(func(s *state) { s.safe, s.rebuilding, s.clocks.Safe = true, false, time.Since(began) })
 	r.log.Info("caught up with the peer", "current_after", current.Round(time.Millisecond), "safe_after", time.Since(began).Round(time.Millisecond))
 }
 

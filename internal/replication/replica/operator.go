@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -66,28 +67,37 @@ type stopwatch struct {
 	seq     uint64 // the change, in the log
 	started time.Time
 	running bool
+	// The changes that are made meanwhile wait too: oldest is when the first that may still wait was made, and next the first after seq.
+	oldest, next time.Time
 }
 
 // timeLag ends each step.
 func (a *account) timeLag(now time.Time) {
 	w := &a.stopwatch
+	if w.running && w.next.IsZero() && a.Own > w.seq {
+		w.next = now
+	}
 	if w.running && (a.Safe >= w.seq || a.Stored >= w.seq && a.PeerLacks.Messages == 0) {
 		w.running = false
 		if observe := a.r.hooks.lag.Load(); observe != nil {
 			(*observe)(now.Sub(w.started))
 		}
 	}
-	if w.running || a.Backlog.Changes+a.PeerLacks.Messages == 0 {
+	if w.running {
+		return
+	}
+	if a.Backlog.Changes+a.PeerLacks.Messages == 0 {
+		w.next = time.Time{}
 		return
 	}
 	if w.started.IsZero() && a.Backlog.Since < now.Unix()-1 { // it was loaded with this backlog
 		now = time.Unix(a.Backlog.Since, 0)
 	}
-	*w = stopwatch{a.Own, now, true}
+	*w = stopwatch{seq: a.Own, started: now, running: true, oldest: cmp.Or(w.next, now)}
 }
 
-// Oldest returns the account that has waited longest for the peer to store a change,
-// and since when. It reads the whole queue of dirty accounts.
+// Oldest returns the account that has waited longest for the peer to store a change or a body,
+// and since when at the earliest. It reads the whole queue of dirty accounts.
 func (r *Replica) Oldest(ctx context.Context) (account string, since time.Time, err error) {
 	older := func(t time.Time) bool { return account == "" || t.Before(since) }
 	err = each(ctx, r.dirtyUnlessClosed, func(q store.Queued) error {
@@ -100,7 +110,7 @@ func (r *Replica) Oldest(ctx context.Context) (account string, since time.Time, 
 		a.mu.Lock()
 		defer a.mu.Unlock()
 		if a.stopwatch.running {
-			began = a.stopwatch.started
+			began = a.stopwatch.oldest
 		} else if a.Account != nil {
 			return nil // it has caught up since the page was read
 		}

@@ -73,6 +73,7 @@ type state struct {
 	current, safe, rebuilding bool
 	closed                    bool
 	replaced                  chan struct{}
+	clocks                    Clocks
 
 	takesMail bool
 	retired   bool // this machine has had a successor

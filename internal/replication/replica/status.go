@@ -11,6 +11,9 @@ import (
 
 type counts struct{ deliveries, retries, links, repairs, repaired atomic.Int64 }
 
+// Clocks is how long the sides took, from linking, to be current and to be safe.
+type Clocks struct{ Current, Safe time.Duration }
+
 // Status is how a side stands.
 type Status struct {
 	Side   mailbox.Side
@@ -22,13 +25,16 @@ type Status struct {
 	Ready bool
 	// Current says that both sides have joined every account that was dirty when the link came up, so that every mailbox is right.
 	Current bool
+	// CurrentHere says that the peer's dirty accounts have joined, so that every mailbox is right on this side at least.
+	CurrentHere bool
 	// CaughtUp says that those accounts' bodies are on both disks too.
 	CaughtUp bool
+	Clocks   Clocks // of the last link that got so far
 	// Rebuilding says that one side's disk was old or empty, and isn't refilled yet.
 	Rebuilding bool
-	// Behind is the age of the oldest new work that the peer has yet to confirm. KeepsUp says that clients still wait for it.
-	Behind  time.Duration
-	KeepsUp bool
+	// Behind is the age of the oldest new work that the peer has yet to confirm. KeepsUp says that it is under Wait, so that clients still wait for it.
+	Behind, Wait, Lease time.Duration
+	KeepsUp             bool
 	// Aside is the accounts that could not be joined, and are being tried again.
 	Aside   []string
 	Backlog store.Queue
@@ -52,7 +58,8 @@ func (r *Replica) Status() Status {
 	status := Status{
 		Side: s.self.Side, Linked: s.link != nil, Since: s.since, Ready: s.mayServe && !s.closed,
 		Current: s.current, CaughtUp: s.safe, Rebuilding: s.rebuilding || !s.self.Rebuilt && (s.self.Base != 0 || s.self.Old),
-		Behind: standing.Behind, KeepsUp: standing.Behind < standing.Patience, Aside: r.side.Aside(),
+		Behind: standing.Behind, KeepsUp: standing.Behind < standing.Patience, Wait: standing.Patience, Lease: r.timing.Lease,
+		CurrentHere: standing.PeerThrough, Clocks: s.clocks, Aside: r.side.Aside(),
 		Backlog: r.store.Queue(), Bodies: r.opts.Bodies.Stats(), Duplicates: r.counts.retries.Load(),
 		Deliveries: r.counts.deliveries.Load(), Links: r.counts.links.Load(), RepairedFolders: r.counts.repairs.Load(),
 		RepairedBodies: r.counts.repaired.Load(), Losses: *r.losses.summary.Load(),

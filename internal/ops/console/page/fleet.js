@@ -4,7 +4,7 @@ import { $, html, number, plural, show, toneOf } from "./dom.js";
 const tones = {
   down: { mark: "×", label: "down" },
   critical: { mark: "!", label: "critical" },
-  warning: { mark: "÷", label: "apart" },
+  warning: { mark: "÷", label: "apart or lagging" },
   busy: { mark: "»", label: "catching up" },
   ok: { mark: "", label: "healthy" },
 };

@@ -13,6 +13,11 @@ export function showPair(pair) {
   $("#link").className = linked ? "ok" : "warning";
   $("#link span").textContent = `${linked ? "linked" : "apart"} for ${duration(Math.ceil(answering.for_seconds))}`;
 
+  const clock = (reached, after) => (reached ? `after ${duration(after)}` : "not yet");
+  show($("#clocks"), ...(linked ? [
+    html("li", {}, `Every mailbox current: ${clock(answering.current, answering.current_after_seconds)}`),
+    html("li", {}, `Backlog safe on both disks: ${clock(answering.caught_up, answering.safe_after_seconds)}`)] : []));
+
   $("#catch-up").hidden = !pair.catch_up;
   if (pair.catch_up) {
     const { done, eta_seconds: eta } = pair.catch_up;
@@ -29,7 +34,7 @@ export function showSilence(name, why) {
   $("#name").textContent = name || "This pair";
   Object.assign($("#state"), { className: "badge down", textContent: "no answer" });
   show($("#problems"), html("li", { class: "critical" }, why));
-  for (const selector of ["#side-a", "#side-b", "#link span", "#plots svg", "figcaption span"]) {
+  for (const selector of ["#side-a", "#side-b", "#link span", "#clocks", "#plots svg", "figcaption span"]) {
     document.querySelectorAll(selector).forEach((node) => node.replaceChildren());
   }
   $("#catch-up").hidden = true;
@@ -44,7 +49,9 @@ function showSide(side) {
     !side.error && html("dl", {},
       figure("deliveries", `${number(side.deliveries_per_second)}/s`),
       figure("on this disk only", number(backlog.messages)),
-      figure("oldest change", backlog.oldest_seconds < 1 ? "–" : duration(Math.round(backlog.oldest_seconds))),
+      figure("on the peer only", number(side.bodies_awaited)),
+      figure("its peer", !side.linked ? "away" : side.peer_keeps_up ? "keeps up" : `${duration(side.peer_behind_seconds)} behind`),
+      figure("waiting for up to", backlog.oldest_seconds < 1 ? "–" : duration(Math.round(backlog.oldest_seconds))),
       figure(side.disk_full ? "stored: disk full" : "stored", size(side.stored_bytes))));
 }
 
