@@ -34,7 +34,18 @@ func (s *Server) adminGate() *access.Gate {
 	return access.NewGate(o)
 }
 
-func (s *Server) adminHandler(n *node.Node) http.Handler {
+// unready keeps clients away from a server that is stopping, or knows no accounts yet.
+func (s *Server) unready(open context.Context) string {
+	switch {
+	case open.Err() != nil:
+		return "stopping"
+	case s.share != nil && !s.share.Loaded():
+		return "waiting for a first copy of the directory"
+	}
+	return ""
+}
+
+func (s *Server) adminHandler(open context.Context, n *node.Node) http.Handler {
 	calls := new(transfer.Mux)
 	transfer.ServeMail(calls, n.Replica, s.accounts)
 	backup.Serve(calls, n)
@@ -50,10 +61,10 @@ func (s *Server) adminHandler(n *node.Node) http.Handler {
 		mux.Handle(move.Calls, access.NeedServer(func(string) bool { return true }, moves))
 	}
 	ownPair := trust.NewChannel(trust.Ends{We: s.identity, They: func() []trust.PublicKey { return s.identity().Keys }})
-	mux.Handle("/", s.needShare(admin.Handler(admin.Options{
-		Node: n, Monitor: s.monitor, Accounts: s.accounts, Keys: s.keys, Log: s.log,
+	mux.Handle("/", admin.Handler(admin.Options{
+		Node: n, Monitor: s.monitor, Accounts: s.accounts, Keys: s.keys, Log: s.log, Unready: func() string { return s.unready(open) },
 		Peer: admin.Client{Address: s.config.AdminAddresses()[s.config.Side().Peer()], Via: ownPair}, Pair: s.config.Pair,
-	})))
+	}))
 	page := console.Options{Demo: admin.Client{Address: s.Demo, Via: ownPair}}
 	if s.directory != nil {
 		page.Pairs, page.Keyring = s.directory.Pairs, s.keyring

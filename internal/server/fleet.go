@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"errors"
-	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -123,15 +122,4 @@ func (s *Server) keepTestifying(ctx context.Context, n *node.Node) {
 	last, cancel := context.WithTimeout(context.Background(), witnessPatience)
 	defer cancel()
 	testify(last)
-}
-
-// needShare keeps routers away from a server that knows no accounts yet.
-func (s *Server) needShare(admin http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == "/readyz" && s.share != nil && !s.share.Loaded() {
-			http.Error(w, "not ready: waiting for a first copy of the directory", http.StatusServiceUnavailable)
-			return
-		}
-		admin.ServeHTTP(w, r)
-	})
 }

@@ -124,9 +124,9 @@ func (s *Server) Run(ctx context.Context) error {
 	defer s.followAccounts(n, imapServer)()
 	stopPostfix := s.servePostfix(ports, lmtpServer)
 	defer stopPostfix()
-	adminHandler := s.adminHandler(n)
 	adminOpen, closeAdmin := context.WithCancel(context.Background())
 	defer closeAdmin()
+	adminHandler := s.adminHandler(adminOpen, n)
 	ended := make(chan error, len(ports.imap)+2)
 	for _, l := range ports.imap {
 		go func() { ended <- imapServer.Serve(l) }()

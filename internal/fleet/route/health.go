@@ -19,13 +19,15 @@ const (
 	pairsEvery   = 200 * time.Millisecond
 )
 
-// A condition is what a side's /readyz says.
+// A condition is what a side's /readyz says of itself.
 type condition int
 
 const (
 	down condition = iota
 	alone
-	linked
+	catchingUp // linked, but some of its mailboxes lack what the peer has
+	current
+	ahead // current, and its peer has been lagging behind it
 )
 
 // health knows which sides are well.
@@ -39,21 +41,41 @@ type health struct {
 
 type pairHealth struct {
 	sides [2]directory.Side
-	well  [2]bool
 	stop  context.CancelFunc
+
+	probed bool
+	well   [2]bool // fit for clients
+	inUse  [2]bool // given them
 }
 
-// judge takes the sides' latest conditions. One that was down comes back into use only when it is linked
-// again, or its peer is down too: otherwise both would serve the same folders alone, and renumber them.
+// judge takes the sides' latest conditions.
+//
+// A side that was down is well again only once it is current, or its peer is down too. Before it has linked, both would serve the
+// same folders alone, and renumber them; and until it is current its clients would wait. A side that stayed up keeps its accounts
+// through a partition and the catch-up after it, as it has their newest mail.
+//
+// Of two sides that are well, one that lags behind the other is not used. The servers say so only when it lasts, so nobody is moved for a moment's load.
 func (p *pairHealth) judge(now [2]condition) {
 	for side, c := range now {
-		p.well[side] = p.well[side] && c != down || c == linked
+		returning := !p.probed && c == catchingUp && now[1-side] >= current // as far as a router that has just started can tell
+		p.well[side] = p.well[side] && c != down && !returning || c >= current
 	}
 	for side, c := range now {
-		if c == alone && !p.well[1-side] {
+		if c != down && !p.well[1-side] {
 			p.well[side] = true
 		}
 	}
+	for side, c := range now {
+		lags := now[1-side] == ahead && c != ahead
+		p.inUse[side] = p.well[side] && !lags
+	}
+	p.probed = true
+}
+
+// newPairHealth trusts both sides until they have been asked.
+func newPairHealth(sides [2]directory.Side, stop context.CancelFunc) *pairHealth {
+	both := [2]bool{true, true}
+	return &pairHealth{sides: sides, stop: stop, well: both, inUse: both}
 }
 
 func (h *health) loaded() bool {
@@ -91,7 +113,7 @@ func (h *health) watch(ctx context.Context, list func() map[string]directory.Pai
 		for name, pair := range listed {
 			if next[name] == nil {
 				ctx, stop := context.WithCancel(ctx)
-				p := &pairHealth{sides: pair.Sides, well: [2]bool{true, true}, stop: stop}
+				p := newPairHealth(pair.Sides, stop)
 				next[name] = p
 				probes.Go(func() { h.follow(ctx, name, p) })
 			}
@@ -112,18 +134,19 @@ func (h *health) follow(ctx context.Context, name string, p *pairHealth) {
 			return
 		}
 		h.mu.Lock()
-		before := p.well
+		before := p.inUse
 		p.judge(now)
 		h.mu.Unlock()
-		if p.well != before {
-			h.log.Warn("the sides in use have changed", "pair", name, "a", p.well[0], "b", p.well[1])
+		if p.inUse != before {
+			h.log.Warn("the sides in use have changed", "pair", name, "a", p.inUse[0], "b", p.inUse[1])
 		}
 	}
 }
 
 // probe takes a side for down unless it proves that it is of its pair, as the next thing sent there is a password.
+// It asks for the side's own word, and weighs the two itself: the better side may be out of this router's reach.
 func probe(ctx context.Context, client *http.Client, admin string) condition {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+admin+"/readyz", nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+admin+"/readyz?own", nil)
 	if err != nil {
 		return down
 	}
@@ -136,8 +159,12 @@ func probe(ctx context.Context, client *http.Client, admin string) condition {
 	switch {
 	case err != nil || response.StatusCode != http.StatusOK:
 		return down
+	case strings.Contains(string(text), "peer lags"):
+		return ahead
 	case strings.Contains(string(text), "linked"):
-		return linked
+		return current
+	case strings.Contains(string(text), "catching up"):
+		return catchingUp
 	}
 	return alone
 }

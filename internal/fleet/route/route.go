@@ -44,7 +44,7 @@ func (r *Router) Run(ctx context.Context, socketmap, authHTTP net.Listener) {
 // sides returns the sides of an account's pair, the one to use first, and whether that one is well.
 // It fails with auth.ErrUnknown or auth.ErrBusy.
 //
-// An account stays on its home side for as long as that is well, since a folder
+// An account stays on its home side for as long as that is in use, since a folder
 // that is read on one side only is never renumbered.
 func (r *Router) sides(account string) (sides [2]directory.Side, well bool, err error) {
 	name, key, err := r.atlas.Place(account)
@@ -56,10 +56,10 @@ func (r *Router) sides(account string) (sides [2]directory.Side, well bool, err 
 		return sides, false, auth.ErrBusy
 	}
 	first := mailbox.Home(key)
-	if !pair.well[first] && pair.well[1-first] {
+	if !pair.inUse[first] && pair.inUse[1-first] {
 		first = 1 - first
 	}
-	return [2]directory.Side{pair.sides[first], pair.sides[1-first]}, pair.well[first], nil
+	return [2]directory.Side{pair.sides[first], pair.sides[1-first]}, pair.inUse[first], nil
 }
 
 // placed is an auth.Source that knows only which names exist.

@@ -136,22 +136,45 @@ func TestAnswers(t *testing.T) {
 	}
 }
 
-func TestASideThatWasDownWaitsForTheLink(t *testing.T) {
-	p := pairHealth{well: [2]bool{true, true}}
-	for i, step := range []struct {
-		now  [2]condition
-		want [2]bool
-	}{
-		{[2]condition{alone, alone}, [2]bool{true, true}}, // each account stays at home
+type probed struct {
+	now  [2]condition
+	want [2]bool
+}
+
+func expectInUse(t *testing.T, steps []probed) {
+	t.Helper()
+	p := newPairHealth([2]directory.Side{}, nil)
+	for i, step := range steps {
+		if p.judge(step.now); p.inUse != step.want {
+			t.Fatalf("step %d: the sides in use are %v, want %v", i, p.inUse, step.want)
+		}
+	}
+}
+
+func TestASideThatWasDownWaitsUntilItIsCurrent(t *testing.T) {
+	expectInUse(t, []probed{
+		{[2]condition{alone, alone}, [2]bool{true, true}},        // each account stays at home
+		{[2]condition{catchingUp, current}, [2]bool{true, true}}, // and still does after the partition
 		{[2]condition{down, alone}, [2]bool{false, true}},
 		{[2]condition{alone, alone}, [2]bool{false, true}},
+		{[2]condition{catchingUp, catchingUp}, [2]bool{false, true}},
+		{[2]condition{catchingUp, current}, [2]bool{false, true}},
+		{[2]condition{catchingUp, down}, [2]bool{true, false}},
 		{[2]condition{alone, down}, [2]bool{true, false}},
 		{[2]condition{down, down}, [2]bool{false, false}},
 		{[2]condition{alone, alone}, [2]bool{true, false}},
-		{[2]condition{linked, linked}, [2]bool{true, true}},
-	} {
-		if p.judge(step.now); p.well != step.want {
-			t.Fatalf("step %d: the well sides are %v, want %v", i, p.well, step.want)
-		}
-	}
+		{[2]condition{current, current}, [2]bool{true, true}},
+	})
+	expectInUse(t, []probed{{[2]condition{catchingUp, current}, [2]bool{false, true}}})
+	expectInUse(t, []probed{{[2]condition{catchingUp, catchingUp}, [2]bool{true, true}}})
+}
+
+func TestASideThatLagsIsUsedOnlyIfTheOtherIsNoBetter(t *testing.T) {
+	expectInUse(t, []probed{
+		{[2]condition{current, ahead}, [2]bool{false, true}},
+		{[2]condition{ahead, ahead}, [2]bool{true, true}}, // it is the link
+		{[2]condition{ahead, current}, [2]bool{true, false}},
+		{[2]condition{down, current}, [2]bool{false, true}},
+		{[2]condition{current, current}, [2]bool{true, true}},
+	})
 }

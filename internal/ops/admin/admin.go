@@ -12,6 +12,8 @@ import (
 	"net/http"
 	"net/http/pprof"
 
+	"golang.org/x/sync/singleflight"
+
 	"twinbox.dev/twinbox/internal/frontend/access"
 	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/ops/status"
@@ -27,9 +29,14 @@ type Options struct {
 	Peer     Client // where the peer's admin port probably is, for when there is no link
 	Pair     string // its name, in a fleet
 	Log      *slog.Logger
+	// Unready says why the server can take no clients, whatever its store says, or returns "".
+	Unready func() string
 }
 
-type server struct{ Options }
+type server struct {
+	Options
+	probes singleflight.Group
+}
 
 // Handler returns the admin port's pages, and starts answering the peer's.
 func Handler(o Options) http.Handler {
@@ -57,20 +64,6 @@ func Handler(o Options) http.Handler {
 		verbs.Handle("GET /debug/pprof/"+path, profile)
 	}
 	return mux
-}
-
-// A side without its peer is ready: that is what the pair is for.
-func (s *server) readyz(w http.ResponseWriter, _ *http.Request) {
-	switch side := s.Monitor.Side(false); {
-	case side.Replaced:
-		http.Error(w, "not ready: this machine has been replaced", http.StatusServiceUnavailable)
-	case !side.Serves():
-		http.Error(w, "not ready: waiting for the peer, or catching up with it", http.StatusServiceUnavailable)
-	case side.Linked:
-		fmt.Fprintln(w, "ready, linked")
-	default:
-		fmt.Fprintln(w, "ready, alone")
-	}
 }
 
 // refusal is an error with its HTTP status.

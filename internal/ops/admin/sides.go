@@ -32,6 +32,7 @@ type verb string
 
 const (
 	statusVerb  verb = "status"
+	readyVerb   verb = "ready"
 	inspectVerb verb = "inspect"
 	verifyVerb  verb = "verify"
 
@@ -45,6 +46,8 @@ func (s *server) answerSelf(ctx context.Context, q question) (any, error) {
 		side, keys := s.Monitor.Side(q.History), s.Keys.Keys()
 		side.Warnings, side.Keys = keys.Warnings, keys.Fingerprints()
 		return side, nil
+	case readyVerb:
+		return s.readiness(), nil
 	case inspectVerb:
 		return inspect.Look(ctx, s.Node.Replica, q.Inspect)
 	case verifyVerb:
