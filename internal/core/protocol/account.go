@@ -73,6 +73,7 @@ type session struct {
 	stream
 	arrivals
 	term
+	results map[uint64]asked // our requests to a leader
 }
 
 // kept is the part of a session that an idle account leaves at its seat.
@@ -92,7 +93,6 @@ type term struct {
 	covers position
 	parts  *merge.Views // of a report or a verdict that is still arriving
 	leader
-	results map[uint64]*Result // the follower's requests, and their answers
 }
 
 // position is a place in both logs.
@@ -213,6 +213,7 @@ func (a *Account) Receive(link uint64, m *Message) {
 	if m.Holding != nil {
 		a.confirm(m.Holding)
 	}
+	a.hearResults(m.Results)
 	if len(m.Broken) > 0 {
 		a.retell(m.Broken)
 	}

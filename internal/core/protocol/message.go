@@ -29,7 +29,7 @@ type Message struct {
 	Attempt uint64 // how often the account has been set aside on this link
 	Number  uint64 // counts the sender's messages, from 1
 	Taken   uint64 // the last Number that the sender has received
-	Term    uint64 // how often the lead has changed hands; it scopes all from Report on
+	Term    uint64 // how often the lead has changed hands; it scopes all from Report on, but for Results
 	Urgent  bool   // a client is waiting
 
 	Bid    *Bid

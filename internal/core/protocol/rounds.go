@@ -109,11 +109,6 @@ func (a *Account) follow() {
 }
 
 func (a *Account) hearLeader(m *Message) {
-	for _, r := range m.Results {
-		if _, waiting := a.results[r.ID]; waiting {
-			a.results[r.ID] = &r
-		}
-	}
 	if m.Verdict == nil || a.phase == unjoined {
 		return
 	}
