@@ -1,6 +1,7 @@
 package imap
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"io"
@@ -190,6 +191,9 @@ func (f *fetching) send(e mailbox.Entry, markedSeen bool, prepared []byte) error
 		if values, err = f.extractWithinShare(body, e); err != nil {
 			return err
 		}
+		if err = beginLiterals(values); err != nil {
+			return err
+		}
 	}
 	if markedSeen || f.Has(command.Flags) {
 		f.tellKeywords(e.Flags)
@@ -214,6 +218,38 @@ func (f *fetching) send(e mailbox.Entry, markedSeen bool, prepared []byte) error
 	}
 	f.out.Raw(")\r\n")
 	return f.out.Err()
+}
+
+// maxBegun is how much of a message is read before its response starts. Damage that
+// is found later ends the connection; the message is withdrawn, so that happens once.
+const maxBegun = 128 << 10
+
+// literal is content that an item returns.
+type literal struct {
+	message.Content
+	begun io.Reader // all of it, once some has been read
+}
+
+func (l *literal) reader() io.Reader {
+	if l.begun != nil {
+		return l.begun
+	}
+	return l.Reader()
+}
+
+// beginLiterals reads ahead, as only reading finds damage, and a response can't be taken back.
+func beginLiterals(values []any) error {
+	room := int64(maxBegun)
+	for _, value := range values {
+		if l, ok := value.(*literal); ok && room > 0 {
+			first, rest := make([]byte, min(l.Size, room)), l.Reader()
+			if _, err := io.ReadFull(rest, first); err != nil {
+				return err
+			}
+			l.begun, room = io.MultiReader(bytes.NewReader(first), rest), room-int64(len(first))
+		}
+	}
+	return nil
 }
 
 // answerFromBytes writes the items that need a message's bytes.
@@ -293,7 +329,10 @@ func extract(m *message.Message, item command.Item) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return content.Slice(item.Offset, item.Length), nil
+	if content = content.Slice(item.Offset, item.Length); item.Kind == command.BinarySize {
+		return content, nil
+	}
+	return &literal{Content: content}, nil
 }
 
 // writeLabel begins the ith item of a list.
@@ -336,11 +375,11 @@ func (f *fetching) writeExtracted(w *wire.Writer, values []any) {
 		case command.BinarySize:
 			w.Printf("%d", values[i].(message.Content).Size)
 		case command.BodySection, command.BinarySection:
-			content := values[i].(message.Content)
+			content := values[i].(*literal)
 			if content.HasNUL {
 				w.Raw("~")
 			}
-			w.Literal(content.Reader(), content.Size)
+			w.Literal(content.reader(), content.Size)
 		}
 	}
 }
