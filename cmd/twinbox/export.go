@@ -61,7 +61,9 @@ func (c exportCommand) Run() error {
 			fmt.Fprintf(os.Stderr, "The name of the folder %q is too long for a file system, so it is in %s\n", folder[0], folder[1])
 		}
 		fmt.Printf("Wrote %s to %s\n", amount.Count(messages, "message"), c.Dir)
-		warnOfLack(server, behind)
+		if warnOfLack(server, behind); p.Hidden > 0 {
+			return fmt.Errorf("the export lacks %s that this server can't read: see `twinbox status` and `twinbox loss`", amount.Count(p.Hidden, "message"))
+		}
 		return nil
 	})
 }

@@ -106,6 +106,7 @@ func TestLostMailIsNamedUntilItIsRestored(t *testing.T) {
 		return nil
 	})
 	says(t, fails(t, p.B, "loss"), user, "INBOX", "lost on both sides")
+	says(t, fails(t, p.B, "export", user, t.TempDir()+"/mail"), "lacks 1 message")
 
 	says(t, fails(t, p.A, "restore", "account", bad, user), "this backup lacks 1 message too")
 	says(t, must.Get(twinbox(t, p.A, "", "restore", "account", good, user))(t), "1 message restored")
@@ -118,6 +119,30 @@ func TestLostMailIsNamedUntilItIsRestored(t *testing.T) {
 	if after.UIDValidity != before.UIDValidity {
 		t.Errorf("INBOX was %v, and is %v", before, after)
 	}
+}
+
+// The message has a fact and no UID, so whatever goes by the folder would miss it.
+func TestWithdrawnMailIsNeitherLeftOutInSilenceNorRestoredTwice(t *testing.T) {
+	pairtest.Need(t, "mbsync", "isync")
+	t.Parallel()
+	p, certFile := startWithTLS(t, "")
+	good := t.TempDir()
+	deliver(t, p.A, "precious")
+	converged(t, p, user)
+	must.Get(twinbox(t, p.A, "", "backup", good))(t)
+	must.Succeed(t, p.B.Stop())
+	spoil(t, p.A, "precious", remove)
+	must.Succeed(t, errors.Join(p.A.Start(), p.A.WaitReady(t.Context())))
+	deliver(t, p.A, "later")
+	maildir{t, t.TempDir(), certFile}.sync(p.A) // which has the UID withdrawn
+
+	says(t, fails(t, p.A, "export", user, t.TempDir()+"/mail"), "Wrote 1 message", "lacks 1 message")
+	says(t, must.Get(twinbox(t, p.A, "", "restore", "account", good, user))(t), "1 message restored")
+	says(t, must.Get(twinbox(t, p.A, "", "restore", "account", good, user))(t), "0 messages restored")
+	must.Succeed(t, p.B.Start())
+	awaitStatus(t, p.A, "OK: linked")
+	expect(t, "INBOX", converged(t, p, user)["INBOX"].contents(), "later", "precious")
+	says(t, must.Get(twinbox(t, p.A, "", "export", user, t.TempDir()+"/mail"))(t), "Wrote 2 messages")
 }
 
 // Nobody has read these, so neither side knows of its damage.

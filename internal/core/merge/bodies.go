@@ -93,6 +93,19 @@ func (a *Account) hides(f *ledger.Folder, m *ledger.Message) bool {
 	return m.Lost() || m.UIDIn(f.ID()) == 0 && a.withholds(m)
 }
 
+// hidden counts a folder's messages that have no number for want of their bodies.
+func (a *Account) hidden(f *ledger.Folder) (n int) {
+	if f.Lost == 0 && !f.Withholds {
+		return 0
+	}
+	for _, m := range a.belonging(f, a.unnumbered(f)) {
+		if a.hides(f, m) && m.UIDIn(f.ID()) == 0 {
+			n++
+		}
+	}
+	return n
+}
+
 // withholds reports whether a message must go without a number for now. Until the account has joined, a second number
 // for one that was withdrawn might have to be taken back again. And with no link, a body that isn't here can't be read through.
 func (a *Account) withholds(m *ledger.Message) bool {

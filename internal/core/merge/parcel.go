@@ -26,6 +26,8 @@ type Parcel struct {
 	// Those of them that last, and for how much longer new ones will.
 	Pinned []mailbox.ID
 	Wary   ledger.Age
+	// Hidden counts the messages that it leaves out, as they have no number for want of their bodies.
+	Hidden int
 }
 
 // Packed is one folder of a parcel. One that was deleted has no View.Name.
@@ -73,6 +75,7 @@ func (a *Account) Pack(outline *Parcel) (p *Parcel, bodies []mailbox.ContentID) 
 	for i := range p.Folders {
 		packed := &p.Folders[i]
 		f, has := a.Folder(packed.ID), copies[packed.ID]
+		p.Hidden += a.hidden(f)
 		if has.Era != f.Era {
 			has = mailbox.View{}
 		}
