@@ -22,6 +22,7 @@ type Account struct {
 	// durable is how much of our own log is, and unsynced the commits beyond that.
 	durable  uint64
 	unsynced []commit
+	opened   uint64 // the ticket that covers what it was loaded with
 	requests uint64 // numbers ours
 
 	// Audits counts finished comparisons of all digests, and Repairs the folders found broken.
@@ -34,6 +35,7 @@ type Setting struct {
 	Trusted    bool // Disk.MayServe
 	PeerEpochs []uint64
 	Synced     uint64 // commits up to this ticket are durable
+	Pending    uint64 // the ticket that covers the account's earlier steps
 	// Small makes chunks, parts and verdicts as small as they go, so that the simulator's short logs need several.
 	Small bool
 }
@@ -122,6 +124,9 @@ func Open(name string, kv ledger.KV, base uint32, side *Side) *Account {
 // Begin starts a step. The setting must be no older than the place.
 func (a *Account) Begin(place Place, setting Setting) {
 	was := a.place
+	if was.now == 0 {
+		a.opened = setting.Pending
+	}
 	a.step = step{place: place, setting: setting, began: a.progress()}
 	for ; len(a.unsynced) > 0 && a.unsynced[0].ticket <= setting.Synced; a.unsynced = a.unsynced[1:] {
 		a.durable = a.unsynced[0].own

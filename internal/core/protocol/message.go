@@ -9,7 +9,7 @@
 //
 // Whoever drives them keeps these rules. Signals arrive in order. Messages may overtake each other or come twice, but
 // none is lost unless the link ends. A message leaves only once the writes of its step, and of the account's earlier
-// steps, are durable; but a bid leaves at once, and a Quiet step's writes don't count.
+// steps, are durable; but an Early one waits only for its Ticket, and a Quiet step's writes don't count.
 package protocol
 
 import (
@@ -59,6 +59,9 @@ type Message struct {
 
 	// live says that its changes or its verdict are new work, and so become the peer's debt. It doesn't travel.
 	live bool
+	// An Early message rests on no write after Ticket, which is 0 for a bid. They come first in their step. Neither field travels.
+	Early  bool
+	Ticket uint64
 }
 
 // Code implements codec.Record.

@@ -81,9 +81,10 @@ func (a *Account) bid() {
 	if !a.spoken {
 		return
 	}
-	if a.emit(Message{Bid: a.ours}); a.Health() == merge.Stale {
+	if a.emit(Message{Bid: a.ours, Early: true}); a.Health() == merge.Stale {
 		a.emitViews(Message{Report: a.Report()}) // while we still have it; see Suspect
 	}
+	a.sendByCommits()
 }
 
 // rank is from lowest to highest: an old or empty disk; no live mark; a live mark; alone, whether or not it has shown anything.

@@ -58,10 +58,41 @@ func (a *Account) send(all bool) {
 			m.Changes = nil
 		}
 		changes, through := a.Outbox(a.sent, size.chunk)
-		a.sent, a.chunks, a.flying = through, append(a.chunks, chunk{through, len(changes)}), a.flying+len(changes)
+		a.noteSent(changes, through)
 		a.next.Changes, a.next.Through, a.next.Backlog, a.due = append(a.next.Changes, changes...), through, a.backlog, true
 		a.next.live = a.Own > a.backlog && !a.behind()
 	}
+}
+
+// sendByCommits follows our bid. It sends the backlog so that each part waits only for its own commit, since the peer's
+// clients wait for whatever is durable here. But a line travels with its message as that is now, which later writes must have left alone.
+func (a *Account) sendByCommits() {
+	if len(a.unsynced) == 0 || !a.sound() || a.OwesResupply() || !a.onlyAddsAfter(a.durable) {
+		return
+	}
+	size := a.sizes()
+	for _, c := range append([]commit{{own: a.durable}}, a.unsynced[:len(a.unsynced)-1]...) {
+		for a.sent < c.own && a.flying < size.window {
+			changes, through := a.Outbox(a.sent, size.chunk)
+			changes = slices.DeleteFunc(changes, func(ch merge.Change) bool { return ch.Seq > c.own })
+			a.noteSent(changes, min(through, c.own))
+			a.emit(Message{Changes: changes, Through: a.sent, Backlog: a.backlog, Early: true, Ticket: max(c.ticket, a.opened)})
+		}
+	}
+}
+
+// onlyAddsAfter reports whether all our changes after a position are new messages.
+func (a *Account) onlyAddsAfter(position uint64) bool {
+	only := true
+	a.Log(position, func(ch *ledger.Change) bool {
+		only = !ch.Own || ch.AboutMessage() && ch.Creates
+		return only
+	})
+	return only
+}
+
+func (a *Account) noteSent(changes []merge.Change, through uint64) {
+	a.sent, a.chunks, a.flying = through, append(a.chunks, chunk{through, len(changes)}), a.flying+len(changes)
 }
 
 // confirm notes what the peer holds of our log.

@@ -205,7 +205,8 @@ func (s *server) step(acc *account, do func(*protocol.Account)) {
 	}
 	a, place := s.open[i], s.Place(acc.name, s.moment())
 	mark := a.Mark
-	a.Begin(place, protocol.Setting{Self: s.self(), Trusted: s.disk.MayServe(), PeerEpochs: s.disk.PeerEpochs, Synced: uint64(s.syncs), Small: s.w.seed/3%3 == 2})
+	a.Begin(place, protocol.Setting{Self: s.self(), Trusted: s.disk.MayServe(), PeerEpochs: s.disk.PeerEpochs, Synced: uint64(s.syncs),
+		Pending: uint64(s.tickets[i]), Small: s.w.seed/3%3 == 2})
 	if do != nil {
 		do(a)
 	}
@@ -232,7 +233,7 @@ func (s *server) step(acc *account, do func(*protocol.Account)) {
 	for _, m := range out {
 		s.noteTold(acc, m.Changes)
 		f := frame{acc: acc, message: codec.Append(nil, m)}
-		s.after(m.Bid == nil && s.tickets[i] > s.syncs, func() {
+		s.after(s.tickets[i] > s.syncs && (!m.Early || m.Ticket > uint64(s.syncs)), func() {
 			f.seq, f.synced = s.disk.Position().Seq, s.syncedAt
 			s.Sent(e.id, s.moment(), m)
 			e.send(f)

@@ -8,6 +8,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/codec"
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/replication/peer"
+	"twinbox.dev/twinbox/internal/storage/store"
 )
 
 // Accounts' messages take three connections, so that neither kind of backlog holds up new work:
@@ -35,18 +36,24 @@ type numbered struct {
 	frame  []byte
 }
 
-// send sends a step's messages: a bid at once, and the rest when the account's writes are durable.
+// send sends a step's messages: each early one when its ticket is durable, and the rest when all the account's writes are.
 func (l *link) send(a *account, messages []*protocol.Message) {
 	if a.Urgent() {
 		a.outbox.hurry(l)
 	}
-	if len(messages) > 0 && messages[0].Bid != nil {
-		l.dispatch(a, messages[:1], encode(messages[:1]))
-		messages = messages[1:]
+	for ; len(messages) > 0 && messages[0].Early; messages = messages[1:] {
+		l.sendAfter(store.Ticket(messages[0].Ticket), a, messages[:1])
 	}
 	if len(messages) > 0 {
-		frames := encode(messages)
-		l.r.store.After(a.ticket, func() { l.dispatch(a, messages, frames) })
+		l.sendAfter(a.ticket, a, messages)
+	}
+}
+
+func (l *link) sendAfter(ticket store.Ticket, a *account, messages []*protocol.Message) {
+	if frames := encode(messages); ticket == 0 {
+		l.dispatch(a, messages, frames)
+	} else {
+		l.r.store.After(ticket, func() { l.dispatch(a, messages, frames) })
 	}
 }
 
