@@ -28,6 +28,7 @@ type Command struct {
 	known   bool
 	asked   position
 	changed uint64 // where in our log its last change is, until a look has followed that
+	held    Moment // when it first had to wait on a link, or 0
 }
 
 // Call is one call's way to its answer.
@@ -156,7 +157,7 @@ func (a *Account) deadline(c *Call) Moment {
 	case a.phase != unjoined && a.sent >= a.Own:
 		return a.place.overdue
 	}
-	return min(a.place.overdue, c.began+a.place.patience)
+	return min(a.place.overdue, cmp.Or(c.held, c.began)+a.place.patience)
 }
 
 // Admit runs work and reports true, if the call may go on. Otherwise it does what may get it there.
@@ -235,7 +236,7 @@ func (a *Account) press(c *Call) {
 	if a.Want(true); p.called == 0 {
 		a.atSeat(func(_ *Side, t *seat) { t.called = p.now })
 	}
-	a.pressed = true
+	a.pressed, c.held = true, cmp.Or(c.held, c.began)
 	if p.role != Following || !a.Trusted() || !c.known || a.received < c.asked.peer || min(a.sent, a.durable) < c.asked.own && a.Stored < c.asked.own {
 		return
 	}
