@@ -137,8 +137,8 @@ func TestWithdrawnMailIsNeitherLeftOutInSilenceNorRestoredTwice(t *testing.T) {
 	maildir{t, t.TempDir(), certFile}.sync(p.A) // which has the UID withdrawn
 
 	says(t, fails(t, p.A, "export", user, t.TempDir()+"/mail"), "Wrote 1 message", "lacks 1 message")
-	says(t, must.Get(twinbox(t, p.A, "", "restore", "account", good, user))(t), "1 message restored")
-	says(t, must.Get(twinbox(t, p.A, "", "restore", "account", good, user))(t), "0 messages restored")
+	says(t, must.Get(twinbox(t, p.A, "", "restore", "account", "--alone", good, user))(t), "1 message restored")
+	says(t, must.Get(twinbox(t, p.A, "", "restore", "account", "--alone", good, user))(t), "0 messages restored")
 	must.Succeed(t, p.B.Start())
 	awaitStatus(t, p.A, "OK: linked")
 	expect(t, "INBOX", converged(t, p, user)["INBOX"].contents(), "later", "precious")

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"hash/crc32"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"strings"
@@ -22,6 +24,7 @@ import (
 	"twinbox.dev/twinbox/internal/lab/history"
 	"twinbox.dev/twinbox/internal/lab/mail"
 	"twinbox.dev/twinbox/internal/lab/pair"
+	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
 	"twinbox.dev/twinbox/internal/support/client"
 )
 
@@ -244,6 +247,33 @@ func TestAMoveWaitsForAllFourAndNeedsNoCommand(t *testing.T) {
 	s.must(repair())
 	s.arrives(s.account, 1)
 	s.finish()
+}
+
+// Such mail has no UID, so a copy of the folders would leave it behind.
+func TestAMoveWaitsUntilLostMailIsAcknowledged(t *testing.T) {
+	s := newScene(t)
+	s.deliver(a) // beside the one that the scene begins with
+	from := s.fleet.Pairs[0]
+	for _, server := range from.Servers() {
+		s.must(server.Stop())
+		segments, err := filepath.Glob(server.Data + "/bodies/*.seg")
+		s.must(err)
+		for _, path := range segments {
+			s.must(os.Remove(path))
+		}
+	}
+	s.must(from.Start(s.ctx))
+	s.deliver(b)
+	to := s.start(s.account)
+	s.eventually("a reason to wait", func() bool {
+		record, _ := s.shares[0].Account(s.account)
+		return record.Move != nil && strings.Contains(record.Move.Trouble, "2 messages that neither side can read")
+	})
+	s.must(exec.CommandContext(s.ctx, pairtest.Program(t), "loss", "acknowledge", "--yes", "--config", from.A.ConfigFile).Run())
+	s.arrives(s.account, to)
+	if n := len(s.look(a, inbox).Entries); n != 1 {
+		t.Errorf("the new pair shows %d messages", n)
+	}
 }
 
 func TestAMoveSurvivesLostDisks(t *testing.T) {

@@ -29,7 +29,7 @@ func (anybody) Login(_ context.Context, _ net.Addr, user, _, _ string) (auth.Gra
 	return auth.Grant{Account: auth.Account{Name: user}}, nil
 }
 
-// client talks to one of a's front ends, for promises about whole commands.
+// client talks to a front end, for promises about whole commands.
 type client struct {
 	net.Conn
 	in *bufio.Reader
@@ -54,9 +54,11 @@ func (r *rig) connect(serve func(net.Listener) error, shutdown func()) *client {
 	return c
 }
 
-// login returns an IMAP client that has selected its inbox.
-func (r *rig) login(account string) *client {
-	s := imap.NewServer(imap.Options{Store: r.sides[a], Auth: anybody{}})
+// login returns an IMAP client of a's that has selected its inbox.
+func (r *rig) login(account string) *client { return r.loginAt(a, account) }
+
+func (r *rig) loginAt(side int, account string) *client {
+	s := imap.NewServer(imap.Options{Store: r.sides[side], Auth: anybody{}})
 	c := r.connect(s.Serve, func() { s.Close() })
 	r.must(c.do("LOGIN " + account + " secret"))
 	r.must(c.do("SELECT INBOX"))

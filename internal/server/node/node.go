@@ -39,6 +39,7 @@ type Options struct {
 	Lease, Wait, RetryWindow, ScrubInterval time.Duration
 	DiskBudget                              int64 // for bodies; 0 leaves that to the disk
 	Gate                                    replica.Gate
+	ValidityOffset                          func(account string) uint32 // see replica.Options
 	Dial                                    func(ctx context.Context, network, address string) (net.Conn, error)
 	Log                                     *slog.Logger
 }
@@ -61,6 +62,9 @@ func Open(o Options) (*Node, error) {
 	const day = 24 * time.Hour
 	o.Lease, o.RetryWindow, o.ScrubInterval = cmp.Or(o.Lease, 2*time.Second), cmp.Or(o.RetryWindow, 7*day), cmp.Or(o.ScrubInterval, 7*day)
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
+	if o.ValidityOffset == nil {
+		o.ValidityOffset = auth.ValidityOffset
+	}
 
 	meta, err := store.Open(store.Options{FS: o.FS, Dir: o.Data, Witness: o.Witness, Testimony: o.Testimony, Side: o.Side, Log: o.Log})
 	if err != nil {
@@ -74,7 +78,7 @@ func Open(o Options) (*Node, error) {
 	n := &Node{fs: o.FS, store: meta, bodies: bodies, failed: make(chan error, 1)}
 	n.peer = peer.Connect(peer.Options{Side: o.Side, Keys: o.Keys, Listener: o.PeerListener,
 		Address: o.PeerAddress, Dial: o.Dial, Silence: deadConnection * o.Lease, Log: o.Log})
-	n.Replica = replica.Start(replica.Options{Store: meta, Bodies: bodies, Peer: n.peer, Gate: o.Gate, ValidityOffset: auth.ValidityOffset,
+	n.Replica = replica.Start(replica.Options{Store: meta, Bodies: bodies, Peer: n.peer, Gate: o.Gate, ValidityOffset: o.ValidityOffset,
 		Timing: protocol.Timing{Lease: o.Lease, Wait: cmp.Or(o.Wait, o.Lease/8)}, RetryWindow: o.RetryWindow, ScrubInterval: o.ScrubInterval, Log: o.Log})
 	n.close = sync.OnceValue(n.shutDown)
 	go func() {

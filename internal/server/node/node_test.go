@@ -31,9 +31,13 @@ type shown struct {
 }
 
 func inbox(ctx context.Context, n *node.Node, account string) (backend.Status, []shown, error) {
+	return readFolder(ctx, n, account, mailbox.Inbox)
+}
+
+func readFolder(ctx context.Context, n *node.Node, account, name string) (backend.Status, []shown, error) {
 	h := n.Open(account)
 	defer h.Close()
-	status, err := h.Status(ctx, mailbox.Inbox)
+	status, err := h.Status(ctx, name)
 	if err != nil {
 		return status, nil, err
 	}
@@ -75,4 +79,22 @@ func TestLinkedPairLooksLikeOneServer(t *testing.T) {
 			t.Fatalf("the sides differ:\n%s\n%s", views[0], views[1])
 		}
 	}
+}
+
+// Clients write such UIDs as one range. imaplib and Roundcube fail on long lists.
+func TestOrdinaryMailGetsConsecutiveUIDsFromOne(t *testing.T) {
+	t.Parallel()
+	atEachHome(t, "deliveries to both sides", func(r *rig, account string) {
+		for i := range 20 {
+			r.must(r.send(i%2, account, fmt.Sprint(i), 10))
+			r.must(r.read(i/2%2, account))
+		}
+		v, err := r.list(b, account)
+		r.must(err)
+		for i, m := range v.messages {
+			if m.UID != mailbox.UID(i+1) {
+				r.t.Fatalf("message %d has UID %d", i+1, m.UID)
+			}
+		}
+	})
 }

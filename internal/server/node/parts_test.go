@@ -100,3 +100,23 @@ func TestACutBetweenTwoPartsShowsNoMailThatWasDeletedApart(t *testing.T) {
 		r.converge()
 	})
 }
+
+// Each side has shown more than one part holds, so the report is as long as the verdict.
+func TestACutInALongReportOrVerdictPromotesMailOnce(t *testing.T) {
+	skipIfRacing(t)
+	t.Parallel()
+	account := accountAt(a)
+	cutAtEachStage(t, func(r *rig) {
+		stock(r)
+		r.part()
+		for side := range r.sides {
+			for i := range 1100 {
+				r.must(r.send(side, account, fmt.Sprint(side, " kept ", i), 10))
+			}
+			r.must(r.read(side, account))
+		}
+	}, func(r *rig) {
+		r.wire.repair()
+		r.convergeWithin(1)
+	})
+}

@@ -3,6 +3,7 @@ package node_test
 import (
 	"context"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,6 +19,8 @@ type wire struct {
 	rate     int             // bytes a second each way, shared by all connections; 0 is no limit
 	latency  atomic.Int64    // each way, as a time.Duration
 	free     [2]time.Time    // when each way has sent what it has taken
+	queued   [2]time.Time    // until when each way carries only signals
+	open     []net.Conn      // one end of each connection that lives, oldest first: that one has the signals
 	carried  [2]atomic.Int64 // bytes, each way
 }
 
@@ -72,6 +75,13 @@ func (w *wire) holdUp(side int, while time.Duration) {
 	w.free[side] = time.Now().Add(while)
 }
 
+// holdUpAllButSignals keeps back what a side sends next, as long queues would, except on the connection for heartbeats and notices.
+func (w *wire) holdUpAllButSignals(side int, while time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.queued[side] = time.Now().Add(while)
+}
+
 func (p *port) Addr() net.Addr { return &net.TCPAddr{} }
 
 func (p *port) Close() error {
@@ -99,7 +109,13 @@ func (p *port) dial(context.Context, string, string) (net.Conn, error) {
 	ours, near := net.Pipe()
 	theirs, distant := net.Pipe()
 	w.ends = append(w.ends, near, distant)
-	w.carriers.Go(func() { w.carry(p.side, near, distant) })
+	w.open = append(w.open, near)
+	w.carriers.Go(func() {
+		w.carry(p.side, near, distant)
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.open = slices.DeleteFunc(w.open, func(c net.Conn) bool { return c == near })
+	})
 	w.carriers.Go(func() { w.carry(far.side, distant, near) })
 	w.mu.Unlock()
 	select {
@@ -131,6 +147,7 @@ func (w *wire) carry(way int, from, to net.Conn) {
 	defer to.Close()
 	for p := range packets {
 		time.Sleep(time.Until(p.due))
+		time.Sleep(w.queueing(way, from, to))
 		time.Sleep(w.delay(way, len(p.bytes)))
 		w.carried[way].Add(int64(len(p.bytes)))
 		if _, err := to.Write(p.bytes); err != nil {
@@ -139,6 +156,15 @@ func (w *wire) carry(way int, from, to net.Conn) {
 			}
 		}
 	}
+}
+
+func (w *wire) queueing(way int, ends ...net.Conn) time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if len(w.open) > 0 && slices.Contains(ends, w.open[0]) {
+		return 0
+	}
+	return time.Until(w.queued[way])
 }
 
 func (w *wire) delay(way, bytes int) time.Duration {
