@@ -27,8 +27,9 @@ type window struct {
 
 	mu          sync.Mutex
 	lines       [tracks][]waiter
-	passed      int // urgent bytes that the head of bulk's line has given way to
-	owed        int // bytes that the last urgent part owes to whole bodies, whatever their rank
+	passed      int  // urgent bytes that the head of bulk's line has given way to
+	owed        int  // bytes that the last urgent part owes to whole bodies, whatever their rank
+	inParts     bool // the last urgent frame was a part, so another is probably being read
 	sent, taken [tracks]int64
 	late        int64 // bytes of pushes
 	path        gauge
@@ -113,8 +114,9 @@ func (w *window) flying(t track) int64 { return w.sent[t] - w.taken[t] }
 func (w *window) release() {
 	for len(w.lines[urgent])+len(w.lines[bulk]) > 0 {
 		room := w.room()
+		urgentDue := len(w.lines[urgent]) > 0 || w.inParts && w.flying(urgent) > 0
 		switch {
-		case room && len(w.lines[bulk]) > 0 && (len(w.lines[urgent]) == 0 || w.passed >= giveWay*w.lines[bulk][0].bytes):
+		case room && len(w.lines[bulk]) > 0 && (!urgentDue || w.passed >= giveWay*w.lines[bulk][0].bytes):
 			w.pass(bulk, 0)
 			w.passed = 0
 		case len(w.lines[urgent]) > 0 && (room || w.flying(urgent) == 0 || w.flying(urgent)+w.late < w.burst.size()):
@@ -131,7 +133,8 @@ func (w *window) passUrgent() (bytes int) {
 	if w.owed > 0 {
 		i = max(0, slices.IndexFunc(w.lines[urgent], func(next waiter) bool { return !next.part }))
 	}
-	if next := w.lines[urgent][i]; next.part {
+	next := w.lines[urgent][i]
+	if w.inParts = next.part; next.part {
 		w.owed = next.bytes
 	} else {
 		w.owed -= min(w.owed, next.bytes)
