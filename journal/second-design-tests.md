@@ -41,3 +41,15 @@ first second, because a side that is alone gives a join that second. The old lim
 ## What they found
 - **DONE took 177 ms, against 160.** A waiting call no longer watched its context, so IDLE gave up its look only at the next glance.
 - **A processor spun after a goodbye**, until the connections closed: the loop that pulls bodies waited on a channel that was closed already.
+- **Durable facts waited behind their account's later writes.** With syncs of 0.9 s on a busy peer, a side that had just returned took 1.78 s to list. A bid is
+  now followed by the backlog in parts, each of which waits only for its own commit. That holds while the later writes are only new messages: a line travels with its message as that is now.
+- **Each call of a command waited for a join anew**, which made 0.73 s of two calls. The wait now belongs to the command.
+- **A conditional STORE was refused, and carried out.** The slow leader had decided it when the lead changed hands, and the second try met the first one's change. Results now outlive their term.
+- **FETCH of a damaged body ended the connection**, as the damage showed only in mid-literal. The first 128 KiB are now read before the response begins. Damage beyond that still ends one connection.
+- **`twinbox export` left out withdrawn and lost mail, and exited with 0.** It now says how much, and fails.
+- **The 50 MiB body took 51 to 55 s, against a limit of 54.5**, and 53 to 54.4 s under the first design. The backlog got 10 to 29% of the link, not its sixteenth, because no urgent
+  frame is in line while the next part is being read. With that counted, it took 47.3 to 47.5 s in 18 runs.
+
+Each new test was seen to fail with its rule taken out: twenty such edits, and the findings above.
+
+**Left.** If the follower has shown or removed anything in a folder while apart, the join numbers the leader's whole backlog of that folder in one step. Only that account's deliveries wait for it.
