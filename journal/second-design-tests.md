@@ -49,6 +49,8 @@ first second, because a side that is alone gives a join that second. The old lim
 - **`twinbox export` left out withdrawn and lost mail, and exited with 0.** It now says how much, and fails.
 - **The 50 MiB body took 51 to 55 s, against a limit of 54.5**, and 53 to 54.4 s under the first design. The backlog got 10 to 29% of the link, not its sixteenth, because no urgent
   frame is in line while the next part is being read. With that counted, it took 47.3 to 47.5 s in 18 runs.
+- **Bodies ended a narrow link that came up late in a silence**, in 24 runs of 50 at 200 KiB/s. Such a link has a quarter of a second in which to hear an answer, and the first bodies
+  held that up. Giving it longer would break the limit of 3 s, so bodies now wait until it has outlived its first half second.
 
 Each new test was seen to fail with its rule taken out: twenty such edits, and the findings above.
 

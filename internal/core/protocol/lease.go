@@ -109,6 +109,11 @@ func (l *lease) lapses(alone bool) Moment {
 	return max(l.silent, l.rested, l.youngEnd())
 }
 
+// fragile reports whether the link came so late in a silence that one late answer would end it. That lasts until it is mature.
+func (l *lease) fragile(alone bool) bool {
+	return !l.mature && l.lapses(alone) < l.youngEnd()+l.youth()
+}
+
 // disconnect ends a link. If links kept dying young with no pause between them, their leases would keep us from ever being alone.
 func (l *lease) disconnect(now Moment) {
 	if l.held = 0; !l.mature && now >= max(l.silent, l.rested) {

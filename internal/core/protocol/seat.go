@@ -70,9 +70,6 @@ func (s *Side) seat(name string) *seat {
 	return t
 }
 
-// holds reports whether a seat is still the account's.
-func (s *Side) holds(t *seat) bool { return t != nil && s.link.seats[t.name] == t }
-
 // hearOfAccount reports whether the account's role has changed.
 func (s *Side) hearOfAccount(now Moment, g *Signal) bool {
 	t := s.seat(g.Account)

@@ -240,6 +240,13 @@ func (s *Side) answer(now Moment, beat *Signal) {
 	}
 }
 
+// Fragile reports whether bodies should wait. On a narrow link the first of them can hold up a heartbeat for a second.
+func (s *Side) Fragile() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.contact != apart && s.fragile(s.alone)
+}
+
 // Standing is how a side stands with its peer.
 type Standing struct {
 	Link                 uint64 // its id, or 0 unless the sides are linked

@@ -32,6 +32,7 @@ func newBackfill(l *link) *backfill { return &backfill{link: l, over: make(chan 
 
 func (b *backfill) run() error {
 	b.bytes.Store(b.r.store.Queue().Bytes)
+	b.awaitSturdy()
 	offers, ctx := errgroup.WithContext(b.ctx)
 	offers.SetLimit(min(minOffers+int(b.roundTrip/timePerOffer), bodysync.MaxOffers))
 	for last := (store.Unsent{}); ctx.Err() == nil; {

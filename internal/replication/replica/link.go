@@ -12,6 +12,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/replication/bodysync"
 	"twinbox.dev/twinbox/internal/replication/peer"
+	"twinbox.dev/twinbox/internal/support/sleep"
 	"twinbox.dev/twinbox/internal/support/workerpool"
 )
 
@@ -158,6 +159,12 @@ func (l *link) run(m meeting) {
 	l.workers.Go(l.keepRepairing)
 	l.workers.Go(l.receiveAll)
 	<-l.Done()
+}
+
+// awaitSturdy comes before bodies are sent or asked for. It takes half a second at most, and only when a link has come late in a silence.
+func (l *link) awaitSturdy() {
+	for l.r.side.Fragile() && sleep.For(l.ctx, l.r.timing.Glance()) {
+	}
 }
 
 // standing is the zero value once this link has ended.
