@@ -35,6 +35,7 @@ Each entry is one subject: the problem, what was tried, the numbers, and what we
 | [A header of every message](long-fetch.md) | Long FETCHes and SEARCHes, prepared side by side with bounded memory. |
 | [MIME](mime.md) | Our own parser, measured against a library's. |
 | [Accounts](accounts.md) | A passwd file that may be rewritten while we read it. |
+| [Fair shares](fair-shares.md) | Keeping one user, or one guesser, from taking the machine. |
 | [The fleet](fleet.md) | A directory that is never on the mail path, and 600 pairs on 60 machines. |
 | [Account keys](account-keys.md) | A reused name, two files that differ, and mail that must stay erased. |
 | [Moves](moves.md) | Taking an account to another pair while its mail flows. |

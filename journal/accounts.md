@@ -19,6 +19,4 @@ an earlier line). Nothing tells that from a removal. `twinbox account` renames a
 **Memory.** The file's text is kept as it is, with an open-addressed table of line offsets, and a line is parsed when it is asked for.
 400,000 PLAIN accounts load in 159 ms and take 17 MB in 12 allocations (`go test ./internal/frontend/auth -bench .`). Longer hashes add their own length.
 
-**Logins.** Only failures are delayed (1, 2, then 4 s for an address), because one address may be a proxy with every user behind it.
-The price: a guesser with many connections needn't wait for the "no". What bounds such a guesser, and a storm of honest logins, is that
-slow hashes get at most half the cores (8 at most) and 256 MiB.
+**Logins.** At first only failures were delayed, so a guesser with many connections needn't wait for the "no". [Fair shares](fair-shares.md) has what replaced that.

@@ -93,6 +93,15 @@ func TestEachBenchmarkRuns(t *testing.T) {
 	})
 }
 
+func TestBulliesGetClearAnswers(t *testing.T) {
+	t.Parallel()
+	const bully = "bully --untimed --scale 0.01 --scheme PLAIN --mean 2000 --rate 30 --calm 200ms --duration 1500ms --attacks "
+	together(t, map[string]func(*testing.T){
+		"copies": passes(bully+"copies", "copies.got_no_overquota", "copies.delivery_p99_ms"),
+		"guess":  passes(bully+"guess", "guess.got_no_authenticationfailed", "guess.owner_login_ms"),
+	})
+}
+
 func runningServers(t *testing.T) {
 	p := pairtest.New(t, pair.Options{Users: 40})
 	var dialled, imaps [2]string

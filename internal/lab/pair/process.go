@@ -38,15 +38,15 @@ type process struct {
 	most Usage // the highest CPU and PeakRSS seen
 }
 
-func startProcess(cmd *exec.Cmd, forks bool) (*process, error) {
+func startProcess(cmd *exec.Cmd, forks bool, cores []int) (*process, error) {
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	p := &process{forks: forks, ended: make(chan struct{})}
 	started := make(chan error)
 	go func() {
 		// Pdeathsig fires when the thread that forked ends, so keep that thread.
+		// It is never unlocked, as it may have been confined to the server's cores.
 		runtime.LockOSThread()
-		defer runtime.UnlockOSThread()
-		if err := cmd.Start(); err != nil {
+		if err := startOn(cmd, cores); err != nil {
 			started <- err
 			return
 		}

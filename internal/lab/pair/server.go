@@ -34,6 +34,9 @@ type Server struct {
 	// Volume is nil unless MountVolume has been called.
 	Volume *Volume
 
+	// Cores, if set, are the only ones that it runs on, from its next start.
+	Cores []int
+
 	dials   string
 	product product
 	env     []string
@@ -86,7 +89,7 @@ func (s *Server) Start() error {
 	defer log.Close()
 	cmd.Stdout, cmd.Stderr = log, log
 	cmd.Env = append(cmd.Environ(), s.env...)
-	next, err := startProcess(cmd, s.product.forks())
+	next, err := startProcess(cmd, s.product.forks(), s.Cores)
 	if err != nil {
 		return fmt.Errorf("starting side %v: %w", s.Side, err)
 	}
