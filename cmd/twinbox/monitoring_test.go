@@ -28,8 +28,7 @@ func TestPrometheusAcceptsTheMetricsAndAlerts(t *testing.T) {
 			t.Errorf("promtool %s: %v\n%s", args, err, out)
 		}
 	}
-	text, err := os.ReadFile(rules)
-	must.Succeed(t, err)
+	text := append(must.Get(os.ReadFile(rules))(t), must.Get(os.ReadFile(dashboard))(t)...)
 	for _, name := range regexp.MustCompile(`twinbox_\w+`).FindAllString(string(text), -1) {
 		if !regexp.MustCompile(`\n` + name + `[ {]`).MatchString(metrics) {
 			t.Errorf("an alert needs %s, which the server doesn't have", name)

@@ -4,13 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"os"
 	"os/signal"
 	"runtime"
 	"syscall"
 
-	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/server"
 	"twinbox.dev/twinbox/internal/server/config"
 	"twinbox.dev/twinbox/internal/storage/store"
@@ -27,6 +25,7 @@ func (c serveCommand) Run() error {
 	defer stop()
 	// Operators send this for a reload, which needs no asking here.
 	signal.Ignore(syscall.SIGHUP)
+	signal.Ignore(syscall.SIGPIPE) // a log whose reader has gone must stop no mail
 	if c.UntilEOF {
 		go func() {
 			io.Copy(io.Discard, os.Stdin)
@@ -61,24 +60,11 @@ func restart() error {
 // An exec keeps the signal that was asked for at the parent's death only if the main thread makes it.
 func init() { runtime.LockOSThread() }
 
-// nameAccount makes the log say an account's name, where the mail store knows only its key.
-func nameAccount(_ []string, a slog.Attr) slog.Attr {
-	if a.Key == "account" {
-		a.Value = slog.StringValue(auth.NameOf(a.Value.String()))
-	}
-	return a
-}
-
 // server reads the configuration and the files that it names.
 func (f configFlag) server() (*server.Server, error) {
 	c, err := config.Load(f.Config)
 	if err != nil {
 		return nil, err
 	}
-	options := &slog.HandlerOptions{Level: c.LogLevel, ReplaceAttr: nameAccount}
-	var handler slog.Handler = slog.NewTextHandler(os.Stderr, options)
-	if c.LogFormat == "json" {
-		handler = slog.NewJSONHandler(os.Stderr, options)
-	}
-	return server.New(c, version(), slog.New(handler))
+	return server.New(c, version(), os.Stderr)
 }

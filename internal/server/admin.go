@@ -62,7 +62,7 @@ func (s *Server) adminHandler(open context.Context, n *node.Node) http.Handler {
 	}
 	ownPair := trust.NewChannel(trust.Ends{We: s.identity, They: func() []trust.PublicKey { return s.identity().Keys }})
 	mux.Handle("/", admin.Handler(admin.Options{
-		Node: n, Monitor: s.monitor, Accounts: s.accounts, Keys: s.keys, Log: s.log, Unready: func() string { return s.unready(open) },
+		Node: n, Monitor: s.monitor, Accounts: s.accounts, Keys: s.keys, Log: s.log, MailLog: s.mailLog, Unready: func() string { return s.unready(open) },
 		Peer: admin.Client{Address: s.config.AdminAddresses()[s.config.Side().Peer()], Via: ownPair}, Pair: s.config.Pair,
 	}))
 	page := console.Options{Demo: admin.Client{Address: s.Demo, Via: ownPair}}

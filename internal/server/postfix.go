@@ -34,7 +34,7 @@ func (s *Server) servePostfix(ps ports, deliveries *lmtp.Server) (stop func()) {
 	var work sync.WaitGroup
 	// Our listeners fail only by being closed.
 	if ps.sasl.Listener != nil {
-		sasl := &postfix.SASL{Login: s.accounts.Login}
+		sasl := &postfix.SASL{Login: s.accounts.Login, Log: s.mailLog}
 		work.Go(func() { _ = sasl.Serve(ctx, ps.sasl) })
 	}
 	if ps.policy.Listener != nil {

@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"sync"
@@ -21,12 +22,14 @@ import (
 	"twinbox.dev/twinbox/internal/frontend/imap"
 	"twinbox.dev/twinbox/internal/frontend/listen"
 	"twinbox.dev/twinbox/internal/frontend/lmtp"
+	"twinbox.dev/twinbox/internal/frontend/maillog"
 	"twinbox.dev/twinbox/internal/frontend/roster"
 	"twinbox.dev/twinbox/internal/frontend/share"
 	"twinbox.dev/twinbox/internal/ops/backup"
 	"twinbox.dev/twinbox/internal/ops/status"
 	"twinbox.dev/twinbox/internal/server/config"
 	"twinbox.dev/twinbox/internal/server/node"
+	"twinbox.dev/twinbox/internal/support/logqueue"
 )
 
 const (
@@ -43,6 +46,8 @@ type Server struct {
 
 	config   *config.Config
 	log      *slog.Logger
+	logQueue *logqueue.Queue
+	mailLog  *maillog.Log
 	version  string
 	keys     *access.KeyFiles
 	accounts *auth.Accounts
@@ -60,9 +65,11 @@ type Server struct {
 }
 
 // New reads the key, the accounts and the certificate. It opens no port and writes nothing.
-func New(c *config.Config, version string, log *slog.Logger) (*Server, error) {
+func New(c *config.Config, version string, logTo io.Writer) (*Server, error) {
+	queue := logqueue.New(logTo)
+	log := slog.New(logHandler(c, queue, nameAccount))
 	keys, keyErr := access.OpenKeyFiles(c, log)
-	s := &Server{config: c, log: log, version: version}
+	s := &Server{config: c, log: log, logQueue: queue, version: version}
 	source, sourceErr := s.openAccounts()
 	secure, tlsErr := listen.TLS(c.TLS, log)
 	if err := errors.Join(keyErr, sourceErr, tlsErr); err != nil {
@@ -81,6 +88,7 @@ func New(c *config.Config, version string, log *slog.Logger) (*Server, error) {
 
 // Run serves until ctx ends, and then stops in good order. The process must then exit or, after store.ErrDamaged, start afresh.
 func (s *Server) Run(ctx context.Context) error {
+	defer s.logQueue.Flush(flushPatience)
 	s.warnOfExposures()
 	// The ports come first, so that a start which fails on one has not touched the disk.
 	// The clients' stay closed while the store opens: a client that is refused goes to the other side, and one that is not would wait.
@@ -119,6 +127,8 @@ func (s *Server) Run(ctx context.Context) error {
 	refuted, leaveFleet := s.joinFleet(n, heard)
 	defer leaveFleet()
 	defer s.watch(n)()
+	stopMailLog := s.keepMailLog(n)
+	defer stopMailLog()
 
 	imapServer, lmtpServer := s.imapServer(n), s.lmtpServer(n)
 	defer s.followAccounts(n, imapServer)()
@@ -157,6 +167,7 @@ func (s *Server) Run(ctx context.Context) error {
 	stopping.Go(func() { imapServer.Shutdown(patience) })
 	stopping.Go(func() { lmtpServer.Shutdown(patience) })
 	stopping.Wait()
+	stopMailLog()
 	if err := unlessStopped(ctx, closePatience, n.Close); err != nil {
 		return err
 	}
@@ -187,7 +198,7 @@ func unlessStopped(ctx context.Context, patience time.Duration, work func() erro
 func (s *Server) imapServer(n *node.Node) *imap.Server {
 	c := s.config
 	return imap.NewServer(imap.Options{
-		Store: n, Auth: s.accounts, TLS: s.tls, Log: s.log, Version: s.version, PlainFrom: c.IMAP.PlainFrom.Contains,
+		Store: n, Auth: s.accounts, TLS: s.tls, Log: s.log, MailLog: s.mailLog, Version: s.version, PlainFrom: c.IMAP.PlainFrom.Contains,
 		Shares: share.Limits{
 			Cores: c.Shares.Cores, LoginRate: c.Shares.LoginRate,
 			Memory: int64(c.Shares.Memory), Upload: int64(c.Shares.Upload), UploadRate: int64(c.Shares.UploadRate),
@@ -210,7 +221,7 @@ func (s *Server) lmtpServer(n *node.Node) *lmtp.Server {
 		store, recipients = s.mover.Store(), s.mover
 	}
 	return lmtp.NewServer(lmtp.Options{
-		Store: store, Recipients: s.newAccounts(recipients), Quota: s.quota(n), Hostname: hostname, TLS: s.tls, Log: s.log, Answered: s.monitor.Answered,
+		Store: store, Recipients: s.newAccounts(recipients), Quota: s.quota(n), Hostname: hostname, TLS: s.tls, Log: s.log, MailLog: s.mailLog, Answered: s.monitor.Answered,
 		MaxConnections: c.LMTP.MaxConnections, MaxRecipients: c.LMTP.MaxRecipients, MaxAccountMessages: c.MaxAccountMessages,
 		MaxMessageSize: int64(c.MaxMessageSize), IdleTimeout: c.LMTP.IdleTimeout.Duration,
 	})

@@ -39,6 +39,7 @@ type Account struct {
 	Saw uint64
 
 	merging bool
+	deeds   *[]mailbox.Deed // nil outside Watch
 }
 
 // Stance says whether opening a folder numbers its new mail, and how much this side then knows of the peer's views.

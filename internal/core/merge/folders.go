@@ -89,6 +89,7 @@ func (a *Account) Delete(name string) error {
 		}
 	}
 	a.remove(f)
+	a.didToFolder(mailbox.FolderDeleted, name, "")
 	return nil
 }
 
@@ -133,6 +134,7 @@ func (a *Account) Rename(from, to string) error {
 	for _, f := range moving {
 		a.rename(f, to+f.Fact.Name[len(from):])
 	}
+	a.didToFolder(mailbox.FolderRenamed, from, to)
 	return nil
 }
 

@@ -52,6 +52,7 @@ func (a *Account) create(m mailbox.Message, mail Mail) *ledger.Message {
 			m.Flags = append(m.Flags, mailbox.Flag{Name: name, On: true})
 		}
 	}
+	a.did(mailbox.Added, &m, 0, m.Folder)
 	return a.recordMessage(m, true, ours)
 }
 
@@ -153,6 +154,9 @@ func (a *Account) changeFlags(m mailbox.Message, c mailbox.FlagChange) {
 		if was := i >= 0 && m.Flags[i].On; was == on {
 			return
 		}
+		if on && name == mailbox.Deleted {
+			a.did(mailbox.FlaggedDeleted, &m, m.Folder, 0)
+		}
 		flag := mailbox.Flag{Name: name, On: on, Changed: a.stamp()}
 		if i >= 0 {
 			m.Flags[i] = flag
@@ -207,7 +211,10 @@ func (a *Account) Remove(ref mailbox.Ref, uids []mailbox.UID) error {
 	return nil
 }
 
-func (a *Account) bury(m *ledger.Message) { a.recordMessage(m.Tombstone(), false, ours) }
+func (a *Account) bury(m *ledger.Message) {
+	a.did(mailbox.Expunged, &m.Message, m.Folder, 0)
+	a.recordMessage(m.Tombstone(), false, ours)
+}
 
 // Copy makes new messages: these are the copies made on purpose.
 func (a *Account) Copy(ref mailbox.Ref, uids []mailbox.UID, name string, quota mailbox.Quota) (mailbox.FolderID, []Sent, error) {
@@ -232,6 +239,7 @@ func (a *Account) Copy(ref mailbox.Ref, uids []mailbox.UID, name string, quota m
 func (a *Account) copy(m chosen, to mailbox.FolderID) mailbox.ID {
 	id := a.newID()
 	a.create(mailbox.Message{ID: id, Folder: to}, Mail{m.Content, m.Size, m.entry.Date, m.FlagsOn()})
+	a.didCopy(m.Folder)
 	return id
 }
 
@@ -251,6 +259,7 @@ func (a *Account) Move(ref mailbox.Ref, uids []mailbox.UID, name string) (mailbo
 
 func (a *Account) move(m *ledger.Message, to mailbox.FolderID) {
 	fact := m.Message
+	a.did(mailbox.Moved, &fact, fact.Folder, to)
 	// A move within a folder needs a new UID too (RFC 6851, section 3.3).
 	if fact.Left = (mailbox.Number{}); to == fact.Folder {
 		fact.Left = mailbox.Number{Era: a.Folder(to).Era, UID: m.UIDIn(to)}

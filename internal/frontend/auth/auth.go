@@ -179,6 +179,16 @@ func (a *Accounts) login(ctx context.Context, try *attempt, from netip.Addr, nam
 	return Grant{account, user, from, byPassword, holder.Password}, nil
 }
 
+// Exists reports whether a name is known here and now to be an account's. It doesn't wait.
+func (a *Accounts) Exists(name string) bool {
+	source, follows := a.source.(Follower)
+	if follows {
+		_, err := source.Current(Canonical(name))
+		return err == nil
+	}
+	return false
+}
+
 func (a *Accounts) find(name string) (Record, error) {
 	r, err := a.source.Find(Canonical(name))
 	if r.Held != "" || err != nil && !errors.Is(err, ErrUnknown) {

@@ -11,6 +11,7 @@ import (
 	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/frontend/imap/command"
 	"twinbox.dev/twinbox/internal/frontend/imap/wire"
+	"twinbox.dev/twinbox/internal/frontend/maillog"
 )
 
 const extensions = "IMAP4rev1 IMAP4rev2 LITERAL+ SASL-IR ID ENABLE IDLE NAMESPACE UNSELECT UIDPLUS MOVE " +
@@ -120,21 +121,27 @@ func (s *session) login(user, authzid, password string) (code string, err error)
 			err = s.srv.pool.AwaitLogin(s.ending, grant.Key())
 		}
 	})
-	return s.enter(grant, err)
+	return s.enter(user, grant, err)
 }
 
-// enter answers a login.
-func (s *session) enter(grant auth.Grant, err error) (code string, _ error) {
+var errCrowded = errors.New("the account has too many connections")
+
+// enter answers a login, for the name that the client gave.
+func (s *session) enter(user string, grant auth.Grant, err error) (code string, _ error) {
+	if err == nil && !s.srv.admit(grant.Name) {
+		err = errCrowded
+	}
+	client := maillog.NewClient("imap", s.conn.raw.RemoteAddr())
+	s.srv.opts.MailLog.Login(client, user, grant, err)
 	switch {
 	case errors.Is(err, auth.ErrDenied):
-		// The name is left out, as it is often a password typed in the wrong field.
-		s.srv.opts.Log.Info("an IMAP login failed", "remote", s.conn.raw.RemoteAddr())
 		return "", no("[AUTHENTICATIONFAILED] Authentication failed")
+	case err == errCrowded:
+		return "", no("[LIMIT] The account has too many connections")
 	case err != nil:
 		return "", no("[UNAVAILABLE] The password can't be checked now; try again")
-	case !s.srv.admit(grant.Name):
-		return "", no("[LIMIT] The account has too many connections")
 	}
+	s.record = s.srv.opts.MailLog.Open(client, grant, func() { s.end("The operator has ended this session") })
 	s.user, s.account = grant.Account, s.srv.opts.Store.Open(grant.Key())
 	s.grant.Store(&grant)
 	s.recheck() // the account may have changed while the password was checked

@@ -20,6 +20,7 @@ import (
 	"twinbox.dev/twinbox/internal/frontend/backend"
 	"twinbox.dev/twinbox/internal/frontend/imap/wire"
 	"twinbox.dev/twinbox/internal/frontend/listen"
+	"twinbox.dev/twinbox/internal/frontend/maillog"
 	"twinbox.dev/twinbox/internal/frontend/share"
 )
 
@@ -37,6 +38,7 @@ type Options struct {
 	Auth    Authenticator
 	TLS     *tls.Config // for STARTTLS; nil if there is no certificate
 	Log     *slog.Logger
+	MailLog *maillog.Log
 	Version string // shown by ID
 	Limits  Limits
 	Shares  share.Limits

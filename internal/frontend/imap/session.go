@@ -14,6 +14,7 @@ import (
 	"twinbox.dev/twinbox/internal/frontend/backend"
 	"twinbox.dev/twinbox/internal/frontend/imap/command"
 	"twinbox.dev/twinbox/internal/frontend/imap/wire"
+	"twinbox.dev/twinbox/internal/frontend/maillog"
 )
 
 const (
@@ -37,6 +38,7 @@ type session struct {
 	recognised func() // takes it off the list of strangers
 
 	grant   atomic.Pointer[auth.Grant] // nil until logged in
+	record  *maillog.Session           // likewise
 	user    auth.Account
 	account backend.Account // nil until logged in
 	view    *view           // nil unless a folder is selected
@@ -52,7 +54,8 @@ func (f farewell) Error() string { return string(f) }
 
 func newSession(srv *Server, c net.Conn) *session {
 	s := &session{srv: srv}
-	s.ctx, s.cancel = context.WithCancel(backend.WithMeter(context.Background(), func(took time.Duration) { s.turn.Worked(took) }))
+	watched := backend.WithWatcher(context.Background(), func(deeds []mailbox.Deed) { s.record.Did(deeds) })
+	s.ctx, s.cancel = context.WithCancel(backend.WithMeter(watched, func(took time.Duration) { s.turn.Worked(took) }))
 	s.ending, s.finish = context.WithCancelCause(s.ctx)
 	s.conn = newConn(s.ending, c, &srv.opts.Limits)
 	s.out = wire.NewWriter(output{s}, &srv.buffers)
@@ -111,6 +114,7 @@ func (s *session) release() {
 	}
 	s.abort()
 	s.leaveShare()
+	s.record.Close()
 	if s.account != nil {
 		s.account.Close()
 	}
@@ -147,6 +151,7 @@ func (s *session) next() {
 	}
 	var code string
 	if err == nil {
+		defer func(began time.Time) { s.srv.opts.MailLog.Command(cmd.Name, time.Since(began), err) }(time.Now())
 		code, err = s.execute(tag, cmd)
 	}
 	if s.inputEnded() {

@@ -6,7 +6,9 @@ import (
 	"sync"
 	"time"
 
+	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/frontend/maillog"
 )
 
 var (
@@ -28,6 +30,7 @@ func (s *session) accept(message io.Reader) {
 		return
 	}
 	results := s.server.deliver(tx, body)
+	record := maillog.Delivery{Sender: tx.sender, MessageID: r.header.MessageID(), Content: body.Content(), Size: body.Size()}
 	body.Release()
 	refused := 0
 	for i, err := range results {
@@ -37,11 +40,22 @@ func (s *session) accept(message io.Reader) {
 				s.server.opts.Log.Warn("deferred a delivery", "account", tx.recipients[i].account.Name, "error", err)
 			})
 		}
-		s.answer(s.server.outcome(err))
+		s.conclude(tx.recipients[i], record, s.server.outcome(err))
 	}
 	// Don't let these wait for a transaction that is pipelined behind this one.
 	s.flush()
 	s.server.count(r, refused)
+}
+
+// conclude gives a recipient's final reply, and its line in the mail log.
+func (s *session) conclude(r recipient, record maillog.Delivery, final reply) {
+	if record.Account, record.Deeds = r.account.Name, r.deeds; final == replySaved {
+		final += reply(record.Content.Name())
+	} else {
+		record.Refusal = string(final)
+	}
+	s.server.opts.MailLog.Delivered(s.client, record)
+	s.answer(final)
 }
 
 func (s *Server) count(r *limitedReader, refused int) {
@@ -63,8 +77,8 @@ func (s *session) refuseAll(tx *transaction, r *limitedReader, why error) {
 		why = errTooBig
 	}
 	s.server.quiet.Do(func() { s.server.opts.Log.Warn("refused a message", "recipients", len(tx.recipients), "error", why) })
-	for range tx.recipients {
-		s.answer(outcome(why))
+	for _, to := range tx.recipients {
+		s.conclude(to, maillog.Delivery{Sender: tx.sender, MessageID: r.header.MessageID()}, outcome(why))
 	}
 	s.server.count(r, len(tx.recipients))
 }
@@ -74,8 +88,9 @@ func (s *session) refuseAll(tx *transaction, r *limitedReader, why error) {
 func (s *Server) deliver(tx *transaction, body backend.Body) []error {
 	results, began := make([]error, len(tx.recipients)), time.Now()
 	deliverTo := func(i int, filed func()) {
-		r := tx.recipients[i]
-		results[i] = s.opts.Store.Deliver(s.aborted, backend.Delivery{
+		r := &tx.recipients[i]
+		ctx := backend.WithWatcher(s.aborted, func(deeds []mailbox.Deed) { r.deeds = deeds })
+		results[i] = s.opts.Store.Deliver(ctx, backend.Delivery{
 			Account: r.account.Key(), Detail: r.detail, Sender: tx.sender, Body: body, Quota: r.account.Limit(s.opts.MaxAccountMessages),
 			Began: began, Filed: filed,
 		})
@@ -104,10 +119,11 @@ func (s *Server) deliver(tx *transaction, body backend.Body) []error {
 
 // limitedReader fails with errTooBig once r has given more than left bytes.
 type limitedReader struct {
-	r     io.Reader
-	left  int64
-	err   error     // r's own, which is final
-	ended time.Time // when that came
+	r      io.Reader
+	left   int64
+	err    error     // r's own, which is final
+	ended  time.Time // when that came
+	header maillog.Sniffer
 }
 
 func (l *limitedReader) Read(p []byte) (n int, err error) {
@@ -116,6 +132,7 @@ func (l *limitedReader) Read(p []byte) (n int, err error) {
 			l.ended = time.Now()
 		}
 	}
+	l.header.Write(p[:n])
 	if l.left -= int64(n); l.left < 0 {
 		return 0, errTooBig
 	}

@@ -5,7 +5,9 @@ import (
 	"strconv"
 	"strings"
 
+	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/frontend/maillog"
 )
 
 // transaction is the envelope of the message to come.
@@ -19,6 +21,7 @@ type transaction struct {
 type recipient struct {
 	account auth.Account
 	detail  string
+	deeds   []mailbox.Deed // of its delivery
 }
 
 func (s *session) mail(args string) reply {
@@ -78,17 +81,23 @@ func (s *session) rcpt(args string) reply {
 	account, detail, err := s.server.opts.Recipients.Lookup(address)
 	switch {
 	case errors.Is(err, auth.ErrUnknown):
-		return replyUnknownUser
+		return s.refuse(address, replyUnknownUser)
 	case err != nil:
-		return replyNoLookup
+		return s.refuse(address, replyNoLookup)
 	}
 	if s.server.opts.Quota.AtRcpt {
 		if refusal := s.server.Refusal(account, s.tx.size); refusal != "" {
-			return reply(refusal)
+			return s.refuse(account.Name, reply(refusal))
 		}
 	}
-	s.tx.recipients = append(s.tx.recipients, recipient{account, detail})
+	s.tx.recipients = append(s.tx.recipients, recipient{account: account, detail: detail})
 	return replyRcptOK
+}
+
+// refuse logs a recipient that gets no further than RCPT.
+func (s *session) refuse(name string, why reply) reply {
+	s.server.opts.MailLog.Delivered(s.client, maillog.Delivery{Account: name, Sender: s.tx.sender, Size: s.tx.size, Refusal: string(why)})
+	return why
 }
 
 // parsePath splits `FROM:<address> params` (RFC 5321, section 4.1.2). It drops quoting and

@@ -3,6 +3,7 @@ package lmtp
 import (
 	"bufio"
 	"context"
+	"crypto/sha256"
 	"io"
 	"log/slog"
 	"net"
@@ -45,6 +46,9 @@ type memBody struct {
 	store *memStore
 	bytes []byte
 }
+
+func (b memBody) Content() mailbox.ContentID { return sha256.Sum256(b.bytes) }
+func (b memBody) Size() int64                { return int64(len(b.bytes)) }
 
 func (b memBody) Release() {
 	b.store.mu.Lock()

@@ -207,6 +207,7 @@ type scripted struct {
 	script io.Reader
 }
 
+func (scripted) RemoteAddr() net.Addr             { return nil }
 func (s scripted) Read(p []byte) (int, error)     { return s.script.Read(p) }
 func (scripted) Write(p []byte) (int, error)      { return len(p), nil }
 func (scripted) Close() error                     { return nil }

@@ -14,7 +14,7 @@ const (
 	replyOK        reply = "250 2.0.0 OK"
 	replySenderOK  reply = "250 2.1.0 OK"
 	replyRcptOK    reply = "250 2.1.5 OK"
-	replySaved     reply = "250 2.0.0 Saved"
+	replySaved     reply = "250 2.0.0 Saved as " // and the message's name
 	replyVerify    reply = "252 2.5.2 Try RCPT instead"
 	replyHelp      reply = "214 2.0.0 See RFC 2033"
 	replyStartTLS  reply = "220 2.0.0 Begin TLS"

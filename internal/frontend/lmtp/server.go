@@ -16,6 +16,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/frontend/maillog"
 )
 
 // Recipients finds the account for an address, as auth.Accounts does.
@@ -23,7 +24,7 @@ type Recipients interface {
 	Lookup(address string) (account auth.Account, detail string, err error)
 }
 
-// Options configures a Server. All but TLS and Quota must be set.
+// Options configures a Server. All but TLS, Quota and MailLog must be set.
 type Options struct {
 	Store      backend.Store
 	Recipients Recipients
@@ -31,6 +32,7 @@ type Options struct {
 	Quota      Quota
 	TLS        *tls.Config // offers STARTTLS
 	Log        *slog.Logger
+	MailLog    *maillog.Log
 	// Answered, if set, hears how long each message waited for its answer, and how many recipients were refused.
 	Answered func(took time.Duration, refused int)
 

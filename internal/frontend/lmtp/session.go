@@ -7,6 +7,8 @@ import (
 	"net"
 	"os"
 	"time"
+
+	"twinbox.dev/twinbox/internal/frontend/maillog"
 )
 
 // maxMisuse is how many bad commands in a row end a session.
@@ -16,6 +18,7 @@ const maxMisuse = 100
 type session struct {
 	*wire
 	server  *Server
+	client  maillog.Client
 	greeted bool
 	tx      *transaction // nil between transactions
 	unread  *command     // the command that broke off a chunked message
@@ -24,7 +27,7 @@ type session struct {
 }
 
 func newSession(server *Server, conn net.Conn) *session {
-	return &session{server: server, wire: newWire(server.stopping, conn, server.opts.IdleTimeout)}
+	return &session{server: server, client: maillog.NewClient("lmtp", conn.RemoteAddr()), wire: newWire(server.stopping, conn, server.opts.IdleTimeout)}
 }
 
 func (s *session) run() {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/frontend/maillog"
 )
 
 // loginPatience is short of the 10 s after which Postfix stops listening for the answer.
@@ -24,6 +25,7 @@ const loginPatience = 8 * time.Second
 type SASL struct {
 	// Login is as in auth.Accounts, whose throttle goes by the address of the MTA's client.
 	Login func(ctx context.Context, remote net.Addr, user, authzid, password string) (auth.Grant, error)
+	Log   *maillog.Log
 
 	connections atomic.Uint32
 }
@@ -119,7 +121,9 @@ func (s *SASL) judge(ctx context.Context, c lines, e *exchange) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, loginPatience)
 	defer cancel()
-	switch grant, err := s.Login(ctx, e.client, parts[1], parts[0], parts[2]); {
+	grant, err := s.Login(ctx, e.client, parts[1], parts[0], parts[2])
+	s.Log.Login(maillog.NewClient("smtp", e.client), parts[1], grant, err)
+	switch {
 	case err == nil:
 		c.send("OK\t%s\tuser=%s", e.id, escape.Replace(grant.Name))
 	case errors.Is(err, auth.ErrDenied):

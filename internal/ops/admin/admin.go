@@ -16,6 +16,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/frontend/access"
 	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/frontend/maillog"
 	"twinbox.dev/twinbox/internal/ops/status"
 	"twinbox.dev/twinbox/internal/server/node"
 )
@@ -29,6 +30,7 @@ type Options struct {
 	Peer     Client // where the peer's admin port probably is, for when there is no link
 	Pair     string // its name, in a fleet
 	Log      *slog.Logger
+	MailLog  *maillog.Log
 	// Unready says why the server can take no clients, whatever its store says, or returns "".
 	Unready func() string
 }
@@ -46,7 +48,7 @@ func Handler(o Options) http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", s.readyz)
-	mux.Handle("GET /metrics", access.Need(access.Viewer, o.Monitor.Metrics()))
+	mux.Handle("GET /metrics", access.Need(access.Viewer, o.Monitor.Metrics(o.MailLog.Collectors()...)))
 	mux.Handle("GET /api/status", access.Need(access.Viewer, answer(s.status)))
 	mux.Handle("POST /api/side", access.NeedServer(func(pair string) bool { return pair == o.Pair }, answer(s.answerOverHTTP)))
 

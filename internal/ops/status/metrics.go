@@ -38,9 +38,10 @@ func (m *Monitor) Answered(took time.Duration, refused int) {
 	}
 }
 
-// Metrics returns the page that Prometheus scrapes.
-func (m *Monitor) Metrics() http.Handler {
+// Metrics returns the page that Prometheus scrapes, with more besides its own.
+func (m *Monitor) Metrics(more ...prometheus.Collector) http.Handler {
 	registry := prometheus.NewRegistry()
+	registry.MustRegister(more...)
 	registry.MustRegister(m.ack, m.lag, m.refused, scrape{m},
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})

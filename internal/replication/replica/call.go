@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/frontend/backend"
 	"twinbox.dev/twinbox/internal/storage/store"
@@ -55,7 +56,15 @@ func (c *call) change(need protocol.Need, change func() error) (*protocol.Call, 
 	if err := c.r.store.Admit(); err != nil && !c.committed {
 		return nil, err
 	}
-	return c.pass(need, change)
+	var deeds []mailbox.Deed
+	admitted, err := c.pass(need, func() (err error) {
+		deeds = c.Watch(func() { err = change() })
+		return err
+	})
+	if err == nil {
+		backend.Did(c.ctx, deeds)
+	}
+	return admitted, err
 }
 
 // pass admits work and confirms it, until that succeeds.

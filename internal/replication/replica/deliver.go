@@ -51,6 +51,7 @@ func (r *Replica) Deliver(ctx context.Context, d backend.Delivery) error {
 	}
 	var refusal error
 	var retry bool
+	var deeds []mailbox.Deed
 	call := protocol.Call{Command: new(protocol.Command), Need: protocol.ToDeliver}
 	ticket, err := a.step(func(*state) {
 		if !r.Owns(a.name) {
@@ -59,7 +60,7 @@ func (r *Replica) Deliver(ctx context.Context, d backend.Delivery) error {
 		}
 		a.Admit(&call, func() {
 			before, seq := a.Backlog.Messages, a.Seq
-			refusal = a.Deliver(id, mailOf(d.Body, a.Self.Now, nil), d.Detail, d.Quota)
+			deeds = a.Watch(func() { refusal = a.Deliver(id, mailOf(d.Body, a.Self.Now, nil), d.Detail, d.Quota) })
 			retry = a.Seq == seq
 			a.noteUnsent(d.Body, before)
 		})
@@ -70,6 +71,7 @@ func (r *Replica) Deliver(ctx context.Context, d backend.Delivery) error {
 	if refusal != nil {
 		return refusal
 	}
+	backend.Did(ctx, deeds)
 	if d.Filed != nil {
 		d.Filed()
 	}

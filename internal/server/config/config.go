@@ -31,6 +31,7 @@ type Config struct {
 	ScrubInterval      Duration   `toml:"scrub_interval"`
 	DiskBudget         Size       `toml:"disk_budget"`
 	LogLevel           slog.Level `toml:"log_level"`
+	MailLog            bool       `toml:"mail_log"`
 	LogFormat          string     `toml:"log_format"`
 
 	IMAP   IMAP   `toml:"imap"`
@@ -109,6 +110,7 @@ func defaults() Config {
 		RetryWindow:        Duration{7 * day},
 		KeepRemoved:        Duration{30 * day},
 		ScrubInterval:      Duration{7 * day},
+		MailLog:            true,
 		LogFormat:          "text",
 		IMAP: IMAP{
 			Listener:              Listener{Allow: Everyone()},

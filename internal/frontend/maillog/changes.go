@@ -1,0 +1,95 @@
+package maillog
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"slices"
+	"time"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+)
+
+// A change's Message-IDs are in its bodies. They are read after the command has been answered, and before collection
+// gets to a deleted one. When that falls behind, lines go without: each has an id, which the delivery's line has too.
+const (
+	maxPending = 1 << 16 // deeds
+	maxToRead  = 1 << 14
+	readAtOnce = 64
+)
+
+// change is what one call to the store has done.
+type change struct {
+	at    time.Time
+	by    *Session
+	deeds []mailbox.Deed
+}
+
+// Did is a watcher for backend.WithWatcher.
+func (s *Session) Did(deeds []mailbox.Deed) {
+	if s == nil || !s.log.enabled() {
+		return
+	}
+	if n := int64(len(deeds)); s.log.pending.Add(n) > maxPending {
+		s.log.pending.Add(-n)
+		s.log.dropped.Add(n)
+		return
+	}
+	s.log.changes <- change{time.Now(), s, deeds} // each has a deed, so there is room
+}
+
+// Run writes the changes, and warns of lost lines. When ctx ends it writes those that are left.
+func (l *Log) Run(ctx context.Context) {
+	tick := time.NewTicker(10 * time.Second)
+	defer tick.Stop()
+	for reported := int64(0); ; {
+		select {
+		case c := <-l.changes:
+			l.writeChange(ctx, c)
+		case <-tick.C:
+			if lost := l.lost(); lost > reported {
+				l.opts.Warn.Warn("the log has lost lines, as it was too slow or couldn't be written", "lines", lost-reported)
+				reported = lost
+			}
+		case <-ctx.Done():
+			for len(l.changes) > 0 {
+				l.writeChange(ctx, <-l.changes)
+			}
+			return
+		}
+	}
+}
+
+func (l *Log) writeChange(ctx context.Context, c change) {
+	for deeds := range slices.Chunk(c.deeds, readAtOnce) {
+		ids := make([]string, len(deeds))
+		if ctx.Err() == nil && l.pending.Load() <= maxToRead {
+			l.readMessageIDs(c.by.key, deeds, ids)
+		}
+		for i, d := range deeds {
+			folder, to := d.From.Name, d.To.Name
+			if folder == "" {
+				folder, to = to, ""
+			}
+			details := append(c.by.names(), slog.String("folder", folder), slog.String("to", to))
+			if d.Content != (mailbox.ContentID{}) {
+				details = append(details, slog.String("id", d.Content.Name()), slog.String("message_id", ids[i]), slog.Int64("size", d.Size))
+			}
+			l.write(c.at, string(d.Verb), c.by.Client, details...)
+		}
+		l.pending.Add(-int64(len(deeds)))
+	}
+}
+
+func (l *Log) readMessageIDs(key string, deeds []mailbox.Deed, ids []string) {
+	entries := make([]mailbox.Entry, len(deeds))
+	for i, d := range deeds {
+		entries[i] = mailbox.Entry{Content: d.Content, Size: d.Size}
+	}
+	account := l.opts.Store.Open(key)
+	defer account.Close()
+	account.Skim(entries, func(i int, body io.ReaderAt) bool {
+		ids[i] = MessageID(body)
+		return true
+	})
+}
