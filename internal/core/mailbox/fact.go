@@ -11,6 +11,9 @@ import (
 // then the side as the lowest bit. Zero is the stamp of creation, which undoes nothing.
 type Stamp uint64
 
+// Unix returns about when the stamp was made, in seconds. After a clock that ran fast it may be in the future.
+func (s Stamp) Unix() int64 { return int64(s>>1) / 1e6 }
+
 // Message is the fact of a message. Once it is Gone, only its Tombstone is kept.
 type Message struct {
 	ID        ID
@@ -33,6 +36,8 @@ type Message struct {
 	Repeats ID
 	// Losses counts the losses of its last body and the repairs, so it is odd while there is none.
 	Losses uint32
+	// UIDL is what POP3 clients know it by, if that isn't its identity: it was imported, rescued or restored.
+	UIDL string
 }
 
 // Tombstone returns what is kept of the message once it is deleted.
@@ -114,6 +119,7 @@ func (m *Message) Code(c *codec.Coder) {
 	codec.Int(c, 15, &m.Moves[B])
 	codec.Array(c, 16, m.Repeats[:])
 	codec.Int(c, 20, &m.Losses)
+	codec.String(c, 25, &m.UIDL)
 }
 
 // Folder is the fact of a folder.

@@ -70,6 +70,14 @@ type ID [16]byte
 
 func (id ID) String() string { return hex.EncodeToString(id[:]) }
 
+// UIDL returns what POP3 clients know the message by (RFC 1939, section 7), given what its fact or entry has stored.
+func (id ID) UIDL(stored string) string {
+	if stored != "" {
+		return stored
+	}
+	return id.String()
+}
+
 // DeliveryID returns the identity of a delivery. It depends on nothing that
 // differs between an MTA's attempts, so a retry on either side is the same message.
 func DeliveryID(recipient, sender string, content ContentID) ID {

@@ -62,6 +62,8 @@ type Entry struct {
 	Size    int64
 	Date    int64    // the internal date, in Unix seconds
 	Flags   []string // sorted
+	Saved   int64    // when it came to the folder, in Unix seconds (RFC 8514)
+	UIDL    string   // see Message
 }
 
 // Code implements codec.Record.
@@ -73,6 +75,8 @@ func (e *Entry) Code(c *codec.Coder) {
 	codec.Int(c, 5, &e.Size)
 	codec.Int(c, 6, &e.Date)
 	codec.Strings(c, 7, &e.Flags)
+	codec.Int(c, 8, &e.Saved)
+	codec.String(c, 9, &e.UIDL)
 }
 
 // Vanished is a number that has left a view for good.

@@ -14,7 +14,7 @@ func (a *Account) Deliver(delivery mailbox.ID, mail Mail, folder string, quota m
 		a.Arrived(m.ID)
 		return nil
 	}
-	if err := a.checkMail(mail, quota); err != nil {
+	if err := a.checkMail(quota, mail); err != nil {
 		return err
 	}
 	m := mailbox.Message{ID: delivery, Delivered: true, Folder: a.destination(folder)}

@@ -240,7 +240,7 @@ func (a *Account) rescue(m, tombstone mailbox.Message) {
 	if seen || m.Folder == tombstone.Folder || a.Message(m.ID.Rescued()) != nil {
 		return
 	}
-	m.ID, m.Left = m.ID.Rescued(), mailbox.Number{}
+	m.ID, m.UIDL, m.Left = m.ID.Rescued(), m.ID.UIDL(m.UIDL), mailbox.Number{}
 	m.Delivered, m.Pinned, m.Repeats = false, false, mailbox.ID{} // the tombstone answers for the delivery
 	a.recordMessage(m, true, ours)
 }

@@ -81,8 +81,8 @@ func (a *Account) Import(in *Import) (out Imported, err error) {
 			continue
 		}
 		e.Message, e.ModSeq = a.newID(), modseq
-		a.create(mailbox.Message{ID: e.Message, Folder: f.ID()}, Mail{e.Content, e.Size, e.Date, e.Flags})
-		if e.Flags = a.Message(e.Message).FlagsOn(); keep {
+		m := a.create(mailbox.Message{ID: e.Message, Folder: f.ID()}, mailOf(e))
+		if e.Flags, e.Saved = m.FlagsOn(), a.saveDate(m); keep {
 			a.PutEntry(f, e)
 		} else {
 			out.Renumbered++

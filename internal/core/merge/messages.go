@@ -19,6 +19,11 @@ type Mail struct {
 	Size    int64
 	Date    int64
 	Flags   []string
+	UIDL    string // if POP3 clients know it already
+}
+
+func mailOf(e mailbox.Entry) Mail {
+	return Mail{Content: e.Content, Size: e.Size, Date: e.Date, Flags: e.Flags, UIDL: e.UIDL}
 }
 
 // Sent is a message that a command put in a folder, with the UID that it came from.
@@ -29,23 +34,41 @@ type Sent struct {
 
 // Add is APPEND.
 func (a *Account) Add(name string, mail Mail, quota mailbox.Quota) (mailbox.FolderID, []Sent, error) {
+	return a.AddAll(name, []Mail{mail}, quota)
+}
+
+// AddAll adds all of the messages or none (RFC 3502, section 6.3.11).
+func (a *Account) AddAll(name string, mail []Mail, quota mailbox.Quota) (mailbox.FolderID, []Sent, error) {
 	f, err := a.target(name)
 	if err != nil {
 		return 0, nil, err
 	}
-	if mail.Flags, err = spell(f, mail.Flags); err != nil {
+	var flags []string // of them all, each once
+	for _, m := range mail {
+		flags = append(flags, m.Flags...)
+	}
+	slices.Sort(flags)
+	flags = slices.Compact(flags)
+	if flags, err = spell(f, flags); err != nil {
 		return 0, nil, err
 	}
-	if err := a.checkMail(mail, quota); err != nil {
+	if err := a.checkMail(quota, mail...); err != nil {
 		return 0, nil, err
 	}
-	id := a.newID()
-	a.create(mailbox.Message{ID: id, Folder: f.ID()}, mail)
-	return f.ID(), []Sent{{ID: id}}, nil
+	spelled, sent := mailbox.FindNames(flags), make([]Sent, len(mail))
+	for i, m := range mail {
+		m.Flags = slices.Clone(m.Flags)
+		for k, flag := range m.Flags {
+			m.Flags[k] = flags[spelled.Index(flag)]
+		}
+		sent[i].ID = a.newID()
+		a.create(mailbox.Message{ID: sent[i].ID, Folder: f.ID()}, m)
+	}
+	return f.ID(), sent, nil
 }
 
 func (a *Account) create(m mailbox.Message, mail Mail) *ledger.Message {
-	m.Content, m.Size, m.Date, m.Arrived = mail.Content, mail.Size, mail.Date, a.stamp()
+	m.Content, m.Size, m.Date, m.UIDL, m.Arrived = mail.Content, mail.Size, mail.Date, mail.UIDL, a.stamp()
 	listed := mailbox.FindNames(mail.Flags)
 	for i, name := range mail.Flags {
 		if listed.Index(name) == i {
@@ -238,7 +261,7 @@ func (a *Account) Copy(ref mailbox.Ref, uids []mailbox.UID, name string, quota m
 
 func (a *Account) copy(m chosen, to mailbox.FolderID) mailbox.ID {
 	id := a.newID()
-	a.create(mailbox.Message{ID: id, Folder: to}, Mail{m.Content, m.Size, m.entry.Date, m.FlagsOn()})
+	a.create(mailbox.Message{ID: id, Folder: to}, Mail{Content: m.Content, Size: m.Size, Date: m.entry.Date, Flags: m.FlagsOn()})
 	a.didCopy(m.Folder)
 	return id
 }

@@ -239,7 +239,7 @@ func (a *Account) mirrorVanished(f *ledger.Folder, packed *Packed) (left []mailb
 
 // mirrorMessage records the facts that would have led to an entry. delivered is nil if no delivery made it.
 func (a *Account) mirrorMessage(f *ledger.Folder, e mailbox.Entry, delivered *ledger.Receipt) error {
-	m, mail := a.Message(e.Message), Mail{e.Content, e.Size, e.Date, e.Flags}
+	m, mail := a.Message(e.Message), mailOf(e)
 	switch {
 	case m == nil && delivered != nil:
 		m = a.create(mailbox.Message{ID: e.Message, Delivered: true, Repeats: delivered.Repeats, Folder: f.ID()}, mail)

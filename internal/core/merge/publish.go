@@ -71,11 +71,16 @@ func (a *Account) number(f *ledger.Folder, messages []*ledger.Message, modseq ma
 	for _, m := range messages {
 		uid := a.inLane(f.Next)
 		a.PutEntry(f, mailbox.Entry{UID: uid, ModSeq: modseq, Message: m.ID,
-			Content: m.Content, Size: m.Size, Date: m.Date, Flags: m.FlagsOn()})
+			Content: m.Content, Size: m.Size, Date: m.Date, Flags: m.FlagsOn(), Saved: a.saveDate(m), UIDL: m.UIDL})
 		f.Next = uid + 1
 	}
 	f.ModSeq = modseq
 	a.Touch(f)
+}
+
+// saveDate returns when a message came to its folder. It is worked out once, for the entry, so both sides show the same.
+func (a *Account) saveDate(m *ledger.Message) int64 {
+	return min(max(m.Arrived, m.LastMove()).Unix(), a.Self.Now.Unix())
 }
 
 // renumber starts a folder again from UID 1 under a new UIDVALIDITY, with the

@@ -9,13 +9,17 @@ func (a *Account) Usage() mailbox.Usage {
 	return mailbox.Usage{Bytes: a.Bytes + a.Surcharge, Messages: a.Messages}
 }
 
-// checkMail refuses a new message that has too many keywords, or doesn't fit.
-func (a *Account) checkMail(mail Mail, quota mailbox.Quota) error {
-	keywords := mailbox.KeywordBytes(mail.Flags...)
-	if keywords > mailbox.MaxKeywordBytes {
-		return mailbox.ErrLimit
+// checkMail refuses new messages if one has too many keywords, or they don't fit.
+func (a *Account) checkMail(quota mailbox.Quota, mail ...Mail) error {
+	more := mailbox.Usage{Messages: int64(len(mail))}
+	for _, m := range mail {
+		keywords := mailbox.KeywordBytes(m.Flags...)
+		if keywords > mailbox.MaxKeywordBytes {
+			return mailbox.ErrLimit
+		}
+		more.Bytes += mailbox.Charge(m.Size, keywords)
 	}
-	return quota.Check(a.Usage(), mailbox.Usage{Bytes: mailbox.Charge(mail.Size, keywords), Messages: 1})
+	return quota.Check(a.Usage(), more)
 }
 
 // checkKeywords does the same for the keywords that a STORE would add to messages.

@@ -156,7 +156,7 @@ type appendRequest struct {
 	Entries         []mailbox.Entry
 }
 
-// Append adds new messages with the content, flags and dates of some entries, in
+// Append adds new messages with the content, flags, dates and UIDLs of some entries, in
 // order, and creates their folder if need be. It ignores the quota. fill writes their bytes.
 func (c Client) Append(ctx context.Context, account, folder string, entries []mailbox.Entry, fill func(*Writer) error) error {
 	return c.Call(ctx, "append", func(w *Writer) error {
@@ -187,7 +187,8 @@ func (s mail) append(ctx context.Context, r Reader, _ *Writer) error {
 	for _, e := range request.Entries {
 		pin, err := bodies.Body(e.Content)
 		if err == nil {
-			_, err = account.Append(ctx, request.Folder, backend.NewMessage{Body: pin, Flags: e.Flags, Date: time.Unix(e.Date, 0)})
+			_, err = account.Append(ctx, request.Folder, mailbox.Quota{},
+				backend.NewMessage{Body: pin, Flags: e.Flags, Date: time.Unix(e.Date, 0), UIDL: e.Message.UIDL(e.UIDL)})
 		}
 		if err != nil {
 			return err

@@ -114,6 +114,12 @@ type Account interface {
 	// It never waits for the peer: a body that only the peer has is passed over, or its ReadAt fails. Its calls may overlap any others.
 	Skim(entries []mailbox.Entry, visit func(i int, body io.ReaderAt) bool)
 
+	// Summaries returns what Summarize was told of each of the entries' bodies, or "". It never waits for the peer.
+	Summaries(kind SummaryKind, entries []mailbox.Entry) []string
+	// Summarize offers something that has been worked out from a body, and from nothing else, to be kept for as
+	// long as the body is. It may be dropped at any time, and is if it exceeds MaxSummary. Its calls may overlap any others.
+	Summarize(kind SummaryKind, id mailbox.ContentID, summary string)
+
 	// The changes below also accept withdrawn UIDs.
 
 	// Store changes flags. It returns the UIDs that failed the condition.
@@ -122,7 +128,8 @@ type Account interface {
 	Expunge(ctx context.Context, f Ref, uids []mailbox.UID) error
 	// Remove deletes the messages, whatever their flags.
 	Remove(ctx context.Context, f Ref, uids []mailbox.UID) error
-	Append(ctx context.Context, name string, m NewMessage) (Placed, error)
+	// Append adds all of the messages or none.
+	Append(ctx context.Context, name string, quota mailbox.Quota, messages ...NewMessage) (Placed, error)
 	Copy(ctx context.Context, f Ref, uids []mailbox.UID, to string, quota mailbox.Quota) (Placed, error)
 	Move(ctx context.Context, f Ref, uids []mailbox.UID, to string) (Placed, error)
 
@@ -130,6 +137,12 @@ type Account interface {
 	Changed() <-chan struct{}
 	Close()
 }
+
+// SummaryKind tells the summaries of one body apart. It is stored, so a summary that changes its form or meaning takes a new one.
+type SummaryKind byte
+
+// MaxSummary is the size of the largest summary that is kept.
+const MaxSummary = 16 << 10
 
 // SlowOpen is how long a body takes to open only if it comes from the disk. The next ones are then worth reading ahead.
 const SlowOpen = 100 * time.Microsecond
@@ -191,7 +204,7 @@ type NewMessage struct {
 	Body  Body
 	Flags []string
 	Date  time.Time
-	Quota mailbox.Quota
+	UIDL  string // if POP3 clients know it already
 }
 
 // Placed tells where messages went, for APPENDUID and COPYUID (RFC 4315). From and To

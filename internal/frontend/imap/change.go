@@ -245,11 +245,11 @@ func (s *session) appendMessage(c command.Append) (code string, err error) {
 	if c.Size == 0 {
 		return "", no("[CANNOT] A message can't be empty")
 	}
-	m := backend.NewMessage{Body: body, Flags: c.Flags, Date: time.Now(), Quota: s.quota()}
+	m := backend.NewMessage{Body: body, Flags: c.Flags, Date: time.Now()}
 	if c.Date != nil {
 		m.Date = *c.Date
 	}
-	placed, err := s.account.Append(s.ctx, name, m)
+	placed, err := s.account.Append(s.ctx, name, s.quota(), m)
 	if err != nil || len(placed.To) == 0 {
 		return "", orTryCreate(err)
 	}

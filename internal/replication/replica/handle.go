@@ -262,10 +262,19 @@ func (h *handle) place(ctx context.Context, command func() (mailbox.FolderID, []
 	return p, err
 }
 
-func (h *handle) Append(ctx context.Context, name string, m backend.NewMessage) (backend.Placed, error) {
+func (h *handle) Append(ctx context.Context, name string, quota mailbox.Quota, messages ...backend.NewMessage) (backend.Placed, error) {
+	mail := make([]merge.Mail, len(messages))
+	for i, m := range messages {
+		mail[i] = mailOf(m.Body, m.Date, m.Flags)
+		mail[i].UIDL = m.UIDL
+	}
 	p, err := h.place(ctx, func() (mailbox.FolderID, []merge.Sent, error) {
-		defer h.a.noteUnsent(m.Body, h.a.Backlog.Messages)
-		return h.a.Add(name, mailOf(m.Body, m.Date, m.Flags), m.Quota)
+		before := h.a.Backlog.Messages
+		folder, sent, err := h.a.AddAll(name, mail, quota)
+		for _, m := range messages {
+			h.a.noteUnsent(m.Body, before)
+		}
+		return folder, sent, err
 	})
 	p.From = nil
 	return p, err

@@ -1,7 +1,7 @@
 // Package body stores message bodies, one copy for each content id.
 //
 // The bytes are in segments. The index is in the caller's Pebble database, under keys
-// that begin with 'b' (and 'l', for losses), so that a message and its reference to a body commit together.
+// that begin with 'b' (and 'l' for losses, and 'm' for summaries), so that a message and its reference to a body commit together.
 //
 // Three rules make this safe in a crash:
 //   - a record is durable before an index entry names it;
@@ -78,6 +78,7 @@ type Store struct {
 	background sync.WaitGroup
 	damaged    atomic.Int64
 	losses     losses
+	summaries  summaryCache
 }
 
 // Open opens or creates a store. Its cost does not depend on the number of bodies.

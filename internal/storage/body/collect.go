@@ -11,8 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/storage/segment"
 	"twinbox.dev/twinbox/internal/support/bufferpool"
@@ -243,6 +241,7 @@ func (c *collector) drop(dead []item, spare func(item)) error {
 	defer v.Close()
 	batch := c.db.NewBatch()
 	defer batch.Close()
+	var dropped []mailbox.ContentID
 	for _, it := range dead {
 		referenced, err := v.referenced(it.id)
 		switch {
@@ -256,9 +255,10 @@ func (c *collector) drop(dead []item, spare func(item)) error {
 		default:
 			shard.early.take(it.id)
 			_ = batch.Delete(entryKey(it.id), nil)
+			dropped = append(dropped, it.id)
 		}
 	}
-	return batch.Commit(pebble.NoSync)
+	return c.commitWithoutSummaries(batch, dropped)
 }
 
 // choose returns the segments that are worth emptying, the cheapest first.

@@ -30,7 +30,7 @@ import (
 	"twinbox.dev/twinbox/internal/storage/disk"
 )
 
-// The first byte of a key. Package body has 'b' and 'l'.
+// The first byte of a key. Package body has 'b', 'l' and 'm'.
 const (
 	accountKey    = 'a' // account, 0, the ledger's key
 	chainKey      = 'c' // nothing, or a ledger.Position: see damage.go

@@ -43,7 +43,7 @@ func (v *View) String() string {
 
 func (v *View) equal(o *View) bool {
 	return v.Name == o.Name && v.Ref == o.Ref && v.HighWater == o.HighWater && slices.EqualFunc(v.Entries, o.Entries, func(a, b mailbox.Entry) bool {
-		return a.UID == b.UID && a.ModSeq == b.ModSeq && a.Message == b.Message && a.Date == b.Date && slices.Equal(a.Flags, b.Flags)
+		return a.UID == b.UID && a.ModSeq == b.ModSeq && a.Message == b.Message && a.Date == b.Date && a.Saved == b.Saved && slices.Equal(a.Flags, b.Flags)
 	})
 }
 
