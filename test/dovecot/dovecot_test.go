@@ -21,7 +21,7 @@ import (
 
 // dovecotConfig is one server, without replication, that has Twinbox's default folders.
 func dovecotConfig() string {
-	config := "mail_plugins =\nmail_fsync = never\nplugin {\nmail_replica =\n}\nnamespace inbox {\n"
+	config := "mail_plugins =\nmail_fsync = never\nplugin {\nmail_replica =\n}\nprotocol imap {\nmail_plugins = imap_zlib\n}\nnamespace inbox {\n"
 	for _, name := range []string{"Drafts", "Junk", "Sent", "Trash"} {
 		config += fmt.Sprintf("mailbox %s {\nauto = subscribe\nspecial_use = \\%[1]s\n}\n", name)
 	}
@@ -30,7 +30,7 @@ func dovecotConfig() string {
 
 func TestSameAnswers(t *testing.T) {
 	scripts, _ := filepath.Glob("testdata/*.txt")
-	users := len(scripts) + 1
+	users := len(scripts) + 2
 	dovecot := pairtest.New(t, pair.Options{Dovecot: true, Users: users, Config: dovecotConfig()}).A
 	if err := dovecot.Start(); err != nil {
 		t.Fatal(err)
@@ -53,6 +53,7 @@ func TestSameAnswers(t *testing.T) {
 		run(strings.TrimSuffix(filepath.Base(path), ".txt"), i, func(c comparison) { c.script(path) })
 	}
 	run("messages", len(scripts), comparison.messages)
+	run("conversations", len(scripts)+1, comparison.conversations)
 }
 
 // newServer finds out how the account's UIDs run.

@@ -20,21 +20,22 @@ var allowed = []struct{ reason, message, question string }{
 	{"no-blank-line", "header-cut-short", `HEADER\.FIELDS `},
 	{"no-blank-line", "empty-messages", `HEADER\.FIELDS`},
 	{"no-blank-line", "encoded-message", `HEADER\.FIELDS`},
-	{"invalid-type", "empty-fields", `^BODY(STRUCTURE)?$|BINARY|"body"`},
-	{"invalid-type", "type-without-subtype", `^BODY(STRUCTURE)?$|"body"`},
-	{"invalid-type", "type-with-garbage", `^BODY(STRUCTURE)?$|"body"`},
+	{"invalid-type", "empty-fields", `^BODY(STRUCTURE)?$|BINARY|PREVIEW|"body"`},
+	{"invalid-type", "type-without-subtype", `^BODY(STRUCTURE)?$|PREVIEW|"body"`},
+	{"invalid-type", "type-with-garbage", `^BODY(STRUCTURE)?$|PREVIEW|"body"`},
 	{"invalid-type", "repeated-fields", `"body"`},
+	{"preview", "digest", `PREVIEW`},
 	{"no-mime-version", "encoding-without-mime", `^BODY(STRUCTURE)?$`},
 	{"invalid-address", "more-broken-addresses", `ENVELOPE`},
 	{"flawed-encoding", "broken-quoted-printable", `BINARY`},
-	{"flawed-encoding", "broken-base64", `BINARY|"second half"`},
-	{"flawed-encoding", "unknown-encoding", `"begin"|BINARY`},
+	{"flawed-encoding", "broken-base64", `BINARY|PREVIEW|"second half"`},
+	{"flawed-encoding", "unknown-encoding", `"begin"|BINARY|PREVIEW`},
 	{"flawed-encoding", "encoded-message", `BINARY\.SIZE`},
 	{"flawed-encoding", "encoded-words", `"mystery"|"straße"`},
 }
 
 func fetchItems(message []byte) []string {
-	items := []string{"ENVELOPE", "BODY", "BODYSTRUCTURE", "RFC822.SIZE", "RFC822.HEADER", "BODY.PEEK[]<5.20>", "BINARY.PEEK[1]<3.4>"}
+	items := []string{"ENVELOPE", "BODY", "BODYSTRUCTURE", "PREVIEW", "RFC822.SIZE", "RFC822.HEADER", "BODY.PEEK[]<5.20>", "BINARY.PEEK[1]<3.4>"}
 	paths := []string{"", "1.", "2.", "1.1."}
 	if regexp.MustCompile(`(?i)multipart/|message/`).Match(message) {
 		paths = append(paths, "3.", "4.", "1.2.", "2.1.", "2.2.", "2.2.2.", "3.2.", "3.2.1.", "1.1.2.")
@@ -92,6 +93,9 @@ func (c comparison) messages() {
 		for _, item := range fetchItems(m.Data) {
 			ours, theirs := both(fmt.Sprintf("FETCH %d %s", i+1, item))
 			compare(m.Name, item, ours, theirs)
+			if again := c.twinbox.ask(1, fmt.Sprintf("t FETCH %d %s", i+1, item)); again != ours {
+				c.t.Errorf("%s: %s, from its summary\n%s", m.Name, item, difference(again, ours))
+			}
 		}
 	}
 	for key, texts := range searches() {

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"twinbox.dev/twinbox/internal/lab/pair"
 )
@@ -120,7 +121,9 @@ func (s *server) plain(r list, byUID bool) list {
 		r[3] = s.items(r[3].(list), true)
 	case "VANISHED":
 		r[len(r)-1] = s.set(r[len(r)-1], true)
-	case "SEARCH":
+	case "THREAD":
+		return append(r[:2:2], s.threads(r[2:], byUID)...)
+	case "SEARCH", "SORT":
 		for i, v := range r[2:] {
 			if modseq, ok := v.(list); ok {
 				r[2+i] = s.items(modseq, byUID)
@@ -137,11 +140,22 @@ func (s *server) plain(r list, byUID bool) list {
 	return r
 }
 
+func (s *server) threads(l list, byUID bool) list {
+	for i, v := range l {
+		if inner, ok := v.(list); ok {
+			s.threads(inner, byUID)
+		} else {
+			l[i] = s.set(v, byUID)
+		}
+	}
+	return l
+}
+
 func (s *server) code(r list, byUID bool) list {
 	switch r[2] {
 	case "CAPABILITY", "CLIENTBUG":
 		return r[:2]
-	case "BADCHARSET":
+	case "BADCHARSET", "BADURL":
 		return r[:3]
 	case "APPENDUID", "COPYUID":
 		r[3] = "_"
@@ -191,6 +205,10 @@ func (s *server) items(l list, byUID bool) list {
 			value = flags(value)
 		case "RECENT":
 			value = "_"
+		case "SAVEDATE":
+			if saved, err := time.Parse(`"_2-Jan-2006 15:04:05 -0700"`, value.(string)); err == nil && time.Since(saved).Abs() < time.Hour {
+				value = "today"
+			}
 		}
 		pairs = append(pairs, fmt.Sprint(name, " ", value))
 	}

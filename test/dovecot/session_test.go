@@ -2,6 +2,7 @@ package dovecot
 
 import (
 	"bufio"
+	"compress/flate"
 	"fmt"
 	"io"
 	"net"
@@ -18,6 +19,7 @@ type session struct {
 	t    *testing.T
 	conn net.Conn
 	in   *bufio.Reader
+	out  *flate.Writer // after COMPRESS
 }
 
 func dial(t *testing.T, address string) *session {
@@ -26,17 +28,26 @@ func dial(t *testing.T, address string) *session {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { conn.Close() })
-	s := &session{t, conn, bufio.NewReader(conn)}
+	s := &session{t: t, conn: conn, in: bufio.NewReader(conn)}
 	s.response() // the greeting
 	return s
 }
 
 // exchange sends a line, and returns the responses up to a tagged one or a "+".
 func (s *session) exchange(line string) (responses []list) {
-	fmt.Fprintf(s.conn, "%s\r\n", line) // a failure shows when reading
+	if s.out == nil {
+		fmt.Fprintf(s.conn, "%s\r\n", line) // a failure shows when reading
+	} else {
+		fmt.Fprintf(s.out, "%s\r\n", line)
+		s.out.Flush()
+	}
 	for {
 		r := s.response()
 		if responses = append(responses, r); r[0] != "*" {
+			if line == "t COMPRESS DEFLATE" && r.String() == "(t OK)" {
+				s.in = bufio.NewReader(flate.NewReader(s.in))
+				s.out, _ = flate.NewWriter(s.conn, flate.DefaultCompression)
+			}
 			return responses
 		}
 	}

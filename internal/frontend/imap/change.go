@@ -1,22 +1,15 @@
 package imap
 
 import (
-	"cmp"
-	"context"
 	"errors"
-	"fmt"
-	"math"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/frontend/backend"
 	"twinbox.dev/twinbox/internal/frontend/imap/command"
 	"twinbox.dev/twinbox/internal/frontend/imap/wire"
-	"twinbox.dev/twinbox/internal/frontend/share"
 )
 
 const maxKeywordSize = 255
@@ -214,74 +207,4 @@ func orTryCreate(err error) error {
 		return errTryCreate
 	}
 	return err
-}
-
-// appendMessage is APPEND. What can be refused early is, before the client sends the message.
-func (s *session) appendMessage(c command.Append) (code string, err error) {
-	if c.Size > s.srv.opts.Limits.MessageSize {
-		return "", no("[TOOBIG] The message is larger than APPENDLIMIT")
-	}
-	if err := checkKeywords(c.Flags); err != nil {
-		return "", err
-	}
-	name, err := s.destination(c.Name)
-	if err != nil {
-		return "", err
-	}
-	upload, err := s.awaitUpload(c)
-	defer upload.Release()
-	if err != nil {
-		return "", err
-	}
-	body, err := s.srv.opts.Store.Receive(s.ctx, s.turn.Upload(s.ctx, s.in.Literal(), s.user.Quota))
-	if err != nil {
-		return "", err
-	}
-	defer body.Release()
-	s.in.EndLiteral()
-	if s.in.End(); s.in.Err() != nil {
-		return "", s.in.Err()
-	}
-	if c.Size == 0 {
-		return "", no("[CANNOT] A message can't be empty")
-	}
-	m := backend.NewMessage{Body: body, Flags: c.Flags, Date: time.Now()}
-	if c.Date != nil {
-		m.Date = *c.Date
-	}
-	placed, err := s.account.Append(s.ctx, name, s.quota(), m)
-	if err != nil || len(placed.To) == 0 {
-		return "", orTryCreate(err)
-	}
-	return fmt.Sprintf("APPENDUID %d %d", placed.Validity, placed.To[0]), nil
-}
-
-// uploadWait is how long an APPEND waits for its account's earlier ones.
-const uploadWait = 30 * time.Second
-
-// awaitUpload returns once a message may be sent. One that won't fit never reaches the disk, which others need.
-func (s *session) awaitUpload(c command.Append) (upload share.Claim, _ error) {
-	room, err := s.roomFor(c)
-	if err != nil {
-		return upload, err
-	}
-	patience, cancel := context.WithTimeout(s.ending, uploadWait)
-	defer cancel()
-	s.turn.Rest()
-	if upload, err = s.share.AwaitUpload(patience, c.Size, room); err != nil {
-		return upload, no("[LIMIT] The account is uploading too much at once; try again")
-	}
-	// Those that it waited for have taken room.
-	_, err = s.roomFor(c)
-	return upload, cmp.Or(err, s.pace())
-}
-
-// roomFor returns what is left of the quota, or ErrOverQuota.
-func (s *session) roomFor(c command.Append) (int64, error) {
-	if !s.hasQuota() {
-		return math.MaxInt64, nil
-	}
-	used, err := s.account.Usage(s.ctx)
-	more := mailbox.Usage{Bytes: mailbox.Charge(c.Size, mailbox.KeywordBytes(c.Flags...)), Messages: 1}
-	return cmp.Or(s.user.Quota, math.MaxInt64) - used.Bytes, cmp.Or(err, s.quota().Check(used, more))
 }

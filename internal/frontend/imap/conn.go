@@ -21,6 +21,8 @@ type conn struct {
 	limits  *Limits
 	loginBy time.Time // zero once logged in
 	ending  context.Context
+
+	inflater *inflater // nil until COMPRESS
 }
 
 func newConn(ending context.Context, c net.Conn, limits *Limits) *conn {
@@ -32,6 +34,20 @@ func newConn(ending context.Context, c net.Conn, limits *Limits) *conn {
 }
 
 func (c *conn) Read(p []byte) (int, error) {
+	if c.inflater != nil {
+		return c.inflater.Read(p)
+	}
+	return c.receive(p)
+}
+
+func (c *conn) Write(p []byte) (int, error) {
+	if c.inflater != nil {
+		return deflate(p, c.send)
+	}
+	return c.send(p)
+}
+
+func (c *conn) receive(p []byte) (int, error) {
 	deadline := c.loginBy
 	if deadline.IsZero() {
 		deadline = time.Now().Add(c.limits.IdleTimeout)
@@ -43,7 +59,7 @@ func (c *conn) Read(p []byte) (int, error) {
 	return c.stream.Read(p)
 }
 
-func (c *conn) Write(p []byte) (int, error) {
+func (c *conn) send(p []byte) (int, error) {
 	deadline := time.Now().Add(c.limits.WriteTimeout)
 	if !c.loginBy.IsZero() {
 		deadline = c.loginBy.Add(farewellTime)

@@ -21,6 +21,7 @@ import (
 //	  ""              expect an empty line
 //	  closed          expect the end of the connection
 //	connect a         connect without logging in; any other first use logs in as ann
+//	hangup a          close the connection
 //	deliver a 3       deliver three messages to ann
 //	ascending $x $y   check the order of numbers
 //
@@ -73,6 +74,8 @@ func (d *dialogue) step(line string) error {
 	case "connect":
 		d.current = d.side(rest).dial(d.t)
 		d.clients[rest] = d.current
+	case "hangup":
+		d.clients[rest].Close()
 	case "deliver":
 		count, _ := strconv.Atoi(rest[2:])
 		for range count {

@@ -68,7 +68,9 @@ func (s *session) executeAuthenticated(tag string, cmd command.Command) (code st
 	case "STATUS":
 		err = s.status(cmd.Args.(command.Status))
 	case "APPEND":
-		return s.appendMessage(cmd.Args.(command.Append))
+		return s.appendMessages(cmd.Args.(command.Append))
+	case "COMPRESS":
+		err = s.mayCompress()
 	case "IDLE":
 		err = s.idle()
 	case "GETQUOTA":
@@ -99,6 +101,10 @@ func (s *session) executeSelected(tag string, cmd command.Command) (code string,
 		return s.fetch(cmd.Args.(command.Fetch), cmd.UID)
 	case "SEARCH":
 		return s.search(tag, cmd.Args.(command.Search), cmd.UID)
+	case "SORT":
+		return s.sort(tag, cmd.Args.(command.Sort), cmd.UID)
+	case "THREAD":
+		return s.thread(cmd.Args.(command.Thread), cmd.UID)
 	case "STORE":
 		return s.store(cmd.Args.(command.Store), cmd.UID)
 	case "COPY":
@@ -114,7 +120,7 @@ func (s *session) update(cmd command.Command) error {
 	switch cmd.Name {
 	case "NOOP", "CHECK": // they have no other purpose, so they fail if this does
 		return s.follow(true)
-	case "APPEND", "STATUS", "IDLE", "EXPUNGE", "FETCH", "SEARCH", "STORE", "COPY", "MOVE":
+	case "APPEND", "STATUS", "IDLE", "EXPUNGE", "FETCH", "SEARCH", "SORT", "THREAD", "STORE", "COPY", "MOVE":
 		// The command is done whatever happens here, and must not be repeated.
 		if errors.Is(s.follow(s.mayExpunge(cmd)), mailbox.ErrGone) {
 			s.end(folderGone)
@@ -134,8 +140,8 @@ func (s *session) mayExpunge(cmd command.Command) bool {
 		return cmd.UID && (c.Vanished || !s.in.Pipelined())
 	case command.Store:
 		return cmd.UID && !s.in.Pipelined()
-	case command.Search:
-		return cmd.UID && !s.in.Pipelined() && !hasKey(c.Key, command.InSequence)
+	case command.Searcher:
+		return cmd.UID && !s.in.Pipelined() && !hasKey(c.Sought(), command.InSequence)
 	}
 	return !(cmd.Name == "COPY" && cmd.UID && s.in.Pipelined())
 }

@@ -38,6 +38,7 @@ type fetching struct {
 	skipped   *roaring.Bitmap // these count as expunged; see superseded
 	upcoming  []mailbox.Entry // the rest of the batch
 	opener    opener
+	recalled  recalled // for the batch
 }
 
 func (s *session) fetch(c command.Fetch, byUID bool) (code string, err error) {
@@ -133,9 +134,15 @@ func (f *fetching) sendBatch(uids []mailbox.UID) error {
 		}
 	}
 	f.upcoming = slices.DeleteFunc(entries, func(e mailbox.Entry) bool { return f.skipped.Contains(uint32(e.UID)) })
+	if err := f.recall(f.upcoming); err != nil {
+		return err
+	}
 	var short []mailbox.Entry
-	if len(f.ofBytes) > 0 && !slices.ContainsFunc(f.ofBytes, mayBeLong) {
-		short = f.upcoming
+	allShort := !slices.ContainsFunc(f.ofBytes, mayBeLong)
+	for _, e := range f.upcoming {
+		if allShort && f.mustRead(e) {
+			short = append(short, e)
+		}
 	}
 	answers := f.prepare(short, f.answerFromBytes)
 	defer answers.close()
@@ -143,7 +150,11 @@ func (f *fetching) sendBatch(uids []mailbox.UID) error {
 		if len(f.upcoming) == 0 || f.upcoming[0].UID != uid {
 			err = f.sendExpunged(uid)
 		} else {
-			e, prepared := f.upcoming[0], answers.next()
+			e := f.upcoming[0]
+			var prepared []byte
+			if len(short) > 0 && short[0].UID == uid {
+				short, prepared = short[1:], answers.next()
+			}
 			if f.upcoming = f.upcoming[1:]; e.ModSeq > f.Since {
 				err = f.send(e, slices.Contains(unseen, uid), prepared)
 			}
@@ -182,7 +193,7 @@ func (f *fetching) send(e mailbox.Entry, markedSeen bool, prepared []byte) error
 		items = f.withFlags(items)
 	}
 	var values []any
-	if len(f.ofBytes) > 0 && prepared == nil {
+	if prepared == nil && f.mustRead(e) {
 		body, err := f.open(&f.opener, e, f.upcoming)
 		if err != nil {
 			return err
@@ -203,7 +214,9 @@ func (f *fetching) send(e mailbox.Entry, markedSeen bool, prepared []byte) error
 	}
 	f.midResponse = true
 	defer func() { f.midResponse = false }()
-	f.out.Printf("* %d FETCH (", f.view.seq(e.UID))
+	f.out.Raw("* ")
+	f.out.Number(f.view.seq(e.UID))
+	f.out.Raw(" FETCH (")
 	for i, item := range items {
 		writeLabel(f.out, i, item)
 		f.writeFromEntry(item.Kind, e)
@@ -214,7 +227,7 @@ func (f *fetching) send(e mailbox.Entry, markedSeen bool, prepared []byte) error
 	if prepared != nil {
 		f.out.Write(prepared)
 	} else {
-		f.writeExtracted(f.out, values)
+		f.writeExtracted(f.out, e, values)
 	}
 	f.out.Raw(")\r\n")
 	return f.out.Err()
@@ -253,10 +266,10 @@ func beginLiterals(values []any) error {
 }
 
 // answerFromBytes writes the items that need a message's bytes.
-func (f *fetching) answerFromBytes(w *wire.Writer, _ mailbox.Entry, m *message.Message) error {
-	values, err := f.extractAll(m)
+func (f *fetching) answerFromBytes(w *wire.Writer, e mailbox.Entry, m *message.Message) error {
+	values, err := f.extractAll(e, m)
 	if err == nil {
-		f.writeExtracted(w, values)
+		f.writeExtracted(w, e, values)
 	}
 	return err
 }
@@ -276,7 +289,7 @@ func (f *fetching) extractWithinShare(body io.ReaderAt, e mailbox.Entry) ([]any,
 			m.Message = message.New(body, e.Size)
 		}
 		err := f.parsingMessages(func() (err error) {
-			m.values, err = f.extractAll(m.Message)
+			m.values, err = f.extractAll(e, m.Message)
 			return err
 		})
 		return m, err
@@ -302,12 +315,17 @@ func (f *fetching) withFlags(items []command.Item) []command.Item {
 	return items
 }
 
-func (f *fetching) extractAll(m *message.Message) (values []any, err error) {
+// extractAll leaves out the items that have summaries, and makes the summaries that are missing.
+func (f *fetching) extractAll(e mailbox.Entry, m *message.Message) (values []any, err error) {
 	values = make([]any, len(f.ofBytes))
 	for i, item := range f.ofBytes {
+		if f.recalled.of(i, e) != "" {
+			continue
+		}
 		if values[i], err = extract(m, item); err != nil {
 			return nil, err
 		}
+		f.summarizeItem(i, e, m, values[i])
 	}
 	return values, nil
 }
@@ -321,6 +339,8 @@ func extract(m *message.Message, item command.Item) (any, error) {
 		return m.Envelope()
 	case command.Body, command.BodyStructure:
 		return m.Structure()
+	case command.Preview:
+		return m.Preview()
 	case command.BodySection:
 		content, err = m.Section(item.Section)
 	case command.BinarySection, command.BinarySize:
@@ -348,13 +368,15 @@ func (f *fetching) writeFromEntry(kind command.ItemKind, e mailbox.Entry) {
 	w := f.out
 	switch kind {
 	case command.UID:
-		w.Printf("%d", e.UID)
+		w.Number(uint32(e.UID))
 	case command.Flags:
 		w.Printf("(%s)", strings.Join(e.Flags, " "))
 	case command.ModSeq:
 		w.Printf("(%d)", f.show(e.ModSeq))
 	case command.InternalDate:
-		w.Raw(time.Unix(e.Date, 0).UTC().Format(`"02-Jan-2006 15:04:05 -0700"`))
+		writeDate(w, e.Date)
+	case command.SaveDate:
+		writeDate(w, e.Saved)
 	case command.Size:
 		w.Printf("%d", e.Size)
 	case command.EmailID:
@@ -364,22 +386,41 @@ func (f *fetching) writeFromEntry(kind command.ItemKind, e mailbox.Entry) {
 	}
 }
 
-func (f *fetching) writeExtracted(w *wire.Writer, values []any) {
+func writeDate(w *wire.Writer, date int64) {
+	w.Raw(time.Unix(date, 0).UTC().Format(`"02-Jan-2006 15:04:05 -0700"`))
+}
+
+// writeExtracted writes the items that need a message's bytes, each from its summary or else from what extractAll returned.
+func (f *fetching) writeExtracted(w *wire.Writer, e mailbox.Entry, values []any) {
 	for i, item := range f.ofBytes {
 		writeLabel(w, i, item)
-		switch item.Kind {
-		case command.Envelope:
-			writeEnvelope(w, values[i].(*message.Envelope))
-		case command.Body, command.BodyStructure:
-			writePart(w, values[i].(*message.Part), item.Kind == command.BodyStructure)
-		case command.BinarySize:
-			w.Printf("%d", values[i].(message.Content).Size)
-		case command.BodySection, command.BinarySection:
-			content := values[i].(*literal)
-			if content.HasNUL {
-				w.Raw("~")
-			}
-			w.Literal(content.reader(), content.Size)
+		switch summary := f.recalled.of(i, e); {
+		case summary == "":
+			writeValue(w, item.Kind, values[i])
+		case item.Kind == command.BodySection:
+			fields, _ := extract(message.New(strings.NewReader(summary), int64(len(summary))), item) // memory can always be read
+			writeValue(w, item.Kind, fields)
+		default:
+			w.Raw(summary)
 		}
+	}
+}
+
+func writeValue(w *wire.Writer, kind command.ItemKind, value any) {
+	switch kind {
+	case command.Envelope:
+		writeEnvelope(w, value.(*message.Envelope))
+	case command.Body, command.BodyStructure:
+		writePart(w, value.(*message.Part), kind == command.BodyStructure)
+	case command.Preview:
+		w.String(value.(string))
+	case command.BinarySize:
+		w.Printf("%d", value.(message.Content).Size)
+	case command.BodySection, command.BinarySection:
+		content := value.(*literal)
+		if content.HasNUL {
+			w.Raw("~")
+		}
+		w.Literal(content.reader(), content.Size)
 	}
 }

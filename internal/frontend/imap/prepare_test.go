@@ -15,7 +15,8 @@ import (
 	"twinbox.dev/twinbox/internal/server/node/nodetest"
 )
 
-// skimStore passes each skimmed body through spoil, which may return nil to leave it out. It counts the other reads.
+// skimStore passes each skimmed body through spoil, which may return nil to leave it out. It counts the other
+// reads, and recalls no summaries.
 type skimStore struct {
 	backend.Store
 	spoil func(mailbox.Entry, io.ReaderAt) io.ReaderAt
@@ -32,6 +33,10 @@ func (s *skimStore) Open(name string) backend.Account { return skimAccount{s.Sto
 func (a skimAccount) Read(ctx context.Context, e mailbox.Entry) (backend.Reader, error) {
 	a.store.reads.Add(1)
 	return a.Account.Read(ctx, e)
+}
+
+func (skimAccount) Summaries(_ backend.SummaryKind, entries []mailbox.Entry) []string {
+	return make([]string, len(entries))
 }
 
 func (a skimAccount) Skim(entries []mailbox.Entry, visit func(int, io.ReaderAt) bool) {
@@ -82,7 +87,7 @@ func TestPreparedAnswersAreThoseOfOneMessageAtATime(t *testing.T) {
 	filler.do("SELECT INBOX", "OK")
 	filler.do("COPY 41:* INBOX", "OK")
 	filler.do("COPY 41:* INBOX", "OK")
-	clients := [...]*client{plain.login(t), quick.login(t), spoilt.login(t)}
+	clients := [...]*client{plain.login(t), quick.login(t), spoilt.login(t), serve(t, testLimits(), a, a).sides[0].login(t)} // the last has summaries
 	for _, c := range clients {
 		c.do("EXAMINE INBOX", "OK")
 	}
@@ -100,6 +105,10 @@ func TestPreparedAnswersAreThoseOfOneMessageAtATime(t *testing.T) {
 		{"SEARCH OR SUBJECT a HEADER Content-Type multipart", "OK", true},
 		{"SEARCH OR LARGER 1000 NOT TEXT the", "OK", true},
 		{"SEARCH SENTSINCE 1-Jan-2000 SMALLER 900", "OK", true},
+		{"SEARCH FROM a NOT BODY the", "OK", true},
+		{"FETCH 1:* (PREVIEW BODY.PEEK[HEADER.FIELDS (Date Content-Type)]<5.30>)", "OK", true},
+		{"SORT (DISPLAYFROM REVERSE DATE) UTF-8 ALL", "OK", true},
+		{"THREAD REFERENCES UTF-8 NOT SUBJECT long", "OK", true},
 	} {
 		quickStore.reads.Store(0)
 		want := clients[0].do(test.command, test.status)

@@ -2,14 +2,12 @@ package imap
 
 import (
 	"cmp"
-	"errors"
 	"iter"
 	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/frontend/backend"
 	"twinbox.dev/twinbox/internal/frontend/imap/command"
 	"twinbox.dev/twinbox/internal/frontend/imap/wire"
 	"twinbox.dev/twinbox/internal/frontend/message"
@@ -49,6 +47,16 @@ type hits struct {
 	first, last hit
 	highest     mailbox.ModSeq
 	leftOut     bool // some that might have matched were expunged by another session
+	// gather, if set, is given their entries, a batch at a time.
+	gather func([]mailbox.Entry) error
+}
+
+// code returns the response code of the command that found them.
+func (h *hits) code() string {
+	if h.leftOut {
+		return "EXPUNGEISSUED" // RFC 5530, section 3
+	}
+	return ""
 }
 
 // add takes them in order.
@@ -61,43 +69,45 @@ func (h *hits) add(found hit) {
 }
 
 func (s *session) search(tag string, c command.Search, byUID bool) (code string, _ error) {
-	withModSeq := hasKey(c.Key, command.ByModSeq)
-	if withModSeq {
-		s.enableCondStore()
-	}
 	found := new(hits)
-	err := s.find(c, found)
-	if found.leftOut {
-		code = "EXPUNGEISSUED" // RFC 5530, section 3
+	if err := s.settle(c, found, s.find(c, found, 0)); err != nil {
+		return "", err
 	}
-	if all := found; err != nil {
-		found = new(hits)
+	numbers := s.view.numbers(&found.uids, byUID)
+	if c.Extended || s.rev2 {
+		s.writeESearch(tag, c, byUID, found, numbers)
+	} else {
+		s.writeNumbers("SEARCH", c, found, numbers)
+	}
+	return found.code(), nil
+}
+
+// settle cuts the hits down to those that the command returns, and saves them if it says so. It passes on the search's error.
+func (s *session) settle(c command.Search, found *hits, err error) error {
+	if all := *found; err != nil {
+		*found = hits{}
 	} else if !c.All && !c.Count && (c.Min || c.Max) && !all.uids.IsEmpty() {
 		// Only these are returned, so only they are saved or count for MODSEQ (RFC 5182, section 2.4).
-		if found = new(hits); c.Min {
+		if *found = (hits{leftOut: all.leftOut}); c.Min {
 			found.add(all.first)
 		}
 		if c.Max {
 			found.add(all.last)
 		}
+		found.first, found.last = all.first, all.last
 	}
 	if c.Save { // a failure leaves it empty (RFC 5182, section 2.1)
 		s.view.saved = found.uids.Clone()
 	}
-	if err != nil {
-		return "", err
+	return err
+}
+
+// highestOf returns the modseq that ends the response, or 0 for none (RFC 7162, section 3.1.5).
+func (s *session) highestOf(c command.Search, found *hits) mailbox.ModSeq {
+	if !hasKey(c.Key, command.ByModSeq) {
+		return 0
 	}
-	var highest mailbox.ModSeq
-	if withModSeq {
-		highest = s.show(found.highest)
-	}
-	switch {
-	case !c.Extended && !s.rev2:
-		s.writeSearch(&found.uids, byUID, highest)
-	case c.Min || c.Max || c.All || c.Count:
-		s.writeESearch(tag, c, byUID, &found.uids, highest)
-	}
-	return code, nil
+	return s.show(found.highest)
 }
 
 // numbers yields what a command's results call some of the messages, in order.
@@ -114,20 +124,22 @@ func (v *view) numbers(uids *roaring.Bitmap, byUID bool) iter.Seq[uint32] {
 	}
 }
 
-func (s *session) writeSearch(uids *roaring.Bitmap, byUID bool, highest mailbox.ModSeq) {
-	s.out.Raw("* SEARCH")
-	for n := range s.view.numbers(uids, byUID) {
-		if s.out.Printf(" %d", n); s.out.Err() != nil {
+// writeNumbers writes the plain response to SEARCH or SORT.
+func (s *session) writeNumbers(name string, c command.Search, found *hits, numbers iter.Seq[uint32]) {
+	s.out.Raw("* " + name)
+	for n := range numbers {
+		s.out.Raw(" ")
+		if s.out.Number(n); s.out.Err() != nil {
 			return
 		}
 	}
-	if highest > 0 {
+	if highest := s.highestOf(c, found); highest > 0 {
 		s.out.Printf(" (MODSEQ %d)", highest)
 	}
 	s.out.Raw("\r\n")
 }
 
-// writeRanges writes ascending numbers as a sequence set, without holding them all.
+// writeRanges writes numbers as a sequence set, in their order and without holding them all.
 func (s *session) writeRanges(numbers iter.Seq[uint32]) {
 	var run wire.Range
 	for n := range numbers {
@@ -136,8 +148,9 @@ func (s *session) writeRanges(numbers iter.Seq[uint32]) {
 			return
 		case run.From == 0:
 			run.From = n
-		case n > run.To+1:
-			s.out.Printf("%s,", wire.Numbers{run})
+		case n != run.To+1:
+			s.out.Raw(wire.Numbers{run}.String())
+			s.out.Raw(",")
 			run.From = n
 		}
 		run.To = n
@@ -145,33 +158,40 @@ func (s *session) writeRanges(numbers iter.Seq[uint32]) {
 	s.out.Raw(wire.Numbers{run}.String())
 }
 
-// writeESearch writes the response of RFC 4731.
-func (s *session) writeESearch(tag string, c command.Search, byUID bool, uids *roaring.Bitmap, highest mailbox.ModSeq) {
+// writeESearch writes the response of RFC 4731, which serves SORT too (RFC 5267, section 3).
+func (s *session) writeESearch(tag string, c command.Search, byUID bool, found *hits, numbers iter.Seq[uint32]) {
+	if !c.Min && !c.Max && !c.All && !c.Count {
+		return
+	}
+	uids := &found.uids
 	s.out.Printf("* ESEARCH (TAG %s)", wire.Quote(tag))
 	if byUID {
 		s.out.Raw(" UID")
 	}
 	if c.Min && !uids.IsEmpty() {
-		s.out.Printf(" MIN %d", s.view.number(mailbox.UID(uids.Minimum()), byUID))
+		s.out.Printf(" MIN %d", s.view.number(found.first.uid, byUID))
 	}
 	if c.Max && !uids.IsEmpty() {
-		s.out.Printf(" MAX %d", s.view.number(mailbox.UID(uids.Maximum()), byUID))
+		s.out.Printf(" MAX %d", s.view.number(found.last.uid, byUID))
 	}
 	if c.All && !uids.IsEmpty() {
 		s.out.Raw(" ALL ")
-		s.writeRanges(s.view.numbers(uids, byUID))
+		s.writeRanges(numbers)
 	}
 	if c.Count {
 		s.out.Printf(" COUNT %d", uids.GetCardinality())
 	}
-	if highest > 0 {
+	if highest := s.highestOf(c, found); highest > 0 {
 		s.out.Printf(" MODSEQ %d", highest)
 	}
 	s.out.Raw("\r\n")
 }
 
-// find gathers the messages that match.
-func (s *session) find(c command.Search, found *hits) error {
+// find gathers the messages that match. The caller will need so much memory for each.
+func (s *session) find(c command.Search, found *hits, memory int64) error {
+	if hasKey(c.Key, command.ByModSeq) {
+		s.enableCondStore()
+	}
 	if _, err := message.Decode(c.Charset, ""); err != nil {
 		return err
 	}
@@ -179,8 +199,8 @@ func (s *session) find(c command.Search, found *hits) error {
 		return err
 	}
 	// For the candidates, the hits and a batch.
-	if n := int64(s.view.count()); n > batchSize {
-		if err := s.claim(&s.memory, n+batchSize*entryMemory); err != nil {
+	if n := int64(s.view.count()); n > batchSize || n*memory > freeMemory {
+		if err := s.claim(&s.memory, n*(1+memory)+min(n, batchSize)*entryMemory); err != nil {
 			return err
 		}
 	}
@@ -197,7 +217,7 @@ func (s *session) find(c command.Search, found *hits) error {
 		return err
 	}
 	uids.AndNot(skipped)
-	if cost(c.Key) == 0 && s.view.gone.IsEmpty() {
+	if cost(c.Key) == 0 && s.view.gone.IsEmpty() && found.gather == nil {
 		for uid := range roaring.Values(uids) {
 			if matches(&candidate{Entry: mailbox.Entry{UID: mailbox.UID(uid)}}) {
 				found.add(hit{uid: mailbox.UID(uid)})
@@ -214,65 +234,19 @@ func (s *session) find(c command.Search, found *hits) error {
 			return err
 		}
 		found.leftOut = found.leftOut || len(entries) < len(batch)
-		if err := s.sift(found, entries, matches, &opener{headersOnly: cost(c.Key) < readsBody}); err != nil {
+		if entries, err = s.sift(entries, c.Key, matches, found); err != nil {
 			return err
+		}
+		for _, e := range entries {
+			found.add(hit{e.UID, e.ModSeq})
+		}
+		if found.gather != nil {
+			if err := found.gather(entries); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
-}
-
-// sift adds the entries that match to hits. A first pass tells which of them have to be read.
-func (s *session) sift(hits *hits, entries []mailbox.Entry, matches predicate, o *opener) error {
-	found := make([]bool, len(entries))
-	var unread []mailbox.Entry
-	var at []int
-	for i, e := range entries {
-		c := candidate{Entry: e}
-		if found[i] = matches(&c); c.err == errUnread {
-			unread, at = append(unread, e), append(at, i)
-		}
-		if err := s.pace(); err != nil {
-			return err
-		}
-	}
-	answers := s.prepare(unread, func(w *wire.Writer, e mailbox.Entry, m *message.Message) error {
-		c := candidate{Entry: e, parsed: m}
-		if matches(&c) {
-			w.Raw("yes")
-		}
-		return c.err
-	})
-	defer answers.close()
-	for i, e := range unread {
-		var err error
-		if answer := answers.next(); answer != nil {
-			found[at[i]] = len(answer) > 0
-		} else if found[at[i]], err = s.readAndMatch(o, e, unread[i+1:], matches); errors.Is(err, backend.ErrWithdrawn) {
-			found[at[i]], hits.leftOut = false, true
-		} else if err != nil {
-			return err
-		}
-	}
-	for i, e := range entries {
-		if found[i] {
-			hits.add(hit{e.UID, e.ModSeq})
-		}
-	}
-	return s.ctx.Err()
-}
-
-func (s *session) readAndMatch(o *opener, e mailbox.Entry, upcoming []mailbox.Entry, matches predicate) (found bool, _ error) {
-	err := s.parsingMessages(func() error {
-		body, err := s.open(o, e, upcoming)
-		if err != nil {
-			return err
-		}
-		defer body.Close()
-		c := candidate{Entry: e, parsed: message.New(body, e.Size)}
-		found = matches(&c)
-		return c.err
-	})
-	return found, err
 }
 
 // candidates narrows a search by those of its keys that need no look at each message.
@@ -301,26 +275,6 @@ func (s *session) candidates(all command.Key) (*roaring.Bitmap, error) {
 	return uids, nil
 }
 
-var errUnread = errors.New("a key needs the message's bytes")
-
-// candidate is a message under test.
-type candidate struct {
-	mailbox.Entry
-	parsed *message.Message // nil until a key has needed it
-	err    error
-}
-
-// read applies a test to the message's bytes.
-func (c *candidate) read(test func(*message.Message) (bool, error)) (matches bool) {
-	if c.parsed == nil {
-		c.err = errUnread
-	}
-	if c.err == nil {
-		matches, c.err = test(c.parsed)
-	}
-	return matches
-}
-
 type predicate func(*candidate) bool
 
 func (s *session) compile(k command.Key, charset string) (predicate, error) {
@@ -346,6 +300,8 @@ func (s *session) compile(k command.Key, charset string) (predicate, error) {
 		return func(c *candidate) bool { return within(c.Size) }, nil
 	case command.ByDate:
 		return func(c *candidate) bool { return within(c.Date) }, nil
+	case command.BySaveDate:
+		return func(c *candidate) bool { return within(c.Saved) }, nil
 	}
 	text, err := message.Decode(charset, k.Text)
 	pattern := message.NewPattern(text)
@@ -363,7 +319,8 @@ func (s *session) compile(k command.Key, charset string) (predicate, error) {
 		day, err := m.SentDay()
 		return within(day.Unix()), err
 	}
-	return func(c *candidate) bool { return c.read(test) }, err
+	listed := isListed(k)
+	return func(c *candidate) bool { return c.read(test, listed) }, err
 }
 
 // compileGroup puts the cheap keys first, so that most messages are never opened.

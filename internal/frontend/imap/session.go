@@ -163,6 +163,8 @@ func (s *session) next() {
 	s.answer(tag, cmd, code, err)
 	if err == nil && cmd.Name == "STARTTLS" {
 		s.startTLS()
+	} else if err == nil && cmd.Name == "COMPRESS" {
+		s.startCompressing()
 	}
 }
 

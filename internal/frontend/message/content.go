@@ -15,6 +15,9 @@ type Content struct {
 	open   func(offset int64) io.Reader
 }
 
+// Exists tells an empty section from one that the message doesn't have.
+func (c Content) Exists() bool { return c.open != nil }
+
 // Slice returns at most n bytes from offset, for a partial fetch.
 func (c Content) Slice(offset, n int64) Content {
 	offset = min(offset, c.Size)

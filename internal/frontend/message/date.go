@@ -2,6 +2,7 @@ package message
 
 import (
 	"strconv"
+	"strings"
 	"time"
 	"unicode"
 )
@@ -13,7 +14,8 @@ func (m *Message) SentDay() (time.Time, error) {
 	defer s.release()
 	for f := range s.fields {
 		if f.is("Date") {
-			if day, ok := parseDay(f.value()); ok {
+			l := newLexer(f.value())
+			if day, ok := l.day(); ok {
 				return day, nil
 			}
 			break
@@ -22,11 +24,10 @@ func (m *Message) SentDay() (time.Time, error) {
 	return time.Unix(0, 0).UTC(), s.err
 }
 
-// parseDay reads the start of a date (RFC 5322, sections 3.3 and 4.3). net/mail would
+// day takes the start of a date (RFC 5322, sections 3.3 and 4.3). net/mail would
 // refuse the whole of it for a flaw in the time or zone.
-func parseDay(value string) (time.Time, bool) {
+func (l *lexer) day() (time.Time, bool) {
 	const ends = atomEnds + "-"
-	l := newLexer(value)
 	next := func() string {
 		word := l.run(ends)
 		_ = l.accept(',') || l.accept('-')
@@ -49,3 +50,30 @@ func parseDay(value string) (time.Time, bool) {
 	t, err := time.Parse("2 Jan 2006", day+" "+month[:min(len(month), 3)]+" "+strconv.Itoa(year))
 	return t, err == nil
 }
+
+// parseMoment reads a whole date, in Unix seconds. A zone that makes no sense counts as UTC (RFC 5256, section 2.2).
+func parseMoment(value string) (int64, bool) {
+	l := newLexer(value)
+	day, ok := l.day()
+	var clock [3]int // hours, minutes and seconds
+	for i := range clock {
+		if i > 0 && !l.accept(':') && !l.accept('.') {
+			ok = ok && i == 2
+			break
+		}
+		n, err := strconv.Atoi(l.run(atomEnds + "+-"))
+		clock[i], ok = n, ok && err == nil
+	}
+	ok = ok && clock[0] < 24 && clock[1] < 60 && clock[2] <= 60
+	return day.Unix() + int64(clock[0]*3600+clock[1]*60+clock[2]-zoneOffset(l.run(atomEnds))), ok
+}
+
+// zoneOffset returns a zone's seconds east of UTC (RFC 5322, sections 3.3 and 4.3).
+func zoneOffset(zone string) int {
+	if n, err := strconv.Atoi(zone); err == nil && len(zone) == len("+0100") && !unicode.IsDigit(rune(zone[0])) {
+		return n/100*3600 + n%100*60
+	}
+	return 3600 * americanZones[strings.ToUpper(zone)]
+}
+
+var americanZones = map[string]int{"EDT": -4, "EST": -5, "CDT": -5, "CST": -6, "MDT": -6, "MST": -7, "PDT": -7, "PST": -8}

@@ -7,7 +7,6 @@ import (
 	"math"
 	"slices"
 	"strings"
-	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/frontend/imap/wire"
@@ -68,14 +67,6 @@ type Status struct {
 	Items []string
 }
 
-// Append is APPEND, up to its literal, which the caller streams from the reader.
-type Append struct {
-	Name  string
-	Flags []string
-	Date  *time.Time
-	Size  int64
-}
-
 type Store struct {
 	Set wire.Set
 	mailbox.FlagChange
@@ -104,7 +95,7 @@ func Parse(r *wire.Reader) (Command, error) {
 	if c.Name == "UID" {
 		p.Space()
 		c.Name, c.UID = p.Word(), true
-		if !slices.Contains([]string{"FETCH", "STORE", "SEARCH", "COPY", "MOVE", "EXPUNGE"}, c.Name) {
+		if !slices.Contains([]string{"FETCH", "STORE", "SEARCH", "SORT", "THREAD", "COPY", "MOVE", "EXPUNGE"}, c.Name) {
 			p.Fail("Unknown UID command")
 		}
 	}
@@ -143,11 +134,18 @@ func (p *parser) arguments(c Command) any {
 	case "STATUS":
 		return Status{p.argument(), p.statusItems()}
 	case "APPEND":
-		return p.appendMessage()
+		return Append{p.argument(), p.message()}
+	case "COMPRESS":
+		p.Space()
+		p.Expect("DEFLATE")
 	case "FETCH":
 		return p.fetch(c.UID)
 	case "SEARCH":
 		return p.search()
+	case "SORT":
+		return p.sort()
+	case "THREAD":
+		return p.thread()
 	case "STORE":
 		return p.store()
 	case "COPY", "MOVE":
@@ -302,27 +300,6 @@ func (p *parser) statusItems() (items []string) {
 		}
 	})
 	return items
-}
-
-func (p *parser) appendMessage() Append {
-	a := Append{Name: p.argument()}
-	p.Space()
-	if p.Peek() == '(' {
-		a.Flags = p.flags()
-		p.Space()
-	}
-	if p.Peek() == '"' {
-		// Go knows no leap seconds. FETCH shows the date in UTC, where its year too must have four digits.
-		date, err := time.Parse("_2-Jan-2006 15:04:05 -0700", strings.Replace(p.Text(), ":60 ", ":59 ", 1))
-		if year := date.UTC().Year(); err != nil || year < 0 || year > 9999 {
-			p.Fail(`Expected a date such as "17-Jul-1996 02:44:25 -0700"`)
-		}
-		a.Date = &date
-		p.Space()
-	}
-	p.Take("~") // a literal8 (RFC 3516): all bytes are kept as they are anyway
-	a.Size = p.LiteralSize()
-	return a
 }
 
 func (p *parser) store() Store {

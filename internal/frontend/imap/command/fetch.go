@@ -29,12 +29,14 @@ const (
 	Flags
 	ModSeq
 	InternalDate
+	SaveDate
 	Size
 	EmailID
 	ThreadID
 	Envelope
 	Body
 	BodyStructure
+	Preview
 	BinarySize
 	BodySection
 	BinarySection
@@ -126,6 +128,11 @@ func (p *parser) item(name string) Item {
 		item.Kind = ModSeq
 	case "INTERNALDATE":
 		item.Kind = InternalDate
+	case "SAVEDATE":
+		item.Kind = SaveDate
+	case "PREVIEW":
+		item.Kind = Preview
+		p.Take(" (LAZY)") // a server may always answer at once (RFC 8970, section 4.1)
 	case "RFC822.SIZE":
 		item.Kind = Size
 	case "EMAILID":

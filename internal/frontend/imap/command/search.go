@@ -31,6 +31,7 @@ const (
 	BySize                    // Least, Most
 	ByDate                    // Least, Most, in Unix seconds
 	BySentDate                // the same
+	BySaveDate                // the same
 	InEnvelope                // Field, Text
 	InHeader                  // Field, Text
 	InBody                    // Text
@@ -49,7 +50,17 @@ type Key struct {
 func not(k Key) Key { return Key{Kind: Not, Keys: []Key{k}} }
 
 func (p *parser) search() Search {
-	s := Search{Charset: "UTF-8"}
+	s := p.searchOptions()
+	if s.Charset = "UTF-8"; p.Take("CHARSET") {
+		s.Charset = p.argument()
+		p.Space()
+	}
+	s.Key = p.allKeys()
+	return s
+}
+
+// searchOptions reads the space after the command's name, and RETURN if that follows.
+func (p *parser) searchOptions() (s Search) {
 	p.Space()
 	if p.Take("RETURN ") {
 		s.Extended = true
@@ -57,14 +68,14 @@ func (p *parser) search() Search {
 		p.Space()
 	}
 	s.All = s.All || !(s.Min || s.Max || s.Count || s.Save)
-	if p.Take("CHARSET") {
-		s.Charset = p.argument()
-		p.Space()
-	}
-	for more := true; more; more = p.More() {
-		s.Key.Keys = append(s.Key.Keys, p.key())
-	}
 	return s
+}
+
+func (p *parser) allKeys() (all Key) {
+	for more := true; more; more = p.More() {
+		all.Keys = append(all.Keys, p.key())
+	}
+	return all
 }
 
 func (p *parser) searchOption(s *Search) {
@@ -107,7 +118,7 @@ func (p *parser) operand() Key {
 
 func (p *parser) namedKey(name string) Key {
 	switch name {
-	case "ALL", "OLD":
+	case "ALL", "OLD", "SAVEDATESUPPORTED":
 		return Key{Kind: And}
 	case "NEW", "RECENT": // no message is ever \Recent
 		return Key{Kind: Or}
@@ -136,6 +147,8 @@ func (p *parser) namedKey(name string) Key {
 		return p.dateKey(ByDate, name)
 	case "SENTBEFORE", "SENTON", "SENTSINCE":
 		return p.dateKey(BySentDate, strings.TrimPrefix(name, "SENT"))
+	case "SAVEDBEFORE", "SAVEDON", "SAVEDSINCE":
+		return p.dateKey(BySaveDate, strings.TrimPrefix(name, "SAVED"))
 	case "FROM", "TO", "CC", "BCC", "SUBJECT":
 		return Key{Kind: InEnvelope, Field: name, Text: p.argument()}
 	case "HEADER":

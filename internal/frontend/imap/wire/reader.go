@@ -177,9 +177,12 @@ func (r *Reader) Space() {
 	}
 }
 
-// End checks that nothing is left of the command.
+// Blank reports whether nothing is left of the command.
+func (r *Reader) Blank() bool { return len(bytes.TrimLeft(r.line, " ")) == 0 }
+
+// End checks that it is.
 func (r *Reader) End() {
-	if len(bytes.TrimLeft(r.line, " ")) > 0 {
+	if !r.Blank() {
 		r.Fail("Unexpected text after the last argument")
 	}
 }

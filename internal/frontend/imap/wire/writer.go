@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"fmt"
 	"io"
+	"strconv"
 	"strings"
 	"sync"
 )
@@ -70,6 +71,13 @@ func (w *Writer) Err() error { return w.err }
 
 // Printf adds formatted text.
 func (w *Writer) Printf(format string, args ...any) { fmt.Fprintf(w, format, args...) }
+
+// Number adds a number, at a fraction of Printf's cost.
+func (w *Writer) Number(n uint32) {
+	if w.err == nil {
+		w.Write(strconv.AppendUint(w.buffer().AvailableBuffer(), uint64(n), 10))
+	}
+}
 
 // Linef is Printf that also ends the line.
 func (w *Writer) Linef(format string, args ...any) {

@@ -1,0 +1,191 @@
+package imap
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/frontend/imap/command"
+	"twinbox.dev/twinbox/internal/frontend/imap/wire"
+	"twinbox.dev/twinbox/internal/frontend/message"
+)
+
+// The summaries that spare us reading a message again. Each is made when a client first needs it, so an account has only those
+// that its clients use. They are stored: when the parser or a response changes what one holds, give it a new number.
+const (
+	noSummary        backend.SummaryKind = 0
+	keysSummary      backend.SummaryKind = 1 // message.Keys, encoded
+	fieldsSummary    backend.SummaryKind = 2 // the message's ListedFields
+	envelopeSummary  backend.SummaryKind = 3 // this and the rest are as FETCH sends them
+	bodySummary      backend.SummaryKind = 4
+	structureSummary backend.SummaryKind = 5
+	previewSummary   backend.SummaryKind = 6
+)
+
+// summaryFor returns the kind that can answer for an item.
+func summaryFor(item command.Item) backend.SummaryKind {
+	switch item.Kind {
+	case command.Envelope:
+		return envelopeSummary
+	case command.Body:
+		return bodySummary
+	case command.BodyStructure:
+		return structureSummary
+	case command.Preview:
+		return previewSummary
+	}
+	s, unlisted := item.Section, func(name string) bool { return !message.Listed(name) }
+	if item.Kind == command.BodySection && s.Piece == message.HeaderFields && len(s.Path) == 0 && !slices.ContainsFunc(s.Fields, unlisted) {
+		return fieldsSummary
+	}
+	return noSummary
+}
+
+// summaries is backend.Account's Summaries of each kind, within the share.
+func (s *session) summaries(entries []mailbox.Entry, kinds ...backend.SummaryKind) (map[backend.SummaryKind][]string, error) {
+	return hold(s, func() (map[backend.SummaryKind][]string, error) {
+		found := map[backend.SummaryKind][]string{}
+		for _, kind := range kinds {
+			if kind != noSummary && found[kind] == nil {
+				found[kind] = s.account.Summaries(kind, entries)
+			}
+		}
+		return found, nil
+	}, func(found map[backend.SummaryKind][]string) int64 {
+		n := memoryOf(entries)
+		for _, summaries := range found {
+			for _, summary := range summaries {
+				n += int64(len(summary))
+			}
+		}
+		return n
+	})
+}
+
+// recalled is the summaries that a FETCH has for a batch. It doesn't change while the batch is answered.
+type recalled struct {
+	entries []mailbox.Entry
+	kinds   []backend.SummaryKind // for each of the items that need the message's bytes
+	found   [][]string            // for each of those that has a kind, for each entry
+}
+
+// of returns an entry's summary for the ith item, or "".
+func (r *recalled) of(i int, e mailbox.Entry) string {
+	if r.found[i] == nil {
+		return ""
+	}
+	at, _ := slices.BinarySearchFunc(r.entries, e.UID, func(e mailbox.Entry, uid mailbox.UID) int { return cmp.Compare(e.UID, uid) })
+	return r.found[i][at]
+}
+
+func (f *fetching) recall(entries []mailbox.Entry) error {
+	if len(f.ofBytes) == 0 {
+		return nil
+	}
+	r := recalled{entries: entries}
+	for _, item := range f.ofBytes {
+		r.kinds = append(r.kinds, summaryFor(item))
+	}
+	found, err := f.summaries(entries, r.kinds...)
+	for _, kind := range r.kinds {
+		r.found = append(r.found, found[kind])
+	}
+	f.recalled = r
+	return err
+}
+
+// mustRead reports whether any item needs the message's bytes, and has no summary.
+func (f *fetching) mustRead(e mailbox.Entry) bool {
+	for i := range f.ofBytes {
+		if f.recalled.of(i, e) == "" {
+			return true
+		}
+	}
+	return false
+}
+
+// summarizeItem keeps what has been extracted for the ith item, if it has a kind of summary.
+func (f *fetching) summarizeItem(i int, e mailbox.Entry, m *message.Message, value any) {
+	switch kind := f.recalled.kinds[i]; {
+	case kind == noSummary || slices.Index(f.recalled.kinds, kind) < i:
+	case kind == fieldsSummary:
+		f.summarizeFields(e, m)
+	default:
+		out := &boundedText{room: backend.MaxSummary}
+		w := wire.NewWriter(out, &f.srv.buffers)
+		if writeValue(w, f.ofBytes[i].Kind, value); w.Flush() == nil {
+			f.account.Summarize(kind, e.Content, string(out.text))
+		}
+	}
+}
+
+func (s *session) summarizeFields(e mailbox.Entry, m *message.Message) {
+	if fields, err := m.ListedFields(backend.MaxSummary); err == nil {
+		s.account.Summarize(fieldsSummary, e.Content, fields)
+	}
+}
+
+// keysOf returns the encoded keys of messages. One that has been withdrawn meanwhile has "".
+func (s *session) keysOf(entries []mailbox.Entry) ([]string, error) {
+	found, err := s.summaries(entries, keysSummary)
+	if err != nil {
+		return nil, err
+	}
+	keys := found[keysSummary]
+	var missing []int
+	for i := range entries {
+		if !new(message.Keys).Decode(keys[i]) {
+			keys[i], missing = "", append(missing, i)
+		}
+	}
+	return keys, s.readEach(entries, missing, true, func(e mailbox.Entry, m *message.Message) (string, error) {
+		k, err := m.Keys()
+		if err != nil {
+			return "", err
+		}
+		encoded := k.Encode()
+		s.account.Summarize(keysSummary, e.Content, encoded)
+		return encoded, nil
+	}, func(i int, encoded string) { keys[i] = encoded })
+}
+
+// readEach asks a question of the chosen entries, several at once if it can, and passes take each
+// short answer in order. It passes over a message that has been withdrawn for want of its body.
+func (s *session) readEach(entries []mailbox.Entry, chosen []int, headersOnly bool,
+	ask func(mailbox.Entry, *message.Message) (string, error), take func(i int, answer string)) error {
+	unread := make([]mailbox.Entry, len(chosen))
+	for n, i := range chosen {
+		unread[n] = entries[i]
+	}
+	answers := s.prepare(unread, func(w *wire.Writer, e mailbox.Entry, m *message.Message) error {
+		answer, err := ask(e, m)
+		w.Raw(answer)
+		return err
+	})
+	defer answers.close()
+	o := &opener{headersOnly: headersOnly}
+	for n, e := range unread {
+		if answer := answers.next(); answer != nil {
+			take(chosen[n], string(answer))
+			continue
+		}
+		err := s.parsingMessages(func() error {
+			body, err := s.open(o, e, unread[n+1:])
+			if err != nil {
+				return err
+			}
+			defer body.Close()
+			answer, err := ask(e, message.New(body, e.Size))
+			if err == nil {
+				take(chosen[n], answer)
+			}
+			return err
+		})
+		if err != nil && !errors.Is(err, backend.ErrWithdrawn) {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,115 @@
+package imap_test
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/frontend/imap"
+	"twinbox.dev/twinbox/internal/server/node/nodetest"
+)
+
+// openingStore counts the messages that are opened, in either way.
+type openingStore struct {
+	backend.Store
+	opened atomic.Int64
+}
+
+type openingAccount struct {
+	backend.Account
+	store *openingStore
+}
+
+func (s *openingStore) Open(name string) backend.Account {
+	return openingAccount{s.Store.Open(name), s}
+}
+
+func (a openingAccount) Read(ctx context.Context, e mailbox.Entry) (backend.Reader, error) {
+	a.store.opened.Add(1)
+	return a.Account.Read(ctx, e)
+}
+
+func (a openingAccount) Skim(entries []mailbox.Entry, visit func(int, io.ReaderAt) bool) {
+	a.store.opened.Add(int64(len(entries)))
+	a.Account.Skim(entries, visit)
+}
+
+func TestAListingReadsEachMessageOnlyOnce(t *testing.T) {
+	t.Parallel()
+	a, b := nodetest.Pair(t)
+	store := &openingStore{Store: a}
+	s := serve(t, testLimits(), store, b).sides[0]
+	for i := range 10 {
+		s.deliver(t, fmt.Sprintf("From: ann%d@example.test\r\nSubject: %d\r\nX-Other: 1\r\n\r\nhello\r\n", i, i%3))
+	}
+	s.deliver(t, "To: "+strings.Repeat("bob@example.test, ", backend.MaxSummary/10)+"\r\n\r\n")
+	c := s.login(t)
+	c.do("EXAMINE INBOX", "OK")
+	for _, test := range []struct {
+		command      string
+		first, again int64
+	}{
+		{"FETCH 1:5 ENVELOPE", 5, 0},
+		{"FETCH 1:* ENVELOPE", 6, 1}, // the last is too long to keep
+		{"FETCH 1:* (BODYSTRUCTURE BODY PREVIEW)", 11, 0},
+		{"SEARCH FROM ann3", 11, 1},
+		{"SEARCH FROM ann3 BODY hello", 2, 2},
+		{"SEARCH HEADER X-Other 1", 11, 11},
+		{"FETCH 1:10 BODY.PEEK[HEADER.FIELDS (Subject From)]", 0, 0},
+		{"FETCH 1:10 (ENVELOPE BODY.PEEK[HEADER.FIELDS (Subject X-Other)])", 10, 10},
+		{"SORT (SIZE ARRIVAL) UTF-8 ALL", 0, 0},
+		{"SORT (SUBJECT) UTF-8 ALL", 11, 0},
+		{"THREAD REFERENCES UTF-8 ALL", 0, 0},
+	} {
+		want := c.do(test.command, "OK")
+		first := store.opened.Swap(0)
+		got := c.do(test.command, "OK")
+		if again := store.opened.Swap(0); got != want || first != test.first || again != test.again {
+			t.Errorf("%s opened %d messages, and then %d; it answered\n%.500s\nand then\n%.500s", test.command, first, again, want, got)
+		}
+	}
+}
+
+// appendAll adds messages with one command.
+func (c *client) appendAll(status string, n int, message func(i int) string) {
+	c.t.Helper()
+	var command strings.Builder
+	for i := range n {
+		text := message(i)
+		fmt.Fprintf(&command, " {%d+}\r\n%s", len(text), text)
+	}
+	c.do("APPEND INBOX"+command.String(), status)
+}
+
+func TestThreadsOfAnyDepth(t *testing.T) {
+	t.Parallel()
+	const messages, missing = 300, 200 // between each and its parent, which is more than is kept
+	c := startPair(t, imap.Limits{}).sides[0].login(t)
+	c.appendAll("OK", messages, func(i int) string {
+		references := fmt.Sprintf("<%d@x>", i-1)
+		for k := range missing {
+			references += fmt.Sprintf(" <%d.%d@x>", i, k)
+		}
+		return fmt.Sprintf("Message-ID: <%d@x>\r\nReferences: %s\r\n\r\n", i, references)
+	})
+	c.do("EXAMINE INBOX", "OK")
+	want := "* THREAD (1"
+	for i := 2; i <= messages; i++ {
+		want += fmt.Sprint(" ", i)
+	}
+	if got := c.do("THREAD REFERENCES UTF-8 ALL", "OK"); !strings.Contains(got, want+")\n") {
+		t.Errorf("got %s", got)
+	}
+}
+
+func TestAnAppendIsNoLargerThanOneChange(t *testing.T) {
+	t.Parallel()
+	c := startPair(t, imap.Limits{}).sides[0].login(t)
+	c.do("APPEND INBOX"+strings.Repeat(" ("+heavy+") {1+}\r\nx", 200), "NO [LIMIT]")
+	c.says("STATUS INBOX (MESSAGES)", "MESSAGES 0", 1)
+}
