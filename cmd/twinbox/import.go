@@ -35,6 +35,7 @@ type importIMAPCommand struct {
 	CAFile             string   `name:"ca-file" placeholder:"FILE" help:"The authority that signed the old server's certificate."`
 	Plain              bool     `help:"Use imap:// without STARTTLS."`
 	Replace            bool     `help:"Follow a source that has been emptied since the last import, which deletes the mail that came from it."`
+	UIDLFormat         string   `name:"pop3-uidl-format" default:"%08Xu%08Xv" placeholder:"FORMAT" help:"The old server's pop3_uidl_format, so that POP3 clients download nothing again (${default})."`
 	Parallel           int      `default:"8" placeholder:"N" help:"How many accounts are copied at once (${default})."`
 }
 
@@ -99,7 +100,10 @@ func describeImport(name string, r imapimport.Result, err error) string {
 }
 
 func (c importIMAPCommand) source() (imapimport.Source, error) {
-	s := imapimport.Source{URL: c.Source, TLS: &tls.Config{}, Plain: c.Plain, Master: c.Master, Replace: c.Replace}
+	s := imapimport.Source{URL: c.Source, TLS: &tls.Config{}, Plain: c.Plain, Master: c.Master, Replace: c.Replace, UIDLs: imapimport.UIDLFormat(c.UIDLFormat)}
+	if err := s.UIDLs.Check(); err != nil {
+		return s, err
+	}
 	if c.CAFile != "" {
 		s.TLS.RootCAs = x509.NewCertPool()
 		if text, err := os.ReadFile(c.CAFile); err != nil {

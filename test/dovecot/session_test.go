@@ -16,13 +16,13 @@ import (
 // session is a connection that sends anything, and reads by IMAP's grammar more strictly
 // than the lab's client: it keeps NIL, strings and atoms apart, and fails on stray blanks.
 type session struct {
-	t    *testing.T
+	t    testing.TB
 	conn net.Conn
 	in   *bufio.Reader
 	out  *flate.Writer // after COMPRESS
 }
 
-func dial(t *testing.T, address string) *session {
+func dial(t testing.TB, address string) *session {
 	conn, err := net.Dial("tcp", address)
 	if err != nil {
 		t.Fatal(err)

@@ -90,14 +90,5 @@ func (c *conn) encrypted() bool {
 
 // private reports whether a password may be sent on this connection.
 func (c *conn) private(plainFrom func(netip.Addr) bool) bool {
-	hop := c.raw
-	if proxied, ok := hop.(interface{ Raw() net.Conn }); ok { // RemoteAddr names the proxy's client
-		hop = proxied.Raw()
-	}
-	return c.encrypted() || listen.IsLocal(c.raw.RemoteAddr()) || plainFrom != nil && plainFrom(remoteIP(hop))
-}
-
-func remoteIP(c net.Conn) netip.Addr {
-	remote, _ := netip.ParseAddrPort(c.RemoteAddr().String())
-	return remote.Addr().Unmap().WithZone("")
+	return c.encrypted() || listen.Sheltered(c.raw, plainFrom)
 }

@@ -187,6 +187,9 @@ func (srv *Server) Recheck() {
 	}
 }
 
+// Shares returns the pool that its sessions draw on, for other protocols to use too.
+func (srv *Server) Shares() *share.Pool { return srv.pool }
+
 // Stats counts the sessions now.
 func (srv *Server) Stats() Stats {
 	srv.mu.Lock()

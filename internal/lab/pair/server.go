@@ -27,8 +27,8 @@ type Server struct {
 	Side wire.Side
 	// Where it listens. These never change. Dovecot has nothing at Admin.
 	IMAP, LMTP, Peer, Admin string
-	// IMAPS is kept free for a configuration that sets imap.listen_tls.
-	IMAPS string
+	// These are kept free for a configuration that sets imap.listen_tls, pop3.listen or pop3.listen_tls.
+	IMAPS, POP3, POP3S string
 	// Dir holds the other four.
 	Dir, Data, Witness, ConfigFile, LogFile string
 	// Volume is nil unless MountVolume has been called.

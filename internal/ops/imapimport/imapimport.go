@@ -48,6 +48,7 @@ type job struct {
 	source   *imapclient.Client
 	home     transfer.Client
 	account  string
+	uidls    UIDLFormat
 	progress func(bytes int64)
 }
 
@@ -56,7 +57,7 @@ type job struct {
 func (s Source) Account(ctx context.Context, l Login, key string, home transfer.Client, progress func(bytes int64)) (Result, error) {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
-	j := &job{home: home, account: key, progress: progress}
+	j := &job{home: home, account: key, uidls: s.UIDLs, progress: progress}
 	have, err := j.have(ctx)
 	if err != nil {
 		return Result{}, err
@@ -232,7 +233,9 @@ func (j *job) send(ctx context.Context, in merge.Import, fresh []mailbox.Entry, 
 	for {
 		n := 0
 		for size := int64(0); n < len(fresh) && (oneBatch || n < batchMessages && size < batchBytes); n++ {
-			size += fresh[n].Size
+			if size += fresh[n].Size; in.Name == mailbox.Inbox {
+				fresh[n].UIDL = j.uidls.expand(fresh[n].UID, in.Validity)
+			}
 		}
 		batch, changes := fresh[:n], len(in.Entries)+len(in.Vanished)
 		if fresh, in.Through = fresh[n:], in.Next; len(fresh) > 0 {

@@ -32,6 +32,7 @@ type Source struct {
 	Master, MasterPassword string
 	// Replace follows the source even if it seems to have been emptied, or to be another.
 	Replace bool
+	UIDLs   UIDLFormat
 }
 
 // Login is an account, under the name that it has on both servers.

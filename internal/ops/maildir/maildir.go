@@ -88,7 +88,10 @@ func (w *Writer) folder(root string, f *merge.Packed) error {
 	uids := fmt.Appendf(nil, "3 V%d N%d\n", f.Validity, f.Next)
 	for _, e := range f.Entries {
 		name := fmt.Sprintf("%d.%s.twinbox", max(e.Date, 0), e.Message)
-		uids = fmt.Appendf(uids, "%d :%s\n", e.UID, name)
+		if uids = fmt.Appendf(uids, "%d ", e.UID); f.Name == mailbox.Inbox {
+			uids = fmt.Appendf(uids, "P%s ", e.Message.UIDL(e.UIDL)) // which Dovecot's POP3 then gives out
+		}
+		uids = fmt.Appendf(uids, ":%s\n", name)
 		w.files = append(w.files, file{filepath.Join(dir, "cur", name+":2,"+w.letters(e.Flags, &keywords)), e.Date})
 	}
 	var list []byte

@@ -1,0 +1,113 @@
+package pop3
+
+import (
+	"crypto/tls"
+	"encoding/base64"
+	"errors"
+	"strings"
+
+	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/frontend/listen"
+)
+
+func (s *session) encrypted() bool {
+	_, ok := s.stream.(*tls.Conn)
+	return ok
+}
+
+func (s *session) offersTLS() bool { return s.drop == nil && s.srv.opts.TLS != nil && !s.encrypted() }
+
+// private reports whether a password may be sent on this connection.
+func (s *session) private() bool { return s.encrypted() || listen.Sheltered(s.raw, s.srv.opts.PlainFrom) }
+
+// capabilities is CAPA (RFC 2449).
+func (s *session) capabilities() {
+	s.ok("Capabilities follow")
+	s.out.WriteString("TOP\r\nUIDL\r\nRESP-CODES\r\nAUTH-RESP-CODE\r\nPIPELINING\r\n")
+	if s.offersTLS() {
+		s.out.WriteString("STLS\r\n")
+	}
+	if s.private() {
+		s.out.WriteString("USER\r\nSASL PLAIN\r\n")
+	}
+	s.out.WriteString(".\r\n")
+}
+
+func (s *session) executeAnonymous(name, argument string) error {
+	user := s.user
+	s.user = "" // PASS must come straight after USER
+	switch {
+	case name == "QUIT":
+		s.ok("Goodbye")
+		return errHangUp
+	case name == "STLS":
+		return s.startTLS()
+	case name != "USER" && name != "PASS" && name != "AUTH":
+		return refusal("Log in first")
+	case !s.private():
+		return refusal("[AUTH] Passwords are accepted only over TLS")
+	case name == "AUTH":
+		return s.authenticate(argument)
+	case name == "USER":
+		s.user = argument
+		s.ok("Now the password")
+		return nil
+	case user == "":
+		return refusal("Give USER first")
+	}
+	return s.login(user, "", argument)
+}
+
+// startTLS is STLS (RFC 2595, section 4).
+func (s *session) startTLS() error {
+	if !s.offersTLS() {
+		return refusal("TLS is already on, or the server has no certificate")
+	}
+	if s.ok("Begin TLS"); s.out.Flush() != nil {
+		return errHangUp
+	}
+	s.use(tls.Server(s.raw, s.srv.opts.TLS))
+	return nil
+}
+
+// authenticate is AUTH (RFC 5034), with PLAIN (RFC 4616).
+func (s *session) authenticate(argument string) (err error) {
+	mechanism, response, given := strings.Cut(argument, " ")
+	if !strings.EqualFold(mechanism, "PLAIN") {
+		return refusal("Unknown mechanism; use PLAIN")
+	}
+	if !given {
+		s.out.WriteString("+ \r\n")
+		if response, err = s.readLine(); err != nil {
+			return err
+		}
+	}
+	decoded, err := base64.StdEncoding.DecodeString(response)
+	fields := strings.Split(string(decoded), "\x00")
+	if err != nil || len(fields) != 3 {
+		return refusal("PLAIN takes an identity, a name and a password, in base64")
+	}
+	return s.login(fields[1], fields[0], fields[2])
+}
+
+func (s *session) login(user, authzid, password string) (err error) {
+	remote := s.raw.RemoteAddr()
+	s.grant, err = s.srv.opts.Auth.Login(s.ctx, remote, user, authzid, password)
+	if errors.Is(err, auth.ErrDenied) {
+		// The name is left out, as it is often a password typed in the wrong field.
+		s.srv.opts.Log.Info("a POP3 login failed", "remote", remote)
+		return refusal("[AUTH] Authentication failed")
+	} else if err != nil {
+		return refusal("[SYS/TEMP] The password can't be checked now; try again")
+	}
+	leave := s.srv.admit(s.grant.Key())
+	if leave == nil {
+		return refusal("[IN-USE] Too many connections; try again later")
+	}
+	s.recognised()
+	if err := s.openDrop(leave); err != nil {
+		return err
+	}
+	s.ok("Logged in")
+	return nil
+}

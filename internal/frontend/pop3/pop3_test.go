@@ -1,0 +1,240 @@
+package pop3_test
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/frontend/pop3"
+	"twinbox.dev/twinbox/internal/frontend/share"
+	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
+	"twinbox.dev/twinbox/internal/server/node/nodetest"
+)
+
+// passwords lets anybody in with "a secret".
+type passwords struct{ revoked atomic.Bool }
+
+func (p *passwords) Holds(auth.Grant) bool { return !p.revoked.Load() }
+
+func (*passwords) Login(_ context.Context, _ net.Addr, user, _, password string) (auth.Grant, error) {
+	if password != "a secret" {
+		return auth.Grant{}, auth.ErrDenied
+	}
+	return auth.Grant{Account: auth.Account{Name: user}}, nil
+}
+
+type server struct {
+	*pop3.Server
+	*testing.T
+	store     backend.Store
+	passwords passwords
+	address   string
+}
+
+func serve(t *testing.T, store backend.Store, wrap func(net.Listener) net.Listener) *server {
+	certificate := must.Get(tls.LoadX509KeyPair(pairtest.Certificate(t)))(t)
+	s, l := &server{T: t, store: store}, nodetest.Listen(t)
+	s.Server = pop3.NewServer(pop3.Options{Store: store, Auth: &s.passwords, Shares: share.NewPool(share.Limits{}),
+		TLS: &tls.Config{Certificates: []tls.Certificate{certificate}}, AccountConnections: 3})
+	t.Cleanup(func() { s.Shutdown(context.Background()) })
+	if s.address = l.Addr().String(); wrap != nil {
+		l = wrap(l)
+	}
+	go s.Serve(l)
+	return s
+}
+
+func (s *server) deliver(texts ...string) {
+	for _, text := range texts {
+		body := must.Get(s.store.Receive(s.Context(), strings.NewReader(text)))(s.T)
+		must.Succeed(s.T, s.store.Deliver(s.Context(), backend.Delivery{Account: "ann", Body: body}))
+		body.Release()
+	}
+}
+
+// holds checks INBOX as IMAP would see it.
+func (s *server) holds(messages, unseen uint32) {
+	s.Helper()
+	account := s.store.Open("ann")
+	defer account.Close()
+	if got := must.Get(account.Status(s.Context(), mailbox.Inbox))(s.T); got.Messages != messages || got.Unseen != unseen {
+		s.Errorf("INBOX has %d messages, %d of them unseen", got.Messages, got.Unseen)
+	}
+}
+
+type client struct {
+	net.Conn
+	t  *testing.T
+	in *bufio.Reader
+}
+
+func (s *server) dial() *client {
+	conn := must.Get(net.Dial("tcp", s.address))(s.T)
+	s.Cleanup(func() { conn.Close() })
+	conn.SetDeadline(time.Now().Add(time.Minute))
+	c := &client{conn, s.T, bufio.NewReader(conn)}
+	c.expect("+OK")
+	return c
+}
+
+func (s *server) login() *client {
+	s.Helper()
+	c := s.dial()
+	c.do("USER ann\r\nPASS a secret", "+OK", "+OK")
+	return c
+}
+
+// do sends text, and expects lines. Those that are a status need only begin so.
+func (c *client) do(text string, want ...string) (last string) {
+	c.t.Helper()
+	fmt.Fprintf(c, "%s\r\n", text) // a failure shows in what is read
+	return c.expect(want...)
+}
+
+func (c *client) expect(lines ...string) (got string) {
+	c.t.Helper()
+	for _, want := range lines {
+		got, _ = c.in.ReadString('\n')
+		if status := strings.IndexAny(want, "+-") == 0; got != want+"\r\n" && !(status && strings.HasPrefix(got, want)) {
+			c.t.Fatalf("got %q, want %q", got, want)
+		}
+	}
+	return got
+}
+
+// rest returns what comes before the server hangs up.
+func (c *client) rest() string {
+	text, err := io.ReadAll(c.in)
+	if timeout, ok := errors.AsType[net.Error](err); ok && timeout.Timeout() {
+		c.t.Fatal("the server doesn't hang up")
+	}
+	return string(text)
+}
+
+func TestASessionOnEachSide(t *testing.T) {
+	t.Parallel()
+	nodeA, nodeB := nodetest.Pair(t)
+	a, b := serve(t, nodeA, nil), serve(t, nodeB, nil)
+	a.deliver("Subject: 1\r\n\r\n.\r\nend", "Subject: 2\r\n\r\n", "Subject: 3\r\n\r\n")
+	c, other := a.login(), b.login()
+	a.deliver("Subject: too late for both\r\n\r\n")
+	c.do("stat", "+OK 3 48\r\n")
+	c.do("RETR 1", "+OK 20 octets", "Subject: 1", "", "..", "end", ".")
+	c.do("TOP 1 1", "+OK", "Subject: 1", "", "..", ".")
+	c.do("DELE 1\r\nRSET\r\nDELE 2\r\nLIST", "+OK", "+OK", "+OK", "+OK", "1 20", "3 14", ".")
+	for _, wrong := range []string{"RETR 2", "DELE 2", "UIDL 2", "LIST 0", "LIST 4", "RETR", "TOP 1", "TOP 1 -1", "USER ann", "STLS", ""} {
+		c.do(wrong, "-ERR")
+	}
+	first, third := c.do("UIDL 1", "+OK 1 "), c.do("UIDL 3", "+OK 3 ")
+	other.do("UIDL 1\r\nUIDL 3", first, third)
+	b.holds(4, 4)
+
+	c.do("RETR 3\r\nQUIT", "+OK", "Subject: 3", "", ".", "+OK")
+	c.rest()
+	b.holds(3, 2)
+	other.do("STAT\r\nRETR 2\r\nDELE 2\r\nQUIT", "+OK 3 48", "-ERR The message has been deleted", "+OK", "+OK")
+	b.login().do("UIDL 2", strings.Replace(third, "3", "2", 1))
+}
+
+func TestOnlyQuitDeletes(t *testing.T) {
+	t.Parallel()
+	a, _ := nodetest.Pair(t)
+	s := serve(t, a, nil)
+	s.deliver("Subject: 1\r\n\r\n")
+	leaves, revoked, stopped := s.login(), s.login(), s.login()
+	s.dial().do("USER ann\r\nPASS a secret", "+OK", "-ERR [IN-USE]")
+	for _, c := range []*client{leaves, revoked, stopped} {
+		c.do("DELE 1", "+OK")
+	}
+	fmt.Fprint(leaves, "QUIT")
+	leaves.Close()
+	s.passwords.revoked.Store(true)
+	revoked.do("QUIT", "-ERR [AUTH]")
+	revoked.rest()
+	s.Shutdown(context.Background())
+	stopped.rest()
+	s.holds(1, 1)
+}
+
+// distant makes its connections come from another machine.
+type distant struct{ net.Listener }
+
+type distantConn struct{ net.Conn }
+
+func (l distant) Accept() (net.Conn, error) {
+	c, err := l.Listener.Accept()
+	return distantConn{c}, err
+}
+
+func (distantConn) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(192, 0, 2, 1)} }
+
+func TestPasswordsNeedTLS(t *testing.T) {
+	t.Parallel()
+	a, _ := nodetest.Pair(t)
+	s := serve(t, a, func(l net.Listener) net.Listener { return distant{l} })
+	c, plain := s.dial(), base64.StdEncoding.EncodeToString([]byte("\x00ann\x00a secret"))
+	c.do("CAPA", "+OK", "TOP", "UIDL", "RESP-CODES", "AUTH-RESP-CODE", "PIPELINING", "STLS", ".")
+	c.do("USER ann\r\nPASS a secret\r\nAUTH PLAIN "+plain+"\r\nSTAT", "-ERR [AUTH]", "-ERR [AUTH]", "-ERR [AUTH]", "-ERR")
+
+	c.do("STLS\r\nUSER injected", "+OK")
+	c.Conn = tls.Client(c.Conn, &tls.Config{InsecureSkipVerify: true})
+	c.in = bufio.NewReader(c.Conn)
+	c.do("PASS a secret", "-ERR Give USER")
+	c.do("USER ann\r\nPASS wrong\r\nPASS a secret", "+OK", "-ERR [AUTH]", "-ERR Give USER")
+	c.do("AUTH PLAIN\r\n*", "+ ", "-ERR")
+	c.do("AUTH PLAIN\r\n"+plain+"\r\nSTAT", "+ ", "+OK", "+OK 0 0")
+
+	flood := s.dial()
+	flood.do(strings.Repeat("x", 5000))
+	flood.rest()
+}
+
+// failing can't read past a message's first bytes, and can't delete.
+type failing struct{ backend.Store }
+
+type failingAccount struct{ backend.Account }
+
+type failingReader struct{ backend.Reader }
+
+func (s failing) Open(key string) backend.Account { return failingAccount{s.Store.Open(key)} }
+
+func (a failingAccount) Read(ctx context.Context, e mailbox.Entry) (backend.Reader, error) {
+	body, err := a.Account.Read(ctx, e)
+	return failingReader{body}, err
+}
+
+func (failingAccount) Remove(context.Context, backend.Ref, []mailbox.UID) error {
+	return backend.ErrUnavailable
+}
+
+func (r failingReader) ReadAt(p []byte, offset int64) (int, error) {
+	if offset > 0 {
+		return 0, backend.ErrUnavailable
+	}
+	return r.Reader.ReadAt(p, offset)
+}
+
+func TestAFailureIsNeverTakenForSuccess(t *testing.T) {
+	t.Parallel()
+	a, _ := nodetest.Pair(t)
+	s := serve(t, failing{a}, nil)
+	s.deliver("Subject: 1\r\n\r\n" + strings.Repeat("a line\r\n", 20_000))
+	c := s.login()
+	if c.do("RETR 1\r\nDELE 1\r\nQUIT", "+OK"); strings.ContainsAny(c.rest(), ".+-") {
+		t.Error("the client could take half a message for all of it")
+	}
+	s.login().do("DELE 1\r\nQUIT", "+OK", "-ERR [SYS/TEMP]")
+}

@@ -1,0 +1,128 @@
+// Package pop3 serves each account's INBOX by POP3 (RFC 1939), from a backend.Store.
+//
+// A session locks nothing: it works on the folder as it was at login, and passes over what others have deleted since.
+// Clients know messages by their UIDLs, which are the same on both sides and, unlike UIDs, outlast a promotion.
+package pop3
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+
+	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/frontend/listen"
+	"twinbox.dev/twinbox/internal/frontend/share"
+)
+
+const (
+	loginTimeout = time.Minute
+	writeTimeout = 5 * time.Minute // for a client to take one buffer of output
+)
+
+// Authenticator checks passwords, as for IMAP.
+type Authenticator interface {
+	Login(ctx context.Context, remote net.Addr, user, authzid, password string) (auth.Grant, error)
+	Holds(auth.Grant) bool
+}
+
+// Options configures a Server. Store, Auth and Shares are required; a zero limit takes its default.
+type Options struct {
+	Store  backend.Store
+	Auth   Authenticator
+	Shares *share.Pool // the one that IMAP has, so that an account has one share
+	TLS    *tls.Config // for STLS; nil if there is no certificate
+	Log    *slog.Logger
+	// PlainFrom, if set, names the proxies whose connections may carry passwords without TLS.
+	PlainFrom func(netip.Addr) bool
+
+	Connections        int           // in all; 5,000
+	AccountConnections int           // logged in to one account; 10, as each holds a list of the whole INBOX
+	IdleTimeout        time.Duration // 10 minutes (RFC 1939, section 3)
+}
+
+// Server accepts POP3 connections. It is safe for concurrent use.
+type Server struct {
+	opts      Options
+	strangers *listen.Strangers
+
+	// Once ending is done no new command starts, and once aborted is, none goes on.
+	ending, aborted context.Context
+	end, abort      context.CancelFunc
+	running         sync.WaitGroup
+
+	mu       sync.Mutex
+	accounts map[string]int // how many sessions have logged in to each
+	loggedIn int
+}
+
+// NewServer returns a server that has no listeners yet.
+func NewServer(opts Options) *Server {
+	opts.Log = cmp.Or(opts.Log, slog.New(slog.DiscardHandler))
+	opts.Connections, opts.AccountConnections = cmp.Or(opts.Connections, 5000), cmp.Or(opts.AccountConnections, 10)
+	opts.IdleTimeout = cmp.Or(opts.IdleTimeout, 10*time.Minute)
+	srv := &Server{opts: opts, strangers: listen.NewStrangers(max(1, opts.Connections/2)), accounts: map[string]int{}}
+	srv.aborted, srv.abort = context.WithCancel(context.Background())
+	srv.ending, srv.end = context.WithCancel(srv.aborted)
+	return srv
+}
+
+// Serve accepts connections until the server shuts down, and then returns nil.
+// It may be called for several listeners. A listener for implicit TLS must yield *tls.Conn.
+func (srv *Server) Serve(l net.Listener) error {
+	defer l.Close()
+	defer context.AfterFunc(srv.ending, func() { l.Close() })()
+	for {
+		conn, err := l.Accept()
+		if err == nil {
+			srv.start(conn)
+		} else if srv.ending.Err() == nil {
+			return err
+		} else {
+			return nil
+		}
+	}
+}
+
+func (srv *Server) start(conn net.Conn) {
+	srv.mu.Lock()
+	defer srv.mu.Unlock()
+	if srv.ending.Err() != nil {
+		conn.Close()
+		return
+	}
+	srv.running.Go(newSession(srv, conn).serve)
+}
+
+// admit counts a session against the limits until leave is called, or returns nil.
+func (srv *Server) admit(account string) (leave func()) {
+	srv.mu.Lock()
+	defer srv.mu.Unlock()
+	if srv.loggedIn >= srv.opts.Connections || srv.accounts[account] >= srv.opts.AccountConnections {
+		return nil
+	}
+	srv.accounts[account]++
+	srv.loggedIn++
+	return func() {
+		srv.mu.Lock()
+		defer srv.mu.Unlock()
+		srv.loggedIn--
+		if srv.accounts[account]--; srv.accounts[account] == 0 {
+			delete(srv.accounts, account)
+		}
+	}
+}
+
+// Shutdown stops accepting, and lets commands finish until ctx ends. A session that hasn't sent QUIT deletes nothing.
+func (srv *Server) Shutdown(ctx context.Context) {
+	srv.mu.Lock()
+	srv.end()
+	srv.mu.Unlock()
+	defer context.AfterFunc(ctx, srv.abort)()
+	srv.running.Wait()
+}

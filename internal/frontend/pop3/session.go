@@ -1,0 +1,177 @@
+package pop3
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"runtime/debug"
+	"strings"
+	"time"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/frontend/share"
+)
+
+const (
+	maxLine      = 4096 // RFC 2449 asks for 255, but a SASL response may be longer
+	outputBuffer = 16 << 10
+	maxRefusals  = 100 // in a row
+)
+
+// refusal is the text of an -ERR after which the session goes on.
+type refusal string
+
+func (r refusal) Error() string { return string(r) }
+
+// errHangUp ends a session that has nothing more to say.
+var errHangUp = errors.New("the session is over")
+
+// session is one client, run by one goroutine.
+type session struct {
+	srv    *Server
+	raw    net.Conn // under any TLS
+	stream net.Conn // raw, or TLS over it
+	in     *bufio.Reader
+	out    *bufio.Writer
+
+	ctx   context.Context // of calls to the backend
+	abort context.CancelFunc
+	turn  *share.Turn // nil until logged in
+
+	loginBy    time.Time
+	recognised func() // takes it off the list of strangers
+	user       string // from USER
+
+	grant    auth.Grant
+	drop     *maildrop // nil until logged in
+	refusals int
+}
+
+func newSession(srv *Server, c net.Conn) *session {
+	s := &session{srv: srv, raw: c, loginBy: time.Now().Add(loginTimeout)}
+	if secured, ok := c.(*tls.Conn); ok {
+		s.raw = secured.NetConn()
+	}
+	s.ctx, s.abort = context.WithCancel(backend.WithMeter(srv.aborted, func(took time.Duration) { s.turn.Worked(took) }))
+	s.use(c)
+	return s
+}
+
+// use drops any input that has come so far, or an attacker could have it run under TLS as the client's.
+func (s *session) use(stream net.Conn) {
+	s.stream, s.in, s.out = stream, bufio.NewReaderSize(stream, maxLine), bufio.NewWriterSize(output{s}, outputBuffer)
+}
+
+func (s *session) serve() {
+	defer s.release()
+	context.AfterFunc(s.ctx, func() { s.raw.Close() })
+	defer context.AfterFunc(s.srv.ending, func() { s.raw.SetReadDeadline(time.Now()) })()
+	s.raw.SetDeadline(s.loginBy)
+	s.recognised = s.srv.strangers.Add(auth.Origin(s.raw.RemoteAddr()), s.abort)
+	defer s.recognised()
+	s.ok("Twinbox is ready")
+	for s.next() == nil {
+	}
+	if s.out.Flush() == nil {
+		s.stream.Close()
+	}
+}
+
+// release frees the session. A bug that one client's input meets must not end the others.
+func (s *session) release() {
+	if cause := recover(); cause != nil {
+		s.srv.opts.Log.Error("a POP3 session crashed; please report this", "account", s.grant.Name, "panic", cause, "stack", string(debug.Stack()))
+	}
+	s.abort()
+	s.closeDrop()
+}
+
+// readLine sends what has been written first, unless the client has sent another command already.
+func (s *session) readLine() (string, error) {
+	if waiting, _ := s.in.Peek(s.in.Buffered()); !strings.Contains(string(waiting), "\n") && s.out.Flush() != nil {
+		return "", errHangUp
+	}
+	if s.drop != nil {
+		s.raw.SetReadDeadline(time.Now().Add(s.srv.opts.IdleTimeout))
+	}
+	s.turn.Rest()
+	if s.srv.ending.Err() != nil { // checked after the deadline is set, or that might undo the shutdown's
+		return "", errHangUp
+	}
+	line, err := s.in.ReadSlice('\n')
+	if err == bufio.ErrBufferFull {
+		s.refuse("The line is too long")
+	}
+	if err != nil || s.turn.Work(s.ctx) != nil {
+		return "", errHangUp
+	}
+	return strings.TrimSuffix(string(line[:len(line)-1]), "\r"), nil
+}
+
+// next reads one command and answers it. After an error the session is over.
+func (s *session) next() error {
+	line, err := s.readLine()
+	if err != nil {
+		return err
+	}
+	name, argument, _ := strings.Cut(line, " ")
+	switch name = strings.ToUpper(name); {
+	case name == "CAPA":
+		s.capabilities()
+	case s.drop == nil:
+		err = s.executeAnonymous(name, argument)
+	case !s.srv.opts.Auth.Holds(s.grant):
+		s.refuse("[AUTH] The account or its password has changed; log in again")
+		return errHangUp
+	default:
+		err = s.execute(name, strings.Fields(argument))
+	}
+	if text, refused := errors.AsType[refusal](err); refused {
+		s.refuse(string(text))
+		if s.refusals++; s.refusals < maxRefusals {
+			return nil
+		}
+	} else if err != nil && err != errHangUp {
+		s.refuse(s.explain(name, err))
+	}
+	s.refusals = 0
+	return err
+}
+
+// explain returns the text for a failure of the store, with the code that makes a client try again later (RFC 3206).
+func (s *session) explain(command string, err error) string {
+	for _, known := range []error{backend.ErrUnavailable, backend.ErrMoved, backend.ErrStopped, backend.ErrDiskFull, mailbox.ErrGone} {
+		if errors.Is(err, known) {
+			return "[SYS/TEMP] " + known.Error()
+		}
+	}
+	if s.ctx.Err() == nil {
+		s.srv.opts.Log.Error("a POP3 command failed", "account", s.grant.Name, "command", command, "error", err)
+	}
+	return "[SYS/TEMP] The server could not do that now; its log says why"
+}
+
+func (s *session) ok(format string, args ...any) { fmt.Fprintf(s.out, "+OK "+format+"\r\n", args...) }
+
+func (s *session) refuse(text string) { s.out.WriteString("-ERR " + text + "\r\n") }
+
+// output is the way to the client.
+type output struct{ *session }
+
+func (s output) Write(p []byte) (int, error) {
+	if s.drop != nil {
+		s.raw.SetWriteDeadline(time.Now().Add(writeTimeout))
+	}
+	s.turn.BeginIO()
+	n, err := s.stream.Write(p)
+	if err != nil {
+		s.abort()
+		return n, err
+	}
+	return n, s.turn.Work(s.ctx)
+}
