@@ -17,6 +17,12 @@ func hasKey(k command.Key, kind command.KeyKind) bool {
 	return k.Kind == kind || slices.ContainsFunc(k.Keys, func(k command.Key) bool { return hasKey(k, kind) })
 }
 
+func isAll(k command.Key) bool { return k.Kind == command.And && len(k.Keys) == 0 }
+
+func isUndeleted(k command.Key) bool {
+	return k.Kind == command.Not && k.Keys[0].Kind == command.HasFlag && k.Keys[0].Text == mailbox.Deleted
+}
+
 const readsBody = 3 // the highest cost
 
 // cost ranks a key by how much it has to read: nothing, the entry, the header, or the body.
@@ -47,8 +53,6 @@ type hits struct {
 	first, last hit
 	highest     mailbox.ModSeq
 	leftOut     bool // some that might have matched were expunged by another session
-	// gather, if set, is given their entries, a batch at a time.
-	gather func([]mailbox.Entry) error
 }
 
 // code returns the response code of the command that found them.
@@ -57,6 +61,13 @@ func (h *hits) code() string {
 		return "EXPUNGEISSUED" // RFC 5530, section 3
 	}
 	return ""
+}
+
+// addAll is add for hits whose modseqs don't matter.
+func (h *hits) addAll(uids *roaring.Bitmap) {
+	if h.uids.Or(uids); !uids.IsEmpty() {
+		h.first, h.last = hit{uid: mailbox.UID(uids.Minimum())}, hit{uid: mailbox.UID(uids.Maximum())}
+	}
 }
 
 // add takes them in order.
@@ -70,7 +81,7 @@ func (h *hits) add(found hit) {
 
 func (s *session) search(tag string, c command.Search, byUID bool) (code string, _ error) {
 	found := new(hits)
-	if err := s.settle(c, found, s.find(c, found, 0)); err != nil {
+	if err := s.settle(c, found, s.find(c, found)); err != nil {
 		return "", err
 	}
 	numbers := s.view.numbers(&found.uids, byUID)
@@ -187,8 +198,8 @@ func (s *session) writeESearch(tag string, c command.Search, byUID bool, found *
 	s.out.Raw("\r\n")
 }
 
-// find gathers the messages that match. The caller will need so much memory for each.
-func (s *session) find(c command.Search, found *hits, memory int64) error {
+// find gathers the messages that match.
+func (s *session) find(c command.Search, found *hits) error {
 	if hasKey(c.Key, command.ByModSeq) {
 		s.enableCondStore()
 	}
@@ -199,8 +210,8 @@ func (s *session) find(c command.Search, found *hits, memory int64) error {
 		return err
 	}
 	// For the candidates, the hits and a batch.
-	if n := int64(s.view.count()); n > batchSize || n*memory > freeMemory {
-		if err := s.claim(&s.memory, n*(1+memory)+min(n, batchSize)*entryMemory); err != nil {
+	if n := int64(s.view.count()); n > batchSize {
+		if err := s.claim(&s.memory, n+batchSize*entryMemory); err != nil {
 			return err
 		}
 	}
@@ -217,7 +228,19 @@ func (s *session) find(c command.Search, found *hits, memory int64) error {
 		return err
 	}
 	uids.AndNot(skipped)
-	if cost(c.Key) == 0 && s.view.gone.IsEmpty() && found.gather == nil {
+	// A webmail asks one of these for each page that it shows.
+	if s.view.gone.IsEmpty() && !slices.ContainsFunc(c.Key.Keys, func(k command.Key) bool { return !isAll(k) && !isUndeleted(k) }) {
+		if slices.ContainsFunc(c.Key.Keys, isUndeleted) {
+			deleted, err := s.account.Deleted(s.ctx, s.view.ref)
+			if err != nil {
+				return err
+			}
+			uids.AndNot(deleted)
+		}
+		found.addAll(uids)
+		return nil
+	}
+	if cost(c.Key) == 0 && s.view.gone.IsEmpty() {
 		for uid := range roaring.Values(uids) {
 			if matches(&candidate{Entry: mailbox.Entry{UID: mailbox.UID(uid)}}) {
 				found.add(hit{uid: mailbox.UID(uid)})
@@ -239,11 +262,6 @@ func (s *session) find(c command.Search, found *hits, memory int64) error {
 		}
 		for _, e := range entries {
 			found.add(hit{e.UID, e.ModSeq})
-		}
-		if found.gather != nil {
-			if err := found.gather(entries); err != nil {
-				return err
-			}
 		}
 	}
 	return nil
@@ -319,8 +337,16 @@ func (s *session) compile(k command.Key, charset string) (predicate, error) {
 		day, err := m.SentDay()
 		return within(day.Unix()), err
 	}
-	listed := isListed(k)
-	return func(c *candidate) bool { return c.read(test, listed) }, err
+	kind := summaryForKey(k)
+	return func(c *candidate) bool {
+		switch {
+		case c.parsed == nil && kind == searchSummary && c.text != "":
+			return c.text.Contains(k.Field, pattern)
+		case c.parsed == nil && kind == fieldsSummary:
+			return c.read(c.listed, test)
+		}
+		return c.read(c.parsed, test)
+	}, err
 }
 
 // compileGroup puts the cheap keys first, so that most messages are never opened.

@@ -84,6 +84,7 @@ type Server struct {
 	opts      Options
 	buffers   wire.Buffers
 	workshop  workshop
+	orders    orders
 	pool      *share.Pool
 	strangers *listen.Strangers
 	running   sync.WaitGroup

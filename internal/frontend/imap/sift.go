@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/frontend/backend"
 	"twinbox.dev/twinbox/internal/frontend/imap/command"
 	"twinbox.dev/twinbox/internal/frontend/message"
 )
@@ -15,17 +16,15 @@ var errUnread = errors.New("a key needs the message's bytes")
 // candidate is a message under test.
 type candidate struct {
 	mailbox.Entry
-	listed *message.Message // its summary of listed fields, if that has been looked for and found
+	// Its summaries, if those have been looked for and found.
+	text   message.SearchText
+	listed *message.Message
 	parsed *message.Message // nil until a key has needed it
 	err    error
 }
 
-// read applies a test to the message's bytes, or to its listed fields if those will do.
-func (c *candidate) read(test func(*message.Message) (bool, error), listedWillDo bool) (matches bool) {
-	m := c.parsed
-	if m == nil && listedWillDo {
-		m = c.listed
-	}
+// read applies a test to listed or parsed.
+func (c *candidate) read(m *message.Message, test func(*message.Message) (bool, error)) (matches bool) {
 	if m == nil {
 		c.err = errUnread
 	}
@@ -35,15 +34,26 @@ func (c *candidate) read(test func(*message.Message) (bool, error), listedWillDo
 	return matches
 }
 
-// isListed reports whether a key, or one inside it, can be tested on a message's listed fields.
-func isListed(k command.Key) bool {
-	switch k.Kind {
-	case command.InEnvelope, command.BySentDate:
-		return true
-	case command.InHeader:
-		return message.Listed(k.Field)
+// summaryForKey returns the kind of summary that a key can be tested on.
+func summaryForKey(k command.Key) backend.SummaryKind {
+	switch {
+	case k.Kind == command.InEnvelope:
+		return searchSummary
+	case k.Kind == command.BySentDate, k.Kind == command.InHeader && message.Listed(k.Field):
+		return fieldsSummary
 	}
-	return slices.ContainsFunc(k.Keys, isListed)
+	return noSummary
+}
+
+// summariesForKey adds the kinds for a key, and for those inside it.
+func summariesForKey(kinds []backend.SummaryKind, k command.Key) []backend.SummaryKind {
+	if kind := summaryForKey(k); kind != noSummary && !slices.Contains(kinds, kind) {
+		kinds = append(kinds, kind)
+	}
+	for _, inner := range k.Keys {
+		kinds = summariesForKey(kinds, inner)
+	}
+	return kinds
 }
 
 // outcome is how far the test of one message has got.
@@ -67,9 +77,6 @@ func outcomeOf(matches predicate, c *candidate) outcome {
 
 // sift returns the entries that match. It decides what it can from the entries, then from summaries, and reads the rest.
 func (s *session) sift(entries []mailbox.Entry, key command.Key, matches predicate, found *hits) ([]mailbox.Entry, error) {
-	if len(key.Keys) == 1 && key.Keys[0].Kind == command.And && len(key.Keys[0].Keys) == 0 { // ALL
-		return entries, nil
-	}
 	outcomes := make([]outcome, len(entries))
 	open := func() (chosen []int) {
 		for i, o := range outcomes {
@@ -79,24 +86,21 @@ func (s *session) sift(entries []mailbox.Entry, key command.Key, matches predica
 		}
 		return chosen
 	}
-	c := new(candidate)
+	c, keys := new(candidate), countKeys(key)
 	for i, e := range entries {
 		*c = candidate{Entry: e}
 		outcomes[i] = outcomeOf(matches, c)
-		if err := s.pace(); err != nil {
+		if err := s.paceKeys(i, keys); err != nil {
 			return nil, err
 		}
 	}
-	var lacksSummary map[mailbox.UID]bool
-	if chosen := open(); len(chosen) > 0 && isListed(key) {
-		var err error
-		if lacksSummary, err = s.siftListed(entries, chosen, matches, outcomes); err != nil {
-			return nil, err
-		}
+	lacking, err := s.siftSummaries(entries, open(), key, matches, outcomes)
+	if err != nil {
+		return nil, err
 	}
-	err := s.readEach(entries, open(), cost(key) < readsBody, func(e mailbox.Entry, m *message.Message) (string, error) {
-		if lacksSummary[e.UID] {
-			s.summarizeFields(e, m)
+	err = s.readEach(entries, open(), cost(key) < readsBody, func(e mailbox.Entry, m *message.Message) (string, error) {
+		for _, kind := range lacking[e.UID] {
+			s.summarizeHeader(kind, e, m)
 		}
 		c := candidate{Entry: e, parsed: m}
 		return string(rune(outcomeOf(matches, &c))), c.err
@@ -113,21 +117,45 @@ func (s *session) sift(entries []mailbox.Entry, key command.Key, matches predica
 	return kept, s.ctx.Err()
 }
 
-// siftListed tests the chosen entries on their summaries, and returns the UIDs of those that have none.
-func (s *session) siftListed(entries []mailbox.Entry, chosen []int, matches predicate, outcomes []outcome) (map[mailbox.UID]bool, error) {
-	some := make([]mailbox.Entry, len(chosen))
-	for n, i := range chosen {
-		some[n] = entries[i]
+// siftSummaries tests the chosen entries on their summaries, and returns the kinds that each of them lacks.
+func (s *session) siftSummaries(entries []mailbox.Entry, chosen []int, key command.Key, matches predicate, outcomes []outcome) (map[mailbox.UID][]backend.SummaryKind, error) {
+	kinds := summariesForKey(nil, key)
+	if len(kinds) == 0 || len(chosen) == 0 {
+		return nil, nil
 	}
-	summaries, err := s.summaries(some, fieldsSummary)
-	lacking, c, pace := map[mailbox.UID]bool{}, new(candidate), s.pace
-	for n, fields := range summaries[fieldsSummary] {
-		if fields == "" {
-			lacking[some[n].UID] = true
-			continue
+	some := pick(entries, chosen)
+	summaries, err := s.summaries(some, kinds...)
+	lacking, c, keys, pace := map[mailbox.UID][]backend.SummaryKind{}, new(candidate), countKeys(key), s.pace
+	for n := 0; n < len(some) && err == nil; n++ {
+		*c = candidate{Entry: some[n]}
+		for _, kind := range kinds {
+			switch summary := summaries[kind][n]; {
+			case summary == "":
+				lacking[c.UID] = append(lacking[c.UID], kind)
+			case kind == searchSummary:
+				c.text = message.SearchText(summary)
+			default:
+				c.listed = message.New(pacedBody{strings.NewReader(summary), nil, pace}, int64(len(summary)))
+			}
 		}
-		*c = candidate{Entry: some[n], listed: message.New(pacedBody{strings.NewReader(fields), nil, pace}, int64(len(fields)))}
 		outcomes[chosen[n]] = outcomeOf(matches, c)
+		err = s.paceKeys(n, keys)
 	}
 	return lacking, err
+}
+
+func countKeys(k command.Key) int {
+	n := 1
+	for _, inner := range k.Keys {
+		n += countKeys(inner)
+	}
+	return n
+}
+
+// paceKeys is pace after the ith message of a batch. That costs more than a few keys do, so a short search skips most.
+func (s *session) paceKeys(i, keys int) error {
+	if i%max(1, 64/keys) != 0 {
+		return nil
+	}
+	return s.pace()
 }

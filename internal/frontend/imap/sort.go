@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/frontend/imap/command"
 	"twinbox.dev/twinbox/internal/frontend/message"
@@ -19,21 +21,33 @@ const (
 	errTooManyToSort = no("[LIMIT] Too many messages to sort at once; narrow the search")
 )
 
-// findRows is find for a command that puts its hits in order. It passes each to add, with its keys if they are wanted.
-func (s *session) findRows(c command.Search, found *hits, keyed bool, add func(*mailbox.Entry, *message.Keys) (memory int)) error {
+// claimRows waits for the memory to hold so many.
+func (s *session) claimRows(n uint64, keyed bool) error {
+	memory := int64(n) * plainRowMemory
+	if keyed {
+		memory = int64(n) * keyedRowMemory
+	}
+	if memory <= freeMemory {
+		return nil
+	}
+	return s.claim(&s.memory, memory+batchSize*entryMemory)
+}
+
+// eachRow passes add the messages that are still there, in order, with their keys if those are wanted.
+func (s *session) eachRow(uids *roaring.Bitmap, keyed bool, add func(*mailbox.Entry, *message.Keys) (memory int)) error {
 	var held int64
 	var k message.Keys
-	found.gather = func(entries []mailbox.Entry) (err error) {
+	for batch := range batches(uids, batchSize) {
+		entries, err := s.entries(s.view.ref, batch)
 		var keys []string
-		if keyed {
-			if keys, err = s.keysOf(entries); err != nil {
-				return err
-			}
+		if err == nil && keyed {
+			keys, err = s.keysOf(entries)
+		}
+		if err != nil {
+			return err
 		}
 		for i := range entries {
 			if keyed && !k.Decode(keys[i]) {
-				found.uids.Remove(uint32(entries[i].UID))
-				found.leftOut = true
 				continue
 			} else if keyed {
 				held += int64(len(keys[i]))
@@ -47,12 +61,8 @@ func (s *session) findRows(c command.Search, found *hits, keyed bool, add func(*
 			return errTooManyToSort
 		}
 		s.memory.Try(held) // it can't wait, as it would have to drop all that it has
-		return s.pace()
 	}
-	if keyed {
-		return s.find(c, found, keyedRowMemory)
-	}
-	return s.find(c, found, plainRowMemory)
+	return nil
 }
 
 // sortPaced is slices.SortFunc within the share.
@@ -76,8 +86,6 @@ type column struct {
 	numbers []int64
 	texts   []string
 }
-
-func (c *column) needsKeys() bool { return c.By != "ARRIVAL" && c.By != "SIZE" }
 
 func (c *column) add(e *mailbox.Entry, k *message.Keys) {
 	switch c.By {
@@ -112,42 +120,68 @@ func (c *column) compare(a, b int32) int {
 	return strings.Compare(c.texts[a], c.texts[b])
 }
 
+// table has a row for each of some messages.
+type table struct {
+	uids    []mailbox.UID
+	columns []column
+	keyed   bool // a column needs more than the entries
+}
+
+func newTable(criteria []command.Criterion) *table {
+	t := new(table)
+	for _, c := range criteria {
+		t.columns, t.keyed = append(t.columns, column{Criterion: c}), t.keyed || c.By != "ARRIVAL" && c.By != "SIZE"
+	}
+	return t
+}
+
+func (t *table) add(e *mailbox.Entry, k *message.Keys) (memory int) {
+	t.uids = append(t.uids, e.UID)
+	for i := range t.columns {
+		t.columns[i].add(e, k)
+	}
+	return 16 + 16*len(t.columns)
+}
+
+func (t *table) compare(a, b int32) int {
+	for i := range t.columns {
+		if n := t.columns[i].compare(a, b); n != 0 {
+			return n
+		}
+	}
+	return cmp.Compare(t.uids[a], t.uids[b]) // even after REVERSE
+}
+
+// sortAfresh returns those of the messages that are still there, in order.
+func (s *session) sortAfresh(uids *roaring.Bitmap, criteria []command.Criterion) ([]mailbox.UID, error) {
+	t := newTable(criteria)
+	if err := s.claimRows(uids.GetCardinality(), t.keyed); err != nil {
+		return nil, err
+	}
+	if err := s.eachRow(uids, t.keyed, t.add); err != nil {
+		return nil, err
+	}
+	rows, sorted := make([]int32, len(t.uids)), make([]mailbox.UID, len(t.uids))
+	for i := range rows {
+		rows[i] = int32(i)
+	}
+	err := sortPaced(rows, t.compare, s.pace)
+	for i, row := range rows {
+		sorted[i] = t.uids[row]
+	}
+	return sorted, err
+}
+
 // sort is SORT (RFC 5256, RFC 5267 and RFC 5957).
 func (s *session) sort(tag string, c command.Sort, byUID bool) (code string, _ error) {
-	columns, keyed := make([]column, len(c.Criteria)), false
-	for i := range columns {
-		columns[i].Criterion = c.Criteria[i]
-		keyed = keyed || columns[i].needsKeys()
-	}
 	found := new(hits)
-	var rows []hit
-	var order []int32
-	err := s.findRows(c.Search, found, keyed, func(e *mailbox.Entry, k *message.Keys) int {
-		rows, order = append(rows, hit{e.UID, e.ModSeq}), append(order, int32(len(rows)))
-		for i := range columns {
-			columns[i].add(e, k)
-		}
-		return 32 + 16*len(columns)
-	})
-	if err == nil {
-		err = sortPaced(order, func(a, b int32) int {
-			for i := range columns {
-				if n := columns[i].compare(a, b); n != 0 {
-					return n
-				}
-			}
-			return cmp.Compare(a, b) // even after REVERSE
-		}, s.pace)
-	}
-	if len(order) > 0 {
-		found.first, found.last = rows[order[0]], rows[order[len(order)-1]]
-	}
+	sorted, err := s.findSorted(c, found)
 	if err := s.settle(c.Search, found, err); err != nil {
 		return "", err
 	}
 	numbers := func(yield func(uint32) bool) {
-		for _, row := range order {
-			if !yield(s.view.number(rows[row].uid, byUID)) {
+		for _, uid := range sorted {
+			if !yield(s.view.number(uid, byUID)) {
 				return
 			}
 		}
@@ -158,4 +192,31 @@ func (s *session) sort(tag string, c command.Sort, byUID bool) (code string, _ e
 		s.writeNumbers("SORT", c.Search, found, numbers)
 	}
 	return found.code(), nil
+}
+
+// findSorted is find, after which the first and the last hit are those of the sorted order.
+func (s *session) findSorted(c command.Sort, found *hits) ([]mailbox.UID, error) {
+	if err := s.find(c.Search, found); err != nil {
+		return nil, err
+	}
+	sorted, err := s.inOrder(&found.uids, c.Criteria)
+	if err != nil {
+		return nil, err
+	}
+	if uint64(len(sorted)) < found.uids.GetCardinality() {
+		found.uids.And(bitmapOf(sorted))
+		found.leftOut = true
+	}
+	if len(sorted) == 0 || !c.Min && !c.Max {
+		return sorted, nil
+	}
+	found.first, found.last = hit{uid: sorted[0]}, hit{uid: sorted[len(sorted)-1]}
+	return sorted, s.eachEntry(s.view.ref, bitmapOf([]mailbox.UID{found.first.uid, found.last.uid}), func(e mailbox.Entry) error {
+		for _, end := range [...]*hit{&found.first, &found.last} {
+			if end.uid == e.UID {
+				end.modSeq = e.ModSeq
+			}
+		}
+		return nil
+	})
 }

@@ -18,10 +18,11 @@ const (
 	noSummary        backend.SummaryKind = 0
 	keysSummary      backend.SummaryKind = 1 // message.Keys, encoded
 	fieldsSummary    backend.SummaryKind = 2 // the message's ListedFields
-	envelopeSummary  backend.SummaryKind = 3 // this and the rest are as FETCH sends them
+	envelopeSummary  backend.SummaryKind = 3 // this and the next three are as FETCH sends them
 	bodySummary      backend.SummaryKind = 4
 	structureSummary backend.SummaryKind = 5
 	previewSummary   backend.SummaryKind = 6
+	searchSummary    backend.SummaryKind = 7 // its SearchText
 )
 
 // summaryFor returns the kind that can answer for an item.
@@ -111,7 +112,7 @@ func (f *fetching) summarizeItem(i int, e mailbox.Entry, m *message.Message, val
 	switch kind := f.recalled.kinds[i]; {
 	case kind == noSummary || slices.Index(f.recalled.kinds, kind) < i:
 	case kind == fieldsSummary:
-		f.summarizeFields(e, m)
+		f.summarizeHeader(kind, e, m)
 	default:
 		out := &boundedText{room: backend.MaxSummary}
 		w := wire.NewWriter(out, &f.srv.buffers)
@@ -121,9 +122,14 @@ func (f *fetching) summarizeItem(i int, e mailbox.Entry, m *message.Message, val
 	}
 }
 
-func (s *session) summarizeFields(e mailbox.Entry, m *message.Message) {
-	if fields, err := m.ListedFields(backend.MaxSummary); err == nil {
-		s.account.Summarize(fieldsSummary, e.Content, fields)
+// summarizeHeader makes a fieldsSummary or a searchSummary. Whoever reads the message next will meet any error.
+func (s *session) summarizeHeader(kind backend.SummaryKind, e mailbox.Entry, m *message.Message) {
+	if kind == searchSummary {
+		if text, err := m.SearchText(backend.MaxSummary); err == nil {
+			s.account.Summarize(kind, e.Content, string(text))
+		}
+	} else if fields, err := m.ListedFields(backend.MaxSummary); err == nil {
+		s.account.Summarize(kind, e.Content, fields)
 	}
 }
 
@@ -151,14 +157,22 @@ func (s *session) keysOf(entries []mailbox.Entry) ([]string, error) {
 	}, func(i int, encoded string) { keys[i] = encoded })
 }
 
+func pick(entries []mailbox.Entry, chosen []int) []mailbox.Entry {
+	if len(chosen) == len(entries) {
+		return entries
+	}
+	some := make([]mailbox.Entry, len(chosen))
+	for n, i := range chosen {
+		some[n] = entries[i]
+	}
+	return some
+}
+
 // readEach asks a question of the chosen entries, several at once if it can, and passes take each
 // short answer in order. It passes over a message that has been withdrawn for want of its body.
 func (s *session) readEach(entries []mailbox.Entry, chosen []int, headersOnly bool,
 	ask func(mailbox.Entry, *message.Message) (string, error), take func(i int, answer string)) error {
-	unread := make([]mailbox.Entry, len(chosen))
-	for n, i := range chosen {
-		unread[n] = entries[i]
-	}
+	unread := pick(entries, chosen)
 	answers := s.prepare(unread, func(w *wire.Writer, e mailbox.Entry, m *message.Message) error {
 		answer, err := ask(e, m)
 		w.Raw(answer)

@@ -60,6 +60,7 @@ func TestAListingReadsEachMessageOnlyOnce(t *testing.T) {
 		{"SEARCH FROM ann3", 11, 1},
 		{"SEARCH FROM ann3 BODY hello", 2, 2},
 		{"SEARCH HEADER X-Other 1", 11, 11},
+		{"SEARCH OR HEADER Subject 1 SUBJECT 2", 11, 1},
 		{"FETCH 1:10 BODY.PEEK[HEADER.FIELDS (Subject From)]", 0, 0},
 		{"FETCH 1:10 (ENVELOPE BODY.PEEK[HEADER.FIELDS (Subject X-Other)])", 10, 10},
 		{"SORT (SIZE ARRIVAL) UTF-8 ALL", 0, 0},

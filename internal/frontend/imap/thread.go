@@ -33,21 +33,31 @@ const nodeMemory = 100 // with its place in forest.byID
 // forest is the threads of one command.
 type forest struct {
 	nodes []threadNode
-	byID  map[message.MessageID]node
+	byID  map[message.MessageID]node // nil if references don't count
 	pace  func() error
 	steps uint
 	err   error
 }
 
 func (s *session) thread(c command.Thread, byUID bool) (code string, _ error) {
-	f := &forest{nodes: make([]threadNode, 1), byID: map[message.MessageID]node{}, pace: s.pace}
 	found := new(hits)
-	err := s.findRows(c.Search, found, true, func(e *mailbox.Entry, k *message.Keys) int {
+	if err := s.find(c.Search, found); err != nil {
+		return "", err
+	}
+	n := found.uids.GetCardinality()
+	if n > maxRowsMemory/nodeMemory {
+		return "", errTooManyToSort
+	} else if err := s.claimRows(n, true); err != nil {
+		return "", err
+	}
+	f := &forest{nodes: make([]threadNode, 1, 1+n+n/4), pace: s.pace}
+	if c.ByReferences {
+		f.byID = make(map[message.MessageID]node, n)
+	}
+	err := s.eachRow(&found.uids, true, func(e *mailbox.Entry, k *message.Keys) int {
 		before := len(f.nodes)
-		if c.ByReferences {
-			f.link(f.add(e.UID, k.ID, k), k)
-		} else {
-			f.add(e.UID, "", k)
+		if n := f.add(e.UID, k); c.ByReferences {
+			f.link(n, k)
 		}
 		return nodeMemory * (len(f.nodes) - before)
 	})
@@ -55,6 +65,7 @@ func (s *session) thread(c command.Thread, byUID bool) (code string, _ error) {
 		return "", err
 	}
 	byDate := f.messagesByDate()
+	found.leftOut = found.leftOut || uint64(len(byDate)) < n
 	if c.ByReferences {
 		f.prune(byDate)
 		f.gatherBySubject(byDate)
@@ -93,11 +104,11 @@ func (f *forest) named(id message.MessageID) node {
 }
 
 // add gives a message its node. Of those with one Message-ID, only the first can be referred to.
-func (f *forest) add(uid mailbox.UID, id message.MessageID, k *message.Keys) (n node) {
-	if id != "" {
+func (f *forest) add(uid mailbox.UID, k *message.Keys) (n node) {
+	if id, ok := k.ID(); ok && f.byID != nil {
 		n = f.named(id)
 	}
-	if id == "" || !f.isDummy(n) {
+	if n == top || !f.isDummy(n) {
 		n = f.newNode()
 	}
 	m := &f.nodes[n]
@@ -131,18 +142,25 @@ func (f *forest) setParent(n, parent node) {
 	f.nodes[parent].kids++
 }
 
-func (f *forest) messagesByDate() (all []node) {
+func (f *forest) messagesByDate() []node {
+	type dated struct {
+		sent int64
+		uid  mailbox.UID
+		node node
+	}
+	all := make([]dated, 0, len(f.nodes))
 	for n := range node(len(f.nodes)) {
-		if !f.isDummy(n) {
-			all = append(all, n)
+		if m := &f.nodes[n]; !f.isDummy(n) {
+			all = append(all, dated{m.sent, m.uid, n})
 		}
 	}
-	err := sortPaced(all, func(a, b node) int {
-		x, y := &f.nodes[a], &f.nodes[b]
-		return cmp.Or(cmp.Compare(x.sent, y.sent), cmp.Compare(x.uid, y.uid))
-	}, f.pace)
+	err := sortPaced(all, func(a, b dated) int { return cmp.Or(cmp.Compare(a.sent, b.sent), cmp.Compare(a.uid, b.uid)) }, f.pace)
 	f.err = cmp.Or(f.err, err)
-	return all
+	sorted := make([]node, len(all))
+	for i := range all {
+		sorted[i] = all[i].node
+	}
+	return sorted
 }
 
 // prune is steps 2 and 3. It leaves only the dummies that begin a thread and have several children.

@@ -26,18 +26,29 @@ type Keys struct {
 	From, To, Cc           string // the first address's local part
 	DisplayFrom, DisplayTo string
 
-	ID         MessageID // "" if it has none
-	references string    // MessageIDs, end to end
+	id, references string // MessageIDs, end to end
 }
 
-// MessageID stands for the value of a Message-ID field.
-type MessageID string
+// MessageID is a hash that stands for the value of a Message-ID field.
+type MessageID uint64
 
 const messageIDSize = 8
 
+func firstID(ids string) MessageID {
+	return MessageID(binary.BigEndian.Uint64([]byte(ids[:messageIDSize])))
+}
+
+// ID returns the message's own, if it has one.
+func (k *Keys) ID() (MessageID, bool) {
+	if len(k.id) < messageIDSize {
+		return 0, false
+	}
+	return firstID(k.id), true
+}
+
 // References yields the message's ancestors, oldest first.
 func (k *Keys) References(yield func(MessageID) bool) {
-	for rest := k.references; len(rest) >= messageIDSize && yield(MessageID(rest[:messageIDSize])); {
+	for rest := k.references; len(rest) >= messageIDSize && yield(firstID(rest)); {
 		rest = rest[messageIDSize:]
 	}
 }
@@ -84,7 +95,7 @@ func (m *Message) Keys() (Keys, error) {
 	k.From, k.DisplayFrom = addressKeys(text(from, maxSortedField))
 	k.To, k.DisplayTo = addressKeys(text(to, maxSortedField))
 	k.Cc, _ = addressKeys(text(cc, maxSortedField))
-	k.ID = MessageID(clip(messageIDs(text(id, maxField)), messageIDSize))
+	k.id = clip(messageIDs(text(id, maxField)), messageIDSize)
 	if k.references = messageIDs(text(references, maxField)); k.references == "" {
 		k.references = clip(messageIDs(text(inReplyTo, maxField)), messageIDSize)
 	} else if extra := len(k.references) - maxReferences*messageIDSize; extra > 0 {
@@ -177,7 +188,7 @@ const (
 )
 
 func (k *Keys) texts() [8]*string {
-	return [...]*string{&k.Subject, &k.From, &k.To, &k.Cc, &k.DisplayFrom, &k.DisplayTo, (*string)(&k.ID), &k.references}
+	return [...]*string{&k.Subject, &k.From, &k.To, &k.Cc, &k.DisplayFrom, &k.DisplayTo, &k.id, &k.references}
 }
 
 // Encode returns the keys in a form that can be stored.

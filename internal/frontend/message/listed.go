@@ -1,6 +1,7 @@
 package message
 
 import (
+	"encoding/binary"
 	"slices"
 	"strings"
 )
@@ -37,4 +38,41 @@ func (m *Message) ListedFields(most int) (string, error) {
 			return string(kept), s.err
 		}
 	}
+}
+
+// SearchText is the fields that EnvelopeContains looks at, ready to be compared. After a byte that keeps
+// it from being empty, each has a byte for its place in searchedFields, two of length, and its folded text.
+type SearchText string
+
+var searchedFields = [...]string{"SUBJECT", "FROM", "TO", "CC", "BCC"}
+
+// SearchText reads only the header. It returns "" if the text would have more bytes than most, which is below 64 KiB.
+func (m *Message) SearchText(most int) (SearchText, error) {
+	text := []byte{0}
+	tooLong, err := m.anyField(m.all(), func(f field) bool {
+		place := slices.IndexFunc(searchedFields[:], f.is)
+		if place >= 0 && len(f.raw) <= most {
+			start := len(text)
+			text = fold(append(text, byte(place), 0, 0), []byte(envelopeText(f)))
+			binary.BigEndian.PutUint16(text[start+1:], uint16(len(text)-start-3))
+		}
+		return place >= 0 && max(len(f.raw), len(text)) > most
+	})
+	if tooLong || err != nil {
+		return "", err
+	}
+	return SearchText(text), nil
+}
+
+// Contains is EnvelopeContains, for a name in capitals.
+func (t SearchText) Contains(name string, p Pattern) bool {
+	place := slices.Index(searchedFields[:], name)
+	for rest := string(t[1:]); len(rest) >= 3; {
+		end := min(len(rest), 3+int(rest[1])<<8+int(rest[2]))
+		if int(rest[0]) == place && strings.Contains(rest[3:end], p.text) {
+			return true
+		}
+		rest = rest[end:]
+	}
+	return false
 }

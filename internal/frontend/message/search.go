@@ -13,10 +13,16 @@ import (
 )
 
 // Pattern is a string to search for. Make it once for a SEARCH.
-type Pattern struct{ folded []byte }
+type Pattern struct {
+	folded []byte
+	text   string // the same
+}
 
 // NewPattern takes UTF-8.
-func NewPattern(s string) Pattern { return Pattern{fold(nil, []byte(s))} }
+func NewPattern(s string) Pattern {
+	text := folded(s)
+	return Pattern{[]byte(text), text}
+}
 
 // fold appends text in the form that is compared: in title case and decomposed, as in
 // the collation i;unicode-casemap (RFC 5051).
@@ -99,15 +105,16 @@ func (m *Message) HeaderContains(name string, p Pattern) (bool, error) {
 func (m *Message) EnvelopeContains(name string, p Pattern) (bool, error) {
 	room := budget(maxDescribed)
 	return m.anyField(m.all(), func(f field) bool {
-		if !f.is(name) || !room.spend(f) {
-			return false
-		}
-		text := f.value()
-		if !f.is("Subject") {
-			text = formatAddresses(parseAddresses(text))
-		}
-		return p.in(squeeze(decodeWords(text)))
+		return f.is(name) && room.spend(f) && p.in(envelopeText(f))
 	})
+}
+
+func envelopeText(f field) string {
+	text := f.value()
+	if !f.is("Subject") {
+		text = formatAddresses(parseAddresses(text))
+	}
+	return squeeze(decodeWords(text))
 }
 
 func (m *Message) anyField(header span, matches func(field) bool) (bool, error) {

@@ -18,7 +18,9 @@ func (s *session) encrypted() bool {
 func (s *session) offersTLS() bool { return s.drop == nil && s.srv.opts.TLS != nil && !s.encrypted() }
 
 // private reports whether a password may be sent on this connection.
-func (s *session) private() bool { return s.encrypted() || listen.Sheltered(s.raw, s.srv.opts.PlainFrom) }
+func (s *session) private() bool {
+	return s.encrypted() || listen.Sheltered(s.raw, s.srv.opts.PlainFrom)
+}
 
 // capabilities is CAPA (RFC 2449).
 func (s *session) capabilities() {
