@@ -25,18 +25,16 @@ type port struct {
 type ports struct {
 	lmtp, admin, peer *port
 	sasl, policy      *port
-	imap              []*port // plain, with implicit TLS, or both
+	imap, pop3        []*port // plain, with implicit TLS, or both
 	log               *slog.Logger
 }
 
 func (s *Server) ports() ports {
 	c := s.config
-	secure := c.IMAP.Listener
-	secure.Listen = c.IMAP.ListenTLS
-	imap := []*port{{key: "imap.listen", rules: c.IMAP.Listener}, {key: "imap.listen_tls", rules: secure, tls: s.tls}}
 	return ports{
 		lmtp:   &port{key: "lmtp.listen", rules: c.LMTP.Listener},
-		imap:   slices.DeleteFunc(imap, func(p *port) bool { return len(p.rules.Listen) == 0 }),
+		imap:   s.readersPorts("imap", c.IMAP),
+		pop3:   s.readersPorts("pop3", config.IMAP(c.POP3)),
 		sasl:   &port{key: "sasl.listen", rules: c.SASL.Listener},
 		policy: &port{key: "quota.listen", rules: c.Quota.Listener},
 		admin:  &port{key: "admin.listen", rules: c.Admin.Listener},
@@ -46,8 +44,15 @@ func (s *Server) ports() ports {
 	}
 }
 
+func (s *Server) readersPorts(table string, c config.IMAP) []*port {
+	secure := c.Listener
+	secure.Listen = c.ListenTLS
+	both := []*port{{key: table + ".listen", rules: c.Listener}, {key: table + ".listen_tls", rules: secure, tls: s.tls}}
+	return slices.DeleteFunc(both, func(p *port) bool { return len(p.rules.Listen) == 0 })
+}
+
 func (ps ports) forClients() []*port {
-	return slices.Concat([]*port{ps.lmtp, ps.sasl, ps.policy}, ps.imap, []*port{ps.admin})
+	return slices.Concat([]*port{ps.lmtp, ps.sasl, ps.policy}, ps.imap, ps.pop3, []*port{ps.admin})
 }
 
 func (ps ports) all() []*port { return append(ps.forClients(), ps.peer) }

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"encoding/base64"
 	"errors"
+	"slices"
 	"strings"
 
 	"twinbox.dev/twinbox/internal/frontend/auth"
@@ -30,7 +31,7 @@ func (s *session) capabilities() {
 		s.out.WriteString("STLS\r\n")
 	}
 	if s.private() {
-		s.out.WriteString("USER\r\nSASL PLAIN\r\n")
+		s.out.WriteString("USER\r\nSASL " + strings.Join(s.mechanisms(), " ") + "\r\n")
 	}
 	s.out.WriteString(".\r\n")
 }
@@ -72,40 +73,72 @@ func (s *session) startTLS() error {
 	return nil
 }
 
-// authenticate is AUTH (RFC 5034), with PLAIN (RFC 4616).
+func (s *session) mechanisms() []string {
+	if s.srv.opts.Auth.TakesTokens() {
+		return []string{"PLAIN", "OAUTHBEARER", "XOAUTH2"}
+	}
+	return []string{"PLAIN"}
+}
+
+// authenticate is AUTH (RFC 5034), with PLAIN (RFC 4616) or a token (RFC 7628).
 func (s *session) authenticate(argument string) (err error) {
 	mechanism, response, given := strings.Cut(argument, " ")
-	if !strings.EqualFold(mechanism, "PLAIN") {
-		return refusal("Unknown mechanism; use PLAIN")
+	if mechanism = strings.ToUpper(mechanism); !slices.Contains(s.mechanisms(), mechanism) {
+		return refusal("Unknown mechanism; CAPA lists them")
 	}
 	if !given {
-		s.out.WriteString("+ \r\n")
-		if response, err = s.readLine(); err != nil {
+		if response, err = s.challenge(""); err != nil {
 			return err
 		}
 	}
 	decoded, err := base64.StdEncoding.DecodeString(response)
+	if err != nil {
+		return refusal("Cancelled, or not base64")
+	}
+	if mechanism != "PLAIN" {
+		return s.loginWithToken(auth.ParseBearer(mechanism, string(decoded)))
+	}
 	fields := strings.Split(string(decoded), "\x00")
-	if err != nil || len(fields) != 3 {
-		return refusal("PLAIN takes an identity, a name and a password, in base64")
+	if len(fields) != 3 {
+		return refusal("PLAIN takes an identity, a name and a password")
 	}
 	return s.login(fields[1], fields[0], fields[2])
 }
 
-func (s *session) login(user, authzid, password string) (err error) {
-	remote := s.raw.RemoteAddr()
-	s.grant, err = s.srv.opts.Auth.Login(s.ctx, remote, user, authzid, password)
+func (s *session) challenge(text string) (response string, _ error) {
+	s.out.WriteString("+ " + base64.StdEncoding.EncodeToString([]byte(text)) + "\r\n")
+	return s.readLine()
+}
+
+func (s *session) loginWithToken(name, token string) error {
+	grant, err := s.srv.opts.Auth.LoginWithToken(s.ctx, s.raw.RemoteAddr(), name, token)
+	refused := s.enter(grant, err) // first, so that a client can't keep its failure out of the log by hanging up
+	if errors.Is(err, auth.ErrDenied) {
+		if _, err := s.challenge(auth.BearerRefusal); err != nil {
+			return err
+		}
+	}
+	return refused
+}
+
+func (s *session) login(user, authzid, password string) error {
+	return s.enter(s.srv.opts.Auth.Login(s.ctx, s.raw.RemoteAddr(), user, authzid, password))
+}
+
+// enter takes the outcome of a login.
+func (s *session) enter(grant auth.Grant, err error) error {
 	if errors.Is(err, auth.ErrDenied) {
 		// The name is left out, as it is often a password typed in the wrong field.
-		s.srv.opts.Log.Info("a POP3 login failed", "remote", remote)
+		s.srv.opts.Log.Info("a POP3 login failed", "remote", s.raw.RemoteAddr())
 		return refusal("[AUTH] Authentication failed")
 	} else if err != nil {
 		return refusal("[SYS/TEMP] The password can't be checked now; try again")
 	}
-	leave := s.srv.admit(s.grant.Key())
+	leave := s.srv.admit(grant.Key())
 	if leave == nil {
 		return refusal("[IN-USE] Too many connections; try again later")
 	}
+	s.grant = grant
 	s.recognised()
 	if err := s.openDrop(leave); err != nil {
 		return err

@@ -36,6 +36,12 @@ func (*passwords) Login(_ context.Context, _ net.Addr, user, _, password string)
 	return auth.Grant{Account: auth.Account{Name: user}}, nil
 }
 
+func (*passwords) TakesTokens() bool { return true }
+
+func (p *passwords) LoginWithToken(ctx context.Context, remote net.Addr, name, token string) (auth.Grant, error) {
+	return p.Login(ctx, remote, name, "", "a "+token)
+}
+
 type server struct {
 	*pop3.Server
 	*testing.T
@@ -198,8 +204,19 @@ func TestPasswordsNeedTLS(t *testing.T) {
 	c.do("AUTH PLAIN\r\n"+plain+"\r\nSTAT", "+ ", "+OK", "+OK 0 0")
 
 	flood := s.dial()
-	flood.do(strings.Repeat("x", 5000))
+	flood.do(strings.Repeat("x", 20_000))
 	flood.rest()
+}
+
+func TestTokens(t *testing.T) {
+	t.Parallel()
+	a, _ := nodetest.Pair(t)
+	c := serve(t, a, nil).dial()
+	bearing := func(token string) string {
+		return "AUTH XOAUTH2 " + base64.StdEncoding.EncodeToString([]byte("user=ann\x01auth=Bearer "+token+"\x01\x01"))
+	}
+	c.do(bearing("wrong")+"\r\n", "+ ey", "-ERR [AUTH]")
+	c.do(bearing("secret")+"\r\nSTAT", "+OK", "+OK 0 0")
 }
 
 // failing can't read past a message's first bytes, and can't delete.

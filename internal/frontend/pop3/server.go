@@ -25,9 +25,11 @@ const (
 	writeTimeout = 5 * time.Minute // for a client to take one buffer of output
 )
 
-// Authenticator checks passwords, as for IMAP.
+// Authenticator checks passwords and tokens, as auth.Accounts does.
 type Authenticator interface {
 	Login(ctx context.Context, remote net.Addr, user, authzid, password string) (auth.Grant, error)
+	TakesTokens() bool
+	LoginWithToken(ctx context.Context, remote net.Addr, name, token string) (auth.Grant, error)
 	Holds(auth.Grant) bool
 }
 

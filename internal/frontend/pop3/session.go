@@ -2,6 +2,7 @@ package pop3
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -18,7 +19,7 @@ import (
 )
 
 const (
-	maxLine      = 4096 // RFC 2449 asks for 255, but a SASL response may be longer
+	maxLine      = 16 << 10 // RFC 2449 asks for 255, but a token is longer
 	outputBuffer = 16 << 10
 	maxRefusals  = 100 // in a row
 )
@@ -93,7 +94,7 @@ func (s *session) release() {
 
 // readLine sends what has been written first, unless the client has sent another command already.
 func (s *session) readLine() (string, error) {
-	if waiting, _ := s.in.Peek(s.in.Buffered()); !strings.Contains(string(waiting), "\n") && s.out.Flush() != nil {
+	if waiting, _ := s.in.Peek(s.in.Buffered()); bytes.IndexByte(waiting, '\n') < 0 && s.out.Flush() != nil {
 		return "", errHangUp
 	}
 	if s.drop != nil {

@@ -34,16 +34,11 @@ func (k *checker) all(c *Config) {
 	k.want(c.DiskBudget >= 0, "disk_budget", "can't be negative")
 	k.want(c.LogFormat == "text" || c.LogFormat == "json", "log_format", `must be "text" or "json"`)
 
-	if len(c.IMAP.Listen) > 0 || len(c.IMAP.ListenTLS) == 0 {
+	if len(c.IMAP.Listen)+len(c.IMAP.ListenTLS) == 0 {
 		k.listens("imap.listen", c.IMAP.Listen)
 	}
-	if len(c.IMAP.ListenTLS) > 0 {
-		k.listens("imap.listen_tls", c.IMAP.ListenTLS)
-		k.want(c.TLS.CertFile != "", "imap.listen_tls", "needs a certificate: set cert_file and key_file under [tls]")
-	}
-	k.want(c.IMAP.MaxConnections > 0, "imap.max_connections", "must be above 0")
-	k.want(c.IMAP.MaxAccountConnections > 0, "imap.max_account_connections", "must be above 0")
-	k.want(c.IMAP.IdleTimeout.Duration > 0, "imap.idle_timeout", "must be above 0")
+	k.readers("imap", c.IMAP, c.TLS)
+	k.readers("pop3", IMAP(c.POP3), c.TLS)
 
 	k.want(c.Login.MaxAddressConnections > 0, "login.max_address_connections", "must be above 0")
 	k.want(c.Login.MaxFailures > 0, "login.max_failures", "must be above 0")
@@ -79,6 +74,16 @@ func (k *checker) all(c *Config) {
 		k.required("tls.cert_file", c.TLS.CertFile)
 		k.required("tls.key_file", c.TLS.KeyFile)
 	}
+}
+
+// readers checks the table of a protocol that mail is read with.
+func (k *checker) readers(table string, c IMAP, secure TLS) {
+	k.mayListen(table+".listen", c.Listen)
+	k.mayListen(table+".listen_tls", c.ListenTLS)
+	k.want(len(c.ListenTLS) == 0 || secure.CertFile != "", table+".listen_tls", "needs a certificate: set cert_file and key_file under [tls]")
+	k.want(c.MaxConnections > 0, table+".max_connections", "must be above 0")
+	k.want(c.MaxAccountConnections > 0, table+".max_account_connections", "must be above 0")
+	k.want(c.IdleTimeout.Duration > 0, table+".idle_timeout", "must be above 0")
 }
 
 func (k *checker) want(ok bool, key, problem string) bool {

@@ -36,6 +36,7 @@ type Config struct {
 
 	IMAP   IMAP   `toml:"imap"`
 	OAuth  OAuth  `toml:"oauth"`
+	POP3   POP3   `toml:"pop3"`
 	Login  Login  `toml:"login"`
 	Shares Shares `toml:"shares"`
 	LMTP   LMTP   `toml:"lmtp"`
@@ -57,6 +58,9 @@ type IMAP struct {
 	MaxAccountConnections int       `toml:"max_account_connections"`
 	IdleTimeout           Duration  `toml:"idle_timeout"`
 }
+
+// POP3 is the [pop3] table, which has the keys of [imap]. Without an address there is no POP3.
+type POP3 IMAP
 
 // Login is the [login] table: the master users, and what those who have not logged in may cost.
 type Login struct {
@@ -117,6 +121,12 @@ func defaults() Config {
 			MaxConnections:        50_000,
 			MaxAccountConnections: 1000,
 			IdleTimeout:           Duration{31 * time.Minute},
+		},
+		POP3: POP3{
+			Listener:              Listener{Allow: Everyone()},
+			MaxConnections:        5000,
+			MaxAccountConnections: 10,
+			IdleTimeout:           Duration{10 * time.Minute},
 		},
 		Shares: Shares{Memory: 64 << 20, Upload: 512 << 20, UploadRate: 64 << 20, LoginRate: 1000},
 		Login:  Login{MaxAddressConnections: 10_000, MaxFailures: 5, MaxAddressFailures: 100, MaxAccountFailures: 20, Remember: Duration{time.Hour}},

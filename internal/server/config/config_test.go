@@ -73,7 +73,7 @@ allow = ["10.0.0.0/8", "2001:db8::1"]
 func TestErrorsNameTheLine(t *testing.T) {
 	for _, c := range []struct{ old, new, want string }{
 		{"[lmtp]\n", "[lmtp]\nlisen = 1\n", `line 8: unknown key "lmtp.lisen"`},
-		{"[admin]", "[pop3]\n[admin]", `line 13: unknown key "pop3"`},
+		{"[admin]", "[gopher]\n[admin]", `line 13: unknown key "gopher"`},
 		{`"b"`, `"c"`, `line 1: side must be "a" or "b"`},
 		{`"b"`, `b`, "line 1: "},
 		{`"b"`, `2`, "line 1: "},
