@@ -10,7 +10,7 @@ import (
 func (s *Server) servePOP3(ports []*port, n *node.Node, shares *share.Pool) *pop3.Server {
 	c := s.config.POP3
 	server := pop3.NewServer(pop3.Options{
-		Store: n, Auth: s.accounts, Shares: shares, TLS: s.tls, Log: s.log, PlainFrom: c.PlainFrom.Contains,
+		Store: n, Auth: s.accounts, Shares: shares, TLS: s.tls, Log: s.log, MailLog: s.mailLog, PlainFrom: c.PlainFrom.Contains,
 		Connections: c.MaxConnections, AccountConnections: c.MaxAccountConnections, IdleTimeout: c.IdleTimeout.Duration,
 	})
 	for _, l := range ports {

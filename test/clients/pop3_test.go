@@ -107,6 +107,7 @@ func TestMpopDownloadsNothingTwiceThroughFailoverPromotionAndRescue(t *testing.T
 	deliver(t, p.A, "6")
 	m.gets(p.B.POP3S, implicitTLS+" --keep=off", "6")
 	expect(t, "INBOX", converged(t, p, user)["INBOX"].contents())
+	must.Await(t, "the mail log", func() bool { return strings.Contains(p.B.Log(), "service=pop3") })
 }
 
 func popLogin(t *testing.T, address string) *textproto.Conn {

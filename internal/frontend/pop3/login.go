@@ -9,6 +9,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/frontend/listen"
+	"twinbox.dev/twinbox/internal/frontend/maillog"
 )
 
 func (s *session) encrypted() bool {
@@ -112,7 +113,7 @@ func (s *session) challenge(text string) (response string, _ error) {
 
 func (s *session) loginWithToken(name, token string) error {
 	grant, err := s.srv.opts.Auth.LoginWithToken(s.ctx, s.raw.RemoteAddr(), name, token)
-	refused := s.enter(grant, err) // first, so that a client can't keep its failure out of the log by hanging up
+	refused := s.enter(name, grant, err) // first, so that a client can't keep its failure out of the log by hanging up
 	if errors.Is(err, auth.ErrDenied) {
 		if _, err := s.challenge(auth.BearerRefusal); err != nil {
 			return err
@@ -122,23 +123,34 @@ func (s *session) loginWithToken(name, token string) error {
 }
 
 func (s *session) login(user, authzid, password string) error {
-	return s.enter(s.srv.opts.Auth.Login(s.ctx, s.raw.RemoteAddr(), user, authzid, password))
+	grant, err := s.srv.opts.Auth.Login(s.ctx, s.raw.RemoteAddr(), user, authzid, password)
+	return s.enter(user, grant, err)
 }
 
-// enter takes the outcome of a login.
-func (s *session) enter(grant auth.Grant, err error) error {
-	if errors.Is(err, auth.ErrDenied) {
-		// The name is left out, as it is often a password typed in the wrong field.
-		s.srv.opts.Log.Info("a POP3 login failed", "remote", s.raw.RemoteAddr())
+var errCrowded = errors.New("the account or the server has too many connections")
+
+// enter answers a login, for the name that the client gave.
+func (s *session) enter(user string, grant auth.Grant, err error) error {
+	var leave func()
+	if err == nil {
+		err = s.srv.opts.Shares.AwaitLogin(s.ctx, grant.Key())
+	}
+	if err == nil {
+		if leave = s.srv.admit(grant.Key()); leave == nil {
+			err = errCrowded
+		}
+	}
+	client := maillog.NewClient("pop3", s.raw.RemoteAddr())
+	s.srv.opts.MailLog.Login(client, user, grant, err)
+	switch {
+	case errors.Is(err, auth.ErrDenied):
 		return refusal("[AUTH] Authentication failed")
-	} else if err != nil {
+	case err == errCrowded:
+		return refusal("[IN-USE] Too many connections; try again later")
+	case err != nil:
 		return refusal("[SYS/TEMP] The password can't be checked now; try again")
 	}
-	leave := s.srv.admit(grant.Key())
-	if leave == nil {
-		return refusal("[IN-USE] Too many connections; try again later")
-	}
-	s.grant = grant
+	s.grant, s.record = grant, s.srv.opts.MailLog.Open(client, grant, s.abort)
 	s.recognised()
 	if err := s.openDrop(leave); err != nil {
 		return err

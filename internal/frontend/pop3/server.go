@@ -17,6 +17,7 @@ import (
 	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/frontend/backend"
 	"twinbox.dev/twinbox/internal/frontend/listen"
+	"twinbox.dev/twinbox/internal/frontend/maillog"
 	"twinbox.dev/twinbox/internal/frontend/share"
 )
 
@@ -35,11 +36,12 @@ type Authenticator interface {
 
 // Options configures a Server. Store, Auth and Shares are required; a zero limit takes its default.
 type Options struct {
-	Store  backend.Store
-	Auth   Authenticator
-	Shares *share.Pool // the one that IMAP has, so that an account has one share
-	TLS    *tls.Config // for STLS; nil if there is no certificate
-	Log    *slog.Logger
+	Store   backend.Store
+	Auth    Authenticator
+	Shares  *share.Pool // the one that IMAP has, so that an account has one share
+	TLS     *tls.Config // for STLS; nil if there is no certificate
+	Log     *slog.Logger
+	MailLog *maillog.Log
 	// PlainFrom, if set, names the proxies whose connections may carry passwords without TLS.
 	PlainFrom func(netip.Addr) bool
 

@@ -15,6 +15,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/frontend/maillog"
 	"twinbox.dev/twinbox/internal/frontend/share"
 )
 
@@ -49,7 +50,8 @@ type session struct {
 	user       string // from USER
 
 	grant    auth.Grant
-	drop     *maildrop // nil until logged in
+	drop     *maildrop        // nil until logged in
+	record   *maillog.Session // likewise
 	refusals int
 }
 
@@ -58,7 +60,8 @@ func newSession(srv *Server, c net.Conn) *session {
 	if secured, ok := c.(*tls.Conn); ok {
 		s.raw = secured.NetConn()
 	}
-	s.ctx, s.abort = context.WithCancel(backend.WithMeter(srv.aborted, func(took time.Duration) { s.turn.Worked(took) }))
+	watched := backend.WithWatcher(srv.aborted, func(deeds []mailbox.Deed) { s.record.Did(deeds) })
+	s.ctx, s.abort = context.WithCancel(backend.WithMeter(watched, func(took time.Duration) { s.turn.Worked(took) }))
 	s.use(c)
 	return s
 }
@@ -90,6 +93,7 @@ func (s *session) release() {
 	}
 	s.abort()
 	s.closeDrop()
+	s.record.Close()
 }
 
 // readLine sends what has been written first, unless the client has sent another command already.
