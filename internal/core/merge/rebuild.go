@@ -278,11 +278,28 @@ func (a *Account) Resupply() {
 	a.Absorbed = 0 // the new disk's mark may be lower
 	a.Overtake()
 	a.withdrawMoved(false) // what a backup has handed over may be news
-	a.retell(true)
+	a.retellTree()
+	for _, m := range a.Recount() {
+		a.offer(m)
+	}
 	for _, f := range a.Folders() {
 		f.Horizon, f.Agreed.ModSeq = f.ModSeq, 0
 		a.markServed(f)
 		a.Touch(f)
 	}
 	a.PeerBirth, a.PeerNeedsAll = a.Self.PeerBirth, false
+}
+
+// offer retells a message to a rebuilt peer. If it has its number the line names no folder, or every look and verdict would go through it again.
+func (a *Account) offer(m *ledger.Message) {
+	fact := m.Message
+	fact.Pinned = fact.Pinned || fact.Delivered
+	if fact.Gone || m.UIDIn(fact.Folder) == 0 {
+		a.recordMessage(fact, true, ours)
+		return
+	}
+	if fact.Pinned != m.Pinned {
+		a.PutFact(fact, a.Self.Age)
+	}
+	a.log(ledger.Change{Message: m.ID, Creates: true, Size: m.Size}, ours)
 }

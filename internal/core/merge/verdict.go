@@ -97,7 +97,7 @@ func (a *Account) Verdict(broken []mailbox.FolderID, through uint64) *Views {
 }
 
 func (a *Account) placesOf(ch *ledger.Change) []ledger.Place {
-	if !ch.AboutMessage() {
+	if ch.From == 0 && ch.To == 0 && !ch.Deletes {
 		return nil
 	}
 	if m := a.Message(ch.Message); m != nil {
