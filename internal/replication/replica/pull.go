@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -23,9 +24,24 @@ const (
 	pullers    = 1024
 )
 
-// pullPressing ends each step.
+// errand is some of an account's lacking bodies.
+type errand struct {
+	lines    []ledger.Lack
+	meanSize int64
+}
+
+// errand must run in a step.
+func (a *account) errand(lines []ledger.Lack) errand {
+	return errand{lines, a.Lacking.Bytes / max(1, a.Lacking.Messages)}
+}
+
+// pullPressing ends each step. One errand is under way at a time, and the step that ends it starts the next.
 func (l *link) pullPressing(a *account) {
-	if a.pulling || len(a.Pressing(1)) == 0 || !l.r.enlist() {
+	if a.pulling {
+		return
+	}
+	e := a.errand(a.Pressing(pullAtOnce))
+	if len(e.lines) == 0 || !l.r.enlist() {
 		return
 	}
 	a.pulling = true
@@ -33,40 +49,59 @@ func (l *link) pullPressing(a *account) {
 	go func() {
 		defer l.r.workers.Done()
 		defer a.release()
-		for !l.pullAll(a, true, func() []ledger.Lack { return a.Pressing(pullAtOnce) }) && sleep.For(l.ctx, l.r.timing.Interval()) {
+		if l.runErrand(a, e, true, func() { a.pulling = false }) {
+			return
 		}
+		sleep.For(l.ctx, l.r.timing.Interval())
 		a.mu.Lock()
 		a.pulling = false
 		a.mu.Unlock()
-		_, _ = a.step(func(*state) {}) // more may have come meanwhile, perhaps on another link
+		_, _ = a.step(func(*state) {}) // to try again, perhaps on another link
 	}()
 }
 
-// pullAll pulls what list names in step after step, until that is nothing. It reports false if it has
-// got no further, as the link has ended or the disk is full.
-func (l *link) pullAll(a *account, urgent bool, list func() []ledger.Lack) bool {
-	var lines []ledger.Lack
-	var ids []mailbox.ContentID
-	var pins []*body.Pin
-	for {
-		var stuck bool
-		var meanSize int64
-		_, err := a.step(func(*state) {
-			a.held = pinsByID(ids, pins)
-			for _, line := range lines {
-				a.Arrived(line.Message)
-			}
-			stuck = len(lines) > 0 && a.Lacks(lines[0].Message)
-			lines, meanSize = list(), a.Lacking.Bytes/max(1, a.Lacking.Messages)
-		})
-		if body.ReleaseAll(pins); err != nil || stuck || len(lines) == 0 {
-			return err == nil && !stuck
+// runErrand pulls bodies, and calls then in the step that notes their arrival. It reports
+// false instead if it has got no further, as the link has ended or the disk is full.
+func (l *link) runErrand(a *account, e errand, urgent bool, then func()) (ok bool) {
+	ids := contentsLacking(e.lines)
+	pins, err := l.pull(l.ctx, ids, e.meanSize, urgent)
+	if err != nil {
+		return false
+	}
+	defer body.ReleaseAll(pins)
+	_, err = a.step(func(*state) {
+		a.held = pinsByID(ids, pins)
+		for _, line := range e.lines {
+			a.Arrived(line.Message)
 		}
-		ids = contentsLacking(lines)
-		if pins, err = l.pull(l.ctx, ids, meanSize, urgent); err != nil {
+		if ok = !a.Lacks(e.lines[0].Message); ok {
+			then()
+		}
+	})
+	return ok && err == nil
+}
+
+// pullAccount gets so many of an account's bodies, and reports whether it could.
+// The peer's offers have brought most of them already, and then one step does it.
+func (l *link) pullAccount(name string, messages int64) bool {
+	a := l.r.acquire(name)
+	defer a.release()
+	for whole := false; !whole && messages > 0; messages -= pullAtOnce / 2 { // new mail must not keep the pass from ending
+		var e errand
+		if _, err := a.step(func(*state) {
+			e = a.errand(slices.DeleteFunc(a.AllLacking(pullAtOnce), func(line ledger.Lack) bool {
+				a.Arrived(line.Message)
+				return !a.Lacks(line.Message)
+			}))
+			whole = a.Whole()
+		}); err != nil {
+			return false
+		}
+		if !whole && len(e.lines) > 0 && !l.runErrand(a, e, false, func() { whole = a.Whole() }) {
 			return false
 		}
 	}
+	return true
 }
 
 func contentsLacking(lines []ledger.Lack) []mailbox.ContentID {
@@ -122,15 +157,7 @@ func (l *link) pullPass() bool {
 		l.r.store.GiveWay(l.ctx)
 		accounts.Go(func() error {
 			defer window.Release(slots)
-			a := l.r.acquire(q.Account)
-			defer a.release()
-			left := q.Lacking.Messages // so that new mail can't keep the pass from ending
-			if !l.pullAll(a, false, func() (lines []ledger.Lack) {
-				if left > 0 && !a.Whole() {
-					lines, left = a.AllLacking(pullAtOnce), left-pullAtOnce/2
-				}
-				return lines
-			}) {
+			if !l.pullAccount(q.Account, q.Lacking.Messages) {
 				return context.Canceled
 			}
 			return nil
