@@ -28,26 +28,27 @@ and 10 s for this. Only `logins` and the last column ran on the second design's 
 
 | attack | first version | MiB | now | MiB | the same, with `--scheme PLAIN` |
 | --- | --- | --- | --- | --- | --- |
-| `keywords` | 16 / 149 / 37, with no STORE finished | 224 | 16 / 134 / 20 | 564 | |
+| `keywords` | 16 / 149 / 37, with no STORE finished | 224 | 16 / 134 / 20 | 564 | 13 / 6 / 17 |
 | `copies` | 77 / 362 / 144; a million messages | 945 | 14 / **143** / 20; 2,048 messages | 197 | 13 / 8 / 16 |
 | `search` | 1,062 / 20,266 / 951; 93 refused, 2 breaks | 1,061 | 22 / 184 / 28 | 549 | 18 / 27 / 27 |
 | `list` | 3,237 / 8,027 / 3,776; 2 breaks | 2,506 | 23 / **180** / 37 | 253 | 18 / 23 / 28 |
 | `append` | 1,238 / 4,985 / 1,060; 44 refused | 305 | **140 / 292 / 208** | 198 | 32 / 31 / 53 |
-| `guess` | 216 / 20,109 / 204; 100 refused, and the owner | 312 | 29 / 108 / 39; 14 verdicts | 281 | |
+| `guess` | 216 / 20,109 / 204; 100 refused, and the owner | 312 | 29 / 108 / 39; 14 verdicts | 281 | 20 / 40 / 33 |
 | `spray` | 54 / 189 / 77; 100 refused, and the owner | 299 | 25 / **170** / 35; 172 verdicts | 324 | 47 / 82 / 78 |
-| `botnet` | 59 / 1,030 / 95; 99 refused, and the owner | 294 | 15 / 133 / 22; 59 verdicts | 329 | |
+| `botnet` | 59 / 1,030 / 95; 99 refused, and the owner | 294 | 15 / 133 / 22; 59 verdicts | 329 | 5 / 66 / 9 |
 | `logins` | 7 / 14,194 / 13 | 222 | 18 / 52 / 31 | 218 | 32 / 17 / 56 |
 | `stall` | 993 / 1,549 / 844 | 698 | 10 / **131** / 13 | 491 | 19 / 13 / 24 |
-| `unfinished` | 432 / 1,569 / 495 | 2,692 | 13 / 79 / 22 | 239 | |
+| `unfinished` | 432 / 1,569 / 495 | 2,692 | 13 / 79 / 22 | 239 | 14 / 9 / 26 |
 | `headers` | 6,090 / 15,798 / 5,417; 2 breaks | 2,889 | 30 / **163** / 40 | 394 | 22 / 34 / 40 |
 | `flood` | 4,505 / 6,104 / 4,745; a break | 314 | 28 / **186** / 64 | 194 | 23 / 87 / 46 |
 | `gang` | 5,937 / 21,267 / 5,969; 114 refused | 911 | 87 / **226 / 119** | 562 | 27 / 30 / 62 |
 | `flags` | | | 20 / **137** / 46 | 221 | 11 / 9 / 17 |
-| `churn` | | | 10 / 62 / 14 | 201 | |
-| `upload` | | | 18 / 69 / 32 | 267 | |
-| `million` | | | 16 / 130 / 25 | 389 | |
+| `churn` | | | 10 / 62 / 14 | 201 | 9 / 2 / 17 |
+| `upload` | | | 18 / 69 / 32 | 267 | 28 / 9 / 53 |
+| `million` | | | 16 / 130 / 25 | 389 | 18 / 12 / 30; 834 MiB |
 
-Now nobody was refused or renumbered, no link broke, and under 0.3 cores were at work a second after the attacker left. An owner whose name was being guessed
+With `--scheme PLAIN` all 18 pass. In both runs nobody was refused or renumbered, and no link broke. Under 0.3 cores were at work a second after the attacker left, except
+after `million` on the second design: that took half as long, and left 3.7 cores busy. An owner whose name was being guessed
 logged in after 23 ms, or after 3.7 s from a new address under `botnet`.
 
 **The figures in bold miss the target** of 100 ms or three times the calm. Most are logins with Argon2, of which a tenth are first ones and need their hash. That takes some 35 ms when
