@@ -26,6 +26,9 @@ type accountCommand struct {
 	Remove  accountRemoveCommand  `cmd:"" help:"Stop an account's logins and deliveries, and end its sessions. Its mail is erased after keep_removed (30 days)."`
 	Restore accountRestoreCommand `cmd:"" help:"Undo a removal, with the account's password and mail."`
 	Erase   accountEraseCommand   `cmd:"" help:"Erase a removed account's mail now, on both sides and for good."`
+	Rename  accountRenameCommand  `cmd:"" help:"Give an account another name. It keeps its mail and its UIDs."`
+	Accept  accountAcceptCommand  `cmd:"" help:"Take the database's word that a name has a new owner."`
+	Follow  accountFollowCommand  `cmd:"" help:"Keep a fleet's directory up to date with a database of accounts."`
 	Move    accountMoveCommand    `cmd:"" help:"Move an account to another pair of the fleet, while its mail flows."`
 	List    accountListCommand    `cmd:"" help:"List the accounts."`
 	Import  accountImportCommand  `cmd:"" help:"Add the accounts of a passwd-file to a fleet. Run it again to resume."`

@@ -120,12 +120,13 @@ func (c accountListCommand) listRemoved(out io.Writer) error {
 func (c accountListCommand) print(out io.Writer, r auth.Record, pair string) error {
 	if c.JSON {
 		return json.NewEncoder(out).Encode(struct {
-			Name     string   `json:"name"`
-			Pair     string   `json:"pair,omitempty"`
-			Quota    int64    `json:"quota,omitempty"`
-			Messages int64    `json:"message_quota,omitempty"`
-			Members  []string `json:"members,omitempty"`
-		}{r.Name, pair, r.Quota, r.MessageQuota, r.MemberNames()})
+			Name     string    `json:"name"`
+			Pair     string    `json:"pair,omitempty"`
+			Quota    int64     `json:"quota,omitempty"`
+			Messages int64     `json:"message_quota,omitempty"`
+			Members  []string  `json:"members,omitempty"`
+			Held     auth.Hold `json:"held,omitempty"`
+		}{r.Name, pair, r.Quota, r.MessageQuota, r.MemberNames(), r.Held})
 	}
 	line := r.Name
 	if pair != "" {
@@ -139,6 +140,9 @@ func (c accountListCommand) print(out io.Writer, r auth.Record, pair string) err
 	}
 	if len(r.Members) > 0 {
 		line += "  shared by " + strings.Join(r.MemberNames(), ", ")
+	}
+	if r.Held != "" {
+		line += "  on hold: " + string(r.Held)
 	}
 	_, err := fmt.Fprintln(out, line)
 	return err

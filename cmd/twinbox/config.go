@@ -1,11 +1,13 @@
 package main
 
 import (
+	"context"
 	"encoding/pem"
 	"fmt"
 	"os"
 
 	"twinbox.dev/twinbox/internal/server/config"
+	"twinbox.dev/twinbox/internal/support/amount"
 	"twinbox.dev/twinbox/internal/support/trust"
 )
 
@@ -35,6 +37,19 @@ func (c configCheckCommand) Run() error {
 	}
 	for _, note := range unused {
 		fmt.Println(note)
+	}
+	if db := s.Database(); db != nil {
+		answer, err := db.List(context.Background())
+		if err == nil {
+			_, err = db.Lookup(context.Background(), answer.Accounts[0].Name) // that query is another
+		}
+		if err != nil {
+			return fmt.Errorf("the database: %w", err)
+		}
+		for _, t := range answer.Troubles {
+			fmt.Println(t)
+		}
+		fmt.Println("the database lists", amount.Count(len(answer.Accounts), "account"))
 	}
 	fmt.Println(c.Config, "is good")
 	return nil

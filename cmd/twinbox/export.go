@@ -29,9 +29,10 @@ func (c exportCommand) Run() error {
 			return err
 		}
 		if c.Key != "" {
-			if key = c.Key; auth.NameOf(key) != auth.Canonical(c.Account) {
-				return fmt.Errorf("%s is no key of %s; see `twinbox account list --removed`", key, c.Account)
+			if c.Key != key && auth.NameOf(c.Key) != auth.Canonical(c.Account) {
+				return fmt.Errorf("%s is no key of %s; see `twinbox account list --removed`, and give the name that the key begins with", c.Key, c.Account)
 			}
+			key = c.Key
 		}
 		server, err := eitherSide(ctx, find, key, c.Pair)
 		if err != nil {

@@ -9,6 +9,7 @@ import (
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/fleet/route"
 	"twinbox.dev/twinbox/internal/frontend/listen"
+	"twinbox.dev/twinbox/internal/frontend/userdb"
 	"twinbox.dev/twinbox/internal/server/config"
 )
 
@@ -17,12 +18,20 @@ type routeCommand struct {
 	Socketmap []string         `default:"127.0.0.1:7090" placeholder:"ADDR" help:"Where to answer Postfix (${default}). Either may be a list, and have sockets such as unix:/run/twinbox/route."`
 	HTTP      []string         `name:"http" default:"127.0.0.1:7091" placeholder:"ADDR" help:"Where to answer nginx (${default})."`
 	Allow     []config.Network `placeholder:"NET" help:"Who may ask, besides loopback, such as 10.0.5.0/24."`
+	Database  string           `placeholder:"FILE" help:"If the accounts come from a database, its settings. Without them, mail bounces that comes before the directory has a new account."`
 	Cache     string           `placeholder:"DIR" help:"Keep a copy of the directory here, so as to answer after a restart while that is away."`
 }
 
 func (c routeCommand) Run() error {
 	log := slog.New(slog.NewTextHandler(os.Stderr, nil))
 	return c.withDirectory(func(ctx context.Context, d *directory.Client) error {
+		if c.Database != "" {
+			db, err := userdb.Open(c.Database, log)
+			if err != nil {
+				return err
+			}
+			d.UseDatabase(db)
+		}
 		socketmap, err := listen.Open(config.Listener{Listen: c.Socketmap, Allow: c.Allow}, log)
 		if err != nil {
 			return fmt.Errorf("--socketmap: %w", err)

@@ -9,6 +9,7 @@ import (
 	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/frontend/imap"
 	"twinbox.dev/twinbox/internal/frontend/roster"
+	"twinbox.dev/twinbox/internal/frontend/userdb"
 	"twinbox.dev/twinbox/internal/ops/removal"
 	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/server/config"
@@ -23,15 +24,24 @@ func AccountFiles(c *config.Config) roster.Files {
 
 // openAccounts returns the source for logins: the roster or, in a fleet, the server's share of the directory.
 func (s *Server) openAccounts() (_ auth.Source, err error) {
+	if s.config.Database != "" {
+		if s.database, err = userdb.Open(s.config.Database, s.log); err != nil {
+			return nil, err
+		}
+	}
 	if !s.config.InFleet() {
 		if s.roster, err = roster.Open(AccountFiles(s.config), s.log); err != nil {
 			return nil, err
+		}
+		if s.database != nil {
+			s.roster.UseDatabase(s.database)
 		}
 		return s.roster.ForLogins(), nil
 	}
 	if s.directory, err = directory.Open(s.config.Directory); err != nil {
 		return nil, err
 	}
+	s.directory.UseDatabase(s.database)
 	s.share = s.directory.Share(s.config.Pair, s.config.ShareFile(), s.log)
 	s.keyring = s.directory.Keyring("", s.identity, s.log)
 	return s.share, nil
@@ -57,6 +67,9 @@ func (s *Server) Unused() ([]string, error) {
 	fields, err := auth.Unused(s.config.Accounts)
 	return append(s.config.Unused(), fields...), cmp.Or(err, auth.Check(s.config.Accounts))
 }
+
+// Database returns the one that the accounts come from, or nil.
+func (s *Server) Database() *userdb.DB { return s.database }
 
 // bell tells one goroutine that something has changed, however often it has.
 type bell chan struct{}
@@ -84,7 +97,7 @@ func (s *Server) followAccounts(n *node.Node, sessions *imap.Server) (stop func(
 	} else {
 		removals := s.directory.Removals(s.config.Pair)
 		keeper = removal.NewKeeper(n, removals, s.config.KeepRemoved.Duration, s.log)
-		s.monitor.Accounts = keeper.Troubles
+		s.monitor.Accounts = func() []auth.Trouble { return append(s.share.Troubles(), keeper.Troubles()...) }
 		go removals.Run(ctx, removed.ring)
 		go func() {
 			for revision, err := s.share.Changed(ctx, 0); err == nil; revision, err = s.share.Changed(ctx, revision) {

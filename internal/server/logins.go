@@ -17,6 +17,9 @@ func (s *Server) openLogins() (err error) {
 	if c.OAuth.Issuer != "" {
 		s.accounts.SetTokens(oidc.New(c.OAuth, s.log))
 	}
+	if s.database != nil {
+		s.accounts.SetBinds(auth.Binds{Binder: s.database.Binder(), Folder: c.BindFolder(), Log: s.log})
+	}
 	if c.Login.Masters == "" {
 		return nil
 	}

@@ -25,6 +25,7 @@ import (
 	"twinbox.dev/twinbox/internal/frontend/maillog"
 	"twinbox.dev/twinbox/internal/frontend/roster"
 	"twinbox.dev/twinbox/internal/frontend/share"
+	"twinbox.dev/twinbox/internal/frontend/userdb"
 	"twinbox.dev/twinbox/internal/ops/backup"
 	"twinbox.dev/twinbox/internal/ops/status"
 	"twinbox.dev/twinbox/internal/server/config"
@@ -51,6 +52,7 @@ type Server struct {
 	version  string
 	keys     *access.KeyFiles
 	accounts *auth.Accounts
+	database *userdb.DB // nil if there is none
 	masters  *auth.File // nil if there are none
 	monitor  *status.Monitor
 	tls      *tls.Config // nil without a certificate

@@ -24,6 +24,11 @@ type Account struct {
 	Messages    int64    `json:"message_quota,omitempty"`
 	Members     []string `json:"members,omitempty"`
 	Nets        []string `json:"allow_nets,omitempty"`
+	// These are as in auth.Record.
+	Aliases      []auth.Alias `json:"aliases,omitempty"`
+	FromDatabase bool         `json:"database,omitempty"`
+	ID           string       `json:"id,omitempty"`
+	Held         auth.Hold    `json:"held,omitempty"`
 	// These repeat the members' own, since they may live on other pairs.
 	MemberNets      map[string][]string `json:"member_nets,omitempty"`
 	MemberPasswords map[string]string   `json:"member_passwords,omitempty"`
@@ -51,14 +56,22 @@ func (a Account) pairs() []string {
 }
 
 func newAccount(r auth.Record, pair string) Account {
-	return Account{Name: r.Name, AssignedKey: r.AssignedKey, Password: r.Password, Disabled: r.Disabled,
-		Quota: r.Quota, Messages: r.MessageQuota, Members: r.Members, Nets: r.Nets, Pair: pair}
+	a := Account{Name: r.Name, AssignedKey: r.AssignedKey, Members: r.Members, Pair: pair}
+	a.take(r)
+	return a
+}
+
+// take sets all that a database has the last word on.
+func (a *Account) take(r auth.Record) {
+	a.Password, a.Disabled, a.Quota, a.Messages, a.Nets = r.Password, r.Disabled, r.Quota, r.MessageQuota, r.Nets
+	a.Aliases, a.FromDatabase, a.ID, a.Held = r.Aliases, r.FromDatabase, r.ID, r.Held
 }
 
 // Record returns the account as package auth knows it.
 func (a Account) Record() auth.Record {
 	return auth.Record{Account: auth.Account{Name: a.Name, Quota: a.Quota, MessageQuota: a.Messages, AssignedKey: a.AssignedKey},
-		Password: a.Password, Disabled: a.Disabled, Members: a.Members, Nets: a.Nets, MemberPasswords: a.MemberPasswords, MemberNets: a.MemberNets}
+		Password: a.Password, Disabled: a.Disabled, Members: a.Members, Nets: a.Nets, MemberPasswords: a.MemberPasswords, MemberNets: a.MemberNets,
+		Aliases: a.Aliases, FromDatabase: a.FromDatabase, ID: a.ID, Held: a.Held}
 }
 
 func decodeAccount(name string, value []byte, revision int64) (Account, error) {
@@ -207,18 +220,14 @@ func (c *Client) Add(ctx context.Context, r auth.Record, pair string) (string, e
 		return "", err
 	}
 	a := newAccount(r, pair)
-	place, err := c.get(ctx, placeKey+a.Name)
+	free, err := c.vacancy(ctx, a.Name)
 	if err != nil {
 		return "", err
 	}
-	for _, kv := range place.Kvs {
-		former := readPlace(string(kv.Value))
-		if !former.removed {
-			return "", fmt.Errorf("%s is already on pair %s", a.Name, former.pair)
-		}
-		a.Revision = kv.ModRevision
-		if _, err := c.Pair(ctx, former.pair); err == nil {
-			a.Pair = former.pair
+	if a.Revision = free.revision; free.pair != "" {
+		a.AssignedKey = auth.NextKey(a.Name, free.former)
+		if _, err := c.Pair(ctx, free.pair); err == nil {
+			a.Pair = free.pair
 		} else if !errors.Is(err, ErrNoPair) {
 			return "", err
 		}
@@ -235,17 +244,10 @@ func (c *Client) Add(ctx context.Context, r auth.Record, pair string) (string, e
 			return "", err
 		}
 	}
-	former, err := c.removals(ctx, a.Name)
-	if err != nil {
-		return "", err
-	}
-	if len(former) > 0 {
-		a.AssignedKey = auth.NextKey(a.Name, records(former))
-	}
-	return a.Pair, c.open(ctx, a, reuse(former))
+	return a.Pair, c.open(ctx, a, reuse(free.removals))
 }
 
-// open stores an account that is new or restored, and lets it into its shared mailboxes, and its members into it.
+// open stores an account that is new, restored or renamed, and lets it into its shared mailboxes, and its members into it.
 func (c *Client) open(ctx context.Context, a Account, also writes) error {
 	if err := c.noteMembers(ctx, a); err != nil {
 		return err
@@ -258,7 +260,7 @@ func (c *Client) open(ctx context.Context, a Account, also writes) error {
 			return err
 		}
 	}
-	return c.spreadPassword(ctx, a.Name)
+	return c.spreadPassword(ctx, a.Key())
 }
 
 // keyFor returns the key that a name has, or would get if it were added.
@@ -266,18 +268,21 @@ func (c *Client) keyFor(ctx context.Context, name string) (string, error) {
 	if a, err := c.Account(ctx, name); !errors.Is(err, auth.ErrUnknown) {
 		return a.Key(), err
 	}
-	former, err := c.Removed(ctx, name)
-	return auth.NextKey(name, former), err
+	free, err := c.vacancy(ctx, name)
+	return auth.NextKey(name, free.former), err
 }
 
 // SetPassword replaces an account's stored password.
 func (c *Client) SetPassword(ctx context.Context, name, stored string) error {
 	a, err := c.Update(ctx, name, func(a *Account) error {
+		if a.FromDatabase {
+			return auth.ErrFromDatabase
+		}
 		a.Password, a.Disabled = stored, false
 		return nil
 	})
 	if err != nil {
 		return err
 	}
-	return c.spreadPassword(ctx, a.Name)
+	return c.spreadPassword(ctx, a.Key())
 }

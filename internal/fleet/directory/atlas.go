@@ -32,8 +32,8 @@ func (c *Client) Atlas(dir string, log *slog.Logger) *Atlas {
 		return filepath.Join(dir, name)
 	}
 	a := &Atlas{Keyring: c.Keyring(file("keys"), nil, log), domains: map[string]bool{}}
-	a.pairs = c.mirror(pairKey, file("pairs"), time.Second, func(string) {}, log)
-	a.places = c.mirror(placeKey, file("places"), time.Minute, func(name string) { a.domains[domainOf(name)] = true }, log)
+	a.pairs = c.mirror(pairKey, file("pairs"), time.Second, func(_, _ string) {}, log)
+	a.places = c.mirror(placeKey, file("places"), time.Minute, func(name, _ string) { a.domains[domainOf(name)] = true }, log)
 	return a
 }
 
@@ -79,12 +79,17 @@ func (a *Atlas) Pairs() map[string]Pair {
 	return a.decoded
 }
 
-// Place returns the name of the pair that owns a canonical name, and the account's key. It fails with
+// Place returns the name of the pair that owns a canonical name or alias, and the account's key. It fails with
 // auth.ErrUnknown only on the directory's own word, and otherwise with auth.ErrBusy.
 func (a *Atlas) Place(name string) (pair, key string, err error) {
-	value, found := a.places.get(name)
-	p := readPlace(value)
-	if !found || p.removed {
+	p, found := a.live(name)
+	if owner, isAlias := a.places.get(aliasMark + name); isAlias && !found {
+		if p, found = a.live(owner); !found {
+			return "", "", auth.ErrBusy // until the alias follows a rename or a removal
+		}
+		name = owner
+	}
+	if !found {
 		if p, _, err = a.places.place(name); err != nil {
 			return "", "", auth.ErrBusy
 		} else if p.pair == "" {
@@ -92,4 +97,10 @@ func (a *Atlas) Place(name string) (pair, key string, err error) {
 		}
 	}
 	return p.pair, auth.Account{Name: name, AssignedKey: p.assignedKey}.Key(), nil
+}
+
+func (a *Atlas) live(name string) (place, bool) {
+	value, found := a.places.get(name)
+	p := readPlace(value)
+	return p, found && !p.removed
 }

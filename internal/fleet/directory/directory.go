@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 
+	"twinbox.dev/twinbox/internal/frontend/userdb"
 	"twinbox.dev/twinbox/internal/server/config"
 )
 
@@ -25,13 +26,14 @@ const (
 	root       = "/twinbox/1/"     // the number is the format's
 	idKey      = root + "id"       // -> a random name, which tells this directory from a new or foreign one
 	pairKey    = root + "pair/"    // pair -> Pair
-	placeKey   = root + "place/"   // account -> place; written with every change of the account
+	placeKey   = root + "place/"   // account -> place; written with every change of the account. Aliases too: see aliasMark
 	shareKey   = root + "share/"   // pair, "/", account -> Account, under each pair that has a part in it
 	moveKey    = root + "move/"    // account -> nothing; the accounts that are moving
 	memberKey  = root + "member/"  // member, "*", shared mailbox -> nothing
 	publicKey  = root + "key/"     // pair, "/", side -> the public keys that it has announced, one to a line
 	removedKey = root + "removed/" // pair, "/", key -> removal; kept for good
 	formerKey  = root + "former/"  // name, " ", key -> the pair that has its removal
+	renamedKey = root + "renamed/" // key -> its account's name, if that has ever changed
 	witnessKey = root + "witness/" // pair, "/", side -> what that side last said of its disk
 )
 
@@ -46,7 +48,8 @@ var ErrConflict = errors.New("the record in the directory has changed meanwhile"
 
 // Client is safe for concurrent use.
 type Client struct {
-	etcd *etcd.Client
+	etcd     *etcd.Client
+	database *userdb.DB // nil if the accounts come from none
 }
 
 // Open does not wait for the directory, and succeeds while that is away.
@@ -69,7 +72,7 @@ func Open(c config.Directory) (*Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the directory: %w", err)
 	}
-	return &Client{client}, nil
+	return &Client{etcd: client}, nil
 }
 
 // Close ends the connections.

@@ -55,7 +55,7 @@ type Keyring struct {
 // Keyring reads the copy in a file, unless that is "". Run keeps it up to date.
 // Its channels show the identity that we returns, or none if that is nil.
 func (c *Client) Keyring(path string, we func() trust.Identity, log *slog.Logger) *Keyring {
-	return &Keyring{copy: c.mirror(publicKey, path, time.Second, func(string) {}, log), we: we}
+	return &Keyring{copy: c.mirror(publicKey, path, time.Second, func(_, _ string) {}, log), we: we}
 }
 
 // Run follows the directory until ctx ends.

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,7 +32,8 @@ func (c *Client) noteMembers(ctx context.Context, a Account) error {
 }
 
 // spreadPassword updates the shared mailboxes of a member.
-func (c *Client) spreadPassword(ctx context.Context, member string) error {
+func (c *Client) spreadPassword(ctx context.Context, key string) error {
+	member := auth.NameOf(key)
 	mailboxes, err := c.names(ctx, memberKey+member+memberMark)
 	for _, name := range mailboxes {
 		if err = c.gatherPasswords(ctx, name); err != nil {
@@ -46,23 +48,38 @@ func (c *Client) spreadPassword(ctx context.Context, member string) error {
 
 func (c *Client) gatherPasswords(ctx context.Context, mailbox string) error {
 	_, err := c.Update(ctx, mailbox, func(a *Account) error {
-		a.MemberPasswords, a.MemberNets = map[string]string{}, map[string][]string{}
+		members := map[string]auth.Record{}
 		for _, key := range a.Members {
-			member, err := c.Account(ctx, auth.NameOf(key))
+			name, err := c.nameNow(ctx, key)
+			if err != nil {
+				return err
+			}
+			member, err := c.Account(ctx, name)
 			if err != nil && !errors.Is(err, auth.ErrUnknown) {
 				return err
 			}
-			if member.Key() != key { // removed, or a later owner of the name
-				member = Account{}
-			}
-			if a.MemberPasswords[auth.NameOf(key)] = member.Password; member.Nets != nil {
-				a.MemberNets[member.Name] = member.Nets
-			}
+			members[key] = member.Record()
 		}
+		a.MemberPasswords, a.MemberNets = carried(a.Members, func(key string) auth.Record { return members[key] })
 		return nil
 	})
 	if errors.Is(err, auth.ErrUnknown) {
 		return nil
 	}
 	return err
+}
+
+// carried returns what a shared mailbox has of its members. find returns whoever has the latest name of a key.
+func carried(members []string, find func(key string) auth.Record) (passwords map[string]string, nets map[string][]string) {
+	passwords, nets = map[string]string{}, map[string][]string{}
+	for _, key := range members {
+		member := find(key)
+		if member.Key() != key { // removed, or a later owner of the name
+			member = auth.Record{Account: auth.Account{Name: auth.NameOf(key)}}
+		}
+		if passwords[member.Name] = cmp.Or(member.Password, passwords[member.Name]); member.Nets != nil {
+			nets[member.Name] = member.Nets
+		}
+	}
+	return passwords, nets
 }

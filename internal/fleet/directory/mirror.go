@@ -38,7 +38,7 @@ type mirror struct {
 	path      string        // "" for no file
 	savePause time.Duration // between two writes of the file
 	log       *slog.Logger
-	named     func(name string)        // hears of every name in the copy, under the lock
+	named     func(name, value string) // hears of every name in the copy, under the lock
 	added     func(name, value string) // if set, hears of each that the directory adds while we follow it, under the lock
 	asking    chan struct{}
 	unsaved   chan struct{} // holds a token while the file is behind
@@ -51,7 +51,7 @@ type mirror struct {
 	changed   chan struct{} // closed, and replaced, with every change of the above
 }
 
-func (c *Client) mirror(prefix, path string, savePause time.Duration, named func(string), log *slog.Logger) *mirror {
+func (c *Client) mirror(prefix, path string, savePause time.Duration, named func(name, value string), log *slog.Logger) *mirror {
 	m := &mirror{client: c, prefix: prefix, path: path, savePause: savePause, named: named, log: log,
 		asking: make(chan struct{}, maxAsking), unsaved: make(chan struct{}, 1), changed: make(chan struct{})}
 	if path != "" {
@@ -66,8 +66,8 @@ func (c *Client) mirror(prefix, path string, savePause time.Duration, named func
 
 func (m *mirror) replace(s snapshot) {
 	m.snapshot = s
-	for name := range s.entries {
-		m.named(name)
+	for name, value := range s.entries {
+		m.named(name, value)
 	}
 }
 
@@ -236,7 +236,7 @@ func (m *mirror) apply(r *etcdserverpb.WatchResponse) {
 			delete(m.entries, name)
 		} else {
 			m.entries[name] = string(e.Kv.Value)
-			m.named(name)
+			m.named(name, m.entries[name])
 			if m.added != nil && e.Kv.Version == 1 {
 				m.added(name, m.entries[name])
 			}
@@ -300,6 +300,9 @@ func (m *mirror) place(name string) (_ place, revision int64, err error) {
 		if p := readPlace(string(kv.Value)); !p.removed {
 			return p, kv.ModRevision, nil
 		}
+	}
+	if db := m.client.database; db != nil && !db.Denies(name) {
+		return place{}, 0, errAway
 	}
 	return place{}, 0, nil
 }

@@ -3,8 +3,6 @@ package directory
 import (
 	"context"
 	"strings"
-
-	"twinbox.dev/twinbox/internal/frontend/auth"
 )
 
 // Move is an account's way from one pair to another; package move takes it
@@ -49,7 +47,7 @@ func (s *Share) Open(key string) bool {
 
 // Thawed returns once an account is not frozen.
 func (s *Share) Thawed(ctx context.Context, key string) error {
-	name := auth.NameOf(key)
+	name := s.NameNow(key)
 	return s.copy.wait(ctx, func() bool {
 		a, _ := decodeAccount(name, []byte(s.copy.entries[name]), 0) // one that is absent isn't frozen
 		return !a.In(Frozen)

@@ -49,7 +49,8 @@ func records(removals []removal) (all []auth.Removed) {
 func (c *Client) Remove(ctx context.Context, name string) error {
 	a, err := c.Account(ctx, name)
 	if errors.Is(err, auth.ErrUnknown) { // perhaps an earlier try broke off
-		return errors.Join(err, c.spreadPassword(ctx, auth.Canonical(name)))
+		key, keyErr := c.LastKey(ctx, name)
+		return errors.Join(err, keyErr, c.spreadPassword(ctx, key))
 	} else if err != nil {
 		return err
 	}
@@ -68,7 +69,7 @@ func (c *Client) Remove(ctx context.Context, name string) error {
 	if !r.Succeeded {
 		return fmt.Errorf("%s: %w", a.Name, ErrConflict)
 	}
-	return c.spreadPassword(ctx, a.Name)
+	return c.spreadPassword(ctx, a.Key())
 }
 
 // Removed returns the removed owners of a name, the latest last.
@@ -121,13 +122,17 @@ func (c *Client) LastKey(ctx context.Context, name string) (string, error) {
 
 // PairOf returns the pair that has the mail of a key, even if its account was removed.
 func (c *Client) PairOf(ctx context.Context, key string) (string, error) {
-	r, err := c.get(ctx, formerOwners(auth.NameOf(key))+key)
+	name, err := c.nameNow(ctx, key)
+	if err != nil {
+		return "", err
+	}
+	r, err := c.get(ctx, formerOwners(name)+key)
 	if err != nil {
 		return "", err
 	} else if len(r.Kvs) > 0 {
 		return string(r.Kvs[0].Value), nil
 	}
-	a, err := c.Account(ctx, auth.NameOf(key))
+	a, err := c.Account(ctx, name)
 	return a.Pair, err
 }
 
@@ -209,7 +214,7 @@ type Removals struct {
 // Removals returns a copy that is empty until it is run.
 func (c *Client) Removals(pair string) *Removals {
 	// Whatever it could log of the directory, the share does.
-	r := &Removals{client: c, pair: pair, copy: c.mirror(removalsOf(pair), "", 0, func(string) {}, slog.New(slog.DiscardHandler))}
+	r := &Removals{client: c, pair: pair, copy: c.mirror(removalsOf(pair), "", 0, func(_, _ string) {}, slog.New(slog.DiscardHandler))}
 	r.decoded.Store(new([]auth.Removed))
 	return r
 }

@@ -1,8 +1,12 @@
 package directory
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
+	"maps"
+	"slices"
+	"strings"
 	"time"
 
 	"twinbox.dev/twinbox/internal/frontend/access"
@@ -14,11 +18,17 @@ import (
 type Share struct {
 	pair string
 	copy *mirror
+
+	// These say which record to look at, and are never pruned. They are under the copy's lock.
+	aliases map[string]string // to the account's name
+	renamed map[string]string // by key
+	held    map[string]bool   // by name
 }
 
 // Share reads the copy in a file, if there is one. Run keeps it up to date.
 func (c *Client) Share(pair, path string, log *slog.Logger) *Share {
-	s := &Share{pair, c.mirror(shareOf(pair), path, 20*time.Millisecond, func(string) {}, log)}
+	s := &Share{pair: pair, aliases: map[string]string{}, renamed: map[string]string{}, held: map[string]bool{}}
+	s.copy = c.mirror(shareOf(pair), path, 20*time.Millisecond, s.index, log)
 	// A restore is made in the directory, and passes no admin port.
 	s.copy.added = func(name, record string) {
 		if a, err := decodeAccount(name, []byte(record), 0); err == nil && a.RestoredBy != "" && a.Move == nil {
@@ -26,6 +36,52 @@ func (c *Client) Share(pair, path string, log *slog.Logger) *Share {
 		}
 	}
 	return s
+}
+
+func (s *Share) index(name, record string) {
+	delete(s.held, name)
+	if !hasAssignedKey(record) && !strings.Contains(record, `"aliases":[`) && !strings.Contains(record, `"held":"`) {
+		return
+	}
+	a, _ := decodeAccount(name, []byte(record), 0) // one that is damaged has none of them
+	for _, alias := range a.Aliases {
+		s.aliases[alias.Name] = name
+	}
+	if delete(s.renamed, a.Key()); auth.NameOf(a.Key()) != name {
+		s.renamed[a.Key()] = name
+	}
+	if a.Held != "" {
+		s.held[name] = true
+	}
+}
+
+// NameNow implements auth.Renamer.
+func (s *Share) NameNow(key string) string {
+	s.copy.mu.RLock()
+	defer s.copy.mu.RUnlock()
+	return cmp.Or(s.renamed[key], auth.NameOf(key))
+}
+
+// Troubles returns the accounts that are on hold.
+func (s *Share) Troubles() []auth.Trouble {
+	s.copy.mu.RLock()
+	names := slices.Collect(maps.Keys(s.held))
+	s.copy.mu.RUnlock()
+	holds := auth.Tally{}
+	for _, name := range names {
+		a, _ := s.Account(name)
+		holds.Count(a.Held.Advice(), name)
+	}
+	return holds.Troubles()
+}
+
+// withAlias returns the account that has an alias, or has lately lost it.
+func (s *Share) withAlias(alias string) (Account, bool) {
+	s.copy.mu.RLock()
+	name := s.aliases[alias]
+	s.copy.mu.RUnlock()
+	a, found := s.Account(name)
+	return a, found && a.Record().HasAlias(alias)
 }
 
 // Run follows the directory until ctx ends.
@@ -46,7 +102,7 @@ func (s *Share) Account(name string) (Account, bool) {
 
 // WithKey returns the account that has a key now.
 func (s *Share) WithKey(key string) (Account, bool) {
-	a, found := s.Account(auth.NameOf(key))
+	a, found := s.Account(s.NameNow(key))
 	return a, found && a.Key() == key
 }
 
@@ -75,6 +131,9 @@ func (s *Share) Wait(ctx context.Context, revision int64) error {
 func (s *Share) Find(name string) (auth.Record, error) {
 	if a, found := s.Account(name); found && a.Pair == s.pair {
 		return a.Record(), nil
+	}
+	if a, found := s.withAlias(name); found && a.Pair == s.pair {
+		return a.Record().At(name), nil
 	}
 	p, revision, err := s.copy.place(name)
 	if err == nil && p.pair == "" {

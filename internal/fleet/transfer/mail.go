@@ -33,7 +33,7 @@ func ServeMail(m *Mux, r *replica.Replica, accounts *auth.Accounts) {
 }
 
 func (s mail) check(key string) error {
-	if account, _, err := s.accounts.Lookup(auth.NameOf(key)); err != nil || account.Key() != key {
+	if !s.accounts.Has(key) {
 		return errors.New("this pair has no such account; see `twinbox account list`")
 	}
 	return nil

@@ -47,17 +47,16 @@ type Record struct {
 	Nets     []string // where logins may come from, as in allow_nets; nil is anywhere
 	Disabled bool     // not even a token lets its owner in
 	Held     Hold     // "" unless its mail is deferred
+	Aliases  []Alias
+	// FromDatabase says that a database has the last word on all of this but the key and the members.
+	FromDatabase bool
+	ID           string // HashID of the database's stable id, if it has one
 	// These have the members' passwords and networks by name, if the members may be unknown to the source.
 	MemberPasswords map[string]string
 	MemberNets      map[string][]string
 	// EarlierHash is how the same password was stored before. Sessions that it let in go on.
 	EarlierHash string
 }
-
-// Hold is why it is in doubt whose mail a name's is. Its mail is then deferred, and its logins are told to try again.
-type Hold string
-
-const unreadableKey Hold = "bad-key"
 
 // Checked returns the record with its names canonical, or says which can't be an account's.
 func (r Record) Checked() (Record, error) {
@@ -90,6 +89,7 @@ type Accounts struct {
 	verifier *verifier
 	throttle *throttle
 	quota    int64 // of accounts that have none of their own
+	binds    Binds
 	masters  Masters
 	tokens   Tokens // nil if none are taken
 }
@@ -117,12 +117,23 @@ func (a *Accounts) Lookup(address string) (account Account, detail string, err e
 	}
 	user, detail, hasDetail := strings.Cut(local, "+")
 	r, err := a.find(user + domain)
-	if hasDetail && errors.Is(err, ErrUnknown) {
-		// The "+" may be part of the account's own name.
-		r, err = a.find(address)
-		detail = ""
+	if hasDetail && err != nil {
+		// The "+" may be part of the account's own name, which must be found even while no name can be called unknown.
+		if whole, wholeErr := a.find(address); wholeErr == nil || errors.Is(err, ErrUnknown) {
+			return whole.Account, "", wholeErr
+		}
 	}
 	return r.Account, detail, err
+}
+
+// Has reports whether an account with this key takes mail here.
+func (a *Accounts) Has(key string) bool {
+	name := NameOf(key)
+	if source, renames := a.source.(Renamer); renames {
+		name = source.NameNow(key)
+	}
+	r, err := a.find(name)
+	return err == nil && r.Key() == key
 }
 
 // Login checks a user's password and returns the account to open: the user's own, or
@@ -139,7 +150,11 @@ func (a *Accounts) Login(ctx context.Context, remote net.Addr, user, authzid, pa
 				return grant, err
 			}
 		}
-		return a.login(ctx, try, from, cmp.Or(authzid, user), user, password)
+		grant, err := a.login(ctx, try, from, cmp.Or(authzid, user), user, password)
+		if source, isCopy := a.source.(Refresher); isCopy && errors.Is(err, ErrDenied) && source.Refresh(ctx, user) {
+			return a.login(ctx, try, from, cmp.Or(authzid, user), user, password)
+		}
+		return grant, err
 	})
 }
 
@@ -173,7 +188,7 @@ func (a *Accounts) login(ctx context.Context, try *attempt, from netip.Addr, nam
 	if err != nil {
 		return Grant{}, err
 	}
-	if err := a.verifier.verify(ctx, try, holder.Password, user, password); err != nil {
+	if err := a.check(ctx, try, holder, user, password); err != nil {
 		return Grant{}, err
 	}
 	return Grant{account, user, from, byPassword, holder.Password}, nil

@@ -89,6 +89,37 @@ func (e *Editor) Put(line string) {
 	}
 }
 
+// Records returns the accounts by name.
+func (e *Editor) Records() map[string]Record {
+	records := make(map[string]Record, len(e.lines))
+	for _, line := range slices.Backward(e.lines) { // of two lines the first counts
+		if r, _, _ := ParseLine(line); r.Name != "" {
+			records[r.Name] = r
+		}
+	}
+	return records
+}
+
+// PutAll is Put for many records, in one pass.
+func (e *Editor) PutAll(records []Record) {
+	at := make(map[string]int, len(records))
+	for _, r := range records {
+		at[r.Name] = -1
+	}
+	for i, line := range e.lines {
+		if name := nameOf(line); at[name] < 0 {
+			at[name] = i
+		}
+	}
+	for _, r := range records {
+		if e.changed = true; at[r.Name] < 0 {
+			e.lines = append(e.lines, r.Line())
+		} else {
+			e.lines[at[r.Name]] = r.Line()
+		}
+	}
+}
+
 // Delete takes an account out.
 func (e *Editor) Delete(name string) {
 	before := len(e.lines)

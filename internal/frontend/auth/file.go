@@ -70,14 +70,14 @@ func (f *File) Find(name string) (Record, error) {
 		f.refresh()
 		f.mu.Unlock()
 	}
-	if r, found, ended := f.state.Load().newest.find(name); found && ended {
+	if r, found, ended := f.state.Load().newest.resolve(name); found && ended {
 		return r, nil
 	}
 	for patience := time.Now().Add(2 * settle); ; {
 		f.mu.Lock()
 		s := f.refresh()
 		f.mu.Unlock()
-		r, found, ended := s.newest.find(name)
+		r, found, ended := s.newest.resolve(name)
 		switch {
 		case found && (ended || s.settled()):
 			return r, nil
@@ -87,7 +87,7 @@ func (f *File) Find(name string) (Record, error) {
 			time.Sleep(time.Until(s.settles))
 			continue
 		}
-		if r, found, _ := s.whole.find(name); found {
+		if r, found, _ := s.whole.resolve(name); found {
 			return r, nil
 		}
 		return Record{}, ErrBusy

@@ -45,7 +45,7 @@ func (a *Accounts) Holds(g Grant) bool {
 	if g.by == byMaster {
 		r, err := source.Current(g.Name)
 		master, found := a.masters.master(g.user, g.from)
-		return err == nil && r.Key() == g.Key() && found && master.Password == g.password
+		return err == nil && r.Held == "" && r.Key() == g.Key() && found && master.Password == g.password
 	}
 	account, holder, err := admit(source.Current, g.Name, g.user, g.from)
 	if err != nil || account.Key() != g.Key() || holder.Disabled {
@@ -61,22 +61,21 @@ func admit(find func(name string) (Record, error), name, user string, from netip
 	if holder = r; err == nil && user != r.Name {
 		holder, err = member(find, r, user)
 	}
-	if err == nil && !(r.allows(from) && holder.allows(from)) {
+	if err == nil && !(r.allows(from) && holder.allows(from) && r.Held+holder.Held == "") {
 		err = ErrDenied
 	}
 	return r.Account, holder, err
 }
 
 func member(find func(name string) (Record, error), shared Record, name string) (Record, error) {
-	if !slices.Contains(shared.MemberNames(), name) {
+	if password, carried := shared.MemberPasswords[name]; carried {
+		return Record{Account: Account{Name: name}, Password: password, Disabled: password == "", Nets: shared.MemberNets[name]}, nil
+	} else if len(shared.Members) == 0 || len(shared.MemberPasswords) > 0 {
 		return Record{}, ErrDenied
 	}
-	if password, carried := shared.MemberPasswords[name]; carried {
-		return Record{Password: password, Disabled: password == "", Nets: shared.MemberNets[name]}, nil
-	}
 	r, err := find(name)
-	if err == nil && !slices.Contains(shared.Members, r.Key()) {
-		return Record{}, ErrDenied // it was an earlier owner of the name who was the member
+	if err == nil && (r.Name != name || !slices.Contains(shared.Members, r.Key())) {
+		return Record{}, ErrDenied // it goes by the key, as an earlier owner of the name may have been the member
 	}
 	return r, err
 }

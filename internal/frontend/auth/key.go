@@ -2,6 +2,8 @@ package auth
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
 	"fmt"
 	"math"
 	"strconv"
@@ -13,6 +15,8 @@ import (
 //
 // No key is random, since sides that are apart must agree. A name's first key is the name itself,
 // and a command gives each later owner the name and a higher generation: ann@x, ann@x*1, ann@x*2.
+// Where each side asks a database that has stable ids, a first key has the id's hash too (ann@x*0*5feceb66ffc86f38),
+// so that a side which has missed the first owner altogether doesn't give the second the same. A rename keeps the key.
 // Only this file knows that. To everything else a key is a string without NUL.
 const generationMark = "*" // no name has one
 
@@ -25,6 +29,37 @@ func KeyOf(name string, generation int) string {
 		return name
 	}
 	return name + generationMark + strconv.Itoa(generation)
+}
+
+// HashID returns the short form of a database's id, which may be any bytes.
+func HashID(id string) string {
+	if id == "" {
+		return ""
+	}
+	sum := sha256.Sum256([]byte(id))
+	return hex.EncodeToString(sum[:8])
+}
+
+// FirstKey returns the key of a name's first owner, whose hashed id may be "".
+func FirstKey(name, id string) string {
+	if id == "" {
+		return name
+	}
+	return name + idMark + id
+}
+
+const idMark = generationMark + "0" + generationMark
+
+// IDIn returns the hashed id that a key was made with, or "".
+func IDIn(key string) string {
+	_, id, _ := strings.Cut(key, idMark)
+	return id
+}
+
+// Renamer is a Source whose accounts may have been renamed.
+type Renamer interface {
+	// NameNow is NameOf, but for any rename.
+	NameNow(key string) string
 }
 
 // NameOf returns the name that a key was made for.
@@ -47,12 +82,13 @@ func Generation(key string) int {
 	if !later {
 		return 0
 	}
+	digits, _, _ = strings.Cut(digits, generationMark)
 	generation, _ := strconv.Atoi(digits)
 	return max(generation, 0)
 }
 
 func checkKey(key string) error {
-	if KeyOf(NameOf(key), Generation(key)) != key {
+	if KeyOf(NameOf(key), Generation(key)) != key && FirstKey(NameOf(key), IDIn(key)) != key {
 		return fmt.Errorf("%q is not a key that `twinbox account add` has made", key)
 	}
 	return checkName(NameOf(key))

@@ -16,11 +16,14 @@ const (
 	passwordField = 1
 	extraField    = 7
 
-	quotaKey   = "userdb_quota_rule"
-	membersKey = "members"
-	noLoginKey = "nologin"
-	keyKey     = "key"
-	netsKey    = "allow_nets"
+	quotaKey    = "userdb_quota_rule"
+	membersKey  = "members"
+	noLoginKey  = "nologin"
+	keyKey      = "key"
+	netsKey     = "allow_nets"
+	aliasesKey  = "aliases"
+	databaseKey = "database" // with the hashed id, if there is one
+	heldKey     = "held"
 )
 
 // IsAccountLine tells an account's line from a blank one or a comment.
@@ -73,12 +76,12 @@ func (r *Record) SetPassword(stored string) (err error) {
 func (r *Record) parseField(pair string) error {
 	switch key, value, _ := strings.Cut(pair, "="); key {
 	case quotaKey:
-		return r.parseQuotaRule(value)
+		return r.SetQuotaRule(value)
 	case membersKey:
 		r.Members = strings.Split(Canonical(value), ",")
 	case keyKey:
 		if err := checkKey(value); err != nil {
-			r.Held = unreadableKey
+			r.Held = UnreadableKey
 			return err
 		}
 		r.AssignedKey = Canonical(value)
@@ -86,6 +89,14 @@ func (r *Record) parseField(pair string) error {
 		r.Nets = strings.Split(value, ",")
 	case noLoginKey:
 		r.Disabled = true
+	case aliasesKey:
+		for alias := range strings.SplitSeq(value, ",") {
+			r.Aliases = append(r.Aliases, parseAlias(alias))
+		}
+	case databaseKey:
+		r.FromDatabase, r.ID = true, value
+	case heldKey:
+		r.Held = cmp.Or(r.Held, Hold(value))
 	}
 	return nil
 }
@@ -101,6 +112,17 @@ func PasswordIn(line string) string {
 func WithPassword(line, stored string) string {
 	name, rest, _ := strings.Cut(strings.TrimRight(line, "\r\n"), ":")
 	return name + ":" + stored + rest[len(PasswordIn(line)):] + "\n"
+}
+
+// Renamed returns a line under another name, with its key written out and the rest as it was.
+func Renamed(line, name string) string {
+	r, extra, _ := ParseLine(line)
+	fields := strings.SplitN(strings.TrimRight(line, "\r\n")+strings.Repeat(":", extraField), ":", extraField+1)
+	if r.AssignedKey == "" {
+		extra = strings.TrimSpace(extra + " " + keyKey + "=" + r.Key())
+	}
+	fields[0], fields[extraField] = name, extra
+	return strings.Join(fields, ":") + "\n"
 }
 
 // Line returns the record as a line of a passwd-file.
@@ -123,6 +145,19 @@ func (r Record) Line() string {
 	if r.Disabled {
 		extra = append(extra, noLoginKey)
 	}
+	if len(r.Aliases) > 0 {
+		aliases := make([]string, len(r.Aliases))
+		for i, alias := range r.Aliases {
+			aliases[i] = alias.String()
+		}
+		extra = append(extra, aliasesKey+"="+strings.Join(aliases, ","))
+	}
+	if r.FromDatabase {
+		extra = append(extra, strings.TrimSuffix(databaseKey+"="+r.ID, "="))
+	}
+	if r.Held != "" {
+		extra = append(extra, heldKey+"="+string(r.Held))
+	}
 	line := r.Name + ":" + r.Password
 	if len(extra) > 0 {
 		line += strings.Repeat(":", extraField-passwordField) + strings.Join(extra, " ")
@@ -142,9 +177,9 @@ func checkName(name string) error {
 
 func isQuotaLimit(key string) bool { return key == "storage" || key == "bytes" || key == "messages" }
 
-// parseQuotaRule reads a rule such as *:storage=2G:messages=100000. A number without a unit
+// SetQuotaRule reads a rule such as *:storage=2G:messages=100000. A number without a unit
 // counts kilobytes after storage=, and bytes after bytes=. Other limits are passed over.
-func (a *Account) parseQuotaRule(rule string) error {
+func (a *Account) SetQuotaRule(rule string) error {
 	limits, ok := strings.CutPrefix(rule, "*:")
 	if !ok {
 		return nil // a rule for one folder

@@ -32,7 +32,7 @@ type scheme struct {
 	binary bool                                  // parse takes base64, and not text
 }
 
-// schemes has all that `doveadm pw -l` lists, but for OTP, PLAIN-TRUNC and PLAIN-MD4.
+// schemes has all that `doveadm pw -l` lists, but for OTP, PLAIN-TRUNC and PLAIN-MD4, and one of our own.
 var schemes = map[string]scheme{
 	"PLAIN":         {parse: parsePlain, hash: hashPlain},
 	"CLEAR":         {parse: parsePlain, hash: hashPlain},
@@ -62,12 +62,24 @@ var schemes = map[string]scheme{
 	"LDAP-MD5":      unsalted(md5.New),
 	"CRAM-MD5":      fixed(2*md5.Size, cramMD5),
 	"HMAC-MD5":      fixed(2*md5.Size, cramMD5),
-	"DIGEST-MD5":    fixed(md5.Size, digestMD5),
+	bindScheme: {parse: func(string) (storedHash, error) {
+		return storedHash{match: func(_, _ string) bool { return false }}, nil
+	}},
+	"DIGEST-MD5": fixed(md5.Size, digestMD5),
 }
 
 // encodings may follow a scheme's name, as in {SSHA.HEX}.
 var encodings = map[string]func(string) ([]byte, error){
 	"HEX": hex.DecodeString, "B64": base64.StdEncoding.DecodeString, "BASE64": base64.StdEncoding.DecodeString,
+}
+
+// CheckScheme says if a scheme's name is none that can be read.
+func CheckScheme(name string) error {
+	_, _, err := findScheme("{" + name + "}")
+	if strings.EqualFold(name, "CRYPT") { // which goes by the data
+		return nil
+	}
+	return err
 }
 
 // cutScheme splits "{SCHEME}data". As in Dovecot, no prefix means CRYPT.
@@ -198,9 +210,11 @@ func slowHash(d algorithm.Digest, err error) (storedHash, error) {
 	return storedHash{match: func(_, password string) bool { return d.Match(password) }, slow: true}, nil
 }
 
+const argon2Memory = 19 << 20
+
 // hashArgon2id uses OWASP's parameters: 19 MiB, two passes, one thread.
 func hashArgon2id(password string) (string, error) {
-	return encode(argon2.New(argon2.WithVariantID(), argon2.WithM(19<<10), argon2.WithT(2), argon2.WithP(1)))(password)
+	return encode(argon2.New(argon2.WithVariantID(), argon2.WithM(argon2Memory>>10), argon2.WithT(2), argon2.WithP(1)))(password)
 }
 
 func hashBcrypt(password string) (string, error) {

@@ -2,6 +2,8 @@ package auth
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 	"time"
 )
 
@@ -35,4 +37,14 @@ func NextKey(name string, former []Removed) string {
 		generation = max(generation, Generation(r.Key)+1, r.Next)
 	}
 	return KeyOf(name, generation)
+}
+
+// CheckRename says if an account can't take a name, given those who had that before.
+func CheckRename(key, name string, former []Removed) error {
+	former = slices.DeleteFunc(slices.Clone(former), func(r Removed) bool { return r.Key == key })
+	if Generation(NextKey(name, former)) > Generation(key) {
+		return fmt.Errorf("%s has had another owner, whose UIDVALIDITYs this account may share, so that clients would mix up their mail: "+
+			"add %[1]s as a new account, and copy the mail to it with an IMAP client", name)
+	}
+	return checkName(name)
 }

@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"cmp"
 	"fmt"
 	"hash/maphash"
 	"math"
@@ -14,6 +15,9 @@ type table struct {
 	seed  maphash.Seed
 	slots []uint32 // a line's offset + 1, or 0; linear probing, at most half full
 	bad   []BadLine
+
+	aliases map[string]string // to the account's name
+	renamed map[string]bool   // by key
 }
 
 // BadLine is a line of a passwd-file that lets nobody in.
@@ -30,7 +34,8 @@ func newTable(text string) (_ *table, err error) {
 	if uint64(len(text)) >= math.MaxUint32 {
 		text, err = "", fmt.Errorf("%d bytes are too many for one file", len(text))
 	}
-	t := &table{text: text, seed: maphash.MakeSeed(), slots: make([]uint32, 2*strings.Count(text, "\n")+2)}
+	t := &table{text: text, seed: maphash.MakeSeed(), slots: make([]uint32, 2*strings.Count(text, "\n")+2),
+		aliases: map[string]string{}, renamed: map[string]bool{}}
 	offset, number := 0, 0
 	for line := range strings.Lines(text) {
 		number++
@@ -41,11 +46,30 @@ func newTable(text string) (_ *table, err error) {
 			}
 			if slot := t.slot(r.Name); r.Name != "" && *slot == 0 {
 				*slot = uint32(offset) + 1
+				t.indexOtherNames(r)
 			}
 		}
 		offset += len(line)
 	}
 	return t, err
+}
+
+func (t *table) indexOtherNames(r Record) {
+	for _, alias := range r.Aliases {
+		t.aliases[alias.Name] = cmp.Or(t.aliases[alias.Name], r.Name)
+	}
+	if NameOf(r.Key()) != r.Name {
+		t.renamed[r.Key()] = true
+	}
+}
+
+// resolve is find, for an alias too. An account's own name comes first.
+func (t *table) resolve(name string) (r Record, found, ended bool) {
+	if r, found, ended = t.find(name); found || t.aliases[name] == "" {
+		return r, found, ended
+	}
+	r, found, ended = t.find(t.aliases[name])
+	return r.At(name), found, ended
 }
 
 // slot returns the slot that holds a name, or the empty one where it belongs.

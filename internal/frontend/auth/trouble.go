@@ -2,6 +2,9 @@ package auth
 
 import (
 	"fmt"
+	"maps"
+	"slices"
+	"strings"
 
 	"twinbox.dev/twinbox/internal/support/amount"
 )
@@ -30,4 +33,21 @@ func (t *Trouble) Count(name string) {
 	if t.Accounts++; t.Example == "" || name < t.Example {
 		t.Example = name
 	}
+}
+
+// Tally counts accounts by what is wrong with them.
+type Tally map[string]Trouble
+
+// Count adds an account, unless what is "".
+func (t Tally) Count(what, name string) {
+	if trouble := t[what]; what != "" {
+		trouble.What = what
+		trouble.Count(name)
+		t[what] = trouble
+	}
+}
+
+// Troubles returns them in a fixed order.
+func (t Tally) Troubles() []Trouble {
+	return slices.SortedFunc(maps.Values(t), func(x, y Trouble) int { return strings.Compare(x.What, y.What) })
 }

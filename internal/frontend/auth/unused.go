@@ -68,7 +68,7 @@ func (t *table) unusedIn(line string) (unused []string) {
 	r, extra, _ := ParseLine(line)
 	for pair := range strings.FieldsSeq(extra) {
 		switch key, value, _ := strings.Cut(pair, "="); key {
-		case membersKey, noLoginKey, keyKey, netsKey:
+		case membersKey, noLoginKey, keyKey, netsKey, aliasesKey, databaseKey, heldKey:
 		case quotaKey:
 			unused = append(unused, unusedInQuotaRule(value)...)
 		default:
@@ -81,6 +81,9 @@ func (t *table) unusedIn(line string) (unused []string) {
 		}
 	}
 	for _, key := range r.Members {
+		if t.renamed[key] {
+			continue
+		}
 		if member, found, _ := t.find(NameOf(key)); !found {
 			unused = append(unused, fmt.Sprintf("the member %s, who has no line,", key))
 		} else if member.Key() != key {

@@ -48,6 +48,9 @@ func (f Files) SetPassword(name, stored string) error {
 		if line == "" || b.history[r.Key()].gone() {
 			return b.unknown(name)
 		}
+		if r.FromDatabase {
+			return auth.ErrFromDatabase
+		}
 		b.Put(auth.WithPassword(line, stored))
 		b.history[r.Key()] = b.entryOf(r.Name, r.Key()).becomes(active)
 		return nil
@@ -131,7 +134,7 @@ func (b book) owner(name string) string {
 	}
 	known, _ := b.readNames() // only the server's user may be able to
 	for other, key := range known.all {
-		if other == name && !b.history[key].gone() {
+		if other == name && b.history.allows(name, key) {
 			return key
 		}
 	}
@@ -140,7 +143,7 @@ func (b book) owner(name string) string {
 
 // keyFor returns the key that a name has, or would get if it were added.
 func (b book) keyFor(name string) string {
-	return cmp.Or(b.owner(name), auth.NextKey(name, removedAmong(b.history.byName()[name])))
+	return cmp.Or(b.owner(name), auth.NextKey(name, b.history.formerOwners(name)))
 }
 
 // repeats reports whether a command was run on the peer and not yet here, and notes that now it has been.

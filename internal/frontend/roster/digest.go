@@ -2,6 +2,7 @@ package roster
 
 import (
 	"encoding/json"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -25,7 +26,11 @@ func (d *digests) total() (sum uint64) {
 	return sum
 }
 
-func digestOf(r auth.Record) uint64 { return xxhash.Sum64String(r.Line()) }
+// digestOf leaves out the aliases that a database has lost, which each side notices at its own time.
+func digestOf(r auth.Record) uint64 {
+	r.Aliases = slices.DeleteFunc(slices.Clone(r.Aliases), func(a auth.Alias) bool { return a.Lost != 0 })
+	return xxhash.Sum64String(r.Line())
+}
 
 func (e entry) digest() uint64 {
 	text, _ := json.Marshal(e.shared()) // an entry holds nothing that it could refuse

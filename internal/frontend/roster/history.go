@@ -31,8 +31,9 @@ const (
 type entry struct {
 	Key      string    `json:"key"`
 	Name     string    `json:"name"`
+	Formerly string    `json:"formerly,omitempty"` // its earlier names, with spaces between
 	State    state     `json:"state"`
-	Turn     int       `json:"turn,omitempty"` // counts removals and restores, so that no clock decides between them
+	Turn     int       `json:"turn,omitempty"` // counts removals, restores and renames, so that no clock decides between them
 	At       time.Time `json:"at"`
 	Began    time.Time `json:"began,omitzero"`  // when a command last gave it the name
 	Added    bool      `json:"added,omitempty"` // the command was `account add`
@@ -87,7 +88,7 @@ func (e entry) becomes(s state) entry {
 	if !now.After(e.At) {
 		now = e.At.Add(1)
 	}
-	next := entry{Key: e.Key, Name: e.Name, State: s, Turn: e.Turn, At: now, Began: e.Began}
+	next := entry{Key: e.Key, Name: e.Name, Formerly: e.Formerly, State: s, Turn: e.Turn, At: now, Began: e.Began}
 	if s == erased {
 		next.Next = e.Next
 	} else if e.gone() != next.gone() {

@@ -3,8 +3,6 @@ package roster
 import (
 	"context"
 	"errors"
-	"fmt"
-	"io/fs"
 	"maps"
 	"slices"
 	"sync"
@@ -78,7 +76,7 @@ type answer struct {
 type listed struct {
 	Name, Key string
 	Digest    uint64
-	Line      string `json:",omitempty"` // if a command has touched it
+	Line      string `json:",omitempty"` // if a command has touched it, or it is a database's
 }
 
 // Connect comes before Run and any lookup.
@@ -89,6 +87,9 @@ func (r *Roster) Connect(link Link) {
 
 // Run follows the files and the peer until ctx ends.
 func (r *Roster) Run(ctx context.Context) {
+	if r.database != nil {
+		go r.database.Run(ctx)
+	}
 	start := sync.OnceFunc(func() { close(r.started) })
 	defer start()
 	starting := time.AfterFunc(patience, start)
@@ -154,6 +155,9 @@ func (r *Roster) Sync(ctx context.Context) error {
 	round := r.prompt()
 	select {
 	case <-round.done:
+		if r.database != nil { // the command may have settled what the database's answer was held up by
+			r.database.CatchUp(ctx, "")
+		}
 		return round.err
 	case <-ctx.Done():
 		return ctx.Err()
@@ -186,7 +190,7 @@ func (v *view) list(wanted []int) answer {
 		if !slices.Contains(wanted, bucketOf(r.Name)) {
 			continue
 		}
-		if v.history[r.Key()].State != active {
+		if v.history[r.Key()].State != active && !r.FromDatabase {
 			line = ""
 		}
 		a.Lines = append(a.Lines, listed{r.Name, r.Key(), digestOf(r), line})
@@ -203,6 +207,7 @@ func (r *Roster) compare(ctx context.Context) error {
 	case summary.Digests == nil:
 		if r.between.Store(nil); !v.compared {
 			r.reviewWith(&news{lines: map[string]listed{}})
+			r.hurryDatabase()
 		}
 		r.last = outcome{}
 		return nil
@@ -227,10 +232,13 @@ func (r *Roster) compare(ctx context.Context) error {
 			heard.lines[l.Name] = l
 		}
 	}
-	err = r.follow(v, heard.history, heard.lines)
+	if err = r.follow(v, heard.history, heard.lines); err == nil {
+		err = r.adopt(v, heard.lines)
+	}
 	// A removal counts even if our files can't be written. Other commands are tried again.
 	maps.DeleteFunc(heard.history, func(_ string, e entry) bool { return !e.gone() })
 	v = r.reviewWith(&heard)
+	r.hurryDatabase()
 
 	troubles := v.differences(differ, heard.lines)
 	if err != nil {
@@ -277,12 +285,13 @@ func (r *Roster) follow(v *view, theirs history, lines map[string]listed) error 
 		}
 		return 1
 	})
-	err := r.files.edit(func(b book) error {
-		if !b.Exists() {
-			return fmt.Errorf("%s: %w", b.Accounts, fs.ErrNotExist)
-		}
+	err := r.files.editExisting(func(b book) error {
+		renamed := b.takeRenamed(entries)
 		for _, e := range entries {
 			if b.history[e.Key].compare(e) < 0 {
+				if _, taken := b.Find(e.Name); renamed[e.Key] != "" && taken == "" {
+					b.Put(renamed[e.Key])
+				}
 				e.Heard = true
 				e = r.carryOut(b, e, lines[e.Name])
 			}
@@ -309,6 +318,8 @@ func (r *Roster) carryOut(b book, e entry, theirs listed) entry {
 			b.Delete(e.Name)
 		}
 	case theirs.Key != e.Key || theirs.Line == "": // the line has gone missing there since
+	case have && ours.FromDatabase: // which nobody edits by hand
+		b.Put(auth.WithPassword(theirs.Line, auth.PasswordIn(theirs.Line)))
 	case have:
 		// Two sides that were each given the account have salted its password differently.
 		if e.Added && b.history[e.Key].Added {

@@ -32,6 +32,7 @@ type view struct {
 	contents auth.Contents
 	removed  []auth.Removed
 	doubts   map[string]doubt
+	holds    auth.Tally
 	troubles []auth.Trouble
 	digests  digests
 	compared bool // the peer's names have been heard, at some time
@@ -39,7 +40,7 @@ type view struct {
 
 // vouches reports whether a line is right, without a review of the file that it is in.
 func (v *view) vouches(r auth.Record) bool {
-	return v.objection(r) == "" && (r.Key() == r.Name || v.history[r.Key()].State == active)
+	return v.objection(r) == "" && (r.Key() == r.Name || r.FromDatabase || v.history[r.Key()].State == active)
 }
 
 // objection returns what speaks against a line.
@@ -92,7 +93,7 @@ func (r *Roster) reviewWith(heard *news) *view {
 	v.compared = heard.lines != nil || strings.HasPrefix(string(r.memory.names), compared)
 	v.history.take(heard.history)
 	known := v.judge(r.memory.names, heard.lines)
-	v.troubles = append(troublesOf(v.doubts), troublesOfLines(v.contents.BadLines())...)
+	v.troubles = slices.Concat(troublesOf(v.doubts), troublesOfLines(v.contents.BadLines()), v.holds.Troubles())
 
 	err := errors.Join(damage, r.remember(v.history, known))
 	if err == nil && !maps.Equal(recorded, v.history) { // somebody has deleted the file, or put an old one back
@@ -119,11 +120,11 @@ func sameVersion(x, y os.FileInfo) bool {
 
 // judge holds the file against the history and the known names, and returns those as they now are.
 func (v *view) judge(known names, peers map[string]listed) names {
-	v.doubts, v.removed = map[string]doubt{}, v.history.removed()
+	v.doubts, v.holds, v.removed = map[string]doubt{}, auth.Tally{}, v.history.removed()
 	unmatched := map[string]string{} // the names, with their keys, that the file doesn't have so
 	expect := func(name, key string) {
 		r, found := v.contents.Find(name)
-		if unmatched[name] != "" || v.history[key].gone() || found && (r.Key() == key || v.history[r.Key()].State == active) {
+		if unmatched[name] != "" || !v.history.allows(name, key) || found && (r.Key() == key || v.history[r.Key()].State == active) {
 			return
 		}
 		name = strings.Clone(name)
@@ -150,6 +151,7 @@ func (v *view) judge(known names, peers map[string]listed) names {
 	}
 	for r := range v.contents.All() {
 		v.digests.add(r.Name, digestOf(r))
+		v.holds.Count(r.Held.Advice(), r.Name)
 		if objection := v.objection(r); objection != "" {
 			v.doubts[strings.Clone(r.Name)] = objection
 		} else {

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/frontend/userdb"
 )
 
 // patience is how long a lookup waits for word from the peer.
@@ -26,6 +27,8 @@ type Roster struct {
 	files Files
 	file  *auth.File
 	log   *slog.Logger
+
+	database *userdb.Follower // nil if there is none
 
 	view atomic.Pointer[view]
 
@@ -68,7 +71,7 @@ func (r *Roster) Find(name string) (auth.Record, error) {
 	case err == nil && v.objection(record) == "":
 		return record, nil
 	case errors.Is(err, auth.ErrUnknown) && v.doubts[name] == "" && heard && (v.compared || r.link.Resumed()):
-		return auth.Record{}, auth.ErrUnknown
+		return r.askDatabase(name)
 	}
 	return auth.Record{}, auth.ErrBusy
 }
@@ -92,15 +95,20 @@ func (r *Roster) ForLogins() auth.Source { return logins{r} }
 type logins struct{ *Roster }
 
 func (l logins) Find(name string) (auth.Record, error) {
+	l.hearPeer()
+	return l.Roster.Find(name)
+}
+
+// hearPeer gives the peer its moment, after a start or while there was no link.
+func (r *Roster) hearPeer() {
 	select {
-	case <-l.started:
-		if l.apart.Load() {
-			l.await(l.prompt())
+	case <-r.started:
+		if r.apart.Load() {
+			r.await(r.prompt())
 		}
 	default:
-		<-l.started
+		<-r.started
 	}
-	return l.Roster.Find(name)
 }
 
 // LastKey returns the key of a name's owner, or of its last one. A name that never had one gets its first key.
@@ -139,6 +147,9 @@ func (r *Roster) Note(_ context.Context, account auth.Removed) error {
 // Troubles returns what is wrong with the accounts. It doesn't touch the disk.
 func (r *Roster) Troubles() []auth.Trouble {
 	troubles := slices.Clone(r.view.Load().troubles)
+	if r.database != nil {
+		troubles = append(troubles, r.database.Troubles()...)
+	}
 	if between := r.between.Load(); between != nil {
 		return append(troubles, *between...)
 	}

@@ -24,6 +24,7 @@ type Config struct {
 	Data               string     `toml:"data"`
 	Witness            string     `toml:"witness"`
 	Accounts           string     `toml:"accounts"`
+	Database           string     `toml:"database"` // a file for LoadDatabase
 	MaxMessageSize     Size       `toml:"max_message_size"`
 	MaxAccountMessages int64      `toml:"max_account_messages"`
 	RetryWindow        Duration   `toml:"retry_window"`
@@ -144,14 +145,14 @@ func Load(path string) (*Config, error) {
 	}
 	c, err := decode(text)
 	if err != nil {
-		return nil, explain(path, text, err)
+		return nil, explain(path, text, err, decode)
 	}
 	dir, err := filepath.Abs(filepath.Dir(path))
 	if err != nil {
 		return nil, err
 	}
 	for _, p := range []*string{&c.Data, &c.Witness, &c.Accounts, &c.Peer.KeyFile, &c.Admin.TokenFile, &c.TLS.CertFile, &c.TLS.KeyFile,
-		&c.Login.Masters, &c.Directory.CAFile, &c.Directory.CertFile, &c.Directory.KeyFile} {
+		&c.Database, &c.Login.Masters, &c.Directory.CAFile, &c.Directory.CertFile, &c.Directory.KeyFile} {
 		if *p != "" && !filepath.IsAbs(*p) {
 			*p = filepath.Join(dir, *p)
 		}
@@ -178,7 +179,7 @@ func decode(text []byte) (Config, error) {
 	return c, err
 }
 
-func explain(path string, text []byte, err error) error {
+func explain[T any](path string, text []byte, err error, decode func([]byte) (T, error)) error {
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		var all []error
 		for _, e := range unknown.Errors {

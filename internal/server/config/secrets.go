@@ -93,7 +93,7 @@ func (c *Config) Exposures() (found []string) {
 	for _, secret := range []struct{ what, path string }{
 		{"the pair's key", c.Peer.KeyFile}, {"the pair's new key", c.Peer.NewKeyFile()}, {"the admin token", c.Admin.TokenFile},
 		{"the key of the TLS certificate", c.TLS.KeyFile}, {"the key for the directory", c.Directory.KeyFile},
-		{"the file of master users", c.Login.Masters},
+		{"the file of master users", c.Login.Masters}, {"the password for the database", c.Database},
 	} {
 		if info, err := os.Stat(secret.path); err == nil && info.Mode()&0o004 != 0 {
 			found = append(found, fmt.Sprintf("%s is world-readable: run `chmod o= %s`", secret.what, secret.path))

@@ -1,0 +1,102 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+
+	"twinbox.dev/twinbox/internal/fleet/directory"
+	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/frontend/userdb"
+)
+
+type accountRenameCommand struct {
+	accountFlags
+	Old string `arg:"" help:"The account."`
+	New string `arg:"" help:"Its new name."`
+}
+
+func (accountRenameCommand) Help() string {
+	return "Its sessions end, and mail for the old name bounces unless that is an alias. " +
+		"If the account comes from a database without ids, run this before you rename it there."
+}
+
+func (c accountRenameCommand) Run() error {
+	return c.edit("rename", c.Old, func(s side) error { return s.Rename(c.Old, c.New) },
+		func(ctx context.Context, d *directory.Client) error { return d.Rename(ctx, c.Old, c.New) })
+}
+
+type accountAcceptCommand struct {
+	accountFlags
+	Name     string `arg:"" help:"A name that was removed or renamed here, or that has another id in the database than before."`
+	KeepMail bool   `help:"It is the same person, and only the id has changed."`
+}
+
+func (accountAcceptCommand) Help() string {
+	return "The new owner gets an empty mailbox. The old owner is removed, as by `account remove`."
+}
+
+func (c accountAcceptCommand) Run() error {
+	var now auth.Record
+	err := c.with(func(s side) error {
+		return auth.Edit(s.Accounts, func(e *auth.Editor) error {
+			now, _ = e.Find(c.Name)
+			return nil
+		})
+	}, func(ctx context.Context, d *directory.Client) error {
+		a, err := d.Account(ctx, c.Name)
+		if now = a.Record(); errors.Is(err, auth.ErrUnknown) {
+			return nil
+		}
+		return err
+	})
+	switch {
+	case err != nil:
+		return err
+	case now.Name == "" && c.KeepMail:
+		return fmt.Errorf("%s is no account; `twinbox account restore` brings a removed one back with its mail", c.Name)
+	case now.Name != "" && now.Held != auth.OtherID:
+		return fmt.Errorf("there is nothing to accept, as the database has given no other id for %s", now.Name)
+	case c.KeepMail:
+		return c.edit("accept", c.Name, func(s side) error { return s.ForgetID(c.Name) },
+			func(ctx context.Context, d *directory.Client) error { return d.ForgetID(ctx, c.Name) })
+	case now.Name != "":
+		if err := (accountRemoveCommand{accountFlags: c.accountFlags, Name: c.Name}).Run(); err != nil {
+			return err
+		}
+	}
+	// The command only gives the name a key. The database's next answer fills in the rest.
+	r := auth.Record{Account: auth.Account{Name: c.Name}, FromDatabase: true, Held: auth.Unlisted}
+	return c.edit("accept", c.Name, func(s side) error { return s.Add(r, "") }, func(ctx context.Context, d *directory.Client) error {
+		_, err := d.Add(ctx, r, "")
+		return err
+	})
+}
+
+type accountFollowCommand struct {
+	directoryFlags
+	Database string `arg:"" help:"The file with the database's settings."`
+	Once     bool   `help:"Copy what the database has now, and exit."`
+}
+
+func (accountFollowCommand) Help() string {
+	return "Run it as a service, on one or two machines. A lone pair doesn't need it, as its servers ask the database themselves."
+}
+
+func (c accountFollowCommand) Run() error {
+	db, err := userdb.Open(c.Database, slog.New(slog.NewTextHandler(os.Stderr, nil)))
+	if err != nil {
+		return err
+	}
+	defer db.Close()
+	return c.withDirectory(func(ctx context.Context, d *directory.Client) error {
+		follower := db.Follow(d.CopyDatabase)
+		if c.Once {
+			return follower.Once(ctx)
+		}
+		follower.Run(ctx)
+		return nil
+	})
+}

@@ -1,0 +1,165 @@
+package directory
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	etcd "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+
+	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/frontend/userdb"
+)
+
+// In a fleet the directory is the copy of a database's answers. `twinbox account follow` writes it.
+
+// aliasMark begins an alias's key among the places, whose value is the account's name. No name has one.
+const aliasMark = "*"
+
+// UseDatabase keeps servers and routers from calling a name unknown that a database has, or may have. It comes before any lookup.
+func (c *Client) UseDatabase(db *userdb.DB) { c.database = db }
+
+// CopyDatabase is a userdb.Copy. Every write is conditional and is worked out afresh in each
+// round, so any number of followers may run, and one that is killed leaves nothing half done.
+func (c *Client) CopyDatabase(ctx context.Context, answer []auth.Record) (userdb.Plan, error) {
+	hadOwner, aliases := map[string]bool{}, map[string]string{}
+	if _, err := c.scan(ctx, placeKey, func(name string, value []byte, _ int64) error {
+		if alias, isAlias := strings.CutPrefix(name, aliasMark); isAlias {
+			aliases[alias] = string(value)
+		} else if readPlace(string(value)).removed {
+			hadOwner[name] = true
+		}
+		return nil
+	}); err != nil {
+		return userdb.Plan{}, err
+	}
+	accounts := map[string]auth.Record{}
+	if _, err := c.scan(ctx, shareKey, func(path string, value []byte, revision int64) error {
+		_, name, _ := strings.Cut(path, "/")
+		a, err := decodeAccount(name, value, revision)
+		accounts[name] = a.Record()
+		return err
+	}); err != nil {
+		return userdb.Plan{}, err
+	}
+
+	plan := userdb.Reconcile(userdb.Known{Accounts: accounts, HadOwner: func(name string) bool { return hadOwner[name] }}, answer, time.Now())
+	if err := c.putAll(ctx, plan.Put, accounts); err != nil {
+		return plan, err
+	}
+	for _, r := range plan.Put {
+		r.MemberPasswords, r.MemberNets = accounts[r.Name].MemberPasswords, accounts[r.Name].MemberNets
+		accounts[r.Name] = r
+	}
+	return plan, errors.Join(c.placeAliases(ctx, accounts, aliases), c.gatherStalePasswords(ctx, accounts))
+}
+
+var errOvertaken = errors.New("a command has changed the account since it was read")
+
+func (c *Client) putAll(ctx context.Context, records []auth.Record, before map[string]auth.Record) error {
+	var added []Account
+	writers, writing := errgroup.WithContext(ctx)
+	writers.SetLimit(importWriters)
+	for _, r := range records {
+		old, exists := before[r.Name]
+		if !exists {
+			added = append(added, newAccount(r, ""))
+			continue
+		}
+		writers.Go(func() error {
+			_, err := c.Update(writing, r.Name, func(a *Account) error {
+				if a.Record().Line() != old.Line() {
+					return errOvertaken
+				}
+				a.take(r)
+				return nil
+			})
+			if errors.Is(err, errOvertaken) || errors.Is(err, auth.ErrUnknown) {
+				return nil // the next round sees to it
+			}
+			return err
+		})
+	}
+	if err := writers.Wait(); err != nil || len(added) == 0 {
+		return err
+	}
+	placer, err := c.placer(ctx)
+	if err != nil {
+		return err
+	}
+	writers, writing = errgroup.WithContext(ctx)
+	writers.SetLimit(importWriters)
+	for batch := range slices.Chunk(added, importBatch) {
+		for i := range batch {
+			batch[i].Pair = placer.next()
+		}
+		writers.Go(func() error {
+			_, err := c.create(writing, batch)
+			return err
+		})
+	}
+	return writers.Wait()
+}
+
+// placeAliases tells routers of the accounts' aliases. placed is what they know now.
+func (c *Client) placeAliases(ctx context.Context, accounts map[string]auth.Record, placed map[string]string) error {
+	owners := map[string]string{}
+	for name, r := range accounts {
+		for _, alias := range r.Aliases {
+			owners[alias.Name] = max(owners[alias.Name], name)
+		}
+	}
+	var ops []etcd.Op
+	for alias, name := range owners {
+		if placed[alias] != name {
+			ops = append(ops, etcd.OpPut(placeKey+aliasMark+alias, name))
+		}
+	}
+	for alias := range placed {
+		if owners[alias] == "" {
+			ops = append(ops, etcd.OpDelete(placeKey+aliasMark+alias))
+		}
+	}
+	for some := range slices.Chunk(ops, maxOps) {
+		if _, err := c.txn(ctx, nil, some); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// gatherStalePasswords updates the shared mailboxes that carry something else than their members now have.
+func (c *Client) gatherStalePasswords(ctx context.Context, accounts map[string]auth.Record) error {
+	renamed := map[string]string{}
+	for name, r := range accounts {
+		if auth.NameOf(r.Key()) != name {
+			renamed[r.Key()] = name
+		}
+	}
+	for name, shared := range accounts {
+		if len(shared.Members) == 0 {
+			continue
+		}
+		passwords, nets := carried(shared.Members, func(key string) auth.Record { return accounts[cmp.Or(renamed[key], auth.NameOf(key))] })
+		if !maps.Equal(passwords, shared.MemberPasswords) || !maps.EqualFunc(nets, shared.MemberNets, slices.Equal) {
+			if err := c.gatherPasswords(ctx, name); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// ForgetID has an account take whatever id the database next gives for its name, and keep its mail.
+func (c *Client) ForgetID(ctx context.Context, name string) error {
+	_, err := c.Update(ctx, name, func(a *Account) error {
+		a.ID = ""
+		return nil
+	})
+	return err
+}

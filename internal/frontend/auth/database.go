@@ -1,0 +1,79 @@
+package auth
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// What package userdb adds to a Record. A database's accounts are kept wherever the others are.
+
+// Hold is why it is in doubt whose mail a name's is. Its mail is then deferred, and its logins are told to try again.
+type Hold string
+
+// The holds, as a passwd-file has them.
+const (
+	UnreadableKey Hold = "bad-key"
+	Unlisted      Hold = "not-in-database"
+	OtherID       Hold = "other-id"
+	Ambiguous     Hold = "listed-twice"
+)
+
+// Advice says what a hold means and what to do, in the words of status. It is "" if a bad line says so already.
+func (h Hold) Advice() string {
+	switch h {
+	case Unlisted:
+		return "no longer in the database, so mail is deferred: put it back, or run `twinbox account remove` or `twinbox account rename`"
+	case OtherID:
+		return "has another id in the database than before, so mail is deferred: " +
+			"run `twinbox account accept` for a new owner, and add --keep-mail if it is the same person"
+	case Ambiguous:
+		return "on hold until the database lists its name and id only once"
+	}
+	return ""
+}
+
+// Alias is one more address at which an account takes mail. Nobody logs in with it.
+type Alias struct {
+	Name string `json:"name"`
+	Lost int64  `json:"lost,omitempty"` // when the database stopped listing it, in Unix time
+}
+
+const lostMark = "*" // no name has one
+
+func parseAlias(text string) Alias {
+	name, lost, _ := strings.Cut(Canonical(text), lostMark)
+	at, _ := strconv.ParseInt(lost, 10, 64)
+	return Alias{name, at}
+}
+
+func (a Alias) String() string {
+	if a.Lost == 0 {
+		return a.Name
+	}
+	return a.Name + lostMark + strconv.FormatInt(a.Lost, 10)
+}
+
+// HasAlias reports whether the account has an alias, or has lately lost it.
+func (r Record) HasAlias(name string) bool {
+	return slices.ContainsFunc(r.Aliases, func(a Alias) bool { return a.Name == name })
+}
+
+// At returns the record as it answers for one of its names: at an alias that it has lost, it is on hold.
+func (r Record) At(name string) Record {
+	if name != r.Name && !slices.Contains(r.Aliases, Alias{Name: name}) {
+		r.Held = Unlisted
+	}
+	return r
+}
+
+// Refresher is a Source that is a copy, and so may not have a password that was set a moment ago.
+type Refresher interface {
+	// Refresh reports whether it had fallen behind on an account, which it has then tried to make up.
+	Refresh(ctx context.Context, name string) bool
+}
+
+// ErrFromDatabase refuses a change that the database's next answer would undo.
+var ErrFromDatabase = errors.New("the account comes from the database, so change it there")

@@ -1,0 +1,161 @@
+package roster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+	"time"
+
+	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/frontend/userdb"
+)
+
+// With a database, each side's account file is its copy of the answers. Each side asks for itself,
+// and takes from its peer only the lines that it lacks, so a new machine needs no database to begin.
+
+// UseDatabase has Run keep the account file up to date with a database. It comes before Connect.
+func (r *Roster) UseDatabase(db *userdb.DB) { r.database = db.Follow(r.copyDatabase) }
+
+var errNeverMet = errors.New("this side has never met its peer, which may know whose the names are")
+
+func (r *Roster) copyDatabase(_ context.Context, answer []auth.Record) (plan userdb.Plan, err error) {
+	r.hearPeer()
+	if !r.review().compared && !r.link.Resumed() {
+		return plan, errNeverMet
+	}
+	defer r.review()
+	err = r.files.editExisting(func(b book) error {
+		known, err := b.known()
+		if err != nil {
+			return err
+		}
+		plan = userdb.Reconcile(known, answer, time.Now())
+		for i, account := range plan.Put {
+			if _, exists := known.Accounts[account.Name]; !exists {
+				plan.Put[i].AssignedKey = auth.FirstKey(account.Name, account.ID)
+			}
+		}
+		b.PutAll(plan.Put)
+		return nil
+	})
+	return plan, err
+}
+
+// editExisting is for the server, which must not take a file that has gone for one that is empty.
+func (f Files) editExisting(change func(book) error) error {
+	return f.edit(func(b book) error {
+		if !b.Exists() {
+			return fmt.Errorf("%s: %w", b.Accounts, fs.ErrNotExist)
+		}
+		return change(b)
+	})
+}
+
+// known has the accounts whose lines have gone missing too, so that they come back under their keys.
+func (b book) known() (userdb.Known, error) {
+	accounts := b.Records()
+	maps.DeleteFunc(accounts, func(name string, r auth.Record) bool { return !b.history.allows(name, r.Key()) })
+	expect := func(name, key string) {
+		if _, found := accounts[name]; !found && b.history.allows(name, key) {
+			accounts[name] = auth.Record{Account: auth.Account{Name: name, AssignedKey: key}, ID: auth.IDIn(key)}
+		}
+	}
+	hadOwner := map[string]bool{}
+	for _, e := range b.history {
+		expect(e.Name, e.Key)
+		for _, name := range e.names() {
+			hadOwner[name] = true
+		}
+	}
+	names, err := b.readNames()
+	for name, key := range names.all {
+		expect(name, key)
+	}
+	return userdb.Known{Accounts: accounts, HadOwner: func(name string) bool { return hadOwner[name] }}, err
+}
+
+// adopt takes the database's accounts that the peer has a line for, and we have none.
+func (r *Roster) adopt(v *view, theirs map[string]listed) error {
+	var lacking []auth.Record
+	for name, l := range theirs {
+		account, _, _ := auth.ParseLine(l.Line)
+		if _, found := v.contents.Find(name); !found && account.FromDatabase {
+			lacking = append(lacking, account)
+		}
+	}
+	if len(lacking) == 0 {
+		return nil
+	}
+	err := r.files.editExisting(func(b book) error {
+		taken := map[string]bool{} // names and ids; no name has a space
+		for name, ours := range b.Records() {
+			taken[name], taken["id "+ours.ID] = true, ours.ID != ""
+		}
+		b.PutAll(slices.DeleteFunc(lacking, func(a auth.Record) bool {
+			return taken[a.Name] || taken["id "+a.ID] || !b.history.allows(a.Name, a.Key())
+		}))
+		return nil
+	})
+	if err != nil {
+		return notApplied{err}
+	}
+	return nil
+}
+
+// askDatabase has the last word on a name that neither side knows.
+func (r *Roster) askDatabase(name string) (auth.Record, error) {
+	if r.database == nil {
+		return auth.Record{}, auth.ErrUnknown
+	}
+	ctx := context.Background()
+	switch _, err := r.database.Lookup(ctx, name); {
+	case err == nil:
+		r.database.CatchUp(ctx, name)
+		if record, err := r.file.Find(name); err == nil && r.view.Load().vouches(record) {
+			return record, nil
+		}
+	case errors.Is(err, auth.ErrUnknown) && r.database.Failing():
+		r.database.Hurry()
+	case errors.Is(err, auth.ErrUnknown):
+		return auth.Record{}, err
+	}
+	return auth.Record{}, auth.ErrBusy
+}
+
+// Refresh implements auth.Refresher.
+func (r *Roster) Refresh(ctx context.Context, name string) bool {
+	ours, err := r.Current(name)
+	if err != nil || !ours.FromDatabase || r.database == nil {
+		return false
+	}
+	now, err := r.database.Lookup(ctx, name)
+	if err != nil || now.Password == ours.Password && slices.Equal(now.Nets, ours.Nets) {
+		return false
+	}
+	r.database.CatchUp(ctx, name)
+	return true
+}
+
+// hurryDatabase is for when the sides' files differ, as one has likely had a newer answer.
+func (r *Roster) hurryDatabase() {
+	if r.database != nil {
+		r.database.Hurry()
+	}
+}
+
+// ForgetID has an account take whatever id the database next gives for its name, and keep its mail.
+func (f Files) ForgetID(name string) error {
+	return f.edit(func(b book) error {
+		r, line := b.Find(name)
+		if line == "" || b.history[r.Key()].gone() {
+			return b.unknown(name)
+		}
+		r.ID = ""
+		b.Put(r.Line())
+		b.history[r.Key()] = b.entryOf(r.Name, r.Key()).becomes(active)
+		return nil
+	})
+}

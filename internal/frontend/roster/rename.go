@@ -1,0 +1,80 @@
+package roster
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"twinbox.dev/twinbox/internal/frontend/auth"
+)
+
+// Rename gives an account another name. Its key stays, and with it the mail and the memberships.
+func (f Files) Rename(from, to string) error {
+	to = auth.Canonical(to)
+	return f.edit(func(b book) error {
+		r, line := b.Find(from)
+		if line == "" || b.history[r.Key()].gone() {
+			if e := b.history[b.owner(to)]; slices.Contains(e.names(), auth.Canonical(from)) && b.repeats(e) {
+				return nil
+			}
+			return b.unknown(from)
+		}
+		if _, taken := b.Find(to); taken != "" || b.owner(to) != "" {
+			return fmt.Errorf("%s is an account already", to)
+		}
+		if err := auth.CheckRename(r.Key(), to, b.history.formerOwners(to)); err != nil {
+			return err
+		}
+		b.Delete(from)
+		b.Put(auth.Renamed(line, to))
+		e := b.entryOf(r.Name, r.Key()).becomes(active)
+		// A turn of its own, so that a new password on a side that hasn't heard doesn't undo it.
+		e.Name, e.Formerly, e.Turn, e.Began = to, strings.Join(e.names(), " "), e.Turn+1, e.At
+		b.history[e.Key] = e
+		return nil
+	})
+}
+
+// names returns all that an account has had.
+func (e entry) names() []string {
+	return slices.Compact(slices.Sorted(slices.Values(append(strings.Fields(e.Formerly), e.Name, auth.NameOf(e.Key)))))
+}
+
+// allows reports whether a key can have a name: no command has removed it, or given it another.
+func (h history) allows(name, key string) bool {
+	e := h[key]
+	return !e.gone() && cmp.Or(e.Name, name) == name
+}
+
+// formerOwners returns the keys that have had a name, and have lost it by a removal or a rename.
+func (h history) formerOwners(name string) (former []auth.Removed) {
+	for _, e := range h {
+		if !h.allows(name, e.Key) && slices.Contains(e.names(), name) {
+			former = append(former, auth.Removed{Key: e.Key, Notes: e.Notes})
+		}
+	}
+	return former
+}
+
+// takeRenamed takes out the lines that the peer's commands have renamed, and returns them by key, under
+// their new names. That comes before any other command, which may have given the old name to somebody else.
+func (b book) takeRenamed(theirs []entry) map[string]string {
+	lines := map[string]string{}
+	for _, e := range theirs {
+		before := cmp.Or(b.history[e.Key].Name, auth.NameOf(e.Key))
+		if before == e.Name || b.history[e.Key].compare(e) >= 0 {
+			continue
+		}
+		if ours, line := b.Find(before); line != "" && ours.Key() == e.Key {
+			b.Delete(before)
+			lines[e.Key] = auth.Renamed(line, e.Name)
+		}
+	}
+	return lines
+}
+
+// NameNow implements auth.Renamer.
+func (r *Roster) NameNow(key string) string {
+	return cmp.Or(r.view.Load().history[key].Name, auth.NameOf(key))
+}

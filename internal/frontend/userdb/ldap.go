@@ -1,0 +1,150 @@
+package userdb
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/go-ldap/ldap/v3"
+
+	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/server/config"
+)
+
+const ldapPage = 500 // OpenLDAP's default limit, and half of Active Directory's
+
+// ldapDriver makes a connection for each question, as a bind changes whose it is.
+type ldapDriver struct {
+	config.LDAP
+	url, filter string
+	tls         *tls.Config
+}
+
+func openLDAP(c config.Database) (*ldapDriver, error) {
+	u, err := url.Parse(c.Connect)
+	if err != nil {
+		return nil, err
+	}
+	d := &ldapDriver{c.LDAP, c.Connect, c.Accounts, &tls.Config{ServerName: u.Hostname()}}
+	for _, filter := range []string{d.filter, d.Disabled} {
+		if _, err := ldap.CompileFilter(filter); filter != "" && err != nil {
+			return nil, fmt.Errorf("the filter %q: %w", filter, err)
+		}
+	}
+	if d.CAFile != "" {
+		text, err := os.ReadFile(d.CAFile)
+		if d.tls.RootCAs = x509.NewCertPool(); !d.tls.RootCAs.AppendCertsFromPEM(text) {
+			return nil, errors.Join(fmt.Errorf("found no certificate in %s", d.CAFile), err)
+		}
+	}
+	return d, nil
+}
+
+func (d *ldapDriver) close() {}
+
+// talk calls f with a connection that ends with ctx, which must have a deadline.
+func (d *ldapDriver) talk(ctx context.Context, f func(*ldap.Conn) error) error {
+	deadline, _ := ctx.Deadline()
+	conn, err := ldap.DialURL(d.url, ldap.DialWithDialer(&net.Dialer{Deadline: deadline}), ldap.DialWithTLSConfig(d.tls))
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	if d.StartTLS {
+		if err := conn.StartTLS(d.tls); err != nil {
+			return err
+		}
+	}
+	return f(conn)
+}
+
+func (d *ldapDriver) rows(ctx context.Context, name string) (rows []row, err error) {
+	a, filter := d.Attributes, d.filter
+	if name != "" {
+		either := "(" + a.Name + "=" + ldap.EscapeFilter(name) + ")"
+		if a.Aliases != "" {
+			either += "(" + a.Aliases + "=" + ldap.EscapeFilter(name) + ")"
+		}
+		filter = "(&" + filter + "(|" + either + "))"
+	}
+	wanted := []string{a.Name, a.Quota, a.Messages, a.Aliases, a.ID, a.AllowNets}
+	if !d.LoginByBind {
+		wanted = append(wanted, a.Password)
+	}
+	var entries, disabled []*ldap.Entry
+	if err := d.talk(ctx, func(conn *ldap.Conn) (err error) {
+		if d.BindDN != "" {
+			err = conn.Bind(d.BindDN, d.BindPassword)
+		}
+		if err == nil {
+			entries, err = d.search(conn, filter, slices.DeleteFunc(wanted, func(attribute string) bool { return attribute == "" }))
+		}
+		if err == nil && d.Disabled != "" && len(entries) > 0 {
+			disabled, err = d.search(conn, "(&"+filter+d.Disabled+")", []string{"1.1"}) // no attributes (RFC 4511, section 4.5.1.8)
+		}
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	isDisabled := map[string]bool{}
+	for _, e := range disabled {
+		isDisabled[e.DN] = true
+	}
+	for _, e := range entries {
+		rows = append(rows, d.row(e, isDisabled[e.DN]))
+	}
+	return rows, nil
+}
+
+// search fails if the server cuts the answer short at its limit.
+func (d *ldapDriver) search(conn *ldap.Conn, filter string, attributes []string) ([]*ldap.Entry, error) {
+	request := ldap.NewSearchRequest(d.Base, ldap.ScopeWholeSubtree, ldap.NeverDerefAliases, 0, 0, false, filter, attributes, nil)
+	result, err := conn.SearchWithPaging(request, ldapPage)
+	if err != nil {
+		return nil, err
+	}
+	return result.Entries, nil
+}
+
+func (d *ldapDriver) row(e *ldap.Entry, disabled bool) row {
+	a, one, all := d.Attributes, e.GetEqualFoldAttributeValue, e.GetEqualFoldAttributeValues
+	r := row{name: one(a.Name), password: one(a.Password), quota: one(a.Quota), messages: one(a.Messages), id: one(a.ID),
+		nets: strings.Join(all(a.AllowNets), ","), disabled: disabled, aliases: slices.Concat(all(a.Name), all(a.Aliases))}
+	if d.LoginByBind {
+		r.password = auth.ByBind(e.DN)
+	}
+	return r
+}
+
+// Binder returns what checks passwords, or nil if their hashes are listed.
+func (db *DB) Binder() auth.Binder {
+	d, isLDAP := db.driver.(*ldapDriver)
+	if !isLDAP || !d.LoginByBind {
+		return nil
+	}
+	return func(ctx context.Context, dn, password string) error {
+		var verdict error
+		err := db.ask(ctx, func(ctx context.Context) error {
+			return d.talk(ctx, func(conn *ldap.Conn) error {
+				err := conn.Bind(dn, password)
+				if ldap.IsErrorAnyOf(err, ldap.LDAPResultInvalidCredentials, ldap.LDAPResultInappropriateAuthentication, ldap.LDAPResultNoSuchObject,
+					ldap.LDAPResultInsufficientAccessRights, ldap.LDAPResultUnwillingToPerform, ldap.LDAPResultConstraintViolation) {
+					verdict, err = auth.ErrDenied, nil // the last few are how servers say that an entry is locked
+				}
+				return err
+			})
+		})
+		if err != nil {
+			return err
+		}
+		return verdict
+	}
+}

@@ -1,0 +1,140 @@
+package userdb
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"twinbox.dev/twinbox/internal/frontend/auth"
+)
+
+// The database says what an account is like. It never says whose mail is whose: an answer that loses a known name, or
+// gives it another id, only puts the account on hold, until the answer changes back or a command settles it.
+
+// aliasHold is how long mail is deferred for an alias that the database has lost. MTAs give up before.
+const aliasHold = 7 * 24 * time.Hour
+
+const (
+	renamed = "has the id of an account with another name, so mail is deferred: run `twinbox account rename OLD NEW`"
+	retired = "is in the database, but was removed or renamed here, so mail is deferred: " +
+		"run `twinbox account accept` for a new owner, or `twinbox account restore` for the old one"
+	doubled = "shares its name or id with another account in the database, so mail is deferred"
+)
+
+// Known is a copy of the accounts, before an answer.
+type Known struct {
+	Accounts map[string]auth.Record // by name, those that commands have added too
+	// HadOwner reports whether a name without an account has had one.
+	HadOwner func(name string) bool
+}
+
+// Plan is what an answer changes.
+type Plan struct {
+	Put []auth.Record // whole; one that is new has no key yet
+	// Refused has the names that the database lists, and that get no account. Troubles says why.
+	Refused  map[string]bool
+	Troubles []auth.Trouble
+}
+
+// Reconcile is pure.
+func Reconcile(known Known, answer []auth.Record, now time.Time) Plan {
+	nameWithID := map[string]string{}
+	for name, r := range known.Accounts {
+		if r.ID != "" {
+			nameWithID[r.ID] = name
+		}
+	}
+	names, ids := map[string]int{}, map[string]int{}
+	for _, r := range answer {
+		names[r.Name]++
+		ids[r.ID]++
+	}
+
+	plan, t := Plan{Refused: map[string]bool{}}, auth.Tally{}
+	var accepted []auth.Record
+	holds := map[string]auth.Hold{}
+	refuse := func(name, why string, hold auth.Hold) {
+		if !plan.Refused[name] && why != "" {
+			t.Count(why, name)
+		}
+		plan.Refused[name], holds[name] = true, hold
+	}
+	for _, r := range answer {
+		old, exists := known.Accounts[r.Name]
+		switch other := nameWithID[r.ID]; {
+		case old.Held == auth.UnreadableKey: // the line is the only record of that key
+			plan.Refused[r.Name] = true
+		case names[r.Name] > 1 || r.ID != "" && ids[r.ID] > 1 && other != r.Name:
+			refuse(r.Name, doubled, auth.Ambiguous)
+		case other != "" && other != r.Name:
+			refuse(r.Name, renamed, auth.OtherID)
+		case exists && old.ID != "" && r.ID != "" && r.ID != old.ID:
+			refuse(r.Name, "", auth.OtherID)
+		case !exists && known.HadOwner(r.Name):
+			refuse(r.Name, retired, "")
+		default:
+			accepted = append(accepted, r)
+		}
+	}
+
+	aliases := newAliasOwners(accepted, func(name string) bool { return names[name] > 0 || known.Accounts[name].Name != "" })
+	put := func(r, old auth.Record) {
+		if r.Line() != old.Line() {
+			plan.Put = append(plan.Put, r)
+		}
+	}
+	for _, r := range accepted {
+		old := known.Accounts[r.Name]
+		r.ID, r.AssignedKey, r.Members, r.Aliases = cmp.Or(r.ID, old.ID), old.AssignedKey, old.Members, aliases.of(r, old, now)
+		put(r, old)
+	}
+	for name, old := range known.Accounts {
+		hold := holds[name]
+		if old.FromDatabase && names[name] == 0 && old.Held != auth.UnreadableKey {
+			hold = auth.Unlisted
+		}
+		if r := old; hold != "" {
+			r.Held, r.Password, r.FromDatabase = hold, "", true
+			r.Aliases = slices.DeleteFunc(slices.Clone(r.Aliases), func(a auth.Alias) bool { return aliases[a.Name] != "" })
+			put(r, old)
+		}
+	}
+	plan.Troubles = t.Troubles()
+	return plan
+}
+
+// aliasOwners has the account of each alias in an answer, or "" if it has several.
+type aliasOwners map[string]string
+
+// newAliasOwners leaves out an alias that is an account's own name.
+func newAliasOwners(answer []auth.Record, isAccount func(string) bool) aliasOwners {
+	owners := aliasOwners{}
+	for _, r := range answer {
+		for _, alias := range r.Aliases {
+			if owner, taken := owners[alias.Name]; taken && owner != r.Name {
+				owners[alias.Name] = ""
+			} else if !isAccount(alias.Name) {
+				owners[alias.Name] = r.Name
+			}
+		}
+	}
+	return owners
+}
+
+// of returns an account's aliases, with those that it has lately lost.
+func (owners aliasOwners) of(r, old auth.Record, now time.Time) (aliases []auth.Alias) {
+	for _, alias := range r.Aliases {
+		if owners[alias.Name] == r.Name {
+			aliases = append(aliases, alias)
+		}
+	}
+	for _, alias := range old.Aliases {
+		alias.Lost = cmp.Or(alias.Lost, now.Unix())
+		if owners[alias.Name] == "" && now.Sub(time.Unix(alias.Lost, 0)) < aliasHold {
+			aliases = append(aliases, alias)
+		}
+	}
+	slices.SortFunc(aliases, func(x, y auth.Alias) int { return strings.Compare(x.Name, y.Name) })
+	return slices.Compact(aliases)
+}

@@ -1,0 +1,141 @@
+package userdb
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/go-sql-driver/mysql"
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/stdlib"
+
+	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/server/config"
+)
+
+// sqlDriver has queries that list everything. It makes those for one name from them, so the two can't disagree.
+type sqlDriver struct {
+	db                *sql.DB
+	accounts, aliases string
+	equals            string // a condition on a column, with the name as its parameter
+}
+
+func openSQL(c config.Database) (*sqlDriver, error) {
+	bare := func(query string) string { return strings.TrimRight(query, "; \t\r\n") }
+	d := &sqlDriver{accounts: bare(c.Accounts), aliases: bare(c.Aliases)}
+	// The libraries' own errors may quote the password.
+	if c.Driver == "postgres" {
+		where, err := pgx.ParseConfig(c.Connect)
+		if err != nil {
+			return nil, errors.New(`connect must be like "postgres://user:password@host/database", and the files that it names must be readable`)
+		}
+		where.DefaultQueryExecMode = pgx.QueryExecModeExec // no statement is prepared, so a pooler may be in between
+		d.db, d.equals = stdlib.OpenDB(*where), "lower(%s) = lower($1)"
+	} else {
+		where, err := mysql.ParseDSN(c.Connect)
+		if err != nil {
+			return nil, errors.New(`connect must be like "user:password@tcp(host:3306)/database"`)
+		}
+		where.Logger = new(mysql.NopLogger)
+		connector, err := mysql.NewConnector(where)
+		if err != nil {
+			return nil, err
+		}
+		d.db, d.equals = sql.OpenDB(connector), "%s = ?" // its usual collations ignore case, and lower() would lose the index
+	}
+	d.db.SetMaxIdleConns(maxQuestions)
+	d.db.SetConnMaxLifetime(time.Minute) // so that we follow a failover
+	return d, nil
+}
+
+func (d *sqlDriver) close() { _ = d.db.Close() }
+
+func (d *sqlDriver) rows(ctx context.Context, name string) ([]row, error) {
+	rows, err := d.accountRows(ctx, name)
+	if err != nil || d.aliases == "" || name != "" && len(rows) > 0 {
+		return rows, err
+	}
+	aliases := map[string][]string{} // by account
+	if err := d.query(ctx, "aliases", d.aliases, []string{"alias", "account"}, 2, name, func(v []string) {
+		account := auth.Canonical(v[1])
+		aliases[account] = append(aliases[account], v[0])
+	}); err != nil {
+		return nil, err
+	}
+	for account := range aliases {
+		if name != "" && isName(account) {
+			more, err := d.accountRows(ctx, account)
+			if err != nil {
+				return nil, err
+			}
+			rows = append(rows, more...)
+		}
+	}
+	for i := range rows {
+		rows[i].aliases = aliases[auth.Canonical(rows[i].name)]
+	}
+	return rows, nil
+}
+
+func (d *sqlDriver) accountRows(ctx context.Context, name string) (rows []row, err error) {
+	columns := []string{"name", "password", "quota", "messages", "id", "allow_nets", "disabled"}
+	err = d.query(ctx, "accounts", d.accounts, columns, 1, name, func(v []string) {
+		enabled := slices.Contains([]string{"", "0", "\x00", "f", "false", "n", "no"}, strings.ToLower(v[6]))
+		rows = append(rows, row{name: v[0], password: v[1], quota: v[2], messages: v[3], id: v[4], nets: v[5], disabled: !enabled})
+	})
+	return rows, err
+}
+
+// query gives visit each row's values in the order of columns, with "" for NULL or an absent one. So many of the
+// first columns are required. Unless name is "", it visits only the rows that have it in the very first.
+func (d *sqlDriver) query(ctx context.Context, key, query string, columns []string, required int, name string, visit func([]string)) error {
+	var args []any
+	if name != "" {
+		query, args = "SELECT * FROM ("+query+"\n) AS listed WHERE "+fmt.Sprintf(d.equals, "listed."+columns[0]), []any{name}
+	}
+	rows, err := d.db.QueryContext(ctx, query, args...)
+	if e, ok := errors.AsType[*mysql.MySQLError](err); ok && name != "" && slices.Contains(mysqlCannotSpell, e.Number) && !isASCII(name) {
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("the query for %s: %w", key, err)
+	}
+	defer rows.Close()
+	given, err := rows.Columns()
+	if err != nil {
+		return err
+	}
+	cells, targets := make([]sql.NullString, len(columns)), make([]any, len(given))
+	for i := range given {
+		given[i] = strings.ToLower(given[i])
+		at := slices.Index(columns, given[i])
+		if at < 0 { // it may be a misspelled "disabled"
+			return fmt.Errorf("the query for %s has the column %q; name each with AS, as one of %s", key, given[i], strings.Join(columns, ", "))
+		}
+		targets[i] = &cells[at]
+	}
+	for _, column := range columns[:required] {
+		if !slices.Contains(given, column) {
+			return fmt.Errorf("the query for %s needs a column called %s", key, column)
+		}
+	}
+	values := make([]string, len(columns))
+	for rows.Next() {
+		if err := rows.Scan(targets...); err != nil {
+			return err
+		}
+		for i, cell := range cells {
+			values[i] = cell.String
+		}
+		visit(values)
+	}
+	return rows.Err()
+}
+
+// mysqlCannotSpell are the errors for a name that the column's character set can't hold, and that it therefore lacks.
+var mysqlCannotSpell = []uint16{1267, 3988}
+
+func isASCII(s string) bool { return !strings.ContainsFunc(s, func(c rune) bool { return c > '~' }) }

@@ -1,0 +1,252 @@
+// Package userdb looks accounts up in PostgreSQL, MySQL or LDAP, with the operator's own queries.
+//
+// A database is never on the mail path for an account that is known. A Follower lists it now and then, and
+// brings a copy up to date: a lone side's account file, or a fleet's directory. Deliveries and logins go by that copy.
+// The database itself is asked only before a name is called unknown, or a password wrong.
+package userdb
+
+import (
+	"cmp"
+	"context"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+	"sync/atomic"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/server/config"
+	"twinbox.dev/twinbox/internal/support/sleep"
+)
+
+const (
+	// patience is for a question that a client waits for.
+	patience = 2 * time.Second
+	// maxQuestions is how many of those are under way at once.
+	maxQuestions = 8
+	probeEvery   = 500 * time.Millisecond
+)
+
+var errAway = errors.New("the database of accounts is away")
+
+// driver is one kind of database.
+type driver interface {
+	// rows returns the accounts that have a name or alias, or with "" all. It never returns part of them.
+	rows(ctx context.Context, name string) ([]row, error)
+	close()
+}
+
+// row is an account in the database's own words.
+type row struct {
+	name, password, quota, messages, id, nets string
+	disabled                                  bool
+	aliases                                   []string
+}
+
+// DB is safe for concurrent use.
+type DB struct {
+	config config.Database
+	driver driver
+	log    *slog.Logger
+
+	questions chan struct{}
+	probing   atomic.Bool
+	away      atomic.Bool
+	open      context.Context
+	closed    context.CancelFunc
+}
+
+// Open reads a file of settings. It does not wait for the database, and succeeds while that is away.
+func Open(path string, log *slog.Logger) (*DB, error) {
+	c, err := config.LoadDatabase(path)
+	if err != nil {
+		return nil, err
+	}
+	db := &DB{config: c, log: log, questions: make(chan struct{}, maxQuestions)}
+	if c.Driver == "ldap" {
+		db.driver, err = openLDAP(c)
+	} else {
+		db.driver, err = openSQL(c)
+	}
+	if err = cmp.Or(err, auth.CheckScheme(c.DefaultScheme)); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	db.open, db.closed = context.WithCancel(context.Background())
+	return db, nil
+}
+
+// Close ends the connections.
+func (db *DB) Close() {
+	db.closed()
+	db.driver.close()
+}
+
+// Answer is all the accounts that the database has.
+type Answer struct {
+	Accounts []auth.Record
+	Troubles []auth.Trouble
+}
+
+// List returns every account. A database with none is likelier to be broken than right, so that is an error.
+func (db *DB) List(ctx context.Context) (a Answer, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, db.config.Timeout.Duration)
+	defer cancel()
+	rows, err := db.driver.rows(ctx, "")
+	if err != nil {
+		return a, err
+	}
+	t := auth.Tally{}
+	for _, row := range rows {
+		r, err := db.record(row)
+		if r.Name == "" {
+			t.Count("left out, as the database gives no name that an account can have", fmt.Sprintf("%.60q", row.name))
+			continue
+		} else if err != nil {
+			t.Count("can't log in, as the database gives "+err.Error(), r.Name)
+		}
+		a.Accounts = append(a.Accounts, r)
+	}
+	if a.Troubles = t.Troubles(); len(a.Accounts) == 0 {
+		return a, errors.New("it lists no account at all")
+	}
+	return a, nil
+}
+
+// Lookup returns the account that has a name or alias now. It fails with auth.ErrUnknown only on the database's word.
+func (db *DB) Lookup(ctx context.Context, name string) (auth.Record, error) {
+	if !isName(name) {
+		return auth.Record{}, auth.ErrUnknown
+	}
+	var rows []row
+	if err := db.ask(ctx, func(ctx context.Context) (err error) {
+		rows, err = db.driver.rows(ctx, name)
+		return err
+	}); err != nil {
+		return auth.Record{}, err
+	}
+	for _, row := range rows {
+		// The database may take more spellings for the same, as MySQL does accents.
+		if r, _ := db.record(row); r.Name == name || r.Name != "" && r.HasAlias(name) {
+			return r, nil
+		}
+	}
+	return auth.Record{}, auth.ErrUnknown
+}
+
+// Denies reports whether the database says now that there is no such name.
+func (db *DB) Denies(name string) bool {
+	_, err := db.Lookup(context.Background(), name)
+	return errors.Is(err, auth.ErrUnknown)
+}
+
+// ask puts a question that a client waits for. While the database is known to be away, nobody waits.
+func (db *DB) ask(ctx context.Context, question func(context.Context) error) error {
+	if db.away.Load() {
+		return errAway
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	err := errCrowded
+	select {
+	case db.questions <- struct{}{}:
+		err = question(ctx)
+		<-db.questions
+	case <-ctx.Done():
+	}
+	if err != nil && db.probing.CompareAndSwap(false, true) {
+		go db.probe()
+	}
+	return err
+}
+
+var errCrowded = errors.New("too many questions for the database of accounts")
+
+// probe asks a question of our own until it is answered. Only that decides that the database is away, as a client can pick its own to fail.
+func (db *DB) probe() {
+	defer db.probing.Store(false)
+	for ok := true; ok; ok = sleep.For(db.open, probeEvery) {
+		ctx, cancel := context.WithTimeout(db.open, patience)
+		_, err := db.driver.rows(ctx, "probe@twinbox.invalid")
+		cancel()
+		switch was := db.away.Swap(err != nil); {
+		case err == nil && was:
+			db.log.Info("the database of accounts answers again")
+			return
+		case err == nil:
+			return
+		case !was:
+			db.log.Warn("the database of accounts is away, so mail for unknown names is deferred", "error", err)
+		}
+	}
+}
+
+func isName(name string) bool {
+	_, err := auth.Record{Account: auth.Account{Name: name}}.Checked()
+	return err == nil && utf8.ValidString(name) && !strings.ContainsFunc(name, unicode.IsSpace)
+}
+
+// record has no name if the row has none that will do. With an error it takes mail, but no login.
+func (db *DB) record(from row) (r auth.Record, err error) {
+	if !isName(from.name) {
+		return r, nil
+	}
+	r.Name, r.FromDatabase, r.ID = auth.Canonical(from.name), true, auth.HashID(from.id)
+	for _, alias := range from.aliases {
+		if isName(alias) {
+			r.Aliases = append(r.Aliases, auth.Alias{Name: auth.Canonical(alias)})
+		}
+	}
+	if nets := strings.FieldsFunc(from.nets, func(c rune) bool { return c == ',' || unicode.IsSpace(c) }); len(nets) > 0 {
+		r.Nets = nets
+	}
+	if r.SetPassword(db.stored(from.password)) != nil {
+		err = errors.New("a password in no known scheme (see default_scheme)")
+	}
+	if setQuota(&r, from) != nil {
+		err = errors.New("a quota that can't be read")
+	}
+	if r.Disabled = r.Disabled || from.disabled || err != nil; r.Disabled {
+		r.Password = ""
+	}
+	return r, err
+}
+
+// stored gives a password its scheme, and a form that can't break out of a passwd-file's field.
+func (db *DB) stored(password string) string {
+	scheme, data := db.config.DefaultScheme, password
+	if name, rest, closed := strings.Cut(password, "}"); closed && strings.HasPrefix(name, "{") {
+		scheme, data = name[1:], rest
+	} else if password == "" || password[0] == '*' || password[0] == '!' {
+		return password
+	}
+	if strings.ContainsFunc(data, func(c rune) bool { return c == ':' || c == utf8.RuneError || unicode.IsControl(c) }) {
+		scheme, data = scheme+".B64", base64.StdEncoding.EncodeToString([]byte(data))
+	}
+	return "{" + scheme + "}" + data
+}
+
+// setQuota takes bytes, a size such as 2G, or one of Dovecot's rules. PostfixAdmin writes -1 or 0 for none.
+func setQuota(r *auth.Record, from row) error {
+	var bytes, messages config.Size
+	switch {
+	case strings.HasPrefix(from.quota, "*:"):
+		if err := r.SetQuotaRule(from.quota); err != nil {
+			return err
+		}
+	case from.quota != "" && from.quota != "-1":
+		if err := bytes.UnmarshalText([]byte(from.quota)); err != nil {
+			return err
+		}
+		r.Quota = int64(bytes)
+	}
+	if from.messages == "" {
+		return nil
+	}
+	err := messages.UnmarshalText([]byte(from.messages))
+	r.MessageQuota = int64(messages)
+	return err
+}
