@@ -177,3 +177,40 @@ func TestOnlyARepeatOfAGoodLoginIsSparedItsHash(t *testing.T) {
 		needsHash("later", v.verify(t.Context(), ann, stored, "ann", "right"))
 	})
 }
+
+// ownTokens takes a user's name for their token.
+type ownTokens struct{}
+
+func (ownTokens) Owner(_ context.Context, token string) (string, error) {
+	if !strings.HasPrefix(token, "u") {
+		return "", ErrDenied
+	}
+	return token, nil
+}
+
+func TestATokenOfOnesOwnBuysNoGuessesAtAnotherName(t *testing.T) {
+	besiege(t, func(s *siege) {
+		s.accounts.SetTokens(ownTokens{})
+		for i := range 1000 {
+			_, _ = s.accounts.LoginWithToken(s.Context(), host(1+i), "u1*u0", "u1") // it may be refused
+		}
+		s.guess(1000, func(i int) (net.Addr, string) { return host(1 + i), "u0" })
+		s.wantVerdicts(70)
+	})
+}
+
+func TestBadTokensWithNoNameSlowNobodyElse(t *testing.T) {
+	besiege(t, func(s *siege) {
+		s.accounts.SetTokens(ownTokens{})
+		var forgers sync.WaitGroup
+		defer forgers.Wait()
+		for i := range 100 {
+			forgers.Go(func() { _, _ = s.accounts.LoginWithToken(s.Context(), host(1+i), "", "forged") })
+		}
+		synctest.Wait()
+		began := time.Now()
+		if _, err := s.accounts.LoginWithToken(s.Context(), host(500), "", "u0"); err != nil || time.Since(began) > 0 {
+			s.Errorf("%v after %v", err, time.Since(began))
+		}
+	})
+}

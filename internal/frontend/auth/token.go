@@ -3,6 +3,7 @@ package auth
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"net"
 	"strings"
 )
@@ -48,8 +49,11 @@ func ParseBearer(mechanism, response string) (user, token string) {
 // LoginWithToken is Login for the owner of a token. name is the account to open: the owner's
 // own, which may be left out, or a shared mailbox, with or without *member.
 func (a *Accounts) LoginWithToken(ctx context.Context, remote net.Addr, name, token string) (Grant, error) {
-	name, member, _ := strings.Cut(Canonical(name), "*")
-	return a.throttled(ctx, remote, cmp.Or(member, name), func(*attempt) (Grant, error) {
+	name, _, _ = strings.Cut(Canonical(name), "*")
+	// Until the token is checked the name is only a claim, which may be empty. So it must not count for or against
+	// a password, whose names have no capitals, nor against clients elsewhere.
+	claim := fmt.Sprint("TOKEN ", Origin(remote), " ", name)
+	return a.throttled(ctx, remote, claim, func(*attempt) (Grant, error) {
 		if a.tokens == nil || token == "" {
 			return Grant{}, ErrDenied
 		}

@@ -30,8 +30,9 @@ func (s *session) loginWithToken(c command.Authenticate) (code string, err error
 		return "", err
 	}
 	name, token := auth.ParseBearer(c.Mechanism, response)
-	var grant auth.Grant
-	s.watchingClient(func() { grant, err = s.tokens().LoginWithToken(s.ending, s.conn.raw.RemoteAddr(), name, token) })
+	grant, err := s.awaitGrant(func() (auth.Grant, error) {
+		return s.tokens().LoginWithToken(s.ending, s.conn.raw.RemoteAddr(), name, token)
+	})
 	code, refusal := s.enter(name, grant, err) // first, so that a client can't keep its failure out of the log by hanging up
 	if errors.Is(err, auth.ErrDenied) {
 		if _, err := s.challenge(auth.BearerRefusal, ""); err != nil {

@@ -115,14 +115,20 @@ func (s *session) challenge(text, response string) (_ string, err error) {
 }
 
 func (s *session) login(user, authzid, password string) (code string, err error) {
-	var grant auth.Grant
+	grant, err := s.awaitGrant(func() (auth.Grant, error) {
+		return s.srv.opts.Auth.Login(s.ending, s.conn.raw.RemoteAddr(), user, authzid, password)
+	})
+	return s.enter(user, grant, err)
+}
+
+// awaitGrant checks a password or a token, and keeps the account to its rate of logins.
+func (s *session) awaitGrant(check func() (auth.Grant, error)) (grant auth.Grant, err error) {
 	s.watchingClient(func() {
-		grant, err = s.srv.opts.Auth.Login(s.ending, s.conn.raw.RemoteAddr(), user, authzid, password)
-		if err == nil {
+		if grant, err = check(); err == nil {
 			err = s.srv.pool.AwaitLogin(s.ending, grant.Key())
 		}
 	})
-	return s.enter(user, grant, err)
+	return grant, err
 }
 
 var errCrowded = errors.New("the account has too many connections")
