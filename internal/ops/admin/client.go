@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"net/url"
 	"strings"
@@ -33,9 +34,12 @@ func (c Client) AwaitReady(ctx context.Context) error {
 	}
 }
 
+// maxStatus is many times a real one. The console asks every pair of a fleet, and believes none with its memory.
+const maxStatus = 1 << 20
+
 // Status returns how the pair stands. On loopback it needs no token.
 func (c Client) Status(ctx context.Context) (p status.Pair, err error) {
-	return p, c.call(ctx, http.MethodGet, "/api/status", nil, &p)
+	return p, c.callWithin(ctx, maxStatus, http.MethodGet, "/api/status", nil, &p)
 }
 
 // Inspect returns both sides' records of an account.
@@ -65,6 +69,11 @@ func (c Client) Reinstate(ctx context.Context) error {
 }
 
 func (c Client) call(ctx context.Context, method, path string, body []byte, result any) error {
+	return c.callWithin(ctx, math.MaxInt64, method, path, body, result)
+}
+
+// callWithin fails if the answer is longer than limit.
+func (c Client) callWithin(ctx context.Context, limit int64, method, path string, body []byte, result any) error {
 	request, err := http.NewRequestWithContext(ctx, method, "https://"+c.Address+path, bytes.NewReader(body))
 	if err != nil {
 		return err
@@ -81,5 +90,5 @@ func (c Client) call(ctx context.Context, method, path string, body []byte, resu
 	if result == nil {
 		return nil
 	}
-	return json.NewDecoder(response.Body).Decode(result)
+	return json.NewDecoder(io.LimitReader(response.Body, limit)).Decode(result)
 }

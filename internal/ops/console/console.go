@@ -91,6 +91,8 @@ func Link(address, token string) string {
 	return scheme + "://" + address + "/#token=" + url.QueryEscape(token)
 }
 
+// forward passes on a request, and of its answer only the status and the data. Another pair
+// could otherwise serve a page from our address, whose script would read the operator's token.
 func forward(w http.ResponseWriter, r *http.Request, to admin.Client, path string) {
 	if to.Address == "" {
 		http.NotFound(w, r)
@@ -100,10 +102,17 @@ func forward(w http.ResponseWriter, r *http.Request, to admin.Client, path strin
 		Transport: to.Via,
 		Rewrite: func(p *httputil.ProxyRequest) {
 			p.Out.URL, p.Out.Host = &url.URL{Host: to.Address, Path: path, RawQuery: r.URL.RawQuery}, ""
+			p.Out.Header = http.Header{"Content-Type": r.Header["Content-Type"], "User-Agent": r.Header["User-Agent"]}
 		},
 		ModifyResponse: func(answer *http.Response) error {
 			if answer.StatusCode == http.StatusUnauthorized { // the page would drop a token that is good here
 				answer.StatusCode = http.StatusForbidden
+			}
+			answer.Header, answer.Trailer = http.Header{
+				"Content-Type": {"application/json"}, "X-Content-Type-Options": {"nosniff"}, "Cache-Control": {"no-store"},
+			}, nil
+			if answer.StatusCode >= http.StatusBadRequest {
+				answer.Header.Set("Content-Type", "text/plain; charset=utf-8")
 			}
 			return nil
 		},
