@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/fleet/transfer"
 	"twinbox.dev/twinbox/internal/frontend/listen"
@@ -69,6 +70,9 @@ func TestAPairOpensNoOtherPair(t *testing.T) {
 		t.Errorf("posing as the peer: %s", side.Status)
 	}
 	refused(t, "mail for an account that isn't moving", asItself.Ask(ctx, "move/deliver", struct{ Account string }{victim}, nil), "no such move")
+	// Decoding takes a hundred times the memory, so a large call is refused unread.
+	large := struct{ Parcel *merge.Parcel }{&merge.Parcel{Folders: make([]merge.Packed, 100_000)}}
+	refused(t, "a large call", asItself.Ask(ctx, "move/mirror", large, nil), "too large")
 
 	// A move that waits for a server gives the thief time, and the directory tells it the step.
 	must.Succeed(t, next.B.Stop())

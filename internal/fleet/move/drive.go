@@ -168,11 +168,11 @@ func (t trip) pass(ctx context.Context) (*merge.Parcel, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := callFor(t.Account)
+	var parcel *merge.Parcel
 	var ids []mailbox.ContentID
 	var lost int
 	if err := t.Replica.Survey(ctx, t.Key(), func(a *merge.Account) {
-		c.Parcel, ids = a.Pack(outline)
+		parcel, ids = a.Pack(outline)
 		lost = len(a.AllLost())
 	}); err != nil {
 		return nil, err
@@ -185,8 +185,8 @@ func (t trip) pass(ctx context.Context) (*merge.Parcel, error) {
 	if err := bodies.Hold(ctx, t.Replica, ids); err != nil {
 		return nil, err
 	}
-	return c.Parcel, t.to[0].Call(ctx, "move/mirror", func(w *transfer.Writer) error {
-		if err := w.Record(c); err != nil {
+	return parcel, t.to[0].Call(ctx, "move/mirror", func(w *transfer.Writer) error {
+		if err := errors.Join(w.Record(callFor(t.Account)), w.Annex(parcel)); err != nil {
 			return err
 		}
 		return bodies.Send(ctx, t.Replica, w, ids)

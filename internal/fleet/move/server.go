@@ -111,8 +111,7 @@ func (s *Server) change(ctx context.Context, a directory.Account, change func(*d
 type call struct {
 	Account, Step string // the account by its key
 	Revision      int64
-	Parcel        *merge.Parcel // to mirror
-	OwnerVacated  bool          // the pair that the directory calls the owner has given the account away
+	OwnerVacated  bool // the pair that the directory calls the owner has given the account away
 }
 
 func callFor(a directory.Account) call {
@@ -190,21 +189,22 @@ func (s *Server) serveVacate(ctx context.Context, r transfer.Reader, _ *transfer
 
 func (s *Server) serveMirror(ctx context.Context, r transfer.Reader, _ *transfer.Writer) error {
 	var c call
+	var parcel *merge.Parcel
 	var bodies transfer.Bodies
 	defer bodies.Release()
-	if err := bodies.Receive(ctx, s.Replica, r.Checked(s.admit(ctx, &c)), &c); err != nil {
+	if err := bodies.Receive(ctx, s.Replica, r.Checked(s.admit(ctx, &c)).WithAnnex(&parcel), &c); err != nil {
 		return err
 	}
-	if c.Parcel == nil {
+	if parcel == nil {
 		return errors.New("the call has no parcel")
 	}
 	return s.overwrite(ctx, c, func(a *merge.Account, _ *directory.Move) error {
-		for _, f := range c.Parcel.Folders {
+		for _, f := range parcel.Folders {
 			if bodies.Cover(a, f.Entries) != nil {
 				return merge.ErrDiverged
 			}
 		}
-		return a.Mirror(c.Parcel)
+		return a.Mirror(parcel)
 	})
 }
 

@@ -16,12 +16,15 @@ import (
 // The names of the items that are not files.
 const (
 	recordItem = ".record"
+	annexItem  = ".annex"
 	endItem    = ".end" // empty, or the text of an error
 )
 
 const (
 	bufferSize  = 64 << 10
 	maxErrorLen = 4 << 10
+	// maxUnchecked is for a record that is decoded before its sender is let in. That can take a hundred times its size.
+	maxUnchecked = 64 << 10
 )
 
 // Refusal is the error with which the other end gave up.
@@ -61,12 +64,17 @@ func (w *Writer) item(name string, data []byte) error {
 }
 
 // Record writes the stream's record.
-func (w *Writer) Record(record any) error {
+func (w *Writer) Record(record any) error { return w.encode(recordItem, record) }
+
+// Annex follows a record that is to be checked, with what is too large for that.
+func (w *Writer) Annex(annex any) error { return w.encode(annexItem, annex) }
+
+func (w *Writer) encode(name string, record any) error {
 	var data bytes.Buffer
 	if err := gob.NewEncoder(&data).Encode(record); err != nil {
 		return err
 	}
-	return w.item(recordItem, data.Bytes())
+	return w.item(name, data.Bytes())
 }
 
 // File writes a file, or a message's bytes.
@@ -85,10 +93,14 @@ type Visitor func(name string, size int64, content io.Reader) error
 type Reader struct {
 	from  io.Reader
 	check func() error
+	annex any
 }
 
 // Checked returns a reader that wants the record first, and reads no file unless check, called then, succeeds.
-func (r Reader) Checked(check func() error) Reader { return Reader{r.from, check} }
+func (r Reader) Checked(check func() error) Reader { return Reader{r.from, check, r.annex} }
+
+// WithAnnex returns a reader that fills annex too, if the stream has one.
+func (r Reader) WithAnnex(annex any) Reader { return Reader{r.from, r.check, annex} }
 
 // Read fills record, and visits the files. If the record was written first, it is filled
 // before the first visit. Either may be nil if the stream has none.
@@ -104,6 +116,8 @@ func (r Reader) Read(record any, visit Visitor) error {
 		case item.Name == recordItem && r.check != nil:
 			if !unchecked {
 				return errors.New("the stream has a second record")
+			} else if item.Size > maxUnchecked {
+				return errors.New("the stream's record is too large")
 			}
 			if err = gob.NewDecoder(items).Decode(record); err == nil {
 				unchecked, err = false, r.check()
@@ -120,6 +134,8 @@ func (r Reader) Read(record any, visit Visitor) error {
 			return err
 		case item.Name == recordItem:
 			err = gob.NewDecoder(items).Decode(record)
+		case item.Name == annexItem && r.annex != nil:
+			err = gob.NewDecoder(items).Decode(r.annex)
 		case visit == nil:
 			err = errors.New("the stream has files that nobody asked for")
 		default:
