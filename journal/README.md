@@ -48,6 +48,7 @@ Each entry is one subject: the problem, what was tried, the numbers, and what we
 | [Postfix's questions](postfix.md) | Senders' passwords and full accounts, and how to make Postfix say "try again". |
 | [Which side gets the clients](preferring-a-side.md) | The router and `/readyz` with a side that is behind or slow, without flapping. |
 | [The mail log](mail-log.md) | Saying who deleted what, without making mail wait for a log. |
+| [Daily work](daily-work.md) | Commands on mail, expunging by the clock, and the Junk hook. |
 | [The simulator](simulator.md) | The rules under seeded faults, and the bugs that it found. |
 | [The history checker](history-checker.md) | Holding what clients saw to the promises, and what it found in Twinbox and in Dovecot. |
 | [Separate machines](separate-machines.md) | The same check across machines, with real power cuts. |

@@ -42,7 +42,7 @@ func (c inspectCommand) Run() error {
 
 // toAsk returns the server of a lone pair that the configuration names, as its peer may be out of reach.
 func (c inspectCommand) toAsk(ctx context.Context, find finder) (admin.Client, error) {
-	if local, err := c.local(); local.config == nil || !local.config.InFleet() {
+	if local, err := c.local(); len(c.Directory) == 0 && (local.config == nil || !local.config.InFleet()) {
 		return local.Client, err
 	}
 	s, err := eitherSide(ctx, find, c.Account, "")

@@ -9,7 +9,7 @@ import (
 )
 
 // keyOf returns the key under which the servers have the mail of a name.
-func (f adminFlags) keyOf(name string) (string, error) {
+func (f mailFlags) keyOf(name string) (string, error) {
 	keys, err := f.keysOf([]string{name})
 	if err != nil {
 		return "", err
@@ -19,8 +19,8 @@ func (f adminFlags) keyOf(name string) (string, error) {
 
 // keysOf is keyOf for many names. Of a name that nobody has, it returns the last owner's key, or else the first
 // key, which the servers will refuse. It asks a server, as whoever has a token may not be able to read the accounts.
-func (f adminFlags) keysOf(names []string) (keys []string, err error) {
-	err = accountFlags{directoryFlags: directoryFlags{configFlag: f.configFlag}}.with(func(s side) error {
+func (f mailFlags) keysOf(names []string) (keys []string, err error) {
+	err = f.accounts().with(func(s side) error {
 		local, err := f.local()
 		if err != nil {
 			return err

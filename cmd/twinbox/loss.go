@@ -31,7 +31,7 @@ func (f lossFlags) key() (string, error) {
 	if f.Account == "" {
 		return "", nil
 	}
-	return f.keyOf(f.Account)
+	return mailFlags{adminFlags: f.adminFlags}.keyOf(f.Account)
 }
 
 type lossListCommand struct {

@@ -14,7 +14,7 @@ import (
 type commands struct {
 	Up          upCommand          `cmd:"" help:"Start a pair on this machine, with a few accounts and some mail."`
 	Serve       serveCommand       `cmd:"" help:"Run one side of a pair in the foreground."`
-	Status      statusCommand      `cmd:"" help:"Say how a pair stands: link, backlog, catch-up, and anything stuck."`
+	Status      statusCommand      `cmd:"" help:"Say how a pair or a fleet stands: link, backlog, catch-up, and anything stuck."`
 	Console     consoleCommand     `cmd:"" help:"Print a link to the web console, with the admin token in it."`
 	Inspect     inspectCommand     `cmd:"" help:"Show an account's folders on both sides, and where renumbered messages went."`
 	Verify      verifyCommand      `cmd:"" help:"Check and compare all mail on both sides, and repair what is damaged."`
@@ -25,6 +25,10 @@ type commands struct {
 	Init        initCommand        `cmd:"" help:"Write the configuration and the key for a new pair."`
 	Config      configCommand      `cmd:"" help:"Work with a configuration file."`
 	Account     accountCommand     `cmd:"" help:"Edit the accounts: in a fleet's directory, or in the file of each side of a lone pair."`
+	Quota       quotaCommand       `cmd:"" help:"Show how much accounts hold, and may hold."`
+	Folders     foldersCommand     `cmd:"" help:"List accounts' folders, with their sizes."`
+	Mail        mailCommand        `cmd:"" help:"Search, move or expunge mail, in one account or in all."`
+	Sessions    sessionsCommand    `cmd:"" help:"List or end clients' sessions."`
 	Pair        pairCommand        `cmd:"" help:"Work with the pairs of a fleet."`
 	Rebalance   rebalanceCommand   `cmd:"" help:"Move accounts until the pairs of a fleet have equally many."`
 	Route       routeCommand       `cmd:"" help:"Tell Postfix and nginx which servers of a fleet hold an account."`

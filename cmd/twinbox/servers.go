@@ -11,11 +11,33 @@ import (
 	"twinbox.dev/twinbox/internal/fleet/transfer"
 	"twinbox.dev/twinbox/internal/ops/admin"
 	"twinbox.dev/twinbox/internal/ops/status"
+	"twinbox.dev/twinbox/internal/server/config"
 	"twinbox.dev/twinbox/internal/support/trust"
 )
 
-// mailFlags is how a command reaches the servers that hold an account: by way of any server's configuration.
-type mailFlags struct{ adminFlags }
+// mailFlags is how a command reaches the servers that hold an account: by way of any server's configuration, or of the directory.
+type mailFlags struct {
+	adminFlags
+	etcdFlags
+}
+
+func (m mailFlags) accounts() accountFlags {
+	return accountFlags{directoryFlags: directoryFlags{m.configFlag, m.etcdFlags}}
+}
+
+// caller needs no configuration if the directory and a token are named.
+func (m mailFlags) caller() (we caller, err error) {
+	if len(m.Directory) > 0 && m.TokenFile != "" {
+		tokens, err := m.tokens(nil)
+		return caller{&config.Config{Directory: m.where()}, trust.OfToken(tokens...)}, err
+	}
+	if we, err = m.adminFlags.caller(); len(m.Directory) > 0 && we.config != nil {
+		we.config.Directory = m.where()
+	} else if len(m.Directory) > 0 {
+		err = fmt.Errorf("name your token with --token-file, or a server of the fleet with --config: %w", err)
+	}
+	return we, err
+}
 
 // finder returns the two servers of the account with a key, its home first. In a fleet, pair overrides the directory's word.
 type finder func(ctx context.Context, account, pair string) ([2]transfer.Client, error)

@@ -10,6 +10,7 @@ import (
 	"twinbox.dev/twinbox/internal/ops/admin"
 	"twinbox.dev/twinbox/internal/ops/backup"
 	"twinbox.dev/twinbox/internal/ops/console"
+	"twinbox.dev/twinbox/internal/ops/manage"
 	"twinbox.dev/twinbox/internal/ops/status"
 	"twinbox.dev/twinbox/internal/server/node"
 	"twinbox.dev/twinbox/internal/support/trust"
@@ -60,6 +61,7 @@ func (s *Server) adminHandler(open context.Context, n *node.Node) http.Handler {
 		s.mover.Serve(moves)
 		mux.Handle(move.Calls, access.NeedServer(func(string) bool { return true }, moves))
 	}
+	mux.Handle("POST "+manage.Path, access.Need(access.Operator, s.manager(n)))
 	ownPair := trust.NewChannel(trust.Ends{We: s.identity, They: func() []trust.PublicKey { return s.identity().Keys }})
 	mux.Handle("/", admin.Handler(admin.Options{
 		Node: n, Monitor: s.monitor, Accounts: s.accounts, Keys: s.keys, Log: s.log, MailLog: s.mailLog, Unready: func() string { return s.unready(open) },

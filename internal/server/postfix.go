@@ -4,9 +4,6 @@ import (
 	"context"
 	"sync"
 
-	"twinbox.dev/twinbox/internal/core/ledger"
-	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/frontend/lmtp"
 	"twinbox.dev/twinbox/internal/frontend/postfix"
 	"twinbox.dev/twinbox/internal/server/config"
@@ -14,16 +11,10 @@ import (
 )
 
 func (s *Server) quota(n *node.Node) lmtp.Quota {
-	q := lmtp.Quota{AtRcpt: s.config.Quota.AtRcpt, Usage: func(key string) (used mailbox.Usage, err error) {
-		err = n.Peek(key, func(l *ledger.Ledger) { used = (&merge.Account{Ledger: l}).Usage() })
-		return used, err
-	}}
+	q := lmtp.Quota{AtRcpt: s.config.Quota.AtRcpt, Usage: n.Usage}
 	if s.config.Quota.Reply == config.BounceFull {
 		// A side that is apart or behind may not know that the owner has made room on the other.
-		q.Bounce = func() bool {
-			status := n.Status()
-			return status.Linked && status.CaughtUp && !status.Rebuilding
-		}
+		q.Bounce = n.InStep
 	}
 	return q
 }

@@ -134,6 +134,8 @@ func (s *Server) Run(ctx context.Context) error {
 
 	imapServer, lmtpServer := s.imapServer(n), s.lmtpServer(n)
 	defer s.followAccounts(n, imapServer)()
+	stopExpiring := s.keepExpiring(n)
+	defer stopExpiring()
 	stopPostfix := s.servePostfix(ports, lmtpServer)
 	defer stopPostfix()
 	pop3Server := s.servePOP3(ports.pop3, n, imapServer.Shares())
@@ -167,6 +169,7 @@ func (s *Server) Run(ctx context.Context) error {
 	var stopping sync.WaitGroup
 	closeAdmin()
 	stopping.Go(stopPostfix)
+	stopping.Go(stopExpiring)
 	stopping.Go(func() { imapServer.Shutdown(patience) })
 	stopping.Go(func() { pop3Server.Shutdown(patience) })
 	stopping.Go(func() { lmtpServer.Shutdown(patience) })

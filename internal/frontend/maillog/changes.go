@@ -27,6 +27,9 @@ type change struct {
 
 // Did is a watcher for backend.WithWatcher.
 func (s *Session) Did(deeds []mailbox.Deed) {
+	if s != nil && s.log.opts.Tell != nil {
+		s.log.opts.Tell(s.owner, deeds)
+	}
 	if s == nil || !s.log.enabled() {
 		return
 	}
@@ -64,7 +67,7 @@ func (l *Log) writeChange(ctx context.Context, c change) {
 	for deeds := range slices.Chunk(c.deeds, readAtOnce) {
 		ids := make([]string, len(deeds))
 		if ctx.Err() == nil && l.pending.Load() <= maxToRead {
-			l.readMessageIDs(c.by.key, deeds, ids)
+			l.readMessageIDs(c.by.owner.Key(), deeds, ids)
 		}
 		for i, d := range deeds {
 			folder, to := d.From.Name, d.To.Name

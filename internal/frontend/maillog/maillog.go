@@ -1,5 +1,5 @@
 // Package maillog records who has done what to whose mail: in the log, in metrics, and in a list
-// of the sessions that are open. Nothing in it waits for a disk, and a nil *Log records nothing.
+// of the sessions that are open. It never waits for the log, and a nil *Log records nothing.
 package maillog
 
 import (
@@ -14,10 +14,11 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/frontend/backend"
 )
 
-// Options configures a Log. All must be set.
+// Options configures a Log. All but Tell must be set.
 type Options struct {
 	Handler slog.Handler // it must not wait
 	Store   backend.Store
@@ -27,6 +28,8 @@ type Options struct {
 	Dropped func() int64
 	// Warn is for the log's own troubles.
 	Warn *slog.Logger
+	// Tell hears of each session's changes, before its client does.
+	Tell func(auth.Account, []mailbox.Deed)
 }
 
 // Log is safe for concurrent use.

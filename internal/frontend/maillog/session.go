@@ -37,13 +37,13 @@ func (l *Log) Login(c Client, user string, grant auth.Grant, err error) {
 // Session is a client that has an account open. A nil one records nothing.
 type Session struct {
 	Client
-	Account string    `json:"account"`
-	User    string    `json:"user,omitempty"` // if that is somebody else: a member, or an operator
-	Since   time.Time `json:"since"`
+	Account string
+	User    string // if that is somebody else: a member, or an operator
+	Since   time.Time
 
-	log *Log
-	key string
-	end func()
+	log   *Log
+	owner auth.Account
+	end   func()
 }
 
 // Acting returns a session for work that has no connection, and is not listed.
@@ -54,7 +54,7 @@ func (l *Log) Acting(c Client, account auth.Account, user string) *Session {
 	if user == account.Name {
 		user = ""
 	}
-	return &Session{Client: c, Account: account.Name, User: user, Since: time.Now(), log: l, key: account.Key()}
+	return &Session{Client: c, Account: account.Name, User: user, Since: time.Now(), log: l, owner: account}
 }
 
 // Open lists a session until its Close. end must make it close soon, and not wait.

@@ -38,6 +38,8 @@ type entry struct {
 	Began    time.Time `json:"began,omitzero"`  // when a command last gave it the name
 	Added    bool      `json:"added,omitempty"` // the command was `account add`
 	ErasedBy string    `json:"erased_by,omitempty"`
+	// SetAt is when `account set` was last run. It is apart from At, so that neither that nor a new password undoes the other.
+	SetAt time.Time `json:"set_at,omitzero"`
 	auth.Notes
 
 	// The sides need not agree on these.
@@ -60,8 +62,11 @@ func (e entry) compare(o entry) int {
 
 // merged is the same on both sides, whichever of the two each had.
 func (e entry) merged(o entry) entry {
-	if e.compare(o) < 0 {
+	if e.compare(o) < 0 || e.Key == "" {
 		e, o = o, e
+	}
+	if o.SetAt.After(e.SetAt) {
+		e.SetAt = o.SetAt
 	}
 	if e.Turn != o.Turn {
 		return e
@@ -84,17 +89,21 @@ func (e entry) shared() entry {
 
 // becomes returns the entry of a new command, which comes after e's whatever the clock says.
 func (e entry) becomes(s state) entry {
-	now := time.Now().UTC()
-	if !now.After(e.At) {
-		now = e.At.Add(1)
-	}
-	next := entry{Key: e.Key, Name: e.Name, Formerly: e.Formerly, State: s, Turn: e.Turn, At: now, Began: e.Began}
+	next := entry{Key: e.Key, Name: e.Name, Formerly: e.Formerly, State: s, Turn: e.Turn, At: after(e.At), Began: e.Began, SetAt: e.SetAt}
 	if s == erased {
 		next.Next = e.Next
 	} else if e.gone() != next.gone() {
 		next.Turn++
 	}
 	return next
+}
+
+// after returns the time, unless the clock is behind last.
+func after(last time.Time) time.Time {
+	if now := time.Now().UTC(); now.After(last) {
+		return now
+	}
+	return last.Add(1)
 }
 
 // history has an entry for each key that a command has touched. Its file has a line of JSON for each.

@@ -295,6 +295,7 @@ func (r *Roster) follow(v *view, theirs history, lines map[string]listed) error 
 				e.Heard = true
 				e = r.carryOut(b, e, lines[e.Name])
 			}
+			b.copySettings(e, lines[e.Name])
 			b.history.take(history{e.Key: e})
 		}
 		return nil

@@ -56,6 +56,8 @@ func Handler(o Options) http.Handler {
 	mux.Handle("/api/", access.Need(access.Operator, verbs))
 	mux.Handle("/debug/", access.Need(access.Operator, verbs))
 	verbs.Handle("GET /api/inspect", answer(s.inspect))
+	verbs.Handle("GET /api/sessions", answer(s.sessions))
+	verbs.Handle("DELETE /api/sessions", answer(s.sessions))
 	verbs.Handle("POST /api/verify", answer(s.verify))
 	verbs.Handle("GET /api/loss", answer(s.losses))
 	verbs.Handle("POST /api/loss/acknowledge", answer(s.acknowledge))

@@ -22,10 +22,11 @@ type question struct {
 	Side mailbox.Side
 	Pair uint64
 
-	Verb    verb
-	History bool
-	Inspect inspect.Request
-	Account string // its key
+	Verb     verb
+	History  bool
+	Inspect  inspect.Request
+	Account  string // its key
+	Sessions SessionFilter
 }
 
 type verb string
@@ -38,6 +39,9 @@ const (
 
 	lossVerb        verb = "loss"
 	acknowledgeVerb verb = "acknowledge"
+
+	sessionsVerb    verb = "sessions"
+	endSessionsVerb verb = "end sessions"
 )
 
 func (s *server) answerSelf(ctx context.Context, q question) (any, error) {
@@ -52,6 +56,8 @@ func (s *server) answerSelf(ctx context.Context, q question) (any, error) {
 		return inspect.Look(ctx, s.Node.Replica, q.Inspect)
 	case verifyVerb:
 		return s.Node.Verify(ctx)
+	case sessionsVerb, endSessionsVerb:
+		return s.ownSessions(q.Sessions, q.Verb == endSessionsVerb), nil
 	case lossVerb:
 		return s.Node.LostMail(ctx, q.Account)
 	case acknowledgeVerb:

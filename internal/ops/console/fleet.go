@@ -19,7 +19,7 @@ const (
 	freshFor = 2 * time.Second
 	// A survey that is older isn't shown while the next is made: nobody was looking meanwhile.
 	staleAfter = 30 * time.Second
-	patience   = 3 * time.Second // with the directory, and with each server
+	patience   = 3 * time.Second // with the directory
 	surveyors  = 200
 )
 
@@ -114,17 +114,8 @@ func visit(p directory.Pair, via *trust.Channel, answered string) cell {
 	if p.Sides[mailbox.B].Admin == answered {
 		first = mailbox.B
 	}
-	var silent [2]status.Side
-	for _, side := range []mailbox.Side{first, first.Peer()} {
-		ctx, cancel := context.WithTimeout(context.Background(), patience)
-		server := admin.Client{Address: p.Sides[side].Admin, Via: via}
-		found, err := server.Status(ctx)
-		if cancel(); err == nil {
-			return cellOf(p.Name, server, found)
-		}
-		silent[side] = status.Unasked(side, err)
-	}
-	return cellOf(p.Name, admin.Client{Address: p.Sides[first].Admin, Via: via}, status.Judge(p.Name, silent))
+	found, server := admin.AskPair(p.Name, p.Admins(), first, via)
+	return cellOf(p.Name, server, found)
 }
 
 func cellOf(name string, server admin.Client, p status.Pair) cell {

@@ -68,6 +68,7 @@ func (k *checker) all(c *Config) {
 
 	k.admin(c.Admin)
 	k.postfix(c)
+	k.chores(c)
 	k.oauth(c.OAuth)
 
 	if c.TLS != (TLS{}) {

@@ -48,6 +48,9 @@ type Config struct {
 	TLS    TLS    `toml:"tls"`
 
 	Directory Directory `toml:"directory"`
+
+	Autoexpunge map[string]Duration `toml:"autoexpunge"` // by folder
+	Junk        Junk                `toml:"junk"`
 }
 
 // IMAP is the [imap] table.

@@ -1,0 +1,53 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"os"
+
+	"twinbox.dev/twinbox/internal/fleet/directory"
+	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/server/config"
+)
+
+type accountSetCommand struct {
+	accountFlags
+	Name         string       `arg:"" help:"The account."`
+	Quota        *config.Size `placeholder:"SIZE" help:"The most mail that it may hold, such as 2GiB. 0 is the server's quota.default."`
+	Messages     *uint32      `placeholder:"N" help:"The most messages that it may hold. 0 is the server's max_account_messages."`
+	AddMember    []string     `placeholder:"NAME" help:"Let these accounts open it with their own passwords."`
+	RemoveMember []string     `placeholder:"NAME" help:"Shut these out, and end their sessions in it."`
+	DryRun       bool         `help:"Only print the account as it would be."`
+	JSON         bool         `help:"Print it as JSON."`
+}
+
+func (c accountSetCommand) Run() error {
+	s := auth.Settings{Quota: (*int64)(c.Quota), Add: c.AddMember, Remove: c.RemoveMember}
+	if c.Messages != nil {
+		s.MessageQuota = new(int64(*c.Messages))
+	}
+	if s.Quota == nil && s.MessageQuota == nil && len(s.Add)+len(s.Remove) == 0 {
+		return errors.New("give --quota, --messages, --add-member or --remove-member")
+	}
+	var r auth.Record
+	var pair string
+	inFile := func(at side) (err error) {
+		r, err = at.Set(c.Name, s, c.DryRun)
+		return err
+	}
+	inFleet := func(ctx context.Context, d *directory.Client) error {
+		a, err := d.Set(ctx, c.Name, s, c.DryRun)
+		r, pair = a.Record(), a.Pair
+		return err
+	}
+	var err error
+	if c.DryRun {
+		err = c.with(inFile, inFleet)
+	} else {
+		err = c.edit("set", c.Name, inFile, inFleet)
+	}
+	if err != nil {
+		return err
+	}
+	return accountListCommand{JSON: c.JSON}.print(os.Stdout, r, pair)
+}

@@ -1,0 +1,185 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+	"unicode"
+
+	"twinbox.dev/twinbox/internal/fleet/transfer"
+	"twinbox.dev/twinbox/internal/ops/manage"
+	"twinbox.dev/twinbox/internal/server/config"
+	"twinbox.dev/twinbox/internal/support/amount"
+)
+
+type mailCommand struct {
+	Search  mailSearchCommand  `cmd:"" help:"List the messages that meet all the conditions."`
+	Move    mailMoveCommand    `cmd:"" help:"Move them to another folder of their account."`
+	Expunge mailExpungeCommand `cmd:"" help:"Delete them, on both sides and for good."`
+}
+
+// accountsFlags is part of the commands that work on one account, or on all.
+type accountsFlags struct {
+	mailFlags
+	Account string `arg:"" optional:"" help:"The account."`
+	All     bool   `short:"A" help:"Every account of the pair, or of the fleet."`
+	JSON    bool   `help:"Print a JSON object for each line."`
+}
+
+type folderFlags struct {
+	accountsFlags
+	Folder []string `sep:"none" placeholder:"NAME" help:"A folder's name, its special use ('\\Junk'), or a beginning and a '*'. It may be repeated."`
+	Apart  bool     `help:"Go ahead while the sides are apart, though mail that came meanwhile may then be renumbered."`
+}
+
+type queryFlags struct {
+	folderFlags
+	From      []string    `group:"Conditions" sep:"none" placeholder:"TEXT" help:"In the From header. Case never matters."`
+	To        []string    `group:"Conditions" sep:"none" placeholder:"TEXT" help:"In the To header."`
+	Subject   []string    `group:"Conditions" sep:"none" placeholder:"TEXT" help:"In the subject."`
+	MessageID []string    `group:"Conditions" sep:"none" placeholder:"TEXT" name:"message-id" help:"In the Message-ID."`
+	Header    []string    `group:"Conditions" sep:"none" placeholder:"NAME:TEXT" help:"In any header."`
+	Text      []string    `group:"Conditions" sep:"none" placeholder:"TEXT" help:"Anywhere in the message."`
+	ID        []string    `group:"Conditions" sep:"none" placeholder:"ID" name:"id" help:"The id from the mail log, or from LMTP's 250. Of several, any will do."`
+	Flag      []string    `group:"Conditions" sep:"none" placeholder:"FLAG" help:"It has this flag or keyword, such as '\\Seen'."`
+	NoFlag    []string    `group:"Conditions" sep:"none" placeholder:"FLAG" help:"It lacks it."`
+	Before    moment      `group:"Conditions" placeholder:"WHEN" help:"It was received before a day (2027-01-31, in UTC), or longer ago than this (30d)."`
+	Since     moment      `group:"Conditions" placeholder:"WHEN" help:"It was received then or later."`
+	Larger    config.Size `group:"Conditions" placeholder:"SIZE" help:"It is larger than this."`
+}
+
+// moment is written as a day, or as a time before now.
+type moment struct{ at time.Time }
+
+func (m *moment) UnmarshalText(text []byte) (err error) {
+	var age config.Duration
+	if age.UnmarshalText(text) == nil && age.Duration > 0 {
+		m.at = time.Now().Add(-age.Duration)
+	} else if m.at, err = time.Parse(time.DateOnly, string(text)); err != nil || m.at.IsZero() {
+		return fmt.Errorf(`%q is neither a day, such as 2027-01-31, nor an age, such as 30d`, text)
+	}
+	return nil
+}
+
+func (f queryFlags) request(verb manage.Verb) manage.Request {
+	q := manage.Query{Folders: f.Folder, Headers: f.Header, Texts: f.Text, IDs: f.ID, Flags: f.Flag, NoFlags: f.NoFlag,
+		Before: f.Before.at, Since: f.Since.at, Larger: int64(f.Larger)}
+	for name, texts := range map[string][]string{"From": f.From, "To": f.To, "Subject": f.Subject, "Message-ID": f.MessageID} {
+		for _, text := range texts {
+			q.Headers = append(q.Headers, name+":"+text)
+		}
+	}
+	return manage.Request{Verb: verb, Query: q, Apart: f.Apart}
+}
+
+type mailSearchCommand struct{ queryFlags }
+
+func (c mailSearchCommand) Run() error {
+	_, err := c.do(c.request(manage.Search))
+	return err
+}
+
+type changeFlags struct {
+	queryFlags
+	EveryMessage bool `group:"Conditions" help:"There is no condition, and that is meant."`
+	DryRun       bool `help:"Only list the messages."`
+}
+
+func (f changeFlags) change(verb manage.Verb, into, did string) error {
+	r := f.request(verb)
+	r.Into, r.DryRun, r.Query.Every = into, f.DryRun, f.EveryMessage
+	n, err := f.do(r)
+	if f.DryRun {
+		did = "Would " + string(verb)
+	}
+	if !f.JSON && (err == nil || n > 0) {
+		fmt.Printf("%s %s.\n", did, amount.Count(n, "message"))
+	}
+	return err
+}
+
+type mailMoveCommand struct {
+	changeFlags
+	Into string `required:"" placeholder:"FOLDER" help:"Where to. It must exist."`
+}
+
+func (c mailMoveCommand) Run() error { return c.change(manage.Move, c.Into, "Moved") }
+
+type mailExpungeCommand struct{ changeFlags }
+
+func (c mailExpungeCommand) Run() error { return c.change(manage.Expunge, "", "Expunged") }
+
+type foldersCommand struct{ folderFlags }
+
+func (c foldersCommand) Run() error {
+	_, err := c.do(manage.Request{Verb: manage.ListFolders, Query: manage.Query{Folders: c.Folder}, Apart: c.Apart})
+	return err
+}
+
+type quotaCommand struct{ accountsFlags }
+
+func (c quotaCommand) Run() error {
+	_, err := c.do(manage.Request{Verb: manage.ShowQuota})
+	return err
+}
+
+// do prints a request's results, and counts them. It goes on after a problem, and then fails at the end.
+func (f accountsFlags) do(r manage.Request) (results int, _ error) {
+	r.Account, r.All = f.Account, f.All
+	if err := r.Check(); err != nil {
+		return 0, err
+	}
+	var problems int
+	err := f.eachPair(f.Account, func(ctx context.Context, server transfer.Client) error {
+		return manage.Client(server).Do(ctx, r, func(line manage.Line) {
+			if line.Problem != "" {
+				problems++
+				fmt.Fprintln(os.Stderr, printable(line.Problem))
+			} else {
+				results++
+				f.print(line)
+			}
+		})
+	})
+	if problems > 0 {
+		err = errors.Join(err, fmt.Errorf("not all of it could be done: see the %s above", amount.Count(problems, "problem")))
+	}
+	return results, err
+}
+
+// print aligns no columns, as a fleet's list is too long to hold.
+func (f accountsFlags) print(line manage.Line) {
+	var result any
+	var text string
+	switch q, folder, m := line.Quota, line.Folder, line.Message; {
+	case q != nil:
+		limit := "no quota"
+		if q.Limit > 0 {
+			limit = fmt.Sprintf("%d%% of %s", 100*q.Bytes/q.Limit, amount.Size(q.Limit))
+		}
+		result, text = q, fmt.Sprintf("%s  %s, %s  %d of %d messages", q.Account, amount.Size(q.Bytes), limit, q.Messages, q.MessageLimit)
+	case folder != nil:
+		result, text = folder, fmt.Sprintf("%s  %s  %s, %d unseen, %s  %s", folder.Account, folder.Name,
+			amount.Count(folder.Messages, "message"), folder.Unseen, amount.Size(folder.Bytes), folder.Use)
+	case m != nil:
+		result, text = m, fmt.Sprintf("%s  %s  UID %d  %s  %s  %s  %s", m.Account, m.Folder, m.UID, m.ID, m.Date.Format(time.DateTime), m.From, m.Subject)
+	}
+	if f.JSON {
+		_ = printJSON(result) // a closed pipe ends the process
+	} else {
+		fmt.Println(printable(strings.TrimSpace(text)))
+	}
+}
+
+// printable keeps a stranger's subject from steering the operator's terminal.
+func printable(text string) string {
+	return strings.Map(func(r rune) rune {
+		if !unicode.IsGraphic(r) {
+			return '?'
+		}
+		return r
+	}, text)
+}

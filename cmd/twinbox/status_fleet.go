@@ -1,0 +1,91 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/fleet/directory"
+	"twinbox.dev/twinbox/internal/ops/admin"
+	"twinbox.dev/twinbox/internal/ops/status"
+	"twinbox.dev/twinbox/internal/support/amount"
+	"twinbox.dev/twinbox/internal/support/trust"
+)
+
+// fleetStatus is how all pairs stand. Its health is that of the worst.
+type fleetStatus struct {
+	Health status.Health `json:"health"`
+	Pairs  []status.Pair `json:"pairs"`
+}
+
+func (c statusCommand) reportFleet() error {
+	we, err := c.caller()
+	if err != nil && c.TokenFile != "" {
+		return err
+	} else if err != nil {
+		we.we = trust.OfToken() // which will do on loopback
+	}
+	return c.accounts().withDirectory(func(ctx context.Context, d *directory.Client) error {
+		return c.report(ctx, func() (report, status.Health) {
+			switch f, err := c.askFleet(ctx, d, we); {
+			case err != nil:
+				return status.Unchecked(err), status.Unknown
+			case c.Pair != "":
+				return f.Pairs[0], f.Health
+			default:
+				return f, f.Health
+			}
+		})
+	})
+}
+
+// askFleet asks every pair, or the one that is named.
+func (c statusCommand) askFleet(ctx context.Context, d *directory.Client, we caller) (f fleetStatus, err error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*statusTimeout)
+	defer cancel()
+	pairs, err := accountListCommand{Pair: c.Pair}.pairs(ctx, d)
+	if err != nil {
+		return f, err
+	}
+	keys := make([][]trust.PublicKey, len(pairs))
+	var asking errgroup.Group
+	asking.SetLimit(200)
+	for i, p := range pairs { // before any pair is waited for
+		asking.Go(func() (err error) {
+			keys[i], err = d.PublicKeys(ctx, p.Name)
+			return err
+		})
+	}
+	if err := asking.Wait(); err != nil && ctx.Err() != nil {
+		return f, err // otherwise a pair has yet to start, and is shown as down
+	}
+	f.Pairs = make([]status.Pair, len(pairs))
+	for i, p := range pairs {
+		asking.Go(func() error {
+			via := we.channel(keys[i])
+			defer via.Close()
+			f.Pairs[i], _ = admin.AskPair(p.Name, p.Admins(), mailbox.A, via)
+			return nil
+		})
+	}
+	_ = asking.Wait() // nothing more can fail
+	for _, p := range f.Pairs {
+		f.Health = max(f.Health, p.Health)
+	}
+	return f, nil
+}
+
+// Print writes a headline, and that of each pair that isn't well, the worst first.
+func (f fleetStatus) Print(out io.Writer) {
+	unwell := slices.DeleteFunc(slices.Clone(f.Pairs), func(p status.Pair) bool { return p.Health == status.OK })
+	slices.SortStableFunc(unwell, func(a, b status.Pair) int { return cmp.Compare(b.Health, a.Health) })
+	fmt.Fprintf(out, "%v: %d of %s linked and caught up\n", f.Health, len(f.Pairs)-len(unwell), amount.Count(len(f.Pairs), "pair"))
+	for _, p := range unwell {
+		fmt.Fprintln(out, p.Headline())
+	}
+}

@@ -1,0 +1,39 @@
+package directory
+
+import (
+	"context"
+	"slices"
+
+	"twinbox.dev/twinbox/internal/frontend/auth"
+)
+
+// Set changes an account's quota or members, and returns it as it then is.
+func (c *Client) Set(ctx context.Context, name string, s auth.Settings, dryRun bool) (Account, error) {
+	change := func(a *Account) error {
+		r := a.Record()
+		err := s.Apply(&r, func(member string) (string, error) {
+			m, err := c.Account(ctx, member)
+			if err != nil {
+				return "", err
+			}
+			return m.Key(), nil
+		})
+		a.Quota, a.Messages, a.Members = r.Quota, r.MessageQuota, r.Members
+		if err != nil || dryRun {
+			return err
+		}
+		return c.noteMembers(ctx, *a)
+	}
+	if dryRun {
+		a, err := c.Account(ctx, name)
+		if err == nil {
+			err = change(&a)
+		}
+		return a, err
+	}
+	a, err := c.Update(ctx, name, change)
+	if err == nil && len(slices.Concat(s.Add, s.Remove)) > 0 {
+		err = c.gatherPasswords(ctx, a.Name)
+	}
+	return a, err
+}

@@ -1,0 +1,57 @@
+package auth
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// Settings is a change to an account. What is nil stays as it is.
+type Settings struct {
+	Quota, MessageQuota *int64
+	Add, Remove         []string // members' names
+}
+
+// Apply changes a record. keyOf returns the key of the account that has a name.
+func (s Settings) Apply(r *Record, keyOf func(name string) (string, error)) error {
+	if r.FromDatabase && (s.Quota != nil || s.MessageQuota != nil) {
+		return ErrFromDatabase
+	}
+	if s.Quota != nil {
+		r.Quota = *s.Quota
+	}
+	if s.MessageQuota != nil {
+		r.MessageQuota = *s.MessageQuota
+	}
+	r.Members = slices.Clone(r.Members)
+	for _, name := range s.Remove {
+		key, _ := keyOf(Canonical(name)) // the member may have been removed since
+		before := len(r.Members)
+		r.Members = slices.DeleteFunc(r.Members, func(member string) bool { return member == key || key == "" && NameOf(member) == Canonical(name) })
+		if len(r.Members) == before { // a slip of the pen must not pass for shutting somebody out
+			return fmt.Errorf("%s is no member of %s", name, r.Name)
+		}
+	}
+	for _, name := range s.Add {
+		key, err := keyOf(Canonical(name))
+		if err != nil {
+			return err
+		}
+		if !slices.Contains(r.Members, key) {
+			r.Members = append(r.Members, key)
+		}
+	}
+	return nil
+}
+
+// WithSettings returns a line with the quota and the members of a record, and the rest as it was.
+func WithSettings(line string, r Record) string {
+	fields := strings.SplitN(strings.TrimRight(line, "\r\n"), ":", extraField+1)
+	fields = append(fields, make([]string, extraField+1-len(fields))...)
+	kept := slices.DeleteFunc(strings.Fields(fields[extraField]), func(pair string) bool {
+		return strings.HasPrefix(pair, quotaKey+"=*:") || strings.HasPrefix(pair, membersKey+"=")
+	})
+	_, settings, _ := ParseLine(Record{Account: Account{Name: r.Name, Quota: r.Quota, MessageQuota: r.MessageQuota}, Members: r.Members}.Line())
+	fields[extraField] = strings.TrimSpace(settings + " " + strings.Join(kept, " "))
+	return strings.Join(fields, ":") + "\n"
+}

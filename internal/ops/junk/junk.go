@@ -1,0 +1,263 @@
+// Package junk tells a spam filter, over HTTP, of mail that users move into or out of Junk.
+//
+// Only the side on which a move was made calls. It notes the call in a file before the client is
+// answered, and deletes that once the filter has been heard, so each is made at least once.
+package junk
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"net/http"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/support/sleep"
+)
+
+const (
+	// maxWaiting bounds the files, which share a disk with the witness. Each counts for whole blocks.
+	maxWaiting, blockSize = 64 << 20, 4096
+	callTimeout           = 30 * time.Second
+	firstPause, lastPause = 100 * time.Millisecond, time.Minute
+	// maxTries is for a call that fails by itself, so that it doesn't hold up the others for ever.
+	maxTries = 5
+)
+
+// Options configures a Hook. Either URL may be "".
+type Options struct {
+	SpamURL, HamURL string
+	Dir             string // for the calls that wait; it is made when needed
+	Store           backend.Store
+	Log             *slog.Logger
+}
+
+// Hook is safe for concurrent use.
+type Hook struct {
+	Options
+	waiting atomic.Int64 // bytes
+	wake    chan struct{}
+	quiet   rate.Sometimes
+}
+
+// note is a file: the calls for one change.
+type note struct {
+	Account, Key string
+	Calls        []call
+}
+
+type call struct {
+	Spam    bool
+	Content []byte
+	Size    int64
+}
+
+// New returns a hook. Run makes its calls, those from before a restart too.
+func New(o Options) *Hook {
+	h := &Hook{Options: o, wake: make(chan struct{}, 1), quiet: rate.Sometimes{First: 10, Interval: time.Minute}}
+	for _, file := range h.files() {
+		if info, err := file.Info(); err == nil {
+			h.waiting.Add(blocks(info.Size()))
+		}
+	}
+	return h
+}
+
+func blocks(size int64) int64 { return (size/blockSize + 1) * blockSize }
+
+func (h *Hook) warn(what string, err error) { h.quiet.Do(func() { h.Log.Warn(what, "error", err) }) }
+
+// files returns the notes, oldest first.
+func (h *Hook) files() (notes []fs.DirEntry) {
+	all, err := os.ReadDir(h.Dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		h.warn("can't read the calls that wait for the Junk hook", err)
+	}
+	for _, file := range all {
+		if !strings.HasPrefix(file.Name(), ".") { // it is still being written
+			notes = append(notes, file)
+		}
+	}
+	return notes
+}
+
+// verdict returns what a deed says of a message. To throw junk away says nothing.
+func verdict(d mailbox.Deed) (spam, says bool) {
+	const junk, trash = `\Junk`, `\Trash`
+	if d.Verb != mailbox.Moved && d.Verb != mailbox.Copied {
+		return false, false
+	}
+	if d.From.Use != junk {
+		return true, d.To.Use == junk
+	}
+	return false, d.To.Use != junk && d.To.Use != trash
+}
+
+func (h *Hook) url(spam bool) string {
+	if spam {
+		return h.SpamURL
+	}
+	return h.HamURL
+}
+
+// Did returns once the calls that some deeds need are on disk. A failure doesn't stop the user's command.
+func (h *Hook) Did(account auth.Account, deeds []mailbox.Deed) {
+	n := note{Account: account.Name, Key: account.Key()}
+	for _, d := range deeds {
+		if spam, says := verdict(d); says && h.url(spam) != "" {
+			n.Calls = append(n.Calls, call{spam, d.Content[:], d.Size})
+		}
+	}
+	if len(n.Calls) == 0 {
+		return
+	}
+	if err := h.save(n); err != nil {
+		h.warn("the Junk hook won't hear of a move", err)
+	}
+	select {
+	case h.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (h *Hook) save(n note) error {
+	text, err := json.Marshal(n)
+	if err != nil {
+		return err
+	}
+	size := blocks(int64(len(text)))
+	if h.waiting.Add(size) > maxWaiting {
+		err = fmt.Errorf("too many calls wait in %s", h.Dir)
+	} else if err = os.MkdirAll(h.Dir, 0o700); err == nil {
+		err = auth.Replace(filepath.Join(h.Dir, fmt.Sprintf("%019d-%s", time.Now().UnixNano(), rand.Text()[:10])), string(text), nil)
+	}
+	if err != nil {
+		h.waiting.Add(-size)
+	}
+	return err
+}
+
+// Run makes the calls, one at a time and in order, until ctx ends.
+func (h *Hook) Run(ctx context.Context) {
+	for {
+		for _, file := range h.files() {
+			if h.send(ctx, file.Name()); ctx.Err() != nil {
+				return
+			}
+		}
+		select {
+		case <-h.wake:
+		case <-time.After(lastPause):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// send makes the calls of a file, and then deletes it.
+func (h *Hook) send(ctx context.Context, name string) {
+	path := filepath.Join(h.Dir, name)
+	text, err := os.ReadFile(path)
+	if err != nil {
+		h.warn("can't read a call that waits for the Junk hook", err)
+		return
+	}
+	var n note
+	if err := json.Unmarshal(text, &n); err != nil {
+		h.warn("dropping a damaged call for the Junk hook", err)
+	}
+	for i, c := range n.Calls {
+		if h.keepCalling(ctx, n, c, fmt.Sprint(name, "-", i)); ctx.Err() != nil {
+			return
+		}
+	}
+	if err := os.Remove(path); err != nil {
+		h.warn("the Junk hook will hear of a move again", err)
+		return
+	}
+	h.waiting.Add(-blocks(int64(len(text))))
+}
+
+// errAway marks a failure that would meet any call.
+var errAway = errors.New("the filter is away")
+
+func (h *Hook) keepCalling(ctx context.Context, n note, c call, key string) {
+	for tries, pause := 0, firstPause; h.url(c.Spam) != ""; pause = min(2*pause, lastPause) {
+		err := h.post(ctx, n, c, key)
+		if err == nil || ctx.Err() != nil {
+			return
+		}
+		if errors.Is(err, errAway) {
+			h.warn("can't call the Junk hook, and will try again", err)
+		} else if tries++; tries == maxTries {
+			h.Log.Warn("gave up a call to the Junk hook", "account", n.Account, "key", key, "error", err)
+			return
+		}
+		sleep.For(ctx, pause)
+	}
+}
+
+func (h *Hook) post(ctx context.Context, n note, c call, key string) error {
+	message, err := h.read(n.Key, c)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, h.url(c.Spam), bytes.NewReader(message))
+	if err != nil {
+		return err
+	}
+	request.Header = http.Header{"Content-Type": {"message/rfc822"}, "Deliver-To": {n.Account}, "Idempotency-Key": {key}}
+	response, err := client.Do(request)
+	if failed, ok := errors.AsType[*url.Error](err); ok {
+		return fmt.Errorf("%w: %w", errAway, failed.Err) // without the URL, which may have a password
+	} else if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	_, _ = io.CopyN(io.Discard, response.Body, 4096) // so that the connection is used again
+	switch code := response.StatusCode; code {
+	case http.StatusUnauthorized, http.StatusForbidden, http.StatusRequestTimeout, http.StatusTooManyRequests,
+		http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
+		return fmt.Errorf("%w: %s", errAway, response.Status)
+	default:
+		if code/100 != 2 {
+			return errors.New(response.Status)
+		}
+		return nil
+	}
+}
+
+// client sends mail only where it is told to: through no proxy, and after no redirect.
+var client = &http.Client{Transport: &http.Transport{IdleConnTimeout: time.Minute},
+	CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+
+// read finds a message even after it has been deleted, until its space is collected.
+func (h *Hook) read(key string, c call) (message []byte, err error) {
+	e := mailbox.Entry{Size: c.Size}
+	copy(e.Content[:], c.Content)
+	account := h.Store.Open(key)
+	defer account.Close()
+	err = errors.New("the message is no longer on this disk")
+	account.Skim([]mailbox.Entry{e}, func(_ int, body io.ReaderAt) bool {
+		message, err = io.ReadAll(io.NewSectionReader(body, 0, c.Size))
+		return false
+	})
+	return message, err
+}

@@ -1,0 +1,95 @@
+package manage
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/netip"
+	"strings"
+
+	"twinbox.dev/twinbox/internal/frontend/access"
+	"twinbox.dev/twinbox/internal/frontend/maillog"
+	"twinbox.dev/twinbox/internal/support/trust"
+)
+
+// Path is where the admin port takes a Request. The answer is a Line of JSON for each result, as they come.
+const Path = "/api/mail"
+
+// ServeHTTP must be behind access.Need.
+func (s Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	var request Request
+	decoder := json.NewDecoder(io.LimitReader(r.Body, 1<<20))
+	decoder.DisallowUnknownFields() // to pass over a later release's condition would expunge more
+	err := decoder.Decode(&request)
+	if err == nil {
+		err = request.Check()
+	}
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
+	from, _ := netip.ParseAddrPort(r.RemoteAddr)
+	j := job{Server: s, Request: request, client: maillog.NewClient("admin", net.TCPAddrFromAddrPort(from)), operator: access.CallerOf(r.Context()).Name}
+	j.audit(r.Context())
+	w.WriteHeader(http.StatusOK)
+	out, connection := json.NewEncoder(w), http.NewResponseController(w)
+	j.emit = func(line Line) { // a caller that has gone ends the request's context
+		_ = out.Encode(line)
+		_ = connection.Flush()
+	}
+	j.run(r.Context())
+	j.emit(Line{End: true})
+}
+
+func (j job) audit(ctx context.Context) {
+	access.Describe(ctx, "mail "+string(j.Verb))
+	if j.All {
+		access.Note(ctx, "accounts", "all")
+	} else {
+		access.Note(ctx, "account", j.Account)
+	}
+	if j.DryRun {
+		access.Note(ctx, "dry_run", true)
+	}
+	access.Note(ctx, "session", j.client.Session)
+}
+
+// Client asks one server's admin port.
+type Client struct {
+	Address string
+	Via     *trust.Channel
+}
+
+// Do passes each result to visit.
+func (c Client) Do(ctx context.Context, r Request, visit func(Line)) error {
+	body, err := json.Marshal(r)
+	if err != nil {
+		return err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+c.Address+Path, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	response, err := c.Via.RoundTrip(request)
+	if err != nil {
+		return fmt.Errorf("no answer from the admin port %s (%w)", c.Address, err)
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		why, _ := io.ReadAll(io.LimitReader(response.Body, 1000))
+		return fmt.Errorf("%s: %s", c.Address, strings.TrimSpace(string(why)))
+	}
+	for in := json.NewDecoder(response.Body); ; {
+		var line Line
+		if err := in.Decode(&line); err != nil {
+			return fmt.Errorf("%s broke off, and may have done more than is listed; the command can be run again (%w)", c.Address, err)
+		} else if line.End {
+			return nil
+		}
+		visit(line)
+	}
+}

@@ -1,0 +1,219 @@
+// Package manage does an operator's daily work on accounts' mail: listing, searching, moving and expunging
+// it, by command or by the clock. It uses the mail store as an IMAP client does, so the same promises hold.
+package manage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/frontend/maillog"
+	"twinbox.dev/twinbox/internal/server/node"
+)
+
+// Server is what the work needs of one side.
+type Server struct {
+	Node     *node.Node
+	Accounts *auth.Accounts
+	// Names returns those of the pair's accounts.
+	Names       func() []string
+	MaxMessages int64 // in an account whose quota doesn't say
+	MailLog     *maillog.Log
+}
+
+// Verb is what a request asks for.
+type Verb string
+
+// The verbs.
+const (
+	ShowQuota   Verb = "quota"
+	ListFolders Verb = "folders"
+	Search      Verb = "search"
+	Move        Verb = "move"
+	Expunge     Verb = "expunge"
+)
+
+// Request is one command, for one account or for all of a pair's.
+type Request struct {
+	Verb    Verb   `json:"verb"`
+	Account string `json:"account,omitempty"` // its name
+	All     bool   `json:"all,omitempty"`
+	Query   Query  `json:"query,omitzero"`
+	Into    string `json:"into,omitempty"` // for Move
+	DryRun  bool   `json:"dry_run,omitempty"`
+	// Apart allows looking at folders with no link. As for a client, that may have their new mail renumbered.
+	Apart bool `json:"apart,omitempty"`
+}
+
+// Check refuses a request that is incomplete, or could easily take more than was meant.
+func (r Request) Check() error {
+	switch {
+	case !slices.Contains([]Verb{ShowQuota, ListFolders, Search, Move, Expunge}, r.Verb):
+		return fmt.Errorf("this release doesn't know %q", r.Verb)
+	case r.All == (r.Account != ""):
+		return errors.New("name one account, or give --all")
+	case r.Verb == Move && r.Into == "":
+		return errors.New("name the folder to move to with --into")
+	case r.changes() && len(r.Query.Folders) == 0:
+		return errors.New("name the folders with --folder; '*' is all of them")
+	case r.changes() && !r.Query.narrows():
+		return errors.New("say which messages, or give --every-message")
+	}
+	return r.Query.check()
+}
+
+func (r Request) changes() bool { return r.Verb == Move || r.Verb == Expunge }
+
+// Line is one result. Just one of its fields is set.
+type Line struct {
+	Quota   *Quota   `json:"quota,omitempty"`
+	Folder  *Folder  `json:"folder,omitempty"`
+	Message *Message `json:"message,omitempty"`
+	Problem string   `json:"problem,omitempty"` // the work goes on with the next message, folder or account
+	End     bool     `json:"end,omitempty"`
+}
+
+// Quota is what an account holds, and may hold.
+type Quota struct {
+	Account      string `json:"account"`
+	Bytes        int64  `json:"bytes"`
+	Messages     int64  `json:"messages"`
+	Limit        int64  `json:"quota,omitempty"`
+	MessageLimit int64  `json:"message_quota"`
+}
+
+// Folder is a folder's summary.
+type Folder struct {
+	Account  string `json:"account"`
+	Name     string `json:"folder"`
+	Use      string `json:"special_use,omitempty"`
+	Messages uint32 `json:"messages"`
+	Unseen   uint32 `json:"unseen"`
+	Bytes    int64  `json:"bytes"`
+}
+
+// job is a request under way.
+type job struct {
+	Server
+	Request
+	client   maillog.Client
+	operator string
+	emit     func(Line)
+}
+
+var errApart = errors.New("the sides are apart, and looking at a folder on both would have its new mail renumbered: wait, or give --apart")
+
+func (j job) run(ctx context.Context) {
+	names := []string{j.Account}
+	if j.All {
+		names = j.Names()
+	}
+	for _, name := range names {
+		err := j.forAccount(ctx, name)
+		if err != nil {
+			j.emit(Line{Problem: name + ": " + err.Error()})
+		}
+		if ctx.Err() != nil || errors.Is(err, errApart) {
+			return
+		}
+	}
+}
+
+func (j job) forAccount(ctx context.Context, name string) error {
+	owner, err := j.Accounts.Named(name)
+	switch {
+	case err != nil:
+		return err
+	case j.Verb == ShowQuota:
+		used, err := j.Node.Usage(owner.Key())
+		if limit := owner.Limit(j.MaxMessages); err == nil {
+			j.emit(Line{Quota: &Quota{owner.Name, used.Bytes, used.Messages, limit.Bytes, limit.Messages}})
+		}
+		return err
+	case !j.Apart && !j.Node.Status().Linked:
+		return errApart
+	}
+	account := j.Node.Open(owner.Key())
+	defer account.Close()
+	ctx = backend.WithWatcher(ctx, j.MailLog.Acting(j.client, owner, j.operator).Did)
+	tree, err := account.Tree(ctx)
+	if err != nil {
+		return err
+	}
+	into := mailbox.FolderName(j.Into)
+	if j.Verb == Move && !slices.ContainsFunc(tree.Folders, func(f backend.Folder) bool { return f.Name == into }) {
+		return fmt.Errorf("there is no folder %q to move to", into)
+	}
+	folders := slices.DeleteFunc(tree.Folders, func(f backend.Folder) bool { return !j.Query.takesFolder(f.Name, f.Use) || f.Name == into })
+	if len(folders) == 0 && !j.All {
+		return errors.New("no folder matches --folder; see `twinbox folders`")
+	}
+	for _, f := range folders {
+		if err := j.forFolder(ctx, account, owner.Name, f); ctx.Err() != nil {
+			return ctx.Err()
+		} else if err != nil {
+			j.emit(Line{Problem: fmt.Sprintf("%s, folder %s: %v", owner.Name, f.Name, err)})
+		}
+	}
+	return nil
+}
+
+func (j job) forFolder(ctx context.Context, account backend.Account, owner string, f backend.Folder) error {
+	if j.Verb == ListFolders {
+		status, err := account.Status(ctx, f.Name)
+		if err == nil {
+			j.emit(Line{Folder: &Folder{owner, f.Name, f.Use, status.Messages, status.Unseen, status.Size}})
+		}
+		return err
+	}
+	matcher := j.Query.matcher()
+	return eachBatch(ctx, account, f.Name, func(ref backend.Ref, entries []mailbox.Entry) (err error) {
+		var found []*Message
+		var uids []mailbox.UID
+		for _, e := range entries {
+			if m, err := matcher.match(ctx, account, e); err != nil {
+				j.emit(Line{Problem: fmt.Sprintf("%s, folder %s, UID %d: %v", owner, f.Name, e.UID, err)})
+			} else if m != nil {
+				m.Account, m.Folder = owner, f.Name
+				found, uids = append(found, m), append(uids, e.UID)
+			}
+		}
+		switch {
+		case j.DryRun || len(uids) == 0:
+		case j.Verb == Move:
+			_, err = account.Move(ctx, ref, uids, mailbox.FolderName(j.Into))
+		case j.Verb == Expunge:
+			err = account.Remove(ctx, ref, uids)
+		}
+		for i := 0; err == nil && i < len(found); i++ {
+			j.emit(Line{Message: found[i]})
+		}
+		return err
+	})
+}
+
+// batchSize bounds one change, which all accounts' mail waits behind.
+const batchSize = 256
+
+// eachBatch visits the messages that a folder has now, in order of UID, until visit fails.
+func eachBatch(ctx context.Context, account backend.Account, folder string, visit func(backend.Ref, []mailbox.Entry) error) error {
+	status, index, err := account.Select(ctx, folder)
+	if err != nil {
+		return err
+	}
+	for all := index.All.Iterator(); all.HasNext() && err == nil; {
+		var uids []mailbox.UID
+		for all.HasNext() && len(uids) < batchSize {
+			uids = append(uids, mailbox.UID(all.Next()))
+		}
+		var entries []mailbox.Entry
+		if entries, err = account.Entries(ctx, status.Ref, uids); err == nil {
+			err = errors.Join(visit(status.Ref, entries), ctx.Err())
+		}
+	}
+	return err
+}

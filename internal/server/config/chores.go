@@ -1,0 +1,27 @@
+package config
+
+import (
+	"maps"
+	"net/url"
+	"slices"
+	"time"
+)
+
+// Junk is the [junk] table: whom to tell of mail that is moved into Junk, and out of it.
+type Junk struct {
+	SpamURL string `toml:"spam_url"`
+	HamURL  string `toml:"ham_url"`
+}
+
+// JunkDir is where the calls wait.
+func (c *Config) JunkDir() string { return c.Witness + ".junk" }
+
+func (k *checker) chores(c *Config) {
+	for _, key := range [][2]string{{"junk.spam_url", c.Junk.SpamURL}, {"junk.ham_url", c.Junk.HamURL}} {
+		u, err := url.Parse(key[1])
+		k.want(key[1] == "" || err == nil && (u.Scheme == "http" || u.Scheme == "https") && u.Host != "", key[0], `must be like "http://127.0.0.1:11334/learnspam"`)
+	}
+	for _, folder := range slices.Sorted(maps.Keys(c.Autoexpunge)) {
+		k.want(c.Autoexpunge[folder].Duration >= time.Second, "autoexpunge."+folder, "must be 1s or more; to keep a folder's mail, leave it out")
+	}
+}
