@@ -336,6 +336,27 @@ func TestErasedMailStaysErased(t *testing.T) {
 	}
 }
 
+func TestAReplacedMachineBringsNoErasedMailBack(t *testing.T) {
+	t.Parallel()
+	p := startTwoFiles(t, quickLease)
+	p.Wire.Cut()
+	must.Succeed(t, deliver(p.B.LMTP, "first@x", noise(1<<20)))
+	p.B.Kill()
+	old := pairtest.CloneB(t, p.Pair, quickLease)
+	must.Succeed(t, errors.Join(p.B.Wipe(), os.Remove(p.B.Witness)))
+	p.Wire.Heal()
+	p.start(p.B)
+	p.account(p.A, "", "remove first@x")
+	p.account(p.A, "", "erase first@x")
+	p.account(p.A, "o", "add other@x") // both sides make one more pass, and are then done with the account
+
+	start(t, old)
+	awaitStatus(t, old, "it has handed over", func(p status.Pair) bool { return p.Sides[1].Replaced && p.Sides[1].Backlog.Changes == 0 })
+	awaitStatus(t, p.A, "the space is given back", func(p status.Pair) bool {
+		return p.Health == status.OK && p.Sides[0].Stored+p.Sides[1].Stored < 100<<10
+	})
+}
+
 func TestTheClockErasesOnlyWhatBothSidesThinkDue(t *testing.T) {
 	t.Parallel()
 	p := newTwoFiles(t, "")

@@ -25,7 +25,7 @@ import (
 
 const (
 	passEvery = time.Second
-	// Accounts that have been dealt with are read again after each new link, and otherwise this seldom.
+	// Accounts that have been dealt with are read again after each new link or when mail comes into one, and otherwise this seldom.
 	rereadEvery = time.Hour
 )
 
@@ -47,10 +47,10 @@ type Keeper struct {
 	log      *slog.Logger
 	askPeer  func(context.Context, auth.Removed) (due bool, err error)
 
-	mu       sync.Mutex // held during a pass
-	read     map[string]reading
-	readAt   time.Time
-	readLink int64
+	mu      sync.Mutex // held during a pass
+	read    map[string]reading
+	readAt  time.Time
+	readFor [2]int64 // the counts of links and of revived accounts
 
 	troubles atomic.Pointer[[]auth.Trouble]
 }
@@ -105,8 +105,8 @@ func (k *Keeper) Pass(ctx context.Context) (first error) {
 	if !s.Linked || !s.CaughtUp || s.Rebuilding {
 		return nil
 	}
-	if s.Links != k.readLink || time.Since(k.readAt) > rereadEvery {
-		k.read, k.readLink, k.readAt = map[string]reading{}, s.Links, time.Now()
+	if causes := [2]int64{s.Links, s.Revived}; causes != k.readFor || time.Since(k.readAt) > rereadEvery {
+		k.read, k.readFor, k.readAt = map[string]reading{}, causes, time.Now()
 		// An old disk may have sent an erased account's bodies without their messages, and then nothing says that they are garbage.
 		if slices.ContainsFunc(k.register.Removed(), func(r auth.Removed) bool { return r.Erased }) {
 			k.node.Collect()
@@ -161,10 +161,12 @@ func (k *Keeper) examine(ctx context.Context, r auth.Removed) (stray bool, err e
 	}
 	if r.Erased && !stray && !(empty && r.Emptied) {
 		if err := k.node.Install(ctx, r.Key, func(a *merge.Account) error {
-			a.Vacate()
+			if stray = hasStrayMail(a.Ledger, r); !stray { // a replaced machine may have handed some over since
+				a.Vacate()
+			}
 			return nil
-		}); err != nil {
-			return false, err
+		}); err != nil || stray {
+			return stray, err
 		}
 		access.Audit(k.log, "action", "erase", "account", r.Name, "key", r.Key, "by", r.ErasedBy)
 		notes.Emptied = true

@@ -9,7 +9,7 @@ import (
 	"twinbox.dev/twinbox/internal/storage/store"
 )
 
-type counts struct{ deliveries, retries, links, repairs, repaired atomic.Int64 }
+type counts struct{ deliveries, retries, links, repairs, repaired, revived atomic.Int64 }
 
 // Clocks is how long the sides took, from linking, to be current and to be safe.
 type Clocks struct{ Current, Safe time.Duration }
@@ -46,6 +46,8 @@ type Status struct {
 	Deliveries, Links, RepairedFolders, RepairedBodies int64
 	// Duplicates is how many of the Deliveries were retries, and made no message.
 	Duplicates int64
+	// Revived is how often mail has come into an account that had been emptied, as a replaced machine's may.
+	Revived int64
 
 	Losses LossSummary
 	// Checking says that Losses may lack something: the files have yet to be checked, or damage has only just been found.
@@ -62,7 +64,7 @@ func (r *Replica) Status() Status {
 		CurrentHere: standing.PeerThrough, Clocks: s.clocks, Aside: r.side.Aside(),
 		Backlog: r.store.Queue(), Bodies: r.opts.Bodies.Stats(), Duplicates: r.counts.retries.Load(),
 		Deliveries: r.counts.deliveries.Load(), Links: r.counts.links.Load(), RepairedFolders: r.counts.repairs.Load(),
-		RepairedBodies: r.counts.repaired.Load(), Losses: *r.losses.summary.Load(),
+		RepairedBodies: r.counts.repaired.Load(), Revived: r.counts.revived.Load(), Losses: *r.losses.summary.Load(),
 	}
 	status.Checking = status.Bodies.Unchecked || status.Bodies.LossVersion > status.Losses.version
 	if status.Uncrossed = status.Backlog.Bytes; status.Linked && !status.CaughtUp {

@@ -70,7 +70,7 @@ func (a *account) step(work func(*state)) (_ store.Ticket, err error) {
 		}
 	}()
 	a.load(s)
-	bytes, repairs, mark := a.Bytes, a.Repairs, a.Mark
+	bytes, repairs, mark, empty := a.Bytes, a.Repairs, a.Mark, a.Messages == 0
 	a.Begin(place, a.setting(s))
 	work(s)
 	out, quiet := a.End()
@@ -84,6 +84,9 @@ func (a *account) step(work func(*state)) (_ store.Ticket, err error) {
 	}
 	if a.Bytes < bytes {
 		r.opts.Bodies.Freed(bytes - a.Bytes)
+	}
+	if empty && a.Messages > 0 && a.Name(mailbox.Inbox).Fact.Arrival.Vacated {
+		r.counts.revived.Add(1)
 	}
 	if n := a.Repairs - repairs; n > 0 {
 		r.counts.repairs.Add(int64(n))
