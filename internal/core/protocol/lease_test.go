@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"errors"
+	"math/rand/v2"
 	"testing"
 	"time"
 )
@@ -42,6 +43,49 @@ func TestALeaseCountsFromTheRequest(t *testing.T) {
 	l := newLease(timing, 1)
 	if l.granted(time.Minute+time.Second, time.Minute, timing.Lease); l.held >= time.Minute+timing.Lease || l.held < time.Minute+timing.Lease*7/8 {
 		t.Errorf("it is held until %v", l.held)
+	}
+}
+
+// The one promise: whatever the delays and the clocks' rates, the giver is not free while the holder holds.
+func TestALeaseEndsBeforeItsGiverIsFree(t *testing.T) {
+	random, held := rand.New(rand.NewPCG(1, 2)), 0
+	delay := func() Moment { return Moment(random.Int64N(int64(timing.Lease))) }
+	for range 10_000 {
+		const asked = time.Minute
+		rate := 0.97 + 0.06*random.Float64()
+		holderAt := func(now Moment) Moment { return time.Hour + Moment(float64(now)*rate) }
+		holder, giver := newLease(timing, 1), newLease(timing, 1)
+		giver.born, giver.mature, giver.silent = asked-delay(), random.IntN(2) == 0, asked+delay()
+		heard := asked + delay()/8
+		holder.granted(holderAt(heard+delay()), holderAt(asked), giver.grant(heard))
+		if holderAt(heard) < holder.held {
+			held++
+		}
+		if holderAt(max(giver.given, heard)) < holder.held {
+			t.Fatalf("at clock rate %v, %+v holds a lease when %+v is free", rate, holder, giver)
+		}
+	}
+	if held == 0 {
+		t.Error("no lease was ever held")
+	}
+}
+
+// A peer that keeps asking, and answers nothing, must not keep us from serving alone.
+func TestALeaseIsWithheldFromAPeerThatCannotHearUs(t *testing.T) {
+	pair := calm(t)
+	s, deaf := pair[0], pair[0].now
+	for ; s.now < deaf+5*timing.Lease; s.now += timing.Interval() {
+		_, _ = s.Hear(s.id, s.now, &Signal{Kind: Heartbeat, Asked: s.now, Ready: true})
+	}
+	if s.given > deaf+timing.Lease+timing.Interval() {
+		t.Errorf("a client waits %v", s.given-deaf)
+	}
+}
+
+func TestALeaseEndsWithItsLink(t *testing.T) {
+	s := calm(t)[0]
+	if s.Broken(s.id, s.now); s.now < s.held {
+		t.Error("it is still held")
 	}
 }
 

@@ -16,7 +16,7 @@ func (st *storm) limp() {
 	slow, links := st.server(), st.links
 	st.pace, slow.slowness = pace{tick: 20 * time.Millisecond}, leaseLength*3/4
 	st.folders = []string{mailbox.Inbox}
-	const prompt = leaseLength * 2 / 3
+	const prompt = 600 * time.Millisecond
 	for range 20 {
 		s, acc := st.server(), st.account()
 		st.spawn(func(t *task) {

@@ -196,13 +196,36 @@ func (r *rig) markIn(v view, side int, account, prefix, flag string) (err error)
 	return err
 }
 
-// check compares both sides with each other, and with all that clients were told.
-func (r *rig) check() (broken []string) {
+// checkOwnCopies comes before check, whose reads would fetch from the peer any body that a side lacks.
+func (r *rig) checkOwnCopies() (broken []string) {
+	for _, account := range r.accounts() {
+		for side, s := range r.sides {
+			v, _ := r.list(side, account) // check will meet the error again
+			var entries []mailbox.Entry
+			for _, m := range v.messages {
+				entries = append(entries, m.Entry)
+			}
+			h := s.Open(account)
+			if n := len(h.RemoteHeaders(r.t.Context(), entries)); n > 0 {
+				broken = append(broken, fmt.Sprintf("%s: side %d has caught up, and lacks %d bodies", account, side, n))
+			}
+			h.Close()
+		}
+	}
+	return broken
+}
+
+func (r *record) accounts() []string {
 	accounts := map[string]bool{}
 	for s := range r.fates {
 		accounts[s.account] = true
 	}
-	for account := range maps.Keys(accounts) {
+	return slices.Sorted(maps.Keys(accounts))
+}
+
+// check compares both sides with each other, and with all that clients were told.
+func (r *rig) check() (broken []string) {
+	for _, account := range r.accounts() {
 		complain := func(format string, args ...any) { broken = append(broken, account+": "+fmt.Sprintf(format, args...)) }
 		final, errA := r.look(a, account)
 		other, errB := r.look(b, account)

@@ -207,7 +207,7 @@ func (r *rig) settle() {
 func (r *rig) converge() {
 	r.t.Helper()
 	r.settle()
-	for _, broken := range r.check() {
+	for _, broken := range append(r.checkOwnCopies(), r.check()...) {
 		r.t.Error(broken)
 	}
 }

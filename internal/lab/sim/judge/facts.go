@@ -106,7 +106,8 @@ type message struct {
 	born      []string  // its first flags
 	acked     []*Change // the creations that count once they are acknowledged
 	deletions []placement
-	withdrawn bool
+	withdrawn Tick
+	bodyLost  bool
 	folder    register[mailbox.FolderID]
 	flags     map[string]*register[bool]
 
@@ -200,7 +201,7 @@ func (j *Account) checkFresh(v *View) {
 		return
 	}
 	for _, m := range j.order {
-		if !seen[m.id] && !m.withdrawn && !slices.Contains(v.Bodiless, m.id) && len(m.deletions)+len(m.folder.writes) == 0 && slices.ContainsFunc(m.acked, known) &&
+		if !seen[m.id] && !m.mayHide(v.Visit) && !slices.Contains(v.Bodiless, m.id) && len(m.deletions)+len(m.folder.writes) == 0 && slices.ContainsFunc(m.acked, known) &&
 			slices.Max(m.folder.initial) == mailbox.InboxID {
 			j.fail(Mail|Numbers|Changes, Lost, "%v does not show %s", v.Side, Short(m.id))
 		}

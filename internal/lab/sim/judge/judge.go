@@ -133,8 +133,16 @@ func (j *Account) apart(v, earlier Visit) bool {
 	return v.Marked && earlier.Marked && v.Side != earlier.Side && earlier.ran > v.joined[v.Side] && j.split(v)
 }
 
-// Withdrawn notes that a message's body could not be had, so that it may be without a number for a while, and then get another.
-func (j *Account) Withdrawn(id mailbox.ID) { j.message(id).withdrawn = true }
+// Withdrawn notes that a message's body could not be had while the sides were apart, so that it lost its number.
+func (j *Account) Withdrawn(id mailbox.ID) { j.message(id).withdrawn = j.clock.Tick() }
+
+// BodyLost notes that neither side has a message's body. It has no number until a retry or an old disk brings one.
+func (j *Account) BodyLost(id mailbox.ID) { j.message(id).bodyLost = true }
+
+// mayHide reports whether a withdrawal may still have been in force at a visit. It ends once both sides have joined.
+func (m *message) mayHide(v Visit) bool {
+	return m.bodyLost || m.withdrawn > min(v.joined[0], v.joined[1])
+}
 
 // Joined notes that a side has durably joined, on a link that was opened at that tick.
 func (j *Account) Joined(side mailbox.Side, opened Tick) { j.joined[side] = opened }

@@ -212,7 +212,7 @@ func (j *Account) checkFollows(n *name, old, v *View) {
 		}
 		// A number that was shown while linked is final, so a break renumbers a message at most once.
 		bothAlone := old.Marked && j.split(old.Visit) && entry(j.folders, old.Folder).served[old.Side.Peer()] > min(old.joined[0], old.joined[1])
-		if m := j.messages[e.Message]; !bothAlone && !lostDisk && m != nil && !m.withdrawn && j.stayed(m) &&
+		if m := j.messages[e.Message]; !bothAlone && !lostDisk && m != nil && !m.mayHide(old.Visit) && j.stayed(m) &&
 			slices.ContainsFunc(old.Entries, func(o mailbox.Entry) bool { return o.Message == e.Message }) {
 			j.fail(Numbers, Renumbered, "%s in %v after %v", Short(m.id), v, old)
 		}
@@ -221,7 +221,8 @@ func (j *Account) checkFollows(n *name, old, v *View) {
 
 // Stayed reports whether a message has only ever been in one folder, and listed there.
 func (j *Account) Stayed(id mailbox.ID) bool {
-	return j.stayed(j.message(id)) && !j.message(id).withdrawn
+	m := j.message(id)
+	return j.stayed(m) && m.withdrawn == 0 && !m.bodyLost
 }
 
 func (j *Account) stayed(m *message) bool {
