@@ -69,7 +69,7 @@ func (c resumeCommand) Run() error {
 		return err
 	}
 	side := server.config.Side()
-	if p.Sides[side].Serves() {
+	if !p.Sides[side].NeedsPeer() {
 		fmt.Printf("Side %s is serving, and needs no override. Nothing was changed.\n", side)
 		return nil
 	}

@@ -107,7 +107,7 @@ func (h *Head) queued() *Due {
 	if !h.Dirty() && h.Lacking.Messages == 0 && h.PeerLacks.Messages == 0 {
 		return nil
 	}
-	return &Due{h.Backlog, h.Lacking, h.PeerLacks, h.Mark > h.Confirmed}
+	return &Due{h.Backlog, h.Lacking, h.PeerLacks, h.Mark > h.Confirmed, h.Refilling}
 }
 
 // Due is why an account is in the queue.
@@ -115,6 +115,7 @@ type Due struct {
 	Backlog
 	Lacking, PeerLacks Tally
 	Marked             bool // its mark is live, as far as we know
+	Refilling          bool
 }
 
 // Code implements codec.Record.
@@ -123,6 +124,7 @@ func (d *Due) Code(c *codec.Coder) {
 	codec.Nested(c, 2, &d.Lacking)
 	codec.Nested(c, 3, &d.PeerLacks)
 	codec.Bool(c, 4, &d.Marked)
+	codec.Bool(c, 5, &d.Refilling)
 }
 
 // Code implements codec.Record.

@@ -134,6 +134,7 @@ func (a *Account) Begin(place Place, setting Setting) {
 	births := [...]uint32{a.Birth, a.PeerBirth}
 	a.Home = mailbox.Home(a.name) == setting.Side
 	a.Account.Begin(setting.Self)
+	a.Refilling = a.Refilling && !setting.Resumed && !setting.PeerGone // the operator says that no more bodies will come
 	a.loud = births != [...]uint32{a.Birth, a.PeerBirth}
 	if place.sitting != was.sitting {
 		a.sit()

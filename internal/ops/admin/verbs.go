@@ -82,7 +82,7 @@ func (s *server) verify(ctx context.Context, _ *http.Request) (sides [2]Verified
 }
 
 func (s *server) resume(context.Context, *http.Request) (struct{}, error) {
-	if s.Monitor.Side(false).Serves() {
+	if !s.Monitor.Side(false).NeedsPeer() {
 		return struct{}{}, refusal{http.StatusConflict, errors.New("the server is serving, so no override is needed")}
 	}
 	err := s.Node.Resume()

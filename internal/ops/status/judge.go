@@ -98,6 +98,8 @@ func (p *Pair) judgeSide(s Side) {
 	switch {
 	case s.Replaced && s.Backlog.Changes > 0:
 		p.note(Critical, replaced+"leave it running, as it has yet to hand %s to the other side", s.Side, amount.Count(s.Backlog.Changes, "change"))
+	case s.Replaced && s.Backlog.Messages > 0:
+		p.note(Critical, replaced+"leave it running, as it has yet to hand %s to the other side", s.Side, amount.Count(s.Backlog.Messages, "message"))
 	case s.Replaced:
 		p.note(Critical, replaced+"it has handed over all that it held, so switch it off, or see `twinbox reinstate`", s.Side)
 	case s.AwaitsDisk:
@@ -142,7 +144,9 @@ func (p *Pair) judgeReplication(s Side) {
 	if s.PeerLags {
 		p.note(Warning, "side %s's peer is lagging, so new mail is answered from one disk: check the peer's disk, and the link", s.Side)
 	}
-	if !s.Linked && s.Awaited > 0 {
+	if s.Serves() && s.NeedsPeer() {
+		p.note(Critical, "side %s answers no IMAP for %s, as its rebuild was cut short: bring the peer back, or see `twinbox resume`", s.Side, amount.Count(s.Unfilled, "account"))
+	} else if !s.Linked && s.Awaited > 0 {
 		health := Warning
 		if s.For > exposedAfter {
 			health = Critical

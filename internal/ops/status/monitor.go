@@ -186,6 +186,9 @@ func (m *Monitor) Side(withHistory bool) Side {
 		LostBodies: s.Losses.Lost, DamagedBodies: s.Losses.Damaged, Checking: s.Checking,
 		LossAccounts: len(s.Losses.Accounts), LossNames: someNames(s.Losses.Accounts),
 	}
+	if !disk.Resumed && !disk.PeerGone {
+		side.Unfilled = s.Backlog.Refilling
+	}
 	if s.Current {
 		side.CurrentAfter = seconds(s.Clocks.Current)
 	}

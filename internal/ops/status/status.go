@@ -56,6 +56,8 @@ type Side struct {
 
 	// Awaited is the messages that are listed here, but whose bodies are on the peer's disk only.
 	Awaited int64 `json:"bodies_awaited"`
+	// Unfilled is the accounts that it can't serve without its peer, as their rebuild has yet to bring all their bodies.
+	Unfilled int64 `json:"accounts_unfilled"`
 	// Ahead is the accounts in which clients have seen numbers that the peer is not known to have stored.
 	Ahead int64 `json:"accounts_ahead"`
 	// Aside is the accounts that could not be joined, and are being tried again.
@@ -107,6 +109,9 @@ type Side struct {
 
 // Serves reports whether a client can open any account.
 func (s Side) Serves() bool { return s.Ready && (s.Linked || !s.Refilling) }
+
+// NeedsPeer reports whether it refuses some or all accounts until its peer is back, or the operator says that it won't be.
+func (s Side) NeedsPeer() bool { return !s.Serves() || !s.Linked && s.Unfilled > 0 }
 
 // Backlog is what the peer has not stored yet. It has a message once it has the body too.
 type Backlog struct {

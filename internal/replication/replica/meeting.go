@@ -124,7 +124,9 @@ func (r *Replica) admitMail(ctx context.Context) error {
 // peer is gone for good. It does nothing while the peer is there.
 func (r *Replica) Resume() error {
 	return r.withoutPeer(func(d *protocol.Disk) error {
-		d.Resume(uint32(time.Now().Unix()))
+		if !d.DeclarePeerGone() { // which is all that a disk needs if it has every account, and lacks only bodies
+			d.Resume(uint32(time.Now().Unix()))
+		}
 		return nil
 	})
 }

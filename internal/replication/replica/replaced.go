@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"twinbox.dev/twinbox/internal/core/codec"
+	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/core/protocol"
@@ -19,6 +20,7 @@ import (
 // A side that has no link may be a machine that was replaced, whose peer is linked to the successor (see protocol's
 // machine.go). So it visits the other side, sends its hello, and is answered yes or no. After a yes it hands over its log:
 // a bequest and the bodies that it needs, which the host answers with yes once they are durable, and then the next.
+// Facts cross before bodies, so the host may also lack bodies for facts that it has confirmed. Those it is offered, and picks from.
 
 const replacedAdvice = "this machine has been replaced by another: deferring deliveries, answering no IMAP, and handing over the mail that only it has. " +
 	"Switch it off when `twinbox status` says so, or see `twinbox reinstate`"
@@ -28,16 +30,22 @@ const (
 	bodyFrame      = 256 << 10 // a body is several, and then an empty one
 )
 
-// bequest is a part of one account's log.
+// bequest is a part of one account's log, or an offer of some of its bodies.
 type bequest struct {
 	account string
 	changes []merge.Change
+	offer   []offered
 }
 
 func (b *bequest) Code(c *codec.Coder) {
 	codec.String(c, 1, &b.account)
 	codec.List(c, 2, &b.changes)
+	codec.List(c, 3, &b.offer)
 }
+
+type offered struct{ content mailbox.ContentID }
+
+func (o *offered) Code(c *codec.Coder) { codec.Array(c, 1, o.content[:]) }
 
 func say(v *peer.Visit, yes bool) error {
 	if yes {
@@ -97,7 +105,7 @@ func (r *Replica) retire() error {
 // keepVisiting begins at once and is frequent, so that a replaced machine hears of it within the lease that it waits before it serves alone.
 func (r *Replica) keepVisiting() {
 	for ok := true; ok; ok = r.sleep(r.opts.Lease / 2) {
-		if handedOver := r.state.Load().retired && r.store.Queue().Changes == 0; r.withPeer() || handedOver {
+		if q := r.store.Queue(); r.withPeer() || r.state.Load().retired && q.Changes+q.Messages == 0 {
 			continue
 		}
 		if err := r.visit(); err != nil {
@@ -128,7 +136,71 @@ func (r *Replica) visit() error {
 	if r.diskMu.Unlock(); err != nil || !stands {
 		return err
 	}
-	return each(r.ctx, r.store.Dirty, func(q store.Queued) error { return r.bequeath(v, q.Account) })
+	return each(r.ctx, r.store.Dirty, func(q store.Queued) error {
+		if err := r.bequeath(v, q.Account); err != nil || q.PeerLacks.Messages == 0 {
+			return err
+		}
+		return r.offerBodies(v, q.Account)
+	})
+}
+
+// offerBodies offers all of an account's, as we know only how many the host lacked. It answers with a byte for each, or with no.
+func (r *Replica) offerBodies(v *peer.Visit, name string) error {
+	var all []mailbox.ContentID
+	if err := r.Peek(name, func(l *ledger.Ledger) { all = l.Contents() }); err != nil {
+		return err
+	}
+	for ids := range slices.Chunk(all, bequestChanges) {
+		b := bequest{account: name}
+		for _, id := range ids {
+			b.offer = append(b.offer, offered{id})
+		}
+		if err := v.Send(codec.Append(nil, &b)); err != nil {
+			return err
+		}
+		wanted, err := v.Receive()
+		if err != nil || len(wanted) != len(ids) {
+			return err
+		}
+		for i, id := range ids {
+			if wanted[i] != 0 {
+				if err := r.supply(v, name, id); err != nil {
+					return err
+				}
+			}
+		}
+		if taken, err := hear(v); !taken {
+			return err
+		}
+	}
+	r.nudge(name, func(a *account) { a.PeerLacks = ledger.Tally{} })
+	return r.store.Sync()
+}
+
+// supply says whether we have a sound copy, and sends it if so.
+func (r *Replica) supply(v *peer.Visit, account string, id mailbox.ContentID) error {
+	sound, err := r.canHandOver(account, id)
+	if err != nil {
+		return err
+	}
+	if err := say(v, sound); err != nil || !sound {
+		return err
+	}
+	return r.sendBody(v, id)
+}
+
+// canHandOver reads a body through, as one that is damaged must not hold back the rest.
+func (r *Replica) canHandOver(account string, id mailbox.ContentID) (bool, error) {
+	err := r.readBody(id, func([]byte) error { return nil })
+	if body.Absent(err) {
+		r.log.Error("can't hand over a message: if the other side never had it, it is lost", "account", account, "content", id, "error", err)
+		return false, nil
+	}
+	return err == nil, err
+}
+
+func (r *Replica) sendBody(v *peer.Visit, id mailbox.ContentID) error {
+	return errors.Join(r.readBody(id, v.Send), v.Send(nil))
 }
 
 // bequeath hands over one account's log, unless the host can't take it now.
@@ -163,46 +235,43 @@ func (r *Replica) bequeath(v *peer.Visit, name string) error {
 
 func (r *Replica) sendBequest(v *peer.Visit, b bequest) error {
 	var err error
-	// One damaged body must not hold back the rest.
 	b.changes = slices.DeleteFunc(b.changes, func(ch merge.Change) bool {
-		if !ch.NeedsBody() || err != nil {
-			return false
+		sound := true
+		if ch.NeedsBody() && err == nil {
+			sound, err = r.canHandOver(b.account, ch.Message.Content)
 		}
-		if err = r.readBody(ch.Message, func([]byte) error { return nil }); !errors.Is(err, body.ErrDamaged) && !errors.Is(err, body.ErrMissing) {
-			return false
-		}
-		r.log.Error("can't hand over a message: if the other side never had it, it is lost", "account", b.account, "content", ch.Message.Content, "error", err)
-		err = nil
-		return true
+		return !sound
 	})
 	if err == nil {
 		err = v.Send(codec.Append(nil, &b))
 	}
 	for _, ch := range b.changes {
 		if err == nil && ch.NeedsBody() {
-			err = errors.Join(r.readBody(ch.Message, v.Send), v.Send(nil))
+			err = r.sendBody(v, ch.Message.Content)
 		}
 	}
 	return err
 }
 
-func (r *Replica) readBody(m *mailbox.Message, use func([]byte) error) error {
-	opened, err := r.opts.Bodies.Read(m.Content)
+func (r *Replica) readBody(id mailbox.ContentID, use func([]byte) error) error {
+	opened, err := r.opts.Bodies.Read(id)
 	if err != nil {
 		return err
 	}
 	defer opened.Close()
-	buffer := make([]byte, min(m.Size, bodyFrame))
-	for at := int64(0); at < m.Size; at += bodyFrame {
-		part := buffer[:min(m.Size-at, bodyFrame)]
-		if n, err := opened.ReadAt(part, at); n < len(part) {
-			return err
+	buffer := make([]byte, bodyFrame)
+	for at := int64(0); ; at += bodyFrame {
+		n, err := opened.ReadAt(buffer, at)
+		if err == io.EOF {
+			err = nil
 		}
-		if err := use(part); err != nil {
+		if err == nil && n > 0 {
+			err = use(buffer[:n])
+		}
+		if err != nil || n < bodyFrame {
 			return err
 		}
 	}
-	return nil
 }
 
 // host answers a visit.
@@ -229,7 +298,16 @@ func (r *Replica) host(v *peer.Visit) {
 		if err != nil {
 			return
 		}
-		taken, err := r.inherit(v, frame, &visitor)
+		var b bequest
+		var taken bool
+		switch {
+		case codec.Decode(frame, &b) != nil || strings.ContainsRune(b.account, 0):
+			err = codec.ErrMalformed
+		case len(b.offer) == 0:
+			taken, err = r.inherit(v, b, &visitor)
+		case r.isSound(b.account):
+			taken, err = true, r.takeOffer(v, b.offer)
+		}
 		if err != nil {
 			r.log.Warn("can't take over a replaced machine's mail now; it will try again", "error", err)
 		}
@@ -239,25 +317,62 @@ func (r *Replica) host(v *peer.Visit) {
 	}
 }
 
-// inherit stores a bequest, unless the account is not ours, or our own records of it are being rebuilt.
-func (r *Replica) inherit(v *peer.Visit, frame []byte, visitor *protocol.Disk) (taken bool, err error) {
-	var b bequest
-	if codec.Decode(frame, &b) != nil || strings.ContainsRune(b.account, 0) {
-		return false, codec.ErrMalformed
+// isSound reports whether our records of an account say which bodies it needs.
+func (r *Replica) isSound(name string) (sound bool) {
+	r.nudge(name, func(a *account) { sound = a.Trusted() })
+	return sound
+}
+
+// takeOffer asks for the bodies that a message here lacks, and returns once they are durable.
+func (r *Replica) takeOffer(v *peer.Visit, offer []offered) error {
+	wanted := make([]byte, len(offer))
+	for i, o := range offer {
+		if lacks, err := r.opts.Bodies.Lacks(o.content); err != nil {
+			return err
+		} else if lacks {
+			wanted[i] = 1
+		}
 	}
+	if err := v.Send(wanted); err != nil || !slices.Contains(wanted, 1) {
+		return err
+	}
+	for i, o := range offer {
+		if wanted[i] == 0 {
+			continue
+		}
+		if comes, err := hear(v); err != nil {
+			return err
+		} else if comes {
+			pin, err := r.receiveBody(v, o.content)
+			if err != nil {
+				return err
+			}
+			pin.Release() // a message uses it
+		}
+	}
+	return r.store.Sync() // the next review of losses finds them
+}
+
+func (r *Replica) receiveBody(v *peer.Visit, id mailbox.ContentID) (*body.Pin, error) {
+	pin, err := r.opts.Bodies.Put(r.ctx, &bodyFrames{visit: v}, nil)
+	if err == nil && pin.Content() != id {
+		pin.Release()
+		return nil, body.ErrDamaged
+	}
+	return pin, err
+}
+
+// inherit stores a bequest, unless the account is not ours, or our own records of it are being rebuilt.
+func (r *Replica) inherit(v *peer.Visit, b bequest, visitor *protocol.Disk) (taken bool, err error) {
 	for _, ch := range b.changes {
 		if !ch.NeedsBody() {
 			continue
 		}
-		frames := &bodyFrames{visit: v}
-		pin, err := r.opts.Bodies.Put(r.ctx, frames, nil)
+		pin, err := r.receiveBody(v, ch.Message.Content)
 		if err != nil {
 			return false, err
 		}
 		defer pin.Release()
-		if pin.Content() != ch.Message.Content {
-			return false, body.ErrDamaged
-		}
 	}
 	if err := r.store.Admit(); err != nil {
 		return false, err

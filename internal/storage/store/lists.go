@@ -76,10 +76,11 @@ type Queue struct {
 	Messages, Bytes   int64 // the mail that is on this disk only: the peer lacks its fact, or its body
 	Lacking           int64 // messages whose bodies are still to come from the peer
 	Marked            int64 // accounts whose marks are live
+	Refilling         int64 // accounts whose rebuild has yet to bring all their bodies
 }
 
-func (q *Queue) fields() [6]*int64 {
-	return [...]*int64{&q.Accounts, &q.Changes, &q.Messages, &q.Bytes, &q.Lacking, &q.Marked}
+func (q *Queue) fields() [7]*int64 {
+	return [...]*int64{&q.Accounts, &q.Changes, &q.Messages, &q.Bytes, &q.Lacking, &q.Marked, &q.Refilling}
 }
 
 func (q *Queue) add(d *ledger.Due, sign int64) {
@@ -93,10 +94,13 @@ func (q *Queue) add(d *ledger.Due, sign int64) {
 	if q.Lacking += sign * d.Lacking.Messages; d.Marked {
 		q.Marked += sign
 	}
+	if d.Refilling {
+		q.Refilling += sign
+	}
 }
 
 type queueTotals struct {
-	fields  [6]atomic.Int64
+	fields  [7]atomic.Int64
 	counted chan struct{} // closed once they include what was dirty at the start
 }
 
