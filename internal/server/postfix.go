@@ -26,6 +26,9 @@ func (s *Server) servePostfix(ps ports, deliveries *lmtp.Server) (stop func()) {
 	// Our listeners fail only by being closed.
 	if ps.sasl.Listener != nil {
 		sasl := &postfix.SASL{Login: s.accounts.Login, Log: s.mailLog}
+		if s.accounts.TakesTokens() {
+			sasl.LoginWithToken = s.accounts.LoginWithToken
+		}
 		work.Go(func() { _ = sasl.Serve(ctx, ps.sasl) })
 	}
 	if ps.policy.Listener != nil {

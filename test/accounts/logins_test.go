@@ -2,28 +2,20 @@
 package accounts_test
 
 import (
-	"crypto/ecdsa"
-	"crypto/elliptic"
-	"crypto/rand"
 	"encoding/base64"
-	"encoding/json"
 	"fmt"
-	"maps"
-	"net/http"
-	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/emersion/go-imap/v2/imapclient"
 	"github.com/emersion/go-sasl"
-	"github.com/go-jose/go-jose/v4"
 
+	"twinbox.dev/twinbox/internal/frontend/oidc/oidctest"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
@@ -31,6 +23,8 @@ import (
 )
 
 const patience = 30 * time.Second
+
+func init() { os.Setenv("GORACE", "atexit_sleep_ms=0") } // or each command takes a second to exit
 
 func write(t *testing.T, path, text string) {
 	t.Helper()
@@ -126,38 +120,6 @@ func TestMasterUsers(t *testing.T) {
 	awaitEnd(t, session)
 }
 
-// provider is as much of an OpenID provider as a server sees.
-type provider struct {
-	*httptest.Server
-	key atomic.Pointer[ecdsa.PrivateKey]
-}
-
-func newKey() *ecdsa.PrivateKey { return must.Value(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)) }
-
-func newProvider(t *testing.T) *provider {
-	p := new(provider)
-	p.key.Store(newKey())
-	p.Server = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		answer := any(map[string]string{"issuer": p.URL, "jwks_uri": p.URL + "/keys"})
-		if r.URL.Path == "/keys" {
-			answer = jose.JSONWebKeySet{Keys: []jose.JSONWebKey{{Key: p.key.Load().Public(), Use: "sig"}}}
-		}
-		json.NewEncoder(w).Encode(answer)
-	}))
-	t.Cleanup(p.Close)
-	return p
-}
-
-type claims map[string]any
-
-// token returns a good one for Ann, but for the changes.
-func (p *provider) token(key *ecdsa.PrivateKey, changes claims) string {
-	all := claims{"iss": p.URL, "aud": []string{"account", "imap"}, "exp": time.Now().Add(time.Hour).Unix(), "email": "Ann@x", "scope": "openid mail"}
-	maps.Copy(all, changes)
-	signer := must.Value(jose.NewSigner(jose.SigningKey{Algorithm: jose.ES256, Key: key}, nil))
-	return must.Value(must.Value(signer.Sign(must.Value(json.Marshal(all)))).CompactSerialize())
-}
-
 // bearer goes on after a refusal, as RFC 7628 has clients do.
 type bearer struct{ sasl.Client }
 
@@ -165,9 +127,9 @@ func (bearer) Next([]byte) ([]byte, error) { return []byte{1}, nil }
 
 func TestTokensOfAnOpenIDProvider(t *testing.T) {
 	t.Parallel()
-	idp := newProvider(t)
+	idp := oidctest.Start(t)
 	const others = "bob@x:{PLAIN}b\noff@x:{PLAIN}o::::::nologin\nhelp@x:::::::members=ann@x\n"
-	p := startWithFile(t, fmt.Sprintf("[login]\nmax_failures = 100\n[oauth]\nissuer = %q\naudiences = ['imap']\nscope = 'mail'", idp.URL), "ann@x:\n"+others)
+	p := startWithFile(t, idp.Config()+"login.max_failures = 100", "ann@x:\n"+others)
 	try := func(s *pair.Server, why, user, token, want string) *imapclient.Client {
 		c, err := authenticate(t, s, bearer{sasl.NewOAuthBearerClient(&sasl.OAuthBearerOptions{Username: user, Token: token})})
 		if outcome(err) != want {
@@ -175,8 +137,8 @@ func TestTokensOfAnOpenIDProvider(t *testing.T) {
 		}
 		return c
 	}
-	key := idp.key.Load()
-	good := idp.token(key, nil)
+	key := idp.Key.Load()
+	good := idp.Token(key, nil)
 	session := try(p.A, "a good token", "ann@x", good, accepted)
 	try(p.A, "no name", "", good, accepted)
 	try(p.A, "a shared mailbox", "help@x", good, accepted)
@@ -184,14 +146,14 @@ func TestTokensOfAnOpenIDProvider(t *testing.T) {
 	var all sync.WaitGroup
 	all.Go(func() { try(p.A, "another's account", "bob@x", good, refused) })
 	for why, token := range map[string]string{
-		"expired":          idp.token(key, claims{"exp": time.Now().Add(-time.Minute).Unix()}),
-		"another audience": idp.token(key, claims{"aud": "wiki"}),
-		"another issuer":   idp.token(key, claims{"iss": "https://example.org"}),
-		"another scope":    idp.token(key, claims{"scope": "openid email"}),
-		"unverified":       idp.token(key, claims{"email_verified": false}),
-		"disabled":         idp.token(key, claims{"email": "off@x"}),
-		"unknown":          idp.token(key, claims{"email": "nobody@x"}),
-		"forged":           idp.token(newKey(), nil),
+		"expired":          idp.Token(key, oidctest.Claims{"exp": time.Now().Add(-time.Minute).Unix()}),
+		"another audience": idp.Token(key, oidctest.Claims{"aud": "wiki"}),
+		"another issuer":   idp.Token(key, oidctest.Claims{"iss": "https://example.org"}),
+		"another scope":    idp.Token(key, oidctest.Claims{"scope": "openid email"}),
+		"unverified":       idp.Token(key, oidctest.Claims{"email_verified": false}),
+		"disabled":         idp.Token(key, oidctest.Claims{"email": "off@x"}),
+		"unknown":          idp.Token(key, oidctest.Claims{"email": "nobody@x"}),
+		"forged":           idp.Token(oidctest.NewKey(), nil),
 		"unsigned":         base64.RawURLEncoding.EncodeToString([]byte(`{"alg":"none"}`)) + "." + strings.Split(good, ".")[1] + ".",
 		"opaque":           "abc",
 	} {
@@ -209,8 +171,8 @@ func TestTokensOfAnOpenIDProvider(t *testing.T) {
 		})
 	}
 
-	idp.key.Store(newKey())
-	rotated := idp.token(idp.key.Load(), nil)
+	idp.Key.Store(oidctest.NewKey())
+	rotated := idp.Token(idp.Key.Load(), nil)
 	try(p.A, "a new key", "", rotated, accepted)
 	try(p.A, "a withdrawn key", "", good, refused)
 	idp.Close()

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/frontend/listen"
+	"twinbox.dev/twinbox/internal/frontend/oidc/oidctest"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
@@ -103,6 +104,19 @@ func TestSendersLogInThroughPostfix(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestSendersLogInThroughPostfixWithTokens(t *testing.T) {
+	idp, ann := oidctest.Start(t), pair.User(0)
+	_, mta := startSubmission(t, idp.Config())
+	token := idp.Token(idp.Key.Load(), oidctest.Claims{"email": ann, "groups": strings.Repeat("large ", 500)})
+	mta.dial(t, "192.0.2.1").expect(t,
+		"AUTH OAUTHBEARER "+encode("n,a="+ann+",\x01auth=Bearer wrong\x01\x01"), "334", encode("\x01"), "535",
+		"AUTH XOAUTH2 "+encode("user="+ann+"\x01auth=Bearer wrong\x01\x01"), "334", "", "535",
+		"AUTH XOAUTH2", "334", encode("user="+ann+"\x01auth=Bearer "+token+"\x01\x01"), "235")
+	mta.dial(t, "192.0.2.1").expect(t, "AUTH OAUTHBEARER", "334", encode("n,,\x01auth=Bearer "+token+"\x01\x01"), "235",
+		"MAIL FROM:<"+ann+">", "250", "RCPT TO:<friend@elsewhere.test>", "250")
+	mta.awaitLogged(t, "sasl_username="+ann, 1)
 }
 
 func TestGuessingThroughPostfixIsThrottled(t *testing.T) {

@@ -25,7 +25,9 @@ const loginPatience = 8 * time.Second
 type SASL struct {
 	// Login is as in auth.Accounts, whose throttle goes by the address of the MTA's client.
 	Login func(ctx context.Context, remote net.Addr, user, authzid, password string) (auth.Grant, error)
-	Log   *maillog.Log
+	// LoginWithToken is nil if no OAuth tokens are taken.
+	LoginWithToken func(ctx context.Context, remote net.Addr, name, token string) (auth.Grant, error)
+	Log            *maillog.Log
 
 	connections atomic.Uint32
 }
@@ -39,15 +41,21 @@ type exchange struct {
 	client        net.Addr
 	responses     []string // decoded
 	garbled       bool
+	refused       bool // the client has been told that its token is bad, and must answer that
 }
 
 // prompts has, for each mechanism, the challenge before each of the client's responses.
-var prompts = map[string][]string{"PLAIN": {""}, "LOGIN": {"Username:", "Password:"}}
+var prompts = map[string][]string{"PLAIN": {""}, "LOGIN": {"Username:", "Password:"}, "OAUTHBEARER": {""}, "XOAUTH2": {""}}
+
+func (e *exchange) hasToken() bool { return e.mechanism == "OAUTHBEARER" || e.mechanism == "XOAUTH2" }
 
 func (s *SASL) converse(ctx context.Context, c lines) {
+	mechanisms := "MECH\tPLAIN\tplaintext\nMECH\tLOGIN\tplaintext"
+	if s.LoginWithToken != nil {
+		mechanisms += "\nMECH\tOAUTHBEARER\tplaintext\nMECH\tXOAUTH2\tplaintext"
+	}
 	// Postfix takes a socket whose SPID comes before any MECH for the wrong one of Dovecot's.
-	c.send("VERSION\t1\t2\nMECH\tPLAIN\tplaintext\nMECH\tLOGIN\tplaintext\nSPID\t%d\nCUID\t%d\nCOOKIE\t%x\nDONE",
-		os.Getpid(), s.connections.Add(1), rand.Text()[:16])
+	c.send("VERSION\t1\t2\n%s\nSPID\t%d\nCUID\t%d\nCOOKIE\t%x\nDONE", mechanisms, os.Getpid(), s.connections.Add(1), rand.Text()[:16])
 	var open *exchange // an MTA doesn't say when its client cancels, so a new one replaces it
 	for line, ok := c.next(); ok; line, ok = c.next() {
 		switch fields := strings.Split(line, "\t"); {
@@ -97,35 +105,54 @@ func (e *exchange) hear(response string) {
 // advance sends the next challenge or the verdict. It returns the exchange if that is still open.
 func (s *SASL) advance(ctx context.Context, c lines, e *exchange) *exchange {
 	switch challenges := prompts[e.mechanism]; {
-	case challenges == nil:
+	case challenges == nil, e.hasToken() && s.LoginWithToken == nil:
 		c.send("FAIL\t%s\treason=Unknown mechanism", e.id)
+	case e.refused:
+		c.send("FAIL\t%s", e.id)
 	case e.garbled:
 		c.send("FAIL\t%s\treason=The response is not base64", e.id)
 	case len(e.responses) < len(challenges):
 		c.send("CONT\t%s\t%s", e.id, base64.StdEncoding.EncodeToString([]byte(challenges[len(e.responses)])))
 		return e
 	default:
-		s.judge(ctx, c, e)
+		if s.judge(ctx, c, e); e.refused {
+			return e
+		}
 	}
 	return nil
 }
 
 func (s *SASL) judge(ctx context.Context, c lines, e *exchange) {
+	ctx, cancel := context.WithTimeout(ctx, loginPatience)
+	defer cancel()
 	parts := append([]string{""}, e.responses...) // an identity, a name and a password
 	if e.mechanism == "PLAIN" {
 		parts = strings.Split(e.responses[0], "\x00") // RFC 4616
 	}
-	if len(parts) != 3 {
+	var (
+		name  string
+		grant auth.Grant
+		err   error
+	)
+	switch {
+	case e.hasToken():
+		var token string
+		name, token = auth.ParseBearer(e.mechanism, e.responses[0])
+		grant, err = s.LoginWithToken(ctx, e.client, name, token)
+	case len(parts) == 3:
+		name = parts[1]
+		grant, err = s.Login(ctx, e.client, name, parts[0], parts[2])
+	default:
 		c.send("FAIL\t%s\treason=PLAIN takes an identity, a name and a password", e.id)
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, loginPatience)
-	defer cancel()
-	grant, err := s.Login(ctx, e.client, parts[1], parts[0], parts[2])
-	s.Log.Login(maillog.NewClient("smtp", e.client), parts[1], grant, err)
+	s.Log.Login(maillog.NewClient("smtp", e.client), name, grant, err)
 	switch {
 	case err == nil:
 		c.send("OK\t%s\tuser=%s", e.id, escape.Replace(grant.Name))
+	case errors.Is(err, auth.ErrDenied) && e.hasToken():
+		e.refused = true
+		c.send("CONT\t%s\t%s", e.id, base64.StdEncoding.EncodeToString([]byte(auth.BearerRefusal)))
 	case errors.Is(err, auth.ErrDenied):
 		c.send("FAIL\t%s", e.id)
 	default:
