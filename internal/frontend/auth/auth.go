@@ -150,11 +150,7 @@ func (a *Accounts) Login(ctx context.Context, remote net.Addr, user, authzid, pa
 				return grant, err
 			}
 		}
-		grant, err := a.login(ctx, try, from, cmp.Or(authzid, user), user, password)
-		if source, isCopy := a.source.(Refresher); isCopy && errors.Is(err, ErrDenied) && source.Refresh(ctx, user) {
-			return a.login(ctx, try, from, cmp.Or(authzid, user), user, password)
-		}
-		return grant, err
+		return a.withFreshCopy(ctx, user, func() (Grant, error) { return a.login(ctx, try, from, cmp.Or(authzid, user), user, password) })
 	})
 }
 

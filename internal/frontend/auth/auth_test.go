@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -246,4 +247,26 @@ func BenchmarkOpen400k(b *testing.B) {
 			b.Fatal(err)
 		}
 	}
+}
+
+// lateCopy gets a new password by itself, just after it has answered with the old one.
+type lateCopy struct{ password string }
+
+func (c *lateCopy) Find(name string) (Record, error) {
+	defer func() { c.password = "{PLAIN}new" }()
+	return c.Current(name)
+}
+
+func (c *lateCopy) Current(name string) (Record, error) {
+	return Record{Account: Account{Name: name}, Password: c.password}, nil
+}
+
+func (c *lateCopy) Refresh(context.Context, string) {}
+
+func TestAPasswordThatIsCopiedDuringTheLoginCounts(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		if _, err := New(&lateCopy{"{PLAIN}old"}).Login(t.Context(), nil, "ann@x", "", "new"); err != nil {
+			t.Error(err)
+		}
+	})
 }

@@ -71,8 +71,27 @@ func (r Record) At(name string) Record {
 
 // Refresher is a Source that is a copy, and so may not have a password that was set a moment ago.
 type Refresher interface {
-	// Refresh reports whether it had fallen behind on an account, which it has then tried to make up.
-	Refresh(ctx context.Context, name string) bool
+	Follower
+	// Refresh waits a while for the copy, if that is behind on an account.
+	Refresh(ctx context.Context, name string)
+}
+
+// withFreshCopy tries a login that is denied once more, if the user's record has changed since it began.
+func (a *Accounts) withFreshCopy(ctx context.Context, user string, login func() (Grant, error)) (Grant, error) {
+	source, isCopy := a.source.(Refresher)
+	if !isCopy {
+		return login()
+	}
+	before, _ := source.Current(user) // one that is absent is as good as any other record here
+	grant, err := login()
+	if !errors.Is(err, ErrDenied) {
+		return grant, err
+	}
+	source.Refresh(ctx, user)
+	if now, _ := source.Current(user); now.Line() != before.Line() {
+		return login()
+	}
+	return grant, err
 }
 
 // ErrFromDatabase refuses a change that the database's next answer would undo.

@@ -126,17 +126,14 @@ func (r *Roster) askDatabase(name string) (auth.Record, error) {
 }
 
 // Refresh implements auth.Refresher.
-func (r *Roster) Refresh(ctx context.Context, name string) bool {
+func (r *Roster) Refresh(ctx context.Context, name string) {
 	ours, err := r.Current(name)
 	if err != nil || !ours.FromDatabase || r.database == nil {
-		return false
+		return
 	}
-	now, err := r.database.Lookup(ctx, name)
-	if err != nil || now.Password == ours.Password && slices.Equal(now.Nets, ours.Nets) {
-		return false
+	if now, err := r.database.Lookup(ctx, name); err == nil && (now.Password != ours.Password || !slices.Equal(now.Nets, ours.Nets)) {
+		r.database.CatchUp(ctx, name)
 	}
-	r.database.CatchUp(ctx, name)
-	return true
 }
 
 // hurryDatabase is for when the sides' files differ, as one has likely had a newer answer.
