@@ -1,0 +1,90 @@
+# The second design, checked from outside
+
+Somebody who wrote none of the code listed the promises, recorded what clients sent and got back while servers failed under load, and held
+the record to each. The machines had four cores each. Their traffic went through tunnels and their processors may differ by a factor of two,
+so rows can't be compared closely. Every run that was made is counted here. The first runs were on 97ef0b7, and those marked * on 1a90251.
+
+**No run lost or doubled a delivery, changed its bytes, or gave one UID to two messages.** [Five other faults](#findings) were found.
+
+## The promises, and what checked each
+| promise | checked by |
+| --- | --- |
+| An acknowledged delivery is never lost, and is on both sides within 60 s. | `kept`, `bytes`, `no-bounce` and `converges` in every record, with bodies read while the link is cut |
+| Each message is there once, and copies that users made are kept. | `once`, `copies` |
+| A UID never names another message, and new ones lie above all that were shown. | `same-message`, `ascending`, `validity` |
+| A deletion wins, but takes only what its side has seen. Flags merge one by one. | `deleted`, `moves`, `flags` |
+| Both sides work while apart, and are identical afterwards. | `available`, `identical`, `caches` |
+| A side that is not alone shows all that either has acknowledged. | `visible`, and the scenarios' `stale` |
+| Only going alone, or a lost disk, costs a new UID, and at most one. | `renumbering` |
+| No client, backlog, large message or slow disk ends a link. No wait on a healthy side passes 3 s. | `links_ended`, `prompt` |
+| What the record lacks or may excuse. | [A separate client](#a-separate-client) |
+
+The promises about a fleet, moves, imports, backups, TLS, Sieve and POP3 were not checked here.
+
+## The scenarios, on two machines
+Each server had its own machine, with real TCP between them. `twinlab scenario ... --imap ... --lmtp ... --admin ...` ran beside b, and a script there
+answered [its requests](../docs/benchmarks.md#a-peer-that-is-behind-slow-or-silent). The data of b was on ext4 on a loop device, slowed or hung by a cgroup; a power cut shut
+that file system down unflushed. `tc` dropped or narrowed the peer port's packets alone, both ways, with `tbf` and a queue of 0.1 s or 256 KiB, whichever is more.
+The script could not reach the other machine's server, so `silence` and `restart` ran twice, once beside each side, and each skipped the other's crashes, freezes and disks.
+
+| scenario | figures | result |
+| --- | --- | --- |
+| `backlog --mbit 1000`, outage; partition | open p99 170; 392 ms | held |
+| `backlog --mbit 100`, outage; partition; partition on two cores* | 338; 404; 474 ms | held |
+| `backlog --mbit 10`, outage; partition | 2,927; 2,395 ms | **missed**: the limit is 1 s |
+| `backlog --mbit 2` | 9,785 ms; no link ended | **missed** |
+| `slow-disk --iops 20`: running, returning, partition, power cuts | ack p99 24-41 ms, IMAP p99 6-291 ms, 197 deliveries a second or more | held |
+| `slow-disk --iops 100`: returning, partition, power cuts | 17-60 ms, 12-294 ms, 197 | held |
+| `slow-disk --iops 400`: running | 184 ms, 92 ms, 195 | held |
+| `size --of message`, also at 2 Mbit/s; `--of store`; each on two cores* | no link ended, nothing renumbered | held |
+| `size --of views` | one link ended, 626 messages of other accounts renumbered, waits of 7.3 s | **broken** |
+| `size --of rebuild`* | no link ended; the owner waited 8.2 s on the sound side | **missed**: the limit is 3 s |
+| `silence`, beside b; beside a | longest wait 2,162; 2,193 ms | held |
+| `restart`, beside b; beside a | nothing renumbered, stale or refused | held |
+| `mbsync` | 1,010 messages of 1,010; it held 228 while apart | held |
+
+No `backlog` or `slow-disk` run had a stale look, a refusal or an ended link. `list-status` was not run.
+
+## Faults of whole machines
+A third machine ran `twinlab drive --seed 90 --accounts 12 --pace 50ms --flood 100 --duration 215s --admin ...`. Meanwhile each server's machine lost power
+with its unsynced writes, and was paused for 5 s. The network was cut both ways, and each way alone, for 6 s. Then a lost power during a cut, and b
+during 55 s at 40 disk operations a second. `twinlab check --timing --skew 200ms` found **no violation in 209,743 events**. The longest wait was 2.2 s.
+
+## Chaos, each run on an idle machine
+    twinlab chaos --faults all --timing --duration 3m --seed N
+
+| with | seeds | broken |
+| --- | --- | --- |
+| nothing more | 1-3, 101-103 | `deleted` once each in 2 and 101; `copies` once in 1 |
+| `--pace 20ms --accounts 12` | 201-203 | nothing |
+| `--flood 400` | 301-303 | only `prompt`: 54, 4 and 34 waits, of up to 10.2 s |
+| `--flood 400 --outage 6s` | 401-403 | only `prompt`: 3, 5 and 10 waits, of up to 5.9 s |
+
+A seed fixes the faults and the clients' choices but not the timing, so a race may not come again.
+
+## A separate client
+It has only Python's imaplib and smtplib, mbsync and the `twinbox` command, and shares no code with the lab. Of its 22 cases*, 21 held:
+
+- **Numbers.** Mail that alternates between the sides gets UIDs 1 to 30. 2,500 deliveries get three ranges, 1:1024, 2049:3072 and 4097:4548. imaplib copies 90,000 messages on either side in 3 s.
+- **Bodies that are still crossing.** mbsync, syncing both ways through three cuts, ends with all 401. Expunging or deleting a folder spares the mail that its side hides.
+  Once status says that all is on both disks, either can go. If the only disk goes earlier, status names the loss, the rest is served, and retries mend it.
+- **Damage.** A message that neither disk can read aborts no `FETCH 1:*` or SEARCH (on 97ef0b7 it dropped the connection once). 2,000 messages taken alone survive a flipped bit
+  in a table. Deleted segment files are mended before status says OK.
+- **Slips.** Two empty data folders defer mail and show nothing. A name's new owner inherits nothing, even from an old disk. A name in one file gets no 5xx.
+  Three disks replaced beside a clear witness renumber nothing, nor does a new machine after `declare-gone`.
+- **Merging.** Mail moved out of Junk, or out of a deleted folder, is rescued without `\Deleted`, and a retry doesn't double it. Two new folders stay two. A repeat after the retry window is new mail.
+- **What the record lacks.** With either side frozen for up to 0.9 s at a time, each of 400 conditional STOREs has one winner among six sessions, and STATUS and SEARCH on the other side see each of 2,715 APPENDs at once.
+- **No excuses.** Through 19 cuts, kills and freezes, with 3,122 deliveries and 1,145 deletions, neither server lowers UIDNEXT or shows a new UID below it.
+
+One case was wrong at first. It wanted every UID that a side lists after a cut to be readable, where the design withdraws a UID when its body is asked for. It now wants each to be served or gone.
+
+## Findings
+1. **A session's UID does not follow a rescue**, as it follows a promotion. Apart, expunge a message in Junk on b, move it to INBOX on a, and select INBOX there. After the sides meet,
+   that session's UID EXPUNGE, UID COPY and UID MOVE answer OK and do nothing, while the message stands under a new UID. This is what broke `deleted`.
+2. **One huge account can end the link.** While b stored the account of `size --of views` on a disk with no cap, it took that disk for hung, for some 20 s. Both sides served, and other accounts' mail was renumbered.
+   Side a reached 7.6 GB of memory.
+3. **A COPY can say OK and copy nothing**, with no expunge reported, if another session is deleting the source folder just then. It was seen once, and 350 aimed tries didn't repeat it.
+   We think that a follower's fact had gone while its view still had the UID.
+4. **On a narrow link, a large account's facts hold up the others.** In the run that we read, every wait of over 0.7 s fell in the first 6 s, until the pair was current. On the lab's own link the same scenario passes
+   (814 and 638 ms*). With 1,500-byte packets and a queue of 256 or 64 KiB it gave 2,380 and 1,825 ms after an outage, and 1,372 and 903 ms after a partition; with a queue of 2 MB, 2,830 and 5,295 ms.*
+5. **A large account's owner waits over 3 s on the sound side** while the peer is rebuilt or restored. That, and a narrow link during a catch-up, are most of the floods' `prompt` in the two runs that we read.
