@@ -28,6 +28,8 @@ type KV interface {
 	// Link and Unlink record whether a message needs a body.
 	Link(mailbox.ContentID, mailbox.ID)
 	Unlink(mailbox.ContentID, mailbox.ID)
+	// Post records whether a message is waiting for the relay.
+	Post(id mailbox.ID, waiting bool)
 	// Queue moves the account into, within or out of the queue of dirty accounts.
 	// Nil stands for "not in the queue".
 	Queue(was, now *Due)
@@ -56,6 +58,7 @@ const (
 	RepeatKey    = 'r' // a delivery's identity -> that of the latest message that repeats it
 	lackingKey   = 'w' // identity -> content id
 	lostKey      = 'x' // identity
+	noteKey      = 'o' // kind, name -> note
 )
 
 // Head is the account's summary.
@@ -96,6 +99,9 @@ type Head struct {
 
 	// WaryUntil is set if the account came from a pair that had just lost a disk. See package merge's pinned.go.
 	WaryUntil Age
+
+	Filtered bool  // a script has been chosen
+	Posts    int64 // how many of the Messages wait for the relay
 }
 
 // Dirty reports whether the account needs a round.
@@ -159,6 +165,8 @@ func (h *Head) Code(c *codec.Coder) {
 	codec.Nested(c, 35, &h.Lacking)
 	codec.Nested(c, 36, &h.PeerLacks)
 	codec.Bool(c, 37, &h.Refilling)
+	codec.Bool(c, 60, &h.Filtered)
+	codec.Int(c, 61, &h.Posts)
 }
 
 // Ledger is an open account. It is not safe for concurrent use.

@@ -20,10 +20,11 @@ type Change struct {
 	Position
 	Own bool // the peer must be told
 
-	// It is about the whole account, a folder, a name, or else a message.
+	// It is about the whole account, a folder, a name, a note, or else a message.
 	Vacates bool
 	Folder  *mailbox.Folder
 	Name    *mailbox.Name
+	Note    *mailbox.NoteKey
 
 	Message  mailbox.ID
 	Creates  bool // only such a change can bring a message into being on the peer
@@ -34,7 +35,9 @@ type Change struct {
 }
 
 // AboutMessage reports whether the change is a message's.
-func (ch *Change) AboutMessage() bool { return !ch.Vacates && ch.Folder == nil && ch.Name == nil }
+func (ch *Change) AboutMessage() bool {
+	return !ch.Vacates && ch.Folder == nil && ch.Name == nil && ch.Note == nil
+}
 
 // Code implements codec.Record.
 func (ch *Change) Code(c *codec.Coder) {
@@ -50,6 +53,7 @@ func (ch *Change) Code(c *codec.Coder) {
 	codec.Int(c, 10, &ch.Size)
 	codec.Int(c, 11, &ch.From)
 	codec.Int(c, 12, &ch.To)
+	codec.Optional(c, 20, &ch.Note)
 }
 
 // Backlog is what the peer has not stored yet.

@@ -78,7 +78,7 @@ func (l *Ledger) Message(id mailbox.ID) *Message {
 // Recount returns every message and tombstone, and counts them afresh.
 func (l *Ledger) Recount() []*Message {
 	l.flushMessages()
-	l.Bytes, l.Messages, l.Surcharge = 0, 0, 0
+	l.Bytes, l.Messages, l.Surcharge, l.Posts = 0, 0, 0, 0
 	for _, f := range l.Folders() {
 		f.Holds, f.Lost = 0, 0
 		l.PutFolder(f)
@@ -130,6 +130,9 @@ func (l *Ledger) PutFact(fact mailbox.Message, now Age) *Message {
 	} else if fact.Gone && !m.Gone {
 		l.kv.Unlink(m.Content, m.ID)
 	}
+	if (m.Post == nil) != (fact.Post == nil) {
+		l.kv.Post(fact.ID, fact.Post != nil)
+	}
 	if weight := fact.KeywordBytes(); weight > 0 && weight > l.Folder(fact.Folder).Heaviest {
 		l.Folder(fact.Folder).Heaviest = weight
 		l.PutFolder(l.Folder(fact.Folder))
@@ -144,14 +147,18 @@ func (l *Ledger) countFact(m *mailbox.Message, sign int64) {
 	if m.Gone {
 		return
 	}
+	l.Bytes += sign * m.Size
+	l.Messages += sign
+	if m.Post != nil {
+		l.Posts += sign
+		return
+	}
 	f := l.Folder(m.Folder)
 	if f.Holds += sign; m.Lost() {
 		f.Lost += sign
 	}
 	l.PutFolder(f)
 	l.TreeStale = l.TreeStale || !f.Fact.Exists
-	l.Bytes += sign * m.Size
-	l.Messages += sign
 }
 
 // Forget removes every trace of a message that no view shows.
@@ -193,7 +200,9 @@ func (l *Ledger) prune(id mailbox.ID) {
 
 // Expire is the answer to KV.Remind. It drops the record if that dates from before.
 func (l *Ledger) Expire(key []byte, before Age) {
-	if key[0] != MessageKey {
+	if key[0] == noteKey {
+		l.expireMemo(key, before)
+	} else if key[0] != MessageKey {
 		l.kv.Delete(key)
 	} else if m := l.Message(mailbox.ID(key[1:])); l.Prunable(m) && m.Seen <= before {
 		l.Forget(m)

@@ -19,6 +19,7 @@ type Unconfirmed struct {
 	Messages []Message // with no places
 	Folders  []mailbox.Folder
 	Names    []mailbox.Name
+	Notes    []mailbox.Note
 }
 
 // Code implements codec.Record.
@@ -31,6 +32,7 @@ func (u *Unconfirmed) Code(c *codec.Coder) {
 	codec.List(c, 6, &u.Messages)
 	codec.List(c, 7, &u.Folders)
 	codec.List(c, 8, &u.Names)
+	codec.List(c, 20, &u.Notes)
 }
 
 // copied is where the log stood when the account was opened, or last copied.
@@ -66,6 +68,8 @@ func (l *Ledger) copyAfter(seq uint64) Unconfirmed {
 			l.copyFolder(&u, ch.Folder.ID)
 		case ch.Name != nil:
 			u.Names = append(u.Names, l.Name(ch.Name.Name).Fact)
+		case ch.Note != nil:
+			u.Notes = append(u.Notes, l.Note(*ch.Note))
 		case ch.AboutMessage():
 			l.copyMessage(&u, ch.Message)
 		}
@@ -77,7 +81,7 @@ func (l *Ledger) copyAfter(seq uint64) Unconfirmed {
 func (l *Ledger) copyMessage(u *Unconfirmed, id mailbox.ID) {
 	if m := l.Message(id); m != nil {
 		u.Messages = append(u.Messages, Message{Message: m.Message, Seen: m.Seen, Prior: m.Prior})
-		if !m.Gone && m.Folder != mailbox.InboxID {
+		if !m.Gone && m.Folder > mailbox.InboxID {
 			l.copyFolder(u, m.Folder)
 		}
 	}
@@ -97,12 +101,20 @@ func (l *Ledger) Recover(damaged *Ledger, copies []*Unconfirmed, age Age, now in
 		copies = append([]*Unconfirmed{damaged.CopyAll()}, copies...)
 	}
 	lines, messages := l.replay(copies)
-	if damaged != nil && !slices.ContainsFunc(lines, func(ch Change) bool { return ch.Vacates }) {
+	vacates := func(ch Change) bool { return ch.Vacates }
+	var notes []mailbox.Note
+	if damaged != nil && !slices.ContainsFunc(lines, vacates) {
 		l.salvage(damaged, age)
+		notes = damaged.AllNotes()
 	}
 	for _, u := range copies {
 		l.putTree(u.Folders, u.Names)
+		if slices.ContainsFunc(u.Lines, vacates) && slices.ContainsFunc(lines, vacates) {
+			notes = nil
+		}
+		notes = append(notes, u.Notes...)
 	}
+	l.putNotes(notes, age, now)
 	logged := map[mailbox.ID]bool{}
 	for _, ch := range lines {
 		// The log has no gaps. These stand for the peer's lines, which were not copied.
@@ -186,5 +198,14 @@ func (l *Ledger) putTree(folders []mailbox.Folder, names []mailbox.Name) {
 		n := l.Name(fact.Name)
 		n.Fact = fact
 		l.PutName(n)
+	}
+}
+
+// putNotes keeps the later of two, as what could be salvaged may be newer than a copy.
+func (l *Ledger) putNotes(notes []mailbox.Note, age Age, now int64) {
+	for _, fact := range notes {
+		if fact.Replaces(l.Note(fact.NoteKey)) {
+			l.PutNote(fact, age, now)
+		}
 	}
 }

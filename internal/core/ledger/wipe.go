@@ -8,12 +8,13 @@ func (l *Ledger) Wipe() {
 		l.Forget(m)
 	}
 	l.folders, l.names, l.chunks = cache[mailbox.FolderID, Folder]{}, cache[string, Name]{}, cache[Place, chunk]{}
-	for _, kind := range [...]byte{folderKey, nameKey, EntryKey, modSeqKey, vanishedKey, indexKey, promotionKey} {
+	for _, kind := range [...]byte{folderKey, nameKey, EntryKey, modSeqKey, vanishedKey, indexKey, promotionKey, noteKey} {
 		l.scan(l.key(kind), 0, func(key, _ []byte) bool {
 			l.kv.Delete(key)
 			return true
 		})
 	}
+	l.Filtered = false
 	l.revision++
 	l.Touched, l.TreeStale, l.TreeRevision = nil, false, l.revision
 }

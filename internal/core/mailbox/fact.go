@@ -38,6 +38,8 @@ type Message struct {
 	Losses uint32
 	// UIDL is what POP3 clients know it by, if that isn't its identity: it was imported, rescued or restored.
 	UIDL string
+	// Post is set if it waits for the relay. It is then in no folder.
+	Post *Post
 }
 
 // Tombstone returns what is kept of the message once it is deleted.
@@ -120,6 +122,7 @@ func (m *Message) Code(c *codec.Coder) {
 	codec.Array(c, 16, m.Repeats[:])
 	codec.Int(c, 20, &m.Losses)
 	codec.String(c, 25, &m.UIDL)
+	codec.Optional(c, 40, &m.Post)
 }
 
 // Folder is the fact of a folder.

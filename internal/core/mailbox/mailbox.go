@@ -104,6 +104,9 @@ type FolderID uint64
 // Inbox is the name of the folder that takes deliveries by default.
 const Inbox = "INBOX"
 
+// SpecialUses are those that a folder can have. \All and \Flagged would be virtual folders (RFC 6154, section 2).
+var SpecialUses = [...]string{`\Archive`, `\Drafts`, `\Junk`, `\Sent`, `\Trash`}
+
 // Separator divides the levels of a folder name. Names are UTF-8.
 const Separator = "/"
 

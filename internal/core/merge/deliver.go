@@ -1,6 +1,8 @@
 package merge
 
 import (
+	"cmp"
+
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 )
@@ -17,12 +19,18 @@ func (a *Account) Deliver(delivery mailbox.ID, mail Mail, folder string, quota m
 	if err := a.checkMail(quota, mail); err != nil {
 		return err
 	}
-	m := mailbox.Message{ID: delivery, Delivered: true, Folder: a.destination(folder)}
+	a.deliver(mailbox.Message{ID: delivery, Folder: cmp.Or(a.FolderNamed(folder), mailbox.InboxID)}, mail)
+	return nil
+}
+
+// deliver makes the message of a delivery that is no retry.
+func (a *Account) deliver(m mailbox.Message, mail Mail) {
+	delivery := m.ID
+	m.Delivered = true
 	for a.Message(m.ID) != nil { // both sides walk the same chain, so a retry of the repeat is one message too
 		m.ID, m.Repeats = m.ID.Repeated(), delivery
 	}
 	a.NoteDelivery(a.create(m, mail), 0, a.Self.Age)
-	return nil
 }
 
 // Delivered returns the message, or tombstone, that a delivery has made within the retry window, or nil.
@@ -41,10 +49,10 @@ func (a *Account) comesAgain(held *ledger.Message, fact mailbox.Message) bool {
 	return !fact.Gone && !fact.Pinned && a.Prunable(held) && a.Health() == Sound && !a.OwesResupply()
 }
 
-// destination goes by the facts, as the views may not have caught up with a CREATE or a RENAME.
-func (a *Account) destination(name string) mailbox.FolderID {
+// FolderNamed returns a folder for a delivery, or 0. It goes by the facts, as the views may not have caught up with a CREATE or a RENAME.
+func (a *Account) FolderNamed(name string) mailbox.FolderID {
 	if name == "" {
-		return mailbox.InboxID
+		return 0
 	}
 	candidates := []*ledger.Folder{a.Lookup(name)}
 	if a.TreeStale {
@@ -55,5 +63,5 @@ func (a *Account) destination(name string) mailbox.FolderID {
 			return f.ID()
 		}
 	}
-	return mailbox.InboxID
+	return 0
 }

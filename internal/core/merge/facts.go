@@ -103,6 +103,7 @@ type Change struct {
 	// folder, whose own change may be further back in the log.
 	Folder *mailbox.Folder
 	Name   *mailbox.Name
+	Note   *mailbox.Note
 	// Elapsed is how long ago the message was delivered.
 	Elapsed ledger.Age
 }
@@ -116,6 +117,7 @@ func (ch *Change) Code(c *codec.Coder) {
 	codec.Optional(c, 5, &ch.Folder)
 	codec.Optional(c, 6, &ch.Name)
 	codec.Int(c, 7, &ch.Elapsed)
+	codec.Optional(c, 20, &ch.Note)
 }
 
 // NeedsBody reports whether the change may bring a body into use on the receiver.
@@ -139,6 +141,10 @@ func (a *Account) Outbox(after uint64, room int) (changes []Change, through uint
 			return true
 		}
 		ch := Change{Position: logged.Position, Creates: logged.Creates, Vacates: logged.Vacates, Folder: logged.Folder, Name: logged.Name}
+		if logged.Note != nil {
+			ch.Note = new(a.Note(*logged.Note))
+			room -= len(ch.Note.Text) / plainBytes
+		}
 		if logged.AboutMessage() {
 			m := a.Message(logged.Message)
 			if m == nil {
@@ -146,11 +152,14 @@ func (a *Account) Outbox(after uint64, room int) (changes []Change, through uint
 			}
 			fact := m.Message
 			ch.Message, ch.Elapsed = &fact, m.Receipt(a.Self.Age).Elapsed
-			if !m.Gone && m.Folder != mailbox.InboxID && m.Folder != described {
+			if !m.Gone && m.Folder > mailbox.InboxID && m.Folder != described {
 				folder := a.Folder(m.Folder).Fact
 				ch.Folder, described = &folder, m.Folder
 			}
 			room -= int(fact.KeywordBytes()) / plainBytes
+			if fact.Post != nil {
+				room -= len(fact.Post.Text) / plainBytes
+			}
 		}
 		changes = append(changes, ch)
 		return len(changes) < room
@@ -184,6 +193,8 @@ func (a *Account) Merge(changes []Change, epochs []uint64) {
 			}
 		case ch.Folder != nil:
 			a.mergeFolder(*ch.Folder)
+		case ch.Note != nil:
+			a.mergeNote(*ch.Note)
 		case ch.Name != nil:
 			a.Clock = max(a.Clock, ch.Name.Changed, ch.Name.Arrival.At)
 			if old := a.Name(ch.Name.Name).Fact; mergeName(old, *ch.Name) != old {

@@ -43,6 +43,10 @@ func (a *Account) Create(name, use string) error {
 }
 
 func (a *Account) createFolder(name, use string) (mailbox.FolderID, error) {
+	return a.createFolderAs(name, use, a.firstValidity)
+}
+
+func (a *Account) createFolderAs(name, use string, validity func(name string) uint32) (mailbox.FolderID, error) {
 	named := a.existing()
 	switch {
 	case name == "":
@@ -57,17 +61,17 @@ func (a *Account) createFolder(name, use string) (mailbox.FolderID, error) {
 			use = f.Use
 		}
 	}
-	return a.newFolder(name, use).ID(), nil
+	return a.newFolder(name, use, validity(name)).ID(), nil
 }
 
-func (a *Account) newFolder(name, use string) *ledger.Folder {
+func (a *Account) newFolder(name, use string, validity uint32) *ledger.Folder {
 	// The id follows from the name, so the same new name on both sides is the same folder.
 	sum := sha256.Sum256([]byte(name))
 	id := mailbox.FolderID(binary.BigEndian.Uint64(sum[:])>>2 | 1<<62)
 	for a.Folder(id).Fact.Name != "" {
 		id++
 	}
-	a.recordFolder(mailbox.Folder{ID: id, Name: name, Use: use, Exists: true, Changed: a.stamp(), FirstValidity: a.firstValidity(name),
+	a.recordFolder(mailbox.Folder{ID: id, Name: name, Use: use, Exists: true, Changed: a.stamp(), FirstValidity: validity,
 		Made: a.Self.Side.Only()}, ours)
 	f := a.Folder(id)
 	f.Created = a.Seq
@@ -171,7 +175,7 @@ func (a *Account) rename(f *ledger.Folder, name string) {
 // remake renames a folder that the peer has yet to hear of, by creating it again under the new name.
 // The peer may have made its own "New Folder", with the same id, and that must not be renamed with ours.
 func (a *Account) remake(f *ledger.Folder, name string) {
-	renamed := a.newFolder(name, f.Fact.Use)
+	renamed := a.newFolder(name, f.Fact.Use, a.firstValidity(name))
 	for _, m := range a.members(f) {
 		a.shift(m, renamed, m.Poured, a.stamp()) // it is the client's doing, so it beats a merge
 	}

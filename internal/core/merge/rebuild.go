@@ -141,6 +141,9 @@ func (a *Account) retellTree() {
 	for _, n := range a.Names() {
 		a.recordName(n.Fact, ours)
 	}
+	for _, n := range a.AllNotes() {
+		a.recordNote(n, ours)
+	}
 }
 
 // Suspect runs on the sound side, with the stale side's report. That view is never

@@ -145,7 +145,11 @@ func (a *Account) firstValidity(name string) uint32 {
 	if a.Stance < Alone {
 		return a.newValidity()
 	}
-	// The peer, if it creates this name too, picks the same, and no client notices the merge.
+	return a.sharedValidity(name)
+}
+
+// sharedValidity is for a side that can't know whether its peer is creating this name too. Both pick the same, and no client notices the merge.
+func (a *Account) sharedValidity(name string) uint32 {
 	return validityAbove(max(a.Name(name).Fact.Highest.Validity, a.Floor), ledger.SharedLane)
 }
 

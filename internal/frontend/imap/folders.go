@@ -87,8 +87,7 @@ func (s *session) create(c command.Create) (code string, err error) {
 	}
 	var use string
 	if len(c.Uses) > 0 {
-		// \All and \Flagged would be virtual folders (RFC 6154, section 2).
-		uses := []string{`\Archive`, `\Drafts`, `\Junk`, `\Sent`, `\Trash`}
+		uses := mailbox.SpecialUses[:]
 		i := slices.IndexFunc(uses, func(u string) bool { return strings.EqualFold(u, c.Uses[0]) })
 		if i < 0 || len(c.Uses) > 1 {
 			return "", no("[USEATTR] A folder can have one of these uses: " + strings.Join(uses, " "))

@@ -22,6 +22,8 @@ type letter struct {
 	folder string
 	sent   time.Duration
 	round  int // how often it was sent before, in earlier retry windows
+	// script, if set, says how each attempt is filed.
+	script func() mailbox.Filing
 }
 
 func (w *world) newLetter(acc *account, size int64, folder string) letter {
@@ -29,7 +31,7 @@ func (w *world) newLetter(acc *account, size int64, folder string) letter {
 	content := mailbox.ContentID(sha256.Sum256(fmt.Append(nil, w.mail)))
 	id := mailbox.DeliveryID(acc.name, "", content)
 	w.serials[id] = w.mail
-	return letter{id, merge.Mail{Content: content, Size: size}, folder, w.now, 0}
+	return letter{id, merge.Mail{Content: content, Size: size}, folder, w.now, 0, nil}
 }
 
 // again returns the same mail, for sending after its retry window.
@@ -48,6 +50,7 @@ func (t *task) deliver(s *server, acc *account, l letter) error {
 			return errUnavailable
 		}
 		var change *judge.Change
+		var posts []*post
 		call := r.call(protocol.ToDeliver)
 		r.admit(call, func(a *protocol.Account, v judge.Visit) {
 			change, s.bodies[l.mail.Content] = acc.judge.Change(v), true
@@ -56,6 +59,10 @@ func (t *task) deliver(s *server, acc *account, l letter) error {
 			}
 			s.log("%s: takes %s for %q", acc.name, judge.Short(l.id), l.folder)
 			l.mail.Date = s.timeOfDay().Unix()
+			if l.script != nil {
+				posts, err = r.file(a, l, change)
+				return
+			}
 			delivery, seq := judge.Delivery{ID: l.id, Round: l.round}, a.Seq
 			err = a.Deliver(l.id, l.mail, l.folder, mailbox.Quota{})
 			if a.Seq == seq {
@@ -72,6 +79,9 @@ func (t *task) deliver(s *server, acc *account, l letter) error {
 		s.log("%s: acknowledges %s", acc.name, judge.Short(l.id))
 		s.w.stats["deliveries"]++
 		change.Acked(false)
+		for _, p := range posts {
+			p.acked = true
+		}
 		return nil
 	})
 }
@@ -315,6 +325,8 @@ func (r *request) record(a *protocol.Account, c command, change *judge.Change) e
 			if ch.Name.Changed > 0 && ch.Name.Changed == a.Clock {
 				change.Subscribed(ch.Name.Name, ch.Name.Subscribed)
 			}
+		case ch.Note != nil:
+			change.Wrote(ch.Note.Name, a.Note(*ch.Note).Text)
 		case ch.Creates:
 			m := a.Message(ch.Message)
 			change.Created(m.ID, m.Content, m.Folder, m.FlagsOn())

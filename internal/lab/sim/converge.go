@@ -77,10 +77,12 @@ func (w *world) converge() {
 				w.settle()
 			}
 		}
+		w.checkFiltering(acc)
 		if w.failure == nil && w.seed%3 == 0 && len(ledger.Open(w.servers[0].kvs[acc.index], 0).AllLost()) == 0 {
 			w.move(acc)
 		}
 		w.do(func(t *task) { acc.judge.Converged(w.copyOf(t, w.servers[0], acc), w.copyOf(t, w.servers[1], acc)) })
+		acc.judge.ConvergedScripts(w.servers[0].scriptsOf(acc), w.servers[1].scriptsOf(acc))
 	}
 	w.settle()
 	for _, s := range w.servers {

@@ -296,7 +296,9 @@ func (s *server) fetch(acc *account, a *protocol.Account, m *ledger.Message) {
 	} else {
 		s.log("%s: the body of %s is lost", acc.name, judge.Short(m.ID))
 		s.w.stats["lost_bodies"]++
-		acc.judge.BodyLost(m.ID)
+		if m.Post == nil {
+			acc.judge.BodyLost(m.ID)
+		}
 	}
 	a.SetLost(m.ID, !found)
 	a.Arrived(m.ID)

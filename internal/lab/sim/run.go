@@ -22,7 +22,7 @@ func Run(seed uint64, trace io.Writer) (Stats, error) {
 		st := newStorm(w)
 		st.run()
 		w.converge()
-		if act := map[uint64]func(){0: st.unearth, 1: st.twins, 2: st.unmount, 3: st.replaceQuietly, 4: st.declareWrongly, 5: st.haunt, 6: st.crossings, 7: st.repeats, 8: st.limp}[seed%11]; act != nil && w.failure == nil {
+		if act := map[uint64]func(){0: st.unearth, 1: st.twins, 2: st.unmount, 3: st.replaceQuietly, 4: st.declareWrongly, 5: st.haunt, 6: st.crossings, 7: st.repeats, 8: st.limp, 9: st.filters}[seed%11]; act != nil && w.failure == nil {
 			act()
 			w.converge()
 		}
@@ -35,9 +35,10 @@ func Run(seed uint64, trace io.Writer) (Stats, error) {
 // that rare combinations of the rest get their turn ("swarm testing").
 type storm struct {
 	*world
-	folders []string
-	events  []func()
-	resumed bool
+	folders  []string
+	events   []func()
+	resumed  bool
+	storming pace // the world's, until the faults end
 }
 
 func newStorm(w *world) *storm {
@@ -50,7 +51,7 @@ func newStorm(w *world) *storm {
 		perByte: pick(w, []time.Duration{0, 0, 0, ms}),
 		bodyLag: pick(w, []float64{0, 0.5, 0.97}),
 	}
-	st := &storm{world: w}
+	st := &storm{world: w, storming: w.pace}
 	st.folders = pick(w, [][]string{{"INBOX"}, {"INBOX", "Trash"}, {"INBOX", "X", "Y"}, {"X", "Y"}, {"INBOX", "Trash", "X", "Y", "X/Z", "X (conflict)"}})
 	harsh := pick(w, []int{1, 1, 2, 4})
 	for _, kind := range []struct {
@@ -80,6 +81,10 @@ func (st *storm) run() {
 	if st.chance(0.9) && st.until(10*leaseLength, st.quiet) && st.chance(0.1) {
 		st.exhaust(st.accounts[0], mailbox.UID(st.rand.IntN(40)))
 	}
+	st.rage()
+}
+
+func (st *storm) rage() {
 	gap := pick(st.world, []time.Duration{100 * time.Millisecond, 300 * time.Millisecond, 600 * time.Millisecond})
 	for range pick(st.world, []int{20, 50, 100, 150}) {
 		pick(st.world, st.events)()
@@ -108,10 +113,13 @@ func (st *storm) after(limit time.Duration, f func()) {
 
 func (st *storm) letter(acc *account) letter { return st.newLetter(acc, 1000, st.folder()) }
 
-// deliver is an MTA, which tries again on either side if it loses the reply.
 func (st *storm) deliver() {
 	acc := st.account()
-	l := st.letter(acc)
+	st.attempt(acc, st.letter(acc))
+}
+
+// attempt is an MTA, which tries again on either side if it loses the reply.
+func (st *storm) attempt(acc *account, l letter) {
 	st.spawn(func(t *task) {
 		for try := 0; try < 4 && (t.deliver(st.server(), acc, l) != nil || st.chance(0.2)); try++ {
 			due := st.now + st.upTo(3*time.Second)

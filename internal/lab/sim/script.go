@@ -156,6 +156,24 @@ func (sc *Script) client(t *task, s *server, verb string, args []string) error {
 	switch verb {
 	case "deliver":
 		return t.deliver(s, sc.acc, sc.letter(args[0], strings.Join(args[1:], " ")))
+	case "file":
+		l := sc.letter(args[0], "")
+		l.script = func() mailbox.Filing { return filingOf(args[1:]) }
+		return t.deliver(s, sc.acc, l)
+	case "send":
+		before := sc.stats["posts"]
+		t.sendPosts(s, sc.acc)
+		fmt.Fprintf(&sc.out, "%v sends %d\n", s.side, sc.stats["posts"]-before)
+		return nil
+	case "scripts":
+		fmt.Fprintf(&sc.out, "%v has the scripts %q\n", s.side, s.scriptsOf(sc.acc))
+		return nil
+	case "put-script":
+		c = putScript(args[0], args[1])
+	case "activate":
+		c = activateScript(args[0])
+	case "delete-script":
+		c = deleteScript(args[0])
 	case "show":
 		return sc.show(t, s, strings.Join(args, " "))
 	case "changes":
@@ -183,6 +201,17 @@ func (sc *Script) client(t *task, s *server, verb string, args []string) error {
 		return sc.onMessage(t, s, verb, args[0], args[1], args[2:])
 	}
 	return t.change(s, sc.acc, c)
+}
+
+func filingOf(targets []string) (want mailbox.Filing) {
+	for _, to := range targets {
+		if name, create := strings.CutPrefix(to, "+"); strings.Contains(to, "@") {
+			want.Redirects = append(want.Redirects, mailbox.Post{To: to, Forwards: true})
+		} else {
+			want.Copies = append(want.Copies, mailbox.Copy{Folder: name, Create: create})
+		}
+	}
+	return want
 }
 
 // onMessage names the message by the number that the side showed last.

@@ -44,6 +44,7 @@ type drive struct {
 
 // process is what a crash forgets.
 type process struct {
+	sending     bool // mail to the relay
 	started     time.Duration
 	rate        float64 // of its monotonic clock
 	pausedUntil time.Duration

@@ -179,7 +179,7 @@ func (k *Keeper) examine(ctx context.Context, r auth.Removed) (stray bool, err e
 }
 
 func isEmpty(l *ledger.Ledger) bool {
-	return l.Messages == 0 && !slices.ContainsFunc(l.Folders(), func(f *ledger.Folder) bool { return f.ID() > mailbox.LastDefaultID })
+	return l.Messages == 0 && len(l.AllNotes()) == 0 && !slices.ContainsFunc(l.Folders(), func(f *ledger.Folder) bool { return f.ID() > mailbox.LastDefaultID })
 }
 
 // hasStrayMail reports whether mail was delivered to an account after its name had gone

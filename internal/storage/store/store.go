@@ -36,6 +36,7 @@ const (
 	chainKey      = 'c' // nothing, or a ledger.Position: see damage.go
 	recoveringKey = 'd' // is there from a recovery until its rebuild has ended
 	heardKey      = 'h' // -> ledger.Position: the peer's, which may be ahead of progress
+	postKey       = 'p' // account, 0, identity: the mail that waits for the relay
 	queueKey      = 'q' // account -> ledger.Due: the dirty accounts
 	reminderKey   = 'r' // age, account, 0, the ledger's key
 	scrubKey      = 's' // -> Scrub

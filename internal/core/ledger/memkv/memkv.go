@@ -18,6 +18,7 @@ import (
 // them with the rest. The ledger's own keys start with a small letter.
 const (
 	linkKey     = "L" // identity -> content
+	postKey     = "P" // identity
 	queueKey    = "Q" // -> Backlog
 	reminderKey = "R" // age, key
 )
@@ -97,6 +98,25 @@ func (kv *KV) Unlink(content mailbox.ContentID, id mailbox.ID) {
 	if !bytes.Equal(kv.write(linkKey+string(id[:]), nil), content[:]) {
 		kv.Fail(fmt.Errorf("message %v was not linked to the body that it let go", id))
 	}
+}
+
+// Post implements ledger.KV.
+func (kv *KV) Post(id mailbox.ID, waiting bool) {
+	var value []byte
+	if waiting {
+		value = []byte{}
+	}
+	if was := kv.write(postKey+string(id[:]), value) != nil; was == waiting {
+		kv.Fail(fmt.Errorf("post %v was listed, or taken off the list, twice", id))
+	}
+}
+
+// Posts returns the messages that wait for the relay.
+func (kv *KV) Posts() (ids []mailbox.ID) {
+	for _, key := range kv.Keys(postKey) {
+		ids = append(ids, mailbox.ID([]byte(key[len(postKey):])))
+	}
+	return ids
 }
 
 // Queue implements ledger.KV.

@@ -75,6 +75,7 @@ type Account struct {
 	names    map[string]*name
 	folders  map[mailbox.FolderID]*folder
 	swapped  map[swap]bool
+	scripts  map[string]*register[string]
 
 	rescuable  map[mailbox.ID]*message // by the identity that a rescued copy would have
 	deliveries map[Delivery]mailbox.ID
@@ -85,7 +86,7 @@ func New(clock *Clock, report func(Promise, string)) *Account {
 	j := &Account{
 		clock: clock, report: report,
 		messages: map[mailbox.ID]*message{}, names: map[string]*name{},
-		folders: map[mailbox.FolderID]*folder{}, swapped: map[swap]bool{},
+		folders: map[mailbox.FolderID]*folder{}, swapped: map[swap]bool{}, scripts: map[string]*register[string]{},
 		rescuable: map[mailbox.ID]*message{}, deliveries: map[Delivery]mailbox.ID{},
 	}
 	for _, f := range mailbox.DefaultFolders() {

@@ -1,0 +1,141 @@
+package mailbox
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"twinbox.dev/twinbox/internal/core/codec"
+)
+
+// Refusals of a request about scripts. Nothing was changed.
+var (
+	ErrNoScript     = errors.New("there is no script of that name")
+	ErrScriptExists = errors.New("a script of that name exists")
+	ErrScriptActive = errors.New("the active script can't be deleted")
+	ErrManyScripts  = errors.New("the account has too many scripts")
+	ErrLargeScripts = errors.New("the script is too large, or the account's scripts would be")
+)
+
+// What an account's scripts may take.
+const (
+	MaxScripts      = 100
+	MaxScriptBytes  = 1 << 20
+	MaxScriptsBytes = 4 << 20
+)
+
+// NoteKind says what a note is for.
+type NoteKind uint8
+
+// The kinds.
+const (
+	Script       NoteKind = iota + 1 // its text is a Sieve script
+	ActiveScript                     // it has no name, and its text names the script that filters mail
+	Memo                             // something that scripts remember for a while, such as who has had a vacation reply
+)
+
+// NoteKey names a note.
+type NoteKey struct {
+	Kind NoteKind
+	Name string
+}
+
+// Code implements codec.Record.
+func (k *NoteKey) Code(c *codec.Coder) {
+	codec.Int(c, 1, &k.Kind)
+	codec.String(c, 2, &k.Name)
+}
+
+// Note is the fact of a text that an account keeps under a name. The later change wins, whole.
+type Note struct {
+	NoteKey
+	Text    string
+	Exists  bool
+	Changed Stamp
+	Until   int64 // when a memo lapses, in Unix seconds
+	// Imported says that an import made the last change, so another may make the next.
+	Imported bool
+}
+
+// Code implements codec.Record.
+func (n *Note) Code(c *codec.Coder) {
+	codec.Nested(c, 1, &n.NoteKey)
+	codec.String(c, 2, &n.Text)
+	codec.Bool(c, 3, &n.Exists)
+	codec.Int(c, 4, &n.Changed)
+	codec.Int(c, 5, &n.Until)
+	codec.Bool(c, 6, &n.Imported)
+}
+
+// Replaces reports whether the note wins over another of its name. Stamps tie only if a disk was put back, and then any order will do.
+func (n Note) Replaces(old Note) bool {
+	return cmp.Or(cmp.Compare(n.Changed, old.Changed), cmp.Compare(n.Text, old.Text), cmp.Compare(n.Until, old.Until)) > 0
+}
+
+// Filing is what the scripts want done with a delivery. If it is empty, the mail is discarded.
+type Filing struct {
+	Copies    []Copy
+	Redirects []Post
+	Reply     *Reply
+	Remember  []Remembrance
+}
+
+// Copy asks for the mail in a folder. If there is no such folder it goes to INBOX.
+type Copy struct {
+	Folder string
+	Use    string // a folder with this special use comes first
+	Create bool
+	Flags  []string
+}
+
+// Remembrance asks for a memo.
+type Remembrance struct {
+	Name    string
+	Seconds int64
+}
+
+// Reply is a post that is sent only if its memo isn't there yet.
+type Reply struct {
+	Post
+	Once Remembrance
+}
+
+// Post is mail that waits for the operator's relay. It is a message in no folder,
+// so it crosses to the peer, and survives a lost disk, as any other does.
+type Post struct {
+	From, To string // the envelope
+	Text     string // all of a reply, or the header fields that go before forwarded mail
+	Forwards bool   // the message's own bytes follow
+	Sole     bool   // no copy was filed, so one must be if the relay refuses it
+}
+
+// Code implements codec.Record.
+func (p *Post) Code(c *codec.Coder) {
+	codec.String(c, 1, &p.From)
+	codec.String(c, 2, &p.To)
+	codec.String(c, 3, &p.Text)
+	codec.Bool(c, 4, &p.Forwards)
+	codec.Bool(c, 5, &p.Sole)
+}
+
+// Copied returns the identity of a delivery's nth copy. The first, number 0, has the delivery's own.
+func (id ID) Copied(n int) ID {
+	if n == 0 {
+		return id
+	}
+	return id.derive(fmt.Sprint("copy ", n))
+}
+
+// Posted returns the identity of a post that a delivery gives rise to.
+func (id ID) Posted(p Post) ID {
+	if !p.Forwards {
+		return id.derive("reply")
+	}
+	return id.derive("redirect " + p.To)
+}
+
+// Returned returns the identity of the copy that is filed when the relay refuses a post.
+func (id ID) Returned() ID { return id.derive("returned") }
+
+// Side returns the side that made a stamp for a client or a delivery.
+func (s Stamp) Side() Side { return Side(s & 1) }
