@@ -1,0 +1,106 @@
+package message
+
+import (
+	"io"
+	"strings"
+)
+
+// Field is a field of the message's header, as filters see it.
+type Field struct {
+	Name string
+	rest string // what follows the colon
+}
+
+// Fields returns the header's fields in order, as far as they fit in a megabyte.
+func (m *Message) Fields() ([]Field, error) {
+	s := m.scan(m.all(), forHeader)
+	defer s.release()
+	var all strings.Builder // one string for them all, as most are never looked at
+	all.Grow(int(min(m.size, headerBuffer)))
+	fields := make([]Field, 0, 32)
+	for f := range s.fields {
+		start := all.Len()
+		if start+len(f.raw) > maxField {
+			break
+		}
+		all.Write(f.raw)
+		if name, rest, ok := strings.Cut(all.String()[start:], ":"); ok {
+			fields = append(fields, Field{strings.TrimRight(name, " \t"), rest})
+		}
+	}
+	return fields, s.err
+}
+
+// Size returns the length of the field's value as it came.
+func (f Field) Size() int { return len(f.rest) }
+
+// Value returns the field on one line, without the space around it.
+func (f Field) Value() string {
+	value := strings.Trim(f.rest, " \t\r\n")
+	if strings.ContainsAny(value, "\r\n\x00") {
+		return unfold([]byte(value))
+	}
+	return value
+}
+
+// Text is Value with its encoded words in UTF-8.
+func (f Field) Text() string {
+	value := f.Value()
+	if strings.Contains(value, "=?") {
+		return decodeWords(value)
+	}
+	return value
+}
+
+// Addresses returns the addresses in the field, without groups. It is not sound if any of them is broken.
+func (f Field) Addresses() (addresses []string, sound bool) {
+	for _, a := range parseAddresses(f.Value()) {
+		switch {
+		case a.Host == nil:
+		case *a.Mailbox == missingMailbox || *a.Host == missingHost || *a.Host == syntaxError:
+			return nil, false
+		default:
+			addresses = append(addresses, *a.Mailbox+"@"+*a.Host)
+		}
+	}
+	return addresses, true
+}
+
+// Contents visits each part that is wanted, until visit returns false. A part's content is decoded, and in UTF-8 if it is
+// text. That of an attached message is its header, and a multipart has two: its prologue and epilogue (RFC 5173, section 5.2).
+func (m *Message) Contents(wanted func(*Part) bool, visit func(*Part, io.Reader) bool) error {
+	root, err := m.Structure()
+	if err == nil {
+		m.contents(root, wanted, visit)
+	}
+	return err
+}
+
+func (m *Message) contents(p *Part, wanted func(*Part) bool, visit func(*Part, io.Reader) bool) bool {
+	var own []io.Reader
+	switch {
+	case !wanted(p):
+	case p.Body != nil:
+		own = []io.Reader{m.open(p.Body.header)}
+	case len(p.Children) > 0: // each with the boundary beside it
+		first, last := p.Children[0].header.start, p.Children[len(p.Children)-1].body.end
+		own = []io.Reader{m.open(span{p.body.start, max(p.body.start, first)}), m.open(span{min(last, p.body.end), p.body.end})}
+	case p.Type == "text":
+		name, _ := lookup(p.Params, "charset")
+		text, _ := toUTF8(name, m.decode(p))
+		own = []io.Reader{text}
+	default:
+		own = []io.Reader{m.decode(p)}
+	}
+	for _, content := range own {
+		if !visit(p, content) {
+			return false
+		}
+	}
+	for _, child := range p.inner() {
+		if !m.contents(child, wanted, visit) {
+			return false
+		}
+	}
+	return true
+}

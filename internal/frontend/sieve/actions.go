@@ -1,0 +1,118 @@
+package sieve
+
+import (
+	"fmt"
+	"net/mail"
+	"slices"
+	"strings"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+)
+
+// accept notes an action that can't go with a rejection (RFC 5429, section 2.4).
+func (r *run) accept() {
+	if r.accepted = true; r.out.Rejected {
+		r.fail("a message that is rejected can't also be kept, forwarded or answered")
+	}
+}
+
+// keep follows RFC 5228, section 4.3.
+func (a *arguments) keep() command {
+	takeFlags, flags := a.flagsTag()
+	a.tags(takeFlags)
+	return func(r *run) {
+		r.accept()
+		r.out.Keep, r.out.Flags = true, r.flagsIn(slices.Concat(r.out.Flags, flags(r))...)
+	}
+}
+
+// fileInto follows RFC 5228, section 4.1; RFC 3894; RFC 5490, section 3.2; and RFC 8579, section 4.
+func (a *arguments) fileInto() command {
+	var copies, create bool
+	use := func(*run) string { return "" }
+	takeFlags, flags := a.flagsTag()
+	a.tags(takeFlags, a.option("copy", "copy", func() { copies = true }), a.option("create", "mailbox", func() { create = true }),
+		a.option("specialuse", "special-use", func() { use = checked(a, a.text(), specialUse) }))
+	folder := checked(a, a.text(), folderName)
+	return func(r *run) {
+		r.accept()
+		r.implicitKeep = r.implicitKeep && copies
+		c := mailbox.Copy{Folder: folder(r), Use: use(r), Create: create, Flags: flags(r)}
+		if !slices.Contains(mailbox.SpecialUses[:], c.Use) {
+			c.Use = "" // no folder has it, or may be given it
+		}
+		i := slices.IndexFunc(r.out.Copies, func(other mailbox.Copy) bool { return other.Folder == c.Folder && other.Use == c.Use })
+		switch {
+		case i >= 0:
+			r.out.Copies = slices.Clone(r.out.Copies) // an earlier script's outcome must outlast a failure of this one
+			c.Create, c.Flags = c.Create || r.out.Copies[i].Create, r.flagsIn(slices.Concat(r.out.Copies[i].Flags, c.Flags)...)
+			r.out.Copies[i] = c
+		case len(r.out.Copies) == maxCopies:
+			r.fail("fileinto: more than %d folders for one message", maxCopies)
+		default:
+			r.out.Copies = append(r.out.Copies, c)
+		}
+	}
+}
+
+// folderName refuses what IMAP's CREATE would.
+func folderName(s string) (string, error) {
+	unfit := func(level string) bool { return level == "" || level == "." || level == ".." }
+	if !mailbox.NameFits(s) || strings.ContainsFunc(s, isControl) || slices.ContainsFunc(strings.Split(s, mailbox.Separator), unfit) {
+		return "", fmt.Errorf("%.64q can't be a folder's name", s)
+	}
+	return mailbox.FolderName(s), nil
+}
+
+// forwardedBy is the field by which a loop of redirects is noticed (RFC 5228, section 4.2). Dovecot writes it too.
+const forwardedBy = "X-Sieve-Redirected-From"
+
+func (a *arguments) redirect() command {
+	var copies bool
+	if a.tags(a.option("copy", "copy", func() { copies = true })); !a.site.Relay || a.site.MaxRedirects == 0 {
+		a.fail("this server does not forward mail")
+	}
+	target := checked(a, a.text(), parseAddress)
+	return func(r *run) {
+		r.accept()
+		r.implicitKeep = r.implicitKeep && copies
+		to := target(r).Address
+		for _, f := range r.named(forwardedBy) {
+			if strings.EqualFold(strings.Trim(f.Value(), "<>"), r.Owner) {
+				r.fail("redirect: the message has been forwarded from here before, so it is in a loop")
+			}
+		}
+		switch {
+		case slices.ContainsFunc(r.out.Redirects, func(p mailbox.Post) bool { return strings.EqualFold(p.To, to) }):
+		case len(r.out.Redirects) >= r.MaxRedirects:
+			r.fail("redirect: more than %d addresses for one message", r.MaxRedirects)
+		default:
+			r.out.Redirects = append(r.out.Redirects, mailbox.Post{From: r.From, To: to, Text: forwardedBy + ": " + r.Owner + crlf, Forwards: true})
+		}
+	}
+}
+
+// parseAddress follows RFC 5228, section 2.4.2.3.
+func parseAddress(s string) (*mail.Address, error) {
+	const longest = 512
+	if len(s) <= longest && !strings.ContainsFunc(s, isControl) {
+		if address, err := mail.ParseAddress(s); err == nil {
+			return address, nil
+		}
+	}
+	return nil, fmt.Errorf("%.64q is not a mail address", s)
+}
+
+// reject is ereject too: both refuse the message in LMTP (RFC 5429, sections 2.1 and 2.2).
+func (a *arguments) reject() command {
+	reason := a.text()
+	return func(r *run) {
+		if r.out.Rejected {
+			r.fail("a message can be rejected only once")
+		}
+		if r.out.Rejected = true; r.accepted {
+			r.accept()
+		}
+		r.implicitKeep, r.out.Reason = false, reason.in(r)
+	}
+}

@@ -1,0 +1,81 @@
+package sieve
+
+import (
+	"html"
+	"io"
+	"regexp"
+	"slices"
+	"strings"
+
+	"twinbox.dev/twinbox/internal/frontend/message"
+)
+
+// body follows RFC 5173.
+func (a *arguments) body() test {
+	m, transform, types := a.matcher(), "text", texts{{source: "text"}}
+	takeTransform := a.oneOf("transform", &transform, "raw", "content", "text")
+	a.tags(m.tag, func(tag string) bool {
+		if tag == "content" {
+			types = a.texts()
+		}
+		return takeTransform(tag)
+	})
+	m.takeKeys()
+	m.captures = false // section 6
+	return func(r *run) bool {
+		contents := r.contents(transform, types.in(r))
+		for _, content := range contents {
+			r.spend(stepEffort + len(content)/4)
+		}
+		return m.any(r, contents...)
+	}
+}
+
+// bodyView is the body as some tests have asked for it. Scripts tend to ask for the same many times.
+type bodyView struct {
+	transform string
+	types     []string
+	contents  []string
+}
+
+func (r *run) contents(transform string, types []string) []string {
+	if last := r.body; last.transform == transform && slices.Equal(last.types, types) {
+		return last.contents
+	}
+	view, room := bodyView{transform: transform, types: types}, int64(maxBody)
+	read := func(from io.Reader) string {
+		var s strings.Builder
+		n, err := io.Copy(&s, io.LimitReader(from, room))
+		r.check(err)
+		r.spend(int(n))
+		room -= n
+		return s.String()
+	}
+	if transform == "raw" {
+		section, err := r.Mail.Section(message.Section{Piece: message.Text})
+		r.check(err)
+		view.contents = []string{read(section.Reader())}
+	} else {
+		wanted := func(p *message.Part) bool {
+			r.spend(stepEffort * len(types))
+			return slices.ContainsFunc(types, func(t string) bool { // section 5.2
+				return t == "" || strings.EqualFold(t, p.Type) || strings.EqualFold(t, p.Type+"/"+p.Subtype)
+			})
+		}
+		r.check(r.Mail.Contents(wanted, func(p *message.Part, from io.Reader) bool {
+			r.spend(int(p.Size / 16)) // what decodes to nothing costs too
+			content := read(from)
+			if transform == "text" && strings.EqualFold(p.Subtype, "html") {
+				r.spend(8 * len(content))
+				content = html.UnescapeString(markup.ReplaceAllString(content, ""))
+			}
+			view.contents = append(view.contents, content)
+			return room > 0
+		}))
+	}
+	r.body = view
+	return view.contents
+}
+
+// markup is what a reader of HTML doesn't see.
+var markup = regexp.MustCompile(`(?is)<!--.*?(-->|$)|<style\b.*?(</style>|$)|<script\b.*?(</script>|$)|<[a-z/!][^>]*(>|$)`)

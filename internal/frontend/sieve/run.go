@@ -1,0 +1,178 @@
+package sieve
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"unicode"
+
+	"twinbox.dev/twinbox/internal/frontend/message"
+)
+
+// flow says whether the next command runs.
+type flow uint8
+
+const (
+	going    flow = iota
+	returned      // not in this script, but in the one that included it
+	stopped
+)
+
+// run is the state of one script, and those that it includes, for one message.
+type run struct {
+	*Delivery
+	frame
+	flow   flow
+	line   int
+	effort int
+
+	out          Outcome
+	implicitKeep bool
+	accepted     bool // an action has been taken that can't go with a rejection
+	vacationed   bool
+
+	flags    []string // imap4flags' internal variable
+	globals  map[string]string
+	included []inclusion
+	stack    []inclusion
+}
+
+// frame is what each included script has to itself.
+type frame struct {
+	locals  map[string]string
+	shared  []string // the variables that it has declared global
+	matches []string
+}
+
+type inclusion struct {
+	name   string
+	global bool
+}
+
+func newRun(d *Delivery, before Outcome) *run {
+	r := &run{Delivery: d, out: before, implicitKeep: true, flags: before.Flags}
+	r.out.Keep, r.out.Flags = false, nil
+	return r
+}
+
+func (r *run) finish() Outcome {
+	if r.implicitKeep && !r.out.Keep { // RFC 5228, section 2.10.2
+		r.out.Keep, r.out.Flags = true, r.flags
+	}
+	return r.out
+}
+
+func (r *run) fail(format string, args ...any) { fail(r.line, format, args...) }
+
+// check ends the run if the message can't be read. That is not the script's fault.
+func (r *run) check(err error) {
+	if err != nil {
+		panic(abort{err})
+	}
+}
+
+// What things cost, in units of effort.
+const (
+	stepEffort   = 16 // a command, a test, or one comparison
+	memoryEffort = 16 // a byte that is built and may be kept
+	lookupEffort = 200_000
+)
+
+func (r *run) spend(effort int) {
+	if r.effort += effort; r.effort > maxEffort {
+		r.fail("the script takes too much time or memory")
+	}
+}
+
+func (r *run) at(line int) {
+	r.line = line
+	r.spend(stepEffort)
+}
+
+// named returns the header's fields of some names, name by name.
+func (r *run) named(names ...string) (found []message.Field) {
+	if r.fields == nil {
+		fields, err := r.Mail.Fields()
+		r.check(err)
+		r.fields = fields
+	}
+	for _, name := range names {
+		had := len(found)
+		for _, f := range r.fields {
+			if len(f.Name) == len(name) && strings.EqualFold(f.Name, name) {
+				found = append(found, f)
+				r.spend(f.Size())
+			}
+		}
+		r.spend(len(r.fields) + 32*memoryEffort*(len(found)-had))
+	}
+	return found
+}
+
+// first returns the value of the first field of a name, or "".
+func (r *run) first(name string) string {
+	for _, f := range r.named(name) {
+		return f.Value()
+	}
+	return ""
+}
+
+// include follows RFC 6609, section 3.2.
+func (a *arguments) include() command {
+	var location string
+	var once, optional bool
+	a.tags(a.oneOf("location", &location, "personal", "global"),
+		a.option("once", "", func() { once = true }), a.option("optional", "", func() { optional = true }))
+	name := a.text()
+	if name.pieces != nil || !ValidName(name.source) {
+		a.fail("%.64q can't be a script's name", name.source)
+	}
+	which := inclusion{name.source, location == "global"}
+	return func(r *run) {
+		switch {
+		case once && slices.Contains(r.included, which):
+			return
+		case slices.Contains(r.stack, which):
+			r.fail("include: %q includes itself", which.name)
+		case len(r.included) == maxIncludes || len(r.stack) == maxIncludeDepth:
+			r.fail("include: too many scripts are included")
+		}
+		r.included = append(r.included, which)
+		if !r.enter(which) && !optional {
+			r.fail("include: there is no script %q", which.name)
+		}
+	}
+}
+
+// enter runs an included script, and reports whether there is one.
+func (r *run) enter(which inclusion) bool {
+	s, err := r.Account.Include(which.name, which.global)
+	if s != nil {
+		r.spend(s.Memory())
+		outer := r.frame
+		r.frame, r.stack = frame{}, append(r.stack, which)
+		func() {
+			defer catch(&err)
+			s.block(r)
+		}()
+		if r.frame, r.stack = outer, r.stack[:len(r.stack)-1]; r.flow == returned {
+			r.flow = going
+		}
+	}
+	if fault, ok := errors.AsType[*Error](err); ok && fault.Script == "" {
+		err = &Error{which.name, fault.Line, fault.Problem}
+	}
+	r.check(err)
+	return s != nil
+}
+
+// ValidName reports whether a script may have a name (RFC 5804, section 1.6). It has no slash, as exports make a file of it.
+func ValidName(name string) bool {
+	const longest = 240
+	return name != "" && len(name) <= longest && !strings.ContainsFunc(name, isControl) && !strings.Contains(name, "/")
+}
+
+// isControl includes the rune that stands for bytes which aren't UTF-8.
+func isControl(c rune) bool {
+	return unicode.IsControl(c) || unicode.In(c, unicode.Zl, unicode.Zp) || c == unicode.ReplacementChar
+}

@@ -1,0 +1,148 @@
+// Package sieve is the Sieve language (RFC 5228) and its extensions. It is pure: a script
+// reads a message and says what should be done with it, and the caller does that.
+//
+// parse.go makes a tree of the text, and compile.go a function of each node, so a mistake is found when a script
+// is uploaded. A run's cost is counted and not timed, so that a busy or paused server files mail as an idle one does.
+package sieve
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/frontend/message"
+)
+
+// What one script, and one run with all that it includes, may cost.
+const (
+	maxNesting      = 32
+	maxEffort       = 200_000_000 // a unit is about what a regular expression's slowest step takes: a few seconds in all
+	maxCopies       = 32
+	maxMemos        = 16
+	maxIncludes     = 64
+	maxIncludeDepth = 10
+	maxVariables    = 255
+	maxVariable     = 4 << 10 // a longer value is cut short (RFC 5229, section 6)
+	maxBody         = 8 << 20 // a test reads no more than this of the body
+	maxReply        = 64 << 10
+)
+
+// Site is what a server can do for scripts.
+type Site struct {
+	// Relay says that mail can be sent. Without it there is no redirect or vacation.
+	Relay        bool
+	MaxRedirects int
+	// SpamField names the header field whose first number is the spam score, and SpamMax
+	// the score that is certainly spam. Without them there is no spamtest.
+	SpamField string
+	SpamMax   float64
+}
+
+// Extensions returns what scripts may require, sorted.
+func (s Site) Extensions() []string {
+	all := []string{"body", "comparator-i;ascii-numeric", "copy", "date", "duplicate", "envelope", "ereject", "fileinto", "imap4flags",
+		"include", "index", "mailbox", "regex", "reject", "relational", "special-use", "subaddress", "variables"}
+	if s.Relay {
+		all = append(all, "vacation", "vacation-seconds")
+	}
+	if s.SpamField != "" {
+		all = append(all, "spamtest", "spamtestplus")
+	}
+	slices.Sort(all)
+	return all
+}
+
+// Error is a script's own fault, found when it is compiled or when it runs.
+type Error struct {
+	Script  string // if it is an included one
+	Line    int
+	Problem string
+}
+
+func (e *Error) Error() string {
+	if e.Script != "" {
+		return fmt.Sprintf("in %q, line %d: %s", e.Script, e.Line, e.Problem)
+	}
+	return fmt.Sprintf("line %d: %s", e.Line, e.Problem)
+}
+
+// abort unwinds the parser, the compiler or a run. It never leaves the package.
+type abort struct{ err error }
+
+func fail(line int, format string, args ...any) {
+	panic(abort{&Error{Line: line, Problem: fmt.Sprintf(format, args...)}})
+}
+
+// catch must be deferred.
+func catch(err *error) {
+	switch stopped := recover().(type) {
+	case nil:
+	case abort:
+		*err = stopped.err
+	default:
+		panic(stopped)
+	}
+}
+
+// Script is a compiled script. It is safe for concurrent use.
+type Script struct {
+	block  command
+	memory int
+}
+
+// Compile checks a script. Its error is an *Error.
+func Compile(source string, site Site) (s *Script, err error) {
+	defer catch(&err)
+	c := &compiler{site: site, required: map[string]bool{}}
+	block := c.script(parse(source))
+	return &Script{block, 32*len(source) + 128*c.regexSize}, nil
+}
+
+// Memory returns about how many bytes the script takes.
+func (s *Script) Memory() int { return s.memory }
+
+// Delivery is a message for scripts to decide on. It is not safe for concurrent use.
+type Delivery struct {
+	Site
+	Mail     *message.Message
+	Size     int64
+	From, To string    // the envelope
+	Owner    string    // the account's own address
+	Now      time.Time // in the server's zone
+	Account  Account
+
+	fields []message.Field // nil until they are needed
+	body   bodyView
+}
+
+// Account answers a script's questions.
+type Account interface {
+	// Include returns one of the account's scripts or the operator's, or nil if there is none of that name.
+	Include(name string, global bool) (*Script, error)
+	// HasFolder reports whether a folder has the name and the special use. Either may be "" for any.
+	HasFolder(name, use string) bool
+	// Remembers reports whether an earlier delivery has left a memo of that name.
+	Remembers(name string) bool
+}
+
+// Outcome is what the scripts so far want done.
+type Outcome struct {
+	mailbox.Filing
+	// Keep says that the message is still to be kept, with these flags. The next script decides, if there is one.
+	Keep  bool
+	Flags []string
+
+	Rejected bool
+	Reason   string
+}
+
+// Run runs the script, and adds to what those before it want. After an *Error the message
+// should be kept, and the script has added nothing. Any other error is one of reading the message.
+func (s *Script) Run(d *Delivery, before Outcome) (after Outcome, err error) {
+	after = before
+	defer catch(&err)
+	r := newRun(d, before)
+	s.block(r)
+	return r.finish(), nil
+}
