@@ -36,6 +36,7 @@ type importIMAPCommand struct {
 	Plain              bool     `help:"Use imap:// without STARTTLS."`
 	Replace            bool     `help:"Follow a source that has been emptied since the last import, which deletes the mail that came from it."`
 	UIDLFormat         string   `name:"pop3-uidl-format" default:"%08Xu%08Xv" placeholder:"FORMAT" help:"The old server's pop3_uidl_format, so that POP3 clients download nothing again (${default})."`
+	Sieve              string   `placeholder:"HOST:PORT" help:"Copy the Sieve scripts too, from the old server's ManageSieve."`
 	Parallel           int      `default:"8" placeholder:"N" help:"How many accounts are copied at once (${default})."`
 }
 
@@ -100,7 +101,7 @@ func describeImport(name string, r imapimport.Result, err error) string {
 }
 
 func (c importIMAPCommand) source() (imapimport.Source, error) {
-	s := imapimport.Source{URL: c.Source, TLS: &tls.Config{}, Plain: c.Plain, Master: c.Master, Replace: c.Replace, UIDLs: imapimport.UIDLFormat(c.UIDLFormat)}
+	s := imapimport.Source{URL: c.Source, TLS: &tls.Config{}, Plain: c.Plain, Master: c.Master, Replace: c.Replace, Sieve: c.Sieve, UIDLs: imapimport.UIDLFormat(c.UIDLFormat)}
 	if err := s.UIDLs.Check(); err != nil {
 		return s, err
 	}

@@ -95,6 +95,9 @@ func (c restoreAccountCommand) Run() error {
 			}
 			total, lacking = total+len(m.Lost)+len(m.Deleted), lacking+m.Lacking
 		}
+		if err := c.restoreScripts(ctx, then, server, key, verb); err != nil {
+			return err
+		}
 		fmt.Printf("%s %s from %s\n", amount.Count(total, "message"), verb, then.Dir)
 		if lacking > 0 {
 			return fmt.Errorf("this backup lacks %s too, so that mail is still missing: try another backup, or see `twinbox loss`", amount.Count(lacking, "message"))
@@ -111,4 +114,25 @@ func (c restoreAccountCommand) restore(ctx context.Context, then *backup.Account
 		return err
 	}
 	return then.Return(ctx, server, cmp.Or(mailbox.FolderName(c.Into), m.Folder), m.Deleted)
+}
+
+func (c restoreAccountCommand) restoreScripts(ctx context.Context, then *backup.Account, server transfer.Client, key, verb string) error {
+	if c.Folder != "" {
+		return nil
+	}
+	set, err := then.MissingScripts(ctx, server)
+	if err != nil || len(set.Texts) == 0 {
+		return err
+	}
+	var warnings []string
+	if !c.DryRun {
+		if warnings, err = server.RestoreScripts(ctx, key, set); err != nil {
+			return fmt.Errorf("restoring the Sieve scripts: %w", err)
+		}
+	}
+	fmt.Printf("%s %s, and not made active\n", amount.Count(len(set.Texts), "Sieve script"), verb)
+	for _, warning := range warnings {
+		fmt.Println("note:", warning)
+	}
+	return nil
 }

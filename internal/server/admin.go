@@ -49,6 +49,7 @@ func (s *Server) unready(open context.Context) string {
 func (s *Server) adminHandler(open context.Context, n *node.Node) http.Handler {
 	calls := new(transfer.Mux)
 	transfer.ServeMail(calls, n.Replica, s.accounts)
+	transfer.ServeScripts(calls, n.Replica, s.accounts, s.sieveSite())
 	backup.Serve(calls, n)
 	if s.roster != nil {
 		transfer.ServeSync(calls, s.syncAccounts)

@@ -25,6 +25,7 @@ type port struct {
 type ports struct {
 	lmtp, admin, peer *port
 	sasl, policy      *port
+	sieve             *port
 	imap, pop3        []*port // plain, with implicit TLS, or both
 	log               *slog.Logger
 }
@@ -37,6 +38,7 @@ func (s *Server) ports() ports {
 		pop3:   s.readersPorts("pop3", config.IMAP(c.POP3)),
 		sasl:   &port{key: "sasl.listen", rules: c.SASL.Listener},
 		policy: &port{key: "quota.listen", rules: c.Quota.Listener},
+		sieve:  &port{key: "sieve.listen", rules: c.Sieve.Listener},
 		admin:  &port{key: "admin.listen", rules: c.Admin.Listener},
 		// The key guards this one, wherever the peer or a forwarder connects from.
 		peer: &port{key: "peer.listen", rules: config.Listener{Listen: c.Peer.Listen, Allow: config.Everyone()}},
@@ -52,7 +54,7 @@ func (s *Server) readersPorts(table string, c config.IMAP) []*port {
 }
 
 func (ps ports) forClients() []*port {
-	return slices.Concat([]*port{ps.lmtp, ps.sasl, ps.policy}, ps.imap, ps.pop3, []*port{ps.admin})
+	return slices.Concat([]*port{ps.lmtp, ps.sasl, ps.policy, ps.sieve}, ps.imap, ps.pop3, []*port{ps.admin})
 }
 
 func (ps ports) all() []*port { return append(ps.forClients(), ps.peer) }

@@ -25,6 +25,7 @@ import (
 	"twinbox.dev/twinbox/internal/frontend/maillog"
 	"twinbox.dev/twinbox/internal/frontend/roster"
 	"twinbox.dev/twinbox/internal/frontend/share"
+	"twinbox.dev/twinbox/internal/frontend/sieve/filter"
 	"twinbox.dev/twinbox/internal/frontend/userdb"
 	"twinbox.dev/twinbox/internal/ops/backup"
 	"twinbox.dev/twinbox/internal/ops/status"
@@ -54,6 +55,7 @@ type Server struct {
 	accounts *auth.Accounts
 	database *userdb.DB // nil if there is none
 	masters  *auth.File // nil if there are none
+	filter   *filter.Filter
 	monitor  *status.Monitor
 	tls      *tls.Config // nil without a certificate
 
@@ -74,7 +76,7 @@ func New(c *config.Config, version string, logTo io.Writer) (*Server, error) {
 	s := &Server{config: c, log: log, logQueue: queue, version: version}
 	source, sourceErr := s.openAccounts()
 	secure, tlsErr := listen.TLS(c.TLS, log)
-	if err := errors.Join(keyErr, sourceErr, tlsErr); err != nil {
+	if err := errors.Join(keyErr, sourceErr, tlsErr, s.openFilter()); err != nil {
 		return nil, err
 	}
 	s.keys, s.accounts, s.tls = keys, s.newAccounts(source), secure
@@ -109,6 +111,7 @@ func (s *Server) Run(ctx context.Context) error {
 		Keys: func() []string { return s.keys.Keys().Link }, PeerListener: ports.peer, PeerAddress: c.Peer.Address, Lease: c.Peer.Lease.Duration, Wait: c.Peer.Wait.Duration,
 		RetryWindow: c.RetryWindow.Duration, ScrubInterval: c.ScrubInterval.Duration,
 		DiskBudget: int64(c.DiskBudget), Log: s.log,
+		Filter: s.filter, AwaitScripts: len(c.Sieve.Listen) > 0,
 	}
 	var n *node.Node
 	if err := unlessStopped(ctx, stopPatience, func() (err error) {
@@ -139,6 +142,8 @@ func (s *Server) Run(ctx context.Context) error {
 	stopPostfix := s.servePostfix(ports, lmtpServer)
 	defer stopPostfix()
 	pop3Server := s.servePOP3(ports.pop3, n, imapServer.Shares())
+	stopSieve := s.serveSieve(ports, n)
+	defer stopSieve()
 	adminOpen, closeAdmin := context.WithCancel(context.Background())
 	defer closeAdmin()
 	adminHandler := s.adminHandler(adminOpen, n)
@@ -170,6 +175,7 @@ func (s *Server) Run(ctx context.Context) error {
 	closeAdmin()
 	stopping.Go(stopPostfix)
 	stopping.Go(stopExpiring)
+	stopping.Go(stopSieve)
 	stopping.Go(func() { imapServer.Shutdown(patience) })
 	stopping.Go(func() { pop3Server.Shutdown(patience) })
 	stopping.Go(func() { lmtpServer.Shutdown(patience) })
@@ -219,17 +225,21 @@ func (s *Server) imapServer(n *node.Node) *imap.Server {
 
 func (s *Server) lmtpServer(n *node.Node) *lmtp.Server {
 	c := s.config
-	hostname, err := os.Hostname()
-	if err != nil {
-		hostname = "localhost"
-	}
 	store, recipients := backend.Store(n), auth.Source(s.roster)
 	if s.mover != nil {
 		store, recipients = s.mover.Store(), s.mover
 	}
 	return lmtp.NewServer(lmtp.Options{
-		Store: store, Recipients: s.newAccounts(recipients), Quota: s.quota(n), Hostname: hostname, TLS: s.tls, Log: s.log, MailLog: s.mailLog, Answered: s.monitor.Answered,
+		Store: store, Recipients: s.newAccounts(recipients), Quota: s.quota(n), Hostname: hostname(), TLS: s.tls, Log: s.log, MailLog: s.mailLog, Answered: s.monitor.Answered,
 		MaxConnections: c.LMTP.MaxConnections, MaxRecipients: c.LMTP.MaxRecipients, MaxAccountMessages: c.MaxAccountMessages,
 		MaxMessageSize: int64(c.MaxMessageSize), IdleTimeout: c.LMTP.IdleTimeout.Duration,
 	})
+}
+
+func hostname() string {
+	name, err := os.Hostname()
+	if err != nil {
+		return "localhost"
+	}
+	return name
 }

@@ -170,15 +170,18 @@ func (t trip) pass(ctx context.Context) (*merge.Parcel, error) {
 	}
 	var parcel *merge.Parcel
 	var ids []mailbox.ContentID
-	var lost int
+	var lost, posts int
 	if err := t.Replica.Survey(ctx, t.Key(), func(a *merge.Account) {
 		parcel, ids = a.Pack(outline)
-		lost = len(a.AllLost())
+		lost, posts = len(a.AllLost()), int(a.Posts)
 	}); err != nil {
 		return nil, err
 	}
 	if lost > 0 { // they are in no view, so the parcel would drop them in silence
 		return nil, fmt.Errorf("the account has %s that neither side can read: see `twinbox loss`", amount.Count(lost, "message"))
+	}
+	if posts > 0 { // nor are these, and if they travelled, both pairs could send them
+		return nil, fmt.Errorf("the account has %s waiting for the relay", amount.Count(posts, "message"))
 	}
 	var bodies transfer.Bodies
 	defer bodies.Release()

@@ -49,8 +49,8 @@ type forwarder struct {
 }
 
 type forwarded struct {
-	Account, Detail, Sender string
-	Quota                   mailbox.Quota
+	Account, Detail, Sender, Recipient string
+	Quota                              mailbox.Quota
 }
 
 func (f forwarder) Deliver(ctx context.Context, d backend.Delivery) error {
@@ -75,7 +75,7 @@ func (f forwarder) Deliver(ctx context.Context, d backend.Delivery) error {
 	// The delivery keeps its identity, so trying twice makes one message.
 	for _, owner := range owners {
 		err = owner.Call(ctx, "move/deliver", func(w *transfer.Writer) error {
-			if err := w.Record(forwarded{d.Account, d.Detail, d.Sender, d.Quota}); err != nil {
+			if err := w.Record(forwarded{d.Account, d.Detail, d.Sender, d.Recipient, d.Quota}); err != nil {
 				return err
 			}
 			return transfer.SendBody(ctx, f.s.Replica, w, d.Body.Content(), d.Body.Size())
@@ -124,5 +124,5 @@ func (s *Server) serveDeliver(ctx context.Context, r transfer.Reader, _ *transfe
 	if err != nil {
 		return err
 	}
-	return s.deliver(ctx, backend.Delivery{Account: f.Account, Detail: f.Detail, Sender: f.Sender, Quota: f.Quota, Body: body})
+	return s.deliver(ctx, backend.Delivery{Account: f.Account, Detail: f.Detail, Sender: f.Sender, Recipient: f.Recipient, Quota: f.Quota, Body: body})
 }

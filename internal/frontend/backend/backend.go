@@ -61,6 +61,10 @@ type Delivery struct {
 	Body    Body
 	Quota   mailbox.Quota
 
+	// For scripts: the recipient as the MTA spelled it, and the first of the body's bytes if the caller still has them.
+	Recipient string
+	Start     []byte
+
 	// Began, if set, is when the transaction's deliveries began. They share one limit on waiting.
 	Began time.Time
 	// Filed, if set, is called once the message has its place in the account, and only the disks

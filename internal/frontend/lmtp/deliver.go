@@ -23,8 +23,9 @@ func (s *session) accept(message io.Reader) {
 	s.tx = nil
 	r := &limitedReader{r: message, left: s.server.opts.MaxMessageSize}
 	stored := withReturnPath(tx.sender, r)
+	defer stored.release()
 	body, err := s.server.opts.Store.Receive(s.server.aborted, stored)
-	stored.release()
+	tx.start = stored.start
 	if err != nil {
 		s.refuseAll(tx, r, err)
 		return
@@ -34,7 +35,7 @@ func (s *session) accept(message io.Reader) {
 	body.Release()
 	refused := 0
 	for i, err := range results {
-		if err != nil {
+		if _, rejected := errors.AsType[backend.Rejection](err); err != nil && !rejected {
 			refused++
 			s.server.quiet.Do(func() {
 				s.server.opts.Log.Warn("deferred a delivery", "account", tx.recipients[i].account.Name, "error", err)
@@ -92,7 +93,7 @@ func (s *Server) deliver(tx *transaction, body backend.Body) []error {
 		ctx := backend.WithWatcher(s.aborted, func(deeds []mailbox.Deed) { r.deeds = deeds })
 		results[i] = s.opts.Store.Deliver(ctx, backend.Delivery{
 			Account: r.account.Key(), Detail: r.detail, Sender: tx.sender, Body: body, Quota: r.account.Limit(s.opts.MaxAccountMessages),
-			Began: began, Filed: filed,
+			Recipient: r.address, Start: tx.start, Began: began, Filed: filed,
 		})
 	}
 	if len(results) == 1 { // the usual case, which needs no goroutine

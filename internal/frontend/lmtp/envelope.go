@@ -16,11 +16,13 @@ type transaction struct {
 	binary     bool
 	size       int64       // as announced, or 0
 	recipients []recipient // as accepted; each gets a final reply, even a repeated one
+	start      []byte      // of the message, once it has come
 }
 
 type recipient struct {
 	account auth.Account
 	detail  string
+	address string
 	deeds   []mailbox.Deed // of its delivery
 }
 
@@ -90,7 +92,7 @@ func (s *session) rcpt(args string) reply {
 			return s.refuse(account.Name, reply(refusal))
 		}
 	}
-	s.tx.recipients = append(s.tx.recipients, recipient{account: account, detail: detail})
+	s.tx.recipients = append(s.tx.recipients, recipient{account: account, detail: detail, address: address})
 	return replyRcptOK
 }
 

@@ -2,6 +2,10 @@ package lmtp
 
 import (
 	"errors"
+	"strings"
+	"unicode"
+
+	"golang.org/x/text/unicode/norm"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/frontend/backend"
@@ -58,6 +62,9 @@ func (r reply) isMisuse() bool { return r[:2] == "50" && r != replyNoRecipients 
 
 // outcome is a recipient's final reply.
 func outcome(err error) reply {
+	if reason, ok := errors.AsType[backend.Rejection](err); ok {
+		return rejection(string(reason))
+	}
 	switch {
 	case err == nil:
 		return replySaved
@@ -71,4 +78,32 @@ func outcome(err error) reply {
 		return replyOutOfService
 	}
 	return replyNotSaved
+}
+
+// rejection gives a script's reason, as far as a reply can hold it: a few lines of ASCII (RFC 5429, section 2.1.1).
+func rejection(reason string) reply {
+	const mostLines, longestLine = 20, 400
+	var lines []string
+	for line := range strings.Lines(norm.NFD.String(reason)) {
+		line = strings.Map(func(c rune) rune {
+			switch {
+			case unicode.Is(unicode.Mn, c): // an accent
+				return -1
+			case c > '~':
+				return '?'
+			}
+			return max(c, ' ')
+		}, line)
+		if line = strings.TrimSpace(line); line != "" && len(lines) < mostLines {
+			lines = append(lines, line[:min(len(line), longestLine)])
+		}
+	}
+	if lines == nil {
+		lines = []string{"The recipient has rejected the message"}
+	}
+	var text strings.Builder
+	for _, line := range lines[:len(lines)-1] {
+		text.WriteString("550-5.7.1 " + line + crlf)
+	}
+	return reply(text.String() + "550 5.7.1 " + lines[len(lines)-1])
 }

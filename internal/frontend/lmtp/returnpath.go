@@ -16,6 +16,7 @@ type returnPathReader struct {
 	in      *bufio.Reader
 	section section
 	midLine bool
+	start   []byte // the first of what has been read, so that scripts can see the header without the disk
 }
 
 // section is what the next bytes belong to.
@@ -29,21 +30,28 @@ const (
 
 const returnPath = "Return-Path"
 
-var lookaheads = sync.Pool{New: func() any { return bufio.NewReader(nil) }}
+var returnPathReaders = sync.Pool{New: func() any { return &returnPathReader{in: bufio.NewReader(nil), start: make([]byte, 0, 16<<10)} }}
 
 // withReturnPath needs a reader that repeats its error. The caller must release the result.
 func withReturnPath(sender string, message io.Reader) *returnPathReader {
-	in := lookaheads.Get().(*bufio.Reader)
-	in.Reset(message)
-	return &returnPathReader{added: returnPath + ": <" + quoteAddress(sender) + ">" + crlf, in: in}
+	r := returnPathReaders.Get().(*returnPathReader)
+	r.in.Reset(message)
+	*r = returnPathReader{added: returnPath + ": <" + quoteAddress(sender) + ">" + crlf, in: r.in, start: r.start[:0]}
+	return r
 }
 
 func (r *returnPathReader) release() {
 	r.in.Reset(nil)
-	lookaheads.Put(r.in)
+	returnPathReaders.Put(r)
 }
 
 func (r *returnPathReader) Read(p []byte) (int, error) {
+	n, err := r.read(p)
+	r.start = append(r.start, p[:min(n, cap(r.start)-len(r.start))]...)
+	return n, err
+}
+
+func (r *returnPathReader) read(p []byte) (int, error) {
 	n := copy(p, r.added)
 	r.added = r.added[n:]
 	for n < len(p) {

@@ -89,7 +89,7 @@ func (p *Pair) prepare(opts Options) error {
 	p.A = newServer(wire.A, dir, product, opts.Env)
 	p.B = newServer(wire.B, dir, product, opts.Env)
 	for _, s := range p.Servers() {
-		if err := p.ports.reserve(&s.IMAP, &s.IMAPS, &s.POP3, &s.POP3S, &s.LMTP, &s.Peer, &s.Admin); err != nil {
+		if err := p.ports.reserve(&s.IMAP, &s.IMAPS, &s.POP3, &s.POP3S, &s.LMTP, &s.Peer, &s.Admin, &s.Sieve); err != nil {
 			return err
 		}
 	}

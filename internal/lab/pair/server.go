@@ -29,6 +29,8 @@ type Server struct {
 	IMAP, LMTP, Peer, Admin string
 	// These are kept free for a configuration that sets imap.listen_tls, pop3.listen or pop3.listen_tls.
 	IMAPS, POP3, POP3S string
+	// Sieve is where ManageSieve listens, if the configuration has a [sieve] table.
+	Sieve string
 	// Dir holds the other four.
 	Dir, Data, Witness, ConfigFile, LogFile string
 	// Volume is nil unless MountVolume has been called.

@@ -43,6 +43,9 @@ func (t *twinbox) config(s *Server, extra string) ([]byte, error) {
 	if err := toml.Unmarshal([]byte(extra), &more); err != nil {
 		return nil, fmt.Errorf("the extra configuration: %w", err)
 	}
+	if more["sieve"] != nil {
+		config["sieve"] = table{"listen": s.Sieve}
+	}
 	merge(config, more)
 	return toml.Marshal(config)
 }

@@ -162,6 +162,20 @@ func setOf(ids []mailbox.ContentID) map[mailbox.ContentID]bool {
 	return set
 }
 
+// MissingScripts returns the Sieve scripts that the account has lost since.
+func (a *Account) MissingScripts(ctx context.Context, server transfer.Client) (merge.ScriptSet, error) {
+	set := a.parcel.ScriptSet()
+	if len(set.Texts) == 0 {
+		return set, nil
+	}
+	var now merge.Parcel
+	err := server.Pack(ctx, a.name, &now, nil)
+	for name := range now.ScriptSet().Texts {
+		delete(set.Texts, name)
+	}
+	return set, err
+}
+
 // batchSize is how many messages go to the server in one call.
 const batchSize = 256
 

@@ -80,6 +80,11 @@ func (s Source) Account(ctx context.Context, l Login, key string, home transfer.
 		}
 	}
 	var failures []error
+	if s.Sieve != "" {
+		if err := j.scripts(ctx, s, l); err != nil {
+			failures = append(failures, fmt.Errorf("the Sieve scripts: %w", err))
+		}
+	}
 	for _, f := range folders {
 		err := j.folder(ctx, f, have)
 		for try := 1; try < tries && errors.Is(err, errChanged); try++ {

@@ -33,6 +33,8 @@ type Source struct {
 	// Replace follows the source even if it seems to have been emptied, or to be another.
 	Replace bool
 	UIDLs   UIDLFormat
+	// Sieve, if set, is the host and port of its ManageSieve.
+	Sieve string
 }
 
 // Login is an account, under the name that it has on both servers.

@@ -48,11 +48,32 @@ func Create(root string, p *merge.Parcel) (*Writer, error) {
 			}
 		}
 	}
+	if err := writeScripts(root, p.ScriptSet()); err != nil {
+		return nil, err
+	}
 	var subscriptions []byte
 	for _, name := range p.Subscribed() {
 		subscriptions = fmt.Appendln(subscriptions, diskName(name))
 	}
 	return w, os.WriteFile(filepath.Join(root, "subscriptions"), subscriptions, 0o600)
+}
+
+// writeScripts lays the Sieve scripts out as Pigeonhole does. The link to the active one has no leading dot, which would make it a folder.
+func writeScripts(root string, set merge.ScriptSet) error {
+	file := func(name string) string { return filepath.Join("sieve", name+".sieve") }
+	for name, text := range set.Texts {
+		path := filepath.Join(root, file(name))
+		if !filepath.IsLocal(file(name)) {
+			return fmt.Errorf("the script %q can't be a file", name)
+		}
+		if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, []byte(text), 0o600)); err != nil {
+			return err
+		}
+	}
+	if set.Active == "" {
+		return nil
+	}
+	return os.Symlink(file(set.Active), filepath.Join(root, "active.sieve"))
 }
 
 // escape escapes dots, which divide the levels here, as Dovecot's listescape plugin does.

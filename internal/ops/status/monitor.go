@@ -28,6 +28,8 @@ const (
 type Monitor struct {
 	// Accounts, if set before the monitor is first asked, says what is wrong with the accounts.
 	Accounts func() []auth.Trouble
+	// RelayQueue, likewise, counts the redirects and vacation replies that wait for the relay.
+	RelayQueue func() int64
 
 	node    *node.Node
 	version string

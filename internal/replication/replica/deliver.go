@@ -11,6 +11,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/frontend/backend"
 	"twinbox.dev/twinbox/internal/storage/body"
+	"twinbox.dev/twinbox/internal/storage/store"
 )
 
 // Receive implements backend.Store. The body goes to the peer before it is durable
@@ -49,27 +50,33 @@ func (r *Replica) Deliver(ctx context.Context, d backend.Delivery) error {
 	if err := a.learnFolder(ctx, d); err != nil {
 		return err
 	}
-	var refusal error
 	var retry bool
 	var deeds []mailbox.Deed
+	var ticket store.Ticket
+	f := &filtering{a: a, id: id}
 	call := protocol.Call{Command: new(protocol.Command), Need: protocol.ToDeliver}
-	ticket, err := a.step(func(*state) {
-		if !r.Owns(a.name) {
-			refusal = backend.ErrMoved
-			return
+	for {
+		var refusal, err error
+		if ticket, err = a.step(func(*state) {
+			if !r.Owns(a.name) {
+				refusal = backend.ErrMoved
+				return
+			}
+			a.Admit(&call, func() {
+				before, seq := a.Backlog.Messages, a.Seq
+				deeds = a.Watch(func() { refusal = f.file(d) })
+				retry = a.Seq == seq && a.Delivered(id) != nil
+				a.noteUnsent(d.Body, before)
+			})
+		}); err != nil {
+			return err
 		}
-		a.Admit(&call, func() {
-			before, seq := a.Backlog.Messages, a.Seq
-			deeds = a.Watch(func() { refusal = a.Deliver(id, mailOf(d.Body, a.Self.Now, nil), d.Detail, d.Quota) })
-			retry = a.Seq == seq
-			a.noteUnsent(d.Body, before)
-		})
-	})
-	if err != nil {
-		return err
-	}
-	if refusal != nil {
-		return refusal
+		if refusal == nil {
+			break
+		}
+		if err := f.prepare(ctx, d, refusal); err != nil {
+			return err
+		}
 	}
 	backend.Did(ctx, deeds)
 	if d.Filed != nil {
@@ -78,6 +85,7 @@ func (r *Replica) Deliver(ctx context.Context, d backend.Delivery) error {
 	if err := r.store.Wait(ticket); err != nil {
 		return err
 	}
+	defer f.announce()
 	// This takes a lease at most, and all deliveries would fight over the lock of ctx.Done().
 	if _, err := a.confirm(context.WithoutCancel(ctx), &call); err != nil {
 		return err

@@ -11,6 +11,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/core/protocol"
+	"twinbox.dev/twinbox/internal/frontend/backend"
 	"twinbox.dev/twinbox/internal/replication/peer"
 	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/storage/store"
@@ -23,6 +24,9 @@ type Options struct {
 	Bodies *body.Store
 	Peer   *peer.Connector
 	Gate   Gate // nil in a lone pair
+	// Filter, if set, runs scripts. AwaitScripts says that accounts may have some, so a delivery gives a rebuild a moment to bring them.
+	Filter       backend.Filter
+	AwaitScripts bool
 	// ValidityOffset, if set, says how far above the pair's first UIDVALIDITY those of an account begin.
 	ValidityOffset func(account string) uint32
 
@@ -43,6 +47,7 @@ type Replica struct {
 	side      *protocol.Side
 	conn      atomic.Pointer[link] // from the hellos on, where state has only one that is up
 	connected chan struct{}        // tells keepTime
+	posted    chan struct{}        // tells whoever sends to the relay
 
 	stateMu sync.Mutex // for changing state
 	state   atomic.Pointer[state]
@@ -81,7 +86,7 @@ type state struct {
 
 // Start starts serving, and looking for the peer.
 func Start(o Options) *Replica {
-	r := &Replica{opts: o, store: o.Store, log: o.Log, started: time.Now(), timing: o.Timing, connected: make(chan struct{}, 1)}
+	r := &Replica{opts: o, store: o.Store, log: o.Log, started: time.Now(), timing: o.Timing, connected: make(chan struct{}, 1), posted: make(chan struct{}, 1)}
 	r.ctx, r.stop = context.WithCancel(context.Background())
 	r.side = protocol.NewSide(o.Timing, new(sync.Mutex), r.now())
 	r.state.Store(&state{since: r.started, replaced: make(chan struct{})})

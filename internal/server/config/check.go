@@ -70,6 +70,7 @@ func (k *checker) all(c *Config) {
 	k.postfix(c)
 	k.chores(c)
 	k.oauth(c.OAuth)
+	k.sieve(c.Sieve)
 
 	if c.TLS != (TLS{}) {
 		k.required("tls.cert_file", c.TLS.CertFile)

@@ -43,6 +43,7 @@ type Config struct {
 	LMTP   LMTP   `toml:"lmtp"`
 	SASL   SASL   `toml:"sasl"`
 	Quota  Quota  `toml:"quota"`
+	Sieve  Sieve  `toml:"sieve"`
 	Peer   Peer   `toml:"peer"`
 	Admin  Admin  `toml:"admin"`
 	TLS    TLS    `toml:"tls"`
@@ -136,6 +137,7 @@ func defaults() Config {
 		Login:  Login{MaxAddressConnections: 10_000, MaxFailures: 5, MaxAddressFailures: 100, MaxAccountFailures: 20, Remember: Duration{time.Hour}},
 		LMTP:   LMTP{MaxConnections: 4000, MaxRecipients: 1000, IdleTimeout: Duration{5 * time.Minute}},
 		Quota:  Quota{Reply: DeferFull},
+		Sieve:  Sieve{Listener: Listener{Allow: Everyone()}, MaxRedirects: 4, SpamMax: 10},
 		Peer:   Peer{Lease: Duration{2 * time.Second}},
 	}
 }
@@ -160,6 +162,7 @@ func Load(path string) (*Config, error) {
 			*p = filepath.Join(dir, *p)
 		}
 	}
+	c.Sieve.locate(dir)
 	check := checker{path: path, lines: keyLines(text)}
 	check.all(&c)
 	if err := errors.Join(check.problems...); err != nil {

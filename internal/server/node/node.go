@@ -16,6 +16,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/frontend/backend"
 	"twinbox.dev/twinbox/internal/replication/peer"
 	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/storage/body"
@@ -40,6 +41,8 @@ type Options struct {
 	DiskBudget                              int64 // for bodies; 0 leaves that to the disk
 	Gate                                    replica.Gate
 	ValidityOffset                          func(account string) uint32 // see replica.Options
+	Filter                                  backend.Filter
+	AwaitScripts                            bool // see replica.Options
 	Dial                                    func(ctx context.Context, network, address string) (net.Conn, error)
 	Log                                     *slog.Logger
 }
@@ -79,6 +82,7 @@ func Open(o Options) (*Node, error) {
 	n.peer = peer.Connect(peer.Options{Side: o.Side, Keys: o.Keys, Listener: o.PeerListener,
 		Address: o.PeerAddress, Dial: o.Dial, Silence: deadConnection * o.Lease, Log: o.Log})
 	n.Replica = replica.Start(replica.Options{Store: meta, Bodies: bodies, Peer: n.peer, Gate: o.Gate, ValidityOffset: o.ValidityOffset,
+		Filter: o.Filter, AwaitScripts: o.AwaitScripts,
 		Timing: protocol.Timing{Lease: o.Lease, Wait: cmp.Or(o.Wait, o.Lease/8)}, RetryWindow: o.RetryWindow, ScrubInterval: o.ScrubInterval, Log: o.Log})
 	n.close = sync.OnceValue(n.shutDown)
 	go func() {

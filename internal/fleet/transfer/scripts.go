@@ -1,0 +1,67 @@
+package transfer
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/frontend/sieve"
+	"twinbox.dev/twinbox/internal/replication/replica"
+)
+
+type scriptsRequest struct {
+	Account string
+	merge.ScriptSet
+	Restore bool
+}
+
+// ImportScripts makes an account's scripts follow another server's, and returns what the operator should know.
+func (c Client) ImportScripts(ctx context.Context, account string, set merge.ScriptSet) (warnings []string, err error) {
+	err = c.Ask(ctx, "scripts", scriptsRequest{account, set, false}, &warnings)
+	return warnings, err
+}
+
+// RestoreScripts adds those of the scripts that an account lacks, and returns what the operator should know.
+func (c Client) RestoreScripts(ctx context.Context, account string, set merge.ScriptSet) (warnings []string, err error) {
+	err = c.Ask(ctx, "scripts", scriptsRequest{account, set, true}, &warnings)
+	return warnings, err
+}
+
+// ServeScripts serves both. A script that can't run at this site is kept all the same, for its owner to correct.
+func ServeScripts(m *Mux, r *replica.Replica, accounts *auth.Accounts, site sieve.Site) {
+	m.Handle("scripts", func(ctx context.Context, in Reader, w *Writer) error {
+		var request scriptsRequest
+		var none Bodies
+		defer none.Release()
+		if err := (mail{r, accounts}).receive(ctx, in, &none, &request, &request.Account); err != nil {
+			return err
+		}
+		warnings := []string{}
+		for _, name := range slices.Sorted(maps.Keys(request.Texts)) {
+			if !sieve.ValidName(name) {
+				warnings = append(warnings, fmt.Sprintf("left out the script %q, as no script can have that name here", name))
+				delete(request.Texts, name)
+			} else if _, err := sieve.Compile(request.Texts[name], site); err != nil {
+				warnings = append(warnings, fmt.Sprintf("the script %q can't run here, and would leave mail in INBOX: %v", name, err))
+			}
+		}
+		var refused []error
+		if err := r.ChangeScripts(ctx, request.Account, func(a *merge.Account) error {
+			if request.Restore {
+				refused = a.RestoreScripts(request.ScriptSet)
+			} else {
+				refused = a.ImportScripts(request.ScriptSet)
+			}
+			return nil
+		}); err != nil {
+			return err
+		}
+		for _, err := range refused {
+			warnings = append(warnings, err.Error())
+		}
+		return w.Record(warnings)
+	})
+}

@@ -1,0 +1,130 @@
+// Package filter runs the operator's scripts and the user's on each delivery.
+package filter
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/frontend/message"
+	"twinbox.dev/twinbox/internal/frontend/sieve"
+)
+
+// Options configures a Filter.
+type Options struct {
+	sieve.Site
+	// Before and After are the operator's scripts: files, or folders whose *.sieve files run in order of name.
+	Before, After []string
+	Global        string // the folder for `include :global`, or ""
+	Log           *slog.Logger
+}
+
+// Filter implements backend.Filter.
+type Filter struct {
+	opts     Options
+	operator atomic.Pointer[operator]
+	compiled cache
+}
+
+// New reads the operator's scripts, which must all be sound.
+func New(opts Options) (*Filter, error) {
+	f := &Filter{opts: opts, compiled: cache{site: opts.Site}}
+	return f, f.reload()
+}
+
+// Always implements backend.Filter.
+func (f *Filter) Always() bool {
+	o := f.operator.Load()
+	return len(o.before)+len(o.after) > 0
+}
+
+// named is a script, or why it is none.
+type named struct {
+	name string
+	compiled
+}
+
+// Run implements backend.Filter. Each script runs only if the one before it has kept the message. After one
+// that fails no other runs, and the message is kept: what went before it stands, and nothing that it did.
+func (f *Filter) Run(c backend.Case) (mailbox.Filing, error) {
+	o := f.operator.Load()
+	var own []named
+	if c.Script.Exists {
+		own = []named{{c.Script.Name, f.compiled.get(c.Script.Text)}}
+	}
+	d := &sieve.Delivery{
+		Site: f.opts.Site, Mail: message.New(c.Mail, c.Body.Size()), Size: c.Body.Size(), Now: time.Now(),
+		From: c.Sender, To: c.Recipient, Owner: owner(c.Delivery), Account: account{c.Lookups, o, &f.compiled},
+	}
+	out := sieve.Outcome{Keep: true}
+	for _, s := range slices.Concat(o.before, own, o.after) {
+		next, err := s.run(d, out)
+		if _, broken := errors.AsType[*sieve.Error](err); broken {
+			f.opts.Log.Warn("kept a message in INBOX, as a script has failed", "account", c.Account, "script", s.name, "error", err)
+			break
+		} else if err != nil {
+			return mailbox.Filing{}, fmt.Errorf("reading the message for a script: %w", err)
+		}
+		if out = next; !out.Keep {
+			break
+		}
+	}
+	if out.Rejected {
+		f.opts.Log.Info("a script has rejected a message", "account", c.Account, "sender", c.Sender)
+		return mailbox.Filing{}, backend.Rejection(out.Reason)
+	}
+	if out.Keep {
+		out.Copies = append(out.Copies, mailbox.Copy{Folder: c.Detail, Flags: out.Flags})
+	} else if len(out.Copies)+len(out.Redirects) == 0 {
+		f.opts.Log.Info("a script has discarded a message", "account", c.Account, "sender", c.Sender)
+	}
+	return out.Filing, nil
+}
+
+// owner returns the account's address. Its key would not do, as it may have been renamed.
+func owner(d backend.Delivery) string {
+	if d.Detail == "" {
+		return auth.Canonical(d.Recipient)
+	}
+	return auth.Canonical(strings.Replace(d.Recipient, "+"+d.Detail, "", 1))
+}
+
+// run lets no script stop the server, even one that meets a bug of ours.
+func (s named) run(d *sieve.Delivery, before sieve.Outcome) (_ sieve.Outcome, err error) {
+	defer func() {
+		if panicked := recover(); panicked != nil {
+			err = &sieve.Error{Problem: fmt.Sprintf("please report this: %v\n%s", panicked, debug.Stack())}
+		}
+	}()
+	if s.err != nil {
+		return before, s.err
+	}
+	return s.script.Run(d, before)
+}
+
+// account implements sieve.Account.
+type account struct {
+	backend.Lookups
+	operator *operator
+	compiled *cache
+}
+
+func (a account) Include(name string, global bool) (*sieve.Script, error) {
+	if global {
+		return a.operator.global[name], nil
+	}
+	text, exists := a.Script(name)
+	if !exists {
+		return nil, nil
+	}
+	c := a.compiled.get(text)
+	return c.script, c.err
+}

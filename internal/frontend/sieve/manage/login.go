@@ -1,0 +1,102 @@
+package manage
+
+import (
+	"context"
+	"encoding/base64"
+	"errors"
+	"slices"
+	"strings"
+
+	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/frontend/maillog"
+)
+
+func (s *session) mechanisms() []string {
+	if s.srv.opts.Auth.TakesTokens() {
+		return []string{"PLAIN", "LOGIN", "OAUTHBEARER", "XOAUTH2"}
+	}
+	return []string{"PLAIN", "LOGIN"}
+}
+
+// authenticate follows section 2.1.
+func (s *session) authenticate(mechanism string, initial []string) response {
+	switch {
+	case !s.private():
+		return no("ENCRYPT-NEEDED", "Use STARTTLS first")
+	case !slices.Contains(s.mechanisms(), mechanism):
+		return no("", "Unknown mechanism")
+	}
+	prompts := []string{""}
+	if mechanism == "LOGIN" {
+		prompts = []string{"Username:", "Password:"}
+	}
+	said := make([]string, len(prompts))
+	for i, prompt := range prompts {
+		var refusal *response
+		if said[i], refusal = s.challenge(prompt, initial); refusal != nil {
+			return *refusal
+		}
+		initial = nil
+	}
+
+	ctx, cancel := context.WithDeadline(s.ctx, s.loginBy)
+	defer cancel()
+	accounts, remote := s.srv.opts.Auth, s.raw.RemoteAddr()
+	switch mechanism {
+	case "LOGIN":
+		grant, err := accounts.Login(ctx, remote, said[0], "", said[1])
+		return s.enter(said[0], grant, err)
+	case "PLAIN": // RFC 4616
+		if fields := strings.Split(said[0], "\x00"); len(fields) == 3 {
+			grant, err := accounts.Login(ctx, remote, fields[1], fields[0], fields[2])
+			return s.enter(fields[1], grant, err)
+		}
+		return no("", "PLAIN takes an identity, a name and a password")
+	}
+	name, token := auth.ParseBearer(mechanism, said[0])
+	grant, err := accounts.LoginWithToken(ctx, remote, name, token)
+	answer := s.enter(name, grant, err)
+	if errors.Is(err, auth.ErrDenied) { // RFC 7628, section 3.2.2
+		if _, refusal := s.challenge(auth.BearerRefusal, nil); refusal != nil {
+			return *refusal
+		}
+	}
+	return answer
+}
+
+// challenge returns the client's response, unless it has given it already.
+func (s *session) challenge(prompt string, words []string) (_ string, refusal *response) {
+	if len(words) == 0 {
+		s.send(quote(base64.StdEncoding.EncodeToString([]byte(prompt))))
+		s.out.Flush() // the read fails too
+		if words, refusal = s.read(); refusal != nil {
+			return "", refusal
+		}
+	}
+	decoded, err := base64.StdEncoding.DecodeString(strings.Join(words, " "))
+	if err != nil { // as for "*", by which a client gives up
+		return "", new(no("", "Authentication was cancelled, or the response is not base64"))
+	}
+	return string(decoded), nil
+}
+
+var errCrowded = errors.New("too many connections")
+
+func (s *session) enter(user string, grant auth.Grant, err error) response {
+	if err == nil && !s.srv.admit(grant.Key()) {
+		err = errCrowded
+	}
+	client := maillog.NewClient("sieve", s.raw.RemoteAddr())
+	s.srv.opts.MailLog.Login(client, user, grant, err)
+	switch {
+	case errors.Is(err, auth.ErrDenied):
+		return no("", "Authentication failed")
+	case err == errCrowded:
+		return no("TRYLATER", "Too many connections")
+	case err != nil:
+		return no("TRYLATER", "The password can't be checked now; try again")
+	}
+	s.grant, s.record = &grant, s.srv.opts.MailLog.Open(client, grant, s.end)
+	s.recognised()
+	return ok("Logged in")
+}

@@ -1,0 +1,106 @@
+package manage
+
+import (
+	"errors"
+	"slices"
+	"strconv"
+	"strings"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/frontend/sieve"
+)
+
+var errName = errors.New("a script's name must be 1 to 240 bytes of UTF-8, with no slash or control character")
+
+// onScripts is the commands of sections 2.5 to 2.12.
+func (s *session) onScripts(verb string, args []string) response {
+	store, account := s.srv.opts.Store, s.grant.Key()
+	is := func(name string, arguments int) bool { return verb == name && len(args) == arguments }
+	switch {
+	case is("LISTSCRIPTS", 0):
+		return outcome(s.list())
+	case is("GETSCRIPT", 1):
+		return outcome(s.get(args[0]))
+	case is("CHECKSCRIPT", 1):
+		return outcome(s.check(args[0]))
+	case is("SETACTIVE", 1):
+		return outcome(store.ActivateScript(s.ctx, account, args[0]))
+	case is("DELETESCRIPT", 1):
+		return outcome(store.DeleteScript(s.ctx, account, args[0]))
+	case (is("PUTSCRIPT", 2) || is("HAVESPACE", 2)) && !sieve.ValidName(args[0]), is("RENAMESCRIPT", 2) && !sieve.ValidName(args[1]):
+		return outcome(errName)
+	case is("RENAMESCRIPT", 2):
+		return outcome(store.RenameScript(s.ctx, account, args[0], args[1]))
+	case is("HAVESPACE", 2):
+		size, err := strconv.ParseUint(args[1], 10, 32)
+		if err != nil {
+			return no("", "HAVESPACE takes a name and a size")
+		}
+		return outcome(store.CheckScript(s.ctx, account, args[0], int64(size)))
+	case is("PUTSCRIPT", 2):
+		if err := s.check(args[1]); err != nil {
+			return outcome(err)
+		}
+		return outcome(store.PutScript(s.ctx, account, args[0], args[1]))
+	}
+	return no("", "That is no command for a client that has logged in, or its arguments are wrong")
+}
+
+func (s *session) list() error {
+	scripts, active, err := s.srv.opts.Store.Scripts(s.ctx, s.grant.Key())
+	if err != nil {
+		return err
+	}
+	for _, script := range scripts {
+		if script.Name == active {
+			s.send(quote(script.Name) + " ACTIVE")
+		} else {
+			s.send(quote(script.Name))
+		}
+	}
+	return nil
+}
+
+func (s *session) get(name string) error {
+	scripts, _, err := s.srv.opts.Store.Scripts(s.ctx, s.grant.Key())
+	if err != nil {
+		return err
+	}
+	i := slices.IndexFunc(scripts, func(n mailbox.Note) bool { return n.Name == name })
+	if i < 0 {
+		return mailbox.ErrNoScript
+	}
+	s.send(literal(scripts[i].Text))
+	return nil
+}
+
+func (s *session) check(text string) error {
+	s.srv.compiling <- struct{}{}
+	defer func() { <-s.srv.compiling }()
+	_, err := sieve.Compile(text, s.srv.opts.Site)
+	return err
+}
+
+// codes are the response codes of section 1.3.
+var codes = map[error]string{
+	mailbox.ErrNoScript: "NONEXISTENT", mailbox.ErrScriptExists: "ALREADYEXISTS", mailbox.ErrScriptActive: "ACTIVE",
+	mailbox.ErrManyScripts: "QUOTA/MAXSCRIPTS", mailbox.ErrLargeScripts: "QUOTA/MAXSIZE", errName: "",
+	backend.ErrUnavailable: "TRYLATER", backend.ErrDiskFull: "TRYLATER",
+}
+
+func outcome(err error) response {
+	if err == nil {
+		return ok("Done")
+	}
+	if fault, ok := errors.AsType[*sieve.Error](err); ok {
+		return no("", fault.Error()) // editors look for "line N:"
+	}
+	for known, code := range codes {
+		if text := known.Error(); errors.Is(err, known) {
+			return no(code, strings.ToUpper(text[:1])+text[1:])
+		}
+	}
+	// The account has moved, or the server is stopping. A change may have been made, so this can't be a NO.
+	return bye("TRYLATER", "This server can't go on; connect again")
+}

@@ -1,0 +1,149 @@
+package manage
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"strings"
+	"time"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/frontend/listen"
+	"twinbox.dev/twinbox/internal/frontend/maillog"
+)
+
+// session is one client's connection.
+type session struct {
+	srv        *Server
+	ctx        context.Context
+	end        context.CancelFunc
+	raw        net.Conn // under any TLS
+	in         *bufio.Reader
+	out        *bufio.Writer
+	encrypted  bool
+	loginBy    time.Time
+	recognised func()           // ends its count among the strangers
+	grant      *auth.Grant      // nil until it has logged in
+	record     *maillog.Session // likewise
+	over       bool
+}
+
+func (s *session) use(stream net.Conn) {
+	s.in, s.out = bufio.NewReaderSize(stream, maxLine), bufio.NewWriter(stream)
+}
+
+func (s *session) run() {
+	defer func() {
+		if s.recognised(); s.grant != nil {
+			s.srv.release(s.grant.Key())
+			s.record.Close()
+		}
+	}()
+	s.use(s.raw)
+	for s.answer(s.capability()); !s.over; {
+		words, refusal := s.read()
+		if refusal != nil {
+			s.answer(*refusal)
+		} else if len(words) > 0 {
+			s.answer(s.handle(strings.ToUpper(words[0]), words[1:]))
+		}
+	}
+}
+
+// read returns what the client says next, or else what it must be told.
+func (s *session) read() ([]string, *response) {
+	deadline, room := s.loginBy, maxLogin
+	if s.grant != nil {
+		deadline, room = time.Now().Add(idleTimeout), mailbox.MaxScriptBytes+maxLine
+	}
+	s.raw.SetReadDeadline(deadline)
+	switch words, err := readCommand(s.in, room); {
+	case err == nil:
+		return words, nil
+	case err == errSyntax:
+		return nil, new(no("", "The command can't be read"))
+	case err == errTooLarge && s.grant != nil:
+		return nil, new(outcome(mailbox.ErrLargeScripts))
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		return nil, new(bye("", "Idle for too long"))
+	}
+	return nil, new(bye("", "The command is too long, or has no end"))
+}
+
+func (s *session) send(line string) {
+	s.raw.SetWriteDeadline(time.Now().Add(writeTimeout))
+	s.out.WriteString(line + "\r\n") // Flush returns the error
+}
+
+func (s *session) answer(r response) {
+	s.send(r.String())
+	s.over = s.out.Flush() != nil || s.over || r.word == "BYE"
+}
+
+func (s *session) handle(verb string, args []string) response {
+	switch {
+	case verb == "CAPABILITY" && len(args) == 0:
+		return s.capability()
+	case verb == "LOGOUT" && len(args) == 0:
+		s.over = true
+		return ok("Bye")
+	case verb == "NOOP" && len(args) == 0:
+		return ok("Done")
+	case verb == "NOOP" && len(args) == 1: // section 2.13
+		return response{"OK", "TAG " + quote(args[0]), "Done"}
+	case s.grant != nil && !s.srv.opts.Auth.Holds(*s.grant):
+		return bye("", "The account or its password has changed; log in again")
+	case s.grant != nil:
+		return s.onScripts(verb, args)
+	case verb == "STARTTLS" && len(args) == 0 && s.offersTLS():
+		return s.startTLS()
+	case verb == "AUTHENTICATE" && (len(args) == 1 || len(args) == 2):
+		return s.authenticate(strings.ToUpper(args[0]), args[1:])
+	}
+	return no("", "That is no command for a client that has not logged in")
+}
+
+// capability follows section 1.7.
+func (s *session) capability() response {
+	opts := &s.srv.opts
+	tell := func(name, value string) { s.send(quote(name) + " " + quote(value)) }
+	tell("IMPLEMENTATION", "Twinbox")
+	tell("SIEVE", strings.Join(opts.Extensions(), " "))
+	if opts.Relay {
+		tell("MAXREDIRECTS", fmt.Sprint(opts.MaxRedirects))
+	} else {
+		tell("MAXREDIRECTS", "0")
+	}
+	switch {
+	case s.grant != nil:
+		tell("OWNER", s.grant.Name)
+	case s.private():
+		tell("SASL", strings.Join(s.mechanisms(), " "))
+	default:
+		tell("SASL", "")
+	}
+	if s.offersTLS() {
+		s.send(quote("STARTTLS"))
+	}
+	tell("VERSION", "1.0")
+	return ok("Ready")
+}
+
+func (s *session) offersTLS() bool { return s.srv.opts.TLS != nil && !s.encrypted && s.grant == nil }
+
+// private reports whether a password may be sent on this connection.
+func (s *session) private() bool { return s.encrypted || listen.Sheltered(s.raw, s.srv.opts.PlainFrom) }
+
+// startTLS drops the input that came before the handshake, or an attacker could have it run as the client's (section 2.2).
+func (s *session) startTLS() response {
+	s.answer(ok("Begin TLS"))
+	stream := tls.Server(s.raw, s.srv.opts.TLS)
+	s.use(stream)
+	s.encrypted, s.over = true, stream.HandshakeContext(s.ctx) != nil
+	return s.capability()
+}

@@ -1,0 +1,174 @@
+// Package relay hands redirects and vacation replies to the operator's mail server.
+//
+// They wait in the store, on both disks, and are deleted only once the relay has answered. So none is
+// lost, and one is sent again only if that answer, or the deletion, is cut off.
+package relay
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/support/sleep"
+)
+
+const (
+	connections = 8
+	// What has to wait is tried again after a pause that doubles from the first to the longest.
+	firstPause, longestPause = time.Second, 5 * time.Minute
+	// A relay that can't be reached is one try for all, so that is made more often.
+	longestOutagePause = 15 * time.Second
+	// openPatience keeps an account that waits for the peer from holding up the others.
+	openPatience = 3 * time.Second
+)
+
+// Options configures a Sender.
+type Options struct {
+	Store    backend.PostStore
+	Address  string      // the relay's host and port
+	TLS      *tls.Config // if set, STARTTLS is a must
+	Hostname string
+	Log      *slog.Logger
+}
+
+// Sender sends this side's posts.
+type Sender struct {
+	opts    Options
+	waiting atomic.Int64
+
+	mu       sync.Mutex
+	deferred map[backend.PostID]deferral
+}
+
+type deferral struct {
+	until time.Time
+	pause time.Duration
+}
+
+// New returns a sender that does nothing until it is run.
+func New(opts Options) *Sender { return &Sender{opts: opts} }
+
+// Waiting returns how many posts either side had yet to send, at the last look.
+func (s *Sender) Waiting() int64 { return s.waiting.Load() }
+
+// Run sends until stopping ends. What is then in mid-send may finish until aborted ends.
+func (s *Sender) Run(stopping, aborted context.Context) {
+	for pause := firstPause; stopping.Err() == nil; {
+		if err := s.round(stopping, aborted); err != nil && stopping.Err() == nil {
+			s.opts.Log.Warn("can't hand mail to the relay; it stays in the queue", "relay", s.opts.Address, "waiting", s.Waiting(), "error", err)
+			sleep.For(stopping, pause)
+			pause = min(2*pause, longestOutagePause)
+			continue
+		}
+		pause = firstPause
+		select { // some posts come with no word, as in a rebuild
+		case <-s.opts.Store.Posted():
+		case <-time.After(firstPause):
+		case <-stopping.Done():
+		}
+	}
+}
+
+// round tries each post that is due. It gives up if the relay can't be reached.
+func (s *Sender) round(stopping, aborted context.Context) error {
+	group, ctx := errgroup.WithContext(stopping)
+	due := make(chan backend.PostID)
+	work := func() error {
+		c := &connection{opts: &s.opts, aborted: aborted}
+		defer c.quit()
+		for id := range due {
+			if err := s.try(ctx, c, id); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	workers := 0
+	err := s.eachDue(func(id backend.PostID) {
+		if workers < connections {
+			workers++
+			group.Go(work)
+		}
+		select {
+		case due <- id:
+		case <-ctx.Done():
+		}
+	})
+	close(due)
+	return errors.Join(err, group.Wait())
+}
+
+// eachDue also counts the posts, and forgets the deferrals of those that are gone.
+func (s *Sender) eachDue(visit func(backend.PostID)) error {
+	s.mu.Lock()
+	earlier := s.deferred
+	s.deferred = map[backend.PostID]deferral{}
+	s.mu.Unlock()
+	for last, count := (backend.PostID{}), 0; ; {
+		page, err := s.opts.Store.Posts(last)
+		if err != nil || len(page) == 0 {
+			s.waiting.Store(int64(count))
+			return err
+		}
+		last, count = page[len(page)-1], count+len(page)
+		for _, id := range page {
+			d, deferred := earlier[id]
+			if deferred {
+				s.mu.Lock()
+				s.deferred[id] = d
+				s.mu.Unlock()
+			}
+			if !time.Now().Before(d.until) {
+				visit(id)
+			}
+		}
+	}
+}
+
+func (s *Sender) putOff(id backend.PostID, longest time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	pause := min(max(2*s.deferred[id].pause, firstPause), longest)
+	s.deferred[id] = deferral{time.Now().Add(pause), pause}
+}
+
+// try returns an error only if no other post would fare better.
+func (s *Sender) try(ctx context.Context, c *connection, id backend.PostID) error {
+	opening, cancel := context.WithTimeout(ctx, openPatience)
+	defer cancel()
+	post, err := s.opts.Store.OpenPost(opening, id)
+	if err != nil || post == nil { // it is the peer's to send, or we are waiting for the peer
+		s.putOff(id, longestOutagePause)
+		return nil
+	}
+	if post.Mail != nil {
+		defer post.Mail.Close()
+	}
+	if err := c.open(ctx); err != nil {
+		return err
+	}
+	log := s.opts.Log.With("account", id.Account, "to", post.To, "redirect", post.Forwards)
+	answer := c.send(post)
+	if answer != nil && !isFinal(answer) {
+		log.Warn("the relay has not taken a message; it stays in the queue", "error", answer)
+		s.putOff(id, longestPause)
+		return nil
+	}
+	returned, err := s.opts.Store.EndPost(id, answer != nil)
+	if answer != nil {
+		log.Warn("the relay has refused a message for good", "error", answer, "filed_in_inbox", returned)
+	} else {
+		log.Info("handed a message to the relay")
+	}
+	if err != nil {
+		s.putOff(id, longestPause)
+	}
+	return err
+}

@@ -1,0 +1,69 @@
+package replica
+
+import (
+	"context"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/protocol"
+	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/storage/store"
+)
+
+// These implement backend.PostStore. They pass the gate, since a move waits until the account has no posts.
+
+// Posts returns the next page of the mail that waits for the relay.
+func (r *Replica) Posts(after backend.PostID) ([]backend.PostID, error) {
+	page, err := r.store.Posts(store.User(after))
+	ids := make([]backend.PostID, len(page))
+	for i, post := range page {
+		ids[i] = backend.PostID(post)
+	}
+	return ids, err
+}
+
+// Posted receives when a delivery has queued a post.
+func (r *Replica) Posted() <-chan struct{} { return r.posted }
+
+// OpenPost returns a post that is this side's to send. An old disk may hold some that went long ago, so it first learns what the peer knows.
+func (r *Replica) OpenPost(ctx context.Context, id backend.PostID) (*backend.Post, error) {
+	a := r.acquire(id.Account)
+	defer a.release()
+	var due *mailbox.Message
+	look := func() error {
+		if due = nil; a.DuePost(id.Message) != nil {
+			due = new(a.Message(id.Message).Message)
+		}
+		return nil
+	}
+	// Half of all posts are the peer's, and it takes no word from the peer to see that.
+	if _, err := a.step(func(*state) { _ = look() }); err != nil || due == nil {
+		return nil, err
+	}
+	c := a.call(ctx, nil)
+	c.ungated = true
+	if _, err := c.pass(protocol.ToLearn, look); err != nil || due == nil {
+		return nil, err
+	}
+	post := &backend.Post{Post: *due.Post}
+	if !post.Forwards {
+		return post, nil
+	}
+	var err error
+	post.Size = due.Size
+	post.Mail, err = r.Read(ctx, due.Content)
+	return post, err
+}
+
+// EndPost deletes a post, even on a disk that takes no more mail: or it would be sent again.
+func (r *Replica) EndPost(id backend.PostID, refused bool) (returned bool, err error) {
+	a := r.acquire(id.Account)
+	defer a.release()
+	call := protocol.Call{Command: new(protocol.Command), Need: protocol.ToDeliver}
+	ticket, err := a.step(func(*state) {
+		a.Admit(&call, func() { returned = a.EndPost(id.Message, refused) })
+	})
+	if err != nil {
+		return false, err
+	}
+	return returned, r.store.Wait(ticket)
+}

@@ -1,0 +1,59 @@
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"sync"
+	"time"
+
+	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/frontend/sieve"
+	"twinbox.dev/twinbox/internal/frontend/sieve/filter"
+	"twinbox.dev/twinbox/internal/frontend/sieve/manage"
+	"twinbox.dev/twinbox/internal/frontend/sieve/relay"
+	"twinbox.dev/twinbox/internal/server/node"
+)
+
+func (s *Server) sieveSite() sieve.Site {
+	c := s.config.Sieve
+	return sieve.Site{Relay: c.Relay != "", MaxRedirects: c.MaxRedirects, SpamField: c.SpamHeader, SpamMax: c.SpamMax}
+}
+
+func (s *Server) openFilter() (err error) {
+	c := s.config.Sieve
+	s.filter, err = filter.New(filter.Options{Site: s.sieveSite(), Before: c.Before, After: c.After, Global: c.Global, Log: s.log})
+	return err
+}
+
+// serveSieve runs ManageSieve and the sender to the relay, if they are configured, until stop is called.
+func (s *Server) serveSieve(ps ports, n *node.Node) (stop func()) {
+	c := s.config
+	stopping, beginStop := context.WithCancel(context.Background())
+	aborted, abort := context.WithCancel(context.Background())
+	var work sync.WaitGroup
+	go s.filter.Watch(stopping)
+	if ps.sieve.Listener != nil {
+		editors := manage.NewServer(manage.Options{
+			Site: s.sieveSite(), Store: n, Auth: s.accounts, TLS: s.tls, MailLog: s.mailLog,
+			PlainFrom: c.Sieve.PlainFrom.Contains, Strangers: c.Login.MaxAddressConnections,
+		})
+		work.Go(func() { editors.Serve(stopping, ps.sieve) })
+	}
+	if c.Sieve.Relay != "" {
+		options := relay.Options{Store: n, Address: c.Sieve.Relay, Hostname: hostname(), Log: s.log}
+		if host, _, _ := net.SplitHostPort(c.Sieve.Relay); c.Sieve.RelayTLS {
+			options.TLS = &tls.Config{ServerName: host}
+		}
+		sender := relay.New(options)
+		s.monitor.RelayQueue = sender.Waiting
+		work.Go(func() { sender.Run(stopping, aborted) })
+	} else if waiting, _ := n.Posts(backend.PostID{}); len(waiting) > 0 {
+		s.log.Warn("redirects or vacation replies are in the queue, and stay there until sieve.relay is set")
+	}
+	return sync.OnceFunc(func() {
+		beginStop()
+		time.AfterFunc(stopPatience, abort)
+		_ = unlessStopped(aborted, 0, func() error { work.Wait(); return nil }) // what is left waits for a disk that hangs
+	})
+}

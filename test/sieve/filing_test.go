@@ -1,0 +1,234 @@
+package sieve
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/lab/pair"
+	"twinbox.dev/twinbox/internal/lab/sink"
+	"twinbox.dev/twinbox/internal/support/client"
+)
+
+func TestTheOtherSideObeysAScriptAndARetryFilesNothingTwice(t *testing.T) {
+	sc := start(t, stayLinked)
+	sc.install(sc.A, "main", `
+		if duplicate { discard; stop; }
+		if header :is "subject" "order" { fileinto :create :flags "\\Flagged" "Shop/2027"; keep; redirect "boss@example.net"; }
+		if header :is "subject" "advert" { fileinto :specialuse "\\Junk" "Spam"; }
+		if header :is "subject" "astray" { fileinto "Nowhere"; fileinto "Nor here"; }
+		if header :is "subject" "onward" { redirect "\"odd one\"@example.net"; }
+		if header :is "subject" "noise" { discard; }
+		if body :contains "needle" { addflag "$Found"; }
+		if header :is "subject" "rude" { ereject "Nein, danke schön.`+"\n"+`Really."; }`)
+	for _, s := range []*pair.Server{sc.B, sc.A, sc.B} {
+		for _, subject := range []string{"order", "advert", "astray", "onward", "noise"} {
+			sc.deliver(s, subject, "Message-ID: <"+subject+"@example.org>")
+		}
+		sc.deliver(s, "again", "Message-ID: <advert@example.org>")
+		must.Succeed(t, sc.try(s, user, append(letter("large"), strings.Repeat("hay and more hay\r\n", 20_000)+"needle\r\n"...)))
+		must.Succeed(t, sc.try(s, "u0+Sent@example.test", letter("tagged")))
+		if reply, _ := sc.try(s, user, letter("rude")).(client.Reply); reply.Code != 550 || !strings.Contains(reply.Text, "5.7.1 Really.") {
+			t.Errorf("the rejection was %+v", reply)
+		}
+	}
+	sc.wantMail(`INBOX/astray INBOX/large[$Found] INBOX/order Junk/advert Sent/tagged Shop/2027/order[\Flagged]`)
+	sc.wantSent(`onward>"odd one"@example.net`, "order>boss@example.net")
+	for _, m := range sc.relay.Mail() {
+		if m.From != sender || !strings.HasPrefix(m.Text, "X-Sieve-Redirected-From: "+user+"\nMessage-ID") || !strings.Contains(m.Text, "\n\n.About") {
+			t.Errorf("forwarded %+v", m)
+		}
+	}
+}
+
+func TestAVacationAnswersEachSenderOnceOnWhicheverSide(t *testing.T) {
+	sc := start(t, stayLinked)
+	sc.install(sc.A, "main", `vacation "Away.";`)
+	sc.deliver(sc.B, "first")
+	sc.awaitSafe()
+	sc.deliver(sc.A, "second")
+	sc.deliver(sc.B, "third")
+	sc.wantSent("Auto: first>" + sender)
+	sc.install(sc.B, "main", `vacation :seconds 0 "Still away."; discard;`)
+	for _, s := range []*pair.Server{sc.A, sc.A, sc.B} {
+		sc.deliver(s, "retried")
+		sc.awaitSafe()
+	}
+	sc.deliver(sc.B, "fourth")
+	sc.wantSent("Auto: first>"+sender, "Auto: fourth>"+sender, "Auto: retried>"+sender)
+	sc.wantMail("INBOX/first INBOX/second INBOX/third")
+}
+
+func TestTheOperatorsScriptsRunAroundTheUsers(t *testing.T) {
+	before, global := t.TempDir(), t.TempDir()
+	writeFile(t, before, "10-spam.sieve", `require ["spamtest", "relational", "comparator-i;ascii-numeric", "fileinto"];
+		if spamtest :value "ge" :comparator "i;ascii-numeric" "6" { fileinto "Junk"; }`)
+	writeFile(t, global, "mark.sieve", `require "imap4flags"; addflag "$Marked";`)
+	after := writeFile(t, t.TempDir(), "last", `require "fileinto"; if header :contains "subject" "late" { fileinto "Trash"; }`)
+	sc := start(t, fmt.Sprintf("before = [%q]\nafter = [%q]\nglobal = %q\nspam_header = \"X-Spam-Score\"\n%s", before, after, global, stayLinked))
+	sc.deliver(sc.A, "spam1", "X-Spam-Score: 9.1")
+	sc.install(sc.A, "main", `include :global "mark"; if header :contains "subject" ["mine", "spam"] { fileinto "Sent"; }
+		if header :contains "subject" "broken" { fileinto "Sent"; include "absent"; }`)
+	sc.deliver(sc.B, "spam2", "X-Spam-Score: 9.1")
+	for _, subject := range []string{"late", "mine-late", "broken-late"} {
+		sc.deliver(sc.B, subject)
+	}
+	sc.awaitLog(sc.B, `kept a message in INBOX.*script=main.*line 2: include: there is no script`)
+
+	writeFile(t, before, "20-new.sieve", "no such command;")
+	sc.awaitLog(sc.A, `still using the operator's earlier Sieve scripts.*20-new.sieve, line 1`)
+	sc.deliver(sc.A, "spam3", "X-Spam-Score: 9.1")
+	sc.wantMail("INBOX/broken-late Junk/spam1 Junk/spam2 Junk/spam3 Sent/mine-late[$Marked] Trash/late[$Marked]")
+	writeFile(t, before, "20-new.sieve", `require "reject"; reject "Closed.";`)
+	must.Await(t, "the new script", func() bool { return sc.try(sc.A, "u1@example.test", letter(time.Now().String())) != nil })
+}
+
+func TestScriptsAndFilingsMergeAfterAPartition(t *testing.T) {
+	sc := start(t, "")
+	sc.install(sc.A, "old", "keep;")
+	sc.awaitSafe()
+	sc.Wire.Cut()
+	sc.install(sc.A, "on-a", `fileinto "Trash"; fileinto :create "New";`)
+	sc.install(sc.B, "on-b", `fileinto "Trash"; keep;`)
+	must.Get(sc.editor(sc.B).Do("DELETESCRIPT", "old"))(t)
+	sc.deliver(sc.A, "both")
+	sc.deliver(sc.B, "both")
+	sc.install(sc.B, "on-b", `discard;`)
+	sc.deliver(sc.A, "kept")
+	sc.deliver(sc.B, "kept")
+	sc.Wire.Heal()
+	sc.wantMail("New/both New/kept Trash/both Trash/kept")
+	sc.wantScripts(sc.A, "on-a", "on-b*")
+	sc.wantScripts(sc.B, "on-a", "on-b*")
+}
+
+func TestQueuedMailOutlastsAnOutageACrashAndALostDisk(t *testing.T) {
+	sc := start(t, "")
+	sc.relay.Answer(func(string, sink.Mail) string { return "421 Down" })
+	sc.install(sc.A, "main", `redirect "boss@example.net";`)
+	sc.deliver(sc.A, "one")
+	sc.deliver(sc.B, "two")
+	sc.awaitQueue(sc.B, 2)
+	sc.awaitSafe()
+	sc.B.Kill()
+	sc.restart(sc.B)
+	sc.awaitSafe()
+	sc.A.Kill()
+	must.Succeed(t, sc.A.Wipe())
+	sc.restart(sc.A)
+	sc.awaitSafe()
+	sc.relay.Answer(nil)
+	sc.deliver(sc.A, "three")
+	sc.wantSent("one>boss@example.net", "three>boss@example.net", "two>boss@example.net")
+	sc.wantMail("")
+}
+
+func TestScriptsAndQueuedMailSurviveDamagedMetadata(t *testing.T) {
+	sc := start(t, "")
+	sc.relay.Answer(func(string, sink.Mail) string { return "421 Down" })
+	sc.awaitSafe()
+	sc.Wire.Cut()
+	sc.install(sc.A, "main", `redirect "boss@example.net";`)
+	sc.deliver(sc.A, "one")
+	sc.A.Kill()
+	files := must.Value(filepath.Glob(filepath.Join(sc.A.Data, "*", "MANIFEST-*")))
+	for _, file := range files {
+		must.Succeed(t, os.Remove(file))
+	}
+	sc.Wire.Heal()
+	sc.restart(sc.A)
+	sc.awaitLog(sc.A, "metadata")
+	sc.wantScripts(sc.B, "main*")
+	sc.relay.Answer(nil)
+	sc.wantSent("one>boss@example.net")
+	if len(files) == 0 {
+		t.Error("damaged nothing")
+	}
+}
+
+func TestWhatTheRelayRefuses(t *testing.T) {
+	sc := start(t, stayLinked)
+	var deferred atomic.Bool
+	sc.relay.Answer(func(stage string, m sink.Mail) string {
+		switch {
+		case stage == sink.Recipient && m.To == "gone@example.net":
+			return "550 5.1.1 No such user"
+		case stage == sink.Recipient && !deferred.Swap(true):
+			return "451 4.3.0 Later"
+		}
+		return ""
+	})
+	sc.install(sc.A, "main", `if header :is "subject" "late" { redirect "slow@example.net"; stop; }
+		redirect "gone@example.net"; if header :is "subject" "filed" { fileinto "Sent"; }`)
+	for _, subject := range []string{"late", "sole", "filed"} {
+		sc.deliver(sc.B, subject)
+	}
+	sc.wantSent("late>slow@example.net")
+	sc.deliver(sc.A, "sole")
+	sc.wantMail("INBOX/sole Sent/filed")
+}
+
+func TestAStopWaitsForTheRelaysAnswerAndACrashSendsAgain(t *testing.T) {
+	sc := start(t, "")
+	sc.install(sc.A, "main", `redirect "boss@example.net";`)
+	stopping := func() bool { return strings.Contains(sc.A.Log(), "msg=stopping") }
+	sc.relay.Answer(func(stage string, _ sink.Mail) string {
+		if stage == sink.Taken {
+			must.Await(t, "the stop", stopping)
+		}
+		return ""
+	})
+	sc.deliver(sc.A, "stopped")
+	must.Await(t, "the message", func() bool { return len(sc.relay.Mail()) == 1 })
+	must.Succeed(t, sc.A.Stop())
+	sc.restart(sc.A)
+
+	crash, crashed := sync.OnceFunc(sc.A.Kill), make(chan struct{}, 2)
+	sc.relay.Answer(func(stage string, _ sink.Mail) string {
+		if stage == sink.Taken {
+			crash()
+			crashed <- struct{}{}
+		}
+		return ""
+	})
+	_ = sc.try(sc.A, user, letter("crashed")) // the crash may come before the answer
+	<-crashed
+	sc.restart(sc.A)
+	sc.wantSent("crashed>boss@example.net", "crashed>boss@example.net", "stopped>boss@example.net")
+}
+
+func TestScriptsAreExportedBackedUpAndImported(t *testing.T) {
+	sc, dir := start(t, stayLinked), t.TempDir()
+	sc.install(sc.A, "spare", "stop;")
+	sc.install(sc.A, "Grüße", `vacation "Away.";`)
+	sc.deliver(sc.A, "hello")
+	sc.twinbox("export", user, filepath.Join(dir, "export"))
+	if text, err := os.ReadFile(filepath.Join(dir, "export", "active.sieve")); !strings.HasSuffix(string(text), `"Away.";`) {
+		t.Errorf("exported %q: %v", text, err)
+	}
+
+	other := newScene(t, "[sieve]\n"+stayLinked)
+	importAll := func() string {
+		return other.twinbox("import", "imap", "imap://"+sc.B.IMAP, writeFile(t, dir, "logins", user+":"+pair.Password), "--plain", "--sieve", sc.B.Sieve)
+	}
+	if said := importAll(); !strings.Contains(said, `the script "Grüße" can't run here`) { // that pair has no relay
+		t.Error(said)
+	}
+	other.wantScripts(other.B, "Grüße*", "spare")
+	other.deliver(other.B, "unfiltered")
+	other.awaitLog(other.B, `kept a message in INBOX.*no extension`)
+
+	sc.twinbox("backup", filepath.Join(dir, "backups"))
+	must.Get(sc.editor(sc.B).Do("DELETESCRIPT", "spare"))(t)
+	other.install(other.B, "mine", "keep;")
+	importAll()
+	other.wantScripts(other.A, "Grüße", "mine*")
+	sc.twinbox("restore", "account", filepath.Join(dir, "backups"), user)
+	sc.wantScripts(sc.B, "Grüße*", "spare")
+}
