@@ -87,6 +87,7 @@ type Server struct {
 	orders    orders
 	pool      *share.Pool
 	strangers *listen.Strangers
+	wordy     *listen.Strangers // those of them that have sent much, and so may be holding it in memory
 	running   sync.WaitGroup
 
 	mu        sync.Mutex
@@ -106,6 +107,7 @@ func NewServer(opts Options) *Server {
 		workshop:  newWorkshop(),
 		pool:      share.NewPool(opts.Shares),
 		strangers: listen.NewStrangers(opts.Limits.Strangers),
+		wordy:     listen.NewStrangers(max(1, opts.Limits.Strangers/wordyOneIn)),
 		listeners: map[net.Listener]struct{}{},
 		sessions:  map[*session]struct{}{},
 		accounts:  map[string]int{},

@@ -221,3 +221,15 @@ func TestRenameKeepsChildrenWithinTheLimitOnNames(t *testing.T) {
 		c.do("STATUS "+parent+"/"+child+" (MESSAGES)", "OK")
 	}
 }
+
+func TestOnlySomeStrangersMayHoldALongCommand(t *testing.T) {
+	t.Parallel()
+	s := startPair(t, imap.Limits{Strangers: 20}).sides[0]
+	quiet, first, second := s.dial(t), s.dial(t), s.dial(t)
+	for _, c := range []*client{first, second} {
+		fmt.Fprintf(c, "t LOGIN {30000+}\r\n%s {1}\r\n", strings.Repeat("x", 30_000))
+		c.await("+")
+	}
+	first.await("* BYE [LIMIT]")
+	quiet.do("LOGIN ann secret", "OK")
+}

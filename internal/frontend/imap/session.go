@@ -14,6 +14,7 @@ import (
 	"twinbox.dev/twinbox/internal/frontend/backend"
 	"twinbox.dev/twinbox/internal/frontend/imap/command"
 	"twinbox.dev/twinbox/internal/frontend/imap/wire"
+	"twinbox.dev/twinbox/internal/frontend/listen"
 	"twinbox.dev/twinbox/internal/frontend/maillog"
 )
 
@@ -35,7 +36,8 @@ type session struct {
 	finish context.CancelCauseFunc
 
 	allotment
-	recognised func() // takes it off the list of strangers
+	strangersInput int
+	asStranger     []func() // each takes it off a list of strangers
 
 	grant   atomic.Pointer[auth.Grant] // nil until logged in
 	record  *maillog.Session           // likewise
@@ -88,9 +90,7 @@ func (s *session) abort() {
 func (s *session) serve() {
 	defer s.release()
 	// Not before: behind a proxy, the address has to be read first.
-	s.recognised = s.srv.strangers.Add(auth.Origin(s.conn.raw.RemoteAddr()), func() {
-		s.end("[LIMIT] Too many connections have yet to log in")
-	})
+	s.joinStrangers(s.srv.strangers)
 	defer s.recognised()
 	if s.conn.handshake() != nil {
 		return
@@ -104,6 +104,19 @@ func (s *session) serve() {
 	s.sayBye()
 	if s.out.Flush() == nil {
 		s.conn.stream.Close()
+	}
+}
+
+func (s *session) joinStrangers(list *listen.Strangers) {
+	s.asStranger = append(s.asStranger, list.Add(auth.Origin(s.conn.raw.RemoteAddr()), func() {
+		s.end("[LIMIT] Too many connections have yet to log in")
+	}))
+}
+
+// recognised takes the session off the lists of strangers.
+func (s *session) recognised() {
+	for _, leave := range s.asStranger {
+		leave()
 	}
 }
 

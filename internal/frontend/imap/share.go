@@ -23,6 +23,8 @@ const (
 	freeCommand = 16 << 10
 	// freeInput is more than it takes to log in. Strangers who send more share one account's turns.
 	freeInput = 1 << 10
+	// wordyInput is more than it takes even with a token. Only one in wordyOneIn of the strangers that are allowed may send that.
+	wordyInput, wordyOneIn = 8 << 10, 20
 
 	entryMemory = 200 // about, without keywords
 )
@@ -34,10 +36,10 @@ type allotment struct {
 
 	longCommand, memory, parsing share.Claim
 
-	strangersInput int
-	checkAt        time.Time // zero if the work must go on without the client
-	midResponse    bool      // no line may be written now
-	idling         bool      // another goroutine reads the input
+	holdingRows bool      // the command can't wait for memory, as it can't drop what it has
+	checkAt     time.Time // zero if the work must go on without the client
+	midResponse bool      // no line may be written now
+	idling      bool      // another goroutine reads the input
 }
 
 // joinShare makes the session's work count against an account.
@@ -118,6 +120,9 @@ func (s *session) watchingClient(call func()) {
 // claim raises a claim, and waits for that if it must.
 func (s *session) claim(c *share.Claim, n int64) error {
 	if !c.Try(n) {
+		if c == &s.memory && s.holdingRows {
+			return errShortOfMemory
+		}
 		s.turn.Rest()
 		if err := c.Await(s.ctx, n); err != nil {
 			return err
@@ -187,16 +192,26 @@ func (s input) Read(p []byte) (int, error) {
 	}
 	s.turn.BeginIO()
 	n, err := s.conn.Read(p)
-	if s.share == nil {
-		if s.strangersInput += n; s.strangersInput > freeInput {
-			s.joinShare("")
-			s.longCommand = share.Claim{} // or a few of them could hold up the rest
-		}
+	if s.account == nil {
+		s.chargeStranger(n)
 	}
 	if err == nil {
 		err = s.turn.Work(s.ctx)
 	}
 	return n, err
+}
+
+// chargeStranger counts what a client sends before it logs in.
+func (s *session) chargeStranger(n int) {
+	before := s.strangersInput
+	s.strangersInput += n
+	if before <= freeInput && s.strangersInput > freeInput {
+		s.joinShare("")
+		s.longCommand = share.Claim{} // or a few of them could hold up the rest
+	}
+	if before <= wordyInput && s.strangersInput > wordyInput {
+		s.joinStrangers(s.srv.wordy)
+	}
 }
 
 // output is the way to the client.

@@ -2,6 +2,8 @@ package imap
 
 import (
 	"cmp"
+	"errors"
+	"math"
 	"slices"
 	"strings"
 
@@ -33,8 +35,24 @@ func (s *session) claimRows(n uint64, keyed bool) error {
 	return s.claim(&s.memory, memory+batchSize*entryMemory)
 }
 
+var errShortOfMemory = errors.New("the rows take more than was claimed for them")
+
+// withRows runs work that calls eachRow. If its rows outgrow their claim while the account's other
+// commands have the rest, it is dropped, and run again once it can have all of the account's memory.
+func withRows[T any](s *session, work func() (T, error)) (none T, _ error) {
+	if result, err := work(); !errors.Is(err, errShortOfMemory) {
+		return result, err
+	}
+	if err := s.claim(&s.memory, math.MaxInt64); err != nil {
+		return none, err
+	}
+	return work()
+}
+
 // eachRow passes add the messages that are still there, in order, with their keys if those are wanted.
 func (s *session) eachRow(uids *roaring.Bitmap, keyed bool, add func(*mailbox.Entry, *message.Keys) (memory int)) error {
+	s.holdingRows = true
+	defer func() { s.holdingRows = false }()
 	var held int64
 	var k message.Keys
 	for batch := range batches(uids, batchSize) {
@@ -60,7 +78,9 @@ func (s *session) eachRow(uids *roaring.Bitmap, keyed bool, add func(*mailbox.En
 		if held > maxRowsMemory {
 			return errTooManyToSort
 		}
-		s.memory.Try(held) // it can't wait, as it would have to drop all that it has
+		if held > freeMemory && !s.memory.Try(held) {
+			return errShortOfMemory
+		}
 	}
 	return nil
 }
@@ -199,7 +219,7 @@ func (s *session) findSorted(c command.Sort, found *hits) ([]mailbox.UID, error)
 	if err := s.find(c.Search, found); err != nil {
 		return nil, err
 	}
-	sorted, err := s.inOrder(&found.uids, c.Criteria)
+	sorted, err := withRows(s, func() ([]mailbox.UID, error) { return s.inOrder(&found.uids, c.Criteria) })
 	if err != nil {
 		return nil, err
 	}

@@ -3,6 +3,8 @@ package imap
 import (
 	"cmp"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/frontend/imap/command"
 	"twinbox.dev/twinbox/internal/frontend/message"
@@ -45,22 +47,7 @@ func (s *session) thread(c command.Thread, byUID bool) (code string, _ error) {
 		return "", err
 	}
 	n := found.uids.GetCardinality()
-	if n > maxRowsMemory/nodeMemory {
-		return "", errTooManyToSort
-	} else if err := s.claimRows(n, true); err != nil {
-		return "", err
-	}
-	f := &forest{nodes: make([]threadNode, 1, 1+n+n/4), pace: s.pace}
-	if c.ByReferences {
-		f.byID = make(map[message.MessageID]node, n)
-	}
-	err := s.eachRow(&found.uids, true, func(e *mailbox.Entry, k *message.Keys) int {
-		before := len(f.nodes)
-		if n := f.add(e.UID, k); c.ByReferences {
-			f.link(n, k)
-		}
-		return nodeMemory * (len(f.nodes) - before)
-	})
+	f, err := withRows(s, func() (*forest, error) { return s.plant(&found.uids, c.ByReferences) })
 	if err != nil {
 		return "", err
 	}
@@ -77,6 +64,27 @@ func (s *session) thread(c command.Thread, byUID bool) (code string, _ error) {
 	}
 	s.writeThreads(f.nodes, byUID)
 	return found.code(), nil
+}
+
+// plant reads some messages into a new forest.
+func (s *session) plant(uids *roaring.Bitmap, byReferences bool) (*forest, error) {
+	n := uids.GetCardinality()
+	if n > maxRowsMemory/nodeMemory {
+		return nil, errTooManyToSort
+	} else if err := s.claimRows(n, true); err != nil {
+		return nil, err
+	}
+	f := &forest{nodes: make([]threadNode, 1, 1+n+n/4), pace: s.pace}
+	if byReferences {
+		f.byID = make(map[message.MessageID]node, n)
+	}
+	return f, s.eachRow(uids, true, func(e *mailbox.Entry, k *message.Keys) int {
+		before := len(f.nodes)
+		if n := f.add(e.UID, k); byReferences {
+			f.link(n, k)
+		}
+		return nodeMemory * (len(f.nodes) - before)
+	})
 }
 
 // step paces the work, and reports whether it may go on.
