@@ -112,6 +112,7 @@ func (s *session) challenge(text string) (response string, _ error) {
 }
 
 func (s *session) loginWithToken(name, token string) error {
+	s.turn.Rest()
 	grant, err := s.srv.opts.Auth.LoginWithToken(s.ctx, s.raw.RemoteAddr(), name, token)
 	refused := s.enter(name, grant, err) // first, so that a client can't keep its failure out of the log by hanging up
 	if errors.Is(err, auth.ErrDenied) {
@@ -123,11 +124,14 @@ func (s *session) loginWithToken(name, token string) error {
 }
 
 func (s *session) login(user, authzid, password string) error {
+	s.turn.Rest()
 	grant, err := s.srv.opts.Auth.Login(s.ctx, s.raw.RemoteAddr(), user, authzid, password)
 	return s.enter(user, grant, err)
 }
 
 var errCrowded = errors.New("the account or the server has too many connections")
+
+const errInUse = refusal("[IN-USE] Too many connections; try again later")
 
 // enter answers a login, for the name that the client gave.
 func (s *session) enter(user string, grant auth.Grant, err error) error {
@@ -146,7 +150,7 @@ func (s *session) enter(user string, grant auth.Grant, err error) error {
 	case errors.Is(err, auth.ErrDenied):
 		return refusal("[AUTH] Authentication failed")
 	case err == errCrowded:
-		return refusal("[IN-USE] Too many connections; try again later")
+		return errInUse
 	case err != nil:
 		return refusal("[SYS/TEMP] The password can't be checked now; try again")
 	}

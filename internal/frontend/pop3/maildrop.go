@@ -10,7 +10,6 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/frontend/backend"
-	"twinbox.dev/twinbox/internal/frontend/share"
 )
 
 // batchBytes is about how much metadata a session reads or changes at a time. A change is one commit, which other accounts' mail waits behind.
@@ -21,8 +20,8 @@ const errDeleted = refusal("The message has been deleted")
 // maildrop is INBOX as it was at login.
 type maildrop struct {
 	account backend.Account
-	share   *share.Account
 	leave   func() // of the server's count
+	listed  int    // as the server has counted it
 
 	folder   backend.Ref
 	batch    int // how many messages make batchBytes
@@ -40,14 +39,20 @@ type item struct {
 
 func (s *session) openDrop(leave func()) error {
 	key := s.grant.Key()
-	d := &maildrop{account: s.srv.opts.Store.Open(key), share: s.srv.opts.Shares.Open(key), leave: leave}
-	s.drop, s.turn = d, d.share.Turn()
+	d := &maildrop{account: s.srv.opts.Store.Open(key), leave: leave}
+	s.drop = d
+	s.joinShare(key)
 	d.account.Begin()
 	defer d.account.End()
 	status, index, err := d.account.Select(s.ctx, mailbox.Inbox)
 	if err != nil {
 		return err
 	}
+	if !s.srv.list(key, int(status.Messages)) {
+		s.refuse(string(errInUse))
+		return errHangUp
+	}
+	d.listed = int(status.Messages)
 	d.folder, d.batch = status.Ref, int(max(1, batchBytes/mailbox.Charge(0, status.Heaviest)))
 	d.messages = make([]item, 0, status.Messages)
 	for rest := index.All.Iterator(); rest.HasNext(); {
@@ -71,8 +76,7 @@ func (s *session) openDrop(leave func()) error {
 
 func (s *session) closeDrop() {
 	if d := s.drop; d != nil {
-		s.turn.Rest()
-		d.share.Close()
+		s.srv.list(s.grant.Key(), -d.listed)
 		d.account.Close()
 		d.leave()
 	}

@@ -255,3 +255,33 @@ func TestAFailureIsNeverTakenForSuccess(t *testing.T) {
 	}
 	s.login().do("DELE 1\r\nQUIT", "+OK", "-ERR [SYS/TEMP]")
 }
+
+// hugeStore says that each INBOX has many more messages than it does.
+type hugeStore struct{ backend.Store }
+
+type hugeAccount struct{ backend.Account }
+
+func (s hugeStore) Open(key string) backend.Account { return hugeAccount{s.Store.Open(key)} }
+
+func (a hugeAccount) Select(ctx context.Context, name string) (backend.Status, backend.Index, error) {
+	status, index, err := a.Account.Select(ctx, name)
+	status.Messages = 600_000
+	return status, index, err
+}
+
+func TestAHugeInboxIsListedForOneSessionAtATime(t *testing.T) {
+	t.Parallel()
+	a, _ := nodetest.Pair(t)
+	s := serve(t, hugeStore{a}, nil)
+	first, second := s.login(), s.dial()
+	second.do("USER ann\r\nPASS a secret", "+OK", "-ERR [IN-USE]")
+	second.rest()
+	first.do("QUIT", "+OK")
+	first.rest()
+	must.Await(t, "the next session is let in", func() bool {
+		c := s.dial()
+		c.do("USER ann\r\nPASS a secret", "+OK")
+		answer, _ := c.in.ReadString('\n')
+		return strings.HasPrefix(answer, "+OK")
+	})
+}

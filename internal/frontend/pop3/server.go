@@ -24,6 +24,8 @@ import (
 const (
 	loginTimeout = time.Minute
 	writeTimeout = 5 * time.Minute // for a client to take one buffer of output
+	// maxListed is how many messages an account's sessions may hold together, at some 50 bytes each. One alone may hold any number.
+	maxListed = 1 << 20
 )
 
 // Authenticator checks passwords and tokens, as auth.Accounts does.
@@ -62,6 +64,7 @@ type Server struct {
 
 	mu       sync.Mutex
 	accounts map[string]int // how many sessions have logged in to each
+	listed   map[string]int // how many messages those hold
 	loggedIn int
 }
 
@@ -70,7 +73,7 @@ func NewServer(opts Options) *Server {
 	opts.Log = cmp.Or(opts.Log, slog.New(slog.DiscardHandler))
 	opts.Connections, opts.AccountConnections = cmp.Or(opts.Connections, 5000), cmp.Or(opts.AccountConnections, 10)
 	opts.IdleTimeout = cmp.Or(opts.IdleTimeout, 10*time.Minute)
-	srv := &Server{opts: opts, strangers: listen.NewStrangers(max(1, opts.Connections/2)), accounts: map[string]int{}}
+	srv := &Server{opts: opts, strangers: listen.NewStrangers(max(1, opts.Connections/2)), accounts: map[string]int{}, listed: map[string]int{}}
 	srv.aborted, srv.abort = context.WithCancel(context.Background())
 	srv.ending, srv.end = context.WithCancel(srv.aborted)
 	return srv
@@ -120,6 +123,20 @@ func (srv *Server) admit(account string) (leave func()) {
 			delete(srv.accounts, account)
 		}
 	}
+}
+
+// list changes the count of the messages that an account's sessions hold, unless there would be too many.
+func (srv *Server) list(account string, more int) bool {
+	srv.mu.Lock()
+	defer srv.mu.Unlock()
+	held := srv.listed[account]
+	if more > 0 && held > 0 && held+more > maxListed {
+		return false
+	}
+	if srv.listed[account] += more; srv.listed[account] == 0 {
+		delete(srv.listed, account)
+	}
+	return true
 }
 
 // Shutdown stops accepting, and lets commands finish until ctx ends. A session that hasn't sent QUIT deletes nothing.
