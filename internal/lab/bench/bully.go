@@ -47,6 +47,7 @@ func (b *bully) run(ctx context.Context, outer *rig) error {
 	if outer.pair == nil || outer.RivalOnly {
 		return errNotOurs
 	}
+	attacks := slices.Concat(attacks, moreAttacks)
 	chosen := attacks
 	if len(b.Attacks) > 0 {
 		chosen = nil
@@ -71,7 +72,7 @@ func (b *bully) run(ctx context.Context, outer *rig) error {
 			return err
 		}
 		r.began, r.pair.A.Cores, r.pair.B.Cores = outer.began, cores[0], cores[1]
-		err = errors.Join(b.trial(ctx, r, a), r.crashes())
+		err = errors.Join(r.pair.A.Configure(fmt.Sprintf("pop3.listen = %q\n%s", r.pair.A.POP3, o.Config)), b.trial(ctx, r, a), r.crashes())
 		r.close()
 		r.figures.addResult(err)
 		r.say("%s: %v", a.name, r.figures)

@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
-	"io"
 	"strings"
 	"time"
 
@@ -190,14 +189,7 @@ func (g *gang) stall(ctx context.Context, sessions int, command string) error {
 }
 
 func flood(ctx context.Context, g *gang) error {
-	noops := []byte(strings.Repeat("n NOOP\r\n", 1000))
-	pour := func(t *thug) (err error) {
-		go io.Copy(io.Discard, t.Conn)
-		for err == nil {
-			_, err = t.Write(noops)
-		}
-		return err
-	}
+	pour := pouring("n NOOP\r\n")
 	return g.crowd(ctx, 2*allSessions, func(i int) error {
 		if i%2 == 0 {
 			return g.connect(ctx, 0, pour)

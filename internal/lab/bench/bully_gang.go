@@ -102,11 +102,15 @@ type thug struct {
 
 // connect calls f with a connection from 127.0.0.1 + host, which is closed in the usual way when ctx ends.
 func (g *gang) connect(ctx context.Context, host int, f func(*thug) error) error {
+	return g.connectTo(ctx, g.rig.imap[wire.A], host, f)
+}
+
+func (g *gang) connectTo(ctx context.Context, address string, host int, f func(*thug) error) error {
 	var dialer net.Dialer
 	if host > 0 {
 		dialer.LocalAddr = &net.TCPAddr{IP: net.IPv4(127, 0, byte((host+1)>>8), byte(host+1))}
 	}
-	conn, err := dialer.DialContext(ctx, "tcp", g.rig.imap[wire.A])
+	conn, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return err
 	}
