@@ -163,8 +163,8 @@ func (a *Accounts) throttled(ctx context.Context, remote net.Addr, user string, 
 	start := time.Now()
 	grant, err := login(try)
 	denied := errors.Is(err, ErrDenied) || errors.Is(err, ErrUnknown)
-	if denied || err == nil {
-		a.throttle.judge(try, !denied)
+	if denied || err == nil || try.missed {
+		a.throttle.judge(try, err == nil)
 	}
 	if try.suspect && !sleep.For(ctx, suspectDelay-time.Since(start)) {
 		time.AfterFunc(suspectDelay-time.Since(start), func() { a.throttle.leave(try) }) // hanging up frees no place

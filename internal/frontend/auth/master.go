@@ -2,6 +2,7 @@ package auth
 
 import (
 	"context"
+	"errors"
 	"net/netip"
 )
 
@@ -33,6 +34,7 @@ func (a *Accounts) loginAsMaster(ctx context.Context, try *attempt, from netip.A
 		return Grant{}, ErrDenied
 	}
 	if err := a.verifier.verify(ctx, try, master.Password, user, password); err != nil {
+		try.missed = errors.Is(err, ErrDenied) // it counts even if the login goes on to be told to try again
 		return Grant{}, err
 	}
 	r, err := a.find(name)

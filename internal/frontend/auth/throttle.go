@@ -85,6 +85,8 @@ type attempt struct {
 	// Set once it is admitted.
 	suspect bool
 	doubt   int // the other attempts under way at its gates, and the failures there
+
+	missed bool // a master's password was tried, and was wrong
 }
 
 type throttle struct {

@@ -214,3 +214,22 @@ func TestBadTokensWithNoNameSlowNobodyElse(t *testing.T) {
 		}
 	})
 }
+
+// A login to an account that is on hold, or another pair's, is told to try again. A master's password was
+// checked on the way, and only a right one is remembered, so the time that a repeat takes gives it away.
+func TestAGuessAtAMastersPasswordCountsWhateverTheAnswer(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		accounts, _ := open(t, "away:::::::held=other-id\n")
+		masters, _ := open(t, "admin:{PLAIN}right\n")
+		accounts.SetMasters(Masters{File: masters.source.(*File)})
+		began := time.Now()
+		for range 50 {
+			if _, err := accounts.Login(t.Context(), host(1), "away*admin", "", "wrong"); err != ErrBusy {
+				t.Fatal(err)
+			}
+		}
+		if took := time.Since(began); took < 30*time.Second {
+			t.Errorf("50 guesses took %v", took)
+		}
+	})
+}
