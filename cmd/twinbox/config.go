@@ -4,8 +4,10 @@ import (
 	"context"
 	"encoding/pem"
 	"fmt"
+	"io"
 	"os"
 
+	"twinbox.dev/twinbox/internal/ops/doveconf"
 	"twinbox.dev/twinbox/internal/server/config"
 	"twinbox.dev/twinbox/internal/support/amount"
 	"twinbox.dev/twinbox/internal/support/trust"
@@ -13,6 +15,7 @@ import (
 
 type configCommand struct {
 	Check       configCheckCommand       `cmd:"" help:"Check a configuration, and the key, accounts and certificate that it names."`
+	FromDovecot configFromDovecotCommand `cmd:"" help:"Print a configuration made from what doveconf -n prints, with a list of what it doesn't carry."`
 	Token       configTokenCommand       `cmd:"" help:"Print the admin token, for a script that calls the admin port."`
 	Certificate configCertificateCommand `cmd:"" help:"Print the pair's certificate, by which Prometheus or a command can know its admin ports."`
 	PublicKey   configPublicKeyCommand   `cmd:"" help:"Print the public key of a token, for admin.operators or admin.monitors."`
@@ -53,6 +56,22 @@ func (c configCheckCommand) Run() error {
 	}
 	fmt.Println(c.Config, "is good")
 	return nil
+}
+
+type configFromDovecotCommand struct {
+	File *os.File `arg:"" default:"-" help:"Holds what doveconf -n has printed. By default, standard input."`
+	Side string   `enum:"a,b" default:"a" help:"Which side this machine is to be."`
+}
+
+func (c configFromDovecotCommand) Run() error {
+	defer c.File.Close()
+	settings, err := io.ReadAll(c.File)
+	if err != nil {
+		return err
+	}
+	text, err := doveconf.Convert(string(settings), c.Side)
+	fmt.Print(text)
+	return err
 }
 
 type configTokenCommand struct {

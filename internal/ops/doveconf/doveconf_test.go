@@ -1,0 +1,74 @@
+package doveconf
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
+	"twinbox.dev/twinbox/internal/server/config"
+)
+
+func load(t *testing.T, doveconf string) (*config.Config, string) {
+	text := must.Get(Convert(doveconf, "b"))(t)
+	path := filepath.Join(t.TempDir(), "twinbox.toml")
+	must.Succeed(t, os.WriteFile(path, []byte(text), 0o600))
+	return must.Get(config.Load(path))(t), text
+}
+
+func TestASiteWithSQLUsersAndPostfix(t *testing.T) {
+	pairtest.Need(t, "doveconf", "dovecot-imapd")
+	for _, flag := range []string{"-n", "-nP"} { // the second shows passwords
+		printed := string(must.Get(exec.Command("doveconf", flag, "-c", "testdata/site.conf").Output())(t))
+		// Dovecot refuses that protocol unless its package is installed.
+		c, text := load(t, strings.Replace(printed, "protocols = imap", "protocols = sieve imap", 1))
+		for want, got := range map[string]any{
+			"10.0.0.1:10143":                               c.IMAP.Listen,
+			"192.0.2.1:993,[2001:db8::1]:993":              c.IMAP.ListenTLS,
+			"192.0.2.1:110,[2001:db8::1]:110":              c.POP3.Listen,
+			"192.0.2.1:4190,[2001:db8::1]:4190":            c.Sieve.Listen,
+			"[10.0.0.5/32] [10.0.0.0/8]":                   fmt.Sprint(c.IMAP.ProxyFrom, c.IMAP.PlainFrom),
+			"unix:/var/spool/postfix/private/dovecot-lmtp": c.LMTP.Listen,
+			"unix:/var/spool/postfix/private/auth":         c.SASL.Listen,
+			"127.0.0.1:12340 2GiB 552 true 100000 50MiB":   fmt.Sprint(c.Quota.Listen, c.Quota.Default, c.Quota.Reply, c.Quota.AtRcpt, c.MaxAccountMessages, c.MaxMessageSize),
+			"mail-b.example.org:7001":                      c.Peer.Address,
+			"database.toml masters":                        filepath.Base(c.Database) + " " + filepath.Base(c.Login.Masters),
+			"[/etc/dovecot/spam.sieve]127.0.0.1:587":       fmt.Sprint(c.Sieve.Before, c.Sieve.Relay),
+			"map[Trash:720h0m0s]":                          c.Autoexpunge,
+		} {
+			if fmt.Sprint(got) != want {
+				t.Errorf("got %v, want %s", got, want)
+			}
+		}
+		_, notCarried, _ := strings.Cut(text, "NOT CARRIED")
+		notCarried, _, _ = strings.Cut(notCarried, "Not needed")
+		for _, setting := range []string{"plugin: fts = solr", "quota_rule2", "sieve_before2", "separator = .", "mailbox Old*: autoexpunge",
+			"passdb: driver = static", "protocol imap: mail_max_userip_connections = 50"} {
+			if !strings.Contains(notCarried, setting) {
+				t.Errorf("it doesn't say that it has not carried %s:\n%s", setting, text)
+			}
+		}
+		if strings.Contains(text, "hush") {
+			t.Errorf("it repeats a password:\n%s", text)
+		}
+	}
+}
+
+func TestWhatDovecotDoesByDefault(t *testing.T) {
+	c, text := load(t, "passdb {\n  driver = pam\n}\n")
+	if got := fmt.Sprint(c.IMAP.Listen, c.IMAP.ListenTLS, c.Quota.Reply); got != ":143  452" || !strings.Contains(text, "twinbox account add") {
+		t.Errorf("got %s from\n%s", got, text)
+	}
+}
+
+func TestOtherInputIsRefused(t *testing.T) {
+	for _, text := range []string{"", "service imap {\n  user = x\n", "!include conf.d/*.conf\n", "# 2.4.1: /etc/dovecot/dovecot.conf\nssl = yes\n"} {
+		if _, err := Convert(text, "a"); err == nil {
+			t.Errorf("took %q", text)
+		}
+	}
+}
