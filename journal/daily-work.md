@@ -19,6 +19,7 @@ After a promotion that order may not hold, which can only delay an expunge.
 ## The Junk hook
 Replicating the calls would let the peer make those of a lost machine, but needs a new kind of fact, and an owner for each. A lost training call costs little. So a side keeps its own, in files,
 and they hold no copy of the message: a filter that is away for a week would otherwise fill the witness's disk.
+I tried the recipe's requests by hand on rspamd 3.4: it answers a repeat with 404, so a 4xx is not tried again.
 
 ## `account set` on a lone pair
 I first recorded it like `account passwd`, as the account's latest command. The peer then copied only the password, so the quota never arrived. Copying the whole line would have let a quota

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -70,6 +71,13 @@ func TestTheConsoleReachesOtherPairs(t *testing.T) {
 	tab.Await(`count("#grid .ok") == 2 && location.hash == ""`)
 	tab.Click("#grid a:last-child")
 	tab.Await(`text("#name") == "pair2" && $("#account").value == "u3@example.test" && count(".folder.b .subject") == 3`)
+	move := func(to string) {
+		directory := regexp.MustCompile(`http://[\d.:]+`).Find(must.Get(os.ReadFile(filepath.Join(dir, "pair1", "a", "twinbox.toml")))(t))
+		succeeds(t, "", "account", "move", "u3@example.test", to, "--directory", string(directory))
+		tab.Await(`text("#name") == "` + to + `" && $("#account").value == "u3@example.test" && count(".folder.b .subject") == 3`)
+	}
+	move("pair1")
+	move("pair2")
 	tab.Click("#cut")
 	tab.Await(`count("#grid .ok:first-child") && count("#grid .warning:last-child")`)
 	tab.Shoot("two-pairs")

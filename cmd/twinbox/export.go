@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -9,6 +10,7 @@ import (
 	"sync"
 
 	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/fleet/transfer"
 	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/ops/maildir"
 	"twinbox.dev/twinbox/internal/support/amount"
@@ -16,13 +18,23 @@ import (
 
 type exportCommand struct {
 	mailFlags
-	Account string `arg:"" help:"The account."`
-	Dir     string `arg:"" help:"The new folder to write to."`
+	Account string `arg:"" help:"The account. Leave it out with --all."`
+	Dir     string `arg:"" optional:"" help:"The new folder to write to."`
 	Key     string `placeholder:"KEY" help:"Read the mail of an earlier owner of the name; see account list --removed."`
 	Pair    string `placeholder:"NAME" help:"Read what this pair of the fleet holds, though it doesn't own the account."`
+	All     bool   `short:"A" help:"Write every account of the pair or the fleet, each in a folder of its name."`
+	Apart   bool   `help:"With --all, go ahead though a side is away or behind, and may have mail that the export then lacks."`
 }
 
 func (c exportCommand) Run() error {
+	switch {
+	case c.All && c.Dir+c.Key+c.Pair == "":
+		return c.exportAll(c.Account) // the one argument is the folder
+	case c.All:
+		return errors.New("with --all, name only the folder")
+	case c.Dir == "":
+		return errors.New("name an account and a folder, or give --all and a folder")
+	}
 	return c.withServers(func(ctx context.Context, find finder) error {
 		key, err := c.keyOf(c.Account)
 		if err != nil {
@@ -39,32 +51,47 @@ func (c exportCommand) Run() error {
 			return err
 		}
 		behind := inStep(ctx, server)
-		var p merge.Parcel
-		create := sync.OnceValues(func() (*maildir.Writer, error) { return maildir.Create(c.Dir, &p) })
-		messages := 0
-		if err := server.Pack(ctx, key, &p, func(_ string, _ int64, content io.Reader) error {
-			w, err := create()
-			if messages++; err != nil {
-				return err
-			}
-			return w.Write(content)
-		}); err != nil {
-			return err
+		messages, err := export(ctx, server, key, c.Dir)
+		if err == nil || errors.As(err, new(unreadable)) {
+			fmt.Printf("Wrote %s to %s\n", amount.Count(messages, "message"), c.Dir)
+			warnOfLack(server, behind)
 		}
-		w, err := create()
-		if err != nil {
-			return err
-		}
-		if len(w.Dropped) > 0 {
-			fmt.Fprintf(os.Stderr, "A Maildir has room for 26 keywords in a folder, so some messages lack: %s\n", strings.Join(w.Dropped, " "))
-		}
-		for _, folder := range w.Shortened {
-			fmt.Fprintf(os.Stderr, "The name of the folder %q is too long for a file system, so it is in %s\n", folder[0], folder[1])
-		}
-		fmt.Printf("Wrote %s to %s\n", amount.Count(messages, "message"), c.Dir)
-		if warnOfLack(server, behind); p.Hidden > 0 {
-			return fmt.Errorf("the export lacks %s that this server can't read: see `twinbox status` and `twinbox loss`", amount.Count(p.Hidden, "message"))
-		}
-		return nil
+		return err
 	})
+}
+
+// unreadable says how many messages an export lacks.
+type unreadable string
+
+func (u unreadable) Error() string {
+	return "the export lacks " + string(u) + " that this server can't read: see `twinbox status` and `twinbox loss`"
+}
+
+// export writes the account with a key to a new folder.
+func export(ctx context.Context, server transfer.Client, key, dir string) (messages int, err error) {
+	var p merge.Parcel
+	create := sync.OnceValues(func() (*maildir.Writer, error) { return maildir.Create(dir, &p) })
+	if err := server.Pack(ctx, key, &p, func(_ string, _ int64, content io.Reader) error {
+		w, err := create()
+		if messages++; err != nil {
+			return err
+		}
+		return w.Write(content)
+	}); err != nil {
+		return 0, err
+	}
+	w, err := create()
+	if err != nil {
+		return 0, err
+	}
+	if len(w.Dropped) > 0 {
+		fmt.Fprintf(os.Stderr, "A Maildir has room for 26 keywords in a folder, so some messages in %s lack: %s\n", dir, strings.Join(w.Dropped, " "))
+	}
+	for _, folder := range w.Shortened {
+		fmt.Fprintf(os.Stderr, "The name of the folder %q is too long for a file system, so it is in %s\n", folder[0], folder[1])
+	}
+	if p.Hidden > 0 {
+		return messages, unreadable(amount.Count(p.Hidden, "message"))
+	}
+	return messages, nil
 }

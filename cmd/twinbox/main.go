@@ -33,7 +33,7 @@ type commands struct {
 	Rebalance   rebalanceCommand   `cmd:"" help:"Move accounts until the pairs of a fleet have equally many."`
 	Route       routeCommand       `cmd:"" help:"Tell Postfix and nginx which servers of a fleet hold an account."`
 	Import      importCommand      `cmd:"" help:"Move in from another mail server."`
-	Export      exportCommand      `cmd:"" help:"Write an account as a Maildir."`
+	Export      exportCommand      `cmd:"" help:"Write an account, or all, as a Maildir."`
 	Backup      backupCommand      `cmd:"" help:"Copy a running server's data, or what is new since its last backup."`
 	Restore     restoreCommand     `cmd:"" help:"Bring back a server, or an account's deleted mail, from a backup."`
 	Version     versionCommand     `cmd:"" help:"Print the version."`

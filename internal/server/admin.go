@@ -70,7 +70,7 @@ func (s *Server) adminHandler(open context.Context, n *node.Node) http.Handler {
 	}))
 	page := console.Options{Demo: admin.Client{Address: s.Demo, Via: ownPair}}
 	if s.directory != nil {
-		page.Pairs, page.Keyring = s.directory.Pairs, s.keyring
+		page.Pairs, page.PairOf, page.Keyring = s.directory.Pairs, s.share.PairOf, s.keyring
 	}
 	console.Mount(mux, page)
 	return mux

@@ -3,6 +3,8 @@ package directory
 import (
 	"maps"
 	"slices"
+
+	"twinbox.dev/twinbox/internal/frontend/auth"
 )
 
 // Names returns those of the accounts that the pair owns, sorted.
@@ -15,4 +17,10 @@ func (s *Share) Names() []string {
 		a, found := s.Account(name)
 		return !found || a.Pair != s.pair
 	})
+}
+
+// PairOf asks the directory which pair has a name. It returns "" if none has, or it can't tell.
+func (s *Share) PairOf(name string) string {
+	p, _, _ := s.copy.place(auth.Canonical(name))
+	return p.pair
 }

@@ -25,9 +25,10 @@ var page embed.FS
 // in it could run, or reach another host.
 const policy = "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'"
 
-// Options says what the console has besides this pair. A lone pair has neither Pairs nor Keyring.
+// Options says what the console has besides this pair. A lone pair has no Pairs, PairOf or Keyring.
 type Options struct {
 	Pairs   func(context.Context) ([]directory.Pair, error)
+	PairOf  func(account string) string // "" if there is no telling
 	Keyring Keyring
 	Demo    admin.Client // the controls of `twinbox up`, if that has started this server
 }
@@ -76,6 +77,12 @@ func Mount(mux *http.ServeMux, o Options) {
 		}
 	}
 	handle("GET /pairs/{name}/api/inspect", access.Operator, asBrowser("/api/inspect"))
+	if o.PairOf != nil {
+		handle("GET /api/where", access.Operator, func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("Content-Type", "application/json")
+			_ = json.NewEncoder(w).Encode(o.PairOf(r.URL.Query().Get("account"))) // fails only if the browser has gone
+		})
+	}
 	if o.Demo.Address != "" {
 		handle("/pairs/{name}/api/demo", access.Operator, asBrowser("/api/demo"))
 		handle("/api/demo", access.Operator, func(w http.ResponseWriter, r *http.Request) { forward(w, r, o.Demo, "/") })

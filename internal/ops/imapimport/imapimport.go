@@ -38,7 +38,7 @@ var errChanged = errors.New("the source did not hand over a message that it list
 type Result struct {
 	Messages, Bytes int64 // fetched
 	Changes         int   // flag changes and deletions
-	// Warnings says what could not be kept, by folder.
+	// Warnings says what could not be kept.
 	Warnings []string
 }
 
@@ -65,7 +65,7 @@ func (s Source) Account(ctx context.Context, l Login, key string, home transfer.
 	if j.source, err = s.connect(ctx, l); err != nil {
 		return Result{}, err
 	}
-	folders, err := list(j.source)
+	folders, foreign, err := list(j.source)
 	if err != nil {
 		return Result{}, fmt.Errorf("listing the folders: %w", err)
 	}
@@ -100,6 +100,7 @@ func (s Source) Account(ctx context.Context, l Login, key string, home transfer.
 			return j.Result, cmp.Or(ctx.Err(), errors.Join(failures...), io.ErrUnexpectedEOF)
 		}
 	}
+	j.noteLeftBehind(ctx, l.Name, folders, foreign)
 	_ = j.source.Logout().Wait() // only a courtesy
 	return j.Result, errors.Join(failures...)
 }

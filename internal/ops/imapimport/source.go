@@ -98,49 +98,57 @@ type folder struct {
 }
 
 // list returns the user's own folders, and the names that are only subscribed to. The default folders come first.
-func list(c *imapclient.Client) (folders []folder, err error) {
+// foreign names those of other namespaces.
+func list(c *imapclient.Client) (folders []folder, foreign []string, err error) {
 	spaces := &imap.NamespaceData{}
 	if c.Caps().Has(imap.CapNamespace) {
 		if spaces, err = c.Namespace().Wait(); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
 	extended := c.Caps().Has(imap.CapListExtended)
 	lines, err := c.List("", "*", &imap.ListOptions{ReturnSpecialUse: extended && c.Caps().Has(imap.CapSpecialUse)}).Collect()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	subscriptions := lines // the library has no LSUB, and a folder too many is better than one that is hidden
 	if extended {
 		if subscriptions, err = c.List("", "*", &imap.ListOptions{SelectSubscribed: true}).Collect(); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
 	at := map[string]int{}
 	for i, line := range slices.Concat(lines, subscriptions) {
 		name, own := localName(line, spaces)
 		if !own {
+			if i < len(lines) && selectable(line) {
+				foreign = append(foreign, line.Mailbox)
+			}
 			continue
 		}
 		if _, known := at[name]; !known {
 			at[name], folders = len(folders), append(folders, folder{there: line.Mailbox, here: name})
 		}
 		f := &folders[at[name]]
-		switch has := func(a imap.MailboxAttr) bool { return slices.Contains(line.Attrs, a) }; {
+		switch {
 		case i >= len(lines):
 			f.subscribed = true
-		case has(imap.MailboxAttrNoSelect) || has(imap.MailboxAttrNonExistent):
+		case !selectable(line):
 		case f.exists && f.there != line.Mailbox:
-			return nil, fmt.Errorf("%q and %q would have the same name here; rename one of them", f.there, line.Mailbox)
+			return nil, nil, fmt.Errorf("%q and %q would have the same name here; rename one of them", f.there, line.Mailbox)
 		default:
 			f.there, f.exists, f.use = line.Mailbox, true, useOf(line)
 		}
 	}
 	if i, listed := at[mailbox.Inbox]; !listed || !folders[i].exists {
-		return nil, errors.New("the source lists no INBOX, so its list can't be trusted")
+		return nil, nil, errors.New("the source lists no INBOX, so its list can't be trusted; a Dovecot with ACLs hides all from a master user, unless it has acl_user = %u")
 	}
 	slices.SortStableFunc(folders, func(x, y folder) int { return rank(x) - rank(y) })
-	return folders, nil
+	return folders, foreign, nil
+}
+
+func selectable(line *imap.ListData) bool {
+	return !slices.Contains(line.Attrs, imap.MailboxAttrNoSelect) && !slices.Contains(line.Attrs, imap.MailboxAttrNonExistent)
 }
 
 func rank(f folder) int {

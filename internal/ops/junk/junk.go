@@ -237,7 +237,9 @@ func (h *Hook) post(ctx context.Context, n note, c call, key string) error {
 		http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
 		return fmt.Errorf("%w: %s", errAway, response.Status)
 	default:
-		if code/100 != 2 {
+		if code/100 == 4 { // rspamd says 404 of a message that it has learned already
+			h.warn("the Junk hook has declined a message", errors.New(response.Status))
+		} else if code/100 != 2 {
 			return errors.New(response.Status)
 		}
 		return nil

@@ -57,10 +57,26 @@ const refreshPair = poll(() => ask(api("status"), { history: 1 }), (pair) => {
   showPair(pair);
 }, (why) => showSilence(shownName = selected, why));
 
+// follow shows the pair that has an account, if that is another than the one shown.
+async function follow(asked) {
+  const pair = fleet.pairs?.length && await ask("api/where", { account: asked.account }).catch(() => "");
+  if (!pair || pair === shownName || asked !== chosen) return false;
+  selected = pair;
+  history.replaceState(null, "", `#${new URLSearchParams({ pair })}`);
+  await refreshPair();
+  showFleet(fleet, shownName);
+  return true;
+}
+
 const refreshMail = poll(async () => {
   if (!sessionStorage.token) throw new Error("Showing mail needs the admin token. “twinbox console” prints a link that has it.");
   if (!chosen) throw new Error("Name an account of this pair. Looking changes nothing.");
-  return [await ask(api("inspect"), { ...chosen, limit: fetched }), chosen.folder];
+  const asked = chosen, inspect = () => ask(api("inspect"), { ...asked, limit: fetched });
+  const answer = await inspect().catch(async (error) => {
+    if (!(await follow(asked))) throw error;
+    return inspect();
+  });
+  return [answer, asked.folder];
 }, (answer) => showMail(...answer), showNoMail);
 
 const control = (action) => ask(api("demo"), { action }, action ? "POST" : "GET");
