@@ -11,6 +11,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/replication/peer"
@@ -30,6 +31,7 @@ type Carrier struct {
 	offers   offers
 	spread   spread
 	listings listings
+	serving  atomic.Int64 // workers that are reading for the peer
 }
 
 // New takes over the link's Asks, Urgent and Bulk streams.
@@ -59,6 +61,15 @@ func (f *Carrier) Wait() { f.tasks.Wait() }
 
 // Sent returns the size, as mail, of the small bodies that the peer has asked for and been sent.
 func (f *Carrier) Sent() int64 { return f.sender.sent.Load() }
+
+// Serving reports whether the peer is waiting for something that this side is reading.
+func (f *Carrier) Serving() bool { return f.serving.Load() > 0 }
+
+// serve counts the caller in, until it calls done.
+func (f *Carrier) serve() (done func()) {
+	f.serving.Add(1)
+	return func() { f.serving.Add(-1) }
+}
 
 // Expecting reports whether a body that was asked for has yet to arrive.
 func (f *Carrier) Expecting() bool {

@@ -116,6 +116,7 @@ func (s *sender) sendHeaders(number int64, ids []mailbox.ContentID) {
 	for i, id := range ids {
 		headers[i].ID = id
 	}
+	defer s.serve()()
 	s.bodies.Skim(ids, func(i int, message io.ReaderAt) bool {
 		headers[i].Bytes = readHeader(message)
 		return s.ctx.Err() == nil

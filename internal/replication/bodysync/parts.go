@@ -22,6 +22,7 @@ func (s *sender) sendLarge(o job, id mailbox.ContentID) {
 	if s.ctx.Err() != nil {
 		return
 	}
+	defer s.serve()()
 	record, err := s.bodies.Export(id)
 	if err != nil {
 		s.failed(o, id, err)

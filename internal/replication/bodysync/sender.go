@@ -207,10 +207,11 @@ func (s *sender) want(fr frame) error {
 
 func (s *sender) work(o *outlet) {
 	for ids, rank := s.next(o); ids != nil; ids, rank = s.next(o) {
-		j := s.begin(o, rank)
+		j, done := s.begin(o, rank), s.serve()
 		for _, run := range s.bodies.Plan(ids, s.hinted(ids)) {
 			s.sendRun(j, run)
 		}
+		done()
 	}
 }
 

@@ -74,6 +74,10 @@ func (r *Replica) keepTime() {
 			return
 		}
 		l := r.conn.Load()
+		// Only a sync shows that a disk has hung, and a side that is merely read from makes none.
+		if l != nil && l.carrier.Serving() && r.store.Quiet() > r.timing.Lease/2 {
+			r.store.Probe()
+		}
 		waited := max(r.store.Stalled(), r.opts.Bodies.Stalled())
 		disk := protocol.Condition{Stalled: min(waited, r.store.Quiet(), r.opts.Bodies.Quiet()), Trusted: r.state.Load().mayServe}
 		again, ended := r.side.Tick(r.now(), disk)
