@@ -2,15 +2,14 @@ package server
 
 import (
 	"twinbox.dev/twinbox/internal/frontend/pop3"
-	"twinbox.dev/twinbox/internal/frontend/share"
 	"twinbox.dev/twinbox/internal/server/node"
 )
 
 // servePOP3 answers on the ports, if there are any, until the server is shut down.
-func (s *Server) servePOP3(ports []*port, n *node.Node, shares *share.Pool) *pop3.Server {
+func (s *Server) servePOP3(ports []*port, n *node.Node) *pop3.Server {
 	c := s.config.POP3
 	server := pop3.NewServer(pop3.Options{
-		Store: n, Auth: s.accounts, Shares: shares, TLS: s.tls, Log: s.log, MailLog: s.mailLog, PlainFrom: c.PlainFrom.Contains,
+		Store: n, Auth: s.accounts, Shares: s.shares, TLS: s.tls, Log: s.log, MailLog: s.mailLog, PlainFrom: c.PlainFrom.Contains,
 		Connections: c.MaxConnections, AccountConnections: c.MaxAccountConnections, IdleTimeout: c.IdleTimeout.Duration,
 	})
 	for _, l := range ports {

@@ -56,6 +56,7 @@ type Server struct {
 	database *userdb.DB // nil if there is none
 	masters  *auth.File // nil if there are none
 	filter   *filter.Filter
+	shares   *share.Pool
 	monitor  *status.Monitor
 	tls      *tls.Config // nil without a certificate
 
@@ -74,6 +75,10 @@ func New(c *config.Config, version string, logTo io.Writer) (*Server, error) {
 	log := slog.New(logHandler(c, queue, nameAccount))
 	keys, keyErr := access.OpenKeyFiles(c, log)
 	s := &Server{config: c, log: log, logQueue: queue, version: version}
+	s.shares = share.NewPool(share.Limits{
+		Cores: c.Shares.Cores, LoginRate: c.Shares.LoginRate,
+		Memory: int64(c.Shares.Memory), Upload: int64(c.Shares.Upload), UploadRate: int64(c.Shares.UploadRate),
+	})
 	source, sourceErr := s.openAccounts()
 	secure, tlsErr := listen.TLS(c.TLS, log)
 	if err := errors.Join(keyErr, sourceErr, tlsErr, s.openFilter()); err != nil {
@@ -141,7 +146,7 @@ func (s *Server) Run(ctx context.Context) error {
 	defer stopExpiring()
 	stopPostfix := s.servePostfix(ports, lmtpServer)
 	defer stopPostfix()
-	pop3Server := s.servePOP3(ports.pop3, n, imapServer.Shares())
+	pop3Server := s.servePOP3(ports.pop3, n)
 	stopSieve := s.serveSieve(ports, n)
 	defer stopSieve()
 	adminOpen, closeAdmin := context.WithCancel(context.Background())
@@ -212,10 +217,7 @@ func (s *Server) imapServer(n *node.Node) *imap.Server {
 	c := s.config
 	return imap.NewServer(imap.Options{
 		Store: n, Auth: s.accounts, TLS: s.tls, Log: s.log, MailLog: s.mailLog, Version: s.version, PlainFrom: c.IMAP.PlainFrom.Contains,
-		Shares: share.Limits{
-			Cores: c.Shares.Cores, LoginRate: c.Shares.LoginRate,
-			Memory: int64(c.Shares.Memory), Upload: int64(c.Shares.Upload), UploadRate: int64(c.Shares.UploadRate),
-		},
+		Shares: s.shares,
 		Limits: imap.Limits{
 			Connections: c.IMAP.MaxConnections, AccountConnections: c.IMAP.MaxAccountConnections, AccountMessages: c.MaxAccountMessages,
 			MessageSize: int64(c.MaxMessageSize), IdleTimeout: c.IMAP.IdleTimeout.Duration, Strangers: c.Login.MaxAddressConnections,

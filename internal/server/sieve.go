@@ -22,7 +22,7 @@ func (s *Server) sieveSite() sieve.Site {
 
 func (s *Server) openFilter() (err error) {
 	c := s.config.Sieve
-	s.filter, err = filter.New(filter.Options{Site: s.sieveSite(), Before: c.Before, After: c.After, Global: c.Global, Log: s.log})
+	s.filter, err = filter.New(filter.Options{Site: s.sieveSite(), Before: c.Before, After: c.After, Global: c.Global, Shares: s.shares, Log: s.log})
 	return err
 }
 
@@ -35,7 +35,7 @@ func (s *Server) serveSieve(ps ports, n *node.Node) (stop func()) {
 	go s.filter.Watch(stopping)
 	if ps.sieve.Listener != nil {
 		editors := manage.NewServer(manage.Options{
-			Site: s.sieveSite(), Store: n, Auth: s.accounts, TLS: s.tls, MailLog: s.mailLog,
+			Site: s.sieveSite(), Store: n, Auth: s.accounts, Shares: s.shares, TLS: s.tls, MailLog: s.mailLog,
 			PlainFrom: c.Sieve.PlainFrom.Contains, Strangers: c.Login.MaxAddressConnections,
 		})
 		work.Go(func() { editors.Serve(stopping, ps.sieve) })

@@ -12,7 +12,7 @@ type Filter interface {
 	// Always reports whether it must see the mail of accounts that have no script.
 	Always() bool
 	// Run is not called for a retry. Its error refuses the delivery: for good if it is a Rejection.
-	Run(Case) (mailbox.Filing, error)
+	Run(context.Context, Case) (mailbox.Filing, error)
 }
 
 // Case is a delivery for a Filter to decide.

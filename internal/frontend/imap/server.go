@@ -41,7 +41,7 @@ type Options struct {
 	MailLog *maillog.Log
 	Version string // shown by ID
 	Limits  Limits
-	Shares  share.Limits
+	Shares  *share.Pool // nil for one of its own
 	// PlainFrom, if set, names the proxies whose connections may carry passwords without TLS.
 	PlainFrom func(netip.Addr) bool
 }
@@ -105,7 +105,7 @@ func NewServer(opts Options) *Server {
 	return &Server{
 		opts:      opts,
 		workshop:  newWorkshop(),
-		pool:      share.NewPool(opts.Shares),
+		pool:      cmp.Or(opts.Shares, share.NewPool(share.Limits{})),
 		strangers: listen.NewStrangers(opts.Limits.Strangers),
 		wordy:     listen.NewStrangers(max(1, opts.Limits.Strangers/wordyOneIn)),
 		listeners: map[net.Listener]struct{}{},
@@ -189,9 +189,6 @@ func (srv *Server) Recheck() {
 		s.recheck()
 	}
 }
-
-// Shares returns the pool that its sessions draw on, for other protocols to use too.
-func (srv *Server) Shares() *share.Pool { return srv.pool }
 
 // Stats counts the sessions now.
 func (srv *Server) Stats() Stats {

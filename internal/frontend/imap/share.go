@@ -21,9 +21,7 @@ const (
 	// What a session may use without a claim.
 	freeMemory  = 64 << 10
 	freeCommand = 16 << 10
-	// freeInput is more than it takes to log in. Strangers who send more share one account's turns.
-	freeInput = 1 << 10
-	// wordyInput is more than it takes even with a token. Only one in wordyOneIn of the strangers that are allowed may send that.
+	// wordyInput is more than it takes to log in, even with a token. Only one in wordyOneIn of the strangers that are allowed may send that.
 	wordyInput, wordyOneIn = 8 << 10, 20
 
 	entryMemory = 200 // about, without keywords
@@ -205,7 +203,7 @@ func (s input) Read(p []byte) (int, error) {
 func (s *session) chargeStranger(n int) {
 	before := s.strangersInput
 	s.strangersInput += n
-	if before <= freeInput && s.strangersInput > freeInput {
+	if before <= share.FreeInput && s.strangersInput > share.FreeInput {
 		s.joinShare("")
 		s.longCommand = share.Claim{} // or a few of them could hold up the rest
 	}

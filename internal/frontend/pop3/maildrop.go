@@ -41,7 +41,7 @@ func (s *session) openDrop(leave func()) error {
 	key := s.grant.Key()
 	d := &maildrop{account: s.srv.opts.Store.Open(key), leave: leave}
 	s.drop = d
-	s.joinShare(key)
+	s.turn.Join(key)
 	d.account.Begin()
 	defer d.account.End()
 	status, index, err := d.account.Select(s.ctx, mailbox.Inbox)

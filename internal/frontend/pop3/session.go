@@ -23,8 +23,6 @@ const (
 	maxLine      = 16 << 10 // RFC 2449 asks for 255, but a token is longer
 	outputBuffer = 16 << 10
 	maxRefusals  = 100 // in a row
-	// freeInput is more than it takes to log in. Strangers who send more share one account's turns, as in IMAP.
-	freeInput = 1 << 10
 )
 
 // refusal is the text of an -ERR after which the session goes on.
@@ -45,13 +43,11 @@ type session struct {
 
 	ctx   context.Context // of calls to the backend
 	abort context.CancelFunc
-	share *share.Account // nil for a stranger who has cost little, as is turn
-	turn  *share.Turn
+	turn  share.Seat
 
 	loginBy    time.Time
 	recognised func() // takes it off the list of strangers
 	user       string // from USER
-	input      int    // bytes so far
 
 	grant    auth.Grant
 	drop     *maildrop        // nil until logged in
@@ -60,7 +56,7 @@ type session struct {
 }
 
 func newSession(srv *Server, c net.Conn) *session {
-	s := &session{srv: srv, raw: c, loginBy: time.Now().Add(loginTimeout)}
+	s := &session{srv: srv, raw: c, turn: srv.opts.Shares.Seat(), loginBy: time.Now().Add(loginTimeout)}
 	if secured, ok := c.(*tls.Conn); ok {
 		s.raw = secured.NetConn()
 	}
@@ -96,22 +92,9 @@ func (s *session) release() {
 		s.srv.opts.Log.Error("a POP3 session crashed; please report this", "account", s.grant.Name, "panic", cause, "stack", string(debug.Stack()))
 	}
 	s.abort()
-	s.leaveShare()
+	s.turn.Leave()
 	s.closeDrop()
 	s.record.Close()
-}
-
-// joinShare makes the session's work count against an account.
-func (s *session) joinShare(key string) {
-	s.leaveShare()
-	s.share = s.srv.opts.Shares.Open(key)
-	s.turn = s.share.Turn()
-}
-
-func (s *session) leaveShare() {
-	if s.turn.Rest(); s.share != nil {
-		s.share.Close()
-	}
 }
 
 // readLine sends what has been written first, unless the client has sent another command already.
@@ -130,9 +113,7 @@ func (s *session) readLine() (string, error) {
 	if err == bufio.ErrBufferFull {
 		s.refuse("The line is too long")
 	}
-	if s.input += len(line); s.share == nil && s.input > freeInput {
-		s.joinShare("")
-	}
+	s.turn.Heard(len(line))
 	if err != nil || s.turn.Work(s.ctx) != nil {
 		return "", errHangUp
 	}

@@ -1,7 +1,7 @@
 // Package share keeps one account's clients from taking the machine: its cores, its memory or its disk.
 //
 // An account that asks for little is never delayed. One that asks for more waits for its
-// turn, or for its own earlier commands. Deliveries and replication don't pass through here.
+// turn, or for its own earlier commands. Deliveries and replication don't pass through here; only scripts do.
 package share
 
 import (
@@ -59,8 +59,8 @@ type Account struct {
 	key   string
 	users int // under the pool's lock
 
-	memory, long, parsing, uploads *semaphore.Weighted
-	uploadRate, logins             *rate.Limiter
+	memory, long, parsing, scripts, uploads *semaphore.Weighted
+	uploadRate, logins                      *rate.Limiter
 
 	work  work
 	queue queue // under the lock of the cores
@@ -74,6 +74,7 @@ func (p *Pool) Open(key string) *Account {
 	if a == nil {
 		a = &Account{pool: p, key: key, memory: semaphore.NewWeighted(p.limits.Memory),
 			long: semaphore.NewWeighted(longCommands), parsing: semaphore.NewWeighted(int64(parsersPerCore * p.cores.each)),
+			scripts:    semaphore.NewWeighted(int64(p.cores.each)),
 			uploads:    semaphore.NewWeighted(p.limits.Upload),
 			logins:     rate.NewLimiter(rate.Limit(p.limits.LoginRate), p.limits.LoginRate),
 			uploadRate: rate.NewLimiter(rate.Limit(p.limits.UploadRate), int(p.limits.Upload))}
@@ -123,6 +124,9 @@ func (a *Account) LongCommand() Claim { return Claim{of: a.long, most: 1} }
 
 // Parsing returns an empty claim on the few places for parsing messages.
 func (a *Account) Parsing() Claim { return Claim{of: a.parsing, most: 1} }
+
+// Script returns an empty claim on the few places for running a Sieve script, of which one step can outlast a turn.
+func (a *Account) Script() Claim { return Claim{of: a.scripts, most: 1} }
 
 // Try raises the claim to n, if that needs no wait. More than there is counts as all of it.
 func (c *Claim) Try(n int64) bool {

@@ -76,11 +76,15 @@ const (
 	stepEffort   = 16 // a command, a test, or one comparison
 	memoryEffort = 16 // a byte that is built and may be kept
 	lookupEffort = 200_000
+	paceEffort   = 50_000
 )
 
 func (r *run) spend(effort int) {
 	if r.effort += effort; r.effort > maxEffort {
 		r.fail("the script takes too much time or memory")
+	}
+	if r.Pace != nil && r.effort/paceEffort != (r.effort-effort)/paceEffort {
+		r.check(r.Pace())
 	}
 }
 

@@ -111,6 +111,8 @@ type Delivery struct {
 	Owner    string    // the account's own address
 	Now      time.Time // in the server's zone
 	Account  Account
+	// Pace, if set, is called every millisecond or so of work, and may wait. Its error ends the run.
+	Pace func() error
 
 	fields []message.Field // nil until they are needed
 	body   bodyView

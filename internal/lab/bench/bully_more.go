@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"encoding/base64"
 	"fmt"
 	"io"
 	"strings"
 
+	"twinbox.dev/twinbox/internal/lab/load"
 	"twinbox.dev/twinbox/internal/lab/pair"
 )
 
@@ -118,7 +120,80 @@ var moreAttacks = []attack{
 				})
 			})
 		},
+	}, {
+		name: "sieve-flood", about: "2,000 strangers send ManageSieve's CAPABILITY without waiting",
+		config: withSieve,
+		run: func(ctx context.Context, g *gang) error {
+			return g.crowd(ctx, 2000, func(int) error {
+				return g.connectTo(ctx, g.rig.pair.A.Sieve, 2, pouring("CAPABILITY\r\n"))
+			})
+		},
+	}, {
+		name: "sieve-uploads", about: "16 sessions store scripts of a megabyte without pause",
+		config: withSieve, writes: true,
+		run: func(ctx context.Context, g *gang) error {
+			return g.crowd(ctx, 16, func(int) error {
+				return g.editing(ctx, func(t *thug) (err error) {
+					for noise := make([]byte, 700_000); err == nil; {
+						rand.Read(noise)
+						err = t.manage(putting("#" + base64.StdEncoding.EncodeToString(noise) + "\r\n"))
+					}
+					return err
+				})
+			})
+		},
+	}, {
+		name: "sieve-runs", about: "200 deliveries at once meet a script that takes seconds",
+		config: withSieve, writes: true, // the MTA's hanging up stops no delivery
+		run: func(ctx context.Context, g *gang) error {
+			script := `require ["body", "regex"];` + strings.Repeat(`if body :raw :regex "(a|b)*a(a|b){100}c" { stop; }`, 100)
+			if err := g.editing(ctx, func(t *thug) error { return cmp.Or(t.manage(putting(script)), t.manage(`SETACTIVE "s"`)) }); err != nil {
+				return err
+			}
+			body := strings.Repeat(strings.Repeat("a", 998)+"\r\n", 30)
+			return g.crowd(ctx, 200, func(int) error {
+				return g.connectTo(ctx, g.rig.pair.A.LMTP, 0, func(t *thug) error {
+					go io.Copy(io.Discard, t.Conn)
+					_, err := fmt.Fprint(t, "LHLO mta\r\n")
+					for err == nil {
+						_, err = fmt.Fprintf(t, "MAIL FROM:<>\r\nRCPT TO:<%s>\r\nDATA\r\nSubject: %s\r\n\r\n%s.\r\n", attacker(0), rand.Text(), body)
+						err = cmp.Or(err, load.Sleep(ctx, g.duration/2))
+					}
+					return err
+				})
+			})
+		},
 	},
+}
+
+const withSieve = "sieve.max_redirects = 0"
+
+// editing calls f with a ManageSieve session.
+func (g *gang) editing(ctx context.Context, f func(*thug) error) error {
+	return g.connectTo(ctx, g.rig.pair.A.Sieve, 0, func(t *thug) error {
+		login := base64.StdEncoding.EncodeToString([]byte("\x00" + attacker(0) + "\x00" + pair.Password))
+		if err := cmp.Or(t.manage(""), t.manage(`AUTHENTICATE "PLAIN" "`+login+`"`)); err != nil { // the first reads the greeting
+			return err
+		}
+		return f(t)
+	})
+}
+
+// manage sends a ManageSieve command that has to succeed.
+func (t *thug) manage(command string) error {
+	_, err := fmt.Fprint(t, command, "\r\n")
+	line := `"`
+	for err == nil && strings.HasPrefix(line, `"`) {
+		line, err = t.in.ReadString('\n')
+	}
+	if err == nil && !strings.HasPrefix(line, "OK") {
+		err = fmt.Errorf("%.40s: %s", command, line)
+	}
+	return err
+}
+
+func putting(script string) string {
+	return fmt.Sprintf("PUTSCRIPT \"s\" {%d+}\r\n%s", len(script), script)
 }
 
 // pouring sends a command over and over, without waiting for the answers.

@@ -64,7 +64,7 @@ func (f *filtering) prepare(ctx context.Context, d backend.Delivery, refusal err
 	case errUnfiltered:
 		mail := &lateReader{open: func() (backend.Reader, error) { return f.a.r.Read(ctx, d.Body.Content()) }, start: d.Start}
 		defer mail.close()
-		want, err := f.a.r.opts.Filter.Run(backend.Case{Delivery: d, Script: f.script, Mail: mail, Lookups: f})
+		want, err := f.a.r.opts.Filter.Run(ctx, backend.Case{Delivery: d, Script: f.script, Mail: mail, Lookups: f})
 		f.want = &want
 		return cmp.Or(f.lookupErr, err)
 	}

@@ -2,6 +2,8 @@
 package filter
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -15,6 +17,7 @@ import (
 	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/frontend/backend"
 	"twinbox.dev/twinbox/internal/frontend/message"
+	"twinbox.dev/twinbox/internal/frontend/share"
 	"twinbox.dev/twinbox/internal/frontend/sieve"
 )
 
@@ -23,7 +26,8 @@ type Options struct {
 	sieve.Site
 	// Before and After are the operator's scripts: files, or folders whose *.sieve files run in order of name.
 	Before, After []string
-	Global        string // the folder for `include :global`, or ""
+	Global        string      // the folder for `include :global`, or ""
+	Shares        *share.Pool // nil for one of its own
 	Log           *slog.Logger
 }
 
@@ -36,6 +40,7 @@ type Filter struct {
 
 // New reads the operator's scripts, which must all be sound.
 func New(opts Options) (*Filter, error) {
+	opts.Shares = cmp.Or(opts.Shares, share.NewPool(share.Limits{}))
 	f := &Filter{opts: opts, compiled: cache{site: opts.Site}}
 	return f, f.reload()
 }
@@ -54,7 +59,17 @@ type named struct {
 
 // Run implements backend.Filter. Each script runs only if the one before it has kept the message. After one
 // that fails no other runs, and the message is kept: what went before it stands, and nothing that it did.
-func (f *Filter) Run(c backend.Case) (mailbox.Filing, error) {
+func (f *Filter) Run(ctx context.Context, c backend.Case) (mailbox.Filing, error) {
+	// An account's scripts have a share apart from its sessions', so its mail never waits for its IMAP.
+	scripts := f.opts.Shares.Open("SIEVE " + c.Account)
+	defer scripts.Close()
+	place, turn := scripts.Script(), scripts.Turn()
+	defer place.Release()
+	defer turn.Rest()
+	if err := cmp.Or(place.Await(ctx, 1), turn.Work(ctx)); err != nil {
+		return mailbox.Filing{}, err
+	}
+
 	o := f.operator.Load()
 	var own []named
 	if c.Script.Exists {
@@ -63,6 +78,7 @@ func (f *Filter) Run(c backend.Case) (mailbox.Filing, error) {
 	d := &sieve.Delivery{
 		Site: f.opts.Site, Mail: message.New(c.Mail, c.Body.Size()), Size: c.Body.Size(), Now: time.Now(),
 		From: c.Sender, To: c.Recipient, Owner: owner(c.Delivery), Account: account{c.Lookups, o, &f.compiled},
+		Pace: func() error { return turn.Work(ctx) },
 	}
 	out := sieve.Outcome{Keep: true}
 	for _, s := range slices.Concat(o.before, own, o.after) {

@@ -39,6 +39,7 @@ func (s *session) authenticate(mechanism string, initial []string) response {
 		initial = nil
 	}
 
+	s.turn.Rest()
 	ctx, cancel := context.WithDeadline(s.ctx, s.loginBy)
 	defer cancel()
 	accounts, remote := s.srv.opts.Auth, s.raw.RemoteAddr()
@@ -83,6 +84,9 @@ func (s *session) challenge(prompt string, words []string) (_ string, refusal *r
 var errCrowded = errors.New("too many connections")
 
 func (s *session) enter(user string, grant auth.Grant, err error) response {
+	if err == nil {
+		err = s.srv.opts.Shares.AwaitLogin(s.ctx, grant.Key())
+	}
 	if err == nil && !s.srv.admit(grant.Key()) {
 		err = errCrowded
 	}
@@ -98,5 +102,6 @@ func (s *session) enter(user string, grant auth.Grant, err error) response {
 	}
 	s.grant, s.record = &grant, s.srv.opts.MailLog.Open(client, grant, s.end)
 	s.recognised()
+	s.turn.Join(grant.Key())
 	return ok("Logged in")
 }

@@ -13,6 +13,7 @@ import (
 	"twinbox.dev/twinbox/internal/frontend/backend"
 	"twinbox.dev/twinbox/internal/frontend/listen"
 	"twinbox.dev/twinbox/internal/frontend/maillog"
+	"twinbox.dev/twinbox/internal/frontend/share"
 	"twinbox.dev/twinbox/internal/frontend/sieve"
 )
 
@@ -35,9 +36,10 @@ type Authenticator interface {
 // Options configures a Server. All but TLS and PlainFrom must be set.
 type Options struct {
 	sieve.Site
-	Store backend.ScriptStore
-	Auth  Authenticator
-	TLS   *tls.Config // for STARTTLS
+	Store  backend.ScriptStore
+	Auth   Authenticator
+	Shares *share.Pool
+	TLS    *tls.Config // for STARTTLS
 	// PlainFrom names the proxies whose connections may carry passwords without TLS.
 	PlainFrom func(netip.Addr) bool
 	Strangers int // how many connections from one address may wait to log in
@@ -70,7 +72,8 @@ func (srv *Server) Serve(ctx context.Context, l net.Listener) {
 			ctx, end := context.WithCancel(ctx)
 			defer end()
 			context.AfterFunc(ctx, func() { conn.Close() })
-			s := &session{srv: srv, ctx: ctx, end: end, raw: conn, loginBy: time.Now().Add(loginTimeout)}
+			s := &session{srv: srv, end: end, raw: conn, turn: srv.opts.Shares.Seat(), loginBy: time.Now().Add(loginTimeout)}
+			s.ctx = backend.WithMeter(ctx, func(took time.Duration) { s.turn.Worked(took) })
 			s.recognised = srv.strangers.Add(auth.Origin(conn.RemoteAddr()), end)
 			s.run()
 		})

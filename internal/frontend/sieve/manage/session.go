@@ -2,6 +2,7 @@ package manage
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -15,6 +16,7 @@ import (
 	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/frontend/listen"
 	"twinbox.dev/twinbox/internal/frontend/maillog"
+	"twinbox.dev/twinbox/internal/frontend/share"
 )
 
 // session is one client's connection.
@@ -25,6 +27,7 @@ type session struct {
 	raw        net.Conn // under any TLS
 	in         *bufio.Reader
 	out        *bufio.Writer
+	turn       share.Seat
 	encrypted  bool
 	loginBy    time.Time
 	recognised func()           // ends its count among the strangers
@@ -34,7 +37,26 @@ type session struct {
 }
 
 func (s *session) use(stream net.Conn) {
-	s.in, s.out = bufio.NewReaderSize(stream, maxLine), bufio.NewWriter(stream)
+	s.in, s.out = bufio.NewReaderSize(paced{s, stream}, maxLine), bufio.NewWriter(paced{s, stream})
+}
+
+// paced is a connection whose use takes turns, once that has been heavy.
+type paced struct {
+	*session
+	stream net.Conn
+}
+
+func (c paced) Read(p []byte) (int, error) {
+	c.turn.Rest()
+	n, err := c.stream.Read(p)
+	c.turn.Heard(n)
+	return n, cmp.Or(err, c.turn.Work(c.ctx))
+}
+
+func (c paced) Write(p []byte) (int, error) {
+	c.turn.BeginIO()
+	n, err := c.stream.Write(p)
+	return n, cmp.Or(err, c.turn.Work(c.ctx))
 }
 
 func (s *session) run() {
@@ -44,6 +66,7 @@ func (s *session) run() {
 			s.record.Close()
 		}
 	}()
+	defer s.turn.Leave()
 	s.use(s.raw)
 	for s.answer(s.capability()); !s.over; {
 		words, refusal := s.read()
