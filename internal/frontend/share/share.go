@@ -60,7 +60,7 @@ type Account struct {
 	users int // under the pool's lock
 
 	memory, long, parsing, scripts, uploads *semaphore.Weighted
-	uploadRate, logins                      *rate.Limiter
+	uploadRate, scriptRate, logins          *rate.Limiter
 
 	work  work
 	queue queue // under the lock of the cores
@@ -77,6 +77,7 @@ func (p *Pool) Open(key string) *Account {
 			scripts:    semaphore.NewWeighted(int64(p.cores.each)),
 			uploads:    semaphore.NewWeighted(p.limits.Upload),
 			logins:     rate.NewLimiter(rate.Limit(p.limits.LoginRate), p.limits.LoginRate),
+			scriptRate: rate.NewLimiter(leastRate, scriptBurst),
 			uploadRate: rate.NewLimiter(rate.Limit(p.limits.UploadRate), int(p.limits.Upload))}
 		p.accounts[key] = a
 	}
@@ -87,7 +88,7 @@ func (p *Pool) Open(key string) *Account {
 // Close undoes Open.
 func (a *Account) Close() {
 	p := a.pool
-	inDebt := a.work.add(0) > allowance/2 || halfSpent(a.uploadRate) || halfSpent(a.logins)
+	inDebt := a.work.add(0) > allowance/2 || halfSpent(a.uploadRate) || halfSpent(a.scriptRate) || halfSpent(a.logins)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	switch {

@@ -19,6 +19,9 @@ const (
 	// twice at full speed, and then once in refill, though never more slowly than leastRate.
 	refill    = 10 * time.Second
 	leastRate = 2 << 20
+
+	// scriptBurst is all of an account's scripts, twice.
+	scriptBurst = 8 << 20
 )
 
 // AwaitUpload waits until the account may begin to send a message, and returns a claim to release once that is filed.
@@ -28,6 +31,12 @@ func (a *Account) AwaitUpload(ctx context.Context, size, room int64) (Claim, err
 	part := max(float64(size)/float64(max(1, min(room, all))), float64(min(size, uploadBuffers))/uploadBuffers/largeUploads)
 	c := Claim{of: a.uploads, most: all}
 	return c, c.Await(ctx, int64(min(part, 1)*float64(all)))
+}
+
+// AwaitScript delays an account that stores scripts without pause. They are metadata, which all accounts' changes queue behind.
+func (t *Turn) AwaitScript(ctx context.Context, size int) error {
+	t.Rest()
+	return t.account.scriptRate.WaitN(ctx, min(size, scriptBurst))
 }
 
 // Upload slows a message down to the account's rate. The turn rests meanwhile, and at the end, when the disk is waited for.

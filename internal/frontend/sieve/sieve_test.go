@@ -253,7 +253,7 @@ func FuzzMatches(f *testing.F) {
 			}
 			return regexp.QuoteMeta(s[len(s)-1:])
 		})
-		got, want := glob(new(run), pattern, value, value), regexp.MustCompile("(?s)^"+same+"$").FindStringSubmatch(value)
+		got, want := glob(&run{Delivery: new(Delivery)}, pattern, value, value), regexp.MustCompile("(?s)^"+same+"$").FindStringSubmatch(value)
 		if !slices.Equal(got, want) {
 			t.Errorf("%q on %q: got %q, want %q", pattern, value, got, want)
 		}

@@ -31,6 +31,9 @@ func (s *session) onScripts(verb string, args []string) response {
 	case (is("PUTSCRIPT", 2) || is("HAVESPACE", 2)) && !sieve.ValidName(args[0]), is("RENAMESCRIPT", 2) && !sieve.ValidName(args[1]):
 		return outcome(errName)
 	case is("RENAMESCRIPT", 2):
+		if err := s.turn.AwaitScript(s.ctx, mailbox.MaxScriptBytes); err != nil { // it is stored again
+			return outcome(err)
+		}
 		return outcome(store.RenameScript(s.ctx, account, args[0], args[1]))
 	case is("HAVESPACE", 2):
 		size, err := strconv.ParseUint(args[1], 10, 32)
@@ -40,6 +43,8 @@ func (s *session) onScripts(verb string, args []string) response {
 		return outcome(store.CheckScript(s.ctx, account, args[0], int64(size)))
 	case is("PUTSCRIPT", 2):
 		if err := s.check(args[1]); err != nil {
+			return outcome(err)
+		} else if err := s.turn.AwaitScript(s.ctx, len(args[1])); err != nil {
 			return outcome(err)
 		}
 		return outcome(store.PutScript(s.ctx, account, args[0], args[1]))
