@@ -95,9 +95,7 @@ func (l *Ledger) Vanish(f *Folder, v mailbox.Vanished, age Age, now int64) {
 		l.dropEntry(f, &e)
 		l.kv.Delete(l.entryKey(f, e.UID))
 		if v.Why.Promoted() {
-			key := l.key(promotionKey, uint64(f.ID()), uint64(e.UID))
-			l.set(key, &Promotion{Message: e.Message, Why: v.Why, At: now})
-			l.kv.Remind(age, key)
+			l.NotePromotion(Promotion{Place{f.ID(), e.UID}, e.Message, v.Why, now}, age)
 		}
 	}
 	l.set(l.modSeqKey(vanishedKey, f, v.ModSeq, v.UID), &v)
@@ -276,6 +274,13 @@ func (p *Promotion) Code(c *codec.Coder) {
 	codec.Int(c, 3, &p.At)
 }
 
+// NotePromotion keeps a Promotion until the retry window after age has ended.
+func (l *Ledger) NotePromotion(p Promotion, age Age) {
+	key := l.key(promotionKey, uint64(p.Folder), uint64(p.UID))
+	l.set(key, &p)
+	l.kv.Remind(age, key)
+}
+
 // Promoted returns the message that a withdrawn number meant, or nil.
 func (l *Ledger) Promoted(f *Folder, uid mailbox.UID) *Message {
 	var p Promotion
@@ -283,7 +288,19 @@ func (l *Ledger) Promoted(f *Folder, uid mailbox.UID) *Message {
 	if !l.get(l.key(promotionKey, uint64(f.ID()), uint64(uid)), &p) || p.Why == mailbox.NoBody {
 		return nil
 	}
-	return l.Message(p.Message)
+	return l.Survivor(p.Message)
+}
+
+// Survivor returns a message or, if that has been deleted, the copy that rescued it. It returns nil if neither lives.
+func (l *Ledger) Survivor(id mailbox.ID) *Message {
+	m := l.Message(id)
+	if m == nil || m.Gone {
+		m = l.Message(id.Rescued())
+	}
+	if m == nil || m.Gone {
+		return nil
+	}
+	return m
 }
 
 // Promotions returns the account's recent promotions, by place.

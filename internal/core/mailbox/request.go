@@ -11,6 +11,7 @@ var (
 	ErrNoFolder  = errors.New("no such folder")
 	ErrExists    = errors.New("a folder of that name exists")
 	ErrGone      = errors.New("the folder was deleted, or has a new UIDVALIDITY")
+	ErrExpunged  = errors.New("some of the messages no longer exist")
 	ErrCannot    = errors.New("that can't be done to this folder")
 	ErrLongName  = errors.New("the folder name, or that of a folder in it, would be too long")
 	ErrLimit     = errors.New("too many folders or keywords")

@@ -251,6 +251,9 @@ func (a *Account) rescue(m, tombstone mailbox.Message) {
 	if seen || m.Folder == tombstone.Folder || a.Message(m.ID.Rescued()) != nil {
 		return
 	}
+	for _, place := range a.Message(m.ID).Places { // to a session that has it open, it is being promoted
+		a.NotePromotion(ledger.Promotion{Place: place, Message: m.ID, Why: mailbox.BothAlone, At: a.Self.Now.Unix()}, a.Self.Age)
+	}
 	m.ID, m.UIDL, m.Left = m.ID.Rescued(), m.ID.UIDL(m.UIDL), mailbox.Number{}
 	m.Delivered, m.Pinned, m.Repeats = false, false, mailbox.ID{} // the tombstone answers for the delivery
 	a.recordMessage(m, true, ours)

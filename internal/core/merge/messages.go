@@ -128,7 +128,7 @@ func (a *Account) choose(f *ledger.Folder, uids []mailbox.UID) []chosen {
 	var all []chosen
 	taken := map[mailbox.ID]bool{}
 	for _, e := range a.Resolve(f, uids) {
-		if m := a.Message(e.Message); m != nil && m.In(f.ID()) && !taken[m.ID] {
+		if m := a.Survivor(e.Message); m != nil && m.In(f.ID()) && !taken[m.ID] {
 			all, taken[m.ID] = append(all, chosen{m, e}), true
 		}
 	}
@@ -302,6 +302,12 @@ func (a *Account) route(ref mailbox.Ref, uids []mailbox.UID, name string) (mailb
 		return 0, nil, err
 	}
 	all := a.choose(from, uids)
+	if len(all) < len(uids) && slices.ContainsFunc(a.Find(from, uids), func(e mailbox.Entry) bool {
+		m := a.Survivor(e.Message)
+		return m == nil || !m.In(from.ID())
+	}) {
+		return 0, nil, mailbox.ErrExpunged // a follower's view still lists it, so an OK would pass for a copy
+	}
 	messages := make([]*ledger.Message, len(all))
 	for i, m := range all {
 		messages[i] = m.Message

@@ -40,6 +40,7 @@ func (s *session) explain(cmd command.Command, err error) string {
 		code string
 	}{
 		{backend.ErrWithdrawn, "EXPUNGEISSUED"},
+		{mailbox.ErrExpunged, "EXPUNGEISSUED"},
 		{backend.ErrUnavailable, "UNAVAILABLE"},
 		{backend.ErrMoved, "UNAVAILABLE"},
 		{backend.ErrDiskFull, "UNAVAILABLE"},

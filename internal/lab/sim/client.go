@@ -295,8 +295,10 @@ func (r *request) record(a *protocol.Account, c command, change *judge.Change) e
 	a.Tree() // settling names may move mail, which is not the command's doing
 	before, seq := map[mailbox.ID]mailbox.Message{}, a.Seq
 	for _, id := range c.named() {
-		if m := a.Message(id); m != nil {
-			before[id] = m.Message
+		for _, m := range []*ledger.Message{a.Message(id), a.Survivor(id)} { // its old UID means the copy that rescued it
+			if m != nil {
+				before[m.ID] = m.Message
+			}
 		}
 	}
 	folders := map[mailbox.FolderID]mailbox.Folder{}
