@@ -42,6 +42,9 @@ type Options struct {
 //
 // A sync is never tried again, whatever its error.
 type PebbleFS struct {
+	// Pulse beats with each write. Pebble waits for the disk every few MiB, so those stop soon after it does.
+	Pulse Pulse
+
 	vfs.FS
 	o Options
 
@@ -283,6 +286,7 @@ func (f patientFile) Write(p []byte) (written int, err error) {
 	err = f.fs.Retry(func() error {
 		n, err := f.File.Write(p[written:])
 		written += n
+		f.fs.Pulse.Beat()
 		return err
 	})
 	return written, err
@@ -295,6 +299,7 @@ type compactionFile struct {
 
 func (f compactionFile) Write(p []byte) (int, error) {
 	n, err := f.File.Write(p)
+	f.fs.Pulse.Beat()
 	return n, f.fs.compacted(err)
 }
 

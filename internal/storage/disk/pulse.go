@@ -11,7 +11,7 @@ var started = time.Now()
 // behind a queue of large writes, a single sync may take many seconds. The zero Pulse has never beaten.
 type Pulse struct{ last atomic.Int64 }
 
-// Beat notes that a sync, or a write that bypasses the cache, has finished.
+// Beat notes that a sync has finished, or a write that can't run far ahead of the disk.
 func (p *Pulse) Beat() { p.last.Store(int64(time.Since(started))) }
 
 // Quiet returns how long ago that last was.

@@ -222,6 +222,7 @@ func (s *Store) pebbleOptions() *pebble.Options {
 		CacheSize:                   cacheSize(),
 		MemTableSize:                memTableSize,
 		MemTableStopWritesThreshold: 4,
+		WALBytesPerSync:             8 << 20, // or the sync of a huge step would pass for a hung disk
 		L0CompactionThreshold:       4,
 		L0StopWritesThreshold:       100, // a stall would hold up live mail
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 4 },
