@@ -160,6 +160,10 @@ func (a *Account) progress() progress {
 
 func (a *Account) sound() bool { return a.Health() == merge.Sound }
 
+func (a *Account) bothSound() bool {
+	return a.sound() && a.peer.health == merge.Sound && !a.OwesResupply() && !a.peer.owes
+}
+
 // clean reports whether the account has nothing to tell the peer.
 func (a *Account) clean() bool { return !a.Dirty() && a.sound() && !a.OwesResupply() }
 
@@ -210,7 +214,7 @@ func (a *Account) Receive(link uint64, m *Message) {
 		}
 		if a.ours != nil {
 			a.elect(m.Bid)
-			a.due = true // the peer may be waiting to hear what we hold, or that we owe it everything
+			a.due = a.due || !a.bothSound() // the peer may be waiting to hear what we hold, or that we owe it everything
 		}
 	}
 	if m.Through > 0 {
@@ -235,6 +239,10 @@ func (a *Account) Receive(link uint64, m *Message) {
 		a.hearLeader(m)
 	}
 	a.advance()
+	// The rest can wait for the step's end, and share a message. These are bound to the moment.
+	if a.next.Verdict != nil || a.next.Ack != 0 || !a.bothSound() {
+		a.speak()
+	}
 }
 
 // assemble returns a report or a verdict once its last part has come.
@@ -249,7 +257,8 @@ func (a *Account) assemble(part *merge.Views, more bool) (whole *merge.Views) {
 func (a *Account) End() (out []*Message, quiet bool) {
 	a.wanted = a.wanted || a.progress() != a.began
 	a.due = a.due || a.Lacking.Messages != a.began.lacking && a.place.role != Unelected
-	if a.advance(); a.spoken && a.Idle() {
+	a.advance()
+	if a.speak(); a.spoken && a.Idle() {
 		a.idleIn = a.place.term + 1
 		a.place.seat.kept = a.kept
 	}
@@ -268,7 +277,7 @@ func (a *Account) Committed(ticket uint64) {
 	}
 }
 
-// advance does and says whatever is due.
+// advance does whatever is due.
 func (a *Account) advance() {
 	a.Stance, a.Marked = merge.Following, false
 	if a.place.link == 0 || a.place.aside || !a.wanted {
@@ -288,7 +297,11 @@ func (a *Account) advance() {
 	default:
 		a.send(false)
 	}
-	if a.due {
+}
+
+// speak emits what advance has made due.
+func (a *Account) speak() {
+	if a.due && a.spoken && a.place.link != 0 && !a.place.aside {
 		a.next.Holding = a.holding()
 		a.emitViews(a.next)
 		a.next, a.due = Message{}, false

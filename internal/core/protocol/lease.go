@@ -44,6 +44,7 @@ type lease struct {
 	born      Moment
 	mature    bool
 	roundTrip time.Duration
+	distance  time.Duration // the shortest round trip, which no queue of ours has lengthened
 
 	backOff time.Duration // after the last link, if it died young in a silence
 	next    Moment        // when there may be another
@@ -90,9 +91,10 @@ func (l *lease) grant(now Moment) time.Duration {
 func (l *lease) granted(now, asked Moment, length time.Duration) {
 	l.held = max(l.held, asked+length-length/16) // clocks run at slightly different rates
 	if l.roundTrip == 0 {
-		l.roundTrip = now - asked
+		l.roundTrip, l.distance = now-asked, now-asked
 	}
 	l.roundTrip += (now - asked - l.roundTrip) / 4
+	l.distance = min(l.distance, now-asked)
 	if l.mature = l.mature || now >= l.born+l.youth(); l.mature {
 		l.silent, l.backOff = now+l.Lease, 0
 	}

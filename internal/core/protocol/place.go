@@ -18,13 +18,13 @@ type Place struct {
 
 	alone, aside, leased, peerThrough bool
 
-	role      Role
-	term      uint64
-	noticed   uint64
-	called    Moment
-	overdue   Moment // when the peer will be too far behind to wait for, as things stand
-	patience  time.Duration
-	roundTrip time.Duration
+	role     Role
+	term     uint64
+	noticed  uint64
+	called   Moment
+	overdue  Moment // when the peer will be too far behind to wait for, as things stand
+	patience time.Duration
+	distance time.Duration
 }
 
 // Link returns the id of the link on which the step's messages go, or 0.
@@ -39,7 +39,7 @@ func (s *Side) Place(name string, now Moment) Place {
 	if s.contact != linked {
 		return p
 	}
-	p.link, p.leased, p.peerThrough, p.patience, p.roundTrip = s.link.id, now < s.held, s.link.peerThrough, s.patience(), s.roundTrip
+	p.link, p.leased, p.peerThrough, p.patience, p.distance = s.link.id, now < s.held, s.link.peerThrough, s.patience(), s.distance
 	if t := s.link.seats[name]; t != nil {
 		p.seat, p.attempt, p.aside, p.called, p.overdue = t, t.attempt, now < t.retry, t.called, s.overdue(t, never)
 		p.read(t)

@@ -23,7 +23,7 @@ func (a *Account) sizes() sizes {
 		return sizes{chunk: 2 * n, window: 8 * n, part: 2 * n, verdict: uint64(n)}
 	}
 	const timePerChange, longest = 25 * time.Microsecond, 150 * time.Millisecond
-	perTrip := int(min(a.place.roundTrip, longest) / timePerChange)
+	perTrip := int(min(a.place.distance, longest) / timePerChange)
 	return sizes{chunk: 256, window: 1024 + perTrip, part: 512, verdict: uint64(384 + perTrip)}
 }
 

@@ -1,7 +1,8 @@
 package replica
 
 import (
-	"context"
+	"cmp"
+	"errors"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -81,28 +82,40 @@ func (l *link) runErrand(a *account, e errand, urgent bool, then func()) (ok boo
 	return ok && err == nil
 }
 
-// pullAccount gets so many of an account's bodies, and reports whether it could.
-// The peer's offers have brought most of them already, and then one step does it.
-func (l *link) pullAccount(name string, messages int64) bool {
-	a := l.r.acquire(name)
-	defer a.release()
-	for whole := false; !whole && messages > 0; messages -= pullAtOnce / 2 { // new mail must not keep the pass from ending
-		var e errand
-		if _, err := a.step(func(*state) {
-			e = a.errand(slices.DeleteFunc(a.AllLacking(pullAtOnce), func(line ledger.Lack) bool {
+// stillLacking takes the bodies that have come off an account's list, and returns some of the rest. The peer's offers bring most of them.
+func (a *account) stillLacking() (e errand, err error) {
+	for more := true; more && err == nil; {
+		_, err = a.step(func(*state) {
+			listed := a.AllLacking(pullAtOnce)
+			more = len(listed) == pullAtOnce
+			e = a.errand(slices.DeleteFunc(listed, func(line ledger.Lack) bool {
 				a.Arrived(line.Message)
 				return !a.Lacks(line.Message)
 			}))
-			whole = a.Whole()
-		}); err != nil {
-			return false
-		}
-		if !whole && len(e.lines) > 0 && !l.runErrand(a, e, false, func() { whole = a.Whole() }) {
-			return false
-		}
+			if more = more && len(e.lines) == 0; a.Whole() {
+				e, more = errand{}, false
+			}
+		})
 	}
-	return true
+	return e, err
 }
+
+// pullRest runs an errand, and more of them for so many messages: new mail must not keep a pass from ending.
+func (l *link) pullRest(a *account, e errand, messages int64) (err error) {
+	for ; err == nil && len(e.lines) > 0 && messages > 0; messages -= int64(len(e.lines)+1) / 2 {
+		var whole bool
+		if !l.runErrand(a, e, false, func() { whole = a.Whole() }) {
+			return errNoProgress
+		}
+		if whole {
+			break
+		}
+		e, err = a.stillLacking()
+	}
+	return err
+}
+
+var errNoProgress = errors.New("the link has ended, or the disk is full")
 
 func contentsLacking(lines []ledger.Lack) []mailbox.ContentID {
 	ids := make([]mailbox.ContentID, len(lines))
@@ -141,30 +154,49 @@ func (l *link) pullBacklog() {
 	}
 }
 
-// pullPass reports whether it has got every body that was lacking.
+// pullPass reports whether it has got every body that was lacking. A few workers
+// do the steps, so that clients keep their share of the processors; only waiting for the peer is done by many.
 func (l *link) pullPass() bool {
 	window := semaphore.NewWeighted(pullWindow)
-	var accounts errgroup.Group
-	accounts.SetLimit(pullers)
-	err := each(l.ctx, l.r.store.Dirty, func(q store.Queued) error {
-		slots := min(q.Lacking.Messages, pullAtOnce)
-		if slots == 0 {
-			return nil
+	var workers, errands errgroup.Group
+	errands.SetLimit(pullers)
+	visit := func(q store.Queued) error {
+		l.r.store.GiveWay(l.ctx)
+		a := l.r.acquire(q.Account)
+		defer a.release()
+		e, err := a.stillLacking()
+		slots := int64(len(e.lines))
+		if err != nil || slots == 0 {
+			return err
 		}
 		if err := window.Acquire(l.ctx, slots); err != nil {
 			return err
 		}
-		l.r.store.GiveWay(l.ctx)
-		accounts.Go(func() error {
+		a.retain()
+		errands.Go(func() error {
 			defer window.Release(slots)
-			if !l.pullAccount(q.Account, q.Lacking.Messages) {
-				return context.Canceled
-			}
-			return nil
+			defer a.release()
+			return l.pullRest(a, e, q.Lacking.Messages)
 		})
 		return nil
+	}
+	next := make(chan store.Queued, 32*catchUpWorkers)
+	for range catchUpWorkers {
+		workers.Go(func() (failed error) {
+			for q := range next {
+				failed = cmp.Or(visit(q), failed)
+			}
+			return failed
+		})
+	}
+	err := each(l.ctx, l.r.store.Dirty, func(q store.Queued) error {
+		if q.Lacking.Messages > 0 {
+			next <- q
+		}
+		return nil
 	})
-	return accounts.Wait() == nil && err == nil
+	close(next)
+	return errors.Join(err, workers.Wait(), errands.Wait()) == nil
 }
 
 // listLost has this side ask for the bodies that the peer calls lost, so that both sides name them to the operator and go on looking.

@@ -46,7 +46,7 @@ func (q *queue) tell() {
 	}
 }
 
-// take returns the next messages. A bid goes by itself, so that the report which it calls for waits for no write of the peer's facts.
+// take returns the next messages. An urgent bid goes by itself, so that the report which it calls for waits for no write of the peer's facts.
 // Whoever gets some must come again, until there are none; nobody else gets any meanwhile.
 func (q *queue) take(again bool) (messages []*protocol.Message) {
 	q.mu.Lock()
@@ -59,7 +59,7 @@ func (q *queue) take(again bool) (messages []*protocol.Message) {
 		q.messages = nil
 		return nil
 	}
-	if q.messages[0].Bid != nil {
+	if first := q.messages[0]; first.Bid != nil && first.Urgent {
 		n = 1
 	}
 	messages, q.messages = q.messages[:n:n], q.messages[n:]

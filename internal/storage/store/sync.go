@@ -12,7 +12,6 @@ import (
 	"twinbox.dev/twinbox/internal/core/codec"
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/protocol"
-	"twinbox.dev/twinbox/internal/storage/disk"
 )
 
 // Ticket is the number of the sync that makes a commit durable. Zero is always durable.
@@ -23,12 +22,12 @@ type Ticket uint64
 type syncer struct {
 	begun, durable atomic.Uint64 // tickets; durable is the watermark
 	unsynced       atomic.Bool
-	pulse          disk.Pulse
 	busySince      atomic.Int64 // since opening; 0 between syncs
-	wake           chan struct{}
+	wake, synced   chan struct{}
 
-	mu      sync.Mutex
-	waiting []callback
+	mu       sync.Mutex
+	waiting  []callback
+	released atomic.Uint64 // every callback up to this ticket has run
 
 	diskMu      sync.Mutex
 	disk        protocol.Disk
@@ -55,7 +54,18 @@ func (p *progress) Code(c *codec.Coder) {
 }
 
 func (s *Store) startSyncer() {
-	s.wake = make(chan struct{}, 1)
+	s.wake, s.synced = make(chan struct{}, 1), make(chan struct{}, 1)
+	s.released.Store(s.durable.Load())
+	s.workers.Go(func() {
+		for {
+			select {
+			case <-s.stopped:
+				return
+			case <-s.synced:
+				s.runDue()
+			}
+		}
+	})
 	s.workers.Go(func() {
 		for {
 			select {
@@ -93,7 +103,7 @@ func (s *Store) startSyncer() {
 func (s *Store) sync() error {
 	s.busySince.Store(int64(time.Since(s.opened)))
 	defer s.busySince.Store(0)
-	defer s.pulse.Beat()
+	defer s.fs.Pulse.Beat()
 	batch := s.db.NewBatch()
 	defer batch.Close()
 
@@ -122,7 +132,7 @@ func (s *Store) sync() error {
 	}
 	if copies != nil {
 		err = s.outbox.Append(copies)
-		s.pulse.Beat()
+		s.fs.Pulse.Beat()
 	}
 	if err = errors.Join(err, batch.SyncWait()); err != nil {
 		return err
@@ -135,23 +145,41 @@ func (s *Store) sync() error {
 		return err
 	}
 
-	// Callbacks run under the lock, so that one account's messages leave in order.
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	s.durable.Store(ticket)
-	left := s.waiting[:0]
-	for _, c := range s.waiting {
-		if c.ticket <= Ticket(ticket) {
-			c.run()
-		} else {
-			left = append(left, c)
-		}
-	}
-	clear(s.waiting[len(left):])
-	if s.waiting = left; len(left) > 0 {
-		s.Probe()
+	select {
+	case s.synced <- struct{}{}:
+	default:
 	}
 	return nil
+}
+
+// runDue runs the callbacks that syncs have made due, in order. It has its own goroutine, and
+// holds no lock meanwhile: in a catch-up there are thousands to a sync, and the next must not wait for them.
+func (s *Store) runDue() {
+	var due []callback
+	for {
+		s.mu.Lock()
+		durable, left := s.durable.Load(), s.waiting[:0]
+		for _, c := range s.waiting {
+			if c.ticket <= Ticket(durable) {
+				due = append(due, c)
+			} else {
+				left = append(left, c)
+			}
+		}
+		clear(s.waiting[len(left):])
+		if s.waiting = left; len(due) == 0 {
+			s.released.Store(durable)
+			s.mu.Unlock()
+			return
+		}
+		s.mu.Unlock()
+		for _, c := range due {
+			c.run()
+		}
+		clear(due)
+		due = due[:0]
+	}
 }
 
 // record adds to a batch what every sync writes.
@@ -177,16 +205,24 @@ func (s *Store) Probe() {
 // After calls run once the ticket is durable, behind earlier calls for no later ticket.
 // run must not block or use the store. If the store stops first, it is never called.
 func (s *Store) After(t Ticket, run func()) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if uint64(t) <= s.durable.Load() {
-		run()
+	if uint64(t) > s.released.Load() && s.enqueue(callback{t, run}) {
+		if uint64(t) > s.begun.Load() {
+			s.Probe()
+		}
 		return
 	}
-	s.waiting = append(s.waiting, callback{t, run})
-	if uint64(t) > s.begun.Load() {
-		s.Probe()
+	run()
+}
+
+// enqueue reports false if the callback's turn has come already.
+func (s *Store) enqueue(c callback) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if uint64(c.ticket) <= s.released.Load() {
+		return false
 	}
+	s.waiting = append(s.waiting, c)
+	return true
 }
 
 // Wait returns once the ticket is durable.
@@ -211,7 +247,7 @@ func (s *Store) Sync() error { return s.Wait(s.ticket()) }
 func (s *Store) Seq() uint64 { return s.durable.Load() }
 
 // Quiet returns how long ago the disk last finished a sync.
-func (s *Store) Quiet() time.Duration { return s.pulse.Quiet() }
+func (s *Store) Quiet() time.Duration { return s.fs.Pulse.Quiet() }
 
 // Stalled returns how long the sync that is running has taken so far.
 func (s *Store) Stalled() time.Duration {
