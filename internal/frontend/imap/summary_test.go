@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -105,6 +107,31 @@ func TestThreadsOfAnyDepth(t *testing.T) {
 	}
 	if got := c.do("THREAD REFERENCES UTF-8 ALL", "OK"); !strings.Contains(got, want+")\n") {
 		t.Errorf("got %s", got)
+	}
+}
+
+// References may loop and contradict each other, and Message-IDs may repeat.
+func TestEveryMessageIsInOneThread(t *testing.T) {
+	t.Parallel()
+	const messages = 200
+	c, r := startPair(t, imap.Limits{}).sides[0].login(t), rand.New(rand.NewPCG(1, 2))
+	id := func() string { return fmt.Sprintf("<%d@x>", r.IntN(60)) }
+	c.appendAll("OK", messages, func(int) string {
+		references := ""
+		for range r.IntN(5) {
+			references += id()
+		}
+		return fmt.Sprintf("Message-ID: %s\r\nReferences: %s\r\nSubject: %s%d\r\n\r\n", id(), references, "Re: "[:4*r.IntN(2)], r.IntN(5))
+	})
+	c.do("EXAMINE INBOX", "OK")
+	for range 300 {
+		first := 1 + r.IntN(messages)
+		last := min(messages, first+r.IntN(60))
+		_, got, _ := strings.Cut(c.do(fmt.Sprintf("THREAD REFERENCES UTF-8 %d:%d", first, last), "OK"), "* THREAD ")
+		numbers := slices.Sorted(strings.FieldsFuncSeq(got, func(c rune) bool { return c < '0' || c > '9' }))
+		if len(numbers) != last-first+1 || len(slices.Compact(numbers)) != len(numbers) || strings.Count(got, "(") != strings.Count(got, ")") {
+			t.Fatalf("%d:%d: got %s", first, last, got)
+		}
 	}
 }
 

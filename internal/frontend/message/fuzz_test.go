@@ -7,6 +7,7 @@ import (
 	"mime/quotedprintable"
 	"strings"
 	"testing"
+	"unicode/utf8"
 
 	"twinbox.dev/twinbox/internal/lab/awkward"
 	"twinbox.dev/twinbox/internal/lab/must"
@@ -43,7 +44,34 @@ func FuzzMessage(f *testing.F) {
 		}
 		must.Value(m.EnvelopeContains("To", p))
 		must.Value(m.SentDay())
+		checkSummaries(t, m)
 	})
+}
+
+// checkSummaries checks that they give the answers of the message itself.
+func checkSummaries(t *testing.T, m *Message) {
+	const most = 4000
+	if fields := must.Value(m.ListedFields(most)); fields != "" {
+		listed, s := fromString(fields), Section{Piece: HeaderFields, Fields: []string{"To", "SUBJECT", "date"}}
+		if text(must.Value(listed.Section(s))) != text(must.Value(m.Section(s))) || must.Value(listed.SentDay()) != must.Value(m.SentDay()) {
+			t.Errorf("the listed fields are %q", fields)
+		}
+	}
+	searched := must.Value(m.SearchText(most))
+	for _, name := range searchedFields {
+		for _, p := range []Pattern{NewPattern(""), NewPattern("é"), NewPattern("e ")} {
+			if searched != "" && searched.Contains(name, p) != must.Value(m.EnvelopeContains(name, p)) {
+				t.Errorf("%s %q: the search text is %q", name, p.text, searched)
+			}
+		}
+	}
+	keys, decoded := must.Value(m.Keys()), Keys{}
+	if encoded := keys.Encode(); !decoded.Decode(encoded) || decoded != keys || len(encoded) > 1500 {
+		t.Errorf("%+v came back as %+v", keys, decoded)
+	}
+	if preview := must.Value(m.Preview()); !utf8.ValidString(preview) || utf8.RuneCountInString(preview) > previewLength || strings.ContainsAny(preview, "\x00\r\n") {
+		t.Errorf("the preview is %q", preview)
+	}
 }
 
 func checkPart(t *testing.T, p *Part, within span) {

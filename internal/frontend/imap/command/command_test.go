@@ -122,3 +122,16 @@ func FuzzParse(f *testing.F) {
 		t.Fatal("the parser does not advance")
 	})
 }
+
+func TestParseURL(t *testing.T) {
+	u, ok := ParseURL("/a%20b/c;uidvalidity=7/;UID=20/;SECTION=1.HEADER.FIELDS%20(To)/;PARTIAL=3.9")
+	if s := u.Item.Section; !ok || u.Folder != "a b/c" || u.Validity != 7 || u.UID != 20 || len(s.Path) != 1 || len(s.Fields) != 1 || u.Item.Offset != 3 || u.Item.Length != 9 {
+		t.Errorf("got %+v, %v", u, ok)
+	}
+	for _, text := range []string{"", "/INBOX", "/INBOX/;UID=0", "/%zz/;UID=1", "//host/INBOX/;UID=1", "imap://host/INBOX/;UID=1", "/INBOX/;UID=1;URLAUTH=anonymous",
+		"/INBOX/;UID=1/;SECTION=1]x", "/INBOX/;UID=1/;SECTION=1]%0D%0A", "/INBOX/;UID=1/;SECTION=HEADER.FIELDS%20({9}", "/INBOX/;UID=1/;PARTIAL=1.0", "/INBOX/;SECTION=1/;UID=1"} {
+		if u, ok := ParseURL(text); ok {
+			t.Errorf("%s: got %+v", text, u)
+		}
+	}
+}
