@@ -44,6 +44,7 @@ func BenchmarkLargeFolder(b *testing.B) {
 		var cpu [len(servers)]time.Duration
 		for range times {
 			for i, s := range servers {
+				sessions[i].skim("APPEND INBOX " + literal("Subject: news\r\n\r\n")) // a folder that never changes would be too easy
 				before, began := s.Usage().CPU, time.Now()
 				sessions[i].skim(command)
 				took[i], cpu[i] = append(took[i], time.Since(began)), cpu[i]+s.Usage().CPU-before

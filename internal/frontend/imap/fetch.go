@@ -398,8 +398,9 @@ func (f *fetching) writeExtracted(w *wire.Writer, e mailbox.Entry, values []any)
 		case summary == "":
 			writeValue(w, item.Kind, values[i])
 		case item.Kind == command.BodySection:
-			fields, _ := extract(message.New(strings.NewReader(summary), int64(len(summary))), item) // memory can always be read
-			writeValue(w, item.Kind, fields)
+			fields := message.PickFields(summary, item.Section.Fields)
+			fields = fields[min(item.Offset, int64(len(fields))):]
+			w.LiteralText(fields[:min(item.Length, int64(len(fields)))])
 		default:
 			w.Raw(summary)
 		}

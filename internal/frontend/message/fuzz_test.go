@@ -53,7 +53,7 @@ func checkSummaries(t *testing.T, m *Message) {
 	const most = 4000
 	if fields := must.Value(m.ListedFields(most)); fields != "" {
 		listed, s := fromString(fields), Section{Piece: HeaderFields, Fields: []string{"To", "SUBJECT", "date"}}
-		if text(must.Value(listed.Section(s))) != text(must.Value(m.Section(s))) || must.Value(listed.SentDay()) != must.Value(m.SentDay()) {
+		if PickFields(fields, s.Fields) != text(must.Value(m.Section(s))) || must.Value(listed.SentDay()) != must.Value(m.SentDay()) {
 			t.Errorf("the listed fields are %q", fields)
 		}
 	}

@@ -40,6 +40,24 @@ func (m *Message) ListedFields(most int) (string, error) {
 	}
 }
 
+// PickFields is the section HEADER.FIELDS, from what ListedFields has returned. It spares a listing the cost of a Message.
+func PickFields(listed string, names []string) string {
+	var picked strings.Builder
+	picked.Grow(len(listed))
+	wanted := false
+	for line := range strings.Lines(listed) {
+		if !isBlank(line[0]) { // or else it continues a field
+			name, _, isField := strings.Cut(line, ":")
+			name = strings.TrimRight(name, " \t")
+			wanted = !isField || slices.ContainsFunc(names, func(n string) bool { return len(n) == len(name) && strings.EqualFold(n, name) })
+		}
+		if wanted {
+			picked.WriteString(line)
+		}
+	}
+	return picked.String()
+}
+
 // SearchText is the fields that EnvelopeContains looks at, ready to be compared. After a byte that keeps
 // it from being empty, each has a byte for its place in searchedFields, two of length, and its folded text.
 type SearchText string

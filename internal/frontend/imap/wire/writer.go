@@ -89,7 +89,7 @@ func (w *Writer) Linef(format string, args ...any) {
 func (w *Writer) String(text string) {
 	if len(text) > maxQuoted || strings.ContainsFunc(text, func(c rune) bool { return c < ' ' && c != '\t' || c > '~' }) {
 		// No string may hold NUL. Dovecot puts this byte in its place too.
-		w.Printf("{%d}\r\n%s", len(text), strings.ReplaceAll(text, "\x00", "\x80"))
+		w.LiteralText(strings.ReplaceAll(text, "\x00", "\x80"))
 		return
 	}
 	w.Raw(Quote(text))
@@ -102,6 +102,14 @@ func (w *Writer) NString(text *string) {
 		return
 	}
 	w.String(*text)
+}
+
+// LiteralText adds a literal that is at hand.
+func (w *Writer) LiteralText(text string) {
+	w.Raw("{")
+	w.Number(uint32(len(text)))
+	w.Raw("}\r\n")
+	w.Raw(text)
 }
 
 // Literal streams size bytes as a literal. If they can't be read the output ends,
