@@ -419,7 +419,7 @@ func writeValue(w *wire.Writer, kind command.ItemKind, value any) {
 		w.Printf("%d", value.(message.Content).Size)
 	case command.BodySection, command.BinarySection:
 		content := value.(*literal)
-		if content.HasNUL {
+		if content.HasNUL && kind == command.BinarySection { // only there may a client expect a literal8
 			w.Raw("~")
 		}
 		w.Literal(content.reader(), content.Size)

@@ -113,8 +113,13 @@ func TestPreparedAnswersAreThoseOfOneMessageAtATime(t *testing.T) {
 		quickStore.reads.Store(0)
 		want := clients[0].do(test.command, test.status)
 		for i, c := range clients[1:] {
-			if c.do(test.command, test.status) != want {
-				t.Errorf("%s: client %d got another answer", test.command, i+1)
+			if got := c.do(test.command, test.status); got != want {
+				at := 0
+				for at < min(len(got), len(want)) && got[at] == want[at] {
+					at++
+				}
+				at = max(0, at-100)
+				t.Errorf("%s: client %d got\n%.200q, not\n%.200q", test.command, i+1, got[at:], want[at:])
 			}
 		}
 		if n := quickStore.reads.Load(); (n == 0) != test.allPrepared {
