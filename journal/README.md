@@ -33,6 +33,7 @@ Each entry is one subject: the problem, what was tried, the numbers, and what we
 | [LMTP](lmtp.md) | Our own server, measured against a library's. |
 | [IMAP](imap.md) | One steady numbering for a session, at a cost that follows what changed. |
 | [A header of every message](long-fetch.md) | Long FETCHes and SEARCHes, prepared side by side with bounded memory. |
+| [Summaries and sorting](summaries.md) | What is kept of each message, a folder of 50,000 beside Dovecot, and UIDLs. |
 | [MIME](mime.md) | Our own parser, measured against a library's. |
 | [Accounts](accounts.md) | A passwd file that may be rewritten while we read it. |
 | [Fair shares](fair-shares.md) | Keeping one user, or one guesser, from taking the machine. |

@@ -93,8 +93,8 @@ func TestAListingOfMailThatIsOnThePeerIsTheSameAndFetchesNoBody(t *testing.T) {
 		}
 		listings := []string{"FETCH 1:* ENVELOPE", "FETCH 1:* (BODY.PEEK[HEADER] RFC822.HEADER)", "FETCH 2 BODY.PEEK[HEADER]<5.9000>",
 			"FETCH 1:* (BODY.PEEK[HEADER.FIELDS (Subject From)] BODY.PEEK[HEADER.FIELDS.NOT (Received)])",
-			`SEARCH OR OR SUBJECT "letter 29" HEADER Content-Type "multi" OR FROM a SENTSINCE 1-Jan-2020`}
-		whole := []string{"FETCH 1:100 BODYSTRUCTURE", "SEARCH BODY the"}
+			`SEARCH OR OR SUBJECT "letter 29" HEADER Content-Type "multi" OR FROM a SENTSINCE 1-Jan-2020`, "SORT (SUBJECT DATE) UTF-8 ALL", "THREAD REFERENCES UTF-8 ALL"}
+		whole := []string{"FETCH 1:100 BODYSTRUCTURE", "SEARCH BODY the", "FETCH 1:100 PREVIEW"}
 		want, c := map[string]string{}, r.login("u0")
 		for _, command := range append(whole, listings...) {
 			want[command] = c.ask(command)
