@@ -19,12 +19,31 @@ import (
 // UseDatabase has Run keep the account file up to date with a database. It comes before Connect.
 func (r *Roster) UseDatabase(db *userdb.DB) { r.database = db.Follow(r.copyDatabase) }
 
+// idleRound is one that changed nothing. Most are like the one before, and need not read the whole file to find that out.
+type idleRound struct {
+	from copyInput
+	plan userdb.Plan
+}
+
+type copyInput struct {
+	answer uint64 // the sum of its digests
+	view   *view
+	hour   int64 // as lost aliases expire
+}
+
 var errNeverMet = errors.New("this side has never met its peer, which may know whose the names are")
 
 func (r *Roster) copyDatabase(_ context.Context, answer []auth.Record) (plan userdb.Plan, err error) {
 	r.hearPeer()
-	if !r.review().compared && !r.link.Resumed() {
+	now := copyInput{view: r.review(), hour: time.Now().Truncate(time.Hour).Unix()}
+	if !now.view.compared && !r.link.Resumed() {
 		return plan, errNeverMet
+	}
+	for _, account := range answer {
+		now.answer += digestOf(account)
+	}
+	if now == r.copied.from {
+		return r.copied.plan, nil
 	}
 	defer r.review()
 	err = r.files.editExisting(func(b book) error {
@@ -41,6 +60,9 @@ func (r *Roster) copyDatabase(_ context.Context, answer []auth.Record) (plan use
 		b.PutAll(plan.Put)
 		return nil
 	})
+	if r.copied = (idleRound{}); err == nil && len(plan.Put) == 0 {
+		r.copied = idleRound{now, plan}
+	}
 	return plan, err
 }
 

@@ -29,6 +29,7 @@ type Roster struct {
 	log   *slog.Logger
 
 	database *userdb.Follower // nil if there is none
+	copied   idleRound        // only the follower uses it
 
 	view atomic.Pointer[view]
 
