@@ -67,11 +67,13 @@ func (a *Account) send(all bool) {
 // sendByCommits follows our bid. It sends the backlog so that each part waits only for its own commit, since the peer's
 // clients wait for whatever is durable here. But a line travels with its message as that is now, which later writes must have left alone.
 func (a *Account) sendByCommits() {
-	if len(a.unsynced) == 0 || !a.sound() || a.OwesResupply() || !a.onlyAddsAfter(a.durable) {
+	// The last commit goes the usual way, unless this step is adding another.
+	commits := slices.DeleteFunc(append([]commit{{own: a.durable}}, a.unsynced...), func(c commit) bool { return c.own == a.Own })
+	if len(commits) == 0 || !a.sound() || a.OwesResupply() || !a.onlyAddsAfter(a.durable) {
 		return
 	}
 	size := a.sizes()
-	for _, c := range append([]commit{{own: a.durable}}, a.unsynced[:len(a.unsynced)-1]...) {
+	for _, c := range commits {
 		for a.sent < c.own && a.flying < size.window {
 			changes, through := a.Outbox(a.sent, size.chunk)
 			changes = slices.DeleteFunc(changes, func(ch merge.Change) bool { return ch.Seq > c.own })
