@@ -56,6 +56,6 @@ Each entry is one subject: the problem, what was tried, the numbers, and what we
 | [Separate machines](separate-machines.md) | The same check across machines, with real power cuts. |
 | [The two designs, measured](two-designs-measured.md) | A peer that is behind, slow or silent, case by case, and a slow disk on one machine. |
 | [Replacing the tests](second-design-tests.md) | What each test of the first design became, and what the new ones found. |
-| [Checking the changed tests](changed-tests-check.md) | Whether each is as strict as before, which were tightened, and four faults between a fact and its body. |
+| [Checking the changed tests](changed-tests-check.md) | Whether each is as strict as before, which were tightened, and five faults that reading found. |
 | [The second design, checked from outside](second-design-check.md) | The scenarios on separate machines, chaos, a separate client, and what they found. |
 | [Reviews](review.md) | Reading the code to break it, with a test for each suspicion. |

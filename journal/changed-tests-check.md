@@ -50,4 +50,5 @@ Each has a test that failed before its fix.
 - **A replaced machine said "switch it off" while it had the only body of a message.** It handed over unconfirmed facts, and that fact had been confirmed. It now offers its bodies too.
 - **A rebuild whose source died between "current" and "safe" refused its unfinished accounts for good**, and `twinbox resume` said that the side needed no override.
 - **A disk that hung while it was only read from never said goodbye**, so the peer's FETCH waited for ever. Such a side now tries a sync.
+- **Durable facts still waited behind a later write, if that delivery was what opened the election.** `TestDurableMailDoesNotWaitBehindItsAccountsLaterWrites` failed in about one story in twelve, and in none of 900 since.
 - **Erased mail that a replaced machine handed over** stayed on both disks for up to an hour. Refusing it would lose mail for the name's new owner, so it is taken, and erased again.
