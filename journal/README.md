@@ -1,6 +1,7 @@
 # Journal
 
 Each entry is one subject: the problem, what was tried, the numbers, and what we guessed wrong. Start with the first two.
+Where a page says L1 to L12, it means the first design's limits, which have become [four](../docs/promises.md#the-limits).
 
 | entry | |
 | --- | --- |

@@ -1,5 +1,7 @@
 # What a delivery waits for
 
+*Written for the first design: waiting a whole lease for a slow peer is gone from [the second](second-design.md).*
+
 Two choices set a delivery's latency. We built the other side of each, and ran all three builds in turn, three times:
 
     docs/performance/row.sh paced --duration 3s --mailboxes 500 --quiet 300ms --round-trip 80ms --server PATH

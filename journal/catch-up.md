@@ -1,5 +1,7 @@
 # Catching up: what was in the way
 
+*Written for the first design: sending bodies before facts is gone from [the second](second-design.md).*
+
 These are single exploratory runs of `twinlab bench catchup` on a 32-core virtual machine with both sides on one disk, whose host was sometimes
 contended. They show why we chose what we did. The repeated, alternating runs are in [../docs/performance.md](../docs/performance.md).
 

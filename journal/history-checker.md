@@ -1,5 +1,7 @@
 # Checking a record of clients against the promises
 
+*Written for the first design, whose waits and twelve limits are gone from [the second](second-design.md).*
+
 ## The problem
 The failure that matters is one lost, doubled or wrongly numbered message among thousands, and it may show for a moment
 only. Comparing the two sides at the end misses most of that: they can agree on a wrong answer. So `twinlab chaos` records

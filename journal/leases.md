@@ -1,5 +1,7 @@
 # Leases: bounding a client's wait
 
+*Written for the first design: the client's patience, and ending a link for a slow peer, are gone from [the second](second-design.md).*
+
 ## The problem
 A side may serve alone only after the lease that it gave has run out, and no client of a healthy server may wait more than 3 s, whatever is
 wrong with the peer. With plain 2 s leases a one-way link costs 4 s: this side goes on granting until its own lease lapses, and then waits

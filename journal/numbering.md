@@ -1,5 +1,7 @@
 # Numbering: facts first, numbers by agreement
 
+*Written for the first design: odd and even UIDs, the read barrier and a home that always numbers are gone from [the second](second-design.md).*
+
 ## The problem
 Clients cache a message under its folder's UIDVALIDITY and its UID, and ask only for UIDs at or above the last UIDNEXT that they saw.
 Two servers that both take mail must never give one UID to two messages, and never add a UID below a UIDNEXT that was shown. Dovecot's

@@ -1,5 +1,7 @@
 # Waits after a planned restart
 
+*Written for the first design: going on alone behind a backlog is gone from [the second](second-design.md).*
+
 As a peer came back from SIGTERM to a backlog, clients of the other side waited 1 to 2.2 s, where 1 s is allowed. We printed each slow command's
 states, and the ferry's window four times a second. There were three causes.
 

@@ -1,5 +1,7 @@
 # A hostile review of the protocol and storage
 
+*Written for the first design, whose waits and twelve limits are gone from [the second](second-design.md).*
+
 ## The problem
 The simulator drives the pure packages, and `twinlab chaos` kills processes. Neither loses the page cache, hangs one half of a disk, or
 starves the link, and neither is written by someone who is trying to break the code between them. So that code was read line by line, and each

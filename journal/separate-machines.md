@@ -1,5 +1,7 @@
 # The promises, on separate machines
 
+*Written for the first design, whose waits and twelve limits are gone from [the second](second-design.md).*
+
 `twinlab chaos` runs on one machine, where `kill -9` leaves the page cache and both sides share a clock. These runs used three
 virtual machines, and a power cut that drops whatever was not synced. The tester wrote none of the server.
 

@@ -1,5 +1,7 @@
 # A disk that is slow, but not dead
 
+*Written for the first design: the loose link is gone from [the second](second-design.md).*
+
 ## The problem
 With one disk held to 30 operations a second, [the same mail had up to five UIDs in 50 s](separate-machines.md#a-slow-disk). A client of the healthy side runs out of patience
 after 2.5 s, and ends the link. The next link's promotion needs some six syncs on the slow side, by our count, so it is cut off too. Home then shows the new numbers alone, and the next join must withdraw them.

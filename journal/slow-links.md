@@ -1,5 +1,7 @@
 # Slow links
 
+*Written for the first design: sending bodies before facts, and refusing a client behind a backlog, are gone from [the second](second-design.md).*
+
 Over a capped link a catch-up should keep the link full, let live mail flow, and make an opened mailbox current at once.
 On two machines, at aa537d4, it did none of these in the deep shape: at 80 ms the link was 36% full, and broke 36 times in three runs.
 We looked for the causes on one machine, with the lab's wire and the

@@ -1,5 +1,7 @@
 # From a minute to half of one
 
+*Written for the first design: sending bodies before facts is gone from [the second](second-design.md).*
+
 The [first sweep](catch-up.md) left the full split at 57 to 67 s, with acks and opens three times too slow. We blamed Pebble's lookups, which were a third of the profile.
 They were the least of it: the limit was the disk's queue, and most of what stood in it was reads that we had meant to avoid.
 

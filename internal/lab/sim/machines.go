@@ -81,7 +81,7 @@ func (st *storm) viewsOn(s *server) (views []*judge.View) {
 
 // expectSame fails unless clients can go on using what they have cached.
 func (st *storm) expectSame(before []*judge.View, s *server) {
-	// Once no disk was sound, the pair's first UIDVALIDITY can be above an account's, and a new disk then raises that (L6).
+	// Once no disk was sound, the pair's first UIDVALIDITY can be above an account's, and a new disk then raises that.
 	raised := st.servers[0].disk.Base > dayOne+merge.ValidityJump || st.stats["overrides"] > 0
 	if !slices.EqualFunc(before, st.viewsOn(s), func(was, is *judge.View) bool {
 		return (was.Validity == is.Validity || raised) && was.Next == is.Next &&
