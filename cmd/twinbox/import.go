@@ -82,7 +82,10 @@ func (c importIMAPCommand) Run() error {
 		group.Wait()
 		finish()
 		fmt.Printf("%d of %s up to date; fetched %s\n", done.Load(), amount.Count(len(logins), "account"), amount.Size(fetched.Load()))
-		fmt.Println("An import carries no Sieve scripts, annotations, quotas or rights. The notes name the last two only if the source shows them over IMAP.")
+		fmt.Println("An import carries no annotations, quotas or rights. The notes name the last two only if the source shows them over IMAP.")
+		if c.Sieve == "" {
+			fmt.Println("It carries Sieve scripts only with --sieve.")
+		}
 		if int(done.Load()) < len(logins) {
 			return errors.New("some accounts are incomplete; the import resumes if you run it again")
 		}

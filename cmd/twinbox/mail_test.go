@@ -1,11 +1,14 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"twinbox.dev/twinbox/internal/lab/must"
@@ -135,4 +138,67 @@ func TestAnOperatorChangesQuotaAndMembers(t *testing.T) {
 			return strings.Contains(string(must.Get(os.ReadFile(file))(t)), ann+":{PLAIN}new::::::userdb_quota_rule=*:bytes=2147483648")
 		})
 	}
+}
+
+// Both sides take mail, and an operator keeps moving and expunging some of it, while each side in turn is killed.
+func TestCommandsUnderLoadAndCrashesTakeOnlyWhatTheyName(t *testing.T) {
+	t.Parallel()
+	const users = 4
+	p := pairtest.New(t, pair.Options{Users: users})
+	for i, s := range p.Servers() {
+		must.Succeed(t, s.Configure(fmt.Sprintf("admin.peer = %q\npeer.lease = '500ms'\nautoexpunge.Trash = '1s'", p.Servers()[1-i].Admin)))
+	}
+	must.Succeed(t, p.Start(t.Context()))
+	awaitLink(t, p)
+	commands := []string{"mail move --all --folder INBOX --subject kind-sent --into Sent", "mail move --all --folder INBOX --subject kind-trash --into Trash",
+		"mail expunge --all --folder * --subject kind-drop"}
+	load, stop := context.WithCancel(t.Context())
+	defer stop()
+	var work sync.WaitGroup
+	var rounds [users]atomic.Uint32 // each is one message of every kind
+	var commandsDone atomic.Int64
+	for u := range users {
+		work.Go(func() {
+			for try := u; load.Err() == nil; rounds[u].Add(1) {
+				for _, kind := range []string{"keep", "sent", "trash", "drop"} {
+					for try++; deliver(p.Servers()[try%2].LMTP, pair.User(u), fmt.Sprint("kind-", kind, rounds[u].Load())) != nil && t.Context().Err() == nil; try++ {
+					}
+				}
+			}
+		})
+	}
+	for _, line := range commands {
+		work.Go(func() {
+			for load.Err() == nil {
+				if command(t, append(strings.Fields(line), "--apart", "--config", p.A.ConfigFile)...).Run() == nil {
+					commandsDone.Add(1)
+				}
+			}
+		})
+	}
+	awaitProgress := func() {
+		delivered, done := rounds[0].Load(), commandsDone.Load()
+		must.Await(t, "mail flows, and commands end", func() bool { return rounds[0].Load() > delivered+20 && commandsDone.Load() > done+3 })
+	}
+	for _, s := range p.Servers() {
+		awaitProgress()
+		s.Kill()
+		awaitProgress()
+		must.Succeed(t, s.Start())
+		awaitLink(t, p)
+	}
+	stop()
+	work.Wait()
+	awaitCalm(t, p)
+	for _, line := range commands {
+		expect(t, p.B, line, 0)
+	}
+	for u := range users {
+		for _, s := range p.Servers() {
+			c, n := imapSession(t, s, pair.User(u)), rounds[u].Load()
+			must.Eventually(t, func() error { return hasFolders(c, map[string]uint32{"INBOX": n, "Sent": n, "Trash": 0}) })
+		}
+		expect(t, p.A, "mail search "+pair.User(u)+" --folder INBOX", 0, `^(.* kind-keep\d+\n)+$`)
+	}
+	t.Logf("%d rounds for one user, and %d commands", rounds[0].Load(), commandsDone.Load())
 }

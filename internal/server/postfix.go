@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 
+	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/frontend/lmtp"
 	"twinbox.dev/twinbox/internal/frontend/postfix"
 	"twinbox.dev/twinbox/internal/server/config"
@@ -32,7 +33,12 @@ func (s *Server) servePostfix(ps ports, deliveries *lmtp.Server) (stop func()) {
 		work.Go(func() { _ = sasl.Serve(ctx, ps.sasl) })
 	}
 	if ps.policy.Listener != nil {
-		policy := &postfix.Policy{Lookup: s.accounts.Lookup, Refusal: deliveries.Refusal}
+		// Postfix asks about every recipient, those of outgoing mail too. None must wait for the peer, the directory or a database.
+		known := auth.Resolver(s.roster)
+		if s.share != nil {
+			known = s.share
+		}
+		policy := &postfix.Policy{Lookup: s.newAccounts(auth.Offhand(known)).Lookup, Refusal: deliveries.Refusal}
 		work.Go(func() { _ = policy.Serve(ctx, ps.policy) })
 	}
 	return func() {

@@ -24,3 +24,15 @@ func (s *Share) PairOf(name string) string {
 	p, _, _ := s.copy.place(auth.Canonical(name))
 	return p.pair
 }
+
+// Resolve implements auth.Resolver.
+func (s *Share) Resolve(name string) (auth.Record, error) {
+	a, found := s.Account(name)
+	if !found {
+		a, found = s.withAlias(name)
+	}
+	if !found || a.Pair != s.pair {
+		return auth.Record{}, auth.ErrUnknown
+	}
+	return a.Record(), nil
+}

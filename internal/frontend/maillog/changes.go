@@ -11,10 +11,9 @@ import (
 )
 
 // A change's Message-IDs are in its bodies. They are read after the command has been answered, and before collection
-// gets to a deleted one. When that falls behind, lines go without: each has an id, which the delivery's line has too.
+// gets to a deleted one. When that falls behind, the command writes its own lines, without: each has an id, which the delivery's line has too.
 const (
-	maxPending = 1 << 16 // deeds
-	maxToRead  = 1 << 14
+	maxPending = 1 << 14 // deeds
 	readAtOnce = 64
 )
 
@@ -33,12 +32,11 @@ func (s *Session) Did(deeds []mailbox.Deed) {
 	if s == nil || !s.log.enabled() {
 		return
 	}
-	if n := int64(len(deeds)); s.log.pending.Add(n) > maxPending {
-		s.log.pending.Add(-n)
-		s.log.dropped.Add(n)
-		return
+	if c := (change{time.Now(), s, deeds}); s.log.pending.Add(int64(len(deeds))) > maxPending {
+		s.log.writeChange(c, false)
+	} else {
+		s.log.changes <- c // each has a deed, so there is room
 	}
-	s.log.changes <- change{time.Now(), s, deeds} // each has a deed, so there is room
 }
 
 // Run writes the changes, and warns of lost lines. When ctx ends it writes those that are left.
@@ -48,25 +46,25 @@ func (l *Log) Run(ctx context.Context) {
 	for reported := int64(0); ; {
 		select {
 		case c := <-l.changes:
-			l.writeChange(ctx, c)
+			l.writeChange(c, true)
 		case <-tick.C:
-			if lost := l.lost(); lost > reported {
+			if lost := l.opts.Dropped(); lost > reported {
 				l.opts.Warn.Warn("the log has lost lines, as it was too slow or couldn't be written", "lines", lost-reported)
 				reported = lost
 			}
 		case <-ctx.Done():
 			for len(l.changes) > 0 {
-				l.writeChange(ctx, <-l.changes)
+				l.writeChange(<-l.changes, false)
 			}
 			return
 		}
 	}
 }
 
-func (l *Log) writeChange(ctx context.Context, c change) {
+func (l *Log) writeChange(c change, withMessageIDs bool) {
 	for deeds := range slices.Chunk(c.deeds, readAtOnce) {
 		ids := make([]string, len(deeds))
-		if ctx.Err() == nil && l.pending.Load() <= maxToRead {
+		if withMessageIDs {
 			l.readMessageIDs(c.by.owner.Key(), deeds, ids)
 		}
 		for i, d := range deeds {

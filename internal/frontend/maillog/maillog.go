@@ -39,7 +39,6 @@ type Log struct {
 
 	changes chan change
 	pending atomic.Int64 // the deeds in changes
-	dropped atomic.Int64
 
 	mu       sync.Mutex
 	sessions map[*Session]struct{}
@@ -47,12 +46,8 @@ type Log struct {
 
 // New returns a log. Run makes it write changes.
 func New(o Options) *Log {
-	l := &Log{opts: o, changes: make(chan change, maxPending), sessions: map[*Session]struct{}{}}
-	l.metrics = newMetrics(l.lost)
-	return l
+	return &Log{opts: o, metrics: newMetrics(o.Dropped), changes: make(chan change, maxPending), sessions: map[*Session]struct{}{}}
 }
-
-func (l *Log) lost() int64 { return l.dropped.Load() + l.opts.Dropped() }
 
 func (l *Log) enabled() bool {
 	return l != nil && l.opts.Handler.Enabled(context.Background(), slog.LevelInfo)

@@ -1,6 +1,10 @@
 package roster
 
-import "slices"
+import (
+	"slices"
+
+	"twinbox.dev/twinbox/internal/frontend/auth"
+)
 
 // Names returns those of the accounts, sorted.
 func (r *Roster) Names() (names []string) {
@@ -12,3 +16,6 @@ func (r *Roster) Names() (names []string) {
 	slices.Sort(names)
 	return slices.Compact(names)
 }
+
+// Resolve implements auth.Resolver.
+func (r *Roster) Resolve(name string) (auth.Record, error) { return r.file.Resolve(name) }
