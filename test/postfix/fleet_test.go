@@ -24,13 +24,14 @@ import (
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
+	"twinbox.dev/twinbox/internal/lab/postfixtest"
 	"twinbox.dev/twinbox/internal/support/client"
 )
 
 // TestAFleetBehindPostfixAndNginx sends mail through Postfix and reads it through nginx, while
 // first a side is killed and then the directory stops.
 func TestAFleetBehindPostfixAndNginx(t *testing.T) {
-	needPostfix(t)
+	postfixtest.Need(t)
 	pairtest.Need(t, nginxProgram, "nginx")
 	if _, err := os.Stat(nginxModule); err != nil {
 		pairtest.Need(t, nginxModule, "libnginx-mod-mail")
@@ -41,11 +42,11 @@ func TestAFleetBehindPostfixAndNginx(t *testing.T) {
 	f := fleettest.Start(t, fleet.Options{Pairs: pairs, Options: pair.Options{Users: usersEach,
 		Config: `imap = { proxy_from = ["127.0.0.1"], plain_from = ["127.0.0.1"] }`}})
 	socketmap, authHTTP := startRouter(t, f)
-	mta := startPostfix(t, f.Pairs[0], strings.ReplaceAll(shipped(t, "postfix-fleet.cf"), "127.0.0.1:7090", socketmap))
+	mta := postfixtest.Start(t, f.Pairs[0], strings.ReplaceAll(postfixtest.Shipped(t, "postfix-fleet.cf"), "127.0.0.1:7090", socketmap))
 	proxy := startNginx(t, authHTTP)
 	source := mail.NewSource(1, 8<<10)
 
-	if code := replyCode(mta.submit("nobody@example.test", source.Message(0))); code != 550 {
+	if code := replyCode(mta.Submit("nobody@example.test", source.Message(0))); code != 550 {
 		t.Errorf("an unknown user got %d, want 550", code)
 	}
 	reading, stopReading := context.WithCancel(t.Context())
@@ -55,7 +56,7 @@ func TestAFleetBehindPostfixAndNginx(t *testing.T) {
 	for u := range users {
 		readers.Go(func() error { return keepReading(reading, proxy, pair.User(u), source, &sessions) })
 	}
-	submit := func(from, to int) { mta.submitAll(t, source, users, from, to) }
+	submit := func(from, to int) { submitAll(t, mta, source, users, from, to) }
 
 	submit(0, messages/3)
 	// With the link silent, side a stores mail, and then waits for b before it answers.
@@ -67,11 +68,11 @@ func TestAFleetBehindPostfixAndNginx(t *testing.T) {
 	submit(messages/2, messages*2/3)
 	f.StopDirectory()
 	submit(messages*2/3, messages)
-	if code := replyCode(mta.submit("nobody@example.test", source.Message(0))); code != 451 {
+	if code := replyCode(mta.Submit("nobody@example.test", source.Message(0))); code != 451 {
 		t.Errorf("with the directory away an unknown user got %d, want 451", code)
 	}
-	mta.awaitLogged(t, "status=sent", messages)
-	if mta.count("status=bounced") > 0 {
+	mta.AwaitLogged(t, "status=sent", messages)
+	if mta.Count("status=bounced") > 0 {
 		t.Error("Postfix bounced mail")
 	}
 	// Every user is served while the side is still down, if not yet with what only that side holds.
@@ -163,7 +164,7 @@ func startNginx(t *testing.T, authHTTP string) dialer {
 	cert, key := pairtest.Certificate(t)
 	conf := fmt.Sprintf("load_module %s; daemon off; master_process off; pid %s/pid; events {}\n", nginxModule, dir) +
 		strings.NewReplacer("127.0.0.1:7091", authHTTP, "listen 993", "listen "+address, "listen 143", "listen "+freeAddress(t),
-			"/etc/twinbox/fullchain.pem", cert, "/etc/twinbox/privkey.pem", key).Replace(shipped(t, "nginx-fleet.conf"))
+			"/etc/twinbox/fullchain.pem", cert, "/etc/twinbox/privkey.pem", key).Replace(postfixtest.Shipped(t, "nginx-fleet.conf"))
 	path := filepath.Join(dir, "nginx.conf")
 	if err := os.WriteFile(path, []byte(conf), 0o644); err != nil {
 		t.Fatal(err)

@@ -19,15 +19,16 @@ import (
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
+	"twinbox.dev/twinbox/internal/lab/postfixtest"
 	"twinbox.dev/twinbox/internal/support/client"
 )
 
 // startSubmission sets up side a and Postfix as docs/postfix.md says, but without TLS. more is for both sides.
-func startSubmission(t *testing.T, more string) (*pair.Pair, *postfix) {
-	needPostfix(t)
+func startSubmission(t *testing.T, more string) (*pair.Pair, *postfixtest.Postfix) {
+	postfixtest.Need(t)
 	t.Parallel()
 	p := pairtest.New(t, pair.Options{Users: 4, Config: more})
-	mta := startPostfix(t, p, shipped(t, "postfix-submission.cf")+`
+	mta := postfixtest.Start(t, p, postfixtest.Shipped(t, "postfix-submission.cf")+`
 smtpd_tls_auth_only = no
 smtpd_relay_restrictions = permit_sasl_authenticated, reject_unauth_destination
 smtpd_authorized_xclient_hosts = 127.0.0.1
@@ -47,8 +48,8 @@ default_transport = lmtp:inet:127.0.0.1:1
 type sender struct{ *textproto.Conn }
 
 // dial connects as if from an address.
-func (m *postfix) dial(t *testing.T, from string) sender {
-	conn := must.Get(net.Dial("tcp", m.smtp))(t)
+func dial(t *testing.T, m *postfixtest.Postfix, from string) sender {
+	conn := must.Get(net.Dial("tcp", m.SMTP))(t)
 	t.Cleanup(func() { conn.Close() })
 	conn.SetDeadline(time.Now().Add(2 * time.Minute))
 	s := sender{textproto.NewConn(conn)}
@@ -80,24 +81,24 @@ func plain(user, password string) string { return encode("\x00" + user + "\x00" 
 func TestSendersLogInThroughPostfix(t *testing.T) {
 	p, mta := startSubmission(t, "")
 	ann, relay := pair.User(0), "RCPT TO:<friend@elsewhere.test>"
-	mta.dial(t, "192.0.2.1").expect(t, "MAIL FROM:<"+ann+">", "250", relay, "554")
-	mta.dial(t, "192.0.2.1").expect(t,
+	dial(t, mta, "192.0.2.1").expect(t, "MAIL FROM:<"+ann+">", "250", relay, "554")
+	dial(t, mta, "192.0.2.1").expect(t,
 		"AUTH PLAIN "+plain(ann, "wrong"), "535",
 		"AUTH PLAIN "+plain("nobody@example.test", pair.Password), "535",
 		"AUTH PLAIN "+encode(pair.User(1)+"\x00"+ann+"\x00"+pair.Password), "535",
 		"AUTH LOGIN", "334", "*", "501",
 		"AUTH PLAIN "+plain(strings.ToUpper(ann), pair.Password), "235",
 		"MAIL FROM:<"+ann+">", "250", relay, "250")
-	mta.awaitLogged(t, "sasl_username="+ann, 1)
-	mta.dial(t, "192.0.2.2").expect(t, "AUTH PLAIN", "334", plain(ann, pair.Password), "235")
-	mta.dial(t, "192.0.2.1").expect(t, "AUTH LOGIN", "334 "+encode("Username:"), encode(ann), "334", encode(pair.Password), "235")
+	mta.AwaitLogged(t, "sasl_username="+ann, 1)
+	dial(t, mta, "192.0.2.2").expect(t, "AUTH PLAIN", "334", plain(ann, pair.Password), "235")
+	dial(t, mta, "192.0.2.1").expect(t, "AUTH LOGIN", "334 "+encode("Username:"), encode(ann), "334", encode(pair.Password), "235")
 
 	// A killed server leaves its sockets behind.
 	p.A.Kill()
 	must.Succeed(t, p.A.Start())
 	must.Succeed(t, p.A.WaitReady(t.Context()))
 	must.Eventually(t, func() error { // each smtpd finds out once that its connection has gone
-		if got := mta.dial(t, "192.0.2.1").say("AUTH PLAIN " + plain(ann, pair.Password)); strings.HasPrefix(got, "535") {
+		if got := dial(t, mta, "192.0.2.1").say("AUTH PLAIN " + plain(ann, pair.Password)); strings.HasPrefix(got, "535") {
 			t.Fatalf("a restart made a right password wrong: %s", got)
 		} else if !strings.HasPrefix(got, "235") {
 			return fmt.Errorf("got %s", got)
@@ -110,13 +111,13 @@ func TestSendersLogInThroughPostfixWithTokens(t *testing.T) {
 	idp, ann := oidctest.Start(t), pair.User(0)
 	_, mta := startSubmission(t, idp.Config())
 	token := idp.Token(idp.Key.Load(), oidctest.Claims{"email": ann, "groups": strings.Repeat("large ", 500)})
-	mta.dial(t, "192.0.2.1").expect(t,
+	dial(t, mta, "192.0.2.1").expect(t,
 		"AUTH OAUTHBEARER "+encode("n,a="+ann+",\x01auth=Bearer wrong\x01\x01"), "334", encode("\x01"), "535",
 		"AUTH XOAUTH2 "+encode("user="+ann+"\x01auth=Bearer wrong\x01\x01"), "334", "", "535",
 		"AUTH XOAUTH2", "334", encode("user="+ann+"\x01auth=Bearer "+token+"\x01\x01"), "235")
-	mta.dial(t, "192.0.2.1").expect(t, "AUTH OAUTHBEARER", "334", encode("n,,\x01auth=Bearer "+token+"\x01\x01"), "235",
+	dial(t, mta, "192.0.2.1").expect(t, "AUTH OAUTHBEARER", "334", encode("n,,\x01auth=Bearer "+token+"\x01\x01"), "235",
 		"MAIL FROM:<"+ann+">", "250", "RCPT TO:<friend@elsewhere.test>", "250")
-	mta.awaitLogged(t, "sasl_username="+ann, 1)
+	mta.AwaitLogged(t, "sasl_username="+ann, 1)
 }
 
 func TestGuessingThroughPostfixIsThrottled(t *testing.T) {
@@ -124,13 +125,13 @@ func TestGuessingThroughPostfixIsThrottled(t *testing.T) {
 	ann := pair.User(0)
 	var all []sender
 	for range 30 {
-		all = append(all, mta.dial(t, "198.51.100.7"))
+		all = append(all, dial(t, mta, "198.51.100.7"))
 	}
 	answers := make(chan string, len(all))
 	for i, s := range all {
 		go func() { answers <- s.say("AUTH PLAIN " + plain(ann, fmt.Sprint("guess", i)))[:3] }()
 	}
-	mta.dial(t, "192.0.2.1").expect(t, "AUTH PLAIN "+plain(ann, pair.Password), "235")
+	dial(t, mta, "192.0.2.1").expect(t, "AUTH PLAIN "+plain(ann, pair.Password), "235")
 	count := map[string]int{}
 	for range all {
 		count[<-answers]++
@@ -145,17 +146,17 @@ func TestPostfixRefusesMailForAFullAccount(t *testing.T) {
 	p, mta := startSubmission(t, "quota.default = '10KB'\nquota.reply = 552")
 	full, empty := "RCPT TO:<"+pair.User(0)+">", "RCPT TO:<"+pair.User(1)+">"
 	text := "Subject: large\r\n\r\n" + strings.Repeat(strings.Repeat("x", 78)+"\r\n", 80)
-	mta.dial(t, "192.0.2.1").expect(t, "MAIL FROM:<x@elsewhere.test> SIZE=6500", "250", full, "250", "DATA", "354", text+".", "250")
-	mta.awaitLogged(t, "status=sent", 1)
+	dial(t, mta, "192.0.2.1").expect(t, "MAIL FROM:<x@elsewhere.test> SIZE=6500", "250", full, "250", "DATA", "354", text+".", "250")
+	mta.AwaitLogged(t, "status=sent", 1)
 
 	announced := func() string {
-		s := mta.dial(t, "192.0.2.1")
+		s := dial(t, mta, "192.0.2.1")
 		defer s.Close()
 		s.expect(t, "MAIL FROM:<x@elsewhere.test> SIZE=6500", "250", empty, "250")
 		return s.say(full)[:9]
 	}
 	must.Await(t, "mail for the full account bounces", func() bool { return announced() == "552 5.2.2" })
-	mta.dial(t, "192.0.2.1").expect(t, "MAIL FROM:<x@elsewhere.test>", "250", full, "250", "DATA", "354", text+".", "552 5.2.2")
+	dial(t, mta, "192.0.2.1").expect(t, "MAIL FROM:<x@elsewhere.test>", "250", full, "250", "DATA", "354", text+".", "552 5.2.2")
 
 	p.B.Kill()
 	must.Await(t, "a side that is alone only defers it", func() bool { return announced() == "452 4.2.2" })
