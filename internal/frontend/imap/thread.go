@@ -32,6 +32,9 @@ type threadNode struct {
 
 const nodeMemory = 100 // with its place in forest.byID
 
+// maxDummies keeps a small account from making a forest as large as the largest folder's: each message can name 64 others.
+const maxDummies = 1 << 20
+
 // forest is the threads of one command.
 type forest struct {
 	nodes []threadNode
@@ -82,6 +85,9 @@ func (s *session) plant(uids *roaring.Bitmap, byReferences bool) (*forest, error
 		before := len(f.nodes)
 		if n := f.add(e.UID, k); byReferences {
 			f.link(n, k)
+		}
+		if len(f.nodes) > int(n)+maxDummies {
+			return maxRowsMemory + 1
 		}
 		return nodeMemory * (len(f.nodes) - before)
 	})
