@@ -42,7 +42,7 @@ type Options struct {
 	TLS    *tls.Config // for STARTTLS
 	// PlainFrom names the proxies whose connections may carry passwords without TLS.
 	PlainFrom func(netip.Addr) bool
-	Strangers int // how many connections from one address may wait to log in
+	Strangers int // how many connections from one address may wait to log in; at most maxSessions, as each may hold 80 KiB
 	MailLog   *maillog.Log
 }
 
@@ -59,7 +59,7 @@ type Server struct {
 
 // NewServer returns a server that is not listening yet.
 func NewServer(opts Options) *Server {
-	return &Server{opts: opts, strangers: listen.NewStrangers(opts.Strangers), compiling: make(chan struct{}, 2), accounts: map[string]int{}}
+	return &Server{opts: opts, strangers: listen.NewStrangers(min(opts.Strangers, maxSessions)), compiling: make(chan struct{}, 2), accounts: map[string]int{}}
 }
 
 // Serve accepts connections until ctx ends. It then closes the listener, and returns once every session has ended.

@@ -1,0 +1,29 @@
+package manage
+
+import (
+	"io"
+	"net"
+	"testing"
+	"time"
+
+	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/frontend/share"
+	"twinbox.dev/twinbox/internal/lab/must"
+)
+
+func TestThereAreNoMoreStrangersThanThereMayBeSessions(t *testing.T) {
+	l := must.Get(net.Listen("tcp", "127.0.0.1:0"))(t)
+	go NewServer(Options{Auth: auth.New(nil), Shares: share.NewPool(share.Limits{}), Strangers: 10_000}).Serve(t.Context(), l)
+	dial := func() net.Conn {
+		c := must.Get(net.Dial("tcp", l.Addr().String()))(t)
+		t.Cleanup(func() { c.Close() })
+		must.Get(c.Read(make([]byte, 1)))(t)
+		return c
+	}
+	oldest := dial()
+	for range maxSessions {
+		dial()
+	}
+	oldest.SetDeadline(time.Now().Add(loginTimeout / 6))
+	must.Get(io.ReadAll(oldest))(t)
+}
