@@ -4,7 +4,7 @@ Somebody who wrote none of the code listed the promises, recorded what clients s
 the record to each. The machines had four cores each. Their traffic went through tunnels and their processors may differ by a factor of two,
 so rows can't be compared closely. Every run that was made is counted here. The first runs were on 97ef0b7, and those marked * on 1a90251.
 
-**No run lost or doubled a delivery, changed its bytes, or gave one UID to two messages.** [Five other faults](#findings) were found.
+**No run lost or doubled a delivery, changed its bytes, or gave one UID to two messages.** [Six other faults](#findings) were found, and [two of them are mended](#the-check-of-the-fixes).
 
 ## The promises, and what checked each
 | promise | checked by |
@@ -57,13 +57,15 @@ during 55 s at 40 disk operations a second. `twinlab check --timing --skew 200ms
 | --- | --- | --- |
 | nothing more | 1-3, 101-103 | `deleted` once each in 2 and 101; `copies` once in 1 |
 | `--pace 20ms --accounts 12` | 201-203 | nothing |
+| nothing more* | 1001-1003, 2001-2003, 2101-2103 | `copies` once in 2101 |
+| `--pace 20ms --accounts 12`* | 1201-1203, 2201-2203 | nothing |
 | `--flood 400` | 301-303 | only `prompt`: 54, 4 and 34 waits, of up to 10.2 s |
 | `--flood 400 --outage 6s` | 401-403 | only `prompt`: 3, 5 and 10 waits, of up to 5.9 s |
 
 A seed fixes the faults and the clients' choices but not the timing, so a race may not come again.
 
 ## A separate client
-It has only Python's imaplib and smtplib, mbsync and the `twinbox` command, and shares no code with the lab. Of its 22 cases*, 21 held:
+It has only Python's imaplib and smtplib, mbsync and the `twinbox` command, and shares no code with the lab. Of its first 22 cases*, 21 held, and the other is finding 1:
 
 - **Numbers.** Mail that alternates between the sides gets UIDs 1 to 30. 2,500 deliveries get three ranges, 1:1024, 2049:3072 and 4097:4548. imaplib copies 90,000 messages on either side in 3 s.
 - **Bodies that are still crossing.** mbsync, syncing both ways through three cuts, ends with all 401. Expunging or deleting a folder spares the mail that its side hides.
@@ -83,8 +85,28 @@ One case was wrong at first. It wanted every UID that a side lists after a cut t
    that session's UID EXPUNGE, UID COPY and UID MOVE answer OK and do nothing, while the message stands under a new UID. This is what broke `deleted`.
 2. **One huge account can end the link.** While b stored the account of `size --of views` on a disk with no cap, it took that disk for hung, for some 20 s. Both sides served, and other accounts' mail was renumbered.
    Side a reached 7.6 GB of memory.
-3. **A COPY can say OK and copy nothing**, with no expunge reported, if another session is deleting the source folder just then. It was seen once, and 350 aimed tries didn't repeat it.
-   We think that a follower's fact had gone while its view still had the UID.
+3. **A follower's UID COPY can say OK and copy nothing**, with no expunge reported, if another session is moving the message or deleting its folder just then. This is what broke `copies`.
+   A 23rd case, which races a COPY against a MOVE in a busy account, lost 20 and 16 copies of 120.
 4. **On a narrow link, a large account's facts hold up the others.** In the run that we read, every wait of over 0.7 s fell in the first 6 s, until the pair was current. On the lab's own link the same scenario passes
    (814 and 638 ms*). With 1,500-byte packets and a queue of 256 or 64 KiB it gave 2,380 and 1,825 ms after an outage, and 1,372 and 903 ms after a partition; with a queue of 2 MB, 2,830 and 5,295 ms.*
 5. **A large account's owner waits over 3 s on the sound side** while the peer is rebuilt or restored. That, and a narrow link during a catch-up, are most of the floods' `prompt` in the two runs that we read.
+6. **One partition can give a message three UIDs** (on bd1221a, `slow-disk --iops 20 --when partition`: two messages, in one run of three). Apart, b showed it as 1025. Just after the link was back,
+   a, which was still alone and had waited its second for the join, numbered it 19. The join made it 2050. Each side showed two UIDs, but a roaming client sees three.
+
+## The check of the fixes
+On 09ccd0d, before any fix, the scenarios without a * were played again with the same seeds, and the same rows held and missed. Chaos seeds 1, 2, 101, 102 and 302 found nothing, and 301 broke `prompt` 35 times.
+
+bd1221a has fixes for findings 1 to 3, and paces the link differently. There was time to repeat only these:
+
+| run | result |
+| --- | --- |
+| the separate client | All 23 cases held. No MOVE now won its race with the COPY, so that case was also run with less of a head start: 10 of 120 were refused or told, and none was lost. |
+| chaos, seeds 2, 101 and 2101 | nothing broken |
+| chaos, `--flood 400`, seed 301 | **`prompt`**: 45 waits, of up to 9.6 s |
+| `silence`, `restart` and `mbsync`, beside b; `backlog --mbit 100`, both ways; `slow-disk --iops 20`, running and with power cuts | held |
+| `slow-disk --iops 20 --when partition` | **missed**: finding 6 |
+| `backlog --mbit 10`, outage; partition | **missed**: 1,999; 1,656 ms |
+| `size --of views` | **broken**: one link ended, and 659 messages were renumbered |
+
+So findings 1 and 3 are mended, and **2, 4, 5 and 6 stand**. In 2, b no longer calls its disk hung, but it answers no heartbeat, and takes 22 s to link again. We don't know what holds it up;
+its witness and log were on the disk that also backed its loop device. The faults of whole machines and `size --of rebuild` were not repeated.
