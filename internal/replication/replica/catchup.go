@@ -17,7 +17,7 @@ import (
 const (
 	// Enough accounts join at once to keep the processors busy, and on a long link more: some 8,000 at 80 ms.
 	// One with many changes counts as several, so that the window also bounds memory.
-	minWindow      = 384
+	minWindow      = 1024
 	timePerAccount = 10 * time.Microsecond
 	changesPerSlot = 4
 	maxSlots       = 64

@@ -181,7 +181,7 @@ func (l *link) pullPass() bool {
 		return nil
 	}
 	next := make(chan store.Queued, 32*catchUpWorkers)
-	for range catchUpWorkers {
+	for range backgroundWorkers() {
 		workers.Go(func() (failed error) {
 			for q := range next {
 				failed = cmp.Or(visit(q), failed)

@@ -18,12 +18,15 @@ const (
 	quietBatches = 32768 // more than the windows of both sides let wait
 )
 
+// backgroundWorkers is how many goroutines do steps that no client waits for.
+func backgroundWorkers() int { return max(2, runtime.GOMAXPROCS(0)/2) }
+
 // receiveAll hands each message to its account, until the link ends. Those that no client waits
 // for go to a few workers, so that however long their queue, it isn't in the way of the others.
 func (l *link) receiveAll() {
 	backlog := make(chan []*account, quietBatches)
 	defer close(backlog)
-	for range max(2, runtime.GOMAXPROCS(0)/3) {
+	for range backgroundWorkers() {
 		l.workers.Go(func() {
 			for batch := range backlog {
 				l.r.store.GiveWay(l.ctx)
