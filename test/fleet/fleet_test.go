@@ -111,6 +111,7 @@ func TestTheDirectoryFindsOutARolledBackMachine(t *testing.T) {
 			restart(t, p.A)
 			must.Succeed(t, delivers(p.A, user, 250))
 			must.Eventually(t, func() error { return errors.Join(holds(p.B, user, pair.Password, 2), delivers(p.A, "no@one", 550)) })
+			must.Succeed(t, watch.AwaitSafe(t.Context(), p.A.Admin)) // b may have read the body from a
 			must.Succeed(t, p.Stop())
 			must.Succeed(t, errors.Join(p.A.Restore("old"), os.WriteFile(p.A.Witness, witness, 0o600)))
 

@@ -282,9 +282,7 @@ func (a *Account) Resupply() {
 	a.Overtake()
 	a.withdrawMoved(false) // what a backup has handed over may be news
 	a.retellTree()
-	for _, m := range a.Recount() {
-		a.offer(m)
-	}
+	a.offerAll()
 	for _, f := range a.Folders() {
 		f.Horizon, f.Agreed.ModSeq = f.ModSeq, 0
 		a.markServed(f)
@@ -293,16 +291,26 @@ func (a *Account) Resupply() {
 	a.PeerBirth, a.PeerNeedsAll = a.Self.PeerBirth, false
 }
 
-// offer retells a message to a rebuilt peer. If it has its number the line names no folder, or every look and verdict would go through it again.
-func (a *Account) offer(m *ledger.Message) {
-	fact := m.Message
-	fact.Pinned = fact.Pinned || fact.Delivered
-	if fact.Gone || m.UIDIn(fact.Folder) == 0 {
-		a.recordMessage(fact, true, ours)
-		return
+// offerAll retells every message to a rebuilt peer. The line of one whose entry
+// is right names no folder, or every look and every verdict would go through it again.
+func (a *Account) offerAll() {
+	flags := map[ledger.Place][]string{}
+	for _, f := range a.Folders() {
+		for _, e := range a.Entries(f, 0, mailbox.MaxUID) {
+			flags[ledger.Place{Folder: f.ID(), UID: e.UID}] = e.Flags
+		}
 	}
-	if fact.Pinned != m.Pinned {
-		a.PutFact(fact, a.Self.Age)
+	for _, m := range a.Recount() {
+		fact := m.Message
+		fact.Pinned = fact.Pinned || fact.Delivered
+		shown, listed := flags[ledger.Place{Folder: fact.Folder, UID: m.UIDIn(fact.Folder)}]
+		if !listed || len(m.Places) > 1 || !m.ShownIn(fact.Folder) || !slices.Equal(shown, m.FlagsOn()) {
+			a.recordMessage(fact, true, ours)
+			continue
+		}
+		if fact.Pinned != m.Pinned {
+			a.PutFact(fact, a.Self.Age)
+		}
+		a.log(ledger.Change{Message: m.ID, Creates: true, Size: m.Size}, ours)
 	}
-	a.log(ledger.Change{Message: m.ID, Creates: true, Size: m.Size}, ours)
 }
