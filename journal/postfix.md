@@ -16,5 +16,8 @@ it answers with 454 is a lost connection, so Twinbox hangs up.
 
 The usage comes from this side's disk as it is. Reading it as IMAP does could make every RCPT wait for the peer. It may therefore be stale, so only a side that is linked and caught up says 552.
 
+Nor does the policy service look a name up as LMTP does, as I first had it. Postfix asks about every recipient, and each unknown one went to the peer. With 8 connections asking flat out,
+half about unknown names, and the peer frozen after two of six seconds, the slowest answer took 1.0 s. Going only by the names that the side already has, it took 7 ms, at 47,878 answers a second.
+
 ## Sockets
 There is no `socket_group`: the shipped unit forbids `chown`, and a setgid folder does the same.

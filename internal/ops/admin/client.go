@@ -74,21 +74,31 @@ func (c Client) call(ctx context.Context, method, path string, body []byte, resu
 
 // callWithin fails if the answer is longer than limit.
 func (c Client) callWithin(ctx context.Context, limit int64, method, path string, body []byte, result any) error {
-	request, err := http.NewRequestWithContext(ctx, method, "https://"+c.Address+path, bytes.NewReader(body))
+	answer, err := c.Open(ctx, method, path, body)
 	if err != nil {
 		return err
 	}
-	response, err := c.Via.RoundTrip(request)
-	if err != nil {
-		return fmt.Errorf("no answer from the admin port %s (%w)", c.Address, err)
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		text, _ := io.ReadAll(io.LimitReader(response.Body, 1000))
-		return fmt.Errorf("%s: %s", c.Address, strings.TrimSpace(string(text)))
-	}
+	defer answer.Close()
 	if result == nil {
 		return nil
 	}
-	return json.NewDecoder(io.LimitReader(response.Body, limit)).Decode(result)
+	return json.NewDecoder(io.LimitReader(answer, limit)).Decode(result)
+}
+
+// Open sends a request, and returns the answer as it comes. The caller closes it.
+func (c Client) Open(ctx context.Context, method, path string, body []byte) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(ctx, method, "https://"+c.Address+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	response, err := c.Via.RoundTrip(request)
+	if err != nil {
+		return nil, fmt.Errorf("no answer from the admin port %s (%w)", c.Address, err)
+	}
+	if response.StatusCode != http.StatusOK {
+		defer response.Body.Close()
+		text, _ := io.ReadAll(io.LimitReader(response.Body, 1000))
+		return nil, fmt.Errorf("%s: %s", c.Address, strings.TrimSpace(string(text)))
+	}
+	return response.Body, nil
 }

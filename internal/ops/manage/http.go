@@ -1,7 +1,6 @@
 package manage
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -9,11 +8,10 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
-	"strings"
 
 	"twinbox.dev/twinbox/internal/frontend/access"
 	"twinbox.dev/twinbox/internal/frontend/maillog"
-	"twinbox.dev/twinbox/internal/support/trust"
+	"twinbox.dev/twinbox/internal/ops/admin"
 )
 
 // Path is where the admin port takes a Request. The answer is a Line of JSON for each result, as they come.
@@ -59,10 +57,7 @@ func (j job) audit(ctx context.Context) {
 }
 
 // Client asks one server's admin port.
-type Client struct {
-	Address string
-	Via     *trust.Channel
-}
+type Client admin.Client
 
 // Do passes each result to visit.
 func (c Client) Do(ctx context.Context, r Request, visit func(Line)) error {
@@ -70,20 +65,12 @@ func (c Client) Do(ctx context.Context, r Request, visit func(Line)) error {
 	if err != nil {
 		return err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+c.Address+Path, bytes.NewReader(body))
+	answer, err := admin.Client(c).Open(ctx, http.MethodPost, Path, body)
 	if err != nil {
 		return err
 	}
-	response, err := c.Via.RoundTrip(request)
-	if err != nil {
-		return fmt.Errorf("no answer from the admin port %s (%w)", c.Address, err)
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		why, _ := io.ReadAll(io.LimitReader(response.Body, 1000))
-		return fmt.Errorf("%s: %s", c.Address, strings.TrimSpace(string(why)))
-	}
-	for in := json.NewDecoder(response.Body); ; {
+	defer answer.Close()
+	for in := json.NewDecoder(answer); ; {
 		var line Line
 		if err := in.Decode(&line); err != nil {
 			return fmt.Errorf("%s broke off, and may have done more than is listed; the command can be run again (%w)", c.Address, err)
