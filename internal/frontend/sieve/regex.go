@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"regexp"
 	"regexp/syntax"
+	"strings"
+	"unicode/utf8"
 )
 
 // How many steps one regular expression may have, once its repeats are written out, and all of a script's.
@@ -16,7 +18,8 @@ const (
 // regex is a key of :regex (draft-ietf-sieve-regex). Matching never backtracks, so it costs at most its size for each byte.
 type regex struct {
 	*regexp.Regexp
-	size int
+	size    int
+	folding int // what it cost besides to compile, in the same unit
 }
 
 func (a *arguments) regex(key text, anyCase bool) func(*run) *regex {
@@ -24,11 +27,11 @@ func (a *arguments) regex(key text, anyCase bool) func(*run) *regex {
 	if key.pieces != nil {
 		return func(r *run) *regex {
 			re := compiled(r)
-			r.spend(lookupEffort + 64*re.size)
+			r.spend(lookupEffort + 512*(re.size+re.folding))
 			return re
 		}
 	}
-	if a.regexSize += compiled(nil).size + 16; a.regexSize > maxRegexes {
+	if a.regexSize += compiled(nil).size + compiled(nil).folding + 16; a.regexSize > maxRegexes {
 		a.fail("the script's regular expressions are too large")
 	}
 	return compiled
@@ -38,7 +41,8 @@ var errLargeRegex = errors.New("the regular expression is too large")
 
 // compileRegex takes POSIX's extended syntax, and the likes of \w and \b, which C libraries add.
 func compileRegex(pattern string, anyCase bool) (*regex, error) {
-	if len(pattern) > maxRegex {
+	folding := foldingCost(pattern)
+	if len(pattern) > maxRegex || folding > maxRegex {
 		return nil, errLargeRegex
 	}
 	flags := "(?s)"
@@ -57,7 +61,21 @@ func compileRegex(pattern string, anyCase bool) (*regex, error) {
 	if err == nil {
 		re.Longest()
 	}
-	return &regex{re, size}, err
+	return &regex{re, size, folding}, err
+}
+
+// foldingCost weighs the ranges that a pattern may have. To ignore case, the parser goes through each letter by letter.
+func foldingCost(pattern string) (cost int) {
+	const lastCased, lettersPerStep = 0x1e943, 64
+	for before, after, found := strings.Cut(pattern, "-"); found; before, after, found = strings.Cut(after, "-") {
+		low, _ := utf8.DecodeLastRuneInString(before)
+		high, _ := utf8.DecodeRuneInString(after)
+		if strings.HasPrefix(after, `\x{`) {
+			high = lastCased
+		}
+		cost += int(max(0, min(high, lastCased)-low)) / lettersPerStep
+	}
+	return cost
 }
 
 func sizeOf(tree *syntax.Regexp) int {

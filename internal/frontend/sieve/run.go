@@ -113,6 +113,14 @@ func (r *run) named(names ...string) (found []message.Field) {
 	return found
 }
 
+// decoded returns a field's text. Encoded words cost far more than their length.
+func (r *run) decoded(f message.Field) string {
+	if words := strings.Count(f.Value(), "=?"); words > 0 {
+		r.spend(1024*words + 8*f.Size())
+	}
+	return f.Text()
+}
+
 // first returns the value of the first field of a name, or "".
 func (r *run) first(name string) string {
 	for _, f := range r.named(name) {

@@ -17,7 +17,7 @@ import (
 // What one script, and one run with all that it includes, may cost.
 const (
 	maxNesting      = 32
-	maxEffort       = 200_000_000 // a unit is about what a regular expression's slowest step takes: a few seconds in all
+	maxEffort       = 200_000_000 // a unit is about what a regular expression's slowest step takes: about a second in all
 	maxCopies       = 32
 	maxMemos        = 16
 	maxIncludes     = 64

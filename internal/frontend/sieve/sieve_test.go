@@ -91,18 +91,20 @@ func TestAScriptOverItsLimitsFailsAndDoesNothing(t *testing.T) {
 		}
 		return s
 	}
-	large := "X-Large: " + strings.Repeat("a", 500_000) + "\r\n" + letter
+	large := "X-Large: " + strings.Repeat("a", 500_000) + "\r\nX-Words: " + strings.Repeat("=?x?q?a?= ", 1000) + "\r\n" + letter
 	fill := `set "a" "aaaaaaaa";` + strings.Repeat(`set "a" "${a}${a}";`, 20)
 	for source, want := range map[string]string{
-		`if header :matches "x-large" "*` + strings.Repeat("a", 900) + `b" {}`: "too much time",
-		`if header :regex "x-large" "(a|aa){400}b" {}`:                         "too much time",
-		fill + `reject "` + strings.Repeat("${a}", 10_000) + `";`:              "too much time or memory",
-		numbered(256, `set "v%d" "";`):                                         "more than 255 variables",
-		numbered(33, `fileinto "f%d";`):                                        "more than 32 folders",
-		numbered(3, `redirect "%d@example.net";`):                              "more than 2 addresses",
-		numbered(17, `if duplicate :uniqueid "%d" {}`):                         "more than 16 identities",
-		`include "again";`:                                                     `in "again", line 1: include: "again" includes itself`,
-		`set "up" ".."; fileinto "${up}/x";`:                                   `fileinto: "${up}/x" has a value that won't do`,
+		`if header :matches "x-large" "*` + strings.Repeat("a", 900) + `b" {}`:               "too much time",
+		`if header :regex "x-large" "(a|aa){400}b" {}`:                                       "too much time",
+		fill + `reject "` + strings.Repeat("${a}", 10_000) + `";`:                            "too much time or memory",
+		strings.Repeat(`if header "x-words" "b" {}`, 200):                                    "too much time",
+		`if string :regex "" "[ -\\x{1e942}]` + strings.Repeat("[ -\U0001e942]", 2) + `" {}`: "too large",
+		numbered(256, `set "v%d" "";`):                                                       "more than 255 variables",
+		numbered(33, `fileinto "f%d";`):                                                      "more than 32 folders",
+		numbered(3, `redirect "%d@example.net";`):                                            "more than 2 addresses",
+		numbered(17, `if duplicate :uniqueid "%d" {}`):                                       "more than 16 identities",
+		`include "again";`:                   `in "again", line 1: include: "again" includes itself`,
+		`set "up" ".."; fileinto "${up}/x";`: `fileinto: "${up}/x" has a value that won't do`,
 	} {
 		out, err := new(account).run(requireAll+`addflag "x";`+source, "ann@example.org", large)
 		if _, own := errors.AsType[*Error](err); !own || !strings.Contains(err.Error(), want) || len(out.Copies)+len(out.Flags) > 0 {

@@ -77,7 +77,7 @@ func (a *arguments) header() test {
 	return func(r *run) bool {
 		var values []string
 		for _, f := range x.of(r.named(names.in(r)...)) {
-			values = append(values, f.Text())
+			values = append(values, r.decoded(f))
 		}
 		return m.any(r, values...)
 	}
@@ -141,7 +141,7 @@ func (a *arguments) address() test {
 			if addresses, sound := f.Addresses(); sound {
 				values = append(values, part.of(addresses...)...)
 			} else if part == "all" {
-				values = append(values, f.Text())
+				values = append(values, r.decoded(f))
 			}
 		}
 		return m.any(r, values...)

@@ -156,7 +156,7 @@ func (v *vacation) subjectIn(r *run) string {
 	const longest = 256
 	subject := v.subject.in(r)
 	if original := r.named("Subject"); !v.hasSubject && len(original) > 0 {
-		subject = "Auto: " + original[0].Text()
+		subject = "Auto: " + r.decoded(original[0])
 	}
 	subject = strings.Join(strings.FieldsFunc(subject, isControl), " ")
 	return cut(cmp.Or(subject, "Automated reply"), longest)
