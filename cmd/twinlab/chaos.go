@@ -38,12 +38,13 @@ func (f trafficFlags) plan() (chaos.Plan, error) {
 type chaosCommand struct {
 	trafficFlags
 	judgeFlags
-	Server string        `type:"existingfile" help:"The twinbox program (default: the one beside twinlab, or else one built from this tree)."`
-	Rival  string        `enum:",dovecot" default:"" help:"Run this in place of Twinbox: dovecot."`
-	Faults []string      `help:"The faults to cause, or all (default: all but full-disk, slow-disk, hung-disk and power-cut, which need root). An unknown name lists them."`
-	Outage time.Duration `help:"Put an outage of this length before each fault, so that the fault hits a catch-up."`
-	Dir    string        `type:"existingdir" help:"Where to make the run's folder (default: the temporary folder)."`
-	Keep   bool          `help:"Keep the record, logs and data even if all is well."`
+	Server  string        `type:"existingfile" help:"The twinbox program (default: the one beside twinlab, or else one built from this tree)."`
+	Rival   string        `enum:",dovecot" default:"" help:"Run this in place of Twinbox: dovecot."`
+	Faults  []string      `help:"The faults to cause, or all (default: all but full-disk, slow-disk, hung-disk and power-cut, which need root). An unknown name lists them."`
+	Outage  time.Duration `help:"Put an outage of this length before each fault, so that the fault hits a catch-up."`
+	Dir     string        `type:"existingdir" help:"Where to make the run's folder (default: the temporary folder)."`
+	Filters bool          `default:"true" negatable:"" help:"Add an account whose mail Sieve scripts file and forward. A server without Sieve needs --no-filters."`
+	Keep    bool          `help:"Keep the record, logs and data even if all is well."`
 }
 
 func (c *chaosCommand) Run(ctx context.Context) error {
@@ -86,6 +87,14 @@ func (c *chaosCommand) run(ctx context.Context, dir string, plan chaos.Plan) (er
 			return err
 		}
 	}
+	var filters *chaos.Filters
+	if c.Filters && c.Rival == "" {
+		if filters, err = chaos.NewFilters(); err != nil {
+			return err
+		}
+		defer filters.Close()
+		opts.Users, opts.Config = opts.Users+1, opts.Config+filters.Config()
+	}
 	p, err := pair.New(opts)
 	if err != nil {
 		return err
@@ -103,12 +112,16 @@ func (c *chaosCommand) run(ctx context.Context, dir string, plan chaos.Plan) (er
 	if err != nil {
 		return err
 	}
+	lab.Filters = filters
 	if err = lab.Prepare(ctx); err == nil {
 		err = lab.Run(ctx, plan)
 	}
 	report, checkErr := lab.Check(history.Options{Timing: c.Timing})
 	if report == nil || ctx.Err() != nil {
 		return errors.Join(err, checkErr)
+	}
+	if filters != nil {
+		fmt.Println(filters.Summary)
 	}
 	return errors.Join(err, checkErr, announce(report))
 }

@@ -23,6 +23,8 @@ const DovecotConfig = "lmtp_save_to_detail_mailbox = yes\n"
 type Lab struct {
 	*Clients
 	Pair *pair.Pair
+	// Filters, if set, joins in Run and Check.
+	Filters *Filters
 
 	stop     context.CancelFunc
 	watchdog sync.WaitGroup
@@ -66,6 +68,9 @@ func (l *Lab) Check(opts history.Options) (*history.Report, error) {
 	l.stop()
 	l.watchdog.Wait()
 	report, err := l.Clients.Check(opts)
+	if l.Filters != nil && len(l.Filters.found) > 0 {
+		err = errors.Join(err, l.Filters.check(l.path))
+	}
 	return report, errors.Join(err, l.died())
 }
 

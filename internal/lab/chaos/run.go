@@ -43,13 +43,24 @@ func (l *Lab) Run(ctx context.Context, plan Plan) error {
 			return fmt.Errorf("there is no fault %q: choose from %q", name, Faults())
 		}
 	}
+	stopFilters := func() {}
+	if l.Filters != nil {
+		var err error
+		if stopFilters, err = l.Filters.start(ctx, l, plan.Traffic); err != nil {
+			return err
+		}
+	}
 	load := l.StartLoad(ctx, l.Accounts, plan.Traffic)
 	err := l.torment(ctx, plan)
 	caches := load.Stop()
+	stopFilters()
 	if ctx.Err() != nil || l.died() != nil {
 		return errors.Join(err, ctx.Err())
 	}
-	return errors.Join(err, l.Pair.Kick(ctx), l.Finish(ctx, caches...))
+	if err = errors.Join(err, l.Pair.Kick(ctx), l.Finish(ctx, caches...)); l.Filters != nil {
+		err = errors.Join(err, l.Filters.finish(ctx, l))
+	}
+	return err
 }
 
 func (l *Lab) torment(ctx context.Context, plan Plan) error {
