@@ -99,3 +99,8 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} has damaged mail that its peer could not replace."
+      - alert: TwinboxRelayQueue
+        expr: min_over_time(twinbox_relay_queue[30m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Redirects or vacation replies on {{ $labels.instance }} have been waiting for the relay. Its log says why."

@@ -44,10 +44,8 @@ func (m *Monitor) Metrics(more ...prometheus.Collector) http.Handler {
 	registry.MustRegister(more...)
 	registry.MustRegister(m.ack, m.lag, m.refused, scrape{m},
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	if m.RelayQueue != nil {
-		registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "twinbox_relay_queue",
-			Help: "Redirects and vacation replies that the relay has yet to take from either side."}, func() float64 { return float64(m.RelayQueue()) }))
-	}
+	registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "twinbox_relay_queue",
+		Help: "Redirects and vacation replies that the relay has yet to take from either side."}, func() float64 { return float64(m.RelayQueue()) }))
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
 }
 

@@ -61,7 +61,7 @@ func phaseOf(s replica.Status) phase { return phase{s.Linked, s.CaughtUp} }
 
 // NewMonitor starts counting. Rates and ages need Run too.
 func NewMonitor(n *node.Node, version string) *Monitor {
-	m := &Monitor{node: n, version: version, started: time.Now(), metrics: newMetrics()}
+	m := &Monitor{RelayQueue: func() int64 { return 0 }, node: n, version: version, started: time.Now(), metrics: newMetrics()}
 	m.oldest.since = m.started
 	n.OnLag(func(d time.Duration) {
 		m.lag.Observe(d.Seconds())
