@@ -53,6 +53,7 @@ Where a page says L1 to L12, it means the first design's limits, which have beco
 | [Which side gets the clients](preferring-a-side.md) | The router and `/readyz` with a side that is behind or slow, without flapping. |
 | [The mail log](mail-log.md) | Saying who deleted what, without making mail wait for a log. |
 | [Daily work](daily-work.md) | Commands on mail, expunging by the clock, and the Junk hook. |
+| [Sieve](sieve.md) | Scripts as facts, filing a retry once, and a queue that is on both disks. |
 | [The simulator](simulator.md) | The rules under seeded faults, and the bugs that it found. |
 | [The history checker](history-checker.md) | Holding what clients saw to the promises, and what it found in Twinbox and in Dovecot. |
 | [Separate machines](separate-machines.md) | The same check across machines, with real power cuts. |
