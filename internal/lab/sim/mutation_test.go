@@ -47,7 +47,6 @@ var mutations = []struct {
 	{"waiting for noticed facts", judge.Lost, []edit{{"core/protocol/call.go", "max(a.received, p.noticed)}", "a.received}"}}},
 	{"notices", judge.Lost, []edit{{"core/protocol/call.go", "if !s.warned(c, now) || leased", "if leased"}}},
 	{"a bid as a notice", judge.Lost, []edit{{"core/protocol/place.go", "max(t.noticed, theirs.Position)", "t.noticed"}}},
-	{"no notice overtaken by a lease", judge.Lost, []edit{{"core/protocol/call.go", "		if !p.leased {\n", "if false {\n"}}},
 	{"waiting for the peer's queue", judge.Lost, []edit{{"core/protocol/call.go", "p.peerThrough && p.attempt", "p.attempt"}}},
 	{"waiting for the last part of a join", judge.Lost, []edit{{"core/protocol/rounds.go", "	if !m.Partial {\n", "if true {\n"}}},
 	{"lease held", judge.Lost, []edit{
@@ -57,20 +56,16 @@ var mutations = []struct {
 	{"lease given", judge.Lost, []edit{{"core/protocol/lease.go", "l.given = max(l.given, until)", ""}}},
 	{"raising the mark", judge.WrongCache, []edit{{"core/protocol/place.go", "	if a.exported {\n", "if false {\n"}}},
 	{"a live mark leading", judge.Renumbered, []edit{{"core/protocol/place.go", "case b.Mark > other.Absorbed:", "case false:"}}},
-	{"a side that is alone leading", judge.Renumbered, []edit{{"core/protocol/place.go", "case b.Alone:", "case false:"}}},
 	{"no yielding under a live mark", judge.Renumbered, []edit{{"core/protocol/seat.go", " || t.mark > t.absorbed {", " {"}}},
 	{"absorbing a mark", judge.Renumbered, []edit{{"core/merge/join.go", "f.Served > theirAbsorbed, peer.Served > a.Absorbed", "f.Served > 0, peer.Served > 0"}}},
 	{"handing over", Disturbed, []edit{{"core/protocol/place.go", "t.role == Following && !t.takes", "false && !t.takes"}}},
 	{"going ahead", Disturbed, []edit{{"core/protocol/seat.go", "t.verdict = s.owe(m.Round, now, m.live)", ""},
 		{"core/protocol/place.go", "return min(since, never-s.patience()) + s.patience()", "return never"}}},
 	{"overruling unshown numbers", Mismatch, []edit{{"core/merge/join.go", "a.overrule(f, peer.Delta)...", "messagesOf(nil)..."}}},
-	{"no second number before the join", judge.Renumbered, []edit{{"core/merge/bodies.go", "return m.Withdrawn || a.Stance", "return a.Stance"}}},
 	{"logging a withdrawal", judge.Lost, []edit{{"core/merge/bodies.go", "a.log(ledger.Change{Message: id, To: m.Folder}, theirs)", ""}}},
-	{"withdrawing what a lost disk lacked", judge.LowNumber, []edit{{"core/merge/rebuild.go", "	a.withdrawUnconfirmed()\n", ""}}},
-	{"an old disk keeping bodies that have not crossed", judge.Lost, []edit{{"core/protocol/account.go", " && a.peer.Whole && a.peer.Fresh >= a.backlog:", " && a.Stored >= a.backlog:"}}},
 	{"promoting both sides", judge.WrongCache, promoteLow},
 	{"restamping", judge.LowModSeq, []edit{{"core/merge/join.go", "		e.ModSeq = f.ModSeq\n", ""}}},
-	{"the jump", judge.WrongMessage, []edit{
+	{"the jump", judge.Backwards, []edit{
 		{"core/merge/rebuild.go", "uint64(f.Next)+n*jump", "uint64(f.Next)"},
 		{"core/merge/rebuild.go", "mailbox.ModSeq(n * jump)", "0"},
 	}},
@@ -113,6 +108,18 @@ var mutations = []struct {
 	// These rules are the driver's, so here it is the simulator's own driver that is changed.
 	{"no expiry while apart", judge.Undeleted, []edit{expireApart}},
 	{"fsync before the ack", judge.Lost, []edit{{"lab/sim/request.go", "return r.syncs >= ticket }", "return ticket >= 0 }"}}},
+}
+
+// rareMutations are those that at most one seed in 10,000 catches. Each has a test in package protocol that does.
+var rareMutations = []struct {
+	rule, caughtBy string
+	edits          []edit
+}{
+	{"a side that is alone leading", "TestASideThatIsAloneLeadsThoughItHasShownNothing", []edit{{"core/protocol/place.go", "case b.Alone:", "case false:"}}},
+	{"no second number before the join", "TestAWithdrawnMessageIsNumberedAgainOnlyByTheJoin", []edit{{"core/merge/bodies.go", "return m.Withdrawn || a.Stance", "return a.Stance"}}},
+	{"no notice overtaken by a lease", "TestACommandThatCameWithNoLeaseHeedsTheNoticesAheadOfTheNext", []edit{{"core/protocol/call.go", "		if !p.leased {\n", "if false {\n"}}},
+	{"withdrawing what a lost disk lacked", "TestAUIDWhoseBodyALostDiskLackedIsNotShownAgain", []edit{{"core/merge/rebuild.go", "	a.withdrawUnconfirmed()\n", ""}}},
+	{"an old disk keeping bodies that have not crossed", "TestAnOldDiskForgetsNoMailWhoseBodyHasNotCrossed", []edit{{"core/protocol/account.go", " && a.peer.Whole && a.peer.Fresh >= a.backlog:", " && a.Stored >= a.backlog:"}}},
 }
 
 // overlay writes the edited files, and returns the flag that makes the go command use them.
@@ -162,6 +169,19 @@ func TestMutations(t *testing.T) {
 			}
 			if caught[m.caughtBy] == 0 {
 				t.Errorf("no seed found that %s:\n%.500s", m.caughtBy, out)
+			}
+		})
+	}
+}
+
+func TestRareMutations(t *testing.T) {
+	for _, m := range rareMutations {
+		t.Run(m.rule, func(t *testing.T) {
+			if edited := overlay(t, m.edits); *mutate {
+				out, _ := exec.CommandContext(t.Context(), "go", "test", edited, "-run=^"+m.caughtBy+"$", "twinbox.dev/twinbox/internal/core/protocol").CombinedOutput()
+				if t.Logf("%s", out); !strings.Contains(string(out), "--- FAIL: "+m.caughtBy) {
+					t.Errorf("%s didn't fail", m.caughtBy)
+				}
 			}
 		})
 	}

@@ -1,0 +1,194 @@
+package protocol
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"twinbox.dev/twinbox/internal/core/codec"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
+)
+
+// These stories need a timing that the simulator's seeds seldom or never reach. `make mutations` shows each failing without its rule.
+
+// history is the UIDs under which each message has been shown, in order.
+type history map[mailbox.ID][]mailbox.UID
+
+func inboxOf(a *Account) []mailbox.Entry {
+	f, _ := a.OpenName(mailbox.Inbox)
+	return a.Entries(f, 0, mailbox.MaxUID)
+}
+
+func (h history) note(entries []mailbox.Entry) {
+	for _, e := range entries {
+		if !slices.Contains(h[e.Message], e.UID) {
+			h[e.Message] = append(h[e.Message], e.UID)
+		}
+	}
+}
+
+func (h history) lookAlone(s *server) { s.alone(func() { h.note(inboxOf(s.account)) }) }
+
+func (s *server) deliver(id mailbox.ID) (sent [][]byte) {
+	return s.step(func() {
+		s.account.Admit(&Call{Command: new(Command), Need: ToDeliver}, func() {
+			_ = s.account.Deliver(id, merge.Mail{}, "", mailbox.Quota{})
+		})
+	})
+}
+
+// Home returns to a peer that is alone but has shown nothing, and its bid is slow to cross. The peer gives up
+// on the join after a second, and shows its own view. If home led, it would have shown another by then.
+func TestASideThatIsAloneLeadsThoughItHasShownNothing(t *testing.T) {
+	pair := [2]*server{newServer(0), newServer(1)}
+	home, stayed := pair[mailbox.Home("u")], pair[mailbox.Home("u").Peer()]
+	for !stayed.Standing(stayed.now).Alone {
+		stayed.now += timing.Interval()
+	}
+	first, second, shown := mailbox.ID{1}, mailbox.ID{2}, history{}
+	stayed.deliver(first)
+	connect(pair)
+	home.deliver(second)
+
+	calls := [2]*Call{{Command: new(Command)}, {Command: new(Command)}}
+	for end := home.now + 3*time.Second; home.now < end; signal(pair, 0, 1) {
+		for side, s := range pair {
+			s.now += timing.Glance()
+			if _, ended := s.Tick(s.now, s.disk); ended != nil {
+				t.Fatal(ended)
+			}
+			var entries []mailbox.Entry
+			var admitted bool
+			sent := s.step(func() { admitted = s.account.Admit(calls[side], func() { entries = inboxOf(s.account) }) })
+			if outcome, _ := s.Confirm(calls[side], s.now); admitted && outcome == Answer {
+				shown.note(entries)
+			}
+			if s == stayed {
+				home.receiveAll(sent)
+			}
+		}
+	}
+	if len(shown[first]) == 0 {
+		t.Fatal("the side that is alone never answered")
+	}
+
+	exchange(pair, 100, func(int, []byte) {})
+	shown.lookAlone(home)
+	shown.lookAlone(stayed)
+	if len(shown[first]) != 1 || len(shown[second]) != 1 {
+		t.Errorf("the messages had the UIDs %v and %v, want one each", shown[first], shown[second])
+	}
+}
+
+// A side withdraws a UID for want of the body, and gets the body before the account has joined.
+// If it numbered the message then, the promotion would give it a third UID for one break.
+func TestAWithdrawnMessageIsNumberedAgainOnlyByTheJoin(t *testing.T) {
+	for side := range 2 {
+		pair := [2]*server{newServer(0), newServer(1)}
+		lacks, has := pair[side], pair[1-side]
+		id, shown := mailbox.ID{1}, history{}
+		lacks.self.Holds = func(mailbox.ContentID) bool { return false }
+		has.deliver(id)
+		exchange(pair, 100, func(int, []byte) {})
+		shown.lookAlone(lacks)
+
+		lacks.alone(func() { lacks.account.Withdraw(id) })
+		has.alone(func() {})
+		has.deliver(mailbox.ID{2})
+		shown.lookAlone(has)
+		lacks.self.Holds = nil
+		lacks.alone(func() { lacks.account.Arrived(id) })
+		shown.lookAlone(lacks)
+
+		exchange(pair, 100, func(int, []byte) {})
+		if shown.lookAlone(lacks); len(shown[id]) != 2 {
+			t.Errorf("on side %d it had the UIDs %v, want two", side, shown[id])
+		}
+	}
+}
+
+// A client has seen that a UID is gone, on a disk that is then lost. The sound side can't know, so it must withdraw that UID too.
+func TestAUIDWhoseBodyALostDiskLackedIsNotShownAgain(t *testing.T) {
+	for side := range 2 {
+		pair := [2]*server{newServer(0), newServer(1)}
+		lost, sound := pair[side], pair[1-side]
+		id, before, after := mailbox.ID{1}, history{}, history{}
+		lost.self.Holds = func(mailbox.ContentID) bool { return false }
+		sound.deliver(id)
+		exchange(pair, 100, func(int, []byte) {})
+		before.lookAlone(lost)
+		lost.alone(func() { lost.account.Withdraw(id) })
+
+		pair[side] = newServer(side)
+		pair[side].self.Births, sound.self.Births = merge.Births{Birth: 1, Harmful: 1}, merge.Births{PeerBirth: 1, Harmful: 1, Whole: true}
+		exchange(pair, 100, func(int, []byte) {})
+		if after.lookAlone(sound); len(before[id]) != 1 || len(after[id]) != 1 || after[id][0] <= before[id][0] {
+			t.Errorf("side %d withdrew the UID %v, and its peer now shows %v", side, before[id], after[id])
+		}
+	}
+}
+
+// A body that no fact names is collected. So an old disk must keep a fact until the peer has the body too.
+func TestAnOldDiskForgetsNoMailWhoseBodyHasNotCrossed(t *testing.T) {
+	for side := range 2 {
+		for cut := range 20 {
+			pair := [2]*server{newServer(0), newServer(1)}
+			old, sound, id := pair[side], pair[1-side], mailbox.ID{1}
+			old.deliver(id)
+			old.self.Births, sound.self.Births = merge.Births{Birth: 1, Harmful: 1}, merge.Births{PeerBirth: 1, Harmful: 1, Whole: true}
+			sound.self.Holds = func(mailbox.ContentID) bool { return false }
+			if exchange(pair, cut, func(int, []byte) {}); old.account.Message(id) == nil {
+				t.Errorf("side %d, cut after %d: nothing names the only copy of the body", side, cut)
+			}
+		}
+	}
+}
+
+// The link stalls until the leases have run out, so a delivery is answered while its notice is still on the way.
+// A command that comes to the peer just then must not miss that mail once there is a lease again.
+func TestACommandThatCameWithNoLeaseHeedsTheNoticesAheadOfTheNext(t *testing.T) {
+	for side := range 2 {
+		pair := [2]*server{newServer(0), newServer(1)}
+		taker, reader, id := pair[side], pair[1-side], mailbox.ID{1}
+		exchange(pair, 100, func(int, []byte) {})
+		delivery := &Call{Command: new(Command), Need: ToDeliver}
+		held := taker.step(func() {
+			taker.account.Admit(delivery, func() { _ = taker.account.Deliver(id, merge.Mail{}, "", mailbox.Quota{}) })
+		})
+		for outcome := Wait; outcome != Answer; outcome, _ = taker.Confirm(delivery, taker.now) {
+			taker.now, reader.now = taker.now+timing.Glance(), reader.now+timing.Glance()
+			reader.Standing(reader.now)
+		}
+
+		look, answered := &Call{Command: new(Command)}, false
+		for glance := 0; glance < 60 && !answered; glance++ {
+			var entries []mailbox.Entry
+			var admitted bool
+			reader.step(func() { admitted = reader.account.Admit(look, func() { entries = inboxOf(reader.account) }) })
+			if outcome, _ := reader.Confirm(look, reader.now); admitted && outcome == Answer {
+				if answered = true; len(entries) != 1 {
+					t.Errorf("side %d has acknowledged a message, and its peer lists %d", side, len(entries))
+				}
+			}
+			for _, s := range pair {
+				s.now += timing.Glance()
+				_, _ = s.Tick(s.now, s.disk) // if the link ended, there would be no answer
+			}
+			if signal(pair, 0, 1); glance == 20 {
+				reader.receiveAll(held)
+			}
+		}
+		if !answered {
+			t.Errorf("the peer of side %d never answered", side)
+		}
+	}
+}
+
+func (s *server) receiveAll(sent [][]byte) {
+	for _, data := range sent {
+		var m Message
+		_ = codec.Decode(data, &m)
+		s.receive(&m)
+	}
+}
