@@ -38,6 +38,19 @@ func (s *server) deliver(id mailbox.ID) (sent [][]byte) {
 	})
 }
 
+func (s *server) receiveAll(sent [][]byte) {
+	for _, data := range sent {
+		var m Message
+		_ = codec.Decode(data, &m)
+		s.receive(&m)
+	}
+}
+
+// noteOld says that the sides have met, and found one's disk old or empty.
+func noteOld(old, sound *server) {
+	old.self.Births, sound.self.Births = merge.Births{Birth: 1, Harmful: 1}, merge.Births{PeerBirth: 1, Harmful: 1, Whole: true}
+}
+
 // Home returns to a peer that is alone but has shown nothing, and its bid is slow to cross. The peer gives up
 // on the join after a second, and shows its own view. If home led, it would have shown another by then.
 func TestASideThatIsAloneLeadsThoughItHasShownNothing(t *testing.T) {
@@ -121,7 +134,7 @@ func TestAUIDWhoseBodyALostDiskLackedIsNotShownAgain(t *testing.T) {
 		lost.alone(func() { lost.account.Withdraw(id) })
 
 		pair[side] = newServer(side)
-		pair[side].self.Births, sound.self.Births = merge.Births{Birth: 1, Harmful: 1}, merge.Births{PeerBirth: 1, Harmful: 1, Whole: true}
+		noteOld(pair[side], sound)
 		exchange(pair, 100, func(int, []byte) {})
 		if after.lookAlone(sound); len(before[id]) != 1 || len(after[id]) != 1 || after[id][0] <= before[id][0] {
 			t.Errorf("side %d withdrew the UID %v, and its peer now shows %v", side, before[id], after[id])
@@ -136,7 +149,7 @@ func TestAnOldDiskForgetsNoMailWhoseBodyHasNotCrossed(t *testing.T) {
 			pair := [2]*server{newServer(0), newServer(1)}
 			old, sound, id := pair[side], pair[1-side], mailbox.ID{1}
 			old.deliver(id)
-			old.self.Births, sound.self.Births = merge.Births{Birth: 1, Harmful: 1}, merge.Births{PeerBirth: 1, Harmful: 1, Whole: true}
+			noteOld(old, sound)
 			sound.self.Holds = func(mailbox.ContentID) bool { return false }
 			if exchange(pair, cut, func(int, []byte) {}); old.account.Message(id) == nil {
 				t.Errorf("side %d, cut after %d: nothing names the only copy of the body", side, cut)
@@ -185,10 +198,53 @@ func TestACommandThatCameWithNoLeaseHeedsTheNoticesAheadOfTheNext(t *testing.T) 
 	}
 }
 
-func (s *server) receiveAll(sent [][]byte) {
-	for _, data := range sent {
-		var m Message
-		_ = codec.Decode(data, &m)
-		s.receive(&m)
+// A lost disk may turn up with another attempt at any delivery that the pair holds. The new disk
+// pins what it gets within a retry window, but an account's turn in the rebuild may come later than that.
+func TestALateRebuildStillPinsTheDeliveriesFromBeforeIt(t *testing.T) {
+	for side := range 2 {
+		pair := [2]*server{newServer(0), newServer(1)}
+		sound, id := pair[1-side], mailbox.ID{1}
+		sound.deliver(id)
+		exchange(pair, 100, func(int, []byte) {})
+
+		pair[side] = newServer(side)
+		noteOld(pair[side], sound)
+		for _, s := range pair {
+			s.self.RetryWindow, s.self.Age = 10, 11
+		}
+		exchange(pair, 100, func(int, []byte) {})
+		for i, s := range pair {
+			if m := s.account.Message(id); m == nil || !m.Pinned {
+				t.Errorf("with side %d rebuilt, side %d would let that delivery's tombstone expire", side, i)
+			}
+		}
+	}
+}
+
+// A side has shown that a message left INBOX, and has moved it back. Its disk is lost when only the facts have crossed, which leave
+// the message where it was. Once that side is declared gone, the other must not show the UID that a client saw go.
+func TestAUIDThatALostDiskHadMovedAwayIsNotShownAgain(t *testing.T) {
+	id := mailbox.ID{1}
+	move := func(a *Account, from, to string) {
+		f, _ := a.OpenName(from)
+		_, _, _ = a.Move(f.Ref(), []mailbox.UID{a.Message(id).UIDIn(f.ID())}, to)
+		inboxOf(a)
+	}
+	for side := range 2 {
+		for cut := range 20 {
+			pair := [2]*server{newServer(0), newServer(1)}
+			lost, sound, before, after := pair[side], pair[1-side], history{}, history{}
+			lost.deliver(id)
+			exchange(pair, 100, func(int, []byte) {})
+			before.lookAlone(lost)
+			lost.alone(func() { move(lost.account, mailbox.Inbox, "Trash"); move(lost.account, "Trash", mailbox.Inbox) })
+
+			exchange(pair, cut, func(int, []byte) {})
+			crossed := sound.account.Message(id).LastMove() != 0 // else the moves are lost with the disk
+			sound.self.Declared, sound.self.PeerGone = 1, true
+			if after.lookAlone(sound); len(after[id]) != 1 || crossed && after[id][0] == before[id][0] {
+				t.Errorf("side %d, cut after %d: it was %v, and is %v", side, cut, before[id], after[id])
+			}
+		}
 	}
 }

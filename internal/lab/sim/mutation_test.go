@@ -74,11 +74,9 @@ var mutations = []struct {
 		expireApart, // which would hide it
 	}},
 	{"pinned tombstones", judge.Undeleted, []edit{{"core/ledger/message.go", "m.Gone && !m.Pinned &&", "m.Gone &&"}}},
-	{"pinned from before a rebuild", judge.Undeleted, []edit{{"core/merge/rebuild.go", " || lost && fact.Delivered", ""}}},
 	{"pinned from after a rebuild", judge.Undeleted, []edit{{"core/merge/account.go", "a.wary() > 0", "false"}}},
 	{"an end to that", Leftovers, []edit{{"core/merge/pinned.go", "a.Self.Latest+a.Self.RetryWindow", "a.Self.Age+1"}}},
-	{"withdrawing what was moved back", judge.LowNumber, []edit{{"core/merge/rebuild.go", "	a.withdrawMoved(true)\n", ""}}},
-	{"the witness's live mark", judge.LowNumber, []edit{{"core/protocol/witness.go", "d.Vouched && d.Clear &&", "d.Vouched &&"}}},
+	{"the witness's live mark", judge.Backwards, []edit{{"core/protocol/witness.go", "d.Vouched && d.Clear &&", "d.Vouched &&"}}},
 	{"an empty folder sparing the witness", judge.Renumbered, []edit{{"core/protocol/witness.go", "d.Awaits == 0 || len(w.Epochs) == 0", "true"}}},
 	{"no new pair beside old witnesses", Unnoticed, []edit{{"core/protocol/disk.go", " && (d.Awaits != 0 || p.Awaits != 0)", " && false"}}},
 	{"one jump for a declared loss", judge.Renumbered, []edit{{"core/protocol/disk.go", "d.Foreseen = d.Harmful", ""}}},
@@ -120,6 +118,11 @@ var rareMutations = []struct {
 	{"no notice overtaken by a lease", "TestACommandThatCameWithNoLeaseHeedsTheNoticesAheadOfTheNext", []edit{{"core/protocol/call.go", "		if !p.leased {\n", "if false {\n"}}},
 	{"withdrawing what a lost disk lacked", "TestAUIDWhoseBodyALostDiskLackedIsNotShownAgain", []edit{{"core/merge/rebuild.go", "	a.withdrawUnconfirmed()\n", ""}}},
 	{"an old disk keeping bodies that have not crossed", "TestAnOldDiskForgetsNoMailWhoseBodyHasNotCrossed", []edit{{"core/protocol/account.go", " && a.peer.Whole && a.peer.Fresh >= a.backlog:", " && a.Stored >= a.backlog:"}}},
+	{"pinned from before a rebuild", "TestALateRebuildStillPinsTheDeliveriesFromBeforeIt", []edit{
+		{"core/merge/rebuild.go", " || lost && fact.Delivered", ""},
+		{"core/merge/rebuild.go", "fact.Pinned = fact.Pinned || fact.Delivered", ""},
+	}},
+	{"withdrawing what was moved back", "TestAUIDThatALostDiskHadMovedAwayIsNotShownAgain", []edit{{"core/merge/rebuild.go", "	a.withdrawMoved(true)\n", ""}}},
 }
 
 // overlay writes the edited files, and returns the flag that makes the go command use them.
