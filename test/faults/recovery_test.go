@@ -189,15 +189,20 @@ func TestADiskThatIsKeptFullStopsNoServer(t *testing.T) {
 	free := sync.OnceValue(s.KeepFull(a))
 	t.Cleanup(func() { _ = free() })
 	session, view := s.open(a)
-	changes := 0
-	for entry := chaos.EntryOf(view, stays); session.Store(entry, `\Flagged`, changes%2 == 0) == nil; changes++ {
-		if changes == 500 { // more than its first log holds
+	// The load's changes use up the logs too, and on a slow machine they are the larger part.
+	before, removed := s.Changes(), false
+	for entry, set := chaos.EntryOf(view, stays), true; session.Store(entry, `\Flagged`, set) == nil; set = !set {
+		if changes := s.Changes() - before; changes >= 750 && !removed { // more than its first log holds
 			s.remove(a, doomed)
-		} else if changes == 100_000 {
+			removed = true
+		} else if changes >= 100_000 {
 			t.Fatal("a full disk takes changes without end")
 		}
 	}
-	t.Logf("it refused after %d changes", changes)
+	t.Logf("it refused after %d changes", s.Changes()-before)
+	if !removed {
+		t.Fatal("that is too few")
+	}
 	s.with(a, stays, (*chaos.Session).Fetch)
 	diverted := s.deliver(b)
 	s.look(b, inbox)

@@ -69,6 +69,7 @@ type Clients struct {
 	path    string
 	source  *mail.Source
 	tokens  atomic.Uint64
+	changes atomic.Int64
 	damaged map[history.Side]uint64 // the last token before the side's disk was last damaged
 }
 
@@ -180,8 +181,17 @@ func (c *Clients) add(e history.Event, err error) error {
 		err = fmt.Errorf("%s: %v: %w", e.Account, &e, err)
 	}
 	c.record.Add(e)
+	switch e.Op {
+	case history.Deliver, history.Append, history.Store, history.Expunge, history.Move, history.Copy, history.Create, history.Rename, history.Delete:
+		if e.Outcome == history.OK {
+			c.changes.Add(1)
+		}
+	}
 	return err
 }
+
+// Changes counts the deliveries and changes that either side has confirmed.
+func (c *Clients) Changes() int64 { return c.changes.Load() }
 
 // retry calls try until it succeeds, and returns its last error if ctx ends first.
 func retry(ctx context.Context, try func() error) error {
