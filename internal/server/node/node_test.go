@@ -58,8 +58,8 @@ func readFolder(ctx context.Context, n *node.Node, account, name string) (backen
 	return changes.Status, all, err
 }
 
+// It is on the real clock, so it runs by itself: under the race detector the stories share one thread, and leave none for a handshake.
 func TestLinkedPairLooksLikeOneServer(t *testing.T) {
-	t.Parallel()
 	a, b := nodetest.Pair(t)
 	sides := []*node.Node{a, b}
 	for i := range 40 {
