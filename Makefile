@@ -2,6 +2,9 @@ GO ?= go
 
 FUZZTIME ?= 5s
 
+# Go runs as many packages at once as there are cores, and as many tests in each. But every pair sets aside 400 MB of disk.
+AT_ONCE ?= $(shell test "$$(nproc)" -gt 5 && echo -p 6 -parallel 5)
+
 .PHONY: fuzz mutations build static test lint clean
 
 # Both programs, into bin/.
@@ -12,8 +15,9 @@ build:
 static:
 	CGO_ENABLED=1 $(GO) build -trimpath -tags netgo,osusergo -ldflags='-s -w -linkmode=external -extldflags=-static' -o bin/twinbox ./cmd/twinbox
 
+# The longest packages go first.
 test: lint
-	$(GO) test -race ./...
+	$(GO) test -race $(AT_ONCE) ./internal/server/node ./test/... ./...
 	$(GO) test ./internal/server/node
 	CGO_ENABLED=0 $(GO) test ./internal/storage/segment
 	$(GO) test ./internal/lab/sim -run Seeds -seeds 3000
