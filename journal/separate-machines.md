@@ -111,7 +111,7 @@ A fourth tester, who wrote none of the server. Four trios got the same faults an
 15. **Disks,** 4 ms, 300/s, one flood. 18 s each at 200 (not declared), 10 and 30 operations a second. Then a filler on a, and on b with a power cut.
 16. **A slow disk,** 4 ms, 300/s. 50 s at 30 operations and 4 MiB a second on b, and then at 50 on a.
 17. **Link and power,** 80 ms, 500/s, one flood. As run 10, with two SIGTERMs.
-18. **An upgrade and a lost disk,** 40 ms with jitter and 1% loss, 500/s, one flood. From 960a287, [as the runbook says](../docs/runbook/upgrade.md#another-peer-protocol). A partition with clocks ten minutes apart. Then b was emptied, and four cuts followed within 13 s.
+18. **An upgrade and a lost disk,** 40 ms with jitter and 1% loss, 500/s, one flood. From 960a287, [as the runbook says](../docs/runbook/upgrade.md). A partition with clocks ten minutes apart. Then b was emptied, and four cuts followed within 13 s.
 19. **Some of each,** 20 ms and 0.5% loss, 500/s, one flood. A SIGTERM, three partitions (two one-way), a pause, five power cuts, 18 s of the slow disk, and a emptied.
 
 | run | commit | events | longest wait | violations, trio by trio; the floods are last |

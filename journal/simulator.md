@@ -1,13 +1,15 @@
 # The simulator
 
+*Only [the mutations](#the-checks-can-fail), and what is marked so, were measured again under [the second design](second-design.md).*
+
 ## The problem
 The model that came before the code (it is not in this repository) had one folder, whole states and no old disks.
 The real rules work on deltas, through crashes, with folders
 that are renamed and merged. Their bugs need five or six things to happen in one order, which whole processes reach too slowly and can't replay.
 
 ## What it is
-`internal/lab/sim` runs two servers in one thread, on simulated time, disks and network. They run the real `ledger`, `merge` and `resync`;
-only the thin driver is the simulator's own, so `store` and `replica` are not covered, nor are bodies. Package `judge` imports only the
+`internal/lab/sim` runs two servers in one thread, on simulated time, disks and network. They run the real `ledger`, `merge` and `protocol`, timers included;
+only the thin driver is the simulator's own, so `store` and `replica` are not covered, and a body is only there or not. Package `judge` imports only the
 domain's words and checks every view that a client is shown. Each run ends by healing all faults, and the pair must converge and go idle.
 
 ```
@@ -115,26 +117,75 @@ that never crossed, and whose disk does turn up, counts as unknown in between. `
 - After injected damage, numbers are not checked, but facts and convergence are.
 
 ## The checks can fail
-Each rule is taken out by an edit that `go build -overlay` applies, so the server has no switches. Failing seeds of 10,000, at 13ef94f:
+Each rule is taken out by an edit that `go build -overlay` applies, so the server has no switches. These are failing seeds of 10,000 under the second design, at 839e659.
+Seed 7323 is not counted, as it then failed with no edit at all.
 
 | without | failed | the first check to notice was most often |
 | --- | ---: | --- |
-| lanes | 1,701 | one number named two messages (1,684) |
-| the read barrier's wait for the acknowledgement | 411 | a counter went down (104), a number below a shown UIDNEXT (100) |
-| its wait for facts already held | 1,458 | deleted mail came back (917), acknowledged mail is missing (536) |
-| waiting out the lease that we gave | 22 | a counter went down |
-| checking the lease that we hold | 2 | a counter went down |
-| promoting all of both sides' numbers | 534 | a client's cache is wrong after convergence |
-| restamping | 186 | flags changed below a shown modseq (182) |
-| the jump | 75 | one number named two messages (37) |
-| waiting for the peer before pruning | 206 | digests differed (119); deleted mail came back in 9 |
-| the witness | 22 | one number named two messages (8) |
-| the peer's memory of a disk | 228 | an old disk went unnoticed |
-| withdrawing what was moved back (at f556122) | 20 | a number below a shown UIDNEXT |
-| fsync before the acknowledgement | 79 | acknowledged mail is missing |
+| lanes | 2,112 | one number named two messages (2,109) |
+| waiting for the verdict's ack | 504 | a message was renumbered without cause (326) |
+| waiting for noticed facts | 323 | acknowledged mail is missing (285) |
+| notices | 453 | acknowledged mail is missing (400) |
+| a bid as a notice | 162 | acknowledged mail is missing (151) |
+| waiting for the peer's queue | 65 | acknowledged mail is missing (63) |
+| waiting for the last part of a join | 149 | acknowledged mail is missing (138) |
+| lease held | 68 | acknowledged mail is missing (64) |
+| lease given | 250 | acknowledged mail is missing (235) |
+| raising the mark | 3,196 | a number appeared below a UIDNEXT that had been shown (1,821) |
+| a live mark leading | 24 | a message was renumbered without cause (13) |
+| no yielding under a live mark | 294 | a message was renumbered without cause (162) |
+| absorbing a mark | 35 | a message was renumbered without cause |
+| handing over | 696 | a slow peer ended a link, or held up the healthy side (389) |
+| going ahead | 869 | a slow peer ended a link, or held up the healthy side |
+| overruling unshown numbers | 1,753 | digests differed without damage (1,736) |
+| logging a withdrawal | 72 | acknowledged mail is missing (41) |
+| promoting both sides | 853 | a client's cache is wrong after convergence |
+| restamping | 190 | flags changed below a modseq that had been shown (182) |
+| the jump | 535 | a counter went down (480) |
+| waiting for the peer before pruning | 497 | digests differed without damage (301) |
+| pinned tombstones | 319 | deleted mail came back (272) |
+| pinned from after a rebuild | 148 | deleted mail came back |
+| an end to that | 68 | logs or tombstones were not pruned |
+| the witness's live mark | 249 | a counter went down (181) |
+| an empty folder sparing the witness | 435 | UIDVALIDITY changed without cause (378) |
+| no new pair beside old witnesses | 431 | an old disk went unnoticed by a peer that knew better |
+| one jump for a declared loss | 463 | a message was renumbered without cause |
+| passing on a replaced machine's mail | 909 | acknowledged mail is missing |
+| stamps above all that were heard of | 20 | a side's records disagree with each other (10) |
+| a merge giving way to a move | 59 | a change was undone (31) |
+| rescuing moved mail | 213 | a deletion took mail that had been moved away |
+| a tombstone's folder | 373 | deleted mail came back (371) |
+| a tombstone's stamps | 12 | deleted mail came back |
+| a stamp for each side | 14 | a deletion took mail that had been moved away |
+| Deleted staying behind | 61 | `\Deleted` followed a message to another folder (59) |
+| two new folders | 63 | a RENAME was undone |
+| an end to the retry window | 854 | a repeat after the retry window was dropped |
+| knowing the retry of a repeat | 734 | a message was doubled or invented |
+| the window surviving a rebuild | 405 | a repeat after the retry window was dropped |
+| the window surviving a move | 280 | a repeat after the retry window was dropped |
+| a repeat that meets a tombstone | 168 | acknowledged mail is missing |
+| a merge giving way to a rename | 18 | a RENAME was undone (15) |
+| the mail going back with it | 9 | a change was undone |
+| a conflict giving way to a rename | 5 | a RENAME was undone |
+| the witness | 1,055 | the pair did not converge (551) |
+| the peer's memory of a disk | 640 | an old disk went unnoticed by a peer that knew better |
+| no expiry while apart | 12 | deleted mail came back |
+| fsync before the ack | 1,226 | acknowledged mail is missing (862) |
 
-The last is the driver's rule, so that edit is to the simulator's driver. The held lease was not caught at all until the simulated timer that
-ends a lapsed link was allowed to be late.
+The last two are the driver's rules, so those edits are to the simulator's driver. We had guessed that the jump and the witness's live mark would show as a wrong or a low UID, but a counter goes down first.
+
+Seven rules were missed, or caught by a single seed. None is redundant: each now has a story in `internal/core/protocol/rare_test.go`, which fails without it. So the simulator is weak there.
+Its judge allows a promotion whenever both sides have served, and any new UID while a message may be hidden. We think that its rebuilds seldom outlast a retry window.
+
+| without | failed | in its story |
+| --- | ---: | --- |
+| no notice overtaken by a lease | 1 | acknowledged mail was not listed |
+| a side that is alone leading | 0 | two messages were promoted for nothing |
+| no second number before the join | 0 | a third UID for one break |
+| withdrawing what a lost disk lacked | 1 | a withdrawn UID came back |
+| an old disk keeping bodies that have not crossed | 1 | no fact named the only copy of a body |
+| pinned from before a rebuild | 0 | a tombstone could expire |
+| withdrawing what was moved back | 0 | a UID that was shown gone came back |
 
 ## Our promotion rule and dsync's
 One folder takes mail on both sides, and 20 roaming clients that follow UIDNEXT read it ten times a second on each. "dsync" is our model of
@@ -158,6 +209,9 @@ number. One seed each, at 13ef94f.
 On the busy folder dsync's rule cascades, and renumbers so much that the caches end up right. On a quiet one it doesn't, and they stay wrong.
 Promoting everything cost 2 to 16% more invalidations than promoting the low numbers.
 
+Under the second design, with lanes as blocks, our rows have 0, 0, 1,036 and 107 invalidations, at most one for a message, and no wrong cache. "Low only" halves those
+(525 and 51), but leaves 18 and 20 caches of 20 wrong.
+
 ## Sixteen for each second apart
 One idea was to start numbers issued alone at the agreed UIDNEXT plus 16 for each second apart. The measure is how often a client that
 crosses between the sides during a cut fails to fetch mail that came since its last visit. It gets that mail at the join either way.
@@ -170,3 +224,6 @@ crosses between the sides during a cut fails to fetch mail that came since its l
 
 It works below 8 deliveries a second, in this best case: the edit gives both sides the same moment for the cut, where real ones would differ by
 up to a lease time, or by a restart. It is not built in. Its price would be up to 2^22 UIDs from every folder that is read in a long outage.
+
+**With lanes as blocks** the rule gains nothing, and the busy folder is worse: a client that crosses during the cut misses mail on 4,007 of 12,009 visits at 50/s, with the rule or without.
+At 1/s it is 530 of 1,153 either way, and at 0.1/s 292 of 684, or 332 with the rule.
