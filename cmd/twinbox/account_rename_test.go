@@ -1,11 +1,13 @@
 package main
 
 import (
+	"fmt"
 	"os"
 	"strings"
 	"testing"
 
 	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/ops/status"
 )
 
 func TestARenameOutlastsWhatASideDidApart(t *testing.T) {
@@ -46,4 +48,33 @@ func TestARenameOutlastsWhatASideDidApart(t *testing.T) {
 	p.account(p.B, "", "remove anne@x")
 	p.account(p.A, "", "restore anne@x")
 	answers(t, p.B, "anne@x", 250)
+}
+
+func TestANameGivenToTwoAccountsApartIsDeferred(t *testing.T) {
+	t.Parallel()
+	p := startTwoFiles(t, `peer.lease = "500ms"`)
+	p.account(p.A, "a", "add ann@x")
+	answers(t, p.A, "ann@x", 250)
+
+	p.Wire.Cut()
+	p.account(p.A, "", "rename ann@x sales@x")
+	p.account(p.B, "b", "add sales@x")
+	answers(t, p.B, "sales@x", 250)
+	answers(t, p.B, "sales@x", 250)
+	p.Wire.Heal()
+	awaitStatus(t, p.A, "both sides warn", func(p status.Pair) bool {
+		return strings.Count(fmt.Sprint(p.Problems), "given to two accounts") == 2
+	})
+	for _, s := range p.Servers() {
+		answers(t, s, "sales@x", 451) // and not to one person here, and to another there
+	}
+
+	p.account(p.A, "", "rename sales@x anne@x")
+	p.account(p.A, "b", "add sales@x")
+	awaitCalm(t, p.Pair)
+	for _, s := range p.Servers() {
+		if ann, sales := inbox(s.IMAP, "anne@x", "a"), inbox(s.IMAP, "sales@x", "b"); ann != 1 || sales != 2 {
+			t.Errorf("side %v has %d messages for Anne and %d for sales, want 1 and 2", s.Side, ann, sales)
+		}
+	}
 }

@@ -47,6 +47,9 @@ func (h history) allows(name, key string) bool {
 	return !e.gone() && cmp.Or(e.Name, name) == name
 }
 
+// gives reports whether a command has given a name to a key, which still has it.
+func (h history) gives(name, key string) bool { return h[key].State == active && h[key].Name == name }
+
 // formerOwners returns the keys that have had a name, and have lost it by a removal or a rename.
 func (h history) formerOwners(name string) (former []auth.Removed) {
 	for _, e := range h {

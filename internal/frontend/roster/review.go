@@ -22,6 +22,9 @@ const (
 	revived doubt = "removed by a command, but in this side's account file, so mail is deferred: " +
 		"run `twinbox account restore` for the old owner, or `twinbox account add` for a new one"
 	rekeyed doubt = "in this side's account file with a key= that no command gave, so mail is deferred: put the line back as it was"
+	// Each side has a line for its own.
+	contested doubt = "given to two accounts while the sides were apart, so mail is deferred: " +
+		"on one side run `twinbox account rename` to give its account another name, and then `twinbox account add` with this one"
 )
 
 // view is what lookups go by. It is immutable once it is stored.
@@ -48,6 +51,8 @@ func (v *view) objection(r auth.Record) doubt {
 	switch e := v.history[r.Key()]; {
 	case e.gone():
 		return revived
+	case v.doubts[r.Name] == contested:
+		return contested
 	case v.doubts[r.Name] == rekeyed && e.State != active:
 		return rekeyed
 	case e.Name != r.Name && (e.Name != "" || auth.NameOf(r.Key()) != r.Name): // another name's key
@@ -135,6 +140,9 @@ func (v *view) judge(known names, peers map[string]listed) names {
 	for _, e := range v.history {
 		v.digests.add(e.Name, e.digest())
 		expect(e.Name, e.Key)
+		if r, found := v.contents.Find(e.Name); found && r.Key() != e.Key && v.history.gives(e.Name, e.Key) && v.history.gives(e.Name, r.Key()) {
+			v.doubts[e.Name] = contested
+		}
 	}
 	for name, key := range known.all {
 		expect(name, key)
@@ -165,7 +173,7 @@ func (v *view) judge(known names, peers map[string]listed) names {
 }
 
 func troublesOf(doubts map[string]doubt) (troubles []auth.Trouble) {
-	for _, why := range []doubt{missing, revived, rekeyed} {
+	for _, why := range []doubt{missing, revived, rekeyed, contested} {
 		t := auth.Trouble{What: string(why)}
 		for name, doubt := range doubts {
 			if doubt == why {
