@@ -56,6 +56,7 @@ func TestAnOperatorSearchesMovesAndExpunges(t *testing.T) {
 		"--all --folder INBOX":                         "--every-message",
 		"--all --folder INBOX --subject= --since 1d":   "empty",
 		"--all --folder INBOX --no-flag \\Sen":         "no flag",
+		"--all --folder INBOX --no-flag Seen":          "backslash",
 		"--folder INBOX --every-message":               "name one account",
 		ann + " --folder Nowhere --every-message":      "no folder",
 		"u0+x@example.test --folder * --every-message": "no such account",

@@ -44,9 +44,12 @@ func (q Query) check() error {
 	if slices.ContainsFunc(texts, func(text string) bool { return strings.TrimSpace(text) == "" }) {
 		return errors.New("a condition is empty; write a header's as NAME:TEXT")
 	}
+	system := mailbox.FindNames([]string{`\Seen`, `\Answered`, `\Flagged`, `\Deleted`, `\Draft`})
 	for _, flag := range slices.Concat(q.Flags, q.NoFlags) {
-		if flag[0] == '\\' && !mailbox.FindNames([]string{`\Seen`, `\Answered`, `\Flagged`, `\Deleted`, `\Draft`}).Has(flag) {
+		if flag[0] == '\\' && !system.Has(flag) {
 			return fmt.Errorf("there is no flag %s", flag)
+		} else if system.Has(`\` + flag) { // it would pass for a keyword, which every message lacks
+			return fmt.Errorf(`%s needs its backslash, which a shell keeps only in quotes: '\%[1]s'`, flag)
 		}
 	}
 	return nil
