@@ -128,7 +128,7 @@ func (bearer) Next([]byte) ([]byte, error) { return []byte{1}, nil }
 func TestTokensOfAnOpenIDProvider(t *testing.T) {
 	t.Parallel()
 	idp := oidctest.Start(t)
-	const others = "bob@x:{PLAIN}b\noff@x:{PLAIN}o::::::nologin\nhelp@x:::::::members=ann@x\n"
+	const others = "bob@x:{PLAIN}b\nkim@x:{PLAIN}k\noff@x:{PLAIN}o::::::nologin\nhelp@x:::::::members=ann@x\n"
 	p := startWithFile(t, idp.Config()+"login.max_failures = 100", "ann@x:\n"+others)
 	try := func(s *pair.Server, why, user, token, want string) *imapclient.Client {
 		c, err := authenticate(t, s, bearer{sasl.NewOAuthBearerClient(&sasl.OAuthBearerOptions{Username: user, Token: token})})
@@ -153,6 +153,7 @@ func TestTokensOfAnOpenIDProvider(t *testing.T) {
 		"unverified":       idp.Token(key, oidctest.Claims{"email_verified": false}),
 		"disabled":         idp.Token(key, oidctest.Claims{"email": "off@x"}),
 		"unknown":          idp.Token(key, oidctest.Claims{"email": "nobody@x"}),
+		"a lookalike":      idp.Token(key, oidctest.Claims{"email": "\u212aim@x"}), // the Kelvin sign, whose lower case is k
 		"forged":           idp.Token(oidctest.NewKey(), nil),
 		"unsigned":         base64.RawURLEncoding.EncodeToString([]byte(`{"alg":"none"}`)) + "." + strings.Split(good, ".")[1] + ".",
 		"opaque":           "abc",

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"strings"
+	"unicode"
 )
 
 // Tokens checks OAuth access tokens.
@@ -61,6 +62,9 @@ func (a *Accounts) LoginWithToken(ctx context.Context, remote net.Addr, name, to
 		if err != nil {
 			return Grant{}, err
 		}
+		if strings.ContainsFunc(owner, passesForASCII) {
+			return Grant{}, ErrDenied
+		}
 		g := Grant{user: Canonical(owner), from: addressOf(remote), by: byToken}
 		account, holder, err := admit(a.find, cmp.Or(name, g.user), g.user, g.from)
 		if err != nil || holder.Disabled {
@@ -69,4 +73,9 @@ func (a *Accounts) LoginWithToken(ctx context.Context, remote net.Addr, name, to
 		g.Account = account
 		return g, nil
 	})
+}
+
+// passesForASCII is true of İ and the Kelvin sign, which Canonical turns into i and k. To a provider, an address with one is somebody else's.
+func passesForASCII(c rune) bool {
+	return c > unicode.MaxASCII && unicode.ToLower(c) <= unicode.MaxASCII
 }
