@@ -40,6 +40,29 @@ The servers passed each tighter check as they were, and so did 30,000 seeds.
 | `TestOnlyFailuresAreSlowed`, and the bad line in `TestFileIsFollowed` | The behaviour was changed on purpose. See `throttle_test.go`, and `TestABadLineStopsOnlyItsOwnLogin`. |
 | The tests of earlier formats | Those formats are refused now, and that is tested. |
 
+## A second check, of later changes
+By another reader, who wrote none of these.
+
+| what | verdict |
+| --- | --- |
+| `PREVIEW`, in the comparison with Dovecot | **Too loose.** It allowed any answer for six messages, and nothing else said what those are. `TestPreviewsThatDifferFromDovecots` now does. |
+| The bad line in `TestFileIsFollowed` | **Too loose.** Its replacement starts with a bad file, so nothing showed that a line which goes bad later bounces no mail. That half is back. The other, 451 for unknown names, was changed on purpose. |
+| `TestBadLinesAreNamed` | As strict: the same lines and one more, each named by its number. |
+| `TestOnlyFailuresAreSlowed` | It asserted that a right password is never slowed, which told a guesser when he had hit. `TestAGuesserCannotTellTheRightPasswordByItsTime` is as exact about the new rule. |
+| `spray`, from its own address | Narrower, for a reason: at the guesser's address a first login waits like a guess. `TestGuessingAtManyNamesFromOneAddress` bounds that wait, and allows a regular none; no benchmark measures it. |
+| `TestJudge` and `alerts_test.yml` | Stricter: the alarm comes after a minute, and must still be silent before. |
+| The console's fixture | Its backlog is 50 s old and not 220, as that would now be critical. The counts that it asserts are the same. |
+| The lag test's messages | They make the lag that it is about. It demands both the change of route and the return. |
+| The HAProxy test | It counts each download. But it cut the link after only a read on side a; see below. |
+| `TestCommandsUnderLoadAndCrashesTakeOnlyWhatTheyName`, `TestPostfixDeliversExactlyOnce` | Exact counts on each side. The second is stricter than it was, as it cuts the link before reading. |
+| `AwaitSafe`, in the tests of a rolled-back machine and of the admin port | Set-up only. A rollback before a body has crossed is the promises' limit on one disk; so is an orderly stop, which doesn't wait for bodies. |
+| `missing-part` | One command, with both answers written out. |
+| The simulator's `before`, for rescued mail | It adds only the copy that rescued a named message, and judges changes to that as any other. It doesn't demand that a command reach that copy. |
+
+Seven places in `test/clients` cut the link or lost a disk after only a read, which no longer shows that a side has the body. They now wait until all is on both disks.
+That would explain the one failure of `TestCommandsInFlightSurviveAPromotion`, which lacked the message delivered just before its cut; the failure was not reproduced.
+One failure in `test/postfix`, whose output wasn't kept, is unexplained.
+
 ## Still generous
 - The history checker can't see marks. It takes any wait of 250 ms, in any account, for a side going ahead, until status next says that all is on both disks. A crash
   in that time may then cost a message one UID. On a busy machine that can hide a needless renumbering; the simulator and the tests of whole servers are exact.

@@ -15,6 +15,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
+	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
 	"twinbox.dev/twinbox/internal/support/client"
 )
 
@@ -157,7 +158,7 @@ func TestMailThatHasNotCrossedIsNotTakenForDeleted(t *testing.T) {
 	other := p.Servers()[mailbox.Home(user).Peer()] // the commands ask home first
 	deliver(t, other, "deleted")
 	converged(t, p, user)
-	p.Wire.Cut()
+	pairtest.Part(t, p)
 	deliver(t, other, "on one side")
 	says(t, must.Get(twinbox(t, other, "", "backup", backups))(t), "apart", "may lack")
 

@@ -76,7 +76,7 @@ func TestFolderChangesMadeApartMerge(t *testing.T) {
 		perform(t, p.A, pair.User(i), m.before)
 		converged(t, p, pair.User(i))
 	}
-	p.Wire.Cut()
+	pairtest.Part(t, p)
 	seen := make([][]map[string]folder, len(merges))
 	for i, m := range merges {
 		for side, steps := range []string{m.a, m.b} {

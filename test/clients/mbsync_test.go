@@ -101,7 +101,7 @@ func TestMbsyncThroughFailoverAndPromotion(t *testing.T) {
 	inStep(p.A, `1 \Seen`, "3", "4", "5")
 
 	// A partition in which mbsync visits both sides, so that both serve the folder.
-	p.Wire.Cut()
+	pairtest.Part(t, p)
 	deliver(t, p.A, "6a", "7a")
 	deliver(t, p.B, "6b", "7b", "8b")
 	m.sync(p.A)

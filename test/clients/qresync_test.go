@@ -65,7 +65,7 @@ func TestAQResyncCacheCrossesSides(t *testing.T) {
 	}
 	agree(`1 \Flagged`, "3", "4", "5", "6", "7")
 
-	p.Wire.Cut()
+	pairtest.Part(t, p)
 	change(p.A, "3", "4", "8a")
 	change(p.B, "5", "6", "8b")
 	resync(t, p.A, &cache)
@@ -110,7 +110,7 @@ func TestCommandsInFlightSurviveAPromotion(t *testing.T) {
 	p := pairtest.Start(t, pair.Options{})
 	deliver(t, p.A, "old")
 	converged(t, p, user)
-	p.Wire.Cut()
+	pairtest.Part(t, p)
 	deliver(t, p.A, "copied", "deleted", "moved")
 	deliver(t, p.B, "other")
 	apart := must.Get(survey(p.A, user))(t)["INBOX"]

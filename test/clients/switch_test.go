@@ -129,7 +129,7 @@ func TestHAProxyFailsOverAndRenumbersNothing(t *testing.T) {
 	deliver(t, p.B, "linked")
 	syncOn(p.A)
 
-	p.Wire.Cut()
+	pairtest.Part(t, p)
 	deliver(t, p.A, "apart, on a")
 	deliver(t, p.B, "apart, on b")
 	syncOn(p.A)

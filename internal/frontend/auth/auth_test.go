@@ -188,6 +188,9 @@ func TestFileIsFollowed(t *testing.T) {
 	expect("missing", "nobody@x", ErrBusy)
 	expect("missing", "bob@x", nil)
 
+	write(t, path, ann+"bob@x:{TYPO}b\n")
+	expect("with a bad line", "bob@x", nil)
+
 	write(t, path, ann+bob+cy)
 	expect("appended", "cy@x", nil)
 	if err := remove(path, "Cy@x"); err != nil {
