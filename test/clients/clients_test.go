@@ -157,18 +157,24 @@ func converged(t *testing.T, p *pair.Pair, name string) map[string]folder {
 	}
 }
 
-// withoutPeer stops a side's peer for a check, once status says that both have all mail.
-// On a link, a side that lacks a body would read it from there.
-func withoutPeer(t *testing.T, p *pair.Pair, s *pair.Server, check func()) {
+// awaitSafe waits until status says that all mail is on both disks. Reading it on
+// both sides doesn't show that: on a link, a side that lacks a body reads it from its peer.
+func awaitSafe(t *testing.T, p *pair.Pair) {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
+	must.Succeed(t, watch.AwaitSafe(ctx, p.A.Admin))
+}
+
+// withoutPeer stops a side's peer for a check.
+func withoutPeer(t *testing.T, p *pair.Pair, s *pair.Server, check func()) {
+	t.Helper()
 	peer := p.Servers()[s.Side.Other()]
-	must.Succeed(t, watch.AwaitSafe(ctx, s.Admin))
+	awaitSafe(t, p)
 	must.Succeed(t, peer.Stop())
 	check()
 	must.Succeed(t, peer.Start())
-	must.Succeed(t, watch.AwaitSafe(ctx, s.Admin))
+	awaitSafe(t, p)
 }
 
 func expect(t *testing.T, what string, got []string, want ...string) {

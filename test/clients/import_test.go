@@ -17,7 +17,6 @@ import (
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
-	"twinbox.dev/twinbox/internal/lab/watch"
 	"twinbox.dev/twinbox/internal/support/client"
 )
 
@@ -182,7 +181,7 @@ func TestMbsyncDownloadsNothingAgainAfterAnImport(t *testing.T) {
 
 	// The imported UIDVALIDITY is lower than the one that a new disk starts with, and must survive that.
 	for _, s := range p.Servers() {
-		must.Succeed(t, watch.AwaitSafe(t.Context(), p.A.Admin)) // one lost disk at a time
+		awaitSafe(t, p) // one lost disk at a time
 		s.Kill()
 		must.Succeed(t, s.Wipe())
 		must.Succeed(t, s.Start())

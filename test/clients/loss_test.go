@@ -113,6 +113,7 @@ func TestLostMailIsNamedUntilItIsRestored(t *testing.T) {
 	says(t, must.Get(twinbox(t, p.A, "", "loss"))(t), "No mail is known")
 	awaitStatus(t, p.A, "OK: linked")
 	says(t, must.Get(twinbox(t, p.A, "", "restore", "account", good, user))(t), "0 messages restored")
+	awaitSafe(t, p)
 	p.Wire.Cut() // so that each side must have it
 	after := converged(t, p, user)["INBOX"]
 	expect(t, "INBOX", after.contents(), "precious")

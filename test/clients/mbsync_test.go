@@ -89,6 +89,7 @@ func TestMbsyncThroughFailoverAndPromotion(t *testing.T) {
 	inStep(p.A, "1", "2", "3")
 
 	// A failover, with changes at both ends.
+	awaitSafe(t, p)
 	p.A.Kill()
 	deliver(t, p.B, "4")
 	m.mark("1", "S")

@@ -65,6 +65,7 @@ func TestMpopDownloadsNothingTwiceThroughFailoverPromotionAndRescue(t *testing.T
 	deliver(t, p.A, "1", "2", "3")
 	m.gets(p.A.POP3, withSTLS, "1", "2", "3")
 
+	awaitSafe(t, p)
 	p.A.Kill()
 	deliver(t, p.B, "4")
 	m.gets(p.B.POP3S, implicitTLS, "4")

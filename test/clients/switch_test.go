@@ -13,7 +13,6 @@ import (
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
-	"twinbox.dev/twinbox/internal/lab/watch"
 )
 
 // The source has the master user of the runbook, with the ACL plugin on.
@@ -134,7 +133,7 @@ func TestHAProxyFailsOverAndRenumbersNothing(t *testing.T) {
 	deliver(t, p.B, "apart, on b")
 	syncOn(p.A)
 	p.Wire.Heal()
-	must.Succeed(t, watch.AwaitSafe(t.Context(), p.A.Admin)) // and not converged, which would read on side b too
+	awaitSafe(t, p) // and not converged, which would read on side b too
 	syncOn(p.A)
 
 	p.A.Kill()
