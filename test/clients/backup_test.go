@@ -74,6 +74,7 @@ func TestABackupUnderLoadRestoresAServer(t *testing.T) {
 		must.Succeed(t, errors.Join(s.Wipe(), os.Remove(s.Witness)))
 		must.Get(twinbox(t, s, "", "restore", "server", backups))(t)
 	}
+	awaitSafe(t, p)
 	restore(p.A)
 	must.Succeed(t, p.A.Start())
 	var after folder
