@@ -86,7 +86,7 @@ func TestFail2banFindsOnlyTheGuesser(t *testing.T) {
 	pairtest.Need(t, "fail2ban-regex", "fail2ban")
 	p := pairtest.New(t, pair.Options{})
 	must.Succeed(t, p.B.Configure("log_format = 'json'"))
-	must.Succeed(t, p.Start(t.Context()))
+	pairtest.Link(t, p)
 	const forged = ` twinbox: time=x level=INFO msg="login failed" service=imap client=192.0.2.66 session=x`
 	for _, s := range p.Servers() {
 		imapSession(t, s, pair.User(0))

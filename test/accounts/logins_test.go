@@ -35,7 +35,7 @@ func write(t *testing.T, path, text string) {
 func startWithFile(t *testing.T, config, accounts string) *pair.Pair {
 	p := pairtest.New(t, pair.Options{Config: config})
 	write(t, p.Accounts, accounts)
-	must.Succeed(t, p.Start(t.Context()))
+	pairtest.Link(t, p)
 	return p
 }
 

@@ -35,7 +35,7 @@ func startWithTLS(t *testing.T, config string) (p *pair.Pair, certFile string) {
 	for _, s := range p.Servers() {
 		must.Succeed(t, s.Configure(config+fmt.Sprintf("[imap]\nlisten_tls = %q\n[tls]\ncert_file = %q\nkey_file = %q\n", s.IMAPS, certFile, keyFile)))
 	}
-	must.Succeed(t, p.Start(t.Context()))
+	pairtest.Link(t, p)
 	return p, certFile
 }
 

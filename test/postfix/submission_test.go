@@ -39,7 +39,7 @@ default_transport = lmtp:inet:127.0.0.1:1
 		must.Succeed(t, os.Chown(sockets, -1, must.Value(strconv.Atoi(group.Gid))))
 		must.Succeed(t, os.Chmod(sockets, 0o750|os.ModeSetgid))
 		must.Succeed(t, p.A.Configure(fmt.Sprintf("%s\nsasl.listen = 'unix:%s/auth'\nquota.listen = 'unix:%[2]s/quota'", more, sockets)))
-		must.Succeed(t, p.Start(t.Context()))
+		pairtest.Link(t, p)
 	})
 	return p, mta
 }
@@ -167,7 +167,7 @@ func TestLMTPRefusesAtRcpt(t *testing.T) {
 	p := pairtest.New(t, pair.Options{Users: 2})
 	socket, second := filepath.Join(t.TempDir(), "s"), must.Get(listen.Reserve(0))(t)
 	must.Succeed(t, p.A.Configure(fmt.Sprintf("quota = {default = '1KB', at_rcpt = true}\nlmtp.listen = [%q, %q, 'unix:%s']", p.A.LMTP, second, socket)))
-	must.Succeed(t, p.Start(t.Context()))
+	pairtest.Link(t, p)
 	lmtp := must.Get(client.DialLMTP(second, time.Minute))(t)
 	defer lmtp.Close()
 	must.Succeed(t, lmtp.Deliver("x@elsewhere.test", pair.User(0), append(bytes.Repeat([]byte("x"), 900), "\r\n"...)))

@@ -16,7 +16,9 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/lab/fakeclock"
+	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
+	"twinbox.dev/twinbox/internal/lab/watch"
 )
 
 const (
@@ -24,16 +26,30 @@ const (
 	logTail      = 16 << 10
 )
 
-// Start is New, and then starts both sides and waits until they are ready.
+// Start is New, and then Link.
 func Start(t testing.TB, opts pair.Options) *pair.Pair {
 	t.Helper()
 	p := New(t, opts)
-	ctx, cancel := context.WithTimeout(t.Context(), readyTimeout)
-	defer cancel()
-	if err := p.Start(ctx); err != nil {
-		t.Fatal(err)
+	if opts.Dovecot {
+		must.Succeed(t, p.Start(readyContext(t)))
+	} else {
+		Link(t, p)
 	}
 	return p
+}
+
+// Link starts both sides, and waits until they have met. They greet clients before that, but can't yet call a name unknown.
+func Link(t testing.TB, p *pair.Pair) {
+	t.Helper()
+	ctx := readyContext(t)
+	must.Succeed(t, p.Start(ctx))
+	must.Succeed(t, watch.AwaitCurrent(ctx, p.A.Admin))
+}
+
+func readyContext(t testing.TB) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), readyTimeout)
+	t.Cleanup(cancel)
+	return ctx
 }
 
 // New returns a pair that ends with the test. Dir, Program and Users have
@@ -59,11 +75,7 @@ func New(t testing.TB, opts pair.Options) *pair.Pair {
 // Part is Pair.Part, for a test.
 func Part(t testing.TB, p *pair.Pair) {
 	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), readyTimeout)
-	defer cancel()
-	if err := p.Part(ctx); err != nil {
-		t.Fatal(err)
-	}
+	must.Succeed(t, p.Part(readyContext(t)))
 }
 
 // CloneB copies side b's disk and witness to a machine of their own, which can reach side a, and isn't running yet.
