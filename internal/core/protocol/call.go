@@ -154,7 +154,7 @@ func (a *Account) deadline(c *Call) Moment {
 	switch {
 	case a.place.alone && a.contested:
 		return a.joinEnds(c)
-	case a.phase != unjoined && a.sent >= a.Own:
+	case a.phase != unjoined && (a.sent >= a.Own || a.nearlySent()):
 		return a.place.overdue
 	}
 	return min(a.place.overdue, cmp.Or(c.held, c.began)+a.place.patience)

@@ -48,8 +48,9 @@ type Message struct {
 	Partial bool         // more verdicts must follow before the views reflect the facts
 	Round   uint64       // numbers the verdict
 	Ack     uint64       // the verdict that is durable on the sender
-	// Absorbed comes with Ack. It says how much of the leader's mark that verdict accounted for.
-	Absorbed uint64
+	// Absorbed and Mark come with Ack: how much of the leader's mark that verdict accounted for, and the follower's
+	// own. A rebuild may have raised that since the report, but now that its views are the verdict's it isn't live.
+	Absorbed, Mark uint64
 
 	Requests []Request
 	Results  []Result
@@ -90,6 +91,7 @@ func (m *Message) Code(c *codec.Coder) {
 	codec.List(c, 22, &m.Results)
 	codec.Bool(c, 23, &m.Audit)
 	codec.Ints(c, 24, &m.Broken)
+	codec.Int(c, 25, &m.Mark)
 }
 
 // Bodies returns those that the message's changes bring into use.

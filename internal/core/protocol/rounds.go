@@ -29,6 +29,7 @@ type flight struct {
 func (a *Account) hearFollower(m *Message) {
 	if f := a.flight; f != nil && m.Ack == f.round {
 		a.Agree(f.Issued)
+		a.Absorbed = max(a.Absorbed, m.Mark)
 		if a.flight = nil; !f.partial {
 			a.settle()
 		}
@@ -130,7 +131,7 @@ func (a *Account) hearLeader(m *Message) {
 		a.phase, a.covers = current, position{a.Stored, a.received}
 		a.settle()
 	}
-	a.next.Ack, a.next.Absorbed, a.due, a.loud = m.Round, a.Absorbed, true, true
+	a.next.Ack, a.next.Absorbed, a.next.Mark, a.due, a.loud = m.Round, a.Absorbed, a.Mark, true, true
 	if a.complain(broken); m.Audit {
 		a.Audits++
 	}

@@ -116,7 +116,7 @@ func (s *Side) reunite() {
 	if !s.link.through || !s.link.peerThrough {
 		return
 	}
-	if s.alone { // the link may still be young, and has earned the whole lease that it had while nobody depended on it
+	if s.alone || s.rested != 0 { // the link may still be young, and keeps the whole lease that it had while we waited for one
 		s.silent = max(s.silent, s.born+s.Lease)
 	}
 	if s.alone, s.together = false, nil; s.rested <= s.link.met+s.Lease {

@@ -32,7 +32,8 @@ type stream struct {
 	sent    uint64
 	backlog uint64 // up to here it is no new work: it is from before the link, or a rebuild's
 	chunks  []chunk
-	flying  int // their changes
+	flying  int  // their changes
+	stalled bool // the window has kept some back
 }
 
 // chunk is changes that the peer has not confirmed.
@@ -46,12 +47,21 @@ func (a *Account) behind() bool {
 	return a.Stored < a.backlog && a.Backlog.Changes > int64(a.sizes().chunk)
 }
 
+// nearlySent reports whether what the window keeps back is new work, and will all go once the peer has paid its debts.
+func (a *Account) nearlySent() bool {
+	return a.Stored >= a.backlog && a.Own-a.sent <= uint64(a.sizes().window)
+}
+
 // send emits as much of the log as the window allows, or all of it. It leaves the
 // last chunk in the next message, for a report or a verdict to travel with.
 func (a *Account) send(all bool) {
 	if a.Health() != merge.Stale && a.OwesResupply() {
 		return // the peer would forget it again
 	}
+	if a.stalled && a.next.Through == 0 {
+		a.sendByCommits()
+	}
+	defer func() { a.stalled = a.sent < a.Own }()
 	for size := a.sizes(); a.sent < a.Own && (all || a.flying < size.window); {
 		if m := &a.next; m.Through > 0 && !all {
 			a.emit(Message{Changes: m.Changes, Through: m.Through, Backlog: m.Backlog, live: m.live})
@@ -64,12 +74,12 @@ func (a *Account) send(all bool) {
 	}
 }
 
-// sendByCommits follows our bid. It sends the backlog so that each part waits only for its own commit, since the peer's
+// sendByCommits follows our bid, or a full window. It sends the backlog so that each part waits only for its own commit, since the peer's
 // clients wait for whatever is durable here. But a line travels with its message as that is now, which later writes must have left alone.
 func (a *Account) sendByCommits() {
-	// The last commit goes the usual way, unless this step is adding another.
-	commits := slices.DeleteFunc(append([]commit{{own: a.durable}}, a.unsynced...), func(c commit) bool { return c.own == a.Own })
-	if len(commits) == 0 || !a.sound() || a.OwesResupply() || !a.onlyAddsAfter(a.durable) {
+	// The last commit goes the usual way, unless this step is adding another, or is a later one that may write too.
+	commits := slices.DeleteFunc(append([]commit{{own: a.durable}}, a.unsynced...), func(c commit) bool { return c.own == a.Own && !a.stalled })
+	if len(commits) == 0 || a.flying >= a.sizes().window || !a.sound() || a.OwesResupply() || !a.onlyAddsAfter(a.durable) {
 		return
 	}
 	size := a.sizes()
@@ -78,7 +88,7 @@ func (a *Account) sendByCommits() {
 			changes, through := a.Outbox(a.sent, size.chunk)
 			changes = slices.DeleteFunc(changes, func(ch merge.Change) bool { return ch.Seq > c.own })
 			a.noteSent(changes, min(through, c.own))
-			a.emit(Message{Changes: changes, Through: a.sent, Backlog: a.backlog, Early: true, Ticket: max(c.ticket, a.opened)})
+			a.emit(Message{Changes: changes, Through: a.sent, Backlog: a.backlog, Early: true, Ticket: max(c.ticket, a.opened), live: a.sent > a.backlog && !a.behind()})
 		}
 	}
 }
