@@ -7,6 +7,7 @@ Where a page says L1 to L12, it means the first design's limits, which have beco
 | --- | --- |
 | [The main job](main-job.md) | What Twinbox is for, the number that measures it, and the target. |
 | [Numbering](numbering.md) | Facts first and numbers by agreement, and five simpler ideas that fail. |
+| [The second design](second-design.md) | Why the first gave way, what was weighed, what the simulator found, and what it cost. |
 | [Where we started](baseline.md) | The baseline commit, and its figures. |
 | [Catching up](catch-up.md) | The main number: reading in disk order, and the goroutine that was in the way. |
 | [From a minute to half of one](sweep.md) | The disk's queue, and the scattered reads that stood in it. |

@@ -34,6 +34,8 @@ Each run leaves out about half the kinds of event, so that rare combinations get
 | 74bee96 | the same | 514 s on 12 cores of a busy machine | none, with no such excuse |
 | abcc169, and again c2c2434 | the same | 44 to 73 s on each of eight machines with 8 cores | none, with a judge that holds a linked read to all that was acknowledged |
 | f233aa5 | 1 to 400,000, and 200,000 from 91300000 | 389 s on 6 cores | none, with the act for twin folders below |
+| ce8546a, [the second design](second-design.md#what-the-simulator-found) | 1 to 1,001,000 | under 11 minutes on 52 cores | four: three waits of over 0.6 s for a slow disk, and a sound link that ended |
+| 3c0305f | 1 to 1,000,000 | under 3 minutes on 160 cores | none |
 
 The third had 20.2 million deliveries, 2.7 million cuts, 954,000 crashes and 746,000 lost disks. It has [the rules that keep such mail deleted](old-disks.md#when-two-promises-meet),
 and the judge has lost both that excuse and an older one, for a retry that finds an empty disk. One check had to give: tombstones may now be left at the end, but only of
