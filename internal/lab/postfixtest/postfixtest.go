@@ -3,6 +3,7 @@ package postfixtest
 
 import (
 	"fmt"
+	"net"
 	"net/smtp"
 	"os"
 	"os/exec"
@@ -77,7 +78,6 @@ retry    unix       - - n -  - error
 lmtp     unix       - - n -  - lmtp
 anvil    unix       - - n -  1 anvil
 scache   unix       - - n -  1 scache
-postlog  unix-dgram n - n -  1 postlogd
 `
 
 // Start runs Postfix with the lines that we ship, pointed at the pair, and with more after them.
@@ -109,6 +109,7 @@ func Start(t *testing.T, p *pair.Pair, more string, prepare ...func(queue string
 	if out, err := exec.Command(postfixProgram, "-c", conf, "post-install", "create-missing").CombinedOutput(); err != nil {
 		t.Fatalf("making Postfix's queue: %v\n%s", err, out)
 	}
+	mta.takeLog(t)
 	for _, f := range prepare {
 		f(filepath.Join(dir, "queue"))
 	}
@@ -131,6 +132,25 @@ func Start(t *testing.T, p *pair.Pair, more string, prepare ...func(queue string
 		return c.Quit()
 	})
 	return mta
+}
+
+// takeLog stands in for postlogd. That restarts at a reload, and if its socket
+// fills meanwhile, its successor and all of Postfix wait for ever to log to it.
+func (m *Postfix) takeLog(t *testing.T) {
+	path := filepath.Join(m.dir, "queue", "public", "postlog")
+	socket, file := must.Get(net.ListenPacket("unixgram", path))(t), must.Get(os.Create(m.logFile))(t)
+	must.Succeed(t, os.Chmod(path, 0o666))
+	t.Cleanup(func() { socket.Close() })
+	go func() {
+		defer file.Close()
+		for line := make([]byte, 64<<10); ; {
+			n, _, err := socket.ReadFrom(line)
+			if err != nil {
+				return
+			}
+			fmt.Fprintf(file, "%s\n", line[:n])
+		}
+	}()
 }
 
 // Reload changes lines of main.cf, each given as "name = value".
@@ -167,7 +187,7 @@ func (m *Postfix) Submit(to string, message []byte) error {
 }
 
 func (m *Postfix) log() string {
-	text, _ := os.ReadFile(m.logFile) // there is none at first
+	text, _ := os.ReadFile(m.logFile) // there is none if the start has failed
 	return string(text)
 }
 
