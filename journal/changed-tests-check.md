@@ -63,6 +63,18 @@ Seven places in `test/clients` cut the link or lost a disk after only a read, wh
 That would explain the one failure of `TestCommandsInFlightSurviveAPromotion`, which lacked the message delivered just before its cut; the failure was not reproduced.
 One failure in `test/postfix`, whose output wasn't kept, is unexplained.
 
+## A third check, of the last changes
+By a third reader, who wrote none of these.
+
+| what | verdict |
+| --- | --- |
+| The waits for "all on both disks" in `test/clients` (e6c3133, 53d054f, 32320d0) | As strict. No assertion changed, and each wait is bounded and fails the test. Each takes status at its word just before a cut, a kill or a lost disk, so a false claim would show. Faults while bodies are crossing are left to `test/faults` and chaos. |
+| Seven mutations that moved from seeds to `rare_test.go` | Six are the same edits, and each story fails with its edit and passes without. **One was too loose:** "pinned from before a rebuild" had gained a second edit, and its story passed with only the first. That line serves two old disks, and now has a story and a mutation of its own. |
+| The checks named for "the jump" and "the witness's live mark" | Each mutation must still be caught, by the check that now notices first. No mutation shows any more that the judge's `LowNumber` can fail. |
+| `TestADiskThatIsKeptFullStopsNoServer` | It deletes after 750 changes of all clients, and not 500 of its own with the load's uncounted. The assertions stand, and an earlier refusal now fails by name. In our run it refused after 952. |
+| `pairtest.Link` | Set-up only. `TestANameThatOnlyThePeerKnowsIsNeverBounced` still asks a side that has never met its peer. |
+| `TestLinkedPairLooksLikeOneServer` by itself; fewer pairs at once; the test Postfix's log | No assertion or limit changed, and no test is left out. |
+
 ## Still generous
 - The history checker can't see marks. It takes any wait of 250 ms, in any account, for a side going ahead, until status next says that all is on both disks. A crash
   in that time may then cost a message one UID. On a busy machine that can hide a needless renumbering; the simulator and the tests of whole servers are exact.

@@ -221,6 +221,24 @@ func TestALateRebuildStillPinsTheDeliveriesFromBeforeIt(t *testing.T) {
 	}
 }
 
+// The same holds when both disks are old, and neither side rebuilds the other.
+func TestALateSalvageStillPinsTheDeliveriesFromBeforeIt(t *testing.T) {
+	pair, id := [2]*server{newServer(0), newServer(1)}, mailbox.ID{1}
+	pair[0].deliver(id)
+	exchange(pair, 100, func(int, []byte) {})
+
+	for _, s := range pair {
+		s.self.Births = merge.Births{Birth: 1, PeerBirth: 1, Harmful: 1}
+		s.self.RetryWindow, s.self.Age = 10, 11
+	}
+	exchange(pair, 100, func(int, []byte) {})
+	for side, s := range pair {
+		if m := s.account.Message(id); m == nil || !m.Pinned {
+			t.Errorf("side %d would let that delivery's tombstone expire", side)
+		}
+	}
+}
+
 // A side has shown that a message left INBOX, and has moved it back. Its disk is lost when only the facts have crossed, which leave
 // the message where it was. Once that side is declared gone, the other must not show the UID that a client saw go.
 func TestAUIDThatALostDiskHadMovedAwayIsNotShownAgain(t *testing.T) {

@@ -118,10 +118,8 @@ var rareMutations = []struct {
 	{"no notice overtaken by a lease", "TestACommandThatCameWithNoLeaseHeedsTheNoticesAheadOfTheNext", []edit{{"core/protocol/call.go", "		if !p.leased {\n", "if false {\n"}}},
 	{"withdrawing what a lost disk lacked", "TestAUIDWhoseBodyALostDiskLackedIsNotShownAgain", []edit{{"core/merge/rebuild.go", "	a.withdrawUnconfirmed()\n", ""}}},
 	{"an old disk keeping bodies that have not crossed", "TestAnOldDiskForgetsNoMailWhoseBodyHasNotCrossed", []edit{{"core/protocol/account.go", " && a.peer.Whole && a.peer.Fresh >= a.backlog:", " && a.Stored >= a.backlog:"}}},
-	{"pinned from before a rebuild", "TestALateRebuildStillPinsTheDeliveriesFromBeforeIt", []edit{
-		{"core/merge/rebuild.go", " || lost && fact.Delivered", ""},
-		{"core/merge/rebuild.go", "fact.Pinned = fact.Pinned || fact.Delivered", ""},
-	}},
+	{"pinned from before a rebuild", "TestALateRebuildStillPinsTheDeliveriesFromBeforeIt", []edit{{"core/merge/rebuild.go", "fact.Pinned = fact.Pinned || fact.Delivered", ""}}},
+	{"pinned when both disks are old", "TestALateSalvageStillPinsTheDeliveriesFromBeforeIt", []edit{{"core/merge/rebuild.go", " || lost && fact.Delivered", ""}}},
 	{"withdrawing what was moved back", "TestAUIDThatALostDiskHadMovedAwayIsNotShownAgain", []edit{{"core/merge/rebuild.go", "	a.withdrawMoved(true)\n", ""}}},
 }
 
