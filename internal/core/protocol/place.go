@@ -76,7 +76,9 @@ func (a *Account) atSeat(do func(s *Side, t *seat)) {
 func (a *Account) bid() {
 	a.atSeat(func(s *Side, t *seat) {
 		a.ours = &Bid{Old: !a.sound(), Alone: s.isAlone(a.name) && !a.Refilling, Mark: a.Mark, Absorbed: a.Absorbed, From: a.Stored, Position: a.durable}
-		a.spoken = true
+		if a.spoken = true; a.sound() && a.OwesResupply() {
+			a.ours.Mark++ // the resupply is about to raise it, and the peer must not be leading then
+		}
 	})
 	if !a.spoken {
 		return
@@ -108,7 +110,7 @@ func (a *Account) elect(theirs *Bid) {
 	}
 	a.atSeat(func(s *Side, t *seat) {
 		t.role, t.noticed = role, max(t.noticed, theirs.Position)
-		t.mark, t.absorbed = a.Mark, max(t.absorbed, min(a.Confirmed, theirs.Absorbed))
+		t.mark, t.absorbed = max(a.Mark, a.ours.Mark), max(t.absorbed, min(a.Confirmed, theirs.Absorbed))
 		s.yield(t) // the request may have overtaken the bid
 		a.place.read(t)
 	})
