@@ -110,3 +110,24 @@ bd1221a has fixes for findings 1 to 3, and paces the link differently. There was
 
 So findings 1 and 3 are mended, and **2, 4, 5 and 6 stand**. In 2, b no longer calls its disk hung, but it answers no heartbeat, and takes 22 s to link again. We don't know what holds it up;
 its witness and log were on the disk that also backed its loop device. The faults of whole machines and `size --of rebuild` were not repeated.
+
+## The check of the last fixes
+By a second person who wrote none of the code, on 3c0305f, with the same scripts and seeds. Each run was made once. **None lost or doubled mail, or gave one UID to two messages.**
+
+| run | result |
+| --- | --- |
+| the separate client | all 23 cases held |
+| faults of whole machines | no violation in 205,598 events; the longest wait was 2.2 s |
+| chaos, seeds 1-3, 101-103, 2101 and 2102; `--pace 20ms --accounts 12`, 201 and 202 | nothing broken |
+| the same, seed 203 | **`prompt`**: 10 waits, of up to 4.3 s; those that we read were on a narrow link |
+| chaos, `--flood 400`, seeds 301; 302 | **`prompt`**: 40 waits, of up to 9.6 s; 14, of up to 5.3 s. In 302 the faults ended early, as `twinbox verify` took over the lab's minute after a lost segment. |
+| `silence` and `restart`, beside each side; `mbsync`; `size --of message`, also at 2 Mbit/s; `--of store` | held |
+| `slow-disk`, seven of the eight rows above | held |
+| `slow-disk --iops 20 --when partition` | **missed**: finding 6, and IMAP p99 was 1,016 ms, where the limit is 600 |
+| `backlog --mbit 1000`; `--mbit 100`, outage and partition | held: open p99 252 and 439; 360 and 316 ms. The large account's owner waited 6 to 15 s. |
+| `backlog --mbit 10`, outage; partition | held, at 975 ms; **missed**, at 1,931 ms |
+| `backlog --mbit 2` | **broken**: 8,373 ms, and **one link ended**, as b heard nothing on the backlog stream for 8 s. It was back in 0.6 s, and nothing was renumbered. |
+| `size --of views` | **broken**: no link ended and nothing was renumbered, but `prompt` broke 96 times. Other accounts waited up to 6.9 s on b, and the owner 23 s. |
+| `size --of rebuild` | **missed**: the owner waited 9.4 s |
+
+So findings 2, 4, 5 and 6 stand, though 2 ended no link in this one run. The link that ended at 2 Mbit/s is new, and we don't know why that stream fell silent.
