@@ -131,3 +131,7 @@ By a second person who wrote none of the code, on 3c0305f, with the same scripts
 | `size --of rebuild` | **missed**: the owner waited 9.4 s |
 
 So findings 2, 4, 5 and 6 stand, though 2 ended no link in this one run. The link that ended at 2 Mbit/s is new, and we don't know why that stream fell silent.
+With floods, seeds 303 and 401 broke only `prompt`, 18 and 2 times.
+
+On 1214d5c, which has one more fix, the separate client's 23 cases held, and so did two minutes of chaos with seeds 1 and 201. **Seed 101 failed the check of filtered mail**:
+acknowledged messages of the account with a Sieve script were in no folder. We have not established whether they were lost, or lay only on a disk that the run destroyed.
