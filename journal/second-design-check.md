@@ -4,7 +4,7 @@ Somebody who wrote none of the code listed the promises, recorded what clients s
 the record to each. The machines had four cores each. Their traffic went through tunnels and their processors may differ by a factor of two,
 so rows can't be compared closely. Every run that was made is counted here. The first runs were on 97ef0b7, and those marked * on 1a90251.
 
-**No run lost or doubled a delivery, changed its bytes, or gave one UID to two messages.** [Six other faults](#findings) were found, and [two of them are mended](#the-check-of-the-fixes).
+**No run lost or doubled a delivery, changed its bytes, or gave one UID to two messages, but for [the very last](#mail-that-went-missing).** [Six other faults](#findings) were found, and [two of them are mended](#the-check-of-the-fixes).
 
 ## The promises, and what checked each
 | promise | checked by |
@@ -112,7 +112,7 @@ So findings 1 and 3 are mended, and **2, 4, 5 and 6 stand**. In 2, b no longer c
 its witness and log were on the disk that also backed its loop device. The faults of whole machines and `size --of rebuild` were not repeated.
 
 ## The check of the last fixes
-By a second person who wrote none of the code, on 3c0305f, with the same scripts and seeds. Each run was made once. **None lost or doubled mail, or gave one UID to two messages.**
+By a second person who wrote none of the code, on 3c0305f, with the same scripts and seeds. Each run was made once. None on that commit lost or doubled mail, or gave one UID to two messages, but **[a later one](#mail-that-went-missing) missed mail**.
 
 | run | result |
 | --- | --- |
@@ -133,5 +133,7 @@ By a second person who wrote none of the code, on 3c0305f, with the same scripts
 So findings 2, 4, 5 and 6 stand, though 2 ended no link in this one run. The link that ended at 2 Mbit/s is new, and we don't know why that stream fell silent.
 With floods, seeds 303 and 401 broke only `prompt`, 18 and 2 times.
 
+### Mail that went missing
 On 1214d5c, which has one more fix, the separate client's 23 cases held, and so did two minutes of chaos with seeds 1 and 201. **Seed 101 failed the check of filtered mail**:
-acknowledged messages of the account with a Sieve script were in no folder. We have not established whether they were lost, or lay only on a disk that the run destroyed.
+492 of 1,572 acknowledged messages of the account with a Sieve script were in no folder, on either side. Those that we read were taken by both sides, over the run's first 46 s, and no lost disk excuses them.
+**Take it for lost mail** until it is explained: `twinlab chaos --faults all --timing --duration 2m --seed 101`.
