@@ -136,4 +136,16 @@ With floods, seeds 303 and 401 broke only `prompt`, 18 and 2 times.
 ### Mail that went missing
 On 1214d5c, which has one more fix, the separate client's 23 cases held, and so did two minutes of chaos with seeds 1 and 201. **Seed 101 failed the check of filtered mail**:
 492 of 1,572 acknowledged messages of the account with a Sieve script were in no folder, on either side. Those that we read were taken by both sides, over the run's first 46 s, and no lost disk excuses them.
-**Take it for lost mail** until it is explained: `twinlab chaos --faults all --timing --duration 2m --seed 101`.
+It was lost mail. To repeat it: `twinlab chaos --faults all --timing --duration 2m --seed 101`.
+
+The rest of this section is by an author of the code. The logs showed one whole segment of b's to be damaged, and its label too. That run puts an old copy of b's data folder back, with `cp`, and cuts b's power 19 s later.
+Nobody had synced the copy, and the rebuild had taken its bodies for good, so the cut emptied them unnoticed. Then a lost its disk. An operator could do all of that, so we mended the server and not the lab:
+since 8459834 a rebuild syncs the segments that it found before it ends.
+
+| the same command, on 20 machines | runs that lost hundreds of messages | runs with any violation or loss |
+| --- | --- | --- |
+| 1214d5c | 8 | 11 |
+| 8459834 | 0 | 0 |
+
+Four of those 11 broke `renumbering` once each. We take that for a body that was lost and found again, but have not traced it. A copy that the server can't know to be one, as when both machines
+are put back with their witnesses, is still not synced: run `sync` after restoring one. On 1214d5c, two minutes each of seeds 5001 to 5008 broke nothing. Only seed 101 was played on 8459834.
