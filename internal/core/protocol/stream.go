@@ -8,6 +8,9 @@ import (
 	"twinbox.dev/twinbox/internal/core/merge"
 )
 
+// LongestRoundTrip is where windows stop growing with the link's length, so that they still bound memory.
+const LongestRoundTrip = 150 * time.Millisecond
+
 // sizes bounds what one message holds, however large the account.
 type sizes struct {
 	chunk   int    // changes
@@ -22,8 +25,8 @@ func (a *Account) sizes() sizes {
 		n := 1 + int(a.Seq/128) // or a long log would take hundreds of round trips
 		return sizes{chunk: 2 * n, window: 8 * n, part: 2 * n, verdict: uint64(n)}
 	}
-	const timePerChange, longest = 25 * time.Microsecond, 150 * time.Millisecond
-	perTrip := int(min(a.place.distance, longest) / timePerChange)
+	const timePerChange = 25 * time.Microsecond
+	perTrip := int(min(a.place.distance, LongestRoundTrip) / timePerChange)
 	return sizes{chunk: 256, window: 1024 + perTrip, part: 512, verdict: uint64(384 + perTrip)}
 }
 

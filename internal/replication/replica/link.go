@@ -150,8 +150,7 @@ func (l *link) meet() (meeting, error) {
 
 func (l *link) run(m meeting) {
 	r := l.r
-	const longest = 150 * time.Millisecond // that is allowed for
-	l.roundTrip = min(l.standing().RoundTrip, longest)
+	l.roundTrip = min(l.standing().RoundTrip, protocol.LongestRoundTrip)
 	r.setState(func(s *state) { s.link, s.rebuilding = l, !m.disk.Rebuilt })
 	r.linkErr.Store(nil)
 	r.counts.links.Add(1)
