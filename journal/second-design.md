@@ -43,7 +43,7 @@ These were weighed when it was designed, in models and not in this code, so thei
 - **Windows go by the shortest round trip.** The smoothed one grows with our own queue, which then grew the window.
 
 ## What the simulator found
-Each was one seed in 10,000 to 500,000, and most need a verdict in parts together with a change of leader.
+Each showed in only a few seeds of the tens or hundreds of thousands that we played, and several need a verdict in parts together with a change of leader.
 
 | fault | cause |
 | --- | --- |
