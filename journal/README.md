@@ -1,6 +1,7 @@
 # Journal
 
 Each entry is one subject: the problem, what was tried, the numbers, and what we guessed wrong. Start with the first two.
+The logs of test runs and reviews are in [checks/](checks/README.md).
 Where a page says L1 to L12, it means the first design's limits, which have become [four](../docs/promises.md#the-limits).
 
 | entry | |
@@ -39,7 +40,6 @@ Where a page says L1 to L12, it means the first design's limits, which have beco
 | [MIME](mime.md) | Our own parser, measured against a library's. |
 | [Accounts](accounts.md) | A passwd file that may be rewritten while we read it. |
 | [Fair shares](fair-shares.md) | Keeping one user, or one guesser, from taking the machine. |
-| [The second attack](second-attack.md) | What somebody else found in those defences, and what is still open. |
 | [The fleet](fleet.md) | A directory that is never on the mail path, and 600 pairs on 60 machines. |
 | [Account keys](account-keys.md) | A reused name, two files that differ, and mail that must stay erased. |
 | [Accounts in a database](databases.md) | Copying SQL or LDAP, so that its outages and its mistakes cost no mail. |
@@ -47,7 +47,6 @@ Where a page says L1 to L12, it means the first design's limits, which have beco
 | [Import and backup](import-and-backup.md) | Where an import keeps its state, and why a backup copies files. |
 | [Status](status.md) | Seeing both sides, figures that can be believed, and the console. |
 | [Empty and replaced](empty-and-replaced.md) | Unmounted disks, a replaced machine that boots again, and a rebuild that renumbers nothing. |
-| [The runbook](runbook.md) | Each page tried as written, under systemd, and what didn't work. |
 | [The benchmark's clock](benchmark-clock.md) | Telling from outside when a pair has caught up. |
 | [The admin port](admin-trust.md) | TLS from the pair's key, credentials for each pair, and rotating the key. |
 | [Postfix's questions](postfix.md) | Senders' passwords and full accounts, and how to make Postfix say "try again". |
@@ -56,10 +55,4 @@ Where a page says L1 to L12, it means the first design's limits, which have beco
 | [Daily work](daily-work.md) | Commands on mail, expunging by the clock, and the Junk hook. |
 | [Sieve](sieve.md) | Scripts as facts, filing a retry once, and a queue that is on both disks. |
 | [The simulator](simulator.md) | The rules under seeded faults, and the bugs that it found. |
-| [The history checker](history-checker.md) | Holding what clients saw to the promises, and what it found in Twinbox and in Dovecot. |
-| [Separate machines](separate-machines.md) | The same check across machines, with real power cuts. |
-| [The two designs, measured](two-designs-measured.md) | A peer that is behind, slow or silent, case by case, and a slow disk on one machine. |
-| [Replacing the tests](second-design-tests.md) | What each test of the first design became, and what the new ones found. |
-| [Checking the changed tests](changed-tests-check.md) | Whether each is as strict as before, which were tightened, and five faults that reading found. |
-| [The second design, checked from outside](second-design-check.md) | The scenarios on separate machines, chaos, a separate client, and what they found. |
-| [Reviews](review.md) | Reading the code to break it, with a test for each suspicion. |
+| [The history checker](history-checker.md) | Holding what clients saw to the promises. |

@@ -52,7 +52,7 @@ after `million` on the second design: that took half as long, and left 3.7 cores
 logged in after 23 ms, or after 3.7 s from a new address under `botnet`.
 
 **The figures in bold miss the target** of 100 ms or three times the calm. Most are logins with Argon2, of which a tenth are first ones and need their hash. That takes some 35 ms when
-calm, and about 100 ms more under attack. The cause [was found later](second-attack.md); it is not the frequency of collections, as `GOGC=400` left it at 119 to 166 ms. `append` had 17 / 170 / 36 in an earlier run.
+calm, and about 100 ms more under attack. The cause [was found later](checks/second-attack.md); it is not the frequency of collections, as `GOGC=400` left it at 119 to 166 ms. `append` had 17 / 170 / 36 in an earlier run.
 
 ## Wrong guesses
 - That turns would be enough for logins. Before repeats were remembered, their p99 was 371 to 1,233 ms under the attacks on the cores. Remembering them made `logins` into a

@@ -1,7 +1,7 @@
 # A full disk
 
 Bodies stop short of filling the disk, so the hard case is another program that fills it and takes whatever is freed. That
-[stopped a server](separate-machines.md#a-second-round-at-6affae3): Pebble takes a failed write to its log or manifest as fatal, and our only defence
+[stopped a server](checks/separate-machines.md#a-second-round-at-6affae3): Pebble takes a failed write to its log or manifest as fatal, and our only defence
 was to delete a ballast file, whose blocks the other program got first.
 
 ## Options

@@ -38,7 +38,7 @@ flapping link for a flood, and clients waited 3.5 s; the flood must now have las
 
 ## One patience for a whole command
 The bound was on each call to the store, and a STORE makes three or four. So one waited 3.04 s on a flapping link
-([seed 9408](history-checker.md#two-later-rounds)). On the fake clock, with a busy account and a peer whose syncs take half a second, APPEND and COPY took 4.4 s,
+([seed 9408](checks/history-checker-runs.md#two-later-rounds)). On the fake clock, with a busy account and a peer whose syncs take half a second, APPEND and COPY took 4.4 s,
 STORE 5.4 s and FETCH 6.4 s. An LMTP transaction for 100 addresses of one account took 8 s over a healthy 80 ms link.
 
 A session now tells the store where a command begins and ends. The price is that a peer which is that slow loses the link, and mail may be renumbered.
@@ -66,12 +66,12 @@ that we read (2.80 and 2.97 s) were in IDLE too, except 2.79 s while a rebuildin
 A command's later reads used to wait for all that other clients had changed meanwhile. They now need only what was there at its first read, or its last change. On a busy
 account a STORE takes at most two round trips away from home, where it took over four. At home it takes four, as each read waits for the verdict that is in flight.
 
-That was meant to cure the 1.07 s that two STOREs waited [as a peer came back from SIGTERM](separate-machines.md), and it doesn't help the worst case. On the fake clock at 80 ms, the longest
+That was meant to cure the 1.07 s that two STOREs waited [as a peer came back from SIGTERM](checks/separate-machines.md), and it doesn't help the worst case. On the fake clock at 80 ms, the longest
 STORE across a planned restart went from 0.56 to 0.39 s away from home, and stayed at 0.63 s at home. In 14 runs each of `chaos --faults stop`, the longest wait was 0.46 to 0.88 s before and 0.46 to 0.94 s after.
 
 ### The runs
 Each was `twinlab chaos --timing --duration 3m`, three to six at once on machines of four cores. A third or more had `--faults flap`, and the others `all` or `kill,stop,pause`,
-with the four loads of [the earlier rounds](history-checker.md#two-later-rounds). The checker was not changed.
+with the four loads of [the earlier rounds](checks/history-checker-runs.md#two-later-rounds). The checker was not changed.
 
 | server | runs | longest wait | violations |
 | --- | ---: | ---: | --- |
@@ -87,7 +87,7 @@ Needless breaks: in 28 pairs of runs with `--faults kill,stop,pause`, before and
 
 ## One impatient client ended three links
 A client that has waited through a cut can run out of patience on a link that is too young to excuse a backlog, and ends it. The peer's clients then sat out the lease that the peer had given,
-met the next link with half a second of patience left, and ended that. [On separate machines](separate-machines.md), at 80 ms, the sides did so three times in turn, and both served alone seconds after the last fault.
+met the next link with half a second of patience left, and ended that. [On separate machines](checks/separate-machines.md), at 80 ms, the sides did so three times in turn, and both served alone seconds after the last fault.
 
 The side that gives up now hands its lease back. If the peer has served alone since the last catch-up, its clients are served at once, and bring no wait to the next link
 (`TestOneImpatientClientEndsOneLink`: two links, where it took three). Any other peer ignores that, as it has nothing to be promoted yet. So the first cut can still happen, and a second, but by our reading no third.

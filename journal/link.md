@@ -24,7 +24,7 @@ a factor of two, in a benchmark whose small heap makes the collector run often.
 then leave half a frame on the connection.
 
 The price of seven connections is seven keepalives: an idle side uses 0.39% of a core and sends about 630 bytes a second.
-An eighth came later, for long verdicts: see [review.md](review.md). So did one for requests for bodies: see [waits.md](waits.md).
+An eighth came later, for long verdicts: see [review.md](checks/review.md). So did one for requests for bodies: see [waits.md](waits.md).
 
 ## Choose on one connection, then dial the rest
 Attempts start every 100 ms, from both sides. Were each a whole bundle, a black hole would collect 140 connections a side

@@ -7,7 +7,7 @@ a backlog, a flood, a slow disk, a restart. The journal shows how that went. The
 flood detection, and each fix exposed the next. The simulator ran none of that policy, so only real servers could find its faults, one at a time.
 
 Then others ran it. Beside a disk of 40 operations a second it renumbered 1,302 messages and showed 165 stale mailboxes. Behind a backlog it refused 1,964 opens of 3,230.
-One 50 MiB message ended the link. [Both designs are compared here](two-designs-measured.md), case by case.
+One 50 MiB message ended the link. [Both designs are compared here](checks/two-designs-measured.md), case by case.
 
 There were two causes. To go on without the peer meant that both sides issued UIDs. And a mailbox could not be shown until its bodies had crossed.
 

@@ -3,7 +3,7 @@
 *Written for the first design: the loose link is gone from [the second](second-design.md).*
 
 ## The problem
-With one disk held to 30 operations a second, [the same mail had up to five UIDs in 50 s](separate-machines.md#a-slow-disk). A client of the healthy side runs out of patience
+With one disk held to 30 operations a second, [the same mail had up to five UIDs in 50 s](checks/separate-machines.md#a-slow-disk). A client of the healthy side runs out of patience
 after 2.5 s, and ends the link. The next link's promotion needs some six syncs on the slow side, by our count, so it is cut off too. Home then shows the new numbers alone, and the next join must withdraw them.
 
 No merge rule can avoid that: home can't know whether the peer has stored the verdict, and a client may have seen both sides. So the promotion must not start until it can finish.
@@ -33,7 +33,7 @@ This took five tries. A review found the faults of each with stories on the real
 We also tried dropping the rule in `link.beat` that live mail beside a stalled disk is no flood. It has to stay: it acts at once, and without it clients waited 4.35 s.
 
 ## The runs
-Run 16 on [separate machines](separate-machines.md#a-slow-disk): 50 s at 30 operations a second on b, and then at 50 on a. Each cell has four pairs, of which the second and fourth were flooded.
+Run 16 on [separate machines](checks/separate-machines.md#a-slow-disk): 50 s at 30 operations a second on b, and then at 50 on a. Each cell has four pairs, of which the second and fourth were flooded.
 The variants are 100 and 10 operations, and a disk that slows during a partition.
 
 | commit | | `renumbering`, messages | `prompt` | `available` | variants: `renumbering` | `prompt` |
@@ -43,7 +43,7 @@ The variants are 100 and 10 operations, and a disk that slows during a partition
 | e5709e5 | the third | none | 0, 0, 0, 3 | none | none | none |
 | 79002ce | the last | none | none | none | none | none |
 
-The last round is [with the others](separate-machines.md#the-check-of-the-last-fixes).
+The last round is [with the others](checks/separate-machines.md#the-check-of-the-last-fixes).
 
 ## The price
 - While it lasts, a client that crosses between the sides can miss mail (L5), and a busy pair whose disk stays slow never agrees on numbers. Status says so, and names the disk.

@@ -1,7 +1,7 @@
 # Records are protobuf, written by their own Code methods
 
 **The problem.** Records were positional, so every new field was a new format. The peer protocol reached its tenth incompatible
-version, and once four records changed with no new version at all ([review.md](review.md)). From 1.0 on, two releases must share a link and a disk.
+version, and once four records changed with no new version at all ([review.md](checks/review.md)). From 1.0 on, two releases must share a link and a disk.
 
 | option | |
 | --- | --- |

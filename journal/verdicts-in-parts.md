@@ -24,4 +24,4 @@ numbered before the other's. What was numbered alone still goes into the first v
   `NO [UNAVAILABLE]` (flood seed 20182, by our reading). The first part now checks all that was numbered alone against the facts.
 - **A reader saw 464 of 2,000 messages.** It had asked before the peer's changes came, so the first part covered all that it knew to wait for. Now no reader is
   admitted between parts. This was in the tree for 20 minutes (b3af633), and 100,000 seeds passed with it: the judge did not ask a linked side for what only its
-  peer had held. One repeated open in a benchmark gave it away, and a [review](review.md) found it at the same time.
+  peer had held. One repeated open in a benchmark gave it away, and a [review](checks/review.md) found it at the same time.

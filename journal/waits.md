@@ -2,7 +2,7 @@
 
 *Written for the first design: waiting for a backlog's bodies, and its excuses, are gone from [the second](second-design.md).*
 
-[The final check](history-checker.md#the-final-check-twice) left the floods with a wrong answer, refusals in small accounts, and links that ended with no fault.
+[The final check](checks/history-checker-runs.md#the-final-check-twice) left the floods with a wrong answer, refusals in small accounts, and links that ended with no fault.
 We ran them again with a server that printed each account's round and the ferry's window four times a second. Nearly all of it happens when the lab
 narrows the link to 4 MiB/s, of which the flood's live mail takes up to 60%.
 

@@ -30,7 +30,7 @@ func (c *checkCommand) Run() error {
 func announce(report *history.Report) error {
 	fmt.Println(report)
 	if broken := report.Broken(); len(broken) > 0 {
-		return fmt.Errorf("broken promises: %v (docs/promises.md explains each)", broken)
+		return fmt.Errorf("broken promises: %v (test/README.md explains each)", broken)
 	}
 	return nil
 }

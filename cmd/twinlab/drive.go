@@ -50,6 +50,6 @@ func (c *driveCommand) Run(ctx context.Context) error {
 		fmt.Printf("The sides are linked. Faults may begin, and must end within %v.\n", plan.Duration)
 		err = clients.Drive(ctx, plan)
 	}
-	fmt.Printf("Next: twinlab check %s FAULTS, with the faults written as docs/promises.md says.\n", c.Record)
+	fmt.Printf("Next: twinlab check %s FAULTS, with the faults written as test/README.md says.\n", c.Record)
 	return errors.Join(err, clients.Close())
 }

@@ -1,4 +1,4 @@
-// Package faults_test holds real server processes to the promises of docs/promises.md.
+// Package faults_test holds real server processes to the promises of test/README.md.
 //
 // Each test tells a story and asserts what its client sees. Besides, everything that
 // any client did is recorded, and at the end checked against every promise.

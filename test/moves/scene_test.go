@@ -1,5 +1,5 @@
 // Package moves_test moves accounts between pairs of real processes. What clients do meanwhile is
-// recorded, and checked against docs/promises.md as if the two pairs were one.
+// recorded, and checked against test/README.md as if the two pairs were one.
 package moves_test
 
 import (

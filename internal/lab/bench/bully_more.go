@@ -13,7 +13,7 @@ import (
 	"twinbox.dev/twinbox/internal/lab/pair"
 )
 
-// These came of a second attack, by somebody who had not written the defences (journal/second-attack.md).
+// These came of a second attack, by somebody who had not written the defences (journal/checks/second-attack.md).
 var moreAttacks = []attack{
 	{
 		name: "lurk", about: "9,999 strangers send most of a long command, and never end it",

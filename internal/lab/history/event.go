@@ -1,5 +1,5 @@
 // Package history records what clients sent to a pair and got back, and checks
-// that record against the promises in docs/promises.md.
+// that record against the promises in test/README.md.
 //
 // It is written from the documents alone and imports nothing of the server, so
 // that it can't share a mistake with it, and can judge any IMAP and LMTP pair.

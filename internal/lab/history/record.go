@@ -108,5 +108,5 @@ func (e *Event) validate() error {
 		}
 		return nil
 	}
-	return fmt.Errorf("unknown fault %q; docs/promises.md lists the kinds", e.Fault)
+	return fmt.Errorf("unknown fault %q; test/README.md lists the kinds", e.Fault)
 }

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// Promise names a row of docs/promises.md.
+// Promise names a row of test/README.md.
 type Promise string
 
 // The promises.

@@ -1,6 +1,6 @@
 # A hostile review of the protocol and storage
 
-*Written for the first design, whose waits and twelve limits are gone from [the second](second-design.md).*
+*Written for the first design, whose waits and twelve limits are gone from [the second](../second-design.md).*
 
 ## The problem
 The simulator drives the pure packages, and `twinlab chaos` kills processes. Neither loses the page cache, hangs one half of a disk, or
@@ -55,7 +55,7 @@ The slow-link tests are scaled down (5 MiB at 640 KiB/s, 4,096 messages at 80 Ki
 ## Known, and not fixed
 - **The bound is for each call to the backend, and an IMAP command makes several.** A peer that hangs costs one wait. One that is slow but never slow enough
   to be dropped costs one for each call: on a busy folder, three calls took 2.3 s with 300 ms syncs on the peer, 5.6 s with 600 ms, and 7 s with 1.1 s. A bound for
-  the whole command would end the link, and renumber mail, for a peer that works. We have since chosen that: see [leases.md](leases.md#one-patience-for-a-whole-command).
+  the whole command would end the link, and renumber mail, for a peer that works. We have since chosen that: see [leases.md](../leases.md#one-patience-for-a-whole-command).
 - **Mail that takes over 2.5 s to cross ends the link once**, if a client reads that account meanwhile.
 - **A full disk sees only the peer's first window of changes**: 1,024 changes or 64 MiB for each account, and about 2,000 accounts. Deletions beyond it
   wait for room. Deleting on the full side always works. Until there is room the sides are apart most of the time.
@@ -66,7 +66,7 @@ The slow-link tests are scaled down (5 MiB at 640 KiB/s, 4,096 messages at 80 Ki
 - A disk that hangs only on reads, or only on bodies over 2 MiB, is not reported to the peer. During a large round that costs its clients 30 s.
 - Pruning steps an account without asking for a sync. If that is its first step after `resume`, its new UIDVALIDITY can be shown up to a second before it is durable.
 - A delivery to `user+Folder` may wait for a slow peer twice: to learn of the folder, and for the second copy.
-- A full disk is tested here through `DiskBudget`, not by `ENOSPC` from Pebble's own writes. That came [later](full-disk.md).
+- A full disk is tested here through `DiskBudget`, not by `ENOSPC` from Pebble's own writes. That came [later](../full-disk.md).
 
 ## A second review: catching up, moves and imports
 Someone who wrote none of it read the inbox, the sweep, the ferry, the index's cache, moves, imports, the directory's copy and the admin port.
@@ -216,7 +216,7 @@ The stories only printed figures, most on the real clock and once for each shape
 | A catch-up at 1 MiB/s and 250 ms took 19.6 s, not 7.8. | faf6e19, `TestANarrowLongLinkIsFilled` |
 | **A live message of 2 MB waited a whole lease** behind smaller backlogs that clients had opened, and its reader then ended the link (f89d824). | 0441bc6, with a test |
 | The simulator never put off a join for a returning peer, as its hellos didn't say who had been away. | b9951f2 |
-| With syncs of 200 ms, a cut of 3.5 s keeps the sides apart for 51 s and renumbers mail; a large join takes 30 s, not 5. A disk that is cured and idle counts as slow for 22 s. | **Stays**: L12, and [the price](slow-disk.md#the-price). |
+| With syncs of 200 ms, a cut of 3.5 s keeps the sides apart for 51 s and renumbers mail; a large join takes 30 s, not 5. A disk that is cured and idle counts as slow for 22 s. | **Stays**: L12, and [the price](../slow-disk.md#the-price). |
 | With live mail at 62% of a 1 MiB/s link, a catch-up takes 8 to 33% longer. Bodies of 3 MB take about 15% longer on a long link. | **Stays.** |
 | At 256 KiB/s and 250 ms, a lease can lapse behind the backlog, so a plain restart renumbers mail: 6 of 144 shapes of restart, against 8 before. | **Stays.** |
 

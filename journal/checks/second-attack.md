@@ -1,6 +1,6 @@
 # The second attack
 
-**The problem.** [Fair shares](fair-shares.md) and [the admin port's trust](admin-trust.md) had been attacked only by their authors. Somebody who wrote
+**The problem.** [Fair shares](../fair-shares.md) and [the admin port's trust](../admin-trust.md) had been attacked only by their authors. Somebody who wrote
 neither repeated the first attack, and then tried its relatives and the newer protocols. Unless it says otherwise, each figure is one run of 10 s against real
 processes, on four cores a side of a machine that was busy with other work (a load of 17 to 72 on 32 cores). Small differences mean nothing.
 

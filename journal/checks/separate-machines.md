@@ -1,6 +1,6 @@
 # The promises, on separate machines
 
-*Written for the first design, whose waits and twelve limits are gone from [the second](second-design.md).*
+*Written for the first design, whose waits and twelve limits are gone from [the second](../second-design.md).*
 
 `twinlab chaos` runs on one machine, where `kill -9` leaves the page cache and both sides share a clock. These runs used three
 virtual machines, and a power cut that drops whatever was not synced. The tester wrote none of the server.
@@ -87,9 +87,9 @@ The bulk mail was read back right, except in run 7, where it couldn't be read fr
   b lacking what a did alone in its last seconds. Started by hand afterwards, a caught up in 2.4 s; its mail was not checked then. The ballast is now kept until the
   disk has been nearly full for 0.75 s. That helps only against a filler that stops by then. One repeat at 7bfe1f6, by the fix's author, with the three fills and the
   power cut but no slow disk, had no violation in 180,921 events. Run 3 passed without the fix, so one clean run doesn't prove it.
-  The real fix came later: see [A full disk](full-disk.md).
+  The real fix came later: see [A full disk](../full-disk.md).
 - **Run 6: two STOREs waited 1.07 s,** where a planned restart is allowed 1 s. The stop cost nothing. They met b's return, when 525 accounts caught up in 1.2 s over the 80 ms link. A STORE now takes
-  [fewer round trips](leases.md#round-trips), but not in the worst case; see below.
+  [fewer round trips](../leases.md#round-trips), but not in the worst case; see below.
 
 ## A third round, at abcc169 and again at c2c2434
 A third tester, who wrote none of the server. Four trios got the same faults at once, over links of **2 ms**, **80 ms**, 10 ms and 200 Mbit/s (**narrow**), and **40 ms**.
@@ -101,7 +101,7 @@ The last always had `--flood 150` on its second `drive`. Faults were timed from 
 13. **Clocks, and a lost server,** 290 s, 600/s. Clocks as in run 4. Then b was destroyed and replaced (80 ms, narrow) or emptied (the others). On all but the 2 ms link, each side's power was cut in the rebuild.
 
 Their 7.9 million events show no lost, doubled or misnumbered mail. At abcc169, runs 10 and 12 broke `prompt` 25 times. Seven of those were a fault of the server's: at 80 ms, commands waited just over a second as a peer returned
-from SIGTERM. Since d63c1bc a side waits only 0.4 s for a peer that has restarted. At c2c2434 there were 7 under `prompt`, 3 under `available` (L7, L10), and 2 under `visible`, [since fixed](waits.md).
+from SIGTERM. Since d63c1bc a side waits only 0.4 s for a peer that has restarted. At c2c2434 there were 7 under `prompt`, 3 under `available` (L7, L10), and 2 under `visible`, [since fixed](../waits.md).
 In run 11, b restarted on its full disk, and waited 16 s for room with its ports closed. Run 13's bulk check failed twice, as the tester's tool counted unacknowledged mail as sent; with retries, all was right.
 
 ## The check after that
@@ -111,7 +111,7 @@ A fourth tester, who wrote none of the server. Four trios got the same faults an
 15. **Disks,** 4 ms, 300/s, one flood. 18 s each at 200 (not declared), 10 and 30 operations a second. Then a filler on a, and on b with a power cut.
 16. **A slow disk,** 4 ms, 300/s. 50 s at 30 operations and 4 MiB a second on b, and then at 50 on a.
 17. **Link and power,** 80 ms, 500/s, one flood. As run 10, with two SIGTERMs.
-18. **An upgrade and a lost disk,** 40 ms with jitter and 1% loss, 500/s, one flood. From 960a287, [as the runbook says](../docs/runbook/upgrade.md). A partition with clocks ten minutes apart. Then b was emptied, and four cuts followed within 13 s.
+18. **An upgrade and a lost disk,** 40 ms with jitter and 1% loss, 500/s, one flood. From 960a287, [as the runbook says](../../docs/runbook/upgrade.md). A partition with clocks ten minutes apart. Then b was emptied, and four cuts followed within 13 s.
 19. **Some of each,** 20 ms and 0.5% loss, 500/s, one flood. A SIGTERM, three partitions (two one-way), a pause, five power cuts, 18 s of the slow disk, and a emptied.
 
 | run | commit | events | longest wait | violations, trio by trio; the floods are last |
@@ -144,7 +144,7 @@ No earlier round had a disk that is too slow to keep up, but not hung. The link 
 | 82a5a40 | 4 | 6 | 26, 0, 10, 44 | 4 | 33, 16, 71, 40 | 0, 0, 5, 0 | 4.47 s |
 
 - **The healthy side refused its clients** at ed6269c, as mail that trickled to the slow disk passed for a flood. 603c523 cures that, but not with a real backlog, as runs 15 and 19 show.
-- **The same mail is promoted again and again.** That has [since been fixed](slow-disk.md). By our reading, home promotes, the link ends before the slow side has stored the verdict, home shows the new numbers alone, and the next join withdraws them.
+- **The same mail is promoted again and again.** That has [since been fixed](../slow-disk.md). By our reading, home promotes, the link ends before the slow side has stored the verdict, home shows the new numbers alone, and the next join withdraws them.
   Each link's end is a break, so the promise's letter may hold. But this is the cascade that we set out to avoid, and the check, which counts one break for the fault, reports it.
 - **Linking less often was worse.** The wait between links never grew, as the slow side's lease lapses first (45 times of 45), and so nobody saw a slow peer. 82a5a40 made it grow. Each longer break then left a real backlog,
   which excuses the peer (L10): 40% fewer messages were promoted again, for 160 long waits. It was reverted. Waiting whenever a disk was slow at the last heartbeat was dropped too, as it would delay the link after a plain pause or restart.
@@ -180,11 +180,11 @@ A fifth tester, who wrote none of the server. Every machine had 4 cores, and eve
 | 22 | d54f772 | 4 | 1,375,736 | 3.27 s | `prompt` 0, 3, 0, 0; `available` 0, 0, 1, 0 |
 | | 98a488c | 4 | 1,315,321 | 3.50 s | `prompt` 0, 1, 0, 0 |
 
-The earlier runs of 16 and 20 are in [A slow disk](slow-disk.md#the-runs), and those of 14's SIGTERMs alone in [the page on them](planned-restart.md). The commits after 98a488c change only what follows when a client runs out of patience. Runs 20 to 22 were not repeated on them, nor 14 and 18 on the last.
+The earlier runs of 16 and 20 are in [A slow disk](../slow-disk.md#the-runs), and those of 14's SIGTERMs alone in [the page on them](../planned-restart.md). The commits after 98a488c change only what follows when a client runs out of patience. Runs 20 to 22 were not repeated on them, nor 14 and 18 on the last.
 In the later runs of 14, 17 and 18 no log shows a client ending a link, so they say little about those changes. At 0c19389, 16 and 17 ran side by side on one link setting, and 17's faults were up to 2 s longer.
 No record shows lost or doubled mail, or one number for two messages. Every trio's bulk mail was read back right, and no server exited.
 
-- **Run 17: the sides parted with no fault.** A partition of 15 s healed, and b's power was cut 1.5 s later. When b was back, [impatient clients ended three young links in turn](leases.md#one-impatient-client-ended-three-links), while the heartbeats
+- **Run 17: the sides parted with no fault.** A partition of 15 s healed, and b's power was cut 1.5 s later. When b was back, [impatient clients ended three young links in turn](../leases.md#one-impatient-client-ended-three-links), while the heartbeats
   showed a sound network. Some 4 to 7 s after the last fault, both sides served alone: three accounts had stale views and a promotion, as in a break. It is rare. Those faults alone, 24 times each on e1fa69b and 98a488c under a flood, ended no link
   and broke nothing. So we don't know whether it was new, and the clean runs since don't prove the fix. Its test is the evidence, and the first two cuts can still happen.
   `TestOneImpatientClientEndsOneLink` was narrowed with the rule (0c19389), to a peer that has served alone, as in this run. The tester checked it: it passed 20 times, and failed 20 without the hand-back.

@@ -1,0 +1,15 @@
+# Runs and reviews
+
+What was checked, by whom, and what they found. Each page is true of the commit that it names. The decisions are in [the journal](../README.md).
+
+| entry | |
+| --- | --- |
+| [The second attack](second-attack.md) | What somebody else found in those defences, and what is still open. |
+| [The history checker's runs](history-checker-runs.md) | What it found in Twinbox and in Dovecot. |
+| [The runbook](runbook.md) | Each page tried as written, under systemd, and what didn't work. |
+| [Separate machines](separate-machines.md) | The same check across machines, with real power cuts. |
+| [The two designs, measured](two-designs-measured.md) | A peer that is behind, slow or silent, case by case, and a slow disk on one machine. |
+| [Replacing the tests](second-design-tests.md) | What each test of the first design became, and what the new ones found. |
+| [Checking the changed tests](changed-tests-check.md) | Whether each is as strict as before, which were tightened, and five faults that reading found. |
+| [The second design, checked from outside](second-design-check.md) | The scenarios on separate machines, chaos, a separate client, and what they found. |
+| [Reviews](review.md) | Reading the code to break it, with a test for each suspicion. |
