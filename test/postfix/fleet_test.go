@@ -7,19 +7,16 @@ import (
 	"fmt"
 	"net/textproto"
 	"os"
-	"os/exec"
-	"path/filepath"
 	"strings"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"twinbox.dev/twinbox/internal/frontend/listen"
 	"twinbox.dev/twinbox/internal/lab/fleet"
 	"twinbox.dev/twinbox/internal/lab/fleet/fleettest"
+	"twinbox.dev/twinbox/internal/lab/front"
 	"twinbox.dev/twinbox/internal/lab/mail"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
@@ -32,18 +29,18 @@ import (
 // first a side is killed and then the directory stops.
 func TestAFleetBehindPostfixAndNginx(t *testing.T) {
 	postfixtest.Need(t)
-	pairtest.Need(t, nginxProgram, "nginx")
-	if _, err := os.Stat(nginxModule); err != nil {
-		pairtest.Need(t, nginxModule, "libnginx-mod-mail")
+	pairtest.Need(t, front.NginxProgram, "nginx")
+	if _, err := os.Stat(front.NginxModule); err != nil {
+		pairtest.Need(t, front.NginxModule, "libnginx-mod-mail")
 	}
 	t.Parallel()
 	const pairs, usersEach, perUser = 3, 4, 15
 	const users, messages = pairs * usersEach, pairs * usersEach * perUser
 	f := fleettest.Start(t, fleet.Options{Pairs: pairs, Options: pair.Options{Users: usersEach,
 		Config: `imap = { proxy_from = ["127.0.0.1"], plain_from = ["127.0.0.1"] }`}})
-	socketmap, authHTTP := startRouter(t, f)
-	mta := postfixtest.Start(t, f.Pairs[0], strings.ReplaceAll(postfixtest.Shipped(t, "postfix-fleet.cf"), "127.0.0.1:7090", socketmap))
-	proxy := startNginx(t, authHTTP)
+	router := startRouter(t, f)
+	mta := postfixtest.Start(t, f.Pairs[0], strings.ReplaceAll(postfixtest.Shipped(t, "postfix-fleet.cf"), "127.0.0.1:7090", router.Socketmap))
+	proxy := startNginx(t, router)
 	source := mail.NewSource(1, 8<<10)
 
 	if code := replyCode(mta.Submit("nobody@example.test", source.Message(0))); code != 550 {
@@ -123,54 +120,26 @@ func replyCode(err error) int {
 	return 0
 }
 
-func freeAddress(t *testing.T) string {
-	address, err := listen.Reserve(0)
-	if err != nil {
-		t.Fatal(err)
-	}
-	return address
-}
-
-// background runs a program until the test ends, and shows its output if that fails.
-func background(t *testing.T, cmd *exec.Cmd) {
-	var output strings.Builder
-	cmd.Stdout, cmd.Stderr, cmd.WaitDelay = &output, &output, 10*time.Second
-	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
-	if err := cmd.Start(); err != nil {
-		t.Fatal(err)
-	}
+// review stops a program when the test ends, and shows its output if that fails.
+func review(t *testing.T, name string, stop func() string) {
 	t.Cleanup(func() {
-		if cmd.Wait(); t.Failed() || strings.Contains(output.String(), "DATA RACE") {
-			t.Errorf("%s printed:\n%s", cmd.Args, &output)
+		if output := stop(); t.Failed() || strings.Contains(output, "DATA RACE") {
+			t.Errorf("%s printed:\n%s", name, output)
 		}
 	})
 }
 
-func startRouter(t *testing.T, f *fleet.Fleet) (socketmap, authHTTP string) {
-	socketmap, authHTTP = freeAddress(t), freeAddress(t)
-	background(t, f.Command(t.Context(), "route", "--socketmap", socketmap, "--http", authHTTP))
-	fleettest.AwaitReady(t, authHTTP)
-	return socketmap, authHTTP
+func startRouter(t *testing.T, f *fleet.Fleet) *front.Router {
+	router := must.Get(front.StartRouter(t.Context(), f.Command(context.Background(), "route")))(t)
+	review(t, "the router", router.Close)
+	return router
 }
 
-const (
-	nginxProgram = "/usr/sbin/nginx"
-	nginxModule  = "/usr/lib/nginx/modules/ngx_mail_module.so"
-)
-
 // startNginx runs nginx with the configuration that we ship.
-func startNginx(t *testing.T, authHTTP string) dialer {
-	dir, address := t.TempDir(), freeAddress(t)
-	cert, key := pairtest.Certificate(t)
-	conf := fmt.Sprintf("load_module %s; daemon off; master_process off; pid %s/pid; events {}\n", nginxModule, dir) +
-		strings.NewReplacer("127.0.0.1:7091", authHTTP, "listen 993", "listen "+address, "listen 143", "listen "+freeAddress(t),
-			"/etc/twinbox/fullchain.pem", cert, "/etc/twinbox/privkey.pem", key).Replace(postfixtest.Shipped(t, "nginx-fleet.conf"))
-	path := filepath.Join(dir, "nginx.conf")
-	if err := os.WriteFile(path, []byte(conf), 0o644); err != nil {
-		t.Fatal(err)
-	}
-	background(t, exec.CommandContext(t.Context(), nginxProgram, "-e", "stderr", "-c", path))
+func startNginx(t *testing.T, router *front.Router) dialer {
+	nginx := must.Get(front.StartNginx(t.Context(), t.TempDir(), postfixtest.Shipped(t, "nginx-fleet.conf"), router))(t)
+	review(t, "nginx", nginx.Close)
 	return func() (*client.IMAP, error) {
-		return client.DialIMAPS(address, time.Minute, &tls.Config{InsecureSkipVerify: true})
+		return client.DialIMAPS(nginx.Addresses["993"], time.Minute, &tls.Config{InsecureSkipVerify: true})
 	}
 }
