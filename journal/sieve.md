@@ -59,4 +59,4 @@ The first set says 12% and the second 3%, so the noise is as large as the effect
   It now takes the least stamp that will do, like every change that no client asked for.
 - **`twinlab chaos`**, each of 21 faults once: of 2,045 filtered deliveries none was twice in a folder. 9 were only on a disk that was lost, 1 was taken by an empty disk and stayed in INBOX, and 73 were forwarded again,
   each after a crash or a lost disk, or a retry on the other side during a fault. The load retries a quarter of all mail.
-- sieve-connect is in the tests. Net_Sieve, which Roundcube's editor uses, was tried by hand.
+- sieve-connect is in the tests. So is Roundcube's editor, which found no fault in the server. As Debian sets it up, it writes folder names in IMAP's UTF-7, which no Sieve server reads.

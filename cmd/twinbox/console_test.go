@@ -9,8 +9,8 @@ import (
 	"strings"
 	"testing"
 
+	"twinbox.dev/twinbox/internal/lab/browser"
 	"twinbox.dev/twinbox/internal/lab/must"
-	"twinbox.dev/twinbox/internal/ops/console/consoletest"
 )
 
 // upWithConsole returns the address of the first side's console, its token, and the LMTP addresses.
@@ -27,7 +27,7 @@ func upWithConsole(t *testing.T, dir string, args ...string) (url, token string,
 
 func TestANewcomerSeesAMerge(t *testing.T) {
 	t.Parallel()
-	tab := consoletest.Open(t)
+	tab := browser.Open(t)
 	url, token, lmtp := upWithConsole(t, t.TempDir())
 	if code, _ := page(t, "POST", url+"api/demo?action=cut"); code != http.StatusUnauthorized {
 		t.Errorf("cutting the link without the token: %d", code)
@@ -64,7 +64,7 @@ func TestANewcomerSeesAMerge(t *testing.T) {
 
 func TestTheConsoleReachesOtherPairs(t *testing.T) {
 	t.Parallel()
-	tab := consoletest.Open(t)
+	tab := browser.Open(t)
 	dir := t.TempDir()
 	url, ownToken, _ := upWithConsole(t, dir, "--pairs", "2")
 	tab.Visit(url + "#token=" + strings.TrimSpace(string(must.Get(os.ReadFile(filepath.Join(dir, "operator.token")))(t))))

@@ -13,6 +13,7 @@ import (
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
+	"twinbox.dev/twinbox/internal/support/client"
 )
 
 // The source has the master user of the runbook, with the ACL plugin on.
@@ -81,14 +82,19 @@ func TestMbsyncDownloadsNothingAgainAfterGoingBack(t *testing.T) {
 	says(t, must.Get(twinbox(t, p.A, "", "export", "--all", home+"/vmail"))(t), "Wrote 0 of 11", "Left 11 accounts")
 }
 
-// startHAProxy runs the configuration that we ship, and returns a server whose IMAP port is the proxy's.
+// startHAProxy runs the configuration that we ship, and returns a server whose ports are the proxy's.
 func startHAProxy(t *testing.T, p *pair.Pair) *pair.Server {
 	pairtest.Need(t, "/usr/sbin/haproxy", "haproxy")
-	front, dir := must.Get(listen.Reserve(0))(t), t.TempDir()
-	fill := []string{"bind :993", "bind " + front + "\n    source 127.0.0.2"}
+	front, dir := new(pair.Server), t.TempDir()
+	var fill []string
+	for port, address := range map[string]*string{"993": &front.IMAP, "995": &front.POP3, "4190": &front.Sieve} {
+		*address = must.Get(listen.Reserve(0))(t)
+		fill = append(fill, "bind :"+port, "bind "+*address+"\n    source 127.0.0.2")
+	}
 	for _, s := range p.Servers() {
 		_, admin, _ := strings.Cut(s.Admin, ":")
-		fill = append(fill, fmt.Sprintf("mail-%v.example.org:993 port 7080", s.Side), s.IMAPS+" port "+admin)
+		host := fmt.Sprintf("mail-%v.example.org:", s.Side)
+		fill = append(fill, host+"993 port 7080", s.IMAPS+" port "+admin, host+"995", s.POP3, host+"4190", s.Sieve)
 	}
 	write(t, dir, "haproxy.cfg", strings.NewReplacer(fill...).Replace(string(must.Get(os.ReadFile("../../deploy/haproxy.cfg"))(t))))
 	haproxy := exec.Command("/usr/sbin/haproxy", "-db", "-n", "100", "-f", filepath.Join(dir, "haproxy.cfg"))
@@ -98,7 +104,7 @@ func startHAProxy(t *testing.T, p *pair.Pair) *pair.Server {
 		haproxy.Process.Kill()
 		haproxy.Wait()
 	})
-	return &pair.Server{IMAP: front}
+	return front
 }
 
 func TestHAProxyFailsOverAndRenumbersNothing(t *testing.T) {
@@ -106,7 +112,8 @@ func TestHAProxyFailsOverAndRenumbersNothing(t *testing.T) {
 	t.Parallel()
 	p, cache := pairtest.New(t, pair.Options{}), t.TempDir()
 	for _, s := range p.Servers() { // the proxy comes from another address than the test's own clients
-		must.Succeed(t, s.Configure(fmt.Sprintf("imap = {listen = [%q, %q], proxy_from = ['127.0.0.2']}", s.IMAP, s.IMAPS)))
+		must.Succeed(t, s.Configure(fmt.Sprintf("imap = {listen = [%q, %q], %[4]s}\npop3 = {listen = %[3]q, %[4]s}\nsieve = {%[4]s}",
+			s.IMAP, s.IMAPS, s.POP3, "proxy_from = ['127.0.0.2']")))
 	}
 	must.Succeed(t, p.Start(t.Context()))
 	converged(t, p, user)
@@ -139,6 +146,10 @@ func TestHAProxyFailsOverAndRenumbersNothing(t *testing.T) {
 	p.A.Kill()
 	deliver(t, p.B, "while a is dead")
 	syncOn(p.B)
+	popLogin(t, front.POP3)
+	editor := must.Get(client.DialSieve(front.Sieve, time.Minute, nil))(t)
+	must.Succeed(t, editor.Login("", user, pair.Password))
+	editor.Close()
 
 	idler := login(t, front, user)
 	must.Succeed(t, p.A.Start())

@@ -14,8 +14,8 @@ import (
 
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/frontend/access"
+	"twinbox.dev/twinbox/internal/lab/browser"
 	"twinbox.dev/twinbox/internal/lab/must"
-	"twinbox.dev/twinbox/internal/ops/console/consoletest"
 	"twinbox.dev/twinbox/internal/ops/status"
 	"twinbox.dev/twinbox/internal/server/config"
 	"twinbox.dev/twinbox/internal/support/trust"
@@ -45,7 +45,7 @@ func madeUp(i int) status.Pair {
 }
 
 func TestSixHundredPairs(t *testing.T) {
-	page := consoletest.Open(t)
+	page := browser.Open(t)
 	var pairs []directory.Pair
 	const nobody = "127.0.0.1:1"
 	for i := 1; i <= 600; i++ {

@@ -1,5 +1,5 @@
-// Package consoletest shows the console to a real Chromium.
-package consoletest
+// Package browser shows a test's pages to a real Chromium.
+package browser
 
 import (
 	"context"
@@ -78,7 +78,8 @@ func (p *Page) Await(condition string) {
 			Faults []string `json:"faults"`
 			Text   string   `json:"text"`
 		}](script))
-		if err != nil || len(found.Faults) > 0 || time.Now().After(deadline) {
+		// An error may mean only that the page is giving way to another.
+		if p.ctx.Err() != nil || len(found.Faults) > 0 || time.Now().After(deadline) {
 			p.t.Fatalf("waiting for %s: %v %q; the page says:\n%s", condition, err, found.Faults, found.Text)
 		} else if found.Holds {
 			return
