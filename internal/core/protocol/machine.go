@@ -60,6 +60,9 @@ func (d *Disk) Replaces(other *Disk) bool {
 	if other.Replaced {
 		return other.Pair == 0 || other.Pair == d.Pair
 	}
+	if len(other.PeerEpochs) > 0 && !d.has(other.PeerPosition()) {
+		return false // it has met a later disk of our side, which took it: what ours says of it is out of date
+	}
 	// Whichever machine has the side's present disk is that side.
 	return other.outdated(d) && slices.ContainsFunc(d.Former, func(f Former) bool {
 		switch {

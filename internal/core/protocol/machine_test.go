@@ -76,3 +76,20 @@ func TestAReplacedMachineIsToldFromARestoredOne(t *testing.T) {
 		}
 	}
 }
+
+// Side a's machine is replaced, and side b is backed up. Then both are put back as they were before, and meet again.
+// What the backup says of a's machines is out of date: the one that it calls replaced has met a later b.
+func TestAnOldBackupCannotCallItsSoundPeerReplaced(t *testing.T) {
+	a, b := machine{}.boot(t, 1), machine{disk: Disk{Side: mailbox.B}}.boot(t, 2)
+	err := meeting(a, b)
+	earlierA, earlierB := *a, *b
+	earlierA.disk, earlierB.disk = a.disk.Clone(), b.disk.Clone()
+	err = errors.Join(err, meeting(machine{}.boot(t, 3), b))
+	backup := b.disk
+
+	a, b = earlierA.boot(t, 4), earlierB.boot(t, 5)
+	err = errors.Join(err, meeting(a, b))
+	if err := errors.Join(err, meeting(a, machine{backup, b.witness}.boot(t, 6))); err != nil {
+		t.Error(err)
+	}
+}
