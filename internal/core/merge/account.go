@@ -112,7 +112,7 @@ func (a *Account) recordMessage(fact mailbox.Message, creates bool, from origin)
 	if isNew && cameUnpinned && fact.Pinned { // or the peer would prune its tombstone, and ours would swallow a repeat
 		a.log(ledger.Change{Message: fact.ID}, ours)
 	}
-	if needsBody && !m.Gone && a.merging && !a.holds(m) { // a client's new message comes with its body
+	if needsBody && !m.Gone && a.merging && !a.holds(m.Content) { // a client's new message comes with its body
 		a.Lack(m)
 	}
 	return m
@@ -152,10 +152,14 @@ func (a *Account) Open(ref mailbox.Ref) (*ledger.Folder, error) {
 // OpenName returns the folder of a name, ready to be shown.
 func (a *Account) OpenName(name string) (*ledger.Folder, error) {
 	f, err := a.target(name)
-	if err == nil {
-		a.showFolder(f)
+	if err != nil {
+		return nil, err
 	}
-	return f, err
+	if f.Withholds && a.Stance == Apart {
+		a.lookForBodies()
+	}
+	a.showFolder(f)
+	return f, nil
 }
 
 // target returns the folder of a name, for a command that shows none of its numbers.

@@ -1,6 +1,8 @@
 package merge
 
 import (
+	"math"
+
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 )
@@ -9,13 +11,13 @@ import (
 // So a message whose body can't be had gives its UID back, and gets a new one when the body can be had again.
 
 // holds reports whether a body is on this side's disk.
-func (a *Account) holds(m *ledger.Message) bool {
-	return a.Self.Holds == nil || a.Self.Holds(m.Content)
+func (a *Account) holds(content mailbox.ContentID) bool {
+	return a.Self.Holds == nil || a.Self.Holds(content)
 }
 
 // Arrived takes a message off the list of those that lack their bodies, if its body is here now.
 func (a *Account) Arrived(id mailbox.ID) {
-	if m := a.Message(id); m != nil && a.Lacks(id) && a.holds(m) {
+	if m := a.Message(id); m != nil && a.Lacks(id) && a.holds(m.Content) {
 		a.Unlack(m)
 		if f := a.Folder(m.Folder); f.Withholds {
 			f.Published = 0
@@ -23,6 +25,16 @@ func (a *Account) Arrived(id mailbox.ID) {
 		}
 	}
 	a.Refilling = a.Refilling && (a.Rebuilding || a.Lacking.Messages > 0)
+}
+
+// lookForBodies notes those that have come with no word to this account: in a backfill that
+// the link's end cut short, or with another account's mail. On a link, whoever pulls them does that.
+func (a *Account) lookForBodies() {
+	for _, line := range a.AllLacking(math.MaxInt) {
+		if a.holds(line.Content) {
+			a.Arrived(line.Message)
+		}
+	}
 }
 
 // SetLost records that neither side has a message's body, or that one has again. It is an ordinary change, which the leader carries out.

@@ -236,6 +236,10 @@ func (a *Account) mergeMessage(fact mailbox.Message, creates bool) {
 		if merged, changed := mergeMessage(held, fact); changed {
 			a.recordMessage(merged, false, theirs)
 		}
+		// The peer filed a retry in a folder that loses. Its verdict may number it there, and no move of ours says that it has left.
+		if now := a.Message(fact.ID); !now.Gone && now.Moved == fact.Moved && now.Folder != fact.Folder {
+			a.log(ledger.Change{Message: fact.ID, From: fact.Folder, To: now.Folder}, theirs)
+		}
 		if fact.Gone && !held.Gone {
 			a.rescue(held, fact)
 		}

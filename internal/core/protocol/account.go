@@ -204,10 +204,11 @@ func (a *Account) Receive(link uint64, m *Message) {
 		return
 	}
 	a.wanted, a.urgent, a.taken = true, a.urgent || m.Urgent, m.Number
-	a.peer.health, a.peer.owes = m.Health, a.peer.owes || m.Owes
-	if m.Health == merge.Stale && !a.PeerNeedsAll {
+	// Only the first word of that counts. If both are stale we salvage and report at once, and a second salvage would change what we reported.
+	if m.Health == merge.Stale && a.peer.health != merge.Stale && !a.PeerNeedsAll {
 		a.PeerNeedsAll, a.loud = true, true
 	}
+	a.peer.health, a.peer.owes = m.Health, a.peer.owes || m.Owes
 	if m.Bid != nil && a.place.role == Unelected {
 		if !a.spoken {
 			a.bid()

@@ -285,6 +285,10 @@ func (s *Side) Confirm(c *Call, now Moment) (Outcome, Moment) {
 	if overdue := s.overdue(t, c.synced); c.onBoth && !c.Marked() && s.on(c.link) && t != nil && t.fresh < c.own && now < overdue {
 		return Wait, min(overdue, glance)
 	}
+	// A notice now would make the peer's readers wait for our disk.
+	if t != nil && t.inOrder < c.own && c.own <= t.left {
+		return Wait, glance
+	}
 	// The lease is checked last: this process may have been paused at any point before.
 	if !s.warned(c, now) || leased && now >= s.held {
 		return Wait, glance

@@ -30,13 +30,7 @@ func (h history) note(entries []mailbox.Entry) {
 
 func (h history) lookAlone(s *server) { s.alone(func() { h.note(inboxOf(s.account)) }) }
 
-func (s *server) deliver(id mailbox.ID) (sent [][]byte) {
-	return s.step(func() {
-		s.account.Admit(&Call{Command: new(Command), Need: ToDeliver}, func() {
-			_ = s.account.Deliver(id, merge.Mail{}, "", mailbox.Quota{})
-		})
-	})
-}
+func (s *server) deliver(id mailbox.ID) (sent [][]byte) { return s.deliverTo(id, "") }
 
 func (s *server) receiveAll(sent [][]byte) {
 	for _, data := range sent {

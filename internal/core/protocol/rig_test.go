@@ -89,19 +89,27 @@ func signal(pair [2]*server, from ...int) {
 
 // exchange lets the two talk on a new link, for at most so many messages, and calls heard with each.
 func exchange(pair [2]*server, limit int, heard func(side int, data []byte)) {
+	exchangeWith(pair, limit, heard, func(*server, int) [][]byte { return nil })
+}
+
+// exchangeWith gives each side a turn after each message, and sends what that returns.
+func exchangeWith(pair [2]*server, limit int, heard func(side int, data []byte), turn func(s *server, crossed int) [][]byte) {
 	connect(pair)
 	var queue [2][][]byte
 	for side, s := range pair {
 		queue[1-side] = s.step(func() { s.account.Want(true) })
 	}
-	for side := 0; limit > 0 && len(queue[0])+len(queue[1]) > 0; side = 1 - side {
+	for side, crossed := 0, 0; crossed < limit && len(queue[0])+len(queue[1]) > 0; side = 1 - side {
 		if len(queue[side]) == 0 {
 			continue
 		}
 		var m Message
 		heard(side, queue[side][0])
 		_ = codec.Decode(queue[side][0], &m)
-		queue[side], limit = queue[side][1:], limit-1
+		queue[side], crossed = queue[side][1:], crossed+1
 		queue[1-side] = append(queue[1-side], pair[side].receive(&m)...)
+		for side, s := range pair {
+			queue[1-side] = append(queue[1-side], turn(s, crossed)...)
+		}
 	}
 }

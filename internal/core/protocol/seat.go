@@ -29,8 +29,9 @@ type seat struct {
 	attempt uint64
 	retry   Moment // if it is set aside, until when
 
-	heard uint64              // the Number up to which the peer's messages have come
-	early map[uint64]*Message // those that have overtaken one
+	heard, sent sequence // the peer's messages, and ours
+	// How much of our log has left, and how much of that the peer can take. The rest is behind a message that waits for our disk.
+	left, inOrder uint64
 
 	role Role
 	term uint64
@@ -51,6 +52,34 @@ type seat struct {
 	called Moment // when a client first waited for the account
 
 	kept kept // under the account's lock, and not the Side's
+}
+
+// sequence puts messages back in order.
+type sequence struct {
+	last  uint64              // the Number up to which all have passed
+	early map[uint64]*Message // those that have overtaken one
+}
+
+// pass calls next with each message that m brings into order, itself first.
+func (q *sequence) pass(m *Message, next func(*Message)) {
+	if m.Number <= q.last {
+		return
+	}
+	if m.Number > q.last+1 {
+		if q.early == nil {
+			q.early = map[uint64]*Message{}
+		}
+		q.early[m.Number] = m
+		return
+	}
+	for ; m != nil; m = q.early[q.last+1] {
+		q.last++
+		delete(q.early, q.last)
+		next(m)
+	}
+	if len(q.early) == 0 {
+		q.early = nil
+	}
 }
 
 // debt is something that we have sent, and the peer has yet to confirm.
@@ -128,14 +157,18 @@ func (s *Side) isAlone(name string) bool {
 }
 
 // Sent notes that a message is leaving now. Debts date from here, so that our own disk's time is not held against the peer.
+// The peer takes them in order, so one that leaves early counts only once those before it have left too.
 func (s *Side) Sent(id uint64, now Moment, m *Message) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	t := s.link.seats[m.Account]
-	if !s.on(id) || t == nil || t.attempt != m.Attempt {
-		return
+	if t := s.link.seats[m.Account]; s.on(id) && t != nil && t.attempt == m.Attempt {
+		t.left = max(t.left, m.Through)
+		t.sent.pass(m, func(m *Message) { s.noteLeft(t, now, m) })
 	}
-	if m.live && m.Through > t.fresh {
+}
+
+func (s *Side) noteLeft(t *seat, now Moment, m *Message) {
+	if t.inOrder = max(t.inOrder, m.Through); m.live && m.Through > t.fresh {
 		t.owed = append(t.owed, s.owe(m.Through, now, true))
 	}
 	switch {
@@ -174,24 +207,11 @@ func (s *Side) Heard(id uint64, m *Message) (due []*Message) {
 	if m.Attempt > t.attempt { // the peer has set it aside and tried again, ahead of its signal
 		t = s.setAside(t, m.Attempt)
 	}
-	switch {
-	case m.Attempt < t.attempt || m.Number <= t.heard:
-		return nil
-	case m.Number > t.heard+1:
-		if t.early == nil {
-			t.early = map[uint64]*Message{}
-		}
-		t.early[m.Number] = m
-		return nil
-	}
-	for t.retry = 0; m != nil; m = t.early[t.heard+1] {
-		t.heard++
-		delete(t.early, t.heard)
-		s.hear(t, m)
-		due = append(due, m)
-	}
-	if len(t.early) == 0 {
-		t.early = nil
+	if m.Attempt == t.attempt {
+		t.heard.pass(m, func(m *Message) {
+			s.hear(t, m)
+			t.retry, due = 0, append(due, m)
+		})
 	}
 	return due
 }

@@ -121,6 +121,11 @@ var rareMutations = []struct {
 	{"pinned from before a rebuild", "TestALateRebuildStillPinsTheDeliveriesFromBeforeIt", []edit{{"core/merge/rebuild.go", "fact.Pinned = fact.Pinned || fact.Delivered", ""}}},
 	{"pinned when both disks are old", "TestALateSalvageStillPinsTheDeliveriesFromBeforeIt", []edit{{"core/merge/rebuild.go", " || lost && fact.Delivered", ""}}},
 	{"withdrawing what was moved back", "TestAUIDThatALostDiskHadMovedAwayIsNotShownAgain", []edit{{"core/merge/rebuild.go", "	a.withdrawMoved(true)\n", ""}}},
+	{"looking for bodies that have come", "TestASideThatIsAloneShowsAMessageWhoseBodyHasCome", []edit{{"core/merge/account.go", "a.lookForBodies()", ""}}},
+	{"one salvage", "TestAFolderThatIsMadeDuringASalvageIsTheSameOnBothSides", []edit{{"core/protocol/account.go", " && a.peer.health != merge.Stale && ", " && "}}},
+	{"logging a filing that loses", "TestARetryThatWasFiledElsewhereIsShownInOneFolder", []edit{{"core/merge/facts.go", "now.Moved == fact.Moved", "false"}}},
+	{"no notice of what waits for our disk", "TestThePeerOwesNothingForAMessageThatItCannotTakeYet", []edit{{"core/protocol/call.go", "t.inOrder < c.own", "false"}}},
+	{"an old disk's word on machines", "TestAnOldBackupCannotCallItsSoundPeerReplaced", []edit{{"core/protocol/machine.go", "!d.has(other.PeerPosition())", "false"}}},
 }
 
 // overlay writes the edited files, and returns the flag that makes the go command use them.

@@ -1,0 +1,113 @@
+package protocol
+
+import (
+	"slices"
+	"testing"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
+)
+
+// Each of these stories came from one simulator seed in several hundred thousand.
+
+func (s *server) deliverTo(id mailbox.ID, folder string) (sent [][]byte) {
+	return s.step(func() {
+		s.account.Admit(&Call{Command: new(Command), Need: ToDeliver}, func() {
+			_ = s.account.Deliver(id, merge.Mail{}, folder, mailbox.Quota{})
+		})
+	})
+}
+
+// A body can come with no word to the account: in the peer's backfill just before the link ends, or with another account's mail.
+func TestASideThatIsAloneShowsAMessageWhoseBodyHasCome(t *testing.T) {
+	for side := range 2 {
+		for cut := range 8 {
+			pair := [2]*server{newServer(0), newServer(1)}
+			lacks, id, shown := pair[side], mailbox.ID{1}, history{}
+			lacks.self.Holds = func(mailbox.ContentID) bool { return false }
+			pair[1-side].deliver(id)
+			exchange(pair, cut, func(int, []byte) {})
+			history{}.lookAlone(lacks)
+
+			lacks.self.Holds = nil
+			if shown.lookAlone(lacks); lacks.account.Message(id) != nil && len(shown[id]) != 1 {
+				t.Errorf("side %d, cut after %d: the message is still hidden", side, cut)
+			}
+		}
+	}
+}
+
+// Both disks are old, and mail for a new folder comes at some point of the salvage.
+// A verdict agrees all the follower's views, so those must not change once it has reported them.
+func TestAFolderThatIsMadeDuringASalvageIsTheSameOnBothSides(t *testing.T) {
+	for side := range 2 {
+		for at := range 12 {
+			for cut := at; cut < 24; cut++ {
+				pair := [2]*server{newServer(0), newServer(1)}
+				for _, s := range pair {
+					s.self.Births = merge.Births{Birth: 1, PeerBirth: 1, Harmful: 1}
+				}
+				taker := pair[side]
+				exchangeWith(pair, cut, func(int, []byte) {}, func(s *server, crossed int) [][]byte {
+					if s != taker || crossed != at {
+						return nil
+					}
+					return taker.step(func() {
+						taker.account.Admit(&Call{Command: new(Command), Need: ToDeliver}, func() {
+							_, _ = taker.account.File(mailbox.ID{1}, merge.Mail{}, mailbox.Filing{Copies: []mailbox.Copy{{Folder: "New", Create: true}}}, mailbox.Quota{})
+						})
+					})
+				})
+				exchange(pair, 100, func(int, []byte) {})
+				for _, f := range taker.account.Folders() {
+					if other := pair[1-side].account.Folder(f.ID()); f.Digest != other.Digest || f.Validity != other.Validity || taker.account.Repairs+pair[1-side].account.Repairs > 0 {
+						t.Fatalf("side %d, mail after %d, cut after %d: the sides differ on %s", side, at, cut, f.Name)
+					}
+				}
+			}
+		}
+	}
+}
+
+// The sides file one delivery in different folders, and a verdict that knows nothing of the follower's numbers it in the folder that loses.
+func TestARetryThatWasFiledElsewhereIsShownInOneFolder(t *testing.T) {
+	pair, id := [2]*server{newServer(0), newServer(1)}, mailbox.ID{1}
+	leader, follower := pair[mailbox.Home("u")], pair[mailbox.Home("u").Peer()]
+	exchange(pair, 100, func(int, []byte) {})
+	follower.deliverTo(id, "Junk")
+	follower.receiveAll(leader.deliver(id))
+
+	var in []string
+	follower.alone(func() {
+		for _, name := range []string{mailbox.Inbox, "Junk"} {
+			if f, _ := follower.account.OpenName(name); len(follower.account.Entries(f, 0, mailbox.MaxUID)) > 0 {
+				in = append(in, name)
+			}
+		}
+	})
+	if !slices.Equal(in, []string{"Junk"}) {
+		t.Errorf("it is shown in %v, want Junk", in)
+	}
+}
+
+// The peer takes an account's messages in order. So one that leaves while an earlier one waits for our own disk is no debt yet.
+func TestThePeerOwesNothingForAMessageThatItCannotTakeYet(t *testing.T) {
+	pair := [2]*server{newServer(0), newServer(1)}
+	exchange(pair, 100, func(int, []byte) {})
+	s := pair[0]
+	held := &Message{Account: "u", Number: s.account.numbered + 1}
+	s.Sent(s.id, s.now, &Message{Account: "u", Number: held.Number + 1, Through: 1000, live: true})
+	if overdue := s.Place("u", s.now).overdue; overdue != never {
+		t.Errorf("the peer is overdue %v from now", overdue-s.now)
+	}
+	// Nor may its client be answered ahead, or the peer's readers would wait for our disk.
+	delivery := &Call{Command: new(Command), passage: passage{way: delivering, name: "u", link: s.id, own: 1000}}
+	if s.Confirm(delivery, s.now); len(s.signals) > 0 {
+		t.Errorf("it has sent %+v", *s.signals[0])
+	}
+	s.now += timing.Wait
+	s.Sent(s.id, s.now, held)
+	if overdue := s.Place("u", s.now).overdue; overdue != s.now+timing.Wait {
+		t.Errorf("once it has both, the peer is overdue %v from now", overdue-s.now)
+	}
+}
