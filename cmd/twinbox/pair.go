@@ -25,12 +25,14 @@ type pairAddCommand struct {
 	HostB   string   `arg:"" help:"The same for side b."`
 	IMAP    []string `name:"imap" default:"143" placeholder:"PORT" help:"The IMAP port of both sides (${default}), or of each, as A,B."`
 	LMTP    []string `name:"lmtp" default:"24" placeholder:"PORT" help:"The same for LMTP (${default})."`
+	POP3    []string `name:"pop3" default:"110" placeholder:"PORT" help:"The same for POP3 (${default}), if the pair serves it."`
+	Sieve   []string `default:"4190" placeholder:"PORT" help:"The same for ManageSieve (${default}), likewise."`
 	Admin   []string `default:"7080" placeholder:"PORT" help:"The same for the admin port (${default})."`
 	Replace bool     `help:"Change the addresses of a pair that exists."`
 }
 
 func (c pairAddCommand) Run() error {
-	for _, ports := range [][]string{c.IMAP, c.LMTP, c.Admin} {
+	for _, ports := range [][]string{c.IMAP, c.LMTP, c.POP3, c.Sieve, c.Admin} {
 		if len(ports) != 1 && len(ports) != 2 {
 			return errors.New("give one port for both sides, or two")
 		}
@@ -38,7 +40,7 @@ func (c pairAddCommand) Run() error {
 	p := directory.Pair{Name: c.Name}
 	for i, host := range []string{c.HostA, c.HostB} {
 		at := func(ports []string) string { return net.JoinHostPort(host, ports[i%len(ports)]) }
-		p.Sides[i] = directory.Side{IMAP: at(c.IMAP), LMTP: at(c.LMTP), Admin: at(c.Admin)}
+		p.Sides[i] = directory.Side{IMAP: at(c.IMAP), LMTP: at(c.LMTP), Admin: at(c.Admin), POP3: at(c.POP3), Sieve: at(c.Sieve)}
 	}
 	return c.withDirectory(func(ctx context.Context, d *directory.Client) error { return d.AddPair(ctx, p, c.Replace) })
 }

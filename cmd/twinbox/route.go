@@ -9,6 +9,7 @@ import (
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/fleet/route"
 	"twinbox.dev/twinbox/internal/frontend/listen"
+	"twinbox.dev/twinbox/internal/frontend/sieve/manage"
 	"twinbox.dev/twinbox/internal/frontend/userdb"
 	"twinbox.dev/twinbox/internal/server/config"
 )
@@ -18,6 +19,9 @@ type routeCommand struct {
 	Socketmap []string         `default:"127.0.0.1:7090" placeholder:"ADDR" help:"Where to answer Postfix (${default}). Either may be a list, and have sockets such as unix:/run/twinbox/route."`
 	HTTP      []string         `name:"http" default:"127.0.0.1:7091" placeholder:"ADDR" help:"Where to answer nginx (${default})."`
 	Allow     []config.Network `placeholder:"NET" help:"Who may ask, besides loopback, such as 10.0.5.0/24."`
+	Sieve     []string         `placeholder:"ADDR" help:"Pass ManageSieve clients on to their servers, from an address such as :4190. Anybody may connect."`
+	Cert      string           `name:"sieve-cert" and:"tls" placeholder:"FILE" help:"The certificate for that. Without it, only clients on this machine can log in."`
+	Key       string           `name:"sieve-key" and:"tls" placeholder:"FILE" help:"Its private key."`
 	Database  string           `placeholder:"FILE" help:"If the accounts come from a database, its settings. Without them, mail bounces that comes before the directory has a new account."`
 	Cache     string           `placeholder:"DIR" help:"Keep a copy of the directory here, so as to answer after a restart while that is away."`
 }
@@ -40,8 +44,28 @@ func (c routeCommand) Run() error {
 		if err != nil {
 			return fmt.Errorf("--http: %w", err)
 		}
+		router := route.New(d.Atlas(c.Cache, log), log)
+		if err := c.passSieve(ctx, router, log); err != nil {
+			return fmt.Errorf("--sieve: %w", err)
+		}
 		log.Info("routing", "socketmap", socketmap.Addr().String(), "http", web.Addr().String())
-		route.New(d.Atlas(c.Cache, log), log).Run(ctx, socketmap, web)
+		router.Run(ctx, socketmap, web)
 		return nil
 	})
+}
+
+// passSieve starts the proxy for ManageSieve, if there is to be one. It runs until ctx ends.
+func (c routeCommand) passSieve(ctx context.Context, router *route.Router, log *slog.Logger) error {
+	if len(c.Sieve) == 0 {
+		return nil
+	}
+	secure, err := listen.TLS(config.TLS{CertFile: c.Cert, KeyFile: c.Key}, log)
+	if err != nil {
+		return err
+	}
+	l, err := listen.Open(config.Listener{Listen: c.Sieve, Allow: config.Everyone()}, log)
+	if err == nil {
+		go manage.NewProxy(manage.ProxyOptions{Find: router.SieveServer, TLS: secure, Log: log}).Serve(ctx, l)
+	}
+	return err
 }

@@ -2,7 +2,6 @@ package postfix_test
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"net/textproto"
@@ -29,10 +28,7 @@ import (
 // first a side is killed and then the directory stops.
 func TestAFleetBehindPostfixAndNginx(t *testing.T) {
 	postfixtest.Need(t)
-	pairtest.Need(t, front.NginxProgram, "nginx")
-	if _, err := os.Stat(front.NginxModule); err != nil {
-		pairtest.Need(t, front.NginxModule, "libnginx-mod-mail")
-	}
+	needNginx(t)
 	t.Parallel()
 	const pairs, usersEach, perUser = 3, 4, 15
 	const users, messages = pairs * usersEach, pairs * usersEach * perUser
@@ -129,10 +125,17 @@ func review(t *testing.T, name string, stop func() string) {
 	})
 }
 
-func startRouter(t *testing.T, f *fleet.Fleet) *front.Router {
-	router := must.Get(front.StartRouter(t.Context(), f.Command(context.Background(), "route")))(t)
+func startRouter(t *testing.T, f *fleet.Fleet, flags ...string) *front.Router {
+	router := must.Get(front.StartRouter(t.Context(), f.Command(context.Background(), append([]string{"route"}, flags...)...)))(t)
 	review(t, "the router", router.Close)
 	return router
+}
+
+func needNginx(t *testing.T) {
+	pairtest.Need(t, front.NginxProgram, "nginx")
+	if _, err := os.Stat(front.NginxModule); err != nil {
+		pairtest.Need(t, front.NginxModule, "libnginx-mod-mail")
+	}
 }
 
 // startNginx runs nginx with the configuration that we ship.
@@ -140,6 +143,6 @@ func startNginx(t *testing.T, router *front.Router) dialer {
 	nginx := must.Get(front.StartNginx(t.Context(), t.TempDir(), postfixtest.Shipped(t, "nginx-fleet.conf"), router))(t)
 	review(t, "nginx", nginx.Close)
 	return func() (*client.IMAP, error) {
-		return client.DialIMAPS(nginx.Addresses["993"], time.Minute, &tls.Config{InsecureSkipVerify: true})
+		return client.DialIMAPS(nginx.Addresses["993"], time.Minute, anyCertificate)
 	}
 }

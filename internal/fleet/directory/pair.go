@@ -30,6 +30,9 @@ type Side struct {
 	IMAP  string `json:"imap"`
 	LMTP  string `json:"lmtp"`
 	Admin string `json:"admin"`
+	// A side need not serve these.
+	POP3  string `json:"pop3,omitempty"`
+	Sieve string `json:"sieve,omitempty"`
 }
 
 // Admins returns the addresses of the two admin ports.

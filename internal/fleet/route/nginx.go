@@ -7,8 +7,8 @@ import (
 	"net"
 	"net/http"
 	"net/url"
-	"strings"
 
+	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/frontend/auth"
 )
 
@@ -26,46 +26,57 @@ func (r *Router) handler() http.Handler {
 	return mux
 }
 
+// A protocol is one that nginx passes on. Its refusals have the codes that a server's own would (RFC 5530 and 3206).
+type protocol struct {
+	address             func(directory.Side) string
+	denied, unavailable string
+}
+
+var protocols = map[string]protocol{
+	"imap": {func(s directory.Side) string { return s.IMAP }, "[AUTHENTICATIONFAILED]", "[UNAVAILABLE]"},
+	"pop3": {func(s directory.Side) string { return s.POP3 }, "[AUTH]", "[SYS/TEMP]"},
+}
+
 // answerNginx speaks the protocol of ngx_mail_auth_http_module. It only names a
 // server: nginx then logs in there, so no password is checked or kept here.
 func (r *Router) answerNginx(w http.ResponseWriter, request *http.Request) {
-	host, port, err := r.imapServer(request.Context(), request.Header)
-	switch h := w.Header(); {
-	case err == nil:
-		h.Set("Auth-Status", "OK")
-		h.Set("Auth-Server", host)
-		h.Set("Auth-Port", port)
-	case errors.Is(err, auth.ErrUnknown): // the words, and about the wait, of a server's own refusal (RFC 5530)
-		h.Set("Auth-Status", "[AUTHENTICATIONFAILED] Authentication failed")
-		h.Set("Auth-Wait", "1")
-	default:
-		h.Set("Auth-Status", "[UNAVAILABLE] The mailbox can't be reached now; try again later")
+	h := w.Header()
+	p, known := protocols[request.Header.Get("Auth-Protocol")]
+	if !known {
+		h.Set("Auth-Status", "Twinbox serves only IMAP and POP3")
+		return
 	}
-}
-
-func (r *Router) imapServer(ctx context.Context, h http.Header) (ip, port string, err error) {
-	if h.Get("Auth-Protocol") != "imap" {
-		return "", "", auth.ErrBusy
-	}
-	user := h.Get("Auth-User")
+	user := request.Header.Get("Auth-User")
 	if plain, err := url.PathUnescape(user); err == nil {
 		user = plain
 	}
-	account, _, _ := strings.Cut(user, "*") // of shared*member, the mailbox decides
-	sides, well, err := r.sides(auth.Canonical(account))
-	if err != nil {
-		return "", "", err
+	var ip, port string
+	side, err := r.sideForLogin(user)
+	if err == nil {
+		ip, port, err = resolve(request.Context(), p.address(side))
 	}
-	if !well {
-		return "", "", auth.ErrBusy
+	switch {
+	case err == nil:
+		h.Set("Auth-Status", "OK")
+		h.Set("Auth-Server", ip)
+		h.Set("Auth-Port", port)
+	case errors.Is(err, auth.ErrUnknown): // the words, and about the wait, of a server's own refusal
+		h.Set("Auth-Status", p.denied+" Authentication failed")
+		h.Set("Auth-Wait", "1")
+	default:
+		h.Set("Auth-Status", p.unavailable+" The mailbox can't be reached now; try again later")
 	}
-	host, port, err := net.SplitHostPort(sides[0].IMAP)
+}
+
+// resolve is for nginx, which takes no names.
+func resolve(ctx context.Context, address string) (ip, port string, err error) {
+	host, port, err := net.SplitHostPort(address)
 	if err != nil {
 		return "", "", err
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	ips, err := net.DefaultResolver.LookupHost(ctx, host) // nginx takes no names
+	ips, err := net.DefaultResolver.LookupHost(ctx, host)
 	if err != nil {
 		return "", "", err
 	}

@@ -1,4 +1,4 @@
-// Package route tells an MTA and an IMAP proxy which servers hold an account. It keeps
+// Package route tells an MTA and a proxy which servers hold an account. It keeps
 // nothing that it couldn't fetch again, and any number of routers give the same answers.
 package route
 
@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
 	"time"
 
@@ -60,6 +61,22 @@ func (r *Router) sides(account string) (sides [2]directory.Side, well bool, err 
 		first = 1 - first
 	}
 	return [2]directory.Side{pair.sides[first], pair.sides[1-first]}, pair.inUse[first], nil
+}
+
+// sideForLogin returns the side that a client should use. It fails as sides does, and also if neither is well.
+func (r *Router) sideForLogin(user string) (directory.Side, error) {
+	account, _, _ := strings.Cut(user, "*") // of shared*member, the mailbox decides
+	sides, well, err := r.sides(auth.Canonical(account))
+	if err == nil && !well {
+		err = auth.ErrBusy
+	}
+	return sides[0], err
+}
+
+// SieveServer returns the address for a ManageSieve login. It fails with auth.ErrUnknown or auth.ErrBusy.
+func (r *Router) SieveServer(user string) (string, error) {
+	side, err := r.sideForLogin(user)
+	return side.Sieve, err
 }
 
 // placed is an auth.Source that knows only which names exist.

@@ -173,7 +173,7 @@ func (a *Accounts) throttled(ctx context.Context, remote net.Addr, user string, 
 	// Before the answer, or a guesser's next attempt would be the newest, and pass those who wait.
 	a.throttle.leave(try)
 	if denied {
-		sleep.For(ctx, failureDelay-time.Since(start))
+		sleep.For(ctx, FailureDelay-time.Since(start))
 		return Grant{}, ErrDenied
 	}
 	return grant, err

@@ -19,7 +19,8 @@ import (
 // Nothing is ever locked. An address from which a name has logged in skips the wider gates, and of those
 // who wait the newest goes first, so that an owner who comes in the middle of an attack isn't behind it.
 const (
-	failureDelay = time.Second
+	// FailureDelay is how long a wrong password or an unknown name takes.
+	FailureDelay = time.Second
 	suspectDelay = 2 * time.Second
 	maxGateWait  = 45 * time.Second
 

@@ -103,8 +103,12 @@ func (f *Fleet) AddPair(ctx context.Context) (*pair.Pair, error) {
 		_, b, _ = net.SplitHostPort(b)
 		return a + "," + b
 	}
-	_, err = f.Run(ctx, "", "pair", "add", name, "127.0.0.1", "127.0.0.1",
-		"--imap", ports(p.A.IMAP, p.B.IMAP), "--lmtp", ports(p.A.LMTP, p.B.LMTP), "--admin", ports(p.A.Admin, p.B.Admin))
+	add := []string{"pair", "add", name, "127.0.0.1", "127.0.0.1",
+		"--imap", ports(p.A.IMAP, p.B.IMAP), "--lmtp", ports(p.A.LMTP, p.B.LMTP), "--admin", ports(p.A.Admin, p.B.Admin)}
+	if strings.Contains(o.Config, "pop3") || strings.Contains(o.Config, "sieve") { // an older program has neither
+		add = append(add, "--pop3", ports(p.A.POP3, p.B.POP3), "--sieve", ports(p.A.Sieve, p.B.Sieve))
+	}
+	_, err = f.Run(ctx, "", add...)
 	return p, err
 }
 

@@ -46,6 +46,9 @@ func (t *twinbox) config(s *Server, extra string) ([]byte, error) {
 	if more["sieve"] != nil {
 		config["sieve"] = table{"listen": s.Sieve}
 	}
+	if more["pop3"] != nil {
+		config["pop3"] = table{"listen": s.POP3}
+	}
 	merge(config, more)
 	return toml.Marshal(config)
 }

@@ -12,7 +12,7 @@ import (
 )
 
 func (s *session) mechanisms() []string {
-	if s.srv.opts.Auth.TakesTokens() {
+	if s.srv.proxy != nil || s.srv.opts.Auth.TakesTokens() {
 		return []string{"PLAIN", "LOGIN", "OAUTHBEARER", "XOAUTH2"}
 	}
 	return []string{"PLAIN", "LOGIN"}
@@ -38,16 +38,18 @@ func (s *session) authenticate(mechanism string, initial []string) response {
 		}
 		initial = nil
 	}
+	if mechanism == "LOGIN" {
+		mechanism, said[0] = "PLAIN", "\x00"+said[0]+"\x00"+said[1]
+	}
 
 	s.turn.Rest()
+	if s.srv.proxy != nil {
+		return s.forward(mechanism, said[0])
+	}
 	ctx, cancel := context.WithDeadline(s.ctx, s.loginBy)
 	defer cancel()
 	accounts, remote := s.srv.opts.Auth, s.raw.RemoteAddr()
-	switch mechanism {
-	case "LOGIN":
-		grant, err := accounts.Login(ctx, remote, said[0], "", said[1])
-		return s.enter(said[0], grant, err)
-	case "PLAIN": // RFC 4616
+	if mechanism == "PLAIN" { // RFC 4616
 		if fields := strings.Split(said[0], "\x00"); len(fields) == 3 {
 			grant, err := accounts.Login(ctx, remote, fields[1], fields[0], fields[2])
 			return s.enter(fields[1], grant, err)
@@ -81,6 +83,12 @@ func (s *session) challenge(prompt string, words []string) (_ string, refusal *r
 	return string(decoded), nil
 }
 
+var (
+	loggedIn    = ok("Logged in")
+	loginFailed = no("", "Authentication failed")
+	loginPutOff = no("TRYLATER", "The password can't be checked now; try again")
+)
+
 var errCrowded = errors.New("too many connections")
 
 func (s *session) enter(user string, grant auth.Grant, err error) response {
@@ -94,14 +102,14 @@ func (s *session) enter(user string, grant auth.Grant, err error) response {
 	s.srv.opts.MailLog.Login(client, user, grant, err)
 	switch {
 	case errors.Is(err, auth.ErrDenied):
-		return no("", "Authentication failed")
+		return loginFailed
 	case err == errCrowded:
 		return no("TRYLATER", "Too many connections")
 	case err != nil:
-		return no("TRYLATER", "The password can't be checked now; try again")
+		return loginPutOff
 	}
 	s.grant, s.record = &grant, s.srv.opts.MailLog.Open(client, grant, s.end)
 	s.recognised()
 	s.turn.Join(grant.Key())
-	return ok("Logged in")
+	return loggedIn
 }

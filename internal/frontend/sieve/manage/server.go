@@ -49,6 +49,7 @@ type Options struct {
 // Server is a ManageSieve server.
 type Server struct {
 	opts      Options
+	proxy     *proxy // nil unless it is one
 	strangers *listen.Strangers
 	compiling chan struct{} // so that uploads take little from mail
 

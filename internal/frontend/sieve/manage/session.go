@@ -25,6 +25,7 @@ type session struct {
 	ctx        context.Context
 	end        context.CancelFunc
 	raw        net.Conn // under any TLS
+	stream     net.Conn // raw, or TLS over it
 	in         *bufio.Reader
 	out        *bufio.Writer
 	turn       share.Seat
@@ -37,14 +38,11 @@ type session struct {
 }
 
 func (s *session) use(stream net.Conn) {
-	s.in, s.out = bufio.NewReaderSize(paced{s, stream}, maxLine), bufio.NewWriter(paced{s, stream})
+	s.stream, s.in, s.out = stream, bufio.NewReaderSize(paced{s}, maxLine), bufio.NewWriter(paced{s})
 }
 
 // paced is a connection whose use takes turns, once that has been heavy.
-type paced struct {
-	*session
-	stream net.Conn
-}
+type paced struct{ *session }
 
 func (c paced) Read(p []byte) (int, error) {
 	c.turn.Rest()
@@ -137,9 +135,11 @@ func (s *session) capability() response {
 	tell := func(name, value string) { s.send(quote(name) + " " + quote(value)) }
 	tell("IMPLEMENTATION", "Twinbox")
 	tell("SIEVE", strings.Join(opts.Extensions(), " "))
-	if opts.Relay {
+	switch {
+	case s.srv.proxy != nil: // it can't know
+	case opts.Relay:
 		tell("MAXREDIRECTS", fmt.Sprint(opts.MaxRedirects))
-	} else {
+	default:
 		tell("MAXREDIRECTS", "0")
 	}
 	switch {

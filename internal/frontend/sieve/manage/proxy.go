@@ -1,0 +1,146 @@
+package manage
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"strings"
+	"time"
+
+	"github.com/pires/go-proxyproto"
+	"golang.org/x/time/rate"
+
+	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/frontend/share"
+	"twinbox.dev/twinbox/internal/frontend/sieve"
+	"twinbox.dev/twinbox/internal/support/sleep"
+)
+
+// A fleet needs a proxy for ManageSieve, and nginx has none. Ours is a Server that goes only as far as the login.
+// It checks no password: it repeats the login to the account's server, and from then on only copies bytes.
+
+const dialTimeout = 5 * time.Second
+
+// ProxyOptions configures a proxy. All but TLS must be set.
+type ProxyOptions struct {
+	// Find returns the address of the server for a login name, or auth.ErrUnknown. That must take the PROXY protocol.
+	Find func(name string) (address string, _ error)
+	TLS  *tls.Config // for STARTTLS
+	Log  *slog.Logger
+}
+
+type proxy struct {
+	ProxyOptions
+	quiet rate.Sometimes
+}
+
+// NewProxy returns a proxy that is not listening yet. Before the login it can't know which extensions a server has, and lists all.
+func NewProxy(opts ProxyOptions) *Server {
+	everything := sieve.Site{Relay: true, SpamField: "any"}
+	srv := NewServer(Options{Site: everything, Shares: share.NewPool(share.Limits{}), TLS: opts.TLS, Strangers: maxSessions})
+	srv.proxy = &proxy{ProxyOptions: opts, quiet: rate.Sometimes{Interval: 10 * time.Second}}
+	return srv
+}
+
+// accountOf returns the name that decides where a login goes.
+func accountOf(mechanism, response string) string {
+	if mechanism != "PLAIN" {
+		name, _ := auth.ParseBearer(mechanism, response)
+		return name
+	}
+	authzid, rest, _ := strings.Cut(response, "\x00")
+	user, _, _ := strings.Cut(rest, "\x00")
+	return cmp.Or(authzid, user)
+}
+
+// forward takes a login to the account's server. If that accepts it, forward returns only when the session is over.
+func (s *session) forward(mechanism, credentials string) response {
+	p := s.srv.proxy
+	address, err := p.Find(accountOf(mechanism, credentials))
+	if errors.Is(err, auth.ErrUnknown) {
+		sleep.For(s.ctx, auth.FailureDelay)
+		return loginFailed
+	} else if err != nil {
+		return loginPutOff
+	}
+	var words []string
+	server, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(s.ctx, "tcp", address)
+	if err == nil {
+		defer server.Close()
+		defer context.AfterFunc(s.ctx, func() { server.Close() })()
+		words, err = s.logInAt(server, mechanism, credentials)
+	}
+	switch {
+	case err != nil:
+		p.quiet.Do(func() {
+			p.Log.Warn("can't pass a ManageSieve login on; check sieve.listen, proxy_from and plain_from there", "server", address, "error", err)
+		})
+		return loginPutOff
+	case words[0] == "OK":
+		s.answer(loggedIn)
+		s.recognised()
+		s.splice(server)
+		return bye("", "Closed") // for nobody: the connection is gone
+	case len(words) > 1 && words[1] == "(TRYLATER)":
+		return loginPutOff
+	}
+	return loginFailed // a NO, or the challenge that refuses a token
+}
+
+// logInAt returns the words of the server's answer, of which there is at least one.
+func (s *session) logInAt(server net.Conn, mechanism, credentials string) ([]string, error) {
+	server.SetDeadline(s.loginBy)
+	client := s.raw.RemoteAddr()
+	if _, isTCP := client.(*net.TCPAddr); !isTCP {
+		client = nil // the server then takes us for the client
+	}
+	if _, err := proxyproto.HeaderProxyFromAddrs(2, client, s.raw.LocalAddr()).WriteTo(server); err != nil {
+		return nil, err
+	}
+	// A server says nothing unasked, so nothing stays behind in this buffer.
+	in := bufio.NewReaderSize(server, maxLine)
+	words, err := readCommand(in, maxLine)
+	for err == nil && len(words) > 0 && words[0] != "OK" { // the capabilities
+		words, err = readCommand(in, maxLine)
+	}
+	if err != nil {
+		return nil, err
+	}
+	encoded := base64.StdEncoding.EncodeToString([]byte(credentials))
+	if _, err := fmt.Fprintf(server, "AUTHENTICATE %q {%d+}\r\n%s\r\n", mechanism, len(encoded), encoded); err != nil {
+		return nil, err
+	}
+	if words, err = readCommand(in, maxLine); err == nil && (len(words) == 0 || len(words) > 1 && words[1] == "(ENCRYPT-NEEDED)") {
+		err = fmt.Errorf("it answers %q", words)
+	}
+	return words, err
+}
+
+// splice copies both ways until the server hangs up, as it does on a client that is idle or has gone.
+func (s *session) splice(server net.Conn) {
+	s.turn.Rest()
+	s.raw.SetReadDeadline(time.Time{})
+	server.SetDeadline(time.Time{})
+	pipelined, _ := s.in.Peek(s.in.Buffered())
+	go func() {
+		_, _ = io.Copy(server, io.MultiReader(strings.NewReader(string(pipelined)), s.stream))
+		_ = server.(*net.TCPConn).CloseWrite() // it may still owe answers
+	}()
+	_, _ = io.Copy(toClient{s}, server)
+	s.raw.Close() // a word of our own could land in the middle of the server's
+}
+
+// toClient gives up on a client that has stopped reading.
+type toClient struct{ *session }
+
+func (s toClient) Write(p []byte) (int, error) {
+	s.raw.SetWriteDeadline(time.Now().Add(writeTimeout))
+	return s.stream.Write(p)
+}
