@@ -3,16 +3,21 @@
 #
 #   fleet-host.sh FOLDER PAIRS THIS_HOST ALL_HOSTS...
 #
-# It needs twinbox on the PATH, and the TWINBOX_DIRECTORY variables. ALLOW is the network of the load
-# machines. The pairs' keys can be guessed, so use a private network. Run again, it restarts what has died.
+# It needs twinbox on the PATH, and the TWINBOX_DIRECTORY variables. ALLOW is the network of all the machines, and
+# TWINBOX_TOKEN_FILE, if set, has the token with which twinlab watches. Two hosts written as ONE+OTHER share one's servers.
+# The pairs' keys can be guessed, so use a private network. Run again, it restarts what has died.
 set -eu
 folder=$1 pairs=$2 here=$3
 shift 3
 hosts=("$@")
 count=${#hosts[@]}
+monitor=${TWINBOX_TOKEN_FILE:+, monitors.lab = \"$(twinbox config public-key "$TWINBOX_TOKEN_FILE")\"}
 
 # A host's peers are spread over many others, and none is among its next neighbours if there are enough hosts.
-host_of() { echo "${hosts[($1 + $2 * (1 + ($1 / count + 6) % (count - 1))) % count]}"; }
+host_of() {
+	local host=${hosts[($1 + $2 * (1 + ($1 / count + 6) % (count - 1))) % count]}
+	if [ "$2" = 0 ]; then echo "${host%+*}"; else echo "${host#*+}"; fi
+}
 # Each side has four ports: IMAP, LMTP, peer and admin.
 port_of() { echo $((12000 + ($1 / count * 2 + $2) * 4 + $3)); }
 
@@ -25,7 +30,7 @@ configuration() {
 		witness = "witness"
 		imap = { listen = "$listen:$(port_of "$pair" "$side" 0)", plain_from = ["$ALLOW"] }
 		lmtp = { listen = "$listen:$(port_of "$pair" "$side" 1)", allow = ["$ALLOW"] }
-		admin = { listen = "$listen:$(port_of "$pair" "$side" 3)", allow = ["$ALLOW"] }
+		admin = { listen = "$listen:$(port_of "$pair" "$side" 3)", allow = ["$ALLOW"]$monitor }
 		[peer]
 		listen = "$listen:$(port_of "$pair" "$side" 2)"
 		address = "$(host_of "$pair" $((1 - side))):$(port_of "$pair" $((1 - side)) 2)"

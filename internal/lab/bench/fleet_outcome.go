@@ -17,6 +17,7 @@ import (
 const (
 	periodLength = 10 * time.Second
 	maxExamples  = 5
+	maxMisses    = 50
 )
 
 // An outcome is what one or more machines found. It is saved as JSON.
@@ -25,12 +26,17 @@ type outcome struct {
 	Parts int
 	Done  []int // the parts that are in it
 
-	Pairs, Accounts                    int
+	Accounts                           int
 	Seconds, TailSeconds, CheckSeconds float64
 	Messages, Bytes, InTime, Checked   int64 // InTime: acknowledged before the run's end
 	Retries, RefusedSessions, Wrong    int64
 	Periods                            []period
-	Idle, Busy                         *usage
+	Pairs                              []*pairStory
+	Faults                             []fault
+	Moves                              []move
+	Unrouted                           []incident // questions that the router did not answer
+	Routers                            []routerCost
+	Proxied                            proxied
 	Examples                           []string // of Wrong
 	Failures                           []string
 }
@@ -43,9 +49,6 @@ func (p *period) merge(other period) {
 	p.Lag.Merge(other.Lag)
 	p.Session.Merge(other.Session)
 }
-
-// usage is for one server: the mean of all, but for the last.
-type usage struct{ CPUPercent, RSSMiB, MostRSSMiB float64 }
 
 func (o *outcome) period(i int) *period {
 	for len(o.Periods) <= i {
@@ -101,7 +104,11 @@ func mergeOutcomes(paths []string) (*outcome, error) {
 
 func (o *outcome) merge(part outcome) {
 	o.Seed, o.Parts, o.Seconds, o.Done = part.Seed, part.Parts, part.Seconds, append(o.Done, part.Done...)
-	o.Pairs += part.Pairs
+	o.Pairs, o.Faults, o.Moves = append(o.Pairs, part.Pairs...), append(o.Faults, part.Faults...), append(o.Moves, part.Moves...)
+	o.Unrouted, o.Routers = append(o.Unrouted, part.Unrouted...), append(o.Routers, part.Routers...)
+	o.Proxied.Messages += part.Proxied.Messages
+	o.Proxied.Deferrals += part.Proxied.Deferrals
+	o.Proxied.Sessions += part.Proxied.Sessions
 	o.Accounts += part.Accounts
 	o.TailSeconds, o.CheckSeconds = max(o.TailSeconds, part.TailSeconds), max(o.CheckSeconds, part.CheckSeconds)
 	o.Messages += part.Messages
@@ -130,14 +137,18 @@ func (o *outcome) print(out, progress io.Writer) error {
 	}
 	_ = table.Flush()
 
-	f := figures{{"pairs", o.Pairs}, {"accounts", o.Accounts}, {"messages", o.Messages},
-		{"mean_bytes", o.Bytes / max(o.Messages, 1)}, {"acked_per_s", float64(o.InTime) / o.Seconds},
-		{"per_pair_per_s", float64(o.InTime) / o.Seconds / float64(max(o.Pairs, 1))}, {"tail_s", o.TailSeconds}}
+	rate := float64(o.InTime+o.Proxied.Messages) / o.Seconds
+	f := figures{{"pairs", len(o.Pairs)}, {"accounts", o.Accounts}, {"messages", o.Messages},
+		{"mean_bytes", o.Bytes / max(o.Messages, 1)}, {"acked_per_s", rate},
+		{"per_pair_per_s", rate / float64(max(len(o.Pairs), 1))}, {"tail_s", o.TailSeconds}}
 	f.addLatencies("ack", whole.Ack)
 	f.addLatencies("lag", whole.Lag)
 	f.addLatencies("session", whole.Session)
-	f.addUsage("idle", o.Idle)
-	f.addUsage("busy", o.Busy)
+	f.addUsage("idle", o.usages(func(s sideStory) *usage { return s.Idle }))
+	f.addUsage("busy", o.usages(func(s sideStory) *usage { return s.Busy }))
+	o.addRouting(&f)
+	judged := o.judge()
+	f = append(f, judged.figures()...)
 	f = append(f, figures{{"retries", o.Retries}, {"refused_sessions", o.RefusedSessions},
 		{"checked", o.Checked}, {"check_s", o.CheckSeconds}, {"wrong_mailboxes", o.Wrong}}...)
 	var err error
@@ -149,15 +160,55 @@ func (o *outcome) print(out, progress io.Writer) error {
 	case o.Checked != o.Messages:
 		err = fmt.Errorf("only %d of %d messages were checked", o.Checked, o.Messages)
 	}
+	if n := len(judged.misses); n > 0 {
+		err = errors.Join(err, fmt.Errorf("%d misses, such as:\n%s", n, strings.Join(judged.misses[:min(n, maxMisses)], "\n")))
+	}
 	f.addResult(err)
 	fmt.Fprintf(out, "bench=fleet seed=%d %v\n", o.Seed, f)
 	return err
 }
 
-func (f *figures) addUsage(name string, u *usage) {
-	if u != nil {
-		f.add(name+"_cpu_percent", u.CPUPercent)
-		f.add(name+"_rss_mib", u.RSSMiB)
-		f.add(name+"_most_rss_mib", u.MostRSSMiB)
+func (o *outcome) usages(which func(sideStory) *usage) (all []usage) {
+	for _, p := range o.Pairs {
+		for _, s := range p.Sides {
+			if u := which(s); u != nil {
+				all = append(all, *u)
+			}
+		}
 	}
+	return all
+}
+
+// addUsage adds the mean for one process, and the most memory.
+func (f *figures) addUsage(name string, all []usage) {
+	if len(all) == 0 {
+		return
+	}
+	var cpu, rss, most float64
+	for _, u := range all {
+		cpu, rss, most = cpu+u.CPUPercent, rss+u.RSSMiB, max(most, u.RSSMiB)
+	}
+	f.add(name+"_cpu_percent", cpu/float64(len(all)))
+	f.add(name+"_rss_mib", rss/float64(len(all)))
+	f.add(name+"_most_rss_mib", most)
+}
+
+func (o *outcome) addRouting(f *figures) {
+	var slowest float64
+	var atRest []usage
+	for _, r := range o.Routers {
+		slowest, atRest = max(slowest, r.LoadSeconds), append(atRest, r.usage)
+	}
+	if len(atRest) > 0 {
+		f.add("router_load_s", slowest)
+		f.addUsage("router_idle", atRest)
+	}
+	if p := o.Proxied; p != (proxied{}) {
+		*f = append(*f, figures{{"postfix_messages", p.Messages}, {"postfix_deferrals", p.Deferrals}, {"nginx_sessions", p.Sessions}}...)
+	}
+	var moves load.Histogram
+	for _, m := range o.Moves {
+		moves.Add(m.End.Sub(m.Start))
+	}
+	f.addLatencies("move", moves)
 }

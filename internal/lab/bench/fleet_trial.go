@@ -7,9 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -17,16 +15,11 @@ import (
 	"twinbox.dev/twinbox/internal/lab/fleet"
 	"twinbox.dev/twinbox/internal/lab/load"
 	"twinbox.dev/twinbox/internal/lab/mail"
-	"twinbox.dev/twinbox/internal/lab/tally"
-	"twinbox.dev/twinbox/internal/support/client"
+	"twinbox.dev/twinbox/internal/lab/watch"
 )
 
-const (
-	// hangPatience is how long a side may hang before its peer is tried. It is above the lease.
-	hangPatience = 5 * time.Second
-	// probesPerSecond is how much of a pair's mail is timed until it shows on the other side.
-	probesPerSecond = 2
-)
+// probesPerSecond is how much of a pair's mail is timed until it shows on the other side.
+const probesPerSecond = 2
 
 // A trial is one machine's part of a run of manyPairs.
 type trial struct {
@@ -34,24 +27,14 @@ type trial struct {
 	opts     Options
 	local    *fleet.Fleet // nil for a running fleet
 	members  []*member
+	record   *record
+	entrance *entrance // nil without --route
 	progress io.Writer
 }
 
-// A member is one pair of a trial.
-type member struct {
-	*live
-	name     string
-	rate     float64
-	sessions load.Latencies
-	refused  atomic.Int64 // sessions that neither side served
-
-	mu     sync.Mutex
-	unsure map[mail.Token]bool // a flag was sent, and not confirmed
-}
-
 func newTrial(m *manyPairs, o Options, pairs []listedPair, local *fleet.Fleet, progress io.Writer) *trial {
-	t := &trial{manyPairs: m, opts: o, local: local, progress: progress}
-	recipients := m.Mailboxes - probeAccounts
+	t := &trial{manyPairs: m, opts: o, local: local, record: newRecord(), progress: progress}
+	recipients := m.Use - probeAccounts - roamingAccounts
 	// With one ranking, rank k of the fleet is on pair k modulo their number.
 	ranking := func(i int) mail.Zipf { return mail.NewZipfFrom(recipients, float64(i+1)/float64(len(pairs))) }
 	var meanWeight float64
@@ -59,13 +42,9 @@ func newTrial(m *manyPairs, o Options, pairs []listedPair, local *fleet.Fleet, p
 		meanWeight += ranking(i).Weight() / float64(len(pairs))
 	}
 	for i := m.Part; i < len(pairs); i += m.Parts {
-		own, sides := o, pairs[i].Sides
-		own.Seed, own.Running.FirstAccount = o.Seed+uint64(i), i*m.Mailboxes
-		r := blankRig(own, m.Mailboxes, io.Discard)
-		r.imap = [2]string{sides[0].IMAP, sides[1].IMAP}
-		r.sender = load.NewSender([2]string{sides[0].LMTP, sides[1].LMTP}, m.Senders, o.Patience)
-		r.sender.HangPatience = hangPatience
-		each := &member{live: newLive(r, recipients), name: pairs[i].Name, rate: m.Rate, unsure: map[mail.Token]bool{}}
+		own := o
+		own.Seed, own.Running.FirstAccount = o.Seed+uint64(i), o.Running.FirstAccount+i*m.Mailboxes
+		each := t.newMember(pairs[i], blankRig(own, m.Use, io.Discard), recipients)
 		if m.OneZipf {
 			each.recipients = ranking(i)
 			each.rate *= each.recipients.Weight() / meanWeight
@@ -79,23 +58,27 @@ func (t *trial) close() {
 	for _, m := range t.members {
 		m.rig.sender.HangUp()
 	}
+	if t.entrance != nil {
+		t.entrance.close()
+	}
 }
 
 // run returns what it has, even after an error.
 func (t *trial) run(ctx context.Context) *outcome {
-	o := &outcome{Seed: t.opts.Seed, Parts: t.Parts, Done: []int{t.Part}, Pairs: len(t.members),
-		Accounts: len(t.members) * t.Mailboxes, Seconds: t.Duration.Seconds()}
+	o := &outcome{Seed: t.opts.Seed, Parts: t.Parts, Done: []int{t.Part}, Accounts: len(t.members) * t.Mailboxes, Seconds: t.Duration.Seconds()}
 	if err := t.measure(ctx, o); err != nil {
 		o.Failures = append(o.Failures, err.Error())
 	}
+	for _, m := range t.members {
+		m.story.Renumbered, m.story.MostUIDs = m.shown.renumbered()
+		o.Pairs = append(o.Pairs, m.story)
+	}
+	o.Moves, o.Unrouted = t.record.moves, t.record.unrouted
 	return o
 }
 
-func (t *trial) measure(ctx context.Context, o *outcome) (err error) {
-	if err := t.all(ctx, func(ctx context.Context, m *member) error { return m.awaitUp(ctx) }); err != nil {
-		return err
-	}
-	if o.Idle, err = t.rest(ctx, t.local); err != nil {
+func (t *trial) measure(ctx context.Context, o *outcome) error {
+	if err := t.prepare(ctx, o); err != nil {
 		return err
 	}
 	start := time.Now()
@@ -107,20 +90,16 @@ func (t *trial) measure(ctx context.Context, o *outcome) (err error) {
 	if err := load.Sleep(ctx, time.Until(start)); err != nil {
 		return err
 	}
-	fmt.Fprintf(t.progress, "delivering to %d pairs for %v\n", len(t.members), t.Duration)
-	used := meter(t.local)
-	err = t.all(ctx, func(ctx context.Context, m *member) error { return t.load(ctx, m, start.Add(t.Duration)) })
-	o.Busy, o.TailSeconds = used(), time.Since(start.Add(t.Duration)).Seconds()
-	for _, m := range t.members {
-		o.add(m, start)
-	}
+	stopWatching := t.watchServers(ctx)
+	err := t.exercise(ctx, o, start)
+	stopWatching()
 	if err := cmp.Or(err, load.Sleep(ctx, time.Until(start.Add(t.Duration+t.CheckAfter)))); err != nil {
 		return err
 	}
-	fmt.Fprintf(t.progress, "checking %d messages on both sides\n", o.Messages)
 	if err := t.part(ctx); err != nil {
 		return err
 	}
+	fmt.Fprintf(t.progress, "checking %d messages on both sides\n", o.Messages)
 	if err := t.check(ctx, o); err != nil || t.local == nil {
 		return err
 	}
@@ -130,28 +109,77 @@ func (t *trial) measure(ctx context.Context, o *outcome) (err error) {
 	return err
 }
 
+// prepare waits for the servers, starts what stands before them, and measures it all at rest.
+func (t *trial) prepare(ctx context.Context, o *outcome) (err error) {
+	if err := t.all(ctx, func(ctx context.Context, m *member) error { return m.awaitUp(ctx) }); err != nil {
+		return err
+	}
+	if _, err := watch.MetricsOf(ctx, t.members[0].sides[0].Admin); err != nil {
+		fmt.Fprintf(t.progress, "the servers' links and costs will not be watched: %v\n", err)
+	} else {
+		t.record.watched = true
+	}
+	if t.Route {
+		if t.entrance, err = t.openEntrance(ctx); err != nil {
+			return err
+		}
+	}
+	if t.Rest == 0 {
+		return nil
+	}
+	settled := load.Sleep(ctx, t.Rest/2)
+	servers, router := t.meter(ctx, func(s *sideStory) **usage { return &s.Idle }), t.entrance.meter()
+	err = cmp.Or(settled, load.Sleep(ctx, t.Rest))
+	servers()
+	o.Routers = router()
+	return err
+}
+
+// exercise runs the load, the moves and any faults, and waits until all mail is on both disks.
+func (t *trial) exercise(ctx context.Context, o *outcome, start time.Time) error {
+	fmt.Fprintf(t.progress, "delivering to %d pairs for %v\n", len(t.members), t.Duration)
+	end := start.Add(t.Duration)
+	measured := t.meter(ctx, func(s *sideStory) **usage { return &s.Busy })
+	all, running := errgroup.WithContext(ctx)
+	all.Go(func() error { return t.moveAccounts(running, end) })
+	if t.PlayFaults {
+		all.Go(func() (err error) {
+			o.Faults, err = playFaults(running, t.local, t.Duration)
+			return err
+		})
+	}
+	all.Go(func() error {
+		defer measured()
+		defer func() { o.TailSeconds = time.Since(end).Seconds() }()
+		return t.all(running, func(ctx context.Context, m *member) error { return t.load(ctx, m, end) })
+	})
+	err := all.Wait()
+	for _, m := range t.members {
+		o.add(m, start)
+	}
+	ctx, cancel := context.WithTimeout(ctx, t.opts.Patience)
+	defer cancel()
+	if err == nil && t.Proxied > 0 {
+		o.Proxied, err = t.entrance.drain(ctx)
+	}
+	if err != nil || !t.record.watched {
+		return err
+	}
+	return t.all(ctx, func(ctx context.Context, m *member) error { return watch.AwaitSafe(ctx, m.sides[0].Admin) })
+}
+
 // all runs f for every pair at once.
 func (t *trial) all(ctx context.Context, f func(context.Context, *member) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, m := range t.members {
 		group.Go(func() error {
 			if err := f(ctx, m); err != nil {
-				return fmt.Errorf("pair %s: %w", m.name, err)
+				return fmt.Errorf("pair %s: %w", m.story.Name, err)
 			}
 			return nil
 		})
 	}
 	return group.Wait()
-}
-
-// awaitUp waits until the servers have their accounts, and each other.
-func (m *member) awaitUp(ctx context.Context) error {
-	for began := time.Now(); ; {
-		err := m.warm()
-		if err == nil || time.Since(began) > m.rig.Patience || load.Sleep(ctx, 100*time.Millisecond) != nil {
-			return err
-		}
-	}
 }
 
 func (t *trial) load(ctx context.Context, m *member, until time.Time) error {
@@ -167,84 +195,54 @@ func (t *trial) load(ctx context.Context, m *member, until time.Time) error {
 			})
 		}
 	}
+	paced := func(rate float64, f func(context.Context, time.Time) error) {
+		stream(rate, func() error { return load.Pace(stop, rate, func(due time.Time) error { return f(ctx, due) }) })
+	}
 	probeRate := float64(probesPerSecond)
 	if m.rate > 0 {
 		probeRate = min(probeRate, m.rate/2)
 	}
 	stream(probeRate, func() error { return m.measureLag(ctx, stop, probeRate) })
-	stream(m.rate-probeRate, func() error { return m.send(ctx, stop, m.rate-probeRate) })
-	stream(t.Logins, func() error { return load.Pace(stop, t.Logins, m.visit) })
+	paced(m.rate-probeRate-t.Roaming, m.post)
+	paced(t.Roaming, m.roam)
+	paced(t.Logins, m.visit)
 	for i := 0; m.rate == 0 && i < t.Senders; i++ {
-		all.Go(func() error { return m.flatOut(ctx, stop) })
+		all.Go(func() (err error) {
+			for err == nil && stop.Err() == nil {
+				err = m.post(ctx, time.Now())
+			}
+			return err
+		})
 	}
 	return all.Wait()
 }
 
-// visit is a user who reads the newest message, on the usual side or else the other.
-func (m *member) visit(due time.Time) error {
-	account := m.rig.roll(m.recipients.Pick)
-	read := func(c *client.IMAP) error { return m.readNewest(c, account) }
-	err := m.rig.session(usualSide(account), account, read)
-	if err != nil && !errors.Is(err, errWrong) {
-		err = m.rig.session(usualSide(account).Other(), account, read)
-	}
-	switch {
-	case errors.Is(err, errWrong):
-		return err
-	case err != nil:
-		m.refused.Add(1)
-	default:
-		m.sessions.Add(due, time.Since(due))
-	}
-	return nil
-}
-
-func (m *member) readNewest(c *client.IMAP, account int) error {
-	opened, err := do(c, "SELECT INBOX")
-	if err != nil || opened.Folder().Messages == 0 {
-		return err
-	}
-	fetched, err := c.Do("FETCH %d (UID BODY.PEEK[])", opened.Folder().Messages)
-	if err != nil {
-		return err
-	}
-	for _, message := range fetched.Messages() {
-		if len(message.Body) == 0 {
-			continue
-		}
-		token, err := m.rig.tally.Source(0).Check(message.Body)
-		if err != nil {
-			return fmt.Errorf("%w: %w", errWrong, err)
-		}
-		stored, err := c.Do(`UID STORE %d +FLAGS (\Seen)`, message.UID)
-		if err == nil && slices.ContainsFunc(stored.Messages(), func(f client.Message) bool {
-			return f.UID == message.UID && slices.Contains(f.Flags, `\Seen`)
-		}) {
-			m.rig.tally.Flag(account, token, tally.Seen)
-			return nil
-		}
-		m.mu.Lock()
-		defer m.mu.Unlock()
-		m.unsure[token] = true
-		return err
-	}
-	return nil
-}
-
-// part cuts each pair's link once its mail has crossed, so that no side can read a body from its peer.
-// A running fleet's links are its operator's to cut, during --check-after.
+// part cuts each pair's link, so that no side can read a body from its peer. A running fleet's links are its operator's to cut.
 func (t *trial) part(ctx context.Context) error {
-	if t.local == nil {
+	if t.local != nil {
+		for _, p := range t.local.Pairs {
+			p.Wire.Cut()
+		}
+	}
+	if !t.CheckApart {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, t.opts.Patience)
-	defer cancel()
-	for _, p := range t.local.Pairs {
-		if err := p.Part(ctx); err != nil {
-			return err
-		}
+	if !t.record.watched {
+		return errors.New("--check-apart needs the servers' metrics")
 	}
-	return nil
+	fmt.Fprintln(t.progress, "all mail is on both disks; please cut every pair's link")
+	return t.all(ctx, func(ctx context.Context, m *member) error {
+		for _, side := range m.sides {
+			for linked := true; linked; {
+				link, err := watch.LinkOf(ctx, side.Admin)
+				if err := cmp.Or(err, load.Sleep(ctx, watchEvery)); err != nil {
+					return err
+				}
+				linked = link.Up
+			}
+		}
+		return nil
+	})
 }
 
 // check reads every mailbox that got mail, on both sides and byte for byte.
@@ -253,7 +251,7 @@ func (t *trial) check(ctx context.Context, o *outcome) error {
 	var mu sync.Mutex
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.SetLimit(t.opts.Connections)
-	for account := 0; account < t.Mailboxes && ctx.Err() == nil; account++ {
+	for account := 0; account < t.Use && ctx.Err() == nil; account++ {
 		for _, m := range t.members {
 			messages := len(m.rig.tally.Entries(account))
 			if messages == 0 {
@@ -267,7 +265,7 @@ func (t *trial) check(ctx context.Context, o *outcome) error {
 				if err == nil {
 					o.Checked += int64(messages)
 				} else if errors.Is(err, errWrong) {
-					o.noteWrong(fmt.Errorf("pair %s: %w", m.name, err))
+					o.noteWrong(fmt.Errorf("pair %s: %w", m.story.Name, err))
 					return nil
 				}
 				return err
@@ -277,18 +275,4 @@ func (t *trial) check(ctx context.Context, o *outcome) error {
 	err := workers.Wait()
 	o.CheckSeconds = time.Since(began).Seconds()
 	return err
-}
-
-// check takes side a's word for a flag that was never confirmed. Side b must then agree.
-func (m *member) check(account int) error {
-	copies, err := m.rig.read(account)
-	if err != nil {
-		return err
-	}
-	for _, e := range copies[0].Entries {
-		if m.unsure[e.Token] {
-			m.rig.tally.Flag(account, e.Token, e.Flags&tally.Seen)
-		}
-	}
-	return m.rig.compare(account, copies)
 }

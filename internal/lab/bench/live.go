@@ -134,6 +134,7 @@ type probe struct {
 	seen    map[mail.Token]time.Time // and not yet awaited
 	polled  time.Time
 	lastLag time.Duration
+	tried   func(began time.Time, err error) // if set, hears of each poll
 }
 
 // await returns when a message was first seen. Polls get rarer as the lag
@@ -166,7 +167,11 @@ func (p *probe) await(ctx context.Context, token mail.Token) (time.Time, error) 
 }
 
 func (p *probe) poll() (err error) {
+	began := time.Now()
 	defer func() {
+		if p.tried != nil {
+			p.tried(began, err)
+		}
 		if p.polled = time.Now(); err != nil {
 			p.hangUp()
 		}

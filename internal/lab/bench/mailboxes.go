@@ -25,10 +25,15 @@ func (r *rig) user(account int) string { return pair.User(r.Running.FirstAccount
 func usualSide(account int) wire.Side { return wire.Side(account % 2) }
 
 // deliver sends a new message, and returns the side that took it.
-func (r *rig) deliver(ctx context.Context, first wire.Side, account int, size tally.Size) (mail.Token, wire.Side, error) {
-	var token mail.Token
+func (r *rig) deliver(ctx context.Context, first wire.Side, account int, size tally.Size) (token mail.Token, side wire.Side, err error) {
+	token = r.compose(account, size, func(message func() []byte) { side, err = r.sender.Deliver(ctx, first, r.user(account), message) })
+	return token, side, err
+}
+
+// compose records a new message when send asks for it, which that must do once.
+func (r *rig) compose(account int, size tally.Size, send func(message func() []byte)) (token mail.Token) {
 	var buf *[]byte
-	side, err := r.sender.Deliver(ctx, first, r.user(account), func() []byte {
+	send(func() []byte {
 		token, buf = r.tally.Add(account, size), r.buffers.Get().(*[]byte)
 		*buf = r.tally.Source(token).Append((*buf)[:0], token)
 		return *buf
@@ -36,7 +41,7 @@ func (r *rig) deliver(ctx context.Context, first wire.Side, account int, size ta
 	r.delivered.Add(1)
 	r.deliveredBytes.Add(int64(len(*buf)))
 	r.buffers.Put(buf)
-	return token, side, err
+	return token
 }
 
 // fill delivers one message for each element of accounts.

@@ -91,8 +91,7 @@ func (f *Fleet) prepare(ctx context.Context) error {
 func (f *Fleet) AddPair(ctx context.Context) (*pair.Pair, error) {
 	name, o := PairName(len(f.Pairs)), f.opts.Options
 	o.Dir, o.Users = filepath.Join(o.Dir, name), 0
-	o.Config = fmt.Sprintf("accounts = \"\"\npair = %q\ndirectory.endpoints = [%q]\n%s",
-		name, f.Endpoint, o.Config)
+	o.Config = f.Config(len(f.Pairs))
 	p, err := pair.New(o)
 	if err != nil {
 		return nil, err
@@ -110,6 +109,11 @@ func (f *Fleet) AddPair(ctx context.Context) (*pair.Pair, error) {
 	}
 	_, err = f.Run(ctx, "", add...)
 	return p, err
+}
+
+// Config returns what the i'th pair's servers are configured with.
+func (f *Fleet) Config(i int) string {
+	return fmt.Sprintf("accounts = \"\"\npair = %q\ndirectory.endpoints = [%q]\n%s", PairName(i), f.Endpoint, f.opts.Config)
 }
 
 // Command returns a twinbox command that knows the directory.

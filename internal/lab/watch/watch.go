@@ -101,23 +101,40 @@ type Link struct {
 
 // LinkOf reads a side's metrics.
 func LinkOf(ctx context.Context, admin string) (Link, error) {
+	m, err := MetricsOf(ctx, admin)
+	return m.Link, err
+}
+
+// Metrics is what the lab reads of a side's /metrics.
+type Metrics struct {
+	Link
+	Current, CaughtUp bool
+	Started           float64 // tells one process from the next
+	CPUSeconds, RSS   float64
+}
+
+// MetricsOf asks a side.
+func MetricsOf(ctx context.Context, admin string) (Metrics, error) {
 	text, err := get(ctx, admin, "/metrics")
 	if err != nil {
-		return Link{}, err
+		return Metrics{}, err
 	}
-	metrics := map[string]int{}
+	values := map[string]float64{}
 	for line := range strings.Lines(string(text)) {
-		name, _, _ := strings.Cut(line, " ")
-		name, _, _ = strings.Cut(name, "{")
-		if n, err := strconv.Atoi(strings.TrimSpace(line[strings.LastIndex(line, " ")+1:])); err == nil {
-			metrics[name] = n
+		name, value, _ := strings.Cut(strings.TrimSpace(line), " ")
+		if n, err := strconv.ParseFloat(value, 64); err == nil {
+			values[name] = n
 		}
 	}
-	count, ok := metrics["twinbox_links_total"]
+	count, ok := values["twinbox_links_total"]
 	if !ok {
-		return Link{}, fmt.Errorf("%s has no twinbox_links_total among its metrics", admin)
+		return Metrics{}, fmt.Errorf("%s has no twinbox_links_total among its metrics", admin)
 	}
-	return Link{Up: metrics["twinbox_linked"] == 1, Count: count}, nil
+	return Metrics{
+		Link:    Link{Up: values["twinbox_linked"] == 1, Count: int(count)},
+		Current: values["twinbox_current"] == 1, CaughtUp: values["twinbox_caught_up"] == 1,
+		Started: values["process_start_time_seconds"], CPUSeconds: values["process_cpu_seconds_total"], RSS: values["process_resident_memory_bytes"],
+	}, nil
 }
 
 // channel is plain HTTP, which every release answers on loopback, unless we are given a token for servers on other machines.
