@@ -48,9 +48,15 @@ func (l *Ledger) chunkOf(p Place) (k *chunk, first Place, offset mailbox.UID) {
 	return k, p, offset
 }
 
+// indexed reports whether a view has a UID, by its index.
+func (l *Ledger) indexed(f *Folder, uid mailbox.UID) bool {
+	k, _, offset := l.chunkOf(Place{f.ID(), uid})
+	return k[All][offset/64]>>(offset%64)&1 == 1
+}
+
 // indexedEntry is Entry for a UID that is about to be written. That needs its chunk anyway, which can save the lookup.
 func (l *Ledger) indexedEntry(f *Folder, uid mailbox.UID) (e mailbox.Entry, ok bool) {
-	if k, _, offset := l.chunkOf(Place{f.ID(), uid}); k[All][offset/64]>>(offset%64)&1 == 0 {
+	if !l.indexed(f, uid) {
 		return e, false
 	}
 	return l.Entry(f, uid)

@@ -24,6 +24,8 @@ type KV interface {
 	Scan(from, to []byte, visit func(key, value []byte) bool)
 	Set(key, value []byte)
 	Delete(key []byte)
+	// DeleteRange deletes from <= key < to, at a cost that is high but the same however many they are.
+	DeleteRange(from, to []byte)
 
 	// Link and Unlink record whether a message needs a body.
 	Link(mailbox.ContentID, mailbox.ID)

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"bytes"
+
 	"twinbox.dev/twinbox/internal/core/codec"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 )
@@ -168,14 +170,21 @@ func (l *Ledger) Trim(seq uint64) {
 		return
 	}
 	l.Confirm(seq)
+	const many = 4096
 	var buried []mailbox.ID
+	singly := seq-l.Covered < many
 	l.Log(l.Covered, func(ch *Change) bool {
-		l.kv.Delete(l.key(LogKey, ch.Seq))
+		if singly {
+			l.kv.Delete(l.key(LogKey, ch.Seq))
+		}
 		if ch.Deletes {
 			buried = append(buried, ch.Message)
 		}
 		return ch.Seq < seq
 	})
+	if !singly {
+		l.kv.DeleteRange(bytes.Clone(l.key(LogKey, l.Covered+1)), l.key(LogKey, seq+1))
+	}
 	l.Covered = seq
 	l.tail = l.tail[len(l.tail)-min(len(l.tail), int(l.Seq-seq)):]
 	for _, id := range buried {

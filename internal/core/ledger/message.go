@@ -98,6 +98,23 @@ func (l *Ledger) Recount() []*Message {
 	return all
 }
 
+// MessagesFrom returns messages and tombstones in the order of their identities, until they weigh about as much as room plain ones.
+func (l *Ledger) MessagesFrom(first mailbox.ID, room int) (messages []*Message, next mailbox.ID, more bool) {
+	l.flushMessages()
+	l.scan(l.messageKey(first), 0, func(key, value []byte) bool {
+		if next, more = mailbox.ID(key[1:]), room <= 0; more {
+			return false
+		}
+		m := l.messages.items[next]
+		if m == nil {
+			m = l.messages.keep(next, l.decodeMessage(key, value))
+		}
+		messages, room = append(messages, m), room-1-int(m.KeywordBytes())/mailbox.PlainBytes
+		return true
+	})
+	return messages, next, more
+}
+
 // Contents returns the bodies that the messages use, each once.
 func (l *Ledger) Contents() (ids []mailbox.ContentID) {
 	l.flushMessages()

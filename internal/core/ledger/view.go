@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"strings"
@@ -244,11 +243,7 @@ func (l *Ledger) SinceAtMost(f *Folder, since mailbox.ModSeq, most int) (d mailb
 				unread.Add(uint32(uid))
 			}
 		}
-		d.Vanished = l.vanishedSince(f, since)
-		// A UID may have been announced as vanished twice; the later time counts.
-		slices.Reverse(d.Vanished)
-		slices.SortStableFunc(d.Vanished, func(a, b mailbox.Vanished) int { return cmp.Compare(a.UID, b.UID) })
-		d.Vanished = slices.CompactFunc(d.Vanished, func(a, b mailbox.Vanished) bool { return a.UID == b.UID })
+		d.Vanished = ByUID(mailbox.Delta{Vanished: l.vanishedSince(f, since)}).Vanished
 		// One that no client saw go may have been put back by a join, at a later modseq.
 		d.Vanished = slices.DeleteFunc(d.Vanished, func(v mailbox.Vanished) bool {
 			_, back := slices.BinarySearch(uids, v.UID)

@@ -79,6 +79,12 @@ func (e *Entry) Code(c *codec.Coder) {
 	codec.String(c, 9, &e.UIDL)
 }
 
+// PlainBytes is about what a change or an entry takes without its keywords.
+const PlainBytes = 128
+
+// Weight is how many plain entries this one counts for.
+func (e *Entry) Weight() int { return 1 + int(KeywordBytes(e.Flags...))/PlainBytes }
+
 // Vanished is a number that has left a view for good.
 type Vanished struct {
 	UID    UID

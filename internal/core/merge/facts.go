@@ -125,9 +125,6 @@ func (ch *Change) NeedsBody() bool {
 	return ch.Creates && ch.Message != nil && !ch.Message.Gone && !ch.Message.Lost()
 }
 
-// plainBytes is about what a change or an entry takes without its keywords.
-const plainBytes = 128
-
 // Outbox returns our changes after a position, until it has about as many as room
 // says; one with many keywords counts as several. through is how far it read.
 func (a *Account) Outbox(after uint64, room int) (changes []Change, through uint64) {
@@ -143,7 +140,7 @@ func (a *Account) Outbox(after uint64, room int) (changes []Change, through uint
 		ch := Change{Position: logged.Position, Creates: logged.Creates, Vacates: logged.Vacates, Folder: logged.Folder, Name: logged.Name}
 		if logged.Note != nil {
 			ch.Note = new(a.Note(*logged.Note))
-			room -= len(ch.Note.Text) / plainBytes
+			room -= len(ch.Note.Text) / mailbox.PlainBytes
 		}
 		if logged.AboutMessage() {
 			m := a.Message(logged.Message)
@@ -156,9 +153,9 @@ func (a *Account) Outbox(after uint64, room int) (changes []Change, through uint
 				folder := a.Folder(m.Folder).Fact
 				ch.Folder, described = &folder, m.Folder
 			}
-			room -= int(fact.KeywordBytes()) / plainBytes
+			room -= int(fact.KeywordBytes()) / mailbox.PlainBytes
 			if fact.Post != nil {
-				room -= len(fact.Post.Text) / plainBytes
+				room -= len(fact.Post.Text) / mailbox.PlainBytes
 			}
 		}
 		changes = append(changes, ch)

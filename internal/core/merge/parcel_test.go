@@ -84,8 +84,8 @@ func TestImport(t *testing.T) {
 		for _, step := range c.steps {
 			a.Begin(merge.Self{Epoch: 1, Base: base})
 			err = step(a)
-			a.Verdict(nil, a.Seq)
-			a.Agree(a.Issue(a.Seq))
+			a.Number(0, int(a.Seq))
+			a.Agree(a.Issue())
 			a.Flush()
 		}
 		f := a.Folder(mailbox.InboxID)

@@ -1,49 +1,106 @@
 package merge
 
-// Split cuts a report or a verdict into parts of about size entries, so that no account is too large to cross.
-func (v *Views) Split(size int) []*Views {
-	const vanishedPerEntry = 8
-	var parts []*Views
-	part, room := &Views{}, size
-	for _, rest := range v.Folders {
-		for more := true; more; {
-			if room <= 0 {
-				parts, part, room = append(parts, part), &Views{}, size
-			}
-			f, entries := rest, 0
-			for ; entries < len(rest.Entries) && room > 0; entries++ {
-				bytes := plainBytes
-				for _, flag := range rest.Entries[entries].Flags {
-					bytes += len(flag)
-				}
-				room -= bytes / plainBytes
-			}
-			vanished := min(len(rest.Vanished), max(room, 0)*vanishedPerEntry)
-			room -= 1 + vanished/vanishedPerEntry
-			f.Entries, rest.Entries = rest.Entries[:entries:entries], rest.Entries[entries:]
-			f.Vanished, rest.Vanished = rest.Vanished[:vanished:vanished], rest.Vanished[vanished:]
-			part.Folders, more = append(part.Folders, f), len(rest.Entries)+len(rest.Vanished) > 0
-		}
-	}
-	last := *v
-	last.Folders = part.Folders
-	return append(parts, &last)
+import (
+	"slices"
+
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+)
+
+// Reports and verdicts are read, sent and stored in parts of bounded size, so that no account is too large to cross.
+
+// Bookmark is how far a report or a verdict has been read. The zero value is its start.
+type Bookmark struct {
+	folders map[mailbox.FolderID]ledger.Cursor // nil until it takes more than one part
 }
 
-// With returns the parts so far, which may be nil, together with the next.
-func (v *Views) With(part *Views) *Views {
-	if v == nil {
-		return part
+// NextPart returns about room more entries of this side's views beyond the agreed point. The views may change between
+// parts. Once none is left, the part is the last, unless wait says that more changes are coming; it then names every folder.
+func (a *Account) NextPart(b *Bookmark, room int, wait bool) (part *Views, last bool) {
+	part = &Views{Floor: a.Floor, Counter: a.Counter, Mark: a.Mark, Absorbed: a.Absorbed}
+	cursors := make([]ledger.Cursor, len(a.Touched))
+	for i, id := range a.Touched {
+		f := a.Folder(id)
+		cursors[i] = b.folders[id]
+		part.Folders = append(part.Folders, FolderView{id, f.View, a.Unagreed(f, &cursors[i], &room)})
 	}
-	whole := *part
-	whole.Folders = v.Folders
-	for _, f := range part.Folders {
-		if n := len(whole.Folders); n > 0 && whole.Folders[n-1].ID == f.ID {
-			last := &whole.Folders[n-1]
-			last.Entries, last.Vanished = append(last.Entries, f.Entries...), append(last.Vanished, f.Vanished...)
-		} else {
-			whole.Folders = append(whole.Folders, f)
+	if room > 0 && !wait {
+		return part, true
+	}
+	b.folders = make(map[mailbox.FolderID]ledger.Cursor, len(cursors))
+	for i, id := range a.Touched {
+		b.folders[id] = cursors[i]
+	}
+	part.Folders = slices.DeleteFunc(part.Folders, func(f FolderView) bool { return len(f.Entries)+len(f.Vanished) == 0 })
+	return part, false
+}
+
+// ApplyPart stores a part of a verdict that is not the last. Nothing is agreed until that comes, and the link may end
+// first. So the view must stay one that this side can serve alone: it has only numbers that the leader has issued, and
+// the log names each message that it shows otherwise than its facts say.
+func (a *Account) ApplyPart(part *Views) {
+	a.raiseCounters(part)
+	for i := range part.Folders {
+		v := &part.Folders[i]
+		f := a.Folder(v.ID)
+		due := messagesOf(slices.Concat(v.Entries, a.Find(f, uidsOf(v.Vanished))))
+		if v.Era != f.Era {
+			f.Validity, a.TreeStale = v.Validity, true
+		}
+		for _, id := range append(due, a.take(f, v)...) {
+			if m := a.Message(id); m != nil && !a.showsAsItIs(f, m) {
+				a.log(ledger.Change{Message: id, To: f.ID()}, theirs)
+			}
 		}
 	}
-	return &whole
+}
+
+// showsAsItIs reports whether a view has a message as its facts say, which may be not at all.
+func (a *Account) showsAsItIs(f *ledger.Folder, m *ledger.Message) bool {
+	uid := m.UIDIn(f.ID())
+	if uid == 0 || !m.ShownIn(f.ID()) {
+		return uid == 0 && !m.ShownIn(f.ID())
+	}
+	e, ok := a.Entry(f, uid)
+	return ok && slices.Equal(e.Flags, m.FlagsOn()) && m.Left != mailbox.Number{Era: f.Era, UID: uid}
+}
+
+// Thin drops from a part of the follower's report the entries that could change nothing in the join: nobody saw them
+// there, and ours are the same. After a link that ended in the middle of a long verdict, that is nearly all.
+func (a *Account) Thin(part *Views) {
+	for i := range part.Folders {
+		v := &part.Folders[i]
+		if f := a.Folder(v.ID); v.Era == f.Era && v.Served <= a.Absorbed && !a.OwesResupply() {
+			v.Entries = slices.DeleteFunc(v.Entries, func(e mailbox.Entry) bool {
+				own, ok := a.Entry(f, e.UID)
+				return ok && own.ModSeq == e.ModSeq && own.Message == e.Message && slices.Equal(own.Flags, e.Flags)
+			})
+		}
+	}
+}
+
+// Gathered is the parts of a report so far.
+type Gathered map[mailbox.FolderID]mailbox.Delta
+
+// Add keeps a part that is not the last.
+func (g *Gathered) Add(part *Views) {
+	if *g == nil {
+		*g = Gathered{}
+	}
+	for _, f := range part.Folders {
+		d := (*g)[f.ID]
+		(*g)[f.ID] = mailbox.Delta{Entries: append(d.Entries, f.Entries...), Vanished: append(d.Vanished, f.Vanished...)}
+	}
+}
+
+// Finish returns the whole report, and empties g.
+func (g *Gathered) Finish(last *Views) *Views {
+	if *g != nil {
+		g.Add(last)
+		for i, f := range last.Folders {
+			last.Folders[i].Delta = ledger.ByUID((*g)[f.ID])
+		}
+	}
+	*g = nil
+	return last
 }

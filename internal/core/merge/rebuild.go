@@ -229,6 +229,7 @@ func (a *Account) withdrawMoved(ownToo bool) {
 			for _, place := range slices.Clone(m.Places) {
 				gone := mailbox.Vanished{UID: place.UID, Why: mailbox.LostDisk}
 				a.withdraw(a.Folder(place.Folder), mailbox.Delta{Vanished: []mailbox.Vanished{gone}}, gone.Why)
+				a.Folder(place.Folder).Published = 0 // so that the next look numbers it again
 			}
 		}
 		return true
@@ -275,14 +276,33 @@ func (a *Account) Overtake() {
 	a.Jumped = max(a.Jumped, harmful)
 }
 
-// Resupply runs on the sound side once the peer has emptied the account, and offers everything.
-func (a *Account) Resupply() {
+// Offering is how far a resupply has got. The zero value is its start.
+type Offering struct {
+	begun bool
+	next  mailbox.ID
+}
+
+// Resupply runs on the sound side once the peer has emptied the account, and offers everything: so many messages
+// at a time, for as long as OwesResupply holds. If the link ends first, the next must start again.
+func (a *Account) Resupply(o *Offering, room int) {
+	if !o.begun {
+		o.begun = true
+		a.Overtake()
+		a.withdrawMoved(false) // what a backup has handed over may be news
+		a.retellTree()
+	}
+	var more bool
+	var messages []*ledger.Message
+	messages, o.next, more = a.MessagesFrom(o.next, room)
+	for _, m := range messages {
+		a.offer(m)
+	}
+	if more {
+		return
+	}
+	*o = Offering{}
 	a.Mark++
-	a.Absorbed = 0 // the new disk's mark may be lower
-	a.Overtake()
-	a.withdrawMoved(false) // what a backup has handed over may be news
-	a.retellTree()
-	a.offerAll()
+	a.Absorbed = 0         // the new disk's mark may be lower
 	for _, f := range a.Folders() {
 		f.Horizon, f.Agreed.ModSeq = f.ModSeq, 0
 		a.markServed(f)
@@ -291,26 +311,17 @@ func (a *Account) Resupply() {
 	a.PeerBirth, a.PeerNeedsAll = a.Self.PeerBirth, false
 }
 
-// offerAll retells every message to a rebuilt peer. The line of one whose entry
-// is right names no folder, or every look and every verdict would go through it again.
-func (a *Account) offerAll() {
-	flags := map[ledger.Place][]string{}
-	for _, f := range a.Folders() {
-		for _, e := range a.Entries(f, 0, mailbox.MaxUID) {
-			flags[ledger.Place{Folder: f.ID(), UID: e.UID}] = e.Flags
-		}
+// offer retells a message to a rebuilt peer. The line of one whose entry is
+// right names no folder, or every look and every verdict would go through it again.
+func (a *Account) offer(m *ledger.Message) {
+	fact := m.Message
+	fact.Pinned = fact.Pinned || fact.Delivered
+	if len(m.Places) != 1 || !m.ShownIn(fact.Folder) || !a.showsAsItIs(a.Folder(fact.Folder), m) {
+		a.recordMessage(fact, true, ours)
+		return
 	}
-	for _, m := range a.Recount() {
-		fact := m.Message
-		fact.Pinned = fact.Pinned || fact.Delivered
-		shown, listed := flags[ledger.Place{Folder: fact.Folder, UID: m.UIDIn(fact.Folder)}]
-		if !listed || len(m.Places) > 1 || !m.ShownIn(fact.Folder) || !slices.Equal(shown, m.FlagsOn()) {
-			a.recordMessage(fact, true, ours)
-			continue
-		}
-		if fact.Pinned != m.Pinned {
-			a.PutFact(fact, a.Self.Age)
-		}
-		a.log(ledger.Change{Message: m.ID, Creates: true, Size: m.Size}, ours)
+	if fact.Pinned != m.Pinned {
+		a.PutFact(fact, a.Self.Age)
 	}
+	a.log(ledger.Change{Message: m.ID, Creates: true, Size: m.Size}, ours)
 }

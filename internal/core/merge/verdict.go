@@ -41,95 +41,94 @@ func (v *Views) Code(c *codec.Coder) {
 	codec.Int(c, 5, &v.Absorbed)
 }
 
-// Report returns this side's views beyond the agreed point.
-func (a *Account) Report() *Views {
-	v := &Views{Floor: a.Floor, Counter: a.Counter, Mark: a.Mark, Absorbed: a.Absorbed}
-	for _, id := range a.Touched {
-		f := a.Folder(id)
-		v.Folders = append(v.Folders, FolderView{id, f.View, a.Since(f, f.Agreed.ModSeq)})
-	}
-	return v
-}
-
-// Verdict turns the facts into views, on a leader that has joined. It may record facts
-// of its own, which the peer must have before the verdict.
-//
-// Broken folders start afresh from the facts, which both sides retell. Nobody knows
+// Repair starts broken folders afresh from the facts, which both sides retell. Nobody knows
 // what clients saw in them, so their UIDVALIDITY changes.
-//
-// The log beyond through is left to later verdicts.
-func (a *Account) Verdict(broken []mailbox.FolderID, through uint64) *Views {
+func (a *Account) Repair(broken []mailbox.FolderID) {
 	a.Stance = Joined
-	due := map[mailbox.FolderID][]mailbox.ID{}
-	if through < a.Seq {
-		// What we numbered ahead of the verdicts goes whole, so it can't wait for its part. If it has since been deleted the
-		// peer has no body, and no change that would take it out of the view should the link end first.
-		for _, id := range a.Touched {
-			f := a.Folder(id)
-			due[id] = append(due[id], messagesOf(a.Since(f, f.Agreed.ModSeq).Entries)...)
-			if f.Withholds { // a number that we took back is replaced in the same verdict: the peer's log knows nothing of it
-				due[id] = append(due[id], a.unnumbered(f)...)
-			}
-		}
-	}
 	a.publishTree()
 	for _, id := range broken {
 		if f := a.Folder(id); f.Fact.Name != "" {
 			a.renumber(f, nil)
 		}
 	}
-	a.Log(a.Covered, func(ch *ledger.Change) bool {
+}
+
+// Number turns facts into views, on a leader that has joined: about room lines of the log, from after on. It returns how far it got.
+// Once that is the end, the views beyond the agreed point are a verdict. It may record facts of its own, which the peer must have before that.
+func (a *Account) Number(after uint64, room int) (through uint64, all bool) {
+	a.Stance = Joined
+	a.publishTree()
+	through = max(after, a.Covered)
+	due := map[mailbox.FolderID][]mailbox.ID{}
+	a.Log(after, func(ch *ledger.Change) bool {
+		through, room = ch.Seq, room-1
 		if ch.To != 0 {
 			due[ch.To] = append(due[ch.To], ch.Message)
 		}
-		// Not only the folder that it left: the last leader may have numbered it in another, before it knew of this change.
-		for _, place := range a.placesOf(ch) {
-			if place.Folder != ch.To {
-				due[place.Folder] = append(due[place.Folder], ch.Message)
+		if m := a.subject(ch); m != nil {
+			room -= int(m.KeywordBytes()) / mailbox.PlainBytes
+			// Not only the folder that it left: the last leader may have numbered it in another, before it knew of this change.
+			for _, place := range m.Places {
+				if place.Folder != ch.To {
+					due[place.Folder] = append(due[place.Folder], ch.Message)
+				}
 			}
 		}
-		return ch.Seq < through
+		return room > 0
 	})
+	all = through == a.Seq
 	for _, id := range slices.Sorted(maps.Keys(due)) {
-		a.publish(a.Folder(id), due[id])
+		f := a.Folder(id)
+		if a.publish(f, due[id]); !all { // or a client that can't wait would go through it all again
+			f.Published = max(f.Published, through)
+			a.PutFolder(f)
+		}
 	}
-	return a.Report()
+	return through, all
 }
 
-func (a *Account) placesOf(ch *ledger.Change) []ledger.Place {
+// subject returns the message of a change that bears on the views, or nil.
+func (a *Account) subject(ch *ledger.Change) *ledger.Message {
 	if ch.From == 0 && ch.To == 0 && !ch.Deletes {
 		return nil
 	}
-	if m := a.Message(ch.Message); m != nil {
-		return m.Places
-	}
-	return nil
+	return a.Message(ch.Message)
 }
 
 func (a *Account) raiseCounters(v *Views) {
 	a.Floor, a.Counter = max(a.Floor, v.Floor), max(a.Counter, v.Counter)
 }
 
-// Apply stores a verdict, on the follower. It covers our log up to through.
+// take copies the leader's changes into a view. If that starts a new era, it returns the messages that the old one had.
+func (a *Account) take(f *ledger.Folder, v *FolderView) (displaced []mailbox.ID) {
+	if v.Era != f.Era {
+		displaced = a.Clear(f)
+	}
+	f.Era, f.HighWater, f.Horizon = v.Era, f.HighWater.Max(v.HighWater), max(f.Horizon, v.Horizon)
+	f.Published = 0 // we may have numbered ahead, as the leader or alone
+	a.adopt(f, v.Delta)
+	a.Touch(f)
+	return displaced
+}
+
+// Apply stores a verdict, or its last part, on the follower. It covers our log up to through.
 // It returns the folders that then differ from the leader's, which takes a bug or a bad disk.
 func (a *Account) Apply(verdict *Views, through uint64) (broken []mailbox.FolderID) {
 	a.raiseCounters(verdict)
 	for i := range verdict.Folders {
 		v := &verdict.Folders[i]
 		f := a.Folder(v.ID)
-		if v.Era != f.Era {
-			a.Clear(f)
-		}
-		a.adopt(f, v.Delta)
-		f.Published = 0 // we may have numbered ahead, as the leader or alone
-		f.Validity, f.Era, f.HighWater, f.Horizon = v.Validity, v.Era, f.HighWater.Max(v.HighWater), max(f.Horizon, v.Horizon)
+		a.take(f, v)
+		f.Validity = v.Validity
 		a.Show(f, v.Name)
 		if f.Digest != v.Digest || f.HighWater != v.HighWater {
 			broken = append(broken, v.ID)
 		}
 	}
 	a.absorb(verdict)
-	a.Agree(a.Issue(through))
+	stored := a.Issue()
+	stored.through = through
+	a.Agree(stored)
 	return broken
 }
 
@@ -159,9 +158,9 @@ type issuedFolder struct {
 	unagreed uint64
 }
 
-// Issue describes the verdict that has just been made, which covers our log up to through.
-func (a *Account) Issue(through uint64) Issued {
-	v := Issued{Revision: a.Revision(), through: min(through, a.Seq), mark: a.Mark, counter: a.Counter}
+// Issue describes the verdict that has just been made.
+func (a *Account) Issue() Issued {
+	v := Issued{Revision: a.Revision(), through: a.Seq, mark: a.Mark, counter: a.Counter}
 	for _, id := range a.Touched {
 		f := a.Folder(id)
 		v.folders = append(v.folders, issuedFolder{id, f.Era, f.HighWater, f.Unagreed})

@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"slices"
+
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
@@ -47,6 +49,8 @@ type step struct {
 	began   progress
 	loud    bool // it has written something that isn't in its progress, and that a message or a client may rely on
 	out     []*Message
+	// unfinished says that it has done a slice of some long work, and nothing keeps it from the next.
+	unfinished bool
 }
 
 // progress moves with each change of a fact or a view, and with each body that arrives.
@@ -70,8 +74,9 @@ type session struct {
 		owes   bool
 		Holding
 	}
-	next Message // what End will add to
-	due  bool    // next has to be sent
+	next     Message // what End will add to
+	due      bool    // next has to be sent
+	offering merge.Offering
 	stream
 	arrivals
 	term
@@ -91,9 +96,9 @@ type kept struct {
 // term is what is forgotten when the lead changes hands.
 type term struct {
 	phase phase
-	// covers is what the last whole verdict of this term was made from.
+	// covers is what the last verdict of this term was made from.
 	covers position
-	parts  *merge.Views // of a report or a verdict that is still arriving
+	parts
 	leader
 }
 
@@ -104,8 +109,8 @@ func (p position) includes(o position) bool { return p.own >= o.own && p.peer >=
 
 // phase is how far a term has got.
 //
-//	the leader:   unjoined -> joined (it has absorbed the report) -> current (it has issued a verdict that leaves nothing out)
-//	the follower: unjoined -> joined (it has sent the report)     -> current (it has stored such a verdict)
+//	the leader:   unjoined -> joined (it has absorbed the report) -> current (it has issued a verdict)
+//	the follower: unjoined -> joined (it has sent the report)     -> current (it has stored a verdict)
 type phase uint8
 
 const (
@@ -195,7 +200,7 @@ func (a *Account) Idle() bool {
 	if a.place.link == 0 || a.place.aside || !a.wanted {
 		return true
 	}
-	return a.phase == current && !a.Dirty() && a.flight == nil && a.parts == nil && len(a.results) == 0 && !a.arrivals.pending()
+	return a.phase == current && !a.Dirty() && a.flight == nil && a.gathered == nil && !a.torn && len(a.results) == 0 && !a.arrivals.pending()
 }
 
 // Receive takes a message that Side.Heard has returned.
@@ -225,13 +230,16 @@ func (a *Account) Receive(link uint64, m *Message) {
 		a.confirm(m.Holding)
 	}
 	a.hearResults(m.Results)
+	a.unanswered = slices.DeleteFunc(a.unanswered, func(number uint64) bool { return number <= m.Taken })
 	if len(m.Broken) > 0 {
 		a.retell(m.Broken)
 	}
 	switch {
 	case m.Report != nil && m.Health == merge.Stale:
-		if report := a.assemble(m.Report, m.More); report != nil {
-			a.Suspect(report)
+		if m.More {
+			a.gathered.Add(m.Report)
+		} else {
+			a.Suspect(a.gathered.Finish(m.Report))
 		}
 	case m.Term != a.place.term:
 	case a.place.role == Leading:
@@ -244,14 +252,6 @@ func (a *Account) Receive(link uint64, m *Message) {
 	if a.next.Verdict != nil || a.next.Ack != 0 || !a.bothSound() {
 		a.speak()
 	}
-}
-
-// assemble returns a report or a verdict once its last part has come.
-func (a *Account) assemble(part *merge.Views, more bool) (whole *merge.Views) {
-	if a.parts = a.parts.With(part); !more {
-		whole, a.parts = a.parts, nil
-	}
-	return whole
 }
 
 // End ends a step, and returns what to send. A quiet step has written nothing that anybody relies on: if that is lost, the next join repeats it.
@@ -267,6 +267,9 @@ func (a *Account) End() (out []*Message, quiet bool) {
 	return out, !a.loud && a.progress() == a.began
 }
 
+// Unfinished reports whether the step that has ended should be followed by another, once clients have had their turn.
+func (a *Account) Unfinished() bool { return a.unfinished }
+
 // Committed says which sync will make the step durable.
 func (a *Account) Committed(ticket uint64) {
 	switch n := len(a.unsynced); {
@@ -280,7 +283,7 @@ func (a *Account) Committed(ticket uint64) {
 
 // advance does whatever is due.
 func (a *Account) advance() {
-	a.Stance, a.Marked = merge.Following, false
+	a.Stance, a.Marked, a.unfinished = merge.Following, false, false
 	if a.place.link == 0 || a.place.aside || !a.wanted {
 		return
 	}
@@ -304,7 +307,7 @@ func (a *Account) advance() {
 func (a *Account) speak() {
 	if a.due && a.spoken && a.place.link != 0 && !a.place.aside {
 		a.next.Holding = a.holding()
-		a.emitViews(a.next)
+		a.emit(a.next)
 		a.next, a.due = Message{}, false
 	}
 }
@@ -312,28 +315,6 @@ func (a *Account) speak() {
 // ready reports whether the peer has been sent all that our views rest on.
 func (a *Account) ready() bool {
 	return a.Health() != merge.Stale && !a.OwesResupply() && a.sent >= a.Own
-}
-
-// emitViews emits a message, in several parts if its report or verdict is large.
-func (a *Account) emitViews(m Message) {
-	views := &m.Report
-	if m.Verdict != nil {
-		views = &m.Verdict
-	}
-	if *views == nil {
-		a.emit(m)
-		return
-	}
-	parts := (*views).Split(a.sizes().part)
-	for i, part := range parts {
-		if *views = part; i == len(parts)-1 {
-			a.emit(m)
-			break
-		}
-		// The changes go ahead of the first part, and all else with the last.
-		a.emit(Message{Report: m.Report, Verdict: m.Verdict, More: true, Changes: m.Changes, Through: m.Through, Backlog: m.Backlog, live: m.live})
-		m.Changes, m.Through, m.Backlog = nil, 0, 0
-	}
 }
 
 func (a *Account) emit(m Message) {
@@ -356,7 +337,11 @@ func (a *Account) rebuild() {
 	case stale && a.peer.owes && a.peer.Whole && a.peer.Fresh >= a.backlog:
 		a.Empty(a.peer.Fresh) // the peer has what only this disk held, bodies too
 	case !stale && a.OwesResupply() && peer != merge.Stale:
-		a.Resupply()
+		a.Resupply(&a.offering, a.sizes().slice)
+		if a.unfinished = a.OwesResupply(); a.unfinished {
+			a.backlog = a.Own
+			return
+		}
 	default:
 		return
 	}

@@ -145,7 +145,7 @@ func (a *Account) wayOnLink(c *Call) way {
 
 // covered reports whether a verdict of this term was made from so much of both logs.
 func (a *Account) covered(p position) bool {
-	return a.phase == current && (a.covers.includes(p) || !a.Dirty())
+	return a.phase == current && !a.torn && (a.covers.includes(p) || !a.Dirty())
 }
 
 // deadline is when a leader stops waiting to issue the verdict that a call needs. Only the peer's delay may count, or a
@@ -236,7 +236,7 @@ func (a *Account) press(c *Call) {
 	if a.Want(true); p.called == 0 {
 		a.atSeat(func(_ *Side, t *seat) { t.called = p.now })
 	}
-	a.pressed, c.held = true, cmp.Or(c.held, c.began)
+	c.held = cmp.Or(c.held, c.began)
 	if p.role != Following || !a.Trusted() || !c.known || a.received < c.asked.peer || min(a.sent, a.durable) < c.asked.own && a.Stored < c.asked.own {
 		return
 	}

@@ -44,8 +44,7 @@ type Message struct {
 
 	Report  *merge.Views // from the follower, or from a stale side
 	Verdict *merge.Views // from the leader
-	More    bool         // the rest of that report or verdict is in the next message
-	Partial bool         // more verdicts must follow before the views reflect the facts
+	More    bool         // the rest of that report or verdict is still to come
 	Round   uint64       // numbers the verdict
 	Ack     uint64       // the verdict that is durable on the sender
 	// Absorbed and Mark come with Ack: how much of the leader's mark that verdict accounted for, and the follower's
@@ -60,6 +59,8 @@ type Message struct {
 
 	// live says that its changes or its verdict are new work, and so become the peer's debt. It doesn't travel.
 	live bool
+	// stored says that it answers a part of a verdict, so the next is the leader's to send. It doesn't travel.
+	stored bool
 	// An Early message rests on no write after Ticket, which is 0 for a bid. They come first in their step. Neither field travels.
 	Early  bool
 	Ticket uint64
@@ -83,7 +84,6 @@ func (m *Message) Code(c *codec.Coder) {
 	codec.Optional(c, 14, &m.Report)
 	codec.Optional(c, 15, &m.Verdict)
 	codec.Bool(c, 16, &m.More)
-	codec.Bool(c, 17, &m.Partial)
 	codec.Int(c, 18, &m.Round)
 	codec.Int(c, 19, &m.Ack)
 	codec.Int(c, 20, &m.Absorbed)
@@ -123,7 +123,7 @@ func (m *Message) Size() int {
 
 // MayTakeLong reports whether taking the message may mean going through all of the account, however short it is.
 func (m *Message) MayTakeLong() bool {
-	long := m.Health != merge.Sound || m.Owes || m.Audit || len(m.Broken)+len(m.Requests) > 0 || m.Partial || m.More
+	long := m.Health != merge.Sound || m.Owes || m.Audit || len(m.Broken)+len(m.Requests) > 0 || m.More
 	for i := range m.Changes {
 		long = long || m.Changes[i].Vacates
 	}

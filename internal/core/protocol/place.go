@@ -84,7 +84,7 @@ func (a *Account) bid() {
 		return
 	}
 	if a.emit(Message{Bid: a.ours, Early: true}); a.Health() == merge.Stale {
-		a.emitViews(Message{Report: a.Report()}) // while we still have it; see Suspect
+		a.confess()
 	}
 	a.sendByCommits()
 }

@@ -1,7 +1,7 @@
 package protocol
 
 import (
-	"math"
+	"slices"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
@@ -12,8 +12,7 @@ type leader struct {
 	report   *merge.Views // that is yet to be absorbed
 	flight   *flight
 	owed     bool   // the follower waits for a verdict, even an empty one
-	pressed  bool   // a client waits for it
-	rest     uint64 // how much of the log the last verdict left
+	through  uint64 // how much of the log has been numbered for the next verdict
 	audit    bool   // the next verdict is an audit
 	broken   []mailbox.FolderID
 	toDecide []Request
@@ -22,23 +21,28 @@ type leader struct {
 // flight is a verdict that is not acknowledged yet.
 type flight struct {
 	merge.Issued
-	round          uint64
-	partial, audit bool
+	round uint64
+	audit bool
 }
 
 func (a *Account) hearFollower(m *Message) {
 	if f := a.flight; f != nil && m.Ack == f.round {
 		a.Agree(f.Issued)
 		a.Absorbed = max(a.Absorbed, m.Mark)
-		if a.flight = nil; !f.partial {
-			a.settle()
-		}
+		a.flight = nil
+		a.settle()
 		if f.audit {
 			a.Audits++
 		}
 	}
-	if m.Report != nil {
-		a.report = a.assemble(m.Report, m.More)
+	switch {
+	case m.Report == nil:
+	case m.More:
+		a.Thin(m.Report)
+		a.gathered.Add(m.Report)
+		a.due = true
+	default:
+		a.report = a.gathered.Finish(m.Report)
 	}
 	a.toDecide, a.audit = append(a.toDecide, m.Requests...), a.audit || m.Audit
 }
@@ -62,76 +66,71 @@ func (a *Account) lead() {
 		a.decide()
 	}
 	a.send(false)
-	if a.phase != unjoined && a.flight == nil && a.ready() && (a.owed || a.audit || len(a.broken) > 0 || a.Dirty()) {
+	if a.phase != unjoined && a.flight == nil && a.maySendPart() && (a.owed || a.audit || len(a.broken) > 0 || a.Dirty()) {
 		a.issue()
-		a.send(true) // a verdict may add to the log
 	}
 }
 
+// issue numbers a slice of the log, and sends a part of the views. Most often that is all of both, and so a whole verdict.
 func (a *Account) issue() {
 	if a.audit {
 		a.Audit()
 	}
-	rest, through := a.leave(), uint64(math.MaxUint64)
-	if rest > 0 {
-		through = a.Seq - rest
+	if len(a.broken) > 0 {
+		a.Repair(a.broken)
+		a.broken, a.owed = nil, true
 	}
-	verdict := a.Verdict(a.broken, through)
+	var numbered bool
+	a.through, numbered = a.Number(a.through, a.sizes().slice)
+	verdict, last := a.NextPart(&a.bookmark, a.sizes().part, !numbered)
+	a.send(true) // numbering may add to the log
+	if !last {
+		a.sendPart(verdict, &a.next.Verdict)
+		return
+	}
 	a.rounds++
-	a.next.Verdict, a.next.Round, a.next.Partial, a.next.Audit = verdict, a.rounds, rest > 0, a.audit
+	a.next.Verdict, a.next.Round, a.next.Audit = verdict, a.rounds, a.audit
 	a.next.live = a.next.live || a.settled
-	a.leader = leader{flight: &flight{a.Issue(through), a.rounds, rest > 0, a.audit}, rest: rest}
-	if a.due, a.exported = true, true; rest == 0 {
-		a.phase, a.covers = current, position{a.Own, a.received}
-	}
-}
-
-// leave returns how much of the log the next verdict leaves to later ones, as deliveries wait while one
-// is made. That shrinks each time, however fast the log grows, because readers wait for the last.
-func (a *Account) leave() uint64 {
-	size, rest := a.sizes().verdict, a.rest
-	if all := a.Seq - a.Covered; rest == 0 && all > 2*size {
-		rest = all
-	}
-	// A rebuild, an audit or a repair ends with its verdict. And a client would only have all the rest numbered ahead of it.
-	if a.pressed || !a.sound() || a.peer.health != merge.Sound || a.audit || len(a.broken) > 0 {
-		return 0
-	}
-	const leastShare = 64 // or a huge log would take too many round trips
-	return rest - min(rest, max(size, rest/leastShare))
+	a.leader, a.bookmark = leader{flight: &flight{a.Issue(), a.rounds, a.audit}}, merge.Bookmark{}
+	a.phase, a.covers, a.due, a.exported = current, position{a.Own, a.received}, true, true
 }
 
 func (a *Account) follow() {
-	if a.send(false); a.phase == unjoined && a.ready() {
-		a.next.Report, a.due = a.Report(), true
+	if a.send(false); a.phase != unjoined || !a.maySendPart() {
+		return
+	}
+	a.joinUp()
+	if report, last := a.NextPart(&a.bookmark, a.sizes().part, false); last {
+		a.next.Report, a.due = report, true
 		a.phase, a.exported = joined, true
-		a.joinUp()
+	} else {
+		a.sendPart(report, &a.next.Report)
 	}
 }
 
 func (a *Account) hearLeader(m *Message) {
-	if m.Verdict == nil || a.phase == unjoined {
+	verdict := m.Verdict
+	if verdict == nil || a.phase == unjoined {
 		return
 	}
-	verdict := a.assemble(m.Verdict, m.More)
-	if verdict == nil {
-		return
-	}
+	a.due, a.loud, a.torn = true, true, m.More
 	broken := a.Orphans(verdict)
+	if m.More {
+		a.ApplyPart(verdict)
+		a.next.stored, a.orphaned = true, append(a.orphaned, broken...)
+		return
+	}
 	// The leader's changes all came ahead of the verdict. Ours are in it as far as it has stored them.
 	through := a.Stored
-	switch {
-	case m.Partial:
-		through = a.Covered // the leader's log is in another order, so there is no telling which changes it covers
-	case a.Stored >= a.Own:
+	if a.Stored >= a.Own {
 		through = a.Seq
 	}
-	broken = append(broken, a.Apply(verdict, through)...)
-	if !m.Partial {
-		a.phase, a.covers = current, position{a.Stored, a.received}
-		a.settle()
-	}
-	a.next.Ack, a.next.Absorbed, a.next.Mark, a.due, a.loud = m.Round, a.Absorbed, a.Mark, true, true
+	broken = slices.Concat(broken, a.orphaned, a.Apply(verdict, through))
+	slices.Sort(broken)
+	broken, a.orphaned = slices.Compact(broken), nil
+	a.phase, a.covers = current, position{a.Stored, a.received}
+	a.settle()
+	a.next.Ack, a.next.Absorbed, a.next.Mark = m.Round, a.Absorbed, a.Mark
 	if a.complain(broken); m.Audit {
 		a.Audits++
 	}

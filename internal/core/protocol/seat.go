@@ -172,11 +172,14 @@ func (s *Side) noteLeft(t *seat, now Moment, m *Message) {
 		t.owed = append(t.owed, s.owe(m.Through, now, true))
 	}
 	switch {
-	case m.Term != t.term || m.More:
+	case m.Term != t.term:
+	case m.More && m.Verdict != nil && t.verdict.since == 0:
+		t.verdict = s.owe(0, now, false) // or the leader's clients would wait for all the parts
+	case m.More:
 	case m.Verdict != nil:
 		s.settle(&t.verdict)
 		t.verdict = s.owe(m.Round, now, m.live)
-	case m.Ack != 0, m.Report != nil && m.Health != merge.Stale:
+	case m.Ack != 0, m.stored, m.Report != nil && m.Health != merge.Stale:
 		t.turn = now
 	}
 }

@@ -174,6 +174,11 @@ func (s *server) work() {
 	if s.link != nil {
 		s.tendLink()
 	}
+	for _, acc := range s.w.accounts {
+		for a := s.open[acc.index]; a != nil && a.Unfinished() && s.w.chance(0.9); {
+			s.step(acc, nil)
+		}
+	}
 }
 
 // whenDurable runs f once all that has been written is.

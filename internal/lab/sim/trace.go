@@ -23,7 +23,6 @@ func (m said) String() string {
 	add(m.Bid != nil, " bid=%+v", m.Bid)
 	add(m.Holding != nil, " holding=%+v", m.Holding)
 	add(m.Owes, " owes")
-	add(m.Partial, " partial")
 	add(m.Health == merge.Stale, " stale")
 	add(m.Health == merge.Rebuilding, " rebuilding")
 	add(m.More, " more")

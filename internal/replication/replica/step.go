@@ -33,6 +33,7 @@ type account struct {
 	ticket   store.Ticket // covers all that clients or the peer may learn of
 	busy     bool         // it holds itself in memory until its round is over
 	pulling  bool         // a goroutine is fetching its pressing bodies
+	going    bool         // one is doing its long work
 	waiters  []*waiter
 	watchers map[*handle]struct{}
 	steps    uint64
@@ -81,6 +82,7 @@ func (a *account) step(work func(*state)) (_ store.Ticket, err error) {
 	if l := r.conn.Load(); l != nil && l.id == place.Link() {
 		l.send(a, out)
 		l.pullPressing(a)
+		l.goOn(a)
 	}
 	if a.Bytes < bytes {
 		r.opts.Bodies.Freed(bytes - a.Bytes)
@@ -202,6 +204,25 @@ func (a *account) cancel(w *signal) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.waiters = slices.DeleteFunc(a.waiters, func(other *waiter) bool { return other == &w.waiter })
+}
+
+// goOn does an account's long work a step at a time, so that its clients get their turns. Call it in a step.
+func (l *link) goOn(a *account) {
+	if a.going || !a.Unfinished() {
+		return
+	}
+	a.going = true
+	a.retain()
+	l.r.workers.Go(func() {
+		defer a.release()
+		for more := true; more; {
+			_, err := a.step(func(*state) {})
+			a.mu.Lock()
+			a.going = err == nil && a.Account != nil && a.Unfinished()
+			more = a.going
+			a.mu.Unlock()
+		}
+	})
 }
 
 // nudge runs a step in which the account notices what has changed around it.

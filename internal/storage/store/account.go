@@ -126,6 +126,11 @@ func (a *Account) Set(key, value []byte) { a.check(a.writer().Set(a.full(key), v
 // Delete implements ledger.KV.
 func (a *Account) Delete(key []byte) { a.check(a.writer().Delete(a.full(key), nil)) }
 
+// DeleteRange implements ledger.KV.
+func (a *Account) DeleteRange(from, to []byte) {
+	a.check(a.writer().DeleteRange(bytes.Clone(a.full(from)), a.full(to), nil))
+}
+
 // Link implements ledger.KV.
 func (a *Account) Link(content mailbox.ContentID, id mailbox.ID) {
 	body.Link(a.writer(), content, a.full(id[:]))

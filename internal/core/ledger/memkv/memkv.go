@@ -86,6 +86,14 @@ func (kv *KV) Set(key, value []byte) { kv.write(string(key), append([]byte{}, va
 // Delete implements ledger.KV.
 func (kv *KV) Delete(key []byte) { kv.write(string(key), nil) }
 
+// DeleteRange implements ledger.KV.
+func (kv *KV) DeleteRange(from, to []byte) {
+	kv.Scan(from, to, func(key, _ []byte) bool {
+		kv.Delete(key)
+		return true
+	})
+}
+
 // Link implements ledger.KV.
 func (kv *KV) Link(content mailbox.ContentID, id mailbox.ID) {
 	if kv.write(linkKey+string(id[:]), content[:]) != nil {

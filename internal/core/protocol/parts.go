@@ -1,0 +1,44 @@
+package protocol
+
+import (
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
+)
+
+// parts is a term's reports and verdicts that are too large for one message.
+type parts struct {
+	// Of ours.
+	bookmark   merge.Bookmark
+	unanswered []uint64 // the Numbers of the parts that the peer has yet to take
+
+	// Of the peer's. A report is joined whole, and a verdict is stored as it comes.
+	gathered merge.Gathered
+	torn     bool // the views have some of a verdict, so a follower can't show them
+	orphaned []mailbox.FolderID
+}
+
+// maySendPart reports whether the next part of our views can leave.
+func (a *Account) maySendPart() bool {
+	size := a.sizes()
+	return a.ready() && len(a.unanswered)*size.part < 2*size.window
+}
+
+// sendPart sends one that is not the last, as the next message's report or verdict.
+func (a *Account) sendPart(part *merge.Views, as **merge.Views) {
+	if len(part.Folders) > 0 {
+		*as, a.next.More, a.due = part, true, true
+		a.speak()
+		a.unanswered = append(a.unanswered, a.numbered)
+	}
+	a.unfinished = a.maySendPart()
+}
+
+// confess sends the views of an old disk, while it still has them; see Suspect.
+func (a *Account) confess() {
+	var bookmark merge.Bookmark
+	for last := false; !last; {
+		var part *merge.Views
+		part, last = a.NextPart(&bookmark, a.sizes().part, false)
+		a.emit(Message{Report: part, More: !last})
+	}
+}
