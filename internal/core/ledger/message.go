@@ -115,6 +115,18 @@ func (l *Ledger) MessagesFrom(first mailbox.ID, room int) (messages []*Message, 
 	return messages, next, more
 }
 
+// MessagesWhere returns the messages and tombstones that pass a test, and keeps no others in memory.
+func (l *Ledger) MessagesWhere(wanted func(*Message) bool) (messages []*Message) {
+	l.flushMessages()
+	l.scan(l.key(MessageKey), 0, func(key, value []byte) bool {
+		if m := l.decodeMessage(key, value); wanted(m) {
+			messages = append(messages, l.Message(m.ID))
+		}
+		return true
+	})
+	return messages
+}
+
 // Contents returns the bodies that the messages use, each once.
 func (l *Ledger) Contents() (ids []mailbox.ContentID) {
 	l.flushMessages()

@@ -34,7 +34,9 @@ type View struct {
 	Era uint32
 	HighWater
 	Horizon ModSeq // UIDs that vanished up to here may have been forgotten
-	Digest  uint64 // of the entries
+	// Restamped is the least modseq that clients see an entry at. Raising it tells them to read all again, and rewrites none.
+	Restamped ModSeq
+	Digest    uint64 // of the entries
 
 	Agreed HighWater // of the newest verdict that this side knows both to hold
 	// Served is the mark under which this side last showed the folder, or 0 if it has been agreed since.
@@ -51,6 +53,15 @@ func (v *View) Code(c *codec.Coder) {
 	codec.Int(c, 6, &v.Digest)
 	codec.Nested(c, 7, &v.Agreed)
 	codec.Int(c, 8, &v.Served)
+	codec.Int(c, 9, &v.Restamped)
+}
+
+// Restamp gives entries the modseqs that clients see.
+func (v *View) Restamp(entries []Entry) []Entry {
+	for i := range entries {
+		entries[i].ModSeq = max(entries[i].ModSeq, v.Restamped)
+	}
+	return entries
 }
 
 // Entry is one number of a view: a message as clients see it in a folder.

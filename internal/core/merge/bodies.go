@@ -130,10 +130,10 @@ func (a *Account) withholds(m *ledger.Message) bool {
 // withdrawUnconfirmed runs when the peer's disk is lost. It may have withdrawn the UID of any message whose body it never said it had.
 func (a *Account) withdrawUnconfirmed() {
 	gone := map[mailbox.FolderID][]mailbox.Vanished{}
-	for _, m := range a.Recount() {
-		if m.Origin <= a.Safe || len(m.Places) == 0 {
-			continue
-		}
+	if a.Safe >= a.Own {
+		return
+	}
+	for _, m := range a.MessagesWhere(func(m *ledger.Message) bool { return m.Origin > a.Safe && len(m.Places) > 0 }) {
 		for _, place := range m.Places {
 			gone[place.Folder] = append(gone[place.Folder], mailbox.Vanished{UID: place.UID, Why: mailbox.LostDisk})
 		}

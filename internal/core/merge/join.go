@@ -36,7 +36,7 @@ func (a *Account) absorb(views *Views) {
 func (a *Account) joinEntries(f *ledger.Folder, peer *FolderView, weShowed, theyShowed bool) []mailbox.ID {
 	f.Agreed = f.Agreed.Max(peer.Agreed)
 	f.HighWater = f.HighWater.Max(peer.HighWater)
-	f.Horizon = max(f.Horizon, peer.Horizon)
+	f.Horizon, f.Restamped = max(f.Horizon, peer.Horizon), max(f.Restamped, peer.Restamped)
 	due := messagesOf(peer.Entries)
 	if !theyShowed {
 		// Ours stands, and the peer's mail is added above. All that the peer can have beyond it is numbers that nobody saw.

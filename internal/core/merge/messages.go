@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 )
@@ -101,7 +103,7 @@ func spell(f *ledger.Folder, flags []string) ([]string, error) {
 func (a *Account) Resolve(f *ledger.Folder, uids []mailbox.UID) []mailbox.Entry {
 	found := a.Find(f, uids)
 	if len(found) == len(uids) {
-		return found
+		return f.Restamp(found)
 	}
 	all := make([]mailbox.Entry, 0, len(uids))
 	for _, uid := range uids {
@@ -114,7 +116,17 @@ func (a *Account) Resolve(f *ledger.Folder, uids []mailbox.UID) []mailbox.Entry 
 			}
 		}
 	}
-	return all
+	return f.Restamp(all)
+}
+
+// Changed is SinceAtMost as a client sees it.
+func (a *Account) Changed(f *ledger.Folder, since mailbox.ModSeq, most int) (mailbox.Delta, *roaring.Bitmap) {
+	if since < f.Restamped { // and so below the horizon, where what has vanished is not asked for
+		since = 0
+	}
+	d, unread := a.SinceAtMost(f, since, most)
+	f.Restamp(d.Entries)
+	return d, unread
 }
 
 // chosen is a message that a command names.

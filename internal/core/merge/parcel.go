@@ -165,7 +165,7 @@ func (a *Account) Mirror(p *Parcel) error {
 		a.mirrorFolder(f, packed)
 		left = append(left, a.mirrorVanished(f, packed)...)
 		// The high water moves first, as even a copy that fails half way is replicated.
-		f.HighWater, f.Horizon = packed.HighWater, max(f.Horizon, packed.Horizon)
+		f.HighWater, f.Horizon, f.Restamped = packed.HighWater, max(f.Horizon, packed.Horizon), packed.Restamped
 		for _, e := range packed.Entries {
 			if old, ok := a.Entry(f, e.UID); ok && old.Message != e.Message {
 				return ErrDiverged

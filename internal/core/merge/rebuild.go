@@ -240,7 +240,12 @@ func (a *Account) withdrawMoved(ownToo bool) {
 func (a *Account) withdrawUnagreed() {
 	a.withdrawUnconfirmed()
 	for _, f := range a.Folders() {
-		a.withdraw(f, mailbox.Delta{Entries: a.Entries(f, 0, mailbox.MaxUID)}, mailbox.LostDisk)
+		if f.Messages > 0 {
+			f.Restamped = f.ModSeq + 1 // the lost disk may have shown other flags for those that stay
+			a.withdraw(f, mailbox.Delta{Entries: a.Entries(f, f.Agreed.Next, mailbox.MaxUID)}, mailbox.LostDisk)
+			f.ModSeq = f.Restamped
+			a.Touch(f)
+		}
 		f.Horizon, f.Published = f.ModSeq, 0
 		a.markServed(f)
 	}
@@ -302,7 +307,7 @@ func (a *Account) Resupply(o *Offering, room int) {
 	}
 	*o = Offering{}
 	a.Mark++
-	a.Absorbed = 0         // the new disk's mark may be lower
+	a.Absorbed = 0 // the new disk's mark may be lower
 	for _, f := range a.Folders() {
 		f.Horizon, f.Agreed.ModSeq = f.ModSeq, 0
 		a.markServed(f)

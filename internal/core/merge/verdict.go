@@ -105,6 +105,7 @@ func (a *Account) take(f *ledger.Folder, v *FolderView) (displaced []mailbox.ID)
 		displaced = a.Clear(f)
 	}
 	f.Era, f.HighWater, f.Horizon = v.Era, f.HighWater.Max(v.HighWater), max(f.Horizon, v.Horizon)
+	f.Restamped = max(f.Restamped, v.Restamped)
 	f.Published = 0 // we may have numbered ahead, as the leader or alone
 	a.adopt(f, v.Delta)
 	a.Touch(f)

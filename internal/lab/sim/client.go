@@ -104,7 +104,7 @@ func (r *request) look(name string, cache *judge.Cache) (view *judge.View, err e
 			return
 		}
 		r.acc.judge.Served(v, f.ID())
-		view = &judge.View{Visit: v, Name: name, Ref: f.Ref(), HighWater: f.HighWater, Entries: a.Entries(f, 0, mailbox.MaxUID)}
+		view = &judge.View{Visit: v, Name: name, Ref: f.Ref(), HighWater: f.HighWater, Entries: f.Restamp(a.Entries(f, 0, mailbox.MaxUID))}
 		if v.Alone && !r.linked() {
 			for _, lack := range a.AllLacking(math.MaxInt) {
 				if !r.bodies[lack.Content] {
@@ -114,7 +114,8 @@ func (r *request) look(name string, cache *judge.Cache) (view *judge.View, err e
 		}
 		if cache != nil {
 			since := cache.Since(f.Validity)
-			if changes, tooOld = a.Since(f, since), since < f.Horizon; tooOld {
+			changes, _ = a.Changed(f, since, math.MaxInt)
+			if tooOld = since < f.Horizon; tooOld {
 				changes.Vanished = nil
 			}
 		}

@@ -48,7 +48,9 @@ var mutations = []struct {
 	{"notices", judge.Lost, []edit{{"core/protocol/call.go", "if !s.warned(c, now) || leased", "if leased"}}},
 	{"a bid as a notice", judge.Lost, []edit{{"core/protocol/place.go", "max(t.noticed, theirs.Position)", "t.noticed"}}},
 	{"waiting for the peer's queue", judge.Lost, []edit{{"core/protocol/call.go", "p.peerThrough && p.attempt", "p.attempt"}}},
-	{"waiting for the last part of a join", judge.Lost, []edit{{"core/protocol/rounds.go", "	if !m.Partial {\n", "if true {\n"}}},
+	{"waiting for a verdict's last part", judge.Lost, []edit{{"core/protocol/call.go", " && !a.torn && ", " && "}}},
+	{"logging what a part leaves undone", judge.Lost, []edit{{"core/merge/parts.go", "m != nil && !a.showsAsItIs(f, m) {", "m != nil && false {"}}},
+	{"restamping after a lost disk", judge.WrongCache, []edit{{"core/merge/rebuild.go", "f.ModSeq = f.Restamped", "f.ModSeq, f.Restamped = f.Restamped, 0"}}},
 	{"lease held", judge.Lost, []edit{
 		{"core/protocol/call.go", " || leased && now >= s.held {", " {"},
 		{"core/protocol/place.go", "now < s.held", "true"},

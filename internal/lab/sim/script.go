@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -262,7 +263,8 @@ func (sc *Script) changes(t *task, s *server, name string, since mailbox.ModSeq)
 	err := t.serve(s, sc.acc, func(r *request) error {
 		if !r.read(func(a *protocol.Account, _ judge.Visit) {
 			f, _ := a.OpenName(name)
-			delta, tooOld = a.Since(f, since), since < f.Horizon
+			delta, _ = a.Changed(f, since, math.MaxInt)
+			tooOld = since < f.Horizon
 		}) {
 			return errUnavailable
 		}

@@ -157,7 +157,7 @@ func (h *handle) Select(ctx context.Context, name string) (status backend.Status
 
 func (h *handle) Changes(ctx context.Context, ref backend.Ref, since mailbox.ModSeq, most int) (c backend.Changes, err error) {
 	err = h.selected(ctx, ref, func(f *ledger.Folder) {
-		delta, unread := h.a.SinceAtMost(f, since, most)
+		delta, unread := h.a.Changed(f, since, most)
 		if c = (backend.Changes{Status: statusOf(f), Entries: delta.Entries, Unread: unread}); since < f.Horizon {
 			c.Present = h.a.Index(f)[ledger.All]
 			return
