@@ -36,7 +36,12 @@ type commands struct {
 	Export      exportCommand      `cmd:"" help:"Write an account, or all, as a Maildir."`
 	Backup      backupCommand      `cmd:"" help:"Copy a running server's data, or what is new since its last backup."`
 	Restore     restoreCommand     `cmd:"" help:"Bring back a server, or an account's deleted mail, from a backup."`
-	Version     versionCommand     `cmd:"" help:"Print the version."`
+	Version     versionCommand     `cmd:"" help:"Print the version, and the formats that it reads."`
+	Help        helpCommand        `cmd:"" help:"Explain a command, or with --man print the man page."`
+	Completion  completionCommand  `cmd:"" help:"Print the script that lets a shell complete commands and flags."`
+	Complete    completeCommand    `cmd:"" hidden:"" passthrough:""`
+
+	VersionFlag kong.VersionFlag `name:"version" help:"Print the version."`
 }
 
 // configFlag is part of every command that works on one server.
@@ -54,6 +59,7 @@ func main() {
 		kong.Description("A mail server that keeps every mailbox on both sides of a pair. To see it work: twinbox up"),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 		kong.ShortUsageOnError(),
+		kong.Vars{"version": versionLine()},
 	)
 	command.FatalIfErrorf(command.Run())
 }

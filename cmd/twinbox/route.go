@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"os/signal"
+	"syscall"
 
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/fleet/route"
@@ -27,6 +29,7 @@ type routeCommand struct {
 }
 
 func (c routeCommand) Run() error {
+	signal.Ignore(syscall.SIGHUP) // a router has no file to read again
 	log := slog.New(slog.NewTextHandler(os.Stderr, nil))
 	return c.withDirectory(func(ctx context.Context, d *directory.Client) error {
 		if c.Database != "" {

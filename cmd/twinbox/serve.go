@@ -23,8 +23,8 @@ type serveCommand struct {
 func (c serveCommand) Run() error {
 	ctx, stop := untilSignal()
 	defer stop()
-	// Operators send this for a reload, which needs no asking here.
-	signal.Ignore(syscall.SIGHUP)
+	reloads := make(chan os.Signal, 1)
+	signal.Notify(reloads, syscall.SIGHUP)
 	signal.Ignore(syscall.SIGPIPE) // a log whose reader has gone must stop no mail
 	if c.UntilEOF {
 		go func() {
@@ -37,6 +37,11 @@ func (c serveCommand) Run() error {
 		return err
 	}
 	s.Demo = c.Demo
+	go func() {
+		for range reloads {
+			s.Reload(c.Config)
+		}
+	}()
 	if err := s.Run(ctx); !errors.Is(err, store.ErrDamaged) {
 		return err
 	}
@@ -50,6 +55,7 @@ func (c serveCommand) Run() error {
 
 // restart runs this program afresh under the same process id, so that recovering from damage needs no supervisor.
 func restart() error {
+	signal.Ignore(syscall.SIGHUP) // or one would end the new program before it has asked for them
 	if program, err := os.Executable(); err == nil {
 		_ = syscall.Exec(program, os.Args, os.Environ()) // by its own name if it still has one, as ps shows that
 	}

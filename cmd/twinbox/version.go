@@ -9,15 +9,25 @@ import (
 	"twinbox.dev/twinbox/internal/storage/store"
 )
 
+// release is set by `make release`.
+var release string
+
 type versionCommand struct{}
 
 func (versionCommand) Run() error {
-	fmt.Printf("twinbox %s (peer protocol %d, disk format %d, %s)\n", version(), peer.Version, store.Format, runtime.Version())
+	fmt.Println(versionLine())
 	return nil
 }
 
-// version is the tag or commit that go build found in the checkout.
+func versionLine() string {
+	return fmt.Sprintf("twinbox %s (peer protocol %d, disk format %d, %s)", version(), peer.Version, store.Format, runtime.Version())
+}
+
+// version is the release, or else the tag or commit that go build found in the checkout.
 func version() string {
+	if release != "" {
+		return release
+	}
 	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" && info.Main.Version != "(devel)" {
 		return info.Main.Version
 	}

@@ -28,7 +28,7 @@ func (s *Server) watch(n *node.Node) (stop func()) {
 func (s *Server) identity() trust.Identity { return s.keys.Keys().Server }
 
 func (s *Server) adminGate() *access.Gate {
-	o := access.Options{Config: s.config, Keys: s.keys, TLS: s.tls, Log: s.log}
+	o := access.Options{Config: s.config, Latest: s.latest.Load, Keys: s.keys, TLS: s.tls, Log: s.log}
 	if s.keyring != nil {
 		o.Fleet = s.keyring.OfPair
 	}

@@ -3,18 +3,25 @@ package server
 import (
 	"io"
 	"log/slog"
+	"math"
 	"time"
 
 	"twinbox.dev/twinbox/internal/frontend/auth"
-	"twinbox.dev/twinbox/internal/server/config"
 )
 
 // flushPatience is all that a blocked log can add to a stop.
 const flushPatience = time.Second
 
-func logHandler(c *config.Config, to io.Writer, replace func([]string, slog.Attr) slog.Attr) slog.Handler {
-	options := &slog.HandlerOptions{Level: c.LogLevel, ReplaceAttr: replace}
-	if c.LogFormat == "json" {
+// leveler is asked for each line, so that a reload counts at once.
+type leveler func() slog.Level
+
+func (l leveler) Level() slog.Level { return l() }
+
+func (s *Server) logLevel() slog.Level { return s.latest.Load().LogLevel }
+
+func (s *Server) logHandler(to io.Writer, level leveler, replace func([]string, slog.Attr) slog.Attr) slog.Handler {
+	options := &slog.HandlerOptions{Level: level, ReplaceAttr: replace}
+	if s.config.LogFormat == "json" {
 		return slog.NewJSONHandler(to, options)
 	}
 	return slog.NewTextHandler(to, options)
@@ -29,8 +36,10 @@ func nameAccount(_ []string, a slog.Attr) slog.Attr {
 }
 
 func (s *Server) mailLogHandler() slog.Handler {
-	if !s.config.MailLog {
-		return slog.DiscardHandler
-	}
-	return logHandler(s.config, s.logQueue.Bulk(), nil)
+	return s.logHandler(s.logQueue.Bulk(), func() slog.Level {
+		if !s.latest.Load().MailLog {
+			return math.MaxInt
+		}
+		return s.logLevel()
+	}, nil)
 }

@@ -17,9 +17,10 @@ import (
 type port struct {
 	net.Listener // nil until it is opened, and for good if it has no address
 
-	key   string // in the configuration
-	rules config.Listener
-	tls   *tls.Config // if it is implicit
+	key    string          // in the configuration
+	rules  config.Listener // as at the start
+	latest func() config.Listener
+	tls    *tls.Config // if it is implicit
 }
 
 type ports struct {
@@ -31,26 +32,31 @@ type ports struct {
 }
 
 func (s *Server) ports() ports {
-	c := s.config
 	return ports{
-		lmtp:   &port{key: "lmtp.listen", rules: c.LMTP.Listener},
-		imap:   s.readersPorts("imap", c.IMAP),
-		pop3:   s.readersPorts("pop3", config.IMAP(c.POP3)),
-		sasl:   &port{key: "sasl.listen", rules: c.SASL.Listener},
-		policy: &port{key: "quota.listen", rules: c.Quota.Listener},
-		sieve:  &port{key: "sieve.listen", rules: c.Sieve.Listener},
-		admin:  &port{key: "admin.listen", rules: c.Admin.Listener},
+		lmtp:   s.port("lmtp.listen", func(c *config.Config) config.Listener { return c.LMTP.Listener }),
+		imap:   s.readersPorts("imap", func(c *config.Config) config.IMAP { return c.IMAP }),
+		pop3:   s.readersPorts("pop3", func(c *config.Config) config.IMAP { return config.IMAP(c.POP3) }),
+		sasl:   s.port("sasl.listen", func(c *config.Config) config.Listener { return c.SASL.Listener }),
+		policy: s.port("quota.listen", func(c *config.Config) config.Listener { return c.Quota.Listener }),
+		sieve:  s.port("sieve.listen", func(c *config.Config) config.Listener { return c.Sieve.Listener }),
+		admin:  s.port("admin.listen", func(c *config.Config) config.Listener { return c.Admin.Listener }),
 		// The key guards this one, wherever the peer or a forwarder connects from.
-		peer: &port{key: "peer.listen", rules: config.Listener{Listen: c.Peer.Listen, Allow: config.Everyone()}},
-		log:  s.log,
+		peer: s.port("peer.listen", func(c *config.Config) config.Listener {
+			return config.Listener{Listen: c.Peer.Listen, Allow: config.Everyone()}
+		}),
+		log: s.log,
 	}
 }
 
-func (s *Server) readersPorts(table string, c config.IMAP) []*port {
-	secure := c.Listener
-	secure.Listen = c.ListenTLS
-	both := []*port{{key: table + ".listen", rules: c.Listener}, {key: table + ".listen_tls", rules: secure, tls: s.tls}}
-	return slices.DeleteFunc(both, func(p *port) bool { return len(p.rules.Listen) == 0 })
+func (s *Server) port(key string, rules func(*config.Config) config.Listener) *port {
+	return &port{key: key, rules: rules(s.config), latest: func() config.Listener { return rules(s.latest.Load()) }}
+}
+
+func (s *Server) readersPorts(name string, table func(*config.Config) config.IMAP) []*port {
+	rules := func(c *config.Config) config.Listener { return table(c).Listener }
+	plain, secure := s.port(name+".listen", rules), s.port(name+".listen_tls", rules)
+	secure.rules.Listen, secure.tls = table(s.config).ListenTLS, s.tls
+	return slices.DeleteFunc([]*port{plain, secure}, func(p *port) bool { return len(p.rules.Listen) == 0 })
 }
 
 func (ps ports) forClients() []*port {
@@ -79,7 +85,7 @@ func (ps ports) open(some ...*port) error {
 		if len(p.rules.Listen) == 0 {
 			return nil
 		}
-		if p.Listener, err = listen.Open(p.rules, ps.log); err == nil && p.tls != nil {
+		if p.Listener, err = listen.Follow(p.rules, p.latest, ps.log); err == nil && p.tls != nil {
 			p.Listener = tls.NewListener(p.Listener, p.tls)
 		}
 		return err

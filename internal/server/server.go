@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -46,7 +47,8 @@ type Server struct {
 	// Demo is the address of the controls of `twinbox up`, if that started the server.
 	Demo string
 
-	config   *config.Config
+	config   *config.Config                // as at the start
+	latest   atomic.Pointer[config.Config] // as at the last Reload
 	log      *slog.Logger
 	logQueue *logqueue.Queue
 	mailLog  *maillog.Log
@@ -71,16 +73,16 @@ type Server struct {
 
 // New reads the key, the accounts and the certificate. It opens no port and writes nothing.
 func New(c *config.Config, version string, logTo io.Writer) (*Server, error) {
-	queue := logqueue.New(logTo)
-	log := slog.New(logHandler(c, queue, nameAccount))
-	keys, keyErr := access.OpenKeyFiles(c, log)
-	s := &Server{config: c, log: log, logQueue: queue, version: version}
+	s := &Server{config: c, logQueue: logqueue.New(logTo), version: version}
+	s.latest.Store(c)
+	s.log = slog.New(s.logHandler(s.logQueue, s.logLevel, nameAccount))
+	keys, keyErr := access.OpenKeyFiles(c, s.log)
 	s.shares = share.NewPool(share.Limits{
 		Cores: c.Shares.Cores, LoginRate: c.Shares.LoginRate,
 		Memory: int64(c.Shares.Memory), Upload: int64(c.Shares.Upload), UploadRate: int64(c.Shares.UploadRate),
 	})
 	source, sourceErr := s.openAccounts()
-	secure, tlsErr := listen.TLS(c.TLS, log)
+	secure, tlsErr := listen.TLS(c.TLS, s.log)
 	if err := errors.Join(keyErr, sourceErr, tlsErr, s.openFilter()); err != nil {
 		return nil, err
 	}
@@ -216,8 +218,8 @@ func unlessStopped(ctx context.Context, patience time.Duration, work func() erro
 func (s *Server) imapServer(n *node.Node) *imap.Server {
 	c := s.config
 	return imap.NewServer(imap.Options{
-		Store: n, Auth: s.accounts, TLS: s.tls, Log: s.log, MailLog: s.mailLog, Version: s.version, PlainFrom: c.IMAP.PlainFrom.Contains,
-		Shares: s.shares,
+		Store: n, Auth: s.accounts, TLS: s.tls, Log: s.log, MailLog: s.mailLog, Version: s.version, Shares: s.shares,
+		PlainFrom: s.among(func(c *config.Config) config.Networks { return c.IMAP.PlainFrom }),
 		Limits: imap.Limits{
 			Connections: c.IMAP.MaxConnections, AccountConnections: c.IMAP.MaxAccountConnections, AccountMessages: c.MaxAccountMessages,
 			MessageSize: int64(c.MaxMessageSize), IdleTimeout: c.IMAP.IdleTimeout.Duration, Strangers: c.Login.MaxAddressConnections,

@@ -12,6 +12,7 @@ import (
 	"twinbox.dev/twinbox/internal/frontend/sieve/filter"
 	"twinbox.dev/twinbox/internal/frontend/sieve/manage"
 	"twinbox.dev/twinbox/internal/frontend/sieve/relay"
+	"twinbox.dev/twinbox/internal/server/config"
 	"twinbox.dev/twinbox/internal/server/node"
 )
 
@@ -36,7 +37,8 @@ func (s *Server) serveSieve(ps ports, n *node.Node) (stop func()) {
 	if ps.sieve.Listener != nil {
 		editors := manage.NewServer(manage.Options{
 			Site: s.sieveSite(), Store: n, Auth: s.accounts, Shares: s.shares, TLS: s.tls, MailLog: s.mailLog,
-			PlainFrom: c.Sieve.PlainFrom.Contains, Strangers: c.Login.MaxAddressConnections,
+			PlainFrom: s.among(func(c *config.Config) config.Networks { return c.Sieve.PlainFrom }),
+			Strangers: c.Login.MaxAddressConnections,
 		})
 		work.Go(func() { editors.Serve(stopping, ps.sieve) })
 	}

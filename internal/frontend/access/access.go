@@ -42,6 +42,7 @@ type Caller struct {
 // Options describes a gate.
 type Options struct {
 	Config *config.Config
+	Latest func() *config.Config // for the hosts, operators and monitors, if those can change
 	Keys   *KeyFiles
 	TLS    *tls.Config                         // the certificate that mail clients see, or nil
 	Fleet  func(pair string) []trust.PublicKey // nil for a lone pair
@@ -57,8 +58,11 @@ type Gate struct {
 
 // NewGate returns a gate for the server that a configuration describes.
 func NewGate(o Options) *Gate {
+	if o.Latest == nil {
+		o.Latest = func() *config.Config { return o.Config }
+	}
 	own, _ := os.Hostname()
-	hosts := append([]string{"localhost", own}, o.Config.Admin.Hosts...)
+	hosts := []string{"localhost", own}
 	for _, address := range o.Config.Admin.Listen {
 		listening, _, _ := net.SplitHostPort(address)
 		hosts = append(hosts, listening)
@@ -124,7 +128,7 @@ func (g *Gate) goesBy(host string, secure *tls.ConnectionState) bool {
 	switch {
 	case host == "", notIP == nil, secure != nil && secure.ServerName == trust.ServerName:
 		return true
-	case slices.ContainsFunc(g.hosts, func(ours string) bool { return strings.EqualFold(ours, host) }):
+	case slices.ContainsFunc(slices.Concat(g.hosts, g.Latest().Admin.Hosts), func(ours string) bool { return strings.EqualFold(ours, host) }):
 		return true
 	case g.TLS == nil:
 		return false
@@ -168,12 +172,12 @@ func (g *Gate) server(chain []*x509.Certificate) (Caller, bool) {
 
 // holder returns whose token the caller has.
 func (g *Gate) holder(has func(...trust.PublicKey) bool) Caller {
-	for name, key := range g.Config.Admin.Operators {
+	for name, key := range g.Latest().Admin.Operators {
 		if has(key) {
 			return Caller{Role: Operator, Name: name}
 		}
 	}
-	for name, key := range g.Config.Admin.Monitors {
+	for name, key := range g.Latest().Admin.Monitors {
 		if has(key) {
 			return Caller{Role: Monitor, Name: name}
 		}

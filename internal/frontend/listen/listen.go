@@ -22,7 +22,7 @@ const (
 
 type listener struct {
 	net.Listener
-	rules config.Listener
+	rules func() config.Listener
 	log   *slog.Logger
 	quiet rate.Sometimes // keeps a flood of connections from flooding the log
 }
@@ -32,6 +32,11 @@ type listener struct {
 // A connection from a listed proxy must begin with a PROXY header (version 1 or 2),
 // and counts as coming from the client that it names. Its RemoteAddr waits for that header.
 func Open(rules config.Listener, log *slog.Logger) (net.Listener, error) {
+	return Follow(rules, func() config.Listener { return rules }, log)
+}
+
+// Follow is Open, but asks latest for the allowed clients and proxies at each connection.
+func Follow(rules config.Listener, latest func() config.Listener, log *slog.Logger) (net.Listener, error) {
 	if len(rules.Listen) == 0 {
 		return nil, errors.New("there is no address to listen at")
 	}
@@ -41,7 +46,7 @@ func Open(rules config.Listener, log *slog.Logger) (net.Listener, error) {
 		if err != nil {
 			return nil, errors.Join(err, closeAll(all))
 		}
-		all = append(all, &listener{Listener: l, rules: rules, log: log, quiet: rate.Sometimes{Interval: 10 * time.Second}})
+		all = append(all, &listener{Listener: l, rules: latest, log: log, quiet: rate.Sometimes{Interval: 10 * time.Second}})
 	}
 	return merge(all), nil
 }
@@ -66,7 +71,7 @@ func (l *listener) Accept() (net.Conn, error) {
 				l.log.Error("can't accept connections; check the limit on open files", "listen", l.Addr(), "error", err)
 			})
 			time.Sleep(acceptPause)
-		case l.rules.ProxyFrom.Contains(ipOf(conn.RemoteAddr())):
+		case l.rules().ProxyFrom.Contains(ipOf(conn.RemoteAddr())):
 			return proxyproto.NewConn(conn, proxyproto.WithPolicy(proxyproto.REQUIRE),
 				proxyproto.SetReadHeaderTimeout(proxyTimeout), proxyproto.ValidateHeader(l.checkProxied)), nil
 		case l.allows(conn.RemoteAddr()):
@@ -86,7 +91,7 @@ func (l *listener) checkProxied(h *proxyproto.Header) error {
 }
 
 func (l *listener) allows(client net.Addr) bool {
-	if IsLocal(client) || l.rules.Allow.Contains(ipOf(client)) {
+	if IsLocal(client) || l.rules().Allow.Contains(ipOf(client)) {
 		return true
 	}
 	l.quiet.Do(func() {

@@ -73,7 +73,7 @@ func (a *arrivals) Accept() (net.Conn, error) {
 func TestStrangersAreTurnedAway(t *testing.T) {
 	l := &listener{
 		Listener: &arrivals{from: []string{"192.0.2.1:1", "[::ffff:10.0.0.1]:1", "[2001:db8::1]:1", "[::1]:1"}},
-		rules:    config.Listener{Allow: networks("10.0.0.0/8")}, log: slog.New(slog.DiscardHandler),
+		rules:    func() config.Listener { return config.Listener{Allow: networks("10.0.0.0/8")} }, log: slog.New(slog.DiscardHandler),
 	}
 	for _, want := range []string{"10.0.0.1", "::1"} {
 		if got := ipOf(must.Value(l.Accept()).RemoteAddr()).String(); got != want {

@@ -36,6 +36,8 @@ type Server struct {
 	// Volume is nil unless MountVolume has been called.
 	Volume *Volume
 
+	// Program, if set, runs in place of Options.Program, from its next start.
+	Program string
 	// Cores, if set, are the only ones that it runs on, from its next start.
 	Cores []int
 
@@ -155,6 +157,9 @@ func (s *Server) Kill() {
 		<-p.ended
 	}
 }
+
+// Reload sends SIGHUP, and doesn't wait for its effect.
+func (s *Server) Reload() { s.latest().signalAll(syscall.SIGHUP) }
 
 // Pause freezes the server, and returns once it has stopped.
 func (s *Server) Pause() {

@@ -1,6 +1,7 @@
 package pair
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -65,7 +66,7 @@ func merge(into, from table) {
 }
 
 func (t *twinbox) command(s *Server) (*exec.Cmd, error) {
-	return exec.Command(t.program, "serve", "--config", s.ConfigFile), nil
+	return exec.Command(cmp.Or(s.Program, t.program), "serve", "--config", s.ConfigFile), nil
 }
 
 func (*twinbox) kick(context.Context, *Server) error { return nil }
@@ -83,7 +84,7 @@ func (s *Server) Verify(ctx context.Context) error {
 		if err := s.WaitReady(ctx); err != nil {
 			return err
 		}
-		cmd := exec.CommandContext(ctx, t.program, "verify", "--config", s.ConfigFile)
+		cmd := exec.CommandContext(ctx, cmp.Or(s.Program, t.program), "verify", "--config", s.ConfigFile)
 		cmd.Env = append(cmd.Environ(), s.env...)
 		if out, _ := cmd.CombinedOutput(); checked.Match(out) { // its exit status speaks of the peer too
 			return nil

@@ -9,11 +9,15 @@ import (
 	"strings"
 )
 
-// Minimal returns the text of a file with only the keys that have no default.
+// Minimal returns the text of a file with only the keys that have no default, and a certificate if there is one.
 func (c *Config) Minimal() []byte {
 	accounts := fmt.Sprintf("accounts = %q", c.Accounts)
 	if c.InFleet() {
 		accounts = fmt.Sprintf("pair = %q\n\n[directory]\nendpoints = [\"%s\"]", c.Pair, strings.Join(c.Directory.Endpoints, `", "`))
+	}
+	var secure string // the end of [imap], and the table after it
+	if c.TLS.CertFile != "" {
+		secure = fmt.Sprintf("listen_tls = %q\n\n[tls]\ncert_file = %q\nkey_file = %q\n", c.IMAP.ListenTLS.Port(), c.TLS.CertFile, c.TLS.KeyFile)
 	}
 	var admin string
 	if c.Admin.Peer != "" {
@@ -33,7 +37,7 @@ witness = %q
 
 [imap]
 listen = %q
-
+%s
 [lmtp]
 listen = %q
 
@@ -44,7 +48,7 @@ key_file = %q
 
 [admin]
 listen = %q
-%s`, c.SideName, c.Data, c.Witness, accounts, c.IMAP.Listen.Port(), c.LMTP.Listen.Port(),
+%s`, c.SideName, c.Data, c.Witness, accounts, c.IMAP.Listen.Port(), secure, c.LMTP.Listen.Port(),
 		c.Peer.Listen.Port(), c.Peer.Address, c.Peer.KeyFile, c.Admin.Listen.Port(), admin)
 }
 

@@ -1,0 +1,37 @@
+package server
+
+import (
+	"net/netip"
+	"slices"
+	"strings"
+
+	"twinbox.dev/twinbox/internal/server/config"
+)
+
+// reloadable reports whether a key is read from Server.latest. All others are read from Server.config, and so take a restart.
+func reloadable(key string) bool {
+	_, inTable, _ := strings.Cut(key, ".")
+	return slices.Contains([]string{"allow", "proxy_from", "plain_from"}, inTable) ||
+		slices.Contains([]string{"log_level", "mail_log", "admin.hosts", "admin.operators", "admin.monitors"}, key)
+}
+
+// Reload reads the configuration again. It applies what it can, and logs that and the keys that wait for a restart.
+// Sessions that are open stay so. A file with an error changes nothing.
+func (s *Server) Reload(path string) {
+	next, err := config.Load(path)
+	if err != nil {
+		s.log.Error("the configuration was not reloaded, and the next start would fail", "error", err)
+		return
+	}
+	last := s.latest.Swap(next)
+	applied := slices.DeleteFunc(last.Changes(next), func(key string) bool { return !reloadable(key) })
+	s.log.Info("reloaded the configuration", "applied", strings.Join(applied, ","))
+	if waiting := slices.DeleteFunc(s.config.Changes(next), reloadable); len(waiting) > 0 {
+		s.log.Warn("some changes need a restart; restart one side at a time", "keys", strings.Join(waiting, ","))
+	}
+}
+
+// among returns a test of whether an address is in a list of the latest configuration.
+func (s *Server) among(list func(*config.Config) config.Networks) func(netip.Addr) bool {
+	return func(client netip.Addr) bool { return list(s.latest.Load()).Contains(client) }
+}
