@@ -5,7 +5,11 @@ FUZZTIME ?= 5s
 # Go runs as many packages at once as there are cores, and as many tests in each. But every pair sets aside 400 MB of disk.
 AT_ONCE ?= $(shell test "$$(nproc)" -gt 5 && echo -p 6 -parallel 5)
 
-.PHONY: fuzz mutations build static test lint clean
+VERSION ?= $(shell sed -n 's/^## \([0-9][^ ]*\).*/\1/p' CHANGELOG.md | head -n 1)
+ARCHES ?= amd64 arm64
+STATIC ?= bin/twinbox
+
+.PHONY: fuzz mutations build static release test lint clean
 
 # Both programs, into bin/.
 build:
@@ -13,7 +17,11 @@ build:
 
 # A server that needs no shared library, to copy to any Linux host. It keeps cgo, as the build that we measure does.
 static:
-	CGO_ENABLED=1 $(GO) build -trimpath -tags netgo,osusergo -ldflags='-s -w -linkmode=external -extldflags=-static' -o bin/twinbox ./cmd/twinbox
+	CGO_ENABLED=1 $(GO) build -trimpath -tags netgo,osusergo -ldflags='-s -w -linkmode=external -extldflags=-static $(STAMP)' -o $(STATIC) ./cmd/twinbox
+
+# Tarballs, .deb packages and their checksums, into dist/. It needs Debian or Ubuntu, and a C compiler for each architecture.
+release:
+	GO=$(GO) packaging/release.sh $(VERSION) $(ARCHES)
 
 # The longest packages go first.
 test: lint
@@ -43,4 +51,4 @@ lint:
 	$(GO) tool staticcheck ./...
 
 clean:
-	rm -rf bin
+	rm -rf bin dist

@@ -11,14 +11,19 @@ import (
 // Need skips a test if a program is not installed; in CI it fails the test.
 func Need(t testing.TB, program, debianPackage string) {
 	t.Helper()
-	if _, err := exec.LookPath(program); err == nil {
-		return
+	if _, err := exec.LookPath(program); err != nil {
+		Lack(t, "found no %s: install Debian's %s", program, debianPackage)
 	}
+}
+
+// Lack skips a test for want of something that it needs; in CI it fails the test.
+func Lack(t testing.TB, format string, args ...any) {
+	t.Helper()
 	stop := t.Skipf
 	if os.Getenv("CI") != "" {
 		stop = t.Fatalf
 	}
-	stop("found no %s: install Debian's %s", program, debianPackage)
+	stop(format, args...)
 }
 
 // Certificate writes a self-signed certificate for localhost and 127.0.0.1, and its key.

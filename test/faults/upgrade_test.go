@@ -1,0 +1,153 @@
+package faults_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"reflect"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"twinbox.dev/twinbox/internal/lab/chaos"
+	"twinbox.dev/twinbox/internal/lab/history"
+	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/lab/pair"
+	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
+)
+
+const repository = "../.."
+
+func TestAnUpgradeFromTheLastRelease(t *testing.T) {
+	t.Parallel()
+	old := lastRelease(t)
+	onOld := func(t *testing.T, config string) *scene {
+		return newSceneWith(t, func(p *pair.Pair) error {
+			p.A.Program, p.B.Program = old, old
+			return errors.Join(p.A.Configure(config), p.B.Configure(config))
+		}).underLoad()
+	}
+	t.Run("one side at a time loses and renumbers nothing", func(t *testing.T) {
+		// With this lease a starved machine is never taken for a partition, which would excuse new UIDs.
+		s := onOld(t, "peer.lease = '1m'")
+		s.Part = nil // or the last reading would wait that long
+		upgradeInTurn(s)
+	})
+	t.Run("half done survives faults", func(t *testing.T) { faultsBetweenReleases(onOld(t, "")) })
+}
+
+// upgrade stops a side, and returns the repair that starts it again as this tree's program.
+func (s *scene) upgrade(side history.Side) chaos.Repair {
+	start := s.Stop(side)
+	s.Server(side).Program = pairtest.Program(s.t)
+	return start
+}
+
+func upgradeInTurn(s *scene) {
+	flagged, moved, deleted := s.deliver(a), s.deliver(b), s.deliver(a)
+	s.flag(b, flagged, "$Old", true)
+	s.copy(a, flagged, kept)
+	s.move(a, moved, work)
+	s.remove(b, deleted)
+	mail := []chaos.Message{flagged}
+	for _, side := range history.Sides() {
+		start := s.upgrade(side)
+		mail = append(mail, s.deliver(side.Other())) // a backlog, for one release to send to the other
+		before := map[string]*history.View{}
+		for _, folder := range []string{inbox, work, kept} {
+			before[folder] = s.look(side.Other(), folder)
+		}
+		s.relink(start)
+		for _, retried := range []chaos.Message{moved, deleted} { // the new release must know the old one's deliveries
+			s.must(s.Deliver(side, s.account, inbox, retried))
+		}
+		for folder, want := range before {
+			if got := s.look(side, folder); !reflect.DeepEqual(got, want) {
+				s.t.Errorf("after upgrading %s, its %s is\n%+v, and was\n%+v", side, folder, got, want)
+			}
+		}
+		mail = append(mail, s.deliver(side))
+	}
+	s.bothHold(inbox, mail...)
+	report := s.finish()
+	s.t.Log(report)
+	if report.Renumbered > 0 {
+		s.t.Errorf("%d messages got new UIDs", report.Renumbered)
+	}
+}
+
+// An operator may leave a pair on two releases for days, so all that can befall one release can befall two.
+func faultsBetweenReleases(s *scene) {
+	s.relink(s.upgrade(a))
+	heal := s.Cut()
+	x, y := s.deliver(a), s.deliver(b)
+	s.holds(a, inbox, x)
+	s.holds(b, inbox, y)
+	s.relink(heal)
+	s.bothHold(inbox, x, y)
+
+	// The old release crashes with mail that only it has, and the new one finds that on its disk.
+	heal = s.Cut()
+	z := s.deliver(b)
+	start := s.Kill(b)
+	s.Server(b).Program = pairtest.Program(s.t)
+	s.relink(start, heal)
+	s.bothHold(inbox, x, y, z)
+	s.t.Log(s.finish())
+}
+
+// lastRelease builds the commit that packaging/frozen-commit names.
+func lastRelease(t *testing.T) (program string) {
+	text := must.Get(os.ReadFile(filepath.Join(repository, "packaging", "frozen-commit")))(t)
+	commit := string(regexp.MustCompile(`(?m)^(none|[0-9a-f]{40})$`).Find(text))
+	switch commit {
+	case "":
+		t.Fatal(`packaging/frozen-commit has neither a whole hash nor "none"`)
+	case "none":
+		t.Log("no formats are frozen yet, so this tree is upgraded to itself")
+		return pairtest.Program(t)
+	}
+	pairtest.Need(t, "git", "git")
+	source := t.TempDir()
+	if err := fetchSource(commit, source); err != nil {
+		pairtest.Lack(t, "can't get commit %s, or its modules: %v", commit, err)
+	}
+	program = filepath.Join(t.TempDir(), "twinbox")
+	must.Get(run(source, "go", "build", "-buildvcs=false", "-o", program, "./cmd/twinbox"))(t)
+	t.Logf("upgrading from %s: %s", commit, must.Get(run(source, program, "version"))(t))
+	return program
+}
+
+// fetchSource checks a commit out into an empty folder, and downloads the modules that it needs. It changes nothing in this clone.
+func fetchSource(commit, dir string) error {
+	from, err := filepath.Abs(repository)
+	if _, lacking := run(repository, "git", "cat-file", "-e", commit); lacking != nil { // as a shallow clone does
+		from, err = run(repository, "git", "remote", "get-url", "origin")
+	}
+	for _, step := range [][]string{
+		{"git", "init"},
+		{"git", "fetch", "--depth=1", from, commit},
+		{"git", "checkout", commit},
+		{"go", "list", "-deps", "./cmd/twinbox"},
+	} {
+		if err == nil {
+			_, err = run(dir, step...)
+		}
+	}
+	return err
+}
+
+func run(dir string, args ...string) (string, error) {
+	cmd := exec.Command(args[0], args[1:]...)
+	cmd.Dir = dir
+	// Under a git hook these would point at this clone.
+	cmd.Env = slices.DeleteFunc(os.Environ(), regexp.MustCompile(`^GIT_(DIR|WORK_TREE|INDEX_FILE)=`).MatchString)
+	out, err := cmd.CombinedOutput()
+	if err != nil {
+		return "", fmt.Errorf("%s: %w: %s", strings.Join(args, " "), err, out)
+	}
+	return strings.TrimSpace(string(out)), nil
+}
