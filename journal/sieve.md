@@ -36,6 +36,9 @@ A time limit would let a pause of the process put mail in the wrong folder, so a
 | Compiling regular expressions with wide ranges, ignoring case | 5.9 s for 8 KB | refused; a thinner one within 0.2 s |
 | The slowest of all now: `:matches` with a long pattern | | 1.1 s |
 
+A slow script also held the MTA's connections, as its account's other deliveries waited for their turn: twenty at once were all a Postfix has. Now work beyond 10 ms of a run, by count, is a debt. While that is over
+250 ms one delivery runs, and the rest are deferred at once. We weighed a time limit on the wait, which a pause would trip for honest accounts, and the share's own debt, which a busy folder with a quick script runs up.
+
 ## What it costs
 `twinlab bench steady --rate 2000 --mailboxes 1000`, in CPU seconds for 1,000 deliveries, on a machine that was busy with other work. The script is `internal/frontend/sieve/filter/testdata/typical.sieve`, ten rules
 that all have to be tried, given as `sieve.before`. A user's own costs two more reads.

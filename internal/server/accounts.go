@@ -107,12 +107,22 @@ func (s *Server) followAccounts(n *node.Node, sessions *imap.Server) (stop func(
 	}
 	go keeper.Run(ctx, removed)
 	go s.followMasters(ctx, changed)
-	go recheck(ctx, sessions, changed)
+	go s.keepRechecking(ctx, sessions, changed)
 	return cancel
 }
 
-// recheck rests for longer than it works, as an import or a rebalance changes the accounts without pause.
-func recheck(ctx context.Context, sessions *imap.Server, changed bell) {
+// recheck ends the sessions whose logins no longer hold. IMAP ends its own, with a word to the client.
+func (s *Server) recheck(sessions *imap.Server) {
+	sessions.Recheck()
+	for _, other := range s.mailLog.Sessions() {
+		if other.Service != "imap" && !s.accounts.Holds(other.Grant()) {
+			other.End()
+		}
+	}
+}
+
+// keepRechecking rests for longer than it works, as an import or a rebalance changes the accounts without pause.
+func (s *Server) keepRechecking(ctx context.Context, sessions *imap.Server, changed bell) {
 	for {
 		select {
 		case <-ctx.Done():
@@ -120,7 +130,7 @@ func recheck(ctx context.Context, sessions *imap.Server, changed bell) {
 		case <-changed:
 		}
 		began := time.Now()
-		sessions.Recheck()
+		s.recheck(sessions)
 		sleep.For(ctx, 4*time.Since(began))
 	}
 }
@@ -129,7 +139,7 @@ func recheck(ctx context.Context, sessions *imap.Server, changed bell) {
 func (s *Server) bothSidesFollow(n *node.Node, sessions *imap.Server, keeper *removal.Keeper) func(context.Context) error {
 	follow := func(ctx context.Context, _ struct{}) (struct{}, error) {
 		err := s.roster.Sync(ctx)
-		sessions.Recheck()
+		s.recheck(sessions)
 		_ = keeper.Pass(ctx) // its own next pass logs any trouble
 		return struct{}{}, err
 	}

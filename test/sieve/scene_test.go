@@ -52,7 +52,9 @@ func newScene(t *testing.T, config string) scene {
 	return scene{T: t, Pair: pairtest.Start(t, pair.Options{Config: config})}
 }
 
-func (sc scene) editor(s *pair.Server) *client.Sieve {
+func (sc scene) editor(s *pair.Server) *client.Sieve { return sc.editorFor(s, user) }
+
+func (sc scene) editorFor(s *pair.Server, user string) *client.Sieve {
 	sc.Helper()
 	c := must.Get(client.DialSieve(s.Sieve, patience, nil))(sc)
 	sc.Cleanup(func() { c.Close() })

@@ -32,6 +32,9 @@ var ErrOutOfService = fmt.Errorf("this server's disk is missing, or the machine 
 // ErrStopped means that the store has stopped for good. A change that gets it may have been made even so.
 var ErrStopped = errors.New("the mail store has stopped")
 
+// ErrSlowScripts means that a delivery would have had to wait behind others for its account's scripts. Nothing was changed.
+var ErrSlowScripts = errors.New("the account's Sieve scripts are too slow for the rate of its mail")
+
 // ErrDiskFull means that the server takes no new mail until space is freed.
 var ErrDiskFull = errors.New("the disk is full")
 

@@ -43,6 +43,7 @@ type Session struct {
 
 	log   *Log
 	owner auth.Account
+	grant auth.Grant
 	end   func()
 }
 
@@ -61,7 +62,7 @@ func (l *Log) Acting(c Client, account auth.Account, user string) *Session {
 func (l *Log) Open(c Client, grant auth.Grant, end func()) *Session {
 	s := l.Acting(c, grant.Account, grant.User())
 	if s != nil {
-		s.end = end
+		s.grant, s.end = grant, end
 		l.open.WithLabelValues(c.Service).Inc()
 		l.mu.Lock()
 		defer l.mu.Unlock()
@@ -85,6 +86,9 @@ func (s *Session) Close() {
 func (s *Session) names() []slog.Attr {
 	return append(make([]slog.Attr, 0, 8), slog.String("account", s.Account), slog.String("user", s.User))
 }
+
+// Grant returns what the session has logged in with.
+func (s *Session) Grant() auth.Grant { return s.grant }
 
 // End tells the client to go.
 func (s *Session) End() { s.end() }

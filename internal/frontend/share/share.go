@@ -62,6 +62,10 @@ type Account struct {
 	memory, long, parsing, scripts, uploads *semaphore.Weighted
 	uploadRate, scriptRate, logins          *rate.Limiter
 
+	// slowScripts is the work of scripts beyond quickScript each, and slowScript the one place for them while that is heavy.
+	slowScripts work
+	slowScript  *semaphore.Weighted
+
 	work  work
 	queue queue // under the lock of the cores
 }
@@ -75,6 +79,7 @@ func (p *Pool) Open(key string) *Account {
 		a = &Account{pool: p, key: key, memory: semaphore.NewWeighted(p.limits.Memory),
 			long: semaphore.NewWeighted(longCommands), parsing: semaphore.NewWeighted(int64(parsersPerCore * p.cores.each)),
 			scripts:    semaphore.NewWeighted(int64(p.cores.each)),
+			slowScript: semaphore.NewWeighted(1),
 			uploads:    semaphore.NewWeighted(p.limits.Upload),
 			logins:     rate.NewLimiter(rate.Limit(p.limits.LoginRate), p.limits.LoginRate),
 			scriptRate: rate.NewLimiter(leastRate, scriptBurst),
@@ -88,7 +93,7 @@ func (p *Pool) Open(key string) *Account {
 // Close undoes Open.
 func (a *Account) Close() {
 	p := a.pool
-	inDebt := a.work.add(0) > allowance/2 || halfSpent(a.uploadRate) || halfSpent(a.scriptRate) || halfSpent(a.logins)
+	inDebt := max(a.work.add(0), a.slowScripts.add(0)) > allowance/2 || halfSpent(a.uploadRate) || halfSpent(a.scriptRate) || halfSpent(a.logins)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	switch {
@@ -125,9 +130,6 @@ func (a *Account) LongCommand() Claim { return Claim{of: a.long, most: 1} }
 
 // Parsing returns an empty claim on the few places for parsing messages.
 func (a *Account) Parsing() Claim { return Claim{of: a.parsing, most: 1} }
-
-// Script returns an empty claim on the few places for running a Sieve script, of which one step can outlast a turn.
-func (a *Account) Script() Claim { return Claim{of: a.scripts, most: 1} }
 
 // Try raises the claim to n, if that needs no wait. More than there is counts as all of it.
 func (c *Claim) Try(n int64) bool {

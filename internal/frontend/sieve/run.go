@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 	"unicode"
 
 	"twinbox.dev/twinbox/internal/frontend/message"
@@ -83,8 +84,8 @@ func (r *run) spend(effort int) {
 	if r.effort += effort; r.effort > maxEffort {
 		r.fail("the script takes too much time or memory")
 	}
-	if r.Pace != nil && r.effort/paceEffort != (r.effort-effort)/paceEffort {
-		r.check(r.Pace())
+	if paces := r.effort/paceEffort - (r.effort-effort)/paceEffort; r.Pace != nil && paces > 0 {
+		r.check(r.Pace(time.Duration(paces) * paceEffort * (time.Second / maxEffort)))
 	}
 }
 

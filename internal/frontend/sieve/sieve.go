@@ -112,7 +112,8 @@ type Delivery struct {
 	Now      time.Time // in the server's zone
 	Account  Account
 	// Pace, if set, is called every millisecond or so of work, and may wait. Its error ends the run.
-	Pace func() error
+	// It is told what the work since its last call would take on an idle machine, by the count of effort.
+	Pace func(work time.Duration) error
 
 	fields []message.Field // nil until they are needed
 	body   bodyView

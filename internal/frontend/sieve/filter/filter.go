@@ -60,13 +60,9 @@ type named struct {
 // Run implements backend.Filter. Each script runs only if the one before it has kept the message. After one
 // that fails no other runs, and the message is kept: what went before it stands, and nothing that it did.
 func (f *Filter) Run(ctx context.Context, c backend.Case) (mailbox.Filing, error) {
-	// An account's scripts have a share apart from its sessions', so its mail never waits for its IMAP.
-	scripts := f.opts.Shares.Open("SIEVE " + c.Account)
-	defer scripts.Close()
-	place, turn := scripts.Script(), scripts.Turn()
-	defer place.Release()
-	defer turn.Rest()
-	if err := cmp.Or(place.Await(ctx, 1), turn.Work(ctx)); err != nil {
+	turn, err := f.opts.Shares.BeginScript(ctx, c.Account)
+	defer turn.End()
+	if err != nil {
 		return mailbox.Filing{}, err
 	}
 
@@ -78,7 +74,7 @@ func (f *Filter) Run(ctx context.Context, c backend.Case) (mailbox.Filing, error
 	d := &sieve.Delivery{
 		Site: f.opts.Site, Mail: message.New(c.Mail, c.Body.Size()), Size: c.Body.Size(), Now: time.Now(),
 		From: c.Sender, To: c.Recipient, Owner: owner(c.Delivery), Account: account{c.Lookups, o, &f.compiled},
-		Pace: func() error { return turn.Work(ctx) },
+		Pace: func(work time.Duration) error { return turn.Work(ctx, work) },
 	}
 	out := sieve.Outcome{Keep: true}
 	for _, s := range slices.Concat(o.before, own, o.after) {
@@ -87,7 +83,7 @@ func (f *Filter) Run(ctx context.Context, c backend.Case) (mailbox.Filing, error
 			f.opts.Log.Warn("kept a message in INBOX, as a script has failed", "account", c.Account, "script", s.name, "error", err)
 			break
 		} else if err != nil {
-			return mailbox.Filing{}, fmt.Errorf("reading the message for a script: %w", err)
+			return mailbox.Filing{}, fmt.Errorf("running a script: %w", err)
 		}
 		if out = next; !out.Keep {
 			break
