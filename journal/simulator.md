@@ -232,8 +232,8 @@ up to a lease time, or by a restart. It is not built in. Its price would be up t
 **With lanes as blocks** the rule gains nothing, and the busy folder is worse: a client that crosses during the cut misses mail on 4,007 of 12,009 visits at 50/s, with the rule or without.
 At 1/s it is 530 of 1,153 either way, and at 0.1/s 292 of 684, or 332 with the rule.
 
-## Five seeds in two million
-The first four were left unexplained at the end of the second design, and the fifth came from the next 30,000 seeds. Each now has a story in `internal/core/protocol/seeds_test.go` or `machine_test.go`.
+## Rare seeds
+The first four were left unexplained at the end of the second design, and the rest came from fresh seeds, from 10,000,000 up. Each now has a story in `internal/core/protocol/seeds_test.go` or `machine_test.go`.
 
 | seed | cause | fix |
 | --- | --- | --- |
@@ -242,3 +242,4 @@ The first four were left unexplained at the end of the second design, and the fi
 | 3611418 | A full window kept a durable fact back. When it opened, the fact left at once, but behind a message that waited for the slow side's own disk. The slow side held that time against its healthy peer, and went ahead. | A debt dates from when the peer can take the message. Fixing only that left a wait of 0.61 s: so the notice waits for it too. |
 | 2312044 | A restored backup still listed a machine as replaced, which a later disk of its side had taken back. | A disk can't call a machine replaced that has met a later one of its own side. |
 | 10030018 | The sides filed one retry in two folders. The follower stored a verdict that numbered it in the folder that loses, and no line of its log named that folder. Alone, it showed the message in both. | The merge logs that line. |
+| 10301433 | A side served alone, and then learnt that its disk counted as old. Its sessions outlived the rebuild, and their UIDs addressed nothing: a STORE said OK and did nothing. | What it showed alone counts as promoted. |

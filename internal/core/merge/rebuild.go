@@ -185,7 +185,7 @@ func (a *Account) Suspect(report *Views) {
 // all but the mail that has arrived since. Folder facts are never pruned, so they can stay.
 func (a *Account) Empty(crossed uint64) {
 	for _, f := range a.Folders() {
-		a.Clear(f)
+		a.clearStale(f)
 		f.Validity, f.Era = 0, 0
 		a.Show(f, "")
 	}
@@ -204,6 +204,19 @@ func (a *Account) Empty(crossed uint64) {
 	a.retellTree()
 	a.Jumped = a.Self.Harmful
 	a.reborn()
+}
+
+// clearStale empties a view. The side may have served alone until it learnt that its disk is old, and those sessions are still open.
+// So what it showed then counts as promoted, unless that was in a later era than the empty view's.
+func (a *Account) clearStale(f *ledger.Folder) {
+	var shown []mailbox.Entry
+	if f.Served != 0 && f.Era == 0 {
+		shown = a.Entries(f, f.Agreed.Next, mailbox.MaxUID)
+	}
+	a.Clear(f)
+	for _, e := range shown {
+		a.NotePromotion(ledger.Promotion{Place: ledger.Place{Folder: f.ID(), UID: e.UID}, Message: e.Message, Why: mailbox.LostDisk, At: a.Self.Now.Unix()}, a.Self.Age)
+	}
 }
 
 // Salvage runs on each side when neither is sound. Both keep all their facts.

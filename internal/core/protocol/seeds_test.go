@@ -111,3 +111,23 @@ func TestThePeerOwesNothingForAMessageThatItCannotTakeYet(t *testing.T) {
 		t.Errorf("once it has both, the peer is overdue %v from now", overdue-s.now)
 	}
 }
+
+// A side serves alone, and learns only on the next link that its disk counts as old. A session's command comes after the rebuild.
+func TestAUIDThatAnOldDiskShowedAloneStillAddressesItsMessage(t *testing.T) {
+	for side := range 2 {
+		pair := [2]*server{newServer(0), newServer(1)}
+		old, id, shown := pair[side], mailbox.ID{1}, history{}
+		old.deliver(id)
+		shown.lookAlone(old)
+		noteOld(old, pair[1-side])
+		exchange(pair, 100, func(int, []byte) {})
+
+		old.alone(func() {
+			f, _ := old.account.OpenName(mailbox.Inbox)
+			_, _ = old.account.Store(f.Ref(), shown[id], mailbox.FlagChange{Op: mailbox.AddFlags, Flags: []string{mailbox.Seen}})
+		})
+		if !old.account.Message(id).Has(mailbox.Seen) {
+			t.Errorf("on side %d, a STORE by the UID %v did nothing", side, shown[id])
+		}
+	}
+}
