@@ -29,6 +29,7 @@ Where a page says L1 to L12, it means the first design's limits, which have beco
 | [Body compression](body-compression.md) | One encoding for the disk and the link, and what it costs. |
 | [The CPU of a delivery](delivery-cpu.md) | Cache misses, needless lookups and growing stacks, and what gained nothing. |
 | [Body transfer](body-transfer.md) | A full link with a short queue, and each body sent once. |
+| [One window for all backlog](one-window.md) | Facts filled a narrow link's queue; why the kernel's pacing was not enough. |
 | [Slow links](slow-links.md) | Who goes first when the link is the limit: live mail, opened mailboxes, then the sweep. |
 | [Reading through](reading-through.md) | Listing and reading mail that is still on the peer, beside a backlog and a huge message. |
 | [The link](link.md) | The transport between the sides, and how soon it comes back. |

@@ -1,8 +1,8 @@
 // Package bodysync moves message bodies between the two sides of a pair.
 //
 // A new body is pushed at once. Any other is pulled, on one of two tracks: urgent, for what a
-// client waits for, and bulk. Each track has its own workers and memory. They share
-// one window, in which urgent goes first. Pushes always travel on the urgent connection, and requests on one of their own.
+// client waits for, and bulk. Each track has its own workers and memory. The link
+// paces both, and urgent goes first. Pushes always travel on the urgent connection, and requests on one of their own.
 // A side with a backlog offers it in the order of its disk, and the peer pulls what it lacks.
 // Bodies cross as they are stored, and are checked against their ids on arrival. For a listing, only their headers cross.
 package bodysync
@@ -29,7 +29,6 @@ type Carrier struct {
 	sender   *sender
 	receiver *receiver
 	offers   offers
-	spread   spread
 	listings listings
 	serving  atomic.Int64 // workers that are reading for the peer
 }
@@ -41,7 +40,6 @@ func New(link *peer.Link, bodies *body.Store) *Carrier {
 	f.pool = workerpool.New(&f.tasks, link.Done())
 	f.offers.answered = map[int64]chan struct{}{}
 	f.listings.slots, f.listings.waiting = make(chan struct{}, maxListings), map[int64]*listing{}
-	f.spread.streams = link.Bulk
 	f.sender, f.receiver = newSender(f), newReceiver(f)
 	bodies.Throttle().Share(f.sender.tellPaused)
 	f.tasks.Go(func() {
@@ -108,7 +106,6 @@ func (f *Carrier) Fetch(ctx context.Context, ids []mailbox.ContentID, meanSize i
 }
 
 // tell sends a frame without waiting. What it queues is bounded by the wants and pushes that may be outstanding.
-// Behind our own bodies, a receipt would make the peer take its way of the link for full.
 func (f *Carrier) tell(fr frame) { f.link.Asks.Send(fr.head(), fr.data) }
 
 func (f *Carrier) listen(stream *peer.Stream) {
@@ -125,7 +122,7 @@ func (f *Carrier) listen(stream *peer.Stream) {
 		case fr.kind <= kindAbsent:
 			err = in.take(fr, raw)
 		case fr.kind == kindHeaders:
-			err = f.takeHeaders(fr, stream)
+			err = f.takeHeaders(fr)
 			stream.Recycle(raw)
 		default:
 			err = f.sender.obey(fr)

@@ -283,6 +283,45 @@ func TestUrgentRequestsEndOneByOneShortestFirst(t *testing.T) {
 	}
 }
 
+// On a full link, the readers hold the first shares of a request while they wait for their turn. The link goes by rank, and then by age.
+func TestRequestsOfOneLengthLeaveOneByOne(t *testing.T) {
+	const requests, length = 4, 4 * readers * turn
+	s := newSender(&Carrier{ctx: t.Context()})
+	o := s.outlets[urgent]
+	o.workers = readers // so that none is started
+	ids := absent(requests * length)
+	for some := range slices.Chunk(ids, length) {
+		must.Succeed(t, s.want(frame{kind: kindWant, track: urgent, ids: slices.Clone(some), meanSize: shortRequest}))
+	}
+	var last peer.Place
+	for i := 0; i < len(ids); i += turn {
+		share, rank := s.next(o)
+		place := s.begin(o, rank).Place
+		if share[0] != ids[i] || place.Rank < last.Rank || place.Begun <= last.Begun {
+			t.Fatalf("share %d begins with body %d, and has the place %v after %v", i/turn, slices.Index(ids, share[0]), place, last)
+		}
+		last = place
+	}
+}
+
+func TestShortRequestsKeepTheirOrderAndTheRestGoBySize(t *testing.T) {
+	s := newSender(&Carrier{ctx: t.Context()})
+	o := s.outlets[urgent]
+	o.workers = readers // so that none is started
+	ids := absent(12 + 20 + 5 + 1 + 3)
+	for _, r := range []struct{ bodies, meanSize int }{{12, maxMeanSize}, {20, maxMeanSize / 2}, {5, 10_000}, {1, 8 * shortRequest}, {3, 100}} {
+		must.Succeed(t, s.want(frame{kind: kindWant, track: urgent, ids: ids[:r.bodies], meanSize: int64(r.meanSize)}))
+		ids = ids[r.bodies:]
+	}
+	var order []int
+	for share, _ := s.next(o); share != nil; share, _ = s.next(o) {
+		order = append(order, len(share))
+	}
+	if want := []int{5, 1, 3, turn, turn, 20 - 2*turn, turn, 12 - turn}; !slices.Equal(order, want) {
+		t.Errorf("the requests went in the order %v, not %v", order, want)
+	}
+}
+
 func TestLiveMailPassesBulkThatWaitsForTheDisk(t *testing.T) {
 	var syncs gate
 	a, b := connect(t, inMemory(t), inMemory(t, syncs.on(t, errorfs.OpFileSyncData)), nil)
@@ -343,7 +382,7 @@ func TestAPeerThatBreaksTheRulesLosesTheLink(t *testing.T) {
 	for i := range maxPartial + 1 {
 		parts = append(parts, frame{kind: kindPart, ids: []mailbox.ContentID{{byte(i)}}})
 	}
-	for _, frames := range [][]frame{{{kind: kinds}}, {{kind: kindWant, count: 1}}, {{kind: kindTaken, count: 1, took: make([]int64, peer.BulkStreams)}}, parts} {
+	for _, frames := range [][]frame{{{kind: kinds}}, {{kind: kindWant, count: 1}}, parts} {
 		a, b := connect(t, inMemory(t), inMemory(t), nil)
 		for _, fr := range frames {
 			a.tell(fr)

@@ -6,7 +6,6 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/codec"
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/replication/peer"
 	"twinbox.dev/twinbox/internal/storage/body"
 )
 
@@ -24,11 +23,6 @@ const (
 	// From the side that wants them. The count is of the pushes that it has taken.
 	kindWant  // send these; with no ids, it only reports the count
 	kindHurry // these were wanted in bulk, and are now urgent
-
-	// For the window.
-	kindTaken // the count is of the bytes of data taken on the track
-	kindPing  // the count numbers it
-	kindPong
 
 	// The count numbers the offer.
 	kindOffer  // pull these
@@ -68,10 +62,8 @@ type frame struct {
 	track    track
 	count    int64
 	ids      []mailbox.ContentID
-	lengths  []int   // of each id's share of the data, if there are several
-	meanSize int64   // of the bodies that are wanted
-	took     []int64 // for kindTaken: the bytes taken on each bulk connection
-	arrived  int64   // for kindPong: when the ping did, in nanoseconds of the carrier's life
+	lengths  []int // of each id's share of the data, if there are several
+	meanSize int64 // of the bodies that are wanted
 
 	data []byte
 }
@@ -84,8 +76,6 @@ func (f *frame) Code(c *codec.Coder) {
 	f.codeIDs(c, 4)
 	codec.Ints(c, 5, &f.lengths)
 	codec.Int(c, 6, &f.meanSize)
-	codec.Ints(c, 7, &f.took)
-	codec.Int(c, 8, &f.arrived)
 }
 
 // codeIDs puts them end to end, in one field.
@@ -135,8 +125,6 @@ func (f *frame) valid() bool {
 		return len(f.ids) == 1 && len(f.data) == 0
 	case kindWantHeaders:
 		return len(f.ids) > 0 && len(f.data) == 0
-	case kindTaken:
-		return len(f.took) == peer.BulkStreams && len(f.data) == 0
 	}
 	return len(f.data) == 0
 }

@@ -9,7 +9,6 @@ import (
 	"sync"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/replication/peer"
 	"twinbox.dev/twinbox/internal/storage/body"
 )
 
@@ -75,8 +74,7 @@ func (f *Carrier) askHeaders(ctx context.Context, ids []mailbox.ContentID) ([][]
 	}
 }
 
-func (f *Carrier) takeHeaders(fr frame, from *peer.Stream) error {
-	f.receiver.took(from, urgent, len(fr.data))
+func (f *Carrier) takeHeaders(fr frame) error {
 	all := &f.listings
 	all.mu.Lock()
 	defer all.mu.Unlock()
@@ -122,18 +120,21 @@ func (s *sender) sendHeaders(number int64, ids []mailbox.ContentID) {
 		return s.ctx.Err() == nil
 	})
 	o := s.begin(s.outlets[urgent], shortRequest)
-	stream := s.stream(o, 0) // one for them all, which keeps them in order
+	stream := s.link.Urgent // one for them all, which keeps them in order
+	if s.crowded() {
+		stream = s.link.Emptiest()
+	}
 	for len(headers) > 0 {
-		n := fitting(headers, min(s.window.frameSize(), partSize))
+		n := fitting(headers, min(s.link.PieceSize(), partSize))
 		some, rest := headers[:n], headers[n:]
-		if s.window.admit(s.ctx, urgent, o.place, length(some)) != nil {
+		pass, err := s.link.Admit(o.Place, length(some))
+		if err != nil {
 			return
 		}
 		if headers = rest; len(rest) == 0 {
 			s.listings.serve(-1) // before the peer can ask again
 		}
-		s.spread.noteSent(stream, length(some))
-		_ = stream.SendWait(s.ctx, frame{kind: kindHeaders, count: number}.with(some)...)
+		pass.Send(stream, frame{kind: kindHeaders, count: number}.with(some)...)
 	}
 }
 

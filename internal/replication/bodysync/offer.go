@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/replication/peer"
 	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/storage/segment"
 )
@@ -28,11 +29,15 @@ type offers struct {
 func (f *Carrier) Offer(ctx context.Context, ids []mailbox.ContentID, at []segment.Location) error {
 	f.sender.hint(ids, at)
 	defer f.sender.unhint(ids)
+	pass, err := f.link.Admit(peer.Place{Class: peer.Bodies}, len(ids)*idSize)
+	if err != nil {
+		return err
+	}
 	o, answered := &f.offers, make(chan struct{})
 	o.mu.Lock()
 	o.last++
 	o.answered[o.last] = answered
-	f.tell(frame{kind: kindOffer, count: o.last, ids: ids})
+	pass.SendBulk(frame{kind: kindOffer, count: o.last, ids: ids}.head())
 	o.mu.Unlock()
 	select {
 	case <-answered:

@@ -8,9 +8,10 @@ import (
 )
 
 // Nothing can overtake a frame, so a long record crosses in parts, between other bodies. That is one which is
-// too large to hold in memory, or which would have a narrow link to itself for longer than a burst.
+// too large to hold in memory, or which would have a narrow link to itself for longer than a few pieces.
 const (
-	partSize = 256 << 10
+	partSize    = 256 << 10
+	wholePieces = 4
 	// The tracks send maxLarge records of the first kind at once, and each worker one of the second.
 	maxLarge   = 16
 	maxPartial = maxLarge + int(tracks)*readers
@@ -51,12 +52,12 @@ func (s *sender) sendParts(o job, id mailbox.ContentID, left int, next func(n in
 		return false
 	}
 	defer s.endParts(id)
-	stream := s.spread.pick(0)
+	stream := s.link.Emptiest()
 	for left > 0 {
 		if o.track == bulk && s.isHurried(id) {
-			o = job{s.outlets[urgent], place{rank: shortRequest}}
+			o = s.begin(s.outlets[urgent], shortRequest)
 		}
-		part, err := next(min(left, partSize, s.window.frameSize()))
+		part, err := next(min(left, partSize, s.link.PieceSize()))
 		if err != nil {
 			_ = s.send(o, stream, kindAbsent, id, nil) // the link may have ended
 			return false
@@ -65,8 +66,8 @@ func (s *sender) sendParts(o job, id mailbox.ContentID, left int, next func(n in
 		if left -= len(part); left == 0 {
 			k = kindLastPart
 		}
-		turn := s.begin(o.outlet, o.rank) // each part goes to the back
-		if turn.part = true; s.send(turn, stream, k, id, part) != nil {
+		turn := s.begin(o.outlet, o.Rank) // each part goes to the back
+		if turn.Part = left > 0; s.send(turn, stream, k, id, part) != nil {
 			return false
 		}
 	}

@@ -40,9 +40,6 @@ func (in *queue) take(fr frame, raw []byte) error {
 	if err := memory.Acquire(in.ctx, cost(fr.data)); err != nil {
 		return err
 	}
-	if fr.kind == kindRun {
-		in.took(in.stream, fr.track, len(fr.data))
-	}
 	flights := make([]*flight, len(fr.ids))
 	for i, id := range fr.ids {
 		flights[i] = in.claim(fr, id)
@@ -104,7 +101,6 @@ func (in *queue) takePart(fr frame) error {
 	if p.err == nil {
 		_, p.err = p.spool.Write(fr.data)
 	}
-	in.took(in.stream, fr.track, len(fr.data))
 	if fr.kind == kindPart {
 		return nil
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -24,8 +23,6 @@ const (
 	storeMemory = 24 << 20
 	// The peer hears of pushes taken with every request, and otherwise after this many bytes.
 	reportPushesAfter = 1 << 20
-	// reportDelay lets one report cover many bodies.
-	reportDelay = time.Millisecond
 )
 
 // cost is the memory that a record takes while it is being stored, its goroutine included.
@@ -47,10 +44,6 @@ type receiver struct {
 type inlet struct {
 	slots  *semaphore.Weighted // one for each flight
 	memory *semaphore.Weighted
-
-	mu        sync.Mutex
-	taken     int64
-	reportDue bool
 }
 
 // A flight is a body on its way here. There is one for each id, however many want it.
@@ -108,6 +101,12 @@ func (r *receiver) fetch(ctx context.Context, t track, ids []mailbox.ContentID, 
 	if err := slots.Acquire(ctx, int64(len(ids))); err != nil {
 		return err
 	}
+	// Long lists of ids are backlog too. They wait their turn before they are flights, as a client may come to want one of those.
+	asked := func() {}
+	if t == bulk {
+		pass, _ := r.link.Admit(peer.Place{Class: peer.Bodies}, len(ids)*idSize) // ask sees if the link has ended
+		asked = pass.Cancel                                                      // from then on the request counts like new work
+	}
 	flights, begun := r.join(t, slots, ids, meanSize)
 	defer func() {
 		for _, fl := range flights {
@@ -115,6 +114,7 @@ func (r *receiver) fetch(ctx context.Context, t track, ids []mailbox.ContentID, 
 		}
 	}()
 	r.ask(begun, meanSize)
+	asked()
 	for i, fl := range flights {
 		select {
 		case <-fl.done:
@@ -264,33 +264,5 @@ func (r *receiver) land(fl *flight, pin *body.Pin, err error) {
 	fl.leave()
 	if fl.slot != nil {
 		fl.slot.Release(1)
-	}
-}
-
-// took tells the peer's window, soon, that n more bytes have left the link.
-func (r *receiver) took(stream *peer.Stream, t track, n int) {
-	r.spread.noteTook(stream, n)
-	in := r.inlets[t]
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	if in.taken += int64(n); in.reportDue {
-		return
-	}
-	in.reportDue = true
-	time.AfterFunc(reportDelay, func() {
-		r.reportPushes()
-		in.mu.Lock()
-		defer in.mu.Unlock()
-		in.reportDue = false
-		r.tell(frame{kind: kindTaken, track: t, count: in.taken, took: r.spread.report()})
-	})
-}
-
-// reportPushes lets the peer's window see whether they are late.
-func (r *receiver) reportPushes() {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.unreported > 0 {
-		r.request(kindWant, urgent, nil, 0)
 	}
 }

@@ -43,10 +43,8 @@ const (
 type sender struct {
 	*Carrier
 	outlets [tracks]*outlet
-	window  window
 	sent    atomic.Int64 // see Carrier.Sent
 	jobs    atomic.Int64 // begun so far
-	began   time.Time
 
 	mu      sync.Mutex
 	wanted  map[mailbox.ContentID]bool // asked for and not yet begun; an id that is hurried is in both queues
@@ -65,7 +63,6 @@ type sender struct {
 type push struct {
 	id   mailbox.ContentID
 	cost int64
-	sent time.Time
 }
 
 // outlet is the sending end of a track.
@@ -89,13 +86,11 @@ type request struct {
 // job is a worker's share of a request.
 type job struct {
 	*outlet
-	place
+	peer.Place
 }
 
 func newSender(f *Carrier) *sender {
-	s := &sender{Carrier: f, began: time.Now(), wanted: map[mailbox.ContentID]bool{}, pushing: map[mailbox.ContentID]bool{}, hurried: map[mailbox.ContentID]bool{}}
-	// Behind pushes, a ping would measure their queue.
-	s.window.ping = func(number int64) { s.spread.pick(0).Send(frame{kind: kindPing, count: number}.head()) }
+	s := &sender{Carrier: f, wanted: map[mailbox.ContentID]bool{}, pushing: map[mailbox.ContentID]bool{}, hurried: map[mailbox.ContentID]bool{}}
 	for t := range tracks {
 		s.outlets[t] = &outlet{track: t, large: make(chan struct{}, maxLarge/tracks), reading: semaphore.NewWeighted(readAhead)}
 	}
@@ -108,7 +103,7 @@ func (s *sender) push(id mailbox.ContentID, record []byte) {
 	if s.pushBytes >= pushWindow || s.pushing[id] {
 		return
 	}
-	s.pushes = append(s.pushes, push{id, cost(record), time.Now()})
+	s.pushes = append(s.pushes, push{id, cost(record)})
 	s.pushing[id] = true
 	s.pushBytes += cost(record)
 	delete(s.wanted, id)
@@ -118,15 +113,8 @@ func (s *sender) push(id mailbox.ContentID, record []byte) {
 // obey acts on a frame from the peer's receiver. It does not block.
 func (s *sender) obey(fr frame) error {
 	switch fr.kind {
-	case kindTaken:
-		s.spread.acknowledge(fr.took)
-		return s.window.acknowledge(fr.track, fr.count)
 	case kindPause, kindResume:
 		s.peerPaused(fr.kind == kindPause)
-	case kindPing:
-		s.tell(frame{kind: kindPong, count: fr.count, arrived: int64(time.Since(s.began))})
-	case kindPong:
-		s.window.pong(fr.count, s.began.Add(time.Duration(fr.arrived)))
 	case kindOffer:
 		return s.takeOffer(fr)
 	case kindWantHeaders:
@@ -170,7 +158,6 @@ func (s *sender) want(fr frame) error {
 		s.pushBytes -= p.cost
 	}
 	s.pushes, s.pushesTaken = s.pushes[taken:], fr.count
-	s.window.yieldTo(s.pushes)
 
 	ids := fr.ids[:0]
 	for _, id := range fr.ids {
@@ -218,9 +205,9 @@ func (s *sender) work(o *outlet) {
 // begin starts a job. Bulk's all have one place, and so take turns: a slow offer must not hold up the rest.
 func (s *sender) begin(o *outlet, rank int) job {
 	if o.track == bulk {
-		return job{outlet: o}
+		return job{o, peer.Place{Class: peer.Bodies}}
 	}
-	return job{o, place{rank: rank, begun: s.jobs.Add(1)}}
+	return job{o, peer.Place{Class: peer.Awaited, Rank: rank, Begun: s.jobs.Add(1)}}
 }
 
 // sendRun ignores errors in sending: they mean that the link has ended, and next then says so.
@@ -232,7 +219,7 @@ func (s *sender) sendRun(o job, run body.Run) {
 	done := func() {}
 	if o.track == bulk {
 		done = s.bodies.Throttle().Bulk(cost)
-	} else if s.window.crowded(maxBurst) { // with a backlog that a client has opened; less may be what a late delivery waits for
+	} else if s.link.Flying(peer.Awaited) >= readAhead { // with a backlog that a client has opened; less may be what a late delivery waits for
 		s.bodies.Throttle().GiveWay()
 	}
 	read := func() {
@@ -241,9 +228,9 @@ func (s *sender) sendRun(o job, run body.Run) {
 	}
 	send := func(run []body.Loaded) {
 		for len(run) > 0 {
-			frameSize := s.window.frameSize()
+			frameSize := s.link.PieceSize()
 			n := fitting(run, frameSize)
-			if first := run[0]; len(first.Bytes) <= burstFrames*frameSize {
+			if first := run[0]; len(first.Bytes) <= wholePieces*frameSize {
 				s.sendLoaded(o, run[:n])
 			} else if s.sendInParts(o, first.ID, first.Bytes) {
 				s.sent.Add(segment.BodySize(first.Bytes))
@@ -271,25 +258,27 @@ func (s *sender) failed(o job, id mailbox.ContentID, err error) {
 			}
 		})
 	} else if s.claim(id) {
-		_ = s.send(o, s.stream(o, 0), kindAbsent, id, nil)
+		_ = s.send(o, s.link.Urgent, kindAbsent, id, nil)
 	}
 }
 
 // sendLoaded sends, in one frame, those of the records that the other track has not sent by their turn.
 func (s *sender) sendLoaded(o job, run []body.Loaded) {
-	admitted := length(run)
-	if s.window.admit(s.ctx, o.track, o.place, admitted) != nil {
+	pass, err := s.link.Admit(o.Place, length(run))
+	if err != nil {
 		return
 	}
 	run = slices.DeleteFunc(run, func(r body.Loaded) bool { return !s.claim(r.ID) })
-	if n := length(run); n < admitted {
-		s.window.refund(o.track, admitted-n)
-	}
 	for _, r := range run {
 		s.sent.Add(segment.BodySize(r.Bytes))
 	}
-	if len(run) > 0 {
-		_ = s.stream(o, length(run)).SendWait(s.ctx, frame{kind: kindRun, track: o.track}.with(run)...)
+	switch parts := (frame{kind: kindRun, track: o.track}).with(run); {
+	case len(run) == 0:
+		pass.Cancel()
+	case o.track == urgent && !s.crowded():
+		pass.Send(s.link.Urgent, parts...)
+	default:
+		pass.SendBulk(parts...)
 	}
 }
 
@@ -338,19 +327,14 @@ func (s *sender) next(o *outlet) (ids []mailbox.ContentID, rank int) {
 	return slices.DeleteFunc(ids, func(id mailbox.ContentID) bool { return !s.wanted[id] }), rank
 }
 
-// stream picks a connection for n bytes. A crowd of urgent bodies would hold up live mail on the urgent
-// one, and be more than one connection can carry over a long path.
-func (s *sender) stream(o job, n int) *peer.Stream {
-	if o.track == urgent && !s.window.crowded(min(s.window.frameSize(), maxBurst)) {
-		return s.link.Urgent
-	}
-	return s.spread.pick(n)
-}
+// crowded reports whether urgent bodies should take the bulk connections. A crowd of them would hold
+// up live mail on the urgent one, and be more than one connection can carry over a long path.
+func (s *sender) crowded() bool { return s.link.Flying(peer.Awaited) > 2*s.link.PieceSize() }
 
 func (s *sender) send(o job, stream *peer.Stream, k kind, id mailbox.ContentID, data []byte) error {
-	if err := s.window.admit(s.ctx, o.track, o.place, len(data)); err != nil {
-		return err
+	pass, err := s.link.Admit(o.Place, len(data))
+	if err == nil {
+		pass.Send(stream, frame{kind: k, track: o.track, ids: []mailbox.ContentID{id}}.head(), data)
 	}
-	s.spread.noteSent(stream, len(data))
-	return stream.SendWait(s.ctx, frame{kind: k, track: o.track, ids: []mailbox.ContentID{id}}.head(), data)
+	return err
 }

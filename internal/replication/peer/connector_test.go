@@ -183,10 +183,10 @@ func TestFlapping(t *testing.T) {
 func greetsItsTwins(t *testing.T, link *Link) bool {
 	state := link.Control.conn.tls.ConnectionState()
 	secret, _ := state.ExportKeyingMaterial("test", nil, 8)
-	for i, s := range link.streams {
+	for i, s := range link.streams[:paceStream] {
 		s.Send(fmt.Append(nil, secret, i))
 	}
-	for i, s := range link.streams {
+	for i, s := range link.streams[:paceStream] {
 		got, err := s.Receive()
 		if err != nil {
 			return false

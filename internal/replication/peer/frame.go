@@ -9,18 +9,20 @@ import (
 	"sync"
 )
 
-// A stream is a series of unsigned varints. Each is one of these two marks, or
+// A stream is a series of unsigned varints. Each is one of these marks, or
 // firstLength plus the length of a frame, whose bytes follow.
 const (
 	markKeepalive = iota
 	markGoodbye
+	markReport     // asks how much has been read
+	markUnfinished // the next frame is only a piece, and the one after continues it
 	firstLength
 )
 
 // The longest frames. A longer one ends the link.
 const (
 	MaxRoundsFrame = 1 << 30
-	MaxFrame       = 64 << 20 // on all streams but Rounds and Long
+	MaxFrame       = 64 << 20 // on all streams but Rounds, Long and Backlog
 )
 
 func appendFrame(dst []byte, parts ...[]byte) []byte {
@@ -42,26 +44,59 @@ func errTooLong(n uint64, limit int) error {
 	return fmt.Errorf("a frame of %d bytes is over the limit of %d", n, limit)
 }
 
-// readFrame returns the next frame, skipping keepalives. Beyond maxPooled, its
-// memory grows with the bytes that arrive and not with the length announced.
+// A reader takes frames from a stream.
+type reader struct {
+	*bufio.Reader
+	limit int
+	pool  *framePool
+	took  func(n int) // the bytes of each frame, or piece of one
+	asked func()      // for a report
+}
+
+// readFrame is for a stream that nobody paces.
 func readFrame(r *bufio.Reader, limit int, pool *framePool) ([]byte, error) {
-	var head uint64
-	for head == markKeepalive {
-		var err error
-		if head, err = binary.ReadUvarint(r); err != nil {
+	return reader{r, limit, pool, func(int) {}, func() {}}.frame()
+}
+
+// frame returns the next whole frame.
+func (r reader) frame() ([]byte, error) {
+	var begun []byte
+	for unfinished := false; ; {
+		head, err := binary.ReadUvarint(r.Reader)
+		switch {
+		case err != nil:
 			return nil, err
+		case head == markKeepalive:
+		case head == markGoodbye:
+			return nil, ErrGoodbye
+		case head == markReport:
+			r.asked()
+		case head == markUnfinished:
+			unfinished = true
+		case head-firstLength > uint64(r.limit-len(begun)):
+			return nil, errTooLong(head-firstLength, r.limit)
+		default:
+			piece, err := r.piece(int(head - firstLength))
+			if err != nil {
+				return nil, err
+			}
+			if r.took(len(piece)); begun == nil && !unfinished {
+				return piece, nil
+			}
+			begun = append(begun, piece...)
+			if r.pool.put(piece); !unfinished {
+				return begun, nil
+			}
+			unfinished = false
 		}
 	}
-	if head == markGoodbye {
-		return nil, ErrGoodbye
-	}
-	if head-firstLength > uint64(limit) {
-		return nil, errTooLong(head-firstLength, limit)
-	}
-	n := int(head - firstLength)
-	frame := pool.get(min(n, maxPooled))
+}
+
+// piece reads n bytes. Beyond maxPooled, its memory grows with the bytes that arrive and not with the length announced.
+func (r reader) piece(n int) ([]byte, error) {
+	frame := r.pool.get(min(n, maxPooled))
 	for have := 0; ; {
-		if _, err := io.ReadFull(r, frame[have:]); err != nil {
+		if _, err := io.ReadFull(r.Reader, frame[have:]); err != nil {
 			return nil, err
 		}
 		if have = len(frame); have == n {

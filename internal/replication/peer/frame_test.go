@@ -14,6 +14,7 @@ import (
 func FuzzReadFrame(f *testing.F) {
 	f.Add(appendFrame([]byte{markKeepalive}, []byte("hello")))
 	f.Add([]byte{markGoodbye})
+	f.Add(appendFrame(append(appendFrame([]byte{markUnfinished}, []byte("hel")), markReport), []byte("lo")))
 	f.Add(binary.AppendUvarint(nil, 1<<64-1))
 	f.Add(bytes.Repeat([]byte{0xff}, 11))
 	f.Fuzz(func(t *testing.T, input []byte) {
@@ -24,7 +25,7 @@ func FuzzReadFrame(f *testing.F) {
 			if err != nil {
 				return
 			}
-			if len(frame) > limit || !bytes.Contains(input, frame) {
+			if len(frame) > limit || len(frame) > len(input) || !bytes.Contains(input, frame) && !bytes.Contains(input, []byte{markUnfinished}) {
 				t.Fatalf("made up a frame of %d bytes", len(frame))
 			}
 			pool.put(frame)

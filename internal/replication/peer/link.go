@@ -27,7 +27,8 @@ const (
 	urgentStream
 	callsStream
 	firstBulkStream
-	streamCount = firstBulkStream + BulkStreams
+	paceStream  = firstBulkStream + BulkStreams
+	streamCount = paceStream + 1
 )
 
 // keepalivesPerSilence is how often a keepalive falls due in the time that the peer
@@ -35,31 +36,35 @@ const (
 const keepalivesPerSilence = 8
 
 // A Link is a bundle of connections to the peer, which live and end together.
-// Each stream has its own, so that none queues behind another.
+// Each stream has its own, so that none queues behind another. Backlog is sent by a Queue or with a Pass, so that it leaves the network to the rest.
 type Link struct {
 	Control *Stream   // heartbeats and other signals
 	Rounds  *Stream   // metadata
-	Long    *Stream   // the same, when it would hold up the rest
-	Backlog *Stream   // the same, when nobody waits for it
+	Long    *Queue    // the same, when it would hold up the rest
+	Backlog *Queue    // the same, when nobody waits for it
 	Asks    *Stream   // requests and receipts for bodies
 	Urgent  *Stream   // bodies that somebody waits for
 	Bulk    []*Stream // other bodies; Bulk[i] here talks to Bulk[i] there
 	Calls   *Calls    // an operator's requests
 	Version int64     // of the protocol: the newest that both ends speak
 
-	streams []*Stream
-	pool    framePool
-	ctx     context.Context
-	end     context.CancelCauseFunc
+	streams   []*Stream
+	window    *window
+	reportDue chan struct{} // the peer wants to know how much we have read
+	began     time.Time
+	pool      framePool
+	ctx       context.Context
+	end       context.CancelCauseFunc
 }
 
 func newLink(conns [streamCount]conn, silence time.Duration) *Link {
-	l := &Link{}
+	l := &Link{reportDue: make(chan struct{}, 1), began: time.Now()}
+	l.window = newWindow(func(number int64) { l.sendNote(note{ping: number}) })
 	l.ctx, l.end = context.WithCancelCause(context.Background())
 	add := func(index int, name string, limit, ahead int) *Stream {
 		conns[index].socket.buffer()
 		s := &Stream{
-			name: name, limit: limit, link: l, conn: conns[index],
+			name: name, index: index, limit: limit, link: l, conn: conns[index],
 			frames: make(chan []byte, ahead), wake: make(chan struct{}, 1),
 		}
 		l.streams = append(l.streams, s)
@@ -67,18 +72,22 @@ func newLink(conns [streamCount]conn, silence time.Duration) *Link {
 	}
 	l.Control = add(controlStream, "control", MaxFrame, 0)
 	l.Rounds = add(roundsStream, "rounds", MaxRoundsFrame, readAhead)
-	l.Long = add(longStream, "long", MaxRoundsFrame, 0)
-	l.Backlog = add(backlogStream, "backlog", MaxRoundsFrame, readAhead)
+	l.Long = newQueue(add(longStream, "long", MaxRoundsFrame, 0), Awaited)
+	l.Backlog = newQueue(add(backlogStream, "backlog", MaxRoundsFrame, readAhead), Facts)
 	l.Asks = add(asksStream, "asks", MaxFrame, readAhead)
 	l.Urgent = add(urgentStream, "urgent", MaxFrame, readAhead)
 	l.Calls = newCalls(add(callsStream, "calls", MaxFrame, 0))
-	for i := firstBulkStream; i < streamCount; i++ {
-		l.Bulk = append(l.Bulk, add(i, "bulk", MaxFrame, readAhead))
+	for i := firstBulkStream; i < paceStream; i++ {
+		l.Bulk = append(l.Bulk, add(i, "bulk", MaxFrame, 0)) // what has been read no longer counts as in flight
 	}
+	add(paceStream, "pace", MaxFrame, 0)
 	for _, s := range l.streams {
 		go s.read()
 		go s.write()
 	}
+	go l.Long.run()
+	go l.Backlog.run()
+	go l.keepPace()
 	go l.watch(silence)
 	return l
 }

@@ -2,11 +2,11 @@ package peer
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -27,7 +27,7 @@ func TestFramesArriveWholeAndInOrder(t *testing.T) {
 			if i%2 == 0 {
 				a.Rounds.Send(frame)
 			} else {
-				a.Rounds.SendWait(t.Context(), frame[:len(frame)/2], frame[len(frame)/2:])
+				a.Rounds.Send(frame[:len(frame)/2], frame[len(frame)/2:])
 			}
 		}
 	}()
@@ -43,6 +43,25 @@ func TestFramesArriveWholeAndInOrder(t *testing.T) {
 	}
 }
 
+func TestAQueueSendsLongFramesWholeAndTheLowestRankFirst(t *testing.T) {
+	r := newRig(t)
+	a, b := r.link()
+	r.wire.Silence()
+	long := make([]byte, 100*minPiece+1)
+	rand.NewChaCha8([32]byte{}).Read(long)
+	a.Long.Send(0, long)
+	for _, rank := range []int{3, 1, 2} {
+		a.Long.Send(rank, long[:rank*minPiece/2])
+	}
+	if n := a.Flying(Awaited); n > firstLimit {
+		t.Errorf("%d bytes were sent before any had arrived", n)
+	}
+	r.wire.Heal()
+	for _, want := range [][]byte{long, long[:minPiece/2], long[:minPiece], long[:3*minPiece/2]} {
+		expect(t, b.Long.Stream, want)
+	}
+}
+
 func TestBackPressureIsNotSilenceAndSparesControl(t *testing.T) {
 	t.Parallel()
 	const silence = time.Second
@@ -51,16 +70,25 @@ func TestBackPressureIsNotSilenceAndSparesControl(t *testing.T) {
 	a, b := r.link()
 	body := make([]byte, 1<<20)
 	sent := 0
+	var full atomic.Bool
 	for ; ; sent++ {
-		ctx, cancel := context.WithTimeout(t.Context(), 2*silence)
-		err := a.Bulk[0].SendWait(ctx, body)
-		cancel()
-		if err == context.DeadlineExceeded {
-			break
+		admitted := make(chan error, 1)
+		go func() {
+			pass, err := a.Admit(Place{Class: Bodies}, len(body))
+			if admitted <- err; err == nil && !full.Load() {
+				pass.Send(a.Bulk[0], body)
+			}
+		}()
+		select {
+		case err := <-admitted:
+			if err != nil || sent > 500 {
+				t.Fatalf("after %d MiB that nobody read: %v", sent, err)
+			}
+			continue
+		case <-time.After(2 * silence):
+			full.Store(true)
 		}
-		if err != nil || sent > 500 {
-			t.Fatalf("after %d MiB that nobody read: %v", sent, err)
-		}
+		break
 	}
 	a.Control.Send([]byte("heartbeat"))
 	expect(t, b.Control, []byte("heartbeat"))
@@ -104,8 +132,8 @@ func TestOneBrokenStreamEndsTheLink(t *testing.T) {
 	if _, err := b.Control.Receive(); err == nil || err != b.Err() {
 		t.Errorf("Receive gives %v, and the link has %v", err, b.Err())
 	}
-	if err := b.Bulk[0].SendWait(t.Context(), nil); err != b.Err() {
-		t.Errorf("SendWait gives %v, and the link has %v", err, b.Err())
+	if _, err := b.Admit(Place{}, 1); err != b.Err() {
+		t.Errorf("Admit gives %v, and the link has %v", err, b.Err())
 	}
 }
 
@@ -150,7 +178,8 @@ func BenchmarkBulk(b *testing.B) {
 	for i := range BulkStreams {
 		wg.Go(func() {
 			for range b.N {
-				from.Bulk[i].SendWait(b.Context(), body)
+				pass, _ := from.Admit(Place{Class: Bodies}, len(body))
+				pass.Send(from.Bulk[i], body)
 			}
 		})
 		wg.Go(func() {

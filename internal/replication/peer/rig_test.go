@@ -80,11 +80,11 @@ func (r *rig) await(nextA, nextB <-chan *Link) (a, b *Link) {
 	if a, b = <-nextA, <-nextB; a == nil || b == nil {
 		r.Fatalf("no link: a says %v; b says %v", r.connectors[0].LastError(), r.connectors[1].LastError())
 	}
-	for i := range streamCount {
+	for i := range paceStream {
 		a.streams[i].Send([]byte{byte(i)})
 		b.streams[i].Send([]byte{byte(i)})
 	}
-	for i := range streamCount {
+	for i := range paceStream {
 		expect(r, a.streams[i], []byte{byte(i)})
 		expect(r, b.streams[i], []byte{byte(i)})
 	}

@@ -1,15 +1,13 @@
 package peer
 
 import (
-	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 const (
-	// SendWait waits while this much is queued behind the write in progress.
-	sendWindow = 256 << 10
 	// A queue that a burst grew beyond this is not kept.
 	maxKeptQueue = 4 << 20
 	// A busy stream reads this many frames ahead of Receive. With none, every
@@ -21,16 +19,17 @@ const (
 // Its methods are safe for concurrent use.
 type Stream struct {
 	name   string
+	index  int
 	limit  int
 	link   *Link
 	conn   conn
 	frames chan []byte   // short, so that a slow receiver slows the sender
 	wake   chan struct{} // tells the writer that the queue has bytes
+	taken  atomic.Int64  // the bytes of all frames that have been read
 
 	mu    sync.Mutex
-	queue []byte        // encoded, and not yet taken by the writer
-	room  chan struct{} // closed when the writer takes the queue; nil if nobody waits
-	used  bool          // a frame or a keepalive was queued since the last keepalive was due
+	queue []byte // encoded, and not yet taken by the writer
+	used  bool   // a frame or a keepalive was queued since the last keepalive was due
 }
 
 // Send queues a copy of the parts as one frame and never blocks: the caller bounds what it
@@ -41,35 +40,8 @@ func (s *Stream) Send(parts ...[]byte) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.link.window.routes[s.index].sent.Add(int64(length(parts)))
 	s.enqueue(parts...)
-}
-
-// SendWait waits until the queue is short, then queues the parts as one frame.
-// The caller may reuse them once it returns. After an error, none of the frame
-// is sent.
-func (s *Stream) SendWait(ctx context.Context, parts ...[]byte) error {
-	if err := s.check(length(parts)); err != nil {
-		return err
-	}
-	s.mu.Lock()
-	for len(s.queue) >= sendWindow {
-		if s.room == nil {
-			s.room = make(chan struct{})
-		}
-		room := s.room
-		s.mu.Unlock()
-		select {
-		case <-room:
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-s.link.Done():
-			return s.link.Err()
-		}
-		s.mu.Lock()
-	}
-	defer s.mu.Unlock()
-	s.enqueue(parts...)
-	return nil
 }
 
 // Receive waits for the next frame, which then belongs to the caller. Once the
@@ -117,20 +89,13 @@ func (s *Stream) fail(err error) { s.link.Close(fmt.Errorf("%s stream: %w", s.na
 func (s *Stream) enqueue(parts ...[]byte) {
 	s.queue = appendFrame(s.queue, parts...)
 	s.used = true
-	s.wakeWriter()
+	nudge(s.wake)
 }
 
 // enqueueMark needs s.mu.
 func (s *Stream) enqueueMark(mark byte) {
 	s.queue = append(s.queue, mark)
-	s.wakeWriter()
-}
-
-func (s *Stream) wakeWriter() {
-	select {
-	case s.wake <- struct{}{}:
-	default:
-	}
+	nudge(s.wake)
 }
 
 // keepAlive gives the peer something to hear, unless something went out since it was last due.
@@ -154,10 +119,6 @@ func (s *Stream) take(empty []byte) []byte {
 	defer s.mu.Unlock()
 	batch := s.queue
 	s.queue = empty
-	if s.room != nil {
-		close(s.room)
-		s.room = nil
-	}
 	return batch
 }
 
@@ -186,8 +147,9 @@ func (s *Stream) write() {
 }
 
 func (s *Stream) read() {
+	in := reader{s.conn.in, s.limit, &s.link.pool, func(n int) { s.taken.Add(int64(n)) }, func() { nudge(s.link.reportDue) }}
 	for {
-		frame, err := readFrame(s.conn.in, s.limit, &s.link.pool)
+		frame, err := in.frame()
 		if err != nil {
 			s.fail(err)
 			return

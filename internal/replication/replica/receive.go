@@ -35,7 +35,7 @@ func (l *link) receiveAll() {
 		})
 	}
 	ended := make(chan error)
-	streams := []*peer.Stream{l.Rounds, l.Long, l.Backlog}
+	streams := []*peer.Stream{l.Rounds, l.Long.Stream, l.Backlog.Stream}
 	for _, s := range streams {
 		go func() { ended <- l.receive(s, backlog) }()
 	}

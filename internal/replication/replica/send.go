@@ -7,27 +7,27 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/codec"
 	"twinbox.dev/twinbox/internal/core/protocol"
-	"twinbox.dev/twinbox/internal/replication/peer"
 	"twinbox.dev/twinbox/internal/storage/store"
 )
 
 // Accounts' messages take three connections, so that neither kind of backlog holds up new work:
 //
 //	Rounds   new work, short answers, and a little backlog that a client waits for
-//	Long     anything longer that is urgent
-//	Backlog  the rest
+//	Long     anything longer that is urgent, as the link has room, and the account with the least to send first
+//	Backlog  the rest, in what room is left
 //
 // When a client comes for an account whose messages are in the queue for Backlog, they are sent again on a
 // faster connection. The receiver puts each account's in order, and drops those that come twice.
 
 // short is the most that a step may send on Rounds.
-const short = 32 << 10
+const short = 8 << 10
 
 // outbox is the messages that an account has sent as backlog, and that may still be queueing.
 type outbox struct {
 	mu      sync.Mutex
 	link    *link
 	hurried bool
+	long    int // bytes that it has sent on Long since it was last idle
 	frames  []numbered
 }
 
@@ -69,41 +69,45 @@ func encode(messages []*protocol.Message) []numbered {
 }
 
 func (l *link) dispatch(a *account, messages []*protocol.Message, frames []numbered) {
-	o, urgent, now := &a.outbox, l.urgentStream(frames), l.r.now()
+	o, urgent, now := &a.outbox, l.urgentSender(&a.outbox, frames), l.r.now()
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for i, m := range messages {
 		binary.BigEndian.PutUint64(frames[i].frame, l.r.store.Seq())
 		l.r.side.Sent(l.id, now, m)
 		if m.Urgent || o.link == l && o.hurried || !m.AwaitsReply() {
-			urgent.Send(frames[i].frame)
+			urgent(frames[i].frame)
 			continue
 		}
-		if l.Backlog.Send(frames[i].frame); o.link != l {
+		if l.Backlog.Send(0, frames[i].frame); o.link != l {
 			o.link, o.hurried, o.frames = l, false, nil
 		}
 		o.frames = append(o.frames, frames[i])
 	}
 }
 
-func (l *link) urgentStream(frames []numbered) *peer.Stream {
+// urgentSender returns how to send those of the frames that are urgent. Calling that needs o.mu.
+func (l *link) urgentSender(o *outbox, frames []numbered) func(frame []byte) {
 	size := 0
 	for _, f := range frames {
 		size += len(f.frame)
 	}
-	if size > short {
-		return l.Long
+	if size <= short {
+		return func(frame []byte) { l.Rounds.Send(frame) }
 	}
-	return l.Rounds
+	return func(frame []byte) {
+		o.long += len(frame)
+		l.Long.Send(o.long, frame)
+	}
 }
 
 func (o *outbox) hurry(l *link) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.link == l {
-		stream := l.urgentStream(o.frames)
+		send := l.urgentSender(o, o.frames)
 		for _, f := range o.frames {
-			stream.Send(f.frame)
+			send(f.frame)
 		}
 	}
 	o.link, o.hurried, o.frames = l, true, nil
@@ -119,5 +123,5 @@ func (o *outbox) taken(number uint64) {
 func (o *outbox) forget() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.link, o.frames = nil, nil
+	o.link, o.long, o.frames = nil, 0, nil
 }

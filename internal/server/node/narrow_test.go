@@ -56,6 +56,34 @@ func TestABacklogOnANarrowLinkHoldsUpNoOtherAccount(t *testing.T) {
 	}
 }
 
+func TestALargeAccountsFactsLeaveANarrowLinksQueueShort(t *testing.T) {
+	skipIfRacing(t)
+	t.Parallel()
+	story(t, func(r *rig) {
+		const small = 8
+		r.pair()
+		r.stop(b)
+		for i := range 2500 {
+			r.must(r.send(a, "large", fmt.Sprint(i), 10))
+		}
+		for i := range small {
+			r.must(r.send(a, fmt.Sprint("small", i), "new", 1000))
+		}
+		r.wire.limit(256 << 10)
+		r.wire.oneQueue.Store(true)
+		r.start(b)
+		var owner sync.WaitGroup
+		owner.Go(func() { _ = r.status(b, "large") })
+		time.Sleep(time.Second / 2)
+		for i := range small {
+			r.inTime(time.Second, "opening a small mailbox", func() error { return r.read(b, fmt.Sprint("small", i)) })
+		}
+		owner.Wait()
+		r.wire.limit(0)
+		r.convergeWithin(0)
+	})
+}
+
 // a's backlog needs two seconds to cross. So does b's, if it has one.
 func TestALittleBacklogOnANarrowLinkCostsLittleWaitAndHidesNothing(t *testing.T) {
 	skipIfRacing(t)

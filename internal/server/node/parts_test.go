@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -93,9 +94,12 @@ func TestACutBetweenTwoPartsShowsNoMailThatWasDeletedApart(t *testing.T) {
 			r.must(r.sides[b].Peek(account, func(l *ledger.Ledger) { numbered = int(l.Folder(mailbox.InboxID).Messages) }))
 		}
 		r.wire.cut()
-		if err := r.read(b, account); err != nil {
-			t.Error(err)
+		// Facts go first, so other bodies may be missing too. Reading would withdraw them all, and that one with them.
+		v, err := r.list(b, account)
+		if shown := slices.ContainsFunc(v.messages, func(m shown) bool { return nameOf(m.text) == "doomed" }); err != nil || shown {
+			t.Errorf("the deleted message is shown: %v (%v)", shown, err)
 		}
+		r.readWhatIsLeft(b, account)
 		r.wire.repair()
 		r.converge()
 	})

@@ -17,6 +17,7 @@ type wire struct {
 	ends     []net.Conn
 	carriers sync.WaitGroup
 	rate     int             // bytes a second each way, shared by all connections; 0 is no limit
+	oneQueue atomic.Bool     // they share it in the order of sending, as at a router, and not by turns
 	latency  atomic.Int64    // each way, as a time.Duration
 	free     [2]time.Time    // when each way has sent what it has taken
 	queued   [2]time.Time    // until when each way carries only signals
@@ -131,6 +132,7 @@ func (w *wire) carry(way int, from, to net.Conn) {
 	type packet struct {
 		bytes []byte
 		due   time.Time
+		paid  bool // due includes its time in the queue
 	}
 	packets := make(chan packet, 16)
 	go func() {
@@ -141,14 +143,20 @@ func (w *wire) carry(way int, from, to net.Conn) {
 			if err != nil {
 				return
 			}
-			packets <- packet{append([]byte(nil), buffer[:n]...), time.Now().Add(time.Duration(w.latency.Load()))}
+			p := packet{bytes: append([]byte(nil), buffer[:n]...), due: time.Now().Add(time.Duration(w.latency.Load()))}
+			if p.paid = w.oneQueue.Load(); p.paid {
+				p.due = p.due.Add(w.delay(way, n))
+			}
+			packets <- p
 		}
 	}()
 	defer to.Close()
 	for p := range packets {
 		time.Sleep(time.Until(p.due))
 		time.Sleep(w.queueing(way, from, to))
-		time.Sleep(w.delay(way, len(p.bytes)))
+		if !p.paid {
+			time.Sleep(w.delay(way, len(p.bytes)))
+		}
 		w.carried[way].Add(int64(len(p.bytes)))
 		if _, err := to.Write(p.bytes); err != nil {
 			from.Close()

@@ -1,0 +1,152 @@
+package peer
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// A round is a round trip and some slack. The slack is the queue that we aim for, and is what lets the rate rise.
+	minSlack   = 10 * time.Millisecond
+	slackShare = 8
+	// A ping that queues for less than noQueue has found the path empty. If none has for remeasureAfter,
+	// the path may have changed or the clocks drifted, so it is emptied and measured again.
+	noQueue        = 2 * time.Millisecond
+	remeasureAfter = 8 * time.Second
+	pingsPerRound  = 8
+	// The best rate of so many rounds counts.
+	rateMemory = 8
+
+	firstLimit = 64 << 10
+	// Nothing can overtake a piece on its connection, so several cross in the slack.
+	piecesPerSlack = 4
+	minPiece       = 8 << 10
+	maxPiece       = 1 << 20
+)
+
+// A gauge measures the path to the peer, and says how many bytes should be in flight. It has two bounds.
+//
+// Where all connections share one queue, as at most routers, pings show it. They have a connection of their own, so that
+// they wait for nobody's lost packets. Only their way there counts, as the answers may queue behind the peer's own backlog.
+//
+// Where each connection has its own queue, as in a proxy or before a slow receiver, pings pass them all. The rate bounds those.
+type gauge struct {
+	pings  map[int64]ping // that are unanswered, by number
+	number int64          // of the last
+	pinged time.Time
+
+	// The least since the path was last emptied. oneWay includes the difference between the sides' clocks.
+	roundTrip, oneWay time.Duration
+	emptied           int64 // the last ping before that
+	measured          bool
+	seenEmpty         time.Time
+
+	holds int64               // bytes in flight that make a shared queue of just the slack
+	boost time.Duration       // is added to the slack, and doubles for as long as no queue comes of it
+	rates [rateMemory]float64 // bytes a second, the latest first
+
+	this round
+}
+
+type ping struct {
+	sent   time.Time
+	flying int64 // ahead of it, or sent with it
+}
+
+// round is what has been seen in one.
+type round struct {
+	began    time.Time
+	taken    int64
+	limited  bool // somebody was kept waiting
+	answers  int
+	shortest time.Duration // of their queues
+	mostHeld int64         // by any of them
+}
+
+func newGauge() gauge { return gauge{pings: map[int64]ping{}, holds: firstLimit} }
+
+func (g *gauge) slack() time.Duration { return max(minSlack, g.roundTrip/slackShare) }
+
+func (g *gauge) round() time.Duration { return g.roundTrip + g.slack() }
+
+// carries is how much crosses in some time.
+func (g *gauge) carries(d time.Duration) int64 { return int64(slices.Max(g.rates[:]) * d.Seconds()) }
+
+// limit is how many bytes should be in flight. A lost packet holds up its connection for a round trip or two more.
+func (g *gauge) limit() int64 {
+	byRate := g.carries(3*g.roundTrip + 2*g.slack())
+	if byRate == 0 {
+		byRate = firstLimit
+	}
+	return max(min(g.holds, byRate), piecesPerSlack*minPiece)
+}
+
+func (g *gauge) piece() int64 {
+	return min(max(g.carries(g.slack()/piecesPerSlack), minPiece), maxPiece)
+}
+
+// nextPing returns the number of a ping to send.
+func (g *gauge) nextPing(flying int64) int64 {
+	g.number, g.pinged = g.number+1, time.Now()
+	g.pings[g.number] = ping{g.pinged, flying}
+	return g.number
+}
+
+func (g *gauge) stale() bool { return time.Since(g.seenEmpty) > remeasureAfter }
+
+// remeasure is for when the path has been emptied.
+func (g *gauge) remeasure() {
+	g.emptied, g.measured, g.pinged, g.seenEmpty = g.number, false, time.Time{}, time.Now()
+	g.restart()
+}
+
+// answer takes the time at which a ping arrived, by the peer's clock.
+func (g *gauge) answer(number int64, arrived time.Time) {
+	p, ok := g.pings[number]
+	if delete(g.pings, number); !ok || number <= g.emptied {
+		return
+	}
+	roundTrip, oneWay := time.Since(p.sent), arrived.Sub(p.sent)
+	if !g.measured {
+		g.roundTrip, g.oneWay, g.measured = roundTrip, oneWay, true
+	}
+	g.roundTrip, g.oneWay = min(g.roundTrip, roundTrip), min(g.oneWay, oneWay)
+	queue := oneWay - g.oneWay
+	if queue < noQueue {
+		g.seenEmpty = time.Now()
+	} else if queue > g.slack()/2 {
+		g.boost = 0
+	}
+	growth := min(float64(g.round()+g.boost)/float64(g.roundTrip+queue), 2)
+	held := int64(float64(p.flying) * growth)
+	g.holds, g.this.mostHeld = max(g.holds, held), max(g.this.mostHeld, held)
+	if g.this.answers++; g.this.answers == 1 || queue < g.this.shortest {
+		g.this.shortest = queue
+	}
+}
+
+// restart leaves a pause out of the round's rate.
+func (g *gauge) restart() { g.this = round{began: time.Now()} }
+
+// count takes bytes that have left the path, and ends the round when it is due.
+func (g *gauge) count(n int64) {
+	r := &g.this
+	r.taken += n
+	elapsed := time.Since(r.began)
+	if elapsed < g.round() || n == 0 {
+		return
+	}
+	// A low rate says nothing of the path unless there was more to send.
+	if rate := float64(r.taken) / elapsed.Seconds(); r.limited || rate > slices.Max(g.rates[:]) && r.taken > firstLimit {
+		copy(g.rates[1:], g.rates[:])
+		g.rates[0] = rate
+	}
+	switch {
+	case r.answers == 0:
+	case r.shortest > g.slack(): // one late ping may have waited for a processor, but not a whole round of them
+		g.holds = (g.limit() + min(r.mostHeld, g.limit())) / 2
+	case r.shortest < noQueue && r.limited:
+		g.boost = min(max(2*g.boost, g.slack()/2), g.roundTrip)
+	}
+	g.restart()
+}

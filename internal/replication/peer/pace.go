@@ -1,0 +1,217 @@
+package peer
+
+import (
+	"slices"
+	"sort"
+	"sync"
+	"time"
+
+	"twinbox.dev/twinbox/internal/core/codec"
+)
+
+// A Pass lets some backlog cross. Use it at once, by one call of one of its methods.
+type Pass struct {
+	link  *Link
+	class Class
+	bytes int64
+}
+
+// Admit waits until it is the turn of about n bytes of backlog. It fails only if the link ends.
+func (l *Link) Admit(p Place, n int) (Pass, error) {
+	return Pass{l, p.Class, int64(n)}, l.window.admit(l.ctx, p, int64(n))
+}
+
+// Send sends the parts as one frame, like Stream.Send.
+func (p Pass) Send(s *Stream, parts ...[]byte) { p.send(s, 0, parts) }
+
+// SendBulk is Send on whichever bulk stream has the least in flight.
+func (p Pass) SendBulk(parts ...[]byte) {
+	p.send(p.link.streams[p.link.window.emptiest(p.bytes)], p.bytes, parts)
+}
+
+// Cancel is for when there is nothing to send after all.
+func (p Pass) Cancel() { p.link.window.refund(p.link.ctx, p.class, p.bytes) }
+
+func (p Pass) send(s *Stream, booked int64, parts [][]byte) {
+	if s.check(length(parts)) != nil {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.queue = appendFrame(s.queue, parts...)
+	p.spend(s, int64(length(parts)), booked)
+}
+
+// spend follows the frames that the pass was for. It needs s.mu.
+func (p Pass) spend(s *Stream, n, booked int64) {
+	p.link.window.spend(p.class, p.bytes, s.index, n, booked)
+	s.used = true
+	s.enqueueMark(markReport)
+}
+
+// Emptiest returns the bulk stream with the least in flight.
+func (l *Link) Emptiest() *Stream { return l.streams[l.window.emptiest(0)] }
+
+// PieceSize is how much to send with one pass: what crosses in a few milliseconds.
+func (l *Link) PieceSize() int {
+	l.window.mu.Lock()
+	defer l.window.mu.Unlock()
+	return int(l.window.gauge.piece())
+}
+
+// Flying is how many bytes of a class are on their way.
+func (l *Link) Flying(class Class) int {
+	l.window.mu.Lock()
+	defer l.window.mu.Unlock()
+	return int(l.window.lines[class].flying)
+}
+
+// A Queue is a stream for backlog whose senders don't wait. It sends when the link has room, and a long frame in pieces.
+type Queue struct {
+	*Stream
+	class Class
+	more  chan struct{}
+
+	queueing sync.Mutex
+	waiting  []ranked
+}
+
+type ranked struct {
+	rank  int
+	frame []byte
+}
+
+func newQueue(s *Stream, class Class) *Queue {
+	return &Queue{Stream: s, class: class, more: make(chan struct{}, 1)}
+}
+
+// Send queues a frame behind those of the same rank or lower. It keeps the frame, which nobody may change any more.
+func (q *Queue) Send(rank int, frame []byte) {
+	if q.check(len(frame)) != nil {
+		return
+	}
+	q.queueing.Lock()
+	defer q.queueing.Unlock()
+	at := sort.Search(len(q.waiting), func(i int) bool { return q.waiting[i].rank > rank })
+	q.waiting = slices.Insert(q.waiting, at, ranked{rank, frame})
+	nudge(q.more)
+}
+
+// next takes whole frames of about so many bytes in all, or one that is longer.
+func (q *Queue) next(room int) (frames [][]byte) {
+	q.queueing.Lock()
+	defer q.queueing.Unlock()
+	for ; len(q.waiting) > 0 && (frames == nil || len(q.waiting[0].frame) <= room); q.waiting = q.waiting[1:] {
+		frames, room = append(frames, q.waiting[0].frame), room-len(q.waiting[0].frame)
+		q.waiting[0].frame = nil
+	}
+	return frames
+}
+
+func (q *Queue) run() {
+	for {
+		select {
+		case <-q.more:
+		case <-q.link.Done():
+			return
+		}
+		for size := q.link.PieceSize(); ; size = q.link.PieceSize() {
+			frames := q.next(size)
+			if frames == nil {
+				break
+			}
+			for ; len(frames[0]) > size; frames[0] = frames[0][size:] {
+				q.sendPiece([][]byte{frames[0][:size]}, true)
+			}
+			q.sendPiece(frames, false)
+		}
+	}
+}
+
+// sendPiece sends some frames, or an unfinished one.
+func (q *Queue) sendPiece(frames [][]byte, unfinished bool) {
+	q.queueing.Lock()
+	place := Place{Class: q.class, Part: unfinished || len(q.waiting) > 0}
+	q.queueing.Unlock()
+	pass, err := q.link.Admit(place, length(frames))
+	if err != nil {
+		return
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if unfinished {
+		q.queue = append(q.queue, markUnfinished)
+	}
+	for _, frame := range frames {
+		q.queue = appendFrame(q.queue, frame)
+	}
+	pass.spend(q.Stream, int64(length(frames)), 0)
+}
+
+// A note is a frame of the pace stream: a ping, or a report of the bytes read on each stream, which may answer one.
+type note struct {
+	ping    int64
+	taken   []int64
+	arrived int64 // when the ping did, in nanoseconds of the link's life
+}
+
+// Code implements codec.Record.
+func (n *note) Code(c *codec.Coder) {
+	codec.Int(c, 1, &n.ping)
+	codec.Ints(c, 2, &n.taken)
+	codec.Int(c, 3, &n.arrived)
+}
+
+func (l *Link) report(ping int64) {
+	n := note{ping: ping, arrived: int64(time.Since(l.began))}
+	for _, s := range l.streams[:paceStream] {
+		n.taken = append(n.taken, s.taken.Load())
+	}
+	l.sendNote(n)
+}
+
+// sendNote leaves the note out of the window's counts.
+func (l *Link) sendNote(n note) {
+	s := l.streams[paceStream]
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.enqueue(codec.Append(nil, &n))
+}
+
+// keepPace sends the reports that the peer asks for, and takes its notes.
+func (l *Link) keepPace() {
+	s := l.streams[paceStream]
+	for {
+		select {
+		case <-l.Done():
+			return
+		case <-l.reportDue:
+			l.report(0)
+		case frame := <-s.frames:
+			if err := l.takeNote(frame); err != nil {
+				s.fail(err)
+			}
+		}
+	}
+}
+
+func (l *Link) takeNote(frame []byte) error {
+	var n note
+	switch err := codec.Decode(frame, &n); {
+	case err != nil:
+		return err
+	case len(n.taken) == 0:
+		l.report(n.ping)
+		return nil
+	case len(n.taken) != paceStream:
+		return errBadReport
+	}
+	return l.window.report(l.ctx, n.taken, n.ping, l.began.Add(time.Duration(n.arrived)))
+}
+
+func nudge(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,286 @@
+package peer
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Class is how soon something that can wait should cross. The lowest goes first. Heartbeats and
+// new work have none: they are sent at once, and what they put in flight is taken from everybody else's room.
+type Class int
+
+// The classes.
+const (
+	Awaited Class = iota // backlog that a client waits for
+	Facts                // other backlog of accounts' changes
+	Bodies               // other bodies
+	classes
+)
+
+// A class gives way to this many times its own length. None may stop: somebody may have come to wait for a body that is half sent.
+const giveWay = 15
+
+// Place orders the senders of a class. The lowest rank goes first: a small mailbox's bodies lie apart and go one by one, and would each
+// wait for every reader of a large one. Then the oldest job does: if they took turns, none would soon be free for that mailbox.
+type Place struct {
+	Class Class
+	Rank  int
+	Begun int64
+	Part  bool // of something long, whose next part is probably being read
+}
+
+func (p Place) after(q Place) bool { return p.Rank > q.Rank || p.Rank == q.Rank && p.Begun > q.Begun }
+
+// A window paces all backlog. TCP alone would fill every buffer on the path, including those that heartbeats and new work share.
+type window struct {
+	ping   func(number int64)
+	routes [paceStream]route
+
+	mu       sync.Mutex
+	lines    [classes]line
+	gauge    gauge
+	booked   int64     // bytes that were admitted, and have yet to be given to a stream
+	reported time.Time // when the peer last said how much it has read
+	paced    time.Time // when all that was admitted will have left, at an even pace
+	alarm    *time.Timer
+}
+
+// A route counts the bytes of frames on one stream.
+type route struct {
+	sent   atomic.Int64
+	taken  int64   // by the peer
+	pieces []piece // in flight
+	load   int64   // their bytes, and those about to follow
+}
+
+type piece struct {
+	end, bytes int64
+	class      Class
+}
+
+// A line is one class's senders.
+type line struct {
+	waiting []waiter
+	flying  int64 // admitted, and not known to have arrived
+	since   int64 // how much the link had sent when its head came to be that
+	inParts bool  // the last piece was a part
+	owed    int64 // bytes that this part owes to others, whatever their rank
+}
+
+type waiter struct {
+	Place
+	bytes    int64
+	admitted chan struct{}
+}
+
+var errBadReport = errors.New("the peer's report of what it has read makes no sense")
+
+func newWindow(ping func(number int64)) *window { return &window{ping: ping, gauge: newGauge()} }
+
+// admit waits until n more bytes may be sent. ctx must be the link's.
+func (w *window) admit(ctx context.Context, p Place, n int64) error {
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	admitted := make(chan struct{})
+	w.mu.Lock()
+	w.wakeUp()
+	l := &w.lines[p.Class]
+	if len(l.waiting) == 0 {
+		l.since, _ = w.totals()
+	}
+	at := sort.Search(len(l.waiting), func(i int) bool { return l.waiting[i].after(p) })
+	l.waiting = slices.Insert(l.waiting, at, waiter{p, n, admitted})
+	w.release(ctx)
+	w.mu.Unlock()
+	select {
+	case <-admitted:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// wakeUp forgets the new work that was sent while nothing was paced, since nobody has asked the peer about that.
+func (w *window) wakeUp() {
+	busy := slices.ContainsFunc(w.lines[:], func(l line) bool { return l.flying > 0 || len(l.waiting) > 0 })
+	if busy || time.Since(w.reported) < w.gauge.round() {
+		return
+	}
+	for i := range w.routes {
+		w.routes[i].taken = w.routes[i].sent.Load()
+	}
+	w.reported = time.Now()
+	w.gauge.restart()
+}
+
+// totals covers all streams, new work included.
+func (w *window) totals() (sent, flying int64) {
+	sent, flying = w.booked, w.booked
+	for i := range w.routes {
+		n := w.routes[i].sent.Load()
+		sent, flying = sent+n, flying+n-w.routes[i].taken
+	}
+	return sent, flying
+}
+
+// release admits as many as there is room for.
+func (w *window) release(ctx context.Context) {
+	for slices.ContainsFunc(w.lines[:], func(l line) bool { return len(l.waiting) > 0 }) {
+		if w.gauge.stale() && !slices.ContainsFunc(w.lines[:], func(l line) bool { return l.flying > 0 }) {
+			w.gauge.remeasure()
+		}
+		class, ok := w.next()
+		if !ok {
+			w.gauge.this.limited = true
+			w.lookAgain(ctx)
+			return
+		}
+		w.pass(class)
+	}
+}
+
+// next returns the class that may send now, if any may.
+func (w *window) next() (Class, bool) {
+	if l := &w.lines[Awaited]; len(l.waiting) > 0 && l.flying == 0 && !w.overdue(Facts) && !w.overdue(Bodies) || w.gauge.stale() {
+		return Awaited, len(l.waiting) > 0 && l.flying == 0
+	}
+	_, flying := w.totals()
+	room := flying < w.gauge.limit() && time.Until(w.paced) <= minSlack/2 // timers are late
+	for class := range classes {
+		if w.overdue(class) && (room || w.lines[class].flying == 0) {
+			return class, true
+		}
+	}
+	for class := range classes {
+		l := &w.lines[class]
+		if len(l.waiting) == 0 && !(l.inParts && l.flying > 0) {
+			continue
+		}
+		// What a lower class has in flight may be stuck before the peer's disk. It must not keep back a few pieces of this one.
+		for _, lower := range w.lines[class+1:] {
+			flying -= lower.flying
+		}
+		few := flying < min(piecesPerSlack*w.gauge.piece(), w.gauge.limit())
+		return class, len(l.waiting) > 0 && (room || few || class == Awaited && l.flying == 0)
+	}
+	return 0, false
+}
+
+// overdue reports whether a class has given way for long enough.
+func (w *window) overdue(class Class) bool {
+	l := &w.lines[class]
+	sent, _ := w.totals()
+	return len(l.waiting) > 0 && sent-l.since >= giveWay*max(l.waiting[0].bytes, minPiece)
+}
+
+// pass admits the next of a class. Something long gets half of that class's share at most:
+// by its rank alone, it would keep all longer requests waiting to its end.
+func (w *window) pass(class Class) {
+	l, i := &w.lines[class], 0
+	if l.owed > 0 {
+		i = max(0, slices.IndexFunc(l.waiting, func(next waiter) bool { return !next.Part }))
+	}
+	next := l.waiting[i]
+	l.waiting = slices.Delete(l.waiting, i, i+1)
+	if l.inParts = next.Part; next.Part {
+		l.owed = next.bytes
+	} else {
+		l.owed -= min(l.owed, next.bytes)
+	}
+	sent, flying := w.totals()
+	if time.Since(w.gauge.pinged) >= w.gauge.round()/pingsPerRound {
+		w.ping(w.gauge.nextPing(flying + next.bytes))
+	}
+	l.flying, l.since, w.booked = l.flying+next.bytes, sent+next.bytes, w.booked+next.bytes
+	// After a stall there is room for megabytes. Sent at once they would overflow the path's queue, and the losses would make the next stall.
+	pace := time.Duration(float64(next.bytes) / float64(w.gauge.limit()) * float64(w.gauge.roundTrip))
+	w.paced = time.Now().Add(min(max(0, time.Until(w.paced))+pace, w.gauge.round()))
+	close(next.admitted)
+}
+
+// lookAgain sees to it that room will be noticed which time makes, or new work that arrives: the peer reports that only if pinged.
+func (w *window) lookAgain(ctx context.Context) {
+	if len(w.gauge.pings) == 0 && time.Since(w.gauge.pinged) >= w.gauge.round() {
+		_, flying := w.totals()
+		w.ping(w.gauge.nextPing(flying))
+	}
+	wait := time.Until(w.paced) - minSlack/2
+	if wait <= 0 {
+		wait = w.gauge.round()
+	}
+	if w.alarm != nil {
+		w.alarm.Reset(wait)
+		return
+	}
+	w.alarm = time.AfterFunc(wait, func() {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		if ctx.Err() == nil {
+			w.release(ctx)
+		}
+	})
+}
+
+// emptiest returns the bulk stream with the least in flight, and books n more bytes on it.
+// If they took turns, one that TCP had stalled would soon hold the whole window.
+func (w *window) emptiest(n int64) int {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	best := firstBulkStream
+	for i := best; i < paceStream; i++ {
+		if w.routes[i].load < w.routes[best].load {
+			best = i
+		}
+	}
+	w.routes[best].load += n
+	return best
+}
+
+// spend takes what has become of some bytes that were admitted: n are going on a stream, which had been booked for some.
+func (w *window) spend(class Class, admitted int64, stream int, n, booked int64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	r := &w.routes[stream]
+	w.booked -= admitted
+	w.lines[class].flying += n - admitted
+	r.load += n - booked
+	r.pieces = append(r.pieces, piece{r.sent.Add(n), n, class})
+}
+
+// refund takes back bytes that were admitted, and won't be sent.
+func (w *window) refund(ctx context.Context, class Class, admitted int64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.booked -= admitted
+	w.lines[class].flying -= admitted
+	w.release(ctx)
+}
+
+// report takes the peer's count of the bytes that it has read on each stream. If it answers a ping, it says when that arrived, by its own clock.
+func (w *window) report(ctx context.Context, taken []int64, ping int64, arrived time.Time) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	var more int64
+	for i, n := range taken {
+		r := &w.routes[i]
+		if n > r.sent.Load() {
+			return errBadReport
+		}
+		more, r.taken = more+max(0, n-r.taken), max(r.taken, n)
+		for ; len(r.pieces) > 0 && r.pieces[0].end <= r.taken; r.pieces = r.pieces[1:] {
+			w.lines[r.pieces[0].class].flying -= r.pieces[0].bytes
+			r.load -= r.pieces[0].bytes
+		}
+	}
+	w.reported = time.Now()
+	w.gauge.answer(ping, arrived)
+	w.gauge.count(more)
+	w.release(ctx)
+	return nil
+}

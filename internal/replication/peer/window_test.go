@@ -1,0 +1,227 @@
+package peer
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"twinbox.dev/twinbox/internal/lab/fakeclock"
+	"twinbox.dev/twinbox/internal/lab/must"
+)
+
+// A path carries 1 Gbit/s, and has one queue in front of it. The peer's clock is an hour behind.
+type path struct {
+	*testing.T
+	*window
+	ctx         context.Context
+	rate        float64
+	frame       int64
+	there, back time.Duration
+	free        time.Time // when the queue will be empty
+	deaf        time.Time // nothing comes back before this
+	sending     sync.Mutex
+	crossed     [classes]atomic.Int64
+}
+
+func newPath(t *testing.T, roundTrip time.Duration) *path {
+	l := &path{T: t, ctx: t.Context(), rate: 125e6, frame: 100_000, there: roundTrip / 2, back: roundTrip / 2}
+	l.window = newWindow(func(number int64) {
+		arrives := time.Now().Add(l.queue() + l.there)
+		l.answer(func() { _ = l.report(l.ctx, nil, number, arrives.Add(-time.Hour)) })
+	})
+	return l
+}
+
+func (l *path) queue() time.Duration { return max(0, time.Until(l.free)) }
+
+func (l *path) answer(f func()) {
+	time.AfterFunc(max(l.queue()+l.there+l.back, time.Until(l.deaf)), f)
+}
+
+// change is for the fields that the window's pings read.
+func (l *path) change(f func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	f()
+}
+
+// carry takes a frame that has been admitted, and says how long it queues.
+func (l *path) carry(class Class) (queued time.Duration) {
+	l.sending.Lock()
+	defer l.sending.Unlock()
+	l.spend(class, l.frame, 0, l.frame, 0)
+	end := l.routes[0].sent.Load()
+	l.change(func() {
+		queued = l.queue()
+		l.free = time.Now().Add(queued + time.Duration(float64(l.frame)/l.rate*1e9))
+		l.answer(func() {
+			l.crossed[class].Add(l.frame)
+			_ = l.report(l.ctx, []int64{end}, 0, time.Time{})
+		})
+	})
+	return queued
+}
+
+func (l *path) send(period time.Duration) (use float64, deepest time.Duration) {
+	before := l.crossed[Bodies].Load()
+	for start := time.Now(); time.Since(start) < period; {
+		must.Succeed(l, l.admit(l.ctx, Place{Class: Bodies}, l.frame))
+		deepest = max(deepest, l.carry(Bodies))
+	}
+	return float64(l.crossed[Bodies].Load()-before) / period.Seconds() / l.rate, deepest
+}
+
+func (l *path) expectFull(period time.Duration) {
+	l.Helper()
+	if use, deepest := l.send(period); use < 0.95 || deepest > 25*time.Millisecond {
+		l.Errorf("at %v there and %v back: the line was %.2f full, with a queue of up to %v", l.there, l.back, use, deepest)
+	}
+}
+
+// The round trip changes under the sender.
+func TestWindowFillsALineWithoutADeepQueue(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		l := newPath(t, 0)
+		for _, roundTrip := range []time.Duration{80 * time.Millisecond, time.Millisecond, 80 * time.Millisecond} {
+			l.change(func() { l.there, l.back = roundTrip/2, roundTrip/2 })
+			l.send(remeasureAfter + time.Second)
+			l.expectFull(2 * remeasureAfter)
+		}
+		time.Sleep(time.Second)
+	})
+}
+
+// After a partition the peer's own backlog comes to queue in front of its reports.
+func TestLateReportsLeaveTheLineFull(t *testing.T) {
+	for _, roundTrip := range []time.Duration{2 * time.Millisecond, 80 * time.Millisecond} {
+		fakeclock.Test(t, func(t *testing.T) {
+			l := newPath(t, roundTrip)
+			l.send(2 * time.Second)
+			l.change(func() { l.back += 12*time.Millisecond + roundTrip/3 })
+			l.send(time.Second)
+			l.expectFull(remeasureAfter / 2)
+			time.Sleep(time.Second)
+		})
+	}
+}
+
+func TestReportsThatComeAllAtOnceCauseNoBurst(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		l := newPath(t, 80*time.Millisecond)
+		l.send(4 * time.Second)
+		l.change(func() { l.deaf = time.Now().Add(150 * time.Millisecond) })
+		if _, deepest := l.send(time.Second); deepest > 32*time.Millisecond { // 38 at the pace of the window alone
+			t.Errorf("the queue grew to %v", deepest)
+		}
+		time.Sleep(time.Second)
+	})
+}
+
+// The first ping waits for TCP's slow start.
+func TestASlowFirstPingMakesNoDeepQueue(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		l := newPath(t, 80*time.Millisecond)
+		l.deaf = time.Now().Add(270 * time.Millisecond)
+		l.send(2 * time.Second)
+		l.expectFull(remeasureAfter / 2)
+		time.Sleep(time.Second)
+	})
+}
+
+func TestANarrowLineHasAShortQueueFromTheStart(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		l := newPath(t, 2*time.Millisecond)
+		l.rate, l.frame = 1.25e6, minPiece
+		if use, deepest := l.send(3 * remeasureAfter); use < 0.95 || deepest > 60*time.Millisecond {
+			t.Errorf("the line was %.2f full, with a queue of up to %v", use, deepest)
+		}
+		time.Sleep(time.Second)
+	})
+}
+
+func TestAStalledConnectionIsGivenNoMore(t *testing.T) {
+	w := newWindow(func(int64) {})
+	const n = 1000
+	stalled := w.emptiest(n)
+	w.spend(Bodies, 0, stalled, n, n)
+	taken := make([]int64, paceStream)
+	for range 2 * BulkStreams {
+		stream := w.emptiest(n)
+		if stream == stalled {
+			t.Fatal("a frame went behind one that has not crossed")
+		}
+		w.spend(Bodies, 0, stream, n, n)
+		taken[stream] += n
+		must.Succeed(t, w.report(t.Context(), taken, 0, time.Time{}))
+	}
+}
+
+// With two classes busy, the line is nearly all the first's.
+func TestEachClassGivesWayButDoesNotStop(t *testing.T) {
+	for _, two := range [][2]Class{{Awaited, Bodies}, {Awaited, Facts}, {Facts, Bodies}} {
+		fakeclock.Test(t, func(t *testing.T) {
+			l := newPath(t, 80*time.Millisecond)
+			ctx, cancel := context.WithTimeout(t.Context(), remeasureAfter/2)
+			defer cancel()
+			for i := range 32 {
+				go func(class Class) {
+					for l.admit(ctx, Place{Class: class}, l.frame) == nil && ctx.Err() == nil {
+						l.carry(class)
+					}
+				}(two[i%2])
+			}
+			time.Sleep(remeasureAfter)
+			first, second := l.crossed[two[0]].Load(), l.crossed[two[1]].Load()
+			if share := float64(second) / float64(first+second); share < 0.03 || share > 0.1 {
+				t.Errorf("beside class %d, class %d had %.2f of the line", two[0], two[1], share)
+			}
+		})
+	}
+}
+
+func TestAShortRequestPassesThoseThatWaitForTheWindow(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		w := newWindow(func(int64) {})
+		admitted := make(chan int, 3)
+		for _, rank := range []int{500, 400, 20} {
+			go func() {
+				if w.admit(t.Context(), Place{Rank: rank}, maxPiece) == nil {
+					admitted <- rank
+				}
+			}()
+			time.Sleep(time.Second)
+		}
+		for _, want := range []int{500, 20, 400} {
+			if rank := <-admitted; rank != want {
+				t.Errorf("a request of %d went ahead of one of %d", rank, want)
+			}
+			w.spend(Awaited, maxPiece, 0, maxPiece, 0)
+			must.Succeed(t, w.report(t.Context(), []int64{w.routes[0].sent.Load()}, 0, time.Time{}))
+		}
+	})
+}
+
+func TestNewWorkUsesUpTheWindow(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		w := newWindow(func(int64) {})
+		admits := func(class Class) bool {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+			defer cancel()
+			return w.admit(ctx, Place{Class: class}, 1000) == nil
+		}
+		if w.routes[roundsStream].sent.Add(100 * firstLimit); !admits(Bodies) || !admits(Facts) {
+			t.Error("new work from before the backlog held it up")
+		}
+		if w.routes[roundsStream].sent.Add(firstLimit); !admits(Awaited) || admits(Awaited) || admits(Facts) || admits(Bodies) {
+			t.Error("behind new work that has not arrived, one awaited piece should pass, and nothing more")
+		}
+	})
+}
+
+func TestAReportOfMoreThanWasSentIsRefused(t *testing.T) {
+	if newWindow(nil).report(t.Context(), []int64{1}, 0, time.Time{}) == nil {
+		t.Error("it was taken")
+	}
+}

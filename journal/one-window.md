@@ -1,0 +1,35 @@
+# One window for all backlog
+
+**The problem.** Only bodies were paced. A large account's facts and verdicts, and the lists of bodies on offer, went to TCP as they were made, and TCP fills whatever queue the path has.
+Even the bodies' window was never under 128 KiB, which is half a second at 2 Mbit/s. Small accounts' rounds and the heartbeats waited in that queue, or were dropped from it until
+their connection had backed off for seconds. The lab's own wire hid all this, as it gives each connection a queue of its own.
+
+**How we measured.** Each server ran in a network namespace, joined by two `tun` devices and a drop-tail queue of 256 KiB, with a round trip of 1.5 ms. `twinlab scenario backlog`
+drove them from outside. Each cell is one run on a busy machine: open p99 in ms, with a limit of 1,000 at 10 Mbit/s.
+
+| Mbit/s | TCP | before (6db2989) | the kernel's pacing | one window (kept) |
+| --- | --- | --- | --- | --- |
+| 10, outage | BBR | 878 | 944 | 140 |
+| | Cubic | 1,541 | 1,300 | 197 |
+| | BBR, packets of 60 KB | 2,730 | 5,017; 2 links ended | 162 |
+| 10, partition | BBR | 1,082 | 723 | 233 |
+| | Cubic | 4,312 | 2,241 | 239 |
+| 2, outage | BBR | 5,930 | 1,429 | 755 |
+| | Cubic | 6,450; 2 links ended | 4,156 | 970 |
+| | BBR, packets of 60 KB | 6,802; 6 links ended | 8,325; 8 links ended | 1,081 |
+
+The pair was safe as soon as before, or sooner, except after a partition with BBR (21.9 s against 19.6).
+
+## The kernel's pacing
+That trial kept our order of classes, but counted a piece as gone once its socket had taken it, with `TCP_NOTSENT_LOWAT` at 16 KiB. It needs no pings and no reports.
+But it only shortens the queue in the *socket*. Cubic, which is most distributions' default, still fills the one in the network. BBR keeps a few packets in flight for each connection
+whatever the rate, and a server that isn't root often may not choose it. Behind a TCP forwarder neither sees the narrow link at all. So we kept a window of our own.
+
+## The window
+It moved from `bodysync` to the link, where it sees every stream. What is sent at once (heartbeats, new work) counts as in flight, and so takes room from the backlog: that replaced
+a rule for late pushes. The rest goes in pieces of a few milliseconds, by class, and each class gets a sixteenth of what those above it send. Two bounds replaced the old gauge and burst:
+
+- Pings have a connection of their own, and show the queue that all connections share.
+- Three round trips of the measured rate bound a queue that is one connection's own.
+
+Facts now cross before bodies, as the design says. One test had relied on the bodies' winning that race.
