@@ -25,7 +25,7 @@ func dovecotConfig() string {
 	for _, name := range []string{"Drafts", "Junk", "Sent", "Trash"} {
 		config += fmt.Sprintf("mailbox %s {\nauto = subscribe\nspecial_use = \\%[1]s\n}\n", name)
 	}
-	return config + "}\n"
+	return config + "}\nnamespace {\ntype = shared\nseparator = /\nprefix = Shared/%%u/\nlocation = sdbox:%%h/box\nsubscriptions = no\nlist = children\n}\n"
 }
 
 func TestSameAnswers(t *testing.T) {

@@ -32,6 +32,10 @@ type KV interface {
 	Unlink(mailbox.ContentID, mailbox.ID)
 	// Post records whether a message is waiting for the relay.
 	Post(id mailbox.ID, waiting bool)
+	// Handoff records whether a message is on its way to another account.
+	Handoff(id mailbox.ID, target string, waiting bool)
+	// Share records whether somebody has any right to a folder.
+	Share(who string, f mailbox.FolderID, shared bool)
 	// Queue moves the account into, within or out of the queue of dirty accounts.
 	// Nil stands for "not in the queue".
 	Queue(was, now *Due)
@@ -104,6 +108,9 @@ type Head struct {
 
 	Filtered bool  // a script has been chosen
 	Posts    int64 // how many of the Messages wait for the relay
+
+	Grants   int64 // the entries that access lists have ever had
+	Handoffs int64 // how many of the Messages are on their way to other accounts
 }
 
 // Dirty reports whether the account needs a round.
@@ -169,6 +176,8 @@ func (h *Head) Code(c *codec.Coder) {
 	codec.Bool(c, 37, &h.Refilling)
 	codec.Bool(c, 60, &h.Filtered)
 	codec.Int(c, 61, &h.Posts)
+	codec.Int(c, 70, &h.Grants)
+	codec.Int(c, 71, &h.Handoffs)
 }
 
 // Ledger is an open account. It is not safe for concurrent use.
@@ -189,6 +198,7 @@ type Ledger struct {
 	names      cache[string, Name]
 	messages   cache[mailbox.ID, Message]
 	chunks     cache[Place, chunk]
+	rights     map[accessKey]mailbox.Rights
 	tail       []Change // the end of the log
 	keyBuf     []byte
 	valueBuf   []byte
@@ -264,7 +274,7 @@ func (l *Ledger) Shrink() {
 	for _, f := range l.folders.items {
 		f.forgetRecent()
 	}
-	l.messages.items, l.tail = nil, nil
+	l.messages.items, l.tail, l.rights = nil, nil, nil
 }
 
 // cache holds decoded records, and knows which have to be written.

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 
 	"twinbox.dev/twinbox/internal/core/codec"
@@ -78,7 +79,7 @@ func (l *Ledger) Message(id mailbox.ID) *Message {
 // Recount returns every message and tombstone, and counts them afresh.
 func (l *Ledger) Recount() []*Message {
 	l.flushMessages()
-	l.Bytes, l.Messages, l.Surcharge, l.Posts = 0, 0, 0, 0
+	l.Bytes, l.Messages, l.Surcharge, l.Posts, l.Handoffs = 0, 0, 0, 0, 0
 	for _, f := range l.Folders() {
 		f.Holds, f.Lost = 0, 0
 		l.PutFolder(f)
@@ -162,7 +163,10 @@ func (l *Ledger) PutFact(fact mailbox.Message, now Age) *Message {
 	if (m.Post == nil) != (fact.Post == nil) {
 		l.kv.Post(fact.ID, fact.Post != nil)
 	}
-	if weight := fact.KeywordBytes(); weight > 0 && weight > l.Folder(fact.Folder).Heaviest {
+	if (m.Handoff == nil) != (fact.Handoff == nil) {
+		l.kv.Handoff(fact.ID, cmp.Or(m.Handoff, fact.Handoff).Account, fact.Handoff != nil)
+	}
+	if weight := fact.KeywordBytes(); weight > 0 && fact.Handoff == nil && weight > l.Folder(fact.Folder).Heaviest {
 		l.Folder(fact.Folder).Heaviest = weight
 		l.PutFolder(l.Folder(fact.Folder))
 	}
@@ -180,6 +184,10 @@ func (l *Ledger) countFact(m *mailbox.Message, sign int64) {
 	l.Messages += sign
 	if m.Post != nil {
 		l.Posts += sign
+		return
+	}
+	if m.Handoff != nil {
+		l.Handoffs += sign
 		return
 	}
 	f := l.Folder(m.Folder)

@@ -43,7 +43,7 @@ func (l *Ledger) Notes(kinds ...mailbox.NoteKind) (all []mailbox.Note) {
 
 // AllNotes returns the notes of every kind.
 func (l *Ledger) AllNotes() []mailbox.Note {
-	return l.Notes(mailbox.Script, mailbox.ActiveScript, mailbox.Memo)
+	return l.Notes(mailbox.Script, mailbox.ActiveScript, mailbox.Memo, mailbox.Granted)
 }
 
 // PutNote stores a note. now is in Unix seconds.
@@ -52,6 +52,8 @@ func (l *Ledger) PutNote(fact mailbox.Note, age Age, now int64) {
 	switch fact.Kind {
 	case mailbox.ActiveScript:
 		l.Filtered = fact.Exists
+	case mailbox.Granted:
+		l.indexGrant(fact)
 	case mailbox.Memo:
 		n.lapses = age + Age(max(fact.Until-now, 0))
 		l.kv.Remind(n.lapses, l.noteKey(fact.NoteKey))

@@ -204,8 +204,8 @@ func (l *Ledger) putTree(folders []mailbox.Folder, names []mailbox.Name) {
 // putNotes keeps the later of two, as what could be salvaged may be newer than a copy.
 func (l *Ledger) putNotes(notes []mailbox.Note, age Age, now int64) {
 	for _, fact := range notes {
-		if fact.Replaces(l.Note(fact.NoteKey)) {
-			l.PutNote(fact, age, now)
+		if merged, changed := l.Note(fact.NoteKey).With(fact); changed {
+			l.PutNote(merged, age, now)
 		}
 	}
 }

@@ -7,6 +7,9 @@ func (l *Ledger) Wipe() {
 	for _, m := range l.Recount() {
 		l.Forget(m)
 	}
+	for _, e := range l.AllAccess() {
+		l.kv.Share(e.Who, e.Folder, false)
+	}
 	l.folders, l.names, l.chunks = cache[mailbox.FolderID, Folder]{}, cache[string, Name]{}, cache[Place, chunk]{}
 	for _, kind := range [...]byte{folderKey, nameKey, EntryKey, modSeqKey, vanishedKey, indexKey, promotionKey, noteKey} {
 		l.scan(l.key(kind), 0, func(key, _ []byte) bool {
@@ -14,7 +17,7 @@ func (l *Ledger) Wipe() {
 			return true
 		})
 	}
-	l.Filtered = false
+	l.Filtered, l.Grants, l.rights = false, 0, nil
 	l.revision++
 	l.Touched, l.TreeStale, l.TreeRevision = nil, false, l.revision
 }

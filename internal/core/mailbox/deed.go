@@ -19,6 +19,7 @@ const (
 	Added          Verb = "saved"
 	Copied         Verb = "copied"
 	Moved          Verb = "moved"
+	MovedAway      Verb = "moved to another account"
 	FlaggedDeleted Verb = "flagged as deleted"
 	Expunged       Verb = "expunged"
 	FolderRenamed  Verb = "renamed a folder"

@@ -40,6 +40,8 @@ type Message struct {
 	UIDL string
 	// Post is set if it waits for the relay. It is then in no folder.
 	Post *Post
+	// Handoff is set if it is on its way to another account. It is then in no folder either.
+	Handoff *Handoff
 }
 
 // Tombstone returns what is kept of the message once it is deleted.
@@ -123,6 +125,7 @@ func (m *Message) Code(c *codec.Coder) {
 	codec.Int(c, 20, &m.Losses)
 	codec.String(c, 25, &m.UIDL)
 	codec.Optional(c, 40, &m.Post)
+	codec.Optional(c, 41, &m.Handoff)
 }
 
 // Folder is the fact of a folder.

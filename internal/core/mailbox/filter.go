@@ -32,6 +32,7 @@ const (
 	Script       NoteKind = iota + 1 // its text is a Sieve script
 	ActiveScript                     // it has no name, and its text names the script that filters mail
 	Memo                             // something that scripts remember for a while, such as who has had a vacation reply
+	Granted                          // an entry of a folder's access list; see GrantKey
 )
 
 // NoteKey names a note.
@@ -46,7 +47,7 @@ func (k *NoteKey) Code(c *codec.Coder) {
 	codec.String(c, 2, &k.Name)
 }
 
-// Note is the fact of a text that an account keeps under a name. The later change wins, whole.
+// Note is the fact of a text that an account keeps under a name. The later change wins, whole, but for a Grant.
 type Note struct {
 	NoteKey
 	Text    string
@@ -55,6 +56,7 @@ type Note struct {
 	Until   int64 // when a memo lapses, in Unix seconds
 	// Imported says that an import made the last change, so another may make the next.
 	Imported bool
+	Grant    *Grant // only of the kind Granted
 }
 
 // Code implements codec.Record.
@@ -65,11 +67,21 @@ func (n *Note) Code(c *codec.Coder) {
 	codec.Int(c, 4, &n.Changed)
 	codec.Int(c, 5, &n.Until)
 	codec.Bool(c, 6, &n.Imported)
+	codec.Optional(c, 7, &n.Grant)
 }
 
-// Replaces reports whether the note wins over another of its name. Stamps tie only if a disk was put back, and then any order will do.
-func (n Note) Replaces(old Note) bool {
-	return cmp.Or(cmp.Compare(n.Changed, old.Changed), cmp.Compare(n.Text, old.Text), cmp.Compare(n.Until, old.Until)) > 0
+// With returns the note with what another of its name adds, and whether that is anything.
+// Stamps tie only if a disk was put back, and then any order will do.
+func (n Note) With(other Note) (merged Note, changed bool) {
+	merged = n
+	if cmp.Or(cmp.Compare(other.Changed, n.Changed), cmp.Compare(other.Text, n.Text), cmp.Compare(other.Until, n.Until)) > 0 {
+		merged, changed = other, true
+	}
+	if n.Kind == Granted {
+		grant := mergeGrants(n.Grant.orNone(), other.Grant.orNone())
+		merged.Grant, merged.Exists, changed = &grant, grant.Rights != 0, changed || grant != n.Grant.orNone()
+	}
+	return merged, changed
 }
 
 // Filing is what the scripts want done with a delivery. If it is empty, the mail is discarded.

@@ -42,6 +42,8 @@ type FlagChange struct {
 	Conditional    bool
 	UnchangedSince ModSeq
 	Quota          int64 // bytes, which new keywords count against; 0 is no limit
+	// Lacks is the rights that the client lacks. The flags that they cover stay as they are.
+	Lacks Rights
 }
 
 // Code implements codec.Record.
@@ -51,4 +53,5 @@ func (f *FlagChange) Code(c *codec.Coder) {
 	codec.Bool(c, 3, &f.Conditional)
 	codec.Int(c, 4, &f.UnchangedSince)
 	codec.Int(c, 5, &f.Quota)
+	codec.Int(c, 6, &f.Lacks)
 }

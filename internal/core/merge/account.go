@@ -40,6 +40,7 @@ type Account struct {
 
 	merging bool
 	deeds   *[]mailbox.Deed // nil outside Watch
+	guest   *mailbox.Guest  // nil outside As
 }
 
 // Stance says whether opening a folder numbers its new mail, and how much this side then knows of the peer's views.
@@ -139,6 +140,9 @@ func (a *Account) recordName(fact mailbox.Name, from origin) {
 // Open returns the folder that a session has selected, ready to be shown.
 func (a *Account) Open(ref mailbox.Ref) (*ledger.Folder, error) {
 	a.showTree()
+	if !a.Rights(ref.Folder).Has(mailbox.MayRead) {
+		return nil, mailbox.ErrGone
+	}
 	f := a.Folder(ref.Folder)
 	if f.Name != "" && f.Validity == ref.Validity {
 		a.showFolder(f)
@@ -149,9 +153,18 @@ func (a *Account) Open(ref mailbox.Ref) (*ledger.Folder, error) {
 	return f, nil
 }
 
+// openFor is Open for a command that needs more than the right to read.
+func (a *Account) openFor(ref mailbox.Ref, needed mailbox.Rights) (*ledger.Folder, error) {
+	f, err := a.Open(ref)
+	if err != nil {
+		return nil, err
+	}
+	return f, a.allow(f, needed)
+}
+
 // OpenName returns the folder of a name, ready to be shown.
 func (a *Account) OpenName(name string) (*ledger.Folder, error) {
-	f, err := a.target(name)
+	f, err := a.target(name, mailbox.MayRead)
 	if err != nil {
 		return nil, err
 	}
@@ -163,10 +176,10 @@ func (a *Account) OpenName(name string) (*ledger.Folder, error) {
 }
 
 // target returns the folder of a name, for a command that shows none of its numbers.
-func (a *Account) target(name string) (*ledger.Folder, error) {
+func (a *Account) target(name string, needed mailbox.Rights) (*ledger.Folder, error) {
 	a.showTree()
 	if f := a.Lookup(name); f != nil {
-		return f, nil
+		return f, a.allow(f, needed)
 	}
 	return nil, mailbox.ErrNoFolder
 }
@@ -176,7 +189,7 @@ func (a *Account) Tree() []*ledger.Folder {
 	a.showTree()
 	var shown []*ledger.Folder
 	for _, f := range a.Folders() {
-		if f.Name != "" {
+		if f.Name != "" && a.Rights(f.ID()).Has(mailbox.MayList) {
 			shown = append(shown, f)
 		}
 	}

@@ -10,6 +10,14 @@ func (a *Account) Watch(command func()) (deeds []mailbox.Deed) {
 	return deeds
 }
 
+// unwatched runs a part of a command that is none of the mail log's business.
+func (a *Account) unwatched(part func()) {
+	deeds := a.deeds
+	a.deeds = nil
+	part()
+	a.deeds = deeds
+}
+
 // did notes what was done to a message, if somebody is watching. A folder that is 0 is none.
 func (a *Account) did(verb mailbox.Verb, m *mailbox.Message, from, to mailbox.FolderID) {
 	if a.deeds != nil {

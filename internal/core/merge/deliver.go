@@ -24,13 +24,15 @@ func (a *Account) Deliver(delivery mailbox.ID, mail Mail, folder string, quota m
 }
 
 // deliver makes the message of a delivery that is no retry.
-func (a *Account) deliver(m mailbox.Message, mail Mail) {
+func (a *Account) deliver(m mailbox.Message, mail Mail) *ledger.Message {
 	delivery := m.ID
 	m.Delivered = true
 	for a.Message(m.ID) != nil { // both sides walk the same chain, so a retry of the repeat is one message too
 		m.ID, m.Repeats = m.ID.Repeated(), delivery
 	}
-	a.NoteDelivery(a.create(m, mail), 0, a.Self.Age)
+	made := a.create(m, mail)
+	a.NoteDelivery(made, 0, a.Self.Age)
+	return made
 }
 
 // Delivered returns the message, or tombstone, that a delivery has made within the retry window, or nil.

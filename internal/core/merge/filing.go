@@ -69,13 +69,17 @@ func (a *Account) File(delivery mailbox.ID, mail Mail, want mailbox.Filing, quot
 func (a *Account) fileCopies(delivery mailbox.ID, mail Mail, places []placement) {
 	slices.SortFunc(places, func(x, y placement) int { return cmp.Compare(y.folder, x.folder) })
 	for n, p := range slices.Backward(places) {
-		flags, err := spell(a.Folder(p.folder), p.Flags)
-		if err != nil || mailbox.KeywordBytes(flags...) > mailbox.MaxKeywordBytes { // the mail matters more than its keywords
-			flags = slices.DeleteFunc(slices.Clone(p.Flags), func(flag string) bool { return mailbox.KeywordBytes(flag) > 0 })
-		}
-		mail.Flags = flags
+		mail.Flags = spellOrDrop(a.Folder(p.folder), p.Flags)
 		a.deliverOnce(mailbox.Message{ID: delivery.Copied(n), Folder: p.folder}, mail)
 	}
+}
+
+// spellOrDrop is spell for mail that can't be refused. That matters more than its keywords.
+func spellOrDrop(f *ledger.Folder, flags []string) []string {
+	if spelled, err := spell(f, flags); err == nil && mailbox.KeywordBytes(spelled...) <= mailbox.MaxKeywordBytes {
+		return spelled
+	}
+	return slices.DeleteFunc(slices.Clone(flags), func(flag string) bool { return mailbox.KeywordBytes(flag) > 0 })
 }
 
 func (a *Account) post(delivery mailbox.ID, mail Mail, p mailbox.Post) {

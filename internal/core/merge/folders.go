@@ -51,6 +51,8 @@ func (a *Account) createFolderAs(name, use string, validity func(name string) ui
 	switch {
 	case name == "":
 		return 0, mailbox.ErrCannot
+	case a.allowName(name, named) != nil:
+		return 0, mailbox.ErrNoRight
 	case named[name] != nil:
 		return 0, mailbox.ErrExists
 	case len(named) >= maxFolders || a.checkValidities() != nil:
@@ -61,7 +63,13 @@ func (a *Account) createFolderAs(name, use string, validity func(name string) ui
 			use = f.Use
 		}
 	}
-	return a.newFolder(name, use, validity(name)).ID(), nil
+	entries, err := a.inherited(name, named)
+	if err != nil {
+		return 0, err
+	}
+	id := a.newFolder(name, use, validity(name)).ID()
+	a.grantAll(id, entries)
+	return id, nil
 }
 
 func (a *Account) newFolder(name, use string, validity uint32) *ledger.Folder {
@@ -81,10 +89,13 @@ func (a *Account) newFolder(name, use string, validity uint32) *ledger.Folder {
 // Delete removes a folder, and the messages that this side shows in it. Any that it hides bring the folder back.
 func (a *Account) Delete(name string) error {
 	f := a.existing()[name]
-	switch {
-	case f == nil:
+	if f == nil {
 		return mailbox.ErrNoFolder
-	case f.ID() == mailbox.InboxID:
+	}
+	if err := a.allow(f, mailbox.MayDelete); err != nil {
+		return err
+	}
+	if f.ID() == mailbox.InboxID {
 		return mailbox.ErrCannot
 	}
 	for _, m := range a.members(f) {
@@ -97,7 +108,9 @@ func (a *Account) Delete(name string) error {
 	return nil
 }
 
+// remove leaves no rights, so a folder that the peer's mail brings back is its owner's alone.
 func (a *Account) remove(f *ledger.Folder) {
+	a.revokeAll(f.ID())
 	fact := f.Fact
 	fact.Exists, fact.Changed, fact.Unmade = false, a.stamp(), fact.Unmade|fact.Made
 	a.recordFolder(fact, ours)
@@ -105,7 +118,7 @@ func (a *Account) remove(f *ledger.Folder) {
 
 // Rename renames a folder and its children. INBOX stays, and its mail moves (RFC 9051, section 6.3.6).
 func (a *Account) Rename(from, to string) error {
-	if from == mailbox.Inbox {
+	if from == mailbox.Inbox && a.guest == nil {
 		return a.renameInbox(to)
 	}
 	named := a.existing()
@@ -115,12 +128,13 @@ func (a *Account) Rename(from, to string) error {
 			moving = append(moving, f)
 		}
 	}
+	if err := a.allowRename(moving, to, named); err != nil {
+		return err
+	}
 	switch {
-	case len(moving) == 0:
-		return mailbox.ErrNoFolder
 	case named[to] != nil || to == from:
 		return mailbox.ErrExists
-	case to == "" || within(to, from):
+	case to == "" || within(to, from) || from == mailbox.Inbox:
 		return mailbox.ErrCannot
 	}
 	for _, f := range moving {
@@ -140,6 +154,17 @@ func (a *Account) Rename(from, to string) error {
 	}
 	a.didToFolder(mailbox.FolderRenamed, from, to)
 	return nil
+}
+
+// allowRename takes the right to delete each of the folders, and to create the new name.
+func (a *Account) allowRename(moving []*ledger.Folder, to string, named map[string]*ledger.Folder) error {
+	if !slices.ContainsFunc(moving, func(f *ledger.Folder) bool { return a.allow(f, mailbox.MayDelete) != mailbox.ErrNoFolder }) {
+		return mailbox.ErrNoFolder
+	}
+	if slices.ContainsFunc(moving, func(f *ledger.Folder) bool { return a.allow(f, mailbox.MayDelete) != nil }) {
+		return mailbox.ErrNoRight
+	}
+	return a.allowName(to, named)
 }
 
 func (a *Account) renameInbox(to string) error {
@@ -176,6 +201,7 @@ func (a *Account) rename(f *ledger.Folder, name string) {
 // The peer may have made its own "New Folder", with the same id, and that must not be renamed with ours.
 func (a *Account) remake(f *ledger.Folder, name string) {
 	renamed := a.newFolder(name, f.Fact.Use, a.firstValidity(name))
+	a.grantAll(renamed.ID(), a.AccessTo(f.ID()))
 	for _, m := range a.members(f) {
 		a.shift(m, renamed, m.Poured, a.stamp()) // it is the client's doing, so it beats a merge
 	}

@@ -41,13 +41,15 @@ func (a *Account) Add(name string, mail Mail, quota mailbox.Quota) (mailbox.Fold
 
 // AddAll adds all of the messages or none (RFC 3502, section 6.3.11).
 func (a *Account) AddAll(name string, mail []Mail, quota mailbox.Quota) (mailbox.FolderID, []Sent, error) {
-	f, err := a.target(name)
+	f, err := a.target(name, mailbox.MayInsert)
 	if err != nil {
 		return 0, nil, err
 	}
+	mail = slices.Clone(mail)
 	var flags []string // of them all, each once
-	for _, m := range mail {
-		flags = append(flags, m.Flags...)
+	for i := range mail {
+		mail[i].Flags = a.Rights(f.ID()).Permitted(mail[i].Flags)
+		flags = append(flags, mail[i].Flags...)
 	}
 	slices.Sort(flags)
 	flags = slices.Compact(flags)
@@ -149,7 +151,16 @@ func (a *Account) choose(f *ledger.Folder, uids []mailbox.UID) []chosen {
 
 // CheckFlags returns the error that Store would, without changing anything.
 func (a *Account) CheckFlags(ref mailbox.Ref, c *mailbox.FlagChange) (f *ledger.Folder, err error) {
-	if f, err = a.Open(ref); err == nil && c.Op != mailbox.RemoveFlags {
+	if f, err = a.Open(ref); err != nil {
+		return nil, err
+	}
+	// A STORE fails only if it may change none of its flags (RFC 4314, section 4).
+	rights := a.Rights(f.ID()) &^ c.Lacks
+	permitted := rights.Permitted(c.Flags)
+	if rights&mailbox.AnyFlag == 0 || c.Op != mailbox.SetFlags && len(permitted) == 0 && len(c.Flags) > 0 {
+		return nil, mailbox.ErrNoRight
+	}
+	if c.Flags, c.Lacks = permitted, mailbox.AnyFlag&^rights; c.Op != mailbox.RemoveFlags {
 		c.Flags, err = spell(f, c.Flags)
 	}
 	return f, err
@@ -186,7 +197,7 @@ func (a *Account) changeFlags(m mailbox.Message, c mailbox.FlagChange) {
 	had, listed, changed := m.FindFlags(), mailbox.FindNames(c.Flags), false
 	set := func(name string, on bool) {
 		i := had.Index(name)
-		if was := i >= 0 && m.Flags[i].On; was == on {
+		if was := i >= 0 && m.Flags[i].On; was == on || c.Lacks.Has(mailbox.RightToChange(name)) {
 			return
 		}
 		if on && name == mailbox.Deleted {
@@ -217,7 +228,7 @@ func (a *Account) changeFlags(m mailbox.Message, c mailbox.FlagChange) {
 
 // Expunge deletes those of the messages that have \Deleted; nil means all in the folder.
 func (a *Account) Expunge(ref mailbox.Ref, uids []mailbox.UID) error {
-	f, err := a.Open(ref)
+	f, err := a.openFor(ref, mailbox.MayExpunge)
 	if err != nil {
 		return err
 	}
@@ -236,7 +247,11 @@ func (a *Account) Expunge(ref mailbox.Ref, uids []mailbox.UID) error {
 
 // Remove deletes the messages, whatever their flags.
 func (a *Account) Remove(ref mailbox.Ref, uids []mailbox.UID) error {
-	f, err := a.Open(ref)
+	needed := mailbox.MayRemove
+	if a.Rights(ref.Folder).Has(mailbox.MayDelete) { // a large folder is emptied before it is deleted
+		needed = mailbox.MayDelete
+	}
+	f, err := a.openFor(ref, needed)
 	if err != nil {
 		return err
 	}
@@ -253,7 +268,7 @@ func (a *Account) bury(m *ledger.Message) {
 
 // Copy makes new messages: these are the copies made on purpose.
 func (a *Account) Copy(ref mailbox.Ref, uids []mailbox.UID, name string, quota mailbox.Quota) (mailbox.FolderID, []Sent, error) {
-	to, messages, err := a.route(ref, uids, name)
+	to, messages, err := a.route(ref, uids, name, mailbox.MayRead)
 	if err != nil {
 		return 0, nil, err
 	}
@@ -273,14 +288,14 @@ func (a *Account) Copy(ref mailbox.Ref, uids []mailbox.UID, name string, quota m
 
 func (a *Account) copy(m chosen, to mailbox.FolderID) mailbox.ID {
 	id := a.newID()
-	a.create(mailbox.Message{ID: id, Folder: to}, Mail{Content: m.Content, Size: m.Size, Date: m.entry.Date, Flags: m.FlagsOn()})
+	a.create(mailbox.Message{ID: id, Folder: to}, Mail{Content: m.Content, Size: m.Size, Date: m.entry.Date, Flags: a.Rights(to).Permitted(m.FlagsOn())})
 	a.didCopy(m.Folder)
 	return id
 }
 
 // Move keeps each message's identity, so the same move on both sides gives one message.
 func (a *Account) Move(ref mailbox.Ref, uids []mailbox.UID, name string) (mailbox.FolderID, []Sent, error) {
-	to, messages, err := a.route(ref, uids, name)
+	to, messages, err := a.route(ref, uids, name, mailbox.MayRemove)
 	if err != nil {
 		return 0, nil, err
 	}
@@ -288,6 +303,9 @@ func (a *Account) Move(ref mailbox.Ref, uids []mailbox.UID, name string) (mailbo
 	for i, m := range messages {
 		sent[i] = Sent{m.entry.UID, m.ID}
 		a.move(m.Message, to)
+		if rights := a.Rights(to); !rights.Has(mailbox.AnyFlag) { // as in a copy
+			a.changeFlags(m.Message.Message, mailbox.FlagChange{Op: mailbox.SetFlags, Flags: rights.Permitted(m.FlagsOn())})
+		}
 	}
 	return to, sent, nil
 }
@@ -304,33 +322,42 @@ func (a *Account) move(m *ledger.Message, to mailbox.FolderID) {
 	a.recordMessage(fact, false, ours)
 }
 
-func (a *Account) route(ref mailbox.Ref, uids []mailbox.UID, name string) (mailbox.FolderID, []chosen, error) {
-	from, err := a.Open(ref)
+func (a *Account) route(ref mailbox.Ref, uids []mailbox.UID, name string, needed mailbox.Rights) (mailbox.FolderID, []chosen, error) {
+	from, err := a.openFor(ref, needed)
 	if err != nil {
 		return 0, nil, err
 	}
-	to, err := a.target(name)
+	to, err := a.target(name, mailbox.MayInsert)
 	if err != nil {
 		return 0, nil, err
 	}
+	all, err := a.chooseAll(from, uids)
+	return to.ID(), all, err
+}
+
+// chooseAll is choose for a COPY or a MOVE, which needs all of the messages, and their bodies.
+func (a *Account) chooseAll(from *ledger.Folder, uids []mailbox.UID) ([]chosen, error) {
 	all := a.choose(from, uids)
 	if len(all) < len(uids) && slices.ContainsFunc(a.Find(from, uids), func(e mailbox.Entry) bool {
 		m := a.Survivor(e.Message)
 		return m == nil || !m.In(from.ID())
 	}) {
-		return 0, nil, mailbox.ErrExpunged // a follower's view still lists it, so an OK would pass for a copy
+		return nil, mailbox.ErrExpunged // a follower's view still lists it, so an OK would pass for a copy
 	}
 	messages := make([]*ledger.Message, len(all))
 	for i, m := range all {
 		messages[i] = m.Message
 	}
-	return to.ID(), all, a.checkBodies(messages)
+	return all, a.checkBodies(messages)
 }
 
 // Landed returns the numbers that sent messages got, for those that are still there.
 func (a *Account) Landed(id mailbox.FolderID, sent []Sent) (validity uint32, from, to []mailbox.UID) {
 	a.showTree()
 	f := a.Folder(id)
+	if !a.Rights(id).Has(mailbox.MayRead) { // RFC 4315, section 3
+		return 0, nil, nil
+	}
 	if f.Name == "" || len(sent) == 0 {
 		return f.Validity, nil, nil
 	}

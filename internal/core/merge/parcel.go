@@ -23,6 +23,7 @@ type Parcel struct {
 	Names   []mailbox.Name
 	// The scripts and the choice among them. An outline has no memos.
 	Scripts, Memos []mailbox.Note
+	Access         []mailbox.Access
 	// The deliveries that may come again: those in Folders, and all that are deleted.
 	Delivered, Deleted []ledger.Receipt
 	// Those of them that last, and for how much longer new ones will.
@@ -49,7 +50,7 @@ func (a *Account) Outline() *Parcel {
 	for _, f := range a.Tree() {
 		a.showFolder(f)
 	}
-	p := &Parcel{Counter: a.Counter, Scripts: a.Notes(mailbox.Script, mailbox.ActiveScript)}
+	p := &Parcel{Counter: a.Counter, Scripts: a.Notes(mailbox.Script, mailbox.ActiveScript), Access: a.AllAccess()}
 	for _, f := range a.Folders() {
 		if f.Validity != 0 {
 			p.Folders = append(p.Folders, Packed{ID: f.ID(), LastName: f.Fact.Name, Use: f.Fact.Use, View: f.View, Messages: f.Messages})
@@ -105,7 +106,7 @@ func (a *Account) Pack(outline *Parcel) (p *Parcel, bodies []mailbox.ContentID) 
 func (p *Parcel) Matches(o *Parcel) bool {
 	return slices.EqualFunc(p.Folders, o.Folders, func(x, y Packed) bool {
 		return x.ID == y.ID && x.Name == y.Name && x.Use == y.Use && x.Validity == y.Validity && x.HighWater == y.HighWater && x.Digest == y.Digest
-	}) && slices.Equal(p.Subscribed(), o.Subscribed()) && slices.EqualFunc(p.Scripts, o.Scripts, sameNote)
+	}) && slices.Equal(p.Subscribed(), o.Subscribed()) && slices.EqualFunc(p.Scripts, o.Scripts, sameNote) && slices.Equal(p.Access, o.Access)
 }
 
 // Vacated reports whether the account was emptied, and has not been mirrored since.
@@ -192,6 +193,7 @@ func (a *Account) Mirror(p *Parcel) error {
 	}
 	a.mirrorPinned(p)
 	a.mirrorNotes(slices.Concat(p.Scripts, p.Memos))
+	a.mirrorRights(p.Access)
 	for _, name := range p.Names {
 		a.arrive(name)
 	}

@@ -20,8 +20,9 @@ func (a *Account) recordNote(fact mailbox.Note, from origin) {
 }
 
 func (a *Account) mergeNote(fact mailbox.Note) {
-	if a.Clock = max(a.Clock, fact.Changed); fact.Replaces(a.Note(fact.NoteKey)) {
-		a.recordNote(fact, theirs)
+	a.Clock = max(a.Clock, fact.Changed)
+	if merged, changed := a.Note(fact.NoteKey).With(fact); changed {
+		a.recordNote(merged, theirs)
 	}
 }
 

@@ -128,11 +128,7 @@ func (a *Accounts) Lookup(address string) (account Account, detail string, err e
 
 // Has reports whether an account with this key takes mail here.
 func (a *Accounts) Has(key string) bool {
-	name := NameOf(key)
-	if source, renames := a.source.(Renamer); renames {
-		name = source.NameNow(key)
-	}
-	r, err := a.find(name)
+	r, err := a.find(a.nameNow(key))
 	return err == nil && r.Key() == key
 }
 

@@ -1,6 +1,9 @@
 package auth
 
-import "fmt"
+import (
+	"cmp"
+	"fmt"
+)
 
 // Named returns the account that has just this name. Unlike Lookup it follows no "+" and no alias, so a command can't hit another.
 func (a *Accounts) Named(name string) (Account, error) {
@@ -9,4 +12,28 @@ func (a *Accounts) Named(name string) (Account, error) {
 		return Account{}, fmt.Errorf("that is another name for %s", r.Name)
 	}
 	return r.Account, err
+}
+
+// Here is Named from what is known here and now. It doesn't wait.
+func (a *Accounts) Here(name string) (Account, bool) {
+	find := a.source.Find
+	if source, follows := a.source.(Follower); follows {
+		find = source.Current
+	}
+	r, err := find(Canonical(name))
+	r.Quota = cmp.Or(r.Quota, a.quota)
+	return r.Account, err == nil && r.Held == "" && r.Name == Canonical(name)
+}
+
+// WithKey is Here for the account that has a key now.
+func (a *Accounts) WithKey(key string) (Account, bool) {
+	account, here := a.Here(a.nameNow(key))
+	return account, here && account.Key() == key
+}
+
+func (a *Accounts) nameNow(key string) string {
+	if source, renames := a.source.(Renamer); renames {
+		return source.NameNow(key)
+	}
+	return NameOf(key)
 }

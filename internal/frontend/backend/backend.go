@@ -47,6 +47,7 @@ type Store interface {
 	Deliver(ctx context.Context, d Delivery) error
 	// Open returns an account, by its key. It does not wait.
 	Open(account string) Account
+	Guests
 }
 
 // Body is a received message, kept on disk until it is released.
@@ -140,6 +141,8 @@ type Account interface {
 	Copy(ctx context.Context, f Ref, uids []mailbox.UID, to string, quota mailbox.Quota) (Placed, error)
 	Move(ctx context.Context, f Ref, uids []mailbox.UID, to string) (Placed, error)
 
+	Sharing
+
 	// Changed receives when the account may have changed since it last did.
 	Changed() <-chan struct{}
 	Close()
@@ -164,6 +167,7 @@ type Reader interface {
 type Tree struct {
 	Folders    []Folder // by name
 	Subscribed []string // sorted; they need not exist
+	Former     []string // the names that folders have had, and none has now
 }
 
 // Folder is a line of a LIST response.
@@ -188,6 +192,7 @@ type Status struct {
 	Size     int64
 	Keywords []string // those that the folder has had
 	Heaviest int64    // no message has more bytes of keywords; the sides may differ in this
+	Rights   mailbox.Rights
 }
 
 // Index is the UIDs of a folder. The caller owns the bitmaps.
@@ -211,7 +216,8 @@ type NewMessage struct {
 	Body  Body
 	Flags []string
 	Date  time.Time
-	UIDL  string // if POP3 clients know it already
+	UIDL  string      // if POP3 clients know it already
+	From  mailbox.UID // if it is a copy from another account
 }
 
 // Placed tells where messages went, for APPENDUID and COPYUID (RFC 4315). From and To

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/frontend/backend"
 	"twinbox.dev/twinbox/internal/frontend/imap/command"
 	"twinbox.dev/twinbox/internal/frontend/imap/wire"
@@ -25,6 +26,8 @@ const (
 // appending is an APPEND in progress. Its messages wait on disk, and are filed in one change (RFC 3502).
 type appending struct {
 	*session
+	name     string
+	owner    auth.Account // whose quota counts
 	messages []backend.NewMessage
 	bytes    int64 // that those count for against the quota
 	metadata int64 // about, of those and the one that is on its way
@@ -35,9 +38,11 @@ type appending struct {
 func (s *session) appendMessages(c command.Append) (code string, err error) {
 	a := &appending{session: s}
 	defer a.release()
-	name, err := s.destination(c.Name)
-	if err != nil {
+	if a.name, err = s.destination(c.Name); err != nil {
 		return "", err
+	}
+	if a.owner, err = s.account.Owner(s.ctx, a.name); err != nil {
+		return "", orTryCreate(err)
 	}
 	for m, more := c.First, true; more && s.in.Err() == nil; m, more = command.NextMessage(s.in) {
 		if err := a.receive(m); err != nil {
@@ -47,7 +52,7 @@ func (s *session) appendMessages(c command.Append) (code string, err error) {
 	if err := s.in.Err(); err != nil {
 		return "", err
 	}
-	placed, err := s.account.Append(s.ctx, name, s.quota(), a.messages...)
+	placed, err := s.account.Append(s.ctx, a.name, s.quotaOf(a.owner), a.messages...)
 	if err != nil || len(placed.To) < len(a.messages) {
 		return "", orTryCreate(err)
 	}
@@ -129,10 +134,10 @@ func (a *appending) awaitUpload(size int64, all mailbox.Usage) (room int64, err 
 }
 
 // roomFor returns what is left of the quota, or ErrOverQuota.
-func (s *session) roomFor(more mailbox.Usage) (int64, error) {
-	if !s.hasQuota() {
+func (a *appending) roomFor(more mailbox.Usage) (int64, error) {
+	if !hasQuota(a.owner) {
 		return math.MaxInt64, nil
 	}
-	used, err := s.account.Usage(s.ctx)
-	return cmp.Or(s.user.Quota, math.MaxInt64) - used.Bytes, cmp.Or(err, s.quota().Check(used, more))
+	used, err := a.account.UsageAt(a.ctx, a.name)
+	return cmp.Or(a.owner.Quota, math.MaxInt64) - used.Bytes, cmp.Or(err, a.quotaOf(a.owner).Check(used, more))
 }

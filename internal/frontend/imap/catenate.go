@@ -90,7 +90,7 @@ var errNoSuchPart = errors.New("the URL names nothing")
 
 func (c *catenation) openURL(text string) (message.Content, error) {
 	content, err := c.findContent(text)
-	for _, missing := range []error{errNoSuchPart, mailbox.ErrNoFolder, mailbox.ErrGone, backend.ErrWithdrawn} {
+	for _, missing := range []error{errNoSuchPart, mailbox.ErrNoFolder, mailbox.ErrNoRight, mailbox.ErrGone, backend.ErrWithdrawn} {
 		if errors.Is(err, missing) {
 			return content, no("[BADURL " + printableURL(text) + "] There is no such message or part")
 		}

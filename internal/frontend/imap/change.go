@@ -37,7 +37,6 @@ func (s *session) store(c command.Store, byUID bool) (code string, err error) {
 	if err := checkKeywords(c.Flags); err != nil {
 		return "", err
 	}
-	c.Quota = s.user.Quota
 	if c.Conditional {
 		s.enableCondStore()
 	}
@@ -195,11 +194,11 @@ func (s *session) destination(text string) (string, error) {
 	if err != nil || name == mailbox.Inbox {
 		return name, err
 	}
-	tree, err := s.account.Tree(s.ctx)
-	if _, exists := findFolder(tree, name); err == nil && !exists {
-		err = errTryCreate
+	_, rights, err := s.account.MyRights(s.ctx, name)
+	if err == nil && !rights.Has(mailbox.MayInsert) {
+		err = mailbox.ErrNoRight
 	}
-	return name, err
+	return name, orTryCreate(err)
 }
 
 func orTryCreate(err error) error {

@@ -5,7 +5,6 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/frontend/imap/command"
-	"twinbox.dev/twinbox/internal/frontend/imap/wire"
 )
 
 // execute runs a command if the session's state allows it (RFC 9051, section 6).
@@ -52,7 +51,9 @@ func (s *session) executeAuthenticated(tag string, cmd command.Command) (code st
 	case "ENABLE":
 		s.enable(cmd.Args.(command.Enable))
 	case "NAMESPACE":
-		s.out.Linef(`* NAMESPACE (("" %s)) NIL NIL`, wire.Quote(mailbox.Separator))
+		s.listNamespaces()
+	case "SETACL", "DELETEACL", "GETACL", "LISTRIGHTS", "MYRIGHTS":
+		err = s.executeACL(cmd.Name, cmd.Args.(command.ACL))
 	case "SELECT", "EXAMINE":
 		return s.selectFolder(cmd.Args.(command.Select), cmd.Name == "EXAMINE")
 	case "CREATE":
@@ -120,7 +121,7 @@ func (s *session) update(cmd command.Command) error {
 	switch cmd.Name {
 	case "NOOP", "CHECK": // they have no other purpose, so they fail if this does
 		return s.follow(true)
-	case "APPEND", "STATUS", "IDLE", "EXPUNGE", "FETCH", "SEARCH", "SORT", "THREAD", "STORE", "COPY", "MOVE":
+	case "APPEND", "STATUS", "IDLE", "EXPUNGE", "FETCH", "SEARCH", "SORT", "THREAD", "STORE", "COPY", "MOVE", "SETACL", "DELETEACL":
 		// The command is done whatever happens here, and must not be repeated.
 		if errors.Is(s.follow(s.mayExpunge(cmd)), mailbox.ErrGone) {
 			s.end(folderGone)

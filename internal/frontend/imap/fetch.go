@@ -124,7 +124,7 @@ func (f *fetching) sendBatch(uids []mailbox.UID) error {
 	}
 	if len(unseen) > 0 {
 		_, err := f.account.Store(f.ctx, f.view.ref, unseen, mailbox.FlagChange{Op: mailbox.AddFlags, Flags: []string{mailbox.Seen}})
-		if errors.Is(err, backend.ErrDiskFull) {
+		if errors.Is(err, backend.ErrDiskFull) || errors.Is(err, mailbox.ErrNoRight) {
 			unseen = nil // the mail can still be read
 		} else if err != nil {
 			return err

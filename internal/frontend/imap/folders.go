@@ -14,6 +14,7 @@ import (
 	"twinbox.dev/twinbox/internal/frontend/backend"
 	"twinbox.dev/twinbox/internal/frontend/imap/command"
 	"twinbox.dev/twinbox/internal/frontend/imap/wire"
+	"twinbox.dev/twinbox/internal/frontend/namespace"
 )
 
 // decodeText returns the UTF-8 of a folder name or a pattern.
@@ -67,6 +68,18 @@ func (s *session) encodeName(name string) string {
 func mailboxID(id mailbox.FolderID) string { return fmt.Sprintf("F%016x", uint64(id)) }
 func emailID(id mailbox.ContentID) string  { return "M" + id.String() }
 
+// tree returns the user's folders, with those of other accounts if they are wanted.
+func (s *session) tree(withOthers bool) (backend.Tree, error) {
+	if !withOthers {
+		return s.account.Tree(s.ctx)
+	}
+	l, err := s.account.List(s.ctx, s.pace)
+	if l.Incomplete {
+		s.out.Linef("* NO [UNAVAILABLE] Some shared folders can't be listed now")
+	}
+	return l.Tree, err
+}
+
 func findFolder(tree backend.Tree, name string) (backend.Folder, bool) {
 	i := slices.IndexFunc(tree.Folders, func(f backend.Folder) bool { return f.Name == name })
 	if i < 0 {
@@ -97,9 +110,8 @@ func (s *session) create(c command.Create) (code string, err error) {
 	if err := s.account.Create(s.ctx, name, use); err != nil {
 		return "", err
 	}
-	tree, _ := s.account.Tree(s.ctx) // the folder was created, even if its id can't be had now
-	if f, ok := findFolder(tree, name); ok {
-		code = "MAILBOXID (" + mailboxID(f.ID) + ")"
+	if id, _, err := s.account.MyRights(s.ctx, name); err == nil { // the folder was created, even if its id can't be had now
+		code = "MAILBOXID (" + mailboxID(id) + ")"
 	}
 	return code, nil
 }
@@ -109,7 +121,7 @@ func (s *session) delete(c command.Folder) error {
 	if err != nil {
 		return err
 	}
-	tree, err := s.account.Tree(s.ctx)
+	tree, err := s.tree(namespace.InNamespace(name))
 	if err != nil {
 		return err
 	}
@@ -151,7 +163,7 @@ func (s *session) subscribe(c command.Folder, on bool) error {
 		return err
 	}
 	if on {
-		tree, err := s.account.Tree(s.ctx)
+		tree, err := s.tree(namespace.InNamespace(name))
 		if err != nil {
 			return err
 		}

@@ -37,6 +37,7 @@ func (s *session) followUntil(ctx context.Context, mayExpunge bool) error {
 	if err != nil {
 		return err
 	}
+	s.tellRights(c.Rights)
 	v.gone.Or(v.vanished(c))
 	// A UID that has gone and still worked was promoted. The client's next command probably
 	// names it again, as in COPY, STORE and EXPUNGE, and would miss if it were told now.
@@ -193,10 +194,10 @@ func (v *view) learnKeywords(flags []string) (learned bool) {
 func (s *session) listFlags() {
 	flags := strings.Join(append([]string{systemFlags}, s.view.keywords...), " ")
 	s.out.Linef("* FLAGS (%s)", flags)
-	if s.view.readOnly {
+	if permitted := s.view.rights.Permitted(strings.Fields(flags + ` \*`)); s.view.readOnly || len(permitted) == 0 {
 		s.out.Linef("* OK [PERMANENTFLAGS ()] Read-only")
 	} else {
-		s.out.Linef(`* OK [PERMANENTFLAGS (%s \*)] Flags permitted`, flags)
+		s.out.Linef("* OK [PERMANENTFLAGS (%s)] Flags permitted", strings.Join(permitted, " "))
 	}
 }
 
@@ -263,7 +264,7 @@ func (s *session) idle() error {
 func (s *session) watch(idling context.Context) error {
 	var changed <-chan struct{}
 	if s.view != nil {
-		changed = s.account.Changed()
+		changed = s.account.ChangedIn(s.view.ref)
 	}
 	keepAlive := time.NewTicker(idleKeepAlive)
 	defer keepAlive.Stop()

@@ -11,6 +11,7 @@ import (
 	"twinbox.dev/twinbox/internal/frontend/backend"
 	"twinbox.dev/twinbox/internal/frontend/imap/command"
 	"twinbox.dev/twinbox/internal/frontend/imap/wire"
+	"twinbox.dev/twinbox/internal/frontend/namespace"
 )
 
 const maxPatternSize = 8 << 10 // of all the patterns of one LIST
@@ -20,6 +21,7 @@ type listed struct {
 	use                string
 	exists, subscribed bool
 	selected           bool // it meets the selection options
+	unreadable         bool // it may be listed, but has no STATUS
 	hasChildren        bool
 	hasSelected        bool // some name below it is selected
 }
@@ -30,7 +32,7 @@ func (s *session) list(c command.List, lsub bool) error {
 		s.out.Linef(`* LIST (\Noselect) %s ""`, wire.Quote(mailbox.Separator))
 		return nil
 	}
-	tree, err := hold(s, func() (backend.Tree, error) { return s.account.Tree(s.ctx) },
+	tree, err := hold(s, func() (backend.Tree, error) { return s.tree(reachesOthers(c)) },
 		func(tree backend.Tree) int64 { return listMemory(tree, c) })
 	if err != nil {
 		return err
@@ -72,6 +74,17 @@ func (s *session) list(c command.List, lsub bool) error {
 		}
 	}
 	return nil
+}
+
+// reachesOthers reports whether a LIST may ask about the folders of other accounts.
+func reachesOthers(c command.List) bool {
+	return slices.ContainsFunc(c.Patterns, func(pattern string) bool {
+		start := c.Reference + pattern
+		if wildcard := strings.IndexAny(start, "*%"); wildcard >= 0 {
+			start = start[:wildcard]
+		}
+		return namespace.InNamespace(start) || strings.HasPrefix(namespace.Shared, start) || strings.HasPrefix(namespace.Public, start)
+	})
 }
 
 func eachParent(name string, visit func(string)) {
@@ -137,6 +150,8 @@ func (s *session) listName(name string, n *listed, c command.List) error {
 		var err error
 		if status, err = s.statusLine(name, c.Status); errors.Is(err, mailbox.ErrNoFolder) {
 			n.exists = false // it was deleted just now (RFC 5819, section 2)
+		} else if errors.Is(err, mailbox.ErrNoRight) {
+			n.unreadable = true
 		} else if err != nil {
 			return err
 		}
@@ -166,7 +181,7 @@ func (n *listed) attributes(c command.List) string {
 	children := c.ShowChildren || !c.Extended
 	add(c.ShowSubscribed && n.subscribed, `\Subscribed`)
 	add(!n.exists && c.Extended, `\NonExistent`)
-	add(!n.exists && !c.Extended, `\Noselect`)
+	add(!n.exists && !c.Extended || n.unreadable, `\Noselect`)
 	add(n.hasChildren && (children || !n.exists), `\HasChildren`)
 	add(!n.hasChildren && children, `\HasNoChildren`)
 	add(n.use != "", n.use)

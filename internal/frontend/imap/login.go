@@ -12,12 +12,13 @@ import (
 	"twinbox.dev/twinbox/internal/frontend/imap/command"
 	"twinbox.dev/twinbox/internal/frontend/imap/wire"
 	"twinbox.dev/twinbox/internal/frontend/maillog"
+	"twinbox.dev/twinbox/internal/frontend/namespace"
 )
 
 const extensions = "IMAP4rev1 IMAP4rev2 LITERAL+ SASL-IR ID ENABLE IDLE NAMESPACE UNSELECT UIDPLUS MOVE " +
 	"CONDSTORE QRESYNC ESEARCH SEARCHRES CHILDREN LIST-EXTENDED LIST-STATUS SPECIAL-USE CREATE-SPECIAL-USE " +
 	"STATUS=SIZE BINARY OBJECTID QUOTA QUOTA=RES-STORAGE QUOTA=RES-MESSAGE " +
-	"SORT SORT=DISPLAY ESORT THREAD=REFERENCES THREAD=ORDEREDSUBJECT MULTIAPPEND CATENATE PREVIEW SAVEDATE COMPRESS=DEFLATE"
+	"SORT SORT=DISPLAY ESORT THREAD=REFERENCES THREAD=ORDEREDSUBJECT MULTIAPPEND CATENATE PREVIEW SAVEDATE COMPRESS=DEFLATE ACL RIGHTS=texk"
 
 // capabilities lists the extensions before login too, as some clients ask only once.
 func (s *session) capabilities() string {
@@ -149,7 +150,7 @@ func (s *session) enter(user string, grant auth.Grant, err error) (code string, 
 		return "", no("[UNAVAILABLE] The password can't be checked now; try again")
 	}
 	s.record = s.srv.opts.MailLog.Open(client, grant, func() { s.end("The operator has ended this session") })
-	s.user, s.account = grant.Account, s.srv.opts.Store.Open(grant.Key())
+	s.user, s.account = grant.Account, namespace.Open(s.srv.opts.Sharing, s.srv.opts.Store, grant.Account, s.srv.opts.Limits.AccountMessages, s.watcherOf)
 	s.grant.Store(&grant)
 	s.recheck() // the account may have changed while the password was checked
 	s.conn.loginBy = time.Time{}

@@ -14,6 +14,7 @@ import (
 	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/frontend/backend"
 	"twinbox.dev/twinbox/internal/frontend/imap"
+	"twinbox.dev/twinbox/internal/frontend/namespace"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
 	"twinbox.dev/twinbox/internal/server/node/nodetest"
 )
@@ -33,13 +34,25 @@ func (passwords) Login(_ context.Context, _ net.Addr, user, authzid, password st
 		return auth.Grant{}, auth.ErrDenied
 	case user == "busy":
 		return auth.Grant{}, auth.ErrBusy
-	case user == "few":
-		return auth.Grant{Account: auth.Account{Name: user, MessageQuota: 200}}, nil
-	case user == "small":
-		return auth.Grant{Account: auth.Account{Name: user, Quota: 1024}}, nil
 	}
-	return auth.Grant{Account: auth.Account{Name: cmp.Or(authzid, user)}}, nil
+	name := cmp.Or(authzid, user)
+	return auth.Grant{Account: cmp.Or(known[name], auth.Account{Name: name})}, nil
 }
+
+// known has the accounts that can share, or that have a quota. It is an auth.Source.
+var known = accounts{"ann": {Name: "ann"}, "bob": {Name: "bob"}, "public": {Name: "public"},
+	"few": {Name: "few", MessageQuota: 200}, "small": {Name: "small", Quota: 1024}}
+
+type accounts map[string]auth.Account
+
+func (all accounts) Find(name string) (auth.Record, error) {
+	if a, found := all[name]; found {
+		return auth.Record{Account: a}, nil
+	}
+	return auth.Record{}, auth.ErrUnknown
+}
+
+var sharing = namespace.Options{Accounts: auth.New(known), Between: func(_, _ string) bool { return true }, Public: func(string) string { return "public" }}
 
 // pair is an IMAP server on each side of a real pair.
 type pair struct{ sides [2]*side }
@@ -66,7 +79,7 @@ func serve(t testing.TB, limits imap.Limits, a, b backend.Store) *pair {
 	p := &pair{}
 	for i, store := range []backend.Store{a, b} {
 		s := &side{store: store, trust: trust}
-		s.Server = imap.NewServer(imap.Options{Store: store, Auth: passwords{}, Limits: limits, TLS: &tls.Config{Certificates: []tls.Certificate{certificate}}})
+		s.Server = imap.NewServer(imap.Options{Store: store, Auth: passwords{}, Limits: limits, Sharing: sharing, TLS: &tls.Config{Certificates: []tls.Certificate{certificate}}})
 		t.Cleanup(func() { s.Close() })
 		l := nodetest.Listen(t)
 		s.address, p.sides[i] = l.Addr().String(), s

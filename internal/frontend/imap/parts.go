@@ -91,7 +91,7 @@ func (s *session) removeAll(f backend.Ref, uids *roaring.Bitmap) error {
 // largeFolder returns a folder's messages if they are more than a part, and otherwise nil. It doesn't
 // look if the account has only so few, as a folder that is looked at while apart may be promoted later.
 func (s *session) largeFolder(name string, few int) (backend.Ref, *roaring.Bitmap) {
-	if used, err := s.account.Usage(s.ctx); err != nil || used.Messages <= int64(few) {
+	if used, err := s.account.UsageAt(s.ctx, name); err != nil || used.Messages <= int64(few) {
 		return backend.Ref{}, nil
 	}
 	status, index, err := s.account.Select(s.ctx, name)
@@ -188,13 +188,13 @@ func (s *session) copyAll(uids *roaring.Bitmap, to string) (p placement, err err
 		if target, err = s.account.Status(s.ctx, to); err != nil {
 			return p, err
 		}
-		if err := s.prepareLargeCopy(uids); err != nil {
+		if err := s.prepareLargeCopy(uids, to); err != nil {
 			return p, err
 		}
 		s.checkAt = time.Time{} // a client that leaves must not find half of them
 	}
 	err = s.inParts(uids, size, func(part []mailbox.UID) error {
-		placed, err := s.account.Copy(s.ctx, s.view.ref, part, to, s.quota())
+		placed, err := s.account.Copy(s.ctx, s.view.ref, part, to, s.quotaOf(s.user))
 		if err == nil {
 			p.add(placed)
 		}
@@ -214,7 +214,7 @@ func (s *session) copyAll(uids *roaring.Bitmap, to string) (p placement, err err
 
 // prepareLargeCopy sees to what the store can't when it is given only parts:
 // that all of them fit, and that no message is in two, under its old UID and its new one.
-func (s *session) prepareLargeCopy(uids *roaring.Bitmap) error {
+func (s *session) prepareLargeCopy(uids *roaring.Bitmap, to string) error {
 	twice, err := s.superseded(uids)
 	if err != nil {
 		return err
@@ -229,6 +229,10 @@ func (s *session) prepareLargeCopy(uids *roaring.Bitmap) error {
 	if err != nil {
 		return err
 	}
-	used, err := s.account.Usage(s.ctx)
-	return cmp.Or(err, s.quota().Check(used, more))
+	owner, err := s.account.Owner(s.ctx, to)
+	if err != nil {
+		return err
+	}
+	used, err := s.account.UsageAt(s.ctx, to)
+	return cmp.Or(err, s.quotaOf(owner).Check(used, more))
 }

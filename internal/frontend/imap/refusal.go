@@ -5,10 +5,12 @@ import (
 	"strings"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/frontend/backend"
 	"twinbox.dev/twinbox/internal/frontend/imap/command"
 	"twinbox.dev/twinbox/internal/frontend/imap/wire"
 	"twinbox.dev/twinbox/internal/frontend/message"
+	"twinbox.dev/twinbox/internal/frontend/namespace"
 )
 
 // no is the text of a tagged NO, and bad of a tagged BAD.
@@ -23,7 +25,7 @@ const (
 	errReadOnly  = no("[READ-ONLY] The folder was opened with EXAMINE")
 	errTryCreate = no("[TRYCREATE] No such folder")
 
-	folderGone = farewell("The selected folder was deleted, or has a new UIDVALIDITY")
+	folderGone = farewell("The selected folder was deleted, has a new UIDVALIDITY, or is no longer shared with you")
 	moved      = farewell("[UNAVAILABLE] The account has moved to another server; connect again")
 )
 
@@ -35,6 +37,9 @@ func (s *session) explain(cmd command.Command, err error) string {
 	if text, ok := errors.AsType[no](err); ok {
 		return "NO " + string(text)
 	}
+	if why, ok := errors.AsType[namespace.Refusal](err); ok {
+		return "NO [CANNOT] " + string(why)
+	}
 	for _, known := range []struct {
 		err  error
 		code string
@@ -44,6 +49,11 @@ func (s *session) explain(cmd command.Command, err error) string {
 		{backend.ErrUnavailable, "UNAVAILABLE"},
 		{backend.ErrMoved, "UNAVAILABLE"},
 		{backend.ErrDiskFull, "UNAVAILABLE"},
+		{namespace.ErrAway, "UNAVAILABLE"},
+		{auth.ErrBusy, "UNAVAILABLE"},
+		{namespace.ErrAcross, "CANNOT"},
+		{mailbox.ErrNoRight, "NOPERM"},
+		{mailbox.ErrManyGrants, "LIMIT"},
 		{mailbox.ErrNoFolder, "NONEXISTENT"},
 		{mailbox.ErrGone, "NONEXISTENT"},
 		{mailbox.ErrExists, "ALREADYEXISTS"},

@@ -28,7 +28,7 @@ func (s *session) selectFolder(c command.Select, readOnly bool) (code string, er
 	if c.CondStore {
 		s.enableCondStore()
 	}
-	v := &view{ref: status.Ref, readOnly: readOnly, uids: index.All, gone: roaring.New(), saved: roaring.New()}
+	v := &view{ref: status.Ref, readOnly: readOnly, rights: status.Rights, uids: index.All, gone: roaring.New(), saved: roaring.New()}
 	resync := c.Resync != nil && c.Resync.Validity == status.Validity && c.Resync.ModSeq < status.ModSeq
 	var changes backend.Changes
 	if resync {
@@ -66,10 +66,7 @@ func (s *session) selectFolder(c command.Select, readOnly bool) (code string, er
 			return "", orNoFolder(err)
 		}
 	}
-	if readOnly {
-		return "READ-ONLY", nil
-	}
-	return "READ-WRITE", nil
+	return v.access(), nil
 }
 
 func (s *session) describeFolder(name string, unseen *roaring.Bitmap) {
@@ -107,7 +104,7 @@ func (s *session) leaveFolder() {
 // closeFolder is CLOSE.
 func (s *session) closeFolder() error {
 	if !s.view.readOnly {
-		if err := s.expungeAll(nil); err != nil && !errors.Is(err, mailbox.ErrGone) {
+		if err := s.expungeAll(nil); err != nil && !errors.Is(err, mailbox.ErrGone) && !errors.Is(err, mailbox.ErrNoRight) { // RFC 4314, section 4
 			return err
 		}
 	}

@@ -21,6 +21,7 @@ import (
 	"twinbox.dev/twinbox/internal/frontend/imap/wire"
 	"twinbox.dev/twinbox/internal/frontend/listen"
 	"twinbox.dev/twinbox/internal/frontend/maillog"
+	"twinbox.dev/twinbox/internal/frontend/namespace"
 	"twinbox.dev/twinbox/internal/frontend/share"
 )
 
@@ -42,6 +43,7 @@ type Options struct {
 	Version string // shown by ID
 	Limits  Limits
 	Shares  *share.Pool // nil for one of its own
+	Sharing namespace.Options
 	// PlainFrom, if set, names the proxies whose connections may carry passwords without TLS.
 	PlainFrom func(netip.Addr) bool
 }

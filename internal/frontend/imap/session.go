@@ -16,6 +16,7 @@ import (
 	"twinbox.dev/twinbox/internal/frontend/imap/wire"
 	"twinbox.dev/twinbox/internal/frontend/listen"
 	"twinbox.dev/twinbox/internal/frontend/maillog"
+	"twinbox.dev/twinbox/internal/frontend/namespace"
 )
 
 const (
@@ -42,8 +43,8 @@ type session struct {
 	grant   atomic.Pointer[auth.Grant] // nil until logged in
 	record  *maillog.Session           // likewise
 	user    auth.Account
-	account backend.Account // nil until logged in
-	view    *view           // nil unless a folder is selected
+	account *namespace.Session // nil until logged in
+	view    *view              // nil unless a folder is selected
 
 	rev2, condStore, qresync bool // what the client has enabled
 	badCommands              int

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/frontend/backend"
 	"twinbox.dev/twinbox/internal/frontend/imap/command"
 )
@@ -90,7 +91,7 @@ func (s *session) getQuota(root command.Folder) error {
 		return no(`[NONEXISTENT] The only quota root is ""`)
 	}
 	var resources []string
-	if s.hasQuota() {
+	if hasQuota(s.user) {
 		used, err := s.account.Usage(s.ctx)
 		if err != nil {
 			return err
@@ -108,14 +109,21 @@ func (s *session) getQuota(root command.Folder) error {
 
 // hasQuota reports whether the account has a quota of its own. The server's limit on messages
 // is not shown, or every client would draw a gauge that is always empty.
-func (s *session) hasQuota() bool { return s.user.Quota > 0 || s.user.MessageQuota > 0 }
+func hasQuota(a auth.Account) bool { return a.Quota > 0 || a.MessageQuota > 0 }
 
-func (s *session) quota() mailbox.Quota { return s.user.Limit(s.srv.opts.Limits.AccountMessages) }
+func (s *session) quotaOf(a auth.Account) mailbox.Quota {
+	return a.Limit(s.srv.opts.Limits.AccountMessages)
+}
 
 func (s *session) getQuotaRoot(c command.Folder) error {
 	name, err := s.decodeName(c.Name)
 	if err != nil {
 		return err
+	}
+	// Another's folder counts against its owner's quota, which is not the user's to see.
+	if owner, err := s.account.Owner(s.ctx, name); err != nil || owner.Key() != s.user.Key() {
+		s.out.Linef("* QUOTAROOT %s", s.encodeName(name))
+		return nil
 	}
 	s.out.Linef(`* QUOTAROOT %s ""`, s.encodeName(name))
 	return s.getQuota(command.Folder{})

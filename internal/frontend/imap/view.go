@@ -20,7 +20,8 @@ const batchSize = 1000
 // view is the selected folder, as the client knows it.
 type view struct {
 	ref      backend.Ref
-	readOnly bool
+	readOnly bool // it was opened with EXAMINE
+	rights   mailbox.Rights
 
 	uids  *roaring.Bitmap // a message's sequence number is its rank here
 	gone  *roaring.Bitmap // those of uids whose expunge is being held back

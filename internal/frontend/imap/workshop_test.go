@@ -12,6 +12,7 @@ import (
 	"twinbox.dev/twinbox/internal/frontend/backend"
 	"twinbox.dev/twinbox/internal/frontend/imap/wire"
 	"twinbox.dev/twinbox/internal/frontend/message"
+	"twinbox.dev/twinbox/internal/frontend/namespace"
 )
 
 // emptyMail is an account of empty messages.
@@ -23,7 +24,7 @@ func (emptyMail) Skim(entries []mailbox.Entry, visit func(int, io.ReaderAt) bool
 }
 
 func startPreparing(t *testing.T, srv *Server, answer func(*wire.Writer)) *preparing {
-	s := &session{srv: srv, ctx: t.Context(), account: emptyMail{}}
+	s := &session{srv: srv, ctx: t.Context(), account: &namespace.Session{Account: emptyMail{}}}
 	return s.prepare(make([]mailbox.Entry, batchSize), func(w *wire.Writer, _ mailbox.Entry, _ *message.Message) error {
 		answer(w)
 		return nil

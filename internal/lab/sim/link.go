@@ -296,7 +296,7 @@ func (s *server) fetch(acc *account, a *protocol.Account, m *ledger.Message) {
 	} else {
 		s.log("%s: the body of %s is lost", acc.name, judge.Short(m.ID))
 		s.w.stats["lost_bodies"]++
-		if m.Post == nil {
+		if m.Post == nil && m.Handoff == nil {
 			acc.judge.BodyLost(m.ID)
 		}
 	}

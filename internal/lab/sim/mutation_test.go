@@ -99,7 +99,7 @@ var mutations = []struct {
 	{"copies by descending folder", judge.Doubled, []edit{{"core/merge/filing.go", "return cmp.Compare(y.folder, x.folder)", "return 0"}}},
 	{"one side sending a post", SentTwice, []edit{{"core/merge/filing.go", " || m.Arrived.Side() != a.Self.Side && !a.Self.PeerGone", ""}}},
 	{"retelling the scripts", judge.Different, []edit{{"core/merge/rebuild.go", "a.recordNote(n, ours)", "_ = n"}}},
-	{"the later script winning", judge.Different, []edit{{"core/merge/scripts.go", "fact.Replaces(a.Note(fact.NoteKey))", "true"}}},
+	{"the later script winning", judge.Different, []edit{{"core/merge/scripts.go", "a.Note(fact.NoteKey).With(fact)", "fact, true"}}},
 	{"a merge giving way to a rename", judge.Unrenamed, []edit{{"core/merge/tree.go", "			a.part(f)\n", ""}}},
 	{"the mail going back with it", judge.Unmerged, []edit{{"core/merge/tree.go", "			a.shift(m, f, m.Poured[:i], a.justAbove(m.Moved))\n", ""}}},
 	{"a conflict giving way to a rename", judge.Unrenamed, []edit{{"core/merge/tree.go", "a.justAbove(fact.Renamed)", "a.stamp()"}}},

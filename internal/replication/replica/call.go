@@ -21,6 +21,7 @@ type call struct {
 	// committed says that the call has changed something, so it must not fail if it can help it.
 	committed bool
 	ungated   bool // it is the operator's
+	guest     *mailbox.Guest
 }
 
 // call starts a call that is part of a command or, if that is nil, a command of its own.
@@ -71,7 +72,7 @@ func (c *call) change(need protocol.Need, change func() error) (*protocol.Call, 
 func (c *call) pass(need protocol.Need, work func() error) (*protocol.Call, error) {
 	for p := (&protocol.Call{Command: c.command, Need: need}); ; {
 		var result error
-		ticket, err := c.admit(p, func() { result = work() })
+		ticket, err := c.admit(p, func() { c.As(c.guest, func() { result = work() }) })
 		if err != nil {
 			return nil, err
 		}

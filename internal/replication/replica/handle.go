@@ -19,6 +19,7 @@ import (
 // handle implements backend.Account.
 type handle struct {
 	a       *account
+	guest   *mailbox.Guest    // nil for the owner
 	command *protocol.Command // nil unless one has begun
 	changed chan struct{}
 	closed  sync.Once
@@ -57,14 +58,20 @@ func (h *handle) notify() {
 func (h *handle) Begin() { h.command = new(protocol.Command) }
 func (h *handle) End()   { h.command = nil }
 
+func (h *handle) call(ctx context.Context) *call {
+	c := h.a.call(ctx, h.command)
+	c.guest = h.guest
+	return c
+}
+
 // read runs look on views that may be shown. It may run it more than once.
 func (h *handle) read(ctx context.Context, look func() error) error {
-	return h.a.call(ctx, h.command).read(look)
+	return h.call(ctx).read(look)
 }
 
 // write runs change, and then look on views that reflect it.
 func (h *handle) write(ctx context.Context, change, look func() error) error {
-	for c := h.a.call(ctx, h.command); ; {
+	for c := h.call(ctx); ; {
 		_, err := c.change(protocol.ToChange, change)
 		if lacking, ok := errors.AsType[merge.Bodiless](err); ok {
 			err = h.obtainAll(ctx, lacking)
@@ -83,7 +90,13 @@ func (h *handle) Tree(ctx context.Context) (tree backend.Tree, err error) {
 		for _, f := range h.a.Tree() {
 			tree.Folders = append(tree.Folders, backend.Folder{ID: f.ID(), Name: f.Name, Use: f.Fact.Use})
 		}
+		if h.guest != nil {
+			return nil
+		}
 		for _, n := range h.a.Names() {
+			if n.Fact.Highest.Validity != 0 && h.a.Lookup(n.Fact.Name) == nil {
+				tree.Former = append(tree.Former, n.Fact.Name)
+			}
 			if n.Fact.Subscribed {
 				tree.Subscribed = append(tree.Subscribed, n.Fact.Name)
 			}
@@ -118,9 +131,9 @@ func (h *handle) Usage(ctx context.Context) (used mailbox.Usage, err error) {
 	return used, err
 }
 
-func statusOf(f *ledger.Folder) backend.Status {
+func (h *handle) statusOf(f *ledger.Folder) backend.Status {
 	return backend.Status{Ref: f.Ref(), Next: f.Next, ModSeq: f.ModSeq,
-		Messages: f.Messages, Unseen: f.Unseen, Deleted: f.Deleted, Size: f.Size, Keywords: f.Keywords, Heaviest: f.Heaviest}
+		Messages: f.Messages, Unseen: f.Unseen, Deleted: f.Deleted, Size: f.Size, Keywords: f.Keywords, Heaviest: f.Heaviest, Rights: h.a.Rights(f.ID())}
 }
 
 // named and selected run look on a folder that may be shown.
@@ -143,14 +156,14 @@ func (h *handle) look(ctx context.Context, open func() (*ledger.Folder, error), 
 }
 
 func (h *handle) Status(ctx context.Context, name string) (status backend.Status, err error) {
-	err = h.named(ctx, name, func(f *ledger.Folder) { status = statusOf(f) })
+	err = h.named(ctx, name, func(f *ledger.Folder) { status = h.statusOf(f) })
 	return status, err
 }
 
 func (h *handle) Select(ctx context.Context, name string) (status backend.Status, index backend.Index, err error) {
 	err = h.named(ctx, name, func(f *ledger.Folder) {
 		sets := h.a.Index(f)
-		status, index = statusOf(f), backend.Index{All: sets[ledger.All], Unseen: sets[ledger.Unseen]}
+		status, index = h.statusOf(f), backend.Index{All: sets[ledger.All], Unseen: sets[ledger.Unseen]}
 	})
 	return status, index, err
 }
@@ -158,7 +171,7 @@ func (h *handle) Select(ctx context.Context, name string) (status backend.Status
 func (h *handle) Changes(ctx context.Context, ref backend.Ref, since mailbox.ModSeq, most int) (c backend.Changes, err error) {
 	err = h.selected(ctx, ref, func(f *ledger.Folder) {
 		delta, unread := h.a.Changed(f, since, most)
-		if c = (backend.Changes{Status: statusOf(f), Entries: delta.Entries, Unread: unread}); since < f.Horizon {
+		if c = (backend.Changes{Status: h.statusOf(f), Entries: delta.Entries, Unread: unread}); since < f.Horizon {
 			c.Present = h.a.Index(f)[ledger.All]
 			return
 		}
@@ -186,7 +199,7 @@ func (h *handle) Entries(ctx context.Context, ref backend.Ref, uids []mailbox.UI
 }
 
 func (h *handle) Store(ctx context.Context, ref backend.Ref, uids []mailbox.UID, change mailbox.FlagChange) (modified []mailbox.UID, err error) {
-	a, c, need := h.a, h.a.call(ctx, h.command), protocol.ToChange
+	a, c, need := h.a, h.call(ctx), protocol.ToChange
 	if change.Conditional {
 		need = protocol.ToDecide
 	}
@@ -263,21 +276,28 @@ func (h *handle) place(ctx context.Context, command func() (mailbox.FolderID, []
 }
 
 func (h *handle) Append(ctx context.Context, name string, quota mailbox.Quota, messages ...backend.NewMessage) (backend.Placed, error) {
+	p, err := h.add(ctx, name, quota, messages)
+	p.From = nil
+	return p, err
+}
+
+func (h *handle) add(ctx context.Context, name string, quota mailbox.Quota, messages []backend.NewMessage) (backend.Placed, error) {
 	mail := make([]merge.Mail, len(messages))
 	for i, m := range messages {
 		mail[i] = mailOf(m.Body, m.Date, m.Flags)
 		mail[i].UIDL = m.UIDL
 	}
-	p, err := h.place(ctx, func() (mailbox.FolderID, []merge.Sent, error) {
+	return h.place(ctx, func() (mailbox.FolderID, []merge.Sent, error) {
 		before := h.a.Backlog.Messages
 		folder, sent, err := h.a.AddAll(name, mail, quota)
 		for _, m := range messages {
 			h.a.noteUnsent(m.Body, before)
 		}
+		for i := range sent {
+			sent[i].From = messages[i].From
+		}
 		return folder, sent, err
 	})
-	p.From = nil
-	return p, err
 }
 
 func (h *handle) Copy(ctx context.Context, ref backend.Ref, uids []mailbox.UID, to string, quota mailbox.Quota) (backend.Placed, error) {

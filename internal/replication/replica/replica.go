@@ -48,6 +48,7 @@ type Replica struct {
 	conn      atomic.Pointer[link] // from the hellos on, where state has only one that is up
 	connected chan struct{}        // tells keepTime
 	posted    chan struct{}        // tells whoever sends to the relay
+	handedOff chan struct{}        // tells finishHandoffs
 
 	stateMu sync.Mutex // for changing state
 	state   atomic.Pointer[state]
@@ -87,6 +88,7 @@ type state struct {
 // Start starts serving, and looking for the peer.
 func Start(o Options) *Replica {
 	r := &Replica{opts: o, store: o.Store, log: o.Log, started: time.Now(), timing: o.Timing, connected: make(chan struct{}, 1), posted: make(chan struct{}, 1)}
+	r.handedOff = make(chan struct{}, 1)
 	r.ctx, r.stop = context.WithCancel(context.Background())
 	r.side = protocol.NewSide(o.Timing, new(sync.Mutex), r.now())
 	r.state.Store(&state{since: r.started, replaced: make(chan struct{})})
@@ -104,6 +106,7 @@ func Start(o Options) *Replica {
 			r.spareBodies()
 		}
 	})
+	r.workers.Go(r.finishHandoffs)
 	r.workers.Go(r.prune)
 	r.workers.Go(r.scrub)
 	return r

@@ -25,7 +25,8 @@ type account struct {
 	queue  queue
 	outbox outbox
 
-	clients sync.Mutex // see call.step
+	clients  sync.Mutex // see call.step
+	incoming incoming
 
 	mu sync.Mutex
 	*protocol.Account
@@ -72,6 +73,7 @@ func (a *account) step(work func(*state)) (_ store.Ticket, err error) {
 	}()
 	a.load(s)
 	bytes, repairs, mark, empty := a.Bytes, a.Repairs, a.Mark, a.Messages == 0
+	handoffs := a.Handoffs
 	a.Begin(place, a.setting(s))
 	work(s)
 	out, quiet := a.End()
@@ -83,6 +85,9 @@ func (a *account) step(work func(*state)) (_ store.Ticket, err error) {
 		l.send(a, out)
 		l.pullPressing(a)
 		l.goOn(a)
+	}
+	if a.Handoffs > handoffs && s.link != nil { // without one, none can end
+		r.noteHandoffs()
 	}
 	if a.Bytes < bytes {
 		r.opts.Bodies.Freed(bytes - a.Bytes)

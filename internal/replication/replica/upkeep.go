@@ -39,6 +39,13 @@ func (r *Replica) expire(before ledger.Age) error {
 			if n < 0 {
 				n = len(page)
 			}
+			// Only its tombstone keeps a handoff from being filed again, however long that has waited.
+			if awaited, err := r.store.Awaits(page[0].Account); err != nil {
+				return err
+			} else if awaited {
+				page = page[n:]
+				continue
+			}
 			a := r.acquire(page[0].Account)
 			_, err := a.step(func(*state) {
 				for _, due := range page[:n] {

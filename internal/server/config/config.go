@@ -48,6 +48,7 @@ type Config struct {
 	Admin  Admin  `toml:"admin"`
 	TLS    TLS    `toml:"tls"`
 
+	Sharing   Sharing   `toml:"sharing"`
 	Directory Directory `toml:"directory"`
 
 	Autoexpunge map[string]Duration `toml:"autoexpunge"` // by folder

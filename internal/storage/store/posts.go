@@ -13,8 +13,11 @@ func keyOfPost(u User) []byte {
 }
 
 // Post implements ledger.KV.
-func (a *Account) Post(id mailbox.ID, waiting bool) {
-	if key := keyOfPost(User{a.name, id}); waiting {
+func (a *Account) Post(id mailbox.ID, waiting bool) { a.list(keyOfPost(User{a.name, id}), waiting) }
+
+// list adds a key to one of the lists that span accounts, or takes it off.
+func (a *Account) list(key []byte, listed bool) {
+	if listed {
 		a.check(a.writer().Set(key, nil, nil))
 	} else {
 		a.check(a.writer().Delete(key, nil))

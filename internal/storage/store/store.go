@@ -35,7 +35,9 @@ const (
 	accountKey    = 'a' // account, 0, the ledger's key
 	chainKey      = 'c' // nothing, or a ledger.Position: see damage.go
 	recoveringKey = 'd' // is there from a recovery until its rebuild has ended
+	guestKey      = 'g' // guest, 0, account, 0, folder: the entries of access lists
 	heardKey      = 'h' // -> ledger.Position: the peer's, which may be ahead of progress
+	handoffKey    = 'o' // target, 0, account, 0, identity: the mail that is moving between accounts
 	postKey       = 'p' // account, 0, identity: the mail that waits for the relay
 	queueKey      = 'q' // account -> ledger.Due: the dirty accounts
 	reminderKey   = 'r' // age, account, 0, the ledger's key

@@ -17,6 +17,8 @@ import (
 // Links, the queue and reminders are kept as keys too, so that a crash undoes
 // them with the rest. The ledger's own keys start with a small letter.
 const (
+	guestKey    = "G" // who, folder
+	handoffKey  = "H" // identity
 	linkKey     = "L" // identity -> content
 	postKey     = "P" // identity
 	queueKey    = "Q" // -> Backlog
@@ -109,23 +111,43 @@ func (kv *KV) Unlink(content mailbox.ContentID, id mailbox.ID) {
 }
 
 // Post implements ledger.KV.
-func (kv *KV) Post(id mailbox.ID, waiting bool) {
+func (kv *KV) Post(id mailbox.ID, waiting bool) { kv.list(postKey+string(id[:]), waiting) }
+
+// Handoff implements ledger.KV.
+func (kv *KV) Handoff(id mailbox.ID, _ string, waiting bool) {
+	kv.list(handoffKey+string(id[:]), waiting)
+}
+
+// Share implements ledger.KV.
+func (kv *KV) Share(who string, f mailbox.FolderID, shared bool) {
+	kv.list(fmt.Sprint(guestKey, who, " ", f), shared)
+}
+
+func (kv *KV) list(key string, listed bool) {
 	var value []byte
-	if waiting {
+	if listed {
 		value = []byte{}
 	}
-	if was := kv.write(postKey+string(id[:]), value) != nil; was == waiting {
-		kv.Fail(fmt.Errorf("post %v was listed, or taken off the list, twice", id))
+	if was := kv.write(key, value) != nil; was == listed {
+		kv.Fail(fmt.Errorf("%q was listed, or taken off the list, twice", key))
 	}
 }
 
 // Posts returns the messages that wait for the relay.
-func (kv *KV) Posts() (ids []mailbox.ID) {
-	for _, key := range kv.Keys(postKey) {
-		ids = append(ids, mailbox.ID([]byte(key[len(postKey):])))
+func (kv *KV) Posts() []mailbox.ID { return kv.listed(postKey) }
+
+// Handoffs returns those that are on their way to other accounts.
+func (kv *KV) Handoffs() []mailbox.ID { return kv.listed(handoffKey) }
+
+func (kv *KV) listed(prefix string) (ids []mailbox.ID) {
+	for _, key := range kv.Keys(prefix) {
+		ids = append(ids, mailbox.ID([]byte(key[len(prefix):])))
 	}
 	return ids
 }
+
+// Shares returns how many entries of access lists are listed.
+func (kv *KV) Shares() int { return len(kv.Keys(guestKey)) }
 
 // Queue implements ledger.KV.
 func (kv *KV) Queue(was, now *ledger.Due) {

@@ -119,6 +119,8 @@ func (p *parser) arguments(c Command) any {
 		return p.enable()
 	case "DELETE", "SUBSCRIBE", "UNSUBSCRIBE", "GETQUOTA", "GETQUOTAROOT":
 		return Folder{p.argument()}
+	case "SETACL", "DELETEACL", "GETACL", "LISTRIGHTS", "MYRIGHTS":
+		return p.acl(c.Name)
 	case "SETQUOTA":
 		return p.setQuota()
 	case "CREATE":
