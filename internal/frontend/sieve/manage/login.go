@@ -87,6 +87,7 @@ var (
 	loggedIn    = ok("Logged in")
 	loginFailed = no("", "Authentication failed")
 	loginPutOff = no("TRYLATER", "The password can't be checked now; try again")
+	loginEnded  = bye("", "The account has changed, or the operator has ended this session; log in again")
 )
 
 var errCrowded = errors.New("too many connections")
@@ -108,7 +109,7 @@ func (s *session) enter(user string, grant auth.Grant, err error) response {
 	case err != nil:
 		return loginPutOff
 	}
-	s.grant, s.record = &grant, s.srv.opts.MailLog.Open(client, grant, s.end)
+	s.grant, s.record = &grant, s.srv.opts.MailLog.Open(client, grant, s.dismiss)
 	s.recognised()
 	s.turn.Join(grant.Key())
 	return loggedIn

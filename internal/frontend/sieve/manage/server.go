@@ -18,9 +18,10 @@ import (
 )
 
 const (
-	loginTimeout = time.Minute
-	idleTimeout  = 31 * time.Minute // section 1.2
-	writeTimeout = time.Minute
+	loginTimeout    = time.Minute
+	idleTimeout     = 31 * time.Minute // section 1.2
+	writeTimeout    = time.Minute
+	lastWordTimeout = time.Second
 	// Each session may hold a script in memory, and compile it.
 	maxSessions, maxAccountSessions = 1000, 16
 )

@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
@@ -35,6 +36,7 @@ type session struct {
 	grant      *auth.Grant      // nil until it has logged in
 	record     *maillog.Session // likewise
 	over       bool
+	dismissed  atomic.Bool
 }
 
 func (s *session) use(stream net.Conn) {
@@ -76,14 +78,25 @@ func (s *session) run() {
 	}
 }
 
+// dismiss ends the session from another goroutine: with a BYE, unless it is too busy to say one.
+func (s *session) dismiss() {
+	s.dismissed.Store(true)
+	s.raw.SetReadDeadline(time.Now())
+	time.AfterFunc(lastWordTimeout, s.end)
+}
+
 // read returns what the client says next, or else what it must be told.
 func (s *session) read() ([]string, *response) {
 	deadline, room := s.loginBy, maxLogin
 	if s.grant != nil {
 		deadline, room = time.Now().Add(idleTimeout), mailbox.MaxScriptBytes+maxLine
 	}
-	s.raw.SetReadDeadline(deadline)
+	if s.raw.SetReadDeadline(deadline); s.dismissed.Load() { // checked after the deadline is set, which might undo dismiss's
+		return nil, &loginEnded
+	}
 	switch words, err := readCommand(s.in, room); {
+	case s.dismissed.Load():
+		return nil, &loginEnded
 	case err == nil:
 		return words, nil
 	case err == errSyntax:
@@ -118,7 +131,7 @@ func (s *session) handle(verb string, args []string) response {
 	case verb == "NOOP" && len(args) == 1: // section 2.13
 		return response{"OK", "TAG " + quote(args[0]), "Done"}
 	case s.grant != nil && !s.srv.opts.Auth.Holds(*s.grant):
-		return bye("", "The account or its password has changed; log in again")
+		return loginEnded
 	case s.grant != nil:
 		return s.onScripts(verb, args)
 	case verb == "STARTTLS" && len(args) == 0 && s.offersTLS():
