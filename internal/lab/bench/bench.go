@@ -26,6 +26,7 @@ type Command struct {
 	Catchup  catchup   `cmd:"" help:"Time the catch-up after an outage, under live load."`
 	Hot      hot       `cmd:"" help:"Deliver to one folder on both sides, and count what is renumbered."`
 	Churn    churn     `cmd:"" help:"Run a compressed month of deliveries and deletions, and watch the disk."`
+	Old      oldStore  `cmd:"" help:"Build a store with years of mail, and compare it with a new one, with cold caches."`
 	Fleet    manyPairs `cmd:"" help:"Deliver to many pairs, here or on other machines, with IMAP clients."`
 	Bully    bully     `cmd:"" help:"Attack a pair as one user or one stranger, and check that the others don't notice."`
 	Sessions sessions  `cmd:"" help:"Measure the memory of an idle TLS session."`

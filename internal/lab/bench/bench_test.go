@@ -88,6 +88,7 @@ func TestEachBenchmarkRuns(t *testing.T) {
 		"split":    passes(catchup+"split --round-trip 10ms --link-mbit 100", "catchup_s", "link_full_percent"),
 		"two":      passes("catchup --shape two --depth 50", "link_bytes"),
 		"churn":    passes("churn --messages 150 --mailboxes 2 --rate 50", "messages"),
+		"old":      passes("old --messages 400 --large 100 --mailboxes 4 --months 2 --stores old --rows catchup,collect --duration 300ms --live 20 --backlog 5", "old.collect.open_samples"),
 		"sessions": passes("sessions --count 10 --rest 0s", "rss_after_mib"),
 		"running":  runningServers,
 	})

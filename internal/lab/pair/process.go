@@ -18,11 +18,12 @@ type Usage struct {
 	CPU     time.Duration // user and system
 	RSS     int64         // bytes, now
 	PeakRSS int64
+	Read    int64 // bytes that it had the disk read
 }
 
 // then adds the usage of a later run.
 func (u Usage) then(later Usage) Usage {
-	return Usage{CPU: u.CPU + later.CPU, RSS: later.RSS, PeakRSS: max(u.PeakRSS, later.PeakRSS)}
+	return Usage{CPU: u.CPU + later.CPU, RSS: later.RSS, PeakRSS: max(u.PeakRSS, later.PeakRSS), Read: u.Read + later.Read}
 }
 
 // A process is one run of a server, and leads a process group. A nil one has
@@ -136,6 +137,8 @@ func (p *process) usage() Usage {
 			status, _ := proc.NewStatus() // zero if it has just ended
 			now.RSS += int64(status.VmRSS)
 			now.PeakRSS += int64(status.VmHWM)
+			io, _ := proc.IO()
+			now.Read += int64(io.ReadBytes)
 		}
 	}
 	return p.note(now)
@@ -145,6 +148,6 @@ func (p *process) usage() Usage {
 func (p *process) note(now Usage) Usage {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.most = Usage{CPU: max(p.most.CPU, now.CPU), RSS: now.RSS, PeakRSS: max(p.most.PeakRSS, now.PeakRSS)}
+	p.most = Usage{CPU: max(p.most.CPU, now.CPU), RSS: now.RSS, PeakRSS: max(p.most.PeakRSS, now.PeakRSS), Read: max(p.most.Read, now.Read)}
 	return p.most
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/lab/sim/judge"
 )
@@ -68,8 +67,7 @@ func (r *request) admit(c *protocol.Call, do func(*protocol.Account, judge.Visit
 	return r.poll(func(a *protocol.Account) bool {
 		return a.Admit(c, func() {
 			visit := r.acc.judge.Visit(r.side, r.asked)
-			visit.Alone, visit.Marked, visit.Contested = c.Alone(), c.Marked(), a.Stance == merge.Contested
-			if visit.Marked {
+			if visit.Alone, visit.Marked = c.Alone(), c.Marked(); visit.Marked {
 				r.disk.Clear = false
 			}
 			if r.Standing(r.moment()).Alone {

@@ -67,6 +67,12 @@ func newCollector(s *Store, o Options) *collector {
 // Freed says that about this many bytes of bodies may have lost their last reference.
 func (s *Store) Freed(bytes int64) { s.collector.freed.Add(max(bytes, 1)) }
 
+// Collect runs a pass now, unless collection is paused.
+func (s *Store) Collect(ctx context.Context) error {
+	_, err := s.collector.passUnlessPaused(ctx)
+	return err
+}
+
 // Pause stops collection until Resume. Once it returns, no body or segment goes
 // away unless the disk is full, as whoever paused may be waiting for room. Pauses nest.
 func (s *Store) Pause() {

@@ -1,0 +1,366 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"twinbox.dev/twinbox/internal/lab/aged"
+	"twinbox.dev/twinbox/internal/lab/load"
+	"twinbox.dev/twinbox/internal/lab/mail"
+	"twinbox.dev/twinbox/internal/lab/tally"
+	"twinbox.dev/twinbox/internal/lab/wire"
+	"twinbox.dev/twinbox/internal/support/client"
+)
+
+// screenful is how many messages a client reads when it opens a folder, and deletes at a time.
+const screenful = 20
+
+type oldStore struct {
+	Messages  int           `default:"20000000" help:"Small messages in the old store. Building takes some 700 bytes for each, and a run as much again for each side."`
+	Large     int           `default:"1000000" help:"How many of them one account has."`
+	Mailboxes int           `default:"5000" help:"Accounts. The new store has as many, with 40 messages each."`
+	Months    int           `default:"36" help:"Of deliveries and deletions."`
+	Keep      string        `type:"existingdir" placeholder:"DIR" help:"Keep the stores here, for later runs with the same sizes and --seed. It must be on the file system of --dir."`
+	Share     bool          `help:"Link the sides' files to the built store, and don't copy them. That takes a third of the disk, but each side then warms the other's cache."`
+	Stores    []string      `enum:"new,old" default:"new,old" help:"Which to measure, in order."`
+	Rows      []string      `enum:"start,deliver,open,large,catchup,collect,scrub" default:"start,deliver,open,large,catchup,collect,scrub" help:"What to measure."`
+	Duration  time.Duration `default:"30s" help:"Of each row."`
+	Live      float64       `default:"500" help:"Deliveries a second."`
+	Opens     float64       `default:"50" help:"Mailboxes opened a second."`
+	Backlog   int           `default:"20000" help:"Messages in the catch-up."`
+}
+
+func (o *oldStore) accounts() int { return o.Mailboxes }
+
+func (o *oldStore) run(ctx context.Context, r *rig) error {
+	if r.pair == nil || r.RivalOnly {
+		return errNotOurs
+	}
+	histories := map[string]aged.History{
+		"new": {Seed: r.Seed, Months: 1, Accounts: o.Mailboxes, Messages: 2 * screenful * o.Mailboxes},
+		"old": {Seed: r.Seed, Months: o.Months, Accounts: o.Mailboxes, Messages: o.Messages, Large: o.Large},
+	}
+	if o.Mailboxes < 2 || o.Months < 1 || min(histories["old"].Holds(0), histories["old"].Holds(1)) < 2*screenful {
+		return fmt.Errorf("that takes a month, two mailboxes, and %d messages for each", 2*screenful)
+	}
+	for _, name := range o.Stores {
+		t := &trialOfStore{oldStore: o, rig: r, name: name, history: histories[name], deleted: make([]int, o.Mailboxes)}
+		t.source, r.tally = t.history.Source(), tally.New(r.Seed, r.Mean, o.Mailboxes)
+		if err := t.run(ctx); err != nil {
+			return fmt.Errorf("the %s store: %w", name, err)
+		}
+	}
+	return nil
+}
+
+// trialOfStore is the rows on one store. Its old mail is in history, and the rest in the rig's tally.
+type trialOfStore struct {
+	*oldStore
+	*rig
+	name    string
+	history aged.History
+	source  *mail.Source
+	deleted []int // by account, of its oldest messages
+}
+
+func (t *trialOfStore) run(ctx context.Context) error {
+	if err := t.install(ctx); err != nil {
+		return err
+	}
+	rows := map[string]func(context.Context, *figures) error{
+		"start": t.idle, "deliver": t.deliveries, "open": t.opens, "large": t.largeOpens, "catchup": t.catchUp, "collect": t.collection, "scrub": t.scrub,
+	}
+	for _, row := range t.Rows {
+		t.say("the %s store: %s", t.name, row)
+		var found figures
+		err := rows[row](ctx, &found)
+		t.say("%v", found)
+		for _, f := range found {
+			t.figures.add(t.name+"."+row+"."+f.key, f.value)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	defer t.halt()
+	return t.apart(ctx, mark{}, func() error {
+		return t.each(ctx, "checking every mailbox on both sides", t.Mailboxes, func(_ context.Context, account int) error { return t.checkAccount(account) })
+	})
+}
+
+func (t *trialOfStore) halt() {
+	for _, s := range t.servers() {
+		s.Kill()
+	}
+	t.sender.HangUp()
+}
+
+// install builds the store unless it has been kept, and makes a pair of it.
+func (t *trialOfStore) install(ctx context.Context) error {
+	h := t.history
+	built := filepath.Join(cmp.Or(t.Keep, t.Dir), fmt.Sprintf("store-%d-%d-%d-%d-%d", h.Seed, h.Messages, h.Large, h.Accounts, h.Months))
+	if _, err := os.Stat(built); err != nil {
+		unfinished := built + ".part"
+		if err := errors.Join(os.RemoveAll(unfinished), aged.Build(ctx, unfinished, h, func(month int) {
+			t.say("building the %s store: month %d of %d", t.name, month, h.Months)
+		})); err != nil {
+			return err
+		}
+		if err := os.Rename(unfinished, built); err != nil {
+			return err
+		}
+	}
+	use, err := measureDisk(built)
+	t.figures.add(t.name+".disk_mib", float64(use.total)/mebibyte)
+	t.figures.add(t.name+".metadata_mib", float64(use.metadata)/mebibyte)
+	var linked []string
+	if t.Share {
+		linked = []string{".sst", ".seg"}
+	}
+	for _, s := range t.servers() {
+		err = errors.Join(err, s.Wipe(), os.RemoveAll(s.Witness), aged.Install(built, s.Data, linked...))
+	}
+	if err := cmp.Or(err, t.start(ctx)); err != nil {
+		return err
+	}
+	return t.awaitSafe(ctx, mark{})
+}
+
+// cost is what both servers have used.
+type cost struct {
+	at        time.Time
+	cpu       time.Duration
+	read, rss int64
+}
+
+func (t *trialOfStore) cost() cost {
+	c := cost{at: time.Now()}
+	for _, s := range t.servers() {
+		use := s.Usage()
+		c.cpu, c.read, c.rss = c.cpu+use.CPU, c.read+use.Read, max(c.rss, use.RSS)
+	}
+	return c
+}
+
+func (t *trialOfStore) addCost(found *figures, since cost) {
+	now := t.cost()
+	found.add("cpu_s", (now.cpu - since.cpu).Seconds())
+	found.add("read_mib", float64(now.read-since.read)/mebibyte)
+	found.add("rss_mib", float64(now.rss)/mebibyte)
+}
+
+// coldStart kills both sides, and starts them with nothing in the page cache. It returns from when it is counted, and how long it took until both had greeted.
+func (t *trialOfStore) coldStart(ctx context.Context, config string) (since cost, greeted time.Duration, err error) {
+	t.halt()
+	for _, s := range t.servers() {
+		err = errors.Join(err, s.Configure(config+"\n"+t.Config))
+	}
+	if err := errors.Join(err, t.dropCache()); err != nil {
+		return since, 0, err
+	}
+	since = t.cost()
+	err = t.start(ctx)
+	return since, time.Since(since.at), cmp.Or(err, t.awaitSafe(ctx, mark{}))
+}
+
+// idle is a start, and whatever the servers then do by themselves.
+func (t *trialOfStore) idle(ctx context.Context, found *figures) error {
+	since, greeted, err := t.coldStart(ctx, "")
+	if err := cmp.Or(err, t.open(wire.A, 1), t.open(wire.B, 1)); err != nil {
+		return err
+	}
+	found.add("greeted_s", greeted.Seconds())
+	found.add("served_s", time.Since(since.at).Seconds())
+	err = load.Sleep(ctx, t.Duration)
+	t.addCost(found, since)
+	return err
+}
+
+// traffic is a row of deliveries and opens. The two are for different accounts, so that each open has one right answer.
+func (t *trialOfStore) traffic(ctx context.Context, found *figures, deliveries, opens float64) error {
+	since := t.cost()
+	var acks, opened load.Latencies
+	all, ctx := errgroup.WithContext(ctx)
+	timed, cancel := context.WithTimeout(ctx, t.Duration)
+	defer cancel()
+	all.Go(func() error {
+		return load.Pace(timed, deliveries, func(due time.Time) error {
+			_, _, err := t.deliver(ctx, wire.Side(t.intN(2)), t.recipient(), tally.Normal)
+			acks.Add(due, time.Since(due))
+			return err
+		})
+	})
+	all.Go(func() error {
+		return load.Pace(timed, opens, func(due time.Time) error {
+			err := t.open(wire.Side(t.intN(2)), 2*t.intN(t.Mailboxes/2)+1)
+			opened.Add(due, time.Since(due))
+			return err
+		})
+	})
+	err := all.Wait()
+	found.addLatencies("ack", &acks)
+	found.addLatencies("open", &opened)
+	t.addCost(found, since)
+	return err
+}
+
+// recipient returns an even account. The large one gets a twentieth of the mail, as it has of the store.
+func (t *trialOfStore) recipient() int {
+	if t.intN(20) == 0 {
+		return 0
+	}
+	return 2 * t.intN(t.Mailboxes/2)
+}
+
+func (t *trialOfStore) deliveries(ctx context.Context, found *figures) error {
+	if _, _, err := t.coldStart(ctx, ""); err != nil {
+		return err
+	}
+	return t.traffic(ctx, found, t.Live, 0)
+}
+
+func (t *trialOfStore) opens(ctx context.Context, found *figures) error {
+	if _, _, err := t.coldStart(ctx, ""); err != nil {
+		return err
+	}
+	return t.traffic(ctx, found, 0, t.Opens)
+}
+
+// largeOpens opens the large account, cold and then warm.
+func (t *trialOfStore) largeOpens(ctx context.Context, found *figures) error {
+	_, _, err := t.coldStart(ctx, "")
+	since := t.cost()
+	for _, key := range []string{"cold_ms", "warm_ms"} {
+		began := time.Now()
+		err = cmp.Or(err, t.open(wire.A, 0))
+		found.add(key, milliseconds(time.Since(began)))
+	}
+	t.addCost(found, since)
+	return err
+}
+
+func (t *trialOfStore) catchUp(ctx context.Context, found *figures) error {
+	t.takeDown()
+	recipients := make([]int, t.Backlog)
+	for i := range recipients {
+		recipients[i] = t.recipient()
+	}
+	if err := t.fill(ctx, "delivering while side b is down", recipients, func(int) wire.Side { return wire.A }, tally.Normal); err != nil {
+		return err
+	}
+	since, _, err := t.coldStart(ctx, "")
+	found.add("safe_s", time.Since(since.at).Seconds())
+	t.addCost(found, since)
+	return err
+}
+
+// collection has a fifth of the accounts delete their oldest mail, and counts what follows.
+func (t *trialOfStore) collection(ctx context.Context, found *figures) error {
+	if _, _, err := t.coldStart(ctx, ""); err != nil {
+		return err
+	}
+	if err := t.each(ctx, "deleting", (t.Mailboxes+4)/5, func(_ context.Context, i int) error {
+		account := 5 * i
+		t.deleted[account] += screenful
+		return t.session(usualSide(account), account, func(c *client.IMAP) error {
+			_, err := do(c, "SELECT INBOX", fmt.Sprintf(`STORE 1:%d +FLAGS.SILENT (\Deleted)`, screenful), "EXPUNGE")
+			return err
+		})
+	}); err != nil {
+		return err
+	}
+	return t.traffic(ctx, found, t.Live, t.Opens)
+}
+
+// scrub counts the start of one: the metadata, the accounts, and perhaps some bodies.
+func (t *trialOfStore) scrub(ctx context.Context, found *figures) error {
+	const interval = time.Second
+	if _, _, err := t.coldStart(ctx, fmt.Sprintf("scrub_interval = %q", interval)); err != nil {
+		return err
+	}
+	err := t.traffic(ctx, found, t.Live, t.Opens)
+	for _, s := range t.servers() {
+		if strings.Contains(s.Log(), "the scrub found trouble") {
+			err = errors.Join(err, fmt.Errorf("%w: the scrub found trouble on side %v", errWrong, s.Side))
+		}
+	}
+	return err
+}
+
+// open does what a client does: it selects INBOX, and reads a screenful of the newest messages that the store came with.
+func (t *trialOfStore) open(side wire.Side, account int) error {
+	return t.session(side, account, func(c *client.IMAP) error {
+		if err := t.examine(c, account); err != nil {
+			return err
+		}
+		old := t.history.Holds(account) - t.deleted[account]
+		_, err := t.read(c, account, old-screenful+1, old)
+		return err
+	})
+}
+
+func (t *trialOfStore) examine(c *client.IMAP, account int) error {
+	opened, err := do(c, "EXAMINE INBOX")
+	want := t.history.Holds(account) - t.deleted[account] + len(t.tally.Entries(account))
+	if got := int(opened.Folder().Messages); err == nil && got != want {
+		return fmt.Errorf("%w: it has %d messages, and not %d", errWrong, got, want)
+	}
+	return err
+}
+
+// read fetches messages by their sequence numbers. It checks that each is sound, and that each old one is in its place.
+func (t *trialOfStore) read(c *client.IMAP, account, first, last int) (entries []tally.Entry, _ error) {
+	fetched, err := do(c, fmt.Sprintf("FETCH %d:%d (UID FLAGS BODY.PEEK[])", first, last))
+	if err != nil {
+		return nil, err
+	}
+	for _, m := range fetched.Messages() {
+		token, _ := mail.TokenOf(m.Body)
+		source := t.tally.Source(token)
+		if place := int(m.Seq) - 1 + t.deleted[account]; place < t.history.Holds(account) {
+			if source = t.source; token != t.history.Token(account, place) || slices.Contains(m.Flags, `\Seen`) != t.history.Seen(place) {
+				return nil, fmt.Errorf("%w: number %d is message %d, with the flags %v", errWrong, m.Seq, token, m.Flags)
+			}
+		}
+		if _, err := source.Check(m.Body); err != nil {
+			return nil, fmt.Errorf("%w: %w", errWrong, err)
+		}
+		entries = append(entries, tally.Entry{Token: token, UID: m.UID})
+	}
+	if len(entries) != last-first+1 {
+		return nil, fmt.Errorf("%w: %d messages came for %d:%d", errWrong, len(entries), first, last)
+	}
+	return entries, nil
+}
+
+// checkAccount reads all its new mail on both sides, its oldest message, and another at random.
+func (t *trialOfStore) checkAccount(account int) error {
+	old, added := t.history.Holds(account)-t.deleted[account], len(t.tally.Entries(account))
+	var copies [2]tally.Copy
+	for side := range copies {
+		if err := t.session(wire.Side(side), account, func(c *client.IMAP) (err error) {
+			err = t.examine(c, account)
+			for _, n := range []int{1, 1 + t.intN(old)} {
+				if err == nil {
+					_, err = t.read(c, account, n, n)
+				}
+			}
+			if err == nil && added > 0 {
+				copies[side].Entries, err = t.read(c, account, old+1, old+added)
+			}
+			return err
+		}); err != nil {
+			return err
+		}
+	}
+	return t.compare(account, copies)
+}
