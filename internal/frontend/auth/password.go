@@ -12,10 +12,12 @@ import (
 	"strings"
 
 	"github.com/go-crypt/crypt/algorithm"
-	"github.com/go-crypt/crypt/algorithm/argon2"
+	libargon2 "github.com/go-crypt/crypt/algorithm/argon2"
 	"github.com/go-crypt/crypt/algorithm/bcrypt"
 	"github.com/go-crypt/crypt/algorithm/md5crypt"
 	"github.com/go-crypt/crypt/algorithm/shacrypt"
+
+	"twinbox.dev/twinbox/internal/support/argon2"
 )
 
 // storedHash is a password as the account file holds it.
@@ -186,17 +188,22 @@ func hashPlain(password string) (string, error) {
 	return password, nil
 }
 
+var argon2Variants = map[string]argon2.Variant{"argon2d": argon2.D, "argon2i": argon2.I, "argon2id": argon2.ID}
+
 func parseArgon2(data string) (storedHash, error) {
-	h, err := slowHash(argon2.Decode(data))
+	d, err := libargon2.Decode(data)
 	if err != nil {
-		return h, err
+		return storedHash{}, err
 	}
-	_, params, _ := strings.Cut(data, "$m=")
-	if _, err := fmt.Sscanf(params, "%d", &h.memory); err != nil {
-		return h, errors.New("the Argon2 hash names no memory size")
+	fields := strings.Split(d.Encode(), "$") // which has every parameter, and in order
+	p := argon2.Params{Variant: argon2Variants[fields[1]]}
+	if _, err := fmt.Sscanf(fields[3], "m=%d,t=%d,p=%d", &p.KiB, &p.Passes, &p.Lanes); err != nil {
+		return storedHash{}, err
 	}
-	h.memory <<= 10
-	return h, nil
+	return storedHash{slow: true, memory: int64(p.KiB) << 10, match: func(_, password string) bool {
+		key, err := p.Key([]byte(password), d.Salt(), len(d.Key()))
+		return err == nil && same(key, d.Key())
+	}}, nil
 }
 
 func parseBcrypt(data string) (storedHash, error)   { return slowHash(bcrypt.Decode(data)) }
@@ -214,7 +221,7 @@ const argon2Memory = 19 << 20
 
 // hashArgon2id uses OWASP's parameters: 19 MiB, two passes, one thread.
 func hashArgon2id(password string) (string, error) {
-	return encode(argon2.New(argon2.WithVariantID(), argon2.WithM(argon2Memory>>10), argon2.WithT(2), argon2.WithP(1)))(password)
+	return encode(libargon2.New(libargon2.WithVariantID(), libargon2.WithM(argon2Memory>>10), libargon2.WithT(2), libargon2.WithP(1)))(password)
 }
 
 func hashBcrypt(password string) (string, error) {
