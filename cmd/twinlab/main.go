@@ -22,6 +22,7 @@ type commands struct {
 	Scenario scenario.Command `cmd:"" help:"Play one case of a peer that is behind, slow or silent, and hold the pair to its limits."`
 	Drive    driveCommand     `cmd:"" help:"Put the load of chaos on a pair that is already running, and record it for check."`
 	Check    checkCommand     `cmd:"" help:"Check records against each promise."`
+	Attacker bench.Attacker   `cmd:"" hidden:"" help:"The attacker of bench bully, which starts it."`
 }
 
 func main() {

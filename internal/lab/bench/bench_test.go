@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -176,5 +177,14 @@ func TestJudgeNumbers(t *testing.T) {
 		if _, err := judgeNumbers(final, c.shown, c.cuts); (err == nil) != c.ok {
 			t.Errorf("%s: %v", name, err)
 		}
+	}
+}
+
+// TestMain stands in for twinlab, which starts itself again as the bully's attacker.
+func TestMain(m *testing.M) {
+	if os.Args[len(os.Args)-1] != "attacker" {
+		m.Run()
+	} else if err := new(Attacker).Run(context.Background()); err != nil {
+		panic(err)
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 
@@ -16,6 +15,7 @@ import (
 	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/lab/load"
 	"twinbox.dev/twinbox/internal/lab/pair"
+	"twinbox.dev/twinbox/internal/lab/wire"
 )
 
 // What an attack may cost the others.
@@ -35,7 +35,7 @@ type bully struct {
 	Duration time.Duration `default:"10s" help:"Of each attack, once it has made the mailbox that it needs. That is measured too."`
 	Calm     time.Duration `default:"5s" help:"How long to measure before it."`
 	Rate     float64       `default:"300" help:"The others' deliveries a second. They send a third as many IMAP commands, and log in a fifteenth as often."`
-	Cores    int           `default:"4" help:"For each server, if the machine has three times as many."`
+	Cores    int           `default:"4" help:"For each server, if the machine has twice as many. With under three times as many, side b shares its cores with the attacker."`
 	Scale    float64       `default:"1" help:"Multiplies the attacker's connections and messages."`
 	Scheme   string        `default:"ARGON2ID" help:"How passwords are stored. With a slow hash, logins and guesses cost what they do in service."`
 	Untimed  bool          `help:"Check everything but time, as on a machine that is busy with other work."`
@@ -47,16 +47,15 @@ func (b *bully) run(ctx context.Context, outer *rig) error {
 	if outer.pair == nil || outer.RivalOnly {
 		return errNotOurs
 	}
-	attacks := slices.Concat(attacks, moreAttacks)
-	chosen := attacks
+	chosen := allAttacks()
 	if len(b.Attacks) > 0 {
 		chosen = nil
 		for _, name := range b.Attacks {
-			i := slices.IndexFunc(attacks, func(a attack) bool { return a.name == name })
-			if i < 0 {
-				return fmt.Errorf("there is no attack called %q", name)
+			a, err := attackNamed(name)
+			if err != nil {
+				return err
 			}
-			chosen = append(chosen, attacks[i])
+			chosen = append(chosen, a)
 		}
 	}
 	cores, err := b.shareCores()
@@ -90,13 +89,17 @@ func (b *bully) run(ctx context.Context, outer *rig) error {
 }
 
 // shareCores returns each server's cores, and keeps the lab to the rest.
+// If there are too few for that, side b shares the lab's. Side a, which is attacked, never has more than its own.
 func (b *bully) shareCores() (of [2][]int, _ error) {
 	all := pair.Cores()
-	rest := len(all) - 2*b.Cores
-	if rest < b.Cores || b.Untimed {
+	if len(all) < 2*b.Cores || b.Untimed {
 		return of, nil
 	}
-	return [2][]int{all[rest : rest+b.Cores], all[rest+b.Cores:]}, pair.Confine(all[:rest])
+	rest, a := all[:len(all)-b.Cores], all[len(all)-b.Cores:]
+	if len(rest) < 2*b.Cores {
+		return [2][]int{a, rest[:b.Cores]}, pair.Confine(rest)
+	}
+	return [2][]int{a, rest[:b.Cores]}, pair.Confine(rest[b.Cores:])
 }
 
 func (b *bully) writeAccounts(r *rig, a attack) error {
@@ -145,8 +148,10 @@ func (b *bully) trial(ctx context.Context, r *rig, a attack) error {
 	_ = load.Sleep(ctx, b.Calm/10) // or what is under way would make the calm look slow
 	began := r.mark()
 	r.say("%s: %s", a.name, a.about)
-	g := newGang(r, b.Scale)
-	attackErr := g.attack(ctx, a, b.Duration)
+	got, attackErr := orders{
+		Attack: a.name, Scale: b.Scale, Duration: b.Duration, Patience: r.Patience,
+		IMAP: r.imap[wire.A], POP3: r.pair.A.POP3, Sieve: r.pair.A.Sieve, LMTP: r.pair.A.LMTP,
+	}.carryOut(ctx)
 	ended := time.Now()
 	_ = load.Sleep(ctx, stopWithin)
 	quiet := r.mark()
@@ -184,7 +189,7 @@ func (b *bully) trial(ctx context.Context, r *rig, a attack) error {
 	r.figures.add("breaks", max(0, links-linksBefore))
 	wrong(err != nil || links != linksBefore, "the link broke (%v)", cmp.Or(err, errors.New("it was made again")))
 
-	problems = append(problems, g.judge(a, ended.Sub(began.at)))
+	problems = append(problems, got.judge(a, ended.Sub(began.at), &r.figures))
 	if r.pair.A.Running() && r.pair.B.Running() {
 		problems = append(problems, r.checkAll(ctx, r.Patience)) // which knows their UIDs from before
 	}

@@ -203,14 +203,13 @@ func guesses(aim func(i int) (host, name int)) func(context.Context, *gang) erro
 	return func(ctx context.Context, g *gang) error {
 		owner := make(chan error, 1)
 		go func() {
-			_ = load.Sleep(ctx, g.duration/2) // it goes on even so
-			patience, cancel := context.WithTimeout(context.WithoutCancel(ctx), g.rig.Patience)
+			_ = load.Sleep(ctx, g.Duration/2) // it goes on even so
+			patience, cancel := context.WithTimeout(context.WithoutCancel(ctx), g.Patience)
 			defer cancel()
 			began := time.Now()
 			err := g.connect(patience, 1, func(t *thug) error { return t.must("LOGIN " + victim(0) + " " + pair.Password) })
-			took := time.Since(began)
-			if g.rig.figures.add("owner_login_ms", milliseconds(took)); err != nil || took > ownerPatience {
-				err = fmt.Errorf("%w: the owner's login took %v (error: %v)", errWrong, took, err)
+			if g.OwnerTook = time.Since(began); err != nil || g.OwnerTook > ownerPatience {
+				err = fmt.Errorf("%w: the owner's login took %v (error: %v)", errWrong, g.OwnerTook, err)
 			}
 			owner <- err
 		}()

@@ -6,9 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"net"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -16,7 +14,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"twinbox.dev/twinbox/internal/lab/pair"
-	"twinbox.dev/twinbox/internal/lab/wire"
 )
 
 const (
@@ -31,24 +28,18 @@ func victim(i int) string   { return fmt.Sprintf("victim%d@example.test", i) }
 
 // A gang is an attacker's connections, and the answers that they got.
 type gang struct {
-	rig      *rig
-	scale    float64
-	duration time.Duration
+	orders
 
-	mu      sync.Mutex
-	answers map[string]int // by status and code
+	mu sync.Mutex
+	attackResult
 }
 
-func newGang(r *rig, scale float64) *gang {
-	return &gang{rig: r, scale: scale, answers: map[string]int{}}
-}
-
-func (g *gang) scaled(n int) int { return max(2, int(float64(n)*g.scale)) }
+func (g *gang) scaled(n int) int { return max(2, int(float64(n)*g.Scale)) }
 
 // attack returns once the attacker has hung up.
-func (g *gang) attack(ctx context.Context, a attack, duration time.Duration) error {
+func (g *gang) attack(ctx context.Context, a attack) error {
 	if a.furnish != nil {
-		limited, cancel := context.WithTimeout(ctx, 5*g.rig.Patience)
+		limited, cancel := context.WithTimeout(ctx, 5*g.Patience)
 		defer cancel()
 		if err := g.as(limited, 0, a.furnish); err != nil {
 			return fmt.Errorf("the attacker's preparations: %w", err)
@@ -57,8 +48,7 @@ func (g *gang) attack(ctx context.Context, a attack, duration time.Duration) err
 	// Not a deadline, which would fail a dial a moment before ctx says why.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer time.AfterFunc(duration, cancel).Stop()
-	g.duration = duration
+	defer time.AfterFunc(g.Duration, cancel).Stop()
 	return a.run(ctx, g)
 }
 
@@ -76,23 +66,6 @@ func (g *gang) crowd(ctx context.Context, n int, f func(i int) error) error {
 	return all.Wait()
 }
 
-// judge wants the answers to be clear, and those that the attack expects.
-func (g *gang) judge(a attack, took time.Duration) (problems error) {
-	for _, answer := range slices.Sorted(maps.Keys(g.answers)) {
-		g.rig.figures.add("got_"+strings.ToLower(strings.NewReplacer(" [", "_", "]", "").Replace(answer)), g.answers[answer])
-		if !slices.Contains([]string{"OK", "NO [LIMIT]", "NO [OVERQUOTA]", denied}, answer) {
-			problems = errors.Join(problems, fmt.Errorf("%w: the attacker was told %s", errWrong, answer))
-		}
-	}
-	if a.expects != "" && g.answers[a.expects] == 0 {
-		problems = errors.Join(problems, fmt.Errorf("%w: the attacker was never told %s", errWrong, a.expects))
-	}
-	if a.verdicts != nil && g.answers[denied] > a.verdicts(took.Seconds()) {
-		problems = errors.Join(problems, fmt.Errorf("%w: %d guesses were answered", errWrong, g.answers[denied]))
-	}
-	return problems
-}
-
 // A thug is one connection. Unlike the lab's client it can misbehave, and it parses next to nothing.
 type thug struct {
 	net.Conn
@@ -102,7 +75,7 @@ type thug struct {
 
 // connect calls f with a connection from 127.0.0.1 + host, which is closed in the usual way when ctx ends.
 func (g *gang) connect(ctx context.Context, host int, f func(*thug) error) error {
-	return g.connectTo(ctx, g.rig.imap[wire.A], host, f)
+	return g.connectTo(ctx, g.IMAP, host, f)
 }
 
 func (g *gang) connectTo(ctx context.Context, address string, host int, f func(*thug) error) error {
@@ -155,7 +128,7 @@ func (t *thug) answer() (string, error) {
 			status += " " + code + "]"
 		}
 		t.mu.Lock()
-		t.answers[status]++
+		t.Answers[status]++
 		t.mu.Unlock()
 		if err != nil { // as a long COPYUID does
 			_, err = t.in.ReadBytes('\n')

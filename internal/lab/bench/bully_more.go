@@ -31,7 +31,7 @@ var moreAttacks = []attack{
 		name: "pop3-flood", about: "2,000 strangers send POP3's CAPA without waiting",
 		run: func(ctx context.Context, g *gang) error {
 			return g.crowd(ctx, 2000, func(int) error {
-				return g.connectTo(ctx, g.rig.pair.A.POP3, 2, pouring("CAPA\r\n"))
+				return g.connectTo(ctx, g.POP3, 2, pouring("CAPA\r\n"))
 			})
 		},
 	}, {
@@ -39,7 +39,7 @@ var moreAttacks = []attack{
 		furnish: tinyMail(1 << 21), writes: true,
 		run: func(ctx context.Context, g *gang) error {
 			return g.crowd(ctx, 10, func(int) error {
-				return g.connectTo(ctx, g.rig.pair.A.POP3, 0, func(t *thug) error {
+				return g.connectTo(ctx, g.POP3, 0, func(t *thug) error {
 					_, err := fmt.Fprintf(t, "USER %s\r\nPASS %s\r\nSTAT\r\n", attacker(0), pair.Password)
 					<-ctx.Done()
 					return err
@@ -125,7 +125,7 @@ var moreAttacks = []attack{
 		config: withSieve,
 		run: func(ctx context.Context, g *gang) error {
 			return g.crowd(ctx, 2000, func(int) error {
-				return g.connectTo(ctx, g.rig.pair.A.Sieve, 2, pouring("CAPABILITY\r\n"))
+				return g.connectTo(ctx, g.Sieve, 2, pouring("CAPABILITY\r\n"))
 			})
 		},
 	}, {
@@ -152,12 +152,12 @@ var moreAttacks = []attack{
 			}
 			body := strings.Repeat(strings.Repeat("a", 998)+"\r\n", 30)
 			return g.crowd(ctx, 200, func(int) error {
-				return g.connectTo(ctx, g.rig.pair.A.LMTP, 0, func(t *thug) error {
+				return g.connectTo(ctx, g.LMTP, 0, func(t *thug) error {
 					go io.Copy(io.Discard, t.Conn)
 					_, err := fmt.Fprint(t, "LHLO mta\r\n")
 					for err == nil {
 						_, err = fmt.Fprintf(t, "MAIL FROM:<>\r\nRCPT TO:<%s>\r\nDATA\r\nSubject: %s\r\n\r\n%s.\r\n", attacker(0), rand.Text(), body)
-						err = cmp.Or(err, load.Sleep(ctx, g.duration/2))
+						err = cmp.Or(err, load.Sleep(ctx, g.Duration/2))
 					}
 					return err
 				})
@@ -170,7 +170,7 @@ const withSieve = "sieve.max_redirects = 0"
 
 // editing calls f with a ManageSieve session.
 func (g *gang) editing(ctx context.Context, f func(*thug) error) error {
-	return g.connectTo(ctx, g.rig.pair.A.Sieve, 0, func(t *thug) error {
+	return g.connectTo(ctx, g.Sieve, 0, func(t *thug) error {
 		login := base64.StdEncoding.EncodeToString([]byte("\x00" + attacker(0) + "\x00" + pair.Password))
 		if err := cmp.Or(t.manage(""), t.manage(`AUTHENTICATE "PLAIN" "`+login+`"`)); err != nil { // the first reads the greeting
 			return err
