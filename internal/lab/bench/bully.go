@@ -71,7 +71,8 @@ func (b *bully) run(ctx context.Context, outer *rig) error {
 			return err
 		}
 		r.began, r.pair.A.Cores, r.pair.B.Cores = outer.began, cores[0], cores[1]
-		err = errors.Join(r.pair.A.Configure(fmt.Sprintf("pop3.listen = %q\n%s", r.pair.A.POP3, o.Config)), b.trial(ctx, r, a), r.crashes())
+		imaps, _, err := offerTLS(r.pair.A, fmt.Sprintf("pop3.listen = %q\n%s", r.pair.A.POP3, o.Config))
+		err = errors.Join(err, b.trial(ctx, r, a, imaps), r.crashes())
 		r.close()
 		r.figures.addResult(err)
 		r.say("%s: %v", a.name, r.figures)
@@ -121,7 +122,7 @@ func (b *bully) writeAccounts(r *rig, a attack) error {
 }
 
 // trial runs one attack on side a.
-func (b *bully) trial(ctx context.Context, r *rig, a attack) error {
+func (b *bully) trial(ctx context.Context, r *rig, a attack, imaps string) error {
 	if err := b.writeAccounts(r, a); err != nil {
 		return err
 	}
@@ -150,7 +151,7 @@ func (b *bully) trial(ctx context.Context, r *rig, a attack) error {
 	r.say("%s: %s", a.name, a.about)
 	got, attackErr := orders{
 		Attack: a.name, Scale: b.Scale, Duration: b.Duration, Patience: r.Patience,
-		IMAP: r.imap[wire.A], POP3: r.pair.A.POP3, Sieve: r.pair.A.Sieve, LMTP: r.pair.A.LMTP,
+		IMAP: r.imap[wire.A], IMAPS: imaps, POP3: r.pair.A.POP3, Sieve: r.pair.A.Sieve, LMTP: r.pair.A.LMTP,
 	}.carryOut(ctx)
 	ended := time.Now()
 	_ = load.Sleep(ctx, stopWithin)

@@ -21,10 +21,10 @@ import (
 type Attacker struct{}
 
 type orders struct {
-	Attack                  string
-	Scale                   float64
-	Duration, Patience      time.Duration
-	IMAP, POP3, Sieve, LMTP string
+	Attack                         string
+	Scale                          float64
+	Duration, Patience             time.Duration
+	IMAP, IMAPS, POP3, Sieve, LMTP string
 }
 
 type attackResult struct {

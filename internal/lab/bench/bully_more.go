@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"crypto/tls"
 	"encoding/base64"
 	"fmt"
 	"io"
+	"net"
 	"strings"
 
 	"twinbox.dev/twinbox/internal/lab/load"
@@ -24,6 +26,28 @@ var moreAttacks = []attack{
 					_, _ = t.Write(text) // it may be turned away
 					<-ctx.Done()
 					return nil
+				})
+			})
+		},
+	}, {
+		name: "connects", about: "2,000 strangers connect, read the greeting and hang up, without pause",
+		run: func(ctx context.Context, g *gang) error {
+			return g.crowd(ctx, 2000, func(int) error {
+				return g.persist(ctx, g.IMAP, 2, func(t *thug) error {
+					_, err := t.in.ReadString('\n')
+					return err
+				})
+			})
+		},
+	}, {
+		name: "handshakes", about: "2,000 strangers begin TLS and hang up, without pause",
+		run: func(ctx context.Context, g *gang) error {
+			hello := clientHello()
+			return g.crowd(ctx, 2000, func(int) error {
+				return g.persist(ctx, g.IMAPS, 2, func(t *thug) error {
+					_, _ = t.Write(hello) // the read fails too
+					_, err := t.in.ReadByte()
+					return err
 				})
 			})
 		},
@@ -124,9 +148,7 @@ var moreAttacks = []attack{
 		name: "sieve-flood", about: "2,000 strangers send ManageSieve's CAPABILITY without waiting",
 		config: withSieve,
 		run: func(ctx context.Context, g *gang) error {
-			return g.crowd(ctx, 2000, func(int) error {
-				return g.connectTo(ctx, g.Sieve, 2, pouring("CAPABILITY\r\n"))
-			})
+			return g.crowd(ctx, 2000, func(int) error { return g.persist(ctx, g.Sieve, 2, pouring("CAPABILITY\r\n")) })
 		},
 	}, {
 		name: "sieve-uploads", about: "16 sessions store scripts of a megabyte without pause",
@@ -164,6 +186,27 @@ var moreAttacks = []attack{
 			})
 		},
 	},
+}
+
+// clientHello returns the first bytes of a handshake. Sending them again and again costs the attacker nothing.
+func clientHello() []byte {
+	ours, theirs := net.Pipe()
+	defer theirs.Close()
+	go tls.Client(ours, &tls.Config{InsecureSkipVerify: true}).Handshake()
+	hello := make([]byte, 16<<10)
+	n, _ := theirs.Read(hello) // a pipe fails only once it is closed
+	return hello[:n]
+}
+
+// persist connects again whenever the connection ends, as when the server has too many strangers and sends it away.
+func (g *gang) persist(ctx context.Context, address string, host int, f func(*thug) error) (err error) {
+	for err == nil {
+		err = g.connectTo(ctx, address, host, func(t *thug) error {
+			_ = f(t)
+			return t.Conn.(*net.TCPConn).SetLinger(0) // or the attacker would run out of ports
+		})
+	}
+	return err
 }
 
 const withSieve = "sieve.max_redirects = 0"
