@@ -15,7 +15,7 @@ func (s *Server) servePOP3(ports []*port, n *node.Node) *pop3.Server {
 		Connections: c.MaxConnections, AccountConnections: c.MaxAccountConnections, IdleTimeout: c.IdleTimeout.Duration,
 	})
 	for _, l := range ports {
-		go func() { _ = server.Serve(l) }() // our listeners fail only by being closed
+		go func() { _ = l.serve(server) }() // our listeners fail only by being closed
 	}
 	return server
 }

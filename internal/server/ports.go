@@ -1,7 +1,6 @@
 package server
 
 import (
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -17,10 +16,23 @@ import (
 type port struct {
 	net.Listener // nil until it is opened, and for good if it has no address
 
-	key    string          // in the configuration
-	rules  config.Listener // as at the start
-	latest func() config.Listener
-	tls    *tls.Config // if it is implicit
+	key         string          // in the configuration
+	rules       config.Listener // as at the start
+	latest      func() config.Listener
+	implicitTLS bool
+}
+
+// readersServer is IMAP's or POP3's.
+type readersServer interface {
+	Serve(net.Listener) error
+	ServeTLS(net.Listener) error
+}
+
+func (p *port) serve(srv readersServer) error {
+	if p.implicitTLS {
+		return srv.ServeTLS(p)
+	}
+	return srv.Serve(p)
 }
 
 type ports struct {
@@ -55,7 +67,7 @@ func (s *Server) port(key string, rules func(*config.Config) config.Listener) *p
 func (s *Server) readersPorts(name string, table func(*config.Config) config.IMAP) []*port {
 	rules := func(c *config.Config) config.Listener { return table(c).Listener }
 	plain, secure := s.port(name+".listen", rules), s.port(name+".listen_tls", rules)
-	secure.rules.Listen, secure.tls = table(s.config).ListenTLS, s.tls
+	secure.rules.Listen, secure.implicitTLS = table(s.config).ListenTLS, true
 	return slices.DeleteFunc([]*port{plain, secure}, func(p *port) bool { return len(p.rules.Listen) == 0 })
 }
 
@@ -85,9 +97,7 @@ func (ps ports) open(some ...*port) error {
 		if len(p.rules.Listen) == 0 {
 			return nil
 		}
-		if p.Listener, err = listen.Follow(p.rules, p.latest, ps.log); err == nil && p.tls != nil {
-			p.Listener = tls.NewListener(p.Listener, p.tls)
-		}
+		p.Listener, err = listen.Follow(p.rules, p.latest, ps.log)
 		return err
 	})
 }

@@ -156,7 +156,7 @@ func (s *Server) Run(ctx context.Context) error {
 	adminHandler := s.adminHandler(adminOpen, n)
 	ended := make(chan error, len(ports.imap)+2)
 	for _, l := range ports.imap {
-		go func() { ended <- imapServer.Serve(l) }()
+		go func() { ended <- l.serve(imapServer) }()
 	}
 	go func() { ended <- lmtpServer.Serve(ports.lmtp) }()
 	go func() { ended <- s.adminGate().Serve(adminOpen, ports.admin, adminHandler) }()

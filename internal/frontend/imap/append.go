@@ -125,7 +125,7 @@ func (a *appending) awaitUpload(size int64, all mailbox.Usage) (room int64, err 
 	defer cancel()
 	a.turn.Rest()
 	a.upload.Release() // or two such commands could wait for each other
-	if a.upload, err = a.share.AwaitUpload(patience, size, room); err != nil {
+	if a.upload, err = a.turn.Account().AwaitUpload(patience, size, room); err != nil {
 		return 0, no("[LIMIT] The account is uploading too much at once; try again")
 	}
 	// Those that it waited for have taken room.

@@ -26,11 +26,7 @@ type conn struct {
 }
 
 func newConn(ending context.Context, c net.Conn, limits *Limits) *conn {
-	raw := c
-	if secured, ok := c.(*tls.Conn); ok {
-		raw = secured.NetConn()
-	}
-	return &conn{raw: raw, stream: c, limits: limits, loginBy: time.Now().Add(limits.LoginTimeout), ending: ending}
+	return &conn{raw: c, stream: c, limits: limits, loginBy: time.Now().Add(limits.LoginTimeout), ending: ending}
 }
 
 func (c *conn) Read(p []byte) (int, error) {
@@ -70,18 +66,6 @@ func (c *conn) send(p []byte) (int, error) {
 
 // interrupt fails a read that is waiting. Any goroutine may call it, once ending is done.
 func (c *conn) interrupt() { c.raw.SetReadDeadline(time.Now()) }
-
-// handshake completes TLS, if the stream has it.
-func (c *conn) handshake() error {
-	if c.ending.Err() != nil {
-		c.loginBy = time.Now().Add(farewellTime)
-	}
-	c.raw.SetDeadline(c.loginBy)
-	if secured, ok := c.stream.(*tls.Conn); ok {
-		return secured.Handshake()
-	}
-	return nil
-}
 
 func (c *conn) encrypted() bool {
 	_, ok := c.stream.(*tls.Conn)

@@ -1,7 +1,7 @@
 package imap
 
 import (
-	"crypto/tls"
+	"context"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -54,12 +54,22 @@ func (s *session) startTLS() {
 	if s.out.Flush() != nil {
 		return
 	}
-	s.conn.stream = tls.Server(s.conn.raw, s.srv.opts.TLS)
-	s.resetInput()
-	s.rest()
-	if s.conn.handshake() != nil {
+	if s.resetInput(); s.handshake() != nil {
 		s.end("")
 	}
+}
+
+func (s *session) handshake() (err error) {
+	ctx, by := s.ending, s.conn.loginBy
+	if s.ending.Err() != nil { // it is being turned away, and should hear why
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(s.ctx, farewellTime)
+		defer cancel()
+		by = time.Now().Add(farewellTime)
+	}
+	s.conn.raw.SetDeadline(by)
+	s.conn.stream, err = s.turn.Handshake(ctx, s.conn.raw, s.srv.opts.TLS)
+	return err
 }
 
 func (s *session) authenticate(c command.Authenticate) (code string, err error) {

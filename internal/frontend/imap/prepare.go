@@ -95,19 +95,16 @@ func (p *preparing) handOut() {
 	}
 	hands := p.s.srv.workshop.hands
 	for n := len(p.todo); n > 1 && hands.TryAcquire(1); n-- {
+		turn := p.s.turn.Account().Turn()
 		go func() {
 			defer hands.Release(1)
-			p.lendHand()
+			p.lendHand(turn)
 		}()
 	}
 }
 
 // lendHand fills groups for as long as that keeps nobody else from a core.
-func (p *preparing) lendHand() {
-	var turn *share.Turn
-	if p.s.share != nil {
-		turn = p.s.share.Turn()
-	}
+func (p *preparing) lendHand(turn *share.Turn) {
 	defer turn.Rest()
 	pace := func() error {
 		if p.abandoned() || !turn.TryWork() {
@@ -129,7 +126,7 @@ func (p *preparing) await(g *group) {
 		default:
 		}
 		if len(p.todo) > 0 {
-			if s.parsingMessages(func() error { p.fillOne(s.turn, s.pace); return nil }) != nil {
+			if s.parsingMessages(func() error { p.fillOne(s.turn.Turn, s.pace); return nil }) != nil {
 				p.fillOne(nil, nil) // the session is over, so this only gives the group up
 			}
 			continue

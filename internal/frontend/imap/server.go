@@ -37,7 +37,7 @@ type Authenticator interface {
 type Options struct {
 	Store   backend.Store
 	Auth    Authenticator
-	TLS     *tls.Config // for STARTTLS; nil if there is no certificate
+	TLS     *tls.Config // nil if there is no certificate
 	Log     *slog.Logger
 	MailLog *maillog.Log
 	Version string // shown by ID
@@ -117,8 +117,13 @@ func NewServer(opts Options) *Server {
 }
 
 // Serve accepts connections until the server shuts down, and then returns nil.
-// It may be called for several listeners. A listener for implicit TLS must yield *tls.Conn.
-func (srv *Server) Serve(l net.Listener) error {
+// It may be called for several listeners.
+func (srv *Server) Serve(l net.Listener) error { return srv.accept(l, false) }
+
+// ServeTLS is Serve for a port whose clients begin with a TLS handshake (RFC 8314).
+func (srv *Server) ServeTLS(l net.Listener) error { return srv.accept(l, true) }
+
+func (srv *Server) accept(l net.Listener, implicitTLS bool) error {
 	defer l.Close()
 	srv.mu.Lock()
 	closed := srv.closed
@@ -127,7 +132,7 @@ func (srv *Server) Serve(l net.Listener) error {
 	for !closed {
 		conn, err := l.Accept()
 		if err == nil {
-			srv.start(conn)
+			srv.start(conn, implicitTLS)
 			continue
 		}
 		srv.mu.Lock()
@@ -140,7 +145,7 @@ func (srv *Server) Serve(l net.Listener) error {
 	return nil
 }
 
-func (srv *Server) start(conn net.Conn) {
+func (srv *Server) start(conn net.Conn, implicitTLS bool) {
 	srv.mu.Lock()
 	defer srv.mu.Unlock()
 	if srv.closed {
@@ -154,7 +159,7 @@ func (srv *Server) start(conn net.Conn) {
 	srv.sessions[s] = struct{}{}
 	srv.running.Go(func() {
 		defer srv.forget(s)
-		s.serve()
+		s.serve(implicitTLS)
 	})
 }
 

@@ -37,8 +37,7 @@ type session struct {
 	finish context.CancelCauseFunc
 
 	allotment
-	strangersInput int
-	asStranger     []func() // each takes it off a list of strangers
+	asStranger []func() // each takes it off a list of strangers
 
 	grant   atomic.Pointer[auth.Grant] // nil until logged in
 	record  *maillog.Session           // likewise
@@ -62,7 +61,6 @@ func newSession(srv *Server, c net.Conn) *session {
 	s.ending, s.finish = context.WithCancelCause(s.ctx)
 	s.conn = newConn(s.ending, c, &srv.opts.Limits)
 	s.out = wire.NewWriter(output{s}, &srv.buffers)
-	s.resetInput()
 	return s
 }
 
@@ -88,15 +86,16 @@ func (s *session) abort() {
 	s.conn.raw.Close()
 }
 
-func (s *session) serve() {
+func (s *session) serve(implicitTLS bool) {
 	defer s.release()
 	// Not before: behind a proxy, the address has to be read first.
+	s.turn = s.srv.pool.Seat(auth.Origin(s.conn.raw.RemoteAddr()))
 	s.joinStrangers(s.srv.strangers)
 	defer s.recognised()
-	if s.conn.handshake() != nil {
+	if implicitTLS && s.handshake() != nil {
 		return
 	}
-	if s.ending.Err() == nil {
+	if s.resetInput(); s.work() == nil {
 		s.out.Linef("* OK [CAPABILITY %s] Twinbox is ready", s.capabilities())
 	}
 	for s.out.Flush() == nil && s.ending.Err() == nil {

@@ -29,10 +29,9 @@ const (
 
 // allotment is what a session has of its account's share.
 type allotment struct {
-	share *share.Account // nil for a stranger who has cost little, as is turn
-	turn  *share.Turn
+	turn share.Seat
 
-	longCommand, memory, parsing share.Claim
+	longCommand, memory, parsing share.Claim // a stranger's have no limit, or a few could hold up the rest
 
 	holdingRows bool      // the command can't wait for memory, as it can't drop what it has
 	checkAt     time.Time // zero if the work must go on without the client
@@ -42,17 +41,16 @@ type allotment struct {
 
 // joinShare makes the session's work count against an account.
 func (s *session) joinShare(key string) {
-	s.leaveShare()
-	a := s.srv.pool.Open(key)
-	s.allotment = allotment{share: a, turn: a.Turn(), longCommand: a.LongCommand(), memory: a.Memory(), parsing: a.Parsing()}
+	s.turn.Join(key)
+	a := s.turn.Account()
+	s.longCommand, s.memory, s.parsing = a.LongCommand(), a.Memory(), a.Parsing()
 }
 
 func (s *session) leaveShare() {
 	s.longCommand.Release()
 	s.parsing.Release()
-	if s.rest(); s.share != nil {
-		s.share.Close()
-	}
+	s.rest()
+	s.turn.Leave()
 }
 
 // rest gives back the turn and the memory, before a wait for the client or for news.
@@ -61,9 +59,17 @@ func (s *session) rest() {
 	s.memory.Release()
 }
 
-// pace waits for the session's turn to work. It fails once the client has gone.
+// work waits for the session's turn. A stranger who is turned away leaves the queue at once, which bounds that.
+func (s *session) work() error {
+	if s.account == nil {
+		return s.turn.Work(s.ending)
+	}
+	return s.turn.Work(s.ctx)
+}
+
+// pace is work that also fails once the client has gone.
 func (s *session) pace() error {
-	if err := s.turn.Work(s.ctx); err != nil {
+	if err := s.work(); err != nil {
 		return err
 	}
 	return s.checkClient()
@@ -190,26 +196,13 @@ func (s input) Read(p []byte) (int, error) {
 	}
 	s.turn.BeginIO()
 	n, err := s.conn.Read(p)
-	if s.account == nil {
-		s.chargeStranger(n)
-	}
-	if err == nil {
-		err = s.turn.Work(s.ctx)
-	}
-	return n, err
-}
-
-// chargeStranger counts what a client sends before it logs in.
-func (s *session) chargeStranger(n int) {
-	before := s.strangersInput
-	s.strangersInput += n
-	if before <= share.FreeInput && s.strangersInput > share.FreeInput {
-		s.joinShare("")
-		s.longCommand = share.Claim{} // or a few of them could hold up the rest
-	}
-	if before <= wordyInput && s.strangersInput > wordyInput {
+	if all := s.turn.Heard(n); s.account == nil && all > wordyInput && all-n <= wordyInput {
 		s.joinStrangers(s.srv.wordy)
 	}
+	if err == nil {
+		err = s.work()
+	}
+	return n, err
 }
 
 // output is the way to the client.
@@ -218,8 +211,8 @@ type output struct{ *session }
 func (s output) Write(p []byte) (int, error) {
 	s.turn.BeginIO()
 	n, err := s.conn.Write(p)
-	if err == nil {
-		err = s.turn.Work(s.ctx)
+	if err == nil && s.work() != nil {
+		err = s.ctx.Err() // a stranger who is turned away has yet to hear why
 	}
 	return n, err
 }
@@ -252,7 +245,7 @@ func (s *session) open(o *opener, e mailbox.Entry, upcoming []mailbox.Entry) (ba
 	return struct {
 		pacedBody
 		io.Closer
-	}{pacedBody{body, s.turn, s.pace}, body}, nil
+	}{pacedBody{body, s.turn.Turn, s.pace}, body}, nil
 }
 
 // parsingMessages runs work that parses messages, and never waits for the client. That can take megabytes for each.

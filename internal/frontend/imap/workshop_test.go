@@ -2,6 +2,7 @@ package imap
 
 import (
 	"io"
+	"net/netip"
 	"runtime"
 	"strings"
 	"sync/atomic"
@@ -25,6 +26,7 @@ func (emptyMail) Skim(entries []mailbox.Entry, visit func(int, io.ReaderAt) bool
 
 func startPreparing(t *testing.T, srv *Server, answer func(*wire.Writer)) *preparing {
 	s := &session{srv: srv, ctx: t.Context(), account: &namespace.Session{Account: emptyMail{}}}
+	s.turn = srv.pool.Seat(netip.Addr{})
 	return s.prepare(make([]mailbox.Entry, batchSize), func(w *wire.Writer, _ mailbox.Entry, _ *message.Message) error {
 		answer(w)
 		return nil

@@ -70,7 +70,14 @@ func (s *session) startTLS() error {
 	if s.ok("Begin TLS"); s.out.Flush() != nil {
 		return errHangUp
 	}
-	s.use(tls.Server(s.raw, s.srv.opts.TLS))
+	return s.handshake()
+}
+
+func (s *session) handshake() error {
+	secured, err := s.turn.Handshake(s.ctx, s.raw, s.srv.opts.TLS)
+	if s.use(secured); err != nil {
+		return errHangUp
+	}
 	return nil
 }
 

@@ -41,7 +41,7 @@ type Options struct {
 	Store   backend.Store
 	Auth    Authenticator
 	Shares  *share.Pool // the one that IMAP has, so that an account has one share
-	TLS     *tls.Config // for STLS; nil if there is no certificate
+	TLS     *tls.Config // nil if there is no certificate
 	Log     *slog.Logger
 	MailLog *maillog.Log
 	// PlainFrom, if set, names the proxies whose connections may carry passwords without TLS.
@@ -80,14 +80,19 @@ func NewServer(opts Options) *Server {
 }
 
 // Serve accepts connections until the server shuts down, and then returns nil.
-// It may be called for several listeners. A listener for implicit TLS must yield *tls.Conn.
-func (srv *Server) Serve(l net.Listener) error {
+// It may be called for several listeners.
+func (srv *Server) Serve(l net.Listener) error { return srv.accept(l, false) }
+
+// ServeTLS is Serve for a port whose clients begin with a TLS handshake (RFC 8314).
+func (srv *Server) ServeTLS(l net.Listener) error { return srv.accept(l, true) }
+
+func (srv *Server) accept(l net.Listener, implicitTLS bool) error {
 	defer l.Close()
 	defer context.AfterFunc(srv.ending, func() { l.Close() })()
 	for {
 		conn, err := l.Accept()
 		if err == nil {
-			srv.start(conn)
+			srv.start(conn, implicitTLS)
 		} else if srv.ending.Err() == nil {
 			return err
 		} else {
@@ -96,14 +101,14 @@ func (srv *Server) Serve(l net.Listener) error {
 	}
 }
 
-func (srv *Server) start(conn net.Conn) {
+func (srv *Server) start(conn net.Conn, implicitTLS bool) {
 	srv.mu.Lock()
 	defer srv.mu.Unlock()
 	if srv.ending.Err() != nil {
 		conn.Close()
 		return
 	}
-	srv.running.Go(newSession(srv, conn).serve)
+	srv.running.Go(func() { newSession(srv, conn).serve(implicitTLS) })
 }
 
 // admit counts a session against the limits until leave is called, or returns nil.

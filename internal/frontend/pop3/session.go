@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -56,28 +55,33 @@ type session struct {
 }
 
 func newSession(srv *Server, c net.Conn) *session {
-	s := &session{srv: srv, raw: c, turn: srv.opts.Shares.Seat(), loginBy: time.Now().Add(loginTimeout)}
-	if secured, ok := c.(*tls.Conn); ok {
-		s.raw = secured.NetConn()
-	}
+	s := &session{srv: srv, raw: c, loginBy: time.Now().Add(loginTimeout)}
 	watched := backend.WithWatcher(srv.aborted, func(deeds []mailbox.Deed) { s.record.Did(deeds) })
 	s.ctx, s.abort = context.WithCancel(backend.WithMeter(watched, func(took time.Duration) { s.turn.Worked(took) }))
-	s.use(c)
 	return s
 }
 
 // use drops any input that has come so far, or an attacker could have it run under TLS as the client's.
 func (s *session) use(stream net.Conn) {
-	s.stream, s.in, s.out = stream, bufio.NewReaderSize(stream, maxLine), bufio.NewWriterSize(output{s}, outputBuffer)
+	s.stream, s.in, s.out = stream, bufio.NewReaderSize(s.turn.Pace(s.ctx, stream), maxLine), bufio.NewWriterSize(output{s}, outputBuffer)
 }
 
-func (s *session) serve() {
+func (s *session) serve(implicitTLS bool) {
 	defer s.release()
 	context.AfterFunc(s.ctx, func() { s.raw.Close() })
 	defer context.AfterFunc(s.srv.ending, func() { s.raw.SetReadDeadline(time.Now()) })()
 	s.raw.SetDeadline(s.loginBy)
-	s.recognised = s.srv.strangers.Add(auth.Origin(s.raw.RemoteAddr()), s.abort)
+	from := auth.Origin(s.raw.RemoteAddr())
+	s.turn, s.recognised = s.srv.opts.Shares.Seat(from), s.srv.strangers.Add(from, s.abort)
 	defer s.recognised()
+	if s.turn.Work(s.ctx) != nil {
+		return
+	}
+	if !implicitTLS {
+		s.use(s.raw)
+	} else if s.handshake() != nil {
+		return
+	}
 	s.ok("Twinbox is ready")
 	for s.next() == nil {
 	}
@@ -105,7 +109,6 @@ func (s *session) readLine() (string, error) {
 	if s.drop != nil {
 		s.raw.SetReadDeadline(time.Now().Add(s.srv.opts.IdleTimeout))
 	}
-	s.turn.Rest()
 	if s.srv.ending.Err() != nil { // checked after the deadline is set, or that might undo the shutdown's
 		return "", errHangUp
 	}
@@ -113,7 +116,6 @@ func (s *session) readLine() (string, error) {
 	if err == bufio.ErrBufferFull {
 		s.refuse("The line is too long")
 	}
-	s.turn.Heard(len(line))
 	if err != nil || s.turn.Work(s.ctx) != nil {
 		return "", errHangUp
 	}

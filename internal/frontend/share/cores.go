@@ -1,7 +1,6 @@
 package share
 
 import (
-	"container/list"
 	"context"
 	"slices"
 	"sync"
@@ -10,8 +9,9 @@ import (
 )
 
 // An account is busy while it has worked for longer than allowance, less a tenth of the time since.
+// Until then nothing limits how many of its sessions are at work, so the others may wait for as long.
 const (
-	allowance = 250 * time.Millisecond
+	allowance = 25 * time.Millisecond
 	recovery  = 10
 )
 
@@ -44,22 +44,16 @@ type cores struct {
 	served  time.Duration // of the account that was last given a core
 }
 
-// queue is an account's standing with the cores.
-type queue struct {
-	running int
-	served  time.Duration // how long it has had cores for; the least goes first
-	turns   list.List     // of *Turn, oldest first
-}
-
 // acquire waits until the turn has a core.
 func (c *cores) acquire(ctx context.Context, t *Turn) error {
 	q := &t.account.queue
 	c.mu.Lock()
-	if q.turns.Len() == 0 {
-		q.served = max(q.served, c.served) // a rest earns no credit
+	if q.empty() {
+		// A rest earns no credit, beyond what an account with few sessions can fall behind between two of its turns.
+		q.served = max(q.served, c.served-time.Duration(c.each)*slice)
 		c.waiting = append(c.waiting, t.account)
 	}
-	place := q.turns.PushBack(t)
+	q.push(t)
 	c.waiters.Add(1)
 	c.dispatch()
 	c.mu.Unlock()
@@ -75,7 +69,7 @@ func (c *cores) acquire(ctx context.Context, t *Turn) error {
 	case <-t.granted:
 		return nil
 	default:
-		c.dequeue(t.account, place)
+		c.dequeue(t)
 		return ctx.Err()
 	}
 }
@@ -141,7 +135,8 @@ func (c *cores) handOut() {
 		if next == nil {
 			return
 		}
-		t := c.dequeue(next, next.queue.turns.Front())
+		t := next.queue.next()
+		c.dequeue(t)
 		c.served = max(c.served, next.queue.served)
 		c.grant(t)
 		t.granted <- struct{}{}
@@ -157,10 +152,9 @@ func (c *cores) grant(t *Turn) {
 	c.holders = append(c.holders, t)
 }
 
-func (c *cores) dequeue(a *Account, place *list.Element) *Turn {
-	t := a.queue.turns.Remove(place).(*Turn)
-	if c.waiters.Add(-1); a.queue.turns.Len() == 0 {
-		c.waiting = slices.DeleteFunc(c.waiting, func(other *Account) bool { return other == a })
+func (c *cores) dequeue(t *Turn) {
+	t.account.queue.remove(t)
+	if c.waiters.Add(-1); t.account.queue.empty() {
+		c.waiting = slices.DeleteFunc(c.waiting, func(other *Account) bool { return other == t.account })
 	}
-	return t
 }

@@ -2,7 +2,10 @@ package share
 
 import (
 	"context"
+	"crypto/tls"
 	"io"
+	"net"
+	"net/netip"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -68,6 +71,54 @@ func TestBusyAccountsShareEquallyWhateverTheirSessions(t *testing.T) {
 			if n.Load() < 700 || n.Load() > 800 {
 				t.Errorf("account %d got %d of 3,000 ms", i, n.Load())
 			}
+		}
+	})
+}
+
+func TestAStormOfStrangersDelaysNoOtherAddress(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		pool := NewPool(Limits{Cores: 3})
+		visit := func(from string) {
+			seat := pool.Seat(netip.MustParseAddr(from))
+			defer seat.Leave()
+			seat.Work(t.Context())
+			time.Sleep(time.Millisecond)
+		}
+		var storm sync.WaitGroup
+		defer storm.Wait()
+		for range 1000 {
+			storm.Go(func() { visit("192.0.2.1") })
+			time.Sleep(100 * time.Microsecond)
+		}
+		if waiting := pool.cores.waiters.Load(); waiting < 500 {
+			t.Errorf("only %d of them wait", waiting)
+		}
+		began := time.Now()
+		if visit("192.0.2.2"); time.Since(began) > 3*time.Millisecond {
+			t.Errorf("a visit from elsewhere took %v", time.Since(began))
+		}
+	})
+}
+
+func TestAHandshakeWaitsForATurn(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		pool := NewPool(Limits{Cores: 1})
+		ahead, seat := pool.Seat(netip.Addr{}), pool.Seat(netip.Addr{})
+		defer seat.Leave()
+		ahead.Worked(time.Second)
+		ahead.Work(t.Context())
+		time.AfterFunc(slice, ahead.Leave)
+
+		ours, theirs := net.Pipe()
+		defer ours.Close()
+		go tls.Client(theirs, &tls.Config{InsecureSkipVerify: true}).Handshake()
+		began, waited := time.Now(), time.Duration(0)
+		seat.Handshake(t.Context(), ours, &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+			waited = time.Since(began)
+			return nil, io.EOF
+		}})
+		if waited != slice {
+			t.Errorf("it began after %v", waited)
 		}
 	})
 }

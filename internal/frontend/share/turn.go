@@ -1,7 +1,9 @@
 package share
 
 import (
+	"container/list"
 	"context"
+	"net/netip"
 	"sync/atomic"
 	"time"
 )
@@ -19,12 +21,14 @@ const (
 // account is busy it holds one of the pool's cores for it. A nil Turn is always free to work.
 type Turn struct {
 	account *Account
-	began   time.Time // zero while it rests
-	ioBegan time.Time // zero unless BeginIO was the last call
-	counted bool      // this slice began with a core
+	from    netip.Addr // of a stranger
+	began   time.Time  // zero while it rests
+	ioBegan time.Time  // zero unless BeginIO was the last call
+	counted bool       // this slice began with a core
 
 	granted   chan struct{}
-	grantedAt time.Time // under the lock of the cores
+	grantedAt time.Time     // under the lock of the cores, as is place
+	place     *list.Element // in its line
 	hasCore   atomic.Bool
 	lapses    atomic.Int64 // when the core may be taken away, by clock
 }

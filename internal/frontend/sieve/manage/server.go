@@ -74,9 +74,10 @@ func (srv *Server) Serve(ctx context.Context, l net.Listener) {
 			ctx, end := context.WithCancel(ctx)
 			defer end()
 			context.AfterFunc(ctx, func() { conn.Close() })
-			s := &session{srv: srv, end: end, raw: conn, turn: srv.opts.Shares.Seat(), loginBy: time.Now().Add(loginTimeout)}
+			from := auth.Origin(conn.RemoteAddr())
+			s := &session{srv: srv, end: end, raw: conn, turn: srv.opts.Shares.Seat(from), loginBy: time.Now().Add(loginTimeout)}
 			s.ctx = backend.WithMeter(ctx, func(took time.Duration) { s.turn.Worked(took) })
-			s.recognised = srv.strangers.Add(auth.Origin(conn.RemoteAddr()), end)
+			s.recognised = srv.strangers.Add(from, end)
 			s.run()
 		})
 	}

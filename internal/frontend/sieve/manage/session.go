@@ -2,9 +2,7 @@ package manage
 
 import (
 	"bufio"
-	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -40,23 +38,8 @@ type session struct {
 }
 
 func (s *session) use(stream net.Conn) {
-	s.stream, s.in, s.out = stream, bufio.NewReaderSize(paced{s}, maxLine), bufio.NewWriter(paced{s})
-}
-
-// paced is a connection whose use takes turns, once that has been heavy.
-type paced struct{ *session }
-
-func (c paced) Read(p []byte) (int, error) {
-	c.turn.Rest()
-	n, err := c.stream.Read(p)
-	c.turn.Heard(n)
-	return n, cmp.Or(err, c.turn.Work(c.ctx))
-}
-
-func (c paced) Write(p []byte) (int, error) {
-	c.turn.BeginIO()
-	n, err := c.stream.Write(p)
-	return n, cmp.Or(err, c.turn.Work(c.ctx))
+	paced := s.turn.Pace(s.ctx, stream)
+	s.stream, s.in, s.out = stream, bufio.NewReaderSize(paced, maxLine), bufio.NewWriter(paced)
 }
 
 func (s *session) run() {
@@ -67,6 +50,9 @@ func (s *session) run() {
 		}
 	}()
 	defer s.turn.Leave()
+	if s.turn.Work(s.ctx) != nil {
+		return
+	}
 	s.use(s.raw)
 	for s.answer(s.capability()); !s.over; {
 		words, refusal := s.read()
@@ -178,8 +164,8 @@ func (s *session) private() bool { return s.encrypted || listen.Sheltered(s.raw,
 // startTLS drops the input that came before the handshake, or an attacker could have it run as the client's (section 2.2).
 func (s *session) startTLS() response {
 	s.answer(ok("Begin TLS"))
-	stream := tls.Server(s.raw, s.srv.opts.TLS)
+	stream, err := s.turn.Handshake(s.ctx, s.raw, s.srv.opts.TLS)
 	s.use(stream)
-	s.encrypted, s.over = true, stream.HandshakeContext(s.ctx) != nil
+	s.encrypted, s.over = true, err != nil
 	return s.capability()
 }
