@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 
 	"twinbox.dev/twinbox/internal/fleet/directory"
@@ -56,4 +57,13 @@ func awaitMove(ctx context.Context, d *directory.Client, name string) (owner str
 		err = fmt.Errorf("stopped watching; the servers go on moving %s unless you run `twinbox account move --cancel %[1]s`", name)
 	}
 	return owner, err
+}
+
+type pairClerkCommand struct{ directoryFlags }
+
+func (c pairClerkCommand) Run() error {
+	return c.withDirectory(func(ctx context.Context, d *directory.Client) error {
+		d.Clerk(ctx, slog.New(slog.NewTextHandler(os.Stderr, nil)))
+		return nil
+	})
 }

@@ -16,6 +16,7 @@ type pairCommand struct {
 	List   pairListCommand   `cmd:"" help:"List the pairs."`
 	Drain  pairDrainCommand  `cmd:"" help:"Give a pair no new accounts, and move those that it has to the others."`
 	Remove pairRemoveCommand `cmd:"" help:"Remove a pair that holds no accounts."`
+	Clerk  pairClerkCommand  `cmd:"" help:"Record the steps of moves for the pairs, whose roles in etcd keep them from it. Keep this running."`
 }
 
 type pairAddCommand struct {

@@ -1,6 +1,7 @@
 package fleet_test
 
 import (
+	"bufio"
 	"cmp"
 	"crypto/ecdsa"
 	"crypto/elliptic"
@@ -119,7 +120,7 @@ func (g guarded) etcdctl(c *etcd.Client, line string) {
 func TestTheGuidesRoles(t *testing.T) {
 	t.Parallel()
 	ctx, names := t.Context(), []string{"p17", "p18"}
-	g := startGuarded(t, "root", "router", "p17", "p18")
+	g := startGuarded(t, "root", "router", "clerk", "p17", "p18")
 	root := g.client("root")
 	for _, line := range regexp.MustCompile(`(?m)^etcdctl .*`).FindAllString(string(must.Get(os.ReadFile("../../docs/fleet.md"))(t)), -1) {
 		if g.etcdctl(root, line); strings.Contains(line, "p17") {
@@ -173,10 +174,34 @@ func TestTheGuidesRoles(t *testing.T) {
 	must.Await(t, "the router knows Ann's server", func() bool { return portOf(ann) == port(pairs[0].Servers()[home].IMAP) })
 	must.Succeed(t, delivers(pairs[0].A, ann, 250))
 	must.Await(t, "a name can be called unknown", func() bool { return delivers(pairs[1].A, "nobody@example.org", 550) == nil })
-	for _, name := range names {
-		g.etcdctl(root, "etcdctl user grant-role "+name+" mover")
+
+	// With no clerk a move waits, and its command says why.
+	moving := twinbox(t, append([]string{"account", "move", ann, "p18"}, g.flags("root")...)...)
+	said := bufio.NewScanner(must.Get(moving.StderrPipe())(t))
+	must.Succeed(t, moving.Start())
+	for !strings.Contains(said.Text(), "twinbox pair clerk") {
+		if !said.Scan() {
+			t.Fatal("the move has not waited for a clerk")
+		}
 	}
-	g.asRoot("", "account", "move", ann, "p18")
+	// Even in the middle of a move, neither pair can write an account or ask for a step in the other's name.
+	for user, other := range map[string]string{"p17": "p18", "p18": "p17"} {
+		for _, key := range []string{"place/" + ann, "share/p17/" + ann, "share/p18/" + ann, "step/" + other + "/" + ann + " x"} {
+			if _, err := g.client(user).Put(ctx, "/twinbox/1/"+key, "{}"); !denied(err) {
+				t.Errorf("%s can write %s: %v", user, key, err)
+			}
+		}
+	}
+	must.Get(g.client("p18").Put(ctx, "/twinbox/1/step/p18/junk", "no step at all"))(t)
+	clerk := twinbox(t, append([]string{"pair", "clerk"}, g.flags("clerk")...)...)
+	must.Succeed(t, clerk.Start())
+	t.Cleanup(func() { _ = clerk.Wait() }) // it is killed
+	for said.Scan() {
+	}
+	must.Succeed(t, moving.Wait())
+	must.Await(t, "the clerk has cleared all steps", func() bool {
+		return must.Get(root.Get(ctx, "/twinbox/1/step/", etcd.WithPrefix()))(t).Count == 0
+	})
 	must.Await(t, "the router follows the move", func() bool { return portOf(ann) == port(pairs[1].Servers()[home].IMAP) })
 	must.Succeed(t, holds(pairs[1].B, ann, "hers", 1))
 	for _, p := range pairs {

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -108,13 +109,18 @@ func (p place) String() string {
 
 // Account fails with auth.ErrUnknown if there is none.
 func (c *Client) Account(ctx context.Context, name string) (Account, error) {
+	return c.AccountAt(ctx, "", name)
+}
+
+// AccountAt is Account for a pair, which may read only its own share. If pair is "", it reads the owner's.
+func (c *Client) AccountAt(ctx context.Context, pair, name string) (Account, error) {
 	name = auth.Canonical(name)
 	place, err := c.get(ctx, placeKey+name)
 	if err != nil {
 		return Account{}, err
 	}
 	if len(place.Kvs) > 0 {
-		r, err := c.get(ctx, shareOf(readPlace(string(place.Kvs[0].Value)).pair)+name, etcd.WithRev(place.Header.Revision))
+		r, err := c.get(ctx, shareOf(cmp.Or(pair, readPlace(string(place.Kvs[0].Value)).pair))+name, etcd.WithRev(place.Header.Revision))
 		if err != nil {
 			return Account{}, err
 		}

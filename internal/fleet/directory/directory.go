@@ -29,6 +29,7 @@ const (
 	placeKey   = root + "place/"   // account -> place; written with every change of the account. Aliases too: see aliasMark
 	shareKey   = root + "share/"   // pair, "/", account -> Account, under each pair that has a part in it
 	moveKey    = root + "move/"    // account -> nothing; the accounts that are moving
+	stepKey    = root + "step/"    // pair, "/", account, " ", a random name -> Step, until a clerk has taken it
 	memberKey  = root + "member/"  // member, "*", shared mailbox -> nothing
 	publicKey  = root + "key/"     // pair, "/", side -> the public keys that it has announced, one to a line
 	removedKey = root + "removed/" // pair, "/", key -> removal; kept for good

@@ -163,7 +163,7 @@ func decodePair(name string, value []byte) (p Pair, err error) {
 	return p, nil
 }
 
-func encode[T Pair | Account | removal](record T) string {
+func encode[T Pair | Account | Step | removal](record T) string {
 	text, _ := json.Marshal(record) // these hold nothing that it could refuse
 	return string(text)
 }

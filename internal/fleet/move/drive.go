@@ -35,13 +35,13 @@ func (s *Server) drive(ctx context.Context, moving directory.Account) {
 			sleep.For(ctx, retryPause)
 			continue
 		}
-		a, err := s.Directory.Account(ctx, moving.Name)
+		a, err := s.Directory.AccountAt(ctx, s.Pair, moving.Name)
 		if err == nil && (a.Move == nil || a.Move.From != s.Pair) {
 			sleep.For(ctx, pollEvery) // our share will say so too, or show a new move
 			continue
 		}
 		if err == nil {
-			if err = s.step(ctx, a); err == nil || errors.Is(err, errOvertaken) {
+			if err = s.step(ctx, a); err == nil || errors.Is(err, directory.ErrOvertaken) {
 				continue
 			}
 			s.report(ctx, a, err)
@@ -54,7 +54,7 @@ func (s *Server) drive(ctx context.Context, moving directory.Account) {
 func (s *Server) report(ctx context.Context, a directory.Account, trouble error) {
 	if ctx.Err() == nil && a.Move.Trouble != trouble.Error() {
 		s.Log.Warn("a move is waiting", "account", a.Name, "to", a.Move.To, "error", trouble)
-		_, _ = s.change(ctx, a, func(now *directory.Account) { now.Move.Trouble = trouble.Error() }) // the log has it
+		_, _ = s.advanceAfter(ctx, trouble, a, "") // the log has it
 	}
 }
 
@@ -79,7 +79,7 @@ func (s *Server) step(ctx context.Context, a directory.Account) (err error) {
 	case directory.Copying:
 		return t.copy(ctx)
 	case directory.Frozen: // by an attempt that has failed
-		_, err = s.advance(ctx, a, directory.Copying, nil)
+		_, err = s.advance(ctx, a, directory.Copying)
 		return err
 	case directory.Freeing:
 		return t.free(ctx)
@@ -99,7 +99,7 @@ func (t trip) prepare(ctx context.Context) error {
 	if err := t.vacate(ctx); err != nil {
 		return err
 	}
-	_, err := t.advance(ctx, t.Account, directory.Copying, nil)
+	_, err := t.advance(ctx, t.Account, directory.Copying)
 	return err
 }
 
@@ -123,7 +123,7 @@ func (t trip) copy(ctx context.Context) error {
 	if errors.Is(err, merge.ErrDiverged) { // as when one of the four has lost its disk
 		t.Log.Warn("starting a move again", "account", t.Name, "error", err)
 		sleep.For(ctx, retryPause)
-		_, err = t.advance(ctx, t.Account, directory.Preparing, func(a *directory.Account) { a.Move.Discard = true })
+		_, err = t.advance(ctx, t.Account, directory.Preparing)
 	}
 	return err
 }
@@ -131,18 +131,18 @@ func (t trip) copy(ctx context.Context) error {
 // handOver freezes the account, and either changes its owner or thaws it.
 func (t *trip) handOver(ctx context.Context) error {
 	began := time.Now()
-	frozen, err := t.advance(ctx, t.Account, directory.Frozen, nil)
+	frozen, err := t.advance(ctx, t.Account, directory.Frozen)
 	if err != nil {
 		return err
 	}
 	t.Account = frozen
 	if failure := t.lastPass(ctx); failure != nil {
-		if t.Account, err = t.advance(ctx, frozen, directory.Copying, func(a *directory.Account) { a.Move.Trouble = failure.Error() }); err != nil {
+		if t.Account, err = t.advanceAfter(ctx, failure, frozen, directory.Copying); err != nil {
 			return err
 		}
 		return failure
 	}
-	if _, err = t.advance(ctx, frozen, directory.Freeing, func(a *directory.Account) { a.Pair = a.Move.To }); err == nil {
+	if _, err = t.advance(ctx, frozen, directory.Freeing); err == nil {
 		t.Log.Info("handed an account over", "account", t.Name, "to", t.Move.To, "frozen", time.Since(began).Round(time.Millisecond))
 	}
 	return err
@@ -246,6 +246,6 @@ func (t trip) free(ctx context.Context) error {
 	if t.moved() {
 		sleep.For(ctx, linger)
 	}
-	_, err := t.change(ctx, t.Account, func(a *directory.Account) { a.Move = nil })
+	_, err := t.advance(ctx, t.Account, directory.Ended)
 	return err
 }

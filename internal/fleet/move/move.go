@@ -30,9 +30,8 @@ const (
 )
 
 var (
-	errOvertaken = errors.New("the move has gone on to another step")
-	errNoMove    = errors.New("the server knows of no such move by the caller's pair: it doesn't follow the directory, or the move has gone on; if this lasts, see its log")
-	errNoChange  = errors.New("nothing to change")
+	errNoMove   = errors.New("the server knows of no such move by the caller's pair: it doesn't follow the directory, or the move has gone on; if this lasts, see its log")
+	errNoChange = errors.New("nothing to change")
 )
 
 // Start starts moving an account, unless it is on that pair or on its way there.
@@ -85,12 +84,15 @@ func Assume(ctx context.Context, d *directory.Client, name, owner string) error 
 
 // Await returns an account's owner once it isn't moving. waiting hears each new reason for a delay.
 func Await(ctx context.Context, d *directory.Client, name string, waiting func(why string)) (owner string, err error) {
+	var clerk clerkWatch
 	for told := ""; ; {
 		a, err := d.Account(ctx, name)
 		var why string
 		switch {
 		case err == nil && a.Move == nil:
 			return a.Pair, nil
+		case err == nil && clerk.missing(ctx, d, a):
+			why = directory.ErrNoClerk.Error()
 		case err == nil:
 			why = a.Move.Trouble
 		case ctx.Err() != nil || errors.Is(err, auth.ErrUnknown):
@@ -104,6 +106,19 @@ func Await(ctx context.Context, d *directory.Client, name string, waiting func(w
 		}
 		sleep.For(ctx, pollEvery)
 	}
+}
+
+// clerkWatch notices that no clerk is running, which the servers then have no way to record.
+type clerkWatch struct {
+	step  string
+	since time.Time
+}
+
+func (w *clerkWatch) missing(ctx context.Context, d *directory.Client, a directory.Account) bool {
+	if step := d.StepAwaitingClerk(ctx, a); step != w.step {
+		w.step, w.since = step, time.Now()
+	}
+	return w.step != "" && time.Since(w.since) > freezeLimit
 }
 
 func update(ctx context.Context, d *directory.Client, name string, change func(*directory.Account) error) error {

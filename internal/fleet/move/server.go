@@ -81,7 +81,7 @@ func (s *Server) Run(ctx context.Context) {
 
 func (s *Server) thawLater(ctx context.Context, a directory.Account) {
 	for sleep.For(ctx, thawAfter); ctx.Err() == nil; sleep.For(ctx, retryPause) {
-		if _, err := s.advance(ctx, a, directory.Copying, nil); err == nil {
+		if _, err := s.advance(ctx, a, directory.Copying); err == nil {
 			s.Log.Warn("ended the freeze of a move that has stalled", "account", a.Name)
 			return
 		}
@@ -89,22 +89,15 @@ func (s *Server) thawLater(ctx context.Context, a directory.Account) {
 }
 
 // advance takes a move to a phase, unless somebody has moved it on since a was read.
-func (s *Server) advance(ctx context.Context, a directory.Account, p directory.Phase, also func(*directory.Account)) (directory.Account, error) {
-	return s.change(ctx, a, func(now *directory.Account) {
-		if enter(now, p); also != nil {
-			also(now)
-		}
-	})
+func (s *Server) advance(ctx context.Context, a directory.Account, p directory.Phase) (directory.Account, error) {
+	return s.Directory.Take(ctx, s.Pair, a.StepTo(p))
 }
 
-func (s *Server) change(ctx context.Context, a directory.Account, change func(*directory.Account)) (directory.Account, error) {
-	return s.Directory.Update(ctx, a.Name, func(now *directory.Account) error {
-		if now.Move == nil || now.Move.Step != a.Move.Step {
-			return errOvertaken
-		}
-		change(now)
-		return nil
-	})
+// advanceAfter is advance that tells the operator of some trouble. With no phase, it does only that.
+func (s *Server) advanceAfter(ctx context.Context, trouble error, a directory.Account, p directory.Phase) (directory.Account, error) {
+	step := a.StepTo(p)
+	step.Trouble = trouble.Error()
+	return s.Directory.Take(ctx, s.Pair, step)
 }
 
 // call is what the driver asks of a server.
@@ -213,7 +206,7 @@ func (s *Server) overwrite(ctx context.Context, c call, rule func(*merge.Account
 	return s.Replica.Install(ctx, c.Account, func(a *merge.Account) error {
 		record, _ := s.Share.WithKey(c.Account)
 		if record.Move == nil || record.Move.Step != c.Step || record.Pair == s.Pair {
-			return errOvertaken
+			return directory.ErrOvertaken
 		}
 		return rule(a, record.Move)
 	})
