@@ -299,7 +299,7 @@ func (a *Account) advance() {
 	case Following:
 		a.follow()
 	default:
-		a.send(false)
+		a.send()
 	}
 }
 

@@ -65,7 +65,7 @@ func (a *Account) lead() {
 	if a.phase != unjoined {
 		a.decide()
 	}
-	a.send(false)
+	a.send()
 	if a.phase != unjoined && a.flight == nil && a.maySendPart() && (a.owed || a.audit || len(a.broken) > 0 || a.Dirty()) {
 		a.issue()
 	}
@@ -82,8 +82,10 @@ func (a *Account) issue() {
 	}
 	var numbered bool
 	a.through, numbered = a.Number(a.through, a.sizes().slice)
+	if a.send(); !a.ready() { // numbering has added more to the log than the window takes
+		return
+	}
 	verdict, last := a.NextPart(&a.bookmark, a.sizes().part, !numbered)
-	a.send(true) // numbering may add to the log
 	if !last {
 		a.sendPart(verdict, &a.next.Verdict)
 		return
@@ -96,7 +98,7 @@ func (a *Account) issue() {
 }
 
 func (a *Account) follow() {
-	if a.send(false); a.phase != unjoined || !a.maySendPart() {
+	if a.send(); a.phase != unjoined || !a.maySendPart() {
 		return
 	}
 	a.joinUp()

@@ -55,9 +55,9 @@ func (a *Account) nearlySent() bool {
 	return a.Stored >= a.backlog && a.Own-a.sent <= uint64(a.sizes().window)
 }
 
-// send emits as much of the log as the window allows, or all of it. It leaves the
+// send emits as much of the log as the window allows. It leaves the
 // last chunk in the next message, for a report or a verdict to travel with.
-func (a *Account) send(all bool) {
+func (a *Account) send() {
 	if a.Health() != merge.Stale && a.OwesResupply() {
 		return // the peer would forget it again
 	}
@@ -65,8 +65,8 @@ func (a *Account) send(all bool) {
 		a.sendByCommits()
 	}
 	defer func() { a.stalled = a.sent < a.Own }()
-	for size := a.sizes(); a.sent < a.Own && (all || a.flying < size.window); {
-		if m := &a.next; m.Through > 0 && !all {
+	for size := a.sizes(); a.sent < a.Own && a.flying < size.window; {
+		if m := &a.next; m.Through > 0 {
 			a.emit(Message{Changes: m.Changes, Through: m.Through, Backlog: m.Backlog, live: m.live})
 			m.Changes = nil
 		}
