@@ -14,6 +14,7 @@ Where a page says L1 to L12, it means the first design's limits, which have beco
 | [From a minute to half of one](sweep.md) | The disk's queue, and the scattered reads that stood in it. |
 | [Giving way at the disk](giving-way.md) | Quick acks during a catch-up, without a shorter queue. |
 | [Numbering a long log](verdicts-in-parts.md) | The largest account, without holding up its deliveries. |
+| [No step as large as an account](large-accounts.md) | Verdicts and rebuilds in slices, and why half a verdict is a sound view. |
 | [What old mail cost a catch-up](old-mail.md) | A long log at the start, and cold blocks on the side that was down. |
 | [What a delivery waits for](acknowledging.md) | The price of both sides' syncs, and of sending a body late. |
 | [Leases](leases.md) | Bounding a client's wait, whatever is wrong with the peer. |

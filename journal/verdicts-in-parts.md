@@ -1,6 +1,6 @@
 # Numbering a long log
 
-*Written for the first design: waiting for an account's last body is gone from [the second](second-design.md).*
+*Written for the first design. Waiting for the last body is gone from [the second](second-design.md), and [one verdict in slices](large-accounts.md) has replaced several.*
 
 The busiest of 400,000 accounts has, by the benchmark's law, 4% of the backlog and 6% of the live mail. Its changes waited for its last body, which is at the end of the sweep, and
 were then numbered in one step on each side. That was the last 5 to 8 s of a catch-up, and its deliveries waited up to 2.4 s for the account's lock.

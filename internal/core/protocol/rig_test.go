@@ -43,6 +43,9 @@ func (s *server) step(do func()) (sent [][]byte) {
 		s.Sent(s.id, s.now, m)
 		sent = append(sent, codec.Append(nil, m))
 	}
+	if a.Unfinished() {
+		sent = append(sent, s.step(func() {})...)
+	}
 	return sent
 }
 

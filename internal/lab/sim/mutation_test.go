@@ -48,8 +48,6 @@ var mutations = []struct {
 	{"notices", judge.Lost, []edit{{"core/protocol/call.go", "if !s.warned(c, now) || leased", "if leased"}}},
 	{"a bid as a notice", judge.Lost, []edit{{"core/protocol/place.go", "max(t.noticed, theirs.Position)", "t.noticed"}}},
 	{"waiting for the peer's queue", judge.Lost, []edit{{"core/protocol/call.go", "p.peerThrough && p.attempt", "p.attempt"}}},
-	{"waiting for a verdict's last part", judge.Lost, []edit{{"core/protocol/call.go", " && !a.torn && ", " && "}}},
-	{"logging what a part leaves undone", judge.Lost, []edit{{"core/merge/parts.go", "m != nil && !a.showsAsItIs(f, m) {", "m != nil && false {"}}},
 	{"restamping after a lost disk", judge.WrongCache, []edit{{"core/merge/rebuild.go", "f.ModSeq = f.Restamped", "f.ModSeq, f.Restamped = f.Restamped, 0"}}},
 	{"lease held", judge.Lost, []edit{
 		{"core/protocol/call.go", " || leased && now >= s.held {", " {"},
@@ -115,6 +113,8 @@ var rareMutations = []struct {
 	rule, caughtBy string
 	edits          []edit
 }{
+	{"waiting for a verdict's last part", "TestAFollowerShowsNoVerdictBeforeItsLastPart", []edit{{"core/protocol/call.go", " && !a.torn && ", " && "}}},
+	{"logging what a part leaves undone", "TestAVerdictThatIsCutLeavesAViewThatCanBeServed", []edit{{"core/merge/parts.go", "m != nil && !a.showsAsItIs(f, m) {", "m != nil && false {"}}},
 	{"a side that is alone leading", "TestASideThatIsAloneLeadsThoughItHasShownNothing", []edit{{"core/protocol/place.go", "case b.Alone:", "case false:"}}},
 	{"no second number before the join", "TestAWithdrawnMessageIsNumberedAgainOnlyByTheJoin", []edit{{"core/merge/bodies.go", "return m.Withdrawn || a.Stance", "return a.Stance"}}},
 	{"no notice overtaken by a lease", "TestACommandThatCameWithNoLeaseHeedsTheNoticesAheadOfTheNext", []edit{{"core/protocol/call.go", "		if !p.leased {\n", "if false {\n"}}},
