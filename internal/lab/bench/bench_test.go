@@ -85,7 +85,8 @@ func TestEachBenchmarkRuns(t *testing.T) {
 	together(t, map[string]func(*testing.T){
 		"steady":   passes("steady --mailboxes 10 --rate 50 --duration 1s", "replicated_per_s", "lag_samples", "disk_mib_s"),
 		"kill":     passes("steady --mailboxes 10 --rate 20 --duration 2s --kill", "after_samples"),
-		"wide":     passes(catchup+"wide --unchanged 5 --depth 2", "catchup_s", "current_s", "safe_s", "peak_rss_mib"),
+		"wide":     passes(catchup+"wide --unchanged 5 --depth 2", "catchup_s", "current_s", "safe_s", "copy_s", "peak_rss_mib"),
+		"rebuild":  passes(catchup+"rebuild", "safe_s", "copy_s"),
 		"split":    passes(catchup+"split --round-trip 10ms --link-mbit 100", "catchup_s", "link_full_percent"),
 		"two":      passes("catchup --shape two --depth 50", "link_bytes"),
 		"churn":    passes("churn --messages 150 --mailboxes 2 --rate 50", "messages"),

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -26,8 +27,8 @@ const (
 )
 
 type catchup struct {
-	Shape     string  `enum:"wide,deep,split,two" default:"split" help:"wide: side b was down. deep: the same, in few mailboxes. split: a partition, with work and readers on both sides. two: two changes to one large folder."`
-	Full      bool    `help:"A six-hour outage: 900,000 messages in 400,000 mailboxes (deep: 5,000), which takes 60 GB. By default a twentieth."`
+	Shape     string  `enum:"wide,deep,split,rebuild,two" default:"split" help:"wide: side b was down. deep: the same, in few mailboxes. split: a partition, with work and readers on both sides. rebuild: side b returns with an empty disk. two: two changes to one large folder."`
+	Full      bool    `help:"A six-hour outage: 900,000 messages in 400,000 mailboxes (deep: 5,000), which takes 65 GB. By default a twentieth."`
 	Mailboxes int     `help:"Mailboxes that change."`
 	Messages  int     `help:"Messages delivered during the outage: one to each mailbox, and the rest by Zipf's law."`
 	Depth     int     `help:"Small messages that each of them holds beforehand. By default 1 (two: 100,000)."`
@@ -77,9 +78,23 @@ func (c *catchup) run(ctx context.Context, r *rig) error {
 	if c.Shape == "two" {
 		return twoChanges(ctx, r)
 	}
+	if _, err := watch.Status(ctx, r.admin); err != nil {
+		r.admin = "" // an early build
+	}
+	before, err := r.shelves()
+	if err != nil {
+		return err
+	}
 	outage, err := c.diverge(ctx, r)
 	if err != nil {
 		return err
+	}
+	after, err := r.shelves()
+	if err != nil {
+		return err
+	}
+	if c.Shape == "rebuild" {
+		before = [2]shelf{}
 	}
 	r.say("%d messages in %d mailboxes are waiting; dropping the page cache", c.Messages, c.Mailboxes)
 	if err := r.dropCache(); err != nil {
@@ -94,7 +109,6 @@ func (c *catchup) run(ctx context.Context, r *rig) error {
 	r.say("the clock starts")
 	began := r.mark()
 	outage.link = began.link
-	var lastUsed time.Time
 	var end mark
 	all.Go(func() error { return r.repair(running) })
 	all.Go(func() error { return l.run(running, stop, c.Live) })
@@ -106,7 +120,7 @@ func (c *catchup) run(ctx context.Context, r *rig) error {
 	})
 	all.Go(func() error { return o.run(stop, began, c.Opens) })
 	all.Go(func() (err error) {
-		lastUsed, err = r.awaitQuiet(running, outage, l)
+		err = r.awaitCaughtUp(running, outage, l)
 		if cancel(); err == nil {
 			end = r.stopClock()
 		}
@@ -126,7 +140,6 @@ func (c *catchup) run(ctx context.Context, r *rig) error {
 	}
 	r.figures.add("safe_s", took.Seconds())
 	r.figures.add("first_byte_s", o.linked.Sub(began.at).Seconds())
-	r.figures.add("last_byte_s", lastUsed.Sub(began.at).Seconds())
 	r.figures.add("live_held_s", l.heldFor.Seconds())
 	l.addFigures()
 	r.figures.addLatencies("open", &o.took)
@@ -134,8 +147,8 @@ func (c *catchup) run(ctx context.Context, r *rig) error {
 	r.figures.add("open_refused", o.refused.Load())
 	r.figures.add("open_stale", o.stale.Load())
 	r.addCosts(began, end, end.delivered-outage.delivered)
-	// The backlog is stored once more, and live mail twice.
-	if err := r.addDiskRate(began.bytes-outage.bytes+2*(end.bytes-began.bytes), took); err != nil {
+	backlog := [2][]block{after[wire.A].since(before[wire.A]), after[wire.B].since(before[wire.B])}
+	if err := r.addPlainCopy(ctx, backlog, took); err != nil {
 		return err
 	}
 	return r.prove(ctx)
@@ -153,9 +166,25 @@ func (c *catchup) diverge(ctx context.Context, r *rig) (mark, error) {
 	if c.Shape == "split" {
 		return c.split(ctx, r, recipients)
 	}
+	if c.Shape == "rebuild" {
+		return loseDisk(ctx, r, recipients)
+	}
 	r.takeDown()
 	outage := r.mark()
 	return outage, r.fill(ctx, "delivering while side b is down", recipients, func(int) wire.Side { return wire.A }, tally.Normal)
+}
+
+// loseDisk delivers to a linked pair, and then leaves side b with nothing but its witness.
+func loseDisk(ctx context.Context, r *rig, recipients []int) (mark, error) {
+	if r.pair == nil || r.RivalOnly {
+		return mark{}, errNotOurs
+	}
+	began := r.mark()
+	if err := errors.Join(r.fill(ctx, "delivering the mail that side b will lose", recipients, usualSide, tally.Normal), r.awaitSafe(ctx, began)); err != nil {
+		return began, err
+	}
+	r.takeDown()
+	return began, errors.Join(os.RemoveAll(r.pair.B.Data), os.Mkdir(r.pair.B.Data, 0o755))
 }
 
 // An opener opens mailboxes that were in the backlog, and times each from

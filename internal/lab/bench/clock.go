@@ -12,9 +12,9 @@ import (
 )
 
 // Asking a pair whether it has caught up changes the answer: opening a mailbox
-// pulls it to the front. So the clock is stopped by a guess, made from the
-// link's byte counters, and the guess is then proved with the sides apart. A
-// late guess costs the server time, and an early one fails the run.
+// pulls it to the front. So the clock is stopped when status claims it or, for a server that has
+// none, by a guess from the link's byte counters. That is then proved with the sides apart.
+// A late claim or guess costs the server time, and an early one fails the run.
 
 const (
 	glance = 40 * time.Millisecond // how often the link's rate is judged
@@ -36,15 +36,33 @@ const (
 	stallLimit = 10 * time.Second
 )
 
+// awaitCaughtUp waits until the backlog seems to be on both disks, and the live mail too. It returns with the load held.
+func (r *rig) awaitCaughtUp(ctx context.Context, since mark, l *live) error {
+	if r.admin == "" {
+		_, err := r.awaitQuiet(ctx, since, l)
+		return err
+	}
+	defer r.reportCrossing(since)()
+	limited, cancel := context.WithTimeout(ctx, 10*r.Patience)
+	defer cancel()
+	if err := watch.Await(limited, r.admin, func(s watch.Side) bool { return s.Linked && s.CaughtUp && !s.Rebuilding }); err != nil {
+		return fmt.Errorf("the pair has not caught up: %w", err)
+	}
+	for l.held.Store(true); l.underWay.Load() > 0; {
+		if err := load.Sleep(ctx, tick); err != nil {
+			return err
+		}
+	}
+	return r.awaitSafe(ctx, since)
+}
+
 // awaitQuiet waits until all mail since a mark seems to have crossed: enough
 // bytes have, and the link falls silent when the live load, if any, is held
 // back. It returns with the load held, and says when the link was last in use.
 func (r *rig) awaitQuiet(ctx context.Context, since mark, l *live) (time.Time, error) {
 	crossed := func() int64 { return r.wire.Bytes() - since.linkBytes() }
 	owed := func() int64 { return r.deliveredBytes.Load() - since.bytes }
-	defer r.report(func() string {
-		return fmt.Sprintf("replicating: %d MiB have crossed, for %d MiB of mail", crossed()/mebibyte, owed()/mebibyte)
-	})()
+	defer r.reportCrossing(since)()
 	for busy := time.Now(); ; {
 		crossedBefore, owedBefore := crossed(), owed()
 		if err := errors.Join(load.Sleep(ctx, glance), r.crashes()); err != nil {
@@ -69,6 +87,12 @@ func (r *rig) awaitQuiet(ctx context.Context, since mark, l *live) (time.Time, e
 			return time.Time{}, errors.New("the link is neither busy nor silent, so the lab can't tell whether the pair has caught up")
 		}
 	}
+}
+
+func (r *rig) reportCrossing(since mark) (stop func()) {
+	return r.report(func() string {
+		return fmt.Sprintf("replicating: %d MiB have crossed, for %d MiB of mail", (r.wire.Bytes()-since.linkBytes())/mebibyte, (r.deliveredBytes.Load()-since.bytes)/mebibyte)
+	})
 }
 
 // fallsSilent holds the live load back, and lets it go again unless the link falls silent.

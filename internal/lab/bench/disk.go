@@ -58,11 +58,8 @@ func (r *rig) addDiskRate(stored int64, took time.Duration) error {
 	}
 	defer os.Remove(f.Name())
 	defer f.Close()
-	// Filling a cold page cache can be ten times slower than the disk. A file
-	// system that refuses direct writes is measured through the cache.
-	_, _ = unix.FcntlInt(f.Fd(), unix.F_SETFL, unix.O_DIRECT)
-	// Direct writes need aligned memory.
-	noise, err := unix.Mmap(-1, 0, chunk, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	bypassCache(f)
+	noise, err := alignedMemory(chunk)
 	if err != nil {
 		return err
 	}

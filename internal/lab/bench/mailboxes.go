@@ -73,7 +73,7 @@ func (r *rig) furnish(ctx context.Context, depth func(account int) int) error {
 	if _, err := r.awaitQuiet(ctx, began, nil); err != nil {
 		return err
 	}
-	defer r.slowLink()
+	defer r.slow(r.wire)
 	return r.checkAll(ctx, r.Patience)
 }
 

@@ -148,10 +148,10 @@ func (r *rig) repair(ctx context.Context) error {
 	return r.pair.Kick(ctx)
 }
 
-// slowLink applies the link's delay and cap, which setting up can do without.
-func (r *rig) slowLink() {
-	r.wire.SetDelay(r.RoundTrip / 2)
-	r.wire.SetRate(int64(r.LinkMbit * 1e6 / 8))
+// slow gives a link its delay and cap, which setting up can do without.
+func (r *rig) slow(link *wire.Wire) {
+	link.SetDelay(r.RoundTrip / 2)
+	link.SetRate(int64(r.LinkMbit * 1e6 / 8))
 }
 
 // roll calls f with the run's random numbers.

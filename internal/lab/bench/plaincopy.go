@@ -1,0 +1,192 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"maps"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"twinbox.dev/twinbox/internal/lab/wire"
+)
+
+// A plain copy is the limit for a catch-up: the same stored bytes, from the same files, over the same link and to the
+// same disk. It has no TLS, checksums, metadata or live load, and syncs only at its end.
+const (
+	copyBlock   = 4 * mebibyte
+	copyStreams = 4 // each way
+	pageSize    = 4096
+)
+
+// A block is some of a file of bodies.
+type block struct {
+	path           string
+	offset, length int64
+}
+
+// A shelf is how much of each of a side's files of bodies is in use.
+type shelf map[string]int64
+
+// shelves is empty for servers that aren't ours, or aren't Twinbox.
+func (r *rig) shelves() (both [2]shelf, err error) {
+	for side, s := range r.servers() {
+		both[side] = shelf{}
+		err = errors.Join(err, eachFile(filepath.Join(s.Data, "bodies"), func(path string) (err error) {
+			if filepath.Ext(path) == ".seg" {
+				both[side][path], err = written(path)
+			}
+			return err
+		}))
+	}
+	return both, err
+}
+
+// written leaves out the room that a server has made ahead in a file, which reads as zeros.
+func written(path string) (int64, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return 0, err
+	}
+	defer f.Close()
+	n, err := f.Seek(0, unix.SEEK_HOLE)
+	if errors.Is(err, unix.ENXIO) {
+		return 0, nil
+	}
+	return n &^ (pageSize - 1), err
+}
+
+// since returns what has been added.
+func (s shelf) since(before shelf) (blocks []block) {
+	for _, path := range slices.Sorted(maps.Keys(s)) {
+		for at := before[path]; at < s[path]; at += copyBlock {
+			blocks = append(blocks, block{path, at, min(copyBlock, s[path]-at)})
+		}
+	}
+	return blocks
+}
+
+// addPlainCopy times the copying of each side's blocks to the other, and compares a catch-up with that. The servers must be down.
+func (r *rig) addPlainCopy(ctx context.Context, blocks [2][]block, catchUp time.Duration) error {
+	if len(blocks[wire.A])+len(blocks[wire.B]) == 0 {
+		return nil
+	}
+	r.say("timing a plain copy of the same bytes")
+	var ports [2]net.Listener
+	for side := range ports {
+		port, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			return err
+		}
+		defer port.Close()
+		ports[side] = port
+	}
+	link, err := wire.New(ports[wire.A].Addr().String(), ports[wire.B].Addr().String())
+	if err != nil {
+		return err
+	}
+	defer link.Close()
+	r.slow(link)
+	dir, err := os.MkdirTemp(r.Dir, "plain-copy")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+
+	began := time.Now()
+	all, failed := errgroup.WithContext(ctx)
+	defer context.AfterFunc(failed, link.Cut)()
+	for _, from := range []wire.Side{wire.A, wire.B} {
+		next := make(chan block, len(blocks[from]))
+		for _, b := range blocks[from] {
+			next <- b
+		}
+		close(next)
+		for range copyStreams {
+			out, err := net.Dial("tcp", link.Address(from))
+			if err != nil {
+				return err
+			}
+			all.Go(func() error { return errors.Join(sendBlocks(next, out), out.Close()) })
+			all.Go(func() error { return storeBlocks(ports[from.Other()], dir) })
+		}
+	}
+	if err := all.Wait(); err != nil {
+		return err
+	}
+	took := time.Since(began)
+	r.figures.add("copy_mib", float64(link.Bytes())/mebibyte)
+	r.figures.add("copy_s", took.Seconds())
+	r.figures.add("safe_vs_copy", catchUp.Seconds()/took.Seconds())
+	return nil
+}
+
+func sendBlocks(next <-chan block, out net.Conn) error {
+	buffer, err := alignedMemory(copyBlock)
+	if err != nil {
+		return err
+	}
+	defer unix.Munmap(buffer)
+	for b := range next {
+		f, err := os.Open(b.path)
+		if errors.Is(err, fs.ErrNotExist) { // collected since
+			continue
+		} else if err != nil {
+			return err
+		}
+		bypassCache(f)
+		_, err = f.ReadAt(buffer[:b.length], b.offset)
+		if err = errors.Join(err, f.Close()); err == nil {
+			_, err = out.Write(buffer[:b.length])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func storeBlocks(port net.Listener, dir string) error {
+	in, err := port.Accept()
+	if err != nil {
+		return err
+	}
+	defer in.Close()
+	buffer, err := alignedMemory(copyBlock)
+	if err != nil {
+		return err
+	}
+	defer unix.Munmap(buffer)
+	f, err := os.CreateTemp(dir, "")
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	for bypassCache(f); ; {
+		n, ended := io.ReadFull(in, buffer)
+		if _, err := f.Write(buffer[:n]); err != nil {
+			return err
+		}
+		if ended == io.EOF || ended == io.ErrUnexpectedEOF {
+			return f.Sync()
+		} else if ended != nil {
+			return ended
+		}
+	}
+}
+
+// bypassCache is because filling a cold page cache can be ten times slower than the disk. A file
+// system that refuses direct I/O is measured through the cache.
+func bypassCache(f *os.File) { _, _ = unix.FcntlInt(f.Fd(), unix.F_SETFL, unix.O_DIRECT) }
+
+// alignedMemory is for direct I/O. Give it back with unix.Munmap.
+func alignedMemory(n int) ([]byte, error) {
+	return unix.Mmap(-1, 0, n, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+}
