@@ -90,6 +90,7 @@ type Head struct {
 	Clock           mailbox.Stamp
 	Bytes, Messages int64
 	Surcharge       int64 // what the messages count for against a quota, beyond their bytes
+	NameBytes       int64 // and what the records of folders and names do
 
 	// UIDVALIDITY: where the default folders' began, what a new folder's must
 	// exceed, the highest so far, and the highest that the peer knows of.
@@ -166,6 +167,7 @@ func (h *Head) Code(c *codec.Coder) {
 	codec.Bool(c, 20, &h.PeerNeedsAll)
 	codec.Int(c, 21, &h.WaryUntil)
 	codec.Int(c, 22, &h.Surcharge)
+	codec.Int(c, 23, &h.NameBytes)
 	codec.Int(c, 30, &h.Declared)
 	codec.Int(c, 31, &h.Mark)
 	codec.Int(c, 32, &h.Absorbed)

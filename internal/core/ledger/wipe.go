@@ -17,7 +17,7 @@ func (l *Ledger) Wipe() {
 			return true
 		})
 	}
-	l.Filtered, l.Grants, l.rights = false, 0, nil
+	l.Filtered, l.Grants, l.NameBytes, l.rights = false, 0, 0, nil
 	l.revision++
 	l.Touched, l.TreeStale, l.TreeRevision = nil, false, l.revision
 }

@@ -6,12 +6,33 @@ import "strings"
 type Quota struct{ Bytes, Messages int64 }
 
 // Usage is what an account holds, or what a command would add to it.
-type Usage struct{ Bytes, Messages int64 }
+type Usage struct {
+	Bytes, Messages int64
+	Names           int64 // bytes in the records of its folders and their names, past ones included
+}
 
 // Check returns ErrOverQuota unless more fits beside used. What takes no room always does.
 func (q Quota) Check(used, more Usage) error {
 	exceeds := func(limit, used, more int64) bool { return limit > 0 && more > 0 && used+more > limit }
 	if exceeds(q.Bytes, used.Bytes, more.Bytes) || exceeds(q.Messages, used.Messages, more.Messages) {
+		return ErrOverQuota
+	}
+	return nil
+}
+
+// A deleted folder and a name that is no longer used keep their records for good, so that no UIDVALIDITY comes back.
+// As a user can't free that room, it is not taken from their mail's: records may take as much again, within these bounds.
+const (
+	minNameBytes = 1 << 20
+	MaxNameBytes = 64 << 20
+)
+
+// NameCharge is what the record of a folder, or of a name, counts for.
+func NameCharge(name string) int64 { return messageOverhead + int64(len(name)) }
+
+// CheckNames returns ErrOverQuota unless there is room for more such records.
+func (q Quota) CheckNames(used Usage) error {
+	if q.Bytes > 0 && used.Names >= max(q.Bytes, minNameBytes) {
 		return ErrOverQuota
 	}
 	return nil

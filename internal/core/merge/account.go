@@ -121,6 +121,9 @@ func (a *Account) recordMessage(fact mailbox.Message, creates bool, from origin)
 
 func (a *Account) recordFolder(fact mailbox.Folder, from origin) {
 	f := a.Folder(fact.ID)
+	if a.NameBytes += mailbox.NameCharge(fact.Name); f.Fact.Name != "" {
+		a.NameBytes -= mailbox.NameCharge(f.Fact.Name)
+	}
 	f.Fact = fact
 	a.PutFolder(f)
 	a.Counter = max(a.Counter, fact.FirstValidity)
@@ -130,6 +133,9 @@ func (a *Account) recordFolder(fact mailbox.Folder, from origin) {
 
 func (a *Account) recordName(fact mailbox.Name, from origin) {
 	n := a.Name(fact.Name)
+	if n.Fact == (mailbox.Name{Name: fact.Name}) {
+		a.NameBytes += mailbox.NameCharge(fact.Name)
+	}
 	n.Fact = fact
 	a.PutName(n)
 	a.Counter = max(a.Counter, fact.Highest.Validity)

@@ -51,7 +51,7 @@ func (a *Account) File(delivery mailbox.ID, mail Mail, want mailbox.Filing, quot
 	if replies {
 		a.post(delivery, mail, want.Reply.Post)
 	}
-	missing = a.makeFolders(places)
+	missing = a.makeFolders(places, quota)
 	a.fileCopies(delivery, mail, distinct(places))
 	// Memos come last. A peer that had one without the mail could discard that mail's next copy as a duplicate.
 	if replies {
@@ -104,10 +104,10 @@ func (a *Account) placements(copies []mailbox.Copy) []placement {
 }
 
 // makeFolders creates the rest, or else puts INBOX in their place.
-func (a *Account) makeFolders(places []placement) (missing []string) {
+func (a *Account) makeFolders(places []placement, quota mailbox.Quota) (missing []string) {
 	for i := range places {
 		p := &places[i]
-		if p.folder == 0 && p.Create {
+		if p.folder == 0 && p.Create && quota.CheckNames(a.Usage()) == nil {
 			p.folder = a.createForScript(p.Copy)
 		}
 		if p.folder == 0 {

@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
@@ -55,7 +56,7 @@ func (a *Account) createFolderAs(name, use string, validity func(name string) ui
 		return 0, mailbox.ErrNoRight
 	case named[name] != nil:
 		return 0, mailbox.ErrExists
-	case len(named) >= maxFolders || a.checkValidities() != nil:
+	case len(named) >= maxFolders || a.checkValidities() != nil || a.checkNames() != nil:
 		return 0, mailbox.ErrLimit
 	}
 	for _, f := range mailbox.DefaultFolders() {
@@ -146,7 +147,7 @@ func (a *Account) Rename(from, to string) error {
 			return mailbox.ErrExists
 		}
 	}
-	if err := a.checkValidities(); err != nil {
+	if err := cmp.Or(a.checkValidities(), a.checkNames()); err != nil {
 		return err
 	}
 	for _, f := range moving {
@@ -241,7 +242,7 @@ func (a *Account) Subscribe(name string, on bool) error {
 				subscribed++
 			}
 		}
-		if subscribed >= maxFolders {
+		if subscribed >= maxFolders || fact == (mailbox.Name{Name: name}) && a.checkNames() != nil {
 			return mailbox.ErrLimit
 		}
 	}

@@ -6,7 +6,15 @@ import "twinbox.dev/twinbox/internal/core/mailbox"
 
 // Usage returns what counts against the account's quota.
 func (a *Account) Usage() mailbox.Usage {
-	return mailbox.Usage{Bytes: a.Bytes + a.Surcharge, Messages: a.Messages}
+	return mailbox.Usage{Bytes: a.Bytes + a.Surcharge, Messages: a.Messages, Names: a.NameBytes}
+}
+
+// checkNames holds every account to the most that a quota allows, as all of these records are read to change one.
+func (a *Account) checkNames() error {
+	if a.NameBytes >= mailbox.MaxNameBytes {
+		return mailbox.ErrLimit
+	}
+	return nil
 }
 
 // checkMail refuses new messages if one has too many keywords, or they don't fit.

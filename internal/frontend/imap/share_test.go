@@ -97,6 +97,22 @@ func TestAnAppendThatWillNotFitIsNeverSent(t *testing.T) {
 	}
 }
 
+func TestDeletedFoldersAreNotFree(t *testing.T) {
+	t.Parallel()
+	c, long := startPair(t, testLimits()).sides[0].selected(t, "small"), strings.Repeat("x", 1000)
+	c.do("CREATE Kept/Old", "OK")
+	for i := range 417 { // each leaves two records, which makes 1 MiB
+		c.do(fmt.Sprintf("CREATE %03d%s", i, long), "OK")
+		c.do(fmt.Sprintf("DELETE %03d%s", i, long), "OK")
+	}
+	for _, command := range []string{"CREATE New", "RENAME Kept New", "SUBSCRIBE Kept"} {
+		c.do(command, "NO [OVERQUOTA]")
+	}
+	c.do("SUBSCRIBE Kept/Old", "OK")
+	c.says(`GETQUOTA ""`, `(STORAGE 0 1)`, 1)
+	c.do("APPEND INBOX {1+}\r\nx", "OK")
+}
+
 // heavy is so many keywords that a part has some 66 messages.
 var heavy = func() string {
 	var names []string

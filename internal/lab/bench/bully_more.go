@@ -117,14 +117,17 @@ var moreAttacks = []attack{
 		},
 	}, {
 		name: "names", about: "in 1 MB of quota, folders and subscriptions with long names come and go",
-		quota: 1e6, writes: true,
+		quota: 1e6, writes: true, expects: "NO [OVERQUOTA]",
 		run: func(ctx context.Context, g *gang) error {
 			return g.crowd(ctx, 200, func(int) error {
 				return g.as(ctx, 0, func(t *thug) (err error) {
 					for err == nil {
 						name := rand.Text() + strings.Repeat("x", 990)
+						answer := "OK"
 						for _, verb := range []string{"CREATE ", "SUBSCRIBE ", "UNSUBSCRIBE ", "DELETE "} {
-							_, err = t.ask(verb + name)
+							if answer == "OK" { // or there is no such folder
+								answer, err = t.ask(verb + name)
+							}
 						}
 					}
 					return err
