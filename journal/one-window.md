@@ -33,3 +33,7 @@ a rule for late pushes. The rest goes in pieces of a few milliseconds, by class,
 - Three round trips of the measured rate bound a queue that is one connection's own.
 
 Facts now cross before bodies, as the design says. One test had relied on the bodies' winning that race.
+
+## New mail
+A new body was pushed at once, up to 32 MiB of them. One message of 1.5 MB at 2 Mbit/s (`twinlab scenario size --mbit 2 --mib 2`, with Cubic) broke `prompt` in four runs of four, and
+ended the link in one. Now pushes may have 128 KiB in flight, or what the path has been seen to carry in a quarter of a second. The peer pulls the rest, through the window. Four runs held.

@@ -83,7 +83,7 @@ func (f *Carrier) Expecting() bool {
 }
 
 // Push sends a record that body.Store.Put has passed to its callback. It copies the record
-// and never blocks. If the peer is far behind it sends nothing, and the peer pulls the body.
+// and never blocks. If the peer is far behind, or the link too narrow, it sends nothing, and the peer pulls the body.
 func (f *Carrier) Push(id mailbox.ContentID, record []byte) { f.sender.push(id, record) }
 
 // Fetch returns a pin for each id, once its body is durable here. The pin is nil if the peer

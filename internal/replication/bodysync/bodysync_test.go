@@ -189,15 +189,17 @@ func TestPushesThatAreDroppedArePulled(t *testing.T) {
 
 // Nor then does a receipt, whose delay the peer would take for a full link, and send nothing.
 func TestARequestDoesNotQueueBehindTheAskersOwnMail(t *testing.T) {
-	a, b := connect(t, inMemory(t), inMemory(t), func(w *wire.Wire) { w.SetRate(256 << 10) })
+	a, b := connect(t, inMemory(t), inMemory(t), func(w *wire.Wire) { w.SetRate(32 << 10) })
 	wanted := a.deliver(1, 100)
-	const pushes = 64
-	for range pushes {
-		pin, err := b.Put(t.Context(), bytes.NewReader(bodytest.Noise(64<<10)), b.Push)
+	for range 64 {
+		pin, err := b.Put(t.Context(), bytes.NewReader(bodytest.Noise(4<<10)), b.Push)
 		must.Succeed(t, err)
 		pin.Release()
 	}
 	b.fetch(t, true, wanted...)
+	b.sender.mu.Lock()
+	pushes := b.sender.pushesTaken + int64(len(b.sender.pushes))
+	b.sender.mu.Unlock()
 	a.receiver.mu.Lock()
 	defer a.receiver.mu.Unlock()
 	if a.receiver.pushes == pushes {

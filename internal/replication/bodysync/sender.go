@@ -103,11 +103,13 @@ func (s *sender) push(id mailbox.ContentID, record []byte) {
 	if s.pushBytes >= pushWindow || s.pushing[id] {
 		return
 	}
+	if sent := s.link.Urgent.TrySend(frame{kind: kindPush, ids: []mailbox.ContentID{id}}.head(), record); !sent {
+		return
+	}
 	s.pushes = append(s.pushes, push{id, cost(record)})
 	s.pushing[id] = true
 	s.pushBytes += cost(record)
 	delete(s.wanted, id)
-	s.link.Urgent.Send(frame{kind: kindPush, ids: []mailbox.ContentID{id}}.head(), record)
 }
 
 // obey acts on a frame from the peer's receiver. It does not block.

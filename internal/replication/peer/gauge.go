@@ -17,6 +17,10 @@ const (
 	// The best rate of so many rounds counts.
 	rateMemory = 8
 
+	// New work may make a queue that lasts this long, or is this large.
+	unpacedTime = 250 * time.Millisecond
+	minUnpaced  = 128 << 10
+
 	firstLimit = 64 << 10
 	// Nothing can overtake a piece on its connection, so several cross in the slack.
 	piecesPerSlack = 4
@@ -81,6 +85,8 @@ func (g *gauge) limit() int64 {
 	return max(min(g.holds, byRate), piecesPerSlack*minPiece)
 }
 
+func (g *gauge) unpaced() int64 { return max(g.carries(g.roundTrip+unpacedTime), minUnpaced) }
+
 func (g *gauge) piece() int64 {
 	return min(max(g.carries(g.slack()/piecesPerSlack), minPiece), maxPiece)
 }
@@ -133,11 +139,14 @@ func (g *gauge) count(n int64) {
 	r := &g.this
 	r.taken += n
 	elapsed := time.Since(r.began)
+	rate := float64(r.taken) / max(elapsed, g.round()).Seconds()
+	if r.taken > 2*firstLimit { // a shaper may let less through at once, however narrow the link
+		g.rates[0] = max(g.rates[0], rate)
+	}
 	if elapsed < g.round() || n == 0 {
 		return
 	}
-	// A low rate says nothing of the path unless there was more to send.
-	if rate := float64(r.taken) / elapsed.Seconds(); r.limited || rate > slices.Max(g.rates[:]) && r.taken > firstLimit {
+	if r.limited { // or else a low rate says nothing of the path
 		copy(g.rates[1:], g.rates[:])
 		g.rates[0] = rate
 	}

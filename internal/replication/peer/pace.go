@@ -49,6 +49,24 @@ func (p Pass) spend(s *Stream, n, booked int64) {
 	s.enqueueMark(markReport)
 }
 
+// TrySend is Send for new work that could also cross as backlog. It sends
+// nothing if the stream has so much in flight that this would hold up heartbeats.
+func (s *Stream) TrySend(parts ...[]byte) bool {
+	if s.check(length(parts)) != nil {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	fits, ask := s.link.window.fit(s.index, int64(length(parts)))
+	if fits {
+		s.enqueue(parts...)
+	}
+	if ask {
+		s.enqueueMark(markReport)
+	}
+	return fits
+}
+
 // Emptiest returns the bulk stream with the least in flight.
 func (l *Link) Emptiest() *Stream { return l.streams[l.window.emptiest(0)] }
 

@@ -52,10 +52,11 @@ type window struct {
 
 // A route counts the bytes of frames on one stream.
 type route struct {
-	sent   atomic.Int64
-	taken  int64   // by the peer
-	pieces []piece // in flight
-	load   int64   // their bytes, and those about to follow
+	sent            atomic.Int64
+	asked, reported int64   // how far we have asked the peer to report, and it has
+	taken           int64   // by the peer, as far as we know or assume
+	pieces          []piece // in flight
+	load            int64   // their bytes, and those about to follow
 }
 
 type piece struct {
@@ -227,6 +228,21 @@ func (w *window) lookAgain(ctx context.Context) {
 	})
 }
 
+// fit counts n more bytes of new work on a stream, if they fit. A calm link is not told what has arrived, so it asks now and then.
+func (w *window) fit(stream int, n int64) (fits, ask bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	r, room := &w.routes[stream], w.gauge.unpaced()
+	sent := r.sent.Load()
+	if fits = sent+n-r.reported <= room; fits {
+		sent = r.sent.Add(n)
+	}
+	if ask = sent-r.asked > room/4 || !fits && sent > r.asked; ask {
+		r.asked = sent
+	}
+	return fits, ask
+}
+
 // emptiest returns the bulk stream with the least in flight, and books n more bytes on it.
 // If they took turns, one that TCP had stalled would soon hold the whole window.
 func (w *window) emptiest(n int64) int {
@@ -272,7 +288,7 @@ func (w *window) report(ctx context.Context, taken []int64, ping int64, arrived 
 		if n > r.sent.Load() {
 			return errBadReport
 		}
-		more, r.taken = more+max(0, n-r.taken), max(r.taken, n)
+		more, r.reported, r.taken = more+max(0, n-r.taken), n, max(r.taken, n)
 		for ; len(r.pieces) > 0 && r.pieces[0].end <= r.taken; r.pieces = r.pieces[1:] {
 			w.lines[r.pieces[0].class].flying -= r.pieces[0].bytes
 			r.load -= r.pieces[0].bytes

@@ -84,6 +84,29 @@ func TestALargeAccountsFactsLeaveANarrowLinksQueueShort(t *testing.T) {
 	})
 }
 
+func TestNewMailBeyondANarrowLinksMeansEndsNoLink(t *testing.T) {
+	skipIfRacing(t)
+	t.Parallel()
+	for _, c := range []struct{ messages, size int }{{1, 1500 << 10}, {50, 30 << 10}} {
+		story(t, func(r *rig) {
+			r.pair()
+			r.wire.limit(256 << 10)
+			r.wire.oneQueue.Store(true)
+			var senders sync.WaitGroup
+			for i := range c.messages {
+				senders.Go(func() { r.must(r.send(a, "flooded", fmt.Sprint(i), c.size)) })
+			}
+			senders.Wait()
+			r.must(r.send(a, "other", "new", 1000))
+			if c.messages == 1 { // other mail takes its turn among many, but passes a long one
+				r.inTime(2*time.Second, "reading other mail", func() error { return r.read(b, "other") })
+			}
+			r.inTime(2*time.Second, "a listing", func() error { return r.current(b, "other") })
+			r.convergeWithin(0)
+		})
+	}
+}
+
 // a's backlog needs two seconds to cross. So does b's, if it has one.
 func TestALittleBacklogOnANarrowLinkCostsLittleWaitAndHidesNothing(t *testing.T) {
 	skipIfRacing(t)
