@@ -51,20 +51,20 @@ func do(c *client.IMAP, format string, args ...any) error {
 	return err
 }
 
-// grow fills the empty inbox, by doubling.
+// grow fills an inbox that is empty on that side, by doubling.
 func (l *largeAccount) grow(side history.Side, messages int, flags string) {
 	if messages == 0 {
 		return
 	}
 	l.say("copying one message %d times on %s", messages, side)
-	l.original = l.NewMessage().Bytes
+	if l.original == nil {
+		l.original = l.NewMessage().Bytes
+	}
+	l.messages += messages
 	l.try(l.session(side, func(c *client.IMAP, _ client.Folder) error {
 		_, err := c.Append("INBOX", flags, l.original)
-		for l.messages = 1; err == nil && l.messages < messages; {
-			more := min(l.messages, messages-l.messages)
-			if err = errors.Join(do(c, "NOOP"), do(c, "COPY 1:%d INBOX", more)); err == nil {
-				l.messages += more
-			}
+		for have := 1; err == nil && have < messages; have *= 2 {
+			err = errors.Join(do(c, "NOOP"), do(c, "COPY 1:%d INBOX", min(have, messages-have)))
 		}
 		return err
 	}))

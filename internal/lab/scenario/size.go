@@ -18,10 +18,10 @@ const (
 )
 
 type size struct {
-	Of       string  `enum:"message,store,views,rebuild" default:"message" help:"message: one huge one, whose recipient polls. store: one STORE of many keywords on a whole large folder. views: an account that is huge, and full of keywords, after an outage. rebuild: a huge account, and an empty disk."`
+	Of       string  `enum:"message,store,views,promotion,rebuild" default:"message" help:"message: one huge one, whose recipient polls. store: one STORE of many keywords on a whole large folder. views: an account that is huge, and full of keywords, after an outage. promotion: the same, but half of it came to each side of a partition. rebuild: a huge account, and an empty disk."`
 	Mbit     float64 `default:"-1" help:"The link's width, or 0 for no limit. 2 is about 256 KiB/s. By default 100 for a message, and else no limit."`
 	MiB      int     `name:"mib" default:"50" help:"The size of the message."`
-	Messages int     `help:"The size of the account. By default 100,000 for store, 75,000 for views, and 1,000,000 for rebuild."`
+	Messages int     `help:"The size of the account. By default 100,000 for store, 75,000 for views and promotion, and 1,000,000 for rebuild."`
 }
 
 func (c *size) needs() needs { return needs{accounts: 40} }
@@ -31,7 +31,7 @@ func (c *size) play(s *stage) func(*judge) {
 	if mbit < 0 {
 		mbit = map[string]float64{"message": 100}[c.Of]
 	}
-	messages := cmp.Or(c.Messages, map[string]int{"store": 100_000, "views": 75_000, "rebuild": 1_000_000}[c.Of])
+	messages := cmp.Or(c.Messages, map[string]int{"store": 100_000, "views": 75_000, "promotion": 75_000, "rebuild": 1_000_000}[c.Of])
 	var end repair
 	switch c.Of {
 	case "store":
@@ -41,6 +41,12 @@ func (c *size) play(s *stage) func(*judge) {
 		s.awaitSafe()
 		end = s.kill(b)
 		s.large.grow(a, messages, keywords(mostKeywords, longestKeyword))
+	case "promotion":
+		s.awaitSafe()
+		end = s.cut()
+		for _, side := range history.Sides() {
+			s.large.grow(side, messages/2, keywords(mostKeywords, longestKeyword))
+		}
 	case "rebuild":
 		s.large.grow(a, messages, "")
 		s.awaitSafe()
