@@ -148,4 +148,4 @@ since 8459834 a rebuild syncs the segments that it found before it ends.
 | 8459834 | 0 | 0 |
 
 Four of those 11 broke `renumbering` once each. We take that for a body that was lost and found again, but have not traced it. A copy that the server can't know to be one, as when both machines
-are put back with their witnesses, is still not synced: run `sync` after restoring one. On 1214d5c, two minutes each of seeds 5001 to 5008 broke nothing. Only seed 101 was played on 8459834.
+are put back with their witnesses, was not synced then. Now every start syncs whatever has changed in the data folder since the server last wrote there. On 1214d5c, two minutes each of seeds 5001 to 5008 broke nothing. Only seed 101 was played on 8459834.

@@ -141,10 +141,6 @@ func (l *link) finishRebuild() error {
 	if l.standing().Link == 0 {
 		return ErrApart
 	}
-	// The bodies on an old disk are not fetched again, and from now on count as this side's copy.
-	if err := l.r.opts.Bodies.SyncFound(); err != nil {
-		return err
-	}
 	_, err := l.r.updateDisk(func(d *protocol.Disk) error {
 		d.Rebuilt, d.Resumed = true, false
 		return nil

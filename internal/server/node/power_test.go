@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -196,6 +197,29 @@ func TestPowerLossCatchesAnEarlyAcknowledgement(t *testing.T) {
 		r.settle()
 		if broken := r.check(); len(broken) != 1 || broken[0] != `u0: "acknowledged" is lost` {
 			t.Errorf("the check found %q", broken)
+		}
+	})
+}
+
+// The server can't know that its data folder is a copy, as it is the latest.
+func TestADataFolderThatWasOnlyCopiedBackSurvivesAPowerCut(t *testing.T) {
+	story(t, func(r *rig) {
+		r.pair()
+		r.must(r.send(a, "ann", "kept", 1000))
+		r.settle()
+		r.stop(b)
+		copied := vfs.NewCrashableMem()
+		_, err := vfs.Clone(r.sides[b].disk, copied, "/", "/")
+		r.must(err)
+		r.sides[b] = &server{disk: copied}
+		r.start(b)
+		r.settle()
+
+		r.stop(a)
+		r.restart(b, r.image(b, 0))
+		time.Sleep(bound)
+		if v, err := r.look(b, "ann"); err != nil || len(v.messages) != 1 {
+			t.Errorf("it shows %d messages, with error %v", len(v.messages), err)
 		}
 	})
 }

@@ -129,9 +129,6 @@ func (s *Store) leave() { s.open.RUnlock() }
 // Full reports whether new bodies are being refused for want of space.
 func (s *Store) Full() bool { return s.space.admit() != nil }
 
-// SyncFound makes the bodies that were here at the start durable, in case they were only copied here.
-func (s *Store) SyncFound() error { return s.segments.SyncFound() }
-
 // Quiet returns how long ago the disk last finished a write.
 func (s *Store) Quiet() time.Duration { return s.segments.Pulse.Quiet() }
 

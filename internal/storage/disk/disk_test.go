@@ -2,8 +2,10 @@ package disk
 
 import (
 	"crypto/rand"
+	"errors"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -200,3 +202,23 @@ type usageOf struct {
 }
 
 func (fs usageOf) GetDiskUsage(path string) (vfs.DiskUsage, error) { return fs.mem.GetDiskUsage(path) }
+
+func TestOnlyWhatHasChangedIsSynced(t *testing.T) {
+	dir := t.TempDir()
+	copied, longAgo := filepath.Join(dir, "copied"), time.Now().Add(-time.Hour)
+	if err := errors.Join(os.WriteFile(copied, []byte("mail"), 0o600), os.Chtimes(copied, longAgo, longAgo)); err != nil { // as cp -a does
+		t.Fatal(err)
+	}
+	for ago, want := range map[time.Duration]int{time.Minute: 2, -time.Minute: 0} {
+		syncs := 0
+		counted := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileSync {
+				syncs++
+			}
+			return nil
+		}))
+		if err := SyncChanged(counted, dir, time.Now().Add(-ago)); err != nil || syncs != want {
+			t.Errorf("since %v ago: %d syncs, want %d, with error %v", ago, syncs, want, err)
+		}
+	}
+}

@@ -155,30 +155,6 @@ func (d *Dir) list(s *segment) {
 	d.segments[s.id] = s
 }
 
-// SyncFound makes the segments that were here at the start durable. Whoever has copied them back from a backup may not have.
-func (d *Dir) SyncFound() error {
-	var found []ID
-	d.mu.RLock()
-	for id, s := range d.segments {
-		if s.name == "" {
-			found = append(found, id)
-		}
-	}
-	d.mu.RUnlock()
-	for _, id := range found {
-		file, err := d.fs.Open(d.name(id))
-		if errors.Is(err, os.ErrNotExist) { // it has been collected
-			continue
-		} else if err != nil {
-			return err
-		}
-		if err := errors.Join(d.synced(file.Sync(), d.name(id)), file.Close()); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // sync makes a segment's bytes durable, and its name too if it is new.
 func (d *Dir) sync(s *segment, isNew bool) error {
 	if err := d.synced(s.file.SyncData(), s.name); err != nil || !isNew {

@@ -14,7 +14,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"twinbox.dev/twinbox/internal/lab/fakeclock"
-	sure "twinbox.dev/twinbox/internal/lab/must"
 )
 
 func open(t *testing.T, fs vfs.FS, path string) *Dir {
@@ -120,21 +119,5 @@ func TestANewerFormatIsRefused(t *testing.T) {
 	}
 	if _, err := Open(fs, "bodies", nil); err == nil || !strings.Contains(err.Error(), "newer") {
 		t.Errorf("got %v", err)
-	}
-}
-
-func TestSegmentsThatWereOnlyCopiedHereCanBeMadeToSurviveAPowerCut(t *testing.T) {
-	disk, name := vfs.NewCrashableMem(), "bodies/"+ID(7).String()
-	sure.Succeed(t, disk.MkdirAll("bodies", 0o700))
-	copied := sure.Get(disk.Create(name, vfs.WriteCategoryUnspecified))(t)
-	sure.Get(copied.Write(sample(100)))(t)
-	sure.Succeed(t, copied.Close())
-	left := func() int64 { return sure.Get(disk.CrashClone(vfs.CrashCloneCfg{}).Stat(name))(t).Size() }
-
-	d := open(t, disk, "bodies")
-	before := left()
-	sure.Succeed(t, d.SyncFound())
-	if after := left(); before != 0 || after != 100 {
-		t.Errorf("a power cut leaves %d bytes before and %d after, want 0 and 100", before, after)
 	}
 }

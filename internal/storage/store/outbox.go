@@ -167,7 +167,7 @@ func (s *Store) renewOutbox() error {
 			return err
 		}
 		d := s.Disk()
-		return add(codec.Append(buf, &frame{at: *d.Position(), progress: progress{d.Position().Seq, d.PeerSeq, d.Age}, disk: &d}))
+		return add(codec.Append(buf, &frame{at: *d.Position(), progress: progress{seq: d.Position().Seq, peerSeq: d.PeerSeq, age: d.Age}, disk: &d}))
 	})
 	if err != nil {
 		return fmt.Errorf("renewing %s: %w", s.path(outboxDir), err)

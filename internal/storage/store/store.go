@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
 	"math/rand/v2"
 	"runtime"
@@ -164,6 +165,9 @@ func (s *Store) open() (err error) {
 		s.failRead(err)
 		return s.Err()
 	}
+	if err := s.syncFound(); err != nil {
+		return err
+	}
 	return s.start(seen)
 }
 
@@ -189,6 +193,25 @@ func (s *Store) load(last *frame, seen *protocol.Witness) (err error) {
 	_, recovering, err := disk.Get(s.db, []byte{recoveringKey}, disk.Likely)
 	s.recovering.Store(recovering)
 	return cmp.Or(err, s.readHeard(), s.checkChain(), s.checkEnd(last, seen))
+}
+
+// syncFound makes durable whatever has come into the data folder since this server last wrote there. Whoever
+// copies a folder back seldom syncs it, and a power cut would empty files that the peer counts as a second copy.
+func (s *Store) syncFound() error {
+	_, last, _ := s.readDisk()              // load has read it
+	since := time.Unix(last.timeOfDay-1, 0) // a file's time may lag the clock
+	if since.After(time.Now()) {
+		since = time.Time{} // one of the clocks was wrong
+	}
+	for _, path := range []string{s.opts.Dir, s.opts.Witness} {
+		if err := disk.SyncChanged(s.opts.FS, path, since); err != nil {
+			return fmt.Errorf("syncing %s: %w", path, err)
+		}
+	}
+	if err := disk.SyncDir(s.opts.FS, s.opts.FS.PathDir(s.opts.Dir)); !errors.Is(err, fs.ErrPermission) {
+		return err
+	}
+	return nil
 }
 
 // openPebble is pebble.Open, which some damage to its files makes panic.

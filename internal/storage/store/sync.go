@@ -45,12 +45,14 @@ type callback struct {
 type progress struct {
 	seq, peerSeq uint64
 	age          ledger.Age
+	timeOfDay    int64 // in Unix seconds
 }
 
 func (p *progress) Code(c *codec.Coder) {
 	codec.Int(c, 1, &p.seq)
 	codec.Int(c, 2, &p.peerSeq)
 	codec.Int(c, 3, &p.age)
+	codec.Int(c, 4, &p.timeOfDay)
 }
 
 func (s *Store) startSyncer() {
@@ -111,7 +113,7 @@ func (s *Store) sync() error {
 	s.unsynced.Store(false)
 	ticket := s.begun.Add(1)
 	s.disk.Position().Seq = ticket
-	end := frame{at: *s.disk.Position(), progress: progress{ticket, s.disk.PeerSeq, s.Age()}}
+	end := frame{at: *s.disk.Position(), progress: progress{ticket, s.disk.PeerSeq, s.Age(), time.Now().Unix()}}
 	if s.diskChanged {
 		end.disk, s.diskChanged = new(s.disk.Clone()), false
 	}
