@@ -13,7 +13,7 @@ import (
 // Deliver files mail in the named folder if there is one, or else in INBOX. It needs no view. A retry only supplies the body.
 func (a *Account) Deliver(delivery mailbox.ID, mail Mail, folder string, quota mailbox.Quota) error {
 	if m := a.Delivered(delivery); m != nil {
-		a.Arrived(m.ID)
+		a.retried(m)
 		return nil
 	}
 	if err := a.checkMail(quota, mail); err != nil {
@@ -21,6 +21,14 @@ func (a *Account) Deliver(delivery mailbox.ID, mail Mail, folder string, quota m
 	}
 	a.deliver(mailbox.Message{ID: delivery, Folder: cmp.Or(a.FolderNamed(folder), mailbox.InboxID)}, mail)
 	return nil
+}
+
+// retried is for a message that an MTA has sent again. This side now answers for it, so it must show it even if the stance is Contested.
+func (a *Account) retried(m *ledger.Message) {
+	a.Arrived(m.ID)
+	if m.Origin == 0 && len(m.Places) == 0 && m.Post == nil && !m.Gone {
+		a.log(ledger.Change{Message: m.ID, From: m.Folder, To: m.Folder}, ours)
+	}
 }
 
 // deliver makes the message of a delivery that is no retry.

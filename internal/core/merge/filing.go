@@ -28,7 +28,7 @@ type placement struct {
 // Like Deliver it needs no view, and a retry only supplies the body.
 func (a *Account) File(delivery mailbox.ID, mail Mail, want mailbox.Filing, quota mailbox.Quota) (missing []string, err error) {
 	if m := a.Delivered(delivery); m != nil {
-		a.Arrived(m.ID)
+		a.retried(m)
 		return nil, nil
 	}
 	places := distinct(a.placements(want.Copies))
@@ -88,7 +88,7 @@ func (a *Account) post(delivery mailbox.ID, mail Mail, p mailbox.Post) {
 
 func (a *Account) deliverOnce(m mailbox.Message, mail Mail) {
 	if made := a.Delivered(m.ID); made != nil {
-		a.Arrived(made.ID)
+		a.retried(made)
 	} else {
 		a.deliver(m, mail)
 	}

@@ -119,13 +119,30 @@ func (a *Account) unnumbered(f *ledger.Folder) []mailbox.ID {
 func (a *Account) logged(f *ledger.Folder, after uint64) []mailbox.ID {
 	var ids []mailbox.ID
 	a.Log(after, func(ch *ledger.Change) bool {
-		// One that left another folder may be here too, by a verdict that knew nothing of that.
-		if ch.To == f.ID() || ch.From != 0 && ch.From != ch.To {
+		if affects(ch, f) {
 			ids = append(ids, ch.Message)
 		}
 		return true
 	})
 	return ids
+}
+
+// uncontested is pending, without the changes that the peer has sent since the election.
+func (a *Account) uncontested(f *ledger.Folder) []mailbox.ID {
+	var ids []mailbox.ID
+	a.Log(f.Published, func(ch *ledger.Change) bool {
+		if affects(ch, f) && (ch.Own || ch.Seq <= a.Elected) {
+			ids = append(ids, ch.Message)
+		}
+		return ch.Seq < max(a.Own, a.Elected)
+	})
+	return ids
+}
+
+// affects reports whether a change may bear on a folder's view. A message that
+// left another folder may be here too, by a verdict that knew nothing of that.
+func affects(ch *ledger.Change, f *ledger.Folder) bool {
+	return ch.To == f.ID() || ch.From != 0 && ch.From != ch.To
 }
 
 // inOrder sorts messages by when they came to their folders, and drops repeats.

@@ -66,12 +66,11 @@ type session struct {
 	kept
 	wanted bool // it has to talk to the peer
 	urgent bool // a client is waiting, on either side
-	// contested says that the peer may have shown numbers that we know nothing of.
-	contested bool
-	ours      *Bid // until the peer's has come
-	peer      struct {
+	ours   *Bid // until the peer's has come
+	peer   struct {
 		health merge.Health
 		owes   bool
+		bid    Bid // with its mark as we last heard of it
 		Holding
 	}
 	next     Message // what End will add to
@@ -223,6 +222,7 @@ func (a *Account) Receive(link uint64, m *Message) {
 			a.due = a.due || !a.bothSound() // the peer may be waiting to hear what we hold, or that we owe it everything
 		}
 	}
+	a.peer.bid.Mark = max(a.peer.bid.Mark, m.Mark)
 	if m.Through > 0 {
 		a.takeChanges(m)
 	}
@@ -322,6 +322,9 @@ func (a *Account) emit(m Message) {
 	m.Account, m.Attempt, m.Number, m.Taken, m.Term, m.Urgent = a.name, a.place.attempt, a.numbered, a.taken, a.place.term, a.Urgent()
 	if m.Health = a.Health(); m.Health == merge.Sound && a.Self.Resumed {
 		m.Health = merge.Rebuilding // a stale peer must not trust us enough to forget its own
+	}
+	if a.place.alone && m.Ack == 0 {
+		m.Mark = a.Mark // it may have become live since our bid
 	}
 	m.Owes = m.Bid == nil && a.OwesResupply() // a bid doesn't wait until that is stored
 	a.out = append(a.out, &m)

@@ -92,10 +92,29 @@ func (a *Account) way(c *Call) way {
 		return w
 	}
 	// A side that is being refilled would have to withdraw most of what it showed.
-	if p.alone && !a.Refilling && c.Need != ToInstall && (p.link == 0 || p.now >= a.joinEnds(c)) {
+	if p.alone && !a.Refilling && c.Need != ToInstall && (p.link == 0 || p.now >= a.joinEnds(c) && !a.joinAwaitsPeersDisk()) {
 		return alone
 	}
 	return waiting
+}
+
+// After a partition, mail that the peer has shown must get no number here before the join, which would replace both with a third.
+// So a side that is alone either waits for the join, or shows its own view without what the peer has sent on this link.
+
+// contested reports whether both sides may be showing numbers of their own.
+func (a *Account) contested() bool {
+	return a.place.alone && a.place.role != Unelected && a.bothSound() && (a.peer.bid.Alone || a.peerHasShown())
+}
+
+// peerHasShown reports whether the peer is known to have shown numbers that we have yet to join with ours.
+func (a *Account) peerHasShown() bool {
+	return a.peer.bid.Mark > a.Absorbed && a.phase == unjoined && a.bothSound()
+}
+
+// joinAwaitsPeersDisk reports whether so little is left to cross that only the peer's disk can be
+// holding up the join. A client then waits for that, as it would for a verdict if the peer led.
+func (a *Account) joinAwaitsPeersDisk() bool {
+	return a.peerHasShown() && a.place.role == Leading && a.peer.bid.Position <= a.received+uint64(a.sizes().chunk) && a.gathered == nil
 }
 
 // joinEnds is until when a side that is alone waits for a join, which may save a promotion and shows the peer's mail.
@@ -128,6 +147,7 @@ func (a *Account) wayOnLink(c *Call) way {
 		if c.Need == ToLook && a.covered(c.asked) || c.Need != ToLook && c.Need != ToInstall && a.covered(position{peer: c.asked.peer}) {
 			return agreed
 		}
+	case a.peerHasShown():
 	case c.Need == ToInstall:
 		if a.Idle() {
 			return ahead
@@ -151,10 +171,7 @@ func (a *Account) covered(p position) bool {
 // deadline is when a leader stops waiting to issue the verdict that a call needs. Only the peer's delay may count, or a
 // slow leader's mark would always be live. But a report, or a backlog of ours, may take any time with no debt at all.
 func (a *Account) deadline(c *Call) Moment {
-	switch {
-	case a.place.alone && a.contested:
-		return a.joinEnds(c)
-	case a.phase != unjoined && (a.sent >= a.Own || a.nearlySent()):
+	if a.phase != unjoined && (a.sent >= a.Own || a.nearlySent()) {
 		return a.place.overdue
 	}
 	return min(a.place.overdue, cmp.Or(c.held, c.began)+a.place.patience)
@@ -217,6 +234,8 @@ func (a *Account) stance(c *Call, w way) merge.Stance {
 		return merge.Following
 	case w == alone && a.place.link == 0:
 		return merge.Apart
+	case w == alone && a.contested():
+		return merge.Contested
 	case w == alone:
 		return merge.Alone
 	case a.place.role != Leading, w == agreed && c.Need == ToLook:

@@ -114,7 +114,7 @@ func (a *Account) elect(theirs *Bid) {
 		s.yield(t) // the request may have overtaken the bid
 		a.place.read(t)
 	})
-	a.ours, a.received, a.contested = nil, theirs.From, theirs.Alone || theirs.Mark > a.Absorbed
+	a.ours, a.received, a.Elected, a.peer.bid = nil, theirs.From, a.Seq, *theirs
 }
 
 // claim raises the mark for a view that the peer has not stored, if that is still ours to do.

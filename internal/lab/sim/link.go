@@ -100,6 +100,9 @@ func (s *server) unlink(why string) {
 	s.Broken(e.id, s.moment())
 	e.send(frame{})
 	e.closed, s.link = true, nil
+	for _, acc := range s.w.accounts {
+		acc.judge.Parted()
+	}
 	s.stepOpen()
 }
 

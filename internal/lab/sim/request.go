@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/lab/sim/judge"
 )
@@ -67,7 +68,8 @@ func (r *request) admit(c *protocol.Call, do func(*protocol.Account, judge.Visit
 	return r.poll(func(a *protocol.Account) bool {
 		return a.Admit(c, func() {
 			visit := r.acc.judge.Visit(r.side, r.asked)
-			if visit.Alone, visit.Marked = c.Alone(), c.Marked(); visit.Marked {
+			visit.Alone, visit.Marked, visit.Contested = c.Alone(), c.Marked(), a.Stance == merge.Contested
+			if visit.Marked {
 				r.disk.Clear = false
 			}
 			if r.Standing(r.moment()).Alone {

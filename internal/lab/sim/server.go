@@ -211,6 +211,11 @@ func (s *server) step(acc *account, do func(*protocol.Account)) {
 	}
 	a, place := s.open[i], s.Place(acc.name, s.moment())
 	mark := a.Mark
+	defer func() {
+		if a.Aside() {
+			acc.judge.Parted()
+		}
+	}()
 	a.Begin(place, protocol.Setting{Self: s.self(), Trusted: s.disk.MayServe(), PeerEpochs: s.disk.PeerEpochs, Synced: uint64(s.syncs),
 		Pending: uint64(s.tickets[i]), Small: s.w.seed/3%3 == 2})
 	if do != nil {

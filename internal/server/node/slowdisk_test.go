@@ -110,6 +110,45 @@ func TestAPartitionFromASlowDiskRenumbersMailOnce(t *testing.T) {
 	}
 }
 
+// lateReport parts the sides, and gives each mail that the readers see. Then it runs work on a link whose other end takes seconds to report.
+func (r *rig) lateReport(account string, readers []int, work func()) {
+	r.pair()
+	r.part()
+	for side := range r.sides {
+		r.must(r.send(side, account, fmt.Sprint("from", side), 10))
+	}
+	for _, side := range readers {
+		r.must(r.read(side, account))
+	}
+	cure := r.stall(1500*time.Millisecond, metadata)
+	stop := r.every(time.Second/2, func(i int, clients *sync.WaitGroup) { // so that the report waits for a sync
+		clients.Go(func() { r.must(r.send(b, account, fmt.Sprint("more", i), 10)) })
+	})
+	r.rejoin()
+	work()
+	cure()
+	stop()
+}
+
+// The healthy side has the other's mail before its report, and must neither number that nor show a folder without it.
+func TestMailThatASlowSideHasShownIsNumberedOnlyByTheJoin(t *testing.T) {
+	story(t, func(r *rig) {
+		account := accountAt(a)
+		r.lateReport(account, []int{a, b}, func() { r.must(r.current(a, account)) })
+		r.convergeWithin(1)
+	})
+}
+
+func TestASlowSideThatWasAloneButShowedNothingDelaysNobody(t *testing.T) {
+	story(t, func(r *rig) {
+		account := accountAt(a)
+		r.lateReport(account, []int{a}, func() {
+			r.quickly("a listing", func() error { return r.current(a, account) })
+		})
+		r.convergeWithin(0)
+	})
+}
+
 func TestMailCrossesToASlowDiskAndStatusSaysThatItIsBehind(t *testing.T) {
 	skipIfRacing(t)
 	t.Parallel()

@@ -116,6 +116,7 @@ type message struct {
 	told     [2]Tick     // when each side last told its peer of the message as alive
 	original *message    // if this is a rescued copy
 	shown    bool
+	numbered numbered
 	round    int // how often the same mail had been delivered before, in earlier retry windows
 }
 
@@ -182,7 +183,8 @@ func (j *Account) unsettled(id mailbox.ID) bool {
 // checkFresh checks that a view reflects what its side must have known.
 func (j *Account) checkFresh(v *View) {
 	known := func(c *Change) bool {
-		return c.sure() && c.acked < v.asked && (c.before(v.Visit) || !v.Alone)
+		leftToJoin := v.Contested && c.Side != v.Side && c.spread > v.parted
+		return c.sure() && c.acked < v.asked && (c.before(v.Visit) && !leftToJoin || !v.Alone)
 	}
 	seen := map[mailbox.ID]bool{}
 	for _, e := range v.Entries {

@@ -18,6 +18,7 @@ const (
 	LowModSeq    Promise = "flags changed below a modseq that had been shown"
 	Backwards    Promise = "a counter went down"
 	Renumbered   Promise = "a message was renumbered without cause"
+	ThirdUID     Promise = "one break gave a message three UIDs"
 	NewValidity  Promise = "UIDVALIDITY changed without cause"
 	Lost         Promise = "acknowledged mail is missing"
 	Doubled      Promise = "a message was doubled or invented"
@@ -64,6 +65,7 @@ type Account struct {
 
 	joined    [2]Tick // when the link was opened on which each side last joined
 	alone     Tick    // when a side last served alone
+	parted    Tick    // when a link last ended, or the account was set aside
 	diskLost  Tick    // when one last was
 	lostOn    [2]Tick // and on each side
 	losses    int
@@ -113,18 +115,24 @@ type Visit struct {
 	Side mailbox.Side
 	// Alone says that it knew nothing of what the peer had done, and Marked that the peer may lack what it saw.
 	Alone, Marked bool
+	// Contested says that it was alone on a link whose other side was, too. It then leaves to the join what has crossed on that link.
+	Contested bool
 
 	asked, ran Tick
+	parted     Tick
 	joined     [2]Tick
 }
 
 // Visit notes that a side now carries out a request.
 func (j *Account) Visit(side mailbox.Side, asked Tick) Visit {
-	return Visit{Side: side, asked: asked, ran: j.clock.Tick(), joined: j.joined}
+	return Visit{Side: side, asked: asked, ran: j.clock.Tick(), parted: j.parted, joined: j.joined}
 }
 
 // Split notes that a side is serving after a silence or a goodbye, and has not caught up since.
 func (j *Account) Split() { j.alone = j.clock.Tick() }
+
+// Parted notes that a link has ended on one side, or that the account was set aside.
+func (j *Account) Parted() { j.parted = j.clock.Tick() }
 
 // split reports whether either side has been alone since both had joined, as far as a visit knew.
 func (j *Account) split(v Visit) bool { return j.alone > min(v.joined[0], v.joined[1]) }

@@ -166,6 +166,7 @@ func (j *Account) Shown(v *View) {
 			j.fail(Numbers, Backwards, "an entry lies above the high water: %v", v)
 		}
 	}
+	j.countUIDs(v)
 	for _, earlier := range n.views {
 		if earlier.answered < v.asked && !j.apart(v.Visit, earlier.Visit) {
 			j.checkFollows(n, earlier, v)
@@ -177,6 +178,33 @@ func (j *Account) Shown(v *View) {
 			if c.spread == 0 && c.Side == v.Side && c.ran < v.asked && !c.Forwarded {
 				c.spread = v.answered
 			}
+		}
+	}
+}
+
+// numbered is the UIDs under which a message has been shown, on either side.
+type numbered struct {
+	numbers []number
+	// private is when it was first shown, if its side had not told the peer of it by then.
+	private Tick
+}
+
+// countUIDs checks that mail which one side showed before it crossed gets one new UID at most, until the sides part again.
+// Mail that both sides held when they parted is another matter: each has to show it, under a UID of its own.
+func (j *Account) countUIDs(v *View) {
+	for _, e := range v.Entries {
+		m, now := j.messages[e.Message], number{v.Validity, e.UID}
+		if m == nil || slices.Contains(m.numbered.numbers, now) {
+			continue
+		}
+		n := &m.numbered
+		if n.numbers = append(n.numbers, now); len(n.numbers) == 1 && m.told == [2]Tick{} {
+			n.private = v.ran
+		}
+		bothTook := slices.ContainsFunc(m.acked, func(c *Change) bool { return c.Side != m.acked[0].Side })
+		oneValidity := !slices.ContainsFunc(n.numbers, func(o number) bool { return o.validity != now.validity })
+		if len(n.numbers) > 2 && oneValidity && n.private > max(j.parted, j.diskLost) && !j.repairing && !bothTook && j.Stayed(m.id) {
+			j.fail(Numbers, ThirdUID, "%s has had %v in %v", Short(m.id), n.numbers, v)
 		}
 	}
 }
