@@ -162,15 +162,32 @@ func (r requests) waits() *load.Latencies {
 
 // renumbering counts the messages that were shown in an inbox under more than one UID, on
 // whichever sides, and the most new UIDs that one of them got.
-func (r requests) renumbering() (messages, mostNew int) {
-	numbers := map[string][]history.Number{}
+//
+// A delivery that was under way during one of the cuts may be on both sides with no agreed UID. Each must
+// then show it under a UID of its own (see journal/three-uids.md), so for those the sides are counted apart.
+func (r requests) renumbering(cuts ...history.Span) (messages, mostNew int) {
+	crossing := map[string]bool{}
+	for _, e := range r.deliveries() {
+		if slices.ContainsFunc(cuts, func(cut history.Span) bool { return e.Start <= cut.End && cut.Start <= e.End }) {
+			crossing[e.Message] = true
+		}
+	}
+	type subject struct {
+		message string
+		side    history.Side
+	}
+	numbers := map[subject][]history.Number{}
 	for _, e := range r {
 		if e.View == nil || e.Folder != chaos.Inbox {
 			continue
 		}
 		for _, entry := range e.View.Entries {
-			if number := (history.Number{Validity: e.View.Validity, UID: entry.UID}); !slices.Contains(numbers[entry.Message], number) {
-				numbers[entry.Message] = append(numbers[entry.Message], number)
+			of, number := subject{message: entry.Message}, history.Number{Validity: e.View.Validity, UID: entry.UID}
+			if crossing[entry.Message] {
+				of.side = e.Side
+			}
+			if !slices.Contains(numbers[of], number) {
+				numbers[of] = append(numbers[of], number)
 			}
 		}
 	}
@@ -188,8 +205,8 @@ func (j *judge) noRenumbering(r requests) {
 }
 
 // newUIDs allows each message so many.
-func (j *judge) newUIDs(r requests, limit int) {
-	_, most := r.renumbering()
+func (j *judge) newUIDs(r requests, limit int, cuts ...history.Span) {
+	_, most := r.renumbering(cuts...)
 	j.atMost("most_new_uids", most, limit)
 }
 

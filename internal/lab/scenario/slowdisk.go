@@ -55,6 +55,7 @@ func (c *slowDisk) play(s *stage) func(*judge) {
 	// After a break, only the others are held to the limits, and the shared may get a new UID for each.
 	held, breaks := s.Accounts, 0
 	var cure repair
+	var cuts []history.Span // the moments at which the link was cut
 	switch c.When {
 	case "running":
 		slowed := s.Now()
@@ -75,8 +76,9 @@ func (c *slowDisk) play(s *stage) func(*judge) {
 			measureLinked(s.comeBack(restore), c.Duration/powerCuts)
 		}
 	case "partition":
+		cutting := s.Now()
 		heal := s.cut()
-		held, breaks = others, 1
+		held, breaks, cuts = others, 1, append(cuts, s.since(cutting))
 		s.sleep(c.Outage)
 		cure = s.slow(b, c.IOPS)
 		s.sleep(history.Lease)
@@ -105,7 +107,7 @@ func (c *slowDisk) play(s *stage) func(*judge) {
 		j.noRenumbering(j.all.of(held))
 		j.noLinkEnds(measured...)
 		if breaks > 0 {
-			j.newUIDs(j.all.of(shared), breaks)
+			j.newUIDs(j.all.of(shared), breaks, cuts...)
 			j.atMost("never_linked", neverLinked, 0)
 		}
 		j.median("slow_side", j.all.on(b).begun(measured...).waits())
