@@ -80,10 +80,12 @@ func (a *Account) overrule(f *ledger.Folder, theirs mailbox.Delta) []mailbox.ID 
 	}
 	d := mailbox.Delta{Entries: a.Find(f, uidsOf(theirs.Vanished))}
 	kept := messagesOf(d.Entries)
-	for _, e := range without(theirs, a.Since(f, f.Agreed.ModSeq)).Entries {
-		if own, ok := a.Entry(f, e.UID); !ok {
+	for _, e := range without(theirs, mailbox.Delta{Vanished: a.Since(f, f.Agreed.ModSeq).Vanished}).Entries {
+		switch own, ok := a.Entry(f, e.UID); {
+		case !ok:
 			d.Vanished = append(d.Vanished, mailbox.Vanished{UID: e.UID, Why: mailbox.Unshown})
-		} else if own.ModSeq != e.ModSeq || !slices.Equal(own.Flags, e.Flags) {
+		case own.ModSeq < e.ModSeq, // the peer may have restored it, and only the later modseq hides its removal there
+			own.ModSeq <= f.Agreed.ModSeq && (own.ModSeq != e.ModSeq || !slices.Equal(own.Flags, e.Flags)):
 			d.Entries = append(d.Entries, own)
 		}
 	}

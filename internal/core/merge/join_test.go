@@ -1,0 +1,35 @@
+package merge_test
+
+import (
+	"math"
+	"testing"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
+)
+
+func views(of *merge.Account) *merge.Views {
+	all, _ := of.NextPart(new(merge.Bookmark), math.MaxInt, false)
+	return all
+}
+
+// Side a has taken one of b's numbers back and then restored it, in joins that b never heard the end of. Then b leads.
+func TestANumberThatWasRestoredStaysInAClientsCache(t *testing.T) {
+	r := newRace(t)
+	r.deliver(r.b, 'b', "")
+	theirs, _ := r.b.OpenName(mailbox.Inbox)
+	shown := r.b.Entries(theirs, 0, mailbox.MaxUID)[0]
+	tell(r.b, r.a)
+
+	ours, restored := r.a.Folder(mailbox.InboxID), shown
+	r.a.Vanish(ours, mailbox.Vanished{UID: shown.UID, ModSeq: shown.ModSeq + 1, Why: mailbox.Unshown}, 0, 0)
+	restored.ModSeq += 2
+	ours.HighWater = mailbox.HighWater{Next: theirs.Next, ModSeq: restored.ModSeq}
+	r.a.PutEntry(ours, restored)
+
+	r.b.Join(views(r.a))
+	r.a.Apply(views(r.b), r.a.Seq)
+	if changes := r.a.Since(ours, shown.ModSeq); ours.Messages != 1 || len(changes.Vanished) > 0 {
+		t.Errorf("it has %d messages, and tells a client that has them %+v", ours.Messages, changes)
+	}
+}
