@@ -45,7 +45,8 @@ func (a *Account) ApplyPart(part *Views) {
 		f := a.Folder(v.ID)
 		due := messagesOf(slices.Concat(v.Entries, a.Find(f, uidsOf(v.Vanished))))
 		if v.Era != f.Era {
-			f.Validity, a.TreeStale = v.Validity, true
+			f.Validity, a.TreeStale = v.Validity, true // its numbers must never be shown under the old one
+			a.Show(f, v.Name)
 		}
 		for _, id := range append(due, a.take(f, v)...) {
 			if m := a.Message(id); m != nil && !a.showsAsItIs(f, m) {
