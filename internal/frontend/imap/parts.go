@@ -101,9 +101,9 @@ func (s *session) largeFolder(name string, few int) (backend.Ref, *roaring.Bitma
 	return status.Ref, index.All
 }
 
-// deleteFolder empties a large folder first.
+// deleteFolder empties a large folder first, if it can then be deleted.
 func (s *session) deleteFolder(name string) error {
-	if name != mailbox.Inbox {
+	if s.account.Deletable(s.ctx, name) {
 		if f, uids := s.largeFolder(name, partSize(0)); uids != nil { // tombstones have no keywords
 			if err := s.removeAll(f, uids); err != nil {
 				return orNoFolder(err)
@@ -115,7 +115,7 @@ func (s *session) deleteFolder(name string) error {
 
 // renameFolder moves a large INBOX's mail in parts (RFC 9051, section 6.3.6).
 func (s *session) renameFolder(from, to string) error {
-	if from != mailbox.Inbox {
+	if from != mailbox.Inbox || !s.account.Owns(s.ctx, to) {
 		return s.account.Rename(s.ctx, from, to)
 	}
 	f, uids := s.largeFolder(from, fewMessages)
