@@ -84,6 +84,13 @@ func export(ctx context.Context, server transfer.Client, key, dir string) (messa
 	if err != nil {
 		return 0, err
 	}
+	guests, err := server.GuestNames(ctx, p.Access)
+	if err == nil {
+		err = w.WriteRights(p.Access, guests)
+	}
+	if err != nil {
+		return 0, err
+	}
 	if len(w.Dropped) > 0 {
 		fmt.Fprintf(os.Stderr, "A Maildir has room for 26 keywords in a folder, so some messages in %s lack: %s\n", dir, strings.Join(w.Dropped, " "))
 	}

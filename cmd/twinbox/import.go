@@ -37,6 +37,7 @@ type importIMAPCommand struct {
 	Replace            bool     `help:"Follow a source that has been emptied since the last import, which deletes the mail that came from it."`
 	UIDLFormat         string   `name:"pop3-uidl-format" default:"%08Xu%08Xv" placeholder:"FORMAT" help:"The old server's pop3_uidl_format, so that POP3 clients download nothing again (${default})."`
 	Sieve              string   `placeholder:"HOST:PORT" help:"Copy the Sieve scripts too, from the old server's ManageSieve."`
+	Namespace          string   `placeholder:"PREFIX" help:"Copy the public folders under this prefix, such as Public/, in place of the account's own. Name only the public account."`
 	Parallel           int      `default:"8" placeholder:"N" help:"How many accounts are copied at once (${default})."`
 }
 
@@ -48,6 +49,9 @@ func (c importIMAPCommand) Run() error {
 	logins, err := readLogins(c.Logins)
 	if err != nil {
 		return err
+	}
+	if c.Namespace != "" && len(logins) != 1 {
+		return errors.New("with --namespace, list only the account that is to hold the public folders")
 	}
 	names := make([]string, len(logins))
 	for i, l := range logins {
@@ -82,7 +86,7 @@ func (c importIMAPCommand) Run() error {
 		group.Wait()
 		finish()
 		fmt.Printf("%d of %s up to date; fetched %s\n", done.Load(), amount.Count(len(logins), "account"), amount.Size(fetched.Load()))
-		fmt.Println("An import carries no annotations, quotas or rights. The notes name the last two only if the source shows them over IMAP.")
+		fmt.Println("An import carries no annotations or quotas. It carries rights, and notes quotas, only if the source shows them over IMAP.")
 		if c.Sieve == "" {
 			fmt.Println("It carries Sieve scripts only with --sieve.")
 		}
@@ -105,7 +109,7 @@ func describeImport(name string, r imapimport.Result, err error) string {
 }
 
 func (c importIMAPCommand) source() (imapimport.Source, error) {
-	s := imapimport.Source{URL: c.Source, TLS: &tls.Config{}, Plain: c.Plain, Master: c.Master, Replace: c.Replace, Sieve: c.Sieve, UIDLs: imapimport.UIDLFormat(c.UIDLFormat)}
+	s := imapimport.Source{URL: c.Source, TLS: &tls.Config{}, Plain: c.Plain, Master: c.Master, Replace: c.Replace, Sieve: c.Sieve, Namespace: c.Namespace, UIDLs: imapimport.UIDLFormat(c.UIDLFormat)}
 	if err := s.UIDLs.Check(); err != nil {
 		return s, err
 	}

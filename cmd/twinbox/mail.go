@@ -164,6 +164,9 @@ func (f accountsFlags) print(line manage.Line) {
 	case folder != nil:
 		result, text = folder, fmt.Sprintf("%s  %s  %s, %d unseen, %s  %s", folder.Account, folder.Name,
 			amount.Count(folder.Messages, "message"), folder.Unseen, amount.Size(folder.Bytes), folder.Use)
+	case line.Access != nil:
+		a := line.Access
+		result, text = a, fmt.Sprintf("%s  %s  %s  %s", a.Account, a.Folder, a.Who, a.Rights)
 	case m != nil:
 		result, text = m, fmt.Sprintf("%s  %s  UID %d  %s  %s  %s  %s", m.Account, m.Folder, m.UID, m.ID, m.Date.Format(time.DateTime), m.From, m.Subject)
 	}

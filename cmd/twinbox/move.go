@@ -9,6 +9,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/fleet/move"
+	"twinbox.dev/twinbox/internal/frontend/auth"
 )
 
 type accountMoveCommand struct {
@@ -16,6 +17,7 @@ type accountMoveCommand struct {
 	Name    string `arg:"" help:"The account."`
 	Pair    string `arg:"" optional:"" help:"The pair that is to have it."`
 	Discard bool   `xor:"how" help:"Drop any mail of the account that the new pair holds from earlier."`
+	Alone   bool   `help:"Leave behind the accounts that it shares folders with, which ends that sharing. Otherwise they move too."`
 	Cancel  bool   `xor:"how" help:"End a move that is waiting, and leave the account where it is now."`
 	Assume  bool   `xor:"how" help:"Move no mail: only tell a directory that was restored from a snapshot that the pair has it."`
 }
@@ -28,7 +30,8 @@ func (c accountMoveCommand) Run() error {
 		if c.Assume {
 			return move.Assume(ctx, d, c.Name, c.Pair)
 		} else if !c.Cancel {
-			return moveAccount(ctx, d, c.Name, c.Pair, c.Discard)
+			_, err := moveAccount(ctx, d, c.Name, c.Pair, c.Discard, c.Alone)
+			return err
 		}
 		if err := move.Cancel(ctx, d, c.Name); err != nil {
 			return err
@@ -38,25 +41,40 @@ func (c accountMoveCommand) Run() error {
 	})
 }
 
-func moveAccount(ctx context.Context, d *directory.Client, name, to string, discard bool) error {
-	if err := move.Start(ctx, d, name, to, discard); err != nil {
-		return err
+// moveAccount takes along the accounts that share folders with it, unless it is to move alone. It returns how many have arrived.
+func moveAccount(ctx context.Context, d *directory.Client, name, to string, discard, alone bool) (moved int, err error) {
+	if err = move.Start(ctx, d, name, to, discard); err == nil && alone {
+		err = move.Alone(ctx, d, name)
 	}
-	owner, err := awaitMove(ctx, d, name)
-	if err == nil && owner != to {
-		return fmt.Errorf("the move of %s was cancelled", name)
+	if err != nil {
+		return 0, err
 	}
-	return err
+	err = move.Together(ctx, d, auth.Canonical(name), to, move.Progress{
+		Joined:  func(name, partner string) { fmt.Printf("%s shares folders with %s, and moves too\n", name, partner) },
+		Waiting: sayWaiting,
+		Arrived: func(name, owner string) {
+			sayOwner(name, owner)
+			moved++
+		},
+	})
+	return moved, stoppedWatching(ctx, name, err)
 }
 
 func awaitMove(ctx context.Context, d *directory.Client, name string) (owner string, err error) {
-	owner, err = move.Await(ctx, d, name, func(why string) { fmt.Fprintf(os.Stderr, "%s is waiting: %s\n", name, why) })
-	if err == nil {
-		fmt.Printf("%s is on pair %s\n", name, owner)
-	} else if ctx.Err() != nil {
-		err = fmt.Errorf("stopped watching; the servers go on moving %s unless you run `twinbox account move --cancel %[1]s`", name)
+	if owner, err = move.Await(ctx, d, name, func(why string) { sayWaiting(name, why) }); err == nil {
+		sayOwner(name, owner)
 	}
-	return owner, err
+	return owner, stoppedWatching(ctx, name, err)
+}
+
+func sayWaiting(name, why string) { fmt.Fprintf(os.Stderr, "%s is waiting: %s\n", name, why) }
+func sayOwner(name, owner string) { fmt.Printf("%s is on pair %s\n", name, owner) }
+
+func stoppedWatching(ctx context.Context, name string, err error) error {
+	if err != nil && ctx.Err() != nil {
+		return fmt.Errorf("stopped watching; the servers go on moving %s unless you run `twinbox account move --cancel %[1]s`", name)
+	}
+	return err
 }
 
 type pairClerkCommand struct{ directoryFlags }

@@ -3,7 +3,9 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -28,6 +30,7 @@ type planFlags struct {
 }
 
 // rebalance finishes the moves that are under way, as they would upset the counts, and then makes its own.
+// Accounts that share folders stay where they are, unless their pair is being drained: then they go together.
 func (f planFlags) rebalance(ctx context.Context, d *directory.Client, drain string) error {
 	moving, err := d.Moving(ctx)
 	if err != nil {
@@ -37,30 +40,86 @@ func (f planFlags) rebalance(ctx context.Context, d *directory.Client, drain str
 		if f.DryRun {
 			fmt.Printf("%s is moving already\n", name)
 		} else if _, err := awaitMove(ctx, d, name); err != nil {
+			return fmt.Errorf("%s: %w", name, err)
+		}
+	}
+	for moved, pinned := 0, map[string]bool{}; ; {
+		plan, err := move.Plan(ctx, d, drain, pinned)
+		if err != nil {
 			return err
 		}
-	}
-	plan, err := move.Plan(ctx, d, drain)
-	if err != nil {
-		return err
-	}
-	if f.DryRun {
-		for _, p := range plan {
-			fmt.Printf("%s would move from pair %s to %s\n", p.Account, p.From, p.To)
+		if f.DryRun {
+			for _, p := range plan {
+				fmt.Printf("%s would move from pair %s to %s\n", p.Account, p.From, p.To)
+			}
+			fmt.Printf("%s to move\n", amount.Count(len(plan), "account"))
+			return nil
 		}
-		fmt.Printf("%s to move\n", amount.Count(len(plan), "account"))
-		return nil
+		tied, err := f.moveEach(ctx, d, plan)
+		moved += len(plan) - len(tied)
+		for i := 0; err == nil && i < len(tied); i++ {
+			var n int
+			n, err = moveTied(ctx, d, tied[i])
+			moved, pinned[tied[i].Account] = moved+n, true
+		}
+		if err != nil {
+			return fmt.Errorf("%w; run the command again for the rest", err)
+		}
+		if len(tied) == 0 {
+			fmt.Printf("%s moved\n", amount.Count(moved, "account"))
+			return nil
+		}
 	}
+}
+
+// moveEach returns the moves that it has given up, as they would have parted accounts that share folders.
+func (f planFlags) moveEach(ctx context.Context, d *directory.Client, plan []move.Planned) (tied []move.Planned, _ error) {
+	var mu sync.Mutex
 	group, running := errgroup.WithContext(ctx)
 	group.SetLimit(max(f.Parallel, 1))
-	for _, p := range plan {
-		if running.Err() == nil {
-			group.Go(func() error { return moveAccount(running, d, p.Account, p.To, false) })
-		}
+	for i := 0; i < len(plan) && running.Err() == nil; i++ {
+		group.Go(func() error {
+			p := plan[i]
+			if err := move.Start(running, d, p.Account, p.To, false); err != nil {
+				return err
+			}
+			switch owner, err := awaitMove(running, d, p.Account); {
+			case errors.As(err, new(move.Tied)):
+				mu.Lock()
+				tied = append(tied, p)
+				mu.Unlock()
+				return giveUp(running, d, p.Account)
+			case err == nil && owner != p.To:
+				return fmt.Errorf("the move of %s was cancelled", p.Account)
+			default:
+				return err
+			}
+		})
 	}
-	if err := cmp.Or(group.Wait(), ctx.Err()); err != nil {
-		return fmt.Errorf("%w; run the command again for the rest", err)
+	err := cmp.Or(group.Wait(), ctx.Err())
+	return tied, err
+}
+
+func giveUp(ctx context.Context, d *directory.Client, name string) error {
+	if err := move.Cancel(ctx, d, name); err != nil {
+		return err
 	}
-	fmt.Printf("%s moved\n", amount.Count(len(plan), "account"))
-	return nil
+	_, err := move.Await(ctx, d, name, func(why string) { sayWaiting(name, why) })
+	return err
+}
+
+// moveTied moves an account with its partners if its pair is being drained, and returns how many that were.
+func moveTied(ctx context.Context, d *directory.Client, p move.Planned) (int, error) {
+	if a, err := d.Account(ctx, p.Account); err != nil || a.Pair != p.From { // it has gone with another
+		return 0, err
+	}
+	from, err := d.Pair(ctx, p.From)
+	if err != nil {
+		return 0, err
+	}
+	if !from.Draining {
+		fmt.Printf("%s stays on pair %s, as it shares folders there\n", p.Account, p.From)
+		return 0, nil
+	}
+	return moveAccount(ctx, d, p.Account, p.To, false, false)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"strings"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/fleet/transfer"
@@ -92,6 +93,9 @@ func (c restoreAccountCommand) Run() error {
 			}
 			if len(m.Deleted) > 0 {
 				fmt.Printf("%s: %s\n", m.Folder, amount.Count(len(m.Deleted), "message"))
+			}
+			if len(m.Deleted) > 0 && len(m.Shared) > 0 {
+				fmt.Printf("note: %s was shared with %s; a restore changes no rights: see `twinbox acl`\n", m.Folder, strings.Join(m.Shared, ", "))
 			}
 			total, lacking = total+len(m.Lost)+len(m.Deleted), lacking+m.Lacking
 		}

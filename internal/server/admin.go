@@ -50,6 +50,7 @@ func (s *Server) adminHandler(open context.Context, n *node.Node) http.Handler {
 	calls := new(transfer.Mux)
 	transfer.ServeMail(calls, n.Replica, s.accounts)
 	transfer.ServeScripts(calls, n.Replica, s.accounts, s.sieveSite())
+	transfer.ServeRights(calls, n.Replica, s.accounts, s.sharing())
 	backup.Serve(calls, n)
 	if s.roster != nil {
 		transfer.ServeSync(calls, s.syncAccounts)

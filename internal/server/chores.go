@@ -13,7 +13,7 @@ import (
 )
 
 func (s *Server) manager(n *node.Node) manage.Server {
-	m := manage.Server{Node: n, Accounts: s.accounts, MaxMessages: s.config.MaxAccountMessages, MailLog: s.mailLog}
+	m := manage.Server{Node: n, Accounts: s.accounts, MaxMessages: s.config.MaxAccountMessages, MailLog: s.mailLog, Sharing: s.sharing()}
 	if s.roster != nil {
 		m.Names = s.roster.Names
 	} else {

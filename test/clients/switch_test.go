@@ -46,7 +46,7 @@ passdb {
 		return must.Get(twinbox(t, p.A, user+"\n", "import", "imap", "--plain", "imap://"+source.IMAP, "-",
 			"--master", "mover", "--master-password-file", filepath.Join(dir, "password")))(t)
 	}
-	says(t, importAll(), "1 new message", "quota of 2GiB was not carried", "the rights of bob@example.test to Work were not carried")
+	says(t, importAll(), "1 new message", "quota of 2GiB was not carried", "the rights of bob@example.test were not carried: no account has that name")
 	must.Get(twinbox(t, p.A, "", "account", "set", user, "--quota", "2GiB"))(t)
 	if out := importAll(); strings.Contains(out, "quota of") {
 		t.Errorf("it still warns of the quota:\n%s", out)

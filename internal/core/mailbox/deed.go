@@ -24,6 +24,7 @@ const (
 	Expunged       Verb = "expunged"
 	FolderRenamed  Verb = "renamed a folder"
 	FolderDeleted  Verb = "deleted a folder"
+	RightsSet      Verb = "set rights" // To is whose, and what they are now
 )
 
 // Name is how people name a message: in LMTP's 250, in the mail log, and to commands. It

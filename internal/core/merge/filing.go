@@ -120,7 +120,7 @@ func (a *Account) makeFolders(places []placement, quota mailbox.Quota) (missing 
 // createForScript returns 0 if the folder can't be made. It subscribes, or many clients would never show the
 // mail. An old disk may take a folder for new that isn't, so any client's word on the subscription wins.
 func (a *Account) createForScript(c mailbox.Copy) mailbox.FolderID {
-	id, err := a.createFolderAs(c.Folder, c.Use, a.sharedValidity)
+	id, err := a.createChild(c.Folder, c.Use, a.sharedValidity)
 	if name := a.Name(c.Folder).Fact; err == nil && !name.Subscribed {
 		name.Subscribed, name.Changed = true, a.justAbove(name.Changed)
 		a.recordName(name, ours)

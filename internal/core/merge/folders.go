@@ -39,7 +39,13 @@ func (a *Account) checkValidities() error {
 
 // Create makes a folder.
 func (a *Account) Create(name, use string) error {
-	_, err := a.createFolder(name, use)
+	_, err := a.createChild(name, use, a.firstValidity)
+	return err
+}
+
+// Recreate makes one for mail that comes back from a backup. It is shared with nobody, whatever its parent is.
+func (a *Account) Recreate(name string) error {
+	_, err := a.createFolder(name, "")
 	return err
 }
 
@@ -64,13 +70,7 @@ func (a *Account) createFolderAs(name, use string, validity func(name string) ui
 			use = f.Use
 		}
 	}
-	entries, err := a.inherited(name, named)
-	if err != nil {
-		return 0, err
-	}
-	id := a.newFolder(name, use, validity(name)).ID()
-	a.grantAll(id, entries)
-	return id, nil
+	return a.newFolder(name, use, validity(name)).ID(), nil
 }
 
 func (a *Account) newFolder(name, use string, validity uint32) *ledger.Folder {

@@ -16,6 +16,12 @@ type Move struct {
 	// Discard allows To to drop whatever mail it holds of the account from earlier times.
 	Discard bool   `json:"discard,omitempty"`
 	Trouble string `json:"trouble,omitempty"` // why it is waiting
+
+	// Accounts that share folders move together. Leaves names some that are not moving yet, Alone allows
+	// the move to leave them, and Ready tells them that the account has been copied.
+	Leaves []string `json:"leaves,omitempty"`
+	Alone  bool     `json:"alone,omitempty"`
+	Ready  bool     `json:"ready,omitempty"`
 }
 
 // Phase is how far a move has got.

@@ -40,10 +40,12 @@ var (
 type Step struct {
 	Account string `json:"account"`
 	Present string `json:"present"` // the Move's Step, as the pair found it
-	// Phase is the one to enter, under the Step Next. Ended ends the move, and "" only changes Trouble.
-	Phase   Phase  `json:"phase,omitempty"`
-	Next    string `json:"next,omitempty"`
-	Trouble string `json:"trouble,omitempty"`
+	// Phase is the one to enter, under the Step Next. Ended ends the move, and "" only changes the fields below Next.
+	Phase   Phase    `json:"phase,omitempty"`
+	Next    string   `json:"next,omitempty"`
+	Trouble string   `json:"trouble,omitempty"`
+	Leaves  []string `json:"leaves,omitempty"`
+	Ready   bool     `json:"ready,omitempty"`
 }
 
 // Ended follows Freeing. No record has it.
@@ -65,11 +67,11 @@ func (s Step) apply(a *Account, by string) error {
 	case by != m.From:
 		return errNotAllowed
 	case s.Phase == "":
-		m.Trouble = s.Trouble
+		m.Trouble, m.Leaves, m.Ready = s.Trouble, s.Leaves, m.Ready || s.Ready
 		return nil
 	case change == [2]Phase{Preparing, Copying}, change == [2]Phase{Copying, Frozen}:
 	case change == [2]Phase{Copying, Preparing}: // what To holds now is only the move's own copy
-		m.Discard = true
+		m.Discard, m.Ready = true, false
 	case change == [2]Phase{Frozen, Freeing}:
 		a.Pair = m.To
 	case change == [2]Phase{Freeing, Ended}:
@@ -77,7 +79,7 @@ func (s Step) apply(a *Account, by string) error {
 	default:
 		return errNotAllowed
 	}
-	m.Phase, m.Step, m.Trouble = s.Phase, s.Next, s.Trouble
+	m.Phase, m.Step, m.Trouble, m.Leaves = s.Phase, s.Next, s.Trouble, nil
 	return nil
 }
 

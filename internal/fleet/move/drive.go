@@ -96,6 +96,9 @@ func (t trip) prepare(ctx context.Context) error {
 	if _, err := t.settleAll(ctx); err != nil {
 		return err
 	}
+	if _, err := t.awaitPartners(false); err != nil {
+		return err
+	}
 	if err := t.vacate(ctx); err != nil {
 		return err
 	}
@@ -105,6 +108,9 @@ func (t trip) prepare(ctx context.Context) error {
 
 // copy copies until little is left, and then hands the account over.
 func (t trip) copy(ctx context.Context) error {
+	if _, err := t.awaitPartners(t.Move.Ready); err != nil {
+		return err
+	}
 	select {
 	case t.copying <- struct{}{}:
 		defer func() { <-t.copying }()
@@ -116,6 +122,9 @@ func (t trip) copy(ctx context.Context) error {
 		began := time.Now()
 		_, err = t.pass(ctx)
 		took = time.Since(began)
+	}
+	if err == nil {
+		err = t.meetPartners(ctx)
 	}
 	if err == nil {
 		err = t.handOver(ctx)

@@ -83,29 +83,45 @@ func Assume(ctx context.Context, d *directory.Client, name, owner string) error 
 }
 
 // Await returns an account's owner once it isn't moving. waiting hears each new reason for a delay.
+// It fails with Tied if the move can't go on without others.
 func Await(ctx context.Context, d *directory.Client, name string, waiting func(why string)) (owner string, err error) {
-	var clerk clerkWatch
-	for told := ""; ; {
-		a, err := d.Account(ctx, name)
-		var why string
-		switch {
-		case err == nil && a.Move == nil:
-			return a.Pair, nil
-		case err == nil && clerk.missing(ctx, d, a):
-			why = directory.ErrNoClerk.Error()
-		case err == nil:
-			why = a.Move.Trouble
-		case ctx.Err() != nil || errors.Is(err, auth.ErrUnknown):
-			return "", err
-		default:
-			why = err.Error()
+	for w := (watch{name: name}); ; sleep.For(ctx, pollEvery) {
+		switch a, ended, err := w.look(ctx, d, waiting); {
+		case err != nil || ended:
+			return a.Pair, err
+		case len(leaves(a)) > 0:
+			return "", leaves(a)
 		}
-		if why != "" && why != told {
-			waiting(why)
-			told = why
-		}
-		sleep.For(ctx, pollEvery)
 	}
+}
+
+// watch follows one account's move.
+type watch struct {
+	name, told string
+	clerk      clerkWatch
+}
+
+// look returns the account's record, and tells of any new reason for a delay. A directory that is away is such a reason, and no error.
+func (w *watch) look(ctx context.Context, d *directory.Client, waiting func(why string)) (a directory.Account, ended bool, err error) {
+	var why string
+	switch a, err = d.Account(ctx, w.name); {
+	case err == nil && a.Move == nil:
+		return a, true, nil
+	case err == nil && w.clerk.missing(ctx, d, a):
+		why = directory.ErrNoClerk.Error()
+	case err == nil && len(a.Move.Leaves) == 0:
+		why = a.Move.Trouble
+	case err == nil:
+	case ctx.Err() != nil || errors.Is(err, auth.ErrUnknown):
+		return a, false, err
+	default:
+		a, why = directory.Account{}, err.Error()
+	}
+	if why != "" && why != w.told {
+		waiting(why)
+		w.told = why
+	}
+	return a, false, nil
 }
 
 // clerkWatch notices that no clerk is running, which the servers then have no way to record.
@@ -130,4 +146,5 @@ func update(ctx context.Context, d *directory.Client, name string, change func(*
 
 func enter(a *directory.Account, p directory.Phase) {
 	a.Move.Phase, a.Move.Step, a.Move.Trouble = p, rand.Text(), ""
+	a.Move.Leaves = nil
 }

@@ -14,8 +14,8 @@ import (
 type Planned struct{ Account, From, To string }
 
 // Plan returns the fewest moves that empty the draining pairs, and leave the others with
-// equally many accounts. If drain names a pair, it only empties that one.
-func Plan(ctx context.Context, d *directory.Client, drain string) ([]Planned, error) {
+// equally many accounts. If drain names a pair, it only empties that one. It leaves the pinned accounts where they are.
+func Plan(ctx context.Context, d *directory.Client, drain string, pinned map[string]bool) ([]Planned, error) {
 	pairs, err := d.Pairs(ctx)
 	if err != nil {
 		return nil, err
@@ -39,7 +39,7 @@ func Plan(ctx context.Context, d *directory.Client, drain string) ([]Planned, er
 		names, listed := accounts[p.From]
 		if !listed {
 			if err := d.Accounts(ctx, p.From, func(a directory.Account) error {
-				if a.Move == nil {
+				if a.Move == nil && !pinned[a.Name] {
 					names = append(names, a.Name)
 				}
 				return nil

@@ -13,6 +13,7 @@ import (
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/fleet/transfer"
 	"twinbox.dev/twinbox/internal/frontend/access"
+	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/support/amount"
 	"twinbox.dev/twinbox/internal/support/sleep"
@@ -33,7 +34,9 @@ type Options struct {
 	Share     *directory.Share
 	Replica   *replica.Replica // its gate must be the share's
 	Keyring   *directory.Keyring
-	Log       *slog.Logger
+	// Partners returns the names of the accounts that share folders with one, either way.
+	Partners func(auth.Account) ([]string, error)
+	Log      *slog.Logger
 }
 
 // Server is one server's part in moves.
@@ -97,6 +100,7 @@ func (s *Server) advance(ctx context.Context, a directory.Account, p directory.P
 func (s *Server) advanceAfter(ctx context.Context, trouble error, a directory.Account, p directory.Phase) (directory.Account, error) {
 	step := a.StepTo(p)
 	step.Trouble = trouble.Error()
+	step.Leaves, _ = errors.AsType[Tied](trouble)
 	return s.Directory.Take(ctx, s.Pair, step)
 }
 
@@ -152,6 +156,11 @@ func (s *Server) serveSettle(ctx context.Context, r transfer.Reader, w *transfer
 	var c call
 	if err := r.Checked(s.admit(ctx, &c)).Read(&c, nil); err != nil {
 		return err
+	}
+	if record, _ := s.Share.WithKey(c.Account); record.In(directory.Frozen) {
+		if err := s.Replica.AwaitHandoffs(ctx, c.Account); err != nil {
+			return err
+		}
 	}
 	var outline *merge.Parcel
 	if err := s.Replica.Survey(ctx, c.Account, func(a *merge.Account) { outline = a.Outline() }); err != nil {

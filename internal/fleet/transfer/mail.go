@@ -179,7 +179,7 @@ func (s mail) append(ctx context.Context, r Reader, _ *Writer) error {
 	access.Note(ctx, "messages", len(request.Entries))
 	account := s.replica.Open(request.Account)
 	defer account.Close()
-	if err := account.Create(ctx, request.Folder, ""); err == nil {
+	if err := s.replica.Change(ctx, request.Account, func(a *merge.Account) error { return a.Recreate(request.Folder) }); err == nil {
 		_ = account.Subscribe(ctx, request.Folder, true) // the mail matters more
 	} else if !errors.Is(err, mailbox.ErrExists) {
 		return fmt.Errorf("creating %s: %w", request.Folder, err)

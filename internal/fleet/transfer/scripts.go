@@ -49,7 +49,7 @@ func ServeScripts(m *Mux, r *replica.Replica, accounts *auth.Accounts, site siev
 			}
 		}
 		var refused []error
-		if err := r.ChangeScripts(ctx, request.Account, func(a *merge.Account) error {
+		if err := r.Change(ctx, request.Account, func(a *merge.Account) error {
 			if request.Restore {
 				refused = a.RestoreScripts(request.ScriptSet)
 			} else {

@@ -73,6 +73,7 @@ func TestBusyFolder(t *testing.T) {
 	together(t, map[string]func(*testing.T){
 		"linked":             passes("hot --mean 2000 --duration 3s --cases linked", "linked.messages"),
 		"cut":                passes(hot+"cut", "cut.invalidated_uids"),
+		"cut, shared":        passes(hot+"cut --members 6", "cut.heard_p99_ms"),
 		"cut, one read":      passes(hot+"cut-one", "cut-one.breaks"),
 		"flapping":           passes(hot+"flap", "flap.invalidated_uids"),
 		"flapping, one read": passes(hot+"flap-one", "flap-one.breaks"),

@@ -14,15 +14,17 @@ import (
 	"twinbox.dev/twinbox/internal/lab/mail"
 	"twinbox.dev/twinbox/internal/lab/tally"
 	"twinbox.dev/twinbox/internal/lab/wire"
+	"twinbox.dev/twinbox/internal/support/client"
 )
 
 type hot struct {
 	Cases    []string      `enum:"linked,cut,cut-one,flap,flap-one" default:"linked,cut,cut-one,flap,flap-one" help:"What happens to the link. With -one, only one side is read."`
 	Rate     float64       `default:"50" help:"Deliveries a second on each side."`
 	Duration time.Duration `default:"10s" help:"How long each case delivers. A cut lasts for the middle three fifths."`
+	Members  int           `help:"Share the folder with so many other accounts, which all idle on it in place of its owner."`
 }
 
-func (h *hot) accounts() int { return len(h.Cases) }
+func (h *hot) accounts() int { return len(h.Cases) + h.Members }
 
 func (h *hot) run(ctx context.Context, r *rig) error {
 	if err := r.furnish(ctx, func(int) int { return 1 }); err != nil {
@@ -47,6 +49,13 @@ type hotCase struct {
 
 	ack  load.Latencies
 	cuts []mail.Token // the latest message as each cut began
+	sent sync.Map     // of each token, its sending
+}
+
+// sending is when a message was due, and which side took it.
+type sending struct {
+	due  time.Time
+	side wire.Side
 }
 
 func (c *hotCase) run(ctx context.Context) error {
@@ -60,8 +69,16 @@ func (c *hotCase) run(ctx context.Context) error {
 	defer idling.Wait()
 	reading, stopReading := context.WithCancel(ctx)
 	defer stopReading()
-	for _, side := range sides {
-		i, err := newIdler(r, side, c.account)
+	folder, err := c.share()
+	if err != nil {
+		return err
+	}
+	for n := range max(len(sides), c.Members) {
+		account := c.account
+		if c.Members > 0 {
+			account = len(c.Cases) + n%c.Members
+		}
+		i, err := newIdler(r, sides[n%len(sides)], account, folder)
 		if err != nil {
 			return err
 		}
@@ -81,7 +98,9 @@ func (c *hotCase) run(ctx context.Context) error {
 		}
 		return err
 	}
+	delivered := time.Now()
 	unread := eventually(ctx, r.Patience, cachesMatch)
+	settled := time.Since(delivered)
 	check := func() error { return eventually(ctx, r.Patience, func() error { return r.check(c.account) }) }
 	if err := r.apart(ctx, began, check); err != nil {
 		unread = errors.Join(unread, err)
@@ -91,10 +110,7 @@ func (c *hotCase) run(ctx context.Context) error {
 	stopReading()
 	idling.Wait()
 
-	var shown []map[uint32]mail.Token
-	for _, i := range idlers {
-		shown = append(shown, i.shown)
-	}
+	shown, mixed := bySide(idlers, len(sides))
 	n, broken := judgeNumbers(r.tally.Entries(c.account), shown, c.cuts)
 	key := func(name string) string { return c.name + "." + name }
 	r.figures.add(key("messages"), c.ack.Len())
@@ -103,10 +119,56 @@ func (c *hotCase) run(ctx context.Context) error {
 	r.figures.add(key("worst_renumbering"), n.worst)
 	r.figures.add(key("ambiguous_uids"), n.ambiguous)
 	r.figures.add(key("ack_p99_ms"), milliseconds(c.ack.Quantile(0.99)))
-	if err := errors.Join(broken, unread); err != nil && ctx.Err() == nil {
+	if c.Members > 0 {
+		r.figures.add(key("heard_p99_ms"), milliseconds(c.heard(idlers).Quantile(0.99)))
+		r.figures.add(key("settled_ms"), milliseconds(settled))
+	}
+	if err := errors.Join(broken, mixed, unread); err != nil && ctx.Err() == nil {
 		return fmt.Errorf("%w: %s: %w", errWrong, c.name, err)
 	}
 	return ctx.Err()
+}
+
+// share gives the members their rights, and returns what the readers call the folder.
+func (c *hotCase) share() (folder string, _ error) {
+	if c.Members == 0 {
+		return "INBOX", nil
+	}
+	return "Shared/" + c.rig.user(c.account) + "/INBOX", c.rig.session(wire.A, c.account, func(owner *client.IMAP) (err error) {
+		for n := 0; n < c.Members && err == nil; n++ {
+			_, err = owner.Do("SETACL INBOX %s lrswite", c.rig.user(len(c.Cases)+n))
+		}
+		return err
+	})
+}
+
+// bySide takes all the readers of a side for one, which has been shown whatever any of them has.
+func bySide(idlers []*idler, sides int) (shown []map[uint32]mail.Token, err error) {
+	for n, i := range idlers {
+		if n < sides {
+			shown = append(shown, map[uint32]mail.Token{})
+		}
+		for uid, token := range i.shown {
+			if other, known := shown[n%sides][uid]; known && other != token {
+				err = fmt.Errorf("on side %v, UID %d named both message %d and message %d", i.side, uid, other, token)
+			}
+			shown[n%sides][uid] = token
+		}
+	}
+	return shown, err
+}
+
+// heard returns how long the readers took to have the mail that their own side was sent.
+func (c *hotCase) heard(idlers []*idler) *load.Latencies {
+	all := new(load.Latencies)
+	for _, i := range idlers {
+		for token, at := range i.heard {
+			if s, sent := c.sent.Load(token); sent && s.(sending).side == i.side {
+				all.Add(s.(sending).due, at.Sub(s.(sending).due))
+			}
+		}
+	}
+	return all
 }
 
 // deliver runs the load and the trouble, and leaves the link whole.
@@ -117,7 +179,8 @@ func (c *hotCase) deliver(ctx context.Context) error {
 	for _, side := range []wire.Side{wire.A, wire.B} {
 		all.Go(func() error {
 			return load.Pace(stop, c.Rate, func(due time.Time) error {
-				_, _, err := c.rig.deliver(ctx, side, c.account, tally.Normal)
+				token, taker, err := c.rig.deliver(ctx, side, c.account, tally.Normal)
+				c.sent.Store(token, sending{due, taker})
 				c.ack.Add(due, time.Since(due))
 				return err
 			})

@@ -23,20 +23,21 @@ type idler struct {
 
 	mu    sync.Mutex
 	cache map[uint32]mail.Token
-	shown map[uint32]mail.Token // ever
+	shown map[uint32]mail.Token    // ever
+	heard map[mail.Token]time.Time // first
 	err   error
 }
 
-func newIdler(r *rig, side wire.Side, account int) (*idler, error) {
+func newIdler(r *rig, side wire.Side, account int, folder string) (*idler, error) {
 	c, err := r.login(side, account)
 	if err != nil {
 		return nil, err
 	}
-	if _, err := do(c, "ENABLE QRESYNC", "SELECT INBOX"); err != nil {
+	if _, err := do(c, "ENABLE QRESYNC", "SELECT "+folder); err != nil {
 		c.Close()
 		return nil, err
 	}
-	return &idler{side: side, session: c, newMail: true, cache: map[uint32]mail.Token{}, shown: map[uint32]mail.Token{}}, nil
+	return &idler{side: side, session: c, newMail: true, cache: map[uint32]mail.Token{}, shown: map[uint32]mail.Token{}, heard: map[mail.Token]time.Time{}}, nil
 }
 
 // follow keeps the cache current until ctx ends, and hangs up.
@@ -103,6 +104,9 @@ func (i *idler) apply(r client.Response) error {
 				return fmt.Errorf("UID %d was message %d, and is now %d", m.UID, was, token)
 			}
 			i.cache[m.UID], i.shown[m.UID], i.lastUID = token, token, max(i.lastUID, m.UID)
+			if i.heard[token].IsZero() {
+				i.heard[token] = time.Now()
+			}
 		}
 	case "VANISHED":
 		gone, _, err := r.Vanished()

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -109,6 +110,8 @@ type Missing struct {
 	Deleted []mailbox.Entry
 	Lost    []mailbox.Entry // these are still in the account, but neither disk has their bytes
 	Lacking int             // how many more there are of either kind, whose bytes the backup lacks too
+	// Shared is who had which rights to the folder. A restore gives none back, as they may have been revoked since.
+	Shared []string
 }
 
 // Missing compares the account, or only one folder of it, with its present state. A message counts as present if any
@@ -143,6 +146,7 @@ func (a *Account) Missing(ctx context.Context, server transfer.Client, only stri
 			}
 		}
 		if len(m.Deleted)+len(m.Lost)+m.Lacking > 0 {
+			m.Shared = a.shared(f.ID)
 			missing = append(missing, m)
 		}
 	}
@@ -152,6 +156,15 @@ func (a *Account) Missing(ctx context.Context, server transfer.Client, only stri
 		return nil, 0, fmt.Errorf("%s has no mail in a folder %q, only in %q", a.Dir, only, slices.Sorted(slices.Values(names)))
 	}
 	return missing, len(neverSeen), nil
+}
+
+func (a *Account) shared(f mailbox.FolderID) (entries []string) {
+	for _, e := range a.parcel.Access {
+		if e.Folder == f {
+			entries = append(entries, fmt.Sprintf("%s (%v)", cmp.Or(auth.NameOf(e.Who), "anyone"), e.Rights))
+		}
+	}
+	return entries
 }
 
 func setOf(ids []mailbox.ContentID) map[mailbox.ContentID]bool {

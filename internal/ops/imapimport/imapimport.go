@@ -65,7 +65,7 @@ func (s Source) Account(ctx context.Context, l Login, key string, home transfer.
 	if j.source, err = s.connect(ctx, l); err != nil {
 		return Result{}, err
 	}
-	folders, foreign, err := list(j.source)
+	folders, foreign, err := list(j.source, s.Namespace)
 	if err != nil {
 		return Result{}, fmt.Errorf("listing the folders: %w", err)
 	}
@@ -100,7 +100,12 @@ func (s Source) Account(ctx context.Context, l Login, key string, home transfer.
 			return j.Result, cmp.Or(ctx.Err(), errors.Join(failures...), io.ErrUnexpectedEOF)
 		}
 	}
-	j.noteLeftBehind(ctx, l.Name, folders, foreign)
+	if j.source.Caps().Has(imap.CapACL) {
+		if err := j.rights(ctx, l.Name, folders); err != nil {
+			failures = append(failures, fmt.Errorf("the folders' rights: %w", err))
+		}
+	}
+	j.noteLeftBehind(ctx, l.Name, foreign)
 	_ = j.source.Logout().Wait() // only a courtesy
 	return j.Result, errors.Join(failures...)
 }

@@ -3,8 +3,6 @@ package imapimport
 import (
 	"context"
 	"fmt"
-	"maps"
-	"slices"
 
 	"github.com/emersion/go-imap/v2"
 
@@ -15,15 +13,12 @@ import (
 
 // noteLeftBehind warns of what the source shows of an account, and the import doesn't carry.
 // It comes last, and what it can't find out fails nothing.
-func (j *job) noteLeftBehind(ctx context.Context, name string, folders []folder, foreign []string) {
+func (j *job) noteLeftBehind(ctx context.Context, name string, foreign []string) {
 	if len(foreign) > 0 {
-		j.notef("left out %s, as others' or shared; import each owner as an account of its own", few(foreign, "folder"))
+		j.notef("left out %s, as others' or shared; import each owner as an account of its own, and public folders with --namespace", few(foreign, "folder"))
 	}
 	if j.source.Caps().Has(imap.CapQuota) {
 		j.compareQuota(ctx, name)
-	}
-	if j.source.Caps().Has(imap.CapACL) {
-		j.noteRights(name, folders)
 	}
 }
 
@@ -58,30 +53,5 @@ func (j *job) compareQuota(ctx context.Context, name string) {
 		if messages := root.Resources[imap.QuotaResourceMessage].Limit; messages > 0 && messages != ours.MessageLimit {
 			j.notef("the source's limit of %d messages was not carried: run `twinbox account set %s --messages %[1]d`", messages, name)
 		}
-	}
-}
-
-func (j *job) noteRights(name string, folders []folder) {
-	var shared []string
-	others := map[string]bool{}
-	for _, f := range folders {
-		if !f.exists {
-			continue
-		}
-		acl, err := j.source.GetACL(f.there).Wait()
-		if err != nil {
-			j.notef("who else may open %s couldn't be read, and was not carried: %v", f.here, err)
-			return
-		}
-		maps.DeleteFunc(acl.Rights, func(who imap.RightsIdentifier, _ imap.RightSet) bool { return who == "owner" || string(who) == name })
-		for who := range acl.Rights {
-			others[string(who)] = true
-		}
-		if len(acl.Rights) > 0 {
-			shared = append(shared, f.here)
-		}
-	}
-	if len(shared) > 0 {
-		j.notef("the rights of %s to %s were not carried", few(slices.Sorted(maps.Keys(others)), "user"), few(shared, "folder"))
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/emersion/go-sasl"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/frontend/namespace"
 )
 
 // silence is how long the source may take to begin an answer.
@@ -35,6 +36,8 @@ type Source struct {
 	UIDLs   UIDLFormat
 	// Sieve, if set, is the host and port of its ManageSieve.
 	Sieve string
+	// Namespace, if set, is the prefix of the one to import in place of the user's own.
+	Namespace string
 }
 
 // Login is an account, under the name that it has on both servers.
@@ -99,12 +102,18 @@ type folder struct {
 
 // list returns the user's own folders, and the names that are only subscribed to. The default folders come first.
 // foreign names those of other namespaces.
-func list(c *imapclient.Client) (folders []folder, foreign []string, err error) {
+func list(c *imapclient.Client, prefix string) (folders []folder, foreign []string, err error) {
 	spaces := &imap.NamespaceData{}
 	if c.Caps().Has(imap.CapNamespace) {
 		if spaces, err = c.Namespace().Wait(); err != nil {
 			return nil, nil, err
 		}
+	}
+	if prefix != "" {
+		if !slices.ContainsFunc(spaces.Shared, func(n imap.NamespaceDescriptor) bool { return n.Prefix == prefix }) {
+			return nil, nil, fmt.Errorf("the source has no public namespace with the prefix %q", prefix)
+		}
+		spaces = &imap.NamespaceData{Personal: []imap.NamespaceDescriptor{{Prefix: prefix}}}
 	}
 	extended := c.Caps().Has(imap.CapListExtended)
 	lines, err := c.List("", "*", &imap.ListOptions{ReturnSpecialUse: extended && c.Caps().Has(imap.CapSpecialUse)}).Collect()
@@ -120,10 +129,13 @@ func list(c *imapclient.Client) (folders []folder, foreign []string, err error) 
 	at := map[string]int{}
 	for i, line := range slices.Concat(lines, subscriptions) {
 		name, own := localName(line, spaces)
-		if !own {
-			if i < len(lines) && selectable(line) {
+		switch {
+		case !own && i < len(lines):
+			if selectable(line) {
 				foreign = append(foreign, line.Mailbox)
 			}
+			continue
+		case name == "" || !strings.HasPrefix(line.Mailbox, prefix):
 			continue
 		}
 		if _, known := at[name]; !known {
@@ -140,7 +152,7 @@ func list(c *imapclient.Client) (folders []folder, foreign []string, err error) 
 			f.there, f.exists, f.use = line.Mailbox, true, useOf(line)
 		}
 	}
-	if i, listed := at[mailbox.Inbox]; !listed || !folders[i].exists {
+	if i, listed := at[mailbox.Inbox]; prefix == "" && (!listed || !folders[i].exists) {
 		return nil, nil, errors.New("the source lists no INBOX, so its list can't be trusted; a Dovecot with ACLs hides all from a master user, unless it has acl_user = %u")
 	}
 	slices.SortStableFunc(folders, func(x, y folder) int { return rank(x) - rank(y) })
@@ -170,11 +182,22 @@ func useOf(line *imap.ListData) string {
 }
 
 // localName drops the prefix of the personal namespace (RFC 2342), and swaps the source's separator with ours.
+// Another's folder gets the name that it will have here, for the sake of the user's subscription to it.
 func localName(line *imap.ListData, spaces *imap.NamespaceData) (name string, own bool) {
 	name = line.Mailbox
-	for _, foreign := range slices.Concat(spaces.Other, spaces.Shared) {
-		if foreign.Prefix != "" && strings.HasPrefix(name+string(line.Delim), foreign.Prefix) {
+	for i, foreign := range slices.Concat(spaces.Other, spaces.Shared) {
+		if foreign.Prefix == "" || !strings.HasPrefix(name+string(line.Delim), foreign.Prefix) {
+			continue
+		}
+		switch rest, _ := strings.CutPrefix(name, foreign.Prefix); {
+		case string(line.Delim) != mailbox.Separator || rest == name: // an owner's name may have dots
 			return "", false
+		case i >= len(spaces.Other):
+			return namespace.Public + rest, false
+		case !strings.Contains(rest, mailbox.Separator): // as Dovecot names an inbox
+			return namespace.Shared + rest + mailbox.Separator + mailbox.Inbox, false
+		default:
+			return namespace.Shared + rest, false
 		}
 	}
 	if len(spaces.Personal) > 0 {

@@ -1,5 +1,5 @@
 // Package maildir writes an account as a Maildir++ tree. It adds the files in which Dovecot
-// keeps UIDs, keywords and subscriptions, so that clients of a Dovecot keep their caches.
+// keeps UIDs, keywords, rights and subscriptions, so that clients of a Dovecot keep their caches.
 package maildir
 
 import (
@@ -24,6 +24,7 @@ const maxKeywords = 26
 // Writer writes one account.
 type Writer struct {
 	files []file // those still to come
+	dirs  map[mailbox.FolderID]string
 	// Dropped is the keywords for which a folder had no letter left.
 	Dropped []string
 	// Shortened is the folders whose names were too long, and where each is.
@@ -40,7 +41,7 @@ func Create(root string, p *merge.Parcel) (*Writer, error) {
 	if old, _ := os.ReadDir(root); len(old) > 0 {
 		return nil, fmt.Errorf("%s is not empty; name a new folder", root)
 	}
-	w := &Writer{}
+	w := &Writer{dirs: map[mailbox.FolderID]string{}}
 	for i := range p.Folders {
 		if f := &p.Folders[i]; f.Name != "" {
 			if err := w.folder(root, f); err != nil {
@@ -97,7 +98,7 @@ func (w *Writer) folder(root string, f *merge.Packed) error {
 	if f.Name != mailbox.Inbox {
 		dir = filepath.Join(root, "."+diskName(f.Name))
 	}
-	if diskName(f.Name) != escape(f.Name) {
+	if w.dirs[f.ID] = dir; diskName(f.Name) != escape(f.Name) {
 		w.Shortened = append(w.Shortened, [2]string{f.Name, dir})
 	}
 	for _, sub := range [...]string{"cur", "new", "tmp"} {
@@ -121,6 +122,32 @@ func (w *Writer) folder(root string, f *merge.Packed) error {
 	}
 	return errors.Join(os.WriteFile(filepath.Join(dir, "dovecot-uidlist"), uids, 0o600),
 		os.WriteFile(filepath.Join(dir, "dovecot-keywords"), list, 0o600))
+}
+
+// WriteRights writes the access lists as Dovecot's ACL plugin keeps them. It leaves out any guest whose key has no name.
+func (w *Writer) WriteRights(acl []mailbox.Access, names map[string]string) error {
+	lists, anyone := map[string][]byte{}, map[mailbox.FolderID]mailbox.Rights{}
+	for _, e := range acl {
+		if e.Who == mailbox.Anyone {
+			anyone[e.Folder] = e.Rights
+		}
+	}
+	for _, e := range acl {
+		who, dir := names[e.Who], w.dirs[e.Folder]
+		if who == "" || dir == "" {
+			continue
+		}
+		if e.Who != mailbox.Anyone {
+			who = "user=" + who
+		}
+		lists[dir] = fmt.Appendln(lists[dir], who, e.Rights|anyone[e.Folder]) // there a user's entry replaces anyone's
+	}
+	for dir, list := range lists {
+		if err := os.WriteFile(filepath.Join(dir, "dovecot-acl"), list, 0o600); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // letters spells flags for a file name, and adds new keywords to the folder's list.

@@ -50,6 +50,10 @@ func (j job) audit(ctx context.Context) {
 	} else {
 		access.Note(ctx, "account", j.Account)
 	}
+	if j.Verb == SetRights {
+		access.Note(ctx, "user", j.Who)
+		access.Note(ctx, "rights", j.Rights)
+	}
 	if j.DryRun {
 		access.Note(ctx, "dry_run", true)
 	}

@@ -12,6 +12,7 @@ import (
 	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/frontend/backend"
 	"twinbox.dev/twinbox/internal/frontend/maillog"
+	"twinbox.dev/twinbox/internal/frontend/namespace"
 	"twinbox.dev/twinbox/internal/server/node"
 )
 
@@ -23,6 +24,7 @@ type Server struct {
 	Names       func() []string
 	MaxMessages int64 // in an account whose quota doesn't say
 	MailLog     *maillog.Log
+	Sharing     namespace.Options
 }
 
 // Verb is what a request asks for.
@@ -35,6 +37,8 @@ const (
 	Search      Verb = "search"
 	Move        Verb = "move"
 	Expunge     Verb = "expunge"
+	ListRights  Verb = "acl list"
+	SetRights   Verb = "acl set"
 )
 
 // Request is one command, for one account or for all of a pair's.
@@ -45,20 +49,24 @@ type Request struct {
 	Query   Query  `json:"query,omitzero"`
 	Into    string `json:"into,omitempty"` // for Move
 	DryRun  bool   `json:"dry_run,omitempty"`
+	Who     string `json:"who,omitempty"` // for SetRights, with SETACL's
+	Rights  string `json:"rights,omitempty"`
 	// Apart allows looking at folders with no link. As for a client, that may have their new mail renumbered.
 	Apart bool `json:"apart,omitempty"`
 }
 
 // Check refuses a request that is incomplete, or could easily take more than was meant.
 func (r Request) Check() error {
-	switch {
-	case !slices.Contains([]Verb{ShowQuota, ListFolders, Search, Move, Expunge}, r.Verb):
+	switch _, err := mailbox.ParseRightsChange(r.Rights); {
+	case err != nil:
+		return err
+	case !slices.Contains([]Verb{ShowQuota, ListFolders, Search, Move, Expunge, ListRights, SetRights}, r.Verb):
 		return fmt.Errorf("this release doesn't know %q", r.Verb)
 	case r.All == (r.Account != ""):
 		return errors.New("name one account, or give --all")
 	case r.Verb == Move && r.Into == "":
 		return errors.New("name the folder to move to with --into")
-	case r.changes() && len(r.Query.Folders) == 0:
+	case (r.changes() || r.Verb == SetRights) && len(r.Query.Folders) == 0:
 		return errors.New("name the folders with --folder; '*' is all of them")
 	case r.changes() && !r.Query.narrows():
 		return errors.New("say which messages, or give --every-message")
@@ -73,6 +81,7 @@ type Line struct {
 	Quota   *Quota   `json:"quota,omitempty"`
 	Folder  *Folder  `json:"folder,omitempty"`
 	Message *Message `json:"message,omitempty"`
+	Access  *Access  `json:"access,omitempty"`
 	Problem string   `json:"problem,omitempty"` // the work goes on with the next message, folder or account
 	End     bool     `json:"end,omitempty"`
 }
@@ -134,7 +143,7 @@ func (j job) forAccount(ctx context.Context, name string) error {
 			j.emit(Line{Quota: &Quota{owner.Name, used.Bytes, used.Messages, limit.Bytes, limit.Messages}})
 		}
 		return err
-	case !j.Apart && !j.Node.Status().Linked:
+	case !j.Apart && j.Verb != ListRights && j.Verb != SetRights && !j.Node.Status().Linked:
 		return errApart
 	}
 	account := j.Node.Open(owner.Key())
@@ -153,7 +162,7 @@ func (j job) forAccount(ctx context.Context, name string) error {
 		return errors.New("no folder matches --folder; see `twinbox folders`")
 	}
 	for _, f := range folders {
-		if err := j.forFolder(ctx, account, owner.Name, f); ctx.Err() != nil {
+		if err := j.forFolder(ctx, account, owner, f); ctx.Err() != nil {
 			return ctx.Err()
 		} else if err != nil {
 			j.emit(Line{Problem: fmt.Sprintf("%s, folder %s: %v", owner.Name, f.Name, err)})
@@ -162,8 +171,12 @@ func (j job) forAccount(ctx context.Context, name string) error {
 	return nil
 }
 
-func (j job) forFolder(ctx context.Context, account backend.Account, owner string, f backend.Folder) error {
-	if j.Verb == ListFolders {
+func (j job) forFolder(ctx context.Context, account backend.Account, of auth.Account, f backend.Folder) error {
+	owner := of.Name
+	switch j.Verb {
+	case ListRights, SetRights:
+		return j.rights(ctx, account, of, f.Name)
+	case ListFolders:
 		status, err := account.Status(ctx, f.Name)
 		if err == nil {
 			j.emit(Line{Folder: &Folder{owner, f.Name, f.Use, status.Messages, status.Unseen, status.Size}})

@@ -30,26 +30,26 @@ func (r *Replica) CheckScript(ctx context.Context, name, script string, size int
 
 // PutScript adds or replaces a script.
 func (r *Replica) PutScript(ctx context.Context, name, script, text string) error {
-	return r.ChangeScripts(ctx, name, func(a *merge.Account) error { return a.PutScript(script, text) })
+	return r.Change(ctx, name, func(a *merge.Account) error { return a.PutScript(script, text) })
 }
 
 // ActivateScript chooses the script that filters mail.
 func (r *Replica) ActivateScript(ctx context.Context, name, script string) error {
-	return r.ChangeScripts(ctx, name, func(a *merge.Account) error { return a.ActivateScript(script) })
+	return r.Change(ctx, name, func(a *merge.Account) error { return a.ActivateScript(script) })
 }
 
 // RenameScript renames a script.
 func (r *Replica) RenameScript(ctx context.Context, name, from, to string) error {
-	return r.ChangeScripts(ctx, name, func(a *merge.Account) error { return a.RenameScript(from, to) })
+	return r.Change(ctx, name, func(a *merge.Account) error { return a.RenameScript(from, to) })
 }
 
 // DeleteScript deletes a script.
 func (r *Replica) DeleteScript(ctx context.Context, name, script string) error {
-	return r.ChangeScripts(ctx, name, func(a *merge.Account) error { return a.DeleteScript(script) })
+	return r.Change(ctx, name, func(a *merge.Account) error { return a.DeleteScript(script) })
 }
 
-// ChangeScripts runs a rule that changes only scripts.
-func (r *Replica) ChangeScripts(ctx context.Context, name string, change func(*merge.Account) error) error {
+// Change runs a rule that needs no bodies, as a client's command would.
+func (r *Replica) Change(ctx context.Context, name string, change func(*merge.Account) error) error {
 	a := r.acquire(name)
 	defer a.release()
 	c := a.call(ctx, nil)
