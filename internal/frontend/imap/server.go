@@ -109,7 +109,7 @@ func NewServer(opts Options) *Server {
 		workshop:  newWorkshop(),
 		pool:      cmp.Or(opts.Shares, share.NewPool(share.Limits{})),
 		strangers: listen.NewStrangers(opts.Limits.Strangers),
-		wordy:     listen.NewStrangers(max(1, opts.Limits.Strangers/wordyOneIn)),
+		wordy:     listen.NewSubset(max(1, opts.Limits.Strangers/wordyOneIn)),
 		listeners: map[net.Listener]struct{}{},
 		sessions:  map[*session]struct{}{},
 		accounts:  map[string]int{},

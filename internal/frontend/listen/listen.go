@@ -7,6 +7,8 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"runtime"
+	"sync/atomic"
 	"time"
 
 	"github.com/pires/go-proxyproto"
@@ -16,8 +18,9 @@ import (
 )
 
 const (
-	proxyTimeout = 10 * time.Second
-	acceptPause  = 50 * time.Millisecond
+	proxyTimeout  = 10 * time.Second
+	acceptsInARow = 32
+	acceptPause   = 50 * time.Millisecond
 )
 
 type listener struct {
@@ -25,6 +28,8 @@ type listener struct {
 	rules func() config.Listener
 	log   *slog.Logger
 	quiet rate.Sometimes // keeps a flood of connections from flooding the log
+
+	accepted atomic.Uint32
 }
 
 // Open listens at all the addresses of the rules: for clients on this machine, and for those that the rules allow.
@@ -62,6 +67,10 @@ func open(address string, mode fs.FileMode) (net.Listener, error) {
 // running out of file descriptors.
 func (l *listener) Accept() (net.Conn, error) {
 	for {
+		// Let the sessions that we have started run. A storm then waits in this port's backlog, and not in front of all other work.
+		if l.accepted.Add(1)%acceptsInARow == 0 {
+			runtime.Gosched()
+		}
 		conn, err := l.Listener.Accept()
 		switch {
 		case errors.Is(err, net.ErrClosed):

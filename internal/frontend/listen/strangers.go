@@ -2,6 +2,7 @@ package listen
 
 import (
 	"container/list"
+	"math"
 	"net/netip"
 	"sync"
 	"syscall"
@@ -11,6 +12,7 @@ import (
 // A newcomer pushes the oldest out. Refusing it instead would let a guesser shut out all who share his address.
 type Strangers struct {
 	limit, total int
+	within       *Strangers // nil unless a wider limit holds too
 
 	mu        sync.Mutex
 	all       list.List // of *stranger, oldest first, as are the others
@@ -23,18 +25,40 @@ type stranger struct {
 	inAll, atOrigin *list.Element // nil once it has left
 }
 
-// NewStrangers takes the limit for one address.
+// everyStranger has those of all protocols, who may take half of the process's files. Deliveries and the store need the rest.
+var everyStranger = func() *Strangers {
+	files := syscall.Rlimit{Cur: math.MaxInt32}
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // or there is no limit that we can know of
+	half := int(min(uint64(files.Cur), math.MaxInt32) / 2)
+	return &Strangers{limit: half, total: half, byAddress: map[netip.Addr]*list.List{}}
+}()
+
+// NewStrangers returns one protocol's. It takes the limit for one address.
 func NewStrangers(limit int) *Strangers {
-	s := &Strangers{limit: limit, total: 2 * limit, byAddress: map[netip.Addr]*list.List{}}
-	// Deliveries and the store need files too.
-	if files := new(syscall.Rlimit); syscall.Getrlimit(syscall.RLIMIT_NOFILE, files) == nil {
-		s.total = int(min(uint64(s.total), uint64(files.Cur)/2))
-	}
+	s := NewSubset(limit)
+	s.within = everyStranger
 	return s
 }
 
-// Add counts a connection until leave is first called. It calls evict, which must not wait, if it has to go.
+// NewSubset is NewStrangers for some of those that another list has already.
+func NewSubset(limit int) *Strangers {
+	return &Strangers{limit: limit, total: 2 * limit, byAddress: map[netip.Addr]*list.List{}}
+}
+
+// Add counts a connection until leave is first called. It calls evict, which must not wait, once or twice if it has to go.
 func (s *Strangers) Add(from netip.Addr, evict func()) (leave func()) {
+	leaveOurs := s.add(from, evict)
+	if s.within == nil {
+		return leaveOurs
+	}
+	leaveAll := s.within.add(from, evict)
+	return func() {
+		leaveOurs()
+		leaveAll()
+	}
+}
+
+func (s *Strangers) add(from netip.Addr, evict func()) (leave func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.byAddress[from] == nil {
