@@ -17,8 +17,8 @@ import (
 // SORT and THREAD hold something of every message that they find.
 const (
 	plainRowMemory = 64
-	keyedRowMemory = 400       // about, with the keys of ordinary mail
-	maxRowsMemory  = 512 << 20 // for one command, whatever the keys
+	keyedRowMemory = 128       // about, with the keys of ordinary mail
+	maxRowsMemory  = 192 << 20 // for one command, whatever the keys; the collector doubles it
 
 	errTooManyToSort = no("[LIMIT] Too many messages to sort at once; narrow the search")
 )
@@ -50,6 +50,7 @@ func withRows[T any](s *session, work func() (T, error)) (none T, _ error) {
 }
 
 // eachRow passes add the messages that are still there, in order, with their keys if those are wanted.
+// It must copy any text that it keeps, or that would hold all of the message's keys in memory.
 func (s *session) eachRow(uids *roaring.Bitmap, keyed bool, add func(*mailbox.Entry, *message.Keys) (memory int)) error {
 	s.holdingRows = true
 	defer func() { s.holdingRows = false }()
@@ -67,8 +68,6 @@ func (s *session) eachRow(uids *roaring.Bitmap, keyed bool, add func(*mailbox.En
 		for i := range entries {
 			if keyed && !k.Decode(keys[i]) {
 				continue
-			} else if keyed {
-				held += int64(len(keys[i]))
 			}
 			if !k.HasSent {
 				k.Sent = entries[i].Date // RFC 5256, section 2.2
@@ -107,27 +106,36 @@ type column struct {
 	texts   []string
 }
 
-func (c *column) add(e *mailbox.Entry, k *message.Keys) {
+func (c *column) add(e *mailbox.Entry, k *message.Keys) (memory int) {
 	switch c.By {
 	case "ARRIVAL":
-		c.numbers = append(c.numbers, e.Date)
+		return c.addNumber(e.Date)
 	case "SIZE":
-		c.numbers = append(c.numbers, e.Size)
+		return c.addNumber(e.Size)
 	case "DATE":
-		c.numbers = append(c.numbers, k.Sent)
+		return c.addNumber(k.Sent)
 	case "SUBJECT":
-		c.texts = append(c.texts, k.Subject)
+		return c.addText(k.Subject)
 	case "FROM":
-		c.texts = append(c.texts, k.From)
+		return c.addText(k.From)
 	case "TO":
-		c.texts = append(c.texts, k.To)
+		return c.addText(k.To)
 	case "CC":
-		c.texts = append(c.texts, k.Cc)
+		return c.addText(k.Cc)
 	case "DISPLAYFROM":
-		c.texts = append(c.texts, k.DisplayFrom)
-	case "DISPLAYTO":
-		c.texts = append(c.texts, k.DisplayTo)
+		return c.addText(k.DisplayFrom)
 	}
+	return c.addText(k.DisplayTo)
+}
+
+func (c *column) addNumber(n int64) (memory int) {
+	c.numbers = append(c.numbers, n)
+	return 16
+}
+
+func (c *column) addText(text string) (memory int) {
+	c.texts = append(c.texts, strings.Clone(text))
+	return 32 + len(text)
 }
 
 func (c *column) compare(a, b int32) int {
@@ -158,9 +166,9 @@ func newTable(criteria []command.Criterion) *table {
 func (t *table) add(e *mailbox.Entry, k *message.Keys) (memory int) {
 	t.uids = append(t.uids, e.UID)
 	for i := range t.columns {
-		t.columns[i].add(e, k)
+		memory += t.columns[i].add(e, k)
 	}
-	return 16 + 16*len(t.columns)
+	return 16 + memory
 }
 
 func (t *table) compare(a, b int32) int {

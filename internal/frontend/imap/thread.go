@@ -2,6 +2,7 @@ package imap
 
 import (
 	"cmp"
+	"hash/maphash"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -27,7 +28,21 @@ type threadNode struct {
 	kids    int32 // how many children it has, while messages are added
 	reply   bool
 	sent    int64
-	subject string
+	subject subject
+}
+
+// subject is a hash that stands for a base subject, since threads only ask whether two are the same.
+type subject uint64
+
+const noSubject subject = 0
+
+var subjectSeed = maphash.MakeSeed()
+
+func subjectOf(base string) subject {
+	if base == "" {
+		return noSubject
+	}
+	return subject(maphash.String(subjectSeed, base))
 }
 
 const nodeMemory = 100 // with its place in forest.byID
@@ -54,6 +69,7 @@ func (s *session) thread(c command.Thread, byUID bool) (code string, _ error) {
 	if err != nil {
 		return "", err
 	}
+	f.byID = nil // to make room for the subjects
 	byDate := f.messagesByDate()
 	found.leftOut = found.leftOut || uint64(len(byDate)) < n
 	if c.ByReferences {
@@ -126,7 +142,7 @@ func (f *forest) add(uid mailbox.UID, k *message.Keys) (n node) {
 		n = f.newNode()
 	}
 	m := &f.nodes[n]
-	m.uid, m.sent, m.subject, m.reply = uid, k.Sent, k.Subject, k.Reply
+	m.uid, m.sent, m.subject, m.reply = uid, k.Sent, subjectOf(k.Subject), k.Reply
 	return n
 }
 
@@ -215,11 +231,11 @@ func (f *forest) roots(byDate []node) (roots []node) {
 // gatherBySubject is steps 4 and 5: threads with one base subject become one.
 func (f *forest) gatherBySubject(byDate []node) {
 	roots := f.roots(byDate)
-	heads := make(map[string]node, len(roots))
+	heads := make(map[subject]node, len(roots))
 	for _, n := range roots {
 		m := &f.nodes[n]
 		head, known := heads[m.subject]
-		if m.subject != "" && f.step() && (!known || !f.isDummy(head) && (f.isDummy(n) || f.nodes[head].reply && !m.reply)) {
+		if m.subject != noSubject && f.step() && (!known || !f.isDummy(head) && (f.isDummy(n) || f.nodes[head].reply && !m.reply)) {
 			heads[m.subject] = n
 		}
 	}
@@ -243,7 +259,7 @@ func (f *forest) gatherBySubject(byDate []node) {
 
 // threadBySubject is ORDEREDSUBJECT: the first message with a base subject is the parent of the rest.
 func (f *forest) threadBySubject(byDate []node) {
-	heads := map[string]node{}
+	heads := map[subject]node{}
 	for _, n := range byDate {
 		if m := &f.nodes[n]; f.step() {
 			if m.parent = heads[m.subject]; m.parent == top {

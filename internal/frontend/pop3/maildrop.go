@@ -26,15 +26,15 @@ type maildrop struct {
 	folder   backend.Ref
 	batch    int // how many messages make batchBytes
 	messages []item
+	uidls    map[mailbox.UID]string // those that are stored, as by an import
 }
 
-// item is a message. Its number is its place, from 1.
+// item is a message. Its number is its place, from 1. It has no pointers, so the collector need not read millions of them.
 type item struct {
 	uid                mailbox.UID
 	retrieved, deleted bool
 	size               int64
 	id                 mailbox.ID
-	uidl               string // as stored
 }
 
 func (s *session) openDrop(leave func()) error {
@@ -54,7 +54,7 @@ func (s *session) openDrop(leave func()) error {
 	}
 	d.listed = int(status.Messages)
 	d.folder, d.batch = status.Ref, int(max(1, batchBytes/mailbox.Charge(0, status.Heaviest)))
-	d.messages = make([]item, 0, status.Messages)
+	d.messages, d.uidls = make([]item, 0, status.Messages), map[mailbox.UID]string{}
 	for rest := index.All.Iterator(); rest.HasNext(); {
 		var uids []mailbox.UID
 		for len(uids) < d.batch && rest.HasNext() {
@@ -68,7 +68,10 @@ func (s *session) openDrop(leave func()) error {
 			return err
 		}
 		for _, e := range entries {
-			d.messages = append(d.messages, item{uid: e.UID, size: e.Size, id: e.Message, uidl: e.UIDL})
+			d.messages = append(d.messages, item{uid: e.UID, size: e.Size, id: e.Message})
+			if e.UIDL != "" {
+				d.uidls[e.UID] = e.UIDL
+			}
 		}
 	}
 	return nil
@@ -100,7 +103,7 @@ func (s *session) execute(name string, args []string) error {
 	case name == "LIST" && len(args) <= 1:
 		return s.list(args, func(m *item) string { return strconv.FormatInt(m.size, 10) })
 	case name == "UIDL" && len(args) <= 1:
-		return s.list(args, func(m *item) string { return m.id.UIDL(m.uidl) })
+		return s.list(args, func(m *item) string { return m.id.UIDL(s.drop.uidls[m.uid]) })
 	case (name == "DELE" || name == "RETR") && len(args) == 1, name == "TOP" && len(args) == 2:
 		return s.executeOnMessage(name, args)
 	default:

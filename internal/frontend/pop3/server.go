@@ -24,7 +24,7 @@ import (
 const (
 	loginTimeout = time.Minute
 	writeTimeout = 5 * time.Minute // for a client to take one buffer of output
-	// maxListed is how many messages an account's sessions may hold together, at some 50 bytes each. One alone may hold any number.
+	// maxListed is how many messages an account's sessions may hold together, at 32 bytes each. One alone may hold any number.
 	maxListed = 1 << 20
 )
 

@@ -72,16 +72,10 @@ var moreAttacks = []attack{
 		},
 	}, {
 		name: "sort", about: "999 sessions sort and thread messages with the longest keys",
-		furnish: func(t *thug) error {
-			var references string
-			for i := range 64 {
-				references += fmt.Sprintf(" <%d@x>", i)
-			}
-			long := strings.Repeat("x", 300)
-			header := fmt.Sprintf("Subject: %s\r\nFrom: %[1]s <%[1]s@x>\r\nTo: %[1]s <%[1]s@x>\r\nCc: %[1]s@x\r\nReferences:%s\r\n\r\n", long, references)
-			return cmp.Or(t.must(appending(header)), t.multiply(1<<14))
-		},
-		run: sessionsRepeat(allSessions, "THREAD REFERENCES UTF-8 ALL", "SORT (SUBJECT FROM TO CC DISPLAYFROM DISPLAYTO) UTF-8 ALL"),
+		furnish: longKeys(1 << 14), run: sortsAndThreads,
+	}, {
+		name: "sort-million", about: "the same, with a million messages",
+		furnish: longKeys(1 << 20), run: sortsAndThreads, writes: true,
 	}, {
 		name: "threads", about: "999 sessions thread messages that each name 64 others, which are missing",
 		furnish: func(t *thug) (err error) {
@@ -189,6 +183,20 @@ var moreAttacks = []attack{
 			})
 		},
 	},
+}
+
+func longKeys(n int) func(*thug) error {
+	var references string
+	for i := range 64 {
+		references += fmt.Sprintf(" <%d@x>", i)
+	}
+	long := strings.Repeat("x", 300)
+	header := fmt.Sprintf("Subject: %s\r\nFrom: %[1]s <%[1]s@x>\r\nTo: %[1]s <%[1]s@x>\r\nCc: %[1]s@x\r\nReferences:%s\r\n\r\n", long, references)
+	return func(t *thug) error { return cmp.Or(t.must(appending(header)), t.multiply(n)) }
+}
+
+func sortsAndThreads(ctx context.Context, g *gang) error {
+	return sessionsRepeat(allSessions, "THREAD REFERENCES UTF-8 ALL", "SORT (SUBJECT FROM TO CC DISPLAYFROM DISPLAYTO) UTF-8 ALL")(ctx, g)
 }
 
 // clientHello returns the first bytes of a handshake. Sending them again and again costs the attacker nothing.
