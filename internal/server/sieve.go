@@ -36,7 +36,7 @@ func (s *Server) serveSieve(ps ports, n *node.Node) (stop func()) {
 	go s.filter.Watch(stopping)
 	if ps.sieve.Listener != nil {
 		editors := manage.NewServer(manage.Options{
-			Site: s.sieveSite(), Store: n, Auth: s.accounts, Shares: s.shares, TLS: s.tls, MailLog: s.mailLog,
+			Site: s.sieveSite(), Store: n, Auth: s.accounts, Shares: s.shares, TLS: s.tls, Identity: s.identity, MailLog: s.mailLog,
 			PlainFrom: s.among(func(c *config.Config) config.Networks { return c.Sieve.PlainFrom }),
 			Strangers: c.Login.MaxAddressConnections,
 		})

@@ -67,7 +67,7 @@ func TestPOP3AndManageSieveFollowAnAccount(t *testing.T) {
 	needNginx(t)
 	t.Parallel()
 	const behindProxies = `{proxy_from = ["127.0.0.1"], plain_from = ["127.0.0.1"]}`
-	f := fleettest.Start(t, fleet.Options{Pairs: 2, Options: pair.Options{Users: 4, Config: "sieve = " + behindProxies + "\npop3 = " + behindProxies}})
+	f := fleettest.Start(t, fleet.Options{Pairs: 2, Options: pair.Options{Users: 4, Config: "sieve.proxy_from = ['127.0.0.1']\npop3 = " + behindProxies}})
 	sieve := must.Get(listen.Reserve(0))(t)
 	cert, key := pairtest.Certificate(t)
 	router := startRouter(t, f, "--sieve", sieve, "--sieve-cert", cert, "--sieve-key", key)

@@ -15,6 +15,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/support/trust"
 )
 
 // Router is safe for concurrent use.
@@ -65,18 +66,25 @@ func (r *Router) sides(account string) (sides [2]directory.Side, well bool, err 
 
 // sideForLogin returns the side that a client should use. It fails as sides does, and also if neither is well.
 func (r *Router) sideForLogin(user string) (directory.Side, error) {
-	account, _, _ := strings.Cut(user, "*") // of shared*member, the mailbox decides
-	sides, well, err := r.sides(auth.Canonical(account))
+	sides, well, err := r.sides(accountIn(user))
 	if err == nil && !well {
 		err = auth.ErrBusy
 	}
 	return sides[0], err
 }
 
-// SieveServer returns the address for a ManageSieve login. It fails with auth.ErrUnknown or auth.ErrBusy.
-func (r *Router) SieveServer(user string) (string, error) {
+// SieveServer returns the address for a ManageSieve login, and the keys of which that server must hold one.
+// It fails with auth.ErrUnknown or auth.ErrBusy.
+func (r *Router) SieveServer(user string) (address string, _ []trust.PublicKey, _ error) {
 	side, err := r.sideForLogin(user)
-	return side.Sieve, err
+	pair, _, _ := r.atlas.Place(accountIn(user)) // if it has moved just now the keys don't fit, and the client is told to try again
+	return side.Sieve, r.atlas.Keyring.OfPair(pair), err
+}
+
+// accountIn returns the account that decides where a login goes: of shared*member, the mailbox.
+func accountIn(user string) string {
+	account, _, _ := strings.Cut(user, "*")
+	return auth.Canonical(account)
 }
 
 // placed is an auth.Source that knows only which names exist.

@@ -87,8 +87,7 @@ func (g *Gate) tlsFor(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	if hello.ServerName != trust.ServerName && g.TLS != nil {
 		return g.TLS, nil
 	}
-	own := g.Keys.Keys().Server.Certificate
-	c := &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{own}, SessionTicketsDisabled: true}
+	c := g.Keys.Keys().Server.ServerTLS()
 	if hello.ServerName == trust.ServerName { // a browser would bother its user with this
 		c.ClientAuth = tls.RequestClientCert
 	}

@@ -58,19 +58,31 @@ func (c *Channel) current() *http.Transport {
 	c.we, c.they, c.transport = we.Keys, they, &http.Transport{
 		DialContext: (&net.Dialer{Timeout: patience}).DialContext, TLSHandshakeTimeout: patience,
 		MaxIdleConnsPerHost: 16, IdleConnTimeout: patience, // less than a server waits
-		TLSClientConfig: &tls.Config{
-			MinVersion: tls.VersionTLS13, ServerName: ServerName,
-			GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &we.Certificate, nil },
-			InsecureSkipVerify:   true, // there is no authority to ask: VerifyConnection does the work
-			VerifyConnection: func(s tls.ConnectionState) error {
-				if c.ends.They != nil && !Proves(s.PeerCertificates, they...) {
-					return ErrImpostor
-				}
-				return nil
-			},
-		},
+		TLSClientConfig: clientTLS(we, c.ends.They == nil, they),
 	}
 	return c.transport
+}
+
+// ClientTLS is for an anonymous connection on which only the holder of one of the keys can answer.
+func ClientTLS(they []PublicKey) *tls.Config { return clientTLS(Identity{}, false, they) }
+
+func clientTLS(we Identity, anybody bool, they []PublicKey) *tls.Config {
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13, ServerName: ServerName,
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &we.Certificate, nil },
+		InsecureSkipVerify:   true, // there is no authority to ask: VerifyConnection does the work
+		VerifyConnection: func(s tls.ConnectionState) error {
+			if !anybody && !Proves(s.PeerCertificates, they...) {
+				return ErrImpostor
+			}
+			return nil
+		},
+	}
+}
+
+// ServerTLS is the other end of ClientTLS.
+func (id Identity) ServerTLS() *tls.Config {
+	return &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{id.Certificate}, SessionTicketsDisabled: true}
 }
 
 // RoundTrip implements http.RoundTripper. The channel decides the scheme, whatever the URL says.

@@ -21,17 +21,22 @@ import (
 	"twinbox.dev/twinbox/internal/frontend/share"
 	"twinbox.dev/twinbox/internal/frontend/sieve"
 	"twinbox.dev/twinbox/internal/support/sleep"
+	"twinbox.dev/twinbox/internal/support/trust"
 )
 
 // A fleet needs a proxy for ManageSieve, and nginx has none. Ours is a Server that goes only as far as the login.
 // It checks no password: it repeats the login to the account's server, and from then on only copies bytes.
 
-const dialTimeout = 5 * time.Second
+const (
+	dialTimeout = 5 * time.Second
+	// pairTLS is our own STARTTLS, in which the server proves its pair's key. So that needs no certificate, and no password goes to an impostor.
+	pairTLS = "XPAIRTLS"
+)
 
 // ProxyOptions configures a proxy. All but TLS must be set.
 type ProxyOptions struct {
-	// Find returns the address of the server for a login name, or auth.ErrUnknown. That must take the PROXY protocol.
-	Find func(name string) (address string, _ error)
+	// Find returns the address of the server for a login name and its pair's keys, or auth.ErrUnknown. It must take the PROXY protocol.
+	Find func(name string) (address string, _ []trust.PublicKey, _ error)
 	TLS  *tls.Config // for STARTTLS
 	Log  *slog.Logger
 }
@@ -63,7 +68,7 @@ func accountOf(mechanism, response string) string {
 // forward takes a login to the account's server. If that accepts it, forward returns only when the session is over.
 func (s *session) forward(mechanism, credentials string) response {
 	p := s.srv.proxy
-	address, err := p.Find(accountOf(mechanism, credentials))
+	address, keys, err := p.Find(accountOf(mechanism, credentials))
 	if errors.Is(err, auth.ErrUnknown) {
 		sleep.For(s.ctx, auth.FailureDelay)
 		return loginFailed
@@ -71,16 +76,20 @@ func (s *session) forward(mechanism, credentials string) response {
 		return loginPutOff
 	}
 	var words []string
-	server, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(s.ctx, "tcp", address)
+	var server *tls.Conn
+	raw, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(s.ctx, "tcp", address)
 	if err == nil {
-		defer server.Close()
-		defer context.AfterFunc(s.ctx, func() { server.Close() })()
-		words, err = s.logInAt(server, mechanism, credentials)
+		defer raw.Close()
+		defer context.AfterFunc(s.ctx, func() { raw.Close() })()
+		server, err = s.secure(raw, keys)
+	}
+	if err == nil {
+		words, err = logInAt(server, mechanism, credentials)
 	}
 	switch {
 	case err != nil:
 		p.quiet.Do(func() {
-			p.Log.Warn("can't pass a ManageSieve login on; check sieve.listen, proxy_from and plain_from there", "server", address, "error", err)
+			p.Log.Warn("can't pass a ManageSieve login on; check sieve.listen and sieve.proxy_from there", "server", address, "error", err)
 		})
 		return loginPutOff
 	case words[0] == "OK":
@@ -94,8 +103,8 @@ func (s *session) forward(mechanism, credentials string) response {
 	return loginFailed // a NO, or the challenge that refuses a token
 }
 
-// logInAt returns the words of the server's answer, of which there is at least one.
-func (s *session) logInAt(server net.Conn, mechanism, credentials string) ([]string, error) {
+// secure tells the server who the client is, and has it prove that it holds one of the keys.
+func (s *session) secure(server net.Conn, keys []trust.PublicKey) (*tls.Conn, error) {
 	server.SetDeadline(s.loginBy)
 	client := s.raw.RemoteAddr()
 	if _, isTCP := client.(*net.TCPAddr); !isTCP {
@@ -104,34 +113,59 @@ func (s *session) logInAt(server net.Conn, mechanism, credentials string) ([]str
 	if _, err := proxyproto.HeaderProxyFromAddrs(2, client, s.raw.LocalAddr()).WriteTo(server); err != nil {
 		return nil, err
 	}
-	// A server says nothing unasked, so nothing stays behind in this buffer.
-	in := bufio.NewReaderSize(server, maxLine)
-	words, err := readCommand(in, maxLine)
-	for err == nil && len(words) > 0 && words[0] != "OK" { // the capabilities
-		words, err = readCommand(in, maxLine)
+	if _, err := io.WriteString(server, pairTLS+"\r\n"); err != nil {
+		return nil, err
 	}
-	if err != nil {
+	in := bufio.NewReaderSize(server, maxLine)
+	for range 2 { // the first is the greeting
+		if err := awaitOK(in); err != nil {
+			return nil, err
+		}
+	}
+	secured := tls.Client(server, trust.ClientTLS(keys))
+	return secured, secured.Handshake()
+}
+
+// awaitOK passes over capabilities. A server says nothing unasked, so nothing stays behind in the buffer.
+func awaitOK(in *bufio.Reader) error {
+	for {
+		switch words, err := readCommand(in, maxLine); {
+		case err != nil:
+			return err
+		case len(words) == 0 || words[0] == "NO" || words[0] == "BYE":
+			return fmt.Errorf("it answers %q", words)
+		case words[0] == "OK":
+			return nil
+		}
+	}
+}
+
+// logInAt returns the words of the server's answer, of which there is at least one.
+func logInAt(server *tls.Conn, mechanism, credentials string) ([]string, error) {
+	in := bufio.NewReaderSize(server, maxLine)
+	if err := awaitOK(in); err != nil {
 		return nil, err
 	}
 	encoded := base64.StdEncoding.EncodeToString([]byte(credentials))
 	if _, err := fmt.Fprintf(server, "AUTHENTICATE %q {%d+}\r\n%s\r\n", mechanism, len(encoded), encoded); err != nil {
 		return nil, err
 	}
-	if words, err = readCommand(in, maxLine); err == nil && (len(words) == 0 || len(words) > 1 && words[1] == "(ENCRYPT-NEEDED)") {
-		err = fmt.Errorf("it answers %q", words)
+	words, err := readCommand(in, maxLine)
+	if err == nil && len(words) == 0 {
+		err = errors.New("it answers with an empty line")
 	}
 	return words, err
 }
 
 // splice copies both ways until the server hangs up, as it does on a client that is idle or has gone.
-func (s *session) splice(server net.Conn) {
+func (s *session) splice(server *tls.Conn) {
 	s.turn.Rest()
 	s.raw.SetReadDeadline(time.Time{})
 	server.SetDeadline(time.Time{})
 	pipelined, _ := s.in.Peek(s.in.Buffered())
 	go func() {
 		_, _ = io.Copy(server, io.MultiReader(strings.NewReader(string(pipelined)), s.stream))
-		_ = server.(*net.TCPConn).CloseWrite() // it may still owe answers
+		_ = server.CloseWrite() // it may still owe answers
 	}()
 	_, _ = io.Copy(toClient{s}, server)
 	s.raw.Close() // a word of our own could land in the middle of the server's

@@ -15,6 +15,7 @@ import (
 	"twinbox.dev/twinbox/internal/frontend/maillog"
 	"twinbox.dev/twinbox/internal/frontend/share"
 	"twinbox.dev/twinbox/internal/frontend/sieve"
+	"twinbox.dev/twinbox/internal/support/trust"
 )
 
 const (
@@ -34,13 +35,15 @@ type Authenticator interface {
 	Holds(auth.Grant) bool
 }
 
-// Options configures a Server. All but TLS and PlainFrom must be set.
+// Options configures a Server. All but TLS, Identity and PlainFrom must be set.
 type Options struct {
 	sieve.Site
 	Store  backend.ScriptStore
 	Auth   Authenticator
 	Shares *share.Pool
 	TLS    *tls.Config // for STARTTLS
+	// Identity returns what proves to a router that this is a server of its pair.
+	Identity func() trust.Identity
 	// PlainFrom names the proxies whose connections may carry passwords without TLS.
 	PlainFrom func(netip.Addr) bool
 	Strangers int // how many connections from one address may wait to log in; at most maxSessions, as each may hold 80 KiB

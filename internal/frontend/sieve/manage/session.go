@@ -3,6 +3,7 @@ package manage
 import (
 	"bufio"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -121,7 +122,9 @@ func (s *session) handle(verb string, args []string) response {
 	case s.grant != nil:
 		return s.onScripts(verb, args)
 	case verb == "STARTTLS" && len(args) == 0 && s.offersTLS():
-		return s.startTLS()
+		return s.startTLS(s.srv.opts.TLS)
+	case verb == pairTLS && len(args) == 0 && s.srv.opts.Identity != nil && !s.encrypted:
+		return s.startTLS(s.srv.opts.Identity().ServerTLS())
 	case verb == "AUTHENTICATE" && (len(args) == 1 || len(args) == 2):
 		return s.authenticate(strings.ToUpper(args[0]), args[1:])
 	}
@@ -162,9 +165,9 @@ func (s *session) offersTLS() bool { return s.srv.opts.TLS != nil && !s.encrypte
 func (s *session) private() bool { return s.encrypted || listen.Sheltered(s.raw, s.srv.opts.PlainFrom) }
 
 // startTLS drops the input that came before the handshake, or an attacker could have it run as the client's (section 2.2).
-func (s *session) startTLS() response {
+func (s *session) startTLS(config *tls.Config) response {
 	s.answer(ok("Begin TLS"))
-	stream, err := s.turn.Handshake(s.ctx, s.raw, s.srv.opts.TLS)
+	stream, err := s.turn.Handshake(s.ctx, s.raw, config)
 	s.use(stream)
 	s.encrypted, s.over = true, err != nil
 	return s.capability()
