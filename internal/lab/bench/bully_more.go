@@ -72,10 +72,10 @@ var moreAttacks = []attack{
 		},
 	}, {
 		name: "sort", about: "999 sessions sort and thread messages with the longest keys",
-		furnish: longKeys(1 << 14), run: sortsAndThreads,
+		furnish: longKeys(1 << 14), run: sessionsRepeat(allSessions, threading, sorting),
 	}, {
-		name: "sort-million", about: "the same, with a million messages",
-		furnish: longKeys(1 << 20), run: sortsAndThreads, writes: true,
+		name: "sort-million", about: "four sessions do the same with a million messages",
+		furnish: longKeys(1 << 20), run: sessionsRepeat(4, sorting, threading), writes: true, expects: "NO [LIMIT]",
 	}, {
 		name: "threads", about: "999 sessions thread messages that each name 64 others, which are missing",
 		furnish: func(t *thug) (err error) {
@@ -92,7 +92,7 @@ var moreAttacks = []attack{
 			}
 			return err
 		},
-		run: sessionsRepeat(allSessions, "THREAD REFERENCES UTF-8 ALL"),
+		run: sessionsRepeat(allSessions, threading),
 	}, {
 		name: "catenate", about: "999 sessions have the server build 200 MB messages from one of 1 MB",
 		furnish: func(t *thug) error { return t.must(appending(strings.Repeat(bulkyMessage, 10))) }, writes: true,
@@ -195,9 +195,7 @@ func longKeys(n int) func(*thug) error {
 	return func(t *thug) error { return cmp.Or(t.must(appending(header)), t.multiply(n)) }
 }
 
-func sortsAndThreads(ctx context.Context, g *gang) error {
-	return sessionsRepeat(allSessions, "THREAD REFERENCES UTF-8 ALL", "SORT (SUBJECT FROM TO CC DISPLAYFROM DISPLAYTO) UTF-8 ALL")(ctx, g)
-}
+const threading, sorting = "THREAD REFERENCES UTF-8 ALL", "SORT (SUBJECT FROM TO CC DISPLAYFROM DISPLAYTO) UTF-8 ALL"
 
 // clientHello returns the first bytes of a handshake. Sending them again and again costs the attacker nothing.
 func clientHello() []byte {
