@@ -11,5 +11,9 @@ $config['managesieve_mbox_encoding'] = 'UTF-8';
 // A page for out-of-office replies. Twinbox needs sieve.relay for them.
 $config['managesieve_vacation'] = 1;
 
+// A tab for sharing, in each folder's settings. Only public folders can be shared with "anyone".
+$config['plugins'][] = 'acl';
+$config['acl_specials'] = [];
+
 // A folder may hold both mail and folders. Without this, Roundcube makes and deletes two to find out.
 $config['imap_dual_use_folders'] = true;

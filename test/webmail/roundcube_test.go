@@ -50,10 +50,10 @@ func TestRoundcubeSortsThreadsAndChangesMail(t *testing.T) {
 
 	sc.choose("Invoice")
 	sc.Await(`$("#messagecontframe").contentDocument.body.innerText.includes("Written on day 4.")`)
-	sc.wantOnB("INBOX", "SEEN SUBJECT Invoice", 1)
+	sc.wantOnB(user, "INBOX", "SEEN SUBJECT Invoice", 1)
 	sc.Await(`!rcmail.busy && (rcmail.command("delete"), true)`)
-	sc.wantOnB("Trash", "SUBJECT Invoice", 1)
-	sc.wantOnB("INBOX", "ALL", 4)
+	sc.wantOnB(user, "Trash", "SUBJECT Invoice", 1)
+	sc.wantOnB(user, "INBOX", "ALL", 4)
 	sc.Type("#mailsearchform", "äpfel\r")
 	sc.wantList("Äpfel")
 
@@ -61,12 +61,12 @@ func TestRoundcubeSortsThreadsAndChangesMail(t *testing.T) {
 	sc.Await(`!rcmail.busy && (rcmail.command("reply"), true)`)
 	sc.Await(`rcmail.env.action == "compose" && rcmail.loaded && $("#composebody").value.includes("Written on day 2.")`)
 	sc.Await(`!rcmail.busy && (rcmail.command("savedraft"), true)`)
-	sc.wantOnB("Drafts", "ALL", 1)
+	sc.wantOnB(user, "Drafts", "ALL", 1)
 	sc.Await(`rcmail.env.draft_id && !rcmail.busy`)
 	sc.Click(".formbuttons .send")
-	sc.wantOnB("Sent", "TO di@example.org", 1)
-	sc.wantOnB("Drafts", "ALL", 0)
-	sc.wantOnB("INBOX", "ANSWERED", 1)
+	sc.wantOnB(user, "Sent", "TO di@example.org", 1)
+	sc.wantOnB(user, "Drafts", "ALL", 0)
+	sc.wantOnB(user, "INBOX", "ANSWERED", 1)
 }
 
 func TestTheOtherSideObeysRoundcubesFilterAndVacation(t *testing.T) {
@@ -121,4 +121,42 @@ func TestTheOtherSideObeysRoundcubesFilterAndVacation(t *testing.T) {
 	if got := fmt.Sprint(replies); got != "map[al@example.org:1 cy@example.org:1]" {
 		t.Errorf("the replies went to %s", got)
 	}
+}
+
+func TestAFolderIsSharedInRoundcube(t *testing.T) {
+	sc := start(t)
+	const colleague, shared = "u1@example.test", "Shared/" + user + "/INBOX"
+	sc.deliver(1, "al@example.org", "Order")
+	sc.deliver(2, "bo@example.org", "Complaint")
+	sc.logIn(user)
+	sc.open("settings&_action=edit-folder&_mbox=INBOX")
+	sc.Click("#acllist-footer a.create")
+	sc.fill("document", "input#acluser", colleague)
+	sc.Click("#aclwrite") // reading is ticked already
+	sc.Click("#acldelete")
+	sc.Click(".ui-dialog .mainaction")
+	sc.Await(`text("#acltable").includes("` + colleague + `")`)
+	sc.Shoot("roundcube-rights")
+	must.Get(sc.onB(colleague).Do("EXAMINE %s", shared))(t)
+	sc.open("mail")
+	sc.Click("#taskmenu .logout")
+
+	sc.logIn(colleague)
+	sc.open("settings&_action=folders")
+	sc.Await(`($("input[value='` + shared + `']").click(), true)`)
+	sc.Await(`count("#messagestack .confirmation")`)
+	sc.open("mail")
+	sc.Await(`($("#mailboxlist a[rel='` + shared + `']").click(), true)`)
+	sc.wantList("Complaint", "Order")
+	sc.choose("Order")
+	sc.wantOnB(user, "INBOX", "SEEN SUBJECT Order", 1)
+	sc.Shoot("roundcube-shared")
+	sc.choose("Complaint")
+	sc.Await(`!rcmail.busy && (rcmail.command("move", "INBOX"), true)`)
+	sc.wantOnB(colleague, "INBOX", "SUBJECT Complaint", 1)
+	sc.wantOnB(user, "INBOX", "ALL", 1)
+
+	must.Get(sc.onB(user).Do("DELETEACL INBOX %s", colleague))(t)
+	sc.open("settings&_action=folders")
+	sc.Await(`count("input[value='INBOX']") && !text("#subscription-table").includes("` + user + `")`)
 }

@@ -54,6 +54,7 @@ func start(t *testing.T) *scene {
 	pairtest.Link(t, sc.Pair)
 	sc.startRoundcube(cert)
 	sc.Page = browser.Open(t)
+	sc.Visit(sc.site)
 	return sc
 }
 
@@ -118,7 +119,7 @@ func (sc *scene) wantAsked(command string) {
 
 func (sc *scene) logIn(name string) {
 	sc.Helper()
-	sc.Visit(sc.site)
+	sc.Await(`count("#rcmloginuser")`)
 	sc.Type("#rcmloginuser", name)
 	sc.Type("#rcmloginpwd", pair.Password+"\r")
 	sc.Await(`rcmail.env.task == "mail" && rcmail.loaded`)
@@ -167,9 +168,9 @@ func (sc *scene) onB(name string) *client.IMAP {
 }
 
 // wantOnB waits until a search of a folder finds so many messages there.
-func (sc *scene) wantOnB(folder, search string, n int) {
+func (sc *scene) wantOnB(name, folder, search string, n int) {
 	sc.Helper()
-	c := sc.onB(user)
+	c := sc.onB(name)
 	must.Eventually(sc, func() error {
 		if _, err := c.Do("EXAMINE %s", client.Quote(folder)); err != nil {
 			return err
