@@ -64,6 +64,7 @@ const (
 	RepeatKey    = 'r' // a delivery's identity -> that of the latest message that repeats it
 	lackingKey   = 'w' // identity -> content id
 	lostKey      = 'x' // identity
+	batchKey     = 'b' // a batch's number, the index of a copy -> page
 	noteKey      = 'o' // kind, name -> note
 )
 
@@ -112,6 +113,9 @@ type Head struct {
 
 	Grants   int64 // the entries that access lists have ever had
 	Handoffs int64 // how many of the Messages are on their way to other accounts
+
+	Batches   []Batch
+	LastBatch uint64 // its number
 }
 
 // Dirty reports whether the account needs a round.
@@ -120,7 +124,7 @@ func (h *Head) Dirty() bool {
 }
 
 func (h *Head) queued() *Due {
-	if !h.Dirty() && h.Lacking.Messages == 0 && h.PeerLacks.Messages == 0 {
+	if !h.Dirty() && h.Lacking.Messages == 0 && h.PeerLacks.Messages == 0 && len(h.Batches) == 0 {
 		return nil
 	}
 	return &Due{h.Backlog, h.Lacking, h.PeerLacks, h.Mark > h.Confirmed, h.Refilling}
@@ -180,6 +184,8 @@ func (h *Head) Code(c *codec.Coder) {
 	codec.Int(c, 61, &h.Posts)
 	codec.Int(c, 70, &h.Grants)
 	codec.Int(c, 71, &h.Handoffs)
+	codec.List(c, 80, &h.Batches)
+	codec.Int(c, 81, &h.LastBatch)
 }
 
 // Ledger is an open account. It is not safe for concurrent use.
@@ -201,7 +207,8 @@ type Ledger struct {
 	messages   cache[mailbox.ID, Message]
 	chunks     cache[Place, chunk]
 	rights     map[accessKey]mailbox.Rights
-	tail       []Change // the end of the log
+	tail       []Change   // the end of the log
+	linked     mailbox.ID // a batch has linked this message's body already
 	keyBuf     []byte
 	valueBuf   []byte
 }

@@ -155,7 +155,7 @@ func (l *Ledger) PutFact(fact mailbox.Message, now Age) *Message {
 		l.countFact(&m.Message, -1)
 		l.countFact(&fact, +1)
 	}
-	if m.Gone && !fact.Gone {
+	if m.Gone && !fact.Gone && fact.ID != l.linked {
 		l.kv.Link(fact.Content, fact.ID)
 	} else if fact.Gone && !m.Gone {
 		l.kv.Unlink(m.Content, m.ID)

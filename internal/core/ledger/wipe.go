@@ -4,6 +4,7 @@ import "twinbox.dev/twinbox/internal/core/mailbox"
 
 // Wipe drops every fact and view, and leaves no tombstones. The log and the counters stay.
 func (l *Ledger) Wipe() {
+	l.CancelBatches()
 	for _, m := range l.Recount() {
 		l.Forget(m)
 	}

@@ -6,7 +6,8 @@ import "twinbox.dev/twinbox/internal/core/mailbox"
 
 // Usage returns what counts against the account's quota.
 func (a *Account) Usage() mailbox.Usage {
-	return mailbox.Usage{Bytes: a.Bytes + a.Surcharge, Messages: a.Messages, Names: a.NameBytes}
+	batched := a.Batched()
+	return mailbox.Usage{Bytes: a.Bytes + a.Surcharge + batched.Bytes, Messages: a.Messages + batched.Messages, Names: a.NameBytes}
 }
 
 // checkNames holds every account to the most that a quota allows, as all of these records are read to change one.

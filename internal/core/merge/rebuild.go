@@ -229,6 +229,7 @@ func (a *Account) Salvage() {
 func (a *Account) reborn() {
 	a.Birth, a.PeerBirth, a.PeerNeedsAll, a.Rebuilding = a.Self.Birth, a.Self.PeerBirth, false, true
 	a.Absorbed, a.Refilling = 0, true
+	a.CancelBatches() // their copies may have been made, and deleted, long ago
 }
 
 // withdrawMoved takes the numbers from each message that has left its

@@ -256,9 +256,11 @@ func (a *Account) Receive(link uint64, m *Message) {
 
 // End ends a step, and returns what to send. A quiet step has written nothing that anybody relies on: if that is lost, the next join repeats it.
 func (a *Account) End() (out []*Message, quiet bool) {
+	batchesLeft := a.FinishBatches(a.Trusted())
 	a.wanted = a.wanted || a.progress() != a.began
 	a.due = a.due || a.Lacking.Messages != a.began.lacking && a.place.role != Unelected
 	a.advance()
+	a.unfinished = a.unfinished || batchesLeft
 	if a.speak(); a.spoken && a.Idle() {
 		a.idleIn = a.place.term + 1
 		a.place.seat.kept = a.kept
@@ -314,7 +316,7 @@ func (a *Account) speak() {
 
 // ready reports whether the peer has been sent all that our views rest on.
 func (a *Account) ready() bool {
-	return a.Health() != merge.Stale && !a.OwesResupply() && a.sent >= a.Own
+	return a.Health() != merge.Stale && !a.OwesResupply() && a.sent >= a.Own && !(a.Trusted() && a.OwesCopies())
 }
 
 func (a *Account) emit(m Message) {

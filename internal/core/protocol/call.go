@@ -84,7 +84,7 @@ func (a *Account) way(c *Call) way {
 	if c.Need == ToDeliver {
 		return delivering
 	}
-	if !a.Trusted() {
+	if !a.Trusted() || a.OwesCopies() {
 		return waiting
 	}
 	p := &a.place

@@ -140,12 +140,24 @@ type Account interface {
 	Append(ctx context.Context, name string, quota mailbox.Quota, messages ...NewMessage) (Placed, error)
 	Copy(ctx context.Context, f Ref, uids []mailbox.UID, to string, quota mailbox.Quota) (Placed, error)
 	Move(ctx context.Context, f Ref, uids []mailbox.UID, to string) (Placed, error)
+	// BeginCopy is for a COPY that is too large for one call. The folder may be this account's, or another's.
+	BeginCopy(f Ref, to Destination) Copier
 
 	Sharing
 
 	// Changed receives when the account may have changed since it last did.
 	Changed() <-chan struct{}
 	Close()
+}
+
+// Copier makes all of its copies or none, even if the server crashes. Call Add for each part, then File until there is no more.
+type Copier interface {
+	// Add prepares copies, which nobody sees yet.
+	Add(ctx context.Context, uids []mailbox.UID) error
+	// File puts the next part in the folder. Once it has done so with one, the rest will follow whatever happens.
+	File(ctx context.Context) (p Placed, more bool, err error)
+	// Close reports whether that is so. If not, nothing has been copied.
+	Close() (committed bool)
 }
 
 // SummaryKind tells the summaries of one body apart. It is stored, so a summary that changes its form or meaning takes a new one.

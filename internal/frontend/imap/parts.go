@@ -1,7 +1,6 @@
 package imap
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -183,56 +182,46 @@ func (s *session) copyAll(uids *roaring.Bitmap, to string) (p placement, err err
 	if err != nil {
 		return p, err
 	}
-	var target backend.Status
 	if uids.GetCardinality() > uint64(size) {
-		if target, err = s.account.Status(s.ctx, to); err != nil {
-			return p, err
-		}
-		if err := s.prepareLargeCopy(uids, to); err != nil {
-			return p, err
-		}
-		s.checkAt = time.Time{} // a client that leaves must not find half of them
+		return s.copyInParts(uids, size, to)
 	}
-	err = s.inParts(uids, size, func(part []mailbox.UID) error {
-		placed, err := s.account.Copy(s.ctx, s.view.ref, part, to, s.quotaOf(s.user))
+	err = s.inParts(uids, size, func(all []mailbox.UID) error {
+		placed, err := s.account.Copy(s.ctx, s.view.ref, all, to, s.quotaOf(s.user))
 		if err == nil {
 			p.add(placed)
 		}
 		return err
 	})
-	if err != nil && p.parts > 0 {
-		if p.unsure || p.Validity != target.Validity || s.removeAll(target.Ref, bitmapOf(p.To)) != nil {
-			// NO would say that nothing was copied.
-			s.hangUp("[UNAVAILABLE] The COPY failed, and some of the messages have been copied")
-			s.out.Flush()
-			s.abort()
-		}
-		p = placement{}
-	}
 	return p, err
 }
 
-// prepareLargeCopy sees to what the store can't when it is given only parts:
-// that all of them fit, and that no message is in two, under its old UID and its new one.
-func (s *session) prepareLargeCopy(uids *roaring.Bitmap, to string) error {
-	twice, err := s.superseded(uids)
+func (s *session) copyInParts(uids *roaring.Bitmap, size int, to string) (p placement, err error) {
+	twice, err := s.superseded(uids) // or a message could be in two parts, under its old UID and its new one
 	if err != nil {
-		return err
+		return p, err
 	}
-	uids.AndNot(twice)
-	var more mailbox.Usage
-	err = s.eachEntry(s.view.ref, uids, func(e mailbox.Entry) error {
-		more.Bytes += mailbox.Charge(e.Size, mailbox.KeywordBytes(e.Flags...))
-		more.Messages++
-		return nil
-	})
+	copier, err := s.account.BeginCopy(s.ctx, s.view.ref, to)
 	if err != nil {
-		return err
+		return p, err
 	}
-	owner, err := s.account.Owner(s.ctx, to)
+	defer func() {
+		if copier.Close() && err != nil { // NO would say that nothing was copied
+			s.hangUp("[UNAVAILABLE] The COPY was interrupted, and the server will finish it")
+			s.out.Flush()
+			s.abort()
+		}
+	}()
+	err = s.inParts(roaring.AndNot(uids, twice), size, func(part []mailbox.UID) error { return copier.Add(s.ctx, part) })
+	s.checkAt = time.Time{} // the account's other clients would have to wait for what this one left undone
+	for more := true; more && err == nil; {
+		var placed backend.Placed
+		if err = s.pace(); err == nil {
+			placed, more, err = copier.File(s.ctx)
+			p.add(placed)
+		}
+	}
 	if err != nil {
-		return err
+		return placement{}, err
 	}
-	used, err := s.account.UsageAt(s.ctx, to)
-	return cmp.Or(err, s.quotaOf(owner).Check(used, more))
+	return p, nil
 }

@@ -126,6 +126,7 @@ var heavy = func() string {
 type partStore struct {
 	backend.Store
 	most, copiesLeft, removals atomic.Int64
+	failsToFile                atomic.Bool
 }
 
 type partAccount struct {
@@ -135,11 +136,29 @@ type partAccount struct {
 
 func (s *partStore) Open(name string) backend.Account { return partAccount{s.Store.Open(name), s} }
 
-func (a partAccount) Copy(ctx context.Context, f backend.Ref, uids []mailbox.UID, to string, quota mailbox.Quota) (backend.Placed, error) {
-	if a.store.most.Store(max(a.store.most.Load(), int64(len(uids)))); a.store.copiesLeft.Add(-int64(len(uids))) < 0 {
-		return backend.Placed{}, backend.ErrUnavailable
+type partCopier struct {
+	backend.Copier
+	store *partStore
+}
+
+func (a partAccount) BeginCopy(f backend.Ref, to backend.Destination) backend.Copier {
+	to.Account = a.Account
+	return partCopier{a.Account.BeginCopy(f, to), a.store}
+}
+
+func (c partCopier) Add(ctx context.Context, uids []mailbox.UID) error {
+	if c.store.most.Store(max(c.store.most.Load(), int64(len(uids)))); c.store.copiesLeft.Add(-int64(len(uids))) < 0 {
+		return backend.ErrUnavailable
 	}
-	return a.Account.Copy(ctx, f, uids, to, quota)
+	return c.Copier.Add(ctx, uids)
+}
+
+func (c partCopier) File(ctx context.Context) (backend.Placed, bool, error) {
+	p, more, err := c.Copier.File(ctx)
+	if c.store.failsToFile.Load() {
+		err = backend.ErrUnavailable
+	}
+	return p, more, err
 }
 
 func (a partAccount) Remove(ctx context.Context, f backend.Ref, uids []mailbox.UID) error {
@@ -151,7 +170,7 @@ func TestLargeChangesAreMadeInParts(t *testing.T) {
 	t.Parallel()
 	a, b := nodetest.Pair(t)
 	store := &partStore{Store: a}
-	store.copiesLeft.Store(127 + 100)
+	store.copiesLeft.Store(100)
 	p := serve(t, testLimits(), store, b)
 	c := p.sides[0].selected(t, "ann")
 	c.fill(heavy, "x", 7)
@@ -162,7 +181,7 @@ func TestLargeChangesAreMadeInParts(t *testing.T) {
 	store.copiesLeft.Store(128)
 	c.says("COPY 1:* Trash", "[COPYUID ", 1)
 	far.says("STATUS Trash (MESSAGES)", "MESSAGES 128", 1)
-	if store.most.Load() >= 128 {
+	if most := store.most.Load(); most == 0 || most >= 128 {
 		t.Errorf("%d messages were copied at once", store.most.Load())
 	}
 
@@ -180,6 +199,20 @@ func TestLargeChangesAreMadeInParts(t *testing.T) {
 		t.Errorf("it was emptied in %d parts", store.removals.Load()-removals)
 	}
 	far.do("STATUS Old (MESSAGES)", "NO")
+}
+
+func TestACopyThatFailsHalfWayEndsWithByeAndIsFinished(t *testing.T) {
+	t.Parallel()
+	a, b := nodetest.Pair(t)
+	store := &partStore{Store: a}
+	store.copiesLeft.Store(128)
+	store.failsToFile.Store(true)
+	s := serve(t, testLimits(), store, b).sides[0]
+	c := s.selected(t, "ann")
+	c.fill(heavy, "x", 7)
+	c.send("t COPY 1:* Trash")
+	c.await("* BYE [UNAVAILABLE]")
+	s.selected(t, "ann").says("STATUS Trash (MESSAGES)", "MESSAGES 128", 1)
 }
 
 func TestTheQuotaOnMessages(t *testing.T) {

@@ -71,15 +71,23 @@ func (h *handle) read(ctx context.Context, look func() error) error {
 
 // write runs change, and then look on views that reflect it.
 func (h *handle) write(ctx context.Context, change, look func() error) error {
+	c, err := h.change(ctx, change)
+	if err != nil {
+		return err
+	}
+	return c.read(look)
+}
+
+// change is the first half of write. It fetches any bodies that the change needs.
+func (h *handle) change(ctx context.Context, change func() error) (*call, error) {
 	for c := h.call(ctx); ; {
 		_, err := c.change(protocol.ToChange, change)
-		if lacking, ok := errors.AsType[merge.Bodiless](err); ok {
-			err = h.obtainAll(ctx, lacking)
-		} else if err == nil {
-			return c.read(look)
+		lacking, ok := errors.AsType[merge.Bodiless](err)
+		if !ok {
+			return c, err
 		}
-		if err != nil {
-			return err
+		if err := h.obtainAll(ctx, lacking); err != nil {
+			return nil, err
 		}
 	}
 }

@@ -84,8 +84,8 @@ func (a *account) step(work func(*state)) (_ store.Ticket, err error) {
 	if l := r.conn.Load(); l != nil && l.id == place.Link() {
 		l.send(a, out)
 		l.pullPressing(a)
-		l.goOn(a)
 	}
+	a.goOn()
 	if a.Handoffs > handoffs && s.link != nil { // without one, none can end
 		r.noteHandoffs()
 	}
@@ -212,13 +212,13 @@ func (a *account) cancel(w *signal) {
 }
 
 // goOn does an account's long work a step at a time, so that its clients get their turns. Call it in a step.
-func (l *link) goOn(a *account) {
+func (a *account) goOn() {
 	if a.going || !a.Unfinished() {
 		return
 	}
 	a.going = true
 	a.retain()
-	l.r.workers.Go(func() {
+	a.r.workers.Go(func() {
 		defer a.release()
 		for more := true; more; {
 			_, err := a.step(func(*state) {})

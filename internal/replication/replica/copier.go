@@ -1,0 +1,74 @@
+package replica
+
+import (
+	"context"
+
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/core/protocol"
+	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/storage/body"
+)
+
+// copier implements backend.Copier, with a batch in the target account. See package merge's batch.go.
+type copier struct {
+	source, target *handle
+	from           backend.Ref
+	to             backend.Destination
+	batch          ledger.BatchID
+	committed      bool
+}
+
+func (h *handle) BeginCopy(from backend.Ref, to backend.Destination) backend.Copier {
+	return &copier{source: h, target: to.Account.(*handle), from: from, to: to}
+}
+
+func (k *copier) Add(ctx context.Context, uids []mailbox.UID) error {
+	a := k.target.a
+	if k.source == k.target {
+		_, err := k.source.change(ctx, func() error {
+			entries, err := a.Sources(k.from, uids, mailbox.MayRead)
+			if err != nil {
+				return err
+			}
+			return a.Stage(&k.batch, k.from.Folder, entries, k.to.Name, k.to.Quota)
+		})
+		return err
+	}
+	entries, pins, err := k.source.sources(ctx, k.from, uids, mailbox.MayRead)
+	if err != nil {
+		return err
+	}
+	defer body.ReleaseAll(pins)
+	_, err = k.target.change(ctx, func() error { return a.Stage(&k.batch, 0, entries, k.to.Name, k.to.Quota) })
+	return err
+}
+
+func (k *copier) File(ctx context.Context) (p backend.Placed, more bool, err error) {
+	var folder mailbox.FolderID
+	var sent []merge.Sent
+	if k.source != k.target || k.target.guest != nil {
+		ctx = backend.WithWatcher(ctx, k.to.Watcher)
+	}
+	c := k.target.call(ctx)
+	c.committed = k.committed
+	if _, err = c.change(protocol.ToChange, func() (err error) {
+		folder, sent, more, err = c.FilePage(k.batch)
+		k.committed = k.committed || err == nil
+		return err
+	}); err != nil {
+		return p, false, err
+	}
+	err = c.read(func() error {
+		p.Validity, p.From, p.To = c.Landed(folder, sent)
+		return nil
+	})
+	return p, more, err
+}
+
+func (k *copier) Close() (committed bool) {
+	a := k.target.a
+	_, _ = a.step(func(*state) { a.Abandon(k.batch) }) // if the server is stopping, its next start sees to the batch
+	return k.committed
+}
