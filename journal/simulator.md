@@ -243,3 +243,5 @@ The first four were left unexplained at the end of the second design, and the re
 | 2312044 | A restored backup still listed a machine as replaced, which a later disk of its side had taken back. | A disk can't call a machine replaced that has met a later one of its own side. |
 | 10030018 | The sides filed one retry in two folders. The follower stored a verdict that numbered it in the folder that loses, and no line of its log named that folder. Alone, it showed the message in both. | The merge logs that line. |
 | 10301433 | A side served alone, and then learnt that its disk counted as old. Its sessions outlived the rebuild, and their UIDs addressed nothing: a STORE said OK and did nothing. | What it showed alone counts as promoted. |
+| 10648529 | A verdict in parts first called a UID unshown, and then promoted. By then the follower, which had shown it, no longer knew which message it meant. | It notes that at the first word. |
+| 10741783 | A side bid with the mark that a resupply would raise, and then needed none. No verdict ever had that mark, so a slow leader never handed over. | It raises the mark anyway. |

@@ -101,6 +101,11 @@ func (a *Account) vanish(f *ledger.Folder, v mailbox.Vanished) {
 	a.Vanish(f, v, a.Self.Age, a.Self.Now.Unix())
 }
 
+// notePromoted lets sessions go on using a number that leaves the view in some other way than by vanish.
+func (a *Account) notePromoted(f *ledger.Folder, e mailbox.Entry, why mailbox.Reason) {
+	a.NotePromotion(ledger.Promotion{Place: ledger.Place{Folder: f.ID(), UID: e.UID}, Message: e.Message, Why: why, At: a.Self.Now.Unix()}, a.Self.Age)
+}
+
 // pending returns the messages whose facts may be ahead of a folder's view.
 func (a *Account) pending(f *ledger.Folder) []mailbox.ID { return a.logged(f, f.Published) }
 

@@ -215,7 +215,7 @@ func (a *Account) clearStale(f *ledger.Folder) {
 	}
 	a.Clear(f)
 	for _, e := range shown {
-		a.NotePromotion(ledger.Promotion{Place: ledger.Place{Folder: f.ID(), UID: e.UID}, Message: e.Message, Why: mailbox.LostDisk, At: a.Self.Now.Unix()}, a.Self.Age)
+		a.notePromoted(f, e, mailbox.LostDisk)
 	}
 }
 

@@ -107,6 +107,15 @@ func (a *Account) take(f *ledger.Folder, v *FolderView) (displaced []mailbox.ID)
 	f.Era, f.HighWater, f.Horizon = v.Era, f.HighWater.Max(v.HighWater), max(f.Horizon, v.Horizon)
 	f.Restamped = max(f.Restamped, v.Restamped)
 	f.Published = 0 // we may have numbered ahead, as the leader or alone
+	for _, gone := range v.Vanished {
+		// The leader may have taken it back before it heard that we had shown it. A later part says so, when the entry has gone.
+		if gone.Why != mailbox.Unshown || f.Served == 0 {
+			continue
+		}
+		if e, ok := a.Entry(f, gone.UID); ok {
+			a.notePromoted(f, e, mailbox.BothAlone)
+		}
+	}
 	a.adopt(f, v.Delta)
 	a.Touch(f)
 	return displaced

@@ -76,6 +76,7 @@ type session struct {
 	next     Message // what End will add to
 	due      bool    // next has to be sent
 	offering merge.Offering
+	promised uint64 // the mark that our bid said a resupply would raise
 	stream
 	arrivals
 	term
@@ -347,6 +348,8 @@ func (a *Account) rebuild() {
 			a.backlog = a.Own
 			return
 		}
+	case a.Mark < a.promised && !a.OwesResupply():
+		a.Mark = a.promised // none was needed after all, and the lead can't change hands until the peer has absorbed this
 	default:
 		return
 	}

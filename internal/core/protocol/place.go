@@ -78,6 +78,7 @@ func (a *Account) bid() {
 		a.ours = &Bid{Old: !a.sound(), Alone: s.isAlone(a.name) && !a.Refilling, Mark: a.Mark, Absorbed: a.Absorbed, From: a.Stored, Position: a.durable}
 		if a.spoken = true; a.sound() && a.OwesResupply() {
 			a.ours.Mark++ // the resupply is about to raise it, and the peer must not be leading then
+			a.promised = a.ours.Mark
 		}
 	})
 	if !a.spoken {

@@ -131,3 +131,34 @@ func TestAUIDThatAnOldDiskShowedAloneStillAddressesItsMessage(t *testing.T) {
 		}
 	}
 }
+
+// A leader took a UID back as unshown, and learns in the join that the follower has shown it. A verdict in parts says those two things in turn.
+func TestAUIDThatTheLeaderTookForUnshownStillAddressesItsMessage(t *testing.T) {
+	s, id, shown := newServer(0), mailbox.ID{1}, history{}
+	s.deliver(id)
+	shown.lookAlone(s)
+	s.step(func() {
+		f := s.account.Folder(mailbox.InboxID)
+		for _, why := range []mailbox.Reason{mailbox.Unshown, mailbox.BothAlone} {
+			view := f.View
+			view.ModSeq++
+			gone := mailbox.Delta{Vanished: []mailbox.Vanished{{UID: shown[id][0], ModSeq: view.ModSeq, Why: why}}}
+			s.account.ApplyPart(&merge.Views{Folders: []merge.FolderView{{ID: f.ID(), View: view, Delta: gone}}})
+		}
+		if s.account.Promoted(f, shown[id][0]) == nil {
+			t.Error("a command by that UID would miss it")
+		}
+	})
+}
+
+// A side bids with the mark that its resupply will raise, and the disk's rebuild ends before the account needs one.
+// That mark would stay live for as long as the link, and a slow leader would never hand over.
+func TestAMarkThatWasBidForAResupplyIsAbsorbedWithoutOne(t *testing.T) {
+	pair := [2]*server{newServer(0), newServer(1)}
+	noteOld(pair[1], pair[0])
+	pair[1].self.Rebuilt = true
+	exchange(pair, 100, func(int, []byte) { pair[0].self.Rebuilt = true })
+	if seat := pair[0].link.seats["u"]; seat.role != Leading || seat.mark > seat.absorbed {
+		t.Errorf("with the role %v, the mark is %d, and the peer has absorbed %d", seat.role, seat.mark, seat.absorbed)
+	}
+}
