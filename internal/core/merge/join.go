@@ -1,64 +1,42 @@
 package merge
 
 import (
-	"maps"
 	"slices"
 
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 )
 
-// Join makes one view of ours and the follower's report, on the leader. All the follower's facts must be here.
-func (a *Account) Join(report *Views) {
-	a.Stance = Joined
-	a.raiseCounters(report)
-	due := map[mailbox.FolderID][]mailbox.ID{}
-	for i := range report.Folders {
-		due[report.Folders[i].ID] = a.joinFolder(&report.Folders[i], report.Absorbed)
-	}
-	a.absorb(report)
-	a.publishTree()
-	for _, id := range slices.Sorted(maps.Keys(due)) {
-		if f := a.Folder(id); len(due[id]) > 0 {
-			f.Published = 0 // so that the messages get their numbers in the order in which they came
-			a.publishPending(f, due[id])
-		}
-	}
-}
-
 // absorb notes that our views now account for all that the peer has shown. Its mark may have fallen, with a lost disk.
 func (a *Account) absorb(views *Views) {
 	a.Absorbed, a.Confirmed = views.Mark, max(a.Confirmed, min(views.Absorbed, a.Mark))
 }
 
-// joinEntries is the promotion rule. It returns the messages that must then be checked against their facts.
 // A folder counts as shown only under a live mark: one that the other side has yet to absorb.
-func (a *Account) joinEntries(f *ledger.Folder, peer *FolderView, weShowed, theyShowed bool) []mailbox.ID {
-	f.Agreed = f.Agreed.Max(peer.Agreed)
-	f.HighWater = f.HighWater.Max(peer.HighWater)
-	f.Horizon, f.Restamped = max(f.Horizon, peer.Horizon), max(f.Restamped, peer.Restamped)
-	due := messagesOf(peer.Entries)
-	if !theyShowed {
-		// Ours stands, and the peer's mail is added above. All that the peer can have beyond it is numbers that nobody saw.
-		return append(due, a.overrule(f, peer.Delta)...)
-	}
+// The functions below are the promotion rule. Each deals with one stretch of a folder's UIDs,
+// of which own and peer have what the two views have beyond the agreed point.
 
-	own := a.Since(f, f.Agreed.ModSeq)
-	due = slices.Concat(due, messagesOf(own.Entries), messagesOf(a.Find(f, uidsOf(peer.Vanished))))
-	if weShowed {
-		// Clients saw both. A client that visited both has forgotten whatever one of them
-		// lacked, so every number issued since the agreed point must go, not just the low ones.
-		// One that either side has removed never returns. One that it took for unshown has been shown after all, and is promoted too.
-		entries := without(peer.Delta, mailbox.Delta{Vanished: removed(own.Vanished)}).Entries
-		a.adopt(f, mailbox.Delta{Entries: entries, Vanished: removed(peer.Vanished)})
-		a.withdraw(f, a.Since(f, f.Agreed.ModSeq), mailbox.BothAlone)
-		return due
-	}
-	// The peer's stands, even where we had taken a number back, as nobody saw that.
-	a.adopt(f, peer.Delta)
-	a.withdraw(f, without(own, peer.Delta), mailbox.Unshown)
+// promote is for a folder that both sides have shown. A client that visited both has forgotten whatever
+// one of them lacked, so every number issued since the agreed point must go, not just the low ones.
+func (a *Account) promote(f *ledger.Folder, own, peer mailbox.Delta) {
+	// One that either side has removed never returns. One that it took for unshown has been shown after all, and is promoted too.
+	theirs := mailbox.Delta{Entries: without(peer, mailbox.Delta{Vanished: removed(own.Vanished)}).Entries, Vanished: removed(peer.Vanished)}
+	a.adopt(f, theirs)
+	own = without(own, theirs)
+	all := ledger.ByUID(mailbox.Delta{Entries: slices.Concat(own.Entries, theirs.Entries), Vanished: slices.Concat(own.Vanished, theirs.Vanished)})
+	a.withdraw(f, all, mailbox.BothAlone)
+}
+
+// giveWay is for a folder that only the peer has shown, so its view stands. Once all of the folder has given way, follow completes that.
+func (a *Account) giveWay(f *ledger.Folder, own, peer mailbox.Delta) {
+	a.adopt(f, mailbox.Delta{Vanished: peer.Vanished})
+	a.withdraw(f, without(own, peer), mailbox.Unshown)
+}
+
+// follow takes the peer's numbers, even where we had taken one back, as nobody saw that.
+func (a *Account) follow(f *ledger.Folder, own, peer mailbox.Delta) {
+	a.adopt(f, mailbox.Delta{Entries: peer.Entries})
 	a.announce(f, mailbox.Delta{Entries: a.overtaken(f, own)})
-	return due
 }
 
 // overtaken returns the entries that are now older than what our view had said of their UIDs. A client that asks for changes would miss them.
@@ -72,15 +50,11 @@ func (a *Account) overtaken(f *ledger.Folder, said mailbox.Delta) []mailbox.Entr
 	return entries
 }
 
-// overrule announces how our view has each number that the peer's has otherwise, so that the verdict puts it right.
-// It returns the messages whose numbers the peer had taken back.
-func (a *Account) overrule(f *ledger.Folder, theirs mailbox.Delta) []mailbox.ID {
-	if len(theirs.Entries)+len(theirs.Vanished) == 0 {
-		return nil
-	}
+// overrule is for a folder that the peer has not shown. Ours stands, and the peer's mail is added above. It announces
+// how our view has each number that the peer's has otherwise, so that the verdict puts it right.
+func (a *Account) overrule(f *ledger.Folder, ours, theirs mailbox.Delta) {
 	d := mailbox.Delta{Entries: a.Find(f, uidsOf(theirs.Vanished))}
-	kept := messagesOf(d.Entries)
-	for _, e := range without(theirs, mailbox.Delta{Vanished: a.Since(f, f.Agreed.ModSeq).Vanished}).Entries {
+	for _, e := range without(theirs, mailbox.Delta{Vanished: ours.Vanished}).Entries {
 		switch own, ok := a.Entry(f, e.UID); {
 		case !ok:
 			d.Vanished = append(d.Vanished, mailbox.Vanished{UID: e.UID, Why: mailbox.Unshown})
@@ -90,7 +64,6 @@ func (a *Account) overrule(f *ledger.Folder, theirs mailbox.Delta) []mailbox.ID 
 		}
 	}
 	a.announce(f, d)
-	return kept
 }
 
 // withdraw takes back each number in d that is not agreed, for publish to replace, and announces the rest of d again.
@@ -162,8 +135,8 @@ func uidsOf(vanished []mailbox.Vanished) []mailbox.UID {
 	return uids
 }
 
-// joinFolder settles name and numbering, and then the entries. The peer has absorbed our mark up to theirAbsorbed.
-func (a *Account) joinFolder(peer *FolderView, theirAbsorbed uint64) []mailbox.ID {
+// joinFolder settles name and numbering, and plans the rest.
+func (a *Account) joinFolder(j *Joining, peer *FolderView) {
 	f := a.Folder(peer.ID)
 	a.Touch(f)
 	ours := f.Validity
@@ -181,16 +154,27 @@ func (a *Account) joinFolder(peer *FolderView, theirAbsorbed uint64) []mailbox.I
 	if peer.Era < f.Era && peer.Validity >= ours || peer.Era > f.Era && ours >= peer.Validity {
 		f.Validity, a.TreeStale = a.newValidity(), true
 	}
+	weShowed, theyShowed, news := f.Served > j.report.Absorbed, peer.Served > a.Absorbed, peer.Delta
 	switch {
 	case peer.Era < f.Era:
-		return messagesOf(peer.Entries)
+		a.recheck(f, messagesOf(peer.Entries))
+		return
 	case peer.Era > f.Era:
-		displaced := a.Clear(f)
-		f.Era = peer.Era
-		return append(displaced, a.joinEntries(f, peer, false, true)...)
+		a.recheck(f, a.Clear(f))
+		f.Era, weShowed, theyShowed = peer.Era, false, true
+	default:
+		// The peer may not have heard that we stored its last verdict, and report that too. We may have changed those entries since.
+		news.Entries = slices.DeleteFunc(slices.Clone(news.Entries), func(e mailbox.Entry) bool { return e.ModSeq <= f.Agreed.ModSeq })
 	}
-	// The peer may not have heard that we stored its last verdict, and report that too. We may have changed those entries since.
-	news := *peer
-	news.Entries = slices.DeleteFunc(slices.Clone(peer.Entries), func(e mailbox.Entry) bool { return e.ModSeq <= f.Agreed.ModSeq })
-	return a.joinEntries(f, &news, f.Served > theirAbsorbed, peer.Served > a.Absorbed)
+	f.Agreed = f.Agreed.Max(peer.Agreed)
+	f.HighWater = f.HighWater.Max(peer.HighWater)
+	f.Horizon, f.Restamped = max(f.Horizon, peer.Horizon), max(f.Restamped, peer.Restamped)
+	switch {
+	case !theyShowed:
+		a.plan(j, f, news, false, a.overrule)
+	case weShowed:
+		a.plan(j, f, news, true, a.promote)
+	default:
+		a.plan(j, f, news, true, a.giveWay, a.follow)
+	}
 }

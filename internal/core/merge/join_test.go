@@ -27,7 +27,7 @@ func TestANumberThatWasRestoredStaysInAClientsCache(t *testing.T) {
 	ours.HighWater = mailbox.HighWater{Next: theirs.Next, ModSeq: restored.ModSeq}
 	r.a.PutEntry(ours, restored)
 
-	r.b.Join(views(r.a))
+	r.b.Join(r.b.BeginJoin(views(r.a), 10), 10)
 	r.a.Apply(views(r.b), r.a.Seq)
 	if changes := r.a.Since(ours, shown.ModSeq); ours.Messages != 1 || len(changes.Vanished) > 0 {
 		t.Errorf("it has %d messages, and tells a client that has them %+v", ours.Messages, changes)

@@ -48,10 +48,15 @@ func (a *Account) ApplyPart(part *Views) {
 			f.Validity, a.TreeStale = v.Validity, true // its numbers must never be shown under the old one
 			a.Show(f, v.Name)
 		}
-		for _, id := range append(due, a.take(f, v)...) {
-			if m := a.Message(id); m != nil && !a.showsAsItIs(f, m) {
-				a.log(ledger.Change{Message: id, To: f.ID()}, theirs)
-			}
+		a.recheck(f, append(due, a.take(f, v)...))
+	}
+}
+
+// recheck logs those of some messages that a view has otherwise than their facts say, for whoever numbers next.
+func (a *Account) recheck(f *ledger.Folder, ids []mailbox.ID) {
+	for _, id := range ids {
+		if m := a.Message(id); m != nil && !a.showsAsItIs(f, m) {
+			a.log(ledger.Change{Message: id, To: f.ID()}, theirs)
 		}
 	}
 }
@@ -80,28 +85,42 @@ func (a *Account) Thin(part *Views) {
 	}
 }
 
-// Gathered is the parts of a report so far.
-type Gathered map[mailbox.FolderID]mailbox.Delta
+// Gathered is the parts of a report so far. The zero value has none.
+type Gathered struct {
+	deltas   map[mailbox.FolderID]mailbox.Delta
+	keywords map[string]string // each once, as they can be most of a report
+}
+
+// Begun reports whether a part has been added.
+func (g *Gathered) Begun() bool { return g.deltas != nil }
 
 // Add keeps a part that is not the last.
 func (g *Gathered) Add(part *Views) {
-	if *g == nil {
-		*g = Gathered{}
+	if !g.Begun() {
+		*g = Gathered{map[mailbox.FolderID]mailbox.Delta{}, map[string]string{}}
 	}
 	for _, f := range part.Folders {
-		d := (*g)[f.ID]
-		(*g)[f.ID] = mailbox.Delta{Entries: append(d.Entries, f.Entries...), Vanished: append(d.Vanished, f.Vanished...)}
+		for _, e := range f.Entries {
+			for i, flag := range e.Flags {
+				if g.keywords[flag] == "" {
+					g.keywords[flag] = flag
+				}
+				e.Flags[i] = g.keywords[flag]
+			}
+		}
+		d := g.deltas[f.ID]
+		g.deltas[f.ID] = mailbox.Delta{Entries: append(d.Entries, f.Entries...), Vanished: append(d.Vanished, f.Vanished...)}
 	}
 }
 
 // Finish returns the whole report, and empties g.
 func (g *Gathered) Finish(last *Views) *Views {
-	if *g != nil {
+	if g.Begun() {
 		g.Add(last)
 		for i, f := range last.Folders {
-			last.Folders[i].Delta = ledger.ByUID((*g)[f.ID])
+			last.Folders[i].Delta = ledger.ByUID(g.deltas[f.ID])
 		}
 	}
-	*g = nil
+	*g = Gathered{}
 	return last
 }

@@ -200,7 +200,7 @@ func (a *Account) Idle() bool {
 	if a.place.link == 0 || a.place.aside || !a.wanted {
 		return true
 	}
-	return a.phase == current && !a.Dirty() && a.flight == nil && a.gathered == nil && !a.torn && len(a.results) == 0 && !a.arrivals.pending()
+	return a.phase == current && !a.Dirty() && a.flight == nil && !a.gathered.Begun() && !a.torn && len(a.results) == 0 && !a.arrivals.pending()
 }
 
 // Receive takes a message that Side.Heard has returned.

@@ -114,7 +114,7 @@ func (a *Account) peerHasShown() bool {
 // joinAwaitsPeersDisk reports whether so little is left to cross that only the peer's disk can be
 // holding up the join. A client then waits for that, as it would for a verdict if the peer led.
 func (a *Account) joinAwaitsPeersDisk() bool {
-	return a.peerHasShown() && a.place.role == Leading && a.peer.bid.Position <= a.received+uint64(a.sizes().chunk) && a.gathered == nil
+	return a.peerHasShown() && a.place.role == Leading && a.peer.bid.Position <= a.received+uint64(a.sizes().chunk) && !a.gathered.Begun()
 }
 
 // joinEnds is until when a side that is alone waits for a join, which may save a promotion and shows the peer's mail.
@@ -142,6 +142,7 @@ func (a *Account) wayOnLink(c *Call) way {
 	case a.received < c.asked.peer:
 	case c.Need == ToLearn:
 		return agreed
+	case a.joining != nil:
 	case p.role == Following:
 		// A change need not wait for the verdicts on this side's others, as no client has been told of those.
 		if c.Need == ToLook && a.covered(c.asked) || c.Need != ToLook && c.Need != ToInstall && a.covered(position{peer: c.asked.peer}) {

@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"slices"
+
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
 )
@@ -13,8 +15,14 @@ type parts struct {
 
 	// Of the peer's. A report is joined whole, and a verdict is stored as it comes.
 	gathered merge.Gathered
-	torn     bool // the views have some of a verdict, so a follower can't show them
-	orphaned []mailbox.FolderID
+	torn     bool               // the views have some of a verdict, so a follower can't show them
+	suspect  []mailbox.FolderID // found broken so far
+}
+
+func (p *parts) takeBroken() (broken []mailbox.FolderID) {
+	slices.Sort(p.suspect)
+	broken, p.suspect = slices.Compact(p.suspect), nil
+	return broken
 }
 
 // maySendPart reports whether the next part of our views can leave.

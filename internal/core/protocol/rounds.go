@@ -1,8 +1,6 @@
 package protocol
 
 import (
-	"slices"
-
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
 )
@@ -10,6 +8,7 @@ import (
 // leader is the part of a term that only the leader uses.
 type leader struct {
 	report   *merge.Views // that is yet to be absorbed
+	joining  *merge.Joining
 	flight   *flight
 	owed     bool   // the follower waits for a verdict, even an empty one
 	through  uint64 // how much of the log has been numbered for the next verdict
@@ -35,14 +34,15 @@ func (a *Account) hearFollower(m *Message) {
 			a.Audits++
 		}
 	}
-	switch {
-	case m.Report == nil:
-	case m.More:
-		a.Thin(m.Report)
-		a.gathered.Add(m.Report)
-		a.due = true
-	default:
-		a.report = a.gathered.Finish(m.Report)
+	if m.Report != nil {
+		a.suspect = append(a.suspect, a.Orphans(m.Report)...)
+		if m.More {
+			a.Thin(m.Report)
+			a.gathered.Add(m.Report)
+			a.due = true
+		} else {
+			a.report = a.gathered.Finish(m.Report)
+		}
 	}
 	a.toDecide, a.audit = append(a.toDecide, m.Requests...), a.audit || m.Audit
 }
@@ -57,10 +57,14 @@ func (a *Account) settle() {
 
 func (a *Account) lead() {
 	if a.report != nil && a.Health() != merge.Stale && !a.OwesResupply() {
-		a.complain(a.Orphans(a.report))
-		a.Join(a.report)
-		a.report, a.phase, a.owed, a.loud = nil, joined, true, true
+		a.complain(a.takeBroken())
+		a.report, a.joining = nil, a.BeginJoin(a.report, a.sizes().slice)
 		a.joinUp()
+	}
+	if j := a.joining; j != nil {
+		if a.loud, a.unfinished = true, !a.Join(j, a.sizes().slice); !a.unfinished {
+			a.joining, a.phase, a.owed, a.through = nil, joined, true, j.Numbered
+		}
 	}
 	if a.phase != unjoined {
 		a.decide()
@@ -116,10 +120,9 @@ func (a *Account) hearLeader(m *Message) {
 		return
 	}
 	a.due, a.loud, a.torn = true, true, m.More
-	broken := a.Orphans(verdict)
-	if m.More {
+	if a.suspect = append(a.suspect, a.Orphans(verdict)...); m.More {
 		a.ApplyPart(verdict)
-		a.next.stored, a.orphaned = true, append(a.orphaned, broken...)
+		a.next.stored = true
 		return
 	}
 	// The leader's changes all came ahead of the verdict. Ours are in it as far as it has stored them.
@@ -127,13 +130,11 @@ func (a *Account) hearLeader(m *Message) {
 	if a.Stored >= a.Own {
 		through = a.Seq
 	}
-	broken = slices.Concat(broken, a.orphaned, a.Apply(verdict, through))
-	slices.Sort(broken)
-	broken, a.orphaned = slices.Compact(broken), nil
+	a.suspect = append(a.suspect, a.Apply(verdict, through)...)
 	a.phase, a.covers = current, position{a.Stored, a.received}
 	a.settle()
 	a.next.Ack, a.next.Absorbed, a.next.Mark = m.Round, a.Absorbed, a.Mark
-	if a.complain(broken); m.Audit {
+	if a.complain(a.takeBroken()); m.Audit {
 		a.Audits++
 	}
 }

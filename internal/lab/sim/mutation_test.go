@@ -23,8 +23,9 @@ type edit struct{ file, old, new string }
 // promoteLow is dsync's rule on our lanes: promote only what lies below the other side's UIDNEXT.
 var promoteLow = []edit{
 	{"core/merge/join.go", "f.HighWater = f.HighWater.Max(peer.HighWater)", "lowest := min(f.Next, peer.Next); f.HighWater = f.HighWater.Max(peer.HighWater)"},
-	{"core/merge/join.go", "a.withdraw(f, a.Since(f, f.Agreed.ModSeq), mailbox.BothAlone)", `all := a.Since(f, f.Agreed.ModSeq)
-		all.Entries = slices.DeleteFunc(all.Entries, func(e mailbox.Entry) bool { return e.UID >= lowest })
+	{"core/merge/join.go", "true, a.promote)", "true, func(f *ledger.Folder, own, peer mailbox.Delta) { a.promote(f, own, peer, lowest) })"},
+	{"core/merge/join.go", "promote(f *ledger.Folder, own, peer mailbox.Delta)", "promote(f *ledger.Folder, own, peer mailbox.Delta, lowest mailbox.UID)"},
+	{"core/merge/join.go", "a.withdraw(f, all, mailbox.BothAlone)", `all.Entries = slices.DeleteFunc(all.Entries, func(e mailbox.Entry) bool { return e.UID >= lowest })
 		a.withdraw(f, all, mailbox.BothAlone)`},
 }
 
@@ -60,11 +61,11 @@ var mutations = []struct {
 	{"leaving the peer's mail to the join", judge.ThirdUID, []edit{{"core/merge/publish.go", " && (ch.Own || ch.Seq <= a.Elected) {", " {"},
 		{"core/merge/publish.go", "return ch.Seq < max(a.Own, a.Elected)", "return true"}}},
 	{"no going ahead of a peer that has shown", judge.ThirdUID, []edit{{"core/protocol/call.go", "case a.peerHasShown():", ""}}},
-	{"absorbing a mark", judge.Renumbered, []edit{{"core/merge/join.go", "f.Served > theirAbsorbed, peer.Served > a.Absorbed", "f.Served > 0, peer.Served > 0"}}},
+	{"absorbing a mark", judge.Renumbered, []edit{{"core/merge/join.go", "f.Served > j.report.Absorbed, peer.Served > a.Absorbed", "f.Served > 0, peer.Served > 0"}}},
 	{"handing over", Disturbed, []edit{{"core/protocol/place.go", "t.role == Following && !t.takes", "false && !t.takes"}}},
 	{"going ahead", Disturbed, []edit{{"core/protocol/seat.go", "t.verdict = s.owe(m.Round, now, m.live)", ""},
 		{"core/protocol/place.go", "return min(since, never-s.patience()) + s.patience()", "return never"}}},
-	{"overruling unshown numbers", Mismatch, []edit{{"core/merge/join.go", "a.overrule(f, peer.Delta)...", "messagesOf(nil)..."}}},
+	{"overruling unshown numbers", Mismatch, []edit{{"core/merge/join.go", "a.plan(j, f, news, false, a.overrule)", ""}}},
 	{"logging a withdrawal", judge.Lost, []edit{{"core/merge/bodies.go", "a.log(ledger.Change{Message: id, To: m.Folder}, theirs)", ""}}},
 	{"promoting both sides", judge.WrongCache, promoteLow},
 	{"restamping", judge.LowModSeq, []edit{{"core/merge/join.go", "		e.ModSeq = f.ModSeq\n", ""}}},
