@@ -20,6 +20,9 @@ We had taken it for granted that half a verdict is a corrupt view. It is only an
 
 60,000 simulator seeds found nothing in that, but 10,000 found nothing without the last two rules either. `protocol/parts_test.go` has a story for each.
 
+**A join** goes the same way (`merge/joining.go`). The promotion rule treats each UID by itself, so the leader cuts a folder into stretches of 64, and the third rule keeps the
+view sound between steps. We first meant to leave this, as a corner of a corner. But `--of promotion` took 13 GiB, and one commit held up every other account for 4 s.
+
 A rebuild retells 1,024 messages at a time. After a disk was lost with its witness, every entry was also rewritten at a higher modseq, so that clients would read its flags
 again. A folder now has one floor for its entries' modseqs (`Restamped`), and none is rewritten.
 
@@ -27,6 +30,7 @@ again. A folder now has one floor for its entries' modseqs (`Restamped`), and no
 | --- | --- | --- |
 | `--of views`: heap of a side | 8 to 10 GiB in all | under 400 MiB |
 | `--of views`: the owner's longest wait | | 0.5 s |
+| `--of promotion`: heap of a side; the others' p99 | 13 GiB; 418 ms | 633 MiB; 20 ms |
 | `--of rebuild`: the owner's longest wait | 8 to 11 s | 0.7 s; 0.4 s with the witness lost too |
 
 ## What went wrong
@@ -34,6 +38,7 @@ again. A folder now has one floor for its entries' modseqs (`Restamped`), and no
 - Slices were first counted in lines. With 15 KB of keywords in each, a step took 0.2 to 0.4 s and the owner waited 10.7 s. They are now weighed.
 
 ## What is still one step
-- **A promotion.** If both sides have shown a folder, the leader gathers the follower's report and joins it at once. That grows with what changed while they were apart.
 - **Dropping the log** after the verdict reads it once: 0.4 to 0.8 s for a million lines.
 - The first look at a folder numbers all its new mail, and a repair or the loss of both disks goes through the whole account.
+
+The owner of an account that is being promoted waits until that is over, as no view in between may be shown: 22 s for the 1.1 GiB of `--of promotion`. The leader also holds the report in memory.
