@@ -20,7 +20,7 @@ import (
 //
 //	go test ./test/sieve -run - -bench CostOfAScript -benchtime 20x
 func BenchmarkCostOfAScript(b *testing.B) {
-	const accounts, connections, perTurn = 200, 16, 1600
+	const accounts, connections, perTurn = 200, 16, 800
 	p := pairtest.Start(b, pair.Options{Users: 2 * accounts, Config: "[sieve]\n" + stayLinked})
 	script := string(must.Get(os.ReadFile("../../internal/frontend/sieve/filter/testdata/typical.sieve"))(b))
 	for u := range accounts {
@@ -58,10 +58,11 @@ func BenchmarkCostOfAScript(b *testing.B) {
 	var extra []float64
 	for b.Loop() {
 		without, with := turn(0), turn(accounts)
+		with, without = with+turn(accounts), without+turn(0) // the other way round too, as the store grows
 		plain, filtered, extra = plain+without, filtered+with, append(extra, 100*float64(with-without)/float64(without))
 	}
 	slices.Sort(extra)
-	b.ReportMetric(float64(plain.Microseconds())/float64(len(extra)*perTurn), "µs/plain")
+	b.ReportMetric(float64(plain.Microseconds())/float64(len(extra)*2*perTurn), "µs/plain")
 	b.ReportMetric(100*float64(filtered-plain)/float64(plain), "%-more")
 	b.Logf("more in each round, in percent: %.0f", extra)
 }
