@@ -23,7 +23,11 @@ func (s *Server) sieveSite() sieve.Site {
 
 func (s *Server) openFilter() (err error) {
 	c := s.config.Sieve
-	s.filter, err = filter.New(filter.Options{Site: s.sieveSite(), Before: c.Before, After: c.After, Global: c.Global, Shares: s.shares, Log: s.log})
+	sharing := sync.OnceValue(s.sharing) // the accounts aren't open yet
+	s.filter, err = filter.New(filter.Options{
+		Site: s.sieveSite(), Before: c.Before, After: c.After, Global: c.Global, Shares: s.shares, Log: s.log,
+		Foreign: func(user, folder string) bool { return sharing().Foreign(user, folder) },
+	})
 	return err
 }
 

@@ -67,3 +67,11 @@ func TestIdleSessionsEndWithTheirAccount(t *testing.T) {
 	}
 	must.Get(other.Do("LISTSCRIPTS"))(t)
 }
+
+// Editors offer shared folders as targets. A folder of the user's own with that name would hide the shared one for good.
+func TestAScriptCreatesNoFolderInAnothersName(t *testing.T) {
+	sc := start(t, "[sharing]\npublic = \"u2@example.test\"\n"+stayLinked)
+	sc.install(sc.A, "main", `fileinto :create "Shared/u1@example.test/Team"; fileinto :create "Public/News"; fileinto :create "Shared/Holiday";`)
+	sc.deliver(sc.B, "hello")
+	sc.wantMail("INBOX/hello Shared/Holiday/hello")
+}

@@ -29,6 +29,8 @@ type Options struct {
 	Global        string      // the folder for `include :global`, or ""
 	Shares        *share.Pool // nil for one of its own
 	Log           *slog.Logger
+	// Foreign, if set, reports whether a name stands for a folder of another account. No script creates one such, as it would hide that.
+	Foreign func(user, folder string) bool
 }
 
 // Filter implements backend.Filter.
@@ -92,6 +94,11 @@ func (f *Filter) Run(ctx context.Context, c backend.Case) (mailbox.Filing, error
 	if out.Rejected {
 		f.opts.Log.Info("a script has rejected a message", "account", c.Account, "sender", c.Sender)
 		return mailbox.Filing{}, backend.Rejection(out.Reason)
+	}
+	for i := range out.Copies {
+		if wanted := &out.Copies[i]; wanted.Create && f.opts.Foreign != nil {
+			wanted.Create = !f.opts.Foreign(d.Owner, wanted.Folder)
+		}
 	}
 	if out.Keep {
 		out.Copies = append(out.Copies, mailbox.Copy{Folder: c.Detail, Flags: out.Flags})
