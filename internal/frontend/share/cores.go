@@ -17,6 +17,8 @@ const (
 
 // work is how long an account has worked lately.
 type work struct {
+	allowed time.Duration
+
 	mu     sync.Mutex
 	amount time.Duration
 	at     time.Time
@@ -26,7 +28,7 @@ func (w *work) add(more time.Duration) (total time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	now := time.Now()
-	w.amount, w.at = min(max(0, w.amount-now.Sub(w.at)/recovery)+more, 2*allowance), now
+	w.amount, w.at = min(max(0, w.amount-now.Sub(w.at)/recovery)+more, 2*w.allowed), now
 	return w.amount
 }
 
@@ -101,7 +103,7 @@ func (c *cores) takeBack(holder int) {
 	c.holders = slices.Delete(c.holders, holder, holder+1)
 	t.hasCore.Store(false)
 	t.account.queue.served += time.Since(t.grantedAt)
-	t.account.queue.running--
+	*t.account.queue.running--
 	c.free++
 }
 
@@ -128,7 +130,7 @@ func (c *cores) handOut() {
 	for c.free > 0 {
 		var next *Account
 		for _, a := range c.waiting {
-			if a.queue.running < c.each && (next == nil || a.queue.served < next.queue.served) {
+			if *a.queue.running < c.each && (next == nil || a.queue.served < next.queue.served) {
 				next = a
 			}
 		}
@@ -145,7 +147,7 @@ func (c *cores) handOut() {
 
 func (c *cores) grant(t *Turn) {
 	c.free--
-	t.account.queue.running++
+	*t.account.queue.running++
 	t.grantedAt = time.Now()
 	t.lapseIn(t.grantedAt, overstay)
 	t.hasCore.Store(true)

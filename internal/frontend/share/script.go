@@ -10,6 +10,9 @@ import (
 // quickScript is about a thousand times what a usual script takes.
 const quickScript = 10 * time.Millisecond
 
+// slowScriptAllowance is how much an account's scripts may work beyond that, as allowance is for its sessions.
+const slowScriptAllowance = 250 * time.Millisecond
+
 // Script is one delivery's right to run its account's Sieve scripts. It is for one goroutine.
 //
 // A delivery that waits holds one of the MTA's few connections, which all accounts need. So while an
@@ -46,7 +49,7 @@ func (s *Script) Work(ctx context.Context, more time.Duration) error {
 }
 
 func (s *Script) giveWay(slowWork time.Duration) error {
-	if s.account.slowScripts.add(slowWork) > allowance && !s.only.Try(1) {
+	if s.account.slowScripts.add(slowWork) > slowScriptAllowance && !s.only.Try(1) {
 		return backend.ErrSlowScripts
 	}
 	return nil

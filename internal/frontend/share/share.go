@@ -35,6 +35,8 @@ type Limits struct {
 type Pool struct {
 	limits Limits
 	cores  cores
+	// All strangers together get no more cores than one account, which leaves some to accept the next connections.
+	strangersRunning int // under the lock of the cores
 
 	mu       sync.Mutex
 	accounts map[string]*Account
@@ -84,6 +86,10 @@ func (p *Pool) Open(key string) *Account {
 			logins:     rate.NewLimiter(rate.Limit(p.limits.LoginRate), p.limits.LoginRate),
 			scriptRate: rate.NewLimiter(leastRate, scriptBurst),
 			uploadRate: rate.NewLimiter(rate.Limit(p.limits.UploadRate), int(p.limits.Upload))}
+		a.work.allowed, a.slowScripts.allowed, a.queue.running = allowance, slowScriptAllowance, new(int)
+		if key == strangers || key == wordyStrangers {
+			a.queue.running = &p.strangersRunning
+		}
 		p.accounts[key] = a
 	}
 	a.users++
