@@ -30,9 +30,9 @@ type readersServer interface {
 
 func (p *port) serve(srv readersServer) error {
 	if p.implicitTLS {
-		return srv.ServeTLS(p)
+		return srv.ServeTLS(listen.Fair(p))
 	}
-	return srv.Serve(p)
+	return srv.Serve(listen.Fair(p))
 }
 
 type ports struct {

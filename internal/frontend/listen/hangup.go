@@ -17,10 +17,7 @@ const (
 
 // PresenceOf reads nothing and doesn't wait. The connection is the one under any TLS.
 func PresenceOf(c net.Conn) (p Presence) {
-	if proxied, ok := c.(interface{ Raw() net.Conn }); ok {
-		c = proxied.Raw()
-	}
-	if socket, ok := c.(syscall.Conn); ok {
+	if socket, ok := hopOf(c).(syscall.Conn); ok {
 		if raw, err := socket.SyscallConn(); err != nil || raw.Control(func(fd uintptr) { p = poll(fd) }) != nil {
 			return Gone
 		}

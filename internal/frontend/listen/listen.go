@@ -2,13 +2,12 @@
 package listen
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"log/slog"
 	"net"
 	"net/netip"
-	"runtime"
-	"sync/atomic"
 	"time"
 
 	"github.com/pires/go-proxyproto"
@@ -18,9 +17,8 @@ import (
 )
 
 const (
-	proxyTimeout  = 10 * time.Second
-	acceptsInARow = 32
-	acceptPause   = 50 * time.Millisecond
+	proxyTimeout = 10 * time.Second
+	acceptPause  = 50 * time.Millisecond
 )
 
 type listener struct {
@@ -28,8 +26,6 @@ type listener struct {
 	rules func() config.Listener
 	log   *slog.Logger
 	quiet rate.Sometimes // keeps a flood of connections from flooding the log
-
-	accepted atomic.Uint32
 }
 
 // Open listens at all the addresses of the rules: for clients on this machine, and for those that the rules allow.
@@ -60,17 +56,13 @@ func open(address string, mode fs.FileMode) (net.Listener, error) {
 	if path, unix := config.SocketPath(address); unix {
 		return openSocket(path, mode)
 	}
-	return net.Listen("tcp", address)
+	return tcpSettings.Listen(context.Background(), "tcp", address)
 }
 
 // Accept fails only when the listener is closed. It sits out other errors, such as
 // running out of file descriptors.
 func (l *listener) Accept() (net.Conn, error) {
 	for {
-		// Let the sessions that we have started run. A storm then waits in this port's backlog, and not in front of all other work.
-		if l.accepted.Add(1)%acceptsInARow == 0 {
-			runtime.Gosched()
-		}
 		conn, err := l.Listener.Accept()
 		switch {
 		case errors.Is(err, net.ErrClosed):

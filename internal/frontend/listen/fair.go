@@ -1,0 +1,104 @@
+package listen
+
+import (
+	"net"
+	"net/netip"
+	"runtime"
+	"sync"
+)
+
+const (
+	maxUnserved = 8192
+	// After so many connections the sessions that they started get to run. Otherwise thousands would be ready at once, ahead of all other work.
+	servedInARow = 32
+)
+
+// fair hands out connections by turns among the addresses that they come from. The kernel's backlog
+// is a single line, in which a login would wait for every session that a storm of connections has begun.
+type fair struct {
+	net.Listener
+	most int
+
+	mu       sync.Mutex
+	changed  sync.Cond
+	lines    map[netip.Addr][]net.Conn // oldest first
+	order    []netip.Addr              // of the lines, the next to go first
+	unserved int
+	served   uint
+	closed   bool
+}
+
+// Fair is for a port that strangers can reach. It takes a listener whose Accept fails only once it is closed.
+func Fair(l net.Listener) net.Listener {
+	f := &fair{Listener: l, most: max(1, min(maxUnserved, everyStranger.total/2)), lines: map[netip.Addr][]net.Conn{}}
+	f.changed.L = &f.mu
+	go func() {
+		for conn, err := l.Accept(); err == nil && f.add(conn); conn, err = l.Accept() {
+		}
+		f.end()
+	}()
+	return f
+}
+
+// add waits for room, so that the rest stay in the kernel's backlog. It reports whether the listener is still open.
+func (f *fair) add(conn net.Conn) bool {
+	from := ipOf(hopOf(conn).RemoteAddr()) // a proxy has yet to name its client
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for f.unserved >= f.most && !f.closed {
+		f.changed.Wait()
+	}
+	if f.closed {
+		conn.Close()
+		return false
+	}
+	if len(f.lines[from]) == 0 {
+		f.order = append(f.order, from)
+	}
+	f.lines[from] = append(f.lines[from], conn)
+	f.unserved++
+	f.changed.Broadcast()
+	return true
+}
+
+// Accept is for one goroutine.
+func (f *fair) Accept() (net.Conn, error) {
+	if f.served++; f.served%servedInARow == 0 {
+		runtime.Gosched()
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for f.unserved == 0 && !f.closed {
+		f.changed.Wait()
+	}
+	if f.closed {
+		return nil, net.ErrClosed
+	}
+	from := f.order[0]
+	line := f.lines[from]
+	if f.order = f.order[1:]; len(line) > 1 {
+		f.order, f.lines[from] = append(f.order, from), line[1:]
+	} else {
+		delete(f.lines, from)
+	}
+	f.unserved--
+	f.changed.Broadcast()
+	return line[0], nil
+}
+
+func (f *fair) Close() error {
+	f.end()
+	return f.Listener.Close()
+}
+
+func (f *fair) end() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, line := range f.lines {
+		for _, conn := range line {
+			conn.Close()
+		}
+	}
+	f.closed, f.lines = true, nil
+	f.changed.Broadcast()
+}

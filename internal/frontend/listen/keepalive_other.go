@@ -1,0 +1,7 @@
+//go:build !linux
+
+package listen
+
+import "net"
+
+var tcpSettings net.ListenConfig
