@@ -240,7 +240,10 @@ func (s *session) idle() error {
 	go func() {
 		defer close(done)
 		defer stop()
-		line, readErr = s.in.Line(loginCommandSize)
+		// Nothing else watches the client meanwhile, and telling it of a large change is long work.
+		if line, readErr = s.in.Line(loginCommandSize); hasHungUp(readErr) {
+			s.abort()
+		}
 	}()
 	if err := s.watch(idling); err != nil {
 		if errors.Is(err, mailbox.ErrGone) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"syscall"
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
@@ -88,6 +89,11 @@ func (s *session) checkClient() error {
 		s.probeClient()
 	}
 	return s.ctx.Err()
+}
+
+// hasHungUp reports whether a read has failed because the client has closed the connection.
+func hasHungUp(err error) bool {
+	return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET)
 }
 
 // probeClient finds out by writing, which a closed socket answers with a reset.
@@ -211,7 +217,9 @@ type output struct{ *session }
 func (s output) Write(p []byte) (int, error) {
 	s.turn.BeginIO()
 	n, err := s.conn.Write(p)
-	if err == nil && s.work() != nil {
+	if err != nil {
+		s.abort() // or the command would go on making an answer for nobody
+	} else if s.work() != nil {
 		err = s.ctx.Err() // a stranger who is turned away has yet to hear why
 	}
 	return n, err

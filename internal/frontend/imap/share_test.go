@@ -62,6 +62,42 @@ func TestWorkStopsWhenTheClientHasGone(t *testing.T) {
 	}
 }
 
+// endlessStore takes for ever to read entries, and says when it has begun.
+type endlessStore struct {
+	backend.Store
+	begun chan struct{}
+}
+
+type endlessAccount struct {
+	backend.Account
+	begun chan struct{}
+}
+
+func (s endlessStore) Open(key string) backend.Account {
+	return endlessAccount{s.Store.Open(key), s.begun}
+}
+
+func (a endlessAccount) Entries(ctx context.Context, _ backend.Ref, _ []mailbox.UID) ([]mailbox.Entry, error) {
+	close(a.begun)
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestIdleStopsWorkingWhenTheClientHasGone(t *testing.T) {
+	t.Parallel()
+	a, b := nodetest.Pair(t)
+	begun := make(chan struct{})
+	sides := serve(t, testLimits(), endlessStore{a, begun}, b).sides
+	changer := sides[1].selected(t, "ann")
+	changer.fill("", "x", 11)
+	idler := sides[0].selected(t, "ann")
+	changer.do(`STORE 1:* +FLAGS.SILENT (\Seen)`, "OK")
+	idler.send("t IDLE")
+	<-begun
+	idler.Close()
+	must.Await(t, "the session ends", func() bool { return sides[0].Stats() == imap.Stats{} })
+}
+
 func TestAClientThatHasOnlyStoppedSendingGetsItsAnswer(t *testing.T) {
 	t.Parallel()
 	a, b := nodetest.Pair(t)

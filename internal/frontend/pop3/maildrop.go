@@ -10,6 +10,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/frontend/listen"
 )
 
 // batchBytes is about how much metadata a session reads or changes at a time. A change is one commit, which other accounts' mail waits behind.
@@ -62,6 +63,9 @@ func (s *session) openDrop(leave func()) error {
 		}
 		if err := s.turn.Work(s.ctx); err != nil {
 			return err
+		}
+		if listen.PresenceOf(s.raw) == listen.Gone {
+			return errHangUp
 		}
 		entries, err := d.account.Entries(s.ctx, d.folder, uids)
 		if err != nil {
