@@ -15,6 +15,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"twinbox.dev/twinbox/internal/lab/fakeclock"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
@@ -138,7 +140,7 @@ func Review(t testing.TB, p *pair.Pair) {
 }
 
 // Program returns the path of a twinbox program built from this tree, with the
-// race detector if the test has it. It is built once for all tests of a package.
+// race detector if the test has it. It is linked once for all packages.
 func Program(t testing.TB) string {
 	t.Helper()
 	program, err := buildOnce()
@@ -150,8 +152,7 @@ func Program(t testing.TB) string {
 
 var buildOnce = sync.OnceValues(build)
 
-// build returns the program as an open file without a name, so that nothing is
-// left behind, however the tests end.
+// build returns the program as an open file, which a later build of changed sources can't replace under a running test.
 func build() (*os.File, error) {
 	module, err := exec.Command("go", "env", "GOMOD").Output()
 	if err != nil {
@@ -163,16 +164,34 @@ func build() (*os.File, error) {
 	for _, sources := range []string{"cmd", "internal"} {
 		filepath.WalkDir(filepath.Join(root, sources), func(string, fs.DirEntry, error) error { return nil })
 	}
-	dir, err := os.MkdirTemp("", "twinbox")
+	// Linking takes seconds, and go build leaves a program alone that is up to date. So packages take turns at one path.
+	dir := filepath.Join(root, "bin", "test")
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return nil, err
+	}
+	turn, err := openUnseen(dir)
 	if err != nil {
 		return nil, err
 	}
-	defer os.RemoveAll(dir)
-	path := filepath.Join(dir, "twinbox")
-	cmd := exec.Command("go", "build", fmt.Sprint("-race=", fakeclock.Racing()), "-buildvcs=false", "-o", path, "./cmd/twinbox")
+	defer turn.Close()
+	if err := unix.Flock(int(turn.Fd()), unix.LOCK_EX); err != nil {
+		return nil, fmt.Errorf("locking %s: %w", dir, err)
+	}
+	race := fmt.Sprint("-race=", fakeclock.Racing())
+	path := filepath.Join(dir, "twinbox"+race)
+	cmd := exec.Command("go", "build", race, "-buildvcs=false", "-ldflags=-w", "-o", path, "./cmd/twinbox")
 	cmd.Dir = root
 	if out, err := cmd.CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("building twinbox: %w\n%s", err, out)
 	}
-	return os.Open(path)
+	return openUnseen(path)
+}
+
+// openUnseen is os.Open, but go test doesn't hear of it. Each build touches the program, so no result would ever be reused.
+func openUnseen(path string) (*os.File, error) {
+	fd, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, fmt.Errorf("opening %s: %w", path, err)
+	}
+	return os.NewFile(uintptr(fd), path), nil
 }
