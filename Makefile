@@ -23,12 +23,15 @@ static:
 release:
 	GO=$(GO) packaging/release.sh $(VERSION) $(ARCHES)
 
-# The longest packages go first.
+# Lint has run all of vet. On two cores a package can come near Go's default of ten minutes.
+GOTEST = $(GO) test -vet=off -timeout 20m
+
+# The longest packages go first. GOGC trades memory for a fifth to a third of a step's time.
 test: lint
-	$(GO) test -race $(AT_ONCE) ./internal/server/node ./test/... ./...
-	$(GO) test ./internal/server/node
-	CGO_ENABLED=0 $(GO) test ./internal/storage/segment
-	$(GO) test ./internal/lab/sim -run Seeds -seeds 3000
+	$(GOTEST) -race $(AT_ONCE) ./internal/server/node ./test/... ./...
+	GOGC=300 $(GOTEST) ./internal/server/node
+	CGO_ENABLED=0 $(GOTEST) ./internal/storage/segment
+	GOGC=1600 $(GOTEST) ./internal/lab/sim -run Seeds -seeds 3000
 
 # Runs every fuzzer in the tree for FUZZTIME. One that fails leaves its input under testdata/fuzz, where it becomes a test.
 fuzz:
@@ -36,7 +39,7 @@ fuzz:
 		failed=; \
 		while read -r package name; do \
 			echo "$$package $$name"; \
-			out=$$($(GO) test "$$package" -run '^$$' -fuzz "^$$name\$$" -fuzztime $(FUZZTIME) 2>&1 </dev/null) || { echo "$$out"; failed=yes; }; \
+			out=$$($(GOTEST) "$$package" -run '^$$' -fuzz "^$$name\$$" -fuzztime $(FUZZTIME) 2>&1 </dev/null) || { echo "$$out"; failed=yes; }; \
 		done; \
 		test -z "$$failed"; }
 
@@ -48,7 +51,7 @@ lint:
 	@unformatted=$$("$$($(GO) env GOROOT)/bin/gofmt" -l .) || exit 1; \
 	if [ -n "$$unformatted" ]; then echo "run gofmt -w on:" $$unformatted; exit 1; fi
 	$(GO) vet ./...
-	$(GO) tool staticcheck ./...
+	GOGC=400 $(GO) tool staticcheck ./...
 
 clean:
 	rm -rf bin dist

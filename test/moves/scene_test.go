@@ -10,7 +10,9 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -35,8 +37,8 @@ const (
 )
 
 func TestMain(m *testing.M) {
-	// These tests mostly wait for servers to come back, so more than one fits on a core.
-	if err := flag.Set("test.parallel", "4"); err != nil {
+	// Each test keeps four servers busy. On starved ones it takes longer, and its load, which goes on meanwhile, starves them more.
+	if err := flag.Set("test.parallel", strconv.Itoa(min(4, runtime.GOMAXPROCS(0)))); err != nil {
 		panic(err)
 	}
 	m.Run()
