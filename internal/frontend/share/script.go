@@ -49,9 +49,13 @@ func (s *Script) Work(ctx context.Context, more time.Duration) error {
 }
 
 func (s *Script) giveWay(slowWork time.Duration) error {
-	if s.account.slowScripts.add(slowWork) > slowScriptAllowance && !s.only.Try(1) {
+	if s.account.slowScripts.add(slowWork) <= slowScriptAllowance {
+		return nil
+	}
+	if !s.only.Try(1) {
 		return backend.ErrSlowScripts
 	}
+	s.place.Release() // so that those who wait for it get their answer now, even if it is the only one
 	return nil
 }
 

@@ -207,3 +207,30 @@ func TestLoginsWithoutPauseWait(t *testing.T) {
 		}
 	})
 }
+
+// A server with two cores has one place for an account's scripts. Deliveries that queue for it hold the MTA's connections.
+func TestDeliveriesDoNotQueueBehindASlowScript(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		p := NewPool(Limits{Cores: 2})
+		var finished atomic.Int64
+		var deliveries sync.WaitGroup
+		for range 10 {
+			deliveries.Go(func() {
+				s, err := p.BeginScript(t.Context(), "ann")
+				defer s.End()
+				for i := 0; i < 2000 && err == nil; i++ {
+					time.Sleep(time.Millisecond)
+					err = s.Work(t.Context(), time.Millisecond)
+				}
+				if err == nil {
+					finished.Add(1)
+				}
+			})
+		}
+		deliveries.Wait()
+		if finished.Load() != 1 {
+			t.Errorf("%d deliveries ran the script to its end, want 1", finished.Load())
+		}
+		time.Sleep(time.Hour) // for the account to be forgotten
+	})
+}
