@@ -16,6 +16,7 @@ import (
 )
 
 func newAgeKey(t *testing.T) (key *age.X25519Identity, file string) {
+	//lint:ignore SA1019 This is what age-keygen makes by default.
 	key, file = must.Get(age.GenerateX25519Identity())(t), filepath.Join(t.TempDir(), "key")
 	must.Succeed(t, os.WriteFile(file, []byte("# as age-keygen writes it\n"+key.String()+"\n"), 0o600))
 	return key, file

@@ -34,6 +34,7 @@ func ParseRecipients(keysOrFiles []string) (r Recipients, err error) {
 				return r, fmt.Errorf("a recipient is a public key (age1...), or a file of them: %w", err)
 			}
 		}
+		//lint:ignore SA1019 The keys that age-keygen makes by default must go on working. Post-quantum ones are taken too.
 		keys, err := age.ParseRecipients(strings.NewReader(string(text)))
 		if err != nil {
 			return r, fmt.Errorf("the recipient %s: %w", given, err)
