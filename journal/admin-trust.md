@@ -28,4 +28,4 @@ and was refused from then on. `TestTheKeyIsRotatedWithNoBreak` found it. A chann
 The machine that takes one can't read it, so the server now says which mail it lacks.
 
 **Left open.** The servers of a move write its steps into the directory, in records that also hold passwords. So a pair that may move accounts can change
-any. The guide grants that right only for the time of a move; closing it for good needs the steps under keys of their own.
+any. The guide grants that right only for the time of a move; closing it for good needs the steps under keys of their own. [A clerk](finishing-fair-shares.md#the-clerk) has since done that.

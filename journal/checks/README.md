@@ -4,7 +4,7 @@ What was checked, by whom, and what they found. Each page is true of the commit 
 
 | entry | |
 | --- | --- |
-| [The second attack](second-attack.md) | What somebody else found in those defences, and what is still open. |
+| [The second attack](second-attack.md) | What somebody else found in those defences, and what it left open. |
 | [The history checker's runs](history-checker-runs.md) | What it found in Twinbox and in Dovecot. |
 | [The runbook](runbook.md) | Each page tried as written, under systemd, and what didn't work. |
 | [Separate machines](separate-machines.md) | The same check across machines, with real power cuts. |

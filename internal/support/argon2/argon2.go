@@ -1,7 +1,7 @@
 // Package argon2 computes Argon2, version 19 (RFC 9106), in memory that it keeps for the next hash.
 //
 // The usual library takes new megabytes for each, and reads every page before it writes it. On a busy server that
-// made a hash five times as slow, and every session paid for the garbage (journal/third-attack.md).
+// made a hash five times as slow, and every session paid for the garbage (journal/finishing-fair-shares.md).
 // The tests hold this one to that library's results.
 package argon2
 

@@ -1,0 +1,56 @@
+# Finishing fair shares
+
+**The problem.** After [the second attack](checks/second-attack.md), `twinlab bench bully` still failed, and five things were left open.
+All figures here are from idle virtual machines with eight cores: four for the side that is attacked, and four for its peer, the attacker and the other users.
+A figure of three numbers is the others' p99 in ms for IMAP / logins / deliveries. [The final runs](../docs/benchmarks.md#the-bully) are with the benchmarks.
+
+## The benchmark timed itself
+The attacker's 10,000 goroutines ran in the process that also held the others' clients and the wire between the sides. With the same server, `lurk` gave
+1,488 / 1,596 / 1,667 that way, and 263 / 908 / 270 and 40 / 227 / 86 with the attacker in a process of its own. It now has one. No limit changed.
+
+## Argon2
+Beside nearly any attack, logins took 120 to 320 ms, where a hash takes 30. The library takes 19 MiB for each, and has no way to be given them.
+
+| tried | |
+| --- | --- |
+| `GODEBUG=madvdontneed=0` | It had helped, but not enough, and only where the systemd unit set it. |
+| A helper process for hashes | Not built: a second process to start, watch and limit. |
+| Our own Argon2, in a new mapping with huge pages for each hash | Calm logins took 85 and 100 ms. We guess that the host takes such pages back at once. |
+| Our own, in memory that is kept | Chosen. Calm logins take 40 to 50 ms, and under attack hardly more. |
+
+The price is 200 lines of cryptography, which a fuzzer holds to the library's results, and a slower hash: 24 ms against 22 in one measurement, and 40 against 30 on a busy machine.
+
+## Storms of connections
+A trace of `lurk` showed 1,400 goroutines ready to run, and a wait of 128 ms for each, deliveries included. Strangers were free until they had sent 1 KiB, and any account was free
+for its first 250 ms of work. For `gang`'s eight accounts that alone is half a second of four cores.
+
+- **Strangers take turns from their first byte,** by address, and so do their TLS handshakes. The new attack `handshakes` gave 528 / 785 / 547 before.
+- **An account is busy after 25 ms.** An honest one loses little by that: it gets a free core at once, or its fair part.
+- **Sessions are started 32 at a time.** Otherwise a flood that reconnects still kept 300 to 1,900 goroutines ready (87 / 103 / 145).
+
+Holding back the loop that accepts was a wrong guess. It protected deliveries, but logins then waited up to 170 ms in the kernel's backlog, and once a second for a dropped SYN.
+So one goroutine now only empties the backlog, into a line for each address (`listen/fair.go`). Several sockets with `SO_REUSEPORT` were not tried: a second server could then bind the port unnoticed.
+What can't be had: a login from the storm's own address waits in its line. In `guess`, up to three of 200 took 60 to 160 ms.
+
+## Memory
+`pop3-lists` took 1.3 to 1.6 GiB, and little of that was POP3's. The COPYs that make its two million messages ran ahead of the peer, and one verdict then read all of them. Verdicts in slices
+brought it to 0.9 to 1.0 GiB, and a list of 32 bytes a message to under 0.8. SORT and THREAD kept all of each message's keys. They now keep only what they compare, and so may hold 192 MiB in place of 512.
+
+## Work that went on
+After `idlers`, 1.7 to 1.9 cores were still at work a second later. The benchmark excuses that in an attack that writes, but it was a bug: an IDLE never noticed that its client had gone while it reported a change.
+
+## Deleted folders
+Their records stay, so that no UIDVALIDITY comes back. Adding them to the mail's figure would take room that a user can never free, and pruning them needs a new rule of the protocol. So they have
+an allowance of their own, as large as the quota. The limit of 64 MiB is for good; pruning would be the cure, should a real client ever meet it.
+
+## The clerk
+A pair with the role `mover` could write any account's record.
+
+| weighed | why not |
+| --- | --- |
+| Grant the keys of one account for one move. | Its record names its key and its password, so that would still open any account on the other pair. |
+| Keep a move's state under keys of its own. | The change of owner must reach both shares and all routers in one write. |
+| The command that starts a move writes its steps. | If it is killed during the freeze, the account stays frozen. |
+
+So a pair asks, under a prefix that only it can write, and `twinbox pair clerk` checks the step against the record. Without roles, a server takes the same step itself.
+The router's ManageSieve had also sent passwords in clear text to whatever listened at a server's address. The server now proves its pair's key first.
