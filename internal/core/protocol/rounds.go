@@ -153,14 +153,17 @@ func (a *Account) Agreed(seq uint64) bool {
 	return a.phase == current && a.Covered >= seq && (a.Covered > seq || a.flight == nil && !a.Dirty())
 }
 
-// Check compares this side's records with each other, and asks for a round that compares them with the peer's.
+// Check asks for a round that compares this side's records with the peer's. If they are doubted, it first compares them with each other.
 // It returns what says whether that round is over, or will never come because the lead has changed hands.
-func (a *Account) Check() (outcome func() (compared, void bool)) {
+func (a *Account) Check(doubted bool) (outcome func() (compared, void bool)) {
 	audits, at, term := a.Audits, a.place.sitting, a.place.term
 	if a.phase != current {
 		return func() (bool, bool) { return false, true }
 	}
-	if a.complain(a.Unsound()); a.place.role == Leading {
+	if doubted {
+		a.complain(a.Unsound())
+	}
+	if a.place.role == Leading {
 		a.audit = true
 	} else {
 		a.next.Audit, a.due = true, true

@@ -188,7 +188,7 @@ func (s *server) check(acc *account) {
 	s.step(acc, func(a *protocol.Account) {
 		if a.Want(false); s.linked() && a.Settled() {
 			s.log("%s: checks", acc.name)
-			a.Check()
+			a.Check(true)
 		}
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/storage/store"
 )
 
@@ -25,9 +26,10 @@ type Findings struct {
 // The background scrub leaves the disk to live mail.
 const (
 	scrubBytesPerSecond = 8 << 20
-	scrubPause          = 10 * time.Millisecond // after each account
-	scrubSaveEvery      = 5 * time.Second       // a crash repeats no more than this
-	scrubResumePause    = 10 * time.Second      // after a start, for the link to come up
+	scrubAccountCost    = 64 << 10         // what that counts for an account, in bytes,
+	scrubMessageCost    = 128              // and for each of its messages
+	scrubSaveEvery      = 5 * time.Second  // a crash repeats no more than this
+	scrubResumePause    = 10 * time.Second // after a start, for the link to come up
 )
 
 // scrub keeps its timetable and its place on disk, or a server that restarts often would never finish one.
@@ -79,30 +81,37 @@ func (r *Replica) Verify(ctx context.Context) (Findings, error) {
 
 // verify goes on from a place. The background scrub gives it progress to call, and is paced.
 func (r *Replica) verify(ctx context.Context, at store.Scrub, progress func(store.Scrub)) (found Findings, err error) {
-	pause, pace := scrubPause, int64(scrubBytesPerSecond)
+	pace := int64(scrubBytesPerSecond)
 	if progress == nil {
-		pause, pace, progress = 0, 0, func(store.Scrub) {}
+		pace, progress = 0, func(store.Scrub) {}
+	}
+	rest := func(bytes int64) {
+		if progress(at); pace > 0 {
+			r.sleep(time.Duration(bytes) * time.Second / time.Duration(pace))
+		}
 	}
 	if at.Account == "" && !at.Compared {
-		if err := r.store.Check(ctx); err != nil {
+		if err := r.store.CheckFrom(ctx, at.Table, func(table uint64, size int64) {
+			at.Table = table
+			rest(size)
+		}); err != nil {
 			return found, err
 		}
 	}
 	repairs := r.counts.repairs.Load()
 	if !at.Compared {
-		found.Accounts, found.Skipped, err = r.auditAll(ctx, at.Account, func(account string) {
-			if r.sleep(pause) {
-				at.Account = account
-				progress(at)
+		found.Accounts, found.Skipped, err = r.auditAll(ctx, at.Account, func(q store.Queued) {
+			if rest(scrubAccountCost + q.Changes*scrubMessageCost); ctx.Err() == nil {
+				at.Account = q.Account
 			}
 		})
 		at.Compared = true
 	}
-	err = cmp.Or(err, r.opts.Bodies.Scrub(ctx, at.Body, pace, func(id mailbox.ContentID, lacks bool) {
+	err = cmp.Or(err, r.opts.Bodies.Scrub(ctx, at.Bodies, pace, func(reached body.ScrubPlace, id mailbox.ContentID, lacks bool) {
 		if lacks && r.obtain(ctx, id, false) == nil {
 			found.RepairedBodies++
 		}
-		at.Body = id
+		at.Bodies = reached
 		progress(at)
 	}))
 	left, reviewErr := r.review(ctx)
@@ -111,7 +120,7 @@ func (r *Replica) verify(ctx context.Context, at store.Scrub, progress func(stor
 }
 
 // auditAll compares the accounts after one, and calls begun for each.
-func (r *Replica) auditAll(ctx context.Context, after string, begun func(account string)) (_, _ int64, err error) {
+func (r *Replica) auditAll(ctx context.Context, after string, begun func(store.Queued)) (_, _ int64, err error) {
 	var compared, skipped atomic.Int64
 	var group errgroup.Group
 	group.SetLimit(64)
@@ -125,7 +134,7 @@ func (r *Replica) auditAll(ctx context.Context, after string, begun func(account
 			}
 			return nil
 		})
-		begun(q.Account)
+		begun(q)
 		return ctx.Err()
 	})
 	err = cmp.Or(err, group.Wait())

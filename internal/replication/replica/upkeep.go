@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/storage/store"
 )
 
@@ -63,12 +64,16 @@ func (r *Replica) expire(before ledger.Age) error {
 
 // audit compares one account with the peer's copy, and reports whether it could.
 func (r *Replica) audit(ctx context.Context, name string) (compared bool) {
+	// Reading a large account takes seconds, so its clients wait for that only if something looks wrong.
+	kv, release := r.store.Account(name).Snapshot()
+	doubted := len((&merge.Account{Ledger: ledger.Open(kv, 0)}).Unsound()) > 0
+	release()
 	a := r.acquire(name)
 	defer a.release()
 	var outcome func() (compared, void bool)
 	err := a.whileLinked(ctx, func() (void bool) {
 		if a.Want(false); outcome == nil && a.Current() {
-			outcome = a.Check()
+			outcome = a.Check(doubted)
 		}
 		if outcome != nil {
 			compared, void = outcome()

@@ -20,7 +20,7 @@ func (s *Store) Seal() []string { return s.segments.SealAll() }
 
 // Unfilled returns the bodies that a checkpoint of the database uses, and of which it knows no good copy.
 func (s *Store) Unfilled(ctx context.Context, checkpoint *pebble.DB) (ids []mailbox.ContentID, err error) {
-	err = (&Store{db: checkpoint}).eachUsed(ctx, mailbox.ContentID{}, func(it item) error {
+	err = (&Store{db: checkpoint}).eachUsed(ctx, func(it item) error {
 		if !s.seemsSound(it) {
 			ids = append(ids, it.id)
 		}
@@ -34,7 +34,7 @@ func (s *Store) Fill(checkpoint *pebble.DB, ids []mailbox.ContentID) error {
 	for some := range slices.Chunk(ids, lossPage) {
 		batch := checkpoint.NewBatch()
 		for _, p := range s.places(some) {
-			_ = batch.Set(entryKey(p.id), p.encode(), nil) // can't fail without an index
+			p.put(batch, p.id)
 		}
 		if err := errors.Join(batch.Commit(pebble.Sync), batch.Close()); err != nil {
 			return err
@@ -80,7 +80,7 @@ func (b Backup) Missing(ctx context.Context, readAll bool, visit func(owners [][
 		suspects = suspects[:0]
 		return nil
 	}
-	if err := s.eachUsed(ctx, mailbox.ContentID{}, func(it item) error {
+	if err := s.eachUsed(ctx, func(it item) error {
 		if readAll || !s.seemsSound(it) {
 			suspects = append(suspects, it)
 		}

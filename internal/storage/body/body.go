@@ -1,10 +1,11 @@
 // Package body stores message bodies, one copy for each content id.
 //
 // The bytes are in segments. The index is in the caller's Pebble database, under keys
-// that begin with 'b' (and 'l' for losses, and 'm' for summaries), so that a message and its reference to a body commit together.
+// that begin with 'b' (and 'l', 'm', 'C', 'G' and 'N': see where each is defined),
+// so that a message and its reference to a body commit together.
 //
 // Three rules make this safe in a crash:
-//   - a record is durable before an index entry names it;
+//   - a record is durable before an index entry names it, and every entry has a line in its segment's table of contents;
 //   - an entry is deleted only while its body has neither a reference nor a pin;
 //   - a segment is removed only when no entry names it, and that is durable.
 package body
@@ -66,9 +67,8 @@ type Store struct {
 	spare     *semaphore.Weighted // memory for spools beyond their allowance
 
 	// replacing keeps a new copy's entry from being written while an old one's is changed.
-	replacing  sync.RWMutex
-	filter     atomic.Pointer[filter] // changes under replacing, like nextFilter
-	nextFilter *filter
+	replacing sync.RWMutex
+	filter    *filter
 
 	// open is held for reading during every use of db or segments, as Pebble panics once it is closed.
 	open   sync.RWMutex
@@ -93,7 +93,7 @@ func Open(o Options) (*Store, error) {
 		return nil, fmt.Errorf("opening the index of message bodies: %w", err)
 	}
 	s.losses.grew = make(chan struct{}, 1)
-	s.losses.unchecked.Store(s.filter.Load() == nil) // an empty index has its filter
+	s.losses.unchecked.Store(!s.filter.complete.Load()) // as it is for an empty index
 	s.space = newSpace(o, segments)
 	s.collector = newCollector(s, o)
 	var ctx context.Context

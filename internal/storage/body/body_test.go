@@ -34,11 +34,12 @@ func expect(t *testing.T, err, want error) {
 
 func scrub(t *testing.T, s *bodytest.Store) (bad []mailbox.ContentID) {
 	t.Helper()
-	must.Succeed(t, s.Scrub(t.Context(), mailbox.ContentID{}, 0, func(id mailbox.ContentID, lacks bool) {
+	must.Succeed(t, s.Scrub(t.Context(), body.ScrubPlace{}, 0, func(_ body.ScrubPlace, id mailbox.ContentID, lacks bool) {
 		if lacks {
 			bad = append(bad, id)
 		}
 	}))
+	slices.SortFunc(bad, func(a, b mailbox.ContentID) int { return bytes.Compare(a[:], b[:]) })
 	return bad
 }
 
@@ -192,7 +193,7 @@ func TestScrubReportsWhatIsWantedAndLost(t *testing.T) {
 			}
 		}
 		start := time.Now()
-		must.Succeed(t, s.Scrub(t.Context(), mailbox.ContentID{}, 1<<20, func(mailbox.ContentID, bool) {}))
+		must.Succeed(t, s.Scrub(t.Context(), body.ScrubPlace{}, 1<<20, func(body.ScrubPlace, mailbox.ContentID, bool) {}))
 		if took := time.Since(start); took < 3*time.Second {
 			t.Errorf("a paced scrub took %v", took)
 		}

@@ -189,7 +189,7 @@ func TestATornTailIsCutOff(t *testing.T) {
 	}
 }
 
-// Hold and Put ask a filter before the index, and each pass makes that anew.
+// Hold and Put ask a filter before the index, and the first pass fills that.
 func TestBodiesAreKnownWheneverTheyCame(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fs := vfs.NewMem()

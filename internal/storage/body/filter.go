@@ -1,21 +1,22 @@
 package body
 
 import (
+	"context"
 	"encoding/binary"
 	"sync/atomic"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 )
 
-// A filter is a Bloom filter of the ids that have an entry. Nearly every body is new, and
-// this tells so far more cheaply than the index. It is only in memory. The nil one rules nothing out.
-type filter struct{ words []atomic.Uint64 }
-
-// newFilter allows some 20 bits for each body of average size. A filter that is outgrown only costs lookups.
-func newFilter(storeBytes int64) *filter {
-	const least, most = 1 << 17, 1 << 23 // 1 to 64 MiB
-	return &filter{make([]atomic.Uint64, min(max(storeBytes>>16, least), most))}
+// A filter is a Bloom filter of the ids that have had an entry in this run. Nearly every body is new, and this tells so more cheaply than
+// the index's own filters. It is only in memory, and of one size. A store that outgrows it, or is too large to be read into it, does without.
+type filter struct {
+	complete atomic.Bool // until then it rules nothing out
+	words    [1 << 19]atomic.Uint64
 }
+
+// filterIndex is the size of the largest index that is worth reading for it: about a million bodies.
+const filterIndex = 128 << 20
 
 // place needs no hash, as an id is one.
 func (f *filter) place(id mailbox.ContentID) (word *atomic.Uint64, bits uint64) {
@@ -26,46 +27,39 @@ func (f *filter) place(id mailbox.ContentID) (word *atomic.Uint64, bits uint64) 
 }
 
 func (f *filter) add(id mailbox.ContentID) {
-	if f != nil {
-		word, bits := f.place(id)
-		word.Or(bits)
-	}
+	word, bits := f.place(id)
+	word.Or(bits)
 }
 
 func (f *filter) lacks(id mailbox.ContentID) bool {
-	if f == nil {
+	if !f.complete.Load() {
 		return false
 	}
 	word, bits := f.place(id)
 	return word.Load()&bits != bits
 }
 
-// startFilter gives an empty store its filter. Any other has none until the collector's first scan.
+// startFilter finds the filter complete if the index is empty.
 func (s *Store) startFilter() error {
+	s.filter = new(filter)
 	return s.withView(func(v view) error {
-		if !v.First() && v.Error() == nil {
-			s.filter.Store(newFilter(0))
-		}
+		s.filter.complete.Store(!v.First() && v.Error() == nil)
 		return v.Error()
 	})
 }
 
-// beginFilter starts the next filter, which is free of deleted bodies. It gets every entry that is
-// set from now on, so it is complete once those of any later view have been added.
-func (s *Store) beginFilter() *filter {
-	next := newFilter(s.segments.Bytes())
-	s.replacing.Lock()
-	defer s.replacing.Unlock()
-	s.nextFilter = next
-	return next
-}
-
-// endFilter puts the next filter to use if it is complete, and otherwise drops it.
-func (s *Store) endFilter(complete bool) {
-	s.replacing.Lock()
-	defer s.replacing.Unlock()
-	if complete {
-		s.filter.Store(s.nextFilter)
+// fillFilter adds the bodies of earlier runs.
+func (s *Store) fillFilter(ctx context.Context) error {
+	size, err := s.db.EstimateDiskUsage([]byte{prefix}, []byte{prefix + 1})
+	if err != nil || size > filterIndex || s.filter.complete.Load() {
+		return err
 	}
-	s.nextFilter = nil
+	err = s.eachBody(ctx, mailbox.ContentID{}, func(it item) error {
+		if it.stored {
+			s.filter.add(it.id)
+		}
+		return nil
+	})
+	s.filter.complete.Store(err == nil)
+	return err
 }

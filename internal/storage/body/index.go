@@ -14,7 +14,7 @@ import (
 	"twinbox.dev/twinbox/internal/storage/segment"
 )
 
-// A body's keys are adjacent, so one ordered scan tells the live from the dead:
+// A body's keys are adjacent, so one seek tells the live from the dead:
 //
 //	'b' id          its entry
 //	'b' id 0 owner  a reference
@@ -36,11 +36,13 @@ func referenceKey(id mailbox.ContentID, owner []byte) []byte {
 // pin or another reference. A repeat changes nothing. Scrub reports a linked body that is not here.
 func Link(batch *pebble.Batch, id mailbox.ContentID, owner []byte) {
 	_ = batch.Set(referenceKey(id, owner), nil, nil) // a batch only appends to memory
+	_ = batch.Delete(suspectKey(id, nil), nil)
 }
 
 // Unlink undoes Link. Tell Freed once the batch is committed.
 func Unlink(batch *pebble.Batch, id mailbox.ContentID, owner []byte) {
 	_ = batch.Delete(referenceKey(id, owner), nil)
+	_ = batch.Set(suspectKey(id, owner), nil, nil)
 }
 
 // entry is where a body is.
@@ -61,6 +63,18 @@ func (e entry) encode() []byte {
 		value = append(value, 1)
 	}
 	return value
+}
+
+// put adds the entry of a copy that is new to the index, and its line.
+func (e entry) put(batch *pebble.Batch, id mailbox.ContentID) {
+	_ = batch.Set(entryKey(id), e.encode(), nil) // can't fail without an index
+	line{id, e.Location}.put(batch)
+}
+
+// add is put for a body that no message may want.
+func (e entry) add(batch *pebble.Batch, id mailbox.ContentID) {
+	e.put(batch, id)
+	_ = batch.Set(suspectKey(id, nil), nil, nil)
 }
 
 func decodeEntry(value []byte) (e entry, err error) {
@@ -96,9 +110,8 @@ func (s *Store) setAll(pins []*Pin, fromPeer bool) error {
 	defer batch.Close()
 	for _, pin := range pins {
 		if pin != nil {
-			s.filter.Load().add(pin.id)
-			s.nextFilter.add(pin.id)
-			_ = batch.Set(entryKey(pin.id), entry{Location: pin.At, size: pin.size}.encode(), nil) // can't fail without an index
+			s.filter.add(pin.id)
+			entry{Location: pin.At, size: pin.size}.add(batch, pin.id)
 		}
 	}
 	if err := batch.Commit(pebble.NoSync); err != nil || !fromPeer {
@@ -127,7 +140,15 @@ func (s *Store) replace(id mailbox.ContentID, from segment.Location, to entry) e
 		return err
 	}
 	shard.early.take(id)
-	return s.db.Set(entryKey(id), to.encode(), pebble.NoSync)
+	if to.Location == from {
+		s.collector.doubt(from.Segment) // a repair will leave its line stale
+		return s.db.Set(entryKey(id), to.encode(), pebble.NoSync)
+	}
+	batch := s.db.NewBatch()
+	defer batch.Close()
+	_ = batch.Delete(lineKey(from), nil)
+	to.put(batch, id)
+	return batch.Commit(pebble.NoSync)
 }
 
 // item is all that the index says about one body.
@@ -164,6 +185,18 @@ func (v view) scan(from mailbox.ContentID, visit func(item) bool) (err error) {
 		}
 	}
 	return v.Error()
+}
+
+// find is scan for one body, and doesn't walk over all its references.
+func (v view) find(id mailbox.ContentID) (it item, err error) {
+	it.id = id
+	key := entryKey(id)
+	if it.stored = v.SeekGE(key) && bytes.Equal(v.Key(), key); it.stored {
+		it.entry, err = decodeEntry(v.Value())
+		v.Next()
+	}
+	it.referenced = v.Valid() && bytes.HasPrefix(v.Key(), key)
+	return it, cmp.Or(err, v.Error())
 }
 
 // referenced reports whether anything uses a body.

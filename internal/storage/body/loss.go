@@ -2,8 +2,10 @@ package body
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -11,6 +13,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/storage/disk"
+	"twinbox.dev/twinbox/internal/storage/segment"
 )
 
 // The store keeps a list of losses, so that they outlast a restart and can be found without a scan:
@@ -177,8 +180,8 @@ func (s *Store) seemsSound(it item) bool {
 	return it.stored && !it.damaged && s.segments.Has(it.Location)
 }
 
-// CheckFiles lists the bodies whose files are missing or too short. That takes a scan of the index, which it makes
-// the first time, and whenever a file has gone since. It reads no body. It is for one goroutine.
+// CheckFiles lists the bodies whose files are missing or too short. It compares each file with its table
+// of contents: the first time, and whenever one has gone since. It reads no body. It is for one goroutine.
 func (s *Store) CheckFiles(ctx context.Context) error {
 	if s.segments.DropMissing() {
 		s.losses.unchecked.Store(true)
@@ -186,28 +189,43 @@ func (s *Store) CheckFiles(ctx context.Context) error {
 	if !s.losses.unchecked.Load() {
 		return nil
 	}
-	files := map[string]int{}
-	err := s.eachUsed(ctx, mailbox.ContentID{}, func(it item) error {
-		if !it.stored || s.seemsSound(it) {
-			return nil
+	last, err := s.lastLines()
+	for _, l := range last {
+		if err != nil || s.segments.Has(l.Location) {
+			continue
 		}
-		if err := s.enter(); err != nil {
+		bodies := 0
+		err = s.eachLines(ctx, segment.Location{Segment: l.Segment}, func(lines []line) error {
+			// If collection removed the file, no entry names it any more.
+			items, err := s.current(slices.DeleteFunc(lines, func(l line) bool { return s.segments.Has(l.Location) }))
+			for _, it := range items {
+				news, markErr := s.markMissing(it)
+				if err = cmp.Or(err, markErr); news {
+					bodies++
+				}
+			}
+			return err
+		})
+		if bodies > 0 {
+			s.log.Error("a file of stored mail is missing or cut short; its messages will be fetched from the peer, but check the disk", "file", l.Segment.String(), "bodies", bodies)
+		}
+	}
+	s.losses.unchecked.Store(err != nil)
+	return err
+}
+
+// markMissing lists a body whose copy is not where its entry says, if it is in use.
+func (s *Store) markMissing(it item) (news bool, err error) {
+	err = s.withView(func(v view) error {
+		if used, err := v.referenced(it.id); err != nil || !used {
 			return err
 		}
-		defer s.leave()
-		// If collection removed the file, the entry has changed since the scan.
-		if now, err := s.lookup(it.id); err == nil && now == it.entry && !now.damaged {
-			files[now.Segment.String()]++
-			now.damaged = true
-			if err := s.replace(it.id, now.Location, now); err != nil {
+		if news, it.damaged = !it.damaged, true; news {
+			if err := s.replace(it.id, it.Location, it.entry); err != nil {
 				return err
 			}
 		}
 		return s.listIfDamaged(it.id)
 	})
-	for file, bodies := range files {
-		s.log.Error("a file of stored mail is missing or cut short; its messages will be fetched from the peer, but check the disk", "file", file, "bodies", bodies)
-	}
-	s.losses.unchecked.Store(err != nil)
-	return err
+	return news, err
 }

@@ -79,7 +79,7 @@ func (s *Store) HoldAll(ids []mailbox.ContentID) []*Pin {
 	defer s.leave()
 	var unknown []int
 	for i, id := range ids {
-		if s.filter.Load().lacks(id) {
+		if s.filter.lacks(id) {
 			continue
 		}
 		pins[i] = s.pin(id, 0) // first, or collection could follow the lookup

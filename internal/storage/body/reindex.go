@@ -29,7 +29,7 @@ func Reindex(fs vfs.FS, dir string, db *pebble.DB) (int64, error) {
 			batch := db.NewBatch()
 			defer batch.Close()
 			if err := segments.Scan(codec, id, func(content mailbox.ContentID, size int64, at segment.Location) {
-				_ = batch.Set(entryKey(content), entry{Location: at, size: size}.encode(), nil) // can't fail without an index
+				entry{Location: at, size: size}.add(batch, content)
 				found.Add(1)
 			}); err != nil {
 				return err

@@ -1,8 +1,11 @@
 package body
 
 import (
+	"cmp"
 	"context"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/storage/segment"
@@ -13,32 +16,157 @@ const (
 	// scrubPage is how many bodies a scrub takes from one view. A view that stayed open
 	// for a whole slow scrub would keep Pebble from deleting files.
 	scrubPage = 1024
-	// seekCost is what the pace counts for reaching a record, in bytes.
-	seekCost = 16 << 10
+	// What the pace counts, in bytes, for a body's keys in the index, and for checking a record beyond reading it.
+	indexCost, recordCost = 128, 2 << 10
 )
 
-// Scrub checks every referenced body, from an id onwards, against its content id. It tells checked of
-// each, and whether it is damaged or missing. It reads about pace bytes a second, or flat out if pace is 0.
-func (s *Store) Scrub(ctx context.Context, from mailbox.ContentID, pace int64, checked func(id mailbox.ContentID, lacks bool)) error {
-	var owed time.Duration
-	return s.eachUsed(ctx, from, func(it item) error {
-		lacks, err := s.Lacks(it.id)
-		if err != nil {
+// ScrubPlace is how far a scrub has got. It goes through the index, and then through the segments. The zero value is its start.
+type ScrubPlace struct {
+	ID      mailbox.ContentID
+	Indexed bool // it is through the index
+	Segment segment.ID
+	Offset  int64
+}
+
+type scrub struct {
+	*Store
+	at      ScrubPlace
+	pace    int64
+	owed    time.Duration
+	checked func(ScrubPlace, mailbox.ContentID, bool)
+}
+
+// Scrub checks that every referenced body is here, and then reads each against its content id, in the order of the disk. It tells checked of
+// each, with where it has got to and whether the body is damaged or missing. It reads about pace bytes a second, or flat out if pace is 0.
+func (s *Store) Scrub(ctx context.Context, from ScrubPlace, pace int64, checked func(at ScrubPlace, id mailbox.ContentID, lacks bool)) error {
+	c := &scrub{Store: s, at: from, pace: pace, checked: checked}
+	if !from.Indexed {
+		if err := c.index(ctx); err != nil {
 			return err
 		}
-		if checked(it.id, lacks); pace > 0 {
-			owed += time.Duration(it.Length+seekCost) * time.Second / time.Duration(pace)
+		c.at = ScrubPlace{Indexed: true}
+	}
+	last, err := s.lastLines()
+	for _, l := range last {
+		if err != nil || l.Segment < c.at.Segment {
+			continue
+		} else if l.Segment > c.at.Segment {
+			c.at.Segment, c.at.Offset = l.Segment, 0
 		}
-		if owed > 100*time.Millisecond { // few, long sleeps keep an idle server idle
-			sleep.For(ctx, owed)
-			owed = 0
+		err = s.eachLines(ctx, segment.Location{Segment: l.Segment, Offset: c.at.Offset}, func(lines []line) error { return c.read(ctx, lines) })
+	}
+	return err
+}
+
+func (c *scrub) spend(ctx context.Context, bytes int64) {
+	if c.pace > 0 {
+		c.owed += time.Duration(bytes) * time.Second / time.Duration(c.pace)
+	}
+	if c.owed > 100*time.Millisecond { // few, long sleeps keep an idle server idle
+		sleep.For(ctx, c.owed)
+		c.owed = 0
+	}
+}
+
+// index reads no sound body. It also finds whatever garbage the collector has lost track of.
+func (c *scrub) index(ctx context.Context) error {
+	whole, sizes, live := c.at == ScrubPlace{}, c.segments.Sizes(), map[segment.ID]int64{}
+	err := c.eachBody(ctx, c.at.ID, func(it item) (err error) {
+		var lacks bool
+		if live[it.Segment] += it.Length; !it.referenced {
+			err = c.suspect(it.id)
+		} else if !c.seemsSound(it) {
+			lacks, err = c.Lacks(it.id)
 		}
-		return nil
+		c.at.ID = it.id
+		c.checked(c.at, it.id, lacks)
+		c.spend(ctx, indexCost)
+		return err
+	})
+	for id, size := range sizes {
+		if err == nil && whole && (usage{id, size, live[id]}).wastes(worthwhile) {
+			c.collector.doubt(id)
+		}
+	}
+	return err
+}
+
+func (c *scrub) suspect(id mailbox.ContentID) error {
+	if err := c.enter(); err != nil {
+		return err
+	}
+	defer c.leave()
+	return c.db.Set(suspectKey(id, nil), nil, pebble.NoSync)
+}
+
+// read checks the records of some lines, many with one read.
+func (c *scrub) read(ctx context.Context, lines []line) error {
+	for len(lines) > 0 {
+		n := 1
+		for n < len(lines) && lines[n].Offset+lines[n].Length <= lines[0].Offset+runSize {
+			n++
+		}
+		for i, sound := range c.verifyRun(lines[:n]) {
+			l, lacks := lines[i], false
+			if !sound {
+				var err error
+				if lacks, err = c.newlyLacks(l); cmp.Or(err, ctx.Err()) != nil {
+					return cmp.Or(err, ctx.Err())
+				}
+			}
+			c.at.Offset = l.Offset + 1
+			c.checked(c.at, l.id, lacks)
+			c.spend(ctx, l.Length+recordCost)
+		}
+		if lines = lines[n:]; ctx.Err() != nil {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// verifyRun says which of some neighbours are sound. It leaves those that are large, or have moved, to Lacks.
+func (c *scrub) verifyRun(lines []line) []bool {
+	sound, all, last := make([]bool, len(lines)), lines[0].Location, lines[len(lines)-1]
+	if all.Length = last.Offset + last.Length - all.Offset; all.Length > Small {
+		return sound
+	}
+	if file, err := c.segments.Read(all.Segment); err == nil {
+		defer file.Close()
+		_ = segment.Load(file, all, func(records []byte) error {
+			for i, l := range lines {
+				sound[i] = c.testRecord(l.id, records[l.Offset-all.Offset:][:l.Length], (*segment.Reader).Verify) == nil
+			}
+			return nil
+		})
+	}
+	return sound
+}
+
+// newlyLacks is Lacks, but for a body that is known to be damaged, and so was reported with the index.
+func (c *scrub) newlyLacks(l line) (bool, error) {
+	var it item
+	if err := c.withView(func(v view) (err error) {
+		it, err = v.find(l.id)
+		return err
+	}); err != nil || it.damaged || !it.referenced {
+		return false, err
+	}
+	return c.Lacks(l.id)
+}
+
+// eachUsed is eachBody for those that have a reference.
+func (s *Store) eachUsed(ctx context.Context, visit func(item) error) error {
+	return s.eachBody(ctx, mailbox.ContentID{}, func(it item) error {
+		if !it.referenced {
+			return nil
+		}
+		return visit(it)
 	})
 }
 
-// eachUsed visits the referenced bodies in order, from an id onwards. No view is open during a visit.
-func (s *Store) eachUsed(ctx context.Context, from mailbox.ContentID, visit func(item) error) error {
+// eachBody visits all that the index knows of in order, from an id onwards. No view is open during a visit.
+func (s *Store) eachBody(ctx context.Context, from mailbox.ContentID, visit func(item) error) error {
 	var page []item
 	for more := true; more; {
 		page, more = page[:0], false
@@ -46,7 +174,7 @@ func (s *Store) eachUsed(ctx context.Context, from mailbox.ContentID, visit func
 			return v.scan(from, func(it item) bool {
 				if len(page) == scrubPage {
 					from, more = it.id, true
-				} else if it.referenced {
+				} else {
 					page = append(page, it)
 				}
 				return !more

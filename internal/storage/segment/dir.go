@@ -236,6 +236,17 @@ func (d *Dir) Seal(id ID) {
 	}
 }
 
+// Sealed reports whether a segment takes no more records. If so, it returns when Seal would.
+func (d *Dir) Sealed(id ID) bool {
+	d.mu.RLock()
+	open := d.segments[id] != nil && !d.segments[id].sealed
+	d.mu.RUnlock()
+	if !open {
+		d.Seal(id)
+	}
+	return !open
+}
+
 // SealAll seals every segment, and returns the names of the files that a copy of the folder needs.
 func (d *Dir) SealAll() []string {
 	names := []string{formatFile}

@@ -31,7 +31,7 @@ import (
 	"twinbox.dev/twinbox/internal/storage/disk"
 )
 
-// The first byte of a key. Package body has 'b', 'l' and 'm'.
+// The first byte of a key. Package body has 'b', 'l', 'm', 'C', 'G' and 'N'.
 const (
 	accountKey    = 'a' // account, 0, the ledger's key
 	chainKey      = 'c' // nothing, or a ledger.Position: see damage.go

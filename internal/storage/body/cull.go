@@ -1,0 +1,132 @@
+package body
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/support/sleep"
+)
+
+// A body is a suspect from when it is stored until it is linked, and again once it has lost a reference. Only suspects can be dead.
+//
+//	'G' id        it has been stored
+//	'G' id owner  that owner has let go of it
+const suspectPrefix = 'G'
+
+const (
+	// grace is how long a body stays readable after its last reference has gone.
+	grace = 3 * time.Second
+
+	suspectsPage = 1024
+	maxDead      = 1 << 17 // suspects that wait out one grace together
+	maxDrops     = 32      // entries deleted under one hold of a shard's lock
+)
+
+// suspect is such a key.
+type suspect []byte
+
+func suspectKey(id mailbox.ContentID, owner []byte) suspect {
+	return append(append(append(make([]byte, 0, keySize+len(owner)), suspectPrefix), id[:]...), owner...)
+}
+
+func (s suspect) id() mailbox.ContentID { return mailbox.ContentID(s[1:]) }
+
+// cull deletes the entries of the suspects that have no reference, and still none after the grace.
+func (c *collector) cull(ctx context.Context) (err error) {
+	for from := []byte{suspectPrefix}; from != nil; {
+		var dead []suspect
+		for from != nil && len(dead) < maxDead {
+			if dead, from, err = c.sift(dead, from); cmp.Or(err, ctx.Err()) != nil {
+				return cmp.Or(err, ctx.Err())
+			}
+		}
+		if len(dead) > 0 {
+			sleep.For(ctx, grace)
+		}
+		for len(dead) > 0 {
+			n := 1
+			for n < min(len(dead), maxDrops) && dead[n].id()[0] == dead[0].id()[0] {
+				n++
+			}
+			if err = ctx.Err(); err == nil {
+				err = c.drop(dead[:n])
+			}
+			if dead = dead[n:]; err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// sift goes through a page of suspects. It clears those that are in use, adds the rest to dead, and returns where to go on, or nil.
+func (c *collector) sift(dead []suspect, from []byte) (_ []suspect, next []byte, err error) {
+	list, err := c.db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: []byte{suspectPrefix + 1}})
+	if err != nil {
+		return nil, nil, err
+	}
+	cleared := c.db.NewBatch()
+	defer cleared.Close()
+	err = c.withView(func(v view) error { // which is no older than the list
+		list.First()
+		for n := 0; list.Valid() && n < suspectsPage; n++ {
+			if referenced, err := v.referenced(suspect(list.Key()).id()); err != nil {
+				return err
+			} else if referenced {
+				_ = cleared.Delete(list.Key(), nil) // can't fail without an index
+			} else {
+				dead = append(dead, bytes.Clone(list.Key()))
+			}
+			list.Next()
+		}
+		return cleared.Commit(pebble.NoSync)
+	})
+	if list.Valid() {
+		next = bytes.Clone(list.Key())
+	}
+	return dead, next, errors.Join(err, list.Close())
+}
+
+// drop deletes entries of one shard, but for those that have turned out to be in use.
+//
+// Whoever adds a reference holds a pin or another reference until it is committed, and no pin
+// comes or goes under the lock. The deletion follows the Unlink in Pebble's log, so no crash keeps it alone.
+func (c *collector) drop(dead []suspect) error {
+	shard := c.lock(dead[0].id())
+	defer shard.Unlock()
+	v, err := c.view()
+	if err != nil {
+		return err
+	}
+	defer v.Close()
+	batch := c.db.NewBatch()
+	defer batch.Close()
+	var dropped []mailbox.ContentID
+	for _, key := range dead {
+		it, err := v.find(key.id())
+		switch {
+		case err != nil:
+			return err
+		case it.referenced:
+		case shard.pinned[it.id] != nil:
+			c.Freed(0) // it may be let go without ever being linked
+			continue
+		case it.stored && (len(dropped) == 0 || dropped[len(dropped)-1] != it.id):
+			shard.early.take(it.id)
+			_ = batch.Delete(entryKey(it.id), nil)
+			_ = batch.Delete(lineKey(it.Location), nil)
+			if live, counted := c.live[it.Segment]; counted {
+				c.count(batch, it.Segment, live-it.Length)
+			}
+			dropped = append(dropped, it.id)
+		}
+		_ = batch.Delete(key, nil)
+	}
+	return c.commitWithoutSummaries(batch, dropped)
+}

@@ -1,0 +1,126 @@
+package body
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"twinbox.dev/twinbox/internal/storage/segment"
+)
+
+// A segment's lines are added up once, when it is sealed, and each drop takes from that. The count only says which
+// segments are worth emptying, so one that is wrong costs time or space, and never mail. The scrub notices those.
+//
+//	'N' segment -> its live bytes
+const countPrefix = 'N'
+
+func countKey(id segment.ID) []byte {
+	return binary.BigEndian.AppendUint64([]byte{countPrefix}, uint64(id))
+}
+
+func (c *collector) count(batch *pebble.Batch, id segment.ID, live int64) {
+	c.live[id] = live
+	_ = batch.Set(countKey(id), binary.AppendVarint(nil, live), nil) // can't fail without an index
+}
+
+func (c *collector) uncount(id segment.ID) error {
+	delete(c.live, id)
+	return c.db.Delete(countKey(id), pebble.NoSync)
+}
+
+// doubt has the next pass look for stale lines in a segment, and count it again.
+func (c *collector) doubt(id segment.ID) { c.doubted.Store(id, nil) }
+
+// takeOver comes before the first pass. It reads the counts, and sees to the segments of earlier runs.
+func (c *collector) takeOver(ctx context.Context) error {
+	counts, err := c.db.NewIter(&pebble.IterOptions{LowerBound: []byte{countPrefix}, UpperBound: []byte{countPrefix + 1}})
+	if err != nil {
+		return err
+	}
+	for counts.First(); counts.Valid() && len(counts.Key()) == len(countKey(0)); counts.Next() {
+		c.live[segment.ID(binary.BigEndian.Uint64(counts.Key()[1:]))], _ = binary.Varint(counts.Value())
+	}
+	last, err := c.lastLines()
+	// A crash must not bring back an entry that had been replaced before we looked.
+	if err := errors.Join(err, counts.Close(), c.sync()); err != nil {
+		return err
+	}
+	ends := map[segment.ID]int64{}
+	for _, l := range last {
+		ends[l.Segment] = l.Offset + l.Length
+	}
+	// Nothing is added to these, so what follows the last line is a torn tail, or dead.
+	for id := range c.earlier {
+		end := ends[id]
+		if live, counted := c.live[id]; end == 0 && (!counted || live > 0) {
+			if end, err = c.listContents(ctx, id); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return fmt.Errorf("reading %v: %w", id, err)
+			}
+		}
+		if end == 0 {
+			continue // the whole segment is about to go
+		}
+		if err := c.segments.Cut(id, end); err != nil {
+			c.log.Warn("can't cut off a segment's tail; it will go when the segment is collected", "err", err)
+		}
+	}
+	c.earlier = nil
+	return nil
+}
+
+// usage is how much of a segment is live.
+type usage struct {
+	segment    segment.ID
+	size, live int64
+}
+
+func (u usage) wastes(share float64) bool { return float64(u.size-u.live) >= share*float64(u.size) }
+
+// survey returns the usage of every segment.
+func (c *collector) survey(ctx context.Context) (all []usage, err error) {
+	sizes := c.segments.Sizes()
+	for id := range c.live {
+		if _, here := sizes[id]; !here {
+			err = errors.Join(err, c.uncount(id))
+		}
+	}
+	for id, size := range sizes {
+		live, counted := c.live[id]
+		if _, doubted := c.doubted.LoadAndDelete(id); err == nil && (doubted || !counted) {
+			live, err = c.recount(ctx, id, doubted)
+		}
+		all = append(all, usage{id, size, live})
+	}
+	return all, err
+}
+
+// recount adds up a segment's lines, and keeps the sum unless more may come.
+func (c *collector) recount(ctx context.Context, id segment.ID, doubted bool) (live int64, err error) {
+	sealed := c.segments.Sealed(id)
+	err = c.eachLines(ctx, segment.Location{Segment: id}, func(lines []line) error {
+		if !doubted {
+			for _, l := range lines {
+				live += l.Length
+			}
+			return nil
+		}
+		items, err := c.current(lines)
+		for _, it := range items {
+			if live += it.Length; it.damaged {
+				c.doubt(id) // its repair will leave a stale line
+			}
+		}
+		return err
+	})
+	if err != nil || !sealed {
+		return live, err
+	}
+	batch := c.db.NewBatch()
+	defer batch.Close()
+	c.count(batch, id, live)
+	return live, batch.Commit(pebble.NoSync)
+}
