@@ -54,6 +54,17 @@ that all have to be tried, given as `sieve.before`. A user's own costs two more 
 The first set says 12% and the second 3%, so the noise is as large as the effect. In a profile, running the script is 2.2% of a server's CPU, and filing what it wants 1.4%.
 `BenchmarkTypicalScript` takes 11 µs. LMTP keeps the first 16 KiB of each message in memory, so a script that looks only at the header reads no disk.
 
+To get under that noise, `BenchmarkCostOfAScript` in `test/sieve` has 200 accounts with that script as their own, and 200 without, take turns on one pair, and counts both servers' CPU time. Three runs of
+25,600 deliveries to each kind, at a load of 40 to 60, gave **6.2%, 5.8% and 4.4%** more. Its first form always gave the filtered accounts the later turn, and said 9.6%, 10.3% and 9.3%. The server changed between
+the two, so we can't say that the order was the whole difference. A profile agrees with the lower figures: running the script is 3.0%, and reading it 1.3%.
+
+## ManageSieve in a fleet
+| option | |
+| --- | --- |
+| A REFERRAL to the account's server. | Not taken. Every server would have to be open to clients, with a certificate for its own name. |
+| nginx, as for IMAP and POP3. | It has no ManageSieve. |
+| The router takes the login, repeats it, and copies bytes. | Taken. It is the server's own session up to the login, so strangers are bounded in the same way. The price is that passwords pass through the router. |
+
 ## What the checks found
 - **Pigeonhole.** 135 tests on 4 messages, 82 scripts, and 4,000 random comparisons. No difference was our mistake; [docs/sieve.md](../docs/sieve.md#beside-pigeonhole) lists them. Random patterns with both wildcards
   had to be left out: Pigeonhole 0.5.19 says that `**?a?` doesn't match `*aaA`. A fuzzer holds ours to a regular expression instead.

@@ -37,6 +37,7 @@ Milliseconds in two runs, ours / Dovecot's; "repeated" is a median of seven.
 - Making a kind takes 2.1 to 3.1 s of CPU for the folder, on several cores, and each kind opens every message again. Dovecot's first answers took 0.1 to 1.2 s.
 - A summary that is only on disk is a lookup at a random key, so the first sort by date after a restart takes nearly four times as long as Dovecot's.
   The same goes for a server whose clients use more than 64 MiB of them. On a large, cold store each lookup would be a read of its own; we haven't measured that.
+- Measured again at a load of 97, in ms against Dovecot's: repeated sorts 3 to 4 against 31 to 79, and THREAD REFERENCES 95 against 132. The first sort by date ever took 1,386 against 1,050, and the first after a restart 420 against 125.
 - Summaries don't count against the quota.
 
 ## The rest of the round
