@@ -63,8 +63,10 @@ func newLink(conns [streamCount]conn, silence time.Duration) *Link {
 	l.ctx, l.end = context.WithCancelCause(context.Background())
 	add := func(index int, name string, limit, ahead int) *Stream {
 		conns[index].socket.buffer()
+		done := make(chan struct{})
+		context.AfterFunc(l.ctx, func() { close(done) })
 		s := &Stream{
-			name: name, index: index, limit: limit, link: l, conn: conns[index],
+			name: name, index: index, limit: limit, link: l, conn: conns[index], done: done,
 			frames: make(chan []byte, ahead), wake: make(chan struct{}, 1),
 		}
 		l.streams = append(l.streams, s)
@@ -96,7 +98,12 @@ func newLink(conns [streamCount]conn, silence time.Duration) *Link {
 func (l *Link) Done() <-chan struct{} { return l.ctx.Done() }
 
 // Err is nil while the link lives, and then says why it ended.
-func (l *Link) Err() error { return context.Cause(l.ctx) }
+func (l *Link) Err() error {
+	if l.ctx.Err() == nil { // which takes no lock
+		return nil
+	}
+	return context.Cause(l.ctx)
+}
 
 // Close ends the link at once. The first reason given stays; nil means ErrClosed.
 func (l *Link) Close(reason error) {

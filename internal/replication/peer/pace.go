@@ -130,7 +130,7 @@ func (q *Queue) run() {
 	for {
 		select {
 		case <-q.more:
-		case <-q.link.Done():
+		case <-q.done:
 			return
 		}
 		for size := q.link.PieceSize(); ; size = q.link.PieceSize() {

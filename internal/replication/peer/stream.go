@@ -25,7 +25,9 @@ type Stream struct {
 	conn   conn
 	frames chan []byte   // short, so that a slow receiver slows the sender
 	wake   chan struct{} // tells the writer that the queue has bytes
-	taken  atomic.Int64  // the bytes of all frames that have been read
+	// done is the link's, but for this stream alone: a select locks its channels, and all the streams would fight over one.
+	done  <-chan struct{}
+	taken atomic.Int64 // the bytes of all frames that have been read
 
 	mu    sync.Mutex
 	queue []byte // encoded, and not yet taken by the writer
@@ -53,7 +55,7 @@ func (s *Stream) Receive() ([]byte, error) {
 	select {
 	case frame := <-s.frames:
 		return frame, nil
-	case <-s.link.Done():
+	case <-s.done:
 		return nil, s.link.Err()
 	}
 }
@@ -128,7 +130,7 @@ func (s *Stream) write() {
 	for {
 		select {
 		case <-s.wake:
-		case <-s.link.Done():
+		case <-s.done:
 			return
 		}
 		batch = s.take(batch[:0])
@@ -156,7 +158,7 @@ func (s *Stream) read() {
 		}
 		select {
 		case s.frames <- frame:
-		case <-s.link.Done():
+		case <-s.done:
 			return
 		}
 	}
