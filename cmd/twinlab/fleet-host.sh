@@ -14,9 +14,9 @@ count=${#hosts[@]}
 monitor=${TWINBOX_TOKEN_FILE:+, monitors.lab = \"$(twinbox config public-key "$TWINBOX_TOKEN_FILE")\"}
 
 # A host's peers are spread over many others, and none is among its next neighbours if there are enough hosts.
-host_of() {
-	local host=${hosts[($1 + $2 * (1 + ($1 / count + 6) % (count - 1))) % count]}
-	if [ "$2" = 0 ]; then echo "${host%+*}"; else echo "${host#*+}"; fi
+place() {
+	local a=${hosts[pair % count]} b=${hosts[(pair + 1 + (pair / count + 6) % (count - 1)) % count]}
+	host_of=("${a%+*}" "${b#*+}")
 }
 # Each side has four ports: IMAP, LMTP, peer and admin.
 port_of() { echo $((12000 + ($1 / count * 2 + $2) * 4 + $3)); }
@@ -33,7 +33,7 @@ configuration() {
 		admin = { listen = "$listen:$(port_of "$pair" "$side" 3)", allow = ["$ALLOW"]$monitor }
 		[peer]
 		listen = "$listen:$(port_of "$pair" "$side" 2)"
-		address = "$(host_of "$pair" $((1 - side))):$(port_of "$pair" $((1 - side)) 2)"
+		address = "${host_of[1 - side]}:$(port_of "$pair" $((1 - side)) 2)"
 		key_file = "key"
 		[directory]
 		endpoints = ["${TWINBOX_DIRECTORY//,/\", \"}"]
@@ -46,13 +46,14 @@ configuration() {
 enter() {
 	local pair=$1
 	both() { echo "$(port_of "$pair" 0 "$1"),$(port_of "$pair" 1 "$1")"; }
-	twinbox pair add "$name" "$here" "$(host_of "$pair" 1)" --imap "$(both 0)" --lmtp "$(both 1)" --admin "$(both 3)"
+	twinbox pair add "$name" "$here" "${host_of[1]}" --imap "$(both 0)" --lmtp "$(both 1)" --admin "$(both 3)"
 }
 
 letters=(a b)
 for ((pair = 0; pair < pairs; pair++)); do
+	place
 	for side in 0 1; do
-		[ "$(host_of $pair $side)" = "$here" ] || continue
+		[ "${host_of[side]}" = "$here" ] || continue
 		printf -v name p%04d $pair
 		dir=$folder/$name${letters[side]}
 		if [ -f "$dir/pid" ] && grep -qsF "$dir/" "/proc/$(<"$dir/pid")/cmdline"; then
