@@ -40,8 +40,7 @@ const (
 
 const (
 	patience = 15 * time.Second // for one request
-	pageSize = 50_000
-	maxOps   = 128 // in one transaction: the default of etcd's --max-txn-ops
+	maxOps   = 128              // in one transaction: the default of etcd's --max-txn-ops
 )
 
 // ErrConflict means that somebody else has changed the record since it was read.
@@ -50,6 +49,7 @@ var ErrConflict = errors.New("the record in the directory has changed meanwhile"
 // Client is safe for concurrent use.
 type Client struct {
 	etcd     *etcd.Client
+	pageSize int64
 	database *userdb.DB // nil if the accounts come from none
 }
 
@@ -73,7 +73,7 @@ func Open(c config.Directory) (*Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the directory: %w", err)
 	}
-	return &Client{etcd: client}, nil
+	return &Client{etcd: client, pageSize: pageSize}, nil
 }
 
 // Close ends the connections.
@@ -100,29 +100,6 @@ func (c *Client) explain(err error) error {
 		return nil
 	}
 	return fmt.Errorf("asking the directory at %s: %w", strings.Join(c.etcd.Endpoints(), ", "), err)
-}
-
-// scan visits what lies under a prefix at one revision, in order, and returns that revision.
-func (c *Client) scan(ctx context.Context, prefix string, visit func(name string, value []byte, revision int64) error) (int64, error) {
-	var revision int64
-	for from, end := prefix, etcd.GetPrefixRangeEnd(prefix); ; {
-		page, err := c.get(ctx, from, etcd.WithRange(end), etcd.WithRev(revision), etcd.WithLimit(pageSize))
-		if err != nil {
-			return 0, err
-		}
-		if revision == 0 {
-			revision = page.Header.Revision
-		}
-		for _, kv := range page.Kvs {
-			if err := visit(string(kv.Key[len(prefix):]), kv.Value, kv.ModRevision); err != nil {
-				return 0, err
-			}
-		}
-		if !page.More {
-			return revision, nil
-		}
-		from = string(page.Kvs[len(page.Kvs)-1].Key) + "\x00"
-	}
 }
 
 // found gives a new directory its id.
