@@ -1,10 +1,12 @@
 package route
 
 import (
+	"bufio"
 	"context"
-	"io"
+	"iter"
 	"log/slog"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -16,7 +18,9 @@ import (
 const (
 	probeEvery   = time.Second
 	probeTimeout = 2 * time.Second
-	pairsEvery   = 200 * time.Millisecond
+	// A side says how it is each second. If it is later than this, it is asked afresh.
+	newsTimeout = 1500 * time.Millisecond
+	pairsEvery  = 200 * time.Millisecond
 )
 
 // A condition is what a side's /readyz says of itself.
@@ -43,6 +47,8 @@ type pairHealth struct {
 	sides [2]directory.Side
 	stop  context.CancelFunc
 
+	said   [2]condition
+	asked  [2]bool // so that said counts
 	probed bool
 	well   [2]bool // fit for clients
 	inUse  [2]bool // given them
@@ -115,7 +121,9 @@ func (h *health) watch(ctx context.Context, list func() map[string]directory.Pai
 				ctx, stop := context.WithCancel(ctx)
 				p := newPairHealth(pair.Sides, stop)
 				next[name] = p
-				probes.Go(func() { h.follow(ctx, name, p) })
+				for side := range p.sides {
+					probes.Go(func() { h.follow(ctx, name, p, side) })
+				}
 			}
 		}
 		h.mu.Lock()
@@ -124,46 +132,71 @@ func (h *health) watch(ctx context.Context, list func() map[string]directory.Pai
 	}
 }
 
-func (h *health) follow(ctx context.Context, name string, p *pairHealth) {
-	client := &http.Client{Timeout: probeTimeout, Transport: h.keyring.Channel(name)}
-	for ok := true; ok; ok = sleep.About(ctx, probeEvery) {
-		b := make(chan condition)
-		go func() { b <- probe(ctx, client, p.sides[1].Admin) }()
-		now := [2]condition{probe(ctx, client, p.sides[0].Admin), <-b}
-		if ctx.Err() != nil {
-			return
+// follow takes a side for down when it fails a fresh request, and not when an old one breaks off: that may be our own fault.
+func (h *health) follow(ctx context.Context, name string, p *pairHealth, side int) {
+	for ctx.Err() == nil {
+		began, answered := time.Now(), false
+		for c := range h.conditions(ctx, name, p.sides[side].Admin) {
+			answered = true
+			h.note(name, p, side, c)
 		}
-		h.mu.Lock()
-		before := p.inUse
-		p.judge(now)
-		h.mu.Unlock()
-		if p.inUse != before {
-			h.log.Warn("the sides in use have changed", "pair", name, "a", p.inUse[0], "b", p.inUse[1])
+		if !answered && ctx.Err() == nil {
+			h.note(name, p, side, down)
+		}
+		if time.Since(began) < probeEvery {
+			sleep.About(ctx, probeEvery)
 		}
 	}
 }
 
-// probe takes a side for down unless it proves that it is of its pair, as the next thing sent there is a password.
-// It asks for the side's own word, and weighs the two itself: the better side may be out of this router's reach.
-func probe(ctx context.Context, client *http.Client, admin string) condition {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+admin+"/readyz?own", nil)
-	if err != nil {
-		return down
+func (h *health) note(name string, p *pairHealth, side int, c condition) {
+	h.mu.Lock()
+	before := p.inUse
+	if p.said[side], p.asked[side] = c, true; p.asked[1-side] {
+		p.judge(p.said)
 	}
-	response, err := client.Do(request)
-	if err != nil {
-		return down
+	now := p.inUse
+	h.mu.Unlock()
+	if now != before {
+		h.log.Warn("the sides in use have changed", "pair", name, "a", now[0], "b", now[1])
 	}
-	defer response.Body.Close()
-	text, err := io.ReadAll(io.LimitReader(response.Body, 1<<10))
+}
+
+// conditions yields what a side says of itself, for as long as it goes on. A request for each would cost several times as much.
+// The side must prove that it is of its pair, as the next thing sent there is a password.
+// We ask for its own word, and weigh the two ourselves: the better side may be out of this router's reach.
+func (h *health) conditions(ctx context.Context, pair, admin string) iter.Seq[condition] {
+	return func(yield func(condition) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		silence := time.AfterFunc(probeTimeout, cancel)
+		defer silence.Stop()
+		request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+admin+"/readyz?own&follow", nil)
+		if err != nil {
+			return
+		}
+		proved := h.keyring.OfPair(pair)
+		response, err := h.keyring.Channel(pair).RoundTrip(request)
+		if err != nil {
+			return
+		}
+		defer response.Body.Close()
+		lines := bufio.NewScanner(response.Body)
+		for response.StatusCode == http.StatusOK && lines.Scan() && yield(conditionOf(lines.Text())) && slices.Equal(proved, h.keyring.OfPair(pair)) {
+			silence.Reset(newsTimeout)
+		}
+	}
+}
+
+func conditionOf(line string) condition {
 	switch {
-	case err != nil || response.StatusCode != http.StatusOK:
+	case !strings.HasPrefix(line, "ready"):
 		return down
-	case strings.Contains(string(text), "peer lags"):
+	case strings.Contains(line, "peer lags"):
 		return ahead
-	case strings.Contains(string(text), "linked"):
+	case strings.Contains(line, "linked"):
 		return current
-	case strings.Contains(string(text), "catching up"):
+	case strings.Contains(line, "catching up"):
 		return catchingUp
 	}
 	return alone

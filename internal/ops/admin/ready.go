@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"net/http"
 	"time"
+
+	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
 // A load balancer gives a probe a second or more, and a peer that is frozen must not use that up.
@@ -62,6 +64,10 @@ func (r readiness) yieldsTo(peer readiness) string {
 
 // readyz is for load balancers, which see one side at a time. With ?own it leaves the peer out of it.
 func (s *server) readyz(w http.ResponseWriter, r *http.Request) {
+	if r.URL.Query().Has("follow") {
+		s.keepTelling(w, r)
+		return
+	}
 	if !r.URL.Query().Has("own") {
 		// Anybody may ask, so those who do so together share one question to the peer.
 		if why, _, _ := s.probes.Do("", func() (any, error) { return s.standsBy(), nil }); why != "" {
@@ -74,6 +80,17 @@ func (s *server) readyz(w http.ResponseWriter, r *http.Request) {
 		w.WriteHeader(http.StatusServiceUnavailable)
 	}
 	fmt.Fprintln(w, own)
+}
+
+// keepTelling gives a router this side's own word each second. That is on the second, so that
+// we wake once for all routers, and they for all servers.
+func (s *server) keepTelling(w http.ResponseWriter, r *http.Request) {
+	for {
+		fmt.Fprintln(w, s.readiness())
+		if http.NewResponseController(w).Flush() != nil || !sleep.For(r.Context(), time.Second-time.Duration(time.Now().Nanosecond())) {
+			return
+		}
+	}
 }
 
 // standsBy says why this side should be left out for now, or returns "". That takes the peer's word, given just now,
