@@ -245,3 +245,4 @@ The first four were left unexplained at the end of the second design, and the re
 | 10301433 | A side served alone, and then learnt that its disk counted as old. Its sessions outlived the rebuild, and their UIDs addressed nothing: a STORE said OK and did nothing. | What it showed alone counts as promoted. |
 | 10648529 | A verdict in parts first called a UID unshown, and then promoted. By then the follower, which had shown it, no longer knew which message it meant. | It notes that at the first word. |
 | 10741783 | A side bid with the mark that a resupply would raise, and then needed none. No verdict ever had that mark, so a slow leader never handed over. | It raises the mark anyway. |
+| 11091804 | An account moved away and back, which left its default folders with no stamps. A restored backup then undid a RENAME. | A move stamps those too. |

@@ -213,7 +213,8 @@ func (a *Account) mirrorFolder(f *ledger.Folder, packed *Packed) {
 	if !exists {
 		name = packed.LastName
 	}
-	if f.Fact.Name != name || f.Fact.Exists != exists {
+	// A default folder needs its stamps too, or a change that an old disk of ours remembers would win.
+	if f.Fact.Name != name || f.Fact.Exists != exists || f.Fact.Renamed == 0 && f.ID() != mailbox.InboxID {
 		a.recordFolder(mailbox.Folder{ID: f.ID(), Name: name, Renamed: a.stamp(), Exists: exists, Changed: a.stamp(), Use: packed.Use,
 			Unmade: mailbox.Both}, ours) // whatever an old disk of ours may say of its creation
 	}
