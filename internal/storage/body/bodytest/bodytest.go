@@ -42,6 +42,8 @@ func Open(t testing.TB, fs vfs.FS, dir string, tweaks ...func(*body.Options)) *S
 	options := &pebble.Options{
 		FS:     disk.ForPebble(disk.Options{FS: fs, Dir: meta, Ballast: body.Ballast(fs, bodies), MemTableSize: memTableSize, Log: log}),
 		Logger: quiet{pebble.DefaultLogger}, MemTableSize: memTableSize, CacheSize: 128 << 20,
+		// As the server's. The older formats' writer pools channels, which tests on a fake clock can't share.
+		FormatMajorVersion: pebble.FormatValueSeparation,
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	db, err := pebble.Open(meta, options)
