@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -40,11 +41,19 @@ func twinlab(t *testing.T, line string) (map[string]string, error) {
 	return figures, err
 }
 
-// together runs subtests at once. They mostly wait, so they needn't queue for a core as t.Parallel would have them.
+// room bounds the pairs that run at once. Their load doesn't slow down with the machine, and sixteen on two cores
+// leave a server too little to finish a link's handshakes in time.
+var room = make(chan struct{}, runtime.GOMAXPROCS(0)+1)
+
+// together runs subtests side by side, as far as there is room.
 func together(t *testing.T, tests map[string]func(*testing.T)) {
 	done := make(chan bool)
 	for name, test := range tests {
-		go func() { done <- t.Run(name, test) }()
+		go func() {
+			room <- struct{}{}
+			defer func() { <-room }()
+			done <- t.Run(name, test)
+		}()
 	}
 	for range tests {
 		<-done
