@@ -141,7 +141,9 @@ func (s *Store) replace(id mailbox.ContentID, from segment.Location, to entry) e
 	}
 	shard.early.take(id)
 	if to.Location == from {
-		s.collector.doubt(from.Segment) // a repair will leave its line stale
+		if s.collector != nil { // a backup has none
+			s.collector.doubt(from.Segment) // a repair will leave its line stale
+		}
 		return s.db.Set(entryKey(id), to.encode(), pebble.NoSync)
 	}
 	batch := s.db.NewBatch()
