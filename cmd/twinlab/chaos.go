@@ -44,6 +44,7 @@ type chaosCommand struct {
 	Outage  time.Duration `help:"Put an outage of this length before each fault, so that the fault hits a catch-up."`
 	Dir     string        `type:"existingdir" help:"Where to make the run's folder (default: the temporary folder)."`
 	Filters bool          `default:"true" negatable:"" help:"Add an account whose mail Sieve scripts file and forward. A server without Sieve needs --no-filters."`
+	Sharing bool          `default:"true" negatable:"" help:"Add accounts that share folders, move mail between them and revoke rights. A server without ACL needs --no-sharing."`
 	Keep    bool          `help:"Keep the record, logs and data even if all is well."`
 }
 
@@ -87,13 +88,20 @@ func (c *chaosCommand) run(ctx context.Context, dir string, plan chaos.Plan) (er
 			return err
 		}
 	}
-	var filters *chaos.Filters
+	var extras []chaos.Extra
 	if c.Filters && c.Rival == "" {
-		if filters, err = chaos.NewFilters(); err != nil {
+		filters, err := chaos.NewFilters()
+		if err != nil {
 			return err
 		}
 		defer filters.Close()
-		opts.Users, opts.Config = opts.Users+1, opts.Config+filters.Config()
+		extras, opts.Config = append(extras, filters), opts.Config+filters.Config()
+	}
+	if c.Sharing && c.Rival == "" {
+		extras = append(extras, chaos.NewSharing())
+	}
+	for _, extra := range extras {
+		opts.Users += extra.Users()
 	}
 	p, err := pair.New(opts)
 	if err != nil {
@@ -112,7 +120,7 @@ func (c *chaosCommand) run(ctx context.Context, dir string, plan chaos.Plan) (er
 	if err != nil {
 		return err
 	}
-	lab.Filters = filters
+	lab.Extras = extras
 	if err = lab.Prepare(ctx); err == nil {
 		err = lab.Run(ctx, plan)
 	}
@@ -120,8 +128,8 @@ func (c *chaosCommand) run(ctx context.Context, dir string, plan chaos.Plan) (er
 	if report == nil || ctx.Err() != nil {
 		return errors.Join(err, checkErr)
 	}
-	if filters != nil {
-		fmt.Println(filters.Summary)
+	for _, extra := range extras {
+		fmt.Println(extra.Summary())
 	}
 	return errors.Join(err, checkErr, announce(report))
 }

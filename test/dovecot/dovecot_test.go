@@ -21,7 +21,8 @@ import (
 
 // dovecotConfig is one server, without replication, that has Twinbox's default folders.
 func dovecotConfig() string {
-	config := "mail_plugins =\nmail_fsync = never\nplugin {\nmail_replica =\n}\nprotocol imap {\nmail_plugins = imap_zlib\n}\nnamespace inbox {\n"
+	config := "mail_plugins = acl\nmail_fsync = never\nmail_shared_explicit_inbox = yes\nprotocol imap {\nmail_plugins = acl imap_acl imap_zlib\n}\n" +
+		"plugin {\nmail_replica =\nacl = vfile::cache_secs=0\nacl_shared_dict = file:%h/../../shared\n}\nnamespace inbox {\n"
 	for _, name := range []string{"Drafts", "Junk", "Sent", "Trash"} {
 		config += fmt.Sprintf("mailbox %s {\nauto = subscribe\nspecial_use = \\%[1]s\n}\n", name)
 	}
@@ -30,7 +31,7 @@ func dovecotConfig() string {
 
 func TestSameAnswers(t *testing.T) {
 	scripts, _ := filepath.Glob("testdata/*.txt")
-	users := len(scripts) + 2
+	users := len(scripts) + 3 // the last is the guest
 	dovecot := pairtest.New(t, pair.Options{Dovecot: true, Users: users, Config: dovecotConfig()}).A
 	if err := dovecot.Start(); err != nil {
 		t.Fatal(err)
@@ -46,7 +47,9 @@ func TestSameAnswers(t *testing.T) {
 	run := func(name string, user int, test func(comparison)) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			test(comparison{t, newServer(t, user, twinbox.A.IMAP, twinbox.B.IMAP), newServer(t, user, dovecot.IMAP)})
+			c := comparison{t, newServer(t, user, twinbox.A.IMAP, twinbox.B.IMAP), newServer(t, user, dovecot.IMAP)}
+			c.twinbox.guest, c.dovecot.guest = pair.User(users-1), pair.User(users-1)
+			test(c)
 		})
 	}
 	for i, path := range scripts {
@@ -97,7 +100,7 @@ func (c comparison) script(path string) {
 			line = "t " + line
 		}
 		ours, theirs := c.twinbox.ask(session, c.twinbox.expand(line)), c.dovecot.ask(session, c.dovecot.expand(line))
-		if got := difference(ours, theirs); got != want {
+		if got := difference(ours, theirs); got != strings.ReplaceAll(want, "$user", c.twinbox.user) {
 			c.t.Errorf("%s:%d: %s\n got: %s\nwant: %s", path, 1+strings.Count(text[:at[0]], "\n"), command, got, want)
 		}
 		if reason != "" {

@@ -15,10 +15,10 @@ import (
 // server is one account on Twinbox or on Dovecot. It hides what every IMAP server
 // chooses for itself: its numbers, and the order of responses and of items.
 type server struct {
-	t         *testing.T
-	user      string
-	addresses []string // sessions take turns
-	sessions  map[int]*session
+	t           *testing.T
+	user, guest string
+	addresses   []string // sessions take turns
+	sessions    map[int]*session
 
 	// A folder's UIDs are firstUID, firstUID+step, and so on. Scripts call them #1, #2...
 	firstUID, step int
@@ -27,7 +27,7 @@ type server struct {
 	usesModSeqs    bool   // until then, Dovecot keeps none
 }
 
-var placeholder = regexp.MustCompile(`#\d+|\$(?:user|password|validity|mark)|~?«[^»]*»`)
+var placeholder = regexp.MustCompile(`#\d+|\$(?:user|guest|password|validity|mark)|~?«[^»]*»`)
 
 // expand fills in a script's placeholders. «Text» becomes a literal, with Go's escapes.
 func (s *server) expand(command string) string {
@@ -35,6 +35,8 @@ func (s *server) expand(command string) string {
 		switch p {
 		case "$user":
 			return s.user
+		case "$guest":
+			return s.guest
 		case "$password":
 			return pair.Password
 		case "$validity":
@@ -115,6 +117,12 @@ func (s *server) plain(r list, byUID bool) list {
 		if len(r) > 5 {
 			r[5].(list)[0] = astring(r[5].(list)[0])
 		}
+	case "MYRIGHTS", "ACL": // the entries, and their letters, come in any order
+		entries := []string{}
+		for i := len(r) - 1; i > 2; i -= 2 {
+			entries = append(entries, fmt.Sprint(astring(r[i-1]), " ", string(slices.Sorted(slices.Values([]byte(r[i].(string)))))))
+		}
+		return list{r[0], kind, astring(r[2]), slices.Sorted(slices.Values(entries))}
 	case "STATUS":
 		r[2], r[3] = astring(r[2]), s.items(r[3].(list), true)
 	case "FETCH":

@@ -6,16 +6,12 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"twinbox.dev/twinbox/internal/lab/history"
-	"twinbox.dev/twinbox/internal/lab/mail"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/sink"
-	"twinbox.dev/twinbox/internal/lab/watch"
 	"twinbox.dev/twinbox/internal/support/client"
-	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
 // The filtered account's scripts, which clients keep swapping on both sides. Each files all mail in one folder, and forwards it.
@@ -27,32 +23,20 @@ var filterScripts = []string{
 	 fileinto :create "Also"; fileinto :create "Filed"; fileinto "Junk"; redirect "elsewhere@example.net";`,
 }
 
-// Filters adds filtered deliveries to a run. They go to one more account than the lab's own, which
-// no user touches, so it has a check of its own: each is in its folder once, and has gone to the relay once.
+// Filters adds filtered deliveries to a run. No user touches them, so each must be in its folder once, and have gone to the relay once.
 type Filters struct {
-	// Summary says, after the lab's Check, what became of them.
-	Summary string
-
-	relay   *sink.Sink
-	account string
-
-	mu       sync.Mutex
-	attempts map[string][]attempt // by message
-	safe     []history.Span       // status said by the end of each that all before its start was on both disks
-	found    map[history.Side]history.Survey
+	extra
+	relay *sink.Sink
 }
 
-type attempt struct {
-	history.Span
-	side  history.Side
-	acked bool
-}
-
-// NewFilters starts the relay. The pair needs Config, and one more user.
+// NewFilters starts the relay. The pair needs Config.
 func NewFilters() (*Filters, error) {
 	relay, err := sink.Start()
-	return &Filters{relay: relay, attempts: map[string][]attempt{}, found: map[history.Side]history.Survey{}}, err
+	return &Filters{extra: newExtra(), relay: relay}, err
 }
+
+// Users implements Extra.
+func (*Filters) Users() int { return 1 }
 
 // Config returns the servers' configuration.
 func (f *Filters) Config() string { return fmt.Sprintf("[sieve]\nrelay = %q\n", f.relay.Addr()) }
@@ -61,41 +45,16 @@ func (f *Filters) Config() string { return fmt.Sprintf("[sieve]\nrelay = %q\n", 
 func (f *Filters) Close() error { return f.relay.Close() }
 
 // start returns once the account has a script on both disks.
-func (f *Filters) start(ctx context.Context, l *Lab, traffic Traffic) (stop func(), err error) {
-	f.account = pair.User(len(l.Accounts))
+func (f *Filters) start(ctx context.Context, l *Lab, first int, traffic Traffic) (stop func(), err error) {
+	f.account = pair.User(first)
 	if err := errors.Join(f.edit(l.Pair.A, 0), f.awaitSafe(ctx, l)); err != nil {
 		return nil, fmt.Errorf("installing a script: %w", err)
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	var workers sync.WaitGroup
-	every := func(pace time.Duration, stream uint64, step func(*rand.Rand)) {
-		r := rand.New(rand.NewPCG(traffic.Seed, stream))
-		workers.Go(func() {
-			for sleep.For(ctx, between(r, 0, 2*pace)) {
-				step(r)
-			}
-		})
-	}
-	// Under a fault any of these may fail, which the check allows for.
-	every(history.Calm, 10, func(*rand.Rand) { _ = f.awaitSafe(ctx, l) })
+	every, stop := f.work(ctx, l, traffic)
 	for i, side := range history.Sides() {
 		every(8*traffic.Pace, uint64(11+i), func(r *rand.Rand) { _ = f.edit(l.Server(side), r.IntN(len(filterScripts))) })
-		every(traffic.Pace, uint64(13+i), func(r *rand.Rand) {
-			m, to := l.NewMessage(), side
-			_ = retry(ctx, func() error {
-				err := f.deliver(l, to, m)
-				to = to.Other()
-				return err
-			})
-			if r.IntN(4) == 0 { // as if the reply had been lost
-				_ = f.deliver(l, to, m)
-			}
-		})
 	}
-	return func() {
-		cancel()
-		workers.Wait()
-	}, nil
+	return stop, nil
 }
 
 func (f *Filters) edit(s *pair.Server, which int) error {
@@ -114,34 +73,6 @@ func (f *Filters) edit(s *pair.Server, which int) error {
 	return err
 }
 
-func (f *Filters) deliver(l *Lab, side history.Side, m Message) error {
-	a := attempt{Span: history.Span{Start: l.Now()}, side: side}
-	conn, err := client.DialLMTP(l.Server(side).LMTP, timeout)
-	if err != nil {
-		return err
-	}
-	defer conn.Close()
-	err = conn.Deliver(mail.Sender, f.account, m.Bytes)
-	a.End, a.acked = l.Now(), err == nil
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.attempts[m.Name] = append(f.attempts[m.Name], a)
-	return err
-}
-
-func (f *Filters) awaitSafe(ctx context.Context, l *Lab) error {
-	ctx, cancel := context.WithTimeout(ctx, history.ConvergeLimit)
-	defer cancel()
-	start := l.Now()
-	err := watch.AwaitSafe(ctx, l.Admin)
-	if err == nil {
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		f.safe = append(f.safe, history.Span{Start: start, End: l.Now()})
-	}
-	return err
-}
-
 // finish waits until the relay has all, and reads the account on both sides.
 func (f *Filters) finish(ctx context.Context, l *Lab) error {
 	ctx, cancel := context.WithTimeout(ctx, history.ConvergeLimit)
@@ -149,7 +80,7 @@ func (f *Filters) finish(ctx context.Context, l *Lab) error {
 	err := f.awaitSafe(ctx, l)
 	for _, side := range history.Sides() {
 		err = errors.Join(err, retry(ctx, func() (err error) {
-			if f.found[side], err = f.survey(l.Server(side)); err != nil {
+			if f.found[side], err = surveyAs(l.Server(side), f.account, Inbox, filed, "Also", "Junk"); err != nil {
 				return err
 			}
 			sent := f.sent()
@@ -164,28 +95,6 @@ func (f *Filters) finish(ctx context.Context, l *Lab) error {
 	return err
 }
 
-func (f *Filters) survey(s *pair.Server) (history.Survey, error) {
-	c, err := client.DialIMAP(s.IMAP, timeout)
-	if err != nil {
-		return nil, err
-	}
-	defer c.Close()
-	survey := history.Survey{}
-	err = c.Login(f.account, pair.Password)
-	for _, folder := range []string{Inbox, filed, "Also", "Junk"} {
-		survey[folder] = new(history.View)
-		if _, absent := c.Do("EXAMINE %s", folder); absent != nil && folder == "Also" {
-			continue // that script never ran
-		}
-		fetched, fetchErr := c.Do("UID FETCH 1:* (BODY.PEEK[HEADER])")
-		for _, m := range fetched.Messages() {
-			survey[folder].Entries = append(survey[folder].Entries, history.Entry{UID: m.UID, Message: nameOf(m.Body)})
-		}
-		err = errors.Join(err, fetchErr)
-	}
-	return survey, err
-}
-
 // sent returns when the relay took each message.
 func (f *Filters) sent() map[string][]history.Time {
 	all := map[string][]history.Time{}
@@ -196,9 +105,11 @@ func (f *Filters) sent() map[string][]history.Time {
 	return all
 }
 
-// check holds what finish has found to docs/sieve.md, given the faults in a record.
-func (f *Filters) check(record string) error {
-	events, problems := history.Load(record)
+// check holds what finish has found to docs/sieve.md.
+func (f *Filters) check(faults []history.Event) (problems error) {
+	if len(f.found) == 0 {
+		return nil
+	}
 	complain := func(format string, args ...any) {
 		problems = errors.Join(problems, fmt.Errorf("filtered mail: "+format, args...))
 	}
@@ -214,7 +125,6 @@ func (f *Filters) check(record string) error {
 			places[e.Message] = append(places[e.Message], folder)
 		}
 	}
-	faults := slices.DeleteFunc(slices.Clone(events), func(e history.Event) bool { return e.Op != history.Inject })
 	var acked, lost, unfiltered, resent int
 	sent := f.sent()
 	for name, attempts := range f.attempts {
@@ -237,27 +147,9 @@ func (f *Filters) check(record string) error {
 			}
 		}
 	}
-	f.Summary = fmt.Sprintf("filtered mail: %d acknowledged, %d only on a disk that was lost, %d taken by an empty disk and left in INBOX, %d forwarded again",
+	f.summary = fmt.Sprintf("filtered mail: %d acknowledged, %d only on a disk that was lost, %d taken by an empty disk and left in INBOX, %d forwarded again",
 		acked, lost, unfiltered, resent)
 	return problems
-}
-
-// safeBetween reports whether all that came before one time was on both disks at another.
-func (f *Filters) safeBetween(from, to history.Time) bool {
-	return slices.ContainsFunc(f.safe, func(s history.Span) bool { return from < s.Start && s.End < to })
-}
-
-// during reports whether a fault, or the recovery from it, overlaps a span.
-func (f *Filters) during(fault history.Event, s history.Span) bool {
-	return fault.Start < s.End && !f.safeBetween(fault.End, s.Start)
-}
-
-func (f *Filters) mayLose(attempts []attempt, faults []history.Event) bool {
-	return !slices.ContainsFunc(attempts, func(a attempt) bool {
-		return a.acked && !slices.ContainsFunc(faults, func(fault history.Event) bool {
-			return fault.Fault == history.LoseDisk && fault.Side == a.side && a.Start < fault.End && !f.safeBetween(a.End, fault.Start)
-		})
-	})
 }
 
 func (f *Filters) mayMissScript(attempts []attempt, faults []history.Event) bool {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,8 +24,8 @@ const DovecotConfig = "lmtp_save_to_detail_mailbox = yes\n"
 type Lab struct {
 	*Clients
 	Pair *pair.Pair
-	// Filters, if set, joins in Run and Check.
-	Filters *Filters
+	// Extras join in Run and Check. Their users come after the lab's own.
+	Extras []Extra
 
 	stop     context.CancelFunc
 	watchdog sync.WaitGroup
@@ -68,8 +69,13 @@ func (l *Lab) Check(opts history.Options) (*history.Report, error) {
 	l.stop()
 	l.watchdog.Wait()
 	report, err := l.Clients.Check(opts)
-	if l.Filters != nil && len(l.Filters.found) > 0 {
-		err = errors.Join(err, l.Filters.check(l.path))
+	if len(l.Extras) > 0 {
+		events, loadErr := history.Load(l.path)
+		faults := slices.DeleteFunc(events, func(e history.Event) bool { return e.Op != history.Inject })
+		err = errors.Join(err, loadErr)
+		for _, extra := range l.Extras {
+			err = errors.Join(err, extra.check(faults))
+		}
 	}
 	return report, errors.Join(err, l.died())
 }

@@ -43,24 +43,41 @@ func (l *Lab) Run(ctx context.Context, plan Plan) error {
 			return fmt.Errorf("there is no fault %q: choose from %q", name, Faults())
 		}
 	}
-	stopFilters := func() {}
-	if l.Filters != nil {
-		var err error
-		if stopFilters, err = l.Filters.start(ctx, l, plan.Traffic); err != nil {
-			return err
-		}
+	stopExtras, err := l.startExtras(ctx, plan.Traffic)
+	if err != nil {
+		stopExtras()
+		return err
 	}
 	load := l.StartLoad(ctx, l.Accounts, plan.Traffic)
-	err := l.torment(ctx, plan)
+	err = l.torment(ctx, plan)
 	caches := load.Stop()
-	stopFilters()
+	stopExtras()
 	if ctx.Err() != nil || l.died() != nil {
 		return errors.Join(err, ctx.Err())
 	}
-	if err = errors.Join(err, l.Pair.Kick(ctx), l.Finish(ctx, caches...)); l.Filters != nil {
-		err = errors.Join(err, l.Filters.finish(ctx, l))
+	err = errors.Join(err, l.Pair.Kick(ctx), l.Finish(ctx, caches...))
+	for _, extra := range l.Extras {
+		err = errors.Join(err, extra.finish(ctx, l))
 	}
 	return err
+}
+
+func (l *Lab) startExtras(ctx context.Context, traffic Traffic) (stopAll func(), _ error) {
+	var stops []func()
+	stopAll = func() {
+		for _, stop := range stops {
+			stop()
+		}
+	}
+	user := len(l.Accounts)
+	for _, extra := range l.Extras {
+		stop, err := extra.start(ctx, l, user, traffic)
+		if err != nil {
+			return stopAll, err
+		}
+		stops, user = append(stops, stop), user+extra.Users()
+	}
+	return stopAll, nil
 }
 
 func (l *Lab) torment(ctx context.Context, plan Plan) error {

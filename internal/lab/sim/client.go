@@ -328,8 +328,11 @@ func (r *request) record(a *protocol.Account, c command, change *judge.Change) e
 			if ch.Name.Changed > 0 && ch.Name.Changed == a.Clock {
 				change.Subscribed(ch.Name.Name, ch.Name.Subscribed)
 			}
+		case ch.Note != nil && ch.Note.Kind == mailbox.Granted:
+			noteRights(change, a.Note(*ch.Note))
 		case ch.Note != nil:
 			change.Wrote(ch.Note.Name, a.Note(*ch.Note).Text)
+		case ch.Creates && ch.To == 0: // a handoff
 		case ch.Creates:
 			m := a.Message(ch.Message)
 			change.Created(m.ID, m.Content, m.Folder, m.FlagsOn())

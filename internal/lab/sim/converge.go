@@ -69,6 +69,7 @@ func (w *world) converge() {
 	}
 	w.sleep(3 * leaseLength) // a pause, and the lapse that follows, could end a scrub
 	w.settle()
+	w.finishAllHandoffs()
 	for _, acc := range w.accounts {
 		for _, s := range w.servers {
 			if w.failure == nil && (acc.damaged || w.chance(0.3)) {
@@ -83,6 +84,7 @@ func (w *world) converge() {
 		}
 		w.do(func(t *task) { acc.judge.Converged(w.copyOf(t, w.servers[0], acc), w.copyOf(t, w.servers[1], acc)) })
 		acc.judge.ConvergedScripts(w.servers[0].scriptsOf(acc), w.servers[1].scriptsOf(acc))
+		acc.judge.ConvergedRights(ledger.Open(w.servers[0].kvs[acc.index], 0).AllAccess(), ledger.Open(w.servers[1].kvs[acc.index], 0).AllAccess())
 	}
 	w.settle()
 	for _, s := range w.servers {
@@ -151,6 +153,9 @@ func (s *server) inspect(acc *account, a *protocol.Account) {
 	}
 	if kv.Links() != live || a.Messages != int64(live) {
 		s.w.fail(Records, "%s on %v shows %d messages, counts %d, and holds %d bodies", acc.name, s.side, live, a.Messages, kv.Links())
+	}
+	if kv.Shares() != len(a.AllAccess()) {
+		s.w.fail(Records, "%s on %v lists %d entries of the access lists %v", acc.name, s.side, kv.Shares(), a.AllAccess())
 	}
 	a.Flush()
 	log, records := len(kv.Keys(string(ledger.LogKey))), len(kv.Keys(string(ledger.MessageKey)))

@@ -30,18 +30,7 @@ type post struct {
 func (st *storm) filters() {
 	st.log("MAIL IS TO BE FILTERED")
 	st.stats["filters"]++
-	for _, acc := range st.accounts {
-		acc.sessions = nil // the first act has ended by letting their withdrawn numbers expire
-	}
-	for _, s := range st.servers {
-		s.sync() // or a crash would undo that leap of its age, and leave records from the future
-	}
-	st.pace = st.storming
-	for range 1 + len(st.events)/16 {
-		st.events = append(st.events, st.deliverFiltered, st.deliverFiltered, st.editScript, st.editScript, st.sendPosts)
-	}
-	st.rage()
-	st.converge()
+	st.rageAgain(st.deliverFiltered, st.deliverFiltered, st.editScript, st.editScript, st.sendPosts)
 	st.fileApart()
 }
 

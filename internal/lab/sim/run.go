@@ -22,7 +22,7 @@ func Run(seed uint64, trace io.Writer) (Stats, error) {
 		st := newStorm(w)
 		st.run()
 		w.converge()
-		if act := map[uint64]func(){0: st.unearth, 1: st.twins, 2: st.unmount, 3: st.replaceQuietly, 4: st.declareWrongly, 5: st.haunt, 6: st.crossings, 7: st.repeats, 8: st.limp, 9: st.filters}[seed%11]; act != nil && w.failure == nil {
+		if act := map[uint64]func(){0: st.unearth, 1: st.twins, 2: st.unmount, 3: st.replaceQuietly, 4: st.declareWrongly, 5: st.haunt, 6: st.crossings, 7: st.repeats, 8: st.limp, 9: st.filters, 10: st.sharing}[seed%11]; act != nil && w.failure == nil {
 			act()
 			w.converge()
 		}
@@ -95,6 +95,20 @@ func (st *storm) rage() {
 			s.backUp()
 		}
 	}
+}
+
+// rageAgain is a second storm with more kinds of event, and the calm after it.
+func (st *storm) rageAgain(more ...func()) {
+	for _, acc := range st.accounts {
+		acc.sessions = nil // the first act has ended by letting their withdrawn numbers expire
+	}
+	for _, s := range st.servers {
+		s.sync() // or a crash would undo that leap of its age, and leave records from the future
+	}
+	st.pace = st.storming
+	st.events = append(st.events, slices.Repeat(more, 1+len(st.events)/16)...)
+	st.rage()
+	st.converge()
 }
 
 func (st *storm) server() *server   { return pick(st.world, st.servers[:]) }

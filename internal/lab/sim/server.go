@@ -304,6 +304,9 @@ func (s *server) expire() {
 		return
 	}
 	for _, acc := range s.w.accounts {
+		if s.awaits(acc) {
+			continue
+		}
 		if due := s.kvs[acc.index].Due(s.disk.Age - window); len(due) > 0 {
 			s.step(acc, func(a *protocol.Account) {
 				s.log("%s: %d records expire", acc.name, len(due))

@@ -50,6 +50,12 @@ func (c *Change) before(v Visit) bool {
 	return c.Side == v.Side && !c.Forwarded && c.ran < v.asked || c.spread != 0 && c.spread < v.asked
 }
 
+// knownTo reports whether what a visit shows must reflect c.
+func (c *Change) knownTo(v Visit) bool {
+	leftToJoin := v.Contested && c.Side != v.Side && c.spread > v.parted
+	return c.sure() && c.acked < v.asked && (c.before(v) && !leftToJoin || !v.Alone)
+}
+
 // Heard notes that the peer has stored a side's log up to through, as that was at the tick sent.
 func (j *Account) Heard(side mailbox.Side, sent Tick, through uint64) {
 	for _, c := range j.changes {
@@ -103,8 +109,9 @@ func (r *register[V]) set(value V, by *Change) { r.writes = append(r.writes, wri
 type message struct {
 	id        mailbox.ID
 	content   mailbox.ContentID
-	born      []string  // its first flags
-	acked     []*Change // the creations that count once they are acknowledged
+	born      []string   // its first flags
+	handed    [][]string // or those of each side, if it came from another account
+	acked     []*Change  // the creations that count once they are acknowledged
 	deletions []placement
 	withdrawn Tick
 	bodyLost  bool
@@ -132,6 +139,13 @@ func (c *Change) Created(id mailbox.ID, content mailbox.ContentID, in mailbox.Fo
 	m.acked, m.folder.initial = append(m.acked, c), append(m.folder.initial, in)
 }
 
+// Handed notes a message that has come from another account. Both sides may have moved it, each with the flags that it knew.
+func (c *Change) Handed(id mailbox.ID, content mailbox.ContentID, in mailbox.FolderID, flags []string) {
+	c.Created(id, content, in, flags)
+	m := c.j.messages[id]
+	m.handed = append(m.handed, flags)
+}
+
 // Flagged notes the change of a flag.
 func (c *Change) Flagged(id mailbox.ID, flag string, on bool) {
 	m := c.j.message(id)
@@ -144,6 +158,9 @@ func (c *Change) Flagged(id mailbox.ID, flag string, on bool) {
 func (m *message) flag(name string) *register[bool] {
 	r := entry(m.flags, name)
 	r.initial = []bool{slices.Contains(m.born, name)}
+	for _, flags := range m.handed {
+		r.initial = append(r.initial, slices.Contains(flags, name))
+	}
 	if m.original != nil { // it has the flags that its side knew of
 		from := m.original.flag(name)
 		r.initial = from.initial
@@ -182,10 +199,7 @@ func (j *Account) unsettled(id mailbox.ID) bool {
 
 // checkFresh checks that a view reflects what its side must have known.
 func (j *Account) checkFresh(v *View) {
-	known := func(c *Change) bool {
-		leftToJoin := v.Contested && c.Side != v.Side && c.spread > v.parted
-		return c.sure() && c.acked < v.asked && (c.before(v.Visit) && !leftToJoin || !v.Alone)
-	}
+	known := func(c *Change) bool { return c.knownTo(v.Visit) }
 	seen := map[mailbox.ID]bool{}
 	for _, e := range v.Entries {
 		m := j.message(e.Message)

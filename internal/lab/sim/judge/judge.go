@@ -30,6 +30,7 @@ const (
 	Unrenamed    Promise = "a RENAME was undone"
 	BothSwapped  Promise = "two conditional STOREs both won"
 	WrongCache   Promise = "a client's cache is wrong after convergence"
+	Unrevoked    Promise = "a right outlived its revocation"
 	Different    Promise = "the copies differ"
 )
 
@@ -78,6 +79,7 @@ type Account struct {
 	folders  map[mailbox.FolderID]*folder
 	swapped  map[swap]bool
 	scripts  map[string]*register[string]
+	rights   map[entryKey]*[]rightsChange
 
 	rescuable  map[mailbox.ID]*message // by the identity that a rescued copy would have
 	deliveries map[Delivery]mailbox.ID
@@ -89,7 +91,7 @@ func New(clock *Clock, report func(Promise, string)) *Account {
 		clock: clock, report: report,
 		messages: map[mailbox.ID]*message{}, names: map[string]*name{},
 		folders: map[mailbox.FolderID]*folder{}, swapped: map[swap]bool{}, scripts: map[string]*register[string]{},
-		rescuable: map[mailbox.ID]*message{}, deliveries: map[Delivery]mailbox.ID{},
+		rights: map[entryKey]*[]rightsChange{}, rescuable: map[mailbox.ID]*message{}, deliveries: map[Delivery]mailbox.ID{},
 	}
 	for _, f := range mailbox.DefaultFolders() {
 		j.FolderChanged(f.ID, f.Name, true)
