@@ -111,7 +111,7 @@ type Head struct {
 	Filtered bool  // a script has been chosen
 	Posts    int64 // how many of the Messages wait for the relay
 
-	Grants   int64 // the entries that access lists have ever had
+	Grants   int64 // the records of access lists' entries
 	Handoffs int64 // how many of the Messages are on their way to other accounts
 
 	Batches   []Batch

@@ -53,7 +53,8 @@ func (l *Ledger) PutNote(fact mailbox.Note, age Age, now int64) {
 	case mailbox.ActiveScript:
 		l.Filtered = fact.Exists
 	case mailbox.Granted:
-		l.indexGrant(fact)
+		l.putGrant(fact)
+		return
 	case mailbox.Memo:
 		n.lapses = age + Age(max(fact.Until-now, 0))
 		l.kv.Remind(n.lapses, l.noteKey(fact.NoteKey))

@@ -78,8 +78,8 @@ func (n Note) With(other Note) (merged Note, changed bool) {
 		merged, changed = other, true
 	}
 	if n.Kind == Granted {
-		grant := mergeGrants(n.Grant.orNone(), other.Grant.orNone())
-		merged.Grant, merged.Exists, changed = &grant, grant.Rights != 0, changed || grant != n.Grant.orNone()
+		merged.Grant = n.Grant.With(other.Grant)
+		merged.Exists, changed = merged.Grant.Rights != 0, changed || !merged.Grant.Equal(n.Grant)
 	}
 	return merged, changed
 }
