@@ -59,6 +59,7 @@ Where a page says L1 to L12, it means the first design's limits, which have beco
 | [The mail log](mail-log.md) | Saying who deleted what, without making mail wait for a log. |
 | [Daily work](daily-work.md) | Commands on mail, expunging by the clock, and the Junk hook. |
 | [Sieve](sieve.md) | Scripts as facts, filing a retry once, and a queue that is on both disks. |
+| [Shared folders](shared-folders.md) | Rights in which a revocation wins, a MOVE between accounts, and sharing in a fleet. |
 | [Packages, reloads and upgrades](releasing.md) | What a release holds, what SIGHUP applies, and moving in from before 1.0. |
 | [The simulator](simulator.md) | The rules under seeded faults, and the bugs that it found. |
 | [The history checker](history-checker.md) | Holding what clients saw to the promises. |
