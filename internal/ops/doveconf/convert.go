@@ -36,6 +36,7 @@ func Convert(doveconf, side string) (string, error) {
 	c.quota()
 	c.sieve()
 	c.autoexpunge()
+	c.namespaces()
 	return c.text()
 }
 
@@ -277,6 +278,17 @@ func (c *conversion) sieve() {
 		c.set("sieve", "relay", relay+":25")
 	case plugin.peek("sieve") != "":
 		c.todo("Name an SMTP server as sieve.relay, or scripts can't redirect or send vacation replies.")
+	}
+}
+
+func (c *conversion) namespaces() {
+	for _, namespace := range c.all("namespace") {
+		switch namespace.peek("type") {
+		case "shared":
+			c.todo("Users may share folders within their domain. If yours share across domains, set sharing.between: see docs/shared-folders.md.")
+		case "public":
+			c.todo("Add an account for the folders under %s, name it as sharing.public, and import them with --namespace: see docs/shared-folders.md.", namespace.peek("prefix"))
+		}
 	}
 }
 

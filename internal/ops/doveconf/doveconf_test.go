@@ -65,6 +65,12 @@ func TestWhatDovecotDoesByDefault(t *testing.T) {
 	}
 }
 
+func TestPublicFoldersAreLeftToDo(t *testing.T) {
+	if _, text := load(t, "namespace {\n  prefix = Team/\n  type = public\n}\n"); !strings.Contains(text, "under Team/") {
+		t.Errorf("got\n%s", text)
+	}
+}
+
 func TestOtherInputIsRefused(t *testing.T) {
 	for _, text := range []string{"", "service imap {\n  user = x\n", "!include conf.d/*.conf\n", "# 2.4.1: /etc/dovecot/dovecot.conf\nssl = yes\n"} {
 		if _, err := Convert(text, "a"); err == nil {
