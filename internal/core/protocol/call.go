@@ -53,6 +53,9 @@ type passage struct {
 	own    uint64 // how much of our log the peer must have stored, or have notice of
 	onBoth bool   // and should have on its disk, bodies too, unless it is too far behind
 
+	// Expected says that the peer is keeping up, so it will probably have stored the change before the answer. Stored says that it had.
+	Expected, Stored bool
+
 	synced Moment // when our own disk was done
 	lapses Moment // when the last lease runs out that the peer got without our notice, or 0
 }
@@ -210,6 +213,7 @@ func (a *Account) Admit(c *Call, work func()) bool {
 	}
 
 	c.onBoth = !a.behind()
+	c.Expected = c.onBoth && p.now < p.overdue
 	switch {
 	case w == delivering && c.Need == ToDeliver && a.Own > a.Safe, c.Marked() && a.Own > a.Stored:
 		c.own = a.Own
@@ -316,6 +320,7 @@ func (s *Side) Confirm(c *Call, now Moment) (Outcome, Moment) {
 	if c.Need == ToLook {
 		c.changed = 0
 	}
+	c.Stored = c.own == 0 || t != nil && t.facts >= c.own
 	return Answer, 0
 }
 

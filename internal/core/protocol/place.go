@@ -40,8 +40,9 @@ func (s *Side) Place(name string, now Moment) Place {
 		return p
 	}
 	p.link, p.leased, p.peerThrough, p.patience, p.distance = s.link.id, now < s.held, s.link.peerThrough, s.patience(), s.distance
+	p.overdue = s.overdue(s.link.seats[name], never)
 	if t := s.link.seats[name]; t != nil {
-		p.seat, p.attempt, p.aside, p.called, p.overdue = t, t.attempt, now < t.retry, t.called, s.overdue(t, never)
+		p.seat, p.attempt, p.aside, p.called = t, t.attempt, now < t.retry, t.called
 		p.read(t)
 	}
 	return p

@@ -68,6 +68,9 @@ func (r *Replica) Deliver(ctx context.Context, d backend.Delivery) error {
 				retry = a.Seq == seq && a.Delivered(id) != nil
 				a.noteUnsent(d.Body, before)
 			})
+			if call.Expected && refusal == nil {
+				a.kv.DeferCopy()
+			}
 		}); err != nil {
 			return err
 		}
@@ -90,24 +93,18 @@ func (r *Replica) Deliver(ctx context.Context, d backend.Delivery) error {
 	if _, err := a.confirm(context.WithoutCancel(ctx), &call); err != nil {
 		return err
 	}
-	if retry {
-		if err := r.dropRetry(d); err != nil {
+	// A retry may have brought a body that this side had lost, and no change of the account has made the index entry of that durable.
+	if retry || call.Expected && !call.Stored {
+		if err := r.store.SyncCopies(); err != nil {
 			return err
 		}
 	}
-	r.counts.deliveries.Add(1)
-	return nil
-}
-
-// dropRetry comes before the 250 for a delivery that made no message. It may have brought a body
-// that this side had lost, and no change of the account has made the index entry of that durable.
-func (r *Replica) dropRetry(d backend.Delivery) error {
-	if err := r.store.Sync(); err != nil {
-		return err
+	if retry {
+		r.counts.retries.Add(1)
+		r.log.Info("dropped a duplicate: the same sender, recipient and bytes came within the retry window",
+			"account", d.Account, "sender", d.Sender, "content", d.Body.Content())
 	}
-	r.counts.retries.Add(1)
-	r.log.Info("dropped a duplicate: the same sender, recipient and bytes came within the retry window",
-		"account", d.Account, "sender", d.Sender, "content", d.Body.Content())
+	r.counts.deliveries.Add(1)
 	return nil
 }
 

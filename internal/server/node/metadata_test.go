@@ -153,6 +153,24 @@ func TestDamageToAnyOneMetadataFileLosesNothing(t *testing.T) {
 	}
 }
 
+// A delivery that expects the peer to store it doesn't wait for its second copy, unless the peer turns out to be gone.
+func TestADeliveryThatThePeerMissedGetsItsSecondCopy(t *testing.T) {
+	t.Parallel()
+	story(t, func(r *rig) {
+		stock(r)
+		r.settle()
+		time.Sleep(2 * time.Second) // for the outbox's base
+		r.wire.cut()
+		r.must(r.send(b, accountAt(a), "the last", 100))
+		r.sides[b].dead.Store(true)
+		disk := r.image(b, 0)
+		r.must(disk.RemoveAll("/data/meta"))
+		r.restart(b, disk)
+		r.wire.repair()
+		r.converge()
+	})
+}
+
 // The second copy and Pebble are synced side by side, so a crash can leave a delivery in Pebble alone. Its retry changes nothing there.
 func TestARetryAfterACrashGetsItsSecondCopy(t *testing.T) {
 	t.Parallel()

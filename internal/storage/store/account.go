@@ -31,9 +31,10 @@ type Account struct {
 	seen   uint32 // how many of the batch's writes the finder knows of
 	frozen *pebble.Snapshot
 
-	copy    *ledger.Unconfirmed // for the outbox, with the next commit
-	keptAll bool                // the outbox has had all of the account since the start
-	kept    Ticket              // makes the last copy durable
+	copy     *ledger.Unconfirmed // for the outbox, with the next commit
+	deferred bool                // and no answer waits for it
+	keptAll  bool                // the outbox has had all of the account since the start
+	kept     Ticket              // makes the last copy durable
 }
 
 // Account returns the keys of an account. The name has no NUL in it.
@@ -209,11 +210,11 @@ func (a *Account) Commit() (Ticket, error) {
 		a.s.queue.add(a.queued)
 		a.batch, a.queued = nil, Queue{}
 	}
-	if a.copy != nil && a.s.outbox.add(a.name, a.copy) {
+	if a.copy != nil && a.s.outbox.add(a.name, a.copy, a.deferred) {
 		a.kept = a.s.ticket()
 	}
 	// What a step only reads may be an earlier run's change, whose copy has only just been made.
-	if a.copy = nil; !wrote && uint64(a.kept) <= a.s.Seq() {
+	if a.copy, a.deferred = nil, false; !wrote && uint64(a.kept) <= a.s.Seq() {
 		return 0, nil
 	}
 	a.s.unsynced.Store(true)

@@ -91,10 +91,21 @@ func (a *Account) Keep(l *ledger.Ledger) {
 	}
 }
 
+// DeferCopy spares the next commit's copy its sync, as the peer is about to have the change. If it then hasn't, SyncCopies must come before the answer.
+func (a *Account) DeferCopy() { a.deferred = true }
+
+// SyncCopies is Sync, for the copies that were deferred too.
+func (s *Store) SyncCopies() error {
+	s.outbox.mu.Lock()
+	s.outbox.due = s.outbox.due || len(s.outbox.gather) > 0
+	s.outbox.mu.Unlock()
+	return s.Sync()
+}
+
 // add comes after the commit to Pebble, so that a renewal finds there all that it replaces.
 // It reports whether the commit's answer must wait for the copy: a mere confirmation can be lost.
-func (c *copier) add(account string, u *ledger.Unconfirmed) (due bool) {
-	due = len(u.Lines) > 0 || u.After == 0
+func (c *copier) add(account string, u *ledger.Unconfirmed, deferred bool) (due bool) {
+	due = len(u.Lines) > 0 && !deferred || u.After == 0
 	c.lines.Add(int64(max(1, len(u.Lines))))
 	c.mu.Lock()
 	defer c.mu.Unlock()
