@@ -49,7 +49,7 @@ type step struct {
 	began   progress
 	loud    bool // it has written something that isn't in its progress, and that a message or a client may rely on
 	out     []*Message
-	// unfinished says that it has done a slice of some long work, and nothing keeps it from the next.
+	// unfinished says that it has done a slice of some long work, and leaves all else to the next step, which is due at once.
 	unfinished bool
 }
 
@@ -286,8 +286,8 @@ func (a *Account) Committed(ticket uint64) {
 
 // advance does whatever is due.
 func (a *Account) advance() {
-	a.Stance, a.Marked, a.unfinished = merge.Following, false, false
-	if a.place.link == 0 || a.place.aside || !a.wanted {
+	a.Stance, a.Marked = merge.Following, false
+	if a.place.link == 0 || a.place.aside || !a.wanted || a.unfinished {
 		return
 	}
 	if !a.spoken {

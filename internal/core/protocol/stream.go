@@ -27,7 +27,7 @@ func (a *Account) sizes() sizes {
 	}
 	const timePerChange = 25 * time.Microsecond
 	perTrip := int(min(a.place.distance, LongestRoundTrip) / timePerChange)
-	return sizes{chunk: 256, window: 1024 + perTrip, part: 512, slice: 1024}
+	return sizes{chunk: 256, window: 1024 + perTrip, part: 256, slice: 1024}
 }
 
 // stream is how far our log has been sent.

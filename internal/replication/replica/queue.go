@@ -46,6 +46,9 @@ func (q *queue) tell() {
 	}
 }
 
+// stepSize is about how many changes and entries one step takes. The account's deliveries wait meanwhile.
+const stepSize = 256
+
 // take returns the next messages. An urgent bid goes by itself, so that the report which it calls for waits for no write of the peer's facts.
 // Whoever gets some must come again, until there are none; nobody else gets any meanwhile.
 func (q *queue) take(again bool) (messages []*protocol.Message) {
@@ -59,8 +62,11 @@ func (q *queue) take(again bool) (messages []*protocol.Message) {
 		q.messages = nil
 		return nil
 	}
-	if first := q.messages[0]; first.Bid != nil && first.Urgent {
-		n = 1
+	for i, size := 0, 0; i < n; i++ {
+		m := q.messages[i]
+		if size += m.Size(); size >= stepSize || m.Bid != nil && m.Urgent {
+			n = i + 1
+		}
 	}
 	messages, q.messages = q.messages[:n:n], q.messages[n:]
 	return messages
