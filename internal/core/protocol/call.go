@@ -287,7 +287,7 @@ func (s *Side) Confirm(c *Call, now Moment) (Outcome, Moment) {
 	if s.look(now); c.synced == 0 {
 		c.synced = now
 	}
-	glance, t := now+s.Glance(), s.link.seats[c.name]
+	glance, t := now+s.Glance(), s.find(c.name)
 	leased := c.way == agreed || c.way == ahead
 	if leased && (!s.on(c.link) || c.seat != nil && t != c.seat) {
 		return Again, 0

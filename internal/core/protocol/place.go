@@ -40,8 +40,8 @@ func (s *Side) Place(name string, now Moment) Place {
 		return p
 	}
 	p.link, p.leased, p.peerThrough, p.patience, p.distance = s.link.id, now < s.held, s.link.peerThrough, s.patience(), s.distance
-	p.overdue = s.overdue(s.link.seats[name], never)
-	if t := s.link.seats[name]; t != nil {
+	t := s.find(name)
+	if p.overdue = s.overdue(t, never); t != nil {
 		p.seat, p.attempt, p.aside, p.called = t, t.attempt, now < t.retry, t.called
 		p.read(t)
 	}
@@ -132,7 +132,7 @@ func (a *Account) claim(asLeader bool) (ok bool) {
 	s := a.side
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	t := s.link.seats[a.name]
+	t := s.find(a.name)
 	if asLeader {
 		ok = t != nil && t == a.place.seat && t.role == Leading && t.term == a.place.term
 	} else {

@@ -24,6 +24,7 @@ const (
 
 // seat is an account's place in the link's table. It is kept apart from the account for two reasons: an account that is dropped
 // from memory must not forget it, and notices and hand-overs must not wait for an account's lock. The Side's lock guards it.
+// A new field needs its place in rest.go.
 type seat struct {
 	name    string
 	attempt uint64
@@ -91,7 +92,7 @@ type debt struct {
 
 // seat returns an account's seat on the link.
 func (s *Side) seat(name string) *seat {
-	t := s.link.seats[name]
+	t := s.find(name)
 	if t == nil {
 		t = &seat{name: name}
 		s.link.seats[name] = t
@@ -161,7 +162,7 @@ func (s *Side) isAlone(name string) bool {
 func (s *Side) Sent(id uint64, now Moment, m *Message) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if t := s.link.seats[m.Account]; s.on(id) && t != nil && t.attempt == m.Attempt {
+	if t := s.find(m.Account); s.on(id) && t != nil && t.attempt == m.Attempt {
 		t.left = max(t.left, m.Through)
 		t.sent.pass(m, func(m *Message) { s.noteLeft(t, now, m) })
 	}

@@ -54,6 +54,7 @@ type link struct {
 	ready, peerReady     bool
 	through, peerThrough bool
 	seats                map[string]*seat
+	packed               map[string]string // more seats; see rest.go
 	aside                map[string]*seat
 	debts                debts
 }

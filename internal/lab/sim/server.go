@@ -290,6 +290,7 @@ func (s *server) evict(acc *account) {
 	case a.Idle() && !slices.ContainsFunc(s.waiting, func(r *request) bool { return r.acc == acc }):
 		s.log("drops %s from memory", acc.name)
 		s.open[acc.index] = nil
+		s.Rest(acc.name)
 	default:
 		a.Shrink()
 	}

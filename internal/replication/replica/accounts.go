@@ -89,6 +89,7 @@ func (a *account) release() {
 	if a.idle = sh.idle.PushBack(a); sh.idle.Len() > idlePerShard {
 		oldest := sh.idle.Remove(sh.idle.Front()).(*account)
 		delete(sh.loaded, oldest.name)
+		a.r.side.Rest(oldest.name)
 		sh.dropped = max(sh.dropped, oldest.ticket)
 	}
 }

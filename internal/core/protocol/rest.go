@@ -1,0 +1,52 @@
+package protocol
+
+import "twinbox.dev/twinbox/internal/core/codec"
+
+// A seat lasts as long as the link, and a catch-up gives one to each of some hundred thousand accounts.
+// So the seat of an account that has left memory is packed, into a third of the room.
+
+// Rest says that an account has been dropped from memory, and that no call holds it.
+func (s *Side) Rest(name string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	t := s.link.seats[name]
+	if t == nil || t.attempt > 0 || t.takes || t.owed != nil || t.verdict != (debt{}) || len(t.heard.early)+len(t.sent.early) > 0 {
+		return
+	}
+	if s.link.packed == nil {
+		s.link.packed = map[string]string{}
+	}
+	var buf [128]byte
+	s.link.packed[t.name] = string(codec.Append(buf[:0], t))
+	delete(s.link.seats, name)
+}
+
+// find returns an account's seat on the link, or nil if it has not been spoken of.
+func (s *Side) find(name string) *seat {
+	t := s.link.seats[name]
+	if t != nil {
+		return t
+	}
+	if packed, found := s.link.packed[name]; found {
+		t = &seat{name: name}
+		_ = codec.Decode([]byte(packed), t) // it has never left memory
+		s.link.seats[name] = t
+		delete(s.link.packed, name)
+	}
+	return t
+}
+
+// Code implements codec.Record. It has every field that Rest doesn't require to be zero.
+func (t *seat) Code(c *codec.Coder) {
+	k := &t.kept
+	numbers := [...]*uint64{&t.heard.last, &t.sent.last, &t.left, &t.inOrder, &t.term, &t.mark, &t.absorbed, &t.noticed, &t.warned, &t.receipts,
+		&t.facts, &t.fresh, &t.acked, &k.numbered, &k.taken, &k.received, &k.rounds, &k.idleIn}
+	codec.Int(c, 1, &t.role)
+	codec.Int(c, 2, &t.turn)
+	codec.Int(c, 3, &t.called)
+	codec.Bool(c, 4, &k.spoken)
+	codec.Bool(c, 5, &k.settled)
+	for i, n := range numbers {
+		codec.Int(c, codec.Tag(6+i), n)
+	}
+}
