@@ -13,3 +13,4 @@ What was checked, by whom, and what they found. Each page is true of the commit 
 | [Checking the changed tests](changed-tests-check.md) | Whether each is as strict as before, which were tightened, and five faults that reading found. |
 | [The second design, checked from outside](second-design-check.md) | The scenarios on separate machines, chaos, a separate client, and what they found. |
 | [Reviews](review.md) | Reading the code to break it, with a test for each suspicion. |
+| [`make test` on two cores](two-cores.md) | Where its time goes, what was saved, and what failed there. |
