@@ -140,3 +140,19 @@ func TestAScrubGoesOnFromAnyPlace(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyBodiesWithAReferenceAreInUse(t *testing.T) {
+	s := bodytest.Open(t, vfs.NewMem(), "")
+	s.Pause()
+	kept, deleted, shared, elsewhere := s.Deliver(bodytest.Noise(10)), s.Deliver(bodytest.Noise(10)), s.Deliver(bodytest.Noise(10)), bodytest.ID(nil)
+	refused := must.Get(s.Put(t.Context(), bytes.NewReader(bodytest.Noise(10)), nil))(t).Content()
+	batch := s.Options.DB.NewBatch()
+	body.Link(batch, shared, []byte("another"))
+	must.Succeed(t, batch.Commit(pebble.Sync))
+	s.Delete(pebble.Sync, deleted, shared)
+	for id, want := range map[mailbox.ContentID]int{kept: 1, shared: 1, deleted: 0, refused: 0, elsewhere: 0} {
+		if used := must.Get(s.InUse([]mailbox.ContentID{id}))(t); len(used) != want {
+			t.Errorf("%v is in use %d times, not %d", id, len(used), want)
+		}
+	}
+}

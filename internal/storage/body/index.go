@@ -94,8 +94,17 @@ func decodeEntry(value []byte) (e entry, err error) {
 	return e, nil
 }
 
+// known reports whether a body that is probably new has an entry.
+func (s *Store) known(id mailbox.ContentID) bool {
+	if s.filter.lacks(id) {
+		return false
+	}
+	_, found, _ := disk.Get(s.db, entryKey(id), disk.Unlikely)
+	return found
+}
+
 func (s *Store) lookup(id mailbox.ContentID) (entry, error) {
-	value, found, err := disk.Get(s.db, entryKey(id), disk.Unlikely)
+	value, found, err := disk.Get(s.db, entryKey(id), disk.Likely)
 	if !found {
 		return entry{}, cmp.Or(err, ErrMissing)
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"io"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -13,6 +14,8 @@ import (
 	"twinbox.dev/twinbox/internal/storage/disk"
 	"twinbox.dev/twinbox/internal/storage/segment"
 )
+
+const lookupsAtOnce = 4
 
 // place is where one of a list of bodies lies.
 type place struct {
@@ -64,19 +67,33 @@ func (s *Store) places(ids []mailbox.ContentID) []place {
 		return nil
 	}
 	defer s.leave()
-	index, err := s.db.NewIter(disk.Finding())
-	if err != nil {
-		return nil
-	}
-	defer index.Close()
-	places := make([]place, 0, len(ids))
-	for i, id := range ids {
-		if value, found := disk.Find(index, entryKey(id)); found {
-			if e, err := decodeEntry(value); err == nil && !e.damaged {
-				places = append(places, place{i, id, e})
-			}
+	places := make([]place, len(ids))
+	// look takes every step'th id from the first, for as long as goOn says, and returns the next.
+	look := func(i, step int, goOn func(took time.Duration) bool) int {
+		index, err := s.db.NewIter(nil) // without the last level's filters, as nearly all are here
+		if err != nil {
+			return len(ids)
 		}
+		defer index.Close()
+		for more := true; more && i < len(ids); i += step {
+			began := time.Now()
+			if value, found := disk.Find(index, entryKey(ids[i])); found {
+				if e, err := decodeEntry(value); err == nil && !e.damaged {
+					places[i] = place{i, ids[i], e}
+				}
+			}
+			more = goOn(time.Since(began))
+		}
+		return i
 	}
+	// In a large store a lookup is a read of the disk. So once one has been slow, the rest go side by side.
+	next := look(0, 1, func(took time.Duration) bool { return took <= backend.SlowOpen })
+	var lookers sync.WaitGroup
+	for first := next; first < min(next+lookupsAtOnce, len(ids)); first++ {
+		lookers.Go(func() { look(first, lookupsAtOnce, func(time.Duration) bool { return true }) })
+	}
+	lookers.Wait()
+	places = slices.DeleteFunc(places, func(p place) bool { return p.Length == 0 })
 	slices.SortFunc(places, func(a, b place) int { return inDiskOrder(a.Location, b.Location) })
 	return places
 }

@@ -133,16 +133,24 @@ func (s *Store) ImportRun(records []Loaded, all []byte, urgent bool) ([]*Pin, er
 
 // InUse returns those of the bodies that some message refers to. It sorts ids.
 func (s *Store) InUse(ids []mailbox.ContentID) (used []mailbox.ContentID, err error) {
-	if err := s.enter(); err != nil {
-		return nil, err
-	}
-	defer s.leave()
 	slices.SortFunc(ids, func(a, b mailbox.ContentID) int { return bytes.Compare(a[:], b[:]) })
 	err = s.withView(func(v view) error {
+		suspects, err := s.db.NewIter(nil)
+		if err != nil {
+			return err
+		}
+		defer suspects.Close()
 		for _, id := range ids {
-			if referenced, err := v.referenced(id); err != nil {
-				return err
-			} else if referenced {
+			// One that is here and no suspect is in use. Seeking its references would read a block of every level of the index.
+			suspects.SetBounds(suspectKey(id, nil), suspectKey(id, []byte{0xff}))
+			_, missing := s.lookup(id)
+			inUse := !suspects.First() && suspects.Error() == nil && missing == nil
+			if !inUse {
+				if inUse, err = v.referenced(id); err != nil {
+					return err
+				}
+			}
+			if inUse {
 				used = append(used, id)
 			}
 		}

@@ -91,7 +91,7 @@ func (s *Store) keep(id mailbox.ContentID, size int64, fromPeer bool, write func
 	pin.Received = time.Now()
 	pin.state.writing.Lock()
 	defer pin.state.writing.Unlock()
-	if !s.filter.lacks(id) && s.inspect(id, (*segment.Reader).Check) == nil {
+	if s.known(id) && s.inspect(id, (*segment.Reader).Check) == nil {
 		return pin, nil
 	}
 	if err := write(func(at segment.Location) error {
