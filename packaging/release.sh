@@ -77,7 +77,8 @@ for ARCH; do
 	CC=$(compiler "$ARCH") GOARCH=$ARCH make -s static STATIC="$TREE/twinbox" STAMP="-X main.release=v$VERSION"
 	(export GOARCH="$ARCH" CGO_ENABLED=1 && licences) >"$TREE/LICENSES-linked.txt"
 	chmod -R u=rwX,go=rX "$TREE"
-	tar -C "$work" --sort=name --owner=0 --group=0 --numeric-owner --mtime="@$SOURCE_DATE_EPOCH" -czf "dist/$name.tar.gz" "$name"
+	find "$work" -exec touch -d "@$SOURCE_DATE_EPOCH" {} +
+	tar -C "$work" --sort=name --owner=0 --group=0 --numeric-owner -czf "dist/$name.tar.gz" "$name"
 	(cd packaging && $GO tool nfpm package --packager deb --target ../dist)
 done
 
