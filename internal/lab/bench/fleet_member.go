@@ -248,7 +248,7 @@ func (m *member) check(account int) error {
 type shownUIDs struct {
 	mu       sync.Mutex
 	validity map[int]uint32 // by account
-	tokens   map[shownUID]mail.Token
+	tokens   map[shownUID]sighting
 }
 
 type shownUID struct {
@@ -256,31 +256,42 @@ type shownUID struct {
 	uid     uint32
 }
 
+type sighting struct {
+	token mail.Token
+	first time.Time
+}
+
 // note fails if a UID has named another message, or the inbox has had another UIDVALIDITY.
 func (s *shownUIDs) note(account int, validity, uid uint32, token mail.Token) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.tokens == nil {
-		s.validity, s.tokens = map[int]uint32{}, map[shownUID]mail.Token{}
+		s.validity, s.tokens = map[int]uint32{}, map[shownUID]sighting{}
 	}
 	if was, known := s.validity[account]; known && was != validity {
 		return fmt.Errorf("%w: UIDVALIDITY was %d, and is now %d", errWrong, was, validity)
 	}
-	if was, known := s.tokens[shownUID{account, uid}]; known && was != token {
-		return fmt.Errorf("%w: UID %d was message %d, and is now %d", errWrong, uid, was, token)
+	was, known := s.tokens[shownUID{account, uid}]
+	if known && was.token != token {
+		return fmt.Errorf("%w: UID %d was message %d, and is now %d", errWrong, uid, was.token, token)
+	} else if !known {
+		s.validity[account], s.tokens[shownUID{account, uid}] = validity, sighting{token, time.Now()}
 	}
-	s.validity[account], s.tokens[shownUID{account, uid}] = validity, token
 	return nil
 }
 
-// renumbered counts the messages that were seen under more than one UID, and the most UIDs that one had.
-func (s *shownUIDs) renumbered() (messages, mostUIDs int) {
-	uids := map[mail.Token]int{}
-	for _, token := range s.tokens {
-		if uids[token]++; uids[token] == 2 {
+// renumbered counts the messages that were seen under more than one UID, and lists the UIDs of the one that had most.
+func (s *shownUIDs) renumbered() (messages int, most []string) {
+	uids := map[mail.Token][]string{}
+	for shown, seen := range s.tokens {
+		own := append(uids[seen.token], fmt.Sprintf("%s UID %d", seen.first.UTC().Format(clockFormat), shown.uid))
+		if uids[seen.token] = own; len(own) == 2 {
 			messages++
 		}
-		mostUIDs = max(mostUIDs, uids[token])
+		if len(own) > len(most) {
+			most = own
+		}
 	}
-	return messages, mostUIDs
+	slices.Sort(most)
+	return messages, most
 }

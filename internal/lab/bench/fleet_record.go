@@ -32,10 +32,11 @@ type incident struct {
 
 // A pairStory is what happened to a pair. It is judged later, beside the faults.
 type pairStory struct {
-	Name                 string
-	Sides                [2]sideStory
-	Stale                []incident
-	Renumbered, MostUIDs int
+	Name       string
+	Sides      [2]sideStory
+	Stale      []incident
+	Renumbered int
+	MostUIDs   []string // of one message, with when each was first seen
 }
 
 type sideStory struct {

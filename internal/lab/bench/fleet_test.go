@@ -67,8 +67,8 @@ func TestAFleetsStoriesAreJudged(t *testing.T) {
 		"a wait for a slow peer":   {slowDisk, func(_ *outcome, _ *pairStory, a, _ *sideStory) { a.Waits = refusal(15, 19) }, 1},
 		"a stale look while apart": {cutOff, func(_ *outcome, p *pairStory, _, _ *sideStory) { p.Stale = refusal(15, 15) }, 0},
 		"a stale look on a link":   {slowDisk, func(_ *outcome, p *pairStory, _, _ *sideStory) { p.Stale = refusal(15, 15) }, 1},
-		"two UIDs for one break":   {cutOff, func(_ *outcome, p *pairStory, _, _ *sideStory) { p.MostUIDs = 2 }, 0},
-		"three UIDs for one break": {cutOff, func(_ *outcome, p *pairStory, _, _ *sideStory) { p.MostUIDs = 3 }, 1},
+		"two UIDs for one break":   {cutOff, func(_ *outcome, p *pairStory, _, _ *sideStory) { p.MostUIDs = make([]string, 2) }, 0},
+		"three UIDs for one break": {cutOff, func(_ *outcome, p *pairStory, _, _ *sideStory) { p.MostUIDs = make([]string, 3) }, 1},
 		"a move ends a session": {cutOff, func(o *outcome, _ *pairStory, a, _ *sideStory) {
 			o.Moves, a.Refusals = []move{{span: at(1, 3), User: "ann"}}, append(refusal(2, 2), refusal(4, 4)...)
 		}, 1},

@@ -21,8 +21,10 @@ func (v *verdict) miss(format string, args ...any) {
 	v.misses = append(v.misses, fmt.Sprintf(format, args...))
 }
 
+const clockFormat = "15:04:05.000"
+
 func (s span) String() string {
-	return fmt.Sprintf("from %s for %v", s.Start.UTC().Format("15:04:05.000"), s.End.Sub(s.Start).Round(time.Millisecond))
+	return fmt.Sprintf("from %s for %v", s.Start.UTC().Format(clockFormat), s.End.Sub(s.Start).Round(time.Millisecond))
 }
 
 func (o *outcome) judge() *verdict {
@@ -124,9 +126,9 @@ func (v *verdict) judgeViews(p *pairStory, breaks []fault) {
 			v.miss("%s was linked, but for %s %v %s", p.Name, look.User, look.span, look.What)
 		}
 	}
-	v.renumbered, v.mostUIDs = v.renumbered+p.Renumbered, max(v.mostUIDs, p.MostUIDs)
-	if p.MostUIDs > 1+len(breaks) {
-		v.miss("%s had %d breaks, and showed a message under %d UIDs", p.Name, len(breaks), p.MostUIDs)
+	v.renumbered, v.mostUIDs = v.renumbered+p.Renumbered, max(v.mostUIDs, len(p.MostUIDs))
+	if len(p.MostUIDs) > 1+len(breaks) {
+		v.miss("%s had %d breaks, and showed one message as %q", p.Name, len(breaks), p.MostUIDs)
 	}
 }
 
