@@ -27,6 +27,9 @@ func (t Timing) youth() time.Duration { return min(t.Lease/4, time.Second/2) }
 // joinTime is how long a side that is alone gives a join.
 func (t Timing) joinTime() time.Duration { return t.Lease / 2 }
 
+// reprieve is how long after a silence a link may last, if the peer is plainly running.
+func (t Timing) reprieve() time.Duration { return 2 * t.Lease }
+
 // asideTime is how long an account is set aside for.
 func (t Timing) asideTime() time.Duration { return 4 * t.Lease }
 
@@ -109,6 +112,17 @@ func (l *lease) lapses(alone bool) Moment {
 		return l.born + l.Lease
 	}
 	return max(l.silent, l.rested, l.youngEnd())
+}
+
+// ends is lapses, or later if other traffic has come from the peer just before. On a starved machine, ours or the peer's, an answer can
+// wait seconds for its turn behind other work. That costs clients a wait, where the link's end would cost them their UIDs.
+// If the peer can't hear us at all, it ends the link itself. What a link carried in its youth doesn't count.
+func (l *lease) ends(alone bool, traffic Moment) Moment {
+	lapses := l.lapses(alone)
+	if traffic < l.born+l.youth() {
+		return lapses
+	}
+	return min(max(lapses, traffic+l.Lease/2), lapses+l.reprieve())
 }
 
 // fragile reports whether the link came so late in a silence that one late answer would end it. That lasts until it is mature.

@@ -107,6 +107,34 @@ func TestAOneWayLinkLeavesBothSidesAloneAfterOneLease(t *testing.T) {
 	}
 }
 
+func TestAStarvedPeerKeepsItsLinkWhileOtherTrafficComes(t *testing.T) {
+	// starve loses every signal, but notes that other frames are crossing.
+	starve := func(pair [2]*server, d time.Duration) (ended error) {
+		for ; d > 0 && ended == nil; d -= timing.Interval() {
+			pair[0].disk.Traffic, pair[1].disk.Traffic = pair[0].now, pair[1].now
+			why := run(t, pair, timing.Interval())
+			ended = errors.Join(why[:]...)
+		}
+		return ended
+	}
+	pair := calm(t)
+	if err := starve(pair, 2*timing.Lease); err != nil || pair[0].now < pair[0].held {
+		t.Fatalf("the link ended with %v, or a lease outlasted its time", err)
+	}
+	if run(t, pair, 2*timing.Interval(), 0, 1); pair[0].now >= pair[0].held {
+		t.Error("there is no new lease once heartbeats are answered again")
+	}
+	if err := starve(pair, timing.Lease+timing.reprieve()+timing.Interval()); !errors.Is(err, ErrSilence) {
+		t.Errorf("a peer that answers no heartbeat for good ended the link with %v", err)
+	}
+
+	pair = calm(t)
+	_ = starve(pair, timing.Lease)
+	if run(t, pair, timing.Lease/2); !pair[0].isAlone() {
+		t.Error("the traffic has stopped too, and the side is not alone")
+	}
+}
+
 func TestAGoodbyeHandsTheLeaseBack(t *testing.T) {
 	pair := calm(t)
 	pair[1].Leave(pair[1].id, pair[1].now)

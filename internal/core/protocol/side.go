@@ -132,18 +132,19 @@ func (s *Side) heartbeat(now Moment) {
 	}
 }
 
-// Condition is how this side's disk is.
+// Condition is how this side's disk is, and its link.
 type Condition struct {
 	Stalled time.Duration // how long it has had work, and finished none of it
 	Trusted bool          // Disk.MayServe
+	Traffic Moment        // when anything last came from the peer, on any of the link's connections; or 0
 }
 
 // Tick lets time pass, and returns when to call it again at the latest. If it has ended the link, with a goodbye, it says why.
-func (s *Side) Tick(now Moment, disk Condition) (again Moment, ended error) {
+func (s *Side) Tick(now Moment, c Condition) (again Moment, ended error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	hung := disk.Stalled >= s.Lease
-	if hung || !disk.Trusted {
+	hung := c.Stalled >= s.Lease
+	if hung || !c.Trusted {
 		s.back(now)
 	}
 	if hung {
@@ -154,13 +155,13 @@ func (s *Side) Tick(now Moment, disk Condition) (again Moment, ended error) {
 		return now + s.Interval(), nil
 	case hung:
 		ended = ErrHung
-	case now >= s.lapses(s.alone):
+	case now >= s.ends(s.alone, c.Traffic):
 		ended = ErrSilence
 	default:
 		if now >= s.link.beat {
 			s.heartbeat(now)
 		}
-		return min(s.link.beat, s.lapses(s.alone)), nil
+		return min(s.link.beat, s.ends(s.alone, c.Traffic)), nil
 	}
 	s.leave(now)
 	return now + s.Interval(), ended

@@ -20,6 +20,7 @@ type end struct {
 	queue  []frame
 	free   time.Duration // when a narrow link will have carried what it has taken
 	closed bool
+	heard  protocol.Moment // when the last frame came
 
 	hello    protocol.Hello // ours
 	knew     judge.Tick     // what our disk had heard by then; another may be in its place when the hello arrives
@@ -116,11 +117,14 @@ func (s *server) leave(why string) {
 
 // tick is the server's timer.
 func (s *server) tick() {
-	disk := protocol.Condition{Trusted: s.disk.MayServe()}
-	if len(s.unsynced) > 0 {
-		disk.Stalled = s.w.now - s.syncFrom
+	c := protocol.Condition{Trusted: s.disk.MayServe()}
+	if s.link != nil {
+		c.Traffic = s.link.heard
 	}
-	if _, ended := s.Tick(s.moment(), disk); ended != nil {
+	if len(s.unsynced) > 0 {
+		c.Stalled = s.w.now - s.syncFrom
+	}
+	if _, ended := s.Tick(s.moment(), c); ended != nil {
 		s.unlink(ended.Error())
 	}
 }
@@ -180,6 +184,7 @@ func (s *server) noteStanding() {
 
 func (s *server) receive(f frame) {
 	e := s.link
+	e.heard = s.moment()
 	switch {
 	case f.hello != nil:
 		s.meet(*f.hello)

@@ -28,6 +28,7 @@ type socket struct {
 	opened         time.Time
 	sent, received atomic.Int64
 	waitingSince   atomic.Int64 // nanoseconds after opened, plus one; zero outside a read
+	heardAt        atomic.Int64 // likewise, when the last read ended
 
 	in  io.Reader
 	mu  sync.Mutex // TLS may write an alert from the reading goroutine
@@ -87,6 +88,8 @@ func (s *socket) quiet() time.Duration {
 	return time.Duration(max(0, now-since))
 }
 
+func (s *socket) sinceHeard() time.Duration { return time.Duration(s.now() - s.heardAt.Load()) }
+
 // unbuffered is where a socket's bytes meet the network.
 type unbuffered struct{ s *socket }
 
@@ -94,6 +97,7 @@ func (u unbuffered) Read(p []byte) (int, error) {
 	u.s.waitingSince.Store(u.s.now())
 	n, err := u.s.Conn.Read(p)
 	u.s.waitingSince.Store(0)
+	u.s.heardAt.Store(u.s.now())
 	u.s.received.Add(int64(n))
 	return n, err
 }

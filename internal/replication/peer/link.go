@@ -138,6 +138,15 @@ func (l *Link) Bytes() (sent, received int64) {
 	return sent, received
 }
 
+// Quiet is how long nothing has come from the peer, on any stream.
+func (l *Link) Quiet() time.Duration {
+	shortest := time.Since(l.began)
+	for _, s := range l.streams {
+		shortest = min(shortest, s.conn.socket.sinceHeard())
+	}
+	return shortest
+}
+
 // watch sends keepalives, and ends the link when any stream falls silent. One
 // timer serves all streams, so that an idle server seldom wakes.
 func (l *Link) watch(silence time.Duration) {

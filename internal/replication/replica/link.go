@@ -79,8 +79,11 @@ func (r *Replica) keepTime() {
 			r.store.Probe()
 		}
 		waited := max(r.store.Stalled(), r.opts.Bodies.Stalled())
-		disk := protocol.Condition{Stalled: min(waited, r.store.Quiet(), r.opts.Bodies.Quiet()), Trusted: r.state.Load().mayServe}
-		again, ended := r.side.Tick(r.now(), disk)
+		condition := protocol.Condition{Stalled: min(waited, r.store.Quiet(), r.opts.Bodies.Quiet()), Trusted: r.state.Load().mayServe}
+		if l != nil {
+			condition.Traffic = max(0, r.now()-l.Quiet())
+		}
+		again, ended := r.side.Tick(r.now(), condition)
 		// The peer's changes would use up the last log, which reading needs.
 		if err := r.store.Admit(); err != nil && ended == nil {
 			ended = fmt.Errorf("%w: %w", errCannotStore, err)
