@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"sync"
 	"time"
 
@@ -38,7 +39,11 @@ func (f *flushes) set(running bool) {
 }
 
 // GiveWay waits while commits are coming too fast. It is for those that no client waits for.
+//
+// It also lets other goroutines go first. A busy process queues those that the network has woken where it seldom looks,
+// so on a starved machine workers that keep waking each other would hold up heartbeats and clients for seconds.
 func (s *Store) GiveWay(ctx context.Context) {
+	runtime.Gosched()
 	s.flushes.mu.Lock()
 	behind := s.flushes.behind
 	s.flushes.mu.Unlock()
