@@ -113,6 +113,7 @@ type Head struct {
 
 	Grants   int64 // the records of access lists' entries
 	Handoffs int64 // how many of the Messages are on their way to other accounts
+	Invited  bool  // it has a note of that kind
 
 	Batches   []Batch
 	LastBatch uint64 // its number
@@ -184,6 +185,7 @@ func (h *Head) Code(c *codec.Coder) {
 	codec.Int(c, 61, &h.Posts)
 	codec.Int(c, 70, &h.Grants)
 	codec.Int(c, 71, &h.Handoffs)
+	codec.Bool(c, 72, &h.Invited)
 	codec.List(c, 80, &h.Batches)
 	codec.Int(c, 81, &h.LastBatch)
 }

@@ -43,7 +43,7 @@ func (l *Ledger) Notes(kinds ...mailbox.NoteKind) (all []mailbox.Note) {
 
 // AllNotes returns the notes of every kind.
 func (l *Ledger) AllNotes() []mailbox.Note {
-	return l.Notes(mailbox.Script, mailbox.ActiveScript, mailbox.Memo, mailbox.Granted)
+	return l.Notes(mailbox.Script, mailbox.ActiveScript, mailbox.Memo, mailbox.Granted, mailbox.Invitation)
 }
 
 // PutNote stores a note. now is in Unix seconds.
@@ -55,6 +55,8 @@ func (l *Ledger) PutNote(fact mailbox.Note, age Age, now int64) {
 	case mailbox.Granted:
 		l.putGrant(fact)
 		return
+	case mailbox.Invitation:
+		l.Invited = true
 	case mailbox.Memo:
 		n.lapses = age + Age(max(fact.Until-now, 0))
 		l.kv.Remind(n.lapses, l.noteKey(fact.NoteKey))

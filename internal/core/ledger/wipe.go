@@ -18,7 +18,7 @@ func (l *Ledger) Wipe() {
 			return true
 		})
 	}
-	l.Filtered, l.Grants, l.NameBytes, l.rights = false, 0, 0, nil
+	l.Filtered, l.Invited, l.Grants, l.NameBytes, l.rights = false, false, 0, 0, nil
 	l.revision++
 	l.Touched, l.TreeStale, l.TreeRevision = nil, false, l.revision
 }

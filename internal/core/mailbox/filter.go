@@ -33,6 +33,7 @@ const (
 	ActiveScript                     // it has no name, and its text names the script that filters mail
 	Memo                             // something that scripts remember for a while, such as who has had a vacation reply
 	Granted                          // an entry of a folder's access list; see GrantKey
+	Invitation                       // its name is the key of an account that has, at some time, shared a folder with this one
 )
 
 // NoteKey names a note.

@@ -21,7 +21,7 @@ type Parcel struct {
 	Counter uint32 // of UIDVALIDITY
 	Folders []Packed
 	Names   []mailbox.Name
-	// The scripts and the choice among them. An outline has no memos.
+	// The scripts and the choice among them. An outline has no memos, which the invitations go with.
 	Scripts, Memos []mailbox.Note
 	Access         []mailbox.Access
 	// The deliveries that may come again: those in Folders, and all that are deleted.
@@ -74,7 +74,7 @@ func (a *Account) Pack(outline *Parcel) (p *Parcel, bodies []mailbox.ContentID) 
 			p.Pinned = append(p.Pinned, m.ID)
 		}
 	}
-	p.Wary, p.Memos = a.wary(), a.Notes(mailbox.Memo)
+	p.Wary, p.Memos = a.wary(), a.Notes(mailbox.Memo, mailbox.Invitation)
 	for i := range p.Folders {
 		packed := &p.Folders[i]
 		f, has := a.Folder(packed.ID), copies[packed.ID]

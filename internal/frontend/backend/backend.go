@@ -180,6 +180,7 @@ type Tree struct {
 	Folders    []Folder // by name
 	Subscribed []string // sorted; they need not exist
 	Former     []string // the names that folders have had, and none has now
+	Hosts      []string // the accounts that have invited this one, at any time
 }
 
 // Folder is a line of a LIST response.

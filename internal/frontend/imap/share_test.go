@@ -286,3 +286,16 @@ func TestASessionFollowsMoreChangesThanItCanHold(t *testing.T) {
 	watcher.says("SELECT INBOX (QRESYNC ("+validity+" 1))", " FETCH (UID", 2048)
 	watcher.says("FETCH 1:* UID (CHANGEDSINCE 1)", " FETCH (UID", 2048)
 }
+
+// laggingIndex is a side that has yet to store any owner's changes, when a guest comes.
+type laggingIndex struct{ backend.Store }
+
+func (laggingIndex) Hosts(string, string) ([]string, error) { return nil, nil }
+
+func TestASideThatIsBehindListsWhatHasBeenShared(t *testing.T) {
+	t.Parallel()
+	a, b := nodetest.Pair(t)
+	p := serve(t, testLimits(), a, laggingIndex{b})
+	p.sides[0].login(t).do("SETACL Sent bob lr", "OK")
+	p.sides[1].selected(t, "bob").says(`LIST "" *`, "Shared/ann/Sent", 1)
+}

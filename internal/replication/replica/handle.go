@@ -101,6 +101,7 @@ func (h *handle) Tree(ctx context.Context) (tree backend.Tree, err error) {
 		if h.guest != nil {
 			return nil
 		}
+		tree.Hosts = h.a.Invitations()
 		for _, n := range h.a.Names() {
 			if n.Fact.Highest.Validity != 0 && h.a.Lookup(n.Fact.Name) == nil {
 				tree.Former = append(tree.Former, n.Fact.Name)
