@@ -29,6 +29,8 @@ type Command struct {
 	Old      oldStore  `cmd:"" help:"Build a store with years of mail, and compare it with a new one, with cold caches."`
 	Fleet    manyPairs `cmd:"" help:"Deliver to many pairs, here or on other machines, with IMAP clients."`
 	Bully    bully     `cmd:"" help:"Attack a pair as one user or one stranger, and check that the others don't notice."`
+	Bulk     bulk      `cmd:"" help:"Time STORE, COPY, MOVE and EXPUNGE of a large folder, and the account's other clients meanwhile."`
+	Pipeline pipeline  `cmd:"" help:"Time many APPENDs and STOREs that are sent at once. Give it a --round-trip."`
 	Sessions sessions  `cmd:"" help:"Measure the memory of an idle TLS session."`
 }
 
