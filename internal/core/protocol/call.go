@@ -29,6 +29,20 @@ type Command struct {
 	asked   position
 	changed uint64 // where in our log its last change is, until a look has followed that
 	held    Moment // when it first had to wait on a link, or 0
+
+	earlier struct{ own, changed uint64 } // as those were before its last change
+}
+
+// Detach makes a command of its own of the last change, and of the look that must follow. The other calls need not reflect it until it is attached again.
+func (c *Command) Detach() *Command {
+	change := *c
+	c.asked.own, c.changed = c.earlier.own, c.earlier.changed
+	return &change
+}
+
+// Attach undoes Detach.
+func (c *Command) Attach(change *Command) {
+	c.asked.own, c.changed = max(c.asked.own, change.asked.own), max(c.changed, change.changed)
 }
 
 // Call is one call's way to its answer.
@@ -225,7 +239,7 @@ func (a *Account) Admit(c *Call, work func()) bool {
 			c.round = a.flight.round
 		}
 	}
-	if changed {
+	if c.earlier.own, c.earlier.changed = c.asked.own, c.changed; changed {
 		c.asked.own, c.changed = a.Own, a.Own
 	}
 	return true

@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/frontend/auth"
@@ -20,6 +23,9 @@ const (
 	// uploadWait is how long an APPEND waits for its account's earlier ones.
 	uploadWait = 30 * time.Second
 
+	// appendBytes is the most metadata that one APPEND may add, as that is one change: 4,096 messages without keywords.
+	appendBytes = 1 << 20
+
 	errTooBig = no("[TOOBIG] The message is larger than APPENDLIMIT")
 )
 
@@ -32,12 +38,19 @@ type appending struct {
 	bytes    int64 // that those count for against the quota
 	metadata int64 // about, of those and the one that is on its way
 	upload   share.Claim
+	// syncing, if set, waits until the first message is on disk, and returns its body.
+	syncing func() (backend.Body, error)
 }
 
 // appendMessages is APPEND. What can be refused early is, before the client sends the message.
 func (s *session) appendMessages(c command.Append) (code string, err error) {
 	a := &appending{session: s}
-	defer a.release()
+	s.uploads = append(s.uploads, a)
+	defer func() {
+		if wantsRun(err) == nil {
+			a.release()
+		}
+	}()
 	if a.name, err = s.destination(c.Name); err != nil {
 		return "", err
 	}
@@ -52,22 +65,55 @@ func (s *session) appendMessages(c command.Append) (code string, err error) {
 	if err := s.in.Err(); err != nil {
 		return "", err
 	}
-	placed, err := s.account.Append(s.ctx, a.name, s.quotaOf(a.owner), a.messages...)
-	if err != nil || len(placed.To) < len(a.messages) {
-		return "", orTryCreate(err)
+	return "", carry(a.file)
+}
+
+func (a *appending) file() (answer func() (string, error), err error) {
+	defer a.release()
+	if err := a.awaitSync(); err != nil {
+		return nil, err
 	}
-	var uids wire.Numbers
-	for _, uid := range placed.To {
-		uids.Add(uint32(uid))
+	filed, err := backend.Ahead(a.ctx, func(ctx context.Context) (backend.Placed, error) {
+		return a.account.Append(ctx, a.name, a.quotaOf(a.owner), a.messages...)
+	})
+	return func() (string, error) {
+		placed, err := filed()
+		if err != nil || len(placed.To) < len(a.messages) {
+			return "", orTryCreate(err)
+		}
+		var uids wire.Numbers
+		for _, uid := range placed.To {
+			uids.Add(uint32(uid))
+		}
+		return fmt.Sprintf("APPENDUID %d %s", placed.Validity, uids), nil
+	}, orTryCreate(err)
+}
+
+func (a *appending) awaitSync() (err error) {
+	if a.syncing != nil {
+		a.turn.Rest()
+		a.messages[0].Body, err = a.syncing()
+		a.syncing = nil
 	}
-	return fmt.Sprintf("APPENDUID %d %s", placed.Validity, uids), nil
+	return err
 }
 
 func (a *appending) release() {
+	_ = a.awaitSync() // a body that has failed holds nothing
 	for _, m := range a.messages {
-		m.Body.Release()
+		if m.Body != nil {
+			m.Body.Release()
+		}
 	}
 	a.upload.Release()
+	a.uploads = slices.DeleteFunc(a.uploads, func(other *appending) bool { return other == a })
+}
+
+// dropUploads is for a session that has crashed with APPENDs in its run.
+func (s *session) dropUploads() {
+	for len(s.uploads) > 0 {
+		s.uploads[0].release()
+	}
 }
 
 // receive puts one message on disk.
@@ -79,7 +125,7 @@ func (a *appending) receive(c command.Message) error {
 	if err := checkKeywords(c.Flags); err != nil {
 		return err
 	}
-	if a.metadata += mailbox.Charge(0, keywords); a.metadata > partBytes {
+	if a.metadata += mailbox.Charge(0, keywords); a.metadata > appendBytes {
 		return no("[LIMIT] Too many messages for one APPEND")
 	}
 	expected := c.Size
@@ -91,21 +137,27 @@ func (a *appending) receive(c command.Message) error {
 	if err != nil {
 		return err
 	}
-	var body backend.Body
-	if c.Catenate {
-		body, err = a.catenate(room - a.bytes)
-	} else if body, err = a.write(a.in.Literal()); err == nil {
-		a.in.EndLiteral()
+	m, size := backend.NewMessage{Flags: c.Flags, Date: time.Now()}, c.Size
+	switch {
+	case c.Catenate:
+		m.Body, err = a.catenate(room - a.bytes)
+	case len(a.run.commands) > 0 && len(a.messages) == 0:
+		a.syncing, err = a.writeBehind(a.in.Literal())
+	default:
+		m.Body, err = a.write(a.in.Literal())
 	}
 	if err != nil {
 		return err
+	} else if c.Catenate {
+		size = m.Body.Size()
+	} else {
+		a.in.EndLiteral()
 	}
-	m := backend.NewMessage{Body: body, Flags: c.Flags, Date: time.Now()}
 	if c.Date != nil {
 		m.Date = *c.Date
 	}
-	a.messages, a.bytes = append(a.messages, m), a.bytes+mailbox.Charge(body.Size(), keywords)
-	if body.Size() == 0 { // which is also how a client takes back the earlier ones
+	a.messages, a.bytes = append(a.messages, m), a.bytes+mailbox.Charge(size, keywords)
+	if size == 0 { // which is also how a client takes back the earlier ones
 		return no("[CANNOT] A message can't be empty")
 	}
 	return nil
@@ -113,6 +165,26 @@ func (a *appending) receive(c command.Message) error {
 
 func (s *session) write(message io.Reader) (backend.Body, error) {
 	return s.srv.opts.Store.Receive(s.ctx, s.turn.Upload(s.ctx, message, s.user.Quota))
+}
+
+// writeBehind is write, but returns once the message has been read, so that those of a run share their syncs.
+func (s *session) writeBehind(message io.Reader) (await func() (backend.Body, error), err error) {
+	from, to := io.Pipe()
+	var body backend.Body
+	var receiving errgroup.Group
+	receiving.Go(func() (err error) {
+		body, err = s.srv.opts.Store.Receive(s.ctx, from)
+		from.CloseWithError(err)
+		return err
+	})
+	_, err = io.Copy(to, s.turn.Upload(s.ctx, message, s.user.Quota))
+	if to.CloseWithError(err); err != nil {
+		return nil, cmp.Or(receiving.Wait(), err)
+	}
+	return func() (backend.Body, error) {
+		err := receiving.Wait()
+		return body, err
+	}, nil
 }
 
 // awaitUpload returns once the command may have so many bytes on their way, and what is then left
@@ -125,7 +197,11 @@ func (a *appending) awaitUpload(size int64, all mailbox.Usage) (room int64, err 
 	defer cancel()
 	a.turn.Rest()
 	a.upload.Release() // or two such commands could wait for each other
-	if a.upload, err = a.turn.Account().AwaitUpload(patience, size, room); err != nil {
+	var needed int64
+	if a.upload, needed = a.turn.Account().UploadClaim(size, room); !a.upload.Try(needed) {
+		a.finishRun(true) // it may hold what this is waiting for
+	}
+	if a.upload.Await(patience, needed) != nil {
 		return 0, no("[LIMIT] The account is uploading too much at once; try again")
 	}
 	// Those that it waited for have taken room.

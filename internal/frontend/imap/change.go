@@ -1,6 +1,8 @@
 package imap
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"slices"
 	"strings"
@@ -40,71 +42,104 @@ func (s *session) store(c command.Store, byUID bool) (code string, err error) {
 	if c.Conditional {
 		s.enableCondStore()
 	}
+	change := &storing{session: s, Store: c, byUID: byUID}
+	if storesInRun(c, uids) {
+		s.run.named = roaring.Or(cmp.Or(s.run.named, uids), uids)
+		return "", carry(func() (func() (string, error), error) {
+			tell, err := change.part(uidsOf(uids))
+			return func() (string, error) { return change.outcome(tell()) }, err
+		})
+	}
 	size, err := s.plan(v.ref, uids, c.Flags)
 	if err != nil {
 		return "", err
 	}
-	var modified []mailbox.UID
-	var expunged bool
-	err = s.inParts(uids, size, func(part []mailbox.UID) error {
-		failed, missing, err := s.storePart(c, part, byUID)
-		modified, expunged = append(modified, failed...), expunged || missing && !byUID
-		return err
-	})
-	if err != nil {
-		return "", err
-	}
-	if len(modified) > 0 {
-		var failed wire.Numbers
-		for _, uid := range modified {
-			failed.Add(v.number(uid, byUID))
-		}
-		code = "MODIFIED " + failed.String()
-	} else if expunged {
-		code = "EXPUNGEISSUED"
-	}
-	if expunged && c.Conditional {
-		return "", no("[" + code + "] Some of the messages no longer exist")
-	}
-	return code, nil
+	return change.outcome(s.inParts(uids, size, change.part))
 }
 
-// storePart changes flags and reports them. It returns the UIDs that failed the condition, and whether any name no message.
-func (s *session) storePart(c command.Store, part []mailbox.UID, byUID bool) (modified []mailbox.UID, missing bool, err error) {
+func storesInRun(c command.Store, uids *roaring.Bitmap) bool {
+	return !c.Conditional && !uids.IsEmpty() && uids.GetCardinality() <= fewMessages
+}
+
+// storing is a STORE in progress.
+type storing struct {
+	*session
+	command.Store
+	byUID bool
+
+	modified []mailbox.UID // those that failed the condition
+	expunged bool          // a sequence number named no message
+}
+
+// part changes some messages' flags. tell waits for that, and reports them.
+func (s *storing) part(part []mailbox.UID) (tell func() error, err error) {
 	v, uids := s.view, bitmapOf(part)
 	// .SILENT hides only this change. To tell it from another session's, note what the client knew.
-	before := map[mailbox.UID]mailbox.Entry{}
-	if c.Silent {
+	type known struct {
+		flags  []string
+		modSeq mailbox.ModSeq
+	}
+	var before map[mailbox.UID]known
+	if s.Silent {
+		before = make(map[mailbox.UID]known, len(part))
 		err := s.eachEntry(v.ref, uids, func(e mailbox.Entry) error {
 			if v.knows(e) {
-				before[e.UID] = e
+				before[e.UID] = known{e.Flags, e.ModSeq}
 			}
 			return nil
 		})
 		if err != nil {
-			return nil, false, err
+			return nil, err
 		}
 	}
-	if modified, err = s.account.Store(s.ctx, v.ref, slices.Clone(part), c.FlagChange); err != nil {
-		return nil, false, err
-	}
-	uids.AndNot(bitmapOf(modified))
-	left := uids.GetCardinality()
-	// The flags are stored even if they can't be read back now; follow reports them later.
-	unread := s.eachEntry(v.ref, uids, func(e mailbox.Entry) error {
-		if left--; byUID {
-			v.reached = append(v.reached, e.UID)
-		}
-		old, known := before[e.UID]
-		if !known || !explains(c.FlagChange, old.Flags, e.Flags) {
-			s.tellFlags(e, byUID)
-		} else if c.Conditional || s.condStore && e.ModSeq != old.ModSeq { // RFC 7162, section 3.1.3
-			s.out.Linef("* %d FETCH (UID %d MODSEQ (%d))", v.seq(e.UID), e.UID, s.show(e.ModSeq))
-		}
-		v.tell(e)
-		return nil
+	var modified []mailbox.UID
+	stored, err := s.ahead(func(ctx context.Context) (err error) {
+		modified, err = s.account.Store(ctx, v.ref, slices.Clone(part), s.FlagChange)
+		return err
 	})
-	return modified, left > 0 && unread == nil, nil
+	return func() error {
+		if err := stored(); err != nil {
+			return err
+		}
+		uids.AndNot(bitmapOf(modified))
+		left := uids.GetCardinality()
+		// The flags are stored even if they can't be read back now; follow reports them later.
+		unread := s.eachEntry(v.ref, uids, func(e mailbox.Entry) error {
+			if left--; s.byUID {
+				v.reached = append(v.reached, e.UID)
+			}
+			old, known := before[e.UID]
+			if !known || !explains(s.FlagChange, old.flags, e.Flags) {
+				s.tellFlags(e, s.byUID)
+			} else if s.Conditional || s.condStore && e.ModSeq != old.modSeq { // RFC 7162, section 3.1.3
+				s.out.Linef("* %d FETCH (UID %d MODSEQ (%d))", v.seq(e.UID), e.UID, s.show(e.ModSeq))
+			}
+			v.tell(e)
+			return nil
+		})
+		s.modified, s.expunged = append(s.modified, modified...), s.expunged || left > 0 && unread == nil && !s.byUID
+		return nil
+	}, err
+}
+
+// outcome returns the response code, unless the STORE has failed.
+func (s *storing) outcome(err error) (code string, _ error) {
+	if err != nil {
+		return "", err
+	}
+	if len(s.modified) > 0 {
+		var failed wire.Numbers
+		for _, uid := range s.modified {
+			failed.Add(s.view.number(uid, s.byUID))
+		}
+		code = "MODIFIED " + failed.String()
+	} else if s.expunged {
+		code = "EXPUNGEISSUED"
+	}
+	if s.expunged && s.Conditional {
+		return "", no("[" + code + "] Some of the messages no longer exist")
+	}
+	return code, nil
 }
 
 // explains reports whether a change alone turns one list of flags into the other.

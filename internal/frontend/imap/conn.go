@@ -11,8 +11,12 @@ import (
 	"twinbox.dev/twinbox/internal/frontend/listen"
 )
 
-// farewellTime is how long a connection that is being turned away may take to hear why.
-const farewellTime = 5 * time.Second
+const (
+	// farewellTime is how long a connection that is being turned away may take to hear why.
+	farewellTime = 5 * time.Second
+	// recordTime is how long an impatient read waits for the rest of a TLS record.
+	recordTime = 10 * time.Millisecond
+)
 
 // conn is a client's connection, with our time limits on every read and write.
 type conn struct {
@@ -23,6 +27,8 @@ type conn struct {
 	ending  context.Context
 
 	inflater *inflater // nil until COMPRESS
+	// impatient makes a read fail if it would have to wait.
+	impatient bool
 }
 
 func newConn(ending context.Context, c net.Conn, limits *Limits) *conn {
@@ -30,10 +36,13 @@ func newConn(ending context.Context, c net.Conn, limits *Limits) *conn {
 }
 
 func (c *conn) Read(p []byte) (int, error) {
-	if c.inflater != nil {
-		return c.inflater.Read(p)
+	switch {
+	case c.inflater == nil:
+		return c.receive(p)
+	case c.impatient: // it would never get over the failure
+		return 0, os.ErrDeadlineExceeded
 	}
-	return c.receive(p)
+	return c.inflater.Read(p)
 }
 
 func (c *conn) Write(p []byte) (int, error) {
@@ -47,6 +56,12 @@ func (c *conn) receive(p []byte) (int, error) {
 	deadline := c.loginBy
 	if deadline.IsZero() {
 		deadline = time.Now().Add(c.limits.IdleTimeout)
+	}
+	if c.impatient {
+		// With a deadline that has passed, TLS still returns what it holds, but the kernel isn't asked.
+		if deadline = time.Now(); listen.HasInput(c.raw) {
+			deadline = deadline.Add(recordTime)
+		}
 	}
 	c.raw.SetReadDeadline(deadline)
 	if c.ending.Err() != nil { // checked second, or we might undo an interrupt

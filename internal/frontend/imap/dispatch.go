@@ -116,14 +116,14 @@ func (s *session) executeSelected(tag string, cmd command.Command) (code string,
 	return "", err
 }
 
-// update ends a successful command by telling the client what has changed in its folder.
-func (s *session) update(cmd command.Command) error {
+// update ends a successful command by telling the client what has changed in its folder. queued says that more commands have come.
+func (s *session) update(cmd command.Command, queued bool) error {
 	switch cmd.Name {
 	case "NOOP", "CHECK": // they have no other purpose, so they fail if this does
 		return s.follow(true)
 	case "APPEND", "STATUS", "IDLE", "EXPUNGE", "FETCH", "SEARCH", "SORT", "THREAD", "STORE", "COPY", "MOVE", "SETACL", "DELETEACL":
 		// The command is done whatever happens here, and must not be repeated.
-		if errors.Is(s.follow(s.mayExpunge(cmd)), mailbox.ErrGone) {
+		if errors.Is(s.follow(mayExpunge(cmd, queued)), mailbox.ErrGone) {
 			s.end(folderGone)
 		}
 	}
@@ -135,14 +135,14 @@ func (s *session) update(cmd command.Command) error {
 //
 // Expunges that may wait also do so while more commands are queued. If a promotion
 // were told in the middle of UID COPY, UID STORE and UID EXPUNGE, the rest would miss.
-func (s *session) mayExpunge(cmd command.Command) bool {
+func mayExpunge(cmd command.Command, queued bool) bool {
 	switch c := cmd.Args.(type) {
 	case command.Fetch:
-		return cmd.UID && (c.Vanished || !s.in.Pipelined())
+		return cmd.UID && (c.Vanished || !queued)
 	case command.Store:
-		return cmd.UID && !s.in.Pipelined()
+		return cmd.UID && !queued
 	case command.Searcher:
-		return cmd.UID && !s.in.Pipelined() && !hasKey(c.Sought(), command.InSequence)
+		return cmd.UID && !queued && !hasKey(c.Sought(), command.InSequence)
 	}
-	return !(cmd.Name == "COPY" && cmd.UID && s.in.Pipelined())
+	return !(cmd.Name == "COPY" && cmd.UID && queued)
 }

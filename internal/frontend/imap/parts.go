@@ -1,6 +1,8 @@
 package imap
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -15,11 +17,13 @@ import (
 // A change is one commit, and one verdict, which all accounts' mail waits behind.
 // So a command that changes very many messages is carried out in parts.
 const (
-	partBytes = 1 << 20 // of metadata: 4,096 messages without keywords
+	partBytes = 256 << 10 // of metadata: 1,024 messages without keywords
+	// partsAhead may be on their way at once, so that both sides and their disks work side by side. The account's other clients wait for them.
+	partsAhead = 2
 	// fewMessages fit in a part whatever their keywords, and so need no look at their folder.
 	fewMessages = partBytes / mailbox.MaxKeywordBytes
-	// partMemory is about what a part takes on its way. The rest is for each message of the whole.
-	partMemory, resultMemory = 16 * partBytes, 48
+	// partMemory is about what those take. The rest is for each message of the whole.
+	partMemory, resultMemory = 16 * partsAhead * partBytes, 48
 )
 
 // summary returns the status of a selected folder.
@@ -45,21 +49,56 @@ func (s *session) plan(f backend.Ref, uids *roaring.Bitmap, flags []string) (siz
 	return size, s.claim(&s.memory, partMemory*min(n, int64(size))/int64(size)+n*resultMemory)
 }
 
+// partChange makes a part of a change. Unless that fails, finish must be called to wait for it.
+type partChange func([]mailbox.UID) (finish func() error, err error)
+
+// ahead is backend.Ahead for a change that places no messages.
+func (s *session) ahead(change func(context.Context) error) (finish func() error, err error) {
+	return new(placement).ahead(s.ctx, func(ctx context.Context) (backend.Placed, error) { return backend.Placed{}, change(ctx) })
+}
+
+// underway is the parts of a change that have been made, and have yet to be waited for.
+type underway struct {
+	parts []func() error
+	err   error // the first
+}
+
+// add makes the next part, once there is room for it. It reports false after an error.
+func (u *underway) add(s *session, change func() (finish func() error, err error)) bool {
+	if u.await(partsAhead-1) == nil {
+		u.err = s.pace()
+	}
+	if u.err != nil {
+		return false
+	}
+	var finish func() error
+	if finish, u.err = change(); u.err == nil {
+		u.parts = append(u.parts, finish)
+	}
+	return u.err == nil
+}
+
+// await waits for all but so many parts.
+func (u *underway) await(left int) error {
+	for ; len(u.parts) > left; u.parts = u.parts[1:] {
+		u.err = cmp.Or(u.err, u.parts[0]())
+	}
+	return u.err
+}
+
 // inParts makes a change to so many messages at a time.
-func (s *session) inParts(uids *roaring.Bitmap, size int, change func([]mailbox.UID) error) error {
+func (s *session) inParts(uids *roaring.Bitmap, size int, change partChange) error {
+	var made underway
 	for part := range batches(uids, size) {
-		if err := s.pace(); err != nil {
-			return err
-		}
-		if err := change(part); err != nil {
-			return err
+		if !made.add(s, func() (func() error, error) { return change(part) }) {
+			break
 		}
 	}
-	return nil
+	return made.await(0)
 }
 
 // changeAll is plan and inParts.
-func (s *session) changeAll(f backend.Ref, uids *roaring.Bitmap, change func([]mailbox.UID) error) error {
+func (s *session) changeAll(f backend.Ref, uids *roaring.Bitmap, change partChange) error {
 	size, err := s.plan(f, uids, nil)
 	if err != nil {
 		return err
@@ -80,11 +119,15 @@ func (s *session) expungeAll(uids *roaring.Bitmap) error {
 			return err
 		}
 	}
-	return s.changeAll(f, uids, func(part []mailbox.UID) error { return s.account.Expunge(s.ctx, f, part) })
+	return s.changeAll(f, uids, func(part []mailbox.UID) (func() error, error) {
+		return s.ahead(func(ctx context.Context) error { return s.account.Expunge(ctx, f, part) })
+	})
 }
 
 func (s *session) removeAll(f backend.Ref, uids *roaring.Bitmap) error {
-	return s.changeAll(f, uids, func(part []mailbox.UID) error { return s.account.Remove(s.ctx, f, part) })
+	return s.changeAll(f, uids, func(part []mailbox.UID) (func() error, error) {
+		return s.ahead(func(ctx context.Context) error { return s.account.Remove(ctx, f, part) })
+	})
 }
 
 // largeFolder returns a folder's messages if they are more than a part, and otherwise nil. It doesn't
@@ -124,10 +167,8 @@ func (s *session) renameFolder(from, to string) error {
 	if err := s.account.Create(s.ctx, to, ""); err != nil {
 		return err
 	}
-	return orNoFolder(s.changeAll(f, uids, func(part []mailbox.UID) error {
-		_, err := s.account.Move(s.ctx, f, part, to)
-		return err
-	}))
+	_, err := s.moveFrom(f, uids, to)
+	return orNoFolder(err)
 }
 
 // orNoFolder is for a folder other than the selected one, whose going is no reason for BYE.
@@ -143,6 +184,18 @@ type placement struct {
 	backend.Placed
 	parts  int
 	unsure bool // a part's numbers are missing, or aren't of the same folder
+}
+
+// ahead is backend.Ahead for a part. It is added once it has been waited for.
+func (p *placement) ahead(ctx context.Context, change func(context.Context) (backend.Placed, error)) (finish func() error, err error) {
+	pending, err := backend.Ahead(ctx, change)
+	return func() error {
+		part, err := pending()
+		if err == nil {
+			p.add(part)
+		}
+		return err
+	}, err
 }
 
 func (p *placement) add(part backend.Placed) {
@@ -165,13 +218,13 @@ func (p *placement) code() string {
 }
 
 // moveAll may fail with some of the messages moved (RFC 6851, section 3.3).
-func (s *session) moveAll(uids *roaring.Bitmap, to string) (p placement, err error) {
-	err = s.changeAll(s.view.ref, uids, func(part []mailbox.UID) error {
-		placed, err := s.account.Move(s.ctx, s.view.ref, part, to)
-		if err == nil {
-			p.add(placed)
-		}
-		return err
+func (s *session) moveAll(uids *roaring.Bitmap, to string) (placement, error) {
+	return s.moveFrom(s.view.ref, uids, to)
+}
+
+func (s *session) moveFrom(f backend.Ref, uids *roaring.Bitmap, to string) (p placement, err error) {
+	err = s.changeAll(f, uids, func(part []mailbox.UID) (func() error, error) {
+		return p.ahead(s.ctx, func(ctx context.Context) (backend.Placed, error) { return s.account.Move(ctx, f, part, to) })
 	})
 	return p, err
 }
@@ -185,13 +238,10 @@ func (s *session) copyAll(uids *roaring.Bitmap, to string) (p placement, err err
 	if uids.GetCardinality() > uint64(size) {
 		return s.copyInParts(uids, size, to)
 	}
-	err = s.inParts(uids, size, func(all []mailbox.UID) error {
-		placed, err := s.account.Copy(s.ctx, s.view.ref, all, to, s.quotaOf(s.user))
-		if err == nil {
-			p.add(placed)
-		}
-		return err
-	})
+	placed, err := s.account.Copy(s.ctx, s.view.ref, uidsOf(uids), to, s.quotaOf(s.user))
+	if err == nil {
+		p.add(placed)
+	}
 	return p, err
 }
 
@@ -211,16 +261,24 @@ func (s *session) copyInParts(uids *roaring.Bitmap, size int, to string) (p plac
 			s.abort()
 		}
 	}()
-	err = s.inParts(roaring.AndNot(uids, twice), size, func(part []mailbox.UID) error { return copier.Add(s.ctx, part) })
-	s.checkAt = time.Time{} // the account's other clients would have to wait for what this one left undone
-	for more := true; more && err == nil; {
-		var placed backend.Placed
+	for part := range batches(roaring.AndNot(uids, twice), size) {
 		if err = s.pace(); err == nil {
-			placed, more, err = copier.File(s.ctx)
-			p.add(placed)
+			err = copier.Add(s.ctx, part)
+		}
+		if err != nil {
+			return p, err
 		}
 	}
-	if err != nil {
+	s.checkAt = time.Time{} // the account's other clients would have to wait for what this one left undone
+	var filed underway
+	more := true
+	file := func(ctx context.Context) (placed backend.Placed, err error) {
+		placed, more, err = copier.File(ctx)
+		return placed, err
+	}
+	for more && filed.add(s, func() (func() error, error) { return p.ahead(s.ctx, file) }) {
+	}
+	if err := filed.await(0); err != nil {
 		return placement{}, err
 	}
 	return p, nil

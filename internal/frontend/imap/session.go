@@ -45,6 +45,10 @@ type session struct {
 	account *namespace.Session // nil until logged in
 	view    *view              // nil unless a folder is selected
 
+	run     run
+	uploads []*appending // those that hold bodies and claims
+	saidBye bool
+
 	rev2, condStore, qresync bool // what the client has enabled
 	badCommands              int
 }
@@ -101,6 +105,7 @@ func (s *session) serve(implicitTLS bool) {
 	for s.out.Flush() == nil && s.ending.Err() == nil {
 		s.next()
 	}
+	s.finishRun(false)
 	s.sayBye()
 	if s.out.Flush() == nil {
 		s.conn.stream.Close()
@@ -126,6 +131,7 @@ func (s *session) release() {
 		s.srv.opts.Log.Error("an IMAP session crashed; please report this", "account", s.user.Name, "panic", cause, "stack", string(debug.Stack()))
 	}
 	s.abort()
+	s.dropUploads()
 	s.leaveShare()
 	s.record.Close()
 	if s.account != nil {
@@ -141,7 +147,10 @@ func (s *session) sayBye() {
 
 // hangUp says BYE at once. The current command may still get its tagged response.
 func (s *session) hangUp(reason farewell) {
-	s.out.Linef("* BYE %s", reason)
+	if !s.saidBye { // several commands of a run may have the same reason
+		s.out.Linef("* BYE %s", reason)
+	}
+	s.saidBye = true
 	s.end("")
 }
 
@@ -158,20 +167,30 @@ func (s *session) next() {
 		return
 	}
 	cmd, err := command.Parse(s.in)
+	if err != nil || !s.joinsRun(cmd) {
+		if s.finishRun(true); s.saidBye || s.out.Flush() != nil {
+			return
+		}
+	}
 	if account := s.account; account != nil {
 		account.Begin()
 		defer account.End()
 	}
 	var code string
 	if err == nil {
-		defer func(began time.Time) { s.srv.opts.MailLog.Command(cmd.Name, time.Since(began), err) }(time.Now())
+		began := time.Now()
 		code, err = s.execute(tag, cmd)
+		if carry := wantsRun(err); carry != nil {
+			s.enqueue(queued{tag, cmd, began, carry})
+			return
+		}
+		defer func() { s.srv.opts.MailLog.Command(cmd.Name, time.Since(began), err) }()
 	}
-	if s.inputEnded() {
+	if s.finishRun(true); s.inputEnded() { // a refusal takes its place behind the answers to the run
 		return
 	}
 	if err == nil && s.view != nil {
-		err = s.update(cmd)
+		err = s.update(cmd, s.in.Pipelined())
 	}
 	s.answer(tag, cmd, code, err)
 	if err == nil && cmd.Name == "STARTTLS" {

@@ -149,7 +149,7 @@ func TestDeletedFoldersAreNotFree(t *testing.T) {
 	c.do("APPEND INBOX {1+}\r\nx", "OK")
 }
 
-// heavy is so many keywords that a part has some 66 messages.
+// heavy is so many keywords that a part has 16 messages.
 var heavy = func() string {
 	var names []string
 	for i := range 57 {
@@ -206,7 +206,7 @@ func TestLargeChangesAreMadeInParts(t *testing.T) {
 	t.Parallel()
 	a, b := nodetest.Pair(t)
 	store := &partStore{Store: a}
-	store.copiesLeft.Store(100)
+	store.copiesLeft.Store(32 + 64 + 100) // the first two are for filling INBOX
 	p := serve(t, testLimits(), store, b)
 	c := p.sides[0].selected(t, "ann")
 	c.fill(heavy, "x", 7)
@@ -231,7 +231,7 @@ func TestLargeChangesAreMadeInParts(t *testing.T) {
 
 	far.fill("", "x", 12) // which makes the account large
 	removals := store.removals.Load()
-	if c.do("DELETE Old", "OK"); store.removals.Load() != removals+2 {
+	if c.do("DELETE Old", "OK"); store.removals.Load() != removals+9 {
 		t.Errorf("it was emptied in %d parts", store.removals.Load()-removals)
 	}
 	far.do("STATUS Old (MESSAGES)", "NO")
@@ -241,11 +241,11 @@ func TestACopyThatFailsHalfWayEndsWithByeAndIsFinished(t *testing.T) {
 	t.Parallel()
 	a, b := nodetest.Pair(t)
 	store := &partStore{Store: a}
-	store.copiesLeft.Store(128)
-	store.failsToFile.Store(true)
+	store.copiesLeft.Store(256)
 	s := serve(t, testLimits(), store, b).sides[0]
 	c := s.selected(t, "ann")
 	c.fill(heavy, "x", 7)
+	store.failsToFile.Store(true)
 	c.send("t COPY 1:* Trash")
 	c.await("* BYE [UNAVAILABLE]")
 	s.selected(t, "ann").says("STATUS Trash (MESSAGES)", "MESSAGES 128", 1)

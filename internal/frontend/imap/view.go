@@ -161,6 +161,14 @@ func bitmapOf(uids []mailbox.UID) *roaring.Bitmap {
 	return b
 }
 
+func uidsOf(b *roaring.Bitmap) []mailbox.UID {
+	uids := make([]mailbox.UID, 0, b.GetCardinality())
+	for uid := range roaring.Values(b) {
+		uids = append(uids, mailbox.UID(uid))
+	}
+	return uids
+}
+
 // changedIn returns the UIDs that are new or changed. The caller owns the bitmap.
 func changedIn(c backend.Changes) *roaring.Bitmap {
 	if c.Unread != nil {

@@ -17,10 +17,23 @@ const (
 
 // PresenceOf reads nothing and doesn't wait. The connection is the one under any TLS.
 func PresenceOf(c net.Conn) (p Presence) {
-	if socket, ok := hopOf(c).(syscall.Conn); ok {
-		if raw, err := socket.SyscallConn(); err != nil || raw.Control(func(fd uintptr) { p = poll(fd) }) != nil {
-			return Gone
-		}
+	if !withSocket(c, func(fd uintptr) { p = poll(fd) }) {
+		return Gone
 	}
 	return p
+}
+
+// HasInput reports whether a read of such a connection would return at once.
+func HasInput(c net.Conn) (has bool) {
+	withSocket(c, func(fd uintptr) { has = readable(fd) })
+	return has
+}
+
+// withSocket calls look if the connection is a socket, and reports false if that has been closed.
+func withSocket(c net.Conn, look func(fd uintptr)) bool {
+	if socket, ok := hopOf(c).(syscall.Conn); ok {
+		raw, err := socket.SyscallConn()
+		return err == nil && raw.Control(look) == nil
+	}
+	return true
 }

@@ -13,3 +13,8 @@ func poll(fd uintptr) Presence {
 	}
 	return Present
 }
+
+func readable(fd uintptr) bool {
+	ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
+	return ready > 0
+}

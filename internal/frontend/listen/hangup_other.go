@@ -4,3 +4,5 @@ package listen
 
 // poll can't tell here, so it has the caller find out by writing.
 func poll(uintptr) Presence { return Silent }
+
+func readable(uintptr) bool { return false }

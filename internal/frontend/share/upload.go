@@ -24,13 +24,12 @@ const (
 	scriptBurst = 8 << 20
 )
 
-// AwaitUpload waits until the account may begin to send a message, and returns a claim to release once that is filed.
+// UploadClaim returns an empty claim, and how much of it the account must hold from when it begins to send a message until that is filed.
 // If it has a quota, room is what is left of that, and it has no more than that on its way.
-func (a *Account) AwaitUpload(ctx context.Context, size, room int64) (Claim, error) {
+func (a *Account) UploadClaim(size, room int64) (c Claim, needed int64) {
 	all := a.pool.limits.Upload
 	part := max(float64(size)/float64(max(1, min(room, all))), float64(min(size, uploadBuffers))/uploadBuffers/largeUploads)
-	c := Claim{of: a.uploads, most: all}
-	return c, c.Await(ctx, int64(min(part, 1)*float64(all)))
+	return Claim{of: a.uploads, most: all}, int64(min(part, 1) * float64(all))
 }
 
 // AwaitScript delays an account that stores scripts without pause. They are metadata, which all accounts' changes queue behind.

@@ -33,11 +33,11 @@ func (p *pipeline) runOn(ctx context.Context, r *rig, side wire.Side, c *client.
 	if _, err := do(c, "CREATE "+f.name, "SELECT "+f.name); err != nil {
 		return err
 	}
-	r.slow(r.wire)
 	timed := func(name string, send func(i int), check func(i int, answer client.Result) bool) error {
 		for i := range p.Commands {
 			send(i)
 		}
+		r.slow(r.wire)
 		began := r.mark()
 		for i := range p.Commands {
 			if answer, err := c.Wait(); err != nil {
@@ -47,6 +47,9 @@ func (p *pipeline) runOn(ctx context.Context, r *rig, side wire.Side, c *client.
 			}
 		}
 		r.figures.add(fmt.Sprintf("%v.%s_s", side, name), r.mark().at.Sub(began.at).Seconds())
+		if r.RivalOnly { // it answers without its peer, and would take minutes to catch up
+			r.wire.SetDelay(0)
+		}
 		return r.checkFolder(ctx, f)
 	}
 

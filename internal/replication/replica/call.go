@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/frontend/backend"
 	"twinbox.dev/twinbox/internal/storage/store"
@@ -66,6 +67,38 @@ func (c *call) change(need protocol.Need, change func() error) (*protocol.Call, 
 		backend.Did(c.ctx, deeds)
 	}
 	return admitted, err
+}
+
+// finish is the read that follows a change, now or when backend.Ahead's caller likes.
+func (c *call) finish(look func() backend.Placed) (backend.Placed, error) {
+	now := func() (p backend.Placed, err error) {
+		err = c.read(func() error {
+			p = look()
+			return nil
+		})
+		return p, err
+	}
+	if backend.PutOff(c.ctx, func() backend.Pending {
+		of := c.command
+		c.command = of.Detach()
+		return func() (backend.Placed, error) {
+			defer of.Attach(c.command)
+			return now()
+		}
+	}) {
+		return backend.Placed{}, nil
+	}
+	return now()
+}
+
+func nowhere() backend.Placed { return backend.Placed{} }
+
+// landed returns the look that finds the numbers of sent messages.
+func (c *call) landed(folder mailbox.FolderID, sent []merge.Sent) func() backend.Placed {
+	return func() (p backend.Placed) {
+		p.Validity, p.From, p.To = c.Landed(folder, sent)
+		return p
+	}
 }
 
 // pass admits work and confirms it, until that succeeds.

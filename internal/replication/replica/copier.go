@@ -60,10 +60,7 @@ func (k *copier) File(ctx context.Context) (p backend.Placed, more bool, err err
 	}); err != nil {
 		return p, false, err
 	}
-	err = c.read(func() error {
-		p.Validity, p.From, p.To = c.Landed(folder, sent)
-		return nil
-	})
+	p, err = c.finish(c.landed(folder, sent))
 	return p, more, err
 }
 

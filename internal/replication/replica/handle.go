@@ -226,7 +226,8 @@ func (h *handle) Store(ctx context.Context, ref backend.Ref, uids []mailbox.UID,
 			return nil, err
 		}
 		if request == 0 {
-			return modified, c.read(nothing)
+			_, err = c.finish(nowhere)
+			return modified, err
 		}
 		result, err := c.answer(admitted, request)
 		if err != nil {
@@ -263,25 +264,33 @@ func (c *call) answer(admitted *protocol.Call, request uint64) (result *protocol
 }
 
 func (h *handle) Expunge(ctx context.Context, ref backend.Ref, uids []mailbox.UID) error {
-	return h.write(ctx, func() error { return h.a.Expunge(ref, uids) }, nothing)
+	return h.remove(ctx, func() error { return h.a.Expunge(ref, uids) })
 }
 
 func (h *handle) Remove(ctx context.Context, ref backend.Ref, uids []mailbox.UID) error {
-	return h.write(ctx, func() error { return h.a.Remove(ref, uids) }, nothing)
+	return h.remove(ctx, func() error { return h.a.Remove(ref, uids) })
+}
+
+func (h *handle) remove(ctx context.Context, command func() error) error {
+	c, err := h.change(ctx, command)
+	if err == nil {
+		_, err = c.finish(nowhere)
+	}
+	return err
 }
 
 // place runs a command that puts messages in a folder, and finds the numbers that they get.
 func (h *handle) place(ctx context.Context, command func() (mailbox.FolderID, []merge.Sent, error)) (p backend.Placed, err error) {
 	var folder mailbox.FolderID
 	var sent []merge.Sent
-	err = h.write(ctx, func() (err error) {
+	c, err := h.change(ctx, func() (err error) {
 		folder, sent, err = command()
 		return err
-	}, func() error {
-		p.Validity, p.From, p.To = h.a.Landed(folder, sent)
-		return nil
 	})
-	return p, err
+	if err != nil {
+		return p, err
+	}
+	return c.finish(c.landed(folder, sent))
 }
 
 func (h *handle) Append(ctx context.Context, name string, quota mailbox.Quota, messages ...backend.NewMessage) (backend.Placed, error) {

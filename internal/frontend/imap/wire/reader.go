@@ -124,6 +124,18 @@ func (r *Reader) Size() int { return r.limit - r.budget }
 // Pipelined reports whether the client has already sent more than the current command.
 func (r *Reader) Pipelined() bool { return r.in.Buffered() > 0 }
 
+// HasLine reports whether the next command's first line can be had. It reads until that fails, and forgets the failure.
+func (r *Reader) HasLine() bool {
+	for n := r.in.Buffered(); ; n = r.in.Buffered() + 1 {
+		if _, err := r.in.Peek(n); err != nil {
+			return false
+		}
+		if buffered, _ := r.in.Peek(r.in.Buffered()); bytes.IndexByte(buffered, '\n') >= 0 {
+			return true
+		}
+	}
+}
+
 // Err returns the command's first error: a SyntaxError, or what ended the connection.
 func (r *Reader) Err() error { return r.err }
 
@@ -301,6 +313,12 @@ func (r *Reader) LiteralSize() int64 {
 		r.Fail("Expected a literal")
 	}
 	return size
+}
+
+// LiteralComesUnasked reports whether a literal comes next for which the client doesn't wait for leave (RFC 7888).
+func (r *Reader) LiteralComesUnasked() bool {
+	_, sync, ok := literalHeader(r.line)
+	return ok && !sync
 }
 
 // Literal streams the literal that must come next. Call EndLiteral afterwards.
