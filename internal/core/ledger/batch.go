@@ -107,6 +107,7 @@ func (l *Ledger) TakePage(b *Batch, create func(mailbox.ID, *mailbox.Entry)) (mo
 	if l.get(l.key(batchKey, b.Number, b.first), &entries) {
 		l.kv.Delete(l.key(batchKey, b.Number, b.first))
 	}
+	l.LoadMessages(len(entries), func(i int) mailbox.ID { return b.identity(b.first + uint64(i)) })
 	for i := range entries {
 		id := b.identity(b.first)
 		b.first++

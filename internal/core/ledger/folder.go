@@ -29,7 +29,8 @@ type Folder struct {
 	Size                      int64
 	Keywords                  []string // sorted
 
-	vanished uint32 // roughly how many vanished UIDs are remembered
+	vanished uint32         // roughly how many vanished UIDs are remembered
+	pruned   mailbox.ModSeq // none of those is older than this
 	recent   recent
 }
 
@@ -56,6 +57,7 @@ func (f *Folder) Code(c *codec.Coder) {
 	codec.Int(c, 13, &f.Created)
 	codec.Bool(c, 20, &f.Withholds)
 	codec.Int(c, 21, &f.Lost)
+	codec.Int(c, 80, &f.pruned)
 }
 
 // ValidityLanes is the stride of UIDVALIDITYs. The remainder says who issued one:

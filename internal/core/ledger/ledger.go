@@ -8,7 +8,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
-	"slices"
 
 	"twinbox.dev/twinbox/internal/core/codec"
 	"twinbox.dev/twinbox/internal/core/mailbox"
@@ -19,6 +18,8 @@ import (
 type KV interface {
 	// Get returns nil for a key that is absent. The value lasts until the next call.
 	Get(key []byte) []byte
+	// GetAll is Get for many keys, whose values the caller owns.
+	GetAll(keys [][]byte) [][]byte
 	// Scan visits from <= key < to in order, until visit returns false. The visitor may
 	// read, and may write any key but those still to be visited.
 	Scan(from, to []byte, visit func(key, value []byte) bool)
@@ -55,7 +56,7 @@ const (
 	folderKey    = 'f' // folder -> Folder
 	nameKey      = 'n' // name -> Name
 	MessageKey   = 'm' // identity -> Message
-	LogKey       = 'l' // position -> Change
+	LogKey       = 'l' // a position -> lines that end there
 	EntryKey     = 'e' // folder, UID -> Entry
 	modSeqKey    = 's' // folder, modseq, UID: the entries in order of change
 	vanishedKey  = 'v' // folder, modseq, UID -> Vanished
@@ -198,21 +199,27 @@ type Ledger struct {
 	Head
 	// TreeRevision is the Revision at which the list of folders last changed, or 0 if that is agreed.
 	TreeRevision uint64
-	revision     uint64
-	kv           KV
+	// Roomy says that few other accounts can be making large changes, as all may be in a catch-up.
+	Roomy    bool
+	revision uint64
+	kv       KV
 
-	savedHead  []byte
-	savedQueue *Due
-	copied     copied
-	folders    cache[mailbox.FolderID, Folder]
-	names      cache[string, Name]
-	messages   cache[mailbox.ID, Message]
-	chunks     cache[Place, chunk]
-	rights     map[accessKey]mailbox.Rights
-	tail       []Change   // the end of the log
-	linked     mailbox.ID // a batch has linked this message's body already
-	keyBuf     []byte
-	valueBuf   []byte
+	savedHead   []byte
+	savedQueue  *Due
+	copied      copied
+	folders     cache[mailbox.FolderID, Folder]
+	names       cache[string, Name]
+	messages    cache[mailbox.ID, Message]
+	chunks      cache[Place, chunk]
+	rights      map[accessKey]mailbox.Rights
+	entries     cache[Place, mailbox.Entry] // only for large changes; each is written at once
+	cachedBytes int
+	wasClean    bool       // at the last Flush
+	unwritten   int        // of the tail's lines
+	tail        []Change   // the end of the log
+	linked      mailbox.ID // a batch has linked this message's body already
+	keyBuf      []byte
+	valueBuf    []byte
 }
 
 // Open reads an account's head. An account with no records is an empty one.
@@ -253,6 +260,7 @@ func (l *Ledger) Flush() {
 	l.names.flush(func(name string, n *Name) { l.set(append(l.key(nameKey), name...), n) })
 	l.flushMessages()
 	l.chunks.flush(l.writeChunk)
+	l.writeLines()
 
 	l.valueBuf = codec.Append(l.valueBuf[:0], &l.Head)
 	if !bytes.Equal(l.valueBuf, l.savedHead) {
@@ -263,19 +271,8 @@ func (l *Ledger) Flush() {
 		l.kv.Queue(was, now)
 		l.savedQueue = now
 	}
-
-	if len(l.messages.items) > maxCached || !l.Dirty() {
-		l.messages.items = nil
-	}
-	if len(l.chunks.items) > maxCachedChunks {
-		l.chunks.items = nil
-	}
+	l.trimCaches()
 }
-
-const (
-	maxCached       = 256
-	maxCachedChunks = 4
-)
 
 // Shrink drops what only a busy account needs. Call it after Flush.
 func (l *Ledger) Shrink() {
@@ -285,52 +282,8 @@ func (l *Ledger) Shrink() {
 	for _, f := range l.folders.items {
 		f.forgetRecent()
 	}
-	l.messages.items, l.tail, l.rights = nil, nil, nil
-}
-
-// cache holds decoded records, and knows which have to be written.
-type cache[K comparable, V any] struct {
-	items    map[K]*V
-	dirty    []K
-	isDirty  map[K]struct{}
-	complete bool // every stored record is in items
-}
-
-func (c *cache[K, V]) keep(k K, v *V) *V {
-	if c.items == nil {
-		c.items = map[K]*V{}
-	}
-	c.items[k] = v
-	return v
-}
-
-func (c *cache[K, V]) put(k K, v *V) {
-	c.keep(k, v)
-	// Most steps change one or two records, which is no reason to build a map.
-	const few = 8
-	if len(c.dirty) == few && c.isDirty == nil {
-		c.isDirty = map[K]struct{}{}
-		for _, k := range c.dirty {
-			c.isDirty[k] = struct{}{}
-		}
-	}
-	if c.isDirty == nil {
-		if !slices.Contains(c.dirty, k) {
-			c.dirty = append(c.dirty, k)
-		}
-	} else if _, known := c.isDirty[k]; !known {
-		c.isDirty[k] = struct{}{}
-		c.dirty = append(c.dirty, k)
-	}
-}
-
-func (c *cache[K, V]) flush(write func(K, *V)) {
-	for _, k := range c.dirty {
-		write(k, c.items[k])
-	}
-	if c.dirty = c.dirty[:0]; c.isDirty != nil {
-		c.dirty, c.isDirty = nil, nil
-	}
+	l.dropCaches()
+	l.tail, l.rights = nil, nil
 }
 
 // key builds a key in a buffer that the next call reuses.
@@ -351,6 +304,7 @@ func (l *Ledger) get(key []byte, r codec.Record) bool {
 }
 
 func (l *Ledger) decode(key, value []byte, r codec.Record) bool {
+	l.cachedBytes += len(value)
 	err := codec.Decode(value, r)
 	if err != nil {
 		l.kv.Fail(fmt.Errorf("record %q: %w", key, err))
@@ -361,6 +315,7 @@ func (l *Ledger) decode(key, value []byte, r codec.Record) bool {
 func (l *Ledger) set(key []byte, r codec.Record) {
 	l.valueBuf = codec.Append(l.valueBuf[:0], r)
 	l.kv.Set(key, l.valueBuf)
+	l.cachedBytes += len(l.valueBuf)
 }
 
 // scan visits the keys from from on that share its first n numbers.

@@ -34,6 +34,8 @@ type Change struct {
 	Moves    bool             // perhaps away and back again, if the peer did both
 	Size     int64            // of the body that it creates
 	From, To mailbox.FolderID // the folders whose views it affects
+
+	endsPage bool // it is the last of the lines that are stored under its position
 }
 
 // AboutMessage reports whether the change is a message's.
@@ -86,7 +88,7 @@ func (b *Backlog) Add(ch *Change, sign int64) {
 // Append adds a change to the log. The caller sets its epoch; now is in Unix seconds.
 func (l *Ledger) Append(ch Change, now int64) {
 	l.Seq++
-	ch.Seq = l.Seq
+	ch.Seq, ch.endsPage = l.Seq, false
 	if ch.Own {
 		if l.Backlog.Changes == 0 && l.PeerLacks.Messages == 0 {
 			l.Backlog.Since = now
@@ -99,11 +101,31 @@ func (l *Ledger) Append(ch Change, now int64) {
 		m.buried = l.Seq
 		l.messages.put(m.ID, m)
 	}
-	l.set(l.key(LogKey, l.Seq), &ch)
-	if len(l.tail) == maxCached {
-		l.tail = l.tail[maxCached/2:]
+	most := maxCached
+	if l.Roomy {
+		most = roomyLines
+	}
+	if len(l.tail) >= most {
+		l.tail = l.tail[len(l.tail)-most/2:]
 	}
 	l.tail = append(l.tail, ch)
+	if l.unwritten++; l.unwritten == maxCached/2 {
+		l.writeLines()
+	}
+}
+
+// lines is what one step has added to the log, or some of that.
+type lines []Change
+
+func (p *lines) Code(c *codec.Coder) { codec.List(c, 1, (*[]Change)(p)) }
+
+// writeLines stores those that are only in the tail. A line that is agreed in the step that adds it is never stored.
+func (l *Ledger) writeLines() {
+	if l.unwritten > 0 {
+		page := lines(l.tail[len(l.tail)-l.unwritten:])
+		l.set(l.key(LogKey, l.Seq), &page)
+		page[len(page)-1].endsPage, l.unwritten = true, 0
+	}
 }
 
 // Log visits the changes that lie above after, in order, until visit returns false.
@@ -115,6 +137,7 @@ func (l *Ledger) Log(after uint64, visit func(*Change) bool) {
 	}
 	// A join reads the log three times. If it is short, once from disk will do.
 	if all := l.Seq - l.Covered; all <= maxCached && l.Seq-after > uint64(len(l.tail)) {
+		l.writeLines()
 		l.tail = make([]Change, 0, all)
 		l.readLog(l.Covered, func(ch *Change) bool {
 			l.tail = append(l.tail, *ch)
@@ -130,19 +153,28 @@ func (l *Ledger) Log(after uint64, visit func(*Change) bool) {
 }
 
 func (l *Ledger) readLog(after uint64, visit func(*Change) bool) {
+	l.writeLines()
+	visitAll := func(page lines) bool {
+		for i := range page {
+			if page[i].endsPage = i == len(page)-1; page[i].Seq > after && !visit(&page[i]) {
+				return false
+			}
+		}
+		return true
+	}
 	// A scan costs as much as several lookups.
 	const few = 4
 	if l.Seq-after <= few {
 		for seq := after + 1; seq <= l.Seq; seq++ {
-			if ch := new(Change); l.get(l.key(LogKey, seq), ch) && !visit(ch) {
+			if page := new(lines); l.get(l.key(LogKey, seq), page) && !visitAll(*page) {
 				return
 			}
 		}
 		return
 	}
 	l.scan(l.key(LogKey, after+1), 0, func(key, value []byte) bool {
-		var ch Change
-		return l.decode(key, value, &ch) && visit(&ch)
+		var page lines
+		return l.decode(key, value, &page) && visitAll(page)
 	})
 }
 
@@ -174,7 +206,7 @@ func (l *Ledger) Trim(seq uint64) {
 	var buried []mailbox.ID
 	singly := seq-l.Covered < many
 	l.Log(l.Covered, func(ch *Change) bool {
-		if singly {
+		if singly && ch.endsPage {
 			l.kv.Delete(l.key(LogKey, ch.Seq))
 		}
 		if ch.Deletes {
@@ -187,6 +219,7 @@ func (l *Ledger) Trim(seq uint64) {
 	}
 	l.Covered = seq
 	l.tail = l.tail[len(l.tail)-min(len(l.tail), int(l.Seq-seq)):]
+	l.unwritten = min(l.unwritten, len(l.tail))
 	for _, id := range buried {
 		l.prune(id)
 	}

@@ -65,7 +65,7 @@ func (l *Ledger) decodeMessage(key, value []byte) *Message {
 
 // Message returns a message or its tombstone, or nil.
 func (l *Ledger) Message(id mailbox.ID) *Message {
-	m, cached := l.messages.items[id]
+	m, cached := l.messages.find(id)
 	if !cached {
 		key := l.messageKey(id)
 		if value := l.kv.Get(key); value != nil {
@@ -87,7 +87,7 @@ func (l *Ledger) Recount() []*Message {
 	var all []*Message
 	l.scan(l.key(MessageKey), 0, func(key, value []byte) bool {
 		id := mailbox.ID(key[1:])
-		m := l.messages.items[id]
+		m, _ := l.messages.find(id)
 		if m == nil {
 			m = l.messages.keep(id, l.decodeMessage(key, value))
 		}
@@ -106,7 +106,7 @@ func (l *Ledger) MessagesFrom(first mailbox.ID, room int) (messages []*Message, 
 		if next, more = mailbox.ID(key[1:]), room <= 0; more {
 			return false
 		}
-		m := l.messages.items[next]
+		m, _ := l.messages.find(next)
 		if m == nil {
 			m = l.messages.keep(next, l.decodeMessage(key, value))
 		}

@@ -25,6 +25,15 @@ func (l *Ledger) Entry(f *Folder, uid mailbox.UID) (e mailbox.Entry, ok bool) {
 	if uid >= f.Next {
 		return e, false
 	}
+	if cached, found := l.entries.find(Place{f.ID(), uid}); cached != nil {
+		return *cached, true
+	} else if found {
+		return e, false
+	}
+	return l.readEntry(f, uid)
+}
+
+func (l *Ledger) readEntry(f *Folder, uid mailbox.UID) (e mailbox.Entry, ok bool) {
 	ok = l.get(l.entryKey(f, uid), &e)
 	return e, ok
 }
@@ -49,6 +58,9 @@ func (l *Ledger) Entries(f *Folder, first, last mailbox.UID) []mailbox.Entry {
 func (l *Ledger) Find(f *Folder, uids []mailbox.UID) []mailbox.Entry {
 	// Stepping over a few entries is cheaper than seeking past them.
 	const near = 16
+	if found, all := l.cachedEntries(f, uids); all {
+		return found
+	}
 	found := make([]mailbox.Entry, 0, len(uids))
 	for len(uids) > 0 {
 		n := 1
@@ -66,19 +78,27 @@ func (l *Ledger) Find(f *Folder, uids []mailbox.UID) []mailbox.Entry {
 		}
 		uids = uids[n:]
 	}
+	for i := 0; l.entries.items != nil && i < len(found); i++ {
+		l.noteEntry(Place{f.ID(), found[i].UID}, &found[i])
+	}
 	return found
 }
 
 // PutEntry adds or replaces an entry. The caller moves the folder's high water.
 func (l *Ledger) PutEntry(f *Folder, e mailbox.Entry) {
-	if old, ok := l.indexedEntry(f, e.UID); ok && l.digest(&old) == l.digest(&e) {
+	if old, ok := l.indexedEntry(f, e.UID); ok && old.ModSeq == e.ModSeq && l.digest(&old) == l.digest(&e) {
 		return // a view that stands comes back in the verdict
 	} else if ok {
 		l.dropEntry(f, &old)
+		if old.Message != e.Message {
+			l.place(f, &old, false)
+		}
 	}
 	l.set(l.entryKey(f, e.UID), &e)
+	l.countEntry(f, &e, xxhash.Sum64(l.valueBuf), true)
 	l.kv.Set(l.modSeqKey(modSeqKey, f, e.ModSeq, e.UID), nil)
-	l.countEntry(f, &e, true)
+	l.place(f, &e, true)
+	l.noteEntry(Place{f.ID(), e.UID}, &e)
 	for _, flag := range e.Flags {
 		if i, known := slices.BinarySearch(f.Keywords, flag); !known && !strings.HasPrefix(flag, `\`) && len(f.Keywords) < mailbox.MaxListedKeywords {
 			f.Keywords = slices.Insert(slices.Clone(f.Keywords), i, flag) // readers hold the old list
@@ -92,24 +112,26 @@ func (l *Ledger) PutEntry(f *Folder, e mailbox.Entry) {
 func (l *Ledger) Vanish(f *Folder, v mailbox.Vanished, age Age, now int64) {
 	if e, ok := l.Entry(f, v.UID); ok {
 		l.dropEntry(f, &e)
+		l.place(f, &e, false)
 		l.kv.Delete(l.entryKey(f, e.UID))
+		l.noteEntry(Place{f.ID(), e.UID}, nil)
 		if v.Why.Promoted() {
 			l.NotePromotion(Promotion{Place{f.ID(), e.UID}, e.Message, v.Why, now}, age)
 		}
 	}
 	l.set(l.modSeqKey(vanishedKey, f, v.ModSeq, v.UID), &v)
-	f.vanished++
+	f.vanished, f.pruned = f.vanished+1, min(f.pruned, v.ModSeq)
 	f.remember(event{Entry: mailbox.Entry{UID: v.UID, ModSeq: v.ModSeq}, vanished: true, why: v.Why})
 	l.Touch(f)
 }
 
 func (l *Ledger) dropEntry(f *Folder, e *mailbox.Entry) {
 	l.kv.Delete(l.modSeqKey(modSeqKey, f, e.ModSeq, e.UID))
-	l.countEntry(f, e, false)
+	l.countEntry(f, e, l.digest(e), false)
 }
 
-// countEntry adds an entry to, or takes it from, all that is derived from entries.
-func (l *Ledger) countEntry(f *Folder, e *mailbox.Entry, add bool) {
+// countEntry adds an entry to, or takes it from, its folder's counts and index.
+func (l *Ledger) countEntry(f *Folder, e *mailbox.Entry, digest uint64, add bool) {
 	sign := int64(-1)
 	if add {
 		sign = 1
@@ -123,12 +145,15 @@ func (l *Ledger) countEntry(f *Folder, e *mailbox.Entry, add bool) {
 	if deleted {
 		f.Deleted += uint32(sign)
 	}
-	f.Digest += uint64(sign) * l.digest(e) // a sum, as under XOR an entry that damage has had counted twice would cancel out
+	f.Digest += uint64(sign) * digest // a sum, as under XOR an entry that damage has had counted twice would cancel out
 	l.Touch(f)
+	l.index(Place{f.ID(), e.UID}, [...]bool{All: add, Unseen: add && unseen, Deleted: add && deleted})
+}
 
+// place tells an entry's message that it is there, or no longer.
+func (l *Ledger) place(f *Folder, e *mailbox.Entry, add bool) {
 	place := Place{f.ID(), e.UID}
-	l.index(place, [...]bool{All: add, Unseen: add && unseen, Deleted: add && deleted})
-	if m := l.Message(e.Message); m != nil {
+	if m := l.Message(e.Message); m != nil && (!add || m.Withdrawn || !slices.Contains(m.Places, place)) {
 		if m.Places = slices.DeleteFunc(m.Places, func(p Place) bool { return p == place }); add {
 			m.Places, m.Withdrawn = append(m.Places, place), false
 		}
@@ -158,7 +183,8 @@ func (l *Ledger) Sound(f *Folder) bool {
 func (l *Ledger) Clear(f *Folder) []mailbox.ID {
 	var had []mailbox.ID
 	for _, e := range l.Entries(f, 0, mailbox.MaxUID) {
-		l.countEntry(f, &e, false)
+		l.countEntry(f, &e, l.digest(&e), false)
+		l.place(f, &e, false)
 		had = append(had, e.Message)
 	}
 	if f.Digest != 0 || f.Messages != 0 { // an entry is damaged, so only its message knows of it
@@ -171,7 +197,7 @@ func (l *Ledger) Clear(f *Folder) []mailbox.ID {
 		}
 	}
 	l.chunks.flush(l.writeChunk)
-	l.chunks.items = nil
+	l.chunks.items, l.entries = nil, cache[Place, mailbox.Entry]{}
 	for _, kind := range [...]byte{EntryKey, modSeqKey, vanishedKey, indexKey, promotionKey} {
 		l.deleteAll(kind, f.ID())
 	}
@@ -189,20 +215,24 @@ const minVanished = 1000
 
 // PruneVanished moves the horizon up if the folder remembers too much. Its view must be agreed.
 func (l *Ledger) PruneVanished(f *Folder) {
+	const most = 4096 // at a time, which is more than a part of an EXPUNGE adds
 	limit := max(minVanished, f.Messages)
-	keep := int(limit / 2)
+	drop := min(f.vanished-limit/2, most)
 	if f.Name == "" && f.vanished > 0 {
-		keep = 0
+		drop = math.MaxUint32
 	} else if f.vanished <= limit {
 		return
 	}
-	all := l.vanishedSince(f, 0)
-	drop := max(0, len(all)-keep)
-	for _, v := range all[:drop] {
-		l.kv.Delete(l.modSeqKey(vanishedKey, f, v.ModSeq, v.UID))
-		f.Horizon = max(f.Horizon, v.ModSeq)
+	dropped := uint32(0)
+	l.scan(l.modSeqKey(vanishedKey, f, f.pruned, 0), 1, func(key, _ []byte) bool {
+		f.pruned, dropped = mailbox.ModSeq(part(key, 1)), dropped+1
+		f.Horizon = max(f.Horizon, f.pruned)
+		l.kv.Delete(key)
+		return dropped < drop
+	})
+	if f.vanished -= min(f.vanished, dropped); dropped < drop {
+		f.vanished = 0
 	}
-	f.vanished = uint32(len(all) - drop)
 	l.PutFolder(f)
 }
 

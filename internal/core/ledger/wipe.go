@@ -11,6 +11,7 @@ func (l *Ledger) Wipe() {
 	for _, e := range l.AllAccess() {
 		l.kv.Share(e.Who, e.Folder, false)
 	}
+	l.entries = cache[Place, mailbox.Entry]{}
 	l.folders, l.names, l.chunks = cache[mailbox.FolderID, Folder]{}, cache[string, Name]{}, cache[Place, chunk]{}
 	for _, kind := range [...]byte{folderKey, nameKey, EntryKey, modSeqKey, vanishedKey, indexKey, promotionKey, noteKey} {
 		l.scan(l.key(kind), 0, func(key, _ []byte) bool {

@@ -168,6 +168,12 @@ func (a *Account) Outbox(after uint64, room int) (changes []Change, through uint
 func (a *Account) Merge(changes []Change, epochs []uint64) {
 	a.merging = true
 	defer func() { a.merging = false }()
+	a.LoadMessages(len(changes), func(i int) (id mailbox.ID) {
+		if m := changes[i].Message; m != nil {
+			id = m.ID
+		}
+		return id
+	})
 	for _, ch := range changes {
 		if ch.Message != nil && ch.Folder != nil && a.Folder(ch.Folder.ID).Fact.Name == "" {
 			a.mergeFolder(*ch.Folder)

@@ -97,6 +97,8 @@ func (a *Account) announce(f *ledger.Folder, d mailbox.Delta) {
 
 // adopt copies d into our view.
 func (a *Account) adopt(f *ledger.Folder, d mailbox.Delta) {
+	a.LoadEntries(f, len(d.Vanished), func(i int) mailbox.UID { return d.Vanished[i].UID })
+	a.LoadEntries(f, len(d.Entries), func(i int) mailbox.UID { return d.Entries[i].UID })
 	for _, v := range d.Vanished {
 		a.vanish(f, v)
 	}

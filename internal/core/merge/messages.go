@@ -4,8 +4,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/RoaringBitmap/roaring/v2"
-
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 )
@@ -121,16 +119,6 @@ func (a *Account) Resolve(f *ledger.Folder, uids []mailbox.UID) []mailbox.Entry 
 	return f.Restamp(all)
 }
 
-// Changed is SinceAtMost as a client sees it.
-func (a *Account) Changed(f *ledger.Folder, since mailbox.ModSeq, most int) (mailbox.Delta, *roaring.Bitmap) {
-	if since < f.Restamped { // and so below the horizon, where what has vanished is not asked for
-		since = 0
-	}
-	d, unread := a.SinceAtMost(f, since, most)
-	f.Restamp(d.Entries)
-	return d, unread
-}
-
 // chosen is a message that a command names.
 type chosen struct {
 	*ledger.Message
@@ -139,9 +127,11 @@ type chosen struct {
 
 // choose returns those of the messages that are still in the folder, each once.
 func (a *Account) choose(f *ledger.Folder, uids []mailbox.UID) []chosen {
-	var all []chosen
-	taken := map[mailbox.ID]bool{}
-	for _, e := range a.Resolve(f, uids) {
+	a.LoadEntries(f, len(uids), func(i int) mailbox.UID { return uids[i] })
+	all, taken := make([]chosen, 0, len(uids)), make(map[mailbox.ID]bool, len(uids))
+	entries := a.Resolve(f, uids)
+	a.LoadMessages(len(entries), func(i int) mailbox.ID { return entries[i].Message })
+	for _, e := range entries {
 		if m := a.Survivor(e.Message); m != nil && m.In(f.ID()) && !taken[m.ID] {
 			all, taken[m.ID] = append(all, chosen{m, e}), true
 		}
@@ -182,7 +172,9 @@ func (a *Account) Store(ref mailbox.Ref, uids []mailbox.UID, c mailbox.FlagChang
 		// A fact that has no modseq yet will get a higher one.
 		if !c.Conditional || m.entry.ModSeq <= c.UnchangedSince && slices.Equal(m.entry.Flags, m.FlagsOn()) {
 			a.changeFlags(m.Message.Message, c)
-			passed[m.entry.UID] = true
+			if c.Conditional {
+				passed[m.entry.UID] = true
+			}
 		}
 	}
 	if c.Conditional {

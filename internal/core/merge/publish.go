@@ -13,6 +13,12 @@ import (
 func (a *Account) publish(f *ledger.Folder, ids []mailbox.ID) {
 	modseq, changed := f.ModSeq+1, false
 	var fresh []*ledger.Message
+	a.LoadEntries(f, len(ids), func(i int) mailbox.UID {
+		if m := a.Message(ids[i]); m != nil {
+			return m.UIDIn(f.ID())
+		}
+		return 0
+	})
 	for _, id := range ids {
 		m := a.Message(id)
 		if m == nil {

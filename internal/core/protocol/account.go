@@ -146,6 +146,7 @@ func (a *Account) Begin(place Place, setting Setting) {
 	} else if place.term != was.term {
 		a.term = term{}
 	}
+	a.Roomy = a.settled || place.link == 0
 }
 
 // sit starts a session, or takes one up again for an account that was dropped from memory.

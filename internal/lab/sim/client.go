@@ -94,6 +94,19 @@ type session struct {
 	age    ledger.Age // the server's, when it was asked
 }
 
+// changed returns what a client is told of a folder since a modseq.
+func changed(a *protocol.Account, f *ledger.Folder, since mailbox.ModSeq) mailbox.Delta {
+	survey := ledger.Survey{Since: since}
+	for done := false; !done; {
+		survey, done = a.Survey(f, survey, 16, math.MaxInt)
+	}
+	d := mailbox.Delta{Entries: survey.Entries}
+	for _, uid := range survey.Vanished {
+		d.Vanished = append(d.Vanished, mailbox.Vanished{UID: uid})
+	}
+	return d
+}
+
 // look reads a folder. If the client has a cache, that is brought up to date.
 func (r *request) look(name string, cache *judge.Cache) (view *judge.View, err error) {
 	var changes mailbox.Delta
@@ -114,7 +127,7 @@ func (r *request) look(name string, cache *judge.Cache) (view *judge.View, err e
 		}
 		if cache != nil {
 			since := cache.Since(f.Validity)
-			changes, _ = a.Changed(f, since, math.MaxInt)
+			changes = changed(a, f, since)
 			if tooOld = since < f.Horizon; tooOld {
 				changes.Vanished = nil
 			}

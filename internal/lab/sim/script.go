@@ -3,7 +3,6 @@ package sim
 import (
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -263,7 +262,7 @@ func (sc *Script) changes(t *task, s *server, name string, since mailbox.ModSeq)
 	err := t.serve(s, sc.acc, func(r *request) error {
 		if !r.read(func(a *protocol.Account, _ judge.Visit) {
 			f, _ := a.OpenName(name)
-			delta, _ = a.Changed(f, since, math.MaxInt)
+			delta = changed(a, f, since)
 			tooOld = since < f.Horizon
 		}) {
 			return errUnavailable

@@ -177,17 +177,23 @@ func (h *handle) Select(ctx context.Context, name string) (status backend.Status
 	return status, index, err
 }
 
+// surveyStep is how many changes a look goes through, while the account's other clients wait.
+const surveyStep = 16 << 10
+
 func (h *handle) Changes(ctx context.Context, ref backend.Ref, since mailbox.ModSeq, most int) (c backend.Changes, err error) {
-	err = h.selected(ctx, ref, func(f *ledger.Folder) {
-		delta, unread := h.a.Changed(f, since, most)
-		if c = (backend.Changes{Status: h.statusOf(f), Entries: delta.Entries, Unread: unread}); since < f.Horizon {
-			c.Present = h.a.Index(f)[ledger.All]
-			return
-		}
-		for _, v := range delta.Vanished {
-			c.Vanished = append(c.Vanished, v.UID)
-		}
-	})
+	for survey, done := (ledger.Survey{Since: since}), false; !done && err == nil; {
+		shown := survey
+		err = h.selected(ctx, ref, func(f *ledger.Folder) {
+			if survey, done = h.a.Survey(f, shown, surveyStep, most); !done {
+				return
+			}
+			if c = (backend.Changes{Status: h.statusOf(f), Entries: survey.Entries, Unread: survey.Unread}); since < f.Horizon {
+				c.Present = h.a.Index(f)[ledger.All]
+			} else {
+				c.Vanished = survey.Vanished
+			}
+		})
+	}
 	return c, err
 }
 

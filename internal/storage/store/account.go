@@ -204,6 +204,7 @@ func (a *Account) Commit() (Ticket, error) {
 	}
 	wrote := a.batch != nil
 	if wrote {
+		a.batch = a.s.inOrder(a.batch)
 		if err := errors.Join(a.s.logHeard(), a.batch.Commit(pebble.NoSync), a.batch.Close()); err != nil {
 			a.s.Fail(err)
 		}

@@ -71,6 +71,14 @@ func (kv *KV) Get(key []byte) []byte {
 	return nil
 }
 
+// GetAll implements ledger.KV.
+func (kv *KV) GetAll(keys [][]byte) (values [][]byte) {
+	for _, key := range keys {
+		values = append(values, bytes.Clone(kv.Get(key)))
+	}
+	return values
+}
+
 // Scan implements ledger.KV.
 func (kv *KV) Scan(from, to []byte, visit func(key, value []byte) bool) {
 	first, _ := kv.find(string(from))
