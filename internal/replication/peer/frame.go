@@ -26,6 +26,9 @@ const (
 )
 
 func appendFrame(dst []byte, parts ...[]byte) []byte {
+	if need := len(dst) + binary.MaxVarintLen64 + length(parts); need > cap(dst) {
+		dst = append(make([]byte, 0, max(need, 2*cap(dst))), dst...) // append would copy megabytes again for each quarter that they grow
+	}
 	dst = binary.AppendUvarint(dst, uint64(firstLength+length(parts)))
 	for _, part := range parts {
 		dst = append(dst, part...)

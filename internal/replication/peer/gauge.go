@@ -9,6 +9,8 @@ const (
 	// A round is a round trip and some slack. The slack is the queue that we aim for, and is what lets the rate rise.
 	minSlack   = 10 * time.Millisecond
 	slackShare = 8
+	// On a path of many Gbit/s the queue would be in our own memory, and filling it would take all of the cores.
+	maxSlackBytes = 8 << 20
 	// A ping that queues for less than noQueue has found the path empty. If none has for remeasureAfter,
 	// the path may have changed or the clocks drifted, so it is emptied and measured again.
 	noQueue        = 2 * time.Millisecond
@@ -78,7 +80,7 @@ func (g *gauge) carries(d time.Duration) int64 { return int64(slices.Max(g.rates
 
 // limit is how many bytes should be in flight. A lost packet holds up its connection for a round trip or two more.
 func (g *gauge) limit() int64 {
-	byRate := g.carries(3*g.roundTrip + 2*g.slack())
+	byRate := min(g.carries(3*g.roundTrip+2*g.slack()), g.carries(3*g.roundTrip)+maxSlackBytes)
 	if byRate == 0 {
 		byRate = firstLimit
 	}

@@ -9,7 +9,7 @@ import (
 
 const (
 	// A queue that a burst grew beyond this is not kept.
-	maxKeptQueue = 4 << 20
+	maxKeptQueue = maxSlackBytes
 	// A busy stream reads this many frames ahead of Receive. With none, every
 	// frame waits for a goroutine to wake, which allows only some 13,000 a second.
 	readAhead = 64
