@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-"twinbox.dev/twinbox/internal/storage/disk"
 	"twinbox.dev/twinbox/internal/support/bufferpool"
 )
 
@@ -40,7 +39,6 @@ type writer struct {
 	bulk  bool
 	began time.Time // when it took its group; guarded by Stream.mu
 
-	group disk.Gatherer
 	segment *segment
 	direct  bool   // the file bypasses the cache; if so,
 	tail    []byte // this is its last, partial page, which the next write repeats,
@@ -105,16 +103,11 @@ func (s *Stream) run(w *writer) {
 		if s.bulk {
 			s.gather()
 		}
-		synced := func() {}
-		if !s.bulk {
-			synced = w.group.Gather()
-		}
 		group, size := s.take(w)
 		if group == nil {
 			return
 		}
 		err := s.write(w, group, size)
-		synced()
 		for _, r := range group {
 			r.err = err
 			r.done.Done()

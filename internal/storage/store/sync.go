@@ -12,7 +12,6 @@ import (
 	"twinbox.dev/twinbox/internal/core/codec"
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/protocol"
-"twinbox.dev/twinbox/internal/storage/disk"
 )
 
 // Ticket is the number of the sync that makes a commit durable. Zero is always durable.
@@ -70,23 +69,16 @@ func (s *Store) startSyncer() {
 		}
 	})
 	s.workers.Go(func() {
-		var group disk.Gatherer
 		for {
 			select {
 			case <-s.stopped:
 				return
 			case <-s.wake:
 			}
-			synced := group.Gather()
-			select {
-			case <-s.wake:
-			default:
-			}
 			if err := s.sync(); err != nil {
 				s.Fail(fmt.Errorf("syncing %s: %w", s.opts.Dir, err))
 				return
 			}
-			synced()
 		}
 	})
 	s.workers.Go(func() {
