@@ -86,19 +86,6 @@ func (f *Carrier) Expecting() bool {
 // and never blocks. If the peer is far behind, or the link too narrow, it sends nothing, and the peer pulls the body.
 func (f *Carrier) Push(id mailbox.ContentID, record []byte) { f.sender.push(id, record) }
 
-// AwaitPushed returns once those of some bodies are durable here that have been pushed, and are only waiting for our disk.
-func (f *Carrier) AwaitPushed(ids []mailbox.ContentID) {
-	r := f.receiver
-	for _, id := range ids {
-		r.mu.Lock()
-		fl := r.flights[id]
-		r.mu.Unlock()
-		if fl != nil && fl.slot == nil {
-			<-fl.done
-		}
-	}
-}
-
 // Fetch returns a pin for each id, once its body is durable here. The pin is nil if the peer
 // has no sound copy. It fails, holding no pins, if the link or ctx ends or the disk does not take a body.
 // Urgent fetches are served in order of size, for which meanSize may be a guess.

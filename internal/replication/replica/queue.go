@@ -115,7 +115,6 @@ func (l *link) take(a *account, messages []*protocol.Message) {
 	for _, m := range messages {
 		ids = append(ids, m.Bodies()...)
 	}
-	l.carrier.AwaitPushed(ids) // or each would be listed as lacking, and cost another step and sync to cross off
 	pins := l.r.opts.Bodies.HoldAll(ids)
 	defer body.ReleaseAll(pins)
 	a.outbox.taken(messages[len(messages)-1].Taken)
