@@ -30,6 +30,7 @@ Where a page says L1 to L12, it means the first design's limits, which have beco
 | [Damaged metadata](damaged-metadata.md) | A second copy of unconfirmed changes, and the damage that Pebble opens without complaint. |
 | [Body compression](body-compression.md) | One encoding for the disk and the link, and what it costs. |
 | [The CPU of a delivery](delivery-cpu.md) | Cache misses, needless lookups and growing stacks, and what gained nothing. |
+| [Steady load](steady-load.md) | Three syncs in a row, a profile with no peak, and the targets that we missed. |
 | [Body transfer](body-transfer.md) | A full link with a short queue, and each body sent once. |
 | [One window for all backlog](one-window.md) | Facts filled a narrow link's queue; why the kernel's pacing was not enough. |
 | [Slow links](slow-links.md) | Who goes first when the link is the limit: live mail, opened mailboxes, then the sweep. |

@@ -15,6 +15,8 @@ Each step adds its own log lines, with the facts that they name. One write and s
 keeps track of what is confirmed where: when the files hold eight times the lines that are still unconfirmed, and 16,384 more, those are read from Pebble into a new base.
 Every start does that too, in the background. So the outbox heals its own damage, and is read only to recover.
 
+Later, [for speed](steady-load.md), a delivery that expects the peer to store it stopped waiting for this sync. If the peer turns out not to have it, the sync comes before the 250 after all.
+
 The two syncs overlap, so a crash can leave a delivery in Pebble alone. Its retry then changes nothing, gets a 250, and would have no second copy.
 Until the start's base is written, the first step of each account therefore copies all of it. To wait for the base instead would have cost 6.8 s in the test below.
 
