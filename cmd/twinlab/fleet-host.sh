@@ -46,7 +46,7 @@ configuration() {
 enter() {
 	local pair=$1
 	both() { echo "$(port_of "$pair" 0 "$1"),$(port_of "$pair" 1 "$1")"; }
-	twinbox pair add "$name" "$here" "${host_of[1]}" --imap "$(both 0)" --lmtp "$(both 1)" --admin "$(both 3)"
+	twinbox pair add --replace "$name" "$here" "${host_of[1]}" --imap "$(both 0)" --lmtp "$(both 1)" --admin "$(both 3)"
 }
 
 letters=(a b)
