@@ -47,6 +47,7 @@ Where a page says L1 to L12, it means the first design's limits, which have beco
 | [Fair shares](fair-shares.md) | Keeping one user, or one guesser, from taking the machine. |
 | [Finishing fair shares](finishing-fair-shares.md) | Argon2's memory, storms of connections, the records of deleted folders, and a clerk for moves. |
 | [The fleet](fleet.md) | A directory that is never on the mail path, and 600 pairs on 60 machines. |
+| [Links on a starved machine](starved-links.md) | Why recovering pairs dropped their new link, and six cures. |
 | [Account keys](account-keys.md) | A reused name, two files that differ, and mail that must stay erased. |
 | [Accounts in a database](databases.md) | Copying SQL or LDAP, so that its outages and its mistakes cost no mail. |
 | [Moves](moves.md) | Taking an account to another pair while its mail flows. |

@@ -7,6 +7,7 @@
 # TWINBOX_TOKEN_FILE, if set, has the token with which twinlab watches. Two hosts written as ONE+OTHER share one's servers.
 # The pairs' keys can be guessed, so use a private network. Run again, it restarts what has died.
 set -eu
+umask 077
 folder=$1 pairs=$2 here=$3
 shift 3
 hosts=("$@")
