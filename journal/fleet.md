@@ -37,7 +37,23 @@ On a crowded host it is still around 1%, and one short run showed 1.2%. Pebble's
 
 Importing 3 million lines with Argon2 hashes into one etcd was stopped after 8 s and resumed, which took 59 s. A router loaded them in 24 s (2.3 s from its cache) and took 860 MB.
 
+## What a router costs
+With 600 pairs and 3 million accounts, a router was seen to take 51 s to load, and 41% of a core while idle. We repeated that on one machine, with one etcd member and a stand-in that answered for the 1,200 sides over TLS.
+
+- **Loading was etcd's work:** 31 s of its CPU, against 8 to 10 of the router's. For each page of 50,000 keys, etcd counts all that are left. The rest of a long scan is now streamed, which etcd can do since 3.7. An older one is still read by pages.
+- **Idle, it made 1,200 HTTPS requests a second.** The profile had no one hot spot: a quarter was the scheduler, a fifth the collector, which goes through 3 million strings each time, and the rest `net/http`.
+  Each side now sends a line a second on one long response. It does so on the second, so that a router wakes for many at once. A side is down when a fresh request fails, and not when an old one breaks off.
+
+| three runs each, in turn, at a load average of 55 to 117 | before (a5c470c) | after (the router of 66dfcda) |
+| --- | --- | --- |
+| loading, s | 33.3; 34.0; 33.5 | 7.0; 7.1; 6.6 |
+| etcd's CPU for that, s | 30.8; 31.1; 32.6 | 10.3; 7.7; 7.8 |
+| idle, % of a core | 37.3; 39.3; 38.5 | 5.7; 3.5; 3.8 |
+
+8838bd6 loaded in 27.6, 33.5 and 35.1 s. Its idle cost could not be compared, as it took the stand-in's sides for down.
+
 ## 600 pairs
+
 At 57f1c0f, on virtual machines: 60 hosts of 4 cores with 20 servers each, the sides of a pair on different hosts; three etcd members with TLS; 12 load machines. Their network runs
 through tunnels that use the hosts' cores, an fsync is cheap there, and hosts differ in speed by up to a factor of two. The load went straight to the servers, not through Postfix, nginx or a router,
 and passwords were plain. Each run had 3 million accounts, 25,000 deliveries and 1,200 IMAP sessions a second. Every message was then read back on both sides, and none was wrong.

@@ -11,7 +11,7 @@ import (
 
 const (
 	watchEvery = time.Second
-	// longWait is the longest that a healthy server may keep a command.
+	// longWait is the longest that a healthy server may keep a command. We allow no more for a whole session.
 	longWait = 3 * time.Second
 )
 
