@@ -246,3 +246,4 @@ The first four were left unexplained at the end of the second design, and the re
 | 10648529 | A verdict in parts first called a UID unshown, and then promoted. By then the follower, which had shown it, no longer knew which message it meant. | It notes that at the first word. |
 | 10741783 | A side bid with the mark that a resupply would raise, and then needed none. No verdict ever had that mark, so a slow leader never handed over. | It raises the mark anyway. |
 | 11091804 | An account moved away and back, which left its default folders with no stamps. A restored backup then undid a RENAME. | A move stamps those too. |
+| 11327228 | The test was wrong. Both sides lost power without a word, and the judge was never told that their link had ended. So it counted two breaks as one. | It is told. |

@@ -101,10 +101,14 @@ func (s *server) unlink(why string) {
 	s.Broken(e.id, s.moment())
 	e.send(frame{})
 	e.closed, s.link = true, nil
-	for _, acc := range s.w.accounts {
+	s.w.noteParted()
+	s.stepOpen()
+}
+
+func (w *world) noteParted() {
+	for _, acc := range w.accounts {
 		acc.judge.Parted()
 	}
-	s.stepOpen()
 }
 
 // leave hands back the lease.

@@ -123,6 +123,8 @@ func (s *server) crash() {
 	}
 	if s.w.chance(0.5) {
 		s.unlink("the process ended") // else the peer hears nothing
+	} else if s.link != nil {
+		s.w.noteParted()
 	}
 	s.log("is down")
 	heard := s.synced.PeerSeq
