@@ -106,7 +106,7 @@ func (l *Ledger) loaded(f *Folder) *Folder {
 		f.Revision = l.revision
 	}
 	l.fillDefault(f)
-	f.forgetRecent()
+	f.ForgetRecent()
 	return l.folders.keep(f.ID(), f)
 }
 

@@ -280,7 +280,7 @@ func (l *Ledger) Shrink() {
 		l.folders, l.names = cache[mailbox.FolderID, Folder]{}, cache[string, Name]{}
 	}
 	for _, f := range l.folders.items {
-		f.forgetRecent()
+		f.ForgetRecent()
 	}
 	l.dropCaches()
 	l.tail, l.rights = nil, nil

@@ -22,7 +22,8 @@ type event struct {
 
 const maxRecent = 128
 
-func (f *Folder) forgetRecent() { f.recent = recent{after: f.ModSeq} }
+// ForgetRecent has the changes so far read from the disk.
+func (f *Folder) ForgetRecent() { f.recent = recent{after: f.ModSeq} }
 
 func (f *Folder) remember(e event) {
 	r := &f.recent

@@ -204,7 +204,7 @@ func (l *Ledger) Clear(f *Folder) []mailbox.ID {
 	*f = Folder{Fact: f.Fact, Holds: f.Holds, Lost: f.Lost, Heaviest: f.Heaviest, Created: f.Created, View: mailbox.View{
 		Name: f.Name, Validity: f.Validity, Era: f.Era, HighWater: mailbox.HighWater{Next: 1, ModSeq: 1},
 	}}
-	f.forgetRecent()
+	f.ForgetRecent()
 	l.Touch(f)
 	return had
 }

@@ -109,6 +109,9 @@ func (a *Account) Join(j *Joining, room int) (done bool) {
 		s := &j.stretches[0]
 		f := a.Folder(s.folder)
 		own := mailbox.Delta{Entries: a.Find(f, s.changed), Vanished: s.vanished}
+		if len(own.Entries) < len(s.changed) {
+			f.ForgetRecent() // if one is damaged, the verdict must lack it too, so that the digests differ
+		}
 		due := slices.Concat(s.peer.Entries, own.Entries, a.Find(f, uidsOf(s.peer.Vanished)))
 		s.rule(f, own, s.peer)
 		a.recheck(f, messagesOf(due))

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/ledger/memkv"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
 )
@@ -160,5 +162,26 @@ func TestAMarkThatWasBidForAResupplyIsAbsorbedWithoutOne(t *testing.T) {
 	exchange(pair, 100, func(int, []byte) { pair[0].self.Rebuilt = true })
 	if seat := pair[0].link.seats["u"]; seat.role != Leading || seat.mark > seat.absorbed {
 		t.Errorf("with the role %v, the mark is %d, and the peer has absorbed %d", seat.role, seat.mark, seat.absorbed)
+	}
+}
+
+// The leader has numbered a message in a verdict that was lost, and that entry is then damaged. The join can't take
+// the number back. If the verdict still had it from memory, the follower would hold two, and the digests would agree.
+func TestADamagedEntryDoesNotDoubleAMessageOnTheFollower(t *testing.T) {
+	pair, id := [2]*server{newServer(0), newServer(1)}, mailbox.ID{1}
+	leader, follower := pair[mailbox.Home("u")], pair[mailbox.Home("u").Peer()]
+	kv := new(memkv.KV)
+	leader.account = Open("u", kv, leader.self.Base, leader.Side)
+	exchange(pair, 100, func(int, []byte) {})
+	leader.receiveAll(follower.deliver(id))
+	history{}.lookAlone(follower)
+	kv.Delete([]byte(kv.Keys(string(ledger.EntryKey))[0]))
+	for leader.Broken(leader.id, leader.now); !leader.Standing(leader.now).Alone; {
+		leader.now += timing.Interval()
+	}
+
+	exchange(pair, 100, func(int, []byte) {})
+	if follower.alone(func() {}); len(inboxOf(follower.account)) != 1 {
+		t.Errorf("the follower has %v", inboxOf(follower.account))
 	}
 }
