@@ -34,7 +34,7 @@ const (
 
 	// The count numbers the request.
 	kindWantHeaders
-	kindHeaders // the next few, in the order asked for
+	kindHeaders // the next few, in the order asked for, and compressed together
 
 	kinds
 )
@@ -117,8 +117,10 @@ func (f *frame) valid() bool {
 		return false
 	}
 	switch f.kind {
-	case kindRun, kindHeaders:
+	case kindRun:
 		return f.lengthsAddUp()
+	case kindHeaders:
+		return true // until they are unpacked
 	case kindPush, kindPart, kindLastPart:
 		return len(f.ids) == 1
 	case kindAbsent:

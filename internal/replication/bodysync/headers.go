@@ -8,11 +8,13 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/klauspost/compress/zstd"
+
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/storage/body"
 )
 
-// A listing needs a kilobyte or two of each message. Those cross as plain text, on the urgent track, and are not stored.
+// A listing needs a kilobyte or two of each message. Those cross on the urgent track, and are not stored.
 const (
 	maxHeader    = 32 << 10 // a longer one is not sent: whoever needs it fetches the body
 	headerChunk  = 4 << 10  // is read at a time
@@ -74,7 +76,10 @@ func (f *Carrier) askHeaders(ctx context.Context, ids []mailbox.ContentID) ([][]
 	}
 }
 
-func (f *Carrier) takeHeaders(fr frame) error {
+func (f *Carrier) takeHeaders(fr frame) (err error) {
+	if fr.data, err = headerUnpacker().DecodeAll(fr.data, nil); err != nil || !fr.lengthsAddUp() {
+		return errBadFrame
+	}
 	all := &f.listings
 	all.mu.Lock()
 	defer all.mu.Unlock()
@@ -83,7 +88,7 @@ func (f *Carrier) takeHeaders(fr frame) error {
 		return errBadFrame
 	}
 	for _, header := range fr.shares() {
-		l.headers = append(l.headers, bytes.Clone(header.Bytes))
+		l.headers = append(l.headers, slices.Clip(header.Bytes))
 	}
 	if len(l.headers) == l.asked {
 		delete(all.waiting, fr.count)
@@ -125,18 +130,31 @@ func (s *sender) sendHeaders(number int64, ids []mailbox.ContentID) {
 		stream = s.link.Emptiest()
 	}
 	for len(headers) > 0 {
-		n := fitting(headers, min(s.link.PieceSize(), partSize))
-		some, rest := headers[:n], headers[n:]
-		pass, err := s.link.Admit(o.Place, length(some))
+		n := fitting(headers, min(wholePieces*s.link.PieceSize(), partSize))
+		some, rest := frame{kind: kindHeaders, count: number}.with(headers[:n]), headers[n:]
+		packed := headerPacker().EncodeAll(slices.Concat(some[1:]...), nil)
+		pass, err := s.link.Admit(o.Place, len(some[0])+len(packed))
 		if err != nil {
 			return
 		}
 		if headers = rest; len(rest) == 0 {
 			s.listings.serve(-1) // before the peer can ask again
 		}
-		pass.Send(stream, frame{kind: kindHeaders, count: number}.with(some)...)
+		pass.Send(stream, some[0], packed)
 	}
 }
+
+// A folder's headers are much alike, so together they shrink to a fraction. These options can't be refused.
+var (
+	headerPacker = sync.OnceValue(func() *zstd.Encoder {
+		e, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(2), zstd.WithWindowSize(partSize))
+		return e
+	})
+	headerUnpacker = sync.OnceValue(func() *zstd.Decoder {
+		d, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(2), zstd.WithDecoderMaxMemory(2*partSize))
+		return d
+	})
+)
 
 // readHeader returns a message up to the end of its first empty line, or all of one that has none.
 func readHeader(message io.ReaderAt) []byte {

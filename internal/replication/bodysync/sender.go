@@ -28,9 +28,8 @@ const (
 	minRead   = 32 << 10
 	// The workers share an urgent request, turn bodies at a time.
 	turn = 8
-	// Urgent requests for up to shortRequest bytes keep their order. Deliveries wait behind those, and
-	// as a link comes up they can fill it for a second or two, in which the longest would never be served.
-	shortRequest = 512 << 10
+	// Urgent requests for up to shortRequest bytes keep their order.
+	shortRequest = maxMeanSize
 	// A body counts as no more than this, or one large live message would wait behind every backlog that is smaller.
 	maxMeanSize = 64 << 10
 	// retryPause is how long a body that can't be read for the moment waits for the next try.

@@ -102,6 +102,9 @@ func (g *gauge) nextPing(flying int64) int64 {
 
 func (g *gauge) stale() bool { return time.Since(g.seenEmpty) > remeasureAfter }
 
+// forget is for when the path has turned out far narrower than it was.
+func (g *gauge) forget() { g.holds, g.rates = firstLimit, [rateMemory]float64{} }
+
 // remeasure is for when the path has been emptied.
 func (g *gauge) remeasure() {
 	g.emptied, g.measured, g.pinged, g.seenEmpty = g.number, false, time.Time{}, time.Now()
@@ -142,7 +145,7 @@ func (g *gauge) count(n int64) {
 	r.taken += n
 	elapsed := time.Since(r.began)
 	rate := float64(r.taken) / max(elapsed, g.round()).Seconds()
-	if r.taken > 2*firstLimit { // a shaper may let less through at once, however narrow the link
+	if r.taken > minUnpaced { // a shaper may let less through at once, however narrow the link
 		g.rates[0] = max(g.rates[0], rate)
 	}
 	if elapsed < g.round() || n == 0 {

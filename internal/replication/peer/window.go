@@ -41,19 +41,22 @@ type window struct {
 	ping   func(number int64)
 	routes [paceStream]route
 
-	mu       sync.Mutex
-	lines    [classes]line
-	gauge    gauge
-	booked   int64     // bytes that were admitted, and have yet to be given to a stream
-	reported time.Time // when the peer last said how much it has read
-	paced    time.Time // when all that was admitted will have left, at an even pace
-	alarm    *time.Timer
+	mu         sync.Mutex
+	lines      [classes]line
+	gauge      gauge
+	booked     int64     // bytes that were admitted, and have yet to be given to a stream
+	reported   time.Time // when the peer last said how much it has read
+	paced      time.Time // when all that was admitted will have left, at an even pace
+	overloaded time.Time // when new work was last found late; zero if that is over
+	alarm      *time.Timer
 }
 
 // A route counts the bytes of frames on one stream.
 type route struct {
 	sent            atomic.Int64
-	asked, reported int64   // how far we have asked the peer to report, and it has
+	asked, reported int64 // how far we have asked the peer to report, and it has
+	timed           int64 // one such place, and when we asked
+	timedAt         time.Time
 	taken           int64   // by the peer, as far as we know or assume
 	pieces          []piece // in flight
 	load            int64   // their bytes, and those about to follow
@@ -130,9 +133,13 @@ func (w *window) totals() (sent, flying int64) {
 	return sent, flying
 }
 
+func (w *window) waiting() bool {
+	return slices.ContainsFunc(w.lines[:], func(l line) bool { return len(l.waiting) > 0 })
+}
+
 // release admits as many as there is room for.
 func (w *window) release(ctx context.Context) {
-	for slices.ContainsFunc(w.lines[:], func(l line) bool { return len(l.waiting) > 0 }) {
+	for w.waiting() {
 		if w.gauge.stale() && !slices.ContainsFunc(w.lines[:], func(l line) bool { return l.flying > 0 }) {
 			w.gauge.remeasure()
 		}
@@ -148,7 +155,7 @@ func (w *window) release(ctx context.Context) {
 
 // next returns the class that may send now, if any may.
 func (w *window) next() (Class, bool) {
-	if l := &w.lines[Awaited]; len(l.waiting) > 0 && l.flying == 0 && !w.overdue(Facts) && !w.overdue(Bodies) || w.gauge.stale() {
+	if l := &w.lines[Awaited]; w.gauge.stale() {
 		return Awaited, len(l.waiting) > 0 && l.flying == 0
 	}
 	_, flying := w.totals()
@@ -168,7 +175,7 @@ func (w *window) next() (Class, bool) {
 			flying -= lower.flying
 		}
 		few := flying < min(piecesPerSlack*w.gauge.piece(), w.gauge.limit())
-		return class, len(l.waiting) > 0 && (room || few || class == Awaited && l.flying == 0)
+		return class, len(l.waiting) > 0 && (room || few || class == Awaited && l.flying < w.gauge.piece())
 	}
 	return 0, false
 }
@@ -229,15 +236,27 @@ func (w *window) lookAgain(ctx context.Context) {
 }
 
 // fit counts n more bytes of new work on a stream, if they fit. A calm link is not told what has arrived, so it asks now and then.
+// Once that comes late, the link is too narrow for it. It then passes nobody for a while, as it would leave them nothing.
 func (w *window) fit(stream int, n int64) (fits, ask bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	r, room := &w.routes[stream], w.gauge.unpaced()
-	sent := r.sent.Load()
-	if fits = sent+n-r.reported <= room; fits {
+	r := &w.routes[stream]
+	if r.reported < r.timed && time.Since(r.timedAt) > w.gauge.roundTrip+unpacedTime {
+		if w.overloaded.IsZero() {
+			w.gauge.forget()
+		}
+		w.overloaded = time.Now()
+	} else if !w.waiting() || time.Since(w.overloaded) > remeasureAfter {
+		w.overloaded = time.Time{}
+	}
+	sent, room := r.sent.Load(), w.gauge.unpaced()
+	if fits = w.overloaded.IsZero() && sent+n-r.reported <= room; fits {
 		sent = r.sent.Add(n)
 	}
-	if ask = sent-r.asked > room/4 || !fits && sent > r.asked; ask {
+	if r.reported >= r.timed && sent > r.reported && time.Since(r.timedAt) > unpacedTime/4 {
+		r.timed, r.timedAt, ask = sent, time.Now(), true
+	}
+	if ask = ask || sent-r.asked > room/4; ask {
 		r.asked = sent
 	}
 	return fits, ask

@@ -209,7 +209,7 @@ func TestNewWorkUsesUpTheWindow(t *testing.T) {
 		admits := func(class Class) bool {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 			defer cancel()
-			return w.admit(ctx, Place{Class: class}, 1000) == nil
+			return w.admit(ctx, Place{Class: class}, minPiece) == nil
 		}
 		if w.routes[roundsStream].sent.Add(100 * firstLimit); !admits(Bodies) || !admits(Facts) {
 			t.Error("new work from before the backlog held it up")
