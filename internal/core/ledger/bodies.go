@@ -55,9 +55,12 @@ type Lack struct {
 }
 
 // AllLacking returns up to so many lines of that list.
-func (l *Ledger) AllLacking(most int) (lines []Lack) {
+func (l *Ledger) AllLacking(most int) []Lack { return l.LackingFrom(mailbox.ID{}, most) }
+
+// LackingFrom is AllLacking from one message's line onwards.
+func (l *Ledger) LackingFrom(first mailbox.ID, most int) (lines []Lack) {
 	if l.Lacking.Messages > 0 {
-		l.scan(l.key(lackingKey), 0, func(key, value []byte) bool {
+		l.scan(l.listKey(lackingKey, first), 0, func(key, value []byte) bool {
 			lines = append(lines, Lack{Message: mailbox.ID(key[1:])})
 			copy(lines[len(lines)-1].Content[:], value)
 			return len(lines) < most

@@ -111,6 +111,11 @@ func (m *Message) AwaitsReply() bool {
 	return m.Bid != nil || m.Through > 0 || m.Report != nil || m.Verdict != nil
 }
 
+// OnlyHolding reports whether the message says nothing but what its sender holds.
+func (m *Message) OnlyHolding() bool {
+	return !m.AwaitsReply() && m.Ack == 0 && len(m.Results) == 0 && !m.MayTakeLong()
+}
+
 // Size counts the message, its changes and its entries.
 func (m *Message) Size() int {
 	n := 1 + len(m.Changes)

@@ -242,6 +242,13 @@ func (s *Side) answer(now Moment, beat *Signal) {
 	}
 }
 
+// Young reports whether the link still gives only short leases.
+func (s *Side) Young() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return !s.mature
+}
+
 // Fragile reports whether bodies should wait. On a narrow link the first of them can hold up a heartbeat for a second.
 func (s *Side) Fragile() bool {
 	s.mu.Lock()

@@ -4,7 +4,7 @@
 // client waits for, and bulk. Each track has its own workers and memory. The link
 // paces both, and urgent goes first. Pushes always travel on the urgent connection, and requests on one of their own.
 // A side with a backlog offers it in the order of its disk, and the peer pulls what it lacks.
-// Bodies cross as they are stored, and are checked against their ids on arrival. For a listing, only their headers cross.
+// Bodies cross as they are stored, and are checked on arrival. For a listing, only their headers cross.
 package bodysync
 
 import (
@@ -23,6 +23,7 @@ import (
 type Carrier struct {
 	link     *peer.Link
 	bodies   *body.Store
+	arrived  func(mailbox.ContentID)
 	ctx      context.Context // ends with the link
 	tasks    sync.WaitGroup
 	pool     *workerpool.Pool
@@ -33,10 +34,10 @@ type Carrier struct {
 	serving  atomic.Int64 // workers that are reading for the peer
 }
 
-// New takes over the link's Asks, Urgent and Bulk streams.
-func New(link *peer.Link, bodies *body.Store) *Carrier {
+// New takes over the link's Asks, Urgent and Bulk streams. It tells arrived, which must not block, of each body that it has asked for and stored.
+func New(link *peer.Link, bodies *body.Store, arrived func(mailbox.ContentID)) *Carrier {
 	ctx, cancel := context.WithCancel(context.Background())
-	f := &Carrier{link: link, bodies: bodies, ctx: ctx}
+	f := &Carrier{link: link, bodies: bodies, arrived: arrived, ctx: ctx}
 	f.pool = workerpool.New(&f.tasks, link.Done())
 	f.offers.answered = map[int64]chan struct{}{}
 	f.listings.slots, f.listings.waiting = make(chan struct{}, maxListings), map[int64]*listing{}
@@ -97,7 +98,7 @@ func (f *Carrier) Fetch(ctx context.Context, ids []mailbox.ContentID, meanSize i
 	pins := make([]*body.Pin, len(ids))
 	for start := 0; start < len(ids); start += maxIDs {
 		end := min(start+maxIDs, len(ids))
-		if err := f.receiver.fetch(ctx, t, ids[start:end], meanSize, pins[start:end]); err != nil {
+		if err := f.receiver.fetch(ctx, wish{ids: ids[start:end], track: t, meanSize: meanSize}, pins[start:end]); err != nil {
 			body.ReleaseAll(pins)
 			return nil, err
 		}

@@ -12,8 +12,11 @@ import (
 	"twinbox.dev/twinbox/internal/storage/segment"
 )
 
-// MaxOffers is how many calls of Offer may be under way at once.
-const MaxOffers = 16
+// How many calls of Offer may be under way at once, and how many bodies each may have.
+const (
+	MaxOffers  = 16
+	MaxOffered = maxIDs
+)
 
 // offers lets the side that has a backlog choose the order in which it is pulled.
 type offers struct {
@@ -58,7 +61,8 @@ func (f *Carrier) takeOffer(fr frame) error {
 		return errors.New("the peer made too many offers of bodies at once")
 	}
 	f.tasks.Go(func() {
-		pins, _ := f.Fetch(f.ctx, fr.ids, 0, false) // whoever needs one of them will fetch it, and see the error
+		pins := make([]*body.Pin, len(fr.ids))
+		_ = f.receiver.fetch(f.ctx, wish{ids: fr.ids, track: bulk, offered: true}, pins) // whoever needs one of them will fetch it, and see the error
 		body.ReleaseAll(pins)
 		o.taking.Add(-1)
 		f.tell(frame{kind: kindAnswer, count: fr.count})

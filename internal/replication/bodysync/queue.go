@@ -67,7 +67,7 @@ func (in *queue) storeRun(fr frame, flights []*flight) {
 				copy(all[len(all)-len(r.Bytes):], r.Bytes)
 			}
 			flights[len(wanted)] = flights[i]
-			wanted = append(wanted, body.Loaded{ID: r.ID, Bytes: all[len(all)-len(r.Bytes):]})
+			wanted = append(wanted, body.Loaded{ID: r.ID, Bytes: all[len(all)-len(r.Bytes):], Vouched: flights[i].offered})
 		}
 	}
 	if len(wanted) == 0 {

@@ -48,8 +48,9 @@ type inlet struct {
 
 // A flight is a body on its way here. There is one for each id, however many want it.
 type flight struct {
-	id   mailbox.ContentID
-	slot *semaphore.Weighted // nil if it began with a push
+	id      mailbox.ContentID
+	slot    *semaphore.Weighted // nil if it began with a push
+	offered bool
 
 	// Guarded by receiver.mu.
 	stage stage
@@ -92,7 +93,16 @@ func (r *receiver) begin(id mailbox.ContentID, t track, slot *semaphore.Weighted
 	return fl
 }
 
-func (r *receiver) fetch(ctx context.Context, t track, ids []mailbox.ContentID, meanSize int64, pins []*body.Pin) error {
+// wish is what one fetch is for.
+type wish struct {
+	ids      []mailbox.ContentID
+	track    track
+	meanSize int64
+	offered  bool
+}
+
+func (r *receiver) fetch(ctx context.Context, w wish, pins []*body.Pin) error {
+	t, ids := w.track, w.ids
 	slots := r.inlets[t].slots
 	if t == urgent && len(ids) <= fewIDs {
 		slots = r.few
@@ -103,17 +113,17 @@ func (r *receiver) fetch(ctx context.Context, t track, ids []mailbox.ContentID, 
 	}
 	// Long lists of ids are backlog too. They wait their turn before they are flights, as a client may come to want one of those.
 	asked := func() {}
-	if t == bulk {
+	if t == bulk && len(ids) > fewIDs {
 		pass, _ := r.link.Admit(peer.Place{Class: peer.Bodies}, len(ids)*idSize) // ask sees if the link has ended
 		asked = pass.Cancel                                                      // from then on the request counts like new work
 	}
-	flights, begun := r.join(t, slots, ids, meanSize)
+	flights, begun := r.join(w, slots)
 	defer func() {
 		for _, fl := range flights {
 			fl.leave()
 		}
 	}()
-	r.ask(begun, meanSize)
+	r.ask(begun, w.meanSize)
 	asked()
 	for i, fl := range flights {
 		select {
@@ -131,7 +141,8 @@ func (r *receiver) fetch(ctx context.Context, t track, ids []mailbox.ContentID, 
 }
 
 // join returns the flight of each id, and those that it had to begin.
-func (r *receiver) join(t track, slots *semaphore.Weighted, ids []mailbox.ContentID, meanSize int64) (flights, begun []*flight) {
+func (r *receiver) join(w wish, slots *semaphore.Weighted) (flights, begun []*flight) {
+	t, ids := w.track, w.ids
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	flights = make([]*flight, len(ids))
@@ -140,7 +151,7 @@ func (r *receiver) join(t track, slots *semaphore.Weighted, ids []mailbox.Conten
 		fl := r.flights[id]
 		if fl == nil {
 			fl = r.begin(id, t, slots)
-			begun = append(begun, fl)
+			fl.offered, begun = w.offered, append(begun, fl)
 		} else if t == urgent && fl.track == bulk {
 			if fl.track = urgent; fl.stage == asked {
 				hurried = append(hurried, id)
@@ -151,7 +162,7 @@ func (r *receiver) join(t track, slots *semaphore.Weighted, ids []mailbox.Conten
 	}
 	slots.Release(int64(len(ids) - len(begun)))
 	if len(hurried) > 0 {
-		r.request(kindHurry, urgent, hurried, meanSize)
+		r.request(kindHurry, urgent, hurried, w.meanSize)
 	}
 	return flights, begun
 }
@@ -259,6 +270,9 @@ func (r *receiver) land(fl *flight, pin *body.Pin, err error) {
 	r.mu.Lock()
 	delete(r.flights, fl.id)
 	r.mu.Unlock()
+	if pin != nil && fl.slot != nil {
+		r.arrived(fl.id)
+	}
 	fl.pin, fl.err = pin, err
 	close(fl.done)
 	fl.leave()

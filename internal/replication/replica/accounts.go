@@ -101,10 +101,13 @@ func (r *Replica) stepAll() {
 
 // passFence returns once no step is still working from an earlier state.
 func (r *Replica) passFence() {
-	r.eachInUse(func(a *account) {
-		a.mu.Lock()
-		defer a.mu.Unlock()
-	})
+	r.eachInUse((*account).awaitStep)
+}
+
+// awaitStep returns once the step that is running, if any, has ended.
+func (a *account) awaitStep() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
 }
 
 func (r *Replica) eachInUse(visit func(*account)) {

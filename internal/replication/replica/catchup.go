@@ -21,7 +21,6 @@ const (
 	timePerAccount = 10 * time.Microsecond
 	changesPerSlot = 4
 	maxSlots       = 64
-	catchUpWorkers = 8
 
 	// An account's changes travel in order, so the largest start first or they would finish last.
 	largeBacklog = 1024
@@ -47,11 +46,10 @@ func (t turn) slots() int64 { return min(1+t.changes/changesPerSlot, maxSlots) }
 
 func (l *link) startJoins() *joins {
 	slots := minWindow + int64(l.roundTrip/timePerAccount)
-	j := &joins{link: l, window: semaphore.NewWeighted(slots), slots: slots, next: make(chan turn, 32*catchUpWorkers)}
-	for range catchUpWorkers {
+	j := &joins{link: l, window: semaphore.NewWeighted(slots), slots: slots, next: make(chan turn, 32*backgroundWorkers())}
+	for range backgroundWorkers() {
 		j.workers.Go(func() {
 			for t := range j.next {
-				l.r.store.GiveWay(l.ctx)
 				l.join(t.account, func() {
 					j.going.Delete(t.account)
 					j.window.Release(t.slots())
@@ -88,7 +86,7 @@ func (l *link) catchUp(m meeting) {
 		return
 	}
 	l.workers.Go(func() { r.store.Warm(l.ctx, m.theirs.Dirty, r.opts.Bodies.Throttle()) })
-	l.workers.Go(func() { l.fail(l.backfill.run()) })
+	l.workers.Go(func() { l.fail(l.backfill.run(refilling(m.disk.Births))) })
 	if l.fail(l.joinAll(m.disk.Rebuilt)) {
 		return
 	}
@@ -162,6 +160,7 @@ func (l *link) passFence() bool {
 func (l *link) join(name string, done func()) {
 	a := l.r.acquire(name)
 	defer a.release()
+	defer l.takeTurn(a, nil)()
 	done = sync.OnceFunc(done)
 	if _, err := a.step(func(*state) {
 		a.Want(false)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -26,6 +27,8 @@ type link struct {
 	ctx      context.Context // ends with the link
 	carrier  *bodysync.Carrier
 	backfill *backfill
+	expected expected
+	turns    chan struct{} // see takeTurn
 	workers  sync.WaitGroup
 	pool     *workerpool.Pool
 
@@ -102,7 +105,8 @@ func (r *Replica) runLink(conn *peer.Link) error {
 	context.AfterFunc(ctx, func() { conn.Close(nil) })
 	l := &link{Link: conn, r: r, ctx: ctx, linked: make(chan struct{}), current: make(chan struct{}), whole: make(chan struct{})}
 	l.pool, l.note = workerpool.New(&l.workers, l.Done()), l.noter()
-	l.carrier, l.backfill = bodysync.New(conn, r.opts.Bodies), newBackfill(l)
+	l.turns, l.expected.ripe = make(chan struct{}, backgroundWorkers()), make(chan string, maxRipe)
+	l.carrier, l.backfill = bodysync.New(conn, r.opts.Bodies, l.expected.arrive), newBackfill(l)
 
 	m, err := l.meet()
 	if err != nil {
@@ -160,7 +164,7 @@ func (l *link) run(m meeting) {
 	r.log.Info("linked to the peer", "dirty_accounts", r.store.Queue().Accounts, "rebuilding", !m.disk.Rebuilt)
 	l.workers.Go(func() { l.Calls.Serve(l.answer) })
 	l.workers.Go(func() { l.catchUp(m) })
-	l.workers.Go(l.pullBacklog)
+	l.workers.Go(func() { l.pullBacklog(refilling(m.disk.Births)) })
 	l.workers.Go(l.retryAside)
 	l.workers.Go(l.keepRepairing)
 	l.workers.Go(l.receiveAll)
@@ -226,7 +230,7 @@ func receive(s *peer.Stream, r codec.Record) error {
 // The first byte of a call.
 const (
 	callOperator     = iota
-	callBackfillOver // answered once it is
+	callBackfillOver // answered once it is; then 1, if it is to have every body
 	callWhole        // answered once the peer has all the bodies of our backlog
 	callRepair       // answered once the lost bodies have been asked for again
 	callRead         // then a bodyRange
@@ -237,7 +241,7 @@ func (l *link) answer(ctx context.Context, request []byte) ([]byte, error) {
 	case len(request) == 0:
 		return nil, codec.ErrMalformed
 	case request[0] == callBackfillOver:
-		return nil, await(ctx, l.backfill.over)
+		return nil, l.backfill.finish(ctx, bytes.Equal(request[1:], []byte{1}))
 	case request[0] == callWhole:
 		return nil, await(ctx, l.whole)
 	case request[0] == callRead:

@@ -3,7 +3,6 @@ package replica
 import (
 	"cmp"
 	"errors"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -46,11 +45,13 @@ func (l *link) pullPressing(a *account) {
 		return
 	}
 	a.pulling = true
+	// Once new mail has taken too long, the peer no longer waits for it. It is backlog, and must leave the link to what clients do wait for.
+	began, urgent := l.r.now(), !a.late
 	a.retain()
 	go func() {
 		defer l.r.workers.Done()
 		defer a.release()
-		if l.runErrand(a, e, true, func() { a.pulling = false }) {
+		if l.runErrand(a, e, urgent, func() { a.pulling, a.late = false, l.r.now()-began > l.standing().Patience }) {
 			return
 		}
 		sleep.For(l.ctx, l.r.timing.Interval())
@@ -71,7 +72,7 @@ func (l *link) runErrand(a *account, e errand, urgent bool, then func()) (ok boo
 	}
 	defer body.ReleaseAll(pins)
 	_, err = a.step(func(*state) {
-		a.held = pinsByID(ids, pins)
+		a.held, a.unhurried = pinsByID(ids, pins), !urgent && len(a.Pressing(1)) == 0
 		for _, line := range e.lines {
 			a.Arrived(line.Message)
 		}
@@ -83,19 +84,11 @@ func (l *link) runErrand(a *account, e errand, urgent bool, then func()) (ok boo
 }
 
 // stillLacking takes the bodies that have come off an account's list, and returns some of the rest. The peer's offers bring most of them.
-func (a *account) stillLacking() (e errand, err error) {
-	for more := true; more && err == nil; {
-		_, err = a.step(func(*state) {
-			listed := a.AllLacking(pullAtOnce)
-			more = len(listed) == pullAtOnce
-			e = a.errand(slices.DeleteFunc(listed, func(line ledger.Lack) bool {
-				a.Arrived(line.Message)
-				return !a.Lacks(line.Message)
-			}))
-			if more = more && len(e.lines) == 0; a.Whole() {
-				e, more = errand{}, false
-			}
-		})
+func (l *link) stillLacking(a *account) (e errand, err error) {
+	for from, more := (mailbox.ID{}), true; more && len(e.lines) < pullAtOnce; {
+		var rest errand
+		rest, from, more, err = l.crossOff(a, from)
+		e = errand{append(e.lines, rest.lines...), max(e.meanSize, rest.meanSize)}
 	}
 	return e, err
 }
@@ -110,7 +103,7 @@ func (l *link) pullRest(a *account, e errand, messages int64) (err error) {
 		if whole {
 			break
 		}
-		e, err = a.stillLacking()
+		e, err = l.stillLacking(a)
 	}
 	return err
 }
@@ -126,8 +119,16 @@ func contentsLacking(lines []ledger.Lack) []mailbox.ContentID {
 }
 
 // pullBacklog goes through the accounts that lack bodies, for as long as the link lives.
-func (l *link) pullBacklog() {
-	if _, err := l.Calls.Call(l.ctx, []byte{callBackfillOver}); err != nil || await(l.ctx, l.r.store.Counted()) != nil {
+func (l *link) pullBacklog(wantsAll bool) {
+	call := []byte{callBackfillOver}
+	if wantsAll {
+		call = append(call, 1)
+	}
+	err := l.crossOffAsTheyCome(func() error {
+		_, err := l.Calls.Call(l.ctx, call)
+		return err
+	})
+	if err != nil || await(l.ctx, l.r.store.Counted()) != nil {
 		return
 	}
 	for whole, current := false, false; ; {
@@ -161,10 +162,9 @@ func (l *link) pullPass() bool {
 	var workers, errands errgroup.Group
 	errands.SetLimit(pullers)
 	visit := func(q store.Queued) error {
-		l.r.store.GiveWay(l.ctx)
 		a := l.r.acquire(q.Account)
 		defer a.release()
-		e, err := a.stillLacking()
+		e, err := l.stillLacking(a)
 		slots := int64(len(e.lines))
 		if err != nil || slots == 0 {
 			return err
@@ -180,7 +180,7 @@ func (l *link) pullPass() bool {
 		})
 		return nil
 	}
-	next := make(chan store.Queued, 32*catchUpWorkers)
+	next := make(chan store.Queued, 32*backgroundWorkers())
 	for range backgroundWorkers() {
 		workers.Go(func() (failed error) {
 			for q := range next {

@@ -14,6 +14,7 @@ type queue struct {
 	mu       sync.Mutex
 	messages []*protocol.Message
 	working  bool
+	hurried  chan struct{} // see hurry
 	news     chan struct{} // closed when the peer is next heard of the account; nil if nobody waits for that
 }
 
@@ -26,7 +27,28 @@ func (l *link) post(m *protocol.Message) (a *account, urgent bool) {
 	due := l.r.side.Heard(l.id, m)
 	q.messages = append(q.messages, due...)
 	q.tell()
-	return a, slices.ContainsFunc(due, func(m *protocol.Message) bool { return m.Urgent })
+	if urgent = anyUrgent(due); urgent && q.hurried != nil {
+		close(q.hurried)
+		q.hurried = nil
+	}
+	return a, urgent
+}
+
+func anyUrgent(messages []*protocol.Message) bool {
+	return slices.ContainsFunc(messages, func(m *protocol.Message) bool { return m.Urgent })
+}
+
+// hurry returns what is closed once a client waits for the messages that have been taken, or for any behind them.
+func (q *queue) hurry(taken []*protocol.Message) <-chan struct{} {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	hurried := make(chan struct{})
+	if anyUrgent(taken) || anyUrgent(q.messages) {
+		close(hurried)
+	} else {
+		q.hurried = hurried
+	}
+	return hurried
 }
 
 func (q *queue) awaitNews() <-chan struct{} {
@@ -88,7 +110,9 @@ func (l *link) serve(batch []*account) {
 		l.pool.Go(func() {
 			defer a.release()
 			for ; messages != nil; messages = a.queue.take(true) {
+				done := l.takeTurn(a, a.queue.hurry(messages))
 				l.take(a, messages)
+				done()
 			}
 		})
 	}
@@ -123,6 +147,7 @@ func (l *link) take(a *account, messages []*protocol.Message) {
 		for _, m := range messages {
 			a.Receive(l.id, m)
 		}
+		l.expected.note(a, messages, a.held)
 	})
 	l.listLost(messages)
 }

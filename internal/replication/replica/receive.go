@@ -21,6 +21,23 @@ const (
 // backgroundWorkers is how many goroutines do steps that no client waits for.
 func backgroundWorkers() int { return max(2, runtime.GOMAXPROCS(0)/2) }
 
+// takeTurn waits until such a step may run. However many are due, they leave half of the processors to clients and heartbeats.
+// It returns at once if hurry is closed. A step that waited for its account's lock would waste the turn, so that comes first.
+func (l *link) takeTurn(a *account, hurry <-chan struct{}) (done func()) {
+	if hurry == nil {
+		l.r.store.GiveWay(l.ctx)
+	}
+	if a != nil {
+		a.awaitStep()
+	}
+	select {
+	case l.turns <- struct{}{}:
+		return func() { <-l.turns }
+	case <-hurry:
+		return func() {}
+	}
+}
+
 // receiveAll hands each message to its account, until the link ends. Those that no client waits
 // for go to a few workers, so that however long their queue, it isn't in the way of the others.
 func (l *link) receiveAll() {
@@ -29,8 +46,9 @@ func (l *link) receiveAll() {
 	for range backgroundWorkers() {
 		l.workers.Go(func() {
 			for batch := range backlog {
-				l.r.store.GiveWay(l.ctx)
+				done := l.takeTurn(nil, nil)
 				l.serve(batch)
+				done()
 			}
 		})
 	}

@@ -41,6 +41,9 @@ func (l *link) send(a *account, messages []*protocol.Message) {
 	if a.Urgent() {
 		a.outbox.hurry(l)
 	}
+	if a.unhurried && len(messages) == 1 && messages[0].OnlyHolding() {
+		messages[0].Urgent = false
+	}
 	for ; len(messages) > 0 && messages[0].Early; messages = messages[1:] {
 		l.sendAfter(store.Ticket(messages[0].Ticket), a, messages[:1])
 	}

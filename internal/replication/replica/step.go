@@ -30,19 +30,22 @@ type account struct {
 
 	mu sync.Mutex
 	*protocol.Account
-	kv       *store.Account
-	ticket   store.Ticket // covers all that clients or the peer may learn of
-	busy     bool         // it holds itself in memory until its round is over
-	pulling  bool         // a goroutine is fetching its pressing bodies
-	going    bool         // one is doing its long work
-	waiters  []*waiter
-	watchers map[*handle]struct{}
-	steps    uint64
+	kv        *store.Account
+	ticket    store.Ticket // covers all that clients or the peer may learn of
+	busy      bool         // it holds itself in memory until its round is over
+	pulling   bool         // a goroutine is fetching its pressing bodies
+	late      bool         // the last of those took longer than the peer waits
+	going     bool         // one is doing its long work
+	waiters   []*waiter
+	watchers  map[*handle]struct{}
+	steps     uint64
+	expecting *expecting
 
 	// Of the step that is running.
-	held     map[mailbox.ContentID]*body.Pin // what the caller has looked up already; nil for a body that isn't here
-	pins     []*body.Pin
-	eventful bool // it has taken a message from the peer, or changed something
+	held      map[mailbox.ContentID]*body.Pin // what the caller has looked up already; nil for a body that isn't here
+	pins      []*body.Pin
+	eventful  bool // it has taken a message from the peer, or changed something
+	unhurried bool // no client waits for the peer to hear what this side holds
 
 	stopwatch stopwatch
 }
@@ -66,7 +69,7 @@ func (a *account) step(work func(*state)) (_ store.Ticket, err error) {
 	}
 	defer func() {
 		body.ReleaseAll(a.pins)
-		a.held, a.pins, a.eventful = nil, nil, false
+		a.held, a.pins, a.eventful, a.unhurried = nil, nil, false, false
 		if panicked := recover(); panicked != nil {
 			err = a.setAside(panicked)
 		}

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"twinbox.dev/twinbox/internal/core/mailbox"
 )
 
@@ -103,6 +105,42 @@ func TestNewMailBeyondANarrowLinksMeansEndsNoLink(t *testing.T) {
 			}
 			r.inTime(2*time.Second, "a listing", func() error { return r.current(b, "other") })
 			r.convergeWithin(0)
+		})
+	}
+}
+
+func TestBodiesAreCountedAsTheyComeAndDeletedOnesDoNotCross(t *testing.T) {
+	skipIfRacing(t)
+	t.Parallel()
+	const accounts, size = 40, 64 << 10
+	for _, rebuild := range []bool{false, true} {
+		story(t, func(r *rig) {
+			if r.pair(); !rebuild {
+				r.stop(b)
+			}
+			name := func(i int) string { return fmt.Sprint("u", 99-i) }
+			for i := range accounts {
+				r.must(r.send(a, name(i), "kept", size))
+				r.must(r.send(a, name(i), "doomed", size))
+				r.must(r.mark(a, name(i), "doomed", mailbox.Deleted))
+			}
+			if rebuild {
+				r.settle()
+				r.restore(b, vfs.NewCrashableMem())
+			}
+			r.wire.limit(1 << 20)
+			before := r.wire.carried[0].Load() + r.wire.carried[1].Load()
+			r.start(b)
+			r.await("the facts", func() bool { return r.sides[b].Status().Current })
+			r.await("half of the bodies", func() bool { return r.sides[b].Status().Backlog.Lacking <= accounts/2 })
+			if r.sides[b].Status().Backlog.Lacking < accounts/4 {
+				r.t.Error("the bodies were counted only when nearly all had come")
+			}
+			r.await("the rest", func() bool { return r.sides[a].Status().CaughtUp })
+			if crossed := r.wire.carried[0].Load() + r.wire.carried[1].Load() - before; crossed > accounts*size*5/4 {
+				r.t.Errorf("%d bytes crossed, so deleted mail did too", crossed)
+			}
+			r.converge()
 		})
 	}
 }

@@ -2,6 +2,7 @@ package body
 
 import (
 	"bytes"
+	"context"
 	"slices"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
@@ -29,6 +30,9 @@ func (r Run) Size() int64 { return r.at.Length }
 type Loaded struct {
 	ID    mailbox.ContentID
 	Bytes []byte
+	// Vouched says that the peer has offered it as a sound copy. Its checksums then show that it has arrived as it was, at a
+	// tenth of the cost of comparing it with its id. The scrub will do that. A copy that is asked for may be a repair, and is compared now.
+	Vouched bool
 }
 
 // Plan sorts bodies into runs, in the order in which they lie on disk. Each has a hint, which
@@ -84,7 +88,7 @@ func (s *Store) LoadRun(run Run, read func(), use func([]Loaded)) (rest []mailbo
 			for i, id := range run.IDs {
 				record := all[run.in[i].Offset-run.at.Offset:][:run.in[i].Length]
 				if s.testRecord(id, record, (*segment.Reader).Check) == nil {
-					sound = append(sound, Loaded{id, record})
+					sound = append(sound, Loaded{ID: id, Bytes: record})
 				} else {
 					rest = append(rest, id)
 				}
@@ -112,8 +116,12 @@ func (s *Store) ImportRun(records []Loaded, all []byte, urgent bool) ([]*Pin, er
 	defer s.leave()
 	pins := make([]*Pin, len(records))
 	for i, r := range records {
-		if size, err := verify(s.codec.Parse(r.ID, r.Bytes)); err == nil {
-			pins[i] = s.pin(r.ID, size)
+		test := (*segment.Reader).Verify
+		if r.Vouched {
+			test = (*segment.Reader).Check
+		}
+		if s.testRecord(r.ID, r.Bytes, test) == nil {
+			pins[i] = s.pin(r.ID, segment.BodySize(r.Bytes))
 		}
 	}
 	if err := s.stream(urgent).Append(all, func(at segment.Location) error {
@@ -129,6 +137,33 @@ func (s *Store) ImportRun(records []Loaded, all []byte, urgent bool) ([]*Pin, er
 		return nil, s.space.explain(err)
 	}
 	return pins, nil
+}
+
+// Placed is a body, and where it probably lies.
+type Placed struct {
+	ID mailbox.ContentID
+	At segment.Location
+}
+
+// InDiskOrder passes visit all bodies, in pages that it may keep. Some may be out of use, or have moved.
+func (s *Store) InDiskOrder(ctx context.Context, pageSize int, visit func([]Placed)) error {
+	last, err := s.lastLines()
+	var page []Placed
+	for i := 0; i < len(last) && err == nil; i++ {
+		err = s.eachLines(ctx, segment.Location{Segment: last[i].Segment}, func(lines []line) error {
+			for _, l := range lines {
+				if page = append(page, Placed{l.id, l.Location}); len(page) == pageSize {
+					visit(page)
+					page = nil
+				}
+			}
+			return nil
+		})
+	}
+	if err == nil && page != nil {
+		visit(page)
+	}
+	return err
 }
 
 // InUse returns those of the bodies that some message refers to. It sorts ids.

@@ -55,9 +55,34 @@ func TestARunLeavesOutOnlyWhatIsDamagedOrElsewhere(t *testing.T) {
 	}
 }
 
+func TestBodiesAreListedInTheOrderOfTheDisk(t *testing.T) {
+	s := bodytest.Open(t, vfs.NewMem(), "")
+	var want, got []mailbox.ContentID
+	for range 10 {
+		want = append(want, s.Deliver(bodytest.Noise(100)))
+	}
+	must.Succeed(t, s.InDiskOrder(t.Context(), 4, func(page []body.Placed) {
+		for _, p := range page {
+			got = append(got, p.ID)
+		}
+	}))
+	if !slices.Equal(got, want) {
+		t.Errorf("it listed %v, not %v", got, want)
+	}
+}
+
 func TestADamagedRecordInARunIsNotTakenForPresent(t *testing.T) {
+	for _, vouched := range []bool{false, true} {
+		importWithDamage(t, vouched)
+	}
+}
+
+func importWithDamage(t *testing.T, vouched bool) {
 	ids, _, records := neighbours(t, bodytest.Open(t, vfs.NewMem(), ""))
 	records[1].Bytes[500]++
+	for i := range records {
+		records[i].Vouched = vouched
+	}
 	s := bodytest.Open(t, vfs.NewMem(), "")
 	pins, err := s.ImportRun(records, slices.Concat(records[0].Bytes, records[1].Bytes, records[2].Bytes), false)
 	must.Succeed(t, err)
