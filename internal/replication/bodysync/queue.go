@@ -48,7 +48,7 @@ func (in *queue) take(fr frame, raw []byte) error {
 		if fr.kind == kindRun {
 			in.storeRun(fr, flights)
 		} else if flights[0] != nil {
-			pin, err := in.bodies.Import(fr.ids[0], fr.data, true)
+			pin, err := in.bodies.Import(body.Loaded{ID: fr.ids[0], Bytes: fr.data, Vouched: true}, true)
 			in.land(flights[0], pin, err)
 		}
 		memory.Release(cost(fr.data))

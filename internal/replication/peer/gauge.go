@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -11,9 +12,10 @@ const (
 	slackShare = 8
 	// On a path of many Gbit/s the queue would be in our own memory, and filling it would take all of the cores.
 	maxSlackBytes = 8 << 20
-	// A ping that queues for less than noQueue has found the path empty. If none has for remeasureAfter,
-	// the path may have changed or the clocks drifted, so it is emptied and measured again.
+	// A ping that queues for less than noQueue has found the path empty. If none has for easeAfter, we send a little less than it carries.
+	// If that doesn't empty it, the path has changed or the clocks have drifted, so we stop, and measure it again.
 	noQueue        = 2 * time.Millisecond
+	easeAfter      = 7 * time.Second
 	remeasureAfter = 8 * time.Second
 	pingsPerRound  = 8
 	// The best rate of so many rounds counts.
@@ -78,13 +80,18 @@ func (g *gauge) round() time.Duration { return g.roundTrip + g.slack() }
 // carries is how much crosses in some time.
 func (g *gauge) carries(d time.Duration) int64 { return int64(slices.Max(g.rates[:]) * d.Seconds()) }
 
-// limit is how many bytes should be in flight. A lost packet holds up its connection for a round trip or two more.
+// limit is how many bytes should be in flight.
 func (g *gauge) limit() int64 {
-	byRate := min(g.carries(3*g.roundTrip+2*g.slack()), g.carries(3*g.roundTrip)+maxSlackBytes)
-	if byRate == 0 {
-		byRate = firstLimit
+	limit := min(g.holds, g.byRate())
+	if time.Since(g.seenEmpty) > easeAfter {
+		limit = min(limit, g.carries(g.roundTrip*3/4))
 	}
-	return max(min(g.holds, byRate), piecesPerSlack*minPiece)
+	return max(limit, piecesPerSlack*minPiece)
+}
+
+// byRate allows for a lost packet, which holds up its connection for a round trip or two more.
+func (g *gauge) byRate() int64 {
+	return cmp.Or(g.carries(3*g.roundTrip)+min(g.carries(2*g.slack()), maxSlackBytes), firstLimit)
 }
 
 func (g *gauge) unpaced() int64 { return max(g.carries(g.roundTrip+unpacedTime), minUnpaced) }
@@ -158,7 +165,8 @@ func (g *gauge) count(n int64) {
 	switch {
 	case r.answers == 0:
 	case r.shortest > g.slack(): // one late ping may have waited for a processor, but not a whole round of them
-		g.holds = (g.limit() + min(r.mostHeld, g.limit())) / 2
+		held := min(g.holds, g.byRate())
+		g.holds = (held + min(r.mostHeld, held)) / 2
 	case r.shortest < noQueue && r.limited:
 		g.boost = min(max(2*g.boost, g.slack()/2), g.roundTrip)
 	}

@@ -89,9 +89,9 @@ func TestEarlyRecordIsWhatImportTakes(t *testing.T) {
 	data := bodytest.Noise(20_000)
 	_, err := here.Put(t.Context(), bytes.NewReader(data), func(id mailbox.ContentID, record []byte) {
 		expect(t, here.Get(id), body.ErrMissing)
-		_, err := there.Import(bodytest.ID(nil), record, true)
+		_, err := there.Import(body.Loaded{ID: bodytest.ID(nil), Bytes: record}, true)
 		expect(t, err, body.ErrDamaged)
-		_, err = there.Import(id, record, true)
+		_, err = there.Import(body.Loaded{ID: id, Bytes: record}, true)
 		must.Succeed(t, err)
 	})
 	must.Succeed(t, err)

@@ -30,7 +30,7 @@ func (r Run) Size() int64 { return r.at.Length }
 type Loaded struct {
 	ID    mailbox.ContentID
 	Bytes []byte
-	// Vouched says that the peer has offered it as a sound copy. Its checksums then show that it has arrived as it was, at a
+	// Vouched says that the peer has just made it, or has offered it as a sound copy. Its checksums then show that it has arrived as it was, at a
 	// tenth of the cost of comparing it with its id. The scrub will do that. A copy that is asked for may be a repair, and is compared now.
 	Vouched bool
 }
@@ -116,11 +116,7 @@ func (s *Store) ImportRun(records []Loaded, all []byte, urgent bool) ([]*Pin, er
 	defer s.leave()
 	pins := make([]*Pin, len(records))
 	for i, r := range records {
-		test := (*segment.Reader).Verify
-		if r.Vouched {
-			test = (*segment.Reader).Check
-		}
-		if s.testRecord(r.ID, r.Bytes, test) == nil {
+		if s.testImport(r) == nil {
 			pins[i] = s.pin(r.ID, segment.BodySize(r.Bytes))
 		}
 	}

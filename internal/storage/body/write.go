@@ -53,17 +53,23 @@ func (s *Store) Put(ctx context.Context, r io.Reader, early func(id mailbox.Cont
 	})
 }
 
-// Import is Put for a record from the peer. It returns ErrDamaged unless that is the record of id.
+// Import is Put for a record from the peer. It returns ErrDamaged unless that is the record of its id.
 // A record that is not urgent doesn't share a sync with those that are.
-func (s *Store) Import(id mailbox.ContentID, record []byte, urgent bool) (*Pin, error) {
+func (s *Store) Import(r Loaded, urgent bool) (*Pin, error) {
 	if err := s.space.admit(); err != nil {
 		return nil, err
 	}
-	size, err := verify(s.codec.Parse(id, record))
-	if err != nil {
+	if err := s.testImport(r); err != nil {
 		return nil, err
 	}
-	return s.keep(id, size, true, func(index func(segment.Location) error) error { return s.stream(urgent).Append(record, index) })
+	return s.keep(r.ID, segment.BodySize(r.Bytes), true, func(index func(segment.Location) error) error { return s.stream(urgent).Append(r.Bytes, index) })
+}
+
+func (s *Store) testImport(r Loaded) error {
+	if r.Vouched {
+		return s.testRecord(r.ID, r.Bytes, (*segment.Reader).Check)
+	}
+	return s.testRecord(r.ID, r.Bytes, (*segment.Reader).Verify)
 }
 
 func (s *Store) stream(urgent bool) *segment.Stream {
@@ -167,7 +173,7 @@ func (sp *Spool) freeMemory() {
 // Import is Store.Import for what has been written.
 func (sp *Spool) Import(id mailbox.ContentID, urgent bool) (*Pin, error) {
 	if sp.draft == nil {
-		return sp.store.Import(id, sp.record, urgent)
+		return sp.store.Import(Loaded{ID: id, Bytes: sp.record}, urgent)
 	}
 	record := sp.draft.Record()
 	size, err := verify(sp.store.codec.NewReader(id, record, record.Size()))
