@@ -5,7 +5,10 @@ import (
 	"context"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/storage/disk"
 	"twinbox.dev/twinbox/internal/storage/segment"
 )
 
@@ -166,16 +169,26 @@ func (s *Store) InDiskOrder(ctx context.Context, pageSize int, visit func([]Plac
 func (s *Store) InUse(ids []mailbox.ContentID) (used []mailbox.ContentID, err error) {
 	slices.SortFunc(ids, func(a, b mailbox.ContentID) int { return bytes.Compare(a[:], b[:]) })
 	err = s.withView(func(v view) error {
-		suspects, err := s.db.NewIter(nil)
+		suspects, err := s.db.NewIter(&pebble.IterOptions{LowerBound: []byte{suspectPrefix}, UpperBound: []byte{suspectPrefix + 1}})
 		if err != nil {
 			return err
 		}
 		defer suspects.Close()
+		entries, err := s.db.NewIter(disk.Finding())
+		if err != nil {
+			return err
+		}
+		defer entries.Close()
+		suspects.First()
 		for _, id := range ids {
 			// One that is here and no suspect is in use. Seeking its references would read a block of every level of the index.
-			suspects.SetBounds(suspectKey(id, nil), suspectKey(id, []byte{0xff}))
-			_, missing := s.lookup(id)
-			inUse := !suspects.First() && suspects.Error() == nil && missing == nil
+			key := suspectKey(id, nil)
+			if suspects.Valid() && bytes.Compare(suspects.Key(), key) < 0 {
+				suspects.SeekGE(key)
+			}
+			suspected := suspects.Valid() && bytes.HasPrefix(suspects.Key(), key) || suspects.Error() != nil
+			_, here := disk.Find(entries, entryKey(id))
+			inUse := here && !suspected
 			if !inUse {
 				if inUse, err = v.referenced(id); err != nil {
 					return err
