@@ -5,8 +5,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
-	"math/bits"
-	"sync"
+
+	"twinbox.dev/twinbox/internal/support/bufferpool"
 )
 
 // A stream is a series of unsigned varints. Each is one of these marks, or
@@ -51,14 +51,13 @@ func errTooLong(n uint64, limit int) error {
 type reader struct {
 	*bufio.Reader
 	limit int
-	pool  *framePool
 	took  func(n int) // the bytes of each frame, or piece of one
 	asked func()      // for a report
 }
 
 // readFrame is for a stream that nobody paces.
-func readFrame(r *bufio.Reader, limit int, pool *framePool) ([]byte, error) {
-	return reader{r, limit, pool, func(int) {}, func() {}}.frame()
+func readFrame(r *bufio.Reader, limit int) ([]byte, error) {
+	return reader{r, limit, func(int) {}, func() {}}.frame()
 }
 
 // frame returns the next whole frame.
@@ -87,7 +86,7 @@ func (r reader) frame() ([]byte, error) {
 				return piece, nil
 			}
 			begun = append(begun, piece...)
-			if r.pool.put(piece); !unfinished {
+			if recycle(piece); !unfinished {
 				return begun, nil
 			}
 			unfinished = false
@@ -97,7 +96,7 @@ func (r reader) frame() ([]byte, error) {
 
 // piece reads n bytes. Beyond maxPooled, its memory grows with the bytes that arrive and not with the length announced.
 func (r reader) piece(n int) ([]byte, error) {
-	frame := r.pool.get(min(n, maxPooled))
+	frame := newFrame(min(n, maxPooled))
 	for have := 0; ; {
 		if _, err := io.ReadFull(r.Reader, frame[have:]); err != nil {
 			return nil, err
@@ -111,28 +110,21 @@ func (r reader) piece(n int) ([]byte, error) {
 	}
 }
 
+// Frames of these sizes come from a pool.
 const (
-	minPooled     = 4 << 10
-	maxPooledBits = 22
-	maxPooled     = 1 << maxPooledBits
+	minPooled = 4 << 10
+	maxPooled = 4 << 20
 )
 
-// A framePool keeps used frames, by the power of two that is their capacity.
-type framePool [maxPooledBits + 1]sync.Pool
-
-func (p *framePool) get(n int) []byte {
+func newFrame(n int) []byte {
 	if n < minPooled {
 		return make([]byte, n)
 	}
-	class := bits.Len(uint(n - 1))
-	if used, ok := p[class].Get().(*[]byte); ok {
-		return (*used)[:n]
-	}
-	return make([]byte, n, 1<<class)
+	return bufferpool.Get(n)
 }
 
-func (p *framePool) put(frame []byte) {
+func recycle(frame []byte) {
 	if n := cap(frame); minPooled <= n && n <= maxPooled {
-		p[bits.Len(uint(n))-1].Put(&frame)
+		bufferpool.Put(frame)
 	}
 }

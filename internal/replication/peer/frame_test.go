@@ -20,15 +20,15 @@ func FuzzReadFrame(f *testing.F) {
 	f.Fuzz(func(t *testing.T, input []byte) {
 		const limit = 2 * minPooled
 		r := bufio.NewReader(bytes.NewReader(input))
-		for pool := new(framePool); ; {
-			frame, err := readFrame(r, limit, pool)
+		for {
+			frame, err := readFrame(r, limit)
 			if err != nil {
 				return
 			}
 			if len(frame) > limit || len(frame) > len(input) || !bytes.Contains(input, frame) && !bytes.Contains(input, []byte{markUnfinished}) {
 				t.Fatalf("made up a frame of %d bytes", len(frame))
 			}
-			pool.put(frame)
+			recycle(frame)
 		}
 	})
 }
@@ -43,15 +43,14 @@ func FuzzFramesSurvive(f *testing.F) {
 		last := appendFrame(nil, second)
 		encoded = append(encoded, last[:int(cut)%len(last)]...)
 		r := bufio.NewReader(iotest.OneByteReader(bytes.NewReader(encoded)))
-		pool := new(framePool)
 		for _, want := range [][]byte{first, append(bytes.Clone(second), first...)} {
-			got, err := readFrame(r, MaxFrame, pool)
+			got, err := readFrame(r, MaxFrame)
 			if err != nil || !bytes.Equal(got, want) {
 				t.Fatalf("got %q, %v; want %q", got, err, want)
 			}
-			pool.put(got)
+			recycle(got)
 		}
-		if got, err := readFrame(r, MaxFrame, pool); err == nil {
+		if got, err := readFrame(r, MaxFrame); err == nil {
 			t.Fatalf("a cut frame came out as %q", got)
 		}
 	})
@@ -61,7 +60,7 @@ func TestAnnouncedLengthCostsLittleMemory(t *testing.T) {
 	input := append(binary.AppendUvarint(nil, firstLength+MaxRoundsFrame), "only this"...)
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	_, err := readFrame(bufio.NewReader(bytes.NewReader(input)), MaxRoundsFrame, new(framePool))
+	_, err := readFrame(bufio.NewReader(bytes.NewReader(input)), MaxRoundsFrame)
 	runtime.ReadMemStats(&after)
 	if used := after.TotalAlloc - before.TotalAlloc; err != io.ErrUnexpectedEOF || used > MaxRoundsFrame/16 {
 		t.Errorf("allocated %d bytes, and returned %v", used, err)

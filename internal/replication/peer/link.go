@@ -52,7 +52,6 @@ type Link struct {
 	window    *window
 	reportDue chan struct{} // the peer wants to know how much we have read
 	began     time.Time
-	pool      framePool
 	ctx       context.Context
 	end       context.CancelCauseFunc
 }

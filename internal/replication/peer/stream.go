@@ -65,7 +65,7 @@ func (s *Stream) Ready() bool { return len(s.frames) > 0 }
 
 // Recycle lets a later Receive reuse a frame's memory. It is optional; after
 // it, the caller must not touch any part of the frame.
-func (s *Stream) Recycle(frame []byte) { s.link.pool.put(frame) }
+func (s *Stream) Recycle(frame []byte) { recycle(frame) }
 
 // Quiet is how long the stream has been listening without hearing anything, not
 // even a keepalive. It is zero while a frame waits for Receive.
@@ -149,7 +149,7 @@ func (s *Stream) write() {
 }
 
 func (s *Stream) read() {
-	in := reader{s.conn.in, s.limit, &s.link.pool, func(n int) { s.taken.Add(int64(n)) }, func() { nudge(s.link.reportDue) }}
+	in := reader{s.conn.in, s.limit, func(n int) { s.taken.Add(int64(n)) }, func() { nudge(s.link.reportDue) }}
 	for {
 		frame, err := in.frame()
 		if err != nil {

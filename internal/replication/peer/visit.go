@@ -15,7 +15,6 @@ import (
 // So it can be made while the other side is linked to somebody else. The two ends take turns.
 type Visit struct {
 	conn
-	pool   framePool
 	detach func() bool
 }
 
@@ -73,7 +72,7 @@ func (v *Visit) Send(frame []byte) error {
 // Receive returns the next frame.
 func (v *Visit) Receive() ([]byte, error) {
 	v.socket.SetDeadline(time.Now().Add(visitPatience))
-	return readFrame(v.in, MaxFrame, &v.pool)
+	return readFrame(v.in, MaxFrame)
 }
 
 // Close ends the visit.

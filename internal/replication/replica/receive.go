@@ -19,9 +19,10 @@ const (
 )
 
 // backgroundWorkers is how many goroutines do steps that no client waits for.
-func backgroundWorkers() int { return max(2, runtime.GOMAXPROCS(0)/2) }
+// More than six only fight over the store's memory: a catch-up is no quicker, and clients wait twice as long.
+func backgroundWorkers() int { return min(max(2, runtime.GOMAXPROCS(0)/2), 6) }
 
-// takeTurn waits until such a step may run. However many are due, they leave half of the processors to clients and heartbeats.
+// takeTurn waits until such a step may run. However many are due, they leave at least half of the processors to clients and heartbeats.
 // It returns at once if hurry is closed. A step that waited for its account's lock would waste the turn, so that comes first.
 func (l *link) takeTurn(a *account, hurry <-chan struct{}) (done func()) {
 	if hurry == nil {
