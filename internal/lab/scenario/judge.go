@@ -163,8 +163,8 @@ func (r requests) waits() *load.Latencies {
 // renumbering counts the messages that were shown in an inbox under more than one UID, on
 // whichever sides, and the most new UIDs that one of them got.
 //
-// A delivery that was under way during one of the cuts may be on both sides with no agreed UID. Each must
-// then show it under a UID of its own (see journal/three-uids.md), so for those the sides are counted apart.
+// A delivery that was under way during one of the cuts may be on both sides with no agreed UID. Each must then show it
+// under a UID of its own (see journal/three-uids.md). So it is excused one UID on both together, and none on either side.
 func (r requests) renumbering(cuts ...history.Span) (messages, mostNew int) {
 	crossing := map[string]bool{}
 	for _, e := range r.deliveries() {
@@ -172,31 +172,33 @@ func (r requests) renumbering(cuts ...history.Span) (messages, mostNew int) {
 			crossing[e.Message] = true
 		}
 	}
-	type subject struct {
-		message string
-		side    history.Side
+	all, onA, onB := r.numbers(), r.on(a).numbers(), r.on(b).numbers()
+	for message, shown := range all {
+		count := len(shown)
+		if crossing[message] {
+			count = max(count-1, len(onA[message]), len(onB[message]))
+		}
+		if count > 1 {
+			messages, mostNew = messages+1, max(mostNew, count-1)
+		}
 	}
-	numbers := map[subject][]history.Number{}
+	return messages, mostNew
+}
+
+// numbers returns those under which each message was shown in an inbox.
+func (r requests) numbers() map[string][]history.Number {
+	numbers := map[string][]history.Number{}
 	for _, e := range r {
 		if e.View == nil || e.Folder != chaos.Inbox {
 			continue
 		}
 		for _, entry := range e.View.Entries {
-			of, number := subject{message: entry.Message}, history.Number{Validity: e.View.Validity, UID: entry.UID}
-			if crossing[entry.Message] {
-				of.side = e.Side
-			}
-			if !slices.Contains(numbers[of], number) {
-				numbers[of] = append(numbers[of], number)
+			if number := (history.Number{Validity: e.View.Validity, UID: entry.UID}); !slices.Contains(numbers[entry.Message], number) {
+				numbers[entry.Message] = append(numbers[entry.Message], number)
 			}
 		}
 	}
-	for _, shown := range numbers {
-		if len(shown) > 1 {
-			messages, mostNew = messages+1, max(mostNew, len(shown)-1)
-		}
-	}
-	return messages, mostNew
+	return numbers
 }
 
 func (j *judge) noRenumbering(r requests) {

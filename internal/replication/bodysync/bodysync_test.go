@@ -189,7 +189,8 @@ func TestPushesThatAreDroppedArePulled(t *testing.T) {
 
 // Nor then does a receipt, whose delay the peer would take for a full link, and send nothing.
 func TestARequestDoesNotQueueBehindTheAskersOwnMail(t *testing.T) {
-	a, b := connect(t, inMemory(t), inMemory(t), func(w *wire.Wire) { w.SetRate(32 << 10) })
+	var between *wire.Wire
+	a, b := connect(t, inMemory(t), inMemory(t), func(w *wire.Wire) { between = w; w.SetRate(32 << 10) })
 	wanted := a.deliver(1, 100)
 	for range 64 {
 		pin, err := b.Put(t.Context(), bytes.NewReader(bodytest.Noise(4<<10)), b.Push)
@@ -200,11 +201,16 @@ func TestARequestDoesNotQueueBehindTheAskersOwnMail(t *testing.T) {
 	b.sender.mu.Lock()
 	pushes := b.sender.pushesTaken + int64(len(b.sender.pushes))
 	b.sender.mu.Unlock()
-	a.receiver.mu.Lock()
-	defer a.receiver.mu.Unlock()
-	if a.receiver.pushes == pushes {
+	allHaveCome := func() bool {
+		a.receiver.mu.Lock()
+		defer a.receiver.mu.Unlock()
+		return a.receiver.pushes == pushes
+	}
+	if allHaveCome() {
 		t.Error("the request came after all the pushes")
 	}
+	between.SetRate(0)
+	must.Await(t, "the pushes come, or that check could never fail", allHaveCome)
 }
 
 func TestWhatThePeerLacksIsNilAndDamageHereIsRepaired(t *testing.T) {

@@ -19,13 +19,19 @@ func FuzzReadFrame(f *testing.F) {
 	f.Add(bytes.Repeat([]byte{0xff}, 11))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		const limit = 2 * minPooled
-		r := bufio.NewReader(bytes.NewReader(input))
-		for {
-			frame, err := readFrame(r, limit)
+		source := bytes.NewReader(input)
+		r := reader{Reader: bufio.NewReader(source), limit: limit, asked: func() {}}
+		var pieces []byte // of this frame, from the input
+		r.took = func(n int) {
+			read := len(input) - source.Len() - r.Buffered()
+			pieces = append(pieces, input[read-n:read]...)
+		}
+		for ; ; pieces = nil {
+			frame, err := r.frame()
 			if err != nil {
 				return
 			}
-			if len(frame) > limit || len(frame) > len(input) || !bytes.Contains(input, frame) && !bytes.Contains(input, []byte{markUnfinished}) {
+			if len(frame) > limit || !bytes.Equal(frame, pieces) {
 				t.Fatalf("made up a frame of %d bytes", len(frame))
 			}
 			recycle(frame)

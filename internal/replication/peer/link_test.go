@@ -137,6 +137,18 @@ func TestOneBrokenStreamEndsTheLink(t *testing.T) {
 	}
 }
 
+func TestAFalseReportEndsTheLink(t *testing.T) {
+	tooMuch := make([]int64, paceStream)
+	tooMuch[roundsStream] = 1 << 20
+	for _, taken := range [][]int64{tooMuch, {0}} {
+		a, b := newRig(t).link()
+		a.sendNote(note{taken: taken})
+		if ended(t, b); !errors.Is(b.Err(), errBadReport) {
+			t.Errorf("after a report of %v, the link ended with %v", taken, b.Err())
+		}
+	}
+}
+
 func TestFrameOverTheLimitEndsTheLink(t *testing.T) {
 	a, b := newRig(t).link()
 	a.Control.Send(make([]byte, MaxFrame+1))

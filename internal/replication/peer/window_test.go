@@ -181,21 +181,23 @@ func TestEachClassGivesWayButDoesNotStop(t *testing.T) {
 	}
 }
 
+// Those of one length go by age, whichever came to the window first.
 func TestAShortRequestPassesThoseThatWaitForTheWindow(t *testing.T) {
 	fakeclock.Test(t, func(t *testing.T) {
 		w := newWindow(func(int64) {})
-		admitted := make(chan int, 3)
-		for _, rank := range []int{500, 400, 20} {
+		long, newer, older, short := Place{Rank: 500}, Place{Rank: 400, Begun: 2}, Place{Rank: 400, Begun: 1}, Place{Rank: 20, Begun: 3}
+		admitted := make(chan Place, 4)
+		for _, place := range []Place{long, newer, older, short} {
 			go func() {
-				if w.admit(t.Context(), Place{Rank: rank}, maxPiece) == nil {
-					admitted <- rank
+				if w.admit(t.Context(), place, maxPiece) == nil {
+					admitted <- place
 				}
 			}()
 			time.Sleep(time.Second)
 		}
-		for _, want := range []int{500, 20, 400} {
-			if rank := <-admitted; rank != want {
-				t.Errorf("a request of %d went ahead of one of %d", rank, want)
+		for _, want := range []Place{long, short, older, newer} {
+			if place := <-admitted; place != want {
+				t.Errorf("%+v went ahead of %+v", place, want)
 			}
 			w.spend(Awaited, maxPiece, 0, maxPiece, 0)
 			must.Succeed(t, w.report(t.Context(), []int64{w.routes[0].sent.Load()}, 0, time.Time{}))
