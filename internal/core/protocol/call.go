@@ -67,7 +67,7 @@ type passage struct {
 	own    uint64 // how much of our log the peer must have stored, or have notice of
 	onBoth bool   // and should have on its disk, bodies too, unless it is too far behind
 
-	// Expected says that the peer is keeping up, so it will probably have stored the change before the answer. Stored says that it had.
+	// Expected says that the peer is keeping up, so it will probably have stored the change and its body before the answer. Stored says that it had.
 	Expected, Stored bool
 
 	synced Moment // when our own disk was done
@@ -227,7 +227,7 @@ func (a *Account) Admit(c *Call, work func()) bool {
 	}
 
 	c.onBoth = !a.behind()
-	c.Expected = c.onBoth && p.now < p.overdue
+	c.Expected = c.onBoth && p.now < p.overdue && (a.peer.Whole || a.PeerLacks.Messages == 0)
 	switch {
 	case w == delivering && c.Need == ToDeliver && a.Own > a.Safe, c.Marked() && a.Own > a.Stored:
 		c.own = a.Own
@@ -334,7 +334,7 @@ func (s *Side) Confirm(c *Call, now Moment) (Outcome, Moment) {
 	if c.Need == ToLook {
 		c.changed = 0
 	}
-	c.Stored = c.own == 0 || t != nil && t.facts >= c.own
+	c.Stored = c.own == 0 || t != nil && t.safe >= c.own
 	return Answer, 0
 }
 

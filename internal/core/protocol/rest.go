@@ -40,7 +40,7 @@ func (s *Side) find(name string) *seat {
 func (t *seat) Code(c *codec.Coder) {
 	k := &t.kept
 	numbers := [...]*uint64{&t.heard.last, &t.sent.last, &t.left, &t.inOrder, &t.term, &t.mark, &t.absorbed, &t.noticed, &t.warned, &t.receipts,
-		&t.facts, &t.fresh, &t.acked, &k.numbered, &k.taken, &k.received, &k.rounds, &k.idleIn}
+		&t.facts, &t.fresh, &t.safe, &t.acked, &k.numbered, &k.taken, &k.received, &k.rounds, &k.idleIn}
 	codec.Int(c, 1, &t.role)
 	codec.Int(c, 2, &t.turn)
 	codec.Int(c, 3, &t.called)

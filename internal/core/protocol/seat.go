@@ -44,6 +44,7 @@ type seat struct {
 	warned, receipts uint64 // of our log: what our notices have named, and what the peer has noted
 
 	facts, fresh uint64 // see Holding; as the peer last said
+	safe         uint64 // up to here it has said that it has every body too, the backlog's included
 	owed         []debt // for our changes, in order
 	verdict      debt   // the one that has left and is not acknowledged; position is its round
 	acked        uint64 // the last round that was, in this term
@@ -226,6 +227,9 @@ func (s *Side) hear(t *seat, m *Message) {
 	}
 	if h := m.Holding; h != nil {
 		t.facts, t.fresh = max(t.facts, h.Facts), max(t.fresh, h.Fresh)
+		if h.Whole {
+			t.safe = max(t.safe, h.Fresh)
+		}
 		for ; len(t.owed) > 0 && t.owed[0].position <= t.fresh; t.owed = t.owed[1:] {
 			s.settle(&t.owed[0])
 		}

@@ -16,6 +16,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/server/node"
 	"twinbox.dev/twinbox/internal/storage/store"
 )
@@ -167,6 +168,28 @@ func TestADeliveryThatThePeerMissedGetsItsSecondCopy(t *testing.T) {
 		r.must(disk.RemoveAll("/data/meta"))
 		r.restart(b, disk)
 		r.wire.repair()
+		r.converge()
+	})
+}
+
+// Only against the second copy does a log that is cut short show as damage, after which the bodies are looked for.
+func TestADeliveryWhoseBodyThePeerLacksGetsItsSecondCopy(t *testing.T) {
+	t.Parallel()
+	story(t, func(r *rig) {
+		stock(r)
+		r.settle()
+		r.wire.limit(256 << 10)
+		time.Sleep(2 * time.Second) // for the outbox's base
+		before := r.image(b, 100)
+		log := slices.Max(r.files(before, "/data/meta/*.log"))
+		length := must.Get(before.Stat(log))(r.t).Size()
+		r.must(r.send(b, accountAt(a), "large", 1<<20))
+		r.sides[b].dead.Store(true)
+		r.unplug(b)
+		disk := r.image(b, 100)
+		r.spoil(disk, log, func(data []byte) []byte { return data[:length] })
+		r.wire.limit(0)
+		r.restart(b, disk)
 		r.converge()
 	})
 }

@@ -91,7 +91,7 @@ func (a *Account) Keep(l *ledger.Ledger) {
 	}
 }
 
-// DeferCopy spares the next commit's copy its sync, as the peer is about to have the change. If it then hasn't, SyncCopies must come before the answer.
+// DeferCopy spares the next commit's copy its sync, as the peer is about to have the change and its body. If it then hasn't, SyncCopies must come before the answer.
 func (a *Account) DeferCopy() { a.deferred = true }
 
 // SyncCopies is Sync, for the copies that were deferred too.
