@@ -36,6 +36,19 @@ What can't be had: a login from the storm's own address waits in its line. In `g
 `pop3-lists` took 1.3 to 1.6 GiB, and little of that was POP3's. The COPYs that make its two million messages ran ahead of the peer, and one verdict then read all of them. Verdicts in slices
 brought it to 0.9 to 1.0 GiB, and a list of 32 bytes a message to under 0.8. SORT and THREAD kept all of each message's keys. They now keep only what they compare, and so may hold 192 MiB in place of 512.
 
+## A fast link
+In the first three runs of all 33 attacks, 95 of 99 passed. `botnet` failed once (26 / 209 / 55): its connections come from 4,500 addresses, so turns by address don't help, and that is not mended.
+`upload` failed each time (deliveries: 100, 109 and 367), as the link's new window had grown large on loopback, and the sender's queues were copied again and again as they grew.
+
+| tried, three runs each | deliveries | MiB |
+| --- | --- | --- |
+| Queues that double, and are kept | 51, 82, 69 | 549 to 676 |
+| The same, and two large bodies at a time in place of eight | 37, 52, 50 | 536 to 600 |
+| Only one large body at a time | 37, 32, 87 | 358 to 457 |
+| Chosen: queues that double, and at most 8 MiB of the window for slack | 43, 34, 33 | 395 to 420 |
+
+What that costs a catch-up is not settled: one of 60,000 messages took 3.4, 2.7 and 2.8 s with it, and 2.0, 2.4 and 3.0 s without.
+
 ## Work that went on
 After `idlers`, 1.7 to 1.9 cores were still at work a second later. The benchmark excuses that in an attack that writes, but it was a bug: an IDLE never noticed that its client had gone while it reported a change.
 
