@@ -29,6 +29,9 @@ var ErrMoved = errors.New("the account has moved to another server; connect agai
 // ErrOutOfService means that the server takes no mail until its peer or an operator has seen to it.
 var ErrOutOfService = fmt.Errorf("this server's disk is missing, or the machine has been replaced (%w)", ErrUnavailable)
 
+// ErrUnconfirmed means that a change has been made, but that this server became unavailable before it could tell of that. It is no refusal.
+var ErrUnconfirmed = fmt.Errorf("the change was made, but can't be confirmed (%w)", ErrUnavailable)
+
 // ErrStopped means that the store has stopped for good. A change that gets it may have been made even so.
 var ErrStopped = errors.New("the mail store has stopped")
 

@@ -2,9 +2,11 @@ package imap_test
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
+	"io"
 	"regexp"
 	"strings"
 	"sync/atomic"
@@ -143,4 +145,28 @@ func TestWholeAppendsAreFiledThoughTheNextBreaksOff(t *testing.T) {
 	must.Succeed(t, c.Conn.(interface{ CloseWrite() error }).CloseWrite())
 	c.await("b OK")
 	s.login(t).says("STATUS INBOX (MESSAGES)", "MESSAGES 2", 1)
+}
+
+// unconfirmingStore files each APPEND, and then can't confirm it.
+type unconfirmingStore struct{ backend.Store }
+
+type unconfirmingAccount struct{ backend.Account }
+
+func (s unconfirmingStore) Open(name string) backend.Account {
+	return unconfirmingAccount{s.Store.Open(name)}
+}
+
+func (a unconfirmingAccount) Append(ctx context.Context, name string, quota mailbox.Quota, messages ...backend.NewMessage) (backend.Placed, error) {
+	_, err := a.Account.Append(ctx, name, quota, messages...)
+	return backend.Placed{}, cmp.Or(err, backend.ErrUnconfirmed)
+}
+
+func TestAChangeThatWasMadeNeverGetsNo(t *testing.T) {
+	t.Parallel()
+	a, b := nodetest.Pair(t)
+	c := serve(t, testLimits(), unconfirmingStore{a}, b).sides[0].login(t)
+	c.send("a " + appendCommand("INBOX", "one") + "\r\nb " + appendCommand("INBOX", "two") + "\r\nc LOGOUT")
+	if got, _ := io.ReadAll(c.in); !strings.HasPrefix(string(got), "* BYE [UNAVAILABLE]") || strings.Contains(string(got), " NO ") {
+		t.Errorf("the answers were %q", got)
+	}
 }

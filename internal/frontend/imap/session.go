@@ -222,9 +222,13 @@ func (s *session) answer(tag string, cmd command.Command, code string, err error
 	} else if highest != "" {
 		s.out.Linef("* OK [%s] Highest", highest)
 	}
+	// After these two a NO would say that nothing was changed (RFC 9051, 6.3.12), and a client would APPEND again.
 	if errors.Is(err, backend.ErrStopped) {
-		// A NO would say that nothing was changed (RFC 9051, 6.3.12), and a client would APPEND again.
 		s.hangUp("[UNAVAILABLE] The mail store has stopped; connect again")
+		return
+	}
+	if errors.Is(err, backend.ErrUnconfirmed) {
+		s.hangUp("[UNAVAILABLE] The change was made, but this server can't go on; connect again")
 		return
 	}
 	if cmd.Name == "FETCH" && err != nil && !mayRefuseFetch(err) {

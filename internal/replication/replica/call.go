@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
@@ -50,6 +51,9 @@ func nothing() error { return nil }
 // read runs look on views that may be shown. It may run it more than once.
 func (c *call) read(look func() error) error {
 	_, err := c.pass(protocol.ToLook, look)
+	if c.committed && errors.Is(err, backend.ErrUnavailable) {
+		return backend.ErrUnconfirmed
+	}
 	return err
 }
 

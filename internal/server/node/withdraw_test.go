@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
@@ -11,6 +12,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/lab/must"
 )
 
 // These stories are about mail that a side lists while its body is only on the peer.
@@ -141,6 +143,36 @@ func TestASideThatIsBeingRebuiltServesAloneOnlyWhatItHasAllTheBodiesOf(t *testin
 		r.rejoinAtFullSpeed()
 		r.convergeWithin(0)
 		r.convergeApart()
+	})
+}
+
+// A client that is refused sends the message again.
+func TestAnAppendThatWasMadeIsNotRefusedWhenItsSideCanServeNoMore(t *testing.T) {
+	t.Parallel()
+	atEachHome(t, "a cut", func(r *rig, account string) {
+		r.must(r.send(a, account, "large", 1<<20))
+		r.settle()
+		r.restore(b, vfs.NewCrashableMem())
+		r.wire.limit(64 << 10)
+		r.start(b)
+		r.await("the join", func() bool { return r.sides[b].Status().Current })
+		h := r.sides[b].Open(account)
+		defer h.Close()
+		body := must.Get(r.sides[b].Receive(r.t.Context(), strings.NewReader("sent")))(r.t)
+		defer body.Release()
+		add := func(ctx context.Context) (backend.Placed, error) {
+			return h.Append(ctx, "Trash", mailbox.Quota{}, backend.NewMessage{Body: body})
+		}
+		pending := must.Get(backend.Ahead(r.t.Context(), add))(r.t)
+		r.part()
+		if _, err := pending(); !errors.Is(err, backend.ErrUnconfirmed) {
+			r.t.Errorf("the one that was made got: %v", err)
+		}
+		if _, err := add(r.t.Context()); err != backend.ErrUnavailable {
+			r.t.Errorf("one that was not made got: %v", err)
+		}
+		r.rejoinAtFullSpeed()
+		r.wantCopies(a, account, 1)
 	})
 }
 
