@@ -49,6 +49,9 @@ In the first three runs of all 33 attacks, 95 of 99 passed. `botnet` failed once
 
 What that costs a catch-up is not settled: one of 60,000 messages took 3.4, 2.7 and 2.8 s with it, and 2.0, 2.4 and 3.0 s without.
 
+In the final runs `spray` failed once, for logins (214 ms). We have not traced it or `botnet`'s. Our guess is their first half second, when the guesses that the throttle
+still allows are hashed on two cores while 4,500 connections arrive.
+
 ## Work that went on
 After `idlers`, 1.7 to 1.9 cores were still at work a second later. The benchmark excuses that in an attack that writes, but it was a bug: an IDLE never noticed that its client had gone while it reported a change.
 

@@ -56,7 +56,7 @@ On a link of 200 Mbit/s that one user kept full with APPEND, 30 of 30 other acco
 The SQL and LDAP lookups and the check of a token's signature were only read: names are parameters or escaped, and an empty password never binds.
 
 ## What remains
-All of this [was dealt with later](../finishing-fair-shares.md).
+[Later work](../finishing-fair-shares.md) took up all of this, and says what is left.
 - **The bold figures**, so `twinlab bench bully` as a whole still fails. For `lurk` and the floods the likely cause is thousands of connections made at once, which nothing paces.
   After `pop3-flood`, 1.7 cores were still at work a second later. `pop3-lists` took 598 MiB with no other load; the rest is not explained.
 - **One SORT or THREAD** may hold 512 MiB, in a folder of over a million messages, and the collector doubles that.
