@@ -107,9 +107,11 @@ func (r *Replica) verify(ctx context.Context, at store.Scrub, progress func(stor
 		})
 		at.Compared = true
 	}
-	err = cmp.Or(err, r.opts.Bodies.Scrub(ctx, at.Bodies, pace, func(reached body.ScrubPlace, id mailbox.ContentID, lacks bool) {
-		if lacks && r.obtain(ctx, id, false) == nil {
-			found.RepairedBodies++
+	err = cmp.Or(err, r.opts.Bodies.Scrub(ctx, at.Bodies, pace, func(reached body.ScrubPlace, id mailbox.ContentID, state body.Finding) {
+		if state != body.Fine {
+			if err := r.obtain(ctx, id, false); err == nil && state == body.Spoilt {
+				found.RepairedBodies++
+			}
 		}
 		at.Bodies = reached
 		progress(at)

@@ -266,3 +266,20 @@ func TestARolledBackMachine(t *testing.T) {
 		})
 	}
 }
+
+// Under load a message's body can come just after its record. That is no reason to distrust a disk.
+func TestVerifyDoesNotTakeABodyThatHasYetToCrossForDamage(t *testing.T) {
+	t.Parallel()
+	story(t, func(r *rig) {
+		r.pair()
+		r.letters("u0", 3, 100)
+		r.unsend()
+		before := r.sides[a].Status().Bodies.Bytes
+		if found, err := r.sides[a].Verify(r.t.Context()); err != nil || found != (replica.Findings{Accounts: 1}) {
+			t.Errorf("found %+v (%v)", found, err)
+		}
+		if r.sides[a].Status().Bodies.Bytes <= before {
+			t.Error("the bodies were not fetched")
+		}
+	})
+}

@@ -28,17 +28,26 @@ type ScrubPlace struct {
 	Offset  int64
 }
 
+// A Finding is what a scrub makes of one body.
+type Finding int
+
+const (
+	Fine    Finding = iota // sound, or no longer wanted
+	Awaited                // wanted, but not stored here yet
+	Spoilt                 // wanted, and its copy here is damaged or gone
+)
+
 type scrub struct {
 	*Store
 	at      ScrubPlace
 	pace    int64
 	owed    time.Duration
-	checked func(ScrubPlace, mailbox.ContentID, bool)
+	checked func(ScrubPlace, mailbox.ContentID, Finding)
 }
 
 // Scrub checks that every referenced body is here, and then reads each against its content id, in the order of the disk. It tells checked of
-// each, with where it has got to and whether the body is damaged or missing. It reads about pace bytes a second, or flat out if pace is 0.
-func (s *Store) Scrub(ctx context.Context, from ScrubPlace, pace int64, checked func(at ScrubPlace, id mailbox.ContentID, lacks bool)) error {
+// each, with where it has got to and what it found. It reads about pace bytes a second, or flat out if pace is 0.
+func (s *Store) Scrub(ctx context.Context, from ScrubPlace, pace int64, checked func(at ScrubPlace, id mailbox.ContentID, found Finding)) error {
 	c := &scrub{Store: s, at: from, pace: pace, checked: checked}
 	if !from.Indexed {
 		if err := c.index(ctx); err != nil {
@@ -56,6 +65,16 @@ func (s *Store) Scrub(ctx context.Context, from ScrubPlace, pace int64, checked 
 		err = s.eachLines(ctx, segment.Location{Segment: l.Segment, Offset: c.at.Offset}, func(lines []line) error { return c.read(ctx, lines) })
 	}
 	return err
+}
+
+func finding(lacks, stored bool) Finding {
+	switch {
+	case !lacks:
+		return Fine
+	case stored:
+		return Spoilt
+	}
+	return Awaited
 }
 
 func (c *scrub) spend(ctx context.Context, bytes int64) {
@@ -79,7 +98,7 @@ func (c *scrub) index(ctx context.Context) error {
 			lacks, err = c.Lacks(it.id)
 		}
 		c.at.ID = it.id
-		c.checked(c.at, it.id, lacks)
+		c.checked(c.at, it.id, finding(lacks, it.stored))
 		c.spend(ctx, indexCost)
 		return err
 	})
@@ -115,7 +134,7 @@ func (c *scrub) read(ctx context.Context, lines []line) error {
 				}
 			}
 			c.at.Offset = l.Offset + 1
-			c.checked(c.at, l.id, lacks)
+			c.checked(c.at, l.id, finding(lacks, true))
 			c.spend(ctx, l.Length+recordCost)
 		}
 		if lines = lines[n:]; ctx.Err() != nil {
