@@ -41,9 +41,10 @@ func (c initCommand) Run() error {
 		toName = "a certificate under [tls] and " + toName
 	}
 	fmt.Printf(`Wrote the files of a new pair. Next:
-  1. Copy the files in %s to /etc/twinbox on %s, and those in %s to %s.
+  1. Install the files in %s on %s, and those in %s on %s, with the commands in
+     docs/runbook/deploy.md. A plain copy won't do: the user twinbox must read them all, and write passwd.
   2. In each twinbox.toml, name %s (docs/configuration.md).
-  3. Start both servers, and add accounts on either with "twinbox account add" (docs/runbook/deploy.md).
+  3. Start both servers, and add accounts on either with "twinbox account add".
 `, filepath.Join(c.Dir, "a"), c.HostA, filepath.Join(c.Dir, "b"), c.HostB, toName)
 	return nil
 }
