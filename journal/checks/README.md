@@ -7,6 +7,7 @@ What was checked, by whom, and what they found. Each page is true of the commit 
 | [The second attack](second-attack.md) | What somebody else found in those defences, and what it left open. |
 | [The history checker's runs](history-checker-runs.md) | What it found in Twinbox and in Dovecot. |
 | [The runbook](runbook.md) | Each page tried as written, under systemd, and what didn't work. |
+| [A first deployment](first-deployment.md) | Where a newcomer stumbled, and the promises compared with those before the rewrite. |
 | [Separate machines](separate-machines.md) | The same check across machines, with real power cuts. |
 | [The two designs, measured](two-designs-measured.md) | A peer that is behind, slow or silent, case by case, and a slow disk on one machine. |
 | [Replacing the tests](second-design-tests.md) | What each test of the first design became, and what the new ones found. |
