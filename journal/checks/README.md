@@ -15,3 +15,4 @@ What was checked, by whom, and what they found. Each page is true of the commit 
 | [The second design, checked from outside](second-design-check.md) | The scenarios on separate machines, chaos, a separate client, and what they found. |
 | [Reviews](review.md) | Reading the code to break it, with a test for each suspicion. |
 | [`make test` on two cores](two-cores.md) | Where its time goes, what was saved, and what failed there. |
+| [A review before the release](release-review.md) | Two faults in the newest code, and whether the tests that changed are as strict. |
