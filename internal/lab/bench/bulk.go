@@ -34,9 +34,13 @@ type folder struct {
 }
 
 func (b *bulk) run(ctx context.Context, r *rig) error {
-	side := map[string]wire.Side{"a": wire.A, "b": wire.B}[b.Side]
-	if err := r.start(ctx); err != nil {
+	sides, err := r.startOneAccount(ctx)
+	if err != nil {
 		return err
+	}
+	side := sides[0]
+	if b.Side == "b" {
+		side = sides[len(sides)-1]
 	}
 	c, err := r.login(side, 0)
 	if err != nil {
@@ -50,7 +54,6 @@ func (b *bulk) run(ctx context.Context, r *rig) error {
 	if err != nil {
 		return err
 	}
-	r.slow(r.wire)
 	r.figures.add("messages", b.Messages)
 	seen := func(name string) folder { return folder{name, large.tokens, []string{`\Seen`}} }
 	for _, step := range []struct {
@@ -91,7 +94,7 @@ func (b *bulk) run(ctx context.Context, r *rig) error {
 			err = checkCopyUID(answer, b.Messages)
 		}
 		for i := 0; err == nil && i < len(step.leaves); i++ {
-			err = r.checkFolder(ctx, step.leaves[i])
+			err = r.checkFolder(step.leaves[i])
 		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", step.command, err)
@@ -101,6 +104,22 @@ func (b *bulk) run(ctx context.Context, r *rig) error {
 		r.figures.add("peak_rss_mib", float64(max(r.pair.A.Usage().PeakRSS, r.pair.B.Usage().PeakRSS))/mebibyte)
 	}
 	return nil
+}
+
+// startOneAccount starts the pair, and returns the sides to use. Dovecot answers without its peer, which
+// then takes minutes to catch up and slows it meanwhile. So it is measured at its best: on one side, with the link cut.
+func (r *rig) startOneAccount(ctx context.Context) ([]wire.Side, error) {
+	if r.slow(r.wire); r.RivalOnly {
+		r.wire.Cut()
+	}
+	return r.sidesInUse(), r.start(ctx)
+}
+
+func (r *rig) sidesInUse() []wire.Side {
+	if r.RivalOnly {
+		return []wire.Side{wire.A}
+	}
+	return []wire.Side{wire.A, wire.B}
 }
 
 // fill gives the folder Large its mail. Ours is delivered, as mail that was appended would lie together in the metadata.
@@ -123,9 +142,9 @@ func (b *bulk) fill(ctx context.Context, r *rig, c *client.IMAP) (large folder, 
 			_, err := r.sender.Deliver(ctx, wire.A, to, func() []byte { return source.Message(mail.Token(i)) })
 			return err
 		})
-	}
-	if err == nil {
-		err = r.awaitSafe(ctx, began)
+		if err == nil {
+			err = r.awaitSafe(ctx, began)
+		}
 	}
 	if err != nil {
 		return large, err
@@ -137,7 +156,7 @@ func (b *bulk) fill(ctx context.Context, r *rig, c *client.IMAP) (large folder, 
 	if len(large.tokens) != b.Messages || len(sorted) != b.Messages {
 		return large, fmt.Errorf("%w: the folder has %d messages, and %d different ones", errWrong, len(large.tokens), len(sorted))
 	}
-	return large, r.checkFolder(ctx, large)
+	return large, r.checkFolder(large)
 }
 
 // amongOthers times a command, and the account's deliveries and other sessions meanwhile.
@@ -146,7 +165,7 @@ func (b *bulk) amongOthers(ctx context.Context, r *rig, name, in string, command
 	others, failed := errgroup.WithContext(ctx)
 	running, stop := context.WithCancel(failed)
 	defer stop()
-	for _, side := range []wire.Side{wire.A, wire.B} {
+	for _, side := range r.sidesInUse() {
 		c, err := r.login(side, 0)
 		if err != nil {
 			return err
@@ -168,7 +187,7 @@ func (b *bulk) amongOthers(ctx context.Context, r *rig, name, in string, command
 	}
 	others.Go(func() error {
 		err := load.Pace(running, b.Rate, func(due time.Time) error {
-			_, _, err := r.deliver(ctx, wire.Side(r.intN(2)), 0, tally.Small)
+			_, _, err := r.deliver(ctx, wire.Side(r.intN(len(r.sidesInUse()))), 0, tally.Small)
 			deliveries.Add(due, time.Since(due))
 			return err
 		})
@@ -185,10 +204,8 @@ func (b *bulk) amongOthers(ctx context.Context, r *rig, name, in string, command
 		return err
 	}
 	r.figures.add(name+"_s", to.at.Sub(from.at).Seconds())
-	// Dovecot answers before its peer has heard, so the CPU is counted until the link is quiet.
 	if r.pair != nil {
-		err = r.awaitSafe(ctx, from)
-		r.figures.add(name+"_cpu_s", (r.mark().cpu - from.cpu).Seconds())
+		r.figures.add(name+"_cpu_s", (to.cpu - from.cpu).Seconds())
 	}
 	for _, waits := range []struct {
 		of string
@@ -198,7 +215,7 @@ func (b *bulk) amongOthers(ctx context.Context, r *rig, name, in string, command
 			r.figures.add(name+"_"+waits.of+"_max_ms", milliseconds(waits.Quantile(1)))
 		}
 	}
-	return err
+	return nil
 }
 
 func checkCopyUID(answer client.Result, want int) error {
@@ -216,29 +233,23 @@ func checkCopyUID(answer client.Result, want int) error {
 	return nil
 }
 
-// checkFolder wants both sides to show what a folder should hold, under the same UIDs. Only Dovecot is given time for that.
-func (r *rig) checkFolder(ctx context.Context, want folder) error {
-	check := func() error {
-		var numbers [2]map[mail.Token]uint32
-		sides := new(errgroup.Group)
-		for side := range numbers {
-			sides.Go(func() (err error) {
-				var tokens []mail.Token
-				if tokens, numbers[side], err = r.listFolder(wire.Side(side), want); err == nil && !slices.Equal(tokens, want.tokens) {
-					err = fmt.Errorf("%w: %s on side %v has %d messages, not these %d", errWrong, want.name, wire.Side(side), len(tokens), len(want.tokens))
-				}
-				return err
-			})
-		}
-		if err := sides.Wait(); err != nil || maps.Equal(numbers[0], numbers[1]) {
+// checkFolder wants each side to show at once what a folder should hold, and under the same UIDs.
+func (r *rig) checkFolder(want folder) error {
+	numbers := make([]map[mail.Token]uint32, len(r.sidesInUse()))
+	var checks errgroup.Group
+	for _, side := range r.sidesInUse() {
+		checks.Go(func() (err error) {
+			var tokens []mail.Token
+			if tokens, numbers[side], err = r.listFolder(side, want); err == nil && !slices.Equal(tokens, want.tokens) {
+				err = fmt.Errorf("%w: %s on side %v has %d messages, not these %d", errWrong, want.name, side, len(tokens), len(want.tokens))
+			}
 			return err
-		}
-		return fmt.Errorf("%w: the sides number %s differently", errWrong, want.name)
+		})
 	}
-	if r.RivalOnly {
-		return eventually(ctx, r.Patience, check)
+	if err := checks.Wait(); err != nil || maps.Equal(numbers[0], numbers[len(numbers)-1]) {
+		return err
 	}
-	return check()
+	return fmt.Errorf("%w: the sides number %s differently", errWrong, want.name)
 }
 
 // listFolder returns a folder's messages, which must all have its flags.

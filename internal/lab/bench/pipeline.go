@@ -17,18 +17,19 @@ type pipeline struct {
 func (p *pipeline) accounts() int { return 1 }
 
 func (p *pipeline) run(ctx context.Context, r *rig) error {
-	if err := r.start(ctx); err != nil {
+	sides, err := r.startOneAccount(ctx)
+	if err != nil {
 		return err
 	}
-	for _, side := range []wire.Side{wire.A, wire.B} {
-		if err := r.session(side, 0, func(c *client.IMAP) error { return p.runOn(ctx, r, side, c) }); err != nil {
+	for _, side := range sides {
+		if err := r.session(side, 0, func(c *client.IMAP) error { return p.runOn(r, side, c) }); err != nil {
 			return fmt.Errorf("on side %v: %w", side, err)
 		}
 	}
 	return nil
 }
 
-func (p *pipeline) runOn(ctx context.Context, r *rig, side wire.Side, c *client.IMAP) error {
+func (p *pipeline) runOn(r *rig, side wire.Side, c *client.IMAP) error {
 	f, source := folder{name: fmt.Sprint("From-", side)}, mail.NewSource(r.Seed, r.Mean)
 	if _, err := do(c, "CREATE "+f.name, "SELECT "+f.name); err != nil {
 		return err
@@ -37,7 +38,6 @@ func (p *pipeline) runOn(ctx context.Context, r *rig, side wire.Side, c *client.
 		for i := range p.Commands {
 			send(i)
 		}
-		r.slow(r.wire)
 		began := r.mark()
 		for i := range p.Commands {
 			if answer, err := c.Wait(); err != nil {
@@ -47,10 +47,7 @@ func (p *pipeline) runOn(ctx context.Context, r *rig, side wire.Side, c *client.
 			}
 		}
 		r.figures.add(fmt.Sprintf("%v.%s_s", side, name), r.mark().at.Sub(began.at).Seconds())
-		if r.RivalOnly { // it answers without its peer, and would take minutes to catch up
-			r.wire.SetDelay(0)
-		}
-		return r.checkFolder(ctx, f)
+		return r.checkFolder(f)
 	}
 
 	var uids []uint32
@@ -67,7 +64,7 @@ func (p *pipeline) runOn(ctx context.Context, r *rig, side wire.Side, c *client.
 	if err != nil {
 		return err
 	}
-	if _, shown, err := r.listFolder(side.Other(), f); err != nil {
+	if _, shown, err := r.listFolder(side, f); err != nil {
 		return err
 	} else if i := slices.IndexFunc(f.tokens, func(t mail.Token) bool { return shown[t] != uids[int(t)%p.Commands] }); i >= 0 {
 		return fmt.Errorf("%w: APPEND %d was given the UID %d, and has %d", errWrong, i+1, uids[i], shown[f.tokens[i]])
