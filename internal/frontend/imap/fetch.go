@@ -117,8 +117,8 @@ func (f *fetching) sendBatch(uids []mailbox.UID) error {
 		return err
 	}
 	var unseen []mailbox.UID
-	for _, e := range entries {
-		if f.marksSeen && e.ModSeq > f.Since && !hasFlag(e.Flags, mailbox.Seen) {
+	for i := 0; f.marksSeen && i < len(entries); i++ {
+		if e := &entries[i]; e.ModSeq > f.Since && !hasFlag(e.Flags, mailbox.Seen) {
 			unseen = append(unseen, e.UID)
 		}
 	}
@@ -133,15 +133,17 @@ func (f *fetching) sendBatch(uids []mailbox.UID) error {
 			return err
 		}
 	}
-	f.upcoming = slices.DeleteFunc(entries, func(e mailbox.Entry) bool { return f.skipped.Contains(uint32(e.UID)) })
+	if f.upcoming = entries; !f.skipped.IsEmpty() {
+		f.upcoming = slices.DeleteFunc(entries, func(e mailbox.Entry) bool { return f.skipped.Contains(uint32(e.UID)) })
+	}
 	if err := f.recall(f.upcoming); err != nil {
 		return err
 	}
 	var short []mailbox.Entry
 	allShort := !slices.ContainsFunc(f.ofBytes, mayBeLong)
-	for _, e := range f.upcoming {
-		if allShort && f.mustRead(e) {
-			short = append(short, e)
+	for i := range f.upcoming {
+		if allShort && f.mustRead(f.upcoming[i].UID) {
+			short = append(short, f.upcoming[i])
 		}
 	}
 	answers := f.prepare(short, f.answerFromBytes)
@@ -193,7 +195,7 @@ func (f *fetching) send(e mailbox.Entry, markedSeen bool, prepared []byte) error
 		items = f.withFlags(items)
 	}
 	var values []any
-	if prepared == nil && f.mustRead(e) {
+	if prepared == nil && f.mustRead(e.UID) {
 		body, err := f.open(&f.opener, e, f.upcoming)
 		if err != nil {
 			return err
@@ -319,7 +321,7 @@ func (f *fetching) withFlags(items []command.Item) []command.Item {
 func (f *fetching) extractAll(e mailbox.Entry, m *message.Message) (values []any, err error) {
 	values = make([]any, len(f.ofBytes))
 	for i, item := range f.ofBytes {
-		if f.recalled.of(i, e) != "" {
+		if f.recalled.of(i, e.UID) != "" {
 			continue
 		}
 		if values[i], err = extract(m, item); err != nil {
@@ -394,7 +396,7 @@ func writeDate(w *wire.Writer, date int64) {
 func (f *fetching) writeExtracted(w *wire.Writer, e mailbox.Entry, values []any) {
 	for i, item := range f.ofBytes {
 		writeLabel(w, i, item)
-		switch summary := f.recalled.of(i, e); {
+		switch summary := f.recalled.of(i, e.UID); {
 		case summary == "":
 			writeValue(w, item.Kind, values[i])
 		case item.Kind == command.BodySection:

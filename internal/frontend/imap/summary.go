@@ -1,7 +1,6 @@
 package imap
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 
@@ -67,17 +66,20 @@ func (s *session) summaries(entries []mailbox.Entry, kinds ...backend.SummaryKin
 
 // recalled is the summaries that a FETCH has for a batch. It doesn't change while the batch is answered.
 type recalled struct {
-	entries []mailbox.Entry
-	kinds   []backend.SummaryKind // for each of the items that need the message's bytes
-	found   [][]string            // for each of those that has a kind, for each entry
+	uids  []mailbox.UID
+	kinds []backend.SummaryKind // for each of the items that need the message's bytes
+	found [][]string            // for each of those that has a kind, for each entry
 }
 
-// of returns an entry's summary for the ith item, or "".
-func (r *recalled) of(i int, e mailbox.Entry) string {
+// of returns a message's summary for the ith item, or "".
+func (r *recalled) of(i int, uid mailbox.UID) string {
 	if r.found[i] == nil {
 		return ""
 	}
-	at, _ := slices.BinarySearchFunc(r.entries, e.UID, func(e mailbox.Entry, uid mailbox.UID) int { return cmp.Compare(e.UID, uid) })
+	at := int(uid - r.uids[0])
+	if at >= len(r.uids) || r.uids[at] != uid { // there is a gap before it
+		at, _ = slices.BinarySearch(r.uids, uid)
+	}
 	return r.found[i][at]
 }
 
@@ -85,7 +87,10 @@ func (f *fetching) recall(entries []mailbox.Entry) error {
 	if len(f.ofBytes) == 0 {
 		return nil
 	}
-	r := recalled{entries: entries}
+	r := recalled{uids: make([]mailbox.UID, len(entries))}
+	for i := range entries {
+		r.uids[i] = entries[i].UID
+	}
 	for _, item := range f.ofBytes {
 		r.kinds = append(r.kinds, summaryFor(item))
 	}
@@ -98,9 +103,9 @@ func (f *fetching) recall(entries []mailbox.Entry) error {
 }
 
 // mustRead reports whether any item needs the message's bytes, and has no summary.
-func (f *fetching) mustRead(e mailbox.Entry) bool {
+func (f *fetching) mustRead(uid mailbox.UID) bool {
 	for i := range f.ofBytes {
-		if f.recalled.of(i, e) == "" {
+		if f.recalled.of(i, uid) == "" {
 			return true
 		}
 	}
