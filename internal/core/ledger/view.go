@@ -68,11 +68,7 @@ func (l *Ledger) Find(f *Folder, uids []mailbox.UID) []mailbox.Entry {
 			n++
 		}
 		if n > 1 {
-			for _, e := range l.Entries(f, uids[0], uids[n-1]) {
-				if _, wanted := slices.BinarySearch(uids[:n], e.UID); wanted {
-					found = append(found, e)
-				}
-			}
+			found = l.appendEntries(found, f, uids[:n])
 		} else if e, ok := l.Entry(f, uids[0]); ok {
 			found = append(found, e)
 		}
@@ -81,6 +77,25 @@ func (l *Ledger) Find(f *Folder, uids []mailbox.UID) []mailbox.Entry {
 	for i := 0; l.entries.items != nil && i < len(found); i++ {
 		l.noteEntry(Place{f.ID(), found[i].UID}, &found[i])
 	}
+	return found
+}
+
+// appendEntries is Find in one pass.
+func (l *Ledger) appendEntries(found []mailbox.Entry, f *Folder, uids []mailbox.UID) []mailbox.Entry {
+	if f.Messages == 0 {
+		return found
+	}
+	l.scan(l.entryKey(f, uids[0]), 1, func(key, value []byte) bool {
+		uid := mailbox.UID(part(key, 1))
+		for len(uids) > 0 && uids[0] < uid {
+			uids = uids[1:]
+		}
+		if len(uids) > 0 && uids[0] == uid {
+			found, uids = append(found, mailbox.Entry{}), uids[1:]
+			return l.decode(key, value, &found[len(found)-1]) && len(uids) > 0
+		}
+		return len(uids) > 0
+	})
 	return found
 }
 
@@ -120,7 +135,7 @@ func (l *Ledger) Vanish(f *Folder, v mailbox.Vanished, age Age, now int64) {
 		}
 	}
 	l.set(l.modSeqKey(vanishedKey, f, v.ModSeq, v.UID), &v)
-	f.vanished, f.pruned = f.vanished+1, min(f.pruned, v.ModSeq)
+	f.vanished, f.lately, f.pruned = f.vanished+1, f.lately+1, min(f.pruned, v.ModSeq)
 	f.remember(event{Entry: mailbox.Entry{UID: v.UID, ModSeq: v.ModSeq}, vanished: true, why: v.Why})
 	l.Touch(f)
 }
@@ -215,9 +230,9 @@ const minVanished = 1000
 
 // PruneVanished moves the horizon up if the folder remembers too much. Its view must be agreed.
 func (l *Ledger) PruneVanished(f *Folder) {
-	const most = 4096 // at a time, which is more than a part of an EXPUNGE adds
 	limit := max(minVanished, f.Messages)
-	drop := min(f.vanished-limit/2, most)
+	drop := min(f.vanished-limit/2, minVanished/2+2*f.lately) // enough to keep up, at a cost that follows the change
+	f.lately = 0
 	if f.Name == "" && f.vanished > 0 {
 		drop = math.MaxUint32
 	} else if f.vanished <= limit {

@@ -42,8 +42,11 @@ func (s *session) store(c command.Store, byUID bool) (code string, err error) {
 	if c.Conditional {
 		s.enableCondStore()
 	}
-	change := &storing{session: s, Store: c, byUID: byUID}
+	change := &storing{session: s, Store: c, byUID: byUID, unnoted: uids.Iterator(), before: map[mailbox.UID]knownFlags{}}
 	if storesInRun(c, uids) {
+		if err := change.noteKnown(fewMessages); err != nil {
+			return "", err
+		}
 		s.run.named = roaring.Or(cmp.Or(s.run.named, uids), uids)
 		return "", carry(func() (func() (string, error), error) {
 			tell, err := change.part(uidsOf(uids))
@@ -67,28 +70,38 @@ type storing struct {
 	command.Store
 	byUID bool
 
+	// .SILENT hides only this change. To tell it from another session's, we note what the client knew.
+	before  map[mailbox.UID]knownFlags
+	unnoted roaring.IntPeekable
+
 	modified []mailbox.UID // those that failed the condition
 	expunged bool          // a sequence number named no message
+}
+
+type knownFlags struct {
+	flags  []string
+	modSeq mailbox.ModSeq
+}
+
+// noteKnown does so for the next n messages. It waits for our disk to have all earlier changes, so it is done for many at once.
+func (s *storing) noteKnown(n int) error {
+	uids := roaring.New()
+	for ; s.Silent && n > 0 && s.unnoted.HasNext(); n-- {
+		uids.Add(s.unnoted.Next())
+	}
+	return s.eachEntry(s.view.ref, uids, func(e mailbox.Entry) error {
+		if s.view.knows(e) {
+			s.before[e.UID] = knownFlags{e.Flags, e.ModSeq}
+		}
+		return nil
+	})
 }
 
 // part changes some messages' flags. tell waits for that, and reports them.
 func (s *storing) part(part []mailbox.UID) (tell func() error, err error) {
 	v, uids := s.view, bitmapOf(part)
-	// .SILENT hides only this change. To tell it from another session's, note what the client knew.
-	type known struct {
-		flags  []string
-		modSeq mailbox.ModSeq
-	}
-	var before map[mailbox.UID]known
-	if s.Silent {
-		before = make(map[mailbox.UID]known, len(part))
-		err := s.eachEntry(v.ref, uids, func(e mailbox.Entry) error {
-			if v.knows(e) {
-				before[e.UID] = known{e.Flags, e.ModSeq}
-			}
-			return nil
-		})
-		if err != nil {
+	if s.unnoted.HasNext() && s.unnoted.PeekNext() <= uids.Maximum() {
+		if err := s.noteKnown(mostAhead * len(part)); err != nil {
 			return nil, err
 		}
 	}
@@ -108,8 +121,8 @@ func (s *storing) part(part []mailbox.UID) (tell func() error, err error) {
 			if left--; s.byUID {
 				v.reached = append(v.reached, e.UID)
 			}
-			old, known := before[e.UID]
-			if !known || !explains(s.FlagChange, old.flags, e.Flags) {
+			old, known := s.before[e.UID]
+			if delete(s.before, e.UID); !known || !explains(s.FlagChange, old.flags, e.Flags) {
 				s.tellFlags(e, s.byUID)
 			} else if s.Conditional || s.condStore && e.ModSeq != old.modSeq { // RFC 7162, section 3.1.3
 				s.out.Linef("* %d FETCH (UID %d MODSEQ (%d))", v.seq(e.UID), e.UID, s.show(e.ModSeq))

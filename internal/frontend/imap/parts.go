@@ -14,16 +14,20 @@ import (
 	"twinbox.dev/twinbox/internal/frontend/imap/wire"
 )
 
-// A change is one commit, and one verdict, which all accounts' mail waits behind.
-// So a command that changes very many messages is carried out in parts.
+// A change is one commit, and one verdict, which the account's other clients wait behind.
+// So a command that changes many messages is carried out in parts.
 const (
-	partBytes = 256 << 10 // of metadata: 1,024 messages without keywords
-	// partsAhead may be on their way at once, so that both sides and their disks work side by side. The account's other clients wait for them.
-	partsAhead = 2
-	// fewMessages fit in a part whatever their keywords, and so need no look at their folder.
-	fewMessages = partBytes / mailbox.MaxKeywordBytes
+	partBytes = 96 << 10 // of metadata: 384 messages without keywords
+	// fewMessages are changed at once whatever their keywords, and so need no look at their folder.
+	fewMessages = 64
+
+	// Two parts are on their way at once, so that both sides work side by side. On a long link or a slow
+	// disk there are more: one for each partTime that a part takes at best, which is about the work of one.
+	fewestAhead, mostAhead = 2, 10
+	partTime               = 20 * time.Millisecond
+
 	// partMemory is about what those take. The rest is for each message of the whole.
-	partMemory, resultMemory = 16 * partsAhead * partBytes, 48
+	partMemory, resultMemory = 16 * mostAhead * partBytes, 48
 )
 
 // summary returns the status of a selected folder.
@@ -46,7 +50,7 @@ func (s *session) plan(f backend.Ref, uids *roaring.Bitmap, flags []string) (siz
 		return 0, err
 	}
 	size = partSize(status.Heaviest + mailbox.KeywordBytes(flags...))
-	return size, s.claim(&s.memory, partMemory*min(n, int64(size))/int64(size)+n*resultMemory)
+	return size, s.claim(&s.memory, partMemory*min(n, mostAhead*int64(size))/(mostAhead*int64(size))+n*resultMemory)
 }
 
 // partChange makes a part of a change. Unless that fails, finish must be called to wait for it.
@@ -59,30 +63,45 @@ func (s *session) ahead(change func(context.Context) error) (finish func() error
 
 // underway is the parts of a change that have been made, and have yet to be waited for.
 type underway struct {
-	parts []func() error
-	err   error // the first
+	parts    []madePart
+	quickest time.Duration // of those that have been, or 0
+	err      error         // the first
+}
+
+type madePart struct {
+	at     time.Time
+	finish func() error
 }
 
 // add makes the next part, once there is room for it. It reports false after an error.
 func (u *underway) add(s *session, change func() (finish func() error, err error)) bool {
-	if u.await(partsAhead-1) == nil {
-		u.err = s.pace()
+	// A wait is for our disk to have all of them, so it makes room for several.
+	if ahead := min(fewestAhead+int(u.quickest/partTime), mostAhead); len(u.parts) >= ahead {
+		u.await(ahead / 2)
 	}
-	if u.err != nil {
+	if u.err = cmp.Or(u.err, s.pace()); u.err != nil {
 		return false
 	}
 	var finish func() error
 	if finish, u.err = change(); u.err == nil {
-		u.parts = append(u.parts, finish)
+		u.parts = append(u.parts, madePart{time.Now(), finish})
 	}
 	return u.err == nil
 }
 
 // await waits for all but so many parts.
-func (u *underway) await(left int) error {
+func (u *underway) await(left int) {
 	for ; len(u.parts) > left; u.parts = u.parts[1:] {
-		u.err = cmp.Or(u.err, u.parts[0]())
+		u.err = cmp.Or(u.err, u.parts[0].finish())
+		if took := time.Since(u.parts[0].at); u.quickest == 0 || took < u.quickest {
+			u.quickest = took
+		}
 	}
+}
+
+// finish waits for the rest, and returns the first error.
+func (u *underway) finish() error {
+	u.await(0)
 	return u.err
 }
 
@@ -94,7 +113,7 @@ func (s *session) inParts(uids *roaring.Bitmap, size int, change partChange) err
 			break
 		}
 	}
-	return made.await(0)
+	return made.finish()
 }
 
 // changeAll is plan and inParts.
@@ -278,7 +297,7 @@ func (s *session) copyInParts(uids *roaring.Bitmap, size int, to string) (p plac
 	}
 	for more && filed.add(s, func() (func() error, error) { return p.ahead(s.ctx, file) }) {
 	}
-	if err := filed.await(0); err != nil {
+	if err := filed.finish(); err != nil {
 		return placement{}, err
 	}
 	return p, nil

@@ -13,7 +13,7 @@ import (
 // they are all read, then all carried out, and then all answered, which takes one or two such waits in all.
 // The answers are those that each would have got by itself (RFC 9051, section 5.5).
 const (
-	longestRun = 256
+	longestRun = 256 // commands, or messages that they change
 	// A message this large is worth a wait of its own, and those before it shouldn't wait while it arrives.
 	largestInRun = 1 << 20
 )
@@ -45,7 +45,7 @@ func (s *session) joinsRun(cmd command.Command) bool {
 	switch c := cmd.Args.(type) {
 	case command.Store:
 		uids := s.view.match(c.Set, cmd.UID)
-		return storesInRun(c, uids) && !uids.Intersects(s.run.named)
+		return storesInRun(c, uids) && s.run.named.GetCardinality() < longestRun && !uids.Intersects(s.run.named)
 	case command.Append:
 		return c.First.Size <= largestInRun && s.in.LiteralComesUnasked()
 	}

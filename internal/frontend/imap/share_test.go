@@ -149,7 +149,7 @@ func TestDeletedFoldersAreNotFree(t *testing.T) {
 	c.do("APPEND INBOX {1+}\r\nx", "OK")
 }
 
-// heavy is so many keywords that a part has 16 messages.
+// heavy is so many keywords that a part has 6 messages.
 var heavy = func() string {
 	var names []string
 	for i := range 57 {
@@ -206,7 +206,7 @@ func TestLargeChangesAreMadeInParts(t *testing.T) {
 	t.Parallel()
 	a, b := nodetest.Pair(t)
 	store := &partStore{Store: a}
-	store.copiesLeft.Store(32 + 64 + 100) // the first two are for filling INBOX
+	store.copiesLeft.Store(100)
 	p := serve(t, testLimits(), store, b)
 	c := p.sides[0].selected(t, "ann")
 	c.fill(heavy, "x", 7)
@@ -231,7 +231,7 @@ func TestLargeChangesAreMadeInParts(t *testing.T) {
 
 	far.fill("", "x", 12) // which makes the account large
 	removals := store.removals.Load()
-	if c.do("DELETE Old", "OK"); store.removals.Load() != removals+9 {
+	if c.do("DELETE Old", "OK"); store.removals.Load() != removals+22 {
 		t.Errorf("it was emptied in %d parts", store.removals.Load()-removals)
 	}
 	far.do("STATUS Old (MESSAGES)", "NO")
@@ -241,7 +241,7 @@ func TestACopyThatFailsHalfWayEndsWithByeAndIsFinished(t *testing.T) {
 	t.Parallel()
 	a, b := nodetest.Pair(t)
 	store := &partStore{Store: a}
-	store.copiesLeft.Store(256)
+	store.copiesLeft.Store(128)
 	s := serve(t, testLimits(), store, b).sides[0]
 	c := s.selected(t, "ann")
 	c.fill(heavy, "x", 7)

@@ -65,7 +65,14 @@ func (k *copier) File(ctx context.Context) (p backend.Placed, more bool, err err
 }
 
 func (k *copier) Close() (committed bool) {
-	a := k.target.a
-	_, _ = a.step(func(*state) { a.Abandon(k.batch) }) // if the server is stopping, its next start sees to the batch
+	// Each step drops a page. The client's next command must find the room that they took.
+	c := k.target.call(context.Background())
+	for left := true; left; {
+		_, err := c.step(func(*state) {
+			c.Abandon(k.batch)
+			left = !k.committed && c.Batch(k.batch) != nil
+		})
+		left = left && err == nil // if the server is stopping, its next start sees to the batch
+	}
 	return k.committed
 }

@@ -1,13 +1,9 @@
 package body
 
 import (
-	"bytes"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/storage/disk"
@@ -93,13 +89,13 @@ func (s *Store) HoldAll(ids []mailbox.ContentID) []*Pin {
 	if len(unknown) == 0 {
 		return pins
 	}
-	slices.SortFunc(unknown, func(a, b int) int { return bytes.Compare(ids[a][:], ids[b][:]) })
-	it, err := s.db.NewIter(disk.Finding())
-	if err == nil {
-		defer it.Close()
+	keys := make([][]byte, len(unknown))
+	for n, i := range unknown {
+		keys[n] = entryKey(ids[i])
 	}
-	for _, i := range unknown {
-		if err != nil || !s.check(pins[i], it) {
+	values, _ := disk.FindAll(s.db, nil, keys) // one that can't be read is as good as absent
+	for n, i := range unknown {
+		if values[n] == nil || !s.check(pins[i], values[n]) {
 			pins[i].Release()
 			pins[i] = nil
 		}
@@ -107,12 +103,8 @@ func (s *Store) HoldAll(ids []mailbox.ContentID) []*Pin {
 	return pins
 }
 
-// check reports whether a pin has a good copy, and if so gives it its size.
-func (s *Store) check(pin *Pin, it *pebble.Iterator) bool {
-	value, found := disk.Find(it, entryKey(pin.id))
-	if !found {
-		return false
-	}
+// check reports whether a pin's entry is that of a good copy, and if so gives it its size.
+func (s *Store) check(pin *Pin, value []byte) bool {
 	e, err := decodeEntry(value)
 	if err == nil && !s.segments.Has(e.Location) {
 		e, err = s.locate(pin.id) // it has moved, or is lost

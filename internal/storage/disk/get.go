@@ -2,7 +2,11 @@ package disk
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
+	"runtime"
+	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -47,4 +51,46 @@ func Find(it *pebble.Iterator, key []byte) (value []byte, found bool) {
 		return it.Value(), true
 	}
 	return nil, false
+}
+
+// Most of what a lookup costs is cache misses, which keys that come in order share. Many are also made side by side.
+const keysPerFinder, mostFinders = 64, 8
+
+// FindAll returns the values of the keys that follow a prefix, and nil for each that isn't there. The caller owns them.
+func FindAll(r pebble.Reader, prefix []byte, keys [][]byte) (values [][]byte, err error) {
+	values, order := make([][]byte, len(keys)), make([]int, len(keys))
+	for i := range order {
+		order[i] = i
+	}
+	slices.SortFunc(order, func(i, j int) int { return bytes.Compare(keys[i], keys[j]) })
+	find := func(it *pebble.Iterator, share []int) {
+		key := bytes.Clone(prefix)
+		for _, i := range share {
+			key = append(key[:len(prefix)], keys[i]...)
+			if value, found := Find(it, key); found {
+				values[i] = append([]byte{}, value...)
+			} else if it.Error() != nil { // which the next seek would clear
+				return
+			}
+		}
+	}
+	var finders []*pebble.Iterator
+	var finding sync.WaitGroup
+	n := max(1, min(len(keys)/keysPerFinder, mostFinders, runtime.GOMAXPROCS(0)/2))
+	for share := range slices.Chunk(order, len(keys)/n+1) {
+		var it *pebble.Iterator
+		if it, err = r.NewIter(Finding()); err != nil {
+			break
+		}
+		if finders = append(finders, it); n == 1 {
+			find(it, share)
+		} else {
+			finding.Go(func() { find(it, share) })
+		}
+	}
+	finding.Wait()
+	for _, it := range finders {
+		err = cmp.Or(err, it.Close())
+	}
+	return values, err
 }

@@ -108,6 +108,13 @@ func (a *Account) Get(key []byte) (value []byte) {
 	return value
 }
 
+// GetAll implements ledger.KV.
+func (a *Account) GetAll(keys [][]byte) [][]byte {
+	values, err := disk.FindAll(a.reader(), a.key[:a.prefix], keys)
+	a.check(err)
+	return values
+}
+
 // Scan implements ledger.KV.
 func (a *Account) Scan(from, to []byte, visit func(key, value []byte) bool) {
 	prefix := a.key[:a.prefix]
@@ -204,7 +211,6 @@ func (a *Account) Commit() (Ticket, error) {
 	}
 	wrote := a.batch != nil
 	if wrote {
-		a.batch = a.s.inOrder(a.batch)
 		if err := errors.Join(a.s.logHeard(), a.batch.Commit(pebble.NoSync), a.batch.Close()); err != nil {
 			a.s.Fail(err)
 		}
