@@ -2,12 +2,19 @@ package dovecot
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
 
 	"twinbox.dev/twinbox/internal/lab/mail"
 	"twinbox.dev/twinbox/internal/lab/must"
@@ -62,16 +69,54 @@ func BenchmarkLargeFolder(b *testing.B) {
 	for i, command := range commands {
 		reports[i] = measure(command, 1) + measure(command, 7)
 	}
-	for _, s := range servers {
-		must.Succeed(b, s.Stop())
-		must.Succeed(b, s.Start())
-		must.Succeed(b, s.WaitReady(b.Context()))
+	restart := func() {
+		for _, s := range servers {
+			must.Succeed(b, s.Stop())
+			must.Succeed(b, s.Start())
+			must.Succeed(b, s.WaitReady(b.Context()))
+		}
+		connect()
 	}
-	connect()
+	restart()
 	fmt.Println("\nms (and CPU ms) of Twinbox, then Dovecot: first | median of seven more | after a restart")
 	for i, command := range commands {
 		fmt.Printf("%s%s %.40s\n", reports[i], measure(command, 1), command)
 	}
+	fmt.Println("MB read from a cold disk by Twinbox, then Dovecot")
+	for _, command := range []string{"UID SEARCH FROM writer123", "UID SORT (DATE) UTF-8 ALL", "FETCH 1:* BODYSTRUCTURE"} {
+		restart()
+		for i, s := range servers {
+			evict(b, s.Data)
+			before := evict(b, s.Data) // what is in use stays
+			sessions[i].skim(command)
+			fmt.Printf(" %5d", (evict(b, s.Data)-before)/1e6)
+		}
+		fmt.Println(" |", command)
+	}
+}
+
+// evict takes a folder's files out of the kernel's cache, and returns how many of their bytes were there.
+func evict(b *testing.B, dir string) (cached int) {
+	must.Succeed(b, filepath.WalkDir(dir, func(path string, _ fs.DirEntry, _ error) error {
+		file, err := os.Open(path)
+		if err != nil {
+			return nil // the server has deleted it
+		}
+		defer file.Close()
+		info := must.Get(file.Stat())(b)
+		if !info.Mode().IsRegular() || info.Size() == 0 {
+			return nil
+		}
+		mapped := must.Get(unix.Mmap(int(file.Fd()), 0, int(info.Size()), unix.PROT_READ, unix.MAP_SHARED))(b)
+		pages := make([]byte, len(mapped)/os.Getpagesize()+1)
+		_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&mapped[0])), uintptr(len(mapped)), uintptr(unsafe.Pointer(&pages[0])))
+		if errno != 0 {
+			return errno
+		}
+		cached += bytes.Count(pages, []byte{1}) * os.Getpagesize()
+		return errors.Join(unix.Munmap(mapped), file.Sync(), unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
+	}))
+	return cached
 }
 
 // largeConversations returns APPEND's arguments for a folder in which two messages of three answer a recent one.
