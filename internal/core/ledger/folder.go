@@ -31,7 +31,7 @@ type Folder struct {
 
 	vanished uint32         // roughly how many vanished UIDs are remembered
 	pruned   mailbox.ModSeq // none of those is older than this
-	lately   uint32         // how many have vanished since it was last pruned; not stored
+	lately   uint32         // how many have vanished that no pruning has allowed for; not stored
 	recent   recent
 }
 

@@ -230,9 +230,11 @@ const minVanished = 1000
 
 // PruneVanished moves the horizon up if the folder remembers too much. Its view must be agreed.
 func (l *Ledger) PruneVanished(f *Folder) {
+	// It drops enough to keep up, at a cost that follows the change, but never holds the account for long.
+	const most = 8192
 	limit := max(minVanished, f.Messages)
-	drop := min(f.vanished-limit/2, minVanished/2+2*f.lately) // enough to keep up, at a cost that follows the change
-	f.lately = 0
+	drop := min(f.vanished-limit/2, minVanished/2+2*f.lately, most)
+	f.lately -= min(f.lately, most/2)
 	if f.Name == "" && f.vanished > 0 {
 		drop = math.MaxUint32
 	} else if f.vanished <= limit {
