@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -32,7 +33,7 @@ type oldStore struct {
 	Keep      string        `type:"existingdir" placeholder:"DIR" help:"Keep the stores here, for later runs with the same sizes and --seed. It must be on the file system of --dir."`
 	Share     bool          `help:"Link the sides' files to the built store, and don't copy them. That takes a third of the disk, but each side then warms the other's cache."`
 	Stores    []string      `enum:"new,old" default:"new,old" help:"Which to measure, in order."`
-	Rows      []string      `enum:"start,deliver,open,large,catchup,scrub,collect" default:"start,deliver,open,large,catchup,scrub,collect" help:"What to measure."`
+	Rows      []string      `enum:"start,deliver,open,large,catchup,scrub,verify,collect" default:"start,deliver,open,large,catchup,scrub,collect" help:"What to measure."`
 	Duration  time.Duration `default:"30s" help:"Of each row."`
 	Live      float64       `default:"500" help:"Deliveries a second."`
 	Opens     float64       `default:"50" help:"Mailboxes opened a second."`
@@ -77,7 +78,7 @@ func (t *trialOfStore) run(ctx context.Context) error {
 		return err
 	}
 	rows := map[string]func(context.Context, *figures) error{
-		"start": t.idle, "deliver": t.deliveries, "open": t.opens, "large": t.largeOpens, "catchup": t.catchUp, "collect": t.collection, "scrub": t.scrub,
+		"start": t.idle, "deliver": t.deliveries, "open": t.opens, "large": t.largeOpens, "catchup": t.catchUp, "collect": t.collection, "scrub": t.scrub, "verify": t.verify,
 	}
 	// Collection comes last: a start after it could cut the tail off a segment that is shared with the built store.
 	for _, row := range slices.SortedStableFunc(slices.Values(t.Rows), func(x, y string) int { return strings.Count(x, "collect") - strings.Count(y, "collect") }) {
@@ -93,6 +94,11 @@ func (t *trialOfStore) run(ctx context.Context) error {
 		}
 	}
 	defer t.halt()
+	for _, s := range t.servers() {
+		if line := troubles.FindString(s.Log()); line != "" {
+			return fmt.Errorf("%w: side %v says: %s", errWrong, s.Side, line)
+		}
+	}
 	return t.apart(ctx, mark{}, func() error {
 		return t.each(ctx, "checking every mailbox on both sides", t.Mailboxes, func(_ context.Context, account int) error { return t.checkAccount(account) })
 	})
@@ -188,11 +194,18 @@ func (t *trialOfStore) idle(ctx context.Context, found *figures) error {
 
 // traffic is a row of deliveries and opens. The two are for different accounts, so that each open has one right answer.
 func (t *trialOfStore) traffic(ctx context.Context, found *figures, deliveries, opens float64) error {
+	return t.trafficDuring(ctx, found, deliveries, opens, func(ctx context.Context) error { return load.Sleep(ctx, t.Duration) })
+}
+
+func (t *trialOfStore) trafficDuring(ctx context.Context, found *figures, deliveries, opens float64, during func(context.Context) error) error {
 	since := t.cost()
 	var acks, opened load.Latencies
 	all, ctx := errgroup.WithContext(ctx)
-	timed, cancel := context.WithTimeout(ctx, t.Duration)
-	defer cancel()
+	timed, cancel := context.WithCancel(ctx)
+	all.Go(func() error {
+		defer cancel()
+		return during(ctx)
+	})
 	all.Go(func() error {
 		return load.Pace(timed, deliveries, func(due time.Time) error {
 			_, _, err := t.deliver(ctx, wire.Side(t.intN(2)), t.recipient(), tally.Normal)
@@ -288,12 +301,20 @@ func (t *trialOfStore) scrub(ctx context.Context, found *figures) error {
 	if _, _, err := t.coldStart(ctx, fmt.Sprintf("scrub_interval = %q", interval)); err != nil {
 		return err
 	}
-	err := t.traffic(ctx, found, t.Live, t.Opens)
-	for _, s := range t.servers() {
-		if strings.Contains(s.Log(), "the scrub found trouble") {
-			err = errors.Join(err, fmt.Errorf("%w: the scrub found trouble on side %v", errWrong, s.Side))
-		}
+	return t.traffic(ctx, found, t.Live, t.Opens)
+}
+
+// troubles are what a server logs when it finds damage, which it would repair unseen.
+var troubles = regexp.MustCompile(`.*(is damaged|missing or cut short|of a folder differ|scrub found trouble).*`)
+
+// verify is a whole scrub of both sides, flat out, beside a fifth of the usual traffic.
+func (t *trialOfStore) verify(ctx context.Context, found *figures) error {
+	if _, _, err := t.coldStart(ctx, ""); err != nil {
+		return err
 	}
+	began := time.Now()
+	err := t.trafficDuring(ctx, found, t.Live/5, t.Opens/5, t.pair.A.Verify)
+	found.add("took_s", time.Since(began).Seconds())
 	return err
 }
 
