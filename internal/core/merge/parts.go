@@ -44,7 +44,7 @@ func (a *Account) ApplyPart(part *Views) {
 		v := &part.Folders[i]
 		f := a.Folder(v.ID)
 		due := messagesOf(slices.Concat(v.Entries, a.Find(f, uidsOf(v.Vanished))))
-		if v.Era != f.Era {
+		if v.Era != f.Era || v.Validity != f.Validity {
 			f.Validity, a.TreeStale = v.Validity, true // its numbers must never be shown under the old one
 			a.Show(f, v.Name)
 		}

@@ -185,3 +185,17 @@ func TestADamagedEntryDoesNotDoubleAMessageOnTheFollower(t *testing.T) {
 		t.Errorf("the follower has %v", inboxOf(follower.account))
 	}
 }
+
+// An account that comes back to a pair may have a lower UIDVALIDITY than the pair now gives an empty one.
+// If the link ends in the middle of that verdict, the follower must not report its own.
+func TestAPartOfAVerdictBringsItsUIDVALIDITY(t *testing.T) {
+	s := newServer(0)
+	s.step(func() {
+		f := s.account.Folder(mailbox.InboxID)
+		view := f.View
+		view.Validity--
+		if s.account.ApplyPart(&merge.Views{Folders: []merge.FolderView{{ID: f.ID(), View: view}}}); f.Validity != view.Validity {
+			t.Errorf("it has %d, and the leader %d", f.Validity, view.Validity)
+		}
+	})
+}
