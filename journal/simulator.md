@@ -249,3 +249,4 @@ The first four were left unexplained at the end of the second design, and the re
 | 11327228 | The test was wrong. Both sides lost power without a word, and the judge was never told that their link had ended. So it counted two breaks as one. | It is told. |
 | 11688166 | The leader had lost an entry to injected damage. The join read the disk, and so didn't take that number back. The verdict came from memory, and gave the follower both. | The verdict then comes from the disk too, and the digests differ. |
 | 582 | An account came back with a lower UIDVALIDITY than the follower gave an empty one. The link ended in the middle of the verdict, and the follower reported its own. | Each part brings its UIDVALIDITY. |
+| 11843961 | The test was wrong. A side may leave to the join what has crossed on its present link. The judge ended that when the peer crashed, though this side had yet to notice. | It goes by each side's own end of the link. |

@@ -101,13 +101,13 @@ func (s *server) unlink(why string) {
 	s.Broken(e.id, s.moment())
 	e.send(frame{})
 	e.closed, s.link = true, nil
-	s.w.noteParted()
+	s.noteParted()
 	s.stepOpen()
 }
 
-func (w *world) noteParted() {
-	for _, acc := range w.accounts {
-		acc.judge.Parted()
+func (s *server) noteParted() {
+	for _, acc := range s.w.accounts {
+		acc.judge.Parted(s.side)
 	}
 }
 

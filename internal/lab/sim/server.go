@@ -124,7 +124,7 @@ func (s *server) crash() {
 	if s.w.chance(0.5) {
 		s.unlink("the process ended") // else the peer hears nothing
 	} else if s.link != nil {
-		s.w.noteParted()
+		s.noteParted()
 	}
 	s.log("is down")
 	heard := s.synced.PeerSeq
@@ -215,7 +215,7 @@ func (s *server) step(acc *account, do func(*protocol.Account)) {
 	mark := a.Mark
 	defer func() {
 		if a.Aside() {
-			acc.judge.Parted()
+			acc.judge.Parted(s.side)
 		}
 	}()
 	a.Begin(place, protocol.Setting{Self: s.self(), Trusted: s.disk.MayServe(), PeerEpochs: s.disk.PeerEpochs, Synced: uint64(s.syncs),

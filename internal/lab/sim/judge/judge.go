@@ -66,7 +66,7 @@ type Account struct {
 
 	joined    [2]Tick // when the link was opened on which each side last joined
 	alone     Tick    // when a side last served alone
-	parted    Tick    // when a link last ended, or the account was set aside
+	parted    [2]Tick // when a link last ended on each side, or the account was set aside
 	diskLost  Tick    // when one last was
 	lostOn    [2]Tick // and on each side
 	losses    int
@@ -127,14 +127,14 @@ type Visit struct {
 
 // Visit notes that a side now carries out a request.
 func (j *Account) Visit(side mailbox.Side, asked Tick) Visit {
-	return Visit{Side: side, asked: asked, ran: j.clock.Tick(), parted: j.parted, joined: j.joined}
+	return Visit{Side: side, asked: asked, ran: j.clock.Tick(), parted: j.parted[side], joined: j.joined}
 }
 
 // Split notes that a side is serving after a silence or a goodbye, and has not caught up since.
 func (j *Account) Split() { j.alone = j.clock.Tick() }
 
 // Parted notes that a link has ended on one side, or that the account was set aside.
-func (j *Account) Parted() { j.parted = j.clock.Tick() }
+func (j *Account) Parted(side mailbox.Side) { j.parted[side] = j.clock.Tick() }
 
 // split reports whether either side has been alone since both had joined, as far as a visit knew.
 func (j *Account) split(v Visit) bool { return j.alone > min(v.joined[0], v.joined[1]) }

@@ -203,7 +203,7 @@ func (j *Account) countUIDs(v *View) {
 		}
 		bothTook := slices.ContainsFunc(m.acked, func(c *Change) bool { return c.Side != m.acked[0].Side })
 		oneValidity := !slices.ContainsFunc(n.numbers, func(o number) bool { return o.validity != now.validity })
-		if len(n.numbers) > 2 && oneValidity && n.private > max(j.parted, j.diskLost) && !j.repairing && !bothTook && j.Stayed(m.id) {
+		if len(n.numbers) > 2 && oneValidity && n.private > max(j.parted[0], j.parted[1], j.diskLost) && !j.repairing && !bothTook && j.Stayed(m.id) {
 			j.fail(Numbers, ThirdUID, "%s has had %v in %v", Short(m.id), n.numbers, v)
 		}
 	}
