@@ -116,6 +116,9 @@ func behindTales() []tale {
 			s.do(Append, A, "m", "").Unnumbered = true
 			s.end(2, uids{1: "m"})
 		}},
+		{"but for a folder that is deleted meanwhile", nil, func(s *story) { appendToDeleted(s, "Work", true) }},
+		{"and not afterwards", only(Available), func(s *story) { appendToDeleted(s, "Work", false) }},
+		{"nor if it is another folder", only(Available), func(s *story) { appendToDeleted(s, "Other", true) }},
 		{"a client waits for an account that the slow side has shown", nil, func(s *story) {
 			s.during(SlowDisk, B, func() {
 				s.look(B, 1, nil)
@@ -136,4 +139,16 @@ func lookAfterCut(s *story, d time.Duration) {
 	s.look(B, 1, nil)
 	s.link()
 	s.end(2, uids{1: "m"})
+}
+
+// appendToDeleted has an APPEND to Work get no UID, and then deletes both folders. The one that is named goes first.
+func appendToDeleted(s *story, first string, meanwhile bool) {
+	s.folder(Create, A, "Work")
+	s.folder(Create, A, "Other")
+	added := s.add(Event{Op: Append, Side: A, Folder: "Work", Message: "m", Unnumbered: true})
+	if deleted := s.add(Event{Op: Delete, Side: B, Folder: first}); meanwhile {
+		added.End = deleted.End
+	}
+	s.folder(Delete, B, map[string]string{"Work": "Other", "Other": "Work"}[first])
+	s.end(1, nil)
 }

@@ -139,7 +139,7 @@ func (a *account) checkService(opts Options) {
 			continue
 		}
 		a.checkWait(e, opts)
-		if e.Unnumbered && !a.holds(Available, len(a.during(e.Span)) > 0 || slices.ContainsFunc(a.ahead, e.overlaps)) {
+		if e.Unnumbered && !a.holds(Available, len(a.during(e.Span)) > 0 || slices.ContainsFunc(a.ahead, e.overlaps) || a.folders.deletedDuring(e)) {
 			a.blame(Available, a.about(e.String()), "gave no new UID, though the peer was keeping up")
 		}
 		// A folder that comes and goes may be missing, or end the sessions in it.

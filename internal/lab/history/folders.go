@@ -1,5 +1,10 @@
 package history
 
+import (
+	"cmp"
+	"slices"
+)
+
 // folders knows what was done to an account's folder names.
 type folders struct {
 	created          map[string][]effect
@@ -52,4 +57,9 @@ func (f folders) known(e *Event) bool {
 // mayHold reports whether a message that was put in one folder may be found under the other name.
 func (f folders) mayHold(put, found string) bool {
 	return put == found || !f.traceable(put) && !f.traceable(found)
+}
+
+// deletedDuring reports whether a request's target folder may have been deleted before its reply, which then has no UID to name.
+func (f folders) deletedDuring(e *Event) bool {
+	return slices.ContainsFunc(f.deletes, func(d effect) bool { return d.Folder == cmp.Or(e.To, e.Folder) && e.overlaps(d.Span) })
 }
