@@ -11,10 +11,10 @@ import (
 type verdict struct {
 	linkEnds, unprovokedEnds                  int // each side counts its own
 	refusals, healthyRefusals, movingRefusals int
-	healthyWaits, stale, renumbered, mostUIDs int
+	stale, renumbered, mostUIDs               int
 	hit                                       map[faultKind]int           // pairs
 	current, safe                             map[faultKind]time.Duration // from the repair until the last pair was
-	misses                                    []string
+	misses, healthyWaits                      []string
 }
 
 func (v *verdict) miss(format string, args ...any) {
@@ -54,6 +54,7 @@ func (o *outcome) judge() *verdict {
 	for _, refusal := range o.Unrouted {
 		v.miss("no server for %s %v: %s", refusal.User, refusal.span, refusal.What)
 	}
+	v.misses = append(v.misses, v.healthyWaits...) // last, as one busy host can have hundreds
 	return v
 }
 
@@ -110,8 +111,7 @@ func (v *verdict) judgeService(s *sideStory, faults []fault, moving map[string]m
 	}
 	for _, wait := range s.Waits {
 		if healthy(wait.span) {
-			v.healthyWaits++
-			v.miss("%s was healthy, and kept %s waiting %v", s.Name, wait.User, wait.span)
+			v.healthyWaits = append(v.healthyWaits, fmt.Sprintf("%s was healthy, and kept %s waiting %v", s.Name, wait.User, wait.span))
 		}
 	}
 }
@@ -135,7 +135,7 @@ func (v *verdict) judgeViews(p *pairStory, breaks []fault) {
 func (v *verdict) figures() figures {
 	f := figures{{"link_ends", v.linkEnds}, {"link_ends_without_fault", v.unprovokedEnds},
 		{"refusals", v.refusals}, {"refusals_while_moving", v.movingRefusals}, {"refusals_by_healthy", v.healthyRefusals},
-		{"long_waits_on_healthy", v.healthyWaits}, {"stale_looks", v.stale}, {"renumbered", v.renumbered}, {"most_uids", v.mostUIDs}}
+		{"long_waits_on_healthy", len(v.healthyWaits)}, {"stale_looks", v.stale}, {"renumbered", v.renumbered}, {"most_uids", v.mostUIDs}}
 	for _, kind := range slices.Sorted(maps.Keys(v.hit)) {
 		f.add(string(kind)+".pairs", v.hit[kind])
 		if kind != slowDisk {
