@@ -55,6 +55,7 @@ func (s scrape) Describe(to chan<- *prometheus.Desc) { prometheus.DescribeByColl
 
 func (s scrape) Collect(to chan<- prometheus.Metric) {
 	side, counts := s.Side(false), s.node.Status()
+	side.Linked = counts.Linked // as of the count of links, or one that has just come up would seem to have ended
 	to <- prometheus.MustNewConstMetric(prometheus.NewDesc("twinbox_info", "Which side this is, and its release.", nil,
 		prometheus.Labels{"side": side.Side, "version": side.Version}), prometheus.GaugeValue, 1)
 	for kind, values := range map[prometheus.ValueType][]value{prometheus.GaugeValue: gauges(side), prometheus.CounterValue: counters(counts)} {

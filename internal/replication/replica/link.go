@@ -158,9 +158,8 @@ func (l *link) meet() (meeting, error) {
 func (l *link) run(m meeting) {
 	r := l.r
 	l.roundTrip = min(l.standing().RoundTrip, protocol.LongestRoundTrip)
-	r.setState(func(s *state) { s.link, s.rebuilding = l, !m.disk.Rebuilt })
+	r.setState(func(s *state) { s.link, s.links, s.rebuilding = l, s.links+1, !m.disk.Rebuilt })
 	r.linkErr.Store(nil)
-	r.counts.links.Add(1)
 	r.log.Info("linked to the peer", "dirty_accounts", r.store.Queue().Accounts, "rebuilding", !m.disk.Rebuilt)
 	l.workers.Go(func() { l.Calls.Serve(l.answer) })
 	l.workers.Go(func() { l.catchUp(m) })

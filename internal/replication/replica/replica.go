@@ -74,6 +74,7 @@ type state struct {
 	mayServe   bool // the disk is known to be current
 	peerEpochs []uint64
 	link       *link // nil if there is none
+	links      int64 // so far, that one too
 	since      time.Time
 	// On that link: every account has joined; their bodies have crossed too; until then, a disk is being rebuilt.
 	current, safe, rebuilding bool

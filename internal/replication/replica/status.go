@@ -9,7 +9,7 @@ import (
 	"twinbox.dev/twinbox/internal/storage/store"
 )
 
-type counts struct{ deliveries, retries, links, repairs, repaired, revived atomic.Int64 }
+type counts struct{ deliveries, retries, repairs, repaired, revived atomic.Int64 }
 
 // Clocks is how long the sides took, from linking, to be current and to be safe.
 type Clocks struct{ Current, Safe time.Duration }
@@ -63,7 +63,7 @@ func (r *Replica) Status() Status {
 		Behind: standing.Behind, KeepsUp: standing.Behind < standing.Patience, Wait: standing.Patience, Lease: r.timing.Lease,
 		CurrentHere: standing.PeerThrough, Clocks: s.clocks, Aside: r.side.Aside(),
 		Backlog: r.store.Queue(), Bodies: r.opts.Bodies.Stats(), Duplicates: r.counts.retries.Load(),
-		Deliveries: r.counts.deliveries.Load(), Links: r.counts.links.Load(), RepairedFolders: r.counts.repairs.Load(),
+		Deliveries: r.counts.deliveries.Load(), Links: s.links, RepairedFolders: r.counts.repairs.Load(),
 		RepairedBodies: r.counts.repaired.Load(), Revived: r.counts.revived.Load(), Losses: *r.losses.summary.Load(),
 	}
 	status.Checking = status.Bodies.Unchecked || status.Bodies.LossVersion > status.Losses.version
