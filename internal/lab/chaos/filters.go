@@ -15,7 +15,7 @@ import (
 )
 
 // The filtered account's scripts, which clients keep swapping on both sides. Each files all mail in one folder, and forwards it.
-const filed = "Filed"
+const filed, alsoFiled = "Filed", "Also"
 
 var filterScripts = []string{
 	`require ["fileinto", "mailbox"]; fileinto :create "Filed"; redirect "elsewhere@example.net";`,
@@ -80,7 +80,7 @@ func (f *Filters) finish(ctx context.Context, l *Lab) error {
 	err := f.awaitSafe(ctx, l)
 	for _, side := range history.Sides() {
 		err = errors.Join(err, retry(ctx, func() (err error) {
-			if f.found[side], err = surveyAs(l.Server(side), f.account, Inbox, filed, "Also", "Junk"); err != nil {
+			if f.found[side], err = surveyAs(l.Server(side), f.account, Inbox, filed, alsoFiled, "Junk"); err != nil {
 				return err
 			}
 			sent := f.sent()
