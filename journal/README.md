@@ -24,6 +24,7 @@ Where a page says L1 to L12, it means the first design's limits, which have beco
 | [A planned restart](planned-restart.md) | Three reasons why the side that had stayed up kept its clients waiting. |
 | [Old disks](old-disks.md) | A server that comes back empty or out of date, and when a tombstone may go. |
 | [When changes cross](crossing-changes.md) | Moved mail against a deletion, two "New Folder"s, and the end of the retry window. |
+| [An old store](old-store.md) | Twenty million messages: collection that costs what changed, and a cache that took four times its size. |
 | [Body storage](body-storage.md) | Where bodies live on disk. |
 | [A full disk](full-disk.md) | Keeping a reserve that another program can't take, and cutting torn tails. |
 | [Lost bodies](lost-bodies.md) | Loss that is known, kept and named, and backups that say what they lack. |

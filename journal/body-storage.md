@@ -41,7 +41,7 @@ because it is much better in the bare loop and leaves the cache to metadata. It 
 client's first read of new mail goes to the disk. Reads for clients and for collection do use the cache.
 
 ## Collection
-There are no reference counts to drift. References are keys beside the body's entry, and one ordered scan finds what is dead.
+There are no reference counts to drift. References are keys beside the body's entry, and one ordered scan found what was dead, until [an old store](old-store.md) showed what that cost.
 A segment is rewritten once a fifth of it is garbage (2% when space is low), so that much can stay. Segments grow with the store
 from 2 to 64 MiB, which lets a small store be collected in little room. Nothing names a torn tail, and no later
 run appends behind it; collection [cuts it off](full-disk.md#torn-tails).

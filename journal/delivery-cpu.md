@@ -24,7 +24,7 @@ and divided each part of a profile by SHA-256's, which costs the same for every 
 cgo, which cost 4 to 10% more, so `make static` now links cgo in. Every build decodes with the Go library, and nothing compares the two sides' records.
 The peer still decodes and hashes every body, which is 11% of all: only that would catch a fault in the encoder.
 
-The filter is rebuilt by the collector's scan, which was there already. Until the first one after a start, the index is asked as before.
+The filter is rebuilt by the collector's scan, which was there already. Until the first one after a start, the index is asked as before. (That scan [has since gone](old-store.md).)
 
 ## Before and after
 `twinlab bench steady`, 960a287 against all that was kept. Other work shared the hosts.

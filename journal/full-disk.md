@@ -36,5 +36,5 @@ In 90 s of `twinlab chaos --faults full-disk --pace 10ms`, with `KeepFull` put i
 
 ## Torn tails
 Only the index knows where a segment's last good record ends, and a scan of it at the start would make a restart cost as much as the store is large, just
-when a catch-up wants the disk. Walking the records instead could take damage for a tear, and cut off mail. So the first collection, which scans the
-index anyway, cuts each older segment after the last byte that any entry names. That can take dead records too, and the next backup then copies that segment again.
+when a catch-up wants the disk. Walking the records instead could take damage for a tear, and cut off mail. So the first collection
+cuts each older segment after the last byte that any entry names. That can take dead records too, and the next backup then copies that segment again.
