@@ -37,3 +37,17 @@ Facts now cross before bodies, as the design says. One test had relied on the bo
 ## New mail
 A new body was pushed at once, up to 32 MiB of them. One message of 1.5 MB at 2 Mbit/s (`twinlab scenario size --mbit 2 --mib 2`, with Cubic) broke `prompt` in four runs of four, and
 ended the link in one. Now pushes may have 128 KiB in flight, or what the path has been seen to carry in a quarter of a second. The peer pulls the rest, through the window. Four runs held.
+
+## More new mail than the link can take
+`twinlab chaos --faults narrow-link --timing --flood 400` delivers about five times what a link of 256 KiB/s carries. Pushes then took all of it. What clients read got one piece a second, and facts nothing.
+Each figure is the number of waits over 3 s in one run, on a busy machine, with seeds 3 (35 s) and 7 (60 s).
+
+| change | waits |
+| --- | --- |
+| None. | 64 and 70; seed 7 not run |
+| No push while earlier ones are 250 ms late. | 21; not run |
+| Awaited bodies get four pieces whatever else is in flight, and a listing's headers are compressed. The first was undone: the new mail that is pulled counts as awaited, and crowded out the rounds. | 42; 80 |
+| An account's new mail is pulled as backlog once its last pull was late. | 27; 56 |
+| Pushes stay off until nobody waits for the window, or for 8 s. **Kept.** | 7 (with fewer faults drawn); 33 |
+
+That is better, and not cured. The flood's own rounds and notices take 80 to 190 KiB/s of such a link. After an outage of four seconds a flooded account had some 400 KB of facts and verdicts to send through the rest.
