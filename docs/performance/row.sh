@@ -5,7 +5,7 @@ row=$1
 shift
 small="catchup --quiet 500ms --mailboxes 4000 --messages 120000"
 case $row in
-split | wide | deep) bench="catchup --shape $row --full --quiet 1s" ;;
+split | wide | deep | rebuild) bench="catchup --shape $row --full --quiet 1s" ;;
 wide-20000) bench="catchup --shape wide" ;;
 plain) bench="$small --shape wide" ;;
 unchanged) bench="$small --shape wide --unchanged 40000" ;;

@@ -70,19 +70,6 @@ func (f *Carrier) serve() (done func()) {
 	return func() { f.serving.Add(-1) }
 }
 
-// Expecting reports whether a body that was asked for has yet to arrive.
-func (f *Carrier) Expecting() bool {
-	r := f.receiver
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for _, fl := range r.flights {
-		if fl.stage == asked {
-			return true
-		}
-	}
-	return false
-}
-
 // Push sends a record that body.Store.Put has passed to its callback. It copies the record
 // and never blocks. If the peer is far behind, or the link too narrow, it sends nothing, and the peer pulls the body.
 func (f *Carrier) Push(id mailbox.ContentID, record []byte) { f.sender.push(id, record) }
