@@ -18,7 +18,8 @@ Three seconds of the receiving side, in `wide` on eight cores, in seconds of CPU
 We looked first for a design that sends whole runs of a segment unasked. But runs were read, sent and written whole already. Offering and asking cost 4% of the CPU, and they are what
 keeps deleted mail, and bodies that a client has pulled, off the link. So they stayed. What went:
 
-- **Hashing.** An offered or pushed body is checked by its checksums, which the sender has checked too. The scrub still hashes every body, and so does a repair.
+- **Hashing.** An offered body is checked by its checksums, which the sender has checked too. The scrub still hashes every body, and so does a repair.
+  For a while (717f746) new mail was treated so too, which saves a steady load some 5% of its CPU. We took that back: nothing else notices a body that was packed wrongly until long after its 250.
 - **The last pass.** Every account was loaded again to cross off its bodies, with the disks idle. Now the receiver remembers whose bodies are missing, and crosses them off as they come.
 - **A rebuild's scattered reads,** some 17,000 a second. The sound side now offers every body, in the order of its segments. Those had crossed after 10 s, and the rest is joins.
 - **Goroutines without bound** for long steps. All steps that no client waits for now take turns.

@@ -48,7 +48,8 @@ func (in *queue) take(fr frame, raw []byte) error {
 		if fr.kind == kindRun {
 			in.storeRun(fr, flights)
 		} else if flights[0] != nil {
-			pin, err := in.bodies.Import(body.Loaded{ID: fr.ids[0], Bytes: fr.data, Vouched: true}, true)
+			// Only this shows, while the MTA still has the mail, that the peer has packed it right.
+			pin, err := in.bodies.Import(body.Loaded{ID: fr.ids[0], Bytes: fr.data}, true)
 			in.land(flights[0], pin, err)
 		}
 		memory.Release(cost(fr.data))

@@ -33,7 +33,7 @@ func (r Run) Size() int64 { return r.at.Length }
 type Loaded struct {
 	ID    mailbox.ContentID
 	Bytes []byte
-	// Vouched says that the peer has just made it, or has offered it as a sound copy. Its checksums then show that it has arrived as it was, at a
+	// Vouched says that the peer has offered it as a sound copy. Its checksums then show that it has arrived as it was, at a
 	// tenth of the cost of comparing it with its id. The scrub will do that. A copy that is asked for may be a repair, and is compared now.
 	Vouched bool
 }
