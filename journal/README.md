@@ -43,6 +43,7 @@ Where a page says L1 to L12, it means the first design's limits, which have beco
 | [LMTP](lmtp.md) | Our own server, measured against a library's. |
 | [IMAP](imap.md) | One steady numbering for a session, at a cost that follows what changed. |
 | [A header of every message](long-fetch.md) | Long FETCHes and SEARCHes, prepared side by side with bounded memory. |
+| [Large and pipelined changes](large-changes.md) | Sharing waits, reading each record once, and why 50,000 still take over a second. |
 | [A large COPY](large-copy.md) | All or nothing in many steps, and why nothing is undone. |
 | [Summaries and sorting](summaries.md) | What is kept of each message, a folder of 50,000 beside Dovecot, and UIDLs. |
 | [MIME](mime.md) | Our own parser, measured against a library's. |

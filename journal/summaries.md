@@ -33,7 +33,7 @@ Milliseconds in two runs, ours / Dovecot's; "repeated" is a median of seven.
 | PREVIEW | 734, 706 / 1,181, 1,050 | 102, 82 / 124, 104 | 131, 110 / 124, 105 | 343, 212 / 126, 107 |
 
 ## What we miss
-- A repeated BODYSTRUCTURE takes 1.7 times Dovecot's CPU.
+- A repeated BODYSTRUCTURE took 1.7 times Dovecot's CPU, [and now takes two thirds](large-changes.md#listings).
 - Making a kind takes 2.1 to 3.1 s of CPU for the folder, on several cores, and each kind opens every message again. Dovecot's first answers took 0.1 to 1.2 s.
 - A summary that is only on disk is a lookup at a random key, so the first sort by date after a restart takes nearly four times as long as Dovecot's.
   The same goes for a server whose clients use more than 64 MiB of them. On a large, cold store each lookup would be a read of its own; we haven't measured that.
