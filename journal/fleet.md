@@ -53,6 +53,8 @@ With 600 pairs and 3 million accounts, a router was seen to take 51 s to load, a
 8838bd6 loaded in 27.6, 33.5 and 35.1 s. Its idle cost could not be compared, as it took the stand-in's sides for down.
 
 ## 600 pairs
+*This is the first design. [The second has its own runs](checks/600-pairs.md).*
+
 
 At 57f1c0f, on virtual machines: 60 hosts of 4 cores with 20 servers each, the sides of a pair on different hosts; three etcd members with TLS; 12 load machines. Their network runs
 through tunnels that use the hosts' cores, an fsync is cheap there, and hosts differ in speed by up to a factor of two. The load went straight to the servers, not through Postfix, nginx or a router,
