@@ -132,11 +132,11 @@ Seed 7323 is not counted, as it then failed with no edit at all.
 | notices | 453 | acknowledged mail is missing (400) |
 | a bid as a notice | 162 | acknowledged mail is missing (151) |
 | waiting for the peer's queue | 65 | acknowledged mail is missing (63) |
-| waiting for the last part of a join | 149 | acknowledged mail is missing (138) |
+| waiting for the last part of a join | 149 | acknowledged mail is missing (138). [One verdict in slices](large-accounts.md) has since replaced that rule. |
 | lease held | 68 | acknowledged mail is missing (64) |
 | lease given | 250 | acknowledged mail is missing (235) |
 | raising the mark | 3,196 | a number appeared below a UIDNEXT that had been shown (1,821) |
-| a live mark leading | 24 | a message was renumbered without cause (13) |
+| a live mark leading | 24 | a message was renumbered without cause (13). Since [a leader holds back](three-uids.md) for a peer that has shown, no seed needs this rule alone. Without both, 46 fail; without only the other, 9. |
 | no yielding under a live mark | 294 | a message was renumbered without cause (162) |
 | absorbing a mark | 35 | a message was renumbered without cause |
 | handing over | 696 | a slow peer ended a link, or held up the healthy side (389) |

@@ -56,7 +56,10 @@ var mutations = []struct {
 	}},
 	{"lease given", judge.Lost, []edit{{"core/protocol/lease.go", "l.given = max(l.given, until)", ""}}},
 	{"raising the mark", judge.WrongCache, []edit{{"core/protocol/place.go", "	if a.exported {\n", "if false {\n"}}},
-	{"a live mark leading", judge.Renumbered, []edit{{"core/protocol/place.go", "case b.Mark > other.Absorbed:", "case false:"}}},
+	{"a live mark leading, or else holding the leader back", judge.Renumbered, []edit{
+		{"core/protocol/place.go", "case b.Mark > other.Absorbed:", "case false:"},
+		{"core/protocol/call.go", "case a.peerHasShown():", ""},
+	}},
 	{"no yielding under a live mark", judge.Renumbered, []edit{{"core/protocol/seat.go", " || t.mark > t.absorbed {", " {"}}},
 	{"leaving the peer's mail to the join", judge.ThirdUID, []edit{{"core/merge/publish.go", " && (ch.Own || ch.Seq <= a.Elected) {", " {"},
 		{"core/merge/publish.go", "return ch.Seq < max(a.Own, a.Elected)", "return true"}}},
