@@ -109,7 +109,9 @@ func (j *judge) fresh(r requests) {
 			}
 		}
 		if looks++; e.View.Exists < due {
-			stale++
+			if stale++; stale == 1 {
+				j.miss("the first stale look, at %s on side %s with start %d, showed %d messages of %d", e.Account, e.Side, e.Start, e.View.Exists, due)
+			}
 		}
 	}
 	j.atLeast("looks", looks, 1)
