@@ -213,3 +213,32 @@ func TestTheOldestDebtIsTheOldestThatIsUnpaid(t *testing.T) {
 		}
 	}
 }
+
+// The peer is alone, and goes on showing its own folders until it is linked. So it can take no notice before that.
+func TestASideThatReturnsAcknowledgesNothingUntilItsPeerHasNotice(t *testing.T) {
+	for _, greeting := range []time.Duration{tick, 2 * timing.Lease} {
+		pair := [2]*server{newServer(0), newServer(1)}
+		survivor, returned := pair[0], pair[1]
+		survivor.alone(func() {})
+		for _, s := range pair {
+			s.id = s.Connect(s.now, func(g *Signal) { s.signals = append(s.signals, g) })
+		}
+		survivor.Met(survivor.id, survivor.now, false)
+		run(t, pair, greeting, 0, 1)
+
+		call := &Call{Command: new(Command), Need: ToDeliver, passage: passage{way: delivering, name: "u", own: 1}}
+		answered := func() bool {
+			outcome, _ := returned.Confirm(call, returned.now)
+			return outcome == Answer
+		}
+		if answered() {
+			t.Fatalf("after greeting for %v, a delivery is answered with no link", greeting)
+		}
+		if returned.Met(returned.id, returned.now, false); answered() {
+			t.Fatalf("after greeting for %v, a delivery is answered before the peer knows of the link", greeting)
+		}
+		if signal(pair, 0, 1); !answered() || survivor.Place("u", survivor.now).noticed != 1 {
+			t.Errorf("after greeting for %v, a delivery is not answered once the peer has notice of it", greeting)
+		}
+	}
+}

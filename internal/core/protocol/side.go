@@ -210,9 +210,7 @@ func (s *Side) Hear(id uint64, now Moment, g *Signal) (step bool, ended error) {
 	if !s.on(id) {
 		return false, nil
 	}
-	if s.wake(now); s.contact == greeting || g.Kind == Goodbye {
-		s.given = min(s.given, now) // the peer's lease has ended with its last link
-	}
+	s.wake(now)
 	switch g.Kind {
 	case Heartbeat:
 		s.answer(now, g)
@@ -220,7 +218,7 @@ func (s *Side) Hear(id uint64, now Moment, g *Signal) (step bool, ended error) {
 		s.granted(now, g.Asked, g.Lease)
 	case Goodbye:
 		s.end(now)
-		s.silent, s.next = min(s.silent, now), 0 // it has left no lease that could stand in our way
+		s.silent, s.given, s.next = min(s.silent, now), min(s.given, now), 0 // it has left no lease that could stand in our way
 		return false, ErrGoodbye
 	default:
 		return s.contact == linked && s.hearOfAccount(now, g), nil
@@ -230,12 +228,19 @@ func (s *Side) Hear(id uint64, now Moment, g *Signal) (step bool, ended error) {
 
 func (s *Side) answer(now Moment, beat *Signal) {
 	was := s.contact
+	if was == greeting {
+		s.given = min(s.given, now) // the peer's lease has ended with its last link
+	}
 	s.link.peerReady, s.link.peerThrough = beat.Ready, beat.Through
 	s.open()
 	s.reunite()
 	grant := Signal{Kind: Grant, Asked: beat.Asked}
-	if s.contact == linked {
+	switch {
+	case s.contact == linked:
 		grant.Lease = s.grant(now)
+	case !s.alone:
+		// The peer may be alone, and can take no notice yet. A lease that it isn't told of holds our deliveries until it can.
+		s.grant(now)
 	}
 	if s.link.send(&grant); s.contact != was {
 		s.heartbeat(now) // our earlier ones got no lease
