@@ -10,7 +10,7 @@ func (s *Side) Rest(name string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	t := s.link.seats[name]
-	if t == nil || t.attempt > 0 || t.takes || t.owed != nil || t.verdict != (debt{}) || len(t.heard.early)+len(t.sent.early) > 0 {
+	if t == nil || t.attempt > 0 || t.takes || t.owed != nil || t.verdict != (debt{}) || t.parts != (lap{}) || len(t.heard.early)+len(t.sent.early) > 0 {
 		return
 	}
 	if s.link.packed == nil {

@@ -50,7 +50,7 @@ func (s *server) step(do func()) (sent [][]byte) {
 }
 
 func (s *server) receive(m *Message) (sent [][]byte) {
-	for _, m := range s.Heard(s.id, m) {
+	for _, m := range s.Heard(s.id, s.now, m) {
 		sent = append(sent, s.step(func() { s.account.Receive(s.id, m) })...)
 	}
 	return sent

@@ -3,6 +3,7 @@ package protocol
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"twinbox.dev/twinbox/internal/core/merge"
 )
@@ -47,6 +48,7 @@ type seat struct {
 	safe         uint64 // up to here it has said that it has every body too, the backlog's included
 	owed         []debt // for our changes, in order
 	verdict      debt   // the one that has left and is not acknowledged; position is its round
+	parts        lap    // of the next verdict
 	acked        uint64 // the last round that was, in this term
 	// turn is since when the leader has had all that it needs from us for a verdict: our report, and our last acknowledgement.
 	turn Moment
@@ -89,6 +91,13 @@ type debt struct {
 	position uint64
 	since    Moment
 	counted  bool // among the link's debts
+}
+
+// lap times the peer over the parts of a verdict. They are one debt, or the leader's clients would wait for all of them.
+// But it stands still while the peer has answered all that have left, as the next is then waiting for our own disk.
+type lap struct {
+	last  uint64        // the Number of the last part that has left, or 0 while it stands still
+	taken time.Duration // by the peer, until it last stood still
 }
 
 // seat returns an account's seat on the link.
@@ -139,7 +148,7 @@ func (s *Side) yield(t *seat) bool {
 
 func (s *Side) newTerm(t *seat, role Role) {
 	s.settle(&t.verdict)
-	t.role, t.term, t.takes, t.acked, t.turn = role, t.term+1, false, 0, 0
+	t.role, t.term, t.takes, t.parts, t.acked, t.turn = role, t.term+1, false, lap{}, 0, 0
 }
 
 // joinUp ends an account's being alone.
@@ -175,12 +184,15 @@ func (s *Side) noteLeft(t *seat, now Moment, m *Message) {
 	}
 	switch {
 	case m.Term != t.term:
-	case m.More && m.Verdict != nil && t.verdict.since == 0:
-		t.verdict = s.owe(0, now, false) // or the leader's clients would wait for all the parts
+	case m.More && m.Verdict != nil:
+		if t.parts.last = m.Number; t.verdict.since == 0 {
+			t.verdict = s.owe(0, now-t.parts.taken, false)
+		}
 	case m.More:
 	case m.Verdict != nil:
 		s.settle(&t.verdict)
 		t.verdict = s.owe(m.Round, now, m.live)
+		t.parts = lap{}
 	case m.Ack != 0, m.stored, m.Report != nil && m.Health != merge.Stale:
 		t.turn = now
 	}
@@ -202,7 +214,7 @@ func (s *Side) settle(d *debt) {
 
 // Heard takes a message off the link, and returns those that are now in order, for their account to Receive.
 // What they confirm counts at once: the account's step may be a while in coming, and that is not the peer's delay.
-func (s *Side) Heard(id uint64, m *Message) (due []*Message) {
+func (s *Side) Heard(id uint64, now Moment, m *Message) (due []*Message) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.on(id) {
@@ -214,14 +226,14 @@ func (s *Side) Heard(id uint64, m *Message) (due []*Message) {
 	}
 	if m.Attempt == t.attempt {
 		t.heard.pass(m, func(m *Message) {
-			s.hear(t, m)
+			s.hear(t, now, m)
 			t.retry, due = 0, append(due, m)
 		})
 	}
 	return due
 }
 
-func (s *Side) hear(t *seat, m *Message) {
+func (s *Side) hear(t *seat, now Moment, m *Message) {
 	if m.Term > t.term { // the yield is still on its way
 		s.newTerm(t, Leading)
 	}
@@ -245,6 +257,9 @@ func (s *Side) hear(t *seat, m *Message) {
 		s.yield(t)
 	case m.Verdict != nil:
 		t.turn = 0
+	case t.parts.last != 0 && m.Taken >= t.parts.last && now < t.verdict.since+s.patience(): // once it is overdue, it stays so
+		t.parts = lap{taken: now - t.verdict.since}
+		s.settle(&t.verdict)
 	}
 }
 

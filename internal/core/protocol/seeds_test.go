@@ -3,6 +3,7 @@ package protocol
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/ledger/memkv"
@@ -198,4 +199,26 @@ func TestAPartOfAVerdictBringsItsUIDVALIDITY(t *testing.T) {
 			t.Errorf("it has %d, and the leader %d", f.Validity, view.Validity)
 		}
 	})
+}
+
+// A slow leader that held its own time against the follower would go ahead, and its mark would then keep the lead on the slow side.
+func TestOnlyThePeersTimeCountsInAVerdictOfManyParts(t *testing.T) {
+	pair := [2]*server{newServer(0), newServer(1)}
+	exchange(pair, 100, func(int, []byte) {})
+	s := pair[mailbox.Home("u")]
+	sent, heard := s.account.numbered, s.account.taken
+	const quick = 100 * time.Millisecond
+	for taken := time.Duration(0); taken < timing.Wait; taken += quick {
+		sent, heard = sent+1, heard+1
+		s.Sent(s.id, s.now, &Message{Account: "u", Number: sent, Verdict: new(merge.Views), More: true})
+		if left := s.Place("u", s.now).overdue - s.now; left != timing.Wait-taken {
+			t.Fatalf("the peer has taken %v, and has %v left", taken, left)
+		}
+		s.now += quick
+		s.Heard(s.id, s.now, &Message{Account: "u", Number: heard, Taken: sent})
+		s.now += time.Second // of our own disk's
+	}
+	if s.Place("u", s.now).overdue > s.now {
+		t.Error("clients are still to wait for the peer, though it has used up its time")
+	}
 }

@@ -210,7 +210,7 @@ func (s *server) receive(f frame) {
 		s.disk.PeerSeq = max(s.disk.PeerSeq, f.seq)
 		s.whenDurable(func() { s.heard = max(s.heard, f.synced) })
 		s.sentAt[m] = f.sent
-		for _, m := range s.Heard(e.id, m) {
+		for _, m := range s.Heard(e.id, s.moment(), m) {
 			s.take(f.acc, m)
 		}
 	default:

@@ -127,6 +127,7 @@ var rareMutations = []struct {
 	edits          []edit
 }{
 	{"waiting for a verdict's last part", "TestAFollowerShowsNoVerdictBeforeItsLastPart", []edit{{"core/protocol/call.go", " && !a.torn && ", " && "}}},
+	{"leaving our own time out of a verdict's parts", "TestOnlyThePeersTimeCountsInAVerdictOfManyParts", []edit{{"core/protocol/seat.go", "case t.parts.last != 0 &&", "case false &&"}}},
 	{"logging what a part leaves undone", "TestAVerdictThatIsCutLeavesAViewThatCanBeServed", []edit{{"core/merge/parts.go", "m != nil && !a.showsAsItIs(f, m) {", "m != nil && false {"}}},
 	{"a side that is alone leading", "TestASideThatIsAloneLeadsThoughItHasShownNothing", []edit{{"core/protocol/place.go", "case b.Alone:", "case false:"}}},
 	{"no second number before the join", "TestAWithdrawnMessageIsNumberedAgainOnlyByTheJoin", []edit{{"core/merge/bodies.go", "return m.Withdrawn || a.Stance", "return a.Stance"}}},

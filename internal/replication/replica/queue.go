@@ -24,7 +24,7 @@ func (l *link) post(m *protocol.Message) (a *account, urgent bool) {
 	q := &a.queue
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	due := l.r.side.Heard(l.id, m)
+	due := l.r.side.Heard(l.id, l.r.now(), m)
 	q.messages = append(q.messages, due...)
 	q.tell()
 	if urgent = anyUrgent(due); urgent && q.hurried != nil {
