@@ -17,3 +17,4 @@ What was checked, by whom, and what they found. Each page is true of the commit 
 | [`make test` on two cores](two-cores.md) | Where its time goes, what was saved, and what failed there. |
 | [A review before the release](release-review.md) | Two faults in the newest code, and whether the tests that changed are as strict. |
 | [600 pairs](600-pairs.md) | The second design as a routed fleet under faults, and a pair's cost at 20 and at 600. |
+| [The last check from outside](last-check.md) | The hunt for a stale look, and the whole check again on the round's last commit. |
