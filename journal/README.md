@@ -20,7 +20,7 @@ Where a page says L1 to L12, it means the first design's limits, which have beco
 | [Leases](leases.md) | Bounding a client's wait, whatever is wrong with the peer. |
 | [A slow disk](slow-disk.md) | A link that carries mail but no numbers, and five tries at telling when. |
 | [Three UIDs](three-uids.md) | Mail that both sides numbered before the join, and the one case that can't be helped. |
-| [A stale look](stale-look.md) | A delivery that was acknowledged in the moment before the link came up. |
+| [Two stale looks](stale-look.md) | The moment before the link comes up, and a commit that waits for the disk after all. |
 | [Waits behind a backlog](waits.md) | A reader that missed acknowledged mail, and what stood in front of small accounts. |
 | [A planned restart](planned-restart.md) | Three reasons why the side that had stayed up kept its clients waiting. |
 | [Old disks](old-disks.md) | A server that comes back empty or out of date, and when a tombstone may go. |

@@ -109,7 +109,7 @@ func (a *Account) way(c *Call) way {
 		return w
 	}
 	// A side that is being refilled would have to withdraw most of what it showed.
-	if p.alone && !a.Refilling && c.Need != ToInstall && (p.link == 0 || p.now >= a.joinEnds(c) && !a.joinAwaitsPeersDisk()) {
+	if p.alone && !a.Refilling && c.Need != ToInstall && (p.link == 0 || a.givesUpOnJoin(c)) {
 		return alone
 	}
 	return waiting
@@ -132,6 +132,12 @@ func (a *Account) peerHasShown() bool {
 // holding up the join. A client then waits for that, as it would for a verdict if the peer led.
 func (a *Account) joinAwaitsPeersDisk() bool {
 	return a.peerHasShown() && a.place.role == Leading && a.peer.bid.Position <= a.received+uint64(a.sizes().chunk) && !a.gathered.Begun()
+}
+
+// givesUpOnJoin reports whether a side that is alone has waited long enough. Its own slowness doesn't
+// count: what the peer has sent may be all that the join needs, and be waiting behind a step that our disk holds up.
+func (a *Account) givesUpOnJoin(c *Call) bool {
+	return a.place.now >= a.joinEnds(c) && a.taken >= a.place.heard && !a.joinAwaitsPeersDisk()
 }
 
 // joinEnds is until when a side that is alone waits for a join, which may save a promotion and shows the peer's mail.

@@ -21,6 +21,7 @@ type Place struct {
 	role     Role
 	term     uint64
 	noticed  uint64
+	heard    uint64 // the Number of the peer's last message, which may not have had its step yet
 	called   Moment
 	overdue  Moment // when the peer will be too far behind to wait for, as things stand
 	patience time.Duration
@@ -42,7 +43,7 @@ func (s *Side) Place(name string, now Moment) Place {
 	p.link, p.leased, p.peerThrough, p.patience, p.distance = s.link.id, now < s.held, s.link.peerThrough, s.patience(), s.distance
 	t := s.find(name)
 	if p.overdue = s.overdue(t, never); t != nil {
-		p.seat, p.attempt, p.aside, p.called = t, t.attempt, now < t.retry, t.called
+		p.seat, p.attempt, p.aside, p.heard, p.called = t, t.attempt, now < t.retry, t.heard.last, t.called
 		p.read(t)
 	}
 	return p

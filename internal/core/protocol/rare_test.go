@@ -34,10 +34,14 @@ func (s *server) deliver(id mailbox.ID) (sent [][]byte) { return s.deliverTo(id,
 
 func (s *server) receiveAll(sent [][]byte) {
 	for _, data := range sent {
-		var m Message
-		_ = codec.Decode(data, &m)
-		s.receive(&m)
+		s.receive(decode(data))
 	}
+}
+
+func decode(data []byte) *Message {
+	m := new(Message)
+	_ = codec.Decode(data, m)
+	return m
 }
 
 // noteOld says that the sides have met, and found one's disk old or empty.
@@ -257,6 +261,31 @@ func TestAUIDThatALostDiskHadMovedAwayIsNotShownAgain(t *testing.T) {
 			if after.lookAlone(sound); len(after[id]) != 1 || crossed && after[id][0] == before[id][0] {
 				t.Errorf("side %d, cut after %d: it was %v, and is %v", side, cut, before[id], after[id])
 			}
+		}
+	}
+}
+
+// The peer has answered at once, but the step that would take its answer is held up by this side's own disk.
+func TestOurOwnDiskDoesNotUseUpTheTimeForAJoin(t *testing.T) {
+	for side := range 2 {
+		pair := [2]*server{newServer(0), newServer(1)}
+		slow, healthy := pair[side], pair[1-side]
+		slow.alone(func() {})
+		healthy.alone(func() {})
+		healthy.deliver(mailbox.ID{1})
+		connect(pair)
+		look, admitted := &Call{Command: new(Command)}, false
+		try := func() { admitted = slow.account.Admit(look, func() {}) }
+
+		var answers []*Message
+		for _, data := range slow.step(try) {
+			for _, data := range healthy.receive(decode(data)) {
+				answers = append(answers, slow.Heard(slow.id, slow.now, decode(data))...)
+			}
+		}
+		run(t, pair, 2*timing.joinTime(), 0, 1)
+		if slow.step(try); len(answers) == 0 || admitted {
+			t.Errorf("side %d shows its own view, with %d of the peer's messages still to take", side, len(answers))
 		}
 	}
 }

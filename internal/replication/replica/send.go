@@ -36,16 +36,21 @@ type numbered struct {
 	frame  []byte
 }
 
-// send sends a step's messages: each early one when its ticket is durable, and the rest when all the account's writes are.
-func (l *link) send(a *account, messages []*protocol.Message) {
+// sendEarly sends those of a step's messages that need not wait for its commit, each when its ticket is durable. It returns the rest.
+func (l *link) sendEarly(a *account, messages []*protocol.Message) (rest []*protocol.Message) {
 	if a.Urgent() {
 		a.outbox.hurry(l)
 	}
-	if a.unhurried && len(messages) == 1 && messages[0].OnlyHolding() {
-		messages[0].Urgent = false
-	}
 	for ; len(messages) > 0 && messages[0].Early; messages = messages[1:] {
 		l.sendAfter(store.Ticket(messages[0].Ticket), a, messages[:1])
+	}
+	return messages
+}
+
+// send sends the rest, when all the account's writes are durable.
+func (l *link) send(a *account, messages []*protocol.Message) {
+	if a.unhurried && len(messages) == 1 && messages[0].OnlyHolding() {
+		messages[0].Urgent = false
 	}
 	if len(messages) > 0 {
 		l.sendAfter(a.ticket, a, messages)

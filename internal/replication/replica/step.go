@@ -80,11 +80,16 @@ func (a *account) step(work func(*state)) (_ store.Ticket, err error) {
 	a.Begin(place, a.setting(s))
 	work(s)
 	out, quiet := a.End()
+	l := r.conn.Load()
+	linked := l != nil && l.id == place.Link()
+	if linked { // even with no sync, a commit waits for the disk whenever Pebble starts a new log
+		out = l.sendEarly(a, out)
+	}
 	if err := a.commit(quiet, a.Mark != mark); err != nil {
 		return 0, err
 	}
 
-	if l := r.conn.Load(); l != nil && l.id == place.Link() {
+	if linked {
 		l.send(a, out)
 		l.pullPressing(a)
 	}
