@@ -28,7 +28,11 @@ func (p *parts) takeBroken() (broken []mailbox.FolderID) {
 // maySendPart reports whether the next part of our views can leave.
 func (a *Account) maySendPart() bool {
 	size := a.sizes()
-	return a.ready() && len(a.unanswered)*size.part < 2*size.window
+	windows := 2
+	if a.place.role == Leading {
+		windows = 8 // the follower answers only once it has synced, and neither side should stand idle meanwhile
+	}
+	return a.ready() && len(a.unanswered)*size.part < windows*size.window
 }
 
 // sendPart sends one that is not the last, as the next message's report or verdict.

@@ -1,9 +1,12 @@
 package protocol
 
 import (
+	"fmt"
 	"testing"
 
 	"twinbox.dev/twinbox/internal/core/codec"
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/ledger/memkv"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
 )
@@ -77,5 +80,66 @@ func TestAFollowerShowsNoVerdictBeforeItsLastPart(t *testing.T) {
 	})
 	if shown != manyMessages {
 		t.Errorf("it ends with %d messages", shown)
+	}
+}
+
+// scanCounter counts the bytes of the log that are read.
+type scanCounter struct {
+	memkv.KV
+	read, written int
+}
+
+func (c *scanCounter) Set(key, value []byte) {
+	if c.KV.Set(key, value); key[0] == ledger.LogKey {
+		c.written += len(value)
+	}
+}
+
+func (c *scanCounter) Scan(from, to []byte, visit func(key, value []byte) bool) {
+	c.KV.Scan(from, to, func(key, value []byte) bool {
+		if key[0] == ledger.LogKey {
+			c.read += len(value)
+		}
+		return visit(key, value)
+	})
+}
+
+// After a partition, a side's log grows by the peer's lines while it sends its own. It must not go through those for each chunk.
+func TestSendingABacklogDoesNotReadThePeersLines(t *testing.T) {
+	s, kv := newServer(0), new(scanCounter)
+	s.account = Open("u", kv, s.self.Base, s.Side)
+	s.deliver(mailbox.ID{2})
+	peer := newServer(1)
+	peer.step(func() { deliverMany(peer.account, "") })
+	changes, _ := peer.account.Outbox(0, manyMessages)
+	s.step(func() { s.account.Merge(changes, nil) })
+	for _, sent := range []uint64{0, s.account.Own} {
+		if kv.read = 0; !s.account.onlyAddsAfter(sent) || kv.read > kv.written/4 {
+			t.Errorf("with %d changes sent, it has read %d bytes of a log of %d", sent, kv.read, kv.written)
+		}
+	}
+}
+
+// The follower answers once for each sync. With few parts on their way, a large verdict would take as long as thousands of those.
+func TestDozensOfAVerdictsPartsLeaveBeforeTheFollowerAnswers(t *testing.T) {
+	pair := [2]*server{newServer(0), newServer(1)}
+	leader := pair[mailbox.Home("u")]
+	var keywords []string
+	for i := range 60 {
+		keywords = append(keywords, fmt.Sprintf("%0255d", i))
+	}
+	exchange(pair, 100, func(int, []byte) {})
+	parts := 0
+	for _, data := range leader.step(func() {
+		for i := range 400 {
+			_ = leader.account.Deliver(mailbox.ID{1, byte(i >> 8), byte(i)}, merge.Mail{Flags: keywords}, "", mailbox.Quota{})
+		}
+	}) {
+		if decode(data).Verdict != nil {
+			parts++
+		}
+	}
+	if whole := leader.account.flight != nil; parts < 24 || whole {
+		t.Errorf("%d parts have left; the last among them: %t", parts, whole)
 	}
 }

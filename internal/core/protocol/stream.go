@@ -99,10 +99,12 @@ func (a *Account) sendByCommits() {
 // onlyAddsAfter reports whether all our changes after a position are new messages.
 func (a *Account) onlyAddsAfter(position uint64) bool {
 	only := true
-	a.Log(position, func(ch *ledger.Change) bool {
-		only = !ch.Own || ch.AboutMessage() && ch.Creates
-		return only
-	})
+	if position < a.Own { // beyond that the log is all the peer's, and may be long
+		a.Log(position, func(ch *ledger.Change) bool {
+			only = !ch.Own || ch.AboutMessage() && ch.Creates
+			return only && ch.Seq < a.Own
+		})
+	}
 	return only
 }
 
