@@ -289,3 +289,19 @@ func TestOurOwnDiskDoesNotUseUpTheTimeForAJoin(t *testing.T) {
 		}
 	}
 }
+
+// Its body is then backlog, and must leave a narrow link to what clients wait for.
+func TestNoDeliveryWaitsForTheBodyOfMailThatHasBeenNoticed(t *testing.T) {
+	pair := [2]*server{newServer(0), newServer(1)}
+	exchange(pair, 100, func(int, []byte) {})
+	taker, lacks := pair[0], pair[1]
+	lacks.self.Holds = func(mailbox.ContentID) bool { return false }
+	lacks.receiveAll(taker.deliver(mailbox.ID{1}))
+	if len(lacks.account.Pressing(1)) == 0 || lacks.account.PeerWentAhead() {
+		t.Fatal("its delivery is waiting for the body")
+	}
+	_, _ = lacks.Hear(lacks.id, lacks.now, &Signal{Kind: Notice, Account: "u", Position: taker.account.Own})
+	if lacks.step(func() {}); !lacks.account.PeerWentAhead() {
+		t.Error("its delivery has been answered")
+	}
+}

@@ -180,6 +180,11 @@ func (a *Account) holding() *Holding {
 // Whole reports whether this side has all the account's bodies, but for those of new mail that are on their way.
 func (a *Account) Whole() bool { return a.Lacking.Messages == int64(len(a.fresh)) }
 
+// PeerWentAhead reports whether the peer has answered for new mail whose body is still on its way, and so no longer waits for it.
+func (a *Account) PeerWentAhead() bool {
+	return len(a.fresh) > 0 && a.fresh[0].position <= a.place.noticed
+}
+
 // Pressing returns up to so many messages whose bodies should be pulled ahead of the
 // backlog: the peer's new mail, or what an old disk holds and may forget only once we have it.
 func (a *Account) Pressing(most int) (lines []ledger.Lack) {

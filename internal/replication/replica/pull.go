@@ -46,7 +46,7 @@ func (l *link) pullPressing(a *account) {
 	}
 	a.pulling = true
 	// Once new mail has taken too long, the peer no longer waits for it. It is backlog, and must leave the link to what clients do wait for.
-	began, urgent := l.r.now(), !a.late
+	began, urgent := l.r.now(), !a.late && !a.PeerWentAhead()
 	a.retain()
 	go func() {
 		defer l.r.workers.Done()
