@@ -41,6 +41,7 @@ func New(link *peer.Link, bodies *body.Store, arrived func(mailbox.ContentID)) *
 	f.pool = workerpool.New(&f.tasks, link.Done())
 	f.offers.answered = map[int64]chan struct{}{}
 	f.listings.slots, f.listings.waiting = make(chan struct{}, maxListings), map[int64]*listing{}
+	f.listings.kept = map[mailbox.ContentID]*header{}
 	f.sender, f.receiver = newSender(f), newReceiver(f)
 	bodies.Throttle().Share(f.sender.tellPaused)
 	f.tasks.Go(func() {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"reflect"
 	"slices"
@@ -444,5 +445,33 @@ func TestAPauseReachesThePeerAndEndsWithTheLink(t *testing.T) {
 	a.link.Close(nil)
 	if b.Wait(); paused() {
 		t.Error("the pause has outlived its link")
+	}
+}
+
+func TestAHeaderCrossesOnceHoweverManyListIt(t *testing.T) {
+	a, b := connect(t, inMemory(t), inMemory(t), nil)
+	const messages, size = 2 * maxHeaderIDs, 1000
+	var ids []mailbox.ContentID
+	var want [][]byte
+	for range messages {
+		header := fmt.Appendf(nil, "X: %x\r\n\r\n", bodytest.Noise(size/2))
+		ids, want = append(ids, a.Deliver(append(header, "text"...))), append(want, header)
+	}
+	ids, want = append(ids, absent(1)...), append(want, nil)
+	var readers sync.WaitGroup
+	for first := range 8 {
+		readers.Go(func() {
+			for range 2 {
+				if got, err := b.Headers(t.Context(), ids[first:]); err != nil || !slices.EqualFunc(got, want[first:], bytes.Equal) {
+					t.Errorf("the headers are not those that were stored: %v", err)
+				}
+			}
+		})
+	}
+	if readers.Wait(); a.sent() > messages*size*3/2 {
+		t.Errorf("%d bytes crossed, for headers of %d", a.sent(), messages*size)
+	}
+	if b.fetch(t, false, ids[:messages]...); len(b.listings.kept) > 0 || b.listings.keptBytes != 0 {
+		t.Errorf("%d headers are kept, though their bodies have come", len(b.listings.kept))
 	}
 }

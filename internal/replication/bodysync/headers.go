@@ -14,12 +14,15 @@ import (
 	"twinbox.dev/twinbox/internal/storage/body"
 )
 
-// A listing needs a kilobyte or two of each message. Those cross on the urgent track, and are not stored.
+// A listing needs a kilobyte or two of each message. Those cross on the urgent track, and are kept only in memory.
 const (
 	maxHeader    = 32 << 10 // a longer one is not sent: whoever needs it fetches the body
 	headerChunk  = 4 << 10  // is read at a time
 	maxHeaderIDs = 128      // in one request
 	maxListings  = 32       // requests that a side has under way
+
+	headerMemory   = 32 << 20 // for those that are kept
+	headerOverhead = 128      // of each
 )
 
 // listings is the requests for headers, ours and the peer's.
@@ -30,13 +33,23 @@ type listings struct {
 	last    int64
 	waiting map[int64]*listing
 	serving int
+
+	// A folder's readers all list the same messages, again and again, for as long as the bodies take to cross.
+	kept      map[mailbox.ContentID]*header
+	keptBytes int
+}
+
+// header is one that has been asked for.
+type header struct {
+	text []byte
+	done chan struct{} // its listing's
 }
 
 // listing is one of our requests. The peer answers each id in turn, in any number of frames.
 type listing struct {
-	headers [][]byte
-	asked   int
-	done    chan struct{}
+	due  []mailbox.ContentID
+	into []*header
+	done chan struct{}
 }
 
 // Headers returns the header of each body as the peer has it, with the blank line that ends it.
@@ -53,27 +66,48 @@ func (f *Carrier) Headers(ctx context.Context, ids []mailbox.ContentID) (headers
 }
 
 func (f *Carrier) askHeaders(ctx context.Context, ids []mailbox.ContentID) ([][]byte, error) {
-	all, l := &f.listings, &listing{asked: len(ids), done: make(chan struct{})}
 	select {
-	case all.slots <- struct{}{}: // the answer frees it, even if we have stopped waiting
+	case f.listings.slots <- struct{}{}: // the answer frees it, even if we have stopped waiting
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	case <-f.link.Done():
 		return nil, f.link.Err()
 	}
+	texts := make([][]byte, len(ids))
+	for i, h := range f.orderHeaders(ids) {
+		select {
+		case <-h.done:
+			texts[i] = h.text
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-f.link.Done():
+			return nil, f.link.Err()
+		}
+	}
+	return texts, nil
+}
+
+// orderHeaders asks for those that nobody has asked for yet. It takes over the caller's slot.
+func (f *Carrier) orderHeaders(ids []mailbox.ContentID) []*header {
+	all, l := &f.listings, &listing{done: make(chan struct{})}
 	all.mu.Lock()
+	defer all.mu.Unlock()
+	headers := make([]*header, len(ids))
+	for i, id := range ids {
+		if all.kept[id] == nil {
+			all.kept[id] = &header{done: l.done}
+			l.due, l.into = append(l.due, id), append(l.into, all.kept[id])
+		}
+		headers[i] = all.kept[id]
+	}
+	if len(l.due) == 0 {
+		<-all.slots
+		return headers
+	}
 	all.last++
 	all.waiting[all.last] = l
-	f.tell(frame{kind: kindWantHeaders, count: all.last, ids: ids})
-	all.mu.Unlock()
-	select {
-	case <-l.done:
-		return l.headers, nil
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	case <-f.link.Done():
-		return nil, f.link.Err()
-	}
+	f.tell(frame{kind: kindWantHeaders, count: all.last, ids: l.due})
+	return headers
 }
 
 func (f *Carrier) takeHeaders(fr frame) (err error) {
@@ -84,18 +118,53 @@ func (f *Carrier) takeHeaders(fr frame) (err error) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	l := all.waiting[fr.count]
-	if l == nil || len(l.headers)+len(fr.ids) > l.asked {
+	if l == nil || len(fr.ids) > len(l.due) {
 		return errBadFrame
 	}
-	for _, header := range fr.shares() {
-		l.headers = append(l.headers, slices.Clip(header.Bytes))
+	for _, share := range fr.shares() {
+		all.fill(l.due[0], l.into[0], share.Bytes)
+		l.due, l.into = l.due[1:], l.into[1:]
 	}
-	if len(l.headers) == l.asked {
+	if len(l.due) == 0 {
 		delete(all.waiting, fr.count)
 		close(l.done)
 		<-all.slots
 	}
 	return nil
+}
+
+// fill needs l.mu. It makes room at random, as a folder that is a little too large would find none of the oldest.
+func (l *listings) fill(id mailbox.ContentID, h *header, text []byte) {
+	if h.text = bytes.Clone(text); l.kept[id] != h {
+		return
+	}
+	if l.keptBytes += h.size(); len(text) == 0 { // the peer may be able to read it next time
+		l.drop(id)
+	}
+	for other := range l.kept {
+		if l.keptBytes <= headerMemory {
+			break
+		}
+		l.drop(other)
+	}
+}
+
+// size is 0 until it has come.
+func (h *header) size() int { return len(h.text) + min(len(h.text), 1)*headerOverhead }
+
+// drop needs l.mu.
+func (l *listings) drop(id mailbox.ContentID) {
+	if h := l.kept[id]; h != nil {
+		l.keptBytes -= h.size()
+		delete(l.kept, id)
+	}
+}
+
+// forget is for a body that has come.
+func (l *listings) forget(id mailbox.ContentID) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.drop(id)
 }
 
 func (s *sender) wantHeaders(fr frame) error {

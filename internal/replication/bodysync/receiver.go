@@ -270,6 +270,7 @@ func (r *receiver) land(fl *flight, pin *body.Pin, err error) {
 	r.mu.Lock()
 	delete(r.flights, fl.id)
 	r.mu.Unlock()
+	r.listings.forget(fl.id)
 	if pin != nil && fl.slot != nil {
 		r.arrived(fl.id)
 	}
