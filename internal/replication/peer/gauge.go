@@ -80,13 +80,17 @@ func (g *gauge) round() time.Duration { return g.roundTrip + g.slack() }
 // carries is how much crosses in some time.
 func (g *gauge) carries(d time.Duration) int64 { return int64(slices.Max(g.rates[:]) * d.Seconds()) }
 
-// limit is how many bytes should be in flight.
-func (g *gauge) limit() int64 {
+// limit is how many bytes may be in flight. On a narrow path that is more than the aim: a round trip
+// that has grown passes for a queue until it is measured again, and clients must not wait for that.
+func (g *gauge) limit() int64 { return max(g.aim(), piecesPerSlack*minPiece) }
+
+// aim is how many should be, and bounds the bodies that nobody waits for.
+func (g *gauge) aim() int64 {
 	limit := min(g.holds, g.byRate())
 	if time.Since(g.seenEmpty) > easeAfter {
 		limit = min(limit, g.carries(g.roundTrip*3/4))
 	}
-	return max(limit, piecesPerSlack*minPiece)
+	return max(limit, minPiece)
 }
 
 // byRate allows for a lost packet, which holds up its connection for a round trip or two more.
@@ -155,7 +159,8 @@ func (g *gauge) count(n int64) {
 	if r.taken > minUnpaced { // a shaper may let less through at once, however narrow the link
 		g.rates[0] = max(g.rates[0], rate)
 	}
-	if elapsed < g.round() || n == 0 {
+	// Frames count once they are whole, so on a narrow path a few that end together would pass for a wide one.
+	if elapsed < g.round() || n == 0 || r.taken < firstLimit && elapsed < unpacedTime {
 		return
 	}
 	if r.limited { // or else a low rate says nothing of the path

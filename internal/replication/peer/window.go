@@ -48,6 +48,7 @@ type window struct {
 	reported   time.Time // when the peer last said how much it has read
 	paced      time.Time // when all that was admitted will have left, at an even pace
 	overloaded time.Time // when new work was last found late; zero if that is over
+	wasLate    bool      // new work has been, on this link
 	alarm      *time.Timer
 }
 
@@ -75,6 +76,8 @@ type line struct {
 	inParts bool  // the last piece was a part
 	owed    int64 // bytes that this part owes to others, whatever their rank
 }
+
+func (l line) busy() bool { return l.flying > 0 || len(l.waiting) > 0 }
 
 type waiter struct {
 	Place
@@ -112,7 +115,7 @@ func (w *window) admit(ctx context.Context, p Place, n int64) error {
 
 // wakeUp forgets the new work that was sent while nothing was paced, since nobody has asked the peer about that.
 func (w *window) wakeUp() {
-	busy := slices.ContainsFunc(w.lines[:], func(l line) bool { return l.flying > 0 || len(l.waiting) > 0 })
+	busy := slices.ContainsFunc(w.lines[:], line.busy)
 	if busy || time.Since(w.reported) < w.gauge.round() {
 		return
 	}
@@ -169,6 +172,9 @@ func (w *window) next() (Class, bool) {
 		l := &w.lines[class]
 		if len(l.waiting) == 0 && !(l.inParts && l.flying > 0) {
 			continue
+		}
+		if class == Bodies && flying >= w.gauge.aim() {
+			break
 		}
 		// What a lower class has in flight may be stuck before the peer's disk. It must not keep back a few pieces of this one.
 		for _, lower := range w.lines[class+1:] {
@@ -245,11 +251,11 @@ func (w *window) fit(stream int, n int64) (fits, ask bool) {
 		if w.overloaded.IsZero() {
 			w.gauge.forget()
 		}
-		w.overloaded = time.Now()
+		w.overloaded, w.wasLate = time.Now(), true
 	} else if !w.waiting() || time.Since(w.overloaded) > remeasureAfter {
 		w.overloaded = time.Time{}
 	}
-	sent, room := r.sent.Load(), w.gauge.unpaced()
+	sent, room := r.sent.Load(), w.unpacedRoom()
 	if fits = w.overloaded.IsZero() && sent+n-r.reported <= room; fits {
 		sent = r.sent.Add(n)
 	}
@@ -260,6 +266,20 @@ func (w *window) fit(stream int, n int64) (fits, ask bool) {
 		r.asked = sent
 	}
 	return fits, ask
+}
+
+// unpacedRoom is how much such work may be in flight. On a path that has not been seen to be wide, minUnpaced is only a hope.
+// If that is wrong, accounts' changes and what clients wait for lose half a second or more.
+func (w *window) unpacedRoom() int64 {
+	switch room := w.gauge.unpaced(); {
+	case room > minUnpaced:
+		return room
+	case slices.ContainsFunc(w.lines[:Bodies], line.busy):
+		return 0
+	case w.wasLate:
+		return w.gauge.limit()
+	}
+	return minUnpaced
 }
 
 // emptiest returns the bulk stream with the least in flight, and books n more bytes on it.

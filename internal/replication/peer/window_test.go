@@ -227,3 +227,68 @@ func TestAReportOfMoreThanWasSentIsRefused(t *testing.T) {
 		t.Error("it was taken")
 	}
 }
+
+// Pushed mail would be a second's queue on a narrow path, just when a catch-up needs it.
+func TestUnpacedWorkLeavesANarrowPathToWhatClientsWaitFor(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		w := newWindow(func(int64) {})
+		fits := func(n int64) bool {
+			ok, _ := w.fit(urgentStream, n)
+			return ok
+		}
+		allArrives := func() {
+			taken := make([]int64, paceStream)
+			for i := range taken {
+				taken[i] = w.routes[i].sent.Load()
+			}
+			must.Succeed(t, w.report(t.Context(), taken, 0, time.Time{}))
+		}
+		must.Succeed(t, w.admit(t.Context(), Place{Class: Facts}, minPiece))
+		if w.spend(Facts, minPiece, backlogStream, minPiece, 0); fits(1000) {
+			t.Error("it went ahead of facts, on a path that may be narrow")
+		}
+		if allArrives(); !fits(minUnpaced) {
+			t.Error("it was kept from an idle path")
+		}
+		time.Sleep(2 * unpacedTime)
+		if fits(1000) {
+			t.Error("it was sent behind work that is late")
+		}
+		if allArrives(); fits(minUnpaced) || !fits(1000) {
+			t.Error("a path that has turned out narrow should take a little, and no more")
+		}
+	})
+}
+
+// Four connections share a path of 256 KiB/s, and so finish their frames at about the same time.
+func TestFramesThatEndTogetherDoNotPassForAWidePath(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		const rate, frame = 256 << 10, 16 << 10
+		g := newGauge()
+		g.restart()
+		for range 20 {
+			time.Sleep(4*frame*time.Second/rate - 4*minSlack)
+			for range 4 {
+				time.Sleep(minSlack)
+				g.this.limited = true
+				g.count(frame)
+			}
+		}
+		if seen := g.carries(time.Second); seen > rate*3/2 || seen < rate/2 {
+			t.Errorf("it takes the path for one of %d KiB/s", seen>>10)
+		}
+	})
+}
+
+// Each trip of a round waits in the queue that they make.
+func TestBodiesThatNobodyWaitsForKeepANarrowLinesQueueToTwoPieces(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		l := newPath(t, 2*time.Millisecond)
+		l.rate, l.frame = 256<<10, minPiece
+		l.send(2 * time.Second)
+		if use, deepest := l.send(2 * remeasureAfter); use < 0.9 || deepest > 65*time.Millisecond {
+			t.Errorf("the line was %.2f full, with a queue of up to %v", use, deepest)
+		}
+		time.Sleep(time.Second)
+	})
+}
