@@ -224,3 +224,17 @@ func BenchmarkIdle(b *testing.B) {
 	b.ReportMetric(100*(cpu-cpuBefore)/2/float64(b.Elapsed()), "%core")
 	b.ReportMetric((sent-sentBefore)/b.Elapsed().Seconds(), "sent-B/s")
 }
+
+func TestAQueueDropsFramesThatHaveBecomeVoid(t *testing.T) {
+	r := newRig(t)
+	a, b := r.link()
+	r.wire.Silence()
+	long, void := make([]byte, 2*firstLimit), new(atomic.Bool)
+	a.Backlog.Send(0, long)
+	a.Backlog.SendUnless(void, 0, []byte("void"))
+	a.Backlog.SendUnless(new(atomic.Bool), 0, []byte("still due"))
+	void.Store(true)
+	r.wire.Heal()
+	expect(t, b.Backlog.Stream, long)
+	expect(t, b.Backlog.Stream, []byte("still due"))
+}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/codec"
@@ -97,6 +98,7 @@ type Queue struct {
 type ranked struct {
 	rank  int
 	frame []byte
+	void  *atomic.Bool // or nil
 }
 
 func newQueue(s *Stream, class Class) *Queue {
@@ -104,14 +106,17 @@ func newQueue(s *Stream, class Class) *Queue {
 }
 
 // Send queues a frame behind those of the same rank or lower. It keeps the frame, which nobody may change any more.
-func (q *Queue) Send(rank int, frame []byte) {
+func (q *Queue) Send(rank int, frame []byte) { q.SendUnless(nil, rank, frame) }
+
+// SendUnless is Send for a frame that is dropped if void is set before its turn.
+func (q *Queue) SendUnless(void *atomic.Bool, rank int, frame []byte) {
 	if q.check(len(frame)) != nil {
 		return
 	}
 	q.queueing.Lock()
 	defer q.queueing.Unlock()
 	at := sort.Search(len(q.waiting), func(i int) bool { return q.waiting[i].rank > rank })
-	q.waiting = slices.Insert(q.waiting, at, ranked{rank, frame})
+	q.waiting = slices.Insert(q.waiting, at, ranked{rank, frame, void})
 	nudge(q.more)
 }
 
@@ -120,8 +125,10 @@ func (q *Queue) next(room int) (frames [][]byte) {
 	q.queueing.Lock()
 	defer q.queueing.Unlock()
 	for ; len(q.waiting) > 0 && (frames == nil || len(q.waiting[0].frame) <= room); q.waiting = q.waiting[1:] {
-		frames, room = append(frames, q.waiting[0].frame), room-len(q.waiting[0].frame)
-		q.waiting[0].frame = nil
+		if next := q.waiting[0]; next.void == nil || !next.void.Load() {
+			frames, room = append(frames, next.frame), room-len(next.frame)
+		}
+		q.waiting[0] = ranked{}
 	}
 	return frames
 }

@@ -28,6 +28,7 @@ type link struct {
 	carrier  *bodysync.Carrier
 	backfill *backfill
 	expected expected
+	packer   packer
 	turns    chan struct{} // see takeTurn
 	workers  sync.WaitGroup
 	pool     *workerpool.Pool

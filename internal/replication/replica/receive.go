@@ -65,8 +65,9 @@ func (l *link) receiveAll() {
 
 func (l *link) receive(s *peer.Stream, backlog chan<- []*account) error {
 	var urgent, quiet []*account
+	var u unpacker
 	for {
-		m, err := l.read(s)
+		m, err := l.read(s, &u)
 		if m != nil {
 			if a, isUrgent := l.post(m); isUrgent {
 				urgent = append(urgent, a)
@@ -91,14 +92,14 @@ func (l *link) receive(s *peer.Stream, backlog chan<- []*account) error {
 }
 
 // read returns no message and no error for one that only its account need suffer for.
-func (l *link) read(s *peer.Stream) (*protocol.Message, error) {
+func (l *link) read(s *peer.Stream, u *unpacker) (*protocol.Message, error) {
 	frame, err := s.Receive()
 	if err != nil {
 		return nil, err
 	}
 	defer s.Recycle(frame)
 	m := new(protocol.Message)
-	if len(frame) < positionSize {
+	if frame, err = u.unpack(frame); err != nil || len(frame) < positionSize {
 		return nil, codec.ErrMalformed
 	}
 	err = codec.Decode(frame[positionSize:], m)

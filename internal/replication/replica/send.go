@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"twinbox.dev/twinbox/internal/core/codec"
 	"twinbox.dev/twinbox/internal/core/protocol"
@@ -29,6 +30,7 @@ type outbox struct {
 	hurried bool
 	long    int // bytes that it has sent on Long since it was last idle
 	frames  []numbered
+	resent  *atomic.Bool // set once they have gone on a faster connection
 }
 
 type numbered struct {
@@ -39,7 +41,7 @@ type numbered struct {
 // sendEarly sends those of a step's messages that need not wait for its commit, each when its ticket is durable. It returns the rest.
 func (l *link) sendEarly(a *account, messages []*protocol.Message) (rest []*protocol.Message) {
 	if a.Urgent() {
-		a.outbox.hurry(l)
+		l.hurry(a)
 	}
 	for ; len(messages) > 0 && messages[0].Early; messages = messages[1:] {
 		l.sendAfter(store.Ticket(messages[0].Ticket), a, messages[:1])
@@ -77,7 +79,7 @@ func encode(messages []*protocol.Message) []numbered {
 }
 
 func (l *link) dispatch(a *account, messages []*protocol.Message, frames []numbered) {
-	o, urgent, now := &a.outbox, l.urgentSender(&a.outbox, frames), l.r.now()
+	o, urgent, now := &a.outbox, l.urgentSender(a, frames), l.r.now()
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for i, m := range messages {
@@ -87,33 +89,55 @@ func (l *link) dispatch(a *account, messages []*protocol.Message, frames []numbe
 			urgent(frames[i].frame)
 			continue
 		}
-		if l.Backlog.Send(0, frames[i].frame); o.link != l {
-			o.link, o.hurried, o.frames = l, false, nil
+		if o.link != l {
+			o.link, o.hurried, o.frames, o.resent = l, false, nil, new(atomic.Bool)
 		}
+		l.Backlog.SendUnless(o.resent, 0, l.packAlone(frames[i].frame))
 		o.frames = append(o.frames, frames[i])
 	}
 }
 
-// urgentSender returns how to send those of the frames that are urgent. Calling that needs o.mu.
-func (l *link) urgentSender(o *outbox, frames []numbered) func(frame []byte) {
+// urgentSender returns how to send those of the frames that are urgent. Calling that needs the outbox's lock.
+func (l *link) urgentSender(a *account, frames []numbered) func(frame []byte) {
 	size := 0
 	for _, f := range frames {
 		size += len(f.frame)
 	}
 	if size <= short {
-		return func(frame []byte) { l.Rounds.Send(frame) }
+		return func(frame []byte) {
+			if l.packs(frame) {
+				l.packer.inOrder(a.name, frame, l.Rounds.Send)
+			} else {
+				l.Rounds.Send(frame)
+			}
+		}
 	}
 	return func(frame []byte) {
-		o.long += len(frame)
-		l.Long.Send(o.long, frame)
+		a.outbox.long += len(frame)
+		l.Long.Send(a.outbox.long, l.packAlone(frame))
 	}
 }
 
-func (o *outbox) hurry(l *link) {
+func (l *link) packs(frame []byte) bool {
+	sent, _ := l.Bytes()
+	return l.packer.worthwhile(l.r.now(), sent, len(frame))
+}
+
+// packAlone is for the queues, which change the order of their frames. A short one has too little that repeats.
+func (l *link) packAlone(frame []byte) []byte {
+	if len(frame) < dictionarySize || !l.packs(frame) {
+		return frame
+	}
+	return pack(packedAlone, frame, nil)
+}
+
+func (l *link) hurry(a *account) {
+	o := &a.outbox
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.link == l {
-		send := l.urgentSender(o, o.frames)
+	if o.link == l && !o.hurried {
+		o.resent.Store(true)
+		send := l.urgentSender(a, o.frames)
 		for _, f := range o.frames {
 			send(f.frame)
 		}
