@@ -119,8 +119,8 @@ type Account interface {
 	// ReadAhead hints that a few such entries are about to be read. It does not wait for them.
 	ReadAhead(entries []mailbox.Entry)
 	// RemoteHeaders fetches the headers of those entries whose bytes only the peer has, in one round trip.
-	// Each ends with its blank line. For any that it leaves out, use Read.
-	RemoteHeaders(ctx context.Context, entries []mailbox.Entry) map[mailbox.ContentID][]byte
+	// Each ends with its blank line. For any that it leaves out, use Read. It reports false if it could not ask the peer for them.
+	RemoteHeaders(ctx context.Context, entries []mailbox.Entry) (headers map[mailbox.ContentID][]byte, asked bool)
 	// Skim is a cheaper Read for a few dozen entries. It passes visit their bytes, in any order, until that returns false.
 	// It never waits for the peer: a body that only the peer has is passed over, or its ReadAt fails. Its calls may overlap any others.
 	Skim(entries []mailbox.Entry, visit func(i int, body io.ReaderAt) bool)

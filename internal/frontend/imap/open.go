@@ -48,7 +48,11 @@ func (o *opener) open(s *session, e mailbox.Entry, upcoming []mailbox.Entry) (ba
 func (o *opener) openHeader(s *session, e mailbox.Entry, upcoming []mailbox.Entry) (backend.Reader, error) {
 	if e.UID > o.ordered {
 		next := append([]mailbox.Entry{e}, upcoming[:min(headersAhead-1, len(upcoming))]...)
-		o.headers, o.ordered = s.account.RemoteHeaders(s.ctx, next), next[len(next)-1].UID
+		// Without a link it asks again for the next message, or a link that returned would have to carry all their bodies, one by one.
+		var asked bool
+		if o.headers, asked = s.account.RemoteHeaders(s.ctx, next); asked {
+			o.ordered = next[len(next)-1].UID
+		}
 	}
 	if text, remote := o.headers[e.Content]; remote {
 		return header(text), nil

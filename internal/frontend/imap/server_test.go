@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"io"
 	"net"
 	"strings"
 	"sync/atomic"
@@ -232,4 +233,51 @@ func TestOnlySomeStrangersMayHoldALongCommand(t *testing.T) {
 	}
 	first.await("* BYE [LIMIT]")
 	quiet.do("LOGIN ann secret", "OK")
+}
+
+// relinking has every body on its peer, and no link until it has had to read one.
+type relinking struct {
+	backend.Store
+	read *atomic.Int64
+}
+
+type relinkingAccount struct {
+	backend.Account
+	read *atomic.Int64
+}
+
+func (s relinking) Open(name string) backend.Account {
+	return relinkingAccount{s.Store.Open(name), s.read}
+}
+
+func (relinkingAccount) Skim([]mailbox.Entry, func(int, io.ReaderAt) bool) {}
+
+func (a relinkingAccount) RemoteHeaders(_ context.Context, entries []mailbox.Entry) (map[mailbox.ContentID][]byte, bool) {
+	if a.read.Load() == 0 {
+		return nil, false
+	}
+	headers := map[mailbox.ContentID][]byte{}
+	for _, e := range entries {
+		headers[e.Content] = []byte("Subject: hello\r\n\r\n")
+	}
+	return headers, true
+}
+
+func (a relinkingAccount) Read(ctx context.Context, e mailbox.Entry) (backend.Reader, error) {
+	a.read.Add(1)
+	return a.Account.Read(ctx, e)
+}
+
+func TestAListingFetchesOnlyHeadersOnceTheLinkIsBack(t *testing.T) {
+	a, b := nodetest.Pair(t)
+	var read atomic.Int64
+	s := serve(t, testLimits(), relinking{a, &read}, b).sides[0]
+	for i := range 50 {
+		s.deliver(t, fmt.Sprintf("Subject: hello\r\n\r\n%d", i))
+	}
+	c := s.login(t)
+	c.do("EXAMINE INBOX", "OK")
+	if got := c.do("FETCH 1:* BODY[HEADER]", "OK"); strings.Count(got, "hello") != 50 || read.Load() != 1 {
+		t.Errorf("%d bodies were read; got %q", read.Load(), got)
+	}
 }

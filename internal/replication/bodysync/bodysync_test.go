@@ -475,3 +475,18 @@ func TestAHeaderCrossesOnceHoweverManyListIt(t *testing.T) {
 		t.Errorf("%d headers are kept, though their bodies have come", len(b.listings.kept))
 	}
 }
+
+func TestWhatAClientWaitsForPassesPushesThatAreLate(t *testing.T) {
+	var between *wire.Wire
+	a, b := connect(t, inMemory(t), inMemory(t), func(w *wire.Wire) { between = w })
+	wanted := a.deliver(1, 100)
+	between.SetRate(8 << 10)
+	must.Await(t, "the pushes are late", func() bool {
+		must.Get(a.Put(t.Context(), bytes.NewReader(bodytest.Noise(16<<10)), a.Push))(t).Release()
+		return a.link.Urgent.Clogged()
+	})
+	if b.fetch(t, true, wanted...); b.link.Urgent.Received() > a.link.Urgent.Sent()*3/4 {
+		t.Error("the body came after the pushes")
+	}
+	between.SetRate(0)
+}

@@ -329,8 +329,10 @@ func (s *sender) next(o *outlet) (ids []mailbox.ContentID, rank int) {
 }
 
 // crowded reports whether urgent bodies should take the bulk connections. A crowd of them would hold
-// up live mail on the urgent one, and be more than one connection can carry over a long path.
-func (s *sender) crowded() bool { return s.link.Flying(peer.Awaited) > 2*s.link.PieceSize() }
+// up live mail on the urgent one, and be more than one connection can carry over a long path. Or pushes may hold them up.
+func (s *sender) crowded() bool {
+	return s.link.Flying(peer.Awaited) > 2*s.link.PieceSize() || s.link.Urgent.Clogged()
+}
 
 func (s *sender) send(o job, stream *peer.Stream, k kind, id mailbox.ContentID, data []byte) error {
 	pass, err := s.link.Admit(o.Place, len(data))

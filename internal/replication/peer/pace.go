@@ -68,6 +68,15 @@ func (s *Stream) TrySend(parts ...[]byte) bool {
 	return fits
 }
 
+// Clogged reports whether TrySend has put so much on the stream, before the path turned out narrow, that others are quicker.
+func (s *Stream) Clogged() bool {
+	w := s.link.window
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	r := &w.routes[s.index]
+	return w.wasLate && r.sent.Load()-r.reported > w.gauge.limit()
+}
+
 // Emptiest returns the bulk stream with the least in flight.
 func (l *Link) Emptiest() *Stream { return l.streams[l.window.emptiest(0)] }
 

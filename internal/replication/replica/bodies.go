@@ -71,20 +71,20 @@ func (h *handle) ReadAhead(entries []mailbox.Entry) {
 	}()
 }
 
-func (h *handle) RemoteHeaders(ctx context.Context, entries []mailbox.Entry) map[mailbox.ContentID][]byte {
+func (h *handle) RemoteHeaders(ctx context.Context, entries []mailbox.Entry) (_ map[mailbox.ContentID][]byte, asked bool) {
 	r := h.a.r
 	ids, l := r.opts.Bodies.NotHere(contentsOf(entries)), r.state.Load().link
 	if len(ids) == 0 || l == nil {
-		return nil
+		return nil, len(ids) == 0
 	}
-	texts, _ := l.carrier.Headers(ctx, ids) // Read will meet the error again
+	texts, err := l.carrier.Headers(ctx, ids) // Read will meet the error again
 	headers := map[mailbox.ContentID][]byte{}
 	for i, text := range texts {
 		if len(text) > 0 {
 			headers[ids[i]] = text
 		}
 	}
-	return headers
+	return headers, err == nil
 }
 
 func (h *handle) Skim(entries []mailbox.Entry, visit func(int, io.ReaderAt) bool) {

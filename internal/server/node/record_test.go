@@ -206,7 +206,8 @@ func (r *rig) checkOwnCopies() (broken []string) {
 				entries = append(entries, m.Entry)
 			}
 			h := s.Open(account)
-			if n := len(h.RemoteHeaders(r.t.Context(), entries)); n > 0 {
+			headers, _ := h.RemoteHeaders(r.t.Context(), entries)
+			if n := len(headers); n > 0 {
 				broken = append(broken, fmt.Sprintf("%s: side %d has caught up, and lacks %d bodies", account, side, n))
 			}
 			h.Close()
