@@ -17,9 +17,9 @@ func (t *Tally) Code(c *codec.Coder) {
 	codec.Int(c, 2, &t.Bytes)
 }
 
-func (t *Tally) add(m *mailbox.Message, sign int64) {
+func (t *Tally) add(size, sign int64) {
 	t.Messages += sign
-	t.Bytes += sign * m.Size
+	t.Bytes += sign * size
 }
 
 func (l *Ledger) listKey(kind byte, id mailbox.ID) []byte {
@@ -27,7 +27,30 @@ func (l *Ledger) listKey(kind byte, id mailbox.ID) []byte {
 	return l.keyBuf
 }
 
-// Lacks reports whether a message's body is listed as still to be fetched.
+// Lack is a line of the list of bodies that are still to be fetched. It has all that crossing it off needs.
+type Lack struct {
+	Message mailbox.ID
+	Content mailbox.ContentID
+	Size    int64
+}
+
+// LackOf returns the line that a message has, or would have.
+func LackOf(m *mailbox.Message) Lack { return Lack{m.ID, m.Content, m.Size} }
+
+// Code implements codec.Record. The message is in the key.
+func (line *Lack) Code(c *codec.Coder) {
+	codec.Array(c, 1, line.Content[:])
+	codec.Int(c, 2, &line.Size)
+}
+
+// Listed returns a message's line, if its body is listed as still to be fetched.
+func (l *Ledger) Listed(id mailbox.ID) (line Lack, listed bool) {
+	line.Message = id
+	listed = l.Lacking.Messages > 0 && l.get(l.listKey(lackingKey, id), &line)
+	return line, listed
+}
+
+// Lacks is Listed, without the line.
 func (l *Ledger) Lacks(id mailbox.ID) bool {
 	return l.Lacking.Messages > 0 && l.kv.Get(l.listKey(lackingKey, id)) != nil
 }
@@ -35,23 +58,15 @@ func (l *Ledger) Lacks(id mailbox.ID) bool {
 // Lack lists a message's body as still to be fetched.
 func (l *Ledger) Lack(m *Message) {
 	if !m.Gone && !m.Lost() && !l.Lacks(m.ID) {
-		l.kv.Set(l.listKey(lackingKey, m.ID), m.Content[:])
-		l.Lacking.add(&m.Message, +1)
+		l.set(l.listKey(lackingKey, m.ID), new(LackOf(&m.Message)))
+		l.Lacking.add(m.Size, +1)
 	}
 }
 
-// Unlack takes a message off that list.
-func (l *Ledger) Unlack(m *Message) {
-	if l.Lacks(m.ID) {
-		l.kv.Delete(l.listKey(lackingKey, m.ID))
-		l.Lacking.add(&m.Message, -1)
-	}
-}
-
-// Lack is a line of that list.
-type Lack struct {
-	Message mailbox.ID
-	Content mailbox.ContentID
+// Unlack takes a line off that list.
+func (l *Ledger) Unlack(line Lack) {
+	l.kv.Delete(l.listKey(lackingKey, line.Message))
+	l.Lacking.add(line.Size, -1)
 }
 
 // AllLacking returns up to so many lines of that list.
@@ -62,8 +77,7 @@ func (l *Ledger) LackingFrom(first mailbox.ID, most int) (lines []Lack) {
 	if l.Lacking.Messages > 0 {
 		l.scan(l.listKey(lackingKey, first), 0, func(key, value []byte) bool {
 			lines = append(lines, Lack{Message: mailbox.ID(key[1:])})
-			copy(lines[len(lines)-1].Content[:], value)
-			return len(lines) < most
+			return l.decode(key, value, &lines[len(lines)-1]) && len(lines) < most
 		})
 	}
 	return lines
@@ -80,8 +94,8 @@ func (l *Ledger) AllLost() (ids []mailbox.ID) {
 
 // listBody keeps both lists in step with a message's new fact.
 func (l *Ledger) listBody(old *Message, fact *mailbox.Message) {
-	if !old.Gone && (fact.Gone || fact.Lost()) {
-		l.Unlack(old)
+	if !old.Gone && (fact.Gone || fact.Lost()) && l.Lacks(old.ID) {
+		l.Unlack(LackOf(&old.Message))
 	}
 	switch {
 	case fact.Lost() && !old.Lost():

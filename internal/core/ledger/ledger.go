@@ -63,7 +63,7 @@ const (
 	indexKey     = 'i' // folder, first UID -> chunk
 	promotionKey = 'p' // folder, UID -> Promotion
 	RepeatKey    = 'r' // a delivery's identity -> that of the latest message that repeats it
-	lackingKey   = 'w' // identity -> content id
+	lackingKey   = 'w' // identity -> Lack
 	lostKey      = 'x' // identity
 	batchKey     = 'b' // a batch's number, the index of a copy -> page
 	noteKey      = 'o' // kind, name -> note

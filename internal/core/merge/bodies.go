@@ -17,13 +17,31 @@ func (a *Account) holds(content mailbox.ContentID) bool {
 
 // Arrived takes a message off the list of those that lack their bodies, if its body is here now.
 func (a *Account) Arrived(id mailbox.ID) {
-	if m := a.Message(id); m != nil && a.Lacks(id) && a.holds(m.Content) {
-		a.Unlack(m)
-		if f := a.Folder(m.Folder); f.Withholds {
-			f.Published = 0
-			a.PutFolder(f)
-		}
+	if line, listed := a.Listed(id); listed {
+		a.CrossOff(line)
 	}
+	a.noteRefilled()
+}
+
+// CrossOff is Arrived for a line that this step has read from the list. It reports whether the body is here.
+func (a *Account) CrossOff(line ledger.Lack) bool {
+	if !a.holds(line.Content) {
+		return false
+	}
+	a.Unlack(line)
+	a.noteRefilled()
+	if a.Covered == a.Seq { // so no message is waiting for a number
+		return true
+	}
+	if m := a.Message(line.Message); m != nil && a.Folder(m.Folder).Withholds {
+		f := a.Folder(m.Folder)
+		f.Published = 0
+		a.PutFolder(f)
+	}
+	return true
+}
+
+func (a *Account) noteRefilled() {
 	a.Refilling = a.Refilling && (a.Rebuilding || a.Lacking.Messages > 0)
 }
 
@@ -31,9 +49,7 @@ func (a *Account) Arrived(id mailbox.ID) {
 // the link's end cut short, or with another account's mail. On a link, whoever pulls them does that.
 func (a *Account) lookForBodies() {
 	for _, line := range a.AllLacking(math.MaxInt) {
-		if a.holds(line.Content) {
-			a.Arrived(line.Message)
-		}
+		a.CrossOff(line)
 	}
 }
 
@@ -82,7 +98,7 @@ func (a *Account) checkBodies(messages []*ledger.Message) error {
 	var lacking Bodiless
 	for _, m := range messages {
 		if a.lacks(m) {
-			lacking = append(lacking, ledger.Lack{Message: m.ID, Content: m.Content})
+			lacking = append(lacking, ledger.LackOf(&m.Message))
 		}
 	}
 	if lacking == nil {

@@ -158,7 +158,7 @@ func (a *Account) takeChanges(m *Message) {
 		case len(a.fresh) == maxArrivals:
 			a.overflow = ch.Seq
 		case !slices.ContainsFunc(a.fresh, func(r arrival) bool { return r.Message == ch.Message.ID }):
-			a.fresh = append(a.fresh, arrival{ch.Seq, ledger.Lack{Message: ch.Message.ID, Content: ch.Message.Content}})
+			a.fresh = append(a.fresh, arrival{ch.Seq, ledger.LackOf(ch.Message)})
 		}
 	}
 }

@@ -2,13 +2,16 @@ package replica
 
 import (
 	"encoding/binary"
+	"maps"
 	"slices"
 	"sync"
 
-	"twinbox.dev/twinbox/internal/core/ledger"
+	"golang.org/x/sync/errgroup"
+
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/storage/body"
+	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
 // A backlog's bodies come in the order of the peer's disk, with no word of whose they are. To cross them
@@ -17,7 +20,6 @@ import (
 const (
 	// maxExpected bounds that at some 40 MB. What is left out is crossed off by the last pass, like all that a race has missed.
 	maxExpected = 1 << 20
-	maxRipe     = 1 << 15
 	// Crossing off goes through an account's whole list. So it waits until half has come, and is worth a step, or until all has.
 	worthAStep  = 16
 	crossAtOnce = 512
@@ -25,11 +27,10 @@ const (
 
 // expected is the bodies whose facts have come without them.
 type expected struct {
-	ripe chan string // accounts with some to cross off
-
 	mu   sync.Mutex
 	over bool
 	by   map[uint64]*expecting // the first bytes of an id will do, as this is only a hint
+	ripe map[string]struct{}   // accounts with some to cross off
 }
 
 // expecting counts one account's.
@@ -80,37 +81,61 @@ func (e *expected) arrive(id mailbox.ContentID) {
 	if x.missing, x.arrived = x.missing-1, x.arrived+1; x.missing > 0 && x.arrived < max(x.missing, worthAStep) {
 		return
 	}
-	x.arrived = 0
-	select {
-	case e.ripe <- x.account:
-	default:
+	if x.arrived = 0; e.ripe == nil {
+		e.ripe = map[string]struct{}{}
 	}
+	e.ripe[x.account] = struct{}{}
+}
+
+// takeRipe returns the accounts in the order of their keys, as neighbours share the metadata's blocks.
+func (e *expected) takeRipe() []string {
+	e.mu.Lock()
+	ripe := e.ripe
+	e.ripe = nil
+	e.mu.Unlock()
+	return slices.Sorted(maps.Keys(ripe))
 }
 
 func (e *expected) end() {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.by, e.over = nil, true
-	close(e.ripe)
 }
 
-// crossOffAsTheyCome returns once offers has, and nothing more is ripe.
+// crossOffAsTheyCome returns once offers has, and nothing more is ripe. No client waits for this
+// work, and it is a third of a catch-up's. So while bodies are still coming, the joins go first.
 func (l *link) crossOffAsTheyCome(offers func() error) error {
-	var workers sync.WaitGroup
-	for range backgroundWorkers() {
-		workers.Go(func() {
-			for name := range l.expected.ripe {
+	over := make(chan error, 1)
+	l.workers.Go(func() { over <- offers() })
+	for {
+		select {
+		case <-l.current:
+			l.crossOffAll(l.expected.takeRipe())
+			sleep.For(l.ctx, l.r.timing.Glance())
+		case err := <-over:
+			l.expected.end()
+			l.crossOffAll(l.expected.takeRipe())
+			return err
+		}
+	}
+}
+
+func (l *link) crossOffAll(accounts []string) {
+	var workers errgroup.Group
+	workers.SetLimit(backgroundWorkers())
+	for some := range slices.Chunk(accounts, quietBatch) {
+		workers.Go(func() error {
+			for _, name := range some {
 				a := l.r.acquire(name)
 				for from, more := (mailbox.ID{}), true; more && l.ctx.Err() == nil; {
 					_, from, more, _ = l.crossOff(a, from) // the last pass will meet the error again
 				}
 				a.release()
 			}
+			return nil
 		})
 	}
-	defer workers.Wait()
-	defer l.expected.end()
-	return offers()
+	_ = workers.Wait()
 }
 
 // crossOff goes through a page of an account's list, and takes off the bodies that have come. It returns the rest of that page.
@@ -125,13 +150,7 @@ func (l *link) crossOff(a *account, from mailbox.ID) (rest errand, next mailbox.
 		pins := a.r.opts.Bodies.HoldAll(ids)
 		a.held, a.pins = pinsByID(ids, pins), append(a.pins, pins...)
 		a.unhurried = len(a.Pressing(1)) == 0
-		rest = a.errand(slices.DeleteFunc(listed, func(line ledger.Lack) bool {
-			if a.held[line.Content] == nil {
-				return false
-			}
-			a.Arrived(line.Message)
-			return !a.Lacks(line.Message)
-		}))
+		rest = a.errand(slices.DeleteFunc(listed, a.CrossOff))
 		if a.Whole() {
 			rest, more = errand{}, false
 		}
