@@ -35,7 +35,8 @@ These were weighed when it was designed, in models and not in this code, so thei
 - **Three connections, and sending twice.** An account's backlog may be queued behind megabytes when a client comes for it. A short queue would have starved a long link.
   So its messages are sent again on a faster connection, and the receiver orders them by number.
 - **A UID is withdrawn when a FETCH misses its body**, and not when the link ends. Most are never asked for. A command that names such a UID passes it over, as a COPY must,
-  or the EXPUNGE that follows would delete mail that was never copied.
+  or the EXPUNGE that follows would delete mail that was never copied. At first that held on the other side too, which had the body all along. There a UID EXPUNGE that met the join said OK and
+  deleted nothing (chaos, seed 17201, once). That side now takes it for a promotion. We thought of letting every old UID follow, and refusing such a COPY; but then one unreadable message would stop a COPY of its whole folder.
 - **Only the peer's delay counts against the peer.** At first a leader on a slow disk went ahead because of its own syncs. Its mark was then always live, and the healthy side could never take over.
 - **Hung means that nothing finishes.** We first took a write of a lease's length for a hung disk. At 20 operations a second a sound disk needed 5 s for 4 MiB of bodies and 2.4 s for one sync,
   so the link ended twice in 30 s and 523 messages were renumbered. Now any finished write is a sign of life, and the same run ends no link.

@@ -115,11 +115,12 @@ type Reason uint8
 
 // The reasons.
 const (
-	Removed   Reason = iota // deleted or moved
-	Unshown                 // issued, but never shown
-	BothAlone               // promoted: both sides served the folder while apart
-	LostDisk                // promoted: the peer's lost disk may have served it
-	NoBody                  // withdrawn: its body could not be had
+	Removed    Reason = iota // deleted or moved
+	Unshown                  // issued, but never shown
+	BothAlone                // promoted: both sides served the folder while apart
+	LostDisk                 // promoted: the peer's lost disk may have served it
+	NoBody                   // withdrawn: its body could not be had
+	PeerNoBody               // the same, by the peer, while this side had the body; only a ledger's promotions say so
 )
 
 // Promoted reports whether clients see the message renumbered.

@@ -88,6 +88,19 @@ func (a *Account) Withdraw(id mailbox.ID) bool {
 	return m.Gone || len(m.Places) == 0
 }
 
+// adoptWithdrawal takes back a UID that the peer has withdrawn. If the body is here, no command of
+// ours has passed the message over. So to our sessions it is being promoted, and they may go on using the number.
+func (a *Account) adoptWithdrawal(f *ledger.Folder, v mailbox.Vanished) {
+	e, shown := a.Entry(f, v.UID)
+	a.vanish(f, v)
+	if !shown {
+		return
+	}
+	if m := a.Message(e.Message); m != nil && !m.Lost() && a.holds(e.Content) {
+		a.notePromoted(f, e, mailbox.PeerNoBody)
+	}
+}
+
 // Bodiless refuses a COPY or a MOVE until these bodies have been fetched, so that no new fact names one that its side lacks.
 type Bodiless []ledger.Lack
 

@@ -100,7 +100,11 @@ func (a *Account) adopt(f *ledger.Folder, d mailbox.Delta) {
 	a.LoadEntries(f, len(d.Vanished), func(i int) mailbox.UID { return d.Vanished[i].UID })
 	a.LoadEntries(f, len(d.Entries), func(i int) mailbox.UID { return d.Entries[i].UID })
 	for _, v := range d.Vanished {
-		a.vanish(f, v)
+		if v.Why == mailbox.NoBody {
+			a.adoptWithdrawal(f, v)
+		} else {
+			a.vanish(f, v)
+		}
 	}
 	for _, e := range d.Entries {
 		a.PutEntry(f, e)

@@ -330,11 +330,8 @@ func (a *Account) route(ref mailbox.Ref, uids []mailbox.UID, name string, needed
 // chooseAll is choose for a COPY or a MOVE, which needs all of the messages, and their bodies.
 func (a *Account) chooseAll(from *ledger.Folder, uids []mailbox.UID) ([]chosen, error) {
 	all := a.choose(from, uids)
-	if len(all) < len(uids) && slices.ContainsFunc(a.Find(from, uids), func(e mailbox.Entry) bool {
-		m := a.Survivor(e.Message)
-		return m == nil || !m.In(from.ID())
-	}) {
-		return nil, mailbox.ErrExpunged // a follower's view still lists it, so an OK would pass for a copy
+	if len(all) < len(uids) && a.wouldPassForCopied(from, uids) {
+		return nil, mailbox.ErrExpunged
 	}
 	messages := make([]*ledger.Message, len(all))
 	for i, m := range all {
@@ -360,4 +357,18 @@ func (a *Account) Landed(id mailbox.FolderID, sent []Sent) (validity uint32, fro
 		}
 	}
 	return f.Validity, from, to
+}
+
+// wouldPassForCopied reports whether an OK would mislead a client about a message that can't be chosen. A follower's
+// view may still list one that has left. One that is between two numbers could later be deleted by the old one.
+func (a *Account) wouldPassForCopied(from *ledger.Folder, uids []mailbox.UID) bool {
+	hasLeft := func(e mailbox.Entry) bool {
+		m := a.Survivor(e.Message)
+		return m == nil || !m.In(from.ID())
+	}
+	unnumbered := func(uid mailbox.UID) bool {
+		m := a.Promoted(from, uid)
+		return m != nil && m.In(from.ID()) && m.UIDIn(from.ID()) == 0
+	}
+	return slices.ContainsFunc(a.Find(from, uids), hasLeft) || slices.ContainsFunc(uids, unnumbered)
 }

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -304,4 +305,46 @@ func TestNoDeliveryWaitsForTheBodyOfMailThatHasBeenNoticed(t *testing.T) {
 	if lacks.step(func() {}); !lacks.account.PeerWentAhead() {
 		t.Error("its delivery has been answered")
 	}
+}
+
+// The peer withdraws a UID for want of a body that this side has. A session here has not been told yet, and expunges by that UID.
+func TestAUIDThatOnlyThePeerWithdrewStillNamesItsMessage(t *testing.T) {
+	for side := range 2 {
+		pair := [2]*server{newServer(0), newServer(1)}
+		lacks, has := pair[side], pair[1-side]
+		id, shown := mailbox.ID{1}, history{}
+		lacks.self.Holds = func(mailbox.ContentID) bool { return false }
+		has.deliver(id)
+		exchange(pair, 100, func(int, []byte) {})
+		shown.lookAlone(has)
+		lacks.alone(func() { lacks.account.Withdraw(id) })
+		exchange(pair, 100, func(int, []byte) {})
+
+		lacks.self.Holds = nil
+		for _, s := range []*server{lacks, has} {
+			s.alone(func() { _ = s.account.Remove(s.account.Folder(mailbox.InboxID).Ref(), shown[id]) })
+			if gone := s.account.Message(id).Gone; gone != (s == has) {
+				t.Errorf("side %d withdrew the UID, and a deletion by it on side %d gave gone = %v", side, s.self.Side, gone)
+			}
+		}
+	}
+}
+
+// A promoted message gives up its new UID too. If a COPY by the first said OK, the client would go on to delete it.
+func TestACopyByTheOldUIDOfAMessageThatHasNoneIsRefused(t *testing.T) {
+	pair := [2]*server{newServer(0), newServer(1)}
+	s, id, shown := pair[0], mailbox.ID{1}, history{}
+	for side, s := range pair {
+		s.alone(func() {})
+		s.deliver(mailbox.ID{byte(1 + side)})
+		shown.lookAlone(s)
+	}
+	exchange(pair, 100, func(int, []byte) {})
+	s.self.Holds = func(mailbox.ContentID) bool { return false }
+	s.alone(func() {
+		s.account.Withdraw(id)
+		if _, _, err := s.account.Copy(s.account.Folder(mailbox.InboxID).Ref(), shown[id], "Trash", mailbox.Quota{}); !errors.Is(err, mailbox.ErrExpunged) {
+			t.Errorf("the COPY gave %v", err)
+		}
+	})
 }

@@ -146,6 +146,8 @@ func follow(l *ledger.Ledger, p ledger.Promotion) Promotion {
 		out.Reason = "a disk was lost that may have served the folder"
 	} else if p.Why == mailbox.NoBody {
 		out.Reason = "the message could not be read"
+	} else if p.Why == mailbox.PeerNoBody {
+		out.Reason = "the other side could not read the message"
 	}
 	if m := l.Message(p.Message); m != nil && !m.Gone {
 		out.NowIn, out.New = name(l.Folder(m.Folder)), m.UIDIn(m.Folder)
