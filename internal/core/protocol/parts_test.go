@@ -113,6 +113,7 @@ func TestSendingABacklogDoesNotReadThePeersLines(t *testing.T) {
 	peer.step(func() { deliverMany(peer.account, "") })
 	changes, _ := peer.account.Outbox(0, manyMessages)
 	s.step(func() { s.account.Merge(changes, nil) })
+	s.account = Open("u", kv, s.self.Base, s.Side) // with none of the log in memory
 	for _, sent := range []uint64{0, s.account.Own} {
 		if kv.read = 0; !s.account.onlyAddsAfter(sent) || kv.read > kv.written/4 {
 			t.Errorf("with %d changes sent, it has read %d bytes of a log of %d", sent, kv.read, kv.written)
