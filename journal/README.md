@@ -37,6 +37,7 @@ Where a page says L1 to L12, it means the first design's limits, which have beco
 | [The first design's catch-up](first-design-catch-up.md) | Its runs at full size. |
 | [Catching up beside a plain copy](as-fast-as-a-copy.md) | What a catch-up costs beyond its bytes, and what did and did not help. |
 | [One window for all backlog](one-window.md) | Facts filled a narrow link's queue; why the kernel's pacing was not enough. |
+| [Waits on a narrow link](narrow-waits.md) | Eight things that stood in front of clients at 256 KiB/s, and why each account has its own dictionary. |
 | [Slow links](slow-links.md) | Who goes first when the link is the limit: live mail, opened mailboxes, then the sweep. |
 | [Reading through](reading-through.md) | Listing and reading mail that is still on the peer, beside a backlog and a huge message. |
 | [The link](link.md) | The transport between the sides, and how soon it comes back. |

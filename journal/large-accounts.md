@@ -41,4 +41,18 @@ again. A folder now has one floor for its entries' modseqs (`Restamped`), and no
 - **Dropping the log** after the verdict reads it once: 0.4 to 0.8 s for a million lines.
 - The first look at a folder numbers all its new mail, and a repair or the loss of both disks goes through the whole account.
 
-The owner of an account that is being promoted waits until that is over, as no view in between may be shown: 22 s for the 1.1 GiB of `--of promotion`. The leader also holds the report in memory.
+The owner of an account that is being promoted waits until that is over, as no view in between may be shown. The leader also holds the report in memory.
+
+## Why a promotion took two minutes
+`--of promotion` took 115 s on four cores, and its owner waited 27 s. Now that is 52 to 57 s, and 18 to 19 s. In `--of views` the owner waits under 1 s.
+
+- Each step that sent a chunk read all the lines that the peer had sent meanwhile, to see whether any was ours. That was over a third of the CPU while facts crossed.
+- The follower answers a verdict's parts once for each sync, and with eight on their way both sides were idle half of the time. Now there are 32.
+- Steps four times as large were dropped after one run, on a busy disk, in which other accounts waited 3.6 s.
+
+What is left is the keywords: without them the same 75,000 messages take 3.7 s, and the owner waits 1.9 s. Every fact and entry spells out its 15 KB, the join reads and writes those
+several times, and Pebble's compactions cost as much again. Only storing and sending each list once would cure that. It changes every record and its recovery, so we have not.
+
+## Whose time a long verdict takes
+Its parts are one debt, or the leader's clients would wait for them all. That debt also ran while the next part waited for the leader's own disk, so a slow leader went ahead, and its live
+mark kept the lead from the healthy side (seed 60484938). The clock now stands still while the follower has answered every part that has left.

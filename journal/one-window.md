@@ -50,5 +50,5 @@ Each figure is the number of waits over 3 s in one run, on a busy machine, with 
 | An account's new mail is pulled as backlog once its last pull was late. | 27; 56 |
 | Pushes stay off until nobody waits for the window, or for 8 s. **Kept.** | 7 (with fewer faults drawn); 33 |
 
-That is better, and not cured. With `--faults all --duration 3m` on idle machines, seed 301 went from 50 such waits to 16 and 14, and seed 303 from 18 to none, twice.
+That was better, and not cured; [more followed](narrow-waits.md). With `--faults all --duration 3m` on idle machines, seed 301 went from 50 such waits to 16 and 14, and seed 303 from 18 to none, twice.
 That first run of 303 also had one other violation, whose record we lost. The flood's own rounds and notices take 80 to 190 KiB/s of such a link. After an outage of four seconds a flooded account had some 400 KB of facts and verdicts to send through the rest.
