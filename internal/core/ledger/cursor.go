@@ -63,6 +63,9 @@ func (l *Ledger) Unagreed(f *Folder, c *Cursor, room *int) (d mailbox.Delta) {
 			}
 		})
 	}
+	if f.Messages == 0 && *room > 0 { // as most folders are, of those that a rebuild mentions
+		c.entries = end
+	}
 	read(modSeqKey, &c.entries, func(uid mailbox.UID, _, _ []byte) {
 		if e, ok := l.Entry(f, uid); ok {
 			d.Entries = append(d.Entries, e)

@@ -226,7 +226,9 @@ type Ledger struct {
 // base is the pair's first UIDVALIDITY, or 0 if this server has never met its peer.
 func Open(kv KV, base uint32) *Ledger {
 	l := &Ledger{kv: kv}
-	l.get(l.key(headKey), &l.Head)
+	if !l.get(l.key(headKey), &l.Head) && isEmpty(kv) {
+		l.kv = &blank{KV: kv}
+	}
 	l.savedQueue, l.copied = l.queued(), copied{l.Seq, l.Own, l.Stored}
 	if len(l.Touched) > 0 {
 		l.revision, l.TreeRevision = 1, 1

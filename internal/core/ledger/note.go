@@ -31,19 +31,22 @@ func (l *Ledger) Note(k mailbox.NoteKey) mailbox.Note {
 // Notes returns the notes of some kinds, deleted ones too, by kind and name.
 func (l *Ledger) Notes(kinds ...mailbox.NoteKind) (all []mailbox.Note) {
 	for _, kind := range kinds {
-		l.scan(l.key(noteKey, uint64(kind)), 1, func(key, value []byte) bool {
-			if n := new(note); l.decode(key, value, n) {
-				all = append(all, n.fact)
-			}
-			return true
-		})
+		all = l.appendNotes(all, uint64(kind))
 	}
 	return all
 }
 
 // AllNotes returns the notes of every kind.
-func (l *Ledger) AllNotes() []mailbox.Note {
-	return l.Notes(mailbox.Script, mailbox.ActiveScript, mailbox.Memo, mailbox.Granted, mailbox.Invitation)
+func (l *Ledger) AllNotes() []mailbox.Note { return l.appendNotes(nil) }
+
+func (l *Ledger) appendNotes(all []mailbox.Note, kind ...uint64) []mailbox.Note {
+	l.scan(l.key(noteKey, kind...), len(kind), func(key, value []byte) bool {
+		if n := new(note); l.decode(key, value, n) {
+			all = append(all, n.fact)
+		}
+		return true
+	})
+	return all
 }
 
 // PutNote stores a note. now is in Unix seconds.
