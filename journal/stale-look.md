@@ -23,7 +23,7 @@ We first also kept the last link's lease until it ran out. An older test showed 
 With an outage four times the usual, the slow side showed its own view in 4 runs of 13, and the healthy side's p99 was a whole second in 9.
 We had believed that a commit with no sync never waits for the disk. But when Pebble starts a new log, it syncs the old one under the lock that all commits need. On this disk that took 2 to 4 s, and each step held its account meanwhile.
 
-- **The slow side** gave a join its second, and gave up with the peer's answer lying in its own queue. It now gives up only once it has taken all that has come.
+- **The slow side** gave a join its second, and gave up with the peer's answer lying in its own queue. It now gives up only once it has taken what had come by then. (All that has come would never end, behind a long backlog.)
 - **The healthy side** waited its second for a bid, which was sent after the commit of the step that made it. Messages that rest on no new write now leave before that.
 
 Side by side, five runs of five missed before, and none of ten afterwards (p99 277 to 328 ms).

@@ -52,6 +52,7 @@ type Call struct {
 
 	began     Moment
 	owedSince Moment // since when the leader has had all that this call needs it to, or 0
+	heard     uint64 // the peer's last message that came in time for a join, or 0 until that time is up
 	impatient bool   // it has waited long enough for the peer to store what it saw
 	passage
 }
@@ -137,7 +138,7 @@ func (a *Account) joinAwaitsPeersDisk() bool {
 // givesUpOnJoin reports whether a side that is alone has waited long enough. Its own slowness doesn't
 // count: what the peer has sent may be all that the join needs, and be waiting behind a step that our disk holds up.
 func (a *Account) givesUpOnJoin(c *Call) bool {
-	return a.place.now >= a.joinEnds(c) && a.taken >= a.place.heard && !a.joinAwaitsPeersDisk()
+	return a.place.now >= a.joinEnds(c) && a.taken >= min(a.place.heard, cmp.Or(c.heard, a.place.heard)) && !a.joinAwaitsPeersDisk()
 }
 
 // joinEnds is until when a side that is alone waits for a join, which may save a promotion and shows the peer's mail.
@@ -280,7 +281,9 @@ func (a *Account) press(c *Call) {
 	if a.Want(true); p.called == 0 {
 		a.atSeat(func(_ *Side, t *seat) { t.called = p.now })
 	}
-	c.held = cmp.Or(c.held, c.began)
+	if c.held = cmp.Or(c.held, c.began); c.heard == 0 && p.now >= a.joinEnds(c) {
+		c.heard = p.heard
+	}
 	if p.role != Following || !a.Trusted() || !c.known || a.received < c.asked.peer || min(a.sent, a.durable) < c.asked.own && a.Stored < c.asked.own {
 		return
 	}

@@ -348,3 +348,35 @@ func TestACopyByTheOldUIDOfAMessageThatHasNoneIsRefused(t *testing.T) {
 		}
 	})
 }
+
+// The peer's facts come faster than this side takes them, so its queue is never empty.
+func TestASideThatIsAloneDoesNotWaitForAllOfALongBacklog(t *testing.T) {
+	pair := [2]*server{newServer(0), newServer(1)}
+	s, peer := pair[mailbox.Home("u")], pair[mailbox.Home("u").Peer()]
+	s.alone(func() {})
+	peer.alone(func() {})
+	for i := range 2000 {
+		peer.deliver(mailbox.ID{1, byte(i), byte(i >> 8)})
+	}
+	connect(pair)
+	look, admitted := &Call{Command: new(Command)}, false
+	try := func() { admitted = s.account.Admit(look, func() {}) }
+	var queue []*Message
+	answer := func(sent [][]byte) {
+		for _, data := range sent {
+			for _, data := range peer.receive(decode(data)) {
+				queue = append(queue, s.Heard(s.id, s.now, decode(data))...)
+			}
+		}
+	}
+	answer(s.step(try))
+	run(t, pair, 2*timing.joinTime(), 0, 1)
+	s.step(try)
+	for range len(queue) {
+		answer(s.step(func() { s.account.Receive(s.id, queue[0]) }))
+		queue = queue[1:]
+	}
+	if s.step(try); len(queue) == 0 || !admitted {
+		t.Errorf("with %d later messages in the queue, admitted = %v", len(queue), admitted)
+	}
+}
