@@ -11,7 +11,6 @@ import (
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/storage/body"
-	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
 // A backlog's bodies come in the order of the peer's disk, with no word of whose they are. To cross them
@@ -27,6 +26,8 @@ const (
 
 // expected is the bodies whose facts have come without them.
 type expected struct {
+	ripened chan struct{} // has a value once ripe has grown
+
 	mu   sync.Mutex
 	over bool
 	by   map[uint64]*expecting // the first bytes of an id will do, as this is only a hint
@@ -85,6 +86,10 @@ func (e *expected) arrive(id mailbox.ContentID) {
 		e.ripe = map[string]struct{}{}
 	}
 	e.ripe[x.account] = struct{}{}
+	select {
+	case e.ripened <- struct{}{}:
+	default:
+	}
 }
 
 // takeRipe returns the accounts in the order of their keys, as neighbours share the metadata's blocks.
@@ -107,11 +112,13 @@ func (e *expected) end() {
 func (l *link) crossOffAsTheyCome(offers func() error) error {
 	over := make(chan error, 1)
 	l.workers.Go(func() { over <- offers() })
-	for {
+	var ripened <-chan struct{} // nil until the pair is current
+	for current := l.current; ; {
 		select {
-		case <-l.current:
+		case <-current:
+			current, ripened = nil, l.expected.ripened
+		case <-ripened:
 			l.crossOffAll(l.expected.takeRipe())
-			sleep.For(l.ctx, l.r.timing.Glance())
 		case err := <-over:
 			l.expected.end()
 			l.crossOffAll(l.expected.takeRipe())

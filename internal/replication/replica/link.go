@@ -106,7 +106,7 @@ func (r *Replica) runLink(conn *peer.Link) error {
 	context.AfterFunc(ctx, func() { conn.Close(nil) })
 	l := &link{Link: conn, r: r, ctx: ctx, linked: make(chan struct{}), current: make(chan struct{}), whole: make(chan struct{})}
 	l.pool, l.note = workerpool.New(&l.workers, l.Done()), l.noter()
-	l.turns = make(chan struct{}, backgroundWorkers())
+	l.turns, l.expected.ripened = make(chan struct{}, backgroundWorkers()), make(chan struct{}, 1)
 	l.carrier, l.backfill = bodysync.New(conn, r.opts.Bodies, l.expected.arrive), newBackfill(l)
 
 	m, err := l.meet()
