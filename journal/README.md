@@ -36,6 +36,7 @@ Where a page says L1 to L12, it means the first design's limits, which have beco
 | [Body transfer](body-transfer.md) | A full link with a short queue, and each body sent once. |
 | [The first design's catch-up](first-design-catch-up.md) | Its runs at full size. |
 | [Catching up beside a plain copy](as-fast-as-a-copy.md) | What a catch-up costs beyond its bytes, and what did and did not help. |
+| [Joins first](joins-first.md) | Work that no client waits for, why more workers don't help, and a rebuild's empty searches. |
 | [One window for all backlog](one-window.md) | Facts filled a narrow link's queue; why the kernel's pacing was not enough. |
 | [Waits on a narrow link](narrow-waits.md) | Eight things that stood in front of clients at 256 KiB/s, and why each account has its own dictionary. |
 | [Slow links](slow-links.md) | Who goes first when the link is the limit: live mail, opened mailboxes, then the sweep. |

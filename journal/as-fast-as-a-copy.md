@@ -50,7 +50,7 @@ Never pausing for late deliveries, and later compactions, changed nothing that o
 ## What is left
 - **The disk.** In `split` it was 95% busy at 650 MB/s each way. Beside the bodies it took 200 MB/s of metadata, and some 2,000 syncs a second. With no server at all, six writers that
   synced 16 KiB each without rest slowed a copy in blocks of 512 KiB from 2,030-2,320 to 1,640 MB/s; in blocks of 4 MiB with no syncs it had 2,250-2,840.
-- **Joins.** With many mailboxes the pair is current only when it is safe. A message costs twice the CPU on 32 cores that it does on 8, and more workers only add to that. We did not find out why.
+- **Joins.** With many mailboxes the pair is current only when it is safe. A message costs twice the CPU on 32 cores that it does on 8, and more workers only add to that. [A later page](joins-first.md) says why.
 - **Opening a deep mailbox** reads a header for each message, from whichever disk has it: 5,000 to 17,000 scattered reads a second in `deep`. Only summaries made at delivery would spare those.
 - **A link of 1 Gbit/s, both ways.** `split` kept it 55 and 70% full on eight cores, and 72 and 73% in smaller runs before these changes. We suspect the processors, and have not shown it.
   Those runs had each server in a network namespace, with `tun` devices between them that delayed, dropped and queued packets of 1,500 bytes. None of the twelve failed; eight were at 80 ms, and four of those made the read-back. The ten of 17 that

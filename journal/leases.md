@@ -103,3 +103,8 @@ What we got wrong on the way:
 ## A long step kept the next link away
 `TestALongStepHoldsUpNoOtherAccount` hung now and then under the race detector. When a link ended, we waited for every account in use to notice before making the next, so one step on a huge
 folder kept all the others apart. That now goes on in the background. The next link still waits if the old one was itself running that step, or had a message for that account, as an account's inbox belongs to one link at a time.
+
+## Two silences with a moment between them
+A link that has been silent for 1.8 s, works for a tenth of a second and then dies costs a client up to 4 s: that moment renews the lease, but is too short for the command.
+The second design counts only *new* links as young. We could give short leases after any long gap too. But then a link whose heartbeats are answered only every second or two, as on a starved machine,
+would end, and that renumbers mail. We chose the wait, and list it as [a known failure](../docs/promises.md#known-failures). The other way was not built.
