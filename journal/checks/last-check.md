@@ -51,3 +51,20 @@ The p99 is that second too, on the healthy side, in accounts that the slow side 
 | three more chaos runs | cut off when we gave the machines back |
 | [faults of whole machines](second-design-check.md#faults-of-whole-machines), on 1a48549 | no violation in 263,632 events; the longest wait was 2.2 s |
 | the simulator on 7af9e82, 100,000 seeds from 70000001 | none failed; 60484938 still did |
+
+## Two checks on the way
+| commit | runs | result |
+| --- | --- | --- |
+| 21a05a8 | 46 scenarios, ten of them after partitions of one or two minutes beside a slow disk | all held |
+| | 16 of `chaos --faults all` | **`deleted`** once (`--pace 20ms --accounts 12 --seed 17201`) |
+| | 11 with `--flood 400` | **`prompt`** in nine: 1 to 9 waits, of up to 6.9 s |
+| | 400,000 simulator seeds from 80000001 | none failed |
+| 758374c | 15 of `chaos --faults all --duration 2m --pace 20ms --accounts 12` | nothing broken |
+| | 45 with `--faults flap`, alone or with a few others | **`prompt`** in five, with waits of up to 4.0 s (seeds 500012, 500022, 500083, 500121, 500162) |
+
+**The deletion that did nothing.** On a flapping link, b stored a message's UID but not its body, and so withdrew that UID while apart. On a, which had the body, a session's UID EXPUNGE was waiting for the next join.
+The join gave the message a new UID, and the old one no longer named it, so the command said OK and left it there. 758374c mends that.
+
+**The waits on a flapping link** are all alike. A silence ends just short of the lease. The link then works for under 0.2 s, which renews the lease but doesn't finish the command, and a second fault costs a whole lease more.
+
+**The waits in floods** were all in flooded accounts. Of the 26 that the reports listed, 17 were on a narrow link. The other nine, of up to 4.4 s, came while a side was being rebuilt, or just after.
