@@ -30,6 +30,9 @@ func TestAServerRecoversFromDamagedMetadataByItself(t *testing.T) {
 			}
 			restart() // which makes a table
 			must.Succeed(t, p.B.WaitReady(t.Context()))
+			if !running { // before the table is chosen, as Pebble may rewrite it just after a start
+				must.Succeed(t, p.B.Stop())
+			}
 			tables, _ := filepath.Glob(filepath.Join(p.B.Data, "meta", "*.sst"))
 			data, err := os.ReadFile(tables[0])
 			must.Succeed(t, err)
@@ -37,7 +40,6 @@ func TestAServerRecoversFromDamagedMetadataByItself(t *testing.T) {
 				must.Succeed(t, os.Truncate(tables[0], int64(len(data)/2)))
 				_ = command(t, "verify", "--config", p.B.ConfigFile).Run() // the server restarts under it
 			} else {
-				must.Succeed(t, p.B.Stop())
 				data[len(data)/20] ^= 1
 				must.Succeed(t, os.WriteFile(tables[0], data, 0o600))
 				must.Succeed(t, p.B.Start())
