@@ -34,12 +34,14 @@ test: lint
 	GOGC=1600 $(GOTEST) ./internal/lab/sim -run Seeds -seeds 3000
 
 # Runs every fuzzer in the tree for FUZZTIME. One that fails leaves its input under testdata/fuzz, where it becomes a test.
+# Go now and then reports the end of that time itself as a failure, by a race in internal/fuzz, and with no other word.
 fuzz:
 	@grep -rE --include='*_test.go' '^func Fuzz' . | sed -E 's|^(.*)/[^/]*:func (Fuzz[A-Za-z0-9_]*).*|\1 \2|' | sort | { \
 		failed=; \
 		while read -r package name; do \
 			echo "$$package $$name"; \
-			out=$$($(GOTEST) "$$package" -run '^$$' -fuzz "^$$name\$$" -fuzztime $(FUZZTIME) 2>&1 </dev/null) || { echo "$$out"; failed=yes; }; \
+			out=$$($(GOTEST) "$$package" -run '^$$' -fuzz "^$$name\$$" -fuzztime $(FUZZTIME) 2>&1 </dev/null) || \
+				test "$$(echo "$$out" | sed -n '/^--- FAIL/,/^FAIL/s/^  *//p')" = "context deadline exceeded" || { echo "$$out"; failed=yes; }; \
 		done; \
 		test -z "$$failed"; }
 
