@@ -49,7 +49,12 @@ func (s *Script) Work(ctx context.Context, more time.Duration) error {
 }
 
 func (s *Script) giveWay(slowWork time.Duration) error {
-	if s.account.slowScripts.add(slowWork) <= slowScriptAllowance {
+	// Time pays off an account's debt, but none of this run's: on a starved machine it would do so as fast as the script worked.
+	debt := s.account.slowScripts.add(slowWork)
+	if own := s.worked - quickScript; own > debt {
+		debt = s.account.slowScripts.add(own - debt)
+	}
+	if debt <= slowScriptAllowance {
 		return nil
 	}
 	if !s.only.Try(1) {

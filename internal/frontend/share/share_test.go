@@ -209,7 +209,11 @@ func TestLoginsWithoutPauseWait(t *testing.T) {
 }
 
 // A server with two cores has one place for an account's scripts. Deliveries that queue for it hold the MTA's connections.
-func TestDeliveriesDoNotQueueBehindASlowScript(t *testing.T) {
+func TestDeliveriesDoNotQueueBehindASlowScript(t *testing.T) { queueBehindASlowScript(t, 1) }
+
+func TestAStarvedMachineDoesNotHideASlowScript(t *testing.T) { queueBehindASlowScript(t, 2*recovery) }
+
+func queueBehindASlowScript(t *testing.T, slowdown time.Duration) {
 	fakeclock.Test(t, func(t *testing.T) {
 		p := NewPool(Limits{Cores: 2})
 		var finished atomic.Int64
@@ -219,7 +223,7 @@ func TestDeliveriesDoNotQueueBehindASlowScript(t *testing.T) {
 				s, err := p.BeginScript(t.Context(), "ann")
 				defer s.End()
 				for i := 0; i < 2000 && err == nil; i++ {
-					time.Sleep(time.Millisecond)
+					time.Sleep(slowdown * time.Millisecond)
 					err = s.Work(t.Context(), time.Millisecond)
 				}
 				if err == nil {
