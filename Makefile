@@ -47,7 +47,7 @@ fuzz:
 
 # Takes out each safety rule in turn, and shows which of the simulator's checks notices.
 mutations:
-	$(GO) test ./internal/lab/sim -v -run 'Mutations|OtherRules|BusyFigures' -mutate
+	$(GO) test ./internal/lab/sim -v -timeout 0 -run 'Mutations|OtherRules|BusyFigures' -mutate
 
 lint:
 	@unformatted=$$("$$($(GO) env GOROOT)/bin/gofmt" -l .) || exit 1; \
