@@ -34,7 +34,7 @@ Where a page says L1 to L12, it means the first design's limits, which have beco
 | [The CPU of a delivery](delivery-cpu.md) | Cache misses, needless lookups and growing stacks, and what gained nothing. |
 | [Steady load](steady-load.md) | Three syncs in a row, a profile with no peak, and the targets that we missed. |
 | [Body transfer](body-transfer.md) | A full link with a short queue, and each body sent once. |
-| [The first design's catch-up](first-design-catch-up.md) | Its runs at full size. |
+| [The first design's figures](first-design-catch-up.md) | Its catch-ups and steady load, beside the baseline and Dovecot. |
 | [Catching up beside a plain copy](as-fast-as-a-copy.md) | What a catch-up costs beyond its bytes, and what did and did not help. |
 | [Joins first](joins-first.md) | Work that no client waits for, why more workers don't help, and a rebuild's empty searches. |
 | [One window for all backlog](one-window.md) | Facts filled a narrow link's queue; why the kernel's pacing was not enough. |

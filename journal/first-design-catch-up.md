@@ -1,4 +1,4 @@
-# The first design's catch-up at full size
+# The first design's figures
 
 This was part of [performance.md](../docs/performance.md) until the second design was measured. "Now" is 603c523, the baseline is ad5b61a, and the targets are those of the time.
 Each cell lists every run, in order, and [runs.txt](../docs/performance/runs.txt) has more figures.
@@ -77,3 +77,66 @@ at half size on a fresh machine, and at full size on the development machine. Ev
 | | opening a mailbox p99, ms | 1,540; 747; 2,769 | 323; 487; 1,167 |
 
 No difference in catch-up time is larger than that between runs. `deep` still misses the limit for opens in every run, and that for acks in two of three.
+
+## Smaller catch-ups
+![Catch-up time of each smaller run](../docs/performance/smaller.svg)
+
+`wide-20000` is 45,000 messages in 20,000 mailboxes. `plain` is 120,000 in 4,000, and its clock includes 0.5 s of silence.
+
+| row | figure | must; aim | baseline | now | Dovecot | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| `wide-20000` | catch-up, s | 8; 15 times as fast as Dovecot | 2.90; 3.02; 2.78 | 2.10; 2.38; 2.02 | 56.1; 55.7; 51.6 | aim met: 23 to 27 times |
+| `wide-20000` | live ack p99, ms | 50; 10 | 414; 402; 445 | 42.4; 33.0; 30.1 | 14.2; 13.4; 15.4 | met; aim missed |
+| `wide-20000` | opening a mailbox p99, ms | 250; 50 | 185; 133; 121 | 53.4; 43.1; 38.7 | 49,004; 50,746; 45,610 | met; aim met in two runs of three |
+| `wide-20000` | its SELECT alone, p99, ms | | 184; 132; 118 | 52.7; 40.6; 37.1 | 49,004; 50,746; 45,610 | |
+| `plain` | catch-up, s | | 6.96; 7.11; 7.05 | 4.95; 5.68; 5.52 | | |
+| `unchanged` | the same, among 10 times as many unchanged mailboxes | within 20%; no change | 7.82; 7.53; 7.79 | 5.79; 5.32; 5.32 | | met: +17, -6 and -4% |
+| `depth` | the same, in folders 100 times as deep | within 20%; no change | 7.75; 7.96; 7.09 | 5.16; 6.04; 5.16 | | met: +4, +6 and -7% |
+| `depth` | live lag p99, ms | 1,000; 50 | 456; 482; 404 | 80.6; 45.1; 71.1 | | met; aim missed twice |
+| `depth` | opening a mailbox p99, ms | 250; 50 | 279; 165; 140 | 99.0; 104; 118 | | met; aim missed |
+| `depth` | its SELECT alone, p99, ms | | 153; 106; 85.9 | 60.3; 59.3; 69.0 | | |
+
+The percentages are against `plain` in the same round, whose own runs differ by 15%. [What old mail used to cost](old-mail.md) is in the journal.
+Acks in `wide-20000` are slower than Dovecot's, and than the 24 to 27 ms of c2c2434.
+
+## Steady load and faults
+![Throughput, CPU and latency of each run](../docs/performance/steady.svg)
+
+| row | figure | must; aim | baseline | now | Dovecot | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| `flat` | replicated a second | 4 times Dovecot; 25,000 | 20,803; 21,220; 19,093 | 22,200; 21,763; 21,688 | 2,981; 2,846; 2,452 | met: 7.4 to 8.8 times; aim missed |
+| `flat-800` | the same, with 800 senders | aim 25,000 | 22,080; 21,176; 20,817 | 26,272; 29,302; 25,978 | not run | aim met |
+| `flat` | CPU seconds per 1,000 | an eighth of Dovecot | 0.794; 0.786; 0.912 | 0.673; 0.672; 0.706 | 5.35; 5.56; 6.51 | **just missed** once: 1/7.95, 1/8.3 and 1/9.2 |
+| `flat` | lag p99, ms | bounded | 18.2; 14.6; 11.6 | 7.62; 8.25; 7.67 | 3,519; 4,147; 3,753 | met |
+| `paced` | ack p99 at 500 a second, ms | Dovecot's; half | 13.2; 4.55; 4.42 | 4.19; 4.32; 5.17 | 14.8; 6.98; 16.1 | met; aim missed once: 0.28, 0.62 and 0.32 |
+| `paced` | lag p99, ms | Dovecot's; half | 1.26; 0.982; 0.993 | 0.999; 0.950; 1.08 | 25.1; 23.8; 24.5 | aim met |
+| `two` | bytes beyond body and handshake | 16,000; 2,000 | 838; 838; 817 | 1,188; 1,187; 1,164 | 16.3 million each time | aim met |
+| `hot-50` | most renumberings of a message per break | 1 | 1; 1; 1 | 1; 1; 1 | 1; 1; 1 | met |
+| `hot-50` | the same, one side read | 0 | 0; 0; 0 | 0; 0; 0 | 1; 1; 1 | met |
+| `hot-2000` | most renumberings | aim 1 | 1; 1; 1 | 1; 1; 1 | not run | aim met |
+| `hot-2000` | the same, one side read | aim 0 | 0; 0; 0 | 0; 0; 0 | not run | aim met |
+| `kill` | back to normal p99, s | 3; at once | 0.100; 0.100; 0.100 | 0.100; 0.100; 0.100 | not run | met |
+| `sessions` | KB per idle TLS session | 100; 50 | 44.8; 44.1; 46.0 | 46.7; 49.5; 49.7 | not run | aim just met |
+
+- [The profile of a delivery](delivery-cpu.md) shows where the CPU goes.
+- Dovecot gave a wrong answer in every `hot-50` run: 125 or 126 UIDs named two messages. Its acks there were quicker: 5 to 7 ms at p99, against our 330 to 470.
+- `kill` runs at 9,200 to 11,400 a second. `recovery_s` leaves out the moment of the kill. With it, our p99 went from 11, 14 and 18 ms before to
+  21, 55 and 8 ms after, and the worst ack took 108 ms.
+
+Separate machines and slow links are in [two-machines.md](../docs/two-machines.md). [The price of waiting for both disks](acknowledging.md) has runs at 1 and 80 ms.
+
+## How they were run
+Both servers and the lab shared one 32-core virtual machine and one disk. Durability, TLS on the link and checksums were on.
+In every row the baseline (ad5b61a) and 603c523 took turns, driven by the same twinlab.
+Each full-size row had a fresh machine to itself: `cpu_wait_s` is how long its CPUs waited for the host during that turn.
+The rest ran one straight after another on a development machine of the same kind, which was not reserved. `load` is its load average as a run began, which includes the run before.
+
+    make build
+    git worktree add ../baseline ad5b61a && go build -C ../baseline -o bin/ ./cmd/twinbox
+    for run in 1 2 3; do
+        docs/performance/row.sh split --server ../baseline/bin/twinbox
+        docs/performance/row.sh split
+    done
+
+[row.sh](../docs/performance/row.sh) takes any row's name. Add `--rival dovecot`, as root, to compare. A full-size row needs 65 GB and up to six minutes.
+`docs/performance/plot.py` redraws the plots from `runs.txt`.

@@ -50,5 +50,6 @@ Nearly all the slow ones came in the first second, and ended together. A side th
 A real pair has 5,000. We left it.
 
 ## What is left
+- **We are still slower than the first design** at full size, in turn on a reserved machine: 47 to 48 s against 35 to 43, with 1.7 times the CPU. There the pair was current after 38 to 40 s, and not the 33 of our trial on 20 cores.
 - **Current in 15 s** needs half the lookups. The log's tail and the list of lacking bodies could lie in the account's head, or that list be kept once for all accounts. Neither was built.
 - **Safe** is bounded by the disk, and a third of what we write is not bodies: 0.9 GB of log and 3 GB of tables on each side, most of them compactions.

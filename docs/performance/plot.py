@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Redraws the plots of docs/performance.md from runs.txt, with one bar for each run."""
+"""Redraws the plots of journal/first-design-catch-up.md from runs.txt, with one bar for each run."""
 from pathlib import Path
 
 HERE = Path(__file__).parent

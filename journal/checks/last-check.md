@@ -122,5 +122,11 @@ We then ran both commits on each of 28 machines. These machines seemed slower th
 
 So both miss, and **after a partition the later commit is probably worse**: its p99 was the higher on 15 machines of 21. We don't know which change did that.
 
+An author then took out four of the day's changes, one at a time, with 18 runs of each build on 18 machines, three at once on each. The medians of open p99 were 1.3 s for 7af9e82, 1.7 s for f37f24b, and 1.4 to 1.6 s for the rest.
+Five or six runs of each held, and the one that broke `prompt` and had a stale look was of 7af9e82. So no one change stands out, and the stale look is not new.
+
+### Changed since
+After this check the server changed in one place: a slow Sieve script is now noticed on a starved machine too (295988d). `make test` found that, on two cores that other work was also using.
+
 ### Changed tests
 `TestAServerRecoversFromDamagedMetadataByItself` now stops the server before it chooses the table to damage. It asserts all that it did.
