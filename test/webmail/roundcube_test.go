@@ -54,7 +54,8 @@ func TestRoundcubeSortsThreadsAndChangesMail(t *testing.T) {
 	sc.Await(`!rcmail.busy && (rcmail.command("delete"), true)`)
 	sc.wantOnB(user, "Trash", "SUBJECT Invoice", 1)
 	sc.wantOnB(user, "INBOX", "ALL", 4)
-	sc.Type("#mailsearchform", "äpfel\r")
+	// In one step, as Roundcube drops a search while it is busy, and it is still loading the next message's preview.
+	sc.Await(`!rcmail.busy && ($("#mailsearchform").value = "äpfel", rcmail.command("search"), true)`)
 	sc.wantList("Äpfel")
 
 	sc.choose("Äpfel")
