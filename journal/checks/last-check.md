@@ -130,3 +130,5 @@ After this check the server changed in one place: a slow Sieve script is now not
 
 ### Changed tests
 `TestAServerRecoversFromDamagedMetadataByItself` now stops the server before it chooses the table to damage. It asserts all that it did.
+`TestRoundcubeSortsThreadsAndChangesMail` now waits until Roundcube is idle before it searches. Somebody else found it as strict, but for no longer pressing Enter.
+`TestAFolderIsSharedInRoundcube` failed once on two busy cores, as the first page after the login never finished loading. We have not found why.
