@@ -16,7 +16,7 @@ Side a, over a whole catch-up, in seconds of CPU:
 | allocating and collecting | 34 |
 | system calls | 26 |
 
-A third of the steps' time was not for joins. Once an account's bodies have come it is loaded again to cross them off, and then on the other side to hear of that.
+Up to a third of the steps' time was not for joins: we measured a fifth for crossing off, and estimate the rest for hearing of it. Once an account's bodies have come it is loaded again to cross them off, and then on the other side to hear of that.
 
 **Why more workers don't help.** With 12 workers on all 32 cores the pair was current no sooner than with 8 on 20 (28.7 and 29.1 s), and took a third more CPU. A loop that touches no memory
 ran 30% slower in 32 copies than in 16, so some of these virtual cores share real ones. The rest is locks: the workers spent 59 s waiting, for 73 s of work, half of it for Pebble's commits.

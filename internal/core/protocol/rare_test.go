@@ -3,6 +3,7 @@ package protocol
 import (
 	"errors"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -378,5 +379,18 @@ func TestASideThatIsAloneDoesNotWaitForAllOfALongBacklog(t *testing.T) {
 	}
 	if s.step(try); len(queue) == 0 || !admitted {
 		t.Errorf("with %d later messages in the queue, admitted = %v", len(queue), admitted)
+	}
+}
+
+// A side has shown mail alone, and restarted. If home led, that side's clients would have to wait for home's disk.
+func TestASideWhoseMarkIsLiveLeads(t *testing.T) {
+	pair := [2]*server{newServer(0), newServer(1)}
+	away := pair[mailbox.Home("u").Peer()]
+	away.deliver(mailbox.ID{1})
+	history{}.lookAlone(away)
+	away.Side = NewSide(timing, new(sync.Mutex), away.now)
+	away.account.side = away.Side
+	if exchange(pair, 100, func(int, []byte) {}); away.Place("u", away.now).role != Leading {
+		t.Error("it follows")
 	}
 }

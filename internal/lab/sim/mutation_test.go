@@ -129,6 +129,7 @@ var rareMutations = []struct {
 	{"waiting for a verdict's last part", "TestAFollowerShowsNoVerdictBeforeItsLastPart", []edit{{"core/protocol/call.go", " && !a.torn && ", " && "}}},
 	{"leaving our own time out of a verdict's parts", "TestOnlyThePeersTimeCountsInAVerdictOfManyParts", []edit{{"core/protocol/seat.go", "case t.parts.last != 0 &&", "case false &&"}}},
 	{"logging what a part leaves undone", "TestAVerdictThatIsCutLeavesAViewThatCanBeServed", []edit{{"core/merge/parts.go", "m != nil && !a.showsAsItIs(f, m) {", "m != nil && false {"}}},
+	{"a live mark leading", "TestASideWhoseMarkIsLiveLeads", []edit{{"core/protocol/place.go", "case b.Mark > other.Absorbed:", "case false:"}}},
 	{"a side that is alone leading", "TestASideThatIsAloneLeadsThoughItHasShownNothing", []edit{{"core/protocol/place.go", "case b.Alone:", "case false:"}}},
 	{"no second number before the join", "TestAWithdrawnMessageIsNumberedAgainOnlyByTheJoin", []edit{{"core/merge/bodies.go", "return m.Withdrawn || a.Stance", "return a.Stance"}}},
 	{"no notice overtaken by a lease", "TestACommandThatCameWithNoLeaseHeedsTheNoticesAheadOfTheNext", []edit{{"core/protocol/call.go", "		if !p.leased {\n", "if false {\n"}}},

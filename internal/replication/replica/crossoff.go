@@ -108,7 +108,7 @@ func (e *expected) end() {
 }
 
 // crossOffAsTheyCome returns once offers has, and nothing more is ripe. No client waits for this
-// work, and it is a third of a catch-up's. So while bodies are still coming, the joins go first.
+// work, and it is much of a catch-up's. So while bodies are still coming, the joins go first.
 func (l *link) crossOffAsTheyCome(offers func() error) error {
 	over := make(chan error, 1)
 	l.workers.Go(func() { over <- offers() })
