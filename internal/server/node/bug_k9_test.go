@@ -1,0 +1,49 @@
+package node_test
+
+// A side that is apart finds a body damaged, and withdraws its UID, so clients drop the message. The operator then replaces that
+// rotting disk, or its metadata is found damaged too. The peer never hears of the withdrawal, so the message is back under its old UID,
+// below the UIDNEXT that those clients saw. Nobody deleted it, and a client that follows UIDNEXT, as mbsync does, never fetches it again.
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinbox.dev/twinbox/internal/lab/isolate"
+)
+
+func TestBugK9AUIDThatWasWithdrawnForADamagedBodyNeverComesBack(t *testing.T) {
+	if isolate.KnownBug(t) {
+		return
+	}
+	t.Parallel()
+	for _, c := range []struct {
+		name string
+		then func(*rig)
+	}{
+		{"control: a restart", func(r *rig) { r.restart(b, r.sides[b].disk) }},
+		{"the metadata is damaged too", func(r *rig) {
+			r.stop(b)
+			r.must(r.sides[b].disk.RemoveAll("/data/meta"))
+			r.restart(b, r.sides[b].disk)
+		}},
+		{"the disk is replaced", func(r *rig) {
+			r.restore(b, vfs.NewCrashableMem())
+			r.start(b)
+		}},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			story(t, func(r *rig) {
+				stock(r)
+				r.must(r.send(a, "u0", "rotten on b", 2000))
+				r.settle()
+				r.part()
+				r.damageBody(b, "u0", "rotten on b")
+				r.readWhatIsLeft(b, "u0")
+				c.then(r)
+				r.wire.repair()
+				r.converge()
+			})
+		})
+	}
+}

@@ -1,0 +1,89 @@
+package node_test
+
+// When two folders of one name become one after a partition, the access list of one stands for the mail of both, and the other's is dropped
+// with all its revocations. So a guest whose rights the owner has revoked reads the private mail that was put there afterwards,
+// or a SETACL that got OK is undone. That happens in pour, and in remake, which gives a renamed folder its twin's identity.
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/frontend/imap"
+	"twinbox.dev/twinbox/internal/frontend/namespace"
+	"twinbox.dev/twinbox/internal/lab/isolate"
+)
+
+type u3Accounts struct{}
+
+func (u3Accounts) Named(name string) (auth.Account, error) { return auth.Account{Name: name}, nil }
+func (u3Accounts) Here(name string) (auth.Account, bool)   { return auth.Account{Name: name}, true }
+func (u3Accounts) WithKey(key string) (auth.Account, bool) { return auth.Account{Name: key}, true }
+
+// u3Do logs in, and runs some commands that must succeed.
+func u3Do(r *rig, side int, account string, commands ...string) *client {
+	r.t.Helper()
+	s := imap.NewServer(imap.Options{Store: r.sides[side], Auth: anybody{},
+		Sharing: namespace.Options{Accounts: u3Accounts{}, Between: func(_, _ string) bool { return true }}})
+	c := r.connect(s.Serve, func() { s.Close() })
+	r.must(errors.Join(c.do("LOGIN "+account+" secret"), c.do("SELECT INBOX")))
+	for _, command := range commands {
+		r.must(c.do(command))
+	}
+	return c
+}
+
+func TestBugU3ARevocationHoldsWhenTwoFoldersOfOneNameAreMerged(t *testing.T) {
+	t.Parallel()
+	const revoke, private = "DELETEACL Team/Pay bob", "APPEND Team/Pay {8+}\r\nsalaries"
+	for name, onA := range map[string][]string{
+		"control: it is created":                  {"CREATE Team/Pay", revoke, private},
+		"it is renamed once private":              {"CREATE Team/New", "DELETEACL Team/New bob", "RENAME Team/New Team/Pay", private},
+		"it is created a second time, at the top": {"CREATE Pay", "DELETE Pay", "CREATE Pay", "DELETEACL Pay bob", "APPEND Pay {8+}\r\nsalaries"},
+	} {
+		atEachHome(t, name, func(r *rig, account string) {
+			u3Do(r, a, account, "CREATE Team", "SETACL Team bob lrswik")
+			r.settle()
+			r.part()
+			u3Do(r, a, account, onA...)
+			folder := "Team/Pay"
+			if strings.Contains(name, "top") {
+				folder = "Pay"
+				u3Do(r, b, account, "CREATE Pay", "SETACL Pay bob lr")
+			} else {
+				u3Do(r, b, "bob", "CREATE Shared/"+account+"/Team/Pay")
+			}
+			r.rejoin()
+			r.settle()
+			for side := range r.sides {
+				bob := u3Do(r, side, "bob")
+				if got := bob.ask("SELECT Shared/"+account+"/"+folder) + bob.ask("FETCH 1:* BODY.PEEK[]"); strings.Contains(got, "salaries") {
+					r.t.Errorf("on side %d the guest reads mail that was saved after his rights were revoked", side)
+				}
+			}
+		})
+	}
+}
+
+func TestBugU3AFolderThatIsMadeAgainKeepsItsRightsAndUseWhenMailReachesTheOldOne(t *testing.T) {
+	if isolate.KnownBug(t) {
+		return
+	}
+	t.Parallel()
+	for name, onB := range map[string]string{"control: no mail does": "NOOP", "mail does": "APPEND Work {3+}\r\nnew"} {
+		atEachHome(t, name, func(r *rig, account string) {
+			u3Do(r, a, account, "CREATE Work")
+			r.settle()
+			r.part()
+			u3Do(r, a, account, "DELETE Work", `CREATE Work (USE (\Archive))`, "SETACL Work bob lr")
+			u3Do(r, b, account, onB)
+			r.rejoin()
+			r.settle()
+			owner := u3Do(r, a, account)
+			if got := owner.ask("GETACL Work") + owner.ask(`LIST "" Work`); !strings.Contains(got, "bob lr") || !strings.Contains(got, `\Archive`) {
+				r.t.Errorf("the CREATE and the SETACL got OK, nobody has undone them, and the folder is %q", got)
+			}
+		})
+	}
+}

@@ -1,0 +1,39 @@
+// While the peer is away, one message whose body this side lacks makes `twinbox export` fail for the whole account, and write
+// nothing. That message still has its UID, as only a client's FETCH takes it away, so the export tries to hold its body and
+// gives up. With the peer gone for good, `export --all --apart` leaves out the account's other mail however often it is run.
+
+package clients
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"twinbox.dev/twinbox/internal/lab/isolate"
+	"twinbox.dev/twinbox/internal/lab/must"
+)
+
+func TestBugS8OneUnreadableMessageDoesNotStopAnExport(t *testing.T) {
+	if isolate.KnownBug(t) {
+		return
+	}
+	t.Parallel()
+	p := operated(t, "")
+	deliver(t, p.A, "damaged")
+	awaitSafe(t, p)
+	must.Succeed(t, p.B.Stop())
+	spoil(t, p.A, "damaged", remove)
+	must.Succeed(t, errors.Join(p.A.Start(), p.A.WaitReady(t.Context())))
+	deliver(t, p.A, "sound")
+
+	dir := t.TempDir() + "/mail"
+	out := fails(t, p.A, "export", user, dir)
+	var subjects []string
+	for _, path := range must.Get(filepath.Glob(dir + "/cur/*"))(t) {
+		subjects = append(subjects, subjectOf(must.Get(os.ReadFile(path))(t)))
+	}
+	if len(subjects) != 1 || subjects[0] != "sound" {
+		t.Errorf("the export holds %q, and not the message that can be read: %s", subjects, out)
+	}
+}

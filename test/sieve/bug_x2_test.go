@@ -1,0 +1,51 @@
+// A delivery that a script only redirects is never checked against the quota. If the relay defers it, it stays in the
+// queue, and if the relay refuses it, it is filed in INBOX "whatever the quota". So `redirect "nobody@...";` lets an
+// account hold any amount of mail, and fill the disk that all accounts share.
+
+package sieve
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"twinbox.dev/twinbox/internal/lab/isolate"
+	"twinbox.dev/twinbox/internal/lab/sink"
+)
+
+func TestBugX2ARedirectThatTheRelayDoesNotTakeKeepsToTheQuota(t *testing.T) {
+	if isolate.KnownBug(t) {
+		return
+	}
+	const quota, size, letters = 1 << 20, 300 << 10, 40
+	for name, c := range map[string]struct{ script, answer string }{
+		"control":  {`keep;`, ""},
+		"refused":  {`redirect "nobody@example.net";`, "550 5.1.1 No such user"},
+		"deferred": {`redirect "nobody@example.net";`, "450 4.1.2 Domain not found"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			sc := start(t, stayLinked+"[quota]\ndefault = \"1MiB\"\n")
+			sc.relay.Answer(func(stage string, _ sink.Mail) string {
+				if stage == sink.Recipient {
+					return c.answer
+				}
+				return ""
+			})
+			sc.install(sc.A, "main", c.script)
+			taken, body := 0, strings.Repeat(strings.Repeat("x", 62)+"\r\n", size/64)
+			for i := range letters {
+				if err := sc.try(sc.A, user, append(letter(fmt.Sprint(i)), body...)); err == nil {
+					taken++
+				} else if !strings.Contains(err.Error(), "452 4.2.2") {
+					t.Fatal(err)
+				}
+			}
+			if len(sc.relay.Mail()) > 0 {
+				t.Fatal("the relay has taken some")
+			}
+			if taken*size > quota+size {
+				t.Errorf("the account holds %d messages of %d KiB, with a quota of %d KiB:\n%s", taken, size>>10, quota>>10, sc.twinbox("quota", user))
+			}
+		})
+	}
+}
