@@ -162,7 +162,7 @@ func (s *Store) fillDraft() error {
 	}
 	batch := s.db.NewBatch()
 	defer batch.Close()
-	_ = batch.Set([]byte{recoveringKey}, nil, nil) // can't fail without an index
+	_ = batch.Set([]byte{recoveringKey}, GapConfirmed.value(), nil) // can't fail without an index
 	if d := saved.disk; d != nil {
 		d.FindOld()
 		d.Position().Seq = saved.progress.seq
