@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 
+	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/ops/doveconf"
 	"twinbox.dev/twinbox/internal/server/config"
 	"twinbox.dev/twinbox/internal/support/amount"
@@ -49,7 +50,13 @@ func (c configCheckCommand) Run() error {
 		if err != nil {
 			return fmt.Errorf("the database: %w", err)
 		}
-		for _, t := range answer.Troubles {
+		withoutID := auth.Tally{}
+		for _, r := range answer.Accounts {
+			if r.Held == auth.NoID {
+				withoutID.Count("has no id, though the settings name one, so the name's next owner could open its mail", r.Name)
+			}
+		}
+		for _, t := range append(answer.Troubles, withoutID.Troubles()...) {
 			fmt.Println(t)
 		}
 		fmt.Println("the database lists", amount.Count(len(answer.Accounts), "account"))

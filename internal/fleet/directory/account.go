@@ -21,6 +21,7 @@ type Account struct {
 	AssignedKey string   `json:"key,omitempty"`
 	Password    string   `json:"password,omitempty"`
 	Disabled    bool     `json:"disabled,omitempty"`
+	Locked      bool     `json:"locked,omitempty"`
 	Quota       int64    `json:"quota,omitempty"`
 	Messages    int64    `json:"message_quota,omitempty"`
 	Members     []string `json:"members,omitempty"`
@@ -29,6 +30,7 @@ type Account struct {
 	Aliases      []auth.Alias `json:"aliases,omitempty"`
 	FromDatabase bool         `json:"database,omitempty"`
 	ID           string       `json:"id,omitempty"`
+	FormerIDs    []string     `json:"former_ids,omitempty"`
 	Held         auth.Hold    `json:"held,omitempty"`
 	// These repeat the members' own, since they may live on other pairs.
 	MemberNets      map[string][]string `json:"member_nets,omitempty"`
@@ -66,13 +68,14 @@ func newAccount(r auth.Record, pair string) Account {
 func (a *Account) take(r auth.Record) {
 	a.Password, a.Disabled, a.Quota, a.Messages, a.Nets = r.Password, r.Disabled, r.Quota, r.MessageQuota, r.Nets
 	a.Aliases, a.FromDatabase, a.ID, a.Held = r.Aliases, r.FromDatabase, r.ID, r.Held
+	a.Locked, a.FormerIDs = r.Locked, r.FormerIDs
 }
 
 // Record returns the account as package auth knows it.
 func (a Account) Record() auth.Record {
 	return auth.Record{Account: auth.Account{Name: a.Name, Quota: a.Quota, MessageQuota: a.Messages, AssignedKey: a.AssignedKey},
 		Password: a.Password, Disabled: a.Disabled, Members: a.Members, Nets: a.Nets, MemberPasswords: a.MemberPasswords, MemberNets: a.MemberNets,
-		Aliases: a.Aliases, FromDatabase: a.FromDatabase, ID: a.ID, Held: a.Held}
+		Aliases: a.Aliases, FromDatabase: a.FromDatabase, ID: a.ID, Held: a.Held, Locked: a.Locked, FormerIDs: a.FormerIDs}
 }
 
 func decodeAccount(name string, value []byte, revision int64) (Account, error) {
@@ -225,11 +228,12 @@ func (c *Client) Add(ctx context.Context, r auth.Record, pair string) (string, e
 	if err != nil {
 		return "", err
 	}
-	a := newAccount(r, pair)
-	free, err := c.vacancy(ctx, a.Name)
+	free, err := c.vacancy(ctx, r.Name)
 	if err != nil {
 		return "", err
 	}
+	r.Succeed(formerIDs(free.removals))
+	a := newAccount(r, pair)
 	if a.Revision = free.revision; free.pair != "" {
 		a.AssignedKey = auth.NextKey(a.Name, free.former)
 		if _, err := c.Pair(ctx, free.pair); err == nil {
@@ -284,7 +288,7 @@ func (c *Client) SetPassword(ctx context.Context, name, stored string) error {
 		if a.FromDatabase {
 			return auth.ErrFromDatabase
 		}
-		a.Password, a.Disabled = stored, false
+		a.Password, a.Disabled, a.Locked = stored, false, false
 		return nil
 	})
 	if err != nil {

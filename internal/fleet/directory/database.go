@@ -155,10 +155,12 @@ func (c *Client) gatherStalePasswords(ctx context.Context, accounts map[string]a
 	return nil
 }
 
-// ForgetID has an account take whatever id the database next gives for its name, and keep its mail.
+// ForgetID is auth.Record's, for an account that keeps its mail.
 func (c *Client) ForgetID(ctx context.Context, name string) error {
 	_, err := c.Update(ctx, name, func(a *Account) error {
-		a.ID = ""
+		r := a.Record()
+		r.ForgetID()
+		a.take(r)
 		return nil
 	})
 	return err

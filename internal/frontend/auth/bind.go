@@ -12,16 +12,17 @@ import (
 	"strings"
 )
 
-// bindScheme marks a password that only an LDAP server can check. After it comes the entry's name, in base64.
+// bindScheme marks a password that only an LDAP server can check. After it comes the entry, in base64.
 const bindScheme = "LDAP-BIND"
 
-// ByBind returns what is stored in place of the password of an LDAP entry.
-func ByBind(dn string) string {
-	return "{" + bindScheme + "}" + base64.StdEncoding.EncodeToString([]byte(dn))
+// ByBind returns what is stored in place of the password of an LDAP entry, given in the form that the Binder takes.
+func ByBind(entry string) string {
+	return "{" + bindScheme + "}" + base64.StdEncoding.EncodeToString([]byte(entry))
 }
 
-// Binder asks an LDAP server. It fails with ErrDenied on that server's word, and otherwise has no answer.
-type Binder func(ctx context.Context, dn, password string) error
+// Binder asks an LDAP server. It fails with ErrDenied on that server's word, and with ErrBusy
+// if only this question has had no answer. Any other error means that the server is away.
+type Binder func(ctx context.Context, entry, password string) error
 
 // Binds checks passwords by bind. So that users can log in while the LDAP
 // server is away, it keeps a hash of the password that was last accepted for each.
@@ -40,15 +41,15 @@ func (a *Accounts) check(ctx context.Context, try *attempt, holder Record, user,
 	if !byBind || a.binds.Binder == nil {
 		return a.verifier.verify(ctx, try, holder.Password, user, password)
 	}
-	dn, err := base64.StdEncoding.DecodeString(encoded)
+	entry, err := base64.StdEncoding.DecodeString(encoded)
 	// Without a name or a password a bind is anonymous, and succeeds (RFC 4513, section 5.1).
-	if err != nil || len(dn) == 0 || password == "" || len(password) > maxPassword {
+	if err != nil || len(entry) == 0 || password == "" || len(password) > maxPassword {
 		return ErrDenied
 	}
 	// A later owner of the name and the entry has another key, and so another file.
 	sum := sha256.Sum256([]byte(holder.Key() + "\x00" + encoded))
 	path := filepath.Join(a.binds.Folder, hex.EncodeToString(sum[:16]))
-	verdict := a.binds.Binder(ctx, string(dn), password)
+	verdict := a.binds.Binder(ctx, string(entry), password)
 	remembered, _ := os.ReadFile(path) // "" matches nothing
 	again := a.verifier.verify(ctx, try, string(remembered), user, password)
 
@@ -62,7 +63,7 @@ func (a *Accounts) check(ctx context.Context, try *attempt, holder Record, user,
 		if again == nil { // it has been changed, or the entry is locked
 			trouble = os.Remove(path)
 		}
-	case len(remembered) == 0, ctx.Err() != nil: // a client mustn't choose the old password by hanging up
+	case len(remembered) == 0, ctx.Err() != nil, errors.Is(verdict, ErrBusy): // a client mustn't choose the old password, by hanging up or by a crowd
 		return ErrBusy
 	default:
 		return again

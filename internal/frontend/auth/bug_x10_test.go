@@ -12,19 +12,31 @@ import (
 	"testing"
 
 	"twinbox.dev/twinbox/internal/frontend/auth"
-	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/must"
 )
 
 func TestBugX10NoMemberOpensAMailboxThatTakesNoLogin(t *testing.T) {
-	if isolate.KnownBug(t) {
-		return
-	}
 	path := filepath.Join(t.TempDir(), "passwd")
 	must.Succeed(t, os.WriteFile(path, []byte("ann@x:{PLAIN}a\nopen@x:::::::members=ann@x\nshut@x:::::::members=ann@x nologin\n"), 0o600))
 	accounts := auth.New(must.Get(auth.OpenFile(path, slog.New(slog.DiscardHandler)))(t))
 	must.Get(accounts.Login(t.Context(), new(net.TCPAddr), "open@x*ann@x", "", "a"))(t)
 	if grant, err := accounts.Login(t.Context(), new(net.TCPAddr), "shut@x*ann@x", "", "a"); !errors.Is(err, auth.ErrDenied) {
 		t.Errorf("a member has opened %q, which has nologin: %v", grant.Name, err)
+	}
+}
+
+func TestBugX10ALockedPasswordKeepsNoMemberOut(t *testing.T) {
+	locked, _, err := auth.ParseLine("team@x:!secret::::::members=ann@x")
+	must.Succeed(t, err)
+	path := filepath.Join(t.TempDir(), "passwd")
+	write := func(team string) { must.Succeed(t, auth.Replace(path, "ann@x:{PLAIN}a\n"+team, nil)) }
+	write(locked.Line()) // as a copy of a database has it
+	file := must.Get(auth.OpenFile(path, slog.New(slog.DiscardHandler)))(t)
+	accounts := auth.New(file)
+	grant := must.Get(accounts.Login(t.Context(), new(net.TCPAddr), "team@x*ann@x", "", "a"))(t)
+
+	write("team@x:!::::::members=ann@x nologin\n")
+	if file.Look(); accounts.Holds(grant) {
+		t.Error("a member's session outlasts the mailbox's nologin")
 	}
 }

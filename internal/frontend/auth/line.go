@@ -23,6 +23,7 @@ const (
 	netsKey     = "allow_nets"
 	aliasesKey  = "aliases"
 	databaseKey = "database" // with the hashed id, if there is one
+	formerKey   = "former_ids"
 	heldKey     = "held"
 )
 
@@ -64,7 +65,7 @@ func (r *Record) SetPassword(stored string) (err error) {
 	switch r.Password = ""; {
 	case stored == "", stored[0] == '*':
 	case stored[0] == '!':
-		r.Disabled = true
+		r.Locked = true
 	default:
 		if _, _, err = findScheme(stored); err == nil {
 			r.Password = stored
@@ -95,6 +96,8 @@ func (r *Record) parseField(pair string) error {
 		}
 	case databaseKey:
 		r.FromDatabase, r.ID = true, value
+	case formerKey:
+		r.FormerIDs = strings.Split(value, ",")
 	case heldKey:
 		r.Held = cmp.Or(r.Held, Hold(value))
 	}
@@ -155,10 +158,16 @@ func (r Record) Line() string {
 	if r.FromDatabase {
 		extra = append(extra, strings.TrimSuffix(databaseKey+"="+r.ID, "="))
 	}
+	if len(r.FormerIDs) > 0 {
+		extra = append(extra, formerKey+"="+strings.Join(r.FormerIDs, ","))
+	}
 	if r.Held != "" {
 		extra = append(extra, heldKey+"="+string(r.Held))
 	}
 	line := r.Name + ":" + r.Password
+	if r.Locked {
+		line = r.Name + ":!"
+	}
 	if len(extra) > 0 {
 		line += strings.Repeat(":", extraField-passwordField) + strings.Join(extra, " ")
 	}

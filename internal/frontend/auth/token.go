@@ -67,7 +67,7 @@ func (a *Accounts) LoginWithToken(ctx context.Context, remote net.Addr, name, to
 		}
 		g := Grant{user: Canonical(owner), from: addressOf(remote), by: byToken}
 		account, holder, err := admit(a.find, cmp.Or(name, g.user), g.user, g.from)
-		if err != nil || holder.Disabled {
+		if err != nil || holder.shutOut() {
 			return Grant{}, cmp.Or(err, ErrDenied)
 		}
 		g.Account = account

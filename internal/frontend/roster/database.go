@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"twinbox.dev/twinbox/internal/frontend/auth"
@@ -165,14 +166,31 @@ func (r *Roster) hurryDatabase() {
 	}
 }
 
-// ForgetID has an account take whatever id the database next gives for its name, and keep its mail.
+// formerIDs returns the ids of those who had a name, and have been removed.
+func (h history) formerIDs(name string) (ids []string) {
+	for _, e := range h {
+		if e.gone() && e.Name == name {
+			ids = append(ids, e.ownersIDs()...)
+		}
+	}
+	return ids
+}
+
+// ownersIDs is auth.Record's, for an account that is gone.
+func (e entry) ownersIDs() []string {
+	r, _, _ := auth.ParseLine(e.Line)
+	r.AssignedKey = e.Key
+	return append(r.OwnersIDs(), strings.Fields(e.IDs)...)
+}
+
+// ForgetID is auth.Record's, for an account that keeps its mail.
 func (f Files) ForgetID(name string) error {
 	return f.edit(func(b book) error {
 		r, line := b.Find(name)
 		if line == "" || b.history[r.Key()].gone() {
 			return b.unknown(name)
 		}
-		r.ID = ""
+		r.ForgetID()
 		b.Put(r.Line())
 		b.history[r.Key()] = b.entryOf(r.Name, r.Key()).becomes(active)
 		return nil

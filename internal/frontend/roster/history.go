@@ -38,6 +38,7 @@ type entry struct {
 	Began    time.Time `json:"began,omitzero"`  // when a command last gave it the name
 	Added    bool      `json:"added,omitempty"` // the command was `account add`
 	ErasedBy string    `json:"erased_by,omitempty"`
+	IDs      string    `json:"ids,omitempty"` // of an erased account: the hashed ids that its line had, with spaces between
 	// SetAt is when `account set` was last run. It is apart from At, so that neither that nor a new password undoes the other.
 	SetAt time.Time `json:"set_at,omitzero"`
 	auth.Notes
@@ -91,7 +92,7 @@ func (e entry) shared() entry {
 func (e entry) becomes(s state) entry {
 	next := entry{Key: e.Key, Name: e.Name, Formerly: e.Formerly, State: s, Turn: e.Turn, At: after(e.At), Began: e.Began, SetAt: e.SetAt}
 	if s == erased {
-		next.Next = e.Next
+		next.Next, next.IDs = e.Next, strings.Join(slices.Compact(slices.Sorted(slices.Values(e.ownersIDs()))), " ")
 	} else if e.gone() != next.gone() {
 		next.Turn++
 	}

@@ -60,7 +60,7 @@ func (d *sqlDriver) rows(ctx context.Context, name string) ([]row, error) {
 		return rows, err
 	}
 	aliases := map[string][]string{} // by account
-	if err := d.query(ctx, "aliases", d.aliases, []string{"alias", "account"}, 2, name, func(v []string) {
+	if err := d.query(ctx, "aliases", d.aliases, []string{"alias", "account"}, 2, name, func(v, _ []string) {
 		account := auth.Canonical(v[1])
 		aliases[account] = append(aliases[account], v[0])
 	}); err != nil {
@@ -83,16 +83,17 @@ func (d *sqlDriver) rows(ctx context.Context, name string) ([]row, error) {
 
 func (d *sqlDriver) accountRows(ctx context.Context, name string) (rows []row, err error) {
 	columns := []string{"name", "password", "quota", "messages", "id", "allow_nets", "disabled"}
-	err = d.query(ctx, "accounts", d.accounts, columns, 1, name, func(v []string) {
+	err = d.query(ctx, "accounts", d.accounts, columns, 1, name, func(v, given []string) {
 		enabled := slices.Contains([]string{"", "0", "\x00", "f", "false", "n", "no"}, strings.ToLower(v[6]))
-		rows = append(rows, row{name: v[0], password: v[1], quota: v[2], messages: v[3], id: v[4], nets: v[5], disabled: !enabled})
+		rows = append(rows, row{name: v[0], password: v[1], quota: v[2], messages: v[3], id: v[4], nets: v[5], disabled: !enabled,
+			idExpected: slices.Contains(given, "id")})
 	})
 	return rows, err
 }
 
-// query gives visit each row's values in the order of columns, with "" for NULL or an absent one. So many of the
-// first columns are required. Unless name is "", it visits only the rows that have it in the very first.
-func (d *sqlDriver) query(ctx context.Context, key, query string, columns []string, required int, name string, visit func([]string)) error {
+// query gives visit each row's values in the order of columns, with "" for NULL or an absent one, and the columns that the query has.
+// So many of the first columns are required. Unless name is "", it visits only the rows that have it in the very first.
+func (d *sqlDriver) query(ctx context.Context, key, query string, columns []string, required int, name string, visit func(values, given []string)) error {
 	var args []any
 	if name != "" {
 		query, args = "SELECT * FROM ("+query+"\n) AS listed WHERE "+fmt.Sprintf(d.equals, "listed."+columns[0]), []any{name}
@@ -130,7 +131,7 @@ func (d *sqlDriver) query(ctx context.Context, key, query string, columns []stri
 		for i, cell := range cells {
 			values[i] = cell.String
 		}
-		visit(values)
+		visit(values, given)
 	}
 	return rows.Err()
 }

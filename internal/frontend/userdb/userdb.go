@@ -20,7 +20,6 @@ import (
 
 	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/server/config"
-	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
 const (
@@ -44,6 +43,7 @@ type driver interface {
 type row struct {
 	name, password, quota, messages, id, nets string
 	disabled                                  bool
+	idExpected                                bool // the settings ask for ids, so one that is "" is missing
 	aliases                                   []string
 }
 
@@ -54,7 +54,8 @@ type DB struct {
 	log    *slog.Logger
 
 	questions chan struct{}
-	probing   atomic.Bool
+	doubt     chan struct{}                 // asks for a probe
+	probed    atomic.Pointer[chan struct{}] // closed at the end of a probe that has not begun yet
 	away      atomic.Bool
 	open      context.Context
 	closed    context.CancelFunc
@@ -66,7 +67,7 @@ func Open(path string, log *slog.Logger) (*DB, error) {
 	if err != nil {
 		return nil, err
 	}
-	db := &DB{config: c, log: log, questions: make(chan struct{}, maxQuestions)}
+	db := &DB{config: c, log: log, questions: make(chan struct{}, maxQuestions), doubt: make(chan struct{}, 1)}
 	if c.Driver == "ldap" {
 		db.driver, err = openLDAP(c)
 	} else {
@@ -76,6 +77,8 @@ func Open(path string, log *slog.Logger) (*DB, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	db.open, db.closed = context.WithCancel(context.Background())
+	db.probed.Store(new(make(chan struct{})))
+	go db.watch()
 	return db, nil
 }
 
@@ -87,7 +90,7 @@ func (db *DB) Close() {
 
 // Answer is all the accounts that the database has.
 type Answer struct {
-	Accounts []auth.Record
+	Accounts []auth.Record // one that should have an id, and has none, is held as auth.NoID
 	Troubles []auth.Trouble
 }
 
@@ -107,6 +110,9 @@ func (db *DB) List(ctx context.Context) (a Answer, _ error) {
 			continue
 		} else if err != nil {
 			t.Count("can't log in, as the database gives "+err.Error(), r.Name)
+		}
+		if row.idExpected && row.id == "" {
+			r.Held = auth.NoID
 		}
 		a.Accounts = append(a.Accounts, r)
 	}
@@ -157,30 +163,71 @@ func (db *DB) ask(ctx context.Context, question func(context.Context) error) err
 		<-db.questions
 	case <-ctx.Done():
 	}
-	if err != nil && db.probing.CompareAndSwap(false, true) {
-		go db.probe()
+	if err != nil {
+		db.askForProbe()
 	}
 	return err
 }
 
 var errCrowded = errors.New("too many questions for the database of accounts")
 
-// probe asks a question of our own until it is answered. Only that decides that the database is away, as a client can pick its own to fail.
-func (db *DB) probe() {
-	defer db.probing.Store(false)
-	for ok := true; ok; ok = sleep.For(db.open, probeEvery) {
-		ctx, cancel := context.WithTimeout(db.open, patience)
-		_, err := db.driver.rows(ctx, "probe@twinbox.invalid")
-		cancel()
-		switch was := db.away.Swap(err != nil); {
-		case err == nil && was:
-			db.log.Info("the database of accounts answers again")
-			return
-		case err == nil:
-			return
-		case !was:
-			db.log.Warn("the database of accounts is away, so mail for unknown names is deferred", "error", err)
+// askForProbe has a probe begin soon, and returns a channel that is closed at its end.
+func (db *DB) askForProbe() <-chan struct{} {
+	next := *db.probed.Load()
+	select {
+	case db.doubt <- struct{}{}:
+	default:
+	}
+	return next
+}
+
+// foundAway reports, after a question has failed, whether the database is to blame. It may wait for a probe.
+func (db *DB) foundAway(ctx context.Context) bool {
+	if !db.away.Load() {
+		select {
+		case <-db.askForProbe():
+		case <-ctx.Done():
+		case <-db.open.Done():
 		}
+	}
+	return db.away.Load()
+}
+
+// watch probes the database after each failure, and then until it answers.
+func (db *DB) watch() {
+	for {
+		var again <-chan time.Time
+		if db.away.Load() {
+			again = time.After(probeEvery)
+		}
+		select {
+		case <-db.open.Done():
+			return
+		case <-db.doubt:
+		case <-again:
+		}
+		this := db.probed.Swap(new(make(chan struct{})))
+		db.probe()
+		close(*this)
+		if db.away.Load() { // which also answers those who wait for the next
+			close(*db.probed.Swap(new(make(chan struct{}))))
+		}
+	}
+}
+
+// probe asks a question of our own. Only that decides that the database is away, as a client can pick its own to fail.
+func (db *DB) probe() {
+	ctx, cancel := context.WithTimeout(db.open, patience)
+	defer cancel()
+	_, err := db.driver.rows(ctx, "probe@twinbox.invalid")
+	if db.open.Err() != nil {
+		return
+	}
+	switch was := db.away.Swap(err != nil); {
+	case err == nil && was:
+		db.log.Info("the database of accounts answers again")
+	case err != nil && !was:
+		db.log.Warn("the database of accounts is away, so mail for unknown names is deferred", "error", err)
 	}
 }
 

@@ -1,0 +1,9 @@
+# X9: A stranger could make an old LDAP password work
+
+**Fixed.**
+
+- **Showed:** After 720 logins for unknown names, the previous password opened the mailbox while LDAP was up.
+- **Cause:** Any failed question counted as an outage, even one that had only waited for a place behind other clients'.
+- **Fix:** The remembered password counts only once the server's own probe, which takes no such place, has failed too. Otherwise the login is told to try again.
+- **Cost:** The first logins after LDAP hangs wait up to 4 s, where they waited 2. None is refused.
+- **Test:** `TestBugX9...` in test/accounts; `TestTheDatabaseHangsAndDiesUnderLoad` is unchanged.
