@@ -34,7 +34,7 @@ type importIMAPCommand struct {
 	MasterPasswordFile string   `placeholder:"FILE" and:"master" help:"Holds that user's password."`
 	CAFile             string   `name:"ca-file" placeholder:"FILE" help:"The authority that signed the old server's certificate."`
 	Plain              bool     `help:"Use imap:// without STARTTLS."`
-	Replace            bool     `help:"Follow a source that has been emptied since the last import, which deletes the mail that came from it."`
+	Replace            bool     `help:"Follow a source that has been emptied, put back or rebuilt since the last import. That deletes the imported mail that it lacks."`
 	UIDLFormat         string   `name:"pop3-uidl-format" default:"%08Xu%08Xv" placeholder:"FORMAT" help:"The old server's pop3_uidl_format, so that POP3 clients download nothing again (${default})."`
 	Sieve              string   `placeholder:"HOST:PORT" help:"Copy the Sieve scripts too, from the old server's ManageSieve."`
 	Namespace          string   `placeholder:"PREFIX" help:"Copy the public folders under this prefix, such as Public/, in place of the account's own. Name only the public account."`
@@ -98,7 +98,11 @@ func (c importIMAPCommand) Run() error {
 }
 
 func describeImport(name string, r imapimport.Result, err error) string {
-	text := fmt.Sprintf("%s: %s, %s, %s\n", name, amount.Count(r.Messages, "new message"), amount.Size(r.Bytes), amount.Count(r.Changes, "change"))
+	text := fmt.Sprintf("%s: %s, %s, %s", name, amount.Count(r.Messages, "new message"), amount.Size(r.Bytes), amount.Count(r.Changes, "change"))
+	if r.Deleted > 0 {
+		text += fmt.Sprintf(", %s deleted", amount.Count(r.Deleted, "folder"))
+	}
+	text += "\n"
 	for _, warning := range r.Warnings {
 		text += fmt.Sprintf("%s: note: %s\n", name, warning)
 	}

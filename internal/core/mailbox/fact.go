@@ -198,6 +198,19 @@ type Arrival struct {
 	Next     UID
 	// ModSeq is where the import left the folder, or 0 if it had been changed here before that.
 	ModSeq ModSeq
+	// Source names the namespace that it came from. Older releases kept neither that nor the rest.
+	Source string
+	// Folder is the one that was imported. The name may since have gone to another.
+	Folder FolderID
+	// Repeats: the source's messages from Next up to this UID may be here already, under other numbers.
+	Repeats UID
+	Census
+}
+
+// Census is what the source of an import had below a UID. It shows whether that is still the same mail.
+type Census struct {
+	Count  uint32
+	Newest int64 // the latest internal date
 }
 
 // Code implements codec.Record.
@@ -207,6 +220,11 @@ func (a *Arrival) Code(c *codec.Coder) {
 	codec.Int(c, 3, &a.Validity)
 	codec.Int(c, 4, &a.Next)
 	codec.Int(c, 5, &a.ModSeq)
+	codec.String(c, 20, &a.Source)
+	codec.Int(c, 21, &a.Folder)
+	codec.Int(c, 22, &a.Repeats)
+	codec.Int(c, 23, &a.Count)
+	codec.Int(c, 24, &a.Newest)
 }
 
 // Code implements codec.Record.

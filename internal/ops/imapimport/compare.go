@@ -1,0 +1,213 @@
+package imapimport
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/support/amount"
+)
+
+// A later run goes by UIDs, which is right only while the source goes forward. One that lags, or was put back from a backup,
+// lacks mail that nobody has deleted, and gives new mail UIDs that a run has seen. One that has rebuilt its index has the same mail
+// under other numbers. Where the numbers are in doubt the messages' bytes decide, and where those can't, the operator does.
+
+// local is what the pair has under a name.
+type local struct {
+	merge.Packed // zero if there is no such folder
+	subscribed   bool
+	last         mailbox.Arrival
+	account      *merge.Parcel
+}
+
+func find(have *merge.Parcel, name string) local {
+	here := local{account: have}
+	if i := slices.IndexFunc(have.Names, func(n mailbox.Name) bool { return n.Name == name }); i >= 0 {
+		here.subscribed, here.last = have.Names[i].Subscribed, have.Names[i].Arrival
+	}
+	if i := slices.IndexFunc(have.Folders, func(p merge.Packed) bool { return p.Name == name }); i >= 0 {
+		here.Packed = have.Folders[i]
+	}
+	return here
+}
+
+// untouched reports whether the folder is as the last run left it.
+func (l local) untouched() bool {
+	return l.Name != "" && l.Validity == l.last.Validity && l.ModSeq == l.last.ModSeq
+}
+
+// imported returns the entries that have the source's UIDs.
+func (l local) imported() []mailbox.Entry {
+	if l.Validity != l.last.Validity {
+		return nil
+	}
+	return below(l.Entries, l.last.Next)
+}
+
+func below(entries []mailbox.Entry, uid mailbox.UID) []mailbox.Entry {
+	n, _ := slices.BinarySearchFunc(entries, uid, byUID)
+	return entries[:n]
+}
+
+// contents counts messages by their bytes.
+type contents map[mailbox.ContentID]int
+
+func (c contents) add(entries []mailbox.Entry) {
+	for _, e := range entries {
+		c[e.Content]++
+	}
+}
+
+// without returns the entries that c has no match for. Each match is used up.
+func (c contents) without(entries []mailbox.Entry) (rest []mailbox.Entry) {
+	for _, e := range entries {
+		if c[e.Content]--; c[e.Content] < 0 {
+			rest = append(rest, e)
+		}
+	}
+	return rest
+}
+
+// strays returns the account's messages that have numbers of ours. Imported mail that was moved or renumbered here is among them.
+func (l local) strays() contents {
+	all := contents{}
+	for _, f := range l.account.Folders {
+		if f.Name != "" {
+			all.add(f.Entries[len(find(l.account, f.Name).imported()):])
+		}
+	}
+	return all
+}
+
+// identify reads the source's messages for their content ids, unless it has those.
+func (j *job) identify(entries []mailbox.Entry) error {
+	if !slices.ContainsFunc(entries, func(e mailbox.Entry) bool { return e.Content == mailbox.ContentID{} }) {
+		return nil
+	}
+	return j.fetch(entries, func(_ int64, content io.Reader) error {
+		_, err := io.Copy(io.Discard, content)
+		return err
+	})
+}
+
+// resume notes where a folder goes on under the same UIDVALIDITY, and how the messages of earlier runs have changed.
+func (j *job) resume(in *merge.Import, here local, theirs []mailbox.Entry) error {
+	in.From, in.Repeats = here.last.Next, here.last.Repeats
+	behind := in.Next < in.From
+	if behind && !j.replace {
+		return refusal(fmt.Sprintf("the source is behind the last run, which saw UID %d: read the side that has it, or wait; "+
+			"to delete here what it lacks, repeat with --replace", in.From-1))
+	}
+	strangers, err := j.strangers(here, below(theirs, in.From))
+	switch {
+	case err != nil:
+		return err
+	case len(strangers) > 0 && !j.replace:
+		return refusal(fmt.Sprintf("the source has a message under UID %d that the last run did not find there, as if it were behind or had been put back: "+
+			"read the right server; to take that mail, and delete here what the source lacks, repeat with --replace", strangers[0].UID))
+	case len(strangers) > 0:
+		in.From, in.Rewinds = strangers[0].UID, true
+	case behind:
+		in.From, in.Rewinds = in.Next, true
+	}
+	if in.Rewinds {
+		in.Repeats = max(in.Repeats, here.last.Next)
+	}
+	for _, e := range here.imported() {
+		switch now := entryAt(theirs, e.UID); {
+		case now == nil, entryAt(strangers, e.UID) != nil:
+			in.Vanished = append(in.Vanished, e.UID)
+		case e.UID < in.From && !slices.Equal(folded(now.Flags), folded(e.Flags)):
+			in.Entries = append(in.Entries, *now)
+		}
+	}
+	return nil
+}
+
+func folded(flags []string) []string {
+	return slices.Sorted(slices.Values(strings.Fields(strings.ToLower(strings.Join(flags, " ")))))
+}
+
+// strangers returns those of the source's old messages that no run has brought, or that one has seen deleted.
+func (j *job) strangers(here local, old []mailbox.Entry) ([]mailbox.Entry, error) {
+	imported := here.imported()
+	suspects := slices.DeleteFunc(slices.Clone(old), func(e mailbox.Entry) bool {
+		if ours := entryAt(imported, e.UID); ours != nil {
+			return ours.Date == e.Date && ours.Size == e.Size
+		}
+		// A user may have removed it here, unless no run can have seen it.
+		return !here.untouched() && (here.last.Source == "" || e.Date <= here.last.Newest)
+	})
+	if len(suspects) == 0 {
+		return nil, nil
+	}
+	if err := j.identify(suspects); err != nil {
+		return nil, err
+	}
+	strays := here.strays()
+	return slices.DeleteFunc(suspects, func(e mailbox.Entry) bool {
+		if ours := entryAt(imported, e.UID); ours != nil {
+			return ours.Content == e.Content
+		}
+		return strays[e.Content] > 0
+	}), nil
+}
+
+// restart is for a folder that has another UIDVALIDITY at the source than it had. If nothing has changed here it is
+// replaced, which must lose no mail. Otherwise ours stays, and the rest is added, which must bring back no deleted mail.
+func (j *job) restart(in *merge.Import, here local, theirs []mailbox.Entry) error {
+	if in.Replaces = here.untouched(); in.Replaces && here.Messages == 0 {
+		return nil
+	}
+	if err := j.identify(theirs); err != nil {
+		return err
+	}
+	if in.Replaces {
+		there := contents{}
+		there.add(theirs)
+		switch lost := len(there.without(here.Entries)); {
+		case lost > 0 && !j.replace:
+			return refusal(fmt.Sprintf("the source's folder has a new UIDVALIDITY, and lacks %s of ours; to delete that here, repeat with --replace", amount.Count(lost, "message")))
+		case lost > 0:
+			j.Changes += lost
+			j.notef("%s has a new UIDVALIDITY at the source, and is replaced by that folder, which lacks %s", in.Name, amount.Count(lost, "message"))
+		}
+		return nil
+	}
+	in.Repeats = in.Next
+	ours := here.strays()
+	ours.add(here.imported())
+	unmatched := len(ours.without(theirs))
+	allFound := here.last.Source != "" && len(theirs)-unmatched >= int(here.last.Count)
+	if unmatched > 0 && !allFound && !j.replace {
+		return refusal(fmt.Sprintf("the source's folder has a new UIDVALIDITY, and %s that may be new or may have been deleted here; to take that mail, repeat with --replace",
+			amount.Count(unmatched, "message")))
+	}
+	return nil
+}
+
+// lacking returns the source's messages that are still to be brought.
+func (j *job) lacking(in *merge.Import, here local, theirs []mailbox.Entry) ([]mailbox.Entry, error) {
+	fresh := slices.Clone(theirs[len(below(theirs, in.From)):])
+	repeats := below(fresh, in.Repeats)
+	if err := j.identify(repeats); err != nil {
+		return nil, err
+	}
+	if len(repeats) > 0 {
+		ours := here.strays()
+		for _, e := range here.imported() {
+			if _, goes := slices.BinarySearch(in.Vanished, e.UID); e.UID >= in.From && !(goes && here.untouched()) {
+				ours[e.Content]++
+			}
+		}
+		rest := ours.without(repeats)
+		in.Omits, fresh = len(rest) < len(repeats), append(rest, fresh[len(repeats):]...)
+	}
+	for i := range fresh {
+		fresh[i].Content = mailbox.ContentID{} // it says that the bytes have been sent
+	}
+	return fresh, nil
+}

@@ -1,0 +1,9 @@
+# L11: a new UIDVALIDITY at the source doubled a folder that was in use here
+
+**Fixed.**
+
+- **Showed:** `Work holds ["1" "1 \Seen" "2" "2" "3" "3"]`.
+- **Cause:** the earlier import's mail was taken for our own, and all the source's for new.
+- **Fix:** messages are matched by their bytes, also those that were moved here. If the rest might have been deleted here, or replacing an unused folder would lose mail, the folder fails and asks for `--replace`.
+- **Cost:** such a folder is read up to twice. One that was deleted and made again at the source between two runs now needs `--replace`.
+- **Test:** `TestBugL11...` (test/clients).

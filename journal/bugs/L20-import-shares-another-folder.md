@@ -1,0 +1,9 @@
+# L20: a repeated import shared a folder that it never brought
+
+**Fixed.**
+
+- **Showed:** a guest read a private folder that had taken the name of an imported one.
+- **Cause:** rights were imported by name.
+- **Fix:** `Arrival.Folder` keeps the imported folder's identity, and no other gets rights. A note says so. Nor do rights follow a source that the import has refused.
+- **Cost:** a new field on disk and on the link.
+- **Test:** `TestBugL20...` (test/clients).
