@@ -70,6 +70,9 @@ that carry one side's words only. The judge now follows each RENAME too. Failing
 As first written, that act kept its disks and link slow while it waited for the pair to settle, and three seeds of 400,000 (138931, 171249, 224907) missed the 30 s. Each had a flood of changes
 and verdicts of one change, and did settle when given longer. The act now ends the slowness first, as the end of every run does. The 30 s are the same.
 
+Two seeds in seven have a last act (`late.go`). In one, a disk or its machine turns up after restarts and rebuilds of either side. In the other, home's disk is lost with
+a step of a move, and turns up after the move has been made again. The judge demands all that a late disk holds, and every run ends by comparing the two sides' facts.
+
 ## What it found
 The rules had never run before. Of the first 3,000 seeds, 83 failed. These bugs needed no lost disk:
 
@@ -116,7 +119,6 @@ that never crossed, and whose disk does turn up, counts as unknown in between. `
 - What only a lost disk held. That includes a move or a deletion, so the old number can come back, and a rename, so UIDVALIDITY can go back down.
 - After a second loss during a rebuild, or an override: flag changes, moves and deletions may be undone, and any UIDVALIDITY may change. The
   stale side forgets its mail before the peer's arrives, so mail may go too. With a further loss on top, numbers are not checked.
-- What a backup from before an earlier rebuild hands over. The server has taken that since dcc9f44, which a story checks; the judge does not demand it.
 - After a rollback that neither witness nor peer can know of, only convergence is checked. A peer that could have known must notice.
 - After injected damage, numbers are not checked, but facts and convergence are.
 

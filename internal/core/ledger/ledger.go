@@ -67,6 +67,7 @@ const (
 	lostKey      = 'x' // identity
 	batchKey     = 'b' // a batch's number, the index of a copy -> page
 	noteKey      = 'o' // kind, name -> note
+	heardKey     = 'k' // epoch -> Position
 )
 
 // Head is the account's summary.
@@ -102,6 +103,7 @@ type Head struct {
 	// the numbers have jumped. See package merge's rebuild.go.
 	Birth, PeerBirth, Jumped uint32
 	Declared                 uint32 // the last declaration that the peer is gone for which they have
+	Reborn                   uint64 // where the log stood when these records were last an old disk's
 	Rebuilding               bool   // the views were discarded, and no verdict has replaced them
 	PeerNeedsAll             bool   // the peer has said that its records are stale
 	Refilling                bool   // since then, this side has never had all of the account's bodies
@@ -189,6 +191,7 @@ func (h *Head) Code(c *codec.Coder) {
 	codec.Bool(c, 72, &h.Invited)
 	codec.List(c, 80, &h.Batches)
 	codec.Int(c, 81, &h.LastBatch)
+	codec.Int(c, 90, &h.Reborn)
 }
 
 // Ledger is an open account. It is not safe for concurrent use.

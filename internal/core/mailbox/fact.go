@@ -20,6 +20,7 @@ type Message struct {
 	Gone      bool
 	Delivered bool // it came by LMTP, so a retry may bring it again
 	Pinned    bool // a lost disk may hold another attempt at that delivery, so its tombstone never expires
+	Unheard   bool // it was deleted unknown to a disk that is lost, and may have moved it; so this tombstone never expires either
 	Content   ContentID
 	Size      int64
 	Date      int64 // the internal date, in Unix seconds
@@ -46,7 +47,7 @@ type Message struct {
 
 // Tombstone returns what is kept of the message once it is deleted.
 func (m *Message) Tombstone() Message {
-	return Message{ID: m.ID, Gone: true, Delivered: m.Delivered, Pinned: m.Pinned, Folder: m.Folder, Moves: m.Moves, Repeats: m.Repeats}
+	return Message{ID: m.ID, Gone: true, Delivered: m.Delivered, Pinned: m.Pinned, Unheard: m.Unheard, Folder: m.Folder, Moves: m.Moves, Repeats: m.Repeats}
 }
 
 // LastMove returns the stamp of the last MOVE by a client, or 0.
@@ -122,6 +123,7 @@ func (m *Message) Code(c *codec.Coder) {
 	codec.Int(c, 14, &m.Moves[A])
 	codec.Int(c, 15, &m.Moves[B])
 	codec.Array(c, 16, m.Repeats[:])
+	codec.Bool(c, 17, &m.Unheard)
 	codec.Int(c, 20, &m.Losses)
 	codec.String(c, 25, &m.UIDL)
 	codec.Optional(c, 40, &m.Post)

@@ -44,7 +44,7 @@ func (r race) deliver(to *merge.Account, letter byte, folder string) {
 
 func tell(from, to *merge.Account) {
 	changes, _ := from.Outbox(0, math.MaxInt)
-	to.Merge(changes, []uint64{from.Self.Epoch})
+	to.Merge(changes)
 }
 
 // twins gives each side a folder called Work, with a message that has the side's letter, and a hears

@@ -34,10 +34,9 @@ type Account struct {
 // Setting is what a step needs to know of the server.
 type Setting struct {
 	merge.Self
-	Trusted    bool // Disk.MayServe
-	PeerEpochs []uint64
-	Synced     uint64 // commits up to this ticket are durable
-	Pending    uint64 // the ticket that covers the account's earlier steps
+	Trusted bool   // Disk.MayServe
+	Synced  uint64 // commits up to this ticket are durable
+	Pending uint64 // the ticket that covers the account's earlier steps
 	// Small makes chunks, parts and verdicts as small as they go, so that the simulator's short logs need several.
 	Small bool
 }
@@ -213,6 +212,7 @@ func (a *Account) Receive(link uint64, m *Message) {
 	// Only the first word of that counts. If both are stale we salvage and report at once, and a second salvage would change what we reported.
 	if m.Health == merge.Stale && a.peer.health != merge.Stale && !a.PeerNeedsAll {
 		a.PeerNeedsAll, a.loud = true, true
+		a.NoteLostPeer()
 	}
 	a.peer.health, a.peer.owes = m.Health, a.peer.owes || m.Owes
 	if m.Bid != nil && a.place.role == Unelected {

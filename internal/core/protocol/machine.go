@@ -114,14 +114,3 @@ func (d *Disk) Reinstate(machine uint64) {
 	d.FindOld()
 	d.Machine, d.Replaced, d.Vouched, d.Clear = machine, false, false, false
 }
-
-// EpochsWith returns the epochs of our peer's side as they would be if a replaced machine came back as an old disk.
-func (d *Disk) EpochsWith(former *Disk) []uint64 {
-	epochs := slices.Clone(d.PeerEpochs)
-	for _, e := range former.Epochs {
-		if !slices.Contains(d.PeerEpochs, e.Epoch) {
-			epochs = append(epochs, e.Epoch)
-		}
-	}
-	return epochs
-}

@@ -112,7 +112,7 @@ func TestSendingABacklogDoesNotReadThePeersLines(t *testing.T) {
 	peer := newServer(1)
 	peer.step(func() { deliverMany(peer.account, "") })
 	changes, _ := peer.account.Outbox(0, manyMessages)
-	s.step(func() { s.account.Merge(changes, nil) })
+	s.step(func() { s.account.Merge(changes) })
 	s.account = Open("u", kv, s.self.Base, s.Side) // with none of the log in memory
 	for _, sent := range []uint64{0, s.account.Own} {
 		if kv.read = 0; !s.account.onlyAddsAfter(sent) || kv.read > kv.written/4 {

@@ -36,6 +36,12 @@ func moveTales() []tale {
 	return []tale{
 		{"moved mail is rescued from a deletion", nil, then(expunged, "Work", uids{5: "m"})},
 		{"a deletion takes mail that had been moved away", only(Kept), expunged},
+		{"a deletion takes it, as the mover's metadata was damaged", only(Kept), func(s *story) {
+			race(s, func() {
+				s.do(Expunge, A, "m", "")
+				s.loseDisk(B).Fault = BadMetadata
+			})
+		}},
 		{"it is rescued twice", only(Once, Renumbering), then(expunged, "Work", uids{5: "m", 7: "m"})},
 		{"it is rescued in a folder that nobody moved it to", only(Deleted, Moves), then(expunged, "Other", uids{5: "m"})},
 		{"a move that the deleting side made hides the other", only(Kept), func(s *story) { expungedIn(s, "Trash") }},

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -83,6 +84,7 @@ func (w *world) converge() {
 			w.move(acc)
 		}
 		w.do(func(t *task) { acc.judge.Converged(w.copyOf(t, w.servers[0], acc), w.copyOf(t, w.servers[1], acc)) })
+		w.compareFacts(acc)
 		acc.judge.ConvergedScripts(w.servers[0].scriptsOf(acc), w.servers[1].scriptsOf(acc))
 		acc.judge.ConvergedRights(ledger.Open(w.servers[0].kvs[acc.index], 0).AllAccess(), ledger.Open(w.servers[1].kvs[acc.index], 0).AllAccess())
 	}
@@ -95,6 +97,24 @@ func (w *world) converge() {
 				s.step(acc, func(a *protocol.Account) { s.inspect(acc, a) })
 			}
 		}
+	}
+}
+
+// compareFacts finds what no view shows: mail that one side has kept without a number, or a move that only one knows of.
+func (w *world) compareFacts(acc *account) {
+	var facts [2][]string
+	for side, s := range w.servers {
+		for _, m := range ledger.Open(copyKV(s.kvs[acc.index]), 0).Recount() {
+			if !m.Gone || m.Unheard {
+				facts[side] = append(facts[side], fmt.Sprint(judge.Short(m.ID), m.Gone, m.Lost()))
+			}
+			if !m.Gone {
+				facts[side] = append(facts[side], fmt.Sprint(m.Folder, m.FlagsOn(), m.Moves))
+			}
+		}
+	}
+	if !slices.Equal(facts[0], facts[1]) && !acc.judge.Waived(judge.Mail) {
+		w.fail(judge.Different, "the facts of %s: a has %v, b has %v", acc.name, facts[0], facts[1])
 	}
 }
 
@@ -161,6 +181,12 @@ func (s *server) inspect(acc *account, a *protocol.Account) {
 	log, records := len(kv.Keys(string(ledger.LogKey))), len(kv.Keys(string(ledger.MessageKey)))
 	for _, m := range a.DeletedDeliveries() {
 		if m.Pinned && s.w.serials[cmp.Or(m.Repeats, m.ID)] <= s.w.exposed {
+			records--
+		}
+	}
+	for _, m := range a.Recount() { // a lost disk may have moved these, or has
+		if m.Gone && !(m.Delivered && m.Pinned && s.w.serials[cmp.Or(m.Repeats, m.ID)] <= s.w.exposed) &&
+			s.disk.Birth+s.disk.PeerBirth > 0 && (m.Unheard || m.Pinned && !m.Delivered) {
 			records--
 		}
 	}

@@ -45,13 +45,7 @@ func (w *world) move(acc *account) {
 // bring empties an account, mirrors each of the states in turn, and reports whether both sides then show the last.
 func (w *world) bring(acc *account, home *server, states ...*snapshot) (same bool) {
 	install := func(rule func(*protocol.Account)) {
-		w.join(acc)
-		w.do(func(t *task) {
-			_ = t.serve(home, acc, func(r *request) error { // the outcome is compared below
-				r.admit(r.call(protocol.ToInstall), func(a *protocol.Account, _ judge.Visit) { rule(a) })
-				return nil
-			})
-		})
+		w.install(acc, home, rule)
 		if s := pick(w, w.servers[:]); w.chance(0.5) {
 			home.sync()
 			w.sleep(w.upTo(4 * w.tick))
@@ -82,6 +76,17 @@ func (w *world) bring(acc *account, home *server, states ...*snapshot) (same boo
 		s.step(acc, func(a *protocol.Account) { same = same && sent.Matches(a.Outline()) })
 	}
 	return same
+}
+
+// install runs a step of a move. Its outcome is compared later.
+func (w *world) install(acc *account, home *server, rule func(*protocol.Account)) {
+	w.join(acc)
+	w.do(func(t *task) {
+		_ = t.serve(home, acc, func(r *request) error {
+			r.admit(r.call(protocol.ToInstall), func(a *protocol.Account, _ judge.Visit) { rule(a) })
+			return nil
+		})
+	})
 }
 
 func (w *world) join(acc *account) {

@@ -26,6 +26,10 @@ func Run(seed uint64, trace io.Writer) (Stats, error) {
 			act()
 			w.converge()
 		}
+		if act := map[uint64]func(){0: st.turnUpLate, 1: st.loseDiskInMove}[seed%7]; act != nil && w.failure == nil {
+			act()
+			w.converge()
+		}
 	})
 	w.stats["links"] = int(w.links)
 	return w.stats, err

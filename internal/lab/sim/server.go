@@ -218,7 +218,7 @@ func (s *server) step(acc *account, do func(*protocol.Account)) {
 			acc.judge.Parted(s.side)
 		}
 	}()
-	a.Begin(place, protocol.Setting{Self: s.self(), Trusted: s.disk.MayServe(), PeerEpochs: s.disk.PeerEpochs, Synced: uint64(s.syncs),
+	a.Begin(place, protocol.Setting{Self: s.self(), Trusted: s.disk.MayServe(), Synced: uint64(s.syncs),
 		Pending: uint64(s.tickets[i]), Small: s.w.seed/3%3 == 2})
 	if do != nil {
 		do(a)

@@ -67,7 +67,7 @@ func (s *server) tellOneWay(acc *account) {
 	s.sync()
 	s.noteTold(acc, changes)
 	peer := s.peer()
-	peer.step(acc, func(a *protocol.Account) { a.Merge(changes, peer.disk.PeerEpochs) })
+	peer.step(acc, func(a *protocol.Account) { a.Merge(changes) })
 	peer.sync()
 	s.step(acc, func(a *protocol.Account) { a.Confirm(through) })
 }

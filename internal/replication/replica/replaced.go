@@ -35,12 +35,31 @@ type bequest struct {
 	account string
 	changes []merge.Change
 	offer   []offered
+	// rescuable are the bodies of mail that the changes have moved. The host may have deleted it meanwhile.
+	rescuable []offered
+	// unreadable are bodies that the changes need, and that don't follow. The pair names that mail as lost, unless it has them.
+	unreadable []offered
+}
+
+// bodies returns those that follow the bequest, in order.
+func (b *bequest) bodies() (ids []mailbox.ContentID) {
+	for _, ch := range b.changes {
+		if ch.NeedsBody() && !slices.Contains(b.unreadable, offered{ch.Message.Content}) {
+			ids = append(ids, ch.Message.Content)
+		}
+	}
+	for _, o := range b.rescuable {
+		ids = append(ids, o.content)
+	}
+	return ids
 }
 
 func (b *bequest) Code(c *codec.Coder) {
 	codec.String(c, 1, &b.account)
 	codec.List(c, 2, &b.changes)
 	codec.List(c, 3, &b.offer)
+	codec.List(c, 4, &b.rescuable)
+	codec.List(c, 5, &b.unreadable)
 }
 
 type offered struct{ content mailbox.ContentID }
@@ -234,23 +253,29 @@ func (r *Replica) bequeath(v *peer.Visit, name string) error {
 }
 
 func (r *Replica) sendBequest(v *peer.Visit, b bequest) error {
-	var err error
-	b.changes = slices.DeleteFunc(b.changes, func(ch merge.Change) bool {
-		sound := true
-		if ch.NeedsBody() && err == nil {
-			sound, err = r.canHandOver(b.account, ch.Message.Content)
-		}
-		return !sound
-	})
-	if err == nil {
-		err = v.Send(codec.Append(nil, &b))
-	}
 	for _, ch := range b.changes {
-		if err == nil && ch.NeedsBody() {
-			err = r.sendBody(v, ch.Message.Content)
+		m := ch.Message
+		if m == nil || m.Gone || m.Lost() || !ch.Creates && m.LastMove() == 0 {
+			continue
+		}
+		switch sound, err := r.canHandOver(b.account, m.Content); {
+		case err != nil:
+			return err
+		case !sound && ch.Creates:
+			b.unreadable = append(b.unreadable, offered{m.Content})
+		case sound && !ch.Creates && !slices.Contains(b.rescuable, offered{m.Content}):
+			b.rescuable = append(b.rescuable, offered{m.Content})
 		}
 	}
-	return err
+	if err := v.Send(codec.Append(nil, &b)); err != nil {
+		return err
+	}
+	for _, id := range b.bodies() {
+		if err := r.sendBody(v, id); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (r *Replica) readBody(id mailbox.ContentID, use func([]byte) error) error {
@@ -304,7 +329,7 @@ func (r *Replica) host(v *peer.Visit) {
 		case codec.Decode(frame, &b) != nil || strings.ContainsRune(b.account, 0):
 			err = codec.ErrMalformed
 		case len(b.offer) == 0:
-			taken, err = r.inherit(v, b, &visitor)
+			taken, err = r.inherit(v, b)
 		case r.isSound(b.account):
 			taken, err = true, r.takeOffer(v, b.offer)
 		}
@@ -363,12 +388,9 @@ func (r *Replica) receiveBody(v *peer.Visit, id mailbox.ContentID) (*body.Pin, e
 }
 
 // inherit stores a bequest, unless the account is not ours, or our own records of it are being rebuilt.
-func (r *Replica) inherit(v *peer.Visit, b bequest, visitor *protocol.Disk) (taken bool, err error) {
-	for _, ch := range b.changes {
-		if !ch.NeedsBody() {
-			continue
-		}
-		pin, err := r.receiveBody(v, ch.Message.Content)
+func (r *Replica) inherit(v *peer.Visit, b bequest) (taken bool, err error) {
+	for _, id := range b.bodies() {
+		pin, err := r.receiveBody(v, id)
 		if err != nil {
 			return false, err
 		}
@@ -377,13 +399,12 @@ func (r *Replica) inherit(v *peer.Visit, b bequest, visitor *protocol.Disk) (tak
 	if err := r.store.Admit(); err != nil {
 		return false, err
 	}
-	disk := r.store.Disk()
 	a := r.acquire(b.account)
 	defer a.release()
 	ticket, err := a.step(func(s *state) {
 		if taken = s.mayServe && a.Health() == merge.Sound && r.Owns(a.name); taken {
 			a.Want(false)
-			a.Inherit(b.changes, disk.EpochsWith(visitor))
+			a.Inherit(b.changes)
 		}
 	})
 	if err != nil {

@@ -132,7 +132,7 @@ func (a *account) load(s *state) {
 }
 
 func (a *account) setting(s *state) protocol.Setting {
-	set := protocol.Setting{Self: s.self, Trusted: s.mayServe, PeerEpochs: s.peerEpochs, Synced: a.r.store.Seq(), Pending: uint64(a.ticket)}
+	set := protocol.Setting{Self: s.self, Trusted: s.mayServe, Synced: a.r.store.Seq(), Pending: uint64(a.ticket)}
 	set.Now, set.Age, set.Base, set.Holds = time.Now(), a.r.store.Age(), a.r.base(s, a.name), a.holds
 	return set
 }

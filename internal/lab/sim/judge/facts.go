@@ -20,6 +20,8 @@ type Change struct {
 	acked  Tick
 	spread Tick // since when both sides have it
 	lost   bool // perhaps, with a disk
+	// unfinished is for a move that may have crossed before its disk was lost. Only that disk could have rescued the message.
+	unfinished bool
 
 	// If its disk was taken away before the peer had heard of it, and turned up again, nobody knew of it in between.
 	heard, missing bool
@@ -107,16 +109,18 @@ func (r *register[V]) allowed() (values []V) {
 func (r *register[V]) set(value V, by *Change) { r.writes = append(r.writes, write[V]{value, by}) }
 
 type message struct {
-	id        mailbox.ID
-	content   mailbox.ContentID
-	born      []string   // its first flags
-	handed    [][]string // or those of each side, if it came from another account
-	acked     []*Change  // the creations that count once they are acknowledged
-	deletions []placement
-	withdrawn Tick
-	bodyLost  bool
-	folder    register[mailbox.FolderID]
-	flags     map[string]*register[bool]
+	id      mailbox.ID
+	content mailbox.ContentID
+	born    []string   // its first flags
+	handed  [][]string // or those of each side, if it came from another account
+	acked   []*Change  // the creations that count once they are acknowledged
+	// At the last loss of a disk it had been acknowledged, and a disk held it. That may be one that has turned up late.
+	taken, held bool
+	deletions   []placement
+	withdrawn   Tick
+	bodyLost    bool
+	folder      register[mailbox.FolderID]
+	flags       map[string]*register[bool]
 
 	moves    []placement // those writes of folder that were a client's MOVE
 	marks    []act       // the writes of \Deleted
@@ -249,7 +253,7 @@ func (j *Account) Converged(a, b Copy) {
 		}
 	}
 	for _, m := range j.order {
-		if !found[m.id] && len(m.deletions) == 0 && slices.ContainsFunc(m.acked, func(c *Change) bool { return c.acked != 0 }) {
+		if !found[m.id] && len(m.deletions) == 0 && (m.taken && m.held || slices.ContainsFunc(m.acked, func(c *Change) bool { return c.acked != 0 })) {
 			j.fail(Mail, Lost, "%s is in no folder", Short(m.id))
 		}
 		j.checkRescued(m, found)

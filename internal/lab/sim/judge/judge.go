@@ -4,6 +4,7 @@ package judge
 
 import (
 	"fmt"
+	"slices"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 )
@@ -68,7 +69,6 @@ type Account struct {
 	alone     Tick    // when a side last served alone
 	parted    [2]Tick // when a link last ended on each side, or the account was set aside
 	diskLost  Tick    // when one last was
-	lostOn    [2]Tick // and on each side
 	losses    int
 	repairing bool // and has not been rebuilt yet
 
@@ -163,18 +163,20 @@ func (j *Account) Joined(side mailbox.Side, opened Tick) { j.joined[side] = open
 func (j *Account) DiskLost(side mailbox.Side, copied Tick, survives func(mailbox.ID) bool) {
 	j.losses++
 	j.diskLost, j.repairing = j.clock.Tick(), true
-	j.lostOn[side] = j.diskLost
 	for _, c := range j.changes {
-		// After an earlier loss, the copy may be of a history that the peer has written off.
-		handedOver := j.losses == 1 && c.acked != 0 && c.acked < copied && !c.Forwarded
+		handedOver := c.acked != 0 && c.acked < copied && !c.Forwarded
 		c.lost = c.lost || c.Side == side && c.spread == 0 && !handedOver
 		if c.Side == side {
 			c.follow(copied, j.diskLost)
 		}
 	}
 	for _, m := range j.order {
-		if !survives(m.id) {
+		m.taken = m.taken || slices.ContainsFunc(m.acked, func(c *Change) bool { return c.acked != 0 })
+		if m.held = survives(m.id); !m.held {
 			m.acked = nil
+		}
+		for _, move := range m.moves {
+			move.unfinished = move.unfinished || move.Side == side && m.told[side] > move.ran
 		}
 	}
 }

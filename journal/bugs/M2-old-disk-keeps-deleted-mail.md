@@ -1,0 +1,3 @@
+# M2: an old disk that lacked a body kept deleted mail
+
+**Fixed.** It is the same bug as [S11](S11-old-disk-keeps-deleted-mail.md).
