@@ -1,0 +1,153 @@
+// Package clock keeps track of which times of day a side may have read off a clock that was wrong.
+//
+// Mail is dated by the side that handles it, and autoexpunge goes by those dates. A clock is known to be right from
+// the start of its process, or from its last step, once the peer's has agreed with it. Any other reading is in doubt,
+// and stands for the time at which the clocks next agreed: whatever was done then, was done before that.
+package clock
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"twinbox.dev/twinbox/internal/core/codec"
+)
+
+const (
+	// MaxSkew is how far apart the sides' clocks may be, and how far one may step unnoticed.
+	MaxSkew = time.Minute
+	// settled is how long two clocks must keep a time that is before one they have shown, for that one to count as the mistake.
+	settled = 7 * 24 * time.Hour
+	// maxDoubts bounds the record. Beyond it the oldest are joined, which only keeps mail for longer.
+	maxDoubts = 256
+
+	skew     = int64(MaxSkew / time.Second)
+	earliest = 1 // as 0 is no time
+)
+
+// Why the clocks are not known to be right.
+var (
+	ErrDiffer   = fmt.Errorf("the sides' clocks differ by more than %v", MaxSkew)
+	ErrWentBack = errors.New("both sides' clocks have gone back; set them, or else they are taken for right after a week without a restart")
+)
+
+// Doubt is a span of readings, any of which may have been made as late as its end. All times are in Unix seconds.
+type Doubt struct{ From, Until int64 }
+
+// Code implements codec.Record.
+func (d *Doubt) Code(c *codec.Coder) {
+	codec.Int(c, 1, &d.From)
+	codec.Int(c, 2, &d.Until)
+}
+
+// Record is what a side knows of its own clock and its peer's. Its methods never change Doubts in place.
+type Record struct {
+	Doubts []Doubt // in order, and apart
+	// Open begins a doubt that ends when the clocks next agree. 0 is none.
+	Open int64
+	// Unchecked is where this clock began, at the start or its last step, until the peer's agrees with it. It is then 0.
+	Unchecked int64
+	// Stepped says that it has stepped since the clocks last agreed.
+	Stepped bool
+	// Agreed is about when they last did.
+	Agreed int64
+}
+
+// Code implements codec.Record.
+func (r *Record) Code(c *codec.Coder) {
+	codec.List(c, 1, &r.Doubts)
+	codec.Int(c, 2, &r.Open)
+	codec.Int(c, 3, &r.Unchecked)
+	codec.Bool(c, 4, &r.Stepped)
+	codec.Int(c, 5, &r.Agreed)
+}
+
+// Report is a side's record, and what its clock reads.
+type Report struct {
+	Record
+	Now int64
+}
+
+func (r *Record) doubt(from int64) {
+	if from != 0 {
+		r.Open = min(cmp.Or(r.Open, from), from)
+	}
+}
+
+// Start notes that a process has begun. If the last one never compared its clock, nobody can any more.
+func (r *Record) Start(now int64) {
+	r.doubt(r.Unchecked)
+	r.Unchecked = max(now, earliest)
+}
+
+// Step notes that the clock has jumped from one reading to another.
+func (r *Record) Step(before, now int64) {
+	r.doubt(max(before, earliest))
+	r.Start(now - skew)
+	r.Stepped = true
+}
+
+// Compare takes the peer's report, and returns nil if the clocks are known to be right.
+// steady is how long ours has run without a step.
+func (r *Record) Compare(now int64, steady time.Duration, peer Report) error {
+	r.doubt(peer.Open)
+	r.Doubts = joined(slices.Concat(r.Doubts, peer.Doubts))
+	r.Agreed = max(r.Agreed, peer.Agreed)
+
+	switch {
+	case max(now-peer.Now, peer.Now-now) > skew:
+		r.doubt(max(min(now, peer.Now), earliest))
+		r.doubt(peer.Unchecked) // it may lose its disk before it is set right
+		return ErrDiffer
+	case now < r.Agreed-2*skew && steady < settled:
+		return ErrWentBack
+	}
+	if r.Stepped && peer.Unchecked != 0 || peer.Stepped && r.Unchecked != 0 {
+		r.doubt(earliest) // no clock has run on since they last agreed, so they may have been wrong together
+	}
+	doubts := slices.Clone(r.Doubts)
+	if r.Open != 0 {
+		doubts = append(doubts, Doubt{r.Open, now})
+	}
+	for i := range doubts {
+		doubts[i].Until = min(doubts[i].Until, now)
+	}
+	*r = Record{Doubts: joined(doubts), Agreed: now}
+	return nil
+}
+
+// joined sorts doubts, and joins those that overlap.
+func joined(doubts []Doubt) (all []Doubt) {
+	slices.SortFunc(doubts, func(x, y Doubt) int { return cmp.Compare(x.From, y.From) })
+	for i, d := range doubts {
+		switch last := len(all) - 1; {
+		case d.From >= d.Until:
+		case last >= 0 && (d.From <= all[last].Until || len(doubts)-i >= maxDoubts):
+			all[last].Until = max(all[last].Until, d.Until)
+		default:
+			all = append(all, d)
+		}
+	}
+	return all
+}
+
+// Latest returns the latest time at which either clock can have shown a reading.
+func (r Record) Latest(reading int64) int64 {
+	if i, _ := slices.BinarySearchFunc(r.Doubts, reading, func(d Doubt, t int64) int { return cmp.Compare(d.Until, t) }); i < len(r.Doubts) && r.Doubts[i].From <= reading {
+		reading = r.Doubts[i].Until
+	}
+	if r.Open != 0 && reading >= r.Open || r.Unchecked != 0 && reading >= r.Unchecked {
+		return math.MaxInt64
+	}
+	return reading
+}
+
+// Differs reports whether r has more news than the passing of some time.
+func (r Record) Differs(saved Record) bool {
+	const hour = 3600
+	return r.Open != saved.Open || r.Unchecked != saved.Unchecked || r.Stepped != saved.Stepped || !slices.Equal(r.Doubts, saved.Doubts) ||
+		r.Agreed/hour != saved.Agreed/hour
+}

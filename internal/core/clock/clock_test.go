@@ -1,0 +1,109 @@
+package clock
+
+import (
+	"errors"
+	"testing"
+	"time"
+)
+
+const (
+	day   = 24 * 3600
+	today = 20_000 * day
+)
+
+// pair is the two sides' records.
+type pair [2]Record
+
+// meet has a ask and b answer, as the servers do.
+func (p *pair) meet(nowA, nowB int64, steady time.Duration) error {
+	fromA, fromB := Report{p[0], nowA}, Report{p[1], nowB}
+	return errors.Join(p[0].Compare(nowA, steady, fromB), p[1].Compare(nowB, steady, fromA))
+}
+
+func (p *pair) start(now int64) error {
+	p[0].Start(now)
+	p[1].Start(now)
+	return p.meet(now, now, 0)
+}
+
+// Each story begins with two right clocks, and ends a day later. Something is dated meanwhile.
+func TestAReadingCountsFromWhenItsClockWasKnownToBeRight(t *testing.T) {
+	const end = today + day
+	for name, c := range map[string]struct {
+		story        func(p *pair)
+		reading, due int64
+	}{
+		"nothing happens":      {func(p *pair) {}, today + 5, today + 5},
+		"both are restarted":   {func(p *pair) { _ = p.start(end) }, today + 5, today + 5},
+		"a is right but alone": {func(p *pair) { p[0].Start(today + 100) }, today + 200, today + 200},
+		"a is behind, and is restarted": {func(p *pair) {
+			p[0].Start(today - 40*day)
+			p[0].Start(end)
+		}, today - 40*day + 5, end},
+		"a's clock stood still while it was down": {func(p *pair) {
+			p[0].Start(today + 100)
+			p[0].Start(end)
+		}, today + 200, end},
+		"a starts in 1970, and is set": {func(p *pair) {
+			p[0].Start(0)
+			p[0].Step(500, today+1000)
+		}, 400, end},
+		"a is put back while it runs": {func(p *pair) {
+			p[0].Step(today+100, today-40*day)
+			p[0].Step(today-39*day, end)
+		}, today - 40*day + 5, end},
+		"a's step leaves older mail alone": {func(p *pair) { p[0].Step(today+100, today+1000) }, today + 5, today + 5},
+		"a is behind, and loses its disk": {func(p *pair) {
+			p[0].Start(today - 40*day)
+			_ = p.meet(today-40*day+100, today+100, 0)
+			p[0] = Record{}
+			p[0].Start(end)
+		}, today - 40*day + 5, end},
+		"both are behind, and are restarted": {func(p *pair) {
+			_ = p.start(today - 40*day)
+			_ = p.start(end)
+		}, today - 40*day + 5, end},
+		"both jump ahead": {func(p *pair) {
+			p[0].Step(today+100, end)
+			p[1].Step(today+100, end)
+		}, today - 5, end},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var p pair
+			err := p.start(today)
+			c.story(&p)
+			if err := errors.Join(err, p.meet(end, end, 0)); err != nil {
+				t.Fatal(err)
+			}
+			for side, r := range p {
+				if got := r.Latest(c.reading); got != c.due {
+					t.Errorf("side %d counts from %d, want %d", side, got, c.due)
+				}
+			}
+		})
+	}
+}
+
+func TestClocksThatWereAheadTogetherAreTrustedAgain(t *testing.T) {
+	var p pair
+	_ = p.start(today + 1000*day)
+	if err := p.start(today); !errors.Is(err, ErrWentBack) {
+		t.Errorf("got %v", err)
+	}
+	if err := errors.Join(p.meet(today+7*day, today+7*day, settled), p.start(today+8*day)); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestTheRecordIsBounded(t *testing.T) {
+	var p pair
+	const rounds = 2 * maxDoubts
+	for i := range int64(rounds) {
+		p[0].Start(today + i*day)
+		_ = p.start(today + i*day + 100)
+	}
+	last := int64(today + (rounds-1)*day)
+	if r := p[0]; len(r.Doubts) > maxDoubts || r.Latest(today+5) < today+100 || r.Latest(last-5) != last-5 {
+		t.Errorf("got %v", r)
+	}
+}

@@ -1,0 +1,136 @@
+package node_test
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/ops/manage"
+)
+
+// calendar tells stories on the same two disks, each by a clock of its own.
+type calendar struct {
+	t       *testing.T
+	account string
+	disks   [2]*vfs.MemFS
+}
+
+func (c *calendar) on(day time.Duration, tell func(*rig)) {
+	story(c.t, func(r *rig) {
+		time.Sleep(day * 24 * time.Hour)
+		for side, disk := range c.disks {
+			if disk != nil {
+				r.sides[side] = &server{disk: disk}
+			}
+			c.disks[side] = r.sides[side].disk
+		}
+		tell(r)
+	})
+}
+
+// do runs a client's commands on side a.
+func (c *calendar) do(r *rig, commands func(context.Context, backend.Account) error) {
+	h := r.sides[a].Open(c.account)
+	defer h.Close()
+	r.must(commands(r.t.Context(), h))
+}
+
+// file moves the inbox's one message.
+func (c *calendar) file(r *rig, folder string) {
+	v, err := r.look(a, c.account)
+	r.must(err)
+	c.do(r, func(ctx context.Context, h backend.Account) error {
+		_, err := h.Move(ctx, v.Ref, []mailbox.UID{v.messages[0].UID}, folder)
+		return err
+	})
+}
+
+// expect runs autoexpunge, by which Trash and its children keep mail for 30 days, and counts what a folder has left.
+func (c *calendar) expect(day time.Duration, folder string, want int) {
+	c.on(day, func(r *rig) {
+		r.pair()
+		ctx, stop := context.WithCancel(r.t.Context())
+		var both []*manage.Expirer
+		for _, s := range r.sides {
+			server := manage.Server{Node: s.Node, Accounts: auth.New(anybody{}), Names: func() []string { return []string{c.account} }}
+			both = append(both, manage.NewExpirer(server, manage.Ages{"Trash*": 30 * 24 * time.Hour}, slog.New(slog.DiscardHandler)))
+		}
+		var expirers sync.WaitGroup
+		for _, e := range both {
+			expirers.Go(func() { e.Run(ctx) })
+		}
+		time.Sleep(10 * time.Second)
+		stop()
+		expirers.Wait()
+		_, messages, err := readFolder(r.t.Context(), r.sides[b].Node, c.account, folder)
+		if r.must(err); len(messages) != want {
+			r.t.Errorf("on day %d, %s has %d messages, want %d", day, folder, len(messages), want)
+		}
+	})
+}
+
+func TestBugM1MailThatAWrongClockDatedStaysForOneWholeAge(t *testing.T) {
+	for name, story := range map[string]struct {
+		day     time.Duration // by the clocks that are up when it goes to Trash, on day 140
+		both    bool
+		account string
+	}{
+		"the clocks are right":      {140, true, accountAt(a)},
+		"home is behind":            {60, false, accountAt(a)},
+		"the other side is behind":  {60, false, accountAt(b)},
+		"a clock stood still":       {101, false, accountAt(b)},
+		"both are behind, together": {60, true, accountAt(a)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := &calendar{t: t, account: story.account}
+			c.on(100, func(r *rig) {
+				r.pair()
+				r.must(r.send(a, c.account, "the contract", 100))
+				r.settle()
+			})
+			c.on(story.day, func(r *rig) {
+				if story.both {
+					r.pair()
+				} else {
+					r.start(a)
+				}
+				c.file(r, "Trash")
+			})
+			c.expect(140, "Trash", 1)
+			c.expect(169, "Trash", 1)
+			c.expect(171, "Trash", 0)
+		})
+	}
+}
+
+func TestBugL2TheAgeBeginsAgainWhenAParentIsRenamed(t *testing.T) {
+	for name, linked := range map[string]bool{"the peer knows the folder": true, "it has yet to hear of it": false} {
+		t.Run(name, func(t *testing.T) {
+			c := &calendar{t: t, account: accountAt(a)}
+			c.on(99, func(r *rig) { r.pair() })
+			start := func(r *rig) { r.start(a) }
+			if linked {
+				start = (*rig).pair
+			}
+			c.on(100, func(r *rig) {
+				start(r)
+				r.must(r.send(a, c.account, "the contract", 100))
+				c.do(r, func(ctx context.Context, h backend.Account) error { return h.Create(ctx, "Taxes/2020", "") })
+				c.file(r, "Taxes/2020")
+			})
+			c.on(140, func(r *rig) {
+				start(r)
+				c.do(r, func(ctx context.Context, h backend.Account) error { return h.Rename(ctx, "Taxes", "Trash/Taxes") })
+			})
+			c.expect(141, "Trash/Taxes/2020", 1)
+			c.expect(172, "Trash/Taxes/2020", 0)
+		})
+	}
+}
