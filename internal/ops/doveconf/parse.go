@@ -84,6 +84,21 @@ func (s *section) one(kind, name string) *section {
 	return &section{kind: kind, name: name}
 }
 
+// varies reports whether a block for one protocol or address, such as `protocol lmtp { ... }`, has a setting whose key begins so.
+func (s *section) varies(prefix string) (found bool) {
+	for _, block := range s.sections {
+		if slices.Contains([]string{"protocol", "local", "local_name", "remote"}, block.kind) {
+			found = found || block.mentions(prefix)
+		}
+	}
+	return found
+}
+
+func (s *section) mentions(prefix string) bool {
+	return slices.ContainsFunc(s.settings, func(set *setting) bool { return strings.HasPrefix(set.key, prefix) }) ||
+		slices.ContainsFunc(s.sections, func(inner *section) bool { return inner.mentions(prefix) })
+}
+
 // left visits the settings that were not taken, each with the headers of its sections.
 func (s *section) left(headers []string, visit func(headers []string, set *setting)) {
 	for _, set := range s.settings {

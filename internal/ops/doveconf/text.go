@@ -24,6 +24,8 @@ func (c *conversion) text() (string, error) {
 	c.left(nil, func(headers []string, set *setting) {
 		line := strings.Join(append(headers, set.key), ": ")
 		switch {
+		case set.key == "executable" && strings.Contains(set.value, "script"): // a post-login script may turn users away
+			notCarried = append(notCarried, line+" = "+set.value)
 		case needless.MatchString(line), set.value == "" && len(headers) > 0:
 			notNeeded = append(notNeeded, line)
 		case secret.MatchString(set.key), set.value == hidden:
