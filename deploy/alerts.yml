@@ -14,7 +14,7 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} answers no IMAP until it meets its peer, as its disk is new or may be old."
+          summary: "{{ $labels.instance }} can't answer IMAP for all accounts: its disk hangs, or is new or old and needs the peer. See twinbox status."
       - alert: TwinboxApart
         expr: twinbox_linked == 0
         for: 2m

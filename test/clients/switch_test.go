@@ -107,14 +107,19 @@ func startHAProxy(t *testing.T, p *pair.Pair) *pair.Server {
 	return front
 }
 
+// expectProxy is for startHAProxy, which comes from another address than the test's own clients.
+func expectProxy(t *testing.T, p *pair.Pair) {
+	for _, s := range p.Servers() {
+		must.Succeed(t, s.Configure(fmt.Sprintf("imap = {listen = [%q, %q], %[4]s}\npop3 = {listen = %[3]q, %[4]s}\nsieve = {%[4]s}",
+			s.IMAP, s.IMAPS, s.POP3, "proxy_from = ['127.0.0.2']")))
+	}
+}
+
 func TestHAProxyFailsOverAndRenumbersNothing(t *testing.T) {
 	pairtest.Need(t, "mbsync", "isync")
 	t.Parallel()
 	p, cache := pairtest.New(t, pair.Options{}), t.TempDir()
-	for _, s := range p.Servers() { // the proxy comes from another address than the test's own clients
-		must.Succeed(t, s.Configure(fmt.Sprintf("imap = {listen = [%q, %q], %[4]s}\npop3 = {listen = %[3]q, %[4]s}\nsieve = {%[4]s}",
-			s.IMAP, s.IMAPS, s.POP3, "proxy_from = ['127.0.0.2']")))
-	}
+	expectProxy(t, p)
 	must.Succeed(t, p.Start(t.Context()))
 	converged(t, p, user)
 	front := startHAProxy(t, p)

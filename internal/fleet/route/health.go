@@ -27,7 +27,9 @@ const (
 type condition int
 
 const (
-	down condition = iota
+	down     condition = iota
+	hung               // its disk does
+	hindered           // it can't answer all clients, or only very slowly
 	alone
 	catchingUp // linked, but some of its mailboxes lack what the peer has
 	current
@@ -60,14 +62,16 @@ type pairHealth struct {
 // same folders alone, and renumber them; and until it is current its clients would wait. A side that stayed up keeps its accounts
 // through a partition and the catch-up after it, as it has their newest mail.
 //
+// A side that is hung or hindered is used only while the other is no better.
+//
 // Of two sides that are well, one that lags behind the other is not used. The servers say so only when it lasts, so nobody is moved for a moment's load.
 func (p *pairHealth) judge(now [2]condition) {
 	for side, c := range now {
 		returning := !p.probed && c == catchingUp && now[1-side] >= current // as far as a router that has just started can tell
-		p.well[side] = p.well[side] && c != down && !returning || c >= current
+		p.well[side] = p.well[side] && c >= alone && !returning || c >= current
 	}
 	for side, c := range now {
-		if c != down && !p.well[1-side] {
+		if c != down && !p.well[1-side] && c >= min(now[1-side], alone) {
 			p.well[side] = true
 		}
 	}
@@ -192,6 +196,10 @@ func conditionOf(line string) condition {
 	switch {
 	case !strings.HasPrefix(line, "ready"):
 		return down
+	case strings.Contains(line, "disk hangs"):
+		return hung
+	case strings.Contains(line, "last resort"):
+		return hindered
 	case strings.Contains(line, "peer lags"):
 		return ahead
 	case strings.Contains(line, "linked"):

@@ -178,3 +178,17 @@ func TestASideThatLagsIsUsedOnlyIfTheOtherIsNoBetter(t *testing.T) {
 		{[2]condition{current, current}, [2]bool{true, true}},
 	})
 }
+
+func TestBugO8TheRouterUsesAHinderedSideOnlyIfTheOtherIsNoBetter(t *testing.T) {
+	slow, stuck := conditionOf("ready as a last resort: its disk is very slow"), conditionOf("ready as a last resort: its disk hangs")
+	expectInUse(t, []probed{
+		{[2]condition{current, current}, [2]bool{true, true}},
+		{[2]condition{slow, alone}, [2]bool{false, true}},
+		{[2]condition{alone, alone}, [2]bool{false, true}},
+		{[2]condition{alone, slow}, [2]bool{true, false}},
+		{[2]condition{slow, slow}, [2]bool{true, false}},
+		{[2]condition{stuck, slow}, [2]bool{false, true}},
+		{[2]condition{stuck, down}, [2]bool{true, false}},
+		{[2]condition{stuck, alone}, [2]bool{false, true}},
+	})
+}

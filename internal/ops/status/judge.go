@@ -122,7 +122,7 @@ func (p *Pair) judgeSide(s Side) {
 	if s.DiskFull {
 		p.note(Critical, "side %s is out of disk, and defers deliveries: add space, or raise disk_budget", s.Side)
 	}
-	if s.Stalled > stalledAfter {
+	if s.DiskStalls() {
 		p.note(Critical, "side %s has been waiting for its disk for %v", s.Side, s.Stalled)
 	}
 	switch whose := amount.Some(s.LossNames, s.LossAccounts, "account"); {

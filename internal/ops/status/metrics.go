@@ -77,7 +77,7 @@ func gauges(s Side) []value {
 		catchUp = *s.CatchUp
 	}
 	return []value{
-		{"ready", bit(s.Serves()), "1 if the side answers IMAP for every account."},
+		{"ready", bit(!s.NeedsPeer() && !s.Replaced && !s.DiskStalls()), "1 if the side answers IMAP for every account."},
 		{"linked", bit(s.Linked), "1 while the side is linked with its peer."},
 		{"current", bit(s.Current), "1 once every mailbox is right on both sides, though bodies may still be crossing."},
 		{"caught_up", bit(s.CaughtUp), "1 once the backlogs that the sides had when they linked are on both disks, bodies too."},

@@ -113,6 +113,9 @@ func (s Side) Serves() bool { return s.Ready && (s.Linked || !s.Refilling) }
 // NeedsPeer reports whether it refuses some or all accounts until its peer is back, or the operator says that it won't be.
 func (s Side) NeedsPeer() bool { return !s.Serves() || !s.Linked && s.Unfilled > 0 }
 
+// DiskStalls reports whether its disk has got nothing done for longer than clients should wait.
+func (s Side) DiskStalls() bool { return s.Stalled > stalledAfter }
+
 // Backlog is what the peer has not stored yet. It has a message once it has the body too.
 type Backlog struct {
 	Accounts int64   `json:"accounts"`

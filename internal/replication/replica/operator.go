@@ -43,6 +43,11 @@ func (r *Replica) AskPeer(ctx context.Context, request []byte) ([]byte, error) {
 	return l.Calls.Call(ctx, append([]byte{callOperator}, request...))
 }
 
+// AskApart is AskPeer on a connection of its own, for a side that has left the link.
+func (r *Replica) AskApart(ctx context.Context, request []byte) ([]byte, error) {
+	return r.opts.Peer.Ask(ctx, request)
+}
+
 // Peek runs look on an account's records as they are. It is not a client's read: it waits
 // for no round, numbers nothing, and marks nothing as served. look must only read.
 func (r *Replica) Peek(name string, look func(*ledger.Ledger)) error {
