@@ -2,8 +2,11 @@
 package directorytest
 
 import (
+	"errors"
 	"path/filepath"
+	"syscall"
 	"testing"
+	"time"
 
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/fleet/directory/embedded"
@@ -51,8 +54,14 @@ func (d *Directory) Stop() {
 func (d *Directory) Restart() {
 	d.t.Helper()
 	d.Stop()
+	// A child that another test has just forked holds a copy of the old listener, until it runs its program.
 	var err error
-	if d.server, err = embedded.Start(d.Options); err != nil {
+	for deadline := time.Now().Add(10 * time.Second); ; time.Sleep(10 * time.Millisecond) {
+		if d.server, err = embedded.Start(d.Options); !errors.Is(err, syscall.EADDRINUSE) || time.Now().After(deadline) {
+			break
+		}
+	}
+	if err != nil {
 		d.t.Fatal(err)
 	}
 }
