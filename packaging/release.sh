@@ -42,6 +42,16 @@ section() {
 	cat "$@"
 }
 
+# The oldest patch of each series of Go in whose library we know no flaw. Raise them as govulncheck finds more.
+toolchain=$($GO env GOVERSION)
+case $(echo "$toolchain" | sed -n 's/^go1\.\([0-9]*\)\.\([0-9]*\).*/\1 \2/p') in
+26\ [1-9][0-9] | 27\ [3-9] | 27\ [1-9][0-9] | 2[89]\ * | [3-9][0-9]\ *) ;;
+*)
+	echo "$toolchain has known flaws, or is no release. Use Go 1.26.10, 1.27.3 or later: GOTOOLCHAIN=go1.27.3 make release" >&2
+	exit 1
+	;;
+esac
+
 for ARCH; do
 	command -v "$(compiler "$ARCH")" >/dev/null || {
 		echo "found no $(compiler "$ARCH"): install Debian's crossbuild-essential-$ARCH, or build less with: make release ARCHES=$($GO env GOHOSTARCH)" >&2
