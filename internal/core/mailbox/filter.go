@@ -91,7 +91,18 @@ type Filing struct {
 	Redirects []Post
 	Reply     *Reply
 	Remember  []Remembrance
+	Stake     Stake
 }
+
+// Stake is the harm that a filing would do, if the account's scripts have changed on the peer since they were read.
+type Stake uint8
+
+// The stakes, from the least.
+const (
+	NothingAtStake Stake = iota // the mail is in some folder, and only the operator's scripts send anything
+	ReplyAtStake                // a vacation reply that the user may have called off
+	MailAtStake                 // the mail would be discarded, rejected or forwarded
+)
 
 // Copy asks for the mail in a folder. If there is no such folder it goes to INBOX.
 type Copy struct {
@@ -120,6 +131,8 @@ type Post struct {
 	Text     string // all of a reply, or the header fields that go before forwarded mail
 	Forwards bool   // the message's own bytes follow
 	Sole     bool   // no copy was filed, so one must be if the relay refuses it
+	// These are set for a reply whose scripts may have been out of date: their digest, and the name of the reply's memo.
+	Scripts, Memo string
 }
 
 // Code implements codec.Record.
@@ -129,6 +142,8 @@ func (p *Post) Code(c *codec.Coder) {
 	codec.String(c, 3, &p.Text)
 	codec.Bool(c, 4, &p.Forwards)
 	codec.Bool(c, 5, &p.Sole)
+	codec.String(c, 6, &p.Scripts)
+	codec.String(c, 7, &p.Memo)
 }
 
 // Copied returns the identity of a delivery's nth copy. The first, number 0, has the delivery's own.

@@ -189,6 +189,11 @@ func (a *Account) DuePost(id mailbox.ID) *ledger.Message {
 	return m
 }
 
+// CalledOff reports whether a post is a reply that must not be sent, as its scripts have turned out to be out of date.
+func (a *Account) CalledOff(p *mailbox.Post) bool {
+	return p.Scripts != "" && p.Scripts != a.ScriptsDigest()
+}
+
 // EndPost deletes a post that the relay has taken, or refused for good. Refused mail that is
 // nowhere else goes to INBOX, whatever the quota; EndPost reports whether it did.
 func (a *Account) EndPost(id mailbox.ID, refused bool) (returned bool) {
@@ -198,6 +203,9 @@ func (a *Account) EndPost(id mailbox.ID, refused bool) (returned bool) {
 	}
 	if returned = refused && m.Post.Sole; returned {
 		a.deliverOnce(mailbox.Message{ID: id.Returned(), Folder: mailbox.InboxID}, Mail{Content: m.Content, Size: m.Size, Date: m.Date})
+	}
+	if a.CalledOff(m.Post) { // the new scripts may answer that sender's next mail
+		a.writeNote(mailbox.Note{NoteKey: mailbox.NoteKey{Kind: mailbox.Memo, Name: m.Post.Memo}})
 	}
 	a.bury(m)
 	return returned

@@ -1,6 +1,8 @@
 package merge
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"slices"
 
 	"twinbox.dev/twinbox/internal/core/ledger"
@@ -54,6 +56,15 @@ func (a *Account) ActiveScript() mailbox.Note {
 // Scripts returns the scripts, by name.
 func (a *Account) Scripts() []mailbox.Note {
 	return slices.DeleteFunc(a.Notes(mailbox.Script), func(n mailbox.Note) bool { return !n.Exists })
+}
+
+// ScriptsDigest changes whenever a script does, or the choice among them.
+func (a *Account) ScriptsDigest() string {
+	sum := sha256.New()
+	for _, n := range a.Notes(mailbox.Script, mailbox.ActiveScript) {
+		fmt.Fprintf(sum, "%q %t %q\n", n.Name, n.Exists, n.Text)
+	}
+	return fmt.Sprintf("%.16x", sum.Sum(nil))
 }
 
 // CheckScript returns the error that PutScript would, for a text of some size.

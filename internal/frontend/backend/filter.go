@@ -11,7 +11,7 @@ import (
 type Filter interface {
 	// Always reports whether it must see the mail of accounts that have no script.
 	Always() bool
-	// Run is not called for a retry. Its error refuses the delivery: for good if it is a Rejection.
+	// Run is not called for a retry. Its error refuses the delivery: for good if it is a Rejection, which comes with a Stake too.
 	Run(context.Context, Case) (mailbox.Filing, error)
 }
 

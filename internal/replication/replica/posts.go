@@ -29,9 +29,11 @@ func (r *Replica) OpenPost(ctx context.Context, id backend.PostID) (*backend.Pos
 	a := r.acquire(id.Account)
 	defer a.release()
 	var due *mailbox.Message
+	var calledOff bool
 	look := func() error {
 		if due = nil; a.DuePost(id.Message) != nil {
 			due = new(a.Message(id.Message).Message)
+			calledOff = a.CalledOff(due.Post)
 		}
 		return nil
 	}
@@ -42,6 +44,11 @@ func (r *Replica) OpenPost(ctx context.Context, id backend.PostID) (*backend.Pos
 	c := a.call(ctx, nil)
 	c.ungated = true
 	if _, err := c.pass(protocol.ToLearn, look); err != nil || due == nil {
+		return nil, err
+	}
+	if calledOff {
+		r.log.Info("dropped a vacation reply, as the script that made it had been changed on the peer", "account", id.Account, "to", due.Post.To)
+		_, err := r.EndPost(id, false)
 		return nil, err
 	}
 	post := &backend.Post{Post: *due.Post}

@@ -73,13 +73,17 @@ func (f *Filter) Run(ctx context.Context, c backend.Case) (mailbox.Filing, error
 	if c.Script.Exists {
 		own = []named{{c.Script.Name, f.compiled.get(c.Script.Text)}}
 	}
+	asker := &account{Lookups: c.Lookups, operator: o, compiled: &f.compiled}
 	d := &sieve.Delivery{
 		Site: f.opts.Site, Mail: message.New(c.Mail, c.Body.Size()), Size: c.Body.Size(), Now: time.Now(),
-		From: c.Sender, To: c.Recipient, Owner: owner(c.Delivery), Account: account{c.Lookups, o, &f.compiled},
+		From: c.Sender, To: c.Recipient, Owner: owner(c.Delivery), Account: asker,
 		Pace: func(work time.Duration) error { return turn.Work(ctx, work) },
 	}
 	out := sieve.Outcome{Keep: true}
-	for _, s := range slices.Concat(o.before, own, o.after) {
+	var stake mailbox.Stake
+	var personal bool // other scripts of the account's might have led to another outcome
+	for i, s := range slices.Concat(o.before, own, o.after) {
+		asker.asked = i == len(o.before) && c.Script.Exists
 		next, err := s.run(d, out)
 		if _, broken := errors.AsType[*sieve.Error](err); broken {
 			f.opts.Log.Warn("kept a message in INBOX, as a script has failed", "account", c.Account, "script", s.name, "error", err)
@@ -87,13 +91,21 @@ func (f *Filter) Run(ctx context.Context, c backend.Case) (mailbox.Filing, error
 		} else if err != nil {
 			return mailbox.Filing{}, fmt.Errorf("running a script: %w", err)
 		}
+		if asker.asked {
+			stake = max(stake, stakeOfPosts(out, next))
+		}
+		// The operator's later scripts run only if the account's keeps the mail, and the peer may have one where this side has none.
+		personal = personal || asker.asked || i >= len(o.before)
 		if out = next; !out.Keep {
 			break
 		}
 	}
-	if out.Rejected {
+	if personal && (out.Rejected || !out.Keep && len(out.Copies) == 0) {
+		stake = mailbox.MailAtStake
+	}
+	if out.Stake = stake; out.Rejected {
 		f.opts.Log.Info("a script has rejected a message", "account", c.Account, "sender", c.Sender)
-		return mailbox.Filing{}, backend.Rejection(out.Reason)
+		return mailbox.Filing{Stake: stake}, backend.Rejection(out.Reason)
 	}
 	for i := range out.Copies {
 		if wanted := &out.Copies[i]; wanted.Create && f.opts.Foreign != nil {
@@ -106,6 +118,17 @@ func (f *Filter) Run(ctx context.Context, c backend.Case) (mailbox.Filing, error
 		f.opts.Log.Info("a script has discarded a message", "account", c.Account, "sender", c.Sender)
 	}
 	return out.Filing, nil
+}
+
+// stakeOfPosts goes by what one script has added.
+func stakeOfPosts(before, after sieve.Outcome) mailbox.Stake {
+	switch {
+	case len(after.Redirects) > len(before.Redirects):
+		return mailbox.MailAtStake
+	case after.Reply != before.Reply:
+		return mailbox.ReplyAtStake
+	}
+	return mailbox.NothingAtStake
 }
 
 // owner returns the account's address. Its key would not do, as it may have been renamed.
@@ -134,12 +157,19 @@ type account struct {
 	backend.Lookups
 	operator *operator
 	compiled *cache
+	asked    bool // the running script is the account's, or has gone by its scripts or its folders
 }
 
-func (a account) Include(name string, global bool) (*sieve.Script, error) {
+func (a *account) HasFolder(name, use string) bool {
+	a.asked = true
+	return a.Lookups.HasFolder(name, use)
+}
+
+func (a *account) Include(name string, global bool) (*sieve.Script, error) {
 	if global {
 		return a.operator.global[name], nil
 	}
+	a.asked = true
 	text, exists := a.Script(name)
 	if !exists {
 		return nil, nil
