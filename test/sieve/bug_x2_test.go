@@ -9,14 +9,11 @@ import (
 	"strings"
 	"testing"
 
-	"twinbox.dev/twinbox/internal/lab/isolate"
+	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/sink"
 )
 
 func TestBugX2ARedirectThatTheRelayDoesNotTakeKeepsToTheQuota(t *testing.T) {
-	if isolate.KnownBug(t) {
-		return
-	}
 	const quota, size, letters = 1 << 20, 300 << 10, 40
 	for name, c := range map[string]struct{ script, answer string }{
 		"control":  {`keep;`, ""},
@@ -48,4 +45,37 @@ func TestBugX2ARedirectThatTheRelayDoesNotTakeKeepsToTheQuota(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestBugX2RepliesThatWaitKeepToTheQuota(t *testing.T) {
+	sc := start(t, stayLinked+"[quota]\ndefault = \"1MiB\"\n")
+	sc.relay.Answer(func(string, sink.Mail) string { return "450 4.3.2 Later" })
+	const size = 50 << 10
+	sc.install(sc.A, "main", `discard; vacation :seconds 0 "`+strings.Repeat(strings.Repeat("x", 62)+"\r\n", size/64)+`";`)
+	for i := range 100 {
+		if err := sc.try(sc.A, user, letter(fmt.Sprint(i))); err != nil {
+			if !strings.Contains(err.Error(), "452 4.2.2") || i < 2 || (i-1)*size > 1<<20 {
+				t.Errorf("after %d replies of %d KiB: %v", i, size>>10, err)
+			}
+			return
+		}
+	}
+	t.Errorf("the queue has taken all: %s", sc.twinbox("quota", user))
+}
+
+func TestBugX2AFullAccountStillForwardsAndItsQueueBouncesNothing(t *testing.T) {
+	sc := start(t, stayLinked+"[quota]\ndefault = \"1MiB\"\nreply = 552\n")
+	large := func(subject string) []byte {
+		return append(letter(subject), strings.Repeat(strings.Repeat("x", 62)+"\r\n", 600<<10/64)...)
+	}
+	must.Succeed(t, sc.try(sc.A, user, large("kept")))
+	sc.relay.Answer(func(string, sink.Mail) string { return "450 4.3.2 Later" })
+	sc.install(sc.A, "main", `redirect "bob@example.net";`)
+	must.Succeed(t, sc.try(sc.A, user, large("first")))
+	if err := sc.try(sc.A, user, large("second")); err == nil || !strings.Contains(err.Error(), "452 4.2.2") {
+		t.Fatalf("with the first still in the queue, the second got %v", err)
+	}
+	sc.relay.Answer(func(string, sink.Mail) string { return "" })
+	must.Eventually(t, func() error { return sc.try(sc.A, user, large("second")) })
+	sc.wantSent("first>bob@example.net", "second>bob@example.net")
 }

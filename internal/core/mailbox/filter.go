@@ -131,6 +131,7 @@ type Post struct {
 	Text     string // all of a reply, or the header fields that go before forwarded mail
 	Forwards bool   // the message's own bytes follow
 	Sole     bool   // no copy was filed, so one must be if the relay refuses it
+	Charged  bool   // the text counts against the quota; that of an older server's posts doesn't
 	// These are set for a reply whose scripts may have been out of date: their digest, and the name of the reply's memo.
 	Scripts, Memo string
 }
@@ -144,6 +145,7 @@ func (p *Post) Code(c *codec.Coder) {
 	codec.Bool(c, 5, &p.Sole)
 	codec.String(c, 6, &p.Scripts)
 	codec.String(c, 7, &p.Memo)
+	codec.Bool(c, 8, &p.Charged)
 }
 
 // Copied returns the identity of a delivery's nth copy. The first, number 0, has the delivery's own.

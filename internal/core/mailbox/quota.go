@@ -1,6 +1,9 @@
 package mailbox
 
-import "strings"
+import (
+	"errors"
+	"strings"
+)
 
 // Quota is the most that an account may hold (RFC 9208). A zero field is no limit.
 type Quota struct{ Bytes, Messages int64 }
@@ -19,6 +22,14 @@ func (q Quota) Check(used, more Usage) error {
 	}
 	return nil
 }
+
+// ExceededBy reports whether an account holds more than it may.
+func (q Quota) ExceededBy(used Usage) bool {
+	return q.Bytes > 0 && used.Bytes > q.Bytes || q.Messages > 0 && used.Messages > q.Messages
+}
+
+// ErrQueueOverQuota defers mail that would only be sent on. It never bounces, as the room is taken by mail that waits for the relay.
+var ErrQueueOverQuota = errors.New("the account is over its quota, with the mail that waits for the relay")
 
 // A deleted folder and a name that is no longer used keep their records for good, so that no UIDVALIDITY comes back.
 // As a user can't free that room, it is not taken from their mail's: records may take as much again, within these bounds.
@@ -77,5 +88,9 @@ func (m *Message) Surcharge() int64 {
 	if m.Gone {
 		return 0
 	}
-	return Charge(m.Size, m.KeywordBytes()) - m.Size
+	charge := Charge(m.Size, m.KeywordBytes())
+	if m.Post != nil && m.Post.Charged {
+		charge += int64(len(m.Post.Text))
+	}
+	return charge - m.Size
 }

@@ -32,11 +32,8 @@ func (a *Account) File(delivery mailbox.ID, mail Mail, want mailbox.Filing, quot
 		return nil, nil
 	}
 	places := distinct(a.placements(want.Copies))
-	more := mailbox.Usage{Messages: int64(len(places))}
-	for _, p := range places {
-		more.Bytes += mailbox.Charge(mail.Size, mailbox.KeywordBytes(p.Flags...))
-	}
-	if err := quota.Check(a.Usage(), more); err != nil {
+	replies := want.Reply != nil && a.Posts < maxPosts && !a.memo(want.Reply.Once.Name).Exists
+	if err := a.checkFiling(quota, mail, places, replies || len(want.Redirects) > 0); err != nil {
 		return nil, err
 	}
 	if a.Posts >= maxPosts && len(want.Redirects) > 0 {
@@ -47,7 +44,6 @@ func (a *Account) File(delivery mailbox.ID, mail Mail, want mailbox.Filing, quot
 		p.Sole = len(places) == 0
 		a.post(delivery, mail, p)
 	}
-	replies := want.Reply != nil && a.Posts < maxPosts && !a.memo(want.Reply.Once.Name).Exists
 	if replies {
 		a.post(delivery, mail, want.Reply.Post)
 	}
@@ -61,6 +57,24 @@ func (a *Account) File(delivery mailbox.ID, mail Mail, want mailbox.Filing, quot
 		a.remember(r, delivery)
 	}
 	return missing, nil
+}
+
+// checkFiling lets posts take an account past its quota once, so that one which is full still forwards, a message at a time.
+// Beyond that it takes no more, or a relay that defers or refuses would let it fill the disk.
+func (a *Account) checkFiling(quota mailbox.Quota, mail Mail, places []placement, posts bool) error {
+	more := mailbox.Usage{Messages: int64(len(places))}
+	for _, p := range places {
+		more.Bytes += mailbox.Charge(mail.Size, mailbox.KeywordBytes(p.Flags...))
+	}
+	switch used := a.Usage(); {
+	case len(places) > 0:
+		return quota.Check(used, more)
+	case !posts || !quota.ExceededBy(used):
+		return nil
+	case a.Posts > 0:
+		return mailbox.ErrQueueOverQuota
+	}
+	return mailbox.ErrOverQuota
 }
 
 // fileCopies numbers the copies by descending folder id. If the sides file one delivery differently, the higher
@@ -83,6 +97,7 @@ func spellOrDrop(f *ledger.Folder, flags []string) []string {
 }
 
 func (a *Account) post(delivery mailbox.ID, mail Mail, p mailbox.Post) {
+	p.Charged = true
 	a.deliverOnce(mailbox.Message{ID: delivery.Posted(p), Post: &p}, mail)
 }
 
@@ -195,7 +210,7 @@ func (a *Account) CalledOff(p *mailbox.Post) bool {
 }
 
 // EndPost deletes a post that the relay has taken, or refused for good. Refused mail that is
-// nowhere else goes to INBOX, whatever the quota; EndPost reports whether it did.
+// nowhere else goes to INBOX, in the room that the post took; EndPost reports whether it did.
 func (a *Account) EndPost(id mailbox.ID, refused bool) (returned bool) {
 	m := a.Message(id)
 	if m == nil || m.Post == nil {

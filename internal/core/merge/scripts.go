@@ -62,7 +62,7 @@ func (a *Account) Scripts() []mailbox.Note {
 func (a *Account) ScriptsDigest() string {
 	sum := sha256.New()
 	for _, n := range a.Notes(mailbox.Script, mailbox.ActiveScript) {
-		fmt.Fprintf(sum, "%q %t %q\n", n.Name, n.Exists, n.Text)
+		sum.Write([]byte(fmt.Sprintf("%q %t %d\n%s", n.Name, n.Exists, len(n.Text), n.Text)))
 	}
 	return fmt.Sprintf("%.16x", sum.Sum(nil))
 }

@@ -71,7 +71,7 @@ func outcome(err error) reply {
 		return replySaved
 	case errors.Is(err, errTooBig):
 		return replyTooBig
-	case errors.Is(err, mailbox.ErrOverQuota):
+	case errors.Is(err, mailbox.ErrOverQuota), errors.Is(err, mailbox.ErrQueueOverQuota):
 		return replyOverQuota
 	case errors.Is(err, backend.ErrDiskFull):
 		return replyDiskFull
