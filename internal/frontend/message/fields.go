@@ -17,16 +17,20 @@ func (m *Message) Fields() ([]Field, error) {
 	defer s.release()
 	var all strings.Builder // one string for them all, as most are never looked at
 	all.Grow(int(min(m.size, headerBuffer)))
-	fields := make([]Field, 0, 32)
+	ends := make([]int32, 0, 32) // so that the fields, of which there may be very many, are allocated once
 	for f := range s.fields {
-		start := all.Len()
-		if start+len(f.raw) > maxField {
+		if all.Len()+len(f.raw) > maxField {
 			break
 		}
 		all.Write(f.raw)
-		if name, rest, ok := strings.Cut(all.String()[start:], ":"); ok {
+		ends = append(ends, int32(all.Len()))
+	}
+	fields, start := make([]Field, 0, len(ends)), int32(0)
+	for _, end := range ends {
+		if name, rest, ok := strings.Cut(all.String()[start:end], ":"); ok {
 			fields = append(fields, Field{strings.TrimRight(name, " \t"), rest})
 		}
+		start = end
 	}
 	return fields, s.err
 }

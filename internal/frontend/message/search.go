@@ -1,7 +1,6 @@
 package message
 
 import (
-	"bytes"
 	"io"
 	"slices"
 	"strings"
@@ -10,6 +9,8 @@ import (
 	"unicode/utf8"
 
 	"golang.org/x/text/unicode/norm"
+
+	"twinbox.dev/twinbox/internal/support/substring"
 )
 
 // Pattern is a string to search for. Make it once for a SEARCH.
@@ -48,7 +49,7 @@ func fold(dst, text []byte) []byte {
 	return dst
 }
 
-func (p Pattern) in(s string) bool { return bytes.Contains(fold(nil, []byte(s)), p.folded) }
+func (p Pattern) in(s string) bool { return substring.InBytes(fold(nil, []byte(s)), p.folded) }
 
 // A search would otherwise leave two of these for each key and message, and all sessions pay for collecting them.
 type searchBuffer struct {
@@ -77,7 +78,7 @@ func (p Pattern) inStream(r io.Reader, size int64) (bool, error) {
 			whole = wholeRunes(text)
 		}
 		window = fold(window, text[:whole])
-		if found := bytes.Contains(window, p.folded); found || err != nil {
+		if found := substring.InBytes(window, p.folded); found || err != nil {
 			return found, nil
 		}
 		held = copy(buf, text[whole:])

@@ -4,14 +4,36 @@ import (
 	"context"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"twinbox.dev/twinbox/internal/frontend/backend"
 )
 
-// quickScript is about a thousand times what a usual script takes.
-const quickScript = 10 * time.Millisecond
+// By the count of their work.
+const (
+	// quickScript is about a thousand times what a usual script takes.
+	quickScript = 10 * time.Millisecond
+	// slowScriptAllowance is how much an account's scripts may work beyond that, as allowance is for its sessions.
+	slowScriptAllowance = 250 * time.Millisecond
+)
 
-// slowScriptAllowance is how much an account's scripts may work beyond that, as allowance is for its sessions.
-const slowScriptAllowance = 250 * time.Millisecond
+// By the clock, as the count may miss something. These only ever defer mail, so how it is filed doesn't depend on the load.
+const (
+	// accountPatience is how long a message waits for other runs of its account's, and how long a run lasts before it counts as slow.
+	accountPatience = 2 * time.Second
+	// leastPatience is what is left of that to a recipient who comes late, through a wait for the disk or the peer.
+	leastPatience = 100 * time.Millisecond
+	// messagePatience is how long a message waits until the last of its recipients' scripts has begun.
+	messagePatience = 20 * time.Second
+	longestScript   = time.Minute
+)
+
+// All runs together hold no more memory than this. The small ones have their own, so most mail never queues behind large messages.
+const (
+	smallScript        = 4 << 20
+	smallScriptsMemory = 64 << 20
+	largeScriptsMemory = 192 << 20
+)
 
 // Script is one delivery's right to run its account's Sieve scripts. It is for one goroutine.
 //
@@ -20,29 +42,71 @@ const slowScriptAllowance = 250 * time.Millisecond
 type Script struct {
 	account *Account
 	turn    *Turn
-	place   Claim // one of a few, as a single step can outlast a turn
-	only    Claim
-	worked  time.Duration
+	// These are taken in this order, so that an account's deliveries queue for what is its own.
+	place        Claim // one of a few, as a single step can outlast a turn
+	ownMemory    Claim
+	sharedMemory Claim
+
+	only   Claim
+	began  time.Time
+	worked time.Duration
 }
 
-// BeginScript waits until scripts may run. The caller calls End, whatever the error.
-func (p *Pool) BeginScript(ctx context.Context, key string) (*Script, error) {
+// BeginScript waits until scripts may run, and take so much memory. The recipients of a
+// message share its limits on waiting, which run from when it came. The caller calls End, whatever the error.
+func (p *Pool) BeginScript(ctx context.Context, key string, came time.Time, memory int64) (*Script, error) {
 	// Scripts have a share apart from the account's sessions, so its mail never waits for its IMAP.
 	a := p.Open("SIEVE " + key)
-	s := &Script{account: a, turn: a.Turn(), place: Claim{of: a.scripts, most: 1}, only: Claim{of: a.slowScript, most: 1}}
+	s := &Script{account: a, turn: a.Turn(), place: Claim{of: a.scripts, most: 1}, only: Claim{of: a.slowScript, most: 1},
+		ownMemory: a.Memory(), sharedMemory: p.scriptMemory.claim(memory)}
+	waited := time.Since(came)
+	if waited > messagePatience {
+		return s, backend.ErrSlowScripts
+	}
 	if err := s.giveWay(0); err != nil {
 		return s, err
 	}
-	if err := s.place.Await(ctx, 1); err != nil {
+	ownBy := came.Add(max(accountPatience, waited+leastPatience))
+	if err := awaitUntil(ctx, ownBy, &s.place, 1); err != nil {
 		return s, err
 	}
+	if err := s.giveWay(0); err != nil {
+		return s, err
+	}
+	if err := awaitUntil(ctx, ownBy, &s.ownMemory, memory); err != nil {
+		return s, err
+	}
+	if err := awaitUntil(ctx, came.Add(messagePatience), &s.sharedMemory, memory); err != nil {
+		return s, err
+	}
+	s.began = time.Now()
 	return s, s.Work(ctx, 0)
 }
 
-// Work is Turn.Work, after so much more of it. That is by count and not by the clock, so a busy machine makes no script slow.
+// awaitUntil is Claim.Await that defers the delivery at a deadline.
+func awaitUntil(ctx context.Context, deadline time.Time, c *Claim, n int64) error {
+	if c.Try(n) {
+		return nil
+	}
+	ctx, cancel := context.WithDeadlineCause(ctx, deadline, backend.ErrSlowScripts)
+	defer cancel()
+	if c.Await(ctx, n) != nil {
+		return context.Cause(ctx)
+	}
+	return nil
+}
+
+// Work is Turn.Work, after so much more of it by the count.
 func (s *Script) Work(ctx context.Context, more time.Duration) error {
 	s.worked += more
-	if err := s.giveWay(min(more, max(0, s.worked-quickScript))); err != nil {
+	slowWork := min(more, max(0, s.worked-quickScript))
+	switch lasted := time.Since(s.began); {
+	case lasted > longestScript:
+		return backend.ErrSlowScripts
+	case lasted > accountPatience:
+		slowWork += lasted
+	}
+	if err := s.giveWay(slowWork); err != nil {
 		return err
 	}
 	return s.turn.Work(ctx)
@@ -67,7 +131,24 @@ func (s *Script) giveWay(slowWork time.Duration) error {
 // End undoes BeginScript.
 func (s *Script) End() {
 	s.turn.Rest()
+	s.sharedMemory.Release()
+	s.ownMemory.Release()
 	s.place.Release()
 	s.only.Release()
 	s.account.Close()
+}
+
+// scriptMemory is what the runs of all accounts share. A stranger can start one for each recipient of each of his messages.
+type scriptMemory struct{ small, large *semaphore.Weighted }
+
+func newScriptMemory() scriptMemory {
+	return scriptMemory{semaphore.NewWeighted(smallScriptsMemory), semaphore.NewWeighted(largeScriptsMemory)}
+}
+
+// claim returns an empty one, for a run that will ask for so much.
+func (m scriptMemory) claim(bytes int64) Claim {
+	if bytes <= smallScript {
+		return Claim{of: m.small, most: smallScript}
+	}
+	return Claim{of: m.large, most: largeScriptsMemory / 3}
 }

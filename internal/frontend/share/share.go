@@ -33,8 +33,9 @@ type Limits struct {
 
 // Pool is a server's resources. It is safe for concurrent use.
 type Pool struct {
-	limits Limits
-	cores  cores
+	limits       Limits
+	cores        cores
+	scriptMemory scriptMemory
 	// All strangers together get no more cores than one account, which leaves some to accept the next connections.
 	strangersRunning int // under the lock of the cores
 
@@ -44,7 +45,7 @@ type Pool struct {
 
 // NewPool returns a pool that nobody uses yet.
 func NewPool(l Limits) *Pool {
-	p := &Pool{accounts: map[string]*Account{}, limits: Limits{
+	p := &Pool{accounts: map[string]*Account{}, scriptMemory: newScriptMemory(), limits: Limits{
 		Cores:      cmp.Or(l.Cores, max(2, runtime.GOMAXPROCS(0)*3/4)),
 		Memory:     cmp.Or(l.Memory, 64<<20),
 		Upload:     cmp.Or(l.Upload, 512<<20),
@@ -61,8 +62,8 @@ type Account struct {
 	key   string
 	users int // under the pool's lock
 
-	memory, long, parsing, scripts, uploads *semaphore.Weighted
-	uploadRate, scriptRate, logins          *rate.Limiter
+	memory, long, parsing, compiling, scripts, uploads *semaphore.Weighted
+	uploadRate, scriptRate, logins                     *rate.Limiter
 
 	// slowScripts is the work of scripts beyond quickScript each, and slowScript the one place for them while that is heavy.
 	slowScripts work
@@ -81,6 +82,7 @@ func (p *Pool) Open(key string) *Account {
 		a = &Account{pool: p, key: key, memory: semaphore.NewWeighted(p.limits.Memory),
 			long: semaphore.NewWeighted(longCommands), parsing: semaphore.NewWeighted(int64(parsersPerCore * p.cores.each)),
 			scripts:    semaphore.NewWeighted(int64(p.cores.each)),
+			compiling:  semaphore.NewWeighted(1),
 			slowScript: semaphore.NewWeighted(1),
 			uploads:    semaphore.NewWeighted(p.limits.Upload),
 			logins:     rate.NewLimiter(rate.Limit(p.limits.LoginRate), p.limits.LoginRate),
@@ -136,6 +138,9 @@ func (a *Account) LongCommand() Claim { return Claim{of: a.long, most: 1} }
 
 // Parsing returns an empty claim on the few places for parsing messages.
 func (a *Account) Parsing() Claim { return Claim{of: a.parsing, most: 1} }
+
+// Compiling returns an empty claim on the one place for checking a script that is being uploaded.
+func (a *Account) Compiling() Claim { return Claim{of: a.compiling, most: 1} }
 
 // Try raises the claim to n, if that needs no wait. More than there is counts as all of it.
 func (c *Claim) Try(n int64) bool {

@@ -220,7 +220,7 @@ func queueBehindASlowScript(t *testing.T, slowdown time.Duration) {
 		var deliveries sync.WaitGroup
 		for range 10 {
 			deliveries.Go(func() {
-				s, err := p.BeginScript(t.Context(), "ann")
+				s, err := p.BeginScript(t.Context(), "ann", time.Now(), 0)
 				defer s.End()
 				for i := 0; i < 2000 && err == nil; i++ {
 					time.Sleep(slowdown * time.Millisecond)

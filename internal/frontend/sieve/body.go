@@ -52,9 +52,7 @@ func (r *run) contents(transform string, types []string) []string {
 		return s.String()
 	}
 	if transform == "raw" {
-		section, err := r.Mail.Section(message.Section{Piece: message.Text})
-		r.check(err)
-		view.contents = []string{read(section.Reader())}
+		view.contents = []string{read(r.rawBody().Reader())}
 	} else {
 		wanted := func(p *message.Part) bool {
 			r.spend(stepEffort * len(types))
@@ -63,7 +61,7 @@ func (r *run) contents(transform string, types []string) []string {
 			})
 		}
 		r.check(r.Mail.Contents(wanted, func(p *message.Part, from io.Reader) bool {
-			r.spend(int(p.Size / 16)) // what decodes to nothing costs too
+			r.spend(partEffort + int(p.Size/16)) // what decodes to nothing costs too
 			content := read(from)
 			if transform == "text" && strings.EqualFold(p.Subtype, "html") {
 				r.spend(8 * len(content))
@@ -75,6 +73,16 @@ func (r *run) contents(transform string, types []string) []string {
 	}
 	r.body = view
 	return view.contents
+}
+
+// rawBody finds the end of the header only once, as that may be far.
+func (r *run) rawBody() message.Content {
+	if !r.raw.Exists() {
+		var err error
+		r.raw, err = r.Mail.Section(message.Section{Piece: message.Text})
+		r.check(err)
+	}
+	return r.raw
 }
 
 // markup is what a reader of HTML doesn't see.

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"twinbox.dev/twinbox/internal/support/substring"
 )
 
 // The comparators (RFC 4790, section 9).
@@ -106,7 +108,7 @@ func (m *matcher) matchesKey(r *run, value, folded, key string) bool {
 	switch {
 	case m.kind == "contains":
 		r.spend(len(folded) / 4)
-		return strings.Contains(folded, key)
+		return substring.InString(folded, key)
 	case m.kind == "matches":
 		return m.keep(r, glob(r, key, folded, value))
 	case m.comparator == numeric:

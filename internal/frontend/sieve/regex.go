@@ -27,7 +27,7 @@ func (a *arguments) regex(key text, anyCase bool) func(*run) *regex {
 	if key.pieces != nil {
 		return func(r *run) *regex {
 			re := compiled(r)
-			r.spend(lookupEffort + 512*(re.size+re.folding))
+			r.spend(lookupEffort + 512*(max(re.size, len(re.String()))+re.folding))
 			return re
 		}
 	}
@@ -66,12 +66,19 @@ func compileRegex(pattern string, anyCase bool) (*regex, error) {
 
 // foldingCost weighs the ranges that a pattern may have. To ignore case, the parser goes through each letter by letter.
 func foldingCost(pattern string) (cost int) {
-	const lastCased, lettersPerStep = 0x1e943, 64
-	for before, after, found := strings.Cut(pattern, "-"); found; before, after, found = strings.Cut(after, "-") {
-		low, _ := utf8.DecodeLastRuneInString(before)
-		high, _ := utf8.DecodeRuneInString(after)
-		if strings.HasPrefix(after, `\x{`) {
+	const lastCased, lastEscaped, lettersPerStep = 0x1e943, 0o777, 64
+	for i, c := range pattern {
+		if c != '-' || i == 0 {
+			continue
+		}
+		low, _ := utf8.DecodeLastRuneInString(pattern[:i]) // the end of an escape is low enough
+		high, _ := utf8.DecodeRuneInString(pattern[i+1:])
+		if strings.HasPrefix(pattern[i+1:], `\x{`) {
 			high = lastCased
+		} else if high == '\\' {
+			high = lastEscaped
+		} else if i+1 == len(pattern) {
+			break
 		}
 		cost += int(max(0, min(high, lastCased)-low)) / lettersPerStep
 	}

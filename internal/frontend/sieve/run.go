@@ -74,8 +74,9 @@ func (r *run) check(err error) {
 
 // What things cost, in units of effort.
 const (
-	stepEffort   = 16 // a command, a test, or one comparison
-	memoryEffort = 16 // a byte that is built and may be kept
+	stepEffort   = 16   // a command, a test, or one comparison
+	memoryEffort = 16   // a byte that is built and may be kept
+	partEffort   = 1024 // making ready to read a part of the body
 	lookupEffort = 200_000
 	paceEffort   = 50_000
 )

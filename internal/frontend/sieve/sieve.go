@@ -102,6 +102,13 @@ func Compile(source string, site Site) (s *Script, err error) {
 // Memory returns about how many bytes the script takes.
 func (s *Script) Memory() int { return s.memory }
 
+// MemoryToRun returns about the most that it takes to compile a script of some size, and to run it on a message of some size.
+// A header of short fields takes many times its length, and the body is held as it is read and as it is compared.
+func MemoryToRun(script int, mail int64) int64 {
+	const buffers, maxHeader = 128 << 10, 1 << 20
+	return buffers + 32*int64(script) + 24*min(mail, maxHeader) + 4*min(mail, maxBody)
+}
+
 // Delivery is a message for scripts to decide on. It is not safe for concurrent use.
 type Delivery struct {
 	Site
@@ -117,6 +124,7 @@ type Delivery struct {
 
 	fields []message.Field // nil until they are needed
 	body   bodyView
+	raw    message.Content // the body as it came, once that is needed
 }
 
 // Account answers a script's questions.

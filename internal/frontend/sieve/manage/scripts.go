@@ -1,6 +1,7 @@
 package manage
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"strconv"
@@ -11,7 +12,10 @@ import (
 	"twinbox.dev/twinbox/internal/frontend/sieve"
 )
 
-var errName = errors.New("a script's name must be 1 to 240 bytes of UTF-8, with no slash or control character")
+var (
+	errName = errors.New("a script's name must be 1 to 240 bytes of UTF-8, with no slash or control character")
+	errBusy = errors.New("too many scripts are being checked; try again")
+)
 
 // onScripts is the commands of sections 2.5 to 2.12.
 func (s *session) onScripts(verb string, args []string) response {
@@ -80,9 +84,20 @@ func (s *session) get(name string) error {
 	return nil
 }
 
+// check waits behind the account's own uploads first, so that those take only one of the places for compiling.
 func (s *session) check(text string) error {
-	s.srv.compiling <- struct{}{}
-	defer func() { <-s.srv.compiling }()
+	ctx, cancel := context.WithTimeout(s.ctx, compilePatience)
+	defer cancel()
+	own := s.turn.Account().Compiling()
+	defer own.Release()
+	s.turn.Rest()
+	if own.Await(ctx, 1) != nil || s.srv.compiling.Acquire(ctx, 1) != nil {
+		return errBusy
+	}
+	defer s.srv.compiling.Release(1)
+	if err := s.turn.Work(s.ctx); err != nil {
+		return err
+	}
 	_, err := sieve.Compile(text, s.srv.opts.Site)
 	return err
 }
@@ -91,7 +106,7 @@ func (s *session) check(text string) error {
 var codes = map[error]string{
 	mailbox.ErrNoScript: "NONEXISTENT", mailbox.ErrScriptExists: "ALREADYEXISTS", mailbox.ErrScriptActive: "ACTIVE",
 	mailbox.ErrManyScripts: "QUOTA/MAXSCRIPTS", mailbox.ErrLargeScripts: "QUOTA/MAXSIZE", errName: "",
-	backend.ErrUnavailable: "TRYLATER", backend.ErrDiskFull: "TRYLATER",
+	backend.ErrUnavailable: "TRYLATER", backend.ErrDiskFull: "TRYLATER", errBusy: "TRYLATER",
 }
 
 func outcome(err error) response {

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/frontend/backend"
 	"twinbox.dev/twinbox/internal/frontend/listen"
@@ -22,6 +24,7 @@ const (
 	loginTimeout    = time.Minute
 	idleTimeout     = 31 * time.Minute // section 1.2
 	writeTimeout    = time.Minute
+	compilePatience = 30 * time.Second
 	lastWordTimeout = time.Second
 	// Each session may hold a script in memory, and compile it.
 	maxSessions, maxAccountSessions = 1000, 16
@@ -55,7 +58,7 @@ type Server struct {
 	opts      Options
 	proxy     *proxy // nil unless it is one
 	strangers *listen.Strangers
-	compiling chan struct{} // so that uploads take little from mail
+	compiling *semaphore.Weighted // so that uploads take little from mail
 
 	mu       sync.Mutex
 	accounts map[string]int // how many sessions have logged in to each
@@ -64,7 +67,7 @@ type Server struct {
 
 // NewServer returns a server that is not listening yet.
 func NewServer(opts Options) *Server {
-	return &Server{opts: opts, strangers: listen.NewStrangers(min(opts.Strangers, maxSessions)), compiling: make(chan struct{}, 2), accounts: map[string]int{}}
+	return &Server{opts: opts, strangers: listen.NewStrangers(min(opts.Strangers, maxSessions)), compiling: semaphore.NewWeighted(2), accounts: map[string]int{}}
 }
 
 // Serve accepts connections until ctx ends. It then closes the listener, and returns once every session has ended.
