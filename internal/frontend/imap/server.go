@@ -75,6 +75,8 @@ func (l Limits) withDefaults() Limits {
 	}
 }
 
+const fewestStrangers, mostEvicted = 4, 256
+
 // Stats counts a server's sessions.
 type Stats struct {
 	Connections int
@@ -90,6 +92,7 @@ type Server struct {
 	pool      *share.Pool
 	strangers *listen.Strangers
 	wordy     *listen.Strangers // those of them that have sent much, and so may be holding it in memory
+	evicted   *listen.Strangers // former ones that have yet to hear why
 	running   sync.WaitGroup
 
 	mu        sync.Mutex
@@ -104,11 +107,14 @@ type Server struct {
 func NewServer(opts Options) *Server {
 	opts.Limits = opts.Limits.withDefaults()
 	opts.Log = cmp.Or(opts.Log, slog.New(slog.DiscardHandler))
+	// Strangers count among the connections, and twice as many may come from all addresses. That must leave half to the users.
+	strangers := min(opts.Limits.Strangers, max(fewestStrangers, opts.Limits.Connections/4))
 	return &Server{
 		opts:      opts,
 		workshop:  newWorkshop(),
 		pool:      cmp.Or(opts.Shares, share.NewPool(share.Limits{})),
-		strangers: listen.NewStrangers(opts.Limits.Strangers),
+		strangers: listen.NewStrangers(strangers),
+		evicted:   listen.NewSubset(min(strangers, mostEvicted)),
 		wordy:     listen.NewSubset(max(1, opts.Limits.Strangers/wordyOneIn)),
 		listeners: map[net.Listener]struct{}{},
 		sessions:  map[*session]struct{}{},

@@ -215,12 +215,18 @@ func (s input) Read(p []byte) (int, error) {
 type output struct{ *session }
 
 func (s output) Write(p []byte) (int, error) {
+	if s.dismissed.Load() {
+		if s.parting += len(p); s.parting > partingBytes {
+			s.abort()
+			return 0, context.Canceled
+		}
+	}
 	s.turn.BeginIO()
 	n, err := s.conn.Write(p)
 	if err != nil {
 		s.abort() // or the command would go on making an answer for nobody
-	} else if s.work() != nil {
-		err = s.ctx.Err() // a stranger who is turned away has yet to hear why
+	} else if s.work() != nil && !s.dismissed.Load() {
+		err = s.ctx.Err() // whoever is turned away has yet to hear why
 	}
 	return n, err
 }
