@@ -2,6 +2,7 @@ package message
 
 import (
 	"io"
+	"iter"
 	"strings"
 )
 
@@ -11,13 +12,19 @@ type Field struct {
 	rest string // what follows the colon
 }
 
-// Fields returns the header's fields in order, as far as they fit in a megabyte.
-func (m *Message) Fields() ([]Field, error) {
+// Fields is a header's fields. A stranger's message may have very many, so each takes only four bytes beyond its text.
+type Fields struct {
+	text string
+	ends []int32
+}
+
+// Fields returns the header's fields, as far as they fit in a megabyte.
+func (m *Message) Fields() (*Fields, error) {
 	s := m.scan(m.all(), forHeader)
 	defer s.release()
-	var all strings.Builder // one string for them all, as most are never looked at
+	var all strings.Builder
 	all.Grow(int(min(m.size, headerBuffer)))
-	ends := make([]int32, 0, 32) // so that the fields, of which there may be very many, are allocated once
+	ends := make([]int32, 0, 64)
 	for f := range s.fields {
 		if all.Len()+len(f.raw) > maxField {
 			break
@@ -25,14 +32,30 @@ func (m *Message) Fields() ([]Field, error) {
 		all.Write(f.raw)
 		ends = append(ends, int32(all.Len()))
 	}
-	fields, start := make([]Field, 0, len(ends)), int32(0)
-	for _, end := range ends {
-		if name, rest, ok := strings.Cut(all.String()[start:end], ":"); ok {
-			fields = append(fields, Field{strings.TrimRight(name, " \t"), rest})
+	return &Fields{all.String(), ends}, s.err
+}
+
+// Len returns how many there are.
+func (fs *Fields) Len() int { return len(fs.ends) }
+
+// Named yields those of a name, in order. Case doesn't matter.
+func (fs *Fields) Named(name string) iter.Seq[Field] {
+	return func(yield func(Field) bool) {
+		var start int32
+		for _, end := range fs.ends {
+			raw := fs.text[start:end]
+			if start = end; len(raw) <= len(name) {
+				continue
+			}
+			if next := raw[len(name)]; next != ':' && next != ' ' && next != '\t' || !strings.EqualFold(raw[:len(name)], name) {
+				continue
+			}
+			spelled, rest, found := strings.Cut(raw, ":")
+			if spelled = strings.TrimRight(spelled, " \t"); found && len(spelled) == len(name) && !yield(Field{spelled, rest}) {
+				return
+			}
 		}
-		start = end
 	}
-	return fields, s.err
 }
 
 // Size returns the length of the field's value as it came.

@@ -103,14 +103,11 @@ func (r *run) named(names ...string) (found []message.Field) {
 		r.fields = fields
 	}
 	for _, name := range names {
-		had := len(found)
-		for _, f := range r.fields {
-			if len(f.Name) == len(name) && strings.EqualFold(f.Name, name) {
-				found = append(found, f)
-				r.spend(f.Size())
-			}
+		for f := range r.fields.Named(name) {
+			found = append(found, f)
+			r.spend(f.Size() + 32*memoryEffort)
 		}
-		r.spend(len(r.fields) + 32*memoryEffort*(len(found)-had))
+		r.spend(r.fields.Len())
 	}
 	return found
 }

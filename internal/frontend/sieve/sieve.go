@@ -103,7 +103,7 @@ func Compile(source string, site Site) (s *Script, err error) {
 func (s *Script) Memory() int { return s.memory }
 
 // MemoryToRun returns about the most that it takes to compile a script of some size, and to run it on a message of some size.
-// A header of short fields takes many times its length, and the body is held as it is read and as it is compared.
+// The fields that a test finds in a header of short ones take many times its length, and the body is held as it is read and as it is compared.
 func MemoryToRun(script int, mail int64) int64 {
 	const buffers, maxHeader = 128 << 10, 1 << 20
 	return buffers + 32*int64(script) + 24*min(mail, maxHeader) + 4*min(mail, maxBody)
@@ -122,7 +122,7 @@ type Delivery struct {
 	// It is told what the work since its last call would take on an idle machine, by the count of effort.
 	Pace func(work time.Duration) error
 
-	fields []message.Field // nil until they are needed
+	fields *message.Fields // nil until they are needed
 	body   bodyView
 	raw    message.Content // the body as it came, once that is needed
 }
