@@ -101,7 +101,7 @@ func gauges(s Side) []value {
 		{"stored_bytes", float64(s.Stored), "Bodies on disk, with those that have yet to be collected."},
 		{"account_troubles", float64(len(s.Accounts)), "Kinds of trouble with the accounts, such as files that differ between the sides."},
 		{"disk_full", bit(s.DiskFull), "1 while deliveries are deferred for want of space."},
-		{"disk_stalled_seconds", float64(s.Stalled), "How long the sync that is under way has taken."},
+		{"disk_stalled_seconds", float64(s.Stalled), "How long the oldest sync or read that is under way has taken."},
 		{"metadata_set_aside", bit(s.MetadataSetAside), "1 from a recovery from damaged metadata until its folder, meta-damaged, is deleted."},
 		{"lost_bodies", float64(s.LostBodies), "Bodies that are lost on both sides, or damaged here while the peer is away."},
 	}

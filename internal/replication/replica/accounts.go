@@ -43,7 +43,7 @@ func (r *Replica) acquire(name string) *account {
 		if sh.loaded == nil {
 			sh.loaded = map[string]*account{}
 		}
-		a = &account{r: r, shard: sh, name: name, ticket: sh.dropped}
+		a = &account{r: r, shard: sh, name: name, ticket: sh.dropped, mu: newLock(), clients: newLock()}
 		sh.loaded[name] = a
 	} else if a.users == 0 {
 		sh.idle.Remove(a.idle)

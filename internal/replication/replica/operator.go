@@ -135,6 +135,3 @@ func (r *Replica) dirtyUnlessClosed(after string) ([]store.Queued, error) {
 	defer r.workers.Done()
 	return r.store.Dirty(after)
 }
-
-// Stalled returns how long the sync that is under way has taken.
-func (r *Replica) Stalled() time.Duration { return r.store.Stalled() }

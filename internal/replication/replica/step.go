@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"runtime/debug"
 	"slices"
-	"sync"
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
@@ -25,10 +24,10 @@ type account struct {
 	queue  queue
 	outbox outbox
 
-	clients  sync.Mutex // see call.step
+	clients  lock // see call.step
 	incoming incoming
 
-	mu sync.Mutex
+	mu lock
 	*protocol.Account
 	kv        *store.Account
 	ticket    store.Ticket // covers all that clients or the peer may learn of

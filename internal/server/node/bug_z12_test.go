@@ -1,7 +1,7 @@
 package node_test
 
-// This is a bug, and no guard: it FAILS. A side can't open an account until the peer has bid, and nothing limits that wait. Only a sync
-// shows that a disk has hung, so a peer whose reads hang says no goodbye. The healthy side's clients then wait for as long as that lasts.
+// A side can't open an account until the peer has bid, and nothing limits that wait. So a peer whose reads hang
+// must say goodbye, or the healthy side's clients would wait for as long as that lasts.
 
 import (
 	"context"
@@ -12,13 +12,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/lab/isolate"
 )
 
 func TestBugZ12APeerWhoseReadsHangDelaysNoClientForLong(t *testing.T) {
-	if isolate.KnownBug(t) {
-		return
-	}
 	t.Parallel()
 	for name, hang := range map[string]time.Duration{"control: slow reads": 10 * time.Millisecond, "reads that hang": time.Hour} {
 		t.Run(name, func(t *testing.T) {

@@ -3,6 +3,8 @@ package node_test
 import (
 	"context"
 	"errors"
+	"fmt"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -39,4 +41,66 @@ func TestADiskThatHangsWhileItIsOnlyReadHoldsUpNoClientOfThePeer(t *testing.T) {
 		r.awaitLosses(a, 0, 0)
 		r.convergeWithin(1)
 	})
+}
+
+// hang makes some calls to b's disks wait until it is cured.
+func (r *rig) hang(hangs func(errorfs.Op) bool) (cure func()) {
+	cured := make(chan struct{})
+	r.inject(func(side int, op errorfs.Op) error {
+		if side == b && hangs(op) {
+			<-cured
+		}
+		return nil
+	})
+	cure = sync.OnceFunc(func() { close(cured) })
+	r.t.Cleanup(cure)
+	return cure
+}
+
+func reads(part string) func(errorfs.Op) bool {
+	return func(op errorfs.Op) bool { return op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, part) }
+}
+
+// The bodies that a pushes are written all the while, so something is always finishing on b's disk.
+func TestASideLeavesTheLinkWhenOnlyAPartOfItsDisksHangs(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		hangs  func(errorfs.Op) bool
+		within time.Duration
+	}{
+		"reads of metadata": {reads(".sst"), bound},
+		"the witness":       {func(op errorfs.Op) bool { return strings.HasPrefix(op.Path, "/state") }, bound},
+		"reads of bodies":   {reads(bodies), 9 * time.Second},
+		"syncs of metadata": {func(op errorfs.Op) bool { return syncs(op, metadata) }, 31 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			story(t, func(r *rig) {
+				stock(r)
+				for range 2 { // the second start has none of the account in memory
+					r.restart(b, r.sides[b].disk)
+					r.settle()
+				}
+				time.Sleep(10 * time.Second)
+				cure := r.hang(c.hangs)
+				stop := r.every(200*time.Millisecond, func(i int, clients *sync.WaitGroup) {
+					clients.Go(func() { r.must(r.send(a, fmt.Sprint("other", i), "pushed", 100)) })
+				})
+				var reader sync.WaitGroup
+				reader.Go(func() { _, _, _ = inbox(r.t.Context(), r.sides[b].Node, "u0") }) // it may be refused
+				time.Sleep(c.within)
+				if r.sides[a].Status().Linked {
+					r.t.Error("b is still on the link")
+				}
+				if stalled := r.sides[b].Stalled(); stalled < c.within-time.Second {
+					r.t.Errorf("b says that it has waited %v for its disk", stalled)
+				}
+				r.quickly("a listing on a", func() error { return r.current(a, "u0") })
+				cure()
+				stop()
+				reader.Wait()
+				r.convergeWithin(0)
+			})
+		})
+	}
 }

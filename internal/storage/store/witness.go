@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"reflect"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -29,6 +30,7 @@ type witness struct {
 	path     string
 	last     protocol.Witness // only the syncer uses it
 	unsynced atomic.Bool
+	writes   disk.Watch // those that a sync of the store waits for
 }
 
 func readFile(fsys vfs.FS, path string) ([]byte, error) {
@@ -90,16 +92,23 @@ func (w *witness) write(seen protocol.Witness) error {
 	var data [witnessSize]byte
 	binary.BigEndian.PutUint16(data[4:], uint16(len(codec.Append(data[witnessHeader:witnessHeader], &seen))))
 	binary.BigEndian.PutUint32(data[:], crc32.ChecksumIEEE(data[4:]))
+	call := w.writes.Begin()
 	_, err := w.file.WriteAt(data[:], 0)
+	w.writes.End(call)
 	w.unsynced.Store(true)
 	if err == nil && (w.last.Clear && !seen.Clear || w.last.Machine != seen.Machine) {
+		call = w.writes.Begin()
 		err = w.file.SyncData()
+		w.writes.End(call)
 	}
 	if err == nil {
 		w.last = seen
 	}
 	return w.explain(err)
 }
+
+// WitnessStalled returns how long a sync has been waiting for the witness. That is on another disk, so Quiet says nothing of it.
+func (s *Store) WitnessStalled() time.Duration { return s.witness.writes.Stalled() }
 
 func (w *witness) sync() error {
 	if !w.unsynced.Swap(false) {
