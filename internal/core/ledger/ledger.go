@@ -115,7 +115,7 @@ type Head struct {
 	Posts    int64 // how many of the Messages wait for the relay
 
 	Grants   int64 // the records of access lists' entries
-	Handoffs int64 // how many of the Messages are on their way to other accounts
+	Handoffs int64 // how many messages are on their way to other accounts
 	Invited  bool  // it has a note of that kind
 
 	Batches   []Batch

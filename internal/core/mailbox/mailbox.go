@@ -11,6 +11,8 @@ import (
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
+
+	"twinbox.dev/twinbox/internal/core/codec"
 )
 
 // Side names one server of a pair.
@@ -69,6 +71,9 @@ func (c ContentID) String() string { return hex.EncodeToString(c[:]) }
 type ID [16]byte
 
 func (id ID) String() string { return hex.EncodeToString(id[:]) }
+
+// Code implements codec.Record.
+func (id *ID) Code(c *codec.Coder) { codec.Array(c, 1, id[:]) }
 
 // UIDL returns what POP3 clients know the message by (RFC 1939, section 7), given what its fact or entry has stored.
 func (id ID) UIDL(stored string) string {

@@ -83,9 +83,12 @@ func (m *Message) KeywordBytes() (n int64) {
 	return n
 }
 
+// Counts reports whether the message counts against its account's quota. A reader's COPY takes none of the owner's.
+func (m *Message) Counts() bool { return !m.Gone && (m.Handoff == nil || m.Handoff.Copy == ID{}) }
+
 // Surcharge is how much more than its size the message counts for.
 func (m *Message) Surcharge() int64 {
-	if m.Gone {
+	if !m.Counts() {
 		return 0
 	}
 	charge := Charge(m.Size, m.KeywordBytes())

@@ -52,12 +52,16 @@ func (a *Account) FilePage(id ledger.BatchID) (to mailbox.FolderID, sent []Sent,
 }
 
 func (a *Account) takePage(b *ledger.Batch) (sent []Sent, more bool) {
+	var made []derivation
+	foreign := b.From == 0 // see Mail
 	more = a.TakePage(b, func(id mailbox.ID, e *mailbox.Entry) {
-		a.create(mailbox.Message{ID: id, Folder: b.To}, Mail{Content: e.Content, Size: e.Size, Date: e.Date, Flags: e.Flags})
-		if sent = append(sent, Sent{e.UID, id}); b.From != 0 {
+		a.create(mailbox.Message{ID: id, Folder: b.To, Delivered: foreign}, Mail{Content: e.Content, Size: e.Size, Date: e.Date, Flags: e.Flags})
+		if sent = append(sent, Sent{e.UID, id}); !foreign {
 			a.didCopy(b.From)
+			made = append(made, derivation{e.Message, id})
 		}
 	})
+	a.keepOrder(made)
 	return sent, more
 }
 

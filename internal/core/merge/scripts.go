@@ -121,7 +121,7 @@ func (a *Account) DeleteScript(name string) error {
 	return nil
 }
 
-// RenameScript renames a script. The steps are in an order in which the peer always has the active one.
+// RenameScript renames a script.
 func (a *Account) RenameScript(from, to string) error {
 	text, err := a.Script(from)
 	if err != nil {

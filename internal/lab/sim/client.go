@@ -324,6 +324,10 @@ func (r *request) record(a *protocol.Account, c command, change *judge.Change) e
 
 	hit := map[mailbox.ID]bool{}
 	a.Log(seq, func(ch *ledger.Change) bool {
+		// A COPY may repeat an earlier deletion, of a message or a folder. That takes nothing from any folder.
+		if f := ch.Folder; ch.Deletes && ch.From == 0 || f != nil && !f.Exists && folders[f.ID].Name != "" && !folders[f.ID].Exists {
+			return true
+		}
 		was, named := before[ch.Message]
 		hit[ch.Message] = true
 		switch {

@@ -111,7 +111,7 @@ var mutations = []struct {
 	{"the later script winning", judge.Different, []edit{{"core/merge/scripts.go", "a.Note(fact.NoteKey).With(fact)", "fact, true"}}},
 	{"a revocation beating a concurrent grant", judge.Unrevoked, []edit{{"core/mailbox/filter.go", "if n.Kind == Granted {", "if false {"}}},
 	{"a handoff waiting for both disks", judge.Lost, []edit{{"core/merge/handoff.go", "m.Origin <= a.Safe && !a.lacks(m)", "true"}}},
-	{"a handoff outlasting the retry window", judge.Doubled, []edit{{"core/merge/handoff.go", "return a.Message(h.ID", "return a.Delivered(h.ID"}}},
+	{"a handoff outlasting the retry window", judge.Doubled, []edit{{"core/merge/handoff.go", "return a.Message(h.takenAs", "return a.Delivered(h.takenAs"}}},
 	{"pruning nothing that a handoff awaits", judge.Undeleted, []edit{{"lab/sim/server.go", "if s.awaits(acc) {", "if false {"}}},
 	{"one handoff for the same move", judge.Doubled, []edit{{"core/merge/handoff.go", "made == nil && !to.Known[m.ID]", "false"}}},
 	{"another for repeated mail", judge.Lost, []edit{{"core/merge/handoff.go", " && !to.Known[m.ID]", ""}}},

@@ -18,10 +18,13 @@ type copier struct {
 	to             backend.Destination
 	batch          ledger.BatchID
 	committed      bool
+	// Between two accounts: the originals that are staged, and those whose copies have been filed.
+	originals map[mailbox.UID]mailbox.ID
+	copied    []merge.Copied
 }
 
 func (h *handle) BeginCopy(from backend.Ref, to backend.Destination) backend.Copier {
-	return &copier{source: h, target: to.Account.(*handle), from: from, to: to}
+	return &copier{source: h, target: to.Account.(*handle), from: from, to: to, originals: map[mailbox.UID]mailbox.ID{}}
 }
 
 func (k *copier) Add(ctx context.Context, uids []mailbox.UID) error {
@@ -41,6 +44,9 @@ func (k *copier) Add(ctx context.Context, uids []mailbox.UID) error {
 		return err
 	}
 	defer body.ReleaseAll(pins)
+	for _, e := range entries {
+		k.originals[e.UID] = e.Message
+	}
 	_, err = k.target.change(ctx, func() error { return a.Stage(&k.batch, 0, entries, k.to.Name, k.to.Quota) })
 	return err
 }
@@ -60,6 +66,11 @@ func (k *copier) File(ctx context.Context) (p backend.Placed, more bool, err err
 	}); err != nil {
 		return p, false, err
 	}
+	for _, s := range sent {
+		if original, foreign := k.originals[s.From]; foreign {
+			k.copied = append(k.copied, merge.Copied{Original: original, Copy: s.ID})
+		}
+	}
 	p, err = c.finish(c.landed(folder, sent))
 	return p, more, err
 }
@@ -74,5 +85,6 @@ func (k *copier) Close() (committed bool) {
 		})
 		left = left && err == nil // if the server is stopping, its next start sees to the batch
 	}
+	_ = k.source.a.cover(k.target.a, k.copied) // if the store has stopped, no deletion can follow
 	return k.committed
 }

@@ -1,0 +1,92 @@
+package merge
+
+import (
+	"slices"
+
+	"twinbox.dev/twinbox/internal/core/codec"
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+)
+
+// A line of the log travels with its subject as that is now, and a disk may be lost when any part of the log has crossed. So what
+// has been deleted must not get ahead of what took its place, or mail that both disks held would be on neither:
+//
+//   - A deletion crosses only at its own line, behind any copy that was made first.
+//   - A copy that is deleted before it has crossed never does. So copying it logs the deletions of its originals again.
+//   - A script's line takes all scripts along.
+//
+// handoff.go has the rule for two accounts, whose logs cross separately.
+
+// maxOriginals bounds what one copy adds to the log. Of a longer chain the peer has a link near the start, or one that has just crossed.
+const maxOriginals = 16
+
+// derivation is an original, and a message that has just been made from it.
+type derivation struct{ original, made mailbox.ID }
+
+// keepOrder sees to it that the peer gets the new messages before it deletes the last that it has of their mail.
+func (a *Account) keepOrder(all []derivation) {
+	var emptied []mailbox.FolderID
+	for _, d := range all {
+		var originals []mailbox.ID
+		if m := a.Message(d.original); m != nil && m.Origin > a.Stored {
+			originals = slices.Clone(m.Originals)
+		}
+		for _, id := range originals {
+			if m := a.Message(id); m != nil && m.Gone && m.DeletionAt > a.Stored {
+				a.recordMessage(m.Message, false, ours)
+				a.NoteDeletion(m)
+				emptied = append(emptied, m.Folder)
+			}
+		}
+		if originals = append(originals, d.original); len(originals) > maxOriginals {
+			originals = slices.Delete(originals, maxOriginals/2, maxOriginals/2+1)
+		}
+		a.NoteOriginals(a.Message(d.made), originals)
+	}
+	// Until then the peer has mail in those folders, which brings back one that has been deleted.
+	slices.Sort(emptied)
+	for _, id := range slices.Compact(emptied) {
+		if fact := a.Folder(id).Fact; fact.Name != "" && !fact.Exists && fact.Changed != fact.Merged {
+			fact.Changed = a.stamp()
+			a.recordFolder(fact, ours)
+		}
+	}
+}
+
+// Passage is the move of a message that has been deleted since, by a change that is still to come.
+// The peer must not keep it in the folder that it left: that may be deleted next, and the message would bring it back.
+type Passage struct {
+	Message  mailbox.ID
+	From, To mailbox.FolderID
+	Moves    [2]mailbox.Stamp // those that the deletion knew of
+}
+
+// Code implements codec.Record.
+func (p *Passage) Code(c *codec.Coder) {
+	codec.Array(c, 1, p.Message[:])
+	codec.Int(c, 2, &p.From)
+	codec.Int(c, 3, &p.To)
+	codec.Int(c, 4, &p.Moves[mailbox.A])
+	codec.Int(c, 5, &p.Moves[mailbox.B])
+}
+
+// mergePassage leaves alone a message that a move of ours may rescue from that deletion.
+func (a *Account) mergePassage(p *Passage) {
+	m := a.Message(p.Message)
+	if m == nil || !m.In(p.From) || a.Folder(p.To).Fact.Name == "" || m.Moves[mailbox.A] > p.Moves[mailbox.A] || m.Moves[mailbox.B] > p.Moves[mailbox.B] {
+		return
+	}
+	fact := m.Message
+	fact.Folder, fact.Moved, fact.Left = p.To, a.justAbove(m.Moved), mailbox.Number{}
+	a.recordMessage(fact, false, theirs)
+}
+
+// isScript reports whether a line is about a script, or the choice among them.
+func isScript(ch *ledger.Change) bool {
+	return ch.Note != nil && (ch.Note.Kind == mailbox.Script || ch.Note.Kind == mailbox.ActiveScript)
+}
+
+// scriptsNow returns the scripts and the choice among them, without one note.
+func (a *Account) scriptsNow(but mailbox.NoteKey) []mailbox.Note {
+	return slices.DeleteFunc(append(a.Scripts(), a.Note(activeKey)), func(n mailbox.Note) bool { return n.NoteKey == but || n.Changed == 0 })
+}

@@ -1,0 +1,109 @@
+package merge_test
+
+import (
+	"fmt"
+	"testing"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
+)
+
+// atEachCut lets b have all that setUp does on a, and then each first part of what change does. It checks b then, and once the rest has crossed.
+func atEachCut(t *testing.T, setUp, change func(race), atCut, atEnd func(race)) {
+	for lines, more := 0, true; more; lines++ {
+		t.Run(fmt.Sprint(lines, " changes"), func(t *testing.T) {
+			r := newRace(t)
+			setUp(r)
+			r.a.Tree()
+			tell(r.a, r.b)
+			r.a.Confirm(r.a.Seq)
+			change(r)
+			through := r.a.Stored
+			for range lines {
+				var changes []merge.Change
+				changes, through = r.a.Outbox(through, 1)
+				r.b.Merge(changes)
+			}
+			more = through < r.a.Own
+			r.b.Tree()
+			atCut(r)
+			for range 2 {
+				tell(r.a, r.b)
+				r.b.Tree()
+				tell(r.b, r.a)
+				r.a.Tree()
+			}
+			atEnd(r)
+		})
+	}
+}
+
+// sole returns a folder of a's, and the UID of its one message.
+func (r race) sole(name string) (mailbox.Ref, []mailbox.UID) {
+	f, err := r.a.OpenName(name)
+	r.must(err)
+	return f.Ref(), []mailbox.UID{r.a.Entries(f, 0, mailbox.MaxUID)[0].UID}
+}
+
+func (r race) mailInWork() {
+	r.must(r.a.Create("Work", ""))
+	r.deliver(r.a, 'x', "Work")
+}
+
+func (r race) workIsGone() {
+	if r.a.Lookup("Work") != nil || r.b.Lookup("Work") != nil {
+		r.Error("the folder that was deleted is back")
+	}
+}
+
+func TestBugN6EveryPartOfTheLogLeavesThePeerACopy(t *testing.T) {
+	folders := []string{"Trash", "Sent", "Junk"}
+	for _, hops := range []int{1, 2, 3, 40} {
+		atEachCut(t, race.mailInWork, func(r race) {
+			for i, from := 0, "Work"; i < hops; i++ {
+				ref, uids := r.sole(from)
+				_, _, err := r.a.Copy(ref, uids, folders[i%3], mailbox.Quota{})
+				if r.must(err); from == "Work" {
+					r.must(r.a.Delete(from))
+				} else {
+					r.must(r.a.Remove(ref, uids))
+				}
+				from = folders[i%3]
+			}
+		}, func(r race) {
+			if r.b.Messages == 0 {
+				r.Errorf("after %d copies, the peer has none", hops)
+			}
+		}, func(r race) {
+			if r.workIsGone(); r.b.Messages != 1 {
+				r.Errorf("the peer has %d copies in the end", r.b.Messages)
+			}
+		})
+	}
+}
+
+func TestBugU10ADeletionThatWaitsForItsLineBringsNoFolderBack(t *testing.T) {
+	atEachCut(t, race.mailInWork, func(r race) {
+		ref, uids := r.sole("Work")
+		_, _, err := r.a.Move(ref, uids, "Trash")
+		r.must(err)
+		r.must(r.a.Delete("Work"))
+		r.must(r.a.Remove(r.sole("Trash")))
+	}, func(race) {}, race.workIsGone)
+}
+
+func TestBugN6EveryPartOfTheLogLeavesThePeerTheActiveScript(t *testing.T) {
+	hasIt := func(r race) {
+		if r.b.ActiveScript().Text == "" {
+			r.Error("the peer has no active script")
+		}
+	}
+	atEachCut(t, func(r race) {
+		r.must(r.a.PutScript("first", "keep;"))
+		r.must(r.a.ActivateScript("first"))
+	}, func(r race) {
+		r.must(r.a.PutScript("first", "keep; stop;"))
+		r.must(r.a.RenameScript("first", "second"))
+		r.must(r.a.RenameScript("second", "third"))
+	}, hasIt, hasIt)
+}
