@@ -126,6 +126,9 @@ const (
 // Promoted reports whether clients see the message renumbered.
 func (r Reason) Promoted() bool { return r >= BothAlone }
 
+// Withdrawal is a UID that went for want of a body, and the one that its message has now, or 0.
+type Withdrawal struct{ Was, Now UID }
+
 // Delta is what a view has gained since some modseq.
 type Delta struct {
 	Entries  []Entry    // by UID

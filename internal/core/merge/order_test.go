@@ -107,3 +107,17 @@ func TestBugN6EveryPartOfTheLogLeavesThePeerTheActiveScript(t *testing.T) {
 		r.must(r.a.RenameScript("second", "third"))
 	}, hasIt, hasIt)
 }
+
+func TestBugU5APartOfADeleteSparesAFolderThatHasBeenRenamed(t *testing.T) {
+	r := newRace(t)
+	r.mailInWork()
+	r.a.Confirm(r.a.Seq)
+	ref, uids := r.sole("Work")
+	r.must(r.a.Rename("Work", "Kept"))
+	r.must(r.a.Create("Work", ""))
+	for _, part := range [][]mailbox.UID{uids, nil} {
+		if err := r.a.DeletePart("Work", ref, part); err != mailbox.ErrNoFolder || r.a.Messages != 1 {
+			t.Errorf("the part %v got %v, and leaves %d messages", part, err, r.a.Messages)
+		}
+	}
+}

@@ -51,7 +51,7 @@ func (s *session) appendMessages(c command.Append) (code string, err error) {
 			a.release()
 		}
 	}()
-	if a.name, err = s.destination(c.Name); err != nil {
+	if a.name, _, err = s.destination(c.Name); err != nil {
 		return "", err
 	}
 	if a.owner, err = s.account.Owner(s.ctx, a.name); err != nil {

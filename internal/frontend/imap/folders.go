@@ -151,7 +151,7 @@ func (s *session) rename(c command.Rename) error {
 		return err
 	}
 	// A new name can bring a new UIDVALIDITY. The client did that itself, so it needs no BYE.
-	if s.view != nil && errors.Is(s.follow(true), mailbox.ErrGone) {
+	if s.view != nil && errors.Is(s.follow(unlessQueued), mailbox.ErrGone) {
 		s.leaveFolder()
 	}
 	return nil

@@ -45,7 +45,7 @@ func (s *session) joinsRun(cmd command.Command) bool {
 	switch c := cmd.Args.(type) {
 	case command.Store:
 		uids := s.view.match(c.Set, cmd.UID)
-		return storesInRun(c, uids) && s.run.named.GetCardinality() < longestRun && !uids.Intersects(s.run.named)
+		return storesInRun(c, uids) && s.view.unlisted(c.Set, cmd.UID).IsEmpty() && s.run.named.GetCardinality() < longestRun && !uids.Intersects(s.run.named)
 	case command.Append:
 		return c.First.Size <= largestInRun && s.in.LiteralComesUnasked()
 	}

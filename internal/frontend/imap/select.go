@@ -104,7 +104,7 @@ func (s *session) leaveFolder() {
 // closeFolder is CLOSE.
 func (s *session) closeFolder() error {
 	if !s.view.readOnly {
-		if err := s.expungeAll(nil); err != nil && !errors.Is(err, mailbox.ErrGone) && !errors.Is(err, mailbox.ErrNoRight) { // RFC 4314, section 4
+		if err := s.expungeAll(); err != nil && !errors.Is(err, mailbox.ErrGone) && !errors.Is(err, mailbox.ErrNoRight) { // RFC 4314, section 4
 			return err
 		}
 	}

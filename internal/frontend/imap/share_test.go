@@ -197,9 +197,11 @@ func (c partCopier) File(ctx context.Context) (backend.Placed, bool, error) {
 	return p, more, err
 }
 
-func (a partAccount) Remove(ctx context.Context, f backend.Ref, uids []mailbox.UID) error {
-	a.store.removals.Add(1)
-	return a.Account.Remove(ctx, f, uids)
+func (a partAccount) DeletePart(ctx context.Context, name string, f backend.Ref, uids []mailbox.UID) error {
+	if len(uids) > 0 {
+		a.store.removals.Add(1)
+	}
+	return a.Account.DeletePart(ctx, name, f, uids)
 }
 
 func TestLargeChangesAreMadeInParts(t *testing.T) {

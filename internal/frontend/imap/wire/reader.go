@@ -136,6 +136,12 @@ func (r *Reader) HasLine() bool {
 	}
 }
 
+// HasUIDCommand reports whether what has been read ahead may hold a UID command.
+func (r *Reader) HasUIDCommand() bool {
+	buffered, _ := r.in.Peek(r.in.Buffered())
+	return bytes.Contains(bytes.ToUpper(buffered), []byte(" UID "))
+}
+
 // Err returns the command's first error: a SyntaxError, or what ended the connection.
 func (r *Reader) Err() error { return r.err }
 

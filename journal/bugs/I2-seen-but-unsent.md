@@ -1,0 +1,10 @@
+# I2: FETCH marked mail `\Seen`, and then failed to send it
+
+**Fixed.**
+
+- **Showed:** a poller that searches for unseen mail never got the message.
+- **Cause:** the flag was stored for a batch before any body was opened.
+- **Fix:** each body is opened first. What then fails in reading, or is left when the FETCH ends early, has the flag taken back.
+- **Cost:** a second open of each unread message.
+- **Test:** `TestBugI2...` (`node`).
+- **Left:** a server that dies between marking and sending leaves up to 64 messages marked. So does one that can take no change at that moment, which logs it. No server can know that what it sent has arrived.

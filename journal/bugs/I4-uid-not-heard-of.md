@@ -1,0 +1,9 @@
+# I4: UID COPY passed over mail that the session had not heard of
+
+**Fixed.**
+
+- **Showed:** the STORE and EXPUNGE after it then deleted mail that was never copied.
+- **Cause:** only reads looked for new mail, and the COPY's answer announced it.
+- **Fix:** UID COPY, MOVE, STORE, EXPUNGE and FETCH first tell of new mail if they spell out one of its UIDs, even while a promotion waits. A `*` alone does not. A COPY announces nothing ([U1](U1-copy-by-number.md)).
+- **Cost:** one more look, for such commands only.
+- **Test:** `TestBugI4...` (`imap`, `node`).

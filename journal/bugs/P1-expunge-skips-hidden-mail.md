@@ -1,0 +1,10 @@
+# P1: EXPUNGE, CLOSE and QUIT said OK, and the deleted mail came back
+
+**Fixed.**
+
+- **Showed:** a message that was marked, and then hidden for want of its body, returned under a new UID.
+- **Cause:** deletions went by the view, which had lost it.
+- **Fix:** EXPUNGE takes hidden mail that is marked, in its own step, whether or not the session still lists it. To make that safe, an undeletion reaches such mail, a COPY that covers it or copies other marked mail is refused,
+  and so is the one EXPUNGE after a refused COPY. QUIT spares a message whose RETR or TOP failed, and says `-ERR`. A large DELETE still spares hidden mail.
+- **Cost:** one more look at the folder for COPY and UID EXPUNGE. While a folder hides marked mail, copying marked mail from it is refused until an EXPUNGE, or the link.
+- **Test:** `TestBugP1...`, and the guards `TestBugY1...`, `Y2` and `Y5` (`node`).

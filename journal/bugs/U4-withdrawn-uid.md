@@ -1,0 +1,10 @@
+# U4: STORE and MOVE by a withdrawn UID said OK, and did nothing
+
+**Fixed.**
+
+- **Showed:** mail that a user had deleted or moved was back in INBOX, and flags were dropped.
+- **Cause:** such a UID named no message, so it was passed over.
+- **Fix:** COPY, MOVE and setting `\Deleted` are refused. Any other flag reaches the message. Once the session has been told, every change that spells out the UID is refused.
+- **Cost:** `NO [EXPUNGEISSUED]` for the whole command, for up to the retry window.
+- **Test:** `TestBugU4...` (`node`).
+- **Left:** a range that only spans a UID which the session knows to be gone passes it over, as IMAP has it.
