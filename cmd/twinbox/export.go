@@ -60,11 +60,15 @@ func (c exportCommand) Run() error {
 	})
 }
 
-// unreadable says how many messages an export lacks.
-type unreadable string
+// unreadable says which messages an export lacks. It has all the others.
+type unreadable struct {
+	named  []string
+	hidden int // these have no UID
+}
 
 func (u unreadable) Error() string {
-	return "the export lacks " + string(u) + " that this server can't read: see `twinbox status` and `twinbox loss`"
+	return strings.Join(append([]string{"the export lacks " + amount.Count(len(u.named)+u.hidden, "message") +
+		" that this server can't read: see `twinbox status` and `twinbox loss`"}, u.named...), "\n  ")
 }
 
 // export writes the account with a key to a new folder.
@@ -97,8 +101,12 @@ func export(ctx context.Context, server transfer.Client, key, dir string) (messa
 	for _, folder := range w.Shortened {
 		fmt.Fprintf(os.Stderr, "The name of the folder %q is too long for a file system, so it is in %s\n", folder[0], folder[1])
 	}
-	if p.Hidden > 0 {
-		return messages, unreadable(amount.Count(p.Hidden, "message"))
+	lacks := unreadable{w.Lacking, p.Hidden}
+	if messages -= len(lacks.named); len(lacks.named)+lacks.hidden == 0 {
+		return messages, w.Finish("")
 	}
-	return messages, nil
+	if err := w.Finish(lacks.Error()); err != nil {
+		return 0, err
+	}
+	return messages, lacks
 }

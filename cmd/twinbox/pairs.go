@@ -4,9 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
 
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/fleet/transfer"
+	"twinbox.dev/twinbox/internal/ops/manage"
+	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
 // pairNames returns those of a fleet's pairs, or one "" for a lone pair.
@@ -49,5 +55,65 @@ func (m mailFlags) eachPair(account string, work func(context.Context, transfer.
 			}
 		}
 		return problems
+	})
+}
+
+// forAll carries out a request for every account. The pairs are asked in turn, so one that moves meanwhile may be on none of them
+// at the right time. The directory tells which were passed over, and their new pairs are asked again.
+func (m mailFlags) forAll(r manage.Request, visit func(manage.Line)) error {
+	const rounds, pause = 5, 500 * time.Millisecond // for a pair to hear that it has an account
+	pairs, err := m.pairNames()
+	if err != nil {
+		return err
+	}
+	return m.withServers(func(ctx context.Context, find finder) (problems error) {
+		covered, failed := map[string]bool{}, map[string]bool{}
+		ask := func(pair string, among []string) {
+			if ctx.Err() != nil {
+				return
+			}
+			var accounts []string
+			server, err := eitherSide(ctx, find, "", pair)
+			if r.Among = among; err == nil {
+				accounts, err = manage.Client(server).Cover(ctx, r, visit)
+			}
+			for _, name := range accounts {
+				covered[name] = true
+			}
+			if err != nil && pair != "" {
+				err, failed[pair] = fmt.Errorf("pair %s: %w", pair, err), true
+			}
+			problems = errors.Join(problems, err)
+		}
+		for _, pair := range pairs {
+			ask(pair, nil)
+		}
+		for round := 0; ctx.Err() == nil; round++ {
+			missed, err := m.places(func(name, pair string) bool { return !covered[name] && !failed[pair] })
+			switch {
+			case err != nil || len(missed) == 0:
+				return errors.Join(problems, err)
+			case round == rounds:
+				return errors.Join(problems, fmt.Errorf("these accounts were passed over, as they are moving or their pairs have yet to hear of them: %s",
+					strings.Join(slices.Concat(slices.Collect(maps.Values(missed))...), ", ")))
+			}
+			sleep.For(ctx, time.Duration(round)*pause)
+			for pair, names := range missed {
+				ask(pair, names)
+			}
+		}
+		return errors.Join(problems, ctx.Err())
+	})
+}
+
+// places returns the names of some of a fleet's accounts, by pair. A lone pair has none.
+func (m mailFlags) places(wanted func(name, pair string) bool) (map[string][]string, error) {
+	names := map[string][]string{}
+	return names, m.accounts().with(func(side) error { return nil }, func(ctx context.Context, d *directory.Client) error {
+		return d.Places(ctx, func(name, pair string) {
+			if wanted(name, pair) {
+				names[pair] = append(names[pair], name)
+			}
+		})
 	})
 }

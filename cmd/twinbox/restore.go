@@ -3,7 +3,9 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"os"
 	"strings"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
@@ -84,9 +86,18 @@ func (c restoreAccountCommand) Run() error {
 		if c.DryRun {
 			verb = "would be restored"
 		}
+		var failures error
 		for _, m := range missing {
+			for _, e := range m.Lacking {
+				fmt.Fprintf(os.Stderr, "%s: the backup has no sound copy of UID %d, id %s\n", m.Folder, e.UID, e.Content.Name())
+			}
+			lacking += len(m.Lacking)
 			if err := c.restore(ctx, then, server, m); err != nil {
-				return fmt.Errorf("restoring %s: %w; running the command again adds only the rest", m.Folder, err)
+				failures = errors.Join(failures, fmt.Errorf("restoring %s: %w; running the command again adds only the rest", m.Folder, err))
+				if ctx.Err() != nil {
+					return failures
+				}
+				continue
 			}
 			if len(m.Lost) > 0 {
 				fmt.Printf("%s: %s that neither disk had\n", m.Folder, amount.Count(len(m.Lost), "message"))
@@ -97,16 +108,15 @@ func (c restoreAccountCommand) Run() error {
 			if len(m.Deleted) > 0 && len(m.Shared) > 0 {
 				fmt.Printf("note: %s was shared with %s; a restore changes no rights: see `twinbox acl`\n", m.Folder, strings.Join(m.Shared, ", "))
 			}
-			total, lacking = total+len(m.Lost)+len(m.Deleted), lacking+m.Lacking
+			total += len(m.Lost) + len(m.Deleted)
 		}
-		if err := c.restoreScripts(ctx, then, server, key, verb); err != nil {
-			return err
-		}
+		failures = errors.Join(failures, c.restoreScripts(ctx, then, server, key, verb))
 		fmt.Printf("%s %s from %s\n", amount.Count(total, "message"), verb, then.Dir)
 		if lacking > 0 {
-			return fmt.Errorf("this backup lacks %s too, so that mail is still missing: try another backup, or see `twinbox loss`", amount.Count(lacking, "message"))
+			return errors.Join(failures,
+				fmt.Errorf("this backup lacks %s too, so that mail is still missing: try another backup, or see `twinbox loss`", amount.Count(lacking, "message")))
 		}
-		return nil
+		return failures
 	})
 }
 

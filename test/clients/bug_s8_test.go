@@ -10,14 +10,10 @@ import (
 	"path/filepath"
 	"testing"
 
-	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/must"
 )
 
 func TestBugS8OneUnreadableMessageDoesNotStopAnExport(t *testing.T) {
-	if isolate.KnownBug(t) {
-		return
-	}
 	t.Parallel()
 	p := operated(t, "")
 	deliver(t, p.A, "damaged")
@@ -36,4 +32,33 @@ func TestBugS8OneUnreadableMessageDoesNotStopAnExport(t *testing.T) {
 	if len(subjects) != 1 || subjects[0] != "sound" {
 		t.Errorf("the export holds %q, and not the message that can be read: %s", subjects, out)
 	}
+}
+
+func TestBugS8AnIncompleteAccountIsNamedByEveryRunUntilItIsWhole(t *testing.T) {
+	t.Parallel()
+	p := operated(t, "")
+	deliver(t, p.A, "damaged")
+	awaitSafe(t, p)
+	must.Succeed(t, p.B.Stop())
+	spoil(t, p.A, "damaged", rot)
+	must.Succeed(t, errors.Join(p.A.Start(), p.A.WaitReady(t.Context())))
+	deliver(t, p.A, "sound")
+
+	dir, used := t.TempDir(), t.TempDir()
+	files := func(root string) int { return len(must.Get(filepath.Glob(root + "/" + user + "/cur/*"))(t)) }
+	for _, root := range []string{dir, dir, used} {
+		if says(t, fails(t, p.A, "export", "--all", "--apart", root), user+": FAILED", "lacks 1 message"); files(root) != 1 {
+			t.Fatalf("the export has %d messages", files(root))
+		}
+	}
+	write(t, used+"/"+user+"/new", "delivered-by-dovecot", "mail")
+
+	must.Succeed(t, p.B.Start())
+	awaitSafe(t, p)
+	must.Eventually(t, func() error { _, err := twinbox(t, p.A, "", "export", "--all", dir); return err })
+	if files(dir) != 2 {
+		t.Errorf("the export has exited with 0, and has %d of 2 messages", files(dir))
+	}
+	says(t, fails(t, p.A, "export", "--all", used), "has been used since")
+	must.Get(os.Stat(used + "/" + user + "/new/delivered-by-dovecot"))(t)
 }

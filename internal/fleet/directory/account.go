@@ -146,6 +146,17 @@ func (c *Client) Accounts(ctx context.Context, pair string, visit func(Account) 
 	return err
 }
 
+// Places visits every account's name, with the pair that owns it, as they all were at one moment.
+func (c *Client) Places(ctx context.Context, visit func(name, pair string)) error {
+	_, err := c.scan(ctx, placeKey, func(name string, value []byte, _ int64) error {
+		if p := readPlace(string(value)); !p.removed && !strings.HasPrefix(name, aliasMark) {
+			visit(name, p.pair)
+		}
+		return nil
+	})
+	return err
+}
+
 // Moving returns the names of the accounts that have a Move.
 func (c *Client) Moving(ctx context.Context) ([]string, error) { return c.names(ctx, moveKey) }
 

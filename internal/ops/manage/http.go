@@ -39,8 +39,10 @@ func (s Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		_ = out.Encode(line)
 		_ = connection.Flush()
 	}
-	j.run(r.Context())
-	j.emit(Line{End: true})
+	names := j.names()
+	if j.run(r.Context(), names); r.Context().Err() == nil { // a server that is stopping has not got to the end
+		j.emit(Line{End: true, Accounts: names})
+	}
 }
 
 func (j job) audit(ctx context.Context) {
@@ -65,21 +67,27 @@ type Client admin.Client
 
 // Do passes each result to visit.
 func (c Client) Do(ctx context.Context, r Request, visit func(Line)) error {
+	_, err := c.Cover(ctx, r, visit)
+	return err
+}
+
+// Cover is Do, and returns the accounts that the server has dealt with or named a problem for.
+func (c Client) Cover(ctx context.Context, r Request, visit func(Line)) (accounts []string, _ error) {
 	body, err := json.Marshal(r)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	answer, err := admin.Client(c).Open(ctx, http.MethodPost, Path, body)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer answer.Close()
 	for in := json.NewDecoder(answer); ; {
 		var line Line
 		if err := in.Decode(&line); err != nil {
-			return fmt.Errorf("%s broke off, and may have done more than is listed; the command can be run again (%w)", c.Address, err)
+			return nil, fmt.Errorf("%s broke off, and may have done more than is listed; the command can be run again (%w)", c.Address, err)
 		} else if line.End {
-			return nil
+			return line.Accounts, nil
 		}
 		visit(line)
 	}

@@ -46,11 +46,13 @@ type Request struct {
 	Verb    Verb   `json:"verb"`
 	Account string `json:"account,omitempty"` // its name
 	All     bool   `json:"all,omitempty"`
-	Query   Query  `json:"query,omitzero"`
-	Into    string `json:"into,omitempty"` // for Move
-	DryRun  bool   `json:"dry_run,omitempty"`
-	Who     string `json:"who,omitempty"` // for SetRights, with SETACL's
-	Rights  string `json:"rights,omitempty"`
+	// Among narrows All to these names, of which the pair need not have any.
+	Among  []string `json:"among,omitempty"`
+	Query  Query    `json:"query,omitzero"`
+	Into   string   `json:"into,omitempty"` // for Move
+	DryRun bool     `json:"dry_run,omitempty"`
+	Who    string   `json:"who,omitempty"` // for SetRights, with SETACL's
+	Rights string   `json:"rights,omitempty"`
 	// Apart allows looking at folders with no link. As for a client, that may have their new mail renumbered.
 	Apart bool `json:"apart,omitempty"`
 }
@@ -84,6 +86,8 @@ type Line struct {
 	Access  *Access  `json:"access,omitempty"`
 	Problem string   `json:"problem,omitempty"` // the work goes on with the next message, folder or account
 	End     bool     `json:"end,omitempty"`
+	// Accounts comes with End, and names those that the request was about.
+	Accounts []string `json:"accounts,omitempty"`
 }
 
 // Quota is what an account holds, and may hold.
@@ -116,11 +120,14 @@ type job struct {
 
 var errApart = errors.New("the sides are apart, and looking at a folder on both would have its new mail renumbered: wait, or give --apart")
 
-func (j job) run(ctx context.Context) {
-	names := []string{j.Account}
-	if j.All {
-		names = j.Names()
+func (j job) names() []string {
+	if !j.All {
+		return []string{j.Account}
 	}
+	return slices.DeleteFunc(slices.Clone(j.Names()), func(name string) bool { return len(j.Among) > 0 && !slices.Contains(j.Among, name) })
+}
+
+func (j job) run(ctx context.Context, names []string) {
 	for _, name := range names {
 		err := j.forAccount(ctx, name)
 		if err != nil {

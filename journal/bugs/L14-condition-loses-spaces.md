@@ -1,0 +1,9 @@
+# L14: `mail expunge --subject ' ad '` also took "Road works"
+
+**Fixed.**
+
+- **Showed:** `INBOX holds []`.
+- **Cause:** the server trimmed a header's text.
+- **Fix:** only the command trims, and only the one space after the colon of `--header`.
+- **Cost:** none.
+- **Test:** `TestBugL14...` (test/clients).

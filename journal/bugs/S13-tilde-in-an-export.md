@@ -1,0 +1,9 @@
+# S13: Dovecot could not open an exported folder whose name begins with `~`
+
+**Fixed.**
+
+- **Showed:** `NO Mailbox doesn't exist: Work/~old`.
+- **Cause:** listescape escapes a `~` that begins a level, and the export did not.
+- **Fix:** it is written as `\7e`.
+- **Cost:** none.
+- **Test:** `TestBugS13...` (test/clients).

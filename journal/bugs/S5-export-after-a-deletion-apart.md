@@ -1,0 +1,9 @@
+# S5: after a folder was deleted apart, export and `restore account` failed or gave wrong mail
+
+**Fixed.**
+
+- **Showed:** the deleted mail was written to other messages' files, and a restore stopped at that folder.
+- **Cause:** a deleted folder keeps its entries until the next verdict, and `Pack` packed them.
+- **Fix:** `PackShown` leaves them out, without changing any view. An export also checks each body against its hash, and the count at the end.
+- **Cost:** none.
+- **Test:** `TestBugS5...` (test/clients).

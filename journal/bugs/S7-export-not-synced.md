@@ -1,0 +1,9 @@
+# S7: `export` synced nothing, and a second run took empty files for done
+
+**Fixed.**
+
+- **Showed:** after a power cut an account's messages were empty files, and the next run exited with 0.
+- **Cause:** no sync before the rename, and any name in the folder counted as an export.
+- **Fix:** every export syncs its files, its folders and their parents, before and after the rename. An empty folder is filled, and one that is no export fails its account.
+- **Cost:** a sync for each file, sixteen at a time.
+- **Test:** `TestBugS7...` (test/clients; two need root).
