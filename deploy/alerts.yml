@@ -99,6 +99,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} has damaged mail that its peer could not replace."
+      - alert: TwinboxMailMayBeMissing
+        expr: twinbox_gaps > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} may lack mail, and frees no space until that is acknowledged. See twinbox loss."
       - alert: TwinboxRelayQueue
         expr: min_over_time(twinbox_relay_queue[30m]) > 0
         labels: {severity: warning}

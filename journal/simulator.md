@@ -117,8 +117,8 @@ that never crossed, and whose disk does turn up, counts as unknown in between. `
 ## What it excuses
 - While both sides serve a folder apart, neither knows the other's UIDNEXT.
 - What only a lost disk held. That includes a move or a deletion, so the old number can come back, and a rename, so UIDVALIDITY can go back down.
-- After a second loss during a rebuild, or an override: flag changes, moves and deletions may be undone, and any UIDVALIDITY may change. The
-  stale side forgets its mail before the peer's arrives, so mail may go too. With a further loss on top, numbers are not checked.
+- After a second loss during a rebuild, or an override: flag changes, moves and deletions may be undone, and any UIDVALIDITY may change.
+  With a further loss on top, numbers are not checked.
 - After a rollback that neither witness nor peer can know of, only convergence is checked. A peer that could have known must notice.
 - After injected damage, numbers are not checked, but facts and convergence are.
 

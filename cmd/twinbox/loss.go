@@ -17,8 +17,8 @@ import (
 )
 
 type lossCommand struct {
-	List        lossListCommand        `cmd:"" default:"withargs" help:"List the messages that are damaged or lost. Exits with 2 if there are any."`
-	Acknowledge lossAcknowledgeCommand `cmd:"" help:"Give up the lost messages: delete them on both sides."`
+	List        lossListCommand        `cmd:"" default:"withargs" help:"List the messages that are damaged or lost, and the events at which mail may have gone missing. Exits with 2 if there are any."`
+	Acknowledge lossAcknowledgeCommand `cmd:"" help:"Give up the lost messages: delete them on both sides. Without --account, give up what may be missing too."`
 }
 
 type lossFlags struct {
@@ -54,8 +54,8 @@ func (c lossListCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	health := status.OK
-	if sides[0].Count+sides[1].Count > 0 {
+	health, gaps, listed := status.OK, replica.AllGaps(sides[0].Gaps, sides[1].Gaps), sides[0].Count+sides[1].Count > 0
+	if listed || len(gaps) > 0 {
 		health = status.Critical
 	} else if sides[0].Error+sides[1].Error != "" {
 		health = status.Warning
@@ -63,11 +63,19 @@ func (c lossListCommand) Run() error {
 	if c.JSON {
 		return cmp.Or(printJSON(map[string]any{"health": health, "sides": sides}), exitWith(health))
 	}
-	switch printLosses(sides); health {
-	case status.OK:
-		fmt.Println("No mail is known to be damaged or lost.")
-	case status.Critical:
+	printLosses(sides)
+	if listed {
 		fmt.Println("\n`twinbox restore account` brings these back from a backup. If none has them, see `twinbox loss acknowledge`.")
+	}
+	for _, g := range gaps {
+		fmt.Printf("Mail may be missing. At %v.\n", g)
+	}
+	if len(gaps) > 0 {
+		fmt.Println("\nStart any disk or machine that may have more, or restore from a backup: see docs/runbook/lost-mail.md. " +
+			"No space is freed until you have run `twinbox loss acknowledge`.")
+	}
+	if health == status.OK {
+		fmt.Println("No mail is known to be damaged or lost.")
 	}
 	return exitWith(health)
 }
@@ -88,6 +96,9 @@ func (c lossAcknowledgeCommand) Run() error {
 		return err
 	}
 	fmt.Println("This deletes the messages that `twinbox loss` lists as lost, on both sides. A backup that has them can still bring them back, as new messages.")
+	if key == "" {
+		fmt.Println("If it says that mail may be missing, this gives that up too: the bodies that no message names are then destroyed.")
+	}
 	if err := c.ask(); err != nil {
 		return err
 	}
@@ -98,6 +109,9 @@ func (c lossAcknowledgeCommand) Run() error {
 		return err
 	}
 	fmt.Printf("%s deleted\n", amount.Count(printLosses(sides), "message"))
+	for _, g := range replica.AllGaps(sides[0].Gaps, sides[1].Gaps) {
+		fmt.Printf("acknowledged: at %v\n", g)
+	}
 	if sides[0].Error+sides[1].Error != "" {
 		return errors.New("not all of it was done; run this again")
 	}

@@ -16,7 +16,7 @@ type verifyCommand struct {
 
 func (verifyCommand) Help() string {
 	return "Each side reads all its mail at full speed, and repairs what it can from the other. Exits with 0 if both copies " +
-		"are now whole and the same, 1 if not everything could be checked, and 2 if some damage could not be repaired."
+		"are now whole and the same, 1 if not everything could be checked, and 2 if some damage could not be repaired or mail may be missing."
 }
 
 func (c verifyCommand) Run() error {
@@ -57,6 +57,8 @@ func judgeVerified(sides [2]admin.Verified) (status.Health, string) {
 	switch {
 	case a.LostBodies+b.LostBodies > 0:
 		return status.Critical, "some mail is damaged, and the peer was away or has no good copy; `twinbox loss` lists it"
+	case a.Gaps+b.Gaps > 0:
+		return status.Critical, "both copies may lack mail of which no record is left; `twinbox loss` says why"
 	case a.Error != "" || b.Error != "" || a.Skipped+b.Skipped > 0:
 		return status.Warning, "not everything was checked; run this again while the sides are linked"
 	case a.RepairedFolders+b.RepairedFolders+a.RepairedBodies+b.RepairedBodies > 0:

@@ -66,6 +66,7 @@ const (
 	lackingKey   = 'w' // identity -> Lack
 	lostKey      = 'x' // identity
 	batchKey     = 'b' // a batch's number, the index of a copy -> page
+	doubtedKey   = 'd' // identity -> Message
 	noteKey      = 'o' // kind, name -> note
 	heardKey     = 'k' // epoch -> Position
 )
@@ -107,6 +108,8 @@ type Head struct {
 	Rebuilding               bool   // the views were discarded, and no verdict has replaced them
 	PeerNeedsAll             bool   // the peer has said that its records are stale
 	Refilling                bool   // since then, this side has never had all of the account's bodies
+	Doubts                   bool   // it has doubted facts; see doubted.go
+	Offered                  uint64 // the last gap for which it has offered the peer all its mail
 
 	// WaryUntil is set if the account came from a pair that had just lost a disk. See package merge's pinned.go.
 	WaryUntil Age
@@ -184,6 +187,8 @@ func (h *Head) Code(c *codec.Coder) {
 	codec.Nested(c, 35, &h.Lacking)
 	codec.Nested(c, 36, &h.PeerLacks)
 	codec.Bool(c, 37, &h.Refilling)
+	codec.Bool(c, 40, &h.Doubts)
+	codec.Int(c, 41, &h.Offered)
 	codec.Bool(c, 60, &h.Filtered)
 	codec.Int(c, 61, &h.Posts)
 	codec.Int(c, 70, &h.Grants)

@@ -7,6 +7,9 @@ import "twinbox.dev/twinbox/internal/core/ledger"
 // nobody else has. We can't know which deliveries those are, so all that may be are made pinned:
 // those that we have at the rebuild, and those that come within a retry window of it.
 //
+// After a meeting with no sound disk, a disk that turns up offers all its mail, and not only its log. So every
+// message that such a disk may have is pinned, delivered or not: those of the salvage, and those that a late disk brings.
+//
 // A loss shows only when the sides meet. So whoever drives these rules must let
 // tombstones expire only while the sides are linked, and have both caught up.
 

@@ -60,6 +60,10 @@ func (d *Disk) Replaces(other *Disk) bool {
 	if other.Replaced {
 		return other.Pair == 0 || other.Pair == d.Pair
 	}
+	if d.MayServe() && d.wentOnWithout(other) && other.Machine != d.PeerMachine && other.MayServe() && other.Pair == d.Pair {
+		// The pair has gone on without it since a gap, in which the record of its replacement may have been lost.
+		return other.outdated(d)
+	}
 	if len(other.PeerEpochs) > 0 && !d.has(other.PeerPosition()) {
 		return false // it has met a later disk of our side, which took it: what ours says of it is out of date
 	}

@@ -22,9 +22,9 @@ func (t *Testimony) Code(c *codec.Coder) {
 }
 
 // Testimony returns what the directory should hear, once the disk is durable. Its Pair is 0 if
-// there is nothing to say: the folder is empty, or it is for the machine's successor to speak.
+// there is nothing to say: the folder is empty or has made its pair up, or it is for the machine's successor to speak.
 func (d *Disk) Testimony() Testimony {
-	if d.Replaced {
+	if d.Replaced || d.Provisional {
 		return Testimony{}
 	}
 	return Testimony{d.Pair, *d.Position(), max(d.Highest, d.Base), d.Birth}

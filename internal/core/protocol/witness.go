@@ -19,6 +19,8 @@ type Witness struct {
 	Machine uint64
 	// Clear says that this side has no live mark: clients have seen nothing that the peer doesn't account for.
 	Clear bool
+	// Provisional is Disk.Provisional.
+	Provisional bool
 }
 
 // Code implements codec.Record.
@@ -28,6 +30,7 @@ func (w *Witness) Code(c *codec.Coder) {
 	codec.Int(c, 3, &w.Highest)
 	codec.Int(c, 4, &w.Machine)
 	codec.Bool(c, 5, &w.Clear)
+	codec.Bool(c, 30, &w.Provisional)
 }
 
 // History has an item for each start, oldest first. Numbers alone prove nothing: a restored disk counts upwards too.
@@ -55,7 +58,7 @@ func (h History) last() (p ledger.Position) {
 // Witness returns what the witness should say once the disk is durable. An empty
 // folder leaves it as it was, so that the real disk is still sound when it is mounted.
 func (d *Disk) Witness() Witness {
-	w := Witness{Pair: max(d.Pair, d.Awaits), Epochs: d.Witnessed, Highest: max(d.Highest, d.Base), Machine: d.Machine, Clear: d.Clear}
+	w := Witness{Pair: max(d.Pair, d.Awaits), Epochs: d.Witnessed, Highest: max(d.Highest, d.Base), Machine: d.Machine, Clear: d.Clear, Provisional: d.Provisional}
 	if d.Awaits == 0 || len(w.Epochs) == 0 {
 		w.Epochs = slices.Concat(w.Epochs[max(0, len(w.Epochs)+1-maxWitnessed):], History{*d.Position()})
 	}
@@ -70,14 +73,16 @@ func (d *Disk) Start(epoch uint64, w *Witness) error {
 		d.Unwitnessed, d.Vouched = d.Pair != 0, false
 		w = &Witness{Machine: epoch}
 	case d.has(w.Epochs.last()):
-	case w.Pair != 0 && d.Pair != 0 && w.Pair != d.Pair:
+	case w.Pair != 0 && d.Pair != 0 && w.Pair != d.Pair && !w.Provisional && !d.Provisional:
 		return ErrOtherPair
 	default:
 		d.FindOld()
 		d.Vouched = true
 	}
 	if d.Awaits = 0; d.Pair == 0 {
-		d.Awaits = w.Pair
+		d.Awaits, d.Provisional = w.Pair, w.Provisional
+	} else if d.Gaps.MetIn == 0 && len(d.PeerEpochs) > 0 { // an earlier release kept no record of that
+		d.Gaps.MetIn = d.Epochs.last().Epoch
 	}
 	d.Witnessed, d.Highest, d.Machine, d.Clear = w.Epochs, w.Highest, w.Machine, w.Clear
 	d.Epochs = append(d.Epochs, ledger.Position{Epoch: epoch})

@@ -180,7 +180,7 @@ func (s *server) inspect(acc *account, a *protocol.Account) {
 	a.Flush()
 	log, records := len(kv.Keys(string(ledger.LogKey))), len(kv.Keys(string(ledger.MessageKey)))
 	for _, m := range a.DeletedDeliveries() {
-		if m.Pinned && s.w.serials[cmp.Or(m.Repeats, m.ID)] <= s.w.exposed {
+		if m.Pinned && (m.Delivered || s.disk.Salvaged) && s.w.serials[cmp.Or(m.Repeats, m.ID)] <= s.w.exposed {
 			records--
 		}
 	}

@@ -78,12 +78,11 @@ func (s *server) noteLost() {
 			w.waiveAll() // nobody may be left who can tell that a disk is old
 		}
 	}
-	// A stale side forgets what it hears that its peer has. And once neither disk was sound, a later one may have mail that it had confirmed.
-	forgetting := s.peer().lost && s.peer().process != nil && s.peer().link != nil
+	// Once neither disk was sound, a later one may have mail that it had confirmed.
 	for _, acc := range w.accounts {
 		acc.judge.DiskLost(s.side, s.copied, func(id mailbox.ID) bool {
 			own, other := s.kvs[acc.index], s.peer().kvs[acc.index]
-			here, there := (s.losses <= 1 || !acc.judge.Waived(judge.Changes)) && own.Linked(id), !forgetting && other.Linked(id) && other.Survivor(0).Linked(id)
+			here, there := (s.losses <= 1 || !acc.judge.Waived(judge.Changes)) && own.Linked(id), other.Linked(id) && other.Survivor(0).Linked(id)
 			return here && (s.bodies[own.Content(id)] || there && s.peer().bodies[own.Content(id)]) || there && s.peer().bodies[other.Content(id)]
 		})
 	}

@@ -158,7 +158,7 @@ func (s *server) tendLink() {
 	}
 	if s.caughtUp() && (!s.disk.Rebuilt || s.disk.Resumed) && len(s.Aside()) == 0 {
 		s.log("is rebuilt")
-		s.disk.Rebuilt, s.disk.Resumed = true, false
+		s.disk.FinishRebuild()
 		s.sync()
 	}
 	s.pullBodies()

@@ -30,6 +30,10 @@ func Run(seed uint64, trace io.Writer) (Stats, error) {
 			act()
 			w.converge()
 		}
+		if seed%11 < 9 && seed/11%3 == 0 && w.failure == nil {
+			st.gap()
+			w.converge()
+		}
 	})
 	w.stats["links"] = int(w.links)
 	return w.stats, err

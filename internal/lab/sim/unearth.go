@@ -50,7 +50,7 @@ func (st *storm) unearth() {
 	st.deleteSome(acc, letters)
 	st.settle()
 	if st.chance(0.2) {
-		replace(s.peer(), backup{drive: s.emptyDrive()})
+		replace(s.peer(), backup{drive: s.peer().emptyDrive()})
 		st.heal()
 	}
 	outlast()

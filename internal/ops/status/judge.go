@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/support/amount"
 )
 
@@ -45,6 +46,9 @@ func Judge(name string, sides [2]Side) Pair {
 	}
 	if i := slices.IndexFunc(sides[:], func(s Side) bool { return s.Aside > 0 }); i >= 0 { // the sides do that together
 		p.note(Critical, "set aside, and refusing IMAP until a retry succeeds: %s; see both sides' logs", amount.Some(sides[i].AsideNames, sides[i].Aside, "account"))
+	}
+	for _, g := range replica.AllGaps(sides[0].Gaps, sides[1].Gaps) {
+		p.note(Critical, "mail may be missing, and no space is freed: at %v; start any disk that has more or restore a backup, and then see `twinbox loss`", g)
 	}
 	slices.SortStableFunc(p.Problems, func(a, b Problem) int { return cmp.Compare(b.Health, a.Health) })
 	return p
@@ -96,6 +100,8 @@ func (p *Pair) judgeSide(s Side) {
 		return
 	}
 	switch {
+	case s.Replaced && s.Late:
+		p.note(Critical, replaced+"leave it running, as it has yet to hand all its mail to the other side, which may lack some", s.Side)
 	case s.Replaced && s.Backlog.Changes > 0:
 		p.note(Critical, replaced+"leave it running, as it has yet to hand %s to the other side", s.Side, amount.Count(s.Backlog.Changes, "change"))
 	case s.Replaced && s.Backlog.Messages > 0:

@@ -103,6 +103,7 @@ func gauges(s Side) []value {
 		{"disk_full", bit(s.DiskFull), "1 while deliveries are deferred for want of space."},
 		{"disk_stalled_seconds", float64(s.Stalled), "How long the oldest sync or read that is under way has taken."},
 		{"metadata_set_aside", bit(s.MetadataSetAside), "1 from a recovery from damaged metadata until its folder, meta-damaged, is deleted."},
+		{"gaps", float64(len(s.Gaps)), "Events at which mail may have gone missing, and that no operator has acknowledged."},
 		{"lost_bodies", float64(s.LostBodies), "Bodies that are lost on both sides, or damaged here while the peer is away."},
 	}
 }

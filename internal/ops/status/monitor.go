@@ -181,7 +181,7 @@ func (m *Monitor) Side(withHistory bool) Side {
 		PeerBehind: seconds(s.Behind), PeerKeepsUp: s.KeepsUp, Awaited: s.Backlog.Lacking, Ahead: s.Backlog.Marked,
 		Aside: len(s.Aside), AsideNames: someNames(s.Aside),
 		Ready: s.Ready, Refilling: !disk.Rebuilt && !disk.Whole && !disk.Resumed, Rebuilding: s.Rebuilding,
-		AwaitsDisk: disk.Awaits != 0, Replaced: disk.Replaced, WitnessClear: disk.Clear, PeerGone: disk.PeerGone,
+		AwaitsDisk: disk.Awaits != 0, Replaced: disk.Replaced, Late: disk.Late != 0, Gaps: m.node.Gaps(), WitnessClear: disk.Clear, PeerGone: disk.PeerGone,
 		MetadataDamaged: m.node.Recovering(), MetadataSetAside: m.node.HasSetAside(),
 		Stored: s.Bodies.Bytes, DiskFull: s.Bodies.Full, Stalled: seconds(m.node.Stalled()),
 		Duplicates: s.Duplicates,

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/replication/replica"
 )
 
 // Seconds is a length of time.
@@ -71,6 +72,8 @@ type Side struct {
 	// Either of these two defers deliveries.
 	AwaitsDisk bool `json:"awaits_disk"` // its data folder is empty, though it has had mail
 	Replaced   bool `json:"replaced"`    // by another machine
+	// Late says that its disk may have mail that the pair lost in a gap, and has yet to offer it all.
+	Late bool `json:"late"`
 	// WitnessClear says that replacing its disk now would change no UID.
 	WitnessClear bool `json:"witness_clear"`
 	PeerGone     bool `json:"peer_declared_gone"`
@@ -94,7 +97,9 @@ type Side struct {
 	DamagedBodies int64    `json:"damaged_bodies"`
 	LossAccounts  int      `json:"loss_accounts"`                // how many have either
 	LossNames     []string `json:"loss_account_names,omitempty"` // the first few
-	// Checking says that those may be too low, for a moment after the start or after damage is found.
+	// Gaps are the events at which mail may have gone missing, until the operator acknowledges them.
+	Gaps []replica.Gap `json:"gaps,omitempty"`
+	// Checking says that the counts may be too low, for a moment after the start or after damage is found.
 	Checking bool `json:"checking,omitempty"`
 
 	// Warnings are of secrets that lie open. They leave the pair's health as it is, since mail is safe and flows.

@@ -140,7 +140,7 @@ func (l *link) finishRebuild() error {
 		return ErrApart
 	}
 	_, err := l.r.updateDisk(func(d *protocol.Disk) error {
-		d.Rebuilt, d.Resumed = true, false
+		d.FinishRebuild()
 		return nil
 	})
 	return err

@@ -25,6 +25,8 @@ const maxListed = 1000
 type LostMail struct {
 	Count    int64         `json:"count"`
 	Messages []LostMessage `json:"messages"` // the first thousand
+	// Gaps may have cost any account mail, of which no record is left.
+	Gaps []Gap `json:"gaps,omitempty"`
 }
 
 // LostMessage is what is still known of one.
@@ -40,11 +42,13 @@ type LostMessage struct {
 
 // LostMail lists the damaged and lost messages of an account, or of all if that is "".
 func (r *Replica) LostMail(ctx context.Context, account string) (LostMail, error) {
-	return r.eachLost(ctx, account, func(body.Loss, store.User) (bool, error) { return true, nil })
+	lost, err := r.eachLost(ctx, account, func(body.Loss, store.User) (bool, error) { return true, nil })
+	lost.Gaps = r.Gaps()
+	return lost, err
 }
 
-// Acknowledge deletes the lost messages of an account, or of all, and returns them. It asks the peer
-// once more first. Only if the operator says that the peer is gone does it go on without that.
+// Acknowledge deletes the lost messages of an account, or of all, and returns them. For all, it closes the gaps too.
+// It asks the peer once more first. Only if the operator says that the peer is gone does it go on without that.
 func (r *Replica) Acknowledge(ctx context.Context, account string, peerGone bool) (LostMail, error) {
 	l := r.state.Load().link
 	if l == nil && !peerGone {
@@ -65,6 +69,9 @@ func (r *Replica) Acknowledge(ctx context.Context, account string, peerGone bool
 		r.log.Warn("the operator has acknowledged that a message is lost: deleting it", "account", u.Account, "message", u.Message)
 		return true, r.discard(ctx, u)
 	})
+	if err == nil && account == "" {
+		deleted.Gaps, err = r.acknowledgeGaps()
+	}
 	_, reviewErr := r.review(ctx)
 	return deleted, errors.Join(err, reviewErr)
 }

@@ -18,7 +18,7 @@ import (
 )
 
 // A side that has no link may be a machine that was replaced, whose peer is linked to the successor (see protocol's
-// machine.go). So it visits the other side, sends its hello, and is answered yes or no. After a yes it hands over its log:
+// machine.go). So it visits the other side, sends its hello, and is answered no, or with a dismissal. After that it hands over its log:
 // a bequest and the bodies that it needs, which the host answers with yes once they are durable, and then the next.
 // Facts cross before bodies, so the host may also lack bodies for facts that it has confirmed. Those it is offered, and picks from.
 
@@ -30,6 +30,17 @@ const (
 	bodyFrame      = 256 << 10 // a body is several, and then an empty one
 )
 
+// dismissal tells a machine that it has been replaced, and what the pair may need of it beyond its log.
+type dismissal struct {
+	host     protocol.Disk
+	bodiless []string // the accounts in which the host lacks bodies, however long ago it confirmed them
+}
+
+func (d *dismissal) Code(c *codec.Coder) {
+	codec.Nested(c, 1, &d.host)
+	codec.Strings(c, 2, &d.bodiless)
+}
+
 // bequest is a part of one account's log, or an offer of some of its bodies.
 type bequest struct {
 	account string
@@ -39,6 +50,8 @@ type bequest struct {
 	rescuable []offered
 	// unreadable are bodies that the changes need, and that don't follow. The pair names that mail as lost, unless it has them.
 	unreadable []offered
+	// former, in place of all those, says that the machine was late and has handed over all its mail.
+	former *protocol.Disk
 }
 
 // bodies returns those that follow the bequest, in order.
@@ -60,6 +73,7 @@ func (b *bequest) Code(c *codec.Coder) {
 	codec.List(c, 3, &b.offer)
 	codec.List(c, 4, &b.rescuable)
 	codec.List(c, 5, &b.unreadable)
+	codec.Optional(c, 30, &b.former)
 }
 
 type offered struct{ content mailbox.ContentID }
@@ -109,13 +123,15 @@ func (r *Replica) awaitRetired(ctx context.Context, retired bool) error {
 func (r *Replica) Replaced() bool { return r.state.Load().retired }
 
 // retire needs diskMu.
-func (r *Replica) retire() error {
-	if r.state.Load().retired {
+func (r *Replica) retire(other *protocol.Disk) error {
+	was := r.store.Disk()
+	now := was
+	if now.Retire(other); was.Replaced && now.Late == was.Late {
 		return nil
 	}
 	r.log.Error(replacedAdvice)
 	_, err := r.changeDisk(func(d *protocol.Disk) error {
-		d.Replaced = true
+		d.Retire(other)
 		return nil
 	})
 	return err
@@ -123,11 +139,14 @@ func (r *Replica) retire() error {
 
 // keepVisiting begins at once and is frequent, so that a replaced machine hears of it within the lease that it waits before it serves alone.
 func (r *Replica) keepVisiting() {
+	var visited bool // as a replaced machine, since the start: the pair may have lost mail while it was off
 	for ok := true; ok; ok = r.sleep(r.opts.Lease / 2) {
-		if q := r.store.Queue(); r.withPeer() || r.state.Load().retired && q.Changes+q.Messages == 0 {
+		s, q := r.state.Load(), r.store.Queue()
+		if r.withPeer() || visited && s.retired && s.self.Late == 0 && q.Changes+q.Messages == 0 {
 			continue
 		}
-		if err := r.visit(); err != nil {
+		err := r.visit()
+		if visited = err == nil && r.Replaced(); err != nil {
 			r.log.Debug("visiting the other side", "error", err) // the search for a link reports the same trouble
 		}
 	}
@@ -143,24 +162,38 @@ func (r *Replica) visit() error {
 	if err := v.Send(codec.Append(nil, &asked)); err != nil {
 		return err
 	}
-	if replaced, err := hear(v); !replaced {
+	answer, err := v.Receive()
+	if err != nil || len(answer) == 0 {
 		return err
+	}
+	var told dismissal
+	_ = codec.Decode(answer, &told) // an earlier release says only yes
+
+	for _, name := range told.bodiless { // first, so that status never says that all has been handed over
+		r.nudge(name, func(a *account) { a.PeerLacks.Messages = max(a.PeerLacks.Messages, min(1, a.Messages)) })
 	}
 	r.diskMu.Lock()
 	now := r.store.Disk()
 	stands := now.Machine == asked.Machine && now.Birth == asked.Birth && !r.withPeer()
 	if stands {
-		err = r.retire()
+		err = r.retire(&told.host)
 	}
 	if r.diskMu.Unlock(); err != nil || !stands {
 		return err
 	}
-	return each(r.ctx, r.store.Dirty, func(q store.Queued) error {
+	if err := r.offerAll(); err != nil {
+		return err
+	}
+	err = each(r.ctx, r.store.Dirty, func(q store.Queued) error {
 		if err := r.bequeath(v, q.Account); err != nil || q.PeerLacks.Messages == 0 {
 			return err
 		}
 		return r.offerBodies(v, q.Account)
 	})
+	if err != nil {
+		return err
+	}
+	return r.sayAllIsHandedOver(v)
 }
 
 // offerBodies offers all of an account's, as we know only how many the host lacked. It answers with a byte for each, or with no.
@@ -311,8 +344,12 @@ func (r *Replica) host(v *peer.Visit) {
 		return
 	}
 	disk := r.store.Disk()
-	replaced := disk.Replaces(&visitor) && !disk.Replaced
-	if say(v, replaced) != nil || !replaced {
+	if !disk.Replaces(&visitor) || disk.Replaced {
+		_ = say(v, false) // it will ask again
+		return
+	}
+	bodiless, err := r.bodiless()
+	if err != nil || v.Send(codec.Append(nil, &dismissal{disk, bodiless})) != nil {
 		return
 	}
 	if !visitor.Replaced {
@@ -328,6 +365,8 @@ func (r *Replica) host(v *peer.Visit) {
 		switch {
 		case codec.Decode(frame, &b) != nil || strings.ContainsRune(b.account, 0):
 			err = codec.ErrMalformed
+		case b.former != nil:
+			taken, err = true, r.keepCopy(b.former)
 		case len(b.offer) == 0:
 			taken, err = r.inherit(v, b)
 		case r.isSound(b.account):
@@ -340,6 +379,18 @@ func (r *Replica) host(v *peer.Visit) {
 			return
 		}
 	}
+}
+
+// bodiless returns the accounts that have damaged or lost mail, or are waiting for bodies.
+func (r *Replica) bodiless() ([]string, error) {
+	names := slices.Clone(r.losses.summary.Load().Accounts)
+	err := each(r.ctx, r.store.Dirty, func(q store.Queued) error {
+		if q.Lacking.Messages > 0 {
+			names = append(names, q.Account)
+		}
+		return nil
+	})
+	return names, err
 }
 
 // isSound reports whether our records of an account say which bodies it needs.

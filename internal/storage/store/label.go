@@ -68,7 +68,7 @@ func (s *Store) checkLabel(seen *protocol.Witness, ours bool) error {
 		return fmt.Errorf("data folder %s has format %d, and this release knows up to %d: run a newer release", s.opts.Dir, format, Format)
 	case side != s.opts.Side.String():
 		return s.otherSide(side)
-	case seen != nil && seen.Pair != 0 && pair != 0 && seen.Pair != pair:
+	case seen != nil && seen.Pair != 0 && pair != 0 && seen.Pair != pair && !seen.Provisional:
 		return s.otherPair()
 	}
 	return nil

@@ -1,0 +1,76 @@
+package ledger
+
+import (
+	"twinbox.dev/twinbox/internal/core/mailbox"
+)
+
+// An old disk's facts make way for its peer's, but the peer may be lost before those have come. So they are only doubted:
+// they are kept under keys of their own, and hold on to their bodies. No view, count or rule sees them there.
+
+// Doubt is Forget, but for keeping the record until DropDoubted or RestoreDoubted.
+func (l *Ledger) Doubt(m *Message) {
+	was := Message{Message: m.Message, Seen: m.Seen, Prior: m.Prior}
+	l.Forget(m)
+	if earlier := l.Doubted(was.ID); earlier != nil {
+		l.dropDoubted(earlier)
+	}
+	if !was.Gone {
+		l.kv.Link(was.Content, doubtedOwner(was.ID))
+	}
+	l.set(l.listKey(doubtedKey, was.ID), &was)
+	l.Doubts = true
+}
+
+// doubtedOwner is the identity under which a doubted fact holds its body, as the peer's fact may come and go meanwhile.
+func doubtedOwner(id mailbox.ID) mailbox.ID {
+	for i := range id {
+		id[i] = ^id[i]
+	}
+	return id
+}
+
+// Doubted returns the doubted record of a message, or nil.
+func (l *Ledger) Doubted(id mailbox.ID) *Message {
+	if !l.Doubts {
+		return nil
+	}
+	key := l.listKey(doubtedKey, id)
+	if value := l.kv.Get(key); value != nil {
+		return l.decodeMessage(key, value)
+	}
+	return nil
+}
+
+func (l *Ledger) dropDoubted(m *Message) {
+	if !m.Gone {
+		l.kv.Unlink(m.Content, doubtedOwner(m.ID))
+	}
+	l.kv.Delete(l.listKey(doubtedKey, m.ID))
+}
+
+func (l *Ledger) takeDoubted(visit func(*Message)) {
+	if !l.Doubts {
+		return
+	}
+	l.scan(l.key(doubtedKey), 0, func(key, value []byte) bool {
+		m := l.decodeMessage(key, value)
+		visit(m)
+		l.dropDoubted(m)
+		return true
+	})
+	l.Doubts = false
+}
+
+// DropDoubted is for when the peer's facts have all come.
+func (l *Ledger) DropDoubted() { l.takeDoubted(func(*Message) {}) }
+
+// RestoreDoubted is for when they never will. It puts back those that the peer has not spoken of, and returns them.
+func (l *Ledger) RestoreDoubted(now Age) (restored []*Message) {
+	l.takeDoubted(func(m *Message) {
+		if l.Message(m.ID) == nil {
+			l.putMessage(m, now)
+			restored = append(restored, l.Message(m.ID))
+		}
+	})
+	return restored
+}

@@ -1,0 +1,273 @@
+package node_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/lab/isolate"
+)
+
+// saveDraft appends to u0's inbox. Unlike a delivery's, the tombstone of such a message is pruned at once.
+func saveDraft(r *rig, name string) {
+	r.t.Helper()
+	body, err := r.sides[a].Receive(r.t.Context(), strings.NewReader(name+"\n"))
+	r.must(err)
+	defer body.Release()
+	h := r.sides[a].Open("u0")
+	defer h.Close()
+	_, err = h.Append(r.t.Context(), mailbox.Inbox, mailbox.Quota{}, backend.NewMessage{Body: body})
+	r.must(err)
+	r.settle()
+}
+
+func deleteDraft(r *rig, name string) {
+	r.t.Helper()
+	z2Move(r, a, mailbox.Inbox, "", name)
+	r.settle()
+}
+
+func expectDrafts(r *rig, when string, want ...string) {
+	r.t.Helper()
+	for side := range r.sides {
+		_, messages, err := inbox(r.t.Context(), r.sides[side].Node, "u0")
+		r.must(err)
+		var got []string
+		for _, m := range messages {
+			got = append(got, nameOf(m.text))
+		}
+		if slices.Sort(got); !slices.Equal(got, want) {
+			r.t.Errorf("%s, side %d has %q, want %q", when, side, got, want)
+		}
+	}
+}
+
+func putBack(r *rig, side int, disk *vfs.MemFS) {
+	r.t.Helper()
+	r.restore(side, disk)
+	r.start(side)
+	r.awaitLink()
+	r.settle()
+}
+
+func expectGaps(r *rig, when string, want int) {
+	r.t.Helper()
+	for side, s := range r.sides {
+		if gaps := s.Gaps(); len(gaps) != want {
+			r.t.Errorf("%s, side %d knows of the gaps %v, want %d", when, side, gaps, want)
+		}
+	}
+}
+
+func acknowledge(r *rig) {
+	r.t.Helper()
+	for _, s := range r.sides {
+		_, err := s.Acknowledge(r.t.Context(), "", false)
+		r.must(err)
+	}
+}
+
+func TestALateDiskAddsItsMailAndRevivesNone(t *testing.T) {
+	t.Parallel()
+	for _, how := range []string{"a's disk", "b's disk", "b's machine"} {
+		t.Run(how, func(t *testing.T) {
+			story(t, func(r *rig) {
+				r.pair()
+				saveDraft(r, "deleted before the backup")
+				oldest := r.image(b, 100)
+				deleteDraft(r, "deleted before the backup")
+				saveDraft(r, "deleted after the gap")
+				saveDraft(r, "in the backup")
+				backup := r.image(a, 100)
+				saveDraft(r, "deleted before the gap")
+				middle := r.image(a, 100)
+				deleteDraft(r, "deleted before the gap")
+				saveDraft(r, "late")
+				saveDraft(r, "late, and then deleted")
+				r.stop(a)
+				r.stop(b)
+				right, again := [2]*vfs.MemFS{r.image(a, 100), r.image(b, 100)}, r.image(b, 100)
+
+				r.restore(a, backup)
+				r.start(a)
+				r.restart(b, vfs.NewCrashableMem())
+				r.settle()
+				expectGaps(r, "after the restore", 1)
+				acknowledge(r)
+				deleteDraft(r, "deleted after the gap")
+				saveDraft(r, "new")
+				putBack(r, b, oldest)
+				expectDrafts(r, "after an earlier backup", "in the backup", "new")
+				before, err := r.list(a, "u0")
+				r.must(err)
+
+				if how == "b's machine" {
+					successor := r.sides[b].disk
+					r.restart(b, right[b])
+					r.await("the hand-over", func() bool {
+						return r.sides[b].Replaced() && r.sides[b].Disk().Late == 0 && r.sides[b].Status().Backlog.Changes == 0
+					})
+					time.Sleep(bound)
+					r.restart(b, successor)
+					r.settle()
+				} else {
+					side := int(how[0] - 'a')
+					putBack(r, side, right[side])
+				}
+				expectDrafts(r, "after the late disk", "in the backup", "late", "late, and then deleted", "new")
+
+				deleteDraft(r, "late, and then deleted")
+				putBack(r, a, middle)
+				putBack(r, b, again)
+				expectDrafts(r, "after two more", "in the backup", "late", "new")
+				expectGaps(r, "at the end", 0)
+				if after, err := r.list(a, "u0"); err != nil || after.Validity != before.Validity {
+					t.Errorf("UIDVALIDITY has gone from %d to %d (%v)", before.Validity, after.Validity, err)
+				}
+			})
+		})
+	}
+}
+
+// Side b's machine had no reason to think that its peer lacked anything.
+func TestAReplacedMachineBringsBackBodiesThatThePairHasLostSince(t *testing.T) {
+	t.Parallel()
+	story(t, func(r *rig) {
+		r.pair()
+		r.must(r.send(a, "u0", "large", 100<<10))
+		r.settle()
+		r.stop(b)
+		old := r.sides[b].disk
+		r.stop(a)
+		for _, file := range r.files(r.sides[a].disk, "/data/bodies/*"+bodies) {
+			r.spoil(r.sides[a].disk, file, nil)
+		}
+		r.restart(a, r.sides[a].disk)
+		r.restart(b, vfs.NewCrashableMem())
+		r.await("the loss", func() bool { return r.sides[a].Status().Losses.Lost == 1 })
+
+		r.restart(b, old)
+		r.await("the hand-over", func() bool {
+			s := r.sides[b].Status()
+			return r.sides[b].Replaced() && s.Backlog.Changes+s.Backlog.Messages == 0
+		})
+		r.stop(b)
+		r.await("the mail", func() bool { return r.sides[a].Status().Losses.Lost == 0 && k1Has(r, a, "large") })
+	})
+}
+
+func TestAGapKeepsBodiesUntilItIsAcknowledged(t *testing.T) {
+	t.Parallel()
+	story(t, func(r *rig) {
+		r.pair()
+		r.must(r.send(a, "u0", "large", 100<<10))
+		r.settle()
+		u9Recover(r, a)
+		r.settle()
+		expectGaps(r, "after a recovery beside a sound peer", 0)
+
+		r.part()
+		u9Recover(r, a)
+		u9Recover(r, b)
+		r.rejoin()
+		r.settle()
+		r.must(r.mark(a, "u0", "large", mailbox.Deleted))
+		putBack(r, a, vfs.NewCrashableMem())
+		r.restart(b, r.image(b, 0))
+		r.settle()
+		time.Sleep(5 * time.Minute)
+		if expectGaps(r, "after a rebuild and a power cut", 1); r.sides[b].Status().Bodies.Bytes < 100<<10 {
+			t.Error("a body was collected")
+		}
+		if _, err := r.sides[b].Acknowledge(r.t.Context(), "u0", false); err != nil || len(r.sides[b].Gaps()) != 1 {
+			t.Errorf("giving up one account's mail has closed the gap (%v)", err)
+		}
+
+		r.part()
+		_, err := r.sides[a].Acknowledge(r.t.Context(), "", true)
+		r.must(err)
+		r.rejoin()
+		expectGaps(r, "after the next meeting", 0)
+		r.awaitSpace(b)
+	})
+}
+
+// The rebuild is cut at each moment, and the side is resumed. It has all that its backup had, and a peer that comes back takes none of that.
+func TestDoubtedMailIsKeptButRevivesNothingOnASoundPeer(t *testing.T) {
+	t.Parallel()
+	for cut := 0 * time.Millisecond; cut < 1500*time.Millisecond; cut += 150 * time.Millisecond {
+		t.Run(fmt.Sprint("cut after ", cut), func(t *testing.T) {
+			story(t, func(r *rig) {
+				r.pair()
+				saveDraft(r, "kept")
+				saveDraft(r, "deleted")
+				backup := r.image(b, 100)
+				deleteDraft(r, "deleted")
+				r.wire.cut()
+				r.restore(b, backup)
+				r.start(b)
+				r.wire.limit(4 << 10)
+				r.rejoin()
+				time.Sleep(cut)
+				r.part()
+				time.Sleep(bound)
+				r.must(r.sides[b].Resume())
+				if !k1Has(r, b, "kept") {
+					t.Error("the resumed side lacks mail that its backup had")
+				}
+				r.rejoinAtFullSpeed()
+				r.settle()
+				expectDrafts(r, "with the peer back", "kept")
+				expectGaps(r, "with the peer back", 0)
+			})
+		})
+	}
+}
+
+func TestTheRealDiskCanBeMountedAfterResumeWithNoWitness(t *testing.T) {
+	t.Parallel()
+	story(t, func(r *rig) {
+		r.pair()
+		saveDraft(r, "kept")
+		r.stop(a)
+		r.stop(b)
+		disk := r.image(a, 100)
+		r.restart(a, vfs.NewCrashableMem())
+		r.must(r.sides[a].Resume())
+		r.restore(a, disk)
+		r.start(a)
+		r.restart(b, r.sides[b].disk)
+		r.settle()
+		expectDrafts(r, "in the end", "kept")
+	})
+}
+
+func TestBugO9MailThatOnlyTheRightDisksKnowAsDeletedStaysDeleted(t *testing.T) {
+	if isolate.KnownBug(t) {
+		return
+	}
+	t.Parallel()
+	story(t, func(r *rig) {
+		r.pair()
+		saveDraft(r, "deleted")
+		older := [2]*vfs.MemFS{r.image(a, 100), r.image(b, 100)}
+		deleteDraft(r, "deleted")
+		r.stop(a)
+		r.stop(b)
+		right := [2]*vfs.MemFS{r.image(a, 100), r.image(b, 100)}
+		for side := range r.sides {
+			r.restore(side, older[side])
+		}
+		r.pair()
+		for side := range r.sides {
+			putBack(r, side, right[side])
+		}
+		expectDrafts(r, "on the right disks")
+	})
+}
