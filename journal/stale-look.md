@@ -2,6 +2,8 @@
 
 **The problem.** An outside check of a7ff74b saw one stale look, and its records were lost before it was traced. The search found two faults, and we can't be sure that either was that one.
 
+A side no longer [gives up on a join](bugs/R1-own-view-on-a-link.md) at all, so what follows about its second is history.
+
 ## As the link came up
 Reading the rules for a side that is alone gave a suspect. Between their hellos and the link, the sides greet each other for as long as one sync takes.
 A side that had just restarted took the peer's first heartbeat as the end of any lease that it had given, and acknowledged the deliveries that were waiting. The peer was still alone with no link,

@@ -23,12 +23,9 @@ func (a *Account) Deliver(delivery mailbox.ID, mail Mail, folder string, quota m
 	return nil
 }
 
-// retried is for a message that an MTA has sent again. This side now answers for it, so it must show it even if the stance is Contested.
+// retried is for a message that an MTA has sent again. Its body is here now.
 func (a *Account) retried(m *ledger.Message) {
 	a.Arrived(m.ID)
-	if m.Origin == 0 && len(m.Places) == 0 && m.Post == nil && !m.Gone {
-		a.log(ledger.Change{Message: m.ID, From: m.Folder, To: m.Folder}, ours)
-	}
 }
 
 // deliver makes the message of a delivery that is no retry.

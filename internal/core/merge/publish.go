@@ -138,18 +138,6 @@ func (a *Account) logged(f *ledger.Folder, after uint64) []mailbox.ID {
 	return ids
 }
 
-// uncontested is pending, without the changes that the peer has sent since the election.
-func (a *Account) uncontested(f *ledger.Folder) []mailbox.ID {
-	var ids []mailbox.ID
-	a.Log(f.Published, func(ch *ledger.Change) bool {
-		if affects(ch, f) && (ch.Own || ch.Seq <= a.Elected) {
-			ids = append(ids, ch.Message)
-		}
-		return ch.Seq < max(a.Own, a.Elected)
-	})
-	return ids
-}
-
 // affects reports whether a change may bear on a folder's view. A message that
 // left another folder may be here too, by a verdict that knew nothing of that.
 func affects(ch *ledger.Change, f *ledger.Folder) bool {

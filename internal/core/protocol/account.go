@@ -327,9 +327,6 @@ func (a *Account) emit(m Message) {
 	if m.Health = a.Health(); m.Health == merge.Sound && a.Self.Resumed {
 		m.Health = merge.Rebuilding // a stale peer must not trust us enough to forget its own
 	}
-	if a.place.alone && m.Ack == 0 {
-		m.Mark = a.Mark // it may have become live since our bid
-	}
 	m.Owes = m.Bid == nil && a.OwesResupply() // a bid doesn't wait until that is stored
 	a.out = append(a.out, &m)
 }

@@ -24,9 +24,6 @@ func (t Timing) Glance() time.Duration { return t.Lease / 64 }
 // A link that dies within its youth doesn't break a silence.
 func (t Timing) youth() time.Duration { return min(t.Lease/4, time.Second/2) }
 
-// joinTime is how long a side that is alone gives a join.
-func (t Timing) joinTime() time.Duration { return t.Lease / 2 }
-
 // reprieve is how long after a silence a link may last, if the peer is plainly running.
 func (t Timing) reprieve() time.Duration { return 2 * t.Lease }
 
@@ -139,4 +136,4 @@ func (l *lease) disconnect(now Moment) {
 }
 
 // patience is how old the peer's oldest debt may be while clients still wait for it.
-func (l *lease) patience() time.Duration { return max(l.Wait, min(3*l.roundTrip, l.joinTime())) }
+func (l *lease) patience() time.Duration { return max(l.Wait, min(3*l.roundTrip, l.Lease/2)) }

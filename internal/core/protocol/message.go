@@ -49,7 +49,6 @@ type Message struct {
 	Ack     uint64       // the verdict that is durable on the sender
 	// Absorbed and Mark come with Ack: how much of the leader's mark that verdict accounted for, and the follower's
 	// own. A rebuild may have raised that since the report, but now that its views are the verdict's it isn't live.
-	// A side that is alone sends its Mark with every message.
 	Absorbed, Mark uint64
 
 	Requests []Request

@@ -43,10 +43,9 @@ func (t *seat) Code(c *codec.Coder) {
 		&t.facts, &t.fresh, &t.safe, &t.acked, &k.numbered, &k.taken, &k.received, &k.rounds, &k.idleIn}
 	codec.Int(c, 1, &t.role)
 	codec.Int(c, 2, &t.turn)
-	codec.Int(c, 3, &t.called)
-	codec.Bool(c, 4, &k.spoken)
-	codec.Bool(c, 5, &k.settled)
+	codec.Bool(c, 3, &k.spoken)
+	codec.Bool(c, 4, &k.settled)
 	for i, n := range numbers {
-		codec.Int(c, codec.Tag(6+i), n)
+		codec.Int(c, codec.Tag(5+i), n)
 	}
 }

@@ -53,8 +53,6 @@ type seat struct {
 	// turn is since when the leader has had all that it needs from us for a verdict: our report, and our last acknowledgement.
 	turn Moment
 
-	called Moment // when a client first waited for the account
-
 	kept kept // under the account's lock, and not the Side's
 }
 

@@ -118,7 +118,7 @@ func (r *request) look(name string, cache *judge.Cache) (view *judge.View, err e
 		}
 		r.acc.judge.Served(v, f.ID())
 		view = &judge.View{Visit: v, Name: name, Ref: f.Ref(), HighWater: f.HighWater, Entries: f.Restamp(a.Entries(f, 0, mailbox.MaxUID))}
-		if v.Alone && !r.linked() {
+		if v.Alone {
 			for _, lack := range a.AllLacking(math.MaxInt) {
 				if !r.bodies[lack.Content] {
 					view.Bodiless = append(view.Bodiless, lack.Message)
@@ -164,7 +164,7 @@ func (t *task) fetch(se *session, acc *account, e mailbox.Entry) {
 	}
 	_ = t.serve(s, acc, func(r *request) error { // the judge knows what came of it
 		r.read(func(a *protocol.Account, v judge.Visit) {
-			if m := a.Message(e.Message); m != nil && !m.Gone && !s.bodies[e.Content] && v.Alone && !s.linked() && a.Withdraw(e.Message) {
+			if m := a.Message(e.Message); m != nil && !m.Gone && !s.bodies[e.Content] && v.Alone && a.Withdraw(e.Message) {
 				s.log("%s: WITHDRAWS %s", acc.name, judge.Short(e.Message))
 				s.w.stats["withdrawals"]++
 				acc.judge.Served(v, m.Folder)

@@ -31,7 +31,7 @@ var promoteLow = []edit{
 
 // drift starts numbers that are issued alone 16 higher for each second since busy_test.go's cut.
 var drift = []edit{{"core/merge/publish.go", "uid := a.inLane(f.Next)\n", `uid := a.inLane(f.Next)
-	if a.Stance >= Alone {
+	if a.Stance == Apart {
 		uid = a.inLane(max(uid, f.Agreed.Next+mailbox.UID(16*max(0, a.Self.Now.UnixMilli()-1_800_000_003_000)/1000)))
 	}
 `}}
@@ -61,8 +61,7 @@ var mutations = []struct {
 		{"core/protocol/call.go", "case a.peerHasShown():", ""},
 	}},
 	{"no yielding under a live mark", judge.Renumbered, []edit{{"core/protocol/seat.go", " || t.mark > t.absorbed {", " {"}}},
-	{"leaving the peer's mail to the join", judge.ThirdUID, []edit{{"core/merge/publish.go", " && (ch.Own || ch.Seq <= a.Elected) {", " {"},
-		{"core/merge/publish.go", "return ch.Seq < max(a.Own, a.Elected)", "return true"}}},
+	{"no view of our own on a link", judge.Lost, []edit{{"core/protocol/call.go", "p.alone && p.link == 0 &&", "p.alone && (p.link == 0 || p.now > c.began+a.side.Lease/2) &&"}}},
 	{"no going ahead of a peer that has shown", judge.ThirdUID, []edit{{"core/protocol/call.go", "case a.peerHasShown():", ""}}},
 	{"absorbing a mark", judge.Renumbered, []edit{{"core/merge/join.go", "f.Served > j.report.Absorbed, peer.Served > a.Absorbed", "f.Served > 0, peer.Served > 0"}}},
 	{"handing over", Disturbed, []edit{{"core/protocol/place.go", "t.role == Following && !t.takes", "false && !t.takes"}}},
@@ -141,8 +140,6 @@ var rareMutations = []struct {
 	{"no second number before the join", "TestAWithdrawnMessageIsNumberedAgainOnlyByTheJoin", []edit{{"core/merge/bodies.go", "return m.Withdrawn || a.Stance", "return a.Stance"}}},
 	{"no notice overtaken by a lease", "TestACommandThatCameWithNoLeaseHeedsTheNoticesAheadOfTheNext", []edit{{"core/protocol/call.go", "		if !p.leased {\n", "if false {\n"}}},
 	{"holding deliveries while greeting", "TestASideThatReturnsAcknowledgesNothingUntilItsPeerHasNotice", []edit{{"core/protocol/side.go", "case !s.alone:", "case false:"}}},
-	{"taking the peer's answer before giving up on a join", "TestOurOwnDiskDoesNotUseUpTheTimeForAJoin", []edit{{"core/protocol/call.go", " && a.taken >= min(a.place.heard, cmp.Or(c.heard, a.place.heard))", ""}}},
-	{"giving up on a join whose facts keep coming", "TestASideThatIsAloneDoesNotWaitForAllOfALongBacklog", []edit{{"core/protocol/call.go", "c.heard = p.heard", ""}}},
 	{"following a UID that only the peer withdrew", "TestAUIDThatOnlyThePeerWithdrewStillNamesItsMessage", []edit{{"core/merge/join.go", "if v.Why == mailbox.NoBody {", "if false {"}}},
 	{"no COPY between two numbers", "TestACopyByTheOldUIDOfAMessageThatHasNoneIsRefused", []edit{{"core/merge/messages.go", "m.UIDIn(from.ID()) == 0", "false"}}},
 	{"withdrawing what a lost disk lacked", "TestAUIDWhoseBodyALostDiskLackedIsNotShownAgain", []edit{{"core/merge/rebuild.go", "	a.withdrawUnconfirmed()\n", ""}}},
@@ -154,6 +151,7 @@ var rareMutations = []struct {
 	{"one salvage", "TestAFolderThatIsMadeDuringASalvageIsTheSameOnBothSides", []edit{{"core/protocol/account.go", " && a.peer.health != merge.Stale && ", " && "}}},
 	{"logging a filing that loses", "TestARetryThatWasFiledElsewhereIsShownInOneFolder", []edit{{"core/merge/facts.go", "now.Moved == fact.Moved", "false"}}},
 	{"no notice of what waits for our disk", "TestThePeerOwesNothingForAMessageThatItCannotTakeYet", []edit{{"core/protocol/call.go", "t.inOrder < c.own", "false"}}},
+	{"a whole lease after a reset in a catch-up", "TestALinkThatIsResetInACatchUpLeavesNobodyAlone", []edit{{"core/protocol/side.go", "s.contact == linked && s.mature {", "false {"}}},
 	{"an old disk's word on machines", "TestAnOldBackupCannotCallItsSoundPeerReplaced", []edit{{"core/protocol/machine.go", "!d.has(other.PeerPosition())", "false"}}},
 }
 

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/lab/sim/judge"
 )
@@ -68,7 +67,8 @@ func (r *request) admit(c *protocol.Call, do func(*protocol.Account, judge.Visit
 	return r.poll(func(a *protocol.Account) bool {
 		return a.Admit(c, func() {
 			visit := r.acc.judge.Visit(r.side, r.asked)
-			visit.Alone, visit.Marked, visit.Contested = c.Alone(), c.Marked(), a.Stance == merge.Contested
+			// The judge excuses only a side with no link, whatever the rules made of the call.
+			visit.Alone, visit.Marked = c.Alone() && r.Standing(r.moment()).Link == 0, c.Marked()
 			if visit.Marked {
 				r.disk.Clear = false
 			}

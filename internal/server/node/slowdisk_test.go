@@ -378,7 +378,7 @@ func TestMailThatPilesUpAtASlowDiskDelaysNoClientOfThePeer(t *testing.T) {
 }
 
 // pollAsTheLinkReturns is a's clients after a partition. They may wait the whole bound until both sides
-// report the link, and for the second after that, which a side that is alone gives a join.
+// report the link, and for the second after that, in which the joins begin.
 func (r *rig) pollAsTheLinkReturns(account string) {
 	limit := bound
 	if s := r.sides[a].Status(); s.Linked && r.sides[b].Status().Linked && time.Since(s.Since) > time.Second {

@@ -54,8 +54,7 @@ func (c *Change) before(v Visit) bool {
 
 // knownTo reports whether what a visit shows must reflect c.
 func (c *Change) knownTo(v Visit) bool {
-	leftToJoin := v.Contested && c.Side != v.Side && c.spread > v.parted
-	return c.sure() && c.acked < v.asked && (c.before(v) && !leftToJoin || !v.Alone)
+	return c.sure() && c.acked < v.asked && (c.before(v) || !v.Alone)
 }
 
 // Heard notes that the peer has stored a side's log up to through, as that was at the tick sent.

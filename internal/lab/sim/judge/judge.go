@@ -115,19 +115,16 @@ func (j *Account) Waived(w Waiver) bool { return j.waived&w != 0 }
 // Visit is how a server came to answer a request.
 type Visit struct {
 	Side mailbox.Side
-	// Alone says that it knew nothing of what the peer had done, and Marked that the peer may lack what it saw.
+	// Alone says that it had no link, and so knew nothing of what the peer had done, and Marked that the peer may lack what it saw.
 	Alone, Marked bool
-	// Contested says that it was alone on a link whose other side was, too. It then leaves to the join what has crossed on that link.
-	Contested bool
 
 	asked, ran Tick
-	parted     Tick
 	joined     [2]Tick
 }
 
 // Visit notes that a side now carries out a request.
 func (j *Account) Visit(side mailbox.Side, asked Tick) Visit {
-	return Visit{Side: side, asked: asked, ran: j.clock.Tick(), parted: j.parted[side], joined: j.joined}
+	return Visit{Side: side, asked: asked, ran: j.clock.Tick(), joined: j.joined}
 }
 
 // Split notes that a side is serving after a silence or a goodbye, and has not caught up since.
