@@ -136,10 +136,10 @@ func (l *link) joinAll(rebuilt bool) error {
 func (l *link) finishRebuild() error {
 	for len(l.r.side.Aside()) > 0 && sleep.For(l.ctx, l.r.timing.Interval()) {
 	}
-	if l.standing().Link == 0 {
-		return ErrApart
-	}
 	_, err := l.r.updateDisk(func(d *protocol.Disk) error {
+		if l.standing().Link == 0 { // asked here, as the next link's meeting may have begun another rebuild
+			return ErrApart
+		}
 		d.FinishRebuild()
 		return nil
 	})

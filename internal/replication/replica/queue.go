@@ -12,6 +12,7 @@ import (
 // queue is the peer's messages for one account, so that no account holds up another. The peer's windows bound it.
 type queue struct {
 	mu       sync.Mutex
+	link     *link // that the messages came on
 	messages []*protocol.Message
 	working  bool
 	hurried  chan struct{} // see hurry
@@ -24,6 +25,9 @@ func (l *link) post(m *protocol.Message) (a *account, urgent bool) {
 	q := &a.queue
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	if q.link != l { // the last link's workers may still be busy, but its messages mean nothing now
+		q.link, q.messages, q.working = l, nil, false
+	}
 	due := l.r.side.Heard(l.id, l.r.now(), m)
 	q.messages = append(q.messages, due...)
 	q.tell()
@@ -73,15 +77,15 @@ const stepSize = 256
 
 // take returns the next messages. An urgent bid goes by itself, so that the report which it calls for waits for no write of the peer's facts.
 // Whoever gets some must come again, until there are none; nobody else gets any meanwhile.
-func (q *queue) take(again bool) (messages []*protocol.Message) {
+func (q *queue) take(l *link, again bool) (messages []*protocol.Message) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.working && !again {
+	if q.link != l || q.working && !again {
 		return nil
 	}
 	n := len(q.messages)
 	if q.working = n > 0; !q.working {
-		q.messages = nil
+		q.link, q.messages = nil, nil
 		return nil
 	}
 	for i, size := 0, 0; i < n; i++ {
@@ -98,10 +102,10 @@ func (q *queue) take(again bool) (messages []*protocol.Message) {
 func (l *link) serve(batch []*account) {
 	const turns = 3 // a bid, and then what came with it, and what has come since
 	for _, a := range batch {
-		messages := a.queue.take(false)
+		messages := a.queue.take(l, false)
 		for turn := 0; messages != nil && turn < turns && a.quick(messages); turn++ {
 			l.take(a, messages)
-			messages = a.queue.take(true)
+			messages = a.queue.take(l, true)
 		}
 		if messages == nil {
 			a.release()
@@ -109,7 +113,7 @@ func (l *link) serve(batch []*account) {
 		}
 		l.pool.Go(func() {
 			defer a.release()
-			for ; messages != nil; messages = a.queue.take(true) {
+			for ; messages != nil; messages = a.queue.take(l, true) {
 				done := l.takeTurn(a, a.queue.hurry(messages))
 				l.take(a, messages)
 				done()
@@ -141,7 +145,7 @@ func (l *link) take(a *account, messages []*protocol.Message) {
 	}
 	pins := l.r.opts.Bodies.HoldAll(ids)
 	defer body.ReleaseAll(pins)
-	a.outbox.taken(messages[len(messages)-1].Taken)
+	a.outbox.taken(l, messages[len(messages)-1].Taken)
 	_, _ = a.step(func(*state) { // the server is stopping, or the account is set aside
 		a.held, a.eventful = pinsByID(ids, pins), true
 		for _, m := range messages {

@@ -146,10 +146,12 @@ func (l *link) hurry(a *account) {
 }
 
 // taken drops the messages that the peer has received.
-func (o *outbox) taken(number uint64) {
+func (o *outbox) taken(l *link, number uint64) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.frames = slices.DeleteFunc(o.frames, func(f numbered) bool { return f.number <= number })
+	if o.link == l {
+		o.frames = slices.DeleteFunc(o.frames, func(f numbered) bool { return f.number <= number })
+	}
 }
 
 func (o *outbox) forget() {

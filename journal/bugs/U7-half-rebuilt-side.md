@@ -1,0 +1,9 @@
+# U7: a half-rebuilt side refused accounts that it had all of
+
+**Fixed.**
+
+- **Showed:** the peer was lost in a rebuild, and accounts whose bodies had all come were refused until `resume`.
+- **Cause:** bodies are crossed off an account's list only once the pair is current, and nothing looked again while apart.
+- **Fix:** a client's call on a side with no link crosses off what has come, up to the first body that is missing.
+- **Cost:** that call goes through the account's list once.
+- **Test:** `TestBugU7...`.
