@@ -20,6 +20,7 @@ type accountMoveCommand struct {
 	Alone   bool   `help:"Leave behind the accounts that it shares folders with, which ends that sharing. Otherwise they move too."`
 	Cancel  bool   `xor:"how" help:"End a move that is waiting, and leave the account where it is now."`
 	Assume  bool   `xor:"how" help:"Move no mail: only tell a directory that was restored from a snapshot that the pair has it."`
+	Reopen  bool   `xor:"how" help:"Move no mail: have the pair serve an account that it had given away, empty and under new UIDVALIDITYs."`
 }
 
 func (c accountMoveCommand) Run() error {
@@ -27,16 +28,21 @@ func (c accountMoveCommand) Run() error {
 		return errors.New("name the new pair, or give --cancel")
 	}
 	return c.withDirectory(func(ctx context.Context, d *directory.Client) error {
-		if c.Assume {
+		var err error
+		switch {
+		case c.Assume:
 			return move.Assume(ctx, d, c.Name, c.Pair)
-		} else if !c.Cancel {
-			_, err := moveAccount(ctx, d, c.Name, c.Pair, c.Discard, c.Alone)
+		case c.Reopen:
+			err = move.Reopen(ctx, d, c.Name, c.Pair)
+		case c.Cancel:
+			err = move.Cancel(ctx, d, c.Name)
+		default:
+			_, err = moveAccount(ctx, d, c.Name, c.Pair, c.Discard, c.Alone)
 			return err
 		}
-		if err := move.Cancel(ctx, d, c.Name); err != nil {
-			return err
+		if err == nil {
+			_, err = awaitMove(ctx, d, c.Name)
 		}
-		_, err := awaitMove(ctx, d, c.Name)
 		return err
 	})
 }

@@ -186,6 +186,8 @@ type Name struct {
 	Changed    Stamp // when Subscribed last did
 	Highest    Ref   // the highest UIDVALIDITY shown under the name, and for which folder
 	Arrival    Arrival
+	// On INBOX: when the account took something that no move had brought, and when that was last mail from a late disk.
+	Used, Late Stamp
 }
 
 // Arrival says when a name's folder last came from outside the pair. It brings its
@@ -194,6 +196,8 @@ type Arrival struct {
 	At Stamp
 	// Vacated, on INBOX, says that the account has left this pair instead.
 	Vacated bool
+	// Copy, on INBOX, says that a move has brought the account.
+	Copy bool
 
 	// Of an import: the source's UIDVALIDITY, and the first of its UIDs that is still to come.
 	Validity uint32
@@ -222,6 +226,7 @@ func (a *Arrival) Code(c *codec.Coder) {
 	codec.Int(c, 3, &a.Validity)
 	codec.Int(c, 4, &a.Next)
 	codec.Int(c, 5, &a.ModSeq)
+	codec.Bool(c, 10, &a.Copy)
 	codec.String(c, 20, &a.Source)
 	codec.Int(c, 21, &a.Folder)
 	codec.Int(c, 22, &a.Repeats)
@@ -236,4 +241,6 @@ func (n *Name) Code(c *codec.Coder) {
 	codec.Int(c, 3, &n.Changed)
 	codec.Nested(c, 4, &n.Highest)
 	codec.Nested(c, 5, &n.Arrival)
+	codec.Int(c, 10, &n.Used)
+	codec.Int(c, 11, &n.Late)
 }

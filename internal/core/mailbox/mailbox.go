@@ -8,6 +8,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
+	"fmt"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
@@ -96,6 +97,11 @@ func (id ID) Rescued() ID { return id.derive("rescued") }
 
 // Repeated returns the next identity to try for a delivery whose mail has come before.
 func (id ID) Repeated() ID { return id.derive("repeated") }
+
+// ImportedID returns the identity of a message on another IMAP server.
+func ImportedID(folder string, validity uint32, uid UID, content ContentID) ID {
+	return ID(content[:len(ID{})]).derive(fmt.Sprintf("import %d %d %s", validity, uid, folder))
+}
 
 // derive gives the same identity on both sides, so that if both make the message there is still only one.
 func (id ID) derive(how string) ID {

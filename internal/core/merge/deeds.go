@@ -6,7 +6,10 @@ import "twinbox.dev/twinbox/internal/core/mailbox"
 func (a *Account) Watch(command func()) (deeds []mailbox.Deed) {
 	a.deeds = &deeds
 	defer func() { a.deeds = nil }()
-	command()
+	seq := a.Seq
+	if command(); a.Own > seq {
+		a.noteUsed()
+	}
 	return deeds
 }
 

@@ -69,12 +69,14 @@ func (s Step) apply(a *Account, by string) error {
 	case s.Phase == "":
 		m.Trouble, m.Leaves, m.Ready = s.Trouble, s.Leaves, m.Ready || s.Ready
 		return nil
-	case change == [2]Phase{Preparing, Copying}, change == [2]Phase{Copying, Frozen}:
-	case change == [2]Phase{Copying, Preparing}: // what To holds now is only the move's own copy
-		m.Discard, m.Ready = true, false
+	case change == [2]Phase{Preparing, Copying}:
+		m.Discard = false // the operator's word was for what To held then
+	case change == [2]Phase{Copying, Frozen}:
+	case change == [2]Phase{Copying, Preparing}:
+		m.Restarted, m.Ready = true, false
 	case change == [2]Phase{Frozen, Freeing}:
 		a.Pair = m.To
-	case change == [2]Phase{Freeing, Ended}:
+	case change == [2]Phase{Freeing, Ended}, change == [2]Phase{Reopening, Ended}:
 		a.Move = nil
 	default:
 		return errNotAllowed

@@ -63,10 +63,11 @@ type trip struct {
 	*Server
 	directory.Account
 	from, to [2]transfer.Client
+	carried  merge.Carried
 }
 
 func (s *Server) step(ctx context.Context, a directory.Account) (err error) {
-	t := trip{Server: s, Account: a}
+	t := trip{Server: s, Account: a, carried: merge.Carried{}}
 	if t.from, err = s.reach(ctx, a.Move.From, a.Key()); err != nil {
 		return err
 	}
@@ -83,6 +84,8 @@ func (s *Server) step(ctx context.Context, a directory.Account) (err error) {
 		return err
 	case directory.Freeing:
 		return t.free(ctx)
+	case directory.Reopening:
+		return t.reopen(ctx)
 	}
 	return fmt.Errorf("the phase %q is of a newer release", a.Move.Phase)
 }
@@ -197,12 +200,17 @@ func (t trip) pass(ctx context.Context) (*merge.Parcel, error) {
 	if err := bodies.Hold(ctx, t.Replica, ids); err != nil {
 		return nil, err
 	}
-	return parcel, t.to[0].Call(ctx, "move/mirror", func(w *transfer.Writer) error {
+	t.carried.Spare(parcel)
+	err = t.to[0].Call(ctx, "move/mirror", func(w *transfer.Writer) error {
 		if err := errors.Join(w.Record(callFor(t.Account)), w.Annex(parcel)); err != nil {
 			return err
 		}
 		return bodies.Send(ctx, t.Replica, w, ids)
 	}, func(r transfer.Reader) error { return r.Read(nil, nil) })
+	if err == nil {
+		t.carried.Note(parcel)
+	}
+	return parcel, err
 }
 
 // settleAll returns the new pair's outline, once all four servers have this step on disk.
@@ -237,15 +245,11 @@ func (t trip) vacate(ctx context.Context) error {
 		return err
 	}
 	c := callFor(t.Account)
-	c.OwnerVacated = outlines[0].Vacated()
-	if err := other.Ask(ctx, "move/vacate", c, nil); err != nil || !c.OwnerVacated || t.moved() {
+	c.OwnerVacated, c.LateMail = outlines[0].Vacated(), outlines[0].LateMail()
+	if err := other.Ask(ctx, "move/vacate", c, nil); err != nil || !c.OwnerVacated || t.In(directory.Freeing) {
 		return err
 	}
-	// The other pair had no mail, so the account was removed there and later added here again.
-	return t.Replica.Install(ctx, t.Key(), func(a *merge.Account) error {
-		a.MarkVacated(false)
-		return nil
-	})
+	return errGivenAway
 }
 
 func (t trip) free(ctx context.Context) error {

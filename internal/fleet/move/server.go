@@ -108,7 +108,8 @@ func (s *Server) advanceAfter(ctx context.Context, trouble error, a directory.Ac
 type call struct {
 	Account, Step string // the account by its key
 	Revision      int64
-	OwnerVacated  bool // the pair that the directory calls the owner has given the account away
+	OwnerVacated  bool          // the pair that the directory calls the owner has given the account away
+	LateMail      mailbox.Stamp // how much of that the owner has
 }
 
 func callFor(a directory.Account) call {
@@ -180,9 +181,16 @@ func (s *Server) serveVacate(ctx context.Context, r transfer.Reader, _ *transfer
 		case c.OwnerVacated:
 			return fmt.Errorf("pair %s may hold the only copy, as the owner's was removed by an earlier move; "+
 				"if the directory was restored, see docs/runbook/grow.md", s.Pair)
-		case m.Phase == directory.Preparing && !m.Discard:
+		case m.Discard:
+		case m.Phase == directory.Preparing && !m.Restarted:
 			return fmt.Errorf("pair %s still holds %s of this account from earlier; "+
 				"save that mail with `twinbox export --pair %[1]s`, then repeat the move with --discard", s.Pair, amount.Count(a.Messages, "message"))
+		case s.Pair == m.To && !a.OnlyACopy():
+			return fmt.Errorf("pair %s may hold the only copy of some mail, as the account has changed there since it was copied; "+
+				"if the directory was restored, see docs/runbook/grow.md", s.Pair)
+		case s.Pair == m.From && a.LateMail() > c.LateMail:
+			return fmt.Errorf("a disk that turned up late has brought mail to pair %s since the account was copied; "+
+				"save it with `twinbox export --pair %[1]s`, then repeat the move with --discard", s.Pair)
 		}
 		a.Vacate()
 		return nil

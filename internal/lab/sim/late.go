@@ -75,7 +75,7 @@ func (st *storm) take(s *server, acc *account, l letter, to string) (done bool) 
 		if err != nil {
 			return
 		}
-		i := slices.IndexFunc(se.Entries, func(e mailbox.Entry) bool { return e.Message == l.id })
+		i := slices.IndexFunc(se.Entries, func(e mailbox.Entry) bool { return e.Content == l.mail.Content })
 		if i < 0 {
 			return
 		}
@@ -99,8 +99,13 @@ func (st *storm) turnUpLate() {
 	st.settle()
 
 	// This one crosses, but the disk never hears that it has.
-	st.blocked[s.peer().side] = true
-	crossed := st.put(s, acc)
+	crossed := st.newLetter(acc, 1000, mailbox.Inbox)
+	st.do(func(t *task) {
+		if _, err := t.selectFolder(s, acc, mailbox.Inbox, nil); err == nil {
+			st.blocked[s.peer().side] = true
+			_ = t.change(s, acc, appendTo(mailbox.Inbox, crossed.mail)) // the judge knows what came of it
+		}
+	})
 	s.sever()
 	st.sleep(2 * leaseLength)
 	st.clients()
@@ -178,6 +183,7 @@ func (st *storm) loseDiskInMove() {
 		st.blocked = [2]bool{true, true}
 		step(a)
 	})
+	home.sync()
 	old := st.strand(home)
 	if !st.bring(acc, home, state) {
 		st.fail(Mismoved, "%s", acc.name)

@@ -109,7 +109,13 @@ func (c *call) landed(folder mailbox.FolderID, sent []merge.Sent) func() backend
 func (c *call) pass(need protocol.Need, work func() error) (*protocol.Call, error) {
 	for p := (&protocol.Call{Command: c.command, Need: need}); ; {
 		var result error
-		ticket, err := c.admit(p, func() { c.As(c.guest, func() { result = work() }) })
+		ticket, err := c.admit(p, func() {
+			if !c.committed && !c.ungated && c.givenAway() {
+				result = backend.ErrUnavailable
+				return
+			}
+			c.As(c.guest, func() { result = work() })
+		})
 		if err != nil {
 			return nil, err
 		}

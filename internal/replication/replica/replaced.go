@@ -438,7 +438,7 @@ func (r *Replica) receiveBody(v *peer.Visit, id mailbox.ContentID) (*body.Pin, e
 	return pin, err
 }
 
-// inherit stores a bequest, unless the account is not ours, or our own records of it are being rebuilt.
+// inherit stores a bequest, unless our own records of the account are being rebuilt. If the account has left, the status names its mail.
 func (r *Replica) inherit(v *peer.Visit, b bequest) (taken bool, err error) {
 	for _, id := range b.bodies() {
 		pin, err := r.receiveBody(v, id)
@@ -453,7 +453,7 @@ func (r *Replica) inherit(v *peer.Visit, b bequest) (taken bool, err error) {
 	a := r.acquire(b.account)
 	defer a.release()
 	ticket, err := a.step(func(s *state) {
-		if taken = s.mayServe && a.Health() == merge.Sound && r.Owns(a.name); taken {
+		if taken = s.mayServe && a.Health() == merge.Sound; taken {
 			a.Want(false)
 			a.Inherit(b.changes)
 		}

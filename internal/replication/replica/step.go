@@ -99,9 +99,10 @@ func (a *account) step(work func(*state)) (_ store.Ticket, err error) {
 	if a.Bytes < bytes {
 		r.opts.Bodies.Freed(bytes - a.Bytes)
 	}
-	if empty && a.Messages > 0 && a.Name(mailbox.Inbox).Fact.Arrival.Vacated {
+	if empty && a.Messages > 0 && a.Vacated() {
 		r.counts.revived.Add(1)
 	}
+	r.noteVacated(a.name, a.Ledger)
 	if n := a.Repairs - repairs; n > 0 {
 		r.counts.repairs.Add(int64(n))
 		r.log.Error("the two sides' views of a folder differ, which takes a bug or a bad disk: repairing it under a new UIDVALIDITY", "account", a.name, "folders", n)

@@ -13,25 +13,37 @@ import (
 )
 
 func TestBugK9AUIDThatWasWithdrawnForADamagedBodyNeverComesBack(t *testing.T) {
-	if isolate.KnownBug(t) {
-		return
-	}
 	t.Parallel()
-	for _, c := range []struct {
-		name string
-		then func(*rig)
-	}{
+	k9Play(t, []k9Case{
 		{"control: a restart", func(r *rig) { r.restart(b, r.sides[b].disk) }},
 		{"the metadata is damaged too", func(r *rig) {
 			r.stop(b)
 			r.must(r.sides[b].disk.RemoveAll("/data/meta"))
 			r.restart(b, r.sides[b].disk)
 		}},
+	})
+}
+
+func TestBugK9AUIDThatAReplacedDiskHadWithdrawnNeverComesBack(t *testing.T) {
+	if isolate.KnownBug(t) {
+		return
+	}
+	t.Parallel()
+	k9Play(t, []k9Case{
 		{"the disk is replaced", func(r *rig) {
 			r.restore(b, vfs.NewCrashableMem())
 			r.start(b)
 		}},
-	} {
+	})
+}
+
+type k9Case struct {
+	name string
+	then func(*rig)
+}
+
+func k9Play(t *testing.T, cases []k9Case) {
+	for _, c := range cases {
 		t.Run(c.name, func(t *testing.T) {
 			story(t, func(r *rig) {
 				stock(r)

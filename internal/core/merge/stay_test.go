@@ -1,0 +1,89 @@
+package merge_test
+
+import (
+	"errors"
+	"testing"
+
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/ledger/memkv"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
+)
+
+func emptyAccount(epoch uint64) *merge.Account {
+	return &merge.Account{Ledger: ledger.Open(new(memkv.KV), 3000), Self: merge.Self{Epoch: epoch, RetryWindow: 100}, Stance: merge.Joined}
+}
+
+func takeMail(t *testing.T, a *merge.Account, id byte) {
+	t.Helper()
+	a.Watch(func() {
+		if err := a.Deliver(mailbox.ID{id}, merge.Mail{}, "", mailbox.Quota{}); err != nil {
+			t.Fatal(err)
+		}
+	})
+}
+
+func mirror(from, to *merge.Account) error {
+	p, _ := from.Pack(to.Outline())
+	return to.Mirror(p)
+}
+
+func TestBugF12OnlyWhatAMoveHasBroughtCountsAsItsCopy(t *testing.T) {
+	for name, use := range map[string]func(*merge.Account){
+		"a delivery": func(a *merge.Account) { takeMail(t, a, 2) },
+		"a deletion": func(a *merge.Account) { a.Watch(func() { a.Discard(mailbox.ID{1}) }) },
+		"an import": func(a *merge.Account) {
+			_, _ = a.Import(&merge.Import{Name: "Old", Validity: 7, Through: 2, Entries: []mailbox.Entry{{UID: 1}}})
+		},
+		"a late disk's mail": func(a *merge.Account) {
+			late := emptyAccount(3)
+			takeMail(t, late, 2)
+			changes, _ := late.Outbox(0, 10)
+			a.Inherit(changes)
+		},
+	} {
+		from, to := emptyAccount(1), emptyAccount(2)
+		takeMail(t, from, 1)
+		to.Vacate()
+		if err := errors.Join(mirror(from, to), mirror(from, to)); err != nil || !to.OnlyACopy() {
+			t.Fatalf("a fresh copy doesn't count as one (%v)", err)
+		}
+		use(to)
+		if err := mirror(from, to); !errors.Is(err, merge.ErrDiverged) || to.OnlyACopy() {
+			t.Errorf("after %s it may still be overwritten (%v)", name, err)
+		}
+	}
+}
+
+func TestBugL5ACopyTellsWhetherItHasALateDisksMail(t *testing.T) {
+	from, to, late := emptyAccount(1), emptyAccount(2), emptyAccount(3)
+	takeMail(t, late, 1)
+	changes, _ := late.Outbox(0, 10)
+	to.Vacate()
+	err := mirror(from, to)
+	if from.Inherit(changes); err != nil || from.LateMail() <= to.Outline().LateMail() {
+		t.Errorf("the old pair would drop mail that the new one lacks (%v)", err)
+	}
+	if err := mirror(from, to); err != nil || from.LateMail() != to.Outline().LateMail() || !to.OnlyACopy() {
+		t.Errorf("the old pair would keep mail that the new one has (%v)", err)
+	}
+}
+
+func TestBugN5APassCarriesOnlyTheDeletionsSinceTheLast(t *testing.T) {
+	from, to, carried := emptyAccount(1), emptyAccount(2), merge.Carried{}
+	to.Vacate()
+	for id := range byte(3) {
+		takeMail(t, from, id+1)
+		from.Discard(mailbox.ID{id + 1})
+		p, _ := from.Pack(to.Outline())
+		if carried.Spare(p); len(p.Deleted) != 1 || to.Mirror(p) != nil {
+			t.Errorf("pass %d carries %d deletions", id, len(p.Deleted))
+		}
+		carried.Note(p)
+	}
+	for id := range byte(3) {
+		if takeMail(t, to, id+1); to.Messages != 0 {
+			t.Errorf("the retry of delivery %d has made a message", id)
+		}
+	}
+}

@@ -1,0 +1,41 @@
+package replica
+
+import (
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/storage/store"
+)
+
+// Vacated visits the accounts that have left this pair of a fleet, with how many messages have come for each since.
+func (r *Replica) Vacated(visit func(account string, messages int64)) {
+	for name, messages := range r.vacated.Range {
+		visit(name.(string), messages.(int64))
+	}
+}
+
+// noteVacated needs the account's lock.
+func (r *Replica) noteVacated(name string, l *ledger.Ledger) {
+	switch {
+	case r.opts.Gate == nil:
+	case l.Name(mailbox.Inbox).Fact.Arrival.Vacated:
+		r.vacated.Store(name, l.Messages)
+	default:
+		r.vacated.Delete(name)
+	}
+}
+
+// findVacated runs at the start. From then on each step keeps the list right.
+func (r *Replica) findVacated() {
+	if r.opts.Gate == nil {
+		return
+	}
+	_ = each(r.ctx, r.store.Accounts, func(q store.Queued) error { // the server is stopping, or its store has failed
+		return r.Peek(q.Account, func(l *ledger.Ledger) { r.noteVacated(q.Account, l) })
+	})
+}
+
+// givenAway reports whether clients must be refused, whatever the directory says. An old disk's word doesn't count: the account may be back.
+func (a *account) givenAway() bool {
+	return a.r.opts.Gate != nil && a.Health() == merge.Sound && a.Vacated()
+}

@@ -1,0 +1,10 @@
+# F12: a directory that was restored to the middle of a move discarded what the new owner had taken
+
+**Fixed.**
+
+- **Showed:** the move went on, found that the new pair differed, allowed itself `--discard`, and deleted acknowledged mail.
+- **Cause:** it took for granted that the new pair held only its own copy.
+- **Fix:** the account's facts say whether it is a move's copy that nobody has changed. Only that is mirrored into or dropped, by a restart or a `--cancel`. The operator's `--discard` lapses once it has been used.
+- **Cost:** one more change at an account's first use after a move. New fields in a name's fact and in the directory's record. A move that an earlier build began needs `--discard` once.
+- **Test:** `TestBugF12...` (`moves`, `merge`).
+- **Left:** until the operator uses `--assume`, the old pair serves the copy that it had yet to drop. It can't know better.

@@ -1,0 +1,11 @@
+# K8: after the directory was restored, one UID named two messages
+
+**Fixed.**
+
+- **Showed:** a snapshot named the old pair as the owner. That served the account as empty, under its old UIDVALIDITY and from UID 1.
+- **Cause:** the account was marked as vacated, but clients were let in on the directory's word alone. A move even took the mark off.
+- **Fix:** a vacated account defers deliveries, refuses clients, can't be moved on, and is named by status. `account move --assume` ends that if another pair has the mail.
+  Otherwise `account move --reopen` has this pair serve it, under new UIDVALIDITYs. That is also the way out for a live account that two restored disks have marked.
+- **Cost:** such an account is unavailable until the operator acts. A fleet's server reads one record of each account at its start. A new phase in the directory's record.
+- **Test:** `TestBugK8...` (`moves`).
+- **Left:** a side whose disk is old still takes such an account's deliveries, as it can't know whether the account is back. They are kept.

@@ -1,0 +1,10 @@
+# L5: a late disk's mail for an account that had moved landed where nobody saw it
+
+**Fixed.**
+
+- **Showed:** the mail went into the copy that the old pair had vacated, and status said OK.
+- **Cause:** only a counter noted it.
+- **Fix:** status names each vacated account that holds mail, after a restart too, and says how to save it. If such mail comes between the freeze and the end of the move, the old pair keeps its copy, and the move says why it waits.
+- **Cost:** a new field in a name's fact.
+- **Test:** `TestBugL5...` (`fleet`, `merge`).
+- **Left:** the mail is named, not forwarded. `pair remove` doesn't look for it.
