@@ -3,6 +3,7 @@ package backend
 import (
 	"context"
 	"io"
+	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 )
@@ -59,8 +60,9 @@ type PostID struct {
 // Post is such mail. The caller closes Mail, which is nil unless the post Forwards.
 type Post struct {
 	mailbox.Post
-	Mail Reader
-	Size int64
+	Mail   Reader
+	Size   int64
+	Queued time.Time
 }
 
 // PostStore holds the mail that waits for the relay. It is safe for concurrent use.

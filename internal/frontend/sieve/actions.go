@@ -79,7 +79,8 @@ func (a *arguments) redirect() command {
 		to := target(r).Address
 		for _, f := range r.named(forwardedBy) {
 			if strings.EqualFold(strings.Trim(f.Value(), "<>"), r.Owner) {
-				r.fail("redirect: the message has been forwarded from here before, so it is in a loop")
+				r.looped, r.out.Looped = true, true // no failure, as any sender can add the field
+				return
 			}
 		}
 		switch {

@@ -31,6 +31,7 @@ type run struct {
 	implicitKeep bool
 	accepted     bool // an action has been taken that can't go with a rejection
 	vacationed   bool
+	looped       bool // a redirect was left out, so the message must stay somewhere
 
 	flags    []string // imap4flags' internal variable
 	globals  map[string]string
@@ -57,7 +58,7 @@ func newRun(d *Delivery, before Outcome) *run {
 }
 
 func (r *run) finish() Outcome {
-	if r.implicitKeep && !r.out.Keep { // RFC 5228, section 2.10.2
+	if (r.implicitKeep || r.looped && len(r.out.Copies) == 0) && !r.out.Keep { // RFC 5228, section 2.10.2
 		r.out.Keep, r.out.Flags = true, r.flags
 	}
 	return r.out

@@ -144,6 +144,7 @@ type Outcome struct {
 	Keep  bool
 	Flags []string
 
+	Looped   bool // a redirect was left out, as the message has been forwarded from here before
 	Rejected bool
 	Reason   string
 }

@@ -159,7 +159,7 @@ func TestDuplicate(t *testing.T) {
 func TestARedirectDoesNotLoop(t *testing.T) {
 	const source = `redirect "other@example.net";`
 	post := outcomeOf(t, new(account), source, "ann@example.org", letter).Redirects[0]
-	if _, err := new(account).run(source, post.From, post.Text+letter); err == nil || post.From != "ann@example.org" {
+	if out := outcomeOf(t, new(account), source, post.From, post.Text+letter); len(out.Redirects) > 0 || !out.Keep || post.From != "ann@example.org" {
 		t.Errorf("forwarded %+v again", post)
 	}
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/protocol"
@@ -51,7 +52,7 @@ func (r *Replica) OpenPost(ctx context.Context, id backend.PostID) (*backend.Pos
 		_, err := r.EndPost(id, false)
 		return nil, err
 	}
-	post := &backend.Post{Post: *due.Post}
+	post := &backend.Post{Post: *due.Post, Queued: time.Unix(due.Date, 0)}
 	if !post.Forwards {
 		return post, nil
 	}

@@ -25,6 +25,8 @@ const (
 	firstPause, longestPause = time.Second, 5 * time.Minute
 	// A relay that can't be reached is one try for all, so that is made more often.
 	longestOutagePause = 15 * time.Second
+	// A post that the relay still defers after this long counts as refused, as in an MTA's own queue (RFC 5321, section 4.5.4.1).
+	longestWait = 5 * 24 * time.Hour
 	// openPatience keeps an account that waits for the peer from holding up the others.
 	openPatience = 3 * time.Second
 )
@@ -139,6 +141,14 @@ func (s *Sender) putOff(id backend.PostID, longest time.Duration) {
 	s.deferred[id] = deferral{time.Now().Add(pause), pause}
 }
 
+// hopeless reports whether a post has waited too long. It must also have had many tries since
+// this process started, or the first "later" after an outage, or a clock that has jumped, would end it.
+func (s *Sender) hopeless(id backend.PostID, post *backend.Post) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.deferred[id].pause == longestPause && time.Since(post.Queued) > longestWait
+}
+
 // try returns an error only if no other post would fare better.
 func (s *Sender) try(ctx context.Context, c *connection, id backend.PostID) error {
 	opening, cancel := context.WithTimeout(ctx, openPatience)
@@ -156,7 +166,7 @@ func (s *Sender) try(ctx context.Context, c *connection, id backend.PostID) erro
 	}
 	log := s.opts.Log.With("account", id.Account, "to", post.To, "redirect", post.Forwards)
 	answer := c.send(post)
-	if answer != nil && !isFinal(answer) {
+	if answer != nil && !isFinal(answer) && !(isDeferral(answer) && s.hopeless(id, post)) {
 		log.Warn("the relay has not taken a message; it stays in the queue", "error", answer)
 		s.putOff(id, longestPause)
 		return nil

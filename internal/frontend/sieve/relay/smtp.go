@@ -121,3 +121,9 @@ func isFinal(err error) bool {
 	reply, ok := errors.AsType[*textproto.Error](err)
 	return ok && reply.Code >= 500 && reply.Code != needsLogin
 }
+
+// isDeferral reports whether the relay has answered "later". A broken connection says nothing of the message.
+func isDeferral(err error) bool {
+	reply, ok := errors.AsType[*textproto.Error](err)
+	return ok && reply.Code/100 == 4
+}
