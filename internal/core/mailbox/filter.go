@@ -92,6 +92,13 @@ type Filing struct {
 	Reply     *Reply
 	Remember  []Remembrance
 	Stake     Stake
+	For       Recipient
+}
+
+// Recipient is how a delivery has named its account.
+type Recipient struct {
+	Alias  string // "" for the account's own name
+	Detail string // what followed the "+"
 }
 
 // Stake is the harm that a filing would do, if the account's scripts have changed on the peer since they were read.
@@ -131,6 +138,7 @@ type Post struct {
 	Text     string // all of a reply, or the header fields that go before forwarded mail
 	Forwards bool   // the message's own bytes follow
 	Sole     bool   // no copy was filed, so one must be if the relay refuses it
+	Delivery ID     // which a copy in INBOX is known by; zero in an older server's posts
 	Charged  bool   // the text counts against the quota; that of an older server's posts doesn't
 	// These are set for a reply whose scripts may have been out of date: their digest, and the name of the reply's memo.
 	Scripts, Memo string
@@ -146,15 +154,14 @@ func (p *Post) Code(c *codec.Coder) {
 	codec.String(c, 6, &p.Scripts)
 	codec.String(c, 7, &p.Memo)
 	codec.Bool(c, 8, &p.Charged)
+	codec.Array(c, 9, p.Delivery[:])
 }
 
-// Copied returns the identity of a delivery's nth copy. The first, number 0, has the delivery's own.
-func (id ID) Copied(n int) ID {
-	if n == 0 {
-		return id
-	}
-	return id.derive(fmt.Sprint("copy ", n))
-}
+// CopiedTo returns the identity of a delivery's copy in a folder other than the one that it would go to without a script.
+func (id ID) CopiedTo(folder FolderID) ID { return id.derive(fmt.Sprint("copy in ", uint64(folder))) }
+
+// SecondCopy returns the identity that older servers gave the second of a delivery's copies, whichever folder that was in.
+func (id ID) SecondCopy() ID { return id.derive("copy 1") }
 
 // Posted returns the identity of a post that a delivery gives rise to.
 func (id ID) Posted(p Post) ID {
@@ -164,7 +171,7 @@ func (id ID) Posted(p Post) ID {
 	return id.derive("redirect " + p.To)
 }
 
-// Returned returns the identity of the copy that is filed when the relay refuses a post.
+// Returned returns the identity of the copy that is filed when a handoff fails, or the relay refuses an older server's post.
 func (id ID) Returned() ID { return id.derive("returned") }
 
 // Side returns the side that made a stamp for a client or a delivery.

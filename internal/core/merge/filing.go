@@ -9,8 +9,11 @@ import (
 	"twinbox.dev/twinbox/internal/core/mailbox"
 )
 
-// A delivery that scripts have seen may make several copies, and posts. Each is a delivery in its
-// own right, whose identity derives from the first, so a retry makes none of them twice.
+// A delivery that scripts have seen may make several copies, and posts. Each is a delivery in its own right, whose identity
+// derives from the first and from where it goes. So neither a retry nor another alias of the account makes any of them
+// twice, and if the sides file one delivery differently, each folder that either chose ends with one copy.
+//
+// The copy in the folder that the mail would go to without a script has the delivery's own identity, as the other side may have had none.
 
 // maxPosts bounds an account's mail that waits for the relay. Beyond it, the MTA keeps the rest.
 const maxPosts = 10_000
@@ -27,36 +30,103 @@ type placement struct {
 // File does what the scripts want, all in one step, and returns the folders that they named in vain.
 // Like Deliver it needs no view, and a retry only supplies the body.
 func (a *Account) File(delivery mailbox.ID, mail Mail, want mailbox.Filing, quota mailbox.Quota) (missing []string, err error) {
-	if m := a.Delivered(delivery); m != nil {
+	if m := a.Retry(delivery, want.For.Alias); m != nil {
 		a.retried(m)
 		return nil, nil
 	}
 	places := distinct(a.placements(want.Copies))
 	replies := want.Reply != nil && a.Posts < maxPosts && !a.memo(want.Reply.Once.Name).Exists
-	if err := a.checkFiling(quota, mail, places, replies || len(want.Redirects) > 0); err != nil {
+	var parts []part
+	for _, p := range want.Redirects {
+		p.Sole = len(places) == 0
+		parts = append(parts, postPart(delivery, mail, p))
+	}
+	if replies {
+		parts = append(parts, postPart(delivery, mail, want.Reply.Post))
+	}
+	posts := slices.ContainsFunc(parts, a.isNew)
+	if err := a.checkFiling(quota, mail, a.unfilled(delivery, want.For, places), posts); err != nil {
 		return nil, err
 	}
-	if a.Posts >= maxPosts && len(want.Redirects) > 0 {
+	if a.Posts >= maxPosts && posts {
 		return nil, ErrManyPosts
 	}
 
-	for _, p := range want.Redirects {
-		p.Sole = len(places) == 0
-		a.post(delivery, mail, p)
-	}
-	if replies {
-		a.post(delivery, mail, want.Reply.Post)
-	}
 	missing = a.makeFolders(places, quota)
-	a.fileCopies(delivery, mail, distinct(places))
-	// Memos come last. A peer that had one without the mail could discard that mail's next copy as a duplicate.
+	parts = append(parts, a.copyParts(delivery, want.For, mail, distinct(places))...)
+	last := a.makeParts(delivery, want.For.Alias, parts)
+	// These memos come last. A peer that had one without the mail could discard that mail's next copy as a duplicate.
 	if replies {
-		a.remember(want.Reply.Once, delivery)
+		a.remember(want.Reply.Once, maker{delivery, last})
 	}
 	for _, r := range want.Remember {
-		a.remember(r, delivery)
+		a.remember(r, maker{delivery, last})
 	}
 	return missing, nil
+}
+
+// part is a copy or a post that a filing wants.
+type part struct {
+	mailbox.Message
+	mail Mail
+}
+
+func postPart(delivery mailbox.ID, mail Mail, p mailbox.Post) part {
+	p.Delivery, p.Charged = delivery, true
+	return part{mailbox.Message{ID: delivery.Posted(p), Post: &p}, mail}
+}
+
+func (a *Account) isNew(p part) bool { return a.Delivered(p.ID) == nil }
+
+// makeParts makes those that are new, and returns the identity by which a retry will be known.
+// That part is logged last, so a peer that takes a retry for one has them all.
+func (a *Account) makeParts(delivery mailbox.ID, alias string, parts []part) (last mailbox.ID) {
+	if len(parts) == 0 { // a discard leaves nothing, so it takes nothing from a side that has kept the mail
+		return delivery
+	}
+	last = parts[len(parts)-1].ID
+	for _, p := range parts {
+		if a.isNew(p) {
+			last = p.ID
+		}
+	}
+	a.noteFiled(delivery, alias, last)
+	for _, p := range parts {
+		a.deliverOnce(p.Message, p.mail)
+	}
+	return last
+}
+
+// copyID returns the identity of a delivery's copy in a folder.
+func (a *Account) copyID(delivery mailbox.ID, to mailbox.Recipient, folder mailbox.FolderID) mailbox.ID {
+	if folder == cmp.Or(a.FolderNamed(to.Detail), mailbox.InboxID) {
+		return delivery
+	}
+	if m := a.Delivered(delivery); m != nil && m.Folder == folder { // a client has moved it there, or an older server has filed it there
+		return delivery
+	}
+	return delivery.CopiedTo(folder)
+}
+
+// copyParts ends with the copy that has the delivery's own identity, as that usually makes a memo of the filing needless.
+func (a *Account) copyParts(delivery mailbox.ID, to mailbox.Recipient, mail Mail, places []placement) []part {
+	var others, own []part
+	for _, p := range places {
+		mail.Flags = spellOrDrop(a.Folder(p.folder), p.Flags)
+		if c := (part{mailbox.Message{ID: a.copyID(delivery, to, p.folder), Folder: p.folder}, mail}); c.ID == delivery {
+			own = append(own, c)
+		} else {
+			others = append(others, c)
+		}
+	}
+	return append(others, own...)
+}
+
+// unfilled returns the places that have yet to get their copy.
+func (a *Account) unfilled(delivery mailbox.ID, to mailbox.Recipient, places []placement) []placement {
+	return slices.DeleteFunc(slices.Clone(places), func(p placement) bool {
+		return (p.folder != 0 || !p.Create) && a.Delivered(a.copyID(delivery, to, cmp.Or(p.folder, mailbox.InboxID))) != nil
+	})
 }
 
 // checkFiling lets posts take an account past its quota once, so that one which is full still forwards, a message at a time.
@@ -77,28 +147,12 @@ func (a *Account) checkFiling(quota mailbox.Quota, mail Mail, places []placement
 	return mailbox.ErrOverQuota
 }
 
-// fileCopies numbers the copies by descending folder id. If the sides file one delivery differently, the higher
-// id wins for each number (see mergeMessage), and those still descend: so no folder ends with two.
-// The copy that has the delivery's own identity is logged last, so a peer that takes a retry for one has them all.
-func (a *Account) fileCopies(delivery mailbox.ID, mail Mail, places []placement) {
-	slices.SortFunc(places, func(x, y placement) int { return cmp.Compare(y.folder, x.folder) })
-	for n, p := range slices.Backward(places) {
-		mail.Flags = spellOrDrop(a.Folder(p.folder), p.Flags)
-		a.deliverOnce(mailbox.Message{ID: delivery.Copied(n), Folder: p.folder}, mail)
-	}
-}
-
 // spellOrDrop is spell for mail that can't be refused. That matters more than its keywords.
 func spellOrDrop(f *ledger.Folder, flags []string) []string {
 	if spelled, err := spell(f, flags); err == nil && mailbox.KeywordBytes(spelled...) <= mailbox.MaxKeywordBytes {
 		return spelled
 	}
 	return slices.DeleteFunc(slices.Clone(flags), func(flag string) bool { return mailbox.KeywordBytes(flag) > 0 })
-}
-
-func (a *Account) post(delivery mailbox.ID, mail Mail, p mailbox.Post) {
-	p.Charged = true
-	a.deliverOnce(mailbox.Message{ID: delivery.Posted(p), Post: &p}, mail)
 }
 
 func (a *Account) deliverOnce(m mailbox.Message, mail Mail) {
@@ -169,31 +223,6 @@ func (a *Account) FolderFor(use string) mailbox.FolderID {
 	return 0
 }
 
-// memo returns a memo that has not lapsed. Its text is the delivery that made it.
-func (a *Account) memo(name string) mailbox.Note {
-	n := a.Note(mailbox.NoteKey{Kind: mailbox.Memo, Name: name})
-	n.Exists = n.Exists && a.Self.Now.Unix() < n.Until
-	return n
-}
-
-// Remembers reports whether another delivery has left a memo. A retry is never the duplicate of its own first attempt.
-func (a *Account) Remembers(name string, delivery mailbox.ID) bool {
-	n := a.memo(name)
-	return n.Exists && (n.Text != delivery.String() || a.Message(delivery) != nil)
-}
-
-func (a *Account) remember(r mailbox.Remembrance, delivery mailbox.ID) {
-	if r.Seconds <= 0 {
-		return
-	}
-	n := a.memo(r.Name)
-	if !n.Exists {
-		n.Exists, n.Text = true, delivery.String()
-	}
-	n.Until = a.Self.Now.Unix() + r.Seconds
-	a.writeNote(n)
-}
-
 // DuePost returns a post if it is waiting, and is this side's to send. The side that took the delivery
 // sends it, so the two never race. The other does only once the operator has declared that one gone.
 func (a *Account) DuePost(id mailbox.ID) *ledger.Message {
@@ -217,10 +246,14 @@ func (a *Account) EndPost(id mailbox.ID, refused bool) (returned bool) {
 		return false
 	}
 	if returned = refused && m.Post.Sole; returned {
-		a.deliverOnce(mailbox.Message{ID: id.Returned(), Folder: mailbox.InboxID}, Mail{Content: m.Content, Size: m.Size, Date: m.Date})
+		// All of a delivery's redirects share one copy, even if they are refused more than a retry window apart.
+		copyID := cmp.Or(m.Post.Delivery, id.Returned())
+		if made := a.Message(copyID); made == nil || made.Gone || made.Date != m.Date {
+			a.deliverOnce(mailbox.Message{ID: copyID, Folder: mailbox.InboxID}, Mail{Content: m.Content, Size: m.Size, Date: m.Date})
+		}
 	}
 	if a.CalledOff(m.Post) { // the new scripts may answer that sender's next mail
-		a.writeNote(mailbox.Note{NoteKey: mailbox.NoteKey{Kind: mailbox.Memo, Name: m.Post.Memo}})
+		a.writeNote(mailbox.Note{NoteKey: memoKey(m.Post.Memo)})
 	}
 	a.bury(m)
 	return returned

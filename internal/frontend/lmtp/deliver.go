@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/frontend/backend"
 	"twinbox.dev/twinbox/internal/frontend/maillog"
 )
@@ -92,7 +93,7 @@ func (s *Server) deliver(tx *transaction, body backend.Body) []error {
 		r := &tx.recipients[i]
 		ctx := backend.WithWatcher(s.aborted, func(deeds []mailbox.Deed) { r.deeds = deeds })
 		results[i] = s.opts.Store.Deliver(ctx, backend.Delivery{
-			Account: r.account.Key(), Detail: r.detail, Sender: tx.sender, Body: body, Quota: r.account.Limit(s.opts.MaxAccountMessages),
+			Account: r.account.Key(), Detail: r.detail, Alias: r.alias(), Sender: tx.sender, Body: body, Quota: r.account.Limit(s.opts.MaxAccountMessages),
 			Recipient: r.address, Start: tx.start, Began: began, Filed: filed,
 		})
 	}
@@ -116,6 +117,14 @@ func (s *Server) deliver(tx *transaction, body backend.Body) []error {
 	}
 	all.Wait()
 	return results
+}
+
+// alias is backend.Delivery's.
+func (r recipient) alias() string {
+	if name := auth.Addressee(r.address, r.detail); name != r.account.Name {
+		return name
+	}
+	return ""
 }
 
 // limitedReader fails with errTooBig once r has given more than left bytes.

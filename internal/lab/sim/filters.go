@@ -18,6 +18,9 @@ const (
 	SentTwice judge.Promise = "a redirect was sent twice without cause"
 )
 
+// Misnamed is the check that a deletion on one side can't take a copy that the other has filed elsewhere.
+const Misnamed judge.Promise = "a filtered copy's identity meant two folders"
+
 // post is what the world knows of one redirect.
 type post struct {
 	sent, excuses int // each side that queues it, and each send that is cut off, may send it once
@@ -56,8 +59,8 @@ func (st *storm) deliverFiltered() {
 
 // file is the part of a delivery that differs if scripts have seen it.
 func (r *request) file(a *protocol.Account, l letter, change *judge.Change) (posts []*post, err error) {
-	seq, retry := a.Seq, a.Delivered(l.id)
-	if retry != nil {
+	seq, retry := a.Seq, a.Retry(l.id, "")
+	if retry != nil && retry.Folder != 0 { // posts have checks of their own
 		change.Retried(judge.Delivery{ID: l.id}, retry.ID)
 	}
 	_, err = a.File(l.id, l.mail, l.script(), mailbox.Quota{})
@@ -73,6 +76,10 @@ func (r *request) file(a *protocol.Account, l letter, change *judge.Change) (pos
 			p.excuses++
 			r.acc.posts[made.Message], posts = p, append(posts, p)
 		default:
+			if in, filed := r.acc.filedIn[made.Message]; filed && in != made.To {
+				r.w.fail(Misnamed, "%s: %s", r.acc.name, judge.Short(made.Message))
+			}
+			r.acc.filedIn[made.Message] = made.To
 			change.Delivered(judge.Delivery{ID: cmp.Or(a.Message(made.Message).Repeats, made.Message)}, made.Message, l.mail.Content, made.To)
 		}
 		return true

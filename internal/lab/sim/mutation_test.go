@@ -107,7 +107,7 @@ var mutations = []struct {
 	{"the window surviving a rebuild", judge.Dropped, []edit{{"core/merge/facts.go", "a.NoteDelivery(m, ch.Elapsed,", "a.NoteDelivery(m, 0,"}}},
 	{"the window surviving a move", judge.Dropped, []edit{{"core/merge/parcel.go", "a.NoteDelivery(m, delivered.Elapsed,", "a.NoteDelivery(m, 0,"}}},
 	{"a repeat that meets a tombstone", judge.Lost, []edit{{"core/merge/facts.go", "creates && a.comesAgain(m, fact)", "false"}}},
-	{"copies by descending folder", judge.Doubled, []edit{{"core/merge/filing.go", "return cmp.Compare(y.folder, x.folder)", "return 0"}}},
+	{"copies named by their folders", Misnamed, []edit{{"core/merge/filing.go", "return delivery.CopiedTo(folder)", "return delivery.CopiedTo(0)"}}},
 	{"one side sending a post", SentTwice, []edit{{"core/merge/filing.go", " || m.Arrived.Side() != a.Self.Side && !a.Self.PeerGone", ""}}},
 	{"retelling the scripts", judge.Different, []edit{{"core/merge/rebuild.go", "a.recordNote(n, ours)", "_ = n"}}},
 	{"the later script winning", judge.Different, []edit{{"core/merge/scripts.go", "a.Note(fact.NoteKey).With(fact)", "fact, true"}}},

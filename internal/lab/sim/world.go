@@ -83,6 +83,7 @@ type account struct {
 	sessions []*session
 	roamers  []*roamer
 	posts    map[mailbox.ID]*post
+	filedIn  map[mailbox.ID]mailbox.FolderID // by a script
 	damaged  bool
 	earlier  *snapshot // home's records at some moment between rounds, for move
 }
@@ -93,7 +94,8 @@ func newWorld(seed uint64, trace io.Writer, homes ...mailbox.Side) *world {
 	for n := 0; len(w.accounts) < len(homes); n++ {
 		if name := fmt.Sprint("u", n); mailbox.Home(name) == homes[len(w.accounts)] {
 			report := func(p judge.Promise, detail string) { w.fail(p, "%s: %s", name, detail) }
-			w.accounts = append(w.accounts, &account{name: name, index: len(w.accounts), judge: judge.New(&w.clock, report), posts: map[mailbox.ID]*post{}})
+			w.accounts = append(w.accounts, &account{name: name, index: len(w.accounts), judge: judge.New(&w.clock, report), posts: map[mailbox.ID]*post{},
+				filedIn: map[mailbox.ID]mailbox.FolderID{}})
 			w.log("%s has home %v", name, mailbox.Home(name))
 		}
 	}

@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"runtime/debug"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -76,7 +75,7 @@ func (f *Filter) Run(ctx context.Context, c backend.Case) (mailbox.Filing, error
 	asker := &account{Lookups: c.Lookups, operator: o, compiled: &f.compiled}
 	d := &sieve.Delivery{
 		Site: f.opts.Site, Mail: message.New(c.Mail, c.Body.Size()), Size: c.Body.Size(), Now: time.Now(),
-		From: c.Sender, To: c.Recipient, Owner: owner(c.Delivery), Account: asker,
+		From: c.Sender, To: c.Recipient, Owner: auth.Addressee(c.Recipient, c.Detail), Account: asker,
 		Pace: func(work time.Duration) error { return turn.Work(ctx, work) },
 	}
 	out := sieve.Outcome{Keep: true}
@@ -99,6 +98,9 @@ func (f *Filter) Run(ctx context.Context, c backend.Case) (mailbox.Filing, error
 		if out = next; !out.Keep {
 			break
 		}
+	}
+	if out.Looped {
+		f.opts.Log.Info("did not redirect a message, as its header says that it was redirected from here before", "account", c.Account, "sender", c.Sender)
 	}
 	if personal && (out.Rejected || !out.Keep && len(out.Copies) == 0) {
 		stake = mailbox.MailAtStake
@@ -129,14 +131,6 @@ func stakeOfPosts(before, after sieve.Outcome) mailbox.Stake {
 		return mailbox.ReplyAtStake
 	}
 	return mailbox.NothingAtStake
-}
-
-// owner returns the account's address. Its key would not do, as it may have been renamed.
-func owner(d backend.Delivery) string {
-	if d.Detail == "" {
-		return auth.Canonical(d.Recipient)
-	}
-	return auth.Canonical(strings.Replace(d.Recipient, "+"+d.Detail, "", 1))
 }
 
 // run lets no script stop the server, even one that meets a bug of ours.

@@ -1,0 +1,113 @@
+package merge
+
+import (
+	"encoding/hex"
+	"strings"
+
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+)
+
+// Memos are notes that lapse. Scripts leave them, for `duplicate` and `vacation`, and so does a filing, for its retry.
+
+func memoKey(name string) mailbox.NoteKey { return mailbox.NoteKey{Kind: mailbox.Memo, Name: name} }
+
+// withID is the text of a memo that names a message, and cutID undoes it.
+func withID(text string, id mailbox.ID) string { return text + " " + id.String() }
+
+func cutID(text string) (before string, id mailbox.ID) {
+	i := strings.LastIndexByte(text, ' ')
+	raw, _ := hex.DecodeString(text[i+1:]) // what isn't one names no message
+	copy(id[:], raw)
+	return text[:max(i, 0)], id
+}
+
+// maker is the delivery that has left a script's memo, and a message that it has made.
+type maker struct{ delivery, made mailbox.ID }
+
+func (m maker) String() string {
+	if m.made == m.delivery {
+		return m.delivery.String()
+	}
+	return withID(m.delivery.String(), m.made)
+}
+
+// memo returns a script's memo that has not lapsed. Its text is its maker.
+func (a *Account) memo(name string) mailbox.Note {
+	n := a.Note(memoKey(name))
+	n.Exists = n.Exists && a.Self.Now.Unix() < n.Until
+	return n
+}
+
+// Remembers reports whether another delivery has left a memo. A retry is never the duplicate of a first attempt that has left no mail.
+func (a *Account) Remembers(name string, delivery mailbox.ID) bool {
+	n := a.memo(name)
+	_, made := cutID(n.Text)
+	return n.Exists && (!strings.HasPrefix(n.Text, delivery.String()) || a.Message(made) != nil)
+}
+
+func (a *Account) remember(r mailbox.Remembrance, by maker) {
+	if r.Seconds <= 0 {
+		return
+	}
+	n := a.memo(r.Name)
+	if !n.Exists {
+		n.Exists, n.Text = true, by.String()
+	}
+	n.Until = a.Self.Now.Unix() + r.Seconds
+	a.writeNote(n)
+}
+
+// All of an account's aliases share a delivery's identity, so that no folder gets it twice, but the scripts run for each.
+// A filing's memo says for which they have, and names a part that it made. It counts only while that part is within the
+// retry window, so it can never swallow mail that is nowhere. If it is lost, the scripts run again, and make only what is missing.
+//
+// The first recipient's memo is named after the delivery, and any other's after both. Most deliveries need none: without
+// one, the message that has the delivery's own identity stands for the recipient who named the account by its own name.
+
+func firstFiling(delivery mailbox.ID) mailbox.NoteKey { return memoKey("filed " + delivery.String()) }
+
+func laterFiling(delivery mailbox.ID, alias string) mailbox.NoteKey {
+	return memoKey("filed " + delivery.String() + " " + alias)
+}
+
+// filed returns the alias that a memo is about and the part that it names, which is nil if the memo doesn't count.
+func (a *Account) filed(key mailbox.NoteKey) (alias string, made *ledger.Message) {
+	n := a.Note(key)
+	if !n.Exists {
+		return "", nil
+	}
+	alias, id := cutID(n.Text)
+	return alias, a.Delivered(id)
+}
+
+// Retry returns a message, or tombstone, that an earlier attempt for the same recipient has made, or nil.
+func (a *Account) Retry(delivery mailbox.ID, alias string) *ledger.Message {
+	switch first, made := a.filed(firstFiling(delivery)); {
+	case made != nil && first == alias:
+		return made
+	case made != nil:
+		_, made = a.filed(laterFiling(delivery, alias))
+		return made
+	case alias == "" || a.Delivered(delivery.SecondCopy()) != nil:
+		return a.Delivered(delivery)
+	}
+	return nil
+}
+
+// noteFiled comes before the parts are made, or a peer that had only those would take another alias for a retry.
+func (a *Account) noteFiled(delivery mailbox.ID, alias string, last mailbox.ID) {
+	// It lapses at once, and is then kept for the retry window, as a tombstone is.
+	write := func(key mailbox.NoteKey, alias string, part mailbox.ID) {
+		a.writeNote(mailbox.Note{NoteKey: key, Exists: true, Text: withID(alias, part), Until: a.Self.Now.Unix()})
+	}
+	switch _, first := a.filed(firstFiling(delivery)); {
+	case first != nil:
+		write(laterFiling(delivery, alias), alias, last)
+	case a.Delivered(delivery) != nil:
+		write(firstFiling(delivery), "", delivery)
+		write(laterFiling(delivery, alias), alias, last)
+	case alias != "" || last != delivery:
+		write(firstFiling(delivery), alias, last)
+	}
+}
