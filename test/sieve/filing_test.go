@@ -103,7 +103,7 @@ func TestScriptsAndFilingsMergeAfterAPartition(t *testing.T) {
 	sc.deliver(sc.A, "kept")
 	sc.deliver(sc.B, "kept")
 	sc.Wire.Heal()
-	sc.wantMail("New/both New/kept Trash/both Trash/kept")
+	sc.wantMail("INBOX/both New/both New/kept Trash/both Trash/kept")
 	sc.wantScripts(sc.A, "on-a", "on-b*")
 	sc.wantScripts(sc.B, "on-a", "on-b*")
 }
