@@ -27,6 +27,9 @@ func (t Timing) youth() time.Duration { return min(t.Lease/4, time.Second/2) }
 // reprieve is how long after a silence a link may last, if the peer is plainly running.
 func (t Timing) reprieve() time.Duration { return 2 * t.Lease }
 
+// mostLeeway keeps a greeting within the time after which a connection counts as dead.
+func (t Timing) mostLeeway() time.Duration { return 3 * t.Lease }
+
 // asideTime is how long an account is set aside for.
 func (t Timing) asideTime() time.Duration { return 4 * t.Lease }
 
@@ -46,8 +49,9 @@ type lease struct {
 	roundTrip time.Duration
 	distance  time.Duration // the shortest round trip, which no queue of ours has lengthened
 
-	backOff time.Duration // after the last link, if it died young in a silence
-	next    Moment        // when there may be another
+	next Moment // when there may be another link
+	// leeway is how much longer than a lease a side that is alone gives a greeting. It grows while greetings lapse, as on starved machines.
+	leeway time.Duration
 }
 
 // newLease is for a process that has just started. The one before it may have given a lease.
@@ -96,7 +100,7 @@ func (l *lease) granted(now, asked Moment, length time.Duration) {
 	l.roundTrip += (now - asked - l.roundTrip) / 4
 	l.distance = min(l.distance, now-asked)
 	if l.mature = l.mature || now >= l.born+l.youth(); l.mature {
-		l.silent, l.backOff = now+l.Lease, 0
+		l.silent = now + l.Lease
 	}
 }
 
@@ -105,7 +109,7 @@ func (l *lease) lapses(alone bool) Moment {
 	switch {
 	case l.mature:
 		return l.silent
-	case alone: // no client is waiting for the outcome
+	case alone: // it has had its silence, so each link gets a whole lease
 		return l.born + l.Lease
 	}
 	return max(l.silent, l.rested, l.youngEnd())
@@ -128,10 +132,10 @@ func (l *lease) fragile(alone bool) bool {
 }
 
 // disconnect ends a link. If links kept dying young with no pause between them, their leases would keep us from ever being alone.
+// The pause is short: a peer that starts meanwhile must find us within a lease, or it would serve alone.
 func (l *lease) disconnect(now Moment) {
 	if l.held = 0; !l.mature && now >= max(l.silent, l.rested) {
-		l.backOff = min(max(2*l.backOff, l.Lease/2), 4*l.Lease)
-		l.next = now + l.backOff
+		l.next = now + l.Lease/2
 	}
 }
 

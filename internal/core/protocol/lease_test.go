@@ -204,6 +204,40 @@ func TestLinksThatDieYoungDoNotKeepASideFromBeingAlone(t *testing.T) {
 	}
 }
 
+// On starved machines, the first answer on each link takes longer than a lease.
+func TestSidesThatAreAloneGiveEachGreetingMoreTime(t *testing.T) {
+	pair := [2]*server{newServer(0), newServer(1)}
+	run(t, pair, 2*timing.Lease)
+	for links := 1; ; links++ {
+		for _, s := range pair {
+			s.signals = nil
+			s.id = s.Connect(s.now, func(g *Signal) { s.signals = append(s.signals, g) })
+		}
+		var ended error
+		for began := pair[0].now; ended == nil && pair[0].now < began+timing.Lease*5/2; {
+			for _, s := range pair {
+				s.now += tick
+				_, ended = s.Tick(s.now, s.disk)
+			}
+		}
+		if ended == nil {
+			break
+		}
+		if links == 3 {
+			t.Fatalf("link %d ended too: %v", links, ended)
+		}
+	}
+	for _, s := range pair {
+		s.Met(s.id, s.now, false)
+	}
+	if ended := run(t, pair, 5*timing.Lease, 0, 1); ended != [2]error{} || pair[0].contact != linked {
+		t.Fatalf("the link ended with %v", ended)
+	}
+	if ended := run(t, pair, timing.Lease+tick); !errors.Is(ended[0], ErrSilence) {
+		t.Error("clients now wait for the link, and a silence has not ended it within a lease")
+	}
+}
+
 func TestTheOldestDebtIsTheOldestThatIsUnpaid(t *testing.T) {
 	var d debts
 	first, same, second, third := d.add(100, 10), d.add(105, 10), d.add(110, 10), d.add(200, 10)

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
@@ -24,6 +25,7 @@ type call struct {
 	committed bool
 	ungated   bool // it is the operator's
 	guest     *mailbox.Guest
+	brought   []mailbox.ContentID // the bodies of its new messages
 }
 
 // call starts a call that is part of a command or, if that is nil, a command of its own.
@@ -51,7 +53,7 @@ func nothing() error { return nil }
 // read runs look on views that may be shown. It may run it more than once.
 func (c *call) read(look func() error) error {
 	_, err := c.pass(protocol.ToLook, look)
-	if c.committed && errors.Is(err, backend.ErrUnavailable) {
+	if c.committed && errors.Is(err, backend.ErrUnavailable) || err == nil && slices.ContainsFunc(c.brought, c.r.spoilt) {
 		return backend.ErrUnconfirmed
 	}
 	return err
