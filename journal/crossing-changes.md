@@ -48,7 +48,7 @@ identity of a hash chain, and only then is there a key, from the delivery's iden
 - That a move's second pass meets the same message under the same identity. The simulator found a repeat in between, and the copy now starts again.
 
 **What is left.** Both need the same bytes to come again after the window, just as a break finds a tombstone pruned on one side only. If the MTA then retries that repeat
-on the other side, there are two copies. And if the link ended in the very round that agreed the deletion, the repeat is taken for a retry.
+on the other side, there are two copies. And if the link ended in the very round that agreed the deletion, the repeat was taken for a retry, until [K11](bugs/K11-repeat-swallowed.md).
 
 ## That the checks can fail
 Seeds of 10,000 that fail with a rule taken out (`make mutations`):

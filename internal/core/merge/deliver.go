@@ -26,6 +26,9 @@ func (a *Account) Deliver(delivery mailbox.ID, mail Mail, folder string, quota m
 // retried is for a message that an MTA has sent again. Its body is here now.
 func (a *Account) retried(m *ledger.Message) {
 	a.Arrived(m.ID)
+	if m.Withdrawn && !m.Gone && a.holds(m.Content) { // to hide it until the link is back is worse than a UID that the join may replace
+		a.Unwithdraw(m)
+	}
 }
 
 // deliver makes the message of a delivery that is no retry.
@@ -54,6 +57,13 @@ func (a *Account) Delivered(delivery mailbox.ID) *ledger.Message {
 // and we have yet to. It can't be a retry: the peer has stored our tombstone, and has lost no disk since.
 func (a *Account) comesAgain(held *ledger.Message, fact mailbox.Message) bool {
 	return !fact.Gone && !fact.Pinned && a.Prunable(held) && a.Health() == Sound && !a.OwesResupply()
+}
+
+// lingerSince returns the age from which a retry window ends a little while from now. A delivery's tombstone stays that long after
+// its deletion is agreed here, as the peer may not know yet that it is. Its own tombstone would then take a repeat for a retry.
+func (a *Account) lingerSince() ledger.Age {
+	const linger = 600 // seconds
+	return a.Self.Age - min(a.Self.Age, a.Self.RetryWindow-min(a.Self.RetryWindow, linger))
 }
 
 // FolderNamed returns a folder for a delivery, or 0. It goes by the facts, as the views may not have caught up with a CREATE or a RENAME.

@@ -121,3 +121,54 @@ func TestBugU5APartOfADeleteSparesAFolderThatHasBeenRenamed(t *testing.T) {
 		}
 	}
 }
+
+// The source's disk has forgotten the first MOVE, and somebody has tidied its copy away.
+func TestBugU2AMoveIsFiledAgainOnceItsFirstCopyHasGone(t *testing.T) {
+	mark := mailbox.FlagChange{Op: mailbox.AddFlags, Flags: []string{mailbox.Deleted}}
+	for name, tidy := range map[string]func(*merge.Account, mailbox.Ref, []mailbox.UID) error{
+		"deleted": (*merge.Account).Remove,
+		"moved": func(a *merge.Account, ref mailbox.Ref, uids []mailbox.UID) error {
+			_, _, err := a.Move(ref, uids, "Trash")
+			return err
+		},
+		"marked": func(a *merge.Account, ref mailbox.Ref, uids []mailbox.UID) error {
+			_, err := a.Store(ref, uids, mark)
+			return err
+		},
+	} {
+		team := newRace(t)
+		move := func() {
+			ann := newRace(t)
+			ann.mailInWork()
+			ref, uids := ann.sole("Work")
+			entries, err := ann.a.Sources(ref, uids, mailbox.MayRemove)
+			ann.must(err)
+			welcome, err := team.a.Welcome("ann", "team", mailbox.Inbox, entries, mailbox.Quota{}, mailbox.Usage{})
+			ann.must(err)
+			handed, err := ann.a.HandOff(ref, uids, welcome)
+			ann.must(err)
+			team.a.Take("ann", handed[0])
+		}
+		move()
+		ref, uids := team.sole(mailbox.Inbox)
+		team.must(tidy(team.a, ref, uids))
+		move()
+		team.must(team.a.Expunge(ref, nil))
+		if n := team.a.Folder(mailbox.InboxID).Holds; n != 1 {
+			t.Errorf("the first copy was %s, and the folder has %d", name, n)
+		}
+	}
+}
+
+func TestBugF4AnImportAfterAMoveGrantsNothingThatWasRevoked(t *testing.T) {
+	from, to := newRace(t), newRace(t)
+	lists := map[string]map[string]mailbox.Rights{mailbox.Inbox: {"bob": mailbox.MayList | mailbox.MayRead}}
+	from.a.ImportRights(lists)
+	from.must(from.a.SetRights(mailbox.Inbox, "bob", mailbox.Exactly(0)))
+	to.a.Vacate()
+	parcel, _ := from.a.Pack(to.a.Outline())
+	to.must(to.a.Mirror(parcel))
+	if to.a.ImportRights(lists); to.a.RightsOf(mailbox.InboxID, "bob") != 0 {
+		t.Error("the guest has his rights again")
+	}
+}

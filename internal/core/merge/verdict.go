@@ -201,7 +201,7 @@ func (a *Account) Agree(v Issued) {
 	a.Confirmed, a.AgreedCounter = max(a.Confirmed, v.mark), v.counter
 	a.DropDoubted()
 	a.Rebuilding, a.Refilling = false, a.Refilling && a.Lacking.Messages > 0
-	a.Trim(v.through)
+	a.Trim(v.through, a.lingerSince())
 	a.TreeStale = a.TreeStale && a.Covered < a.Seq
 }
 

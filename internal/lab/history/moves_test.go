@@ -19,6 +19,15 @@ func moveTales() []tale {
 		})
 	}
 	marked := func(s *story) { race(s, func() { s.store(A, "m", deletedFlag, true) }) }
+	unmarked := func(s *story) {
+		s.deliver(A, "m")
+		s.store(A, "m", deletedFlag, true)
+		s.apart(func() {
+			s.do(Move, B, "m", "Work")
+			s.store(A, "m", deletedFlag, false)
+		})
+		s.end(2, nil)
+	}
 	folderDeleted := func(s *story) {
 		s.folder(Create, A, "Box")
 		s.add(Event{Op: Append, Side: A, Folder: "Box", Message: "m"})
@@ -75,6 +84,8 @@ func moveTales() []tale {
 		}},
 		{"the mark stays behind", nil, then(marked, "Work", uids{2: "m"})},
 		{"the mark follows a move that had not seen it", only(Flags), then(marked, "Work", uids{2: "m"}, deletedFlag)},
+		{"the mark's removal goes along", nil, then(unmarked, "Work", uids{2: "m"})},
+		{"a move undoes the mark's removal", only(Flags), then(unmarked, "Work", uids{2: "m"}, deletedFlag)},
 		{"a move drops the mark that it had seen", only(Flags), func(s *story) {
 			s.deliver(A, "m")
 			s.store(A, "m", deletedFlag, true)

@@ -87,3 +87,20 @@ func TestBugU3AFolderThatIsMadeAgainKeepsItsRightsAndUseWhenMailReachesTheOldOne
 		})
 	}
 }
+
+func TestBugU3AMergeKeepsTheSpecialUseAndShowsNoPrivateMailToTheTwinsGuests(t *testing.T) {
+	t.Parallel()
+	atEachHome(t, "one is private, and nothing was revoked", func(r *rig, account string) {
+		r.part()
+		u3Do(r, a, account, "CREATE Pay", "DELETE Pay", `CREATE Pay (USE (\Archive))`, "SETACL Pay eve lr", "APPEND Pay {8+}\r\nsalaries")
+		u3Do(r, b, account, "CREATE Pay", "SETACL Pay bob lr", "SETACL Pay eve lr")
+		r.rejoin()
+		r.settle()
+		for side := range r.sides {
+			owner := u3Do(r, side, account)
+			if got := owner.ask("GETACL Pay") + owner.ask(`LIST "" Pay`); strings.Contains(got, "bob") || !strings.Contains(got, `\Archive`) {
+				r.t.Errorf("on side %d the folder is %q", side, got)
+			}
+		}
+	})
+}

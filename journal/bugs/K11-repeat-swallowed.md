@@ -1,0 +1,10 @@
+# K11: a repeat after the retry window was swallowed
+
+**Fixed.**
+
+- **Showed:** the same bytes came again just as the link ended, got a 250, and were deleted at the join.
+- **Cause:** one side pruned the tombstone at once, while the other had yet to hear that the deletion was stored, and so took the repeat for a retry.
+- **Fix:** a delivery's tombstone stays for ten minutes after its deletion is agreed, and expires only on a pair that has caught up. A repeat meanwhile takes another identity.
+- **Cost:** those ten minutes of one small record.
+- **Test:** `TestBugK11...` (`node`).
+- **Left:** it would take a link that lives for all ten minutes, and carries none of that account's confirmations.

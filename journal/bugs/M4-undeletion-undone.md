@@ -1,0 +1,9 @@
+# M4: a MOVE on one side undid an undeletion on the other
+
+**Fixed.**
+
+- **Showed:** the message was marked again after the partition, and the next CLOSE destroyed it.
+- **Cause:** the earlier mover's record of `\Deleted` was dropped, whether it was on or off.
+- **Fix:** only a mark stays behind. A side that takes a removal from an earlier mover tells its peer, so that the facts stay equal. Both checkers now demand that outcome.
+- **Cost:** none.
+- **Test:** `TestBugM4...` (`node`), two tales in `lab/history`, and a mutation.

@@ -1,0 +1,9 @@
+# P3: a side went on hiding mail for which it had just given a 250
+
+**Fixed.**
+
+- **Showed:** the MTA's retry brought the body, and the message stayed hidden until the link was back.
+- **Cause:** a withdrawn message got its next UID only from the join.
+- **Fix:** a retry makes it due for a UID at once.
+- **Cost:** [Y4](Y4-second-renumbering.md).
+- **Test:** `TestBugP3...` (`node`).

@@ -1,0 +1,3 @@
+# S9: after a move away and back, a restored side gave a revoked right back
+
+**Fixed.** It is the same bug as [F4](F4-revocation-after-a-move.md).
