@@ -234,7 +234,7 @@ func TestBugI2DamagedMailStaysUnseen(t *testing.T) {
 			c := r.login(account)
 			r.damageBody(a, account, "unlucky")
 			r.part()
-			got := i2Ask(c, "FETCH 3:4 BODY[]")
+			got := c.ask("FETCH 3:4 BODY[]")
 			time.Sleep(time.Second)
 			r.rejoin()
 			r.settle()
