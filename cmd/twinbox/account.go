@@ -67,7 +67,7 @@ func (f accountFlags) with(inFile func(side) error, inFleet func(context.Context
 // edit is with for a change. In a lone pair it then has both servers follow, or says which didn't.
 func (f accountFlags) edit(verb, name string, inFile func(side) error, inFleet func(context.Context, *directory.Client) error) error {
 	return f.with(func(s side) error {
-		if err := inFile(s); err != nil {
+		if err := onceHeard(func() error { return inFile(s) }); err != nil {
 			return err
 		}
 		if err := f.spread(s, verb, name); err != nil {
@@ -75,7 +75,20 @@ func (f accountFlags) edit(verb, name string, inFile func(side) error, inFleet f
 				"If it takes mail before then, run this command there too.\n", s.Accounts, err)
 		}
 		return nil
-	}, inFleet)
+	}, func(ctx context.Context, d *directory.Client) error {
+		return onceHeard(func() error { return inFleet(ctx, d) })
+	})
+}
+
+// renamePatience is how long a command waits for a pair to confirm the rename that has freed a name.
+const renamePatience = 15 * time.Second
+
+func onceHeard(change func() error) error {
+	for began := time.Now(); ; time.Sleep(100 * time.Millisecond) {
+		if err := change(); !errors.Is(err, auth.ErrRenameUnheard) || time.Since(began) > renamePatience {
+			return err
+		}
+	}
 }
 
 // spreadPatience is longer than any lease that a frozen peer may hold.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -11,6 +12,8 @@ import (
 	"golang.org/x/term"
 
 	"twinbox.dev/twinbox/internal/fleet/directory"
+	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/frontend/roster"
 	"twinbox.dev/twinbox/internal/support/amount"
 )
 
@@ -22,6 +25,10 @@ type accountImportCommand struct {
 func (c accountImportCommand) Run() error {
 	defer c.File.Close()
 	return c.withDirectory(func(ctx context.Context, d *directory.Client) error {
+		former, err := c.formerOwners()
+		if err = cmp.Or(err, d.AddFormerOwners(ctx, former)); err != nil {
+			return fmt.Errorf("carrying over the names that have had other owners: %w", err)
+		}
 		lines, complaints, finish := showProgress(c.File)
 		n, err := d.Import(ctx, lines, func(line int, err error) { fmt.Fprintf(complaints, "line %d: %v\n", line, err) })
 		finish()
@@ -34,6 +41,14 @@ func (c accountImportCommand) Run() error {
 		}
 		return nil
 	})
+}
+
+// formerOwners reads the history that a lone pair keeps beside its account file, if there is one.
+func (c accountImportCommand) formerOwners() ([]auth.Removed, error) {
+	if c.File == os.Stdin {
+		return nil, nil
+	}
+	return roster.Files{Accounts: c.File.Name()}.FormerOwners()
 }
 
 // showProgress draws a bar as a file is read, if somebody is watching. Text for messages goes above the bar.

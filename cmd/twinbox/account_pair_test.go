@@ -85,6 +85,15 @@ func answers(t *testing.T, s *pair.Server, to string, want int) {
 	}
 }
 
+func awaitAnswer(t *testing.T, s *pair.Server, to string, want int) {
+	t.Helper()
+	must.Await(t, fmt.Sprintf("side %v answers %d for %s", s.Side, want, to), func() bool {
+		err := deliver(s.LMTP, to, rand.Text())
+		reply, _ := err.(client.Reply)
+		return reply.Code == want || err == nil && want == 250
+	})
+}
+
 func (p twoFiles) awaitWarning(s *pair.Server, words string) {
 	p.t.Helper()
 	awaitStatus(p.t, s, "status warns of "+words, func(p status.Pair) bool {
@@ -124,9 +133,10 @@ func TestANameThatOnlyThePeerKnowsIsNeverBounced(t *testing.T) {
 	p.B.Kill()
 	must.Succeed(t, errors.Join(p.B.Start(), p.B.WaitReady(t.Context())))
 	answers(t, p.B, "ann@x", 451)
-	answers(t, p.B, "nobody@x", 550)
+	answers(t, p.B, "nobody@x", 451) // the peer may have been given it since
 
 	p.start(p.A)
+	awaitAnswer(t, p.B, "nobody@x", 550)
 	p.write(p.B, firstLine+"ann@x:{PLAIN}other\n")
 	answers(t, p.B, "ann@x", 250)
 	p.awaitWarning(p.A, "not the same in the two sides' account files")

@@ -129,7 +129,15 @@ func (c accountEraseCommand) Run() error {
 func (c accountEraseCommand) erase(ctx context.Context, list func() ([]auth.Removed, error), erase func(auth.Removed) error, spread func() error) error {
 	picked := func() ([]auth.Removed, error) { return c.pick(list()) }
 	all, err := picked()
+	if !c.DryRun && slices.ContainsFunc(all, func(r auth.Removed) bool { return !r.Reused.IsZero() }) {
+		// Mail for the name's next owner goes only if it has been found by now. If the sides can't look, it is kept.
+		_ = spread()
+		all, err = picked()
+	}
 	for i := 0; err == nil && i < len(all); i++ {
+		if all[i].Stray != 0 && !all[i].Emptied {
+			fmt.Fprintf(os.Stderr, "The mail of key %s includes some that came after %s had gone to another owner.\n", all[i].Key, all[i].Name)
+		}
 		if c.DryRun {
 			fmt.Printf("Would erase %s (key %s).\n", all[i].Name, all[i].Key)
 		} else {

@@ -21,21 +21,23 @@ func TestARenameOutlastsWhatASideDidApart(t *testing.T) {
 
 	p.Wire.Cut()
 	p.account(p.A, "", "rename ann@x anne@x")
-	p.account(p.A, "new", "add ann@x")
 	p.account(p.B, "b", "passwd ann@x")
+	hashed := strings.Split(strings.Split(string(must.Get(os.ReadFile(p.file(p.B)))(t)), "ann@x:")[1], ":")[0]
 	answers(t, p.B, "ann@x", 250) // it hasn't heard, so this is still Anne's
 	p.Wire.Heal()
+	awaitLink(t, p.Pair)
+	p.account(p.A, "new", "add ann@x")
 	awaitCalm(t, p.Pair)
 
 	for _, s := range p.Servers() {
 		must.Await(t, "the side follows", func() bool { return inbox(s.IMAP, "ann@x", "new") == 0 })
-		if _, after := session(t, s, "anne@x", "a"); after != before || inbox(s.IMAP, "anne@x", "a") != 2 {
-			t.Errorf("side %v: UIDVALIDITY %d after %d, and %d messages", s.Side, after, before, inbox(s.IMAP, "anne@x", "a"))
+		if _, after := session(t, s, "anne@x", "b"); after != before || inbox(s.IMAP, "anne@x", "b") != 2 {
+			t.Errorf("side %v: UIDVALIDITY %d after %d, and %d messages", s.Side, after, before, inbox(s.IMAP, "anne@x", "b"))
 		}
 		if _, successor := session(t, s, "ann@x", "new"); successor <= before {
 			t.Errorf("the name's next owner has UIDVALIDITY %d, after %d", successor, before)
 		}
-		if text := string(must.Get(os.ReadFile(p.file(s)))(t)); !strings.Contains(text, "anne@x:{PLAIN}a:7:7::/home/ann::key=ann@x\n") {
+		if text := string(must.Get(os.ReadFile(p.file(s)))(t)); !strings.Contains(text, "anne@x:"+hashed+":7:7::/home/ann::key=ann@x\n") {
 			t.Errorf("side %v has:\n%s", s.Side, text)
 		}
 	}

@@ -5,14 +5,9 @@ package main
 
 import (
 	"testing"
-
-	"twinbox.dev/twinbox/internal/lab/isolate"
 )
 
 func TestBugF10TheAliasOfAMissingLineIsNotBounced(t *testing.T) {
-	if isolate.KnownBug(t) {
-		return
-	}
 	t.Parallel()
 	p := startTwoFiles(t, "")
 	for _, s := range p.Servers() {

@@ -11,6 +11,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/fleet/move"
+	"twinbox.dev/twinbox/internal/frontend/roster"
 	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/server/node"
 	"twinbox.dev/twinbox/internal/support/sleep"
@@ -62,7 +63,14 @@ func (s *Server) joinFleet(n *node.Node, heard bool) (refuted <-chan struct{}, l
 	ctx, cancel := context.WithCancel(context.Background())
 	found := make(chan struct{})
 	var work sync.WaitGroup
-	work.Go(func() { s.share.Run(ctx) })
+	tried := make(chan struct{})
+	work.Go(func() { s.tellFormerOwners(ctx, sync.OnceFunc(func() { close(tried) })) })
+	work.Go(func() {
+		if !s.share.Loaded() { // a side that has just joined isn't ready before that
+			<-tried
+		}
+		s.share.Run(ctx)
+	})
 	work.Go(func() { s.mover.Run(ctx) })
 	work.Go(func() { s.keyring.Run(ctx) })
 	work.Go(func() { s.keepAnnouncing(ctx) })
@@ -84,6 +92,18 @@ func (s *Server) joinFleet(n *node.Node, heard bool) (refuted <-chan struct{}, l
 	return found, func() {
 		cancel()
 		work.Wait()
+	}
+}
+
+// tellFormerOwners gives the directory the keys that this side has seen used up in a lone pair. It calls tried after each try.
+func (s *Server) tellFormerOwners(ctx context.Context, tried func()) {
+	former, err := roster.Files{Memory: s.config.Witness}.FormerOwners()
+	if err != nil {
+		s.log.Warn("can't read all of the record of the accounts that this side had before it joined the fleet", "error", err)
+	}
+	for ok := true; ok; ok = err != nil && sleep.About(ctx, witnessRetry) {
+		err = s.directory.NoteFormerOwners(ctx, s.config.Pair, former)
+		tried()
 	}
 }
 

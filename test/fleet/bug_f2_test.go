@@ -12,7 +12,6 @@ import (
 
 	"twinbox.dev/twinbox/internal/lab/fleet"
 	"twinbox.dev/twinbox/internal/lab/fleet/fleettest"
-	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
@@ -82,9 +81,6 @@ func TestBugF2ARenamedAccountsOldNameOpensNothingAfterThePairHasJoinedAFleet(t *
 }
 
 func TestBugF2AnErasedAccountsRightsAreNotInheritedAfterThePairHasJoinedAFleet(t *testing.T) {
-	if isolate.KnownBug(t) {
-		return
-	}
 	t.Parallel()
 	p, run := f2Join(t, func(p *pair.Pair, run func(input, line string)) {
 		run("gone\n", "account add --scheme PLAIN bob@x")
@@ -100,5 +96,23 @@ func TestBugF2AnErasedAccountsRightsAreNotInheritedAfterThePairHasJoinedAFleet(t
 	}
 	if f2Ask(p.A, "bob@x", "other", "EXAMINE Shared/first@x/INBOX") == nil {
 		t.Error("the new Bob opens a folder that was shared with the erased one")
+	}
+}
+
+// The operator adds pair= to each line on the way, so the import has no history to read.
+func TestBugF2AServerTellsTheDirectoryOfOwnersThatTheImportMissed(t *testing.T) {
+	t.Parallel()
+	p, run := f2Join(t, func(p *pair.Pair, run func(input, line string)) {
+		run("gone\n", "account add --scheme PLAIN bob@x")
+		run("", "account add payroll@x --members bob@x,first@x")
+		run("", "account remove bob@x")
+		run("", "account erase bob@x")
+		must.Succeed(t, p.Stop())
+		must.Succeed(t, os.Remove(p.Accounts+".history"))
+	})
+	must.Succeed(t, run("other\n", "account add --scheme PLAIN bob@x"))
+	must.Eventually(t, func() error { return f2Ask(p.A, "bob@x", "other", "NOOP") })
+	if f2Ask(p.A, "payroll@x*bob@x", "other", "EXAMINE INBOX") == nil {
+		t.Error("the new Bob opens a shared mailbox that only the erased one was a member of")
 	}
 }

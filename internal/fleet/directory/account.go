@@ -102,6 +102,9 @@ func readPlace(value string) (p place) {
 	return p
 }
 
+// key returns that of the account that has, or last had, a name's place.
+func (p place) key(name string) string { return cmp.Or(p.assignedKey, name) }
+
 func (p place) String() string {
 	value := strings.TrimSpace(p.pair + " " + p.assignedKey)
 	if p.removed {
@@ -245,8 +248,13 @@ func (c *Client) Add(ctx context.Context, r auth.Record, pair string) (string, e
 	}
 	r.Succeed(formerIDs(free.removals))
 	a := newAccount(r, pair)
-	if a.Revision = free.revision; free.pair != "" {
+	if a.Revision = free.revision; len(free.former) > 0 {
 		a.AssignedKey = auth.NextKey(a.Name, free.former)
+	}
+	if err := c.checkHeard(ctx, a.Name, a.Key(), free.left); err != nil {
+		return "", err
+	}
+	if free.pair != "" {
 		if _, err := c.Pair(ctx, free.pair); err == nil {
 			a.Pair = free.pair
 		} else if !errors.Is(err, ErrNoPair) {
@@ -265,14 +273,21 @@ func (c *Client) Add(ctx context.Context, r auth.Record, pair string) (string, e
 			return "", err
 		}
 	}
-	return a.Pair, c.open(ctx, a, reuse(free.removals))
+	return a.Pair, c.open(ctx, a, a.Name, reuse(free.removals))
 }
 
 // open stores an account that is new, restored or renamed, and lets it into its shared mailboxes, and its members into it.
-func (c *Client) open(ctx context.Context, a Account, also writes) error {
+// before is the name that it has had until now.
+func (c *Client) open(ctx context.Context, a Account, before string, also writes) error {
 	if err := c.noteMembers(ctx, a); err != nil {
 		return err
 	}
+	// Those that don't fit go first: their mail is deferred until the account is there, and a second run finishes the work.
+	aliases, rest := fit(a.pointAliases(before))
+	if err := c.each(ctx, rest); err != nil {
+		return err
+	}
+	also.ops = append(also.ops, aliases...)
 	if _, err := c.swap(ctx, a, nil, also); err != nil {
 		return err
 	}

@@ -96,7 +96,14 @@ func (a *Atlas) Place(name string) (pair, key string, err error) {
 			return "", "", auth.ErrUnknown
 		}
 	}
-	return p.pair, auth.Account{Name: name, AssignedKey: p.assignedKey}.Key(), nil
+	return p.pair, p.key(name), nil
+}
+
+// Claims reports whether the copy has a canonical name or alias.
+func (a *Atlas) Claims(address string) bool {
+	_, isName := a.live(address)
+	_, isAlias := a.places.get(aliasMark + address)
+	return isName || isAlias
 }
 
 func (a *Atlas) live(name string) (place, bool) {

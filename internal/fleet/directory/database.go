@@ -18,16 +18,17 @@ import (
 
 // In a fleet the directory is the copy of a database's answers. `twinbox account follow` writes it.
 
-// aliasMark begins an alias's key among the places, whose value is the account's name. No name has one.
-const aliasMark = "*"
-
 // UseDatabase keeps servers and routers from calling a name unknown that a database has, or may have. It comes before any lookup.
 func (c *Client) UseDatabase(db *userdb.DB) { c.database = db }
 
 // CopyDatabase is a userdb.Copy. Every write is conditional and is worked out afresh in each
 // round, so any number of followers may run, and one that is killed leaves nothing half done.
 func (c *Client) CopyDatabase(ctx context.Context, answer []auth.Record) (userdb.Plan, error) {
-	hadOwner, aliases := map[string]bool{}, map[string]string{}
+	hadOwner, err := c.departedNames(ctx)
+	if err != nil {
+		return userdb.Plan{}, err
+	}
+	aliases := map[string]string{}
 	if _, err := c.scan(ctx, placeKey, func(name string, value []byte, _ int64) error {
 		if alias, isAlias := strings.CutPrefix(name, aliasMark); isAlias {
 			aliases[alias] = string(value)
@@ -117,20 +118,15 @@ func (c *Client) placeAliases(ctx context.Context, accounts map[string]auth.Reco
 	var ops []etcd.Op
 	for alias, name := range owners {
 		if placed[alias] != name {
-			ops = append(ops, etcd.OpPut(placeKey+aliasMark+alias, name))
+			ops = append(ops, etcd.OpPut(aliasPath(alias), name))
 		}
 	}
 	for alias := range placed {
 		if owners[alias] == "" {
-			ops = append(ops, etcd.OpDelete(placeKey+aliasMark+alias))
+			ops = append(ops, etcd.OpDelete(aliasPath(alias)))
 		}
 	}
-	for some := range slices.Chunk(ops, maxOps) {
-		if _, err := c.txn(ctx, nil, some); err != nil {
-			return err
-		}
-	}
-	return nil
+	return c.each(ctx, ops)
 }
 
 // gatherStalePasswords updates the shared mailboxes that carry something else than their members now have.

@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -32,7 +33,9 @@ const (
 	stepKey    = root + "step/"    // pair, "/", account, " ", a random name -> Step, until a clerk has taken it
 	memberKey  = root + "member/"  // member, "*", shared mailbox -> nothing
 	publicKey  = root + "key/"     // pair, "/", side -> the public keys that it has announced, one to a line
-	removedKey = root + "removed/" // pair, "/", key -> removal; kept for good
+	removedKey = root + "removed/" // pair, "/", key -> removal; kept for good. Also the pair's notes on departures: see notePath
+	sealKey    = root + "seal/"    // key -> the hash of the account in its removal, which the pair could rewrite
+	leftKey    = root + "left/"    // name, " ", key -> departure; kept for good
 	formerKey  = root + "former/"  // name, " ", key -> the pair that has its removal
 	renamedKey = root + "renamed/" // key -> its account's name, if that has ever changed
 	witnessKey = root + "witness/" // pair, "/", side -> what that side last said of its disk
@@ -41,6 +44,8 @@ const (
 const (
 	patience = 15 * time.Second // for one request
 	maxOps   = 128              // in one transaction: the default of etcd's --max-txn-ops
+	// maxBranches is for operations that are transactions themselves, whose own count against the same limit.
+	maxBranches = maxOps / 2
 )
 
 // ErrConflict means that somebody else has changed the record since it was read.
@@ -85,6 +90,21 @@ func (c *Client) txn(ctx context.Context, conditions []etcd.Cmp, then []etcd.Op,
 	defer cancel()
 	r, err := c.etcd.Txn(ctx).If(conditions...).Then(then...).Else(otherwise...).Commit()
 	return r, c.explain(err)
+}
+
+// each does any number of operations, in as many transactions as that takes.
+func (c *Client) each(ctx context.Context, ops []etcd.Op) error {
+	for some := range slices.Chunk(ops, maxBranches) {
+		if _, err := c.txn(ctx, nil, some); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// putNew leaves a key as it is, if it is there.
+func putNew(key, value string) etcd.Op {
+	return etcd.OpTxn([]etcd.Cmp{absent(key)}, []etcd.Op{etcd.OpPut(key, value)}, nil)
 }
 
 // get is linearizable: a member that is cut off from the majority gives no answer.

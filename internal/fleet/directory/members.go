@@ -47,26 +47,29 @@ func (c *Client) spreadPassword(ctx context.Context, key string) error {
 }
 
 func (c *Client) gatherPasswords(ctx context.Context, mailbox string) error {
-	_, err := c.Update(ctx, mailbox, func(a *Account) error {
-		members := map[string]auth.Record{}
-		for _, key := range a.Members {
-			name, err := c.nameNow(ctx, key)
-			if err != nil {
-				return err
-			}
-			member, err := c.Account(ctx, name)
-			if err != nil && !errors.Is(err, auth.ErrUnknown) {
-				return err
-			}
-			members[key] = member.Record()
-		}
-		a.MemberPasswords, a.MemberNets = carried(a.Members, func(key string) auth.Record { return members[key] })
-		return nil
-	})
+	_, err := c.Update(ctx, mailbox, func(a *Account) error { return c.gather(ctx, a) })
 	if errors.Is(err, auth.ErrUnknown) {
 		return nil
 	}
 	return err
+}
+
+// gather sets what a shared mailbox carries of its members.
+func (c *Client) gather(ctx context.Context, a *Account) error {
+	members := map[string]auth.Record{}
+	for _, key := range a.Members {
+		name, err := c.nameNow(ctx, key)
+		if err != nil {
+			return err
+		}
+		member, err := c.Account(ctx, name)
+		if err != nil && !errors.Is(err, auth.ErrUnknown) {
+			return err
+		}
+		members[key] = member.Record()
+	}
+	a.MemberPasswords, a.MemberNets = carried(a.Members, func(key string) auth.Record { return members[key] })
+	return nil
 }
 
 // carried returns what a shared mailbox has of its members. find returns whoever has the latest name of a key.

@@ -27,10 +27,7 @@ func (s *Share) PairOf(name string) string {
 
 // Resolve implements auth.Resolver.
 func (s *Share) Resolve(name string) (auth.Record, error) {
-	a, found := s.Account(name)
-	if !found {
-		a, found = s.withAlias(name)
-	}
+	a, found := s.WithAddress(name)
 	if !found || a.Pair != s.pair {
 		return auth.Record{}, auth.ErrUnknown
 	}

@@ -94,6 +94,9 @@ func (c *Client) RemovePair(ctx context.Context, name string) error {
 		return fmt.Errorf("pair %s still holds the mail of removed accounts, such as %s; wait until that is erased, "+
 			"or see `twinbox account list --removed --pair %[1]s` and `twinbox account erase`", name, removed[i].Name)
 	}
+	if err := c.keepDepartures(ctx, name); err != nil {
+		return err
+	}
 	r, err := c.txn(ctx, []etcd.Cmp{absent(shareOf(name)).WithPrefix()},
 		[]etcd.Op{etcd.OpDelete(pairKey + name), etcd.OpDelete(witnessKey+name+"/", etcd.WithPrefix()), etcd.OpDelete(publicKey+name+"/", etcd.WithPrefix())})
 	if err == nil && !r.Succeeded {
@@ -163,7 +166,7 @@ func decodePair(name string, value []byte) (p Pair, err error) {
 	return p, nil
 }
 
-func encode[T Pair | Account | Step | removal](record T) string {
+func encode[T Pair | Account | Step | removal | departure](record T) string {
 	text, _ := json.Marshal(record) // these hold nothing that it could refuse
 	return string(text)
 }

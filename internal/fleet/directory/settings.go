@@ -2,7 +2,7 @@ package directory
 
 import (
 	"context"
-	"slices"
+	"errors"
 
 	"twinbox.dev/twinbox/internal/frontend/auth"
 )
@@ -22,7 +22,10 @@ func (c *Client) Set(ctx context.Context, name string, s auth.Settings, dryRun b
 		if err != nil || dryRun {
 			return err
 		}
-		return c.noteMembers(ctx, *a)
+		if err := c.noteMembers(ctx, *a); err != nil {
+			return err
+		}
+		return c.gather(ctx, a) // in the same write, as logins go by those alone
 	}
 	if dryRun {
 		a, err := c.Account(ctx, name)
@@ -32,8 +35,8 @@ func (c *Client) Set(ctx context.Context, name string, s auth.Settings, dryRun b
 		return a, err
 	}
 	a, err := c.Update(ctx, name, change)
-	if err == nil && len(slices.Concat(s.Add, s.Remove)) > 0 {
-		err = c.gatherPasswords(ctx, a.Name)
+	if errors.Is(err, auth.ErrNoMember) { // an earlier release could leave a member's password behind
+		err = errors.Join(err, c.gatherPasswords(ctx, name))
 	}
 	return a, err
 }

@@ -3,6 +3,7 @@ package directory
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"maps"
 	"slices"
@@ -23,11 +24,12 @@ type Share struct {
 	aliases map[string]string // to the account's name
 	renamed map[string]string // by key
 	held    map[string]bool   // by name
+	plussed map[string]bool   // the names that have a "+"
 }
 
 // Share reads the copy in a file, if there is one. Run keeps it up to date.
 func (c *Client) Share(pair, path string, log *slog.Logger) *Share {
-	s := &Share{pair: pair, aliases: map[string]string{}, renamed: map[string]string{}, held: map[string]bool{}}
+	s := &Share{pair: pair, aliases: map[string]string{}, renamed: map[string]string{}, held: map[string]bool{}, plussed: map[string]bool{}}
 	s.copy = c.mirror(shareOf(pair), path, 20*time.Millisecond, s.index, log)
 	// A restore is made in the directory, and passes no admin port.
 	s.copy.added = func(name, record string) {
@@ -39,6 +41,9 @@ func (c *Client) Share(pair, path string, log *slog.Logger) *Share {
 }
 
 func (s *Share) index(name, record string) {
+	if strings.Contains(name, "+") {
+		s.plussed[name] = true
+	}
 	delete(s.held, name)
 	if !hasAssignedKey(record) && !strings.Contains(record, `"aliases":[`) && !strings.Contains(record, `"held":"`) {
 		return
@@ -75,13 +80,16 @@ func (s *Share) Troubles() []auth.Trouble {
 	return holds.Troubles()
 }
 
-// withAlias returns the account that has an alias, or has lately lost it.
-func (s *Share) withAlias(alias string) (Account, bool) {
+// WithAddress returns the account that has a canonical name, or else that has it as an alias or has lately lost it.
+func (s *Share) WithAddress(address string) (Account, bool) {
+	if a, found := s.Account(address); found {
+		return a, true
+	}
 	s.copy.mu.RLock()
-	name := s.aliases[alias]
+	name := s.aliases[address]
 	s.copy.mu.RUnlock()
 	a, found := s.Account(name)
-	return a, found && a.Record().HasAlias(alias)
+	return a, found && a.Record().HasAlias(address)
 }
 
 // Run follows the directory until ctx ends.
@@ -103,7 +111,25 @@ func (s *Share) Account(name string) (Account, bool) {
 // WithKey returns the account that has a key now.
 func (s *Share) WithKey(key string) (Account, bool) {
 	a, found := s.Account(s.NameNow(key))
+	if !found || a.Key() != key { // an earlier release could give a renamed account's key to its old name again
+		a, found = s.Account(auth.NameOf(key))
+	}
 	return a, found && a.Key() == key
+}
+
+// Claims implements auth.Claimer. Another pair's account is known only to the directory,
+// and while that is away the share goes by the addresses that it has had itself.
+func (s *Share) Claims(address string) bool {
+	if _, found := s.WithAddress(address); found {
+		return true
+	}
+	p, _, err := s.copy.ask(address)
+	if !errors.Is(err, errAway) {
+		return p.pair != "" || errors.Is(err, errAlias)
+	}
+	s.copy.mu.RLock()
+	defer s.copy.mu.RUnlock()
+	return s.plussed[address] || s.aliases[address] != ""
 }
 
 // Current implements auth.Follower.
@@ -129,10 +155,7 @@ func (s *Share) Wait(ctx context.Context, revision int64) error {
 // Find returns the accounts that the pair owns. Only the directory's own word makes a
 // name unknown; for another pair's account, and in any doubt, the answer is auth.ErrBusy.
 func (s *Share) Find(name string) (auth.Record, error) {
-	if a, found := s.Account(name); found && a.Pair == s.pair {
-		return a.Record(), nil
-	}
-	if a, found := s.withAlias(name); found && a.Pair == s.pair {
+	if a, found := s.WithAddress(name); found && a.Pair == s.pair {
 		return a.Record().At(name), nil
 	}
 	p, revision, err := s.copy.place(name)

@@ -33,11 +33,14 @@ func (g Gate) Await(ctx context.Context, account string) error {
 // Find is the share's, for LMTP: it also has the accounts whose mail we forward. It implements auth.Source.
 func (s *Server) Find(name string) (auth.Record, error) {
 	// One look, as the owner may change between two.
-	if a, found := s.Share.Account(name); found && (a.Pair == s.Pair || a.Move != nil && a.Move.From == s.Pair) {
-		return a.Record(), nil
+	if a, found := s.Share.WithAddress(name); found && (a.Pair == s.Pair || a.Move != nil && a.Move.From == s.Pair) {
+		return a.Record().At(name), nil
 	}
 	return s.Share.Find(name)
 }
+
+// Claims implements auth.Claimer.
+func (s *Server) Claims(address string) bool { return s.Share.Claims(address) }
 
 // Store returns the replica for LMTP. A delivery that meets a freeze waits for it, and then follows
 // the account: if it were deferred, the MTA would keep it for minutes.

@@ -94,3 +94,5 @@ func (p placed) Find(name string) (auth.Record, error) {
 	_, _, err := p.atlas.Place(name)
 	return auth.Record{Account: auth.Account{Name: name}}, err
 }
+
+func (p placed) Claims(address string) bool { return p.atlas.Claims(address) }

@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,6 +10,10 @@ import (
 
 // ErrNameInUse means that a removed account can't be restored.
 var ErrNameInUse = errors.New("the name belongs to another account now: remove that one first, or take the old mail out with `twinbox export --key`")
+
+// ErrRenameUnheard means that a name can't go to another account yet.
+var ErrRenameUnheard = errors.New("its last owner was renamed, and a side that has not heard of that would give it the new owner's mail: " +
+	"try again when `twinbox status` says that the sides are linked and have caught up")
 
 // Removed is an account that a command has removed. Its mail is out of every client's reach, and
 // can be restored until it is erased. The record stays for good, so that its key is never used again.
@@ -25,9 +30,24 @@ type Removed struct {
 // Notes is what the servers have found out about a removed account, and done.
 type Notes struct {
 	// Next is the first generation whose UIDVALIDITYs are above all that the account has had.
+	// Of an account that was renamed, it is noted only once both sides have heard of that.
 	Next int `json:"next,omitempty"`
 	// Emptied says that both sides have deleted its mail.
 	Emptied bool `json:"emptied,omitempty"`
+	// Seen is when the servers first saw the removal, by the later of their clocks. These are in Unix nanoseconds.
+	Seen int64 `json:"seen,omitempty"`
+	// Stray is the date of the last message that may be the next owner's, and Warned is the record's At when that was found.
+	Stray  int64 `json:"stray,omitempty"`
+	Warned int64 `json:"warned,omitempty"`
+}
+
+// With returns what two notes on one removal come to, in either order. Emptied is left as it is, as it speaks of one erasure.
+func (n Notes) With(o Notes) Notes {
+	n.Next, n.Seen = max(n.Next, o.Next), max(n.Seen, o.Seen)
+	if cmp.Or(cmp.Compare(n.Stray, o.Stray), cmp.Compare(n.Warned, o.Warned)) < 0 {
+		n.Stray, n.Warned = o.Stray, o.Warned
+	}
+	return n
 }
 
 // NextKey returns the key for a new owner of a name, given all who had it before.

@@ -1,10 +1,14 @@
 package auth
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 )
+
+// ErrNoMember refuses to shut out somebody who isn't in.
+var ErrNoMember = errors.New("no member")
 
 // Settings is a change to an account. What is nil stays as it is.
 type Settings struct {
@@ -29,7 +33,7 @@ func (s Settings) Apply(r *Record, keyOf func(name string) (string, error)) erro
 		before := len(r.Members)
 		r.Members = slices.DeleteFunc(r.Members, func(member string) bool { return member == key || key == "" && NameOf(member) == Canonical(name) })
 		if len(r.Members) == before { // a slip of the pen must not pass for shutting somebody out
-			return fmt.Errorf("%s is no member of %s", name, r.Name)
+			return fmt.Errorf("%s is %w of %s", name, ErrNoMember, r.Name)
 		}
 	}
 	for _, name := range s.Add {

@@ -34,9 +34,14 @@ func (f Files) Add(r auth.Record, password string) error {
 			}
 			return fmt.Errorf("%s is already in %s", r.Name, f.Accounts)
 		}
+		if b.owner(r.Name) == "" {
+			if err := b.checkHeard(r.Name, r.Key()); err != nil {
+				return err
+			}
+		}
 		b.Put(r.Line())
 		e = e.becomes(active)
-		e.Added, e.Began = true, cmp.Or(e.Began, e.At)
+		e.Added, e.Began, e.PasswordAt = true, cmp.Or(e.Began, e.At), after(e.PasswordAt)
 		b.history[e.Key] = e
 		return nil
 	})
@@ -53,7 +58,9 @@ func (f Files) SetPassword(name, stored string) error {
 			return auth.ErrFromDatabase
 		}
 		b.Put(auth.WithPassword(line, stored))
-		b.history[r.Key()] = b.entryOf(r.Name, r.Key()).becomes(active)
+		e := b.entryOf(r.Name, r.Key()).becomes(active)
+		e.PasswordAt = after(e.PasswordAt)
+		b.history[e.Key] = e
 		return nil
 	})
 }
@@ -92,6 +99,8 @@ func (f Files) Restore(r auth.Removed) (whole bool, err error) {
 			return fmt.Errorf("%s has just been restored or erased", r.Name)
 		} else if b.owner(r.Name) != "" {
 			return auth.ErrNameInUse
+		} else if err := b.checkHeard(r.Name, r.Key); err != nil {
+			return err
 		}
 		whole = e.Line != ""
 		b.Put(cmp.Or(e.Line, auth.Record{Account: auth.Account{Name: e.Name, AssignedKey: e.Key}}.Line()))

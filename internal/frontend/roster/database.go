@@ -37,7 +37,7 @@ var errNeverMet = errors.New("this side has never met its peer, which may know w
 func (r *Roster) copyDatabase(_ context.Context, answer []auth.Record) (plan userdb.Plan, err error) {
 	r.hearPeer()
 	now := copyInput{view: r.review(), hour: time.Now().Truncate(time.Hour).Unix()}
-	if !now.view.compared && !r.link.Resumed() {
+	if !now.view.compared && !r.link.PeerGone() {
 		return plan, errNeverMet
 	}
 	for _, account := range answer {
@@ -137,7 +137,7 @@ func (r *Roster) askDatabase(name string) (auth.Record, error) {
 	switch _, err := r.database.Lookup(ctx, name); {
 	case err == nil:
 		r.database.CatchUp(ctx, name)
-		if record, err := r.file.Find(name); err == nil && r.view.Load().vouches(record) {
+		if record, v, err := r.lookUp(name); err == nil && v.vouches(record) {
 			return record, nil
 		}
 	case errors.Is(err, auth.ErrUnknown) && r.database.Failing():

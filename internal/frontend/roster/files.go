@@ -21,6 +21,7 @@ type Files struct {
 func (f Files) historyPath() string     { return auth.RealPath(f.Accounts) + ".history" }
 func (f Files) historyCopyPath() string { return f.Memory + ".history" }
 func (f Files) namesPath() string       { return f.Memory + ".names" }
+func (f Files) aliasesPath() string     { return f.Memory + ".aliases" }
 
 // history returns all that this side has recorded. With an error, that is what could be read.
 func (f Files) history() (history, error) {
@@ -75,6 +76,7 @@ func (b book) entryOf(name, key string) entry {
 
 // names is every name that either side has had, and that no command has removed. It stays text, since there
 // may be 400,000. Each has a line: the name, and after a space the key if one was assigned.
+// The aliases are kept in the same form, each with its account's key.
 type names string
 
 // compared begins the text once the peer's names are in it. No name begins with "#".
@@ -84,7 +86,11 @@ func (f Files) readNames() (names, error) {
 	if f.Memory == "" {
 		return "", nil
 	}
-	text, err := os.ReadFile(f.namesPath())
+	return readNames(f.namesPath())
+}
+
+func readNames(path string) (names, error) {
+	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return "", nil
 	}

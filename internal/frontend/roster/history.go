@@ -41,6 +41,8 @@ type entry struct {
 	IDs      string    `json:"ids,omitempty"` // of an erased account: the hashed ids that its line had, with spaces between
 	// SetAt is when `account set` was last run. It is apart from At, so that neither that nor a new password undoes the other.
 	SetAt time.Time `json:"set_at,omitzero"`
+	// PasswordAt is when a command last gave it a password. It too is apart, so that no rename or restore brings an old one back.
+	PasswordAt time.Time `json:"password_at,omitzero"`
 	auth.Notes
 
 	// The sides need not agree on these.
@@ -69,17 +71,31 @@ func (e entry) merged(o entry) entry {
 	if o.SetAt.After(e.SetAt) {
 		e.SetAt = o.SetAt
 	}
+	if o.hasNewerPassword(e) {
+		if e.PasswordAt = o.PasswordAt; e.State == removed && o.Line != "" {
+			e.Line = auth.WithPassword(cmp.Or(e.Line, auth.Renamed(o.Line, e.Name)), auth.PasswordIn(o.Line))
+		}
+	}
 	if e.Turn != o.Turn {
 		return e
 	}
 	if e.Began.IsZero() || !o.Began.IsZero() && o.Began.Before(e.Began) {
 		e.Began = o.Began
 	}
-	e.Next, e.Emptied = max(e.Next, o.Next), e.Emptied || o.Emptied && e.compare(o) == 0
+	e.Notes = e.With(o.Notes)
+	e.Emptied = e.Emptied || o.Emptied && e.compare(o) == 0
 	if e.State == removed {
 		e.Line = cmp.Or(e.Line, o.Line)
 	}
 	return e
+}
+
+// hasNewerPassword reports whether e's is to stand against o's. An earlier release sets no PasswordAt, so within a turn its later command wins.
+func (e entry) hasNewerPassword(o entry) bool {
+	if e.Turn == o.Turn && o.PasswordAt.IsZero() && e.compare(o) < 0 {
+		return false
+	}
+	return e.PasswordAt.After(o.PasswordAt)
 }
 
 // shared returns the part that the sides agree on.
@@ -90,9 +106,10 @@ func (e entry) shared() entry {
 
 // becomes returns the entry of a new command, which comes after e's whatever the clock says.
 func (e entry) becomes(s state) entry {
-	next := entry{Key: e.Key, Name: e.Name, Formerly: e.Formerly, State: s, Turn: e.Turn, At: after(e.At), Began: e.Began, SetAt: e.SetAt}
-	if s == erased {
-		next.Next, next.IDs = e.Next, strings.Join(slices.Compact(slices.Sorted(slices.Values(e.ownersIDs()))), " ")
+	next := entry{Key: e.Key, Name: e.Name, Formerly: e.Formerly, State: s, Turn: e.Turn, At: after(e.At), Began: e.Began,
+		SetAt: e.SetAt, PasswordAt: e.PasswordAt}
+	if next.Next = e.Next; s == erased {
+		next.Notes, next.IDs = next.With(e.Notes), strings.Join(slices.Compact(slices.Sorted(slices.Values(e.ownersIDs()))), " ")
 	} else if e.gone() != next.gone() {
 		next.Turn++
 	}

@@ -26,8 +26,8 @@ const differing = "not the same in the two sides' account files (password, quota
 // Link is what a roster needs of its server.
 type Link struct {
 	Replica *replica.Replica
-	// Resumed reports whether the operator has said that the peer is gone, so that its names will never be heard.
-	Resumed func() bool
+	// PeerGone reports whether the operator has said that the peer is gone, so that its names will never be heard.
+	PeerGone func() bool
 	// Changed is called after each change of the accounts. It must not wait.
 	Changed func()
 }
@@ -76,7 +76,8 @@ type answer struct {
 type listed struct {
 	Name, Key string
 	Digest    uint64
-	Line      string `json:",omitempty"` // if a command has touched it, or it is a database's
+	Aliases   []auth.Alias `json:",omitempty"`
+	Line      string       `json:",omitempty"` // if a command has touched it, or it is a database's
 }
 
 // Connect comes before Run and any lookup.
@@ -140,14 +141,26 @@ func (r *Roster) prompt() *round {
 	return next
 }
 
-// await reports whether we now know all that can be known: the peer has answered, or there is no link.
-func (r *Roster) await(round *round) bool {
+// word is what has come of asking the peer.
+type word int
+
+const (
+	noAnswer word = iota // in time, though there may be a link
+	noLink
+	answered
+)
+
+func (r *Roster) await(round *round) word {
 	select {
 	case <-round.done:
-		return round.err == nil || errors.Is(round.err, replica.ErrApart) || errors.As(round.err, new(notApplied))
+		if round.err == nil || errors.As(round.err, new(notApplied)) {
+			return answered
+		} else if errors.Is(round.err, replica.ErrApart) {
+			return noLink
+		}
 	case <-time.After(patience):
-		return false
 	}
+	return noAnswer
 }
 
 // Sync returns once this side has read its files, and has taken over what commands have done on the other.
@@ -193,7 +206,7 @@ func (v *view) list(wanted []int) answer {
 		if v.history[r.Key()].State != active && !r.FromDatabase {
 			line = ""
 		}
-		a.Lines = append(a.Lines, listed{r.Name, r.Key(), digestOf(r), line})
+		a.Lines = append(a.Lines, listed{r.Name, r.Key(), digestOf(r), r.Aliases, line})
 	}
 	return a
 }
@@ -205,7 +218,7 @@ func (r *Roster) compare(ctx context.Context) error {
 	case err != nil:
 		return err
 	case summary.Digests == nil:
-		if r.between.Store(nil); !v.compared {
+		if r.between.Store(nil); !v.compared || len(v.peersAliases) > 0 {
 			r.reviewWith(&news{lines: map[string]listed{}})
 			r.hurryDatabase()
 		}
@@ -293,9 +306,13 @@ func (r *Roster) follow(v *view, theirs history, lines map[string]listed) error 
 					b.Put(renamed[e.Key])
 				}
 				e.Heard = true
-				e = r.carryOut(b, e, lines[e.Name])
+				e = b.carryOut(e, lines[e.Name])
 			}
 			b.copySettings(e, lines[e.Name])
+			r.copyPassword(b, e, lines[e.Name])
+			if theirs := lines[e.Name]; b.history[e.Key].State == removed && b.history[e.Key].compare(e) > 0 && theirs.Key == e.Key {
+				e.Line = theirs.Line // for a restore, if its password is the newer
+			}
 			b.history.take(history{e.Key: e})
 		}
 		return nil
@@ -307,12 +324,15 @@ func (r *Roster) follow(v *view, theirs history, lines map[string]listed) error 
 }
 
 // carryOut changes no more of a line than a command would have, as the rest may have been edited here.
-func (r *Roster) carryOut(b book, e entry, theirs listed) entry {
+func (b book) carryOut(e entry, theirs listed) entry {
 	ours, line := b.Find(e.Name)
 	have := line != "" && ours.Key() == e.Key
 	switch {
 	case e.gone():
 		if have && e.State == removed {
+			if e.Line != "" && e.hasNewerPassword(b.history[e.Key]) {
+				line = auth.WithPassword(line, auth.PasswordIn(e.Line))
+			}
 			e.Line = line
 		}
 		if have {
@@ -321,14 +341,31 @@ func (r *Roster) carryOut(b book, e entry, theirs listed) entry {
 	case theirs.Key != e.Key || theirs.Line == "": // the line has gone missing there since
 	case have && ours.FromDatabase: // which nobody edits by hand
 		b.Put(auth.WithPassword(theirs.Line, auth.PasswordIn(theirs.Line)))
-	case have:
+	case have: // see copyPassword
+	case line == "" || b.history[ours.Key()].gone():
+		password := auth.PasswordIn(theirs.Line)
+		if before := b.history[e.Key]; before.Line != "" && before.hasNewerPassword(e) {
+			password = auth.PasswordIn(before.Line)
+		}
+		b.Put(auth.WithPassword(theirs.Line, password)) // which ends it with a line break
+	}
+	return e
+}
+
+// copyPassword takes the peer's, if that is the newer, or comes with a later command and ours is no newer.
+func (r *Roster) copyPassword(b book, e entry, theirs listed) {
+	before := b.history[e.Key]
+	ours, line := b.Find(before.merged(e).Name)
+	if e.gone() {
+		theirs = listed{Key: e.Key, Line: e.Line}
+	}
+	switch {
+	case line == "" || ours.Key() != e.Key || ours.FromDatabase || theirs.Key != e.Key || theirs.Line == "":
+	case e.hasNewerPassword(before), before.compare(e) < 0 && !before.hasNewerPassword(e):
 		// Two sides that were each given the account have salted its password differently.
-		if e.Added && b.history[e.Key].Added {
+		if e.Added && before.Added {
 			r.rehashed.Store(auth.PasswordIn(theirs.Line), ours.Password)
 		}
 		b.Put(auth.WithPassword(line, auth.PasswordIn(theirs.Line)))
-	case line == "" || b.history[ours.Key()].gone():
-		b.Put(auth.WithPassword(theirs.Line, auth.PasswordIn(theirs.Line))) // which ends it with a line break
 	}
-	return e
 }

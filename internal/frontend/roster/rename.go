@@ -2,7 +2,11 @@ package roster
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"slices"
 	"strings"
 
@@ -26,11 +30,15 @@ func (f Files) Rename(from, to string) error {
 		if err := auth.CheckRename(r.Key(), to, b.history.formerOwners(to)); err != nil {
 			return err
 		}
+		if err := b.checkHeard(to, r.Key()); err != nil {
+			return err
+		}
 		b.Delete(from)
 		b.Put(auth.Renamed(line, to))
 		e := b.entryOf(r.Name, r.Key()).becomes(active)
 		// A turn of its own, so that a new password on a side that hasn't heard doesn't undo it.
 		e.Name, e.Formerly, e.Turn, e.Began = to, strings.Join(e.names(), " "), e.Turn+1, e.At
+		e.Next = 0 // until both sides have heard
 		b.history[e.Key] = e
 		return nil
 	})
@@ -80,4 +88,56 @@ func (b book) takeRenamed(theirs []entry) map[string]string {
 // NameNow implements auth.Renamer.
 func (r *Roster) NameNow(key string) string {
 	return cmp.Or(r.view.Load().history[key].Name, auth.NameOf(key))
+}
+
+// FormerOwners returns each key that has lost a name, once for each such name. With no Accounts it reads only the server's copy.
+func (f Files) FormerOwners() (former []auth.Removed, err error) {
+	var h history
+	if f.Accounts == "" {
+		h, err = readHistory(f.historyCopyPath())
+	} else {
+		h, err = f.history()
+	}
+	for _, e := range h {
+		for _, name := range e.names() {
+			if !h.allows(name, e.Key) {
+				former = append(former, auth.Removed{Name: name, Key: e.Key, Notes: e.Notes})
+			}
+		}
+	}
+	return former, err
+}
+
+// renameUnconfirmed reports whether a side may still file mail for an earlier name under this key.
+func (e entry) renameUnconfirmed() bool { return e.Formerly != "" && e.Next == 0 }
+
+// checkHeard fails if a name can't go to a key yet, as the peer may not have heard that another has left it.
+// A side that has no witness has never run, and a bare file is the operator's own affair.
+func (b book) checkHeard(name, key string) error {
+	for _, e := range b.history {
+		if e.Key == key || e.Name == name || !e.renameUnconfirmed() || !slices.Contains(e.names(), name) {
+			continue
+		}
+		if _, err := os.Stat(b.Memory); !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("%s: %w", name, auth.ErrRenameUnheard)
+		}
+	}
+	return nil
+}
+
+// Renamed returns the accounts whose rename has yet to be confirmed, under their new names. The caller must not change them.
+func (r *Roster) Renamed() []auth.Removed { return r.view.Load().renamed }
+
+// NoteRenamed confirms a rename, with its Next.
+func (r *Roster) NoteRenamed(ctx context.Context, account auth.Removed) error {
+	return r.Note(ctx, account)
+}
+
+func (h history) renamed() (all []auth.Removed) {
+	for _, e := range h {
+		if e.renameUnconfirmed() {
+			all = append(all, auth.Removed{Name: e.Name, Key: e.Key, At: e.At, Notes: e.Notes})
+		}
+	}
+	return all
 }

@@ -53,7 +53,7 @@ func (f Files) Set(name string, s auth.Settings, dryRun bool) (r auth.Record, er
 
 // copySettings takes the quota and the members from the peer's line, if its `account set` is the later.
 func (b book) copySettings(e entry, theirs listed) {
-	ours, line := b.Find(e.Name)
+	ours, line := b.Find(b.history[e.Key].merged(e).Name) // we may have renamed it meanwhile
 	set, _, err := auth.ParseLine(theirs.Line)
 	if err == nil && line != "" && ours.Key() == e.Key && theirs.Key == e.Key && e.SetAt.After(b.history[e.Key].SetAt) {
 		b.Put(auth.WithSettings(line, set))

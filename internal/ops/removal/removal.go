@@ -6,6 +6,7 @@
 package removal
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -34,25 +35,38 @@ const strayMail = "removed, but a side that had not heard of it took mail for th
 
 // Register is where a pair's removed accounts are recorded. A change fails if the record is no longer the one that was read.
 type Register interface {
+	// Removed has no key that a live account has.
 	Removed() []auth.Removed
 	Erase(context.Context, auth.Removed) error
 	Note(context.Context, auth.Removed) error
+	// Renamed has the renames that this side obeys, until NoteRenamed has given them a Next.
+	Renamed() []auth.Removed
+	NoteRenamed(context.Context, auth.Removed) error
 }
 
-// Keeper is one server's part. It does nothing unless the sides are linked and have caught up.
+// Keeper is one server's part. It erases nothing unless the sides are linked and have caught up.
 type Keeper struct {
 	node     *node.Node
 	register Register
 	keep     time.Duration
 	log      *slog.Logger
-	askPeer  func(context.Context, auth.Removed) (due bool, err error)
+
+	peerThinksDue func(context.Context, auth.Removed) (bool, error)
+	peerHasRename func(context.Context, auth.Removed) (bool, error)
+	peerClock     func(context.Context, struct{}) (time.Time, error)
 
 	mu      sync.Mutex // held during a pass
 	read    map[string]reading
 	readAt  time.Time
-	readFor [2]int64 // the counts of links and of revived accounts
+	readFor causes
 
 	troubles atomic.Pointer[[]auth.Trouble]
+}
+
+// causes are what has every account read again, when it changes.
+type causes struct {
+	links, revived int64
+	caughtUp       bool
 }
 
 // reading is what was found of an account, when its record was as given.
@@ -64,14 +78,24 @@ type reading struct {
 // NewKeeper returns one that erases an account once it has been removed for keep.
 func NewKeeper(n *node.Node, register Register, keep time.Duration, log *slog.Logger) *Keeper {
 	k := &Keeper{node: n, register: register, keep: keep, log: log}
-	k.askPeer = replica.Topic(n.Replica, "removal", func(_ context.Context, r auth.Removed) (bool, error) {
-		same := func(ours auth.Removed) bool { return ours.Key == r.Key && ours.At.Equal(r.At) }
-		return k.due(r) && slices.ContainsFunc(register.Removed(), same), nil
+	k.peerThinksDue = replica.Topic(n.Replica, "removal", func(_ context.Context, r auth.Removed) (bool, error) {
+		return k.due(r) && has(register.Removed(), r), nil
 	})
+	k.peerHasRename = replica.Topic(n.Replica, "rename", func(_ context.Context, r auth.Removed) (bool, error) {
+		return has(register.Renamed(), r), nil
+	})
+	k.peerClock = replica.Topic(n.Replica, "removal-clock", func(context.Context, struct{}) (time.Time, error) { return time.Now(), nil })
 	return k
 }
 
-func (k *Keeper) due(r auth.Removed) bool { return !r.Erased && time.Since(r.At) >= k.keep }
+func has(all []auth.Removed, r auth.Removed) bool {
+	return slices.ContainsFunc(all, func(ours auth.Removed) bool { return ours.Key == r.Key && ours.Name == r.Name && ours.At.Equal(r.At) })
+}
+
+// due counts from when the servers saw the removal, as its own date is by the one clock of whoever ran the command.
+func (k *Keeper) due(r auth.Removed) bool {
+	return !r.Erased && r.Seen != 0 && time.Since(r.At) >= k.keep && time.Since(time.Unix(0, r.Seen)) >= k.keep
+}
 
 // Run makes a pass now and then, and whenever wake receives, until ctx ends.
 func (k *Keeper) Run(ctx context.Context, wake <-chan struct{}) {
@@ -102,13 +126,22 @@ func (k *Keeper) Pass(ctx context.Context) (first error) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	s := k.node.Status()
-	if !s.Linked || !s.CaughtUp || s.Rebuilding {
+	if disk := k.node.Disk(); !s.Linked && (disk.PeerGone || disk.Resumed) {
+		return k.confirmRenames(ctx, func(auth.Removed) (bool, error) { return true, nil }) // there is nobody else to hear of them
+	}
+	if !s.Linked || !s.Current || s.Rebuilding {
 		return nil
 	}
-	if causes := [2]int64{s.Links, s.Revived}; causes != k.readFor || time.Since(k.readAt) > rereadEvery {
+	first = k.confirmRenames(ctx, func(r auth.Removed) (bool, error) {
+		if mailbox.Home(r.Key) != s.Side {
+			return false, nil
+		}
+		return k.peerHasRename(ctx, r)
+	})
+	if causes := (causes{s.Links, s.Revived, s.CaughtUp}); causes != k.readFor || time.Since(k.readAt) > rereadEvery {
 		k.read, k.readFor, k.readAt = map[string]reading{}, causes, time.Now()
 		// An old disk may have sent an erased account's bodies without their messages, and then nothing says that they are garbage.
-		if slices.ContainsFunc(k.register.Removed(), func(r auth.Removed) bool { return r.Erased }) {
+		if s.CaughtUp && slices.ContainsFunc(k.register.Removed(), func(r auth.Removed) bool { return r.Erased }) {
 			k.node.Collect()
 		}
 	}
@@ -117,7 +150,7 @@ func (k *Keeper) Pass(ctx context.Context) (first error) {
 		if mailbox.Home(r.Key) != s.Side {
 			continue
 		}
-		if err := k.tend(ctx, r); first == nil {
+		if err := k.tend(ctx, r, s.CaughtUp); first == nil {
 			first = err
 		}
 		if k.read[r.Key].stray {
@@ -129,21 +162,40 @@ func (k *Keeper) Pass(ctx context.Context) (first error) {
 	return first
 }
 
-func (k *Keeper) tend(ctx context.Context, r auth.Removed) error {
+// confirmRenames frees the old names of those that are heard, and says where their next owners' UIDVALIDITYs must begin.
+func (k *Keeper) confirmRenames(ctx context.Context, heard func(auth.Removed) (bool, error)) (first error) {
+	for _, r := range k.register.Renamed() {
+		ok, err := heard(r)
+		if ok {
+			if err = k.node.Peek(r.Key, func(l *ledger.Ledger) { r.Next = k.next(r, l) }); err == nil {
+				err = k.register.NoteRenamed(ctx, r)
+			}
+		}
+		first = cmp.Or(first, err)
+	}
+	return first
+}
+
+func (k *Keeper) next(r auth.Removed, l *ledger.Ledger) int {
+	return max(r.Next, auth.GenerationAbove(r.Key, l.Counter, k.node.Disk().Base))
+}
+
+// tend only looks, unless it may erase.
+func (k *Keeper) tend(ctx context.Context, r auth.Removed, mayErase bool) error {
 	last := k.read[r.Key]
-	if last.record != r || k.due(r) && !last.stray {
-		stray, err := k.examine(ctx, r)
+	if last.record != r || mayErase && k.due(r) && !last.stray {
+		stray, err := k.examine(ctx, r, mayErase)
 		if err != nil {
 			return err
 		}
 		last = reading{r, stray}
 		k.read[r.Key] = last
 	}
-	if !k.due(r) || last.stray {
+	if !mayErase || !k.due(r) || last.stray {
 		return nil
 	}
 	// One wrong clock, or one side's shorter keep_removed, erases nothing.
-	if due, err := k.askPeer(ctx, r); err != nil || !due {
+	if due, err := k.peerThinksDue(ctx, r); err != nil || !due {
 		return err
 	}
 	r.ErasedBy = "keep_removed"
@@ -151,29 +203,37 @@ func (k *Keeper) tend(ctx context.Context, r auth.Removed) error {
 }
 
 // examine brings an account's notes up to date, and empties it if it is erased.
-func (k *Keeper) examine(ctx context.Context, r auth.Removed) (stray bool, err error) {
+func (k *Keeper) examine(ctx context.Context, r auth.Removed, mayErase bool) (stray bool, err error) {
 	notes, empty := r.Notes, false
 	if err := k.node.Peek(r.Key, func(l *ledger.Ledger) {
-		notes.Next = max(notes.Next, auth.GenerationAbove(r.Key, l.Counter, k.node.Disk().Base))
-		stray, empty = hasStrayMail(l, r), isEmpty(l)
+		notes.Next, empty = k.next(r, l), isEmpty(l)
+		stray = noteStrayMail(l, r, &notes)
 	}); err != nil {
 		return false, err
 	}
-	if r.Erased && !stray && !(empty && r.Emptied) {
+	if notes.Seen == 0 && !r.Erased {
+		var theirs time.Time
+		if theirs, err = k.peerClock(ctx, struct{}{}); err == nil {
+			notes.Seen = max(time.Now().UnixNano(), theirs.UnixNano())
+		}
+	}
+	if mayErase && r.Erased && !stray && !(empty && r.Emptied) {
 		if err := k.node.Install(ctx, r.Key, func(a *merge.Account) error {
-			if stray = hasStrayMail(a.Ledger, r); !stray { // a replaced machine may have handed some over since
+			if stray = noteStrayMail(a.Ledger, r, &notes); !stray { // a replaced machine may have handed some over since
 				a.Vacate()
 			}
 			return nil
-		}); err != nil || stray {
+		}); err != nil {
 			return stray, err
 		}
-		access.Audit(k.log, "action", "erase", "account", r.Name, "key", r.Key, "by", r.ErasedBy)
-		notes.Emptied = true
+		if !stray {
+			access.Audit(k.log, "action", "erase", "account", r.Name, "key", r.Key, "by", r.ErasedBy)
+			notes.Emptied = true
+		}
 	}
 	if notes != r.Notes {
 		r.Notes = notes
-		err = k.register.Note(ctx, r)
+		err = cmp.Or(k.register.Note(ctx, r), err)
 	}
 	return stray, err
 }
@@ -182,15 +242,20 @@ func isEmpty(l *ledger.Ledger) bool {
 	return l.Messages == 0 && len(l.AllNotes()) == 0 && !slices.ContainsFunc(l.Folders(), func(f *ledger.Folder) bool { return f.ID() > mailbox.LastDefaultID })
 }
 
-// hasStrayMail reports whether mail was delivered to an account after its name had gone
-// to another. Its sender was told that it is safe, so only a later `account erase` erases it.
-func hasStrayMail(l *ledger.Ledger, r auth.Removed) bool {
+// noteStrayMail reports whether mail was delivered to an account after its name had gone to another. Its sender was told that
+// it is safe, so it goes only by an `account erase` that follows the warning: an earlier one was meant for the old owner's mail.
+func noteStrayMail(l *ledger.Ledger, r auth.Removed, notes *auth.Notes) bool {
 	if r.Reused.IsZero() || l.Messages == 0 {
 		return false
 	}
-	since := r.Reused
-	if r.Erased && r.At.After(since) {
-		since = r.At
+	var last int64
+	for _, m := range l.Recount() {
+		if !m.Gone && m.Delivered && m.Date > r.Reused.Unix() {
+			last = max(last, time.Unix(m.Date, 0).UnixNano())
+		}
 	}
-	return slices.ContainsFunc(l.Recount(), func(m *ledger.Message) bool { return !m.Gone && m.Delivered && m.Date > since.Unix() })
+	if last > notes.Stray {
+		notes.Stray, notes.Warned = last, r.At.UnixNano()
+	}
+	return last != 0 && !(r.Erased && r.At.UnixNano() != notes.Warned)
 }

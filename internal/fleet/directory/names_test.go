@@ -1,0 +1,193 @@
+package directory_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	etcd "go.etcd.io/etcd/client/v3"
+
+	"twinbox.dev/twinbox/internal/fleet/directory"
+	"twinbox.dev/twinbox/internal/fleet/directory/directorytest"
+	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/lab/must"
+)
+
+// importText returns the numbers of the bad lines.
+func importText(t *testing.T, d *directorytest.Directory, text string) (bad []int) {
+	t.Helper()
+	must.Get(d.Import(t.Context(), strings.NewReader(text), func(line int, _ error) { bad = append(bad, line) }))(t)
+	return bad
+}
+
+func hasKey(t *testing.T, d *directorytest.Directory, name, want string) {
+	t.Helper()
+	if a, err := d.Account(t.Context(), name); err != nil || a.Key() != want {
+		t.Errorf("%s has the key %q (%v), want %q", name, a.Key(), err, want)
+	}
+}
+
+func background(t *testing.T, run func(context.Context)) {
+	var running sync.WaitGroup
+	running.Go(func() { run(t.Context()) })
+	t.Cleanup(running.Wait)
+}
+
+func TestBugF2AnImportGivesNoKeyOutTwice(t *testing.T) {
+	d := start(t)
+	add(t, d, "eve", "p")
+	must.Succeed(t, d.AddFormerOwners(t.Context(), []auth.Removed{{Name: "gone", Key: "gone"}}))
+	const text = "anne:::::::key=ann\nann:\nbob:\nrob:::::::key=bob\neva:::::::key=eve\ngone:\nanna:::::::key=ann\n"
+	for range 2 {
+		if bad := importText(t, d, text); !slices.Equal(bad, []int{2, 4, 5, 6, 7}) {
+			t.Errorf("the bad lines are %v", bad)
+		}
+	}
+	if bad := importText(t, d, "ann:::::::key=ann*1\n"); bad != nil {
+		t.Error("a line that was repaired is refused")
+	}
+	hasKey(t, d, "anne", "ann")
+	hasKey(t, d, "ann", "ann*1")
+}
+
+func TestBugF2ALonePairsFormerOwnersAreNotForgotten(t *testing.T) {
+	d, ctx := start(t), t.Context()
+	must.Succeed(t, d.AddFormerOwners(ctx, []auth.Removed{{Name: "ann", Key: "ann*2", Notes: auth.Notes{Next: 5}}}))
+	must.Succeed(t, d.NoteFormerOwners(ctx, "q", []auth.Removed{{Name: "bob", Key: "bob"}, {Name: "cy", Key: "cy"}}))
+	listed := []auth.Record{{Account: auth.Account{Name: "ann"}, FromDatabase: true}, {Account: auth.Account{Name: "bob"}, FromDatabase: true}}
+	if plan := must.Get(d.CopyDatabase(ctx, listed))(t); len(plan.Put) > 0 {
+		t.Errorf("a database's word has made %v", plan.Put)
+	}
+	add(t, d, "ann", "p")
+	add(t, d, "bob", "p")
+	must.Succeed(t, d.RemovePair(ctx, "q"))
+	add(t, d, "cy", "p")
+	hasKey(t, d, "ann", "ann*5")
+	hasKey(t, d, "bob", "bob*1")
+	hasKey(t, d, "cy", "cy*1")
+}
+
+func TestBugF1ANameRemembersAnOwnerWhoseKeyWasMadeForAnother(t *testing.T) {
+	d, ctx := start(t), t.Context()
+	importText(t, d, "sales:\ncarl:::::::key=carl*3\n")
+	must.Succeed(t, errors.Join(d.Remove(ctx, "sales"), d.Rename(ctx, "carl", "sales"), d.Rename(ctx, "sales", "carl")))
+	must.Succeed(t, errors.Join(d.Restore(ctx, must.Get(d.Removed(ctx, "sales"))(t)[0], "test"), d.Remove(ctx, "sales")))
+	add(t, d, "sales", "")
+	hasKey(t, d, "sales", "sales*4")
+}
+
+func TestBugF3AliasesFollowTheirAccount(t *testing.T) {
+	d, ctx := start(t), t.Context()
+	var aliases []string
+	for i := range 200 { // more than fit into a transaction
+		aliases = append(aliases, fmt.Sprintf("a%03d", i))
+	}
+	importText(t, d, "ann:::::::pair=q aliases=a000,"+strings.Join(aliases, ",")+"\n")
+	importText(t, d, "ann:::::::aliases=ignored\n")
+	atlas, wrongPair := d.Atlas("", slog.New(slog.DiscardHandler)), follow(t, d, "")
+	background(t, atlas.Run)
+	lead := func(router, server error) {
+		t.Helper()
+		for _, alias := range []string{aliases[0], aliases[199]} {
+			must.Await(t, fmt.Sprint("the router says ", router), func() bool { _, _, err := atlas.Place(alias); return errors.Is(err, router) })
+			wrongPair.awaitAnswer(t, "ignored", auth.ErrUnknown)
+			wrongPair.awaitAnswer(t, alias, server)
+		}
+	}
+	lead(nil, auth.ErrBusy)
+	must.Succeed(t, d.Rename(ctx, "ann", "anne"))
+	add(t, d, "ann", "")
+	must.Await(t, "the router has heard of both", func() bool { _, key, _ := atlas.Place("ann"); return key == "ann*1" && atlas.Claims("ann") })
+	if _, key, err := atlas.Place(aliases[199]); key != "ann" {
+		t.Errorf("after the rename the alias leads to the key %q (%v)", key, err)
+	}
+	must.Succeed(t, d.Remove(ctx, "anne"))
+	lead(auth.ErrUnknown, auth.ErrUnknown)
+	must.Succeed(t, d.Restore(ctx, must.Get(d.Removed(ctx, "anne"))(t)[0], "test"))
+	lead(nil, auth.ErrBusy)
+}
+
+func TestBugN5AnAliasThatADatabaseHasLostIsDeferredOnEveryPair(t *testing.T) {
+	d := start(t)
+	add(t, d, "ann", "q")
+	for _, aliases := range [][]auth.Alias{{{Name: "info"}}, nil} {
+		must.Get(d.CopyDatabase(t.Context(), []auth.Record{{Account: auth.Account{Name: "ann"}, FromDatabase: true, Aliases: aliases}}))(t)
+	}
+	f := follow(t, d, "")
+	f.awaitAnswer(t, "nobody", auth.ErrUnknown)
+	f.answers(t, map[string]error{"info": auth.ErrBusy})
+}
+
+func TestBugN5AnotherPairsAddressComesBeforeADetail(t *testing.T) {
+	d := start(t)
+	importText(t, d, "anne:::::::pair=p\nanne+left:::::::pair=p\nanne+own:::::::pair=q\ncarl:::::::pair=q aliases=anne+sales\n")
+	f := follow(t, d, "")
+	f.awaitAnswer(t, "nobody", auth.ErrUnknown)
+	gives := func(want map[string]error) {
+		t.Helper()
+		for address, want := range want {
+			if a, _, err := auth.New(f.Share).Lookup(address); !errors.Is(err, want) {
+				t.Errorf("%s goes to %q (%v), want %v", address, a.Name, err, want)
+			}
+		}
+	}
+	gives(map[string]error{"anne+Lists": nil, "anne+own": auth.ErrBusy, "anne+Sales": auth.ErrBusy})
+	must.Get(d.Update(t.Context(), "anne+left", func(a *directory.Account) error { a.Pair = "q"; return nil }))(t)
+	f.awaitAnswer(t, "anne+left", auth.ErrBusy)
+	d.Stop()
+	gives(map[string]error{"anne+Lists": nil, "anne+left": auth.ErrBusy})
+}
+
+func TestBugL8RemovalsFollowNoDirectoryThatTheShareRefuses(t *testing.T) {
+	d, path, ctx := start(t), filepath.Join(t.TempDir(), "share"), t.Context()
+	add(t, d, "ann", "p")
+	must.Succeed(t, d.Remove(ctx, "ann"))
+	backup := filepath.Join(t.TempDir(), "backup")
+	d.Stop()
+	must.Succeed(t, os.CopyFS(backup, os.DirFS(d.Options.Dir)))
+	d.Restart()
+	// The second removal has all of keep_removed before it, and the first may have none.
+	must.Succeed(t, errors.Join(d.Restore(ctx, must.Get(d.Removed(ctx, "ann"))(t)[0], "test"), d.Remove(ctx, "ann")))
+	add(t, d, "bob", "p")
+	f := follow(t, d, path)
+	f.awaitAnswer(t, "bob", nil)
+	f.stop()
+
+	d.Options.Dir = backup
+	d.Restart()
+	f = follow(t, d, path)
+	f.awaitLogged(t, "older than the copy")
+	removals := f.Removals()
+	brief, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	if removals.Run(brief, func() {}); len(removals.Removed()) > 0 {
+		t.Errorf("the server would go by %v", removals.Removed())
+	}
+}
+
+func TestBugF9ARemovalWithNoSealRestoresOnlyTrueMembers(t *testing.T) {
+	d, ctx := start(t), t.Context()
+	add(t, d, "ann", "q")
+	add(t, d, "boss", "q")
+	add(t, d, "team", "p", "ann")
+	must.Succeed(t, d.Remove(ctx, "team"))
+	raw := must.Get(etcd.NewFromURLs(d.Config.Endpoints))(t)
+	defer raw.Close()
+	const path = "/twinbox/1/removed/p/team"
+	record := string(must.Get(raw.Get(ctx, path))(t).Kvs[0].Value)
+	must.Get(raw.Put(ctx, path, strings.Replace(record, `["ann"]`, `["ann","boss"],"key":"boss"`, 1)))(t)
+	must.Get(raw.Delete(ctx, "/twinbox/1/seal/team"))(t) // as an earlier release would have left it
+
+	must.Succeed(t, d.Restore(ctx, must.Get(d.Removed(ctx, "team"))(t)[0], "test"))
+	if team := must.Get(d.Account(ctx, "team"))(t); team.Key() != "team" || len(team.MemberPasswords) != 1 || team.MemberPasswords["ann"] == "" {
+		t.Errorf("restored %+v", team)
+	}
+}

@@ -1,0 +1,100 @@
+package directory
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+
+	etcd "go.etcd.io/etcd/client/v3"
+
+	"twinbox.dev/twinbox/internal/frontend/auth"
+)
+
+// Removals is a server's copy of its pair's removed accounts. It has no file: nothing is erased while the directory is away.
+// So it follows only a directory that the server's share would, and the share has the last word on who is removed.
+type Removals struct {
+	share   *Share
+	copy    *mirror
+	decoded atomic.Pointer[removalLists]
+}
+
+type removalLists struct{ removed, renamed []auth.Removed }
+
+// Removals returns a copy that is empty until it is run.
+func (s *Share) Removals() *Removals {
+	// Whatever it could log of the directory, the share does.
+	r := &Removals{share: s, copy: s.copy.client.mirror(removalsOf(s.pair), "", 0, func(_, _ string) {}, slog.New(slog.DiscardHandler))}
+	r.copy.elder = s.copy
+	r.decoded.Store(new(removalLists))
+	return r
+}
+
+// Run follows the directory until ctx ends, and calls changed after each change.
+func (r *Removals) Run(ctx context.Context, changed func()) {
+	ended := make(chan struct{})
+	defer func() { <-ended }()
+	go func() {
+		defer close(ended)
+		r.copy.run(ctx)
+	}()
+	for revision, err := r.copy.beyond(ctx, 0); err == nil; revision, err = r.copy.beyond(ctx, revision) {
+		r.decoded.Store(r.decode())
+		changed()
+	}
+}
+
+func (r *Removals) decode() *removalLists {
+	r.copy.mu.RLock()
+	defer r.copy.mu.RUnlock()
+	var removed []removal
+	var renamed []auth.Removed
+	for path, value := range r.copy.entries {
+		if name, key, isNote := strings.Cut(path, " "); isNote {
+			if value == "0" {
+				renamed = append(renamed, auth.Removed{Name: name, Key: key})
+			}
+		} else if record, err := decodeRemoval("", []byte(value), 0); err == nil {
+			removed = append(removed, record)
+		}
+	}
+	return &removalLists{records(removed), renamed}
+}
+
+// Removed returns the accounts, but for any whose key the share has, whatever the directory says of it.
+func (r *Removals) Removed() []auth.Removed {
+	if !r.share.Loaded() {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(r.decoded.Load().removed), func(a auth.Removed) bool {
+		_, live := r.share.WithKey(a.Key)
+		return live
+	})
+}
+
+// Renamed returns the renames that the share has heard of, and that the pair has yet to confirm. Each has the old name.
+func (r *Removals) Renamed() []auth.Removed {
+	return slices.DeleteFunc(slices.Clone(r.decoded.Load().renamed), func(old auth.Removed) bool {
+		a, found := r.share.Account(old.Name)
+		return found && a.Key() == old.Key
+	})
+}
+
+// Erase is that of Client, for a server.
+func (r *Removals) Erase(ctx context.Context, account auth.Removed) error {
+	return r.copy.client.erase(ctx, r.share.pair, account)
+}
+
+// Note stores the Notes of an account.
+func (r *Removals) Note(ctx context.Context, account auth.Removed) error {
+	return r.copy.client.amend(ctx, r.share.pair, account, func(now *removal) { now.Notes = account.Notes })
+}
+
+// NoteRenamed confirms a rename, with its Next.
+func (r *Removals) NoteRenamed(ctx context.Context, old auth.Removed) error {
+	path := notePath(r.share.pair, old.Name, old.Key)
+	_, err := r.copy.client.txn(ctx, []etcd.Cmp{present(path)}, []etcd.Op{etcd.OpPut(path, strconv.Itoa(old.Next))})
+	return err
+}

@@ -1,0 +1,9 @@
+# F10: in a lone pair, the aliases of a missing line got 550
+
+**Fixed.**
+
+- **Showed:** The account's name got 451, and its alias bounced.
+- **Cause:** A side remembered, and heard from its peer, only names.
+- **Fix:** It remembers the aliases of accounts whose lines are in doubt, and defers any alias that its peer's file has.
+- **Cost:** Format: the file `<witness>.aliases`, and aliases in the lists that the sides compare.
+- **Test:** `TestBugF10...`.
