@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 
 	"twinbox.dev/twinbox/internal/fleet/transfer"
 	"twinbox.dev/twinbox/internal/ops/backup"
@@ -57,6 +58,10 @@ func (c backupCommand) Run() error {
 		return err
 	}
 	fmt.Printf("Wrote %s: %s, of which %s is new\n", t.Dir, amount.Size(t.Bytes), amount.Size(t.Copied))
+	if t.Misdated {
+		fmt.Fprintln(os.Stderr, "An earlier backup is named after a time that has not come, so this one is named just after it, to count as the newest. "+
+			"Check this machine's clock, and give such backups their true times as names.")
+	}
 	warnOfLack(from, behind)
 	return t.Whole()
 }

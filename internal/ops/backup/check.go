@@ -61,9 +61,8 @@ func (c contents) Close() error { return c.store.DB().Close() }
 
 // Check returns nil if no file is damaged and, unless the backup is locked, every message has its bytes.
 func (b *Backup) Check(ctx context.Context) error {
-	discard := func(_ string, content io.Reader) (file, error) { return pass(io.Discard, content) }
 	if b.Locked() {
-		return b.asStored().each(discard)
+		return cmp.Or(b.asStored().each(discard), b.whole(b.Dir))
 	}
 	if err := b.each(discard); err != nil {
 		return err
@@ -75,7 +74,18 @@ func (b *Backup) Check(ctx context.Context) error {
 	}
 	defer c.Close()
 	lacking, err := c.lack(ctx, true)
-	return cmp.Or(err, lacking.of(b.Dir))
+	return cmp.Or(err, b.whole(b.Dir), lacking.of(b.Dir))
+}
+
+func discard(_ string, content io.Reader) (file, error) { return pass(io.Discard, content) }
+
+// whole returns an error for the backup of a server that was itself not whole.
+func (m manifest) whole(dir string) error {
+	if !m.Unfilled {
+		return nil
+	}
+	return fmt.Errorf("%s is incomplete, and doesn't count as the newest: the server's data folder was empty, old or still being rebuilt. "+
+		"Keep your older backups, and back up its peer, or take another when status says OK", dir)
 }
 
 // asStored takes the age files of an encrypted backup for plain ones.
@@ -103,14 +113,14 @@ func (b *Backup) each(visit func(name string, content io.Reader) (file, error)) 
 		if content.Close(); err != nil {
 			return fmt.Errorf("%s: %w", filepath.Join(b.Dir, stored), err)
 		} else if got != want {
-			return fmt.Errorf("%s is damaged; later backups share it until you delete it", filepath.Join(b.Dir, stored))
+			return fmt.Errorf("%s is damaged; other backups may share it, but the next one won't", filepath.Join(b.Dir, stored))
 		}
 	}
 	return nil
 }
 
-// Whole returns an error if a message in a new backup is known to lack its bytes. Unlike Check, that took reading no mail.
-func (t Taken) Whole() error { return t.lack.of(t.Dir) }
+// Whole returns an error if a new backup is known to lack mail. Unlike Check, that took reading no mail.
+func (t Taken) Whole() error { return cmp.Or(t.manifest.whole(t.Dir), t.lack.of(t.Dir)) }
 
 // lack is the mail that a backup names, and doesn't hold.
 type lack struct {

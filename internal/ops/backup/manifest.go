@@ -27,6 +27,8 @@ const (
 type manifest struct {
 	Format int             `json:"format"`
 	Files  map[string]file `json:"files"` // as the server had them
+	// Unfilled says that the server's disk did not hold all of the pair's accounts.
+	Unfilled bool `json:"unfilled,omitempty"`
 
 	Recipients []string        `json:"recipients,omitempty"`
 	Encrypted  map[string]file `json:"encrypted,omitempty"` // the same files, as they are stored
@@ -54,15 +56,22 @@ type Backup struct {
 	identities []age.Identity
 }
 
+// newest returns the time in the name of a folder's newest backup.
+func newest(root string) (_ time.Time, found bool) {
+	entries, _ := os.ReadDir(root) // reading the manifest says what is wrong
+	for _, e := range slices.Backward(entries) {
+		if at, err := time.Parse(nameLayout, e.Name()); err == nil {
+			return at, true
+		}
+	}
+	return time.Time{}, false
+}
+
 // Find returns the backup at a path, or the newest in it.
 func Find(path string) (*Backup, error) {
 	b := &Backup{Dir: path}
-	entries, _ := os.ReadDir(path) // reading the manifest says what is wrong
-	for _, e := range slices.Backward(entries) {
-		if _, err := time.Parse(nameLayout, e.Name()); err == nil {
-			b.Dir = filepath.Join(path, e.Name())
-			break
-		}
+	if last, found := newest(path); found {
+		b.Dir = filepath.Join(path, last.Format(nameLayout))
 	}
 	text, err := os.ReadFile(filepath.Join(b.Dir, manifestFile))
 	if err == nil {

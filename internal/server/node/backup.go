@@ -23,6 +23,12 @@ type File struct {
 	Open   func() (vfs.File, error)
 }
 
+// Filled reports whether this disk holds all of the pair's accounts, as far as anybody will ever have them.
+func (n *Node) Filled() bool {
+	d := n.store.Disk()
+	return d.Pair != 0 && !d.Old && (d.Refilled() || d.Resumed)
+}
+
 // Backup calls use with the files of a data folder that is this one as it stands now. Mail flows
 // meanwhile, but the space of deleted mail isn't freed.
 func (n *Node) Backup(ctx context.Context, use func([]File) error) error {

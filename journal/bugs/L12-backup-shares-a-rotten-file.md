@@ -1,0 +1,9 @@
+# L12: `backup` exited with 0 after linking to a rotten file
+
+**Fixed.**
+
+- **Showed:** a new backup of a sound server could not be restored.
+- **Cause:** only the size of a shared file was checked.
+- **Fix:** each file is hashed before it is shared, encrypted ones as they are stored, and copied afresh if it differs.
+- **Cost:** each run reads the whole of the last backup.
+- **Test:** `TestBugL12...`.
