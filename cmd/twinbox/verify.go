@@ -16,7 +16,7 @@ type verifyCommand struct {
 
 func (verifyCommand) Help() string {
 	return "Each side reads all its mail at full speed, and repairs what it can from the other. Exits with 0 if both copies " +
-		"are now whole and the same, 1 if not everything could be checked, and 2 if some damage could not be repaired or mail may be missing."
+		"are now whole and the same, 1 if not everything could be checked or copied, and 2 if some damage could not be repaired or mail may be missing."
 }
 
 func (c verifyCommand) Run() error {
@@ -47,6 +47,9 @@ func (c verifyCommand) Run() error {
 		}
 		fmt.Printf("side %s: %s compared, %d skipped; %s repaired; %s repaired, %d lost\n", s.Side, amount.Count(s.Accounts, "account"),
 			s.Skipped, amount.Count(s.RepairedFolders, "folder"), amount.Count(s.RepairedBodies, "body"), s.LostBodies)
+		if s.AwaitedBodies > 0 {
+			fmt.Printf("side %s: lacks %s that only its peer has\n", s.Side, amount.Count(s.AwaitedBodies, "body"))
+		}
 	}
 	fmt.Printf("%v: %s\n", health, verdict)
 	return exitWith(health)
@@ -59,6 +62,8 @@ func judgeVerified(sides [2]admin.Verified) (status.Health, string) {
 		return status.Critical, "some mail is damaged, and the peer was away or has no good copy; `twinbox loss` lists it"
 	case a.Gaps+b.Gaps > 0:
 		return status.Critical, "both copies may lack mail of which no record is left; `twinbox loss` says why"
+	case a.AwaitedBodies+b.AwaitedBodies > 0:
+		return status.Warning, "some mail is on one disk only, so give up neither; `twinbox status` says what keeps it from crossing"
 	case a.Error != "" || b.Error != "" || a.Skipped+b.Skipped > 0:
 		return status.Warning, "not everything was checked; run this again while the sides are linked"
 	case a.RepairedFolders+b.RepairedFolders+a.RepairedBodies+b.RepairedBodies > 0:
