@@ -4,7 +4,8 @@
 
 - **Showed:** 0 of 200 messages were left, their sound bodies were collected 24 s later, and `status`, `loss` and `verify` said OK.
 - **Cause:** a recovery ended with its rebuild, even by an empty peer, and nothing recorded what it had left out. Also, no scrub read the MANIFEST, and a failed open could delete tables.
-- **Fix:** a meeting with no sound disk, a `resume` on an incomplete recovery, and a recovery that may have lost unconfirmed changes are each stored as a gap ([O1](O1-source-lost-in-a-rebuild.md)). Until `twinbox loss acknowledge`, both sides keep every body, `status` and `verify` are critical, and `loss` says what may be missing. Beside a sound peer an ordinary recovery still needs no operator. For the files, see [Damaged metadata](../../docs/runbook/damaged-metadata.md).
-- **Cost:** no space is freed until then, even on a full disk.
-- **Test:** `TestBugK6...` (`node`, `cmd/twinbox`), `gap_test.go` (`node`) and `TestAGapIsCriticalUntilItIsAcknowledged`.
-- **Left:** no command turns a kept body that has lost its record back into a message. Only a backup or another disk does.
+- **Fix:** a meeting with no sound disk, a `resume` on an incomplete recovery, and a recovery that may have lost unconfirmed changes are each stored as a gap ([O1](O1-source-lost-in-a-rebuild.md)). Until `twinbox loss acknowledge`, both sides keep every body, `status` and `verify` are critical, and `loss` says what may be missing. Beside a sound peer an ordinary recovery still needs no operator.
+- **Fix, for the files:** a start opens the metadata read-only, and checks it, before Pebble may write or delete. With a damaged or missing MANIFEST the recovery merges the tables by their sequence numbers, and replays the logs, so all 200 messages are kept. The scrub, `verify` and a backup compare the MANIFEST, logs, options and outbox with what was written, and look for the markers. They replace all but the MANIFEST in place. Nothing that was set aside is deleted ([S2](S2-endless-recovery.md)).
+- **Cost:** no space is freed until then, even on a full disk. Each start replays the log twice. A recovery without a MANIFEST needs room for a third set of metadata.
+- **Test:** `TestBugK6...` (`node`, `cmd/twinbox`), `gap_test.go` and `recovery_test.go` (`node`), `TestTablesAndLogsSayAllWithoutTheirManifest` and `TestAGapIsCriticalUntilItIsAcknowledged`.
+- **Left:** no command turns a kept body that has lost its record back into a message. Only a backup or another disk does. A table that was obsolete but not yet deleted can mislead the merge, so a recovery without a MANIFEST always counts as incomplete. The scrub reads neither the label nor the witness: a start can do without both.

@@ -150,6 +150,9 @@ func (a *account) holds(id mailbox.ContentID) bool {
 // commit stores a step. A quiet one needs no sync of its own, and wakes no session.
 func (a *account) commit(quiet, marked bool) error {
 	a.kv.Keep(a.Ledger)
+	if marked {
+		a.kv.Vouch()
+	}
 	a.Flush()
 	a.r.store.NoteValidity(a.Counter)
 	ticket, err := a.kv.Commit()

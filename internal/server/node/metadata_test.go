@@ -225,7 +225,9 @@ func TestPowerLossAtEverySyncOfARecovery(t *testing.T) {
 	for n, more := int64(1), true; more && !t.Failed(); n++ {
 		story(t, func(r *rig) {
 			disk := backlog(r, true)
-			r.spoil(disk, r.files(disk, "/data/meta/*.sst")[0], nil)
+			for _, table := range r.files(disk, "/data/meta/*.sst") { // some may be obsolete
+				r.spoil(disk, table, nil)
+			}
 			r.stop(b)
 			var count atomic.Int64
 			var image atomic.Pointer[vfs.MemFS]
@@ -240,6 +242,9 @@ func TestPowerLossAtEverySyncOfARecovery(t *testing.T) {
 			r.fault.Store(nil)
 			if more = image.Load() != nil; more {
 				r.restart(b, image.Load())
+			}
+			if !r.sides[b].Recovering() {
+				r.t.Fatalf("after a loss of power at sync %d there is no recovery", n)
 			}
 			r.wire.repair()
 			r.converge()
@@ -286,6 +291,8 @@ func TestDamageOnTheOnlyDiskCostsOnlyWhatItTouches(t *testing.T) {
 	}{
 		{"*.sst", flipAt(25), false, accounts - 2},
 		{"*.sst", flipAt(25), true, accounts - 2},
+		{"MANIFEST-*", flipAt(50), false, accounts},
+		{"MANIFEST-*", nil, true, accounts},
 		{"marker.manifest*", nil, false, accounts},
 		{"marker.format*", nil, false, accounts},
 	} {
@@ -302,7 +309,11 @@ func TestDamageOnTheOnlyDiskCostsOnlyWhatItTouches(t *testing.T) {
 			r.restore(a, vfs.NewCrashableMem())
 			r.start(a)
 			r.stop(b)
-			r.spoil(r.sides[b].disk, r.files(r.sides[b].disk, "/data/meta/"+c.file)[0], c.how)
+			pick := slices.Min[[]string]
+			if c.file == "MANIFEST-*" {
+				pick = slices.Max // the one before is kept too
+			}
+			r.spoil(r.sides[b].disk, pick(r.files(r.sides[b].disk, "/data/meta/"+c.file)), c.how)
 			r.restart(b, r.sides[b].disk)
 			r.findDamage()
 			if !r.sides[b].Recovering() {

@@ -39,9 +39,10 @@ type collector struct {
 	reclaimed, rewritten atomic.Int64
 	doubted              sync.Map // of segment.ID
 
-	running sync.Mutex           // held during a pass, and guards the next two
-	earlier map[segment.ID]int64 // the segments that were here at the start; nil once takeOver has seen to them
-	live    map[segment.ID]int64 // the counts
+	running  sync.Mutex           // held during a pass, and guards the next three
+	earlier  map[segment.ID]int64 // the segments that were here at the start; nil once takeOver has seen to them
+	live     map[segment.ID]int64 // the counts
+	reviewed time.Time            // when the unread segments last were
 
 	mu     sync.Mutex
 	pauses int
@@ -144,6 +145,9 @@ func (c *collector) pass(ctx context.Context) error {
 			return err
 		}
 	}
+	if err := c.reviewUnread(ctx); err != nil {
+		return err
+	}
 	if err := c.cull(ctx); err != nil {
 		return err
 	}
@@ -155,7 +159,7 @@ func (c *collector) pass(ctx context.Context) error {
 	if c.space.low() {
 		share = worthwhileWhenLow
 	}
-	victims := slices.DeleteFunc(all, func(u usage) bool { return !u.wastes(share) })
+	victims := slices.DeleteFunc(all, func(u usage) bool { return !u.wastes(share) || c.isUnread(u.segment) })
 	slices.SortFunc(victims, func(a, b usage) int { return cmp.Compare(a.live, b.live) }) // the cheapest first
 	return c.space.explain(c.evacuate(ctx, victims))
 }

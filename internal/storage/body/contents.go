@@ -142,20 +142,19 @@ func (s *Store) current(lines []line) (items []item, err error) {
 }
 
 // listContents reads a segment that has no lines, and writes any that it should have. Mostly it is what a
-// crash has left, and needs none. But nothing else stands between such a segment and its removal.
+// crash has left, and needs none. But nothing else stands between such a segment and its removal, and
+// if the index has lost track of a body that was moved there, this is the last chance to find it.
 func (s *Store) listContents(ctx context.Context, id segment.ID) (end int64, err error) {
-	batch := s.db.NewBatch()
-	defer batch.Close()
-	scanErr := s.segments.Scan(s.codec, id, func(content mailbox.ContentID, _ int64, at segment.Location) {
-		if e, lookupErr := s.lookup(content); e.Location == at {
-			line{content, at}.put(batch)
+	whole, scanErr := s.segments.Scan(s.codec, id, func(content mailbox.ContentID, size int64, at segment.Location) {
+		named, adoptErr := s.adopt(content, entry{Location: at, size: size}, onlyUsed)
+		if err = cmp.Or(err, adoptErr); named {
 			end = at.Offset + at.Length
-		} else if !errors.Is(lookupErr, ErrMissing) {
-			err = cmp.Or(err, lookupErr)
 		}
 	})
 	if err = cmp.Or(scanErr, err, ctx.Err()); err != nil {
 		return 0, err
+	} else if !whole {
+		return 0, s.db.Set(unreadKey(id), nil, pebble.NoSync)
 	}
-	return end, batch.Commit(pebble.NoSync)
+	return end, nil
 }

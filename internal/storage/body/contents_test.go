@@ -71,6 +71,21 @@ func TestASegmentWithNoTableOfContentsKeepsItsBodies(t *testing.T) {
 	})
 }
 
+func TestABodyThatTheIndexHasLostTrackOfIsAdopted(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		disk := vfs.NewMem()
+		s := bodytest.Open(t, disk, "")
+		id := s.Deliver(bodytest.Noise(1000))
+		forget(t, s, "CN")
+		must.Succeed(t, s.Options.DB.Delete(append([]byte{'b'}, id[:]...), pebble.Sync))
+		s.Stop()
+
+		s = bodytest.Open(t, disk, "")
+		time.Sleep(time.Minute)
+		must.Succeed(t, s.Get(id))
+	})
+}
+
 func TestABodyThatNoMessageCameForGoesAfterARestart(t *testing.T) {
 	fakeclock.Test(t, func(t *testing.T) {
 		disk := vfs.NewMem()

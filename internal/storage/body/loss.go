@@ -62,12 +62,16 @@ func (s *Store) list(id mailbox.ContentID, peerToo bool) (changed bool, err erro
 	if err := s.db.Set(lossKey(id), value, pebble.NoSync); err != nil {
 		return false, err
 	}
-	s.losses.version.Add(1)
+	s.losses.changed()
+	return true, nil
+}
+
+func (l *losses) changed() {
+	l.version.Add(1)
 	select {
-	case s.losses.grew <- struct{}{}:
+	case l.grew <- struct{}{}:
 	default:
 	}
-	return true, nil
 }
 
 // listIfDamaged goes by the entry as it is now, since a good copy may have replaced the one that was read.

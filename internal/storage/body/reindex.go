@@ -28,11 +28,14 @@ func Reindex(fs vfs.FS, dir string, db *pebble.DB) (int64, error) {
 		scans.Go(func() error {
 			batch := db.NewBatch()
 			defer batch.Close()
-			if err := segments.Scan(codec, id, func(content mailbox.ContentID, size int64, at segment.Location) {
+			whole, err := segments.Scan(codec, id, func(content mailbox.ContentID, size int64, at segment.Location) {
 				entry{Location: at, size: size}.add(batch, content)
 				found.Add(1)
-			}); err != nil {
+			})
+			if err != nil {
 				return err
+			} else if !whole {
+				_ = batch.Set(unreadKey(id), nil, nil) // can't fail without an index
 			}
 			return batch.Commit(pebble.NoSync)
 		})

@@ -50,6 +50,9 @@ type scrub struct {
 func (s *Store) Scrub(ctx context.Context, from ScrubPlace, pace int64, checked func(at ScrubPlace, id mailbox.ContentID, found Finding)) error {
 	c := &scrub{Store: s, at: from, pace: pace, checked: checked}
 	if !from.Indexed {
+		if err := s.readAgain(ctx); err != nil {
+			return err
+		}
 		if err := c.index(ctx); err != nil {
 			return err
 		}

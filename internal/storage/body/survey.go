@@ -61,8 +61,8 @@ func (c *collector) takeOver(ctx context.Context) error {
 				return fmt.Errorf("reading %v: %w", id, err)
 			}
 		}
-		if end == 0 {
-			continue // the whole segment is about to go
+		if end == 0 || c.isUnread(id) {
+			continue // the whole segment is about to go, or none of it may
 		}
 		if err := c.segments.Cut(id, end); err != nil {
 			c.log.Warn("can't cut off a segment's tail; it will go when the segment is collected", "err", err)

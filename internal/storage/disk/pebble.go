@@ -21,6 +21,8 @@ const (
 	// compactionPause follows one that found no room. Pebble would start the next at once.
 	compactionPause = 2 * time.Second
 	retryEvery      = 50 * time.Millisecond
+	// filePatience is how long to wait for a descriptor. Not for ever: they may all be held by clients that wait for us.
+	filePatience = 20 * time.Second
 )
 
 // Options says where a database lives.
@@ -32,6 +34,8 @@ type Options struct {
 	// MemTableSize is Pebble's, which bounds the length of a log.
 	MemTableSize int64
 	Log          *slog.Logger
+	// Fatal, if set, is called instead of failing to start a log for want of a descriptor, at which Pebble would panic.
+	Fatal func(error)
 }
 
 // PebbleFS is the file system to give Pebble, which takes a full disk as fatal.
@@ -94,8 +98,24 @@ func (fs *PebbleFS) LastLog() bool {
 	return fs.Waiting() && fs.started.Load() >= spareLogs-1
 }
 
-// Retry calls write until it has another outcome than a full disk.
-func (fs *PebbleFS) Retry(write func() error) error {
+func outOfFiles(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
+}
+
+func (fs *PebbleFS) awaitFiles(attempt func() error) error {
+	err := attempt()
+	if outOfFiles(err) {
+		fs.o.Log.Warn("no file can be opened even for metadata: waiting, but raise the limit on open files", "err", err)
+		for began := time.Now(); outOfFiles(err) && time.Since(began) < filePatience; err = attempt() {
+			time.Sleep(retryEvery)
+		}
+	}
+	return err
+}
+
+// Retry repeats an attempt until it has another outcome than a full disk. It waits for a while for a descriptor too.
+func (fs *PebbleFS) Retry(attempt func() error) error {
+	write := func() error { return fs.awaitFiles(attempt) }
 	err := write()
 	if !NoSpace(err) {
 		return err
@@ -228,6 +248,9 @@ func (fs *PebbleFS) open(name string, open func() (vfs.File, error)) (f vfs.File
 		fs.started.Add(1)
 	}
 	if err := fs.Retry(func() error { f, err = open(); return err }); err != nil {
+		if isLog(name) && outOfFiles(err) && fs.o.Fatal != nil {
+			fs.o.Fatal(err)
+		}
 		return nil, err
 	}
 	return patientFile{f, fs}, nil
@@ -241,7 +264,7 @@ func (fs *PebbleFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 	// Pebble creates a manifest and the marker that names it under one
 	// sync, and won't open again if a power loss keeps only the marker.
 	if strings.HasPrefix(fs.PathBase(name), "marker.") {
-		if err := SyncDir(fs, dir); err != nil {
+		if err := fs.awaitFiles(func() error { return SyncDir(fs, dir) }); err != nil {
 			return nil, err
 		}
 	}
@@ -266,7 +289,15 @@ func (fs *PebbleFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 
 // ReuseForWrite implements vfs.FS.
 func (fs *PebbleFS) ReuseForWrite(from, to string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return fs.open(to, func() (vfs.File, error) { return fs.FS.ReuseForWrite(from, to, category) })
+	return fs.open(to, func() (vfs.File, error) {
+		f, err := fs.FS.ReuseForWrite(from, to, category)
+		if err != nil {
+			if _, missing := fs.Stat(to); missing == nil {
+				from = to // it has been renamed, and only opening it has failed
+			}
+		}
+		return f, err
+	})
 }
 
 // Rename implements vfs.FS.

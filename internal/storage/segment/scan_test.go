@@ -34,7 +34,7 @@ func TestAScanGoesOnPastDamageAndIsNotTakenInByAMessage(t *testing.T) {
 	add(empty, true)
 	add(genuine[:len(genuine)/2], false)
 
-	err := d.Scan(c, want[0].Segment, func(_ mailbox.ContentID, _ int64, at Location) { got = append(got, at) })
+	_, err := d.Scan(c, want[0].Segment, func(_ mailbox.ContentID, _ int64, at Location) { got = append(got, at) })
 	if err != nil || !slices.Equal(got, want) {
 		t.Errorf("found %v (%v), and not %v", got, err, want)
 	}

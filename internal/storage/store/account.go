@@ -33,6 +33,7 @@ type Account struct {
 
 	copy     *ledger.Unconfirmed // for the outbox, with the next commit
 	deferred bool                // and no answer waits for it
+	vouched  bool                // the next commit needs a frame
 	keptAll  bool                // the outbox has had all of the account since the start
 	kept     Ticket              // makes the last copy durable
 }
@@ -216,12 +217,15 @@ func (a *Account) Commit() (Ticket, error) {
 		}
 		a.s.queue.add(a.queued)
 		a.batch, a.queued = nil, Queue{}
+		if a.vouched {
+			a.s.outbox.demand()
+		}
 	}
 	if a.copy != nil && a.s.outbox.add(a.name, a.copy, a.deferred) {
 		a.kept = a.s.ticket()
 	}
 	// What a step only reads may be an earlier run's change, whose copy has only just been made.
-	if a.copy, a.deferred = nil, false; !wrote && uint64(a.kept) <= a.s.Seq() {
+	if a.copy, a.deferred, a.vouched = nil, false, false; !wrote && uint64(a.kept) <= a.s.Seq() {
 		return 0, nil
 	}
 	a.s.unsynced.Store(true)

@@ -1,24 +1,30 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinbox.dev/twinbox/internal/storage/disk"
 )
 
-// Check reads every table from the disk, so that damage is found before the peer or a backup has to stand in for it.
-// If there is any, the store fails. It has the outbox written afresh too.
+// Check reads every file that a start needs, so that damage is found before the peer or a backup has to stand in for it.
+// It mends what the running server still knows. If a table or the manifest is damaged, the store fails.
 func (s *Store) Check(ctx context.Context) error { return s.CheckFrom(ctx, 0, func(uint64, int64) {}) }
 
-// CheckFrom is Check for the tables above a number. It calls read with the number and the size of each, in order.
+// CheckFrom is Check, but leaves out the tables up to a number. It calls read with the number and the size of each other, in order.
 func (s *Store) CheckFrom(ctx context.Context, after uint64, read func(table uint64, size int64)) error {
-	s.outbox.doubted.Store(true)
+	if err := cmp.Or(s.Err(), s.checkFiles(ctx)); err != nil {
+		return cmp.Or(s.Err(), err)
+	}
 	tables, err := s.tables()
 	for _, number := range slices.Sorted(maps.Keys(tables)) {
 		if err = errors.Join(err, ctx.Err(), s.Err()); err != nil {
@@ -27,7 +33,7 @@ func (s *Store) CheckFrom(ctx context.Context, after uint64, read func(table uin
 			continue
 		}
 		table := tables[number]
-		name := s.opts.FS.PathJoin(s.path(metaDir), table.BackingSSTNum.String()+".sst")
+		name := s.opts.FS.PathJoin(s.path(metaDir), table.BackingSSTNum.String()+tableSuffix)
 		err = s.checkTable(ctx, name)
 		if errors.Is(err, fs.ErrNotExist) {
 			if now, _ := s.tables(); now[number] == nil {
@@ -53,21 +59,107 @@ func (s *Store) tables() (map[uint64]*pebble.SSTableInfo, error) {
 	return tables, err
 }
 
-// checkTable has a reader of its own, as Pebble's would answer from its cache.
 func (s *Store) checkTable(ctx context.Context, name string) error {
-	f, err := s.opts.FS.Open(name)
+	table, err := openTable(ctx, s.opts.FS, name)
 	if err != nil {
 		return err
 	}
-	readable, err := sstable.NewSimpleReadable(f)
-	if err != nil {
-		return errors.Join(err, f.Close())
-	}
-	defaults := new(pebble.Options)
-	defaults.EnsureDefaults()
-	table, err := sstable.NewReader(ctx, readable, defaults.MakeReaderOptions())
-	if err != nil {
-		return errors.Join(err, readable.Close())
-	}
 	return errors.Join(table.ValidateBlockChecksums(), table.Close())
+}
+
+// checkFiles sees to all but the tables. The outbox comes first, as a recovery will need it.
+func (s *Store) checkFiles(ctx context.Context) error {
+	select {
+	case s.checking <- struct{}{}:
+		defer func() { <-s.checking }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	outboxErr := s.checkOutbox()
+	spoilt, err := s.audit.Spoilt(s.opts.FS)
+	for _, name := range spoilt {
+		err = cmp.Or(err, s.mend(ctx, name))
+	}
+	return cmp.Or(err, s.replaceMarkers(), outboxErr)
+}
+
+func (s *Store) noteSpoilt(name string) {
+	s.opts.Log.Warn("a file of metadata is damaged or missing: replacing it, but check the disk", "file", name)
+}
+
+func (s *Store) checkOutbox() error {
+	spoilt, err := s.outbox.audit.Spoilt(s.opts.FS)
+	if err != nil || len(spoilt) == 0 {
+		s.outbox.doubted.Store(true) // which also drops what the peer has confirmed
+		return err
+	}
+	s.noteSpoilt(spoilt[0])
+	s.outbox.Abandon()
+	if err := s.renewOutbox(); err != nil {
+		return err
+	}
+	for _, name := range spoilt {
+		s.outbox.audit.Forget(name) // if it was missing, the renewal has not removed it
+	}
+	return nil
+}
+
+func (s *Store) mend(ctx context.Context, name string) (err error) {
+	switch base := s.opts.FS.PathBase(name); {
+	case strings.HasPrefix(base, manifestPrefix):
+		err = fmt.Errorf("%s is not as it was written", name)
+		s.failRead(err)
+	case strings.HasSuffix(base, logSuffix):
+		s.noteSpoilt(name)
+		err = s.flush(ctx) // all that it held is in memory too
+	case strings.HasPrefix(base, optionsPrefix):
+		s.noteSpoilt(name)
+		return s.rewriteOptions(name)
+	}
+	if err == nil {
+		s.audit.Forget(name)
+	}
+	return err
+}
+
+func (s *Store) flush(ctx context.Context) error {
+	if s.Cramped() || s.fs.LastLog() {
+		return fmt.Errorf("a log in %s is damaged, and the disk has too little room to replace it", s.path(metaDir))
+	}
+	flushed, err := s.db.AsyncFlush()
+	if err != nil {
+		return err
+	}
+	select {
+	case <-flushed:
+		return nil
+	case <-s.stopped:
+		return s.Err()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (s *Store) rewriteOptions(name string) error {
+	o := s.pebbleOptions()
+	o.EnsureDefaults()
+	f, err := s.audit.Wrap(s.opts.FS).Create(name, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write([]byte(o.String()))
+	return errors.Join(err, f.Sync(), f.Close(), disk.SyncDir(s.opts.FS, s.path(metaDir)))
+}
+
+// replaceMarkers makes again the empty files whose names say which manifest is current, and in which format.
+func (s *Store) replaceMarkers() error {
+	names, err := s.opts.FS.List(s.path(metaDir))
+	if err != nil {
+		return err
+	}
+	for _, marker := range missingMarkers(names) {
+		s.noteSpoilt(s.opts.FS.PathJoin(s.path(metaDir), marker))
+		err = cmp.Or(err, s.mark(s.opts.FS.PathJoin(metaDir, marker)))
+	}
+	return err
 }

@@ -32,10 +32,18 @@ func isDamage(err error) bool {
 	switch {
 	case pebble.IsCorruptionError(err), !errors.As(err, &errno), errno == syscall.ENOENT:
 		return true
-	case errors.As(err, &op) && op.Op == "read": // a bad sector, or the file system's own checksum
-		return errno == syscall.EIO || errno == syscall.EBADMSG || errno == syscall.EUCLEAN
+	case errors.As(err, &op) && op.Op == "read":
+		return disk.Unreadable(errno)
 	}
 	return false
+}
+
+// unlessDamage returns an error that a later attempt might not meet.
+func unlessDamage(err error) error {
+	if err != nil && isDamage(err) {
+		return nil
+	}
+	return err
 }
 
 // failRead is Fail for an error in reading the metadata. If that is damage, it leaves word for the next start.
@@ -46,11 +54,7 @@ func (s *Store) failRead(err error) {
 	}
 	s.stop(err, func() error {
 		s.opts.Log.Error("the metadata is damaged", "dir", s.path(metaDir), "err", err.Error()) // as an error, Pebble's would come with a stack
-		mark, markErr := s.opts.FS.Create(s.path(damageFile), vfs.WriteCategoryUnspecified)
-		if markErr == nil {
-			markErr = errors.Join(mark.Close(), disk.SyncDir(s.opts.FS, s.opts.Dir))
-		}
-		if markErr != nil {
+		if markErr := s.mark(damageFile); markErr != nil {
 			return fmt.Errorf("the metadata in %s is damaged (%w), and can't be set aside: %w", s.opts.Dir, err, markErr)
 		}
 		return fmt.Errorf("%w in %s: %w", ErrDamaged, s.opts.Dir, err)
@@ -66,6 +70,7 @@ func (s *Store) listenForDamage(o *pebble.Options) {
 }
 
 // watchedFS reports the tables that are cut short or unreadable, which Pebble takes for passing errors.
+// It repeats a read that fails, so that one which is passing starts no recovery.
 type watchedFS struct {
 	vfs.FS
 	s *Store
@@ -73,8 +78,11 @@ type watchedFS struct {
 
 func (w watchedFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
 	f, err := w.FS.Open(name, opts...)
-	if err != nil || !strings.HasSuffix(name, ".sst") {
-		return f, err
+	if err != nil {
+		return nil, err
+	}
+	if f = (disk.Insistent{File: f}); !strings.HasSuffix(name, tableSuffix) {
+		return f, nil
 	}
 	return watchedTable{f, name, w.s}, nil
 }
@@ -133,16 +141,33 @@ func (s *Store) checkChain() error {
 	return err
 }
 
-// checkEnd compares the end of Pebble's history with the outbox's last frame, if there is one. The two
-// are synced side by side, so a crash may leave Pebble one sync behind. But not once the witness has been told of it.
+// checkEnd compares the end of Pebble's history with the outbox's last frame, if there is one.
 func (s *Store) checkEnd(last *frame, seen *protocol.Witness) error {
 	if last == nil {
 		return nil
 	}
+	var replayed epochs
+	if _, err := s.read([]byte{replayedKey}, &replayed); err != nil || slices.Contains(replayed, last.at.Epoch) {
+		return err // a recovery has made of those frames all that can be made
+	}
+	// Earlier releases synced the two side by side, so a crash could leave Pebble one sync behind, unless the witness had been told of it.
 	reached := s.disk.Epochs.Reached(last.at.Epoch)
 	witnessed := seen != nil && seen.Epochs.Reached(last.at.Epoch) >= last.at.Seq
-	if reached < last.at.Seq && (witnessed || reached+1 < last.at.Seq) {
+	if reached < last.at.Seq && (last.follows || witnessed || reached+1 < last.at.Seq) {
 		return errors.New("its latest changes are missing: a log has been cut short or deleted")
 	}
 	return nil
+}
+
+// checkLogs is for metadata that is behind its witness. That may be an old disk. But if a log goes on beyond
+// where Pebble stops, the rest is here, and only a recovery can save it.
+func (s *Store) checkLogs(seen *protocol.Witness) error {
+	if seen == nil || len(s.disk.Epochs) == 0 || s.disk.Position().Seq >= seen.Epochs.Reached(s.disk.Position().Epoch) {
+		return nil
+	}
+	logs, err := readLogs(s.opts.FS, s.path(metaDir))
+	if i := slices.IndexFunc(logs, func(l logFile) bool { return l.holed }); i >= 0 {
+		return fmt.Errorf("part of the log %s can't be read", logs[i].name)
+	}
+	return err
 }

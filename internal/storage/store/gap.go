@@ -30,3 +30,13 @@ func (s *Store) LeftOut() Gap {
 	}
 	return s.gap
 }
+
+func (g Gap) String() string {
+	switch g {
+	case NoGap:
+		return "nothing"
+	case GapConfirmed:
+		return "perhaps records that the peer had"
+	}
+	return "perhaps changes that only this side had"
+}

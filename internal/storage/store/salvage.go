@@ -3,63 +3,181 @@ package store
 import (
 	"bytes"
 	"log/slog"
+	"maps"
 	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/protocol"
+	"twinbox.dev/twinbox/internal/storage/body"
+	"twinbox.dev/twinbox/internal/storage/disk"
 )
 
 // salvage reads around the damage in a store that has been set aside. A key that Pebble returns
 // has its latest value, since a read fails if any table that might hold a later one is unreadable.
 // There is no telling where a damaged stretch ends, so each range is read from both of its ends.
-type salvage struct{ *Store }
-
-// openSalvage gives an empty one if the store can't be opened at all.
-func openSalvage(o Options, dir string) (salvage, error) {
-	var err error
-	// The options are not needed. Without its logs a store is only older.
-	for _, hidden := range [][]string{{"OPTIONS-"}, {"OPTIONS-", ".log"}} {
-		s := newStore(Options{FS: patched{unlocked{o.FS}, hidden}, Dir: dir, Log: slog.New(slog.DiscardHandler)})
-		s.readOnly = true
-		po := s.pebbleOptions()
-		po.DisableConsistencyCheck = true // a table that is missing spoils only its own keys
-		if s.db, err = openPebble(dir, po); err == nil {
-			return salvage{s}, nil
-		} else if !isDamage(err) {
-			return salvage{}, err
-		}
-	}
-	o.Log.Warn("nothing can be read of the damaged metadata, so only the peer has what it had confirmed", "err", err.Error())
-	return salvage{}, nil
+type salvage struct {
+	*Store       // nil if there is none
+	doubted bool // something may be missing from it, or out of date, though every read succeeds
 }
 
-// patched gives Pebble a folder's list without the names that have a hidden part, and with
-// markers of the lowest rank, which stand in for any that have been deleted.
+// openSalvage changes nothing in the damaged store.
+func (s *Store) openSalvage(end ledger.Position, seen *protocol.Witness) (salvage, error) {
+	fsys, dir := s.opts.FS, s.path(damagedDir)
+	names, err := listIfThere(fsys, dir)
+	if err != nil {
+		return salvage{}, err
+	}
+	logs, err := readLogs(fsys, dir)
+	if err != nil {
+		return salvage{}, err
+	}
+	tables := numbered(names, tableSuffix)
+	damaged, err := s.openPatched(logs)
+	switch {
+	case err == nil && !damaged.overlooks(tables):
+		return damaged, nil
+	case err == nil && damaged.hasAll(tables) && damaged.complete(end, seen): // that table was being written
+		return damaged, nil
+	case err == nil:
+		damaged.close()
+	case !isDamage(err):
+		return salvage{}, err
+	}
+	if len(tables)+len(logs) == 0 {
+		s.opts.Log.Warn("nothing is left of the damaged metadata, so only the peer has what it had confirmed")
+		return salvage{}, nil
+	}
+	s.opts.Log.Warn("the manifest of the damaged metadata can't be relied on: reading its tables without it", "tables", len(tables))
+	return s.openMerged(tables, logs)
+}
+
+func (s *Store) newSalvage(fsys vfs.FS, dir string) salvage {
+	damaged := newStore(Options{FS: fsys, Dir: dir, Log: slog.New(slog.DiscardHandler)})
+	damaged.readOnly = true
+	return salvage{Store: damaged}
+}
+
+// openPatched has Pebble open the store, with all that can be read of its logs.
+func (s *Store) openPatched(logs []logFile) (damaged salvage, err error) {
+	fsys := patched{unlocked{s.opts.FS}, map[string]logFile{}}
+	damaged = s.newSalvage(fsys, s.path(damagedDir))
+	for _, log := range logs {
+		fsys.logs[log.name] = log
+	}
+	damaged.doubted = !unbroken(logs)
+	o := damaged.pebbleOptions()
+	o.DisableConsistencyCheck = true // a table that is missing spoils only its own keys
+	damaged.db, err = openPebble(s.path(damagedDir), o)
+	return damaged, err
+}
+
+// overlooks reports whether the manifest may end too early, as there is a table that is later than all that it knows of.
+func (s salvage) overlooks(tables []string) bool {
+	if len(tables) == 0 {
+		return false
+	}
+	known, _ := s.tables() // it can fail only if asked for their properties
+	last, _ := numberOf(tables[len(tables)-1], tableSuffix)
+	return !slices.ContainsFunc(slices.Collect(maps.Keys(known)), func(number uint64) bool { return number >= last })
+}
+
+// hasAll reports whether every table that the manifest names is there.
+func (s salvage) hasAll(tables []string) bool {
+	known, _ := s.tables()
+	for _, table := range known {
+		if !slices.Contains(tables, table.BackingSSTNum.String()+tableSuffix) {
+			return false
+		}
+	}
+	return true
+}
+
+// openMerged copies all that the tables and logs say into a new database.
+func (s *Store) openMerged(tables []string, logs []logFile) (merged salvage, err error) {
+	merged = s.newSalvage(disk.ForPebble(disk.Options{FS: s.opts.FS, Dir: s.path(mergedDir), Ballast: body.Ballast(s.opts.FS, s.BodyDir()), Log: s.opts.Log}), s.path(mergedDir))
+	merged.doubted = true
+	o := merged.pebbleOptions()
+	o.ReadOnly, o.DisableWAL, o.Logger = false, true, pebbleLog{s}
+	if merged.db, err = pebble.Open(s.path(mergedDir), o); err != nil {
+		return salvage{}, err
+	}
+	if err := mergeInto(merged.db, s.opts.FS, s.path(damagedDir), tables, logs); err != nil {
+		merged.close()
+		return salvage{}, err
+	}
+	return merged, nil
+}
+
+// patched is a damaged store's folder as Pebble can open it. It has no options, which are not needed, logs
+// with no damage in them, and markers in place of any that have been deleted.
 type patched struct {
 	vfs.FS
-	hidden []string
+	logs map[string]logFile
 }
 
 func (p patched) List(dir string) ([]string, error) {
 	names, err := p.FS.List(dir)
-	names = slices.DeleteFunc(names, func(name string) bool {
-		return slices.ContainsFunc(p.hidden, func(part string) bool { return strings.Contains(name, part) })
-	})
-	manifests := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !strings.HasPrefix(name, "MANIFEST-") })
-	if len(manifests) > 0 {
-		names = append(names, "marker.manifest.000000."+slices.Max(manifests), "marker.format-version.000000."+pebbleFormat.String())
+	names = slices.DeleteFunc(names, func(name string) bool { return strings.HasPrefix(name, optionsPrefix) })
+	return append(names, missingMarkers(names)...), err
+}
+
+// missingMarkers returns the stand-ins for those that are not among the names.
+func missingMarkers(names []string) (markers []string) {
+	with := func(prefix string) []string {
+		return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !strings.HasPrefix(name, prefix) })
 	}
-	return names, err
+	manifests := with(manifestPrefix)
+	if len(manifests) > 0 && len(with(manifestMarker)) == 0 {
+		markers = append(markers, manifestMarker+"000001."+slices.MaxFunc(manifests, byNumber))
+	}
+	if len(manifests) > 0 && len(with(formatMarker)) == 0 {
+		markers = append(markers, formatMarker+"000001."+pebbleFormat.String())
+	}
+	return markers
+}
+
+func (p patched) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	log, isLog := p.logs[p.PathBase(name)]
+	if !isLog {
+		return p.FS.Open(name, options...)
+	}
+	var mended bytes.Buffer
+	w := record.NewWriter(&mended)
+	for _, batch := range log.batches {
+		_, _ = w.WriteRecord(batch) // to memory
+	}
+	err := w.Close()
+	return vfs.NewMemFile(mended.Bytes()), err
 }
 
 func (s salvage) close() {
 	if s.Store != nil {
 		_ = s.db.Close() // it was only read
 	}
+}
+
+// gap comes after all has been read. It returns the gap that the store had from a recovery of its own, and whether
+// the store is known to have been read whole.
+func (s salvage) gap(end ledger.Position, seen *protocol.Witness) (inherited Gap, whole bool) {
+	if s.Store == nil {
+		return NoGap, false
+	}
+	whole = s.complete(end, seen) && !s.doubted && s.Err() == nil
+	return s.LeftOut(), whole
+}
+
+// complete reports whether the store's history has no gap, and reaches the outbox's end and the witness's.
+func (s salvage) complete(end ledger.Position, seen *protocol.Witness) bool {
+	if s.readSelf() != nil || s.checkChain() != nil || seen == nil || len(seen.Epochs) == 0 {
+		return false
+	}
+	witnessed := seen.Epochs[len(seen.Epochs)-1]
+	return s.Store.disk.Epochs.Reached(end.Epoch) >= end.Seq && s.Store.disk.Epochs.Reached(witnessed.Epoch) >= witnessed.Seq
 }
 
 // trouble returns an error that a later attempt might not meet.
@@ -105,7 +223,11 @@ func (s salvage) walk(bounds *pebble.IterOptions, start, step func(*pebble.Itera
 	}
 	for ok := start(it); ok; ok = step(it) {
 	}
-	return it.Close()
+	err = it.Close()
+	if err != nil {
+		s.failRead(err)
+	}
+	return err
 }
 
 func (s salvage) account(name string) ledger.KV { return salvagedAccount{s.Account(name), s} }

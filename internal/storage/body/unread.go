@@ -1,0 +1,139 @@
+package body
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"io/fs"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/storage/disk"
+	"twinbox.dev/twinbox/internal/storage/segment"
+)
+
+// A segment that could not be read whole when it was indexed may hold bodies that the index lacks. It is read again
+// now and then, and is neither cut nor collected until that works, or every body that is in use has a sound copy.
+//
+//	'U' segment
+const unreadPrefix = 'U'
+
+// readAgainEvery spares a failing disk.
+const readAgainEvery = 10 * time.Minute
+
+func unreadKey(id segment.ID) []byte {
+	return binary.BigEndian.AppendUint64([]byte{unreadPrefix}, uint64(id))
+}
+
+func (s *Store) isUnread(id segment.ID) bool {
+	_, found, err := disk.Get(s.db, unreadKey(id), disk.Unlikely)
+	return found || err != nil
+}
+
+func (s *Store) unread() (ids []segment.ID, err error) {
+	it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: []byte{unreadPrefix}, UpperBound: []byte{unreadPrefix + 1}})
+	if err != nil {
+		return nil, err
+	}
+	for it.First(); it.Valid(); it.Next() {
+		ids = append(ids, segment.ID(binary.BigEndian.Uint64(it.Key()[1:])))
+	}
+	return ids, it.Close()
+}
+
+// readAgain adopts what can now be read of those segments.
+func (s *Store) readAgain(ctx context.Context) error {
+	if s.collector == nil { // a backup is only read
+		return nil
+	}
+	if err := s.enter(); err != nil {
+		return err
+	}
+	defer s.leave()
+	ids, err := s.unread()
+	for _, id := range ids {
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			break
+		}
+		whole, scanErr := s.segments.Scan(s.codec, id, func(content mailbox.ContentID, size int64, at segment.Location) {
+			_, adoptErr := s.adopt(content, entry{Location: at, size: size}, usedOrNot)
+			err = cmp.Or(err, adoptErr)
+		})
+		if errors.Is(scanErr, fs.ErrNotExist) {
+			whole, scanErr = true, nil
+		}
+		if err = cmp.Or(err, scanErr); err == nil && whole {
+			err = s.db.Delete(unreadKey(id), pebble.NoSync)
+		}
+	}
+	return err
+}
+
+// which says which bodies to adopt.
+type which bool
+
+const (
+	onlyUsed  which = false
+	usedOrNot which = true
+)
+
+// adopt points the index at a sound record that a scan has found, unless it knows of another. It reports whether the index now names this one.
+func (s *Store) adopt(id mailbox.ContentID, found entry, wanted which) (named bool, err error) {
+	s.replacing.Lock()
+	defer s.replacing.Unlock()
+	defer s.lock(id).Unlock()
+	v, err := s.view()
+	if err != nil {
+		return false, err
+	}
+	it, err := v.find(id)
+	if err = errors.Join(err, v.Close()); err != nil {
+		return false, err
+	}
+	batch := s.db.NewBatch()
+	defer batch.Close()
+	switch {
+	case it.Location == found.Location:
+		line{id, found.Location}.put(batch)
+		return true, batch.Commit(pebble.NoSync)
+	case s.seemsSound(it), !it.referenced && wanted == onlyUsed:
+		return false, nil
+	}
+	s.filter.add(id)
+	found.add(batch, id)
+	s.collector.doubt(found.Segment)
+	defer s.losses.changed() // it may be listed
+	return true, batch.Commit(pebble.NoSync)
+}
+
+var errLacking = errors.New("a body has no sound copy")
+
+// reviewUnread reads those segments again if that is due, and gives them up once no body can be in them alone.
+func (c *collector) reviewUnread(ctx context.Context) error {
+	ids, err := c.unread()
+	if err != nil || len(ids) == 0 || time.Since(c.reviewed) < readAgainEvery {
+		return err
+	}
+	c.reviewed = time.Now()
+	if err := c.readAgain(ctx); err != nil {
+		return err
+	}
+	err = c.eachUsed(ctx, func(it item) error {
+		if !c.seemsSound(it) {
+			return errLacking
+		}
+		return nil
+	})
+	if errors.Is(err, errLacking) {
+		return nil
+	}
+	for _, id := range ids {
+		if err == nil {
+			err = c.db.Delete(unreadKey(id), pebble.NoSync)
+		}
+	}
+	return err
+}

@@ -1,0 +1,159 @@
+package store
+
+import (
+	"cmp"
+	"encoding/binary"
+	"hash/crc32"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/batchrepr"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinbox.dev/twinbox/internal/storage/disk"
+)
+
+// Pebble reads a log only up to its first damage, or not at all. This reads on.
+//
+// A log is blocks of chunks. A chunk is a checksum (4), the length of its payload (2), its kind (1), the log's
+// number (4), in later formats an offset (8), and the payload. One chunk holds a batch, or several in a row do.
+const (
+	logBlock = 32 << 10
+
+	shortHeader, firstShortKind = 11, 5
+	longHeader, firstLongKind   = 19, 9
+)
+
+// part says which part of a batch a chunk holds. The kinds of each format are in this order.
+type part byte
+
+const (
+	onlyPart part = iota
+	firstPart
+	middlePart
+	lastPart
+	parts
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// logFile is what can be read of one log.
+type logFile struct {
+	name    string
+	batches [][]byte
+	holed   bool // it has a stretch that can't be read, and that is not simply its end
+}
+
+// numberOf returns the number of a file of Pebble's, if its name has that suffix.
+func numberOf(name, suffix string) (uint64, bool) {
+	digits, ok := strings.CutSuffix(name, suffix)
+	number, err := strconv.ParseUint(digits, 10, 64)
+	return number, ok && err == nil
+}
+
+// numbered returns the files of one kind, oldest first.
+func numbered(names []string, suffix string) []string {
+	names = slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		_, ok := numberOf(name, suffix)
+		return !ok
+	})
+	slices.SortFunc(names, byNumber)
+	return names
+}
+
+// byNumber orders names that differ only in a number.
+func byNumber(a, b string) int { return cmp.Or(len(a)-len(b), strings.Compare(a, b)) }
+
+// readLogs returns those in a folder, oldest first. Some may have been flushed, and wait to be reused.
+func readLogs(fsys vfs.FS, dir string) (logs []logFile, err error) {
+	names, err := listIfThere(fsys, dir)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range numbered(names, logSuffix) {
+		data, whole, err := disk.GleanFile(fsys, fsys.PathJoin(dir, name))
+		if err != nil {
+			return nil, err
+		}
+		number, _ := numberOf(name, logSuffix)
+		batches, holed := batchesIn(data, uint32(number))
+		logs = append(logs, logFile{name, batches, holed || !whole})
+	}
+	return logs, nil
+}
+
+func batchesIn(data []byte, number uint32) (batches [][]byte, holed bool) {
+	var begun []byte // nil between batches
+	skipped := false
+	for at := 0; at < len(data); {
+		room := logBlock - at%logBlock
+		payload, which, size := chunkAt(data[at:min(at+room, len(data))], number)
+		if size == 0 {
+			skipped = skipped || room >= longHeader // less is padding
+			at++
+			continue
+		}
+		if skipped {
+			holed, begun, skipped = true, nil, false
+		}
+		switch at += size; {
+		case which == onlyPart || which == firstPart:
+			begun = append([]byte{}, payload...)
+		case begun != nil:
+			begun = append(begun, payload...)
+		}
+		if which == onlyPart || which == lastPart {
+			if len(begun) >= batchrepr.HeaderLen {
+				batches = append(batches, begun)
+			}
+			begun = nil
+		}
+	}
+	return batches, holed
+}
+
+// chunkAt returns a size of 0 unless a sound chunk of this log is at the start of data.
+func chunkAt(data []byte, number uint32) (payload []byte, which part, size int) {
+	if len(data) < shortHeader || binary.LittleEndian.Uint32(data[7:]) != number {
+		return nil, 0, 0
+	}
+	header, which := shortHeader, part(data[6]-firstShortKind)
+	if data[6] >= firstLongKind {
+		header, which = longHeader, part(data[6]-firstLongKind)
+	}
+	size = header + int(binary.LittleEndian.Uint16(data[4:]))
+	if which >= parts || size > len(data) {
+		return nil, 0, 0
+	}
+	// Pebble stores a checksum rotated, and with a constant added.
+	if sum := crc32.Checksum(data[6:size], castagnoli); binary.LittleEndian.Uint32(data) != (sum>>15|sum<<17)+0xa282ead8 {
+		return nil, 0, 0
+	}
+	return data[header:size], which, size
+}
+
+// span returns the sequence numbers that a log's batches took: from the first, and up to but without the second.
+func (l logFile) span() (from, to uint64) {
+	first, _ := batchrepr.ReadHeader(l.batches[0])
+	last, _ := batchrepr.ReadHeader(l.batches[len(l.batches)-1])
+	return uint64(first.SeqNum), uint64(last.SeqNum) + uint64(last.Count)
+}
+
+// unbroken reports whether nothing is missing in the logs, or between them.
+func unbroken(logs []logFile) bool {
+	var next uint64
+	for _, log := range logs {
+		if log.holed {
+			return false
+		} else if len(log.batches) == 0 {
+			continue
+		}
+		from, to := log.span()
+		if next != 0 && from != next {
+			return false
+		}
+		next = to
+	}
+	return true
+}

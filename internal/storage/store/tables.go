@@ -1,0 +1,209 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"container/heap"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinbox.dev/twinbox/internal/storage/disk"
+)
+
+// The manifest only says which tables are current, and in which level each lies. Without it they can still be merged, since every
+// key has its sequence number. The result is right unless an obsolete table was still there, so nobody can vouch for it.
+
+// openTable has a reader of its own, as Pebble's would answer from its cache.
+func openTable(ctx context.Context, fsys vfs.FS, name string) (*sstable.Reader, error) {
+	f, err := fsys.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	readable, err := sstable.NewSimpleReadable(disk.Insistent{File: f})
+	if err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	defaults := new(pebble.Options)
+	defaults.EnsureDefaults()
+	table, err := sstable.NewReader(ctx, readable, defaults.MakeReaderOptions())
+	if err != nil {
+		return nil, errors.Join(err, readable.Close())
+	}
+	return table, nil
+}
+
+// cursor is a place in one table.
+type cursor struct {
+	sstable.Iterator
+	rank  int // higher for a later table
+	key   pebble.InternalKey
+	value []byte
+}
+
+// advance reports false at the table's end, or at damage.
+func (c *cursor) advance(first bool) bool {
+	step := c.Next
+	if first {
+		step = c.First
+	}
+	kv := step()
+	if kv == nil {
+		return false
+	}
+	var err error
+	c.key = kv.K
+	c.value, _, err = kv.Value(nil)
+	return err == nil
+}
+
+// cursors is a heap, with the latest version of the lowest key on top.
+type cursors []*cursor
+
+func (h cursors) Len() int      { return len(h) }
+func (h cursors) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
+func (h *cursors) Push(c any)   { *h = append(*h, c.(*cursor)) }
+
+func (h cursors) Less(i, j int) bool {
+	a, b := h[i], h[j]
+	return cmp.Or(bytes.Compare(a.key.UserKey, b.key.UserKey), cmp.Compare(b.key.SeqNum(), a.key.SeqNum()), b.rank-a.rank) < 0
+}
+
+func (h *cursors) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return last
+}
+
+// erased is a range of keys that was deleted.
+type erased struct {
+	from, to []byte
+	at       pebble.SeqNum
+}
+
+// merger merges tables.
+type merger struct {
+	tables  []*sstable.Reader
+	all     []*cursor
+	next    cursors
+	erased  []erased
+	highest pebble.SeqNum
+}
+
+// add passes over what is damaged. So is a table that was being written.
+func (m *merger) add(fsys vfs.FS, name string) error {
+	table, err := openTable(context.Background(), fsys, name)
+	if err != nil {
+		return unlessDamage(err)
+	}
+	m.tables = append(m.tables, table)
+	if err := unlessDamage(m.addErased(table)); err != nil {
+		return err
+	}
+	it, err := table.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
+	if err != nil {
+		return unlessDamage(err)
+	}
+	c := &cursor{Iterator: it, rank: len(m.all)}
+	if m.all = append(m.all, c); c.advance(true) {
+		heap.Push(&m.next, c)
+	}
+	return nil
+}
+
+func (m *merger) addErased(table *sstable.Reader) error {
+	it, err := table.NewRawRangeDelIter(context.Background(), sstable.NoFragmentTransforms, sstable.NoReadEnv)
+	if err != nil || it == nil {
+		return err
+	}
+	defer it.Close()
+	span, err := it.First()
+	for ; span != nil; span, err = it.Next() {
+		m.erased = append(m.erased, erased{bytes.Clone(span.Start), bytes.Clone(span.End), span.LargestSeqNum()})
+	}
+	return err
+}
+
+// each visits the keys that have a value, in order.
+func (m *merger) each(visit func(key, value []byte) error) error {
+	slices.SortFunc(m.erased, func(a, b erased) int { return bytes.Compare(a.from, b.from) })
+	var last []byte
+	var over []erased // the ranges that the key lies in
+	for len(m.next) > 0 {
+		c := m.next[0]
+		if key := c.key.UserKey; !bytes.Equal(key, last) {
+			last, m.highest = append(last[:0], key...), max(m.highest, c.key.SeqNum())
+			for ; len(m.erased) > 0 && bytes.Compare(m.erased[0].from, key) <= 0; m.erased = m.erased[1:] {
+				over = append(over, m.erased[0])
+			}
+			over = slices.DeleteFunc(over, func(e erased) bool { return bytes.Compare(e.to, key) <= 0 })
+			set := c.key.Kind() == pebble.InternalKeyKindSet || c.key.Kind() == pebble.InternalKeyKindSetWithDelete
+			if set && !slices.ContainsFunc(over, func(e erased) bool { return e.at > c.key.SeqNum() }) {
+				if err := visit(key, c.value); err != nil {
+					return err
+				}
+			}
+		}
+		if c.advance(false) {
+			heap.Fix(&m.next, 0)
+		} else if err := unlessDamage(heap.Pop(&m.next).(*cursor).Error()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (m *merger) close() (err error) {
+	for _, c := range m.all {
+		err = cmp.Or(err, unlessDamage(c.Close()))
+	}
+	for _, table := range m.tables {
+		_ = table.Close() // it was only read
+	}
+	return err
+}
+
+// mergeInto fills an empty database from the tables and the logs of a folder.
+func mergeInto(db *pebble.DB, fsys vfs.FS, dir string, tables []string, logs []logFile) (err error) {
+	var m merger
+	defer func() { err = cmp.Or(err, m.close()) }()
+	for _, name := range tables {
+		if err := m.add(fsys, fsys.PathJoin(dir, name)); err != nil {
+			return err
+		}
+	}
+	if err := m.each(func(key, value []byte) error { return db.Set(key, value, pebble.NoSync) }); err != nil {
+		return err
+	}
+	for _, log := range unflushed(logs, uint64(m.highest)) {
+		for _, data := range log.batches {
+			batch := db.NewBatch()
+			if err := batch.SetRepr(data); err != nil {
+				return err
+			}
+			if err := errors.Join(batch.Commit(pebble.NoSync), batch.Close()); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// unflushed returns the logs to replay over tables that reach a sequence number. One that has been flushed does
+// no harm if all that came after it is replayed too, but on its own it would undo later changes.
+func unflushed(logs []logFile, highest uint64) []logFile {
+	logs = slices.DeleteFunc(slices.Clone(logs), func(l logFile) bool { return len(l.batches) == 0 })
+	next := highest + 1
+	for i, log := range slices.Backward(logs) {
+		from, to := log.span()
+		if to < next && to <= highest {
+			return logs[i+1:]
+		}
+		next = from
+	}
+	return logs
+}

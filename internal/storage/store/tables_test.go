@@ -1,0 +1,59 @@
+package store
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinbox.dev/twinbox/internal/lab/must"
+)
+
+type quiet struct{ pebble.Logger }
+
+func (quiet) Infof(string, ...any) {}
+
+func TestTablesAndLogsSayAllWithoutTheirManifest(t *testing.T) {
+	contents := func(db *pebble.DB) map[string]string {
+		all, it := map[string]string{}, must.Get(db.NewIter(nil))(t)
+		for it.First(); it.Valid(); it.Next() {
+			all[string(it.Key())] = string(it.Value())
+		}
+		must.Succeed(t, it.Close())
+		return all
+	}
+	for seed := range uint64(20) {
+		fs, random := vfs.NewMem(), rand.New(rand.NewPCG(seed, 0))
+		open := func(dir string) *pebble.DB {
+			return must.Get(pebble.Open(dir, &pebble.Options{FS: fs, FormatMajorVersion: pebbleFormat, Logger: quiet{pebble.DefaultLogger}}))(t)
+		}
+		db := open("old")
+		for i := range 1000 {
+			key := fmt.Appendf(nil, "%03d", random.IntN(300))
+			switch n := random.IntN(200); {
+			case n < 130:
+				must.Succeed(t, db.Set(key, fmt.Appendf(nil, "%*d", random.IntN(50)*random.IntN(50)*random.IntN(30), i), pebble.NoSync))
+			case n < 190:
+				must.Succeed(t, db.Delete(key, pebble.NoSync))
+			case n < 196:
+				must.Succeed(t, db.DeleteRange(key, append(key[:2:2], 'z'), pebble.NoSync))
+			case n < 199:
+				must.Succeed(t, db.Flush())
+			default:
+				must.Succeed(t, db.Compact(t.Context(), key, []byte("z"), false))
+			}
+		}
+		want := contents(db)
+		must.Succeed(t, db.Close())
+
+		db = open("new")
+		must.Succeed(t, mergeInto(db, fs, "old", numbered(must.Get(fs.List("old"))(t), tableSuffix), must.Get(readLogs(fs, "old"))(t)))
+		if got := contents(db); !maps.Equal(got, want) {
+			t.Errorf("seed %d: the %d keys that were merged differ from the %d that there were", seed, len(got), len(want))
+		}
+		must.Succeed(t, db.Close())
+	}
+}
