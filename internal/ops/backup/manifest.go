@@ -29,6 +29,8 @@ type manifest struct {
 	Files  map[string]file `json:"files"` // as the server had them
 	// Unfilled says that the server's disk did not hold all of the pair's accounts.
 	Unfilled bool `json:"unfilled,omitempty"`
+	// Unpaired says that it had never met a peer.
+	Unpaired bool `json:"unpaired,omitempty"`
 
 	Recipients []string        `json:"recipients,omitempty"`
 	Encrypted  map[string]file `json:"encrypted,omitempty"` // the same files, as they are stored

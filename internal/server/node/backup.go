@@ -23,10 +23,27 @@ type File struct {
 	Open   func() (vfs.File, error)
 }
 
-// Filled reports whether this disk holds all of the pair's accounts, as far as anybody will ever have them.
-func (n *Node) Filled() bool {
-	d := n.store.Disk()
-	return d.Pair != 0 && !d.Old && (d.Refilled() || d.Resumed)
+// Filling says how much of the pair's mail a disk holds.
+type Filling int
+
+// The fillings.
+const (
+	Filled   Filling = iota // every account, as far as anybody will ever have them
+	Unfilled                // it is empty, old or being rebuilt
+	Unpaired                // it knows of no pair: it is new, or the machine has lost both its disks
+)
+
+// Filling returns this disk's.
+func (n *Node) Filling() Filling {
+	switch d := n.store.Disk(); {
+	case d.Old, d.Awaits != 0:
+		return Unfilled
+	case d.Pair == 0:
+		return Unpaired
+	case d.Refilled(), d.Resumed:
+		return Filled
+	}
+	return Unfilled
 }
 
 // Backup calls use with the files of a data folder that is this one as it stands now. Mail flows
