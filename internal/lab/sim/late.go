@@ -102,7 +102,7 @@ func (st *storm) turnUpLate() {
 	crossed := st.newLetter(acc, 1000, mailbox.Inbox)
 	st.do(func(t *task) {
 		if _, err := t.selectFolder(s, acc, mailbox.Inbox, nil); err == nil {
-			st.blocked[s.peer().side] = true
+			st.blocked[s.peer().side], s.peer().bodies[crossed.mail.Content] = true, true
 			_ = t.change(s, acc, appendTo(mailbox.Inbox, crossed.mail)) // the judge knows what came of it
 		}
 	})
@@ -117,7 +117,7 @@ func (st *storm) turnUpLate() {
 	old := st.strand(s)
 
 	late := st.take(st.server(), acc, dropped, "")
-	st.take(st.server(), acc, crossed, "")
+	deleted := st.take(st.server(), acc, crossed, "")
 	for range st.rand.IntN(12) {
 		st.settle()
 		if side := st.server(); st.chance(0.15) {
@@ -152,7 +152,7 @@ func (st *storm) turnUpLate() {
 			st.fail(judge.Lost, "%v lacks what only the late disk had", s.side)
 		case moved && !kv.Linked(saved.id.Rescued()):
 			st.fail(judge.Unrescued, "%v lacks what the late disk had moved", s.side)
-		case late && kv.Linked(dropped.id.Rescued()):
+		case late && kv.Linked(dropped.id.Rescued()), deleted && slices.Contains(kv.Contents(), crossed.mail.Content):
 			st.fail(judge.Undeleted, "%v has what was deleted after the rebuild", s.side)
 		}
 	}
@@ -183,6 +183,7 @@ func (st *storm) loseDiskInMove() {
 		st.blocked = [2]bool{true, true}
 		step(a)
 	})
+	home.sever()
 	home.sync()
 	old := st.strand(home)
 	if !st.bring(acc, home, state) {

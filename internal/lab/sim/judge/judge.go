@@ -173,7 +173,7 @@ func (j *Account) DiskLost(side mailbox.Side, copied Tick, survives func(mailbox
 			m.acked = nil
 		}
 		for _, move := range m.moves {
-			move.unfinished = move.unfinished || move.Side == side && m.told[side] > move.ran
+			move.unfinished = move.unfinished || move.Side == side && m.told[side] > move.ran && move.acked > copied
 		}
 	}
 }
