@@ -4,7 +4,7 @@
 
 - **Showed:** mail that was on both right disks was on neither, and no loss was known.
 - **Cause:** as [O1](O1-source-lost-in-a-rebuild.md): the salvaged pair passed for sound.
-- **Fix:** the right disks are late, and hand over all their mail. A disk from before a gap no longer makes the pair that went on without it count as old, so UIDVALIDITY does not change a second time.
+- **Fix:** the right disks are late, and hand over all their mail. A disk from before a gap no longer makes the pair that went on without it count as old, so UIDVALIDITY does not change a second time. If one of the copies came with its witness it passes for sound, and no gap is seen. So the pair also remembers how far each lost disk was known to have got, and a disk that knows of more is not emptied.
 - **Cost:** as O1.
-- **Test:** `TestBugO9RightDisksThatFollowOlderCopiesKeepTheirMail`, and the simulator.
-- **Left:** nothing is lost, but mail that was deleted between the older copy and the right disk is brought back by the salvage, and mostly stays. The right disk has pruned those tombstones, so only a message's absence speaks for its deletion, and we delete nothing on that evidence. For the same reason, if no whole copy went into the salvage, a backup that is put back brings back what was deleted after it. `TestBugO9MailThatOnlyTheRightDisksKnowAsDeletedStaysDeleted` is expected to fail.
+- **Test:** `TestBugO9RightDisksThatFollowOlderCopiesKeepTheirMail`, `gap_test.go` (`node`), and the simulator.
+- **Left:** nothing is lost, but mail that was deleted between the older copy and the right disk is brought back by the salvage, and mostly stays. The right disk has pruned those tombstones, so only a message's absence speaks for its deletion, and we delete nothing on that evidence. For the same reason, a backup that is put back brings back what was deleted after it, in the accounts of which no whole copy went into the salvage. After an incomplete recovery that is all of them. `TestBugO9MailThatOnlyTheRightDisksKnowAsDeletedStaysDeleted` is expected to fail.

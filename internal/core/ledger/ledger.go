@@ -109,6 +109,7 @@ type Head struct {
 	PeerNeedsAll             bool   // the peer has said that its records are stale
 	Refilling                bool   // since then, this side has never had all of the account's bodies
 	Doubts                   bool   // it has doubted facts; see doubted.go
+	Partial                  bool   // its facts were taken for all there is, in a salvage or by an override
 	Offered                  uint64 // the last gap for which it has offered the peer all its mail
 
 	// WaryUntil is set if the account came from a pair that had just lost a disk. See package merge's pinned.go.
@@ -189,6 +190,7 @@ func (h *Head) Code(c *codec.Coder) {
 	codec.Bool(c, 37, &h.Refilling)
 	codec.Bool(c, 40, &h.Doubts)
 	codec.Int(c, 41, &h.Offered)
+	codec.Bool(c, 42, &h.Partial)
 	codec.Bool(c, 60, &h.Filtered)
 	codec.Int(c, 61, &h.Posts)
 	codec.Int(c, 70, &h.Grants)

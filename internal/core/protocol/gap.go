@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"math"
 	"slices"
 
 	"twinbox.dev/twinbox/internal/core/codec"
@@ -17,8 +18,11 @@ import (
 //
 // The mail that crosses a gap is pinned, so that what users delete afterwards stays deleted. See merge's pinned.go.
 
-// maxGaps is how many a pair remembers.
-const maxGaps = 32
+// How many of each a pair remembers.
+const (
+	maxGaps = 32
+	maxEnds = 64
+)
 
 // Cause says what made a gap.
 type Cause uint8
@@ -40,17 +44,22 @@ type Gap struct {
 	Kept         []Copy
 }
 
-// Copy is a disk that had every account, and whose mail the pair has taken over.
+// Copy is a disk whose mail the pair has taken over.
 type Copy struct {
 	Side   mailbox.Side
 	Epochs History // how far it had got
 	// Awaited is the birth whose rebuild has yet to bring that mail, or 0.
 	Awaited uint32
+	// Partial says that it was half rebuilt. It then covers only the accounts that it had, which remember that themselves.
+	Partial bool
 }
 
 // Gaps is what a disk knows of the pair's, and of its own part in them. Its slices are shared, and so never changed in place.
 type Gaps struct {
 	Known []Gap // oldest first
+	// Ends says how far each lost disk was known to have got, of either side. A disk that knows of more is later than the one
+	// that stood in as sound: that was a snapshot, witness and all, and there has been a gap that nobody could see.
+	Ends History
 	// Held is the disk's history when it last had every account, for as long as it is old or being rebuilt.
 	Held History
 	// MetIn is the epoch of its last meeting. All that it has done since is in its log.
@@ -76,6 +85,7 @@ func (k *Copy) Code(c *codec.Coder) {
 	codec.Int(c, 1, &k.Side)
 	codec.List(c, 2, (*[]ledger.Position)(&k.Epochs))
 	codec.Int(c, 3, &k.Awaited)
+	codec.Bool(c, 4, &k.Partial)
 }
 
 // Code implements codec.Record.
@@ -87,6 +97,7 @@ func (g *Gaps) Code(c *codec.Coder) {
 	codec.Bool(c, 5, &g.Reported)
 	codec.Int(c, 6, &g.Offered)
 	codec.Bool(c, 7, &g.Afresh)
+	codec.List(c, 8, (*[]ledger.Position)(&g.Ends))
 }
 
 // Open returns the gaps that no operator has acknowledged.
@@ -164,23 +175,25 @@ func (d *Disk) blank() bool { return d.Pair == 0 && !d.Gaps.Incomplete }
 
 // lateFor reports whether the disk may hold mail that was lost in a gap.
 func (d *Disk) lateFor(gap Gap) bool {
-	return d.predates(gap) && !d.blank() && !slices.ContainsFunc(gap.Kept, func(k Copy) bool { return k.covers(d) })
+	return d.predates(gap) && !d.blank() && !slices.ContainsFunc(gap.Kept, func(k Copy) bool { return !k.Partial && k.covers(d) })
 }
 
-// lateBeside returns what Births.Late must be, now that this old disk has heard of the peer's gaps.
-func (d *Disk) lateBeside(peer *Disk) uint64 {
-	for _, gap := range slices.Backward(peer.Gaps.Known) {
-		if d.lateFor(gap) {
-			return gap.ID
+// lateBeside returns what Births.Late and Births.PartlyLate must be, now that this old disk has heard of the peer's gaps.
+func (d *Disk) lateBeside(peer *Disk) (late uint64, partly bool) {
+	late, partly = d.Late, d.PartlyLate
+	for _, gap := range peer.Gaps.Known {
+		if d.lateFor(gap) && gap.ID != late {
+			late, partly = gap.ID, late == 0 && slices.ContainsFunc(gap.Kept, func(k Copy) bool { return k.covers(d) })
 		}
 	}
-	return d.Late
+	return late, partly
 }
 
 // Retire notes that this machine has had a successor, as the other side has said.
 func (d *Disk) Retire(other *Disk) {
-	if d.Replaced = true; d.lateBeside(other) != d.Gaps.Offered {
-		d.Late = d.lateBeside(other)
+	d.Replaced = true
+	if late, partly := d.lateBeside(other); late != d.Gaps.Offered {
+		d.Late, d.PartlyLate = late, partly
 	}
 }
 
@@ -194,7 +207,7 @@ func (d *Disk) NoteOffered(gap uint64) {
 // KeepCopy notes that a replaced machine has handed over all that it has offered. No earlier disk is late from then on.
 func (d *Disk) KeepCopy(former *Disk) {
 	held := former.held()
-	if held == nil || former.Gaps.Offered == 0 || former.lateBeside(d) != former.Gaps.Offered {
+	if late, _ := former.lateBeside(d); held == nil || late == 0 || late != former.Gaps.Offered {
 		return
 	}
 	d.Gaps.Known = slices.Clone(d.Gaps.Known)
@@ -207,8 +220,8 @@ func (d *Disk) KeepCopy(former *Disk) {
 
 // FinishRebuild notes that every account has been dealt with, on both sides.
 func (d *Disk) FinishRebuild() {
-	d.Rebuilt, d.Resumed, d.Late = true, false, 0
-	d.Gaps = Gaps{Known: slices.Clone(d.Gaps.Known), MetIn: d.Gaps.MetIn}
+	d.Rebuilt, d.Resumed, d.Late, d.Survived = true, false, 0, 0
+	d.Gaps = Gaps{Known: slices.Clone(d.Gaps.Known), MetIn: d.Gaps.MetIn, Ends: d.Gaps.Ends}
 	for i, gap := range d.Gaps.Known {
 		kept := slices.Clone(gap.Kept)
 		for j := range kept {
@@ -246,12 +259,15 @@ func meetGaps(a, b party, broken bool) (gaps []Gap) {
 	for _, p := range [...]party{a, b} {
 		held := p.held()
 		if held == nil {
+			if !p.old {
+				kept = append(kept, Copy{Side: p.Side, Epochs: p.Epochs, Partial: true})
+			}
 			continue
 		}
 		kept = append(kept, Copy{Side: p.Side, Epochs: held})
 		for i, gap := range gaps {
 			if p.old && p.lateFor(gap) {
-				gaps[i].Kept = addCopies(gap.Kept, Copy{p.Side, held, p.birth})
+				gaps[i].Kept = addCopies(gap.Kept, Copy{Side: p.Side, Epochs: held, Awaited: p.birth})
 			}
 		}
 	}
@@ -263,6 +279,34 @@ func meetGaps(a, b party, broken bool) (gaps []Gap) {
 		}
 	}
 	return gaps
+}
+
+// meetEnds returns the Ends that both sides know from now on.
+func meetEnds(a, b party) (ends History) {
+	all := slices.Concat(a.Gaps.Ends, b.Gaps.Ends)
+	for _, p := range [...][2]party{{a, b}, {b, a}} {
+		if known := p[1].PeerPosition(); p[0].old && known.Epoch != 0 {
+			all = append(all, known)
+		}
+	}
+	for _, end := range all {
+		if end.Epoch == a.Position().Epoch || end.Epoch == b.Position().Epoch {
+			end.Seq = math.MaxUint64 // it goes on
+		}
+		if i := slices.IndexFunc(ends, func(e ledger.Position) bool { return e.Epoch == end.Epoch }); i >= 0 {
+			ends[i].Seq = max(ends[i].Seq, end.Seq)
+		} else {
+			ends = append(ends, end)
+		}
+	}
+	return ends[max(0, len(ends)-maxEnds):]
+}
+
+// accountsFor reports whether the disk has, or was rebuilt from a peer that knew of, all that its side had confirmed by a position.
+func (d *Disk) accountsFor(p ledger.Position) bool {
+	return d.has(p) && !slices.ContainsFunc(d.Gaps.Ends, func(end ledger.Position) bool {
+		return end.Epoch == p.Epoch && end.Seq < p.Seq && d.Epochs.Reached(p.Epoch) == math.MaxUint64
+	})
 }
 
 func addCopies(kept []Copy, more ...Copy) []Copy {

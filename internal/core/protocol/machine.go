@@ -64,7 +64,7 @@ func (d *Disk) Replaces(other *Disk) bool {
 		// The pair has gone on without it since a gap, in which the record of its replacement may have been lost.
 		return other.outdated(d)
 	}
-	if len(other.PeerEpochs) > 0 && !d.has(other.PeerPosition()) {
+	if len(other.PeerEpochs) > 0 && !d.accountsFor(other.PeerPosition()) {
 		return false // it has met a later disk of our side, which took it: what ours says of it is out of date
 	}
 	// Whichever machine has the side's present disk is that side.

@@ -40,7 +40,6 @@ func (st *storm) gap() {
 	if newMachine {
 		emptied = witnessMissing
 	}
-	late := g.copies
 	switch used := pick(st.world, g.copies); st.rand.IntN(3) {
 	case 0: // both start on older copies
 		newMachine = false
@@ -53,7 +52,6 @@ func (st *storm) gap() {
 		g.judge.Salvaged(used.number)
 	default: // one is lost while it rebuilds the other
 		g.loseSource(s, emptied)
-		late = late[len(late)-1:] // nobody is left who could tell an older one's deleted mail from mail that is missing
 	}
 	g.recover()
 	for _, side := range st.servers {
@@ -72,7 +70,7 @@ func (st *storm) gap() {
 	}
 	for i := range 3 {
 		g.use()
-		from, side := pick(st.world, late), st.server()
+		from, side := pick(st.world, g.copies), st.server()
 		if i == 0 && newMachine && st.chance(0.7) {
 			g.haunt(s, from.disks[s.side])
 		} else {

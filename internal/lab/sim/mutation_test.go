@@ -86,7 +86,7 @@ var mutations = []struct {
 	{"an empty folder sparing the witness", judge.Renumbered, []edit{{"core/protocol/witness.go", "d.Awaits == 0 || len(w.Epochs) == 0", "true"}}},
 	{"no new pair beside old witnesses", Unnoticed, []edit{{"core/protocol/disk.go", " && (d.Awaits != 0 || p.Awaits != 0)", " && false"}}},
 	{"a late disk offering all", judge.Lost, []edit{{"core/merge/rebuild.go", "self.Late != 0 &&", "false &&"}}},
-	{"a kept copy covering earlier disks", judge.Undeleted, []edit{{"core/protocol/gap.go", "return k.covers(d)", "return false"}}},
+	{"a kept copy covering earlier disks", judge.Undeleted, []edit{{"core/protocol/gap.go", "!k.Partial && k.covers(d)", "false"}}},
 	{"pinning all that crosses a gap", judge.Undeleted, []edit{{"core/merge/rebuild.go", "|| acrossGap", "|| acrossGap && fact.Delivered"}, {"core/merge/rebuild.go", " || a.Self.Salvaged", ""}}},
 	{"one jump for a declared loss", judge.Renumbered, []edit{{"core/protocol/disk.go", "d.Foreseen = d.Harmful", ""}}},
 	{"passing on a replaced machine's mail", judge.Lost, []edit{{"core/merge/inherit.go", "a.recordMessage(m.Message, ch.Creates, ours)", "a.Forget(m)"}}},
@@ -122,7 +122,7 @@ var mutations = []struct {
 	{"the mail going back with it", judge.Unmerged, []edit{{"core/merge/tree.go", "			a.shift(m, f, m.Poured[:i], a.justAbove(m.Moved))\n", ""}}},
 	{"a conflict giving way to a rename", judge.Unrenamed, []edit{{"core/merge/tree.go", "a.justAbove(fact.Renamed)", "a.stamp()"}}},
 	{"the witness", judge.Backwards, []edit{{"core/protocol/witness.go", "case d.has(w.Epochs.last()):", "case true:"}}},
-	{"the peer's memory of a disk", Unnoticed, []edit{{"core/protocol/disk.go", "!d.has(peer.PeerPosition())", "false"}}},
+	{"the peer's memory of a disk", Unnoticed, []edit{{"core/protocol/disk.go", "!d.accountsFor(peer.PeerPosition())", "false"}}},
 	// These rules are the driver's, so here it is the simulator's own driver that is changed.
 	{"no expiry while apart", judge.Undeleted, []edit{expireApart}},
 	{"fsync before the ack", judge.Lost, []edit{{"lab/sim/request.go", "return r.syncs >= ticket }", "return ticket >= 0 }"}}},
@@ -153,7 +153,7 @@ var rareMutations = []struct {
 	{"logging a filing that loses", "TestARetryThatWasFiledElsewhereIsShownInOneFolder", []edit{{"core/merge/facts.go", "now.Moved == fact.Moved", "false"}}},
 	{"no notice of what waits for our disk", "TestThePeerOwesNothingForAMessageThatItCannotTakeYet", []edit{{"core/protocol/call.go", "t.inOrder < c.own", "false"}}},
 	{"a whole lease after a reset in a catch-up", "TestALinkThatIsResetInACatchUpLeavesNobodyAlone", []edit{{"core/protocol/side.go", "s.contact == linked && s.mature {", "false {"}}},
-	{"an old disk's word on machines", "TestAnOldBackupCannotCallItsSoundPeerReplaced", []edit{{"core/protocol/machine.go", "!d.has(other.PeerPosition())", "false"}}},
+	{"an old disk's word on machines", "TestAnOldBackupCannotCallItsSoundPeerReplaced", []edit{{"core/protocol/machine.go", "!d.accountsFor(other.PeerPosition())", "false"}}},
 }
 
 // overlay writes the edited files, and returns the flag that makes the go command use them.

@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"twinbox.dev/twinbox/internal/core/codec"
 	"twinbox.dev/twinbox/internal/core/ledger"
@@ -139,15 +140,16 @@ func (r *Replica) retire(other *protocol.Disk) error {
 
 // keepVisiting begins at once and is frequent, so that a replaced machine hears of it within the lease that it waits before it serves alone.
 func (r *Replica) keepVisiting() {
-	var visited bool // as a replaced machine, since the start: the pair may have lost mail while it was off
+	var visited time.Time // as a replaced machine. It asks again now and then, as the pair may have lost mail since.
 	for ok := true; ok; ok = r.sleep(r.opts.Lease / 2) {
 		s, q := r.state.Load(), r.store.Queue()
-		if r.withPeer() || visited && s.retired && s.self.Late == 0 && q.Changes+q.Messages == 0 {
+		if r.withPeer() || time.Since(visited) < 30*r.opts.Lease && s.retired && s.self.Late == 0 && q.Changes+q.Messages == 0 {
 			continue
 		}
-		err := r.visit()
-		if visited = err == nil && r.Replaced(); err != nil {
+		if err := r.visit(); err != nil {
 			r.log.Debug("visiting the other side", "error", err) // the search for a link reports the same trouble
+		} else if r.Replaced() {
+			visited = time.Now()
 		}
 	}
 }

@@ -135,6 +135,70 @@ func TestALateDiskAddsItsMailAndRevivesNone(t *testing.T) {
 	}
 }
 
+// Side b is lost while it rebuilds a, and its backup is put in after the salvage. That is needed only for the accounts that had not crossed.
+func TestABackupRevivesNothingInAnAccountThatCameThroughTheGapWhole(t *testing.T) {
+	t.Parallel()
+	const accounts = 400
+	story(t, func(r *rig) {
+		r.pair()
+		for i := range accounts {
+			r.must(r.send(b, fmt.Sprint("m", i), fmt.Sprint(i), 10))
+		}
+		saveDraft(r, "kept")
+		saveDraft(r, "deleted")
+		backup := r.image(b, 100)
+		deleteDraft(r, "deleted")
+		r.wire.limit(64 << 10)
+		r.restore(a, vfs.NewCrashableMem())
+		r.start(a)
+		r.awaitLink()
+		expectDrafts(r, "in the rebuild", "kept")
+		r.stop(b)
+		r.wire.limit(0)
+		time.Sleep(bound)
+		r.must(r.sides[a].Resume())
+		r.restart(b, vfs.NewCrashableMem())
+		r.settle()
+		expectGaps(r, "after the salvage", 1)
+
+		putBack(r, a, vfs.NewCrashableMem())
+		putBack(r, b, backup)
+		expectDrafts(r, "after the backup", "kept")
+		for i := range accounts {
+			if len(r.readWhatIsLeft(a, fmt.Sprint("m", i)).messages) != 1 {
+				t.Fatalf("account %d lacks its mail", i)
+			}
+		}
+	})
+}
+
+// Side b is put back to a snapshot with its witness, and rebuilds a. Nobody can know until b's right disk comes.
+func TestADiskThatIsLaterThanASnapshotWhichPassedForSoundKeepsItsMail(t *testing.T) {
+	t.Parallel()
+	for _, rebuilds := range []int{1, 2} {
+		t.Run(fmt.Sprint("a is rebuilt ", rebuilds, " times"), func(t *testing.T) {
+			story(t, func(r *rig) {
+				r.pair()
+				saveDraft(r, "early")
+				snapshot := r.image(b, 100)
+				saveDraft(r, "late")
+				r.stop(a)
+				r.stop(b)
+				right := r.sides[b].disk
+				r.restart(b, snapshot)
+				for range rebuilds {
+					putBack(r, a, vfs.NewCrashableMem())
+				}
+				saveDraft(r, "meanwhile")
+				r.restart(b, right)
+				r.awaitLink()
+				r.settle()
+				expectDrafts(r, "in the end", "early", "late", "meanwhile")
+			})
+		})
+	}
+}
+
 // Side b's machine had no reason to think that its peer lacked anything.
 func TestAReplacedMachineBringsBackBodiesThatThePairHasLostSince(t *testing.T) {
 	t.Parallel()
