@@ -144,6 +144,16 @@ type Folder struct {
 	Merged, Parted Stamp
 	// Both sides can create one folder. Made says which have, and Unmade which of those creations a removal knew of.
 	Made, Unmade Sides
+	// Mirrored is the Renamed that a move gave it, if that was no rename: it had kept its first name on its last pair.
+	Mirrored Stamp
+}
+
+// LastRename returns when it was last given another name, or 0 if it has the one that it was created under.
+func (f *Folder) LastRename() Stamp {
+	if f.Renamed == f.Mirrored {
+		return 0
+	}
+	return f.Renamed
 }
 
 // Code implements codec.Record.
@@ -159,6 +169,7 @@ func (f *Folder) Code(c *codec.Coder) {
 	codec.Int(c, 9, &f.Parted)
 	codec.Int(c, 10, &f.Made)
 	codec.Int(c, 11, &f.Unmade)
+	codec.Int(c, 20, &f.Mirrored)
 }
 
 // The default folders have the same ids in every account.

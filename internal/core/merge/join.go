@@ -141,10 +141,24 @@ func uidsOf(vanished []mailbox.Vanished) []mailbox.UID {
 	return uids
 }
 
+// importedByPeer reports whether the peer has started a folder again under an import's UIDVALIDITY, and we have yet to store
+// that verdict. Ours gives way even if it is higher, as it did there.
+func (a *Account) importedByPeer(f *ledger.Folder, peer *FolderView) bool {
+	if peer.Era <= f.Era || peer.Validity >= f.Validity || peer.Name == "" || peer.Name != f.Name {
+		return false
+	}
+	name := a.Name(peer.Name).Fact
+	return name.Arrival.Validity == peer.Validity && name.Highest == mailbox.Ref{Folder: f.ID(), Validity: peer.Validity}
+}
+
 // joinFolder settles name and numbering, and plans the rest.
 func (a *Account) joinFolder(j *Joining, peer *FolderView) {
 	f := a.Folder(peer.ID)
 	a.Touch(f)
+	weShowed, theyShowed, news := f.Served > j.report.Absorbed, peer.Served > a.Absorbed, peer.Delta
+	if !weShowed && a.importedByPeer(f, peer) {
+		f.Validity = 0
+	}
 	ours := f.Validity
 	if peer.Validity != 0 && (peer.Name != f.Name || peer.Validity != f.Validity) {
 		// It is new to us, or clients saw it go, or it came to the peer with its name and its numbers.
@@ -160,7 +174,6 @@ func (a *Account) joinFolder(j *Joining, peer *FolderView) {
 	if peer.Era < f.Era && peer.Validity >= ours || peer.Era > f.Era && ours >= peer.Validity {
 		f.Validity, a.TreeStale = a.newValidity(), true
 	}
-	weShowed, theyShowed, news := f.Served > j.report.Absorbed, peer.Served > a.Absorbed, peer.Delta
 	switch {
 	case peer.Era < f.Era:
 		a.recheck(f, messagesOf(peer.Entries))

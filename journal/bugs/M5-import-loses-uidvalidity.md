@@ -1,0 +1,9 @@
+# M5: a crash of home in an import's first batch lost the source's UIDVALIDITY
+
+**Fixed.**
+
+- **Showed:** the folder got a third UIDVALIDITY, and later runs skipped the source's changes in silence.
+- **Cause:** the side that led the next join found its own unused UIDVALIDITY higher.
+- **Fix:** it gives way to a later era that an import has begun, unless it has shown the folder alone. Then the third one is right, as the folder is in use, and each later run says what it leaves out.
+- **Cost:** none.
+- **Test:** `TestBugM5...` (node).
