@@ -88,6 +88,27 @@ func TestBugL1MailUnderAReusedUIDIsFetched(t *testing.T) {
 	}
 }
 
+func TestBugL1AReusedUIDIsNoticedThoughItsDateAndSizeAreTheSame(t *testing.T) {
+	t.Parallel()
+	source, p := dovecot(t, ""), operated(t, stayLinked)
+	add := func(subjects ...string) {
+		s := login(t, source, user)
+		for _, subject := range subjects {
+			s.do(`APPEND INBOX "17-Jul-1996 02:44:25 +0000" {%d+}`+"\r\n%s", len(letter(subject)), letter(subject))
+		}
+		s.do("LOGOUT")
+	}
+	add("1")
+	whileStopped(t, source, source.Snapshot, "backup")
+	add("2", "3")
+	importFrom(t, source, p)
+	whileStopped(t, source, source.Restore, "backup")
+	add("8", "9")
+	importRefuses(t, source, p, "UID 2", "--replace")
+	must.Get(importWith(t, source, p, "--replace"))(t)
+	expect(t, "INBOX", converged(t, p, user)["INBOX"].contents(), "1", "8", "9")
+}
+
 func TestBugL11ANewUIDValidityNeitherLosesNorRevivesMailUnasked(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {

@@ -1,6 +1,7 @@
 package imapimport
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -134,9 +135,13 @@ func folded(flags []string) []string {
 // strangers returns those of the source's old messages that no run has brought, or that one has seen deleted.
 func (j *job) strangers(here local, old []mailbox.Entry) ([]mailbox.Entry, error) {
 	imported := here.imported()
+	reused, err := j.lastDiffers(old, imported)
+	if err != nil {
+		return nil, err
+	}
 	suspects := slices.DeleteFunc(slices.Clone(old), func(e mailbox.Entry) bool {
 		if ours := entryAt(imported, e.UID); ours != nil {
-			return ours.Date == e.Date && ours.Size == e.Size
+			return !reused && ours.Date == e.Date && ours.Size == e.Size
 		}
 		// A user may have removed it here, unless no run can have seen it.
 		return !here.untouched() && (here.last.Source == "" || e.Date <= here.last.Newest)
@@ -154,6 +159,22 @@ func (j *job) strangers(here local, old []mailbox.Entry) ([]mailbox.Entry, error
 		}
 		return strays[e.Content] > 0
 	}), nil
+}
+
+// lastDiffers reads the last message that both have under one UID. A source that is put back reuses all UIDs from some point on,
+// so that one tells even where dates and sizes don't.
+func (j *job) lastDiffers(theirs, ours []mailbox.Entry) (bool, error) {
+	for _, e := range slices.Backward(theirs) {
+		if same := entryAt(ours, e.UID); same != nil {
+			last := []mailbox.Entry{e}
+			err := j.identify(last)
+			if errors.Is(err, errChanged) { // we have it, so it doesn't matter that the source has lost it
+				return false, nil
+			}
+			return last[0].Content != same.Content, err
+		}
+	}
+	return false, nil
 }
 
 // restart is for a folder that has another UIDVALIDITY at the source than it had. If nothing has changed here it is

@@ -21,8 +21,8 @@ type timeOfDay struct {
 func (r *Replica) startClock() {
 	t := &r.timeOfDay
 	saved, err := r.store.Clock()
-	if err != nil {
-		saved = clock.Record{Open: 1} // anything may have happened
+	if err != nil || r.store.Recovering() { // the changes that were saved have outlasted the record of their clock
+		saved = clock.Record{Open: 1}
 	}
 	t.record, t.since = saved, time.Now()
 	t.record.Start(t.since.Unix())
