@@ -112,6 +112,9 @@ type Head struct {
 	Partial                  bool   // its facts were taken for all there is, in a salvage or by an override
 	Offered                  uint64 // the last gap for which it has offered the peer all its mail
 
+	// Renewed is when either side last resupplied the other. All that the present disks have done since has a later stamp.
+	Renewed mailbox.Stamp
+
 	// WaryUntil is set if the account came from a pair that had just lost a disk. See package merge's pinned.go.
 	WaryUntil Age
 
@@ -199,6 +202,7 @@ func (h *Head) Code(c *codec.Coder) {
 	codec.List(c, 80, &h.Batches)
 	codec.Int(c, 81, &h.LastBatch)
 	codec.Int(c, 90, &h.Reborn)
+	codec.Int(c, 91, &h.Renewed)
 }
 
 // Ledger is an open account. It is not safe for concurrent use.

@@ -20,7 +20,6 @@ type Message struct {
 	Gone      bool
 	Delivered bool // it came by LMTP, so a retry may bring it again
 	Pinned    bool // a lost disk may hold another attempt at that delivery, so its tombstone never expires
-	Unheard   bool // it was deleted unknown to a disk that is lost, and may have moved it; so this tombstone never expires either
 	Content   ContentID
 	Size      int64
 	Date      int64 // the internal date, in Unix seconds
@@ -33,6 +32,8 @@ type Message struct {
 	Flags  []Flag
 	// Moves has the stamp of each side's last MOVE by a client. In a tombstone, those are the moves that the deletion knew of.
 	Moves [2]Stamp
+	// Unheard is set in a tombstone that a disk was lost without. That disk's moves, which have this stamp or a later one, may yet turn up. So it never expires.
+	Unheard Stamp
 	// Repeats is the identity of its delivery, if that was taken: the same mail had come before, over a retry window earlier.
 	Repeats ID
 	// Losses counts the losses of its last body and the repairs, so it is odd while there is none.
@@ -123,7 +124,7 @@ func (m *Message) Code(c *codec.Coder) {
 	codec.Int(c, 14, &m.Moves[A])
 	codec.Int(c, 15, &m.Moves[B])
 	codec.Array(c, 16, m.Repeats[:])
-	codec.Bool(c, 17, &m.Unheard)
+	codec.Int(c, 17, &m.Unheard)
 	codec.Int(c, 20, &m.Losses)
 	codec.String(c, 25, &m.UIDL)
 	codec.Optional(c, 40, &m.Post)

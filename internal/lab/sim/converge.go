@@ -105,7 +105,7 @@ func (w *world) compareFacts(acc *account) {
 	var facts [2][]string
 	for side, s := range w.servers {
 		for _, m := range ledger.Open(copyKV(s.kvs[acc.index]), 0).Recount() {
-			if !m.Gone || m.Unheard {
+			if !m.Gone || m.Unheard != 0 {
 				facts[side] = append(facts[side], fmt.Sprint(judge.Short(m.ID), m.Gone, m.Lost()))
 			}
 			if !m.Gone {
@@ -186,7 +186,7 @@ func (s *server) inspect(acc *account, a *protocol.Account) {
 	}
 	for _, m := range a.Recount() { // a lost disk may have moved these, or has
 		if m.Gone && !(m.Delivered && m.Pinned && s.w.serials[cmp.Or(m.Repeats, m.ID)] <= s.w.exposed) &&
-			s.disk.Birth+s.disk.PeerBirth > 0 && (m.Unheard || m.Pinned && !m.Delivered) {
+			s.disk.Birth+s.disk.PeerBirth > 0 && (m.Unheard != 0 || m.Pinned && !m.Delivered) {
 			records--
 		}
 	}

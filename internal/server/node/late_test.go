@@ -95,6 +95,33 @@ func TestBugK1AReplacedMachinesDamagedMailIsNamedAsLost(t *testing.T) {
 	})
 }
 
+// The deletion is made while b is down to have its first disk put back, so its second disk never hears of that.
+func TestBugK2AMoveThatWasLostLongAgoRevivesNothingAtALaterLoss(t *testing.T) {
+	t.Parallel()
+	story(t, func(r *rig) {
+		stock(r)
+		r.must(r.send(a, "u0", "secret", 1000))
+		r.settle()
+		r.part()
+		k2Move(r, b, mailbox.Inbox, "Sent", "secret")
+		first := r.image(b, 100)
+		time.Sleep(time.Second) // stamps tell the two disks' moves apart, and this clock stands still otherwise
+		r.restore(b, vfs.NewCrashableMem())
+		r.start(b)
+		r.wire.repair()
+		r.settle()
+		r.part()
+		k2Move(r, a, mailbox.Inbox, "", "secret")
+		r.restore(b, first)
+		r.start(b)
+		r.wire.repair()
+		r.settle()
+		if _, messages, err := readFolder(t.Context(), r.sides[a].Node, "u0", "Sent"); err != nil || len(messages) > 0 {
+			t.Errorf("the deleted message is back (%v)", err)
+		}
+	})
+}
+
 func TestBugK2AReplacedMachineBringsTheBodyOfWhatItRescues(t *testing.T) {
 	t.Parallel()
 	story(t, func(r *rig) {
