@@ -7,6 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/frontend/roster"
+	"twinbox.dev/twinbox/internal/lab/fakeclock"
+	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
@@ -162,4 +166,48 @@ func TestBugL19ALonePairsNewOwnerHasHigherUIDValiditiesAfterARename(t *testing.T
 	if text := string(must.Get(os.ReadFile(p.file(p.A)))(t)); !strings.Contains(text, "key=first@x*7") {
 		t.Errorf("the new owner's key doesn't follow the servers' note:\n%s", text)
 	}
+}
+
+// reuseApart removes first@x and gives the name out again on side a, by a clock that is so far ahead, and has side b take its mail.
+func reuseApart(t *testing.T, ahead time.Duration) twoFiles {
+	p := startTwoFiles(t, "")
+	must.Succeed(t, p.A.Stop())
+	clock := time.Now().Add(ahead)
+	fakeclock.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(clock))
+		files := roster.Files{Accounts: p.file(p.A)}
+		must.Succeed(t, errors.Join(files.Remove("first@x"), files.Add(auth.Record{Account: auth.Account{Name: "first@x"}}, "")))
+	})
+	answers(t, p.B, "first@x", 250)
+	p.start(p.A)
+	return p
+}
+
+func TestBugL13MailInTheVerySecondOfAReuseIsNoticed(t *testing.T) {
+	p := reuseApart(t, 0)
+	p.awaitWarning(p.A, "took mail for the name's new owner")
+}
+
+func TestBugL13MailForANewOwnerIsNoticedWhateverTheClocksSay(t *testing.T) {
+	if isolate.KnownBug(t) {
+		return
+	}
+	p := reuseApart(t, time.Hour)
+	must.Await(t, "the keeper has read the old account", func() bool {
+		removed, _ := roster.Files{Accounts: p.file(p.A)}.Removed()
+		return len(removed) == 1 && removed[0].Seen != 0
+	})
+	p.account(p.A, "o", "add other@x") // each command has both sides make a pass
+	expect(t, p.A, "status", 1, "took mail for the name's new owner")
+}
+
+func TestBugF14AnAddressThatWasAddedWhileApartIsNotTakenForADetail(t *testing.T) {
+	if isolate.KnownBug(t) {
+		return
+	}
+	t.Parallel()
+	p := startTwoFiles(t, "")
+	pairtest.Part(t, p.Pair)
+	p.account(p.A, "l", "add first+last@x")
+	answers(t, p.B, "first+last@x", 451)
 }

@@ -7,4 +7,4 @@
 - **Fix:** The directory records each *departure* of a key from a name (`left/`). The import writes those of `<file>.history` first, and that of a renamed line together with its account. A server adds what its own history has when it starts in a fleet, for an import from a pipe or a copy. `add` and `account follow` obey them. A line whose key another account has, or had, is a bad line. No removed place is written, so a former name's new owner is never passed over (Z11).
 - **Cost:** `account add` reads one range for each pair. Lines of renamed accounts and reused names are imported one by one. Format: `left/`, and notes under `removed/PAIR/`, at which an earlier release's `account list --removed` and `pair remove` fail.
 - **Test:** `TestBugF2...` in `test/fleet` and `directory`; `TestBugZ11...`.
-- **Left:** An import without the history knows no erased name until that pair has started in the fleet. A key that was already given out twice stays so.
+- **Note:** After an import without the history, the guide says to add no account until that pair has started in the fleet: nothing else knows its erased names. A key that was already given out twice stays so.

@@ -44,6 +44,17 @@ func (a Account) dropAliases() (ops []etcd.Op) {
 	return ops
 }
 
+// dropAliasesLeft finishes the removal of a name's owners.
+func (c *Client) dropAliasesLeft(ctx context.Context, name string) error {
+	all, err := c.removals(ctx, name)
+	for _, r := range all {
+		if err == nil && r.Account != nil {
+			err = c.each(ctx, Account{Name: name, Aliases: r.Account.Aliases}.dropAliases())
+		}
+	}
+	return err
+}
+
 // fit splits operations into those that fit into an account's own transaction, and the rest.
 func fit(ops []etcd.Op) (along, rest []etcd.Op) {
 	n := min(len(ops), maxBranches)

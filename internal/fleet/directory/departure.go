@@ -31,6 +31,14 @@ func departurePath(name, key string) string { return leftKey + name + " " + key 
 // No key has a space, and no removal is a bare number, so a server that doesn't know of notes passes over it.
 func notePath(pair, name, key string) string { return removalsOf(pair) + name + " " + key }
 
+// unconfirmed is the note that asks a pair for its word.
+const unconfirmed = "0"
+
+// depart records a rename.
+func depart(pair, name, key string) []etcd.Op {
+	return []etcd.Op{etcd.OpPut(departurePath(name, key), encode(departure{Pair: pair})), etcd.OpPut(notePath(pair, name, key), unconfirmed)}
+}
+
 // nextAfter is Next for a departure that no pair is going to confirm.
 func nextAfter(r auth.Removed) int { return max(r.Next, auth.Generation(r.Key)+1) }
 

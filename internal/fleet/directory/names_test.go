@@ -15,10 +15,13 @@ import (
 
 	etcd "go.etcd.io/etcd/client/v3"
 
+	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/fleet/directory/directorytest"
 	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/support/trust"
 )
 
 // importText returns the numbers of the bad lines.
@@ -110,6 +113,12 @@ func TestBugF3AliasesFollowTheirAccount(t *testing.T) {
 		t.Errorf("after the rename the alias leads to the key %q (%v)", key, err)
 	}
 	must.Succeed(t, d.Remove(ctx, "anne"))
+	raw := must.Get(etcd.NewFromURLs(d.Config.Endpoints))(t)
+	defer raw.Close()
+	must.Get(raw.Put(ctx, "/twinbox/1/place/*"+aliases[199], "anne"))(t) // as if the command had broken off
+	if err := d.Remove(ctx, "anne"); !errors.Is(err, auth.ErrUnknown) {
+		t.Errorf("the second run says %v", err)
+	}
 	lead(auth.ErrUnknown, auth.ErrUnknown)
 	must.Succeed(t, d.Restore(ctx, must.Get(d.Removed(ctx, "anne"))(t)[0], "test"))
 	lead(nil, auth.ErrBusy)
@@ -190,4 +199,46 @@ func TestBugF9ARemovalWithNoSealRestoresOnlyTrueMembers(t *testing.T) {
 	if team := must.Get(d.Account(ctx, "team"))(t); team.Key() != "team" || len(team.MemberPasswords) != 1 || team.MemberPasswords["ann"] == "" {
 		t.Errorf("restored %+v", team)
 	}
+}
+
+func TestBugF9ARemovalWithNoSealRestoresNoForgedPassword(t *testing.T) {
+	if isolate.KnownBug(t) {
+		return
+	}
+	d, ctx := start(t), t.Context()
+	add(t, d, "ann", "p")
+	add(t, d, "team", "q", "ann")
+	must.Succeed(t, d.Remove(ctx, "ann"))
+	raw := must.Get(etcd.NewFromURLs(d.Config.Endpoints))(t)
+	defer raw.Close()
+	const path = "/twinbox/1/removed/p/ann"
+	must.Get(raw.Put(ctx, path, strings.Replace(string(must.Get(raw.Get(ctx, path))(t).Kvs[0].Value), "{PLAIN}ann", "{PLAIN}thief", 1)))(t)
+	must.Get(raw.Delete(ctx, "/twinbox/1/seal/ann"))(t) // as an earlier release would have left it
+
+	_ = d.Restore(ctx, must.Get(d.Removed(ctx, "ann"))(t)[0], "test") // to refuse would do
+	if team := must.Get(d.Account(ctx, "team"))(t); team.MemberPasswords["ann"] == "{PLAIN}thief" {
+		t.Error("pair p has chosen the password that opens a shared mailbox on pair q")
+	}
+}
+
+func TestBugL13ARenameByAnEarlierReleaseIsConfirmedToo(t *testing.T) {
+	d, ctx := start(t), t.Context()
+	add(t, d, "ann", "p")
+	must.Succeed(t, errors.Join(d.Announce(ctx, "p", mailbox.A, []trust.PublicKey{"k"}), d.Rename(ctx, "ann", "anne")))
+	raw := must.Get(etcd.NewFromURLs(d.Config.Endpoints))(t)
+	defer raw.Close()
+	for _, path := range []string{"left/ann ann", "removed/p/ann ann"} {
+		must.Get(raw.Delete(ctx, "/twinbox/1/"+path))(t)
+	}
+	if _, err := d.Add(ctx, auth.Record{Account: auth.Account{Name: "ann"}}, ""); !errors.Is(err, auth.ErrRenameUnheard) {
+		t.Fatalf("before the pair's word, adding the name gives %v", err)
+	}
+	removals := follow(t, d, "").Removals()
+	background(t, func(ctx context.Context) { removals.Run(ctx, func() {}) })
+	must.Await(t, "the pair is asked", func() bool { return len(removals.Renamed()) == 1 })
+	old := removals.Renamed()[0]
+	old.Next = 3
+	must.Succeed(t, removals.NoteRenamed(ctx, old))
+	add(t, d, "ann", "")
+	hasKey(t, d, "ann", "ann*3")
 }

@@ -53,7 +53,7 @@ func (r *Removals) decode() *removalLists {
 	var renamed []auth.Removed
 	for path, value := range r.copy.entries {
 		if name, key, isNote := strings.Cut(path, " "); isNote {
-			if value == "0" {
+			if value == unconfirmed {
 				renamed = append(renamed, auth.Removed{Name: name, Key: key})
 			}
 		} else if record, err := decodeRemoval("", []byte(value), 0); err == nil {

@@ -250,7 +250,7 @@ func noteStrayMail(l *ledger.Ledger, r auth.Removed, notes *auth.Notes) bool {
 	}
 	var last int64
 	for _, m := range l.Recount() {
-		if !m.Gone && m.Delivered && m.Date > r.Reused.Unix() {
+		if !m.Gone && m.Delivered && cameAfter(m, r.Reused) {
 			last = max(last, time.Unix(m.Date, 0).UnixNano())
 		}
 	}
@@ -258,4 +258,9 @@ func noteStrayMail(l *ledger.Ledger, r auth.Removed, notes *auth.Notes) bool {
 		notes.Stray, notes.Warned = last, r.At.UnixNano()
 	}
 	return last != 0 && !(r.Erased && r.At.UnixNano() != notes.Warned)
+}
+
+// cameAfter goes by the stamp only within the date's second, as a stamp may be far ahead after a clock that ran fast.
+func cameAfter(m *ledger.Message, t time.Time) bool {
+	return m.Date > t.Unix() || m.Date == t.Unix() && int64(m.Arrived>>1) > t.UnixMicro()
 }
