@@ -27,6 +27,9 @@ func (t Timing) youth() time.Duration { return min(t.Lease/4, time.Second/2) }
 // reprieve is how long after a silence a link may last, if the peer is plainly running.
 func (t Timing) reprieve() time.Duration { return 2 * t.Lease }
 
+// longestQueue is how long it may last while there are signs that the answers are in a queue.
+func (t Timing) longestQueue() time.Duration { return 15 * t.Lease }
+
 // mostLeeway keeps a greeting within the time after which a connection counts as dead.
 func (t Timing) mostLeeway() time.Duration { return 3 * t.Lease }
 
@@ -46,6 +49,7 @@ type lease struct {
 	// Of the present link.
 	born      Moment
 	mature    bool
+	queued    Moment // the last sign that answers which are late are only waiting in the network's queue
 	roundTrip time.Duration
 	distance  time.Duration // the shortest round trip, which no queue of ours has lengthened
 
@@ -118,12 +122,13 @@ func (l *lease) lapses(alone bool) Moment {
 // ends is lapses, or later if other traffic has come from the peer just before. On a starved machine, ours or the peer's, an answer can
 // wait seconds for its turn behind other work. That costs clients a wait, where the link's end would cost them their UIDs.
 // If the peer can't hear us at all, it ends the link itself. What a link carried in its youth doesn't count.
+// On a narrow link one burst can hold up the answers for longer still, so the reprieve counts from the last sign of that.
 func (l *lease) ends(alone bool, traffic Moment) Moment {
 	lapses := l.lapses(alone)
 	if traffic < l.born+l.youth() {
 		return lapses
 	}
-	return min(max(lapses, traffic+l.Lease/2), lapses+l.reprieve())
+	return min(max(lapses, traffic+l.Lease/2), max(lapses, l.queued)+l.reprieve(), lapses+l.longestQueue())
 }
 
 // fragile reports whether the link came so late in a silence that one late answer would end it. That lasts until it is mature.

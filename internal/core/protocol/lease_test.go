@@ -238,6 +238,18 @@ func TestSidesThatAreAloneGiveEachGreetingMoreTime(t *testing.T) {
 	}
 }
 
+func TestALinkThatIsBackedUpLastsLongerButNotForEver(t *testing.T) {
+	pair := calm(t)
+	s, began := pair[0], pair[0].now
+	for ended := error(nil); ended == nil && s.now < began+time.Hour; {
+		s.now += tick
+		_, ended = s.Tick(s.now, Condition{Trusted: true, Traffic: s.now, BackedUp: true})
+	}
+	if lasted := s.now - began; lasted < timing.longestQueue() || lasted > timing.longestQueue()+timing.Lease {
+		t.Errorf("it lasted for %v", lasted)
+	}
+}
+
 func TestTheOldestDebtIsTheOldestThatIsUnpaid(t *testing.T) {
 	var d debts
 	first, same, second, third := d.add(100, 10), d.add(105, 10), d.add(110, 10), d.add(200, 10)

@@ -35,6 +35,9 @@ const (
 // would wait for one. An idle stream sends every second one.
 const keepalivesPerSilence = 8
 
+// longestBurst is for how many silences a stream is excused while the link is BackedUp.
+const longestBurst = 4
+
 // A Link is a bundle of connections to the peer, which live and end together.
 // Each stream has its own, so that none queues behind another. Backlog is sent by a Queue or with a Pass, so that it leaves the network to the rest.
 type Link struct {
@@ -52,12 +55,13 @@ type Link struct {
 	window    *window
 	reportDue chan struct{} // the peer wants to know how much we have read
 	began     time.Time
+	silence   time.Duration // see Options
 	ctx       context.Context
 	end       context.CancelCauseFunc
 }
 
 func newLink(conns [streamCount]conn, silence time.Duration) *Link {
-	l := &Link{reportDue: make(chan struct{}, 1), began: time.Now()}
+	l := &Link{reportDue: make(chan struct{}, 1), began: time.Now(), silence: silence}
 	l.window = newWindow(func(number int64) { l.sendNote(note{ping: number}) })
 	l.ctx, l.end = context.WithCancelCause(context.Background())
 	add := func(index int, name string, limit, ahead int) *Stream {
@@ -89,7 +93,7 @@ func newLink(conns [streamCount]conn, silence time.Duration) *Link {
 	go l.Long.run()
 	go l.Backlog.run()
 	go l.keepPace()
-	go l.watch(silence)
+	go l.watch()
 	return l
 }
 
@@ -146,15 +150,29 @@ func (l *Link) Quiet() time.Duration {
 	return shortest
 }
 
+// BackedUp reports whether all the streams seem to be waiting behind a burst of the peer's, in a queue that they share:
+// bytes keep coming, but neither signals nor keepalives do. A connection that is stuck by itself leaves the others' alone.
+func (l *Link) BackedUp() bool {
+	due := l.silence / keepalivesPerSilence
+	return l.Quiet() < due && l.Control.Quiet() >= due && l.streams[callsStream].Quiet() >= due*5/2
+}
+
 // watch sends keepalives, and ends the link when any stream falls silent. One
 // timer serves all streams, so that an idle server seldom wakes.
-func (l *Link) watch(silence time.Duration) {
+func (l *Link) watch() {
+	silence := l.silence
 	tick := time.NewTicker(silence / keepalivesPerSilence)
 	defer tick.Stop()
-	for {
+	for backedUp := l.began; ; {
+		if l.BackedUp() {
+			backedUp = time.Now()
+		}
 		var longest time.Duration
 		for _, s := range l.streams {
 			quiet := s.Quiet()
+			if quiet < longestBurst*silence {
+				quiet = min(quiet, time.Since(backedUp))
+			}
 			if quiet >= silence {
 				s.fail(fmt.Errorf("%w for %v", ErrSilent, quiet.Round(time.Millisecond)))
 				return

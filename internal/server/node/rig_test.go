@@ -78,6 +78,7 @@ func newRig(t testing.TB) *rig {
 		r.stop(b)
 		r.wire.cut()
 		r.wire.carriers.Wait()
+		time.Sleep(10 * time.Millisecond) // a writer of bodies may still be waiting for its group to grow, and the fake clock ends with the test
 	})
 	return r
 }

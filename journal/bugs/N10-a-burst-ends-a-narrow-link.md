@@ -1,0 +1,10 @@
+# N10: at 16 KB/s a backlog sometimes ended the link
+
+**Partly fixed.**
+
+- **Showed:** in 3 runs of 21 of a catch-up on a link with one queue. The guard `TestBugZ9...` failed for the same reason, in 2 runs of 32.
+- **Cause:** heartbeats wait behind whatever is in a shared queue. The window's first 64 KiB, pushed bodies and new work together can take over 6 s, after which the link ended though bytes were crossing both ways. After 8 s an idle connection counted as dead too.
+- **Fix:** the reprieve counts from the last sign that the answers are only queueing: a signal of the peer's, or traffic with neither signals nor keepalives in it (`BackedUp`). Idle connections are excused for that time. Both end after 30 s.
+- **Cost:** clients wait for as long as such a link lasts, where they would have been served alone after 6 s.
+- **Test:** `TestBugN10ABurstEndsNoNarrowLink`, `TestALinkThatIsBackedUpLastsLongerButNotForEver`. Z9 then passed 100 runs of 100.
+- **Left:** new work is not paced, so a burst that takes the link over 30 s still ends it: `TestBugN10ABurstOfOverHalfAMinute...`. The cure is back-pressure on deliveries, as for [R9](R9-flooded-accounts.md).
