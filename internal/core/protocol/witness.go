@@ -21,6 +21,8 @@ type Witness struct {
 	Clear bool
 	// Provisional is Disk.Provisional.
 	Provisional bool
+	// Framed is the last sync of the last epoch that added to the store's outbox, which can't itself tell that it has lost its end.
+	Framed uint64
 }
 
 // Code implements codec.Record.
@@ -31,6 +33,7 @@ func (w *Witness) Code(c *codec.Coder) {
 	codec.Int(c, 4, &w.Machine)
 	codec.Bool(c, 5, &w.Clear)
 	codec.Bool(c, 30, &w.Provisional)
+	codec.Int(c, 40, &w.Framed)
 }
 
 // History has an item for each start, oldest first. Numbers alone prove nothing: a restored disk counts upwards too.

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -59,6 +60,16 @@ func (r *rig) contents(disk vfs.FS, pattern string) map[string]string {
 	return all
 }
 
+// cutInARecord cuts a log early on. One that is cut between two records is just like an older copy.
+func cutInARecord(log []byte) []byte {
+	const header = 19
+	at := 0
+	for at < 3000 {
+		at += header + int(binary.LittleEndian.Uint16(log[at+4:]))
+	}
+	return log[:at+header+1]
+}
+
 func TestARecoverySaysWhatItMayHaveLeftOut(t *testing.T) {
 	t.Parallel()
 	const marker, manifest, log, changes = "/data/meta/marker.format*", "/data/meta/MANIFEST-*", "/data/meta/*.log", "/data/outbox/changes-*"
@@ -72,6 +83,7 @@ func TestARecoverySaysWhatItMayHaveLeftOut(t *testing.T) {
 		"a bit of the log":              {map[string]harm{log: flipAt(50)}, store.GapConfirmed},
 		"the log's end":                 {map[string]harm{log: harms["halved"]}, store.GapConfirmed},
 		"the log, and a frame":          {map[string]harm{log: nil, changes: flipAt(50)}, store.GapUnconfirmed},
+		"the ends of both":              {map[string]harm{log: cutInARecord, changes: harms["halved"]}, store.GapUnconfirmed},
 		"the log, and the base":         {map[string]harm{log: nil, "/data/outbox/base-*": flipAt(50)}, store.GapUnconfirmed},
 		"the log, and the outbox's end": {map[string]harm{log: flipAt(10), changes: harms["halved"]}, store.GapUnconfirmed},
 	} {
@@ -172,6 +184,10 @@ func TestVerifyMendsWhatTheNextStartWouldFindDamaged(t *testing.T) {
 					disk := r.sides[b].disk
 					r.spoil(disk, slices.Max(r.files(disk, "/data/"+pattern)), harms[how])
 					must.Get(r.sides[b].Verify(r.t.Context()))(r.t)
+					if strings.HasSuffix(pattern, ".log") && how == "deleted" { // and the next, whose successor would reuse the first
+						r.spoil(disk, slices.Max(r.files(disk, "/data/"+pattern)), harms[how])
+						must.Get(r.sides[b].Verify(r.t.Context()))(r.t)
+					}
 					r.must(r.send(b, accountAt(b), "afterwards", 100))
 					r.sides[b].dead.Store(true)
 					r.unplug(b)

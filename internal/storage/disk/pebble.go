@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -291,10 +292,8 @@ func (fs *PebbleFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 func (fs *PebbleFS) ReuseForWrite(from, to string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	return fs.open(to, func() (vfs.File, error) {
 		f, err := fs.FS.ReuseForWrite(from, to, category)
-		if err != nil {
-			if _, missing := fs.Stat(to); missing == nil {
-				from = to // it has been renamed, and only opening it has failed
-			}
+		if errors.Is(err, os.ErrNotExist) { // it has been deleted, or an attempt has got as far as renaming it
+			return fs.createLog(to, category)
 		}
 		return f, err
 	})

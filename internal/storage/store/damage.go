@@ -160,13 +160,14 @@ func (s *Store) checkEnd(last *frame, seen *protocol.Witness) error {
 }
 
 // checkLogs is for metadata that is behind its witness. That may be an old disk. But if a log goes on beyond
-// where Pebble stops, the rest is here, and only a recovery can save it.
-func (s *Store) checkLogs(seen *protocol.Witness) error {
-	if seen == nil || len(s.disk.Epochs) == 0 || s.disk.Position().Seq >= seen.Epochs.Reached(s.disk.Position().Epoch) {
+// where Pebble stops, it has been damaged, and only a recovery can save the rest, or say what is lost.
+// A backup, which has no outbox, copied its last log as that grew, and may have such a hole after its end.
+func (s *Store) checkLogs(last *frame, seen *protocol.Witness) error {
+	if last == nil || seen == nil || len(s.disk.Epochs) == 0 || s.disk.Position().Seq >= seen.Epochs.Reached(s.disk.Position().Epoch) {
 		return nil
 	}
 	logs, err := readLogs(s.opts.FS, s.path(metaDir))
-	if i := slices.IndexFunc(logs, func(l logFile) bool { return l.holed }); i >= 0 {
+	if i := slices.IndexFunc(logs, func(l logFile) bool { return l.holed || l.torn }); i >= 0 {
 		return fmt.Errorf("part of the log %s can't be read", logs[i].name)
 	}
 	return err

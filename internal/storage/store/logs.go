@@ -43,6 +43,7 @@ type logFile struct {
 	name    string
 	batches [][]byte
 	holed   bool // it has a stretch that can't be read, and that is not simply its end
+	torn    bool // it ends in part of a chunk
 }
 
 // numberOf returns the number of a file of Pebble's, if its name has that suffix.
@@ -77,13 +78,15 @@ func readLogs(fsys vfs.FS, dir string) (logs []logFile, err error) {
 			return nil, err
 		}
 		number, _ := numberOf(name, logSuffix)
-		batches, holed := batchesIn(data, uint32(number))
-		logs = append(logs, logFile{name, batches, holed || !whole})
+		batches, holed, rest := batchesIn(data, uint32(number))
+		torn := len(rest) > 0 && (len(rest) < shortHeader || binary.LittleEndian.Uint32(rest[7:]) == uint32(number))
+		logs = append(logs, logFile{name, batches, holed || !whole, torn})
 	}
 	return logs, nil
 }
 
-func batchesIn(data []byte, number uint32) (batches [][]byte, holed bool) {
+// batchesIn also returns what follows the last sound chunk.
+func batchesIn(data []byte, number uint32) (batches [][]byte, holed bool, rest []byte) {
 	var begun []byte // nil between batches
 	skipped := false
 	for at := 0; at < len(data); {
@@ -97,7 +100,9 @@ func batchesIn(data []byte, number uint32) (batches [][]byte, holed bool) {
 		if skipped {
 			holed, begun, skipped = true, nil, false
 		}
-		switch at += size; {
+		at += size
+		rest = data[at:]
+		switch {
 		case which == onlyPart || which == firstPart:
 			begun = append([]byte{}, payload...)
 		case begun != nil:
@@ -110,7 +115,7 @@ func batchesIn(data []byte, number uint32) (batches [][]byte, holed bool) {
 			begun = nil
 		}
 	}
-	return batches, holed
+	return batches, holed, rest
 }
 
 // chunkAt returns a size of 0 unless a sound chunk of this log is at the start of data.

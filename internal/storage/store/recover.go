@@ -201,6 +201,9 @@ func (s *Store) fillDraft(last *frame, seen *protocol.Witness) error {
 		return err
 	}
 	defer damaged.close()
+	if seen != nil && seen.Framed > saved.end.Seq && seen.Epochs[len(seen.Epochs)-1].Epoch == saved.end.Epoch {
+		saved.whole = false
+	}
 	saved.compare(damaged.disk())
 	if last != nil {
 		saved.epochs = append(saved.epochs, last.at.Epoch)

@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"log/slog"
-	"maps"
 	"slices"
 	"strings"
 
@@ -39,9 +38,7 @@ func (s *Store) openSalvage(end ledger.Position, seen *protocol.Witness) (salvag
 	tables := numbered(names, tableSuffix)
 	damaged, err := s.openPatched(logs)
 	switch {
-	case err == nil && !damaged.overlooks(tables):
-		return damaged, nil
-	case err == nil && damaged.hasAll(tables) && damaged.complete(end, seen): // that table was being written
+	case err == nil && !damaged.overlooks(tables, end, seen):
 		return damaged, nil
 	case err == nil:
 		damaged.close()
@@ -76,25 +73,24 @@ func (s *Store) openPatched(logs []logFile) (damaged salvage, err error) {
 	return damaged, err
 }
 
-// overlooks reports whether the manifest may end too early, as there is a table that is later than all that it knows of.
-func (s salvage) overlooks(tables []string) bool {
-	if len(tables) == 0 {
-		return false
-	}
+// overlooks reports whether the manifest seems to end too early. A table that it doesn't know of may be obsolete, or unfinished.
+// But not if it may have replaced one that is missing, or is the latest of all while the history is incomplete.
+func (s salvage) overlooks(tables []string, end ledger.Position, seen *protocol.Witness) bool {
 	known, _ := s.tables() // it can fail only if asked for their properties
-	last, _ := numberOf(tables[len(tables)-1], tableSuffix)
-	return !slices.ContainsFunc(slices.Collect(maps.Keys(known)), func(number uint64) bool { return number >= last })
-}
-
-// hasAll reports whether every table that the manifest names is there.
-func (s salvage) hasAll(tables []string) bool {
-	known, _ := s.tables()
-	for _, table := range known {
-		if !slices.Contains(tables, table.BackingSSTNum.String()+tableSuffix) {
-			return false
+	var latestUnknown uint64
+	for _, name := range tables {
+		if number, _ := numberOf(name, tableSuffix); known[number] == nil {
+			latestUnknown = number
 		}
 	}
-	return true
+	latestOfAll := latestUnknown != 0
+	for number, table := range known {
+		if number < latestUnknown && !slices.Contains(tables, table.BackingSSTNum.String()+tableSuffix) {
+			return true
+		}
+		latestOfAll = latestOfAll && number < latestUnknown
+	}
+	return latestOfAll && !s.complete(end, seen)
 }
 
 // openMerged copies all that the tables and logs say into a new database.
