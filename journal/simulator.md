@@ -114,6 +114,10 @@ It now demands those, and the rule is in the table below. Lesson: each excuse in
 its MOVE beat later ones from a clock that was behind, and the judge called them undone. But neither side had known of the other's. Now it sees what the peer has stored. Only a change
 that never crossed, and whose disk does turn up, counts as unknown in between. `facts-wrong-clock.txt` has both cases. With stamps that ignore the peer's, the old judge and the new fail the same 48 seeds of 60,000.
 
+## With no sound disk
+A third act (`gaps.go`) copies both machines three times, leaves the pair with no sound disk, and then puts copies back in any order, as disks or as replaced machines.
+Its own judge (`judge/lineage.go`) demands that nothing is lost which a returned copy held, and that no copy revives mail. It excuses only a deletion that no copy given so far knows of.
+
 ## What it excuses
 - While both sides serve a folder apart, neither knows the other's UIDNEXT.
 - What only a lost disk held. That includes a move or a deletion, so the old number can come back, and a rename, so UIDVALIDITY can go back down.

@@ -242,10 +242,8 @@ func (p party) sound() bool { return !p.old && p.Refilled() }
 
 // meetGaps returns the gaps that both sides know from now on. a and b are the sides of those names.
 func meetGaps(a, b party, broken bool) (gaps []Gap) {
-	births := [...]uint32{a.birth, b.birth}
 	for _, gap := range slices.Concat(a.Gaps.Known, b.Gaps.Known) {
-		// A copy whose disk has gone again may not have handed everything over.
-		gap.Kept = slices.DeleteFunc(slices.Clone(gap.Kept), func(k Copy) bool { return k.Awaited != 0 && k.Awaited != births[k.Side&1] })
+		gap.Kept = stillComing(gap.Kept, a, b)
 		switch i := findGap(gaps, gap.ID); {
 		case gap.Cause == ResumedDamaged:
 		case i < 0:
@@ -279,6 +277,25 @@ func meetGaps(a, b party, broken bool) (gaps []Gap) {
 		}
 	}
 	return gaps
+}
+
+// stillComing drops each awaited copy whose disk has gone again, as it may not have handed everything over. That disk brings it back.
+func stillComing(kept []Copy, a, b party) (left []Copy) {
+	for _, k := range kept {
+		p := a
+		if k.Side == mailbox.B {
+			p = b
+		}
+		switch {
+		case k.Awaited == 0, k.Awaited == p.birth:
+		case p.Late != 0 && p.Gaps.Held.last() == k.Epochs.last():
+			k.Awaited = p.birth
+		default:
+			continue
+		}
+		left = append(left, k)
+	}
+	return left
 }
 
 // meetEnds returns the Ends that both sides know from now on.

@@ -55,13 +55,7 @@ func (st *storm) gap() {
 	}
 	g.recover()
 	for _, side := range st.servers {
-		var named []judge.Letter
-		for _, acc := range st.accounts {
-			for _, id := range ledger.Open(side.kvs[acc.index], 0).AllLost() {
-				named = append(named, judge.Letter{Account: acc.name, ID: id})
-			}
-		}
-		if len(side.disk.Gaps.Open()) == 0 && g.judge.LacksMoreThan(named) {
+		if len(side.disk.Gaps.Open()) == 0 && g.judge.Lacks() {
 			st.fail(Unnoticed, "%v knows of no gap, though mail is missing that it can't name", side.side)
 		}
 		if st.chance(0.5) {
@@ -75,6 +69,9 @@ func (st *storm) gap() {
 			g.haunt(s, from.disks[s.side])
 		} else {
 			side.loseDisk(from.disks[side.side], witnessKept)
+			if st.chance(0.3) {
+				g.interrupt(side)
+			}
 		}
 		g.judge.TurnedUp(from.number)
 		g.recover()
@@ -91,6 +88,19 @@ func (g *gapAct) loseSource(s *server, f fate) {
 	g.sleep(g.upTo(leaseLength / 2))
 	s.loseDisk(backup{drive: s.emptyDrive()}, f)
 	g.judge.Salvaged(0)
+}
+
+// interrupt takes a disk out while it is handing its mail over, has an empty one rebuilt in its place, and puts it back.
+func (g *gapAct) interrupt(s *server) {
+	g.pace.sync, g.pace.delay, g.pace.bodyLag = 50*time.Millisecond, 50*time.Millisecond, 0.5
+	s.start()
+	g.until(time.Minute, s.linked)
+	g.sleep(g.upTo(leaseLength / 2))
+	taken := s.justOld()
+	s.loseDisk(backup{drive: s.emptyDrive()}, witnessKept)
+	s.start()
+	g.heal()
+	s.loseDisk(taken, witnessKept)
 }
 
 // use has clients add, move and delete mail, on a pair that has no faults.
@@ -173,8 +183,8 @@ func (g *gapAct) haunt(s *server, ghost backup) {
 	}
 }
 
-// shown returns the messages that a side shows, of all accounts.
-func (g *gapAct) shown() (ids []judge.Letter) {
+// shown returns the messages that a side shows, of all accounts, and those that it names as lost.
+func (g *gapAct) shown() (ids, lost []judge.Letter) {
 	s := g.server()
 	for _, acc := range g.accounts {
 		g.do(func(t *task) {
@@ -184,6 +194,9 @@ func (g *gapAct) shown() (ids []judge.Letter) {
 				}
 			}
 		})
+		for _, id := range ledger.Open(s.kvs[acc.index], 0).AllLost() {
+			lost = append(lost, judge.Letter{Account: acc.name, ID: id})
+		}
 	}
-	return ids
+	return ids, lost
 }

@@ -137,6 +137,7 @@ func TestALateDiskAddsItsMailAndRevivesNone(t *testing.T) {
 
 // Side b is lost while it rebuilds a, and its backup is put in after the salvage. That is needed only for the accounts that had not crossed.
 func TestABackupRevivesNothingInAnAccountThatCameThroughTheGapWhole(t *testing.T) {
+	skipIfRacing(t)
 	t.Parallel()
 	const accounts = 400
 	story(t, func(r *rig) {

@@ -244,8 +244,8 @@ func (s *Store) fillDraft(last *frame, seen *protocol.Witness) error {
 	_ = batch.Set([]byte{recoveringKey}, gap.value(), nil) // can't fail without an index
 	_ = batch.Set([]byte{replayedKey}, codec.Append(nil, &saved.epochs), nil)
 	if d := saved.disk; d != nil {
-		d.FindOld()
 		d.Position().Seq = saved.progress.seq
+		d.FindOld()
 		s.record(batch, &frame{at: *d.Position(), progress: saved.progress, disk: d})
 	}
 	q := s.Queue()

@@ -31,7 +31,7 @@ func (l Letter) String() string { return l.Account + "'s " + Short(l.ID) }
 // life is the first copy that has a message, and the first that knows of its deletion. Both are sinceGap for what happened after that.
 type life struct {
 	born, deleted int
-	shown         bool
+	shown, hidden bool // the second for want of its body, which a client's EXPUNGE takes too
 	revived       bool // by a copy, when no disk knew better
 }
 
@@ -48,8 +48,8 @@ func (j *Lineage) Copied() int {
 	return j.copies
 }
 
-// Used takes what is shown after clients have been at work, with no fault.
-func (j *Lineage) Used(ids []Letter) {
+// Used takes what is shown after clients have been at work, with no fault, and what is named as lost.
+func (j *Lineage) Used(ids, lost []Letter) {
 	now, shown := j.copies+1, setOf(ids)
 	if j.broken {
 		now = sinceGap
@@ -61,10 +61,11 @@ func (j *Lineage) Used(ids []Letter) {
 	}
 	for _, id := range j.order {
 		l := j.lives[id]
-		if l.shown && !shown[id] {
+		hidden := slices.Contains(lost, id)
+		if l.shown && !shown[id] || l.hidden && !hidden && !shown[id] {
 			l.deleted, l.revived = now, false
 		}
-		l.shown = shown[id]
+		l.shown, l.hidden = shown[id], hidden
 	}
 }
 
@@ -85,10 +86,10 @@ func (j *Lineage) TurnedUp(number int) {
 	}
 }
 
-// LacksMoreThan reports whether mail is missing for want of a later copy, other than what the pair has named as lost.
-func (j *Lineage) LacksMoreThan(named []Letter) bool {
-	for id, l := range j.lives {
-		if !l.shown && l.deleted == 0 && !slices.Contains(named, id) {
+// Lacks reports whether mail is missing for want of a later copy, other than what the pair has named as lost.
+func (j *Lineage) Lacks() bool {
+	for _, l := range j.lives {
+		if !l.shown && !l.hidden && l.deleted == 0 {
 			return true
 		}
 	}
@@ -96,7 +97,7 @@ func (j *Lineage) LacksMoreThan(named []Letter) bool {
 }
 
 // Recovered takes what is shown once the pair is whole again. No client has changed anything since Used.
-func (j *Lineage) Recovered(ids []Letter) {
+func (j *Lineage) Recovered(ids, lost []Letter) {
 	shown := setOf(ids)
 	for _, id := range j.order {
 		switch l := j.lives[id]; {
@@ -105,7 +106,7 @@ func (j *Lineage) Recovered(ids []Letter) {
 		case !shown[id] && l.deleted == 0 && l.born <= j.reached:
 			j.report(Lost, fmt.Sprintf("%v, though the pair has had copy %d", id, j.reached))
 		}
-		j.lives[id].shown = shown[id]
+		j.lives[id].shown, j.lives[id].hidden = shown[id], slices.Contains(lost, id)
 	}
 }
 
