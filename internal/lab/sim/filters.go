@@ -76,10 +76,12 @@ func (r *request) file(a *protocol.Account, l letter, change *judge.Change) (pos
 			p.excuses++
 			r.acc.posts[made.Message], posts = p, append(posts, p)
 		default:
-			if in, filed := r.acc.filedIn[made.Message]; filed && in != made.To {
-				r.w.fail(Misnamed, "%s: %s", r.acc.name, judge.Short(made.Message))
+			if made.Creates { // a retry may log a copy again, wherever a client has moved it
+				if in, filed := r.acc.filedIn[made.Message]; filed && in != made.To {
+					r.w.fail(Misnamed, "%s: %s", r.acc.name, judge.Short(made.Message))
+				}
+				r.acc.filedIn[made.Message] = made.To
 			}
-			r.acc.filedIn[made.Message] = made.To
 			change.Delivered(judge.Delivery{ID: cmp.Or(a.Message(made.Message).Repeats, made.Message)}, made.Message, l.mail.Content, made.To)
 		}
 		return true
