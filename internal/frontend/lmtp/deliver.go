@@ -12,6 +12,9 @@ import (
 	"twinbox.dev/twinbox/internal/frontend/maillog"
 )
 
+// scriptsAtOnce is for how many of a message's recipients scripts run at a time. If all queued for the server's memory together, other mail would wait behind them all.
+const scriptsAtOnce = 2
+
 var (
 	errCutOff = errors.New("the client broke off the message")
 	errTooBig = errors.New("the message is too large")
@@ -89,18 +92,20 @@ func (s *session) refuseAll(tx *transaction, r *limitedReader, why error) {
 // that is named twice files its deliveries in order, so that chance decides nothing.
 func (s *Server) deliver(tx *transaction, body backend.Body) []error {
 	results, began := make([]error, len(tx.recipients)), time.Now()
+	var running chan struct{}
 	deliverTo := func(i int, filed func()) {
 		r := &tx.recipients[i]
 		ctx := backend.WithWatcher(s.aborted, func(deeds []mailbox.Deed) { r.deeds = deeds })
 		results[i] = s.opts.Store.Deliver(ctx, backend.Delivery{
 			Account: r.account.Key(), Detail: r.detail, Alias: r.alias(), Sender: tx.sender, Body: body, Quota: r.account.Limit(s.opts.MaxAccountMessages),
-			Recipient: r.address, Start: tx.start, Began: began, Filed: filed,
+			Recipient: r.address, Start: tx.start, Began: began, Running: running, Filed: filed,
 		})
 	}
 	if len(results) == 1 { // the usual case, which needs no goroutine
 		deliverTo(0, nil)
 		return results
 	}
+	running = make(chan struct{}, scriptsAtOnce)
 	var all sync.WaitGroup
 	latest := map[string]chan struct{}{} // closed once an account's latest delivery is filed, or over
 	for i, r := range tx.recipients {

@@ -28,12 +28,8 @@ const (
 	longestScript   = time.Minute
 )
 
-// All runs together hold no more memory than this. The small ones have their own, so most mail never queues behind large messages.
-const (
-	smallScript        = 4 << 20
-	smallScriptsMemory = 64 << 20
-	largeScriptsMemory = 192 << 20
-)
+// scriptClasses bound the memory of all runs together. Each has its own, so that no mail queues behind much larger messages.
+var scriptClasses = [...]struct{ each, together int64 }{{4 << 20, 32 << 20}, {16 << 20, 64 << 20}, {64 << 20, 192 << 20}}
 
 // Script is one delivery's right to run its account's Sieve scripts. It is for one goroutine.
 //
@@ -139,16 +135,21 @@ func (s *Script) End() {
 }
 
 // scriptMemory is what the runs of all accounts share. A stranger can start one for each recipient of each of his messages.
-type scriptMemory struct{ small, large *semaphore.Weighted }
+type scriptMemory [len(scriptClasses)]*semaphore.Weighted
 
-func newScriptMemory() scriptMemory {
-	return scriptMemory{semaphore.NewWeighted(smallScriptsMemory), semaphore.NewWeighted(largeScriptsMemory)}
+func newScriptMemory() (m scriptMemory) {
+	for i, class := range scriptClasses {
+		m[i] = semaphore.NewWeighted(class.together)
+	}
+	return m
 }
 
 // claim returns an empty one, for a run that will ask for so much.
-func (m scriptMemory) claim(bytes int64) Claim {
-	if bytes <= smallScript {
-		return Claim{of: m.small, most: smallScript}
+func (m scriptMemory) claim(bytes int64) (c Claim) {
+	for i, class := range scriptClasses {
+		if c = (Claim{of: m[i], most: class.each}); bytes <= class.each {
+			break
+		}
 	}
-	return Claim{of: m.large, most: largeScriptsMemory / 3}
+	return c
 }

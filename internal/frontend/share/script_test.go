@@ -78,7 +78,7 @@ func TestScriptsOfAllAccountsShareTheirMemory(t *testing.T) {
 		}
 		began := time.Now()
 		time.Sleep(1500 * time.Millisecond)
-		if got := ran.Load(); got != largeScriptsMemory/large {
+		if got := ran.Load(); got != 3 {
 			t.Errorf("%d ran at once", got)
 		}
 		must.Succeed(t, uncounted(t, p, "small", time.Now(), 1<<20, 0, 0))

@@ -61,6 +61,10 @@ type named struct {
 // Run implements backend.Filter. Each script runs only if the one before it has kept the message. After one
 // that fails no other runs, and the message is kept: what went before it stands, and nothing that it did.
 func (f *Filter) Run(ctx context.Context, c backend.Case) (mailbox.Filing, error) {
+	if c.Running != nil {
+		c.Running <- struct{}{} // those ahead have limits on their time
+		defer func() { <-c.Running }()
+	}
 	turn, err := f.opts.Shares.BeginScript(ctx, c.Account, cmp.Or(c.Began, time.Now()), sieve.MemoryToRun(len(c.Script.Text), c.Body.Size()))
 	defer turn.End()
 	if err != nil {
