@@ -66,6 +66,13 @@ func (b *bully) run(ctx context.Context, outer *rig) error {
 	for _, a := range chosen {
 		o := outer.Options
 		o.Dir, o.Config = filepath.Join(o.Dir, a.name), a.config+"\n"+o.Config
+		if a.script != "" {
+			path := filepath.Join(outer.Dir, a.name+".sieve")
+			if err := os.WriteFile(path, []byte(a.script), 0o644); err != nil {
+				return err
+			}
+			o.Config = fmt.Sprintf("sieve.before = [%q]\n%s", path, o.Config)
+		}
 		r, err := newRig(o, b.accounts(), outer.log)
 		if err != nil {
 			return err

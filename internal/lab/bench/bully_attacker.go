@@ -51,7 +51,7 @@ func (Attacker) Run(ctx context.Context) error {
 	return json.NewEncoder(os.Stdout).Encode(g.attackResult)
 }
 
-func allAttacks() []attack { return slices.Concat(attacks, moreAttacks) }
+func allAttacks() []attack { return slices.Concat(attacks, moreAttacks, reviewAttacks) }
 
 func attackNamed(name string) (attack, error) {
 	for _, a := range allAttacks() {

@@ -23,6 +23,7 @@ const (
 type attack struct {
 	name, about string
 	config      string // of the servers
+	script      string // the operator's, for all mail
 	quota       int64  // the attacker's, in bytes
 	furnish     func(*thug) error
 	run         func(context.Context, *gang) error

@@ -166,7 +166,7 @@ var moreAttacks = []attack{
 		config: withSieve, writes: true, // the MTA's hanging up stops no delivery
 		run: func(ctx context.Context, g *gang) error {
 			script := `require ["body", "regex"];` + strings.Repeat(`if body :raw :regex "(a|b)*a(a|b){100}c" { stop; }`, 100)
-			if err := g.editing(ctx, func(t *thug) error { return cmp.Or(t.manage(putting(script)), t.manage(`SETACTIVE "s"`)) }); err != nil {
+			if err := g.install(ctx, script); err != nil {
 				return err
 			}
 			body := strings.Repeat(strings.Repeat("a", 998)+"\r\n", 30)

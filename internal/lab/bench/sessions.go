@@ -113,5 +113,5 @@ func offerTLS(s *pair.Server, config string) (address string, trust *tls.Config,
 		return "", nil, err
 	}
 	address = net.JoinHostPort("127.0.0.2", port)
-	return address, trust, s.Configure(fmt.Sprintf("tls = { cert_file = %[1]q, key_file = %[1]q }\nimap = { listen_tls = %[2]q }\n%[3]s", file, address, config))
+	return address, trust, s.Configure(fmt.Sprintf("tls = { cert_file = %[1]q, key_file = %[1]q }\nimap.listen_tls = %[2]q\n%[3]s", file, address, config))
 }
