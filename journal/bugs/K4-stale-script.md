@@ -7,6 +7,7 @@
 - **Fix:** the filter says what is at stake. If the account's scripts lead to a discard, a rejection or a redirect, the side learns the peer's changes, or answers 451. It runs the scripts again if they, or any answer that they got, have changed.
   That includes an operator's `after` script that leaves no copy, also for an account whose first script is still on the peer. It leaves out the operator's own `redirect :copy`.
   A vacation reply waits for an eighth of a lease. After that the mail is filed, and the reply carries the scripts' digest, which its sender checks.
+  A folder that a script creates could likewise inherit rights that the peer had revoked. That waits as long, and then makes the folder private.
 - **Cost:** such mail waits up to 1.5 leases on a side that is behind, and is deferred on an old disk with no peer. A reply is dropped if any of the account's scripts changed before the check, even if the new one would have replied; the sender's next mail is then answered. Two new fields in a post.
 - **Test:** `TestBugK4...`, the guard `TestBugZ3...`, and stale_script_test.go (`node`).
 - **Left:** by decision, a sound side that serves alone uses the scripts that it has, and a side that is behind files mail without a redirect that was just added.

@@ -116,7 +116,9 @@ type Copy struct {
 	Folder string
 	Use    string // a folder with this special use comes first
 	Create bool
-	Flags  []string
+	// Private makes a new folder without its parent's access list, as the peer may have revoked some of that.
+	Private bool
+	Flags   []string
 }
 
 // Remembrance asks for a memo.

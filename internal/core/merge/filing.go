@@ -186,10 +186,19 @@ func (a *Account) makeFolders(places []placement, quota mailbox.Quota) (missing 
 	return missing
 }
 
+// WouldShare reports whether a filing may create a folder that inherits an access list.
+func (a *Account) WouldShare(want mailbox.Filing) bool {
+	return a.Grants > 0 && slices.ContainsFunc(a.placements(want.Copies), func(p placement) bool { return p.folder == 0 && p.Create && !p.Private })
+}
+
 // createForScript returns 0 if the folder can't be made. It subscribes, or many clients would never show the
 // mail. An old disk may take a folder for new that isn't, so any client's word on the subscription wins.
 func (a *Account) createForScript(c mailbox.Copy) mailbox.FolderID {
-	id, err := a.createChild(c.Folder, c.Use, a.sharedValidity)
+	create := a.createChild
+	if c.Private {
+		create = a.createFolderAs
+	}
+	id, err := create(c.Folder, c.Use, a.sharedValidity)
 	if name := a.Name(c.Folder).Fact; err == nil && !name.Subscribed {
 		name.Subscribed, name.Changed = true, a.justAbove(name.Changed)
 		a.recordName(name, ours)

@@ -19,13 +19,14 @@ const (
 
 // By the clock, as the count may miss something. These only ever defer mail, so how it is filed doesn't depend on the load.
 const (
-	// accountPatience is how long a message waits for other runs of its account's, and how long a run lasts before it counts as slow.
+	// accountPatience is how long a message waits for other runs of its account's.
 	accountPatience = 2 * time.Second
 	// leastPatience is what is left of that to a recipient who comes late, through a wait for the disk or the peer.
 	leastPatience = 100 * time.Millisecond
 	// messagePatience is how long a message waits until the last of its recipients' scripts has begun.
 	messagePatience = 20 * time.Second
-	longestScript   = time.Minute
+	// A run that is still working after longScript counts as slow, and after longestScript it is given up.
+	longScript, longestScript = 500 * time.Millisecond, time.Minute
 )
 
 // scriptClasses bound the memory of all runs together. Each has its own, so that no mail queues behind much larger messages.
@@ -99,7 +100,7 @@ func (s *Script) Work(ctx context.Context, more time.Duration) error {
 	switch lasted := time.Since(s.began); {
 	case lasted > longestScript:
 		return backend.ErrSlowScripts
-	case lasted > accountPatience:
+	case lasted > longScript:
 		slowWork += lasted
 	}
 	if err := s.giveWay(slowWork); err != nil {

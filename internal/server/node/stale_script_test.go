@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/frontend/backend"
 	"twinbox.dev/twinbox/internal/frontend/sieve"
 	"twinbox.dev/twinbox/internal/frontend/sieve/filter"
@@ -153,4 +154,28 @@ func TestAReplyThatWasCalledOffDoesNotCountAsSent(t *testing.T) {
 			r.t.Errorf("the relay gets %d replies to the first and %d to the second, want 0 and 1", before, duePosts(r))
 		}
 	})
+}
+
+func TestAFolderThatAScriptCreatesInheritsNoRevokedRight(t *testing.T) {
+	t.Parallel()
+	for _, revoked := range []bool{false, true} {
+		story(t, func(r *rig) {
+			r.tweak = func(o *node.Options) {
+				o.Filter = scripted(func(backend.Case) mailbox.Filing {
+					return mailbox.Filing{Copies: []mailbox.Copy{{Folder: "Team/New", Create: true}}}
+				})
+			}
+			r.pair()
+			y3Do(r, a, staleAccount, "CREATE Team", "SETACL Team bob lr")
+			if r.settle(); revoked {
+				r.wire.holdUpAllButSignals(a, 1500*time.Millisecond)
+				y3Do(r, a, staleAccount, "DELETEACL Team bob")
+			}
+			r.must(offerToStaleSide(r, "salaries"))
+			r.settle()
+			if acl := y3Do(r, a, staleAccount).ask("GETACL Team/New"); strings.Contains(acl, "bob") == revoked {
+				r.t.Errorf("revoked is %v, and the new folder has %q", revoked, acl)
+			}
+		})
+	}
 }
