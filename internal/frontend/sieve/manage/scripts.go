@@ -1,6 +1,7 @@
 package manage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -29,35 +30,35 @@ func (s *session) onScripts(verb string, args []string) response {
 	case is("CHECKSCRIPT", 1):
 		return outcome(s.check(args[0]))
 	case is("SETACTIVE", 1):
-		return outcome(store.ActivateScript(s.ctx, account, args[0]))
+		return outcome(store.ActivateScript(s.calls, account, args[0]))
 	case is("DELETESCRIPT", 1):
-		return outcome(store.DeleteScript(s.ctx, account, args[0]))
+		return outcome(store.DeleteScript(s.calls, account, args[0]))
 	case (is("PUTSCRIPT", 2) || is("HAVESPACE", 2)) && !sieve.ValidName(args[0]), is("RENAMESCRIPT", 2) && !sieve.ValidName(args[1]):
 		return outcome(errName)
 	case is("RENAMESCRIPT", 2):
-		if err := s.turn.AwaitScript(s.ctx, mailbox.MaxScriptBytes); err != nil { // it is stored again
+		if err := s.turn.AwaitScript(s.calls, mailbox.MaxScriptBytes); err != nil { // it is stored again
 			return outcome(err)
 		}
-		return outcome(store.RenameScript(s.ctx, account, args[0], args[1]))
+		return outcome(store.RenameScript(s.calls, account, args[0], args[1]))
 	case is("HAVESPACE", 2):
 		size, err := strconv.ParseUint(args[1], 10, 32)
 		if err != nil {
 			return no("", "HAVESPACE takes a name and a size")
 		}
-		return outcome(store.CheckScript(s.ctx, account, args[0], int64(size)))
+		return outcome(store.CheckScript(s.calls, account, args[0], int64(size)))
 	case is("PUTSCRIPT", 2):
 		if err := s.check(args[1]); err != nil {
 			return outcome(err)
-		} else if err := s.turn.AwaitScript(s.ctx, len(args[1])); err != nil {
+		} else if err := s.turn.AwaitScript(s.calls, len(args[1])); err != nil {
 			return outcome(err)
 		}
-		return outcome(store.PutScript(s.ctx, account, args[0], args[1]))
+		return outcome(store.PutScript(s.calls, account, args[0], args[1]))
 	}
 	return no("", "That is no command for a client that has logged in, or its arguments are wrong")
 }
 
 func (s *session) list() error {
-	scripts, active, err := s.srv.opts.Store.Scripts(s.ctx, s.grant.Key())
+	scripts, active, err := s.srv.opts.Store.Scripts(s.calls, s.grant.Key())
 	if err != nil {
 		return err
 	}
@@ -72,7 +73,7 @@ func (s *session) list() error {
 }
 
 func (s *session) get(name string) error {
-	scripts, _, err := s.srv.opts.Store.Scripts(s.ctx, s.grant.Key())
+	scripts, _, err := s.srv.opts.Store.Scripts(s.calls, s.grant.Key())
 	if err != nil {
 		return err
 	}
@@ -86,16 +87,16 @@ func (s *session) get(name string) error {
 
 // check waits behind the account's own uploads first, so that those take only one of the places for compiling.
 func (s *session) check(text string) error {
-	ctx, cancel := context.WithTimeout(s.ctx, compilePatience)
+	ctx, cancel := context.WithTimeout(s.calls, compilePatience)
 	defer cancel()
 	own := s.turn.Account().Compiling()
 	defer own.Release()
 	s.turn.Rest()
 	if own.Await(ctx, 1) != nil || s.srv.compiling.Acquire(ctx, 1) != nil {
-		return errBusy
+		return cmp.Or(s.calls.Err(), errBusy)
 	}
 	defer s.srv.compiling.Release(1)
-	if err := s.turn.Work(s.ctx); err != nil {
+	if err := s.turn.Work(s.calls); err != nil {
 		return err
 	}
 	_, err := sieve.Compile(text, s.srv.opts.Site)

@@ -83,6 +83,8 @@ func (srv *Server) Serve(ctx context.Context, l net.Listener) {
 			from := auth.Origin(conn.RemoteAddr())
 			s := &session{srv: srv, end: end, raw: conn, turn: srv.opts.Shares.Seat(from), loginBy: time.Now().Add(loginTimeout)}
 			s.ctx = backend.WithMeter(ctx, func(took time.Duration) { s.turn.Worked(took) })
+			s.calls, s.stopCalls = context.WithCancel(s.ctx)
+			defer s.stopCalls()
 			s.recognised = srv.strangers.Add(from, end)
 			s.run()
 		})

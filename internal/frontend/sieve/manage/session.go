@@ -36,7 +36,9 @@ type session struct {
 	record     *maillog.Session // likewise
 	over       bool
 	dismissed  atomic.Bool
-	busy       atomic.Bool // with a command on scripts
+	// calls is the context of a command on scripts. It ends at a dismissal, which leaves the connection a moment for the BYE.
+	calls     context.Context
+	stopCalls context.CancelFunc
 }
 
 func (s *session) use(stream net.Conn) {
@@ -68,10 +70,8 @@ func (s *session) run() {
 
 // dismiss ends the session from another goroutine: with a BYE, unless it is too busy to say one.
 func (s *session) dismiss() {
-	if s.dismissed.Store(true); s.busy.Load() {
-		s.end()
-		return
-	}
+	s.dismissed.Store(true)
+	s.stopCalls()
 	s.raw.SetReadDeadline(time.Now())
 	time.AfterFunc(lastWordTimeout, s.end)
 }
@@ -124,11 +124,6 @@ func (s *session) handle(verb string, args []string) response {
 	case s.grant != nil && !s.srv.opts.Auth.Holds(*s.grant):
 		return loginEnded
 	case s.grant != nil:
-		s.busy.Store(true)
-		defer s.busy.Store(false)
-		if s.dismissed.Load() { // checked second, or both we and dismiss might miss the other
-			return loginEnded
-		}
 		return s.onScripts(verb, args)
 	case verb == "STARTTLS" && len(args) == 0 && s.offersTLS():
 		return s.startTLS(s.srv.opts.TLS)
