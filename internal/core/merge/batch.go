@@ -23,6 +23,9 @@ func (a *Account) Stage(id *ledger.BatchID, from mailbox.FolderID, entries []mai
 		return err
 	}
 	for i := range entries {
+		if err := a.checkChain(entries[i].Message); err != nil && from != 0 {
+			return err
+		}
 		entries[i].Flags = rights.Permitted(entries[i].Flags)
 	}
 	if err := quota.Check(a.Usage(), ledger.UsageOf(entries)); err != nil {

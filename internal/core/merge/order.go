@@ -17,8 +17,16 @@ import (
 //
 // handoff.go has the rule for two accounts, whose logs cross separately.
 
-// maxOriginals bounds what one copy adds to the log. Of a longer chain the peer has a link near the start, or one that has just crossed.
-const maxOriginals = 16
+// maxOriginals bounds what one copy adds to the log. None may be forgotten, as the peer may have only that one.
+const maxOriginals = 64
+
+// checkChain refuses to copy a message that ends so long a chain of copies, until the peer has stored it.
+func (a *Account) checkChain(id mailbox.ID) error {
+	if m := a.Message(id); m != nil && m.Origin > a.Stored && len(m.Originals) >= maxOriginals {
+		return mailbox.ErrManyCopies
+	}
+	return nil
+}
 
 // derivation is an original, and a message that has just been made from it.
 type derivation struct{ original, made mailbox.ID }
@@ -38,10 +46,7 @@ func (a *Account) keepOrder(all []derivation) {
 				emptied = append(emptied, m.Folder)
 			}
 		}
-		if originals = append(originals, d.original); len(originals) > maxOriginals {
-			originals = slices.Delete(originals, maxOriginals/2, maxOriginals/2+1)
-		}
-		a.NoteOriginals(a.Message(d.made), originals)
+		a.NoteOriginals(a.Message(d.made), append(originals, d.original))
 	}
 	// Until then the peer has mail in those folders, which brings back one that has been deleted.
 	slices.Sort(emptied)

@@ -172,3 +172,34 @@ func TestBugF4AnImportAfterAMoveGrantsNothingThatWasRevoked(t *testing.T) {
 		t.Error("the guest has his rights again")
 	}
 }
+
+// The peer has a copy from the middle of the chain, and its word of that was lost.
+func TestBugN6AVeryLongChainOfCopiesLeavesThePeerOne(t *testing.T) {
+	r := newRace(t)
+	r.deliver(r.a, 'x', "Trash")
+	folders := []string{"Trash", "Sent"}
+	var through uint64
+	for i := range 65 {
+		ref, uids := r.sole(folders[i%2])
+		_, _, err := r.a.Copy(ref, uids, folders[(i+1)%2], mailbox.Quota{})
+		if i == 64 {
+			if err != mailbox.ErrManyCopies {
+				t.Errorf("a copy beyond the limit got %v", err)
+			}
+			break
+		}
+		r.must(err)
+		if r.must(r.a.Remove(ref, uids)); i == 20 {
+			tell(r.a, r.b)
+			through = r.a.Seq
+		}
+	}
+	for through < r.a.Own && r.b.Messages > 0 {
+		var changes []merge.Change
+		changes, through = r.a.Outbox(through, 1)
+		r.b.Merge(changes)
+	}
+	if r.b.Messages == 0 {
+		t.Error("a part of the log leaves the peer no copy")
+	}
+}

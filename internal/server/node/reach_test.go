@@ -13,6 +13,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/frontend/pop3"
 	"twinbox.dev/twinbox/internal/frontend/share"
+	"twinbox.dev/twinbox/internal/lab/isolate"
 )
 
 // These stories are about commands that name a message whose UID has been withdrawn or promoted.
@@ -246,4 +247,23 @@ func TestBugI2DamagedMailStaysUnseen(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A batch is marked before it is sent, and a server that has died takes nothing back.
+func TestBugI2MailThatACrashKeptFromBeingSentStaysUnseen(t *testing.T) {
+	if isolate.KnownBug(t) {
+		return
+	}
+	t.Parallel()
+	atEachHome(t, "a crash", func(r *rig, account string) {
+		r.must(errors.Join(r.send(a, account, "large", 4<<20), r.send(a, account, "after it", 100)))
+		r.settle()
+		fmt.Fprint(r.login(account), "tag FETCH 3:4 BODY[]\r\n") // and reads nothing
+		time.Sleep(time.Second)
+		r.restart(a, r.image(a, 0))
+		r.settle()
+		if got := r.loginAt(b, account).ask("FETCH 4 FLAGS"); strings.Contains(got, `\Seen`) {
+			r.t.Errorf("nobody has been sent the message, and it has %q", got)
+		}
+	})
 }
