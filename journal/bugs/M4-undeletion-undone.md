@@ -6,4 +6,4 @@
 - **Cause:** the earlier mover's record of `\Deleted` was dropped, whether it was on or off.
 - **Fix:** only a mark stays behind. A side that takes a removal from an earlier mover tells its peer, so that the facts stay equal. Both checkers now demand that outcome.
 - **Cost:** none.
-- **Test:** `TestBugM4...` (`node`), two tales in `lab/history`, and a mutation.
+- **Test:** `TestBugM4...` (`node`), `facts-deleted-flag.txt` (`merge`), and two tales in `lab/history`. Without the rule, one simulator seed in 10,000 failed.

@@ -101,7 +101,6 @@ var mutations = []struct {
 	{"a tombstone's stamps", judge.Undeleted, []edit{{"core/mailbox/fact.go", " Moves: m.Moves,", ""}}},
 	{"a stamp for each side", judge.Unrescued, []edit{{"core/merge/facts.go", "tombstone.Moves[mover] >=", "tombstone.LastMove() >="}}},
 	{"Deleted staying behind", judge.Marked, []edit{{"core/merge/facts.go", "return f.Name == mailbox.Deleted", "return false"}}},
-	{"its removal going along", judge.Marked, []edit{{"core/merge/facts.go", "mailbox.Deleted && f.On", "mailbox.Deleted"}}},
 	{"two new folders", judge.Unrenamed, []edit{{"core/merge/folders.go", "f.Created > a.Stored", "false"}}},
 	{"an end to the retry window", judge.Dropped, []edit{{"core/merge/deliver.go", " && m.Elapsed(a.Self.Age) < a.Self.RetryWindow", ""}}},
 	{"knowing the retry of a repeat", judge.Doubled, []edit{{"core/merge/deliver.go", ", a.Repeat(delivery)}", "}"}}},

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"path"
 	"slices"
 	"strings"
@@ -362,10 +363,14 @@ func TestTheSecondCopyShrinksAsThePeerConfirms(t *testing.T) {
 	skipIfRacing(t)
 	t.Parallel()
 	story(t, func(r *rig) {
-		size := func() (bytes int64) {
+		var size func() int64
+		size = func() (bytes int64) {
 			disk := r.sides[b].disk
 			for _, name := range slices.Concat(r.files(disk, "/data/outbox/base-*"), r.files(disk, "/data/outbox/changes-*")) {
 				info, err := disk.Stat(name)
+				if errors.Is(err, fs.ErrNotExist) { // it has just been replaced
+					return size()
+				}
 				r.must(err)
 				bytes += info.Size()
 			}
