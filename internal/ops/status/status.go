@@ -98,7 +98,7 @@ type Side struct {
 	LossAccounts  int      `json:"loss_accounts"`                // how many have either
 	LossNames     []string `json:"loss_account_names,omitempty"` // the first few
 	// Gaps are the events at which mail may have gone missing, until the operator acknowledges them.
-	Gaps []replica.Gap `json:"gaps,omitempty"`
+	Gaps []replica.Gap `json:"gaps"`
 	// Checking says that the counts may be too low, for a moment after the start or after damage is found.
 	Checking bool `json:"checking,omitempty"`
 
