@@ -86,8 +86,16 @@ func (r *Record) Start(now int64) {
 // Step notes that the clock has jumped from one reading to another.
 func (r *Record) Step(before, now int64) {
 	r.doubt(max(before, earliest))
+	r.doubt(r.Agreed) // it may have been behind ever since, as that of a machine which was paused
 	r.Start(now - skew)
 	r.Stepped = true
+}
+
+// Inherit takes on the doubts of a machine that hands over mail, and whose clock will never be compared again.
+func (r *Record) Inherit(former Record) {
+	r.doubt(former.Open)
+	r.doubt(former.Unchecked)
+	r.Doubts = joined(slices.Concat(r.Doubts, former.Doubts))
 }
 
 // Compare takes the peer's report, and returns nil if the clocks are known to be right.
@@ -101,6 +109,7 @@ func (r *Record) Compare(now int64, steady time.Duration, peer Report) error {
 	case max(now-peer.Now, peer.Now-now) > skew:
 		r.doubt(max(min(now, peer.Now), earliest))
 		r.doubt(peer.Unchecked) // it may lose its disk before it is set right
+		r.doubt(r.Agreed)       // one may have stood still at any time since
 		return ErrDiffer
 	case now < r.Agreed-2*skew && steady < settled:
 		return ErrWentBack

@@ -52,7 +52,10 @@ func TestAReadingCountsFromWhenItsClockWasKnownToBeRight(t *testing.T) {
 			p[0].Step(today+100, today-40*day)
 			p[0].Step(today-39*day, end)
 		}, today - 40*day + 5, end},
-		"a's step leaves older mail alone": {func(p *pair) { p[0].Step(today+100, today+1000) }, today + 5, today + 5},
+		"a's step leaves alone what was dated before they agreed": {func(p *pair) {
+			_ = p.meet(today+60, today+60, 0)
+			p[0].Step(today+100, today+1000)
+		}, today + 5, today + 5},
 		"a is behind, and loses its disk": {func(p *pair) {
 			p[0].Start(today - 40*day)
 			_ = p.meet(today-40*day+100, today+100, 0)
@@ -81,6 +84,25 @@ func TestAReadingCountsFromWhenItsClockWasKnownToBeRight(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// A machine that is paused goes on where it was, and neither its process nor its clock shows that.
+func TestBugM1AClockThatStoodStillInARunningProcess(t *testing.T) {
+	const resumed = today + 40*day
+	for name, noticed := range map[string]func(p *pair){
+		"it is set": func(p *pair) { p[0].Step(today+300, resumed+300) },
+		"it is compared, and then restarted": func(p *pair) {
+			_ = p.meet(today+300, resumed+300, 0)
+			p[0].Start(resumed + 400)
+		},
+	} {
+		var p pair
+		err := p.start(today)
+		noticed(&p)
+		if err := errors.Join(err, p.meet(resumed+500, resumed+500, 0)); err != nil || p[1].Latest(today+100) < resumed+100 {
+			t.Errorf("%s: what was dated just after the pause counts from %d, want %d or later (%v)", name, p[1].Latest(today+100), resumed+100, err)
+		}
 	}
 }
 

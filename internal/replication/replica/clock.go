@@ -68,6 +68,16 @@ func (r *Replica) compareClock(peer clock.Report) error {
 	return t.record.Compare(now, time.Since(t.since), peer)
 }
 
+// inheritDoubts comes before a replaced machine's changes are stored, and so is durable with them.
+func (r *Replica) inheritDoubts(former clock.Record) error {
+	t := &r.timeOfDay
+	t.mu.Lock()
+	t.record.Inherit(former)
+	now := t.record
+	t.mu.Unlock()
+	return r.store.SaveClock(now)
+}
+
 // CompareClocks returns nil if both sides' are known to be right. Each side then knows the other's doubts.
 func (r *Replica) CompareClocks(ctx context.Context) error {
 	peer, err := r.timeOfDay.ask(ctx, r.ReadClock())

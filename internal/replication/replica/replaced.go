@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"twinbox.dev/twinbox/internal/core/clock"
 	"twinbox.dev/twinbox/internal/core/codec"
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
@@ -51,6 +52,8 @@ type bequest struct {
 	rescuable []offered
 	// unreadable are bodies that the changes need, and that don't follow. The pair names that mail as lost, unless it has them.
 	unreadable []offered
+	// clock says which of the changes' dates may be wrong.
+	clock clock.Record
 	// former, in place of all those, says that the machine was late and has handed over all its mail.
 	former *protocol.Disk
 }
@@ -74,6 +77,7 @@ func (b *bequest) Code(c *codec.Coder) {
 	codec.List(c, 3, &b.offer)
 	codec.List(c, 4, &b.rescuable)
 	codec.List(c, 5, &b.unreadable)
+	codec.Nested(c, 20, &b.clock)
 	codec.Optional(c, 30, &b.former)
 }
 
@@ -262,7 +266,7 @@ func (r *Replica) bequeath(v *peer.Visit, name string) error {
 	a := r.acquire(name)
 	defer a.release()
 	for {
-		b, through := bequest{account: name}, uint64(0)
+		b, through := bequest{account: name, clock: r.ReadClock().Record}, uint64(0)
 		ticket, err := a.step(func(s *state) {
 			if s.retired && a.Stored < a.Own {
 				b.changes, through = a.Outbox(a.Stored, bequestChanges)
@@ -450,6 +454,9 @@ func (r *Replica) inherit(v *peer.Visit, b bequest) (taken bool, err error) {
 		defer pin.Release()
 	}
 	if err := r.store.Admit(); err != nil {
+		return false, err
+	}
+	if err := r.inheritDoubts(b.clock); err != nil {
 		return false, err
 	}
 	a := r.acquire(b.account)

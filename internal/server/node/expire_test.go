@@ -12,6 +12,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/ops/manage"
 )
 
@@ -108,6 +109,47 @@ func TestBugM1MailThatAWrongClockDatedStaysForOneWholeAge(t *testing.T) {
 			c.expect(171, "Trash", 0)
 		})
 	}
+}
+
+func TestBugM1MailThatAReplacedMachineDatedWronglyStaysForOneWholeAge(t *testing.T) {
+	c := &calendar{t: t, account: accountAt(a)}
+	c.on(100, func(r *rig) {
+		r.pair()
+		r.must(r.send(a, c.account, "the contract", 100))
+		r.settle()
+	})
+	c.on(60, func(r *rig) { // on day 140
+		r.start(b)
+		v, err := r.look(b, c.account)
+		r.must(err)
+		h := r.sides[b].Open(c.account)
+		defer h.Close()
+		_, err = h.Move(r.t.Context(), v.Ref, []mailbox.UID{v.messages[0].UID}, "Trash")
+		r.must(err)
+	})
+	old := c.disks[b]
+	c.disks[b] = vfs.NewCrashableMem()
+	c.on(140, func(r *rig) {
+		r.pair()
+		r.restart(b, old)
+		r.await("the hand-over", func() bool { return r.sides[b].Replaced() && r.sides[b].Status().Backlog.Changes == 0 })
+	})
+	c.expect(141, "Trash", 1)
+	c.expect(172, "Trash", 0)
+}
+
+// All that the servers can see is the same as after an outage of 40 days, when that mail is due.
+func TestBugM1TwoClocksThatAreAheadAlikeFromTheStartTakeNoFreshMail(t *testing.T) {
+	if isolate.KnownBug(t) {
+		return
+	}
+	c := &calendar{t: t, account: accountAt(a)}
+	c.on(100, func(r *rig) {
+		r.pair()
+		r.must(r.send(a, c.account, "the contract", 100))
+		c.file(r, "Trash")
+	})
+	c.expect(140, "Trash", 1) // on day 101
 }
 
 func TestBugL2TheAgeBeginsAgainWhenAParentIsRenamed(t *testing.T) {
