@@ -170,11 +170,12 @@ func TestBugF5EachNamespaceFollowsOnlyItsOwnFolders(t *testing.T) {
 	old.do("DELETE Team/Old")
 	importFrom(t, source, p)
 	expect(t, "Old", converged(t, p, user)["Old"].contents(), "in Team/Old")
+	old.append("Team/News", "", "more") // or the source might be from before that folder
 	says(t, must.Get(importWith(t, source, p, "--namespace", "Team/"))(t), "1 folder deleted", "deleted the folder Old, with 1 message")
 	old.append("News", "", "private")
 	importRefuses(t, source, p, "another namespace")
 	_, _ = importWith(t, source, p, "--replace")
 	all := converged(t, p, user)
-	expect(t, "News", all["News"].contents(), "in Team/News")
+	expect(t, "News", all["News"].contents(), "in Team/News", "more")
 	expect(t, "Own", all["Own"].contents(), "in Own", "in Own", "in Own")
 }

@@ -1,9 +1,11 @@
 package imapimport
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 
@@ -72,11 +74,13 @@ func (c contents) without(entries []mailbox.Entry) (rest []mailbox.Entry) {
 	return rest
 }
 
-// strays returns the account's messages that have numbers of ours. Imported mail that was moved or renumbered here is among them.
+// strays returns the messages that have numbers of ours, and may be this folder's imported mail that was renumbered or moved here.
+// If all of that is still in its place, one in another folder is only a copy.
 func (l local) strays() contents {
+	inPlace := l.last.Source != "" && l.last.Next >= l.last.Repeats && len(l.imported()) == int(l.last.Count)
 	all := contents{}
 	for _, f := range l.account.Folders {
-		if f.Name != "" {
+		if f.Name != "" && (f.Name == l.Name || !inPlace) {
 			all.add(f.Entries[len(find(l.account, f.Name).imported()):])
 		}
 	}
@@ -152,13 +156,31 @@ func (j *job) strangers(here local, old []mailbox.Entry) ([]mailbox.Entry, error
 	if err := j.identify(suspects); err != nil {
 		return nil, err
 	}
+	var found []mailbox.Entry
 	strays := here.strays()
-	return slices.DeleteFunc(suspects, func(e mailbox.Entry) bool {
+	for _, e := range suspects {
+		strange := strays[e.Content] == 0
 		if ours := entryAt(imported, e.UID); ours != nil {
-			return ours.Content == e.Content
+			if strange, err = j.differs(e, *ours); err != nil {
+				return nil, err
+			}
 		}
-		return strays[e.Content] > 0
-	}), nil
+		if strange {
+			found = append(found, e)
+		}
+	}
+	return found, nil
+}
+
+// differs reports whether a message that has been read is another than ours of that UID. Some servers put
+// a message together anew for each FETCH. Its bytes then tell nothing, and a second reading shows that.
+func (j *job) differs(theirs, ours mailbox.Entry) (bool, error) {
+	if theirs.Content == ours.Content || theirs.Date != ours.Date {
+		return theirs.Content != ours.Content, nil
+	}
+	again := []mailbox.Entry{{UID: theirs.UID, Size: theirs.Size}}
+	err := j.identify(again)
+	return again[0].Content == theirs.Content, err
 }
 
 // lastDiffers reads the last message that both have under one UID. A source that is put back reuses all UIDs from some point on,
@@ -167,11 +189,13 @@ func (j *job) lastDiffers(theirs, ours []mailbox.Entry) (bool, error) {
 	for _, e := range slices.Backward(theirs) {
 		if same := entryAt(ours, e.UID); same != nil {
 			last := []mailbox.Entry{e}
-			err := j.identify(last)
-			if errors.Is(err, errChanged) { // we have it, so it doesn't matter that the source has lost it
+			switch err := j.identify(last); {
+			case errors.Is(err, errChanged): // we have it, so it doesn't matter that the source has lost it
 				return false, nil
+			case err != nil:
+				return false, err
 			}
-			return last[0].Content != same.Content, err
+			return j.differs(last[0], *same)
 		}
 	}
 	return false, nil
@@ -210,6 +234,29 @@ func (j *job) restart(in *merge.Import, here local, theirs []mailbox.Entry) erro
 	return nil
 }
 
+// checkDeleted refuses to lose the mail of a folder that the source doesn't list, if the source may be from before that was made.
+// One that has gone on since the last run, or still has the subscription, is not. And a rename loses no mail.
+func (j *job) checkDeleted(ctx context.Context, f folder, here local) error {
+	if j.replace || j.advanced || f.subscribed || !here.untouched() || here.Messages == 0 {
+		return nil
+	}
+	now, err := j.have(ctx)
+	if err != nil {
+		return err
+	}
+	elsewhere := contents{}
+	for _, other := range now.Folders {
+		if j.listed[other.Name] {
+			elsewhere.add(other.Entries)
+		}
+	}
+	if lost := len(elsewhere.without(here.Entries)); lost > 0 {
+		return refusal(fmt.Sprintf("the source lacks the folder, and has nothing newer than the last run, so it may be behind: "+
+			"read the right server; to delete %s here, repeat with --replace", amount.Count(lost, "message")))
+	}
+	return nil
+}
+
 // lacking returns the source's messages that are still to be brought.
 func (j *job) lacking(in *merge.Import, here local, theirs []mailbox.Entry) ([]mailbox.Entry, error) {
 	fresh := slices.Clone(theirs[len(below(theirs, in.From)):])
@@ -218,8 +265,19 @@ func (j *job) lacking(in *merge.Import, here local, theirs []mailbox.Entry) ([]m
 		return nil, err
 	}
 	if len(repeats) > 0 {
+		// A run that broke off has brought some under numbers of ours, and those stand for no others of the same bytes.
+		imported := here.imported()
+		brought := slices.DeleteFunc(slices.Clone(below(theirs, in.From)), func(e mailbox.Entry) bool { return entryAt(imported, e.UID) != nil })
 		ours := here.strays()
-		for _, e := range here.imported() {
+		if len(maps.Clone(ours).without(repeats)) < len(repeats) {
+			if err := j.identify(brought); err != nil {
+				return nil, err
+			}
+			for _, e := range brought {
+				ours[e.Content] = max(ours[e.Content]-1, 0)
+			}
+		}
+		for _, e := range imported {
 			if _, goes := slices.BinarySearch(in.Vanished, e.UID); e.UID >= in.From && !(goes && here.untouched()) {
 				ours[e.Content]++
 			}

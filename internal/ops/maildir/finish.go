@@ -16,10 +16,16 @@ import (
 // incompleteFile is in an export that lacks mail. It has a digest of the other files' names, and then says what is missing.
 const incompleteFile = "twinbox-incomplete"
 
+// finishedFile tells an export that has come to its end from any other Maildir, such as the one that was imported.
+const finishedFile = "twinbox-export"
+
 // Finish returns once the export is on disk. If it lacks mail, what is also written down in it.
 func (w *Writer) Finish(lacks string) error {
 	if len(w.files) > 0 {
 		return errors.New("fewer messages came than the folders list")
+	}
+	if err := os.WriteFile(filepath.Join(w.root, finishedFile), nil, 0o600); err != nil {
+		return err
 	}
 	if lacks != "" {
 		digest, err := digestOf(w.root)
@@ -89,8 +95,8 @@ func Find(dir string) (State, error) {
 	if names, err := os.ReadDir(dir); len(names) == 0 && (err == nil || errors.Is(err, fs.ErrNotExist)) {
 		return Absent, nil
 	}
-	if _, err := os.Stat(filepath.Join(dir, "dovecot-uidlist")); err != nil {
-		return Absent, fmt.Errorf("%s is in the way, and is no export: %w", dir, err)
+	if _, err := os.Stat(filepath.Join(dir, finishedFile)); err != nil {
+		return Absent, fmt.Errorf("%s is in the way, and is no export that is known to be finished; name a new folder: %w", dir, err)
 	}
 	text, err := os.ReadFile(filepath.Join(dir, incompleteFile))
 	if errors.Is(err, fs.ErrNotExist) {

@@ -1,0 +1,227 @@
+package clients
+
+import (
+	"bufio"
+	"fmt"
+	"net"
+	"os"
+	"strings"
+	"sync"
+	"testing"
+
+	"twinbox.dev/twinbox/internal/lab/isolate"
+	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/lab/pair"
+)
+
+// putBackBeforeAFolder returns a source that was put back from a backup, which lacks just the imported folder Later.
+func putBackBeforeAFolder(t *testing.T) (*pair.Server, *pair.Pair) {
+	source, p := dovecot(t, ""), operated(t, stayLinked)
+	deliver(t, source, "1")
+	whileStopped(t, source, source.Snapshot, "backup")
+	old := login(t, source, user)
+	old.do("CREATE Later")
+	old.append("Later", "", "2")
+	old.do("LOGOUT")
+	importFrom(t, source, p)
+	whileStopped(t, source, source.Restore, "backup")
+	return source, p
+}
+
+func TestBugL1ASourceThatLacksOnlyAFolderDeletesNothingUnasked(t *testing.T) {
+	t.Parallel()
+	source, p := putBackBeforeAFolder(t)
+	importRefuses(t, source, p, "Later: ", "--replace")
+	expect(t, "Later", converged(t, p, user)["Later"].contents(), "2")
+	says(t, must.Get(importWith(t, source, p, "--replace"))(t), "deleted the folder Later, with 1 message")
+}
+
+// All that IMAP shows of it is the same as if its user had deleted the folder.
+func TestBugL1ASourceThatLacksOnlyAFolderAndHasHadMailSinceDeletesNothingUnasked(t *testing.T) {
+	if isolate.KnownBug(t) {
+		return
+	}
+	source, p := putBackBeforeAFolder(t)
+	deliver(t, source, "3")
+	out, _ := importWith(t, source, p)
+	expect(t, out+"Later", converged(t, p, user)["Later"].contents(), "2")
+}
+
+func TestBugL1AFolderThatWasRenamedOrDeletedIsStillFollowed(t *testing.T) {
+	t.Parallel()
+	source, p := dovecot(t, ""), operated(t, stayLinked)
+	old := login(t, source, user)
+	for _, name := range []string{"Renamed", "Subscribed", "Emptied", "Deleted"} {
+		old.do("CREATE %s", name)
+		old.append(name, "", name)
+	}
+	old.do("CREATE Empty")
+	old.do("SUBSCRIBE Subscribed")
+	importFrom(t, source, p)
+	for _, commands := range [][]string{
+		{"RENAME Renamed Other"}, {"DELETE Empty"}, {"DELETE Subscribed"},
+		{"SELECT Emptied", `STORE 1 +FLAGS (\Deleted)`, "CLOSE", "DELETE Deleted"},
+	} {
+		for _, command := range commands {
+			old.do("%s", command)
+		}
+		says(t, importFrom(t, source, p), "1 folder deleted")
+	}
+}
+
+// scriptedSource has only an inbox, in which each UID is also the message's number.
+type scriptedSource struct {
+	address string
+
+	mu       sync.Mutex
+	subjects []string
+	fetches  int
+	varies   bool // as a server's that makes each message up from its parts, with new MIME boundaries
+	breaksAt int  // the UID whose bytes it doesn't hand over
+}
+
+func scripted(t *testing.T) *scriptedSource {
+	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))(t)
+	t.Cleanup(func() { listener.Close() })
+	s := &scriptedSource{address: listener.Addr().String()}
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			fmt.Fprint(conn, "* OK [CAPABILITY IMAP4rev1] ready\r\n")
+			for lines := bufio.NewScanner(conn); lines.Scan(); {
+				tag, command, _ := strings.Cut(lines.Text(), " ")
+				fmt.Fprintf(conn, "%s%s OK done\r\n", s.answer(command), tag)
+			}
+			conn.Close()
+		}
+	}()
+	return s
+}
+
+func (s *scriptedSource) answer(command string) string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var text strings.Builder
+	switch words := strings.Fields(command); words[0] {
+	case "CAPABILITY":
+		return "* CAPABILITY IMAP4rev1\r\n"
+	case "LIST":
+		return "* LIST () \"/\" INBOX\r\n"
+	case "EXAMINE":
+		return fmt.Sprintf("* %d EXISTS\r\n* OK [UIDVALIDITY 7] .\r\n* OK [UIDNEXT %d] .\r\n", len(s.subjects), len(s.subjects)+1)
+	case "UID":
+		if s.varies {
+			s.fetches++
+		}
+		for span := range strings.SplitSeq(strings.ReplaceAll(words[2], "*", fmt.Sprint(len(s.subjects))), ",") {
+			var from, through int
+			fmt.Sscanf(span, "%d:%d", &from, &through)
+			for uid := from; uid <= max(from, through); uid++ {
+				switch m := fmt.Sprintf("X-Made: %04d\r\n%s", s.fetches, letter(s.subjects[uid-1])); {
+				case !strings.Contains(command, "BODY"):
+					fmt.Fprintf(&text, "* %d FETCH (UID %[1]d FLAGS () INTERNALDATE \"17-Jul-1996 02:44:25 +0000\" RFC822.SIZE %d)\r\n", uid, len(m))
+				case uid != s.breaksAt:
+					fmt.Fprintf(&text, "* %d FETCH (UID %[1]d BODY[] {%d}\r\n%s)\r\n", uid, len(m), m)
+				}
+			}
+		}
+	}
+	return text.String()
+}
+
+func (s *scriptedSource) change(do func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	do()
+}
+
+func (s *scriptedSource) importTo(t *testing.T, p *pair.Pair, flags ...string) (string, error) {
+	return importWith(t, &pair.Server{IMAP: s.address}, p, flags...)
+}
+
+func TestBugL1ASourceWhoseBytesVaryCanBeImportedAgain(t *testing.T) {
+	t.Parallel()
+	source, p := scripted(t), operated(t, stayLinked)
+	source.change(func() { source.varies, source.subjects = true, []string{"1", "2"} })
+	must.Get(source.importTo(t, p))(t)
+	source.change(func() { source.subjects = append(source.subjects, "3") })
+	says(t, must.Get(source.importTo(t, p))(t), "1 new message,")
+	says(t, must.Get(source.importTo(t, p, "--replace"))(t), "0 new messages")
+	inbox := converged(t, p, user)["INBOX"]
+	if expect(t, "INBOX", inbox.contents(), "1", "2", "3"); inbox.uidOf("3") != 3 {
+		t.Errorf("INBOX is %v", inbox)
+	}
+}
+
+func numbered(prefix string, n int) (subjects []string) {
+	for i := range n {
+		subjects = append(subjects, fmt.Sprintf("%s%04d", prefix, i))
+	}
+	return subjects
+}
+
+func TestBugL1AReplaceThatBreaksOffGoesOnWhereItWas(t *testing.T) {
+	t.Parallel()
+	source, p := scripted(t), operated(t, stayLinked)
+	source.change(func() { source.subjects = numbered("a", 1100) })
+	must.Get(source.importTo(t, p))(t)
+
+	// The second batch has one that is here already, and one that is the same as one of the first.
+	now := append(numbered("a", 1), numbered("b", 1150)...)
+	now[1050], now[1060] = "a1050", now[5]
+	source.change(func() { source.subjects, source.breaksAt = now, 1140 })
+	if out, err := source.importTo(t, p, "--replace"); err == nil || !strings.Contains(out, "1,000 new messages") {
+		t.Fatalf("it was to fail in its second batch: %s", out)
+	}
+	source.change(func() { source.breaksAt = 0 })
+	must.Get(source.importTo(t, p))(t)
+	says(t, must.Get(source.importTo(t, p))(t), "0 new messages")
+	count := map[string]int{}
+	for _, subject := range now {
+		count[subject]++
+	}
+	for _, subject := range converged(t, p, user)["INBOX"].contents() {
+		count[subject]--
+	}
+	for subject, n := range count {
+		if n != 0 {
+			t.Errorf("the source has %s %d more times than we", subject, n)
+		}
+	}
+}
+
+// Mail that was delivered to both servers, or copied at the source, has the same bytes in two folders.
+func TestBugL11ACopyInAnotherFolderDoesNotStandForNewMail(t *testing.T) {
+	t.Parallel()
+	source, p := dovecot(t, ""), operated(t, stayLinked)
+	deliver(t, source, "inbox")
+	old := login(t, source, user)
+	old.do("CREATE Work")
+	old.append("Work", "", "1")
+	importFrom(t, source, p)
+	now := login(t, p.A, user)
+	now.append("Trash", "", "new")
+	now.do("SELECT Work")
+	now.do(`STORE 1 +FLAGS (\Seen)`)
+	for _, command := range []string{"CREATE Rebuilt", "SELECT Work", "COPY 1 Rebuilt", "SELECT INBOX", "DELETE Work", "RENAME Rebuilt Work"} {
+		old.do("%s", command)
+	}
+	old.append("Work", "", "new")
+	if _, err := importWith(t, source, p); err != nil {
+		must.Get(importWith(t, source, p, "--replace"))(t)
+	}
+	expect(t, "Work", converged(t, p, user)["Work"].contents(), `1 \Seen`, "new")
+}
+
+func TestBugS7DovecotsOldMaildirDoesNotPassForAnExport(t *testing.T) {
+	t.Parallel()
+	source, p := dovecot(t, "mail_location = maildir:~/vmail/%u\n"), operated(t, stayLinked)
+	deliver(t, source, "1")
+	vmail := homeOf(t, source) + "/vmail"
+	importFrom(t, source, p)
+	deliver(t, p.A, "since")
+	awaitSafe(t, p)
+	says(t, fails(t, p.A, "export", "--all", vmail), user+": FAILED", "is no export")
+	if left := must.Get(os.ReadDir(vmail + "/" + user + "/cur"))(t); len(left) != 1 {
+		t.Errorf("Dovecot's folder now has %v", left)
+	}
+}
