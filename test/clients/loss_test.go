@@ -161,10 +161,10 @@ func TestRotOnBothDisksIsFoundByARestoreOrAcknowledged(t *testing.T) {
 	}
 	must.Succeed(t, p.Start(t.Context()))
 	awaitStatus(t, p.A, "OK: linked")
-	must.Get(twinbox(t, p.A, "", "backup", bad))(t)
-	says(t, fails(t, p.A, "backup", "--check", bad), "lacks 2 messages", user)
 
 	says(t, fails(t, p.A, "restore", "account", good, user), "1 message restored", "lacks 1 message")
+	says(t, fails(t, p.A, "backup", bad), "lacks 1 message", user)
+	says(t, fails(t, p.A, "backup", "--check", bad), "lacks 1 message", user)
 	deliver(t, p.B, "later")
 	awaitStatus(t, p.B, "CRITICAL", user)
 	says(t, fails(t, p.B, "loss", "acknowledge"), "nothing was changed")

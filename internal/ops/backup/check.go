@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/server/node"
 	"twinbox.dev/twinbox/internal/storage/body"
@@ -73,7 +74,7 @@ func (b *Backup) Check(ctx context.Context) error {
 		return err
 	}
 	defer c.Close()
-	lacking, err := c.lack(ctx, true)
+	lacking, err := c.lack(ctx, func(string) bool { return true })
 	return cmp.Or(err, b.whole(b.Dir), lacking.of(b.Dir))
 }
 
@@ -119,7 +120,7 @@ func (b *Backup) each(visit func(name string, content io.Reader) (file, error)) 
 	return nil
 }
 
-// Whole returns an error if a new backup is known to lack mail. Unlike Check, that took reading no mail.
+// Whole returns an error if a new backup is known to lack mail. Unlike Check, that took reading only the new files' mail.
 func (t Taken) Whole() error { return cmp.Or(t.manifest.whole(t.Dir), t.lack.of(t.Dir)) }
 
 // lack is the mail that a backup names, and doesn't hold.
@@ -127,27 +128,32 @@ type lack struct {
 	Messages, Accounts int
 	Names              []string // of the first few accounts
 	Unknown            string   // why there is no telling
+
+	bodies []mailbox.ContentID
 }
 
-func lackOf(ctx context.Context, files []node.File) (lack, error) {
+// lackOf reads the bodies in the files that were sent. An earlier backup has read the others.
+func lackOf(ctx context.Context, files []node.File, sent map[string]bool) (lack, error) {
 	c, err := contentsOf(files)
 	if err != nil {
 		return lack{}, err
 	}
 	defer c.Close()
-	return c.lack(ctx, false)
+	return c.lack(ctx, func(file string) bool { return sent[file] })
 }
 
-func (c contents) lack(ctx context.Context, readAll bool) (lack, error) {
+func (c contents) lack(ctx context.Context, toRead func(file string) bool) (lack, error) {
+	var bodies []mailbox.ContentID
 	messages, accounts := 0, map[string]bool{}
-	err := c.bodies.Missing(ctx, readAll, func(owners [][]byte) {
+	err := c.bodies.Missing(ctx, toRead, func(id mailbox.ContentID, owners [][]byte) {
+		bodies = append(bodies, id)
 		for _, u := range store.Users(owners) {
 			messages, accounts[auth.NameOf(u.Account)] = messages+1, true
 		}
 	})
 	const shown = 20
 	names := slices.Sorted(maps.Keys(accounts))
-	return lack{Messages: messages, Accounts: len(names), Names: names[:min(shown, len(names))]}, err
+	return lack{Messages: messages, Accounts: len(names), Names: names[:min(shown, len(names))], bodies: bodies}, err
 }
 
 func (l lack) of(dir string) error {

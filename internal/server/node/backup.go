@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/storage/store"
 )
 
@@ -82,6 +83,16 @@ func (n *Node) Backup(ctx context.Context, use func([]File) error) error {
 		return err
 	}
 	return use(files)
+}
+
+// Reread has the server find any damage to some bodies.
+func (n *Node) Reread(ids []mailbox.ContentID) error {
+	for _, id := range ids {
+		if _, err := n.bodies.Lacks(id); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // fill waits for the bodies that a checkpoint uses and this disk lacks, if the peer can send them.

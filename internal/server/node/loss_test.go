@@ -193,7 +193,7 @@ func TestABackupWaitsForBodiesThatAreStillOnThePeer(t *testing.T) {
 		r.must(err)
 		copied, err := body.OpenBackup(backup, meta.BodyDir(), meta.DB())
 		r.must(err)
-		r.must(copied.Missing(r.t.Context(), true, func(owners [][]byte) { t.Errorf("the backup lacks %v", store.Users(owners)) }))
+		r.must(copied.Missing(r.t.Context(), func(string) bool { return true }, func(_ mailbox.ContentID, owners [][]byte) { t.Errorf("the backup lacks %v", store.Users(owners)) }))
 		r.must(meta.DB().Close())
 
 		r.fault.Store(nil)

@@ -58,9 +58,9 @@ func (b Backup) Read(id mailbox.ContentID) (backend.Reader, error) { return b.st
 // Lacks is Store.Lacks.
 func (b Backup) Lacks(id mailbox.ContentID) (bool, error) { return b.store.Lacks(id) }
 
-// Missing visits the owners of each body that the backup lacks. Unless readAll is set, it believes
-// the index about any body that lies within its file and was not known to be damaged.
-func (b Backup) Missing(ctx context.Context, readAll bool, visit func(owners [][]byte)) error {
+// Missing visits each body that the backup lacks, and its owners. Unless its file is one to read, it believes
+// the index about any body that lies within that and was not known to be damaged.
+func (b Backup) Missing(ctx context.Context, toRead func(file string) bool, visit func(id mailbox.ContentID, owners [][]byte)) error {
 	const sortedAtOnce = 1 << 18 // in the order of their ids, every read would be a seek
 	s := b.store
 	var suspects []item
@@ -71,7 +71,7 @@ func (b Backup) Missing(ctx context.Context, readAll bool, visit func(owners [][
 			if lacks {
 				var owners [][]byte
 				owners, err = s.Owners(it.id)
-				visit(owners)
+				visit(it.id, owners)
 			}
 			if err != nil || ctx.Err() != nil {
 				return errors.Join(err, ctx.Err())
@@ -81,7 +81,7 @@ func (b Backup) Missing(ctx context.Context, readAll bool, visit func(owners [][
 		return nil
 	}
 	if err := s.eachUsed(ctx, func(it item) error {
-		if readAll || !s.seemsSound(it) {
+		if !s.seemsSound(it) || toRead(it.Segment.String()) {
 			suspects = append(suspects, it)
 		}
 		if len(suspects) < sortedAtOnce {
