@@ -225,3 +225,31 @@ func TestBugS7DovecotsOldMaildirDoesNotPassForAnExport(t *testing.T) {
 		t.Errorf("Dovecot's folder now has %v", left)
 	}
 }
+
+func TestBugC1AnImportTakesAllOfANamespace(t *testing.T) {
+	t.Parallel()
+	for _, listed := range []string{"yes", "no"} {
+		t.Run("list = "+listed, func(t *testing.T) {
+			t.Parallel()
+			const namespace = "namespace {\ntype = %s\nseparator = /\nprefix = %s/\nlist = %s\nlocation = maildir:~/%[2]s\n}\n"
+			source := dovecot(t, fmt.Sprintf(namespace, "public", "Team", listed)+fmt.Sprintf(namespace, "private", "Archive", listed))
+			home := homeOf(t, source)
+			for _, folder := range []string{"Team", "Team/.News", "Archive", "Archive/.Old"} {
+				for _, dir := range []string{"cur", "new", "tmp"} {
+					must.Succeed(t, os.MkdirAll(home+"/"+folder+"/"+dir, 0o700))
+				}
+				write(t, home+"/"+folder+"/new", "1.x", string(letter(folder)))
+			}
+			run(t, home, "chown", "-R", "--reference", home, ".")
+			p := operated(t, stayLinked)
+			for range 2 {
+				importFrom(t, source, p)
+				must.Get(importWith(t, source, p, "--namespace", "Team/"))(t)
+			}
+			all := converged(t, p, user)
+			for name, subject := range map[string]string{"Team": "Team", "News": "Team/.News", "Archive": "Archive", "Archive/Old": "Archive/.Old"} {
+				expect(t, name, all[name].contents(), subject)
+			}
+		})
+	}
+}
