@@ -7,4 +7,5 @@
 - **Fix:** the record says whether it has been cancelled. Only a second `--cancel` gives up the removal.
 - **Cost:** a new field in the directory's record.
 - **Test:** `TestBugL7...` (`moves`).
-- **Left:** after a second `--cancel` the directory doesn't remember the copy, so `account erase` doesn't reach it.
+- **Attack:** after a second `--cancel`, or `--assume`, `account erase` still missed the old copy. The account's record now lists such pairs, and each gets a record of the removal.
+  The command waits for them all (`TestBugL7AnErasureReaches...`). That adds fields to both records. A copy that an earlier build left is not listed.

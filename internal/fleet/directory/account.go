@@ -38,6 +38,8 @@ type Account struct {
 
 	Pair string `json:"pair"` // the one owner, to which routers send mail and clients
 	Move *Move  `json:"move,omitempty"`
+	// LeftOn has the other pairs that may hold a copy, as a move was given up before it had dropped that.
+	LeftOn []string `json:"left_on,omitempty"`
 
 	RestoredBy string `json:"restored_by,omitempty"` // if it was ever removed
 

@@ -77,7 +77,7 @@ func (s Step) apply(a *Account, by string) error {
 	case change == [2]Phase{Frozen, Freeing}:
 		a.Pair = m.To
 	case change == [2]Phase{Freeing, Ended}, change == [2]Phase{Reopening, Ended}:
-		a.Move = nil
+		a.Move, a.LeftOn = nil, without(a.LeftOn, m.From, m.To)
 	default:
 		return errNotAllowed
 	}
