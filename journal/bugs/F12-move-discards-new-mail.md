@@ -8,3 +8,6 @@
 - **Cost:** one more change at an account's first use after a move. New fields in a name's fact and in the directory's record. A move that an earlier build began needs `--discard` once.
 - **Test:** `TestBugF12...` (`moves`, `merge`).
 - **Left:** until the operator uses `--assume`, the old pair serves the copy that it had yet to drop. It can't know better.
+- **Attack:** a restored directory still destroyed two things. An account with no messages was dropped from its real pair, with its folders, scripts and UIDs.
+  And a snapshot from `freeing` dropped an account that had since moved back, new mail and all. A copy now says when it came, later than its source whatever the clocks say, and the later one is never dropped.
+  So an empty copy from earlier needs `--discard` too (`TestBugF12ARestoredDirectoryDrops...` in `moves`).

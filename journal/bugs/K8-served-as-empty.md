@@ -9,3 +9,4 @@
 - **Cost:** such an account is unavailable until the operator acts. A fleet's server reads one record of each account at its start. A new phase in the directory's record.
 - **Test:** `TestBugK8...` (`moves`).
 - **Left:** a side whose disk is old still takes such an account's deliveries, as it can't know whether the account is back. They are kept.
+- **Attack:** an import took the mark off, and brought the old UIDVALIDITY back. It is now refused until the account is reopened (`TestBugK8AnImport...` in `merge`).

@@ -8,3 +8,4 @@
   What is imported within a retry window of a lost disk is pinned, so that the late disk doesn't undo its deletion. A rerun that comes later than that has no such guard.
 - **Cost:** a hash and a lookup for each imported message.
 - **Test:** `TestBugL16...` (`node`).
+- **Attack:** read, and its tests repeated; it held.

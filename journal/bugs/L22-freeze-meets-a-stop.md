@@ -7,3 +7,4 @@
 - **Fix:** it returns its step's error, and counts among the workers that a stop waits for.
 - **Cost:** none.
 - **Test:** `TestBugL22...` (`node`).
+- **Attack:** read, and its test repeated with `-race`; it held.

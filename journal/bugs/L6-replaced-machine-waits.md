@@ -7,3 +7,4 @@
 - **Fix:** it takes everything. A moved account's mail is then [named](L5-late-mail-of-a-moved-account.md), and a removed one's shares that account's fate.
 - **Cost:** none.
 - **Test:** `TestBugL6...` (`fleet`).
+- **Attack:** read, and its test repeated under load; it held.

@@ -7,3 +7,4 @@
 - **Fix:** it keeps only what such a line creates or deletes. The peer resupplies all else.
 - **Cost:** none.
 - **Test:** `TestBugS11...` and `TestBugM2...` (`node`). The simulator now compares the two sides' facts at the end of every run.
+- **Attack:** read, and played in fresh seeds; it held.

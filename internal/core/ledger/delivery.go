@@ -56,14 +56,19 @@ func (l *Ledger) forgetRepeat(m *Message) {
 	}
 }
 
-// DeletedDeliveries returns the tombstones that no view shows, and that are kept in case of a retry or a late disk.
+// DeletedDelivery reports whether it is a tombstone that no view shows, and that is kept in case of a retry or a late disk.
+func (m *Message) DeletedDelivery() bool {
+	return m.Gone && (m.Delivered || m.Pinned) && len(m.Places) == 0
+}
+
+// DeletedDeliveries returns all of those.
 func (l *Ledger) DeletedDeliveries() (tombstones []*Message) {
 	l.flushMessages()
 	var peek glance // a move waits for this scan, and most records are no tombstones
 	l.scan(l.key(MessageKey), 0, func(key, value []byte) bool {
 		ok := l.decode(key, value, &peek)
 		if ok && peek.fact.gone {
-			if m := l.decodeMessage(key, value); (m.Delivered || m.Pinned) && len(m.Places) == 0 {
+			if m := l.decodeMessage(key, value); m.DeletedDelivery() {
 				tombstones = append(tombstones, m)
 			}
 		}

@@ -2,9 +2,11 @@ package merge_test
 
 import (
 	"testing"
+	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/lab/isolate"
 )
 
 func handOver(from, to *merge.Account) {
@@ -56,5 +58,90 @@ func TestBugK2AMoveThatHadCrossedStillRescues(t *testing.T) {
 		if m := acc.Survivor(id); m == nil || acc.Folder(m.Folder).Fact.Name != "Sent" {
 			t.Errorf("side %d has %+v", side, m)
 		}
+	}
+}
+
+// movedApart returns two sides of which the second has moved a message, unknown to the first. Its clock is ahead by so much.
+func movedApart(t *testing.T, id mailbox.ID, ahead time.Duration) (a, b *merge.Account) {
+	t.Helper()
+	a, b = emptyAccount(1), emptyAccount(2)
+	a.Self.Now = time.Unix(1e9, 0)
+	b.Self.Side, b.Self.Now = mailbox.B, a.Self.Now.Add(ahead)
+	takeMail(t, a, id[0])
+	handOver(a, b)
+	inbox, err := b.OpenName(mailbox.Inbox)
+	if err == nil {
+		_, _, err = b.Move(inbox.Ref(), []mailbox.UID{b.Message(id).UIDIn(mailbox.InboxID)}, "Sent")
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return a, b
+}
+
+// The deletion is made while b's second disk is out, to have the first put back. That one's clock had been ahead.
+func TestBugK2AFastClockDoesNotMakeAnOldMoveRescue(t *testing.T) {
+	id := mailbox.ID{1}
+	a, first := movedApart(t, id, time.Hour)
+	second := emptyAccount(3)
+	a.Resupply(new(merge.Offering), 1000)
+	handOver(a, second)
+
+	a.Discard(id)
+	a.NoteLostPeer()
+	changes, _ := first.Outbox(0, 1000)
+	a.MergeLate(changes)
+	first.Confirm(first.Own)
+	first.Empty(first.Own)
+	a.Resupply(new(merge.Offering), 1000)
+	handOver(a, first)
+	if a.Messages != 0 || first.Messages != 0 {
+		t.Errorf("the deleted message is back: the sides have %d and %d", a.Messages, first.Messages)
+	}
+}
+
+// Side a knows where the message was moved to, but has let its body go.
+func TestBugK2AMoveThatCrossedBeforeItsDiskWasLostForGoodStillRescues(t *testing.T) {
+	if isolate.KnownBug(t) {
+		return
+	}
+	id := mailbox.ID{1}
+	a, b := movedApart(t, id, 0)
+	a.Discard(id)
+	handOver(b, a)
+	a.Resupply(new(merge.Offering), 1000)
+	if a.Survivor(id) == nil {
+		t.Error("the moved message is gone")
+	}
+}
+
+// The tombstone that would have told of the rescue went with the account's old copy.
+func TestBugK2AMoveOnALateDiskIsKeptThoughTheAccountHasLeft(t *testing.T) {
+	id := mailbox.ID{1}
+	a, late := movedApart(t, id, 0)
+	a.Discard(id)
+	a.Resupply(new(merge.Offering), 1000)
+	a.Vacate()
+	changes, _ := late.Outbox(0, 1000)
+	if a.MergeLate(changes); a.Survivor(id) == nil || !a.HasLateMailBeside(merge.Stay{}) {
+		t.Error("the only copy of the moved message is dropped, and nobody is told")
+	}
+}
+
+// An earlier build kept only the last eight of the peer's epochs, and none of its own.
+func TestBugK1ABackupFromBeforeTheUpgradeBringsBackNoDeletedMail(t *testing.T) {
+	if isolate.KnownBug(t) {
+		return
+	}
+	a, b := emptyAccount(1), emptyAccount(2)
+	if _, err := b.Import(&merge.Import{Name: mailbox.Inbox, Validity: 7, Through: 2, Entries: []mailbox.Entry{{UID: 1}}}); err != nil {
+		t.Fatal(err)
+	}
+	backup, _ := b.Outbox(0, 1000)
+	handOver(b, a)
+	a.Forget(a.Recount()[0]) // deleted, and its tombstone pruned
+	a.ForgetHeard()
+	if a.MergeLate(backup); a.Messages != 0 {
+		t.Error("the deleted message is back")
 	}
 }

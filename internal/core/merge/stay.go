@@ -1,11 +1,16 @@
 package merge
 
 import (
+	"errors"
+
 	"twinbox.dev/twinbox/internal/core/mailbox"
 )
 
 // The directory says which pair owns an account, but it can be put back to an earlier time, and a disk can turn up at any.
 // So the fact of INBOX's name says what this pair holds: nothing, a move's copy, or mail that may be nowhere else.
+
+// ErrVacated refuses an import, which would bring back UIDVALIDITYs whose later UIDs only another pair knows.
+var ErrVacated = errors.New("this pair has given the account away: see `twinbox account move --assume` and `--reopen` in docs/runbook/grow.md")
 
 func (a *Account) stay() mailbox.Name { return a.Name(mailbox.Inbox).Fact }
 
@@ -18,15 +23,41 @@ func (a *Account) OnlyACopy() bool {
 	return n.Arrival.Copy && n.Used <= n.Arrival.At
 }
 
-// LateMail returns when a disk that had turned up last brought mail, or 0. A copy of the account that has all such mail says the same.
-func (a *Account) LateMail() mailbox.Stamp { return a.stay().Late }
+// Unused reports whether there is nothing here to lose. An account that a move has brought has folders, scripts and UIDs, even with no messages.
+func (a *Account) Unused() bool {
+	arrival := a.stay().Arrival
+	return a.Messages == 0 && (arrival.Vacated || arrival.At == 0)
+}
 
-// LateMail is Account.LateMail.
-func (p *Parcel) LateMail() (at mailbox.Stamp) {
+// Stay is what one pair's copy says of itself, for the other pair of a move.
+type Stay struct {
+	// Since is when it came. That is later than on any pair that it came from, whatever the clocks say.
+	Since mailbox.Stamp
+	// LateMail is when a disk that had turned up last brought mail, or 0. A move copies it.
+	LateMail mailbox.Stamp
+}
+
+// Stay returns that of the account which the parcel was made from.
+func (p *Parcel) Stay() Stay {
 	for _, n := range p.Names {
-		at = max(at, n.Late)
+		if n.Name == mailbox.Inbox {
+			return Stay{n.Arrival.At, n.Late}
+		}
 	}
-	return at
+	return Stay{}
+}
+
+// CameAfter reports whether a move has brought the account here since it came to another pair.
+func (a *Account) CameAfter(other Stay) bool {
+	arrival := a.stay().Arrival
+	return arrival.Copy && arrival.At > other.Since
+}
+
+// HasLateMailBeside reports whether a late disk has brought mail that another pair's copy may lack.
+// A later stamp there proves nothing: that pair may have had a late disk of its own.
+func (a *Account) HasLateMailBeside(other Stay) bool {
+	late := a.stay().Late
+	return late != 0 && late != other.LateMail
 }
 
 // noteUsed is for a change by a client or an import.
@@ -45,7 +76,8 @@ func (a *Account) noteLateMail() {
 }
 
 // beginCopy reports whether a move may write here.
-func (a *Account) beginCopy() bool {
+func (a *Account) beginCopy(from Stay) bool {
+	a.Clock = max(a.Clock, from.Since)
 	if n := a.stay(); n.Arrival.Vacated && a.Messages == 0 {
 		n.Arrival.Vacated, n.Arrival.Copy = false, true
 		a.arrive(n)

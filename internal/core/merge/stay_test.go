@@ -3,6 +3,7 @@ package merge_test
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/ledger/memkv"
@@ -61,10 +62,10 @@ func TestBugL5ACopyTellsWhetherItHasALateDisksMail(t *testing.T) {
 	changes, _ := late.Outbox(0, 10)
 	to.Vacate()
 	err := mirror(from, to)
-	if from.Inherit(changes); err != nil || from.LateMail() <= to.Outline().LateMail() {
+	if from.Inherit(changes); err != nil || !from.HasLateMailBeside(to.Outline().Stay()) {
 		t.Errorf("the old pair would drop mail that the new one lacks (%v)", err)
 	}
-	if err := mirror(from, to); err != nil || from.LateMail() != to.Outline().LateMail() || !to.OnlyACopy() {
+	if err := mirror(from, to); err != nil || from.HasLateMailBeside(to.Outline().Stay()) || !to.OnlyACopy() {
 		t.Errorf("the old pair would keep mail that the new one has (%v)", err)
 	}
 }
@@ -84,6 +85,94 @@ func TestBugN5APassCarriesOnlyTheDeletionsSinceTheLast(t *testing.T) {
 	for id := range byte(3) {
 		if takeMail(t, to, id+1); to.Messages != 0 {
 			t.Errorf("the retry of delivery %d has made a message", id)
+		}
+	}
+}
+
+func TestBugL5TheNewPairsOwnLateDiskDoesNotHideTheOldPairs(t *testing.T) {
+	from, to := emptyAccount(1), emptyAccount(2)
+	to.Vacate()
+	if err := mirror(from, to); err != nil {
+		t.Fatal(err)
+	}
+	for i, a := range []*merge.Account{from, to} {
+		late := emptyAccount(uint64(3 + i))
+		takeMail(t, late, byte(1+i))
+		changes, _ := late.Outbox(0, 10)
+		a.Self.Now = time.Unix(int64(1+i), 0)
+		a.Inherit(changes)
+	}
+	if !from.HasLateMailBeside(to.Outline().Stay()) {
+		t.Error("the old pair would drop mail that the new one lacks")
+	}
+}
+
+func TestBugF12ACopyIsLaterThanItsSourceWhateverTheClocksSay(t *testing.T) {
+	first, fast, slow := emptyAccount(1), emptyAccount(2), emptyAccount(3)
+	fast.Self.Now = time.Unix(1e9, 0)
+	fast.Vacate()
+	slow.Vacate()
+	if err := errors.Join(mirror(first, fast), mirror(fast, slow)); err != nil {
+		t.Fatal(err)
+	}
+	if fast.CameAfter(slow.Outline().Stay()) || !slow.CameAfter(fast.Outline().Stay()) {
+		t.Error("the source counts as the later")
+	}
+}
+
+// A restored directory names the old pair, and a migration is run once more.
+func TestBugK8AnImportDoesNotReopenAnAccountUnderItsOldUIDs(t *testing.T) {
+	a := emptyAccount(1)
+	a.Vacate()
+	in := &merge.Import{Name: mailbox.Inbox, Validity: 7, Through: 2, Entries: []mailbox.Entry{{UID: 1}}}
+	if _, err := a.Import(in); err == nil || !a.Vacated() {
+		t.Errorf("the import said %v; vacated: %v", err, a.Vacated())
+	}
+	a.Reopen()
+	if _, err := a.Import(in); err != nil || a.Messages != 1 {
+		t.Errorf("after a reopening, the import said %v", err)
+	}
+}
+
+// scanCounter counts the records that scans visit.
+type scanCounter struct {
+	memkv.KV
+	visited int
+}
+
+func (c *scanCounter) Scan(from, to []byte, visit func(key, value []byte) bool) {
+	c.KV.Scan(from, to, func(key, value []byte) bool {
+		c.visited++
+		return visit(key, value)
+	})
+}
+
+func TestBugN5AFrozenPassReadsOnlyWhatHasChanged(t *testing.T) {
+	const old = 200
+	kv, from, to := new(scanCounter), emptyAccount(1), emptyAccount(2)
+	from.Ledger = ledger.Open(kv, 3000)
+	drain := func(id byte) {
+		takeMail(t, from, id)
+		from.Discard(mailbox.ID{id})
+		from.Trim(from.Seq, 1000)
+	}
+	for id := range byte(old) {
+		drain(id + 1)
+	}
+	from.Self.Changed = map[mailbox.ID]struct{}{}
+	to.Vacate()
+	if err := mirror(from, to); err != nil {
+		t.Fatal(err)
+	}
+	drain(old + 1)
+	kv.visited = 0
+	p, _ := from.PackAgain(to.Outline())
+	if err := to.Mirror(p); err != nil || kv.visited > old/4 {
+		t.Errorf("the pass has read %d records (%v)", kv.visited, err)
+	}
+	for id := range byte(old + 1) {
+		if takeMail(t, to, id+1); to.Messages != 0 {
+			t.Fatalf("the retry of delivery %d has made a message", id+1)
 		}
 	}
 }

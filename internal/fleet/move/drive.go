@@ -120,11 +120,13 @@ func (t trip) copy(ctx context.Context) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+	defer t.Replica.TrackChanges(t.Key())()
 	var err error
+	pack := (*merge.Account).Pack
 	for passes, took := 0, shortPass; err == nil && took >= shortPass && passes < maxPasses; passes++ {
 		began := time.Now()
-		_, err = t.pass(ctx)
-		took = time.Since(began)
+		_, err = t.pass(ctx, pack)
+		took, pack = time.Since(began), (*merge.Account).PackAgain
 	}
 	if err == nil {
 		err = t.meetPartners(ctx)
@@ -163,7 +165,7 @@ func (t *trip) handOver(ctx context.Context) error {
 func (t trip) lastPass(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, freezeLimit)
 	defer cancel()
-	sent, err := t.pass(ctx)
+	sent, err := t.pass(ctx, (*merge.Account).PackAgain)
 	if err != nil {
 		return err
 	}
@@ -175,7 +177,7 @@ func (t trip) lastPass(ctx context.Context) error {
 }
 
 // pass brings the new pair up to date, and returns what it sent.
-func (t trip) pass(ctx context.Context) (*merge.Parcel, error) {
+func (t trip) pass(ctx context.Context, pack func(*merge.Account, *merge.Parcel) (*merge.Parcel, []mailbox.ContentID)) (*merge.Parcel, error) {
 	outline, err := t.settleAll(ctx)
 	if err != nil {
 		return nil, err
@@ -184,7 +186,7 @@ func (t trip) pass(ctx context.Context) (*merge.Parcel, error) {
 	var ids []mailbox.ContentID
 	var lost, posts int
 	if err := t.Replica.Survey(ctx, t.Key(), func(a *merge.Account) {
-		parcel, ids = a.Pack(outline)
+		parcel, ids = pack(a, outline)
 		lost, posts = len(a.AllLost()), int(a.Posts)
 	}); err != nil {
 		return nil, err
@@ -245,7 +247,7 @@ func (t trip) vacate(ctx context.Context) error {
 		return err
 	}
 	c := callFor(t.Account)
-	c.OwnerVacated, c.LateMail = outlines[0].Vacated(), outlines[0].LateMail()
+	c.Owner, c.OwnerVacated = outlines[0].Stay(), outlines[0].Vacated()
 	if err := other.Ask(ctx, "move/vacate", c, nil); err != nil || !c.OwnerVacated || t.In(directory.Freeing) {
 		return err
 	}

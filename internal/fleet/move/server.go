@@ -108,8 +108,8 @@ func (s *Server) advanceAfter(ctx context.Context, trouble error, a directory.Ac
 type call struct {
 	Account, Step string // the account by its key
 	Revision      int64
-	OwnerVacated  bool          // the pair that the directory calls the owner has given the account away
-	LateMail      mailbox.Stamp // how much of that the owner has
+	Owner         merge.Stay // that of the pair which the directory calls the owner
+	OwnerVacated  bool       // repeats that, for an earlier release
 }
 
 func callFor(a directory.Account) call {
@@ -177,18 +177,21 @@ func (s *Server) serveVacate(ctx context.Context, r transfer.Reader, _ *transfer
 	}
 	return s.overwrite(ctx, c, func(a *merge.Account, m *directory.Move) error {
 		switch {
-		case a.Messages == 0:
+		case a.Unused():
 		case c.OwnerVacated:
 			return fmt.Errorf("pair %s may hold the only copy, as the owner's was removed by an earlier move; "+
 				"if the directory was restored, see docs/runbook/grow.md", s.Pair)
 		case m.Discard:
 		case m.Phase == directory.Preparing && !m.Restarted:
-			return fmt.Errorf("pair %s still holds %s of this account from earlier; "+
+			return fmt.Errorf("pair %s still holds a copy of this account from earlier, with %s; "+
 				"save that mail with `twinbox export --pair %[1]s`, then repeat the move with --discard", s.Pair, amount.Count(a.Messages, "message"))
 		case s.Pair == m.To && !a.OnlyACopy():
 			return fmt.Errorf("pair %s may hold the only copy of some mail, as the account has changed there since it was copied; "+
 				"if the directory was restored, see docs/runbook/grow.md", s.Pair)
-		case s.Pair == m.From && a.LateMail() > c.LateMail:
+		case s.Pair == m.From && a.CameAfter(c.Owner):
+			return fmt.Errorf("pair %s may hold the only copy of some mail, as the account has moved back there since; "+
+				"if the directory was restored, see docs/runbook/grow.md", s.Pair)
+		case s.Pair == m.From && a.HasLateMailBeside(c.Owner):
 			return fmt.Errorf("a disk that turned up late has brought mail to pair %s since the account was copied; "+
 				"save it with `twinbox export --pair %[1]s`, then repeat the move with --discard", s.Pair)
 		}

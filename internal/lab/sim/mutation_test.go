@@ -92,7 +92,7 @@ var mutations = []struct {
 	{"passing on a replaced machine's mail", judge.Lost, []edit{{"core/merge/inherit.go", "a.recordMessage(m.Message, ch.Creates, ours)", "a.Forget(m)"}}},
 	{"telling a rebuilt side what has been heard", judge.Undeleted, []edit{{"core/merge/inherit.go", "a.log(ledger.Change{Heard: some}, ours)", "_ = some"}}},
 	{"a late disk's move rescuing", judge.Unrescued, []edit{{"core/merge/inherit.go", "if !fact.Gone && m.Unheard != 0", "if false && m.Unheard != 0"}}},
-	{"no rescue from a later deletion", judge.Undeleted, []edit{{"core/merge/inherit.go", " && m.Unheard != 0 && fact.LastMove() >= m.Unheard", ""}}},
+	{"no rescue from a later deletion", judge.Undeleted, []edit{{"core/merge/inherit.go", " && m.Unheard != 0 && min(fact.LastMove(), renewed+1) >= m.Unheard", ""}}},
 	{"an old disk replaying nothing of a move", Mismoved, []edit{{"core/merge/inherit.go", "return (ch.Vacates || ch.Moving) &&", "return false &&"}}},
 	{"stamps above all that were heard of", judge.Unmerged, []edit{{"core/merge/facts.go", "max(a.Clock, fact.Arrived, fact.Moved, fact.LastMove())", "max(a.Clock, fact.Arrived)"}}},
 	{"a merge giving way to a move", judge.Unmerged, []edit{{"core/merge/tree.go", "	a.recordMessage(fact, false, ours)", "	fact.Moves[a.Self.Side] = a.stamp(); a.recordMessage(fact, false, ours)"}}},

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"maps"
 
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
@@ -60,6 +61,7 @@ func (r *Replica) Survey(ctx context.Context, name string, look func(*merge.Acco
 		var kv ledger.KV
 		kv, release = a.kv.Snapshot()
 		then = merge.Account{Ledger: ledger.Open(kv, a.Base), Self: a.Self}
+		then.Self.Changed = maps.Clone(a.changed)
 		return true
 	})
 	if release != nil {
@@ -71,6 +73,24 @@ func (r *Replica) Survey(ctx context.Context, name string, look func(*merge.Acco
 	}
 	look(&then)
 	return r.store.Err()
+}
+
+// TrackChanges has each Survey of an account know which messages have changed from now on, until stop is called.
+func (r *Replica) TrackChanges(name string) (stop func()) {
+	a := r.acquire(name)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.trackers++; a.changed == nil {
+		a.changed = map[mailbox.ID]struct{}{}
+	}
+	return func() {
+		defer a.release()
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		if a.trackers--; a.trackers == 0 {
+			a.changed = nil
+		}
+	}
 }
 
 // settle runs try in step after step until it reports true, and returns once both sides have agreed on all that the account had by then.

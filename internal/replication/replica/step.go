@@ -39,6 +39,8 @@ type account struct {
 	watchers  map[*handle]struct{}
 	steps     uint64
 	expecting *expecting
+	changed   map[mailbox.ID]struct{} // see TrackChanges
+	trackers  int
 
 	// Of the step that is running.
 	held      map[mailbox.ContentID]*body.Pin // what the caller has looked up already; nil for a body that isn't here
@@ -134,6 +136,7 @@ func (a *account) load(s *state) {
 func (a *account) setting(s *state) protocol.Setting {
 	set := protocol.Setting{Self: s.self, Trusted: s.mayServe, Synced: a.r.store.Seq(), Pending: uint64(a.ticket)}
 	set.Now, set.Age, set.Base, set.Holds = time.Now(), a.r.store.Age(), a.r.base(s, a.name), a.holds
+	set.Changed = a.changed
 	return set
 }
 
