@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"strings"
 	"time"
@@ -50,7 +51,12 @@ type side struct {
 // with calls the one function that suits where the accounts are.
 func (f accountFlags) with(inFile func(side) error, inFleet func(context.Context, *directory.Client) error) error {
 	if f.File != "" {
-		return inFile(side{Files: roster.Files{Accounts: f.File}})
+		files := roster.Files{Accounts: f.File}
+		// This machine's own account file is no bare one, by whatever path it is named.
+		if c, err := config.Load(f.Config); err == nil && !c.InFleet() && sameFile(c.Accounts, f.File) {
+			files.Memory = server.AccountFiles(c).Memory
+		}
+		return inFile(side{Files: files})
 	}
 	if len(f.Directory) == 0 {
 		c, err := config.Load(f.Config)
@@ -62,6 +68,37 @@ func (f accountFlags) with(inFile func(side) error, inFleet func(context.Context
 		}
 	}
 	return f.withDirectory(inFleet)
+}
+
+func sameFile(x, y string) bool {
+	xInfo, xErr := os.Stat(x)
+	yInfo, yErr := os.Stat(y)
+	return xErr == nil && yErr == nil && os.SameFile(xInfo, yInfo)
+}
+
+// checkPlus comes before a command that gives out a name. A side that has not heard of ann+x@ takes it for a detail of ann@, and
+// can't defer every detail for as long as it is apart. So a lone pair gives out such a name only while its peer can hear of it.
+func (f accountFlags) checkPlus(s side, verb, name string) error {
+	if s.config == nil || !strings.Contains(name, "+") {
+		return nil
+	} else if _, err := os.Stat(s.config.Witness); errors.Is(err, fs.ErrNotExist) { // it has never run
+		return nil
+	}
+	err := f.spread(s, verb, name)
+	if err == nil || errors.Is(err, transfer.ErrPeerGone) {
+		return nil
+	}
+	return fmt.Errorf("a side that has not heard of %s would give its mail to the name before the +, so try again when the sides are linked: %w", name, err)
+}
+
+// naming returns a change that gives out a name, with the check that must come first.
+func (f accountFlags) naming(verb, name string, change func(side) error) func(side) error {
+	return func(s side) error {
+		if err := f.checkPlus(s, verb, name); err != nil {
+			return err
+		}
+		return change(s)
+	}
 }
 
 // edit is with for a change. In a lone pair it then has both servers follow, or says which didn't.
@@ -80,7 +117,7 @@ func (f accountFlags) edit(verb, name string, inFile func(side) error, inFleet f
 	})
 }
 
-// renamePatience is how long a command waits for a pair to confirm the rename that has freed a name.
+// renamePatience is how long a command waits for a pair to confirm the rename or removal that has freed a name.
 const renamePatience = 15 * time.Second
 
 func onceHeard(change func() error) error {
@@ -102,9 +139,9 @@ func (f accountFlags) spread(s side, verb, name string) error {
 	if err == nil {
 		ctx, cancel := context.WithTimeout(context.Background(), spreadPatience)
 		defer cancel()
-		var peer string
-		if peer, err = transfer.Client(local.Client).SyncAccounts(ctx, verb, auth.Canonical(name)); peer != "" {
-			return fmt.Errorf("could not reach or change side %v: %s", s.config.Side().Peer(), peer)
+		var peer error
+		if peer, err = transfer.Client(local.Client).SyncAccounts(ctx, verb, auth.Canonical(name)); peer != nil {
+			return fmt.Errorf("could not reach or change side %v: %w", s.config.Side().Peer(), peer)
 		}
 	}
 	if err != nil {
@@ -169,7 +206,7 @@ func (c accountAddCommand) Run() error {
 			return err
 		}
 	}
-	return c.edit("add", c.Name, func(s side) error { return s.Add(r, typed) }, func(ctx context.Context, d *directory.Client) error {
+	return c.edit("add", c.Name, c.naming("add", c.Name, func(s side) error { return s.Add(r, typed) }), func(ctx context.Context, d *directory.Client) error {
 		pair, err := d.Add(ctx, r, c.Pair)
 		if err == nil {
 			fmt.Printf("%s is on pair %s.\n", r.Name, pair)

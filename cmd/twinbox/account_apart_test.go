@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
+	"twinbox.dev/twinbox/internal/ops/status"
 	"twinbox.dev/twinbox/internal/support/client"
 )
 
@@ -168,17 +170,21 @@ func TestBugL19ALonePairsNewOwnerHasHigherUIDValiditiesAfterARename(t *testing.T
 	}
 }
 
-// reuseApart removes first@x and gives the name out again on side a, by a clock that is so far ahead, and has side b take its mail.
-func reuseApart(t *testing.T, ahead time.Duration) twoFiles {
-	p := startTwoFiles(t, "")
-	must.Succeed(t, p.A.Stop())
+// reuse stops side a, removes first@x and gives the name out again there, by a clock that is so far ahead, and has side b take its mail.
+func (p twoFiles) reuse(ahead time.Duration) {
+	must.Succeed(p.t, p.A.Stop())
 	clock := time.Now().Add(ahead)
-	fakeclock.Test(t, func(t *testing.T) {
+	fakeclock.Test(p.t, func(t *testing.T) {
 		time.Sleep(time.Until(clock))
 		files := roster.Files{Accounts: p.file(p.A)}
 		must.Succeed(t, errors.Join(files.Remove("first@x"), files.Add(auth.Record{Account: auth.Account{Name: "first@x"}}, "")))
 	})
-	answers(t, p.B, "first@x", 250)
+	answers(p.t, p.B, "first@x", 250)
+}
+
+func reuseApart(t *testing.T, ahead time.Duration) twoFiles {
+	p := startTwoFiles(t, "")
+	p.reuse(ahead)
 	p.start(p.A)
 	return p
 }
@@ -189,9 +195,6 @@ func TestBugL13MailInTheVerySecondOfAReuseIsNoticed(t *testing.T) {
 }
 
 func TestBugL13MailForANewOwnerIsNoticedWhateverTheClocksSay(t *testing.T) {
-	if isolate.KnownBug(t) {
-		return
-	}
 	p := reuseApart(t, time.Hour)
 	must.Await(t, "the keeper has read the old account", func() bool {
 		removed, _ := roster.Files{Accounts: p.file(p.A)}.Removed()
@@ -201,13 +204,128 @@ func TestBugL13MailForANewOwnerIsNoticedWhateverTheClocksSay(t *testing.T) {
 	expect(t, p.A, "status", 1, "took mail for the name's new owner")
 }
 
+// The side that takes the mail is started again before the two meet, and the new owner is renamed, which hides the reuse's date.
+func TestBugL13StrayMailIsKeptThroughARestartARenameAndAnErase(t *testing.T) {
+	t.Parallel()
+	p := startTwoFiles(t, "")
+	awaitAnswer(t, p.B, "nobody@x", 550)
+	pairtest.Part(t, p.Pair)
+	p.account(p.A, "", "remove first@x")
+	p.account(p.A, "new", "add first@x")
+	answers(t, p.B, "first@x", 250)
+	answers(t, p.B, "nobody@x", 451)
+	p.account(p.A, "", "rename first@x second@x")
+	expect(t, p.A, "account erase first@x", 1)
+	p.B.Kill()
+	p.Wire.Heal()
+	p.start(p.B)
+	p.awaitWarning(p.A, "took mail for the name's new owner")
+	expect(t, p.A, "export --key first@x first@x "+t.TempDir(), 0, "Wrote 1 message")
+}
+
+func TestBugL13MailFromBeforeASideWasDownIsNoStray(t *testing.T) {
+	t.Parallel()
+	p := startTwoFiles(t, "")
+	answers(t, p.B, "first@x", 250)
+	awaitCalm(t, p.Pair)
+	must.Succeed(t, p.B.Stop())
+	p.account(p.A, "", "remove first@x")
+	p.account(p.A, "new", "add first@x")
+	expect(t, p.A, "account erase first@x", 1)
+	p.start(p.B)
+	must.Await(t, "the mail is erased", func() bool {
+		removed, _ := roster.Files{Accounts: p.file(p.A)}.Removed()
+		return len(removed) == 1 && removed[0].Emptied
+	})
+}
+
+// A machine that has been replaced never hears of the reuse, so only the dates are left to go by.
+func TestBugL13AReplacedMachinesMailIsNoticedWhateverTheClocksSay(t *testing.T) {
+	if isolate.KnownBug(t) {
+		return
+	}
+	p := startTwoFiles(t, quickLease)
+	p.reuse(time.Hour)
+	p.B.Kill()
+	old := pairtest.CloneB(t, p.Pair, quickLease)
+	must.Succeed(t, errors.Join(p.B.Wipe(), os.Remove(p.B.Witness), os.RemoveAll(p.B.Witness+".apart")))
+	p.start(p.A, p.B)
+	start(t, old)
+	awaitStatus(t, old, "it has handed over", func(p status.Pair) bool { return p.Sides[1].Replaced && p.Sides[1].Backlog.Changes == 0 })
+	expect(t, p.A, "export --key first@x first@x "+t.TempDir(), 0, "Wrote 1 message")
+	p.account(p.A, "o", "add other@x") // each command has both sides make a pass
+	expect(t, p.A, "status", 1, "took mail for the name's new owner")
+}
+
+func TestBugL13NamingTheConfiguredFileSkipsNoCheck(t *testing.T) {
+	t.Parallel()
+	p := startTwoFiles(t, "")
+	pairtest.Part(t, p.Pair)
+	p.account(p.A, "", "rename first@x second@x --file "+p.file(p.A))
+	expect(t, p.A, "account add first@x --members second@x --file "+p.file(p.A), 1, "has not heard")
+}
+
 func TestBugF14AnAddressThatWasAddedWhileApartIsNotTakenForADetail(t *testing.T) {
+	t.Parallel()
+	p := startTwoFiles(t, "")
+	p.account(p.A, "a", "add ann@x")
+	p.account(p.A, "o", "add first+old@x")
+	p.account(p.A, "", "remove first+old@x")
+	pairtest.Part(t, p.Pair)
+	for _, line := range []string{"add first+last@x --members ann@x", "rename ann@x first+last@x", "restore first+old@x"} {
+		expect(t, p.A, "account "+line, 1, "when the sides are linked")
+	}
+	if list := p.account(p.A, "", "list"); strings.Contains(list, "+") {
+		t.Errorf("side a has an address that side b would take for a detail:\n%s", list)
+	}
+	answers(t, p.B, "first+Lists@x", 250)
+
+	p.B.Kill()
+	expect(t, p.A, "declare-gone --yes", 0)
+	p.account(p.A, "l", "add first+last@x")
+}
+
+func TestBugF14ASideThatHasJustStartedAsksItsPeerBeforeItTakesADetail(t *testing.T) {
+	t.Parallel()
+	p := startTwoFiles(t, "")
+	must.Succeed(t, p.B.Stop())
+	p.write(p.A, firstLine+"first+last@x:{PLAIN}l\n")
+	p.Wire.SetDelay(5 * time.Millisecond)
+	began := time.Now()
+	must.Succeed(t, p.B.Start())
+	var err error
+	must.Await(t, "side b answers", func() bool {
+		err = deliver(p.B.LMTP, "first+last@x", "hello")
+		return err == nil || errors.As(err, new(client.Reply))
+	})
+	if err == nil && time.Since(began) < time.Second { // the peer is given no longer
+		t.Error("side b has filed another account's mail as a detail")
+	}
+}
+
+// No command is asked, and side b can't tell the address from a detail, which it must take while apart.
+func TestBugF14AnAddressThatWasWrittenInWhileApartIsNotTakenForADetail(t *testing.T) {
 	if isolate.KnownBug(t) {
 		return
 	}
 	t.Parallel()
 	p := startTwoFiles(t, "")
 	pairtest.Part(t, p.Pair)
-	p.account(p.A, "l", "add first+last@x")
+	p.write(p.A, firstLine+"first+last@x:{PLAIN}l\n")
 	answers(t, p.B, "first+last@x", 451)
+}
+
+func TestBugL10ANewOwnerTakesNoIDOfAnOwnerWhoWasRenamed(t *testing.T) {
+	t.Parallel()
+	for _, removed := range []bool{false, true} {
+		files, id := roster.Files{Accounts: filepath.Join(t.TempDir(), "passwd")}, auth.HashID("old")
+		must.Succeed(t, os.WriteFile(files.Accounts, []byte(auth.Record{Account: auth.Account{Name: "ann"}, FromDatabase: true, ID: id}.Line()), 0o600))
+		if must.Succeed(t, files.Rename("ann", "anne")); removed {
+			must.Succeed(t, files.Remove("anne"))
+		}
+		must.Succeed(t, files.Add(auth.Record{Account: auth.Account{Name: "ann"}, FromDatabase: true, Held: auth.Unlisted}, ""))
+		if text := must.Get(os.ReadFile(files.Accounts))(t); !strings.Contains(string(text), "former_ids="+id) {
+			t.Errorf("a replica that is behind would give this to the old owner:\n%s", text)
+		}
+	}
 }

@@ -86,7 +86,7 @@ func (c accountRestoreCommand) Run() error {
 		}
 		return all[len(all)-1], nil
 	}
-	return c.edit("restore", c.Name, func(s side) error {
+	return c.edit("restore", c.Name, c.naming("restore", c.Name, func(s side) error {
 		r, err := latest(s.removed(c.Name))
 		if err != nil {
 			return err
@@ -96,7 +96,7 @@ func (c accountRestoreCommand) Run() error {
 			fmt.Fprintf(os.Stderr, "The line of %s had gone missing before it was removed, so give it a password with `twinbox account passwd`.\n", r.Name)
 		}
 		return err
-	}, func(ctx context.Context, d *directory.Client) error {
+	}), func(ctx context.Context, d *directory.Client) error {
 		r, err := latest(d.Removed(ctx, c.Name))
 		if err != nil {
 			return err
@@ -136,7 +136,7 @@ func (c accountEraseCommand) erase(ctx context.Context, list func() ([]auth.Remo
 	}
 	for i := 0; err == nil && i < len(all); i++ {
 		if all[i].Stray != 0 && !all[i].Emptied {
-			fmt.Fprintf(os.Stderr, "The mail of key %s includes some that came after %s had gone to another owner.\n", all[i].Key, all[i].Name)
+			fmt.Fprintf(os.Stderr, "The mail of key %s includes some that may have come after %s had gone to another owner.\n", all[i].Key, all[i].Name)
 		}
 		if c.DryRun {
 			fmt.Printf("Would erase %s (key %s).\n", all[i].Name, all[i].Key)
@@ -148,8 +148,18 @@ func (c accountEraseCommand) erase(ctx context.Context, list func() ([]auth.Remo
 	if err != nil || c.DryRun {
 		return err
 	}
-	if err = spread(); err == nil && !awaitRemoved(ctx, erasePatience, picked, func(r auth.Removed) bool { return r.Emptied }) {
+	var kept string
+	if err = spread(); err == nil && !awaitRemoved(ctx, erasePatience, picked, func(r auth.Removed) bool {
+		if !r.Emptied && r.Stray != 0 && r.Warned == r.At.UnixNano() { // found only now, so this command was no consent
+			kept = r.Key
+		}
+		return r.Emptied || kept == r.Key
+	}) {
 		err = errors.New("its pair has not confirmed that; see `twinbox status`")
+	}
+	if kept != "" {
+		return fmt.Errorf("%s can no longer be restored, but the mail of key %s is kept, as some may be the next owner's: "+
+			"save it with `twinbox export --key`, and run this again", c.Name, kept)
 	}
 	if err != nil {
 		return fmt.Errorf("%s can no longer be restored, and its mail is erased as soon as the sides are linked and have caught up; but for now %w", c.Name, err)

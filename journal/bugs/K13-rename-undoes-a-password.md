@@ -7,3 +7,4 @@
 - **Fix:** The password has a time of its own, as the settings have. Both are copied by key, and the password also into a removed account's saved line.
 - **Cost:** Format: `password_at` in the history.
 - **Test:** `TestBugK13...`. `TestARenameOutlastsWhatASideDidApart` asserted that the old password came back, and now wants the new one.
+- **Attack:** Random commands in random orders of hearing lost the new password in 2 stories of 100: when both sides removed the account, or one removed or renamed what the other had renamed. It was also lost if a side listed its lines between saving them and its history. One function now chooses the password, and a change counts as heard only with its line. 4,000 stories pass, and 250 are in the test.

@@ -248,12 +248,16 @@ func (c *Client) Add(ctx context.Context, r auth.Record, pair string) (string, e
 	if err != nil {
 		return "", err
 	}
-	r.Succeed(formerIDs(free.removals))
+	ids, err := c.formerIDs(ctx, free)
+	if err != nil {
+		return "", err
+	}
+	r.Succeed(ids)
 	a := newAccount(r, pair)
 	if a.Revision = free.revision; len(free.former) > 0 {
 		a.AssignedKey = auth.NextKey(a.Name, free.former)
 	}
-	if err := c.checkHeard(ctx, a.Name, a.Key(), free.left); err != nil {
+	if err := c.checkHeard(ctx, a.Name, a.Key(), free.left, free.removals); err != nil {
 		return "", err
 	}
 	if free.pair != "" {

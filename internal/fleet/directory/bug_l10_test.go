@@ -31,3 +31,16 @@ func TestBugL10AFleetGivesANewOwnersAccountToNoEarlierID(t *testing.T) {
 		t.Errorf("after `accept --keep-mail` the account is %q", r.Line())
 	}
 }
+
+func TestBugL10AFleetRemembersTheIDOfAnOwnerWhoWasRenamed(t *testing.T) {
+	d, ctx := start(t), t.Context()
+	stale := []auth.Record{{Account: auth.Account{Name: "ann"}, Password: "{PLAIN}old", FromDatabase: true, ID: auth.HashID("old")}}
+	must.Get(d.CopyDatabase(ctx, stale))(t)
+	must.Succeed(t, d.Rename(ctx, "ann", "anne"))
+	must.Get(d.Add(ctx, auth.Record{Account: auth.Account{Name: "ann"}, FromDatabase: true, Held: auth.Unlisted}, ""))(t)
+	must.Succeed(t, d.Remove(ctx, "anne"))
+	must.Get(d.CopyDatabase(ctx, stale))(t)
+	if r := must.Get(d.Account(ctx, "ann"))(t).Record(); r.Held != auth.FormerID {
+		t.Errorf("the new owner's account is %q", r.Line())
+	}
+}

@@ -138,8 +138,12 @@ func (c *Client) keepDepartures(ctx context.Context, pair string) error {
 	return cmp.Or(err, c.each(ctx, ops))
 }
 
-// checkHeard fails while a side may not have heard that a name's earlier owner was renamed, unless that is key.
-func (c *Client) checkHeard(ctx context.Context, name, key string, left map[string]departure) error {
+// checkHeard fails while a side may not have heard that a name's earlier owner was renamed or removed, unless that is key.
+func (c *Client) checkHeard(ctx context.Context, name, key string, left map[string]departure, removals []removal) error {
+	left = maps.Clone(left)
+	for _, r := range removals {
+		left[r.Key] = departure{r.pair, r.Next}
+	}
 	for _, other := range slices.Sorted(maps.Keys(left)) {
 		d := left[other]
 		if other == key || d.Next > 0 || d.Pair == "" {

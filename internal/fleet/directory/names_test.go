@@ -21,6 +21,8 @@ import (
 	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/lab/wire"
+	"twinbox.dev/twinbox/internal/server/config"
 	"twinbox.dev/twinbox/internal/support/trust"
 )
 
@@ -241,4 +243,44 @@ func TestBugL13ARenameByAnEarlierReleaseIsConfirmedToo(t *testing.T) {
 	must.Succeed(t, removals.NoteRenamed(ctx, old))
 	add(t, d, "ann", "")
 	hasKey(t, d, "ann", "ann*3")
+}
+
+func TestBugF14ADirectoryThatHangsHoldsUpOneDetailAndNotEach(t *testing.T) {
+	d := start(t)
+	importText(t, d, "anne:::::::pair=p\nanne+own:::::::pair=q\n")
+	network := must.Get(wire.New(d.Options.Listen, d.Options.Listen))(t)
+	t.Cleanup(network.Close)
+	far := *d
+	far.Client = must.Get(directory.Open(config.Directory{Endpoints: []string{"http://" + network.Address(wire.A)}}))(t)
+	t.Cleanup(far.Close)
+	f := follow(t, &far, "")
+	f.awaitAnswer(t, "nobody", auth.ErrUnknown)
+
+	network.Silence()
+	const recipients = 20 // each would wait a second
+	began := time.Now()
+	for range recipients {
+		if _, _, err := auth.New(f.Share).Lookup("anne+Lists"); err != nil {
+			t.Error(err)
+		}
+	}
+	if took := time.Since(began); took > recipients*time.Second/2 {
+		t.Errorf("%d recipients took %v", recipients, took)
+	}
+	network.Heal()
+	must.Await(t, "the directory is asked again", func() bool { return f.Claims("anne+own") })
+}
+
+// Nothing but the pair's own machines knows of its erased names, and no command can tell that such a pair is on its way.
+func TestBugF2ANameAddedBetweenAnImportWithNoHistoryAndThePairsStartGetsAKeyOfItsOwn(t *testing.T) {
+	if isolate.KnownBug(t) {
+		return
+	}
+	d := start(t)
+	importText(t, d, "payroll:::::::pair=p members=bob\n")
+	add(t, d, "bob", "q")
+	must.Succeed(t, d.NoteFormerOwners(t.Context(), "p", []auth.Removed{{Name: "bob", Key: "bob"}}))
+	if a := must.Get(d.Account(t.Context(), "bob"))(t); a.Key() == "bob" && a.Held == "" {
+		t.Error("the new Bob has the key, and so the rights, of one who was erased")
+	}
 }

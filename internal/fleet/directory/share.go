@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"twinbox.dev/twinbox/internal/frontend/access"
@@ -25,6 +26,8 @@ type Share struct {
 	renamed map[string]string // by key
 	held    map[string]bool   // by name
 	plussed map[string]bool   // the names that have a "+"
+
+	silent, probing atomic.Bool // see askUnlessSilent
 }
 
 // Share reads the copy in a file, if there is one. Run keeps it up to date.
@@ -123,13 +126,36 @@ func (s *Share) Claims(address string) bool {
 	if _, found := s.WithAddress(address); found {
 		return true
 	}
-	p, _, err := s.copy.ask(address)
+	p, err := s.askUnlessSilent(address)
 	if !errors.Is(err, errAway) {
 		return p.pair != "" || errors.Is(err, errAlias)
 	}
 	s.copy.mu.RLock()
 	defer s.copy.mu.RUnlock()
 	return s.plussed[address] || s.aliases[address] != ""
+}
+
+// askUnlessSilent lets a directory that hangs hold up one lookup, and not each until the connection is given up.
+// From then on it is asked aside, one question at a time, until it answers.
+func (s *Share) askUnlessSilent(address string) (place, error) {
+	ask := func() (place, error) {
+		p, _, err := s.copy.ask(address)
+		s.silent.Store(errors.Is(err, errSilent))
+		return p, err
+	}
+	if !s.silent.Load() {
+		return ask()
+	}
+	if s.probing.CompareAndSwap(false, true) {
+		go func() {
+			defer s.probing.Store(false)
+			_, err := ask()
+			for errors.Is(err, errSilent) { // each try takes its time, and a closed client fails at once
+				_, err = ask()
+			}
+		}()
+	}
+	return place{}, errAway
 }
 
 // Current implements auth.Follower.

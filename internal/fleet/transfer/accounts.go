@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"context"
+	"errors"
 	"io"
 
 	"twinbox.dev/twinbox/internal/frontend/access"
@@ -19,7 +20,7 @@ func ServeSync(m *Mux, sync func(context.Context) error) {
 		access.Note(ctx, "account", request.Name)
 		var answer syncAnswer
 		if err := sync(ctx); err != nil {
-			answer.Peer = err.Error()
+			answer = syncAnswer{err.Error(), errors.Is(err, ErrPeerGone)}
 		}
 		return w.Record(answer)
 	})
@@ -28,14 +29,25 @@ func ServeSync(m *Mux, sync func(context.Context) error) {
 // syncRequest says, for the audit log, which command was run.
 type syncRequest struct{ Verb, Name string }
 
-type syncAnswer struct{ Peer string }
+type syncAnswer struct {
+	Peer string
+	Gone bool `json:",omitempty"`
+}
+
+// ErrPeerGone is why a peer has not followed, after `declare-gone` or `resume`.
+var ErrPeerGone = errors.New("the operator has said that it is gone")
 
 // SyncAccounts returns once both sides of a lone pair have followed the commands
 // that were run on either's files. peer says why the server's peer may not have.
-func (c Client) SyncAccounts(ctx context.Context, verb, name string) (peer string, err error) {
+func (c Client) SyncAccounts(ctx context.Context, verb, name string) (peer, err error) {
 	var answer syncAnswer
 	err = c.Ask(ctx, "accounts/sync", syncRequest{verb, name}, &answer)
-	return answer.Peer, err
+	if answer.Gone {
+		peer = ErrPeerGone
+	} else if answer.Peer != "" {
+		peer = errors.New(answer.Peer)
+	}
+	return peer, err
 }
 
 // ServeKeys serves Keys.

@@ -12,7 +12,7 @@ import (
 var ErrNameInUse = errors.New("the name belongs to another account now: remove that one first, or take the old mail out with `twinbox export --key`")
 
 // ErrRenameUnheard means that a name can't go to another account yet.
-var ErrRenameUnheard = errors.New("its last owner was renamed, and a side that has not heard of that would give it the new owner's mail: " +
+var ErrRenameUnheard = errors.New("its last owner was renamed or removed, and a side that has not heard of that would give it the new owner's mail: " +
 	"try again when `twinbox status` says that the sides are linked and have caught up")
 
 // Removed is an account that a command has removed. Its mail is out of every client's reach, and
@@ -30,7 +30,7 @@ type Removed struct {
 // Notes is what the servers have found out about a removed account, and done.
 type Notes struct {
 	// Next is the first generation whose UIDVALIDITYs are above all that the account has had.
-	// Of an account that was renamed, it is noted only once both sides have heard of that.
+	// It is noted only once both sides have heard of the removal or the rename.
 	Next int `json:"next,omitempty"`
 	// Emptied says that both sides have deleted its mail.
 	Emptied bool `json:"emptied,omitempty"`
@@ -39,11 +39,18 @@ type Notes struct {
 	// Stray is the date of the last message that may be the next owner's, and Warned is the record's At when that was found.
 	Stray  int64 `json:"stray,omitempty"`
 	Warned int64 `json:"warned,omitempty"`
+	// Unheard is, for a side that missed the name's going to its next owner, when it lost touch, by its own clock.
+	Unheard [2]int64 `json:"unheard,omitzero"`
 }
 
 // With returns what two notes on one removal come to, in either order. Emptied is left as it is, as it speaks of one erasure.
 func (n Notes) With(o Notes) Notes {
 	n.Next, n.Seen = max(n.Next, o.Next), max(n.Seen, o.Seen)
+	for side, since := range o.Unheard {
+		if since != 0 && (n.Unheard[side] == 0 || since < n.Unheard[side]) {
+			n.Unheard[side] = since
+		}
+	}
 	if cmp.Or(cmp.Compare(n.Stray, o.Stray), cmp.Compare(n.Warned, o.Warned)) < 0 {
 		n.Stray, n.Warned = o.Stray, o.Warned
 	}

@@ -23,7 +23,7 @@ func (f Files) Add(r auth.Record, password string) error {
 			r.Members[i] = b.keyFor(auth.NameOf(member))
 		}
 		r.AssignedKey = b.keyFor(r.Name)
-		r.Succeed(b.history.formerIDs(r.Name))
+		r.Succeed(b.formerIDs(r.Name))
 		e := b.entryOf(r.Name, r.Key())
 		if old, line := b.Find(r.Name); line != "" && old.Key() == r.Key() {
 			if auth.Matches(old.Password, r.Name, password) {

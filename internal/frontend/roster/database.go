@@ -166,17 +166,19 @@ func (r *Roster) hurryDatabase() {
 	}
 }
 
-// formerIDs returns the ids of those who had a name, and have been removed.
-func (h history) formerIDs(name string) (ids []string) {
-	for _, e := range h {
-		if e.gone() && e.Name == name {
-			ids = append(ids, e.ownersIDs()...)
+// formerIDs returns the ids of those who had a name, and have been removed or renamed.
+func (b book) formerIDs(name string) (ids []string) {
+	for _, former := range b.history.formerOwners(name) {
+		e := b.history[former.Key]
+		if r, line := b.Find(e.Name); !e.gone() && r.Key() == e.Key {
+			e.Line = line
 		}
+		ids = append(ids, e.ownersIDs()...)
 	}
 	return ids
 }
 
-// ownersIDs is auth.Record's, for an account that is gone.
+// ownersIDs is auth.Record's, from the entry's own Line.
 func (e entry) ownersIDs() []string {
 	r, _, _ := auth.ParseLine(e.Line)
 	r.AssignedKey = e.Key

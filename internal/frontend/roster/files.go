@@ -21,6 +21,7 @@ type Files struct {
 func (f Files) historyPath() string     { return auth.RealPath(f.Accounts) + ".history" }
 func (f Files) historyCopyPath() string { return f.Memory + ".history" }
 func (f Files) namesPath() string       { return f.Memory + ".names" }
+func (f Files) absencePath() string     { return f.Memory + ".apart" }
 func (f Files) aliasesPath() string     { return f.Memory + ".aliases" }
 
 // history returns all that this side has recorded. With an error, that is what could be read.

@@ -90,9 +90,11 @@ func (e entry) merged(o entry) entry {
 	return e
 }
 
-// hasNewerPassword reports whether e's is to stand against o's. An earlier release sets no PasswordAt, so within a turn its later command wins.
+// hasNewerPassword reports whether e's is to stand against o's. An earlier release sets no PasswordAt,
+// so within a turn its later command wins, unless that is a removal, a restore or a rename.
 func (e entry) hasNewerPassword(o entry) bool {
-	if e.Turn == o.Turn && o.PasswordAt.IsZero() && e.compare(o) < 0 {
+	gavePassword := o.State == active && (o.Added || !o.At.Equal(o.Began))
+	if e.Turn == o.Turn && o.PasswordAt.IsZero() && gavePassword && e.compare(o) < 0 {
 		return false
 	}
 	return e.PasswordAt.After(o.PasswordAt)

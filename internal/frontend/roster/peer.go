@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -43,7 +44,8 @@ type peer struct {
 
 	peerTotal atomic.Uint64 // in its last question
 	between   atomic.Pointer[[]auth.Trouble]
-	last      outcome  // only Run uses it
+	last      outcome // only Run uses it
+	absence   absence
 	rehashed  sync.Map // a stored password -> the one that it replaced, where both sides had added the account
 }
 
@@ -61,6 +63,9 @@ type round struct {
 }
 
 func newRound() *round { return &round{done: make(chan struct{})} }
+
+// answered is for a round that is done.
+func (r *round) answered() bool { return r.err == nil || errors.As(r.err, new(notApplied)) }
 
 type question struct {
 	Total   uint64 // of the asker's digests
@@ -83,6 +88,7 @@ type listed struct {
 // Connect comes before Run and any lookup.
 func (r *Roster) Connect(link Link) {
 	r.link, r.started = link, make(chan struct{})
+	r.absence = openAbsence(r.files.absencePath(), link.Replica.Status())
 	r.ask = replica.Topic(link.Replica, "roster", r.answer)
 }
 
@@ -95,9 +101,13 @@ func (r *Roster) Run(ctx context.Context) {
 	defer start()
 	starting := time.AfterFunc(patience, start)
 	defer starting.Stop()
-	for began := time.Now(); ; {
-		this, asked := r.next.Swap(newRound()), r.standing()
+	for began, heard := time.Now(), false; ; {
+		this, asked, status := r.next.Swap(newRound()), r.standing(), r.link.Replica.Status()
+		r.absence.look(status, heard)
 		this.err = r.compare(ctx)
+		if heard = this.answered(); heard {
+			r.absence.end(status)
+		}
 		r.apart.Store(errors.Is(this.err, replica.ErrApart))
 		close(this.done)
 		pause := lookEvery
@@ -113,6 +123,7 @@ func (r *Roster) Run(ctx context.Context) {
 			case <-r.hurry:
 				cause = true
 			case <-time.After(pause):
+				r.absence.look(r.link.Replica.Status(), heard)
 				cause = this.err != nil || r.standing() != asked
 			}
 		}
@@ -153,7 +164,7 @@ const (
 func (r *Roster) await(round *round) word {
 	select {
 	case <-round.done:
-		if round.err == nil || errors.As(round.err, new(notApplied)) {
+		if round.answered() {
 			return answered
 		} else if errors.Is(round.err, replica.ErrApart) {
 			return noLink
@@ -245,6 +256,7 @@ func (r *Roster) compare(ctx context.Context) error {
 			heard.lines[l.Name] = l
 		}
 	}
+	r.absence.mark(v.history, heard.history)
 	if err = r.follow(v, heard.history, heard.lines); err == nil {
 		err = r.adopt(v, heard.lines)
 	}
@@ -285,6 +297,12 @@ func (e notApplied) Error() string {
 // follow carries out the peer's commands that we lack.
 func (r *Roster) follow(v *view, theirs history, lines map[string]listed) error {
 	entries := slices.Collect(maps.Values(theirs))
+	for i, e := range entries {
+		// The peer may be between writing its lines and its history. A change counts as heard only with the line that has it.
+		if l := lines[e.Name]; !e.gone() && (l.Key != e.Key || l.Line == "") {
+			entries[i].PasswordAt, entries[i].SetAt = v.history[e.Key].PasswordAt, v.history[e.Key].SetAt
+		}
+	}
 	changes := func(e entry) bool { return v.history[e.Key].merged(e).shared() != v.history[e.Key].shared() }
 	if !slices.ContainsFunc(entries, changes) {
 		return nil
@@ -299,6 +317,10 @@ func (r *Roster) follow(v *view, theirs history, lines map[string]listed) error 
 		return 1
 	})
 	err := r.files.editExisting(func(b book) error {
+		passwords := map[string]string{}
+		for _, e := range entries {
+			passwords[e.Key] = r.choosePassword(b, e, lines[e.Name])
+		}
 		renamed := b.takeRenamed(entries)
 		for _, e := range entries {
 			if b.history[e.Key].compare(e) < 0 {
@@ -309,11 +331,8 @@ func (r *Roster) follow(v *view, theirs history, lines map[string]listed) error 
 				e = b.carryOut(e, lines[e.Name])
 			}
 			b.copySettings(e, lines[e.Name])
-			r.copyPassword(b, e, lines[e.Name])
-			if theirs := lines[e.Name]; b.history[e.Key].State == removed && b.history[e.Key].compare(e) > 0 && theirs.Key == e.Key {
-				e.Line = theirs.Line // for a restore, if its password is the newer
-			}
 			b.history.take(history{e.Key: e})
+			b.putPassword(e.Key, passwords[e.Key])
 		}
 		return nil
 	})
@@ -330,9 +349,6 @@ func (b book) carryOut(e entry, theirs listed) entry {
 	switch {
 	case e.gone():
 		if have && e.State == removed {
-			if e.Line != "" && e.hasNewerPassword(b.history[e.Key]) {
-				line = auth.WithPassword(line, auth.PasswordIn(e.Line))
-			}
 			e.Line = line
 		}
 		if have {
@@ -341,31 +357,48 @@ func (b book) carryOut(e entry, theirs listed) entry {
 	case theirs.Key != e.Key || theirs.Line == "": // the line has gone missing there since
 	case have && ours.FromDatabase: // which nobody edits by hand
 		b.Put(auth.WithPassword(theirs.Line, auth.PasswordIn(theirs.Line)))
-	case have: // see copyPassword
+	case have: // see choosePassword
 	case line == "" || b.history[ours.Key()].gone():
-		password := auth.PasswordIn(theirs.Line)
-		if before := b.history[e.Key]; before.Line != "" && before.hasNewerPassword(e) {
-			password = auth.PasswordIn(before.Line)
-		}
-		b.Put(auth.WithPassword(theirs.Line, password)) // which ends it with a line break
+		b.Put(auth.WithPassword(theirs.Line, auth.PasswordIn(theirs.Line))) // which ends it with a line break
 	}
 	return e
 }
 
-// copyPassword takes the peer's, if that is the newer, or comes with a later command and ours is no newer.
-func (r *Roster) copyPassword(b book, e entry, theirs listed) {
+// choosePassword returns the line, ours or the peer's, whose password an account is to have once the peer's command is
+// carried out. That is the newer, or else the later command's. It is "" if there is nothing to choose.
+func (r *Roster) choosePassword(b book, e entry, listing listed) string {
 	before := b.history[e.Key]
-	ours, line := b.Find(before.merged(e).Name)
-	if e.gone() {
-		theirs = listed{Key: e.Key, Line: e.Line}
+	ours, theirs := before.Line, e.Line
+	if record, line := b.Find(cmp.Or(before.Name, auth.NameOf(e.Key))); !before.gone() && record.Key() == e.Key {
+		if ours = line; record.FromDatabase {
+			return ""
+		}
+	}
+	if !e.gone() && listing.Key == e.Key {
+		theirs = listing.Line
 	}
 	switch {
-	case line == "" || ours.Key() != e.Key || ours.FromDatabase || theirs.Key != e.Key || theirs.Line == "":
-	case e.hasNewerPassword(before), before.compare(e) < 0 && !before.hasNewerPassword(e):
+	case ours == "" || theirs == "":
+		return ""
+	case e.hasNewerPassword(before), !e.gone() && before.compare(e) < 0 && !before.hasNewerPassword(e):
 		// Two sides that were each given the account have salted its password differently.
 		if e.Added && before.Added {
-			r.rehashed.Store(auth.PasswordIn(theirs.Line), ours.Password)
+			r.rehashed.Store(auth.PasswordIn(theirs), auth.PasswordIn(ours))
 		}
-		b.Put(auth.WithPassword(line, auth.PasswordIn(theirs.Line)))
+		return theirs
+	}
+	return ours
+}
+
+// putPassword gives an account the password of a line, in the file or, if it is removed, in what a restore brings back.
+func (b book) putPassword(key, from string) {
+	e := b.history[key]
+	switch record, line := b.Find(e.Name); {
+	case from == "":
+	case e.State == removed && e.Line != "":
+		e.Line = auth.WithPassword(e.Line, auth.PasswordIn(from))
+		b.history[key] = e
+	case !e.gone() && line != "" && record.Key() == key && !record.FromDatabase && auth.PasswordIn(line) != auth.PasswordIn(from):
+		b.Put(auth.WithPassword(line, auth.PasswordIn(from)))
 	}
 }

@@ -112,7 +112,7 @@ func (f Files) FormerOwners() (former []auth.Removed, err error) {
 func (e entry) renameUnconfirmed() bool { return e.Formerly != "" && e.Next == 0 }
 
 // checkHeard fails if a name can't go to a key yet, as the peer may not have heard that another has left it.
-// A side that has no witness has never run, and a bare file is the operator's own affair.
+// A side that has no witness has never run, and a bare file, with no configuration, is the operator's own affair.
 func (b book) checkHeard(name, key string) error {
 	for _, e := range b.history {
 		if e.Key == key || e.Name == name || !e.renameUnconfirmed() || !slices.Contains(e.names(), name) {

@@ -53,12 +53,13 @@ type DB struct {
 	driver driver
 	log    *slog.Logger
 
-	questions chan struct{}
-	doubt     chan struct{}                 // asks for a probe
-	probed    atomic.Pointer[chan struct{}] // closed at the end of a probe that has not begun yet
-	away      atomic.Bool
-	open      context.Context
-	closed    context.CancelFunc
+	questions  chan struct{}
+	doubt      chan struct{}                 // asks for a probe
+	probed     atomic.Pointer[chan struct{}] // closed at the end of a probe that has not begun yet
+	away       atomic.Bool
+	turnedAway atomic.Bool // the last probe was answered, with a refusal
+	open       context.Context
+	closed     context.CancelFunc
 }
 
 // Open reads a file of settings. It does not wait for the database, and succeeds while that is away.
@@ -154,6 +155,11 @@ func (db *DB) ask(ctx context.Context, question func(context.Context) error) err
 	if db.away.Load() {
 		return errAway
 	}
+	return db.put(ctx, question)
+}
+
+// put is ask, even of a database that is taken to be away.
+func (db *DB) put(ctx context.Context, question func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	err := errCrowded
@@ -223,6 +229,7 @@ func (db *DB) probe() {
 	if db.open.Err() != nil {
 		return
 	}
+	db.turnedAway.Store(turnsAway(err))
 	switch was := db.away.Swap(err != nil); {
 	case err == nil && was:
 		db.log.Info("the database of accounts answers again")

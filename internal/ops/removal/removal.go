@@ -30,7 +30,7 @@ const (
 	rereadEvery = time.Hour
 )
 
-const strayMail = "removed, but a side that had not heard of it took mail for the name's new owner, so nothing is erased: " +
+const strayMail = "removed, but a side that had not heard of it took mail for the name's new owner, or what may be that, so nothing is erased: " +
 	"find it with `twinbox account list --removed`, save it with `twinbox export --key`, and run `twinbox account erase`"
 
 // Register is where a pair's removed accounts are recorded. A change fails if the record is no longer the one that was read.
@@ -53,6 +53,7 @@ type Keeper struct {
 
 	peerThinksDue func(context.Context, auth.Removed) (bool, error)
 	peerHasRename func(context.Context, auth.Removed) (bool, error)
+	peerNotes     func(context.Context, auth.Removed) (*auth.Notes, error) // nil if it has not heard
 	peerClock     func(context.Context, struct{}) (time.Time, error)
 
 	mu      sync.Mutex // held during a pass
@@ -84,12 +85,21 @@ func NewKeeper(n *node.Node, register Register, keep time.Duration, log *slog.Lo
 	k.peerHasRename = replica.Topic(n.Replica, "rename", func(_ context.Context, r auth.Removed) (bool, error) {
 		return has(register.Renamed(), r), nil
 	})
+	k.peerNotes = replica.Topic(n.Replica, "removal-notes", func(_ context.Context, r auth.Removed) (*auth.Notes, error) {
+		all := register.Removed()
+		if i := index(all, r); i >= 0 {
+			return &all[i].Notes, nil
+		}
+		return nil, nil
+	})
 	k.peerClock = replica.Topic(n.Replica, "removal-clock", func(context.Context, struct{}) (time.Time, error) { return time.Now(), nil })
 	return k
 }
 
-func has(all []auth.Removed, r auth.Removed) bool {
-	return slices.ContainsFunc(all, func(ours auth.Removed) bool { return ours.Key == r.Key && ours.Name == r.Name && ours.At.Equal(r.At) })
+func has(all []auth.Removed, r auth.Removed) bool { return index(all, r) >= 0 }
+
+func index(all []auth.Removed, r auth.Removed) int {
+	return slices.IndexFunc(all, func(ours auth.Removed) bool { return ours.Key == r.Key && ours.Name == r.Name && ours.At.Equal(r.At) })
 }
 
 // due counts from when the servers saw the removal, as its own date is by the one clock of whoever ran the command.
@@ -127,7 +137,8 @@ func (k *Keeper) Pass(ctx context.Context) (first error) {
 	defer k.mu.Unlock()
 	s := k.node.Status()
 	if disk := k.node.Disk(); !s.Linked && (disk.PeerGone || disk.Resumed) {
-		return k.confirmRenames(ctx, func(auth.Removed) (bool, error) { return true, nil }) // there is nobody else to hear of them
+		// There is nobody else to hear of them.
+		return cmp.Or(k.confirmRenames(ctx, func(auth.Removed) (bool, error) { return true, nil }), k.confirmRemovals(ctx))
 	}
 	if !s.Linked || !s.Current || s.Rebuilding {
 		return nil
@@ -176,6 +187,20 @@ func (k *Keeper) confirmRenames(ctx context.Context, heard func(auth.Removed) (b
 	return first
 }
 
+// confirmRemovals frees the names, and leaves all else until there is a peer again.
+func (k *Keeper) confirmRemovals(ctx context.Context) (first error) {
+	for _, r := range k.register.Removed() {
+		if r.Next == 0 {
+			err := k.node.Peek(r.Key, func(l *ledger.Ledger) { r.Next = k.next(r, l) })
+			if err == nil {
+				err = k.register.Note(ctx, r)
+			}
+			first = cmp.Or(first, err)
+		}
+	}
+	return first
+}
+
 func (k *Keeper) next(r auth.Removed, l *ledger.Ledger) int {
 	return max(r.Next, auth.GenerationAbove(r.Key, l.Counter, k.node.Disk().Base))
 }
@@ -185,7 +210,9 @@ func (k *Keeper) tend(ctx context.Context, r auth.Removed, mayErase bool) error 
 	last := k.read[r.Key]
 	if last.record != r || mayErase && k.due(r) && !last.stray {
 		stray, err := k.examine(ctx, r, mayErase)
-		if err != nil {
+		if errors.Is(err, errUnheard) {
+			return nil
+		} else if err != nil {
 			return err
 		}
 		last = reading{r, stray}
@@ -202,9 +229,19 @@ func (k *Keeper) tend(ctx context.Context, r auth.Removed, mayErase bool) error 
 	return k.register.Erase(ctx, r)
 }
 
+var errUnheard = errors.New("the peer has not heard of it yet")
+
 // examine brings an account's notes up to date, and empties it if it is erased.
 func (k *Keeper) examine(ctx context.Context, r auth.Removed, mayErase bool) (stray bool, err error) {
 	notes, empty := r.Notes, false
+	// A peer that has not heard may still take the name's mail, and one that just has may know of some that it took.
+	if r.Next == 0 || !r.Emptied && (r.Erased || r.Seen == 0) {
+		theirs, err := k.peerNotes(ctx, r)
+		if err != nil || theirs == nil {
+			return false, cmp.Or(err, errUnheard)
+		}
+		notes = notes.With(*theirs)
+	}
 	if err := k.node.Peek(r.Key, func(l *ledger.Ledger) {
 		notes.Next, empty = k.next(r, l), isEmpty(l)
 		stray = noteStrayMail(l, r, &notes)
@@ -245,12 +282,12 @@ func isEmpty(l *ledger.Ledger) bool {
 // noteStrayMail reports whether mail was delivered to an account after its name had gone to another. Its sender was told that
 // it is safe, so it goes only by an `account erase` that follows the warning: an earlier one was meant for the old owner's mail.
 func noteStrayMail(l *ledger.Ledger, r auth.Removed, notes *auth.Notes) bool {
-	if r.Reused.IsZero() || l.Messages == 0 {
+	if r.Reused.IsZero() && notes.Unheard == [2]int64{} || l.Messages == 0 {
 		return false
 	}
 	var last int64
 	for _, m := range l.Recount() {
-		if !m.Gone && m.Delivered && cameAfter(m, r.Reused) {
+		if !m.Gone && m.Delivered && (cameAfter(m, r.Reused) || cameUnheard(m, notes.Unheard)) {
 			last = max(last, time.Unix(m.Date, 0).UnixNano())
 		}
 	}
@@ -262,5 +299,11 @@ func noteStrayMail(l *ledger.Ledger, r auth.Removed, notes *auth.Notes) bool {
 
 // cameAfter goes by the stamp only within the date's second, as a stamp may be far ahead after a clock that ran fast.
 func cameAfter(m *ledger.Message, t time.Time) bool {
-	return m.Date > t.Unix() || m.Date == t.Unix() && int64(m.Arrived>>1) > t.UnixMicro()
+	return !t.IsZero() && (m.Date > t.Unix() || m.Date == t.Unix() && int64(m.Arrived>>1) > t.UnixMicro())
+}
+
+// cameUnheard compares two readings of one clock: that of the side that took the message.
+func cameUnheard(m *ledger.Message, unheard [2]int64) bool {
+	since := unheard[m.Arrived.Side()]
+	return since != 0 && int64(m.Arrived>>1) >= time.Unix(0, since).UnixMicro()
 }

@@ -1,0 +1,103 @@
+package roster
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"twinbox.dev/twinbox/internal/lab/must"
+)
+
+// twoRosters have no server. A side hears its peer only when the test has it compare.
+func twoRosters(t *testing.T, lines string) (sides [2]*Roster) {
+	for i := range sides {
+		path := filepath.Join(t.TempDir(), "passwd")
+		must.Succeed(t, os.WriteFile(path, []byte(lines), 0o600))
+		r := must.Get(Open(Files{Accounts: path, Memory: path + ".witness"}, slog.New(slog.DiscardHandler)))(t)
+		r.link.Changed = func() {}
+		r.ask = func(ctx context.Context, q question) (a answer, _ error) {
+			theirs, err := sides[1-i].answer(ctx, q)
+			return a, errors.Join(err, json.Unmarshal(must.Get(json.Marshal(theirs))(t), &a))
+		}
+		sides[i] = r
+	}
+	return sides
+}
+
+func TestBugK13TheLastPasswordStandsInWhateverOrderTheSidesHear(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(250) {
+		random, sides := rand.New(rand.NewPCG(seed, 0)), twoRosters(t, "ann:{PLAIN}first\n")
+		var story []string
+		want, renames := "{PLAIN}first", 0
+		restore := func(f Files) (err error) {
+			for _, r := range must.Get(f.Removed())(t) {
+				_, err = f.Restore(r)
+			}
+			return err
+		}
+		for step := range 7 {
+			side := random.IntN(2)
+			r := sides[side]
+			r.review()
+			var did string
+			var err error
+			switch name := r.NameNow("ann"); random.IntN(7) {
+			case 0, 1:
+				did = fmt.Sprint("{PLAIN}p", step)
+				if err = r.files.SetPassword(name, did); err == nil {
+					want = did
+				}
+			case 2:
+				renames++
+				did, err = "rename", r.files.Rename(name, fmt.Sprint("ann", renames))
+			case 3:
+				did, err = "remove", r.files.Remove(name)
+			case 4:
+				did, err = "restore", restore(r.files)
+			default:
+				did, err = "hear", r.compare(t.Context())
+			}
+			if err == nil {
+				story = append(story, fmt.Sprintf("%c: %s,", 'a'+side, did))
+			}
+		}
+		meet := func() {
+			for i := range 4 {
+				must.Succeed(t, sides[i%2].compare(t.Context()))
+			}
+		}
+		meet()
+		must.Succeed(t, restore(sides[random.IntN(2)].files))
+		meet()
+		for side, r := range sides {
+			lines := 0
+			for range r.review().contents.All() {
+				lines++
+			}
+			got, err := r.Current(r.NameNow("ann"))
+			if troubles := r.Troubles(); err != nil || got.Password != want || lines != 1 || len(troubles) > 0 {
+				t.Errorf("seed %d: after %v side %c has %d lines, and %q (%v), want %s; %v", seed, story, 'a'+side, lines, got.Line(), err, want, troubles)
+			}
+		}
+	}
+}
+
+func TestBugK13ASideThatIsHalfWayThroughARenameStillPassesItsPasswordOn(t *testing.T) {
+	t.Parallel()
+	sides := twoRosters(t, "ann:{PLAIN}first\n")
+	a, b := sides[0], sides[1]
+	must.Succeed(t, errors.Join(a.files.Rename("ann", "anne"), b.files.SetPassword("ann", "{PLAIN}new")))
+	must.Succeed(t, os.WriteFile(b.files.Accounts, []byte("anne:{PLAIN}new::::::key=ann\n"), 0o600)) // the lines are saved before the history
+	must.Succeed(t, errors.Join(a.compare(t.Context()), b.compare(t.Context()), a.compare(t.Context())))
+	a.review()
+	if got, err := a.Current("anne"); got.Password != "{PLAIN}new" {
+		t.Errorf("side a has %q (%v)", got.Line(), err)
+	}
+}
