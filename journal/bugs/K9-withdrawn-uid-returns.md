@@ -7,5 +7,7 @@
 - **Fix:** the withdrawal of an agreed UID is also a fact, like a move within the folder. So it is in the outbox and in backups, and the peer gives the message a new UID.
 - **Cost:** one more change for each such withdrawal.
 - **Test:** `TestBugK9AUIDThatWasWithdrawn...` (`node`).
-- **Left:** if the disk is replaced before the sides have met, no fact survives (`TestBugK9AUIDThatAReplacedDisk...`, expected to fail). Two cures were weighed and not built.
-  Never withdrawing an agreed UID would stop a syncing client at that message for the whole outage. A list in the witness holds only a few messages, and goes with the machine.
+- **Attack:** a disk that was replaced before the sides had met took that fact with it. The witness now has a hash of each of the last 20 such withdrawals, synced before the client is told.
+  The peer gives those messages new UIDs in the rebuild (`TestBugK9AUIDThatAReplacedDisk...`). That adds a field to the witness and the hello, and one sync of the witness to each withdrawal. The simulator doesn't play it.
+- **Left:** a machine that is lost with its witness (`TestBugK9AUIDThatAReplacedMachine...`, expected to fail), and all but the last 20 withdrawals of one outage. Nobody is left who knows of those.
+  The one cure is never to withdraw an agreed UID while apart, which would stop a syncing client at that message for the whole outage.

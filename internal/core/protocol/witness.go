@@ -5,6 +5,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/codec"
 	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/merge"
 )
 
 // maxWitnessed is how many epochs a witness remembers. It must fit in a sector.
@@ -23,6 +24,8 @@ type Witness struct {
 	Provisional bool
 	// Framed is the last sync of the last epoch that added to the store's outbox, which can't itself tell that it has lost its end.
 	Framed uint64
+	// Withdrew is for the peer, in case the disk is lost.
+	Withdrew merge.Withdrawals
 }
 
 // Code implements codec.Record.
@@ -34,6 +37,7 @@ func (w *Witness) Code(c *codec.Coder) {
 	codec.Bool(c, 5, &w.Clear)
 	codec.Bool(c, 30, &w.Provisional)
 	codec.Int(c, 40, &w.Framed)
+	codec.Array(c, 50, w.Withdrew[:])
 }
 
 // History has an item for each start, oldest first. Numbers alone prove nothing: a restored disk counts upwards too.
@@ -62,6 +66,7 @@ func (h History) last() (p ledger.Position) {
 // folder leaves it as it was, so that the real disk is still sound when it is mounted.
 func (d *Disk) Witness() Witness {
 	w := Witness{Pair: max(d.Pair, d.Awaits), Epochs: d.Witnessed, Highest: max(d.Highest, d.Base), Machine: d.Machine, Clear: d.Clear, Provisional: d.Provisional}
+	w.Withdrew = d.Withdrew
 	if d.Awaits == 0 || len(w.Epochs) == 0 {
 		w.Epochs = slices.Concat(w.Epochs[max(0, len(w.Epochs)+1-maxWitnessed):], History{*d.Position()})
 	}
@@ -88,6 +93,7 @@ func (d *Disk) Start(epoch uint64, w *Witness) error {
 		d.Gaps.MetIn = d.Epochs.last().Epoch
 	}
 	d.Witnessed, d.Highest, d.Machine, d.Clear = w.Epochs, w.Highest, w.Machine, w.Clear
+	d.Withdrew = w.Withdrew
 	d.Epochs = append(d.Epochs, ledger.Position{Epoch: epoch})
 	return nil
 }

@@ -25,16 +25,33 @@ func TestBugK9AUIDThatWasWithdrawnForADamagedBodyNeverComesBack(t *testing.T) {
 }
 
 func TestBugK9AUIDThatAReplacedDiskHadWithdrawnNeverComesBack(t *testing.T) {
-	if isolate.KnownBug(t) {
-		return
-	}
 	t.Parallel()
 	k9Play(t, []k9Case{
 		{"the disk is replaced", func(r *rig) {
 			r.restore(b, vfs.NewCrashableMem())
 			r.start(b)
 		}},
+		{"the empty disk is restarted before it has met its peer", func(r *rig) {
+			r.restore(b, vfs.NewCrashableMem())
+			r.start(b)
+			r.restart(b, r.sides[b].disk)
+		}},
+		{"the power fails, and the disk is replaced", func(r *rig) {
+			image := r.image(b, 0)
+			r.stop(b)
+			r.sides[b].disk = image
+			r.restore(b, vfs.NewCrashableMem())
+			r.start(b)
+		}},
 	})
+}
+
+func TestBugK9AUIDThatAReplacedMachineHadWithdrawnNeverComesBack(t *testing.T) {
+	if isolate.KnownBug(t) {
+		return
+	}
+	t.Parallel()
+	k9Play(t, []k9Case{{"the witness is lost too", func(r *rig) { r.restart(b, vfs.NewCrashableMem()) }}})
 }
 
 type k9Case struct {

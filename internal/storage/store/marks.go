@@ -1,5 +1,7 @@
 package store
 
+import "twinbox.dev/twinbox/internal/core/merge"
+
 // The witness says whether this side may have a live mark. If it doesn't, the loss of this disk renumbers nothing.
 
 // marks is guarded by diskMu.
@@ -42,4 +44,11 @@ func (s *Store) ClearLiveMarks(since MarksNoted) bool {
 		s.Probe()
 	}
 	return true
+}
+
+// NoteWithdrawal has the witness keep one. That is durable with any commit that is made after the call.
+func (s *Store) NoteWithdrawal(w merge.Withdrawal) {
+	s.diskMu.Lock()
+	defer s.diskMu.Unlock()
+	s.disk.Withdrew.Add(w)
 }

@@ -96,7 +96,7 @@ func (w *witness) write(seen protocol.Witness) error {
 	_, err := w.file.WriteAt(data[:], 0)
 	w.writes.End(call)
 	w.unsynced.Store(true)
-	if err == nil && (w.last.Clear && !seen.Clear || w.last.Machine != seen.Machine) {
+	if err == nil && (w.last.Clear && !seen.Clear || w.last.Machine != seen.Machine || w.last.Withdrew != seen.Withdrew) {
 		call = w.writes.Begin()
 		err = w.file.SyncData()
 		w.writes.End(call)

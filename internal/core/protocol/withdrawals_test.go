@@ -1,0 +1,22 @@
+package protocol
+
+import (
+	"math"
+	"testing"
+
+	"twinbox.dev/twinbox/internal/core/codec"
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/merge"
+)
+
+func TestAFullWitnessFitsInASector(t *testing.T) {
+	const syncs = 1<<42 - 1 // a century's, at a thousand a second
+	w := Witness{Pair: math.MaxUint64, Highest: math.MaxUint32, Machine: math.MaxUint64, Clear: true, Provisional: true, Framed: syncs}
+	for range maxWitnessed {
+		w.Epochs = append(w.Epochs, ledger.Position{Epoch: math.MaxUint64, Seq: syncs})
+	}
+	w.Withdrew.Add(merge.Withdrawal{1})
+	if n := len(codec.Append(nil, &w)); n > 512-6 {
+		t.Errorf("it takes %d bytes", n)
+	}
+}
