@@ -7,3 +7,4 @@
 - **Fix:** `arrive` keeps a user's choice above the arrival's stamp, so it outlasts moves too.
 - **Cost:** none.
 - **Test:** `TestBugF11...` (test/clients).
+- **Attack:** the code was read for variants, and none was found.

@@ -7,3 +7,4 @@
 - **Fix:** they become `_`, with a note. Two names that would then be the same fail the account.
 - **Cost:** clients fetch that folder again. One that an earlier release imported stays beside the new one.
 - **Test:** `TestBugF6...` (test/clients).
+- **Attack:** the code was read for variants, and none was found.

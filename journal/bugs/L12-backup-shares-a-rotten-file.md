@@ -7,3 +7,4 @@
 - **Fix:** each file is hashed before it is shared, encrypted ones as they are stored, and copied afresh if it differs.
 - **Cost:** each run reads the whole of the last backup.
 - **Test:** `TestBugL12...`.
+- **Attack:** the code was read for variants, and none was found.

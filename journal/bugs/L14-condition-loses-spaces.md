@@ -7,3 +7,4 @@
 - **Fix:** only the command trims, and only the one space after the colon of `--header`.
 - **Cost:** none.
 - **Test:** `TestBugL14...` (test/clients).
+- **Attack:** the code was read for variants, and none was found.

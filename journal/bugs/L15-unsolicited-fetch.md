@@ -7,3 +7,4 @@
 - **Fix:** the listing is made again unless every message that EXAMINE announced, and every UID that was mentioned at all, has its answer.
 - **Cost:** none.
 - **Test:** `TestBugL15...` (test/clients).
+- **Attack:** the code was read for variants, and none was found.

@@ -7,3 +7,4 @@
 - **Fix:** it is written as `\7e`.
 - **Cost:** none.
 - **Test:** `TestBugS13...` (test/clients).
+- **Attack:** held: Dovecot read back names with `~`, `.`, `&`, spaces and `cur` (`TestMailSurvives...`).

@@ -7,3 +7,4 @@
 - **Fix:** `PackShown` leaves them out, without changing any view. An export also checks each body against its hash, and the count at the end.
 - **Cost:** none.
 - **Test:** `TestBugS5...` (test/clients).
+- **Attack:** the code was read for variants, and none was found.

@@ -62,3 +62,23 @@ func TestBugS8AnIncompleteAccountIsNamedByEveryRunUntilItIsWhole(t *testing.T) {
 	says(t, fails(t, p.A, "export", "--all", used), "has been used since")
 	must.Get(os.Stat(used + "/" + user + "/new/delivered-by-dovecot"))(t)
 }
+
+func TestBugS8TheOtherSidesExportReplacesNoneThatHasMoreMail(t *testing.T) {
+	t.Parallel()
+	p, dir := operated(t, ""), t.TempDir()
+	deliver(t, p.A, "damaged")
+	awaitSafe(t, p)
+	must.Succeed(t, p.B.Stop())
+	spoil(t, p.A, "damaged", rot)
+	must.Succeed(t, errors.Join(p.A.Start(), p.A.WaitReady(t.Context())))
+	deliver(t, p.A, "only on a")
+	says(t, fails(t, p.A, "export", "--all", "--apart", dir), "lacks 1 message")
+
+	p.A.Kill()
+	must.Succeed(t, errors.Join(p.B.Start(), p.B.WaitReady(t.Context())))
+	says(t, fails(t, p.B, "export", "--all", "--apart", dir), user+": FAILED", "has 1 message that")
+	files := must.Get(filepath.Glob(dir + "/" + user + "/cur/*"))(t)
+	if len(files) != 1 || subjectOf(must.Get(os.ReadFile(files[0]))(t)) != "only on a" {
+		t.Errorf("the export has %q", files)
+	}
+}

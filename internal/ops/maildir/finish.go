@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"strings"
@@ -107,4 +108,27 @@ func Find(dir string) (State, error) {
 			dir, filepath.Join(dir, incompleteFile))
 	}
 	return Incomplete, err
+}
+
+// OnlyIn counts the messages of one export that another of the same account lacks.
+func OnlyIn(dir, other string) (int, error) {
+	ours, err := messagesIn(dir)
+	if err != nil {
+		return 0, err
+	}
+	theirs, err := messagesIn(other)
+	maps.DeleteFunc(ours, func(name string, _ bool) bool { return theirs[name] })
+	return len(ours), err
+}
+
+// messagesIn returns the names of an export's messages, without their flags.
+func messagesIn(root string) (map[string]bool, error) {
+	names := map[string]bool{}
+	return names, fs.WalkDir(os.DirFS(root), ".", func(path string, _ fs.DirEntry, err error) error {
+		if filepath.Base(filepath.Dir(path)) == "cur" {
+			name, _, _ := strings.Cut(filepath.Base(path), ":")
+			names[name] = true
+		}
+		return err
+	})
 }
