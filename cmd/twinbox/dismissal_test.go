@@ -51,3 +51,57 @@ func TestAnEndedDownloadHasNoTimeOfGrace(t *testing.T) {
 		}
 	}
 }
+
+// A change may go unanswered, but the answers that do come are true, and the session's later commands are never run.
+func TestBugI6ADismissalInMidPipelineGivesNoWrongAnswer(t *testing.T) {
+	t.Parallel()
+	ann := pair.User(0)
+	p := pairtest.Start(t, pair.Options{Users: 1})
+	awaitLink(t, p)
+	thief := must.Get(net.Dial("tcp", p.A.IMAP))(t)
+	defer thief.Close()
+	must.Succeed(t, thief.SetDeadline(time.Now().Add(patience)))
+	go func() {
+		_, err := fmt.Fprintf(thief, "a LOGIN %s %s\r\n", ann, pair.Password)
+		for i := 0; err == nil; i++ {
+			_, err = fmt.Fprintf(thief, "n%d APPEND INBOX {12+}\r\n\r\n%010[1]d\r\n", i)
+		}
+	}()
+	answers, first := make(chan []string, 1), make(chan struct{})
+	go func() {
+		var all []string
+		for in := bufio.NewReader(thief); ; {
+			line, err := in.ReadString('\n')
+			if err != nil {
+				answers <- all
+				return
+			}
+			if strings.HasPrefix(line, "n") {
+				if all = append(all, line); len(all) == 1 {
+					close(first)
+				}
+			}
+		}
+	}()
+	select {
+	case <-first:
+	case <-answers:
+		t.Fatal("no APPEND was answered")
+	}
+	succeeds(t, "", "sessions", "end", ann, "--config", p.A.ConfigFile)
+	got := <-answers
+	owner := imapSession(t, p.B, ann)
+	must.Get(owner.Do("EXAMINE INBOX"))(t)
+	stored := map[string]bool{}
+	for _, m := range must.Get(owner.Do("UID FETCH 1:* BODY.PEEK[]"))(t).Messages() {
+		stored[strings.TrimSpace(string(m.Body))] = true
+	}
+	for _, line := range got {
+		var n int
+		var word string
+		must.Get(fmt.Sscanf(line, "n%d %s", &n, &word))(t)
+		if stored[fmt.Sprintf("%010d", n)] != (word == "OK") {
+			t.Errorf("the answer %q is not true", line)
+		}
+	}
+}

@@ -9,3 +9,4 @@
 - **Cost:** a long change, such as a COPY, stops half-way, as if its client had gone. It gets no tagged answer, as a NO would say that nothing was done.
 - **Test:** `TestBugI6...` and `TestAnEndedDownloadHasNoTimeOfGrace` (cmd/twinbox).
 - **Left:** what the kernel has already accepted for sending, a few megabytes at most, still arrives.
+- **Attack:** held. Two new tests dismiss a session amid pipelined APPENDs, and a ManageSieve upload that waits.

@@ -1,0 +1,57 @@
+package manage
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/frontend/maillog"
+	"twinbox.dev/twinbox/internal/frontend/share"
+	"twinbox.dev/twinbox/internal/lab/must"
+)
+
+// anybody lets everybody in.
+type anybody struct{ Authenticator }
+
+func (anybody) TakesTokens() bool     { return false }
+func (anybody) Holds(auth.Grant) bool { return true }
+
+func (anybody) Login(_ context.Context, _ net.Addr, user, _, _ string) (auth.Grant, error) {
+	return auth.Grant{Account: auth.Account{Name: user}}, nil
+}
+
+// waitingStore waits for ever in an upload, as for a peer, and says when one has begun.
+type waitingStore struct {
+	backend.ScriptStore
+	begun chan struct{}
+}
+
+func (s waitingStore) PutScript(ctx context.Context, _, _, _ string) error {
+	close(s.begun) // a second would panic
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func TestBugI6AnEndedEditorsCommandIsCancelledAndTheNextIsNotRun(t *testing.T) {
+	l := must.Get(net.Listen("tcp", "127.0.0.1:0"))(t)
+	store, log := waitingStore{begun: make(chan struct{})}, maillog.New(maillog.Options{Handler: slog.DiscardHandler})
+	go NewServer(Options{Store: store, Auth: anybody{}, Shares: share.NewPool(share.Limits{}), Strangers: 10, MailLog: log}).Serve(t.Context(), l)
+	c := must.Get(net.Dial("tcp", l.Addr().String()))(t)
+	defer c.Close()
+	c.SetDeadline(time.Now().Add(time.Minute))
+	const upload = `PUTSCRIPT "main" "discard;"` + "\r\n"
+	fmt.Fprint(c, `AUTHENTICATE "PLAIN" "AGFubgBzZWNyZXQ="`+"\r\n"+upload+upload)
+	<-store.begun
+	log.Sessions()[0].End()
+	said := strings.Split(strings.TrimSpace(string(must.Get(io.ReadAll(c))(t))), "\r\n")
+	if last := said[len(said)-1]; !strings.HasPrefix(last, "BYE") {
+		t.Errorf("the last that it heard was %q", last)
+	}
+}
