@@ -27,6 +27,7 @@ func (s *Server) openFilter() (err error) {
 	sharing := sync.OnceValue(s.sharing) // the accounts aren't open yet
 	s.filter, err = filter.New(filter.Options{
 		Site: s.sieveSite(), Before: c.Before, After: c.After, Global: c.Global, Shares: s.shares, Log: s.log,
+		Keys:    func() []string { return s.keys.Keys().Link },
 		Foreign: func(user, folder string) bool { return sharing().Foreign(user, folder) },
 	})
 	return err

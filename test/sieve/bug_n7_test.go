@@ -1,13 +1,14 @@
-// Any sender can add the field by which a loop of redirects is noticed. A script that met it failed, which undid
+// Any sender could add the field by which a loop of redirects was noticed. A script that met it failed, which undid
 // all else that it had done, and no later script ran: neither the user's nor the operator's filing of spam.
 
 package sieve
 
 import (
 	"fmt"
+	"regexp"
 	"testing"
 
-	"twinbox.dev/twinbox/internal/lab/isolate"
+	"twinbox.dev/twinbox/internal/lab/must"
 )
 
 const n7Forgery = "X-Sieve-Redirected-From: " + user
@@ -17,26 +18,45 @@ func n7Archiving(t *testing.T) scene {
 	return start(t, fmt.Sprintf("before = [%q]\n%s", archives, stayLinked))
 }
 
-func TestBugN7AForgedLoopSkipsNoScript(t *testing.T) {
-	sc := n7Archiving(t)
-	sc.install(sc.A, "main", `if header :is "subject" "advert" { fileinto "Junk"; } else { redirect "bob@example.net"; discard; }`)
-	sc.deliver(sc.A, "advert", n7Forgery)
-	sc.deliver(sc.A, "looped", n7Forgery)
-	sc.wantMail("INBOX/looped Junk/advert")
-	sc.wantSent()
+// n7Seal waits for the field that the relay has seen on mail to an address.
+func n7Seal(sc scene, to string) (field string) {
+	must.Await(sc, "a redirect to "+to, func() bool {
+		for _, m := range sc.relay.Mail() {
+			if m.To == to {
+				field = regexp.MustCompile(`X-Twinbox-Redirected: \w+`).FindString(m.Text)
+			}
+		}
+		return field != ""
+	})
+	return field
 }
 
-// Nothing in a message tells a forged field from one that this server wrote.
-func TestBugN7AForgedLoopDoesNotEscapeTheOperatorsArchive(t *testing.T) {
-	if isolate.KnownBug(t) {
-		return
-	}
+const n7Script = `if header :is "subject" "advert" { fileinto "Junk"; } else { redirect "bob@example.net"; discard; }`
+
+// The mail comes back to the other side, with the seal that only the archive has seen.
+func TestBugN7AForgedLoopSkipsNoScript(t *testing.T) {
 	sc := n7Archiving(t)
-	sc.deliver(sc.A, "secret", n7Forgery)
+	sc.install(sc.A, "main", n7Script)
+	sc.deliver(sc.A, "first")
+	seal := n7Seal(sc, "archive@example.net")
+	sc.deliver(sc.B, "advert", n7Forgery, seal)
+	sc.deliver(sc.B, "looped", n7Forgery, seal)
+	sc.wantMail("INBOX/looped Junk/advert")
+	sc.wantSent("first>archive@example.net", "first>bob@example.net")
+}
+
+func TestBugN7AForgedLoopDoesNotEscapeTheOperatorsArchive(t *testing.T) {
+	sc := n7Archiving(t)
+	sc.deliver(sc.A, "secret", n7Forgery, "X-Twinbox-Redirected: ")
 	sc.deliver(sc.A, "plain")
-	sc.awaitLog(sc.A, "handed a message to the relay")
-	sc.awaitQueue(sc.A, 0)
-	if got := len(sc.relay.Mail()); got != 2 {
-		t.Errorf("the archive has %d of the 2 messages", got)
-	}
+	sc.wantSent("plain>archive@example.net", "secret>archive@example.net")
+}
+
+func TestBugN7AUsersSealStopsHisOwnRedirectButNotTheArchive(t *testing.T) {
+	sc := n7Archiving(t)
+	sc.install(sc.A, "main", n7Script)
+	sc.deliver(sc.A, "forged", n7Forgery)
+	sc.deliver(sc.B, "looped", n7Seal(sc, "bob@example.net"))
+	sc.wantMail("INBOX/looped")
+	sc.wantSent("forged>archive@example.net", "forged>bob@example.net", "looped>archive@example.net")
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -41,7 +42,7 @@ func TestTheOtherSideObeysAScriptAndARetryFilesNothingTwice(t *testing.T) {
 	sc.wantMail(`INBOX/astray INBOX/large[$Found] INBOX/order Junk/advert Sent/tagged Shop/2027/order[\Flagged]`)
 	sc.wantSent(`onward>"odd one"@example.net`, "order>boss@example.net")
 	for _, m := range sc.relay.Mail() {
-		if m.From != sender || !strings.HasPrefix(m.Text, "X-Sieve-Redirected-From: "+user+"\nMessage-ID") || !strings.Contains(m.Text, "\n\n.About") {
+		if m.From != sender || !regexp.MustCompile("^X-Sieve-Redirected-From: "+user+"\nX-Twinbox-Redirected: [0-9a-f]{32}\nMessage-ID").MatchString(m.Text) || !strings.Contains(m.Text, "\n\n.About") {
 			t.Errorf("forwarded %+v", m)
 		}
 	}

@@ -64,8 +64,9 @@ func folderName(s string) (string, error) {
 	return mailbox.FolderName(s), nil
 }
 
-// forwardedBy is the field by which a loop of redirects is noticed (RFC 5228, section 4.2). Dovecot writes it too.
-const forwardedBy = "X-Sieve-Redirected-From"
+// A loop of redirects is noticed by a field in the header (RFC 5228, section 4.2). Any sender
+// can add forwardedBy, which is written for other servers such as Dovecot. So we go by sealedBy.
+const forwardedBy, sealedBy = "X-Sieve-Redirected-From", "X-Twinbox-Redirected"
 
 func (a *arguments) redirect() command {
 	var copies bool
@@ -77,9 +78,10 @@ func (a *arguments) redirect() command {
 		r.accept()
 		r.implicitKeep = r.implicitKeep && copies
 		to := target(r).Address
-		for _, f := range r.named(forwardedBy) {
-			if strings.EqualFold(strings.Trim(f.Value(), "<>"), r.Owner) {
-				r.looped, r.out.Looped = true, true // no failure, as any sender can add the field
+		seals := r.Seals()
+		for _, f := range r.named(sealedBy) {
+			if slices.Contains(seals, f.Value()) {
+				r.looped, r.out.Looped = true, true // no failure, or later scripts would not run
 				return
 			}
 		}
@@ -88,7 +90,8 @@ func (a *arguments) redirect() command {
 		case len(r.out.Redirects) >= r.MaxRedirects:
 			r.fail("redirect: more than %d addresses for one message", r.MaxRedirects)
 		default:
-			r.out.Redirects = append(r.out.Redirects, mailbox.Post{From: r.From, To: to, Text: forwardedBy + ": " + r.Owner + crlf, Forwards: true})
+			fields := forwardedBy + ": " + r.Owner + crlf + sealedBy + ": " + seals[0] + crlf
+			r.out.Redirects = append(r.out.Redirects, mailbox.Post{From: r.From, To: to, Text: fields, Forwards: true})
 		}
 	}
 }

@@ -118,6 +118,8 @@ type Delivery struct {
 	Owner    string    // the account's own address
 	Now      time.Time // in the server's zone
 	Account  Account
+	// Seals returns the words that show mail to have been redirected from here before. A redirect adds the first.
+	Seals func() []string
 	// Pace, if set, is called every millisecond or so of work, and may wait. Its error ends the run.
 	// It is told what the work since its last call would take on an idle machine, by the count of effort.
 	Pace func(work time.Duration) error

@@ -44,7 +44,8 @@ func (a *account) run(source, sender, text string) (Outcome, error) {
 		return Outcome{}, err
 	}
 	out, err := s.Run(&Delivery{Site: site, Mail: message.New(strings.NewReader(text), int64(len(text))), Size: int64(len(text)),
-		From: sender, To: "me+tag@example.test", Owner: "me@example.test", Now: time.Unix(1_800_000_000, 0).UTC(), Account: a}, Outcome{})
+		From: sender, To: "me+tag@example.test", Owner: "me@example.test", Now: time.Unix(1_800_000_000, 0).UTC(), Account: a,
+		Seals: func() []string { return []string{"seal"} }}, Outcome{})
 	for _, r := range out.Remember {
 		a.memos = append(a.memos, r.Name)
 	}

@@ -4,11 +4,13 @@ package filter
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
 	"runtime/debug"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -28,6 +30,8 @@ type Options struct {
 	Global        string      // the folder for `include :global`, or ""
 	Shares        *share.Pool // nil for one of its own
 	Log           *slog.Logger
+	// Keys returns the pair's secrets, newest first. They seal redirected mail. If it is nil, the filter makes one up.
+	Keys func() []string
 	// Foreign, if set, reports whether a name stands for a folder of another account. No script creates one such, as it would hide that.
 	Foreign func(user, folder string) bool
 }
@@ -42,6 +46,10 @@ type Filter struct {
 // New reads the operator's scripts, which must all be sound.
 func New(opts Options) (*Filter, error) {
 	opts.Shares = cmp.Or(opts.Shares, share.NewPool(share.Limits{}))
+	if opts.Keys == nil {
+		own := []string{rand.Text()}
+		opts.Keys = func() []string { return own }
+	}
 	f := &Filter{opts: opts, compiled: cache{site: opts.Site}}
 	return f, f.reload()
 }
@@ -86,7 +94,9 @@ func (f *Filter) Run(ctx context.Context, c backend.Case) (mailbox.Filing, error
 	var stake mailbox.Stake
 	var personal bool // other scripts of the account's might have led to another outcome
 	for i, s := range slices.Concat(o.before, own, o.after) {
-		asker.asked = i == len(o.before) && c.Script.Exists
+		isOwn := i == len(o.before) && c.Script.Exists
+		asker.asked = isOwn
+		d.Seals = sync.OnceValue(func() []string { return seals(f.opts.Keys(), d.Owner, isOwn) })
 		next, err := s.run(d, out)
 		if _, broken := errors.AsType[*sieve.Error](err); broken {
 			f.opts.Log.Warn("kept a message in INBOX, as a script has failed", "account", c.Account, "script", s.name, "error", err)
