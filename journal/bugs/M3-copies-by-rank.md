@@ -1,3 +1,3 @@
 # M3: a retry that Sieve filed differently lost a copy to a deletion in another folder
 
-**Partly fixed.** It is [K5](K5-copies-by-rank.md). `TestBugM3...` passes.
+**Fixed.** It is [K5](K5-copies-by-rank.md). `TestBugM3...` passes.

@@ -159,8 +159,19 @@ func (p *Post) Code(c *codec.Coder) {
 	codec.Array(c, 9, p.Delivery[:])
 }
 
-// CopiedTo returns the identity of a delivery's copy in a folder other than the one that it would go to without a script.
-func (id ID) CopiedTo(folder FolderID) ID { return id.derive(fmt.Sprint("copy in ", uint64(folder))) }
+// CopiedTo returns the identity of a delivery's copy in a folder, unless that has the delivery's own.
+func (id ID) CopiedTo(folder FolderID) ID { return id.derive("copy").toggle(folder) }
+
+// Beside turns the identity of a delivery's copy in one folder into that of its copy in another.
+func (id ID) Beside(in, other FolderID) ID { return id.toggle(in).toggle(other) }
+
+// toggle mixes a folder into an identity, or takes it out again.
+func (id ID) toggle(folder FolderID) ID {
+	for i, b := range (ID{}).derive(fmt.Sprint("folder ", uint64(folder))) {
+		id[i] ^= b
+	}
+	return id
+}
 
 // SecondCopy returns the identity that older servers gave the second of a delivery's copies, whichever folder that was in.
 func (id ID) SecondCopy() ID { return id.derive("copy 1") }

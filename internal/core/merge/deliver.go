@@ -12,14 +12,25 @@ import (
 
 // Deliver files mail in the named folder if there is one, or else in INBOX. It needs no view. A retry only supplies the body.
 func (a *Account) Deliver(delivery mailbox.ID, mail Mail, folder string, quota mailbox.Quota) error {
-	if m := a.Delivered(delivery); m != nil {
-		a.retried(m)
-		return nil
+	return a.DeliverTo(delivery, mail, mailbox.Recipient{Detail: folder}, quota)
+}
+
+// DeliverTo is Deliver for a recipient who may have named an alias. That is noted, as the retry may meet a script.
+func (a *Account) DeliverTo(delivery mailbox.ID, mail Mail, to mailbox.Recipient, quota mailbox.Quota) error {
+	id, folder := delivery, cmp.Or(a.FolderNamed(to.Detail), mailbox.InboxID)
+	if to.Detail != "" && a.Delivered(delivery) == nil {
+		id = a.plainID(delivery, folder)
 	}
-	if err := a.checkMail(quota, mail); err != nil {
-		return err
+	isNew := a.Delivered(id) == nil
+	if isNew {
+		if err := a.checkMail(quota, mail); err != nil {
+			return err
+		}
 	}
-	a.deliver(mailbox.Message{ID: delivery, Folder: cmp.Or(a.FolderNamed(folder), mailbox.InboxID)}, mail)
+	if (to.Alias != "" || !isNew) && a.Retry(delivery, to.Alias) == nil {
+		a.noteFiled(delivery, to.Alias, id)
+	}
+	a.deliverOnce(mailbox.Message{ID: id, Folder: folder}, mail)
 	return nil
 }
 

@@ -13,7 +13,9 @@ import (
 // derives from the first and from where it goes. So neither a retry nor another alias of the account makes any of them
 // twice, and if the sides file one delivery differently, each folder that either chose ends with one copy.
 //
-// The copy in the folder that the mail would go to without a script has the delivery's own identity, as the other side may have had none.
+// The copy in INBOX has the delivery's own identity, as the other side may have had no script. No copy of mail
+// for user+Folder@ has, as that identity then means the folder on a side that has it, and INBOX on one that hasn't.
+// doubles.go is for the cases in which one folder gets a delivery under two identities.
 
 // maxPosts bounds an account's mail that waits for the relay. Beyond it, the MTA keeps the rest.
 const maxPosts = 10_000
@@ -99,13 +101,21 @@ func (a *Account) makeParts(delivery mailbox.ID, alias string, parts []part) (la
 
 // copyID returns the identity of a delivery's copy in a folder.
 func (a *Account) copyID(delivery mailbox.ID, to mailbox.Recipient, folder mailbox.FolderID) mailbox.ID {
-	if folder == cmp.Or(a.FolderNamed(to.Detail), mailbox.InboxID) {
+	if folder == mailbox.InboxID && to.Detail == "" {
 		return delivery
 	}
-	if m := a.Delivered(delivery); m != nil && m.Folder == folder { // a client has moved it there, or an older server has filed it there
+	if m := a.Delivered(delivery); m != nil && m.Folder == folder { // it came there with no script, by a client's move, or on an older server
 		return delivery
 	}
 	return delivery.CopiedTo(folder)
+}
+
+// plainID is for a copy that no script has asked for. That has the delivery's own identity, unless a script has already given the folder one.
+func (a *Account) plainID(delivery mailbox.ID, folder mailbox.FolderID) mailbox.ID {
+	if filed := delivery.CopiedTo(folder); a.Delivered(filed) != nil {
+		return filed
+	}
+	return delivery
 }
 
 // copyParts ends with the copy that has the delivery's own identity, as that usually makes a memo of the filing needless.
@@ -256,7 +266,7 @@ func (a *Account) EndPost(id mailbox.ID, refused bool) (returned bool) {
 	}
 	if returned = refused && m.Post.Sole; returned {
 		// All of a delivery's redirects share one copy, even if they are refused more than a retry window apart.
-		copyID := cmp.Or(m.Post.Delivery, id.Returned())
+		copyID := a.plainID(cmp.Or(m.Post.Delivery, id.Returned()), mailbox.InboxID)
 		if made := a.Message(copyID); made == nil || made.Gone || made.Date != m.Date {
 			a.deliverOnce(mailbox.Message{ID: copyID, Folder: mailbox.InboxID}, Mail{Content: m.Content, Size: m.Size, Date: m.Date})
 		}

@@ -71,7 +71,7 @@ func TestBugL5ACopyTellsWhetherItHasALateDisksMail(t *testing.T) {
 }
 
 func TestBugN5APassCarriesOnlyTheDeletionsSinceTheLast(t *testing.T) {
-	from, to, carried := emptyAccount(1), emptyAccount(2), merge.Carried{}
+	from, to, carried := emptyAccount(1), emptyAccount(2), merge.NewCarried()
 	to.Vacate()
 	for id := range byte(3) {
 		takeMail(t, from, id+1)
@@ -173,6 +173,27 @@ func TestBugN5AFrozenPassReadsOnlyWhatHasChanged(t *testing.T) {
 	for id := range byte(old + 1) {
 		if takeMail(t, to, id+1); to.Messages != 0 {
 			t.Fatalf("the retry of delivery %d has made a message", id+1)
+		}
+	}
+}
+
+// Each filtered delivery leaves a memo for the retry window.
+func TestBugK5APassCarriesOnlyTheMemosSinceTheLast(t *testing.T) {
+	from, to, carried := emptyAccount(1), emptyAccount(2), merge.NewCarried()
+	to.Vacate()
+	for id := range byte(3) {
+		if _, err := from.File(mailbox.ID{id + 1}, merge.Mail{Size: 1}, mailbox.Filing{Copies: []mailbox.Copy{{Folder: "Junk"}}}, mailbox.Quota{}); err != nil {
+			t.Fatal(err)
+		}
+		p, _ := from.Pack(to.Outline())
+		if carried.Spare(p); len(p.Memos) != 1 || to.Mirror(p) != nil {
+			t.Errorf("pass %d carries %d memos", id, len(p.Memos))
+		}
+		carried.Note(p)
+	}
+	for id := range byte(3) {
+		if to.Retry(mailbox.ID{id + 1}, "") == nil {
+			t.Errorf("the retry of delivery %d is not known", id)
 		}
 	}
 }

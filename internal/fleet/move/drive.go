@@ -67,7 +67,7 @@ type trip struct {
 }
 
 func (s *Server) step(ctx context.Context, a directory.Account) (err error) {
-	t := trip{Server: s, Account: a, carried: merge.Carried{}}
+	t := trip{Server: s, Account: a, carried: merge.NewCarried()}
 	if t.from, err = s.reach(ctx, a.Move.From, a.Key()); err != nil {
 		return err
 	}

@@ -99,11 +99,8 @@ func TestFilteredMailThatComesAgainAfterTheRetryWindowIsNewMail(t *testing.T) {
 	})
 }
 
-// The copy in user+Folder's own folder shares its identity with the one in INBOX on a side that lacks the folder, as it does without a script.
+// The copy in user+Folder's own folder once shared its identity with the one in INBOX on a side that lacks the folder.
 func TestBugK5DeletingTheCopyThatStoodInForAPlusFolderLeavesThatFolder(t *testing.T) {
-	if isolate.KnownBug(t) {
-		return
-	}
 	t.Parallel()
 	story(t, func(r *rig) {
 		r.tweak = func(o *node.Options) {
@@ -129,25 +126,133 @@ func TestBugK5DeletingTheCopyThatStoodInForAPlusFolderLeavesThatFolder(t *testin
 
 // A folder that one side has made, deleted and made again is not the one that the other has made. The two are merged, each with its copy.
 func TestBugK5ARetryFiledInTwoFoldersThatAreMergedIsThereOnce(t *testing.T) {
+	t.Parallel()
+	for _, folder := range []string{"Shop", "Junk"} {
+		for remaker := range 2 {
+			story(t, func(r *rig) { fileInTwins(r, folder, remaker) })
+		}
+	}
+}
+
+func fileInTwins(r *rig, folder string, remaker int) {
+	r.tweak = func(o *node.Options) {
+		o.Filter = scripted(func(backend.Case) mailbox.Filing {
+			return mailbox.Filing{Copies: []mailbox.Copy{{Folder: folder, Create: true}}}
+		})
+	}
+	r.pair()
+	ctx, account := r.t.Context(), r.sides[remaker].Open("u0")
+	defer account.Close()
+	r.part()
+	if folder != "Junk" {
+		r.must(account.Create(ctx, folder, ""))
+	}
+	r.must(account.Delete(ctx, folder))
+	r.offer(a, mailbox.Recipient{})
+	r.offer(b, mailbox.Recipient{})
+	r.rejoin()
+	r.wantFiled(map[string]int{folder: 1})
+}
+
+// A side with no script gives mail for user+Folder@ the delivery's own identity, which no filtered copy of it has.
+func TestBugK5PlusMailThatOnlyOneSideFilteredIsThereOnce(t *testing.T) {
+	t.Parallel()
+	for _, folder := range []string{"Junk", mailbox.Inbox} {
+		for _, deleted := range []bool{false, true} {
+			for filtering := range 2 {
+				story(t, func(r *rig) {
+					r.tweak = func(o *node.Options) {
+						if int(o.Side) == filtering {
+							o.Filter = scripted(func(c backend.Case) mailbox.Filing {
+								return mailbox.Filing{Copies: []mailbox.Copy{{Folder: c.Detail, Flags: []string{"$Filed"}}}}
+							})
+						}
+					}
+					r.pair()
+					r.part()
+					to := mailbox.Recipient{Detail: strings.Replace(folder, mailbox.Inbox, "tag", 1)}
+					r.offer(a, to)
+					r.offer(b, to)
+					ctx, plain, want := r.t.Context(), r.sides[1-filtering], 1
+					if deleted {
+						account := plain.Open("u0")
+						defer account.Close()
+						status, messages, err := readFolder(ctx, plain.Node, "u0", folder)
+						r.must(err)
+						r.must(account.Remove(ctx, status.Ref, []mailbox.UID{messages[0].UID}))
+						want = 0
+					}
+					r.rejoin()
+					r.offer(1-filtering, mailbox.Recipient{Alias: "sales", Detail: to.Detail})
+					r.wantFiled(map[string]int{folder: want})
+					if _, messages, _ := readFolder(ctx, plain.Node, "u0", folder); len(messages) == 1 && len(messages[0].Flags) != 1 {
+						r.t.Errorf("the script's flag is missing from %v", messages[0].Flags)
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestBugK5AnAliasThatComesOnceTheScriptIsGoneDoublesNoPlusMail(t *testing.T) {
+	t.Parallel()
+	story(t, func(r *rig) {
+		r.tweak = func(o *node.Options) {
+			if int(o.Side) == a {
+				o.Filter = scripted(func(c backend.Case) mailbox.Filing { return mailbox.Filing{Copies: []mailbox.Copy{{Folder: c.Detail}}} })
+			}
+		}
+		r.pair()
+		r.offer(a, mailbox.Recipient{Detail: "tag"})
+		r.settle()
+		r.part()
+		r.offer(b, mailbox.Recipient{Alias: "sales", Detail: "tag"})
+		if _, messages, err := inbox(r.t.Context(), r.sides[b].Node, "u0"); err != nil || len(messages) != 1 {
+			r.t.Errorf("INBOX has %d messages, want 1 (%v)", len(messages), err)
+		}
+	})
+}
+
+func TestBugX6ARetryToAnAliasIsKnownThoughItsFirstAttemptMetNoScript(t *testing.T) {
+	t.Parallel()
+	for _, aliases := range [][]string{{"sales"}, {"", "sales"}, {"sales", "old", ""}} {
+		story(t, func(r *rig) {
+			r.tweak = func(o *node.Options) {
+				if int(o.Side) == a {
+					o.Filter = scripted(func(backend.Case) mailbox.Filing { return mailbox.Filing{Copies: []mailbox.Copy{{Folder: "Junk"}}} })
+				}
+			}
+			r.pair()
+			for _, side := range []int{b, a} {
+				for _, alias := range aliases {
+					r.offer(side, mailbox.Recipient{Alias: alias})
+				}
+				r.wantFiled(map[string]int{mailbox.Inbox: 1, "Junk": 0})
+			}
+		})
+	}
+}
+
+// An older server left no memo, and gave a script's only copy the delivery's own identity. Side b's delivery leaves just the same.
+func TestBugX6ARetryToAnAliasAcrossTheUpgradeDoublesNoMailThatWasMoved(t *testing.T) {
 	if isolate.KnownBug(t) {
 		return
 	}
 	t.Parallel()
 	story(t, func(r *rig) {
 		r.tweak = func(o *node.Options) {
-			o.Filter = scripted(func(backend.Case) mailbox.Filing {
-				return mailbox.Filing{Copies: []mailbox.Copy{{Folder: "Shop", Create: true}}}
-			})
+			if int(o.Side) == a {
+				o.Filter = scripted(func(backend.Case) mailbox.Filing { return mailbox.Filing{Copies: []mailbox.Copy{{Folder: "Junk"}}} })
+			}
 		}
 		r.pair()
-		ctx, onA := r.t.Context(), r.sides[a].Open("u0")
-		defer onA.Close()
-		r.part()
-		r.must(onA.Create(ctx, "Shop", ""))
-		r.must(onA.Delete(ctx, "Shop"))
-		r.offer(a, mailbox.Recipient{})
-		r.offer(b, mailbox.Recipient{})
-		r.rejoin()
-		r.wantFiled(map[string]int{"Shop": 1})
+		r.offer(b, mailbox.Recipient{Detail: "Junk"})
+		ctx, onB := r.t.Context(), r.sides[b].Open("u0")
+		defer onB.Close()
+		status, messages, err := readFolder(ctx, r.sides[b].Node, "u0", "Junk")
+		r.must(err)
+		must.Get(onB.Move(ctx, status.Ref, []mailbox.UID{messages[0].UID}, "Trash"))(r.t)
+		r.offer(a, mailbox.Recipient{Alias: "sales", Detail: "Junk"})
+		r.wantFiled(map[string]int{"Trash": 1, "Junk": 0})
 	})
 }

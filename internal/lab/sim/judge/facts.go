@@ -252,7 +252,7 @@ func (j *Account) Converged(a, b Copy) {
 		}
 	}
 	for _, m := range j.order {
-		if !found[m.id] && len(m.deletions) == 0 && (m.taken && m.held || slices.ContainsFunc(m.acked, func(c *Change) bool { return c.acked != 0 })) {
+		if !found[m.id] && len(m.deletions) == 0 && !slices.ContainsFunc(j.order, func(kept *message) bool { return j.doubles(m, kept) }) && (m.taken && m.held || slices.ContainsFunc(m.acked, func(c *Change) bool { return c.acked != 0 })) {
 			j.fail(Mail, Lost, "%s is in no folder", Short(m.id))
 		}
 		j.checkRescued(m, found)
@@ -279,7 +279,11 @@ func (j *Account) checkMerged(m *message, in mailbox.FolderID, flags []string) {
 		j.fail(Changes, Unmerged, "%s is in folder %x, not %x", Short(m.id), in, allowed)
 	}
 	for _, flag := range slices.Concat(flags, m.born, slices.Sorted(maps.Keys(m.flags))) {
-		if on := slices.Contains(flags, flag); !slices.Contains(j.allowedFlag(m, flag), on) {
+		on := slices.Contains(flags, flag)
+		inherited := func(double *message) bool {
+			return flag != mailbox.Deleted && j.doubles(double, m) && slices.ContainsFunc(double.flag(flag).writes, func(w write[bool]) bool { return w.value == on })
+		}
+		if !slices.Contains(j.allowedFlag(m, flag), on) && !slices.ContainsFunc(j.order, inherited) {
 			broken := Unmerged
 			if on && flag == mailbox.Deleted {
 				broken = Marked
@@ -292,6 +296,15 @@ func (j *Account) checkMerged(m *message, in mailbox.FolderID, flags []string) {
 // twin reports whether another folder was created under the same name, so that the two may have merged.
 func (j *Account) twin(id mailbox.FolderID) bool {
 	return len(entry(j.names, entry(j.folders, id).born).created) > 1
+}
+
+// doubles reports whether two messages are one delivery's copies in twins, of which only the second stays once those are merged.
+func (j *Account) doubles(m, kept *message) bool {
+	if m.content != kept.content || m.round != kept.round || len(m.folder.initial) == 0 || len(kept.folder.initial) == 0 {
+		return false
+	}
+	from, to := m.folder.initial[0], kept.folder.initial[0]
+	return from > to && j.twin(from) && entry(j.folders, from).born == entry(j.folders, to).born && m.id.Beside(from, to) == kept.id
 }
 
 // mayMerge reports whether the message was ever in such a folder.

@@ -1,0 +1,67 @@
+package merge
+
+import (
+	"cmp"
+	"slices"
+
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+)
+
+// If both sides take a delivery, one folder can get it under two identities:
+//
+//   - They have filed it in twins, which are then merged. The copy that was poured is the double.
+//   - It was for user+Folder@, and only one side ran a script. That side's copy is the double.
+//
+// The side that filed the double drops it, as only that side knows all that has become of it, and of its folder.
+// Two copies can't each be dropped for the other: the one that is kept has the delivery's own identity, or the lower folder's.
+
+// dropDoublesIn is for a folder that a twin has been poured into.
+func (a *Account) dropDoublesIn(f *ledger.Folder) {
+	for _, m := range a.members(f) {
+		a.dropDoubles(m)
+	}
+}
+
+// dropDoubles drops those of a message that has come to its folder, or been deleted there.
+func (a *Account) dropDoubles(kept *ledger.Message) {
+	id := cmp.Or(kept.Repeats, kept.ID)
+	// After the retry window, the same mail is new mail.
+	if !asFiled(kept) || a.Delivered(id) != kept {
+		return
+	}
+	a.dropDouble(a.Delivered(id.CopiedTo(kept.Folder)), kept)
+	// A tombstone may be older than the twin, and a copy that was poured may be the double itself.
+	if kept.Gone || kept.Moved != 0 || kept.Folder == mailbox.InboxID {
+		return
+	}
+	for twin := a.Folder(firstFolderID(a.Folder(kept.Folder).Fact.Name)); twin.Fact.Name != ""; twin = a.Folder(twin.ID() + 1) {
+		if twin.Fact.Merged != 0 && twin.Fact.LastRename() == 0 && twin.ID() > kept.Folder {
+			a.dropDouble(a.Delivered(id.Beside(kept.Folder, twin.ID())), kept)
+			a.dropDouble(a.Delivered(id.CopiedTo(twin.ID())), kept)
+		}
+	}
+}
+
+// asFiled reports whether a message was delivered to a folder, and no client has moved it.
+func asFiled(m *ledger.Message) bool {
+	return m != nil && m.Delivered && m.Folder != 0 && m.LastMove() == 0
+}
+
+// dropDouble leaves its flags to the copy that is kept.
+func (a *Account) dropDouble(double, kept *ledger.Message) {
+	if !asFiled(double) || !double.In(kept.Folder) || double.Arrived.Side() != a.Self.Side {
+		return
+	}
+	if !kept.Gone {
+		if kept.Lost() {
+			return
+		}
+		flagged := kept.Message
+		flagged.Flags = slices.DeleteFunc(slices.Clone(double.Flags), func(f mailbox.Flag) bool { return f.Name == mailbox.Deleted })
+		if merged, changed := mergeMessage(kept.Message, flagged); changed {
+			a.recordMessage(merged, false, ours)
+		}
+	}
+	a.recordMessage(double.Tombstone(), false, ours)
+}
