@@ -8,4 +8,5 @@
 - **Fix, for the files:** a start opens the metadata read-only, and checks it, before Pebble may write or delete. With a damaged or missing MANIFEST the recovery merges the tables by their sequence numbers, and replays the logs, so all 200 messages are kept. The scrub, `verify` and a backup compare the MANIFEST, logs, options and outbox with what was written, and look for the markers. They replace all but the MANIFEST in place. Nothing that was set aside is deleted ([S2](S2-endless-recovery.md)).
 - **Cost:** no space is freed until then, even on a full disk. Each start replays the log twice. A recovery without a MANIFEST needs room for a third set of metadata.
 - **Test:** `TestBugK6...` (`node`, `cmd/twinbox`), `gap_test.go` and `recovery_test.go` (`node`), `TestTablesAndLogsSayAllWithoutTheirManifest` and `TestAGapIsCriticalUntilItIsAcknowledged`.
-- **Left:** no command turns a kept body that has lost its record back into a message. Only a backup or another disk does. A table that was obsolete but not yet deleted can mislead the merge, so a recovery without a MANIFEST always counts as incomplete. The scrub reads neither the label nor the witness: a start can do without both.
+- **Left:** no command turns a kept body that has lost its record back into a message. Only a backup or another disk does. Nothing shows whether a table is missing, so a recovery without a MANIFEST always counts as incomplete. The scrub reads neither the label nor the witness: a start can do without both.
+- **Attack:** on the files: a table that a long read had kept on the disk did bring deleted keys back in the merge. Obsolete tables are now listed in `meta/obsolete` before any is removed, at one small sync for each compaction (`TestBugK6AnObsoleteTable...`). 308 runs of `verify` under load and 51 kills, power cuts and bad disks raised no false alarm.

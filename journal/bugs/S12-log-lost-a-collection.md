@@ -7,3 +7,4 @@
 - **Fix:** that sync forces a frame (`SyncInBoth`). And before a segment with no lines is removed, any sound record in it whose body is in use and has no other copy is adopted.
 - **Cost:** one small frame for each segment that is removed.
 - **Test:** `TestBugS12...`, and `TestABodyThatTheIndexHasLostTrackOfIsAdopted` for the second guard.
+- **Attack:** read only; nothing found.

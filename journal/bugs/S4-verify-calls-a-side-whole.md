@@ -7,3 +7,4 @@
 - **Fix:** each body that is still wanted, absent and not listed after that attempt is counted in `awaited_bodies`. `verify` names the side, and exits with 1.
 - **Cost:** a new field in `verify --json`.
 - **Test:** `TestBugS4...`.
+- **Attack:** `verify` under load, beside a peer that was killed again and again, raised no false alarm.

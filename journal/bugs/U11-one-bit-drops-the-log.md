@@ -8,3 +8,4 @@
 - **Cost:** `store/logs.go` knows the format of Pebble's logs; a test compares the two.
 - **Test:** `TestBugU11...`, `TestWhatFollowsDamageInALogIsSavedThoughPebbleWouldOpenIt`, `TestTablesAndLogsSayAllWithoutTheirManifest`.
 - **Left:** the damaged batch itself is gone, if no peer has it. That may be a delivery or a deletion.
+- **Attack:** it held against random bits, cuts and zeros in the log, alone and with the manifest. With the outbox, see [S3](S3-damaged-outbox.md).

@@ -7,3 +7,4 @@
 - **Fix:** segments, logs and the outbox are read sector by sector around an error, with zeros for what can't be had (`disk.Gleaner`). Checksums and the hash still decide.
 - **Cost:** none.
 - **Test:** `TestBugU8...`.
+- **Attack:** read, and its tests repeated; nothing found.

@@ -172,3 +172,26 @@ func (s *Store) checkLogs(last *frame, seen *protocol.Witness) error {
 	}
 	return err
 }
+
+// checkOutboxWhole is for metadata that is behind its witness, too. An old disk has a log, and an outbox that is
+// whole. If this one hasn't, checkEnd may have seen only the frames before the damage, or none at all.
+func (s *Store) checkOutboxWhole(seen *protocol.Witness) error {
+	if seen == nil || len(seen.Epochs) == 0 || s.disk.Pair == 0 || s.disk.Old { // those may be behind it for good reason
+		return nil
+	}
+	if witnessed := seen.Epochs[len(seen.Epochs)-1]; s.disk.Epochs.Reached(witnessed.Epoch) >= witnessed.Seq {
+		return nil
+	}
+	if restored, err := s.exists(backupFile); err != nil || restored {
+		return err
+	}
+	names, err := s.opts.FS.List(s.path(metaDir))
+	if err != nil {
+		return err
+	}
+	whole, err := s.outbox.Replay(func([]byte) error { return nil })
+	if err == nil && (!whole || len(numbered(names, logSuffix)) == 0) {
+		return errors.New("its latest changes are missing, and a log or the outbox has been damaged or deleted")
+	}
+	return err
+}

@@ -32,7 +32,6 @@ func withChecksum(line string) string {
 	return fmt.Sprintf("%schecksum %08x\n", line, crc32.ChecksumIEEE([]byte(line)))
 }
 
-// checkLabel passes over a damaged label if the folder is known to be of our format: the metadata says the rest.
 // beforeRelease1 ends the refusal of anything that was written then.
 const beforeRelease1 = "before release 1.0, and has been left as it is: run the old servers with the old release, " +
 	"and copy their mail to a new pair with `twinbox import imap`, which keeps the UIDs (see docs/runbook/upgrade.md)"
@@ -48,6 +47,7 @@ func RefuseOld(fsys vfs.FS, dir string) error {
 	return nil
 }
 
+// checkLabel passes over a damaged label if the folder is known to be of our format: the metadata says the rest.
 func (s *Store) checkLabel(seen *protocol.Witness, ours bool) error {
 	data, err := readFile(s.opts.FS, s.labelPath())
 	if data == nil && err == nil || err != nil && !isDamage(err) {

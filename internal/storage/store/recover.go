@@ -190,6 +190,16 @@ func (r *replayed) compare(d *protocol.Disk, p progress) {
 	r.progress.age = max(r.progress.age, p.age) // a side that changes nothing adds no frames
 }
 
+// continuedBy reports whether the damaged store, of which d is the record, may know of later changes than the outbox.
+// One that never saw the outbox's last epoch can't. It may be what an earlier recovery set aside, if the store that
+// followed it has been deleted, and its positions would then pass for confirmations of changes that the peer has never had.
+func (r *replayed) continuedBy(d *protocol.Disk) bool {
+	if d == nil {
+		return !r.whole
+	}
+	return r.end.Epoch == 0 || d.Epochs.Reached(r.end.Epoch) > 0
+}
+
 func (s *Store) fillDraft(last *frame, seen *protocol.Witness) error {
 	began := time.Now()
 	saved, err := s.replay()
@@ -204,7 +214,9 @@ func (s *Store) fillDraft(last *frame, seen *protocol.Witness) error {
 	if seen != nil && seen.Framed > saved.end.Seq && seen.Epochs[len(seen.Epochs)-1].Epoch == saved.end.Epoch {
 		saved.whole = false
 	}
-	saved.compare(damaged.disk())
+	self, reached := damaged.disk()
+	continued := saved.continuedBy(self)
+	saved.compare(self, reached)
 	if last != nil {
 		saved.epochs = append(saved.epochs, last.at.Epoch)
 	}
@@ -214,12 +226,16 @@ func (s *Store) fillDraft(last *frame, seen *protocol.Witness) error {
 	slices.Sort(names)
 	for _, name := range slices.Compact(names) {
 		var old *ledger.Ledger
+		copies := saved.copies[name]
 		if readable[name] {
 			old = ledger.Open(damaged.account(name), 0)
 		}
+		if old != nil && continued {
+			copies = old.FillGaps(copies)
+		}
 		kv := s.Account(name)
 		l := ledger.Open(kv, 0) // its first step gives it a base
-		l.Recover(old, saved.copies[name], saved.progress.age, began.Unix())
+		l.Recover(old, copies, saved.progress.age, began.Unix())
 		l.Flush()
 		if _, err := kv.Commit(); err != nil {
 			return err

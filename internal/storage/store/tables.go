@@ -16,7 +16,7 @@ import (
 )
 
 // The manifest only says which tables are current, and in which level each lies. Without it they can still be merged, since every
-// key has its sequence number. The result is right unless an obsolete table was still there, so nobody can vouch for it.
+// key has its sequence number. But nothing shows whether a table is missing, so nobody can vouch for the result.
 
 // openTable has a reader of its own, as Pebble's would answer from its cache.
 func openTable(ctx context.Context, fsys vfs.FS, name string) (*sstable.Reader, error) {
@@ -169,6 +169,9 @@ func (m *merger) close() (err error) {
 
 // mergeInto fills an empty database from the tables and the logs of a folder.
 func mergeInto(db *pebble.DB, fsys vfs.FS, dir string, tables []string, logs []logFile) (err error) {
+	if tables, err = withoutObsolete(fsys, dir, tables); err != nil {
+		return err
+	}
 	var m merger
 	defer func() { err = cmp.Or(err, m.close()) }()
 	for _, name := range tables {

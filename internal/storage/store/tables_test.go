@@ -1,7 +1,9 @@
 package store
 
 import (
+	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"math/rand/v2"
 	"testing"
@@ -10,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/storage/disk"
 )
 
 type quiet struct{ pebble.Logger }
@@ -55,5 +58,36 @@ func TestTablesAndLogsSayAllWithoutTheirManifest(t *testing.T) {
 			t.Errorf("seed %d: the %d keys that were merged differ from the %d that there were", seed, len(got), len(want))
 		}
 		must.Succeed(t, db.Close())
+	}
+}
+
+// A long read keeps a table on the disk after the one that had its keys' deletions has gone.
+func TestBugK6AnObsoleteTableBringsNothingBack(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	s := must.Get(Open(Options{FS: fs, Dir: "/data", Witness: "/state/witness", Log: slog.New(slog.DiscardHandler)}))(t)
+	set := func(key, value string) { must.Succeed(t, s.db.Set([]byte(key), []byte(value), pebble.NoSync)) }
+	compact := func() {
+		must.Succeed(t, s.db.Flush())
+		must.Succeed(t, s.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
+		s.db.TestOnlyWaitForCleaning()
+	}
+	set("w deleted", "old")
+	set("w changed", "old")
+	compact()
+	reader := must.Get(s.db.NewIter(nil))(t)
+	must.Succeed(t, s.db.Delete([]byte("w deleted"), pebble.NoSync))
+	set("w changed", "new")
+	compact()
+	crashed := fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})
+	tables := numbered(must.Get(fs.List("/data/meta"))(t), tableSuffix) // the clone has those that were removed, too
+	must.Succeed(t, errors.Join(reader.Close(), s.Close()))
+
+	db := must.Get(pebble.Open("new", &pebble.Options{FS: crashed, Logger: quiet{pebble.DefaultLogger}}))(t)
+	defer db.Close()
+	must.Succeed(t, mergeInto(db, crashed, "/data/meta", tables, nil))
+	for key, want := range map[string]string{"w deleted": "", "w changed": "new"} {
+		if got, _, err := disk.Get(db, []byte(key), disk.Likely); string(got) != want || err != nil {
+			t.Errorf("%q is %q, and not %q (%v)", key, got, want, err)
+		}
 	}
 }
