@@ -38,8 +38,8 @@ import (
 const (
 	// stopPatience is how long commands that are under way may take, once we are told to stop.
 	stopPatience = 3 * time.Second
-	// closePatience is how long the data folder may then take to close. The shipped systemd unit allows 30 s in all.
-	closePatience = 20 * time.Second
+	// exitPatience is how long the whole stop may take. The shipped systemd unit allows 30 s.
+	exitPatience = 25 * time.Second
 )
 
 // Server is a configuration with the files that it names read and found good.
@@ -186,10 +186,13 @@ func (s *Server) Run(ctx context.Context) error {
 	stopping.Go(func() { imapServer.Shutdown(patience) })
 	stopping.Go(func() { pop3Server.Shutdown(patience) })
 	stopping.Go(func() { lmtpServer.Shutdown(patience) })
-	stopping.Wait()
-	stopMailLog()
-	if err := unlessStopped(ctx, closePatience, n.Close); err != nil {
-		return err
+	// A command whose change waits for a full or a hung disk can't be cut off, so the limit is on all of it.
+	if err := unlessStopped(ctx, exitPatience, func() error {
+		stopping.Wait()
+		stopMailLog()
+		return n.Close()
+	}); err != nil {
+		return fmt.Errorf("stopping with mail or changes that may be on this disk only: %w", err)
 	}
 	s.log.Info("stopped")
 	return nil

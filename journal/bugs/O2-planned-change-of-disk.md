@@ -7,3 +7,4 @@
 - **Fix:** K12's. The stop also warns of mail that may be on its disk only, and replace-a-disk.md has the operator look at that, and at the peer's status, before the disk goes.
 - **Cost:** As K12.
 - **Test:** `TestBugO2...` in cmd/twinbox.
+- **Attack:** a stop just after a start gave no warning, as the queue had not been counted yet. It now warns unless it knows that nothing is left, and so does a stop that fails.

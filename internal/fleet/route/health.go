@@ -29,7 +29,8 @@ type condition int
 const (
 	down     condition = iota
 	hung               // its disk does
-	hindered           // it can't answer all clients, or only very slowly
+	partial            // it refuses some accounts
+	hindered           // it refuses changes, or answers only very slowly
 	alone
 	catchingUp // linked, but some of its mailboxes lack what the peer has
 	current
@@ -62,7 +63,7 @@ type pairHealth struct {
 // same folders alone, and renumber them; and until it is current its clients would wait. A side that stayed up keeps its accounts
 // through a partition and the catch-up after it, as it has their newest mail.
 //
-// A side that is hung or hindered is used only while the other is no better.
+// A side that is hung, partial or hindered is used only while the other is no better.
 //
 // Of two sides that are well, one that lags behind the other is not used. The servers say so only when it lasts, so nobody is moved for a moment's load.
 func (p *pairHealth) judge(now [2]condition) {
@@ -198,6 +199,8 @@ func conditionOf(line string) condition {
 		return down
 	case strings.Contains(line, "disk hangs"):
 		return hung
+	case strings.Contains(line, "needs its peer"):
+		return partial
 	case strings.Contains(line, "last resort"):
 		return hindered
 	case strings.Contains(line, "peer lags"):

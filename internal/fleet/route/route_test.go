@@ -192,3 +192,12 @@ func TestBugO8TheRouterUsesAHinderedSideOnlyIfTheOtherIsNoBetter(t *testing.T) {
 		{[2]condition{stuck, alone}, [2]bool{false, true}},
 	})
 }
+
+func TestBugO4TheRouterPrefersASlowSideToOneThatRefusesAccounts(t *testing.T) {
+	slow, lacking := conditionOf("ready as a last resort: its disk is very slow"), conditionOf("ready as a last resort: it needs its peer for some accounts")
+	expectInUse(t, []probed{
+		{[2]condition{current, current}, [2]bool{true, true}},
+		{[2]condition{lacking, slow}, [2]bool{false, true}},
+		{[2]condition{lacking, hung}, [2]bool{true, false}},
+	})
+}

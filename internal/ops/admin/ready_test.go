@@ -15,6 +15,9 @@ func TestSidesThatHearEachOtherAreNeverBothLeftOut(t *testing.T) {
 			t.Errorf("%#v leaves its clients to a peer that can take none", x)
 		}
 		for _, y := range all {
+			if y.Full && x.yieldsTo(&y) != "" {
+				t.Errorf("%#v stands by for a side that defers deliveries", x)
+			}
 			if out(x, y) && out(y, x) || x.Hindrance > y.Hindrance && !out(x, y) {
 				t.Errorf("%#v is left out: %v; %#v is: %v", x, out(x, y), y, out(y, x))
 			}

@@ -8,6 +8,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/codec"
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/support/sleep"
 )
@@ -21,30 +22,39 @@ const (
 	handOverPatience = 15 * time.Second
 	// maxNewBodies is more than can cross in that time on a link that is too narrow to keep up with them.
 	maxNewBodies = 16384
+	// stillNew is how long before a link began a body may have come, on an earlier link that ended while it was crossing.
+	stillNew = 30 * time.Second
 )
 
-// newBodies are the latest that clients have brought during a link's catch-up, when the queue can't tell them from the backlog.
+// newBodies are the latest that clients have brought while there was a link. In a catch-up the queue can't tell them from the backlog.
 type newBodies struct {
-	mu  sync.Mutex
-	ids []mailbox.ContentID
+	mu     sync.Mutex
+	bodies []newBody
 }
 
-func (n *newBodies) note(id mailbox.ContentID) {
+type newBody struct {
+	id   mailbox.ContentID
+	came protocol.Moment
+}
+
+func (n *newBodies) note(id mailbox.ContentID, now protocol.Moment) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if len(n.ids) == maxNewBodies {
-		n.ids = n.ids[1:]
+	if len(n.bodies) == maxNewBodies {
+		n.bodies = n.bodies[1:]
 	}
-	n.ids = append(n.ids, id)
+	n.bodies = append(n.bodies, newBody{id, now})
 }
 
-// call returns the one that has the peer fetch them.
-func (n *newBodies) call() []byte {
+// call returns the one that has the peer fetch those that have come since a moment.
+func (n *newBodies) call(since protocol.Moment) []byte {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	request := []byte{callFetch}
-	for _, id := range n.ids {
-		request = append(request, id[:]...)
+	for _, b := range n.bodies {
+		if b.came >= since {
+			request = append(request, b.id[:]...)
+		}
 	}
 	return request
 }
@@ -64,22 +74,32 @@ func (l *link) answerFetch(ctx context.Context, request []byte) error {
 	return err
 }
 
-// handOver waits for new mail to reach the peer's disk, and for the rounds that are under way.
-func (r *Replica) handOver() {
+// HandOver waits for new mail to reach the peer's disk, and for the rounds that are under way. It touches no disk.
+func (r *Replica) HandOver() {
 	if s := r.state.Load(); s.link != nil && r.store.Err() == nil {
 		ctx, cancel := context.WithTimeout(s.link.ctx, handOverPatience)
 		defer cancel()
-		if request := s.link.newBodies.call(); !s.safe && len(request) > 1 {
+		if request := r.newBodies.call(s.since.Sub(r.started) - stillNew); !s.safe && len(request) > 1 {
 			_, _ = s.link.Calls.Call(ctx, request) // what it fails to hand over is logged below
 		}
 		for s.safe && r.store.Err() == nil && r.store.Queue().Messages > 0 && sleep.For(ctx, 10*time.Millisecond) {
 		}
 	}
-	for deadline := time.Now().Add(r.opts.Lease / 4); r.accounts.busy.Load() > 0 && time.Now().Before(deadline); {
+	for deadline := time.Now().Add(r.opts.Lease / 4); (r.accounts.busy.Load() > 0 || !r.counted()) && r.store.Err() == nil && time.Now().Before(deadline); {
 		time.Sleep(time.Millisecond)
 	}
-	if left := r.store.Queue(); left.Messages+left.Changes > 0 {
+	if counted, left := r.counted(), r.store.Queue(); !counted || left.Messages+left.Changes > 0 {
 		r.log.Warn("stopping with mail or changes that may be on this disk only: keep the disk until this side has run again, and caught up",
 			"messages", left.Messages, "bytes", left.Bytes, "changes", left.Changes)
+	}
+}
+
+// counted reports whether the queue's totals are right. Just after a start they are too low.
+func (r *Replica) counted() bool {
+	select {
+	case <-r.store.Counted():
+		return true
+	default:
+		return false
 	}
 }

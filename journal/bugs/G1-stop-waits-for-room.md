@@ -1,0 +1,9 @@
+# G1: a stop never ended while a command waited for room on the disk
+
+**Fixed.**
+
+- **Showed:** on a full tmpfs, with a large STORE under way, the server still ran a minute after SIGTERM.
+- **Cause:** a command whose change waits for its sync can't be cut off, and only the closing of the data folder had a limit.
+- **Fix:** the whole stop has one, of 25 s. The server then exits with an error, which says that mail may be on its disk only.
+- **Cost:** none: the shipped unit killed it after 30 s.
+- **Test:** `TestBugG1...` in cmd/twinbox, which needs root.

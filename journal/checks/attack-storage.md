@@ -1,0 +1,31 @@
+# The attack on the fixes for damaged files, planned stops and readiness
+
+By somebody who wrote none of them: K6 (the files), S12, S4, K3, S1, U8, S3, U11, S2, N8, K12, O2, O8 and O4. Each file in `journal/bugs` has the details.
+
+## What broke
+| id | what | now |
+| --- | --- | --- |
+| S3 | `meta` deleted beside an earlier `meta-damaged`: mail in the outbox was dropped, in silence. The fix had caused this. | fixed |
+| S3 | A lost log, and an outbox with a flipped bit or none: taken for an old disk, in silence. | fixed |
+| S3 | Both have cleanly lost their ends: the same. | open, with a test |
+| K6 | An obsolete table brought deleted keys back, in a merge without the manifest. | fixed |
+| K12 | A stop after a reset of the link, or while a flush waited for room, left new mail hidden on the peer. | fixed |
+| O2 | A stop just after a start did not say what it left. | fixed |
+| O4 | A slow or full side with all the mail left its clients to a half-rebuilt one. | fixed |
+| O8 | The only side was "not ready" while a sync waited for room. | fixed |
+| G1 | A stop never ended while a command waited for room. | fixed |
+
+Each new test of a fix was seen to fail without it.
+
+## What held
+- **False alarms.** Starts after a loss of power at random writes of a first start, a restart, a partition and a `verify` (12 stories) found no damage. Nor did 308 runs of `verify` beside 20,000 deliveries and a peer that was killed 61 times.
+- **The serial sync.** `twinlab scenario slow-disk` (running, returning, partition, power-cuts), `silence` and `restart` passed. So did `chaos --timing` with 51 kills, stops, power cuts, and slow, hung or full disks; its logs have no recovery.
+- **Random damage** after random work (bits, cuts, zeros and deletions, in one or two of the log, the manifest and the outbox): in the end, only the open case above lost anything without a gap, and no single harm made a gap.
+- **Real disks:** a recovery without a manifest on a full tmpfs; `/readyz` with one or both disks hung or slow, and with a full one; stops under a flood, in a catch-up, both at once, and beside a slow, hung, frozen or full peer.
+
+Not tried: the filling of the outbox's gaps in the middle of a move between pairs (read only), and a file system on which even `statfs` hangs.
+
+## Tests that the fixes changed
+- `TestPowerLossAtEverySyncOfARecovery`, `TestDamageOnTheOnlyDiskCostsOnlyWhatItTouches`: stricter.
+- `TestSidesThatHearEachOtherAreNeverBothLeftOut`, in place of `TestASideYieldsOnlyToOneThatServesAndStays`: it had lost the check that no side stands by for one whose disk is full. That is back.
+- `scan_test.go` and `switch_test.go`: only a new result, and a helper. The review's tests have lost only their marks.
