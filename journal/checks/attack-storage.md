@@ -7,6 +7,7 @@ By somebody who wrote none of them: K6 (the files), S12, S4, K3, S1, U8, S3, U11
 | --- | --- | --- |
 | S3 | `meta` deleted beside an earlier `meta-damaged`: mail in the outbox was dropped, in silence. The fix had caused this. | fixed |
 | S3 | A lost log, and an outbox with a flipped bit or none: taken for an old disk, in silence. | fixed |
+| S3 | No metadata, and a flipped bit in the base: taken for an empty disk, in silence. | fixed |
 | S3 | Both have cleanly lost their ends: the same. | open, with a test |
 | K6 | An obsolete table brought deleted keys back, in a merge without the manifest. | fixed |
 | K12 | A stop after a reset of the link, or while a flush waited for room, left new mail hidden on the peer. | fixed |

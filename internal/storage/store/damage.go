@@ -143,7 +143,9 @@ func (s *Store) checkChain() error {
 
 // checkEnd compares the end of Pebble's history with the outbox's last frame, if there is one.
 func (s *Store) checkEnd(last *frame, seen *protocol.Witness) error {
-	if last == nil {
+	if last == nil && len(s.disk.Epochs) == 0 && s.outbox.HadBase() && !s.Recovering() { // a base follows a sync
+		return errors.New("it is empty or missing, though the outbox shows that it has been used")
+	} else if last == nil {
 		return nil
 	}
 	var replayed epochs
@@ -159,38 +161,39 @@ func (s *Store) checkEnd(last *frame, seen *protocol.Witness) error {
 	return nil
 }
 
-// checkLogs is for metadata that is behind its witness. That may be an old disk. But if a log goes on beyond
-// where Pebble stops, it has been damaged, and only a recovery can save the rest, or say what is lost.
-// A backup, which has no outbox, copied its last log as that grew, and may have such a hole after its end.
-func (s *Store) checkLogs(last *frame, seen *protocol.Witness) error {
-	if last == nil || seen == nil || len(s.disk.Epochs) == 0 || s.disk.Position().Seq >= seen.Epochs.Reached(s.disk.Position().Epoch) {
-		return nil
+// behind reports whether the metadata has lost syncs that its witness knows of, and this is the first start to see that.
+func (s *Store) behind(seen *protocol.Witness) bool {
+	if seen == nil || len(seen.Epochs) == 0 || len(s.disk.Epochs) == 0 {
+		return false
 	}
-	logs, err := readLogs(s.opts.FS, s.path(metaDir))
-	if i := slices.IndexFunc(logs, func(l logFile) bool { return l.holed || l.torn }); i >= 0 {
-		return fmt.Errorf("part of the log %s can't be read", logs[i].name)
+	if own := s.disk.Position(); own.Seq < seen.Epochs.Reached(own.Epoch) {
+		return true
 	}
-	return err
+	witnessed := seen.Epochs[len(seen.Epochs)-1]
+	return s.disk.Pair != 0 && !s.disk.Old && s.disk.Epochs.Reached(witnessed.Epoch) < witnessed.Seq
 }
 
-// checkOutboxWhole is for metadata that is behind its witness, too. An old disk has a log, and an outbox that is
-// whole. If this one hasn't, checkEnd may have seen only the frames before the damage, or none at all.
-func (s *Store) checkOutboxWhole(seen *protocol.Witness) error {
-	if seen == nil || len(seen.Epochs) == 0 || s.disk.Pair == 0 || s.disk.Old { // those may be behind it for good reason
+// checkBehind tells an old disk from one that has been damaged where checkEnd can't see it. An old disk has a log, of which
+// Pebble reads all, and an outbox that is whole. Otherwise only a recovery can save the rest, or say what is lost.
+func (s *Store) checkBehind(seen *protocol.Witness) error {
+	if !s.behind(seen) {
 		return nil
 	}
-	if witnessed := seen.Epochs[len(seen.Epochs)-1]; s.disk.Epochs.Reached(witnessed.Epoch) >= witnessed.Seq {
-		return nil
+	// A backup has no outbox, and copied its last log as that grew. A draft has no log.
+	for _, mark := range []string{backupFile, s.opts.FS.PathJoin(metaDir, draftFile)} {
+		if there, err := s.exists(mark); err != nil || there {
+			return err
+		}
 	}
-	if restored, err := s.exists(backupFile); err != nil || restored {
-		return err
-	}
-	names, err := s.opts.FS.List(s.path(metaDir))
+	logs, err := readLogs(s.opts.FS, s.path(metaDir))
 	if err != nil {
 		return err
 	}
+	if i := slices.IndexFunc(logs, func(l logFile) bool { return l.holed || l.torn }); i >= 0 {
+		return fmt.Errorf("part of the log %s can't be read", logs[i].name)
+	}
 	whole, err := s.outbox.Replay(func([]byte) error { return nil })
-	if err == nil && (!whole || len(numbered(names, logSuffix)) == 0) {
+	if err == nil && (!whole || len(logs) == 0) {
 		return errors.New("its latest changes are missing, and a log or the outbox has been damaged or deleted")
 	}
 	return err

@@ -89,6 +89,7 @@ func readLogs(fsys vfs.FS, dir string) (logs []logFile, err error) {
 func batchesIn(data []byte, number uint32) (batches [][]byte, holed bool, rest []byte) {
 	var begun []byte // nil between batches
 	skipped := false
+	rest = data
 	for at := 0; at < len(data); {
 		room := logBlock - at%logBlock
 		payload, which, size := chunkAt(data[at:min(at+room, len(data))], number)
