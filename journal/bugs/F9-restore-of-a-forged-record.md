@@ -8,3 +8,4 @@
 - **Cost:** Format: `seal/`.
 - **Test:** `TestBugF9...` in `test/fleet` and `directory`; `TestBugX5...`.
 - **Left:** In a removal by an earlier release the pair can still forge that account's own password, an unused alias, or a former member. Nothing else has a copy to compare. `TestBugF9ARemovalWithNoSealRestoresNoForgedPassword` shows it.
+- **Attack:** Nothing new, on reading. The test fails with the fix taken out.

@@ -7,3 +7,4 @@
 - **Fix:** It follows only a directory that the share's copy allows. And it leaves out each key that the share has, and everything while there is no share.
 - **Cost:** None.
 - **Test:** `TestBugL8...` in `test/fleet` and `directory`.
+- **Attack:** Held, on reading. The test fails with the fix taken out.

@@ -7,3 +7,4 @@
 - **Fix:** Theirs, which treat an alias as its account's name.
 - **Cost:** As theirs.
 - **Test:** `TestBugN5AnotherPairsAddressComesBeforeADetail`, `TestBugN5AnAliasThatADatabaseHasLostIsDeferredOnEveryPair`, `TestBugF14AnAliasOrAMissingLineComesBeforeAnothersDetail`.
+- **Attack:** Held, on reading. The tests fail with the fix taken out.
