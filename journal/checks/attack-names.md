@@ -22,6 +22,7 @@ The other fixes were read, and their tests run. `accept` was followed through ea
 - `TestANameThatOnlyThePeerKnowsIsNeverBounced`: as strict. It wants 451 apart, as was decided, and still the 550 once linked.
 - `TestARenameOutlastsWhatASideDidApart`: as strict. It no longer reuses the name while apart, and `TestBugL13ARenamedAccountsName...` wants that refused.
   It hung once in these runs, waiting for a calm status. K13's half-way rename would explain that, and it has not hung since that fix.
+- `TestReconcile`: as strict. Two that swap names are still both on hold, under the hold that `accept` refuses.
 - `TestBugF14AnAddressThatWasAddedWhileApart...` was expected to fail. It now wants the commands to refuse, and its old demand is kept in `...WrittenInWhileApart...`.
 
 ## Tests against their fixes
