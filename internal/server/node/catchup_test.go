@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/server/node"
 )
 
 // returnToABacklog restarts b after a has served alone, and has taken mail that needs half a
@@ -67,25 +68,40 @@ func TestASideThatWasDownShowsAllMailWhileABacklogCrosses(t *testing.T) {
 	}
 }
 
+// Each hold-up is shorter than peer.wait, since a peer that is further behind is not waited for.
+// Where signals still cross, a side that did not wait would answer as soon as the peer had its notice.
 func TestADeliveryIsOnBothDisksWhileThePeersBacklogCrosses(t *testing.T) {
 	skipIfRacing(t)
 	t.Parallel()
-	for home := range 2 {
-		story(t, func(r *rig) {
-			account := accountAt(home)
-			r.returnToABacklog(account, 0, 10)
-			for i := range 5 {
-				r.must(r.send(b, account, fmt.Sprint("live ", i), 64<<10))
-			}
-			r.wire.holdUp(b, time.Second/2)
-			r.must(r.send(b, account, "last", 10))
-			r.wire.cut()
-			r.restore(b, vfs.NewCrashableMem())
-			r.wire.limit(0)
-			r.wire.repair()
-			r.start(b)
-			r.converge()
-		})
+	for name, c := range map[string]struct {
+		holdUp      func(*wire, int, time.Duration)
+		while, wait time.Duration
+	}{
+		"all is held up":                  {holdUp: (*wire).holdUp, while: time.Second / 5},
+		"signals cross":                   {holdUp: (*wire).holdUpAllButSignals, while: time.Second / 5},
+		"all is held up, and a long wait": {holdUp: (*wire).holdUp, while: time.Second / 2, wait: time.Second},
+		"signals cross, and a long wait":  {holdUp: (*wire).holdUpAllButSignals, while: time.Second / 2, wait: time.Second},
+	} {
+		for home := range 2 {
+			t.Run(fmt.Sprint(name, ", home ", home), func(t *testing.T) {
+				story(t, func(r *rig) {
+					account := accountAt(home)
+					r.tweak = func(o *node.Options) { o.Wait = c.wait }
+					r.returnToABacklog(account, 0, 10)
+					for i := range 5 {
+						r.must(r.send(b, account, fmt.Sprint("live ", i), 64<<10))
+					}
+					c.holdUp(&r.wire, b, c.while)
+					r.must(r.send(b, account, "last", 10))
+					r.wire.cut()
+					r.restore(b, vfs.NewCrashableMem())
+					r.wire.limit(0)
+					r.wire.repair()
+					r.start(b)
+					r.converge()
+				})
+			})
+		}
 	}
 }
 
