@@ -8,3 +8,4 @@
 - **Cost:** one more lookup for each new message, once a server has found damage.
 - **Test:** both `TestBugR12...`.
 - **Left:** if the peer asks for the body more than 250 ms late, the answer has gone by then. That is mail on one disk (limit 1).
+- **Attack:** broken twice, and fixed. The MTA's retry on the same side got a 250 for the same unreadable body, as the peer no longer asked for it: now the peer is told to fetch it, and this side reads it back. An import succeeded with its mail on neither disk: now an import, restore or move reads each body back before it records it, and an import or move fails if the peer finds one lost. That costs them one more read and hash of each body. Tests: `TestBugR12ARetry...`, `TestBugR12AnImport...`.

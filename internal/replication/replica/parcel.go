@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 
@@ -19,6 +20,8 @@ var (
 	ErrApart   = errors.New("the server is not linked with its peer")
 	ErrNotHome = errors.New("the account's home is the other side")
 )
+
+var errUnreadable = errors.New("some of the mail can't be read back, and has not reached the peer: check this side's disk, and see `twinbox loss`")
 
 // Gate says which accounts clients may use.
 type Gate interface {
@@ -118,18 +121,33 @@ func (r *Replica) Install(ctx context.Context, name string, rule func(*merge.Acc
 	defer a.release()
 	call := protocol.Call{Command: new(protocol.Command), Need: protocol.ToInstall}
 	var own uint64
+	var lost int
 	err := a.settle(ctx, func() bool {
-		return a.Admit(&call, func() { result, own = rule(&a.Account.Account), a.Own })
+		return a.Admit(&call, func() { result, own, lost = rule(&a.Account.Account), a.Own, len(a.AllLost()) })
 	})
 	if err == nil && result == nil {
-		err = a.whileLinked(ctx, func() bool { return a.Safe >= own })
+		err = a.whileLinked(ctx, func() bool {
+			if a.Safe >= own && len(a.AllLost()) > lost { // the peer no longer waits for a body that we could not read
+				result = errUnreadable
+			}
+			return a.Safe >= own
+		})
 	}
 	return cmp.Or(result, err)
 }
 
-// Keep stores a body that no client is waiting for.
+// Keep stores a body that no client is waiting for, and reads it back.
+// Once its message is recorded, a repeated import or move would not bring it again.
 func (r *Replica) Keep(ctx context.Context, from io.Reader) (*body.Pin, error) {
-	return r.opts.Bodies.Put(ctx, from, nil)
+	pin, err := r.opts.Bodies.Put(ctx, from, nil)
+	if err != nil {
+		return nil, err
+	}
+	if err := r.opts.Bodies.Verify(pin.Content()); err != nil {
+		pin.Release()
+		return nil, fmt.Errorf("reading back a message that has just been stored: %w", err)
+	}
+	return pin, nil
 }
 
 // Hold pins a body, after fetching it from the peer if our copy is damaged or missing.

@@ -65,6 +65,15 @@ func (s *Store) judge(id mailbox.ContentID, e entry, result error) {
 	}
 }
 
+// Verify reads all of a body, and returns an error unless it is sound.
+func (s *Store) Verify(id mailbox.ContentID) error {
+	if err := s.enter(); err != nil {
+		return err
+	}
+	defer s.leave()
+	return s.inspect(id, (*segment.Reader).Verify)
+}
+
 // Record is an open copy of a body, in the form that Import takes. It stays readable
 // until it is closed, whatever collection does.
 type Record struct {

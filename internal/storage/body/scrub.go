@@ -232,12 +232,7 @@ func (s *Store) withView(use func(view) error) error {
 
 // Lacks reads a body, and reports whether it is still wanted but has no sound copy here.
 func (s *Store) Lacks(id mailbox.ContentID) (wanted bool, err error) {
-	if err := s.enter(); err != nil {
-		return false, err
-	}
-	err = s.inspect(id, (*segment.Reader).Verify)
-	s.leave()
-	if Absent(err) {
+	if err = s.Verify(id); Absent(err) {
 		err = s.withView(func(v view) (err error) {
 			wanted, err = v.referenced(id)
 			return err
