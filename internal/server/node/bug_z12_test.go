@@ -5,13 +5,16 @@ package node_test
 
 import (
 	"context"
+	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/lab/isolate"
 )
 
 func TestBugZ12APeerWhoseReadsHangDelaysNoClientForLong(t *testing.T) {
@@ -48,4 +51,103 @@ func TestBugZ12APeerWhoseReadsHangDelaysNoClientForLong(t *testing.T) {
 			})
 		})
 	}
+}
+
+// coldAccounts gives mail to accounts c0, c1 and so on, and restarts both sides until neither has any of them in memory.
+func (r *rig) coldAccounts(accounts int) {
+	r.pair()
+	for i := range 3 * accounts {
+		r.must(r.send(a, fmt.Sprint("c", i%accounts), fmt.Sprint("old ", i), 100))
+	}
+	r.settle()
+	for _, side := range []int{a, b, a, b} {
+		r.restart(side, r.sides[side].disk)
+		r.settle()
+	}
+	time.Sleep(10 * time.Second)
+}
+
+// queueReads has a side's disk serve one read at a time.
+func (r *rig) queueReads(slow int, each time.Duration) {
+	head := make(chan struct{}, 1)
+	r.inject(func(side int, op errorfs.Op) error {
+		if side == slow && op.Kind == errorfs.OpFileReadAt {
+			head <- struct{}{}
+			time.Sleep(each)
+			<-head
+		}
+		return nil
+	})
+}
+
+// On a pair that is current, reads that wait a lease in a long queue count as a hang. That must cost nobody a UID.
+func TestBugZ12APeerThatIsSaturatedWithReadsDelaysNoClientForLong(t *testing.T) {
+	skipIfRacing(t)
+	t.Parallel()
+	const accounts = 100
+	story(t, func(r *rig) {
+		r.coldAccounts(accounts)
+		r.queueReads(b, 100*time.Millisecond)
+		var clients sync.WaitGroup
+		for i := range 2 * accounts {
+			side, account := i%2, fmt.Sprint("c", i/2)
+			clients.Go(func() {
+				time.Sleep(time.Duration(i) * 5 * time.Millisecond)
+				r.must(r.send(side, account, fmt.Sprint("new ", side), 100))
+				if side == a {
+					r.promptly("a read on a", func() error { return r.read(a, account) })
+				} else {
+					_ = r.read(b, account) // it may be refused
+				}
+			})
+		}
+		clients.Wait()
+		r.fault.Store(nil)
+		r.convergeWithin(0)
+	})
+}
+
+// A side that serves for two is the one whose reads queue. It took that for a hang, and said goodbye to
+// the peer that came back. The peer then served alone: stale folders and new UIDs, for a plain restart.
+func TestBugZ12ASideThatIsAloneAndSaturatedWithReadsTakesItsPeerBack(t *testing.T) {
+	skipIfRacing(t)
+	t.Parallel()
+	const accounts = 100
+	story(t, func(r *rig) {
+		r.coldAccounts(accounts)
+		r.stop(b)
+		r.must(r.send(a, "u0", "while b was down", 100))
+		r.must(r.read(a, "u0"))
+
+		r.queueReads(a, 100*time.Millisecond)
+		var clients sync.WaitGroup
+		for i := range accounts {
+			clients.Go(func() { _ = r.read(a, fmt.Sprint("c", i)) }) // it may be refused
+		}
+		r.await("a long queue", func() bool { return r.sides[a].Stalled() > 9*time.Second })
+		r.restart(b, r.sides[b].disk)
+		r.must(r.send(b, "u0", "since", 100))
+		for range 10 { // the records cross before the bodies
+			if err := r.current(b, "u0"); err != nil {
+				r.t.Error(err)
+			}
+			time.Sleep(time.Second)
+		}
+		clients.Wait()
+		r.fault.Store(nil)
+		r.convergeWithin(0)
+	})
+}
+
+// No read takes a lease, so the peer stays. To leave would end a link for a disk that is only slow.
+func TestBugZ12APeerWhoseReadsAreOnlySlowDelaysNoClientForLong(t *testing.T) {
+	if isolate.KnownBug(t) {
+		return
+	}
+	story(t, func(r *rig) {
+		r.coldAccounts(100)
+		r.queueReads(b, 1800*time.Millisecond)
+		r.must(r.send(a, "c50", "new", 100))
+		r.promptly("a listing on a", func() error { return r.current(a, "c50") })
+	})
 }

@@ -18,6 +18,7 @@ type Watch struct {
 	began  []time.Time // zero in the slots that are free
 	free   []int
 	queued time.Time // since when the goroutine that measures the wait for a processor has waited, or zero
+	moved  time.Time // when the last call ended that had had to wait
 }
 
 // Begin notes the start of a call, and returns what End needs.
@@ -37,7 +38,17 @@ func (w *Watch) Begin() (slot int) {
 func (w *Watch) End(slot int) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if now := time.Now(); now.Sub(w.began[slot]) >= suspect {
+		w.moved = now
+	}
 	w.began[slot], w.free = time.Time{}, append(w.free, slot)
+}
+
+// Quiet returns how long ago the last slow call ended. That tells a long queue from a hang, in which only the cache answers.
+func (w *Watch) Quiet() time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return time.Since(w.moved)
 }
 
 // Stalled returns how long the oldest call has taken so far.
