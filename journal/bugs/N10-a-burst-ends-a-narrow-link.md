@@ -8,3 +8,4 @@
 - **Cost:** clients wait for as long as such a link lasts, where they would have been served alone after 6 s.
 - **Test:** `TestBugN10ABurstEndsNoNarrowLink`, `TestALinkThatIsBackedUpLastsLongerButNotForEver`. Z9 then passed 100 runs of 100.
 - **Left:** new work is not paced, so a burst that takes the link over 30 s still ends it: `TestBugN10ABurstOfOverHalfAMinute...`. The cure is back-pressure on deliveries, as for [R9](R9-flooded-accounts.md).
+- **Attack:** a partition, or the receiver's death, in mid-burst ended the wait within 1 s; with only the receiver's sends lost, its clients waited 6 s. But two stuck connections, those for signals and calls, passed for a queue and earned the 30 s: now a keepalive on any connection refutes that (`TestBugN10SomeStuckConnections...`). The wait that the fix costs is [W1](W1-burst-on-a-narrow-link.md).

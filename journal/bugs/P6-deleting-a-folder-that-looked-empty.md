@@ -7,3 +7,4 @@
 - **Fix:** that stance [is gone](R1-own-view-on-a-link.md). No view leaves out facts that have crossed, but for mail whose body is missing, which DELETE spares.
 - **Cost:** as R1.
 - **Test:** `TestBugP6...`.
+- **Attack:** read, and its tests repeated under load; nothing broke.

@@ -7,3 +7,4 @@
 - **Fix:** that stance [is gone](R1-own-view-on-a-link.md), so both are published together.
 - **Cost:** as R1.
 - **Test:** both `TestBugP7...`.
+- **Attack:** read, and its tests repeated under load; nothing broke.

@@ -8,3 +8,4 @@
 - **Cost:** the owner of an account waits for all its records to cross (limit 4), and up to a lease more if that link breaks. An account that is set aside is refused as soon as there is a link.
 - **Test:** `TestBugR1...`, `TestBugP5...`, `TestALinkThatIsResetInACatchUpLeavesNobodyAlone`, and the mutation "no view of our own on a link".
 - **Left:** a side that is alone still serves while the sides greet each other, and at once if a link dies in its first half second. It is not linked then.
+- **Attack:** held, in every `twinlab scenario` and in test/faults. The one stale folder that was found came of [Z12's fix](Z12-peer-whose-reads-hang.md).

@@ -8,3 +8,4 @@
 - **Cost:** while the sides are apart, a stranger who stalls a handshake can stay connected for 32 s, and can slow our attempts to one in 4 s if three of them hang too.
 - **Test:** `TestBugR10...`, and `TestSidesThatAreAloneGiveEachGreetingMoreTime`.
 - **Left:** in one run of the real case, the sides linked after 30 s and had caught up after 97 s. But each link ended within 8 s. With 0.2% of a core a process probably waits a whole lease for its turn, and its peer can't tell that from a frozen one: `TestBugR10SidesThatRunOnlyNowAndThenStayLinked`, expected to fail. A longer `lease` should help.
+- **Attack:** read, and its tests repeated under load; nothing broke.

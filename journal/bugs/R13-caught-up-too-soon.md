@@ -7,3 +7,4 @@
 - **Fix:** it prunes that list first.
 - **Cost:** none.
 - **Test:** `TestBugR13...`.
+- **Attack:** read, and its tests repeated under load; nothing broke.

@@ -7,3 +7,4 @@
 - **Fix:** a change that does nothing waits as if it had made all of this side's changes that the peer has yet to store.
 - **Cost:** such a command may wait one round trip, or for a notice's receipt.
 - **Test:** `TestBugR4...`.
+- **Attack:** read, and its tests repeated under load; nothing broke.

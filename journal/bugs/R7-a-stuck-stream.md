@@ -8,3 +8,4 @@
 - **Cost:** none.
 - **Test:** `TestBugR7...`, expected to fail.
 - **Left:** all of it. The 4 KiB detour is the fix to try, once the rig can hold back facts by their content.
+- **Attack:** the detour was weighed again, and not built. If it began after a lease, and not half a second, it would spare K11's test and the others that hold up a link for 1.5 s. But 4 KiB is some twenty messages, so under load it would cure the test and not the wait. To reset the link and make a new one at once would cover every connection, with nobody alone, but costs a link.

@@ -53,11 +53,12 @@ type reader struct {
 	limit int
 	took  func(n int) // the bytes of each frame, or piece of one
 	asked func()      // for a report
+	idle  func()      // for a keepalive
 }
 
 // readFrame is for a stream that nobody paces.
 func readFrame(r *bufio.Reader, limit int) ([]byte, error) {
-	return reader{r, limit, func(int) {}, func() {}}.frame()
+	return reader{r, limit, func(int) {}, func() {}, func() {}}.frame()
 }
 
 // frame returns the next whole frame.
@@ -69,6 +70,7 @@ func (r reader) frame() ([]byte, error) {
 		case err != nil:
 			return nil, err
 		case head == markKeepalive:
+			r.idle()
 		case head == markGoodbye:
 			return nil, ErrGoodbye
 		case head == markReport:

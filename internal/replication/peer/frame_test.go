@@ -20,7 +20,7 @@ func FuzzReadFrame(f *testing.F) {
 	f.Fuzz(func(t *testing.T, input []byte) {
 		const limit = 2 * minPooled
 		source := bytes.NewReader(input)
-		r := reader{Reader: bufio.NewReader(source), limit: limit, asked: func() {}}
+		r := reader{Reader: bufio.NewReader(source), limit: limit, asked: func() {}, idle: func() {}}
 		var pieces []byte // of this frame, from the input
 		r.took = func(n int) {
 			read := len(input) - source.Len() - r.Buffered()

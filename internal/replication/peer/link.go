@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 )
 
@@ -55,6 +56,7 @@ type Link struct {
 	window    *window
 	reportDue chan struct{} // the peer wants to know how much we have read
 	began     time.Time
+	keptAlive atomic.Int64  // when the last keepalive came, on any stream, as a time.Duration since then
 	silence   time.Duration // see Options
 	ctx       context.Context
 	end       context.CancelCauseFunc
@@ -151,11 +153,14 @@ func (l *Link) Quiet() time.Duration {
 }
 
 // BackedUp reports whether all the streams seem to be waiting behind a burst of the peer's, in a queue that they share:
-// bytes keep coming, but neither signals nor keepalives do. A connection that is stuck by itself leaves the others' alone.
+// bytes keep coming, but neither signals nor keepalives do. Connections that are stuck by themselves leave the others' alone.
 func (l *Link) BackedUp() bool {
 	due := l.silence / keepalivesPerSilence
-	return l.Quiet() < due && l.Control.Quiet() >= due && l.streams[callsStream].Quiet() >= due*5/2
+	noKeepalive := min(l.streams[callsStream].Quiet(), time.Since(l.began)-time.Duration(l.keptAlive.Load()))
+	return l.Quiet() < due && l.Control.Quiet() >= due && noKeepalive >= due*5/2
 }
+
+func (l *Link) noteKeepalive() { l.keptAlive.Store(int64(time.Since(l.began))) }
 
 // watch sends keepalives, and ends the link when any stream falls silent. One
 // timer serves all streams, so that an idle server seldom wakes.

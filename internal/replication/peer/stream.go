@@ -149,7 +149,7 @@ func (s *Stream) write() {
 }
 
 func (s *Stream) read() {
-	in := reader{s.conn.in, s.limit, func(n int) { s.taken.Add(int64(n)) }, func() { nudge(s.link.reportDue) }}
+	in := reader{s.conn.in, s.limit, func(n int) { s.taken.Add(int64(n)) }, func() { nudge(s.link.reportDue) }, s.link.noteKeepalive}
 	for {
 		frame, err := in.frame()
 		if err != nil {
