@@ -10,3 +10,4 @@
 - **Left:** the mail is named, not forwarded. `pair remove` doesn't look for it.
 - **Attack:** two losses. Mail that a replaced machine gave to one side was wiped there by home's emptying, if that had not crossed yet; and the sides then differed. That side now keeps it (`TestBugL5AReplacedMachines...` in `node`).
   And a late disk at the new pair hid one at the old, whose mail was then dropped (`TestBugL5TheNewPairsOwn...` in `merge`).
+  A disk that turns up in `frozen` or `freeing` was tried on real processes, and held (`TestBugL5ADiskThatTurnsUp...` in `moves`).

@@ -9,6 +9,7 @@ import (
 	"twinbox.dev/twinbox/internal/fleet/move"
 	"twinbox.dev/twinbox/internal/lab/chaos"
 	"twinbox.dev/twinbox/internal/lab/fleet"
+	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/watch"
 	"twinbox.dev/twinbox/internal/support/client"
@@ -80,6 +81,20 @@ func TestBugF12ARestoredDirectoryDropsNoAccountThatHasComeBackSince(t *testing.T
 	count := func(said string) string { return strings.Join(strings.Fields(said + " - -")[:2], " ") }
 	if after := s.holds(0); count(after) != count(before) {
 		t.Errorf("the pair that has the latest mail said %q, and now says %q", before, after)
+	}
+}
+
+// The old pair has yet to drop its copy, and the restored directory names it as the owner.
+func TestBugF12ARestoredDirectoryHasNoOutdatedCopyServed(t *testing.T) {
+	if isolate.KnownBug(t) {
+		return
+	}
+	s := newScene(t)
+	s.abandon(1)
+	s.deliver(a)
+	s.restore(0, directory.Copying)
+	if s.command(0, "EXAMINE INBOX") == nil {
+		t.Error("the old pair shows an INBOX that lacks the latest mail, and will give its UID to other mail")
 	}
 }
 

@@ -18,6 +18,7 @@ func handOver(from, to *merge.Account) {
 func TestBugL16ALateDiskBringsBackNoImportedMailThatWasDeleted(t *testing.T) {
 	first, second := emptyAccount(1), emptyAccount(2)
 	second.Self.Birth, second.Birth = 1, 1
+	second.Self.Age = 10 * second.Self.RetryWindow // the import is run again long after the loss
 	for _, a := range []*merge.Account{first, second} {
 		if _, err := a.Import(&merge.Import{Name: mailbox.Inbox, Validity: 7, Through: 2, Entries: []mailbox.Entry{{UID: 1}}}); err != nil {
 			t.Fatal(err)

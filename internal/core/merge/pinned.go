@@ -13,10 +13,12 @@ import "twinbox.dev/twinbox/internal/core/ledger"
 // A loss shows only when the sides meet. So whoever drives these rules must let
 // tombstones expire only while the sides are linked, and have both caught up.
 
+func (a *Account) hasLostADisk() bool { return a.Self.Birth != 0 || a.Self.PeerBirth != 0 }
+
 // wary returns how much longer a new delivery may be the retry of one on a lost disk.
 func (a *Account) wary() ledger.Age {
 	until := a.WaryUntil
-	if a.Self.Birth != 0 || a.Self.PeerBirth != 0 {
+	if a.hasLostADisk() {
 		until = max(until, a.Self.Latest+a.Self.RetryWindow)
 	}
 	return until - min(until, a.Self.Age)

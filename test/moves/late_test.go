@@ -1,0 +1,67 @@
+package moves_test
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"twinbox.dev/twinbox/internal/fleet/directory"
+	"twinbox.dev/twinbox/internal/lab/chaos"
+	"twinbox.dev/twinbox/internal/lab/fleet"
+	"twinbox.dev/twinbox/internal/lab/mail"
+	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
+	"twinbox.dev/twinbox/internal/lab/watch"
+	"twinbox.dev/twinbox/internal/support/client"
+)
+
+// exports reports whether an export from a pair has a message.
+func (s *scene) exports(i int, message []byte) (found bool) {
+	dir := s.t.TempDir()
+	_, _ = s.fleet.Run(s.ctx, "", "export", "--config", s.fleet.Pairs[i].A.ConfigFile, "--pair", fleet.PairName(i), s.account, dir) // it may have no such account
+	files, err := filepath.Glob(filepath.Join(dir, "[cn]??", "*"))
+	s.must(err)
+	for _, file := range files {
+		text, err := os.ReadFile(file)
+		s.must(err)
+		found = found || bytes.Contains(text, message)
+	}
+	return found
+}
+
+func TestBugL5ADiskThatTurnsUpInAMovesLastPhasesLosesNothing(t *testing.T) {
+	t.Parallel()
+	for _, phase := range []directory.Phase{directory.Frozen, directory.Freeing} {
+		t.Run(string(phase), func(t *testing.T) {
+			s := newScene(t)
+			p, late := s.fleet.Pairs[0], s.NewMessage().Bytes
+			start := func() { s.must(errors.Join(p.B.Start(), p.B.WaitReady(s.ctx), watch.AwaitSafe(s.ctx, p.A.Admin))) }
+			s.must(watch.AwaitSafe(s.ctx, p.A.Admin))
+			pairtest.Part(t, p)
+			lmtp, err := client.DialLMTP(p.B.LMTP, patience)
+			s.must(err)
+			s.must(lmtp.Deliver(mail.Sender, s.account, late))
+			lmtp.Close()
+			p.B.Kill()
+			s.must(errors.Join(p.B.Snapshot("first"), p.B.Wipe()))
+			p.Wire.Heal()
+			start()
+
+			putBack, _ := s.catch(phase, func(int, int) chaos.Repair {
+				p.B.Kill()
+				return func() error { return p.B.Restore("first") }
+			})
+			s.must(putBack())
+			start()
+			s.eventually("the move's end, or its refusal", func() bool {
+				record, err := s.directory.Account(s.ctx, s.account)
+				return err == nil && (record.Move == nil || strings.Contains(record.Move.Trouble, "turned up late") || strings.Contains(record.Move.Trouble, "the only copy"))
+			})
+			if !s.exports(0, late) && !s.exports(1, late) {
+				t.Error("the late disk's mail is on neither pair")
+			}
+		})
+	}
+}
