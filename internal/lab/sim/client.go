@@ -322,12 +322,14 @@ func (r *request) record(a *protocol.Account, c command, change *judge.Change) e
 	err := c.run(a)
 	change.Logged = a.Own
 
-	hit := map[mailbox.ID]bool{}
+	hit, copied := map[mailbox.ID]bool{}, false
 	a.Log(seq, func(ch *ledger.Change) bool {
-		// A COPY may repeat an earlier deletion, of a message or a folder. That takes nothing from any folder.
-		if f := ch.Folder; ch.Deletes && ch.From == 0 || f != nil && !f.Exists && folders[f.ID].Name != "" && !folders[f.ID].Exists {
+		// A command that has made a copy may repeat an earlier deletion, of a message or a folder. That takes nothing from any folder.
+		f := ch.Folder
+		if copied && (ch.Deletes && ch.From == 0 || f != nil && !f.Exists && folders[f.ID].Name != "" && !folders[f.ID].Exists) {
 			return true
 		}
+		copied = copied || ch.Creates && c.uids != nil
 		was, named := before[ch.Message]
 		hit[ch.Message] = true
 		switch {

@@ -212,7 +212,7 @@ func (s *server) step(acc *account, do func(*protocol.Account)) {
 		s.open[i] = protocol.Open(acc.name, kv, s.disk.Base, s.Side)
 	}
 	a, place := s.open[i], s.Place(acc.name, s.moment())
-	mark := a.Mark
+	mark, seq := a.Mark, a.Seq
 	defer func() {
 		if a.Aside() {
 			acc.judge.Parted(s.side)
@@ -224,6 +224,7 @@ func (s *server) step(acc *account, do func(*protocol.Account)) {
 		do(a)
 	}
 	out, quiet := a.End()
+	s.noteMerges(acc, a, seq)
 	a.Flush()
 	if err := kv.Commit(); err != nil {
 		s.w.fail(Records, "%s on %v: %v", acc.name, s.side, err)

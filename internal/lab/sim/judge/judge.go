@@ -80,6 +80,7 @@ type Account struct {
 	swapped  map[swap]bool
 	scripts  map[string]*register[string]
 	rights   map[entryKey]*[]rightsChange
+	merges   []folderMerge
 
 	rescuable  map[mailbox.ID]*message // by the identity that a rescued copy would have
 	deliveries map[Delivery]mailbox.ID
