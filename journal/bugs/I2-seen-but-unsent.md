@@ -1,11 +1,12 @@
 # I2: FETCH marked mail `\Seen`, and then failed to send it
 
-**Partly fixed.**
+**Fixed.**
 
 - **Showed:** a poller that searches for unseen mail never got the message.
 - **Cause:** the flag was stored for a batch before any body was opened.
-- **Fix:** each body is opened first. What then fails in reading, or is left when the FETCH ends early, has the flag taken back.
-- **Cost:** a second open of each unread message.
+- **Fix:** the flag is stored once the batch has been written to the connection, and before the OK. As in Dovecot, the response with the body shows it already,
+  unless an empty STORE has just been refused. With CONDSTORE it is told afterwards, with its modseq.
+- **Cost:** one more write and one empty change for each batch of unread mail. If the server or the connection dies first, up to 64 messages that were sent, and shown as `\Seen`, stay unseen.
+  No server can know whether what it has written to a connection was read.
 - **Test:** `TestBugI2...` (`node`).
-- **Left:** a server that dies between marking and sending leaves up to 64 messages marked. So does one that can take no change at that moment, which logs it. `TestBugI2MailThatACrash...` shows that, and is expected to fail.
-  To mark afterwards would take FLAGS out of the response that has the body, where RFC 9051 and Dovecot put it. That was not tried.
+- **Attack:** the first fix marked first, and took the flag back from what it could not send. A crash took nothing back, and a FETCH that was cut off undid another client's acknowledged STORE. Marking afterwards cures both.

@@ -7,3 +7,4 @@
 - **Fix:** while a command has come, over TLS too, only expunges of mail that has left the folder are told. A command that was still on its way, and spells out an old UID, is refused.
 - **Cost:** a lookup for each expunged UID while commands are queued.
 - **Test:** `TestBugI5...` (`node`).
+- **Attack:** nothing was found, by reading and by repeating its tests; see [the check](../checks/attack-clients.md).

@@ -6,7 +6,8 @@
 - **Cause:** a middle copy that has been deleted never crosses, but its original's deletion did. Two accounts' logs cross separately. Notes travelled as they are now.
 - **Fix:** copying a copy that the peer lacks logs its originals' deletions again, and they cross there. A COPY to another account that the peer has yet to store leaves a handoff,
   as a MOVE does, which files the copy if its own log was lost. A handoff ends only once any deletion of its copy is stored too. A script's line takes all scripts along.
-- **Cost:** up to 64 more lines for a copy of a copy. A longer chain that the peer has yet to store gets `NO [LIMIT]`. There is one handoff for each message copied between accounts while apart. Such a copy's tombstone is kept as a delivery's is.
+- **Cost:** up to 64 more lines for a copy of a copy. A longer chain that the peer has yet to store gets `NO [LIMIT]`; copies that were expunged before they could be sent don't count. There is one handoff for each message copied between accounts while apart. Such a copy's tombstone is kept as a delivery's is.
   A lagging peer may show an original until its deletion's second line has come.
 - **Test:** `TestBugN6...` (`node`, `merge`), which cut the log at every line.
 - **Left:** a client that itself fetches and APPENDs to another account gets no handoff, as the server can't know that it is a copy. That is new mail on one disk.
+- **Attack:** a message that was copied and expunged 64 times in an outage could not be copied again. That is fixed. The order held in 40,000 random histories that were cut at every line, and copies that the peer files from their handoffs merge with the real ones.

@@ -7,3 +7,4 @@
 - **Fix:** a retry makes it due for a UID at once.
 - **Cost:** [Y4](Y4-second-renumbering.md).
 - **Test:** `TestBugP3...` (`node`).
+- **Attack:** nothing was found, by reading and by repeating its tests; see [the check](../checks/attack-clients.md).

@@ -8,3 +8,4 @@
 - **Cost:** a client hears of other changes one command later.
 - **Test:** `TestBugU1...` (`node`).
 - **Left:** a NOOP, STATUS or APPEND between the COPY and the STORE may renumber messages, as on any IMAP server.
+- **Attack:** nothing was found, by reading and by repeating its tests; see [the check](../checks/attack-clients.md).

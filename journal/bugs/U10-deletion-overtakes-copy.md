@@ -8,3 +8,4 @@
   and a cut then brought that folder back for good. Such a line now crosses as a `Passage`. [N6](N6-copies-of-copies.md) has the rest.
 - **Cost:** new fields in a message's record and on the link. A flag change of a message that has been deleted since never crosses. Deletions that 101206c logged cross as they did.
 - **Test:** `TestBugU10...` (`node`, `merge`).
+- **Attack:** it held; see N6.

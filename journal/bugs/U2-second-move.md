@@ -7,3 +7,4 @@
 - **Fix:** that record counts only while its message is in the folder and unmarked. Otherwise the MOVE takes a new identity, even if the first handoff is still waiting.
 - **Cost:** if both sides make the same MOVE, and the first copy is moved on before the second is made, there are two.
 - **Test:** `TestBugU2...` (`node`, `merge`).
+- **Attack:** nothing was found, by reading and by repeating its tests; see [the check](../checks/attack-clients.md).

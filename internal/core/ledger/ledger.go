@@ -214,7 +214,9 @@ type Ledger struct {
 	// TreeRevision is the Revision at which the list of folders last changed, or 0 if that is agreed.
 	TreeRevision uint64
 	// Roomy says that few other accounts can be making large changes, as all may be in a catch-up.
-	Roomy    bool
+	Roomy bool
+	// Exported is a position in the log above which no line has been read for the peer.
+	Exported uint64
 	revision uint64
 	kv       KV
 
@@ -243,7 +245,7 @@ func Open(kv KV, base uint32) *Ledger {
 	if !l.get(l.key(headKey), &l.Head) && isEmpty(kv) {
 		l.kv = &blank{KV: kv}
 	}
-	l.savedQueue, l.copied = l.queued(), copied{l.Seq, l.Own, l.Stored}
+	l.savedQueue, l.copied, l.Exported = l.queued(), copied{l.Seq, l.Own, l.Stored}, l.Seq
 	if len(l.Touched) > 0 {
 		l.revision, l.TreeRevision = 1, 1
 	}

@@ -126,7 +126,7 @@ const (
 // Promoted reports whether clients see the message renumbered.
 func (r Reason) Promoted() bool { return r >= BothAlone }
 
-// Withdrawal is a UID that went for want of a body, and the one that its message has now, or 0.
+// Withdrawal is a UID that has been taken back, and the one that its message has now, or 0.
 type Withdrawal struct{ Was, Now UID }
 
 // Delta is what a view has gained since some modseq.

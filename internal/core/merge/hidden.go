@@ -24,14 +24,14 @@ func (a *Account) hiddenAmong(f *ledger.Folder, uids []mailbox.UID) (found []*le
 }
 
 // Displaced returns those of the UIDs that have been promoted or withdrawn, while their messages are still in the folder.
-func (a *Account) Displaced(f *ledger.Folder, uids []mailbox.UID) (found []mailbox.UID) {
+func (a *Account) Displaced(f *ledger.Folder, uids []mailbox.UID) (found []mailbox.Withdrawal) {
 	for _, uid := range uids {
 		m := a.Promoted(f, uid)
 		if m == nil {
 			m = a.Hidden(f, uid)
 		}
 		if m != nil && m.In(f.ID()) && m.UIDIn(f.ID()) != uid {
-			found = append(found, uid)
+			found = append(found, mailbox.Withdrawal{Was: uid, Now: m.UIDIn(f.ID())})
 		}
 	}
 	return found

@@ -17,15 +17,27 @@ import (
 //
 // handoff.go has the rule for two accounts, whose logs cross separately.
 
-// maxOriginals bounds what one copy adds to the log. None may be forgotten, as the peer may have only that one.
+// maxOriginals bounds what one copy adds to the log. None that may have crossed may be forgotten, as the peer may have only that one.
 const maxOriginals = 64
 
 // checkChain refuses to copy a message that ends so long a chain of copies, until the peer has stored it.
 func (a *Account) checkChain(id mailbox.ID) error {
-	if m := a.Message(id); m != nil && m.Origin > a.Stored && len(m.Originals) >= maxOriginals {
+	if len(a.originalsOf(id)) >= maxOriginals {
 		return mailbox.ErrManyCopies
 	}
 	return nil
+}
+
+// originalsOf returns the messages that the peer may have in place of a copy. One that was deleted before it was sent is never among them.
+func (a *Account) originalsOf(id mailbox.ID) []mailbox.ID {
+	m := a.Message(id)
+	if m == nil || m.Origin <= a.Stored {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(m.Originals), func(id mailbox.ID) bool {
+		o := a.Message(id)
+		return o != nil && o.Gone && o.Origin > a.Exported && o.ID == a.idAt(o.Origin)
+	})
 }
 
 // derivation is an original, and a message that has just been made from it.
@@ -35,10 +47,7 @@ type derivation struct{ original, made mailbox.ID }
 func (a *Account) keepOrder(all []derivation) {
 	var emptied []mailbox.FolderID
 	for _, d := range all {
-		var originals []mailbox.ID
-		if m := a.Message(d.original); m != nil && m.Origin > a.Stored {
-			originals = slices.Clone(m.Originals)
-		}
+		originals := a.originalsOf(d.original)
 		for _, id := range originals {
 			if m := a.Message(id); m != nil && m.Gone && m.DeletionAt > a.Stored {
 				a.recordMessage(m.Message, false, ours)

@@ -2,6 +2,8 @@ package merge_test
 
 import (
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"testing"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
@@ -10,7 +12,7 @@ import (
 
 // atEachCut lets b have all that setUp does on a, and then each first part of what change does. It checks b then, and once the rest has crossed.
 func atEachCut(t *testing.T, setUp, change func(race), atCut, atEnd func(race)) {
-	for lines, more := 0, true; more; lines++ {
+	for lines, more := 0, true; more && !t.Failed(); lines++ {
 		t.Run(fmt.Sprint(lines, " changes"), func(t *testing.T) {
 			r := newRace(t)
 			setUp(r)
@@ -173,7 +175,7 @@ func TestBugF4AnImportAfterAMoveGrantsNothingThatWasRevoked(t *testing.T) {
 	}
 }
 
-// The peer has a copy from the middle of the chain, and its word of that was lost.
+// Each copy is sent. The peer has one from the middle of the chain, and its word of that was lost.
 func TestBugN6AVeryLongChainOfCopiesLeavesThePeerOne(t *testing.T) {
 	r := newRace(t)
 	r.deliver(r.a, 'x', "Trash")
@@ -189,7 +191,8 @@ func TestBugN6AVeryLongChainOfCopiesLeavesThePeerOne(t *testing.T) {
 			break
 		}
 		r.must(err)
-		if r.must(r.a.Remove(ref, uids)); i == 20 {
+		r.must(r.a.Remove(ref, uids))
+		if r.a.Outbox(0, math.MaxInt); i == 20 {
 			tell(r.a, r.b)
 			through = r.a.Seq
 		}
@@ -201,5 +204,82 @@ func TestBugN6AVeryLongChainOfCopiesLeavesThePeerOne(t *testing.T) {
 	}
 	if r.b.Messages == 0 {
 		t.Error("a part of the log leaves the peer no copy")
+	}
+}
+
+// While nothing crosses, the copies in the middle of a chain never will, and so don't count.
+func TestBugN6MailCanBeCopiedToAndFroAnyNumberOfTimesInAnOutage(t *testing.T) {
+	folders := []string{"Trash", "Sent"}
+	atEachCut(t, func(r race) { r.deliver(r.a, 'x', "Trash") }, func(r race) {
+		for i := range 70 {
+			ref, uids := r.sole(folders[i%2])
+			_, _, err := r.a.Copy(ref, uids, folders[(i+1)%2], mailbox.Quota{})
+			r.must(err)
+			r.must(r.a.Remove(ref, uids))
+		}
+	}, func(r race) {
+		if r.b.Messages == 0 {
+			r.Error("a part of the log leaves the peer no copy")
+		}
+	}, func(race) {})
+}
+
+// One message is copied, moved, flagged and deleted at random, but never its last copy, while its log crosses and is confirmed in pieces.
+func TestBugN6APeerThatHasHadAnOriginalAlwaysHasACopy(t *testing.T) {
+	folders := []string{"Trash", "Sent", "Junk"}
+	for seed := range uint64(1000) {
+		r, random := newRace(t), rand.New(rand.NewPCG(seed, 0))
+		r.deliver(r.a, 'x', "Trash")
+		var sent uint64
+		held, original := map[mailbox.ID]bool{}, map[mailbox.ID]mailbox.ID{}
+		cross := func() {
+			var changes []merge.Change
+			changes, sent = r.a.Outbox(sent, 1)
+			r.b.Merge(changes)
+			for _, m := range r.b.Recount() {
+				held[m.ID] = held[m.ID] || !m.Gone
+			}
+			for _, m := range r.a.Recount() {
+				for id := m.ID; !m.Gone && r.b.Messages == 0 && id != (mailbox.ID{}); id = original[id] {
+					if held[id] {
+						t.Fatalf("seed %d: the peer has had an original of %v, and has no copy now", seed, m.ID)
+					}
+				}
+			}
+		}
+		for range 100 {
+			f, err := r.a.OpenName(folders[random.IntN(len(folders))])
+			r.must(err)
+			var uids []mailbox.UID
+			var e mailbox.Entry
+			if all := r.a.Entries(f, 0, mailbox.MaxUID); len(all) > 0 {
+				e = all[random.IntN(len(all))]
+				uids = append(uids, e.UID)
+			}
+			switch n, to := random.IntN(14), folders[random.IntN(len(folders))]; {
+			case n < 3:
+				var made []merge.Sent
+				if _, made, err = r.a.Copy(f.Ref(), uids, to, mailbox.Quota{}); len(made) > 0 {
+					original[made[0].ID] = e.Message
+				}
+			case n < 9 && r.a.Messages > 1:
+				err = r.a.Remove(f.Ref(), uids)
+			case n == 9:
+				_, _, err = r.a.Move(f.Ref(), uids, to)
+			case n == 10:
+				_, err = r.a.Store(f.Ref(), uids, mailbox.FlagChange{Op: mailbox.AddFlags, Flags: []string{to}})
+			case n == 11:
+				r.a.Confirm(max(r.a.Stored, sent-min(sent, random.Uint64N(20))))
+			case n >= 12 && random.Uint64N(4) <= seed%4:
+				cross()
+			}
+			r.must(err)
+		}
+		for sent < r.a.Own {
+			cross()
+		}
+		if r.b.Messages != r.a.Messages {
+			t.Fatalf("seed %d: the peer ends with %d copies of %d", seed, r.b.Messages, r.a.Messages)
+		}
 	}
 }

@@ -23,14 +23,14 @@ const (
 	errUncopied  = no("[EXPUNGEISSUED] A message that is marked \\Deleted can't be read for now, and has not been copied")
 )
 
-// unlisted returns the UIDs that a set spells out, and that the session doesn't list. A range need not
-// begin at a message, nor end at one if it begins at 1. So an end counts only where it could name new mail.
+// unlisted returns the UIDs that a set spells out, and that the session doesn't list. A range that begins
+// at 1, or has no end among the UIDs so far, asks for whatever is there. So its ends count only where they could name new mail.
 func (v *view) unlisted(set wire.Set, byUID bool) *roaring.Bitmap {
 	found := roaring.New()
 	for _, r := range set.Ranges {
 		first, last := min(r.From, r.To), max(r.From, r.To) // "*" is 0
 		for _, uid := range [...]uint32{first, last} {
-			spelled := uid >= uint32(v.next) || uid == last && (first == last || first > 1)
+			spelled := uid >= uint32(v.next) || first == last || first > 1 && last < uint32(v.next)
 			if byUID && spelled && uid != 0 && uid <= uint32(mailbox.MaxUID) && !v.uids.Contains(uid) {
 				found.Add(uid)
 			}
@@ -60,21 +60,23 @@ func (s *session) reach(set wire.Set, byUID bool, also ...mailbox.UID) (*roaring
 	if err := s.lookFor(unlisted); err != nil {
 		return nil, err
 	}
+	uids, err := s.view.resolve(set, byUID)
+	if err != nil {
+		return nil, err
+	}
 	// To reach those could delete a message that a COPY by a range has passed over.
-	if displaced, err := s.displaced(roaring.AndNot(unlisted, s.view.uids)); err != nil {
+	if displaced, err := s.displaced(roaring.AndNot(unlisted, s.view.uids), uids); err != nil {
 		return nil, err
 	} else if !displaced.IsEmpty() {
 		return nil, errDisplaced
 	}
-	uids, err := s.view.resolve(set, byUID)
-	if err == nil {
-		uids.Or(bitmapOf(also))
-	}
-	return uids, err
+	uids.Or(bitmapOf(also))
+	return uids, nil
 }
 
 // displaced returns those of the UIDs that have been promoted or withdrawn, while their messages are still in the folder.
-func (s *session) displaced(uids *roaring.Bitmap) (*roaring.Bitmap, error) {
+// It leaves out any whose new UID is among the reached.
+func (s *session) displaced(uids, reached *roaring.Bitmap) (*roaring.Bitmap, error) {
 	found := roaring.New()
 	for batch := range batches(uids, batchSize) {
 		some, err := s.account.Displaced(s.ctx, s.view.ref, batch)
@@ -84,7 +86,11 @@ func (s *session) displaced(uids *roaring.Bitmap) (*roaring.Bitmap, error) {
 		if err != nil {
 			return nil, err
 		}
-		found.Or(bitmapOf(some))
+		for _, w := range some {
+			if !reached.Contains(uint32(w.Now)) {
+				found.Add(uint32(w.Was))
+			}
+		}
 	}
 	return found, nil
 }

@@ -13,7 +13,6 @@ import (
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/frontend/pop3"
 	"twinbox.dev/twinbox/internal/frontend/share"
-	"twinbox.dev/twinbox/internal/lab/isolate"
 )
 
 // These stories are about commands that name a message whose UID has been withdrawn or promoted.
@@ -249,21 +248,61 @@ func TestBugI2DamagedMailStaysUnseen(t *testing.T) {
 	}
 }
 
-// A batch is marked before it is sent, and a server that has died takes nothing back.
+// A server that has died takes nothing back, so no flag may be stored before its message has been sent.
 func TestBugI2MailThatACrashKeptFromBeingSentStaysUnseen(t *testing.T) {
-	if isolate.KnownBug(t) {
-		return
-	}
 	t.Parallel()
-	atEachHome(t, "a crash", func(r *rig, account string) {
-		r.must(errors.Join(r.send(a, account, "large", 4<<20), r.send(a, account, "after it", 100)))
+	for _, first := range []string{"NOOP", "ENABLE CONDSTORE"} {
+		atEachHome(t, first, func(r *rig, account string) {
+			r.must(errors.Join(r.send(a, account, "large", 4<<20), r.send(a, account, "after it", 100)))
+			r.settle()
+			c := r.login(account)
+			r.must(errors.Join(c.do("UNSELECT"), c.do(first), c.do("SELECT INBOX")))
+			fmt.Fprint(c, "tag FETCH 3:4 BODY[]\r\n") // and reads nothing
+			time.Sleep(time.Second)
+			r.restart(a, r.image(a, 0))
+			r.settle()
+			if got := r.loginAt(b, account).ask("FETCH 3:4 FLAGS"); strings.Contains(got, `\Seen`) {
+				r.t.Errorf("nobody has been sent the messages, and they have %q", got)
+			}
+		})
+	}
+}
+
+// A FETCH that fails has no flag to take back, and so takes nobody else's.
+func TestBugI2AFetchThatIsCutOffUndoesNoOtherClientsStore(t *testing.T) {
+	t.Parallel()
+	atEachHome(t, "cut off", func(r *rig, account string) {
+		r.must(r.send(a, account, "large", 4<<20))
 		r.settle()
-		fmt.Fprint(r.login(account), "tag FETCH 3:4 BODY[]\r\n") // and reads nothing
+		c := r.login(account)
+		fmt.Fprint(c, "tag FETCH 3 BODY[]\r\n")
 		time.Sleep(time.Second)
-		r.restart(a, r.image(a, 0))
-		r.settle()
-		if got := r.loginAt(b, account).ask("FETCH 4 FLAGS"); strings.Contains(got, `\Seen`) {
-			r.t.Errorf("nobody has been sent the message, and it has %q", got)
+		r.must(r.loginAt(b, account).do(`STORE 3 +FLAGS (\Seen)`))
+		c.Close()
+		time.Sleep(time.Second)
+		if got := r.loginAt(b, account).ask("FETCH 3 FLAGS"); !strings.Contains(got, `\Seen`) {
+			r.t.Errorf("the STORE got its OK, and the message has %q", got)
 		}
+	})
+}
+
+// A client writes the UIDs that it has cached as a range. One that asks for all since its last visit may begin at a gap.
+func TestBugU4ARangeThatBeginsAtAnOldUIDReachesItsMessageOrIsRefused(t *testing.T) {
+	t.Parallel()
+	atEachHome(t, "hidden", func(r *rig, account string) {
+		r.strand(b, account, func() {})
+		r.part()
+		r.must(r.send(a, account, "the next", 10))
+		uids := strings.Fields(r.login(account).ask("UID SEARCH 3:4"))[2:4]
+		r.login(account).ask("FETCH 3 BODY.PEEK[HEADER]")
+		if got := r.login(account).ask("UID MOVE " + uids[0] + ":" + uids[1] + " Trash"); !strings.Contains(got, "tag NO [EXPUNGEISSUED]") {
+			r.t.Errorf("the MOVE got %q", got)
+		}
+	})
+	atEachHome(t, "promoted, and in the range under its new UID", func(r *rig, account string) {
+		_, uid := r.promotedStory(account)
+		c := r.login(account)
+		r.must(c.do("UID MOVE " + uid + ":" + strings.Fields(c.ask("UID SEARCH *"))[2] + " Trash"))
+		r.wantFolder(account, mailbox.Inbox, "old 0, old 1")
 	})
 }
