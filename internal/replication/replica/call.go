@@ -142,7 +142,9 @@ func (c *call) pass(need protocol.Need, work func() error) (*protocol.Call, erro
 
 // admit waits until the call may go on, and runs work in a step.
 func (c *call) admit(p *protocol.Call, work func()) (store.Ticket, error) {
-	for began := time.Now(); ; {
+	var inVain time.Duration // time on a link doesn't count: a side needs a lease after its end to go on alone
+	for {
+		began := time.Now()
 		var admitted, barred, stranded bool
 		var ready *signal
 		var seen *state
@@ -161,8 +163,10 @@ func (c *call) admit(p *protocol.Call, work func()) (store.Ticket, error) {
 		case barred:
 			err = c.r.opts.Gate.Await(c.ctx, c.name)
 		default:
-			if err = c.await(c.ctx, seen, ready); err == nil && stranded && (seen.retired || time.Since(began) > time.Duration(hopeless*float64(c.r.timing.Lease))) {
-				err = backend.ErrUnavailable
+			if err = c.await(c.ctx, seen, ready); err == nil && stranded {
+				if inVain += time.Since(began); seen.retired || inVain > time.Duration(hopeless*float64(c.r.timing.Lease)) {
+					err = backend.ErrUnavailable
+				}
 			}
 		}
 		if err != nil {
