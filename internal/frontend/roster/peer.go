@@ -40,7 +40,7 @@ type peer struct {
 	next    atomic.Pointer[round]
 	hurry   chan struct{}
 	started chan struct{} // closed once the peer has been heard, or has had its time
-	apart   atomic.Bool   // the last round found no link
+	heardOn atomic.Int64  // the link, by its count, on which the peer last answered a round
 
 	peerTotal atomic.Uint64 // in its last question
 	between   atomic.Pointer[[]auth.Trouble]
@@ -107,8 +107,8 @@ func (r *Roster) Run(ctx context.Context) {
 		this.err = r.compare(ctx)
 		if heard = this.answered(); heard {
 			r.absence.end(status)
+			r.heardOn.Store(status.Links)
 		}
-		r.apart.Store(errors.Is(this.err, replica.ErrApart))
 		close(this.done)
 		pause := lookEvery
 		if this.err == nil {
@@ -161,7 +161,9 @@ const (
 	answered
 )
 
-func (r *Roster) await(round *round) word {
+func (r *Roster) await(round *round) word { return round.await(patience) }
+
+func (round *round) await(limit time.Duration) word {
 	select {
 	case <-round.done:
 		if round.answered() {
@@ -169,7 +171,7 @@ func (r *Roster) await(round *round) word {
 		} else if errors.Is(round.err, replica.ErrApart) {
 			return noLink
 		}
-	case <-time.After(patience):
+	case <-time.After(limit):
 	}
 	return noAnswer
 }
