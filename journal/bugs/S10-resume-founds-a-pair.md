@@ -8,3 +8,4 @@
 - **Cost:** a new tag in the disk's record and the witness.
 - **Test:** `TestBugS10...`, and `gap_test.go` (`protocol`, `node`).
 - **Left:** if that side first meets a second new machine, they are a new pair, and the old disks are refused, untouched. The error now says to keep them.
+- **Attack:** read, and its tests repeated: nothing found.

@@ -52,12 +52,17 @@ type Copy struct {
 	Awaited uint32
 	// Partial says that it was half rebuilt. It then covers only the accounts that it had, which remember that themselves.
 	Partial bool
+	// What it knew of the disks before it. A rebuild takes their epochs over in full, even from a snapshot that passed for sound.
+	PeerEpochs []uint64
+	Ends       History
+	// After is the last meeting with no sound disk that it knew of, or 0.
+	After uint64
 }
 
 // Gaps is what a disk knows of the pair's, and of its own part in them. Its slices are shared, and so never changed in place.
 type Gaps struct {
 	Known []Gap // oldest first
-	// Ends says how far each lost disk was known to have got, of either side. A disk that knows of more is later than the one
+	// Ends says how far each lost disk was known to have got, and the one that it was rebuilt from. A disk that knows of more is later than the one
 	// that stood in as sound: that was a snapshot, witness and all, and there has been a gap that nobody could see.
 	Ends History
 	// Held is the disk's history when it last had every account, for as long as it is old or being rebuilt.
@@ -86,6 +91,9 @@ func (k *Copy) Code(c *codec.Coder) {
 	codec.List(c, 2, (*[]ledger.Position)(&k.Epochs))
 	codec.Int(c, 3, &k.Awaited)
 	codec.Bool(c, 4, &k.Partial)
+	codec.Ints(c, 5, &k.PeerEpochs)
+	codec.List(c, 6, (*[]ledger.Position)(&k.Ends))
+	codec.Int(c, 7, &k.After)
 }
 
 // Code implements codec.Record.
@@ -151,13 +159,33 @@ func (d *Disk) held() History {
 	return d.Gaps.Held
 }
 
+// asCopy describes the disk, as it was when it had got so far.
+func (d *Disk) asCopy(epochs History) Copy {
+	k := Copy{Side: d.Side, Epochs: epochs, PeerEpochs: d.PeerEpochs, Ends: d.Gaps.Ends}
+	for _, gap := range d.Gaps.Known {
+		if gap.Cause == NoSoundDisk {
+			k.After = gap.ID
+		}
+	}
+	return k
+}
+
 // covers reports whether the copy had all that d has, apart from d's log.
 func (k Copy) covers(d *Disk) bool {
-	reached := d.PeerPosition()
+	known := d.PeerPosition()
+	reached := known
 	if k.Side == d.Side {
 		reached = ledger.Position{Epoch: d.Gaps.MetIn, Seq: d.Epochs.Reached(d.Gaps.MetIn)}
 	}
-	return k.Awaited == 0 && k.Epochs.has(reached)
+	if k.Awaited != 0 || !k.Epochs.has(reached) {
+		return false
+	}
+	// If d is from before an earlier gap too, that one decides: the ends from then are only what some backup knew.
+	if k.Epochs.Reached(reached.Epoch) != math.MaxUint64 || k.After != 0 && findGap(d.Gaps.Known, k.After) < 0 {
+		return true
+	}
+	// It has that epoch only by a rebuild, whose source must not have been earlier than d.
+	return !k.Ends.endsBefore(known) && (k.Side != d.Side || slices.Contains(k.PeerEpochs, known.Epoch))
 }
 
 // predates reports whether the disk is from before a meeting with no sound disk.
@@ -213,7 +241,7 @@ func (d *Disk) KeepCopy(former *Disk) {
 	d.Gaps.Known = slices.Clone(d.Gaps.Known)
 	for i, gap := range d.Gaps.Known {
 		if former.lateFor(gap) {
-			d.Gaps.Known[i].Kept = addCopies(gap.Kept, Copy{Side: former.Side, Epochs: held})
+			d.Gaps.Known[i].Kept = addCopies(gap.Kept, former.asCopy(held))
 		}
 	}
 }
@@ -258,14 +286,18 @@ func meetGaps(a, b party, broken bool) (gaps []Gap) {
 		held := p.held()
 		if held == nil {
 			if !p.old {
-				kept = append(kept, Copy{Side: p.Side, Epochs: p.Epochs, Partial: true})
+				part := p.asCopy(p.Epochs)
+				part.Partial = true
+				kept = append(kept, part)
 			}
 			continue
 		}
-		kept = append(kept, Copy{Side: p.Side, Epochs: held})
+		whole := p.asCopy(held)
+		kept = append(kept, whole)
+		whole.Awaited = p.birth
 		for i, gap := range gaps {
 			if p.old && p.lateFor(gap) {
-				gaps[i].Kept = addCopies(gap.Kept, Copy{Side: p.Side, Epochs: held, Awaited: p.birth})
+				gaps[i].Kept = addCopies(gap.Kept, whole)
 			}
 		}
 	}
@@ -305,6 +337,9 @@ func meetEnds(a, b party) (ends History) {
 		if known := p[1].PeerPosition(); p[0].old && known.Epoch != 0 {
 			all = append(all, known)
 		}
+		if p[0].old && p[1].sound() {
+			all = append(all, p[1].endedSinceMeeting()...) // if it is a snapshot, the real disk went further in one of them
+		}
 	}
 	for _, end := range all {
 		if end.Epoch == a.Position().Epoch || end.Epoch == b.Position().Epoch {
@@ -319,11 +354,21 @@ func meetEnds(a, b party) (ends History) {
 	return ends[max(0, len(ends)-maxEnds):]
 }
 
+// endedSinceMeeting returns the epochs that a restart has ended since the disk last met a peer.
+func (d *Disk) endedSinceMeeting() History {
+	if i := slices.IndexFunc(d.Epochs, func(e ledger.Position) bool { return e.Epoch == d.Gaps.MetIn }); i >= 0 {
+		return d.Epochs[i : len(d.Epochs)-1]
+	}
+	return nil
+}
+
+func (h History) endsBefore(p ledger.Position) bool {
+	return slices.ContainsFunc(h, func(end ledger.Position) bool { return end.Epoch == p.Epoch && end.Seq < p.Seq })
+}
+
 // accountsFor reports whether the disk has, or was rebuilt from a peer that knew of, all that its side had confirmed by a position.
 func (d *Disk) accountsFor(p ledger.Position) bool {
-	return d.has(p) && !slices.ContainsFunc(d.Gaps.Ends, func(end ledger.Position) bool {
-		return end.Epoch == p.Epoch && end.Seq < p.Seq && d.Epochs.Reached(p.Epoch) == math.MaxUint64
-	})
+	return d.has(p) && (d.Epochs.Reached(p.Epoch) != math.MaxUint64 || !d.Gaps.Ends.endsBefore(p))
 }
 
 func addCopies(kept []Copy, more ...Copy) []Copy {

@@ -9,7 +9,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/frontend/backend"
 	"twinbox.dev/twinbox/internal/lab/isolate"
 )
@@ -200,6 +202,161 @@ func TestADiskThatIsLaterThanASnapshotWhichPassedForSoundKeepsItsMail(t *testing
 	}
 }
 
+// The pair has gone on from such a snapshot, and has had other losses, before either right disk comes.
+func TestBugO9ASnapshotThatPassedForSoundNeverCoversARightDisk(t *testing.T) {
+	t.Parallel()
+	restoreAlone := func(side int) func(*rig) {
+		return func(r *rig) {
+			backup := r.image(side, 100)
+			r.stop(a)
+			r.stop(b)
+			r.restore(1-side, vfs.NewCrashableMem())
+			r.start(1 - side)
+			putBack(r, side, backup)
+		}
+	}
+	for loss, lose := range map[string]func(*rig){
+		"b's disk is replaced":    func(r *rig) { putBack(r, b, vfs.NewCrashableMem()) },
+		"only a's backup is left": restoreAlone(a),
+		"only b's backup is left": restoreAlone(b),
+	} {
+		for side := range 2 {
+			for _, restarted := range []bool{false, true} {
+				t.Run(fmt.Sprint(loss, ", side ", side, " comes, restarted=", restarted), func(t *testing.T) {
+					story(t, func(r *rig) {
+						r.pair()
+						saveDraft(r, "early")
+						snapshot := r.image(b, 100)
+						if restarted {
+							r.restart(b, r.sides[b].disk)
+							r.settle()
+						}
+						saveDraft(r, "late")
+						r.stop(a)
+						r.stop(b)
+						right := r.image(side, 100)
+						r.restart(b, snapshot)
+						putBack(r, a, vfs.NewCrashableMem())
+						saveDraft(r, "meanwhile")
+						lose(r)
+						putBack(r, side, right)
+						expectDrafts(r, "in the end", "early", "late", "meanwhile")
+					})
+				})
+			}
+		}
+	}
+}
+
+// Side b's backup knew less of a than a's own did. That must not make a disk from between them look later than all that the pair has had.
+func TestBugO9ADiskThatOneGapCoveredRevivesNothingAfterTheNext(t *testing.T) {
+	t.Parallel()
+	story(t, func(r *rig) {
+		restoreBoth := func(ofA, ofB *vfs.MemFS) {
+			r.stop(b)
+			r.restore(a, ofA)
+			r.start(a)
+			putBack(r, b, ofB)
+		}
+		r.pair()
+		saveDraft(r, "kept")
+		oldest := r.image(b, 100)
+		saveDraft(r, "deleted")
+		between := r.image(b, 100)
+		deleteDraft(r, "deleted")
+		time.Sleep(bound)
+		latest := r.image(a, 100)
+		saveDraft(r, "lost")
+		restoreBoth(latest, oldest)
+		ofA, ofB := r.image(a, 100), r.image(b, 100)
+		saveDraft(r, "lost too")
+		restoreBoth(ofA, ofB)
+		expectGaps(r, "after two restores", 2)
+		putBack(r, b, between)
+		expectDrafts(r, "in the end", "kept")
+	})
+}
+
+// loseAllBut leaves the pair with one backup of a's, and returns b's disk.
+func loseAllBut(r *rig, backup *vfs.MemFS) (right *vfs.MemFS) {
+	r.stop(a)
+	r.stop(b)
+	right = r.image(b, 100)
+	r.restore(a, backup)
+	r.start(a)
+	putBack(r, b, vfs.NewCrashableMem())
+	return right
+}
+
+func TestALateDiskKnowsOfTheMovesSinceTheBackup(t *testing.T) {
+	t.Parallel()
+	account := accountAt(a)
+	for _, vacated := range []bool{false, true} {
+		t.Run(fmt.Sprint("the account has come, vacated in the backup=", vacated), func(t *testing.T) {
+			story(t, func(r *rig) {
+				old := m7OldPair(r)
+				if vacated {
+					r.must(r.sides[a].Install(r.t.Context(), account, m7Vacate))
+				}
+				backup := r.image(a, 100)
+				m7Move(old, r, account)
+				r.must(r.send(b, account, "new mail", 100))
+				r.settle()
+				putBack(r, b, loseAllBut(r, backup))
+				m7Expect(r, "with the late disk", account, m7Messages+1)
+			})
+		})
+	}
+	t.Run("the account has left", func(t *testing.T) {
+		story(t, func(r *rig) {
+			r.pair()
+			r.must(r.send(b, account, "moved", 100))
+			r.settle()
+			backup := r.image(a, 100)
+			r.must(r.sides[a].Install(r.t.Context(), account, m7Vacate))
+			r.settle()
+			putBack(r, b, loseAllBut(r, backup))
+			for side, s := range r.sides {
+				r.must(s.Peek(account, func(l *ledger.Ledger) {
+					if acc := (merge.Account{Ledger: l}); !acc.Vacated() {
+						r.t.Errorf("side %d would serve its %d messages", side, l.Messages)
+					}
+				}))
+			}
+		})
+	})
+}
+
+// The machine is told that its mail has been taken over as soon as one disk has it.
+func TestBugO1AReplacedMachineHandsOverAgainWhatOnlyALostDiskHadTaken(t *testing.T) {
+	if isolate.KnownBug(t) {
+		return
+	}
+	t.Parallel()
+	story(t, func(r *rig) {
+		r.pair()
+		r.part()
+		r.must(r.send(b, "u0", "only on the old machine", 100))
+		old := r.image(b, 100)
+		r.restart(b, vfs.NewCrashableMem())
+		r.wire.repair()
+		r.settle()
+		successor := r.sides[b].disk
+		handOver := func() {
+			r.restart(b, old)
+			time.Sleep(time.Minute)
+		}
+		handOver()
+		r.restore(a, vfs.NewCrashableMem())
+		r.restart(b, successor)
+		r.start(a)
+		r.settle()
+		if handOver(); !k1Has(r, a, "only on the old machine") {
+			t.Error("the pair lacks mail that the replaced machine still has")
+		}
+	})
+}
+
 // Side b's machine had no reason to think that its peer lacked anything.
 func TestAReplacedMachineBringsBackBodiesThatThePairHasLostSince(t *testing.T) {
 	t.Parallel()
@@ -334,5 +491,24 @@ func TestBugO9MailThatOnlyTheRightDisksKnowAsDeletedStaysDeleted(t *testing.T) {
 			putBack(r, side, right[side])
 		}
 		expectDrafts(r, "on the right disks")
+	})
+}
+
+// The only backup that went into the salvage is from before the message, and the right disk, which comes last, has forgotten it.
+func TestBugO9MailThatALaterBackupBroughtBackGoesWithTheRightDisk(t *testing.T) {
+	if isolate.KnownBug(t) {
+		return
+	}
+	t.Parallel()
+	story(t, func(r *rig) {
+		r.pair()
+		oldest := r.image(a, 100)
+		saveDraft(r, "deleted")
+		later := r.image(a, 100)
+		deleteDraft(r, "deleted")
+		right := loseAllBut(r, oldest)
+		putBack(r, a, later)
+		putBack(r, b, right)
+		expectDrafts(r, "after a later backup, and then a right disk")
 	})
 }
