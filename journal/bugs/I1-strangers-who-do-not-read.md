@@ -8,3 +8,4 @@
   One address gets at most a quarter of `imap.max_connections`, and all strangers half. POP3 and ManageSieve already closed the socket.
 - **Cost:** in a storm, or on a starved machine, an evicted stranger may miss its BYE. A site with fewer than 40,000 connections allows fewer strangers than `max_address_connections` says.
 - **Test:** `TestBugI1...` (`imap`), and the bully's `deaf`.
+- **Attack:** nobody was refused in one timed `deaf`.

@@ -13,3 +13,4 @@
   Such mail is now named by its folder too, and a folder that gets one delivery under two identities drops one (merge/doubles.go). The simulator's judge lets just that copy go.
   That costs a read for each delivery that crosses, and a client of the side that filed the dropped copy sees one message go and another come. If a client had moved either, both stay, as any copies in two folders do.
   Also, each pass of a move carried a week's memos, even in the freeze. Now it carries only the new ones.
+  The frozen pass still reads them all on the old pair.

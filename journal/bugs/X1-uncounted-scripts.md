@@ -9,3 +9,4 @@
 - **Cost:** on a machine that stalls for 2 s, concurrent deliveries to one filtered account may get `451 4.2.1`. The clock only defers, so it never changes a filing. A script that was near the limit on effort may now be over it.
 - **Test:** `TestBugX1...` (test/sieve), script_test.go (`share`), `substring`, and the bully's `sieve-clock`.
 - **Left:** the one slow run goes on after the MTA has hung up, for a minute at most. A single step can't be interrupted.
+- **Attack:** held in one timed `sieve-clock`.

@@ -27,31 +27,33 @@ func (anybody) Login(_ context.Context, _ net.Addr, user, _, _ string) (auth.Gra
 	return auth.Grant{Account: auth.Account{Name: user}}, nil
 }
 
-// waitingStore waits for ever in an upload, as for a peer, and says when one has begun.
+// waitingStore waits for ever in an upload, as for a peer, and hands over its context.
 type waitingStore struct {
 	backend.ScriptStore
-	begun chan struct{}
+	begun chan context.Context
 }
 
 func (s waitingStore) PutScript(ctx context.Context, _, _, _ string) error {
-	close(s.begun) // a second would panic
+	s.begun <- ctx
 	<-ctx.Done()
 	return ctx.Err()
 }
 
 func TestBugI6AnEndedEditorsCommandIsCancelledAndTheNextIsNotRun(t *testing.T) {
 	l := must.Get(net.Listen("tcp", "127.0.0.1:0"))(t)
-	store, log := waitingStore{begun: make(chan struct{})}, maillog.New(maillog.Options{Handler: slog.DiscardHandler})
+	store, log := waitingStore{begun: make(chan context.Context, 2)}, maillog.New(maillog.Options{Handler: slog.DiscardHandler})
 	go NewServer(Options{Store: store, Auth: anybody{}, Shares: share.NewPool(share.Limits{}), Strangers: 10, MailLog: log}).Serve(t.Context(), l)
 	c := must.Get(net.Dial("tcp", l.Addr().String()))(t)
 	defer c.Close()
 	c.SetDeadline(time.Now().Add(time.Minute))
 	const upload = `PUTSCRIPT "main" "discard;"` + "\r\n"
 	fmt.Fprint(c, `AUTHENTICATE "PLAIN" "AGFubgBzZWNyZXQ="`+"\r\n"+upload+upload)
-	<-store.begun
-	log.Sessions()[0].End()
-	said := strings.Split(strings.TrimSpace(string(must.Get(io.ReadAll(c))(t))), "\r\n")
-	if last := said[len(said)-1]; !strings.HasPrefix(last, "BYE") {
-		t.Errorf("the last that it heard was %q", last)
+	command := <-store.begun
+	if log.Sessions()[0].End(); command.Err() == nil {
+		t.Error("the upload goes on")
+	}
+	said, _ := io.ReadAll(c) // on a starved machine the BYE may be cut off
+	if len(store.begun) > 0 || strings.Count(string(said), "\nOK") > 2 || strings.Contains(string(said), "\nNO") {
+		t.Errorf("an upload was answered, or the second was run: %q", said)
 	}
 }
