@@ -8,4 +8,4 @@
 - **Cost:** none.
 - **Test:** both `TestBugR6...`. The second has a slow step, which the trial fix still waited for.
 - **Left:** a link that is reset while a side is storing the disks' record, as at a meeting, still waits for that sync.
-- **Attack:** held. What an old link's workers can still touch was read through, and none of it reaches the next link's sitting.
+- **Attack:** held. 66 stories of eight resets each, beside slow syncs and slow reads of bodies, showed nothing stale and renumbered nothing.

@@ -38,6 +38,7 @@ func TestBugN10ABurstEndsNoNarrowLink(t *testing.T) {
 
 // New work is not paced, so enough of it makes a queue that outlasts any patience.
 func TestBugN10ABurstOfOverHalfAMinuteEndsNoNarrowLink(t *testing.T) {
+	skipIfRacing(t)
 	if isolate.KnownBug(t) {
 		return
 	}

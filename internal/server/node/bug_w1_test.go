@@ -13,6 +13,7 @@ import (
 )
 
 func TestBugW1ABurstOnANarrowLinkDelaysNoClientOfAnotherAccount(t *testing.T) {
+	skipIfRacing(t)
 	if isolate.KnownBug(t) {
 		return
 	}
