@@ -7,4 +7,4 @@
 - **Fix:** a delivery's tombstone stays for ten minutes after its deletion is agreed, and expires only on a pair that has caught up. A repeat meanwhile takes another identity.
 - **Cost:** those ten minutes of one small record.
 - **Test:** `TestBugK11...` (`node`).
-- **Attack:** it would take a link that lives for all ten minutes, and carries none of that account's confirmations. That could not be made: a stuck stream ends the link in 8 s. A second test holds the word up for 20 minutes, and passes.
+- **Attack:** it would take a link that lives for all ten minutes, and carries none of that account's confirmations. That could not be made: a stuck stream ends the link in 8 s. A second test holds the word up for longer than the tombstone lingers, and passes.

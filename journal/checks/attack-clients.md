@@ -10,7 +10,7 @@ By somebody who wrote none of them: U10 N6 U1 P1 U4 I2 I4 I5 R5 P2 M4 U2 U5 U3 X
 ## What held
 - The order of copies and deletions, in 40,000 random histories that were cut at every line. 1,000 of them are a test.
 - Handoffs of a COPY that the peer files in a broken catch-up, while the copies are moved, flagged or deleted on either side.
-- K11 with the peer's word held up for 20 minutes: the link ends first.
+- K11 with the peer's word held up for longer than the tombstone lingers: the link ends first.
 - The comparison with Dovecot, before and after.
 - Only read, and their tests repeated: the other ids, and recovery. That forgets a copy's originals, but such a disk serves nobody until its log has crossed, or its peer has been given up.
 
