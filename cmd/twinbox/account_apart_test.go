@@ -275,6 +275,11 @@ func TestBugF14AnAddressThatWasAddedWhileApartIsNotTakenForADetail(t *testing.T)
 	for _, line := range []string{"add first+last@x --members ann@x", "rename ann@x first+last@x", "restore first+old@x"} {
 		expect(t, p.A, "account "+line, 1, "when the sides are linked")
 	}
+	add := command(t, "account", "add", "first+last@x", "--scheme", "SSHA", "--config", p.A.ConfigFile)
+	add.Stdin = strings.NewReader("l\n")
+	if out, err := add.CombinedOutput(); err == nil || !strings.Contains(string(out), "when the sides are linked") {
+		t.Errorf("adding an account with a password gave %v: %s", err, out)
+	}
 	if list := p.account(p.A, "", "list"); strings.Contains(list, "+") {
 		t.Errorf("side a has an address that side b would take for a detail:\n%s", list)
 	}

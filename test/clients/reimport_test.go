@@ -170,6 +170,10 @@ func TestBugF5EachNamespaceFollowsOnlyItsOwnFolders(t *testing.T) {
 	old.do("DELETE Team/Old")
 	importFrom(t, source, p)
 	expect(t, "Old", converged(t, p, user)["Old"].contents(), "in Team/Old")
+	if out, err := importWith(t, source, p, "--namespace", "Team/"); err == nil {
+		t.Errorf("a source with nothing new lacks a folder, and the run succeeded:\n%s", out)
+	}
+	expect(t, "Old", converged(t, p, user)["Old"].contents(), "in Team/Old")
 	old.append("Team/News", "", "more") // or the source might be from before that folder
 	says(t, must.Get(importWith(t, source, p, "--namespace", "Team/"))(t), "1 folder deleted", "deleted the folder Old, with 1 message")
 	old.append("News", "", "private")

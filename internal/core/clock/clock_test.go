@@ -56,6 +56,7 @@ func TestAReadingCountsFromWhenItsClockWasKnownToBeRight(t *testing.T) {
 			_ = p.meet(today+60, today+60, 0)
 			p[0].Step(today+100, today+1000)
 		}, today + 5, today + 5},
+		"a's step puts in doubt what was dated since they agreed": {func(p *pair) { p[0].Step(today+100, today+1000) }, today + 5, end},
 		"a is behind, and loses its disk": {func(p *pair) {
 			p[0].Start(today - 40*day)
 			_ = p.meet(today-40*day+100, today+100, 0)

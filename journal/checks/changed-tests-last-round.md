@@ -1,0 +1,25 @@
+# The tests that changed in the last round
+
+Checked by someone who wrote none of these changes, against 101206c, the review's original, or the test's first version.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `TestRotOnBothDisks...` | The bad backup comes after the restore, and must fail. `--check` finds one message lacking, where it found two. | As strict. A backup now finds rot itself, so the old order would not test the restore. The old demand, exit 0, was S6, whose tests cover rot that nobody has met yet. |
+| `TestBugF5EachNamespace...` | The source gets new mail before the run that must follow a deletion. | That left the old run untested. **Tightened:** it is back, must fail, and must keep the folder. The change of behaviour is a cost of L1. |
+| `core/clock`, "step leaves older mail alone" | The clocks now agree after that mail. | The old answer was the bug M1, but its story had gone. **Tightened:** it is back, with the exact new answer. |
+| `TestBugM5`, the third case | Added. The review's two are unchanged. | It counted two messages, which one lost and one doubled would pass. **Tightened:** they must differ. |
+| `TestBugF14AnAddressThatWasAddedWhileApart...` | It wants the commands refused, where it wanted a 451 from the other side. | Fair, as the old demand lives on in `...WrittenInWhileApart...`, which is expected to fail. The old command, an `add` with a password, was no longer tried apart. **Tightened:** it is. |
+| `TestBugO6...` | It acknowledges the gap after both disks are restored. | As strict. It demands that the gap is reported, and then the same two messages. |
+
+## The review's other files
+Each was compared with its copy in the tree. None is missing. Beyond marks, imports and added tests, these differ:
+
+| file | change | verdict |
+| --- | --- | --- |
+| `bug_k9_test.go` | The case of a replaced disk has moved to a test of its own. | As strict: the same story and checks, and it is not marked. |
+| `bug_u2_test.go` | A client opens the team's account, so that it crosses first. A message says more. | As strict. The story needed that order, and still fails without it. |
+| `bug_l4_test.go` | It also counts the keywords that come back. | Stricter. |
+| `bug_r1_test.go`, `bug_z8_test.go`, `bug_z12_test.go` | Comments. | No effect. |
+| `bug_y4_test.go` | A guard that passed on 101206c is marked as expected to fail. | Its checks are unchanged, but this is a regression: [the price of P3](../bugs/Y4-second-renumbering.md). |
+
+The rigs and helpers that those files call were not compared.
