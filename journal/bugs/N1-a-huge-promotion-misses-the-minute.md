@@ -1,10 +1,12 @@
 # N1: a huge account's promotion misses the 60 s
 
-**Open.**
+**Partly fixed.**
 
-- **Showed:** 75,000 messages with 60 long keywords each, half taken on each side of a partition, took 57 to 188 s to be on both sides.
-- **Cause:** a message's keywords cross in its fact, again in the follower's report, and again in the verdict.
-- **Fix:** none yet.
-- **Cost:** none.
-- **Test:** `TestBugN1...`, expected to fail: a link that carries the facts in 30 s.
-- **Left:** all of it.
+- **Showed:** 75,000 messages with 60 long keywords each, half taken on each side of a partition, took 57 to 188 s to be on both sides. On the fake clock, with a link that carries the facts in 30 s, a promotion took 86 s.
+- **Cause:** a message's keywords crossed in its fact, again in the follower's report, and again in the verdict, one after the other.
+- **Fix:** a report or a verdict of several parts spells each flag once, and then gives its number ([glossary.go](../../internal/core/protocol/glossary.go)). A folder has only some hundreds.
+  The review proposed that an entry say "as in its fact". That was not built: the receiver's clients may have changed or deleted the fact, so it needs a way to ask again, and a wrong flag there costs a UIDVALIDITY. A glossary rests on no fact.
+- **Cost:** peer protocol 12. With a peer on 11 all is spelled out as before; a long promotion with 101206c on either side was tried. About a megabyte of memory at most on each side, while such a report or verdict crosses.
+- **Test:** `TestBugN1...` (`node`), `glossary_test.go`, and three quarters of the simulator's seeds.
+- **Left:** each line of the log still crosses with all of its message's keywords, so a delivery and a STORE send them twice. Its test is expected to fail. Keywords that differ from one small folder to the next gain nothing.
+  Nor are the rewrites on disk any fewer, and the 57 to 188 s were measured on a wide link: **that run was not repeated, and may well still miss the 60 s**. The owner waits meanwhile.

@@ -17,7 +17,7 @@ Each was compared with its copy in the tree. None is missing. Beyond marks, impo
 | file | change | verdict |
 | --- | --- | --- |
 | `bug_k9_test.go` | The case of a replaced disk has moved to a test of its own. | As strict: the same story and checks, and it is not marked. |
-| `bug_u2_test.go` | A client opens the team's account, so that it crosses first. A message says more. | As strict. The story needed that order, and still fails without it. |
+| `bug_u2_test.go` | A client opens the team's account, so that it crosses first. A message says more. | As strict. The story needed that order, and still checks that it came about. |
 | `bug_l4_test.go` | It also counts the keywords that come back. | Stricter. |
 | `bug_r1_test.go`, `bug_z8_test.go`, `bug_z12_test.go` | Comments. | No effect. |
 | `bug_y4_test.go` | A guard that passed on 101206c is marked as expected to fail. | Its checks are unchanged, but this is a regression: [the price of P3](../bugs/Y4-second-renumbering.md). |

@@ -39,6 +39,8 @@ type Setting struct {
 	Pending uint64 // the ticket that covers the account's earlier steps
 	// Small makes chunks, parts and verdicts as small as they go, so that the simulator's short logs need several.
 	Small bool
+	// Glossaries says that the peer on the step's link reads a Glossary.
+	Glossaries bool
 }
 
 // step is what lasts from Begin to End.
@@ -80,6 +82,8 @@ type session struct {
 	arrivals
 	term
 	results map[uint64]asked // our requests to a leader
+	words   words
+	garbled bool // a message made no sense, so none after it counts
 }
 
 // kept is the part of a session that an idle account leaves at its seat.
@@ -205,7 +209,11 @@ func (a *Account) Idle() bool {
 
 // Receive takes a message that Side.Heard has returned.
 func (a *Account) Receive(link uint64, m *Message) {
-	if a.place.sitting != (sitting{link, m.Attempt}) {
+	if a.place.sitting != (sitting{link, m.Attempt}) || a.garbled {
+		return
+	}
+	if a.garbled = !a.words.restore(m); a.garbled {
+		a.side.SetAside(a.name, a.place.now)
 		return
 	}
 	a.wanted, a.urgent, a.taken = true, a.urgent || m.Urgent, m.Number
@@ -328,6 +336,9 @@ func (a *Account) emit(m Message) {
 		m.Health = merge.Rebuilding // a stale peer must not trust us enough to forget its own
 	}
 	m.Owes = m.Bid == nil && a.OwesResupply() // a bid doesn't wait until that is stored
+	if a.setting.Glossaries {
+		a.words.abridge(&m)
+	}
 	a.out = append(a.out, &m)
 }
 

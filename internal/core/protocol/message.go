@@ -45,8 +45,10 @@ type Message struct {
 	Report  *merge.Views // from the follower, or from a stale side
 	Verdict *merge.Views // from the leader
 	More    bool         // the rest of that report or verdict is still to come
-	Round   uint64       // numbers the verdict
-	Ack     uint64       // the verdict that is durable on the sender
+	// Glossary has the flags of that report's or verdict's entries, if they come without.
+	Glossary *Glossary
+	Round    uint64 // numbers the verdict
+	Ack      uint64 // the verdict that is durable on the sender
 	// Absorbed and Mark come with Ack: how much of the leader's mark that verdict accounted for, and the follower's
 	// own. A rebuild may have raised that since the report, but now that its views are the verdict's it isn't live.
 	Absorbed, Mark uint64
@@ -92,6 +94,7 @@ func (m *Message) Code(c *codec.Coder) {
 	codec.Bool(c, 23, &m.Audit)
 	codec.Ints(c, 24, &m.Broken)
 	codec.Int(c, 25, &m.Mark)
+	codec.Optional(c, 26, &m.Glossary)
 }
 
 // Bodies returns those that the message's changes bring into use.

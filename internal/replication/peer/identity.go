@@ -26,7 +26,10 @@ type versions struct{ oldest, newest int64 }
 var spoken = versions{firstTagged, Version}
 
 // Version is the newest that this release speaks.
-const Version = 11
+const Version = 12
+
+// FirstWithGlossaries is the version from which long reports and verdicts may spell each flag only once.
+const FirstWithGlossaries = 12
 
 // firstTagged is the version of release 1.0. Those before it had no tags in their messages.
 const firstTagged = 11

@@ -10,6 +10,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/replication/peer"
 	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/storage/store"
 )
@@ -78,7 +79,11 @@ func (a *account) step(work func(*state)) (_ store.Ticket, err error) {
 	a.load(s)
 	bytes, repairs, mark, empty := a.Bytes, a.Repairs, a.Mark, a.Messages == 0
 	handoffs := a.Handoffs
-	a.Begin(place, a.setting(s))
+	setting := a.setting(s)
+	if l := r.conn.Load(); l != nil { // if it is not the place's link, nothing of this step is sent
+		setting.Glossaries = l.Version >= peer.FirstWithGlossaries
+	}
+	a.Begin(place, setting)
 	work(s)
 	out, quiet := a.End()
 	l := r.conn.Load()

@@ -1,11 +1,12 @@
 package node_test
 
-// After a split brain, a message's keywords cross in its fact, in the follower's report, and in the leader's verdict.
+// After a split brain, a message's keywords crossed in its fact, again in the follower's report, and again in the leader's verdict.
 
 import (
 	"encoding/base32"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -63,8 +64,7 @@ func (r *rig) promotesInTime(account string, rate int) {
 			time.Sleep(time.Second)
 		}
 	})
-	took := time.Since(began).Round(time.Second)
-	if r.t.Log("it took ", took); took > time.Minute {
+	if took := time.Since(began); took > time.Minute {
 		r.t.Errorf("the sides took %v to agree", took)
 	}
 	r.wire.limit(0)
@@ -83,12 +83,57 @@ func (r *rig) promotesInTime(account string, rate int) {
 }
 
 func TestBugN1AnAccountFullOfKeywordsIsPromotedInTime(t *testing.T) {
-	if isolate.KnownBug(t) {
-		return
-	}
+	skipIfRacing(t)
 	t.Parallel()
 	atEachHome(t, "the facts take 30 s", func(r *rig, account string) {
 		r.showKeywordsApart(account, n1Messages)
 		r.promotesInTime(account, 80<<10)
+	})
+}
+
+// The entries of a report then differ from the leader's facts, and those of a verdict from what the follower had.
+func TestBugN1KeywordsThatTheSidesHaveChangedApartAreAllKept(t *testing.T) {
+	t.Parallel()
+	atEachHome(t, "on both sides", func(r *rig, account string) {
+		r.showKeywordsApart(account, 8)
+		r.rejoin()
+		r.settle()
+		r.part()
+		for side := range r.sides {
+			v, err := r.look(side, account)
+			r.must(err)
+			for _, m := range v.messages {
+				r.addFlags(side, account, v.Ref, m.UID, fmt.Sprint("$Side", side))
+			}
+			r.must(r.mark(side, account, fmt.Sprint(side, " kept 0"), mailbox.Deleted))
+		}
+		before, err := r.look(a, account)
+		r.must(err)
+		r.rejoin()
+		r.convergeWithin(1)
+		after, err := r.look(b, account)
+		r.must(err)
+		if after.Validity != before.Validity || len(after.messages) != len(before.messages)-1 {
+			r.t.Fatalf("%+v became %+v", before.Status, after.Status)
+		}
+		for _, m := range after.messages {
+			i := slices.IndexFunc(before.messages, func(old shown) bool { return old.UID == m.UID })
+			if i < 0 || !slices.Equal(m.Flags, slices.Sorted(slices.Values(slices.Concat(before.messages[i].Flags, []string{"$Side1"})))) {
+				r.t.Errorf("%q has a new UID, or the wrong flags", nameOf(m.text))
+			}
+		}
+	})
+}
+
+// Each line of the log still crosses with all of its message's keywords.
+func TestBugN1KeywordsCrossOnceHoweverOftenTheirMessageHasChanged(t *testing.T) {
+	if isolate.KnownBug(t) {
+		return
+	}
+	skipIfRacing(t)
+	story(t, func(r *rig) {
+		stock(r)
+		r.showKeywordsApart(accountAt(a), n1Messages)
+		r.promotesInTime(accountAt(a), 32<<10) // once would take 38 s
 	})
 }
