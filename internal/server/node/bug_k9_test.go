@@ -47,6 +47,7 @@ func TestBugK9AUIDThatAReplacedDiskHadWithdrawnNeverComesBack(t *testing.T) {
 }
 
 func TestBugK9AUIDThatAReplacedMachineHadWithdrawnNeverComesBack(t *testing.T) {
+	skipIfRacing(t)
 	if isolate.KnownBug(t) {
 		return
 	}

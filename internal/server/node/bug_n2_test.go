@@ -16,6 +16,7 @@ import (
 )
 
 func TestBugN2ClientsDoNotWaitLongWhileAllOfAHostsServersCatchUp(t *testing.T) {
+	skipIfRacing(t)
 	if isolate.KnownBug(t) {
 		return
 	}

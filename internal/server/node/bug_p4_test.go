@@ -12,6 +12,7 @@ import (
 )
 
 func TestBugP4TwoSilencesCostNoCommandMoreThanThreeSeconds(t *testing.T) {
+	skipIfRacing(t)
 	if isolate.KnownBug(t) {
 		return
 	}

@@ -12,6 +12,7 @@ import (
 )
 
 func TestBugR11ADeliveryThatIsCrossingAtTheCutGetsOneNewUID(t *testing.T) {
+	skipIfRacing(t)
 	if isolate.KnownBug(t) {
 		return
 	}

@@ -15,6 +15,7 @@ import (
 )
 
 func TestBugR9AFloodedAccountsReadersDoNotWaitLong(t *testing.T) {
+	skipIfRacing(t)
 	if isolate.KnownBug(t) {
 		return
 	}

@@ -67,6 +67,7 @@ func TestBugU3ARevocationHoldsWhenTwoFoldersOfOneNameAreMerged(t *testing.T) {
 }
 
 func TestBugU3AFolderThatIsMadeAgainKeepsItsRightsAndUseWhenMailReachesTheOldOne(t *testing.T) {
+	skipIfRacing(t)
 	if isolate.KnownBug(t) {
 		return
 	}

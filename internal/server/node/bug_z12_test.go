@@ -141,6 +141,7 @@ func TestBugZ12ASideThatIsAloneAndSaturatedWithReadsTakesItsPeerBack(t *testing.
 
 // No read takes a lease, so the peer stays. To leave would end a link for a disk that is only slow.
 func TestBugZ12APeerWhoseReadsAreOnlySlowDelaysNoClientForLong(t *testing.T) {
+	skipIfRacing(t)
 	if isolate.KnownBug(t) {
 		return
 	}

@@ -140,6 +140,7 @@ func TestBugM1MailThatAReplacedMachineDatedWronglyStaysForOneWholeAge(t *testing
 
 // All that the servers can see is the same as after an outage of 40 days, when that mail is due.
 func TestBugM1TwoClocksThatAreAheadAlikeFromTheStartTakeNoFreshMail(t *testing.T) {
+	skipIfRacing(t)
 	if isolate.KnownBug(t) {
 		return
 	}

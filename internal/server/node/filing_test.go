@@ -235,6 +235,7 @@ func TestBugX6ARetryToAnAliasIsKnownThoughItsFirstAttemptMetNoScript(t *testing.
 
 // An older server left no memo, and gave a script's only copy the delivery's own identity. Side b's delivery leaves just the same.
 func TestBugX6ARetryToAnAliasAcrossTheUpgradeDoublesNoMailThatWasMoved(t *testing.T) {
+	skipIfRacing(t)
 	if isolate.KnownBug(t) {
 		return
 	}

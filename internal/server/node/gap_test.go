@@ -329,6 +329,7 @@ func TestALateDiskKnowsOfTheMovesSinceTheBackup(t *testing.T) {
 
 // The machine is told that its mail has been taken over as soon as one disk has it.
 func TestBugO1AReplacedMachineHandsOverAgainWhatOnlyALostDiskHadTaken(t *testing.T) {
+	skipIfRacing(t)
 	if isolate.KnownBug(t) {
 		return
 	}
@@ -471,6 +472,7 @@ func TestTheRealDiskCanBeMountedAfterResumeWithNoWitness(t *testing.T) {
 }
 
 func TestBugO9MailThatOnlyTheRightDisksKnowAsDeletedStaysDeleted(t *testing.T) {
+	skipIfRacing(t)
 	if isolate.KnownBug(t) {
 		return
 	}
@@ -496,6 +498,7 @@ func TestBugO9MailThatOnlyTheRightDisksKnowAsDeletedStaysDeleted(t *testing.T) {
 
 // The only backup that went into the salvage is from before the message, and the right disk, which comes last, has forgotten it.
 func TestBugO9MailThatALaterBackupBroughtBackGoesWithTheRightDisk(t *testing.T) {
+	skipIfRacing(t)
 	if isolate.KnownBug(t) {
 		return
 	}

@@ -65,6 +65,7 @@ func hiddenStories(t *testing.T, copies int, statuses map[string]string) {
 const markIt, markAll = `UID STORE $ +FLAGS (\Deleted); `, `STORE 1:* +FLAGS (\Deleted); `
 
 func TestBugP1AnExpungeTakesMarkedMailWhoseWithdrawalItsSessionHasHeardOf(t *testing.T) {
+	skipIfRacing(t)
 	hiddenStories(t, 0, map[string]string{
 		markIt + "hide; NOOP; EXPUNGE":                 "OK OK OK",
 		markIt + "hide; NOOP; CLOSE":                   "OK OK OK",
@@ -77,6 +78,7 @@ func TestBugP1AnExpungeTakesMarkedMailWhoseWithdrawalItsSessionHasHeardOf(t *tes
 }
 
 func TestBugP1AnExpungeSparesHiddenMailThatWasNotCopiedOrWasUndeleted(t *testing.T) {
+	skipIfRacing(t)
 	hiddenStories(t, 1, map[string]string{
 		markIt + "UID COPY $ Sent; EXPUNGE":                            "OK NO NO",
 		markIt + "hide; NOOP; UID COPY $ Sent; UID EXPUNGE $":          "OK OK NO NO",
