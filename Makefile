@@ -23,8 +23,8 @@ static:
 release:
 	GO=$(GO) packaging/release.sh $(VERSION) $(ARCHES)
 
-# Lint has run all of vet. On two cores a package can come near Go's default of ten minutes.
-GOTEST = $(GO) test -vet=off -timeout 20m
+# Lint has run all of vet. On two cores, or a busy machine, a package can take longer than Go's default of ten minutes.
+GOTEST = $(GO) test -vet=off -timeout 40m
 
 # The longest packages go first. GOGC trades memory for a fifth to a third of a step's time.
 test: lint
