@@ -1,7 +1,7 @@
 # Journal
 
 Each entry is one subject: the problem, what was tried, the numbers, and what we guessed wrong. Start with the first two.
-The logs of test runs and reviews are in [checks/](checks/README.md).
+The logs of test runs and reviews are in [checks/](checks/README.md), and each bug of the last review has a page in [bugs/](bugs/README.md).
 Where a page says L1 to L12, it means the first design's limits, which have become [four](../docs/promises.md#the-limits).
 
 | entry | |

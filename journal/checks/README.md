@@ -18,3 +18,6 @@ What was checked, by whom, and what they found. Each page is true of the commit 
 | [A review before the release](release-review.md) | Two faults in the newest code, and whether the tests that changed are as strict. |
 | [600 pairs](600-pairs.md) | The second design as a routed fleet under faults, and a pair's cost at 20 and at 600. |
 | [The last check from outside](last-check.md) | The hunt for a stale look, and the whole check again on the round's last commit. |
+| [The promises, frozen](PROMISES.md) | What 101206c promised. [test/check](../../test/check/README.md) holds a running pair to that list. |
+| Attacks on the fixes for [its bugs](../bugs/README.md) | By others than their authors: [links](attack-leases.md), [IMAP](attack-clients.md), [unsound disks](attack-gaps.md), [late disks](attack-late-disks.md), [storage](attack-storage.md), [names](attack-names.md), [filters](attack-filters.md) and [commands](attack-commands.md). |
+| [The tests that those changed](changed-tests-last-round.md) | Whether each is as strict as before. |

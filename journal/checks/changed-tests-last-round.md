@@ -23,3 +23,8 @@ Each was compared with its copy in the tree. None is missing. Beyond marks, impo
 | `bug_y4_test.go` | A guard that passed on 101206c is marked as expected to fail. | Its checks are unchanged, but this is a regression: [the price of P3](../bugs/Y4-second-renumbering.md). |
 
 The rigs and helpers that those files call were not compared.
+
+## Checked afterwards
+- `TestADeliveryIsOnBothDisksWhileThePeersBacklogCrosses` was replaced, as it held the peer up for longer than a delivery waits, and passed by a race. Read by somebody else: the workload and the lost disk are the same,
+  the 500 ms case stays with a longer `peer.wait`, and the cases in which signals cross are stricter than the old one.
+- Some 45 tests of `node` now skip under the race detector, which gives that package one thread. `make test` runs each of them without it, unchanged.

@@ -1,0 +1,152 @@
+# Bugs
+
+One page for each bug that the review of 101206c found, or that an attack on a fix did: how it showed, its cause, the fix, what that cost, and its test.
+A bug's tests are named `TestBug` and its id. Those of Y and Z mostly guard against fixes that were tried and did harm.
+One that is not wholly fixed has a test that is expected to fail ([isolate](../../internal/lab/isolate/isolate.go)), and a line in [the known issues](../../README.md#known-issues).
+With `TWINBOX_KNOWN_BUGS=fail` that test fails as any other does.
+
+| id | state | |
+| --- | --- | --- |
+| [C1](C1-import-misses-part-of-a-namespace.md) | fixed | an import left out a public namespace's root, and any namespace with `list = no`, with exit 0 |
+| [F1](F1-key-of-a-renamed-account.md) | fixed | in a fleet, `account add` could give out a key that a renamed account had |
+| [F2](F2-keys-after-joining-a-fleet.md) | partly fixed | after a lone pair had joined a fleet, a name's next owner got the former owner's mail or rights |
+| [F3](F3-aliases-in-a-fleet.md) | fixed | in a fleet, aliases got 550 or NOTFOUND |
+| [F4](F4-revocation-after-a-move.md) | fixed | after a move away and back, a restored side gave a revoked right back |
+| [F5](F5-import-deletes-public-folders.md) | fixed | the last import of all accounts deleted the public folders, and said "0 changes" |
+| [F6](F6-folder-name-with-controls.md) | fixed | an imported folder with a control character in its name could not be opened |
+| [F7](F7-twins-after-a-move.md) | fixed | after a move, folders of one name no longer merged |
+| [F8](F8-line-without-its-key.md) | fixed | a renamed account whose line lost its `key=` had mail filed under an orphan key |
+| [F9](F9-restore-of-a-forged-record.md) | partly fixed | a pair that was broken into reached other pairs through `account restore` |
+| [F10](F10-aliases-of-a-missing-line.md) | fixed | in a lone pair, the aliases of a missing line got 550 |
+| [F11](F11-import-undoes-unsubscribe.md) | fixed | the second repeat of an import undid an UNSUBSCRIBE |
+| [F12](F12-move-discards-new-mail.md) | partly fixed | a directory that was restored to the middle of a move discarded what the new owner had taken |
+| [F13](F13-bounce-just-after-a-start.md) | fixed | a side that had just started answered 550 for an account that its peer knew |
+| [F14](F14-plus-in-a-name.md) | partly fixed | adding `smith@x` took all mail of the account `smith+jones@x` |
+| [G1](G1-stop-waits-for-room.md) | fixed | a stop never ended while a command waited for room on the disk |
+| [I1](I1-strangers-who-do-not-read.md) | fixed | a stranger who didn't read escaped the limits on strangers, and could take every connection and file |
+| [I2](I2-seen-but-unsent.md) | fixed | FETCH marked mail `\Seen`, and then failed to send it |
+| [I3](I3-second-alias.md) | fixed | a second alias passed for a retry |
+| [I4](I4-uid-not-heard-of.md) | fixed | UID COPY passed over mail that the session had not heard of |
+| [I5](I5-queued-commands.md) | fixed | queued UID commands said OK and did nothing after a promotion |
+| [I6](I6-ended-sessions-went-on.md) | fixed | `sessions end` and a new password didn't stop a download that was under way |
+| [K1](K1-late-disk-dropped.md) | partly fixed | a disk that turned up late had its mail confirmed and dropped |
+| [K2](K2-move-on-an-old-disk.md) | partly fixed | damaged metadata destroyed mail that was moved away from a deletion |
+| [K3](K3-torn-log-after-a-power-cut.md) | fixed | a power cut that tore the log's end lost a change that the outbox held |
+| [K4](K4-stale-script.md) | fixed | a side that was behind discarded mail by a script that the user had replaced |
+| [K5](K5-copies-by-rank.md) | fixed | deleting the INBOX copy of a filtered message destroyed the Archive copy, and INBOX's came back |
+| [K6](K6-damaged-manifest.md) | fixed | one flipped bit while the other disk was being replaced destroyed all mail, in silence |
+| [K7](K7-bounce-while-apart.md) | fixed | a side that was apart answered 550 for an account that existed |
+| [K8](K8-served-as-empty.md) | fixed | after the directory was restored, one UID named two messages |
+| [K9](K9-withdrawn-uid-returns.md) | partly fixed | a withdrawn UID came back below UIDNEXT |
+| [K10](K10-rebuild-forgets-too-soon.md) | fixed | a rebuild forgot its own disk's mail before the peer's had come |
+| [K11](K11-repeat-swallowed.md) | fixed | a repeat after the retry window was swallowed |
+| [K12](K12-stop-waits-for-no-body.md) | fixed | A planned stop waited for no body, so new mail was hidden and renumbered |
+| [K13](K13-rename-undoes-a-password.md) | fixed | a rename on one side undid a new password on the other |
+| [L1](L1-source-behind.md) | partly fixed | one run against a source that was behind deleted mail for good |
+| [L2](L2-renamed-folder-autoexpunge.md) | fixed | a folder that a client moved to Trash was emptied at once |
+| [L3](L3-accept-removes-a-renamed-account.md) | fixed | following status's first advice removed a renamed account's mailbox |
+| [L4](L4-restore-many-keywords.md) | fixed | `restore account` failed for good at a folder with over 512 keywords |
+| [L5](L5-late-mail-of-a-moved-account.md) | fixed | a late disk's mail for an account that had moved landed where nobody saw it |
+| [L6](L6-replaced-machine-waits.md) | fixed | a replaced machine waited for ever if one of its accounts had moved or been removed |
+| [L7](L7-one-cancel.md) | fixed | one `--cancel` left all the mail on the old pair |
+| [L8](L8-refused-directory-erases.md) | fixed | a directory that the servers had refused still erased a live account |
+| [L9](L9-bind-to-a-reused-dn.md) | fixed | With `login_by_bind`, a name's new owner opened the old owner's mail |
+| [L10](L10-stale-replica-after-accept.md) | fixed | After `account accept`, a stale replica let the old owner into the new mailbox |
+| [L11](L11-new-uidvalidity-doubles.md) | fixed | a new UIDVALIDITY at the source doubled a folder that was in use here |
+| [L12](L12-backup-shares-a-rotten-file.md) | fixed | `backup` exited with 0 after linking to a rotten file |
+| [L13](L13-name-reused-while-apart.md) | partly fixed | a name was reused while the sides were apart, and the new owner's mail went astray in silence |
+| [L14](L14-condition-loses-spaces.md) | fixed | `mail expunge --subject ' ad '` also took "Road works" |
+| [L15](L15-unsolicited-fetch.md) | fixed | news of a flag from the source deleted a message here |
+| [L16](L16-late-disk-doubles-an-import.md) | fixed | a late disk doubled an import's batch |
+| [L17](L17-row-without-an-id.md) | fixed | A row whose id was NULL opened the former owner's mail |
+| [L18](L18-all-misses-a-moving-account.md) | fixed | `--all` passed over an account that moved meanwhile, and exited with 0 |
+| [L19](L19-uidvalidity-after-a-rename.md) | fixed | after a rename, a name's new owner could get the old owner's UIDVALIDITY |
+| [L20](L20-import-shares-another-folder.md) | fixed | a repeated import shared a folder that it never brought |
+| [L21](L21-remembered-password-of-a-member.md) | fixed | A remembered LDAP password outlived its name's owner |
+| [L22](L22-freeze-meets-a-stop.md) | fixed | a stop in a move's freeze panicked a handler |
+| [M1](M1-clock-behind-autoexpunge.md) | partly fixed | a clock that was behind made autoexpunge destroy fresh mail |
+| [M2](M2-old-disk-keeps-deleted-mail.md) | fixed | an old disk that lacked a body kept deleted mail |
+| [M3](M3-copies-by-rank.md) | fixed | a retry that Sieve filed differently lost a copy to a deletion in another folder |
+| [M4](M4-undeletion-undone.md) | fixed | a MOVE on one side undid an undeletion on the other |
+| [M5](M5-import-loses-uidvalidity.md) | fixed | a crash of home in an import's first batch lost the source's UIDVALIDITY |
+| [M6](M6-revocation-after-a-move.md) | fixed | after a move away and back, a restored side gave a revoked right back |
+| [M7](M7-old-disk-replays-a-move.md) | fixed | a disk that was put back replayed a move's "empty this account" |
+| [N1](N1-a-huge-promotion-misses-the-minute.md) | partly fixed | a huge account's promotion misses the 60 s |
+| [N2](N2-a-busy-host-catches-up.md) | open | clients wait while all of a busy host's servers catch up |
+| [N3](N3-others-miss-their-100-ms.md) | partly fixed | under `spray`, `botnet` and `renames` other users missed their 100 ms, and `copies` worked on after its client had gone |
+| [N4](N4-release-with-a-flawed-go.md) | fixed | A release could be built with a Go whose library has known flaws |
+| [N5](N5-aliases.md) | fixed | F14 and F3 each had a sibling in aliases |
+| [N5](N5-drained-account-cannot-move.md) | fixed | an empty account with 400,000 recent deletions could not be moved |
+| [N6](N6-copies-of-copies.md) | fixed | COPY and EXPUNGE twice, or between accounts, lost old mail with one disk |
+| [N7](N7-stuck-redirects-and-forged-loops.md) | fixed | a redirect that always got 4xx was never given up, and a forged X-Sieve-Redirected-From skipped all later scripts |
+| [N8](N8-files-and-empty-backups.md) | fixed | Pebble panicked when files ran out, a nearly empty backup became "the newest", and a side with no room was "ready" |
+| [N10](N10-a-burst-ends-a-narrow-link.md) | partly fixed | at 16 KB/s a backlog sometimes ended the link |
+| [O1](O1-source-lost-in-a-rebuild.md) | partly fixed | the only whole disk was emptied after it had been away during a rebuild |
+| [O2](O2-planned-change-of-disk.md) | fixed | The planned change of a disk dropped a message that had had its 250 |
+| [O3](O3-removal-by-a-slow-clock.md) | fixed | one clock that was behind had a removed account erased at once |
+| [O4](O4-cut-rebuild-is-ready.md) | fixed | A side whose rebuild was cut short refused IMAP, and was "ready" |
+| [O5](O5-from-dovecot.md) | fixed | `config from-dovecot` shortened autoexpunge, and enforced a quota that Dovecot only counted |
+| [O6](O6-backup-from-the-future.md) | fixed | one backup by a clock that was ahead stayed "the newest" |
+| [O7](O7-replaced-beside-a-restored-peer.md) | fixed | a replaced machine took the link from a restored peer, and deleted mail came back |
+| [O8](O8-hung-disk-is-ready.md) | fixed | A side whose disk hung stayed "ready", so nobody was failed over |
+| [O9](O9-right-disks-emptied.md) | partly fixed | both right disks were emptied after both sides had run on older copies |
+| [P1](P1-expunge-skips-hidden-mail.md) | fixed | EXPUNGE, CLOSE and QUIT said OK, and the deleted mail came back |
+| [P2](P2-conditional-store.md) | fixed | a conditional STORE was carried out, and answered MODIFIED |
+| [P3](P3-retry-of-hidden-mail.md) | fixed | a side went on hiding mail for which it had just given a 250 |
+| [P4](P4-two-silences.md) | open | two silences cost a command 3.5 to 3.9 s |
+| [P5](P5-folder-without-the-peers-mail.md) | fixed | a linked side showed a folder without its peer's mail |
+| [P6](P6-deleting-a-folder-that-looked-empty.md) | fixed | deleting a folder that looked empty destroyed mail that the side was holding back |
+| [P7](P7-rescued-message-shown-twice.md) | fixed | a rescued message was shown twice, and deleting either one destroyed both |
+| [Q1](Q1-recovery-forgot-the-last-rebuild.md) | fixed | on a pair that had been rebuilt, damaged metadata still destroyed moved mail |
+| [Q2](Q2-refused-when-the-link-broke.md) | fixed | a client that had waited long on a link was refused when that link broke |
+| [R1](R1-own-view-on-a-link.md) | fixed | a linked side showed a stale folder, and that look renumbered mail |
+| [R2](R2-one-burst-and-then-one-disk.md) | fixed | after one burst in a busy folder, all mail was acknowledged from one disk |
+| [R3](R3-refused-long-after-a-rebuild.md) | fixed | long after a rebuild had ended, the survivor refused a busy account |
+| [R4](R4-ok-for-anothers-change.md) | fixed | OK for a change that the peer knew nothing of |
+| [R5](R5-conditional-store.md) | fixed | a conditional STORE was carried out, and answered MODIFIED |
+| [R6](R6-a-reset-beside-a-slow-disk.md) | fixed | beside a slow disk, one TCP reset became a split brain |
+| [R7](R7-a-stuck-stream.md) | open | a stream that is stuck makes clients wait |
+| [R8](R8-two-silences.md) | open | two silences with a moment between them cost a command nearly 4 s |
+| [R9](R9-flooded-accounts.md) | open | readers of a flooded account wait |
+| [R10](R10-starved-sides-do-not-link.md) | partly fixed | starved sides did not link |
+| [R11](R11-three-uids.md) | open | a delivery that is crossing at the cut gets three UIDs |
+| [R12](R12-250-for-mail-on-neither-disk.md) | fixed | a 250 for mail that both sides knew to be on neither disk |
+| [R13](R13-caught-up-too-soon.md) | fixed | "caught up" while the backlog's bodies were on one disk |
+| [R14](R14-waiting-for-a-slow-leader.md) | fixed | the healthy side's clients waited for a slow peer's disk, and for ever if its witness hung |
+| [S1](S1-one-failed-read.md) | fixed | one failed read during a recovery lost mail for good |
+| [S2](S2-endless-recovery.md) | fixed | a recovery restarted itself for ever, and deleted `meta-damaged` |
+| [S3](S3-damaged-outbox.md) | partly fixed | a damaged outbox overruled metadata that could be read |
+| [S4](S4-verify-calls-a-side-whole.md) | fixed | `verify` said "whole and the same" while one side lacked mail |
+| [S5](S5-export-after-a-deletion-apart.md) | fixed | after a folder was deleted apart, export and `restore account` failed or gave wrong mail |
+| [S6](S6-backup-of-a-damaged-log.md) | fixed | a backup of a damaged log "was sound", and half of it was restored with exit 0 |
+| [S7](S7-export-not-synced.md) | fixed | `export` synced nothing, and a second run took empty files for done |
+| [S8](S8-one-unreadable-message.md) | fixed | one unreadable message stopped a whole account's export |
+| [S9](S9-revocation-after-a-move.md) | fixed | after a move away and back, a restored side gave a revoked right back |
+| [S10](S10-resume-founds-a-pair.md) | fixed | `resume` on a new machine founded another pair, against its own prompt |
+| [S11](S11-old-disk-keeps-deleted-mail.md) | fixed | an old disk that lacked a body kept deleted mail through its rebuild |
+| [S12](S12-log-lost-a-collection.md) | fixed | a flipped bit in Pebble's log lost mail that collection had moved |
+| [S13](S13-tilde-in-an-export.md) | fixed | Dovecot could not open an exported folder whose name begins with `~` |
+| [U1](U1-copy-by-number.md) | fixed | after a promotion, COPY, STORE and EXPUNGE destroyed another message |
+| [U2](U2-second-move.md) | fixed | a MOVE between accounts said OK, and filed nothing |
+| [U3](U3-merged-folders.md) | partly fixed | merging folders of one name dropped revocations |
+| [U4](U4-withdrawn-uid.md) | fixed | STORE and MOVE by a withdrawn UID said OK, and did nothing |
+| [U5](U5-large-delete.md) | fixed | a large DELETE went on emptying a folder that had been renamed |
+| [U6](U6-alone-after-a-crash-loop.md) | fixed | a side that restarted after a few early crashes served alone beside a healthy peer |
+| [U7](U7-half-rebuilt-side.md) | fixed | a half-rebuilt side refused accounts that it had all of |
+| [U8](U8-bad-sector.md) | fixed | in a recovery, a bad sector cost the sound records before it |
+| [U9](U9-both-recover.md) | fixed | after both sides had recovered, they were "caught up" with a body on one disk |
+| [U10](U10-deletion-overtakes-copy.md) | fixed | a deletion overtook its own copy in a catch-up |
+| [U11](U11-one-bit-drops-the-log.md) | fixed | one bit in Pebble's log made a recovery drop all logs |
+| [W1](W1-burst-on-a-narrow-link.md) | open | behind a burst on a narrow link, every account's clients wait for up to 30 s |
+| [X1](X1-uncounted-scripts.md) | fixed | a script could run for minutes without counting as slow, and hold all of the MTA's connections |
+| [X2](X2-redirects-beyond-the-quota.md) | fixed | mail that was only redirected was never checked against the quota |
+| [X3](X3-refused-redirects.md) | fixed | mail whose redirects were all refused was in INBOX once for each of them |
+| [X4](X4-interrupted-remove-member.md) | fixed | an interrupted `--remove-member` left the member in, and could not be repeated |
+| [X5](X5-restore-writes-an-account.md) | partly fixed | one pair could write an account by way of `account restore` |
+| [X6](X6-second-alias.md) | partly fixed | a second alias of one account passed for a retry, so its script never ran |
+| [X7](X7-scripts-memory.md) | fixed | a few large messages to many recipients took gigabytes, if those recipients ran a script |
+| [X8](X8-renamed-inbox.md) | fixed | renaming a large INBOX shared it with the new parent's guests |
+| [X9](X9-old-ldap-password.md) | fixed | A stranger could make an old LDAP password work |
+| [X10](X10-nologin-and-members.md) | fixed | `nologin` did not keep members out of a shared mailbox |
+| [Y4](Y4-second-renumbering.md) | open | hidden mail that a retry brings can get two new UIDs in one break |
+| [Z12](Z12-peer-whose-reads-hang.md) | partly fixed | a peer whose reads hung made the healthy side's clients wait for ever |
