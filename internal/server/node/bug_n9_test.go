@@ -1,0 +1,50 @@
+package node_test
+
+// The leader has promoted all that both sides showed apart, and the link breaks before the peer has stored that verdict. The
+// leader shows the new UIDs alone, and the peer its old ones. So the next join promotes all of it again, and so on for each such link.
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"twinbox.dev/twinbox/internal/lab/isolate"
+)
+
+func TestBugN9LinksThatAreTooShortForAVerdictRenumberNoBacklogAgainAndAgain(t *testing.T) {
+	if isolate.KnownBug(t) {
+		return
+	}
+	for range 6 { // in most runs the verdict gets through
+		if story(t, flapUnderAVerdict); t.Failed() {
+			return
+		}
+	}
+}
+
+func flapUnderAVerdict(r *rig) {
+	stock(r)
+	account := accountAt(a)
+	lookAtBoth := func() {
+		for side := range r.sides {
+			_, err := r.list(side, account)
+			r.must(err)
+		}
+	}
+	r.part()
+	for i := range 600 {
+		r.must(r.send(i%2, account, fmt.Sprint("apart ", i), 10))
+	}
+	lookAtBoth()
+	r.wire.limit(16 << 10)
+	for range 4 {
+		r.rejoin()
+		r.must(r.status(a, account)) // it answers at about the time of the join
+		r.part()
+		lookAtBoth()
+		time.Sleep(bound)
+	}
+	r.wire.limit(0)
+	r.rejoin()
+	r.convergeWithin(2)
+}
