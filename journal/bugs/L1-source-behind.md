@@ -12,3 +12,4 @@
   a second fetch now shows that. A `--replace` that broke off left out a second copy of a message. For the fourth, see L11.
 - **Left:** a source that was put back, lacks only a whole folder, and has had mail since. Over IMAP it is the same as one whose user deleted the folder, so the only cure is never to follow a deletion unasked.
   The run names the folder. Its test is expected to fail.
+- **Second attack:** a message that the source had deleted long ago, from a folder that is in use here, passed in every run for a sign that the source had gone on, so the folder was deleted after all. Fixed: `TestBugL1AnOldDeletion...`.

@@ -253,3 +253,46 @@ func TestBugC1AnImportTakesAllOfANamespace(t *testing.T) {
 		})
 	}
 }
+
+func TestBugC1AnotherNameForTheUsersFoldersDoublesNothing(t *testing.T) {
+	t.Parallel()
+	const alias = "namespace compat {\nseparator = /\nprefix = %s/\nlist = no\nalias_for =\n}\n"
+	for _, prefix := range []string{"mail", "INBOX"} {
+		t.Run(prefix, func(t *testing.T) {
+			t.Parallel()
+			source, p := dovecot(t, "mail_location = maildir:~/vmail/%u\n"+fmt.Sprintf(alias, prefix)), operated(t, stayLinked)
+			deliver(t, source, "1")
+			old := login(t, source, user)
+			old.do("CREATE Work")
+			old.append("Work", "", "2")
+			says(t, importFrom(t, source, p), "2 new messages")
+			says(t, importFrom(t, source, p), "0 new messages")
+			all := converged(t, p, user)
+			expect(t, "INBOX", all["INBOX"].contents(), "1")
+			expect(t, "Work", all["Work"].contents(), "2")
+		})
+	}
+}
+
+// A folder that is in use here keeps what the source has deleted, so every later run finds that missing again.
+func TestBugL1AnOldDeletionIsNoSignThatTheSourceHasGoneOn(t *testing.T) {
+	t.Parallel()
+	source, p := dovecot(t, ""), operated(t, stayLinked)
+	deliver(t, source, "1", "2")
+	importFrom(t, source, p)
+	now, old := login(t, p.A, user), login(t, source, user)
+	now.do("SELECT INBOX")
+	now.do(`STORE 2 +FLAGS (\Seen)`)
+	for _, command := range []string{"SELECT INBOX", `STORE 1 +FLAGS (\Deleted)`, "CLOSE", "LOGOUT"} {
+		old.do("%s", command)
+	}
+	whileStopped(t, source, source.Snapshot, "backup")
+	old = login(t, source, user)
+	old.do("CREATE Later")
+	old.append("Later", "", "3")
+	old.do("LOGOUT")
+	importFrom(t, source, p)
+	whileStopped(t, source, source.Restore, "backup")
+	importRefuses(t, source, p, "Later: ", "--replace")
+	expect(t, "Later", converged(t, p, user)["Later"].contents(), "3")
+}

@@ -9,9 +9,13 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/replication/replica"
 )
 
 // twoRosters have no server. A side hears its peer only when the test has it compare.
@@ -100,4 +104,27 @@ func TestBugK13ASideThatIsHalfWayThroughARenameStillPassesItsPasswordOn(t *testi
 	if got, err := a.Current("anne"); got.Password != "{PLAIN}new" {
 		t.Errorf("side a has %q (%v)", got.Line(), err)
 	}
+}
+
+func TestBugK13ALoginAtTheStartWaitsForASlowFirstRound(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		sides := twoRosters(t, "ann:{PLAIN}old\n")
+		must.Succeed(t, sides[1].files.SetPassword("ann", "{PLAIN}new"))
+		r, ask := sides[0], sides[0].ask
+		r.started, r.status = make(chan struct{}), func() replica.Status { return replica.Status{Linked: true, Links: 1} }
+		r.absence = openAbsence(r.files.absencePath(), r.status())
+		r.ask = func(ctx context.Context, q question) (answer, error) {
+			time.Sleep(patience * 6 / 10) // a round that finds news asks twice
+			return ask(ctx, q)
+		}
+		ctx, stop := context.WithCancel(t.Context())
+		var running sync.WaitGroup
+		running.Go(func() { r.Run(ctx) })
+		defer running.Wait()
+		defer stop()
+		if got := must.Get(r.ForLogins().Find("ann"))(t).Password; got != "{PLAIN}new" {
+			t.Errorf("the login goes by %s", got)
+		}
+	})
 }

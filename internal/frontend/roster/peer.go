@@ -37,6 +37,7 @@ type Link struct {
 type peer struct {
 	link    Link
 	ask     func(context.Context, question) (answer, error)
+	status  func() replica.Status
 	next    atomic.Pointer[round]
 	hurry   chan struct{}
 	started chan struct{} // closed once the peer has been heard, or has had its time
@@ -87,8 +88,8 @@ type listed struct {
 
 // Connect comes before Run and any lookup.
 func (r *Roster) Connect(link Link) {
-	r.link, r.started = link, make(chan struct{})
-	r.absence = openAbsence(r.files.absencePath(), link.Replica.Status())
+	r.link, r.status, r.started = link, link.Replica.Status, make(chan struct{})
+	r.absence = openAbsence(r.files.absencePath(), r.status())
 	r.ask = replica.Topic(link.Replica, "roster", r.answer)
 }
 
@@ -102,7 +103,7 @@ func (r *Roster) Run(ctx context.Context) {
 	starting := time.AfterFunc(patience, start)
 	defer starting.Stop()
 	for began, heard := time.Now(), false; ; {
-		this, asked, status := r.next.Swap(newRound()), r.standing(), r.link.Replica.Status()
+		this, asked, status := r.next.Swap(newRound()), r.standing(), r.status()
 		r.absence.look(status, heard)
 		this.err = r.compare(ctx)
 		if heard = this.answered(); heard {
@@ -123,7 +124,7 @@ func (r *Roster) Run(ctx context.Context) {
 			case <-r.hurry:
 				cause = true
 			case <-time.After(pause):
-				r.absence.look(r.link.Replica.Status(), heard)
+				r.absence.look(r.status(), heard)
 				cause = this.err != nil || r.standing() != asked
 			}
 		}
@@ -138,7 +139,7 @@ type standing struct {
 }
 
 func (r *Roster) standing() standing {
-	s := r.link.Replica.Status()
+	s := r.status()
 	return standing{r.review().digests.total(), s.Linked, s.Links}
 }
 
