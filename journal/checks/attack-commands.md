@@ -35,3 +35,14 @@ The fixes took no line out of the review's tests for these bugs, so they are as 
 - `TestBugF5EachNamespace...` gives its source new mail with the deletion, which would otherwise need `--replace`.
 - The clock's case of a step that leaves older mail alone lets the clocks agree after that mail.
 - M5's story has a third case, and a call of `Missing` in `node` follows its new signature.
+
+## A second look
+By a third person. Two fixes broke against a real Dovecot. Both are mended, each with a test that failed before.
+- **C1** imported an unlisted alias of the user's namespace, and so every message twice.
+- **L1** took an old deletion, in a folder that is in use here, for news, and deleted a folder that a restored source lacked.
+
+An ordinary repeated import, after a user has deleted an unsubscribed folder with mail and done nothing else, exits with 1 where 101206c followed it.
+That stays: IMAP shows the same of a source from before that folder, and a changed flag or modseq would be no proof, as a lagging replica has those too.
+A source that itself lists its inbox under a second name, as Dovecot does with `prefix = Mail/`, has both imported.
+
+M1, L11, S6, S7 and S8 were only read, and the tests in `test/clients` and `cmd/twinbox` run. The tightened tests of F5, M5 and the clock were read, and are as strict as they are said to be.

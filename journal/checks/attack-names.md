@@ -31,3 +31,10 @@ Fifteen fixes were taken out in turn, eight of them the authors' in the director
 ## Repeats
 At a load of 70 to 100: the lone pair's account tests twice with `-race`, seven of them 12 times without, and the directory's and the roster's 4 times with `-race`. None failed.
 Two longer batches ran out of their 330 s first, and gave no result.
+
+## A second look
+By a third person, at the fixes above and at the wait for a round on each link.
+- **K13 broke once more,** and is fixed: a login in a side's first second did not wait for a slow first round.
+- In a healthy fleet of real processes, `add` straight after `remove` worked six times of six.
+- L10, X9, L13 and F14 were read, and nothing was found. Two refusals are new since 101206c, and meant: a name with a `+` while a lone pair is stopped or apart, and a fleet's removed name while a side is down.
+- The tightened test of F14 was read and run, and is as strict as it is said to be.
