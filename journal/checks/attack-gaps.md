@@ -12,7 +12,7 @@ By somebody who wrote none of them.
   the wrong disk wiped; the peer on a bare mount point. The check counted each inbox on both sides. All 36 kept all mail. 35 revived nothing, and ended with
   `status`, `loss` and `verify` OK. A restored side that met its peer's bare mount point brought back drafts that had been deleted since the backup, and was critical: O9's remainder.
 - **An account that moved in or out since the backup**, and then a late disk: held.
-- **A replaced machine whose host is then lost**: broke, and is open. See [O1](../bugs/O1-source-lost-in-a-rebuild.md).
+- **A replaced machine whose host is then lost**: broke, and has been fixed since. See [O1](../bugs/O1-source-lost-in-a-rebuild.md).
 - **`resume` on an empty folder that then meets another** counts as acknowledged. That was left: the prompt says that what the disk lacks stays missing,
   there are no bodies to keep, and a disk that turns up is still merged.
 

@@ -83,6 +83,7 @@ type Head struct {
 	// The bodies that this side lacks, and those that the peer last said it does.
 	Lacking, PeerLacks Tally
 	Heard              Heard
+	Bequest            Bequest
 
 	// Mark rises before a view is shown that the peer has not stored. It is live until the peer has absorbed it.
 	// Absorbed is how much of the peer's mark our views account for, and Confirmed how much of ours the peer's are known to.
@@ -203,6 +204,7 @@ func (h *Head) Code(c *codec.Coder) {
 	codec.Int(c, 81, &h.LastBatch)
 	codec.Int(c, 90, &h.Reborn)
 	codec.Int(c, 91, &h.Renewed)
+	codec.Nested(c, 95, &h.Bequest)
 }
 
 // Ledger is an open account. It is not safe for concurrent use.

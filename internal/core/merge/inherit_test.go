@@ -146,3 +146,49 @@ func TestBugK1ABackupFromBeforeTheUpgradeBringsBackNoDeletedMail(t *testing.T) {
 		t.Error("the deleted message is back")
 	}
 }
+
+// The host's disk is lost when its peer has a message, and none of the lines that follow it.
+func TestBugO1MailThatWasHalfPassedOnIsNeitherLostNorRevived(t *testing.T) {
+	old, host, successor := emptyAccount(1), emptyAccount(2), emptyAccount(3)
+	takeMail(t, old, 1)
+	takeMail(t, old, 2)
+	changes, through := old.Outbox(old.Stored, 1000)
+	host.Inherit(changes)
+	backlog := old.Backlog
+	old.Bequeath(through, changes[len(changes)-1].Position)
+	for successor.Messages == 0 {
+		passed, through := host.Outbox(host.Stored, 1)
+		successor.Merge(passed)
+		host.Confirm(through)
+	}
+	successor.Forget(successor.Message(mailbox.ID{1})) // as when it is deleted, and its tombstone pruned
+
+	if successor.HasHeard(old.Bequest.Last) {
+		t.Fatal("the machine would not offer the rest again")
+	}
+	if old.Reclaim(); old.Backlog != backlog {
+		t.Errorf("the backlog is %+v, and was %+v", old.Backlog, backlog)
+	}
+	changes, _ = old.Outbox(old.Stored, 1000)
+	successor.Inherit(changes)
+	if first, second := successor.Survivor(mailbox.ID{1}), successor.Survivor(mailbox.ID{2}); first != nil || second == nil {
+		t.Errorf("the deleted message is %+v, and the other %+v", first, second)
+	}
+}
+
+// A recovery keeps only the lines that no disk of the other side has taken.
+func TestBugO1AMachineWhoseMetadataWasRecoveredStillHandsOverAgain(t *testing.T) {
+	if isolate.KnownBug(t) {
+		return
+	}
+	old, recovered, successor := emptyAccount(1), emptyAccount(2), emptyAccount(3)
+	takeMail(t, old, 1)
+	changes, through := old.Outbox(old.Stored, 1000)
+	old.Bequeath(through, changes[len(changes)-1].Position)
+	recovered.Recover(old.Ledger, nil, 0, 0)
+	recovered.Reclaim()
+	changes, _ = recovered.Outbox(recovered.Stored, 1000)
+	if successor.Inherit(changes); successor.Messages != 1 {
+		t.Error("the pair lacks mail that the replaced machine still has")
+	}
+}

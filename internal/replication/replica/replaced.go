@@ -23,6 +23,7 @@ import (
 // machine.go). So it visits the other side, sends its hello, and is answered no, or with a dismissal. After that it hands over its log:
 // a bequest and the bodies that it needs, which the host answers with yes once they are durable, and then the next.
 // Facts cross before bodies, so the host may also lack bodies for facts that it has confirmed. Those it is offered, and picks from.
+// The host's disk may be lost before the successor has any of that. So each visit asks whether it has still heard what it took.
 
 const replacedAdvice = "this machine has been replaced by another: deferring deliveries, answering no IMAP, and handing over the mail that only it has. " +
 	"Switch it off when `twinbox status` says so, or see `twinbox reinstate`"
@@ -56,6 +57,8 @@ type bequest struct {
 	clock clock.Record
 	// former, in place of all those, says that the machine was late and has handed over all its mail.
 	former *protocol.Disk
+	// taken, in place of them too, asks whether the host has heard the last line that the account has handed over.
+	taken *ledger.Position
 }
 
 // bodies returns those that follow the bequest, in order.
@@ -79,6 +82,7 @@ func (b *bequest) Code(c *codec.Coder) {
 	codec.List(c, 5, &b.unreadable)
 	codec.Nested(c, 20, &b.clock)
 	codec.Optional(c, 30, &b.former)
+	codec.Optional(c, 31, &b.taken)
 }
 
 type offered struct{ content mailbox.ContentID }
@@ -265,6 +269,9 @@ func (r *Replica) sendBody(v *peer.Visit, id mailbox.ContentID) error {
 func (r *Replica) bequeath(v *peer.Visit, name string) error {
 	a := r.acquire(name)
 	defer a.release()
+	if err := a.reclaimUnheard(v); err != nil {
+		return err
+	}
 	for {
 		b, through := bequest{account: name, clock: r.ReadClock().Record}, uint64(0)
 		ticket, err := a.step(func(s *state) {
@@ -272,7 +279,7 @@ func (r *Replica) bequeath(v *peer.Visit, name string) error {
 				b.changes, through = a.Outbox(a.Stored, bequestChanges)
 			}
 		})
-		if err != nil || through == 0 {
+		if err != nil || len(b.changes) == 0 {
 			return err
 		}
 		if err := r.store.Wait(ticket); err != nil {
@@ -284,11 +291,27 @@ func (r *Replica) bequeath(v *peer.Visit, name string) error {
 		if taken, err := hear(v); !taken {
 			return err
 		}
-		if ticket, err = a.step(func(*state) { a.Confirm(through) }); err != nil {
+		if ticket, err = a.step(func(*state) { a.Bequeath(through, b.changes[len(b.changes)-1].Position) }); err != nil {
 			return err
 		}
 		r.store.After(ticket, func() {})
 	}
+}
+
+// reclaimUnheard goes back to the start of what has been handed over, unless the host still has it. It passes over what it has heard.
+func (a *account) reclaimUnheard(v *peer.Visit) error {
+	var last ledger.Position
+	if _, err := a.step(func(*state) { last = a.Bequest.Last }); err != nil || last.Seq == 0 {
+		return err
+	}
+	if err := v.Send(codec.Append(nil, &bequest{account: a.name, taken: &last})); err != nil {
+		return err
+	}
+	if heard, err := hear(v); heard || err != nil {
+		return err
+	}
+	_, err := a.step(func(*state) { a.Reclaim() })
+	return err
 }
 
 func (r *Replica) sendBequest(v *peer.Visit, b bequest) error {
@@ -373,6 +396,8 @@ func (r *Replica) host(v *peer.Visit) {
 			err = codec.ErrMalformed
 		case b.former != nil:
 			taken, err = true, r.keepCopy(b.former)
+		case b.taken != nil:
+			r.nudge(b.account, func(a *account) { taken = a.Health() == merge.Sound && a.HasHeard(*b.taken) })
 		case len(b.offer) == 0:
 			taken, err = r.inherit(v, b)
 		case r.isSound(b.account):

@@ -76,7 +76,9 @@ func (a *account) step(work func(*state)) (_ store.Ticket, err error) {
 			err = a.setAside(panicked)
 		}
 	}()
-	a.load(s)
+	if a.load(s); !s.retired {
+		a.Reclaim() // a machine that has been reinstated hands over its log as any old disk does
+	}
 	bytes, repairs, mark, empty := a.Bytes, a.Repairs, a.Mark, a.Messages == 0
 	handoffs := a.Handoffs
 	setting := a.setting(s)

@@ -330,9 +330,6 @@ func TestALateDiskKnowsOfTheMovesSinceTheBackup(t *testing.T) {
 // The machine is told that its mail has been taken over as soon as one disk has it.
 func TestBugO1AReplacedMachineHandsOverAgainWhatOnlyALostDiskHadTaken(t *testing.T) {
 	skipIfRacing(t)
-	if isolate.KnownBug(t) {
-		return
-	}
 	t.Parallel()
 	story(t, func(r *rig) {
 		r.pair()
@@ -356,6 +353,73 @@ func TestBugO1AReplacedMachineHandsOverAgainWhatOnlyALostDiskHadTaken(t *testing
 			t.Error("the pair lacks mail that the replaced machine still has")
 		}
 	})
+}
+
+// Whether or not the successor had the mail when the host's disk was lost, the machine adds just what the pair never dealt with.
+func TestBugO1AHandOverAfterALostDiskRevivesAndDoublesNothing(t *testing.T) {
+	skipIfRacing(t)
+	t.Parallel()
+	for _, how := range []string{"passed on", "not passed on", "not passed on, and reinstated"} {
+		t.Run(how, func(t *testing.T) {
+			story(t, func(r *rig) {
+				r.pair()
+				r.part()
+				h := r.sides[b].Open("u0")
+				for _, name := range []string{"deleted", "kept"} {
+					body, err := r.sides[b].Receive(t.Context(), strings.NewReader(name+"\n"))
+					r.must(err)
+					_, err = h.Append(t.Context(), mailbox.Inbox, mailbox.Quota{}, backend.NewMessage{Body: body})
+					body.Release()
+					r.must(err)
+				}
+				h.Close()
+				old := r.image(b, 100)
+				r.restart(b, vfs.NewCrashableMem())
+				r.wire.repair()
+				r.settle()
+				successor := r.sides[b].disk
+				handOver := func() {
+					r.restart(b, old)
+					time.Sleep(time.Minute)
+				}
+				replaceHost := func() {
+					r.restore(a, vfs.NewCrashableMem())
+					r.restart(b, successor)
+					r.start(a)
+					r.settle()
+				}
+				handOver()
+				if how == "passed on" {
+					r.restart(b, successor)
+					r.settle()
+					deleteDraft(r, "deleted")
+				}
+				replaceHost()
+				if how == "not passed on, and reinstated" {
+					r.stop(a)
+					r.restart(b, old)
+					r.must(r.sides[b].Reinstate())
+					r.start(a)
+					r.awaitLink()
+					r.settle()
+					expectDrafts(r, "in the end", "deleted", "kept")
+					return
+				}
+				handOver()
+				r.restart(b, successor)
+				r.settle()
+				if how != "passed on" {
+					expectDrafts(r, "after the second hand-over", "deleted", "kept")
+					deleteDraft(r, "deleted")
+				}
+				replaceHost()
+				handOver()
+				r.restart(b, successor)
+				r.settle()
+				expectDrafts(r, "in the end", "kept")
+			})
+		})
+	}
 }
 
 // Side b's machine had no reason to think that its peer lacked anything.

@@ -1,0 +1,40 @@
+package ledger
+
+import "twinbox.dev/twinbox/internal/core/codec"
+
+// Bequest is the part of its log that a replaced machine has handed over. One disk took that, and may be lost
+// before its peer has it. The machine agrees on nothing more, so its log stays whole, and it can offer those lines again.
+type Bequest struct {
+	After uint64   // where Stored stood before
+	Last  Position // the last line, or zero if there is none
+}
+
+// Code implements codec.Record.
+func (b *Bequest) Code(c *codec.Coder) {
+	codec.Int(c, 1, &b.After)
+	codec.Nested(c, 2, &b.Last)
+}
+
+// Bequeath is Confirm for a replaced machine. last is the last line that it has handed over.
+func (l *Ledger) Bequeath(seq uint64, last Position) {
+	if l.Bequest.Last.Seq == 0 {
+		l.Bequest.After = l.Stored
+	}
+	l.Bequest.Last = last
+	l.Confirm(seq)
+}
+
+// Reclaim counts all that has been bequeathed as still to be stored.
+func (l *Ledger) Reclaim() {
+	if l.Bequest.Last.Seq == 0 {
+		return
+	}
+	after := max(l.Bequest.After, l.Covered)
+	l.Log(after, func(ch *Change) bool {
+		if ch.Own && ch.Seq <= l.Stored {
+			l.Backlog.Add(ch, +1)
+		}
+		return ch.Seq < l.Stored
+	})
+	l.Stored, l.Bequest = after, Bequest{}
+}
