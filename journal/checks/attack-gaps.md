@@ -28,3 +28,8 @@ Not tried: a fleet, a late disk with an erased account (only read), and damage t
 | The mutation rows | Those that changed take out the same rules, in their new words. |
 
 Seed 773007809 was the judge's fault, and no loss. A client's EXPUNGE took a `\Deleted` message that was hidden for its lost body. On the commit at which it failed, it passes with only the judge's later cure.
+
+## A second look
+By somebody else, at the fix for snapshots. Two variants still emptied a right disk, and are fixed: many starts of the snapshot's server, and snapshots of both machines at once, followed by a new disk. See [O9](../bugs/O9-right-disks-emptied.md).
+Both were seen to lose mail before the fix. 500 random histories of restarts, empty disks, old copies and pairs of backups ended with the same mail and the same number of gaps with it as without.
+The 250 that always had a sound side lost nothing, revived nothing and had no gap. That was a scratch test, and the new fix has had no other reader.

@@ -33,3 +33,8 @@ Four remainders have tests that are expected to fail: one each of K1, K2, K9 and
 - The check for leftover tombstones is looser: after a birth it allows all that are marked unheard, or pinned and not delivered. The new rules need that, and it guards only space.
   A mark on a later deletion would still show as revived mail.
 - The split of K9's test keeps all its cases.
+
+## A second look
+- **K9:** the witness can't outgrow its sector. It has at most 16 epochs and a fixed array of withdrawals, and its test fills every field, with 2^42 syncs in each epoch.
+  Twenty withdrawals in one outage held. With 21 a UID came back, as K9 says: that now has a test, which is expected to fail.
+- **F12, L5, K2:** only read, and nothing found. L5's changed unit test and the changed mutation ask the same as before.

@@ -28,3 +28,6 @@ The wait is now 250 ms, after which one disk is allowed (limit 1). So the 250 ca
 
 It now holds the link up for less than `peer.wait`: for 200 ms, and for the old 500 ms with a wait of 1 s. Each is run with signals held up too, and with signals crossing.
 It passed 120 runs of 120. With a side that doesn't wait while it lacks a backlog's bodies, all eight cases failed, twice of twice. **Somebody else should check this one.**
+
+## A second look
+The later fixes of R12 and Z12 were only read, and nothing was found. The replaced test above was not part of this look.

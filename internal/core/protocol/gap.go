@@ -21,7 +21,9 @@ import (
 // How many of each a pair remembers.
 const (
 	maxGaps = 32
-	maxEnds = 64
+	maxEnds = 256
+	// maxRestarts is for the ends of one disk at one rebuild, so that a server which fails at every start can't crowd out the others.
+	maxRestarts = 64
 )
 
 // Cause says what made a gap.
@@ -334,11 +336,12 @@ func stillComing(kept []Copy, a, b party) (left []Copy) {
 func meetEnds(a, b party) (ends History) {
 	all := slices.Concat(a.Gaps.Ends, b.Gaps.Ends)
 	for _, p := range [...][2]party{{a, b}, {b, a}} {
+		if p[0].old && p[1].sound() {
+			// If it is a snapshot, or the lost disk was one, the real disk went further in one of these.
+			all = slices.Concat(all, p[1].PeerEnds, p[1].endedSinceMeeting())
+		}
 		if known := p[1].PeerPosition(); p[0].old && known.Epoch != 0 {
 			all = append(all, known)
-		}
-		if p[0].old && p[1].sound() {
-			all = append(all, p[1].endedSinceMeeting()...) // if it is a snapshot, the real disk went further in one of them
 		}
 	}
 	for _, end := range all {
@@ -354,12 +357,27 @@ func meetEnds(a, b party) (ends History) {
 	return ends[max(0, len(ends)-maxEnds):]
 }
 
-// endedSinceMeeting returns the epochs that a restart has ended since the disk last met a peer.
+// endedSinceMeeting returns the epochs that a restart has ended since the disk last met a peer. Of too many, it returns the first and the last.
 func (d *Disk) endedSinceMeeting() History {
-	if i := slices.IndexFunc(d.Epochs, func(e ledger.Position) bool { return e.Epoch == d.Gaps.MetIn }); i >= 0 {
-		return d.Epochs[i : len(d.Epochs)-1]
+	i := slices.IndexFunc(d.Epochs, func(e ledger.Position) bool { return e.Epoch == d.Gaps.MetIn })
+	if i < 0 {
+		return nil
 	}
-	return nil
+	ended := d.Epochs[i : len(d.Epochs)-1]
+	if len(ended) > maxRestarts {
+		return slices.Concat(ended[:maxRestarts/2], ended[len(ended)-maxRestarts/2:])
+	}
+	return ended
+}
+
+// latestEnds returns the last epochs that a restart has ended, but for those that the disk has only by a rebuild.
+func (d *Disk) latestEnds() (ends History) {
+	for _, e := range d.Epochs[max(0, len(d.Epochs)-1-maxRestarts) : len(d.Epochs)-1] {
+		if e.Seq != math.MaxUint64 {
+			ends = append(ends, e)
+		}
+	}
+	return ends
 }
 
 func (h History) endsBefore(p ledger.Position) bool {

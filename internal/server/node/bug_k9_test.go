@@ -5,6 +5,7 @@ package node_test
 // below the UIDNEXT that those clients saw. Nobody deleted it, and a client that follows UIDNEXT, as mbsync does, never fetches it again.
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -53,6 +54,32 @@ func TestBugK9AUIDThatAReplacedMachineHadWithdrawnNeverComesBack(t *testing.T) {
 	}
 	t.Parallel()
 	k9Play(t, []k9Case{{"the witness is lost too", func(r *rig) { r.restart(b, vfs.NewCrashableMem()) }}})
+}
+
+// The witness has room for the last twenty.
+func TestBugK9NoneOfManyUIDsThatAReplacedDiskHadWithdrawnComesBack(t *testing.T) {
+	skipIfRacing(t)
+	if isolate.KnownBug(t) {
+		return
+	}
+	t.Parallel()
+	story(t, func(r *rig) {
+		const rotten = 21
+		r.pair()
+		for i := range rotten {
+			r.must(r.send(a, "u0", fmt.Sprintf("rotten %02d", i), 2000))
+		}
+		r.settle()
+		r.part()
+		for i := range rotten {
+			r.damageBody(b, "u0", fmt.Sprintf("rotten %02d", i))
+		}
+		r.readWhatIsLeft(b, "u0")
+		r.restore(b, vfs.NewCrashableMem())
+		r.start(b)
+		r.wire.repair()
+		r.converge()
+	})
 }
 
 type k9Case struct {

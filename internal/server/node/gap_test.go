@@ -248,6 +248,62 @@ func TestBugO9ASnapshotThatPassedForSoundNeverCoversARightDisk(t *testing.T) {
 	}
 }
 
+// Each start of a server that can't stay up ends an epoch. Those must not crowd out the ends that give the snapshot away.
+func TestBugO9ASnapshotThatHasStartedManyTimesCoversNoRightDisk(t *testing.T) {
+	skipIfRacing(t)
+	t.Parallel()
+	for side := range 2 {
+		t.Run(fmt.Sprint("side ", side, " comes"), func(t *testing.T) {
+			story(t, func(r *rig) {
+				r.pair()
+				saveDraft(r, "early")
+				snapshot := r.image(b, 100)
+				saveDraft(r, "late")
+				r.stop(a)
+				r.stop(b)
+				right := r.image(side, 100)
+				for range 300 {
+					r.restart(b, snapshot)
+				}
+				putBack(r, a, vfs.NewCrashableMem())
+				saveDraft(r, "meanwhile")
+				putBack(r, b, vfs.NewCrashableMem())
+				putBack(r, side, right)
+				expectDrafts(r, "in the end", "early", "late", "meanwhile")
+			})
+		})
+	}
+}
+
+// Snapshots of both machines from one moment agree with each other, so nobody is old at their meeting.
+func TestBugO9TwoSnapshotsAndThenANewDiskCoverNoRightDisk(t *testing.T) {
+	t.Parallel()
+	for side := range 2 {
+		for _, replaced := range [][]int{{a}, {b}, {a, b}, {b, a}} {
+			t.Run(fmt.Sprint("new disks on ", replaced, ", side ", side, " comes"), func(t *testing.T) {
+				story(t, func(r *rig) {
+					r.pair()
+					saveDraft(r, "early")
+					ofA, ofB := r.image(a, 100), r.image(b, 100)
+					saveDraft(r, "late")
+					r.stop(a)
+					r.stop(b)
+					right := r.image(side, 100)
+					r.restart(a, ofA)
+					r.restart(b, ofB)
+					r.settle()
+					saveDraft(r, "meanwhile")
+					for _, lost := range replaced {
+						putBack(r, lost, vfs.NewCrashableMem())
+					}
+					putBack(r, side, right)
+					expectDrafts(r, "in the end", "early", "late", "meanwhile")
+				})
+			})
+		}
+	}
+}
+
 // Side b's backup knew less of a than a's own did. That must not make a disk from between them look later than all that the pair has had.
 func TestBugO9ADiskThatOneGapCoveredRevivesNothingAfterTheNext(t *testing.T) {
 	t.Parallel()
