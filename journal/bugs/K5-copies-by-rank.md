@@ -14,3 +14,6 @@
   That costs a read for each delivery that crosses, and a client of the side that filed the dropped copy sees one message go and another come. If a client had moved either, both stay, as any copies in two folders do.
   Also, each pass of a move carried a week's memos, even in the freeze. Now it carries only the new ones.
   The frozen pass still reads them all on the old pair.
+- **Second attack:** only the side that filed a double dropped it. So if the link ended just then, the other showed both, and a user who deleted the wrong one lost both.
+  Now each side drops it as soon as it has both, and the drop doesn't overtake a copy of the one that is kept (doubles_test.go in `merge`).
+  That costs 16 bytes in a filtered copy of `user+Folder@` mail (tag 42). A twin that is renamed while the peer merges it no longer keeps its double: the mail is then in the other twin only.

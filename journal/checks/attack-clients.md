@@ -34,3 +34,8 @@ By somebody who wrote none of them: U10 N6 U1 P1 U4 I2 I4 I5 R5 P2 M4 U2 U5 U3 X
 - Both `condstore.txt`: the same flag, UID and modseq are demanded, in a response after the body's.
 - `TestBugN6AVeryLongChain...` reads each copy for the peer, since only those count towards the limit now.
 - `TestBugI2MailThatACrash...` is no longer expected to fail, and also demands the first message, and CONDSTORE.
+
+## A second look
+Read, with their packages' tests run again; no new tests. Nothing was found in I2's marking after sending, U4's ranges, N6's count of a chain, or N1's glossary.
+- Both `condstore.txt` are as strict: they demand the same flag, UID and modseq, and now that the body's response has no flag.
+- `Disk.PeerCovers` holds for an upgrade. It doesn't recall a handoff that is already in the log, so a peer that goes back to 101206c before that has crossed would file the copy twice. This was read, not run.

@@ -31,3 +31,12 @@ With their fixes taken out, the tests of K4, X2 and I1 fail (I1's by not ending)
 ## Tests that this attack changed
 The judge lets a poured copy go, and its flags pass on, only if the same delivery has a copy in the lower twin. `TestBugN7AForgedLoopSkipsNoScript` makes its loop with a real seal,
 as the forged field now stops nothing. The test of a redirect's header expects the seal too.
+
+## A second look
+- **K5 lost mail, and is fixed.** The side that had not filed a double showed both copies until the peer's drop came. Deleting the one that the peer kept lost both. Now each side drops the double at once.
+  Both copies share one body, so a kept copy never lacks a body that its double has.
+- **Not tested:** if a client has moved the kept copy while the peer's drop is on its way, it can for that while see both, in two folders.
+- **The judge was too loose.** It let a double go even if the kept copy was nowhere, and now demands that this is shown or was deleted. It still can't tell whether that deletion's client had been shown both, so only `merge`'s test guards that.
+- **The simulator, bent** so that every seed files letters in twins and meddles with them: the judge then fails a double that a client moved while the peer dropped it, and that is rightly rescued (3% of seeds before this fix, 7% after).
+  With that one rescue allowed for, 4,000 seeds passed. The judge in the tree makes no such allowance.
+- **N7's seal** was only read, and nothing was found.

@@ -36,6 +36,8 @@ type Message struct {
 	Unheard Stamp
 	// Repeats is the identity of its delivery, if that was taken: the same mail had come before, over a retry window earlier.
 	Repeats ID
+	// StandsFor is the identity of its delivery, if it is a script's copy of mail for user+Folder@. A side with no script files that mail under it.
+	StandsFor ID
 	// Losses counts the losses of its last body and the repairs, so it is odd while there is none.
 	Losses uint32
 	// UIDL is what POP3 clients know it by, if that isn't its identity: it was imported, rescued or restored.
@@ -129,6 +131,7 @@ func (m *Message) Code(c *codec.Coder) {
 	codec.String(c, 25, &m.UIDL)
 	codec.Optional(c, 40, &m.Post)
 	codec.Optional(c, 41, &m.Handoff)
+	codec.Array(c, 42, m.StandsFor[:])
 }
 
 // Folder is the fact of a folder.

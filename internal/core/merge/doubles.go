@@ -13,7 +13,8 @@ import (
 //   - They have filed it in twins, which are then merged. The copy that was poured is the double.
 //   - It was for user+Folder@, and only one side ran a script. That side's copy is the double.
 //
-// The side that filed the double drops it, as only that side knows all that has become of it, and of its folder.
+// Each side drops the double as soon as it has both. One that showed both would invite its user to delete the copy that the peer keeps.
+// If that copy has been deleted already, only the side that filed the double drops it: the deletion has then crossed in its turn.
 // Two copies can't each be dropped for the other: the one that is kept has the delivery's own identity, or the lower folder's.
 
 // dropDoublesIn is for a folder that a twin has been poured into.
@@ -43,6 +44,16 @@ func (a *Account) dropDoubles(kept *ledger.Message) {
 	}
 }
 
+// dropIfDouble is for a script's copy that has come from the peer.
+func (a *Account) dropIfDouble(m *ledger.Message) {
+	if m.StandsFor == (mailbox.ID{}) {
+		return
+	}
+	if kept := a.Delivered(m.StandsFor); kept != nil {
+		a.dropDoubles(kept)
+	}
+}
+
 // asFiled reports whether a message was delivered to a folder, and no client has moved it.
 func asFiled(m *ledger.Message) bool {
 	return m != nil && m.Delivered && m.Folder != 0 && m.LastMove() == 0
@@ -50,13 +61,17 @@ func asFiled(m *ledger.Message) bool {
 
 // dropDouble leaves its flags to the copy that is kept.
 func (a *Account) dropDouble(double, kept *ledger.Message) {
-	if !asFiled(double) || !double.In(kept.Folder) || double.Arrived.Side() != a.Self.Side {
+	if !asFiled(double) || !double.In(kept.Folder) {
 		return
 	}
+	filedHere := double.Arrived.Side() == a.Self.Side
+	if kept.Lost() || kept.Gone && !filedHere {
+		return
+	}
+	if !filedHere { // the peer may have only the double yet; see order.go
+		a.NoteOriginals(kept, append(slices.Clip(kept.Originals), double.ID))
+	}
 	if !kept.Gone {
-		if kept.Lost() {
-			return
-		}
 		flagged := kept.Message
 		flagged.Flags = slices.DeleteFunc(slices.Clone(double.Flags), func(f mailbox.Flag) bool { return f.Name == mailbox.Deleted })
 		if merged, changed := mergeMessage(kept.Message, flagged); changed {

@@ -126,6 +126,9 @@ func (a *Account) copyParts(delivery mailbox.ID, to mailbox.Recipient, mail Mail
 		if c := (part{mailbox.Message{ID: a.copyID(delivery, to, p.folder), Folder: p.folder}, mail}); c.ID == delivery {
 			own = append(own, c)
 		} else {
+			if to.Detail != "" {
+				c.StandsFor = delivery
+			}
 			others = append(others, c)
 		}
 	}

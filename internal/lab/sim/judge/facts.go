@@ -252,7 +252,8 @@ func (j *Account) Converged(a, b Copy) {
 		}
 	}
 	for _, m := range j.order {
-		if !found[m.id] && len(m.deletions) == 0 && !slices.ContainsFunc(j.order, func(kept *message) bool { return j.doubles(m, kept) }) && (m.taken && m.held || slices.ContainsFunc(m.acked, func(c *Change) bool { return c.acked != 0 })) {
+		standsIn := func(kept *message) bool { return j.doubles(m, kept) && (found[kept.id] || len(kept.deletions) > 0) }
+		if !found[m.id] && len(m.deletions) == 0 && !slices.ContainsFunc(j.order, standsIn) && (m.taken && m.held || slices.ContainsFunc(m.acked, func(c *Change) bool { return c.acked != 0 })) {
 			j.fail(Mail, Lost, "%s is in no folder", Short(m.id))
 		}
 		j.checkRescued(m, found)
