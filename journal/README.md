@@ -72,3 +72,4 @@ Where a page says L1 to L12, it means the first design's limits, which have beco
 | [Packages, reloads and upgrades](releasing.md) | What a release holds, what SIGHUP applies, and moving in from before 1.0. |
 | [The simulator](simulator.md) | The rules under seeded faults, and the bugs that it found. |
 | [The history checker](history-checker.md) | Holding what clients saw to the promises. |
+| [What the fixes cost](cost-of-the-fixes.md) | Steady load and a catch-up, before and after the review's bugs were fixed. |

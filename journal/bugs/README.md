@@ -80,7 +80,9 @@ With `TWINBOX_KNOWN_BUGS=fail` that test fails as any other does.
 | [N6](N6-copies-of-copies.md) | fixed | COPY and EXPUNGE twice, or between accounts, lost old mail with one disk |
 | [N7](N7-stuck-redirects-and-forged-loops.md) | fixed | a redirect that always got 4xx was never given up, and a forged X-Sieve-Redirected-From skipped all later scripts |
 | [N8](N8-files-and-empty-backups.md) | fixed | Pebble panicked when files ran out, a nearly empty backup became "the newest", and a side with no room was "ready" |
+| [N9](N9-three-uids-behind-a-backlog.md) | partly fixed | behind a backlog on a flapping link, much of a busy folder's mail gets three UIDs |
 | [N10](N10-a-burst-ends-a-narrow-link.md) | partly fixed | at 16 KB/s a backlog sometimes ended the link |
+| [N11](N11-a-stale-open-and-a-redirect-sent-twice.md) | fixed | one stale open in a full catch-up, and one redirect that was sent twice |
 | [O1](O1-source-lost-in-a-rebuild.md) | partly fixed | the only whole disk was emptied after it had been away during a rebuild |
 | [O2](O2-planned-change-of-disk.md) | fixed | The planned change of a disk dropped a message that had had its 250 |
 | [O3](O3-removal-by-a-slow-clock.md) | fixed | one clock that was behind had a removed account erased at once |

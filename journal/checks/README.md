@@ -21,3 +21,4 @@ What was checked, by whom, and what they found. Each page is true of the commit 
 | [The promises, frozen](PROMISES.md) | What 101206c promised. [test/check](../../test/check/README.md) holds a running pair to that list. |
 | Attacks on the fixes for [its bugs](../bugs/README.md) | By others than their authors: [links](attack-leases.md), [IMAP](attack-clients.md), [unsound disks](attack-gaps.md), [late disks](attack-late-disks.md), [storage](attack-storage.md), [names](attack-names.md), [filters](attack-filters.md) and [commands](attack-commands.md). |
 | [The tests that those changed](changed-tests-last-round.md) | Whether each is as strict as before. |
+| [The promises, after the first fixes](after-the-first-fixes.md) | Every run, the two bugs that they found, and what still breaks. |
