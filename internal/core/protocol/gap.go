@@ -18,13 +18,8 @@ import (
 //
 // The mail that crosses a gap is pinned, so that what users delete afterwards stays deleted. See merge's pinned.go.
 
-// How many of each a pair remembers.
-const (
-	maxGaps = 32
-	maxEnds = 256
-	// maxRestarts is for the ends of one disk at one rebuild, so that a server which fails at every start can't crowd out the others.
-	maxRestarts = 64
-)
+// maxGaps is how many a pair remembers.
+const maxGaps = 32
 
 // Cause says what made a gap.
 type Cause uint8
@@ -332,7 +327,7 @@ func stillComing(kept []Copy, a, b party) (left []Copy) {
 	return left
 }
 
-// meetEnds returns the Ends that both sides know from now on.
+// meetEnds returns the Ends that both sides know from now on. None is ever dropped, as any may be the one that gives a snapshot away.
 func meetEnds(a, b party) (ends History) {
 	all := slices.Concat(a.Gaps.Ends, b.Gaps.Ends)
 	for _, p := range [...][2]party{{a, b}, {b, a}} {
@@ -344,35 +339,32 @@ func meetEnds(a, b party) (ends History) {
 			all = append(all, known)
 		}
 	}
+	at := make(map[uint64]int, len(all))
 	for _, end := range all {
 		if end.Epoch == a.Position().Epoch || end.Epoch == b.Position().Epoch {
 			end.Seq = math.MaxUint64 // it goes on
 		}
-		if i := slices.IndexFunc(ends, func(e ledger.Position) bool { return e.Epoch == end.Epoch }); i >= 0 {
+		if i, seen := at[end.Epoch]; seen {
 			ends[i].Seq = max(ends[i].Seq, end.Seq)
 		} else {
+			at[end.Epoch] = len(ends)
 			ends = append(ends, end)
 		}
 	}
-	return ends[max(0, len(ends)-maxEnds):]
+	return ends
 }
 
-// endedSinceMeeting returns the epochs that a restart has ended since the disk last met a peer. Of too many, it returns the first and the last.
+// endedSinceMeeting returns the epochs that a restart has ended since the disk last met a peer.
 func (d *Disk) endedSinceMeeting() History {
-	i := slices.IndexFunc(d.Epochs, func(e ledger.Position) bool { return e.Epoch == d.Gaps.MetIn })
-	if i < 0 {
-		return nil
+	if i := slices.IndexFunc(d.Epochs, func(e ledger.Position) bool { return e.Epoch == d.Gaps.MetIn }); i >= 0 {
+		return d.Epochs[i : len(d.Epochs)-1]
 	}
-	ended := d.Epochs[i : len(d.Epochs)-1]
-	if len(ended) > maxRestarts {
-		return slices.Concat(ended[:maxRestarts/2], ended[len(ended)-maxRestarts/2:])
-	}
-	return ended
+	return nil
 }
 
-// latestEnds returns the last epochs that a restart has ended, but for those that the disk has only by a rebuild.
-func (d *Disk) latestEnds() (ends History) {
-	for _, e := range d.Epochs[max(0, len(d.Epochs)-1-maxRestarts) : len(d.Epochs)-1] {
+// ownEnds returns the epochs that a restart has ended, but for those that the disk has only by a rebuild.
+func (d *Disk) ownEnds() (ends History) {
+	for _, e := range d.Epochs[:len(d.Epochs)-1] {
 		if e.Seq != math.MaxUint64 {
 			ends = append(ends, e)
 		}

@@ -1,0 +1,9 @@
+# Q3: snapshots of both machines, and then 65 starts of one, still had a right disk emptied
+
+**Fixed.**
+
+- **Showed:** by reading [O9](O9-right-disks-emptied.md)'s last fix, and then in a test. Both machines went back to snapshots, b started 65 times and later had a new disk, and a's right disk came. It was emptied, and what only it had was lost. With 64 starts it was kept.
+- **Cause:** a disk kept where only its peer's last 64 epochs had ended, and the pair only 256 such ends. The one that gave the snapshot away was older.
+- **Fix:** no end is dropped. A disk already kept every epoch of both sides.
+- **Cost:** the disk's record, which each sync writes and each hello carries, grew with each start before. Now it grows by one more position for each start of the peer, and after a rebuild by one more for each start of either side. That was not measured. No new tag.
+- **Test:** `TestBugQ3...` (`node`), with 300 starts. The fix has had no second reader.
