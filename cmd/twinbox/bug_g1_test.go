@@ -3,7 +3,10 @@ package main
 // A command whose change waits for room on the disk can't be cut off, and a stop waited for it for ever.
 
 import (
+	"bufio"
+	"encoding/base64"
 	"fmt"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -73,6 +76,34 @@ func TestBugG1AStopEndsThoughACommandWaitsForRoom(t *testing.T) {
 	must.Await(t, "a leaves its clients to b", answers(p.A, http.StatusServiceUnavailable))
 	must.Succeed(t, p.B.Stop())
 	must.Await(t, "a is ready, as the only side", answers(p.A, http.StatusOK))
+
+	if err := p.A.Stop(); err != nil && !strings.Contains(p.A.Log(), "gave up waiting for the disk") {
+		t.Error(err)
+	}
+}
+
+// A pipe in place of the accounts file stands for a disk that hangs.
+func TestBugG1AStopEndsThoughALoginFromPostfixHangs(t *testing.T) {
+	t.Parallel()
+	p := pairtest.New(t, pair.Options{})
+	defer p.B.Kill()
+	defer p.A.Kill()
+	config := must.Get(os.ReadFile(p.A.ConfigFile))(t)
+	must.Succeed(t, os.WriteFile(p.A.ConfigFile, fmt.Appendf(nil, "sasl.listen = '%s'\n%s", p.A.POP3, config), 0o600))
+	pairtest.Link(t, p)
+	conn := must.Get(net.Dial("tcp", p.A.POP3))(t)
+	defer conn.Close()
+
+	must.Succeed(t, unix.Mkfifo(p.Accounts+".pipe", 0o600))
+	pipe := must.Get(os.OpenFile(p.Accounts+".pipe", os.O_RDWR, 0))(t)
+	defer pipe.Close()
+	must.Succeed(t, os.Rename(p.Accounts+".pipe", p.Accounts))
+
+	// The challenge of the first login shows that the server has read the second.
+	login := base64.StdEncoding.EncodeToString([]byte("\x00nobody@example.test\x00secret"))
+	must.Get(fmt.Fprintf(conn, "AUTH\t1\tLOGIN\tservice=smtp\nAUTH\t2\tPLAIN\tservice=smtp\tresp=%s\n", login))(t)
+	for in := bufio.NewReader(conn); !strings.HasPrefix(must.Get(in.ReadString('\n'))(t), "CONT"); {
+	}
 
 	if err := p.A.Stop(); err != nil && !strings.Contains(p.A.Log(), "gave up waiting for the disk") {
 		t.Error(err)

@@ -56,9 +56,9 @@ func (s *Server) testimony(ctx context.Context) (t protocol.Testimony, heard boo
 
 // joinFleet keeps the share and the directory's witness up to date, until leave is called.
 // heard says whether the node has been opened with the directory's testimony.
-func (s *Server) joinFleet(n *node.Node, heard bool) (refuted <-chan struct{}, leave func()) {
+func (s *Server) joinFleet(n *node.Node, heard bool) (refuted <-chan struct{}, leave func(patience time.Duration)) {
 	if s.directory == nil {
-		return nil, func() {}
+		return nil, func(time.Duration) {}
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	found := make(chan struct{})
@@ -89,9 +89,12 @@ func (s *Server) joinFleet(n *node.Node, heard bool) (refuted <-chan struct{}, l
 		}
 		s.keepTestifying(ctx, n)
 	})
-	return found, func() {
+	return found, func(patience time.Duration) {
 		cancel()
-		work.Wait()
+		// The last testimony gets its time, however late it is.
+		if unlessStopped(ctx, max(patience, 2*witnessPatience), func() error { work.Wait(); return nil }) != nil {
+			s.log.Warn("gave up waiting for a move, or for the copy of the directory to be saved: the next start goes on from there")
+		}
 	}
 }
 

@@ -38,7 +38,7 @@ import (
 const (
 	// stopPatience is how long commands that are under way may take, once we are told to stop.
 	stopPatience = 3 * time.Second
-	// exitPatience is how long the whole stop may take. The shipped systemd unit allows 30 s.
+	// exitPatience is how long a stop waits for the disk. The last words to the directory and the logs can add 4 s, and the shipped systemd unit allows 30 s.
 	exitPatience = 25 * time.Second
 )
 
@@ -137,7 +137,8 @@ func (s *Server) Run(ctx context.Context) error {
 	}
 	s.mover = s.newMover(n)
 	refuted, leaveFleet := s.joinFleet(n, heard)
-	defer leaveFleet()
+	var exitBy time.Time // zero unless the stop is an orderly one
+	defer func() { leaveFleet(time.Until(exitBy)) }()
 	defer s.watch(n)()
 	stopMailLog := s.keepMailLog(n)
 	defer stopMailLog()
@@ -147,7 +148,6 @@ func (s *Server) Run(ctx context.Context) error {
 	stopExpiring := s.keepExpiring(n)
 	defer stopExpiring()
 	stopPostfix := s.servePostfix(ports, lmtpServer)
-	defer stopPostfix()
 	pop3Server := s.servePOP3(ports.pop3, n)
 	stopSieve := s.serveSieve(ports, n)
 	defer stopSieve()
@@ -176,6 +176,7 @@ func (s *Server) Run(ctx context.Context) error {
 
 	// Clients go first: the node hands back its lease, after which it may show nothing.
 	s.log.Info("stopping")
+	exitBy = time.Now().Add(exitPatience)
 	patience, cancel := context.WithTimeout(context.Background(), stopPatience)
 	defer cancel()
 	var stopping sync.WaitGroup

@@ -6,4 +6,4 @@
 - **Cause:** a disk kept where only its peer's last 64 epochs had ended, and the pair only 256 such ends. The one that gave the snapshot away was older.
 - **Fix:** no end is dropped. A disk already kept every epoch of both sides.
 - **Cost:** the disk's record, which each sync writes and each hello carries, grew with each start before. Now it grows by one more position for each start of the peer, and after a rebuild by one more for each start of either side. That was not measured. No new tag.
-- **Test:** `TestBugQ3...` (`node`), with 300 starts. The fix has had no second reader.
+- **Test:** `TestBugQ3...` (`node`), with 300 starts. `TestBugO9SnapshotsFromManyStarts...`, by somebody else, goes past each of the two old limits. Both its cases lost mail before this fix, and pass with it.

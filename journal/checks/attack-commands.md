@@ -43,6 +43,6 @@ By a third person. Two fixes broke against a real Dovecot. Both are mended, each
 
 An ordinary repeated import, after a user has deleted an unsubscribed folder with mail and done nothing else, exits with 1 where 101206c followed it.
 That stays: IMAP shows the same of a source from before that folder, and a changed flag or modseq would be no proof, as a lagging replica has those too.
-A source that itself lists its inbox under a second name, as Dovecot does with `prefix = Mail/`, has both imported.
+A source that itself lists its inbox under a second name, as Dovecot does with `prefix = Mail/`, had both imported. That is [C2](../bugs/C2-inbox-imported-twice.md), fixed since.
 
 M1, L11, S6, S7 and S8 were only read, and the tests in `test/clients` and `cmd/twinbox` run. The tightened tests of F5, M5 and the clock were read, and are as strict as they are said to be.

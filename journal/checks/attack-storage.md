@@ -32,5 +32,5 @@ Not tried: the filling of the outbox's gaps in the middle of a move between pair
 - `scan_test.go` and `switch_test.go`: only a new result, and a helper. The review's tests have lost only their marks.
 
 ## A second look
-The later fixes of S3, K6, K12 and G1 were only read. No loss was found, and they loosened no test. One suspicion was not reproduced, and has no test: G1's limit doesn't cover what `Run` has deferred.
-A stop waits there for a fleet's mover and for Postfix's policy requests, so one of those that is stuck on a hung disk could leave the stop to systemd's 30 s.
+The later fixes of S3, K6, K12 and G1 were only read. No loss was found, and they loosened no test. One suspicion was later reproduced, and is fixed: G1's limit didn't cover what `Run` had deferred.
+A stop waited there for a fleet's work and for Postfix's requests, so one of those that was stuck on a hung disk left the stop to systemd's 30 s.

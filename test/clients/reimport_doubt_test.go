@@ -296,3 +296,30 @@ func TestBugL1AnOldDeletionIsNoSignThatTheSourceHasGoneOn(t *testing.T) {
 	importRefuses(t, source, p, "Later: ", "--replace")
 	expect(t, "Later", converged(t, p, user)["Later"].contents(), "3")
 }
+
+// With a Maildir, Dovecot also lists the inbox as the root of the user's namespace.
+func TestBugC2AnInboxThatIsListedTwiceIsImportedOnce(t *testing.T) {
+	t.Parallel()
+	const maildir = "mail_location = maildir:~/vmail/%u"
+	for name, config := range map[string]string{
+		"Mail":        maildir + "\nnamespace inbox {\nprefix = Mail/\n}\n",
+		"Mail, fs":    maildir + ":LAYOUT=fs\nnamespace inbox {\nprefix = Mail/\n}\n",
+		"Mail, sdbox": "mail_location = sdbox:~/vmail/%u\nnamespace inbox {\nprefix = Mail/\n}\n",
+		"INBOX":       maildir + "\nnamespace inbox {\nprefix = INBOX/\n}\n",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			prefix, _, _ := strings.Cut(name, ",")
+			source, p := dovecot(t, config), operated(t, stayLinked)
+			old := login(t, source, user)
+			old.append("INBOX", "", "1")
+			old.do("CREATE %s/Work", prefix)
+			old.append(prefix+"/Work", "", "2")
+			says(t, importFrom(t, source, p), "2 new messages")
+			says(t, importFrom(t, source, p), "0 new messages")
+			all := converged(t, p, user)
+			expect(t, "INBOX", all["INBOX"].contents(), "1")
+			expect(t, "Work", all["Work"].contents(), "2")
+		})
+	}
+}

@@ -304,6 +304,51 @@ func TestBugO9TwoSnapshotsAndThenANewDiskCoverNoRightDisk(t *testing.T) {
 	}
 }
 
+// The ends that give the snapshots away must outlast any number of later ones, or the right disk passes for a mere old one.
+func TestBugO9SnapshotsFromManyStartsAndRebuildsAgoCoverNoRightDisk(t *testing.T) {
+	skipIfRacing(t)
+	t.Parallel()
+	startOften := func(r *rig, side int) {
+		for range 70 {
+			r.restart(side, r.sides[side].disk)
+		}
+		r.awaitLink()
+		r.settle()
+	}
+	for name, goOn := range map[string]func(*rig){
+		"the peer's ends": func(r *rig) {
+			startOften(r, b)
+			putBack(r, b, vfs.NewCrashableMem())
+		},
+		"the pair's ends": func(r *rig) {
+			for range 6 {
+				putBack(r, b, vfs.NewCrashableMem())
+				startOften(r, b)
+			}
+			putBack(r, b, vfs.NewCrashableMem())
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			story(t, func(r *rig) {
+				r.pair()
+				saveDraft(r, "early")
+				ofA, ofB := r.image(a, 100), r.image(b, 100)
+				saveDraft(r, "late")
+				r.stop(a)
+				r.stop(b)
+				right := r.image(a, 100)
+				r.restart(a, ofA)
+				r.restart(b, ofB)
+				r.settle()
+				saveDraft(r, "meanwhile")
+				goOn(r)
+				putBack(r, a, right)
+				expectDrafts(r, "in the end", "early", "late", "meanwhile")
+			})
+		})
+	}
+}
+
 // Side b's backup knew less of a than a's own did. That must not make a disk from between them look later than all that the pair has had.
 func TestBugO9ADiskThatOneGapCoveredRevivesNothingAfterTheNext(t *testing.T) {
 	t.Parallel()
