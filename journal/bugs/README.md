@@ -9,6 +9,8 @@ With `TWINBOX_KNOWN_BUGS=fail` that test fails as any other does.
 | --- | --- | --- |
 | [C1](C1-import-misses-part-of-a-namespace.md) | fixed | an import left out a public namespace's root, and any namespace with `list = no`, with exit 0 |
 | [C2](C2-inbox-imported-twice.md) | fixed | an import brought the inbox twice from a Dovecot with `prefix = Mail/` |
+| [E1](E1-move-drops-a-copy.md) | fixed | moving an account deleted one of two copies that a client had put in one folder |
+| [E2](E2-flag-behind-a-lost-deletion.md) | open | a restored disk's flag change is skipped, though the peer never had it |
 | [F1](F1-key-of-a-renamed-account.md) | fixed | in a fleet, `account add` could give out a key that a renamed account had |
 | [F2](F2-keys-after-joining-a-fleet.md) | partly fixed | after a lone pair had joined a fleet, a name's next owner got the former owner's mail or rights |
 | [F3](F3-aliases-in-a-fleet.md) | fixed | in a fleet, aliases got 550 or NOTFOUND |

@@ -38,6 +38,8 @@ type Message struct {
 	Repeats ID
 	// StandsFor is the identity of its delivery, if it is a script's copy of mail for user+Folder@. A side with no script files that mail under it.
 	StandsFor ID
+	// Mirrored is set in a delivery that came with its account from another pair. Moves doesn't say whether a client had moved it there.
+	Mirrored bool
 	// Losses counts the losses of its last body and the repairs, so it is odd while there is none.
 	Losses uint32
 	// UIDL is what POP3 clients know it by, if that isn't its identity: it was imported, rescued or restored.
@@ -132,6 +134,7 @@ func (m *Message) Code(c *codec.Coder) {
 	codec.Optional(c, 40, &m.Post)
 	codec.Optional(c, 41, &m.Handoff)
 	codec.Array(c, 42, m.StandsFor[:])
+	codec.Bool(c, 43, &m.Mirrored)
 }
 
 // Folder is the fact of a folder.

@@ -54,9 +54,9 @@ func (a *Account) dropIfDouble(m *ledger.Message) {
 	}
 }
 
-// asFiled reports whether a message was delivered to a folder, and no client has moved it.
+// asFiled reports whether a message was delivered to a folder, and is known not to have been moved by a client.
 func asFiled(m *ledger.Message) bool {
-	return m != nil && m.Delivered && m.Folder != 0 && m.LastMove() == 0
+	return m != nil && m.Delivered && m.Folder != 0 && m.LastMove() == 0 && !m.Mirrored
 }
 
 // dropDouble leaves its flags to the copy that is kept.

@@ -91,3 +91,24 @@ func TestBugK5ADropDoesNotOvertakeTheCopyThatWasKept(t *testing.T) {
 		r.endsWithCopies(1)
 	})
 }
+
+// A client has put the double beside the copy that would be kept, so both are its own. Then the account goes to another pair.
+func TestBugE1CopiesThatAClientPutTogetherSurviveAMove(t *testing.T) {
+	eachDouble(t, func(r race, folder string) {
+		r.moveAll(r.b, folder, "Sent")
+		r.moveAll(r.a, folder, "Drafts")
+		r.endsWithCopies(2)
+		r.moveAll(r.a, "Sent", folder)
+		_, err := r.a.OpenName(folder) // the double gets the lower UID, and so crosses first
+		r.must(err)
+		r.moveAll(r.a, "Drafts", folder)
+		r.endsWithCopies(2)
+		_, err = r.a.OpenName(folder)
+		r.must(err)
+		next := newRace(r.T)
+		next.a.Vacate()
+		p, _ := r.a.Pack(next.a.Outline())
+		r.must(next.a.Mirror(p))
+		next.endsWithCopies(2)
+	})
+}

@@ -1,0 +1,28 @@
+package sim
+
+import (
+	"testing"
+
+	"twinbox.dev/twinbox/internal/lab/isolate"
+)
+
+func playSeed(t *testing.T, seed uint64) {
+	t.Helper()
+	if _, err := Run(seed, nil); err != nil {
+		t.Error(err)
+	}
+}
+
+// A client has put two copies of one delivery in one folder, and the account then moves.
+func TestBugE1AMoveKeepsBothCopiesOfADelivery(t *testing.T) {
+	playSeed(t, 410042697)
+	playSeed(t, 410061705)
+}
+
+// The link ends between a line that was left out and the deletion that stood for it, and the sender goes back to a backup.
+func TestBugE2AnOldDiskHandsOverItsDeletedMark(t *testing.T) {
+	if isolate.KnownBug(t) {
+		return
+	}
+	playSeed(t, 410046668)
+}
