@@ -62,3 +62,26 @@ With 10,000 or 20,000 mailboxes, five runs of the fixed tree (401, 403, 411, 412
 It was left as it is, since a narrow link must neither end nor renumber anything.
 
 **Not run:** `twinlab scenario`, the simulator's million seeds, `make mutations`, `twinlab bench bully`, the full catch-up, and the costs against 101206c. Nothing after d09dd41 was checked.
+
+## Once more, on 360fc89
+By somebody else again, with fresh seeds, beside the full CI (a load of 45 to 80), on a tmpfs. All 20 runs are below, and no seed was run twice. A run took 3 minutes, or as marked.
+**No run lost or doubled mail. One gave a wrong answer ([Q4](../bugs/Q4-a-recovery-miscounted-a-folder.md)), and reading found a loss ([Q3](../bugs/Q3-a-snapshot-behind-many-starts.md)). Both are fixed, by the checker, and nobody else has attacked those fixes.**
+
+| run | 360fc89 | with Q3's fix | with Q4's too |
+| --- | --- | --- | --- |
+| `test/check`, default | 511 **D9** | 521 **D9** | |
+| `all`, 4 min | 512 **D16** | 522 held | |
+| fast; `withdraw,flap` | 513 held | 523 held | |
+| bulk | 514 held | 524 held | |
+| lost and damaged disks, `withdraw`; 1 s lease | 515 held | 525 held | 542 held (100 s) |
+| `twinlab chaos --faults all` | 516 held | 526 held | |
+| the same, `--flood 200` | 517 **validity, renumbering** | 527 held | |
+| chaos with a flood and damaged metadata | | 531-534 held (100 s) | 541 held (90 s) |
+
+- **511, 521:** one message each had three UIDs. Each was being delivered as the link failed: [R11](../bugs/R11-three-uids.md).
+- **512:** ten commands waited about 3.1 s while a flapping link was silent again and again. That is taken for [R8](../bugs/R8-two-silences.md), by the times alone.
+- **517** is Q4. 531 to 534 were tries to show it again, with more logging, and half of them with lost disks too.
+
+**A second reading.** 8597e23 is right as far as it goes, but its limit of 64 ends still lost mail (Q3). e5fea9c changes only this journal, so the code that it tells of, 367eae1, was read. No fault was seen there, and nothing of it was tried.
+
+**Not run:** a fleet, the catch-up, `--timing` and `-doctor`. bf48c35 and 0cb1c22 came later, and were in no run.
