@@ -85,3 +85,7 @@ By somebody else again, with fresh seeds, beside the full CI (a load of 45 to 80
 **A second reading.** 8597e23 is right as far as it goes, but its limit of 64 ends still lost mail (Q3). e5fea9c changes only this journal, so the code that it tells of, 367eae1, was read. No fault was seen there, and nothing of it was tried.
 
 **Not run:** a fleet, the catch-up, `--timing` and `-doctor`. bf48c35 and 0cb1c22 came later, and were in no run.
+
+## The simulator
+- **146,715 fresh seeds** from 410000001, on 360fc89, were stopped there to free the machine. Three failed: two were E1, since fixed, and one is E2, which is open ([the bugs](../bugs/README.md)). The 200,000 that should pass have not.
+- **`make mutations`** on 4f5e196 was stopped after 34 of the 68 rows of `TestMutations`, which were all caught. The rest, and the rare ones, were not run as a whole.
