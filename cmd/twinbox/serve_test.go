@@ -133,6 +133,24 @@ func TestAnotherDiskFormatIsRefused(t *testing.T) {
 	expectMail(t, p, 1)
 }
 
+// A build of format 4 would pass over the records that keep a last copy, so it must not be able to come back.
+func TestTheFormatBeforeIsServedAndLabelledAnew(t *testing.T) {
+	t.Parallel()
+	p := pairWithMail(t, 1)
+	must.Succeed(t, p.A.Stop())
+	path := filepath.Join(p.A.Data, "label")
+	label := string(must.Get(os.ReadFile(path))(t))
+	line := "twinbox format 4 " + label[strings.Index(label, "side"):strings.Index(label, "checksum")]
+	old := fmt.Sprintf("%schecksum %08x\n", line, crc32.ChecksumIEEE([]byte(line)))
+	must.Succeed(t, os.WriteFile(path, []byte(old), 0o600))
+	must.Succeed(t, p.A.Start())
+	if now := string(must.Get(os.ReadFile(path))(t)); now != label || now == old {
+		t.Errorf("the label of a folder that is being served is %q", now)
+	}
+	awaitLink(t, p)
+	expectMail(t, p, 1)
+}
+
 func TestAnOldBackupOrWitnessIsRefused(t *testing.T) {
 	t.Parallel()
 	p, backup := pairtest.New(t, pair.Options{}), t.TempDir()

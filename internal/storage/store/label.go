@@ -12,10 +12,11 @@ import (
 	"twinbox.dev/twinbox/internal/storage/disk"
 )
 
-// Format numbers the layout of a data folder. A new field in a record needs no new format: see package codec.
-const Format = 4
+// Format numbers the layout of a data folder. A new field in a record needs no new format (see package codec),
+// unless a build that passed over it would do harm. One of format 4 would forget which mail may be a last copy.
+const Format = 5
 
-// oldestFormat is that of release 1.0. Those before it had no tags in their records.
+// oldestFormat is taken over as it is, and labelled anew at the first start. Those before it had no tags in their records.
 const oldestFormat = 4
 
 // The label says whose a data folder is. It can be read without opening the
