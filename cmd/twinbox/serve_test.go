@@ -144,10 +144,10 @@ func TestTheFormatBeforeIsServedAndLabelledAnew(t *testing.T) {
 	old := fmt.Sprintf("%schecksum %08x\n", line, crc32.ChecksumIEEE([]byte(line)))
 	must.Succeed(t, os.WriteFile(path, []byte(old), 0o600))
 	must.Succeed(t, p.A.Start())
+	awaitLink(t, p)
 	if now := string(must.Get(os.ReadFile(path))(t)); now != label || now == old {
 		t.Errorf("the label of a folder that is being served is %q", now)
 	}
-	awaitLink(t, p)
 	expectMail(t, p, 1)
 }
 
