@@ -31,3 +31,26 @@ func TestASideThatLacksMailStaysBesideAPeerThatIsDead(t *testing.T) {
 		t.Error("it should step out beside a silent peer, and only then")
 	}
 }
+
+func TestASideYieldsOnlyToOneThatServesAndStays(t *testing.T) {
+	var all []readiness
+	for h := range hungDisk + 1 {
+		for bits := range 32 {
+			r := readiness{Hindrance: h, Linked: bits&1 != 0, Current: bits&2 != 0, Full: bits&4 != 0, Ahead: bits&8 != 0}
+			if bits&16 != 0 {
+				r.Problem = "stopping"
+			}
+			all = append(all, r)
+		}
+	}
+	for _, a := range all {
+		for _, b := range all {
+			if a.yieldsTo(&b) != "" && (b.Problem != "" || b.Full || b.yieldsTo(&a) != "") {
+				t.Errorf("%#v yields to %#v", a, b)
+			}
+			if a.stepsOut(word{said: &b}) && b.Problem != "" {
+				t.Errorf("%#v steps out for %#v", a, b)
+			}
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math/rand/v2"
 	"path"
 	"slices"
 	"strings"
@@ -223,10 +224,34 @@ func TestARetryAfterACrashGetsItsSecondCopy(t *testing.T) {
 func TestPowerLossAtEverySyncOfARecovery(t *testing.T) {
 	skipIfRacing(t)
 	t.Parallel()
+	t.Run("one table is missing", func(t *testing.T) {
+		losePowerAtEverySync(t, func(r *rig, disk *vfs.MemFS) []string { return []string{r.liveTable(disk)} })
+	})
+	t.Run("all are", func(t *testing.T) {
+		losePowerAtEverySync(t, func(r *rig, disk *vfs.MemFS) []string { return r.files(disk, "/data/meta/*.sst") })
+	})
+}
+
+// liveTable returns a table that b can't start without. Others may be obsolete. It leaves b on a copy of the disk.
+func (r *rig) liveTable(disk *vfs.MemFS) string {
+	r.t.Helper()
+	for _, table := range r.files(disk, "/data/meta/*.sst") {
+		trial := disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})
+		r.spoil(trial, table, nil)
+		if r.restart(b, trial); r.sides[b].Recovering() {
+			return table
+		}
+	}
+	r.t.Fatal("no table is missed")
+	return ""
+}
+
+func losePowerAtEverySync(t *testing.T, missing func(*rig, *vfs.MemFS) []string) {
+	t.Parallel()
 	for n, more := int64(1), true; more && !t.Failed(); n++ {
 		story(t, func(r *rig) {
 			disk := backlog(r, true)
-			for _, table := range r.files(disk, "/data/meta/*.sst") { // some may be obsolete
+			for _, table := range missing(r, disk) {
 				r.spoil(disk, table, nil)
 			}
 			r.stop(b)
