@@ -28,6 +28,16 @@ func moveTales() []tale {
 		})
 		s.end(2, nil)
 	}
+	markedAgain := func(s *story) {
+		s.deliver(A, "m")
+		s.store(A, "m", deletedFlag, true)
+		s.apart(func() {
+			s.do(Move, B, "m", "Work")
+			s.store(A, "m", deletedFlag, false)
+			s.store(A, "m", deletedFlag, true)
+		})
+		s.end(2, nil)
+	}
 	folderDeleted := func(s *story) {
 		s.folder(Create, A, "Box")
 		s.add(Event{Op: Append, Side: A, Folder: "Box", Message: "m"})
@@ -86,6 +96,8 @@ func moveTales() []tale {
 		{"the mark follows a move that had not seen it", only(Flags), then(marked, "Work", uids{2: "m"}, deletedFlag)},
 		{"the mark's removal goes along", nil, then(unmarked, "Work", uids{2: "m"})},
 		{"a move undoes the mark's removal", only(Flags), then(unmarked, "Work", uids{2: "m"}, deletedFlag)},
+		{"a removal that was taken back leaves the mover's mark", nil, then(markedAgain, "Work", uids{2: "m"}, deletedFlag)},
+		{"it goes along all the same", only(Flags), then(markedAgain, "Work", uids{2: "m"})},
 		{"a move drops the mark that it had seen", only(Flags), func(s *story) {
 			s.deliver(A, "m")
 			s.store(A, "m", deletedFlag, true)

@@ -179,14 +179,8 @@ func (s *server) inspect(acc *account, a *protocol.Account) {
 	}
 	a.Flush()
 	log, records := len(kv.Keys(string(ledger.LogKey))), len(kv.Keys(string(ledger.MessageKey)))
-	for _, m := range a.DeletedDeliveries() {
-		if m.Pinned && (m.Delivered || s.disk.Salvaged) && s.w.serials[cmp.Or(m.Repeats, m.ID)] <= s.w.exposed {
-			records--
-		}
-	}
-	for _, m := range a.Recount() { // a lost disk may have moved these, or has
-		if m.Gone && !(m.Delivered && m.Pinned && s.w.serials[cmp.Or(m.Repeats, m.ID)] <= s.w.exposed) &&
-			s.disk.Birth+s.disk.PeerBirth > 0 && (m.Unheard != 0 || m.Pinned && !m.Delivered) {
+	for _, m := range a.Recount() {
+		if m.Gone && len(m.Places) == 0 && s.mayKeep(acc, m) {
 			records--
 		}
 	}
@@ -198,4 +192,22 @@ func (s *server) inspect(acc *account, a *protocol.Account) {
 	if log > 0 || records > live || len(a.Promotions()) > 0 {
 		s.w.fail(Leftovers, "%s on %v has %d changes, %d tombstones and %d promotions", acc.name, s.side, log, records-live, len(a.Promotions()))
 	}
+}
+
+// mayKeep reports whether a tombstone has cause to last for good.
+func (s *server) mayKeep(acc *account, m *ledger.Message) bool {
+	switch {
+	case m.Unheard != 0: // a lost disk may have moved it
+		return acc.unheard[m.ID]
+	case !m.Pinned:
+		return false
+	case m.Delivered: // a lost disk may have another attempt
+		return s.w.serials[cmp.Or(m.Repeats, m.ID)] <= s.w.exposed
+	}
+	for id := range acc.unheard { // a lost disk has moved it, and a copy of that disk must not rescue it again
+		if id.Rescued() == m.ID {
+			return true
+		}
+	}
+	return s.disk.Salvaged && acc.made[m.ID] <= s.w.exposed // a disk from before the gap may offer it
 }

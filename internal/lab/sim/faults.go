@@ -80,10 +80,27 @@ func (s *server) noteLost() {
 	}
 	// Once neither disk was sound, a later one may have mail that it had confirmed.
 	for _, acc := range w.accounts {
+		if s.peer().noteUnheard(acc); s.peer().lost {
+			s.noteUnheard(acc)
+		}
 		acc.judge.DiskLost(s.side, s.copied, func(id mailbox.ID) bool {
 			own, other := s.kvs[acc.index], s.peer().kvs[acc.index]
 			here, there := (s.losses <= 1 || !acc.judge.Waived(judge.Changes)) && own.Linked(id), other.Linked(id) && other.Survivor(0).Linked(id)
 			return here && (s.bodies[own.Content(id)] || there && s.peer().bodies[own.Content(id)]) || there && s.peer().bodies[other.Content(id)]
+		})
+	}
+}
+
+// noteUnheard notes the deletions that a side can't be sure its peer has stored.
+func (s *server) noteUnheard(acc *account) {
+	kv := s.kvs[acc.index]
+	for _, kv := range []*memkv.KV{kv.Survivor(0), copyKV(kv)} {
+		l := ledger.Open(kv, 0)
+		l.Log(l.Stored, func(ch *ledger.Change) bool {
+			if ch.Own && ch.Deletes {
+				acc.unheard[ch.Message] = true
+			}
+			return true
 		})
 	}
 }

@@ -33,6 +33,9 @@ func Run(seed uint64, trace io.Writer) (Stats, error) {
 		if seed%11 < 9 && seed/11%3 == 0 && w.failure == nil {
 			st.gap()
 			w.converge()
+		} else if seed%5 == 0 && w.failure == nil {
+			st.doubles()
+			w.converge()
 		}
 	})
 	w.stats["links"] = int(w.links)

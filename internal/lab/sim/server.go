@@ -212,7 +212,7 @@ func (s *server) step(acc *account, do func(*protocol.Account)) {
 		s.open[i] = protocol.Open(acc.name, kv, s.disk.Base, s.Side)
 	}
 	a, place := s.open[i], s.Place(acc.name, s.moment())
-	mark, seq := a.Mark, a.Seq
+	mark, seq, began := a.Mark, a.Seq, s.w.clock.Tick()
 	defer func() {
 		if a.Aside() {
 			acc.judge.Parted(s.side)
@@ -225,6 +225,7 @@ func (s *server) step(acc *account, do func(*protocol.Account)) {
 	}
 	out, quiet := a.End()
 	s.noteMerges(acc, a, seq)
+	s.noteLines(acc, a, seq, began)
 	a.Flush()
 	if err := kv.Commit(); err != nil {
 		s.w.fail(Records, "%s on %v: %v", acc.name, s.side, err)
@@ -263,6 +264,28 @@ func (s *server) step(acc *account, do func(*protocol.Account)) {
 			}
 		})
 	}
+}
+
+// noteLines looks at the messages that a side has made and deleted in a step, with a client or without.
+func (s *server) noteLines(acc *account, a *protocol.Account, since uint64, began judge.Tick) {
+	if a.Own <= since {
+		return
+	}
+	a.Log(since, func(ch *ledger.Change) bool {
+		if !ch.Own {
+			return true
+		}
+		if ch.Deletes && ch.From != 0 && !ch.Moving {
+			acc.judge.Buried(s.side, began, ch.Message, ch.From)
+		}
+		if _, known := acc.made[ch.Message]; ch.Creates && !known {
+			acc.made[ch.Message] = s.w.mail
+		}
+		if ch.Deletes && s.peer().lost {
+			acc.unheard[ch.Message] = true
+		}
+		return true
+	})
 }
 
 // after runs f at the next sync if it has to wait for one, and otherwise now.

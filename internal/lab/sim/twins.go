@@ -19,7 +19,7 @@ func (st *storm) twins() {
 		st.stats["twins"]++
 		acc, name := st.account(), fmt.Sprint("T", round)
 		st.folders = []string{name, name, name, name + "a", name + "b", mailbox.Inbox}
-		st.makeTwins(acc, name)
+		st.makeTwins(acc, name, 7)
 		for range 1 + st.rand.IntN(3) {
 			st.jumpClock() // so that a merge's stamp can be above that of a later command
 			unheard := st.overhear()
@@ -31,8 +31,8 @@ func (st *storm) twins() {
 	}
 }
 
-// makeTwins has one side delete a folder and make another of its name, while the peer keeps or makes the first.
-func (st *storm) makeTwins(acc *account, name string) {
+// makeTwins has one side delete a folder and make another of its name, while the peer keeps or makes the first. Up to so many letters come to them.
+func (st *storm) makeTwins(acc *account, name string, letters int) {
 	s := st.server()
 	run := func(on *server, c command) {
 		st.do(func(t *task) { _ = t.change(on, acc, c) }) // the judge knows what came of it
@@ -50,7 +50,7 @@ func (st *storm) makeTwins(acc *account, name string) {
 		run(s, rename(name+"c", name))
 	}
 	run(s.peer(), create(name))
-	for range st.rand.IntN(8) {
+	for range st.rand.IntN(letters + 1) {
 		st.do(func(t *task) { _ = t.deliver(st.server(), acc, st.newLetter(acc, 1000, name)) })
 	}
 	if st.chance(0.5) {
@@ -60,10 +60,13 @@ func (st *storm) makeTwins(acc *account, name string) {
 
 // tellOneWay has the peer store and confirm our log, as on a link that ends while the peer's own is still behind a backlog.
 // Only a folder that the peer has confirmed keeps its id when it is renamed, and so races with a merge.
-func (s *server) tellOneWay(acc *account) {
+func (s *server) tellOneWay(acc *account) { s.tellSome(acc, math.MaxInt) }
+
+// tellSome is tellOneWay for a link that ends after so many lines.
+func (s *server) tellSome(acc *account, lines int) {
 	var changes []merge.Change
 	var through uint64
-	s.step(acc, func(a *protocol.Account) { changes, through = a.Outbox(a.Stored, math.MaxInt) })
+	s.step(acc, func(a *protocol.Account) { changes, through = a.Outbox(a.Stored, lines) })
 	s.sync()
 	s.noteTold(acc, changes)
 	peer := s.peer()

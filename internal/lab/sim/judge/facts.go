@@ -87,12 +87,15 @@ type write[V comparable] struct {
 	by    *Change
 }
 
+// replaces reports whether w was acknowledged, and knew of another change. Nil stands for the first value.
+func (w write[V]) replaces(c *Change) bool {
+	return w.by.sure() && !w.by.Forwarded && (c == nil || c.before(w.by.Visit))
+}
+
 // allowed returns the values that no acknowledged change has knowingly replaced.
 func (r *register[V]) allowed() (values []V) {
 	replaced := func(c *Change) bool {
-		return slices.ContainsFunc(r.writes, func(w write[V]) bool {
-			return w.by.sure() && !w.by.Forwarded && (c == nil || c.before(w.by.Visit))
-		})
+		return slices.ContainsFunc(r.writes, func(w write[V]) bool { return w.replaces(c) })
 	}
 	if !replaced(nil) {
 		values = slices.Clone(r.initial)
@@ -116,6 +119,7 @@ type message struct {
 	// At the last loss of a disk it had been acknowledged, and a disk held it. That may be one that has turned up late.
 	taken, held bool
 	deletions   []placement
+	drops       []placement // the deletions that no client asked for; see doubles.go
 	withdrawn   Tick
 	bodyLost    bool
 	folder      register[mailbox.FolderID]
@@ -252,8 +256,7 @@ func (j *Account) Converged(a, b Copy) {
 		}
 	}
 	for _, m := range j.order {
-		standsIn := func(kept *message) bool { return j.doubles(m, kept) && (found[kept.id] || len(kept.deletions) > 0) }
-		if !found[m.id] && len(m.deletions) == 0 && !slices.ContainsFunc(j.order, standsIn) && (m.taken && m.held || slices.ContainsFunc(m.acked, func(c *Change) bool { return c.acked != 0 })) {
+		if !found[m.id] && len(m.deletions) == 0 && !j.rightlyDropped(m, found) && (m.taken && m.held || slices.ContainsFunc(m.acked, func(c *Change) bool { return c.acked != 0 })) {
 			j.fail(Mail, Lost, "%s is in no folder", Short(m.id))
 		}
 		j.checkRescued(m, found)
@@ -281,10 +284,7 @@ func (j *Account) checkMerged(m *message, in mailbox.FolderID, flags []string) {
 	}
 	for _, flag := range slices.Concat(flags, m.born, slices.Sorted(maps.Keys(m.flags))) {
 		on := slices.Contains(flags, flag)
-		inherited := func(double *message) bool {
-			return flag != mailbox.Deleted && j.doubles(double, m) && slices.ContainsFunc(double.flag(flag).writes, func(w write[bool]) bool { return w.value == on })
-		}
-		if !slices.Contains(j.allowedFlag(m, flag), on) && !slices.ContainsFunc(j.order, inherited) {
+		if !slices.Contains(j.allowedFlag(m, flag), on) && !j.mayInherit(m, flag, on) {
 			broken := Unmerged
 			if on && flag == mailbox.Deleted {
 				broken = Marked
@@ -297,15 +297,6 @@ func (j *Account) checkMerged(m *message, in mailbox.FolderID, flags []string) {
 // twin reports whether another folder was created under the same name, so that the two may have merged.
 func (j *Account) twin(id mailbox.FolderID) bool {
 	return len(entry(j.names, entry(j.folders, id).born).created) > 1
-}
-
-// doubles reports whether two messages are one delivery's copies in twins, of which only the second stays once those are merged.
-func (j *Account) doubles(m, kept *message) bool {
-	if m.content != kept.content || m.round != kept.round || len(m.folder.initial) == 0 || len(kept.folder.initial) == 0 {
-		return false
-	}
-	from, to := m.folder.initial[0], kept.folder.initial[0]
-	return from > to && j.twin(from) && entry(j.folders, from).born == entry(j.folders, to).born && m.id.Beside(from, to) == kept.id
 }
 
 // mayMerge reports whether the message was ever in such a folder.

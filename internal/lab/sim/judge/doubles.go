@@ -1,0 +1,95 @@
+package judge
+
+import (
+	"slices"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+)
+
+// A folder that gets one delivery under two identities drops one. That is the only
+// mail which may go without a client's word, so each drop is judged by what its side knew.
+
+// Buried notes that a side has deleted a message, in a step that began at that tick. If no client asked for that, it is a drop.
+func (j *Account) Buried(side mailbox.Side, began Tick, id mailbox.ID, from mailbox.FolderID) {
+	m := j.messages[id]
+	if m == nil || slices.ContainsFunc(m.deletions, func(d placement) bool { return d.ran > began }) {
+		return
+	}
+	m.drops = append(m.drops, placement{m.act(j.Change(j.Visit(side, began))), from})
+}
+
+// doubles reports whether two messages are one delivery's copies, of which only the second stays once they are in one folder.
+func (j *Account) doubles(m, kept *message) bool {
+	if m.content != kept.content || m.round != kept.round || len(m.folder.initial) == 0 || len(kept.folder.initial) == 0 {
+		return false
+	}
+	from := m.folder.initial[0]
+	return slices.ContainsFunc(kept.folder.initial, func(to mailbox.FolderID) bool {
+		twins := j.twin(from) && entry(j.folders, from).born == entry(j.folders, to).born
+		return twins && from > to && m.id.Beside(from, to) == kept.id || (twins || from == to) && m.id == kept.id.CopiedTo(from)
+	})
+}
+
+// knew reports whether the side of a drop must have known of any of the changes.
+func (drop placement) knew(changes []placement) bool {
+	return slices.ContainsFunc(changes, func(c placement) bool { return c.sure() && c.before(drop.Visit) })
+}
+
+// dropsFor returns the drops of m that another copy justifies: no client had moved either, or deleted that one.
+// But a copy that was filed in the very folder of a deleted one goes, as any retry would.
+func (j *Account) dropsFor(m, kept *message) []placement {
+	if len(m.drops) == 0 || !j.doubles(m, kept) {
+		return nil
+	}
+	from := m.folder.initial[0]
+	retry := m.id == kept.id.CopiedTo(from) && slices.ContainsFunc(kept.deletions, func(d placement) bool { return d.folder == from })
+	return slices.DeleteFunc(slices.Clone(m.drops), func(drop placement) bool {
+		return !j.Waived(Changes) && (drop.knew(m.moves) || drop.knew(kept.moves) || drop.knew(kept.deletions) && !retry)
+	})
+}
+
+// rightlyDropped reports whether another copy stands for a message that is in no folder.
+func (j *Account) rightlyDropped(m *message, found map[mailbox.ID]bool) bool {
+	accounted := func(m *message) bool { return m != nil && (found[m.id] || len(m.deletions) > 0) }
+	if j.movedFromDrops(m) && !accounted(j.messages[m.id.Rescued()]) {
+		return false
+	}
+	return slices.ContainsFunc(j.order, func(kept *message) bool {
+		return len(j.dropsFor(m, kept)) > 0 && (accounted(kept) || j.rightlyDropped(kept, found))
+	})
+}
+
+// movedFromDrops reports whether a client has surely moved a double, and never to where it was dropped.
+func (j *Account) movedFromDrops(m *message) bool {
+	back := func(w write[mailbox.FolderID]) bool {
+		return entry(j.folders, w.value).born == entry(j.folders, m.folder.initial[0]).born
+	}
+	return !j.Waived(Changes) && slices.ContainsFunc(m.moves, func(move placement) bool { return move.sure() && !move.unfinished }) &&
+		!slices.ContainsFunc(m.folder.writes, back)
+}
+
+// mayInherit reports whether a double may have left a flag to a message: it had that value when it was dropped, and no later change has replaced it.
+func (j *Account) mayInherit(m *message, name string, on bool) bool {
+	return name != mailbox.Deleted && slices.ContainsFunc(j.bequests(m, name), func(w write[bool]) bool {
+		return w.value == on && !slices.ContainsFunc(m.flag(name).writes, func(later write[bool]) bool { return later.replaces(w.by) })
+	})
+}
+
+// bequests returns the changes of a flag that a message may have taken over from its doubles.
+func (j *Account) bequests(m *message, name string) (writes []write[bool]) {
+	if m.original != nil { // it has the flags that its side knew of
+		writes = j.bequests(m.original, name)
+	}
+	for _, double := range j.order {
+		for _, drop := range j.dropsFor(double, m) {
+			own := double.flag(name).writes
+			for _, w := range slices.Concat(own, j.bequests(double, name)) {
+				replaces := func(later write[bool]) bool { return later.replaces(w.by) && later.by.before(drop.Visit) }
+				if w.by.ran < drop.ran && !slices.ContainsFunc(own, replaces) {
+					writes = append(writes, w)
+				}
+			}
+		}
+	}
+	return writes
+}
