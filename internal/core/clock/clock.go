@@ -3,6 +3,8 @@
 // Mail is dated by the side that handles it, and autoexpunge goes by those dates. A clock is known to be right from
 // the start of its process, or from its last step, once the peer's has agreed with it. Any other reading is in doubt,
 // and stands for the time at which the clocks next agreed: whatever was done then, was done before that.
+//
+// Two clocks may also be wrong alike. So time counts towards an age only if a running process has seen it pass.
 package clock
 
 import (
@@ -26,6 +28,8 @@ const (
 
 	skew     = int64(MaxSkew / time.Second)
 	earliest = 1 // as 0 is no time
+	// brief is how old the last agreement may be, at a start, for the time since to be taken on trust. Linked sides agree each minute.
+	brief = 2 * skew
 )
 
 // Why the clocks are not known to be right.
@@ -43,7 +47,7 @@ func (d *Doubt) Code(c *codec.Coder) {
 	codec.Int(c, 2, &d.Until)
 }
 
-// Record is what a side knows of its own clock and its peer's. Its methods never change Doubts in place.
+// Record is what a side knows of its own clock and its peer's. Its methods never change its lists in place.
 type Record struct {
 	Doubts []Doubt // in order, and apart
 	// Open begins a doubt that ends when the clocks next agree. 0 is none.
@@ -54,6 +58,8 @@ type Record struct {
 	Stepped bool
 	// Agreed is about when they last did.
 	Agreed int64
+	// Gaps are the spans, in order and apart, that may never have passed: both clocks were started anew after each.
+	Gaps []Doubt
 }
 
 // Code implements codec.Record.
@@ -63,6 +69,7 @@ func (r *Record) Code(c *codec.Coder) {
 	codec.Int(c, 3, &r.Unchecked)
 	codec.Bool(c, 4, &r.Stepped)
 	codec.Int(c, 5, &r.Agreed)
+	codec.List(c, 6, &r.Gaps)
 }
 
 // Report is a side's record, and what its clock reads.
@@ -80,6 +87,9 @@ func (r *Record) doubt(from int64) {
 // Start notes that a process has begun. If the last one never compared its clock, nobody can any more.
 func (r *Record) Start(now int64) {
 	r.doubt(r.Unchecked)
+	if now-r.Agreed > brief { // its machine may have been paused since, and have gone on with a clock that was behind
+		r.doubt(r.Agreed)
+	}
 	r.Unchecked = max(now, earliest)
 }
 
@@ -95,6 +105,7 @@ func (r *Record) Step(before, now int64) {
 func (r *Record) Inherit(former Record) {
 	r.doubt(former.Open)
 	r.doubt(former.Unchecked)
+	r.Gaps = joined(slices.Concat(r.Gaps, former.Gaps))
 	r.Doubts = joined(slices.Concat(r.Doubts, former.Doubts))
 }
 
@@ -103,6 +114,7 @@ func (r *Record) Inherit(former Record) {
 func (r *Record) Compare(now int64, steady time.Duration, peer Report) error {
 	r.doubt(peer.Open)
 	r.Doubts = joined(slices.Concat(r.Doubts, peer.Doubts))
+	r.Gaps = joined(slices.Concat(r.Gaps, peer.Gaps))
 	r.Agreed = max(r.Agreed, peer.Agreed)
 
 	switch {
@@ -121,11 +133,21 @@ func (r *Record) Compare(now int64, steady time.Duration, peer Report) error {
 	if r.Open != 0 {
 		doubts = append(doubts, Doubt{r.Open, now})
 	}
-	for i := range doubts {
-		doubts[i].Until = min(doubts[i].Until, now)
+	gaps := slices.Clone(r.Gaps)
+	// If either clock has run on since they last agreed, its Unchecked is 0, and there is no gap.
+	if started := min(r.Unchecked, peer.Unchecked); started-r.Agreed > brief {
+		gaps = append(gaps, Doubt{max(r.Agreed, earliest), started})
 	}
-	*r = Record{Doubts: joined(doubts), Agreed: now}
+	*r = Record{Doubts: joinedUntil(doubts, now), Gaps: joinedUntil(gaps, now), Agreed: now}
 	return nil
+}
+
+// joinedUntil also cuts off what lies after now.
+func joinedUntil(spans []Doubt, now int64) []Doubt {
+	for i := range spans {
+		spans[i].Until = min(spans[i].Until, now)
+	}
+	return joined(spans)
 }
 
 // joined sorts doubts, and joins those that overlap.
@@ -143,7 +165,7 @@ func joined(doubts []Doubt) (all []Doubt) {
 	return all
 }
 
-// Latest returns the latest time at which either clock can have shown a reading.
+// Latest returns the latest time at which either clock can have shown a reading, by today's clocks.
 func (r Record) Latest(reading int64) int64 {
 	if i, _ := slices.BinarySearchFunc(r.Doubts, reading, func(d Doubt, t int64) int { return cmp.Compare(d.Until, t) }); i < len(r.Doubts) && r.Doubts[i].From <= reading {
 		reading = r.Doubts[i].Until
@@ -151,12 +173,16 @@ func (r Record) Latest(reading int64) int64 {
 	if r.Open != 0 && reading >= r.Open || r.Unchecked != 0 && reading >= r.Unchecked {
 		return math.MaxInt64
 	}
-	return reading
+	latest := reading
+	for _, gap := range r.Gaps {
+		latest += max(gap.Until-max(gap.From, reading), 0)
+	}
+	return latest
 }
 
 // Differs reports whether r has more news than the passing of some time.
 func (r Record) Differs(saved Record) bool {
 	const hour = 3600
 	return r.Open != saved.Open || r.Unchecked != saved.Unchecked || r.Stepped != saved.Stepped || !slices.Equal(r.Doubts, saved.Doubts) ||
-		r.Agreed/hour != saved.Agreed/hour
+		!slices.Equal(r.Gaps, saved.Gaps) || r.Agreed/hour != saved.Agreed/hour
 }

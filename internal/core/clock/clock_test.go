@@ -33,8 +33,21 @@ func TestAReadingCountsFromWhenItsClockWasKnownToBeRight(t *testing.T) {
 		story        func(p *pair)
 		reading, due int64
 	}{
-		"nothing happens":      {func(p *pair) {}, today + 5, today + 5},
-		"both are restarted":   {func(p *pair) { _ = p.start(end) }, today + 5, today + 5},
+		"nothing happens":    {func(p *pair) {}, today + 5, today + 5},
+		"both are restarted": {func(p *pair) { _ = p.start(today + 100) }, today + 5, today + 5},
+		"a is down for a day, and b runs on": {func(p *pair) {
+			_ = p.meet(today+60, today+60, 0)
+			p[0].Start(end)
+		}, today + 5, today + 5},
+		"both are down for an hour, or have gained one": {func(p *pair) {
+			_ = p.meet(today+60, today+60, 0)
+			_ = p.start(today + 60 + 3600)
+		}, today + 5, today + 5 + 3600},
+		"both are down for an hour, and b for longer": {func(p *pair) {
+			_ = p.meet(today+60, today+60, 0)
+			p[0].Start(today + 60 + 3600)
+			p[1].Start(end)
+		}, today + 5, today + 5 + 3600},
 		"a is right but alone": {func(p *pair) { p[0].Start(today + 100) }, today + 200, today + 200},
 		"a is behind, and is restarted": {func(p *pair) {
 			p[0].Start(today - 40*day)
@@ -92,7 +105,8 @@ func TestAReadingCountsFromWhenItsClockWasKnownToBeRight(t *testing.T) {
 func TestBugM1AClockThatStoodStillInARunningProcess(t *testing.T) {
 	const resumed = today + 40*day
 	for name, noticed := range map[string]func(p *pair){
-		"it is set": func(p *pair) { p[0].Step(today+300, resumed+300) },
+		"it is set":       func(p *pair) { p[0].Step(today+300, resumed+300) },
+		"it is restarted": func(p *pair) { p[0].Start(resumed + 400) },
 		"it is compared, and then restarted": func(p *pair) {
 			_ = p.meet(today+300, resumed+300, 0)
 			p[0].Start(resumed + 400)
@@ -122,11 +136,12 @@ func TestTheRecordIsBounded(t *testing.T) {
 	var p pair
 	const rounds = 2 * maxDoubts
 	for i := range int64(rounds) {
+		_ = p.meet(today+i*day, today+i*day, 0)
 		p[0].Start(today + i*day)
-		_ = p.start(today + i*day + 100)
+		_ = p.start(today + i*day + 200)
 	}
 	last := int64(today + (rounds-1)*day)
-	if r := p[0]; len(r.Doubts) > maxDoubts || r.Latest(today+5) < today+100 || r.Latest(last-5) != last-5 {
+	if r := p[0]; max(len(r.Doubts), len(r.Gaps)) > maxDoubts || r.Latest(today+5) < today+200 || r.Latest(last-5) != last-5+200 {
 		t.Errorf("got %v", r)
 	}
 }

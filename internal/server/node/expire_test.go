@@ -3,6 +3,8 @@ package node_test
 import (
 	"context"
 	"log/slog"
+	"maps"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -12,9 +14,11 @@ import (
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/frontend/backend"
-	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/ops/manage"
 )
+
+// calendarDay is short, as the servers have to run for days to count them.
+const calendarDay = 20 * time.Second
 
 // calendar tells stories on the same two disks, each by a clock of its own.
 type calendar struct {
@@ -25,7 +29,7 @@ type calendar struct {
 
 func (c *calendar) on(day time.Duration, tell func(*rig)) {
 	story(c.t, func(r *rig) {
-		time.Sleep(day * 24 * time.Hour)
+		time.Sleep(day * calendarDay)
 		for side, disk := range c.disks {
 			if disk != nil {
 				r.sides[side] = &server{disk: disk}
@@ -53,31 +57,38 @@ func (c *calendar) file(r *rig, folder string) {
 	})
 }
 
-// expect runs autoexpunge, by which Trash and its children keep mail for 30 days, and counts what a folder has left.
-func (c *calendar) expect(day time.Duration, folder string, want int) {
-	c.on(day, func(r *rig) {
+// expect runs the pair from the first of some days to the last. On each it runs autoexpunge,
+// by which Trash and its children keep mail for 30 days, and counts what a folder has left.
+func (c *calendar) expect(folder string, left map[time.Duration]int) {
+	days := slices.Sorted(maps.Keys(left))
+	c.on(days[0], func(r *rig) {
+		began := time.Now()
 		r.pair()
-		ctx, stop := context.WithCancel(r.t.Context())
 		var both []*manage.Expirer
 		for _, s := range r.sides {
 			server := manage.Server{Node: s.Node, Accounts: auth.New(anybody{}), Names: func() []string { return []string{c.account} }}
-			both = append(both, manage.NewExpirer(server, manage.Ages{"Trash*": 30 * 24 * time.Hour}, slog.New(slog.DiscardHandler)))
+			both = append(both, manage.NewExpirer(server, manage.Ages{"Trash*": 30 * calendarDay}, slog.New(slog.DiscardHandler)))
 		}
-		var expirers sync.WaitGroup
-		for _, e := range both {
-			expirers.Go(func() { e.Run(ctx) })
-		}
-		time.Sleep(10 * time.Second)
-		stop()
-		expirers.Wait()
-		_, messages, err := readFolder(r.t.Context(), r.sides[b].Node, c.account, folder)
-		if r.must(err); len(messages) != want {
-			r.t.Errorf("on day %d, %s has %d messages, want %d", day, folder, len(messages), want)
+		for _, day := range days {
+			time.Sleep((day-days[0])*calendarDay - time.Since(began))
+			ctx, stop := context.WithCancel(r.t.Context())
+			var expirers sync.WaitGroup
+			for _, e := range both {
+				expirers.Go(func() { e.Run(ctx) })
+			}
+			time.Sleep(10 * time.Second)
+			stop()
+			expirers.Wait()
+			_, messages, err := readFolder(r.t.Context(), r.sides[b].Node, c.account, folder)
+			if r.must(err); len(messages) != left[day] {
+				r.t.Errorf("on day %d, %s has %d messages, want %d", day, folder, len(messages), left[day])
+			}
 		}
 	})
 }
 
 func TestBugM1MailThatAWrongClockDatedStaysForOneWholeAge(t *testing.T) {
+	skipIfRacing(t)
 	for name, story := range map[string]struct {
 		day     time.Duration // by the clocks that are up when it goes to Trash, on day 140
 		both    bool
@@ -104,14 +115,13 @@ func TestBugM1MailThatAWrongClockDatedStaysForOneWholeAge(t *testing.T) {
 				}
 				c.file(r, "Trash")
 			})
-			c.expect(140, "Trash", 1)
-			c.expect(169, "Trash", 1)
-			c.expect(171, "Trash", 0)
+			c.expect("Trash", map[time.Duration]int{140: 1, 169: 1, 171: 0})
 		})
 	}
 }
 
 func TestBugM1MailThatAReplacedMachineDatedWronglyStaysForOneWholeAge(t *testing.T) {
+	skipIfRacing(t)
 	c := &calendar{t: t, account: accountAt(a)}
 	c.on(100, func(r *rig) {
 		r.pair()
@@ -134,26 +144,23 @@ func TestBugM1MailThatAReplacedMachineDatedWronglyStaysForOneWholeAge(t *testing
 		r.restart(b, old)
 		r.await("the hand-over", func() bool { return r.sides[b].Replaced() && r.sides[b].Status().Backlog.Changes == 0 })
 	})
-	c.expect(141, "Trash", 1)
-	c.expect(172, "Trash", 0)
+	c.expect("Trash", map[time.Duration]int{141: 1, 172: 0})
 }
 
-// All that the servers can see is the same as after an outage of 40 days, when that mail is due.
+// All that the servers can see is the same as after an outage of 40 days, so an outage doesn't count.
 func TestBugM1TwoClocksThatAreAheadAlikeFromTheStartTakeNoFreshMail(t *testing.T) {
 	skipIfRacing(t)
-	if isolate.KnownBug(t) {
-		return
-	}
 	c := &calendar{t: t, account: accountAt(a)}
 	c.on(100, func(r *rig) {
 		r.pair()
 		r.must(r.send(a, c.account, "the contract", 100))
 		c.file(r, "Trash")
 	})
-	c.expect(140, "Trash", 1) // on day 101
+	c.expect("Trash", map[time.Duration]int{140: 1, 169: 1, 171: 0}) // from day 100 on
 }
 
 func TestBugL2TheAgeBeginsAgainWhenAParentIsRenamed(t *testing.T) {
+	skipIfRacing(t)
 	for name, linked := range map[string]bool{"the peer knows the folder": true, "it has yet to hear of it": false} {
 		t.Run(name, func(t *testing.T) {
 			c := &calendar{t: t, account: accountAt(a)}
@@ -172,8 +179,7 @@ func TestBugL2TheAgeBeginsAgainWhenAParentIsRenamed(t *testing.T) {
 				start(r)
 				c.do(r, func(ctx context.Context, h backend.Account) error { return h.Rename(ctx, "Taxes", "Trash/Taxes") })
 			})
-			c.expect(141, "Trash/Taxes/2020", 1)
-			c.expect(172, "Trash/Taxes/2020", 0)
+			c.expect("Trash/Taxes/2020", map[time.Duration]int{141: 1, 172: 0})
 		})
 	}
 }
