@@ -36,15 +36,59 @@ func TestBugL1ASourceThatLacksOnlyAFolderDeletesNothingUnasked(t *testing.T) {
 	says(t, must.Get(importWith(t, source, p, "--replace"))(t), "deleted the folder Later, with 1 message")
 }
 
-// All that IMAP shows of it is the same as if its user had deleted the folder.
 func TestBugL1ASourceThatLacksOnlyAFolderAndHasHadMailSinceDeletesNothingUnasked(t *testing.T) {
-	if isolate.KnownBug(t) {
-		return
-	}
+	t.Parallel()
 	source, p := putBackBeforeAFolder(t)
 	deliver(t, source, "3")
 	out, _ := importWith(t, source, p)
 	expect(t, out+"Later", converged(t, p, user)["Later"].contents(), "2")
+
+	// Folders that were made since are no sign of it either, even once a run has brought them.
+	old := login(t, source, user)
+	for _, command := range []string{"CREATE First", "CREATE Second", "DELETE First"} {
+		old.do("%s", command)
+	}
+	for _, subject := range []string{"4", "5"} {
+		deliver(t, source, subject)
+		importRefuses(t, source, p, "1 new message", "Later: ", "--replace")
+	}
+	expect(t, "Later", converged(t, p, user)["Later"].contents(), "2")
+}
+
+func TestBugL1AFolderThatWasRenamedAndThinnedOutIsStillFollowed(t *testing.T) {
+	t.Parallel()
+	source, p := dovecot(t, ""), operated(t, stayLinked)
+	deliver(t, source, "1")
+	old := login(t, source, user)
+	old.do("CREATE Work")
+	old.append("Work", "", "2")
+	old.append("Work", "", "3")
+	importFrom(t, source, p)
+	for _, command := range []string{"RENAME Work Done", "SELECT Done", `STORE 1 +FLAGS (\Deleted)`, "CLOSE"} {
+		old.do("%s", command)
+	}
+	deliver(t, source, "4")
+	says(t, importFrom(t, source, p), "1 folder deleted")
+	expect(t, "Done", converged(t, p, user)["Done"].contents(), "3")
+}
+
+// Its disk is then just as if its user had deleted the folder.
+func TestBugL1ASourceThatLacksAFolderButHasAYoungerOneDeletesNothingUnasked(t *testing.T) {
+	if isolate.KnownBug(t) {
+		return
+	}
+	source, p := dovecot(t, ""), operated(t, stayLinked)
+	deliver(t, source, "1")
+	old := login(t, source, user)
+	old.do("CREATE Lost")
+	old.append("Lost", "", "2")
+	old.do("CREATE Younger")
+	old.do("LOGOUT")
+	importFrom(t, source, p)
+	whileStopped(t, source, os.RemoveAll, homeOf(t, source)+"/box/mailboxes/Lost")
+	deliver(t, source, "3")
+	out, _ := importWith(t, source, p)
+	expect(t, out+"Lost", converged(t, p, user)["Lost"].contents(), "2")
 }
 
 func TestBugL1AFolderThatWasRenamedOrDeletedIsStillFollowed(t *testing.T) {

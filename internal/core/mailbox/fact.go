@@ -228,6 +228,8 @@ type Arrival struct {
 	Folder FolderID
 	// Repeats: the source's messages from Next up to this UID may be here already, under other numbers.
 	Repeats UID
+	// Run numbers the run that first brought the folder with this UIDVALIDITY. Those of an account's later runs are higher.
+	Run uint32
 	Census
 }
 
@@ -250,6 +252,7 @@ func (a *Arrival) Code(c *codec.Coder) {
 	codec.Int(c, 22, &a.Repeats)
 	codec.Int(c, 23, &a.Count)
 	codec.Int(c, 24, &a.Newest)
+	codec.Int(c, 25, &a.Run)
 }
 
 // Code implements codec.Record.

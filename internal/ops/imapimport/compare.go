@@ -235,9 +235,9 @@ func (j *job) restart(in *merge.Import, here local, theirs []mailbox.Entry) erro
 }
 
 // checkDeleted refuses to lose the mail of a folder that the source doesn't list, if the source may be from before that was made.
-// One that has gone on since the last run, or still has the subscription, is not. And a rename loses no mail.
+// One that still has the subscription is not. And a rename loses no mail.
 func (j *job) checkDeleted(ctx context.Context, f folder, here local) error {
-	if j.replace || j.advanced || f.subscribed || !here.untouched() || here.Messages == 0 {
+	if j.replace || f.subscribed || !here.untouched() || here.Messages == 0 {
 		return nil
 	}
 	now, err := j.have(ctx)
@@ -250,11 +250,37 @@ func (j *job) checkDeleted(ctx context.Context, f folder, here local) error {
 			elsewhere.add(other.Entries)
 		}
 	}
-	if lost := len(elsewhere.without(here.Entries)); lost > 0 {
-		return refusal(fmt.Sprintf("the source lacks the folder, and has nothing newer than the last run, so it may be behind: "+
-			"read the right server; to delete %s here, repeat with --replace", amount.Count(lost, "message")))
+	lost, doubt := len(elsewhere.without(here.Entries)), "has nothing newer than the last run, so it may be behind"
+	if j.advanced {
+		doubt = "shows no sign of ever having had it, so it may have been put back"
 	}
-	return nil
+	if lost == 0 || j.advanced && (j.public || j.onceHad(here, now)) {
+		return nil
+	}
+	return refusal(fmt.Sprintf("the source lacks the folder, and %s: read the right server; to delete %s here, repeat with --replace",
+		doubt, amount.Count(lost, "message")))
+}
+
+// onceHad reports whether the source is from after a folder was made. New mail doesn't show that, as one that was put back takes mail too.
+// But UIDVALIDITYs rise as folders are made, so a younger folder does, if a run found it beside this one. So does this one, under a new name.
+func (j *job) onceHad(gone local, now *merge.Parcel) bool {
+	younger, reused := false, false
+	for _, n := range now.Names {
+		switch other := n.Arrival; {
+		case !j.listed[n.Name] || other.Source != j.origin:
+		case other.Validity > gone.last.Validity:
+			younger = younger || other.Run <= gone.last.Run
+		case other.Validity == gone.last.Validity:
+			if slices.ContainsFunc(find(now, n.Name).imported(), func(e mailbox.Entry) bool {
+				ours := entryAt(gone.Entries, e.UID)
+				return ours != nil && ours.Content == e.Content
+			}) {
+				return true
+			}
+			reused = true // the source's counter has gone back, and so may have given the younger one's number again too
+		}
+	}
+	return younger && !reused
 }
 
 // lacking returns the source's messages that are still to be brought.
