@@ -118,10 +118,10 @@ func outcome(err error) response {
 		return no("", fault.Error()) // editors look for "line N:"
 	}
 	for known, code := range codes {
-		if text := known.Error(); errors.Is(err, known) {
+		if text := known.Error(); errors.Is(err, known) && !errors.Is(err, backend.ErrUnconfirmed) {
 			return no(code, strings.ToUpper(text[:1])+text[1:])
 		}
 	}
-	// The account has moved, or the server is stopping. A change may have been made, so this can't be a NO.
+	// The account has moved, or the server is stopping or has lost its peer. A change may have been made, so this can't be a NO.
 	return bye("TRYLATER", "This server can't go on; connect again")
 }

@@ -1,0 +1,9 @@
+# B2: ManageSieve said NO to a change that was made
+
+**Fixed.**
+
+- **Showed:** with a store that had activated a script and then could not confirm it, SETACTIVE got `NO (TRYLATER)`. The user believes that the old filters still run.
+- **Cause:** `ErrUnconfirmed` wraps `ErrUnavailable`, and only IMAP told them apart.
+- **Fix:** it gets `BYE (TRYLATER)`, as other changes of unknown fate do.
+- **Cost:** none.
+- **Test:** `TestBugB2...` (`manage`), with a stand-in for the store.
