@@ -25,8 +25,12 @@ const (
 
 // unlisted returns the UIDs that a set spells out, and that the session doesn't list. A range that begins
 // at 1, or has no end among the UIDs so far, asks for whatever is there. So its ends count only where they could name new mail.
+// "$" spells out all that the search found.
 func (v *view) unlisted(set wire.Set, byUID bool) *roaring.Bitmap {
 	found := roaring.New()
+	if set.Saved {
+		found = roaring.AndNot(v.saved, v.uids)
+	}
 	for _, r := range set.Ranges {
 		first, last := min(r.From, r.To), max(r.From, r.To) // "*" is 0
 		for _, uid := range [...]uint32{first, last} {
@@ -53,10 +57,10 @@ func (s *session) lookFor(unlisted *roaring.Bitmap) error {
 	return s.tellArrivals(c)
 }
 
-// reach is resolve for a STORE, COPY, MOVE or EXPUNGE.
-func (s *session) reach(set wire.Set, byUID bool, also ...mailbox.UID) (*roaring.Bitmap, error) {
+// reach is resolve for a STORE, COPY, MOVE or EXPUNGE. The caller sees to the hidden UIDs itself.
+func (s *session) reach(set wire.Set, byUID bool, hidden ...mailbox.UID) (*roaring.Bitmap, error) {
 	unlisted := s.view.unlisted(set, byUID)
-	unlisted.AndNot(bitmapOf(also))
+	unlisted.AndNot(bitmapOf(hidden))
 	if err := s.lookFor(unlisted); err != nil {
 		return nil, err
 	}
@@ -70,7 +74,6 @@ func (s *session) reach(set wire.Set, byUID bool, also ...mailbox.UID) (*roaring
 	} else if !displaced.IsEmpty() {
 		return nil, errDisplaced
 	}
-	uids.Or(bitmapOf(also))
 	return uids, nil
 }
 
@@ -141,18 +144,18 @@ func (s *session) checkHidden(set wire.Set, byUID bool, uids *roaring.Bitmap) er
 	return err
 }
 
-// undeleteHidden lets a STORE that clears \Deleted reach the hidden mail that its set covers, as the next EXPUNGE would take that.
-func (s *session) undeleteHidden(c command.Store, byUID bool) error {
+// hiddenToUndelete returns the hidden mail that a STORE's set covers, if it clears \Deleted. The next EXPUNGE would take that.
+func (s *session) hiddenToUndelete(c command.Store, byUID bool) ([]mailbox.UID, error) {
 	clears := c.Op == mailbox.RemoveFlags && hasFlag(c.Flags, mailbox.Deleted) || c.Op == mailbox.SetFlags && !hasFlag(c.Flags, mailbox.Deleted)
 	if !clears || !c.Set.Saved && !slices.ContainsFunc(c.Set.Ranges, func(r wire.Range) bool { return r.From != r.To }) {
-		return nil
+		return nil, nil
 	}
 	hidden, err := s.hiddenDeleted()
-	if err != nil {
-		return err
-	}
-	unlisted := roaring.AndNot(bitmapOf(s.view.covered(c.Set, byUID, hidden)), s.view.uids)
-	for part := range batches(unlisted, fewMessages) {
+	return uidsOf(roaring.AndNot(bitmapOf(s.view.covered(c.Set, byUID, hidden)), s.view.uids)), err
+}
+
+func (s *session) undeleteHidden(hidden []mailbox.UID) error {
+	for part := range slices.Chunk(hidden, fewMessages) {
 		_, err := s.account.Store(s.ctx, s.view.ref, part, mailbox.FlagChange{Op: mailbox.RemoveFlags, Flags: []string{mailbox.Deleted}})
 		if err != nil && !errors.Is(err, mailbox.ErrNoRight) {
 			return err
