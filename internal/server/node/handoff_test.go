@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -36,7 +37,7 @@ func moveHalfWay(r *rig) *barrier {
 	defer to.Close()
 	ctx := backend.WithWatcher(r.t.Context(), func([]mailbox.Deed) { gate.shut.Store(true) })
 	_, err = from.MoveTo(ctx, before.Ref, []mailbox.UID{before.messages[0].UID}, backend.Destination{Account: to, Name: mailbox.Inbox, Watcher: func([]mailbox.Deed) {}})
-	if err != backend.ErrMoved {
+	if !errors.Is(err, backend.ErrMoved) || !errors.Is(err, backend.ErrUnconfirmed) {
 		r.t.Fatalf("the MOVE ended with %v", err)
 	}
 	return gate
