@@ -63,12 +63,14 @@ func (s staleScripts) play(t *testing.T, apart, linked func(r *rig)) {
 	})
 }
 
-func offerToStaleSide(r *rig, subject string) error {
+func offerToStaleSide(r *rig, subject string) error { return offerTo(r, b, subject) }
+
+func offerTo(r *rig, side int, subject string) error {
 	text := "To: zoe@example.test\r\nSubject: " + subject + "\r\n\r\n"
-	body, err := r.sides[b].Receive(r.t.Context(), strings.NewReader(text))
+	body, err := r.sides[side].Receive(r.t.Context(), strings.NewReader(text))
 	r.must(err)
 	defer body.Release()
-	return r.sides[b].Deliver(r.t.Context(), backend.Delivery{Account: staleAccount, Recipient: "zoe@example.test", Sender: "ann@example.org", Body: body})
+	return r.sides[side].Deliver(r.t.Context(), backend.Delivery{Account: staleAccount, Recipient: "zoe@example.test", Sender: "ann@example.org", Body: body})
 }
 
 // duePosts counts what side b would hand to the relay for the account.
@@ -178,4 +180,27 @@ func TestAFolderThatAScriptCreatesInheritsNoRevokedRight(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The user has let one message through, and put the script back. Side b knows of neither, so to it the script still stands.
+func TestBugK4ARetryOfMailThatThePeerTookIsNotRejected(t *testing.T) {
+	t.Parallel()
+	const rejects = `require "reject"; reject "no";`
+	story(t, func(r *rig) {
+		r.tweak = func(o *node.Options) {
+			o.Filter = must.Get(filter.New(filter.Options{Log: slog.New(slog.DiscardHandler)}))(r.t)
+		}
+		r.pair()
+		put := func(text string) { r.must(r.sides[a].PutScript(r.t.Context(), staleAccount, "main", text)) }
+		put(rejects)
+		r.must(r.sides[a].ActivateScript(r.t.Context(), staleAccount, "main"))
+		r.settle()
+		r.wire.holdUpAllButSignals(a, 1500*time.Millisecond)
+		put("keep;")
+		r.must(offerTo(r, a, "wanted"))
+		put(rejects)
+		if err := offerTo(r, b, "wanted"); err != nil {
+			r.t.Errorf("the retry got: %v", err)
+		}
+	})
 }
