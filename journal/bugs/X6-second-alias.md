@@ -8,5 +8,6 @@
 - **Cost:** a memo for each delivery to an alias. A retry to an alias runs the scripts again if its memo lost to the peer's after a partition; it doubles nothing. To `duplicate`, the second alias is a duplicate.
 - **Test:** `TestBugX6...` (test/sieve) and `TestEachAliasRunsTheScriptOnceAndNoFolderGetsItTwice` (`node`).
 - **Attack:** a retry to an alias whose first attempt had met no script was filed and forwarded anew, on a linked pair. That attempt now leaves a memo too. Retries of mail that 101206c had filtered were known, during and after a rolling upgrade.
+  Mail that the old pair forwarded at the end of a move lost its alias, so the bug was still there. The call now carries it.
 - **Left:** 101206c left no such memo. If it filed an alias's mail in one folder other than INBOX, a client moves it, and the MTA's retry comes after the upgrade, that folder gets it again.
   Only a new mark on every message would tell that from a second alias. Its test is expected to fail.
