@@ -8,4 +8,4 @@
 - **Cost:** an account that is over its quota forwards nothing, and one that is full forwards a message at a time. The rest gets 452, and no bounce while the queue holds any. A new field in a post, so that older ones are charged as they were.
 - **Test:** `TestBugX2...` (test/sieve).
 - **Left:** memos count against no quota. They are small, at most 18 for a delivery, and lapse.
-- **Attack:** read, with aliases and retries in mind; held.
+- **Attack:** with `quota.reply = 552`, ordinary mail bounced because redirects that waited for the relay took the room, and at RCPT even mail that would only be forwarded did. Now nothing bounces while the account's queue holds any.

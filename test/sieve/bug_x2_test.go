@@ -79,3 +79,20 @@ func TestBugX2AFullAccountStillForwardsAndItsQueueBouncesNothing(t *testing.T) {
 	must.Eventually(t, func() error { return sc.try(sc.A, user, large("second")) })
 	sc.wantSent("first>bob@example.net", "second>bob@example.net")
 }
+
+// The relay's outage is trouble of ours, and so is the room that it takes.
+func TestBugX2MailThatOnlyTheQueueLeavesNoRoomForIsNotBounced(t *testing.T) {
+	for name, config := range map[string]string{"after the message": "", "at RCPT": "at_rcpt = true\n"} {
+		t.Run(name, func(t *testing.T) {
+			sc := start(t, stayLinked+"[quota]\ndefault = \"1MiB\"\nreply = 552\n"+config)
+			sc.relay.Answer(func(string, sink.Mail) string { return "450 4.3.2 Later" })
+			sc.install(sc.A, "main", `redirect :copy "bob@example.net";`)
+			must.Succeed(t, sc.try(sc.A, user, append(letter("first"), strings.Repeat(strings.Repeat("x", 62)+"\r\n", 600<<10/64)...)))
+			if err := sc.try(sc.A, user, letter("second")); err == nil || !strings.Contains(err.Error(), "452 4.2.2") {
+				t.Fatalf("with the first still in the queue, the second got %v", err)
+			}
+			sc.relay.Answer(func(string, sink.Mail) string { return "" })
+			must.Eventually(t, func() error { return sc.try(sc.A, user, letter("second")) })
+		})
+	}
+}

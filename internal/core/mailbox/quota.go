@@ -12,6 +12,7 @@ type Quota struct{ Bytes, Messages int64 }
 type Usage struct {
 	Bytes, Messages int64
 	Names           int64 // bytes in the records of its folders and their names, past ones included
+	Posts           int64 // those of the messages that wait for the relay
 }
 
 // Check returns ErrOverQuota unless more fits beside used. What takes no room always does.

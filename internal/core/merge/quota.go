@@ -7,7 +7,7 @@ import "twinbox.dev/twinbox/internal/core/mailbox"
 // Usage returns what counts against the account's quota.
 func (a *Account) Usage() mailbox.Usage {
 	batched := a.Batched()
-	return mailbox.Usage{Bytes: a.Bytes + a.Surcharge + batched.Bytes, Messages: a.Messages + batched.Messages, Names: a.NameBytes}
+	return mailbox.Usage{Bytes: a.Bytes + a.Surcharge + batched.Bytes, Messages: a.Messages + batched.Messages, Names: a.NameBytes, Posts: a.Posts}
 }
 
 // checkNames holds every account to the most that a quota allows, as all of these records are read to change one.

@@ -45,7 +45,7 @@ func (s *session) accept(message io.Reader) {
 				s.server.opts.Log.Warn("deferred a delivery", "account", tx.recipients[i].account.Name, "error", err)
 			})
 		}
-		s.conclude(tx.recipients[i], record, s.server.outcome(err))
+		s.conclude(tx.recipients[i], record, outcome(err))
 	}
 	// Don't let these wait for a transaction that is pipelined behind this one.
 	s.flush()
@@ -96,10 +96,11 @@ func (s *Server) deliver(tx *transaction, body backend.Body) []error {
 	deliverTo := func(i int, filed func()) {
 		r := &tx.recipients[i]
 		ctx := backend.WithWatcher(s.aborted, func(deeds []mailbox.Deed) { r.deeds = deeds })
-		results[i] = s.opts.Store.Deliver(ctx, backend.Delivery{
+		d := backend.Delivery{
 			Account: r.account.Key(), Detail: r.detail, Alias: r.alias(), Sender: tx.sender, Body: body, Quota: r.account.Limit(s.opts.MaxAccountMessages),
 			Recipient: r.address, Start: tx.start, Began: began, Running: running, Filed: filed,
-		})
+		}
+		results[i] = s.judgeRoom(d.Account, func() error { return s.opts.Store.Deliver(ctx, d) })
 	}
 	if len(results) == 1 { // the usual case, which needs no goroutine
 		deliverTo(0, nil)

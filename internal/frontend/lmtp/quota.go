@@ -1,7 +1,9 @@
 package lmtp
 
 import (
+	"context"
 	"errors"
+	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/frontend/auth"
@@ -17,20 +19,44 @@ type Quota struct {
 	Bounce func() bool
 }
 
+// bouncePatience is how long a refusal waits for the peer's changes, so that it can be for good.
+const bouncePatience = 2 * time.Second
+
+// errSurelyFull is mailbox.ErrOverQuota that is to bounce.
+var errSurelyFull = errors.New("the account is over its quota, and its mail bounces")
+
 // Refusal returns the reply for a message that an account has no room for, and "" if it may have. A size of 0 is unknown.
 func (s *Server) Refusal(account auth.Account, size int64) string {
-	used, err := s.opts.Quota.Usage(account.Key())
-	more := mailbox.Usage{Bytes: mailbox.Charge(size, 0), Messages: 1}
-	if err != nil || account.Limit(s.opts.MaxAccountMessages).Check(used, more) == nil {
+	err := s.judgeRoom(account.Key(), func() error {
+		used, err := s.opts.Quota.Usage(account.Key())
+		if err != nil {
+			return nil
+		}
+		return account.Limit(s.opts.MaxAccountMessages).Check(used, mailbox.Usage{Bytes: mailbox.Charge(size, 0), Messages: 1})
+	})
+	if err == nil {
 		return ""
 	}
-	return string(s.outcome(mailbox.ErrOverQuota))
+	return string(outcome(err))
 }
 
-// outcome is a recipient's final reply, as the operator has chosen it.
-func (s *Server) outcome(err error) reply {
-	if bounce := s.opts.Quota.Bounce; bounce != nil && errors.Is(err, mailbox.ErrOverQuota) && bounce() {
-		return replyBounceQuota
+// judgeRoom returns try's error. Before a full account's mail bounces, this side learns the peer's changes and tries
+// again, as the owner may have made room there. Nothing bounces while mail waits for the relay, which takes room too.
+func (s *Server) judgeRoom(key string, try func() error) error {
+	refusal := try()
+	if bounce := s.opts.Quota.Bounce; bounce == nil || !errors.Is(refusal, mailbox.ErrOverQuota) || !bounce() {
+		return refusal
 	}
-	return outcome(err)
+	ctx, cancel := context.WithTimeout(s.aborted, bouncePatience)
+	defer cancel()
+	account := s.opts.Store.Open(key)
+	defer account.Close()
+	if used, err := account.Usage(ctx); err != nil || used.Posts > 0 {
+		return refusal
+	}
+	// The link may have ended meanwhile, and with it the wait.
+	if refusal = try(); errors.Is(refusal, mailbox.ErrOverQuota) && s.opts.Quota.Bounce() {
+		return errSurelyFull
+	}
+	return refusal
 }

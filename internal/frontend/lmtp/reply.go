@@ -71,6 +71,8 @@ func outcome(err error) reply {
 		return replySaved
 	case errors.Is(err, errTooBig):
 		return replyTooBig
+	case err == errSurelyFull:
+		return replyBounceQuota
 	case errors.Is(err, mailbox.ErrOverQuota), errors.Is(err, mailbox.ErrQueueOverQuota):
 		return replyOverQuota
 	case errors.Is(err, backend.ErrDiskFull):
