@@ -1,14 +1,15 @@
 # F12: a directory that was restored to the middle of a move discarded what the new owner had taken
 
-**Partly fixed.** No mail is discarded, but an outdated copy may be served.
+**Fixed.**
 
-- **Showed:** the move went on, found that the new pair differed, allowed itself `--discard`, and deleted acknowledged mail.
-- **Cause:** it took for granted that the new pair held only its own copy.
-- **Fix:** the account's facts say whether it is a move's copy that nobody has changed. Only that is mirrored into or dropped, by a restart or a `--cancel`. The operator's `--discard` lapses once it has been used.
-- **Cost:** one more change at an account's first use after a move. New fields in a name's fact and in the directory's record. A move that an earlier build began needs `--discard` once.
+- **Showed:** the move went on, found that the new pair differed, allowed itself `--discard`, and deleted acknowledged mail. Meanwhile the old pair served its outdated copy.
+- **Cause:** the move took for granted that the new pair held only its own copy, and all that the old pair knew of the change of owner was in the directory.
+- **Fix:** the account's facts say whether it is a move's copy that nobody has changed. Only that is mirrored into or dropped. The operator's `--discard` lapses once it has been used.
+  And the old pair *seals* its copy, on both disks, as the last act of the freeze. It serves a sealed copy only if the directory says that this very freeze ended with no change of owner,
+  if the new pair shows just the same, or after `--reopen`. A freeze that a restore brought back says nothing, as the directory's history is broken there.
+- **Cost:** one more replicated write in each freeze, and one at an account's first use after a move. New fields in a name's fact and in the directory's record.
+  `--assume` of the old pair after the owner has changed now needs `--reopen` too. A move that an earlier build began needs `--discard` once, and one that it drove has no seal.
 - **Test:** `TestBugF12...` (`moves`, `merge`).
-- **Left:** until the operator uses `--assume`, the old pair serves the copy that it had yet to drop. All that it has heard of the change of owner was in the directory (`TestBugF12ARestoredDirectoryHasNo...`, expected to fail).
-  A note in the account's facts would narrow that, but not end it: the old pair can be down when the owner changes.
 - **Attack:** a restored directory still destroyed two things. An account with no messages was dropped from its real pair, with its folders, scripts and UIDs.
   And a snapshot from `freeing` dropped an account that had since moved back, new mail and all. A copy now says when it came, later than its source whatever the clocks say, and the later one is never dropped.
   So an empty copy from earlier needs `--discard` too (`TestBugF12ARestoredDirectoryDrops...` in `moves`).

@@ -1,16 +1,25 @@
 package moves_test
 
 import (
+	"encoding/json"
 	"errors"
+	"os/exec"
 	"strings"
 	"testing"
 
+	etcd "go.etcd.io/etcd/client/v3"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/fleet/directory"
+	"twinbox.dev/twinbox/internal/fleet/directory/directorytest"
 	"twinbox.dev/twinbox/internal/fleet/move"
+	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/lab/chaos"
 	"twinbox.dev/twinbox/internal/lab/fleet"
-	"twinbox.dev/twinbox/internal/lab/isolate"
+	"twinbox.dev/twinbox/internal/lab/mail"
+	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
+	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
 	"twinbox.dev/twinbox/internal/lab/watch"
 	"twinbox.dev/twinbox/internal/support/client"
 )
@@ -86,9 +95,6 @@ func TestBugF12ARestoredDirectoryDropsNoAccountThatHasComeBackSince(t *testing.T
 
 // The old pair has yet to drop its copy, and the restored directory names it as the owner.
 func TestBugF12ARestoredDirectoryHasNoOutdatedCopyServed(t *testing.T) {
-	if isolate.KnownBug(t) {
-		return
-	}
 	s := newScene(t)
 	s.abandon(1)
 	s.deliver(a)
@@ -96,6 +102,110 @@ func TestBugF12ARestoredDirectoryHasNoOutdatedCopyServed(t *testing.T) {
 	if s.command(0, "EXAMINE INBOX") == nil {
 		t.Error("the old pair shows an INBOX that lacks the latest mail, and will give its UID to other mail")
 	}
+}
+
+// The snapshot is from before the move, so no move is there to notice anything.
+func TestBugF12AnOutdatedCopyIsNamedAndRefusedUntilItIsReopened(t *testing.T) {
+	s := newScene(t)
+	old := s.fleet.Pairs[0]
+	s.abandon(1)
+	s.deliver(a)
+	latest, err := k8Read(s, s.fleet.Pairs[1].A)
+	s.must(errors.Join(err, old.Stop()))
+	s.run("account", "move", "--assume", s.account, fleet.PairName(0))
+	s.must(errors.Join(old.Start(s.ctx), old.A.WaitReady(s.ctx), old.B.WaitReady(s.ctx)))
+	s.eventually("the warning of both sides", func() bool {
+		status, _ := exec.Command(pairtest.Program(t), "status", "--config", old.A.ConfigFile).CombinedOutput()
+		return strings.Count(string(status), s.account+": this pair has given it away") == 2
+	})
+	for _, server := range old.Servers() {
+		lmtp, err := client.DialLMTP(server.LMTP, patience)
+		s.must(err)
+		defer lmtp.Close()
+		if reply, refused := errors.AsType[client.Reply](lmtp.Deliver(mail.Sender, s.account, s.NewMessage().Bytes)); !refused || !reply.Temporary() {
+			t.Errorf("a delivery got %v", reply)
+		}
+		if _, err := k8Read(s, server); err == nil {
+			t.Error("the outdated copy is shown")
+		}
+	}
+
+	s.run("account", "move", "--reopen", s.account, fleet.PairName(0))
+	s.eventually("the reopened account", func() bool { return s.command(0, "EXAMINE INBOX") == nil })
+	if after, err := k8Read(s, old.A); err != nil || after.UIDValidity <= latest.UIDValidity || after.Messages != latest.Messages-1 {
+		t.Errorf("the new pair showed %+v, and the old one shows %+v (%v)", latest.Folder, after.Folder, err)
+	}
+}
+
+func TestBugF12ASealedCopyThatTheNewPairStillMatchesIsMovedAgain(t *testing.T) {
+	s := newScene(t)
+	s.deliver(a)
+	s.abandon(1)
+	s.restore(0, directory.Copying)
+	s.arrives(s.account, 1)
+	s.finish()
+}
+
+// A freeze that is ended lifts its seal, unless the directory has only been put back to it.
+func TestBugF12OnlyAFreezeWithAnUnbrokenHistoryIsKnownToHaveChangedNothing(t *testing.T) {
+	t.Parallel()
+	d, ctx := directorytest.Start(t), t.Context()
+	side := directory.Side{IMAP: "h:1", LMTP: "h:2", Admin: "h:3"}
+	for _, name := range []string{"p", "q"} {
+		must.Succeed(t, d.AddPair(ctx, directory.Pair{Name: name, Sides: [2]directory.Side{side, side}}, false))
+	}
+	raw := must.Get(etcd.NewFromURLs(d.Config.Endpoints))(t)
+	defer raw.Close()
+	for name, end := range map[string]func(directory.Account) error{
+		"thawed": func(a directory.Account) error {
+			_, err := d.Take(ctx, "q", a.StepTo(directory.Copying))
+			return err
+		},
+		"cancelled": func(a directory.Account) error { return move.Cancel(ctx, d.Client, a.Name) },
+		"assumed":   func(a directory.Account) error { return move.Assume(ctx, d.Client, a.Name, "p") },
+	} {
+		must.Get(d.Add(ctx, auth.Record{Account: auth.Account{Name: name}}, "p"))(t)
+		for _, step := range []string{"live", "restored"} {
+			frozen := must.Get(d.Update(ctx, name, func(a *directory.Account) error {
+				a.Move = &directory.Move{From: "p", To: "q", Phase: directory.Frozen, Step: step}
+				return nil
+			}))(t)
+			if step == "restored" {
+				must.Get(raw.Compact(ctx, must.Get(raw.Put(ctx, "bump", ""))(t).Header.Revision))(t)
+				must.Succeed(t, d.SetPassword(ctx, name, "{PLAIN}redone"))
+			}
+			must.Succeed(t, end(frozen))
+			if a := must.Get(d.Account(ctx, name))(t); a.Stayed != "live" {
+				t.Errorf("a %s freeze was %s, and the account has stayed through %q", step, name, a.Stayed)
+			}
+		}
+	}
+}
+
+// The driver has sealed the copy and died. The other side must serve it with no help from any server.
+func TestBugF12ASealIsLiftedByTheEndOfItsFreezeAlone(t *testing.T) {
+	s := newScene(t)
+	s.abandon(1)
+	old, home := s.fleet.Pairs[0], mailbox.Home(s.account)
+	s.must(s.fleet.Pairs[1].Stop())
+	s.must(old.Servers()[home].Stop())
+
+	raw := must.Get(etcd.NewFromURLs([]string{s.fleet.Endpoint}))(t)
+	defer raw.Close()
+	var last directory.Account
+	for revision := must.Get(s.directory.Account(s.ctx, s.account))(t).Revision; !last.In(directory.Frozen); revision-- {
+		for _, kv := range must.Get(raw.Get(s.ctx, "/twinbox/1/share/"+fleet.PairName(0)+"/"+s.account, etcd.WithRev(revision)))(t).Kvs {
+			s.must(json.Unmarshal(kv.Value, &last))
+		}
+	}
+	must.Get(s.directory.Update(s.ctx, s.account, func(record *directory.Account) error {
+		record.Pair, record.Move = last.Pair, last.Move
+		return nil
+	}))(t)
+	s.eventually("the account on the side that is left", func() bool {
+		_, err := k8Read(s, old.Servers()[1-home])
+		return err == nil
+	})
 }
 
 func TestBugL7AnErasureReachesTheCopyThatASecondCancelLeft(t *testing.T) {

@@ -206,6 +206,27 @@ type Name struct {
 	Arrival    Arrival
 	// On INBOX: when the account took something that no move had brought, and when that was last mail from a late disk.
 	Used, Late Stamp
+	Seal       Seal // on INBOX
+}
+
+// Seal says that a move was about to give the account to another pair. A later one replaces it, and a later Arrival ends it.
+type Seal struct {
+	At     Stamp
+	Freeze string // the step of the move, or "" if the account has stayed after all
+}
+
+// Code implements codec.Record.
+func (s *Seal) Code(c *codec.Coder) {
+	codec.Int(c, 1, &s.At)
+	codec.String(c, 2, &s.Freeze)
+}
+
+// Sealed returns the freeze whose seal is in force, or "".
+func (n Name) Sealed() string {
+	if n.Seal.At < n.Arrival.At {
+		return ""
+	}
+	return n.Seal.Freeze
 }
 
 // Arrival says when a name's folder last came from outside the pair. It brings its
@@ -264,4 +285,5 @@ func (n *Name) Code(c *codec.Coder) {
 	codec.Nested(c, 5, &n.Arrival)
 	codec.Int(c, 10, &n.Used)
 	codec.Int(c, 11, &n.Late)
+	codec.Nested(c, 40, &n.Seal)
 }

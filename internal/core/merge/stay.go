@@ -17,6 +17,28 @@ func (a *Account) stay() mailbox.Name { return a.Name(mailbox.Inbox).Fact }
 // Vacated reports whether the account has left this pair. Its numbers begin again from 1, so no client may see it.
 func (a *Account) Vacated() bool { return a.stay().Arrival.Vacated }
 
+// Sealed returns the freeze that may have given the account away, so that this copy may be outdated, or "".
+func (a *Account) Sealed() string { return a.stay().Sealed() }
+
+// Seal is a move's last act before the owner changes.
+func (a *Account) Seal(freeze string) {
+	defer a.beginMoving()()
+	a.setSeal(freeze)
+}
+
+// Unseal is for a copy that is known not to be outdated.
+func (a *Account) Unseal() {
+	if a.Sealed() != "" {
+		a.setSeal("")
+	}
+}
+
+func (a *Account) setSeal(freeze string) {
+	n := a.stay()
+	n.Seal = mailbox.Seal{At: a.stamp(), Freeze: freeze}
+	a.recordName(n, ours)
+}
+
 // OnlyACopy reports whether all that is here was brought by a move, and so may be thrown away if that starts again.
 func (a *Account) OnlyACopy() bool {
 	n := a.stay()
@@ -82,12 +104,17 @@ func (a *Account) beginCopy(from Stay) bool {
 		n.Arrival.Vacated, n.Arrival.Copy = false, true
 		a.arrive(n)
 	}
-	return a.OnlyACopy()
+	if !a.OnlyACopy() {
+		return false
+	}
+	a.Unseal()
+	return true
 }
 
 // Reopen is the operator's word that an account which has left is to be served here all the same. Clients must forget all its UIDs.
 func (a *Account) Reopen() {
-	if n := a.stay(); n.Arrival.Vacated {
+	if n := a.stay(); n.Arrival.Vacated || n.Sealed() != "" {
+		a.Unseal()
 		n.Arrival.Vacated = false
 		a.arrive(n)
 		a.restart()

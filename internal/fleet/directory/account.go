@@ -40,6 +40,8 @@ type Account struct {
 	Move *Move  `json:"move,omitempty"`
 	// LeftOn has the other pairs that may hold a copy, as a move was given up before it had dropped that.
 	LeftOn []string `json:"left_on,omitempty"`
+	// Stayed is the Step of the last freeze that is known to have ended with no change of owner. It lifts that freeze's seal.
+	Stayed string `json:"stayed,omitempty"`
 
 	RestoredBy string `json:"restored_by,omitempty"` // if it was ever removed
 
@@ -183,9 +185,15 @@ func (c *Client) Update(ctx context.Context, name string, change func(*Account) 
 			return a, err
 		}
 		before := a.pairs()
+		freeze, err := c.liveFreeze(ctx, a)
+		if err != nil {
+			return a, err
+		}
+		owner := a.Pair
 		if err := change(&a); err != nil {
 			return a, err
 		}
+		a.noteFreeze(freeze, owner)
 		if a.Revision, err = c.swap(ctx, a, before, writes{}); !errors.Is(err, ErrConflict) {
 			return a, err
 		}

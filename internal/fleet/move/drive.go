@@ -74,6 +74,9 @@ func (s *Server) step(ctx context.Context, a directory.Account) (err error) {
 	if t.to, err = s.reach(ctx, a.Move.To, a.Key()); err != nil {
 		return err
 	}
+	if err := t.unseal(ctx); err != nil {
+		return err
+	}
 	switch a.Move.Phase {
 	case directory.Preparing:
 		return t.prepare(ctx)
@@ -170,10 +173,13 @@ func (t trip) lastPass(ctx context.Context) error {
 		return err
 	}
 	copies, err := t.settle(ctx, t.to[:]...)
-	if err == nil && !(sent.Matches(copies[0]) && sent.Matches(copies[1])) {
+	if err != nil {
+		return err
+	}
+	if !sent.Matches(copies[0]) || !sent.Matches(copies[1]) {
 		return merge.ErrDiverged
 	}
-	return err
+	return t.seal(ctx)
 }
 
 // pass brings the new pair up to date, and returns what it sent.
@@ -190,6 +196,9 @@ func (t trip) pass(ctx context.Context, pack func(*merge.Account, *merge.Parcel)
 		lost, posts = len(a.AllLost()), int(a.Posts)
 	}); err != nil {
 		return nil, err
+	}
+	if parcel.Sealed() { // a rebuild has only just brought that
+		return nil, errOutdated
 	}
 	if lost > 0 { // they are in no view, so the parcel would drop them in silence
 		return nil, fmt.Errorf("the account has %s that neither side can read: see `twinbox loss`", amount.Count(lost, "message"))

@@ -29,6 +29,11 @@ func (s *Server) Troubles() []auth.Trouble {
 			troubles.Count(lateMail, auth.NameOf(key))
 		}
 	})
+	s.Replica.Sealed(func(key, freeze string) {
+		if s.Share.Forgot(key, freeze) {
+			troubles.Count(givenAway, s.Share.NameNow(key))
+		}
+	})
 	return troubles.Troubles()
 }
 

@@ -14,14 +14,28 @@ func (r *Replica) Vacated(visit func(account string, messages int64)) {
 	}
 }
 
+// Sealed visits the accounts that a freeze may have given away, and that this pair still has a copy of.
+func (r *Replica) Sealed(visit func(account, freeze string)) {
+	for name, freeze := range r.sealed.Range {
+		visit(name.(string), freeze.(string))
+	}
+}
+
 // noteVacated needs the account's lock.
 func (r *Replica) noteVacated(name string, l *ledger.Ledger) {
-	switch {
-	case r.opts.Gate == nil:
-	case l.Name(mailbox.Inbox).Fact.Arrival.Vacated:
+	if r.opts.Gate == nil {
+		return
+	}
+	stay := l.Name(mailbox.Inbox).Fact
+	if stay.Arrival.Vacated {
 		r.vacated.Store(name, l.Messages)
-	default:
+	} else {
 		r.vacated.Delete(name)
+	}
+	if freeze := stay.Sealed(); freeze != "" {
+		r.sealed.Store(name, freeze)
+	} else {
+		r.sealed.Delete(name)
 	}
 }
 
@@ -37,5 +51,11 @@ func (r *Replica) findVacated() {
 
 // givenAway reports whether clients must be refused, whatever the directory says. An old disk's word doesn't count: the account may be back.
 func (a *account) givenAway() bool {
-	return a.r.opts.Gate != nil && a.Health() == merge.Sound && a.Vacated()
+	return a.r.opts.Gate != nil && a.Health() == merge.Sound && (a.Vacated() || a.r.Outdated(a.name, &a.Account.Account))
+}
+
+// Outdated reports whether a move has sealed our copy of an account, and may have gone on to change its owner.
+func (r *Replica) Outdated(name string, a *merge.Account) bool {
+	freeze := a.Sealed()
+	return freeze != "" && r.opts.Gate != nil && r.opts.Gate.Forgot(name, freeze)
 }

@@ -24,6 +24,8 @@ func (g *barrier) Open(account string) bool { return account != target || !g.shu
 
 func (g *barrier) Await(context.Context, string) error { return backend.ErrMoved }
 
+func (g *barrier) Forgot(_, _ string) bool { return false }
+
 // moveHalfWay has side a take a message out of the source account, and then find the target shut on both sides.
 func moveHalfWay(r *rig) *barrier {
 	gate := new(barrier)
