@@ -7,10 +7,13 @@ import (
 	"sync"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/time/rate"
 
 	"twinbox.dev/twinbox/internal/core/protocol"
+	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/fleet/move"
+	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/frontend/roster"
 	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/server/node"
@@ -64,7 +67,15 @@ func (s *Server) joinFleet(n *node.Node, heard bool) (refuted <-chan struct{}, l
 	found := make(chan struct{})
 	var work sync.WaitGroup
 	tried := make(chan struct{})
-	work.Go(func() { s.tellFormerOwners(ctx, sync.OnceFunc(func() { close(tried) })) })
+	work.Go(func() {
+		former := s.tellFormerOwners(ctx, sync.OnceFunc(func() { close(tried) }))
+		work.Go(func() {
+			if err := s.directory.CheckFormerOwners(ctx, former); errors.Is(err, directory.ErrKeyTaken) {
+				s.log.Error("an account has the rights of an earlier owner of its name", "error", err)
+			}
+		})
+		s.keepAnnouncing(ctx) // which tells commands that they now know of those
+	})
 	work.Go(func() {
 		if !s.share.Loaded() { // a side that has just joined isn't ready before that
 			<-tried
@@ -73,7 +84,6 @@ func (s *Server) joinFleet(n *node.Node, heard bool) (refuted <-chan struct{}, l
 	})
 	work.Go(func() { s.mover.Run(ctx) })
 	work.Go(func() { s.keyring.Run(ctx) })
-	work.Go(func() { s.keepAnnouncing(ctx) })
 	work.Go(func() {
 		// The testimony is evidence, so it isn't overwritten before it has been heard.
 		for !heard {
@@ -99,7 +109,7 @@ func (s *Server) joinFleet(n *node.Node, heard bool) (refuted <-chan struct{}, l
 }
 
 // tellFormerOwners gives the directory the keys that this side has seen used up in a lone pair. It calls tried after each try.
-func (s *Server) tellFormerOwners(ctx context.Context, tried func()) {
+func (s *Server) tellFormerOwners(ctx context.Context, tried func()) []auth.Removed {
 	former, err := roster.Files{Memory: s.config.Witness}.FormerOwners()
 	if err != nil {
 		s.log.Warn("can't read all of the record of the accounts that this side had before it joined the fleet", "error", err)
@@ -107,7 +117,12 @@ func (s *Server) tellFormerOwners(ctx context.Context, tried func()) {
 	for ok := true; ok; ok = err != nil && sleep.About(ctx, witnessRetry) {
 		err = s.directory.NoteFormerOwners(ctx, s.config.Pair, former)
 		tried()
+		if errors.Is(err, rpctypes.ErrPermissionDenied) {
+			s.log.Error("can't tell the directory of the accounts that this side had removed before it joined the fleet", "error", err)
+			break
+		}
 	}
+	return former
 }
 
 // keepAnnouncing sees that the directory has our public keys: at the start, after a rotation, and after it is restored.

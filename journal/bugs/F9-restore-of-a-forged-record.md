@@ -1,11 +1,11 @@
 # F9: a pair that was broken into reached other pairs through `account restore`
 
-**Partly fixed.**
+**Fixed.**
 
 - **Showed:** A forged removal got the pair another's password hash, or had another pair delete or open a victim's mail.
 - **Cause:** The restore stored whatever account the pair's own record held.
-- **Fix:** A removal leaves the account's hash under `seal/`, where no pair can write, and a restore refuses a record that differs. A hash, so that no password outlasts an erasure. From a removal by an earlier release it takes no key, move or member that the directory can't vouch for.
-- **Cost:** Format: `seal/`.
+- **Fix:** A removal leaves the account's hash under `seal/`, where no pair can write, and a restore refuses a record that differs. A hash, so that no password outlasts an erasure.
+  An earlier release left no seal. Its account is read from etcd's own history, just before the removal. If that is compacted, it comes back with its mail, but locked and with no members or aliases; the command names what the record claimed, and exits with 1.
+- **Cost:** Format: `seal/`. An account that an earlier release removed, more than an hour or so ago, needs `account passwd` after its restore, and its members again. Its aliases come back only from a database.
 - **Test:** `TestBugF9...` in `test/fleet` and `directory`; `TestBugX5...`.
-- **Left:** In a removal by an earlier release the pair can still forge that account's own password, an unused alias, or a former member. Nothing else has a copy to compare. `TestBugF9ARemovalWithNoSealRestoresNoForgedPassword` shows it.
-- **Attack:** Nothing new, on reading. The test fails with the fix taken out.
+- **Attack:** With no seal the pair could still forge the account's own password, an unused alias, or a former member. That is what the history and the lock end.

@@ -1,3 +1,3 @@
 # X5: one pair could write an account by way of `account restore`
 
-**Partly fixed**, as it is [F9](F9-restore-of-a-forged-record.md). Test: `TestBugX5...`.
+**Fixed**, as it is [F9](F9-restore-of-a-forged-record.md). Test: `TestBugX5...`.

@@ -262,8 +262,12 @@ func (c *Client) Add(ctx context.Context, r auth.Record, pair string) (string, e
 	}
 	r.Succeed(ids)
 	a := newAccount(r, pair)
-	if a.Revision = free.revision; len(free.former) > 0 {
-		a.AssignedKey = auth.NextKey(a.Name, free.former)
+	key, err := c.nextKey(ctx, a.Name, free)
+	if err != nil {
+		return "", err
+	}
+	if a.Revision = free.revision; key != a.Name {
+		a.AssignedKey = key
 	}
 	if err := c.checkHeard(ctx, a.Name, a.Key(), free.left, free.removals); err != nil {
 		return "", err
@@ -319,7 +323,10 @@ func (c *Client) keyFor(ctx context.Context, name string) (string, error) {
 		return a.Key(), err
 	}
 	free, err := c.vacancy(ctx, name)
-	return auth.NextKey(name, free.former), err
+	if err != nil {
+		return "", err
+	}
+	return c.nextKey(ctx, name, free)
 }
 
 // SetPassword replaces an account's stored password.

@@ -110,11 +110,68 @@ func (c *Client) departedNames(ctx context.Context) (map[string]bool, error) {
 
 // AddFormerOwners records those that a lone pair's names have had. It comes before the Import of that pair's accounts.
 func (c *Client) AddFormerOwners(ctx context.Context, former []auth.Removed) error {
+	if err := c.CheckFormerOwners(ctx, former); err != nil {
+		return err
+	}
 	var ops []etcd.Op
 	for _, r := range former {
 		ops = append(ops, putNew(departurePath(r.Name, r.Key), encode(departure{Next: nextAfter(r)})))
 	}
 	return c.each(ctx, ops)
+}
+
+// CheckFormerOwners fails if an account of the fleet has the key of one that a lone pair has removed.
+func (c *Client) CheckFormerOwners(ctx context.Context, former []auth.Removed) error {
+	var taken []string
+	for _, r := range former {
+		if r.At.IsZero() { // it was only renamed, and may have been renamed back since
+			continue
+		}
+		if p, revision, err := c.placeOf(ctx, r.Name); err != nil {
+			return err
+		} else if revision != 0 && !p.removed && p.key(r.Name) == r.Key {
+			taken = append(taken, r.Name)
+		}
+	}
+	if len(taken) == 0 {
+		return nil
+	}
+	slices.Sort(taken)
+	return fmt.Errorf("the lone pair has removed %s, and the fleet has those names too: %w; see docs/fleet.md", strings.Join(taken, ", "), ErrKeyTaken)
+}
+
+// markJoining notes the pairs that have yet to run in the fleet. An import's file may be a lone pair's,
+// without its history, and then only that pair's machines know which keys its names have had.
+func (c *Client) markJoining(ctx context.Context, pairs map[string]bool) error {
+	var ops []etcd.Op
+	for pair := range pairs {
+		ops = append(ops, etcd.OpTxn([]etcd.Cmp{absent(publicKey + pair + "/").WithPrefix()}, []etcd.Op{putNew(joiningKey+pair, "")}, nil))
+	}
+	for some := range slices.Chunk(ops, maxBranches/2) { // these are two deep
+		if _, err := c.txn(ctx, nil, some); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// anyJoining reports whether a pair that has been marked so, and has accounts, has yet to tell of its former owners. It does that before it announces itself.
+func (c *Client) anyJoining(ctx context.Context) (bool, error) {
+	pairs, err := c.names(ctx, joiningKey)
+	if err != nil {
+		return false, err
+	}
+	for _, pair := range pairs {
+		r, err := c.txn(ctx, []etcd.Cmp{absent(publicKey + pair + "/").WithPrefix()},
+			[]etcd.Op{etcd.OpGet(shareOf(pair), etcd.WithPrefix(), etcd.WithCountOnly())}, etcd.OpDelete(joiningKey+pair))
+		if err != nil {
+			return false, err
+		}
+		if r.Succeeded && r.Responses[0].GetResponseRange().Count > 0 {
+			return true, nil
+		}
+	}
+	return false, nil
 }
 
 // NoteFormerOwners is AddFormerOwners for a server of that pair, as the import may have had only the account file.

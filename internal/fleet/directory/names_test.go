@@ -204,9 +204,6 @@ func TestBugF9ARemovalWithNoSealRestoresOnlyTrueMembers(t *testing.T) {
 }
 
 func TestBugF9ARemovalWithNoSealRestoresNoForgedPassword(t *testing.T) {
-	if isolate.KnownBug(t) {
-		return
-	}
 	d, ctx := start(t), t.Context()
 	add(t, d, "ann", "p")
 	add(t, d, "team", "q", "ann")
@@ -220,6 +217,30 @@ func TestBugF9ARemovalWithNoSealRestoresNoForgedPassword(t *testing.T) {
 	_ = d.Restore(ctx, must.Get(d.Removed(ctx, "ann"))(t)[0], "test") // to refuse would do
 	if team := must.Get(d.Account(ctx, "team"))(t); team.MemberPasswords["ann"] == "{PLAIN}thief" {
 		t.Error("pair p has chosen the password that opens a shared mailbox on pair q")
+	}
+}
+
+func TestBugF9ARemovalThatNothingVouchesForComesBackLocked(t *testing.T) {
+	d, ctx := start(t), t.Context()
+	importText(t, d, "ann:{PLAIN}ann::::::pair=p members=left\nleft:{PLAIN}secret::::::pair=q\nteam:::::::pair=q members=ann\n")
+	must.Get(d.Update(ctx, "ann", func(a *directory.Account) error { a.Members = nil; return nil }))(t)
+	must.Succeed(t, d.Remove(ctx, "ann"))
+	raw := must.Get(etcd.NewFromURLs(d.Config.Endpoints))(t)
+	defer raw.Close()
+	const path, forged = "/twinbox/1/removed/p/ann", `"{PLAIN}thief","members":["left"],"aliases":[{"name":"sales"}]`
+	must.Get(raw.Put(ctx, path, strings.Replace(string(must.Get(raw.Get(ctx, path))(t).Kvs[0].Value), `"{PLAIN}ann"`, forged, 1)))(t)
+	must.Get(raw.Compact(ctx, must.Get(raw.Delete(ctx, "/twinbox/1/seal/ann"))(t).Header.Revision))(t)
+
+	if err := d.Restore(ctx, must.Get(d.Removed(ctx, "ann"))(t)[0], "test"); !errors.Is(err, directory.ErrRestoredLocked) {
+		t.Errorf("the restore says %v", err)
+	}
+	ann, team := must.Get(d.Account(ctx, "ann"))(t), must.Get(d.Account(ctx, "team"))(t)
+	if !ann.Locked || ann.Password != "" || len(ann.Members)+len(ann.MemberPasswords)+len(ann.Aliases) > 0 || team.MemberPasswords["ann"] != "" {
+		t.Errorf("restored %+v, beside %+v", ann, team)
+	}
+	must.Succeed(t, d.SetPassword(ctx, "ann", "{PLAIN}new"))
+	if team := must.Get(d.Account(ctx, "team"))(t); team.MemberPasswords["ann"] != "{PLAIN}new" {
+		t.Errorf("with a new password she is no member: %+v", team)
 	}
 }
 
@@ -271,16 +292,47 @@ func TestBugF14ADirectoryThatHangsHoldsUpOneDetailAndNotEach(t *testing.T) {
 	must.Await(t, "the directory is asked again", func() bool { return f.Claims("anne+own") })
 }
 
-// Nothing but the pair's own machines knows of its erased names, and no command can tell that such a pair is on its way.
+// Nothing but the pair's own machines knows of its erased names.
 func TestBugF2ANameAddedBetweenAnImportWithNoHistoryAndThePairsStartGetsAKeyOfItsOwn(t *testing.T) {
-	if isolate.KnownBug(t) {
-		return
-	}
 	d := start(t)
 	importText(t, d, "payroll:::::::pair=p members=bob\n")
 	add(t, d, "bob", "q")
 	must.Succeed(t, d.NoteFormerOwners(t.Context(), "p", []auth.Removed{{Name: "bob", Key: "bob"}}))
 	if a := must.Get(d.Account(t.Context(), "bob"))(t); a.Key() == "bob" && a.Held == "" {
 		t.Error("the new Bob has the key, and so the rights, of one who was erased")
+	}
+}
+
+func TestBugF2OnlyWhileAPairIsJoiningAreKeysSetApart(t *testing.T) {
+	d, ctx := start(t), t.Context()
+	importText(t, d, "anne:::::::pair=p key=ann\n") // there may have been an ann*1 since
+	add(t, d, "ann", "q")
+	hasKey(t, d, "ann", auth.KeyOf("ann", auth.SafeGeneration))
+	must.Succeed(t, d.Announce(ctx, "p", mailbox.A, []trust.PublicKey{"k"}))
+	importText(t, d, "cy:::::::pair=p\n")
+	must.Succeed(t, d.Announce(ctx, "q", mailbox.A, []trust.PublicKey{"k"}))
+	add(t, d, "bob", "q")
+	hasKey(t, d, "bob", "bob")
+}
+
+func TestBugF2AHistoryIsRefusedIfTheFleetHasGivenOutARemovedKey(t *testing.T) {
+	d := start(t)
+	add(t, d, "bob", "q")
+	if err := d.AddFormerOwners(t.Context(), []auth.Removed{{Name: "bob", Key: "bob", At: time.Now()}}); !errors.Is(err, directory.ErrKeyTaken) {
+		t.Errorf("the fleet's Bob would have the rights of the lone pair's: %v", err)
+	}
+}
+
+// The fleet's Bob was there first, and the line names him just as it would if he were meant.
+func TestBugF2AnImportWithNoHistoryGivesAnAccountOfTheFleetNoRightsOfAnErasedOne(t *testing.T) {
+	if isolate.KnownBug(t) {
+		return
+	}
+	d := start(t)
+	add(t, d, "bob", "q")
+	importText(t, d, "payroll:::::::pair=p members=bob\n")
+	must.Succeed(t, d.NoteFormerOwners(t.Context(), "p", []auth.Removed{{Name: "bob", Key: "bob", At: time.Now()}}))
+	if payroll := must.Get(d.Account(t.Context(), "payroll"))(t); payroll.MemberPasswords["bob"] != "" {
+		t.Error("the fleet's Bob opens a mailbox that only the erased one was a member of")
 	}
 }

@@ -100,6 +100,10 @@ const (
 	validitySteps = 1 << 11
 )
 
+// SafeGeneration is for a name whose earlier owners may be unknown. No lone pair gets so far, as that would
+// take thousands of owners of one name, and its UIDVALIDITYs are above those of a name's first 64.
+const SafeGeneration = 2*validitySteps + 64
+
 // ValidityOffset returns how far above its pair's first UIDVALIDITY those of an account begin.
 func ValidityOffset(key string) uint32 { return uint32(Generation(key)%validitySteps) * validityStep }
 
@@ -110,5 +114,5 @@ func GenerationAbove(key string, highest, base uint32) int {
 	if above >= validitySteps || uint64(base)+uint64(above+1)*validityStep > math.MaxUint32 {
 		return next
 	}
-	return max(next, above)
+	return max(next, next-next%validitySteps+above)
 }

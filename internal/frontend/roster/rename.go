@@ -101,7 +101,11 @@ func (f Files) FormerOwners() (former []auth.Removed, err error) {
 	for _, e := range h {
 		for _, name := range e.names() {
 			if !h.allows(name, e.Key) {
-				former = append(former, auth.Removed{Name: name, Key: e.Key, Notes: e.Notes})
+				r := auth.Removed{Name: name, Key: e.Key, Notes: e.Notes}
+				if e.gone() {
+					r.At = e.At
+				}
+				former = append(former, r)
 			}
 		}
 	}
