@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 
 	etcd "go.etcd.io/etcd/client/v3"
 
@@ -53,6 +54,58 @@ func (c *Client) dropAliasesLeft(ctx context.Context, name string) error {
 		}
 	}
 	return err
+}
+
+// aliasOwners returns the name that each alias leads to.
+func (c *Client) aliasOwners(ctx context.Context) (map[string]string, error) {
+	owners := map[string]string{}
+	_, err := c.scan(ctx, aliasPath(""), func(alias string, owner []byte, _ int64) error {
+		owners[alias] = string(owner)
+		return nil
+	})
+	return owners, err
+}
+
+// claimAliases leaves an account that is imported or restored with those that no other has, and notes them in owners.
+// Servers go by the records and routers by the places, so with two owners they would differ on whose mail it is.
+func (c *Client) claimAliases(ctx context.Context, a *Account, owners map[string]string) error {
+	var free []auth.Alias
+	for _, alias := range a.Aliases {
+		if owner := owners[alias.Name]; owner != "" && owner != a.Name {
+			if taken, err := c.hasAlias(ctx, owner, alias.Name); err != nil {
+				return err
+			} else if taken {
+				continue
+			}
+		}
+		free, owners[strings.Clone(alias.Name)] = append(free, alias), strings.Clone(a.Name)
+	}
+	a.Aliases = free
+	return nil
+}
+
+// hasAlias is true too of a name that the directory has never had, whose line an import has yet to write.
+func (c *Client) hasAlias(ctx context.Context, name, alias string) (bool, error) {
+	p, revision, err := c.placeOf(ctx, name)
+	if err != nil || revision == 0 || p.removed {
+		return revision == 0, err
+	}
+	a, err := c.Account(ctx, name)
+	return a.Record().HasAlias(alias), err
+}
+
+// reclaimAliases is claimAliases for one account.
+func (c *Client) reclaimAliases(ctx context.Context, a *Account) error {
+	owners := map[string]string{}
+	for _, alias := range a.Aliases {
+		got, err := c.get(ctx, aliasPath(alias.Name))
+		if err != nil {
+			return err
+		} else if len(got.Kvs) > 0 {
+			owners[alias.Name] = string(got.Kvs[0].Value)
+		}
+	}
+	return c.claimAliases(ctx, a, owners)
 }
 
 // fit splits operations into those that fit into an account's own transaction, and the rest.

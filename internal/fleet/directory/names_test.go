@@ -336,3 +336,52 @@ func TestBugF2AnImportWithNoHistoryGivesAnAccountOfTheFleetNoRightsOfAnErasedOne
 		t.Error("the fleet's Bob opens a mailbox that only the erased one was a member of")
 	}
 }
+
+func TestBugA1AnAliasHasOneOwnerForRoutersAndServersAlike(t *testing.T) {
+	d, ctx := start(t), t.Context()
+	leads := func(alias, want string) {
+		t.Helper()
+		add(t, d, "mark-"+alias+want, "p")
+		atlas, f := d.Atlas("", slog.New(slog.DiscardHandler)), follow(t, d, "")
+		background(t, atlas.Run)
+		f.awaitAnswer(t, "mark-"+alias+want, nil)
+		must.Await(t, "the router has a copy", func() bool { return atlas.Claims("mark-" + alias + want) })
+		var owners []string
+		must.Succeed(t, d.Accounts(ctx, "p", func(a directory.Account) error {
+			if a.Record().HasAlias(alias) {
+				owners = append(owners, a.Name)
+			}
+			return nil
+		}))
+		_, routed, _ := atlas.Place(alias)
+		if served, _ := f.Find(alias); routed != want || served.Name != want || len(owners) != 1 {
+			t.Errorf("%s is %s's, but is routed to %q, filed with %q, and in the records of %v", alias, want, routed, served.Name, owners)
+		}
+	}
+	importText(t, d, "ann:::::::pair=p aliases=info,sales\nbob:::::::pair=p aliases=info\n") // as in a file, the first line counts
+	leads("info", "ann")
+
+	must.Succeed(t, d.Remove(ctx, "ann"))
+	importText(t, d, "ann:::::::aliases=sales\nbob:::::::aliases=sales\ncy:::::::pair=p aliases=sales\n") // the first two change nothing
+	must.Succeed(t, d.Restore(ctx, must.Get(d.Removed(ctx, "ann"))(t)[0], "test"))
+	leads("sales", "cy")
+}
+
+// A follower writes each account by itself, so for a moment two may have an alias.
+func TestBugA1AnAliasIsFoundAfterTheOtherAccountThatHadItHasLostIt(t *testing.T) {
+	d, ctx := start(t), t.Context()
+	importText(t, d, "ann:::::::pair=p aliases=info\nbob:::::::pair=p\n")
+	f := follow(t, d, "")
+	f.awaitAnswer(t, "info", nil)
+	set := func(name string, aliases ...auth.Alias) {
+		must.Get(d.Update(ctx, name, func(a *directory.Account) error { a.Aliases = aliases; return nil }))(t)
+	}
+	set("bob", auth.Alias{Name: "info"})
+	must.Succeed(t, d.SetPassword(ctx, "ann", "{PLAIN}new"))
+	set("ann")
+	add(t, d, "mark", "p")
+	f.awaitAnswer(t, "mark", nil)
+	if r, err := f.Find("info"); r.Name != "bob" {
+		t.Errorf("the alias leads to %q (%v)", r.Name, err)
+	}
+}

@@ -22,17 +22,17 @@ type Share struct {
 	copy *mirror
 
 	// These say which record to look at, and are never pruned. They are under the copy's lock.
-	aliases map[string]string // to the account's name
-	renamed map[string]string // by key
-	held    map[string]bool   // by name
-	plussed map[string]bool   // the names that have a "+"
+	aliases map[string][]string // to the names of the accounts that have had it
+	renamed map[string]string   // by key
+	held    map[string]bool     // by name
+	plussed map[string]bool     // the names that have a "+"
 
 	silent, probing atomic.Bool // see askUnlessSilent
 }
 
 // Share reads the copy in a file, if there is one. Run keeps it up to date.
 func (c *Client) Share(pair, path string, log *slog.Logger) *Share {
-	s := &Share{pair: pair, aliases: map[string]string{}, renamed: map[string]string{}, held: map[string]bool{}, plussed: map[string]bool{}}
+	s := &Share{pair: pair, aliases: map[string][]string{}, renamed: map[string]string{}, held: map[string]bool{}, plussed: map[string]bool{}}
 	s.copy = c.mirror(shareOf(pair), path, 20*time.Millisecond, s.index, log)
 	// A restore is made in the directory, and passes no admin port.
 	s.copy.added = func(name, record string) {
@@ -53,7 +53,9 @@ func (s *Share) index(name, record string) {
 	}
 	a, _ := decodeAccount(name, []byte(record), 0) // one that is damaged has none of them
 	for _, alias := range a.Aliases {
-		s.aliases[alias.Name] = name
+		if !slices.Contains(s.aliases[alias.Name], name) {
+			s.aliases[alias.Name] = append(s.aliases[alias.Name], name)
+		}
 	}
 	if delete(s.renamed, a.Key()); auth.NameOf(a.Key()) != name {
 		s.renamed[a.Key()] = name
@@ -89,10 +91,14 @@ func (s *Share) WithAddress(address string) (Account, bool) {
 		return a, true
 	}
 	s.copy.mu.RLock()
-	name := s.aliases[address]
+	names := s.aliases[address]
 	s.copy.mu.RUnlock()
-	a, found := s.Account(name)
-	return a, found && a.Record().HasAlias(address)
+	for _, name := range slices.Backward(names) {
+		if a, found := s.Account(name); found && a.Record().HasAlias(address) {
+			return a, true
+		}
+	}
+	return Account{}, false
 }
 
 // Run follows the directory until ctx ends.
@@ -132,7 +138,7 @@ func (s *Share) Claims(address string) bool {
 	}
 	s.copy.mu.RLock()
 	defer s.copy.mu.RUnlock()
-	return s.plussed[address] || s.aliases[address] != ""
+	return s.plussed[address] || len(s.aliases[address]) > 0
 }
 
 // askUnlessSilent lets a directory that hangs hold up one lookup, and not each until the connection is given up.
