@@ -320,6 +320,23 @@ func TestBugF14AnAddressThatWasWrittenInWhileApartIsNotTakenForADetail(t *testin
 	answers(t, p.B, "first+last@x", 451)
 }
 
+func TestBugF14ASideNamesTheAddressThatItTookForADetailWhileApart(t *testing.T) {
+	t.Parallel()
+	p := startTwoFiles(t, "")
+	pairtest.Part(t, p.Pair)
+	p.write(p.A, firstLine+"first+last@x:{PLAIN}l\n")
+	answers(t, p.B, "nobody@x", 451) // so a round has failed
+	answers(t, p.B, "first+Lists@x", 250)
+	if deliver(p.B.LMTP, "first+last@x", "hello") != nil {
+		return // to defer it would be better still
+	}
+	p.Wire.Heal()
+	must.Await(t, "side b says so", func() bool { return strings.Contains(p.B.Log(), "address=first+last@x") })
+	if strings.Contains(p.B.Log(), "address=first+lists@x") {
+		t.Error("it names a true detail too")
+	}
+}
+
 func TestBugL10ANewOwnerTakesNoIDOfAnOwnerWhoWasRenamed(t *testing.T) {
 	t.Parallel()
 	for _, removed := range []bool{false, true} {

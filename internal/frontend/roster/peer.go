@@ -47,6 +47,7 @@ type peer struct {
 	between   atomic.Pointer[[]auth.Trouble]
 	last      outcome // only Run uses it
 	absence   absence
+	details   details
 	rehashed  sync.Map // a stored password -> the one that it replaced, where both sides had added the account
 }
 
@@ -110,6 +111,7 @@ func (r *Roster) Run(ctx context.Context) {
 			r.absence.end(status)
 			r.heardOn.Store(status.Links)
 		}
+		r.reportDetails(heard)
 		close(this.done)
 		pause := lookEvery
 		if this.err == nil {
