@@ -192,3 +192,65 @@ func TestBugO1AMachineWhoseMetadataWasRecoveredStillHandsOverAgain(t *testing.T)
 		t.Error("the pair lacks mail that the replaced machine still has")
 	}
 }
+
+// flaggedBehindADeletion has a flag a message, be backed up, and delete it. Its log crosses as far as the line before the deletion.
+func flaggedBehindADeletion(r race, flag string) (backup []merge.Change) {
+	r.deliver(r.a, 'x', "")
+	ref, uids := r.sole(mailbox.Inbox)
+	handOver(r.a, r.b)
+	_, err := r.a.Store(ref, uids, mailbox.FlagChange{Op: mailbox.AddFlags, Flags: []string{flag}})
+	r.must(err)
+	backup, _ = r.a.Outbox(r.a.Stored, 1000)
+	r.must(r.a.Create("Work", ""))
+	r.must(r.a.Remove(ref, uids))
+	crossed, _ := r.a.Outbox(r.a.Stored, 1)
+	if r.b.Merge(crossed); !r.b.HasHeard(backup[0].Position) || r.b.Messages != 1 || r.b.Message(mailbox.ID{'x'}).Has(flag) {
+		r.Fatal("the flag's line should count as heard, and no more")
+	}
+	return backup
+}
+
+func TestBugE2AnOldDiskHandsOverAFlagThatWasLeftOut(t *testing.T) {
+	id := mailbox.ID{'x'}
+	for name, take := range map[string]func(*merge.Account, []merge.Change){"restored": (*merge.Account).MergeLate, "replaced": (*merge.Account).Inherit} {
+		t.Run(name, func(t *testing.T) {
+			r := newRace(t)
+			backup := flaggedBehindADeletion(r, mailbox.Flagged)
+			successor := emptyAccount(3)
+			r.b.Retell()
+			handOver(r.b, successor)
+			take(r.b, backup)
+			if handOver(r.b, successor); !r.b.Message(id).Has(mailbox.Flagged) || !successor.Message(id).Has(mailbox.Flagged) {
+				t.Error("the flag is lost")
+			}
+		})
+	}
+}
+
+func TestBugE2AFlagThatWasLeftOutUndoesNothing(t *testing.T) {
+	for name, since := range map[string]func(race){
+		"a move": func(r race) { r.moveAll(r.b, mailbox.Inbox, "Sent") },
+		"a later change": func(r race) {
+			f, err := r.b.OpenName(mailbox.Inbox)
+			r.must(err)
+			for _, op := range []mailbox.FlagOp{mailbox.AddFlags, mailbox.RemoveFlags} {
+				_, err = r.b.Store(f.Ref(), []mailbox.UID{r.b.Entries(f, 0, mailbox.MaxUID)[0].UID}, mailbox.FlagChange{Op: op, Flags: []string{mailbox.Deleted}})
+				r.must(err)
+			}
+		},
+		"a stay on another pair": func(r race) {
+			p, _ := r.b.Pack(&merge.Parcel{})
+			r.b.Vacate()
+			r.must(r.b.Mirror(p))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRace(t)
+			backup := flaggedBehindADeletion(r, mailbox.Deleted)
+			since(r)
+			if r.b.MergeLate(backup); r.b.Message(mailbox.ID{'x'}).Has(mailbox.Deleted) {
+				t.Error("the message is marked")
+			}
+		})
+	}
+}

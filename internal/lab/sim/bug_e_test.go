@@ -1,10 +1,6 @@
 package sim
 
-import (
-	"testing"
-
-	"twinbox.dev/twinbox/internal/lab/isolate"
-)
+import "testing"
 
 func playSeed(t *testing.T, seed uint64) {
 	t.Helper()
@@ -21,8 +17,5 @@ func TestBugE1AMoveKeepsBothCopiesOfADelivery(t *testing.T) {
 
 // The link ends between a line that was left out and the deletion that stood for it, and the sender goes back to a backup.
 func TestBugE2AnOldDiskHandsOverItsDeletedMark(t *testing.T) {
-	if isolate.KnownBug(t) {
-		return
-	}
 	playSeed(t, 410046668)
 }
