@@ -17,3 +17,4 @@
 - **Second attack:** only the side that filed a double dropped it. So if the link ended just then, the other showed both, and a user who deleted the wrong one lost both.
   Now each side drops it as soon as it has both, and the drop doesn't overtake a copy of the one that is kept (doubles_test.go in `merge`).
   That costs 16 bytes in a filtered copy of `user+Folder@` mail (tag 42). A twin that is renamed while the peer merges it no longer keeps its double: the mail is then in the other twin only.
+- **Third attack:** a drop could cross the deletion of the copy that was kept. See [E3](E3-drop-of-the-last-copy.md).

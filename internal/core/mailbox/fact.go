@@ -38,8 +38,10 @@ type Message struct {
 	Repeats ID
 	// StandsFor is the identity of its delivery, if it is a script's copy of mail for user+Folder@. A side with no script files that mail under it.
 	StandsFor ID
-	// Mirrored is set in a delivery that came with its account from another pair. Moves doesn't say whether a client had moved it there.
-	Mirrored bool
+	// MaybeMoved says that a client may have moved it, whatever Moves says: it came with its account from another pair, or to its folder by a passage.
+	MaybeMoved bool
+	// DroppedFor is set in the tombstone of a delivery's double. It names the copy that was alive, and was kept in its place.
+	DroppedFor ID
 	// Losses counts the losses of its last body and the repairs, so it is odd while there is none.
 	Losses uint32
 	// UIDL is what POP3 clients know it by, if that isn't its identity: it was imported, rescued or restored.
@@ -52,7 +54,8 @@ type Message struct {
 
 // Tombstone returns what is kept of the message once it is deleted.
 func (m *Message) Tombstone() Message {
-	return Message{ID: m.ID, Gone: true, Delivered: m.Delivered, Pinned: m.Pinned, Unheard: m.Unheard, Folder: m.Folder, Moves: m.Moves, Repeats: m.Repeats}
+	return Message{ID: m.ID, Gone: true, Delivered: m.Delivered, Pinned: m.Pinned, Unheard: m.Unheard, Folder: m.Folder, Moves: m.Moves, Repeats: m.Repeats,
+		MaybeMoved: m.MaybeMoved, DroppedFor: m.DroppedFor}
 }
 
 // LastMove returns the stamp of the last MOVE by a client, or 0.
@@ -134,7 +137,8 @@ func (m *Message) Code(c *codec.Coder) {
 	codec.Optional(c, 40, &m.Post)
 	codec.Optional(c, 41, &m.Handoff)
 	codec.Array(c, 42, m.StandsFor[:])
-	codec.Bool(c, 43, &m.Mirrored)
+	codec.Bool(c, 43, &m.MaybeMoved)
+	codec.Array(c, 47, m.DroppedFor[:])
 }
 
 // Folder is the fact of a folder.

@@ -15,6 +15,7 @@ import (
 //
 // Each side drops the double as soon as it has both. One that showed both would invite its user to delete the copy that the peer keeps.
 // If that copy has been deleted already, only the side that filed the double drops it: the deletion has then crossed in its turn.
+// A drop that crosses the other copy's deletion would leave none, so the double is then rescued.
 // Two copies can't each be dropped for the other: the one that is kept has the delivery's own identity, or the lower folder's.
 
 // dropDoublesIn is for a folder that a twin has been poured into.
@@ -56,7 +57,7 @@ func (a *Account) dropIfDouble(m *ledger.Message) {
 
 // asFiled reports whether a message was delivered to a folder, and is known not to have been moved by a client.
 func asFiled(m *ledger.Message) bool {
-	return m != nil && m.Delivered && m.Folder != 0 && m.LastMove() == 0 && !m.Mirrored
+	return m != nil && m.Delivered && m.Folder != 0 && m.LastMove() == 0 && !m.MaybeMoved
 }
 
 // dropDouble leaves its flags to the copy that is kept.
@@ -71,12 +72,46 @@ func (a *Account) dropDouble(double, kept *ledger.Message) {
 	if !filedHere { // the peer may have only the double yet; see order.go
 		a.NoteOriginals(kept, append(slices.Clip(kept.Originals), double.ID))
 	}
+	tombstone := double.Tombstone()
 	if !kept.Gone {
+		tombstone.DroppedFor = kept.ID
 		flagged := kept.Message
 		flagged.Flags = slices.DeleteFunc(slices.Clone(double.Flags), func(f mailbox.Flag) bool { return f.Name == mailbox.Deleted })
 		if merged, changed := mergeMessage(kept.Message, flagged); changed {
 			a.recordMessage(merged, false, ours)
 		}
 	}
-	a.recordMessage(double.Tombstone(), false, ours)
+	a.recordMessage(tombstone, false, ours)
+}
+
+// isLastCopy reports whether the peer has dropped a double for a copy that is deleted here. We had cause to show both,
+// such as a move or a rename that the peer hadn't heard of, so the user may have deleted that copy for this one.
+func (a *Account) isLastCopy(double mailbox.Message, droppedFor mailbox.ID) bool {
+	if droppedFor == (mailbox.ID{}) {
+		return false
+	}
+	kept := a.Message(droppedFor)
+	if kept == nil || !kept.Gone {
+		return false
+	}
+	// If both are as they were filed, in one folder, we never showed both. The double came after the deletion, as any retry may.
+	id := cmp.Or(kept.Repeats, kept.ID)
+	return !asFiled(kept) || !asFiled(&ledger.Message{Message: double}) || a.Delivered(id) != kept ||
+		cmp.Or(double.Repeats, double.ID) != id.CopiedTo(kept.Folder)
+}
+
+// postponeDrops logs again the drops since a line, so that they cross behind the copies that have been passed on for them.
+func (a *Account) postponeDrops(since uint64) {
+	var deleted []mailbox.ID
+	a.Log(since, func(ch *ledger.Change) bool {
+		if ch.Own && ch.Deletes && ch.From != 0 {
+			deleted = append(deleted, ch.Message)
+		}
+		return true
+	})
+	for _, id := range deleted {
+		if m := a.Message(id); m != nil && m.DroppedFor != (mailbox.ID{}) {
+			a.NoteDeletion(a.recordMessage(m.Message, false, ours))
+		}
+	}
 }

@@ -112,3 +112,120 @@ func TestBugE1CopiesThatAClientPutTogetherSurviveAMove(t *testing.T) {
 		next.endsWithCopies(2)
 	})
 }
+
+// One side drops the double. The other has cause to show both, and its user deletes the one that was kept.
+func TestBugE3ADropSparesTheLastCopy(t *testing.T) {
+	for name, take := range map[string]func(*merge.Account, []merge.Change){
+		"on a link": (*merge.Account).Merge, "from an old disk": (*merge.Account).MergeLate, "from a replaced machine": (*merge.Account).Inherit} {
+		t.Run(name, func(t *testing.T) {
+			eachDouble(t, func(r race, folder string) {
+				doubles, _ := r.b.Outbox(0, math.MaxInt)
+				tell(r.a, r.b)
+				r.b.Tree()
+				drop, _ := r.b.Outbox(0, math.MaxInt)
+				r.moveAll(r.a, folder, "Sent")
+				r.a.Merge(doubles)
+				if r.a.Tree(); r.a.Messages != 2 || r.b.Messages != 1 {
+					r.Fatalf("the sides have %d and %d copies", r.a.Messages, r.b.Messages)
+				}
+				r.must(r.a.Remove(r.sole("Sent")))
+				take(r.a, drop)
+				r.endsWithCopies(1)
+			})
+		})
+	}
+}
+
+func TestBugE3ATwinThatWasRenamedKeepsTheLastCopy(t *testing.T) {
+	r := newRace(t)
+	r.must(r.b.Create("Work", ""))
+	r.must(r.b.Delete("Work"))
+	for _, on := range []*merge.Account{r.a, r.b} {
+		_, err := on.File(mailbox.ID{'x'}, merge.Mail{}, mailbox.Filing{Copies: []mailbox.Copy{{Folder: "Work", Create: true}}}, mailbox.Quota{})
+		r.must(err)
+	}
+	kept, _ := r.a.Outbox(0, math.MaxInt)
+	handOver(r.b, r.a)
+	r.a.Tree()
+	r.must(r.b.Rename("Work", "Old"))
+	r.b.Merge(kept)
+	if r.b.Tree(); r.a.Messages != 1 || r.b.Messages != 2 {
+		t.Fatalf("the sides have %d and %d copies", r.a.Messages, r.b.Messages)
+	}
+	r.must(r.b.Delete("Work"))
+	r.endsWithCopies(1)
+}
+
+// The side that dropped the double has only the other copy, so to delete that is to delete the mail.
+func TestBugE3ADeletionAfterTheDropIsFinal(t *testing.T) {
+	eachDouble(t, func(r race, folder string) {
+		tell(r.b, r.a)
+		r.a.Tree()
+		r.must(r.a.Remove(r.sole(folder)))
+		r.endsWithCopies(0)
+	})
+}
+
+// A replaced machine brings the copy that is kept, and its host's disk is lost at any line.
+func TestBugE3ADropDoesNotOvertakeAnInheritedCopy(t *testing.T) {
+	eachDouble(t, func(r race, _ string) {
+		successor := emptyAccount(3)
+		handOver(r.b, successor)
+		kept, _ := r.a.Outbox(0, math.MaxInt)
+		r.b.Inherit(kept)
+		r.b.Tree()
+		for through := r.b.Stored; through < r.b.Own; {
+			var changes []merge.Change
+			changes, through = r.b.Outbox(through, 1)
+			if successor.Merge(changes); successor.Messages == 0 {
+				r.Fatalf("the log through line %d leaves the peer no copy", through)
+			}
+		}
+		if successor.Messages != 1 {
+			r.Errorf("the peer ends with %d copies", successor.Messages)
+		}
+	})
+}
+
+// A MOVE within the folder is no refuge from a client's deletion, but it makes its side show both copies.
+func TestBugE3ADoubleThatWasMovedInItsFolderIsKeptAsTheLastCopy(t *testing.T) {
+	eachDouble(t, func(r race, folder string) {
+		kept, _ := r.a.Outbox(0, math.MaxInt)
+		handOver(r.b, r.a)
+		r.a.Tree()
+		r.moveAll(r.b, folder, folder)
+		r.b.Merge(kept)
+		f, err := r.b.OpenName(folder)
+		r.must(err)
+		for _, e := range r.b.Entries(f, 0, mailbox.MaxUID) {
+			if r.a.Survivor(e.Message) != nil {
+				r.must(r.b.Remove(f.Ref(), []mailbox.UID{e.UID}))
+			}
+		}
+		r.endsWithCopies(1)
+	})
+}
+
+// A script files two copies. A client moves one beside the other, and deletes it there. The link ends
+// between the two, so the peer has the move only as a passage, and its client deletes the same copy.
+func TestBugE1ACopyThatCameByAPassageDropsNoOther(t *testing.T) {
+	id := mailbox.ID{'x'}
+	r := newRace(t)
+	_, err := r.b.File(id, merge.Mail{}, mailbox.Filing{Copies: []mailbox.Copy{{Folder: mailbox.Inbox}, {Folder: "Junk"}}}, mailbox.Quota{})
+	r.must(err)
+	handOver(r.b, r.a)
+	r.moveAll(r.a, mailbox.Inbox, "Junk")
+	remove := func(on *merge.Account) {
+		f, err := on.OpenName("Junk")
+		r.must(err)
+		r.must(on.Remove(f.Ref(), []mailbox.UID{on.Message(id).UIDIn(f.ID())}))
+	}
+	remove(r.a)
+	for through := uint64(0); r.b.Message(id).Folder == mailbox.InboxID; {
+		var changes []merge.Change
+		changes, through = r.a.Outbox(through, 1)
+		r.b.Merge(changes)
+	}
+	remove(r.b)
+	r.endsWithCopies(1)
+}

@@ -92,6 +92,7 @@ func (a *Account) mergePassage(p *Passage) {
 	}
 	fact := m.Message
 	fact.Folder, fact.Moved, fact.Left = p.To, a.justAbove(m.Moved), mailbox.Number{}
+	fact.MaybeMoved = fact.MaybeMoved || p.Moves != [2]mailbox.Stamp{}
 	a.recordMessage(fact, false, theirs)
 }
 

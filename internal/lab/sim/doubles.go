@@ -29,21 +29,41 @@ func (st *storm) doubles() {
 		}
 		st.fileTwice(acc, name, !twins || st.chance(0.3))
 		for range 1 + st.rand.IntN(3) {
-			for range st.rand.IntN(5) {
-				st.do(func(t *task) { st.sort(t, st.server(), acc) })
-			}
-			if st.chance(0.5) {
+			st.sortSome(acc, 3)
+			if st.chance(0.3) {
 				st.overhear()
 			} else {
-				s := st.server()
-				s.tellSome(acc, 1+st.rand.IntN(8))
-				acc.judge.Parted(s.side) // that stood for a link
+				st.crossInPart(acc)
 			}
 		}
-		st.heal()
-		for range st.rand.IntN(3) {
-			st.do(func(t *task) { st.sort(t, st.server(), acc) })
+		st.sortSome(acc, 6)
+		if s := st.server(); round == 2 && st.chance(0.3) {
+			old := st.strand(s)
+			st.sortSome(acc, 3)
+			st.turnUp(old)
 		}
+		st.heal()
+		st.sortSome(acc, 2)
+	}
+}
+
+// crossInPart stands for a link that ends when some of each side's log has crossed. Clients are at work meanwhile.
+func (st *storm) crossInPart(acc *account) {
+	var arrivals []func()
+	for _, s := range st.servers {
+		arrivals = append(arrivals, s.sendSome(acc, 1+st.rand.IntN(12)))
+	}
+	st.sortSome(acc, 4)
+	for side, arrive := range arrivals {
+		arrive()
+		acc.judge.Parted(mailbox.Side(side))
+	}
+}
+
+// sortSome gives up to so many clients a turn.
+func (st *storm) sortSome(acc *account, most int) {
+	for range st.rand.IntN(most + 1) {
+		st.do(func(t *task) { st.sort(t, st.server(), acc) })
 	}
 }
 
@@ -73,7 +93,7 @@ func (st *storm) sort(t *task, s *server, acc *account) {
 	mark, unmark := se.store(uids, mailbox.AddFlags, mailbox.Deleted), se.store(uids, mailbox.RemoveFlags, mailbox.Deleted)
 	move := se.move(uids, st.folder())
 	commands := pick(st.world, [][]command{{set}, {unset}, {set, unset}, {mark}, {unmark}, {unmark, mark}, {move}, {move}, {mark, se.expunge(uids)},
-		{se.copy(uids, st.folder())}, {rename(se.Name, st.folder())}})
+		{mark, se.expunge(uids)}, {se.copy(uids, st.folder())}, {rename(se.Name, st.folder())}})
 	for i := 0; i < len(commands) && t.change(s, acc, commands[i]) == nil; i++ {
 	}
 }

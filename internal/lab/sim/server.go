@@ -271,12 +271,16 @@ func (s *server) noteLines(acc *account, a *protocol.Account, since uint64, bega
 	if a.Own <= since {
 		return
 	}
+	shows := func(id mailbox.ID) bool {
+		m := a.Message(id)
+		return m != nil && !m.Gone && m.UIDIn(m.Folder) != 0
+	}
 	a.Log(since, func(ch *ledger.Change) bool {
 		if !ch.Own {
 			return true
 		}
 		if ch.Deletes && ch.From != 0 && !ch.Moving {
-			acc.judge.Buried(s.side, began, ch.Message, ch.From)
+			acc.judge.Buried(s.side, began, ch.Message, ch.From, shows)
 		}
 		if _, known := acc.made[ch.Message]; ch.Creates && !known {
 			acc.made[ch.Message] = s.w.mail

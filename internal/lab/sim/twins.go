@@ -60,19 +60,21 @@ func (st *storm) makeTwins(acc *account, name string, letters int) {
 
 // tellOneWay has the peer store and confirm our log, as on a link that ends while the peer's own is still behind a backlog.
 // Only a folder that the peer has confirmed keeps its id when it is renamed, and so races with a merge.
-func (s *server) tellOneWay(acc *account) { s.tellSome(acc, math.MaxInt) }
+func (s *server) tellOneWay(acc *account) { s.sendSome(acc, math.MaxInt)() }
 
-// tellSome is tellOneWay for a link that ends after so many lines.
-func (s *server) tellSome(acc *account, lines int) {
+// sendSome is tellOneWay for a link that ends after so many lines. They are on their way until arrive is called.
+func (s *server) sendSome(acc *account, lines int) (arrive func()) {
 	var changes []merge.Change
 	var through uint64
 	s.step(acc, func(a *protocol.Account) { changes, through = a.Outbox(a.Stored, lines) })
 	s.sync()
 	s.noteTold(acc, changes)
-	peer := s.peer()
-	peer.step(acc, func(a *protocol.Account) { a.Merge(changes) })
-	peer.sync()
-	s.step(acc, func(a *protocol.Account) { a.Confirm(through) })
+	return func() {
+		peer := s.peer()
+		peer.step(acc, func(a *protocol.Account) { a.Merge(changes) })
+		peer.sync()
+		s.step(acc, func(a *protocol.Account) { a.Confirm(through) })
+	}
 }
 
 // overhear brings up a link for a moment, and returns the side whose words it soon lost.

@@ -10,12 +10,38 @@ import (
 // mail which may go without a client's word, so each drop is judged by what its side knew.
 
 // Buried notes that a side has deleted a message, in a step that began at that tick. If no client asked for that, it is a drop.
-func (j *Account) Buried(side mailbox.Side, began Tick, id mailbox.ID, from mailbox.FolderID) {
+// shows says which messages the side still shows.
+func (j *Account) Buried(side mailbox.Side, began Tick, id mailbox.ID, from mailbox.FolderID, shows func(mailbox.ID) bool) {
 	m := j.messages[id]
-	if m == nil || slices.ContainsFunc(m.deletions, func(d placement) bool { return d.ran > began }) {
+	if m == nil {
 		return
 	}
-	m.drops = append(m.drops, placement{m.act(j.Change(j.Visit(side, began))), from})
+	last := len(m.deletions) - 1
+	if last < 0 || m.deletions[last].ran < began {
+		m.drops = append(m.drops, placement{m.act(j.Change(j.Visit(side, began))), from})
+		return
+	}
+	for _, double := range j.order {
+		if j.doubles(double, m) && shows(double.id) {
+			double.preferred = append(double.preferred, m.deletions[last])
+		}
+	}
+}
+
+// lastCopyRefuges returns the folders in which a double may be rescued, if it was dropped for a copy that was being deleted.
+func (j *Account) lastCopyRefuges(m *message) (folders []mailbox.FolderID) {
+	for _, kept := range j.order {
+		crossed := func(drop placement) bool {
+			return slices.ContainsFunc(kept.deletions, func(d placement) bool { return d.Side != drop.Side && !d.before(drop.Visit) })
+		}
+		if slices.ContainsFunc(j.dropsFor(m, kept), crossed) && (len(m.preferred)+len(m.moves)+len(kept.moves) > 0 || j.mayMerge(m)) {
+			folders = slices.Concat(folders, m.folder.initial, kept.folder.initial)
+			for _, w := range m.folder.writes {
+				folders = append(folders, w.value)
+			}
+		}
+	}
+	return folders
 }
 
 // doubles reports whether two messages are one delivery's copies, of which only the second stays once they are in one folder.
@@ -51,7 +77,10 @@ func (j *Account) dropsFor(m, kept *message) []placement {
 // rightlyDropped reports whether another copy stands for a message that is in no folder.
 func (j *Account) rightlyDropped(m *message, found map[mailbox.ID]bool) bool {
 	accounted := func(m *message) bool { return m != nil && (found[m.id] || len(m.deletions) > 0) }
-	if j.movedFromDrops(m) && !accounted(j.messages[m.id.Rescued()]) {
+	if len(m.drops) > 0 && accounted(j.messages[m.id.Rescued()]) {
+		return true
+	}
+	if j.movedFromDrops(m) || slices.ContainsFunc(m.preferred, placement.sure) && !j.Waived(Changes) {
 		return false
 	}
 	return slices.ContainsFunc(j.order, func(kept *message) bool {

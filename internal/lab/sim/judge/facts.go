@@ -120,6 +120,7 @@ type message struct {
 	taken, held bool
 	deletions   []placement
 	drops       []placement // the deletions that no client asked for; see doubles.go
+	preferred   []placement // the deletions of another copy by a side that went on showing this one
 	withdrawn   Tick
 	bodyLost    bool
 	folder      register[mailbox.FolderID]
