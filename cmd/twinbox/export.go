@@ -98,6 +98,9 @@ func export(ctx context.Context, server transfer.Client, key, dir string) (messa
 	if len(w.Dropped) > 0 {
 		fmt.Fprintf(os.Stderr, "A Maildir has room for 26 keywords in a folder, so some messages in %s lack: %s\n", dir, strings.Join(w.Dropped, " "))
 	}
+	if w.Redated > 0 {
+		fmt.Fprintf(os.Stderr, "The file system of %s can't hold the date of %s, and has the nearest that it can\n", dir, amount.Count(w.Redated, "message"))
+	}
 	for _, folder := range w.Shortened {
 		fmt.Fprintf(os.Stderr, "The name of the folder %q is too long for a file system, so it is in %s\n", folder[0], folder[1])
 	}

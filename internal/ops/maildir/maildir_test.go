@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
@@ -28,4 +29,17 @@ func TestFoldersWithLongNamesStayApart(t *testing.T) {
 		t.Errorf("the export has %v", files)
 	}
 	must.Get(os.Stat(filepath.Join(root, "."+names[3])))(t)
+}
+
+func TestBugJ5ADateFarAheadDoesNotBecomeOneLongAgo(t *testing.T) {
+	date := time.Date(2300, 1, 1, 0, 0, 0, 0, time.UTC)
+	var f merge.Packed
+	f.Name, f.Entries = mailbox.Inbox, []mailbox.Entry{{UID: 1, Date: date.Unix()}}
+	root := t.TempDir()
+	w := must.Get(Create(root, &merge.Parcel{Folders: []merge.Packed{f}}))(t)
+	must.Succeed(t, w.Write(strings.NewReader("Hi")))
+	got := must.Get(os.Stat(must.Get(filepath.Glob(root + "/cur/*"))(t)[0]))(t).ModTime()
+	if got.Year() < 2038 || got.Equal(date) != (w.Redated == 0) {
+		t.Errorf("its file has the date %v, and %d are said to differ", got, w.Redated)
+	}
 }
