@@ -28,7 +28,7 @@ func (s *Server) keepMailLog(n *node.Node) (stop func()) {
 	o := maillog.Options{Handler: s.mailLogHandler(), Store: n, Exists: s.accounts.Exists, Dropped: s.logQueue.Dropped, Warn: s.log}
 	var work []func(context.Context)
 	if c.Junk != (config.Junk{}) {
-		hook := junk.New(junk.Options{SpamURL: c.Junk.SpamURL, HamURL: c.Junk.HamURL, Dir: c.JunkDir(), Store: n, Log: s.log})
+		hook := junk.New(junk.Options{SpamURL: c.Junk.SpamURL, HamURL: c.Junk.HamURL, Dir: c.JunkDir(), Replica: n.Replica, Log: s.log})
 		o.Tell, work = hook.Did, append(work, hook.Run)
 	}
 	s.mailLog = maillog.New(o)

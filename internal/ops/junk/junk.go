@@ -26,7 +26,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/frontend/auth"
-	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
@@ -43,7 +43,7 @@ const (
 type Options struct {
 	SpamURL, HamURL string
 	Dir             string // for the calls that wait; it is made when needed
-	Store           backend.Store
+	Replica         *replica.Replica
 	Log             *slog.Logger
 }
 
@@ -57,8 +57,8 @@ type Hook struct {
 
 // note is a file: the calls for one change.
 type note struct {
-	Account, Key string
-	Calls        []call
+	Account string
+	Calls   []call
 }
 
 type call struct {
@@ -117,7 +117,7 @@ func (h *Hook) url(spam bool) string {
 
 // Did returns once the calls that some deeds need are on disk. A failure doesn't stop the user's command.
 func (h *Hook) Did(account auth.Account, deeds []mailbox.Deed) {
-	n := note{Account: account.Name, Key: account.Key()}
+	n := note{Account: account.Name}
 	for _, d := range deeds {
 		if spam, says := verdict(d); says && h.url(spam) != "" {
 			n.Calls = append(n.Calls, call{spam, d.Content[:], d.Size})
@@ -202,7 +202,7 @@ func (h *Hook) keepCalling(ctx context.Context, n note, c call, key string) {
 		if err == nil || ctx.Err() != nil {
 			return
 		}
-		if errors.Is(err, errAway) {
+		if errors.Is(err, errAway) || errors.Is(err, replica.ErrApart) {
 			h.warn("can't call the Junk hook, and will try again", err)
 		} else if tries++; tries == maxTries {
 			h.Log.Warn("gave up a call to the Junk hook", "account", n.Account, "key", key, "error", err)
@@ -213,7 +213,7 @@ func (h *Hook) keepCalling(ctx context.Context, n note, c call, key string) {
 }
 
 func (h *Hook) post(ctx context.Context, n note, c call, key string) error {
-	message, err := h.read(n.Key, c)
+	message, err := h.read(ctx, c)
 	if err != nil {
 		return err
 	}
@@ -251,15 +251,14 @@ var client = &http.Client{Transport: &http.Transport{IdleConnTimeout: time.Minut
 	CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 
 // read finds a message even after it has been deleted, until its space is collected.
-func (h *Hook) read(key string, c call) (message []byte, err error) {
-	e := mailbox.Entry{Size: c.Size}
-	copy(e.Content[:], c.Content)
-	account := h.Store.Open(key)
-	defer account.Close()
-	err = errors.New("the message is no longer on this disk")
-	account.Skim([]mailbox.Entry{e}, func(_ int, body io.ReaderAt) bool {
-		message, err = io.ReadAll(io.NewSectionReader(body, 0, c.Size))
-		return false
-	})
-	return message, err
+// Its bytes may be on the peer's disk only, as while this side catches up.
+func (h *Hook) read(ctx context.Context, c call) ([]byte, error) {
+	var id mailbox.ContentID
+	copy(id[:], c.Content)
+	body, err := h.Replica.Read(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	return io.ReadAll(io.NewSectionReader(body, 0, c.Size))
 }

@@ -1,0 +1,9 @@
+# J4: the Junk hook never heard of mail whose bytes only the peer had
+
+**Fixed.**
+
+- **Showed:** a message whose copy had rotted was moved to Junk. The call was dropped after five tries, though the peer's copy was sound. By reading, the same went for any move on a side that was still fetching bodies.
+- **Cause:** the hook read only its own disk.
+- **Fix:** it reads through to the peer, as a client does, and waits while that is away.
+- **Cost:** calls are made in order, so the later ones wait too.
+- **Test:** `TestBugJ4...` (test/clients).
