@@ -50,6 +50,9 @@ func (c importIMAPCommand) Run() error {
 	if err != nil {
 		return err
 	}
+	if len(logins) == 0 { // as when the program before it in a pipeline has failed
+		return errors.New("the list names no account, so nothing was imported")
+	}
 	if c.Namespace != "" && len(logins) != 1 {
 		return errors.New("with --namespace, list only the account that is to hold the public folders")
 	}
