@@ -142,6 +142,29 @@ func (r *Replica) Inventory(ctx context.Context, account string) (used, lacking 
 	return used, lacking, err
 }
 
+// UsesAny reports whether a message of an account has one of some bodies.
+func (r *Replica) UsesAny(ctx context.Context, account string, ids []mailbox.ContentID) (uses bool, err error) {
+	var messages []mailbox.ID
+	for _, id := range ids {
+		owners, err := r.opts.Bodies.Owners(id)
+		if err != nil {
+			return false, err
+		}
+		for _, u := range store.Users(owners) {
+			if u.Account == account {
+				messages = append(messages, u.Message)
+			}
+		}
+	}
+	err = r.Look(ctx, account, func(a *merge.Account) {
+		uses = slices.ContainsFunc(messages, func(id mailbox.ID) bool {
+			m := a.Message(id)
+			return m != nil && !m.Gone
+		})
+	})
+	return uses, err
+}
+
 // Gather pulls bodies that no client waits for, and returns those that the peer lacks: all, if it is away.
 func (r *Replica) Gather(ctx context.Context, ids []mailbox.ContentID) (lacking []mailbox.ContentID, err error) {
 	const atOnce = 4096 // pins take memory

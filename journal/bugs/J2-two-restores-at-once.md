@@ -1,0 +1,9 @@
+# J2: two runs of `restore account` at once doubled every message
+
+**Fixed.**
+
+- **Showed:** 12,000 messages for 6,000, and both runs exited with 0.
+- **Cause:** a run asks once what the account lacks, and then adds that, however long it takes.
+- **Fix:** each batch names the bodies that the run found absent, and has not brought since. The server takes one batch of an account at a time, and refuses it if the account has any of them.
+- **Cost:** a look-up for each message, and a new field in the call. A user who uploads the same message meanwhile costs a second run.
+- **Test:** `TestBugJ2...` (test/clients).

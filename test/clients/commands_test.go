@@ -1,0 +1,111 @@
+package clients
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/lab/pair"
+)
+
+// filled returns a pair whose user's inbox has some messages.
+func filled(t *testing.T, messages int) *pair.Pair {
+	source, p := scripted(t), operated(t, stayLinked)
+	source.change(func() { source.subjects = numbered("a", messages) })
+	must.Get(source.importTo(t, p))(t)
+	awaitSafe(t, p)
+	return p
+}
+
+// running leaves what a command does in the middle of its work: a lock, and a file that it has written.
+func running(t *testing.T, lock, written string) io.Closer {
+	must.Succeed(t, os.MkdirAll(filepath.Dir(written), 0o700))
+	must.Succeed(t, os.WriteFile(written, nil, 0o600))
+	return must.Get(vfs.Default.Lock(lock))(t)
+}
+
+func TestBugJ1ASecondRunLeavesTheFirstsFilesAlone(t *testing.T) {
+	t.Parallel()
+	p, backups, vmail := filled(t, 1), t.TempDir(), t.TempDir()
+	second := func(lock, written string, args ...string) {
+		first := running(t, lock, written)
+		says(t, fails(t, p.A, args...), "another")
+		must.Get(os.Stat(written))(t)
+		must.Succeed(t, first.Close())
+		must.Get(twinbox(t, p.A, "", args...))(t)
+	}
+	second(vmail+"/.partial/,lock", vmail+"/.partial/"+user+"/cur/1", "export", "--all", vmail)
+
+	must.Get(twinbox(t, p.A, "", "backup", backups))(t)
+	must.Succeed(t, p.A.Stop())
+	must.Succeed(t, p.A.Wipe())
+	second(p.A.Data+"/lock", p.A.Data+"/partial/bodies/1", "restore", "server", backups)
+	must.Succeed(t, p.A.Start())
+	expect(t, "INBOX", converged(t, p, user)["INBOX"].contents(), "a0000")
+}
+
+func TestBugJ2TwoRestoresAtOnceBringMailBackOnce(t *testing.T) {
+	t.Parallel()
+	const messages = 300
+	p, backups := filled(t, messages), t.TempDir()
+	must.Get(twinbox(t, p.A, "", "backup", backups))(t)
+	must.Get(twinbox(t, p.A, "", "mail", "expunge", user, "--folder", "INBOX", "--every-message"))(t)
+	var both sync.WaitGroup
+	for _, s := range p.Servers() {
+		both.Go(func() { _, _ = twinbox(t, s, "", "restore", "account", backups, user) }) // either may give way
+	}
+	both.Wait()
+	must.Get(twinbox(t, p.A, "", "restore", "account", backups, user))(t)
+	if got := len(converged(t, p, user)["INBOX"].Mail); got != messages {
+		t.Errorf("%d messages have come back, of %d", got, messages)
+	}
+}
+
+func TestBugJ3NoConditionIsPassedOver(t *testing.T) {
+	t.Parallel()
+	p := filled(t, 1) // its date is in 1996
+	expunge := []string{"mail", "expunge", user, "--folder", "INBOX"}
+	for _, conditions := range [][]string{
+		{"--before", "1990-01-01", "--before", "30d"}, {"--since", "30d", "--since", "1990-01-01"}, {"--larger", "1MiB", "--larger", "1B"},
+	} {
+		says(t, must.Get(twinbox(t, p.A, "", append(expunge, conditions...)...))(t), "Expunged 0 messages")
+	}
+	for _, flags := range []string{"Keep Later", `Keep,\Flagged`, "(Keep)"} {
+		says(t, fails(t, p.A, append(expunge, "--no-flag", flags)...), "no message can have")
+	}
+	for _, condition := range []string{"--before", "--since", "--larger"} {
+		fails(t, p.A, append(expunge, "--subject", "a", condition, "")...)
+	}
+	says(t, must.Get(twinbox(t, p.A, "", append(expunge, "--before", "30d", "--since", "1990-01-01", "--larger", "1B")...))(t), "Expunged 1 message")
+	says(t, fails(t, p.A, "import", "imap", "imap://127.0.0.1:1", "-"), "names no account")
+}
+
+func TestBugJ4TheJunkHookHearsOfMailThatOnlyThePeerCanRead(t *testing.T) {
+	t.Parallel()
+	var heard atomic.Value
+	filter := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		message, _ := io.ReadAll(r.Body)
+		heard.Store(subjectOf(message))
+	}))
+	t.Cleanup(filter.Close)
+	p := operated(t, fmt.Sprintf("junk.spam_url = %q\n", filter.URL)+stayLinked)
+	deliver(t, p.A, "pills")
+	awaitSafe(t, p)
+	spoil(t, p.A, "pills", rot)
+	must.Succeed(t, p.A.Start())
+	must.Succeed(t, p.A.WaitReady(t.Context()))
+	awaitSafe(t, p)
+	s := login(t, p.A, user)
+	s.do("SELECT INBOX")
+	s.do("MOVE 1 Junk")
+	must.Await(t, "the filter has heard of it", func() bool { return heard.Load() == "pills" })
+}
