@@ -28,3 +28,19 @@ The rigs and helpers that those files call were not compared.
 - `TestADeliveryIsOnBothDisksWhileThePeersBacklogCrosses` was replaced, as it held the peer up for longer than a delivery waits, and passed by a race. Read by somebody else: the workload and the lost disk are the same,
   the 500 ms case stays with a longer `peer.wait`, and the cases in which signals cross are stricter than the old one.
 - Some 45 tests of `node` now skip under the race detector, which gives that package one thread. `make test` runs each of them without it, unchanged.
+
+## Looser than at 101206c, and now tightened
+Another reader found these, with no decision behind them. Nobody else has read the tightening.
+
+| what | was | is | shown by |
+| --- | --- | --- | --- |
+| The judge, on a double that has vanished | Any deletion of the kept copy excused it. | A side must have dropped it, knowing of no move of either copy, nor of that deletion. It must stay if the deleting side showed both. | `TestTheJudgeOnDoublesAndMarks`, and three mutations named "no drop ...". |
+| The judge, on a double's flags | Any write on the double excused the survivor's flag. | Only one from before the drop, which no change of either copy has knowingly replaced. | That test, and the mutation "a double leaving only its last flags". |
+| The judge, on a rescued double | It failed a double that was moved while the peer dropped it. | A drop counts as a deletion, and the rescue is demanded. | That test, and the new act `doubles`. |
+| Both checkers, on `\Deleted` cleared and set again across a MOVE | Either outcome. | The mover's mark stays, as at 101206c. Either is allowed only if the removal may have crossed in between, which is [M4](../bugs/M4-undeletion-undone.md)'s rule. | That test, and two tales in `lab/history`, one of which the old checker fails. |
+| Tombstones that last after a lost disk | Any that the server had marked, and some were counted twice. | Only those whose deletion the lost disk may have lacked, their rescued copies, and what a disk from before a gap may hold. | The mutation "keeping only the tombstones that a lost disk lacked". Pinning every rescued copy is too rare for 2,000 seeds to show. |
+| `TestPowerLossAtEverySyncOfARecovery` | All tables were missing. | Also just one, which is live. | Each story demands a recovery. |
+| `ready_test.go` | One peer with a problem was tried. | `TestASideYieldsOnlyToOneThatServesAndStays` is back, with every hindrance. | Only it fails if a side yields to a peer that has a problem and is ahead. |
+
+The stricter checks found no fault in the old acts. Reading for them, and the new act, found [E3](../bugs/E3-drop-of-the-last-copy.md).
+Its fix needs one new allowance: a double may be rescued if its drop crossed the other copy's deletion, and a move or a twin could have made a side show both.
