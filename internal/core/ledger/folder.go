@@ -77,6 +77,11 @@ func isDefault(id mailbox.FolderID) bool {
 	return id > 0 && id <= mailbox.LastDefaultID
 }
 
+// IsUntouchedDefault reports whether a default folder's view is as every account starts with it.
+func (l *Ledger) IsUntouchedDefault(f *Folder) bool {
+	return isDefault(f.ID()) && f.Validity == l.defaultValidity(f.ID()) && f.Era == 0 && f.Next == 1
+}
+
 // fillDefault completes a default folder that took mail before the pair was formed.
 func (l *Ledger) fillDefault(f *Folder) {
 	if isDefault(f.ID()) && f.Name != "" && f.Validity == 0 && l.Base != 0 {

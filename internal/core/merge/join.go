@@ -151,12 +151,17 @@ func (a *Account) importedByPeer(f *ledger.Folder, peer *FolderView) bool {
 	return name.Arrival.Validity == peer.Validity && name.Highest == mailbox.Ref{Folder: f.ID(), Validity: peer.Validity}
 }
 
+// mirroredByPeer is the same for a move. All that we have is the UIDVALIDITY which a default folder is ready with.
+func (a *Account) mirroredByPeer(f *ledger.Folder, peer *FolderView) bool {
+	return a.stay().Arrival.Copy && a.IsUntouchedDefault(f) && peer.Validity != 0 && peer.Validity < f.Validity
+}
+
 // joinFolder settles name and numbering, and plans the rest.
 func (a *Account) joinFolder(j *Joining, peer *FolderView) {
 	f := a.Folder(peer.ID)
 	a.Touch(f)
 	weShowed, theyShowed, news := f.Served > j.report.Absorbed, peer.Served > a.Absorbed, peer.Delta
-	if !weShowed && a.importedByPeer(f, peer) {
+	if !weShowed && (a.importedByPeer(f, peer) || theyShowed && a.mirroredByPeer(f, peer)) {
 		f.Validity = 0
 	}
 	ours := f.Validity

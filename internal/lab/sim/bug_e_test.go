@@ -19,3 +19,6 @@ func TestBugE1AMoveKeepsBothCopiesOfADelivery(t *testing.T) {
 func TestBugE2AnOldDiskHandsOverItsDeletedMark(t *testing.T) {
 	playSeed(t, 410046668)
 }
+
+// After a gap the sides' records have different default UIDVALIDITYs, and home crashes in a move.
+func TestBugE4AMoveKeepsItsUIDValiditiesThroughACrash(t *testing.T) { playSeed(t, 510173367) }
