@@ -22,3 +22,6 @@ func TestBugE2AnOldDiskHandsOverItsDeletedMark(t *testing.T) {
 
 // After a gap the sides' records have different default UIDVALIDITYs, and home crashes in a move.
 func TestBugE4AMoveKeepsItsUIDValiditiesThroughACrash(t *testing.T) { playSeed(t, 510173367) }
+
+// The drop is on a lost disk, and its successor's client deletes the other copy before that turns up.
+func TestBugE3ALateDropSparesTheLastCopy(t *testing.T) { playSeed(t, 510196150) }
