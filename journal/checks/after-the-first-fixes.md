@@ -59,7 +59,8 @@ With 10,000 or 20,000 mailboxes, five runs of the fixed tree (401, 403, 411, 412
 | D29, D32, D33, D35-D41 | **Not tested.** |
 
 **The checker is wrong in one count.** In 105 it says "2 breaks" where the logs have four: it misses a link that ends before status has called the pair current. So D9's "once for each break" may have held there, and in 155, whose logs were not read.
-It was left as it is, since a narrow link must neither end nor renumber anything.
+It has since been mended: it counts the links in both logs, and any that ends with no fault to explain it breaks D25, whatever the lease. With `-lease 400ms`, `slow-join`'s link of 0.5 or 1 Mbit/s does end by itself (seed 541: 11 times in 49 rounds).
+With the default lease none did (542 and 543). `-doctor`'s lie for D9 is not caught in every record, before or after that change: a round with a break excuses it.
 
 **Not run:** `twinlab scenario`, the simulator's million seeds, `make mutations`, `twinlab bench bully`, the full catch-up, and the costs against 101206c. Nothing after d09dd41 was checked.
 
