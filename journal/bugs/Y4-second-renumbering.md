@@ -1,10 +1,15 @@
 # Y4: hidden mail that a retry brings can get two new UIDs in one break
 
-**Open.** It is the price of [P3](P3-retry-of-hidden-mail.md).
+**Open.** It is the price of [P3](P3-retry-of-hidden-mail.md), and no fix keeps the other promises.
 
 - **Showed:** a side withdraws a UID, shows the message again after a retry, and the peer shows new mail in that folder too. The join then promotes it.
 - **Cause:** the message's second UID is issued apart, like any new mail's.
-- **Fix:** none. The old UID can't return, as clients have been told that it is gone. A new one can't be spared the promotion: the side can't know how far its peer has numbered,
-  and however high it goes, a client that has since visited the peer has forgotten that UID, and would never ask for it again. So either the message stays hidden or it may be renumbered.
+- **Fix:** none is possible. When the retry comes, the side can do only one of four things:
+  1. Refuse it. That breaks B9, and the mail stays hidden.
+  2. Take it, and go on hiding it. That is P3, and breaks D14.
+  3. Show it under the old UID. Clients have been told that it is gone, so that breaks B6.
+  4. Show it under a new UID. A client that then visits the peer is told that this one is gone too, however high it is. The join can't know that no client did, as the peer has shown the folder. So it can keep neither UID (B6), and issues a third.
+
+  Nor can the first withdrawal be left out. The side would have to refuse that FETCH, which makes mbsync skip the message for good, or end each session that asks, for the whole outage.
 - **Cost:** clients fetch that message once more.
 - **Test:** `TestBugY4...` (`node`), which is expected to fail.
