@@ -76,12 +76,18 @@ func (a *Account) inLane(uid mailbox.UID) mailbox.UID {
 func (a *Account) number(f *ledger.Folder, messages []*ledger.Message, modseq mailbox.ModSeq) {
 	for _, m := range messages {
 		uid := a.inLane(f.Next)
-		a.PutEntry(f, mailbox.Entry{UID: uid, ModSeq: modseq, Message: m.ID,
-			Content: m.Content, Size: m.Size, Date: m.Date, Flags: m.FlagsOn(), Saved: a.saveDate(m), UIDL: m.UIDL})
+		e := a.entryOf(m)
+		e.UID, e.ModSeq = uid, modseq
+		a.PutEntry(f, e)
 		f.Next = uid + 1
 	}
 	f.ModSeq = modseq
 	a.Touch(f)
+}
+
+// entryOf returns a message's entry, but for its numbers.
+func (a *Account) entryOf(m *ledger.Message) mailbox.Entry {
+	return mailbox.Entry{Message: m.ID, Content: m.Content, Size: m.Size, Date: m.Date, Flags: m.FlagsOn(), Saved: a.saveDate(m), UIDL: m.UIDL}
 }
 
 // saveDate returns when a message came to its folder. It is worked out once, for the entry, so both sides show the same.

@@ -58,8 +58,22 @@ func (a *Account) Repair(broken []mailbox.FolderID) {
 func (a *Account) Number(after uint64, room int) (through uint64, all bool) {
 	a.Stance = Joined
 	a.publishTree()
+	due, through := a.due(after, room)
+	all = through == a.Seq
+	for _, id := range slices.Sorted(maps.Keys(due)) {
+		f := a.Folder(id)
+		if a.publish(f, due[id]); !all { // or a client that can't wait would go through it all again
+			f.Published = max(f.Published, through)
+			a.PutFolder(f)
+		}
+	}
+	return through, all
+}
+
+// due reads about room lines of the log, from after on. It returns the messages that each folder's view may have otherwise, and how far it got.
+func (a *Account) due(after uint64, room int) (due map[mailbox.FolderID][]mailbox.ID, through uint64) {
 	through = max(after, a.Covered)
-	due := map[mailbox.FolderID][]mailbox.ID{}
+	due = map[mailbox.FolderID][]mailbox.ID{}
 	a.Log(after, func(ch *ledger.Change) bool {
 		through, room = ch.Seq, room-1
 		if ch.To != 0 {
@@ -76,15 +90,7 @@ func (a *Account) Number(after uint64, room int) (through uint64, all bool) {
 		}
 		return room > 0
 	})
-	all = through == a.Seq
-	for _, id := range slices.Sorted(maps.Keys(due)) {
-		f := a.Folder(id)
-		if a.publish(f, due[id]); !all { // or a client that can't wait would go through it all again
-			f.Published = max(f.Published, through)
-			a.PutFolder(f)
-		}
-	}
-	return through, all
+	return due, through
 }
 
 // subject returns the message of a change that bears on the views, or nil.

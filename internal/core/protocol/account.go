@@ -39,8 +39,8 @@ type Setting struct {
 	Pending uint64 // the ticket that covers the account's earlier steps
 	// Small makes chunks, parts and verdicts as small as they go, so that the simulator's short logs need several.
 	Small bool
-	// Glossaries says that the peer on the step's link reads a Glossary.
-	Glossaries bool
+	// Glossaries and Drafts say that the peer on the step's link reads a Glossary, and a Draft.
+	Glossaries, Drafts bool
 }
 
 // step is what lasts from Begin to End.
@@ -83,6 +83,7 @@ type session struct {
 	term
 	results map[uint64]asked // our requests to a leader
 	words   words
+	sketch  sketch
 	garbled bool // a message made no sense, so none after it counts
 }
 
@@ -212,7 +213,7 @@ func (a *Account) Receive(link uint64, m *Message) {
 	if a.place.sitting != (sitting{link, m.Attempt}) || a.garbled {
 		return
 	}
-	if a.garbled = !a.words.restore(m); a.garbled {
+	if a.garbled = !a.words.restore(m) || !a.sketch.restore(m); a.garbled {
 		a.side.SetAside(a.name, a.place.now)
 		return
 	}
@@ -336,6 +337,11 @@ func (a *Account) emit(m Message) {
 		m.Health = merge.Rebuilding // a stale peer must not trust us enough to forget its own
 	}
 	m.Owes = m.Bid == nil && a.OwesResupply() // a bid doesn't wait until that is stored
+	if a.draft != nil && m.Verdict != nil {
+		if a.draft.abridge(&m); !m.More {
+			a.draft = nil
+		}
+	}
 	if a.setting.Glossaries {
 		a.words.abridge(&m)
 	}

@@ -47,6 +47,8 @@ type Message struct {
 	More    bool         // the rest of that report or verdict is still to come
 	// Glossary has the flags of that report's or verdict's entries, if they come without.
 	Glossary *Glossary
+	Draft    *Draft // from the leader, ahead of a long promotion
+	Runs     []Run  // what that verdict comes without, as the draft had it
 	Round    uint64 // numbers the verdict
 	Ack      uint64 // the verdict that is durable on the sender
 	// Absorbed and Mark come with Ack: how much of the leader's mark that verdict accounted for, and the follower's
@@ -61,7 +63,7 @@ type Message struct {
 
 	// live says that its changes or its verdict are new work, and so become the peer's debt. It doesn't travel.
 	live bool
-	// stored says that it answers a part of a verdict, so the next is the leader's to send. It doesn't travel.
+	// stored says that it answers a part of a verdict or of its draft, so the next is the leader's to send. It doesn't travel.
 	stored bool
 	// An Early message rests on no write after Ticket, which is 0 for a bid. They come first in their step. Neither field travels.
 	Early  bool
@@ -95,6 +97,8 @@ func (m *Message) Code(c *codec.Coder) {
 	codec.Ints(c, 24, &m.Broken)
 	codec.Int(c, 25, &m.Mark)
 	codec.Optional(c, 26, &m.Glossary)
+	codec.Optional(c, 27, &m.Draft)
+	codec.List(c, 28, &m.Runs)
 }
 
 // Bodies returns those that the message's changes bring into use.
@@ -110,7 +114,7 @@ func (m *Message) Bodies() []mailbox.ContentID {
 
 // AwaitsReply reports whether the account stays in memory until the peer has answered the message.
 func (m *Message) AwaitsReply() bool {
-	return m.Bid != nil || m.Through > 0 || m.Report != nil || m.Verdict != nil
+	return m.Bid != nil || m.Through > 0 || m.Report != nil || m.Verdict != nil || m.Draft != nil
 }
 
 // OnlyHolding reports whether the message says nothing but what its sender holds.
@@ -121,6 +125,12 @@ func (m *Message) OnlyHolding() bool {
 // Size counts the message, its changes and its entries.
 func (m *Message) Size() int {
 	n := 1 + len(m.Changes)
+	if m.Draft != nil {
+		n += len(m.Draft.Entries)
+	}
+	for _, r := range m.Runs {
+		n += r.Count
+	}
 	if views := cmp.Or(m.Report, m.Verdict); views != nil {
 		for i := range views.Folders {
 			n += len(views.Folders[i].Entries) + len(views.Folders[i].Vanished)

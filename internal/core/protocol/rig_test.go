@@ -20,6 +20,7 @@ type server struct {
 	now     Moment
 	disk    Condition
 	id      uint64
+	drafts  bool      // its peer reads them
 	signals []*Signal // that it has sent, and that have yet to arrive
 }
 
@@ -34,7 +35,7 @@ func newServer(side int) *server {
 // step returns what it sends, encoded.
 func (s *server) step(do func()) (sent [][]byte) {
 	a := s.account
-	a.Begin(s.Place("u", s.now), Setting{Self: s.self, Trusted: true, Synced: 1})
+	a.Begin(s.Place("u", s.now), Setting{Self: s.self, Trusted: true, Synced: 1, Drafts: s.drafts})
 	do()
 	out, _ := a.End()
 	a.Flush()

@@ -28,7 +28,7 @@ func (a *Account) hearFollower(m *Message) {
 	if f := a.flight; f != nil && m.Ack == f.round {
 		a.Agree(f.Issued)
 		a.Absorbed = max(a.Absorbed, m.Mark)
-		a.flight = nil
+		a.flight, a.promoting = nil, false
 		a.settle()
 		if f.audit {
 			a.Audits++
@@ -56,7 +56,7 @@ func (a *Account) settle() {
 }
 
 func (a *Account) lead() {
-	if a.report != nil && a.Health() != merge.Stale && !a.OwesResupply() {
+	if a.report != nil && a.Health() != merge.Stale && !a.OwesResupply() && a.drafted() {
 		a.complain(a.takeBroken())
 		a.report, a.joining = nil, a.BeginJoin(a.report, a.sizes().slice)
 		a.joinUp()
@@ -115,6 +115,9 @@ func (a *Account) follow() {
 }
 
 func (a *Account) hearLeader(m *Message) {
+	if m.Draft != nil {
+		a.due, a.next.stored = true, true
+	}
 	verdict := m.Verdict
 	if verdict == nil || a.phase == unjoined {
 		return

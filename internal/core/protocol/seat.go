@@ -253,7 +253,7 @@ func (s *Side) hear(t *seat, now Moment, m *Message) {
 		s.settle(&t.verdict)
 		t.acked, t.absorbed = m.Ack, max(t.absorbed, m.Absorbed)
 		s.yield(t)
-	case m.Verdict != nil:
+	case m.Verdict != nil, m.Draft != nil:
 		t.turn = 0
 	case t.parts.last != 0 && m.Taken >= t.parts.last && now < t.verdict.since+s.patience(): // once it is overdue, it stays so
 		t.parts = lap{taken: now - t.verdict.since}

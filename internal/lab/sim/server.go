@@ -219,7 +219,7 @@ func (s *server) step(acc *account, do func(*protocol.Account)) {
 		}
 	}()
 	a.Begin(place, protocol.Setting{Self: s.self(), Trusted: s.disk.MayServe(), Synced: uint64(s.syncs),
-		Pending: uint64(s.tickets[i]), Small: s.w.seed/3%3 == 2, Glossaries: s.w.seed/9%4 != 3})
+		Pending: uint64(s.tickets[i]), Small: s.w.seed/3%3 == 2, Glossaries: s.w.seed/9%4 != 3, Drafts: s.w.seed/9%4 != 3})
 	if do != nil {
 		do(a)
 	}
@@ -247,6 +247,9 @@ func (s *server) step(acc *account, do func(*protocol.Account)) {
 	}
 	for _, m := range out {
 		s.noteTold(acc, m.Changes)
+		if slices.ContainsFunc(m.Runs, func(r protocol.Run) bool { return r.From != 0 }) {
+			s.w.stats["drafted_verdicts"]++
+		}
 		f := frame{acc: acc, message: codec.Append(nil, m)}
 		s.after(s.tickets[i] > s.syncs && (!m.Early || m.Ticket > uint64(s.syncs)), func() {
 			f.seq, f.synced = s.disk.Position().Seq, s.syncedAt

@@ -30,6 +30,8 @@ func (m said) String() string {
 	add(m.Ack > 0, " ack=%d", m.Ack)
 	add(m.Report != nil, " report")
 	add(m.Verdict != nil, " verdict=%d", m.Round)
+	add(m.Draft != nil, " draft")
+	add(len(m.Runs) > 0, " runs=%v", m.Runs)
 	add(m.Audit, " audit")
 	add(len(m.Broken) > 0, " broken=%x", m.Broken)
 	add(len(m.Requests)+len(m.Results) > 0, " requests=%v results=%v", m.Requests, m.Results)

@@ -83,7 +83,7 @@ func (a *account) step(work func(*state)) (_ store.Ticket, err error) {
 	handoffs := a.Handoffs
 	setting := a.setting(s)
 	if l := r.conn.Load(); l != nil { // if it is not the place's link, nothing of this step is sent
-		setting.Glossaries = l.Version >= peer.FirstWithGlossaries
+		setting.Glossaries, setting.Drafts = l.Version >= peer.FirstWithGlossaries, l.Version >= peer.FirstWithDrafts
 	}
 	a.Begin(place, setting)
 	work(s)

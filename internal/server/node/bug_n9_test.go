@@ -1,20 +1,16 @@
 package node_test
 
-// The leader has promoted all that both sides showed apart, and the link breaks before the peer has stored that verdict. The
+// If the leader has promoted all that both sides showed apart, and the link breaks before the peer has stored that verdict, the
 // leader shows the new UIDs alone, and the peer its old ones. So the next join promotes all of it again, and so on for each such link.
 
 import (
 	"fmt"
 	"testing"
 	"time"
-
-	"twinbox.dev/twinbox/internal/lab/isolate"
 )
 
 func TestBugN9LinksThatAreTooShortForAVerdictRenumberNoBacklogAgainAndAgain(t *testing.T) {
-	if isolate.KnownBug(t) {
-		return
-	}
+	skipIfRacing(t)
 	for range 6 { // in most runs the verdict gets through
 		if story(t, flapUnderAVerdict); t.Failed() {
 			return

@@ -1,0 +1,170 @@
+package protocol
+
+import (
+	"fmt"
+	"reflect"
+	"testing"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/lab/isolate"
+)
+
+// splitBrain returns two sides that have each taken and shown so many messages.
+func splitBrain(messages int, drafts bool) (pair [2]*server) {
+	for side := range pair {
+		s := newServer(side)
+		s.drafts, pair[side] = drafts, s
+		s.alone(func() {
+			for i := range messages {
+				_ = s.account.Deliver(mailbox.ID{byte(side), byte(i >> 8), byte(i)}, merge.Mail{Size: int64(i)}, "", mailbox.Quota{})
+			}
+			inboxOf(s.account)
+		})
+	}
+	return pair
+}
+
+func leaderFirst(pair [2]*server) (leader, follower *server) {
+	return pair[mailbox.Home("u")], pair[mailbox.Home("u").Peer()]
+}
+
+// join lets the two agree, with a turn for each after every message. It returns how many bytes the follower
+// had yet to get once the leader had begun to promote: a link that ends among those costs all of the mail another UID.
+func join(t *testing.T, pair [2]*server, turn func(s *server, crossed int) [][]byte) (atRisk int) {
+	t.Helper()
+	leader, follower := leaderFirst(pair)
+	exchangeWith(pair, 10_000, func(side int, data []byte) {
+		if pair[side] == follower && leader.account.phase != unjoined && !follower.account.Current() {
+			atRisk += len(data)
+		}
+		if m := decode(data); !leader.drafts && (m.Draft != nil || m.Runs != nil) {
+			t.Fatal("a peer that reads no draft was sent one")
+		}
+	}, turn)
+	var views [2][]mailbox.Entry
+	for side, s := range pair {
+		if a := s.account; !a.Current() || !a.Idle() || a.Repairs > 0 || a.draft != nil || a.sketch != nil || a.promoting {
+			t.Fatalf("side %d has not joined cleanly", side)
+		}
+		views[side] = inboxOf(s.account)
+	}
+	if fmt.Sprint(views[0]) != fmt.Sprint(views[1]) {
+		t.Fatal("the views differ")
+	}
+	return atRisk
+}
+
+func noTurn(*server, int) [][]byte { return nil }
+
+func TestBugN9LittleOfALongPromotionHasToCrossOnceTheLeaderHasMadeIt(t *testing.T) {
+	drafted := splitBrain(manyMessages, true)
+	plain := splitBrain(manyMessages, false)
+	short, long := join(t, drafted, noTurn), join(t, plain, noTurn)
+	if short > 2<<10 || long < 20*short {
+		t.Errorf("%d bytes had to, and %d with no draft", short, long)
+	}
+	if !reflect.DeepEqual(inboxOf(drafted[0].account), inboxOf(plain[0].account)) {
+		t.Error("the draft has changed the outcome")
+	}
+}
+
+// Mail comes faster than any pass can catch up with, and what has been drafted is flagged and deleted.
+func TestAJoinComesThoughItsDraftIsAlwaysOutOfDate(t *testing.T) {
+	pair := splitBrain(manyMessages, true)
+	leader, _ := leaderFirst(pair)
+	join(t, pair, func(s *server, crossed int) [][]byte {
+		if crossed > 500 {
+			t.Fatal("the draft has no end")
+		}
+		if s != leader || s.account.draft == nil || s.account.phase != unjoined {
+			return nil
+		}
+		return s.step(func() {
+			a := s.account
+			for i := range 40 {
+				_ = a.Deliver(mailbox.ID{2, byte(crossed >> 8), byte(crossed), byte(i)}, merge.Mail{}, "", mailbox.Quota{})
+			}
+			inbox, entries := a.Folder(mailbox.InboxID).Ref(), inboxOf(a)
+			_, _ = a.Store(inbox, []mailbox.UID{entries[2*crossed].UID}, mailbox.FlagChange{Flags: []string{mailbox.Seen}})
+			_ = a.Remove(inbox, []mailbox.UID{entries[2*crossed+1].UID})
+		})
+	})
+}
+
+// flap ends five links at the first message for which ends holds, and has both sides serve alone after each.
+// Neither may have shown a message under more than two UIDs in the end.
+func flap(t *testing.T, ends func(*Message) bool) {
+	pair := splitBrain(150, true)
+	seen := [2]history{{}, {}}
+	lookAtBoth := func() {
+		for side, s := range pair {
+			s.alone(func() { seen[side].note(inboxOf(s.account)) })
+		}
+	}
+	for range 5 {
+		lookAtBoth()
+		exchangeUntil(pair, ends)
+	}
+	lookAtBoth()
+	exchange(pair, 10_000, func(int, []byte) {})
+	lookAtBoth()
+	for side := range seen {
+		for _, uids := range seen[side] {
+			if len(uids) > 2 {
+				t.Fatalf("side %d has shown a message as %v", side, uids)
+			}
+		}
+	}
+}
+
+// exchangeUntil loses the first message for which ends holds, and all after it.
+func exchangeUntil(pair [2]*server, ends func(*Message) bool) {
+	connect(pair)
+	var queue [2][][]byte
+	for side, s := range pair {
+		queue[1-side] = s.step(func() { s.account.Want(true) })
+	}
+	for side := 0; len(queue[0])+len(queue[1]) > 0; side = 1 - side {
+		if len(queue[side]) == 0 {
+			continue
+		}
+		m := decode(queue[side][0])
+		if queue[side] = queue[side][1:]; ends(m) {
+			return
+		}
+		queue[1-side] = append(queue[1-side], pair[side].receive(m)...)
+	}
+}
+
+func TestBugN9LinksThatEndAmongThePromotedEntriesPromoteNothing(t *testing.T) {
+	flap(t, func(m *Message) bool {
+		return m.Draft != nil && m.Draft.Known > 0 || m.Verdict != nil && len(m.Verdict.Folders[0].Entries) > 0
+	})
+}
+
+// Some message is the one after which the sides would show different UIDs, and every link may end just there.
+func TestBugN9LinksThatEachEndAtTheVerdictItselfPromoteOnce(t *testing.T) {
+	if isolate.KnownBug(t) {
+		return
+	}
+	flap(t, func(m *Message) bool { return m.Verdict != nil })
+}
+
+func TestRunsThatDoNotFitTheDraftSetTheAccountAside(t *testing.T) {
+	for _, m := range []Message{
+		{Runs: []Run{{Count: 1, From: 1}}}, {Runs: []Run{{Count: 1, From: -1}}}, {Runs: []Run{{Count: 1, Folder: 1}}}, {Runs: []Run{{Count: 1, Folder: -1}}},
+		{Runs: []Run{{}}}, {Runs: []Run{{Count: maxSpelled}, {Count: 1}}}, {Draft: &Draft{Known: 1}}, {Draft: &Draft{Known: -1}},
+		{Draft: &Draft{Entries: make([]mailbox.Entry, 2)}, Runs: []Run{{Count: 2, From: 2}}},
+	} {
+		pair := diverged()
+		exchange(pair, 100, func(int, []byte) {})
+		s := pair[1]
+		revision := s.account.Revision()
+		m.Account, m.Number, m.More = "u", s.account.taken+1, true
+		m.Verdict = &merge.Views{Folders: []merge.FolderView{{ID: mailbox.InboxID}}}
+		if s.receive(&m); len(s.Side.Aside()) != 1 || s.account.Revision() != revision {
+			t.Errorf("%+v with %+v was taken", m.Runs, m.Draft)
+		}
+	}
+}
