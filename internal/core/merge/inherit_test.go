@@ -254,3 +254,23 @@ func TestBugE2AFlagThatWasLeftOutUndoesNothing(t *testing.T) {
 		})
 	}
 }
+
+// The backup has mail that had not crossed. It is then copied and expunged, and the log crosses as far as the line before the copy.
+func TestBugE2AnOldDiskHandsOverMailThatWasLeftOutForItsCopy(t *testing.T) {
+	if isolate.KnownBug(t) {
+		return
+	}
+	r := newRace(t)
+	r.deliver(r.a, 'x', "")
+	backup, _ := r.a.Outbox(0, 1000)
+	r.must(r.a.Create("Work", ""))
+	ref, uids := r.sole(mailbox.Inbox)
+	_, _, err := r.a.Copy(ref, uids, "Work", mailbox.Quota{})
+	r.must(err)
+	r.must(r.a.Remove(ref, uids))
+	crossed, _ := r.a.Outbox(0, 1)
+	r.b.Merge(crossed)
+	if r.b.MergeLate(backup); r.b.Messages != 1 {
+		t.Error("the pair lacks mail that the backup has")
+	}
+}
