@@ -51,7 +51,7 @@ func (c exportCommand) Run() error {
 			return err
 		}
 		behind := inStep(ctx, server)
-		messages, err := export(ctx, server, key, c.Dir)
+		messages, err := c.export(ctx, server, key, c.Dir)
 		if err == nil || errors.As(err, new(unreadable)) {
 			fmt.Printf("Wrote %s to %s\n", amount.Count(messages, "message"), c.Dir)
 			warnOfLack(server, behind)
@@ -72,10 +72,14 @@ func (u unreadable) Error() string {
 }
 
 // export writes the account with a key to a new folder.
-func export(ctx context.Context, server transfer.Client, key, dir string) (messages int, err error) {
+func (c exportCommand) export(ctx context.Context, server transfer.Client, key, dir string) (messages int, err error) {
 	var p merge.Parcel
 	create := sync.OnceValues(func() (*maildir.Writer, error) { return maildir.Create(dir, &p) })
-	if err := server.Pack(ctx, key, &p, func(_ string, _ int64, content io.Reader) error {
+	pack := server.Pack
+	if c.Pair != "" {
+		pack = server.PackRemains
+	}
+	if err := pack(ctx, key, &p, func(_ string, _ int64, content io.Reader) error {
 		w, err := create()
 		if messages++; err != nil {
 			return err

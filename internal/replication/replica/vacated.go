@@ -50,8 +50,11 @@ func (r *Replica) findVacated() {
 }
 
 // givenAway reports whether clients must be refused, whatever the directory says. An old disk's word doesn't count: the account may be back.
-func (a *account) givenAway() bool {
-	return a.r.opts.Gate != nil && a.Health() == merge.Sound && (a.Vacated() || a.r.Outdated(a.name, &a.Account.Account))
+func (a *account) givenAway() bool { return a.r.GivenAway(a.name, &a.Account.Account) }
+
+// GivenAway is givenAway, for a caller of Look.
+func (r *Replica) GivenAway(name string, a *merge.Account) bool {
+	return r.opts.Gate != nil && a.Health() == merge.Sound && (a.Vacated() || r.Outdated(name, a))
 }
 
 // Outdated reports whether a move has sealed our copy of an account, and may have gone on to change its owner.
