@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -108,4 +109,36 @@ func TestBugJ4TheJunkHookHearsOfMailThatOnlyThePeerCanRead(t *testing.T) {
 	s.do("SELECT INBOX")
 	s.do("MOVE 1 Junk")
 	must.Await(t, "the filter has heard of it", func() bool { return heard.Load() == "pills" })
+}
+
+func TestBugJ6TheJunkHookHearsOfMovesBetweenAccounts(t *testing.T) {
+	t.Parallel()
+	heard := make(chan string, 16)
+	filter := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		message, _ := io.ReadAll(r.Body)
+		heard <- r.URL.Path + " " + subjectOf(message)
+	}))
+	t.Cleanup(filter.Close)
+	p := operated(t, fmt.Sprintf("junk = {spam_url = '%s/spam', ham_url = '%[1]s/ham'}\n", filter.URL)+stayLinked)
+	deliver(t, p.A, "pills", "loans", "lunch")
+	owner, usersJunk := login(t, p.A, user), "Shared/"+user+"/Junk"
+	owner.do("SETACL INBOX %s lrite", bob)
+	owner.do("SETACL Junk %s lrite", bob)
+	owner.append("Junk", "", "invoice")
+	guest := login(t, p.A, bob)
+	for _, command := range []string{
+		"SELECT " + usersInbox, "COPY 3 INBOX", "COPY 2 Junk", "MOVE 1 Junk", "SELECT " + usersJunk, "MOVE 1 INBOX", "SELECT INBOX", "MOVE 1 " + usersJunk,
+	} {
+		guest.do("%s", command)
+	}
+	for _, want := range []string{"/spam loans", "/spam pills", "/ham invoice", "/spam lunch"} {
+		select {
+		case got := <-heard:
+			if got != want {
+				t.Fatalf("the filter heard %q, want %q", got, want)
+			}
+		case <-time.After(patience):
+			t.Fatalf("the filter has not heard %q", want)
+		}
+	}
 }

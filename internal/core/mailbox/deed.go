@@ -3,9 +3,11 @@ package mailbox
 // Deed is one thing that a delivery or a client's command has done, for the mail log. It is never stored.
 type Deed struct {
 	Verb     Verb
-	From, To Place     // either may be none
-	Content  ContentID // zero for a folder, like Size
-	Size     int64
+	From, To Place // either may be none
+	// Origin is the folder of another account from which a message was copied or moved, for one that is Added.
+	Origin  Place
+	Content ContentID // zero for a folder, like Size
+	Size    int64
 }
 
 // Place is a folder's name, and its special use.

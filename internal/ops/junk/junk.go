@@ -99,7 +99,9 @@ func (h *Hook) files() (notes []fs.DirEntry) {
 // verdict returns what a deed says of a message. To throw junk away says nothing.
 func verdict(d mailbox.Deed) (spam, says bool) {
 	const junk, trash = `\Junk`, `\Trash`
-	if d.Verb != mailbox.Moved && d.Verb != mailbox.Copied {
+	if d.Verb == mailbox.Added && d.Origin != (mailbox.Place{}) {
+		d.From = d.Origin
+	} else if d.Verb != mailbox.Moved && d.Verb != mailbox.Copied {
 		return false, false
 	}
 	if d.From.Use != junk {

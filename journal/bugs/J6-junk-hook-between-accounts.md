@@ -1,0 +1,9 @@
+# J6: the Junk hook never heard of a move between two accounts
+
+**Fixed.**
+
+- **Showed:** a guest moved or copied mail from a shared inbox to their own Junk, or out of a shared Junk. No call was made.
+- **Cause:** to the target account that is new mail, like an APPEND, which the hook passes over.
+- **Fix:** the session tells the hook which folder it came from. `Deliver-To` is the account that it went to.
+- **Cost:** such a command lists the source's folders once.
+- **Test:** `TestBugJ6...` (test/clients).
