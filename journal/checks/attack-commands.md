@@ -20,8 +20,7 @@ Each has a test that was seen to fail without its fix.
 | S8 | The other side's export replaced one that held the last copy of some mail. |
 | S6 | A backup of a body that had rotted unnoticed exited with 0. |
 
-Two cases remain, each with a test that is expected to fail. In both, the servers see exactly what they would in a case where deleting is right:
-two clocks that are ahead alike from the start (M1), and a source that was put back, lacks only a folder, and has had mail since (L1).
+Two cases were left then, of M1 and L1: see the third look.
 
 ## What held
 - Steps of the clock in running processes, by a build whose `time.Now` was offset: 40 days either way, on one side or both, with an age of 10 s.
@@ -46,3 +45,35 @@ That stays: IMAP shows the same of a source from before that folder, and a chang
 A source that itself lists its inbox under a second name, as Dovecot does with `prefix = Mail/`, had both imported. That is [C2](../bugs/C2-inbox-imported-twice.md), fixed since.
 
 M1, L11, S6, S7 and S8 were only read, and the tests in `test/clients` and `cmd/twinbox` run. The tightened tests of F5, M5 and the clock were read, and are as strict as they are said to be.
+
+## A third look
+By a fourth person, against promises D32, D33, D35 and D36, with real processes and a real Dovecot.
+
+**The remainders.** [M1](../bugs/M1-clock-behind-autoexpunge.md) is fixed: time that no running server saw pass counts towards no age.
+[L1](../bugs/L1-source-behind.md) is fixed for a user's account that was put back as a whole. Its page says what is left, and why.
+
+| broke, and is fixed | how |
+| --- | --- |
+| [J1](../bugs/J1-two-exports-at-once.md) | Two runs of `export --all` left an account with as little as a fifth of its mail, marked as whole, with exit 0. |
+| [K8](../bugs/K8-served-as-empty.md) | After the directory was restored, an account that had moved was exported as empty, with exit 0. |
+| [J2](../bugs/J2-two-restores-at-once.md) | Two runs of `restore account` doubled every message. |
+| [J3](../bugs/J3-conditions-passed-over.md) | `mail expunge` passed over a repeated date or size, and took all mail for two flags in one argument. |
+| [J4](../bugs/J4-junk-hook-without-the-body.md), [J6](../bugs/J6-junk-hook-between-accounts.md) | The Junk hook missed mail whose bytes only the peer had, and moves between accounts. |
+| [J5](../bugs/J5-export-garbled-far-dates.md) | An export garbled dates after 2262. |
+
+**Held:**
+- Two imports at once of 6,000 messages, killed 25 times, with a server killed in every third try: each message came once, and UIDVALIDITY and UIDNEXT were the source's.
+- 40 encrypted, incremental backups beside deliveries and cuts of the link, killed at random or with a limit on their files' size. The 25 that ended, and one more, passed `--check`, and held no clear text.
+- `export --all` and `restore account`, killed some 25 times each until they ended: the right number of messages.
+- A server started on what `restore server` leaves before and after each of its renames refilled itself, with the same UIDs, and `verify` said OK.
+- Some 40 awkward folder names, 400 keywords, odd dates and bytes: the import matched Dovecot, and Dovecot matched the export, but for J5, the 26 keywords, and a NUL, which Dovecot replaces as it sends.
+  With such dates a fresh Dovecot folder's first run ended with a closed connection and exit 1, and the second was whole. The cause wasn't looked into.
+- Five broken files at SIGHUP changed nothing. The mail log had every delivery, copy, move and deletion of a short session. While apart, status counted the mail on one disk, and `verify` failed.
+- `config from-dovecot` on a real `doveconf -n` with odd autoexpunge and quota rules (O5).
+
+**Only read,** with their tests repeated: `inspect`, `loss`, S5, L2, L4, L12, L14, L15, L18, L20, F6 and F11.
+**Not tried:** a disk that is really full, a power cut under a command, a command beside a move in progress, folders above 12,000 messages, a blocked log, and real processes with wrong clocks since M1's last fix.
+
+**Tests that were changed,** all for M1. They demanded that days pass while both servers were stopped, which is the bug.
+- `expire_test.go` (node) now lets the pair run through the days, which are 20 s long. It expects the same counts on the same days, and is skipped under the race detector, where it passed.
+- In `core/clock`, "both are restarted" does so within two minutes, and three new cases have longer outages. `TestTheRecordIsBounded` lets the clocks run between its restarts, and bounds the gaps too.
