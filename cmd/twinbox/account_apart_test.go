@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -81,6 +82,22 @@ func TestBugF14AnAliasOrAMissingLineComesBeforeAnothersDetail(t *testing.T) {
 	answers(t, p.A, "first+last@x", 451)
 	if carl, first := inbox(p.A.IMAP, "carl@x", "c"), inbox(p.A.IMAP, "first@x", "first"); carl != 1 || first != 0 {
 		t.Errorf("Carl has %d messages, want 1, and the other %d, want none", carl, first)
+	}
+}
+
+func TestBugF14AnAddressWhoseLineHasJustGoneMissingIsNotTakenForADetail(t *testing.T) {
+	t.Parallel()
+	const lines = firstLine + "carl@x:{PLAIN}c::::::aliases=first+sales@x\n"
+	p := newTwoFiles(t, "")
+	p.write(p.A, lines)
+	p.write(p.B, lines)
+	p.start(p.A, p.B)
+	for i := range 5 { // a review may happen to come first
+		p.write(p.A, lines)
+		p.account(p.A, "", fmt.Sprintf("set first@x --quota %dGiB", i+1)) // which makes one
+		p.write(p.A, firstLine)
+		time.Sleep(20 * time.Millisecond)
+		answers(t, p.A, "first+sales@x", 451)
 	}
 }
 

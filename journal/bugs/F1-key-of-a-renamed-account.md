@@ -7,4 +7,4 @@
 - **Fix:** A rename records a departure for good ([F2](F2-keys-after-joining-a-fleet.md)); for earlier renames the keys under `renamed/` count. The keeper never gets a key that the share has ([L8](L8-refused-directory-erases.md)).
 - **Cost:** Format: as F2.
 - **Test:** `TestBugF1...` in `test/fleet` and `directory`.
-- **Attack:** Held, on reading each way in which a key loses a name. The test fails with the fix taken out.
+- **Attack:** Held, with real processes; see [the check](../checks/attack-names.md#with-real-processes).

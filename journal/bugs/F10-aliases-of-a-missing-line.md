@@ -7,4 +7,4 @@
 - **Fix:** It remembers the aliases of accounts whose lines are in doubt, and defers any alias that its peer's file has.
 - **Cost:** Format: the file `<witness>.aliases`, and aliases in the lists that the sides compare.
 - **Test:** `TestBugF10...`.
-- **Attack:** Held, on reading and with its own tests; no new case was run.
+- **Attack:** Held, with real processes; see [the check](../checks/attack-names.md#with-real-processes).

@@ -7,4 +7,4 @@
 - **Fix:** That of K7. A lookup of an unknown name also gives the first link its second, so that it seldom has to defer.
 - **Cost:** Unknown names wait up to 1 s after a start.
 - **Test:** `TestBugF13...`.
-- **Attack:** Held, on reading and with its own tests; no new case was run.
+- **Attack:** Held, with real processes; see [the check](../checks/attack-names.md#with-real-processes).

@@ -7,4 +7,4 @@
 - **Fix:** An import places them, and a rename, a removal and a restore move them in the account's own transaction. A server defers another pair's alias, and forwards one's mail after a move as it does the account's.
 - **Cost:** One more key in each read of the directory for an unknown name. Aliases that an earlier release imported need the import run again.
 - **Test:** `TestBugF3...` in `test/fleet` and `directory`.
-- **Attack:** Held, on reading. The test fails with the fix taken out.
+- **Attack:** Held, but for an alias that two accounts had ([A1](A1-an-alias-with-two-owners.md)).

@@ -7,4 +7,4 @@
 - **Fix:** leaving revokes every entry, in one note for each folder that names nobody and outlasts the wipe. A parcel also carries the entries that clients have emptied.
 - **Cost:** one small record for each shared folder stays on a pair that the account has left. A new field in the parcel.
 - **Test:** `TestBugF4...` (`test/fleet`, `merge`), `TestBugM6...`, `TestBugS9...`, and the guard `TestBugZ7...` (`node`).
-- **Attack:** nothing was found, by reading and by repeating its tests; see [the check](../checks/attack-clients.md).
+- **Attack:** Held, with real processes; see [the check](../checks/attack-names.md#with-real-processes).

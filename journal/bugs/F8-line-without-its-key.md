@@ -7,4 +7,4 @@
 - **Fix:** A line counts only once a review has seen that name with that key; a lookup makes the review if need be. That also covers a line that comes back, and a start.
 - **Cost:** The first delivery to a new line, and those just after a start, wait for a review of the file.
 - **Test:** `TestBugF8...`.
-- **Attack:** Held, on reading and with its own tests; no new case was run.
+- **Attack:** Held, with real processes; see [the check](../checks/attack-names.md#with-real-processes).

@@ -7,4 +7,4 @@
 - **Fix:** It is looked for under the member's key. If a rename hides which key that is, it is kept under the mailbox's list of members.
 - **Cost:** While LDAP is away, a renamed member is told to try again unless they have opened that mailbox on that server since its members last changed.
 - **Test:** Two `TestBugL21...` in internal/frontend/auth.
-- **Attack:** Held, on reading and with its own tests; no new case was run.
+- **Attack:** Held, with real processes; see [the check](../checks/attack-names.md#with-real-processes).

@@ -7,4 +7,4 @@
 - **Fix:** What stands for the password now has the hashed id beside the DN. After a good bind the server reads the entry's id, as the user who lists the accounts, and compares.
 - **Cost:** With `attributes.id`, a second bind and a search for each login. The stored value changes once, which ends those sessions and forgets the remembered passwords.
 - **Test:** `TestBugL9...` in test/accounts, against slapd.
-- **Attack:** Held, on reading and with its own tests; no new case was run.
+- **Attack:** Held, with real processes; see [the check](../checks/attack-names.md#with-real-processes).

@@ -7,4 +7,4 @@
 - **Fix:** They are two fields now. `nologin`, `disabled` and a line that can't be read keep members out, and end their sessions. A password of `!` does not.
 - **Cost:** A site that used `nologin` to mean "members only" must use `!` instead. A mailbox with `!` that a fleet imported before this fix counts as `nologin` until `account passwd`.
 - **Test:** Two `TestBugX10...` in internal/frontend/auth.
-- **Attack:** Held, on reading and with its own tests; no new case was run.
+- **Attack:** Held, with real processes; see [the check](../checks/attack-names.md#with-real-processes).

@@ -7,4 +7,4 @@
 - **Fix:** One write changes both. A run that finds him no member gathers the passwords too, which repairs what an earlier release left.
 - **Cost:** `account set` reads each member.
 - **Test:** `TestBugX4...`.
-- **Attack:** Only its own test was run again.
+- **Attack:** Held, with real processes; see [the check](../checks/attack-names.md#with-real-processes).

@@ -7,4 +7,4 @@
 - **Fix:** it makes a folder that inherits none, as the small way does.
 - **Cost:** none.
 - **Test:** `TestBugX8...` (`test/clients`).
-- **Attack:** nothing was found, by reading and by repeating its tests; see [the check](../checks/attack-clients.md).
+- **Attack:** Held, with real processes; see [the check](../checks/attack-names.md#with-real-processes).

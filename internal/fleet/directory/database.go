@@ -57,7 +57,7 @@ func (c *Client) CopyDatabase(ctx context.Context, answer []auth.Record) (userdb
 		r.MemberPasswords, r.MemberNets = accounts[r.Name].MemberPasswords, accounts[r.Name].MemberNets
 		accounts[r.Name] = r
 	}
-	return plan, errors.Join(c.placeAliases(ctx, accounts, aliases), c.gatherStalePasswords(ctx, accounts))
+	return plan, errors.Join(c.placeAliases(ctx, accounts, userdb.Plussed(answer), aliases), c.gatherStalePasswords(ctx, accounts))
 }
 
 var errOvertaken = errors.New("a command has changed the account since it was read")
@@ -108,11 +108,17 @@ func (c *Client) putAll(ctx context.Context, records []auth.Record, before map[s
 }
 
 // placeAliases tells routers of the accounts' aliases. placed is what they know now.
-func (c *Client) placeAliases(ctx context.Context, accounts map[string]auth.Record, placed map[string]string) error {
+func (c *Client) placeAliases(ctx context.Context, accounts map[string]auth.Record, plussed map[string]bool, placed map[string]string) error {
 	owners := map[string]string{}
 	for name, r := range accounts {
 		for _, alias := range r.Aliases {
 			owners[alias.Name] = max(owners[alias.Name], name)
+		}
+	}
+	// One that no account has yet, as before a rename, leads nowhere. So it is deferred, and not taken for a detail.
+	for address := range plussed {
+		if _, isName := accounts[address]; !isName && owners[address] == "" {
+			owners[address] = address
 		}
 	}
 	var ops []etcd.Op

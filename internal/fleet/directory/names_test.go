@@ -385,3 +385,19 @@ func TestBugA1AnAliasIsFoundAfterTheOtherAccountThatHadItHasLostIt(t *testing.T)
 		t.Errorf("the alias leads to %q (%v)", r.Name, err)
 	}
 }
+
+func TestBugF14ADatabasesAddressThatWaitsForACommandIsDeferredInAFleet(t *testing.T) {
+	d, ctx := start(t), t.Context()
+	must.Succeed(t, d.RemovePair(ctx, "q"))
+	listed := []auth.Record{{Account: auth.Account{Name: "first"}, FromDatabase: true}, {Account: auth.Account{Name: "ann"}, FromDatabase: true, ID: "2"}}
+	must.Get(d.CopyDatabase(ctx, listed))(t)
+	listed[1].Name = "first+last"
+	must.Get(d.CopyDatabase(ctx, listed))(t)
+	f := follow(t, d, "")
+	f.awaitAnswer(t, "nobody", auth.ErrUnknown)
+	if a, _, err := auth.New(f.Share).Lookup("first+last"); !errors.Is(err, auth.ErrBusy) {
+		t.Errorf("its mail goes to %q (%v)", a.Name, err)
+	}
+	must.Succeed(t, d.Rename(ctx, "ann", "first+last"))
+	f.awaitAnswer(t, "first+last", nil)
+}

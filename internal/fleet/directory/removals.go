@@ -68,10 +68,17 @@ func (r *Removals) Removed() []auth.Removed {
 	if !r.share.Loaded() {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Clone(r.decoded.Load().removed), func(a auth.Removed) bool {
+	removed := slices.DeleteFunc(slices.Clone(r.decoded.Load().removed), func(a auth.Removed) bool {
 		_, live := r.share.WithKey(a.Key)
 		return live
 	})
+	// A snapshot of the directory brings back a removal that has been undone since. Its keep_removed begins again.
+	for i, a := range removed {
+		if !a.Erased && r.share.liveSince(a.Key, a.Seen) {
+			removed[i].Seen = 0
+		}
+	}
+	return removed
 }
 
 // Renamed returns the renames that the share has heard of, and that the pair has yet to confirm. Each has the old name.

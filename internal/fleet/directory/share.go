@@ -27,6 +27,8 @@ type Share struct {
 	held    map[string]bool     // by name
 	plussed map[string]bool     // the names that have a "+"
 
+	lastLive map[string]int64 // by key, in Unix nanoseconds: when the copy last gave up a record of it. Under the copy's lock.
+
 	silent, probing atomic.Bool // see askUnlessSilent
 }
 
@@ -34,6 +36,11 @@ type Share struct {
 func (c *Client) Share(pair, path string, log *slog.Logger) *Share {
 	s := &Share{pair: pair, aliases: map[string][]string{}, renamed: map[string]string{}, held: map[string]bool{}, plussed: map[string]bool{}}
 	s.copy = c.mirror(shareOf(pair), path, 20*time.Millisecond, s.index, log)
+	s.lastLive = map[string]int64{}
+	s.copy.dropped = func(name, record string) {
+		a, _ := decodeAccount(name, []byte(record), 0) // one that is damaged goes by its name
+		s.lastLive[a.Key()] = time.Now().UnixNano()
+	}
 	// A restore is made in the directory, and passes no admin port.
 	s.copy.added = func(name, record string) {
 		if a, err := decodeAccount(name, []byte(record), 0); err == nil && a.RestoredBy != "" && a.Move == nil {
@@ -124,6 +131,13 @@ func (s *Share) WithKey(key string) (Account, bool) {
 		a, found = s.Account(auth.NameOf(key))
 	}
 	return a, found && a.Key() == key
+}
+
+// liveSince reports whether a key that the share no longer has was in it after a time.
+func (s *Share) liveSince(key string, t int64) bool {
+	s.copy.mu.RLock()
+	defer s.copy.mu.RUnlock()
+	return s.lastLive[key] > t
 }
 
 // Claims implements auth.Claimer. Another pair's account is known only to the directory,

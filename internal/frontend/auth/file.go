@@ -127,6 +127,15 @@ func (c Contents) Find(name string) (Record, bool) {
 	return r, found
 }
 
+// Claims reports whether a canonical address is a name or an alias. The zero Contents has none.
+func (c Contents) Claims(address string) bool {
+	if c.lines == nil {
+		return false
+	}
+	_, found, _ := c.lines.resolve(address)
+	return found
+}
+
 // BadLines returns those that let nobody in. The caller must not change them.
 func (c Contents) BadLines() []BadLine { return c.lines.bad }
 

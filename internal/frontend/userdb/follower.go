@@ -3,6 +3,7 @@ package userdb
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -20,6 +21,8 @@ type Follower struct {
 	hurry chan struct{}
 	next  atomic.Pointer[chan struct{}] // closed at the end of a round that has not begun yet
 	last  atomic.Pointer[outcome]
+
+	plussed atomic.Pointer[map[string]bool] // the last answer's addresses that have a "+"
 }
 
 // outcome is what a round leaves for the operator.
@@ -68,6 +71,7 @@ func (f *Follower) Once(ctx context.Context) error {
 	failed := "the database can't be read, so known accounts go on as they were, and mail for unknown names is deferred: "
 	answer, err := f.List(ctx)
 	if err == nil {
+		f.plussed.Store(new(Plussed(answer.Accounts)))
 		failed = "the copy of the database can't be brought up to date: "
 		plan, err = f.copy(ctx, answer.Accounts)
 	}
@@ -87,6 +91,29 @@ func (f *Follower) Once(ctx context.Context) error {
 		}
 	}
 	return err
+}
+
+// Plussed returns the names and aliases that have a "+", and so could be taken for another account's detail.
+func Plussed(accounts []auth.Record) map[string]bool {
+	addresses := map[string]bool{}
+	note := func(address string) {
+		if strings.Contains(address, "+") {
+			addresses[address] = true
+		}
+	}
+	for _, r := range accounts {
+		note(r.Name)
+		for _, alias := range r.Aliases {
+			note(alias.Name)
+		}
+	}
+	return addresses
+}
+
+// Lists reports whether the last answer had an address with a "+". The copy may not, as while a rename waits for its command.
+func (f *Follower) Lists(address string) bool {
+	addresses := f.plussed.Load()
+	return addresses != nil && (*addresses)[address]
 }
 
 // Hurry has a round begin soon, and returns a channel that is closed at its end.

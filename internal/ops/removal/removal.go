@@ -248,10 +248,10 @@ func (k *Keeper) examine(ctx context.Context, r auth.Removed, mayErase bool) (st
 	}); err != nil {
 		return false, err
 	}
-	if notes.Seen == 0 && !r.Erased {
+	if r.Seen == 0 && !r.Erased {
 		var theirs time.Time
 		if theirs, err = k.peerClock(ctx, struct{}{}); err == nil {
-			notes.Seen = max(time.Now().UnixNano(), theirs.UnixNano())
+			notes.Seen = max(notes.Seen, time.Now().UnixNano(), theirs.UnixNano())
 		}
 	}
 	if mayErase && r.Erased && !stray && !(empty && r.Emptied) {
