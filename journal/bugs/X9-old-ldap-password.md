@@ -8,3 +8,4 @@
 - **Cost:** The first logins after LDAP hangs wait up to 4 s, where they waited 2. None is refused.
 - **Test:** `TestBugX9...` in test/accounts; `TestTheDatabaseHangsAndDiesUnderLoad` is unchanged.
 - **Attack:** With `bind_dn` locked or its password changed, the probe failed, LDAP counted as away, and an old password worked although LDAP would refuse it. A stranger can cause that where wrong passwords lock an entry. Such a server is now asked all the same (tested against slapd).
+- **Second attack:** The same with a server that refuses only searches, for one of its limits. Fixed in the same way.

@@ -11,12 +11,12 @@ By somebody who wrote none of them. Each bug's file has the detail, under "Attac
 | X9 | With only `bind_dn` refused, an old password worked (slapd). | Fixed. |
 | L13 | A wrong clock, a rename of the new owner, or `--file` hid stray mail. | Fixed, but for a machine that is replaced before it hears. |
 | F14 | A name with a `+` was given out while apart, or missed just after a start. A hung etcd cost each `+detail` a second. | Fixed, but for addresses that no command gave. |
-| F2 | An `add` between an import with no history and the pair's start reuses a key. | Open, and now has a test. It covers an `add` that races such an import too. |
+| F2 | An `add` between an import with no history and the pair's start reuses a key. | Fixed since; see below. |
 
 `account erase` on a linked lone pair takes stray mail after a notice. Making it stop there failed `TestAccountsChangeUnderLoadAndFaults`,
 which 101206c has too, so that stays. Where the mail is found only after the command, it now says so, and doesn't wait 30 s.
 
-The other fixes were read, and their tests run. `accept` was followed through each hold by reading only.
+The other fixes were then only read, and their tests run. `accept` was followed through each hold by reading only.
 
 ## Changed tests
 - `TestANameThatOnlyThePeerKnowsIsNeverBounced`: as strict. It wants 451 apart, as was decided, and still the 550 once linked.
@@ -38,3 +38,34 @@ By a third person, at the fixes above and at the wait for a round on each link.
 - In a healthy fleet of real processes, `add` straight after `remove` worked six times of six.
 - L10, X9, L13 and F14 were read, and nothing was found. Two refusals are new since 101206c, and meant: a name with a `+` while a lone pair is stopped or apart, and a fleet's removed name while a side is down.
 - The tightened test of F14 was read and run, and is as strict as it is said to be.
+
+## With real processes
+By a fourth person, who had written none of these fixes, against PostgreSQL 15, slapd, Dovecot and etcd's own server, as the tests embed it.
+
+**The stories.** A driver gave random commands to a lone pair, and to a fleet of two pairs with a router. The accounts were in files, in PostgreSQL, or in slapd with `login_by_bind`.
+Three names were added, removed, restored, erased, renamed, accepted, given passwords, aliases, memberships and rights, disabled and moved. Meanwhile sides were killed and cut apart, and etcd and the database were stopped.
+After every few commands it held the servers to D28, D29 and D34. No live name or alias bounced, at a server or the router. The wrong pair deferred. Each person had exactly their own mail, on both sides, under a UIDVALIDITY
+that never changed and that no other owner of the name had had. For one name each time, no earlier owner's password, older password, membership or right worked. Twelve stories of four minutes (2,839 steps) passed, and twelve more on the final code.
+In a first batch two stopped at a mistake of the driver's. It is not in the tree.
+
+| id | what was tried | verdict |
+| --- | --- | --- |
+| F1, L19 | The stories. | Held. |
+| F3, N5 | The stories, with aliases that change hands. Two lines with one alias, and a restore after its alias had gone to another. | **Broke**: [A1](../bugs/A1-an-alias-with-two-owners.md). Fixed. N5's large move was not run. |
+| F4 | A right revoked on the other pair, four moves, and then each side in turn from a backup of the first stay. | Held. |
+| F8, F10 | For 50 s each side's file lost a line or its key, or was cut at a random byte, with kills and partitions, under 8,000 deliveries to a name and its aliases. | Held: no bounce, no mail lost. But 29 went to another account, which is F14's. |
+| F13, K7 | The stories. Fourteen starts over a slow link, with mail at once for an account that was added meanwhile. | Held. |
+| F14 | The above. A database's rename to a name with a `+`. | **Broke twice.** Fixed. |
+| K13, the wait for the peer | The stories. The old password at once after each of those starts. | Held. |
+| L3 | In a fleet, a rename and a reuse in one listing, and `accept` of each name. | **Broke**: no mail was lost, but the rename was blocked for good. Fixed. |
+| L8 | A directory that is followed, with a removal that had been undone since its snapshot. | **Broke**: the live account was erased. Fixed. |
+| L9, L21 | The stories: an entry made again, and earlier owners' passwords with slapd away, as members too. | Held. |
+| L10, L17 | A fleet with a follower on a stale replica, before and after `accept` and `erase`. A new row with no id. | Held. |
+| O3 | In a fleet, a removal dated 40 days back, and a kill. | Held. |
+| X4 | Sixty kills of `--remove-member`, each a millisecond later. | Held. |
+| X8 | 400 messages renamed to below a shared folder: two levels down, and to a name that had been deleted. | Held. |
+| X9 | slapd with a limit on searches. | **Broke**: an old password worked. Fixed. |
+| X10 | A mailbox disabled in PostgreSQL, with a member's session open, in a fleet. | Held. |
+| C2 | Prefixes `Mail.` and `A/B/`, an inbox apart from the Maildir, an empty inbox, and mbox. | Held. With mbox and a prefix all mail comes once, but the import exits with 1, as Dovecot lists a root that it won't open. |
+
+Restores of etcd were played by writing the old record, and for some by compacting; `etcdutl` is not installed. The new seal of [F12](../bugs/F12-move-discards-new-mail.md) was not run beside an earlier build, and nobody else has attacked it, or the new fixes of F2 and F9.

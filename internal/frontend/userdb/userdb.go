@@ -229,7 +229,7 @@ func (db *DB) probe() {
 	if db.open.Err() != nil {
 		return
 	}
-	db.turnedAway.Store(turnsAway(err))
+	db.turnedAway.Store(turnsAway(err) || overLimit(err))
 	switch was := db.away.Swap(err != nil); {
 	case err == nil && was:
 		db.log.Info("the database of accounts answers again")
