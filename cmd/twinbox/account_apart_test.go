@@ -256,11 +256,8 @@ func TestBugL13MailFromBeforeASideWasDownIsNoStray(t *testing.T) {
 	})
 }
 
-// A machine that has been replaced never hears of the reuse, so only the dates are left to go by.
+// A machine that has been replaced never hears of the reuse, and so notes nothing.
 func TestBugL13AReplacedMachinesMailIsNoticedWhateverTheClocksSay(t *testing.T) {
-	if isolate.KnownBug(t) {
-		return
-	}
 	p := startTwoFiles(t, quickLease)
 	p.reuse(time.Hour)
 	p.B.Kill()
@@ -272,6 +269,32 @@ func TestBugL13AReplacedMachinesMailIsNoticedWhateverTheClocksSay(t *testing.T) 
 	expect(t, p.A, "export --key first@x first@x "+t.TempDir(), 0, "Wrote 1 message")
 	p.account(p.A, "o", "add other@x") // each command has both sides make a pass
 	expect(t, p.A, "status", 1, "took mail for the name's new owner")
+}
+
+// The old account has been erased, and the new owner renamed, by the time that the machine boots again.
+func TestBugL13AReplacedMachinesMailOutlastsAnEarlierErase(t *testing.T) {
+	t.Parallel()
+	p := startTwoFiles(t, quickLease)
+	awaitAnswer(t, p.B, "nobody@x", 550)
+	pairtest.Part(t, p.Pair)
+	p.account(p.A, "", "remove first@x")
+	p.account(p.A, "new", "add first@x")
+	answers(t, p.B, "first@x", 250)
+	p.account(p.A, "", "rename first@x second@x")
+	p.B.Kill()
+	old := pairtest.CloneB(t, p.Pair, quickLease)
+	must.Succeed(t, errors.Join(p.B.Wipe(), os.Remove(p.B.Witness), os.RemoveAll(p.B.Witness+".apart")))
+	p.Wire.Heal()
+	p.start(p.B)
+	awaitCalm(t, p.Pair)
+	p.account(p.A, "", "erase first@x")
+
+	start(t, old)
+	p.awaitWarning(p.A, "took mail for the name's new owner")
+	awaitStatus(t, old, "it has handed over", func(p status.Pair) bool { return p.Sides[1].HandedOver })
+	expect(t, p.A, "export --key first@x first@x "+t.TempDir(), 0, "Wrote 1 message")
+	p.account(p.A, "", "erase first@x")
+	awaitStatus(t, p.A, "the warning has gone", func(p status.Pair) bool { return p.Health == status.OK })
 }
 
 func TestBugL13NamingTheConfiguredFileSkipsNoCheck(t *testing.T) {

@@ -119,7 +119,7 @@ func TestAReplacedMachineOnlyHandsOverItsMail(t *testing.T) {
 
 	// Its peer is linked to the successor all the while.
 	start(t, old)
-	awaitStatus(t, old, "it has handed over", func(p status.Pair) bool { return p.Sides[1].Replaced && p.Sides[1].Backlog.Changes == 0 })
+	awaitStatus(t, old, "it has handed over", func(p status.Pair) bool { return p.Sides[1].HandedOver && p.Sides[1].Backlog.Changes == 0 })
 	expect(t, old, "status", 2, "^CRITICAL: this machine was replaced as side b.* switch it off")
 	expect(t, old, "resume --yes", 1, "twinbox reinstate")
 	expectOutOfService(t, old)
@@ -143,6 +143,35 @@ func TestAReplacedMachineOnlyHandsOverItsMail(t *testing.T) {
 	}
 	start(t, p.B)
 	awaitStatus(t, p.B, "the successor is the replaced one", func(p status.Pair) bool { return p.Sides[1].Replaced })
+}
+
+// The successor is down, so only side a's disk takes the mail, and that is then lost.
+func TestBugO1AReplacedMachineIsNeededUntilBothDisksHaveItsMail(t *testing.T) {
+	t.Parallel()
+	p := pairtest.Start(t, pair.Options{Config: quickLease})
+	awaitCalm(t, p)
+	pairtest.Part(t, p)
+	must.Succeed(t, deliver(p.B.LMTP, pair.User(0), noise(1<<20)))
+	p.B.Kill()
+	old := pairtest.CloneB(t, p, quickLease)
+	must.Succeed(t, errors.Join(p.B.Wipe(), os.Remove(p.B.Witness)))
+	p.Wire.Heal()
+	start(t, p.B)
+	awaitCalm(t, p)
+	must.Succeed(t, p.B.Stop())
+
+	start(t, old)
+	awaitStatus(t, old, "side a has taken the mail", func(p status.Pair) bool { return p.Sides[1].Replaced && p.Sides[1].Backlog.Changes == 0 })
+	expect(t, old, "status", 2, "^CRITICAL: this machine was replaced as side b.* leave it running")
+
+	p.A.Kill()
+	must.Succeed(t, p.A.Wipe())
+	start(t, p.B)
+	start(t, p.A)
+	awaitStatus(t, old, "it may be switched off", func(p status.Pair) bool { return strings.Contains(p.Headline(), "switch it off") })
+	old.Kill()
+	p.A.Kill()
+	must.Await(t, "the successor alone can show the mail", func() bool { return inbox(p.B.IMAP, pair.User(0), pair.Password) == 1 })
 }
 
 func TestMailKeepsItsUIDsOnceThePeerIsDeclaredGone(t *testing.T) {

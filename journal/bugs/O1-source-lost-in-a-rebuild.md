@@ -1,12 +1,15 @@
 # O1: the only whole disk was emptied after it had been away during a rebuild
 
-**Partly fixed.**
+**Fixed.**
 
 - **Showed:** side b started once without its disk, or was replaced, while it was rebuilding a. When the disk came back, 0 of 1,500 messages were left, and `status`, `loss` and `verify` said OK.
 - **Cause:** the pair forgot that its last rebuild had had no sound source. So it passed for sound, and the returning disk for an old one, which hands over only its log.
 - **Fix:** an empty folder with a witness is refused beside a peer that is half rebuilt, until its disk is mounted or that peer is resumed. And each meeting with no sound disk is stored on both sides as a *gap* (`protocol/gap.go`). A disk from before a gap is *late*, unless a whole copy that the pair took over had got as far. It then logs all its messages again before its rebuild, or before it says "switch it off". All mail that crosses a gap is pinned, so what users delete afterwards stays deleted. A replaced machine is also told in which accounts the pair lacks bodies, and offers those.
 - **Cost:** after a real second loss in a rebuild the pair waits for `resume`. After a gap, status is critical and no space is freed, even on a full disk, until `twinbox loss acknowledge`. The tombstones of the mail that crossed a gap are kept for good. New tags in the disk's record, the hello and an account's head.
 - **Test:** `TestBugO1...` (`node`, `cmd/twinbox`), `gap_test.go` (`node`, `protocol`), and the simulator's act in `gaps.go`.
-- **Left:** see [O9](O9-right-disks-emptied.md) for the deletions that nobody remembers. And a replaced machine can't offer again what an earlier release handed over, nor anything after a recovery of its own metadata, as the second copy drops lines that a disk has taken. `TestBugO1AMachineWhoseMetadataWasRecovered...` is expected to fail.
+- **Limits:** see [O9](O9-right-disks-emptied.md) for the deletions that nobody remembers. What a machine handed over under 101206c is not offered again, as that build kept no record of it.
 - **Attack:** the case itself held, on real processes too, as did accounts that had moved since the backup. What broke was that a replaced machine handed its mail over once, to one disk, and never again if that was lost before its peer had the mail. See [the check](../checks/attack-gaps.md).
-- **The hand-over, fixed:** the machine's log stays whole, so each account remembers which part it has handed over (`ledger/bequest.go`). Each visit asks whether the host has still heard the last line. If not, or if the machine is reinstated, it offers that part again, and the record of heard changes filters it. The host passes each inherited message on together with the position that it came from, so a successor that got only half revives nothing. That costs a round trip for each such account at each visit, and new tags in the head, the log and the bequest. The machine still says "switch it off" when one disk has the mail: it must be booted again after such a loss, which the runbook says. Tests: `TestBugO1AReplacedMachineHandsOverAgain...`, `TestBugO1AHandOverAfterALostDisk...` (`node`), `TestBugO1MailThatWasHalfPassedOn...` (`merge`). Nobody else has attacked this fix.
+- **The hand-over:** the machine's log stays whole, so each account remembers which part it has handed over (`ledger/bequest.go`), and the outbox keeps those lines for a recovery. Each visit asks whether the host has still heard the last line. If not, or if the machine is reinstated, it offers that part again, and the record of heard changes filters it. The host passes each inherited message on with the position that it came from, so a successor that got only half revives nothing.
+  A visit ends with the question whether the host's peer has all that the host has, bodies too. Status says "switch it off" only after a yes, and never if a recovery has lost some of the machine's records: it then says to keep the disk.
+  That costs a round trip for each such account at each visit, and new tags in the head, the queue, the log and the bequest. The machine is needed until the pair is linked and has caught up, on this release.
+  Tests: `TestBugO1AReplacedMachine...` (`node`, `cmd/twinbox`), `TestBugO1AHandOverAfterALostDisk...` (`node`), `TestBugO1MailThatWasHalfPassedOn...` and `TestBugO1AMachineWhoseMetadata...` (`merge`). See [the check](../checks/attack-late-disks.md).

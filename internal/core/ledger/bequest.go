@@ -24,12 +24,20 @@ func (l *Ledger) Bequeath(seq uint64, last Position) {
 	l.Confirm(seq)
 }
 
+// passedOn is how much of the log will never be offered again, and so needs no second copy.
+func (l *Ledger) passedOn() uint64 {
+	if l.Bequest.Last.Seq == 0 {
+		return l.Stored
+	}
+	return max(l.Bequest.After, l.Covered)
+}
+
 // Reclaim counts all that has been bequeathed as still to be stored.
 func (l *Ledger) Reclaim() {
 	if l.Bequest.Last.Seq == 0 {
 		return
 	}
-	after := max(l.Bequest.After, l.Covered)
+	after := l.passedOn()
 	l.Log(after, func(ch *Change) bool {
 		if ch.Own && ch.Seq <= l.Stored {
 			l.Backlog.Add(ch, +1)

@@ -139,7 +139,7 @@ func (h *Head) queued() *Due {
 	if !h.Dirty() && h.Lacking.Messages == 0 && h.PeerLacks.Messages == 0 && len(h.Batches) == 0 {
 		return nil
 	}
-	return &Due{h.Backlog, h.Lacking, h.PeerLacks, h.Mark > h.Confirmed, h.Refilling}
+	return &Due{h.Backlog, h.Lacking, h.PeerLacks, h.Mark > h.Confirmed, h.Refilling, h.Bequest.Last.Seq != 0}
 }
 
 // Due is why an account is in the queue.
@@ -148,6 +148,7 @@ type Due struct {
 	Lacking, PeerLacks Tally
 	Marked             bool // its mark is live, as far as we know
 	Refilling          bool
+	Bequeathed         bool // it has lines that it may have to hand over again
 }
 
 // Code implements codec.Record.
@@ -157,6 +158,7 @@ func (d *Due) Code(c *codec.Coder) {
 	codec.Nested(c, 3, &d.PeerLacks)
 	codec.Bool(c, 4, &d.Marked)
 	codec.Bool(c, 5, &d.Refilling)
+	codec.Bool(c, 10, &d.Bequeathed)
 }
 
 // Code implements codec.Record.
@@ -247,7 +249,7 @@ func Open(kv KV, base uint32) *Ledger {
 	if !l.get(l.key(headKey), &l.Head) && isEmpty(kv) {
 		l.kv = &blank{KV: kv}
 	}
-	l.savedQueue, l.copied, l.Exported = l.queued(), copied{l.Seq, l.Own, l.Stored}, l.Seq
+	l.savedQueue, l.copied, l.Exported = l.queued(), copied{l.Seq, l.Own, l.passedOn()}, l.Seq
 	if len(l.Touched) > 0 {
 		l.revision, l.TreeRevision = 1, 1
 	}

@@ -101,11 +101,8 @@ func TestBugK2AFastClockDoesNotMakeAnOldMoveRescue(t *testing.T) {
 	}
 }
 
-// Side a knows where the message was moved to, but has let its body go.
+// Side a knows where the message was moved to, and nobody else is left to rescue it.
 func TestBugK2AMoveThatCrossedBeforeItsDiskWasLostForGoodStillRescues(t *testing.T) {
-	if isolate.KnownBug(t) {
-		return
-	}
 	id := mailbox.ID{1}
 	a, b := movedApart(t, id, 0)
 	a.Discard(id)
@@ -113,6 +110,25 @@ func TestBugK2AMoveThatCrossedBeforeItsDiskWasLostForGoodStillRescues(t *testing
 	a.Resupply(new(merge.Offering), 1000)
 	if a.Survivor(id) == nil {
 		t.Error("the moved message is gone")
+	}
+}
+
+// The mover went on to delete the message. Its disk says so before the rebuild, or long after.
+func TestBugK2AMoveThatWasFollowedByADeletionRevivesNothing(t *testing.T) {
+	for _, late := range []bool{false, true} {
+		id := mailbox.ID{1}
+		a, b := movedApart(t, id, 0)
+		a.Discard(id)
+		handOver(b, a)
+		b.Discard(id)
+		if late {
+			a.Resupply(new(merge.Offering), 1000)
+		}
+		changes, _ := b.Outbox(b.Stored, 1000)
+		a.MergeLate(changes)
+		if a.Resupply(new(merge.Offering), 1000); a.Messages != 0 {
+			t.Errorf("late=%v: the deleted message is back", late)
+		}
 	}
 }
 
@@ -176,11 +192,8 @@ func TestBugO1MailThatWasHalfPassedOnIsNeitherLostNorRevived(t *testing.T) {
 	}
 }
 
-// A recovery keeps only the lines that no disk of the other side has taken.
+// A recovery keeps the lines that the machine has handed over too.
 func TestBugO1AMachineWhoseMetadataWasRecoveredStillHandsOverAgain(t *testing.T) {
-	if isolate.KnownBug(t) {
-		return
-	}
 	old, recovered, successor := emptyAccount(1), emptyAccount(2), emptyAccount(3)
 	takeMail(t, old, 1)
 	changes, through := old.Outbox(old.Stored, 1000)

@@ -41,11 +41,13 @@ type Notes struct {
 	Warned int64 `json:"warned,omitempty"`
 	// Unheard is, for a side that missed the name's going to its next owner, when it lost touch, by its own clock.
 	Unheard [2]int64 `json:"unheard,omitzero"`
+	// Late is the stamp of the last mail from a late disk that has been looked at.
+	Late uint64 `json:"late,omitempty"`
 }
 
 // With returns what two notes on one removal come to, in either order. Emptied is left as it is, as it speaks of one erasure.
 func (n Notes) With(o Notes) Notes {
-	n.Next, n.Seen = max(n.Next, o.Next), max(n.Seen, o.Seen)
+	n.Next, n.Seen, n.Late = max(n.Next, o.Next), max(n.Seen, o.Seen), max(n.Late, o.Late)
 	for side, since := range o.Unheard {
 		if since != 0 && (n.Unheard[side] == 0 || since < n.Unheard[side]) {
 			n.Unheard[side] = since

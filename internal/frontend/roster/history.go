@@ -191,6 +191,19 @@ func (h history) removed() (all []auth.Removed) {
 	for _, owners := range h.byName() {
 		all = append(all, removedAmong(owners)...)
 	}
+	renamed := map[string][]entry{}
+	for _, e := range h {
+		for name := range strings.FieldsSeq(e.Formerly) {
+			renamed[name] = append(renamed[name], e)
+		}
+	}
+	for i, r := range all {
+		for _, e := range renamed[r.Name] { // a new owner that has left the name again: it came no later than that
+			if auth.Generation(e.Key) > auth.Generation(r.Key) && (all[i].Reused.IsZero() || e.Began.Before(all[i].Reused)) {
+				all[i].Reused = e.Began
+			}
+		}
+	}
 	slices.SortFunc(all, func(x, y auth.Removed) int { return x.At.Compare(y.At) })
 	return all
 }

@@ -66,8 +66,8 @@ type Keeper struct {
 
 // causes are what has every account read again, when it changes.
 type causes struct {
-	links, revived int64
-	caughtUp       bool
+	links, revived, lateMail int64
+	caughtUp                 bool
 }
 
 // reading is what was found of an account, when its record was as given.
@@ -149,7 +149,7 @@ func (k *Keeper) Pass(ctx context.Context) (first error) {
 		}
 		return k.peerHasRename(ctx, r)
 	})
-	if causes := (causes{s.Links, s.Revived, s.CaughtUp}); causes != k.readFor || time.Since(k.readAt) > rereadEvery {
+	if causes := (causes{s.Links, s.Revived, s.LateMail, s.CaughtUp}); causes != k.readFor || time.Since(k.readAt) > rereadEvery {
 		k.read, k.readFor, k.readAt = map[string]reading{}, causes, time.Now()
 		// An old disk may have sent an erased account's bodies without their messages, and then nothing says that they are garbage.
 		if s.CaughtUp && slices.ContainsFunc(k.register.Removed(), func(r auth.Removed) bool { return r.Erased }) {
@@ -282,20 +282,35 @@ func isEmpty(l *ledger.Ledger) bool {
 // noteStrayMail reports whether mail was delivered to an account after its name had gone to another. Its sender was told that
 // it is safe, so it goes only by an `account erase` that follows the warning: an earlier one was meant for the old owner's mail.
 func noteStrayMail(l *ledger.Ledger, r auth.Removed, notes *auth.Notes) bool {
-	if r.Reused.IsZero() && notes.Unheard == [2]int64{} || l.Messages == 0 {
+	late := uint64(l.Name(mailbox.Inbox).Fact.Late)
+	if r.Reused.IsZero() && notes.Unheard == [2]int64{} {
+		notes.Late = max(notes.Late, late) // all that has turned up so far is the old owner's
 		return false
+	} else if l.Messages == 0 {
+		return false
+	}
+	// A late disk or a replaced machine may never have heard of the change, and nothing says when it lost touch.
+	turnedUp, unheard := late > notes.Late, notes.Unheard
+	if turnedUp {
+		unheard = sinceEver
 	}
 	var last int64
 	for _, m := range l.Recount() {
-		if !m.Gone && m.Delivered && (cameAfter(m, r.Reused) || cameUnheard(m, notes.Unheard)) {
+		if !m.Gone && m.Delivered && (cameAfter(m, r.Reused) || cameUnheard(m, unheard)) {
 			last = max(last, time.Unix(m.Date, 0).UnixNano())
 		}
+	}
+	if turnedUp && last != 0 {
+		notes.Late, notes.Unheard, last = late, unheard, max(last, notes.Stray+1) // it is news, whatever its dates
 	}
 	if last > notes.Stray {
 		notes.Stray, notes.Warned = last, r.At.UnixNano()
 	}
 	return last != 0 && !(r.Erased && r.At.UnixNano() != notes.Warned)
 }
+
+// sinceEver is an Unheard by which all mail counts.
+var sinceEver = [2]int64{1, 1}
 
 // cameAfter goes by the stamp only within the date's second, as a stamp may be far ahead after a clock that ran fast.
 func cameAfter(m *ledger.Message, t time.Time) bool {

@@ -106,6 +106,10 @@ func (p *Pair) judgeSide(s Side) {
 		p.note(Critical, replaced+"leave it running, as it has yet to hand %s to the other side", s.Side, amount.Count(s.Backlog.Changes, "change"))
 	case s.Replaced && s.Backlog.Messages > 0:
 		p.note(Critical, replaced+"leave it running, as it has yet to hand %s to the other side", s.Side, amount.Count(s.Backlog.Messages, "message"))
+	case s.Replaced && !s.HandedOver:
+		p.note(Critical, replaced+"leave it running, as its mail is not yet known to be on both of the pair's disks: they must be linked, and have caught up", s.Side)
+	case s.Replaced && s.RecordsLost:
+		p.note(Critical, replaced+"keep its disk, as it has lost some of its metadata, and so can't tell whether it holds mail that the pair lacks", s.Side)
 	case s.Replaced:
 		p.note(Critical, replaced+"it has handed over all that it held, so switch it off, or see `twinbox reinstate`", s.Side)
 	case s.AwaitsDisk:

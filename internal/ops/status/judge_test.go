@@ -1,6 +1,7 @@
 package status
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 )
@@ -34,6 +35,9 @@ func TestJudge(t *testing.T) {
 			a.Rebuilding, a.Stored, b.Refilling, b.Stored, b.Growth = true, 1000, true, 400, 100
 		}},
 		{"CRITICAL: side b answers no IMAP", func(a, b *Side) { apart(a, b); b.Refilling = true }},
+		{"CRITICAL: " + fmt.Sprintf(replaced, "b") + "leave it running", func(_, b *Side) { b.Replaced = true }},
+		{"CRITICAL: " + fmt.Sprintf(replaced, "b") + "keep its disk", func(_, b *Side) { b.Replaced, b.HandedOver, b.RecordsLost = true, true, true }},
+		{"CRITICAL: " + fmt.Sprintf(replaced, "b") + "it has handed over all", func(_, b *Side) { b.Replaced, b.HandedOver = true, true }},
 		{"CRITICAL: side a is out of disk", func(a, _ *Side) { a.DiskFull = true }},
 		{"CRITICAL: side a has been waiting for its disk", func(a, _ *Side) { a.Stalled = 6 }},
 		{"CRITICAL: side b has 2 damaged", func(_, b *Side) { b.LostBodies = 2 }},

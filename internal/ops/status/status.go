@@ -68,10 +68,14 @@ type Side struct {
 	// MetadataDamaged lasts until the peer has rebuilt the side, and MetadataSetAside until the operator deletes what was damaged.
 	MetadataDamaged  bool `json:"metadata_damaged"`
 	MetadataSetAside bool `json:"metadata_set_aside"`
+	// RecordsLost says that the recovery could not read everything. It too lasts until the rebuild.
+	RecordsLost bool `json:"records_lost"`
 
 	// Either of these two defers deliveries.
 	AwaitsDisk bool `json:"awaits_disk"` // its data folder is empty, though it has had mail
 	Replaced   bool `json:"replaced"`    // by another machine
+	// HandedOver says that it has been replaced, and that both of the pair's disks have its mail.
+	HandedOver bool `json:"handed_over"`
 	// Late says that its disk may have mail that the pair lost in a gap, and has yet to offer it all.
 	Late bool `json:"late"`
 	// WitnessClear says that replacing its disk now would change no UID.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -23,7 +24,8 @@ import (
 // machine.go). So it visits the other side, sends its hello, and is answered no, or with a dismissal. After that it hands over its log:
 // a bequest and the bodies that it needs, which the host answers with yes once they are durable, and then the next.
 // Facts cross before bodies, so the host may also lack bodies for facts that it has confirmed. Those it is offered, and picks from.
-// The host's disk may be lost before the successor has any of that. So each visit asks whether it has still heard what it took.
+// The host's disk may be lost before the successor has any of that. So each visit asks whether it has still heard what it took,
+// and ends with the question whether both disks have it all. Only then is the machine no longer needed.
 
 const replacedAdvice = "this machine has been replaced by another: deferring deliveries, answering no IMAP, and handing over the mail that only it has. " +
 	"Switch it off when `twinbox status` says so, or see `twinbox reinstate`"
@@ -59,6 +61,8 @@ type bequest struct {
 	former *protocol.Disk
 	// taken, in place of them too, asks whether the host has heard the last line that the account has handed over.
 	taken *ledger.Position
+	// ends, in place of them too, asks whether both of the pair's disks have all that the host has.
+	ends bool
 }
 
 // bodies returns those that follow the bequest, in order.
@@ -83,6 +87,7 @@ func (b *bequest) Code(c *codec.Coder) {
 	codec.Nested(c, 20, &b.clock)
 	codec.Optional(c, 30, &b.former)
 	codec.Optional(c, 31, &b.taken)
+	codec.Bool(c, 32, &b.ends)
 }
 
 type offered struct{ content mailbox.ContentID }
@@ -151,7 +156,11 @@ func (r *Replica) keepVisiting() {
 	var visited time.Time // as a replaced machine. It asks again now and then, as the pair may have lost mail since.
 	for ok := true; ok; ok = r.sleep(r.opts.Lease / 2) {
 		s, q := r.state.Load(), r.store.Queue()
-		if r.withPeer() || time.Since(visited) < 30*r.opts.Lease && s.retired && s.self.Late == 0 && q.Changes+q.Messages == 0 {
+		rest := 2 * r.opts.Lease
+		if r.handedOver.Load() {
+			rest = 30 * r.opts.Lease
+		}
+		if r.withPeer() || time.Since(visited) < rest && s.retired && s.self.Late == 0 && q.Changes+q.Messages == 0 {
 			continue
 		}
 		if err := r.visit(); err != nil {
@@ -203,12 +212,33 @@ func (r *Replica) visit() error {
 	if err != nil {
 		return err
 	}
-	return r.sayAllIsHandedOver(v)
+	if err := r.sayAllIsHandedOver(v); err != nil || len(told.host.Epochs) == 0 { // an earlier release would say yes to anything
+		return err
+	}
+	return r.askIfNeeded(v)
+}
+
+// askIfNeeded ends a visit, and notes whether this machine may be switched off.
+func (r *Replica) askIfNeeded(v *peer.Visit) error {
+	if err := await(r.ctx, r.store.Counted()); err != nil {
+		return err
+	}
+	if q := r.store.Queue(); q.Changes+q.Messages > 0 {
+		r.handedOver.Store(false)
+		return nil
+	}
+	if err := v.Send(codec.Append(nil, &bequest{ends: true})); err != nil {
+		return err
+	}
+	onBoth, err := hear(v)
+	r.handedOver.Store(onBoth)
+	return err
 }
 
 // offerBodies offers all of an account's, as we know only how many the host lacked. It answers with a byte for each, or with no.
 func (r *Replica) offerBodies(v *peer.Visit, name string) error {
 	var all []mailbox.ContentID
+	r.handedOver.Store(false)
 	if err := r.Peek(name, func(l *ledger.Ledger) { all = l.Contents() }); err != nil {
 		return err
 	}
@@ -285,6 +315,7 @@ func (r *Replica) bequeath(v *peer.Visit, name string) error {
 		if err := r.store.Wait(ticket); err != nil {
 			return err
 		}
+		r.handedOver.Store(false)
 		if err := r.sendBequest(v, b); err != nil {
 			return err
 		}
@@ -377,6 +408,7 @@ func (r *Replica) host(v *peer.Visit) {
 		_ = say(v, false) // it will ask again
 		return
 	}
+	began := r.state.Load()
 	bodiless, err := r.bodiless()
 	if err != nil || v.Send(codec.Append(nil, &dismissal{disk, bodiless})) != nil {
 		return
@@ -396,6 +428,8 @@ func (r *Replica) host(v *peer.Visit) {
 			err = codec.ErrMalformed
 		case b.former != nil:
 			taken, err = true, r.keepCopy(b.former)
+		case b.ends:
+			taken = r.awaitBothDisks(began) == nil
 		case b.taken != nil:
 			r.nudge(b.account, func(a *account) { taken = a.Health() == merge.Sound && a.HasHeard(*b.taken) })
 		case len(b.offer) == 0:
@@ -414,14 +448,43 @@ func (r *Replica) host(v *peer.Visit) {
 
 // bodiless returns the accounts that have damaged or lost mail, or are waiting for bodies.
 func (r *Replica) bodiless() ([]string, error) {
-	names := slices.Clone(r.losses.summary.Load().Accounts)
+	var names []string
 	err := each(r.ctx, r.store.Dirty, func(q store.Queued) error {
 		if q.Lacking.Messages > 0 {
 			names = append(names, q.Account)
 		}
 		return nil
 	})
-	return names, err
+	// Afresh, and second: a body that is no longer waited for may have been found lost just now.
+	losses, reviewErr := r.review(r.ctx)
+	return slices.Concat(names, losses.Accounts), errors.Join(err, reviewErr)
+}
+
+// awaitBothDisks returns nil once the peer has all that we have now, bodies too. The sides must
+// have caught up before the visit began, or we could not tell the visitor all that the pair lacks.
+func (r *Replica) awaitBothDisks(began *state) error {
+	if !began.safe {
+		return ErrApart
+	}
+	ctx, cancel := context.WithTimeout(began.link.ctx, handOverPatience)
+	defer cancel()
+	if _, err := r.review(ctx); err != nil {
+		return err
+	}
+	if _, err := began.link.Calls.Call(ctx, []byte{callRepair}); err != nil { // for the lost bodies that the visitor has brought
+		return err
+	}
+	err := each(ctx, r.store.Dirty, func(q store.Queued) error {
+		a := r.acquire(q.Account)
+		defer a.release()
+		var own uint64
+		return a.whileLinked(ctx, func() bool {
+			a.Want(false)
+			own = cmp.Or(own, a.Own) // a busy account is never done with its later changes
+			return a.Safe >= own || a.Stored >= own && a.PeerLacks.Messages == 0
+		})
+	})
+	return cmp.Or(err, ctx.Err())
 }
 
 // isSound reports whether our records of an account say which bodies it needs.

@@ -9,7 +9,7 @@ import (
 	"twinbox.dev/twinbox/internal/storage/store"
 )
 
-type counts struct{ deliveries, retries, repairs, repaired, revived atomic.Int64 }
+type counts struct{ deliveries, retries, repairs, repaired, revived, lateMail atomic.Int64 }
 
 // Clocks is how long the sides took, from linking, to be current and to be safe.
 type Clocks struct{ Current, Safe time.Duration }
@@ -41,6 +41,8 @@ type Status struct {
 	// Uncrossed is about how many of the backlog's bytes have yet to be sent. Bodies go long before their messages leave it.
 	Uncrossed int64
 	Bodies    body.Stats
+	// HandedOver says that this machine has been replaced, and that both of the pair's disks have its mail.
+	HandedOver bool
 
 	// Counted since the start.
 	Deliveries, Links, RepairedFolders, RepairedBodies int64
@@ -48,6 +50,8 @@ type Status struct {
 	Duplicates int64
 	// Revived is how often mail has come into an account that had been emptied, as a replaced machine's may.
 	Revived int64
+	// LateMail is how often a late disk or a replaced machine has brought an account mail.
+	LateMail int64
 
 	Losses LossSummary
 	// Checking says that Losses may lack something: the files have yet to be checked, or damage has only just been found.
@@ -66,6 +70,7 @@ func (r *Replica) Status() Status {
 		Deliveries: r.counts.deliveries.Load(), Links: s.links, RepairedFolders: r.counts.repairs.Load(),
 		RepairedBodies: r.counts.repaired.Load(), Revived: r.counts.revived.Load(), Losses: *r.losses.summary.Load(),
 	}
+	status.HandedOver, status.LateMail = r.handedOver.Load(), r.counts.lateMail.Load()
 	status.Checking = status.Bodies.Unchecked || status.Bodies.LossVersion > status.Losses.version
 	if status.Uncrossed = status.Backlog.Bytes; status.Linked && !status.CaughtUp {
 		if planned := s.link.backfill.bytes.Load(); planned > 0 {

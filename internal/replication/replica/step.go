@@ -80,7 +80,7 @@ func (a *account) step(work func(*state)) (_ store.Ticket, err error) {
 		a.Reclaim() // a machine that has been reinstated hands over its log as any old disk does
 	}
 	bytes, repairs, mark, empty := a.Bytes, a.Repairs, a.Mark, a.Messages == 0
-	handoffs := a.Handoffs
+	handoffs, lateMail := a.Handoffs, a.LateMail
 	setting := a.setting(s)
 	if l := r.conn.Load(); l != nil { // if it is not the place's link, nothing of this step is sent
 		setting.Glossaries, setting.Drafts = l.Version >= peer.FirstWithGlossaries, l.Version >= peer.FirstWithDrafts
@@ -110,6 +110,9 @@ func (a *account) step(work func(*state)) (_ store.Ticket, err error) {
 	}
 	if empty && a.Messages > 0 && a.Vacated() {
 		r.counts.revived.Add(1)
+	}
+	if a.LateMail > lateMail {
+		r.counts.lateMail.Add(1)
 	}
 	r.noteVacated(a.name, a.Ledger)
 	if n := a.Repairs - repairs; n > 0 {

@@ -7,7 +7,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/server/node"
 )
 
@@ -95,6 +97,34 @@ func TestBugK1AReplacedMachinesDamagedMailIsNamedAsLost(t *testing.T) {
 	})
 }
 
+// Side a's disk is lost with the mail, and the old machine's metadata meanwhile. Only its outbox is left.
+func TestBugO1AReplacedMachineHandsOverAgainAfterARecovery(t *testing.T) {
+	skipIfRacing(t)
+	t.Parallel()
+	for _, restarts := range []bool{false, true} { // a start renews the outbox
+		t.Run(fmt.Sprint("restarted first=", restarts), func(t *testing.T) {
+			story(t, func(r *rig) {
+				old := k1Strand(r, false)
+				successor := r.sides[b].disk
+				r.restart(b, old)
+				if time.Sleep(time.Minute); restarts {
+					r.restart(b, old)
+					time.Sleep(time.Minute)
+				}
+				r.restore(a, vfs.NewCrashableMem())
+				r.restart(b, successor)
+				r.start(a)
+				r.settle()
+				r.must(old.RemoveAll("/data/meta"))
+				r.haunt(old)
+				if r.settle(); !k1Has(r, b, "only on the old disk") {
+					t.Error("the pair lacks mail that the replaced machine still has")
+				}
+			})
+		})
+	}
+}
+
 // The deletion is made while b is down to have its first disk put back, so its second disk never hears of that.
 func TestBugK2AMoveThatWasLostLongAgoRevivesNothingAtALaterLoss(t *testing.T) {
 	t.Parallel()
@@ -143,6 +173,91 @@ func TestBugK2AReplacedMachineBringsTheBodyOfWhatItRescues(t *testing.T) {
 			if !k1Has(r, side, "no spam") {
 				t.Errorf("side %d lacks the message that was moved", side)
 			}
+		}
+	})
+}
+
+// loseMoverInReunion has b move a message that a deletes, and gives b a new machine so long after they have linked again.
+// It returns the old one, and whether the move had crossed, which a second move shows.
+func loseMoverInReunion(r *rig, after time.Duration, collected bool) (old *vfs.MemFS, crossed bool) {
+	r.pair()
+	size := 100 // too little to be worth collecting
+	if collected {
+		size = 100 << 10
+	}
+	r.must(r.send(a, "u0", "saved", size))
+	r.must(r.send(a, "u0", "marker", 10<<10))
+	r.settle()
+	r.part()
+	k2Move(r, b, mailbox.Inbox, "Sent", "saved")
+	k2Move(r, b, mailbox.Inbox, "Sent", "marker")
+	if k2Move(r, a, mailbox.Inbox, "", "saved"); collected {
+		r.awaitSpace(a)
+	}
+	r.wire.setRoundTrip(100 * time.Millisecond)
+	r.wire.repair()
+	r.await("the link", func() bool { return r.sides[b].Status().Linked })
+	time.Sleep(after)
+	r.part()
+	r.must(r.sides[a].Peek("u0", func(l *ledger.Ledger) { crossed = l.Lookup("Sent").Holds > 0 }))
+	old = r.image(b, 100)
+	r.restart(b, vfs.NewCrashableMem())
+	r.wire.repair()
+	r.await("the rebuild", func() bool { return r.sides[a].Status().CaughtUp && r.sides[b].Status().CaughtUp })
+	time.Sleep(bound)
+	return old, crossed
+}
+
+func inSent(r *rig, side int) int {
+	_, messages, err := readFolder(r.t.Context(), r.sides[side].Node, "u0", "Sent")
+	r.must(err)
+	return len(messages)
+}
+
+func atEachMomentOfAReunion(t *testing.T, name string, play func(r *rig, after time.Duration)) {
+	for after := 0 * time.Millisecond; after < 400*time.Millisecond; after += 50 * time.Millisecond {
+		t.Run(fmt.Sprint(name, " after ", after), func(t *testing.T) { story(t, func(r *rig) { play(r, after) }) })
+	}
+}
+
+func TestBugK2AMoveThatHasCrossedOutlastsItsMachine(t *testing.T) {
+	skipIfRacing(t)
+	t.Parallel()
+	for _, collected := range []bool{false, true} {
+		atEachMomentOfAReunion(t, fmt.Sprint("collected=", collected), func(r *rig, after time.Duration) {
+			old, crossed := loseMoverInReunion(r, after, collected)
+			want := 2
+			switch shown := inSent(r, b); {
+			case !crossed, collected && r.sides[a].Status().Losses.Lost == 1:
+			case shown != want:
+				r.t.Fatalf("after the rebuild %d of the moved messages are left, and none is named as lost", shown)
+			default:
+				k2Move(r, a, "Sent", "", "saved")
+				r.settle()
+				want--
+			}
+			r.haunt(old)
+			time.Sleep(bound) // a lost body that has been found is shown after the next review
+			r.settle()
+			for side := range r.sides {
+				if got := inSent(r, side); got != want {
+					r.t.Errorf("with the old machine's mail, side %d has %d of the moved messages, want %d", side, got, want)
+				}
+			}
+		})
+	}
+}
+
+// The mover's disk has the only body by then. The message is named as lost.
+func TestBugK2AMoveThatHasCrossedOutlastsItsDiskThoughTheBodyWasCollected(t *testing.T) {
+	skipIfRacing(t)
+	if isolate.KnownBug(t) {
+		return
+	}
+	t.Parallel()
+	atEachMomentOfAReunion(t, "lost", func(r *rig, after time.Duration) {
+		if _, crossed := loseMoverInReunion(r, after, true); crossed && inSent(r, a) != 2 {
+			r.t.Error("the moved message is lost")
 		}
 	})
 }

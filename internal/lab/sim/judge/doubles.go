@@ -93,7 +93,7 @@ func (j *Account) movedFromDrops(m *message) bool {
 	back := func(w write[mailbox.FolderID]) bool {
 		return entry(j.folders, w.value).born == entry(j.folders, m.folder.initial[0]).born
 	}
-	return !j.Waived(Changes) && slices.ContainsFunc(m.moves, func(move placement) bool { return move.sure() && !move.unfinished }) &&
+	return !j.Waived(Changes) && slices.ContainsFunc(m.moves, func(move placement) bool { return move.sure() }) &&
 		!slices.ContainsFunc(m.folder.writes, back)
 }
 

@@ -20,8 +20,6 @@ type Change struct {
 	acked  Tick
 	spread Tick // since when both sides have it
 	lost   bool // perhaps, with a disk
-	// unfinished is for a move that may have crossed before its disk was lost. Only that disk could have rescued the message.
-	unfinished bool
 
 	// If its disk was taken away before the peer had heard of it, and turned up again, nobody knew of it in between.
 	heard, missing bool

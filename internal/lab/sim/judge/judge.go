@@ -173,9 +173,6 @@ func (j *Account) DiskLost(side mailbox.Side, copied Tick, survives func(mailbox
 		if m.held = survives(m.id); !m.held {
 			m.acked = nil
 		}
-		for _, move := range m.moves {
-			move.unfinished = move.unfinished || move.Side == side && m.told[side] > move.ran && move.acked > copied
-		}
 	}
 }
 

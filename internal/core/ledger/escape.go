@@ -1,0 +1,53 @@
+package ledger
+
+import (
+	"twinbox.dev/twinbox/internal/core/codec"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+)
+
+// The peer may have moved a message while this side deleted it. The peer then rescues it, but its disk may be lost
+// first. So the tombstone keeps the peer's fact, and holds on to the body, until both sides have agreed on the deletion.
+
+// Escape is a deleted message as the peer last told of it.
+type Escape struct {
+	mailbox.Message
+	Held bool // its body was still here
+}
+
+// Code implements codec.Record.
+func (e *Escape) Code(c *codec.Coder) {
+	codec.Nested(c, 1, &e.Message)
+	codec.Bool(c, 2, &e.Held)
+}
+
+// escapeOwner is the identity under which an escape holds its body. It is neither the message's, nor that of its doubted fact.
+func escapeOwner(id mailbox.ID) mailbox.ID {
+	for i := range id {
+		id[i] ^= 0x55
+	}
+	return id
+}
+
+// NoteEscape replaces a tombstone's escape. It does nothing if the deletion is agreed already.
+func (l *Ledger) NoteEscape(m *Message, e Escape) {
+	if m.buried <= l.Covered {
+		return
+	}
+	l.DropEscape(m)
+	if m.Escape = &e; e.Held {
+		l.kv.Link(e.Content, escapeOwner(m.ID))
+	}
+	l.messages.put(m.ID, m)
+}
+
+// DropEscape lets go of the escape of a message, which may be nil or have none.
+func (l *Ledger) DropEscape(m *Message) {
+	if m == nil || m.Escape == nil {
+		return
+	}
+	if m.Escape.Held {
+		l.kv.Unlink(m.Escape.Content, escapeOwner(m.ID))
+	}
+	m.Escape = nil
+	l.messages.put(m.ID, m)
+}
