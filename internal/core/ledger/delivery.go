@@ -58,7 +58,7 @@ func (l *Ledger) forgetRepeat(m *Message) {
 
 // DeletedDelivery reports whether it is a tombstone that no view shows, and that is kept in case of a retry or a late disk.
 func (m *Message) DeletedDelivery() bool {
-	return m.Gone && (m.Delivered || m.Pinned) && len(m.Places) == 0
+	return m.Gone && (m.Delivered || m.Pinned || m.Unheard != 0) && len(m.Places) == 0
 }
 
 // DeletedDeliveries returns all of those.

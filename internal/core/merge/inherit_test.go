@@ -145,6 +145,33 @@ func TestBugK2AMoveOnALateDiskIsKeptThoughTheAccountHasLeft(t *testing.T) {
 	}
 }
 
+// The old pair's tombstones go when the account leaves, so they must come back with it.
+func TestBugH1AMoveOnALateDiskRescuesThoughTheAccountHasBeenAway(t *testing.T) {
+	for _, deletedInTime := range []bool{true, false} {
+		id := mailbox.ID{1}
+		a, late := movedApart(t, id, 0)
+		if deletedInTime {
+			a.Discard(id)
+		}
+		a.Resupply(new(merge.Offering), 1000)
+		a.Discard(id) // one that follows the rebuild is final
+		if _, err := a.OpenName(mailbox.Inbox); err != nil {
+			t.Fatal(err)
+		}
+		other := emptyAccount(3)
+		for _, trip := range [][2]*merge.Account{{a, other}, {other, a}} {
+			trip[1].Vacate()
+			if err := mirror(trip[0], trip[1]); err != nil {
+				t.Fatal(err)
+			}
+		}
+		changes, _ := late.Outbox(0, 1000)
+		if a.MergeLate(changes); (a.Survivor(id) != nil) != deletedInTime {
+			t.Errorf("deleted before the rebuild=%v, and the account has %d messages", deletedInTime, a.Messages)
+		}
+	}
+}
+
 // An earlier build kept only the last eight of the peer's epochs, and none of its own.
 func TestBugK1ABackupFromBeforeTheUpgradeBringsBackNoDeletedMail(t *testing.T) {
 	if isolate.KnownBug(t) {
