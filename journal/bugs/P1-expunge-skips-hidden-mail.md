@@ -8,4 +8,4 @@
   and so is the one EXPUNGE after a refused COPY. QUIT spares a message whose RETR or TOP failed, and says `-ERR`. A large DELETE still spares hidden mail.
 - **Cost:** one more look at the folder for COPY and UID EXPUNGE. While a folder hides marked mail, copying marked mail from it is refused until an EXPUNGE, or the link.
 - **Test:** `TestBugP1...`, and the guards `TestBugY1...`, `Y2` and `Y5` (`node`).
-- **Attack:** nothing was found, by reading and by repeating its tests; see [the check](../checks/attack-clients.md).
+- **Attack:** a message that was promoted and then hidden was still passed over by its first UID. UID EXPUNGE and STORE said OK and did nothing, so an undeletion was lost too. That UID now counts as a withdrawn one. See [the check](../checks/attack-front-ends.md).

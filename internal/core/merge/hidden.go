@@ -14,9 +14,16 @@ import (
 //	EXPUNGE, POP3's QUIT  carried out: the message was marked while it was listed
 
 // hiddenAmong returns the messages that these UIDs named until they were withdrawn, if they are still in the folder.
+// A session may also name one by the UID that it had before a promotion.
 func (a *Account) hiddenAmong(f *ledger.Folder, uids []mailbox.UID) (found []*ledger.Message) {
 	for _, uid := range uids {
-		if m := a.Hidden(f, uid); m != nil && m.In(f.ID()) {
+		m := a.Hidden(f, uid)
+		if m == nil {
+			if m = a.Promoted(f, uid); m != nil && m.UIDIn(f.ID()) != 0 {
+				continue // Resolve finds it
+			}
+		}
+		if m != nil && m.In(f.ID()) {
 			found = append(found, m)
 		}
 	}
