@@ -39,7 +39,8 @@ type collector struct {
 	reclaimed, rewritten atomic.Int64
 	doubted              sync.Map // of segment.ID
 
-	running  sync.Mutex           // held during a pass, and guards the next three
+	// running is held during a pass, and guards the next three. It is no sync.Mutex, as the tests' fake clock stands still while one is waited for.
+	running  chan struct{}
 	earlier  map[segment.ID]int64 // the segments that were here at the start; nil once takeOver has seen to them
 	live     map[segment.ID]int64 // the counts
 	reviewed time.Time            // when the unread segments last were
@@ -50,7 +51,7 @@ type collector struct {
 }
 
 func newCollector(s *Store, o Options) *collector {
-	c := &collector{Store: s, sync: o.Sync, keepAll: o.KeepAll, cancel: func() {}, earlier: s.segments.Sizes(), live: map[segment.ID]int64{}}
+	c := &collector{Store: s, running: make(chan struct{}, 1), sync: o.Sync, keepAll: o.KeepAll, cancel: func() {}, earlier: s.segments.Sizes(), live: map[segment.ID]int64{}}
 	if s.segments.Bytes() > 0 {
 		c.freed.Store(1) // the last run may have left garbage
 	}
@@ -71,8 +72,8 @@ func (s *Store) Pause() {
 	c.pauses++
 	c.cancel()
 	c.mu.Unlock()
-	c.running.Lock()
-	defer c.running.Unlock()
+	c.running <- struct{}{}
+	defer func() { <-c.running }()
 	s.Freed(0) // whatever happens meanwhile may leave garbage
 }
 
@@ -119,8 +120,8 @@ func (c *collector) due(waited time.Duration) bool {
 func (c *collector) passUnlessPaused(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	c.running.Lock()
-	defer c.running.Unlock()
+	c.running <- struct{}{}
+	defer func() { <-c.running }()
 	c.mu.Lock()
 	paused := c.pauses > 0 && !c.Full() || c.keepAll != nil && c.keepAll()
 	c.cancel = cancel
