@@ -1,0 +1,38 @@
+# An attack on the front ends
+
+IMAP, POP3, LMTP, Sieve, ManageSieve and logins, by somebody who wrote none of them. Each suspicion came from reading, and got a test that failed before its fix.
+
+## What broke, and is fixed
+| | |
+| --- | --- |
+| [P1](../bugs/P1-expunge-skips-hidden-mail.md) | Mail that was promoted and then hidden was passed over by its first UID, with OK: deletions and undeletions were lost. |
+| [B1](../bugs/B1-quit-deletes-unsent-mail.md) | A pipelined QUIT deleted mail that was still in the server's buffer. |
+| [X6](../bugs/X6-second-alias.md) | Mail that was forwarded at the end of a move lost its alias, so a second alias passed for a retry. |
+| [X2](../bugs/X2-redirects-beyond-the-quota.md) | With `quota.reply = 552`, the relay's queue made good mail bounce. |
+| [B6](../bugs/B6-lagging-side-bounces.md) | So did a side that lagged behind a deletion. |
+| [K4](../bugs/K4-stale-script.md) | A retry got a script's 550 for mail that the peer had taken. |
+| [B3](../bugs/B3-saved-result-misses-promoted-mail.md) | A change to `$` passed over promoted or hidden mail, with OK. |
+| [B4](../bugs/B4-vanished-left-out.md) | `UID FETCH ... VANISHED` left a deleted message in a cache for good. |
+| [B5](../bugs/B5-no-for-a-move-between-accounts.md), [B2](../bugs/B2-managesieve-no-for-a-change.md) | NO for a MOVE to another account, and for a change of scripts, that were made. |
+
+A story on the fake clock could also stand still for ever, if it paused collection during a pass (3 of about 800 runs of the model below). That lock is now a channel.
+
+## What held
+- **A model of two sessions** (`TestSessionsAreToldTheTruth`): pipelined STORE, COPY, MOVE, EXPUNGE, FETCH and saved searches, within an account and to another, of up to hundreds of messages, while the link flaps and bodies rot.
+  Every OK took effect, no NO did, and sequence numbers and cached flags stayed right, in 600 seeds, and in 2,200 of its earlier forms. It fails if commands pass over hidden mail, but **did not find P1's variant** in 250 seeds without that fix.
+- **A failed read** in mid-message changes no answer, and so no stored summary and no filter's verdict (`TestAFailedReadChangesNoAnswer`).
+- Only read: Q2's fix, BDAT, mixed recipients, CATENATE, MULTIAPPEND, a full disk in mid-command, the rename or deletion of a selected folder, SORT's remembered order, and the relay. There is no REPLACE.
+
+## Promises D37 to D41
+On real servers, with PROXY headers for clients elsewhere. The tests are in `test/accounts/intruder_test.go`, but for D38 and D39, which were run once by hand on a loaded machine.
+
+| | tried | result |
+| --- | --- | --- |
+| D37 | 24 logins on each of IMAP, POP3 and ManageSieve: no TLS, `allow`, `allow_nets`, forged PROXY headers, aliases, members who are locked out. 25 commands by a guest, on folders that aren't shared. | Held. Such a folder answers as one that doesn't exist. Tokens were only read, beside their own test. |
+| D38 | 30 guessers over the three ports, with five spellings of one name. | 19 verdicts in 15 s. The owner, at another address, was let in at once. |
+| D39 | 15 kinds of oversized or deeply nested commands, scripts and messages, eight connections each. | All refused or answered. Another account's slowest answer took 38 ms, and the peak was 228 MB. The bully was not run: see [N3](../bugs/N3-others-miss-their-100-ms.md). |
+| D40 | TLS 1.2 on the link. | Refused. Impostors, other pairs' keys and rotation were left to their own tests. |
+| D41 | 12 paths without a token; the log at `debug`; the modes in the data folder. | No name, password, key or mail. By reading: a script that makes a folder's name from a message can have that name logged. |
+
+## Tests that this attack changed
+`moveHalfWay` (`node`) demanded a bare `ErrMoved`, which was B5. It now demands that error and `ErrUnconfirmed`.
