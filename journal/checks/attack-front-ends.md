@@ -36,3 +36,4 @@ On real servers, with PROXY headers for clients elsewhere. The tests are in `tes
 
 ## Tests that this attack changed
 `moveHalfWay` (`node`) demanded a bare `ErrMoved`, which was B5. It now demands that error and `ErrUnconfirmed`.
+The mutation "no COPY between two numbers" makes the same edit where that rule now is, and its test still fails with it.

@@ -148,7 +148,7 @@ var rareMutations = []struct {
 	{"no notice overtaken by a lease", "TestACommandThatCameWithNoLeaseHeedsTheNoticesAheadOfTheNext", []edit{{"core/protocol/call.go", "		if !p.leased {\n", "if false {\n"}}},
 	{"holding deliveries while greeting", "TestASideThatReturnsAcknowledgesNothingUntilItsPeerHasNotice", []edit{{"core/protocol/side.go", "case !s.alone:", "case false:"}}},
 	{"following a UID that only the peer withdrew", "TestAUIDThatOnlyThePeerWithdrewStillNamesItsMessage", []edit{{"core/merge/join.go", "if v.Why == mailbox.NoBody {", "if false {"}}},
-	{"no COPY between two numbers", "TestACopyByTheOldUIDOfAMessageThatHasNoneIsRefused", []edit{{"core/merge/messages.go", "m.UIDIn(from.ID()) == 0", "false"}}},
+	{"no COPY between two numbers", "TestACopyByTheOldUIDOfAMessageThatHasNoneIsRefused", []edit{{"core/merge/hidden.go", "m != nil && m.UIDIn(f.ID()) != 0", "m != nil"}}},
 	{"withdrawing what a lost disk lacked", "TestAUIDWhoseBodyALostDiskLackedIsNotShownAgain", []edit{{"core/merge/rebuild.go", "	a.withdrawUnconfirmed()\n", ""}}},
 	{"an old disk keeping bodies that have not crossed", "TestAnOldDiskForgetsNoMailWhoseBodyHasNotCrossed", []edit{{"core/protocol/account.go", " && a.peer.Whole && a.peer.Fresh >= a.backlog:", " && a.Stored >= a.backlog:"}}},
 	{"pinned from before a rebuild", "TestALateRebuildStillPinsTheDeliveriesFromBeforeIt", []edit{{"core/merge/rebuild.go", " || fact.Delivered ||", " ||"}}},

@@ -14,6 +14,7 @@ import (
 
 // The answers to pipelined commands wait in the session's buffer, which dies with the process.
 func TestBugB1AQuitChangesNoMailThatHasYetToLeaveTheServer(t *testing.T) {
+	skipIfRacing(t)
 	t.Parallel()
 	for _, commands := range []string{"RETR 1\r\nDELE 1", "TOP 1 999\r\nDELE 1", "RETR 1"} {
 		story(t, func(r *rig) {

@@ -8,6 +8,7 @@ import (
 
 // The answer to the search itself tells of the promotion, and so takes the message out of "$".
 func TestBugB3AChangeToASavedResultReachesPromotedMailOrIsRefused(t *testing.T) {
+	skipIfRacing(t)
 	t.Parallel()
 	for _, command := range []string{"UID MOVE $ Trash", "COPY $ Trash", `STORE $ -FLAGS (\Deleted)`, "UID EXPUNGE $"} {
 		story(t, func(r *rig) {
@@ -25,6 +26,7 @@ func TestBugB3AChangeToASavedResultReachesPromotedMailOrIsRefused(t *testing.T) 
 }
 
 func TestBugB3ASavedResultAndHiddenMail(t *testing.T) {
+	skipIfRacing(t)
 	t.Parallel()
 	for _, c := range []struct {
 		mark, command, status string

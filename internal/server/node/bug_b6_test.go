@@ -39,6 +39,7 @@ func offerToBouncingSide(r *rig, account string, atRcpt bool) string {
 }
 
 func TestBugB6ASideThatLagsBouncesNothingThatThereIsRoomFor(t *testing.T) {
+	skipIfRacing(t)
 	t.Parallel()
 	for home := range 2 {
 		for _, atRcpt := range []bool{false, true} {

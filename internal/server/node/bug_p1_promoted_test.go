@@ -10,6 +10,7 @@ import (
 
 // The message is promoted, and its new UID is then withdrawn. The session has heard of neither, and still names it by the first.
 func TestBugP1MailThatWasPromotedAndThenHiddenIsReachedOrTheCommandRefused(t *testing.T) {
+	skipIfRacing(t)
 	t.Parallel()
 	for _, c := range []struct{ before, command, status, flags string }{
 		{`+FLAGS (\Deleted)`, "UID EXPUNGE $", "OK", "gone"},

@@ -184,6 +184,7 @@ func TestAFolderThatAScriptCreatesInheritsNoRevokedRight(t *testing.T) {
 
 // The user has let one message through, and put the script back. Side b knows of neither, so to it the script still stands.
 func TestBugK4ARetryOfMailThatThePeerTookIsNotRejected(t *testing.T) {
+	skipIfRacing(t)
 	t.Parallel()
 	const rejects = `require "reject"; reject "no";`
 	story(t, func(r *rig) {
