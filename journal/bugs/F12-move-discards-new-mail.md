@@ -8,7 +8,7 @@
   And the old pair *seals* its copy, on both disks, as the last act of the freeze. It serves a sealed copy only if the directory says that this very freeze ended with no change of owner,
   if the new pair shows just the same, or after `--reopen`. A freeze that a restore brought back says nothing, as the directory's history is broken there.
 - **Cost:** one more replicated write in each freeze, and one at an account's first use after a move. New fields in a name's fact and in the directory's record.
-  `--assume` of the old pair after the owner has changed now needs `--reopen` too. A move that an earlier build began needs `--discard` once, and one that it drove has no seal.
+  `--assume` of the old pair after the owner has changed now needs `--reopen` too. A move that an earlier build began needs `--discard` once, and a side that runs that build neither sets a seal nor obeys one.
 - **Test:** `TestBugF12...` (`moves`, `merge`).
 - **Attack:** a restored directory still destroyed two things. An account with no messages was dropped from its real pair, with its folders, scripts and UIDs.
   And a snapshot from `freeing` dropped an account that had since moved back, new mail and all. A copy now says when it came, later than its source whatever the clocks say, and the later one is never dropped.

@@ -68,4 +68,4 @@ In a first batch two stopped at a mistake of the driver's. It is not in the tree
 | X10 | A mailbox disabled in PostgreSQL, with a member's session open, in a fleet. | Held. |
 | C2 | Prefixes `Mail.` and `A/B/`, an inbox apart from the Maildir, an empty inbox, and mbox. | Held. With mbox and a prefix all mail comes once, but the import exits with 1, as Dovecot lists a root that it won't open. |
 
-Restores of etcd were played by writing the old record, and for some by compacting; `etcdutl` is not installed. The new seal of [F12](../bugs/F12-move-discards-new-mail.md) was not run beside an earlier build, and nobody else has attacked it, or the new fixes of F2 and F9.
+Restores of etcd were played by writing the old record, and for some by compacting; `etcdutl` is not installed. The new seal of [F12](../bugs/F12-move-discards-new-mail.md) passed 24 moves under load with one side of each pair on 101206c. Nobody else has attacked it, or the new fixes of F2 and F9.
