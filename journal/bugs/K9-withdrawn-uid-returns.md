@@ -5,9 +5,11 @@
 - **Showed:** apart, a side withdrew the UID of a damaged body. Its metadata was then damaged, or its disk replaced. The message came back under that UID, so a client that follows UIDNEXT never fetched it again.
 - **Cause:** the withdrawal was only in the view, which a rebuild discards.
 - **Fix:** the withdrawal of an agreed UID is also a fact, like a move within the folder. So it is in the outbox and in backups, and the peer gives the message a new UID.
-- **Cost:** one more change for each such withdrawal.
-- **Test:** `TestBugK9AUIDThatWasWithdrawn...` (`node`).
-- **Attack:** a disk that was replaced before the sides had met took that fact with it. The witness now has a hash of each of the last 20 such withdrawals, synced before the client is told.
-  The peer gives those messages new UIDs in the rebuild (`TestBugK9AUIDThatAReplacedDisk...`). That adds a field to the witness and the hello, and one sync of the witness to each withdrawal. The simulator doesn't play it.
-- **Left:** a machine that is lost with its witness (`TestBugK9AUIDThatAReplacedMachine...`, expected to fail), and all but the last 20 withdrawals of one outage (`TestBugK9NoneOfManyUIDs...`, likewise). Nobody is left who knows of those.
-  The one cure is never to withdraw an agreed UID while apart, which would stop a syncing client at that message for the whole outage.
+  The witness has a hash of it too, synced before the client is told, and kept until the witness is next clear. An old or empty disk sends those in its hello, and the peer honours them in the rebuild.
+- **Cost:** one more change, and a sync of the witness, for each such withdrawal. The witness's file grows by 8 bytes for each.
+  With 65,536 in it, a side withdraws no more, and a FETCH of a damaged message waits for the peer. New tags in the witness and the hello.
+- **Test:** `TestBugK9...` (`node`, `store`). The simulator doesn't play the witness's part.
+- **Attack:** the first fix lost the fact with a replaced disk, and the second kept only the last 20.
+- **Left:** a machine that is lost with its witness before the sides meet (`TestBugK9AUIDThatAReplacedMachine...`, expected to fail).
+- **Why no cure:** the peer's state is then the same whichever UIDs were withdrawn, or none. To keep them all is this bug, and to replace them all breaks the promise that a lost disk takes no agreed UID.
+  So a cure must never withdraw one while apart. That breaks the promise that such a message is hidden, and stops a syncing client at it for the whole outage, which is far likelier than losing the machine too.

@@ -9,34 +9,11 @@ import (
 	"twinbox.dev/twinbox/internal/core/mailbox"
 )
 
-// A side that is apart may take back an agreed UID, as its disk has damaged the body. Such a disk is likely to be
-// replaced before the peer has heard of that. So the witness has the latest of them too, and the peer honours those in the rebuild.
+// A side that is apart may take back an agreed UID, as its disk has damaged the body. Such a disk is likely to be replaced
+// before the peer has heard of that. So the witness keeps each until the peer has, and the peer honours those in the rebuild.
 
 // Withdrawal is the hash of a message and the number that it has lost. That number never comes back, so an old one does no harm.
-type Withdrawal [withdrawalSize]byte
-
-// Withdrawals is the latest, newest first. They must fit in the witness's sector.
-type Withdrawals [maxWithdrawals * withdrawalSize]byte
-
-const (
-	withdrawalSize = 6
-	maxWithdrawals = 20
-)
-
-// Add drops the oldest.
-func (all *Withdrawals) Add(w Withdrawal) {
-	copy(all[withdrawalSize:], all[:])
-	copy(all[:], w[:])
-}
-
-func (all *Withdrawals) has(w Withdrawal) bool {
-	for one := range slices.Chunk(all[:], withdrawalSize) {
-		if Withdrawal(one) == w {
-			return true
-		}
-	}
-	return false
-}
+type Withdrawal uint64
 
 func withdrawalOf(id mailbox.ID, f *ledger.Folder, uid mailbox.UID) Withdrawal {
 	text := id[:]
@@ -44,16 +21,17 @@ func withdrawalOf(id mailbox.ID, f *ledger.Folder, uid mailbox.UID) Withdrawal {
 		text = binary.BigEndian.AppendUint64(text, n)
 	}
 	sum := sha256.Sum256(text)
-	return Withdrawal(sum[:])
+	return Withdrawal(binary.BigEndian.Uint64(sum[:]))
 }
 
 // honourWithdrawals takes from a message the numbers that the peer's lost disk had taken back.
 func (a *Account) honourWithdrawals(m *ledger.Message) {
-	if a.Self.PeerWithdrew == (Withdrawals{}) {
+	if len(a.Self.PeerWithdrew) == 0 {
 		return
 	}
 	for _, place := range slices.Clone(m.Places) {
-		if f := a.Folder(place.Folder); a.Self.PeerWithdrew.has(withdrawalOf(m.ID, f, place.UID)) {
+		f := a.Folder(place.Folder)
+		if _, withdrawn := slices.BinarySearch(a.Self.PeerWithdrew, withdrawalOf(m.ID, f, place.UID)); withdrawn {
 			a.withdrawLost(f, place.UID)
 		}
 	}

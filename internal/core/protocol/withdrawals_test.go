@@ -6,7 +6,6 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/codec"
 	"twinbox.dev/twinbox/internal/core/ledger"
-	"twinbox.dev/twinbox/internal/core/merge"
 )
 
 func TestAFullWitnessFitsInASector(t *testing.T) {
@@ -15,7 +14,7 @@ func TestAFullWitnessFitsInASector(t *testing.T) {
 	for range maxWitnessed {
 		w.Epochs = append(w.Epochs, ledger.Position{Epoch: math.MaxUint64, Seq: syncs})
 	}
-	w.Withdrew.Add(merge.Withdrawal{1})
+	w.Withdrawals, w.Unsent = math.MaxInt, math.MaxInt64
 	if n := len(codec.Append(nil, &w)); n > 512-6 {
 		t.Errorf("it takes %d bytes", n)
 	}

@@ -24,8 +24,11 @@ type Witness struct {
 	Provisional bool
 	// Framed is the last sync of the last epoch that added to the store's outbox, which can't itself tell that it has lost its end.
 	Framed uint64
-	// Withdrew is for the peer, in case the disk is lost.
-	Withdrew merge.Withdrawals
+	// Unsent is about how many messages were on the disk only. It is for the operator, in case the disk is lost.
+	Unsent int64
+	// Withdrew is for the peer, in that case. It follows the sector, which has only its length.
+	Withdrew    []merge.Withdrawal
+	Withdrawals int
 }
 
 // Code implements codec.Record.
@@ -37,7 +40,8 @@ func (w *Witness) Code(c *codec.Coder) {
 	codec.Bool(c, 5, &w.Clear)
 	codec.Bool(c, 30, &w.Provisional)
 	codec.Int(c, 40, &w.Framed)
-	codec.Array(c, 50, w.Withdrew[:])
+	codec.Int(c, 51, &w.Withdrawals)
+	codec.Int(c, 52, &w.Unsent)
 }
 
 // History has an item for each start, oldest first. Numbers alone prove nothing: a restored disk counts upwards too.
@@ -66,7 +70,7 @@ func (h History) last() (p ledger.Position) {
 // folder leaves it as it was, so that the real disk is still sound when it is mounted.
 func (d *Disk) Witness() Witness {
 	w := Witness{Pair: max(d.Pair, d.Awaits), Epochs: d.Witnessed, Highest: max(d.Highest, d.Base), Machine: d.Machine, Clear: d.Clear, Provisional: d.Provisional}
-	w.Withdrew = d.Withdrew
+	w.Withdrew, w.Withdrawals = d.Withdrew, len(d.Withdrew)
 	if d.Awaits == 0 || len(w.Epochs) == 0 {
 		w.Epochs = slices.Concat(w.Epochs[max(0, len(w.Epochs)+1-maxWitnessed):], History{*d.Position()})
 	}

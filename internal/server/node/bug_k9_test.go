@@ -56,15 +56,12 @@ func TestBugK9AUIDThatAReplacedMachineHadWithdrawnNeverComesBack(t *testing.T) {
 	k9Play(t, []k9Case{{"the witness is lost too", func(r *rig) { r.restart(b, vfs.NewCrashableMem()) }}})
 }
 
-// The witness has room for the last twenty.
+// More than a sector of the witness has room for.
 func TestBugK9NoneOfManyUIDsThatAReplacedDiskHadWithdrawnComesBack(t *testing.T) {
 	skipIfRacing(t)
-	if isolate.KnownBug(t) {
-		return
-	}
 	t.Parallel()
 	story(t, func(r *rig) {
-		const rotten = 21
+		const rotten = 99
 		r.pair()
 		for i := range rotten {
 			r.must(r.send(a, "u0", fmt.Sprintf("rotten %02d", i), 2000))

@@ -40,15 +40,23 @@ func (s *Store) ClearLiveMarks(since MarksNoted) bool {
 		return false
 	}
 	if !s.disk.Clear {
-		s.disk.Clear = true
+		s.disk.Clear, s.disk.Withdrew = true, nil // each was made under a mark
 		s.Probe()
 	}
 	return true
 }
 
-// NoteWithdrawal has the witness keep one. That is durable with any commit that is made after the call.
-func (s *Store) NoteWithdrawal(w merge.Withdrawal) {
+// maxWithdrawals keeps the hello of an empty disk, which has them all, short enough for a narrow link.
+const maxWithdrawals = 1 << 16
+
+// NoteWithdrawal has the witness keep one, unless it is full. That is durable with any commit that is made after the call.
+func (s *Store) NoteWithdrawal(w merge.Withdrawal) bool {
 	s.diskMu.Lock()
 	defer s.diskMu.Unlock()
-	s.disk.Withdrew.Add(w)
+	if len(s.disk.Withdrew) >= maxWithdrawals {
+		return false
+	}
+	s.marks.noted++
+	s.disk.Withdrew = append(s.disk.Withdrew, w)
+	return true
 }

@@ -2,10 +2,14 @@ package store
 
 import (
 	"log/slog"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/lab/must"
 )
@@ -38,5 +42,72 @@ func TestALiveMarkIsWitnessedThroughALossOfPower(t *testing.T) {
 	}
 	if update(func(d *protocol.Disk) { *d = hello }); s.Disk().Clear {
 		t.Error("a meeting has put back the bit from its hello")
+	}
+}
+
+func TestBugK9TheWitnessKeepsEachWithdrawalUntilItIsClear(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	s := must.Get(Open(Options{FS: fs, Dir: "/data", Witness: "/state/witness", Log: slog.New(slog.DiscardHandler)}))(t)
+	defer s.Close()
+	must.Get(s.Update(func(d *protocol.Disk) error { d.Pair, d.Rebuilt = 1, true; return nil }))(t)
+	var want []merge.Withdrawal
+	var next merge.Withdrawal
+	note := func(n int) {
+		t.Helper()
+		for range n {
+			if next++; s.NoteWithdrawal(next) {
+				want = append(want, next)
+			}
+		}
+		must.Succeed(t, s.Sync())
+		if got := must.Get(readWitness(fs.CrashClone(vfs.CrashCloneCfg{}), "/state/witness"))(t).Withdrew; !slices.Equal(got, want) {
+			t.Fatalf("after a loss of power the witness has %d, which are not the %d that it took", len(got), len(want))
+		}
+	}
+	for _, more := range []int{1, 300, maxWithdrawals} {
+		earlier := s.MarksNoted()
+		if note(2); s.ClearLiveMarks(earlier) {
+			t.Error("a withdrawal that was noted meanwhile is dropped")
+		}
+		if note(more); len(want) != min(2+more, maxWithdrawals) {
+			t.Errorf("it has taken %d of %d", len(want), 2+more)
+		}
+		s.NoteLiveMark()
+		s.ClearLiveMarks(s.MarksNoted())
+		want = nil
+	}
+}
+
+func TestBugS3AnOldDiskSaysThatTheLastOneHadUnconfirmedMail(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	run := func(fs vfs.FS, work func(*Store)) (warned bool) {
+		var log strings.Builder
+		s := must.Get(Open(Options{FS: fs, Dir: "/data", Witness: "/state/witness", Log: slog.New(slog.NewTextHandler(&log, nil))}))(t)
+		<-s.Counted()
+		must.Await(t, "the outbox's base", s.outbox.inStep.Load)
+		work(s)
+		must.Succeed(t, s.Close())
+		return strings.Contains(log.String(), "messages=3")
+	}
+	run(fs, func(s *Store) { must.Get(s.Update(func(d *protocol.Disk) error { d.Pair = 1; return nil }))(t) })
+	older := fs.CrashClone(vfs.CrashCloneCfg{})
+	run(fs, func(s *Store) {
+		account := s.Account("u")
+		l := ledger.Open(account, 1)
+		for range 3 {
+			l.Append(ledger.Change{Own: true, Creates: true}, 1)
+		}
+		l.Flush()
+		must.Get(account.Commit())(t)
+	})
+	if run(fs, func(*Store) {}) {
+		t.Error("a plain restart warns")
+	}
+	for name, disk := range map[string]vfs.FS{"an older": older, "an empty": vfs.NewMem()} {
+		must.Succeed(t, disk.RemoveAll("/state"))
+		must.Get(vfs.Clone(fs, disk, "/state", "/state"))(t)
+		if !run(disk, func(*Store) {}) {
+			t.Errorf("%s disk says nothing", name)
+		}
 	}
 }

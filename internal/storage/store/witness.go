@@ -8,21 +8,25 @@ import (
 	"io"
 	"io/fs"
 	"reflect"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/core/codec"
+	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/storage/disk"
 )
 
 // The witness file is a checksum, a length and a protocol.Witness. It fits
-// in a sector, so it is overwritten in place.
+// in a sector, so it is overwritten in place. The withdrawals follow that sector. They
+// need no checksum, as one that is torn or left over matches no UID that is in use.
 const (
-	witnessSize   = 512
-	witnessHeader = 4 + 2
+	witnessSize    = 512
+	witnessHeader  = 4 + 2
+	withdrawalSize = 8
 )
 
 type witness struct {
@@ -50,6 +54,7 @@ func readWitness(fsys vfs.FS, path string) (*protocol.Witness, error) {
 	if err != nil && !isDamage(err) {
 		return nil, fmt.Errorf("reading the witness: %w", err)
 	}
+	data, rest := data[:min(len(data), witnessSize)], data[min(len(data), witnessSize):]
 	sound := len(data) > witnessHeader && binary.BigEndian.Uint32(data) == crc32.ChecksumIEEE(data[4:])
 	if sound && len(data) < witnessSize { // its data folder may be merely unmounted
 		return nil, fmt.Errorf("the witness %s was written %s; if its mail has been copied, delete it", path, beforeRelease1)
@@ -58,6 +63,9 @@ func readWitness(fsys vfs.FS, path string) (*protocol.Witness, error) {
 	if !sound || len(data) != witnessSize ||
 		codec.Decode(data[witnessHeader:min(witnessHeader+int(binary.BigEndian.Uint16(data[4:])), witnessSize)], &w) != nil {
 		return nil, nil
+	}
+	for ; len(w.Withdrew) < w.Withdrawals && len(rest) >= withdrawalSize; rest = rest[withdrawalSize:] {
+		w.Withdrew = append(w.Withdrew, merge.Withdrawal(binary.BigEndian.Uint64(rest)))
 	}
 	return &w, nil
 }
@@ -93,10 +101,13 @@ func (w *witness) write(seen protocol.Witness) error {
 	binary.BigEndian.PutUint16(data[4:], uint16(len(codec.Append(data[witnessHeader:witnessHeader], &seen))))
 	binary.BigEndian.PutUint32(data[:], crc32.ChecksumIEEE(data[4:]))
 	call := w.writes.Begin()
-	_, err := w.file.WriteAt(data[:], 0)
+	added, err := w.addWithdrawals(seen.Withdrew)
+	if err == nil {
+		_, err = w.file.WriteAt(data[:], 0)
+	}
 	w.writes.End(call)
 	w.unsynced.Store(true)
-	if err == nil && (w.last.Clear && !seen.Clear || w.last.Machine != seen.Machine || w.last.Withdrew != seen.Withdrew) {
+	if err == nil && (w.last.Clear && !seen.Clear || w.last.Machine != seen.Machine || added) {
 		call = w.writes.Begin()
 		err = w.file.SyncData()
 		w.writes.End(call)
@@ -105,6 +116,23 @@ func (w *witness) write(seen protocol.Witness) error {
 		w.last = seen
 	}
 	return w.explain(err)
+}
+
+// addWithdrawals writes those that the file lacks, and reports whether there were any.
+func (w *witness) addWithdrawals(all []merge.Withdrawal) (bool, error) {
+	had := len(w.last.Withdrew)
+	if had > len(all) || had > 0 && &all[0] != &w.last.Withdrew[0] && !slices.Equal(all[:had], w.last.Withdrew) {
+		had = 0 // they have been dropped since, and these are others
+	}
+	if had == len(all) {
+		return false, nil
+	}
+	var data []byte
+	for _, one := range all[had:] {
+		data = binary.BigEndian.AppendUint64(data, uint64(one))
+	}
+	_, err := w.file.WriteAt(data, int64(witnessSize+had*withdrawalSize))
+	return true, err
 }
 
 // WitnessStalled returns how long a sync has been waiting for the witness. That is on another disk, so Quiet says nothing of it.
