@@ -33,3 +33,12 @@ Seed 773007809 was the judge's fault, and no loss. A client's EXPUNGE took a `\D
 By somebody else, at the fix for snapshots. Two variants still emptied a right disk, and are fixed: many starts of the snapshot's server, and snapshots of both machines at once, followed by a new disk. See [O9](../bugs/O9-right-disks-emptied.md).
 Both were seen to lose mail before the fix. 500 random histories of restarts, empty disks, old copies and pairs of backups ended with the same mail and the same number of gaps with it as without.
 The 250 that always had a sound side lost nothing, revived nothing and had no gap. That was a scratch test, and the new fix has had no other reader.
+
+## A third look
+By somebody else again, who also wrote the cure for deleted mail in [O9](../bugs/O9-right-disks-emptied.md). That cure has had no other reader.
+- **2,700 random histories** on two nodes, as a scratch test. Clients added, deleted and moved mail. Disks were copied, some while they had mail of their own. Both were then lost, and the copy that was left took deliveries, was recovered or was resumed,
+  before it met an empty disk or another copy. Other copies came back, with restarts in their rebuilds. Nothing that a returned disk held and no client had deleted was lost or doubled, and the sides agreed. Revival was not judged. This covers U9, Q4 and S2 only as far as sound files go.
+- **The simulator**, 42,000 fresh seeds with the cure. In 30,000 of them it deleted 1,190 messages again, and no judge objected.
+- **Q3's cost** was measured, and broke a narrow link: [G2](../bugs/G2-a-long-hello.md), fixed.
+- **S10**, on real processes: a side that was resumed with no witness then lost its new witness, its `meta`, both or neither, and was resumed again or not. All 8 ended with all mail.
+- **Only read:** O7, Q4's fix and `PeerCovers`. The last has one hole, which was not tried: if a side's peer is replaced by an empty machine that runs 101206c, the handoffs that are still in its log go to a peer that files them again. Don't replace a machine with the older build.

@@ -83,8 +83,22 @@ func (s *Store) otherPair() error {
 	return fmt.Errorf("data folder %s belongs to another pair than the witness %s: correct `data` or `witness`", s.opts.Dir, s.opts.Witness)
 }
 
-func (s *Store) writeLabel(pair uint64) error {
-	fsys, text := s.opts.FS, withChecksum(fmt.Sprintf(labelText, Format, s.opts.Side, pair))
+// label names no pair that only the witness does, or that may yet change.
+func (s *Store) label(d *protocol.Disk) string {
+	return withChecksum(fmt.Sprintf(labelText, Format, s.opts.Side, min(d.Pair, d.NamedPair())))
+}
+
+func writeFile(fsys vfs.FS, name, text string) error {
+	f, err := fsys.Create(name, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write([]byte(text))
+	return errors.Join(err, f.Sync(), f.Close())
+}
+
+func (s *Store) writeLabel(d *protocol.Disk) error {
+	fsys, text := s.opts.FS, s.label(d)
 	if old, _ := readFile(fsys, s.labelPath()); string(old) == text { // one that can't be read is replaced
 		return nil
 	}
@@ -94,12 +108,7 @@ func (s *Store) writeLabel(pair uint64) error {
 	}
 	// Each attempt starts afresh, so none trusts a sync that has failed.
 	if err := s.fs.Retry(func() error {
-		f, err := fsys.Create(s.labelPath()+".new", vfs.WriteCategoryUnspecified)
-		if err != nil {
-			return err
-		}
-		_, err = f.Write([]byte(text))
-		if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+		if err := writeFile(fsys, s.labelPath()+".new", text); err != nil {
 			return err
 		}
 		return fsys.Rename(s.labelPath()+".new", s.labelPath())

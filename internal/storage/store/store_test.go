@@ -86,3 +86,16 @@ func TestACalmServerHasLittleToReplayAfterACrash(t *testing.T) {
 		expect("when calm", 1)
 	})
 }
+
+// A restored folder has no outbox, so a start refuses a damaged label there.
+func TestBugS6ABackupDoesNotCopyADamagedLabel(t *testing.T) {
+	fs := vfs.NewMem()
+	options := store.Options{FS: fs, Dir: "/data", Witness: "/state/witness", Log: slog.New(slog.DiscardHandler)}
+	s := must.Get(store.Open(options))(t)
+	label := must.Get(fs.OpenReadWrite("/data/label", vfs.WriteCategoryUnspecified))(t)
+	must.Get(label.WriteAt([]byte("T"), 0))(t)
+	must.Succeed(t, label.Close())
+	options.Dir = must.Get(s.Checkpoint())(t)
+	must.Succeed(t, s.Close())
+	must.Succeed(t, must.Get(store.Open(options))(t).Close())
+}
