@@ -15,6 +15,7 @@ import (
 
 // One slip: a side is restored while its peer runs on a bare mount point.
 func TestBugO9TheDiskThatWasNotMountedDeletesAgainWhatABackupBroughtBack(t *testing.T) {
+	skipIfRacing(t)
 	t.Parallel()
 	for restored := range 2 {
 		t.Run(fmt.Sprint("side ", restored, " is restored"), func(t *testing.T) {
@@ -47,6 +48,7 @@ func TestBugO9TheDiskThatWasNotMountedDeletesAgainWhatABackupBroughtBack(t *test
 
 // Each of the two disks has mail that the other never had, so neither can speak of what it lacks.
 func TestBugO9ALateDiskDeletesNothingThatItNeverHad(t *testing.T) {
+	skipIfRacing(t)
 	t.Parallel()
 	for _, how := range []string{"a backup", "recovered", "resumed"} {
 		t.Run(how, func(t *testing.T) {
