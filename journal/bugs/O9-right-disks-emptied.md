@@ -9,7 +9,7 @@
 - **Test:** `TestBugO9RightDisksThatFollowOlderCopiesKeepTheirMail`, `gap_test.go` (`node`), and the simulator.
 - **Deleted mail:** the older copy brings back what was deleted since, and the right disk has pruned those tombstones. Now the copy leaves a note of what each account had heard, which its messages name (`merge/crossing.go`).
   A late disk that has heard all of that once had them, so it deletes again those that it lacks, unless a client has moved them since. That costs a note for each account and some 12 bytes for each message that crosses a gap, and nothing in ordinary work.
-  It has new tags in a message (55), an account's head (55, 56) and the disk's record (55), and a new kind of note. Mail that `loss acknowledge` had deleted counts as deleted too.
+  It has new tags in a message (55), an account's head (55, 56) and the disk's record (55), and a new kind of note. Mail that `loss acknowledge` had deleted counts as deleted too. So, by reading, does an original that was left out for a copy which was then lost (the remainder of E2).
   Tests: `TestBugO9MailThatOnlyTheRightDisks...`, `...ALaterBackup...`, and `crossing_test.go` (`node`, `merge`). The simulator's judge would see a wrong deletion, but does not demand the right ones.
 - **Left:** that mail is shown until a right disk comes, as nobody else knows. It stays wherever the proof might not hold: either disk was damaged, resumed, half rebuilt or salvaged before, the right one knew of a gap, the account has moved between pairs,
   or the copy had changes that the right disk never heard of, other than those since it was put in. It stays too if the right disk is in a replaced machine (`TestBugO9MailThatOnlyAReplacedMachine...`, expected to fail).
