@@ -1,5 +1,7 @@
 package history
 
+import "testing"
+
 func moveTales() []tale {
 	// race has b move a message to Work, while a does something else to it.
 	race := func(s *story, onA func()) {
@@ -105,5 +107,53 @@ func moveTales() []tale {
 			s.end(2, nil)
 			s.endIn("Work", 2, uids{1: "m"})
 		}},
+	}
+}
+
+// A test that wants nothing renumbered must not fail for a rescue, nor miss any other new UID of that message.
+func TestARescueIsCountedApartFromARenumbering(t *testing.T) {
+	race := func(s *story) {
+		s.deliver(A, "m")
+		move := s.do(Move, A, "m", "Work")
+		move.Placed.UID = 2
+		span := move.Span
+		s.do(Expunge, B, "m", "").Start = span.Start
+	}
+	for name, test := range map[string]struct {
+		tell                func(*story)
+		rescued, renumbered int
+	}{
+		"a rescue on a link": {func(s *story) { race(s); s.lookIn(A, "Work", 4, uids{3: "m"}) }, 1, 0},
+		"and another UID": {func(s *story) {
+			race(s)
+			s.lookIn(A, "Work", 4, uids{3: "m"})
+			s.lookIn(A, "Work", 5, uids{4: "m"})
+		}, 1, 1},
+		"a UID that outlived the deletion": {func(s *story) {
+			race(s)
+			s.link()
+			s.lookIn(A, "Work", 3, uids{2: "m"})
+			s.lookIn(A, "Work", 4, uids{3: "m"})
+		}, 0, 1},
+		"a new UID in the folder that it left": {func(s *story) {
+			s.deliver(A, "m")
+			s.look(A, 2, uids{1: "m"})
+			s.apart(func() {
+				s.do(Move, A, "m", "Work")
+				s.do(Expunge, B, "m", "")
+			})
+			s.look(A, 4, uids{3: "m"})
+		}, 0, 1},
+		"a move with no deletion": {func(s *story) {
+			s.deliver(A, "m")
+			s.do(Move, A, "m", "Work").Placed.UID = 2
+			s.lookIn(A, "Work", 4, uids{3: "m"})
+		}, 0, 1},
+	} {
+		s := newStory()
+		test.tell(s)
+		if r := Check(s.events, Options{Timing: true}); r.Rescued != test.rescued || r.Renumbered != test.renumbered {
+			t.Errorf("%s: %d rescued and %d renumbered, want %d and %d", name, r.Rescued, r.Renumbered, test.rescued, test.renumbered)
+		}
 	}
 }

@@ -32,11 +32,17 @@ func (a *account) checkRenumbering() {
 		}
 		unused, explained := a.causes(a.messages[p.message], breaks[p.folder]), true
 		rescues := len(a.messages[p.message].escaped) // each is new mail, with a new UID
+		rescuers := a.messages[p.message].rescuers(p.folder)
 		uids := slices.Sorted(maps.Keys(shown[p]))
 		for i := 1; i < len(uids); i++ {
-			a.Renumbered++
 			old := shown[p][uids[i-1]]
 			window := Span{old.last, shown[p][uids[i]].first}
+			if at := slices.IndexFunc(rescuers, func(removal effect) bool { return removal.on(p.side).overlaps(window) }); at >= 0 {
+				rescuers = slices.Delete(rescuers, at, at+1)
+				a.Rescued++
+			} else {
+				a.Renumbered++
+			}
 			explains := func(c cause) bool { return c.overlaps(window) && (c.withdraws || !old.agreed) }
 			if at := slices.IndexFunc(unused, explains); at >= 0 {
 				unused = unused[at+1:]

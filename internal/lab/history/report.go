@@ -53,7 +53,8 @@ type Report struct {
 	Events        int
 	Faults        int
 	Stalls        int           // slow replies that counted as faults; see Options.Timing
-	Renumbered    int           // times that a side showed a message under a new UID
+	Renumbered    int           // times that a side showed a message under a new UID, but for those that follow
+	Rescued       int           // times that it did so just as a deletion met the move that had put the message there
 	LongestWait   time.Duration // of a client of a healthy server
 	LongestSettle time.Duration
 
@@ -117,8 +118,8 @@ func (r *Report) String() string {
 		}
 		violations += f.Broken
 	}
-	fmt.Fprintf(&b, "violations=%d events=%d faults=%d stalls=%d renumbered=%d longest_wait_ms=%d longest_settle_ms=%d",
-		violations, r.Events, r.Faults, r.Stalls, r.Renumbered, r.LongestWait.Milliseconds(), r.LongestSettle.Milliseconds())
+	fmt.Fprintf(&b, "violations=%d events=%d faults=%d stalls=%d renumbered=%d rescued=%d longest_wait_ms=%d longest_settle_ms=%d",
+		violations, r.Events, r.Faults, r.Stalls, r.Renumbered, r.Rescued, r.LongestWait.Milliseconds(), r.LongestSettle.Milliseconds())
 	return b.String()
 }
 
