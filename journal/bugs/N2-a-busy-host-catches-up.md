@@ -1,11 +1,11 @@
 # N2: clients wait while all of a busy host's servers catch up
 
-**Open.**
+**Partly fixed.** Busy hosts no longer end links or show stale folders. The wait remains.
 
-- **Showed:** with 20 servers on four cores, clients waited up to 12 s after a repair ([600 pairs](../checks/600-pairs.md)). That run was not repeated.
-- **Cause:** not proved. A server leaves half of the processors that it sees to clients, but knows nothing of its neighbours, so a client's work queues with twenty catch-ups.
-- **Fix:** none was tried. It would take a limit that a host's servers share. That makes each catch-up longer, and a client whose own account has yet to join must wait for that in any case.
-- **Cost:** none.
-- **Test:** `TestBugN2...` (`node`), expected to fail. Twenty pairs share two hosts, each of which serves four reads or syncs at a time, for 100 ms each. A listing takes 0.5 s when one pair catches up, and 6 to 9 s when all do. Every listing is right, and no link ends.
-- **Left:** all of it. The test is a model: the fake clock has no processors, the 100 ms were chosen to show the wait, and it has no other load. It shows that the wait grows with the number of catch-ups, and not that the real one had this cause.
-  At 150 ms the waits reached 19 s, links ended, and some listings lacked the other side's mail. Probably the queue then passes for a hung disk; that was not traced.
+- **Showed:** with 20 servers on four cores, clients waited up to 12 s after a repair ([600 pairs](../checks/600-pairs.md)); that run was not repeated. In a model, twenty pairs share two hosts, each of which serves four reads or syncs at a time. At 100 ms each a listing takes 6 to 9 s. At 150 ms links ended, and listings lacked the other side's mail, at 101206c too.
+- **Cause:** a client's work queues with twenty catch-ups. Once a call waited a lease behind the neighbours', its server had finished nothing for that long, and took its disk for hung. Both sides did, and each then served apart.
+- **Fix:** heartbeats say whether the sender's disk has lately taken half a lease for something. A side leaves so that its peer's clients need not wait, so beside such a peer it stays, until one call has taken fifteen leases. Slow reads that end also show that a sync is only queueing.
+- **Cost:** one field in a heartbeat; 101206c never sets it. A side whose own disk is that slow waits 30 s for a peer that has really hung.
+- **Test:** `TestBugN2BusyHostsEndNoLink...`, `TestAHungSideLeavesAPeerThatIsSlow`; and `TestBugN2ClientsDoNotWait...`, expected to fail.
+- **Left:** the wait. No cure was built. Once the link is back a look must have its account's records from both disks, which takes some reads and syncs in a row, each behind the neighbours' queue. A server can hold back only its own share of that queue, and at one call each the twenty still make every call five times as slow. It would take a limit that a host's servers share.
+  If only one host is that busy, a call that waits a lease with nothing else ending still passes for a hang, as the promise allows. At 400 ms two of the model's twenty links still ended; that was not traced.

@@ -238,6 +238,7 @@ type Signal struct {
 	Lease   time.Duration // granted, counted from Asked
 	Ready   bool          // the sender has stored the outcome of the meeting
 	Through bool          // it has joined every account that it had changes for when the link came up
+	Slow    bool          // its disk is
 
 	Account                 string
 	Attempt, Term, Position uint64
@@ -254,4 +255,5 @@ func (s *Signal) Code(c *codec.Coder) {
 	codec.Int(c, 7, &s.Attempt)
 	codec.Int(c, 8, &s.Term)
 	codec.Int(c, 9, &s.Position)
+	codec.Bool(c, 10, &s.Slow)
 }

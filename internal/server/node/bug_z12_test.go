@@ -5,6 +5,7 @@ package node_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"sync"
@@ -80,7 +81,7 @@ func (r *rig) queueReads(slow int, each time.Duration) {
 	})
 }
 
-// On a pair that is current, reads that wait a lease in a long queue count as a hang. That must cost nobody a UID.
+// Reads that wait a lease in a long queue must cost nobody a UID, and the healthy side's clients no long wait.
 func TestBugZ12APeerThatIsSaturatedWithReadsDelaysNoClientForLong(t *testing.T) {
 	skipIfRacing(t)
 	t.Parallel()
@@ -102,6 +103,71 @@ func TestBugZ12APeerThatIsSaturatedWithReadsDelaysNoClientForLong(t *testing.T) 
 			})
 		}
 		clients.Wait()
+		r.fault.Store(nil)
+		r.convergeWithin(0)
+	})
+}
+
+// A queue that moves is no hang. A side that took it for one left the link and served no IMAP, and so could both at once.
+func TestBugZ12DisksThatAreSaturatedEndNoLink(t *testing.T) {
+	skipIfRacing(t)
+	t.Parallel()
+	const accounts = 100
+	for name, slow := range map[string][2]bool{"one side": {b: true}, "both sides": {true, true}} {
+		t.Run(name, func(t *testing.T) {
+			story(t, func(r *rig) {
+				r.coldAccounts(accounts)
+				heads := [2]chan struct{}{make(chan struct{}, 1), make(chan struct{}, 1)}
+				r.inject(func(side int, op errorfs.Op) error {
+					if slow[side] && (op.Kind == errorfs.OpFileReadAt || isSync(op)) {
+						heads[side] <- struct{}{}
+						time.Sleep(100 * time.Millisecond)
+						<-heads[side]
+					}
+					return nil
+				})
+				r.keepsTheLink(func() {
+					var clients sync.WaitGroup
+					for i := range 2 * accounts {
+						side, account := i%2, fmt.Sprint("c", i/2)
+						clients.Go(func() {
+							time.Sleep(time.Duration(i) * 5 * time.Millisecond)
+							r.must(r.send(side, account, fmt.Sprint("new ", side), 100))
+							if err := errors.Join(r.read(side, account), r.current(side, account)); err != nil {
+								t.Error(err)
+							}
+						})
+					}
+					clients.Wait()
+				})
+				r.fault.Store(nil)
+				r.convergeWithin(0)
+			})
+		})
+	}
+}
+
+// Each read takes over a lease, but the syncs that it queues with keep ending.
+func TestBugZ12AReadBehindAQueueOfWritesEndsNoLink(t *testing.T) {
+	skipIfRacing(t)
+	t.Parallel()
+	story(t, func(r *rig) {
+		r.coldAccounts(10)
+		r.must(r.send(a, "u0", "warm", 100))
+		r.settle()
+		r.inject(func(side int, op errorfs.Op) error {
+			if side == b && isSync(op) {
+				time.Sleep(600 * time.Millisecond)
+			} else if side == b && reads(bodies)(op) {
+				time.Sleep(9 * time.Second)
+			}
+			return nil
+		})
+		stop := r.every(200*time.Millisecond, func(i int, clients *sync.WaitGroup) {
+			clients.Go(func() { r.must(r.send(a, "u0", fmt.Sprint("new ", i), 100)) })
+		})
+		r.keepsTheLink(func() { r.must(r.read(b, "c5")) })
+		stop()
 		r.fault.Store(nil)
 		r.convergeWithin(0)
 	})

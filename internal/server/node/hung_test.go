@@ -104,3 +104,38 @@ func TestASideLeavesTheLinkWhenOnlyAPartOfItsDisksHangs(t *testing.T) {
 		})
 	}
 }
+
+// A side stays for a peer whose disk is slow too, but not for one that was slow a while ago, and not for ever.
+func TestAHungSideLeavesAPeerThatIsSlow(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ slowFor, within time.Duration }{
+		"for a moment": {2 * time.Second, 7 * time.Second},
+		"for good":     {time.Hour, 31 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			story(t, func(r *rig) {
+				stock(r)
+				began, cured := time.Now(), make(chan struct{})
+				r.inject(func(side int, op errorfs.Op) error {
+					if isSync(op) && side == b {
+						<-cured
+					} else if isSync(op) && time.Since(began) < c.slowFor {
+						time.Sleep(1500 * time.Millisecond)
+					}
+					return nil
+				})
+				var sender sync.WaitGroup
+				sender.Go(func() { r.must(r.send(a, "u0", "new", 100)) })
+				time.Sleep(c.within)
+				if r.sides[a].Status().Linked {
+					r.t.Error("b is still on the link")
+				}
+				r.fault.Store(nil)
+				close(cured)
+				sender.Wait()
+				r.convergeWithin(0)
+			})
+		})
+	}
+}
