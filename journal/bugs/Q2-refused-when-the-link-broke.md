@@ -7,3 +7,4 @@
 - **Fix:** only time with no link, or in an account that is set aside, counts.
 - **Cost:** on a side that can't serve alone, such a client hears its `NO` up to 15 s later.
 - **Test:** `TestBugQ2...` (`node`).
+- **Attack:** breaks that were each too short for the side to go on alone still added up, to a `NO` after 31 s of flapping. Now each link starts that count again, if the side could serve the account alone (`TestBugQ2ShortBreaks...`).

@@ -142,10 +142,12 @@ func (c *call) pass(need protocol.Need, work func() error) (*protocol.Call, erro
 
 // admit waits until the call may go on, and runs work in a step.
 func (c *call) admit(p *protocol.Call, work func()) (store.Ticket, error) {
-	var inVain time.Duration // time on a link doesn't count: a side needs a lease after its end to go on alone
+	// Time on a link doesn't count: a side needs a lease after its end to go on alone. Nor do the breaks add up, if it could.
+	var noLink, aside time.Duration
 	for {
 		began := time.Now()
-		var admitted, barred, stranded bool
+		var admitted, barred bool
+		var inVain *time.Duration
 		var ready *signal
 		var seen *state
 		ticket, err := c.step(func(s *state) {
@@ -153,7 +155,14 @@ func (c *call) admit(p *protocol.Call, work func()) (store.Ticket, error) {
 				return
 			}
 			if admitted = c.Admit(p, work); !admitted {
-				seen, stranded = s, s.link == nil || c.Aside()
+				switch seen = s; {
+				case s.link == nil:
+					inVain = &noLink
+				case c.Aside():
+					inVain = &aside
+				case c.Trusted() && !c.Refilling:
+					noLink = 0
+				}
 				ready = c.when(func() bool { return c.Admits(p) })
 			}
 		})
@@ -163,8 +172,8 @@ func (c *call) admit(p *protocol.Call, work func()) (store.Ticket, error) {
 		case barred:
 			err = c.r.opts.Gate.Await(c.ctx, c.name)
 		default:
-			if err = c.await(c.ctx, seen, ready); err == nil && stranded {
-				if inVain += time.Since(began); seen.retired || inVain > time.Duration(hopeless*float64(c.r.timing.Lease)) {
+			if err = c.await(c.ctx, seen, ready); err == nil && inVain != nil {
+				if *inVain += time.Since(began); seen.retired || noLink+aside > time.Duration(hopeless*float64(c.r.timing.Lease)) {
 					err = backend.ErrUnavailable
 				}
 			}
