@@ -1,11 +1,11 @@
 # N10: at 16 KB/s a backlog sometimes ended the link
 
-**Partly fixed.**
+**Fixed.**
 
 - **Showed:** in 3 runs of 21 of a catch-up on a link with one queue. The guard `TestBugZ9...` failed for the same reason, in 2 runs of 32.
 - **Cause:** heartbeats wait behind whatever is in a shared queue. The window's first 64 KiB, pushed bodies and new work together can take over 6 s, after which the link ended though bytes were crossing both ways. After 8 s an idle connection counted as dead too.
 - **Fix:** the reprieve counts from the last sign that the answers are only queueing: a signal of the peer's, or traffic with neither signals nor keepalives in it (`BackedUp`). Idle connections are excused for that time. Both end after 30 s.
-- **Cost:** clients wait for as long as such a link lasts, where they would have been served alone after 6 s.
-- **Test:** `TestBugN10ABurstEndsNoNarrowLink`, `TestALinkThatIsBackedUpLastsLongerButNotForEver`. Z9 then passed 100 runs of 100.
-- **Left:** new work is not paced, so a burst that takes the link over 30 s still ends it: `TestBugN10ABurstOfOverHalfAMinute...`. The cure is back-pressure on deliveries, as for [R9](R9-flooded-accounts.md).
+  And new work is paced ([flow.go](../../internal/replication/peer/flow.go)): no more may be unread than the peer has read in the last second, or 16 KiB. The rest waits in the sender's memory, and bodies give way to it. Notices are not paced, but they are some 10 bytes each.
+- **Cost:** clients wait for as long as such a link lasts, where they would have been served alone after 6 s. After a pause, a burst of over 16 KiB takes a few more round trips.
+- **Test:** `TestBugN10ABurstEndsNoNarrowLink`, `TestBugN10ABurstOfOverHalfAMinute...`, `TestALinkThatIsBackedUpLastsLongerButNotForEver`. Z9 then passed 100 runs of 100.
 - **Attack:** a partition, or the receiver's death, in mid-burst ended the wait within 1 s; with only the receiver's sends lost, its clients waited 6 s. But two stuck connections, those for signals and calls, passed for a queue and earned the 30 s: now a keepalive on any connection refutes that (`TestBugN10SomeStuckConnections...`). The wait that the fix costs is [W1](W1-burst-on-a-narrow-link.md).

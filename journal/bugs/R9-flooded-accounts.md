@@ -1,10 +1,11 @@
 # R9: readers of a flooded account wait
 
-**Open.** Two of its causes are fixed, as [R14](R14-waiting-for-a-slow-leader.md) and [R2](R2-one-burst-and-then-one-disk.md).
+**Partly fixed.** A flood is slowed to what the link carries, unless it has too many connections. See also [R14](R14-waiting-for-a-slow-leader.md) and [R2](R2-one-burst-and-then-one-disk.md).
 
 - **Showed:** with 400 deliveries a second to one account on a link of 64 KB/s, STATUS waited 3.7 to 5.1 s.
 - **Cause:** deliveries are acknowledged with a notice, faster than their records cross, and a look must have all that was acknowledged before it.
-- **Fix:** none. After an outage none is possible: a side must take any number of changes, each has some 48 bytes that can't be compressed, and a look that isn't stale needs them all. That is limit 4. On a live link the same count leaves three choices: a stale look, a long wait, or taking mail no faster than the link carries it. The review tried the last. It brought this test to 1.7 s, but a harsher flood still cost 9.7 s, and a healthy side deferred mail beside a slow peer disk, which breaks `available`.
-- **Cost:** none.
-- **Test:** `TestBugR9...`, expected to fail.
-- **Left:** all of it. Slowing deliveries by what the peer has not read, and not by what it has not stored, was not tried. It would spare the slow disk's case, but a flood that outruns the link must then wait or be deferred in the readers' place.
+- **Fix:** a delivery is stored as before, but its answer is kept back while over 32 of its account's changes are unconfirmed, and the peer has lately taken over 250 ms to *read* new work. So the MTA sends no more on that connection. Nothing is deferred, a slow disk delays nothing, and the wait ends with the link, or 2.5 s after the message came.
+- **Cost:** that wait, in a flooded account only. A peer that is short of processors, or a round trip of over 250 ms, looks like a full link.
+- **Test:** `TestBugR9AFloodThatThePeerHasYetToRead...`, `TestBugR9AFloodIsNotSlowedBesideASlowDisk`. The review's test is still expected to fail: most runs now wait about 2 s, but 2 of 18 waited 3.1 and 3.3 s.
+- **Tried:** pacing the link alone, which only moved the queue; and keeping answers back for 2 s, which failed in over half of the runs.
+- **Left:** each connection may still bring a message every 2.5 s. With 600 of them at 16 KB/s readers waited 27 to 33 s, against 33 to 43 before. A link that can't carry that much leaves a stale look, a long wait for the reader or for the MTA, or a 451, and each breaks a promise. After an outage it is limit 4.

@@ -43,7 +43,7 @@ const longestBurst = 4
 // Each stream has its own, so that none queues behind another. Backlog is sent by a Queue or with a Pass, so that it leaves the network to the rest.
 type Link struct {
 	Control *Stream   // heartbeats and other signals
-	Rounds  *Stream   // metadata
+	Rounds  *Stream   // metadata, as a flow
 	Long    *Queue    // the same, when it would hold up the rest
 	Backlog *Queue    // the same, when nobody waits for it
 	Asks    *Stream   // requests and receipts for bodies
@@ -79,6 +79,7 @@ func newLink(conns [streamCount]conn, silence time.Duration) *Link {
 	}
 	l.Control = add(controlStream, "control", MaxFrame, 0)
 	l.Rounds = add(roundsStream, "rounds", MaxRoundsFrame, readAhead)
+	l.Rounds.flow = new(flow)
 	l.Long = newQueue(add(longStream, "long", MaxRoundsFrame, 0), Awaited)
 	l.Backlog = newQueue(add(backlogStream, "backlog", MaxRoundsFrame, readAhead), Facts)
 	l.Asks = add(asksStream, "asks", MaxFrame, readAhead)

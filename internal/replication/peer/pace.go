@@ -240,6 +240,7 @@ func (l *Link) takeNote(frame []byte) error {
 	case len(n.taken) != paceStream:
 		return errBadReport
 	}
+	l.Rounds.peerHasRead(n.taken[roundsStream]) // first, as new work goes before backlog
 	return l.window.report(l.ctx, n.taken, n.ping, l.began.Add(time.Duration(n.arrived)))
 }
 

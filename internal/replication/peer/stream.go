@@ -32,6 +32,7 @@ type Stream struct {
 	mu    sync.Mutex
 	queue []byte // encoded, and not yet taken by the writer
 	used  bool   // a frame or a keepalive was queued since the last keepalive was due
+	flow  *flow  // nil unless Send is paced
 }
 
 // Send queues a copy of the parts as one frame and never blocks: the caller bounds what it
@@ -42,6 +43,15 @@ func (s *Stream) Send(parts ...[]byte) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.flow != nil {
+		s.sendInTurn(parts)
+	} else {
+		s.sendNow(parts)
+	}
+}
+
+// sendNow needs s.mu.
+func (s *Stream) sendNow(parts [][]byte) {
 	s.link.window.routes[s.index].sent.Add(int64(length(parts)))
 	s.enqueue(parts...)
 }

@@ -40,6 +40,8 @@ func (p Place) after(q Place) bool { return p.Rank > q.Rank || p.Rank == q.Rank 
 type window struct {
 	ping   func(number int64)
 	routes [paceStream]route
+	// newWorkWaits says that a flow is held back. Bodies then get only what is overdue, or they would take its share of a narrow link.
+	newWorkWaits atomic.Bool
 
 	mu         sync.Mutex
 	lines      [classes]line
@@ -173,7 +175,7 @@ func (w *window) next() (Class, bool) {
 		if len(l.waiting) == 0 && !(l.inParts && l.flying > 0) {
 			continue
 		}
-		if class == Bodies && flying >= w.gauge.aim() {
+		if class == Bodies && (flying >= w.gauge.aim() || w.newWorkWaits.Load()) {
 			break
 		}
 		// What a lower class has in flight may be stuck before the peer's disk. It must not keep back a few pieces of this one.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"runtime/debug"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
@@ -27,6 +28,7 @@ type account struct {
 
 	clients  lock // see call.step
 	incoming incoming
+	flooded  atomic.Bool // as of the last step
 
 	mu lock
 	*protocol.Account
@@ -129,6 +131,7 @@ func (a *account) step(work func(*state)) (_ store.Ticket, err error) {
 	})
 	a.steps++
 	a.noteHeadroom()
+	a.flooded.Store(linked && a.Flooded())
 	a.timeLag(a.Self.Now)
 	a.setBusy(!a.Idle())
 	return a.ticket, nil

@@ -8,8 +8,6 @@ import (
 	"sync"
 	"testing"
 	"time"
-
-	"twinbox.dev/twinbox/internal/lab/isolate"
 )
 
 func n10Burst(t *testing.T, messages int) {
@@ -36,11 +34,9 @@ func TestBugN10ABurstEndsNoNarrowLink(t *testing.T) {
 	n10Burst(t, 300)
 }
 
-// New work is not paced, so enough of it makes a queue that outlasts any patience.
+// New work was not paced, so enough of it made a queue that outlasted any patience.
 func TestBugN10ABurstOfOverHalfAMinuteEndsNoNarrowLink(t *testing.T) {
 	skipIfRacing(t)
-	if isolate.KnownBug(t) {
-		return
-	}
+	t.Parallel()
 	n10Burst(t, 5000)
 }

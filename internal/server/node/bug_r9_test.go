@@ -1,7 +1,7 @@
 package node_test
 
-// Once the peer is 250 ms behind, deliveries are acknowledged with only a notice, as fast as they come. Nothing holds back an
-// account whose records come faster than they cross. Each reader on the other side must wait for all that had been noticed
+// Once the peer is 250 ms behind, deliveries are acknowledged with only a notice. Unless their answers are kept
+// back, an account's records can come faster than they cross. Each reader on the other side must wait for all that had been noticed
 // when it came, so its wait grows for as long as the flood lasts.
 
 import (
@@ -14,6 +14,48 @@ import (
 	"twinbox.dev/twinbox/internal/lab/isolate"
 )
 
+// r9Flood offers an account so many deliveries a second, on at most so many connections.
+func r9Flood(t *testing.T, home, width, most int, perSecond time.Duration) {
+	story(t, func(r *rig) {
+		stock(r)
+		account := accountAt(home)
+		r.wire.limit(width)
+		r.wire.oneQueue.Store(true)
+		connections := make(chan struct{}, most) // the MTAs'; each waits for its answer
+		flood := r.every(time.Second/perSecond, func(i int, clients *sync.WaitGroup) {
+			select {
+			case connections <- struct{}{}:
+				clients.Go(func() {
+					r.promptly("a delivery", func() error { return r.send(a, account, fmt.Sprint(i), 100) })
+					<-connections
+				})
+			default:
+			}
+		})
+		var longest [2]atomic.Int64
+		stop := r.every(time.Second/2, func(i int, clients *sync.WaitGroup) {
+			clients.Go(func() {
+				began := time.Now()
+				r.must(r.status(i%2, account))
+				longest[i%2].Store(max(longest[i%2].Load(), int64(time.Since(began))))
+			})
+		})
+		r.keepsTheLink(func() {
+			time.Sleep(15 * time.Second)
+			flood()
+			stop()
+		})
+		for side := range longest {
+			if waited := time.Duration(longest[side].Load()); waited > bound {
+				r.t.Errorf("a STATUS on side %d waited %v", side, waited)
+			}
+		}
+		r.wire.limit(0)
+		r.convergeWithin(0)
+	})
+}
+
+// An answer is kept back for 2.5 s at most, and in that time this link barely carries one delivery for each connection.
 func TestBugR9AFloodedAccountsReadersDoNotWaitLong(t *testing.T) {
 	skipIfRacing(t)
 	if isolate.KnownBug(t) {
@@ -21,45 +63,45 @@ func TestBugR9AFloodedAccountsReadersDoNotWaitLong(t *testing.T) {
 	}
 	for _, perSecond := range []time.Duration{20, 400} { // the first is the control
 		for home := range 2 {
-			t.Run(fmt.Sprint(int(perSecond), " a second, home ", home), func(t *testing.T) {
-				story(t, func(r *rig) {
-					stock(r)
-					account := accountAt(home)
-					r.wire.limit(64 << 10)
-					r.wire.oneQueue.Store(true)
-					connections := make(chan struct{}, 600) // the MTAs'; each waits for its answer
-					flood := r.every(time.Second/perSecond, func(i int, clients *sync.WaitGroup) {
-						select {
-						case connections <- struct{}{}:
-							clients.Go(func() {
-								_ = r.send(a, account, fmt.Sprint(i), 100) // a 4xx would do no harm
-								<-connections
-							})
-						default:
-						}
-					})
-					var longest [2]atomic.Int64
-					stop := r.every(time.Second/2, func(i int, clients *sync.WaitGroup) {
-						clients.Go(func() {
-							began := time.Now()
-							r.must(r.status(i%2, account))
-							longest[i%2].Store(max(longest[i%2].Load(), int64(time.Since(began))))
-						})
-					})
-					r.keepsTheLink(func() {
-						time.Sleep(15 * time.Second)
-						flood()
-						stop()
-					})
-					for side := range longest {
-						if waited := time.Duration(longest[side].Load()); waited > bound {
-							r.t.Errorf("a STATUS on side %d waited %v", side, waited)
-						}
-					}
-					r.wire.limit(0)
-					r.convergeWithin(0)
-				})
-			})
+			t.Run(fmt.Sprint(int(perSecond), " a second, home ", home), func(t *testing.T) { r9Flood(t, home, 64<<10, 600, perSecond) })
 		}
 	}
+}
+
+func TestBugR9AFloodThatThePeerHasYetToReadIsSlowed(t *testing.T) {
+	t.Parallel()
+	story(t, func(r *rig) {
+		stock(r)
+		r.wire.holdUpAllButSignals(a, 5*time.Second)
+		var senders sync.WaitGroup
+		for i := range 100 {
+			senders.Go(func() { r.promptly("a delivery", func() error { return r.send(a, "u0", fmt.Sprint(i), 10) }) })
+			time.Sleep(5 * time.Millisecond)
+		}
+		r.quickly("another account's", func() error { return r.send(a, "u1", "other", 10) })
+		began := time.Now()
+		r.promptly("the flood's next", func() error { return r.send(a, "u0", "next", 10) })
+		if took := time.Since(began); took < 2*time.Second {
+			r.t.Errorf("the flood's next delivery was answered after %v", took)
+		}
+		senders.Wait()
+		r.convergeWithin(0)
+	})
+}
+
+// Only the link slows a flood. A peer whose disk is slow reads all that it is sent.
+func TestBugR9AFloodIsNotSlowedBesideASlowDisk(t *testing.T) {
+	skipIfRacing(t)
+	t.Parallel()
+	story(t, func(r *rig) {
+		stock(r)
+		cure := r.stall(time.Second, metadata, bodies)
+		flood := r.every(time.Second/100, func(i int, clients *sync.WaitGroup) {
+			clients.Go(func() { r.quickly("a delivery", func() error { return r.send(a, "u0", fmt.Sprint(i), 100) }) })
+		})
+		r.keepsTheLink(func() { time.Sleep(3 * time.Second) })
+		flood()
+		cure()
+		r.convergeWithin(0)
+	})
 }

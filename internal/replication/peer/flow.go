@@ -1,0 +1,91 @@
+package peer
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// A flow may have as much unread as the peer has read in flowTime. So it makes a queue of about that
+	// length on a narrow path, and on a wide one doubles with each round trip, as TCP does after a pause.
+	flowTime = time.Second
+	minFlow  = 16 << 10
+	// asksPerRoom is how many reports are asked for while that much is sent.
+	asksPerRoom = 8
+)
+
+// A flow paces a stream of new work by what the peer has read, which waits for no disk. The rest of a burst waits
+// here, in order. In the network's queue it would hold up the heartbeats too, and with them every account's clients.
+type flow struct {
+	held        [][]byte
+	sent, asked int64     // bytes of frames; how many of them a report has been asked for
+	read        int64     // by the peer's last report
+	readBefore  int64     // the same, flowTime ago
+	readings    []reading // since then
+	timed       reading   // what had been sent when the oldest report that we time was asked for
+	wasLate     time.Time // when such a report last came late
+}
+
+type reading struct {
+	at   time.Time
+	read int64
+}
+
+func (f *flow) room() int64 {
+	for ; len(f.readings) > 0 && time.Since(f.readings[0].at) > flowTime; f.readings = f.readings[1:] {
+		f.readBefore = f.readings[0].read
+	}
+	return max(f.read-f.readBefore, minFlow)
+}
+
+func (f *flow) late() bool { return f.read < f.timed.read && time.Since(f.timed.at) > unpacedTime }
+
+// sendInTurn needs s.mu.
+func (s *Stream) sendInTurn(parts [][]byte) {
+	f := s.flow
+	room := f.room()
+	if len(f.held) == 0 && f.sent-f.read < room {
+		s.letGo(room, parts...)
+	} else {
+		f.held = append(f.held, slices.Concat(parts...))
+		s.link.window.newWorkWaits.Store(true)
+	}
+}
+
+// letGo needs s.mu. It never leaves as much as minFlow unasked for, so a flow that is held always has a report to come.
+func (s *Stream) letGo(room int64, parts ...[]byte) {
+	f := s.flow
+	s.sendNow(parts)
+	if f.sent += int64(length(parts)); f.sent-f.asked >= min(room/asksPerRoom, minFlow) {
+		if f.asked = f.sent; f.read >= f.timed.read {
+			f.timed = reading{time.Now(), f.sent}
+		}
+		s.enqueueMark(markReport)
+	}
+}
+
+// Crowded reports whether new work has lately taken longer to be read than it does on a path that is wide enough.
+func (l *Link) Crowded() bool {
+	l.Rounds.mu.Lock()
+	defer l.Rounds.mu.Unlock()
+	f := l.Rounds.flow
+	return f.late() || time.Since(f.wasLate) < flowTime
+}
+
+// peerHasRead takes the peer's count of the stream's bytes, and sends what that makes room for.
+func (s *Stream) peerHasRead(n int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	f := s.flow
+	if f.late() {
+		f.wasLate = time.Now()
+	}
+	if n > f.read {
+		f.read, f.readings = n, append(f.readings, reading{time.Now(), n})
+	}
+	for room := f.room(); len(f.held) > 0 && f.sent-f.read < room; f.held = f.held[1:] {
+		s.letGo(room, f.held[0])
+		f.held[0] = nil
+	}
+	s.link.window.newWorkWaits.Store(len(f.held) > 0)
+}
