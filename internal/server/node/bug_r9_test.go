@@ -95,7 +95,7 @@ func TestBugR9AFloodIsNotSlowedBesideASlowDisk(t *testing.T) {
 	t.Parallel()
 	story(t, func(r *rig) {
 		stock(r)
-		cure := r.stall(time.Second, metadata, bodies)
+		cure := r.stall(time.Second, bodies) // Pebble changes its log under a mutex, at which the fake clock would stand still
 		flood := r.every(time.Second/100, func(i int, clients *sync.WaitGroup) {
 			clients.Go(func() { r.quickly("a delivery", func() error { return r.send(a, "u0", fmt.Sprint(i), 100) }) })
 		})

@@ -119,7 +119,7 @@ func TestBugZ12DisksThatAreSaturatedEndNoLink(t *testing.T) {
 				r.coldAccounts(accounts)
 				heads := [2]chan struct{}{make(chan struct{}, 1), make(chan struct{}, 1)}
 				r.inject(func(side int, op errorfs.Op) error {
-					if slow[side] && (op.Kind == errorfs.OpFileReadAt || isSync(op)) {
+					if slow[side] && (op.Kind == errorfs.OpFileReadAt || syncs(op, bodies)) {
 						heads[side] <- struct{}{}
 						time.Sleep(100 * time.Millisecond)
 						<-heads[side]
@@ -156,7 +156,7 @@ func TestBugZ12AReadBehindAQueueOfWritesEndsNoLink(t *testing.T) {
 		r.must(r.send(a, "u0", "warm", 100))
 		r.settle()
 		r.inject(func(side int, op errorfs.Op) error {
-			if side == b && isSync(op) {
+			if side == b && syncs(op, bodies) {
 				time.Sleep(600 * time.Millisecond)
 			} else if side == b && reads(bodies)(op) {
 				time.Sleep(9 * time.Second)
