@@ -8,4 +8,4 @@
 - **Cost:** one field in a heartbeat; 101206c never sets it. A side whose own disk is that slow waits 30 s for a peer that has really hung.
 - **Test:** `TestBugN2BusyHostsEndNoLink...`, `TestAHungSideLeavesAPeerThatIsSlow`; and `TestBugN2ClientsDoNotWait...`, expected to fail.
 - **Left:** the wait. No cure was built. Once the link is back a look must have its account's records from both disks, which takes some reads and syncs in a row, each behind the neighbours' queue. A server can hold back only its own share of that queue, and at one call each the twenty still make every call five times as slow. It would take a limit that a host's servers share.
-  If only one host is that busy, a call that waits a lease with nothing else ending still passes for a hang, as the promise allows. At 400 ms two of the model's twenty links still ended; that was not traced.
+  If only one host is that busy, a call that waits a lease with nothing else ending still passes for a hang, as the promise allows. At 400 ms no listing was stale, but two of the twenty links ended after their listings; that was not traced.

@@ -7,4 +7,4 @@
 - **Fix:** it prunes that list first.
 - **Cost:** none.
 - **Test:** `TestBugR13...`.
-- **Attack:** read, and its tests repeated under load; nothing broke.
+- **Attack:** held, with a cut just as a busy account had caught up ([the attack](../checks/attack-leases.md)).

@@ -7,4 +7,4 @@
 - **Fix:** it ends when only new mail's bodies are lacking. For bodies that had come but were not crossed off, see [U7](U7-half-rebuilt-side.md).
 - **Cost:** none.
 - **Test:** `TestBugR3...`.
-- **Attack:** read, and its tests repeated under load; nothing broke.
+- **Attack:** held, with a cut just as a busy account had caught up ([the attack](../checks/attack-leases.md)).

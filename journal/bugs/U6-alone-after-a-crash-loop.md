@@ -7,4 +7,4 @@
 - **Fix:** the pause is always half a lease. That is enough for a young link's leases to run out, which is all that it is for.
 - **Cost:** about three times as many links while they keep dying young.
 - **Test:** `TestBugU6...`.
-- **Attack:** read, and its tests repeated under load; nothing broke.
+- **Attack:** held, in 18 mixes of round trip, time up and time down ([the attack](../checks/attack-leases.md)).

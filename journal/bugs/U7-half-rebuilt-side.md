@@ -7,4 +7,4 @@
 - **Fix:** a client's call on a side with no link crosses off what has come, up to the first body that is missing.
 - **Cost:** that call goes through the account's list once.
 - **Test:** `TestBugU7...`.
-- **Attack:** read, and its tests repeated under load; nothing broke.
+- **Attack:** held, with the peer lost at three points of the rebuild, with and without a power cut after ([the attack](../checks/attack-leases.md)).

@@ -1,33 +1,22 @@
-# An attack on the fixes for links and leases
+# An attack on the fixes to leases and catching up
 
-By someone who wrote none of them. It covered R1, P5 to P7, Z12, R14, R6, R2 to R4, R12, R13, U6, U7, R10 and N10. Each one's file says what was tried.
+These had only been read. Each was now attacked with whole servers on the fake clock, by someone who wrote none of them. Only the tests that found something were kept.
 
-## What broke
-- **R12, twice:** a retry on the same side, and an import, succeeded with mail that neither disk could read. Fixed.
-- **Z12:** a side that was alone, and saturated with reads, turned its peer away. A plain restart then showed a stale folder and renumbered mail. Fixed.
-- **N10:** two stuck connections earned the reprieve that is meant for a queue. Fixed.
-- **Open, and now with tests:** the wait behind a burst on a narrow link (W1), and the wait for a peer whose reads are only slow (Z12).
+| fix | what was tried | outcome |
+| --- | --- | --- |
+| [Q2](../bugs/Q2-refused-when-the-link-broke.md) | Twenty breaks of 0.7 s, between links too short for the account's records. | **Broke.** The breaks added up, and a healthy side said `NO` after 31 s. Fixed. |
+| [R4](../bugs/R4-ok-for-anothers-change.md) | Two sessions CREATE, RENAME or DELETE one folder within a round trip, and then the peer lists. | **Broke** for CREATE and RENAME: the second was refused at once, and the peer did not yet show why. Fixed. |
+| [R2](../bugs/R2-one-burst-and-then-one-disk.md) | 1,100 messages beside steady mail, and in the overflow a reset, a restart of the receiver, deletions, or a body that both sides had lost. | Held: 15 s later the peer kept up. |
+| [R3](../bugs/R3-refused-long-after-a-rebuild.md), [R13](../bugs/R13-caught-up-too-soon.md) | A catch-up or a rebuild beside 50 messages a second, cut as soon as the source says that it is over; three round trips, two speeds of disk. | Held: the other side, alone, read all of the backlog. |
+| [U6](../bugs/U6-alone-after-a-crash-loop.md) | Three crashes after 0 or 0.4 s, down for 0 to 1 s, at round trips of 0 to 150 ms. | Held in all 18: nothing stale, nothing renumbered. |
+| [U7](../bugs/U7-half-rebuilt-side.md) | The peer lost with 30, 70 and 100% of the bodies across, with and without a power cut after. | Held: 0, 6 and all 60 accounts were served, each of them whole. |
 
-## What was run
-Before these fixes, once each on a loaded machine, `test/faults` passed, and so did 21 forms of `twinlab scenario`: all seven cases, with each `--of` and `--when`, and backlogs at 2 to 1000 Mbit/s.
-R2 to R4, R13, U6, U7 and R10 were only read, and their tests repeated. No real disk was saturated with reads: that was on the fake clock.
+Two more came from tracing what the journal had left unexplained: saturated disks ended links ([Z12](../bugs/Z12-peer-whose-reads-hang.md)), and busy hosts then showed stale folders ([N2](../bugs/N2-a-busy-host-catches-up.md)).
 
-## The tests that the fixes changed
-| test | verdict |
-| --- | --- |
-| The judge's excuse for a side that is alone | Stricter: it now asks the side whether it has a link. The mutation "no view of our own on a link" is caught. |
-| `TestASideThatIsAloneLeadsThoughItHasShownNothing` | As strict. It reaches the same state by a link that dies young, and fails under its mutation. |
-| `TestOurOwnDiskDoesNotUseUpTheTimeForAJoin` | Stricter: the same demand after a longer time. |
-| `TestASideThatIsAloneWaitsForAllOfALongBacklog` | Reversed, rightly: it used to demand the stale look. |
-| The three mutations that went | Their rules are gone. Both new ones are caught. |
-| The rig's sleep of 10 ms | Harmless. It is on the fake clock, after both sides have stopped and every check is over. |
+## For whoever writes such tests
+The fake clock stands still while any goroutine waits for a `sync.Mutex`. Pebble holds one while it syncs the log that it is leaving,
+so a test that slows the syncs of metadata hangs if it writes enough to fill a memtable. Slow those of bodies instead. The collector's lock did the same beside slow reads, and is now a channel.
 
-## A test that this attack replaced
-`TestADeliveryIsOnBothDisksWhileThePeersBacklogCrosses` failed in 5 runs of 384. It held the link up for 500 ms, and demanded both disks. It is from the first design, which waited a lease.
-The wait is now 250 ms, after which one disk is allowed (limit 1). So the 250 came with the receipt of the notice, and the message won or lost a race with that by a tenth of a millisecond.
-
-It now holds the link up for less than `peer.wait`: for 200 ms, and for the old 500 ms with a wait of 1 s. Each is run with signals held up too, and with signals crossing.
-It passed 120 runs of 120. With a side that doesn't wait while it lacks a backlog's bodies, all eight cases failed, twice of twice. **Somebody else should check this one.**
-
-## A second look
-The later fixes of R12 and Z12 were only read, and nothing was found. The replaced test above was not part of this look.
+## Not attacked
+The fixes made here, and the pacing of new work ([N10](../bugs/N10-a-burst-ends-a-narrow-link.md), [R9](../bugs/R9-flooded-accounts.md)). With them, `twinlab scenario` `backlog`, `slow-disk`, `silence` and `size`,
+and 90 s of `chaos --flood 400 --timing`, each passed its one run. Throughput was not measured, and nothing was run on a long link of real TCP.
