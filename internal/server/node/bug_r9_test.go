@@ -69,6 +69,7 @@ func TestBugR9AFloodedAccountsReadersDoNotWaitLong(t *testing.T) {
 }
 
 func TestBugR9AFloodThatThePeerHasYetToReadIsSlowed(t *testing.T) {
+	skipIfRacing(t)
 	t.Parallel()
 	story(t, func(r *rig) {
 		stock(r)
