@@ -35,7 +35,7 @@ Both were seen to lose mail before the fix. 500 random histories of restarts, em
 The 250 that always had a sound side lost nothing, revived nothing and had no gap. That was a scratch test, and the new fix has had no other reader.
 
 ## A third look
-By somebody else again, who also wrote the cure for deleted mail in [O9](../bugs/O9-right-disks-emptied.md). That cure has had no other reader.
+By somebody else again, who also wrote the cure for deleted mail in [O9](../bugs/O9-right-disks-emptied.md). Its next reader found that it lost mail, which the runs below had missed, and it was undone.
 - **2,700 random histories** on two nodes, as a scratch test. Clients added, deleted and moved mail. Disks were copied, some while they had mail of their own. Both were then lost, and the copy that was left took deliveries, was recovered or was resumed,
   before it met an empty disk or another copy. Other copies came back, with restarts in their rebuilds. Nothing that a returned disk held and no client had deleted was lost or doubled, and the sides agreed. Revival was not judged. This covers U9, Q4 and S2 only as far as sound files go.
 - **The simulator**, 42,000 fresh seeds with the cure. In 30,000 of them it deleted 1,190 messages again, and no judge objected.

@@ -62,10 +62,7 @@ func (l *Ledger) takeDoubted(visit func(*Message)) {
 }
 
 // DropDoubted is for when the peer's facts have all come.
-func (l *Ledger) DropDoubted() {
-	l.Knew, l.KnewAt = nil, 0 // it says what has been deleted only while no fact is forgotten
-	l.takeDoubted(func(*Message) {})
-}
+func (l *Ledger) DropDoubted() { l.takeDoubted(func(*Message) {}) }
 
 // RestoreDoubted is for when they never will. It puts back those that the peer has not spoken of, and returns them.
 func (l *Ledger) RestoreDoubted(now Age) (restored []*Message) {

@@ -110,11 +110,8 @@ type Head struct {
 	PeerNeedsAll             bool   // the peer has said that its records are stale
 	Refilling                bool   // since then, this side has never had all of the account's bodies
 	Doubts                   bool   // it has doubted facts; see doubted.go
-	Partial                  bool   // its facts were taken for all there is, in a recovery or a salvage, or by an override
+	Partial                  bool   // its facts were taken for all there is, in a salvage or by an override
 	Offered                  uint64 // the last gap for which it has offered the peer all its mail
-	// Knew is what an old disk had heard, by epoch, when its log stood at KnewAt. It goes with the rebuild. See package merge's crossing.go.
-	Knew   []Position
-	KnewAt uint64
 
 	// Renewed is when either side last resupplied the other. All that the present disks have done since has a later stamp.
 	Renewed mailbox.Stamp
@@ -200,8 +197,6 @@ func (h *Head) Code(c *codec.Coder) {
 	codec.Bool(c, 40, &h.Doubts)
 	codec.Int(c, 41, &h.Offered)
 	codec.Bool(c, 42, &h.Partial)
-	codec.List(c, 55, &h.Knew)
-	codec.Int(c, 56, &h.KnewAt)
 	codec.Bool(c, 60, &h.Filtered)
 	codec.Int(c, 61, &h.Posts)
 	codec.Int(c, 70, &h.Grants)

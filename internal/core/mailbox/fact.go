@@ -42,8 +42,6 @@ type Message struct {
 	MaybeMoved bool
 	// DroppedFor is set in the tombstone of a delivery's double. It names the copy that was alive, and was kept in its place.
 	DroppedFor ID
-	// Crossed names the Crossing note of the disk that brought it across a gap, or is 0.
-	Crossed uint64
 	// Losses counts the losses of its last body and the repairs, so it is odd while there is none.
 	Losses uint32
 	// UIDL is what POP3 clients know it by, if that isn't its identity: it was imported, rescued or restored.
@@ -141,7 +139,6 @@ func (m *Message) Code(c *codec.Coder) {
 	codec.Array(c, 42, m.StandsFor[:])
 	codec.Bool(c, 43, &m.MaybeMoved)
 	codec.Array(c, 47, m.DroppedFor[:])
-	codec.Int(c, 55, &m.Crossed)
 }
 
 // Folder is the fact of a folder.

@@ -34,7 +34,6 @@ const (
 	Memo                             // something that scripts remember for a while, such as who has had a vacation reply
 	Granted                          // an entry of a folder's access list; see GrantKey
 	Invitation                       // its name is the key of an account that has, at some time, shared a folder with this one
-	Crossing                         // what a disk had heard when its mail crossed a gap; see package merge's crossing.go
 )
 
 // NoteKey names a note.

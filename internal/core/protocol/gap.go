@@ -218,7 +218,7 @@ func (d *Disk) lateBeside(peer *Disk) (late uint64, partly bool) {
 func (d *Disk) Retire(other *Disk) {
 	d.Replaced = true
 	if late, partly := d.lateBeside(other); late != d.Gaps.Offered {
-		d.Late, d.PartlyLate, d.Unbroken = late, partly, false
+		d.Late, d.PartlyLate = late, partly
 	}
 }
 

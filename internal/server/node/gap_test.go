@@ -13,6 +13,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/lab/isolate"
 )
 
 // saveDraft appends to u0's inbox. Unlike a delivery's, the tombstone of such a message is pruned at once.
@@ -636,6 +637,10 @@ func TestTheRealDiskCanBeMountedAfterResumeWithNoWitness(t *testing.T) {
 }
 
 func TestBugO9MailThatOnlyTheRightDisksKnowAsDeletedStaysDeleted(t *testing.T) {
+	skipIfRacing(t)
+	if isolate.KnownBug(t) {
+		return
+	}
 	t.Parallel()
 	story(t, func(r *rig) {
 		r.pair()
@@ -658,6 +663,10 @@ func TestBugO9MailThatOnlyTheRightDisksKnowAsDeletedStaysDeleted(t *testing.T) {
 
 // The only backup that went into the salvage is from before the message, and the right disk, which comes last, has forgotten it.
 func TestBugO9MailThatALaterBackupBroughtBackGoesWithTheRightDisk(t *testing.T) {
+	skipIfRacing(t)
+	if isolate.KnownBug(t) {
+		return
+	}
 	t.Parallel()
 	story(t, func(r *rig) {
 		r.pair()
