@@ -36,7 +36,10 @@ func (r *Replica) startClock() {
 		for r.sleep(time.Second) {
 			r.saveClock(&saved)
 		}
-		r.saveClock(&saved) // closing the store syncs it
+		// The next start doubts all that follows the agreement that it finds, so this one is saved to the second.
+		if last := r.ReadClock().Record; last.Differs(saved) || last.Agreed != saved.Agreed {
+			_ = r.store.SaveClock(last) // closing the store syncs it; without it, mail only stays for longer
+		}
 	})
 }
 

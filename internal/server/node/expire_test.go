@@ -57,20 +57,31 @@ func (c *calendar) file(r *rig, folder string) {
 	})
 }
 
-// expect runs the pair from the first of some days to the last. On each it runs autoexpunge,
+// restartBoth leaves neither side anything but its disk to know of the clocks.
+func (r *rig) restartBoth() {
+	r.stop(a)
+	r.restart(b, r.sides[b].disk)
+	r.sides[a] = &server{disk: r.sides[a].disk}
+	r.start(a)
+	r.settle()
+}
+
+// expect runs the pair from the first of some days to the last. On each it starts both sides anew, runs autoexpunge,
 // by which Trash and its children keep mail for 30 days, and counts what a folder has left.
 func (c *calendar) expect(folder string, left map[time.Duration]int) {
 	days := slices.Sorted(maps.Keys(left))
 	c.on(days[0], func(r *rig) {
 		began := time.Now()
 		r.pair()
-		var both []*manage.Expirer
-		for _, s := range r.sides {
-			server := manage.Server{Node: s.Node, Accounts: auth.New(anybody{}), Names: func() []string { return []string{c.account} }}
-			both = append(both, manage.NewExpirer(server, manage.Ages{"Trash*": 30 * calendarDay}, slog.New(slog.DiscardHandler)))
-		}
 		for _, day := range days {
-			time.Sleep((day-days[0])*calendarDay - time.Since(began))
+			if time.Sleep((day-days[0])*calendarDay - time.Since(began)); day != days[0] {
+				r.restartBoth()
+			}
+			var both []*manage.Expirer
+			for _, s := range r.sides {
+				server := manage.Server{Node: s.Node, Accounts: auth.New(anybody{}), Names: func() []string { return []string{c.account} }}
+				both = append(both, manage.NewExpirer(server, manage.Ages{"Trash*": 30 * calendarDay}, slog.New(slog.DiscardHandler)))
+			}
 			ctx, stop := context.WithCancel(r.t.Context())
 			var expirers sync.WaitGroup
 			for _, e := range both {
@@ -180,6 +191,51 @@ func TestBugL2TheAgeBeginsAgainWhenAParentIsRenamed(t *testing.T) {
 				c.do(r, func(ctx context.Context, h backend.Account) error { return h.Rename(ctx, "Taxes", "Trash/Taxes") })
 			})
 			c.expect("Trash/Taxes/2020", map[time.Duration]int{141: 1, 172: 0})
+		})
+	}
+}
+
+// Mail goes to Trash on day 100, and something ordinary happens on day 120.
+func TestBugM1OrdinaryWorkPutsNoExpungeOff(t *testing.T) {
+	skipIfRacing(t)
+	for name, work := range map[string]func(*rig){
+		"both are restarted": (*rig).restartBoth,
+		"each is restarted in turn": func(r *rig) {
+			for side, s := range r.sides {
+				r.restart(side, s.disk)
+				r.settle()
+			}
+		},
+		"one is down for days": func(r *rig) {
+			r.stop(b)
+			time.Sleep(8 * calendarDay)
+			r.sides[b] = &server{disk: r.sides[b].disk}
+			r.start(b)
+		},
+		"each gets a new disk": func(r *rig) {
+			for side := range r.sides {
+				r.restart(side, vfs.NewCrashableMem())
+				r.settle()
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := &calendar{t: t, account: accountAt(a)}
+			c.on(100, func(r *rig) {
+				r.pair()
+				r.must(r.send(a, c.account, "the contract", 100))
+				c.file(r, "Trash")
+				filed := time.Now()
+				time.Sleep(20 * calendarDay)
+				work(r)
+				r.settle()
+				for side, s := range r.sides {
+					r.must(s.CompareClocks(r.t.Context()))
+					if late := s.ReadClock().Latest(filed.Unix()) - filed.Unix(); late != 0 {
+						r.t.Errorf("side %d keeps the mail for %d s more", side, late)
+					}
+				}
+			})
 		})
 	}
 }
