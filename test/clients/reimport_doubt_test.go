@@ -3,8 +3,10 @@ package clients
 import (
 	"bufio"
 	"fmt"
+	"maps"
 	"net"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -113,7 +115,7 @@ func TestBugL1AFolderThatWasRenamedOrDeletedIsStillFollowed(t *testing.T) {
 	}
 }
 
-// scriptedSource has only an inbox, in which each UID is also the message's number.
+// scriptedSource has an inbox, in which each UID is also the message's number.
 type scriptedSource struct {
 	address string
 
@@ -122,12 +124,20 @@ type scriptedSource struct {
 	fetches  int
 	varies   bool // as a server's that makes each message up from its parts, with new MIME boundaries
 	breaksAt int  // the UID whose bytes it doesn't hand over
+	date     string
+	others   map[string]scriptedFolder
+	selected string
+}
+
+type scriptedFolder struct {
+	validity int // the inbox's is 7
+	subjects []string
 }
 
 func scripted(t *testing.T) *scriptedSource {
 	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))(t)
 	t.Cleanup(func() { listener.Close() })
-	s := &scriptedSource{address: listener.Addr().String()}
+	s := &scriptedSource{address: listener.Addr().String(), date: "17-Jul-1996 02:44:25 +0000"}
 	go func() {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
 			fmt.Fprint(conn, "* OK [CAPABILITY IMAP4rev1] ready\r\n")
@@ -145,24 +155,34 @@ func (s *scriptedSource) answer(command string) string {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	var text strings.Builder
-	switch words := strings.Fields(command); words[0] {
+	words := strings.Fields(command)
+	if words[0] == "EXAMINE" {
+		s.selected = strings.Trim(words[1], `"`)
+	}
+	f, found := s.others[s.selected]
+	if !found {
+		f = scriptedFolder{7, s.subjects}
+	}
+	switch words[0] {
 	case "CAPABILITY":
 		return "* CAPABILITY IMAP4rev1\r\n"
 	case "LIST":
-		return "* LIST () \"/\" INBOX\r\n"
+		for _, name := range append(slices.Sorted(maps.Keys(s.others)), "INBOX") {
+			fmt.Fprintf(&text, "* LIST () \"/\" %s\r\n", name)
+		}
 	case "EXAMINE":
-		return fmt.Sprintf("* %d EXISTS\r\n* OK [UIDVALIDITY 7] .\r\n* OK [UIDNEXT %d] .\r\n", len(s.subjects), len(s.subjects)+1)
+		return fmt.Sprintf("* %d EXISTS\r\n* OK [UIDVALIDITY %d] .\r\n* OK [UIDNEXT %d] .\r\n", len(f.subjects), f.validity, len(f.subjects)+1)
 	case "UID":
 		if s.varies {
 			s.fetches++
 		}
-		for span := range strings.SplitSeq(strings.ReplaceAll(words[2], "*", fmt.Sprint(len(s.subjects))), ",") {
+		for span := range strings.SplitSeq(strings.ReplaceAll(words[2], "*", fmt.Sprint(len(f.subjects))), ",") {
 			var from, through int
 			fmt.Sscanf(span, "%d:%d", &from, &through)
 			for uid := from; uid <= max(from, through); uid++ {
-				switch m := fmt.Sprintf("X-Made: %04d\r\n%s", s.fetches, letter(s.subjects[uid-1])); {
+				switch m := fmt.Sprintf("X-Made: %04d\r\n%s", s.fetches, letter(f.subjects[uid-1])); {
 				case !strings.Contains(command, "BODY"):
-					fmt.Fprintf(&text, "* %d FETCH (UID %[1]d FLAGS () INTERNALDATE \"17-Jul-1996 02:44:25 +0000\" RFC822.SIZE %d)\r\n", uid, len(m))
+					fmt.Fprintf(&text, "* %d FETCH (UID %[1]d FLAGS () INTERNALDATE %q RFC822.SIZE %d)\r\n", uid, s.date, len(m))
 				case uid != s.breaksAt:
 					fmt.Fprintf(&text, "* %d FETCH (UID %[1]d BODY[] {%d}\r\n%s)\r\n", uid, len(m), m)
 				}
@@ -366,4 +386,55 @@ func TestBugC2AnInboxThatIsListedTwiceIsImportedOnce(t *testing.T) {
 			expect(t, "Work", all["Work"].contents(), "2")
 		})
 	}
+}
+
+// Each source has gained folders from run to run. It is then put back to before Later was made, and has new mail.
+func TestBugL1UIDValiditiesThatAreInNoOrderShowNothing(t *testing.T) {
+	t.Parallel()
+	type folders = map[string]scriptedFolder
+	older, later := scriptedFolder{90, []string{"older"}}, []string{"1", "only here"}
+	for name, runs := range map[string][]folders{
+		"the inbox's is higher":                {{"Later": {3, later}}},
+		"another's is higher":                  {{"Older": older, "Later": {20, later}}},
+		"that of a folder that came before it": {{"Older": older}, {"Older": older, "Later": {20, later}}},
+		"all are the same":                     {{"Later": {7, later}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			source, p := scripted(t), operated(t, stayLinked)
+			for _, others := range runs {
+				source.change(func() { source.subjects, source.others = []string{"1"}, others })
+				must.Get(source.importTo(t, p))(t)
+			}
+			source.change(func() {
+				delete(source.others, "Later")
+				source.subjects = []string{"1", "2"}
+			})
+			importRefuses(t, &pair.Server{IMAP: source.address}, p, "Later: ", "--replace")
+			expect(t, "Later", converged(t, p, user)["Later"].contents(), later...)
+		})
+	}
+}
+
+func TestBugL1AFolderThatWasMadeBetweenRunsShowsThatAnOlderOneWasDeleted(t *testing.T) {
+	t.Parallel()
+	source, p := dovecot(t, ""), operated(t, stayLinked)
+	deliver(t, source, "1")
+	old := login(t, source, user)
+	importFrom(t, source, p)
+	for _, name := range []string{"Done", "Next"} {
+		old.do("CREATE %s", name)
+		old.append(name, "", name)
+		importFrom(t, source, p)
+	}
+	old.do("DELETE Done")
+	deliver(t, source, "2")
+	says(t, importFrom(t, source, p), "1 folder deleted")
+}
+
+func TestBugJ7AnImportSaysWhichAnswerItCouldNotRead(t *testing.T) {
+	t.Parallel()
+	source, p := scripted(t), operated(t, stayLinked)
+	source.change(func() { source.subjects, source.date = []string{"1"}, "01-Jan-0001 00:00:00 +0000" })
+	importRefuses(t, &pair.Server{IMAP: source.address}, p, "INBOX: ", "after 0 of its 1 message", "date-time")
 }

@@ -255,6 +255,8 @@ type Arrival struct {
 	Repeats UID
 	// Run numbers the run that first brought the folder with this UIDVALIDITY. Those of an account's later runs are higher.
 	Run uint32
+	// Joined says that the source still had, in that run, every folder that earlier ones had brought.
+	Joined bool
 	Census
 }
 
@@ -278,6 +280,7 @@ func (a *Arrival) Code(c *codec.Coder) {
 	codec.Int(c, 23, &a.Count)
 	codec.Int(c, 24, &a.Newest)
 	codec.Int(c, 25, &a.Run)
+	codec.Bool(c, 26, &a.Joined)
 }
 
 // Code implements codec.Record.

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
@@ -262,16 +263,18 @@ func (j *job) checkDeleted(ctx context.Context, f folder, here local) error {
 }
 
 // onceHad reports whether the source is from after a folder was made. New mail doesn't show that, as one that was put back takes mail too.
-// But UIDVALIDITYs rise as folders are made, so a younger folder does, if a run found it beside this one. So does this one, under a new name.
+// A younger folder does, if a run found it beside this one. So does this one, under a new name.
+// Of two that came in one run only their UIDVALIDITYs say which is younger, and only if the source takes those from its clock.
 func (j *job) onceHad(gone local, now *merge.Parcel) bool {
+	dated := !slices.ContainsFunc(now.Names, func(n mailbox.Name) bool { return j.brought(n.Arrival) && !couldBeADate(n.Arrival.Validity) })
 	younger, reused := false, false
 	for _, n := range now.Names {
 		switch other := n.Arrival; {
 		case !j.listed[n.Name] || other.Source != j.origin:
 		case other.Validity > gone.last.Validity:
-			younger = younger || other.Run <= gone.last.Run
+			younger = younger || other.Run == gone.last.Run && dated || other.Run > gone.last.Run && other.Joined
 		case other.Validity == gone.last.Validity:
-			if slices.ContainsFunc(find(now, n.Name).imported(), func(e mailbox.Entry) bool {
+			if other.Run > gone.last.Run && slices.ContainsFunc(find(now, n.Name).imported(), func(e mailbox.Entry) bool {
 				ours := entryAt(gone.Entries, e.UID)
 				return ours != nil && ours.Content == e.Content
 			}) {
@@ -281,6 +284,12 @@ func (j *job) onceHad(gone local, now *merge.Parcel) bool {
 		}
 	}
 	return younger && !reused
+}
+
+// couldBeADate reports whether a UIDVALIDITY may be the Unix time at which its folder was made, as RFC 9051, section 2.3.1.1, suggests.
+func couldBeADate(validity uint32) bool {
+	at := time.Unix(int64(validity), 0)
+	return at.Year() >= 1995 && time.Until(at) < 24*time.Hour
 }
 
 // lacking returns the source's messages that are still to be brought.
