@@ -7,3 +7,4 @@
 - **Fix:** the export takes a lock in `.partial`. The restore takes the server's own, so no server starts under it either.
 - **Cost:** the export's file system must have locks.
 - **Test:** `TestBugJ1...` (test/clients).
+- **Attack:** none broke it. Exports to a file system that really filled up, at eleven sizes, failed, and the next run was whole.

@@ -7,3 +7,5 @@
 - **Fix:** each batch names the bodies that the run found absent, and has not brought since. The server takes one batch of an account at a time, and refuses it if the account has any of them.
 - **Cost:** a look-up for each message, and a new field in the call. A user who uploads the same message meanwhile costs a second run.
 - **Test:** `TestBugJ2...` (test/clients).
+- **Attack:** with `--alone` on both sides while apart, all mail was still doubled. A side that has not caught up now gives restored mail an identity that its peer would give it too, as for a delivery.
+  So if one side has deleted that again, it goes on the other too, and needs one more run. Restores beside some 50 moves of the account brought each message back once.

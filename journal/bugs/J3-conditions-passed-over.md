@@ -7,3 +7,4 @@
 - **Fix:** all of them count, and a keyword that no message can have is refused. So is an import whose list names no account, which exited with 0.
 - **Cost:** none.
 - **Test:** `TestBugJ3...` (test/clients).
+- **Attack:** read, and its test repeated. Nothing was found.

@@ -7,3 +7,4 @@
 - **Fix:** it reads through to the peer, as a client does, and waits while that is away.
 - **Cost:** calls are made in order, so the later ones wait too.
 - **Test:** `TestBugJ4...` (test/clients).
+- **Attack:** a call for mail that had been deleted and collected held up all later ones for as long as the peer was away. It is dropped again, as it was before.

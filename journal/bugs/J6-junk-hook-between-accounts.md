@@ -7,3 +7,4 @@
 - **Fix:** the session tells the hook which folder it came from. `Deliver-To` is the account that it went to.
 - **Cost:** such a command lists the source's folders once.
 - **Test:** `TestBugJ6...` (test/clients).
+- **Attack:** read, and its test repeated. Nothing was found.

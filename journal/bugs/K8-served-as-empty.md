@@ -11,3 +11,4 @@
 - **Left:** a side whose disk is old still takes such an account's deliveries, as it can't know whether the account is back. They are kept.
 - **Attack:** an import took the mark off, and brought the old UIDVALIDITY back. It is now refused until the account is reopened (`TestBugK8AnImport...` in `merge`).
   An export wrote the account as empty, with exit 0, and `--all` marked it whole. It now fails unless `--pair` asks for what is left (`TestBugK8...ExportsNoEmptyOne`).
+  Some 300 exports beside 39 moves under deliveries each had all acknowledged mail, or failed.

@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -111,6 +112,26 @@ func TestBugJ4TheJunkHookHearsOfMailThatOnlyThePeerCanRead(t *testing.T) {
 	must.Await(t, "the filter has heard of it", func() bool { return heard.Load() == "pills" })
 }
 
+// The call for a message whose space has been reused is still on the disk when the side starts, without its peer.
+func TestBugJ4ACallForMailThatIsGoneHoldsUpNoOtherWhileApart(t *testing.T) {
+	t.Parallel()
+	var heard atomic.Bool
+	filter := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { heard.Store(true) }))
+	t.Cleanup(filter.Close)
+	p := operated(t, fmt.Sprintf("junk.spam_url = %q\n", filter.URL))
+	deliver(t, p.A, "pills")
+	awaitSafe(t, p)
+	must.Succeed(t, p.Stop())
+	must.Succeed(t, os.MkdirAll(p.A.Witness+".junk", 0o700))
+	write(t, p.A.Witness+".junk", "0", `{"Account": "`+user+`", "Calls": [{"Spam": true, "Content": "AQID", "Size": 3}]}`)
+	must.Succeed(t, p.A.Start())
+	must.Succeed(t, p.A.WaitReady(t.Context()))
+	s := login(t, p.A, user)
+	s.do("SELECT INBOX")
+	s.do("MOVE 1 Junk")
+	must.Await(t, "the filter has heard of it", heard.Load)
+}
+
 func TestBugJ6TheJunkHookHearsOfMovesBetweenAccounts(t *testing.T) {
 	t.Parallel()
 	heard := make(chan string, 16)
@@ -140,5 +161,37 @@ func TestBugJ6TheJunkHookHearsOfMovesBetweenAccounts(t *testing.T) {
 		case <-time.After(patience):
 			t.Fatalf("the filter has not heard %q", want)
 		}
+	}
+}
+
+func TestBugJ2MailThatBothSidesRestoreWhileApartComesBackOnce(t *testing.T) {
+	t.Parallel()
+	p, backups := operated(t, ""), t.TempDir()
+	s := login(t, p.A, user)
+	s.do("CREATE Work")
+	for _, folder := range []string{"INBOX", "INBOX", "Work"} {
+		s.append(folder, `\Flagged`, "alike")
+	}
+	s.append("Work", "", "other")
+	awaitSafe(t, p)
+	must.Get(twinbox(t, p.A, "", "backup", backups))(t)
+	for range 2 { // the second time, the first's mail has left tombstones
+		must.Get(twinbox(t, p.A, "", "mail", "expunge", user, "--folder", "INBOX", "--every-message"))(t)
+		login(t, p.A, user).do("DELETE Work")
+		awaitSafe(t, p)
+		must.Succeed(t, p.Stop())
+		for _, s := range p.Servers() {
+			must.Succeed(t, s.Start())
+			must.Await(t, "the side has restored the mail", func() bool {
+				out, _ := twinbox(t, s, "", "restore", "account", "--alone", backups, user)
+				return strings.Contains(out, "4 messages restored")
+			})
+			must.Succeed(t, s.Stop())
+		}
+		must.Succeed(t, p.Start(t.Context()))
+		awaitSafe(t, p)
+		now := converged(t, p, user)
+		expect(t, "INBOX", now["INBOX"].contents(), `alike \Flagged`, `alike \Flagged`)
+		expect(t, "Work", now["Work"].contents(), `alike \Flagged`, "other")
 	}
 }

@@ -258,7 +258,9 @@ func (h *Hook) read(ctx context.Context, c call) ([]byte, error) {
 	var id mailbox.ContentID
 	copy(id[:], c.Content)
 	body, err := h.Replica.Read(ctx, id)
-	if err != nil {
+	if errors.Is(err, replica.ErrApart) && h.Replica.Unused(id) { // the later calls must not wait for a peer that has dropped it too
+		return nil, errors.New("the message has been deleted, and is no longer on this disk")
+	} else if err != nil {
 		return nil, err
 	}
 	defer body.Close()

@@ -142,6 +142,12 @@ func (r *Replica) Inventory(ctx context.Context, account string) (used, lacking 
 	return used, lacking, err
 }
 
+// Unused reports whether it is known that no message has a body.
+func (r *Replica) Unused(id mailbox.ContentID) bool {
+	owners, err := r.opts.Bodies.Owners(id)
+	return err == nil && len(owners) == 0
+}
+
 // UsesAny reports whether a message of an account has one of some bodies.
 func (r *Replica) UsesAny(ctx context.Context, account string, ids []mailbox.ContentID) (uses bool, err error) {
 	var messages []mailbox.ID
