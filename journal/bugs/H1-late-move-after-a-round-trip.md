@@ -7,3 +7,4 @@
 - **Fix:** a move carries those tombstones whole, as it does pinned ones.
 - **Cost:** the other pair keeps them for good too. A new field in a parcel, which an earlier release passes over.
 - **Test:** `TestBugH1...` (`merge`).
+- **Attack:** read, and played by the simulator's moves and late disks. Nothing broke.

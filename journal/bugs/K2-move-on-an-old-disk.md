@@ -8,11 +8,12 @@
   If the move had crossed already, the old disk rescues from its doubted facts when the marked tombstone comes.
   The mark is a fact, so it outlives rebuilds. It bears the stamp of the rebuild before, so a disk that was lost earlier rescues nothing. A replaced machine sends the bodies of what it has moved. The model of moves finds no fault in this rule, in six sets of bounds with millions of states.
   A tombstone that meets a move also keeps the moved fact, and holds on to the body, until the deletion is agreed (`ledger/escape.go`). If the mover's disk is lost first, the deleting side rescues it at the rebuild, and pins the copy.
-  A late disk that had gone on to delete the message takes that copy too. The model, with this rule added, loses no move that has crossed. It does keep a message that the mover had gone on to move back into the deletion's folder, if only the first move had crossed: to the pair that is a change that was lost with its disk.
+  A late disk that had gone on to delete the message takes that copy too. The model, with this rule added, loses no move that has crossed. It does keep a message that the mover had gone on to move back into the deletion's folder, if only the first move had crossed. At the rebuild the pair's records are the same as if there had been no second move, so no rule can do better.
 - **Cost:** those tombstones, and the rescued copies', are kept for good. New fields in a message's fact and record, a change and an account's head.
 - **Test:** `TestBugK2...` and the guard `TestBugZ2...` (`node`); the simulator's `turnUpLate`. Both checkers now demand the rescue.
 - **Attack:** two things broke. A lost disk whose clock had been ahead revived mail that was deleted at a later loss: a moved message now travels with the last rebuild that its disk had seen, which no clock affects.
   And the marks go when an account moves to another pair, so a late disk's move was dropped: the old pair now keeps that message, and its status names it (`TestBugK2AFastClock...`, `TestBugK2AMoveOnALateDisk...` in `merge`).
+  A second attack broke three more. A busy follower's acknowledgement overtook its rescue, and the leader let go of the move: the rescue now goes first, whatever the window (`TestBugK2ARescueBehindAFullWindow...` in `protocol`). That can send more than a window at once.
+  A late disk's deletion spared the rescued copy if it had moved the message again first, as to Trash. And it took a rescued double, if it only retold the drop (`TestBugK2ALateDeletion...`, `TestBugK2ALateTombstone...` in `merge`).
 - **Left:** if the deleting side had collected the body before the move crossed, the mover's disk has the only one. Lost for good in the next round trips, it takes the message with it, as it would have a moment earlier. The pair names it as lost, and a late disk or machine brings it back (`TestBugK2AMoveThatHasCrossedOutlastsItsDiskThough...`, expected to fail).
-  And a rescue that waits behind a full window (over 1,000 changes in one account) can still be on the mover's disk only, once the deletion is agreed. That was read, not shown.
 - **Tried:** keeping deleted bodies until the sides have met, by pausing collection while they are apart and there is room. That cured it, but a side that is alone then frees no space, and three tests that require it failed, S12's among them. It was taken out.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/lab/isolate"
@@ -129,6 +130,53 @@ func TestBugK2AMoveThatWasFollowedByADeletionRevivesNothing(t *testing.T) {
 		if a.Resupply(new(merge.Offering), 1000); a.Messages != 0 {
 			t.Errorf("late=%v: the deleted message is back", late)
 		}
+	}
+}
+
+// Only the first move had crossed. A user who has moved the rescued copy since wants it, whatever the late disk's clock said.
+func TestBugK2ALateDeletionAfterASecondMoveTakesTheRescuedCopy(t *testing.T) {
+	move := func(a *merge.Account, id mailbox.ID, to string) {
+		f, err := a.OpenName("Sent")
+		if err == nil {
+			_, _, err = a.Move(f.Ref(), []mailbox.UID{a.Message(id).UIDIn(f.ID())}, to)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, c := range []struct {
+		via        string
+		movedSince bool
+	}{{"Trash", false}, {mailbox.Inbox, false}, {"Trash", true}} {
+		id := mailbox.ID{1}
+		a, b := movedApart(t, id, 0)
+		a.Discard(id)
+		handOver(b, a)
+		b.Self.Now = b.Self.Now.Add(time.Hour)
+		move(b, id, c.via)
+		b.Discard(id)
+		if a.Resupply(new(merge.Offering), 1000); c.movedSince {
+			a.Self.Side = mailbox.B // as the successor would
+			move(a, id.Rescued(), "Drafts")
+		}
+		changes, _ := b.Outbox(b.Stored, 1000)
+		if a.MergeLate(changes); (a.Survivor(id) != nil) != c.movedSince {
+			t.Errorf("%+v: the account has %d messages", c, a.Messages)
+		}
+	}
+}
+
+// A double that had been moved away and back is rescued in the very folder of its tombstone, and with the same stamps.
+func TestBugK2ALateTombstoneSparesWhatWasRescuedFromIt(t *testing.T) {
+	id, moves := mailbox.ID{1}, [2]mailbox.Stamp{2}
+	tombstone := mailbox.Message{ID: id, Gone: true, Folder: mailbox.InboxID, Moves: moves}
+	a := emptyAccount(1)
+	a.Merge([]merge.Change{
+		{Position: ledger.Position{Epoch: 2, Seq: 1}, Message: &tombstone},
+		{Position: ledger.Position{Epoch: 2, Seq: 2}, Creates: true, Message: &mailbox.Message{ID: id.Rescued(), Folder: mailbox.InboxID, Moves: moves}},
+	})
+	if a.MergeLate([]merge.Change{{Position: ledger.Position{Epoch: 3, Seq: 1}, Message: &tombstone}}); a.Survivor(id) == nil {
+		t.Error("the rescued copy is lost")
 	}
 }
 
