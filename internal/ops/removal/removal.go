@@ -54,6 +54,7 @@ type Keeper struct {
 	peerThinksDue func(context.Context, auth.Removed) (bool, error)
 	peerHasRename func(context.Context, auth.Removed) (bool, error)
 	peerNotes     func(context.Context, auth.Removed) (*auth.Notes, error) // nil if it has not heard
+	peerHasReuse  func(context.Context, auth.Removed) (bool, error)
 	peerClock     func(context.Context, struct{}) (time.Time, error)
 
 	mu      sync.Mutex // held during a pass
@@ -92,8 +93,14 @@ func NewKeeper(n *node.Node, register Register, keep time.Duration, log *slog.Lo
 		}
 		return nil, nil
 	})
+	k.peerHasReuse = replica.Topic(n.Replica, "removal-reuse", func(_ context.Context, r auth.Removed) (bool, error) { return k.hasReuse(r), nil })
 	k.peerClock = replica.Topic(n.Replica, "removal-clock", func(context.Context, struct{}) (time.Time, error) { return time.Now(), nil })
 	return k
+}
+
+// hasReuse reports whether this side knows by now that an account's name has gone to another.
+func (k *Keeper) hasReuse(r auth.Removed) bool {
+	return slices.ContainsFunc(k.register.Removed(), func(ours auth.Removed) bool { return ours.Key == r.Key && !ours.Reused.IsZero() })
 }
 
 func has(all []auth.Removed, r auth.Removed) bool { return index(all, r) >= 0 }
@@ -229,7 +236,7 @@ func (k *Keeper) tend(ctx context.Context, r auth.Removed, mayErase bool) error 
 	return k.register.Erase(ctx, r)
 }
 
-var errUnheard = errors.New("the peer has not heard of it yet")
+var errUnheard = errors.New("one of the sides has not heard of it yet")
 
 // examine brings an account's notes up to date, and empties it if it is erased.
 func (k *Keeper) examine(ctx context.Context, r auth.Removed, mayErase bool) (stray bool, err error) {
@@ -247,6 +254,12 @@ func (k *Keeper) examine(ctx context.Context, r auth.Removed, mayErase bool) (st
 		stray = noteStrayMail(l, r, &notes)
 	}); err != nil {
 		return false, err
+	}
+	// Late mail passes for the old owner's only if neither side knows of a new one.
+	if notes.Late != r.Late && r.Reused.IsZero() {
+		if reused, err := k.peerHasReuse(ctx, r); err != nil || reused || k.hasReuse(r) {
+			return false, cmp.Or(err, errUnheard)
+		}
 	}
 	if r.Seen == 0 && !r.Erased {
 		var theirs time.Time
