@@ -2,16 +2,21 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"errors"
+	"fmt"
 	"os"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
 	"twinbox.dev/twinbox/internal/ops/status"
 	"twinbox.dev/twinbox/internal/support/client"
+	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
 // examine returns the state of the first user's inbox.
@@ -172,6 +177,65 @@ func TestBugO1AReplacedMachineIsNeededUntilBothDisksHaveItsMail(t *testing.T) {
 	old.Kill()
 	p.A.Kill()
 	must.Await(t, "the successor alone can show the mail", func() bool { return inbox(p.B.IMAP, pair.User(0), pair.Password) == 1 })
+}
+
+// Each of these accounts always has a change on its way, and a round trip for each would take too long.
+func TestBugO1AReplacedMachineIsLetGoByABusyPair(t *testing.T) {
+	t.Parallel()
+	const users = 100
+	p := pairtest.Start(t, pair.Options{Users: users})
+	awaitCalm(t, p)
+	p.B.Kill()
+	old := pairtest.CloneB(t, p, "")
+	must.Succeed(t, errors.Join(p.B.Wipe(), os.Remove(p.B.Witness)))
+	start(t, p.B)
+	awaitCalm(t, p)
+	p.Wire.SetDelay(200 * time.Millisecond)
+
+	ctx, stop := context.WithCancel(t.Context())
+	var senders, begun sync.WaitGroup
+	defer senders.Wait()
+	defer stop()
+	for sender := range 2 * users {
+		begun.Add(1)
+		senders.Go(func() {
+			for i, pause := 0, time.Duration(sender)*2*time.Millisecond; sleep.For(ctx, pause); i, pause = i+1, time.Millisecond {
+				if _ = deliver(p.A.LMTP, pair.User(sender%users), fmt.Sprint(sender, " ", i)); i == 0 {
+					begun.Done()
+				}
+			}
+		})
+	}
+	begun.Wait()
+	start(t, old)
+	awaitStatus(t, old, "it may be switched off", func(p status.Pair) bool { return p.Sides[1].HandedOver })
+}
+
+// An empty folder has nothing to hand over, but the disk that belongs there has.
+func TestBugH2AReplacedMachineWithoutItsDiskIsStillNeeded(t *testing.T) {
+	t.Parallel()
+	p := pairtest.Start(t, pair.Options{Config: quickLease})
+	awaitCalm(t, p)
+	pairtest.Part(t, p)
+	must.Succeed(t, deliver(p.B.LMTP, pair.User(0), "only on the old disk"))
+	p.B.Kill()
+	old := pairtest.CloneB(t, p, quickLease)
+	must.Succeed(t, errors.Join(p.B.Wipe(), os.Remove(p.B.Witness), old.Snapshot("disk"), old.Wipe()))
+	p.Wire.Heal()
+	start(t, p.B)
+	awaitCalm(t, p)
+
+	start(t, old)
+	awaitStatus(t, old, "it says what to do", func(p status.Pair) bool {
+		return p.Sides[1].Replaced && !strings.Contains(p.Headline(), "leave it running")
+	})
+	expect(t, old, "status", 2, "^CRITICAL: this machine was replaced as side b.* keep its disk.* mount")
+
+	old.Kill()
+	must.Succeed(t, old.Restore("disk"))
+	start(t, old)
+	awaitStatus(t, old, "it may be switched off", func(p status.Pair) bool { return strings.Contains(p.Headline(), "switch it off") })
+	must.Await(t, "the successor shows the mail", func() bool { return inbox(p.B.IMAP, pair.User(0), pair.Password) == 1 })
 }
 
 func TestMailKeepsItsUIDsOnceThePeerIsDeclaredGone(t *testing.T) {

@@ -13,3 +13,5 @@
   A visit ends with the question whether the host's peer has all that the host has, bodies too. Status says "switch it off" only after a yes, and never if a recovery has lost some of the machine's records: it then says to keep the disk.
   That costs a round trip for each such account at each visit, and new tags in the head, the queue, the log and the bequest. The machine is needed until the pair is linked and has caught up, on this release.
   Tests: `TestBugO1AReplacedMachine...` (`node`, `cmd/twinbox`), `TestBugO1AHandOverAfterALostDisk...` (`node`), `TestBugO1MailThatWasHalfPassedOn...` and `TestBugO1AMachineWhoseMetadata...` (`merge`). See [the check](../checks/attack-late-disks.md).
+- **Attack on the hand-over:** beside 200 accounts that were always busy, on a link of 150 ms, the yes never came, as each account cost a round trip of the 15 s. They are now waited for together, and it came in 1.5 s (`TestBugO1AReplacedMachineIsLetGoByABusyPair`).
+  A damaged, cut or missing outbox loses nothing while the metadata is whole. With both damaged, status says to keep the disk. With both missing it did not: [H2](H2-replaced-machine-without-its-disk.md).

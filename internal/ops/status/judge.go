@@ -100,6 +100,8 @@ func (p *Pair) judgeSide(s Side) {
 		return
 	}
 	switch {
+	case s.Replaced && s.AwaitsDisk:
+		p.note(Critical, replaced+"keep its disk, as its data folder is empty though it has had mail: mount the disk, and start it again to hand that over", s.Side)
 	case s.Replaced && s.Late:
 		p.note(Critical, replaced+"leave it running, as it has yet to hand all its mail to the other side, which may lack some", s.Side)
 	case s.Replaced && s.Backlog.Changes > 0:

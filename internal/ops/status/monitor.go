@@ -184,7 +184,7 @@ func (m *Monitor) Side(withHistory bool) Side {
 		AwaitsDisk: disk.Awaits != 0, Replaced: disk.Replaced, Late: disk.Late != 0, Gaps: m.node.Gaps(), WitnessClear: disk.Clear, PeerGone: disk.PeerGone,
 		MetadataDamaged: m.node.Recovering(), MetadataSetAside: m.node.HasSetAside(), RecordsLost: disk.Gaps.Incomplete,
 		Stored: s.Bodies.Bytes, DiskFull: s.Bodies.Full, Stalled: seconds(m.node.Stalled()),
-		Duplicates: s.Duplicates, HandedOver: s.HandedOver,
+		Duplicates: s.Duplicates, HandedOver: s.HandedOver && disk.Awaits == 0,
 		LostBodies: s.Losses.Lost, DamagedBodies: s.Losses.Damaged, Checking: s.Checking,
 		LossAccounts: len(s.Losses.Accounts), LossNames: someNames(s.Losses.Accounts),
 	}

@@ -474,16 +474,22 @@ func (r *Replica) awaitBothDisks(began *state) error {
 	if _, err := began.link.Calls.Call(ctx, []byte{callRepair}); err != nil { // for the lost bodies that the visitor has brought
 		return err
 	}
+	// A busy account is never done with its later changes. And all are noted first, or each would cost a round trip.
+	due := map[string]uint64{}
 	err := each(ctx, r.store.Dirty, func(q store.Queued) error {
-		a := r.acquire(q.Account)
-		defer a.release()
-		var own uint64
-		return a.whileLinked(ctx, func() bool {
+		return r.Peek(q.Account, func(l *ledger.Ledger) { due[q.Account] = l.Own })
+	})
+	for name, own := range due {
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			break
+		}
+		a := r.acquire(name)
+		err = a.whileLinked(ctx, func() bool {
 			a.Want(false)
-			own = cmp.Or(own, a.Own) // a busy account is never done with its later changes
 			return a.Safe >= own || a.Stored >= own && a.PeerLacks.Messages == 0
 		})
-	})
+		a.release()
+	}
 	return cmp.Or(err, ctx.Err())
 }
 
