@@ -1,6 +1,6 @@
 # Attack on the fixes for late disks (O1's second hand-over, Q1, L5, L6, L16, M7, K10)
 
-By somebody who wrote none of them, but did write the later fixes of O1, K2 and L13 that ran with them. Nobody else has attacked those.
+By somebody who wrote none of them, but did write the later fixes of O1, K2 and L13 that ran with them. Somebody else has since attacked those: see their pages.
 
 ## On real processes
 120 random walks of [replace-a-disk.md](../../docs/runbook/replace-a-disk.md), as a scratch test. Side b was replaced with six messages that only it had, delivered
@@ -28,4 +28,5 @@ As soon as the old machine said `handed_over`, it and one side were killed, and 
 | K10 | Doubted facts beside a tombstone's escape | Held: they hold their bodies under different owners. |
 | L13 | A new owner that is renamed before the old machine boots | Broke, and is [fixed](../bugs/L13-name-reused-while-apart.md) with the rest. |
 
-Not tried: a replaced machine in a fleet with slips, a damaged outbox on it, mixed releases, and `reinstate` in the walk.
+The later attack tried a damaged outbox, and 101206c as the host, the successor and the replaced machine: the mail reached both sides in each mix.
+Not tried: a replaced machine in a fleet with slips, and `reinstate` in the walk.

@@ -44,3 +44,8 @@ Another reader found these, with no decision behind them. Nobody else has read t
 
 The stricter checks found no fault in the old acts. Reading for them, and the new act, found [E3](../bugs/E3-drop-of-the-last-copy.md).
 Its fix needs one new allowance: a double may be rescued if its drop crossed the other copy's deletion, and a move or a twin could have made a side show both.
+
+## Since f42ad72
+- The judge's `unfinished` (K2): the excuse is gone, and nothing takes its place. Stricter.
+- `TestAReplacedMachineOnlyHandsOverItsMail` (O1) waits for `handed_over` in place of `replaced`. As strict: its next line still demands both "was replaced" and "switch it off".
+- Three tests of K2, O1 and L13 have lost their marks as known bugs, and are otherwise the same. Stricter.
