@@ -18,7 +18,7 @@ import (
 // A drop that crosses the other copy's deletion would leave none, so the double is then rescued.
 // Two copies can't each be dropped for the other: the one that is kept has the delivery's own identity, or the lower folder's.
 
-// dropDoublesIn is for a folder that a twin has been poured into.
+// dropDoublesIn is for a folder that a twin has been poured into, or that has got its own mail back.
 func (a *Account) dropDoublesIn(f *ledger.Folder) {
 	for _, m := range a.members(f) {
 		a.dropDoubles(m)

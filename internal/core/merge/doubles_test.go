@@ -229,3 +229,37 @@ func TestBugE1ACopyThatCameByAPassageDropsNoOther(t *testing.T) {
 	remove(r.b)
 	r.endsWithCopies(1)
 }
+
+// Side a pours the copy that is kept out of a twin, and back when it hears that b has renamed that. The double has come there meanwhile.
+// A user who was shown both might delete the first, and b would then drop the other as a retry.
+func TestBugH3AMergeThatIsTakenBackShowsNoDouble(t *testing.T) {
+	for _, doubleCrosses := range []bool{true, false} {
+		r := newRace(t)
+		r.must(r.a.Create("Work", ""))
+		r.must(r.b.Create("Work", ""))
+		r.must(r.b.Delete("Work"))
+		r.must(r.b.Create("Work", ""))
+		handOver(r.b, r.a)
+		r.deliver(r.a, 'x', "Work")
+		r.a.Tree()
+		r.must(r.b.Rename("Work", "Old"))
+		renamed, _ := r.b.Outbox(0, math.MaxInt)
+		_, err := r.b.File(mailbox.ID{'x'}, merge.Mail{}, mailbox.Filing{For: mailbox.Recipient{Detail: "Old"}, Copies: []mailbox.Copy{{Folder: "Old"}}}, mailbox.Quota{})
+		r.must(err)
+		hasBoth := r.a
+		if doubleCrosses {
+			handOver(r.b, r.a)
+			r.a.Tree()
+		} else {
+			hasBoth = r.b
+			handOver(r.a, r.b)
+			r.a.Merge(renamed)
+			r.a.Tree()
+			handOver(r.a, r.b)
+		}
+		if hasBoth.Messages != 1 {
+			t.Errorf("side %v has %d copies", hasBoth.Self.Side, hasBoth.Messages)
+		}
+		r.endsWithCopies(1)
+	}
+}

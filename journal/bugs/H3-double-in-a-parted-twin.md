@@ -1,0 +1,10 @@
+# H3: a merge that was taken back showed a double, and deleting one copy took both
+
+**Fixed.**
+
+- **Showed:** in the simulator, seed 560035800. Side a poured a delivery out of a twin, and back when it heard that b had renamed that. b's copy of the same delivery had come there meanwhile, so a showed both.
+  The user deleted one, b dropped the other as a retry, and the mail was gone.
+- **Cause:** doubles were looked for when a twin was poured, but not when that was undone.
+- **Fix:** both sides look then too.
+- **Cost:** none.
+- **Test:** `TestBugH3...` (`merge`).
