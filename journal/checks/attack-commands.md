@@ -77,3 +77,14 @@ By a fourth person, against promises D32, D33, D35 and D36, with real processes 
 **Tests that were changed,** all for M1. They demanded that days pass while both servers were stopped, which is the bug.
 - `expire_test.go` (node) now lets the pair run through the days, which are 20 s long. It expects the same counts on the same days, and is skipped under the race detector, where it passed.
 - In `core/clock`, "both are restarted" does so within two minutes, and three new cases have longer outages. `TestTheRecordIsBounded` lets the clocks run between its restarts, and bounds the gaps too.
+
+## The third look's fixes, attacked
+By somebody who wrote none of them. Each page has what broke: [M1](../bugs/M1-clock-behind-autoexpunge.md) (a plain restart put expunges off), [L1](../bugs/L1-source-behind.md) (UIDVALIDITYs in no order),
+[J2](../bugs/J2-two-restores-at-once.md) (`--alone` on both sides) and [J4](../bugs/J4-junk-hook-without-the-body.md). The closed connection was [J7](../bugs/J7-import-hid-why-it-failed.md).
+
+**Held,** with real processes:
+- Exports, backups and restores without a pause beside 39 moves of an account that took mail. Three runs failed, and said so; none was short or added mail. Eight restores of 300 messages, each beside a move, left 300.
+- A file system that really filled up, at eleven sizes, under `export`, `export --all` and `backup`, and once under `restore server`. Each run failed or was whole, and the next, with room, was whole.
+- A server whose disk was really full and whose log was blocked: `restore account` and `backup` failed, and status was critical. With room it recovered by itself, the restore was whole, and `verify` said OK.
+
+**Not tried:** autoexpunge after a move or an import (by reading, their mail gets new dates, which the record treats as any), and real processes with wrong clocks.

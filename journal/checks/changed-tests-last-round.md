@@ -49,3 +49,6 @@ Its fix needs one new allowance: a double may be rescued if its drop crossed the
 - The judge's `unfinished` (K2): the excuse is gone, and nothing takes its place. Stricter.
 - `TestAReplacedMachineOnlyHandsOverItsMail` (O1) waits for `handed_over` in place of `replaced`. As strict: its next line still demands both "was replaced" and "switch it off".
 - Three tests of K2, O1 and L13 have lost their marks as known bugs, and are otherwise the same. Stricter.
+- `expire_test.go` (node, M1): the same counts on the same days, but it no longer restarted the servers between them. Looser, and tightened: it does again. No test failed if the clocks' doubts or gaps were not saved; two new ones do. Its tests skip the race detector, and `make test` runs them without it.
+- `core/clock` (M1): "both are restarted" had demanded that an outage of both sides counts, which is the bug. With its three new cases it is as strict, and so is `TestTheRecordIsBounded`.
+- The scripted source of `reimport_doubt_test.go` can now have more folders, and another date. Its answers in the older tests are the same.

@@ -2,8 +2,11 @@ package clock
 
 import (
 	"errors"
+	"reflect"
 	"testing"
 	"time"
+
+	"twinbox.dev/twinbox/internal/core/codec"
 )
 
 const (
@@ -143,5 +146,13 @@ func TestTheRecordIsBounded(t *testing.T) {
 	last := int64(today + (rounds-1)*day)
 	if r := p[0]; max(len(r.Doubts), len(r.Gaps)) > maxDoubts || r.Latest(today+5) < today+200 || r.Latest(last-5) != last-5+200 {
 		t.Errorf("got %v", r)
+	}
+}
+
+func TestAllOfTheRecordIsSaved(t *testing.T) {
+	saved := Record{Doubts: []Doubt{{1, 2}}, Open: 3, Unchecked: 4, Stepped: true, Agreed: 5, Gaps: []Doubt{{6, 7}}}
+	var read Record
+	if err := codec.Decode(codec.Append(nil, &saved), &read); err != nil || !reflect.DeepEqual(read, saved) {
+		t.Errorf("got %v, %v", read, err)
 	}
 }

@@ -170,6 +170,20 @@ func TestBugM1TwoClocksThatAreAheadAlikeFromTheStartTakeNoFreshMail(t *testing.T
 	c.expect("Trash", map[time.Duration]int{140: 1, 169: 1, 171: 0}) // from day 100 on
 }
 
+// The clocks agree after the mail has come, so its date is in no doubt.
+func TestBugM1TheDaysBeforeAnOutageCountAndTheOutageDoesNot(t *testing.T) {
+	skipIfRacing(t)
+	c := &calendar{t: t, account: accountAt(a)}
+	c.on(100, func(r *rig) {
+		r.pair()
+		r.must(r.send(a, c.account, "the contract", 100))
+		c.file(r, "Trash")
+		time.Sleep(10 * calendarDay)
+		r.must(r.sides[a].CompareClocks(r.t.Context()))
+	})
+	c.expect("Trash", map[time.Duration]int{140: 1, 159: 1, 161: 0})
+}
+
 func TestBugL2TheAgeBeginsAgainWhenAParentIsRenamed(t *testing.T) {
 	skipIfRacing(t)
 	for name, linked := range map[string]bool{"the peer knows the folder": true, "it has yet to hear of it": false} {
