@@ -46,6 +46,11 @@ The stricter checks found no fault in the old acts. Reading for them, and the ne
 Its fix needs one new allowance: a double may be rescued if its drop crossed the other copy's deletion, and a move or a twin could have made a side show both.
 
 ## Since f42ad72
+- `moveHalfWay` (B5) demands `ErrUnconfirmed` as well as `ErrMoved`. Stricter: it fails with the fix taken out.
+- The mutation "no COPY between two numbers" has moved with its rule, to `hidden.go`. As strict: its test fails with it.
+- `offerToStaleSide` (K4) calls a new `offerTo` with the same side, text and addresses. No effect.
+- `TestPreparedAnswersAreThoseOfOneMessageAtATime` failed about one run in four with six threads on a loaded machine: a helper that finds no spare core leaves its messages to the session, as it should.
+  The one server whose reads are counted now always has a spare core. Its checks are unchanged. Nobody else has read this.
 - The judge's `unfinished` (K2): the excuse is gone, and nothing takes its place. Stricter.
 - `TestAReplacedMachineOnlyHandsOverItsMail` (O1) waits for `handed_over` in place of `replaced`. As strict: its next line still demands both "was replaced" and "switch it off".
 - Three tests of K2, O1 and L13 have lost their marks as known bugs, and are otherwise the same. Stricter.

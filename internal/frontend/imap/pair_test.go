@@ -15,6 +15,7 @@ import (
 	"twinbox.dev/twinbox/internal/frontend/backend"
 	"twinbox.dev/twinbox/internal/frontend/imap"
 	"twinbox.dev/twinbox/internal/frontend/namespace"
+	"twinbox.dev/twinbox/internal/frontend/share"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
 	"twinbox.dev/twinbox/internal/server/node/nodetest"
 )
@@ -70,6 +71,10 @@ func startPair(t *testing.T, limits imap.Limits) *pair {
 }
 
 func serve(t testing.TB, limits imap.Limits, a, b backend.Store) *pair {
+	return serveSharing(t, limits, share.Limits{}, a, b)
+}
+
+func serveSharing(t testing.TB, limits imap.Limits, shares share.Limits, a, b backend.Store) *pair {
 	certificate, err := tls.LoadX509KeyPair(pairtest.Certificate(t))
 	if err != nil {
 		t.Fatal(err)
@@ -79,7 +84,8 @@ func serve(t testing.TB, limits imap.Limits, a, b backend.Store) *pair {
 	p := &pair{}
 	for i, store := range []backend.Store{a, b} {
 		s := &side{store: store, trust: trust}
-		s.Server = imap.NewServer(imap.Options{Store: store, Auth: passwords{}, Limits: limits, Sharing: sharing, TLS: &tls.Config{Certificates: []tls.Certificate{certificate}}})
+		s.Server = imap.NewServer(imap.Options{Store: store, Auth: passwords{}, Limits: limits, Shares: share.NewPool(shares), Sharing: sharing,
+			TLS: &tls.Config{Certificates: []tls.Certificate{certificate}}})
 		t.Cleanup(func() { s.Close() })
 		l := nodetest.Listen(t)
 		s.address, p.sides[i] = l.Addr().String(), s

@@ -11,6 +11,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/frontend/share"
 	"twinbox.dev/twinbox/internal/lab/awkward"
 	"twinbox.dev/twinbox/internal/server/node/nodetest"
 )
@@ -73,7 +74,9 @@ func TestPreparedAnswersAreThoseOfOneMessageAtATime(t *testing.T) {
 		return serve(t, testLimits(), store, store).sides[0], store
 	}
 	plain, _ := open(func(mailbox.Entry, io.ReaderAt) io.ReaderAt { return nil })
-	quick, quickStore := open(func(_ mailbox.Entry, body io.ReaderAt) io.ReaderAt { return body })
+	// A helper that finds no spare core leaves the rest of its group to the session. This server always has one, whatever the machine's load.
+	quickStore := &skimStore{Store: a, spoil: func(_ mailbox.Entry, body io.ReaderAt) io.ReaderAt { return body }}
+	quick := serveSharing(t, testLimits(), share.Limits{Cores: 1000}, quickStore, quickStore).sides[0]
 	spoilt, _ := open(func(e mailbox.Entry, body io.ReaderAt) io.ReaderAt {
 		return []io.ReaderAt{body, nil, damagedAt{body, e.Size / 3}, damagedAt{body, e.Size - 1}, body, body, buggy{}}[e.UID%7]
 	})
