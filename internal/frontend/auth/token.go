@@ -62,7 +62,7 @@ func (a *Accounts) LoginWithToken(ctx context.Context, remote net.Addr, name, to
 		if err != nil {
 			return Grant{}, err
 		}
-		if strings.ContainsFunc(owner, passesForASCII) {
+		if strings.ContainsFunc(owner, passesForAnother) {
 			return Grant{}, ErrDenied
 		}
 		g := Grant{user: Canonical(owner), from: addressOf(remote), by: byToken}
@@ -75,7 +75,9 @@ func (a *Accounts) LoginWithToken(ctx context.Context, remote net.Addr, name, to
 	})
 }
 
-// passesForASCII is true of İ and the Kelvin sign, which Canonical turns into i and k. To a provider, an address with one is somebody else's.
-func passesForASCII(c rune) bool {
-	return c > unicode.MaxASCII && unicode.ToLower(c) <= unicode.MaxASCII
+// passesForAnother is true of İ, and of the signs for kelvin, ångström and ohm. Canonical turns each
+// into a letter that has another capital. To a provider, an address with one is somebody else's.
+func passesForAnother(c rune) bool {
+	lower := unicode.ToLower(c)
+	return lower != c && unicode.ToUpper(lower) != c
 }
