@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -55,6 +56,9 @@ func (c *call) read(look func() error) error {
 	_, err := c.pass(protocol.ToLook, look)
 	if c.committed && errors.Is(err, backend.ErrUnavailable) || err == nil && slices.ContainsFunc(c.brought, c.r.spoilt) {
 		return backend.ErrUnconfirmed
+	}
+	if c.committed && err != nil && c.ctx.Err() != nil { // the caller has stopped waiting, but its client may still hear the answer
+		return fmt.Errorf("%w: %w", backend.ErrUnconfirmed, err)
 	}
 	return err
 }
