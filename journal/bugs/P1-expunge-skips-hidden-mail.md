@@ -9,3 +9,4 @@
 - **Cost:** one more look at the folder for COPY and UID EXPUNGE. While a folder hides marked mail, copying marked mail from it is refused until an EXPUNGE, or the link.
 - **Test:** `TestBugP1...`, and the guards `TestBugY1...`, `Y2` and `Y5` (`node`).
 - **Attack:** a message that was promoted and then hidden was still passed over by its first UID. UID EXPUNGE and STORE said OK and did nothing, so an undeletion was lost too. That UID now counts as a withdrawn one. See [the check](../checks/attack-front-ends.md).
+  A rescue and then up to four turns of hiding and return, under one session that is not told, broke nothing more (`TestAChangeByAUIDFromLongAgo...`). CLOSE had another way to say OK: [B8](B8-close-of-a-renamed-folder.md).

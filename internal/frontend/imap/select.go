@@ -56,6 +56,7 @@ func (s *session) selectFolder(c command.Select, readOnly bool) (code string, er
 		index.Unseen.And(v.uids)
 	}
 	v.next, v.modSeq, v.complete, v.reported = status.Next, status.ModSeq, status.ModSeq, status.ModSeq
+	v.hasMarked = status.Deleted > 0
 	v.uids.RunOptimize()
 	v.learnKeywords(status.Keywords)
 	s.view = v
@@ -104,7 +105,10 @@ func (s *session) leaveFolder() {
 // closeFolder is CLOSE.
 func (s *session) closeFolder() error {
 	if !s.view.readOnly {
-		if err := s.expungeAll(); err != nil && !errors.Is(err, mailbox.ErrGone) && !errors.Is(err, mailbox.ErrNoRight) { // RFC 4314, section 4
+		switch err := s.expungeAll(); {
+		case errors.Is(err, mailbox.ErrNoRight): // RFC 4314, section 4
+		case errors.Is(err, mailbox.ErrGone) && !s.view.hasMarked: // marked mail may live on, under another name or UIDVALIDITY
+		case err != nil:
 			return err
 		}
 	}
