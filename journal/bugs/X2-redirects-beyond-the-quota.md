@@ -9,3 +9,4 @@
 - **Test:** `TestBugX2...` (test/sieve).
 - **Left:** memos count against no quota. They are small, at most 18 for a delivery, and lapse.
 - **Attack:** with `quota.reply = 552`, ordinary mail bounced because redirects that waited for the relay took the room, and at RCPT even mail that would only be forwarded did. Now nothing bounces while the account's queue holds any.
+  That is now decided in the step that refuses: see [B6](B6-lagging-side-bounces.md).

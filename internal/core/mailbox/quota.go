@@ -1,7 +1,7 @@
 package mailbox
 
 import (
-	"errors"
+	"fmt"
 	"strings"
 )
 
@@ -12,7 +12,8 @@ type Quota struct{ Bytes, Messages int64 }
 type Usage struct {
 	Bytes, Messages int64
 	Names           int64 // bytes in the records of its folders and their names, past ones included
-	Posts           int64 // those of the messages that wait for the relay
+	// Passing says that some of this will go by itself: mail that waits for the relay, is on its way to another account, or is staged by a COPY.
+	Passing bool
 }
 
 // Check returns ErrOverQuota unless more fits beside used. What takes no room always does.
@@ -29,8 +30,24 @@ func (q Quota) ExceededBy(used Usage) bool {
 	return q.Bytes > 0 && used.Bytes > q.Bytes || q.Messages > 0 && used.Messages > q.Messages
 }
 
-// ErrQueueOverQuota defers mail that would only be sent on. It never bounces, as the room is taken by mail that waits for the relay.
-var ErrQueueOverQuota = errors.New("the account is over its quota, with the mail that waits for the relay")
+// ErrFullForNow is ErrOverQuota for a delivery that must not bounce, as mail in transit takes some of the room.
+var ErrFullForNow = fmt.Errorf("%w, with the mail that is in transit", ErrOverQuota)
+
+// Refuse returns the error for a delivery that doesn't fit.
+func (u Usage) Refuse() error {
+	if u.Passing {
+		return ErrFullForNow
+	}
+	return ErrOverQuota
+}
+
+// CheckDelivery is Check for mail that could bounce.
+func (q Quota) CheckDelivery(used, more Usage) error {
+	if q.Check(used, more) != nil {
+		return used.Refuse()
+	}
+	return nil
+}
 
 // A deleted folder and a name that is no longer used keep their records for good, so that no UIDVALIDITY comes back.
 // As a user can't free that room, it is not taken from their mail's: records may take as much again, within these bounds.

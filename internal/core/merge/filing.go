@@ -151,13 +151,11 @@ func (a *Account) checkFiling(quota mailbox.Quota, mail Mail, places []placement
 	}
 	switch used := a.Usage(); {
 	case len(places) > 0:
-		return quota.Check(used, more)
-	case !posts || !quota.ExceededBy(used):
-		return nil
-	case a.Posts > 0:
-		return mailbox.ErrQueueOverQuota
+		return quota.CheckDelivery(used, more)
+	case posts && quota.ExceededBy(used):
+		return used.Refuse()
 	}
-	return mailbox.ErrOverQuota
+	return nil
 }
 
 // spellOrDrop is spell for mail that can't be refused. That matters more than its keywords.

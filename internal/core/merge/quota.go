@@ -7,7 +7,20 @@ import "twinbox.dev/twinbox/internal/core/mailbox"
 // Usage returns what counts against the account's quota.
 func (a *Account) Usage() mailbox.Usage {
 	batched := a.Batched()
-	return mailbox.Usage{Bytes: a.Bytes + a.Surcharge + batched.Bytes, Messages: a.Messages + batched.Messages, Names: a.NameBytes, Posts: a.Posts}
+	return mailbox.Usage{Bytes: a.Bytes + a.Surcharge + batched.Bytes, Messages: a.Messages + batched.Messages, Names: a.NameBytes,
+		Passing: a.Posts > 0 || a.movesOut() || batched.Messages > 0}
+}
+
+// movesOut reports whether a handoff takes room, as that of a MOVE does and that of a COPY doesn't. Such mail is in no folder.
+func (a *Account) movesOut() bool {
+	if a.Handoffs == 0 {
+		return false
+	}
+	elsewhere := a.Messages - a.Posts
+	for _, f := range a.Folders() {
+		elsewhere -= f.Holds
+	}
+	return elsewhere > 0
 }
 
 // checkNames holds every account to the most that a quota allows, as all of these records are read to change one.
@@ -28,7 +41,7 @@ func (a *Account) checkMail(quota mailbox.Quota, mail ...Mail) error {
 		}
 		more.Bytes += mailbox.Charge(m.Size, keywords)
 	}
-	return quota.Check(a.Usage(), more)
+	return quota.CheckDelivery(a.Usage(), more)
 }
 
 // checkKeywords does the same for the keywords that a STORE would add to messages.

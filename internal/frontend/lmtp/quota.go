@@ -32,7 +32,7 @@ func (s *Server) Refusal(account auth.Account, size int64) string {
 		if err != nil {
 			return nil
 		}
-		return account.Limit(s.opts.MaxAccountMessages).Check(used, mailbox.Usage{Bytes: mailbox.Charge(size, 0), Messages: 1})
+		return account.Limit(s.opts.MaxAccountMessages).CheckDelivery(used, mailbox.Usage{Bytes: mailbox.Charge(size, 0), Messages: 1})
 	})
 	if err == nil {
 		return ""
@@ -41,22 +41,27 @@ func (s *Server) Refusal(account auth.Account, size int64) string {
 }
 
 // judgeRoom returns try's error. Before a full account's mail bounces, this side learns the peer's changes and tries
-// again, as the owner may have made room there. Nothing bounces while mail waits for the relay, which takes room too.
+// again, as the owner may have made room there.
 func (s *Server) judgeRoom(key string, try func() error) error {
 	refusal := try()
-	if bounce := s.opts.Quota.Bounce; bounce == nil || !errors.Is(refusal, mailbox.ErrOverQuota) || !bounce() {
+	if !s.mayBounce(refusal) {
 		return refusal
 	}
 	ctx, cancel := context.WithTimeout(s.aborted, bouncePatience)
 	defer cancel()
 	account := s.opts.Store.Open(key)
 	defer account.Close()
-	if used, err := account.Usage(ctx); err != nil || used.Posts > 0 {
+	if _, err := account.Usage(ctx); err != nil {
 		return refusal
 	}
 	// The link may have ended meanwhile, and with it the wait.
-	if refusal = try(); errors.Is(refusal, mailbox.ErrOverQuota) && s.opts.Quota.Bounce() {
+	if refusal = try(); s.mayBounce(refusal) {
 		return errSurelyFull
 	}
 	return refusal
+}
+
+func (s *Server) mayBounce(refusal error) bool {
+	bounce := s.opts.Quota.Bounce
+	return bounce != nil && errors.Is(refusal, mailbox.ErrOverQuota) && !errors.Is(refusal, mailbox.ErrFullForNow) && bounce()
 }

@@ -73,7 +73,7 @@ func outcome(err error) reply {
 		return replyTooBig
 	case err == errSurelyFull:
 		return replyBounceQuota
-	case errors.Is(err, mailbox.ErrOverQuota), errors.Is(err, mailbox.ErrQueueOverQuota):
+	case errors.Is(err, mailbox.ErrOverQuota):
 		return replyOverQuota
 	case errors.Is(err, backend.ErrDiskFull):
 		return replyDiskFull

@@ -11,6 +11,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/frontend/backend"
 	"twinbox.dev/twinbox/internal/frontend/lmtp"
 )
 
@@ -59,5 +60,33 @@ func TestBugB6ASideThatLagsBouncesNothingThatThereIsRoomFor(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// Mail that has been moved to another account counts for a moment longer, and so does a COPY that may yet be refused.
+func TestBugB6RoomThatIsOnlyTakenForAMomentBouncesNothing(t *testing.T) {
+	t.Parallel()
+	for _, atRcpt := range []bool{false, true} {
+		atEachHome(t, fmt.Sprint("a MOVE ", atRcpt), func(r *rig, _ string) {
+			r.must(r.send(b, "ann", "old", 10))
+			u10Do(r, b, "team", "SETACL INBOX ann lrswit")
+			u10Do(r, b, "ann", "MOVE 1 Shared/team/INBOX")
+			if got := offerToBouncingSide(r, "ann", atRcpt); strings.HasPrefix(got, "5") {
+				r.t.Errorf("after its owner had moved its only message away, the account got %q", got)
+			}
+		})
+		atEachHome(t, fmt.Sprint("a COPY ", atRcpt), func(r *rig, account string) {
+			shown, err := r.look(b, account)
+			r.must(err)
+			from, to := r.sides[b].Open(account), r.sides[b].Open("ann")
+			defer from.Close()
+			defer to.Close()
+			copier := from.BeginCopy(shown.Ref, backend.Destination{Account: to, Name: mailbox.Inbox})
+			defer copier.Close()
+			r.must(copier.Add(r.t.Context(), []mailbox.UID{shown.messages[0].UID}))
+			if got := offerToBouncingSide(r, "ann", atRcpt); !strings.HasPrefix(got, "452") {
+				r.t.Errorf("an account with no mail yet got %q", got)
+			}
+		})
 	}
 }
