@@ -8,3 +8,4 @@
 - **Cost:** one more write.
 - **Test:** `TestBugB1...` (`node`).
 - **Left:** POP3 can't tell that a client has what the kernel has taken. A client that must be sure waits for the message before its QUIT.
+- **Attack:** read again; nothing was found.

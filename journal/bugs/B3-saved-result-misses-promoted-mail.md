@@ -7,3 +7,4 @@
 - **Fix:** `$` spells out all that the search found, so such a command gets `NO [EXPUNGEISSUED]`. Hidden mail that is marked `\Deleted` is still expunged or undeleted by it.
 - **Cost:** the client must search again. A lookup for each saved UID that has gone.
 - **Test:** `TestBugB3...` (`node`).
+- **Attack:** the model of two sessions, which uses `$`, with one that hears of things later still and a disk that fills. Nothing broke.

@@ -7,3 +7,4 @@
 - **Fix:** it is always sent, for all UIDs below the folder's UIDNEXT.
 - **Cost:** none.
 - **Test:** `TestBugB4...` (`imap`).
+- **Attack:** read for a UID that is named and later appears, and for a modseq below the horizon. Nothing was found.

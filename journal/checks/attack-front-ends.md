@@ -23,6 +23,13 @@ A story on the fake clock could also stand still for ever, if it paused collecti
 - **A failed read** in mid-message changes no answer, and so no stored summary and no filter's verdict (`TestAFailedReadChangesNoAnswer`).
 - Only read: Q2's fix, BDAT, mixed recipients, CATENATE, MULTIAPPEND, a full disk in mid-command, the rename or deletion of a selected folder, SORT's remembered order, and the relay. There is no REPLACE.
 
+## A second reader
+Found [B7](../bugs/B7-mail-text-in-the-log.md), [B8](../bugs/B8-close-of-a-renamed-folder.md), [B9](../bugs/B9-no-for-a-change-that-was-cut-off.md),
+[B10](../bugs/B10-token-for-a-lookalike.md), and a variant of [B6](../bugs/B6-lagging-side-bounces.md).
+- A form of the model that was not kept added pipelined MULTIAPPEND and CATENATE, to a shared folder too, and a disk that fills in mid-command. Of 64 seeds 58 passed and none failed.
+  One ended on an answer that leaves the outcome open, and in five the fake clock stood still on the outbox's lock, which is now a channel.
+- Only read, with nothing found: BDAT, mixed recipients, IDLE and QRESYNC across a failover, public folders, vacation and the relay, the router, the Postfix services, and the keys behind D40.
+
 ## Promises D37 to D41
 On real servers, with PROXY headers for clients elsewhere. The tests are in `test/accounts/intruder_test.go`, but for D38 and D39, which were run once by hand on a loaded machine.
 
@@ -32,7 +39,7 @@ On real servers, with PROXY headers for clients elsewhere. The tests are in `tes
 | D38 | 30 guessers over the three ports, with five spellings of one name. | 19 verdicts in 15 s. The owner, at another address, was let in at once. |
 | D39 | 15 kinds of oversized or deeply nested commands, scripts and messages, eight connections each. | All refused or answered. Another account's slowest answer took 38 ms, and the peak was 228 MB. The bully was not run: see [N3](../bugs/N3-others-miss-their-100-ms.md). |
 | D40 | TLS 1.2 on the link. | Refused. Impostors, other pairs' keys and rotation were left to their own tests. |
-| D41 | 12 paths without a token; the log at `debug`; the modes in the data folder. | No name, password, key or mail. By reading: a script that makes a folder's name from a message can have that name logged. |
+| D41 | 12 paths without a token; the log at `debug`; the modes in the data folder. | No name, password, key or mail. A script that made a folder's name from a message had that name logged: [B7](../bugs/B7-mail-text-in-the-log.md). |
 
 ## Tests that this attack changed
 `moveHalfWay` (`node`) demanded a bare `ErrMoved`, which was B5. It now demands that error and `ErrUnconfirmed`.

@@ -114,8 +114,10 @@ const (
 // Copy asks for the mail in a folder. If there is no such folder it goes to INBOX.
 type Copy struct {
 	Folder string
-	Use    string // a folder with this special use comes first
-	Create bool
+	// Template is the name as the script spells it, if it has variables. The log gets that, as they may hold words from the mail.
+	Template string
+	Use      string // a folder with this special use comes first
+	Create   bool
 	// Private makes a new folder without its parent's access list, as the peer may have revoked some of that.
 	Private bool
 	Flags   []string

@@ -33,11 +33,15 @@ func (a *arguments) fileInto() command {
 	takeFlags, flags := a.flagsTag()
 	a.tags(takeFlags, a.option("copy", "copy", func() { copies = true }), a.option("create", "mailbox", func() { create = true }),
 		a.option("specialuse", "special-use", func() { use = checked(a, a.text(), specialUse) }))
-	folder := checked(a, a.text(), folderName)
+	name := a.text()
+	folder := checked(a, name, folderName)
 	return func(r *run) {
 		r.accept()
 		r.implicitKeep = r.implicitKeep && copies
 		c := mailbox.Copy{Folder: folder(r), Use: use(r), Create: create, Flags: flags(r)}
+		if name.pieces != nil {
+			c.Template = name.source
+		}
 		if !slices.Contains(mailbox.SpecialUses[:], c.Use) {
 			c.Use = "" // no folder has it, or may be given it
 		}

@@ -1,0 +1,10 @@
+# B7: a folder's name that a script made from a message was logged
+
+**Fixed.**
+
+- **Showed:** `fileinto "Absent/${1}"`, after a match on the subject, put that subject in the log. With `:create` the `delivered` line had it (D41).
+- **Cause:** both lines named the folder after its variables had been put in.
+- **Fix:** they give such a name as the script spells it. A folder that the owner made, and that the script only chose, is named as before.
+- **Cost:** for `fileinto :create` with variables, the `delivered` line doesn't say which folder it was.
+- **Test:** `TestBugB7...` (test/sieve).
+- **Left:** once it exists it is a folder like any other, so the lines for a client's changes in it have its name.
