@@ -60,7 +60,7 @@ With 10,000 or 20,000 mailboxes, five runs of the fixed tree (401, 403, 411, 412
 
 **The checker is wrong in one count.** In 105 it says "2 breaks" where the logs have four: it misses a link that ends before status has called the pair current. So D9's "once for each break" may have held there, and in 155, whose logs were not read.
 It has since been mended: it counts the links in both logs, and any that ends with no fault to explain it breaks D25, whatever the lease. With `-lease 400ms`, `slow-join`'s link of 0.5 or 1 Mbit/s does end by itself (seed 541: 11 times in 49 rounds).
-With the default lease none did (542 and 543). `-doctor`'s lie for D9 is not caught in every record, before or after that change: a round with a break excuses it.
+With the default lease none did (542 and 543). `-doctor`'s lie for D9 was not caught in every record. The judge was blind: a break anywhere in a round excused one new UID for any mail of that round, and mail that had been moved was not judged at all. It now judges each UID by when it changed.
 
 **Not run:** `twinlab scenario`, the simulator's million seeds, `make mutations`, `twinlab bench bully`, the full catch-up, and the costs against 101206c. Nothing after d09dd41 was checked.
 
