@@ -11,5 +11,6 @@
   4. Show it under a new UID. A client that then visits the peer is told that this one is gone too, however high it is. The join can't know that no client did, as the peer has shown the folder. So it can keep neither UID (B6), and issues a third.
 
   Nor can the first withdrawal be left out. The side would have to refuse that FETCH, which makes mbsync skip the message for good, or end each session that asks, for the whole outage.
+  This takes it that a linked side shows a UID before it has the body. Otherwise its listings would wait for all of the account's bodies, however long the backlog.
 - **Cost:** clients fetch that message once more.
 - **Test:** `TestBugY4...` (`node`), which is expected to fail.

@@ -57,3 +57,10 @@ Its fix needs one new allowance: a double may be rescued if its drop crossed the
 - `expire_test.go` (node, M1): the same counts on the same days, but it no longer restarted the servers between them. Looser, and tightened: it does again. No test failed if the clocks' doubts or gaps were not saved; two new ones do. Its tests skip the race detector, and `make test` runs them without it.
 - `core/clock` (M1): "both are restarted" had demanded that an outage of both sides counts, which is the bug. With its three new cases it is as strict, and so is `TestTheRecordIsBounded`.
 - The scripted source of `reimport_doubt_test.go` can now have more folders, and another date. Its answers in the older tests are the same.
+
+- `test/check`'s count of links: sound. It may now excuse more new UIDs, but each link that it adds breaks D25 unless a fault explains it. D9 was blind before and after, to new or moved mail in a round with a break.
+  That is tightened, and `-doctor` has a lie that the old judge missed in three records of three.
+- `TestBugN9...` in `node` lost only its mark, and skips under the race detector. Without drafts it fails in 10 runs of 13. It cuts only after the leader's answer, so the cuts in mid-draft are `protocol`'s.
+- `TestSeeds` demands one more kind of event, and the simulator has drafts in three seeds of four: stricter.
+- `TestAnUpgradeFromTheLastRelease` was wrong to count a rescue as a renumbering, and failed once in 41 runs. The report now counts rescues apart, and `TestARescueIsCountedApartFromARenumbering` shows how narrowly.
+  No other test that limits that count moves mail. Nobody else has read this change.

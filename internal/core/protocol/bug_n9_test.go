@@ -3,7 +3,9 @@ package protocol
 import (
 	"fmt"
 	"reflect"
+	"strings"
 	"testing"
+	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
@@ -166,5 +168,91 @@ func TestRunsThatDoNotFitTheDraftSetTheAccountAside(t *testing.T) {
 		if s.receive(&m); len(s.Side.Aside()) != 1 || s.account.Revision() != revision {
 			t.Errorf("%+v with %+v was taken", m.Runs, m.Draft)
 		}
+	}
+}
+
+// The peer's answers never come. The leader's client is let in once it is plain that they may take very long.
+func TestBugN9TheLeadersClientsDoNotWaitWithoutEndForADraftOrItsVerdict(t *testing.T) {
+	for stage, stuck := range map[string]func(*Message) bool{
+		"draft":   func(m *Message) bool { return m.Draft != nil },
+		"verdict": func(m *Message) bool { return m.Verdict != nil },
+	} {
+		for why, befall := range map[string]func(leader, follower *server){
+			"the follower's disk is slow": func(_, follower *server) { follower.disk.Stalled = timing.Wait },
+			"its own disk is slow":        func(leader, _ *server) { leader.disk.Stalled = timing.Wait },
+			"the follower barely runs":    func(_, follower *server) { follower.now += timing.Interval() * 3 / 2 },
+			"it has taken very long":      nil,
+		} {
+			t.Run(stage+", "+why, func(t *testing.T) {
+				pair := splitBrain(150, true)
+				leader, follower := leaderFirst(pair)
+				exchangeUntil(pair, stuck)
+				call := &Call{Command: new(Command), Need: ToLook}
+				admittedWithin := func(limit time.Duration) (admitted bool) {
+					for end := leader.now + limit; leader.now < end && !admitted; signal(pair, 0, 1) {
+						leader.step(func() { admitted = leader.account.Admit(call, func() {}) })
+						for _, s := range pair {
+							s.now += timing.Glance()
+							if _, ended := s.Tick(s.now, s.disk); ended != nil {
+								t.Fatal(ended)
+							}
+						}
+					}
+					return admitted
+				}
+				if admittedWithin(2 * timing.Lease) {
+					t.Fatal("the client did not wait at all")
+				}
+				limit := timing.longestQueue()
+				if befall != nil {
+					befall(leader, follower)
+					limit = timing.Lease / 2
+				}
+				if !admittedWithin(limit) {
+					t.Errorf("the client is still waiting after %v", limit)
+				}
+			})
+		}
+	}
+}
+
+// Each thing befalls the account after each message of the join, on each side.
+func TestAJoinWithADraftSurvivesWhateverHappensMeanwhile(t *testing.T) {
+	someUIDs := func(a *Account) (uids []mailbox.UID) {
+		for i, e := range inboxOf(a) {
+			if i%3 == 0 {
+				uids = append(uids, e.UID)
+			}
+		}
+		return uids
+	}
+	inbox := func(a *Account) mailbox.Ref { return a.Folder(mailbox.InboxID).Ref() }
+	for name, befall := range map[string]func(*server){
+		"a deletion": func(s *server) { _ = s.account.Remove(inbox(s.account), someUIDs(s.account)) },
+		"long keywords": func(s *server) {
+			_, _ = s.account.Store(inbox(s.account), someUIDs(s.account), mailbox.FlagChange{Flags: []string{strings.Repeat("k", 100), strings.Repeat("l", 100)}})
+		},
+		"a slow disk": func(s *server) { s.lagging = never },
+		"a request for the lead": func(s *server) {
+			s.link.send(&Signal{Kind: Take, Account: "u", Position: s.account.Absorbed})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for at, reached := 1, true; reached; at++ {
+				for side := range 2 {
+					pair := splitBrain(130, true)
+					reached = false
+					join(t, pair, func(s *server, crossed int) [][]byte {
+						if crossed != at || s != pair[side] {
+							return nil
+						}
+						reached = true
+						sent := s.step(func() { befall(s) })
+						signal(pair, side)
+						return sent
+					})
+				}
+			}
+		})
 	}
 }

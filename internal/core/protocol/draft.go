@@ -83,8 +83,17 @@ func spelling(e mailbox.Entry) string {
 	return string(codec.Append(nil, &e))
 }
 
+// worthWaiting reports whether clients should wait for a draft, and then for its verdict. Each round trip waits for both machines, and a draft
+// saves only the link's time. Nor may it take for ever, as it would while our mail comes faster than its facts can cross.
+func (a *Account) worthWaiting() bool {
+	return !a.place.lagging && (a.draftBegan == 0 || a.place.now < a.draftBegan+a.side.longestQueue())
+}
+
 // drafted sends more of the draft, if the report calls for one, and reports whether the join may begin.
 func (a *Account) drafted() bool {
+	if a.urgent && !a.worthWaiting() {
+		return true
+	}
 	few := uint64(a.sizes().undrafted)
 	if a.draft == nil {
 		if !a.setting.Drafts || !a.bothSound() || a.Seq-a.Covered <= few {
@@ -94,6 +103,7 @@ func (a *Account) drafted() bool {
 		if !promotes {
 			return true
 		}
+		a.draftBegan = a.place.now
 		a.draft = &drafting{forecast: forecast, places: map[string]int{}, through: a.Covered, goal: a.Seq, lines: a.Seq - a.Covered}
 	}
 	d := a.draft

@@ -239,6 +239,7 @@ type Signal struct {
 	Ready   bool          // the sender has stored the outcome of the meeting
 	Through bool          // it has joined every account that it had changes for when the link came up
 	Slow    bool          // its disk is
+	Lagging bool          // its disk or its processor has lately held it up, if only for a fraction of a second
 
 	Account                 string
 	Attempt, Term, Position uint64
@@ -256,4 +257,5 @@ func (s *Signal) Code(c *codec.Coder) {
 	codec.Int(c, 8, &s.Term)
 	codec.Int(c, 9, &s.Position)
 	codec.Bool(c, 10, &s.Slow)
+	codec.Bool(c, 27, &s.Lagging)
 }

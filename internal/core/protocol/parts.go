@@ -13,7 +13,8 @@ type parts struct {
 	bookmark   merge.Bookmark
 	unanswered []uint64  // the Numbers of the parts that the peer has yet to take
 	draft      *drafting // nil unless the next verdict has one
-	promoting  bool      // from the end of a draft until its verdict is acknowledged
+	draftBegan Moment
+	promoting  bool // from the end of a draft until its verdict is acknowledged
 
 	// Of the peer's. A report is joined whole, and a verdict is stored as it comes.
 	gathered merge.Gathered

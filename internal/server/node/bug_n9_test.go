@@ -44,3 +44,23 @@ func flapUnderAVerdict(r *rig) {
 	r.rejoin()
 	r.convergeWithin(2)
 }
+
+// A draft takes several round trips, and each would wait for the slow disk.
+func TestBugN9ALongPromotionBesideASlowDiskDelaysNoClientOfTheLeader(t *testing.T) {
+	story(t, func(r *rig) {
+		r.pair()
+		account := accountAt(a)
+		r.part()
+		for i := range 36 { // just enough for a draft
+			r.must(r.send(i%2, account, fmt.Sprint("apart ", i), 10))
+		}
+		for side := range r.sides {
+			r.must(r.read(side, account))
+		}
+		cure := r.stall(1500*time.Millisecond, metadata)
+		r.rejoin()
+		r.promptly("a listing", func() error { return r.current(a, account) })
+		cure()
+		r.convergeWithin(1)
+	})
+}
