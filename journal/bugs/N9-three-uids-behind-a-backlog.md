@@ -23,6 +23,7 @@
 - **Attack:** the wait broke. Beside a follower whose syncs took 0.9 s or 1.5 s, a healthy leader's clients waited 3.6 s and 6 s, where they had waited 0.9 s and 1.5 s. Nor had it any limit.
   `test/check -faults starve` broke D16 in two runs of two, and in neither without drafts.
   Now heartbeats say when a side lags: its disk has stalled for a quarter of a second, or its timer was late by half of that (Signal tag 27). If either side does, or after 15 leases, a client that waits ends the draft, and the join goes on as before drafts.
+  Under `starve` the waits now match those without drafts: up to 2.2 s beside a starved follower, and 3.7 s beside a starved leader, in 2 rounds of 13 over 3 s either way (limit 4).
   Deletions, long keywords and a request for the lead, after each message of a join, broke nothing. Renames, withdrawals and moves in a draft were left to the simulator.
 - **Left:** a link that ends between the leader's promotion and the follower's storing it. That takes the path's queue (a second at 128 kbit/s) and both sides' writes, which do grow with the backlog.
   Entries with over 128 bytes of keywords are not drafted, nor is anything for a peer on 11, nor the rest of a draft that a client has ended. `TestBugN9LinksThatEachEndAtTheVerdictItself...` is expected to fail.
