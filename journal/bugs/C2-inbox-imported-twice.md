@@ -7,3 +7,4 @@
 - **Fix:** a listed root of a private namespace is compared with the inbox in the same way, and left out if it is the same.
 - **Cost:** up to six more commands for each such namespace.
 - **Test:** `TestBugC2...` (test/clients). A repeated import into an account that already has the second copy was not tried.
+- **Attack:** with mboxes, Dovecot lists that root and then calls it unselectable, so every run brought all mail and exited with 1. That one answer now leaves the root out; any other refusal still fails the import.

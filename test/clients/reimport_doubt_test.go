@@ -369,6 +369,8 @@ func TestBugC2AnInboxThatIsListedTwiceIsImportedOnce(t *testing.T) {
 		"Mail":        maildir + "\nnamespace inbox {\nprefix = Mail/\n}\n",
 		"Mail, fs":    maildir + ":LAYOUT=fs\nnamespace inbox {\nprefix = Mail/\n}\n",
 		"Mail, sdbox": "mail_location = sdbox:~/vmail/%u\nnamespace inbox {\nprefix = Mail/\n}\n",
+		"Mail, mbox":  "mail_location = mbox:~/vmail/%u\nnamespace inbox {\nprefix = Mail/\n}\n",
+		"INBOX, mbox": "mail_location = mbox:~/vmail/%u\nnamespace inbox {\nprefix = INBOX/\n}\n",
 		"INBOX":       maildir + "\nnamespace inbox {\nprefix = INBOX/\n}\n",
 	} {
 		t.Run(name, func(t *testing.T) {
