@@ -3,6 +3,7 @@ package moves_test
 import (
 	"encoding/json"
 	"errors"
+	"os"
 	"os/exec"
 	"strings"
 	"testing"
@@ -182,6 +183,22 @@ func TestBugF12OnlyAFreezeWithAnUnbrokenHistoryIsKnownToHaveChangedNothing(t *te
 	}
 }
 
+// refreeze puts the record back to its last freeze, as if the driver had sealed the copy and got no further.
+func (s *scene) refreeze() {
+	raw := must.Get(etcd.NewFromURLs([]string{s.fleet.Endpoint}))(s.t)
+	defer raw.Close()
+	var last directory.Account
+	for revision := must.Get(s.directory.Account(s.ctx, s.account))(s.t).Revision; !last.In(directory.Frozen); revision-- {
+		for _, kv := range must.Get(raw.Get(s.ctx, "/twinbox/1/share/"+fleet.PairName(0)+"/"+s.account, etcd.WithRev(revision)))(s.t).Kvs {
+			s.must(json.Unmarshal(kv.Value, &last))
+		}
+	}
+	must.Get(s.directory.Update(s.ctx, s.account, func(record *directory.Account) error {
+		record.Pair, record.Move = last.Pair, last.Move
+		return nil
+	}))(s.t)
+}
+
 // The driver has sealed the copy and died. The other side must serve it with no help from any server.
 func TestBugF12ASealIsLiftedByTheEndOfItsFreezeAlone(t *testing.T) {
 	s := newScene(t)
@@ -189,23 +206,39 @@ func TestBugF12ASealIsLiftedByTheEndOfItsFreezeAlone(t *testing.T) {
 	old, home := s.fleet.Pairs[0], mailbox.Home(s.account)
 	s.must(s.fleet.Pairs[1].Stop())
 	s.must(old.Servers()[home].Stop())
-
-	raw := must.Get(etcd.NewFromURLs([]string{s.fleet.Endpoint}))(t)
-	defer raw.Close()
-	var last directory.Account
-	for revision := must.Get(s.directory.Account(s.ctx, s.account))(t).Revision; !last.In(directory.Frozen); revision-- {
-		for _, kv := range must.Get(raw.Get(s.ctx, "/twinbox/1/share/"+fleet.PairName(0)+"/"+s.account, etcd.WithRev(revision)))(t).Kvs {
-			s.must(json.Unmarshal(kv.Value, &last))
-		}
-	}
-	must.Get(s.directory.Update(s.ctx, s.account, func(record *directory.Account) error {
-		record.Pair, record.Move = last.Pair, last.Move
-		return nil
-	}))(t)
+	s.refreeze()
 	s.eventually("the account on the side that is left", func() bool {
 		_, err := k8Read(s, old.Servers()[1-home])
 		return err == nil
 	})
+}
+
+// No step of the move is left to take the seal away. A snapshot from before the move, or an earlier release's command, then loses the word that had lifted it.
+func TestBugF12AMoveThatEndsInItsFreezeLeavesNoSealBehind(t *testing.T) {
+	s := newScene(t)
+	s.abandon(1)
+	old := s.fleet.Pairs[0]
+	s.must(old.Stop())
+	s.refreeze()
+	s.run("account", "move", "--assume", s.account, fleet.PairName(0))
+	s.must(old.Start(s.ctx))
+	s.eventually("the end of the seal", func() bool {
+		log, _ := os.ReadFile(old.Servers()[mailbox.Home(s.account)].LogFile)
+		return strings.Contains(string(log), "lifted the seal")
+	})
+	must.Get(s.directory.Update(s.ctx, s.account, func(record *directory.Account) error {
+		record.Stayed = ""
+		return nil
+	}))(t)
+	for _, server := range old.Servers() {
+		s.eventually("the record without that word", func() bool {
+			return !strings.Contains(string(must.Get(os.ReadFile(server.Witness+".share"))(t)), `"stayed":`)
+		})
+		s.eventually("the account", func() bool {
+			_, err := k8Read(s, server)
+			return err == nil
+		})
+	}
 }
 
 func TestBugL7AnErasureReachesTheCopyThatASecondCancelLeft(t *testing.T) {

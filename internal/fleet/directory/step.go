@@ -72,6 +72,7 @@ func (s Step) apply(a *Account, by string) error {
 	case change == [2]Phase{Preparing, Copying}:
 		m.Discard = false // the operator's word was for what To held then
 	case change == [2]Phase{Copying, Frozen}:
+		m.Witnessed = true
 	case change == [2]Phase{Copying, Preparing}:
 		m.Restarted, m.Ready = true, false
 	case change == [2]Phase{Frozen, Freeing}:

@@ -128,7 +128,7 @@ func (t trip) copy(ctx context.Context) error {
 	pack := (*merge.Account).Pack
 	for passes, took := 0, shortPass; err == nil && took >= shortPass && passes < maxPasses; passes++ {
 		began := time.Now()
-		_, err = t.pass(ctx, pack)
+		_, _, err = t.pass(ctx, pack)
 		took, pack = time.Since(began), (*merge.Account).PackAgain
 	}
 	if err == nil {
@@ -168,7 +168,7 @@ func (t *trip) handOver(ctx context.Context) error {
 func (t trip) lastPass(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, freezeLimit)
 	defer cancel()
-	sent, err := t.pass(ctx, (*merge.Account).PackAgain)
+	sent, outlines, err := t.pass(ctx, (*merge.Account).PackAgain)
 	if err != nil {
 		return err
 	}
@@ -179,37 +179,37 @@ func (t trip) lastPass(ctx context.Context) error {
 	if !sent.Matches(copies[0]) || !sent.Matches(copies[1]) {
 		return merge.ErrDiverged
 	}
-	return t.seal(ctx)
+	return t.seal(ctx, outlines)
 }
 
-// pass brings the new pair up to date, and returns what it sent.
-func (t trip) pass(ctx context.Context, pack func(*merge.Account, *merge.Parcel) (*merge.Parcel, []mailbox.ContentID)) (*merge.Parcel, error) {
-	outline, err := t.settleAll(ctx)
+// pass brings the new pair up to date, and returns what it sent, and the outlines of all four servers before that.
+func (t trip) pass(ctx context.Context, pack func(*merge.Account, *merge.Parcel) (*merge.Parcel, []mailbox.ContentID)) (*merge.Parcel, []*merge.Parcel, error) {
+	outlines, err := t.settleAll(ctx)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	var parcel *merge.Parcel
 	var ids []mailbox.ContentID
 	var lost, posts int
 	if err := t.Replica.Survey(ctx, t.Key(), func(a *merge.Account) {
-		parcel, ids = pack(a, outline)
+		parcel, ids = pack(a, outlines[0])
 		lost, posts = len(a.AllLost()), int(a.Posts)
 	}); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if parcel.Sealed() { // a rebuild has only just brought that
-		return nil, errOutdated
+		return nil, nil, errOutdated
 	}
 	if lost > 0 { // they are in no view, so the parcel would drop them in silence
-		return nil, fmt.Errorf("the account has %s that neither side can read: see `twinbox loss`", amount.Count(lost, "message"))
+		return nil, nil, fmt.Errorf("the account has %s that neither side can read: see `twinbox loss`", amount.Count(lost, "message"))
 	}
 	if posts > 0 { // nor are these, and if they travelled, both pairs could send them
-		return nil, fmt.Errorf("the account has %s waiting for the relay", amount.Count(posts, "message"))
+		return nil, nil, fmt.Errorf("the account has %s waiting for the relay", amount.Count(posts, "message"))
 	}
 	var bodies transfer.Bodies
 	defer bodies.Release()
 	if err := bodies.Hold(ctx, t.Replica, ids); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	t.carried.Spare(parcel)
 	err = t.to[0].Call(ctx, "move/mirror", func(w *transfer.Writer) error {
@@ -221,13 +221,12 @@ func (t trip) pass(ctx context.Context, pack func(*merge.Account, *merge.Parcel)
 	if err == nil {
 		t.carried.Note(parcel)
 	}
-	return parcel, err
+	return parcel, outlines, err
 }
 
-// settleAll returns the new pair's outline, once all four servers have this step on disk.
-func (t trip) settleAll(ctx context.Context) (*merge.Parcel, error) {
-	outlines, err := t.settle(ctx, t.to[0], t.to[1], t.from[0], t.from[1])
-	return outlines[0], err
+// settleAll returns the outlines, the new pair's first, once all four servers have this step on disk.
+func (t trip) settleAll(ctx context.Context) ([]*merge.Parcel, error) {
+	return t.settle(ctx, t.to[0], t.to[1], t.from[0], t.from[1])
 }
 
 func (t trip) settle(ctx context.Context, servers ...transfer.Client) ([]*merge.Parcel, error) {

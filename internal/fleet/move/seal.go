@@ -3,11 +3,13 @@ package move
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/fleet/directory"
+	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
 // The old pair may be down, or apart, from the change of owner until the directory is put back to an earlier time.
@@ -20,7 +22,11 @@ import (
 var errOutdated = errors.New("the old pair's copy may be outdated: " + givenAway)
 
 // seal comes when the new pair has all of the account, and returns once both our sides have the seal on disk.
-func (t trip) seal(ctx context.Context) error {
+// It sets none if an earlier release may end the freeze. That would lift no seal, and would serve the copy until it no longer matched.
+func (t trip) seal(ctx context.Context, outlines []*merge.Parcel) error {
+	if !t.Move.Witnessed || slices.ContainsFunc(outlines, func(p *merge.Parcel) bool { return !p.KnowsSeals }) {
+		return nil
+	}
 	return t.Replica.Install(ctx, t.Key(), func(a *merge.Account) error {
 		a.Seal(t.Move.Step)
 		return nil
@@ -51,4 +57,31 @@ func (t trip) unseal(ctx context.Context) error {
 		a.Unseal()
 		return nil
 	})
+}
+
+// liftSeals is unseal for a move that has ended without another step. The directory's word alone would not outlast a restore.
+func (s *Server) liftSeals(ctx context.Context) {
+	for ; ctx.Err() == nil; sleep.For(ctx, retryPause) {
+		s.Replica.Sealed(func(key, freeze string) {
+			record, _ := s.Share.WithKey(key)
+			if record.Move != nil || record.Pair != s.Pair || record.Stayed != freeze || mailbox.Home(key) != s.Side {
+				return
+			}
+			ctx, cancel := context.WithTimeout(ctx, settlePatience)
+			defer cancel()
+			if s.Replica.Install(ctx, key, func(a *merge.Account) error {
+				liftSeal(a, freeze)
+				return nil
+			}) == nil { // or else the sides are apart, and the next round tries again
+				s.Log.Info("lifted the seal of a move that was given up", "account", record.Name)
+			}
+		})
+	}
+}
+
+// liftSeal takes away the seal of a freeze that the account has stayed through, and no other.
+func liftSeal(a *merge.Account, stayed string) {
+	if a.Sealed() == stayed {
+		a.Unseal()
+	}
 }

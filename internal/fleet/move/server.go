@@ -52,6 +52,7 @@ func NewServer(o Options) *Server { return &Server{o, make(chan struct{}, maxCop
 func (s *Server) Run(ctx context.Context) {
 	var work sync.WaitGroup
 	defer work.Wait()
+	work.Go(func() { s.liftSeals(ctx) })
 	type job struct{ account, step string }
 	running := map[job]context.CancelFunc{}
 	for revision := int64(0); ; {
@@ -167,6 +168,7 @@ func (s *Server) serveSettle(ctx context.Context, r transfer.Reader, w *transfer
 	if err := s.Replica.Survey(ctx, c.Account, func(a *merge.Account) { outline = a.Outline() }); err != nil {
 		return err
 	}
+	outline.KnowsSeals = true
 	return w.Record(outline)
 }
 

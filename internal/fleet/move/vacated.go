@@ -56,6 +56,7 @@ func Reopen(ctx context.Context, d *directory.Client, name, owner string) error 
 
 func (t trip) reopen(ctx context.Context) error {
 	if err := t.Replica.Install(ctx, t.Key(), func(a *merge.Account) error {
+		liftSeal(a, t.Stayed) // such an account was never given away, and keeps its numbers
 		a.Reopen()
 		return nil
 	}); err != nil {
