@@ -7,3 +7,4 @@
 - **Fix:** An import and a restore leave out an alias that another account has, so the first line counts, as in a lone pair's file. A server looks at every account that has had the alias.
 - **Cost:** An import holds the directory's aliases in memory.
 - **Test:** `TestBugA1...` in `directory`.
+- **Attack:** Records that an earlier release had imported still shared their alias, and a server took either. It now asks the directory whom routers name, and defers that alias alone while the directory is away (`TestBugA1AnAliasThatTwoRecords...`).

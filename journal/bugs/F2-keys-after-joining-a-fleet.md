@@ -9,4 +9,4 @@
 - **Test:** `TestBugF2...` in `test/fleet` and `directory`; `TestBugZ11...`.
 - **Left:** After an import without the history, an account that the fleet had before, or that a database gives it before the pair starts, has the key and so the rights of a removed one of that name (`TestBugF2AnImportWithNoHistory...`). The pair logs an error at each start. A key that was already given out twice stays so.
 - **Tried:** Keys that no lone pair can have cure `add` only. Imports and a database must keep a name as its key, as that is how a joining pair's accounts find their mail. A refusal by the pair was thought through, and not built: the rights lie in other accounts, which carry them to other pairs when they move, and the two are often one person who was migrated, who could then never be let in again.
-- **Attack:** An `add` between an import without the history and the pair's start reused a key. And even with the history, an account that the fleet already had got a removed one's rights. Both are fixed.
+- **Attack:** An `add` between an import without the history and the pair's start reused a key. And even with the history, an account that the fleet already had got a removed one's rights. Both are fixed. A member who was named while a pair was joining, and added after its start, got another key than the mailbox had, and so no access. That is fixed too (`TestBugF2AMemberWhoWasNamed...`).

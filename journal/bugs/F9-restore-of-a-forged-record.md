@@ -9,3 +9,4 @@
 - **Cost:** Format: `seal/`. An account that an earlier release removed, more than an hour or so ago, needs `account passwd` after its restore, and its members again. Its aliases come back only from a database.
 - **Test:** `TestBugF9...` in `test/fleet` and `directory`; `TestBugX5...`.
 - **Attack:** With no seal the pair could still forge the account's own password, an unused alias, or a former member. That is what the history and the lock end.
+- **Second attack:** A side on 101206c drops the fields that it doesn't know when it notes a removal, so the hash differed, and an honest restore was refused for good. The seal now holds those fields itself (`TestBugF9AnEarlierReleasesNote...`). The way through the history was read, and nothing was found.

@@ -66,6 +66,13 @@ In a first batch two stopped at a mistake of the driver's. It is not in the tree
 | X8 | 400 messages renamed to below a shared folder: two levels down, and to a name that had been deleted. | Held. |
 | X9 | slapd with a limit on searches. | **Broke**: an old password worked. Fixed. |
 | X10 | A mailbox disabled in PostgreSQL, with a member's session open, in a fleet. | Held. |
-| C2 | Prefixes `Mail.` and `A/B/`, an inbox apart from the Maildir, an empty inbox, and mbox. | Held. With mbox and a prefix all mail comes once, but the import exits with 1, as Dovecot lists a root that it won't open. |
+| C2 | Prefixes `Mail.` and `A/B/`, an inbox apart from the Maildir, an empty inbox, and mbox. | With mbox and a prefix all mail came once, but the import exited with 1. Fixed since. |
 
-Restores of etcd were played by writing the old record, and for some by compacting; `etcdutl` is not installed. The new seal of [F12](../bugs/F12-move-discards-new-mail.md) passed 24 moves under load with one side of each pair on 101206c. Nobody else has attacked it, or the new fixes of F2 and F9.
+Restores of etcd were played by writing the old record, and for some by compacting; `etcdutl` is not installed. The new seal of [F12](../bugs/F12-move-discards-new-mail.md) passed 24 moves under load with one side of each pair on 101206c.
+
+## The seal, and the newest fixes
+By a fifth person. **Broke, and fixed:** F12 (twice), L8 (twice), F9, F2 and A1; see their pages. The newest changes for F14, X9 and L3 were read and their tests run, and nothing was found.
+
+Two pairs under load were struck 303 times at a random moment in or just after a freeze: a side of the old pair killed, paused, cut off or given an empty disk, or the directory stopped, and then up to two cancels.
+Each time the side that was left took mail again while the fault lasted: within about 2 s, or the guide's 3 s if the driver had stopped. Every move ended, and the checker passed. Restored backups were only reasoned about.
+The lockout beside 101206c was shown, and its cure checked, with that build's real process. The tree can't build that, so its own test is only of the rule.

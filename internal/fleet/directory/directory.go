@@ -34,7 +34,7 @@ const (
 	memberKey  = root + "member/"  // member, "*", shared mailbox -> nothing
 	publicKey  = root + "key/"     // pair, "/", side -> the public keys that it has announced, one to a line
 	removedKey = root + "removed/" // pair, "/", key -> removal; kept for good. Also the pair's notes on departures: see notePath
-	sealKey    = root + "seal/"    // key -> the hash of the account in its removal, which the pair could rewrite
+	sealKey    = root + "seal/"    // key -> seal of the account in its removal, which the pair could rewrite
 	leftKey    = root + "left/"    // name, " ", key -> departure; kept for good
 	formerKey  = root + "former/"  // name, " ", key -> the pair that has its removal
 	renamedKey = root + "renamed/" // key -> its account's name, if that has ever changed

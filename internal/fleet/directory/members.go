@@ -31,6 +31,22 @@ func (c *Client) noteMembers(ctx context.Context, a Account) error {
 	return nil
 }
 
+// isMember reports whether any shared mailbox has a key among its members.
+func (c *Client) isMember(ctx context.Context, key string) (bool, error) {
+	mailboxes, err := c.names(ctx, memberKey+auth.NameOf(key)+memberMark)
+	if err != nil {
+		return false, err
+	}
+	for _, name := range mailboxes {
+		if a, err := c.Account(ctx, name); err != nil && !errors.Is(err, auth.ErrUnknown) {
+			return false, err
+		} else if slices.Contains(a.Members, key) {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
 // spreadPassword updates the shared mailboxes of a member.
 func (c *Client) spreadPassword(ctx context.Context, key string) error {
 	member := auth.NameOf(key)

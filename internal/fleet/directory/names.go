@@ -27,7 +27,10 @@ func (s *Share) PairOf(name string) string {
 
 // Resolve implements auth.Resolver.
 func (s *Share) Resolve(name string) (auth.Record, error) {
-	a, found := s.WithAddress(name)
+	a, found := s.Account(name)
+	if owners := s.withAlias(name); !found && len(owners) == 1 { // of several, only the directory can pick one
+		a, found = owners[0], true
+	}
 	if !found || a.Pair != s.pair {
 		return auth.Record{}, auth.ErrUnknown
 	}

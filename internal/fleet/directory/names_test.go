@@ -2,6 +2,7 @@ package directory_test
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -386,6 +387,29 @@ func TestBugA1AnAliasIsFoundAfterTheOtherAccountThatHadItHasLostIt(t *testing.T)
 	}
 }
 
+// An earlier release's import left an alias in the record of each line that had it.
+func TestBugA1AnAliasThatTwoRecordsAlreadyHaveGoesWhereRoutersSendIt(t *testing.T) {
+	d, ctx := start(t), t.Context()
+	importText(t, d, "ann:::::::pair=p\nbob:::::::pair=p aliases=info\ncy:::::::pair=p\n")
+	f := follow(t, d, "")
+	f.awaitAnswer(t, "info", nil)
+	for _, name := range []string{"ann", "cy"} {
+		must.Get(d.Update(ctx, name, func(a *directory.Account) error { a.Aliases = []auth.Alias{{Name: "info"}}; return nil }))(t)
+	}
+	add(t, d, "mark", "p")
+	f.awaitAnswer(t, "mark", nil)
+	var r auth.Record
+	must.Eventually(t, func() (err error) {
+		r, err = f.Find("info")
+		return err
+	})
+	if r.Name != "bob" {
+		t.Errorf("the alias leads to %s", r.Name)
+	}
+	d.Stop()
+	f.awaitAnswer(t, "info", auth.ErrBusy)
+}
+
 func TestBugF14ADatabasesAddressThatWaitsForACommandIsDeferredInAFleet(t *testing.T) {
 	d, ctx := start(t), t.Context()
 	must.Succeed(t, d.RemovePair(ctx, "q"))
@@ -400,4 +424,43 @@ func TestBugF14ADatabasesAddressThatWaitsForACommandIsDeferredInAFleet(t *testin
 	}
 	must.Succeed(t, d.Rename(ctx, "ann", "first+last"))
 	f.awaitAnswer(t, "first+last", nil)
+}
+
+// A side that runs an earlier release writes a removal back without the fields that it doesn't know.
+func TestBugF9AnEarlierReleasesNoteIsNotTakenForAForgery(t *testing.T) {
+	d, ctx := start(t), t.Context()
+	add(t, d, "ann", "p")
+	must.Get(d.Update(ctx, "ann", func(a *directory.Account) error {
+		a.Locked, a.FormerIDs, a.LeftOn, a.Stayed = true, []string{"1"}, []string{"q"}, "a freeze"
+		return nil
+	}))(t)
+	must.Succeed(t, d.Remove(ctx, "ann"))
+
+	const path = "/twinbox/1/removed/p/ann"
+	raw := must.Get(etcd.NewFromURLs(d.Config.Endpoints))(t)
+	defer raw.Close()
+	var record map[string]any
+	must.Succeed(t, json.Unmarshal(must.Get(raw.Get(ctx, path))(t).Kvs[0].Value, &record))
+	for _, field := range []string{"locked", "former_ids", "left_on", "stayed"} {
+		delete(record["account"].(map[string]any), field)
+	}
+	must.Get(raw.Put(ctx, path, string(must.Value(json.Marshal(record)))))(t)
+
+	must.Succeed(t, d.Restore(ctx, must.Get(d.Removed(ctx, "ann"))(t)[0], "test"))
+	if a := must.Get(d.Account(ctx, "ann"))(t); !a.Locked || len(a.FormerIDs) != 1 || len(a.LeftOn) != 1 || a.Stayed == "" {
+		t.Errorf("the account has come back as %+v", a)
+	}
+}
+
+func TestBugF2AMemberWhoWasNamedWhileAPairWasJoiningGetsThatKeyLater(t *testing.T) {
+	d, ctx := start(t), t.Context()
+	importText(t, d, "bob:::::::pair=p\n")
+	add(t, d, "team", "p", "ann")
+	raw := must.Get(etcd.NewFromURLs(d.Config.Endpoints))(t)
+	defer raw.Close()
+	must.Get(raw.Delete(ctx, "/twinbox/1/joining/", etcd.WithPrefix()))(t) // as follows the pair's start
+	add(t, d, "ann", "p")
+	add(t, d, "cy", "p")
+	hasKey(t, d, "ann", must.Get(d.Account(ctx, "team"))(t).Members[0])
+	hasKey(t, d, "cy", "cy")
 }

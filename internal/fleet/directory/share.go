@@ -27,8 +27,6 @@ type Share struct {
 	held    map[string]bool     // by name
 	plussed map[string]bool     // the names that have a "+"
 
-	lastLive map[string]int64 // by key, in Unix nanoseconds: when the copy last gave up a record of it. Under the copy's lock.
-
 	silent, probing atomic.Bool // see askUnlessSilent
 }
 
@@ -36,10 +34,12 @@ type Share struct {
 func (c *Client) Share(pair, path string, log *slog.Logger) *Share {
 	s := &Share{pair: pair, aliases: map[string][]string{}, renamed: map[string]string{}, held: map[string]bool{}, plussed: map[string]bool{}}
 	s.copy = c.mirror(shareOf(pair), path, 20*time.Millisecond, s.index, log)
-	s.lastLive = map[string]int64{}
-	s.copy.dropped = func(name, record string) {
-		a, _ := decodeAccount(name, []byte(record), 0) // one that is damaged goes by its name
-		s.lastLive[a.Key()] = time.Now().UnixNano()
+	s.copy.dropped = func(name, record, successor string) {
+		// One that is damaged goes by its name.
+		old, _ := decodeAccount(name, []byte(record), 0)
+		if next, _ := decodeAccount(name, []byte(successor), 0); successor == "" || next.Key() != old.Key() {
+			s.copy.lost[old.Key()] = time.Now().UnixNano()
+		}
 	}
 	// A restore is made in the directory, and passes no admin port.
 	s.copy.added = func(name, record string) {
@@ -97,15 +97,43 @@ func (s *Share) WithAddress(address string) (Account, bool) {
 	if a, found := s.Account(address); found {
 		return a, true
 	}
+	switch owners := s.withAlias(address); len(owners) {
+	case 0:
+		return Account{}, false
+	case 1:
+		return owners[0], true
+	default:
+		return s.routed(address, owners)
+	}
+}
+
+func (s *Share) withAlias(alias string) (owners []Account) {
 	s.copy.mu.RLock()
-	names := s.aliases[address]
+	names := s.aliases[alias]
 	s.copy.mu.RUnlock()
-	for _, name := range slices.Backward(names) {
-		if a, found := s.Account(name); found && a.Record().HasAlias(address) {
+	for _, name := range names {
+		if a, found := s.Account(name); found && a.Record().HasAlias(alias) {
+			owners = append(owners, a)
+		}
+	}
+	return owners
+}
+
+// routed picks among accounts that have one alias, as after an earlier release's import. It picks none while the directory is away.
+func (s *Share) routed(alias string, owners []Account) (Account, bool) {
+	ctx, cancel := context.WithTimeout(context.Background(), askPatience)
+	defer cancel()
+	got, err := s.copy.client.get(ctx, aliasPath(alias))
+	if err != nil {
+		return Account{}, false
+	}
+	for _, a := range owners {
+		if len(got.Kvs) > 0 && a.Name == string(got.Kvs[0].Value) {
 			return a, true
 		}
 	}
-	return Account{}, false
+	// Routers know no better, and all servers must agree.
+	return slices.MinFunc(owners, func(x, y Account) int { return strings.Compare(x.Name, y.Name) }), true
 }
 
 // Run follows the directory until ctx ends.
@@ -137,7 +165,7 @@ func (s *Share) WithKey(key string) (Account, bool) {
 func (s *Share) liveSince(key string, t int64) bool {
 	s.copy.mu.RLock()
 	defer s.copy.mu.RUnlock()
-	return s.lastLive[key] > t
+	return s.copy.lost[key] > t
 }
 
 // Claims implements auth.Claimer. Another pair's account is known only to the directory,
@@ -205,7 +233,7 @@ func (s *Share) Find(name string) (auth.Record, error) {
 		return a.Record().At(name), nil
 	}
 	p, revision, err := s.copy.place(name)
-	if err == nil && p.pair == "" {
+	if err == nil && p.pair == "" && len(s.withAlias(name)) < 2 {
 		return auth.Record{}, auth.ErrUnknown
 	}
 	if p.pair == s.pair { // it has only just come

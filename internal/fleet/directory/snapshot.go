@@ -22,6 +22,8 @@ type snapshot struct {
 	prefix   string // which has the format's number in it
 	revision int64
 	entries  map[string]string
+	// lost says when the copy gave up what it no longer has, in Unix nanoseconds. Only a share fills it, by key.
+	lost map[string]int64
 }
 
 // Code implements codec.Record.
@@ -37,6 +39,18 @@ func (s *snapshot) Code(c *codec.Coder) {
 		s.entries = make(map[string]string, len(pairs)/2)
 		for ; len(pairs) >= 2; pairs = pairs[2:] {
 			s.entries[pairs[0]] = pairs[1]
+		}
+	}
+	var keys []string
+	var times []int64
+	for key, at := range s.lost {
+		keys, times = append(keys, key), append(times, at)
+	}
+	codec.Strings(c, 5, &keys)
+	if codec.Ints(c, 6, &times); c.Decoding() {
+		s.lost = make(map[string]int64, len(keys))
+		for i := range min(len(keys), len(times)) {
+			s.lost[keys[i]] = times[i]
 		}
 	}
 }

@@ -81,7 +81,9 @@ type reading struct {
 func NewKeeper(n *node.Node, register Register, keep time.Duration, log *slog.Logger) *Keeper {
 	k := &Keeper{node: n, register: register, keep: keep, log: log}
 	k.peerThinksDue = replica.Topic(n.Replica, "removal", func(_ context.Context, r auth.Removed) (bool, error) {
-		return k.due(r) && has(register.Removed(), r), nil
+		all := register.Removed()
+		i := index(all, r)
+		return i >= 0 && k.due(r) && k.due(all[i]), nil
 	})
 	k.peerHasRename = replica.Topic(n.Replica, "rename", func(_ context.Context, r auth.Removed) (bool, error) {
 		return has(register.Renamed(), r), nil
@@ -229,11 +231,26 @@ func (k *Keeper) tend(ctx context.Context, r auth.Removed, mayErase bool) error 
 		return nil
 	}
 	// One wrong clock, or one side's shorter keep_removed, erases nothing.
-	if due, err := k.peerThinksDue(ctx, r); err != nil || !due {
+	if due, err := k.peerThinksDue(ctx, r); err != nil {
 		return err
+	} else if !due {
+		return k.restartIfNewToPeer(ctx, r)
 	}
 	r.ErasedBy = "keep_removed"
 	return k.register.Erase(ctx, r)
+}
+
+// restartIfNewToPeer has keep_removed begin again if only the peer knows that the account has been live since it was first seen removed.
+func (k *Keeper) restartIfNewToPeer(ctx context.Context, r auth.Removed) error {
+	theirs, err := k.peerNotes(ctx, r)
+	if err != nil || theirs == nil || theirs.Seen != 0 {
+		return err
+	}
+	r.Seen = 0
+	if _, err = k.examine(ctx, r, false); errors.Is(err, errUnheard) {
+		return nil
+	}
+	return err
 }
 
 var errUnheard = errors.New("one of the sides has not heard of it yet")
