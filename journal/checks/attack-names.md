@@ -73,6 +73,8 @@ Restores of etcd were played by writing the old record, and for some by compacti
 ## The seal, and the newest fixes
 By a fifth person. **Broke, and fixed:** F12 (twice), L8 (twice), F9, F2 and A1; see their pages. The newest changes for F14, X9 and L3 were read and their tests run, and nothing was found.
 
-Two pairs under load were struck 303 times at a random moment in or just after a freeze: a side of the old pair killed, paused, cut off or given an empty disk, or the directory stopped, and then up to two cancels.
-Each time the side that was left took mail again while the fault lasted: within about 2 s, or the guide's 3 s if the driver had stopped. Every move ended, and the checker passed. Restored backups were only reasoned about.
+Two pairs under load were struck 514 times at a random moment in or just after a freeze: a side of the old pair killed, paused, cut off or given an empty disk, or the directory stopped, and then up to two cancels.
+Each time the side that was left took mail again while the fault lasted: within about 2 s, the guide's 3 s if the driver had stopped, and 3.7 s after a restart of the directory. Every move ended.
+The checker passed four runs of six. It takes two pairs for one, and in the other two it objected that the account which stayed saw changes across a cut, which was of the other pair's link. The driver is not in the tree.
+Restored backups were only reasoned about. So was this, which would still lock an account out until `--reopen`: a disk that is lost with a seal that its peer never got, and turns up after a second freeze has failed and the move was cancelled.
 The lockout beside 101206c was shown, and its cure checked, with that build's real process. The tree can't build that, so its own test is only of the rule.

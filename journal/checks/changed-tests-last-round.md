@@ -64,3 +64,6 @@ Its fix needs one new allowance: a double may be rescued if its drop crossed the
 - `TestSeeds` demands one more kind of event, and the simulator has drafts in three seeds of four: stricter.
 - `TestAnUpgradeFromTheLastRelease` was wrong to count a rescue as a renumbering, and failed once in 41 runs. The report now counts rescues apart, and `TestARescueIsCountedApartFromARenumbering` shows how narrowly.
   No other test that limits that count moves mail. Nobody else has read this change.
+
+- `TestBugF12ARestoredDirectoryHasNoOutdatedCopyServed`, `TestBugF9ARemovalWithNoSealRestoresNoForgedPassword` and `TestBugF2ANameAddedBetween...`: stricter. Only their marks have gone.
+- `handoff_test.go` in `node`: stricter. Its gate has the new method, and the MOVE must end as unconfirmed too.
