@@ -14,7 +14,7 @@ By somebody who wrote none of them: U10 N6 U1 P1 U4 I2 I4 I5 R5 P2 M4 U2 U5 U3 X
 - The comparison with Dovecot, before and after.
 - Only read, and their tests repeated: the other ids, and recovery. That forgets a copy's originals, but such a disk serves nobody until its log has crossed, or its peer has been given up.
 
-**Not safe between releases:** 101206c doesn't know the handoff of a COPY, and would file it as a second message. This was read, not run.
+**Not safe between releases:** 101206c doesn't know the handoff of a COPY, and would file it as a second message. This was read, not run. Such a peer is now sent none: see [N6](../bugs/N6-copies-of-copies.md).
 
 ## The tests and checkers that the fixes changed
 | what | verdict |

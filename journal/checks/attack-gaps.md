@@ -41,4 +41,4 @@ By somebody else again, who also wrote the cure for deleted mail in [O9](../bugs
 - **The simulator**, 42,000 fresh seeds with the cure. In 30,000 of them it deleted 1,190 messages again, and no judge objected.
 - **Q3's cost** was measured, and broke a narrow link: [G2](../bugs/G2-a-long-hello.md), fixed.
 - **S10**, on real processes: a side that was resumed with no witness then lost its new witness, its `meta`, both or neither, and was resumed again or not. All 8 ended with all mail.
-- **Only read:** O7, Q4's fix and `PeerCovers`. The last has one hole, which was not tried: if a side's peer is replaced by an empty machine that runs 101206c, the handoffs that are still in its log go to a peer that files them again. Don't replace a machine with the older build.
+- **Only read:** O7, Q4's fix and `PeerCovers`. The last has one hole, which was not tried: if a side's peer is replaced by an empty machine that runs 101206c, the handoffs that are still in its log go to a peer that files them again. That is now closed: see [N6](../bugs/N6-copies-of-copies.md).
