@@ -80,6 +80,8 @@ func openWitness(fsys vfs.FS, path string, atStart *protocol.Witness) (*witness,
 		w.file, err = fsys.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	}
 	if err == nil {
+		// If it had to grow on a disk that has filled up since, every sync would wait.
+		_ = w.file.Preallocate(0, witnessSize+maxWithdrawals*withdrawalSize) // without it, writes find their own room
 		err = disk.SyncDir(fsys, fsys.PathDir(path))
 	}
 	return w, w.explain(err)

@@ -1,0 +1,33 @@
+package store
+
+import (
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/core/protocol"
+	"twinbox.dev/twinbox/internal/lab/must"
+)
+
+func TestBugK9TheWitnessTakesWithdrawalsThoughItsDiskHasFilledUp(t *testing.T) {
+	dir := t.TempDir()
+	if err := syscall.Mount("tmpfs", dir, "tmpfs", 0, "size=1m"); err != nil {
+		t.Skip("it needs to mount a tmpfs:", err)
+	}
+	defer func() { must.Succeed(t, syscall.Unmount(dir, syscall.MNT_DETACH)) }()
+	path := filepath.Join(dir, "witness")
+	w := must.Get(openWitness(vfs.Default, path, nil))(t)
+	defer w.close()
+	must.Succeed(t, w.write(protocol.Witness{Machine: 1}))
+	if os.WriteFile(filepath.Join(dir, "filler"), make([]byte, 2<<20), 0o600) == nil {
+		t.Fatal("the disk is not full")
+	}
+	must.Succeed(t, w.write(protocol.Witness{Machine: 1, Withdrew: make([]merge.Withdrawal, maxWithdrawals), Withdrawals: maxWithdrawals}))
+	if n := len(must.Get(readWitness(vfs.Default, path))(t).Withdrew); n != maxWithdrawals {
+		t.Errorf("it has %d", n)
+	}
+}
