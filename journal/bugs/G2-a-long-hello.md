@@ -7,4 +7,5 @@
 - **Fix:** a side that is alone gives a greeting one more second for each 4 KiB of the longer hello. It serves meanwhile.
 - **Cost:** none for a hello under 4 KiB. A longer one gives a greeting that is stuck that much longer too.
 - **Test:** `TestBugG2...` (`node`).
+- **Attack:** only read, with no finding. Its test fails without the fix.
 - **Limit:** a frame's 64 MiB, by the measured growth at about 1.6 million starts. That was not tried.

@@ -9,4 +9,4 @@
 - **Test:** `TestBugS6...` (two), `TestVerifyMendsWhatTheNextStartWouldFindDamaged`.
 - **Attack:** a body that had rotted unnoticed was still copied with exit 0. The server now checks the bodies in each file that it sends, and notes any damage, so the next backup has the peer's copy.
   That costs one more reading of new mail. Files that an earlier release copied are checked only by `--check`. `TestBugS6ABackupOfABody...`.
-- **A second attack:** a damaged label was copied with exit 0, and the restored server refused to start until that file was deleted. A backup now gets a label of its own (`TestBugS6ABackupDoesNotCopyADamagedLabel`).
+- **A second attack:** a damaged label was copied with exit 0, and the restored server refused to start until that file was deleted. A backup now gets a label of its own (`TestBugS6ABackupDoesNotCopyADamagedLabel`). A third reader found nothing wrong with that.

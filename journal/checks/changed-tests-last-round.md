@@ -51,6 +51,9 @@ Its fix needs one new allowance: a double may be rescued if its drop crossed the
 - `offerToStaleSide` (K4) calls a new `offerTo` with the same side, text and addresses. No effect.
 - `TestPreparedAnswersAreThoseOfOneMessageAtATime` failed about one run in four with six threads on a loaded machine: a helper that finds no spare core leaves its messages to the session, as it should.
   The one server whose reads are counted now always has a spare core. Its checks are unchanged. Nobody else has read this.
+- `TestAFullWitnessFitsInASector` (K9) fills the two new fields, in place of the hashes that have left the sector. As strict: every coded field is set, and the limit is the same.
+- `TestBugK9NoneOfManyUIDs...` has 99 withdrawals in place of 21, and it and `TestBugS3ALogAndAnOutbox...` have lost their marks as known bugs. Stricter.
+- Two tests of O9's revived mail lost their marks, and have them back, as that cure lost mail and was undone. A third came with it and is now marked. Its test in `merge` went with the code.
 - The judge's `unfinished` (K2): the excuse is gone, and nothing takes its place. Stricter.
 - `TestAReplacedMachineOnlyHandsOverItsMail` (O1) waits for `handed_over` in place of `replaced`. As strict: its next line still demands both "was replaced" and "switch it off".
 - Three tests of K2, O1 and L13 have lost their marks as known bugs, and are otherwise the same. Stricter.
