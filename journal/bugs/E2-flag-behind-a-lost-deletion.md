@@ -1,13 +1,15 @@
-# E2: a restored disk's flag change was skipped, though the peer never had it
+# E2: a restored disk's mail or flag change was skipped, though the peer never had it
 
-**Partly fixed.**
+**Partly fixed.** Only a chain of over 64 copies is left.
 
-- **Showed:** simulator seed 410046668. While apart, a sets a flag (line 5 of its log), is backed up, and expunges. Its log crosses through line 9, which is short of the expunge. It is then put back to the backup, and hands line 5 over. The message ended without the flag.
-- **Cause:** `Outbox` leaves out the lines of a message that has since been deleted, as the tombstone will follow. The peer still notes the epoch as heard through line 9, so it skipped line 5.
-- **Fix:** an old disk's or a replaced machine's line that counts as heard still gives its flags to a message that is alive here. Their stamps decide, and a `\Deleted` stays behind a later move.
-  A message that arrived after the old disk's is left alone: it is a repeat, or has been on another pair, which drops the stamps.
-- **Cost:** a read for each such line that has flags.
-- **Test:** `TestBugE2...` in `merge`, which need no seed, and the seed itself in `lab/sim`.
-- **Left:** the line that was left out may be the message's creation. If a client had only deleted it, it rightly stays deleted. But if it was copied first, and the disk is lost when the log has crossed
-  to between its creation and the copy, a backup that holds it doesn't bring it back. `TestBugE2...ForItsCopy` is expected to fail. It was found late, and no fix was built.
-  The peer can't tell such a line from one whose tombstone it has pruned. A lead: send the copy at its original's line, or have the peer note the hole until the deletion comes, and pass that on in a rebuild.
+- **Showed:** simulator seed 410046668. While apart, a sets a flag, is backed up, and expunges. Its log crosses to short of the expunge, and it is put back to the backup. The flag was lost.
+  So was a whole message, if it had come while apart, and was copied and expunged after the backup.
+- **Cause:** `Outbox` leaves out the lines of a message that has since been deleted, as the tombstone will follow. The peer still counts their positions as heard, so it skipped them in the backup.
+- **Fix:** a creation or deletion that is left out crosses as an `Omission`. The peer lists that message until it has it or its tombstone, takes a late disk's lines about it as news, and passes the list on in a rebuild or an inheritance.
+  [N6](N6-copies-of-copies.md)'s chain now keeps originals that were never sent, so that their deletions don't overtake the last copy.
+  A late disk's other lines still give their flags to a message that is alive here, unless that arrived later: it is a repeat, or has been on another pair.
+- **Cost:** a short change and a passing record for each message that is deleted before it has crossed (tags 47, ledger key `g`). A peer of protocol 11 ignores them. A backup brings back mail whose deletion was lost, as it would if nothing had crossed.
+  While an account lists any, a replaced machine hands its lines over again at each visit.
+- **Test:** `TestBugE2...` in `merge`, one of which tries 3,000 random histories, backups and cuts; and the seed in `lab/sim`.
+- **Left:** a message that had never crossed, and was copied and expunged over 64 times in one outage. Its first deletions cross ahead of its last copy, so a disk that is lost between the two leaves a backup from then unheeded (`TestBugE2...VeryLongChainOfCopies`, expected to fail).
+- **Tried:** an omission alone failed the random histories at any chain of two. With no bound on the chain, n copies log n²/2 lines. With a refusal at the bound, which N6 first had, ordinary mail could not be copied in an outage.

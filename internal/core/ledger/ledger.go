@@ -69,6 +69,7 @@ const (
 	doubtedKey   = 'd' // identity -> Message
 	noteKey      = 'o' // kind, name -> note
 	heardKey     = 'k' // epoch -> Position
+	omittedKey   = 'g' // identity -> Omission
 )
 
 // Head is the account's summary.
@@ -83,6 +84,7 @@ type Head struct {
 	// The bodies that this side lacks, and those that the peer last said it does.
 	Lacking, PeerLacks Tally
 	Heard              Heard
+	Omissions          int64 // how many messages are exceptions to that; see omissions.go
 	Bequest            Bequest
 
 	// Mark rises before a view is shown that the peer has not stored. It is live until the peer has absorbed it.
@@ -197,6 +199,7 @@ func (h *Head) Code(c *codec.Coder) {
 	codec.Bool(c, 40, &h.Doubts)
 	codec.Int(c, 41, &h.Offered)
 	codec.Bool(c, 42, &h.Partial)
+	codec.Int(c, 47, &h.Omissions)
 	codec.Bool(c, 60, &h.Filtered)
 	codec.Int(c, 61, &h.Posts)
 	codec.Int(c, 70, &h.Grants)

@@ -1,6 +1,8 @@
 package merge_test
 
 import (
+	"math"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -343,11 +345,124 @@ func TestBugE2AFlagThatWasLeftOutUndoesNothing(t *testing.T) {
 	}
 }
 
-// The backup has mail that had not crossed. It is then copied and expunged, and the log crosses as far as the line before the copy.
-func TestBugE2AnOldDiskHandsOverMailThatWasLeftOutForItsCopy(t *testing.T) {
+// One message is copied, moved and deleted at random, but never its last copy. Then the disk is lost when some of its log has crossed,
+// and a backup from any earlier time turns up. That leaves the pair a copy, and adds none if all had crossed.
+func TestBugE2ABackupAndAnyPartOfTheLogLeaveACopy(t *testing.T) {
+	folders := []string{"Trash", "Sent", "Junk"}
+	for seed := range uint64(3000) {
+		r, random := newRace(t), rand.New(rand.NewPCG(seed, 0))
+		_, _, err := r.a.Add("Trash", merge.Mail{}, mailbox.Quota{})
+		r.must(err)
+		var backups [][]merge.Change
+		for range 30 {
+			exported := r.a.Exported
+			backup, _ := r.a.Outbox(0, math.MaxInt)
+			backups, r.a.Exported = append(backups, backup), exported
+			f, err := r.a.OpenName(folders[random.IntN(len(folders))])
+			r.must(err)
+			var uids []mailbox.UID
+			if all := r.a.Entries(f, 0, mailbox.MaxUID); len(all) > 0 {
+				uids = append(uids, all[random.IntN(len(all))].UID)
+			}
+			switch n, to := random.IntN(10), folders[random.IntN(len(folders))]; {
+			case n < 3:
+				_, _, err = r.a.Copy(f.Ref(), uids, to, mailbox.Quota{})
+			case n < 9 && r.a.Messages > 1:
+				err = r.a.Remove(f.Ref(), uids)
+			case n == 9:
+				_, _, err = r.a.Move(f.Ref(), uids, to)
+			}
+			r.must(err)
+		}
+		crossed, through := r.a.Outbox(0, 1+random.IntN(int(r.a.Own)))
+		host := r.b
+		if host.Merge(crossed); random.IntN(2) == 0 { // it has been rebuilt from its peer since
+			host = emptyAccount(3)
+			r.b.Resupply(new(merge.Offering), math.MaxInt)
+			handOver(r.b, host)
+		}
+		host.Trim(host.Seq, 0)
+		successor := emptyAccount(4)
+		host.Retell()
+		handOver(host, successor)
+		if backup := backups[random.IntN(len(backups))]; random.IntN(2) == 0 {
+			host.MergeLate(backup)
+		} else {
+			host.Inherit(backup)
+			if handOver(host, successor); successor.Messages != host.Messages || successor.Omissions != host.Omissions {
+				t.Fatalf("seed %d: the replaced machine's successor differs from its host", seed)
+			}
+		}
+		if host.Messages == 0 {
+			t.Fatalf("seed %d: the pair lacks mail that the backup has", seed)
+		}
+		if through >= r.a.Own && (host.Messages != r.a.Messages || host.Omissions != 0) {
+			t.Fatalf("seed %d: %d copies of %d, and %d omissions, though all had crossed", seed, host.Messages, r.a.Messages, host.Omissions)
+		}
+	}
+}
+
+// copyToAndFro copies a's message from one folder to the other and expunges it, so many times.
+func (r race) copyToAndFro(times int) {
+	folders := []string{"Trash", "Sent"}
+	for i := range times {
+		ref, uids := r.sole(folders[i%2])
+		_, _, err := r.a.Copy(ref, uids, folders[(i+1)%2], mailbox.Quota{})
+		r.must(err)
+		r.must(r.a.Remove(ref, uids))
+	}
+}
+
+// A backup's mail is taken once. Neither it nor the original that it had expunged comes back when it turns up again.
+func TestBugE2MailThatWasLeftOutComesOnlyOnce(t *testing.T) {
+	r := newRace(t)
+	_, _, err := r.a.Add("Trash", merge.Mail{}, mailbox.Quota{})
+	r.must(err)
+	handOver(r.a, r.b)
+	r.copyToAndFro(1)
+	backup, _ := r.a.Outbox(0, math.MaxInt)
+	ref, uids := r.sole("Sent")
+	_, _, err = r.a.Copy(ref, uids, "Junk", mailbox.Quota{})
+	r.must(err)
+	r.must(r.a.Remove(ref, uids))
+	crossed, _ := r.a.Outbox(r.a.Stored, 2)
+	r.b.Merge(crossed)
+	r.b.MergeLate(backup)
+	f, err := r.b.OpenName("Sent")
+	if r.must(err); f.Holds != 1 || r.b.Messages != 1 {
+		t.Fatalf("the pair has %d copies, %d of them where the backup has its one", r.b.Messages, f.Holds)
+	}
+	r.must(r.b.Delete("Sent"))
+	r.b.Tree()
+	r.b.Trim(r.b.Seq, 0)
+	if r.b.MergeLate(backup); r.b.Messages != 0 {
+		t.Error("the deleted mail is back")
+	}
+}
+
+// So long a chain stops logging its oldest deletions again, which then cross ahead of the last copy.
+func TestBugE2ABackupFromBeforeAVeryLongChainOfCopies(t *testing.T) {
 	if isolate.KnownBug(t) {
 		return
 	}
+	r := newRace(t)
+	_, _, err := r.a.Add("Trash", merge.Mail{}, mailbox.Quota{})
+	r.must(err)
+	backup, _ := r.a.Outbox(0, math.MaxInt)
+	r.a.Exported = 0
+	r.copyToAndFro(70)
+	for through := uint64(0); r.b.Message(backup[0].Message.ID) == nil; {
+		var changes []merge.Change
+		changes, through = r.a.Outbox(through, 1)
+		r.b.Merge(changes)
+	}
+	if r.b.MergeLate(backup); r.b.Messages == 0 {
+		t.Error("the pair lacks mail that the backup has")
+	}
+}
+
+// The backup has mail that had not crossed. It is then copied and expunged, and the log crosses as far as the line before the copy.
+func TestBugE2AnOldDiskHandsOverMailThatWasLeftOutForItsCopy(t *testing.T) {
 	r := newRace(t)
 	r.deliver(r.a, 'x', "")
 	backup, _ := r.a.Outbox(0, 1000)
@@ -358,7 +473,11 @@ func TestBugE2AnOldDiskHandsOverMailThatWasLeftOutForItsCopy(t *testing.T) {
 	r.must(r.a.Remove(ref, uids))
 	crossed, _ := r.a.Outbox(0, 1)
 	r.b.Merge(crossed)
-	if r.b.MergeLate(backup); r.b.Messages != 1 {
+	last := backup[len(backup)-1].Position
+	if r.b.HasAllThrough(last) {
+		t.Error("a replaced machine would be told that it needn't hand its lines over again")
+	}
+	if r.b.MergeLate(backup); r.b.Messages != 1 || !r.b.HasAllThrough(last) {
 		t.Error("the pair lacks mail that the backup has")
 	}
 }

@@ -13,6 +13,7 @@ import (
 //
 //   - A deletion crosses only at its own line, behind any copy that was made first.
 //   - A copy that is deleted before it has crossed never does. So copying it logs the deletions of its originals again.
+//   - A creation or a deletion that is left out crosses as an omission, so that a backup can still bring it.
 //   - A script's line takes all scripts along.
 //
 // handoff.go has the rule for two accounts, whose logs cross separately.
@@ -22,22 +23,33 @@ const maxOriginals = 64
 
 // checkChain refuses to copy a message that ends so long a chain of copies, until the peer has stored it.
 func (a *Account) checkChain(id mailbox.ID) error {
-	if len(a.originalsOf(id)) >= maxOriginals {
+	if len(slices.DeleteFunc(a.originalsOf(id), a.neverSent)) >= maxOriginals {
 		return mailbox.ErrManyCopies
 	}
 	return nil
 }
 
-// originalsOf returns the messages that the peer may have in place of a copy. One that was deleted before it was sent is never among them.
+// originalsOf returns the messages that the peer, or a backup, may have in place of a copy.
+// If they are too many, it leaves out the oldest of those that the peer can't have.
 func (a *Account) originalsOf(id mailbox.ID) []mailbox.ID {
 	m := a.Message(id)
 	if m == nil || m.Origin <= a.Stored {
 		return nil
 	}
+	excess := len(m.Originals) + 1 - maxOriginals
 	return slices.DeleteFunc(slices.Clone(m.Originals), func(id mailbox.ID) bool {
-		o := a.Message(id)
-		return o != nil && o.Gone && o.Origin > a.Exported && o.ID == a.idAt(o.Origin)
+		if excess <= 0 || !a.neverSent(id) {
+			return false
+		}
+		excess--
+		return true
 	})
+}
+
+// neverSent reports whether a message was deleted before it was sent.
+func (a *Account) neverSent(id mailbox.ID) bool {
+	m := a.Message(id)
+	return m != nil && m.Gone && m.Origin > a.Exported && m.ID == a.idAt(m.Origin)
 }
 
 // derivation is an original, and a message that has just been made from it.
@@ -65,6 +77,18 @@ func (a *Account) keepOrder(all []derivation) {
 			a.recordFolder(fact, ours)
 		}
 	}
+}
+
+// inSteadOf returns what crosses for a line whose message is deleted by a later one.
+func inSteadOf(line *ledger.Change, m *ledger.Message) (ch Change, needed bool) {
+	ch = Change{Position: line.Position, Moving: line.Moving}
+	switch {
+	case line.Creates || line.Deletes && line.From != 0: // any other only retells a tombstone
+		ch.Omits = &ledger.Omission{Message: m.ID, Deletes: line.Deletes}
+	case line.Moves && line.From != line.To:
+		ch.Passage = &Passage{m.ID, line.From, line.To, m.Moves}
+	}
+	return ch, ch.Omits != nil || ch.Passage != nil
 }
 
 // Passage is the move of a message that has been deleted since, by a change that is still to come.

@@ -431,7 +431,7 @@ func (r *Replica) host(v *peer.Visit) {
 		case b.ends:
 			taken = r.awaitBothDisks(began) == nil
 		case b.taken != nil:
-			r.nudge(b.account, func(a *account) { taken = a.Health() == merge.Sound && a.HasHeard(*b.taken) })
+			r.nudge(b.account, func(a *account) { taken = a.Health() == merge.Sound && a.HasAllThrough(*b.taken) })
 		case len(b.offer) == 0:
 			taken, err = r.inherit(v, b)
 		case r.isSound(b.account):

@@ -1,0 +1,57 @@
+package ledger
+
+import (
+	"twinbox.dev/twinbox/internal/core/codec"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+)
+
+// The lines of a message are left out of the stream if its deletion is to follow, and their positions count as heard.
+// But the sender's disk may be lost first, with the copy that a client made of it. So the receiver lists such a message
+// until it has the deletion, or the message that it lacked, and until then a late disk's lines about it are news.
+
+// Omission stands for a line that was left out.
+type Omission struct {
+	Message mailbox.ID
+	Deletes bool // the line was an earlier one for its deletion, and not its creation
+}
+
+// Code implements codec.Record.
+func (o *Omission) Code(c *codec.Coder) {
+	codec.Array(c, 1, o.Message[:])
+	codec.Bool(c, 2, &o.Deletes)
+}
+
+// Omitted reports whether a message is listed.
+func (l *Ledger) Omitted(id mailbox.ID) bool {
+	return l.Omissions > 0 && l.kv.Get(l.listKey(omittedKey, id)) != nil
+}
+
+// HasAllThrough is HasHeard for a line and all before it, of which none may have been left out.
+func (l *Ledger) HasAllThrough(p Position) bool { return l.HasHeard(p) && l.Omissions == 0 }
+
+// NoteOmission lists a message, unless the facts have what its line would have brought.
+func (l *Ledger) NoteOmission(o Omission) {
+	if m := l.Message(o.Message); (m == nil || o.Deletes && !m.Gone) && !l.Omitted(o.Message) {
+		l.set(l.listKey(omittedKey, o.Message), &o)
+		l.Omissions++
+	}
+}
+
+func (l *Ledger) dropOmission(id mailbox.ID) {
+	if l.Omitted(id) {
+		l.kv.Delete(l.listKey(omittedKey, id))
+		l.Omissions--
+	}
+}
+
+// AllOmissions returns the whole list.
+func (l *Ledger) AllOmissions() (all []Omission) {
+	if l.Omissions == 0 {
+		return nil
+	}
+	l.scan(l.key(omittedKey), 0, func(key, value []byte) bool {
+		all = append(all, Omission{})
+		return l.decode(key, value, &all[len(all)-1])
+	})
+	return all
+}
