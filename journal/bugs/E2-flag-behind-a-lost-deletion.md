@@ -11,5 +11,6 @@
 - **Cost:** a short change and a passing record for each message that is deleted before it has crossed (tags 47, ledger key `g`). A peer of protocol 11 ignores them. A backup brings back mail whose deletion was lost, as it would if nothing had crossed.
   While an account lists any, a replaced machine hands its lines over again at each visit.
 - **Test:** `TestBugE2...` in `merge`, one of which tries 3,000 random histories, backups and cuts; and the seed in `lab/sim`.
+- **Attack:** a `\Deleted` that was left out was given to the message in whatever folder a crossing move had put it. It now stays with its folder.
 - **Left:** a message that had never crossed, and was copied and expunged over 64 times in one outage. Its first deletions cross ahead of its last copy, so a disk that is lost between the two leaves a backup from then unheeded (`TestBugE2...VeryLongChainOfCopies`, expected to fail).
 - **Tried:** an omission alone failed the random histories at any chain of two. With no bound on the chain, n copies log n²/2 lines. With a refusal at the bound, which N6 first had, ordinary mail could not be copied in an outage.

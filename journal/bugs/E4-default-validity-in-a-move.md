@@ -7,3 +7,4 @@
 - **Fix:** in an account that a move has brought, a default folder's untouched view gives way to the peer's, as it does to an import's.
 - **Cost:** none.
 - **Test:** `TestBugE4...` in `merge`, and the seed in `lab/sim`.
+- **Attack:** nothing was found, by reading only. A view that clients have seen is kept until the peer has absorbed it, and the peer's UIDVALIDITY is then no lower.

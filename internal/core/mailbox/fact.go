@@ -39,6 +39,7 @@ type Message struct {
 	// StandsFor is the identity of its delivery, if it is a script's copy of mail for user+Folder@. A side with no script files that mail under it.
 	StandsFor ID
 	// MaybeMoved says that a client may have moved it, whatever Moves says: it came with its account from another pair, or to its folder by a passage.
+	// It is also set in a double that has stayed because the other copy had no body.
 	MaybeMoved bool
 	// DroppedFor is set in the tombstone of a delivery's double. It names the copy that was alive, and was kept in its place.
 	DroppedFor ID

@@ -28,21 +28,40 @@ func (a *Account) dropDoublesIn(f *ledger.Folder) {
 // dropDoubles drops those of a message that has come to its folder, or been deleted there.
 func (a *Account) dropDoubles(kept *ledger.Message) {
 	id := cmp.Or(kept.Repeats, kept.ID)
-	// After the retry window, the same mail is new mail.
-	if !asFiled(kept) || a.Delivered(id) != kept {
+	if !asFiled(kept) || a.Delivered(id) != kept && (kept.Gone || !a.mayMeetLate()) {
 		return
 	}
-	a.dropDouble(a.Delivered(id.CopiedTo(kept.Folder)), kept)
+	a.dropDouble(a.retryOf(kept, id.CopiedTo(kept.Folder)), kept)
 	// A tombstone may be older than the twin, and a copy that was poured may be the double itself.
 	if kept.Gone || kept.Moved != 0 || kept.Folder == mailbox.InboxID {
 		return
 	}
 	for twin := a.Folder(firstFolderID(a.Folder(kept.Folder).Fact.Name)); twin.Fact.Name != ""; twin = a.Folder(twin.ID() + 1) {
 		if twin.Fact.Merged != 0 && twin.Fact.LastRename() == 0 && twin.ID() > kept.Folder {
-			a.dropDouble(a.Delivered(id.Beside(kept.Folder, twin.ID())), kept)
-			a.dropDouble(a.Delivered(id.CopiedTo(twin.ID())), kept)
+			a.dropDouble(a.retryOf(kept, id.Beside(kept.Folder, twin.ID())), kept)
+			a.dropDouble(a.retryOf(kept, id.CopiedTo(twin.ID())), kept)
 		}
 	}
+}
+
+// mayMeetLate reports whether this side may have filed mail that the peer knew nothing of.
+func (a *Account) mayMeetLate() bool { return a.Own > a.Covered && !a.Rebuilding }
+
+// retryOf returns the message that another attempt at kept's delivery has made under an identity, or nil.
+// After the retry window the same mail is new mail. But two attempts may meet after any time: each side has then filed one while apart, at about the same date.
+func (a *Account) retryOf(kept *ledger.Message, id mailbox.ID) *ledger.Message {
+	if m := a.Delivered(id); m != nil && a.Delivered(cmp.Or(kept.Repeats, kept.ID)) == kept {
+		return m
+	}
+	if kept.Gone || !a.mayMeetLate() {
+		return nil
+	}
+	m := cmp.Or(a.Repeat(id), a.Message(id))
+	if m == nil || m.Arrived.Side() == kept.Arrived.Side() || max(m.Origin, kept.Origin) <= a.Covered ||
+		max(m.Date-kept.Date, kept.Date-m.Date) >= int64(a.Self.RetryWindow) {
+		return nil
+	}
+	return m
 }
 
 // dropIfDouble is for a script's copy that has come from the peer.
@@ -50,7 +69,7 @@ func (a *Account) dropIfDouble(m *ledger.Message) {
 	if m.StandsFor == (mailbox.ID{}) {
 		return
 	}
-	if kept := a.Delivered(m.StandsFor); kept != nil {
+	if kept := cmp.Or(a.Delivered(m.StandsFor), a.Repeat(m.StandsFor), a.Message(m.StandsFor)); kept != nil {
 		a.dropDoubles(kept)
 	}
 }
@@ -66,7 +85,13 @@ func (a *Account) dropDouble(double, kept *ledger.Message) {
 		return
 	}
 	filedHere := double.Arrived.Side() == a.Self.Side
-	if kept.Lost() || kept.Gone && !filedHere {
+	if kept.Gone && !filedHere {
+		return
+	}
+	if kept.Lost() { // both are shown if it is repaired, and a user may then delete it for the double
+		spared := double.Message
+		spared.MaybeMoved = true
+		a.recordMessage(spared, false, ours)
 		return
 	}
 	if !filedHere { // the peer may have only the double yet; see order.go
@@ -94,10 +119,10 @@ func (a *Account) isLastCopy(double mailbox.Message, droppedFor mailbox.ID) bool
 	if kept == nil || !kept.Gone {
 		return false
 	}
-	// If both are as they were filed, in one folder, we never showed both. The double came after the deletion, as any retry may.
+	// If both are as they were filed, in one folder and within the retry window, we never showed both. The double came after the deletion, as any retry may.
 	id := cmp.Or(kept.Repeats, kept.ID)
 	return !asFiled(kept) || !asFiled(&ledger.Message{Message: double}) || a.Delivered(id) != kept ||
-		cmp.Or(double.Repeats, double.ID) != id.CopiedTo(kept.Folder)
+		a.Delivered(id.CopiedTo(kept.Folder)) != a.Message(double.ID)
 }
 
 // postponeDrops logs again the drops since a line, so that they cross behind the copies that have been passed on for them.

@@ -5,6 +5,7 @@ import (
 	"math"
 	"testing"
 
+	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
 )
@@ -262,4 +263,72 @@ func TestBugH3AMergeThatIsTakenBackShowsNoDouble(t *testing.T) {
 		}
 		r.endsWithCopies(1)
 	}
+}
+
+// pass lets so many retry windows go by on one side.
+func pass(on *merge.Account, windows ledger.Age) { on.Self.Age += windows * on.Self.RetryWindow }
+
+func TestBugE5ADoubleIsDroppedAfterALongOutage(t *testing.T) {
+	for _, bWasDown := range []bool{false, true} {
+		eachDouble(t, func(r race, _ string) {
+			if pass(r.a, 3); !bWasDown {
+				pass(r.b, 3)
+			}
+			r.endsWithCopies(1)
+		})
+	}
+}
+
+// The same mail that comes over a retry window later is new mail. So it is if only a wrong clock says otherwise.
+func TestBugE5ARepeatIsNoDouble(t *testing.T) {
+	for _, linked := range []bool{false, true} {
+		r := newRace(t)
+		r.deliver(r.a, 'x', "Junk")
+		mail := merge.Mail{Date: int64(3 * r.a.Self.RetryWindow)}
+		if linked {
+			handOver(r.a, r.b)
+			r.a.Trim(r.a.Seq, 0)
+			mail.Date = 0
+		}
+		pass(r.a, 3)
+		pass(r.b, 3)
+		_, err := r.b.File(mailbox.ID{'x'}, mail, mailbox.Filing{For: mailbox.Recipient{Detail: "Junk"}, Copies: []mailbox.Copy{{Folder: "Junk"}}}, mailbox.Quota{})
+		r.must(err)
+		r.endsWithCopies(2)
+	}
+}
+
+// The side that has the kept copy shows both, as it has had its own confirmed. Its user deletes that as the peer drops the other.
+func TestBugE5ALateDropSparesTheLastCopy(t *testing.T) {
+	eachDouble(t, func(r race, folder string) {
+		pass(r.b, 3)
+		doubles, _ := r.b.Outbox(0, math.MaxInt)
+		id := r.a.Recount()[0].ID
+		handOver(r.a, r.b)
+		r.b.Tree()
+		r.a.Trim(r.a.Seq, 0)
+		r.a.Merge(doubles)
+		f, err := r.a.OpenName(folder)
+		r.must(err)
+		if r.a.Messages != 2 || r.b.Messages != 1 {
+			r.Fatalf("the sides have %d and %d copies", r.a.Messages, r.b.Messages)
+		}
+		r.must(r.a.Remove(f.Ref(), []mailbox.UID{r.a.Message(id).UIDIn(f.ID())}))
+		r.endsWithCopies(1)
+	})
+}
+
+// The copy that would be kept has no body when the double comes, so both stay. It is repaired, and its user deletes it.
+func TestBugE3ADoubleThatStayedForALostCopyOutlastsIt(t *testing.T) {
+	eachDouble(t, func(r race, folder string) {
+		id := r.a.Recount()[0].ID
+		r.a.SetLost(id, true)
+		r.endsWithCopies(2)
+		r.a.SetLost(id, false)
+		r.endsWithCopies(2)
+		f, err := r.a.OpenName(folder)
+		r.must(err)
+		r.must(r.a.Remove(f.Ref(), []mailbox.UID{r.a.Message(id).UIDIn(f.ID())}))
+		r.endsWithCopies(1)
+	})
 }

@@ -3,6 +3,7 @@ package merge_test
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -342,6 +343,27 @@ func TestBugE2AFlagThatWasLeftOutUndoesNothing(t *testing.T) {
 				t.Error("the message is marked")
 			}
 		})
+	}
+}
+
+// Both sides move the message, a later than b, and a marks it there. Only b's folder is left, where nobody has marked it.
+func TestBugE2AMarkThatWasLeftOutStaysInItsFolder(t *testing.T) {
+	r := newRace(t)
+	r.deliver(r.a, 'x', "")
+	handOver(r.a, r.b)
+	r.moveAll(r.b, mailbox.Inbox, "Sent")
+	r.moveAll(r.a, mailbox.Inbox, "Trash")
+	ref, uids := r.sole("Trash")
+	_, err := r.a.Store(ref, uids, mailbox.FlagChange{Op: mailbox.AddFlags, Flags: []string{mailbox.Deleted}})
+	r.must(err)
+	backup, _ := r.a.Outbox(r.a.Stored, 1000)
+	r.must(r.a.Create("Work", ""))
+	r.must(r.a.Remove(ref, uids))
+	crossed, _ := r.a.Outbox(r.a.Stored, 1000)
+	r.b.Merge(slices.DeleteFunc(crossed, func(ch merge.Change) bool { return ch.Message != nil }))
+	r.b.MergeLate(backup)
+	if m := r.b.Message(mailbox.ID{'x'}); m.In(r.b.FolderNamed("Sent")) && m.Has(mailbox.Deleted) {
+		t.Error("the next EXPUNGE would take the message from a folder in which nobody marked it")
 	}
 }
 

@@ -32,7 +32,9 @@ func (j *Account) Buried(side mailbox.Side, began Tick, id mailbox.ID, from mail
 func (j *Account) lastCopyRefuges(m *message) (folders []mailbox.FolderID) {
 	for _, kept := range j.order {
 		crossed := func(drop placement) bool {
-			return slices.ContainsFunc(kept.deletions, func(d placement) bool { return (d.Side != drop.Side || drop.lost) && !d.before(drop.Visit) })
+			return slices.ContainsFunc(kept.deletions, func(d placement) bool {
+				return !d.before(drop.Visit) && !drop.before(d.Visit) && (d.Side != drop.Side || drop.lost)
+			})
 		}
 		if slices.ContainsFunc(j.dropsFor(m, kept), crossed) && (len(m.preferred)+len(m.moves)+len(kept.moves) > 0 || j.mayMerge(m)) {
 			folders = slices.Concat(folders, m.folder.initial, kept.folder.initial)

@@ -58,6 +58,18 @@ func TestTheJudgeOnDoublesAndMarks(t *testing.T) {
 			s.on(a).Deleted(keptID, work)
 			s.ends(0, keptID)
 		}},
+		"it comes back when the peer, which knew of the drop, deletes the other": {Undeleted, func(s tale) {
+			s.drop(a)
+			s.messages[doubleID].drops[0].spread = s.clock.Tick()
+			s.on(b).Deleted(keptID, work)
+			s.message(doubleID.Rescued())
+		}},
+		"it comes back when the disk that dropped it and deleted the other is lost": {Undeleted, func(s tale) {
+			s.drop(a)
+			s.on(a).Deleted(keptID, work)
+			s.DiskLost(a, 0, func(mailbox.ID) bool { return true })
+			s.message(doubleID.Rescued())
+		}},
 		"it had been deleted before": {Lost, func(s tale) {
 			s.on(a).Deleted(keptID, work)
 			s.drop(a)
