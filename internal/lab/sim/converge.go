@@ -189,6 +189,9 @@ func (s *server) inspect(acc *account, a *protocol.Account) {
 			records++
 		}
 	}
+	if left := a.AllOmissions(); int64(len(left)) != a.Omissions || len(left) > 0 && s.disk.Birth+s.disk.PeerBirth == 0 {
+		s.w.fail(Leftovers, "%s on %v counts %d omissions, and has %v", acc.name, s.side, a.Omissions, left)
+	}
 	if log > 0 || records > live || len(a.Promotions()) > 0 {
 		s.w.fail(Leftovers, "%s on %v has %d changes, %d tombstones and %d promotions", acc.name, s.side, log, records-live, len(a.Promotions()))
 	}
