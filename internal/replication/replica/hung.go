@@ -15,22 +15,27 @@ const (
 type vitals struct {
 	r        *Replica
 	sync     time.Duration // how long the oldest had taken at the last look
-	synced   time.Time     // when one ended that had had to wait
+	metadata time.Duration // the same, for reads of that
+	synced   time.Time     // when a sync ended that had had to wait
+	ahead    time.Time     // the same, for one that had begun before those reads
 	laboured time.Time     // when a call was last seen to take half a lease
 }
 
 // hung returns how near the disks are to counting as hung, which they do at a lease.
 //
-// Only calls that had to wait show that a queue moves: in a hang the cache still answers.
+// Only calls that had to wait show that a queue moves: in a hang the cache still answers. The peer's clients
+// wait for a read of metadata, so syncs that overtake one don't excuse it: it is not in their queue.
 // A side leaves so that its peer's clients need not wait. If the peer's disk is slow too they wait anyway, and both would serve apart.
 func (v *vitals) hung(peerSlow bool) time.Duration {
 	r := v.r
 	sync := max(r.store.Stalled(), r.opts.Bodies.Stalled())
-	if sync < v.sync && v.sync >= r.timing.Interval() {
-		v.synced = time.Now()
-	}
-	v.sync = sync
 	metadata, bodies := r.opts.MetadataReads.Stalled(), r.opts.BodyReads.Stalled()
+	if sync < v.sync && v.sync >= r.timing.Interval() {
+		if v.synced = time.Now(); v.sync >= v.metadata {
+			v.ahead = v.synced
+		}
+	}
+	v.sync, v.metadata = sync, metadata
 	longest := max(sync, metadata, bodies)
 	if longest >= r.timing.Lease/2 {
 		v.laboured = time.Now()
@@ -40,8 +45,9 @@ func (v *vitals) hung(peerSlow bool) time.Duration {
 	}
 	noRead := min(r.opts.MetadataReads.Quiet(), r.opts.BodyReads.Quiet())
 	stillSyncs := min(sync, noRead, r.store.Quiet(), r.opts.Bodies.Quiet())
-	stillReads := min(noRead, time.Since(v.synced))
-	return max(stillSyncs, min(metadata, stillReads), min(bodies, stillReads)/longBodyRead, r.store.WitnessStalled(), longest/longQueue)
+	stillMetadata := min(metadata, noRead, time.Since(v.ahead))
+	stillBodies := min(bodies, noRead, time.Since(v.synced))
+	return max(stillSyncs, stillMetadata, stillBodies/longBodyRead, r.store.WitnessStalled(), longest/longQueue)
 }
 
 // slow reports whether a call has taken half a lease within the last one.

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -216,5 +217,65 @@ func TestBugZ12APeerWhoseReadsAreOnlySlowDelaysNoClientForLong(t *testing.T) {
 		r.queueReads(b, 1800*time.Millisecond)
 		r.must(r.send(a, "c50", "new", 100))
 		r.promptly("a listing on a", func() error { return r.current(a, "c50") })
+	})
+}
+
+// The syncs took long enough to pass for a queue that moves, so the healthy side's clients waited half a minute.
+func TestBugZ12APeerWhoseReadsHangLeavesThoughItsSyncsAreSlow(t *testing.T) {
+	skipIfRacing(t)
+	t.Parallel()
+	story(t, func(r *rig) {
+		r.coldAccounts(100)
+		r.must(r.send(a, "warm", "first", 100))
+		r.settle()
+		cured := make(chan struct{})
+		r.inject(func(side int, op errorfs.Op) error {
+			if side == b && syncs(op, bodies) {
+				time.Sleep(600 * time.Millisecond)
+			} else if side == b && reads(".sst")(op) {
+				<-cured
+			}
+			return nil
+		})
+		stop := r.every(200*time.Millisecond, func(i int, clients *sync.WaitGroup) {
+			clients.Go(func() { r.must(r.send(a, "warm", fmt.Sprint(i), 100)) })
+		})
+		r.must(r.send(a, "c50", "new", 100))
+		r.promptly("a listing on a", func() error { return r.current(a, "c50") })
+		if time.Sleep(bound); r.sides[a].Status().Linked {
+			r.t.Error("b is still on the link")
+		}
+		r.fault.Store(nil)
+		close(cured)
+		stop()
+		r.convergeWithin(0)
+	})
+}
+
+// The disk serves its calls in turn, and a read of metadata waits over a lease behind a queue of writes.
+func TestBugZ12AReadOfMetadataBehindASyncEndsNoLink(t *testing.T) {
+	skipIfRacing(t)
+	t.Parallel()
+	story(t, func(r *rig) {
+		r.coldAccounts(100)
+		r.must(r.send(a, "warm", "first", 100))
+		r.settle()
+		began := time.Now()
+		var queued atomic.Bool // the delivery may read before it syncs
+		r.inject(func(side int, op errorfs.Op) error {
+			if side == b && syncs(op, bodies) {
+				queued.Store(true)
+				time.Sleep(time.Until(began.Add(1500 * time.Millisecond)))
+			} else if side == b && reads(".sst")(op) && queued.Load() {
+				time.Sleep(time.Until(began.Add(3200 * time.Millisecond)))
+			}
+			return nil
+		})
+		r.keepsTheLink(func() {
+			r.must(r.send(a, "warm", "second", 100))
+			r.must(r.read(b, "c50"))
+		})
+		r.fault.Store(nil)
+		r.convergeWithin(0)
 	})
 }
