@@ -46,6 +46,10 @@ The stricter checks found no fault in the old acts. Reading for them, and the ne
 Its fix needs one new allowance: a double may be rescued if its drop crossed the other copy's deletion, and a move or a twin could have made a side show both.
 
 ## Since f42ad72
+- N2's model is now `busyHosts`, with the same sizes and limit in the test that is expected to fail. As strict.
+- R9's flood (`r9Flood`) also demands each answer within 3 s, and N10's long burst has lost its mark. Stricter.
+- `TestBugR9AFloodIsNotSlowedBesideASlowDisk` came to slow only the bodies' syncs, and then passed even if every link counted as full. Looser, and tightened: the metadata lags too, and it fails so.
+- Two new tests of Z12 came to slow only the bodies' syncs as well. Their reads are as slow as before, and they still demand that the link lasts.
 - `moveHalfWay` (B5) demands `ErrUnconfirmed` as well as `ErrMoved`. Stricter: it fails with the fix taken out.
 - The mutation "no COPY between two numbers" has moved with its rule, to `hidden.go`. As strict: its test fails with it.
 - `offerToStaleSide` (K4) calls a new `offerTo` with the same side, text and addresses. No effect.

@@ -12,6 +12,8 @@ const (
 	minFlow  = 16 << 10
 	// asksPerRoom is how many reports are asked for while that much is sent.
 	asksPerRoom = 8
+	// lateAfter is longer than a long round trip, or a lost packet's delay, and shorter than the queue of a flow that fills its path.
+	lateAfter = 400 * time.Millisecond
 )
 
 // A flow paces a stream of new work by what the peer has read, which waits for no disk. The rest of a burst waits
@@ -23,7 +25,7 @@ type flow struct {
 	readBefore  int64     // the same, flowTime ago
 	readings    []reading // since then
 	timed       reading   // what had been sent when the oldest report that we time was asked for
-	wasLate     time.Time // when such a report last came late
+	wasLate     time.Time // when such a report last came late, with more waiting to go
 }
 
 type reading struct {
@@ -38,7 +40,7 @@ func (f *flow) room() int64 {
 	return max(f.read-f.readBefore, minFlow)
 }
 
-func (f *flow) late() bool { return f.read < f.timed.read && time.Since(f.timed.at) > unpacedTime }
+func (f *flow) late() bool { return f.read < f.timed.read && time.Since(f.timed.at) > lateAfter }
 
 // sendInTurn needs s.mu.
 func (s *Stream) sendInTurn(parts [][]byte) {
@@ -77,7 +79,7 @@ func (s *Stream) peerHasRead(n int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	f := s.flow
-	if f.late() {
+	if f.late() && len(f.held) > 0 { // with nothing held back it was a pause, which is over
 		f.wasLate = time.Now()
 	}
 	if n > f.read {

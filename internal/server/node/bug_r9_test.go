@@ -6,10 +6,13 @@ package node_test
 
 import (
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"twinbox.dev/twinbox/internal/lab/isolate"
 )
@@ -96,13 +99,54 @@ func TestBugR9AFloodIsNotSlowedBesideASlowDisk(t *testing.T) {
 	t.Parallel()
 	story(t, func(r *rig) {
 		stock(r)
-		cure := r.stall(time.Second, bodies) // Pebble changes its log under a mutex, at which the fake clock would stand still
+		r.lagBehind(time.Second)
 		flood := r.every(time.Second/100, func(i int, clients *sync.WaitGroup) {
 			clients.Go(func() { r.quickly("a delivery", func() error { return r.send(a, "u0", fmt.Sprint(i), 100) }) })
 		})
 		r.keepsTheLink(func() { time.Sleep(3 * time.Second) })
 		flood()
-		cure()
+		r.fault.Store(nil)
 		r.convergeWithin(0)
 	})
+}
+
+// lagBehind makes each sync of b's bodies and metadata end late. For the metadata it delays the witness, which
+// is written last: Pebble changes its log under a mutex, at which the fake clock would stand still.
+func (r *rig) lagBehind(by time.Duration) {
+	r.inject(func(side int, op errorfs.Op) error {
+		if side == b && (syncs(op, bodies) || op.Kind == errorfs.OpFileWriteAt && strings.HasPrefix(op.Path, "/state")) {
+			time.Sleep(by)
+		}
+		return nil
+	})
+}
+
+// The account always has many changes unconfirmed, but the link is wide. A long round trip, or a pause that was over, passed for a full one.
+func TestBugR9ABusyAccountIsNotSlowedOnALinkThatHasRoom(t *testing.T) {
+	skipIfRacing(t)
+	t.Parallel()
+	const ms = time.Millisecond
+	for name, c := range map[string]struct{ roundTrip, pause, limit time.Duration }{
+		"a long round trip":  {roundTrip: 300 * ms, limit: 1500 * ms},
+		"a peer that pauses": {pause: 550 * ms, limit: 800 * ms},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			story(t, func(r *rig) {
+				stock(r)
+				r.wire.setRoundTrip(c.roundTrip)
+				time.Sleep(bound)
+				r.lagBehind(700 * ms)
+				pauses := r.every(1370*ms, func(int, *sync.WaitGroup) { r.wire.holdUp(b, c.pause) })
+				mail := r.every(time.Second/60, func(i int, clients *sync.WaitGroup) {
+					clients.Go(func() { r.inTime(c.limit, "a delivery", func() error { return r.send(a, "u0", fmt.Sprint(i), 100) }) })
+				})
+				r.keepsTheLink(func() { time.Sleep(6 * time.Second) })
+				mail()
+				pauses()
+				r.fault.Store(nil)
+				r.convergeWithin(0)
+			})
+		})
+	}
 }
