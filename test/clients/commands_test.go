@@ -132,6 +132,39 @@ func TestBugJ4ACallForMailThatIsGoneHoldsUpNoOtherWhileApart(t *testing.T) {
 	must.Await(t, "the filter has heard of it", heard.Load)
 }
 
+// The calls are kept beside the witness, so they outlive the disk. An empty one can't tell that a message has gone.
+func TestBugJ4ACallOutlivesADiskSwapWhileApart(t *testing.T) {
+	t.Parallel()
+	var up atomic.Bool
+	var heard atomic.Value
+	filter := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !up.Load() {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		message, _ := io.ReadAll(r.Body)
+		heard.Store(subjectOf(message))
+	}))
+	t.Cleanup(filter.Close)
+	p := operated(t, fmt.Sprintf("junk.spam_url = %q\n", filter.URL)+stayLinked)
+	deliver(t, p.A, "pills")
+	s := login(t, p.A, user)
+	s.do("SELECT INBOX")
+	s.do("MOVE 1 Junk")
+	awaitSafe(t, p)
+	must.Succeed(t, p.Stop())
+	must.Succeed(t, p.A.Wipe())
+	up.Store(true)
+	before := strings.Count(p.A.Log(), "the Junk hook")
+	must.Succeed(t, p.A.Start())
+	must.Await(t, "the side has tried the call", func() bool { return strings.Count(p.A.Log(), "the Junk hook") > before })
+	if strings.Contains(p.A.Log(), "gave up a call") {
+		t.Fatal("the call was dropped")
+	}
+	must.Succeed(t, p.B.Start())
+	must.Await(t, "the filter has heard of it", func() bool { return heard.Load() == "pills" })
+}
+
 func TestBugJ6TheJunkHookHearsOfMovesBetweenAccounts(t *testing.T) {
 	t.Parallel()
 	heard := make(chan string, 16)

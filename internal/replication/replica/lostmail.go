@@ -142,8 +142,11 @@ func (r *Replica) Inventory(ctx context.Context, account string) (used, lacking 
 	return used, lacking, err
 }
 
-// Unused reports whether it is known that no message has a body.
+// Unused reports whether it is known that no message has a body. A disk that may be old or empty can't know.
 func (r *Replica) Unused(id mailbox.ContentID) bool {
+	if s := r.Status(); !s.Ready || s.Rebuilding {
+		return false
+	}
 	owners, err := r.opts.Bodies.Owners(id)
 	return err == nil && len(owners) == 0
 }
