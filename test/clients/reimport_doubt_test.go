@@ -399,6 +399,7 @@ func TestBugL1UIDValiditiesThatAreInNoOrderShowNothing(t *testing.T) {
 		"the inbox's is higher":                {{"Later": {3, later}}},
 		"another's is higher":                  {{"Older": older, "Later": {20, later}}},
 		"that of a folder that came before it": {{"Older": older}, {"Older": older, "Later": {20, later}}},
+		"that of one which a run had missed":   {{"Later": {20, later}}, {"Older": older, "Later": {20, later}}},
 		"all are the same":                     {{"Later": {7, later}}},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -264,7 +264,7 @@ func (j *job) checkDeleted(ctx context.Context, f folder, here local) error {
 
 // onceHad reports whether the source is from after a folder was made. New mail doesn't show that, as one that was put back takes mail too.
 // A younger folder does, if a run found it beside this one. So does this one, under a new name.
-// Of two that came in one run only their UIDVALIDITYs say which is younger, and only if the source takes those from its clock.
+// Only UIDVALIDITYs say which is younger, as a run may break off before an older folder, and only if the source takes them from its clock.
 func (j *job) onceHad(gone local, now *merge.Parcel) bool {
 	dated := !slices.ContainsFunc(now.Names, func(n mailbox.Name) bool { return j.brought(n.Arrival) && !couldBeADate(n.Arrival.Validity) })
 	younger, reused := false, false
@@ -272,7 +272,7 @@ func (j *job) onceHad(gone local, now *merge.Parcel) bool {
 		switch other := n.Arrival; {
 		case !j.listed[n.Name] || other.Source != j.origin:
 		case other.Validity > gone.last.Validity:
-			younger = younger || other.Run == gone.last.Run && dated || other.Run > gone.last.Run && other.Joined
+			younger = younger || dated && (other.Run == gone.last.Run || other.Run > gone.last.Run && other.Joined)
 		case other.Validity == gone.last.Validity:
 			if other.Run > gone.last.Run && slices.ContainsFunc(find(now, n.Name).imported(), func(e mailbox.Entry) bool {
 				ours := entryAt(gone.Entries, e.UID)
