@@ -10,6 +10,7 @@
   With 65,536 in it, a side withdraws no more, and a FETCH of a damaged message waits for the peer. New tags in the witness and the hello.
 - **Test:** `TestBugK9...` (`node`, `store`). The simulator doesn't play the witness's part.
 - **Attack:** the first fix lost the fact with a replaced disk, and the second kept only the last 20. The third had to grow the file, so a full disk under the witness held up every sync. The room is now reserved, where the file system can.
+  That could take a small disk's last room from the record of the accounts, so it is done only with 768 KiB free. Servers start with the witness on 16 KiB, on a full disk, and on ramfs.
   By reading, a torn write leaves only hashes that match nothing, and 101206c takes a witness that has grown for a missing one, which is safe.
 - **Left:** a machine that is lost with its witness before the sides meet (`TestBugK9AUIDThatAReplacedMachine...`, expected to fail).
 - **Why no cure:** the peer's state is then the same whichever UIDs were withdrawn, or none. To keep them all is this bug, and to replace them all breaks the promise that a lost disk takes no agreed UID.

@@ -80,11 +80,19 @@ func openWitness(fsys vfs.FS, path string, atStart *protocol.Witness) (*witness,
 		w.file, err = fsys.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	}
 	if err == nil {
-		// If it had to grow on a disk that has filled up since, every sync would wait.
-		_ = w.file.Preallocate(0, witnessSize+maxWithdrawals*withdrawalSize) // without it, writes find their own room
+		w.reserve(fsys)
 		err = disk.SyncDir(fsys, fsys.PathDir(path))
 	}
 	return w, w.explain(err)
+}
+
+// reserve takes the room that the file may need: if it had to grow on a disk that has filled up since, every sync would wait.
+// It never takes the last of a disk, as the files beside it are written far more often.
+func (w *witness) reserve(fsys vfs.FS) {
+	const most = witnessSize + maxWithdrawals*withdrawalSize
+	if usage, err := fsys.GetDiskUsage(fsys.PathDir(w.path)); err != nil || usage.AvailBytes >= most+most/2 {
+		_ = w.file.Preallocate(0, most) // without it, writes find their own room
+	}
 }
 
 func (w *witness) explain(err error) error {

@@ -31,3 +31,16 @@ func TestBugK9TheWitnessTakesWithdrawalsThoughItsDiskHasFilledUp(t *testing.T) {
 		t.Errorf("it has %d", n)
 	}
 }
+
+func TestBugK9TheWitnessLeavesASmallDiskRoomForTheFilesBesideIt(t *testing.T) {
+	dir := t.TempDir()
+	if err := syscall.Mount("tmpfs", dir, "tmpfs", 0, "size=520k"); err != nil {
+		t.Skip("it needs to mount a tmpfs:", err)
+	}
+	defer func() { must.Succeed(t, syscall.Unmount(dir, syscall.MNT_DETACH)) }()
+	path := filepath.Join(dir, "witness")
+	w := must.Get(openWitness(vfs.Default, path, nil))(t)
+	defer w.close()
+	must.Succeed(t, w.write(protocol.Witness{Machine: 1}))
+	must.Succeed(t, os.WriteFile(path+".names", make([]byte, 128<<10), 0o600))
+}
