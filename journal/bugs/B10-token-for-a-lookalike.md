@@ -7,3 +7,4 @@
 - **Fix:** a token's owner may hold no character that turns into a letter with another capital.
 - **Cost:** a provider that spells a name with one, such as `ẞ`, gets no token accepted for it.
 - **Test:** `TestBugB10...` (`auth`).
+- **Attack:** read, and its test repeated. Nothing was found.

@@ -8,3 +8,4 @@
 - **Cost:** for `fileinto :create` with variables, the `delivered` line doesn't say which folder it was.
 - **Test:** `TestBugB7...` (test/sieve).
 - **Left:** once it exists it is a folder like any other, so the lines for a client's changes in it have its name.
+- **Attack:** read, and its test repeated. Nothing was found.

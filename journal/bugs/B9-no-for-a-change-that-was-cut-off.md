@@ -7,3 +7,4 @@
 - **Fix:** after a change that is `ErrUnconfirmed`, which gets BYE and no NO.
 - **Cost:** none.
 - **Test:** `TestBugB9...` (`node`). It forces the order, which is otherwise a narrow race.
+- **Attack:** read, and its test repeated. Nothing was found.

@@ -7,3 +7,4 @@
 - **Fix:** status says to keep the disk and mount it, and `handed_over` is false.
 - **Cost:** none.
 - **Test:** `TestBugH2...` (`cmd/twinbox`).
+- **Attack:** read, and its test repeated. Nothing was found.

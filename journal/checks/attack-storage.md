@@ -40,7 +40,7 @@ By somebody else again, with scratch tests on real processes. Each had deliverie
 - **Each kind of file** of a data folder, and the witness, had a bit flipped, or was halved, emptied or deleted: linked and apart, under a running server and after a kill (208 cases). Only a body that was on that disk alone was ever lost, and `loss` and `verify` then exited with 2.
 - **The log and the outbox together**, in the same 16 ways: each raised a gap, the clean cuts too. That was S3's open case.
 - **Reads, writes and syncs that failed** with EIO, through `strace`, at a start and under work, linked and apart (48 cases): nothing was lost or revived, and nothing was left to an operator.
-  In two, a sync failed while Pebble was opening, and one of its compactions then panicked. That start was failing anyway, but its log has a stack in place of the error. The next start was sound. This is Pebble's, and was left.
+  In two, a sync failed while Pebble was opening, and one of its compactions then panicked. That start was failing anyway, but its log has a stack in place of the error. The next start was sound. This is Pebble's: [J8](../bugs/J8-panic-at-a-failing-start.md).
 - **Backups**, with each kind of file harmed before the backup or in it (48 cases): each was refused, or restored whole, but for a damaged label. That was copied with exit 0, and the restored server would not start. Fixed: see S6.
 - **O6:** backups beside one that was named in 2099, or `.incomplete`, held. One that is named in the very last millisecond of the year 9999 does not. That was left.
 - **Only read:** G1's second fix, where everything that `Run` defers has a limit. S12 was not looked at again.

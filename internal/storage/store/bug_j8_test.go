@@ -1,0 +1,49 @@
+package store_test
+
+import (
+	"log/slog"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"twinbox.dev/twinbox/internal/lab/isolate"
+	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/storage/store"
+)
+
+// The flush of the replayed log starts a compaction, which Pebble doesn't wait for if its Open then fails.
+func TestBugJ8ASyncThatFailsAtAStartIsAPlainError(t *testing.T) {
+	if isolate.KnownBug(t) {
+		return
+	}
+	options := func(fs vfs.FS) store.Options {
+		return store.Options{FS: fs, Dir: "/data", Witness: "/state/witness", Log: slog.New(slog.DiscardHandler)}
+	}
+	for flushes := range 8 { // with one of these, the next flush is the one that is worth a compaction
+		fs := vfs.NewCrashableMem()
+		s := must.Get(store.Open(options(fs)))(t)
+		for i := range flushes + 1 {
+			must.Succeed(t, s.DB().Flush())
+			account := s.Account("u")
+			account.Set([]byte("fact"), []byte{byte(i)})
+			must.Get(account.Commit())(t)
+			must.Succeed(t, s.DB().LogData(nil, pebble.Sync))
+		}
+		crashed := fs.CrashClone(vfs.CrashCloneCfg{})
+		must.Succeed(t, s.Close())
+		_, err := store.Open(options(errorfs.Wrap(crashed, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileSync && strings.HasSuffix(op.Path, ".dbtmp") {
+				return errorfs.ErrInjected
+			}
+			return nil
+		}))))
+		if err == nil {
+			t.Fatal("the store has opened")
+		}
+		time.Sleep(200 * time.Millisecond) // for the panic
+	}
+}
