@@ -12,5 +12,7 @@
   While an account lists any, a replaced machine hands its lines over again at each visit.
 - **Test:** `TestBugE2...` in `merge`, one of which tries 3,000 random histories, backups and cuts; and the seed in `lab/sim`.
 - **Attack:** a `\Deleted` that was left out was given to the message in whatever folder a crossing move had put it. It now stays with its folder.
+  A second attack broke two more, each of which takes two old disks. A deletion's omission was listed for mail whose tombstone had been pruned, so a backup revived it. And the deletion was forgotten once a backup had brought the message, so a later backup left its original beside the copy. Both are fixed.
+  On real processes it held: a catch-up that was cut short, and then a backup or a replaced machine, each twice; and a peer of 101206c, also when that was upgraded half way.
 - **Left:** a message that had never crossed, and was copied and expunged over 64 times in one outage. Its first deletions cross ahead of its last copy, so a disk that is lost between the two leaves a backup from then unheeded (`TestBugE2...VeryLongChainOfCopies`, expected to fail).
 - **Tried:** an omission alone failed the random histories at any chain of two. With no bound on the chain, n copies log n²/2 lines. With a refusal at the bound, which N6 first had, ordinary mail could not be copied in an outage.

@@ -8,3 +8,4 @@
 - **Fix:** both sides look then too.
 - **Cost:** none.
 - **Test:** `TestBugH3...` (`merge`).
+- **Attack:** it held in the random histories of [E3](E3-drop-of-the-last-copy.md), where either side renames its twin.

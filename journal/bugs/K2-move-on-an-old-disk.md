@@ -15,5 +15,6 @@
   And the marks go when an account moves to another pair, so a late disk's move was dropped: the old pair now keeps that message, and its status names it (`TestBugK2AFastClock...`, `TestBugK2AMoveOnALateDisk...` in `merge`).
   A second attack broke three more. A busy follower's acknowledgement overtook its rescue, and the leader let go of the move: the rescue now goes first, whatever the window (`TestBugK2ARescueBehindAFullWindow...` in `protocol`). That can send more than a window at once.
   A late disk's deletion spared the rescued copy if it had moved the message again first, as to Trash. And it took a rescued double, if it only retold the drop (`TestBugK2ALateDeletion...`, `TestBugK2ALateTombstone...` in `merge`).
+  When a replaced machine took the rescued copy, that deletion crossed ahead of the copy that it had made first. It is fixed with [U10](U10-deletion-overtakes-copy.md)'s variant.
 - **Left:** if the deleting side had collected the body before the move crossed, the mover's disk has the only one. Lost for good in the next round trips, it takes the message with it, as it would have a moment earlier. The pair names it as lost, and a late disk or machine brings it back (`TestBugK2AMoveThatHasCrossedOutlastsItsDiskThough...`, expected to fail).
 - **Tried:** keeping deleted bodies until the sides have met, by pausing collection while they are apart and there is room. That cured it, but a side that is alone then frees no space, and three tests that require it failed, S12's among them. It was taken out.

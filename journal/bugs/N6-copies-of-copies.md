@@ -11,4 +11,5 @@
 - **Test:** `TestBugN6...` (`node`, `merge`), which cut the log at every line.
 - **Left:** a client that itself fetches and APPENDs to another account gets no handoff, as the server can't know that it is a copy. That is new mail on one disk.
 - **Attack:** a message that was copied and expunged 64 times in an outage could not be copied again. That is fixed. The order held in 40,000 random histories that were cut at every line, and copies that the peer files from their handoffs merge with the real ones.
+  The refusal came back with [E2](E2-flag-behind-a-lost-deletion.md)'s longer chain, once the account had been closed and opened. A tombstone now remembers that its message was never sent (tag 22).
 - **Upgrade:** a peer of protocol 11 would take such a handoff for a MOVE's, and file the copy again. So none is made until the sides have met with both on protocol 12 (`Disk.PeerCovers`). Those that are already in the log are not sent to a peer that has gone back to it. That hazard was found by reading. The meeting and the sending have tests, but not beside that build.

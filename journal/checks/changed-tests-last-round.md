@@ -79,5 +79,5 @@ Its fix needs one new allowance: a double may be rescued if its drop crossed the
   It asks now, and `TestTheJudgeOnDoublesAndMarks` has two such stories. It still allows any twin's double whose drop crossed the deletion, which is E3's recorded cost. It excuses no loss, and only one copy.
 - The judge's `allowedFlag`, `mayInherit` and `rightlyDropped`, the simulator's `mayKeep`, and `history`'s `doubtMarks` and `flagValues`: stricter, by reading. `Rescued` changes a count, and none of that checker's verdicts.
 - As at 101206c, the judge excuses a missing message if any deletion of it ran, even one that was lost with its disk. So it could not see E2's lost mail; `merge` has random histories for that.
-- The simulator now also demands that no omission is left on a pair that has lost no disk. E2's test of a copy has lost its mark, and checks more. Nobody else has read these two, nor the narrower allowance.
+- The simulator now also demands that no omission is left on a pair that has lost no disk. E2's test of a copy has lost its mark, and checks more. Somebody else has read both, and the narrower allowance: each only adds a condition, so all three are stricter.
 - Read by somebody else: `expire_test.go`'s restarts between days, and the scripted source's new folders. As strict. `TestBugL1UIDValidities...` has gained a case.

@@ -9,16 +9,18 @@ import (
 // But the sender's disk may be lost first, with the copy that a client made of it. So the receiver lists such a message
 // until it has the deletion, or the message that it lacked, and until then a late disk's lines about it are news.
 
-// Omission stands for a line that was left out.
+// Omission stands for a message's lines that were left out.
 type Omission struct {
 	Message mailbox.ID
-	Deletes bool // the line was an earlier one for its deletion, and not its creation
+	Creates bool
+	Deletes bool // an earlier line for its deletion than the one at which that crosses
 }
 
 // Code implements codec.Record.
 func (o *Omission) Code(c *codec.Coder) {
 	codec.Array(c, 1, o.Message[:])
 	codec.Bool(c, 2, &o.Deletes)
+	codec.Bool(c, 3, &o.Creates)
 }
 
 // Omitted reports whether a message is listed.
@@ -29,12 +31,30 @@ func (l *Ledger) Omitted(id mailbox.ID) bool {
 // HasAllThrough is HasHeard for a line and all before it, of which none may have been left out.
 func (l *Ledger) HasAllThrough(p Position) bool { return l.HasHeard(p) && l.Omissions == 0 }
 
-// NoteOmission lists a message, unless the facts have what its line would have brought.
+// NoteOmission lists a message, unless the facts have what its lines would have brought.
+// A deletion finds no message if its tombstone has been pruned, and to list that would let a backup revive it.
 func (l *Ledger) NoteOmission(o Omission) {
-	if m := l.Message(o.Message); (m == nil || o.Deletes && !m.Gone) && !l.Omitted(o.Message) {
+	m, was := l.Message(o.Message), l.omission(o.Message)
+	o.Creates = (o.Creates || was.Creates) && m == nil
+	o.Deletes = (o.Deletes || was.Deletes) && (o.Creates || m != nil && !m.Gone)
+	if l.dropOmission(o.Message); o.Creates || o.Deletes {
 		l.set(l.listKey(omittedKey, o.Message), &o)
 		l.Omissions++
 	}
+}
+
+// settleOmission is for a message that has just come, or been deleted.
+func (l *Ledger) settleOmission(id mailbox.ID) {
+	if l.Omitted(id) {
+		l.NoteOmission(Omission{Message: id})
+	}
+}
+
+func (l *Ledger) omission(id mailbox.ID) (o Omission) {
+	if l.Omissions > 0 {
+		l.get(l.listKey(omittedKey, id), &o)
+	}
+	return o
 }
 
 func (l *Ledger) dropOmission(id mailbox.ID) {

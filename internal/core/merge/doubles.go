@@ -124,19 +124,3 @@ func (a *Account) isLastCopy(double mailbox.Message, droppedFor mailbox.ID) bool
 	return !asFiled(kept) || !asFiled(&ledger.Message{Message: double}) || a.Delivered(id) != kept ||
 		a.Delivered(id.CopiedTo(kept.Folder)) != a.Message(double.ID)
 }
-
-// postponeDrops logs again the drops since a line, so that they cross behind the copies that have been passed on for them.
-func (a *Account) postponeDrops(since uint64) {
-	var deleted []mailbox.ID
-	a.Log(since, func(ch *ledger.Change) bool {
-		if ch.Own && ch.Deletes && ch.From != 0 {
-			deleted = append(deleted, ch.Message)
-		}
-		return true
-	})
-	for _, id := range deleted {
-		if m := a.Message(id); m != nil && m.DroppedFor != (mailbox.ID{}) {
-			a.NoteDeletion(a.recordMessage(m.Message, false, ours))
-		}
-	}
-}

@@ -503,3 +503,99 @@ func TestBugE2AnOldDiskHandsOverMailThatWasLeftOutForItsCopy(t *testing.T) {
 		t.Error("the pair lacks mail that the backup has")
 	}
 }
+
+// The pair has deleted the message, and pruned its tombstone. A replaced machine had deleted it too, and gets no further than to say so by an omission.
+func TestBugE2ADeletionThatWasLeftOutRevivesNothing(t *testing.T) {
+	r := newRace(t)
+	_, _, err := r.a.Add("Trash", merge.Mail{}, mailbox.Quota{})
+	r.must(err)
+	backup, _ := r.a.Outbox(0, math.MaxInt)
+	handOver(r.a, r.b)
+	r.copyToAndFro(2)
+	r.b.Forget(r.b.Message(backup[0].Message.ID))
+	crossed, _ := r.a.Outbox(r.a.Stored, 2)
+	r.b.Inherit(crossed)
+	if r.b.MergeLate(backup); r.b.Messages != 0 {
+		t.Error("the deleted message is back")
+	}
+}
+
+// The replaced machine had gone on to copy and expunge the message that its host has rescued. The host's disk is lost at any line.
+func TestBugK2TheDeletionOfARescuedCopyDoesNotOvertakeAnInheritedOne(t *testing.T) {
+	id, successor := mailbox.ID{1}, emptyAccount(3)
+	host, old := movedApart(t, id, 0)
+	host.Discard(id)
+	handOver(old, host)
+	host.Resupply(new(merge.Offering), 1000)
+	handOver(host, successor)
+	r := race{t, old, host}
+	ref, uids := r.sole("Sent")
+	_, _, err := old.Copy(ref, uids, "Junk", mailbox.Quota{})
+	r.must(err)
+	r.must(old.Remove(ref, uids))
+	changes, _ := old.Outbox(old.Stored, 1000)
+	host.Inherit(changes)
+	for through := host.Stored; through < host.Own; {
+		changes, through = host.Outbox(through, 1)
+		if successor.Merge(changes); successor.Messages == 0 {
+			t.Fatalf("the log through line %d leaves the peer no copy", through)
+		}
+	}
+	if successor.Messages != 1 {
+		t.Errorf("the peer ends with %d copies", successor.Messages)
+	}
+}
+
+// A replaced machine has flagged, copied and expunged old mail. Its host has flagged it too, in a line that has yet to cross.
+func TestBugU10AnInheritedDeletionDoesNotOvertakeItsCopy(t *testing.T) {
+	r, successor := newRace(t), emptyAccount(3)
+	r.deliver(r.a, 'x', "")
+	handOver(r.a, r.b)
+	r.b.Retell()
+	handOver(r.b, successor)
+	ref, uids := r.sole(mailbox.Inbox)
+	_, _, err := r.a.Copy(ref, uids, "Junk", mailbox.Quota{})
+	r.must(err)
+	r.must(r.a.Remove(ref, uids))
+	r.moveAll(r.b, mailbox.Inbox, mailbox.Inbox)
+	changes, _ := r.a.Outbox(r.a.Stored, 1000)
+	r.b.Inherit(changes)
+	for through := r.b.Stored; through < r.b.Own; {
+		changes, through = r.b.Outbox(through, 1)
+		if successor.Merge(changes); successor.Messages == 0 {
+			t.Fatalf("the log through line %d leaves the peer no copy", through)
+		}
+	}
+	if successor.Messages != 1 {
+		t.Errorf("the peer ends with %d copies", successor.Messages)
+	}
+}
+
+// Two backups turn up, the older first. The later has copied and expunged what the older brings.
+func TestBugE2ALaterBackupExpungesWhatAnEarlierOneBrought(t *testing.T) {
+	for _, rebuilt := range []bool{false, true} {
+		r := newRace(t)
+		_, _, err := r.a.Add("Trash", merge.Mail{}, mailbox.Quota{})
+		r.must(err)
+		older, _ := r.a.Outbox(0, math.MaxInt)
+		r.copyToAndFro(1)
+		later, _ := r.a.Outbox(0, math.MaxInt)
+		r.must(r.a.Create("Work", ""))
+		ref, uids := r.sole("Sent")
+		_, _, err = r.a.Copy(ref, uids, "Junk", mailbox.Quota{})
+		r.must(err)
+		r.must(r.a.Remove(ref, uids))
+		crossed, _ := r.a.Outbox(0, math.MaxInt)
+		r.b.Merge(slices.DeleteFunc(crossed, func(ch merge.Change) bool { return ch.Message != nil || ch.Seq > later[len(later)-1].Seq+1 }))
+		host := r.b
+		if rebuilt {
+			host = emptyAccount(3)
+			r.b.Resupply(new(merge.Offering), math.MaxInt)
+			handOver(r.b, host)
+		}
+		host.MergeLate(older)
+		if host.MergeLate(later); host.Messages != 1 || host.Omissions != 0 {
+			t.Errorf("rebuilt=%v: the pair has %d copies, and %d omissions", rebuilt, host.Messages, host.Omissions)
+		}
+	}
+}

@@ -49,7 +49,7 @@ func (a *Account) originalsOf(id mailbox.ID) []mailbox.ID {
 // neverSent reports whether a message was deleted before it was sent.
 func (a *Account) neverSent(id mailbox.ID) bool {
 	m := a.Message(id)
-	return m != nil && m.Gone && m.Origin > a.Exported && m.ID == a.idAt(m.Origin)
+	return m != nil && m.Gone && (m.NeverSent || m.Origin > a.Exported && m.ID == a.idAt(m.Origin))
 }
 
 // derivation is an original, and a message that has just been made from it.
@@ -63,6 +63,7 @@ func (a *Account) keepOrder(all []derivation) {
 		for _, id := range originals {
 			if m := a.Message(id); m != nil && m.Gone && m.DeletionAt > a.Stored {
 				a.recordMessage(m.Message, false, ours)
+				m.NeverSent = a.neverSent(id) // which can't be told once the account has been closed
 				a.NoteDeletion(m)
 				emptied = append(emptied, m.Folder)
 			}
@@ -84,7 +85,7 @@ func inSteadOf(line *ledger.Change, m *ledger.Message) (ch Change, needed bool) 
 	ch = Change{Position: line.Position, Moving: line.Moving}
 	switch {
 	case line.Creates || line.Deletes && line.From != 0: // any other only retells a tombstone
-		ch.Omits = &ledger.Omission{Message: m.ID, Deletes: line.Deletes}
+		ch.Omits = &ledger.Omission{Message: m.ID, Creates: line.Creates && !line.Deletes, Deletes: line.Deletes}
 	case line.Moves && line.From != line.To:
 		ch.Passage = &Passage{m.ID, line.From, line.To, m.Moves}
 	}

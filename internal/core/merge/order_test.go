@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/ledger/memkv"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
 )
@@ -297,5 +298,19 @@ func TestBugN6AHandoffThatIsInTheLogDoesNotReachAPeerThatWouldFileItAgain(t *tes
 		if (len(handoffs) == 0) != refiles || r.b.Message(mailbox.ID{'x'}) == nil || !r.b.HasHeard(ledger.Position{Epoch: r.a.Self.Epoch, Seq: r.a.Own}) {
 			t.Errorf("the peer would file it again: %v; it has %d handoffs and %d messages", refiles, len(handoffs), r.b.Messages)
 		}
+	}
+}
+
+// An account that is opened again no longer knows how far its log has been sent.
+func TestBugN6ALongChainThatNeverCrossedCanGoOnAfterARestart(t *testing.T) {
+	r, kv := newRace(t), new(memkv.KV)
+	r.a.Ledger = ledger.Open(kv, 3000)
+	_, _, err := r.a.Add("Trash", merge.Mail{}, mailbox.Quota{})
+	r.must(err)
+	for range 3 {
+		r.copyToAndFro(70)
+		r.a.Flush()
+		r.a.Ledger = ledger.Open(kv, 3000)
+		r.a.Self.Epoch += 2
 	}
 }
