@@ -20,22 +20,29 @@ func (a *Account) Vacated() bool { return a.stay().Arrival.Vacated }
 // Sealed returns the freeze that may have given the account away, so that this copy may be outdated, or "".
 func (a *Account) Sealed() string { return a.stay().Sealed() }
 
-// Seal is a move's last act before the owner changes.
+// OutrankSeals comes before each freeze, on both sides. It voids an earlier seal that only a lost disk has.
+func (a *Account) OutrankSeals() {
+	defer a.beginMoving()()
+	a.setSeal(mailbox.Seal{At: a.stamp()})
+}
+
+// Seal is a move's last act before the owner changes. It reads no clock, so the next OutrankSeals is later even if it never hears of this.
 func (a *Account) Seal(freeze string) {
 	defer a.beginMoving()()
-	a.setSeal(freeze)
+	n := a.stay()
+	a.setSeal(mailbox.Seal{At: a.justAbove(max(n.Seal.At, n.Arrival.At)), Freeze: freeze})
 }
 
 // Unseal is for a copy that is known not to be outdated.
 func (a *Account) Unseal() {
 	if a.Sealed() != "" {
-		a.setSeal("")
+		a.setSeal(mailbox.Seal{At: a.stamp()})
 	}
 }
 
-func (a *Account) setSeal(freeze string) {
+func (a *Account) setSeal(seal mailbox.Seal) {
 	n := a.stay()
-	n.Seal = mailbox.Seal{At: a.stamp(), Freeze: freeze}
+	n.Seal = seal
 	a.recordName(n, ours)
 }
 

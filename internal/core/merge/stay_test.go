@@ -120,6 +120,20 @@ func TestBugF12ACopyIsLaterThanItsSourceWhateverTheClocksSay(t *testing.T) {
 	}
 }
 
+// The side's clock was fast when it sealed a disk that was then lost, and has been put right.
+func TestBugF12TheNextFreezeOutranksASealThatItNeverHeardOf(t *testing.T) {
+	lost, fresh := emptyAccount(1), emptyAccount(2)
+	lost.Self.Now = time.Unix(2e9, 0)
+	lost.OutrankSeals()
+	fresh.Self.Now, fresh.Clock = time.Unix(1e9, 0), lost.Clock // as the peer has heard that much
+	lost.Self.Now = lost.Self.Now.Add(time.Second)
+	lost.Seal("first")
+	fresh.OutrankSeals()
+	if seal, later := lost.Name(mailbox.Inbox).Fact.Seal, fresh.Name(mailbox.Inbox).Fact.Seal; lost.Sealed() != "first" || later.At <= seal.At {
+		t.Errorf("%+v would not give way to %+v", seal, later)
+	}
+}
+
 // A restored directory names the old pair, and a migration is run once more.
 func TestBugK8AnImportDoesNotReopenAnAccountUnderItsOldUIDs(t *testing.T) {
 	a := emptyAccount(1)

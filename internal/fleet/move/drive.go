@@ -125,11 +125,15 @@ func (t trip) copy(ctx context.Context) error {
 	}
 	defer t.Replica.TrackChanges(t.Key())()
 	var err error
+	var outlines []*merge.Parcel
 	pack := (*merge.Account).Pack
 	for passes, took := 0, shortPass; err == nil && took >= shortPass && passes < maxPasses; passes++ {
 		began := time.Now()
-		_, _, err = t.pass(ctx, pack)
+		_, outlines, err = t.pass(ctx, pack)
 		took, pack = time.Since(began), (*merge.Account).PackAgain
+	}
+	if err == nil {
+		err = t.forestall(ctx, outlines)
 	}
 	if err == nil {
 		err = t.meetPartners(ctx)

@@ -24,11 +24,30 @@ var errOutdated = errors.New("the old pair's copy may be outdated: " + givenAway
 // seal comes when the new pair has all of the account, and returns once both our sides have the seal on disk.
 // It sets none if an earlier release may end the freeze. That would lift no seal, and would serve the copy until it no longer matched.
 func (t trip) seal(ctx context.Context, outlines []*merge.Parcel) error {
-	if !t.Move.Witnessed || slices.ContainsFunc(outlines, func(p *merge.Parcel) bool { return !p.KnowsSeals }) {
+	if !t.Move.Witnessed || !allKnowSeals(outlines) {
 		return nil
 	}
 	return t.Replica.Install(ctx, t.Key(), func(a *merge.Account) error {
 		a.Seal(t.Move.Step)
+		return nil
+	})
+}
+
+func allKnowSeals(outlines []*merge.Parcel) bool {
+	return !slices.ContainsFunc(outlines, func(p *merge.Parcel) bool { return !p.KnowsSeals })
+}
+
+// forestall comes before a freeze, whose end has the directory forget the last one. That one's seal may be only on a disk
+// that has been replaced, and may yet turn up.
+func (t trip) forestall(ctx context.Context, outlines []*merge.Parcel) error {
+	if !allKnowSeals(outlines) {
+		return nil
+	}
+	return t.Replica.Install(ctx, t.Key(), func(a *merge.Account) error {
+		if freeze := a.Sealed(); freeze != "" && freeze != t.Stayed {
+			return errOutdated
+		}
+		a.OutrankSeals()
 		return nil
 	})
 }
