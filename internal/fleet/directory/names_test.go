@@ -464,3 +464,22 @@ func TestBugF2AMemberWhoWasNamedWhileAPairWasJoiningGetsThatKeyLater(t *testing.
 	hasKey(t, d, "ann", must.Get(d.Account(ctx, "team"))(t).Members[0])
 	hasKey(t, d, "cy", "cy")
 }
+
+// An earlier release's commands neither take a seal away at a restore, nor write one at the next removal.
+func TestBugF9ASealOfAnEarlierRemovalIsNotHeldAgainstTheNext(t *testing.T) {
+	d, ctx := start(t), t.Context()
+	raw := must.Get(etcd.NewFromURLs(d.Config.Endpoints))(t)
+	defer raw.Close()
+	const path = "/twinbox/1/seal/ann"
+	restore := func() error { return d.Restore(ctx, must.Get(d.Removed(ctx, "ann"))(t)[0], "test") }
+	add(t, d, "ann", "p")
+	must.Succeed(t, d.Remove(ctx, "ann"))
+	first := string(must.Get(raw.Get(ctx, path))(t).Kvs[0].Value)
+	must.Succeed(t, errors.Join(restore(), d.SetPassword(ctx, "ann", "{PLAIN}new"), d.Remove(ctx, "ann")))
+	must.Get(raw.Put(ctx, path, first))(t)
+
+	must.Succeed(t, restore())
+	if a := must.Get(d.Account(ctx, "ann"))(t); a.Password != "{PLAIN}new" {
+		t.Errorf("the account has come back as %+v", a)
+	}
+}
