@@ -78,3 +78,10 @@ Each time the side that was left took mail again while the fault lasted: within 
 The checker passed four runs of six. It takes two pairs for one, and in the other two it objected that the account which stayed saw changes across a cut, which was of the other pair's link. The driver is not in the tree.
 Restored backups were only reasoned about. So was this, which would still lock an account out until `--reopen`: a disk that is lost with a seal that its peer never got, and turns up after a second freeze has failed and the move was cancelled.
 The lockout beside 101206c was shown, and its cure checked, with that build's real process. The tree can't build that, so its own test is only of the rule.
+
+## Those repairs, and what was only reasoned about
+By a sixth person. **Broke, and fixed:** F12 (the lockout above, with real processes), L8 (twice) and F9; see their pages. The repairs of F2, A1 and C2 were only read and their tests run, and nothing was found.
+
+- **The waits of 3 s and 3.7 s** were until mail was taken again, over two tries. With the driver killed or paused, or the directory stopped, three times each, every try was answered within 1.82 s: the first with 451, and with
+  the directory up the second with 250, 3.0 s after the fault. 101206c, with its driver killed, gave the same figures, and its guide states both as the limits of that promise. `TestAFreezeThatLasts...` now holds the 2 s.
+- **The checker's objection** is its own. With all accounts on one pair under load, three cuts of the idle pair's link gave 170 violations when they were recorded, and none when the same cuts were left out of the record.

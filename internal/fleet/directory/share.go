@@ -30,10 +30,16 @@ type Share struct {
 	silent, probing atomic.Bool // see askUnlessSilent
 }
 
+// anyKey stands in the copy's lost for all that the pair may have had before the copy began. No account has that key.
+const anyKey = "*"
+
 // Share reads the copy in a file, if there is one. Run keeps it up to date.
 func (c *Client) Share(pair, path string, log *slog.Logger) *Share {
 	s := &Share{pair: pair, aliases: map[string][]string{}, renamed: map[string]string{}, held: map[string]bool{}, plussed: map[string]bool{}}
 	s.copy = c.mirror(shareOf(pair), path, 20*time.Millisecond, s.index, log)
+	if !s.Loaded() {
+		s.copy.lost[anyKey] = time.Now().UnixNano()
+	}
 	s.copy.dropped = func(name, record, successor string) {
 		// One that is damaged goes by its name.
 		old, _ := decodeAccount(name, []byte(record), 0)
@@ -161,11 +167,9 @@ func (s *Share) WithKey(key string) (Account, bool) {
 	return a, found && a.Key() == key
 }
 
-// liveSince reports whether a key that the share no longer has was in it after a time.
+// liveSince reports whether a key that the share no longer has may have been in it after a time.
 func (s *Share) liveSince(key string, t int64) bool {
-	s.copy.mu.RLock()
-	defer s.copy.mu.RUnlock()
-	return s.copy.lost[key] > t
+	return max(s.copy.lostAt(key), s.copy.lostAt(anyKey)) > t
 }
 
 // Claims implements auth.Claimer. Another pair's account is known only to the directory,
