@@ -1,8 +1,9 @@
 # What the fixes cost
 
-Each page in [bugs/](bugs/README.md) has its fix's cost in availability and formats. This one has the speed of most of them together: 4eba3da against 101206c,
+Each page in [bugs/](bugs/README.md) has its fix's cost in availability and formats. This one has the speed of them together, against 101206c:
 three runs each in turn, on a reserved machine of 32 cores. Every answer was right.
 
+## The first fixes
 | | 101206c | 4eba3da |
 | --- | --- | --- |
 | `steady --connections 64 --mailboxes 2000 --duration 8s`: replicated a second | 7,834; 7,852; 8,038 | 7,880; 8,221; 7,789 |
@@ -16,5 +17,31 @@ three runs each in turn, on a reserved machine of 32 cores. Every answer was rig
 
 The ranges overlap in every row. Opens may be a little slower, and three runs can't tell.
 
-**Not measured:** the second sync in a row that [K3](bugs/K3-torn-log-after-a-power-cut.md) adds to IMAP's changes and to work done apart, which neither figure above depends on; a rebuild, which writes twice more for each message;
-and the wait for an open behind a backlog on a narrow link.
+## With the second fixes
+| | 101206c | 65f50f0 |
+| --- | --- | --- |
+| `steady`, as above: replicated a second | 7,839; 8,009; 8,252 | 7,564; 7,586; 7,924 |
+| the same, on another such machine | 7,388; 7,795; 8,187 | 7,974; 8,025; 8,531 |
+| ack p99, ms | 14.2; 13.8; 13.4 | 14.5; 13.9; 13.6 |
+| `catchup --shape split`, as above: safe, s | 4.20; 3.98; 4.02 | 4.13; 4.37; 4.16 |
+| CPU seconds per 1,000 | 0.86; 0.81; 0.81 | 0.86; 0.89; 0.86 |
+| opening a mailbox p99, ms | 47; 54; 44 | **71; 67; 58** |
+| `catchup --shape rebuild --mailboxes 10000 --messages 40000`: safe, s | 2.29; 2.15; 2.16 | 2.15; 2.17; 2.20 |
+| most memory, MiB | 431; 418; 429 | **473; 451; 494** |
+| `catchup --mailboxes 4000 --messages 9000 --mean 4000 --live 50 --opens 20 --round-trip 40ms --link-mbit 50`: safe, s | 2.91; 2.94; 2.91 | 2.81; 2.81; 2.84 |
+| opening a mailbox p99, ms | 285; 175; 216 | 217; 252; 227 |
+| stale opens in the nine catch-ups ([N11](bugs/N11-a-stale-open-and-a-redirect-sent-twice.md)) | 2 | 4 |
+
+An open behind a backlog takes some 20 ms longer, a rebuild a tenth more memory, and all of it about 4% more CPU.
+
+**The full size**, `catchup --shape split --full`, once each. The promise is 60 s.
+
+| 400,000 mailboxes, 28 GiB | 101206c | bfa2b43 |
+| --- | --- | --- |
+| safe, s | 47.0 | 46.6 |
+| current, s | 45.7 | 41.5 |
+| live ack p99, ms | 197 | 186 |
+| opening a mailbox p99, ms | 93 | 102 |
+| most memory, MiB | 1,328 | 1,310 |
+
+**Not measured:** the second sync in a row that [K3](bugs/K3-torn-log-after-a-power-cut.md) adds to IMAP's changes and to work done apart, which no figure above depends on.
