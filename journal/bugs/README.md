@@ -7,10 +7,24 @@ With `TWINBOX_KNOWN_BUGS=fail` that test fails as any other does.
 
 | id | state | |
 | --- | --- | --- |
+| [A1](A1-an-alias-with-two-owners.md) | fixed | in a fleet, an alias that two accounts had went to either |
+| [B1](B1-quit-deletes-unsent-mail.md) | fixed | a pipelined POP3 QUIT deleted mail that had not left the server |
+| [B2](B2-managesieve-no-for-a-change.md) | fixed | ManageSieve said NO to a change that was made |
+| [B3](B3-saved-result-misses-promoted-mail.md) | fixed | a change to `$` said OK, and passed over promoted or hidden mail |
+| [B4](B4-vanished-left-out.md) | fixed | UID FETCH with VANISHED left out mail that the session had never listed |
+| [B5](B5-no-for-a-move-between-accounts.md) | fixed | a MOVE to another account was refused after the mail had left |
+| [B6](B6-lagging-side-bounces.md) | fixed | a side that lagged bounced mail for an account that had room |
+| [B7](B7-mail-text-in-the-log.md) | fixed | a folder's name that a script made from a message was logged |
+| [B8](B8-close-of-a-renamed-folder.md) | fixed | CLOSE said OK, and the mail that was marked lived on |
+| [B9](B9-no-for-a-change-that-was-cut-off.md) | fixed | a change that was cut off while it waited for the peer could get NO |
+| [B10](B10-token-for-a-lookalike.md) | fixed | a token for a lookalike address opened an account whose name is not ASCII |
 | [C1](C1-import-misses-part-of-a-namespace.md) | fixed | an import left out a public namespace's root, and any namespace with `list = no`, with exit 0 |
 | [C2](C2-inbox-imported-twice.md) | fixed | an import brought the inbox twice from a Dovecot with `prefix = Mail/` |
 | [E1](E1-move-drops-a-copy.md) | fixed | moving an account deleted one of two copies that a client had put in one folder |
-| [E2](E2-flag-behind-a-lost-deletion.md) | open | a restored disk's flag change is skipped, though the peer never had it |
+| [E2](E2-flag-behind-a-lost-deletion.md) | partly fixed | a restored disk's mail or flag change was skipped, though the peer never had it |
+| [E3](E3-drop-of-the-last-copy.md) | fixed | a double was dropped for a copy that the peer's user was deleting, and both went |
+| [E4](E4-default-validity-in-a-move.md) | fixed | a crash of the new pair's home in a move gave the copy other UIDVALIDITYs |
+| [E5](E5-double-after-a-long-outage.md) | fixed | a folder kept one delivery twice if the sides had been apart for over the retry window |
 | [F1](F1-key-of-a-renamed-account.md) | fixed | in a fleet, `account add` could give out a key that a renamed account had |
 | [F2](F2-keys-after-joining-a-fleet.md) | partly fixed | after a lone pair had joined a fleet, a name's next owner got the former owner's mail or rights |
 | [F3](F3-aliases-in-a-fleet.md) | fixed | in a fleet, aliases got 550 or NOTFOUND |
@@ -19,19 +33,31 @@ With `TWINBOX_KNOWN_BUGS=fail` that test fails as any other does.
 | [F6](F6-folder-name-with-controls.md) | fixed | an imported folder with a control character in its name could not be opened |
 | [F7](F7-twins-after-a-move.md) | fixed | after a move, folders of one name no longer merged |
 | [F8](F8-line-without-its-key.md) | fixed | a renamed account whose line lost its `key=` had mail filed under an orphan key |
-| [F9](F9-restore-of-a-forged-record.md) | partly fixed | a pair that was broken into reached other pairs through `account restore` |
+| [F9](F9-restore-of-a-forged-record.md) | fixed | a pair that was broken into reached other pairs through `account restore` |
 | [F10](F10-aliases-of-a-missing-line.md) | fixed | in a lone pair, the aliases of a missing line got 550 |
 | [F11](F11-import-undoes-unsubscribe.md) | fixed | the second repeat of an import undid an UNSUBSCRIBE |
-| [F12](F12-move-discards-new-mail.md) | partly fixed | a directory that was restored to the middle of a move discarded what the new owner had taken |
+| [F12](F12-move-discards-new-mail.md) | fixed | a directory that was restored to the middle of a move discarded what the new owner had taken |
 | [F13](F13-bounce-just-after-a-start.md) | fixed | a side that had just started answered 550 for an account that its peer knew |
 | [F14](F14-plus-in-a-name.md) | partly fixed | adding `smith@x` took all mail of the account `smith+jones@x` |
 | [G1](G1-stop-waits-for-room.md) | fixed | a stop never ended while a command waited for room on the disk |
+| [G2](G2-a-long-hello.md) | fixed | after very many starts, the sides never linked again on a narrow link |
+| [H1](H1-late-move-after-a-round-trip.md) | fixed | a late disk's move was dropped if the account had been on another pair meanwhile |
+| [H2](H2-replaced-machine-without-its-disk.md) | fixed | a replaced machine that had booted without its disk said to switch it off |
+| [H3](H3-double-in-a-parted-twin.md) | fixed | a merge that was taken back showed a double, and deleting one copy took both |
 | [I1](I1-strangers-who-do-not-read.md) | fixed | a stranger who didn't read escaped the limits on strangers, and could take every connection and file |
 | [I2](I2-seen-but-unsent.md) | fixed | FETCH marked mail `\Seen`, and then failed to send it |
 | [I3](I3-second-alias.md) | fixed | a second alias passed for a retry |
 | [I4](I4-uid-not-heard-of.md) | fixed | UID COPY passed over mail that the session had not heard of |
 | [I5](I5-queued-commands.md) | fixed | queued UID commands said OK and did nothing after a promotion |
 | [I6](I6-ended-sessions-went-on.md) | fixed | `sessions end` and a new password didn't stop a download that was under way |
+| [J1](J1-two-exports-at-once.md) | fixed | two runs of `export --all` left an account short, and marked it whole |
+| [J2](J2-two-restores-at-once.md) | fixed | two runs of `restore account` at once doubled every message |
+| [J3](J3-conditions-passed-over.md) | fixed | `twinbox mail` passed over some conditions, and expunged more than they name |
+| [J4](J4-junk-hook-without-the-body.md) | fixed | the Junk hook never heard of mail whose bytes only the peer had |
+| [J5](J5-export-garbled-far-dates.md) | fixed | an export garbled dates after 2262 or before 1678 |
+| [J6](J6-junk-hook-between-accounts.md) | fixed | the Junk hook never heard of a move between two accounts |
+| [J7](J7-import-hid-why-it-failed.md) | fixed | an import blamed a closed connection for a date that it couldn't read |
+| [J8](J8-panic-at-a-failing-start.md) | open | a start whose disk fails can end in a panic, not in its error |
 | [K1](K1-late-disk-dropped.md) | partly fixed | a disk that turned up late had its mail confirmed and dropped |
 | [K2](K2-move-on-an-old-disk.md) | partly fixed | damaged metadata destroyed mail that was moved away from a deletion |
 | [K3](K3-torn-log-after-a-power-cut.md) | fixed | a power cut that tore the log's end lost a change that the outbox held |
@@ -57,7 +83,7 @@ With `TWINBOX_KNOWN_BUGS=fail` that test fails as any other does.
 | [L10](L10-stale-replica-after-accept.md) | fixed | After `account accept`, a stale replica let the old owner into the new mailbox |
 | [L11](L11-new-uidvalidity-doubles.md) | fixed | a new UIDVALIDITY at the source doubled a folder that was in use here |
 | [L12](L12-backup-shares-a-rotten-file.md) | fixed | `backup` exited with 0 after linking to a rotten file |
-| [L13](L13-name-reused-while-apart.md) | partly fixed | a name was reused while the sides were apart, and the new owner's mail went astray in silence |
+| [L13](L13-name-reused-while-apart.md) | fixed | a name was reused while the sides were apart, and the new owner's mail went astray in silence |
 | [L14](L14-condition-loses-spaces.md) | fixed | `mail expunge --subject ' ad '` also took "Road works" |
 | [L15](L15-unsolicited-fetch.md) | fixed | news of a flag from the source deleted a message here |
 | [L16](L16-late-disk-doubles-an-import.md) | fixed | a late disk doubled an import's batch |
@@ -67,7 +93,7 @@ With `TWINBOX_KNOWN_BUGS=fail` that test fails as any other does.
 | [L20](L20-import-shares-another-folder.md) | fixed | a repeated import shared a folder that it never brought |
 | [L21](L21-remembered-password-of-a-member.md) | fixed | A remembered LDAP password outlived its name's owner |
 | [L22](L22-freeze-meets-a-stop.md) | fixed | a stop in a move's freeze panicked a handler |
-| [M1](M1-clock-behind-autoexpunge.md) | partly fixed | a clock that was behind made autoexpunge destroy fresh mail |
+| [M1](M1-clock-behind-autoexpunge.md) | fixed | a clock that was behind made autoexpunge destroy fresh mail |
 | [M2](M2-old-disk-keeps-deleted-mail.md) | fixed | an old disk that lacked a body kept deleted mail |
 | [M3](M3-copies-by-rank.md) | fixed | a retry that Sieve filed differently lost a copy to a deletion in another folder |
 | [M4](M4-undeletion-undone.md) | fixed | a MOVE on one side undid an undeletion on the other |
@@ -75,7 +101,7 @@ With `TWINBOX_KNOWN_BUGS=fail` that test fails as any other does.
 | [M6](M6-revocation-after-a-move.md) | fixed | after a move away and back, a restored side gave a revoked right back |
 | [M7](M7-old-disk-replays-a-move.md) | fixed | a disk that was put back replayed a move's "empty this account" |
 | [N1](N1-a-huge-promotion-misses-the-minute.md) | partly fixed | a huge account's promotion misses the 60 s |
-| [N2](N2-a-busy-host-catches-up.md) | open | clients wait while all of a busy host's servers catch up |
+| [N2](N2-a-busy-host-catches-up.md) | partly fixed | clients wait while all of a busy host's servers catch up |
 | [N3](N3-others-miss-their-100-ms.md) | partly fixed | under `spray`, `botnet` and `renames` other users missed their 100 ms, and `copies` worked on after its client had gone |
 | [N4](N4-release-with-a-flawed-go.md) | fixed | A release could be built with a Go whose library has known flaws |
 | [N5](N5-aliases.md) | fixed | F14 and F3 each had a sibling in aliases |
@@ -84,9 +110,9 @@ With `TWINBOX_KNOWN_BUGS=fail` that test fails as any other does.
 | [N7](N7-stuck-redirects-and-forged-loops.md) | fixed | a redirect that always got 4xx was never given up, and a forged X-Sieve-Redirected-From skipped all later scripts |
 | [N8](N8-files-and-empty-backups.md) | fixed | Pebble panicked when files ran out, a nearly empty backup became "the newest", and a side with no room was "ready" |
 | [N9](N9-three-uids-behind-a-backlog.md) | partly fixed | behind a backlog on a flapping link, much of a busy folder's mail gets three UIDs |
-| [N10](N10-a-burst-ends-a-narrow-link.md) | partly fixed | at 16 KB/s a backlog sometimes ended the link |
+| [N10](N10-a-burst-ends-a-narrow-link.md) | fixed | at 16 KB/s a backlog sometimes ended the link |
 | [N11](N11-a-stale-open-and-a-redirect-sent-twice.md) | fixed | one stale open in a full catch-up, and one redirect that was sent twice |
-| [O1](O1-source-lost-in-a-rebuild.md) | partly fixed | the only whole disk was emptied after it had been away during a rebuild |
+| [O1](O1-source-lost-in-a-rebuild.md) | fixed | the only whole disk was emptied after it had been away during a rebuild |
 | [O2](O2-planned-change-of-disk.md) | fixed | The planned change of a disk dropped a message that had had its 250 |
 | [O3](O3-removal-by-a-slow-clock.md) | fixed | one clock that was behind had a removed account erased at once |
 | [O4](O4-cut-rebuild-is-ready.md) | fixed | A side whose rebuild was cut short refused IMAP, and was "ready" |
@@ -106,6 +132,7 @@ With `TWINBOX_KNOWN_BUGS=fail` that test fails as any other does.
 | [Q2](Q2-refused-when-the-link-broke.md) | fixed | a client that had waited long on a link was refused when that link broke |
 | [Q3](Q3-a-snapshot-behind-many-starts.md) | fixed | snapshots of both machines, and then 65 starts of one, still had a right disk emptied |
 | [Q4](Q4-a-recovery-miscounted-a-folder.md) | fixed | after damage to one side's metadata, sound folders got a new UIDVALIDITY |
+| [Q5](Q5-a-cancel-left-a-partner-waiting.md) | fixed | cancelling a move left the accounts that it was taking along waiting for ever |
 | [R1](R1-own-view-on-a-link.md) | fixed | a linked side showed a stale folder, and that look renumbered mail |
 | [R2](R2-one-burst-and-then-one-disk.md) | fixed | after one burst in a busy folder, all mail was acknowledged from one disk |
 | [R3](R3-refused-long-after-a-rebuild.md) | fixed | long after a rebuild had ended, the survivor refused a busy account |
@@ -114,7 +141,7 @@ With `TWINBOX_KNOWN_BUGS=fail` that test fails as any other does.
 | [R6](R6-a-reset-beside-a-slow-disk.md) | fixed | beside a slow disk, one TCP reset became a split brain |
 | [R7](R7-a-stuck-stream.md) | open | a stream that is stuck makes clients wait |
 | [R8](R8-two-silences.md) | open | two silences with a moment between them cost a command nearly 4 s |
-| [R9](R9-flooded-accounts.md) | open | readers of a flooded account wait |
+| [R9](R9-flooded-accounts.md) | partly fixed | readers of a flooded account wait |
 | [R10](R10-starved-sides-do-not-link.md) | partly fixed | starved sides did not link |
 | [R11](R11-three-uids.md) | open | a delivery that is crossing at the cut gets three UIDs |
 | [R12](R12-250-for-mail-on-neither-disk.md) | fixed | a 250 for mail that both sides knew to be on neither disk |
@@ -122,7 +149,7 @@ With `TWINBOX_KNOWN_BUGS=fail` that test fails as any other does.
 | [R14](R14-waiting-for-a-slow-leader.md) | fixed | the healthy side's clients waited for a slow peer's disk, and for ever if its witness hung |
 | [S1](S1-one-failed-read.md) | fixed | one failed read during a recovery lost mail for good |
 | [S2](S2-endless-recovery.md) | fixed | a recovery restarted itself for ever, and deleted `meta-damaged` |
-| [S3](S3-damaged-outbox.md) | partly fixed | a damaged outbox overruled metadata that could be read |
+| [S3](S3-damaged-outbox.md) | fixed | a damaged outbox overruled metadata that could be read |
 | [S4](S4-verify-calls-a-side-whole.md) | fixed | `verify` said "whole and the same" while one side lacked mail |
 | [S5](S5-export-after-a-deletion-apart.md) | fixed | after a folder was deleted apart, export and `restore account` failed or gave wrong mail |
 | [S6](S6-backup-of-a-damaged-log.md) | fixed | a backup of a damaged log "was sound", and half of it was restored with exit 0 |
@@ -144,12 +171,13 @@ With `TWINBOX_KNOWN_BUGS=fail` that test fails as any other does.
 | [U9](U9-both-recover.md) | fixed | after both sides had recovered, they were "caught up" with a body on one disk |
 | [U10](U10-deletion-overtakes-copy.md) | fixed | a deletion overtook its own copy in a catch-up |
 | [U11](U11-one-bit-drops-the-log.md) | fixed | one bit in Pebble's log made a recovery drop all logs |
-| [W1](W1-burst-on-a-narrow-link.md) | open | behind a burst on a narrow link, every account's clients wait for up to 30 s |
+| [V1](V1-an-earlier-build-served-newer-data.md) | fixed | nothing stopped a build from before the fixes serving a data folder from after them |
+| [W1](W1-burst-on-a-narrow-link.md) | partly fixed | behind a burst on a narrow link, every account's clients wait |
 | [X1](X1-uncounted-scripts.md) | fixed | a script could run for minutes without counting as slow, and hold all of the MTA's connections |
 | [X2](X2-redirects-beyond-the-quota.md) | fixed | mail that was only redirected was never checked against the quota |
 | [X3](X3-refused-redirects.md) | fixed | mail whose redirects were all refused was in INBOX once for each of them |
 | [X4](X4-interrupted-remove-member.md) | fixed | an interrupted `--remove-member` left the member in, and could not be repeated |
-| [X5](X5-restore-writes-an-account.md) | partly fixed | one pair could write an account by way of `account restore` |
+| [X5](X5-restore-writes-an-account.md) | fixed | one pair could write an account by way of `account restore` |
 | [X6](X6-second-alias.md) | partly fixed | a second alias of one account passed for a retry, so its script never ran |
 | [X7](X7-scripts-memory.md) | fixed | a few large messages to many recipients took gigabytes, if those recipients ran a script |
 | [X8](X8-renamed-inbox.md) | fixed | renaming a large INBOX shared it with the new parent's guests |
