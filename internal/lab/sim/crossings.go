@@ -63,8 +63,10 @@ func (st *storm) tidy(t *task, s *server, acc *account) {
 // noteTold lets the judge know what the peer may come to know of.
 func (s *server) noteTold(acc *account, changes []merge.Change) {
 	for _, ch := range changes {
-		if ch.Message != nil && !ch.Message.Gone {
-			acc.judge.Told(s.side, ch.Message.ID)
+		if m := ch.Message; m != nil && m.Gone {
+			acc.judge.ToldGone(m.ID)
+		} else if m != nil {
+			acc.judge.Told(s.side, m.ID)
 		}
 		if ch.Folder != nil {
 			acc.judge.ToldFolder(ch.Folder.ID)

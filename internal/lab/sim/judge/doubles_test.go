@@ -47,6 +47,13 @@ func TestTheJudgeOnDoublesAndMarks(t *testing.T) {
 		s.on(a).Flagged(keptID, mailbox.Deleted, false)
 		s.on(a).Flagged(keptID, mailbox.Deleted, true)
 	}
+	lostDeletion := func(s tale, told bool) {
+		s.drop(b)
+		if s.on(a).Deleted(keptID, work); told {
+			s.ToldGone(keptID)
+		}
+		s.DiskLost(a, 0, func(mailbox.ID) bool { return true })
+	}
 	for name, c := range map[string]struct {
 		broken Promise
 		story  func(tale)
@@ -111,6 +118,9 @@ func TestTheJudgeOnDoublesAndMarks(t *testing.T) {
 			s.drop(a)
 			s.ends(work, keptID)
 		}},
+		"a deletion is lost with its disk, and the mail stays":  {none, func(s tale) { lostDeletion(s, false); s.ends(work, keptID) }},
+		"the mail is gone all the same":                         {Lost, func(s tale) { lostDeletion(s, false); s.ends(0, keptID) }},
+		"its tombstone may have crossed":                        {none, func(s tale) { lostDeletion(s, true); s.ends(0, keptID) }},
 		"a removal that was taken back leaves the mover's mark": {none, func(s tale) { markedAgain(s); s.ends(other, keptID, mailbox.Deleted) }},
 		"it goes along all the same":                            {Unmerged, func(s tale) { markedAgain(s); s.ends(other, keptID) }},
 	} {

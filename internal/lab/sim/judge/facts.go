@@ -127,6 +127,7 @@ type message struct {
 	moves    []placement // those writes of folder that were a client's MOVE
 	marks    []act       // the writes of \Deleted
 	told     [2]Tick     // when each side last told its peer of the message as alive
+	toldGone Tick        // and when either last told of it as deleted
 	original *message    // if this is a rescued copy
 	shown    bool
 	numbered numbered
@@ -255,7 +256,7 @@ func (j *Account) Converged(a, b Copy) {
 		}
 	}
 	for _, m := range j.order {
-		if !found[m.id] && len(m.deletions) == 0 && !j.rightlyDropped(m, found) && (m.taken && m.held || slices.ContainsFunc(m.acked, func(c *Change) bool { return c.acked != 0 })) {
+		if !found[m.id] && !m.mayBeDeleted() && !j.rightlyDropped(m, found) && (m.taken && m.held || slices.ContainsFunc(m.acked, func(c *Change) bool { return c.acked != 0 })) {
 			j.fail(Mail, Lost, "%s is in no folder", Short(m.id))
 		}
 		j.checkRescued(m, found)
