@@ -144,6 +144,15 @@ func TestARescueIsCountedApartFromARenumbering(t *testing.T) {
 			})
 			s.look(A, 4, uids{3: "m"})
 		}, 0, 1},
+		"a new UID in the folder of the deletion": {func(s *story) {
+			s.deliver(A, "m")
+			s.apart(func() {
+				s.do(Move, A, "m", "Work").Placed.UID = 2
+				s.do(Move, A, "m", "Play").Folder = "Work"
+				s.do(Expunge, B, "m", "").Folder = "Work"
+			})
+			s.lookIn(A, "Work", 4, uids{3: "m"})
+		}, 0, 1},
 		"a move with no deletion": {func(s *story) {
 			s.deliver(A, "m")
 			s.do(Move, A, "m", "Work").Placed.UID = 2
