@@ -19,7 +19,6 @@ func TestBugO9TheDiskThatWasNotMountedDeletesAgainWhatABackupBroughtBack(t *test
 	if isolate.KnownBug(t) {
 		return
 	}
-	skipIfRacing(t)
 	t.Parallel()
 	for restored := range 2 {
 		t.Run(fmt.Sprint("side ", restored, " is restored"), func(t *testing.T) {

@@ -98,6 +98,17 @@ func (c *calendar) expect(folder string, left map[time.Duration]int) {
 	})
 }
 
+// runUntilDay100 ends with a delivery. The pair sees day 60 pass: time that it had not seen would count
+// towards no age, and so keep the mail of a clock that falls back to that day even if nobody doubted the clock.
+func (c *calendar) runUntilDay100() {
+	c.on(50, func(r *rig) {
+		r.pair()
+		time.Sleep(50 * calendarDay)
+		r.must(r.send(a, c.account, "the contract", 100))
+		r.settle()
+	})
+}
+
 func TestBugM1MailThatAWrongClockDatedStaysForOneWholeAge(t *testing.T) {
 	skipIfRacing(t)
 	for name, story := range map[string]struct {
@@ -113,11 +124,7 @@ func TestBugM1MailThatAWrongClockDatedStaysForOneWholeAge(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := &calendar{t: t, account: story.account}
-			c.on(100, func(r *rig) {
-				r.pair()
-				r.must(r.send(a, c.account, "the contract", 100))
-				r.settle()
-			})
+			c.runUntilDay100()
 			c.on(story.day, func(r *rig) {
 				if story.both {
 					r.pair()
@@ -134,11 +141,15 @@ func TestBugM1MailThatAWrongClockDatedStaysForOneWholeAge(t *testing.T) {
 func TestBugM1MailThatAReplacedMachineDatedWronglyStaysForOneWholeAge(t *testing.T) {
 	skipIfRacing(t)
 	c := &calendar{t: t, account: accountAt(a)}
-	c.on(100, func(r *rig) {
+	c.runUntilDay100()
+	old, successor := c.disks[b], vfs.NewCrashableMem()
+	c.disks[b] = successor
+	c.on(100, func(r *rig) { // with no outage, so that only the old machine's doubt can keep the mail
 		r.pair()
-		r.must(r.send(a, c.account, "the contract", 100))
-		r.settle()
+		time.Sleep(40 * calendarDay)
+		r.must(r.sides[a].CompareClocks(r.t.Context()))
 	})
+	c.disks[b] = old
 	c.on(60, func(r *rig) { // on day 140
 		r.start(b)
 		v, err := r.look(b, c.account)
@@ -148,8 +159,7 @@ func TestBugM1MailThatAReplacedMachineDatedWronglyStaysForOneWholeAge(t *testing
 		_, err = h.Move(r.t.Context(), v.Ref, []mailbox.UID{v.messages[0].UID}, "Trash")
 		r.must(err)
 	})
-	old := c.disks[b]
-	c.disks[b] = vfs.NewCrashableMem()
+	c.disks[b] = successor
 	c.on(140, func(r *rig) {
 		r.pair()
 		r.restart(b, old)

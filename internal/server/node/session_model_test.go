@@ -152,6 +152,8 @@ func (m *mailModel) step(s *modelSession) bool {
 		switch status := m.hear(s, command); {
 		case status == "OK":
 			m.carryOut(command, named[i])
+		case status == "BAD":
+			m.t.Fatalf("%s got BAD", command)
 		case status != "NO", len(named[i]) > 384 && !strings.Contains(command, "COPY"):
 			return false
 		}
