@@ -30,7 +30,7 @@ The rigs and helpers that those files call were not compared.
 - Some 45 tests of `node` now skip under the race detector, which gives that package one thread. `make test` runs each of them without it, unchanged.
 
 ## Looser than at 101206c, and now tightened
-Another reader found these, with no decision behind them. Nobody else has read the tightening.
+Another reader found these, with no decision behind them. The last section has a second reading of the tightening.
 
 | what | was | is | shown by |
 | --- | --- | --- | --- |
@@ -54,7 +54,7 @@ Its fix needs one new allowance: a double may be rescued if its drop crossed the
 - The mutation "no COPY between two numbers" has moved with its rule, to `hidden.go`. As strict: its test fails with it.
 - `offerToStaleSide` (K4) calls a new `offerTo` with the same side, text and addresses. No effect.
 - `TestPreparedAnswersAreThoseOfOneMessageAtATime` failed about one run in four with six threads on a loaded machine: a helper that finds no spare core leaves its messages to the session, as it should.
-  The one server whose reads are counted now always has a spare core. Its checks are unchanged. Nobody else has read this.
+  The one server whose reads are counted now always has a spare core. Its checks are unchanged.
 - `TestAFullWitnessFitsInASector` (K9) fills the two new fields, in place of the hashes that have left the sector. As strict: every coded field is set, and the limit is the same.
 - `TestBugK9NoneOfManyUIDs...` has 99 withdrawals in place of 21, and it and `TestBugS3ALogAndAnOutbox...` have lost their marks as known bugs. Stricter.
 - Two tests of O9's revived mail lost their marks, and have them back, as that cure lost mail and was undone. A third came with it and is now marked. Its test in `merge` went with the code.
@@ -70,7 +70,7 @@ Its fix needs one new allowance: a double may be rescued if its drop crossed the
 - `TestBugN9...` in `node` lost only its mark, and skips under the race detector. Without drafts it fails in 10 runs of 13. It cuts only after the leader's answer, so the cuts in mid-draft are `protocol`'s.
 - `TestSeeds` demands one more kind of event, and the simulator has drafts in three seeds of four: stricter.
 - `TestAnUpgradeFromTheLastRelease` was wrong to count a rescue as a renumbering, and failed once in 41 runs. The report now counts rescues apart, and `TestARescueIsCountedApartFromARenumbering` shows how narrowly.
-  No other test that limits that count moves mail. Nobody else has read this change.
+  No other test that limits that count moves mail.
 
 - `TestBugF12ARestoredDirectoryHasNoOutdatedCopyServed`, `TestBugF9ARemovalWithNoSealRestoresNoForgedPassword` and `TestBugF2ANameAddedBetween...`: stricter. Only their marks have gone.
 - `handoff_test.go` in `node`: stricter. Its gate has the new method, and the MOVE must end as unconfirmed too.
@@ -78,6 +78,52 @@ Its fix needs one new allowance: a double may be rescued if its drop crossed the
 - The judge's `doubles.go`, read by somebody else. Its allowance for a rescued double was too wide: it never asked whether the deleting side already knew of the drop, so it could hide a revival.
   It asks now, and `TestTheJudgeOnDoublesAndMarks` has two such stories. It still allows any twin's double whose drop crossed the deletion, which is E3's recorded cost. It excuses no loss, and only one copy.
 - The judge's `allowedFlag`, `mayInherit` and `rightlyDropped`, the simulator's `mayKeep`, and `history`'s `doubtMarks` and `flagValues`: stricter, by reading. `Rescued` changes a count, and none of that checker's verdicts.
-- As at 101206c, the judge excuses a missing message if any deletion of it ran, even one that was lost with its disk. So it could not see E2's lost mail; `merge` has random histories for that.
 - The simulator now also demands that no omission is left on a pair that has lost no disk. E2's test of a copy has lost its mark, and checks more. Somebody else has read both, and the narrower allowance: each only adds a condition, so all three are stricter.
 - Read by somebody else: `expire_test.go`'s restarts between days, and the scripted source's new folders. As strict. `TestBugL1UIDValidities...` has gained a case.
+
+## File by file, since f42ad72
+Read by somebody who wrote none of it, and took none of the verdicts above on trust: each file in which a line was changed or removed, each line added inside an older test,
+and each commit that changed a test which was itself new. Nobody else has read what is marked **tightened** here.
+
+| file | verdict |
+| --- | --- |
+| `cmd/twinbox/account_apart_test.go` | Stricter: a mark has gone. |
+| `cmd/twinbox/machine_test.go` | As strict: it waits for `handed_over`, and demands the same words. |
+| `core/clock/clock_test.go` | As strict. The answer for an outage of both sides has changed with [M1](../bugs/M1-clock-behind-autoexpunge.md), and is exact. |
+| `core/merge/inherit_test.go` | Stricter: two marks have gone. |
+| `core/merge/crossing_test.go` | It came and went with the cure of O9 that was undone. |
+| `core/protocol/rig_test.go` | No effect: drafts are off in the older tests. |
+| `core/protocol/withdrawals_test.go` | As strict: the same limit, for the fields that the sector now has. |
+| `fleet/directory/names_test.go` | Stricter: two marks have gone. |
+| `frontend/imap/pair_test.go` | No effect: it passes the pool that the server would have made. |
+| `frontend/imap/prepare_test.go` | As strict on answers, which three servers still give with the default cores. That all is prepared is now demanded only with cores to spare: it was never true otherwise, and is a matter of speed. |
+| `lab/history/moves.go` | Stricter on `\Deleted`. But a deletion could count as the rescuer of a move into its own folder, which rescues nothing. **Tightened**, with a story that failed before. |
+| `lab/history/renumbering.go`, `report.go` | No verdict has changed. The upgrade test, which alone limits the count, now lets one new UID pass for each deletion that may have crossed the move, while that deletion may be arriving. A rescue must have that UID. |
+| `lab/sim/bug_e_test.go`, `sim_test.go`, `mutation_test.go` | Stricter. Each mutation still finds its line. Two new ones were taken out again; none of f42ad72's was. |
+| `lab/sim/converge.go` | Stricter. `mayKeep` excuses only tombstones that were excused before. The check of omissions is new; after a lost disk it only checks their count. |
+| `lab/sim/server.go`, `twins.go`, `world.go`, `run.go`, `faults.go` | The old acts draw the same numbers. Three seeds of four have drafts, and the new act comes last. |
+| `lab/sim/judge/facts.go`, `judge.go`, `moves.go` | Stricter, but that a drop may cause a rescue, as a deletion may. **Tightened** on lost deletions: see below. |
+| `lab/sim/judge/doubles.go` | It needs a drop, where any vanishing would do. Two allowances are new, each with a decision behind it: a double in one folder ([K5](../bugs/K5-copies-by-rank.md)), and the rescue of [E3](../bugs/E3-drop-of-the-last-copy.md), which needs a drop and a deletion that crossed. |
+| `node/bug_k9_test.go`, `bug_n10_test.go`, `bug_n9_test.go`, `bug_s3_test.go` | Stricter: the marks have gone, and K9's has 99 withdrawals. |
+| `node/bug_n2_test.go` | As strict: the same sizes, delay and limit. |
+| `node/bug_r9_test.go` | Stricter: the same flood, whose answers must now be prompt. |
+| `node/bug_z12_test.go` | The older tests are the same. Two new ones no longer slow the metadata's syncs, and still fail if a queue counts as a hang. |
+| `node/expire_test.go` | **It was looser.** Its days last 20 s, which is fair, as servers must now run to count them. But an outage no longer counts, and the stories' outages kept the mail by themselves: they passed with no doubt heeded, and no test failed if a replaced machine's doubts were ignored. **Tightened:** the pair runs through those days, and each of the two faults now fails a test. |
+| `node/crossing_test.go`, `gap_test.go` (O9) | The two tests that are marked again are as at f42ad72. They and the two newer ones fail only for the mail that has come back. The guards against a loss are not marked. |
+| `node/handoff_test.go`, `metadata_test.go` | Stricter: one more error is demanded, and one more story is told. |
+| `node/stale_script_test.go` | No effect. |
+| `node/session_model_test.go` (new) | It gives a seed up if an answer leaves the outcome open, and the seed then shows as passed: 4 of 160. A BAD did that too. **Tightened:** that fails. |
+| `store/witness_linux_test.go` (new) | Its tests skip where they may not mount a tmpfs, even in CI. |
+| `test/check/judge.go`, `run.go`, `README.md` | Links that status missed now count as breaks, and each excuses a new UID. That is the promise, and D25 wants a fault for each. Beside a side that is down, slow or stalled, any number may end. |
+| `test/check/judge_mail.go`, `doctor.go` | Stricter: `judgeLasting` only adds demands. Both new lies were caught in a fresh record. |
+| `test/clients/reimport_doubt_test.go` | Stricter: a mark has moved to a harder story. The scripted source answers the older tests as before. |
+| `test/fleet/bug_l8_test.go` | Stricter: the same story, and three more. |
+| `test/moves/restored_test.go` | Stricter: a mark has gone. |
+
+Four older tests of `node` (N9's, and three in `expire_test.go`) now skip the race detector, as many new ones do. `make test` runs them all without it. Each new mark of a known bug is on a new test.
+
+### A deletion that was lost with its disk
+The simulator's judge let any deletion excuse a missing message. That could rightly be narrowed, and has been: a deletion excuses nothing if its disk was lost before any tombstone of that message was sent,
+and no disk with the deletion has turned up since. If a disk holds the message, it must then be shown. That happens some 30 times in 1,000 seeds, and `TestTheJudgeOnDoublesAndMarks` has three such stories.
+It is still excused if the tombstone was sent and may not have arrived, as the judge can't tell, or if the peer carried the deletion out. A rescued copy, and the copy for which a double was dropped, still count as accounted for by any deletion.
+40,000 seeds from 590000001 pass. With the omissions taken out 12,000 pass too, so E2's lost mail is still shown only by `merge`'s tests.
