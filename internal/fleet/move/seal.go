@@ -43,7 +43,7 @@ func (t trip) forestall(ctx context.Context, outlines []*merge.Parcel) error {
 	if !allKnowSeals(outlines) {
 		return nil
 	}
-	return t.Replica.Install(ctx, t.Key(), func(a *merge.Account) error {
+	return t.Replica.Amend(ctx, t.Key(), func(a *merge.Account) error {
 		if freeze := a.Sealed(); freeze != "" && freeze != t.Stayed {
 			return errOutdated
 		}
@@ -72,7 +72,7 @@ func (t trip) unseal(ctx context.Context) error {
 			}
 		}
 	}
-	return t.Replica.Install(ctx, t.Key(), func(a *merge.Account) error {
+	return t.Replica.Amend(ctx, t.Key(), func(a *merge.Account) error {
 		a.Unseal()
 		return nil
 	})
@@ -88,7 +88,7 @@ func (s *Server) liftSeals(ctx context.Context) {
 			}
 			ctx, cancel := context.WithTimeout(ctx, settlePatience)
 			defer cancel()
-			if s.Replica.Install(ctx, key, func(a *merge.Account) error {
+			if s.Replica.Amend(ctx, key, func(a *merge.Account) error {
 				liftSeal(a, freeze)
 				return nil
 			}) == nil { // or else the sides are apart, and the next round tries again

@@ -115,16 +115,26 @@ func (a *account) settle(ctx context.Context, try func() bool) error {
 }
 
 // Install runs a rule that only home may run, as the leader and between rounds. It returns once both sides have what it changed, bodies too.
-func (r *Replica) Install(ctx context.Context, name string, rule func(*merge.Account) error) (result error) {
+func (r *Replica) Install(ctx context.Context, name string, rule func(*merge.Account) error) error {
+	return r.onBothDisks(ctx, name, protocol.ToInstall, rule)
+}
+
+// Amend is Install for a rule that changes only facts. So it needn't wait for a gap between rounds, which a busy account may never have.
+func (r *Replica) Amend(ctx context.Context, name string, rule func(*merge.Account) error) error {
+	return r.onBothDisks(ctx, name, protocol.ToChange, rule)
+}
+
+func (r *Replica) onBothDisks(ctx context.Context, name string, need protocol.Need, rule func(*merge.Account) error) (result error) {
 	if mailbox.Home(name) != r.state.Load().self.Side {
 		return ErrNotHome
 	}
 	a := r.acquire(name)
 	defer a.release()
-	call := protocol.Call{Command: new(protocol.Command), Need: protocol.ToInstall}
+	call := protocol.Call{Command: new(protocol.Command), Need: need}
 	var own uint64
 	var lost int
 	err := a.settle(ctx, func() bool {
+		a.Want(true)
 		return a.Admit(&call, func() { result, own, lost = rule(&a.Account.Account), a.Own, len(a.AllLost()) })
 	})
 	if err == nil && result == nil {
