@@ -130,6 +130,7 @@ type lack struct {
 	Unknown            string   // why there is no telling
 
 	bodies []mailbox.ContentID
+	files  map[string]bool // in which they should be
 }
 
 // lackOf reads the bodies in the files that were sent. An earlier backup has read the others.
@@ -144,16 +145,16 @@ func lackOf(ctx context.Context, files []node.File, sent map[string]bool) (lack,
 
 func (c contents) lack(ctx context.Context, toRead func(file string) bool) (lack, error) {
 	var bodies []mailbox.ContentID
-	messages, accounts := 0, map[string]bool{}
+	messages, accounts, files := 0, map[string]bool{}, map[string]bool{}
 	err := c.bodies.Missing(ctx, toRead, func(id mailbox.ContentID, owners [][]byte) {
-		bodies = append(bodies, id)
+		bodies, files[c.bodies.FileOf(id)] = append(bodies, id), true
 		for _, u := range store.Users(owners) {
 			messages, accounts[auth.NameOf(u.Account)] = messages+1, true
 		}
 	})
 	const shown = 20
 	names := slices.Sorted(maps.Keys(accounts))
-	return lack{Messages: messages, Accounts: len(names), Names: names[:min(shown, len(names))], bodies: bodies}, err
+	return lack{Messages: messages, Accounts: len(names), Names: names[:min(shown, len(names))], bodies: bodies, files: files}, err
 }
 
 func (l lack) of(dir string) error {

@@ -58,6 +58,15 @@ func (b Backup) Read(id mailbox.ContentID) (backend.Reader, error) { return b.st
 // Lacks is Store.Lacks.
 func (b Backup) Lacks(id mailbox.ContentID) (bool, error) { return b.store.Lacks(id) }
 
+// FileOf returns the name of the file in which the index puts a body, or "".
+func (b Backup) FileOf(id mailbox.ContentID) string {
+	e, err := b.store.lookup(id)
+	if err != nil {
+		return ""
+	}
+	return e.Segment.String()
+}
+
 // Missing visits each body that the backup lacks, and its owners. Unless its file is one to read, it believes
 // the index about any body that lies within that and was not known to be damaged.
 func (b Backup) Missing(ctx context.Context, toRead func(file string) bool, visit func(id mailbox.ContentID, owners [][]byte)) error {
