@@ -44,3 +44,20 @@ By somebody else again, with scratch tests on real processes. Each had deliverie
 - **Backups**, with each kind of file harmed before the backup or in it (48 cases): each was refused, or restored whole, but for a damaged label. That was copied with exit 0, and the restored server would not start. Fixed: see S6.
 - **O6:** backups beside one that was named in 2099, or `.incomplete`, held. One that is named in the very last millisecond of the year 9999 does not. That was left.
 - **Only read:** G1's second fix, where everything that `Run` defers has a limit. S12 was not looked at again.
+
+## The bodies
+By somebody else again, who read `body`, `segment`, `outbox` and `bodysync`, most of their callers, and the backup. Four bugs were new, and are fixed. Each test was seen to fail without its fix.
+- [T1](../bugs/T1-backup-shared-a-damaged-copy.md): backups went on sharing a file that had been copied with damage, and exited with 0.
+- [T2](../bugs/T2-checksums-cleared-wrong-bytes.md): right checksums cleared a copy that was known to have the wrong bytes.
+- [T3](../bugs/T3-missing-file-went-unlisted.md): mail in a deleted file could go unlisted.
+- [T4](../bugs/T4-unread-tail-was-cut.md): what a recovery could not read could be cut off as a torn tail.
+
+What held, in scratch tests of one body store, with those fixes:
+- Four owners stored, held and dropped the same 41 bodies (empty to over 2 MB) beside collection and scrubs. One in 25 of the segments' operations failed with EIO, ENOSPC or EMFILE, syncs aside, and the power was cut at random. In 1,044 starts and 52,000 references, none lost its body.
+- 6,000 bodies of base64 in odd widths, with stray bytes, came back exactly.
+
+**Only read, and nothing found:** the references of a large COPY, a rescue, a rebuild and a move; pushes that race fetches; the outbox's renewal. Not tried: bodies near the 2 GB limit.
+
+**Suspected from reading, and not reproduced:**
+- A bad sector in a file that a backup must copy fails the whole run, with a non-zero exit, until that file has been collected.
+- The server checks a file by reading it a second time. If only the read that was sent gave wrong bytes, with no error, only `backup --check` tells.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"slices"
@@ -215,6 +216,9 @@ func (c *collector) move(ctx context.Context, items []item) (all bool, err error
 	}
 	file, err := c.segments.Read(items[0].Segment)
 	if errors.Is(err, fs.ErrNotExist) {
+		for _, it := range items { // once the segment is removed, CheckFiles can't notice
+			c.judge(it.id, it.entry, fmt.Errorf("%w: %w", ErrDamaged, err))
+		}
 		return true, nil
 	} else if err != nil {
 		return false, err
@@ -246,7 +250,7 @@ func (c *collector) move(ctx context.Context, items []item) (all bool, err error
 func (c *collector) load(file io.ReaderAt, it item, record []byte) error {
 	err := segment.ReadFull(file, record, it.Offset)
 	if err == nil {
-		err = c.testRecord(it.id, record, (*segment.Reader).Check)
+		err = c.testRecord(it.id, record, it.fitTest((*segment.Reader).Check))
 	}
 	c.judge(it.id, it.entry, err)
 	return err

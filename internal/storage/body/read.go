@@ -121,9 +121,19 @@ func (s *Store) testRecord(id mailbox.ContentID, record []byte, test func(*segme
 	return test(reader)
 }
 
+// fitTest returns the test for a copy. One that is marked as damaged may have failed
+// only the comparison with its id, so its checksums are not enough to clear it.
+func (e entry) fitTest(usual func(*segment.Reader) error) func(*segment.Reader) error {
+	if e.damaged {
+		return (*segment.Reader).Verify
+	}
+	return usual
+}
+
 // test applies a test to the whole record, and notes the result. A small record can't be read afterwards.
 func (r *Record) test(test func(*segment.Reader) error) (err error) {
 	defer func() { r.store.judge(r.id, r.entry, err) }()
+	test = r.entry.fitTest(test)
 	if r.Size() <= Small {
 		return segment.Load(r.file, r.entry.Location, func(record []byte) error { return r.store.testRecord(r.id, record, test) })
 	}
@@ -162,7 +172,7 @@ func (s *Store) Load(id mailbox.ContentID, use func(record []byte)) error {
 		return ErrLarge
 	}
 	err = segment.Load(r.file, r.entry.Location, func(record []byte) error {
-		if err := s.testRecord(id, record, (*segment.Reader).Check); err != nil {
+		if err := s.testRecord(id, record, r.entry.fitTest((*segment.Reader).Check)); err != nil {
 			return err
 		}
 		leave() // use may wait for the network

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -44,9 +45,10 @@ func (c *collector) takeOver(ctx context.Context) error {
 	for counts.First(); counts.Valid() && len(counts.Key()) == len(countKey(0)); counts.Next() {
 		c.live[segment.ID(binary.BigEndian.Uint64(counts.Key()[1:]))], _ = binary.Varint(counts.Value())
 	}
+	unread, unreadErr := c.unread() // before the lines, as a scrub may add to those and then clear the mark
 	last, err := c.lastLines()
 	// A crash must not bring back an entry that had been replaced before we looked.
-	if err := errors.Join(err, counts.Close(), c.sync()); err != nil {
+	if err := errors.Join(unreadErr, err, counts.Close(), c.sync()); err != nil {
 		return err
 	}
 	ends := map[segment.ID]int64{}
@@ -61,7 +63,7 @@ func (c *collector) takeOver(ctx context.Context) error {
 				return fmt.Errorf("reading %v: %w", id, err)
 			}
 		}
-		if end == 0 || c.isUnread(id) {
+		if end == 0 || slices.Contains(unread, id) {
 			continue // the whole segment is about to go, or none of it may
 		}
 		if err := c.segments.Cut(id, end); err != nil {

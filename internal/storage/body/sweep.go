@@ -165,7 +165,8 @@ func (s *Store) InDiskOrder(ctx context.Context, pageSize int, visit func([]Plac
 	return err
 }
 
-// InUse returns those of the bodies that some message refers to. It sorts ids.
+// InUse returns those of the bodies that some message refers to, for an offer. It sorts ids.
+// It leaves out any that is marked as damaged, as the peer would take that on its checksums alone.
 func (s *Store) InUse(ids []mailbox.ContentID) (used []mailbox.ContentID, err error) {
 	slices.SortFunc(ids, func(a, b mailbox.ContentID) int { return bytes.Compare(a[:], b[:]) })
 	err = s.withView(func(v view) error {
@@ -187,7 +188,12 @@ func (s *Store) InUse(ids []mailbox.ContentID) (used []mailbox.ContentID, err er
 				suspects.SeekGE(key)
 			}
 			suspected := suspects.Valid() && bytes.HasPrefix(suspects.Key(), key) || suspects.Error() != nil
-			_, here := disk.Find(entries, entryKey(id))
+			value, here := disk.Find(entries, entryKey(id))
+			if here {
+				if e, err := decodeEntry(value); err == nil && e.damaged {
+					continue
+				}
+			}
 			inUse := here && !suspected
 			if !inUse {
 				if inUse, err = v.referenced(id); err != nil {

@@ -63,7 +63,7 @@ func (s *Store) readAgain(ctx context.Context) error {
 			err = cmp.Or(err, adoptErr)
 		})
 		if errors.Is(scanErr, fs.ErrNotExist) {
-			whole, scanErr = true, nil
+			continue // it may be away to be rescued, and must not be cut when it is back
 		}
 		if err = cmp.Or(err, scanErr); err == nil && whole {
 			err = s.db.Delete(unreadKey(id), pebble.NoSync)

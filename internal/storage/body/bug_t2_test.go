@@ -1,0 +1,68 @@
+package body_test
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/storage/body"
+	"twinbox.dev/twinbox/internal/storage/body/bodytest"
+	"twinbox.dev/twinbox/internal/storage/segment"
+)
+
+// misdirect writes another body's first block over that of some noise. Every checksum is still right.
+func misdirect(t *testing.T, s *bodytest.Store, data []byte) {
+	const blockSize = 8 << 10
+	var block bytes.Buffer
+	_, _, err := segment.NewCodec().Encode(&block, bytes.NewReader(bodytest.Noise(blockSize)))
+	must.Succeed(t, err)
+	for _, path := range s.Segments() {
+		file := must.Get(s.Options.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified))(t)
+		if at := bytes.Index(must.Get(io.ReadAll(file))(t), data[:blockSize]); at >= 0 {
+			must.Get(file.WriteAt(block.Bytes(), int64(at+blockSize-block.Len())))(t)
+		}
+		must.Succeed(t, file.Close())
+	}
+}
+
+func TestBugT2ChecksumsDoNotClearACopyWithTheWrongBytes(t *testing.T) {
+	for _, size := range []int{20_000, body.Small + 1} {
+		inBubble(t, func(t *testing.T, s *bodytest.Store) {
+			data := bodytest.Noise(size)
+			id, dead := s.Deliver(data), s.Deliver(bodytest.Noise(100_000))
+			misdirect(t, s, data)
+			expect(t, s.Verify(id), body.ErrDamaged)
+			stillDamaged := func(after string) {
+				t.Helper()
+				if pin, ok := s.Hold(id); ok {
+					pin.Release()
+					t.Errorf("%d bytes: it passes for sound after %s", size, after)
+					expect(t, s.Verify(id), body.ErrDamaged)
+				}
+			}
+
+			s.Delete(pebble.Sync, dead)
+			must.Succeed(t, s.Collect(t.Context()))
+			stillDamaged("collection")
+			if record, err := s.Export(id); err == nil {
+				t.Errorf("%d bytes: it is exported (%v)", size, record.Close())
+			}
+			stillDamaged("an export")
+			if err := s.Load(id, func([]byte) {}); !errors.Is(err, body.ErrDamaged) && !errors.Is(err, body.ErrLarge) {
+				t.Errorf("%d bytes: it is loaded (%v)", size, err)
+			}
+			if offered := must.Get(s.InUse([]mailbox.ContentID{id}))(t); len(offered) > 0 {
+				t.Errorf("%d bytes: it is offered", size)
+			}
+
+			s.Deliver(data)
+			must.Succeed(t, s.Get(id))
+		})
+	}
+}

@@ -1,0 +1,42 @@
+package body_test
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/storage/body"
+	"twinbox.dev/twinbox/internal/storage/body/bodytest"
+)
+
+func TestBugT3ABodyThatCameEarlyIsNotHeldOnceItsFileHasGone(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *bodytest.Store) {
+		s.Pause() // as in a catch-up
+		data, peer := bodytest.Noise(1000), bodytest.Open(t, vfs.NewMem(), "")
+		must.Get(peer.Put(t.Context(), bytes.NewReader(data), func(id mailbox.ContentID, record []byte) {
+			must.Get(s.Import(body.Loaded{ID: id, Bytes: record}, false))(t).Release()
+		}))(t)
+		must.Succeed(t, s.Options.FS.Remove(s.Segments()[0]))
+		must.Succeed(t, s.CheckFiles(t.Context()))
+		if _, ok := s.Hold(bodytest.ID(data)); ok {
+			t.Error("the peer would be told that it is on this disk")
+		}
+	})
+}
+
+func TestBugT3AFileThatCollectionMissesFirstIsListed(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *bodytest.Store) {
+		id := s.Deliver(bodytest.Noise(1000))
+		s.Delete(pebble.Sync, s.Deliver(bodytest.Noise(100_000)))
+		must.Succeed(t, s.Options.FS.Remove(s.Segments()[0]))
+		must.Succeed(t, s.Collect(t.Context()))
+		must.Succeed(t, s.CheckFiles(t.Context()))
+		if !s.Listed(id) {
+			t.Error("the body has gone, and nothing says so")
+		}
+	})
+}

@@ -1,0 +1,9 @@
+# T2: a copy that was known to have the wrong bytes passed for sound again
+
+**Fixed.**
+
+- **Showed:** one block of a body was replaced by another's, as by a misdirected write or bad memory, so its checksums were right. The scrub found that. Collection or an export then cleared the mark, and the wrong bytes were served. A retry or a restore that brought the right bytes was dropped as a duplicate.
+- **Cause:** any test that passed cleared the mark, and most test only the checksums.
+- **Fix:** a marked copy is always compared with its id. It is not offered to the peer, which takes an offer on its checksums.
+- **Cost:** none for sound copies.
+- **Test:** `TestBugT2...` (`body`).
