@@ -7,3 +7,4 @@
 - **Fix:** a marked copy is always compared with its id. It is not offered to the peer, which takes an offer on its checksums.
 - **Cost:** none for sound copies.
 - **Test:** `TestBugT2...` (`body`).
+- **Attack:** a mark that the scrub set while collection was copying the body was left behind, and the wrong bytes were served. It now moves with the copy. By reading, a sound copy that is marked is cleared by any read, and the peer still pulls it.

@@ -4,12 +4,16 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/lab/fakeclock"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/storage/body/bodytest"
@@ -64,5 +68,42 @@ func TestBugT2ChecksumsDoNotClearACopyWithTheWrongBytes(t *testing.T) {
 			s.Deliver(data)
 			must.Succeed(t, s.Get(id))
 		})
+	}
+}
+
+// Collection has tested the checksums, and is writing the new copy, when the scrub marks the old.
+func TestBugT2AMarkThatIsSetDuringAMoveGoesAlong(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		var scrubOnce atomic.Pointer[func()]
+		s := bodytest.Open(t, vfs.NewMem(), "", atNextSync(&scrubOnce))
+		data := bodytest.Noise(20_000)
+		id, dead := s.Deliver(data), s.Deliver(bodytest.Noise(100_000))
+		misdirect(t, s, data)
+		s.Delete(pebble.Sync, dead)
+		var found error
+		scrub := func() { found = s.Verify(id) }
+		scrubOnce.Store(&scrub)
+		must.Succeed(t, s.Collect(t.Context()))
+		expect(t, found, body.ErrDamaged)
+		if pin, ok := s.Hold(id); ok {
+			pin.Release()
+			t.Error("it passes for sound")
+		}
+		s.Deliver(data)
+		must.Succeed(t, s.Get(id))
+	})
+}
+
+// atNextSync takes the function, once there is one, and calls it before a segment is synced.
+func atNextSync(next *atomic.Pointer[func()]) func(*body.Options) {
+	return func(o *body.Options) {
+		o.FS = errorfs.Wrap(o.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileSyncData && strings.HasSuffix(op.Path, ".seg") {
+				if do := next.Swap(nil); do != nil {
+					(*do)()
+				}
+			}
+			return nil
+		}))
 	}
 }

@@ -60,3 +60,19 @@ func TestBugT4AnUnreadableFileCanBeTakenAwayAndPutBack(t *testing.T) {
 	must.Succeed(t, s.Collect(t.Context()))
 	must.Succeed(t, s.Get(last))
 }
+
+func TestBugT4AFileThatIsTakenAwayAsItsScanBeginsKeepsItsMark(t *testing.T) {
+	dir, last := halfRead(t)
+	var next atomic.Pointer[func()]
+	s := bodytest.Open(t, vfs.Default, dir, atNextSync(&next), func(o *body.Options) { o.KeepAll = func() bool { return true } })
+	file, taken := s.Segments()[0], errors.New("the file was not scanned")
+	take := func() { taken = errors.Join(os.Rename(file, file+".away"), s.CheckFiles(t.Context())) }
+	next.Store(&take)
+	must.Succeed(t, scrubAll(t, s))
+	must.Succeed(t, errors.Join(taken, os.Rename(file+".away", file)))
+	s.Stop()
+
+	s = bodytest.Open(t, vfs.Default, dir)
+	must.Succeed(t, s.Collect(t.Context()))
+	must.Succeed(t, s.Get(last))
+}

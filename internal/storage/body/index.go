@@ -155,6 +155,7 @@ func (s *Store) replace(id mailbox.ContentID, from segment.Location, to entry) e
 		}
 		return s.db.Set(entryKey(id), to.encode(), pebble.NoSync)
 	}
+	to.damaged = now.damaged // the bytes are the same, and may have been found wrong since they were copied
 	batch := s.db.NewBatch()
 	defer batch.Close()
 	_ = batch.Delete(lineKey(from), nil)
