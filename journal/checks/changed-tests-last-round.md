@@ -30,7 +30,7 @@ The rigs and helpers that those files call were not compared.
 - Some 45 tests of `node` now skip under the race detector, which gives that package one thread. `make test` runs each of them without it, unchanged.
 
 ## Looser than at 101206c, and now tightened
-Another reader found these, with no decision behind them. The last section has a second reading of the tightening.
+Another reader found these, with no decision behind them. "File by file" has a second reading of the tightening.
 
 | what | was | is | shown by |
 | --- | --- | --- | --- |
@@ -83,7 +83,7 @@ Its fix needs one new allowance: a double may be rescued if its drop crossed the
 
 ## File by file, since f42ad72
 Read by somebody who wrote none of it, and took none of the verdicts above on trust: each file in which a line was changed or removed, each line added inside an older test,
-and each commit that changed a test which was itself new. Nobody else has read what is marked **tightened** here.
+and each commit that changed a test which was itself new. The last section has a second reading of what is marked **tightened** here.
 
 | file | verdict |
 | --- | --- |
@@ -127,3 +127,11 @@ The simulator's judge let any deletion excuse a missing message. That could righ
 and no disk with the deletion has turned up since. If a disk holds the message, it must then be shown. That happens some 30 times in 1,000 seeds, and `TestTheJudgeOnDoublesAndMarks` has three such stories.
 It is still excused if the tombstone was sent and may not have arrived, as the judge can't tell, or if the peer carried the deletion out. A rescued copy, and the copy for which a double was dropped, still count as accounted for by any deletion.
 40,000 seeds from 590000001 pass. With the omissions taken out 12,000 pass too, so E2's lost mail is still shown only by `merge`'s tests.
+
+### The tightenings, read by somebody else
+- `expire_test.go`: stricter. The expected counts are the same, and the mail can no longer be kept by an outage alone. Its faults were not put in again.
+- `history`'s `rescuers`: stricter. It only takes rescuers away.
+- `TestSessionsAreToldTheTruth`: stricter. A BAD is never due, as the model learns every UID before it names one, and sends a command with sequence numbers alone.
+- The simulator's judge: stricter, as `mayBeDeleted` needs a deletion, which was the whole excuse before. Every tombstone that is sent or inherited is noted. The seeds were not run again.
+- `TestBugR9AFloodIsNotSlowedBesideASlowDisk`: stricter. The flood, the limit and the bodies' delay are the same, and the witness is late too.
+- The three tests of `node` were repeated on a loaded machine, and none failed.
