@@ -8,4 +8,5 @@
 - **Fix:** it first cancels the others that have not reached their freeze, but for any that is to move `--alone`.
   A move needs no command, so after Ctrl-C each account must be cancelled by name. The log says which are waiting, and [grow.md](../../docs/runbook/grow.md) says so.
 - **Cost:** none.
-- **Test:** `TestBugQ5...` (`moves`). The fix has had no second reader.
+- **Test:** `TestBugQ5...` (`moves`).
+- **Attack:** a partner that was in its freeze was passed over, and if that freeze failed it waited for ever after all. The command now waits for the freeze to end (`TestBugQ5ACancelReaches...`).

@@ -14,6 +14,20 @@ import (
 )
 
 func TestBugQ5ACancelLeavesNoPartnerWaiting(t *testing.T) {
+	if guest := cancelBesideAPartner(t, directory.Preparing); guest.Move != nil {
+		t.Error("the guest waits for an account that stays")
+	}
+}
+
+// The new pair ends that freeze, as its driver is down.
+func TestBugQ5ACancelReachesAPartnerWhoseFreezeFails(t *testing.T) {
+	if guest := cancelBesideAPartner(t, directory.Frozen); guest.Move != nil && !guest.Move.Cancelled {
+		t.Error("the guest will wait for an account that stays")
+	}
+}
+
+// cancelBesideAPartner cancels a move whose partner is in a phase, and returns the partner's record once the command has ended.
+func cancelBesideAPartner(t *testing.T, phase directory.Phase) directory.Account {
 	t.Parallel()
 	f := fleettest.Start(t, fleet.Options{Pairs: 2, Options: pair.Options{Users: 2}})
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
@@ -37,11 +51,13 @@ func TestBugQ5ACancelLeavesNoPartnerWaiting(t *testing.T) {
 		return nil
 	}))(t)
 	must.Await(t, "the guest's move", func() bool { return moving(guest) })
+	must.Get(d.Update(ctx, guest, func(a *directory.Account) error {
+		a.Move.Phase = phase
+		return nil
+	}))(t)
 	must.Get(f.Run(ctx, "", "account", "move", "--cancel", owner))(t)
 	if out := <-ended; !strings.Contains(out, "was cancelled") {
 		t.Fatalf("the move says %q", out)
 	}
-	if moving(guest) {
-		t.Error("the guest waits for an account that stays")
-	}
+	return must.Get(d.Account(ctx, guest))(t)
 }
