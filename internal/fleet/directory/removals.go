@@ -74,7 +74,7 @@ func (r *Removals) Removed() []auth.Removed {
 	})
 	// A snapshot of the directory brings back a removal that has been undone since. Its keep_removed begins again.
 	for i, a := range removed {
-		if !a.Erased && r.share.liveSince(a.Key, a.Seen) {
+		if !a.Erased && a.Seen != 0 && r.share.liveSince(a.Key, a.Seen) {
 			removed[i].Seen = 0
 		}
 	}

@@ -169,7 +169,7 @@ func (s *Share) WithKey(key string) (Account, bool) {
 
 // liveSince reports whether a key that the share no longer has may have been in it after a time.
 func (s *Share) liveSince(key string, t int64) bool {
-	return max(s.copy.lostAt(key), s.copy.lostAt(anyKey)) > t
+	return s.copy.lostSince(key, t) || s.copy.lostSince(anyKey, t)
 }
 
 // Claims implements auth.Claimer. Another pair's account is known only to the directory,
