@@ -65,3 +65,44 @@ func TestBugL5ADiskThatTurnsUpInAMovesLastPhasesLosesNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestBugA2AMoveBackSaysThatALateDiskHoldsItUp(t *testing.T) {
+	s := newScene(t)
+	p, late := s.fleet.Pairs[0], s.NewMessage().Bytes
+	start := func() { s.must(errors.Join(p.B.Start(), p.B.WaitReady(s.ctx), watch.AwaitSafe(s.ctx, p.A.Admin))) }
+	s.must(watch.AwaitSafe(s.ctx, p.A.Admin))
+	pairtest.Part(t, p)
+	lmtp, err := client.DialLMTP(p.B.LMTP, patience)
+	s.must(err)
+	s.must(lmtp.Deliver(mail.Sender, s.account, late))
+	lmtp.Close()
+	p.B.Kill()
+	s.must(errors.Join(p.B.Snapshot("first"), p.B.Wipe()))
+	p.Wire.Heal()
+	start()
+	s.arrives(s.account, s.start(s.account))
+	p.B.Kill()
+	s.must(p.B.Restore("first"))
+	start()
+	s.eventually("the late mail", func() bool { return s.exports(0, late) })
+
+	// This is where a move back gets to if that mail comes after its first phase.
+	_, err = s.directory.Update(s.ctx, s.account, func(record *directory.Account) error {
+		record.Move = &directory.Move{From: record.Pair, To: fleet.PairName(0), Phase: directory.Preparing, Step: "again", Restarted: true}
+		return nil
+	})
+	s.must(err)
+	var why string
+	s.eventually("the refusal", func() bool {
+		if record, _ := s.shares[1].Account(s.account); record.Move != nil {
+			why = record.Move.Trouble
+		}
+		return strings.Contains(why, "the only copy")
+	})
+	if !strings.Contains(why, "turned up late") || !strings.Contains(why, "--discard") {
+		t.Errorf("the move says %q", why)
+	}
+	s.eventually("an export of the late mail", func() bool { return s.exports(0, late) })
+	s.run("account", "move", "--discard", s.account, fleet.PairName(0))
+	s.arrives(s.account, 0)
+}
