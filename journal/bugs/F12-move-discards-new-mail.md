@@ -17,3 +17,4 @@
   And a move that was ended in its freeze left its seal on disk, so that any later loss of the directory's word shut the account. Its home side now takes that away (`TestBugF12NoSealIsSet...`, `...LeavesNoSealBehind`).
 - **Third attack:** a seal that only a replaced disk had locked the account out when that disk turned up after a second failed freeze, as the directory remembers only the last.
   Each freeze now begins with a write that outranks all earlier seals, whatever the clocks say (`TestBugF12ALateDisksSeal...`, `...TheNextFreezeOutranks...`).
+- **Fourth attack:** that write hung the move of a busy account after an outage of its home side, which is [V2](V2-a-busy-account-never-moved.md). The order of the stamps held by reading, and no [lost disk in a move](../checks/attack-late-disks.md#in-a-fleet-that-is-moving-accounts) locked an account out.

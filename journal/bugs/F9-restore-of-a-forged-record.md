@@ -11,3 +11,4 @@
 - **Attack:** With no seal the pair could still forge the account's own password, an unused alias, or a former member. That is what the history and the lock end.
 - **Second attack:** A side on 101206c drops the fields that it doesn't know when it notes a removal, so the hash differed, and an honest restore was refused for good. The seal now holds those fields itself (`TestBugF9AnEarlierReleasesNote...`). The way through the history was read, and nothing was found.
 - **Third attack:** A restore and a second removal by 101206c's commands leave the first removal's seal, and an honest restore was refused for good. A seal now counts only for the removal that wrote it (`TestBugF9ASealOfAnEarlierRemoval...`).
+- **Fourth attack:** That rule was read against each writer of `seal/` and `former/`, a restored snapshot and a copy made key by key. It held: where the revisions differ, etcd's history or the lock decides.

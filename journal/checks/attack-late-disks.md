@@ -29,4 +29,27 @@ As soon as the old machine said `handed_over`, it and one side were killed, and 
 | L13 | A new owner that is renamed before the old machine boots | Broke, and is [fixed](../bugs/L13-name-reused-while-apart.md) with the rest. |
 
 The later attack tried a damaged outbox, and 101206c as the host, the successor and the replaced machine: the mail reached both sides in each mix.
-Not tried: a replaced machine in a fleet with slips, and `reinstate` in the walk.
+Not tried: `reinstate` in the walk.
+
+## In a fleet that is moving accounts
+A scratch test on two pairs of real processes, by somebody who wrote none of the code. Each round moved two accounts to the other pair, and one move in eight was cancelled. Before the move, in one of
+its four phases or just after it, a side of the old pair, the new or both got one of these: an empty disk, an old snapshot, a restored backup, damaged metadata, a rolled-back machine,
+a new machine, its own earlier disk, or its replaced machine booting again. Snapshots and backups were from several moves before, and the last two had mail that nothing else had.
+
+Clients delivered, retried, moved, flagged and deleted on the side that kept its disk, and read on all four. So no loss had an excuse, and the test had its own record in place of the history checker.
+After each round it compared every message, flag, agreed UID and UIDVALIDITY on both sides of the owner, and had the other pair refuse logins.
+
+| seeds | on | rounds | result |
+| --- | --- | --- | --- |
+| 1-7, 11-13 | 805d2dd | 28 | Seven runs had a move stick for good: [V2](../bugs/V2-a-busy-account-never-moved.md). |
+| 21-27 | half of V2's fix | 151 | Three passed. Four stopped at the test's own slip: it rolled a side back to a machine that had been replaced, which rightly did not serve. |
+| 31-33 | V2's fix | 226 | Passed, but that the folder of 33 was deleted by mistake in its 67th round. |
+| 34, 35 | the same, with more load, plain kills, and deliveries to both sides beside those and damaged metadata; 35 on a slower link | 134 | Passed. |
+| 41-43 | the same, with one or two moves before the earlier disk or machine turned up | 21 | 41 and 43 had a move wait with the wrong advice: [A2](../bugs/A2-a-move-back-blamed-the-directory.md). 42 did not build. |
+| 44-46 | as those, with A2's fix | 60 | Passed. |
+
+**No mail was lost, doubled, revived or renumbered, and no account had two owners or none.** A late disk's mail either reached the owner, or was named by the status or by the move and could be
+exported. Such a move waits for `--discard`, as [grow.md](../../docs/runbook/grow.md#a-move-that-waits) says, and the test gave it.
+
+Once, a rebuild brought a seal back in mid-copy, and the move said that the pair had given the account away. Its next step is to lift such a seal.
+Not tried: both disks of one pair, a restored directory together with a lost disk, and accounts that share folders.
