@@ -8,6 +8,7 @@ With `TWINBOX_KNOWN_BUGS=fail` that test fails as any other does.
 | id | state | |
 | --- | --- | --- |
 | [A1](A1-an-alias-with-two-owners.md) | fixed | in a fleet, an alias that two accounts had went to either |
+| [A2](A2-a-move-back-blamed-the-directory.md) | fixed | a move that a late disk held up blamed the directory, and named no way on |
 | [B1](B1-quit-deletes-unsent-mail.md) | fixed | a pipelined POP3 QUIT deleted mail that had not left the server |
 | [B2](B2-managesieve-no-for-a-change.md) | fixed | ManageSieve said NO to a change that was made |
 | [B3](B3-saved-result-misses-promoted-mail.md) | fixed | a change to `$` said OK, and passed over promoted or hidden mail |
@@ -160,6 +161,11 @@ With `TWINBOX_KNOWN_BUGS=fail` that test fails as any other does.
 | [S11](S11-old-disk-keeps-deleted-mail.md) | fixed | an old disk that lacked a body kept deleted mail through its rebuild |
 | [S12](S12-log-lost-a-collection.md) | fixed | a flipped bit in Pebble's log lost mail that collection had moved |
 | [S13](S13-tilde-in-an-export.md) | fixed | Dovecot could not open an exported folder whose name begins with `~` |
+| [T1](T1-backup-shared-a-damaged-copy.md) | fixed | a backup shared a damaged copy of a file, and exited with 0 |
+| [T2](T2-checksums-cleared-wrong-bytes.md) | fixed | a copy that was known to have the wrong bytes passed for sound again |
+| [T3](T3-missing-file-went-unlisted.md) | fixed | mail in a file that was deleted under a running server could go unlisted |
+| [T4](T4-unread-tail-was-cut.md) | fixed | the part of a file that a recovery could not read was cut off |
+| [T5](T5-bad-sector-stops-backups.md) | fixed | one bad sector in a file of mail stopped every backup |
 | [U1](U1-copy-by-number.md) | fixed | after a promotion, COPY, STORE and EXPUNGE destroyed another message |
 | [U2](U2-second-move.md) | fixed | a MOVE between accounts said OK, and filed nothing |
 | [U3](U3-merged-folders.md) | partly fixed | merging folders of one name dropped revocations |
@@ -172,6 +178,7 @@ With `TWINBOX_KNOWN_BUGS=fail` that test fails as any other does.
 | [U10](U10-deletion-overtakes-copy.md) | fixed | a deletion overtook its own copy in a catch-up |
 | [U11](U11-one-bit-drops-the-log.md) | fixed | one bit in Pebble's log made a recovery drop all logs |
 | [V1](V1-an-earlier-build-served-newer-data.md) | fixed | nothing stopped a build from before the fixes serving a data folder from after them |
+| [V2](V2-a-busy-account-never-moved.md) | fixed | the move of a busy account, or an import into one, could wait for ever |
 | [W1](W1-burst-on-a-narrow-link.md) | partly fixed | behind a burst on a narrow link, every account's clients wait |
 | [X1](X1-uncounted-scripts.md) | fixed | a script could run for minutes without counting as slow, and hold all of the MTA's connections |
 | [X2](X2-redirects-beyond-the-quota.md) | fixed | mail that was only redirected was never checked against the quota |

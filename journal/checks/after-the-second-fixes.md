@@ -95,3 +95,8 @@ These tests are in the tree, and CI runs them. For this page they were only look
 | D41 | `TestTheAdminPortAsksForItsToken`, `TestAPageUnderAnotherNameGetsNothing`, `TestTheAuditLogSaysWhoDidWhat`, `TestLogsFilesAndOpenPagesGiveNothingAway` | [front ends](attack-front-ends.md) | The console and the audit log, beyond their own tests. |
 
 **Not run:** the benchmarks, the simulator, 101206c for comparison, a fleet with lost disks, and the scenarios' other speeds. Nothing after cc2f755 was checked.
+
+## Afterwards, by the authors
+- **200,000 fresh seeds** of the simulator, from 610000001, pass on 636ef1b, with its judge as tightened.
+- **The mutations:** all 73 rows of `TestMutations` are caught, the first 27 on bfa2b43 and the rest on a2c8015. The rare ones, and the other rules' figures, pass on a2c8015. They ran in parts, and not as one `make mutations`.
+- **CI found a hang** that no run above had met: [V2](../bugs/V2-a-busy-account-never-moved.md), from a repair that came after cc2f755. Its fix, and T1 to T5, were in no run of the recorder.
