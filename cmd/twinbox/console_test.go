@@ -16,10 +16,7 @@ import (
 // upWithConsole returns the address of the first side's console, its token, and the LMTP addresses.
 func upWithConsole(t *testing.T, dir string, args ...string) (url, token string, lmtp []string) {
 	cmd, _, lmtp := up(t, append(args, "--dir", dir)...)
-	t.Cleanup(func() {
-		cmd.Process.Signal(os.Interrupt)
-		cmd.Wait()
-	})
+	t.Cleanup(func() { cmd.Wait() })
 	link := succeeds(t, "", "console", "--config", filepath.Join(dir, "pair1", "a", "twinbox.toml"))
 	url, token, _ = strings.Cut(strings.TrimSpace(link), "#token=")
 	return url, token, lmtp

@@ -16,6 +16,8 @@ import (
 // up starts `twinbox up`, and returns the IMAP and LMTP addresses that it prints.
 func up(t *testing.T, args ...string) (cmd *exec.Cmd, imap, lmtp []string) {
 	cmd = command(t, append([]string{"up", "--port", "0"}, args...)...)
+	// The test's context ends before its cleanups run. If that killed the command, its servers would still be writing as their folders were removed.
+	cmd.Cancel, cmd.WaitDelay = func() error { return cmd.Process.Signal(os.Interrupt) }, patience
 	out, err := cmd.StdoutPipe()
 	must.Succeed(t, err)
 	cmd.Stderr = cmd.Stdout

@@ -99,4 +99,5 @@ These tests are in the tree, and CI runs them. For this page they were only look
 ## Afterwards, by the authors
 - **200,000 fresh seeds** of the simulator, from 610000001, pass on 636ef1b, with its judge as tightened.
 - **The mutations:** all 73 rows of `TestMutations` are caught, the first 27 on bfa2b43 and the rest on a2c8015. The rare ones, and the other rules' figures, pass on a2c8015. They ran in parts, and not as one `make mutations`.
-- **CI found a hang** that no run above had met: [V2](../bugs/V2-a-busy-account-never-moved.md), from a repair that came after cc2f755. Its fix, and T1 to T5, were in no run of the recorder.
+- **CI failed once in a test's clean-up:** the console's tests killed `twinbox up`, whose servers were still writing as their folders were removed. They now interrupt it, and wait.
+- **CI also found a hang** that no run above had met: [V2](../bugs/V2-a-busy-account-never-moved.md), from a repair that came after cc2f755. Its fix, A2 and T1 to T5 were in no run of the recorder.
