@@ -138,6 +138,12 @@ func (s *Server) Run(ctx context.Context) error {
 	s.mover = s.newMover(n)
 	refuted, leaveFleet := s.joinFleet(n, heard)
 	var exitBy time.Time // zero unless the stop is an orderly one
+	var stopped bool
+	defer func() { // last, as what is deferred below may still write its files
+		if stopped {
+			s.log.Info("stopped")
+		}
+	}()
 	defer func() { leaveFleet(time.Until(exitBy)) }()
 	defer s.watch(n)()
 	stopMailLog := s.keepMailLog(n)
@@ -195,7 +201,7 @@ func (s *Server) Run(ctx context.Context) error {
 	}); err != nil {
 		return fmt.Errorf("stopping with mail or changes that may be on this disk only: %w", err)
 	}
-	s.log.Info("stopped")
+	stopped = true
 	return nil
 }
 
