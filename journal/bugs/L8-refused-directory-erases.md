@@ -11,4 +11,4 @@
 - **Second attack:** It was still erased if the home side restarted before the pair had linked, or had lost its copy of the share. That file now keeps when it lost each key, and the peer answers by its own record.
 - **Third attack:** It was erased if both sides had lost that file. A copy that begins from nothing now counts every key as live until then. And a time in the file from a clock that had run fast would have begun `keep_removed` anew at every look (`TestBugL8AClockThatRanFast...`).
 - **Fourth attack:** That last repair let a clock that was behind for a moment put the time back to before the removal, for good. A clock that is earlier than the removal now changes nothing (`TestBugL8AClockThatIsBehind...`).
-- **Suspected, by reading:** a clock that is behind, but later than another account's removal, may still put the shared time back. That needs both share files lost and a restored directory too. It has not been reproduced.
+  A clock between two removals still put back the time that all keys share. It must now be later than every removal (`TestBugL8AClockBetween...`). Nobody else has attacked that.

@@ -178,7 +178,7 @@ With `TWINBOX_KNOWN_BUGS=fail` that test fails as any other does.
 | [U10](U10-deletion-overtakes-copy.md) | fixed | a deletion overtook its own copy in a catch-up |
 | [U11](U11-one-bit-drops-the-log.md) | fixed | one bit in Pebble's log made a recovery drop all logs |
 | [V1](V1-an-earlier-build-served-newer-data.md) | fixed | nothing stopped a build from before the fixes serving a data folder from after them |
-| [V2](V2-a-busy-account-never-moved.md) | fixed | the move of a busy account, or an import into one, could wait for ever |
+| [V2](V2-a-busy-account-never-moved.md) | partly fixed | the move of a busy account, or an import into one, could wait for ever |
 | [W1](W1-burst-on-a-narrow-link.md) | partly fixed | behind a burst on a narrow link, every account's clients wait |
 | [X1](X1-uncounted-scripts.md) | fixed | a script could run for minutes without counting as slow, and hold all of the MTA's connections |
 | [X2](X2-redirects-beyond-the-quota.md) | fixed | mail that was only redirected was never checked against the quota |

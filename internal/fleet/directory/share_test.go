@@ -4,6 +4,8 @@ import (
 	"log/slog"
 	"testing"
 	"time"
+
+	"twinbox.dev/twinbox/internal/frontend/auth"
 )
 
 // Otherwise the pair would note the removal as newly seen, over and over, until that time came.
@@ -11,10 +13,10 @@ func TestBugL8AClockThatRanFastHasKeepRemovedBeginAgainOnlyOnce(t *testing.T) {
 	for _, key := range []string{"ann", anyKey} {
 		s := new(Client).Share("p", "", slog.New(slog.DiscardHandler))
 		s.copy.lost = map[string]int64{key: time.Now().AddDate(1, 0, 0).UnixNano()}
-		if !s.liveSince("ann", time.Now().Add(-time.Hour).UnixNano()) {
+		if seen := time.Now().Add(-time.Hour).UnixNano(); !s.liveSince("ann", seen, seen) {
 			t.Errorf("%s: the loss is forgotten", key)
 		}
-		if s.liveSince("ann", time.Now().UnixNano()) {
+		if seen := time.Now().UnixNano(); s.liveSince("ann", seen, seen) {
 			t.Errorf("%s: a removal that was seen afterwards begins again", key)
 		}
 	}
@@ -26,8 +28,24 @@ func TestBugL8AClockThatIsBehindForgetsNoLiveAccount(t *testing.T) {
 	for _, key := range []string{"ann", anyKey} {
 		s := new(Client).Share("p", "", slog.New(slog.DiscardHandler))
 		s.copy.lost = map[string]int64{key: time.Now().AddDate(1, 0, 0).UnixNano()}
-		if !s.liveSince("ann", seen) || s.copy.lost[key] <= seen {
+		if !s.liveSince("ann", seen, seen) || s.copy.lost[key] <= seen {
 			t.Errorf("%s: it is forgotten that the account was live after its removal", key)
+		}
+	}
+}
+
+// The clock is behind one removal, and not behind an older one. The time for all keys is theirs in common.
+func TestBugL8AClockBetweenTwoRemovalsForgetsNoLiveAccount(t *testing.T) {
+	s := new(Client).Share("p", "", slog.New(slog.DiscardHandler))
+	s.copy.revision, s.copy.lost = 1, map[string]int64{anyKey: time.Now().AddDate(1, 0, 0).UnixNano()}
+	r := s.Removals()
+	r.decoded.Store(&removalLists{removed: []auth.Removed{
+		{Key: "ann", Notes: auth.Notes{Seen: time.Now().AddDate(0, -1, 0).UnixNano()}},
+		{Key: "bob", Notes: auth.Notes{Seen: time.Now().AddDate(0, 10, 0).UnixNano()}},
+	}})
+	for range 2 {
+		if removed := r.Removed(); len(removed) != 2 || removed[0].Seen != 0 || removed[1].Seen != 0 {
+			t.Fatalf("both may have been live since, so each must begin again: %+v", removed)
 		}
 	}
 }
