@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -9,6 +10,7 @@ import (
 	"io"
 	"net/url"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 
@@ -17,7 +19,9 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/term"
 
+	"twinbox.dev/twinbox/internal/fleet/transfer"
 	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/ops/backup"
 	"twinbox.dev/twinbox/internal/ops/imapimport"
 	"twinbox.dev/twinbox/internal/support/amount"
 )
@@ -35,6 +39,7 @@ type importIMAPCommand struct {
 	CAFile             string   `name:"ca-file" placeholder:"FILE" help:"The authority that signed the old server's certificate."`
 	Plain              bool     `help:"Use imap:// without STARTTLS."`
 	Replace            bool     `help:"Follow a source that has been emptied, put back or rebuilt since the last import. That deletes the imported mail that it lacks."`
+	SaveIn             string   `placeholder:"DIR" help:"Where the mail of a folder that the source no longer has is saved, before it is deleted here (~/twinbox-deleted)."`
 	UIDLFormat         string   `name:"pop3-uidl-format" default:"%08Xu%08Xv" placeholder:"FORMAT" help:"The old server's pop3_uidl_format, so that POP3 clients download nothing again (${default})."`
 	Sieve              string   `placeholder:"HOST:PORT" help:"Copy the Sieve scripts too, from the old server's ManageSieve."`
 	Namespace          string   `placeholder:"PREFIX" help:"Copy the public folders under this prefix, such as Public/, in place of the account's own. Name only the public account."`
@@ -78,7 +83,7 @@ func (c importIMAPCommand) Run() error {
 				var r imapimport.Result
 				servers, err := find(ctx, keys[i], "")
 				if err == nil {
-					r, err = source.Account(ctx, l, keys[i], servers[0], func(n int64) { fetched.Add(n) })
+					r, err = source.Account(ctx, l, keys[i], servers[0], c.saver(l.Name, keys[i], servers[0]), func(n int64) { fetched.Add(n) })
 				}
 				if io.WriteString(out, describeImport(l.Name, r, err)); err == nil {
 					done.Add(1)
@@ -98,6 +103,18 @@ func (c importIMAPCommand) Run() error {
 		}
 		return nil
 	})
+}
+
+// saver keeps each account's folders under its name, so that they are easy to erase with it.
+func (c importIMAPCommand) saver(name, key string, home transfer.Client) imapimport.Saver {
+	return func(ctx context.Context, folder string) (string, error) {
+		own, _ := os.UserHomeDir() // without one it is the working directory
+		root, err := filepath.Abs(cmp.Or(c.SaveIn, filepath.Join(own, "twinbox-deleted")))
+		if err != nil {
+			return "", err
+		}
+		return backup.SaveFolder(ctx, home, key, folder, filepath.Join(root, fileName(auth.Canonical(name))))
+	}
 }
 
 func describeImport(name string, r imapimport.Result, err error) string {

@@ -56,15 +56,19 @@ type restoreAccountCommand struct {
 }
 
 func (c restoreAccountCommand) Run() error {
-	from, err := c.findBackup(c.Backup)
-	if err != nil {
-		return err
+	open := func(key string) (*backup.Account, error) { return backup.OpenFolder(c.Backup, key) }
+	if !backup.IsFolder(c.Backup) {
+		from, err := c.findBackup(c.Backup)
+		if err != nil {
+			return err
+		}
+		open = from.OpenAccount
 	}
 	key, err := c.keyOf(c.Account)
 	if err != nil {
 		return err
 	}
-	then, err := from.OpenAccount(key)
+	then, err := open(key)
 	if err != nil {
 		return err
 	}

@@ -34,7 +34,7 @@ func operated(t *testing.T, config string) *pair.Pair {
 // twinbox runs a command with a server's configuration, and returns what it printed.
 func twinbox(t *testing.T, s *pair.Server, input string, args ...string) (string, error) {
 	cmd := exec.CommandContext(t.Context(), pairtest.Program(t), args...)
-	cmd.Env, cmd.Stdin = append(os.Environ(), "TWINBOX_CONFIG="+s.ConfigFile, "GORACE=atexit_sleep_ms=0"), strings.NewReader(input)
+	cmd.Env, cmd.Stdin = append(os.Environ(), "TWINBOX_CONFIG="+s.ConfigFile, "HOME="+filepath.Dir(s.ConfigFile), "GORACE=atexit_sleep_ms=0"), strings.NewReader(input)
 	out, err := cmd.CombinedOutput()
 	if err != nil {
 		err = fmt.Errorf("twinbox %v: %w\n%s", args, err, out)

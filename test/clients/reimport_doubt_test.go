@@ -2,16 +2,17 @@ package clients
 
 import (
 	"bufio"
+	"crypto/sha256"
 	"fmt"
 	"maps"
 	"net"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
 
-	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 )
@@ -74,23 +75,96 @@ func TestBugL1AFolderThatWasRenamedAndThinnedOutIsStillFollowed(t *testing.T) {
 	expect(t, "Done", converged(t, p, user)["Done"].contents(), "3")
 }
 
-// Its disk is then just as if its user had deleted the folder.
-func TestBugL1ASourceThatLacksAFolderButHasAYoungerOneDeletesNothingUnasked(t *testing.T) {
-	if isolate.KnownBug(t) {
-		return
-	}
+// losingAFolder returns a source whose disk is just as if its user had deleted the imported folder Lost. Its snapshot "whole" has that.
+func losingAFolder(t *testing.T, commands ...string) (*pair.Server, *pair.Pair) {
 	source, p := dovecot(t, ""), operated(t, stayLinked)
 	deliver(t, source, "1")
 	old := login(t, source, user)
 	old.do("CREATE Lost")
-	old.append("Lost", "", "2")
-	old.do("CREATE Younger")
-	old.do("LOGOUT")
+	old.append("Lost", `\Seen Later`, "2")
+	old.append("Lost", "", "twice")
+	old.append("Lost", "", "twice")
+	old.do(`APPEND Lost "17-Jul-1996 02:44:25 +0000" {4+}` + "\r\n\r\nHi")
+	for _, command := range append(commands, "LOGOUT") {
+		old.do("%s", command)
+	}
 	importFrom(t, source, p)
-	whileStopped(t, source, os.RemoveAll, homeOf(t, source)+"/box/mailboxes/Lost")
 	deliver(t, source, "3")
-	out, _ := importWith(t, source, p)
-	expect(t, out+"Lost", converged(t, p, user)["Lost"].contents(), "2")
+	whileStopped(t, source, source.Snapshot, "whole")
+	whileStopped(t, source, os.RemoveAll, homeOf(t, source)+"/box/mailboxes/Lost")
+	return source, p
+}
+
+func savedPlace(t *testing.T, out string) string {
+	t.Helper()
+	found := regexp.MustCompile(`saved the mail of Lost in (.*); `).FindStringSubmatch(out)
+	if found == nil {
+		t.Fatalf("the import names no copy: %s", out)
+	}
+	return found[1]
+}
+
+func TestBugL1ASourceThatLacksAFolderButHasAYoungerOneDestroysNothing(t *testing.T) {
+	t.Parallel()
+	for _, command := range []string{"CREATE Younger", "SUBSCRIBE Lost"} {
+		t.Run(command, func(t *testing.T) {
+			t.Parallel()
+			source, p := losingAFolder(t, command)
+			all := func() (lines []string) {
+				converged(t, p, user)
+				s := login(t, p.A, user)
+				s.do("EXAMINE Lost")
+				for _, line := range s.do("FETCH 1:* (FLAGS INTERNALDATE BODY.PEEK[])").Untagged {
+					lines = append(lines, fmt.Sprint(line.Fields))
+				}
+				s.do("LOGOUT")
+				return lines
+			}
+			before := all()
+
+			out, err := importWith(t, source, p, "--save-in", p.B.ConfigFile+"/is no folder")
+			if says(t, out, "Lost: ", "couldn't be saved"); err == nil {
+				t.Errorf("the import has succeeded: %s", out)
+			}
+			expect(t, "the folder that couldn't be saved", all(), before...)
+
+			deliver(t, source, "4")
+			out = importFrom(t, source, p)
+			says(t, out, "1 folder deleted")
+			saved := savedPlace(t, out)
+			if info := must.Get(os.Stat(saved))(t); info.Mode().Perm() != 0o700 {
+				t.Errorf("the copy has the mode %v", info.Mode())
+			}
+			awaitSafe(t, p)
+			says(t, fails(t, p.A, "restore", "account", saved, "somebody.else@example.org"), "not of this account")
+			for _, restored := range []string{"4 messages restored", "0 messages restored"} {
+				says(t, must.Get(twinbox(t, p.A, "", "restore", "account", saved, user))(t), restored)
+				importFrom(t, source, p)
+				expect(t, "the folder that was brought back", all(), before...)
+			}
+		})
+	}
+}
+
+func TestBugL1AFolderComesBackWholeWithTheSources(t *testing.T) {
+	t.Parallel()
+	source, p := losingAFolder(t, "CREATE Younger")
+	saved := savedPlace(t, importFrom(t, source, p))
+	whileStopped(t, source, source.Restore, "whole")
+	says(t, importFrom(t, source, p), "4 new messages")
+	converged(t, p, user)
+	alike(t, source, p.A)
+	awaitSafe(t, p)
+	says(t, must.Get(twinbox(t, p.A, "", "restore", "account", saved, user))(t), "0 messages restored")
+}
+
+func TestBugL1ASavedFolderThatHasRottedSaysSo(t *testing.T) {
+	t.Parallel()
+	source, p := losingAFolder(t, "CREATE Younger")
+	saved := savedPlace(t, importFrom(t, source, p))
+	write(t, saved, fmt.Sprintf("%x.eml", sha256.Sum256([]byte("\r\nHi"))), "\r\nHo")
+	awaitSafe(t, p)
+	says(t, fails(t, p.A, "restore", "account", saved, user), "3 messages restored", "no sound copy of UID 4")
 }
 
 func TestBugL1AFolderThatWasRenamedOrDeletedIsStillFollowed(t *testing.T) {

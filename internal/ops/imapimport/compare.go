@@ -235,15 +235,16 @@ func (j *job) restart(in *merge.Import, here local, theirs []mailbox.Entry) erro
 	return nil
 }
 
-// checkDeleted refuses to lose the mail of a folder that the source doesn't list, if the source may be from before that was made.
-// One that still has the subscription is not. And a rename loses no mail.
-func (j *job) checkDeleted(ctx context.Context, f folder, here local) error {
-	if j.replace || f.subscribed || !here.untouched() || here.Messages == 0 {
-		return nil
+// prepareToDelete is for a folder that the source doesn't list. It refuses if the source may be from before that was made,
+// which one that still has the subscription is not. Even so, a folder that the source has lost looks just like one
+// that its user has deleted. So it saves the mail, and says where, unless all of that is in other folders, as after a rename.
+func (j *job) prepareToDelete(ctx context.Context, f folder, here local) (saved string, err error) {
+	if j.replace || !here.untouched() || here.Messages == 0 {
+		return "", nil
 	}
 	now, err := j.have(ctx)
 	if err != nil {
-		return err
+		return "", err
 	}
 	elsewhere := contents{}
 	for _, other := range now.Folders {
@@ -255,11 +256,17 @@ func (j *job) checkDeleted(ctx context.Context, f folder, here local) error {
 	if j.advanced {
 		doubt = "shows no sign of ever having had it, so it may have been put back"
 	}
-	if lost == 0 || j.advanced && (j.public || j.onceHad(here, now)) {
-		return nil
+	if lost == 0 {
+		return "", nil
 	}
-	return refusal(fmt.Sprintf("the source lacks the folder, and %s: read the right server; to delete %s here, repeat with --replace",
-		doubt, amount.Count(lost, "message")))
+	if likelyDeleted := f.subscribed || j.advanced && (j.public || j.onceHad(here, now)); !likelyDeleted {
+		return "", refusal(fmt.Sprintf("the source lacks the folder, and %s: read the right server; to delete %s here, repeat with --replace",
+			doubt, amount.Count(lost, "message")))
+	}
+	if saved, err = j.save(ctx, f.here); err != nil {
+		return "", fmt.Errorf("the source lacks the folder, but it stays, as its mail couldn't be saved first: %w; see --save-in, or --replace to do without", err)
+	}
+	return saved, nil
 }
 
 // onceHad reports whether the source is from after a folder was made. New mail doesn't show that, as one that was put back takes mail too.
