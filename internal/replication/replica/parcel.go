@@ -119,6 +119,11 @@ func (r *Replica) Install(ctx context.Context, name string, rule func(*merge.Acc
 	return r.onBothDisks(ctx, name, protocol.ToInstall, rule)
 }
 
+// Import is Install for a rule that brings mail into an account that is in use. It needs the lead, but no gap between rounds.
+func (r *Replica) Import(ctx context.Context, name string, rule func(*merge.Account) error) error {
+	return r.onBothDisks(ctx, name, protocol.ToImport, rule)
+}
+
 // Amend is Install for a rule that changes only facts. So it needn't wait for a gap between rounds, which a busy account may never have.
 func (r *Replica) Amend(ctx context.Context, name string, rule func(*merge.Account) error) error {
 	return r.onBothDisks(ctx, name, protocol.ToChange, rule)

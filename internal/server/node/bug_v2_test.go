@@ -3,6 +3,7 @@ package node_test
 import (
 	"context"
 	"fmt"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -10,7 +11,6 @@ import (
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
-	"twinbox.dev/twinbox/internal/lab/isolate"
 )
 
 // An import, and some steps of a move, need home to lead. After an outage its peer does, and owes it nothing while it answers promptly.
@@ -80,19 +80,97 @@ func TestBugV2AnAccountThatIsNeverIdleIsAmended(t *testing.T) {
 	})
 }
 
+// importInbox brings the next batch of a source's inbox, as a run does, and reports whether that was the last.
+func importInbox(ctx context.Context, r *rig, account string, validity uint32, total, batch mailbox.UID) (done bool, err error) {
+	s := r.sides[mailbox.Home(account)]
+	in := merge.Import{Name: mailbox.Inbox, Validity: validity, HighWater: mailbox.HighWater{Next: total + 1, ModSeq: 1}}
+	if err := s.Look(ctx, account, func(acc *merge.Account) { in.From = max(acc.Name(mailbox.Inbox).Fact.Arrival.Next, 1) }); err != nil {
+		return false, err
+	}
+	in.Through = min(in.From+batch, in.Next)
+	for uid := in.From; uid < in.Through; uid++ {
+		text := fmt.Sprintln("imported", uid)
+		pin, err := s.Keep(ctx, strings.NewReader(text))
+		if err != nil {
+			return false, err
+		}
+		defer pin.Release()
+		r.note(account, nameOf(text), func(f *fate) { f.text, r.texts[pin.Content()] = text, text })
+		in.Entries = append(in.Entries, mailbox.Entry{UID: uid, Content: pin.Content(), Size: pin.Size()})
+	}
+	if err := s.heard(s.Import(ctx, account, func(acc *merge.Account) error {
+		_, err := acc.Import(&in)
+		return err
+	})); err != nil {
+		return false, err
+	}
+	for uid := mailbox.UID(1); uid < in.Through; uid++ {
+		r.note(account, fmt.Sprint("imported ", uid), func(f *fate) { f.kept = true })
+	}
+	return in.Through == in.Next, nil
+}
+
+// laterValidity is above the pair's own, so no number that a client has seen goes down.
+const laterValidity = 3_000_000_000
+
 func TestBugV2AnAccountThatIsNeverIdleIsImportedInto(t *testing.T) {
 	skipIfRacing(t)
-	if isolate.KnownBug(t) {
-		return
-	}
 	t.Parallel()
 	atEachHome(t, "rounds overlap", func(r *rig, account string) {
 		stop := neverIdle(r, account)
+		stopReading := r.every(50*time.Millisecond, func(i int, clients *sync.WaitGroup) {
+			clients.Go(func() { r.quickly("a look", func() error { return r.status(i%2, account) }) })
+		})
 		ctx, cancel := context.WithTimeout(r.t.Context(), 3*time.Second)
 		defer cancel()
-		if err := r.sides[mailbox.Home(account)].Install(ctx, account, func(*merge.Account) error { return nil }); err != nil {
-			r.t.Errorf("installing beside 100 deliveries a second: %v", err)
+		for done := false; !done; {
+			var err error
+			if done, err = importInbox(ctx, r, account, laterValidity, 9, 3); err != nil {
+				r.t.Errorf("importing beside 100 deliveries a second: %v", err)
+				break
+			}
 		}
+		stopReading()
+		stop()
+		r.converge()
+	})
+}
+
+// In the middle of a round, a client's change may be in no view yet.
+func TestBugV2AnImportIntoABusyAccountUndoesNoChangeThatHasYetToBeNumbered(t *testing.T) {
+	skipIfRacing(t)
+	t.Parallel()
+	atEachHome(t, "rounds overlap", func(r *rig, account string) {
+		home, ctx := r.sides[mailbox.Home(account)], r.t.Context()
+		pin, err := home.Keep(ctx, strings.NewReader("old mail\r\n"))
+		r.must(err)
+		defer pin.Release()
+		bring := func(in merge.Import) (out merge.Imported) {
+			r.must(home.Import(ctx, account, func(acc *merge.Account) (err error) {
+				out, err = acc.Import(&in)
+				return err
+			}))
+			return out
+		}
+		bring(merge.Import{Name: "Work", Validity: 7, HighWater: mailbox.HighWater{Next: 2, ModSeq: 1}, From: 1, Through: 2,
+			Entries: []mailbox.Entry{{UID: 1, Content: pin.Content(), Size: pin.Size()}}})
+		h := home.Open(account)
+		defer h.Close()
+		work, err := h.Status(ctx, "Work")
+		r.must(err)
+
+		stop := neverIdle(r, account)
+		var client sync.WaitGroup
+		client.Go(func() {
+			if _, err := h.Store(ctx, work.Ref, []mailbox.UID{1}, mailbox.FlagChange{Op: mailbox.AddFlags, Flags: []string{mailbox.Flagged}}); err != nil {
+				r.t.Error(err)
+			}
+		})
+		time.Sleep(time.Millisecond)
+		if out := bring(merge.Import{Name: "Work"}); len(out.Deleted) > 0 {
+			r.t.Error("the import has deleted a folder that is in use")
+		}
+		client.Wait()
 		stop()
 	})
 }
