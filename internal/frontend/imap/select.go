@@ -28,7 +28,7 @@ func (s *session) selectFolder(c command.Select, readOnly bool) (code string, er
 	if c.CondStore {
 		s.enableCondStore()
 	}
-	v := &view{ref: status.Ref, readOnly: readOnly, rights: status.Rights, uids: index.All, gone: roaring.New(), saved: roaring.New()}
+	v := &view{ref: status.Ref, readOnly: readOnly, rights: status.Rights, uids: index.All, gone: roaring.New(), strays: roaring.New(), saved: roaring.New()}
 	resync := c.Resync != nil && c.Resync.Validity == status.Validity && c.Resync.ModSeq < status.ModSeq
 	var changes backend.Changes
 	if resync {
@@ -56,7 +56,7 @@ func (s *session) selectFolder(c command.Select, readOnly bool) (code string, er
 		index.Unseen.And(v.uids)
 	}
 	v.next, v.modSeq, v.complete, v.reported = status.Next, status.ModSeq, status.ModSeq, status.ModSeq
-	v.hasMarked = status.Deleted > 0
+	v.hasMarked, v.shownApart = status.Deleted > 0, status.Apart
 	v.uids.RunOptimize()
 	v.learnKeywords(status.Keywords)
 	s.view = v
