@@ -14,7 +14,7 @@ func TestAFullWitnessFitsInASector(t *testing.T) {
 	for range maxWitnessed {
 		w.Epochs = append(w.Epochs, ledger.Position{Epoch: math.MaxUint64, Seq: syncs})
 	}
-	w.Withdrawals, w.Unsent = math.MaxInt, math.MaxInt64
+	w.Withdrawals, w.Unsent, w.FileSystems = math.MaxInt, math.MaxInt64, math.MaxInt
 	if n := len(codec.Append(nil, &w)); n > 512-6 {
 		t.Errorf("it takes %d bytes", n)
 	}

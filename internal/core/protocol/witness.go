@@ -26,6 +26,8 @@ type Witness struct {
 	Framed uint64
 	// Unsent is about how many messages were on the disk only. It is for the operator, in case the disk is lost.
 	Unsent int64
+	// FileSystems is how many the data folder, its parents and the witness lay on. With the disk not mounted there is one fewer.
+	FileSystems int
 	// Withdrew is for the peer, in that case. It follows the sector, which has only its length.
 	Withdrew    []merge.Withdrawal
 	Withdrawals int
@@ -42,6 +44,7 @@ func (w *Witness) Code(c *codec.Coder) {
 	codec.Int(c, 40, &w.Framed)
 	codec.Int(c, 51, &w.Withdrawals)
 	codec.Int(c, 52, &w.Unsent)
+	codec.Int(c, 70, &w.FileSystems)
 }
 
 // History has an item for each start, oldest first. Numbers alone prove nothing: a restored disk counts upwards too.

@@ -13,7 +13,7 @@ import (
 	"twinbox.dev/twinbox/internal/lab/isolate"
 )
 
-// One slip: a side is restored while its peer runs on a bare mount point.
+// One slip: a side is restored while its peer runs on an empty folder that its witness can't tell from a new disk. See unmounted_test.go for one that it can.
 func TestBugO9TheDiskThatWasNotMountedDeletesAgainWhatABackupBroughtBack(t *testing.T) {
 	skipIfRacing(t)
 	if isolate.KnownBug(t) {
