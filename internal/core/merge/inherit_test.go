@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/ledger/memkv"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/lab/isolate"
@@ -462,11 +463,8 @@ func TestBugE2MailThatWasLeftOutComesOnlyOnce(t *testing.T) {
 	}
 }
 
-// So long a chain stops logging its oldest deletions again, which then cross ahead of the last copy.
+// So long a chain stops logging its oldest deletions again with each copy. They must still cross behind the last.
 func TestBugE2ABackupFromBeforeAVeryLongChainOfCopies(t *testing.T) {
-	if isolate.KnownBug(t) {
-		return
-	}
 	r := newRace(t)
 	_, _, err := r.a.Add("Trash", merge.Mail{}, mailbox.Quota{})
 	r.must(err)
@@ -481,6 +479,69 @@ func TestBugE2ABackupFromBeforeAVeryLongChainOfCopies(t *testing.T) {
 	if r.b.MergeLate(backup); r.b.Messages == 0 {
 		t.Error("the pair lacks mail that the backup has")
 	}
+}
+
+// The chain goes on while its log crosses, through restarts and recoveries. At every line, a backup from any time leaves the pair a copy.
+func TestBugE2ABackupAndAnyPartOfAVeryLongChainLeaveACopy(t *testing.T) {
+	for seed := range uint64(4) {
+		r, kv, random := newRace(t), new(memkv.KV), rand.New(rand.NewPCG(seed, 0))
+		r.a.Ledger = ledger.Open(kv, 3000)
+		_, _, err := r.a.Add("Trash", merge.Mail{}, mailbox.Quota{})
+		r.must(err)
+		var backups [][]merge.Change
+		backUp := func() {
+			r.a.Flush()
+			kv.Commit()
+			old := merge.Account{Ledger: ledger.Open(kv.Survivor(kv.Unsynced()), 3000), Self: r.a.Self}
+			old.Self.Epoch += 1000
+			backups = append(backups, wholeLog(&old))
+		}
+		for range 4 {
+			backUp()
+			if r.copyToAndFro(2 * (10 + random.IntN(20))); random.IntN(4) == 0 {
+				r.a.Flush()
+				r.a.Ledger = ledger.Open(kv, 3000)
+				r.a.Self.Epoch += 2
+			}
+		}
+		recovered := seed%3 == 0
+		if recovered {
+			copies := []*ledger.Unconfirmed{r.a.CopyAll()}
+			r.a.Ledger = ledger.Open(new(memkv.KV), 3000)
+			r.a.Recover(nil, copies, 0, 0)
+		}
+		var crossed []merge.Change
+		for through, more := uint64(0), 3; through < r.a.Own; {
+			var changes []merge.Change
+			changes, through = r.a.Outbox(through, 1)
+			if crossed = append(crossed, changes...); !recovered && more > 0 && random.IntN(40) == 0 {
+				r.copyToAndFro(2)
+				more--
+			}
+		}
+		for _, backup := range backups {
+			for lines := 0; lines <= len(crossed); lines += 1 + random.IntN(24) {
+				host := emptyAccount(3)
+				host.Merge(crossed[:lines])
+				if host.MergeLate(backup); host.Messages == 0 {
+					t.Fatalf("seed %d: after %d of %d changes, the pair lacks mail that the backup has", seed, lines, len(crossed))
+				}
+			}
+			r.b.Merge(crossed)
+			if r.b.MergeLate(backup); r.b.Messages != 1 || r.b.Omissions != 0 {
+				t.Fatalf("seed %d: %d copies and %d omissions, though all had crossed", seed, r.b.Messages, r.b.Omissions)
+			}
+		}
+	}
+}
+
+func wholeLog(a *merge.Account) (all []merge.Change) {
+	for through := a.Stored; through < a.Own; {
+		var changes []merge.Change
+		changes, through = a.Outbox(through, math.MaxInt)
+		all = append(all, changes...)
+	}
+	return all
 }
 
 // The backup has mail that had not crossed. It is then copied and expunged, and the log crosses as far as the line before the copy.

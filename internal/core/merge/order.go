@@ -13,6 +13,7 @@ import (
 //
 //   - A deletion crosses only at its own line, behind any copy that was made first.
 //   - A copy that is deleted before it has crossed never does. So copying it logs the deletions of its originals again.
+//     Past a bound that waits until they are about to be sent, or a chain of n copies would log n²/2 lines.
 //   - A creation or a deletion that is left out crosses as an omission, so that a backup can still bring it.
 //   - A script's line takes all scripts along.
 //
@@ -23,27 +24,27 @@ const maxOriginals = 64
 
 // checkChain refuses to copy a message that ends so long a chain of copies, until the peer has stored it.
 func (a *Account) checkChain(id mailbox.ID) error {
-	if len(slices.DeleteFunc(a.originalsOf(id), a.neverSent)) >= maxOriginals {
+	if listed, _ := a.originalsOf(id); len(slices.DeleteFunc(listed, a.neverSent)) >= maxOriginals {
 		return mailbox.ErrManyCopies
 	}
 	return nil
 }
 
 // originalsOf returns the messages that the peer, or a backup, may have in place of a copy.
-// If they are too many, it leaves out the oldest of those that the peer can't have.
-func (a *Account) originalsOf(id mailbox.ID) []mailbox.ID {
+// If they are too many to list, the oldest of those that the peer can't have are unlisted.
+func (a *Account) originalsOf(id mailbox.ID) (listed, unlisted []mailbox.ID) {
 	m := a.Message(id)
 	if m == nil || m.Origin <= a.Stored {
-		return nil
+		return nil, nil
 	}
-	excess := len(m.Originals) + 1 - maxOriginals
-	return slices.DeleteFunc(slices.Clone(m.Originals), func(id mailbox.ID) bool {
-		if excess <= 0 || !a.neverSent(id) {
-			return false
+	for _, id := range m.Originals {
+		if len(m.Originals)-len(unlisted) >= maxOriginals && a.neverSent(id) {
+			unlisted = append(unlisted, id)
+		} else {
+			listed = append(listed, id)
 		}
-		excess--
-		return true
-	})
+	}
+	return listed, unlisted
 }
 
 // neverSent reports whether a message was deleted before it was sent.
@@ -59,16 +60,19 @@ type derivation struct{ original, made mailbox.ID }
 func (a *Account) keepOrder(all []derivation) {
 	var emptied []mailbox.FolderID
 	for _, d := range all {
-		originals := a.originalsOf(d.original)
-		for _, id := range originals {
+		listed, unlisted := a.originalsOf(d.original)
+		made := a.Message(d.made)
+		if len(listed)+len(unlisted) >= maxOriginals {
+			a.LongChain = max(a.LongChain, made.Origin)
+		}
+		for _, id := range slices.Concat(unlisted, listed) {
 			if m := a.Message(id); m != nil && m.Gone && m.DeletionAt > a.Stored {
-				a.recordMessage(m.Message, false, ours)
 				m.NeverSent = a.neverSent(id) // which can't be told once the account has been closed
-				a.NoteDeletion(m)
+				a.deleteAgain(m)
 				emptied = append(emptied, m.Folder)
 			}
 		}
-		a.NoteOriginals(a.Message(d.made), append(originals, d.original))
+		a.NoteOriginals(made, append(listed, d.original))
 	}
 	// Until then the peer has mail in those folders, which brings back one that has been deleted.
 	slices.Sort(emptied)
@@ -78,6 +82,16 @@ func (a *Account) keepOrder(all []derivation) {
 			a.recordFolder(fact, ours)
 		}
 	}
+}
+
+// deleteAgain makes a tombstone cross behind all that the log has now.
+func (a *Account) deleteAgain(m *ledger.Message) {
+	a.NoteDeletion(a.recordMessage(m.Message, false, ours))
+}
+
+// overtakesChain reports whether a tombstone is due to cross ahead of a copy that may no longer list it among its originals.
+func (a *Account) overtakesChain(line *ledger.Change, m *ledger.Message) bool {
+	return m.NeverSent && line.Seq == m.DeletionAt && line.Seq < a.LongChain
 }
 
 // inSteadOf returns what crosses for a line whose message is deleted by a later one.

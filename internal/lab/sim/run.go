@@ -37,6 +37,10 @@ func Run(seed uint64, trace io.Writer) (Stats, error) {
 			st.doubles()
 			w.converge()
 		}
+		if act := map[uint64]func(){0: st.longChain}[seed%23]; act != nil && w.failure == nil {
+			act()
+			w.converge()
+		}
 	})
 	w.stats["links"] = int(w.links)
 	return w.stats, err
