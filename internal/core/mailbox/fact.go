@@ -158,6 +158,8 @@ type Folder struct {
 	Made, Unmade Sides
 	// Mirrored is the Renamed that a move gave it, if that was no rename: it had kept its first name on its last pair.
 	Mirrored Stamp
+	// Heir is the folder that took over its mail, if it is gone for a merge or for a RENAME that made it anew. It changes with Changed.
+	Heir FolderID
 }
 
 // LastRename returns when it was last given another name, or 0 if it has the one that it was created under.
@@ -182,6 +184,7 @@ func (f *Folder) Code(c *codec.Coder) {
 	codec.Int(c, 10, &f.Made)
 	codec.Int(c, 11, &f.Unmade)
 	codec.Int(c, 20, &f.Mirrored)
+	codec.Int(c, 48, &f.Heir)
 }
 
 // The default folders have the same ids in every account.

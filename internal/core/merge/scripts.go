@@ -24,7 +24,9 @@ func (a *Account) recordNote(fact mailbox.Note, from origin) {
 func (a *Account) mergeNote(fact mailbox.Note) {
 	a.Clock = max(a.Clock, fact.Changed)
 	if merged, changed := a.Note(fact.NoteKey).With(fact); changed {
-		a.recordNote(merged, theirs)
+		if a.recordNote(merged, theirs); merged.Kind == mailbox.Granted {
+			a.revokeInHeir(merged)
+		}
 	}
 }
 

@@ -92,6 +92,7 @@ var mutations = []struct {
 	{"passing on a replaced machine's mail", judge.Lost, []edit{{"core/merge/inherit.go", "a.recordMessage(m.Message, ch.Creates, ours)", "a.Forget(m)"}}},
 	{"telling a rebuilt side what has been heard", judge.Undeleted, []edit{{"core/merge/inherit.go", "a.log(ledger.Change{Heard: some}, ours)", "_ = some"}}},
 	{"a long chain's deletions crossing last", judge.Lost, []edit{{"core/merge/order.go", "return m.NeverSent && line.Seq", "return false && line.Seq"}}},
+	{"a revocation following a merge", judge.Unrevoked, []edit{{"core/merge/rights.go", "if f.LastRename() == 0 {", "if false {"}}},
 	{"a late disk's move rescuing", judge.Unrescued, []edit{{"core/merge/inherit.go", "if !fact.Gone && m.Unheard != 0", "if false && m.Unheard != 0"}}},
 	{"no rescue from a later deletion", judge.Undeleted, []edit{{"core/merge/inherit.go", " && m.Unheard != 0 && min(fact.LastMove(), renewed+1) >= m.Unheard", ""}}},
 	{"an old disk replaying nothing of a move", Mismoved, []edit{{"core/merge/inherit.go", "return (ch.Vacates || ch.Moving) &&", "return false &&"}}},

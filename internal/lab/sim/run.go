@@ -37,7 +37,7 @@ func Run(seed uint64, trace io.Writer) (Stats, error) {
 			st.doubles()
 			w.converge()
 		}
-		if act := map[uint64]func(){0: st.longChain}[seed%23]; act != nil && w.failure == nil {
+		if act := map[uint64]func(){0: st.longChain, 1: st.sharedTwins, 2: st.sharedTwins}[seed%23]; act != nil && w.failure == nil {
 			act()
 			w.converge()
 		}

@@ -38,3 +38,32 @@ func TestAGrantMayBeMissingOnlyAfterAMergeThatItDidNotKnowOf(t *testing.T) {
 		}
 	}
 }
+
+func TestAGrantMayBeMissingForARevocationInAnotherFolderOnlyIfThatHasGoneIntoItsOwn(t *testing.T) {
+	const kept, gone mailbox.FolderID = 100, 101
+	for name, c := range map[string]struct {
+		who             string
+		revoked         mailbox.Rights
+		side            mailbox.Side
+		succeeds, fault bool
+	}{
+		"it crosses the grant": {"guest", mailbox.MayRead, mailbox.B, true, false},
+		"the grant knew of it": {"guest", mailbox.MayRead, mailbox.A, true, true},
+		"that folder stays":    {"guest", mailbox.MayRead, mailbox.B, false, true},
+		"of another right":     {"guest", mailbox.MayList, mailbox.B, true, true},
+		"of another guest":     {"other", mailbox.MayRead, mailbox.B, true, true},
+	} {
+		clock, failed := new(Clock), false
+		j := New(clock, func(Promise, string) { failed = true })
+		if c.succeeds {
+			j.Succeeded(gone, kept)
+		}
+		j.Change(j.Visit(c.side, clock.Tick())).SetRights(gone, c.who, mailbox.RightsChange{Revoke: c.revoked})
+		grant := j.Change(j.Visit(mailbox.A, clock.Tick()))
+		grant.SetRights(kept, "guest", mailbox.RightsChange{Grant: mailbox.MayRead})
+		grant.Acked(true)
+		if j.ConvergedRights(nil, nil); failed != c.fault {
+			t.Errorf("%s: the judge found fault: %v", name, failed)
+		}
+	}
+}

@@ -83,6 +83,8 @@ type folder struct {
 	name    register[string]
 	told    bool    // by either side to its peer
 	served  [2]Tick // when each side last showed it under a mark
+
+	succeeds []mailbox.FolderID // those whose mail it has taken over
 }
 
 // Served notes that a visit depended on a folder's view, whether or not it was answered.
