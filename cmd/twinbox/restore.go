@@ -10,6 +10,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/fleet/transfer"
+	"twinbox.dev/twinbox/internal/frontend/sieve"
 	"twinbox.dev/twinbox/internal/ops/backup"
 	"twinbox.dev/twinbox/internal/server/config"
 	"twinbox.dev/twinbox/internal/support/amount"
@@ -56,6 +57,13 @@ type restoreAccountCommand struct {
 }
 
 func (c restoreAccountCommand) Run() error {
+	if c.Into != "" {
+		into, err := sieve.FolderName(strings.TrimSuffix(c.Into, mailbox.Separator)) // as CREATE does
+		if err != nil {
+			return fmt.Errorf("--into %q: %w", c.Into, err)
+		}
+		c.Into = into
+	}
 	open := func(key string) (*backup.Account, error) { return backup.OpenFolder(c.Backup, key) }
 	if !backup.IsFolder(c.Backup) {
 		from, err := c.findBackup(c.Backup)
@@ -131,7 +139,7 @@ func (c restoreAccountCommand) restore(ctx context.Context, then *backup.Account
 	if err := then.Supply(ctx, server, m.Lost); err != nil {
 		return err
 	}
-	return then.Return(ctx, server, cmp.Or(mailbox.FolderName(c.Into), m.Folder), m.Deleted)
+	return then.Return(ctx, server, cmp.Or(c.Into, m.Folder), m.Deleted)
 }
 
 func (c restoreAccountCommand) restoreScripts(ctx context.Context, then *backup.Account, server transfer.Client, key, verb string) error {

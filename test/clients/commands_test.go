@@ -228,3 +228,47 @@ func TestBugJ2MailThatBothSidesRestoreWhileApartComesBackOnce(t *testing.T) {
 		expect(t, "Work", now["Work"].contents(), `alike \Flagged`, "other")
 	}
 }
+
+// An import can give a message more keywords than a client may. So can two sides that each add some while apart.
+func TestBugJ9AMessageWithManyKeywordsStopsNoRestore(t *testing.T) {
+	t.Parallel()
+	source, p, backups := scripted(t), operated(t, stayLinked), t.TempDir()
+	source.change(func() {
+		source.subjects, source.flags = []string{"1", "2", "3"}, map[int]string{2: strings.Join(numbered(strings.Repeat("k", 200), 100), " ")}
+	})
+	must.Get(source.importTo(t, p))(t)
+	before := converged(t, p, user)["INBOX"].contents()
+	must.Get(twinbox(t, p.A, "", "backup", backups))(t)
+	must.Get(twinbox(t, p.A, "", "mail", "expunge", user, "--folder", "INBOX", "--every-message"))(t)
+	awaitSafe(t, p)
+	must.Get(twinbox(t, p.A, "", "restore", "account", backups, user))(t)
+	expect(t, "INBOX", converged(t, p, user)["INBOX"].contents(), before...)
+}
+
+func TestBugJ10AnImportedDateIsShownWithAYearOfFourDigits(t *testing.T) {
+	t.Parallel()
+	source, p := scripted(t), operated(t, stayLinked)
+	for _, date := range [][2]string{
+		{"31-Dec-9999 23:59:59 -1200", "31-Dec-9999 23:59:59 +0000"},
+		{"01-Jan-0000 00:00:00 +0100", "01-Jan-0000 00:00:00 +0000"},
+	} {
+		source.change(func() { source.subjects, source.date = append(source.subjects, date[0]), date[0] })
+		must.Get(source.importTo(t, p))(t)
+		s := login(t, p.A, user)
+		s.do("EXAMINE INBOX")
+		says(t, s.do("FETCH * INTERNALDATE").Untagged[0].Fields.At(0).List.At(1).String(), date[1])
+	}
+}
+
+func TestBugJ11ARestoreMakesNoFolderThatAClientCouldNot(t *testing.T) {
+	t.Parallel()
+	p, backups := filled(t, 1), t.TempDir()
+	must.Get(twinbox(t, p.A, "", "backup", backups))(t)
+	must.Get(twinbox(t, p.A, "", "mail", "expunge", user, "--folder", "INBOX", "--every-message"))(t)
+	awaitSafe(t, p)
+	for _, into := range []string{"Recovered\r", "Zur\xfcck", "/", "/Recovered", "a//b"} {
+		says(t, fails(t, p.A, "restore", "account", backups, user, "--into", into), "can't be a folder's name")
+	}
+	must.Get(twinbox(t, p.A, "", "restore", "account", backups, user, "--into", "Recovered/"))(t)
+	expect(t, "Recovered", converged(t, p, user)["Recovered"].contents(), "a0000")
+}

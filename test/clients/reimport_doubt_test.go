@@ -199,6 +199,7 @@ type scriptedSource struct {
 	varies   bool // as a server's that makes each message up from its parts, with new MIME boundaries
 	breaksAt int  // the UID whose bytes it doesn't hand over
 	date     string
+	flags    map[int]string // by UID
 	others   map[string]scriptedFolder
 	selected string
 }
@@ -256,7 +257,7 @@ func (s *scriptedSource) answer(command string) string {
 			for uid := from; uid <= max(from, through); uid++ {
 				switch m := fmt.Sprintf("X-Made: %04d\r\n%s", s.fetches, letter(f.subjects[uid-1])); {
 				case !strings.Contains(command, "BODY"):
-					fmt.Fprintf(&text, "* %d FETCH (UID %[1]d FLAGS () INTERNALDATE %q RFC822.SIZE %d)\r\n", uid, s.date, len(m))
+					fmt.Fprintf(&text, "* %d FETCH (UID %[1]d FLAGS (%s) INTERNALDATE %q RFC822.SIZE %d)\r\n", uid, s.flags[uid], s.date, len(m))
 				case uid != s.breaksAt:
 					fmt.Fprintf(&text, "* %d FETCH (UID %[1]d BODY[] {%d}\r\n%s)\r\n", uid, len(m), m)
 				}

@@ -34,7 +34,7 @@ func (a *arguments) fileInto() command {
 	a.tags(takeFlags, a.option("copy", "copy", func() { copies = true }), a.option("create", "mailbox", func() { create = true }),
 		a.option("specialuse", "special-use", func() { use = checked(a, a.text(), specialUse) }))
 	name := a.text()
-	folder := checked(a, name, folderName)
+	folder := checked(a, name, FolderName)
 	return func(r *run) {
 		r.accept()
 		r.implicitKeep = r.implicitKeep && copies
@@ -59,8 +59,8 @@ func (a *arguments) fileInto() command {
 	}
 }
 
-// folderName refuses what IMAP's CREATE would.
-func folderName(s string) (string, error) {
+// FolderName refuses what IMAP's CREATE would.
+func FolderName(s string) (string, error) {
 	unfit := func(level string) bool { return level == "" || level == "." || level == ".." }
 	if !mailbox.NameFits(s) || strings.ContainsFunc(s, isControl) || slices.ContainsFunc(strings.Split(s, mailbox.Separator), unfit) {
 		return "", fmt.Errorf("%.64q can't be a folder's name", s)

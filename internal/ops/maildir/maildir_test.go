@@ -43,3 +43,15 @@ func TestBugJ5ADateFarAheadDoesNotBecomeOneLongAgo(t *testing.T) {
 		t.Errorf("its file has the date %v, and %d are said to differ", got, w.Redated)
 	}
 }
+
+func TestBugJ11NoFolderIsWrittenOutsideTheExport(t *testing.T) {
+	var f merge.Packed
+	f.Name, f.Entries = mailbox.Separator, []mailbox.Entry{{UID: 1}}
+	root := filepath.Join(t.TempDir(), "ann")
+	must.Succeed(t, os.Mkdir(root, 0o700))
+	w := must.Get(Create(root, &merge.Parcel{Folders: []merge.Packed{f}}))(t)
+	must.Succeed(t, w.Write(strings.NewReader("Hi")))
+	if files := must.Get(filepath.Glob(root + "/.*/cur/*"))(t); len(files) != 1 {
+		t.Errorf("the export has %v", files)
+	}
+}

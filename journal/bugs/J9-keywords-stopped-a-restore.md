@@ -1,0 +1,9 @@
+# J9: one message with many keywords stopped a restore for good
+
+**Fixed.**
+
+- **Showed:** `restore account` failed at a message with over 16 KiB of keywords, in every run. The rest of its folder never came back.
+- **Cause:** an import, or two sides that are apart, can give a message more than a client may. A restore lifted the folder's limit, but not the message's.
+- **Fix:** it lifts both.
+- **Cost:** none.
+- **Test:** `TestBugJ9...` (test/clients).
