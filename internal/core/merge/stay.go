@@ -64,16 +64,29 @@ type Stay struct {
 	Since mailbox.Stamp
 	// LateMail is when a disk that had turned up last brought mail, or 0. A move copies it.
 	LateMail mailbox.Stamp
+	// Salvaged is INBOX's UIDVALIDITY if the pair has ever lost both disks, which changes that. Otherwise it is 0.
+	Salvaged uint32
 }
 
 // Stay returns that of the account which the parcel was made from.
-func (p *Parcel) Stay() Stay {
+func (p *Parcel) Stay() (s Stay) {
 	for _, n := range p.Names {
 		if n.Name == mailbox.Inbox {
-			return Stay{n.Arrival.At, n.Late}
+			s.Since, s.LateMail = n.Arrival.At, n.Late
 		}
 	}
-	return Stay{}
+	for _, f := range p.Folders {
+		if f.ID == mailbox.InboxID && p.Salvaged {
+			s.Salvaged = f.Validity
+		}
+	}
+	return s
+}
+
+// PredatesSalvageOf reports whether another pair has lost both disks since one of the two copies was made from the other.
+// What it has now came from a backup, and this copy may be all that is left of the rest.
+func (a *Account) PredatesSalvageOf(other Stay) bool {
+	return !a.Unused() && other.Salvaged != 0 && other.Salvaged != a.Folder(mailbox.InboxID).Validity
 }
 
 // CameAfter reports whether a move has brought the account here since it came to another pair.
@@ -106,7 +119,9 @@ func (a *Account) noteLateMail() {
 
 // beginCopy reports whether a move may write here.
 func (a *Account) beginCopy(from Stay) bool {
-	a.Clock = max(a.Clock, from.Since)
+	if a.Clock = max(a.Clock, from.Since); a.PredatesSalvageOf(from) {
+		return false
+	}
 	if n := a.stay(); n.Arrival.Vacated && a.Messages == 0 {
 		n.Arrival.Vacated, n.Arrival.Copy = false, true
 		a.arrive(n)

@@ -187,6 +187,9 @@ func (s *Server) serveVacate(ctx context.Context, r transfer.Reader, _ *transfer
 		case m.Phase == directory.Preparing && !m.Restarted:
 			return fmt.Errorf("pair %s still holds a copy of this account from earlier, with %s; "+
 				"save that mail with `twinbox export --pair %[1]s`, then repeat the move with --discard", s.Pair, amount.Count(a.Messages, "message"))
+		case a.PredatesSalvageOf(c.Owner):
+			return fmt.Errorf("pair %s may hold the only copy of some mail, as the account's owner has lost both disks; back up pair %[1]s, "+
+				"run `twinbox restore account` with that backup, then repeat the move with --discard", s.Pair)
 		case s.Pair == m.To && !a.OnlyACopy() && a.HasLateMailBeside(c.Owner):
 			return fmt.Errorf("a disk that turned up late has brought mail to pair %s, which may hold the only copy; unless the directory was restored "+
 				"(see docs/runbook/grow.md), save it with `twinbox export --pair %[1]s`, then repeat the move with --discard", s.Pair)

@@ -1,0 +1,80 @@
+package moves_test
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"twinbox.dev/twinbox/internal/fleet/directory"
+	"twinbox.dev/twinbox/internal/lab/fleet"
+	"twinbox.dev/twinbox/internal/lab/watch"
+)
+
+// backUp returns what stops a pair, and gives it that backup and an empty disk in place of its own.
+func (s *scene) backUp(i int) (loseBothDisks func()) {
+	p, dir := s.fleet.Pairs[i], s.t.TempDir()
+	s.must(watch.AwaitSafe(s.ctx, p.A.Admin))
+	s.run("backup", "--config", p.A.ConfigFile, dir)
+	return func() {
+		s.must(errors.Join(p.Stop(), p.A.Wipe(), p.B.Wipe()))
+		s.run("restore", "server", "--config", p.A.ConfigFile, dir)
+	}
+}
+
+// Both pairs have all the mail, until the one that is the owner loses its disks.
+func TestBugT6AMoveDropsNoCopyOfAnAccountWhoseOwnerHasLostBothDisks(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		owner int
+		move  directory.Move
+	}{
+		"the new pair":                {1, directory.Move{Phase: directory.Freeing}},
+		"the old pair":                {0, directory.Move{Phase: directory.Copying}},
+		"the old pair, and cancelled": {0, directory.Move{Phase: directory.Freeing, Cancelled: true}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScene(t)
+			s.deliver(a)
+			loseBothDisks := s.backUp(c.owner)
+			latest := s.deliver(a).Bytes
+			s.abandon(1)
+			loseBothDisks()
+			_, err := s.directory.Update(s.ctx, s.account, func(record *directory.Account) error {
+				c.move.From, c.move.To, c.move.Step = fleet.PairName(0), fleet.PairName(1), "when the disks were lost"
+				record.Pair, record.Move = fleet.PairName(c.owner), &c.move
+				return nil
+			})
+			s.must(errors.Join(err, s.fleet.Pairs[c.owner].Start(s.ctx)))
+			var why string
+			s.eventually("the move's end, or its refusal", func() bool {
+				record, err := s.directory.Account(s.ctx, s.account)
+				if record.Move != nil {
+					why = record.Move.Trouble
+				}
+				return err == nil && (record.Move == nil || strings.Contains(why, "the only copy"))
+			})
+			if !s.exports(1-c.owner, latest) {
+				t.Fatal("the only copy of the latest message is gone")
+			}
+			if !strings.Contains(why, "lost both disks") {
+				t.Errorf("the move says %q", why)
+			}
+
+			dir := t.TempDir()
+			s.run("backup", "--config", s.fleet.Pairs[1-c.owner].A.ConfigFile, dir)
+			s.must(watch.AwaitSafe(s.ctx, s.fleet.Pairs[c.owner].A.Admin))
+			s.run("restore", "account", "--config", s.fleet.Pairs[c.owner].A.ConfigFile, dir, s.account)
+			end := 1
+			if c.move.Cancelled {
+				end = 0
+				s.run("account", "move", "--cancel", s.account)
+			} else {
+				s.run("account", "move", "--discard", s.account, fleet.PairName(1))
+			}
+			s.arrives(s.account, end)
+			if found, err := k8Read(s, s.fleet.Pairs[end].B); err != nil || found.Messages != 2 || !s.exports(end, latest) {
+				t.Errorf("the owner shows %+v (%v)", found.Folder, err)
+			}
+		})
+	}
+}
