@@ -26,8 +26,14 @@ func TestBugQ5ACancelReachesAPartnerWhoseFreezeFails(t *testing.T) {
 	}
 }
 
+func TestBugQ5ACancelEndsAPartnersFreezeThatNoServerCan(t *testing.T) {
+	if guest := cancelBesideAPartner(t, directory.Frozen, 1); guest.Move != nil && !guest.Move.Cancelled {
+		t.Error("the guest is still frozen, and the command has waited for that to end until it was killed")
+	}
+}
+
 // cancelBesideAPartner cancels a move whose partner is in a phase, and returns the partner's record once the command has ended.
-func cancelBesideAPartner(t *testing.T, phase directory.Phase) directory.Account {
+func cancelBesideAPartner(t *testing.T, phase directory.Phase, alsoDown ...int) directory.Account {
 	t.Parallel()
 	f := fleettest.Start(t, fleet.Options{Pairs: 2, Options: pair.Options{Users: 2}})
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
@@ -37,8 +43,8 @@ func cancelBesideAPartner(t *testing.T, phase directory.Phase) directory.Account
 	owner, guest := pair.User(0), pair.User(1)
 	moving := func(name string) bool { return must.Get(d.Account(ctx, name))(t).Move != nil }
 	// With no server to drive them, the moves stay where they are. The test says what the owner's driver would.
-	for _, server := range f.Pairs[0].Servers() {
-		must.Succeed(t, server.Stop())
+	for _, i := range append(alsoDown, 0) {
+		must.Succeed(t, f.Pairs[i].Stop())
 	}
 	ended := make(chan string, 1)
 	go func() {
