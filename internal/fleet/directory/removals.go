@@ -3,10 +3,12 @@ package directory
 import (
 	"context"
 	"log/slog"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	etcd "go.etcd.io/etcd/client/v3"
 
@@ -21,7 +23,10 @@ type Removals struct {
 	decoded atomic.Pointer[removalLists]
 }
 
-type removalLists struct{ removed, renamed []auth.Removed }
+type removalLists struct {
+	removed, renamed []auth.Removed
+	loaded           bool
+}
 
 // Removals returns a copy that is empty until it is run.
 func (s *Share) Removals() *Removals {
@@ -60,7 +65,7 @@ func (r *Removals) decode() *removalLists {
 			removed = append(removed, record)
 		}
 	}
-	return &removalLists{records(removed), renamed}
+	return &removalLists{records(removed), renamed, true}
 }
 
 // Removed returns the accounts, but for any whose key the share has, whatever the directory says of it.
@@ -85,6 +90,33 @@ func (r *Removals) Removed() []auth.Removed {
 		}
 	}
 	return removed
+}
+
+// removalLag is how far this copy may be behind the share.
+const removalLag = 3 * time.Second
+
+// Disowned returns the keys that the directory has taken from the pair by neither a move nor a removal, as a restore does.
+func (r *Removals) Disowned() map[string]bool {
+	lists := r.decoded.Load()
+	if !lists.loaded {
+		return nil
+	}
+	keys := map[string]bool{}
+	r.share.copy.mu.RLock()
+	for key, at := range r.share.copy.lost {
+		if key, found := strings.CutPrefix(key, owned); found && time.Since(time.Unix(0, at)).Abs() > removalLag {
+			keys[key] = true
+		}
+	}
+	r.share.copy.mu.RUnlock()
+	for _, a := range lists.removed {
+		delete(keys, a.Key)
+	}
+	maps.DeleteFunc(keys, func(key string, _ bool) bool {
+		_, live := r.share.WithKey(key)
+		return live
+	})
+	return keys
 }
 
 // Renamed returns the renames that the share has heard of, and that the pair has yet to confirm. Each has the old name.

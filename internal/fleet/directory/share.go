@@ -33,6 +33,9 @@ type Share struct {
 // anyKey stands in the copy's lost for all that the pair may have had before the copy began. No account has that key.
 const anyKey = "*"
 
+// owned comes before a key in the copy's lost if the pair was its owner until then. No key has a space.
+const owned = "owned "
+
 // Share reads the copy in a file, if there is one. Run keeps it up to date.
 func (c *Client) Share(pair, path string, log *slog.Logger) *Share {
 	s := &Share{pair: pair, aliases: map[string][]string{}, renamed: map[string]string{}, held: map[string]bool{}, plussed: map[string]bool{}}
@@ -45,6 +48,9 @@ func (c *Client) Share(pair, path string, log *slog.Logger) *Share {
 		old, _ := decodeAccount(name, []byte(record), 0)
 		if next, _ := decodeAccount(name, []byte(successor), 0); successor == "" || next.Key() != old.Key() {
 			s.copy.lost[old.Key()] = time.Now().UnixNano()
+			if delete(s.copy.lost, owned+old.Key()); old.Pair == pair {
+				s.copy.lost[owned+old.Key()] = s.copy.lost[old.Key()]
+			}
 		}
 	}
 	// A restore is made in the directory, and passes no admin port.
