@@ -7,14 +7,10 @@ import (
 	"sync"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/time/rate"
 
 	"twinbox.dev/twinbox/internal/core/protocol"
-	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/fleet/move"
-	"twinbox.dev/twinbox/internal/frontend/auth"
-	"twinbox.dev/twinbox/internal/frontend/roster"
 	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/server/node"
 	"twinbox.dev/twinbox/internal/support/sleep"
@@ -66,19 +62,18 @@ func (s *Server) joinFleet(n *node.Node, heard bool) (refuted <-chan struct{}, l
 	ctx, cancel := context.WithCancel(context.Background())
 	found := make(chan struct{})
 	var work sync.WaitGroup
-	tried := make(chan struct{})
+	joining, cleared := !s.share.Loaded(), make(chan struct{})
 	work.Go(func() {
-		former := s.tellFormerOwners(ctx, sync.OnceFunc(func() { close(tried) }))
+		former := s.tellFormerOwners(ctx)
 		work.Go(func() {
-			if err := s.directory.CheckFormerOwners(ctx, former); errors.Is(err, directory.ErrKeyTaken) {
-				s.log.Error("an account has the rights of an earlier owner of its name", "error", err)
-			}
+			defer close(cleared)
+			s.disinherit(ctx, n, former, joining)
 		})
 		s.keepAnnouncing(ctx) // which tells commands that they now know of those
 	})
 	work.Go(func() {
-		if !s.share.Loaded() { // a side that has just joined isn't ready before that
-			<-tried
+		if joining { // it isn't ready before that
+			<-cleared
 		}
 		s.share.Run(ctx)
 	})
@@ -106,23 +101,6 @@ func (s *Server) joinFleet(n *node.Node, heard bool) (refuted <-chan struct{}, l
 			s.log.Warn("gave up waiting for a move, or for the copy of the directory to be saved: the next start goes on from there")
 		}
 	}
-}
-
-// tellFormerOwners gives the directory the keys that this side has seen used up in a lone pair. It calls tried after each try.
-func (s *Server) tellFormerOwners(ctx context.Context, tried func()) []auth.Removed {
-	former, err := roster.Files{Memory: s.config.Witness}.FormerOwners()
-	if err != nil {
-		s.log.Warn("can't read all of the record of the accounts that this side had before it joined the fleet", "error", err)
-	}
-	for ok := true; ok; ok = err != nil && sleep.About(ctx, witnessRetry) {
-		err = s.directory.NoteFormerOwners(ctx, s.config.Pair, former)
-		tried()
-		if errors.Is(err, rpctypes.ErrPermissionDenied) {
-			s.log.Error("can't tell the directory of the accounts that this side had removed before it joined the fleet", "error", err)
-			break
-		}
-	}
-	return former
 }
 
 // keepAnnouncing sees that the directory has our public keys: at the start, after a rotation, and after it is restored.

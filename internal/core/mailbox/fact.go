@@ -14,6 +14,9 @@ type Stamp uint64
 // Unix returns about when the stamp was made, in seconds. After a clock that ran fast it may be in the future.
 func (s Stamp) Unix() int64 { return int64(s>>1) / 1e6 }
 
+// StampAt returns the first stamp of a moment, which is in Unix microseconds.
+func StampAt(micros int64) Stamp { return Stamp(max(micros, 0)) << 1 }
+
 // Message is the fact of a message. Once it is Gone, only its Tombstone is kept.
 type Message struct {
 	ID        ID

@@ -110,7 +110,7 @@ func (c *Client) departedNames(ctx context.Context) (map[string]bool, error) {
 
 // AddFormerOwners records those that a lone pair's names have had. It comes before the Import of that pair's accounts.
 func (c *Client) AddFormerOwners(ctx context.Context, former []auth.Removed) error {
-	if err := c.CheckFormerOwners(ctx, former); err != nil {
+	if err := c.checkFormerOwners(ctx, former); err != nil {
 		return err
 	}
 	var ops []etcd.Op
@@ -120,8 +120,8 @@ func (c *Client) AddFormerOwners(ctx context.Context, former []auth.Removed) err
 	return c.each(ctx, ops)
 }
 
-// CheckFormerOwners fails if an account of the fleet has the key of one that a lone pair has removed.
-func (c *Client) CheckFormerOwners(ctx context.Context, former []auth.Removed) error {
+// checkFormerOwners fails if an account of the fleet has the key of one that a lone pair has removed.
+func (c *Client) checkFormerOwners(ctx context.Context, former []auth.Removed) error {
 	var taken []string
 	for _, r := range former {
 		if r.At.IsZero() { // it was only renamed, and may have been renamed back since

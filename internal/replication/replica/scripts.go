@@ -50,9 +50,19 @@ func (r *Replica) DeleteScript(ctx context.Context, name, script string) error {
 
 // Change runs a rule that needs no bodies, as a client's command would.
 func (r *Replica) Change(ctx context.Context, name string, change func(*merge.Account) error) error {
+	return r.change(ctx, name, false, change)
+}
+
+// ChangeUngated is Change, whether or not the gate is open.
+func (r *Replica) ChangeUngated(ctx context.Context, name string, change func(*merge.Account) error) error {
+	return r.change(ctx, name, true, change)
+}
+
+func (r *Replica) change(ctx context.Context, name string, ungated bool, change func(*merge.Account) error) error {
 	a := r.acquire(name)
 	defer a.release()
 	c := a.call(ctx, nil)
+	c.ungated = ungated
 	if _, err := c.change(protocol.ToChange, func() error { return change(&a.Account.Account) }); err != nil {
 		return err
 	}

@@ -1,0 +1,81 @@
+package directory
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strconv"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	etcd "go.etcd.io/etcd/client/v3"
+
+	"twinbox.dev/twinbox/internal/frontend/auth"
+)
+
+// An import that has no history can't see that a lone pair has removed an account whose key the fleet has given
+// to somebody else. So that pair takes the removed one's rights away itself, once, and says when in the directory.
+
+// TakenKey is the key of an account that a lone pair has removed, and of one of the fleet's.
+type TakenKey struct {
+	Key  string
+	Pair string // that owns the fleet's
+	// Cleared is when the lone pair had taken the rights away, or zero. Later ones are meant for the fleet's account.
+	Cleared time.Time
+}
+
+func clearedPath(pair, key string) string { return witnessKey + pair + "/cleared/" + key }
+
+// TakenKeys comes after NoteFormerOwners, as no more are taken from then on.
+func (c *Client) TakenKeys(ctx context.Context, pair string, former []auth.Removed) (taken []TakenKey, _ error) {
+	for _, r := range former {
+		if r.At.IsZero() || slices.ContainsFunc(taken, func(k TakenKey) bool { return k.Key == r.Key }) {
+			continue
+		}
+		name, err := c.nameNow(ctx, r.Key)
+		if err != nil && !errors.Is(err, rpctypes.ErrPermissionDenied) { // the roles of an earlier release don't allow it
+			return nil, err
+		}
+		// One that the fleet has removed counts too, as it can be restored.
+		p, revision, err := c.placeOf(ctx, name)
+		if err != nil {
+			return nil, err
+		} else if revision == 0 || p.key(name) != r.Key {
+			continue
+		}
+		got, err := c.get(ctx, clearedPath(pair, r.Key))
+		if err != nil {
+			return nil, err
+		}
+		k := TakenKey{Key: r.Key, Pair: p.pair}
+		for _, kv := range got.Kvs {
+			if at, err := strconv.ParseInt(string(kv.Value), 10, 64); err == nil {
+				k.Cleared = time.Unix(0, at)
+			}
+		}
+		taken = append(taken, k)
+	}
+	return taken, nil
+}
+
+// DropMember takes a key out of a pair's shared mailboxes. dropped hears how that went for each.
+func (c *Client) DropMember(ctx context.Context, pair, key string, dropped func(mailbox string, _ error)) error {
+	var failed error
+	err := c.Accounts(ctx, pair, func(a Account) error {
+		if a.Pair == pair && slices.Contains(a.Members, key) {
+			_, err := c.Update(ctx, a.Name, func(a *Account) error {
+				a.Members = without(a.Members, key)
+				return c.gather(ctx, a)
+			})
+			dropped(a.Name, err)
+			failed = errors.Join(failed, err)
+		}
+		return nil
+	})
+	return errors.Join(err, failed)
+}
+
+// NoteCleared records that a pair has left a removed account no rights.
+func (c *Client) NoteCleared(ctx context.Context, pair, key string) error {
+	return c.each(ctx, []etcd.Op{putNew(clearedPath(pair, key), strconv.FormatInt(time.Now().UnixNano(), 10))})
+}

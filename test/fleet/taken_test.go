@@ -1,0 +1,103 @@
+package fleet_test
+
+import (
+	"errors"
+	"os"
+	"strings"
+	"testing"
+
+	"twinbox.dev/twinbox/internal/lab/fleet"
+	"twinbox.dev/twinbox/internal/lab/fleet/fleettest"
+	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/lab/pair"
+	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
+	"twinbox.dev/twinbox/internal/lab/watch"
+)
+
+// joinBesideBob has a lone pair that has removed its Bob join, with no history, a fleet whose own Bob is on the i'th pair.
+func joinBesideBob(t *testing.T, i int, erased bool) (f *fleet.Fleet, run func(line string)) {
+	f = must.Get(fleet.New(t.Context(), fleet.Options{Pairs: 2, Options: pairtest.WithDefaults(t, pair.Options{Users: 1})}))(t)
+	t.Cleanup(f.Close)
+	p := f.Pairs[0]
+	for _, s := range p.Servers() {
+		must.Succeed(t, s.Configure(""))
+	}
+	must.Succeed(t, os.WriteFile(p.Accounts, []byte("ann@x:{PLAIN}ann\n"), 0o600))
+	pairtest.Link(t, p)
+	lone := func(input, line string) {
+		cmd := twinbox(t, append(strings.Fields(line), "--config", p.A.ConfigFile)...)
+		cmd.Stdin = strings.NewReader(input)
+		if out, err := cmd.CombinedOutput(); err != nil {
+			t.Fatalf("twinbox %s: %v\n%s", line, err, out)
+		}
+	}
+	lone("gone\n", "account add --scheme PLAIN bob@x")
+	lone("", "account add payroll@x --members bob@x,ann@x")
+	must.Succeed(t, errors.Join(delivers(p.A, "bob@x", 250), f2Ask(p.A, "ann@x", "ann", "SETACL INBOX bob@x lr")))
+	if lone("", "account remove bob@x"); erased {
+		lone("", "account erase bob@x")
+	}
+	must.Succeed(t, errors.Join(watch.AwaitSafe(t.Context(), p.A.Admin), p.Stop()))
+	for _, s := range p.Servers() {
+		must.Succeed(t, errors.Join(s.Snapshot("lone"), s.Configure(f.Config(0))))
+	}
+	must.Get(f.Run(t.Context(), "bob@x:{PLAIN}other::::::pair="+fleet.PairName(i)+"\nann@x:{PLAIN}ann::::::pair=p0000\n"+
+		"payroll@x:::::::pair=p0000 members=bob@x,ann@x\n", "account", "import", "-"))(t)
+	must.Succeed(t, f.Start(t.Context()))
+	fleettest.AwaitReady(t, p.A.Admin)
+	fleettest.AwaitReady(t, p.B.Admin)
+	return f, func(line string) {
+		t.Helper()
+		must.Get(f.Run(t.Context(), "", strings.Fields(line)...))(t)
+	}
+}
+
+func TestBugF2AJoiningPairTakesARemovedAccountsRightsFromTheFleetsOwnOnce(t *testing.T) {
+	t.Parallel()
+	f, run := joinBesideBob(t, 1, true)
+	p := f.Pairs[0]
+	opens := func(s *pair.Server, login, folder string) error { return f2Ask(s, login, "other", "EXAMINE "+folder) }
+	for _, s := range p.Servers() {
+		if opens(s, "payroll@x*bob@x", "INBOX") == nil {
+			t.Error("the fleet's Bob opens a mailbox that only the erased one was a member of")
+		}
+		must.Succeed(t, f2Ask(s, "payroll@x*ann@x", "ann", "EXAMINE INBOX"))
+	}
+	run("account move bob@x p0000")
+	must.Eventually(t, func() error { return opens(p.A, "bob@x", "INBOX") })
+	if opens(p.A, "bob@x", "Shared/ann@x/INBOX") == nil {
+		t.Error("the fleet's Bob opens a folder that was shared with the erased one")
+	}
+
+	// They may be one person after all.
+	run("account set payroll@x --add-member bob@x")
+	must.Eventually(t, func() error { return f2Ask(p.A, "ann@x", "ann", "SETACL Sent bob@x lr") })
+	must.Succeed(t, errors.Join(p.Stop(), os.Remove(p.A.Witness+".share"), p.Start(t.Context())))
+	must.Eventually(t, func() error {
+		return errors.Join(opens(p.A, "payroll@x*bob@x", "INBOX"), opens(p.A, "bob@x", "Shared/ann@x/Sent"))
+	})
+
+	// A backup from before the join has the old entry.
+	must.Succeed(t, errors.Join(p.Stop(), p.A.Restore("lone"), p.B.Restore("lone"), p.Start(t.Context())))
+	must.Eventually(t, func() error {
+		out, err := f.Run(t.Context(), "", "acl", "list", "ann@x", "--config", p.A.ConfigFile)
+		if strings.Contains(out, "bob@x") {
+			return errors.New(out)
+		}
+		return err
+	})
+}
+
+func TestBugF2AnAccountOfTheFleetGetsNoMailOfOneThatAJoiningPairHadOnlyRemoved(t *testing.T) {
+	t.Parallel()
+	f, run := joinBesideBob(t, 0, false)
+	p := f.Pairs[0]
+	for _, s := range p.Servers() {
+		if f2Ask(s, "bob@x", "other", "EXAMINE INBOX") == nil {
+			t.Error("the fleet's Bob opens the removed one's INBOX")
+		}
+	}
+	run("account move --reopen bob@x p0000")
+	must.Succeed(t, errors.Join(p.Stop(), os.Remove(p.A.Witness+".share"), p.Start(t.Context())))
+	must.Eventually(t, func() error { return holds(p.A, "bob@x", "other", 1) })
+}
