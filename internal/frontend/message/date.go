@@ -51,8 +51,8 @@ func (l *lexer) day() (time.Time, bool) {
 	return t, err == nil
 }
 
-// parseMoment reads a whole date, in Unix seconds. A zone that makes no sense counts as UTC (RFC 5256, section 2.2).
-func parseMoment(value string) (int64, bool) {
+// ParseDate reads a whole date, in its own zone. One that makes no sense counts as UTC (RFC 5256, section 2.2).
+func ParseDate(value string) (time.Time, bool) {
 	l := newLexer(value)
 	day, ok := l.day()
 	var clock [3]int // hours, minutes and seconds
@@ -65,7 +65,8 @@ func parseMoment(value string) (int64, bool) {
 		clock[i], ok = n, ok && err == nil
 	}
 	ok = ok && clock[0] < 24 && clock[1] < 60 && clock[2] <= 60
-	return day.Unix() + int64(clock[0]*3600+clock[1]*60+clock[2]-zoneOffset(l.run(atomEnds))), ok
+	zone := time.FixedZone("", zoneOffset(l.run(atomEnds)))
+	return time.Date(day.Year(), day.Month(), day.Day(), clock[0], clock[1], clock[2], 0, zone), ok
 }
 
 // zoneOffset returns a zone's seconds east of UTC (RFC 5322, sections 3.3 and 4.3).

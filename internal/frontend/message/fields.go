@@ -61,11 +61,11 @@ func (fs *Fields) Named(name string) iter.Seq[Field] {
 // Size returns the length of the field's value as it came.
 func (f Field) Size() int { return len(f.rest) }
 
-// Value returns the field on one line, without the space around it.
+// Value returns the field on one line, without the space around it. A tab that folds it becomes a space, as its writer broke the line at one.
 func (f Field) Value() string {
 	value := strings.Trim(f.rest, " \t\r\n")
 	if strings.ContainsAny(value, "\r\n\x00") {
-		return unfold([]byte(value))
+		return unfold([]byte(strings.ReplaceAll(value, "\n\t", "\n ")))
 	}
 	return value
 }
@@ -74,23 +74,35 @@ func (f Field) Value() string {
 func (f Field) Text() string {
 	value := f.Value()
 	if strings.Contains(value, "=?") {
-		return decodeWords(value)
+		return strings.TrimRight(decodeWords(value), " \t")
 	}
 	return value
 }
 
-// Addresses returns the addresses in the field, without groups. It is not sound if any of them is broken.
+// Addresses returns the addresses in the field, without groups and without any that are broken. It is not sound if it has only such.
 func (f Field) Addresses() (addresses []string, sound bool) {
+	broken := false
 	for _, a := range parseAddresses(f.Value()) {
 		switch {
 		case a.Host == nil:
 		case *a.Mailbox == missingMailbox || *a.Host == missingHost || *a.Host == syntaxError:
-			return nil, false
+			broken = true
 		default:
 			addresses = append(addresses, *a.Mailbox+"@"+*a.Host)
 		}
 	}
-	return addresses, true
+	return addresses, len(addresses) > 0 || !broken
+}
+
+// HasBody reports whether the header ends with a blank line.
+func (m *Message) HasBody() (bool, error) {
+	s := m.scan(m.all(), forHeader)
+	defer s.release()
+	for {
+		if f, ok := s.field(); !ok || f.blank {
+			return ok, s.err
+		}
+	}
 }
 
 // Contents visits each part that is wanted, until visit returns false. A part's content is decoded, and in UTF-8 if it is
@@ -106,7 +118,7 @@ func (m *Message) Contents(wanted func(*Part) bool, visit func(*Part, io.Reader)
 func (m *Message) contents(p *Part, wanted func(*Part) bool, visit func(*Part, io.Reader) bool) bool {
 	var own []io.Reader
 	switch {
-	case !wanted(p):
+	case !wanted(p), p.header.start == p.body.end: // such as the part that stands in for those of a broken multipart
 	case p.Body != nil:
 		own = []io.Reader{m.open(p.Body.header)}
 	case len(p.Children) > 0: // each with the boundary beside it

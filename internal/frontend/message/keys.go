@@ -89,7 +89,8 @@ func (m *Message) Keys() (Keys, error) {
 		return clip(*value, most)
 	}
 	var k Keys
-	k.Sent, k.HasSent = parseMoment(text(date, maxSortedField))
+	sent, hasSent := ParseDate(text(date, maxSortedField))
+	k.Sent, k.HasSent = sent.Unix(), hasSent
 	k.Subject, k.Reply = baseSubject(squeeze(folded(decodeWords(text(subject, maxSortedField)))))
 	k.Subject = clip(k.Subject, maxSubjectKey)
 	k.From, k.DisplayFrom = addressKeys(text(from, maxSortedField))

@@ -12,7 +12,7 @@ import (
 
 // body follows RFC 5173.
 func (a *arguments) body() test {
-	m, transform, types := a.matcher(), "text", texts{{source: "text"}}
+	m, transform, types := a.matcher(), "text", texts{{source: "text"}, {source: "application/xhtml+xml"}}
 	takeTransform := a.oneOf("transform", &transform, "raw", "content", "text")
 	a.tags(m.tag, func(tag string) bool {
 		if tag == "content" {
@@ -42,6 +42,9 @@ func (r *run) contents(transform string, types []string) []string {
 	if last := r.body; last.transform == transform && slices.Equal(last.types, types) {
 		return last.contents
 	}
+	if r.rawBody(); !r.hasBody { // section 3: it matches nothing, not even ""
+		return nil
+	}
 	view, room := bodyView{transform: transform, types: types}, int64(maxBody)
 	read := func(from io.Reader) string {
 		var s strings.Builder
@@ -63,7 +66,7 @@ func (r *run) contents(transform string, types []string) []string {
 		r.check(r.Mail.Contents(wanted, func(p *message.Part, from io.Reader) bool {
 			r.spend(partEffort + int(p.Size/16)) // what decodes to nothing costs too
 			content := read(from)
-			if transform == "text" && strings.EqualFold(p.Subtype, "html") {
+			if transform == "text" && (strings.EqualFold(p.Subtype, "html") || strings.EqualFold(p.Subtype, "xhtml+xml")) {
 				r.spend(8 * len(content))
 				content = html.UnescapeString(markup.ReplaceAllString(content, ""))
 			}
@@ -81,6 +84,10 @@ func (r *run) rawBody() message.Content {
 		var err error
 		r.raw, err = r.Mail.Section(message.Section{Piece: message.Text})
 		r.check(err)
+		if r.hasBody = r.raw.Size > 0; !r.hasBody {
+			r.hasBody, err = r.Mail.HasBody()
+			r.check(err)
+		}
 	}
 	return r.raw
 }

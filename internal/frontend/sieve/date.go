@@ -2,11 +2,11 @@ package sieve
 
 import (
 	"fmt"
-	"net/mail"
-	"regexp"
 	"strconv"
 	"strings"
 	"time"
+
+	"twinbox.dev/twinbox/internal/frontend/message"
 )
 
 // date is date and currentdate (RFC 5260, sections 4 and 5).
@@ -53,20 +53,9 @@ func (r *run) dateIn(name string, x index) (time.Time, bool) {
 		return time.Time{}, false
 	}
 	value := fields[0].Value()
-	r.spend(64 * (stepEffort + len(value))) // there are some fifty layouts to try
-	value = strings.TrimSpace(value[strings.LastIndexByte(value, ';')+1:])
-	if name := zoneName.FindStringSubmatch(value); name != nil { // Go knows one only if it is the server's own
-		value = strings.Replace(value, name[1], namedZones[name[1]], 1)
-	}
-	t, err := mail.ParseDate(value)
-	return t, err == nil
+	r.spend(memoryEffort * (stepEffort + len(value)))
+	return message.ParseDate(value[strings.LastIndexByte(value, ';')+1:])
 }
-
-// The zones of RFC 5322, section 4.3.
-var (
-	zoneName   = regexp.MustCompile(`:\d\d +([ECMP][DS]T)\b`)
-	namedZones = map[string]string{"EDT": "-0400", "EST": "-0500", "CDT": "-0500", "CST": "-0600", "MDT": "-0600", "MST": "-0700", "PDT": "-0700", "PST": "-0800"}
-)
 
 func parseZone(s string) (*time.Location, error) {
 	t, err := time.Parse("-0700", s)

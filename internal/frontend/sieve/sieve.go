@@ -124,9 +124,10 @@ type Delivery struct {
 	// It is told what the work since its last call would take on an idle machine, by the count of effort.
 	Pace func(work time.Duration) error
 
-	fields *message.Fields // nil until they are needed
-	body   bodyView
-	raw    message.Content // the body as it came, once that is needed
+	fields  *message.Fields // nil until they are needed
+	body    bodyView
+	raw     message.Content // the body as it came, once that is needed
+	hasBody bool            // likewise; an empty one counts
 }
 
 // Account answers a script's questions.

@@ -97,12 +97,16 @@ func (a *arguments) addressPart(part *addressPart) func(string) bool {
 	}
 }
 
+var quotePairs = strings.NewReplacer(`\`, `\\`, `"`, `\"`)
+
 // of returns that part of each address that has it.
 func (part addressPart) of(addresses ...string) (values []string) {
 	for _, address := range addresses {
 		local, domain := splitAddress(address)
 		user, detail, hasDetail := strings.Cut(local, "+")
 		switch {
+		case part == "all" && strings.ContainsAny(local, ` "(),:;<>@[\]`):
+			values = append(values, `"`+quotePairs.Replace(local)+`"`+address[len(local):])
 		case part == "all" || address == "": // the null sender is "" in every part (section 5.4)
 			values = append(values, address)
 		case part == "localpart":
