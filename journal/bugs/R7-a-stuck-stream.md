@@ -1,13 +1,13 @@
 # R7: a stream that is stuck makes clients wait
 
-**Open.**
+**Partly fixed.** Records and bodies go round a stuck connection after 2 s, but only 4 KiB in a round trip.
 
-- **Showed:** while TCP backs off on the connection for rounds alone, a client whose side has had a notice waits for all of that: 6 s, and 8 s at most.
-- **Cause:** heartbeats have their own connection, so the link lives, and nothing acts on a stuck one before four leases.
-- **Fix:** none is in the tree.
-- **Tried:** a detour, of some 40 lines in `peer`. The sender keeps each frame until the peer has read it. After 2 s, if signals still come, it sends up to 16 KiB of them again beside the signals, and the receiver takes whichever copy comes first. This test passed, also with both ways stuck or 100 deliveries a second, and so did the guards Z4, Z9 and N10. The review's 64 KiB had ended narrow links.
-  It was not kept. A client that went on to read the new message waited the same 6 s, as bodies have their own connections, and bodies can't go beside the signals without holding up the leases. So only a listing gained. For that, the reader of heartbeats would wait on the reader of rounds, and `holdUpAllButSignals` would no longer keep facts from crossing for over 2 s, which tests of K11 and R1 rest on.
-  The other lead, to reset the link and make a new one at once, was not built. It costs a link, and new connections on a path that loses packets may take over a lease, which turns the wait into stale folders and new UIDs.
-- **Cost:** none.
-- **Test:** `TestBugR7...`, expected to fail.
-- **Left:** all of it. A whole cure would dial one connection again while the link lives, and resume it at the byte that the peer has read.
+- **Showed:** while TCP backs off on the connection for rounds alone, a client whose side has had a notice waited for all of that: 6 s, and 8 s at most.
+- **Cause:** heartbeats have their own connection, so the link lives, and nothing acted on a stuck one before four leases.
+- **Fix:** a *detour* ([detour.go](../../internal/replication/peer/detour.go)). Each socket keeps the last bytes that it wrote. A reader whose keepalive is overdue asks, beside the signals, for the bytes from its place, and gets them once they are 2 s old.
+  It takes whichever copy comes first. That is under TLS, so it serves every stream alike, and a wrong byte could only end the link. One question is out at a time, and it asks for bytes only if the last was answered within 400 ms, so a full link gets no copies. A connection that is silent for 8 s still ends the link.
+- **Cost:** peer protocol 12. One more copy of all that is sent, in up to 0.7 MB for each of the eleven connections; its cost in throughput was not measured.
+- **Test:** `TestBugR7...` in `node` and `peer`. Two tests that hold up a stream for longer on purpose, one of K11's and one of R9's, now set `NoDetours`, so that they still do.
+- **Tried:** a detour of whole frames, for rounds alone, which cured only listings. To dial the connection again was weighed, and not built: it needs the same kept bytes, and a handshake on a path that is losing packets. In the review's test a new connection is stuck too.
+- **Left:** at a round trip of 80 ms the detour carries 50 KB/s, so a reader of 200 KB waits 5.6 s (`TestBugR7...OnALongLink`, expected to fail). More would hold up the leases of a link that is narrow.
+  There is none if the round trip is over 400 ms, if the connection has over 256 KiB in flight, or if the one for signals is the one that is stuck. A connection that moves a little starts its 2 s afresh.

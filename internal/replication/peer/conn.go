@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,11 +29,16 @@ type socket struct {
 	opened         time.Time
 	sent, received atomic.Int64
 	waitingSince   atomic.Int64 // nanoseconds after opened, plus one; zero outside a read
-	heardAt        atomic.Int64 // likewise, when the last read ended
+	heardAt        atomic.Int64 // likewise, when bytes last came
+	waited         atomic.Int64 // since then, in reads that a detour has cut short
 
-	in  io.Reader
-	mu  sync.Mutex // TLS may write an alert from the reading goroutine
-	out *bufio.Writer
+	in     io.Reader
+	mu     sync.Mutex // TLS may write an alert from the reading goroutine
+	out    *bufio.Writer
+	unsent []byte // the peer has had them by a detour; they go first, so that later bytes keep their places
+
+	tail  tail
+	spare spare
 }
 
 func newSocket(c net.Conn) *socket {
@@ -88,22 +94,54 @@ func (s *socket) quiet() time.Duration {
 	return time.Duration(max(0, now-since))
 }
 
+// silent is quiet, but doesn't fall to zero between reads.
+func (s *socket) silent() time.Duration { return max(s.quiet(), time.Duration(s.waited.Load())) }
+
 func (s *socket) sinceHeard() time.Duration { return time.Duration(s.now() - s.heardAt.Load()) }
 
 // unbuffered is where a socket's bytes meet the network.
 type unbuffered struct{ s *socket }
 
 func (u unbuffered) Read(p []byte) (int, error) {
-	u.s.waitingSince.Store(u.s.now())
-	n, err := u.s.Conn.Read(p)
-	u.s.waitingSince.Store(0)
-	u.s.heardAt.Store(u.s.now())
-	u.s.received.Add(int64(n))
-	return n, err
+	s := u.s
+	for {
+		if n := s.readSpare(p); n > 0 || len(p) == 0 {
+			return n, nil
+		}
+		since := s.now() - s.waited.Load()
+		s.waitingSince.Store(since)
+		n, err := s.Conn.Read(p)
+		if n == 0 {
+			s.waited.Store(s.now() - since)
+		} else {
+			s.waited.Store(0)
+			s.heardAt.Store(s.now())
+		}
+		s.waitingSince.Store(0)
+		if n, err = s.spare.sift(p[:n], s.received.Add(int64(n)), err); n > 0 || err != nil {
+			return n, err
+		}
+	}
 }
 
+// Write needs s.mu. It returns once the network has taken p, or the peer has had it by a detour.
 func (u unbuffered) Write(p []byte) (int, error) {
-	n, err := u.s.Conn.Write(p)
-	u.s.sent.Add(int64(n))
-	return n, err
+	s, rest := u.s, p
+	if s.tail.add(p); s.unsent != nil {
+		rest, s.unsent = append(s.unsent, p...), nil
+	}
+	for {
+		n, err := s.Conn.Write(rest)
+		s.sent.Add(int64(n))
+		if rest = rest[n:]; err == nil {
+			return len(p), nil
+		}
+		switch woken, arrived := s.writerWoken(err); {
+		case !woken:
+			return max(0, len(p)-len(rest)), err
+		case arrived:
+			s.unsent = slices.Clone(rest)
+			return len(p), nil
+		}
+	}
 }

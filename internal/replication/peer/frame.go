@@ -17,6 +17,8 @@ const (
 	markReport     // asks how much has been read
 	markUnfinished // the next frame is only a piece, and the one after continues it
 	firstLength
+
+	markDetour = markUnfinished // on Control, which has no pieces: the next frame is a detour
 )
 
 // The longest frames. A longer one ends the link.
@@ -54,11 +56,13 @@ type reader struct {
 	took  func(n int) // the bytes of each frame, or piece of one
 	asked func()      // for a report
 	idle  func()      // for a keepalive
+	// detour is nil but on Control.
+	detour func(frame []byte) error
 }
 
 // readFrame is for a stream that nobody paces.
 func readFrame(r *bufio.Reader, limit int) ([]byte, error) {
-	return reader{r, limit, func(int) {}, func() {}, func() {}}.frame()
+	return reader{r, limit, func(int) {}, func() {}, func() {}, nil}.frame()
 }
 
 // frame returns the next whole frame.
@@ -83,6 +87,13 @@ func (r reader) frame() ([]byte, error) {
 			piece, err := r.piece(int(head - firstLength))
 			if err != nil {
 				return nil, err
+			}
+			if unfinished && r.detour != nil {
+				if err := r.detour(piece); err != nil {
+					return nil, err
+				}
+				unfinished = false
+				continue
 			}
 			if r.took(len(piece)); begun == nil && !unfinished {
 				return piece, nil

@@ -60,14 +60,20 @@ type Link struct {
 	silence   time.Duration // see Options
 	ctx       context.Context
 	end       context.CancelCauseFunc
+
+	detourAnswered chan bool // whether with any bytes
+	foundStuck     time.Time // when a stream last was, either way; only the reader of Control uses it
 }
 
-func newLink(conns [streamCount]conn, silence time.Duration) *Link {
-	l := &Link{reportDue: make(chan struct{}, 1), began: time.Now(), silence: silence}
+func newLink(conns [streamCount]conn, version int64, opts Options) *Link {
+	l := &Link{Version: version, reportDue: make(chan struct{}, 1), detourAnswered: make(chan bool, 1), began: time.Now(), silence: opts.Silence}
+	detours := version >= firstWithDetours && !opts.NoDetours
 	l.window = newWindow(func(number int64) { l.sendNote(note{ping: number}) })
 	l.ctx, l.end = context.WithCancelCause(context.Background())
 	add := func(index int, name string, limit, ahead int) *Stream {
-		conns[index].socket.buffer()
+		if conns[index].socket.buffer(); detours && index != controlStream {
+			conns[index].socket.tail.age = l.stuckAfter()
+		}
 		done := make(chan struct{})
 		context.AfterFunc(l.ctx, func() { close(done) })
 		s := &Stream{
@@ -97,6 +103,9 @@ func newLink(conns [streamCount]conn, silence time.Duration) *Link {
 	go l.Backlog.run()
 	go l.keepPace()
 	go l.watch()
+	if detours {
+		go l.askForDetours()
+	}
 	return l
 }
 

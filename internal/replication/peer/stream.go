@@ -159,7 +159,10 @@ func (s *Stream) write() {
 }
 
 func (s *Stream) read() {
-	in := reader{s.conn.in, s.limit, func(n int) { s.taken.Add(int64(n)) }, func() { nudge(s.link.reportDue) }, s.link.noteKeepalive}
+	in := reader{s.conn.in, s.limit, func(n int) { s.taken.Add(int64(n)) }, func() { nudge(s.link.reportDue) }, s.link.noteKeepalive, nil}
+	if s.index == controlStream {
+		in.detour = s.link.takeDetour
+	}
 	for {
 		frame, err := in.frame()
 		if err != nil {

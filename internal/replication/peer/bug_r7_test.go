@@ -1,0 +1,189 @@
+package peer
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/lab/fakeclock"
+)
+
+// sticky is the dialler's end of a connection in memory that can stand still, each way, with part of a write under way.
+type sticky struct {
+	net.Conn
+	until [2]atomic.Int64
+}
+
+type stickyListener struct {
+	incoming chan net.Conn
+	closed   chan struct{}
+}
+
+func (l stickyListener) Addr() net.Addr { return &net.TCPAddr{} }
+
+func (l stickyListener) Close() error {
+	close(l.closed)
+	return nil
+}
+
+func (l stickyListener) Accept() (net.Conn, error) {
+	select {
+	case c := <-l.incoming:
+		return c, nil
+	case <-l.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (l stickyListener) dial(context.Context, string, string) (net.Conn, error) {
+	ours, near := net.Pipe()
+	theirs, far := net.Pipe()
+	c := &sticky{Conn: ours}
+	go c.carry(0, near, far)
+	go c.carry(1, far, near)
+	l.incoming <- theirs
+	return c, nil
+}
+
+const stickySilence = 8 * time.Second
+
+// overStickyLink runs a test on the fake clock, with a link that side a has dialled.
+func overStickyLink(t *testing.T, version int64, test func(t *testing.T, a, b *Link)) {
+	fakeclock.Test(t, func(t *testing.T) {
+		r := &rig{TB: t, versions: [2]versions{spoken, {firstTagged, version}}}
+		for side := range r.opts {
+			l := stickyListener{make(chan net.Conn, maxInbound), make(chan struct{})}
+			r.opts[side] = Options{Side: mailbox.Side(side), Keys: keys(testKey), Listener: l, Dial: dialNowhere, Silence: stickySilence}
+		}
+		r.opts[0].Dial = r.opts[1].Listener.(stickyListener).dial
+		r.connector(1)
+		t.Cleanup(func() { time.Sleep(2 * stickySilence) }) // for the connections that are still stuck
+		a, b := r.link()
+		defer a.Close(nil)
+		test(t, a, b)
+	})
+}
+
+func (c *sticky) carry(way int, from, to net.Conn) {
+	defer from.Close()
+	defer to.Close()
+	for buffer := make([]byte, 3000); ; {
+		n, err := from.Read(buffer[:1+rand.N(len(buffer))])
+		time.Sleep(max(0, time.Until(time.Unix(0, c.until[way].Load()))) + rand.N(2*time.Millisecond))
+		if _, failed := to.Write(buffer[:n]); err != nil || failed != nil {
+			return
+		}
+	}
+}
+
+// stick holds up what a side sends on a stream of side a's link.
+func stick(s *Stream, side int, while time.Duration) {
+	s.conn.socket.Conn.(*sticky).until[side].Store(time.Now().Add(while).UnixNano())
+}
+
+// Each frame arrives once and in its place, while connections stop and start and both copies race.
+func TestBugR7ConnectionsThatStickLoseAndRepeatNothing(t *testing.T) {
+	overStickyLink(t, Version, func(t *testing.T, a, b *Link) {
+		ends, links := time.Now().Add(3*stickySilence), [2]*Link{a, b}
+		var all sync.WaitGroup
+		for _, index := range []int{roundsStream, urgentStream, firstBulkStream} {
+			for side := range links {
+				all.Go(func() {
+					for time.Now().Before(ends) {
+						while := rand.N(stickySilence * 3 / 4)
+						stick(a.streams[index], side, while)
+						time.Sleep(while + 20*time.Millisecond + rand.N(time.Second/5))
+					}
+				})
+				all.Go(func() {
+					for ; time.Now().Before(ends) && !t.Failed(); time.Sleep(rand.N(time.Second / 10)) {
+						passNoise(t, links[side].streams[index], links[1-side].streams[index])
+					}
+				})
+			}
+		}
+		all.Wait()
+	})
+}
+
+func passNoise(t *testing.T, from, to *Stream) {
+	frames := make([][]byte, 1+rand.N(4))
+	for i := range frames {
+		frames[i] = make([]byte, rand.N(1<<rand.N(15)))
+		rand.NewChaCha8([32]byte{byte(rand.N(256))}).Read(frames[i])
+		from.Send(frames[i])
+	}
+	for _, want := range frames {
+		if got, err := to.Receive(); err != nil || !bytes.Equal(got, want) {
+			t.Errorf("the %s stream gave %d bytes for %d, with error %v", to.name, len(got), len(want), err)
+			return
+		}
+	}
+}
+
+func TestBugR7AConnectionThatStaysStuckCarriesFramesUntilItEndsTheLink(t *testing.T) {
+	overStickyLink(t, Version, func(t *testing.T, a, b *Link) {
+		began := time.Now()
+		stick(a.Urgent, 0, stickySilence*3/2)
+		for range 20 { // each is a write that the network doesn't take
+			sent := time.Now()
+			if passNoise(t, a.Urgent, b.Urgent); time.Since(sent) > 3*time.Second {
+				t.Errorf("some frames took %v", time.Since(sent))
+			}
+		}
+		if ended(t, b); !errors.Is(b.Err(), ErrSilent) || time.Since(began) > stickySilence+time.Second {
+			t.Errorf("b's link ended after %v, with %v", time.Since(began), b.Err())
+		}
+	})
+}
+
+// The reader has had its last bytes by the detour, and then takes none for long, as beside a slow disk.
+func TestBackPressureAfterADetourIsNotSilence(t *testing.T) {
+	overStickyLink(t, Version, func(t *testing.T, a, b *Link) {
+		stick(a.Bulk[0], 0, stickySilence/2)
+		for range 3 {
+			a.Bulk[0].Send([]byte("body"))
+		}
+		time.Sleep(3 * stickySilence)
+		for range 3 {
+			expect(t, b.Bulk[0], []byte("body"))
+		}
+		passNoise(t, a.Bulk[0], b.Bulk[0])
+	})
+}
+
+func TestAnOlderPeerIsOfferedNoDetour(t *testing.T) {
+	overStickyLink(t, firstWithDetours-1, func(t *testing.T, a, b *Link) {
+		began := time.Now()
+		stick(a.Urgent, 0, stickySilence/2)
+		a.Urgent.Send([]byte("late"))
+		if expect(t, b.Urgent, []byte("late")); time.Since(began) < stickySilence/2 {
+			t.Errorf("the frame came after %v", time.Since(began))
+		}
+	})
+}
+
+func TestAFalseDetourEndsTheLink(t *testing.T) {
+	for name, lie := range map[string]func(*Link) stretch{
+		"no such stream": func(*Link) stretch { return stretch{stream: streamCount} },
+		"the wrong bytes": func(a *Link) stretch {
+			return stretch{stream: urgentStream, from: a.Urgent.Sent(), bytes: make([]byte, 100)}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			overStickyLink(t, Version, func(t *testing.T, a, b *Link) {
+				a.sendDetour(detour{stretches: []stretch{lie(a)}, answer: true})
+				if frame, err := b.Urgent.Receive(); err == nil {
+					t.Errorf("%q has come", frame)
+				}
+			})
+		})
+	}
+}
