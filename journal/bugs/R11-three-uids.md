@@ -1,14 +1,15 @@
 # R11: a delivery that is crossing at the cut gets three UIDs
 
-**Open.** One cure was built, and is worse than the bug. The only other is a different way of numbering.
+**Open.** It breaks the "once" of [promise 3](../../docs/promises.md) only for a client that uses both sides while they are apart. Each side shows one new UID, which is what D9 of [the list](../checks/PROMISES.md) allows. Every cure breaks a promise or slows every delivery.
 
 - **Showed:** the follower took a message, the leader stored and numbered it, and the verdict was lost. Each side showed it under its own UID, and the join gave it a third.
-- **Cause:** a message's fact crosses before its UID does. Once the sides have shown different UIDs, a third is forced: a client that has visited both has been told that the first is gone, and it may have visited them in either order.
-  So at any moment at which both have the message, either one would hide it if cut off, or both would show the same UID.
-- **Tried:** hiding. A side that was apart took back, and withheld, the peer's mail whose UID was not agreed. `TestBugR11...` passed. But 20 of 300 simulator seeds failed, 13 of them for acknowledged mail that was not shown, and so did
-  the tests of P3, K1 and O1. That is the cure's nature: the survivor of a crash hides mail that is on its disk, for the whole outage. Making the 250 wait for the agreed UID would spare only mail that was taken beside a peer which kept up.
-- **Not tried:** the same UID, which the side that takes the mail would issue, and send with the fact. Both sides would then number one folder all the time. Each change of side wastes a block of 1,024 UIDs, so a busy folder would run out within a day,
-  and 101206c issues by those blocks. Nor would it cure a fact that crosses on a short link after a partition, when the receiver has shown a higher UIDNEXT already. There B6 forbids the same UID and D14 forbids hiding, so three are forced.
+- **Cause:** a message's fact crosses before its UID does. Once the sides have shown two UIDs, the join can keep neither: each is missing on one side, and is below a UIDNEXT that a client has seen (B6).
+- **Why only three cures are possible:** ask what each side would show if it were cut off now. The side that took the mail would show it (B9, D14), at first under a UID of its own.
+  Neither side's answer changes but by its own steps, so they never change at once, and a cut can come between any two steps. Either the taker's first UID stands (1), or it changes, and at that step the other side must be showing nothing: it has the message and hides it (2), or has yet to store it (3).
+  1. *The fact carries its UID.* The leader must refuse that if it has shown a higher UIDNEXT (B6), which it has whenever it took mail meanwhile. So this cures a quiet folder only. And each change of side wastes a block of 1,024 UIDs, by which 101206c issues too.
+  2. *The leader hides the mail until its verdict is acknowledged.* D14 says that a side which is alone shows all that it can serve. If the follower dies with that acknowledgement unsent, mail that has had its 250, or has been read, is hidden for the whole outage, and gets a new UID though it was on both disks (D9).
+  3. *The leader reserves the UID, and stores the fact only once the follower has stored that.* This breaks no promise. But half of all mail would stay on one disk for another round trip and two more syncs, and its 250 would wait as long, out of the 250 ms after which it is given from one disk. That buys a rare second download with a wider window of loss. It would also reverse the order of a round, on which rebuilds and joins rest.
+- **Tried:** the second. `TestBugR11...` passed. But 20 of 300 simulator seeds failed, 13 of them for acknowledged mail that was not shown, and so did the tests of P3, K1 and O1. The other two were not built.
 - **Cost:** none. [N9](N9-three-uids-behind-a-backlog.md)'s drafts don't narrow it, as this verdict is one small message already.
 - **Test:** `TestBugR11...`, expected to fail.
-- **Left:** all of it. Only a client that reads that message on both sides during the partition sees all three.
+- **Left:** all of it. Such a client fetches the message three times where it would have twice, and never gets a wrong one.
