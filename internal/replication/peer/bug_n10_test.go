@@ -28,3 +28,27 @@ func TestBugN10SomeStuckConnectionsDoNotPassForAQueue(t *testing.T) {
 	}
 	t.Error("the link counts as backed up, though its idle connections carry keepalives")
 }
+
+// The keepalives wait behind thousands of notices. Signals kept coming, so the link did not count as backed up.
+func TestBugN10ABurstOfSignalsEndsNoLink(t *testing.T) {
+	for name, c := range map[string]struct {
+		size  int
+		lives bool
+	}{"notices": {4 << 10, true}, "heartbeats": {20, false}} {
+		t.Run(name, func(t *testing.T) {
+			overStickyLink(t, firstTagged, func(t *testing.T, a, b *Link) {
+				const while = stickySilence * 3 / 2
+				for _, s := range a.streams[controlStream+1:] {
+					stick(s, 0, while)
+				}
+				for began := time.Now(); time.Since(began) < while+time.Second; time.Sleep(time.Second / 4) {
+					a.Control.Send(make([]byte, c.size))
+					b.Control.Receive()
+				}
+				if lives := b.Err() == nil; lives != c.lives {
+					t.Errorf("the link has %v", b.Err())
+				}
+			})
+		})
+	}
+}

@@ -39,6 +39,9 @@ const keepalivesPerSilence = 8
 // longestBurst is for how many silences a stream is excused while the link is BackedUp.
 const longestBurst = 4
 
+// leastBurst is far more than heartbeats bring in the time in which a keepalive falls due.
+const leastBurst = 4 << 10
+
 // A Link is a bundle of connections to the peer, which live and end together.
 // Each stream has its own, so that none queues behind another. Backlog is sent by a Queue or with a Pass, so that it leaves the network to the rest.
 type Link struct {
@@ -166,8 +169,13 @@ func (l *Link) Quiet() time.Duration {
 // bytes keep coming, but neither signals nor keepalives do. Connections that are stuck by themselves leave the others' alone.
 func (l *Link) BackedUp() bool {
 	due := l.silence / keepalivesPerSilence
-	noKeepalive := min(l.streams[callsStream].Quiet(), time.Since(l.began)-time.Duration(l.keptAlive.Load()))
-	return l.Quiet() < due && l.Control.Quiet() >= due && noKeepalive >= due*5/2
+	return l.Quiet() < due && l.Control.Quiet() >= due && l.keepalivesLate()
+}
+
+// keepalivesLate reports whether every stream's are.
+func (l *Link) keepalivesLate() bool {
+	none := min(l.streams[callsStream].Quiet(), time.Since(l.began)-time.Duration(l.keptAlive.Load()))
+	return none >= l.silence/keepalivesPerSilence*5/2
 }
 
 func (l *Link) noteKeepalive() { l.keptAlive.Store(int64(time.Since(l.began))) }
@@ -178,6 +186,7 @@ func (l *Link) watch() {
 	silence := l.silence
 	tick := time.NewTicker(silence / keepalivesPerSilence)
 	defer tick.Stop()
+	_, receivedBefore := l.Bytes()
 	for backedUp := l.began; ; {
 		if l.BackedUp() {
 			backedUp = time.Now()
@@ -199,6 +208,11 @@ func (l *Link) watch() {
 			return
 		case <-time.After(silence - longest):
 		case <-tick.C:
+			_, received := l.Bytes()
+			if received-receivedBefore >= leastBurst && l.keepalivesLate() { // signals can be the burst, as a flood's notices are
+				backedUp = time.Now()
+			}
+			receivedBefore = received
 			for _, s := range l.streams {
 				s.keepAlive()
 			}
