@@ -18,6 +18,7 @@ func TestBugH5UntidyMailIsTestedAsInPigeonhole(t *testing.T) {
 		`address :is "to" "a@x.test"`, `address :domain :is "to" "x.test"`, `address :is "to" "\"a b\"@x.test"`, `address :contains "to" "bare"`,
 		`address :count "eq" :comparator "i;ascii-numeric" "to" "1"`)
 	compare("Subject: ", rest, []string{"a\r\n\tb", "a\r\n\t\tb", "a\tb", "=?utf-8?q?a_b_?="}, `header :is "subject" "a b"`, "header :contains \"subject\" \"\t\"")
+	compare("Subject: ", rest, []string{"pay now", "repay now", "<pay>"}, `header :regex "subject" "\\<pay\\>"`, `header :regex "subject" "[\\<]pay"`)
 	compare("Date: ", rest, []string{"Mon, 7 Feb 1994\r\n\t10:00:00 +0100", "Mon,7 Feb 1994 10:00:00 +0100", "(x) Mon, (y) 7 Feb 1994 09:00:00 Z", "7 February 1994 09:00:00"},
 		`date :zone "+0000" :is "date" "iso8601" "1994-02-07T09:00:00Z"`, `date :originalzone :is "date" "zone" "+0100"`)
 	compare("Subject: s\r\n", "", []string{"", "Content-Type: multipart/mixed; boundary=b\r\n\r\none\r\n", "Content-Type: application/xhtml+xml\r\n\r\n<p>one</p>"},

@@ -39,12 +39,26 @@ func (a *arguments) regex(key text, anyCase bool) func(*run) *regex {
 
 var errLargeRegex = errors.New("the regular expression is too large")
 
+// bracketOrEscape finds the pieces of a pattern in which a character may lose its meaning.
+var bracketOrEscape = regexp.MustCompile(`(?s)\[\^?\]?(?:\[:\w+:\]|[^]])*\]|\\.`)
+
+// withWordEdges puts \b in place of \< and \>, which Go would take for those characters.
+func withWordEdges(pattern string) string {
+	return bracketOrEscape.ReplaceAllStringFunc(pattern, func(piece string) string {
+		if piece == `\<` || piece == `\>` {
+			return `\b`
+		}
+		return piece
+	})
+}
+
 // compileRegex takes POSIX's extended syntax, and the likes of \w and \b, which C libraries add.
 func compileRegex(pattern string, anyCase bool) (*regex, error) {
 	folding := foldingCost(pattern)
 	if len(pattern) > maxRegex || folding > maxRegex {
 		return nil, errLargeRegex
 	}
+	pattern = withWordEdges(pattern)
 	flags := "(?s)"
 	if anyCase {
 		flags = "(?si)"
