@@ -20,6 +20,8 @@ type Witness struct {
 	Machine uint64
 	// Clear says that this side has no live mark: clients have seen nothing that the peer doesn't account for.
 	Clear bool
+	// Leaps counts how often this side has been told that its peer is gone, and so has jumped, since the peer last knew all its numbers.
+	Leaps uint32
 	// Provisional is Disk.Provisional.
 	Provisional bool
 	// Framed is the last sync of the last epoch that added to the store's outbox, which can't itself tell that it has lost its end.
@@ -45,6 +47,7 @@ func (w *Witness) Code(c *codec.Coder) {
 	codec.Int(c, 51, &w.Withdrawals)
 	codec.Int(c, 52, &w.Unsent)
 	codec.Int(c, 70, &w.FileSystems)
+	codec.Int(c, 71, &w.Leaps)
 }
 
 // History has an item for each start, oldest first. Numbers alone prove nothing: a restored disk counts upwards too.
@@ -73,7 +76,7 @@ func (h History) last() (p ledger.Position) {
 // folder leaves it as it was, so that the real disk is still sound when it is mounted.
 func (d *Disk) Witness() Witness {
 	w := Witness{Pair: max(d.Pair, d.Awaits), Epochs: d.Witnessed, Highest: max(d.Highest, d.Base), Machine: d.Machine, Clear: d.Clear, Provisional: d.Provisional}
-	w.Withdrew, w.Withdrawals = d.Withdrew, len(d.Withdrew)
+	w.Withdrew, w.Withdrawals, w.Leaps = d.Withdrew, len(d.Withdrew), d.Leaps
 	if d.Awaits == 0 || len(w.Epochs) == 0 {
 		w.Epochs = slices.Concat(w.Epochs[max(0, len(w.Epochs)+1-maxWitnessed):], History{*d.Position()})
 	}
@@ -100,13 +103,31 @@ func (d *Disk) Start(epoch uint64, w *Witness) error {
 		d.Gaps.MetIn = d.Epochs.last().Epoch
 	}
 	d.Witnessed, d.Highest, d.Machine, d.Clear = w.Epochs, w.Highest, w.Machine, w.Clear
-	d.Withdrew = w.Withdrew
+	if d.Withdrew, d.Leaps = w.Withdrew, w.Leaps; d.PeerGone {
+		d.Leaps = max(d.Leaps, 1) // a crash may have come before the witness was written
+	}
 	d.Epochs = append(d.Epochs, ledger.Position{Epoch: epoch})
 	return nil
 }
 
 // MayClear reports whether the disk is in a state to say that its side has no live mark.
 func (d *Disk) MayClear() bool { return d.MayServe() && d.Refilled() && !d.Resumed }
+
+// SetClear notes that the side has no live mark. While its peer is declared gone, an account that is idle has yet to jump.
+func (d *Disk) SetClear() {
+	if d.Clear = true; !d.PeerGone {
+		d.Leaps = 0
+	}
+}
+
+// leapsBeyond returns how many jumps the disk that d stands in for may have made by itself. Without a witness to say, it may have been told
+// that its peer was gone. But if that peer has been told so in turn, it has shown its new numbers already, and they are to stay.
+func (d *Disk) leapsBeyond(peer *Disk) uint32 {
+	if peer.PeerGone || d.Vouched && d.Witness().Epochs.has(peer.PeerPosition()) {
+		return d.Leaps
+	}
+	return max(d.Leaps, 1)
+}
 
 // harmless reports whether the disk that d stands in for is known to have shown clients nothing beyond
 // what the peer has. A clear witness proves that only if it is not itself old: it must have found

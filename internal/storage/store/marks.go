@@ -40,7 +40,8 @@ func (s *Store) ClearLiveMarks(since MarksNoted) bool {
 		return false
 	}
 	if !s.disk.Clear {
-		s.disk.Clear, s.disk.Withdrew = true, nil // each was made under a mark
+		s.disk.SetClear()
+		s.disk.Withdrew = nil // each was made under a mark
 		s.Probe()
 	}
 	return true
