@@ -80,6 +80,19 @@ func (e *Editor) Find(name string) (Record, string) {
 	return r, e.lines[i]
 }
 
+// KeysOnceOf returns the keys that were made for a name, and whose lines have another now.
+func (e *Editor) KeysOnceOf(name string) (keys []string) {
+	for _, line := range e.lines {
+		if !strings.Contains(line, "key=") { // which spares most lines the parsing
+			continue
+		}
+		if r, _, _ := ParseLine(line); r.Name != name && r.Name != "" && NameOf(r.Key()) == name {
+			keys = append(keys, r.Key())
+		}
+	}
+	return keys
+}
+
 // Put stores a line in place of its account's, or else at the end.
 func (e *Editor) Put(line string) {
 	if i := slices.IndexFunc(e.lines, named(nameOf(line))); i < 0 {

@@ -45,6 +45,9 @@ type Notes struct {
 	Late uint64 `json:"late,omitempty"`
 }
 
+// SinceEver is an Unheard by which all mail counts.
+var SinceEver = [2]int64{1, 1}
+
 // With returns what two notes on one removal come to, in either order. Emptied is left as it is, as it speaks of one erasure.
 func (n Notes) With(o Notes) Notes {
 	n.Next, n.Seen, n.Late = max(n.Next, o.Next), max(n.Seen, o.Seen), max(n.Late, o.Late)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/replication/replica"
 )
 
@@ -76,6 +77,17 @@ func (a *absence) mark(ours, theirs history) {
 		confirmed := e.Seen != 0 || e.Emptied
 		if e.gone() && !confirmed && slices.ContainsFunc(newOwners[e.Name], func(other string) bool { return other != key }) {
 			e.Unheard[a.side] = a.since
+			theirs[key] = e
+		}
+	}
+}
+
+// markOverruled has all the mail of an account count as stray, if the peer's removal or erasure stands against a later command of ours that
+// gave it its name. That was in use here, and whoever removed it didn't know.
+func markOverruled(ours, theirs history) {
+	for key, e := range theirs {
+		if e.gone() && ours[key].compare(e) < 0 && ours[key].Began.After(e.Began) {
+			e.Unheard = auth.SinceEver
 			theirs[key] = e
 		}
 	}

@@ -153,7 +153,16 @@ func (b book) owner(name string) string {
 
 // keyFor returns the key that a name has, or would get if it were added.
 func (b book) keyFor(name string) string {
-	return cmp.Or(b.owner(name), auth.NextKey(name, b.history.formerOwners(name)))
+	return cmp.Or(b.owner(name), auth.NextKey(name, b.formerOwners(name)))
+}
+
+// formerOwners adds the renamed accounts that only the file tells of, as it does on a new machine.
+func (b book) formerOwners(name string) []auth.Removed {
+	former := b.history.formerOwners(name)
+	for _, key := range b.KeysOnceOf(name) {
+		former = append(former, auth.Removed{Key: key})
+	}
+	return former
 }
 
 // repeats reports whether a command was run on the peer and not yet here, and notes that now it has been.

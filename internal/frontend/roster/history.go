@@ -63,10 +63,23 @@ func (e entry) compare(o entry) int {
 	return cmp.Or(final(e)-final(o), e.Turn-o.Turn, e.At.Compare(o.At))
 }
 
+// reusesKeyOf reports whether e comes from an `account add` on a side that didn't know that the name had had an owner, as a new
+// machine doesn't. It has that owner's key, but is somebody else's. Commands that knew of each other are in order whatever the clocks say.
+func (e entry) reusesKeyOf(o entry) bool {
+	left := o.Began
+	if o.State == removed {
+		left = o.At
+	}
+	return e.Turn == 0 && o.Turn > 0 && e.Began.After(left)
+}
+
 // merged is the same on both sides, whichever of the two each had.
 func (e entry) merged(o entry) entry {
 	if e.compare(o) < 0 || e.Key == "" {
 		e, o = o, e
+	}
+	if o.reusesKeyOf(e) {
+		return e
 	}
 	if o.SetAt.After(e.SetAt) {
 		e.SetAt = o.SetAt

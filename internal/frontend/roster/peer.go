@@ -29,6 +29,8 @@ type Link struct {
 	Replica *replica.Replica
 	// PeerGone reports whether the operator has said that the peer is gone, so that its names will never be heard.
 	PeerGone func() bool
+	// New says that the side had never met a peer when it was started.
+	New bool
 	// Changed is called after each change of the accounts. It must not wait.
 	Changed func()
 }
@@ -262,6 +264,7 @@ func (r *Roster) compare(ctx context.Context) error {
 		}
 	}
 	r.absence.mark(v.history, heard.history)
+	markOverruled(v.history, heard.history)
 	if err = r.follow(v, heard.history, heard.lines); err == nil {
 		err = r.adopt(v, heard.lines)
 	}
@@ -301,7 +304,7 @@ func (e notApplied) Error() string {
 
 // follow carries out the peer's commands that we lack.
 func (r *Roster) follow(v *view, theirs history, lines map[string]listed) error {
-	entries := slices.Collect(maps.Values(theirs))
+	entries := slices.DeleteFunc(slices.Collect(maps.Values(theirs)), func(e entry) bool { return e.reusesKeyOf(v.history[e.Key]) })
 	for i, e := range entries {
 		// The peer may be between writing its lines and its history. A change counts as heard only with the line that has it.
 		if l := lines[e.Name]; !e.gone() && (l.Key != e.Key || l.Line == "") {
@@ -324,6 +327,7 @@ func (r *Roster) follow(v *view, theirs history, lines map[string]listed) error 
 	err := r.files.editExisting(func(b book) error {
 		passwords := map[string]string{}
 		for _, e := range entries {
+			r.dropNamesake(b, e)
 			passwords[e.Key] = r.choosePassword(b, e, lines[e.Name])
 		}
 		renamed := b.takeRenamed(entries)
@@ -345,6 +349,20 @@ func (r *Roster) follow(v *view, theirs history, lines map[string]listed) error 
 		return notApplied{err}
 	}
 	return nil
+}
+
+// dropNamesake undoes an `account add` that has given out the key of the peer's account, so that its password opens nothing.
+func (r *Roster) dropNamesake(b book, theirs entry) {
+	ours := b.history[theirs.Key]
+	if !ours.reusesKeyOf(theirs) {
+		return
+	}
+	if record, line := b.Find(ours.Name); line != "" && record.Key() == ours.Key {
+		b.Delete(ours.Name)
+	}
+	delete(b.history, ours.Key)
+	r.log.Error("an account was added here by a side that didn't know of its name's earlier owner, and has been dropped: add it again. "+
+		"If this side was resumed, any mail that it took for the name is with that owner: see the mail log", "name", ours.Name, "earlier_owner", theirs.Name)
 }
 
 // carryOut changes no more of a line than a command would have, as the rest may have been edited here.

@@ -27,7 +27,7 @@ func (f Files) Rename(from, to string) error {
 		if _, taken := b.Find(to); taken != "" || b.owner(to) != "" {
 			return fmt.Errorf("%s is an account already", to)
 		}
-		if err := auth.CheckRename(r.Key(), to, b.history.formerOwners(to)); err != nil {
+		if err := auth.CheckRename(r.Key(), to, b.formerOwners(to)); err != nil {
 			return err
 		}
 		if err := b.checkHeard(to, r.Key()); err != nil {

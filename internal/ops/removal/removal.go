@@ -258,8 +258,13 @@ var errUnheard = errors.New("one of the sides has not heard of it yet")
 // examine brings an account's notes up to date, and empties it if it is erased.
 func (k *Keeper) examine(ctx context.Context, r auth.Removed, mayErase bool) (stray bool, err error) {
 	notes, empty := r.Notes, false
+	if r.Emptied {
+		if err := k.node.Peek(r.Key, func(l *ledger.Ledger) { empty = isEmpty(l) }); err != nil {
+			return false, err
+		}
+	}
 	// A peer that has not heard may still take the name's mail, and one that just has may know of some that it took.
-	if r.Next == 0 || !r.Emptied && (r.Erased || r.Seen == 0) {
+	if r.Next == 0 || !empty && (r.Erased || r.Seen == 0) {
 		theirs, err := k.peerNotes(ctx, r)
 		if err != nil || theirs == nil {
 			return false, cmp.Or(err, errUnheard)
@@ -322,7 +327,7 @@ func noteStrayMail(l *ledger.Ledger, r auth.Removed, notes *auth.Notes) bool {
 	// A late disk or a replaced machine may never have heard of the change, and nothing says when it lost touch.
 	turnedUp, unheard := late > notes.Late, notes.Unheard
 	if turnedUp {
-		unheard = sinceEver
+		unheard = auth.SinceEver
 	}
 	var last int64
 	for _, m := range l.Recount() {
@@ -338,9 +343,6 @@ func noteStrayMail(l *ledger.Ledger, r auth.Removed, notes *auth.Notes) bool {
 	}
 	return last != 0 && !(r.Erased && r.At.UnixNano() != notes.Warned)
 }
-
-// sinceEver is an Unheard by which all mail counts.
-var sinceEver = [2]int64{1, 1}
 
 // cameAfter goes by the stamp only within the date's second, as a stamp may be far ahead after a clock that ran fast.
 func cameAfter(m *ledger.Message, t time.Time) bool {

@@ -1,0 +1,72 @@
+package main
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/lab/pair"
+	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
+	"twinbox.dev/twinbox/internal/ops/status"
+)
+
+// expectKept checks that a key's one message is warned of, can be exported, and goes with the next erase.
+func (p twoFiles) expectKept(name string) {
+	p.t.Helper()
+	p.awaitWarning(p.A, "nothing is erased")
+	expect(p.t, p.A, "export --key "+name+" "+name+" "+p.t.TempDir(), 0, "Wrote 1 message")
+	p.account(p.A, "", "erase "+name)
+	awaitStatus(p.t, p.A, "the warning has gone", func(p status.Pair) bool { return p.Health == status.OK })
+}
+
+func TestBugQ6MailOfARestoredAccountOutlastsAnEraseThatItsSideHadNotHeardOf(t *testing.T) {
+	t.Parallel()
+	for side, name := range []string{"a", "b"} { // one is the account's home
+		t.Run("restored on "+name, func(t *testing.T) {
+			t.Parallel()
+			p := startTwoFiles(t, "")
+			restores, erases := p.Servers()[side], p.Servers()[1-side]
+			p.account(p.A, "", "remove first@x")
+			pairtest.Part(t, p.Pair)
+			expect(t, erases, "account erase first@x", 1)
+			p.account(restores, "", "restore first@x")
+			answers(t, restores, "first@x", 250)
+			p.Wire.Heal()
+			p.expectKept("first@x")
+		})
+	}
+}
+
+// replaceMachine leaves a side only its configuration and its account file, as the runbook does.
+func (p twoFiles) replaceMachine(s *pair.Server) {
+	s.Kill()
+	must.Succeed(p.t, errors.Join(s.Wipe(), os.Remove(p.file(s)+".history")))
+	for _, file := range must.Get(filepath.Glob(s.Witness + "*"))(p.t) {
+		must.Succeed(p.t, os.RemoveAll(file))
+	}
+}
+
+// A new machine doesn't know who has had a name, and so gives the first owner's key again.
+func TestBugQ6MailOfAnAccountThatANewMachineAddedOutlastsItsNamesakesErasure(t *testing.T) {
+	t.Parallel()
+	for side, name := range []string{"a", "b"} {
+		t.Run("added on "+name, func(t *testing.T) {
+			t.Parallel()
+			p := startTwoFiles(t, "")
+			s := p.Servers()[side]
+			p.account(p.A, "o", "add other@x")
+			p.account(p.A, "", "remove first@x")
+			p.account(p.A, "", "erase first@x")
+			pairtest.Part(t, p.Pair)
+			p.replaceMachine(s)
+			p.account(s, "new", "add first@x")
+			must.Succeed(t, errors.Join(s.Start(), s.WaitReady(t.Context())))
+			expect(t, s, "resume --yes", 0) // or it would defer the mail
+			answers(t, s, "first@x", 250)
+			p.Wire.Heal()
+			p.expectKept("first@x")
+		})
+	}
+}

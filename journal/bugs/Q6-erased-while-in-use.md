@@ -1,0 +1,12 @@
+# Q6: an account that was in use was erased, with its new mail and no warning
+
+**Fixed.**
+
+- **Showed:** while the sides were apart, one was told to `erase` a removed account and the other to `restore` it. That exited with 0, and the account took mail. At the meeting all of it went, and status said OK.
+  So did the mail of an account that a new machine had added under a name whose earlier owner was erased: see [Q7](Q7-a-new-machine-reused-a-key.md).
+- **Cause:** an erasure stands against every other command, and mail counted as stray only if the name had gone to another key.
+- **Fix:** a side that hears of a removal or erasure which overrules a later `add`, `restore` or `rename` of its own marks the account. Its mail is then kept, and status warns, until the next `account erase`.
+  The keeper asks its peer for such a mark before it empties an erased account again.
+- **Cost:** one more `erase` in that case. The account itself stays erased: its mail can be exported.
+- **Test:** `TestBugQ6...` (`cmd/twinbox`).
+- **Limits:** as for all stray mail, an account is kept only if it has a message that was delivered.
