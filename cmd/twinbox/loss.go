@@ -122,7 +122,7 @@ func (c lossAcknowledgeCommand) Run() error {
 func printLosses(sides [2]admin.Lost) (total int64) {
 	type row struct {
 		replica.LostMessage
-		where string
+		name, where string
 	}
 	var rows []row
 	for _, s := range sides {
@@ -132,7 +132,7 @@ func printLosses(sides [2]admin.Lost) (total int64) {
 		for _, m := range s.Messages {
 			i := slices.IndexFunc(rows, func(r row) bool { return r.Account == m.Account && r.ID == m.ID })
 			if i < 0 {
-				i, rows = len(rows), append(rows, row{m, "damaged on side " + s.Side})
+				i, rows = len(rows), append(rows, row{m, cmp.Or(s.Names[m.Account], auth.NameOf(m.Account)), "damaged on side " + s.Side})
 			} else {
 				m.PeerToo = true
 			}
@@ -154,7 +154,7 @@ func printLosses(sides [2]admin.Lost) (total int64) {
 		if r.UID != 0 {
 			uid = fmt.Sprint(r.UID)
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", auth.NameOf(r.Account), r.Folder, uid, r.Date.Format(time.DateTime), amount.Size(r.Size), r.where)
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", r.name, r.Folder, uid, r.Date.Format(time.DateTime), amount.Size(r.Size), r.where)
 	}
 	table.Flush()
 	if total = max(int64(len(rows)), sides[0].Count, sides[1].Count); total > int64(len(rows)) {

@@ -19,6 +19,7 @@ import (
 // watch runs the monitor until stop is called.
 func (s *Server) watch(n *node.Node) (stop func()) {
 	s.monitor = status.NewMonitor(n, s.version)
+	s.monitor.NameOf = s.accounts.NameNow
 	ctx, cancel := context.WithCancel(context.Background())
 	go s.monitor.Run(ctx)
 	return cancel

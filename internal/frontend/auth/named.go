@@ -27,11 +27,12 @@ func (a *Accounts) Here(name string) (Account, bool) {
 
 // WithKey is Here for the account that has a key now.
 func (a *Accounts) WithKey(key string) (Account, bool) {
-	account, here := a.Here(a.nameNow(key))
+	account, here := a.Here(a.NameNow(key))
 	return account, here && account.Key() == key
 }
 
-func (a *Accounts) nameNow(key string) string {
+// NameNow is NameOf, but for any rename.
+func (a *Accounts) NameNow(key string) string {
 	if source, renames := a.source.(Renamer); renames {
 		return source.NameNow(key)
 	}

@@ -16,6 +16,8 @@ type Lost struct {
 	Side  string `json:"side"`
 	Error string `json:"error,omitempty"`
 	replica.LostMail
+	// Names has the names that the messages' accounts have now, by key.
+	Names map[string]string `json:"names,omitempty"`
 }
 
 // Losses lists the damaged and lost mail of the account with a key, or of all if that is "".
@@ -34,7 +36,7 @@ func (s *server) losses(ctx context.Context, r *http.Request) (sides [2]Lost, _ 
 	defer cancel()
 	lost, errs := askBoth[replica.LostMail](ctx, s, question{Verb: lossVerb, Account: r.URL.Query().Get("account")})
 	for i, err := range errs {
-		sides[i] = lostOn(mailbox.Side(i), lost[i], err)
+		sides[i] = s.lostOn(mailbox.Side(i), lost[i], err)
 	}
 	return sides, nil
 }
@@ -47,17 +49,20 @@ func (s *server) acknowledge(ctx context.Context, r *http.Request) (sides [2]Los
 		return sides, refusal{http.StatusConflict, fmt.Errorf("%w: wait for the link or, if the peer's disk is gone for good, add --alone", err)}
 	}
 	disk := s.Node.Disk()
-	sides[disk.Side] = lostOn(disk.Side, deleted, err)
+	sides[disk.Side] = s.lostOn(disk.Side, deleted, err)
 	var rest replica.LostMail
 	if err = nil; !alone {
 		err = s.askPeer(ctx, question{Side: disk.Side.Peer(), Pair: disk.Pair, Verb: acknowledgeVerb, Account: account}, &rest)
 	}
-	sides[disk.Side.Peer()] = lostOn(disk.Side.Peer(), rest, err)
+	sides[disk.Side.Peer()] = s.lostOn(disk.Side.Peer(), rest, err)
 	return sides, nil
 }
 
-func lostOn(side mailbox.Side, mail replica.LostMail, err error) Lost {
-	lost := Lost{Side: side.String(), LostMail: mail}
+func (s *server) lostOn(side mailbox.Side, mail replica.LostMail, err error) Lost {
+	lost := Lost{Side: side.String(), LostMail: mail, Names: map[string]string{}}
+	for _, m := range mail.Messages {
+		lost.Names[m.Account] = s.Monitor.NameOf(m.Account)
+	}
 	if err != nil {
 		lost.Error = err.Error()
 	}

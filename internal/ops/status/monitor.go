@@ -30,6 +30,8 @@ type Monitor struct {
 	Accounts func() []auth.Trouble
 	// RelayQueue, likewise, counts the redirects and vacation replies that wait for the relay.
 	RelayQueue func() int64
+	// NameOf, likewise, returns the name that an account's key has now.
+	NameOf func(key string) string
 
 	node    *node.Node
 	version string
@@ -61,7 +63,7 @@ func phaseOf(s replica.Status) phase { return phase{s.Linked, s.CaughtUp} }
 
 // NewMonitor starts counting. Rates and ages need Run too.
 func NewMonitor(n *node.Node, version string) *Monitor {
-	m := &Monitor{RelayQueue: func() int64 { return 0 }, node: n, version: version, started: time.Now(), metrics: newMetrics()}
+	m := &Monitor{RelayQueue: func() int64 { return 0 }, NameOf: auth.NameOf, node: n, version: version, started: time.Now(), metrics: newMetrics()}
 	m.oldest.since = m.started
 	n.OnLag(func(d time.Duration) {
 		m.lag.Observe(d.Seconds())
@@ -111,7 +113,7 @@ func (m *Monitor) scan(ctx context.Context, asked <-chan phase) {
 				since = began
 			}
 			m.mu.Lock()
-			m.oldest = oldest{p, auth.NameOf(account), since}
+			m.oldest = oldest{p, account, since}
 			m.mu.Unlock()
 		}
 		last, rested = p, time.Now().Add(min(scanRest*time.Since(began), time.Duration(stuckAfter/2)*time.Second))
@@ -161,13 +163,13 @@ func (m *Monitor) backlog(s replica.Status) Backlog {
 	if s.CaughtUp && o.phase != phaseOf(s) && o.since.Before(s.Since) { // what that scan found has crossed
 		o = oldest{since: s.Since}
 	}
-	b.Account, b.Oldest = o.account, seconds(time.Since(o.since))
+	b.Account, b.Oldest = m.NameOf(o.account), seconds(time.Since(o.since))
 	return b
 }
 
-func someNames(keys []string) (names []string) {
+func (m *Monitor) someNames(keys []string) (names []string) {
 	for _, key := range keys[:min(namesShown, len(keys))] {
-		names = append(names, auth.NameOf(key))
+		names = append(names, m.NameOf(key))
 	}
 	return names
 }
@@ -179,14 +181,14 @@ func (m *Monitor) Side(withHistory bool) Side {
 		Side: s.Side.String(), Version: m.version, Uptime: seconds(time.Since(m.started)),
 		Linked: s.Linked, For: seconds(time.Since(s.Since)), CaughtUp: s.CaughtUp, Current: s.Current,
 		PeerBehind: seconds(s.Behind), PeerKeepsUp: s.KeepsUp, Awaited: s.Backlog.Lacking, Ahead: s.Backlog.Marked,
-		Aside: len(s.Aside), AsideNames: someNames(s.Aside),
+		Aside: len(s.Aside), AsideNames: m.someNames(s.Aside),
 		Ready: s.Ready, Refilling: !disk.Rebuilt && !disk.Whole && !disk.Resumed, Rebuilding: s.Rebuilding,
 		AwaitsDisk: disk.Awaits != 0, Replaced: disk.Replaced, Late: disk.Late != 0, Gaps: m.node.Gaps(), WitnessClear: disk.Clear, PeerGone: disk.PeerGone,
 		MetadataDamaged: m.node.Recovering(), MetadataSetAside: m.node.HasSetAside(), RecordsLost: disk.Gaps.Incomplete,
 		Stored: s.Bodies.Bytes, DiskFull: s.Bodies.Full, Stalled: seconds(m.node.Stalled()),
 		Duplicates: s.Duplicates, HandedOver: s.HandedOver && disk.Awaits == 0,
 		LostBodies: s.Losses.Lost, DamagedBodies: s.Losses.Damaged, Checking: s.Checking,
-		LossAccounts: len(s.Losses.Accounts), LossNames: someNames(s.Losses.Accounts),
+		LossAccounts: len(s.Losses.Accounts), LossNames: m.someNames(s.Losses.Accounts),
 	}
 	if !disk.Resumed && !disk.PeerGone {
 		side.Unfilled = s.Backlog.Refilling
@@ -201,7 +203,7 @@ func (m *Monitor) Side(withHistory bool) Side {
 		side.LostBodies, side.DamagedBodies = side.LostBodies+side.DamagedBodies, 0
 	}
 	if near := m.node.NearestLimit(); near.Share > 0 {
-		side.NearLimit = &NearLimit{min(1, near.Share), auth.NameOf(near.Account), near.Folder}
+		side.NearLimit = &NearLimit{min(1, near.Share), m.NameOf(near.Account), near.Folder}
 	}
 	if m.Accounts != nil {
 		side.Accounts = m.Accounts()

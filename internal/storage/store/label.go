@@ -76,7 +76,8 @@ func (s *Store) checkLabel(seen *protocol.Witness, ours bool) error {
 }
 
 func (s *Store) otherSide(side string) error {
-	return fmt.Errorf("data folder %s belongs to side %s, but this server is side %s: correct `side` or `data`, or empty the folder and the peer will refill it", s.opts.Dir, side, s.opts.Side)
+	return fmt.Errorf("data folder %s belongs to side %s, but this server is side %s: correct `side` or `data`; "+
+		"or move the folder's contents aside and the peer will refill it, but keep them: they may have mail that nobody else has", s.opts.Dir, side, s.opts.Side)
 }
 
 func (s *Store) otherPair() error {
