@@ -193,15 +193,16 @@ func TestBugL1AFolderThatWasRenamedOrDeletedIsStillFollowed(t *testing.T) {
 type scriptedSource struct {
 	address string
 
-	mu       sync.Mutex
-	subjects []string
-	fetches  int
-	varies   bool // as a server's that makes each message up from its parts, with new MIME boundaries
-	breaksAt int  // the UID whose bytes it doesn't hand over
-	date     string
-	flags    map[int]string // by UID
-	others   map[string]scriptedFolder
-	selected string
+	mu        sync.Mutex
+	subjects  []string
+	fetches   int
+	varies    bool // as a server's that makes each message up from its parts, with new MIME boundaries
+	breaksAt  int  // the UID whose bytes it doesn't hand over
+	date      string
+	flags     map[int]string // by UID
+	others    map[string]scriptedFolder
+	selected  string
+	hangsUpAt string // the command that it doesn't answer
 }
 
 type scriptedFolder struct {
@@ -218,6 +219,10 @@ func scripted(t *testing.T) *scriptedSource {
 			fmt.Fprint(conn, "* OK [CAPABILITY IMAP4rev1] ready\r\n")
 			for lines := bufio.NewScanner(conn); lines.Scan(); {
 				tag, command, _ := strings.Cut(lines.Text(), " ")
+				var hangsUp bool
+				if s.change(func() { hangsUp = command == s.hangsUpAt }); hangsUp {
+					break
+				}
 				fmt.Fprintf(conn, "%s%s OK done\r\n", s.answer(command), tag)
 			}
 			conn.Close()
@@ -515,4 +520,77 @@ func TestBugJ7AnImportSaysWhichAnswerItCouldNotRead(t *testing.T) {
 	source, p := scripted(t), operated(t, stayLinked)
 	source.change(func() { source.subjects, source.date = []string{"1"}, "01-Jan-0001 00:00:00 +0000" })
 	importRefuses(t, &pair.Server{IMAP: source.address}, p, "INBOX: ", "after 0 of its 1 message", "date-time")
+}
+
+// In a folder that is in use here, a message that we lack under an old UID may be one that its user has deleted.
+func TestBugL1OldMailUnderAReusedUIDIsNotTakenForDeletedHere(t *testing.T) {
+	t.Parallel()
+	const old, older = "17-Jul-1996 02:44:25 +0000", "17-Jul-1995 02:44:25 +0000"
+	for name, since := range map[string][]string{
+		"the source is behind":        {older},
+		"it has caught up":            {older, older},
+		"it has had new mail as well": {older, "17-Jul-2006 02:44:25 +0000"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			source, p := dovecot(t, ""), operated(t, stayLinked)
+			add := func(date string, subjects ...string) {
+				s := login(t, source, user)
+				for _, subject := range subjects {
+					s.do("APPEND INBOX %q {%d+}\r\n%s", date, len(letter(subject)), letter(subject))
+				}
+				s.do("LOGOUT")
+			}
+			add(old, "deleted here", "kept")
+			importFrom(t, source, p)
+			now := login(t, p.A, user)
+			now.append("INBOX", "", "ours")
+			now.do("SELECT INBOX")
+			now.do(`STORE 1 +FLAGS (\Deleted)`)
+			now.do("CLOSE")
+			whileStopped(t, source, source.Snapshot, "backup")
+			add(old, "lost 1", "lost 2")
+			importFrom(t, source, p)
+
+			whileStopped(t, source, source.Restore, "backup")
+			want := []string{"kept", "lost 1", "lost 2", "ours"}
+			for i, date := range since {
+				want = append(want, fmt.Sprint("since ", i))
+				add(date, want[len(want)-1])
+			}
+			importRefuses(t, source, p, "INBOX: ", "--replace")
+			must.Get(importWith(t, source, p, "--replace"))(t)
+			says(t, importFrom(t, source, p), "0 new messages")
+			expect(t, "INBOX", converged(t, p, user)["INBOX"].contents(), want...)
+		})
+	}
+}
+
+func TestBugL1MailThatTheSourceHasGotBackIsNotTakenForDeletedHere(t *testing.T) {
+	t.Parallel()
+	source, p := dovecot(t, ""), operated(t, stayLinked)
+	deliver(t, source, "1", "2")
+	importFrom(t, source, p)
+	whileStopped(t, source, source.Snapshot, "backup")
+	old, now := login(t, source, user), login(t, p.A, user)
+	for _, command := range []string{"SELECT INBOX", `STORE 1 +FLAGS (\Deleted)`, "CLOSE", "LOGOUT"} {
+		old.do("%s", command)
+	}
+	importFrom(t, source, p)
+	now.append("INBOX", "", "ours")
+	whileStopped(t, source, source.Restore, "backup")
+	importRefuses(t, source, p, "UID 1", "--replace")
+	must.Get(importWith(t, source, p, "--replace"))(t)
+	expect(t, "INBOX", converged(t, p, user)["INBOX"].contents(), "1", "2", "ours")
+}
+
+func TestBugJ13ABrokenConnectionIsNoReasonToReplace(t *testing.T) {
+	t.Parallel()
+	source, p := scripted(t), operated(t, stayLinked)
+	source.change(func() { source.subjects = []string{"1"} })
+	must.Get(source.importTo(t, p))(t)
+	source.change(func() { source.hangsUpAt = "EXAMINE INBOX" })
+	if out, err := source.importTo(t, p); err == nil || strings.Contains(out, "--replace") {
+		t.Errorf("the import says: %s", out)
+	}
 }

@@ -233,3 +233,24 @@ func TestScriptsAreExportedBackedUpAndImported(t *testing.T) {
 	sc.twinbox("restore", "account", filepath.Join(dir, "backups"), user)
 	sc.wantScripts(sc.B, "Grüße*", "spare")
 }
+
+func TestBugJ12MailThatOnlyWaitsForTheRelayIsRestored(t *testing.T) {
+	sc, backups := start(t, stayLinked), t.TempDir()
+	sc.relay.Answer(func(string, sink.Mail) string { return "451 Not now" })
+	sc.install(sc.A, "forward", `redirect :copy "boss@example.net";`)
+	sc.deliver(sc.A, "hello")
+	sc.twinbox("backup", backups)
+	c := must.Get(client.DialIMAP(sc.A.IMAP, patience))(t)
+	defer c.Close()
+	must.Succeed(t, c.Login(user, pair.Password))
+	for _, command := range []string{"SELECT INBOX", `STORE 1 +FLAGS (\Deleted)`, "CLOSE"} {
+		must.Get(c.Do("%s", command))(t)
+	}
+	for _, want := range []string{"1 message restored", "0 messages restored"} {
+		sc.awaitSafe()
+		if said := sc.twinbox("restore", "account", backups, user); !strings.Contains(said, want) {
+			t.Fatal(said)
+		}
+	}
+	sc.wantMail("INBOX/hello")
+}

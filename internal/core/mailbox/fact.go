@@ -271,6 +271,9 @@ type Arrival struct {
 type Census struct {
 	Count  uint32
 	Newest int64 // the latest internal date
+	// Last is the highest UID, and LastDate that message's date. Older releases kept neither.
+	Last     UID
+	LastDate int64
 }
 
 // Code implements codec.Record.
@@ -288,6 +291,8 @@ func (a *Arrival) Code(c *codec.Coder) {
 	codec.Int(c, 24, &a.Newest)
 	codec.Int(c, 25, &a.Run)
 	codec.Bool(c, 26, &a.Joined)
+	codec.Int(c, 27, &a.Last)
+	codec.Int(c, 28, &a.LastDate)
 }
 
 // Code implements codec.Record.

@@ -107,7 +107,11 @@ func (j *job) resume(in *merge.Import, here local, theirs []mailbox.Entry) error
 		return refusal(fmt.Sprintf("the source is behind the last run, which saw UID %d: read the side that has it, or wait; "+
 			"to delete here what it lacks, repeat with --replace", in.From-1))
 	}
-	strangers, err := j.strangers(here, below(theirs, in.From))
+	old := below(theirs, in.From)
+	strangers, err := j.strangers(here, old)
+	if err == nil && (behind || len(strangers) > 0 || here.endsOtherwise(old)) {
+		strangers, err = j.sinceParting(here, old, strangers)
+	}
 	switch {
 	case err != nil:
 		return err
@@ -144,12 +148,13 @@ func (j *job) strangers(here local, old []mailbox.Entry) ([]mailbox.Entry, error
 	if err != nil {
 		return nil, err
 	}
+	grown := len(old) > int(here.last.Count) // which those of a source that goes forward can't have
 	suspects := slices.DeleteFunc(slices.Clone(old), func(e mailbox.Entry) bool {
 		if ours := entryAt(imported, e.UID); ours != nil {
 			return !reused && ours.Date == e.Date && ours.Size == e.Size
 		}
 		// A user may have removed it here, unless no run can have seen it.
-		return !here.untouched() && (here.last.Source == "" || e.Date <= here.last.Newest)
+		return !here.untouched() && (here.last.Source == "" || e.Date <= here.last.Newest && !grown)
 	})
 	if len(suspects) == 0 {
 		return nil, nil
@@ -171,6 +176,33 @@ func (j *job) strangers(here local, old []mailbox.Entry) ([]mailbox.Entry, error
 		}
 	}
 	return found, nil
+}
+
+// endsOtherwise reports whether the last of the source's old messages is one that the last run did not find there.
+func (l local) endsOtherwise(old []mailbox.Entry) bool {
+	if len(old) == 0 || l.last.Last == 0 {
+		return false
+	}
+	e := old[len(old)-1]
+	return e.UID > l.last.Last || e.UID == l.last.Last && e.Date != l.last.LastDate
+}
+
+// sinceParting adds to the strangers of a source that has gone back. It may have reused any UID above the last that both
+// have alike, and for mail of any date, as by a MOVE. So what we lack of those can't be taken for deleted here.
+func (j *job) sinceParting(here local, old, strangers []mailbox.Entry) ([]mailbox.Entry, error) {
+	if len(strangers) > 0 {
+		old = below(old, strangers[0].UID)
+	}
+	imported, parted := here.imported(), len(old)
+	for parted > 0 && entryAt(imported, old[parted-1].UID) == nil {
+		parted--
+	}
+	doubted := slices.Clone(old[parted:])
+	if err := j.identify(doubted); err != nil {
+		return nil, err
+	}
+	strays := here.strays()
+	return append(slices.DeleteFunc(doubted, func(e mailbox.Entry) bool { return strays[e.Content] > 0 }), strangers...), nil
 }
 
 // differs reports whether a message that has been read is another than ours of that UID. Some servers put

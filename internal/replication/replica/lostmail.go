@@ -126,12 +126,13 @@ func (r *Replica) describe(u store.User, loss body.Loss) (LostMessage, error) {
 }
 
 // Inventory returns the bodies that an account's messages use, whether or not a view shows
-// them, and those of them that can't be had from either disk. It reads them all.
+// them, and those that can't be had from either disk. It reads them all. Mail that only waits for the relay is not in use.
 func (r *Replica) Inventory(ctx context.Context, account string) (used, lacking []mailbox.ContentID, err error) {
-	if err := r.Look(ctx, account, func(a *merge.Account) { used = a.Contents() }); err != nil {
+	var all []mailbox.ContentID
+	if err := r.Look(ctx, account, func(a *merge.Account) { used, all = a.KeptContents(), a.Contents() }); err != nil {
 		return nil, nil, err
 	}
-	for _, id := range used {
+	for _, id := range all {
 		if lacks, err := r.opts.Bodies.Lacks(id); err != nil || ctx.Err() != nil {
 			return nil, nil, errors.Join(err, ctx.Err())
 		} else if lacks {
@@ -151,7 +152,7 @@ func (r *Replica) Unused(id mailbox.ContentID) bool {
 	return err == nil && len(owners) == 0
 }
 
-// UsesAny reports whether a message of an account has one of some bodies.
+// UsesAny reports whether a message of an account has one of some bodies, as Inventory would.
 func (r *Replica) UsesAny(ctx context.Context, account string, ids []mailbox.ContentID) (uses bool, err error) {
 	var messages []mailbox.ID
 	for _, id := range ids {
@@ -168,7 +169,7 @@ func (r *Replica) UsesAny(ctx context.Context, account string, ids []mailbox.Con
 	err = r.Look(ctx, account, func(a *merge.Account) {
 		uses = slices.ContainsFunc(messages, func(id mailbox.ID) bool {
 			m := a.Message(id)
-			return m != nil && !m.Gone
+			return m != nil && !m.Gone && m.Post == nil
 		})
 	})
 	return uses, err
