@@ -202,7 +202,8 @@ func judgeLogs(rounds []*Round) {
 	}
 }
 
-var audited = map[string]string{"backup": "backup", "export": "export", "mail search": "mail search", "mail move": "mail move", "mail expunge": "mail expunge"}
+var audited = map[string]string{"backup": "backup", "export": "export", "mail search": "mail search", "mail move": "mail move",
+	"mail expunge": "mail expunge", "account erase": "account erase", "restore account": "restore"}
 
 func (r *Round) judgeLog(lines map[mention][]*Event) {
 	// A server that is killed loses its last lines, and the last one is killed as the run ends.
@@ -233,10 +234,10 @@ func (r *Round) judgeLog(lines map[mention][]*Event) {
 			r.want(lines[mention{"heard", e.Account, e.Mail[0].Token}] != nil || r.has(lostDisk), "D35", e, "the Junk hook never heard of %s, %v", e.Mail[0].Token, e)
 		case "command":
 			account := e.Account
-			if e.Flag == "backup" {
+			if e.Flag == "backup" || account >= firstRegistrar {
 				account = -1
 			}
-			if action := audited[e.Flag]; action != "" {
+			if action := audited[e.Flag]; action != "" && !strings.HasPrefix(e.Text, "0 messages") {
 				there := slices.ContainsFunc(lines[mention{"audit", account, action}], func(l *Event) bool { return overlaps(l, e.Start, e.End+second) })
 				r.want(there, "D41", e, "the audit log has no line for %v", e)
 			}
