@@ -7,5 +7,5 @@
 - **Fix:** a marked copy is always compared with its id. It is not offered to the peer, which takes an offer on its checksums.
 - **Cost:** none for sound copies.
 - **Test:** `TestBugT2...` (`body`).
-- **Attack:** a mark that the scrub set while collection was copying the body was left behind, and the wrong bytes were served. It now moves with the copy. By reading, a sound copy that is marked is cleared by any read, and the peer still pulls it.
-- **Suspected, by reading:** if the scrub's verdict comes just after collection has moved the body, no mark is set until the next scrub. That needs wrong bytes with right checksums, and has not been reproduced.
+- **Attack:** a mark that the scrub set while collection was copying the body was left behind, and the wrong bytes were served. It now moves with the copy.
+  If the verdict came just after the move, it marked nothing, and the scrub counted a repair. The new copy is now tested too. And a marked copy that had moved kept its space after its repair, until the next scrub.

@@ -96,9 +96,13 @@ func TestBugT2AMarkThatIsSetDuringAMoveGoesAlong(t *testing.T) {
 
 // atNextSync takes the function, once there is one, and calls it before a segment is synced.
 func atNextSync(next *atomic.Pointer[func()]) func(*body.Options) {
+	return atNext(errorfs.OpFileSyncData, next)
+}
+
+func atNext(kind errorfs.OpKind, next *atomic.Pointer[func()]) func(*body.Options) {
 	return func(o *body.Options) {
 		o.FS = errorfs.Wrap(o.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if op.Kind == errorfs.OpFileSyncData && strings.HasSuffix(op.Path, ".seg") {
+			if op.Kind == kind && strings.HasSuffix(op.Path, ".seg") {
 				if do := next.Swap(nil); do != nil {
 					(*do)()
 				}
@@ -106,4 +110,47 @@ func atNextSync(next *atomic.Pointer[func()]) func(*body.Options) {
 			return nil
 		}))
 	}
+}
+
+// The scrub has opened the old copy, and collection moves the body before the verdict.
+func TestBugT2AVerdictThatComesAfterAMoveFollowsIt(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		var collectOnce atomic.Pointer[func()]
+		s := bodytest.Open(t, vfs.NewMem(), "", atNext(errorfs.OpFileReadAt, &collectOnce))
+		data := bodytest.Noise(20_000)
+		id, dead := s.Deliver(data), s.Deliver(bodytest.Noise(100_000))
+		misdirect(t, s, data)
+		s.Delete(pebble.Sync, dead)
+		collect := func() { must.Succeed(t, s.Collect(t.Context())) }
+		collectOnce.Store(&collect)
+		expect(t, s.Verify(id), body.ErrDamaged)
+		if s.Stats().Rewritten == 0 {
+			t.Fatal("it has not moved")
+		}
+		if pin, ok := s.Hold(id); ok {
+			pin.Release()
+			t.Error("it passes for sound")
+		}
+		s.Deliver(data)
+		must.Succeed(t, s.Get(id))
+	})
+}
+
+func TestBugT2AMarkedCopyThatHasMovedIsCollectedOnceItIsRepaired(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		var scrubOnce atomic.Pointer[func()]
+		s := bodytest.Open(t, vfs.NewMem(), "", atNextSync(&scrubOnce))
+		data := bodytest.Noise(20_000)
+		id, dead := s.Deliver(data), s.Deliver(bodytest.Noise(100_000))
+		misdirect(t, s, data)
+		s.Delete(pebble.Sync, dead)
+		scrub := func() { expect(t, s.Verify(id), body.ErrDamaged) }
+		scrubOnce.Store(&scrub)
+		must.Succeed(t, s.Collect(t.Context()))
+		s.Deliver(data)
+		must.Succeed(t, s.Collect(t.Context()))
+		if n := s.Stats().Bytes; n > 30_000 {
+			t.Errorf("it holds %d bytes", n)
+		}
+	})
 }

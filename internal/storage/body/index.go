@@ -149,13 +149,16 @@ func (s *Store) replace(id mailbox.ContentID, from segment.Location, to entry) e
 		return err
 	}
 	shard.early.take(id)
-	if to.Location == from {
-		if s.collector != nil { // a backup has none
-			s.collector.doubt(from.Segment) // a repair will leave its line stale
-		}
+	moved := to.Location != from
+	if moved {
+		to.damaged = now.damaged // the bytes are the same, and may have been found wrong since they were copied
+	}
+	if to.damaged && s.collector != nil { // a backup has none
+		defer s.collector.doubt(to.Segment) // a repair will leave its line stale
+	}
+	if !moved {
 		return s.db.Set(entryKey(id), to.encode(), pebble.NoSync)
 	}
-	to.damaged = now.damaged // the bytes are the same, and may have been found wrong since they were copied
 	batch := s.db.NewBatch()
 	defer batch.Close()
 	_ = batch.Delete(lineKey(from), nil)

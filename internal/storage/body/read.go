@@ -145,14 +145,21 @@ func (r *Record) test(test func(*segment.Reader) error) (err error) {
 	return test(reader)
 }
 
-// inspect tests the whole of a body's copy.
+// inspect tests the whole of a body's copy. If that fails and has been replaced meanwhile, it tests the new one: collection may have copied the fault.
 func (s *Store) inspect(id mailbox.ContentID, test func(*segment.Reader) error) error {
-	r, err := s.openRecord(id)
-	if err != nil {
-		return err
+	for {
+		r, err := s.openRecord(id)
+		if err != nil {
+			return err
+		}
+		err = r.test(test)
+		if r.Close(); !errors.Is(err, ErrDamaged) {
+			return err
+		}
+		if now, lookupErr := s.lookup(id); lookupErr != nil || now.Location == r.entry.Location {
+			return err
+		}
 	}
-	defer r.Close()
-	return r.test(test)
 }
 
 // Load passes a body's record to use, after testing its checksums. The record is valid only
