@@ -36,7 +36,8 @@ var (
 	// ErrLarge is Load's answer for a record that is not small.
 	ErrLarge = errors.New("the message is too large to hold in memory")
 
-	errClosed = fmt.Errorf("the body store is closed: %w", backend.ErrUnavailable)
+	errReadBack = errors.New("the disk did not give back what had just been written")
+	errClosed   = fmt.Errorf("the body store is closed: %w", backend.ErrUnavailable)
 )
 
 // Options says where a store lives. Budget and KeepAll may be left out.

@@ -2,6 +2,7 @@ package body
 
 import (
 	"context"
+	"errors"
 	"io"
 	"time"
 
@@ -77,14 +78,6 @@ func (s *Store) stream(urgent bool) *segment.Stream {
 		return s.segments.Live
 	}
 	return s.segments.Bulk
-}
-
-func verify(r *segment.Reader, err error) (size int64, _ error) {
-	if err != nil {
-		return 0, err
-	}
-	defer r.Release()
-	return r.Size(), r.Verify()
 }
 
 // keep pins a body, and writes it unless a sound copy is here.
@@ -175,12 +168,29 @@ func (sp *Spool) Import(id mailbox.ContentID, urgent bool) (*Pin, error) {
 	if sp.draft == nil {
 		return sp.store.Import(Loaded{ID: id, Bytes: sp.record}, urgent)
 	}
-	record := sp.draft.Record()
-	size, err := verify(sp.store.codec.NewReader(id, record, record.Size()))
-	if err != nil {
-		return nil, err
+	size, err := sp.readBack(id, (*segment.Reader).Verify)
+	if err == nil {
+		return sp.store.keep(id, size, true, sp.draft.Commit)
 	}
-	return sp.store.keep(id, size, true, sp.draft.Commit)
+	// ErrDamaged says that the peer has no sound copy. It has just tested the checksums, so if those fail, or a read does, the fault is ours.
+	if !errors.Is(err, segment.ErrUnreadable) {
+		if _, err = sp.readBack(id, (*segment.Reader).Check); err == nil {
+			return nil, ErrDamaged
+		}
+	}
+	sp.store.log.Error("a message from the peer can't be read back; it will be fetched again, but check the disk", "content", id, "err", err)
+	return nil, errReadBack
+}
+
+// readBack applies a test to the draft, and returns the size of its body.
+func (sp *Spool) readBack(id mailbox.ContentID, test func(*segment.Reader) error) (int64, error) {
+	record := sp.draft.Record()
+	r, err := sp.store.codec.NewReader(id, record, record.Size())
+	if err != nil {
+		return 0, err
+	}
+	defer r.Release()
+	return r.Size(), test(r)
 }
 
 // Close frees whatever the spool holds that did not become a body.

@@ -42,6 +42,18 @@ func insist(p []byte, pauses []time.Duration, read func(rest []byte, done int) (
 // Insistent is a file whose reads are repeated for a moment, before they fail as a bad sector's do.
 type Insistent struct{ vfs.File }
 
+// OpenInsistent repeats the opening too.
+func OpenInsistent(fs vfs.FS, name string) (vfs.File, error) {
+	var f vfs.File
+	if _, err := insist(nil, briefly, func([]byte, int) (_ int, err error) {
+		f, err = fs.Open(name)
+		return 0, err
+	}); err != nil {
+		return nil, err
+	}
+	return Insistent{f}, nil
+}
+
 // Read implements io.Reader.
 func (f Insistent) Read(p []byte) (int, error) {
 	return insist(p, briefly, func(rest []byte, _ int) (int, error) { return f.File.Read(rest) })

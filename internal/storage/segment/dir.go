@@ -224,8 +224,9 @@ func (d *Dir) Has(at Location) bool {
 	return s != nil && at.Offset+at.Length <= s.size.Load()
 }
 
-// Read opens a segment. The file stays readable if the segment is removed.
-func (d *Dir) Read(id ID) (vfs.File, error) { return d.fs.Open(d.name(id)) }
+// Read opens a segment. The file stays readable if the segment is removed. What fails is
+// repeated for a moment, as a body that counts as damaged can cost its messages their UIDs.
+func (d *Dir) Read(id ID) (vfs.File, error) { return disk.OpenInsistent(d.fs, d.name(id)) }
 
 // Seal ends the writing of a segment. When it returns, every record in the segment has been indexed or given up.
 func (d *Dir) Seal(id ID) {

@@ -42,6 +42,9 @@ const (
 // ErrDamaged means that a record's bytes are not those that were written.
 var ErrDamaged = errors.New("the message's stored copy is damaged")
 
+// ErrUnreadable is the ErrDamaged of a record whose bytes could not be had at all.
+var ErrUnreadable = fmt.Errorf("%w, or can't be read", ErrDamaged)
+
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // blockStart returns where in the body block i begins.
