@@ -34,6 +34,9 @@ func (s *sender) sendLarge(o job, id mailbox.ContentID) {
 	defer bufferpool.Put(buffer)
 	s.sendParts(o, id, int(record.Size()), func(n int) ([]byte, error) {
 		_, err := io.ReadFull(record, buffer[:n])
+		if err != nil {
+			_ = s.bodies.Verify(id) // which marks it: the peer is about to call it lost, and its delivery may still be refused
+		}
 		return buffer[:n], err
 	})
 }

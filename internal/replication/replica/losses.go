@@ -5,7 +5,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -32,7 +31,7 @@ type LossSummary struct {
 }
 
 type losses struct {
-	mu      sync.Mutex // keeps lose and find of one body in order
+	mu      lock // keeps lose and find of one body in order
 	summary atomic.Pointer[LossSummary]
 	// turn is held by the review that is running. Unlike a mutex it can be waited for with a context.
 	turn   chan struct{}
@@ -82,6 +81,22 @@ func (r *Replica) find(loss body.Loss) error {
 	return r.opts.Bodies.ForgetLoss(loss.ID)
 }
 
+// unhide is for bodies that a fact calls lost. Whoever said so may be gone with its list, and then only
+// a look at our own copy brings the messages back. One that fails the test is listed by it.
+func (r *Replica) unhide(ctx context.Context, ids []mailbox.ContentID) {
+	for _, id := range ids {
+		if ctx.Err() != nil {
+			return
+		}
+		r.losses.mu.Lock()
+		if r.opts.Bodies.Verify(id) == nil {
+			owners, _ := r.opts.Bodies.Owners(id) // the scrub will come back to it
+			r.setLost(store.Users(owners), false)
+		}
+		r.losses.mu.Unlock()
+	}
+}
+
 // setLost has the messages' UIDs withdrawn, or new ones issued.
 func (r *Replica) setLost(users []store.User, lost bool) {
 	for _, u := range users {
@@ -101,7 +116,7 @@ func accountsOf(users []store.User) (accounts []string) {
 
 // startLosses reads the list before anybody can ask for the status, which would otherwise forget it for a moment.
 func (r *Replica) startLosses() {
-	r.losses.turn, r.losses.repair = make(chan struct{}, 1), make(chan struct{}, 1)
+	r.losses.mu, r.losses.turn, r.losses.repair = newLock(), make(chan struct{}, 1), make(chan struct{}, 1)
 	r.losses.summary.Store(&LossSummary{})
 	_, _ = r.review(r.ctx) // watchLosses will meet the error again
 	r.workers.Go(r.watchLosses)

@@ -213,6 +213,7 @@ func (l *link) listLost(messages []*protocol.Message) {
 		l.pool.Go(func() {
 			pins, _ := l.pull(l.ctx, ids, 0, false) // the scrub will get to them otherwise
 			body.ReleaseAll(pins)
+			l.r.unhide(l.ctx, ids)
 		})
 	}
 }
