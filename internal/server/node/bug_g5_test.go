@@ -38,7 +38,7 @@ func TestBugG5MailThatOnlyAReplacedDiskCalledLostComesBack(t *testing.T) {
 		r.start(b)
 		r.settle()
 		time.Sleep(bound)
-		r.convergeApart()
+		r.converge()
 	})
 }
 
@@ -66,7 +66,7 @@ func TestBugG5ASideKnowsOfABodyThatItCouldNotSend(t *testing.T) {
 		r.fault.Store(nil)
 		r.must(r.send(a, "u0", "large", 0))
 		r.awaitLosses(b, 0, 0)
-		r.convergeApart()
+		r.converge()
 	})
 }
 
@@ -94,6 +94,6 @@ func TestBugG5TheScrubBringsBackMailThatNoSideLists(t *testing.T) {
 		r.settle()
 		_, err := r.sides[a].Verify(r.t.Context())
 		r.must(err)
-		r.convergeApart()
+		r.converge()
 	})
 }

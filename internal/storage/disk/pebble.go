@@ -37,6 +37,9 @@ type Options struct {
 	Log          *slog.Logger
 	// Fatal, if set, is called instead of failing to start a log for want of a descriptor, at which Pebble would panic.
 	Fatal func(error)
+	// LogFailed, if set, is told of a write to a log that has failed. Unless a sync is waiting, Pebble would only panic
+	// in some later commit, with the lock that all commits need, and a caller that recovered would leave the server hanging.
+	LogFailed func(error)
 }
 
 // PebbleFS is the file system to give Pebble, which takes a full disk as fatal.
@@ -254,7 +257,7 @@ func (fs *PebbleFS) open(name string, open func() (vfs.File, error)) (f vfs.File
 		}
 		return nil, err
 	}
-	return patientFile{f, fs}, nil
+	return patientFile{f, fs, isLog(name)}, nil
 }
 
 func isLog(name string) bool { return strings.HasSuffix(name, ".log") }
@@ -309,7 +312,8 @@ func (fs *PebbleFS) Unwrap() vfs.FS { return fs.FS }
 
 type patientFile struct {
 	vfs.File
-	fs *PebbleFS
+	fs    *PebbleFS
+	isLog bool
 }
 
 func (f patientFile) Write(p []byte) (written int, err error) {
@@ -319,6 +323,9 @@ func (f patientFile) Write(p []byte) (written int, err error) {
 		f.fs.Pulse.Beat()
 		return err
 	})
+	if err != nil && f.isLog && f.fs.o.LogFailed != nil {
+		f.fs.o.LogFailed(err)
+	}
 	return written, err
 }
 
