@@ -56,7 +56,7 @@ func (s *session) selectFolder(c command.Select, readOnly bool) (code string, er
 		index.Unseen.And(v.uids)
 	}
 	v.next, v.modSeq, v.complete, v.reported = status.Next, status.ModSeq, status.ModSeq, status.ModSeq
-	v.hasMarked, v.shownApart = status.Deleted > 0, status.Apart
+	v.hasMarked, v.shownApart = status.Deleted > 0, index.Apart || changes.Apart
 	v.uids.RunOptimize()
 	v.learnKeywords(status.Keywords)
 	s.view = v
