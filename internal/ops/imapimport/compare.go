@@ -40,7 +40,7 @@ func find(have *merge.Parcel, name string) local {
 
 // untouched reports whether the folder is as the last run left it.
 func (l local) untouched() bool {
-	return l.Name != "" && l.Validity == l.last.Validity && l.ModSeq == l.last.ModSeq
+	return l.Name != "" && merge.AsImported(l.View, l.last)
 }
 
 // imported returns the entries that have the source's UIDs.
