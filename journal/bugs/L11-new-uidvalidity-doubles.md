@@ -7,4 +7,4 @@
 - **Fix:** messages are matched by their bytes, also those that were moved here. If the rest might have been deleted here, or replacing an unused folder would lose mail, the folder fails and asks for `--replace`.
 - **Cost:** such a folder is read up to twice. One that was deleted and made again at the source between two runs now needs `--replace`.
 - **Test:** `TestBugL11...` (test/clients).
-- **Attack:** new mail was left out of its folder, with exit 0, if another folder here had the same bytes. Now such a copy counts only if some imported mail may have left the folder. `TestBugL11ACopyIn...`.
+- **Attack:** new mail was left out of its folder, with exit 0, if another folder here had the same bytes. Now such a copy counts only if some imported mail may have left the folder. Such a copy also stood in for mail that was deleted here, which then came back unasked. It now counts only if it was moved there. `TestBugL11ACopyIn...`.

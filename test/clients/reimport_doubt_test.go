@@ -594,3 +594,22 @@ func TestBugJ13ABrokenConnectionIsNoReasonToReplace(t *testing.T) {
 		t.Errorf("the import says: %s", out)
 	}
 }
+
+// The source's new mail is also in another folder here, and must not pass for the imported message that is missing.
+func TestBugL11ACopyInAnotherFolderDoesNotStandForMailThatWasDeletedHere(t *testing.T) {
+	t.Parallel()
+	source, p := scripted(t), operated(t, stayLinked)
+	source.change(func() {
+		source.subjects, source.others = []string{"1"}, map[string]scriptedFolder{"Work": {20, []string{"deleted here"}}}
+	})
+	must.Get(source.importTo(t, p))(t)
+	now := login(t, p.A, user)
+	for _, command := range []string{"SELECT Work", `STORE 1 +FLAGS (\Deleted)`, "CLOSE"} {
+		now.do("%s", command)
+	}
+	made := "X-Made: 0000\r\n" + string(letter("both"))
+	must.Get(now.Append("INBOX", "", []byte(made)))(t)
+	source.change(func() { source.others["Work"] = scriptedFolder{21, []string{"deleted here", "both"}} })
+	importRefuses(t, &pair.Server{IMAP: source.address}, p, "Work: ", "--replace")
+	expect(t, "Work", converged(t, p, user)["Work"].contents())
+}

@@ -259,12 +259,42 @@ func (j *job) restart(in *merge.Import, here local, theirs []mailbox.Entry) erro
 	ours := here.strays()
 	ours.add(here.imported())
 	unmatched := len(ours.without(theirs))
-	allFound := here.last.Source != "" && len(theirs)-unmatched >= int(here.last.Count)
-	if unmatched > 0 && !allFound && !j.replace {
+	if unmatched > 0 && !j.replace && !here.allFound(in.Name, theirs) {
 		return refusal(fmt.Sprintf("the source's folder has a new UIDVALIDITY, and %s that may be new or may have been deleted here; to take that mail, repeat with --replace",
 			amount.Count(unmatched, "message")))
 	}
 	return nil
+}
+
+// allFound reports whether as many of the source's messages are here as the last run counted, so that none was deleted here.
+// One in another folder may be a copy of new mail, so it counts only if its identity shows that it was moved there from this one.
+func (l local) allFound(name string, theirs []mailbox.Entry) bool {
+	inFolder, sought := contents{}, contents{}
+	inFolder.add(l.Entries)
+	rest := inFolder.without(theirs)
+	sought.add(rest)
+	found, imported := len(theirs)-len(rest), l.imported()
+	guesses := 1 << 24 // some seconds' work; what is not found by then leaves the folder in doubt
+	for _, f := range l.account.Folders {
+		for _, e := range f.Entries {
+			if f.Name == "" || f.Name == l.Name || sought[e.Content] == 0 {
+				continue
+			}
+			cameAs := func(uid mailbox.UID) bool {
+				guesses--
+				return entryAt(imported, uid) == nil && e.Message == mailbox.ImportedID(name, l.last.Validity, uid, e.Content)
+			}
+			moved := cameAs(e.UID) // as after a rename
+			for uid := mailbox.UID(1); !moved && uid < l.last.Next && guesses > 0; uid++ {
+				moved = cameAs(uid)
+			}
+			if moved {
+				found++
+				sought[e.Content]--
+			}
+		}
+	}
+	return l.last.Source != "" && found >= int(l.last.Count)
 }
 
 // prepareToDelete is for a folder that the source doesn't list. It refuses if the source may be from before that was made,
