@@ -9,7 +9,15 @@ import (
 )
 
 func TestFreeKnowsAPortThatIsInUse(t *testing.T) {
-	address, err := Reserve(0)
+	// Reserve knows only of 127.0.0.1, and other tests' clients use ports of other addresses.
+	everywhere, err := net.Listen("tcp", ":0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := errors.Join(stopListening(everywhere.(*net.TCPListener)), everywhere.Close()); err != nil {
+		t.Fatal(err)
+	}
+	address, err := Reserve(everywhere.Addr().(*net.TCPAddr).Port)
 	if err != nil {
 		t.Fatal(err)
 	}
