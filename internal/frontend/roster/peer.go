@@ -43,6 +43,7 @@ type peer struct {
 	next    atomic.Pointer[round]
 	hurry   chan struct{}
 	started chan struct{} // closed once the peer has been heard, or has had its time
+	briefed chan struct{} // the same for mail, whose time is the lease for which a start holds deliveries anyway
 	heardOn atomic.Int64  // the link, by its count, on which the peer last answered a round
 
 	peerTotal atomic.Uint64 // in its last question
@@ -105,6 +106,10 @@ func (r *Roster) Run(ctx context.Context) {
 	defer start()
 	starting := time.AfterFunc(patience, start)
 	defer starting.Stop()
+	brief := sync.OnceFunc(func() { close(r.briefed) })
+	defer brief()
+	briefing := time.AfterFunc(r.status().Lease, brief)
+	defer briefing.Stop()
 	for began, heard := time.Now(), false; ; {
 		this, asked, status := r.next.Swap(newRound()), r.standing(), r.status()
 		r.absence.look(status, heard)
@@ -112,14 +117,15 @@ func (r *Roster) Run(ctx context.Context) {
 		if heard = this.answered(); heard {
 			r.absence.end(status)
 			r.heardOn.Store(status.Links)
+			brief()
 		}
 		r.reportDetails(heard)
 		close(this.done)
 		pause := lookEvery
 		if this.err == nil {
 			start()
-		} else if time.Since(began) < patience {
-			pause /= 25 // logins are waiting for the link
+		} else if time.Since(began) < patience || !closed(r.briefed) {
+			pause /= 25 // logins or mail are waiting for the link
 		}
 		for cause := false; !cause; {
 			select {
