@@ -14,6 +14,8 @@ const (
 	asksPerRoom = 8
 	// lateAfter is longer than a long round trip, or a lost packet's delay, and shorter than the queue of a flow that fills its path.
 	lateAfter = 400 * time.Millisecond
+	// crowdedFor outlasts one wait of a flood that is being slowed. The path clears in that, which is not the flood's end.
+	crowdedFor = 3 * time.Second
 )
 
 // A flow paces a stream of new work by what the peer has read, which waits for no disk. The rest of a burst waits
@@ -26,6 +28,7 @@ type flow struct {
 	readings    []reading // since then
 	timed       reading   // what had been sent when the oldest report that we time was asked for
 	wasLate     time.Time // when such a report last came late, with more waiting to go
+	wasCrowded  time.Time // that, or later; see StillCrowded
 }
 
 type reading struct {
@@ -71,7 +74,19 @@ func (l *Link) Crowded() bool {
 	l.Rounds.mu.Lock()
 	defer l.Rounds.mu.Unlock()
 	f := l.Rounds.flow
-	return f.late() || time.Since(f.wasLate) < flowTime
+	return f.late() || time.Since(f.wasCrowded) < crowdedFor
+}
+
+// StillCrowded is Crowded for a caller that is slowing a flood, which may be the only
+// reason why new work is on time again. So it prolongs that state while bodies wait for room.
+func (l *Link) StillCrowded() bool {
+	full := l.window.waits(Bodies)
+	l.Rounds.mu.Lock()
+	if f := l.Rounds.flow; full && time.Since(f.wasCrowded) < crowdedFor {
+		f.wasCrowded = time.Now()
+	}
+	l.Rounds.mu.Unlock()
+	return l.Crowded()
 }
 
 // peerHasRead takes the peer's count of the stream's bytes, and sends what that makes room for.
@@ -80,7 +95,7 @@ func (s *Stream) peerHasRead(n int64) {
 	defer s.mu.Unlock()
 	f := s.flow
 	if f.late() && len(f.held) > 0 { // with nothing held back it was a pause, which is over
-		f.wasLate = time.Now()
+		f.wasLate, f.wasCrowded = time.Now(), time.Now()
 	}
 	if n > f.read {
 		f.read, f.readings = n, append(f.readings, reading{time.Now(), n})
@@ -89,5 +104,5 @@ func (s *Stream) peerHasRead(n int64) {
 		s.letGo(room, f.held[0])
 		f.held[0] = nil
 	}
-	s.link.window.newWorkWaits.Store(len(f.held) > 0)
+	s.link.window.newWorkWaits.Store(len(f.held) > 0 || time.Since(f.wasLate) < flowTime)
 }

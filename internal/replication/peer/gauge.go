@@ -113,8 +113,12 @@ func (g *gauge) nextPing(flying int64) int64 {
 
 func (g *gauge) stale() bool { return time.Since(g.seenEmpty) > remeasureAfter }
 
-// forget is for when the path has turned out far narrower than it was.
-func (g *gauge) forget() { g.holds, g.rates = firstLimit, [rateMemory]float64{} }
+// forget is for when the path has turned out far narrower than it was. One that is known to be narrow must not get a first window again.
+func (g *gauge) forget() {
+	if min(g.holds, g.byRate()) > firstLimit {
+		g.holds, g.rates = firstLimit, [rateMemory]float64{}
+	}
+}
 
 // remeasure is for when the path has been emptied.
 func (g *gauge) remeasure() {

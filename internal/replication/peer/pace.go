@@ -51,9 +51,9 @@ func (p Pass) spend(s *Stream, n, booked int64) {
 }
 
 // TrySend is Send for new work that could also cross as backlog. It sends
-// nothing if the stream has so much in flight that this would hold up heartbeats.
+// nothing if the stream has so much in flight that this would hold up heartbeats, or if the link is Crowded.
 func (s *Stream) TrySend(parts ...[]byte) bool {
-	if s.check(length(parts)) != nil {
+	if s.check(length(parts)) != nil || s.link.Crowded() {
 		return false
 	}
 	s.mu.Lock()

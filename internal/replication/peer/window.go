@@ -40,7 +40,7 @@ func (p Place) after(q Place) bool { return p.Rank > q.Rank || p.Rank == q.Rank 
 type window struct {
 	ping   func(number int64)
 	routes [paceStream]route
-	// newWorkWaits says that a flow is held back. Bodies then get only what is overdue, or they would take its share of a narrow link.
+	// newWorkWaits says that a flow is held back, or has just filled the path. Bodies then get only what is overdue, or they would take its share of a narrow link.
 	newWorkWaits atomic.Bool
 
 	mu         sync.Mutex
@@ -140,6 +140,12 @@ func (w *window) totals() (sent, flying int64) {
 
 func (w *window) waiting() bool {
 	return slices.ContainsFunc(w.lines[:], func(l line) bool { return len(l.waiting) > 0 })
+}
+
+func (w *window) waits(class Class) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return len(w.lines[class].waiting) > 0
 }
 
 // release admits as many as there is room for.

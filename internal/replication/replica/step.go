@@ -131,7 +131,7 @@ func (a *account) step(work func(*state)) (_ store.Ticket, err error) {
 	})
 	a.steps++
 	a.noteHeadroom()
-	a.flooded.Store(linked && a.Flooded())
+	a.noteFlood(linked)
 	a.timeLag(a.Self.Now)
 	a.setBusy(!a.Idle())
 	return a.ticket, nil

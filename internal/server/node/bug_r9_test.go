@@ -62,14 +62,20 @@ func r9Flood(t *testing.T, home, width, most int, perSecond time.Duration) {
 // An answer is kept back for 2.5 s at most, and in that time this link barely carries one delivery for each connection.
 func TestBugR9AFloodedAccountsReadersDoNotWaitLong(t *testing.T) {
 	skipIfRacing(t)
-	if isolate.KnownBug(t) {
-		return
-	}
 	for _, perSecond := range []time.Duration{20, 400} { // the first is the control
 		for home := range 2 {
 			t.Run(fmt.Sprint(int(perSecond), " a second, home ", home), func(t *testing.T) { r9Flood(t, home, 64<<10, 600, perSecond) })
 		}
 	}
+}
+
+// This link carries far less than that.
+func TestBugR9ReadersDoNotWaitLongThoughAFloodHasMoreConnectionsThanTheLinkCarries(t *testing.T) {
+	skipIfRacing(t)
+	if isolate.KnownBug(t) {
+		return
+	}
+	r9Flood(t, a, 16<<10, 600, 400)
 }
 
 func TestBugR9AFloodThatThePeerHasYetToReadIsSlowed(t *testing.T) {
