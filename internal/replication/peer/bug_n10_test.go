@@ -36,7 +36,7 @@ func TestBugN10ABurstOfSignalsEndsNoLink(t *testing.T) {
 		lives bool
 	}{"notices": {4 << 10, true}, "heartbeats": {20, false}} {
 		t.Run(name, func(t *testing.T) {
-			overStickyLink(t, firstTagged, func(t *testing.T, a, b *Link) {
+			overStickyLink(t, false, func(t *testing.T, a, b *Link) {
 				const while = stickySilence * 3 / 2
 				for _, s := range a.streams[controlStream+1:] {
 					stick(s, 0, while)

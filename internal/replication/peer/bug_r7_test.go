@@ -55,13 +55,14 @@ func (l stickyListener) dial(context.Context, string, string) (net.Conn, error) 
 const stickySilence = 8 * time.Second
 
 // overStickyLink runs a test on the fake clock, with a link that side a has dialled.
-func overStickyLink(t *testing.T, version int64, test func(t *testing.T, a, b *Link)) {
+func overStickyLink(t *testing.T, bTakesDetours bool, test func(t *testing.T, a, b *Link)) {
 	fakeclock.Test(t, func(t *testing.T) {
-		r := &rig{TB: t, versions: [2]versions{spoken, {firstTagged, version}}}
+		r := &rig{TB: t, versions: [2]versions{spoken, spoken}}
 		for side := range r.opts {
 			l := stickyListener{make(chan net.Conn, maxInbound), make(chan struct{})}
 			r.opts[side] = Options{Side: mailbox.Side(side), Keys: keys(testKey), Listener: l, Dial: dialNowhere, Silence: stickySilence}
 		}
+		r.opts[1].NoDetours = !bTakesDetours
 		r.opts[0].Dial = r.opts[1].Listener.(stickyListener).dial
 		r.connector(1)
 		t.Cleanup(func() { time.Sleep(2 * stickySilence) }) // for the connections that are still stuck
@@ -90,7 +91,7 @@ func stick(s *Stream, side int, while time.Duration) {
 
 // Each frame arrives once and in its place, while connections stop and start and both copies race.
 func TestBugR7ConnectionsThatStickLoseAndRepeatNothing(t *testing.T) {
-	overStickyLink(t, Version, func(t *testing.T, a, b *Link) {
+	overStickyLink(t, true, func(t *testing.T, a, b *Link) {
 		ends, links := time.Now().Add(3*stickySilence), [2]*Link{a, b}
 		var all sync.WaitGroup
 		for _, index := range []int{roundsStream, urgentStream, firstBulkStream} {
@@ -129,7 +130,7 @@ func passNoise(t *testing.T, from, to *Stream) {
 }
 
 func TestBugR7AConnectionThatStaysStuckCarriesFramesUntilItEndsTheLink(t *testing.T) {
-	overStickyLink(t, Version, func(t *testing.T, a, b *Link) {
+	overStickyLink(t, true, func(t *testing.T, a, b *Link) {
 		began := time.Now()
 		stick(a.Urgent, 0, stickySilence*3/2)
 		for range 20 { // each is a write that the network doesn't take
@@ -146,7 +147,7 @@ func TestBugR7AConnectionThatStaysStuckCarriesFramesUntilItEndsTheLink(t *testin
 
 // The reader has had its last bytes by the detour, and then takes none for long, as beside a slow disk.
 func TestBackPressureAfterADetourIsNotSilence(t *testing.T) {
-	overStickyLink(t, Version, func(t *testing.T, a, b *Link) {
+	overStickyLink(t, true, func(t *testing.T, a, b *Link) {
 		stick(a.Bulk[0], 0, stickySilence/2)
 		for range 3 {
 			a.Bulk[0].Send([]byte("body"))
@@ -159,13 +160,14 @@ func TestBackPressureAfterADetourIsNotSilence(t *testing.T) {
 	})
 }
 
-func TestAnOlderPeerIsOfferedNoDetour(t *testing.T) {
-	overStickyLink(t, firstWithDetours-1, func(t *testing.T, a, b *Link) {
+func TestAPeerThatTakesNoDetoursIsAskedForNone(t *testing.T) {
+	overStickyLink(t, false, func(t *testing.T, a, b *Link) {
 		began := time.Now()
-		stick(a.Urgent, 0, stickySilence/2)
-		a.Urgent.Send([]byte("late"))
-		if expect(t, b.Urgent, []byte("late")); time.Since(began) < stickySilence/2 {
-			t.Errorf("the frame came after %v", time.Since(began))
+		sent := a.Control.Sent()
+		stick(a.Urgent, 1, stickySilence/2)
+		b.Urgent.Send([]byte("late"))
+		if expect(t, a.Urgent, []byte("late")); time.Since(began) < stickySilence/2 || a.Control.Sent()-sent > 100 {
+			t.Errorf("the frame came after %v, and %d bytes were sent beside the signals", time.Since(began), a.Control.Sent()-sent)
 		}
 	})
 }
@@ -178,7 +180,7 @@ func TestAFalseDetourEndsTheLink(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			overStickyLink(t, Version, func(t *testing.T, a, b *Link) {
+			overStickyLink(t, true, func(t *testing.T, a, b *Link) {
 				a.sendDetour(detour{stretches: []stretch{lie(a)}, answer: true})
 				if frame, err := b.Urgent.Receive(); err == nil {
 					t.Errorf("%q has come", frame)

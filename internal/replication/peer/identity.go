@@ -34,9 +34,6 @@ const FirstWithGlossaries = 12
 // FirstWithDrafts is the version from which a long promotion's entries may cross ahead of its verdict.
 const FirstWithDrafts = 12
 
-// firstWithDetours is the version from which a stuck connection's bytes may cross beside the signals.
-const firstWithDetours = 12
-
 // firstTagged is the version of release 1.0. Those before it had no tags in their messages.
 const firstTagged = 11
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -64,17 +65,19 @@ type Link struct {
 	ctx       context.Context
 	end       context.CancelCauseFunc
 
+	detours        bool // this side takes them
+	askingDetours  sync.Once
 	detourAnswered chan bool // whether with any bytes
 	foundStuck     time.Time // when a stream last was, either way; only the reader of Control uses it
 }
 
 func newLink(conns [streamCount]conn, version int64, opts Options) *Link {
 	l := &Link{Version: version, reportDue: make(chan struct{}, 1), detourAnswered: make(chan bool, 1), began: time.Now(), silence: opts.Silence}
-	detours := version >= firstWithDetours && !opts.NoDetours
+	l.detours = !opts.NoDetours
 	l.window = newWindow(func(number int64) { l.sendNote(note{ping: number}) })
 	l.ctx, l.end = context.WithCancelCause(context.Background())
 	add := func(index int, name string, limit, ahead int) *Stream {
-		if conns[index].socket.buffer(); detours && index != controlStream {
+		if conns[index].socket.buffer(); l.detours && index != controlStream {
 			conns[index].socket.tail.age = l.stuckAfter()
 		}
 		done := make(chan struct{})
@@ -106,8 +109,8 @@ func newLink(conns [streamCount]conn, version int64, opts Options) *Link {
 	go l.Backlog.run()
 	go l.keepPace()
 	go l.watch()
-	if detours {
-		go l.askForDetours()
+	if l.detours {
+		l.sendNote(note{detours: true})
 	}
 	return l
 }

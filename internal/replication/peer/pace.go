@@ -187,6 +187,7 @@ type note struct {
 	ping    int64
 	taken   []int64
 	arrived int64 // when the ping did, in nanoseconds of the link's life
+	detours bool  // it only says that its sender takes those; to an older release it is a ping
 }
 
 // Code implements codec.Record.
@@ -194,6 +195,7 @@ func (n *note) Code(c *codec.Coder) {
 	codec.Int(c, 1, &n.ping)
 	codec.Ints(c, 2, &n.taken)
 	codec.Int(c, 3, &n.arrived)
+	codec.Bool(c, 4, &n.detours)
 }
 
 func (l *Link) report(ping int64) {
@@ -234,6 +236,9 @@ func (l *Link) takeNote(frame []byte) error {
 	switch err := codec.Decode(frame, &n); {
 	case err != nil:
 		return err
+	case n.detours && l.detours:
+		l.askingDetours.Do(func() { go l.askForDetours() })
+		return nil
 	case len(n.taken) == 0:
 		l.report(n.ping)
 		return nil
