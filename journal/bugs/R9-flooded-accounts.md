@@ -11,6 +11,7 @@
 - **Cost:** that wait, in a flooded account only. On a crowded link every delivery's body takes another round trip. A round trip of over 400 ms looks like a full link.
 - **Test:** `TestBugR9...`, the review's among them.
 - **Attack:** beside a slow disk, at 60 deliveries a second, a round trip of 300 ms held every answer for 2.5 s, and each pause of the peer's held them for a second after it. The limit was 250 ms; and now a late report counts afterwards only if new work is held back (`TestBugR9ABusyAccount...`). With 50 a second on each side nothing else changed, nor beside a silent peer. A message's recipients wait together.
+  Random bursts on narrow links found that bodies which had given way could stay on one disk, on an idle link, in 4 runs of 413. The window's alarm had always overflowed until it first admitted something, which now mattered (`TestBugR9BodiesThatHaveGivenWay...`).
 - **Tried:** pacing the link alone, which only moved the queue. Putting changes ahead of bodies without slowing the flood for those, which left a tenth more mail on one disk.
 - **Left:** each connection may still bring a message every 2.5 s, which with 600 of them is more than 16 KB/s carry (`TestBugR9ReadersDoNotWaitLongThough...`, expected to fail).
   Such a link leaves a stale look, a long wait for the reader or for the MTA, or a 451, and each breaks a promise. After an outage it is limit 4.

@@ -232,9 +232,9 @@ func (w *window) lookAgain(ctx context.Context) {
 		_, flying := w.totals()
 		w.ping(w.gauge.nextPing(flying))
 	}
-	wait := time.Until(w.paced) - minSlack/2
-	if wait <= 0 {
-		wait = w.gauge.round()
+	wait := w.gauge.round()
+	if until := time.Until(w.paced); until > minSlack/2 { // subtracting first would overflow while nothing has been paced
+		wait = until - minSlack/2
 	}
 	if w.alarm != nil {
 		w.alarm.Reset(wait)
