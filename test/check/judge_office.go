@@ -61,7 +61,7 @@ func (r *Round) judgeChores(all map[key]*Message, byPlane map[key][]*Message) {
 		for _, mail := range e.Mail {
 			said[mail.Token] = true
 			m, end := all[key{e.Account, plane, mail.Token}], finals[place{e.Account, e.Folder}]
-			if !r.want(m != nil && strings.HasSuffix(mail.Token, e.Text), "D35", e, "%v, for subjects with %q, names %s", e, e.Text, mail.Token) {
+			if !r.want(strings.HasSuffix(mail.Token, e.Text), "D35", e, "%v, for subjects with %q, names %s", e, e.Text, mail.Token) {
 				continue
 			}
 			back := slices.ContainsFunc(m.moves, func(a act) bool { return a.To == e.Folder })
