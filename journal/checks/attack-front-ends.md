@@ -30,6 +30,16 @@ Found [B7](../bugs/B7-mail-text-in-the-log.md), [B8](../bugs/B8-close-of-a-renam
   One ended on an answer that leaves the outcome open, and in five the fake clock stood still on the outbox's lock, which is now a channel.
 - Only read, with nothing found: BDAT, mixed recipients, IDLE and QRESYNC across a failover, public folders, vacation and the relay, the router, the Postfix services, and the keys behind D40.
 
+## Clients that keep caches
+Found [H4](../bugs/H4-cache-that-crossed-while-apart.md), [H5](../bugs/H5-scripts-misread-untidy-mail.md) and [H6](../bugs/H6-a-reset-just-after-a-start.md). None of these drivers was kept.
+- **Eight IMAP sessions at once, and POP3,** on both sides and two accounts that share, on the fake clock. Each kept caches by UIDNEXT, CONDSTORE or QRESYNC from its responses alone, while folders were renamed, deleted and merged, and rights changed.
+  About 1,800 seeds had cuts, resets and crashes, and some of them rot, narrow links, full, slow, old or lost disks, quotas, large commands, or changing scripts with retries and aliases.
+  It checked sequence numbers, each UID's and UIDL's message, counts of copies, that a NO did nothing, that IDLE told all, and every cache against a fresh look.
+  The other seeds that failed and were traced met documented limits: a lost disk undid a deletion, a client had moved a double, or two moves of one message crossed. Three with slow disks stopped the fake clock on a lock.
+- **Against Dovecot:** 900 generated MIME messages, 2,500 random searches and sorts, and some random folder commands. It differed on broken mail, on UTF-7, and in allowing a RENAME onto a name that is only a parent. One nested search differed, and was not traced.
+- **Against Pigeonhole:** 1,500 random scripts, and about 100 untidy headers and bodies. Beside H5, it differs in which folder and field names it takes for a script's fault, and in the flags of a second `keep`.
+- Only read: LMTP's wire protocol, ManageSieve and the relay.
+
 ## Promises D37 to D41
 On real servers, with PROXY headers for clients elsewhere. The tests are in `test/accounts/intruder_test.go`, but for D38 and D39, which were run once by hand on a loaded machine.
 
