@@ -139,6 +139,9 @@ func (c Contents) Claims(address string) bool {
 // BadLines returns those that let nobody in. The caller must not change them.
 func (c Contents) BadLines() []BadLine { return c.lines.bad }
 
+// Renamed reports whether a line has a key that was made for another name.
+func (c Contents) Renamed(key string) bool { return c.lines.renamed[key] }
+
 // All returns the accounts, each with its line.
 func (c Contents) All() iter.Seq2[Record, string] { return c.lines.all }
 

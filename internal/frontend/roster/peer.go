@@ -118,6 +118,7 @@ func (r *Roster) Run(ctx context.Context) {
 			r.absence.end(status)
 			r.heardOn.Store(status.Links)
 			brief()
+			r.claimLateMail()
 		}
 		r.reportDetails(heard)
 		close(this.done)
@@ -143,14 +144,14 @@ func (r *Roster) Run(ctx context.Context) {
 
 // standing is what calls for a round when it changes.
 type standing struct {
-	total  uint64
-	linked bool
-	links  int64
+	total           uint64
+	linked          bool
+	links, lateMail int64
 }
 
 func (r *Roster) standing() standing {
 	s := r.status()
-	return standing{r.review().digests.total(), s.Linked, s.Links}
+	return standing{r.review().digests.total(), s.Linked, s.Links, s.LateMail}
 }
 
 // prompt returns a round that has not begun yet, and will at once.
@@ -258,7 +259,7 @@ func (r *Roster) compare(ctx context.Context) error {
 			differ = append(differ, i)
 		}
 	}
-	heard := news{map[string]listed{}, history{}}
+	heard := news{lines: map[string]listed{}, history: history{}}
 	for some := range slices.Chunk(differ, bucketsPerCall) {
 		a, err := r.ask(ctx, question{Buckets: some})
 		if err != nil {

@@ -84,3 +84,12 @@ func (r *Replica) Status() Status {
 	}
 	return status
 }
+
+// TakeLate returns the accounts that Status.LateMail has counted since the last call.
+func (r *Replica) TakeLate() (accounts []string) {
+	for name := range r.late.Range {
+		r.late.Delete(name)
+		accounts = append(accounts, name.(string))
+	}
+	return accounts
+}

@@ -114,6 +114,7 @@ func (a *account) step(work func(*state)) (_ store.Ticket, err error) {
 		r.counts.revived.Add(1)
 	}
 	if a.LateMail > lateMail {
+		r.late.Store(a.name, nil)
 		r.counts.lateMail.Add(1)
 	}
 	r.noteVacated(a.name, a.Ledger)
