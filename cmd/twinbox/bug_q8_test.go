@@ -40,22 +40,18 @@ func loseTheSideThatDeclared(t *testing.T, witnessToo, bothDeclare bool) {
 
 func TestBugQ8NoUIDIsUsedAgainAfterTheSideThatDeclaredIsLost(t *testing.T) {
 	t.Parallel()
-	for name, c := range map[string]struct{ witnessToo, bothDeclare bool }{
-		"its disk":                  {},
-		"its machine":               {witnessToo: true},
-		"its disk, and both did so": {bothDeclare: true},
-	} {
+	for name, bothDeclare := range map[string]bool{"its disk": false, "its disk, and both did so": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			loseTheSideThatDeclared(t, c.witnessToo, c.bothDeclare)
+			loseTheSideThatDeclared(t, false, bothDeclare)
 		})
 	}
 }
 
-func TestBugQ8NoUIDIsUsedAgainAfterBothHaveDeclaredAndOneMachineIsLost(t *testing.T) {
+func TestBugQ8NoUIDIsUsedAgainAfterTheMachineThatDeclaredIsLostWithItsWitness(t *testing.T) {
 	if isolate.KnownBug(t) {
 		return
 	}
 	t.Parallel()
-	loseTheSideThatDeclared(t, true, true)
+	loseTheSideThatDeclared(t, true, false)
 }

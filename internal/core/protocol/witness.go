@@ -120,15 +120,6 @@ func (d *Disk) SetClear() {
 	}
 }
 
-// leapsBeyond returns how many jumps the disk that d stands in for may have made by itself. Without a witness to say, it may have been told
-// that its peer was gone. But if that peer has been told so in turn, it has shown its new numbers already, and they are to stay.
-func (d *Disk) leapsBeyond(peer *Disk) uint32 {
-	if peer.PeerGone || d.Vouched && d.Witness().Epochs.has(peer.PeerPosition()) {
-		return d.Leaps
-	}
-	return max(d.Leaps, 1)
-}
-
 // harmless reports whether the disk that d stands in for is known to have shown clients nothing beyond
 // what the peer has. A clear witness proves that only if it is not itself old: it must have found
 // the disk old by itself, and have got as far as the peer knows this side to have got.

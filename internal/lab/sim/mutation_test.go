@@ -88,7 +88,7 @@ var mutations = []struct {
 	{"a late disk offering all", judge.Lost, []edit{{"core/merge/rebuild.go", "self.Late != 0 &&", "false &&"}}},
 	{"a kept copy covering earlier disks", judge.Undeleted, []edit{{"core/protocol/gap.go", "!k.Partial && k.covers(d)", "false"}}},
 	{"pinning all that crosses a gap", judge.Undeleted, []edit{{"core/merge/rebuild.go", "|| acrossGap", "|| acrossGap && fact.Delivered"}, {"core/merge/rebuild.go", " || a.Self.Salvaged", ""}}},
-	{"a jump beyond the lost side's own", judge.WrongCache, []edit{{"core/protocol/disk.go", "d.Harmful += lost.leapsBeyond(&left.Disk)", "_, _ = lost, left"}}},
+	{"a jump beyond the lost side's own", judge.WrongCache, []edit{{"core/protocol/disk.go", "d.Harmful += lost.Leaps", "_ = lost"}}},
 	{"one jump for a declared loss", judge.Renumbered, []edit{{"core/protocol/disk.go", "d.Foreseen = d.Harmful", ""}}},
 	{"passing on a replaced machine's mail", judge.Lost, []edit{{"core/merge/inherit.go", "a.recordMessage(m.Message, ch.Creates, ours)", "a.Forget(m)"}}},
 	{"telling a rebuilt side what has been heard", judge.Undeleted, []edit{{"core/merge/inherit.go", "a.log(ledger.Change{Heard: some}, ours)", "_ = some"}}},
