@@ -139,6 +139,6 @@ func (a *Account) Reopen() {
 		a.Unseal()
 		n.Arrival.Vacated = false
 		a.arrive(n)
-		a.restart()
+		a.restartApart(true)
 	}
 }

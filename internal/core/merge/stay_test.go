@@ -211,3 +211,39 @@ func TestBugK5APassCarriesOnlyTheMemosSinceTheLast(t *testing.T) {
 		}
 	}
 }
+
+// Its counter is ahead of the clock, as after a lost disk or for a name's later owner. Either pair may be named as the owner next.
+func TestBugT8TwoPairsThatRenumberAnAccountGiveItOtherUIDValidities(t *testing.T) {
+	reopen, salvage := (*merge.Account).Reopen, (*merge.Account).Salvage
+	for name, c := range map[string]struct{ old, now func(*merge.Account) }{
+		"the old pair is reopened, and the new one has lost both disks": {reopen, salvage},
+		"both have lost both disks":                                     {salvage, salvage},
+		"both are reopened":                                             {reopen, func(a *merge.Account) { a.Seal("later"); a.Reopen() }},
+	} {
+		from, to := emptyAccount(0x1234_5678), emptyAccount(0x8765_4321)
+		takeMail(t, from, 1)
+		to.Vacate()
+		if err := mirror(from, to); err != nil {
+			t.Fatal(err)
+		}
+		from.Seal("the move")
+		c.old(from)
+		c.now(to)
+		if v := from.Folder(mailbox.InboxID).Validity; v == to.Folder(mailbox.InboxID).Validity {
+			t.Errorf("%s: each numbers its own mail under UIDVALIDITY %d", name, v)
+		}
+	}
+}
+
+func TestBugT6ACopyIsNotMirroredIntoFromAPairThatHasLostBothDisksSince(t *testing.T) {
+	from, to := emptyAccount(1), emptyAccount(2)
+	from.Self.Salvaged = true
+	takeMail(t, from, 1)
+	to.Vacate()
+	if err := errors.Join(mirror(from, to), mirror(from, to)); err != nil || from.PredatesSalvageOf(to.Outline().Stay()) {
+		t.Fatalf("a salvage before the move holds it up (%v)", err)
+	}
+	if from.Salvage(); !errors.Is(mirror(from, to), merge.ErrDiverged) {
+		t.Error("the copy is overwritten")
+	}
+}
