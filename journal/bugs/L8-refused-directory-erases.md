@@ -11,4 +11,5 @@
 - **Second attack:** It was still erased if the home side restarted before the pair had linked, or had lost its copy of the share. That file now keeps when it lost each key, and the peer answers by its own record.
 - **Third attack:** It was erased if both sides had lost that file. A copy that begins from nothing now counts every key as live until then. And a time in the file from a clock that had run fast would have begun `keep_removed` anew at every look (`TestBugL8AClockThatRanFast...`).
 - **Fourth attack:** That last repair let a clock that was behind for a moment put the time back to before the removal, for good. A clock that is earlier than the removal now changes nothing (`TestBugL8AClockThatIsBehind...`).
-  A clock between two removals still put back the time that all keys share. It must now be later than every removal (`TestBugL8AClockBetween...`). Nobody else has attacked that.
+  A clock between two removals still put back the time that all keys share. That was refused (`TestBugL8AClockBetween...`).
+- **Fifth attack:** If a fast clock had also seen a removal, the time was then never put back, and every later removal was noted anew without pause, and never due. Only a removal between the clock and that time holds it back now (`TestBugL8ARemovalThatAFastClock...`).

@@ -77,15 +77,15 @@ func (r *Removals) Removed() []auth.Removed {
 		_, live := r.share.WithKey(a.Key)
 		return live
 	})
-	var newest int64
+	var seen []int64
 	for _, a := range removed {
 		if !a.Erased {
-			newest = max(newest, a.Seen)
+			seen = append(seen, a.Seen)
 		}
 	}
 	// A snapshot of the directory brings back a removal that has been undone since. Its keep_removed begins again.
 	for i, a := range removed {
-		if !a.Erased && a.Seen != 0 && r.share.liveSince(a.Key, a.Seen, newest) {
+		if !a.Erased && a.Seen != 0 && r.share.liveSince(a.Key, a.Seen, seen...) {
 			removed[i].Seen = 0
 		}
 	}

@@ -173,9 +173,9 @@ func (s *Share) WithKey(key string) (Account, bool) {
 	return a, found && a.Key() == key
 }
 
-// liveSince reports whether a key that the share no longer has may have been in it after t. newest is when the latest of all removals was seen.
-func (s *Share) liveSince(key string, t, newest int64) bool {
-	return s.copy.lostSince(key, t, newest) || s.copy.lostSince(anyKey, t, newest)
+// liveSince reports whether a key that the share no longer has may have been in it after t. removals says when each was seen.
+func (s *Share) liveSince(key string, t int64, removals ...int64) bool {
+	return s.copy.lostSince(key, t, removals) || s.copy.lostSince(anyKey, t, removals)
 }
 
 // Claims implements auth.Claimer. Another pair's account is known only to the directory,

@@ -49,3 +49,20 @@ func TestBugL8AClockBetweenTwoRemovalsForgetsNoLiveAccount(t *testing.T) {
 		}
 	}
 }
+
+// The copy began, and Bob's removal was seen, while the clock was a year ahead. Ann's was seen after it had been put right.
+func TestBugL8ARemovalThatAFastClockSawHasNoOtherBeginAgainForEver(t *testing.T) {
+	s := new(Client).Share("p", "", slog.New(slog.DiscardHandler))
+	s.copy.revision, s.copy.lost = 1, map[string]int64{anyKey: time.Now().AddDate(1, 0, 0).UnixNano()}
+	r := s.Removals()
+	look := func() int64 {
+		r.decoded.Store(&removalLists{removed: []auth.Removed{
+			{Key: "ann", Notes: auth.Notes{Seen: time.Now().UnixNano()}},
+			{Key: "bob", Notes: auth.Notes{Seen: time.Now().AddDate(1, 0, 1).UnixNano()}},
+		}})
+		return r.Removed()[0].Seen
+	}
+	if look(); look() == 0 {
+		t.Error("Ann's removal is noted anew at each look, and is never due")
+	}
+}
