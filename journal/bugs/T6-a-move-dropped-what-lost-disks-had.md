@@ -6,6 +6,7 @@
   If it was the old pair, in `copying`, the new one's complete copy was overwritten with the backup, or dropped by a cancel.
 - **Cause:** a move took for granted that the owner has all that it once had.
 - **Fix:** an outline says whether its pair has ever met with no sound disk, which gives INBOX a new UIDVALIDITY. A copy with another one is then neither mirrored into nor dropped.
+  The same holds if the new pair shows no trace of the move, as after a rollback of both its machines.
   The move waits, and says to restore the account from a backup of that copy.
 - **Cost:** such a move needs `--discard`. So does one from a pair that once lost both disks, if an import or `--reopen` changes INBOX's UIDVALIDITY half way. A new field in the calls of a move; an earlier build doesn't send it.
-- **Test:** `TestBugT6...` (`moves`), which also follows the advice.
+- **Test:** `TestBugT6...` (`moves`, which also follows the advice, and `merge`).

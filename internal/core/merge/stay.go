@@ -64,7 +64,8 @@ type Stay struct {
 	Since mailbox.Stamp
 	// LateMail is when a disk that had turned up last brought mail, or 0. A move copies it.
 	LateMail mailbox.Stamp
-	// Salvaged is INBOX's UIDVALIDITY if the pair has ever lost both disks, which changes that. Otherwise it is 0.
+	// Salvaged is INBOX's UIDVALIDITY if the pair has ever lost both disks, which changes that, or if no move has
+	// ever come there, as after both machines were rolled back unseen. Otherwise it is 0.
 	Salvaged uint32
 }
 
@@ -76,7 +77,7 @@ func (p *Parcel) Stay() (s Stay) {
 		}
 	}
 	for _, f := range p.Folders {
-		if f.ID == mailbox.InboxID && p.Salvaged {
+		if f.ID == mailbox.InboxID && (p.Salvaged || s.Since == 0) {
 			s.Salvaged = f.Validity
 		}
 	}

@@ -247,3 +247,10 @@ func TestBugT6ACopyIsNotMirroredIntoFromAPairThatHasLostBothDisksSince(t *testin
 		t.Error("the copy is overwritten")
 	}
 }
+
+func TestBugT6ANewPairThatWasRolledBackUnseenDoesNotPassForHavingTheAccount(t *testing.T) {
+	from, rolledBack := emptyAccount(1), &merge.Account{Ledger: ledger.Open(new(memkv.KV), 6000)}
+	if takeMail(t, from, 1); !from.PredatesSalvageOf(rolledBack.Outline().Stay()) {
+		t.Error("the old pair would drop the only copy")
+	}
+}
