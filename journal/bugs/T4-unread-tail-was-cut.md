@@ -7,4 +7,4 @@
 - **Fix:** the marks are read first. A missing file keeps its mark, until every body in use has a sound copy. One that has come back is read after the next start.
 - **Cost:** none.
 - **Test:** `TestBugT4...` (`body`), one for each.
-- **Attack:** a file that was taken away just as its scan began passed for empty and read, lost its mark, and was cut once it was back. The scan now notes the size first. By reading, a mark that stays holds back only its own file.
+- **Attack:** a file that was taken away just as its scan began passed for empty and read, lost its mark, and was cut once it was back. The scan now notes the size first. By reading, a mark that stays holds back only its own file. The last repair held in 200 [random stories](../checks/attack-fleet.md).

@@ -52,4 +52,4 @@ After each round it compared every message, flag, agreed UID and UIDVALIDITY on 
 exported. Such a move waits for `--discard`, as [grow.md](../../docs/runbook/grow.md#a-move-that-waits) says, and the test gave it.
 
 Once, a rebuild brought a seal back in mid-copy, and the move said that the pair had given the account away. Its next step is to lift such a seal.
-Not tried: both disks of one pair, a restored directory together with a lost disk, and accounts that share folders.
+Both disks of one pair, a restored directory together with a lost disk, and accounts that share folders were [tried later](attack-fleet.md).

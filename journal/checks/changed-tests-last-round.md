@@ -135,3 +135,7 @@ It is still excused if the tombstone was sent and may not have arrived, as the j
 - The simulator's judge: stricter, as `mayBeDeleted` needs a deletion, which was the whole excuse before. Every tombstone that is sent or inherited is noted. The seeds were not run again.
 - `TestBugR9AFloodIsNotSlowedBesideASlowDisk`: stricter. The flood, the limit and the bodies' delay are the same, and the witness is late too.
 - The three tests of `node` were repeated on a loaded machine, and none failed.
+
+## Since 2fa5c33
+- `directory/share_test.go`, as changed in 2fa5c33 itself: as strict. Its two older tests have the same times and demands, and pass their one removal as the newest, as the server would. The third only adds.
+- `cmd/twinbox/console_test.go`, as changed in 3bb6e08: as strict. Only the clean-up changed, which asserted nothing before either. The interrupt now comes from the test's context, ahead of the wait.
