@@ -189,6 +189,11 @@ func (c *Client) Update(ctx context.Context, name string, change func(*Account) 
 		if err != nil {
 			return a, err
 		}
+		if lapsed, err := c.DiscardHasLapsed(ctx, a); err != nil {
+			return a, err
+		} else if lapsed {
+			a.Move.Discard = false
+		}
 		owner := a.Pair
 		if err := change(&a); err != nil {
 			return a, err

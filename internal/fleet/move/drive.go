@@ -1,6 +1,7 @@
 package move
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -250,6 +251,9 @@ func (t trip) moved() bool { return t.Account.Pair == t.Move.To }
 // vacate empties the pair that is not the owner. It asks the owner first: a directory
 // that is put back to an earlier time would have us throw away the wrong copy.
 func (t trip) vacate(ctx context.Context) error {
+	if lapsed, err := t.Directory.DiscardHasLapsed(ctx, t.Account); err != nil || lapsed {
+		return cmp.Or(err, errLapsed) // the report of that is a change
+	}
 	owner, other := t.from[0], t.to[0]
 	if t.moved() {
 		owner, other = other, owner
