@@ -30,4 +30,4 @@ Seeds 701 to 704 held: 661 moves and 126 faults, among them empty disks in 702 a
 | Q5 | A frozen partner, with all four servers down. | **Broke.** Fixed. |
 | L8 | A removal that a fast clock had seen. | **Broke.** Fixed. |
 
-Not tried: three pairs, a side on 101206c, load during the loss of a pair, and the joining of a pair ([F2](../bugs/F2-keys-after-joining-a-fleet.md)) under etcd's roles.
+Not tried: three pairs, a side on 101206c, and load during the loss of a pair.

@@ -2,7 +2,9 @@ package fleet_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -14,14 +16,8 @@ import (
 	"twinbox.dev/twinbox/internal/lab/watch"
 )
 
-// joinBesideBob has a lone pair that has removed its Bob join, with no history, a fleet whose own Bob is on the i'th pair.
-func joinBesideBob(t *testing.T, i int, erased bool) (f *fleet.Fleet, run func(line string)) {
-	f = must.Get(fleet.New(t.Context(), fleet.Options{Pairs: 2, Options: pairtest.WithDefaults(t, pair.Options{Users: 1})}))(t)
-	t.Cleanup(f.Close)
-	p := f.Pairs[0]
-	for _, s := range p.Servers() {
-		must.Succeed(t, s.Configure(""))
-	}
+// removeBob runs a lone pair until it has removed Bob, who had mail, a right and a membership.
+func removeBob(t *testing.T, p *pair.Pair, erased bool) {
 	must.Succeed(t, os.WriteFile(p.Accounts, []byte("ann@x:{PLAIN}ann\n"), 0o600))
 	pairtest.Link(t, p)
 	lone := func(input, line string) {
@@ -38,6 +34,17 @@ func joinBesideBob(t *testing.T, i int, erased bool) (f *fleet.Fleet, run func(l
 		lone("", "account erase bob@x")
 	}
 	must.Succeed(t, errors.Join(watch.AwaitSafe(t.Context(), p.A.Admin), p.Stop()))
+}
+
+// joinBesideBob has a lone pair that has removed its Bob join, with no history, a fleet whose own Bob is on the i'th pair.
+func joinBesideBob(t *testing.T, i int, erased bool) (f *fleet.Fleet, run func(line string)) {
+	f = must.Get(fleet.New(t.Context(), fleet.Options{Pairs: 2, Options: pairtest.WithDefaults(t, pair.Options{Users: 1})}))(t)
+	t.Cleanup(f.Close)
+	p := f.Pairs[0]
+	for _, s := range p.Servers() {
+		must.Succeed(t, s.Configure(""))
+	}
+	removeBob(t, p, erased)
 	for _, s := range p.Servers() {
 		must.Succeed(t, errors.Join(s.Snapshot("lone"), s.Configure(f.Config(0))))
 	}
@@ -100,4 +107,34 @@ func TestBugF2AnAccountOfTheFleetGetsNoMailOfOneThatAJoiningPairHadOnlyRemoved(t
 	run("account move --reopen bob@x p0000")
 	must.Succeed(t, errors.Join(p.Stop(), os.Remove(p.A.Witness+".share"), p.Start(t.Context())))
 	must.Eventually(t, func() error { return holds(p.A, "bob@x", "other", 1) })
+}
+
+// With the guide's roles a pair can write no account.
+func TestBugF2AJoiningPairThatMayNotEndAMembershipWaitsForTheOperator(t *testing.T) {
+	t.Parallel()
+	g := startGuarded(t, "root", "router", "clerk", "p17")
+	root := g.client("root")
+	for _, line := range regexp.MustCompile(`(?m)^etcdctl .*`).FindAllString(string(must.Get(os.ReadFile("../../docs/fleet.md"))(t)), -1) {
+		g.etcdctl(root, line)
+	}
+	p := pairtest.New(t, pair.Options{})
+	removeBob(t, p, true)
+	g.asRoot("", "pair", "add", "p17", "127.0.0.1", "127.0.0.1")
+	g.asRoot("", "pair", "add", "p18", "127.0.0.2", "127.0.0.2")
+	g.asRoot("bob@x:{PLAIN}other::::::pair=p18\nann@x:{PLAIN}ann::::::pair=p17\npayroll@x:::::::pair=p17 members=bob@x,ann@x\n", "account", "import", "-")
+	g.asRoot("", "account", "rename", "bob@x", "rob@x")
+	for _, s := range p.Servers() {
+		must.Succeed(t, s.Configure(fmt.Sprintf("accounts = ''\npair = 'p17'\ndirectory = {endpoints = [%q], ca_file = %q, cert_file = %q, key_file = %[3]q}",
+			g.endpoint, g.file("ca"), g.file("p17"))))
+	}
+	must.Succeed(t, p.Start(t.Context()))
+	must.Await(t, "the advice", func() bool {
+		log, _ := os.ReadFile(p.A.LogFile) // it is read again
+		return strings.Contains(string(log), "--remove-member")
+	})
+	if f2Ask(p.A, "payroll@x*rob@x", "other", "EXAMINE INBOX") == nil {
+		t.Error("the fleet's Bob opens a mailbox that only the erased one was a member of")
+	}
+	g.asRoot("", "account", "set", "payroll@x", "--remove-member", "rob@x")
+	must.Eventually(t, func() error { return f2Ask(p.A, "payroll@x*ann@x", "ann", "EXAMINE INBOX") })
 }
