@@ -12,7 +12,11 @@ Deleted mail could return only from a backup of a pair that had lost both disks.
 [T6](../bugs/T6-a-move-dropped-what-lost-disks-had.md), [T7](../bugs/T7-a-restored-directory-hid-an-account.md) and [T8](../bugs/T8-two-pairs-one-uidvalidity.md) were found while it was written, and fixed first.
 Seeds 1 to 4 ran on a first version, and three stopped at its own slips: it did not wait for the servers to follow a restore, and took a better backup's mail for revived.
 Then seeds 1, 2, 5, 6, 7 and 12 passed (304 rounds), and 11 found [T9](../bugs/T9-a-restored-directory-repeated-a-discard.md).
+With that fixed, 14 passed, and 15 found [T10](../bugs/T10-an-unfinished-copy-was-served.md). The other two failed for these reasons, which stand:
+- In 11 the driver gave `--assume` to the pair with the copy of a failed freeze, and UIDNEXT went back. That is the operator's word, or T10's remainder.
+- In 13 `restore account` had brought mail back under new identities, and a backup with the originals was then put in as a better disk. Two messages were there twice. One that the better disk knew to be deleted went.
 
+Besides:
 - An account never came back on two pairs. One that a restored pair takes for given away is on none until `--reopen`, and status says so.
 - After `--reopen` or `--assume` of the other pair, a UIDVALIDITY can be lower than one that clients have seen.
 - A restored pair keeps its copy of an account that has left since, and an erasure doesn't reach that. [restore.md](../../docs/runbook/restore.md#a-whole-server) now says so.

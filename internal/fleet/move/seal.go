@@ -33,6 +33,19 @@ func (t trip) seal(ctx context.Context, outlines []*merge.Parcel) error {
 	})
 }
 
+// unfinished stands in the new pair's seal where the old pair's has its freeze. The directory never lifts it.
+const unfinished = "unfinished copy"
+
+// sealUnlessLast follows each pass on the new pair. A directory that is put back to an earlier stay
+// there would have it serve a copy that lacks what clients have done since the pass.
+func sealUnlessLast(a *merge.Account, m *directory.Move) {
+	if m.Phase == directory.Frozen {
+		a.OutrankSeals()
+	} else {
+		a.Seal(unfinished)
+	}
+}
+
 func allKnowSeals(outlines []*merge.Parcel) bool {
 	return !slices.ContainsFunc(outlines, func(p *merge.Parcel) bool { return !p.KnowsSeals })
 }

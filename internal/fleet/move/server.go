@@ -219,13 +219,17 @@ func (s *Server) serveMirror(ctx context.Context, r transfer.Reader, _ *transfer
 	if parcel == nil {
 		return errors.New("the call has no parcel")
 	}
-	return s.overwrite(ctx, c, func(a *merge.Account, _ *directory.Move) error {
+	return s.overwrite(ctx, c, func(a *merge.Account, m *directory.Move) error {
 		for _, f := range parcel.Folders {
 			if bodies.Cover(a, f.Entries) != nil {
 				return merge.ErrDiverged
 			}
 		}
-		return a.Mirror(parcel)
+		if err := a.Mirror(parcel); err != nil {
+			return err
+		}
+		sealUnlessLast(a, m)
+		return nil
 	})
 }
 
