@@ -16,5 +16,9 @@
   A second attack broke three more. A busy follower's acknowledgement overtook its rescue, and the leader let go of the move: the rescue now goes first, whatever the window (`TestBugK2ARescueBehindAFullWindow...` in `protocol`). That can send more than a window at once.
   A late disk's deletion spared the rescued copy if it had moved the message again first, as to Trash. And it took a rescued double, if it only retold the drop (`TestBugK2ALateDeletion...`, `TestBugK2ALateTombstone...` in `merge`).
   When a replaced machine took the rescued copy, that deletion crossed ahead of the copy that it had made first. It is fixed with [U10](U10-deletion-overtakes-copy.md)'s variant.
-- **Left:** if the deleting side had collected the body before the move crossed, the mover's disk has the only one. Lost for good in the next round trips, it takes the message with it, as it would have a moment earlier. The pair names it as lost, and a late disk or machine brings it back (`TestBugK2AMoveThatHasCrossedOutlastsItsDiskThough...`, expected to fail).
-- **Tried:** keeping deleted bodies until the sides have met, by pausing collection while they are apart and there is room. That cured it, but a side that is alone then frees no space, and three tests that require it failed, S12's among them. It was taken out.
+  A third found that both sides said "caught up" a round trip before a rescued message's body had crossed. That body now counts as backlog, though it is still pulled first (`TestBugK2AMoveWhoseBody...` in `node`).
+- **Left:** if the deleting side had collected the body before the move crossed, the mover's disk has the only one. Lost for good in the next round trips, it takes the message with it. The pair names it as lost, and a late disk or machine brings it back (`TestBugK2AMoveThatHasCrossedOutlastsItsDiskThough...`, expected to fail).
+  **No rule can save it.** A side that is alone can't tell whether its peer has moved a message, and must give back the space of deleted mail (D3, D30). From then until the body has crossed again, the bytes are on one disk.
+  That is the first limit: "changes made while apart, until they have crossed, bodies too". A moment earlier the move would be undone, and the deletion would take the message with no word. Status counts it as on one disk throughout.
+- **Tried:** keeping deleted bodies while apart and there is room. That cured it on a disk with room, but three tests failed that want a lone side's space back within a minute, S12's and this bug's own among them. So no delay that is worth having passes them.
+  Not built: holding the move back until its body is here. That would pass the test, and lose the same mail without naming it.

@@ -261,3 +261,32 @@ func TestBugK2AMoveThatHasCrossedOutlastsItsDiskThoughTheBodyWasCollected(t *tes
 		}
 	})
 }
+
+// From the move until the other disk has the body again, the status counts something as on one disk, and neither side says that it has caught up.
+func TestBugK2AMoveWhoseBodyThePeerHasCollectedCountsAsOnOneDisk(t *testing.T) {
+	t.Parallel()
+	for mover := range 2 {
+		story(t, func(r *rig) {
+			deleter := 1 - mover
+			r.pair()
+			r.must(r.send(a, "u0", "saved", 100<<10))
+			r.settle()
+			r.part()
+			k2Move(r, mover, mailbox.Inbox, "Sent", "saved")
+			k2Move(r, deleter, mailbox.Inbox, "", "saved")
+			r.awaitSpace(deleter)
+			r.wire.setRoundTrip(100 * time.Millisecond)
+			r.wire.repair()
+			r.await("the body", func() bool {
+				from, to := r.sides[mover].Status(), r.sides[deleter].Status()
+				if r.sides[deleter].Status().Bodies.Bytes > 20<<10 {
+					return true
+				}
+				if from.CaughtUp || to.CaughtUp || from.Backlog.Changes+from.Backlog.Messages+to.Backlog.Changes == 0 {
+					r.t.Fatalf("one disk has the only body, and the sides say:\n%+v\n%+v", from, to)
+				}
+				return false
+			})
+		})
+	}
+}
