@@ -17,6 +17,7 @@
   A late disk's deletion spared the rescued copy if it had moved the message again first, as to Trash. And it took a rescued double, if it only retold the drop (`TestBugK2ALateDeletion...`, `TestBugK2ALateTombstone...` in `merge`).
   When a replaced machine took the rescued copy, that deletion crossed ahead of the copy that it had made first. It is fixed with [U10](U10-deletion-overtakes-copy.md)'s variant.
   A third found that both sides said "caught up" a round trip before a rescued message's body had crossed. That body now counts as backlog, though it is still pulled first (`TestBugK2AMoveWhoseBody...` in `node`).
+  And a deletion that [N6](N6-copies-of-copies.md) had logged again got no mark if the lost disk had confirmed its first line, which is left out (`TestBugK2AMoveRescuesFromADeletionThat...` in `merge`).
 - **Left:** if the deleting side had collected the body before the move crossed, the mover's disk has the only one. Lost for good in the next round trips, it takes the message with it. The pair names it as lost, and a late disk or machine brings it back (`TestBugK2AMoveThatHasCrossedOutlastsItsDiskThough...`, expected to fail).
   **No rule can save it.** A side that is alone can't tell whether its peer has moved a message, and must give back the space of deleted mail (D3, D30). From then until the body has crossed again, the bytes are on one disk.
   That is the first limit: "changes made while apart, until they have crossed, bodies too". A moment earlier the move would be undone, and the deletion would take the message with no word. Status counts it as on one disk throughout.

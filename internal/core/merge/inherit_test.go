@@ -118,6 +118,29 @@ func TestBugK2AMoveThatCrossedBeforeItsDiskWasLostForGoodStillRescues(t *testing
 	}
 }
 
+// The deletion waits behind a copy of its copy. The mover's disk confirms its first line, which was left out, and turns up after the rebuild.
+func TestBugK2AMoveRescuesFromADeletionThatWasLoggedAgain(t *testing.T) {
+	id := mailbox.ID{1}
+	a, b := movedApart(t, id, 0)
+	r := race{t, a, b}
+	for _, hop := range [][2]string{{mailbox.Inbox, "Trash"}, {"Trash", "Junk"}} {
+		ref, uids := r.sole(hop[0])
+		_, _, err := a.Copy(ref, uids, hop[1], mailbox.Quota{})
+		r.must(err)
+		r.must(a.Remove(ref, uids))
+	}
+	for !b.Omitted(id) {
+		changes, through := a.Outbox(a.Stored, 1)
+		b.Merge(changes)
+		a.Confirm(through)
+	}
+	a.Resupply(new(merge.Offering), 1000)
+	changes, _ := b.Outbox(b.Stored, 1000)
+	if a.MergeLate(changes); a.Survivor(id) == nil {
+		t.Error("the moved message is gone")
+	}
+}
+
 // The mover went on to delete the message. Its disk says so before the rebuild, or long after.
 func TestBugK2AMoveThatWasFollowedByADeletionRevivesNothing(t *testing.T) {
 	for _, late := range []bool{false, true} {

@@ -89,6 +89,12 @@ func (a *Account) deleteAgain(m *ledger.Message) {
 	a.NoteDeletion(a.recordMessage(m.Message, false, ours))
 }
 
+// crossesAt reports whether a line is the one at which a deletion of ours crosses. The peer may have confirmed the earlier ones without it.
+func (a *Account) crossesAt(line *ledger.Change) bool {
+	m := a.Message(line.Message)
+	return m != nil && m.DeletionAt == line.Seq
+}
+
 // overtakesChain reports whether a tombstone is due to cross ahead of a copy that may no longer list it among its originals.
 func (a *Account) overtakesChain(line *ledger.Change, m *ledger.Message) bool {
 	return m.NeverSent && line.Seq == m.DeletionAt && line.Seq < a.LongChain
