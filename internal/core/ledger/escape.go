@@ -12,12 +12,15 @@ import (
 type Escape struct {
 	mailbox.Message
 	Held bool // its body was still here
+	// LastCopy says that it was no move that took it out of reach: it is a double, and the peer has deleted the copy that it was dropped for.
+	LastCopy bool
 }
 
 // Code implements codec.Record.
 func (e *Escape) Code(c *codec.Coder) {
 	codec.Nested(c, 1, &e.Message)
 	codec.Bool(c, 2, &e.Held)
+	codec.Bool(c, 48, &e.LastCopy)
 }
 
 // escapeOwner is the identity under which an escape holds its body. It is neither the message's, nor that of its doubted fact.

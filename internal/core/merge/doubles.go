@@ -15,7 +15,8 @@ import (
 //
 // Each side drops the double as soon as it has both. One that showed both would invite its user to delete the copy that the peer keeps.
 // If that copy has been deleted already, only the side that filed the double drops it: the deletion has then crossed in its turn.
-// A drop that crosses the other copy's deletion would leave none, so the double is then rescued.
+// A drop that crosses the other copy's deletion would leave none, so the double is then rescued. That is for the side that
+// gets the drop to do, or for the one that made it if the other's disk is lost first.
 // Two copies can't each be dropped for the other: the one that is kept has the delivery's own identity, or the lower folder's.
 
 // dropDoublesIn is for a folder that a twin has been poured into, or that has got its own mail back.
@@ -100,6 +101,7 @@ func (a *Account) dropDouble(double, kept *ledger.Message) {
 	tombstone := double.Tombstone()
 	if !kept.Gone {
 		tombstone.DroppedFor = kept.ID
+		a.NoteDoubles(kept, append(slices.Clip(kept.Doubles), double.Message))
 		flagged := kept.Message
 		flagged.Flags = slices.DeleteFunc(slices.Clone(double.Flags), func(f mailbox.Flag) bool { return f.Name == mailbox.Deleted })
 		if merged, changed := mergeMessage(kept.Message, flagged); changed {
@@ -119,8 +121,46 @@ func (a *Account) isLastCopy(double mailbox.Message, droppedFor mailbox.ID) bool
 	if kept == nil || !kept.Gone {
 		return false
 	}
-	// If both are as they were filed, in one folder and within the retry window, we never showed both. The double came after the deletion, as any retry may.
+	return a.mayShowBoth(double, kept, &kept.Message)
+}
+
+// mayShowBoth reports whether the side that made kept's tombstone can have shown a double beside it. If both are as they were filed,
+// in one folder and within the retry window, it never did. The double then came after the deletion, as any retry may.
+func (a *Account) mayShowBoth(double mailbox.Message, kept *ledger.Message, tombstone *mailbox.Message) bool {
 	id := cmp.Or(kept.Repeats, kept.ID)
-	return !asFiled(kept) || !asFiled(&ledger.Message{Message: double}) || a.Delivered(id) != kept ||
-		a.Delivered(id.CopiedTo(kept.Folder)) != a.Message(double.ID)
+	return !asFiled(&ledger.Message{Message: *tombstone}) || !asFiled(&ledger.Message{Message: double}) || a.Delivered(id) != kept ||
+		a.Delivered(id.CopiedTo(tombstone.Folder)) != a.Message(double.ID)
+}
+
+// spareDoubles comes before a tombstone of the peer's is merged. It keeps what it takes to rescue a double that we have dropped
+// for that message, as the peer's user may have kept that one, and the peer's disk may be lost before it has stored the drop.
+// It returns those for which that has happened already.
+func (a *Account) spareDoubles(tombstone *mailbox.Message, late bool) (due []mailbox.Message) {
+	m := a.Message(tombstone.ID)
+	if m == nil {
+		return nil
+	}
+	if m.Gone { // if it is such a double, nobody has kept it
+		if m.Escape != nil && m.Escape.LastCopy {
+			a.DropEscape(m)
+		}
+		if m.DroppedFor != (mailbox.ID{}) && a.Message(m.DroppedFor) != nil {
+			kept := a.Message(m.DroppedFor)
+			a.NoteDoubles(kept, slices.DeleteFunc(kept.Doubles, func(double mailbox.Message) bool { return double.ID == m.ID }))
+		}
+		return nil
+	}
+	for _, fact := range m.Doubles {
+		double := a.Message(fact.ID)
+		if double == nil || !double.Gone || double.Escape != nil || a.Message(fact.ID.Rescued()) != nil || !a.mayShowBoth(fact, m, tombstone) {
+			continue
+		}
+		fact.Flags = withoutDeleted(fact.Flags)
+		if late && double.Unheard != 0 && !a.OwesResupply() {
+			due = append(due, fact)
+		} else {
+			a.NoteEscape(double, ledger.Escape{Message: fact, Held: a.holds(fact.Content), LastCopy: true})
+		}
+	}
+	return due
 }

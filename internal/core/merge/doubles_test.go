@@ -332,3 +332,35 @@ func TestBugE3ADoubleThatStayedForALostCopyOutlastsIt(t *testing.T) {
 		r.endsWithCopies(1)
 	})
 }
+
+// Side b has dropped the double. Side a, which has moved the other copy, shows both, and its user deletes that one, or both.
+// Its disk is lost before it has stored the drop, and its deletions cross before the rebuild or after it.
+func TestBugE9ADropThatALostDiskNeverStoredSparesTheLastCopy(t *testing.T) {
+	for _, c := range []struct {
+		late    bool
+		deleted []int // 0 is the copy that b keeps, and 1 the double
+	}{{false, []int{0}}, {true, []int{0}}, {false, []int{0, 1}}, {false, []int{1, 0}}, {true, []int{0, 1}}, {true, []int{1, 0}}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			eachDouble(t, func(r race, folder string) {
+				doubles, _ := r.b.Outbox(0, math.MaxInt)
+				handOver(r.a, r.b)
+				r.b.Tree()
+				r.moveAll(r.a, folder, "Sent")
+				r.a.Merge(doubles)
+				for _, which := range c.deleted {
+					r.must(r.a.Remove(r.sole([]string{"Sent", folder}[which])))
+				}
+				if !c.late {
+					handOver(r.a, r.b)
+				}
+				r.b.Resupply(new(merge.Offering), math.MaxInt)
+				if changes, _ := r.a.Outbox(r.a.Stored, math.MaxInt); c.late {
+					r.b.MergeLate(changes)
+				}
+				if want := int64(2 - len(c.deleted)); r.b.Messages != want {
+					r.Errorf("the pair has %d copies, want %d", r.b.Messages, want)
+				}
+			})
+		})
+	}
+}

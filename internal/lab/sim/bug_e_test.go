@@ -25,3 +25,6 @@ func TestBugE4AMoveKeepsItsUIDValiditiesThroughACrash(t *testing.T) { playSeed(t
 
 // The drop is on a lost disk, and its successor's client deletes the other copy before that turns up.
 func TestBugE3ALateDropSparesTheLastCopy(t *testing.T) { playSeed(t, 510196150) }
+
+// The side that was to get the drop, and rescue the double, loses its disk once its deletion of the other copy has crossed.
+func TestBugE9ADropThatALostDiskNeverStoredSparesTheLastCopy(t *testing.T) { playSeed(t, 720039955) }
