@@ -10,16 +10,38 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/storage/store"
 )
 
+func failingLateInOpen(fs vfs.FS) vfs.FS {
+	return errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSync && strings.HasSuffix(op.Path, ".dbtmp") {
+			return errorfs.ErrInjected
+		}
+		return nil
+	}))
+}
+
+// A backup does that inside the running server.
+func TestBugJ8ACheckpointThatCannotBeAmendedIsAPlainError(t *testing.T) {
+	fs := vfs.NewMem()
+	s := must.Get(store.Open(store.Options{FS: fs, Dir: "/data", Witness: "/state/witness", Log: slog.New(slog.DiscardHandler)}))(t)
+	defer s.Close()
+	for i := range 20 {
+		account := s.Account("u")
+		account.Set([]byte("fact"), []byte{byte(i)})
+		must.Get(account.Commit())(t)
+		must.Succeed(t, s.DB().DeleteRange([]byte("\xff1"), []byte("\xff2"), pebble.Sync)) // Pebble collects statistics on a table with deletions
+		if _, err := store.AmendCheckpoint(failingLateInOpen(fs), must.Get(s.Checkpoint())(t)); err == nil {
+			t.Fatal("the checkpoint has opened")
+		}
+	}
+	time.Sleep(200 * time.Millisecond) // for the panic
+}
+
 // The flush of the replayed log starts a compaction, which Pebble doesn't wait for if its Open then fails.
 func TestBugJ8ASyncThatFailsAtAStartIsAPlainError(t *testing.T) {
-	if isolate.KnownBug(t) {
-		return
-	}
 	options := func(fs vfs.FS) store.Options {
 		return store.Options{FS: fs, Dir: "/data", Witness: "/state/witness", Log: slog.New(slog.DiscardHandler)}
 	}
@@ -35,12 +57,7 @@ func TestBugJ8ASyncThatFailsAtAStartIsAPlainError(t *testing.T) {
 		}
 		crashed := fs.CrashClone(vfs.CrashCloneCfg{})
 		must.Succeed(t, s.Close())
-		_, err := store.Open(options(errorfs.Wrap(crashed, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if op.Kind == errorfs.OpFileSync && strings.HasSuffix(op.Path, ".dbtmp") {
-				return errorfs.ErrInjected
-			}
-			return nil
-		}))))
+		_, err := store.Open(options(failingLateInOpen(crashed)))
 		if err == nil {
 			t.Fatal("the store has opened")
 		}
