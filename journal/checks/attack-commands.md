@@ -88,3 +88,13 @@ By somebody who wrote none of them. Each page has what broke: [M1](../bugs/M1-cl
 - A server whose disk was really full and whose log was blocked: `restore account` and `backup` failed, and status was critical. With room it recovered by itself, the restore was whole, and `verify` said OK.
 
 **Not tried:** autoexpunge after a move or an import (by reading, their mail gets new dates, which the record treats as any), and real processes with wrong clocks.
+
+## Imports against a model
+A scripted source changed at random, also in mid-run: new mail, flags, expunges, moves, copies, renames, new UIDVALIDITYs, and swaps with an earlier state. It hung up at random, and a user worked on the pair meanwhile.
+Some 2,900 accounts had eight to ten runs each, most with batches of two messages. The driver is not in the tree.
+
+**Broke, and is fixed:** [L1](../bugs/L1-source-behind.md) (old-dated mail under a reused UID), L11 (deleted mail came back) and [J13](../bugs/J13-a-broken-connection-asked-for-replace.md).
+A round trip of odd mail and names through import, backup, export and restore found J9 and J10, and reading found J11 and J12.
+
+**Seen, and left:** a source that was put back, reused a UID and expunged that message before the next run shows just what a deletion does, and ours goes.
+`--replace` against a source that changed to and fro between two UIDVALIDITYs doubled the mail of a folder that had been renamed here.
