@@ -23,3 +23,14 @@ func TestBugR9BodiesThatHaveGivenWayCrossOnceTheLinkIsIdle(t *testing.T) {
 		}
 	})
 }
+
+// Pushes measure a path's rate with no ping, so its window may be the first one though it is known to be wide.
+func TestOnlyAWidePathIsForgotten(t *testing.T) {
+	for rate, kept := range map[float64]bool{64 << 10: true, 2 << 20: false} {
+		g := newGauge()
+		g.rates[0] = rate
+		if g.forget(); (g.rates[0] == rate) != kept {
+			t.Errorf("a rate of %v has become %v", rate, g.rates[0])
+		}
+	}
+}

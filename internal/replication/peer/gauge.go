@@ -115,7 +115,7 @@ func (g *gauge) stale() bool { return time.Since(g.seenEmpty) > remeasureAfter }
 
 // forget is for when the path has turned out far narrower than it was. One that is known to be narrow must not get a first window again.
 func (g *gauge) forget() {
-	if min(g.holds, g.byRate()) > firstLimit {
+	if min(g.holds, g.byRate()) > firstLimit || g.unpaced() > minUnpaced {
 		g.holds, g.rates = firstLimit, [rateMemory]float64{}
 	}
 }
