@@ -14,7 +14,7 @@ Seeds 1 to 4 ran on a first version, and three stopped at its own slips: it did 
 Then seeds 1, 2, 5, 6, 7 and 12 passed (304 rounds), and 11 found [T9](../bugs/T9-a-restored-directory-repeated-a-discard.md).
 With that fixed, 14 passed, and 15 found [T10](../bugs/T10-an-unfinished-copy-was-served.md). The other two failed for these reasons, which stand:
 - In 11 the driver gave `--assume` to the pair with the copy of a failed freeze, and UIDNEXT went back. That is the operator's word, or T10's remainder.
-- In 13 `restore account` had brought mail back under new identities, and a backup with the originals was then put in as a better disk. Two messages were there twice: [T11](../bugs/T11-a-better-disk-doubled-restored-mail.md). One more went, probably as the better disk knew it to be deleted; that was not traced.
+- In 13 `restore account` had brought mail back under new identities, and a backup with the originals was then put in as a better disk. Two messages were there twice: [T11](../bugs/T11-a-better-disk-doubled-restored-mail.md). One more went, rightly: it had been deleted before that backup was taken.
 
 With T10's fix, and a driver that no longer takes an account from an owner that shows all its mail, 15, 21 and 22 passed (123 rounds).
 
