@@ -154,3 +154,33 @@ func TestBugT2AMarkedCopyThatHasMovedIsCollectedOnceItIsRepaired(t *testing.T) {
 		}
 	})
 }
+
+// A client has opened the marked copy, and the repair lands while that is being tested.
+func TestBugT2ARepairDoesNotVouchForTheCopyThatItReplaces(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		var repairOnce atomic.Pointer[func()]
+		s := bodytest.Open(t, vfs.NewMem(), "", atNext(errorfs.OpOpen, &repairOnce))
+		data := bodytest.Noise(20_000)
+		id := s.Deliver(data)
+		misdirect(t, s, data)
+		expect(t, s.Verify(id), body.ErrDamaged)
+		repair := func() { s.Deliver(data) }
+		repairOnce.Store(&repair)
+		must.Succeed(t, s.Get(id))
+	})
+}
+
+func TestBugT2ASummaryOfTheWrongBytesGoesWithThem(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *bodytest.Store) {
+		data := bodytest.Noise(20_000)
+		id := s.Deliver(data)
+		misdirect(t, s, data)
+		s.Summarize(0, id, "another message's envelope")
+		expect(t, s.Verify(id), body.ErrDamaged)
+		s.Deliver(data)
+		must.Succeed(t, s.ForgetLoss(id))
+		if kept := s.Summaries(0, []mailbox.ContentID{id}); kept[0] != "" {
+			t.Errorf("it still has %q", kept[0])
+		}
+	})
+}

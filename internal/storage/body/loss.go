@@ -160,7 +160,7 @@ func (s *Store) lossesFrom(from []byte) (page []Loss, err error) {
 	return page, err
 }
 
-// ForgetLoss takes a body off the list if it is still repaired, or unused.
+// ForgetLoss takes a body off the list if it is still repaired, or unused. Its summaries go too, as they may be of the wrong bytes.
 func (s *Store) ForgetLoss(id mailbox.ContentID) error {
 	if err := s.enter(); err != nil {
 		return err
@@ -176,7 +176,11 @@ func (s *Store) ForgetLoss(id mailbox.ContentID) error {
 	if now, err := v.describe(id); err != nil || !now.Repaired && len(now.Owners) > 0 {
 		return err
 	}
-	return s.db.Delete(lossKey(id), pebble.NoSync)
+	batch := s.db.NewBatch()
+	defer batch.Close()
+	_ = batch.Delete(lossKey(id), nil) // can't fail without an index
+	defer s.lock(id).Unlock()
+	return s.commitWithoutSummaries(batch, []mailbox.ContentID{id})
 }
 
 // seemsSound is as much as can be told without reading the body.

@@ -212,16 +212,24 @@ func (s *Store) Read(id mailbox.ContentID) (backend.Reader, error) {
 	}
 	defer s.leave()
 	record, err := s.openRecord(id)
+	if err == nil && record.entry.damaged {
+		// The fault may have passed. If not, it is better found before a reply has begun. What passes may be a repair, so it is opened afresh.
+		record.Close()
+		if err = s.inspect(id, (*segment.Reader).Verify); err == nil {
+			record, err = s.openRecord(id)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
 	advise(record.file, record.entry.Location)
-	r := &reader{record: record}
-	if err := r.start(); err != nil {
+	blocks, err := s.codec.NewReader(id, record, record.Size())
+	if err != nil {
+		s.judge(id, record.entry, err)
 		record.Close()
 		return nil, err
 	}
-	return r, nil
+	return &reader{record: record, blocks: blocks}, nil
 }
 
 // advise keeps the kernel from reading megabytes of other people's mail along with a short record.
@@ -235,21 +243,6 @@ type reader struct {
 	record *Record
 	mu     sync.RWMutex
 	blocks *segment.Reader // nil once closed
-}
-
-func (r *reader) start() (err error) {
-	record := r.record
-	if record.entry.damaged {
-		// The fault may have passed. If not, it is better found before a reply has begun.
-		if err := record.store.inspect(record.id, (*segment.Reader).Verify); err != nil {
-			return err
-		}
-		record.entry.damaged = false
-	}
-	if r.blocks, err = record.store.codec.NewReader(record.id, record, record.Size()); err != nil {
-		record.store.judge(record.id, record.entry, err)
-	}
-	return err
 }
 
 func (r *reader) ReadAt(p []byte, offset int64) (int, error) {

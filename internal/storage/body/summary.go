@@ -80,7 +80,7 @@ func (s *Store) Summarize(kind backend.SummaryKind, id mailbox.ContentID, summar
 	}
 }
 
-// commitWithoutSummaries commits a batch that deletes the entries of some bodies. The caller holds their shard's lock.
+// commitWithoutSummaries commits a batch, and deletes the summaries of some bodies with it. The caller holds their shard's lock.
 func (s *Store) commitWithoutSummaries(batch *pebble.Batch, ids []mailbox.ContentID) error {
 	stored, err := s.db.NewIter(&pebble.IterOptions{LowerBound: []byte{summaryPrefix}, UpperBound: []byte{summaryPrefix + 1}})
 	if err != nil {

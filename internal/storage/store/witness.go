@@ -45,7 +45,7 @@ func readFile(fsys vfs.FS, path string) ([]byte, error) {
 		return nil, err
 	}
 	defer f.Close()
-	return io.ReadAll(f)
+	return io.ReadAll(disk.Insistent{File: f})
 }
 
 // readWitness returns nil if there is none. One that is damaged is as good as none.
