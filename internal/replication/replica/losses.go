@@ -61,6 +61,7 @@ func (r *Replica) lose(id mailbox.ContentID) {
 	}
 	owners, _ := r.opts.Bodies.Owners(id)
 	users := store.Users(owners)
+	_ = r.opts.Bodies.NoteLacking(id) // first, as nothing else asks for the body of a message that is hidden
 	r.setLost(users, true)
 	if news, _ := r.opts.Bodies.NotePeerLacks(id); news {
 		r.log.Error("neither side has a sound copy of a message; see `twinbox loss`", "content", id, "accounts", accountsOf(users))
@@ -81,17 +82,20 @@ func (r *Replica) find(loss body.Loss) error {
 	return r.opts.Bodies.ForgetLoss(loss.ID)
 }
 
-// unhide is for bodies that a fact calls lost. Whoever said so may be gone with its list, and then only
-// a look at our own copy brings the messages back. One that fails the test is listed by it.
-func (r *Replica) unhide(ctx context.Context, ids []mailbox.ContentID) {
+// recheck is for bodies that a fact calls lost. Whoever said so may be gone with its list, so each side goes by
+// its own copy: a sound one brings the messages back, and any other is listed, to be named and asked for.
+func (r *Replica) recheck(ctx context.Context, ids []mailbox.ContentID) {
 	for _, id := range ids {
 		if ctx.Err() != nil {
 			return
 		}
+		// After any error, the scrub will come back to it.
 		r.losses.mu.Lock()
-		if r.opts.Bodies.Verify(id) == nil {
-			owners, _ := r.opts.Bodies.Owners(id) // the scrub will come back to it
+		if err := r.opts.Bodies.Verify(id); err == nil {
+			owners, _ := r.opts.Bodies.Owners(id)
 			r.setLost(store.Users(owners), false)
+		} else if body.Absent(err) {
+			_ = r.opts.Bodies.NoteLacking(id)
 		}
 		r.losses.mu.Unlock()
 	}

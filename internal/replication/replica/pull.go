@@ -199,7 +199,7 @@ func (l *link) pullPass() bool {
 	return errors.Join(err, workers.Wait(), errands.Wait()) == nil
 }
 
-// listLost has this side ask for the bodies that the peer calls lost, so that both sides name them to the operator and go on looking.
+// listLost has this side look for the bodies that the peer calls lost, so that both sides name them to the operator and go on looking.
 func (l *link) listLost(messages []*protocol.Message) {
 	var ids []mailbox.ContentID
 	for _, m := range messages {
@@ -209,11 +209,10 @@ func (l *link) listLost(messages []*protocol.Message) {
 			}
 		}
 	}
-	if len(ids) > 0 {
-		l.pool.Go(func() {
-			pins, _ := l.pull(l.ctx, ids, 0, false) // the scrub will get to them otherwise
-			body.ReleaseAll(pins)
-			l.r.unhide(l.ctx, ids)
-		})
+	if r := l.r; len(ids) > 0 && r.enlist() { // it outlasts the link
+		go func() {
+			defer r.workers.Done()
+			r.recheck(r.ctx, ids)
+		}()
 	}
 }

@@ -97,3 +97,38 @@ func TestBugG5TheScrubBringsBackMailThatNoSideLists(t *testing.T) {
 		r.converge()
 	})
 }
+
+// A rebuild brings the fact that a message is lost, and the peer is gone before it has answered for the body.
+func TestBugG5ASideThatHidesLostMailNamesIt(t *testing.T) {
+	t.Parallel()
+	story(t, func(r *rig) {
+		r.pair()
+		r.must(r.send(a, "u0", "unlucky", 1000))
+		r.settle()
+		r.part()
+		r.damageBody(a, "u0", "unlucky")
+		r.damageBody(b, "u0", "unlucky")
+		r.rejoin()
+		_, err := r.sides[a].Verify(r.t.Context())
+		r.must(err)
+		r.awaitLosses(b, 0, 1, "u0")
+		r.settle()
+
+		r.restore(b, vfs.NewCrashableMem())
+		r.inject(func(side int, op errorfs.Op) error {
+			if side == a && op.Kind == errorfs.OpOpen && strings.HasSuffix(op.Path, bodies) {
+				return syscall.EMFILE // so it gives no answer about the body
+			}
+			return nil
+		})
+		r.start(b)
+		time.Sleep(bound)
+		r.part()
+		if v, err := r.list(b, "u0"); err != nil || len(v.messages) > 0 {
+			t.Fatalf("it shows %d messages, with error %v", len(v.messages), err)
+		}
+		if lost, err := r.sides[b].LostMail(r.t.Context(), ""); err != nil || lost.Count != 1 {
+			t.Errorf("it names %d messages, with error %v", lost.Count, err)
+		}
+	})
+}

@@ -20,7 +20,7 @@ import (
 //
 //	'l' id -> empty, or one byte if the peer has no sound copy either
 //
-// A body is listed when its copy here is found damaged, or when the caller says that the peer lacks it.
+// A body is listed when its copy here is found damaged, or when the caller says that it is lost.
 // One that has merely not arrived yet is not. It stays listed, even once it is repaired, until ForgetLoss.
 const (
 	lossPrefix = 'l'
@@ -83,6 +83,16 @@ func (s *Store) listIfDamaged(id mailbox.ContentID) error {
 	if errors.Is(err, ErrMissing) {
 		return nil
 	}
+	return err
+}
+
+// NoteLacking lists a body that is not merely late, though it may never have been here.
+func (s *Store) NoteLacking(id mailbox.ContentID) error {
+	if err := s.enter(); err != nil {
+		return err
+	}
+	defer s.leave()
+	_, err := s.list(id, false)
 	return err
 }
 
