@@ -40,7 +40,7 @@ By somebody else again, with scratch tests on real processes. Each had deliverie
 - **Each kind of file** of a data folder, and the witness, had a bit flipped, or was halved, emptied or deleted: linked and apart, under a running server and after a kill (208 cases). Only a body that was on that disk alone was ever lost, and `loss` and `verify` then exited with 2.
 - **The log and the outbox together**, in the same 16 ways: each raised a gap, the clean cuts too. That was S3's open case.
 - **Reads, writes and syncs that failed** with EIO, through `strace`, at a start and under work, linked and apart (48 cases): nothing was lost or revived, and nothing was left to an operator.
-  In two, a sync failed while Pebble was opening, and one of its compactions then panicked. That start was failing anyway, but its log has a stack in place of the error. The next start was sound. This is Pebble's: [J8](../bugs/J8-panic-at-a-failing-start.md).
+  In two, a sync failed while Pebble was opening, and one of its compactions then panicked. That start was failing anyway, but its log has a stack in place of the error. The next start was sound. This is [J8](../bugs/J8-panic-at-a-failing-start.md), since fixed.
 - **Backups**, with each kind of file harmed before the backup or in it (48 cases): each was refused, or restored whole, but for a damaged label. That was copied with exit 0, and the restored server would not start. Fixed: see S6.
 - **O6:** backups beside one that was named in 2099, or `.incomplete`, held. One that is named in the very last millisecond of the year 9999 does not. That was left.
 - **Only read:** G1's second fix, where everything that `Run` defers has a limit. S12 was not looked at again.
@@ -61,3 +61,20 @@ What held, in scratch tests of one body store, with those fixes:
 **Suspected from reading, and not reproduced:**
 - A bad sector in a file that a backup must copy fails the whole run, with a non-zero exit, until that file has been collected.
 - The server checks a file by reading it a second time. If only the read that was sent gave wrong bytes, with no error, only `backup --check` tells.
+
+## A random driver over a whole pair
+By somebody else again. Three accounts deliver, append, copy, move and expunge shared bodies (empty to over 2 MB) on both sides, beside collection, `verify` and backups. A model says what must be there under which UID, or be named as lost.
+Whenever both sides called themselves safe, a crash image of each disk had to hold every body. The driver was scratch, and is not in the tree.
+
+| faults, mixed at random | runs, about | found |
+| --- | --- | --- |
+| Power cuts at any write, up to three in a row and in starts, that keep 0 to 100% of what wasn't synced; partitions; empty, restored and recovered disks; rot on one side | 300 | nothing |
+| EIO, ENOSPC or EMFILE at 1 to 50 calls in a row on bodies | 350 | [G4](../bugs/G4-one-failed-read-of-a-body.md), and [G3](../bugs/G3-own-disk-blamed-on-the-peer.md), which reading had suggested |
+| Rot and deleted files on both sides, with all of the above; then the mail is supplied again | 800 | the last case of [G5](../bugs/G5-hidden-for-good.md) |
+| An error at any call on the metadata, the outbox or the witness, syncs and starts too; seconds of ENOSPC on any part | 200 | [J8](../bugs/J8-panic-at-a-failing-start.md)'s false damage, and a lead to [G6](../bugs/G6-failed-write-hung-the-server.md) |
+| 101206c loses power on both sides in such a run, and this build takes over, with up to two more cuts in each first start | 89 | nothing, and each label said format 5 |
+
+Reading found G5 itself, the witness's read ([S1](../bugs/S1-one-failed-read.md)), and four more cases of [T2](../bugs/T2-checksums-cleared-wrong-bytes.md). Both suspicions there were right.
+[V1](../bugs/V1-an-earlier-build-served-newer-data.md) held: until the label is written nothing has been served, so 101206c can do no worse with such a folder than with its own.
+
+**Not covered:** the disks were in memory, so direct I/O, `fallocate` and the cutting of tails were only read. A log that Pebble can't start, or a failed sync of a backup's folder, still ends the process with Pebble's panic; nothing is lost.
