@@ -26,6 +26,9 @@ const (
 	filePatience = 20 * time.Second
 )
 
+// Compaction is the category of the files that Pebble's compactions write.
+const Compaction vfs.DiskWriteCategory = "pebble-compaction"
+
 // Options says where a database lives.
 type Options struct {
 	FS  vfs.FS
@@ -276,7 +279,7 @@ func (fs *PebbleFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 	// A checkpoint or a compaction that waited would keep the room that it had. Pebble survives their failure.
 	case dir != fs.o.Dir:
 		return fs.FS.Create(name, category)
-	case category == "pebble-compaction":
+	case category == Compaction:
 		if failed := fs.compactionFailed.Load(); failed != nil {
 			time.Sleep(compactionPause - time.Since(*failed))
 		}

@@ -1,8 +1,10 @@
 package store_test
 
 import (
+	"errors"
 	"log/slog"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -60,6 +62,44 @@ func TestBugJ8ASyncThatFailsAtAStartIsAPlainError(t *testing.T) {
 		_, err := store.Open(options(failingLateInOpen(crashed)))
 		if err == nil {
 			t.Fatal("the store has opened")
+		}
+		time.Sleep(200 * time.Millisecond) // for the panic
+	}
+}
+
+// A start may open Pebble more than once. Even the flush of an empty log starts a compaction that is due.
+func TestBugJ8ASyncThatFailsInTheLastOpeningIsAPlainError(t *testing.T) {
+	options := func(fs vfs.FS) store.Options {
+		return store.Options{FS: fs, Dir: "/data", Witness: "/state/witness", Log: slog.New(slog.DiscardHandler)}
+	}
+	for flushes := range 8 {
+		fs := vfs.NewCrashableMem()
+		s := must.Get(store.Open(options(fs)))(t)
+		for i := range flushes + 1 {
+			must.Succeed(t, s.DB().Flush())
+			account := s.Account("u")
+			account.Set([]byte("fact"), []byte{byte(i)})
+			must.Get(account.Commit())(t)
+			must.Succeed(t, s.DB().LogData(nil, pebble.Sync))
+		}
+		crashed := fs.CrashClone(vfs.CrashCloneCfg{})
+		must.Succeed(t, s.Close())
+		start := func(failing int) (_ *store.Store, syncs int, err error) {
+			s, err := store.Open(options(errorfs.Wrap(crashed.CrashClone(vfs.CrashCloneCfg{}), errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if op.Kind == errorfs.OpFileSync && strings.HasSuffix(op.Path, ".dbtmp") {
+					if syncs++; syncs == failing {
+						return syscall.EIO
+					}
+				}
+				return nil
+			}))))
+			return s, syncs, err
+		}
+		s, last, err := start(0)
+		must.Succeed(t, err)
+		must.Succeed(t, s.Close())
+		if _, _, err = start(last); err == nil || errors.Is(err, store.ErrDamaged) || !strings.Contains(err.Error(), syscall.EIO.Error()) {
+			t.Fatalf("the start gave %v", err)
 		}
 		time.Sleep(200 * time.Millisecond) // for the panic
 	}
