@@ -156,6 +156,18 @@ func (a *Account) mirroredByPeer(f *ledger.Folder, peer *FolderView) bool {
 	return a.stay().Arrival.Copy && a.IsUntouchedDefault(f) && peer.Validity != 0 && peer.Validity < f.Validity
 }
 
+// nameToTake returns the name of the peer's view, or "" if another folder has borne that with a UIDVALIDITY which is no lower.
+// The folder then gets a new one before it is shown, even if the link ends in mid-join.
+func (a *Account) nameToTake(f *ledger.Folder, peer *FolderView) string {
+	if peer.Name == "" || peer.Name != f.Fact.Name {
+		return peer.Name
+	}
+	if highest := a.Name(peer.Name).Fact.Highest; highest.Folder != f.ID() && highest.Validity >= max(f.Validity, peer.Validity) {
+		return ""
+	}
+	return peer.Name
+}
+
 // joinFolder settles name and numbering, and plans the rest.
 func (a *Account) joinFolder(j *Joining, peer *FolderView) {
 	f := a.Folder(peer.ID)
@@ -168,7 +180,7 @@ func (a *Account) joinFolder(j *Joining, peer *FolderView) {
 	if peer.Validity != 0 && (peer.Name != f.Name || peer.Validity != f.Validity) {
 		// It is new to us, or clients saw it go, or it came to the peer with its name and its numbers.
 		if f.Validity == 0 || peer.Name == "" || peer.Name == f.Fact.Name && peer.Validity == f.Validity && f.Next == 1 {
-			a.Show(f, peer.Name)
+			a.Show(f, a.nameToTake(f, peer))
 		}
 		f.Validity = max(f.Validity, peer.Validity)
 		a.TreeStale = true

@@ -62,3 +62,26 @@ func TestBugE4ACopysUIDValiditySurvivesThePeersLeading(t *testing.T) {
 		t.Errorf("the copy has %+v, want %+v", got.Folders, sent.Folders)
 	}
 }
+
+// Side a has shown another folder under the name, with a higher UIDVALIDITY than b's. The link ends in mid-join, and the next when only b's log has crossed.
+func TestBugE10AJoinThatIsCutShortLowersNoUIDValidity(t *testing.T) {
+	r := newRace(t)
+	r.must(r.a.Create("Old", ""))
+	handOver(r.a, r.b)
+	r.must(r.a.Rename("Old", "Work"))
+	r.must(r.b.Create("Work", ""))
+	r.b.Tree()
+	shown, err := r.a.OpenName("Work")
+	r.must(err)
+	before := shown.Validity
+	handOver(r.b, r.a)
+	r.a.BeginJoin(views(r.b), 1)
+
+	handOver(r.a, r.b)
+	r.b.Tree()
+	handOver(r.b, r.a)
+	r.a.Stance = merge.Apart
+	if f, err := r.a.OpenName("Work"); err != nil || f.Validity <= before {
+		t.Errorf("the name had UIDVALIDITY %d, and now has %+v (%v)", before, f, err)
+	}
+}
