@@ -78,8 +78,9 @@ func (r *Replica) Status() Status {
 		}
 	}
 	if !status.Linked {
-		if status.Trouble = r.opts.Peer.LastError(); r.linkErr.Load() != nil && status.Trouble == nil {
-			status.Trouble = *r.linkErr.Load()
+		status.Trouble = r.opts.Peer.LastError()
+		if last := r.linkErr.Load(); last != nil && status.Trouble == nil { // a new link may clear it at any moment
+			status.Trouble = *last
 		}
 	}
 	return status

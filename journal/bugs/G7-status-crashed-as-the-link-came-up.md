@@ -1,0 +1,9 @@
+# G7: asking for the status just as the link came up could crash the server
+
+**Fixed.**
+
+- **Showed:** once, on a very busy machine, as a nil pointer in `Status` during `TestBugR13...`. The monitor asks for the status all the time.
+- **Cause:** it loaded the last link's error twice, and a new link clears that.
+- **Fix:** it loads it once. No other pointer that can be cleared is read in that way.
+- **Cost:** none.
+- **Test:** none of its own: the window is two adjacent instructions, with nothing between them that a test could hold up.
