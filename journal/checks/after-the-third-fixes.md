@@ -5,7 +5,7 @@ Checked against [the frozen list](PROMISES.md) by someone who wrote none of the 
 
 - **D33:** after a lost disk, an import gives the source's new mail other UIDs, and leaves out its deletions and flag changes. That is [J14](../bugs/J14-a-lost-disk-put-folders-in-use.md), which is now partly fixed.
 - **D36:** after a side has recovered from damaged metadata, status gives its mail on one disk the age of the recovery. So that is too young, and the 60 s begin again. The count is right.
-  `Ledger.Recover` appends the saved changes with the present time.
+  `Ledger.Recover` appends the saved changes with the present time. It was being fixed as G8 when this was written, and no run here has that fix.
 
 Fixes were still arriving, so each run names its commit. The 32 cores were shared, and the load average is given as at each run's start and end. At such loads a wait that held says more than one that broke.
 Data was on a tmpfs, or on ext4 on a loop device over it. Every run is below, and no seed was run twice.
@@ -58,42 +58,47 @@ Data was on a tmpfs, or on ext4 on a loop device over it. Every run is below, an
 | 902 | frozen | 5755b5f | 82-72 | fast; `withdraw,flap` | held |
 | 903 | frozen | 5755b5f | 72-85 | bulk; default | held |
 | 904 | frozen | 5755b5f | 85-279 | default | **D16** (8): R8 |
+| 905 | tree | 5755b5f | 279-200 | fast; `withdraw,flap,kill-linking,restored` | held |
+| 906 | tree | 5755b5f | 200-114 | bulk; default | held |
 | 911 | tree | 5755b5f | 105-79 | `all` | **D9** (4): R11 |
 | 921 | operator | 5755b5f | 105-72 | `all` | **D9** (4), **D16** (1), **D33** (54): R11, R8, J14 |
 | 922 | operator | 5755b5f | 72-86 | 1 s lease; lost, old and damaged disks | **D32** (1), **D33** (48): the recorder's own; J14 |
 | 923 | operator | 5755b5f | 86-265 | 1 s lease; cuts, kills, power | held |
+| 924 | operator | 5755b5f | 265-243 | 66 s; `long-cut` | held |
+| 925 | operator | 5755b5f | 243-186 | `cut,silence,kill` | **D9** (3): R11 |
 | 934 | tree | 5755b5f | 108-265 | `bodies,starve` | **D16** (4): limit 4 |
 
-- **R8:** each of those waits, of 3 to 4 s, was in a `two-silences` round. **R11:** each of those messages was made within 80 ms before a break, or in the first 0.2 s of a one-way silence, and had three UIDs.
+- **R8:** each of those waits, of 3 to 4 s, was in a `two-silences` round. **R11:** each of those messages (but for 925's, which were not timed) was made within 80 ms before a break, or in the first 0.2 s of a one-way silence, and had three UIDs.
 - **D25 in 710** is the relay's 16 KiB packets with a lease of 500 ms, as in [the last check](after-the-second-fixes.md).
 - **The new judges were wrong seven times,** and were corrected: a mistake in what `restore account` should bring back, and one in the words of a refusal (721);
   sessions outlive a rename by half a second, and no time is promised (721 to 723); a body that had gone with a disk was looked for in the next round (724);
   a server that is stopping answers the guesses that it has already checked without the last of their second (726); `twinbox mail` had deleted half of a MULTIAPPEND before anybody listed it (823);
   and two of the recorder's backups met, so one was rightly refused (922).
-- **`-doctor`** caught all 69 lies in the records of 722 and 825. 44 of them are for the new judges. On 101206c (760) those judges find real breaches too.
+- **`-doctor`** caught all 69 lies in the records of 722, 825 and 925. 44 of them are for the new judges. On 101206c (760) those judges find real breaches too.
 
-## `twinlab chaos`: all held
+## `twinlab chaos`
 | `--faults` | seed (commit, load) |
 | --- | --- |
 | `all --timing`, each once | 703 (2fa5c33, 15-67), 812 (ea2332d, 114-86), 912 (5755b5f, 79-85) |
-| `all --timing --flood 200`, each once | 707 (2fa5c33, 67-71), 813 (ea2332d, 86-102) |
-| lost, old and damaged disks and replaced machines, `--flood 100` | 715 (2fa5c33, 83-100), 814 (ea2332d, 102-102) |
+| `all --timing --flood 200`, each once | 707 (2fa5c33, 67-71), 813 (ea2332d, 86-102), 913 (5755b5f, 85-147) **FAILED** |
+| lost, old and damaged disks and replaced machines, `--flood 100` | 715 (2fa5c33, 83-100), 814 (ea2332d, 102-102), 914 (5755b5f, 147-125) |
 
-With `--timing` the longest wait was under 3 s. Without it, 715 had one of 4.0 s, in a run in which the machine stalled four times. It was not traced.
+**913 broke D16** ten times, and nothing else. The longest wait was 8.5 s. The five that it printed were in a flooded account: the last four within 21 s, late in the run.
+The machine's load was rising to 280 then, though the run noted no stall of its own. **They were not traced,** so this needs a quiet machine. In the other runs with `--timing` no wait reached 3 s. Without it, 715 had one of 4.0 s, in a run in which the machine stalled four times. It was not traced.
 
 ## A fleet: all held
 Two pairs, with the earlier checks' drivers, which are not in the tree. They don't judge D15 or D16, as one connection in eight goes to the wrong pair on purpose.
 
 | driver | seed (commit, load) |
 | --- | --- |
-| moves with an alias, a script, a shared group and cancels | 704 (2fa5c33, 15-60), 831 (ea2332d, 96-134), 931 (5755b5f, 105-77) |
-| moves beside lost, old and restored disks | 708 (2fa5c33, 60-58), 833 (ea2332d, 113-63), 933 (5755b5f, 70-108) |
+| moves with an alias, a script, a shared group and cancels | 704 (2fa5c33, 15-60), 771 (6256273, 239-140), 831 (ea2332d, 96-134), 931 (5755b5f, 105-77) |
+| moves beside lost, old and restored disks | 708 (2fa5c33, 60-58), 772 (6256273, 239-148), 833 (ea2332d, 113-63), 933 (5755b5f, 70-108) |
 | moves with an alias, a script, a shared group and cancels; only kills | 712 (2fa5c33, 58-69), 832 (ea2332d, 134-113), 932 (5755b5f, 77-70) |
 
-The first two made 740 moves under 203 faults, with 16,625 filtered deliveries and 17,755 MOVEs between accounts. 13 redirects went twice. The eight of 831 were looked at: each message had been delivered to both sides while they were apart, which D26 allows.
+The first two made 846 moves under 236 faults, with 19,031 filtered deliveries and 19,905 MOVEs between accounts. 21 redirects went twice. The eight of 831 were looked at: each message had been delivered to both sides while they were apart, which D26 allows.
 
 ## `twinlab scenario`
-Besides `silence` (711, 730 to 741 and 750 to 755 on 2fa5c33; 815 on ea2332d), these passed: `restart` 835 (ea2332d), `backlog` 836 (ea2332d), `restart` 935 (5755b5f).
+Besides `silence` (711, 730 to 741 and 750 to 755 on 2fa5c33; 815 on ea2332d, 915 on 5755b5f), these passed: `restart` 835 (ea2332d), `backlog` 836 (ea2332d), `restart` 935 (5755b5f), `backlog` 936 (5755b5f).
 In 836 the owner of the large account waited 14.6 s for its own records ([behind]).
 
 ## Three loose ends
@@ -111,7 +116,7 @@ So b's clients wait that long only where the slow peer has shown UIDs in their a
 No delivery waited over 1 s. But a few UIDs are enough, and the wait then grows with b's own flood. Once, an account with no flood waited 3.1 s. The longest was 5.3 s (834). **Neither checker excuses these waits,** and that was left so.
 
 ### `scenario silence` once took 3.3 s: not seen again
-That run's record was not kept. 20 runs at loads of 71 and more, six of them at a lower priority, had longest waits of 2.0 to 2.2 s. The likely cause is `lease.wake`: a side that is itself held up for over a second waits a whole lease again.
+That run's record was not kept. 21 runs at loads of 71 and more, six of them at a lower priority, had longest waits of 2.0 to 2.2 s. The likely cause is `lease.wake`: a side that is itself held up for over a second waits a whole lease again.
 Stopping the waiting side for 1.2 s as a silence began gave 3.25 to 3.36 s in seven rounds of eight (747). Such a side is not healthy, but the scenario can't see that the machine has done it.
 A silence one way and then both ways, which may cost up to 3.25 s by [the reprieve](../starved-links.md), took at most 2.9 s in eight rounds.
 
@@ -126,7 +131,7 @@ They falsify the first 60 answers that failed or were slow, and those are likely
 | B1, B3-B10, B13, D1-D8, D10-D15, D18, D19, D21-D23, D30 | Held in every run. B13 only as to mail that reappears. |
 | B2, D17 | Held. No run had the huge promotion that breaks them (N1). |
 | B11, D9 | **Broken** (R11). No cascade was seen. |
-| D16 | **Broken** by two silences (R8). |
+| D16 | **Broken** by two silences (R8), and in 913 on an overloaded machine. |
 | D25 | Held with the default lease, also while the key changed and while a log was blocked. |
 | D24, D26, D27, D31, D34 | Held as far as tested: quota usage; filing and redirects; moves between accounts and revocations; empty, old, restored and replaced disks; moves between pairs, also beside lost disks. |
 | D29 | Held on a lone pair, for commands on one side at a time, linked or apart. A name got a new owner only once both sides knew of the removal. |
