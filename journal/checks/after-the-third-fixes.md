@@ -83,8 +83,8 @@ Data was on a tmpfs, or on ext4 on a loop device over it. Every run is below, an
 | `all --timing --flood 200`, each once | 707 (2fa5c33, 67-71), 813 (ea2332d, 86-102), 913 (5755b5f, 85-147) **FAILED** |
 | lost, old and damaged disks and replaced machines, `--flood 100` | 715 (2fa5c33, 83-100), 814 (ea2332d, 102-102), 914 (5755b5f, 147-125) |
 
-**913 broke D16** ten times, and nothing else. The longest wait was 8.5 s. The five that it printed were in a flooded account: the last four within 21 s, late in the run.
-The machine's load was rising to 280 then, though the run noted no stall of its own. **They were not traced,** so this needs a quiet machine. In the other runs with `--timing` no wait reached 3 s. Without it, 715 had one of 4.0 s, in a run in which the machine stalled four times. It was not traced.
+**913 broke D16** ten times, and nothing else. The longest wait was 8.5 s. The five that it printed were in a flooded account: by the times, one while b was a new machine, two on b after a crash in its rebuild, and two (1.2 s, where 1 s is allowed) while b was stopped.
+The machine's load was rising to 280 during the last four, though the run noted no stall of its own. **They were not traced,** so this needs a quiet machine. In the other runs with `--timing` no wait reached 3 s. Without it, 715 had one of 4.0 s, in a run in which the machine stalled four times. It was not traced.
 
 ## A fleet: all held
 Two pairs, with the earlier checks' drivers, which are not in the tree. They don't judge D15 or D16, as one connection in eight goes to the wrong pair on purpose.
@@ -95,7 +95,7 @@ Two pairs, with the earlier checks' drivers, which are not in the tree. They don
 | moves beside lost, old and restored disks | 708 (2fa5c33, 60-58), 772 (6256273, 239-148), 833 (ea2332d, 113-63), 933 (5755b5f, 70-108) |
 | moves with an alias, a script, a shared group and cancels; only kills | 712 (2fa5c33, 58-69), 832 (ea2332d, 134-113), 932 (5755b5f, 77-70) |
 
-The first two made 846 moves under 236 faults, with 19,031 filtered deliveries and 19,905 MOVEs between accounts. 21 redirects went twice. The eight of 831 were looked at: each message had been delivered to both sides while they were apart, which D26 allows.
+The runs with an alias and a script made 846 moves under 236 faults, with 19,031 filtered deliveries and 19,905 MOVEs between accounts. 21 redirects went twice. The eight of 831 were looked at: each message had been delivered to both sides while they were apart, which D26 allows.
 
 ## `twinlab scenario`
 Besides `silence` (711, 730 to 741 and 750 to 755 on 2fa5c33; 815 on ea2332d, 915 on 5755b5f), these passed: `restart` 835 (ea2332d), `backlog` 836 (ea2332d), `restart` 935 (5755b5f), `backlog` 936 (5755b5f).
