@@ -118,7 +118,7 @@ func (m *Message) Contents(wanted func(*Part) bool, visit func(*Part, io.Reader)
 func (m *Message) contents(p *Part, wanted func(*Part) bool, visit func(*Part, io.Reader) bool) bool {
 	var own []io.Reader
 	switch {
-	case !wanted(p), p.header.start == p.body.end: // such as the part that stands in for those of a broken multipart
+	case !wanted(p), !p.hasBody: // nor has the part that stands in for those of a broken multipart
 	case p.Body != nil:
 		own = []io.Reader{m.open(p.Body.header)}
 	case len(p.Children) > 0: // each with the boundary beside it

@@ -24,6 +24,7 @@ type Part struct {
 	Body     *Part
 
 	header, body span
+	hasBody      bool // the header ends with a blank line
 }
 
 // add takes in a Content- field. Of two with one name, the first counts.

@@ -82,6 +82,7 @@ func (p *parser) header(envelope *Envelope) *Part {
 		}
 		f, ok := p.field()
 		if !ok || f.blank {
+			part.hasBody = ok
 			break
 		}
 		part.add(f, &p.room)

@@ -20,6 +20,8 @@ type regex struct {
 	*regexp.Regexp
 	size    int
 	folding int // what it cost besides to compile, in the same unit
+	// edges is set if the pattern has \< or \>. Regexp takes each for either edge of a word, and so matches more.
+	edges *syntax.Prog
 }
 
 func (a *arguments) regex(key text, anyCase bool) func(*run) *regex {
@@ -42,11 +44,14 @@ var errLargeRegex = errors.New("the regular expression is too large")
 // bracketOrEscape finds the pieces of a pattern in which a character may lose its meaning.
 var bracketOrEscape = regexp.MustCompile(`(?s)\[\^?\]?(?:\[:\w+:\]|[^]])*\]|\\.`)
 
-// withWordEdges puts \b in place of \< and \>, which Go would take for those characters.
-func withWordEdges(pattern string) string {
+// withWordEdges replaces \< and \>, which Go would take for those characters.
+func withWordEdges(pattern, start, end string) string {
 	return bracketOrEscape.ReplaceAllStringFunc(pattern, func(piece string) string {
-		if piece == `\<` || piece == `\>` {
-			return `\b`
+		switch piece {
+		case `\<`:
+			return start
+		case `\>`:
+			return end
 		}
 		return piece
 	})
@@ -58,12 +63,13 @@ func compileRegex(pattern string, anyCase bool) (*regex, error) {
 	if len(pattern) > maxRegex || folding > maxRegex {
 		return nil, errLargeRegex
 	}
-	pattern = withWordEdges(pattern)
+	loose := withWordEdges(pattern, `\b`, `\b`)
+	const dialect = syntax.Perl &^ syntax.UnicodeGroups
 	flags := "(?s)"
 	if anyCase {
 		flags = "(?si)"
 	}
-	tree, err := syntax.Parse(flags+pattern, syntax.Perl&^syntax.UnicodeGroups)
+	tree, err := syntax.Parse(flags+loose, dialect)
 	if bad, ok := errors.AsType[*syntax.Error](err); ok {
 		return nil, fmt.Errorf("the regular expression %.64q is wrong: %s", pattern, bad.Code)
 	}
@@ -71,11 +77,70 @@ func compileRegex(pattern string, anyCase bool) (*regex, error) {
 	if size > maxRegex {
 		return nil, errLargeRegex
 	}
-	re, err := regexp.Compile(flags + pattern)
-	if err == nil {
-		re.Longest()
+	re := &regex{size: size, folding: folding}
+	if re.Regexp, err = regexp.Compile(flags + loose); err != nil {
+		return nil, err
 	}
-	return &regex{re, size, folding}, err
+	if re.Longest(); loose != pattern {
+		// POSIX's syntax can't ask for the edges of a line, so their instructions are free to stand for those of a word.
+		if tree, err = syntax.Parse(flags+withWordEdges(pattern, `(?m:^)`, `(?m:$)`), dialect); err == nil {
+			re.edges, err = syntax.Compile(tree.Simplify())
+		}
+	}
+	return re, err
+}
+
+// edgesAt says what holds between two characters, either of which is -1 at an end of the text.
+func edgesAt(before, after rune) syntax.EmptyOp {
+	holds := syntax.EmptyOpContext(before, after) &^ (syntax.EmptyBeginLine | syntax.EmptyEndLine)
+	switch {
+	case holds&syntax.EmptyWordBoundary == 0:
+		return holds
+	case syntax.IsWordChar(after):
+		return holds | syntax.EmptyBeginLine
+	}
+	return holds | syntax.EmptyEndLine
+}
+
+// matchesEdges follows every path through re.edges at once, a character at a time.
+func (re *regex) matchesEdges(value string) bool {
+	var now, next []uint32
+	visited := make([]int, len(re.edges.Inst)) // at which offset, plus one
+	for at, before := 0, rune(-1); ; {
+		c, width := utf8.DecodeRuneInString(value[at:])
+		if width == 0 {
+			c = -1
+		}
+		holds := edgesAt(before, c)
+		for now = append(now, uint32(re.edges.Start)); len(now) > 0; {
+			pc := now[len(now)-1]
+			if now = now[:len(now)-1]; visited[pc] == at+1 {
+				continue
+			}
+			visited[pc] = at + 1
+			switch step := &re.edges.Inst[pc]; step.Op {
+			case syntax.InstMatch:
+				return true
+			case syntax.InstFail:
+			case syntax.InstAlt, syntax.InstAltMatch:
+				now = append(now, step.Out, step.Arg)
+			case syntax.InstCapture, syntax.InstNop:
+				now = append(now, step.Out)
+			case syntax.InstEmptyWidth:
+				if syntax.EmptyOp(step.Arg)&^holds == 0 {
+					now = append(now, step.Out)
+				}
+			default:
+				if step.MatchRune(c) {
+					next = append(next, step.Out)
+				}
+			}
+		}
+		if width == 0 {
+			return false
+		}
+		now, next, at, before = next, now, at+width, c
+	}
 }
 
 // foldingCost weighs the ranges that a pattern may have. To ignore case, the parser goes through each letter by letter.
@@ -111,6 +176,11 @@ func sizeOf(tree *syntax.Regexp) int {
 func (re *regex) match(r *run, value string, captures bool) []string {
 	if r.spend(stepEffort + re.size*len(value)); !re.MatchString(value) {
 		return nil
+	}
+	if re.edges != nil {
+		if r.spend(re.size * len(value)); !re.matchesEdges(value) {
+			return nil
+		}
 	}
 	if !captures {
 		return []string{}
