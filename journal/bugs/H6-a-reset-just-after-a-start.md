@@ -1,11 +1,11 @@
 # H6: on a long link, a reset just after a start made that side serve alone
 
-**Open.**
+**Fixed.**
 
-- **Showed:** a side starts beside a peer that has been alone, and their first link is reset within 0.2 s. With a round trip of 120 ms or more, or at 20 KB/s, the side showed a folder without the outage's mail for a moment (D14). That counts as a split brain, so recent mail can get new UIDs. None is lost. At 80 ms it did not happen.
-- **Cause:** the peer pauses for half a lease after a link that died young ([U6](U6-alone-after-a-crash-loop.md)). Two greetings and that pause outlast the lease for which a side waits after its start.
-- **Tried:** ending the pause 125 ms after the young link's leases. That cured 150 ms, but not 200. With no margin it cured 200, but a flapping link would leave waiting clients no moment in which to be served. Neither cures the class, so neither was worth a change to the leases.
-  Waiting 0.75 s longer after such a link also cured 200 ms, and failed `TestASideThatWasAwayWaitsALeaseEvenAfterAGoodbye`. A link that begins at the end of that wait and dies young would hold clients for 3.5 s: the lease and one young link already take 2.75 s of the 3.
-- **Cost:** none.
-- **Test:** `TestBugH6...` (`node`), expected to fail.
-- **Left:** all of it. A longer `peer.lease` leaves room for both greetings.
+- **Showed:** a side starts beside a peer that has been alone, and their first link is reset within 0.2 s. With a round trip of 120 ms or more, or at 20 KB/s, the side showed a folder without the outage's mail for a moment (D14). That counts as a split brain, so recent mail could get new UIDs.
+  On a short link it took a network that came up late in the side's first lease.
+- **Cause:** the peer pauses for half a lease after a link that died young ([U6](U6-alone-after-a-crash-loop.md)). Two greetings and that pause outlasted the lease for which a side waits after its start.
+- **Fix:** a side that is back from a start or a pause counts that lease again from its first handshake with the peer, and adds the time of two greetings, judged by that handshake's. Catching up, a goodbye or a silence ends the extra wait. A shorter pause for the peer had been tried, and cured only some round trips.
+- **Cost:** if that link breaks and no other comes, its IMAP clients wait longer: by the time until the peer answered and twelve round trips, 6 s at most in all. The 3 s are promised of a side that has caught up, which this has not. Deliveries, and a start with the peer down, are as before.
+- **Test:** `TestBugH6...` and `TestASideThatHeardItsPeerOnceServesAloneInTheEnd` (`node`). The simulator has no handshakes, and so never waits longer.
+- **Attack:** by the fix's author only: one reset at each of 20 moments, on seven paths of up to 350 ms or down to 20 KB/s. 18 of the 140 were stale before, and none is now. Links that keep breaking still leave the side alone, as they must.

@@ -45,6 +45,8 @@ type lease struct {
 	silent Moment // when the silence will be complete, unless the peer is heard
 	rested Moment // when we will have been back from a start or a pause for a whole lease
 	awake  Moment // when we last looked at the clock
+	// grace is how long after rested we still wait for a peer that has answered since. A goodbye or a silence ends it.
+	grace time.Duration
 
 	// Of the present link.
 	born      Moment
@@ -77,8 +79,19 @@ func (l *lease) wake(now Moment) {
 // back is for a side that could not serve until now. It waits a whole lease for a link, whatever it hears.
 func (l *lease) back(now Moment) { l.rested = max(l.rested, now+l.Lease) }
 
+// handshakesPerLink is about how many times as long as one handshake a whole link takes to come up.
+const handshakesPerLink = 6
+
+// shook notes a handshake with the peer. A side that is back counts its lease again from the first, as it may be stale, and the peer can be reached.
+// If that link dies young, the lease has room for the peer's pause, but not for making two links on a long or narrow path. So their time comes on top.
+func (l *lease) shook(now Moment, took time.Duration) {
+	if took > 0 && now < l.rested && l.grace == 0 {
+		l.grace = min(now+l.Lease-l.rested+2*handshakesPerLink*took, 2*l.Lease)
+	}
+}
+
 // free returns from when this side may become alone, if there is no link by then.
-func (l *lease) free() Moment { return max(l.silent, l.rested, l.given) }
+func (l *lease) free() Moment { return max(l.silent, l.rested+l.grace, l.given) }
 
 func (l *lease) connect(now Moment) { l.born, l.mature, l.roundTrip = now, false, 0 }
 
