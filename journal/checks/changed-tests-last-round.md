@@ -139,3 +139,5 @@ It is still excused if the tombstone was sent and may not have arrived, as the j
 ## Since 2fa5c33
 - `directory/share_test.go`, as changed in 2fa5c33 itself: as strict. Its two older tests have the same times and demands, and pass their one removal as the newest, as the server would. The third only adds.
 - `cmd/twinbox/console_test.go`, as changed in 3bb6e08: as strict. Only the clean-up changed, which asserted nothing before either. The interrupt now comes from the test's context, ahead of the wait.
+- `TestFreeKnowsAPortThatIsInUse`: as strict. Only the choice of port changed, and all four forms must still be free and then in use. The port is unreserved for a moment between two listens, but the kernel picks among some 28,000.
+- `TestBugH6AResetJustAfterAStartOnALongLink`: stricter. It has only lost its mark of a known bug.
