@@ -4,14 +4,10 @@ import (
 	"errors"
 	"testing"
 
-	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/watch"
 )
 
 func TestBugT11ABetterDiskDoublesNoMailThatWasRestoredMeanwhile(t *testing.T) {
-	if isolate.KnownBug(t) {
-		return
-	}
 	s := newScene(t)
 	p, later := s.fleet.Pairs[0], t.TempDir()
 	loseBothDisks := s.backUp(0)

@@ -41,6 +41,8 @@ type Message struct {
 	Repeats ID
 	// StandsFor is the identity of its delivery, if it is a script's copy of mail for user+Folder@. A side with no script files that mail under it.
 	StandsFor ID
+	// Replaces is the message of a backup that it was restored from, if its side knew nothing of that one, which may yet turn up.
+	Replaces ID
 	// MaybeMoved says that a client may have moved it, whatever Moves says: it came with its account from another pair, or to its folder by a passage.
 	// It is also set in a double that has stayed because the other copy had no body.
 	MaybeMoved bool
@@ -143,6 +145,7 @@ func (m *Message) Code(c *codec.Coder) {
 	codec.Array(c, 42, m.StandsFor[:])
 	codec.Bool(c, 43, &m.MaybeMoved)
 	codec.Array(c, 47, m.DroppedFor[:])
+	codec.Array(c, 49, m.Replaces[:])
 }
 
 // Folder is the fact of a folder.

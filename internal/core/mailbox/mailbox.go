@@ -98,8 +98,8 @@ func (id ID) Rescued() ID { return id.derive("rescued") }
 // Repeated returns the next identity to try for a delivery whose mail has come before.
 func (id ID) Repeated() ID { return id.derive("repeated") }
 
-// RestoredTo returns the identity under which a deleted message comes back to a folder, on a side that is apart.
-func (id ID) RestoredTo(folder string) ID { return id.derive("restored to " + folder) }
+// Restored returns the identity under which a message comes back from a backup.
+func (id ID) Restored() ID { return id.derive("restored") }
 
 // ImportedID returns the identity of a message on another IMAP server.
 func ImportedID(folder string, validity uint32, uid UID, content ContentID) ID {

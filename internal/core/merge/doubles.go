@@ -75,16 +75,41 @@ func (a *Account) dropIfDouble(m *ledger.Message) {
 	}
 }
 
+// dropRestored is for a message that has come from the peer, and may be a restored copy or the original of one.
+// That had been on a lost disk, or on a side that was apart. The copy is the double, whichever folders they are in.
+func (a *Account) dropRestored(m *ledger.Message) {
+	if !a.Replacements {
+		return
+	}
+	a.dropReplacement(cmp.Or(a.Repeat(m.ID.Restored()), a.Message(m.ID.Restored())), m)
+	if m.Replaces != (mailbox.ID{}) {
+		a.dropReplacement(m, a.Message(m.Replaces))
+	}
+}
+
+func (a *Account) dropReplacement(double, original *ledger.Message) {
+	if !asFiled(double) || double.Gone || original == nil || original.Gone || original.Folder == 0 {
+		return
+	}
+	// With another date it is the same mail sent again, under an identity that had been forgotten.
+	if double.Replaces == original.ID && double.Content == original.Content && double.Date == original.Date {
+		a.dropFor(double, original)
+	}
+}
+
 // asFiled reports whether a message was delivered to a folder, and is known not to have been moved by a client.
 func asFiled(m *ledger.Message) bool {
 	return m != nil && m.Delivered && m.Folder != 0 && m.LastMove() == 0 && !m.MaybeMoved
 }
 
-// dropDouble leaves its flags to the copy that is kept.
 func (a *Account) dropDouble(double, kept *ledger.Message) {
-	if !asFiled(double) || !double.In(kept.Folder) {
-		return
+	if asFiled(double) && double.In(kept.Folder) {
+		a.dropFor(double, kept)
 	}
+}
+
+// dropFor leaves the double's flags to the copy that is kept.
+func (a *Account) dropFor(double, kept *ledger.Message) {
 	filedHere := double.Arrived.Side() == a.Self.Side
 	if kept.Gone && !filedHere {
 		return

@@ -36,7 +36,7 @@ func (a *Account) checkMail(quota mailbox.Quota, mail ...Mail) error {
 	more := mailbox.Usage{Messages: int64(len(mail))}
 	for _, m := range mail {
 		keywords := mailbox.KeywordBytes(m.Flags...)
-		if keywords > mailbox.MaxKeywordBytes && !m.Restored {
+		if keywords > mailbox.MaxKeywordBytes && !m.restored() {
 			return mailbox.ErrLimit
 		}
 		more.Bytes += mailbox.Charge(m.Size, keywords)
