@@ -4,7 +4,7 @@
 
 - **Showed:** with 400 deliveries a second to one account on a link of 64 KB/s, STATUS waited 3.7 to 5.1 s.
 - **Cause:** deliveries are acknowledged with a notice, faster than their records cross, and a look must have all that was acknowledged before it. And it takes up to six crossings, each of which queued for half a second behind the flood's bodies.
-- **Fix:** a link is *crowded* once the peer has taken over 400 ms to *read* new work, and for 3 s after; for longer while a flood is being slowed and bodies still wait for room. Then no body is pushed, and a delivery is stored as before,
+- **Fix:** a link is *crowded* once the peer has taken over 400 ms to *read* new work, and for 3 s after; for longer while a flood is being slowed and bodies still wait on a path that has not been seen to carry some 500 KB/s. Then no body is pushed, and a delivery is stored as before,
   but its answer is kept back while over 32 of its account's changes, or then bodies, are unconfirmed. So the MTA sends no more on that connection. Nothing is deferred, a slow disk delays nothing, and the wait ends with the link, or 2.5 s after the message came.
   Bodies give way for a second after late work, and a link that is known to be narrow no longer gets a first window again.
   The longest wait in 64 runs was 1.2 s, where with the slowing alone it was up to 3.3 s. After 15 s some 1,100 bodies are on one disk, where 3,000 were.
@@ -12,6 +12,8 @@
 - **Test:** `TestBugR9...`, the review's among them.
 - **Attack:** beside a slow disk, at 60 deliveries a second, a round trip of 300 ms held every answer for 2.5 s, and each pause of the peer's held them for a second after it. The limit was 250 ms; and now a late report counts afterwards only if new work is held back (`TestBugR9ABusyAccount...`). With 50 a second on each side nothing else changed, nor beside a silent peer. A message's recipients wait together.
   Random bursts on narrow links found that bodies which had given way could stay on one disk, on an idle link, in 4 runs of 413. The window's alarm had always overflowed until it first admitted something, which now mattered (`TestBugR9BodiesThatHaveGivenWay...`).
+  And bodies that waited for any reason prolonged the crowding. Beside a slow disk some always do, so after one pause of a second every answer took 2.5 s for as long as the flood lasted, on a wide link. Now they count only on a narrow path, and such a pause costs up to 8 s of that (`TestBugR9AFloodBesideASlowDisk...`).
+  To ask instead whether pings queue made the review's test wait up to 2.6 s: their baseline can itself be measured in the queue.
 - **Tried:** pacing the link alone, which only moved the queue. Putting changes ahead of bodies without slowing the flood for those, which left a tenth more mail on one disk.
 - **Left:** each connection may still bring a message every 2.5 s, which with 600 of them is more than 16 KB/s carry (`TestBugR9ReadersDoNotWaitLongThough...`, expected to fail).
   Such a link leaves a stale look, a long wait for the reader or for the MTA, or a 451, and each breaks a promise. After an outage it is limit 4.

@@ -78,9 +78,9 @@ func (l *Link) Crowded() bool {
 }
 
 // StillCrowded is Crowded for a caller that is slowing a flood, which may be the only
-// reason why new work is on time again. So it prolongs that state while bodies wait for room.
+// reason why new work is on time again. So it prolongs that state while bodies fill a narrow path.
 func (l *Link) StillCrowded() bool {
-	full := l.window.waits(Bodies)
+	full := l.window.bodiesFillPath()
 	l.Rounds.mu.Lock()
 	if f := l.Rounds.flow; full && time.Since(f.wasCrowded) < crowdedFor {
 		f.wasCrowded = time.Now()

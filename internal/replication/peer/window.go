@@ -142,10 +142,11 @@ func (w *window) waiting() bool {
 	return slices.ContainsFunc(w.lines[:], func(l line) bool { return len(l.waiting) > 0 })
 }
 
-func (w *window) waits(class Class) bool {
+// bodiesFillPath reports whether some wait, on a path that has not been seen to be wide. On one that has, they wait for their pace or a slow disk.
+func (w *window) bodiesFillPath() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return len(w.lines[class].waiting) > 0
+	return len(w.lines[Bodies].waiting) > 0 && w.gauge.unpaced() <= minUnpaced
 }
 
 // release admits as many as there is room for.

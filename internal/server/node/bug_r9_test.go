@@ -158,3 +158,31 @@ func TestBugR9ABusyAccountIsNotSlowedOnALinkThatHasRoom(t *testing.T) {
 		})
 	}
 }
+
+// A pause makes the link crowded for a moment. Bodies that waited for any reason prolonged that, and beside a slow disk some always do.
+func TestBugR9AFloodBesideASlowDiskIsNotSlowedForLongByOnePause(t *testing.T) {
+	skipIfRacing(t)
+	t.Parallel()
+	story(t, func(r *rig) {
+		stock(r)
+		r.wire.setRoundTrip(20 * time.Millisecond)
+		time.Sleep(bound)
+		r.lagBehind(time.Second)
+		over := time.Now().Add(12 * time.Second)
+		flood := r.every(time.Second/150, func(i int, clients *sync.WaitGroup) {
+			limit := bound
+			if time.Now().After(over) {
+				limit = time.Second
+			}
+			clients.Go(func() { r.inTime(limit, "a delivery", func() error { return r.send(a, "u0", fmt.Sprint(i), 10_000) }) })
+		})
+		r.keepsTheLink(func() {
+			time.Sleep(2 * time.Second)
+			r.wire.holdUp(a, 1500*time.Millisecond)
+			time.Sleep(time.Until(over) + time.Second)
+		})
+		flood()
+		r.fault.Store(nil)
+		r.convergeWithin(0)
+	})
+}
