@@ -62,7 +62,7 @@ func overStickyLink(t *testing.T, bTakesDetours bool, test func(t *testing.T, a,
 			l := stickyListener{make(chan net.Conn, maxInbound), make(chan struct{})}
 			r.opts[side] = Options{Side: mailbox.Side(side), Keys: keys(testKey), Listener: l, Dial: dialNowhere, Silence: stickySilence}
 		}
-		r.opts[1].NoDetours = !bTakesDetours
+		r.opts[1].noDetours = !bTakesDetours
 		r.opts[0].Dial = r.opts[1].Listener.(stickyListener).dial
 		r.connector(1)
 		t.Cleanup(func() { time.Sleep(2 * stickySilence) }) // for the connections that are still stuck

@@ -73,7 +73,7 @@ type Link struct {
 
 func newLink(conns [streamCount]conn, version int64, opts Options) *Link {
 	l := &Link{Version: version, reportDue: make(chan struct{}, 1), detourAnswered: make(chan bool, 1), began: time.Now(), silence: opts.Silence}
-	l.detours = !opts.NoDetours
+	l.detours = !opts.noDetours
 	l.window = newWindow(func(number int64) { l.sendNote(note{ping: number}) })
 	l.ctx, l.end = context.WithCancelCause(context.Background())
 	add := func(index int, name string, limit, ahead int) *Stream {

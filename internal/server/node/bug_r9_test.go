@@ -15,7 +15,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"twinbox.dev/twinbox/internal/lab/isolate"
-	"twinbox.dev/twinbox/internal/server/node"
 )
 
 // r9Flood offers an account so many deliveries a second, on at most so many connections.
@@ -82,8 +81,8 @@ func TestBugR9AFloodThatThePeerHasYetToReadIsSlowed(t *testing.T) {
 	skipIfRacing(t)
 	t.Parallel()
 	story(t, func(r *rig) {
-		r.tweak = func(o *node.Options) { o.NoDetours = true }
 		stock(r)
+		r.wire.drips.Store(true)
 		r.wire.holdUpAllButSignals(a, 5*time.Second)
 		var senders sync.WaitGroup
 		for i := range 100 {

@@ -21,6 +21,7 @@ type wire struct {
 	latency  atomic.Int64    // each way, as a time.Duration
 	free     [2]time.Time    // when each way has sent what it has taken
 	queued   [2]time.Time    // until when each way carries only signals
+	drips    atomic.Bool     // the others still get a byte a second, so they are not stuck, and get no detour
 	open     []net.Conn      // one end of each connection that lives, oldest first: that one has the signals
 	carried  [2]atomic.Int64 // bytes, each way
 }
@@ -153,6 +154,10 @@ func (w *wire) carry(way int, from, to net.Conn) {
 	defer to.Close()
 	for p := range packets {
 		time.Sleep(time.Until(p.due))
+		for ; w.drips.Load() && len(p.bytes) > 1 && w.queueing(way, from, to) > 0; p.bytes = p.bytes[1:] {
+			to.Write(p.bytes[:1])
+			time.Sleep(min(time.Second, w.queueing(way, from, to)))
+		}
 		time.Sleep(w.queueing(way, from, to))
 		if !p.paid {
 			time.Sleep(w.delay(way, len(p.bytes)))
