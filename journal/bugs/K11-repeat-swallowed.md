@@ -7,4 +7,5 @@
 - **Fix:** a delivery's tombstone stays for ten minutes after its deletion is agreed, and expires only on a pair that has caught up. A repeat meanwhile takes another identity.
 - **Cost:** those ten minutes of one small record.
 - **Test:** `TestBugK11...` (`node`).
-- **Attack:** it would take a link that lives for all ten minutes, and carries none of that account's confirmations. That could not be made: a stuck stream ends the link in 8 s. A second test holds the word up for longer than the tombstone lingers, and passes.
+- **Attack:** it takes a link that lives for all ten minutes, and carries none of that account's confirmations. A stuck stream ends the link in 8 s, but a queue that moves does not, and behind one the repeat was still lost.
+  So nothing expires until the peer has read all the new work that was sent before (`AwaitRead`, `TestBugK11...OnALinkThatLived`). That costs a report a minute. Not covered, and never seen: a confirmation that waits ten minutes among backlog, or in the peer after it was read.

@@ -1,8 +1,11 @@
 package peer
 
 import (
+	"context"
 	"slices"
 	"time"
+
+	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
 const (
@@ -87,6 +90,28 @@ func (l *Link) StillCrowded() bool {
 	}
 	l.Rounds.mu.Unlock()
 	return l.Crowded()
+}
+
+// AwaitRead waits until the peer has read all that has been sent on Rounds so far, and reports whether it has.
+func (l *Link) AwaitRead(ctx context.Context) bool {
+	s, f := l.Rounds, l.Rounds.flow
+	s.mu.Lock()
+	end := f.sent + int64(length(f.held))
+	s.mu.Unlock()
+	hasRead := func() bool {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if f.read < end {
+			s.enqueueMark(markReport)
+		}
+		return f.read >= end
+	}
+	for pause := minSlack; !hasRead(); pause = min(2*pause, flowTime) {
+		if !sleep.For(ctx, pause) || l.Err() != nil {
+			return false
+		}
+	}
+	return true
 }
 
 // peerHasRead takes the peer's count of the stream's bytes, and sends what that makes room for.

@@ -20,19 +20,23 @@ func (r *Replica) retryWindow() ledger.Age {
 func (r *Replica) prune() {
 	window := r.retryWindow()
 	for r.sleep(min(max(r.opts.RetryWindow/16, time.Second), time.Minute)) {
-		if age := r.store.Age(); age >= window && r.state.Load().current {
-			if err := r.expire(age - window); err != nil && !errors.Is(err, store.ErrClosed) {
+		if age, s := r.store.Age(), r.state.Load(); age >= window && s.current {
+			if err := r.expire(s.link, age-window); err != nil && !errors.Is(err, store.ErrClosed) {
 				r.log.Error("pruning tombstones", "error", err)
 			}
 		}
 	}
 }
 
-func (r *Replica) expire(before ledger.Age) error {
+func (r *Replica) expire(l *link, before ledger.Age) error {
 	for last := (store.Reminder{}); ; {
 		page, err := r.store.Reminders(last, before)
 		if err != nil || len(page) == 0 {
 			return err
+		}
+		// Our word that a deletion is stored may still be in a queue. Without it, the peer's tombstone would take a repeat for a retry.
+		if last.Account == "" && !l.AwaitRead(r.ctx) {
+			return nil
 		}
 		last = page[len(page)-1]
 		for len(page) > 0 {
