@@ -11,3 +11,6 @@
   Later grants stay, and earlier ones that a restored disk brings back go at that start. If the fleet's account is on that pair, the old copy is sealed until `--reopen`.
   That costs one person who was migrated his old rights, also on a pair that joined under an earlier build. With roles in etcd, such a pair waits for the operator to end a membership, and needs to read `renamed/`.
 - **Attack:** An `add` between an import without the history and the pair's start reused a key. And even with the history, an account that the fleet already had got a removed one's rights. Both are fixed. A member who was named while a pair was joining, and added after its start, got another key than the mailbox had, and so no access. That is fixed too (`TestBugF2AMemberWhoWasNamed...`).
+- **Second attack:** An account that was restored after its pair had stopped for the join still counted as removed in the sides' own records. It was sealed, and lost its rights and memberships.
+  A side now knows it by its salted password hash, and notes that (`TestBugF2AnAccountThatWasRestored...`). With any other password it still needs `--reopen`, as the guide says.
+  Joins under the roles of both earlier builds, with an empty disk, and with one side alone, held.

@@ -27,7 +27,7 @@ func removeBob(t *testing.T, p *pair.Pair, erased bool) {
 			t.Fatalf("twinbox %s: %v\n%s", line, err, out)
 		}
 	}
-	lone("gone\n", "account add --scheme PLAIN bob@x")
+	lone("gone\n", "account add --scheme SHA512-CRYPT bob@x")
 	lone("", "account add payroll@x --members bob@x,ann@x")
 	must.Succeed(t, errors.Join(delivers(p.A, "bob@x", 250), f2Ask(p.A, "ann@x", "ann", "SETACL INBOX bob@x lr")))
 	if lone("", "account remove bob@x"); erased {
@@ -137,4 +137,34 @@ func TestBugF2AJoiningPairThatMayNotEndAMembershipWaitsForTheOperator(t *testing
 	}
 	g.asRoot("", "account", "set", "payroll@x", "--remove-member", "rob@x")
 	must.Eventually(t, func() error { return f2Ask(p.A, "payroll@x*ann@x", "ann", "EXAMINE INBOX") })
+}
+
+// The sides' own records still call Bob removed, as the command came after they had stopped.
+func TestBugF2AnAccountThatWasRestoredJustBeforeItsPairJoinedKeepsAllThatItHad(t *testing.T) {
+	t.Parallel()
+	f := must.Get(fleet.New(t.Context(), fleet.Options{Pairs: 1, Options: pairtest.WithDefaults(t, pair.Options{Users: 1})}))(t)
+	t.Cleanup(f.Close)
+	p := f.Pairs[0]
+	for _, s := range p.Servers() {
+		must.Succeed(t, s.Configure(""))
+	}
+	removeBob(t, p, false)
+	must.Get(twinbox(t, "account", "restore", "bob@x", "--config", p.A.ConfigFile).CombinedOutput())(t)
+	must.Get(f.Run(t.Context(), string(must.Get(os.ReadFile(p.Accounts))(t)), "account", "import", "-"))(t)
+	hasAll := func(password string) {
+		must.Succeed(t, errors.Join(p.A.Configure(f.Config(0)), p.B.Configure(f.Config(0)), p.Start(t.Context())))
+		for _, s := range p.Servers() {
+			fleettest.AwaitReady(t, s.Admin)
+			must.Eventually(t, func() error {
+				return errors.Join(holds(s, "bob@x", password, 1),
+					f2Ask(s, "bob@x", password, "EXAMINE Shared/ann@x/INBOX"), f2Ask(s, "payroll@x*bob@x", password, "EXAMINE INBOX"))
+			})
+		}
+	}
+	hasAll("gone")
+
+	// With no copy of the directory, a side looks again before it serves.
+	must.Get(f.Run(t.Context(), "back\n", "account", "passwd", "bob@x"))(t)
+	must.Succeed(t, errors.Join(p.Stop(), os.Remove(p.A.Witness+".share"), os.Remove(p.B.Witness+".share")))
+	hasAll("back")
 }

@@ -53,9 +53,26 @@ func (c *Client) TakenKeys(ctx context.Context, pair string, former []auth.Remov
 				k.Cleared = time.Unix(0, at)
 			}
 		}
+		if k.Cleared.IsZero() && p.pair == pair && !p.removed && auth.Salted(r.Password) {
+			if restored, err := c.noteIfRestored(ctx, pair, name, r); err != nil {
+				return nil, err
+			} else if restored {
+				continue
+			}
+		}
 		taken = append(taken, k)
 	}
 	return taken, nil
+}
+
+// noteIfRestored reports whether a pair's account is the removed one itself, which was restored while a side was not running.
+// Its password may change, so that is recorded: as cleared before any right was given.
+func (c *Client) noteIfRestored(ctx context.Context, pair, name string, r auth.Removed) (bool, error) {
+	a, err := c.AccountAt(ctx, pair, name)
+	if err != nil || a.Password != r.Password {
+		return false, err
+	}
+	return true, c.each(ctx, []etcd.Op{putNew(clearedPath(pair, r.Key), "0")})
 }
 
 // DropMember takes a key out of a pair's shared mailboxes. dropped hears how that went for each.

@@ -92,6 +92,12 @@ func cutScheme(stored string) (name, data string) {
 	return "CRYPT", stored
 }
 
+// Salted reports whether a stored password has so much chance in it that only a copy can be the same.
+func Salted(stored string) bool {
+	name, data := cutScheme(stored)
+	return strings.HasPrefix(name, "SSHA") || strings.HasPrefix(name, "ARGON2") || strings.HasSuffix(name, "CRYPT") && strings.Count(data, "$") >= 3
+}
+
 // findScheme is cheap enough for every lookup, and so doesn't notice a damaged hash.
 func findScheme(stored string) (s scheme, data string, err error) {
 	whole, data := cutScheme(stored)

@@ -24,6 +24,8 @@ type Removed struct {
 	Erased   bool      `json:"erased,omitempty"`
 	ErasedBy string    `json:"erased_by,omitempty"` // for the log
 	Reused   time.Time `json:"reused,omitzero"`     // when its name went to another account
+	// Password is the stored one, if a lone side has kept it for a restore.
+	Password string `json:"-"`
 	Notes
 }
 

@@ -103,7 +103,8 @@ func (f Files) FormerOwners() (former []auth.Removed, err error) {
 			if !h.allows(name, e.Key) {
 				r := auth.Removed{Name: name, Key: e.Key, Notes: e.Notes}
 				if e.gone() {
-					r.At = e.At
+					line, _, _ := auth.ParseLine(e.Line) // an erased account has none
+					r.At, r.Password = e.At, line.Password
 				}
 				former = append(former, r)
 			}
