@@ -6,7 +6,9 @@
   If it was the old pair, in `copying`, the new one's complete copy was overwritten with the backup, or dropped by a cancel.
 - **Cause:** a move took for granted that the owner has all that it once had.
 - **Fix:** an outline says whether its pair has ever met with no sound disk, which gives INBOX a new UIDVALIDITY. A copy with another one is then neither mirrored into nor dropped.
-  The same holds if the new pair shows no trace of the move, as after a rollback of both its machines.
   The move waits, and says to restore the account from a backup of that copy.
-- **Cost:** such a move needs `--discard`. So does one from a pair that once lost both disks, if an import or `--reopen` changes INBOX's UIDVALIDITY half way. A new field in the calls of a move; an earlier build doesn't send it.
+- **Cost:** such a move needs `--discard`. So does an account's first move, or one from a pair that once lost both disks, if an import or `--reopen` changes INBOX's UIDVALIDITY half way. A new field in the calls of a move; an earlier build doesn't send it.
 - **Test:** `TestBugT6...` (`moves`, which also follows the advice, and `merge`).
+- **Attack:** Real processes: either pair with two empty disks and `resume`, two new machines, or both machines rolled back with their witnesses. The rule for a new pair that shows no trace of the move did nothing
+  unless the account had been imported, as INBOX otherwise has one UIDVALIDITY on every pair, and the only copy was dropped. The old pair now keeps it unless the new one shows a finished copy (`TestBugT6...WasRolledBack`).
+  If the *old* pair goes back in the copying phase and neither its witnesses nor the directory's show that, the move starts again from what it has. It has lost that mail as it would with no move.

@@ -8,3 +8,4 @@
 - **Fix:** a side notes each key that leaves its share while its pair is the owner. Unless that was a removal, or the copy is sealed or vacated, status names it for as long as it has mail.
 - **Cost:** format: one more entry in `<witness>.share` for each such key. A side that has lost that file can't tell, and its peer does. No mail was destroyed before either, as a move back asks for `--discard`.
 - **Test:** `TestBugT7...` (`moves`).
+- **Attack:** 1,800 moves among three pairs, with double cancels and sides that were down or on earlier builds, left no false warning.

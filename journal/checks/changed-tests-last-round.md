@@ -141,3 +141,5 @@ It is still excused if the tombstone was sent and may not have arrived, as the j
 - `cmd/twinbox/console_test.go`, as changed in 3bb6e08: as strict. Only the clean-up changed, which asserted nothing before either. The interrupt now comes from the test's context, ahead of the wait.
 - `TestFreeKnowsAPortThatIsInUse`: as strict. Only the choice of port changed, and all four forms must still be free and then in use. The port is unreserved for a moment between two listens, but the kernel picks among some 28,000.
 - `TestBugH6AResetJustAfterAStartOnALongLink`: stricter. It has only lost its mark of a known bug.
+- `TestBugF2AnImportWithNoHistory...`: its demand is the same, and it has lost its mark. It now takes the server's two steps itself, so it would pass if no server took them. `TestBugF2AJoiningPairTakes...` has real processes, and fails then.
+- `cancelBesideAPartner`: as strict. Its older callers stop the same two servers and demand the same, and `TestBugQ5ACancelReaches...` still fails if a frozen partner is passed over.

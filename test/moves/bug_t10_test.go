@@ -1,15 +1,23 @@
 package moves_test
 
 import (
+	"errors"
 	"os"
 	"strings"
 	"testing"
 
+	etcd "go.etcd.io/etcd/client/v3"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/fleet/directory"
+	"twinbox.dev/twinbox/internal/fleet/directory/directorytest"
+	"twinbox.dev/twinbox/internal/fleet/move"
+	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/lab/fleet"
 	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
+	"twinbox.dev/twinbox/internal/lab/watch"
 )
 
 // servesOutdated delivers to the first pair, and puts the record back to an earlier stay on the second. It reports whether that then serves its copy.
@@ -19,6 +27,10 @@ func (s *scene) servesOutdated() bool {
 		record.Pair, record.Move, record.Quota = fleet.PairName(1), nil, 123456789
 		return nil
 	}))(s.t)
+	if p := s.fleet.Pairs[1]; !p.A.Running() {
+		s.must(p.Start(s.ctx))
+		s.must(watch.AwaitSafe(s.ctx, p.A.Admin))
+	}
 	s.eventually("the record in the server's copy", func() bool {
 		share, _ := os.ReadFile(s.fleet.Pairs[1].A.Witness + ".share") // it may have none yet
 		return strings.Contains(string(share), "123456789")
@@ -26,33 +38,106 @@ func (s *scene) servesOutdated() bool {
 	return s.command(1, "EXAMINE INBOX") == nil
 }
 
-func TestBugT10ARestoredDirectoryHasNoUnfinishedCopyServed(t *testing.T) {
-	s := newScene(t)
-	s.deliver(a)
-	// The move waits, once it has copied the account, for a partner that gets nowhere.
+// stallOnceCopied starts a move that waits, once it has copied the account, for a partner that gets nowhere.
+func (s *scene) stallOnceCopied() {
 	s.must(s.command(0, "SETACL INBOX "+pair.User(1)+" lr"))
 	must.Get(s.directory.Update(s.ctx, pair.User(1), func(record *directory.Account) error {
 		record.Move = &directory.Move{From: record.Pair, To: fleet.PairName(1), Phase: "stuck", Step: "for good"}
 		return nil
-	}))(t)
+	}))(s.t)
 	s.start(s.account)
 	s.eventually("the copy", func() bool {
 		record, _ := s.shares[0].Account(s.account)
 		return record.Move != nil && record.Move.Ready
 	})
+}
+
+func TestBugT10ARestoredDirectoryHasNoUnfinishedCopyServed(t *testing.T) {
+	s := newScene(t)
+	s.deliver(a)
+	s.stallOnceCopied()
 	if s.servesOutdated() {
 		t.Error("the pair shows an INBOX that lacks the latest mail, and will give its UID to other mail")
 	}
 }
 
-// The new pair is not reached again after the freeze, so its copy is as it would be had the owner changed.
+// freezeWithNoDriver leaves the account in a freeze that has had its pass, and the first pair stopped. It returns the second pair's home side, which has that freeze.
+func (s *scene) freezeWithNoDriver() *pair.Server {
+	s.abandon(1)
+	s.must(s.fleet.Pairs[0].Stop())
+	s.refreeze()
+	home := s.fleet.Pairs[1].Servers()[mailbox.Home(s.account)]
+	s.eventually("the freeze in the server's copy", func() bool {
+		share, _ := os.ReadFile(home.Witness + ".share") // it is read again
+		return strings.Contains(string(share), `"move":`)
+	})
+	return home
+}
+
+// No driver reaches the new pair again after the freeze, so its copy is as it would be had the owner changed.
 func TestBugT10ARestoredDirectoryHasNoCopyOfAFailedFreezeServed(t *testing.T) {
+	t.Parallel()
+	for _, end := range []string{"by the new pair", "by the operator"} {
+		t.Run(end, func(t *testing.T) {
+			s := newScene(t)
+			home := s.freezeWithNoDriver()
+			if end == "by the operator" {
+				s.run("account", "move", "--assume", s.account, fleet.PairName(0))
+			}
+			s.eventually("the seal", func() bool {
+				log, _ := os.ReadFile(home.LogFile) // it is read again
+				return strings.Contains(string(log), "sealed the copy")
+			})
+			s.run("account", "move", "--assume", s.account, fleet.PairName(0))
+			s.must(errors.Join(watch.AwaitSafe(s.ctx, home.Admin), s.fleet.Pairs[0].Start(s.ctx)))
+			s.arrives(s.account, 0)
+			if s.servesOutdated() {
+				t.Error("the pair shows an INBOX that lacks the latest mail, and will give its UID to other mail")
+			}
+		})
+	}
+}
+
+// The directory may have forgotten that the owner did change. The operator then names the new pair, which must serve.
+func TestBugT10NoFreezeCountsAsFailedAfterARestore(t *testing.T) {
+	t.Parallel()
+	d, ctx := directorytest.Start(t), t.Context()
+	side := directory.Side{IMAP: "h:1", LMTP: "h:2", Admin: "h:3"}
+	for _, name := range []string{"p", "q"} {
+		must.Succeed(t, d.AddPair(ctx, directory.Pair{Name: name, Sides: [2]directory.Side{side, side}}, false))
+	}
+	raw := must.Get(etcd.NewFromURLs(d.Config.Endpoints))(t)
+	defer raw.Close()
+	for name, end := range map[string]func(name string) error{
+		"cancelled": func(name string) error { return move.Cancel(ctx, d.Client, name) },
+		"left":      func(name string) error { return move.Assume(ctx, d.Client, name, "p") },
+		"arrived":   func(name string) error { return move.Assume(ctx, d.Client, name, "q") },
+	} {
+		must.Get(d.Add(ctx, auth.Record{Account: auth.Account{Name: name}}, "p"))(t)
+		for _, step := range []string{"live", "restored"} {
+			frozen := must.Get(d.Update(ctx, name, func(a *directory.Account) error {
+				a.Pair, a.Move = "p", &directory.Move{From: "p", To: "q", Phase: directory.Frozen, Step: step}
+				return nil
+			}))(t)
+			if step == "restored" {
+				must.Get(raw.Compact(ctx, must.Get(raw.Put(ctx, "bump", ""))(t).Header.Revision))(t)
+			}
+			must.Succeed(t, end(name))
+			if failed := must.Get(d.FreezeFailed(ctx, "q", frozen))(t); failed != (step == "live" && name != "arrived") {
+				t.Errorf("a %s freeze, and the account has %s: failed is %v", step, name, failed)
+			}
+		}
+	}
+}
+
+// The new pair is down from the freeze until the restore.
+func TestBugT10ARestoredDirectoryHasNoCopyServedWhoseFreezeFailedUnseen(t *testing.T) {
 	if isolate.KnownBug(t) {
 		return
 	}
 	s := newScene(t)
 	s.abandon(1)
-	s.must(s.fleet.Pairs[0].Stop())
+	s.must(errors.Join(s.fleet.Pairs[0].Stop(), s.fleet.Pairs[1].Stop()))
 	s.refreeze()
 	s.run("account", "move", "--assume", s.account, fleet.PairName(0))
 	s.must(s.fleet.Pairs[0].Start(s.ctx))

@@ -78,3 +78,21 @@ func TestBugT6AMoveDropsNoCopyOfAnAccountWhoseOwnerHasLostBothDisks(t *testing.T
 		})
 	}
 }
+
+// The record is what the servers find if both of the new pair's machines are rolled back, witnesses and all.
+// An INBOX that was never imported has the same UIDVALIDITY on every pair, so that shows nothing.
+func TestBugT6AMoveDropsNoCopyOfAnAccountWhoseNewPairWasRolledBack(t *testing.T) {
+	t.Parallel()
+	for name, before := range map[string]func(*scene){"to before the move": func(*scene) {}, "to its first pass": (*scene).stallOnceCopied} {
+		t.Run(name, func(t *testing.T) {
+			s := newScene(t)
+			before(s)
+			latest := s.deliver(a).Bytes
+			if s.restore(1, directory.Freeing); !s.exports(0, latest) {
+				t.Fatal("the only copy of the latest message is gone")
+			}
+			s.run("account", "move", "--assume", s.account, fleet.PairName(0))
+			s.eventually("the account on the old pair", func() bool { return s.command(0, "EXAMINE INBOX") == nil })
+		})
+	}
+}

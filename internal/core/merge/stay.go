@@ -67,13 +67,18 @@ type Stay struct {
 	// Salvaged is INBOX's UIDVALIDITY if the pair has ever lost both disks, which changes that, or if no move has
 	// ever come there, as after both machines were rolled back unseen. Otherwise it is 0.
 	Salvaged uint32
+	// Sealed says that no client may see it.
+	Sealed bool
 }
+
+// Arrived reports whether a move has finished its copy. The owner's denies that only if its pair has gone back in time.
+func (s Stay) Arrived() bool { return s.Since != 0 && !s.Sealed }
 
 // Stay returns that of the account which the parcel was made from.
 func (p *Parcel) Stay() (s Stay) {
 	for _, n := range p.Names {
 		if n.Name == mailbox.Inbox {
-			s.Since, s.LateMail = n.Arrival.At, n.Late
+			s.Since, s.LateMail, s.Sealed = n.Arrival.At, n.Late, n.Sealed() != ""
 		}
 	}
 	for _, f := range p.Folders {

@@ -36,13 +36,44 @@ func (t trip) seal(ctx context.Context, outlines []*merge.Parcel) error {
 // unfinished stands in the new pair's seal where the old pair's has its freeze. The directory never lifts it.
 const unfinished = "unfinished copy"
 
-// sealUnlessLast follows each pass on the new pair. A directory that is put back to an earlier stay
-// there would have it serve a copy that lacks what clients have done since the pass.
-func sealUnlessLast(a *merge.Account, m *directory.Move) {
-	if m.Phase == directory.Frozen {
+// mirror is a pass on the new pair. All but the freeze's leave the copy sealed: a directory that is put back
+// to an earlier stay there would have it serve that, without what clients have done since the pass.
+func mirror(a *merge.Account, parcel *merge.Parcel, phase directory.Phase) error {
+	closed := func() bool { return a.Vacated() || a.Sealed() != "" }
+	wasClosed := closed()
+	err := a.Mirror(parcel)
+	switch {
+	case err == nil && phase == directory.Frozen:
 		a.OutrankSeals()
-	} else {
+	case err == nil, wasClosed && !closed(): // one that fails half way has opened it too
 		a.Seal(unfinished)
+	}
+	return err
+}
+
+// sealIfFailed seals the new pair's copy again after a freeze that didn't change the owner. Whatever ended that may keep the next pass away for long.
+// Our share had the freeze at revision.
+func (s *Server) sealIfFailed(ctx context.Context, frozen directory.Account, revision int64) {
+	key := frozen.Key()
+	elsewhere := func() bool {
+		record, _ := s.Share.WithKey(key)
+		return record.Pair != s.Pair && !record.In(directory.Frozen)
+	}
+	for frozen.Revision = revision; s.Share.Thawed(ctx, key) == nil && elsewhere(); {
+		failed, err := s.Directory.FreezeFailed(ctx, s.Pair, frozen)
+		if failed {
+			err = s.Replica.Amend(ctx, key, func(a *merge.Account) error {
+				// No later freeze has had its pass, as our share would show that first.
+				if elsewhere() && a.OnlyACopy() && !a.Vacated() && a.Sealed() == "" {
+					a.Seal(unfinished)
+					s.Log.Info("sealed the copy of a freeze that has failed", "account", frozen.Name)
+				}
+				return nil
+			})
+		}
+		if err == nil || !sleep.For(ctx, retryPause) {
+			return
+		}
 	}
 }
 

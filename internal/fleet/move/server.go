@@ -69,9 +69,12 @@ func (s *Server) Run(ctx context.Context) {
 				}
 			}
 			if needed[j] = true; running[j] == nil {
-				ctx, cancel := context.WithCancel(ctx)
+				jobCtx, cancel := context.WithCancel(ctx)
 				running[j] = cancel
-				work.Go(func() { run(ctx, a) })
+				work.Go(func() { run(jobCtx, a) })
+				if a.Move.To == s.Pair && a.In(directory.Frozen) && mailbox.Home(a.Key()) == s.Side {
+					work.Go(func() { s.sealIfFailed(ctx, a, now) })
+				}
 			}
 		}
 		for j, cancel := range running {
@@ -190,6 +193,8 @@ func (s *Server) serveVacate(ctx context.Context, r transfer.Reader, _ *transfer
 		case a.PredatesSalvageOf(c.Owner):
 			return fmt.Errorf("pair %s may hold the only copy of some mail, as the account's owner has lost both disks; back up pair %[1]s, "+
 				"run `twinbox restore account` with that backup, then repeat the move with --discard", s.Pair)
+		case s.Pair == m.From && !c.Owner.Arrived():
+			return fmt.Errorf("pair %s may hold the only copy, as pair %s has been put back to before the account arrived; see docs/runbook/grow.md", s.Pair, m.To)
 		case s.Pair == m.To && !a.OnlyACopy() && a.HasLateMailBeside(c.Owner):
 			return fmt.Errorf("a disk that turned up late has brought mail to pair %s, which may hold the only copy; unless the directory was restored "+
 				"(see docs/runbook/grow.md), save it with `twinbox export --pair %[1]s`, then repeat the move with --discard", s.Pair)
@@ -225,11 +230,7 @@ func (s *Server) serveMirror(ctx context.Context, r transfer.Reader, _ *transfer
 				return merge.ErrDiverged
 			}
 		}
-		if err := a.Mirror(parcel); err != nil {
-			return err
-		}
-		sealUnlessLast(a, m)
-		return nil
+		return mirror(a, parcel, m.Phase)
 	})
 }
 
