@@ -77,7 +77,11 @@ func (l *lease) wake(now Moment) {
 }
 
 // back is for a side that could not serve until now. It waits a whole lease for a link, whatever it hears.
-func (l *lease) back(now Moment) { l.rested = max(l.rested, now+l.Lease) }
+// A grace still ends when it would have. If it came on top of each such lease, a side that often stands still might never serve.
+func (l *lease) back(now Moment) {
+	rested := max(l.rested, now+l.Lease)
+	l.rested, l.grace = rested, max(0, l.rested+l.grace-rested)
+}
 
 // handshakesPerLink is about how many times as long as one handshake a whole link takes to come up.
 const handshakesPerLink = 6
