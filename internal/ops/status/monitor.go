@@ -46,6 +46,7 @@ type Monitor struct {
 	peak       int64     // the most work that this catch-up has had left
 	progressed time.Time // when it last got on
 	oldest     oldest
+	scanned    bool // oldest has come from a scan, at least once
 	pace       pace
 }
 
@@ -113,7 +114,7 @@ func (m *Monitor) scan(ctx context.Context, asked <-chan phase) {
 				since = began
 			}
 			m.mu.Lock()
-			m.oldest = oldest{p, account, since}
+			m.oldest, m.scanned = oldest{p, account, since}, true
 			m.mu.Unlock()
 		}
 		last, rested = p, time.Now().Add(min(scanRest*time.Since(began), time.Duration(stuckAfter/2)*time.Second))
@@ -160,6 +161,9 @@ func (m *Monitor) backlog(s replica.Status) Backlog {
 		return b
 	}
 	o := m.oldest
+	if first := m.node.FirstBacklog(); !m.scanned && !first.IsZero() && first.Before(o.since) { // the first scan of a long queue takes seconds
+		o.since = first
+	}
 	if s.CaughtUp && o.phase != phaseOf(s) && o.since.Before(s.Since) { // what that scan found has crossed
 		o = oldest{since: s.Since}
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -102,6 +103,7 @@ func (q *Queue) add(d *ledger.Due, sign int64) {
 type queueTotals struct {
 	fields  [7]atomic.Int64
 	counted chan struct{} // closed once they include what was dirty at the start
+	since   atomic.Int64  // the earliest Since in that, or zero
 }
 
 func (t *queueTotals) add(q Queue) {
@@ -123,6 +125,14 @@ func (s *Store) Queue() (q Queue) {
 // Counted is closed once Queue is right.
 func (s *Store) Counted() <-chan struct{} { return s.queue.counted }
 
+// FirstBacklog returns since when the peer had lacked what it lacked at the start, or the zero time. It is right as soon as Queue is.
+func (s *Store) FirstBacklog() (since time.Time) {
+	if at := s.queue.since.Load(); at != 0 {
+		since = time.Unix(at, 0)
+	}
+	return since
+}
+
 // countQueue adds what was dirty at the start to the totals.
 func (s *Store) countQueue(it *pebble.Iterator) {
 	defer close(s.queue.counted)
@@ -131,6 +141,9 @@ func (s *Store) countQueue(it *pebble.Iterator) {
 	for it.First(); it.Valid(); it.Next() {
 		if b := new(ledger.Due); codec.Decode(it.Value(), b) == nil {
 			q.add(b, +1)
+			if since := s.queue.since.Load(); b.Changes+b.PeerLacks.Messages > 0 && (since == 0 || b.Since < since) {
+				s.queue.since.Store(b.Since)
+			}
 		}
 	}
 	s.queue.add(q)
