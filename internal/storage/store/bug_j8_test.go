@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -102,5 +103,100 @@ func TestBugJ8ASyncThatFailsInTheLastOpeningIsAPlainError(t *testing.T) {
 			t.Fatalf("the start gave %v", err)
 		}
 		time.Sleep(200 * time.Millisecond) // for the panic
+	}
+}
+
+// startFailing gives the outcome of a start in which some calls on a disk fail.
+func startFailing(t *testing.T, fs vfs.FS, fails func(errorfs.Op) bool) error {
+	t.Helper()
+	outcome := make(chan error, 1)
+	go func() {
+		s, err := store.Open(store.Options{Dir: "/data", Witness: "/state/witness", Log: slog.New(slog.DiscardHandler),
+			FS: errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if fails(op) {
+					return syscall.EIO
+				}
+				return nil
+			}))})
+		if err == nil {
+			_ = s.Close()
+		}
+		outcome <- err
+	}()
+	must.Await(t, "the start to end", func() bool { return len(outcome) > 0 })
+	return <-outcome
+}
+
+func wantPlainError(t *testing.T, err error) {
+	t.Helper()
+	if err == nil || errors.Is(err, store.ErrDamaged) || !strings.Contains(err.Error(), syscall.EIO.Error()) {
+		t.Errorf("the start gave %v", err)
+	}
+}
+
+// crashedAfter returns the disk of a store that has made some tables. Its log has a change, or else nothing.
+func crashedAfter(t *testing.T, flushes int, emptyLog bool) *vfs.MemFS {
+	fs := vfs.NewCrashableMem()
+	s := must.Get(store.Open(store.Options{FS: fs, Dir: "/data", Witness: "/state/witness", Log: slog.New(slog.DiscardHandler)}))(t)
+	for i := range flushes + 1 {
+		must.Succeed(t, s.DB().Flush())
+		account := s.Account("u")
+		account.Set([]byte("~"), []byte{byte(i)})
+		must.Get(account.Commit())(t)
+	}
+	must.Succeed(t, s.Close())
+	if emptyLog { // as after a start that has failed
+		db := must.Get(pebble.Open("/data/meta", &pebble.Options{FS: fs, DisableAutomaticCompactions: true}))(t)
+		must.Succeed(t, db.Close())
+	}
+	return fs
+}
+
+// Pebble reports a flush that had nothing to write as one that has failed.
+func TestBugJ8ASyncThatFailsAfterAnEmptyFlushIsAPlainError(t *testing.T) {
+	for flushes := range 8 {
+		wantPlainError(t, startFailing(t, crashedAfter(t, flushes, true), func(op errorfs.Op) bool {
+			return op.Kind == errorfs.OpFileSync && strings.HasSuffix(op.Path, ".dbtmp")
+		}))
+	}
+	time.Sleep(200 * time.Millisecond) // for the panic
+}
+
+// Pebble would try for ever.
+func TestBugJ8AStartThatCannotFlushEnds(t *testing.T) {
+	for _, kind := range []errorfs.OpKind{errorfs.OpCreate, errorfs.OpFileWrite, errorfs.OpFileSyncData} {
+		wantPlainError(t, startFailing(t, crashedAfter(t, 0, false), func(op errorfs.Op) bool {
+			return op.Kind == kind && strings.HasSuffix(op.Path, ".sst")
+		}))
+	}
+}
+
+func TestBugJ8ARecoveryThatCannotWriteItsDraftEnds(t *testing.T) {
+	for kind, ending := range map[errorfs.OpKind]string{errorfs.OpFileWrite: ".sst", errorfs.OpFileSync: "meta-draft"} {
+		fs := crashedAfter(t, 0, false)
+		must.Succeed(t, must.Get(fs.Create("/data/damage-found", vfs.WriteCategoryUnspecified))(t).Close())
+		wantPlainError(t, startFailing(t, fs, func(op errorfs.Op) bool { return op.Kind == kind && strings.HasSuffix(op.Path, ending) }))
+	}
+}
+
+// Pebble panics at those that follow a marker.
+func TestBugJ8AFailedSyncOfTheFolderIsAPlainError(t *testing.T) {
+	for _, newDisk := range []bool{true, false} {
+		for failing := int64(1); ; failing++ {
+			fs := vfs.NewCrashableMem()
+			if !newDisk {
+				fs = crashedAfter(t, 0, false)
+			}
+			var syncs atomic.Int64
+			err := startFailing(t, fs, func(op errorfs.Op) bool {
+				return op.Kind == errorfs.OpFileSync && op.Path == "/data/meta" && syncs.Add(1) == failing
+			})
+			if syncs.Load() < failing {
+				break
+			} else if err != nil {
+				wantPlainError(t, err)
+			}
+			must.Succeed(t, startFailing(t, fs.CrashClone(vfs.CrashCloneCfg{}), func(errorfs.Op) bool { return false }))
+		}
 	}
 }

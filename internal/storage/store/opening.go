@@ -9,29 +9,21 @@ import (
 	"twinbox.dev/twinbox/internal/storage/disk"
 )
 
-// openForWriting never lets Pebble give up once it has flushed the replayed log, as that starts work in the background.
-// Pebble would close its caches under that work, and panic: in a goroutine of its own, or in place of the error, which would pass for damage.
-// So from then on a failure stops the store where it happens, as it does in one that is open.
-func (s *Store) openForWriting(dir string, o *pebble.Options) (*pebble.DB, error) {
-	var flushed, opened atomic.Bool
-	defer opened.Store(true)
-	flushEnd := o.EventListener.FlushEnd
-	o.EventListener.FlushEnd = func(info pebble.FlushInfo) {
-		flushEnd(info)
-		if info.Err == nil {
-			flushed.Store(true)
-		}
-	}
+// stopAtFailures has a call that fails stop the store on the spot, until lift is called. A start can't leave that to Pebble.
+// It repeats a failed flush for ever. It panics at a failed sync of the folder, and if it gives up opening after a flush,
+// as that starts work in the background. A panic would end the process with no plain error, or pass for damage.
+func (s *Store) stopAtFailures(o *pebble.Options) (lift func()) {
+	var lifted atomic.Bool
 	o.FS = checkedFS{o.FS, func(err error) error {
-		if err != nil && flushed.Load() && !opened.Load() {
+		if err != nil && !lifted.Load() {
 			pebbleLog{s}.Fatalf("%v", err)
 		}
 		return err
 	}}
-	return openPebble(dir, o)
+	return func() { lifted.Store(true) }
 }
 
-// checkedFS passes check the outcome of each call that can fail that last part of an opening.
+// checkedFS passes check the outcome of each call that can fail an opening, once that has read what it needs.
 type checkedFS struct {
 	vfs.FS
 	check func(error) error
@@ -76,5 +68,6 @@ func (f checkedFile) Write(p []byte) (int, error) {
 	return n, f.check(err)
 }
 
-func (f checkedFile) Sync() error  { return f.check(f.File.Sync()) }
-func (f checkedFile) Close() error { return f.check(f.File.Close()) }
+func (f checkedFile) Sync() error     { return f.check(f.File.Sync()) }
+func (f checkedFile) SyncData() error { return f.check(f.File.SyncData()) }
+func (f checkedFile) Close() error    { return f.check(f.File.Close()) }

@@ -124,6 +124,7 @@ func (s *Store) draft(last *frame, seen *protocol.Witness) (err error) {
 	s.useFolder(draftDir)
 	o := s.pebbleOptions()
 	o.DisableWAL = true // a crash starts it afresh, and a full disk has no room to spare
+	defer s.stopAtFailures(o)()
 	if s.db, err = pebble.Open(s.path(draftDir), o); err != nil {
 		return err
 	}
