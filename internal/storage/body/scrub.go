@@ -43,6 +43,8 @@ type scrub struct {
 	pace    int64
 	owed    time.Duration
 	checked func(ScrubPlace, mailbox.ContentID, Finding)
+	// spoilt is what it has found in this segment. The repairs may go to its end, and on a disk that can't read them it would never get there.
+	spoilt map[mailbox.ContentID]bool
 }
 
 // Scrub checks that every referenced body is here, and then reads each against its content id, in the order of the disk. It tells checked of
@@ -65,6 +67,7 @@ func (s *Store) Scrub(ctx context.Context, from ScrubPlace, pace int64, checked 
 		} else if l.Segment > c.at.Segment {
 			c.at.Segment, c.at.Offset = l.Segment, 0
 		}
+		c.spoilt = map[mailbox.ContentID]bool{}
 		err = s.eachLines(ctx, segment.Location{Segment: l.Segment, Offset: c.at.Offset}, func(lines []line) error { return c.read(ctx, lines) })
 	}
 	return err
@@ -130,11 +133,12 @@ func (c *scrub) read(ctx context.Context, lines []line) error {
 		}
 		for i, sound := range c.verifyRun(lines[:n]) {
 			l, lacks := lines[i], false
-			if !sound {
+			if !sound && !c.spoilt[l.id] {
 				var err error
 				if lacks, err = c.newlyLacks(l); cmp.Or(err, ctx.Err()) != nil {
 					return cmp.Or(err, ctx.Err())
 				}
+				c.spoilt[l.id] = lacks
 			}
 			c.at.Offset = l.Offset + 1
 			c.checked(c.at, l.id, finding(lacks, true))
