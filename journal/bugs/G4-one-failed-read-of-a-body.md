@@ -7,3 +7,4 @@
 - **Fix:** they are too, and so is the opening of their files: five tries in 110 ms. A disk that fails for longer still counts as damaged.
 - **Cost:** a bad sector is read five times before the peer is asked.
 - **Test:** `TestBugG4...` (`node`).
+- **Attack:** reads that fail for longer, on one side or both, cost a UID but no mail, in [G5](G5-hidden-for-good.md)'s random stories.

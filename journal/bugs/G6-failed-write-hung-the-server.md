@@ -7,3 +7,4 @@
 - **Fix:** the file system that Pebble is given stops the store as soon as such a write fails.
 - **Cost:** none.
 - **Test:** `TestBugG6...` (`store`).
+- **Attack:** EIO at each write of a running store, once or for good, ended its process or was survived. None hung it, and the next start had all that was acknowledged.

@@ -6,4 +6,4 @@
 - **Cause:** a recovery writes the log afresh, with the time of day. And after any start, the age ran from that start until the monitor had been through the queue once.
 - **Fix:** the outbox's copies say since when the peer has lacked their lines, and a recovery takes that, or what the damaged records say. The count at a start notes the earliest such time, for the monitor.
 - **Cost:** six bytes or so in each copy, under a new tag. If an earlier build wrote the outbox and the account's records are unreadable too, the age is unknown, and runs from the recovery.
-- **Test:** `TestBugG8...` (`node`).
+- **Test:** `TestBugG8...` (`node`). D36 then held in ten rounds of `test/check -operator -faults metadata,kill-apart`.

@@ -78,3 +78,12 @@ Reading found G5 itself, the witness's read ([S1](../bugs/S1-one-failed-read.md)
 [V1](../bugs/V1-an-earlier-build-served-newer-data.md) held: until the label is written nothing has been served, so 101206c can do no worse with such a folder than with its own.
 
 **Not covered:** the disks were in memory, so direct I/O, `fallocate` and the cutting of tails were only read. A log that Pebble can't start, or a failed sync of a backup's folder, still ends the process with Pebble's panic; nothing is lost.
+
+## A second driver, on those fixes
+By somebody else again, with scratch drivers.
+- **A store as its own process, on real files.** EIO at each write, listing and opening of a folder in a first start, a restart, a recovery and the work after it: once, at that kind of call for good, or at all calls.
+  Each of over 3,000 runs was followed by a sound start, those that ended in Pebble's panic too. No commit that had been acknowledged was lost. The start itself broke in four ways: see [J8](../bugs/J8-panic-at-a-failing-start.md).
+- **`twinbox serve` under `strace`**, with 20 starts that failed late, two in a row: each exited with 1 and its error within half a second, so its lock kept nobody out. The mail was all counted afterwards.
+- **Lost bodies in a whole pair:** [G5](../bugs/G5-hidden-for-good.md) held. [G9](../bugs/G9-scrub-chased-its-repairs.md) was new.
+
+No power was cut after those errors, so whatever a failed sync had left in the kernel's cache was still there.

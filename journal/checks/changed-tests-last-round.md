@@ -143,3 +143,5 @@ It is still excused if the tombstone was sent and may not have arrived, as the j
 - `TestBugH6AResetJustAfterAStartOnALongLink`: stricter. It has only lost its mark of a known bug.
 - `TestBugF2AnImportWithNoHistory...`: its demand is the same, and it has lost its mark. It now takes the server's two steps itself, so it would pass if no server took them. `TestBugF2AJoiningPairTakes...` has real processes, and fails then.
 - `cancelBesideAPartner`: as strict. Its older callers stop the same two servers and demand the same, and `TestBugQ5ACancelReaches...` still fails if a frozen partner is passed over.
+- `body/bug_t2_test.go`: as strict. Its helper takes the kind of call, and the older tests pass the one that it had.
+- `store/bug_j8_test.go`: stricter. The mark has gone, and the same fault has moved into a helper. The tests of G3 to G9, S1 and J8, and two of T2's, were seen to fail without their fixes.
