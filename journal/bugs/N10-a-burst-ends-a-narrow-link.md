@@ -10,4 +10,5 @@
 - **Test:** `TestBugN10ABurstEndsNoNarrowLink`, `TestBugN10ABurstOfOverHalfAMinute...`, `TestALinkThatIsBackedUpLastsLongerButNotForEver`. Z9 then passed 100 runs of 100.
 - **Attack:** a partition, or the receiver's death, in mid-burst ended the wait within 1 s; with only the receiver's sends lost, its clients waited 6 s. But two stuck connections, those for signals and calls, passed for a queue and earned the 30 s: now a keepalive on any connection refutes that (`TestBugN10SomeStuckConnections...`). The pacing lost no wake-up (`TestBurstsOfNewWork...`), and works with a peer on 101206c.
   The test of a long burst still failed in 1 run of 16: its 60 KB of notices were themselves the queue, so signals kept coming while an idle connection heard nothing for 8 s. Now any 4 KiB a second with no keepalive in them excuse that (`TestBugN10ABurstOfSignals...`).
+  That kept a stuck link for 31 s, if it carried a busy store's notices and was too long for detours. A detour's question that is answered within a second now refutes a queue too (`TestBugN10NoticesThatCrossPromptly...`). An older peer is asked none.
   With a lease of 400 ms, `test/check`'s `slow-join` ends links, with or without pacing. Its relay hands on 16 KiB at a time, so at 0.5 Mbit/s nothing comes for 260 ms, which is over half of that lease. With pieces of 1,460 bytes none ended in 23 rounds. The wait that the fix costs is [W1](W1-burst-on-a-narrow-link.md).

@@ -68,6 +68,9 @@ func (l *Link) askForDetours() {
 			l.sendDetour(ask)
 			select {
 			case brought := <-l.detourAnswered:
+				if time.Since(asked) < l.silence/keepalivesPerSilence {
+					l.noteKeepalive() // it shows as well as one of those that the streams wait behind no burst
+				}
 				if room = detourSize; time.Since(asked) > lateAfter {
 					room = 0
 				} else if brought || ask.room == 0 {

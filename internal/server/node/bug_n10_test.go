@@ -40,3 +40,26 @@ func TestBugN10ABurstOfOverHalfAMinuteEndsNoNarrowLink(t *testing.T) {
 	t.Parallel()
 	n10Burst(t, 5000)
 }
+
+// Only signals cross, on a link too long for detours. A busy store's notices passed for a queue, and clients waited half a minute.
+func TestBugN10NoticesThatCrossPromptlyKeepNoStuckLink(t *testing.T) {
+	skipIfRacing(t)
+	t.Parallel()
+	story(t, func(r *rig) {
+		stock(r)
+		r.wire.setRoundTrip(450 * time.Millisecond)
+		time.Sleep(bound)
+		mail := r.every(time.Second/200, func(i int, clients *sync.WaitGroup) {
+			clients.Go(func() { r.must(r.send(a, fmt.Sprint("m", i%200), fmt.Sprint(i), 100)) })
+		})
+		time.Sleep(time.Second)
+		r.wire.holdUpAllButSignals(a, 12*time.Second)
+		time.Sleep(10 * time.Second)
+		if r.sides[b].Status().Linked {
+			r.t.Error("the link lives")
+		}
+		mail()
+		r.wire.setRoundTrip(0)
+		r.converge()
+	})
+}
