@@ -137,6 +137,8 @@ It is still excused if the tombstone was sent and may not have arrived, as the j
 - The three tests of `node` were repeated on a loaded machine, and none failed.
 
 ## Since 2fa5c33
+- `TestBugK11...HeldUpForLong` and `TestBugR9AFloodThatThePeerHasYetToRead...`, with `NoDetours`: as strict, but they tested a server that nobody runs. The switch is gone. With the same times and demands, the first now has a round trip of 450 ms, and the second a hold-up that lets a byte a second through. No byte took a detour in 30 runs of each. Nobody else has read that change.
+- The other tests that hold a stream up do so for 2.5 s at most. A detour takes at least 2 s, which is still twice the wait that R1's and P5's are about.
 - `directory/share_test.go`, as changed in 2fa5c33 itself: as strict. Its two older tests have the same times and demands, and pass their one removal as the newest, as the server would. The third only adds.
 - `cmd/twinbox/console_test.go`, as changed in 3bb6e08: as strict. Only the clean-up changed, which asserted nothing before either. The interrupt now comes from the test's context, ahead of the wait.
 - `TestFreeKnowsAPortThatIsInUse`: as strict. Only the choice of port changed, and all four forms must still be free and then in use. The port is unreserved for a moment between two listens, but the kernel picks among some 28,000.
