@@ -159,33 +159,40 @@ func (a *Account) mayShowBoth(double mailbox.Message, kept *ledger.Message, tomb
 
 // spareDoubles comes before a tombstone of the peer's is merged. It keeps what it takes to rescue a double that we have dropped
 // for that message, as the peer's user may have kept that one, and the peer's disk may be lost before it has stored the drop.
-// It returns those for which that has happened already.
-func (a *Account) spareDoubles(tombstone *mailbox.Message, late bool) (due []mailbox.Message) {
-	m := a.Message(tombstone.ID)
-	if m == nil {
-		return nil
-	}
-	if m.Gone { // if it is such a double, nobody has kept it
-		if m.Escape != nil && m.Escape.LastCopy {
-			a.DropEscape(m)
-		}
-		if m.DroppedFor != (mailbox.ID{}) && a.Message(m.DroppedFor) != nil {
-			kept := a.Message(m.DroppedFor)
-			a.NoteDoubles(kept, slices.DeleteFunc(kept.Doubles, func(double mailbox.Message) bool { return double.ID == m.ID }))
-		}
-		return nil
+// If that has happened already, it rescues the double now. A disk that has seen the rebuild since has had the drop.
+func (a *Account) spareDoubles(ch *Change, late bool) {
+	m := a.Message(ch.Message.ID)
+	if m == nil || m.Gone {
+		return
 	}
 	for _, fact := range m.Doubles {
 		double := a.Message(fact.ID)
-		if double == nil || !double.Gone || double.Escape != nil || a.Message(fact.ID.Rescued()) != nil || !a.mayShowBoth(fact, m, tombstone) {
+		if double == nil || !double.Gone || double.Escape != nil || a.Message(fact.ID.Rescued()) != nil || !a.mayShowBoth(fact, m, ch.Message) {
 			continue
 		}
 		fact.Flags = withoutDeleted(fact.Flags)
-		if late && double.Unheard != 0 && !a.OwesResupply() {
-			due = append(due, fact)
+		if late && ch.Renewed < double.Unheard {
+			a.keepAsNew(fact, true)
 		} else {
 			a.NoteEscape(double, ledger.Escape{Message: fact, Held: a.holds(fact.Content), LastCopy: true})
 		}
 	}
-	return due
+}
+
+// forgetDouble undoes that, if the peer has deleted the double too. A tombstone that only retells our drop may come ahead of its rescue.
+func (a *Account) forgetDouble(ch *Change, late bool) {
+	m := a.Message(ch.Message.ID)
+	if !ch.Deletes || m == nil || !m.Gone || m.DroppedFor == (mailbox.ID{}) {
+		return
+	}
+	if m.Escape != nil && m.Escape.LastCopy {
+		a.DropEscape(m)
+	}
+	if kept := a.Message(m.DroppedFor); kept != nil {
+		a.NoteDoubles(kept, slices.DeleteFunc(kept.Doubles, func(double mailbox.Message) bool { return double.ID == m.ID }))
+	}
+	rescued := a.Message(m.ID.Rescued())
+	if late && rescued != nil && !rescued.Gone && rescued.LastMove() == 0 && ch.Message.DroppedFor == (mailbox.ID{}) {
+		a.recordMessage(rescued.Tombstone(), false, ours)
+	}
 }

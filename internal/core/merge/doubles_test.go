@@ -364,3 +364,93 @@ func TestBugE9ADropThatALostDiskNeverStoredSparesTheLastCopy(t *testing.T) {
 		})
 	}
 }
+
+// showBoth has b drop the double. Side a has moved the other copy to Sent, and shows both.
+func (r race) showBoth(folder string) {
+	doubles, _ := r.b.Outbox(0, math.MaxInt)
+	handOver(r.a, r.b)
+	r.b.Tree()
+	r.moveAll(r.a, folder, "Sent")
+	r.a.Merge(doubles)
+}
+
+// The lost disk's deletions come a line at a time, from an old disk or a replaced machine, before, in or after the rebuild.
+func TestBugE9ALateDiskLeavesWhatItsUserKeptHoweverItsLogIsCut(t *testing.T) {
+	takers := map[string]func(*merge.Account, []merge.Change){"disk": (*merge.Account).MergeLate, "machine": (*merge.Account).Inherit}
+	for name, take := range takers {
+		for _, deleted := range [][]int{{0}, {0, 1}, {1, 0}} { // 0 is the copy that b keeps, and 1 the double
+			for steps := range 3 { // of the resupply: none, a part, or all
+				t.Run(fmt.Sprint(name, deleted, steps), func(t *testing.T) {
+					eachDouble(t, func(r race, folder string) {
+						r.showBoth(folder)
+						for _, which := range deleted {
+							r.must(r.a.Remove(r.sole([]string{"Sent", folder}[which])))
+						}
+						var offering merge.Offering
+						r.b.PeerNeedsAll = true
+						for _, room := range []int{1, math.MaxInt}[:steps] {
+							r.b.Resupply(&offering, room)
+						}
+						for through := r.a.Stored; through < r.a.Own; {
+							var changes []merge.Change
+							changes, through = r.a.Outbox(through, 1)
+							take(r.b, changes)
+						}
+						if r.b.OwesResupply() {
+							r.b.Resupply(&offering, math.MaxInt)
+						}
+						if want := int64(2 - len(deleted)); r.b.Messages != want {
+							r.Errorf("the pair has %d copies, want %d", r.b.Messages, want)
+						}
+					})
+				})
+			}
+		}
+	}
+}
+
+// The disk that was rebuilt has had the drop, and has shown one copy. Its user deletes that, and it turns up late in its turn.
+func TestBugE9ALaterDisksDeletionRevivesNoDouble(t *testing.T) {
+	for _, moved := range []bool{false, true} {
+		eachDouble(t, func(r race, folder string) {
+			r.showBoth(folder)
+			r.b.Resupply(new(merge.Offering), math.MaxInt)
+			r.a = newRace(r.T).a
+			r.a.Self.Epoch += 10
+			handOver(r.b, r.a)
+			if r.a.Tree(); moved {
+				r.moveAll(r.a, folder, "Trash")
+				folder = "Trash"
+			}
+			r.must(r.a.Remove(r.sole(folder)))
+			r.b.Self.Age += 10 * r.b.Self.RetryWindow
+			r.b.Resupply(new(merge.Offering), math.MaxInt)
+			if r.b.MergeLate(wholeLog(r.a)); r.b.Messages != 0 {
+				r.Errorf("the deleted mail is back (moved: %v)", moved)
+			}
+		})
+	}
+}
+
+// Side a flags the double, deletes the other copy, and then stores the drop. So the flag's line carries a tombstone.
+// Its disk is lost for good when any part of its log has crossed.
+func TestBugE9ADropThatIsRetoldAheadOfItsRescueLeavesACopy(t *testing.T) {
+	for lines, more := 0, true; more; lines++ {
+		more = false
+		eachDouble(t, func(r race, folder string) {
+			r.showBoth(folder)
+			r.a.Confirm(r.a.Seq)
+			ref, uids := r.sole(folder)
+			_, err := r.a.Store(ref, uids, mailbox.FlagChange{Op: mailbox.AddFlags, Flags: []string{"read"}})
+			r.must(err)
+			r.must(r.a.Remove(r.sole("Sent")))
+			tell(r.b, r.a)
+			log := wholeLog(r.a)
+			more = more || lines < len(log)
+			r.b.Merge(log[:min(lines, len(log))])
+			if r.b.Resupply(new(merge.Offering), math.MaxInt); r.b.Messages == 0 {
+				r.Errorf("%d of %d changes leave the pair no copy", lines, len(log))
+			}
+		})
+	}
+}
