@@ -8,3 +8,4 @@
 - **Fix:** the join leaves such a folder without a name, so whoever shows it next gives it a new UIDVALIDITY.
 - **Cost:** none.
 - **Test:** `TestBugE10...` (`merge`).
+- **Attack:** only read, and played by 15,000 fresh seeds. Nothing broke.

@@ -15,3 +15,4 @@
 - **Attack:** a `\Deleted` that was left out was given to the message in whatever folder a crossing move had put it. It now stays with its folder.
   A second attack broke two more, each of which takes two old disks. A deletion's omission was listed for mail whose tombstone had been pruned, so a backup revived it. And the deletion was forgotten once a backup had brought the message, so a later backup left its original beside the copy. Both are fixed.
   On real processes it held: a catch-up that was cut short, and then a backup or a replaced machine, each twice; and a peer of 101206c, also when that was upgraded half way.
+  A third read each caller of `Outbox`: all are in a step, and what it logs is synced before it is sent. A chain of 150 crossed to a real 101206c and 2fa5c33. Nothing broke.

@@ -147,3 +147,8 @@ It is still excused if the tombstone was sent and may not have arrived, as the j
 - `cancelBesideAPartner`: as strict. Its older callers stop the same two servers and demand the same, and `TestBugQ5ACancelReaches...` still fails if a frozen partner is passed over.
 - `body/bug_t2_test.go`: as strict. Its helper takes the kind of call, and the older tests pass the one that it had.
 - `store/bug_j8_test.go`: stricter. The mark has gone, and the same fault has moved into a helper. The tests of G3 to G9, S1 and J8, and two of T2's, were seen to fail without their fixes.
+- `sim/judge/rights.go` (E6): looser, as the fix needs: a grant in an heir may be missing if it crossed a revocation of that right, for that guest, in the folder before. It excuses no right that is held. It takes the heir from the server's log,
+  and so also excuses two cases that the server must not revoke: a merge that was taken back, and the peer's namesake of a renamed folder. `merge`'s `TestARevocationLeavesThePeersRenamedNamesakeAlone` holds the second.
+- `sim/sharing.go`, `sharedTwins` (new): it looked for the guest in the heir that the server named, so it passed if that named none. **Tightened:** it looks in the folder of that name.
+- `sim/machines.go`, `inherit`: as strict. It still hands over the whole log in one part, now with the lines that `Outbox` adds. The real one sends 64 at a time, which only `merge`'s tests try.
+- `merge/inherit_test.go`, `sim/sim_test.go`: stricter. A mark has gone, and two more acts must have been played.
