@@ -12,7 +12,7 @@ Each driver was a scratch copy of the simulator or a scratch test, and is not ke
 | Imports through cuts, crashes, clients and a lost disk that turns up. | 15,000 | [E7](../bugs/E7-half-a-batch-imported-twice.md) and [E8](../bugs/E8-import-passed-over-lost-bodies.md). See below. |
 | The act `doubles`, always with a late disk. | 20,000 | [E10](../bugs/E10-validity-fell-after-a-cut-join.md). A plain seed found [E9](../bugs/E9-a-drop-that-a-lost-disk-never-stored.md). |
 
-**Left.** In 5 of the last 12,000 imports a folder's first batch never crossed, home showed it alone, and then lost its disk. The next run took the source's UIDVALIDITY again, with no jump.
-Three then gave a UID of local mail to the source's, which is [a limit of imports](../../docs/runbook/migrate.md#limits). In one UIDNEXT went down between batches, and in one a client that follows modseqs missed mail. Both had cached what only the lost disk held, which is [the first limit](../../docs/promises.md#1-what-only-one-disk-holds). No cure was tried.
+**Since fixed, as [E11](../bugs/E11-a-lost-disks-import-numbers-reused.md).** In 5 of the last 12,000 imports a folder's first batch never crossed, home showed it alone, and then lost its disk. The next run took the source's UIDVALIDITY again, with no jump.
+Three then gave a UID of local mail to the source's. In one UIDNEXT went down between batches, and in one a client that follows modseqs missed mail.
 
 Not tried: full disks, `restore account`, and imports that delete or replace.

@@ -221,6 +221,28 @@ type Name struct {
 	// On INBOX: when the account took something that no move had brought, and when that was last mail from a late disk.
 	Used, Late Stamp
 	Seal       Seal // on INBOX
+	Announced  Announcement
+}
+
+// Announcement says that an import is about to bring a name's folder the source's UIDs below Next. Both disks have it before
+// either shows one of those. A later one replaces it, and the import's last batch leaves one that has only its stamp.
+type Announcement struct {
+	At       Stamp
+	Validity uint32
+	Next     UID
+	// Through is where the first batch under that UIDVALIDITY ends, until that has come. Below it, a lost disk can have shown only the source's numbers.
+	Through UID
+	// Jumps counts those that the account's folders have made meanwhile.
+	Jumps uint32
+}
+
+// Code implements codec.Record.
+func (a *Announcement) Code(c *codec.Coder) {
+	codec.Int(c, 1, &a.At)
+	codec.Int(c, 2, &a.Validity)
+	codec.Int(c, 3, &a.Through)
+	codec.Int(c, 4, &a.Jumps)
+	codec.Int(c, 5, &a.Next)
 }
 
 // Seal says that a move was about to give the account to another pair. A later one replaces it, and a later Arrival ends it.
@@ -308,4 +330,5 @@ func (n *Name) Code(c *codec.Coder) {
 	codec.Int(c, 10, &n.Used)
 	codec.Int(c, 11, &n.Late)
 	codec.Nested(c, 40, &n.Seal)
+	codec.Nested(c, 49, &n.Announced)
 }

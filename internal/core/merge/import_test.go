@@ -1,9 +1,11 @@
 package merge_test
 
 import (
+	"fmt"
 	"math"
 	"testing"
 
+	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
 )
@@ -52,4 +54,168 @@ func TestAnImportTakesTheMailThatItsSenderHasFoundAbsent(t *testing.T) {
 	if err != nil || a.Messages != 7 {
 		t.Errorf("the account has %d messages (%v)", a.Messages, err)
 	}
+}
+
+// cache is what clients have seen of a folder, on either side.
+type cache struct {
+	race
+	folder   string
+	messages map[[2]uint32]mailbox.ID // by UIDVALIDITY and UID
+	highest  map[uint32]mailbox.HighWater
+}
+
+// look fails if a number has named another message, or if the numbers must not have fallen and have.
+func (c cache) look(a *merge.Account, mayFall bool) *ledger.Folder {
+	c.Helper()
+	f, err := a.OpenName(c.folder)
+	if err != nil {
+		return nil
+	}
+	for _, e := range a.Entries(f, 0, mailbox.MaxUID) {
+		number := [2]uint32{f.Validity, uint32(e.UID)}
+		if was, seen := c.messages[number]; seen && was != e.Message {
+			c.Fatalf("UID %d of UIDVALIDITY %d has named another message", e.UID, f.Validity)
+		}
+		c.messages[number] = e.Message
+	}
+	if was := c.highest[f.Validity]; !mayFall && (f.Next < was.Next || f.ModSeq < was.ModSeq) {
+		c.Fatalf("UIDVALIDITY %d has gone from %+v to %+v", f.Validity, was, f.HighWater)
+	}
+	c.highest[f.Validity] = c.highest[f.Validity].Max(f.HighWater)
+	return f
+}
+
+// bring imports from a source whose UIDNEXT is next, in batches that end at those UIDs. A long batch ends in a gap.
+func (c cache) bring(home, peer *merge.Account, validity uint32, next mailbox.UID, ends ...mailbox.UID) {
+	c.Helper()
+	for _, through := range ends {
+		home.Tree()
+		in := &merge.Import{Name: c.folder, Validity: validity, HighWater: mailbox.HighWater{Next: next}, From: 1, Through: through}
+		if last := home.Name(c.folder).Fact.Arrival; last.Validity == validity {
+			in.From = last.Next
+		}
+		for uid := in.From; uid < min(through, in.From+2*mailbox.BlockUIDs); uid++ {
+			in.Entries = append(in.Entries, mailbox.Entry{UID: uid, Content: mailbox.ContentID{byte(uid)}})
+		}
+		seq := home.Seq
+		if c.must(home.Announce(in)); home.Seq > seq {
+			handOver(home, peer)
+		}
+		_, err := home.Import(in)
+		c.must(err)
+		c.look(home, false)
+	}
+}
+
+// Home shows a folder's first batch alone, with new mail above it. Its disk is lost when any part of that has crossed, and the import is run again.
+func TestBugE11AFirstBatchOnALostDiskLeavesNoUIDWithTwoMessages(t *testing.T) {
+	eachImport(t, func(t *testing.T, folder string, validity uint32) {
+		for _, ends := range [][]mailbox.UID{{4}, {2, 4}} {
+			for _, again := range [][]mailbox.UID{{4}, {6}, {5, 6}} {
+				for lines, more := 0, true; more; lines++ {
+					c := cache{newRace(t), folder, map[[2]uint32]mailbox.ID{}, map[uint32]mailbox.HighWater{}}
+					c.bring(c.a, c.b, validity, 4, ends...)
+					c.deliver(c.a, 'a', folder)
+					c.look(c.a, false)
+					log, _ := c.a.Outbox(c.a.Stored, math.MaxInt)
+					c.b.Merge(log[:lines])
+					more = lines < len(log)
+
+					c.b.Self.Harmful++
+					c.b.Resupply(new(merge.Offering), math.MaxInt)
+					c.b.Home, c.b.Stance = true, merge.Joined // as home's new disk has the same
+					c.bring(c.b, emptyAccount(9), validity, again[len(again)-1], again...)
+					c.deliver(c.b, 'b', folder)
+					f := c.look(c.b, false)
+					if got, _ := c.b.Entry(f, 1); lines == 0 && (f.Validity != validity || got.Content != mailbox.ContentID{1}) {
+						t.Fatalf("the first batch has not kept the source's numbers: %+v", f.View)
+					}
+					c.b.MergeLate(log)
+					if f = c.look(c.b, false); f.Messages != uint32(again[len(again)-1])-1+2 {
+						t.Fatalf("after %d changes, and batches to %v and %v, it has %d messages", lines, ends, again, f.Messages)
+					}
+				}
+			}
+		}
+	})
+}
+
+// eachImport tries a folder that the pair has and a new one, under UIDVALIDITYs below and above the pair's.
+func eachImport(t *testing.T, story func(t *testing.T, folder string, validity uint32)) {
+	for _, folder := range []string{mailbox.Inbox, "Work"} {
+		for _, validity := range []uint32{7, 7000} {
+			t.Run(fmt.Sprint(folder, validity), func(t *testing.T) { story(t, folder, validity) })
+		}
+	}
+}
+
+// The link ends when any part of the log has crossed, and no verdict. The other side takes mail, and shows the folder alone.
+func TestBugE12ASideThatLacksAnImportsNumbersIssuesNoneUnderItsUIDValidity(t *testing.T) {
+	const next = mailbox.BlockUIDs + 10 // the source has used some of that side's UIDs
+	eachImport(t, func(t *testing.T, folder string, validity uint32) {
+		for lines, more := 0, true; more; lines++ {
+			c := cache{newRace(t), folder, map[[2]uint32]mailbox.ID{}, map[uint32]mailbox.HighWater{}}
+			c.bring(c.a, c.b, validity, next, next)
+			log, _ := c.a.Outbox(c.a.Stored, math.MaxInt)
+			if lines > 0 {
+				lines = max(lines, len(log)-3)
+			}
+			c.b.Merge(log[:lines])
+			more = lines < len(log)
+			c.deliver(c.b, 'b', folder)
+			c.look(c.b, true)
+		}
+	})
+}
+
+// agree ends a round that a leads.
+func (c cache) agree() {
+	handOver(c.a, c.b)
+	c.b.Apply(views(c.a), c.b.Seq)
+}
+
+// Both sides have the first batch. The link ends when a part of the next has crossed, in the same run or a later one, and no verdict.
+func TestBugE12ASideThatIsAloneIssuesNoUIDThatAnImportMayHaveBrought(t *testing.T) {
+	const next = mailbox.BlockUIDs + 10
+	eachImport(t, func(t *testing.T, folder string, validity uint32) {
+		for _, firstNext := range []mailbox.UID{2, next} {
+			for _, part := range []int{0, 1, 2} {
+				c := cache{newRace(t), folder, map[[2]uint32]mailbox.ID{}, map[uint32]mailbox.HighWater{}}
+				c.bring(c.a, c.b, validity, firstNext, 2)
+				c.agree()
+				c.bring(c.a, c.b, validity, next, next)
+				log := wholeLog(c.a)
+				c.b.Merge(log[:len(log)*part/2])
+				c.deliver(c.b, 'b', folder)
+				if f := c.look(c.b, true); f.Validity != validity {
+					t.Fatalf("it has UIDVALIDITY %d", f.Validity)
+				}
+			}
+		}
+	})
+}
+
+// A later batch has gone further than a jump does, and is lost with its disk, with new mail above it.
+func TestBugE11AJumpPassesTheUIDsThatAnImportMayHaveBrought(t *testing.T) {
+	const next = 100_000_000
+	eachImport(t, func(t *testing.T, folder string, validity uint32) {
+		for _, part := range []int{0, 1, 2} {
+			c := cache{newRace(t), folder, map[[2]uint32]mailbox.ID{}, map[uint32]mailbox.HighWater{}}
+			c.bring(c.a, c.b, validity, 2, 2)
+			c.agree()
+			c.bring(c.a, c.b, validity, next, next)
+			log := wholeLog(c.a)
+			c.b.Merge(log[:len(log)*part/2])
+			c.deliver(c.a, 'a', folder)
+			c.look(c.a, false)
+
+			c.b.Self.Harmful++
+			c.b.Resupply(new(merge.Offering), math.MaxInt)
+			c.b.Home, c.b.Stance = true, merge.Joined
+			c.look(c.b, false)
+			c.bring(c.b, emptyAccount(9), validity, next, next)
+			c.deliver(c.b, 'b', folder)
+			c.look(c.b, false)
+		}
+	})
 }

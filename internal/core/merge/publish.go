@@ -52,7 +52,9 @@ func (a *Account) publish(f *ledger.Folder, ids []mailbox.ID) {
 	if f.Withholds = f.Withholds || len(fresh) < due; !changed && len(fresh) == 0 {
 		return
 	}
-	fresh = inOrder(fresh)
+	if fresh = inOrder(fresh); a.Stance > Joined && len(fresh) > 0 { // it may lack the peer's views
+		a.passImport(f)
+	}
 	next := uint64(f.Next)
 	for range fresh {
 		next = uint64(a.inLane(mailbox.UID(next))) + 1
