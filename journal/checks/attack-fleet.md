@@ -39,7 +39,7 @@ Seeds 701 to 705 held: 808 moves and 155 faults, among them empty disks in 702, 
 ## The attack on those fixes
 By somebody else again. Three pairs moved three accounts at random under load, with single and double cancels and `--discard`, among kills, pauses, cuts, outages of etcd, and disks that were swapped out and came back later.
 Four of the eight runs had sides on 101206c or 2fa5c33, and two of those upgraded them on the way. In 1,820 moves and 417 faults no move stuck, and no status named an account at the end.
-Six records held every promise but that of service, which a move doesn't keep. The other two could not be checked, as the machine's disk was full at their end.
+Six records held every promise but that of service, which a move doesn't keep. The other two could not be checked, as the machine's disk was full at their end. Both were run again, and held.
 Twice, in runs with late disks, a move said for a moment that the old pair's copy may be outdated, and then went on by itself.
 
 [T6](../bugs/T6-a-move-dropped-what-lost-disks-had.md), [T10](../bugs/T10-an-unfinished-copy-was-served.md) and [F2](../bugs/F2-keys-after-joining-a-fleet.md) broke, and their pages say how. T7, T8, T9 and the newest repairs of Q5 and L8 were otherwise only read.
