@@ -4,7 +4,6 @@ import (
 	"strings"
 	"testing"
 
-	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
 	"twinbox.dev/twinbox/internal/ops/status"
@@ -48,16 +47,15 @@ func TestBugQ11MailForAnAccountThatOnlyAReplacedMachineKnewIsNamed(t *testing.T)
 func TestBugQ11MailForAnOwnerThatOnlyAReplacedMachineKnewIsLogged(t *testing.T) {
 	t.Parallel()
 	p := handOverForAnUnknownAccount(t, "first@x")
-	must.Await(t, "the log names the key", func() bool { return strings.Contains(p.A.Log(), "key=first@x*1") })
+	must.Await(t, "the log names the key", func() bool { return strings.Contains(p.A.Log()+p.B.Log(), "key=first@x*1") })
+	p.awaitWarning(p.A, "nothing is erased")
 	expect(t, p.A, "export --key first@x*1 first@x "+t.TempDir(), 0, "Wrote 1 message")
 }
 
 func TestBugQ11MailForAnOwnerThatOnlyAReplacedMachineKnewGoesToNoLaterOne(t *testing.T) {
-	if isolate.KnownBug(t) {
-		return
-	}
 	t.Parallel()
 	p := handOverForAnUnknownAccount(t, "first@x")
+	p.awaitWarning(p.A, "nothing is erased")
 	pairtest.Part(t, p.Pair)
 	p.account(p.A, "", "remove first@x")
 	p.account(p.A, "third", "add first@x")

@@ -63,10 +63,42 @@ func TestBugQ6MailOfAnAccountThatANewMachineAddedOutlastsItsNamesakesErasure(t *
 			p.replaceMachine(s)
 			p.account(s, "new", "add first@x")
 			must.Succeed(t, errors.Join(s.Start(), s.WaitReady(t.Context())))
-			expect(t, s, "resume --yes", 0) // or it would defer the mail
+			expect(t, s, "resume --yes", 0)
 			answers(t, s, "first@x", 250)
 			p.Wire.Heal()
 			p.expectKept("first@x")
 		})
 	}
+}
+
+func TestBugQ6MailOutlastsANamesakesErasureWhateverTheNewMachinesClock(t *testing.T) {
+	t.Parallel()
+	p := newTwoFiles(t, "")
+	p.write(p.A, "")
+	p.write(p.B, "")
+	p.start(p.A, p.B)
+	p.account(p.A, "o", "add first@x")
+	p.account(p.A, "", "remove first@x")
+	p.account(p.A, "", "erase first@x")
+	pairtest.Part(t, p.Pair)
+	p.replaceMachine(p.B)
+	p.addByASlowClock(p.B)
+	start(t, p.B)
+	expect(t, p.B, "resume --yes", 0)
+	answers(t, p.B, "first@x", 250)
+	p.Wire.Heal()
+	p.expectKept("first@x")
+}
+
+func TestBugQ6WhatAClientStoredOutlastsAnEraseThatItsSideHadNotHeardOf(t *testing.T) {
+	t.Parallel()
+	p := startTwoFiles(t, "")
+	p.account(p.A, "", "remove first@x")
+	pairtest.Part(t, p.Pair)
+	expect(t, p.A, "account erase first@x", 1)
+	p.account(p.B, "", "restore first@x")
+	c, _ := session(t, p.B, "first@x", "first")
+	must.Get(c.Append("INBOX", "", []byte("Subject: a draft\r\n\r\n")))(t)
+	p.Wire.Heal()
+	p.expectKept("first@x")
 }

@@ -2,12 +2,15 @@ package main
 
 import (
 	"errors"
+	"os"
+	"regexp"
 	"strings"
 	"testing"
 
-	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
+	"twinbox.dev/twinbox/internal/ops/status"
 )
 
 // addOnANewMachine renames first@x, which has one message, and gives its name out again on a machine that knows nothing of that.
@@ -55,27 +58,102 @@ func TestBugQ7APasswordFromANewMachineOpensNoEarlierOwnersMail(t *testing.T) {
 	must.Await(t, "the log tells of it", func() bool { return strings.Contains(p.B.Log(), "add it again") })
 }
 
-func TestBugQ7ANewMachineWithAnOldFileGivesNoMailToAnEarlierOwner(t *testing.T) {
-	t.Parallel()
-	p := addOnANewMachine(t, "# nobody yet\n")
-	answers(t, p.B, "first@x", 451)
+// keepApart checks that the new machine makes no link while it has a message under the renamed account's key, and follows its advice.
+func (p twoFiles) keepApart() {
+	t := p.t
+	answers(t, p.B, "first@x", 250)
+	p.Wire.Heal()
+	for range 2 { // a restart changes nothing
+		awaitStatus(t, p.B, "it refuses the link", func(p status.Pair) bool { return strings.Contains(p.Sides[1].Trouble, "who is now second@x") })
+		answers(t, p.B, "first@x", 451)
+		must.Await(t, "the renamed account has only its own message", func() bool { return inbox(p.A.IMAP, "second@x", "first") == 1 })
+		p.B.Kill()
+		start(t, p.B)
+	}
+	expect(t, p.B, "resume --yes", 0)
+	expect(t, p.B, "export first@x "+t.TempDir(), 0, "Wrote 1 message")
+	expect(t, p.B, "mail expunge first@x --apart --folder * --every-message", 0)
 	p.meetAgain()
-	if got := inbox(p.A.IMAP, "second@x", "first"); got != 1 {
-		t.Errorf("the renamed account has %d messages, want 1", got)
+	awaitCalm(t, p.Pair)
+	for _, s := range p.Servers() {
+		if got := inbox(s.IMAP, "second@x", "first"); got != 1 {
+			t.Errorf("on side %v the renamed account has %d messages, want 1", s.Side, got)
+		}
 	}
 }
 
+func TestBugQ7ANewMachineWithAnOldFileGivesNoMailToAnEarlierOwner(t *testing.T) {
+	t.Parallel()
+	addOnANewMachine(t, "# nobody yet\n").keepApart()
+}
+
 func TestBugQ7ANewMachineThatWasResumedGivesNoMailToAnEarlierOwner(t *testing.T) {
-	if isolate.KnownBug(t) {
-		return
-	}
 	t.Parallel()
 	p := addOnANewMachine(t, "# nobody yet\n")
 	expect(t, p.B, "resume --yes", 0)
-	_ = deliver(p.B.LMTP, "first@x", "for the new owner") // it may as well be deferred
+	p.keepApart()
+}
+
+// addByASlowClock adds first@x on a stopped side whose clock is years behind.
+func (p twoFiles) addByASlowClock(s *pair.Server) {
+	p.account(s, "new", "add first@x")
+	history := must.Get(os.ReadFile(p.file(s) + ".history"))(p.t)
+	must.Succeed(p.t, os.WriteFile(p.file(s)+".history", regexp.MustCompile(`"2\d{3}-`).ReplaceAll(history, []byte(`"2000-`)), 0o600))
+}
+
+func TestBugQ7APasswordFromANewMachineOpensNoEarlierOwnersMailWhateverItsClock(t *testing.T) {
+	t.Parallel()
+	p := startTwoFiles(t, "")
+	answers(t, p.A, "first@x", 250)
+	p.account(p.A, "", "rename first@x second@x")
+	pairtest.Part(t, p.Pair)
+	p.replaceMachine(p.B)
+	p.write(p.B, "")
+	p.addByASlowClock(p.B)
+	start(t, p.B)
+	p.meetAgain()
+	for _, s := range p.Servers() {
+		if own, others := inbox(s.IMAP, "second@x", "first"), inbox(s.IMAP, "second@x", "new"); own != 1 || others != -1 {
+			t.Errorf("on side %v the owner's password shows %d messages, want 1, and the other's %d, want a refusal", s.Side, own, others)
+		}
+	}
+}
+
+func TestANewPairsFirstSideTakesMailForTheAccountsThatWereAddedOnIt(t *testing.T) {
+	t.Parallel()
+	for side, name := range []string{"a", "b"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := newTwoFiles(t, "")
+			first, second := p.Servers()[side], p.Servers()[1-side]
+			p.account(first, "a", "add ann@x")
+			start(t, first)
+			answers(t, first, "ann@x", 250)
+			p.start(second)
+			awaitCalm(t, p.Pair)
+			if got := inbox(second.IMAP, "ann@x", "a"); got != 1 {
+				t.Errorf("the account has %d messages, want 1", got)
+			}
+		})
+	}
+}
+
+func TestANewMachineWithACopyOfTheHistoryTakesMailAndLinks(t *testing.T) {
+	t.Parallel()
+	p := startTwoFiles(t, "")
+	p.account(p.A, "a", "add ann@x")
+	history := must.Get(os.ReadFile(p.file(p.A) + ".history"))(t)
+	lines := must.Get(os.ReadFile(p.file(p.A)))(t)
+	p.account(p.A, "", "rename ann@x anne@x")
+	pairtest.Part(t, p.Pair)
+	p.replaceMachine(p.B)
+	p.write(p.B, string(lines))
+	must.Succeed(t, os.WriteFile(p.file(p.B)+".history", history, 0o600))
+	start(t, p.B)
+	answers(t, p.B, "ann@x", 250)
 	p.meetAgain()
 	awaitCalm(t, p.Pair)
-	if got := inbox(p.A.IMAP, "second@x", "first"); got != 1 {
-		t.Errorf("the renamed account has %d messages, want 1", got)
+	if got := inbox(p.A.IMAP, "anne@x", "a"); got != 1 {
+		t.Errorf("the account has %d messages, want 1", got)
 	}
 }

@@ -120,6 +120,9 @@ func (s *Server) Run(ctx context.Context) error {
 		DiskBudget: int64(c.DiskBudget), Log: s.log,
 		Filter: s.filter, AwaitScripts: len(c.Sieve.Listen) > 0,
 	}
+	if s.roster != nil {
+		options.MayMeet = s.roster.MayMeet
+	}
 	var n *node.Node
 	if err := unlessStopped(ctx, stopPatience, func() (err error) {
 		n, err = node.Open(options)

@@ -9,7 +9,8 @@
 - **Test:** `TestBugO9RightDisksThatFollowOlderCopiesKeepTheirMail`, `gap_test.go` (`node`), and the simulator.
 - **Prevention:** the likeliest slip, to restore b while a runs on a bare mount point, no longer leads to a meeting. The witness notes how many file systems the data folder, its parents and the witness lie on.
   An empty folder on fewer gets no link with a peer that can't vouch for its own disk, until a disk is mounted or that peer is resumed. A new disk restores the number, so restore.md's steps are as before.
-  New tags in the witness and the hello; both sides must be on this release. `TestBugO9ARestoredSideWaitsForADiskThatIsNotMounted`.
+  New tags in the witness and the hello; both sides must be on this release. `TestBugO9ARestoredSideWaitsForADiskThatIsNotMounted`, which fails without it.
+  By a second reading, it refuses nothing beside a sound peer. Beside one that is not, it also refuses a new folder that is rightly on fewer file systems, such as a plain folder in place of a btrfs subvolume, until `resume`.
 - **Left:** nothing is lost, but mail that was deleted between the older copy and the right disk is brought back by the salvage, and mostly stays: the right disk has pruned those tombstones.
   A backup that is put back does the same, in the accounts of which no whole copy went into the salvage. One slip is still enough, if a is given the wrong empty disk, or its mail never had a file system of its own. Status is then critical.
   Those can't be prevented: the two servers' folders, witnesses and mounts are then just what they are after restore.md's steps for two lost disks, which must link with no further command.

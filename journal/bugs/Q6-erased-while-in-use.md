@@ -9,4 +9,5 @@
   The keeper asks its peer for such a mark before it empties an erased account again.
 - **Cost:** one more `erase` in that case. The account itself stays erased: its mail can be exported.
 - **Test:** `TestBugQ6...` (`cmd/twinbox`).
-- **Limits:** as for all stray mail, an account is kept only if it has a message that was delivered.
+- **Attack:** the mail still went if a new machine's clock was behind the first owner's `add`, or if clients had stored all of it. Both are fixed, and tested there.
+- **Limits:** if the erasing side had itself restored and removed the account again, the two restores' dates decide whether the other is marked.

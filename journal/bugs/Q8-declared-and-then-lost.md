@@ -10,3 +10,4 @@
 - **Left:** a's witness is lost too, so nobody knows of the jump. The test is expected to fail.
 - **Tried, and undone:** to jump twice after every loss without a witness. That cured it, unless both sides had declared, and passed 27,000 of the simulator's seeds. But it changes the numbers after every ordinary
   replacement of a machine, which the scenarios in `merge/testdata/disks-*.txt` fix, and halves how many of those a folder can have under one UIDVALIDITY.
+- **Attack:** read, with its tests run without the fix, where they fail. Nothing broke.

@@ -9,3 +9,4 @@
 - **Cost:** none.
 - **Test:** `TestBugQ9LostMailIsListedUnderItsOwnersPresentName` (`test/clients`).
 - **Limits:** some lines of the log, and a backup's list of what it lacks, still have the first name.
+- **Attack:** its test fails without the fix.

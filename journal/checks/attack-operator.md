@@ -30,6 +30,12 @@ Some took one side back with an empty disk. **None found a fault of the upgrade.
 The other failures that were looked into were the driver's, or documented limits. One loss of five messages, in a story of the driver's first version with renames and a new machine, was not looked into before its record was deleted.
 [O9](../bugs/O9-right-disks-emptied.md)'s prevention was also run on real processes, with a data folder on another file system.
 
+## A second driver, for that loss
+By another reader. Each story replaced a machine four times, under deliveries to every account on both sides, with renames, new passwords and reused names before and meanwhile. The new machine had its own, its peer's or an older account file,
+with or without the history. There were cuts, kills, `declare-gone` and `resume`, and replaced machines that handed over. It found [Q12](../bugs/Q12-a-line-between-two-renames.md) and [Q13](../bugs/Q13-an-old-password-on-a-new-machine.md).
+With those fixed, 120 stories ended at OK with no message lost, doubled or with another person. It had no IMAP changes, and no commands on a machine that had yet to link.
+So the five messages are still unexplained, though Q7, Q10 and Q11 could each have hidden them. A new machine and a replaced one were also run with PostgreSQL, MariaDB and LDAP accounts and aliases, with no false warning.
+
 ## Not tried
-SQL and LDAP (only read: a new machine takes nothing from a database before it has met its peer), aliases, rights, a change of key, a reload, and an account that is set aside.
+Rights, a change of key, a reload, and an account that is set aside.
 Also: the reason why two disks refuse to link can give way in status, for a moment, to the next broken connection's. That was seen, and left.

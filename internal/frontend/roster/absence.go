@@ -84,9 +84,9 @@ func (a *absence) mark(ours, theirs history) {
 
 // markOverruled has all the mail of an account count as stray, if the peer's removal or erasure stands against a later command of ours that
 // gave it its name. That was in use here, and whoever removed it didn't know.
-func markOverruled(ours, theirs history) {
+func markOverruled(ours, theirs history, weAreNew bool) {
 	for key, e := range theirs {
-		if e.gone() && ours[key].compare(e) < 0 && ours[key].Began.After(e.Began) {
+		if e.gone() && ours[key].compare(e) < 0 && (ours[key].Began.After(e.Began) || weAreNew && ours[key].mayReuseKeyOf(e)) {
 			e.Unheard = auth.SinceEver
 			theirs[key] = e
 		}

@@ -73,6 +73,15 @@ func (e entry) reusesKeyOf(o entry) bool {
 	return e.Turn == 0 && o.Turn > 0 && e.Began.After(left)
 }
 
+// onlyAdded reports whether e comes from an `account add`, with no removal or rename since.
+func (e entry) onlyAdded() bool { return e.Turn == 0 && !e.Began.IsZero() }
+
+// mayReuseKeyOf is reusesKeyOf for the entry of a new side, and trusts no clock. If that side was given a copy of the history,
+// o has most likely kept one of e's dates.
+func (e entry) mayReuseKeyOf(o entry) bool {
+	return e.onlyAdded() && o.Turn > 0 && !e.Began.Equal(o.Began) && !e.PasswordAt.Equal(o.PasswordAt)
+}
+
 // merged is the same on both sides, whichever of the two each had.
 func (e entry) merged(o entry) entry {
 	if e.compare(o) < 0 || e.Key == "" {

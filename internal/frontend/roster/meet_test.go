@@ -14,6 +14,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/replication/replica"
 )
@@ -127,4 +128,46 @@ func TestBugK13ALoginAtTheStartWaitsForASlowFirstRound(t *testing.T) {
 			t.Errorf("the login goes by %s", got)
 		}
 	})
+}
+
+func TestBugQ11AMachineThatIsReinstatedHasItsAccountBack(t *testing.T) {
+	t.Parallel()
+	for first := range 2 {
+		sides := twoRosters(t, "ann:{PLAIN}first\n")
+		pair, reinstated := sides[0], sides[1]
+		must.Succeed(t, errors.Join(reinstated.files.Remove("ann"), reinstated.files.Add(auth.Record{Account: auth.Account{Name: "ann"}, Password: "{PLAIN}next"}, "next")))
+		pair.reviewWith(&news{history: history{"ann*1": displacedOwner("ann*1")}})
+		for round := range 4 {
+			must.Succeed(t, sides[(first+round)%2].compare(t.Context()))
+		}
+		for side, r := range sides {
+			if record, err := r.Current("ann"); err != nil || record.Key() != "ann*1" || len(r.Removed()) != 1 || len(r.Troubles()) != 0 {
+				t.Errorf("side %d has %v (%v), with %v removed and the troubles %v", side, record, err, r.Removed(), r.Troubles())
+			}
+		}
+	}
+}
+
+func TestBugQ12ANewMachineFollowsTheSecondRenameOfAnAccount(t *testing.T) {
+	t.Parallel()
+	sides := twoRosters(t, "ann:{PLAIN}first\n")
+	old, fresh := sides[0], sides[1]
+	must.Succeed(t, old.files.Rename("ann", "anne"))
+	must.Succeed(t, os.WriteFile(fresh.files.Accounts, must.Get(os.ReadFile(old.files.Accounts))(t), 0o600))
+	must.Succeed(t, errors.Join(old.files.SetPassword("anne", "{PLAIN}next"), old.files.Rename("anne", "anna"), fresh.compare(t.Context())))
+	if record, err := fresh.Current("anna"); err != nil || record.Password != "{PLAIN}next" || len(fresh.Troubles()) != 0 {
+		t.Errorf("it has %v (%v), and the troubles %v", record, err, fresh.Troubles())
+	}
+}
+
+func TestBugQ13ANewMachineTakesARenamedAccountsNewPassword(t *testing.T) {
+	t.Parallel()
+	sides := twoRosters(t, "ann:{PLAIN}first\n")
+	old, fresh := sides[0], sides[1]
+	must.Succeed(t, old.files.Rename("ann", "anne"))
+	must.Succeed(t, os.WriteFile(fresh.files.Accounts, must.Get(os.ReadFile(old.files.Accounts))(t), 0o600))
+	must.Succeed(t, errors.Join(old.files.SetPassword("anne", "{PLAIN}next"), fresh.compare(t.Context())))
+	if record, err := fresh.Current("anne"); err != nil || record.Password != "{PLAIN}next" || len(fresh.Troubles()) != 0 {
+		t.Errorf("it has %v (%v), and the troubles %v", record, err, fresh.Troubles())
+	}
 }

@@ -19,6 +19,7 @@ import (
 const (
 	lookEvery      = 250 * time.Millisecond
 	bucketsPerCall = 16
+	topic          = "roster"
 )
 
 const differing = "not the same in the two sides' account files (password, quota, members, allow_nets or key): " +
@@ -73,14 +74,16 @@ func newRound() *round { return &round{done: make(chan struct{})} }
 func (r *round) answered() bool { return r.err == nil || errors.As(r.err, new(notApplied)) }
 
 type question struct {
-	Total   uint64 // of the asker's digests
-	Buckets []int  // to be listed
+	Total   uint64   // of the asker's digests
+	Buckets []int    // to be listed
+	Keys    []string `json:",omitempty"` // whose history is wanted
 }
 
 type answer struct {
 	Digests *digests `json:",omitempty"` // if the total differs
 	Lines   []listed `json:",omitempty"`
 	History history  `json:",omitempty"`
+	New     bool     `json:",omitempty"` // see Roster.isNew
 }
 
 type listed struct {
@@ -94,7 +97,7 @@ type listed struct {
 func (r *Roster) Connect(link Link) {
 	r.link, r.status, r.started = link, link.Replica.Status, make(chan struct{})
 	r.absence = openAbsence(r.files.absencePath(), r.status())
-	r.ask = replica.Topic(link.Replica, "roster", r.answer)
+	r.ask = replica.Topic(link.Replica, topic, r.answer)
 }
 
 // Run follows the files and the peer until ctx ends.
@@ -110,6 +113,7 @@ func (r *Roster) Run(ctx context.Context) {
 	defer brief()
 	briefing := time.AfterFunc(r.status().Lease, brief)
 	defer briefing.Stop()
+	hear := sync.OnceFunc(func() { close(r.heard) })
 	for began, heard := time.Now(), false; ; {
 		this, asked, status := r.next.Swap(newRound()), r.standing(), r.status()
 		r.absence.look(status, heard)
@@ -118,8 +122,9 @@ func (r *Roster) Run(ctx context.Context) {
 			r.absence.end(status)
 			r.heardOn.Store(status.Links)
 			brief()
-			r.claimLateMail()
+			hear()
 		}
+		r.claimLateMail()
 		r.reportDetails(heard)
 		close(this.done)
 		pause := lookEvery
@@ -205,7 +210,16 @@ func (r *Roster) Sync(ctx context.Context) error {
 func (r *Roster) answer(_ context.Context, q question) (a answer, _ error) {
 	v := r.review()
 	if len(q.Buckets) > 0 {
-		return v.list(q.Buckets), nil
+		a = v.list(q.Buckets)
+		a.New = r.isNew(v)
+		return a, nil
+	}
+	if len(q.Keys) > 0 {
+		a.History = history{}
+		for _, key := range q.Keys {
+			a.History[key] = v.history[key].shared()
+		}
+		return a, nil
 	}
 	if r.peerTotal.Swap(q.Total) != q.Total {
 		r.prompt()
@@ -243,7 +257,7 @@ func (r *Roster) compare(ctx context.Context) error {
 	case err != nil:
 		return err
 	case summary.Digests == nil:
-		if r.between.Store(nil); !v.compared || len(v.peersAliases) > 0 {
+		if r.between.Store(nil); !v.compared || len(v.peersAliases)+len(v.peersKeys) > 0 {
 			r.reviewWith(&news{lines: map[string]listed{}})
 			r.hurryDatabase()
 		}
@@ -265,13 +279,14 @@ func (r *Roster) compare(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		maps.DeleteFunc(a.History, func(key string, e entry) bool { return a.New && e.mayReuseKeyOf(v.history[key]) })
 		maps.Copy(heard.history, a.History)
 		for _, l := range a.Lines {
 			heard.lines[l.Name] = l
 		}
 	}
 	r.absence.mark(v.history, heard.history)
-	markOverruled(v.history, heard.history)
+	markOverruled(v.history, heard.history, r.isNew(v))
 	if err = r.follow(v, heard.history, heard.lines); err == nil {
 		err = r.adopt(v, heard.lines)
 	}
@@ -334,7 +349,7 @@ func (r *Roster) follow(v *view, theirs history, lines map[string]listed) error 
 	err := r.files.editExisting(func(b book) error {
 		passwords := map[string]string{}
 		for _, e := range entries {
-			r.dropNamesake(b, e)
+			r.dropNamesake(b, e, r.isNew(v))
 			passwords[e.Key] = r.choosePassword(b, e, lines[e.Name])
 		}
 		renamed := b.takeRenamed(entries)
@@ -359,17 +374,17 @@ func (r *Roster) follow(v *view, theirs history, lines map[string]listed) error 
 }
 
 // dropNamesake undoes an `account add` that has given out the key of the peer's account, so that its password opens nothing.
-func (r *Roster) dropNamesake(b book, theirs entry) {
+func (r *Roster) dropNamesake(b book, theirs entry, weAreNew bool) {
 	ours := b.history[theirs.Key]
-	if !ours.reusesKeyOf(theirs) {
+	if !ours.reusesKeyOf(theirs) && !(weAreNew && ours.mayReuseKeyOf(theirs)) {
 		return
 	}
 	if record, line := b.Find(ours.Name); line != "" && record.Key() == ours.Key {
 		b.Delete(ours.Name)
 	}
 	delete(b.history, ours.Key)
-	r.log.Error("an account was added here by a side that didn't know of its name's earlier owner, and has been dropped: add it again. "+
-		"If this side was resumed, any mail that it took for the name is with that owner: see the mail log", "name", ours.Name, "earlier_owner", theirs.Name)
+	r.log.Error("an account was added here by a side that didn't know of its name's earlier owner, and has been dropped: add it again",
+		"name", ours.Name, "earlier_owner", theirs.Name)
 }
 
 // carryOut changes no more of a line than a command would have, as the rest may have been edited here.
@@ -399,9 +414,11 @@ func (b book) carryOut(e entry, theirs listed) entry {
 func (r *Roster) choosePassword(b book, e entry, listing listed) string {
 	before := b.history[e.Key]
 	ours, theirs := before.Line, e.Line
-	if record, line := b.Find(cmp.Or(before.Name, auth.NameOf(e.Key))); !before.gone() && record.Key() == e.Key {
-		if ours = line; record.FromDatabase {
-			return ""
+	for _, name := range []string{e.Name, cmp.Or(before.Name, auth.NameOf(e.Key))} { // a new machine may have the renamed line, and no history
+		if record, line := b.Find(name); !before.gone() && record.Key() == e.Key {
+			if ours = line; record.FromDatabase {
+				return ""
+			}
 		}
 	}
 	if !e.gone() && listing.Key == e.Key {

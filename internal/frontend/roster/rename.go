@@ -74,12 +74,16 @@ func (b book) takeRenamed(theirs []entry) map[string]string {
 	lines := map[string]string{}
 	for _, e := range theirs {
 		before := cmp.Or(b.history[e.Key].Name, auth.NameOf(e.Key))
-		if before == e.Name || b.history[e.Key].compare(e) >= 0 {
+		if b.history[e.Key].compare(e) >= 0 {
 			continue
 		}
-		if ours, line := b.Find(before); line != "" && ours.Key() == e.Key {
-			b.Delete(before)
-			lines[e.Key] = auth.Renamed(line, e.Name)
+		for _, name := range append(e.names(), before) {
+			if ours, line := b.Find(name); name != e.Name && line != "" && ours.Key() == e.Key {
+				// A line that came without its history, as on a new machine, may be of any age. The peer's takes its place.
+				if b.Delete(name); name == before {
+					lines[e.Key] = auth.Renamed(line, e.Name)
+				}
+			}
 		}
 	}
 	return lines

@@ -333,6 +333,8 @@ func noteStrayMail(l *ledger.Ledger, r auth.Removed, notes *auth.Notes) bool {
 	for _, m := range l.Recount() {
 		if !m.Gone && m.Delivered && (cameAfter(m, r.Reused) || cameUnheard(m, unheard)) {
 			last = max(last, time.Unix(m.Date, 0).UnixNano())
+		} else if !m.Gone && notes.Unheard == auth.SinceEver { // it was in use, so what its clients stored counts too; their dates may be any
+			last = max(last, time.UnixMicro(int64(m.Arrived>>1)).UnixNano())
 		}
 	}
 	if turnedUp && last != 0 {

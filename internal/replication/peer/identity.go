@@ -31,6 +31,9 @@ const Version = 12
 // FirstWithGlossaries is the version from which long reports and verdicts may spell each flag only once.
 const FirstWithGlossaries = 12
 
+// FirstWithAsk is the version from which a side answers Connector.Ask.
+const FirstWithAsk = 12
+
 // FirstWithDrafts is the version from which a long promotion's entries may cross ahead of its verdict.
 const FirstWithDrafts = 12
 

@@ -27,17 +27,24 @@ func Topic[Q, A any](r *Replica, name string, answer func(context.Context, Q) (A
 		}
 		return json.Marshal(a)
 	}))
-	return func(ctx context.Context, q Q) (a A, err error) {
-		request, err := json.Marshal(q)
-		if err != nil {
-			return a, err
-		}
-		reply, err := r.AskPeer(ctx, slices.Concat(topicMark, []byte(name), topicMark, request))
-		if err == nil {
-			err = json.Unmarshal(reply, &a)
-		}
+	return func(ctx context.Context, q Q) (A, error) { return askTopic[A](ctx, r.AskPeer, name, q) }
+}
+
+// AskTopicApart asks the peer's Topic with no link.
+func AskTopicApart[A any](ctx context.Context, r *Replica, name string, question any) (A, error) {
+	return askTopic[A](ctx, r.AskApart, name, question)
+}
+
+func askTopic[A any](ctx context.Context, ask peer.Answerer, name string, question any) (a A, err error) {
+	request, err := json.Marshal(question)
+	if err != nil {
 		return a, err
 	}
+	reply, err := ask(ctx, slices.Concat(topicMark, []byte(name), topicMark, request))
+	if err == nil {
+		err = json.Unmarshal(reply, &a)
+	}
+	return a, err
 }
 
 func (r *Replica) answerTopic(ctx context.Context, request []byte) ([]byte, error) {
