@@ -152,3 +152,9 @@ It is still excused if the tombstone was sent and may not have arrived, as the j
 - `sim/sharing.go`, `sharedTwins` (new): it looked for the guest in the heir that the server named, so it passed if that named none. **Tightened:** it looks in the folder of that name.
 - `sim/machines.go`, `inherit`: as strict. It still hands over the whole log in one part, now with the lines that `Outbox` adds. The real one sends 64 at a time, which only `merge`'s tests try.
 - `merge/inherit_test.go`, `sim/sim_test.go`: stricter. A mark has gone, and two more acts must have been played.
+- `TestAFullWitnessFitsInASector`: stricter. The limit is the same, and the two new fields are at their largest.
+- The simulator's `clearWitnesses`: as strict. It calls the rule that the server does, under the same condition.
+- The simulator's `declareWrongly`: **was looser, now tightened.** Its new last step counted as the loss of both disks, which excused the steps before it too, and in half the runs everything. Those are now judged first.
+  The cause was older: a rebuild counted as over only if the sides had by chance made equally many links. It is now noticed in every run, so fewer losses count as double ones.
+- `TestBugQ7ANewMachineWithAnOldFile...` and `...ThatWasResumed...`, changed by Q7's attack and not yet read by another: the first demanded a 451. Both now demand that the mail is taken, can be exported, and is never the renamed account's.
+  `TestBugQ11...IsLogged` takes either side's log, and now demands a warning in status too; `...GoesToNoLaterOne` waits for that warning.

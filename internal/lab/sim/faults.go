@@ -113,7 +113,7 @@ func (w *world) noteRepaired() {
 			!slices.ContainsFunc(s.link.queue, func(f frame) bool { return f.acc != nil }) &&
 			!slices.ContainsFunc(s.kvs, func(kv *memkv.KV) bool { return kv.Queued() || ledger.Open(kv, 0).PeerNeedsAll })
 	}
-	if !a.lost && !b.lost || !whole(a) || !whole(b) || a.link.id != b.link.id {
+	if !a.lost && !b.lost || !whole(a) || !whole(b) || a.link.far != b.link {
 		return
 	}
 	a.lost, a.blind, b.lost, b.blind = false, false, false, false
