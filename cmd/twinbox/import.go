@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -17,12 +16,15 @@ import (
 	"github.com/vbauerster/mpb/v8"
 	"github.com/vbauerster/mpb/v8/decor"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 	"golang.org/x/term"
 
+	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/fleet/transfer"
 	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/ops/backup"
 	"twinbox.dev/twinbox/internal/ops/imapimport"
+	"twinbox.dev/twinbox/internal/server/config"
 	"twinbox.dev/twinbox/internal/support/amount"
 )
 
@@ -39,7 +41,7 @@ type importIMAPCommand struct {
 	CAFile             string   `name:"ca-file" placeholder:"FILE" help:"The authority that signed the old server's certificate."`
 	Plain              bool     `help:"Use imap:// without STARTTLS."`
 	Replace            bool     `help:"Follow a source that has been emptied, put back or rebuilt since the last import. That deletes the imported mail that it lacks."`
-	SaveIn             string   `placeholder:"DIR" help:"Where the mail of a folder that the source no longer has is saved, before it is deleted here (~/twinbox-deleted)."`
+	SaveIn             string   `placeholder:"DIR" help:"Where mail that the source no longer has is saved, before it is deleted here (~/twinbox-deleted, or with no home, beside the witness)."`
 	UIDLFormat         string   `name:"pop3-uidl-format" default:"%08Xu%08Xv" placeholder:"FORMAT" help:"The old server's pop3_uidl_format, so that POP3 clients download nothing again (${default})."`
 	Sieve              string   `placeholder:"HOST:PORT" help:"Copy the Sieve scripts too, from the old server's ManageSieve."`
 	Namespace          string   `placeholder:"PREFIX" help:"Copy the public folders under this prefix, such as Public/, in place of the account's own. Name only the public account."`
@@ -107,14 +109,32 @@ func (c importIMAPCommand) Run() error {
 
 // saver keeps each account's folders under its name, so that they are easy to erase with it.
 func (c importIMAPCommand) saver(name, key string, home transfer.Client) imapimport.Saver {
-	return func(ctx context.Context, folder string) (string, error) {
-		own, _ := os.UserHomeDir() // without one it is the working directory
-		root, err := filepath.Abs(cmp.Or(c.SaveIn, filepath.Join(own, "twinbox-deleted")))
+	return func(ctx context.Context, folder string, uids []mailbox.UID) (string, error) {
+		root, err := c.saveRoot()
+		if err == nil {
+			root, err = filepath.Abs(root)
+		}
 		if err != nil {
 			return "", err
 		}
-		return backup.SaveFolder(ctx, home, key, folder, filepath.Join(root, fileName(auth.Canonical(name))))
+		return backup.SaveFolder(ctx, home, key, folder, uids, filepath.Join(root, fileName(auth.Canonical(name))))
 	}
+}
+
+// saveRoot returns where mail is saved. The server's own user has no home, and a container's
+// is its root folder, which doesn't outlast it. Both can write beside the witness, which does.
+func (c importIMAPCommand) saveRoot() (string, error) {
+	if c.SaveIn != "" {
+		return c.SaveIn, nil
+	}
+	if home, _ := os.UserHomeDir(); home != "/" && unix.Access(home, unix.W_OK) == nil {
+		return filepath.Join(home, "twinbox-deleted"), nil
+	}
+	server, err := config.Load(c.Config)
+	if err != nil {
+		return "", fmt.Errorf("there is no home to write in, and no server's folder: %w", err)
+	}
+	return server.DeletedDir(), nil
 }
 
 func describeImport(name string, r imapimport.Result, err error) string {

@@ -22,7 +22,7 @@ import (
 	"twinbox.dev/twinbox/internal/storage/disk"
 )
 
-// A saved folder is the backup that an import takes of one that it is about to delete.
+// A saved folder is the backup that an import takes of one that it is about to delete, or of the messages that it is about to delete from one.
 // It has a file for each body, and then a listing.
 const (
 	bodySuffix  = ".eml"
@@ -36,23 +36,24 @@ type listing struct {
 }
 
 // SaveFolder copies a folder of an account, by its key, to a new place in root. It returns that once all of the mail is on disk.
-func SaveFolder(ctx context.Context, server transfer.Client, account, folder, root string) (dir string, err error) {
+// If there are UIDs, it copies only those messages.
+func SaveFolder(ctx context.Context, server transfer.Client, account, folder string, uids []mailbox.UID, root string) (dir string, err error) {
 	if err := disk.MakeDir(vfs.Default, root); err != nil {
 		return "", err
 	}
 	if dir, err = os.MkdirTemp(root, time.Now().UTC().Format(nameLayout)+"-"); err != nil {
 		return "", err
 	}
-	if err := saveFolder(ctx, server, listing{Account: account, Folder: folder}, dir); err != nil {
+	if err := saveFolder(ctx, server, listing{Account: account, Folder: folder}, uids, dir); err != nil {
 		return "", errors.Join(err, os.RemoveAll(dir))
 	}
 	return dir, disk.SyncDir(vfs.Default, root)
 }
 
-func saveFolder(ctx context.Context, server transfer.Client, l listing, dir string) error {
+func saveFolder(ctx context.Context, server transfer.Client, l listing, uids []mailbox.UID, dir string) error {
 	var p merge.Parcel
 	saved := map[string]bool{}
-	if err := server.PackFolder(ctx, l.Account, l.Folder, &p, func(id string, _ int64, content io.Reader) (err error) {
+	if err := server.PackFolder(ctx, l.Account, l.Folder, uids, &p, func(id string, _ int64, content io.Reader) (err error) {
 		if !saved[id] {
 			saved[id] = true
 			_, err = save(dir, id+bodySuffix, content)

@@ -325,10 +325,25 @@ func (j *job) prepareToDelete(ctx context.Context, f folder, here local) (saved 
 		return "", refusal(fmt.Sprintf("the source lacks the folder, and %s: read the right server; to delete %s here, repeat with --replace",
 			doubt, amount.Count(lost, "message")))
 	}
-	if saved, err = j.save(ctx, f.here); err != nil {
+	if saved, err = j.save(ctx, f.here, nil); err != nil {
 		return "", fmt.Errorf("the source lacks the folder, but it stays, as its mail couldn't be saved first: %w; see --save-in, or --replace to do without", err)
 	}
 	return saved, nil
+}
+
+// saveVanished saves the messages that in is about to delete. A source that has lost one, or was put back and
+// has since given its UID to mail that is gone too, gives the same answers as one whose user has deleted it.
+func (j *job) saveVanished(ctx context.Context, in *merge.Import, here local) error {
+	if j.replace || !here.untouched() || len(in.Vanished) == 0 {
+		return nil
+	}
+	count := amount.Count(len(in.Vanished), "message")
+	saved, err := j.save(ctx, in.Name, in.Vanished)
+	if err != nil {
+		return fmt.Errorf("the source lacks %s, but the folder stays as it is, as that mail couldn't be saved first: %w; see --save-in, or --replace to do without", count, err)
+	}
+	j.notef("saved %s of %s in %s; if the source has lost that mail, `twinbox restore account` brings it back from there", count, in.Name, saved)
+	return nil
 }
 
 // onceHad reports whether the source is from after a folder was made. New mail doesn't show that, as one that was put back takes mail too.

@@ -16,6 +16,9 @@ type Junk struct {
 // JunkDir is where the calls wait.
 func (c *Config) JunkDir() string { return c.Witness + ".junk" }
 
+// DeletedDir is where an import that has no home saves the mail that it deletes.
+func (c *Config) DeletedDir() string { return c.Witness + ".deleted" }
+
 func (k *checker) chores(c *Config) {
 	for _, key := range [][2]string{{"junk.spam_url", c.Junk.SpamURL}, {"junk.ham_url", c.Junk.HamURL}} {
 		u, err := url.Parse(key[1])
