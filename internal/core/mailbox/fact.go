@@ -289,6 +289,9 @@ type Arrival struct {
 	Run uint32
 	// Joined says that the source still had, in that run, every folder that earlier ones had brought.
 	Joined bool
+	// Strayed says that mail which came under an earlier UIDVALIDITY has stayed, in a folder that was in use.
+	// The source may show it again, and no census says where it is by then, or whether it was deleted here.
+	Strayed bool
 	Census
 }
 
@@ -318,6 +321,7 @@ func (a *Arrival) Code(c *codec.Coder) {
 	codec.Bool(c, 26, &a.Joined)
 	codec.Int(c, 27, &a.Last)
 	codec.Int(c, 28, &a.LastDate)
+	codec.Bool(c, 29, &a.Strayed)
 }
 
 // Code implements codec.Record.

@@ -75,11 +75,34 @@ func (c contents) without(entries []mailbox.Entry) (rest []mailbox.Entry) {
 	return rest
 }
 
+// counted reports whether the last run's census covers all that has come from the source.
+func (l local) counted() bool { return l.last.Source != "" && !l.last.Strayed }
+
+// inPlace reports whether all that the last run counted is still here, under the source's UIDs.
+func (l local) inPlace() bool {
+	return l.counted() && l.last.Next >= l.last.Repeats && len(l.imported()) == int(l.last.Count)
+}
+
+// movedAway returns those of the source's messages, which have been read, that were imported and are now in other folders.
+func (l local) movedAway(in *merge.Import, theirs []mailbox.Entry) (moved []mailbox.Entry) {
+	ids := map[mailbox.ID]bool{}
+	for _, e := range theirs {
+		ids[mailbox.ImportedID(in.Name, in.Validity, e.UID, e.Content)] = true
+	}
+	for _, f := range l.account.Folders {
+		for _, e := range f.Entries {
+			if f.Name != l.Name && ids[e.Message] {
+				moved = append(moved, e)
+			}
+		}
+	}
+	return moved
+}
+
 // strays returns the messages that have numbers of ours, and may be this folder's imported mail that was renumbered or moved here.
 // If all of that is still in its place, one in another folder is only a copy.
 func (l local) strays() contents {
-	inPlace := l.last.Source != "" && l.last.Next >= l.last.Repeats && len(l.imported()) == int(l.last.Count)
-	all := contents{}
+	inPlace, all := l.inPlace(), contents{}
 	for _, f := range l.account.Folders {
 		if f.Name != "" && (f.Name == l.Name || !inPlace) {
 			all.add(f.Entries[len(find(l.account, f.Name).imported()):])
@@ -294,7 +317,7 @@ func (l local) allFound(name string, theirs []mailbox.Entry) bool {
 			}
 		}
 	}
-	return l.last.Source != "" && found >= int(l.last.Count)
+	return l.counted() && found >= int(l.last.Count)
 }
 
 // prepareToDelete is for a folder that the source doesn't list. It refuses if the source may be from before that was made,
@@ -388,6 +411,9 @@ func (j *job) lacking(in *merge.Import, here local, theirs []mailbox.Entry) ([]m
 		imported := here.imported()
 		brought := slices.DeleteFunc(slices.Clone(below(theirs, in.From)), func(e mailbox.Entry) bool { return entryAt(imported, e.UID) != nil })
 		ours := here.strays()
+		if here.inPlace() { // but the source may have got back some that the last run did not count
+			ours.add(here.movedAway(in, repeats))
+		}
 		if len(maps.Clone(ours).without(repeats)) < len(repeats) {
 			if err := j.identify(brought); err != nil {
 				return nil, err

@@ -1,0 +1,10 @@
+# J16: a source that came back to its old mail doubled what had been moved here
+
+**Fixed.**
+
+- **Showed:** a folder was imported, and renamed or thinned out here. The source showed another folder under that name, and then the first mail again. What had been moved came twice, and what had been deleted here came back unasked.
+  So did one moved message, under `--replace`, if the source had deleted it and was then put back.
+- **Cause:** mail in other folders counted only if some was missing that the last run had counted. That count knew nothing of earlier UIDVALIDITYs, or of mail that the source had deleted.
+- **Fix:** a folder that was in use when its UIDVALIDITY changed stays so, and its count proves nothing from then on. And mail that has the very identity that the import would give it counts, wherever it is.
+- **Cost:** a field in `Arrival`. If such a folder's UIDVALIDITY changes again, new mail needs `--replace`, and isn't added if another folder has been given the same bytes here.
+- **Test:** `TestBugJ16...` (test/clients).
