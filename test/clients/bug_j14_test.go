@@ -20,16 +20,21 @@ func jumpedSinceAnImport(t *testing.T) (session, *pair.Server, *pair.Pair) {
 	now := login(t, p.A, user)
 	now.do("SELECT Used")
 	now.do(`STORE 1 +FLAGS (\Seen)`)
+	loseAMachine(t, p)
+	return old, source, p
+}
+
+func loseAMachine(t *testing.T, p *pair.Pair) {
+	before := converged(t, p, user)["INBOX"].UIDNext
 	awaitSafe(t, p)
 	p.B.Kill()
 	must.Succeed(t, p.B.Wipe())
 	must.Succeed(t, os.RemoveAll(p.B.Witness))
 	must.Succeed(t, p.B.Start())
-	if inbox := converged(t, p, user)["INBOX"]; inbox.UIDNext < 1<<20 {
+	if inbox := converged(t, p, user)["INBOX"]; inbox.UIDNext < before+1<<20 {
 		t.Fatalf("the numbers have not jumped: %v", inbox)
 	}
 	awaitSafe(t, p)
-	return old, source, p
 }
 
 func TestBugJ14ALostDiskPutsNoFolderInUse(t *testing.T) {
@@ -49,13 +54,51 @@ func TestBugJ14ALostDiskPutsNoFolderInUse(t *testing.T) {
 }
 
 func TestBugJ14NorDoesMailThatItHasCostItsUID(t *testing.T) {
-	if isolate.KnownBug(t) {
-		return
-	}
+	t.Parallel()
 	old, source, p := jumpedSinceAnImport(t)
 	deliver(t, source, "4")
 	importFrom(t, source, p)
 	for _, command := range []string{"SELECT INBOX", `STORE 1,3 +FLAGS (\Deleted)`, "CLOSE"} {
+		old.do("%s", command)
+	}
+	importFrom(t, source, p)
+	expect(t, "INBOX", converged(t, p, user)["INBOX"].contents(), "2")
+}
+
+func TestBugJ14MailUnderOurUIDsFollowsItsOwnOriginal(t *testing.T) {
+	t.Parallel()
+	old, source, p := jumpedSinceAnImport(t)
+	importFrom(t, source, p)
+	loseAMachine(t, p)
+	for _, subject := range []string{"twice", "twice", "gone", "5"} {
+		old.append("INBOX", "", subject)
+	}
+	importFrom(t, source, p)
+	before := converged(t, p, user)["INBOX"]
+	for _, command := range []string{"SELECT INBOX", `STORE 4 +FLAGS (\Flagged)`, `STORE 5 +FLAGS (\Deleted)`, "CLOSE"} {
+		old.do("%s", command)
+	}
+	saved := savedMessages(t, importFrom(t, source, p))
+	says(t, importFrom(t, source, p), "0 new messages", "0 changes")
+	inbox := converged(t, p, user)["INBOX"]
+	if expect(t, "INBOX", inbox.contents(), "1", "2", "5", "twice", `twice \Flagged`); inbox.uidOf("5") != before.uidOf("5") {
+		t.Errorf("INBOX was %v, and is %v", before, inbox)
+	}
+
+	// What is done here still ends that.
+	awaitSafe(t, p)
+	says(t, must.Get(twinbox(t, p.A, "", "restore", "account", saved, user))(t), "1 message restored")
+	says(t, importFrom(t, source, p), "0 changes")
+	expect(t, "INBOX", converged(t, p, user)["INBOX"].contents(), "1", "2", "5", "gone", "twice", `twice \Flagged`)
+}
+
+func TestBugJ14NorDoTwoLostDisksBetweenTheSameRuns(t *testing.T) {
+	if isolate.KnownBug(t) {
+		return
+	}
+	old, source, p := jumpedSinceAnImport(t)
+	loseAMachine(t, p)
+	for _, command := range []string{"SELECT INBOX", `STORE 1 +FLAGS (\Deleted)`, "CLOSE"} {
 		old.do("%s", command)
 	}
 	importFrom(t, source, p)

@@ -78,6 +78,6 @@ func TestBugJ16NorDoesOneThatIsPutBackDoubleMailThatWasMovedHere(t *testing.T) {
 	must.Get(importWith(t, source, p, "--replace"))(t)
 	says(t, importFrom(t, source, p), "0 new messages")
 	all := converged(t, p, user)
-	expect(t, "INBOX", slices.Sorted(slices.Values(all["INBOX"].contents())), "new", "stays")
+	expect(t, "INBOX", all["INBOX"].contents(), "new", "stays")
 	expect(t, "Trash", all["Trash"].contents(), "moved")
 }

@@ -131,7 +131,11 @@ func (j *job) resume(in *merge.Import, here local, theirs []mailbox.Entry) error
 			"to delete here what it lacks, repeat with --replace", in.From-1))
 	}
 	old := below(theirs, in.From)
-	strangers, err := j.strangers(here, old)
+	renumbered, err := j.renumbered(here, in.Name, old)
+	if err != nil {
+		return err
+	}
+	strangers, err := j.strangers(here, renumbered.with(here.imported()), old)
 	if err == nil && (behind || len(strangers) > 0 || here.endsOtherwise(old)) {
 		strangers, err = j.sinceParting(here, old, strangers)
 	}
@@ -148,6 +152,8 @@ func (j *job) resume(in *merge.Import, here local, theirs []mailbox.Entry) error
 	}
 	if in.Rewinds {
 		in.Repeats = max(in.Repeats, here.last.Next)
+	} else {
+		renumbered.follow(in, old)
 	}
 	for _, e := range here.imported() {
 		switch now := entryAt(theirs, e.UID); {
@@ -165,8 +171,8 @@ func folded(flags []string) []string {
 }
 
 // strangers returns those of the source's old messages that no run has brought, or that one has seen deleted.
-func (j *job) strangers(here local, old []mailbox.Entry) ([]mailbox.Entry, error) {
-	imported := here.imported()
+// imported is what we have of them, under the source's UIDs.
+func (j *job) strangers(here local, imported, old []mailbox.Entry) ([]mailbox.Entry, error) {
 	reused, err := j.lastDiffers(old, imported)
 	if err != nil {
 		return nil, err
@@ -357,11 +363,12 @@ func (j *job) prepareToDelete(ctx context.Context, f folder, here local) (saved 
 // saveVanished saves the messages that in is about to delete. A source that has lost one, or was put back and
 // has since given its UID to mail that is gone too, gives the same answers as one whose user has deleted it.
 func (j *job) saveVanished(ctx context.Context, in *merge.Import, here local) error {
-	if j.replace || !here.untouched() || len(in.Vanished) == 0 {
+	uids := slices.Concat(in.Vanished, in.Removed)
+	if j.replace || !here.untouched() || len(uids) == 0 {
 		return nil
 	}
-	count := amount.Count(len(in.Vanished), "message")
-	saved, err := j.save(ctx, in.Name, in.Vanished)
+	count := amount.Count(len(uids), "message")
+	saved, err := j.save(ctx, in.Name, uids)
 	if err != nil {
 		return fmt.Errorf("the source lacks %s, but the folder stays as it is, as that mail couldn't be saved first: %w; see --save-in, or --replace to do without", count, err)
 	}
