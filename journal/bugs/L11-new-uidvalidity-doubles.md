@@ -8,3 +8,4 @@
 - **Cost:** such a folder is read up to twice. One that was deleted and made again at the source between two runs now needs `--replace`.
 - **Test:** `TestBugL11...` (test/clients).
 - **Attack:** new mail was left out of its folder, with exit 0, if another folder here had the same bytes. Now such a copy counts only if some imported mail may have left the folder. Such a copy also stood in for mail that was deleted here, which then came back unasked. It now counts only if it was moved there. `TestBugL11ACopyIn...`.
+  So did mail that both servers had taken for the folder itself. Under a UID of ours, only what was imported now counts. See also [J16](J16-a-source-that-came-back-doubled-mail.md).

@@ -96,5 +96,12 @@ Some 2,900 accounts had eight to ten runs each, most with batches of two message
 **Broke, and is fixed:** [L1](../bugs/L1-source-behind.md) (old-dated mail under a reused UID), L11 (deleted mail came back) and [J13](../bugs/J13-a-broken-connection-asked-for-replace.md).
 A round trip of odd mail and names through import, backup, export and restore found J9 and J10, and reading found J11 and J12.
 
-**Seen, and left:** a source that was put back, reused a UID and expunged that message before the next run shows just what a deletion does, and ours goes.
-`--replace` against a source that changed to and fro between two UIDVALIDITYs doubled the mail of a folder that had been renamed here.
+It also showed [J15](../bugs/J15-an-import-destroyed-single-messages.md) and [J16](../bugs/J16-a-source-that-came-back-doubled-mail.md), which are fixed since.
+
+## Those fixes, attacked
+By somebody who wrote none of them, with another scripted source and real processes: some 900 accounts of twelve runs each. The source changed, hung up, was rebuilt and put back. A user moved, deleted and renamed, and up to two machines were lost.
+After each run all of the source's mail had to be here once, and all that had gone had to be in a saved copy. A folder that nobody had changed had to equal the source's. This driver is not in the tree either.
+
+**Broke, and is fixed:** J16's count that is right by chance, and a second lost disk under [J14](../bugs/J14-a-lost-disk-put-folders-in-use.md). Reading, and then a test, broke L1 (no home), L11 (mail that both servers had taken) and E8 (`--replace` doubled lost mail).
+
+**Only read,** with their tests repeated: J9 to J13, and E7. **Not tried:** a real container, and a disk that fills up under a saved copy.

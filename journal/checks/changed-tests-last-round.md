@@ -158,3 +158,6 @@ It is still excused if the tombstone was sent and may not have arrived, as the j
   The cause was older: a rebuild counted as over only if the sides had by chance made equally many links. It is now noticed in every run, so fewer losses count as double ones.
 - `TestBugQ7ANewMachineWithAnOldFile...` and `...ThatWasResumed...`, changed by Q7's attack and not yet read by another: the first demanded a 451. Both now demand that the mail is taken, can be exported, and is never the renamed account's.
   `TestBugQ11...IsLogged` takes either side's log, and now demands a warning in status too; `...GoesToNoLaterOne` waits for that warning.
+- L1's open test, now `...HasAYoungerOneDestroysNothing`: **it demands something else.** The folder may now leave the account, with exit 0. No import could meet the old demand and `TestMbsyncDownloadsNothingAgainAfterAnImport`, as both sources answer alike. It adds that the folder stays if it can't be saved, and that bytes, flags and dates come back.
+- `TestBugV2AnAccountThatIsNeverIdleIsImportedInto`: stricter. The load and the 3 s are the same, for three real batches in place of one empty rule, and all that clients saw is checked. It calls `Import`, as an import now does.
+- `HOME` in test/clients and test/check, and the scripted source's new fields: as strict. With none of those set, the source answers as before.

@@ -11,9 +11,8 @@ import (
 	"twinbox.dev/twinbox/internal/lab/pair"
 )
 
-// A batch's records have crossed a narrow link, and its large body has not, when home's disk is lost.
-func TestBugE8AnImportBringsAgainWhatALostDiskTookWithIt(t *testing.T) {
-	t.Parallel()
+// losingABatch returns a pair whose home has lost its disk when a batch's records had crossed a narrow link, and its large body had not.
+func losingABatch(t *testing.T, folder string) (*pair.Server, *pair.Pair) {
 	source, p := dovecot(t, ""), operated(t, stayLinked)
 	home := p.Servers()[mailbox.Home(user)]
 	other := p.Servers()[home.Side.Other()]
@@ -21,7 +20,10 @@ func TestBugE8AnImportBringsAgainWhatALostDiskTookWithIt(t *testing.T) {
 	rand.Read(noise)
 	large := "Subject: large\r\n\r\n" + base64.StdEncoding.EncodeToString(noise) + "\r\n"
 	old := login(t, source, user)
-	must.Get(old.Append("INBOX", "", []byte(large)))(t)
+	if folder != "INBOX" {
+		old.do("CREATE %s", folder)
+	}
+	must.Get(old.Append(folder, "", []byte(large)))(t)
 	old.do("LOGOUT")
 
 	p.Wire.SetRate(64 << 10)
@@ -32,7 +34,7 @@ func TestBugE8AnImportBringsAgainWhatALostDiskTookWithIt(t *testing.T) {
 	}()
 	watcher := login(t, other, user)
 	must.Eventually(t, func() error {
-		if watcher.do("EXAMINE INBOX"); len(watcher.do("UID FETCH 1:* FLAGS").Untagged) == 0 {
+		if _, err := watcher.Do("EXAMINE %s", folder); err != nil || len(watcher.do("UID FETCH 1:* FLAGS").Untagged) == 0 {
 			return errors.New("the batch's records have yet to cross")
 		}
 		return nil
@@ -42,7 +44,13 @@ func TestBugE8AnImportBringsAgainWhatALostDiskTookWithIt(t *testing.T) {
 	t.Log(<-first)
 	p.Wire.SetRate(0)
 	must.Succeed(t, errors.Join(home.Start(), home.WaitReady(t.Context())))
+	return source, p
+}
 
+func TestBugE8AnImportBringsAgainWhatALostDiskTookWithIt(t *testing.T) {
+	t.Parallel()
+	source, p := losingABatch(t, "INBOX")
+	home := p.Servers()[mailbox.Home(user)]
 	must.Eventually(t, func() error { // it fails until the sides have met
 		_, err := importWith(t, source, p)
 		return err
@@ -50,4 +58,19 @@ func TestBugE8AnImportBringsAgainWhatALostDiskTookWithIt(t *testing.T) {
 	awaitSafe(t, p)
 	says(t, must.Get(twinbox(t, home, "", "loss"))(t), "No mail is known")
 	expect(t, "INBOX", converged(t, p, user)["INBOX"].contents(), "large")
+}
+
+func TestBugE8NorDoesItBringThatTwiceFromASourceThatWasRebuilt(t *testing.T) {
+	t.Parallel()
+	source, p := losingABatch(t, "Work")
+	old := login(t, source, user)
+	for _, command := range []string{"CREATE Rebuilt", "SELECT Work", "COPY 1 Rebuilt", "SELECT INBOX", "DELETE Work", "RENAME Rebuilt Work"} {
+		old.do("%s", command)
+	}
+	must.Eventually(t, func() error { // it fails until the sides have met
+		_, err := importWith(t, source, p, "--replace")
+		return err
+	})
+	awaitSafe(t, p)
+	expect(t, "Work", converged(t, p, user)["Work"].contents(), "large")
 }

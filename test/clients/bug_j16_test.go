@@ -81,3 +81,30 @@ func TestBugJ16NorDoesOneThatIsPutBackDoubleMailThatWasMovedHere(t *testing.T) {
 	expect(t, "INBOX", all["INBOX"].contents(), "new", "stays")
 	expect(t, "Trash", all["Trash"].contents(), "moved")
 }
+
+// The folder has kept one that the source has deleted, so it has as many as the last run counted.
+func TestBugJ16NorDoesACountThatIsRightByChance(t *testing.T) {
+	t.Parallel()
+	source, p := dovecot(t, ""), operated(t, stayLinked)
+	deliver(t, source, "inbox")
+	old := login(t, source, user)
+	old.do("CREATE Work")
+	old.append("Work", "", "moved")
+	old.append("Work", "", "kept")
+	importFrom(t, source, p)
+	now := login(t, p.A, user)
+	now.do("SELECT Work")
+	now.do("MOVE 1 Trash")
+	for _, commands := range [][]string{
+		{"SELECT Work", `STORE 2 +FLAGS (\Deleted)`, "CLOSE"},
+		{"CREATE Rebuilt", "SELECT Work", "COPY 1 Rebuilt", "SELECT INBOX", "DELETE Work", "RENAME Rebuilt Work"},
+	} {
+		for _, command := range commands {
+			old.do("%s", command)
+		}
+		says(t, importFrom(t, source, p), "0 new messages")
+	}
+	all := converged(t, p, user)
+	expect(t, "Work", all["Work"].contents(), "kept")
+	expect(t, "Trash", all["Trash"].contents(), "moved")
+}

@@ -613,3 +613,21 @@ func TestBugL11ACopyInAnotherFolderDoesNotStandForMailThatWasDeletedHere(t *test
 	importRefuses(t, &pair.Server{IMAP: source.address}, p, "Work: ", "--replace")
 	expect(t, "Work", converged(t, p, user)["Work"].contents())
 }
+
+// Nor must mail that both servers have taken for the same folder.
+func TestBugL11MailOfOurOwnDoesNotStandForMailThatWasDeletedHere(t *testing.T) {
+	t.Parallel()
+	source, p := scripted(t), operated(t, stayLinked)
+	source.change(func() {
+		source.subjects, source.others = []string{"1"}, map[string]scriptedFolder{"Work": {20, []string{"deleted here"}}}
+	})
+	must.Get(source.importTo(t, p))(t)
+	now := login(t, p.A, user)
+	for _, command := range []string{"SELECT Work", `STORE 1 +FLAGS (\Deleted)`, "CLOSE"} {
+		now.do("%s", command)
+	}
+	must.Get(now.Append("Work", "", []byte("X-Made: 0000\r\n"+string(letter("both")))))(t)
+	source.change(func() { source.others["Work"] = scriptedFolder{21, []string{"deleted here", "both"}} })
+	importRefuses(t, &pair.Server{IMAP: source.address}, p, "Work: ", "--replace")
+	expect(t, "Work", converged(t, p, user)["Work"].contents(), "both")
+}

@@ -83,20 +83,54 @@ func (l local) inPlace() bool {
 	return l.counted() && l.last.Next >= l.last.Repeats && len(l.imported()) == int(l.last.Count)
 }
 
-// movedAway returns those of the source's messages, which have been read, that were imported and are now in other folders.
-func (l local) movedAway(in *merge.Import, theirs []mailbox.Entry) (moved []mailbox.Entry) {
-	ids := map[mailbox.ID]bool{}
-	for _, e := range theirs {
-		ids[mailbox.ImportedID(in.Name, in.Validity, e.UID, e.Content)] = true
+// displaced returns the messages that have the bytes of some of the source's, and whose identities show that they
+// were imported to a name's folder, though they aren't there under the source's UIDs. Each is under the name of the folder that has it.
+func (l local) displaced(name string, theirs []mailbox.Entry) map[string][]mailbox.Entry {
+	imported, sought, found := l.imported(), contents{}, map[string][]mailbox.Entry{}
+	sought.add(theirs)
+	guesses := 1 << 24 // some seconds' work; what is not found by then is taken for a copy
+	var previous mailbox.UID
+	cameAs := func(e mailbox.Entry, uid mailbox.UID) bool {
+		guesses--
+		if entryAt(imported, uid) != nil || e.Message != mailbox.ImportedID(name, l.last.Validity, uid, e.Content) {
+			return false
+		}
+		previous = uid
+		return true
 	}
 	for _, f := range l.account.Folders {
+		if f.Name == name {
+			f.Entries = f.Entries[len(imported):]
+		}
 		for _, e := range f.Entries {
-			if f.Name != l.Name && ids[e.Message] {
-				moved = append(moved, e)
+			if f.Name == "" || sought[e.Content] == 0 {
+				continue
+			}
+			came := cameAs(e, e.UID) || cameAs(e, previous+1) // as after a rename, or among many that were renumbered
+			for above := l.last.Next; !came && above > 1 && guesses > 0; above-- {
+				came = cameAs(e, above-1)
+			}
+			if came {
+				found[f.Name] = append(found[f.Name], e)
+				sought[e.Content]--
 			}
 		}
 	}
-	return moved
+	return found
+}
+
+// straysAmong is strays for some of the source's messages, which have been read. Mail may have been
+// moved away though the count is right, as that knows nothing of what the source has deleted.
+func (l local) straysAmong(name string, theirs []mailbox.Entry) contents {
+	all := l.strays()
+	if l.inPlace() {
+		for folder, entries := range l.displaced(name, theirs) {
+			if folder != name {
+				all.add(entries)
+			}
+		}
+	}
+	return all
 }
 
 // strays returns the messages that have numbers of ours, and may be this folder's imported mail that was renumbered or moved here.
@@ -285,7 +319,7 @@ func (j *job) restart(in *merge.Import, here local, theirs []mailbox.Entry) erro
 		return nil
 	}
 	in.Repeats = in.Next
-	ours := here.strays()
+	ours := here.straysAmong(in.Name, theirs)
 	ours.add(here.imported())
 	unmatched := len(ours.without(theirs))
 	if unmatched > 0 && !j.replace && !here.allFound(in.Name, theirs) {
@@ -296,32 +330,14 @@ func (j *job) restart(in *merge.Import, here local, theirs []mailbox.Entry) erro
 }
 
 // allFound reports whether as many of the source's messages are here as the last run counted, so that none was deleted here.
-// One in another folder may be a copy of new mail, so it counts only if its identity shows that it was moved there from this one.
+// One that has a number of ours may be a copy of new mail, so it counts only if its identity shows that it was imported to this folder.
 func (l local) allFound(name string, theirs []mailbox.Entry) bool {
-	inFolder, sought := contents{}, contents{}
-	inFolder.add(l.Entries)
-	rest := inFolder.without(theirs)
-	sought.add(rest)
-	found, imported := len(theirs)-len(rest), l.imported()
-	guesses := 1 << 24 // some seconds' work; what is not found by then leaves the folder in doubt
-	for _, f := range l.account.Folders {
-		for _, e := range f.Entries {
-			if f.Name == "" || f.Name == l.Name || sought[e.Content] == 0 {
-				continue
-			}
-			cameAs := func(uid mailbox.UID) bool {
-				guesses--
-				return entryAt(imported, uid) == nil && e.Message == mailbox.ImportedID(name, l.last.Validity, uid, e.Content)
-			}
-			moved := cameAs(e.UID) // as after a rename
-			for uid := mailbox.UID(1); !moved && uid < l.last.Next && guesses > 0; uid++ {
-				moved = cameAs(uid)
-			}
-			if moved {
-				found++
-				sought[e.Content]--
-			}
-		}
+	kept := contents{}
+	kept.add(l.imported())
+	rest := kept.without(theirs)
+	found := len(theirs) - len(rest)
+	for _, entries := range l.displaced(name, rest) {
+		found += len(entries)
 	}
 	return l.counted() && found >= int(l.last.Count)
 }
@@ -417,10 +433,7 @@ func (j *job) lacking(in *merge.Import, here local, theirs []mailbox.Entry) ([]m
 		// A run that broke off has brought some under numbers of ours, and those stand for no others of the same bytes.
 		imported := here.imported()
 		brought := slices.DeleteFunc(slices.Clone(below(theirs, in.From)), func(e mailbox.Entry) bool { return entryAt(imported, e.UID) != nil })
-		ours := here.strays()
-		if here.inPlace() { // but the source may have got back some that the last run did not count
-			ours.add(here.movedAway(in, repeats))
-		}
+		ours := here.straysAmong(in.Name, repeats)
 		if len(maps.Clone(ours).without(repeats)) < len(repeats) {
 			if err := j.identify(brought); err != nil {
 				return nil, err

@@ -17,7 +17,12 @@ import (
 // that mail as imported, and can't show it. A later run would pass it over, though the source has the only copy.
 
 // supplyLost gives the pair those of the account's lost bodies that the source has.
-func (j *job) supplyLost(ctx context.Context, folders []folder) error {
+func (j *job) supplyLost(ctx context.Context, folders []folder) (err error) {
+	defer func() {
+		if err != nil {
+			err = fmt.Errorf("looking for mail that the pair has lost: %w", err)
+		}
+	}()
 	inventory, err := j.home.Inventory(ctx, j.account)
 	if err != nil || len(inventory.Lacking) == 0 {
 		return err
