@@ -9,5 +9,6 @@
 - **Cost:** two fields in an import's request. The first run after a lost disk writes a record for each folder.
 - **Test:** `TestBugJ14...` (test/clients). The one for what is left is expected to fail.
 - **Attack:** a second lost disk put a folder in use, if no run had had anything to do there since the first. Each run now notes the jump.
-- **Left:** two lost disks with no run between them. Each restamping takes a modseq, and a view remembers only the last, so two look just like one and a user's change. To follow the source then could undo that change.
+- **Left:** those UIDs, so the checker still finds D33 broken after a lost disk. To keep them could give one UID to two messages.
+  And two lost disks with no run between them. Each restamping takes a modseq, and a view remembers only the last, so two look just like one and a user's change. To follow the source then could undo that change.
   A restamping by a whole jump would leave no trace, but would go beyond the modseqs that the next lost disk's jump allows for.
