@@ -99,7 +99,7 @@ A round trip of odd mail and names through import, backup, export and restore fo
 It also showed [J15](../bugs/J15-an-import-destroyed-single-messages.md) and [J16](../bugs/J16-a-source-that-came-back-doubled-mail.md), which are fixed since.
 
 ## Those fixes, attacked
-By somebody who wrote none of them, with another scripted source and real processes: some 900 accounts of twelve runs each. The source changed, hung up, was rebuilt and put back. A user moved, deleted and renamed, and up to two machines were lost.
+By somebody who wrote none of them, with another scripted source and real processes: over 700 accounts of twelve runs each. The source changed, hung up, was rebuilt and put back. A user moved, deleted and renamed, and up to two machines were lost.
 After each run all of the source's mail had to be here once, and all that had gone had to be in a saved copy. A folder that nobody had changed had to equal the source's. This driver is not in the tree either.
 
 **Broke, and is fixed:** J16's count that is right by chance, and a second lost disk under [J14](../bugs/J14-a-lost-disk-put-folders-in-use.md). Reading, and then a test, broke L1 (no home), L11 (mail that both servers had taken) and E8 (`--replace` doubled lost mail).

@@ -63,6 +63,8 @@ func TestBugE8AnImportBringsAgainWhatALostDiskTookWithIt(t *testing.T) {
 func TestBugE8NorDoesItBringThatTwiceFromASourceThatWasRebuilt(t *testing.T) {
 	t.Parallel()
 	source, p := losingABatch(t, "Work")
+	must.Await(t, "the lost message is hidden", func() bool { return len(converged(t, p, user)["Work"].Mail) == 0 })
+	login(t, p.A, user).append("Work", "", "ours")
 	old := login(t, source, user)
 	for _, command := range []string{"CREATE Rebuilt", "SELECT Work", "COPY 1 Rebuilt", "SELECT INBOX", "DELETE Work", "RENAME Rebuilt Work"} {
 		old.do("%s", command)
@@ -72,5 +74,8 @@ func TestBugE8NorDoesItBringThatTwiceFromASourceThatWasRebuilt(t *testing.T) {
 		return err
 	})
 	awaitSafe(t, p)
-	expect(t, "Work", converged(t, p, user)["Work"].contents(), "large")
+	for _, s := range p.Servers() { // which also has it look again for what it had lost
+		says(t, must.Get(twinbox(t, s, "", "loss"))(t), "No mail is known")
+	}
+	expect(t, "Work", converged(t, p, user)["Work"].contents(), "large", "ours")
 }
