@@ -161,3 +161,7 @@ It is still excused if the tombstone was sent and may not have arrived, as the j
 - L1's open test, now `...HasAYoungerOneDestroysNothing`: **it demands something else.** The folder may now leave the account, with exit 0. No import could meet the old demand and `TestMbsyncDownloadsNothingAgainAfterAnImport`, as both sources answer alike. It adds that the folder stays if it can't be saved, and that bytes, flags and dates come back.
 - `TestBugV2AnAccountThatIsNeverIdleIsImportedInto`: stricter. The load and the 3 s are the same, for three real batches in place of one empty rule, and all that clients saw is checked. It calls `Import`, as an import now does.
 - `HOME` in test/clients and test/check, and the scripted source's new fields: as strict. With none of those set, the source answers as before.
+- `test/check`, D9 and `mayHide` for damaged bodies: stricter. Any damage in a round used to excuse every message. Now only those that it hit are, and for D9 only if the peer may have been away. `lastsUntil`'s new exception lies within the old one.
+- `test/check`, `judgeBatches`: its new skip did not depend on an operator. It now needs a `mail expunge` that broke off in that round, so without `-operator` the rule is as it was.
+- `test/check`, a rename's 2 s: part of a new check, which only `-operator` makes. The documents promise that the sessions end, and name no time.
+- `test/check`, the rest: `atRisk` excuses less, and `sees` differs only for backups. The default faults now include `blocked-log` and `restored`, so a seed plays other rounds than it did.
