@@ -43,6 +43,8 @@ type Message struct {
 	StandsFor ID
 	// Replaces is the message of a backup that it was restored from, if its side knew nothing of that one, which may yet turn up.
 	Replaces ID
+	// Restored is the stamp of the last restore that it stands for. In a tombstone, that is the last that the deletion knew of.
+	Restored Stamp
 	// MaybeMoved says that a client may have moved it, whatever Moves says: it came with its account from another pair, or to its folder by a passage.
 	// It is also set in a double that has stayed because the other copy had no body.
 	MaybeMoved bool
@@ -61,7 +63,7 @@ type Message struct {
 // Tombstone returns what is kept of the message once it is deleted.
 func (m *Message) Tombstone() Message {
 	return Message{ID: m.ID, Gone: true, Delivered: m.Delivered, Pinned: m.Pinned, Unheard: m.Unheard, Folder: m.Folder, Moves: m.Moves, Repeats: m.Repeats,
-		MaybeMoved: m.MaybeMoved, DroppedFor: m.DroppedFor}
+		MaybeMoved: m.MaybeMoved, DroppedFor: m.DroppedFor, Restored: m.Restored}
 }
 
 // LastMove returns the stamp of the last MOVE by a client, or 0.
@@ -146,6 +148,7 @@ func (m *Message) Code(c *codec.Coder) {
 	codec.Bool(c, 43, &m.MaybeMoved)
 	codec.Array(c, 47, m.DroppedFor[:])
 	codec.Array(c, 49, m.Replaces[:])
+	codec.Int(c, 50, &m.Restored)
 }
 
 // Folder is the fact of a folder.

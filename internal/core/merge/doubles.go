@@ -92,9 +92,13 @@ func (a *Account) dropReplacement(double, original *ledger.Message) {
 		return
 	}
 	// With another date it is the same mail sent again, under an identity that had been forgotten.
-	if double.Replaces == original.ID && double.Content == original.Content && double.Date == original.Date {
-		a.dropFor(double, original)
+	if double.Replaces != original.ID || double.Content != original.Content || double.Date != original.Date {
+		return
 	}
+	if a.OwesResupply() { // the peer may have only the copy, so the drop must not get ahead of the original
+		a.offer(original)
+	}
+	a.dropFor(double, original)
 }
 
 // asFiled reports whether a message was delivered to a folder, and is known not to have been moved by a client.
@@ -128,6 +132,7 @@ func (a *Account) dropFor(double, kept *ledger.Message) {
 		tombstone.DroppedFor = kept.ID
 		a.NoteDoubles(kept, append(slices.Clip(kept.Doubles), double.Message))
 		flagged := kept.Message
+		flagged.Restored = double.Restored
 		flagged.Flags = slices.DeleteFunc(slices.Clone(double.Flags), func(f mailbox.Flag) bool { return f.Name == mailbox.Deleted })
 		if merged, changed := mergeMessage(kept.Message, flagged); changed {
 			a.recordMessage(merged, false, ours)
@@ -165,6 +170,10 @@ func (a *Account) spareDoubles(ch *Change, late bool) {
 	if m == nil || m.Gone {
 		return
 	}
+	if late && m.Restored > ch.Message.Restored { // it has taken the place of a restored copy, which that disk never knew of
+		a.keepAsNew(m.Message, true)
+		return
+	}
 	for _, fact := range m.Doubles {
 		double := a.Message(fact.ID)
 		if double == nil || !double.Gone || double.Escape != nil || a.Message(fact.ID.Rescued()) != nil || !a.mayShowBoth(fact, m, ch.Message) {
@@ -192,7 +201,7 @@ func (a *Account) forgetDouble(ch *Change, late bool) {
 		a.NoteDoubles(kept, slices.DeleteFunc(kept.Doubles, func(double mailbox.Message) bool { return double.ID == m.ID }))
 	}
 	rescued := a.Message(m.ID.Rescued())
-	if late && rescued != nil && !rescued.Gone && rescued.LastMove() == 0 && ch.Message.DroppedFor == (mailbox.ID{}) {
+	if late && rescued != nil && !rescued.Gone && rescued.LastMove() == 0 && ch.Message.DroppedFor == (mailbox.ID{}) && !restoredAgain(&rescued.Message, ch.Message) {
 		a.recordMessage(rescued.Tombstone(), false, ours)
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/lab/isolate"
 )
 
 // restore brings back the message of a letter, as from a backup.
@@ -95,4 +96,88 @@ func TestRestoredMailStaysBesideTheSameMailSentAgain(t *testing.T) {
 	r.restore(r.b, 'x', mailbox.Inbox)
 	r.must(r.a.Deliver(mailbox.ID{'x'}, merge.Mail{Date: 99}, "", mailbox.Quota{}))
 	r.endsWithCopies(2)
+}
+
+// Side b has restored mail on a new disk. Side a comes back with the original, and is lost at any line of the rebuild.
+func TestBugT11ADropDoesNotOvertakeTheOriginalInARebuild(t *testing.T) {
+	r := newRace(t)
+	r.deliver(r.a, 'x', "")
+	r.a.Trim(r.a.Seq, 0)
+	r.restore(r.b, 'x', mailbox.Inbox)
+	r.a.Self.PeerBirth++
+	log, _ := r.b.Outbox(0, math.MaxInt)
+	r.a.MergeLate(log)
+	r.a.Resupply(new(merge.Offering), math.MaxInt)
+	for through := r.a.Covered; through < r.a.Own; {
+		log, through = r.a.Outbox(through, 1)
+		if r.b.Merge(log); r.b.Messages != 1 {
+			t.Fatalf("the log through line %d leaves the peer %d copies", through, r.b.Messages)
+		}
+	}
+	r.endsWithCopies(1)
+}
+
+// Both disks were lost. One machine then brings the original, and another its deletion. If that was made after the drop, it is final.
+func TestBugT11RestoredMailOutlastsADeletionThatTurnsUpAfterItsOriginal(t *testing.T) {
+	for _, afterTheDrop := range []bool{false, true} {
+		lost, r := newRace(t), newRace(t)
+		r.a.Self.Epoch, r.b.Self.Epoch = 3, 4
+		lost.deliver(lost.a, 'x', "")
+		r.restore(r.b, 'x', mailbox.Inbox)
+		log, _ := lost.a.Outbox(0, math.MaxInt)
+		r.b.Inherit(log)
+		r.endsWithCopies(1)
+		want := int64(1)
+		if afterTheDrop {
+			tell(r.b, lost.a)
+			want = 0
+		}
+		lost.removeFirst(lost.a, mailbox.Inbox)
+		log, _ = lost.a.Outbox(0, math.MaxInt)
+		r.a.Inherit(log) // not the side that dropped the copy
+		r.endsWithCopies(want)
+	}
+}
+
+// The second restore is on a side that has not heard of the first, nor that its copy has been deleted.
+func TestBugT11RestoredMailOutlastsTheDeletionOfAnEarlierCopy(t *testing.T) {
+	for name, take := range map[string]func(*merge.Account, []merge.Change){
+		"on a link": (*merge.Account).Merge, "from an old disk": (*merge.Account).MergeLate, "from a replaced machine": (*merge.Account).Inherit} {
+		t.Run(name, func(t *testing.T) {
+			r := newRace(t)
+			r.restore(r.a, 'x', mailbox.Inbox)
+			r.removeFirst(r.a, mailbox.Inbox)
+			r.restore(r.b, 'x', mailbox.Inbox)
+			log, _ := r.b.Outbox(0, math.MaxInt)
+			if take(r.a, log); name != "on a link" && r.a.Messages != 1 {
+				t.Error("the copy is left to a disk that will never store the deletion")
+			}
+			r.endsWithCopies(1)
+			r.removeFirst(r.a, mailbox.Inbox)
+			r.endsWithCopies(0)
+		})
+	}
+}
+
+func TestDeletingMailThatBothSidesRestoredIsFinalOnceTheyHaveMet(t *testing.T) {
+	r := newRace(t)
+	r.restore(r.a, 'x', mailbox.Inbox)
+	r.restore(r.b, 'x', mailbox.Inbox)
+	r.endsWithCopies(1)
+	r.removeFirst(r.a, mailbox.Inbox)
+	r.endsWithCopies(0)
+}
+
+// The copy has been deleted, and is restored from a later backup, which knows nothing of the original.
+func TestBugT11MailThatWasRestoredTwiceIsNotDoubledByItsOriginal(t *testing.T) {
+	if isolate.KnownBug(t) {
+		return
+	}
+	r := newRace(t)
+	r.deliver(r.a, 'x', "")
+	r.restore(r.b, 'x', mailbox.Inbox)
+	r.removeFirst(r.b, mailbox.Inbox)
+	_, _, err := r.b.Add(mailbox.Inbox, merge.Mail{Restores: mailbox.ID{'x'}.Restored()}, mailbox.Quota{})
+	r.must(err)
+	r.endsWithCopies(1)
 }
