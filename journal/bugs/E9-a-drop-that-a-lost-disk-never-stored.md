@@ -12,3 +12,4 @@
 - **Test:** `TestBugE9...` in `merge`, and the seed in `lab/sim`.
 - **Attack:** four things broke, and are fixed (`TestBugE9...`). Two lost the mail: a replaced machine's deletion that came in mid-rebuild, and an earlier line of the peer's that carried our own drop back, ahead of its rescue.
   Two revived it: a late disk's deletions of both copies, if they came in two parts; and a deletion on any later disk, which had long had the drop. An older build marks no deletion as its own, so there the double is kept.
+  Those four were then only read, beside 18,000 seeds and E11's imports, and nothing more was found.

@@ -148,8 +148,11 @@ It is still excused if the tombstone was sent and may not have arrived, as the j
 - `body/bug_t2_test.go`: as strict. Its helper takes the kind of call, and the older tests pass the one that it had.
 - `store/bug_j8_test.go`: stricter. The mark has gone, and the same fault has moved into a helper. The tests of G3 to G9, S1 and J8, and two of T2's, were seen to fail without their fixes.
 - `sim/judge/rights.go` (E6): looser, as the fix needs: a grant in an heir may be missing if it crossed a revocation of that right, for that guest, in the folder before. It excuses no right that is held. It takes the heir from the server's log,
-  and so also excuses two cases that the server must not revoke: a merge that was taken back, and the peer's namesake of a renamed folder. `merge`'s `TestARevocationLeavesThePeersRenamedNamesakeAlone` holds the second.
+  and so also excused two cases that the server must not revoke: a merge that was taken back, and the peer's namesake of a renamed folder. **Tightened:** it excuses no revocation whose side knew that its folder was back, renamed or a namesake
+  (`TestARevocationInAFolderThatIsKnownToStand...`; 18,000 seeds pass). It still goes by the server's facts, and still excuses a revocation that came before that knowledge, which the server may repeat.
+  With either of the server's two guards taken out, 5,000 seeds pass all the same. `merge`'s `TestARevocationLeavesThePeersRenamedNamesakeAlone` and the new `TestARevocationDoesNotFollowAMergeThatIsTakenBack` are what holds them.
 - `sim/sharing.go`, `sharedTwins` (new): it looked for the guest in the heir that the server named, so it passed if that named none. **Tightened:** it looks in the folder of that name.
+  Read by another: sound. It fails if a merge names no heir, or repeats nothing. It demands that only of a merge, and only in its first round; `merge`'s tests hold the RENAME.
 - `sim/machines.go`, `inherit`: as strict. It still hands over the whole log in one part, now with the lines that `Outbox` adds. The real one sends 64 at a time, which only `merge`'s tests try.
 - `merge/inherit_test.go`, `sim/sim_test.go`: stricter. A mark has gone, and two more acts must have been played.
 - `TestAFullWitnessFitsInASector`: stricter. The limit is the same, and the two new fields are at their largest.

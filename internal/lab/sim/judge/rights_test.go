@@ -56,7 +56,7 @@ func TestAGrantMayBeMissingForARevocationInAnotherFolderOnlyIfThatHasGoneIntoIts
 		clock, failed := new(Clock), false
 		j := New(clock, func(Promise, string) { failed = true })
 		if c.succeeds {
-			j.Succeeded(gone, kept)
+			j.Recorded(mailbox.A, mailbox.Folder{ID: gone, Changed: 2, Merged: 2, Heir: kept}, 1)
 		}
 		j.Change(j.Visit(c.side, clock.Tick())).SetRights(gone, c.who, mailbox.RightsChange{Revoke: c.revoked})
 		grant := j.Change(j.Visit(mailbox.A, clock.Tick()))
@@ -64,6 +64,45 @@ func TestAGrantMayBeMissingForARevocationInAnotherFolderOnlyIfThatHasGoneIntoIts
 		grant.Acked(true)
 		if j.ConvergedRights(nil, nil); failed != c.fault {
 			t.Errorf("%s: the judge found fault: %v", name, failed)
+		}
+	}
+}
+
+func TestARevocationInAFolderThatIsKnownToStandExcusesNoMissingGrant(t *testing.T) {
+	const kept, gone mailbox.FolderID = 100, 101
+	a, b := mailbox.A.Only(), mailbox.B.Only()
+	merged := mailbox.Folder{ID: gone, Made: b, Changed: 2, Merged: 2, Heir: kept}
+	remade := mailbox.Folder{ID: gone, Made: a, Changed: 2, Heir: kept}
+	for name, c := range map[string]struct {
+		onA, onB mailbox.Folder
+		fault    bool
+	}{
+		"a twin":                    {merged, mailbox.Folder{Made: b, Changed: 1}, false},
+		"renamed, and so no twin":   {merged, mailbox.Folder{Made: b, Changed: 1, Renamed: 3}, true},
+		"back after the merge":      {merged, mailbox.Folder{Made: b, Changed: 3}, true},
+		"the one that is made anew": {remade, mailbox.Folder{Made: a, Changed: 1}, false},
+		"its namesake":              {remade, mailbox.Folder{Made: b, Changed: 1}, true},
+		"back after the RENAME":     {remade, mailbox.Folder{Made: a, Changed: 3}, true},
+	} {
+		for _, known := range []bool{true, false} {
+			clock, failed := new(Clock), false
+			j := New(clock, func(Promise, string) { failed = true })
+			revoke := func() {
+				j.Change(j.Visit(mailbox.B, clock.Tick())).SetRights(gone, "guest", mailbox.RightsChange{Revoke: mailbox.MayRead})
+			}
+			if j.Recorded(mailbox.A, c.onA, 1); !known {
+				revoke()
+			}
+			c.onB.ID, c.onB.Exists = gone, true
+			if j.Recorded(mailbox.B, c.onB, 1); known {
+				revoke()
+			}
+			grant := j.Change(j.Visit(mailbox.A, clock.Tick()))
+			grant.SetRights(kept, "guest", mailbox.RightsChange{Grant: mailbox.MayRead})
+			grant.Acked(true)
+			if j.ConvergedRights(nil, nil); failed != (c.fault && known) {
+				t.Errorf("%s, known at the revocation: %v: the judge found fault: %v", name, known, failed)
+			}
 		}
 	}
 }

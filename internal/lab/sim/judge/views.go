@@ -84,7 +84,8 @@ type folder struct {
 	told    bool    // by either side to its peer
 	served  [2]Tick // when each side last showed it under a mark
 
-	succeeds []mailbox.FolderID // those whose mail it has taken over
+	facts    []folderFact // its own
+	succeeds []folderFact // of those whose mail it has taken over
 }
 
 // Served notes that a visit depended on a folder's view, whether or not it was answered.
