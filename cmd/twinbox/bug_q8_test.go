@@ -55,3 +55,11 @@ func TestBugQ8NoUIDIsUsedAgainAfterTheMachineThatDeclaredIsLostWithItsWitness(t 
 	t.Parallel()
 	loseTheSideThatDeclared(t, true, false)
 }
+
+func TestBugQ8NoUIDIsUsedAgainAfterBothHaveDeclaredAndOneMachineIsLost(t *testing.T) {
+	if isolate.KnownBug(t) {
+		return
+	}
+	t.Parallel()
+	loseTheSideThatDeclared(t, true, true)
+}

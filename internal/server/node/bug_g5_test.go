@@ -39,6 +39,7 @@ func TestBugG5MailThatOnlyAReplacedDiskCalledLostComesBack(t *testing.T) {
 		r.settle()
 		time.Sleep(bound)
 		r.converge()
+		r.convergeApart()
 	})
 }
 
@@ -67,6 +68,7 @@ func TestBugG5ASideKnowsOfABodyThatItCouldNotSend(t *testing.T) {
 		r.must(r.send(a, "u0", "large", 0))
 		r.awaitLosses(b, 0, 0)
 		r.converge()
+		r.convergeApart()
 	})
 }
 
@@ -95,6 +97,7 @@ func TestBugG5TheScrubBringsBackMailThatNoSideLists(t *testing.T) {
 		_, err := r.sides[a].Verify(r.t.Context())
 		r.must(err)
 		r.converge()
+		r.convergeApart()
 	})
 }
 
