@@ -168,3 +168,26 @@ It is still excused if the tombstone was sent and may not have arrived, as the j
 - `test/check`, `judgeBatches`: its new skip did not depend on an operator. It now needs a `mail expunge` that broke off in that round, so without `-operator` the rule is as it was.
 - `test/check`, a rename's 2 s: part of a new check, which only `-operator` makes. The documents promise that the sessions end, and name no time.
 - `test/check`, the rest: `atRisk` excuses less, and `sees` differs only for backups. The default faults now include `blocked-log` and `restored`, so a seed plays other rounds than it did.
+
+### A last reading, since 2fa5c33
+By somebody who wrote none of the changes: each file that lost or changed a line, and the later changes to the new tests. No CI file or scenario has changed, and no older test has gained a skip or a mark.
+One test's name has gone, which is L1's above. What is marked **tightened** here only adds checks, and has had no second reader.
+
+| file | verdict |
+| --- | --- |
+| `node/bug_k11_test.go` | The same times and demand. `...HeldUpForLong` fails if tombstones expire while apart, or with neither the lingering nor `AwaitRead`. But `AwaitRead` hid the lingering from all of K11's tests, and the short link was no longer tried. **Tightened:** a new test fails without the lingering, and the old story is back as `...TookADetour`. |
+| `node/bug_r9_test.go`, `wire_test.go` | As strict. `...YetToRead...` has the same load and limits, and fails without `slowFlood`, or if a late report doesn't count. Only it and one of K11's let bytes drip. The review's test has lost its mark. |
+| `node/bug_g5_test.go` (new) | **It was looser:** three stories came to compare the sides only while linked, in a commit that didn't say so. **Tightened:** linked, and then apart. |
+| `cmd/twinbox/bug_q8_test.go` (new) | A case that passed is marked, as its cure was undone, and it had pushed out the open case in which both sides declare. **Tightened:** that is back. |
+| `moves/bug_t10_test.go` (new) | Fair. `...OfAFailedFreeze...` now waits for the new pair to hear of the freeze, and what that leaves out has a marked test. Its old story, with no wait, passed 15 runs of 15. `stallOnceCopied` has the same steps. |
+| `moves/bug_t11_test.go` (new), `node/bug_r7_test.go`, `bug_h6_test.go`, `merge/inherit_test.go`, `store/bug_j8_test.go` | Stricter: marks have gone, and the stories are the same. |
+| `fleet/taken_test.go` (new) | `removeBob` has the same steps, but Bob's hash is salted. The three older tests pass with the plain one too. The newest fails with it, which is the limit that [F2](../bugs/F2-keys-after-joining-a-fleet.md) records. |
+| `cmd/twinbox/bug_q7_test.go`, `bug_q11_test.go`, `bug_q6_test.go` (new) | Q7's demand a 250 where one demanded a 451, and the sides now meet only after the operator's steps. The renamed account must still have only its own mail, and that is checked more often. Q11's log may be either side's, and a warning is demanded too. Q6's lost a comment. |
+| `clients/bug_e8_test.go`, `bug_j14_test.go`, `bug_j16_test.go` (new) | As strict: the same stories, with helpers. J16's list was sorted twice. |
+| `clients/reimport_doubt_test.go` | L1's open test demands something else, as said above: the folder may go if it was saved. The rest is as strict. |
+| `directory/names_test.go`, `node/bug_v2_test.go`, `moves/bug_q5_test.go`, `clients/import_test.go`, `listen/free_test.go`, `body/bug_t2_test.go`, `protocol/withdrawals_test.go` | The verdicts above hold. |
+| `node/crossing_test.go`; `peer/bug_r7_test.go` (new) | A comment; a peer with no detours in place of an older one, with one more demand. |
+| `sim/judge/rights.go`, `views.go` | Looser than at 2fa5c33, for E6 alone, as said above. The later change only narrows that. |
+| `sim/faults.go`, `machines.go`, `run.go`, `sharing.go`, `sim_test.go`, `mutation_test.go` | Stricter. New acts come last, but `declareWrongly` is longer, so the acts after it draw other numbers. No pinned seed has that act. |
+| `sim/bug_e_test.go` | The seeds are the same. But E4's, and the first of E1's, pass without their fixes, as they did at 2fa5c33. E1's second seed and `merge`'s tests of both still fail so. |
+| `test/check` | The verdicts above hold. `doctor.go` tells the old lies as before, and only the new clients' sessions are `quiet`. |
