@@ -1,13 +1,14 @@
 # H7: a message that both sides move at once, to different accounts, ends in both folders
 
-**Open.**
+**Partly fixed.**
 
-- **Showed:** two sessions, one on each side, move one message to different folders, at least one in another account. Both get OK, and both folders have it. On a linked pair that takes two commands within about a round trip: 46 of 50 pairs that were sent together.
-  On one side, or within one account, none of 50 did. One Dovecot server doubles such moves too, within an account as well, in 2 to 4 of 50.
+- **Showed:** two sessions, one on each side, move one message to different folders, at least one in another account. Both get OK, and both folders have it. On a linked pair that took two commands within about a round trip: 46 of 50 pairs that were sent together.
   [The manual](../../docs/shared-folders.md) has always said so, but D27 says "doubles nothing" with no such limit. Nothing is lost, and no folder has it twice.
 - **Cause:** each side decides a MOVE by itself. Within an account the later move wins in the merge. A message in another account has a new identity in another log, and no merge sees both.
-- **Tried:** two designs, neither of them built. Dropping one copy afterwards can lose the mail: its readers may have deleted the other as a double, and no step spans two accounts to notice that. [E3](E3-drop-of-the-last-copy.md) and [H3](H3-double-in-a-parted-twin.md) lost mail so within one.
-  Letting only the account's leader decide, as for a conditional STORE, is safe. But every MOVE on the other side would need it, as any may be the rival, and would cost a round trip, a new request on the link, and a `BYE` if that breaks. It does nothing for sides that are apart, which must both accept the command.
-- **Cost:** none.
-- **Test:** `TestBugH7...` (`node`), expected to fail. The test beside it holds that nothing is lost.
-- **Left:** all of it. Keep clients on one side.
+- **Fix:** a MOVE to another account first *claims* its UIDs from the peer ([claim.go](../../internal/core/protocol/claim.go)). The peer holds back its own moves of those, and sends any that it has made. The later MOVE then finds the message gone, as on one server.
+  If two claims cross, home's goes first. A claim is only in memory and only delays a command, so it can lose nothing.
+- **Cost:** a round trip for each part of a MOVE to another account, and as long as a delivery waits if the peer is slow. A MOVE within an account sends nothing more, and waits only if the peer has claimed one of its messages: half a lease at most for each claim.
+  Messages on the link have three new fields (tags 29 to 31), which a peer of version 11 is never sent. An earlier build of version 12 ignores them, so each such MOVE beside it waits for `peer.wait`.
+- **Test:** `TestBugH7...` and `TestRivalMovesLoseNothingWheneverTheLinkBreaks` (`node`). The simulator makes no claims, and nobody but its author has attacked this.
+- **Left:** both moves are still made if the sides are apart, if the link breaks during them, or if the peer is more than `peer.wait` behind. `TestBugH7TwoMovesOnSidesThatAreApart` is expected to fail. Keep clients on one side.
+- **Tried:** for that remainder, nothing was built. A side must take the command whatever happens to its peer (D15), so it can neither wait nor refuse. Dropping one copy afterwards can lose the mail: its readers may have deleted the other as a double, and no step spans two accounts to notice that. [E3](E3-drop-of-the-last-copy.md) and [H3](H3-double-in-a-parted-twin.md) lost mail so within one.

@@ -45,7 +45,7 @@ Found [H4](../bugs/H4-cache-that-crossed-while-apart.md), [H5](../bugs/H5-script
 - **Nested searches:** 8,000 of NOT, OR and lists over 33 keys, by SEARCH, UID SEARCH and SORT, against the algebra of each key's own result. None was wrong here. Dovecot had 6 wrong, such as `OR (NOT OR SEEN * NOT NOT SEEN) SENTON 2-Feb-2020`, which may be what differed above.
 - **LMTP's wire:** 400 pipelined streams of DATA and BDAT, with empty and abandoned chunks, and dots and commands in the text. Each was cut at a random byte and sent again, in 331 with a power cut at a random write or sync, and then retried on either side.
   Every reply was the one due, and each side had each acknowledged message once, byte for byte, and no other.
-- **Two moves of one message at once** are [H7](../bugs/H7-two-moves-to-two-accounts.md), which is open.
+- **Two moves of one message at once** are [H7](../bugs/H7-two-moves-to-two-accounts.md), which is partly fixed.
 
 ## Promises D37 to D41
 On real servers, with PROXY headers for clients elsewhere. The tests are in `test/accounts/intruder_test.go`, but for D38 and D39, which were run once by hand on a loaded machine.

@@ -41,6 +41,8 @@ type Setting struct {
 	Small bool
 	// Glossaries and Drafts say that the peer on the step's link reads a Glossary, and a Draft.
 	Glossaries, Drafts bool
+	// Claims says that it concedes a Claim.
+	Claims bool
 }
 
 // step is what lasts from Begin to End.
@@ -80,6 +82,7 @@ type session struct {
 	promised uint64 // the mark that our bid said a resupply would raise
 	stream
 	arrivals
+	claims
 	term
 	results map[uint64]asked // our requests to a leader
 	words   words
@@ -205,7 +208,7 @@ func (a *Account) Idle() bool {
 	if a.place.link == 0 || a.place.aside || !a.wanted {
 		return true
 	}
-	return a.phase == current && !a.Dirty() && a.flight == nil && !a.gathered.Begun() && !a.torn && len(a.results) == 0 && !a.arrivals.pending()
+	return a.phase == current && !a.Dirty() && a.flight == nil && !a.gathered.Begun() && !a.torn && len(a.results)+len(a.holds) == 0 && !a.arrivals.pending()
 }
 
 // Receive takes a message that Side.Heard has returned.
@@ -241,6 +244,7 @@ func (a *Account) Receive(link uint64, m *Message) {
 		a.confirm(m.Holding)
 	}
 	a.hearResults(m.Results)
+	a.hearClaims(m)
 	a.unanswered = slices.DeleteFunc(a.unanswered, func(number uint64) bool { return number <= m.Taken })
 	if len(m.Broken) > 0 {
 		a.retell(m.Broken)

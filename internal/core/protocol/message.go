@@ -6,6 +6,7 @@
 //   - seat.go: who leads each account on a link, and the notices about it.
 //   - account.go: an account's rounds.
 //   - call.go: when a client may be answered.
+//   - claim.go: how two moves of one message take turns.
 //
 // Whoever drives them keeps these rules. Signals arrive in order. Messages may overtake each other or come twice, but
 // none is lost unless the link ends. A message leaves only once the writes of its step, and of the account's earlier
@@ -29,7 +30,7 @@ type Message struct {
 	Attempt uint64 // how often the account has been set aside on this link
 	Number  uint64 // counts the sender's messages, from 1
 	Taken   uint64 // the last Number that the sender has received
-	Term    uint64 // how often the lead has changed hands; it scopes all from Report on, but for Results
+	Term    uint64 // how often the lead has changed hands; it scopes all from Report on, but for Results and claims
 	Urgent  bool   // a client is waiting
 
 	Bid    *Bid
@@ -57,6 +58,9 @@ type Message struct {
 
 	Requests []Request
 	Results  []Result
+
+	Claims             []Claim
+	Conceded, Released []Clearance
 
 	Audit  bool               // asks for a verdict with every digest, or marks one
 	Broken []mailbox.FolderID // their views differ, and need repair
@@ -99,6 +103,9 @@ func (m *Message) Code(c *codec.Coder) {
 	codec.Optional(c, 26, &m.Glossary)
 	codec.Optional(c, 27, &m.Draft)
 	codec.List(c, 28, &m.Runs)
+	codec.List(c, 29, &m.Claims)
+	codec.List(c, 30, &m.Conceded)
+	codec.List(c, 31, &m.Released)
 }
 
 // Bodies returns those that the message's changes bring into use.
@@ -119,7 +126,7 @@ func (m *Message) AwaitsReply() bool {
 
 // OnlyHolding reports whether the message says nothing but what its sender holds.
 func (m *Message) OnlyHolding() bool {
-	return !m.AwaitsReply() && m.Ack == 0 && len(m.Results) == 0 && !m.MayTakeLong()
+	return !m.AwaitsReply() && m.Ack == 0 && len(m.Results)+len(m.Claims)+len(m.Conceded)+len(m.Released) == 0 && !m.MayTakeLong()
 }
 
 // Size counts the message, its changes and its entries.

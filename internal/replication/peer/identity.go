@@ -37,6 +37,9 @@ const FirstWithAsk = 12
 // FirstWithDrafts is the version from which a long promotion's entries may cross ahead of its verdict.
 const FirstWithDrafts = 12
 
+// FirstWithClaims is the version from which a MOVE to another account claims its messages.
+const FirstWithClaims = 12
+
 // firstTagged is the version of release 1.0. Those before it had no tags in their messages.
 const firstTagged = 11
 

@@ -86,6 +86,7 @@ func (a *account) step(work func(*state)) (_ store.Ticket, err error) {
 	setting := a.setting(s)
 	if l := r.conn.Load(); l != nil { // if it is not the place's link, nothing of this step is sent
 		setting.Glossaries, setting.Drafts = l.Version >= peer.FirstWithGlossaries, l.Version >= peer.FirstWithDrafts
+		setting.Claims = l.Version >= peer.FirstWithClaims
 	}
 	a.Begin(place, setting)
 	work(s)

@@ -35,7 +35,7 @@ func TestTwoMovesAtOnceLoseNothingAndDoubleNothingOnOneSideOrInOneAccount(t *tes
 		side          int
 		owner, prefix string
 		most          int
-	}{{a, "team", teams, 1}, {b, "ann", "", 1}, {b, "team", teams, 2}} {
+	}{{a, "team", teams, 1}, {b, "ann", "", 1}, {b, "team", teams, 1}} {
 		story(t, func(r *rig) {
 			if n := twoMovesAtOnce(r, c.side, c.owner, c.prefix); n < 1 || n > c.most {
 				r.t.Errorf("%+v: there are %d messages", c, n)
@@ -45,11 +45,82 @@ func TestTwoMovesAtOnceLoseNothingAndDoubleNothingOnOneSideOrInOneAccount(t *tes
 }
 
 func TestBugH7TwoMovesAtOnceOnBothSidesOneToAnotherAccount(t *testing.T) {
+	story(t, func(r *rig) {
+		if n := twoMovesAtOnce(r, b, "team", teams); n != 1 {
+			r.t.Errorf("there are %d messages", n)
+		}
+	})
+}
+
+// rivalMoves has a session on each side move one message, the second so much later. It returns how many messages that makes.
+func rivalMoves(r *rig, to [2]string, later time.Duration, meanwhile func()) (messages int) {
+	r.pair()
+	u10Do(r, a, "team", "SETACL Junk ann lrswite", "SETACL Trash ann lrswite")
+	r.must(r.send(a, "ann", "the contract", 100))
+	r.settle()
+	first, second := u10Do(r, a, "ann"), u10Do(r, b, "ann")
+	r.wire.setRoundTrip(20 * time.Millisecond)
+	var moves sync.WaitGroup
+	moves.Go(func() { time.Sleep(-later); first.ask("MOVE 1 " + to[0]) })
+	moves.Go(func() { time.Sleep(later); second.ask("MOVE 1 " + to[1]) })
+	meanwhile()
+	moves.Wait()
+	r.wire.repair()
+	r.settle()
+	for _, in := range [][2]string{{"ann", "INBOX"}, {"ann", "Trash"}, {"team", "Junk"}, {"team", "Trash"}} {
+		_, found, err := readFolder(r.t.Context(), r.sides[a].Node, in[0], in[1])
+		r.must(err)
+		messages += len(found)
+	}
+	return messages
+}
+
+var rivalTargets = [][2]string{{"Trash", teams + "Junk"}, {teams + "Junk", "Trash"}, {teams + "Trash", teams + "Junk"}, {teams + "Junk", teams + "Junk"}}
+
+func TestBugH7WhicheverMoveComesFirst(t *testing.T) {
+	skipIfRacing(t)
+	t.Parallel()
+	for _, to := range rivalTargets {
+		for later := -45 * time.Millisecond; later <= 45*time.Millisecond; later += 9 * time.Millisecond {
+			story(t, func(r *rig) {
+				if n := rivalMoves(r, to, later, func() {}); n != 1 {
+					r.t.Errorf("to %v, %v later: there are %d messages", to, later, n)
+				}
+			})
+		}
+	}
+}
+
+func TestRivalMovesLoseNothingWheneverTheLinkBreaks(t *testing.T) {
+	skipIfRacing(t)
+	t.Parallel()
+	for _, to := range rivalTargets {
+		for after := 5 * time.Millisecond; after < 80*time.Millisecond; after += 14 * time.Millisecond {
+			for _, cut := range []bool{false, true} {
+				story(t, func(r *rig) {
+					n := rivalMoves(r, to, 0, func() {
+						if time.Sleep(after); cut {
+							r.wire.cut()
+						} else {
+							r.wire.repair()
+						}
+					})
+					if n < 1 || n > 2 {
+						r.t.Errorf("to %v, cut %v after %v: there are %d messages", to, cut, after, n)
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestBugH7TwoMovesOnSidesThatAreApart(t *testing.T) {
+	skipIfRacing(t)
 	if isolate.KnownBug(t) {
 		return
 	}
 	story(t, func(r *rig) {
-		if n := twoMovesAtOnce(r, b, "team", teams); n != 1 {
+		if n := rivalMoves(r, rivalTargets[0], 0, r.wire.cut); n != 1 {
 			r.t.Errorf("there are %d messages", n)
 		}
 	})

@@ -1,0 +1,128 @@
+package protocol
+
+import (
+	"slices"
+
+	"twinbox.dev/twinbox/internal/core/codec"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+)
+
+// The merge makes one message of two moves within an account, but no merge sees a message that has gone to another. So on a link:
+//
+//  1. A MOVE to another account first claims its messages.
+//  2. The peer holds back its own moves of those, and concedes, saying how far its log had got.
+//  3. Once it has that much, the MOVE runs on whichever are still there, and releases them.
+//  4. The peer's moves go on once it has the log up to the release, and find them gone.
+//
+// If two claims cross, home's goes first. A claim is in memory, and only ever delays a command: if it
+// is lost with the link, or the peer is too slow, both moves are made, as they are on sides that are apart.
+
+// Claim names messages that the sender is about to move to another account.
+type Claim struct {
+	ID     uint64
+	Folder mailbox.Ref
+	UIDs   []mailbox.UID // in order
+}
+
+// Code implements codec.Record.
+func (cl *Claim) Code(c *codec.Coder) {
+	codec.Int(c, 1, &cl.ID)
+	codec.Nested(c, 2, &cl.Folder)
+	codec.Ints(c, 3, &cl.UIDs)
+}
+
+// Clearance concedes or releases a claim. It counts once the receiver has the sender's log up to Position.
+type Clearance struct{ ID, Position uint64 }
+
+// Code implements codec.Record.
+func (cl *Clearance) Code(c *codec.Coder) {
+	codec.Int(c, 1, &cl.ID)
+	codec.Int(c, 2, &cl.Position)
+}
+
+// claims is those that are open on a sitting.
+type claims struct {
+	turns []*Turn // ours
+	holds []hold  // the peer's
+}
+
+// Turn is one command's claim. The zero value has yet to be made.
+type Turn struct {
+	id uint64
+	wait
+}
+
+type hold struct {
+	Claim
+	wait
+}
+
+// wait is for a clearance.
+type wait struct {
+	lapses   Moment
+	heard    bool
+	position uint64
+}
+
+func (a *Account) cleared(w wait) bool { return w.heard && a.received >= w.position }
+func (a *Account) over(w wait) bool    { return a.cleared(w) || a.place.now >= w.lapses }
+
+// Claimed reports whether a MOVE has to wait, as the peer is moving one of the messages to another account.
+func (a *Account) Claimed(folder mailbox.Ref, uids []mailbox.UID) bool {
+	return slices.ContainsFunc(a.holds, func(h hold) bool {
+		return h.Folder == folder && !a.over(h.wait) && slices.ContainsFunc(uids, func(uid mailbox.UID) bool {
+			_, found := slices.BinarySearch(h.UIDs, uid)
+			return found
+		})
+	})
+}
+
+// TakeTurn reports whether messages may go to another account now, and claims them if that is due. EndTurn must follow either way.
+func (a *Account) TakeTurn(t *Turn, folder mailbox.Ref, uids []mailbox.UID) bool {
+	p := &a.place
+	if p.link == 0 || p.aside || !a.setting.Claims {
+		return true
+	}
+	if !slices.Contains(a.turns, t) && !a.Claimed(folder, uids) {
+		a.requests++
+		*t = Turn{a.requests, wait{lapses: p.now + p.patience}}
+		a.turns = append(a.turns, t)
+		a.next.Claims, a.due = append(a.next.Claims, Claim{t.id, folder, slices.Sorted(slices.Values(uids))}), true
+		a.Want(true)
+	}
+	return !a.AwaitsTurn(t, folder, uids)
+}
+
+// AwaitsTurn reports whether it is too early to try TakeTurn again. Time alone may change that.
+func (a *Account) AwaitsTurn(t *Turn, folder mailbox.Ref, uids []mailbox.UID) bool {
+	if !slices.Contains(a.turns, t) {
+		return a.Claimed(folder, uids)
+	}
+	return !a.over(t.wait) && a.place.now < a.place.overdue || !a.Home && a.Claimed(folder, uids)
+}
+
+// EndTurn releases a claim, if it is open.
+func (a *Account) EndTurn(t *Turn) {
+	if i := slices.Index(a.turns, t); i >= 0 {
+		a.turns = slices.Delete(a.turns, i, i+1)
+		a.next.Released, a.due = append(a.next.Released, Clearance{t.id, a.Own}), true
+	}
+}
+
+func (a *Account) hearClaims(m *Message) {
+	for _, c := range m.Claims {
+		a.holds = append(a.holds, hold{c, wait{lapses: a.place.now + a.side.Lease/2}})
+		a.next.Conceded, a.due = append(a.next.Conceded, Clearance{c.ID, a.Own}), true
+	}
+	for _, c := range m.Conceded {
+		if i := slices.IndexFunc(a.turns, func(t *Turn) bool { return t.id == c.ID }); i >= 0 {
+			a.turns[i].heard, a.turns[i].position = true, c.Position
+		}
+	}
+	for _, c := range m.Released {
+		if i := slices.IndexFunc(a.holds, func(h hold) bool { return h.ID == c.ID && !h.heard }); i >= 0 {
+			a.holds[i].heard, a.holds[i].position = true, c.Position
+		}
+	}
+	a.holds = slices.DeleteFunc(a.holds, func(h hold) bool { return a.over(h.wait) })
+}
