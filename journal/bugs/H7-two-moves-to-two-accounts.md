@@ -9,6 +9,8 @@
   If two claims cross, home's goes first. A claim is only in memory and only delays a command, so it can lose nothing.
 - **Cost:** a round trip for each part of a MOVE to another account, and as long as a delivery waits if the peer is slow. A MOVE within an account sends nothing more, and waits only if the peer has claimed one of its messages: half a lease at most for each claim.
   Messages on the link have three new fields (tags 29 to 31), which a peer of version 11 is never sent. An earlier build of version 12 ignores them, so each such MOVE beside it waits for `peer.wait`.
-- **Test:** `TestBugH7...` and `TestRivalMovesLoseNothingWheneverTheLinkBreaks` (`node`). The simulator makes no claims, and nobody but its author has attacked this.
-- **Left:** both moves are still made if the sides are apart, if the link breaks during them, or if the peer is more than `peer.wait` behind. `TestBugH7TwoMovesOnSidesThatAreApart` is expected to fail. Keep clients on one side.
+- **Test:** `TestBugH7...` and `TestRivalMovesLoseNothingWheneverTheLinkBreaks` (`node`). The simulator makes no claims.
+- **Attack:** nothing broke. Six sessions moved mail at random, both ways between two accounts, through hang-ups, cuts, a slow peer and restarts: none was lost, none doubled on a sound link, and no account stayed busy. Also tried: a wiped or restored peer, a promotion at the join, and real servers of 101206c and 2fa5c33 as the peer.
+  A MOVE of 8,192 messages to another account takes up to half as long again: 1.7 s for 1.2 s at a round trip of 20 ms, and 10 s for 7 s at 150 ms.
+- **Left:** both moves are still made if the sides are apart, if the link breaks during them, or if the peer is more than `peer.wait` behind or of version 11. `TestBugH7TwoMovesOnSidesThatAreApart` is expected to fail. Keep clients on one side.
 - **Tried:** for that remainder, nothing was built. A side must take the command whatever happens to its peer (D15), so it can neither wait nor refuse. Dropping one copy afterwards can lose the mail: its readers may have deleted the other as a double, and no step spans two accounts to notice that. [E3](E3-drop-of-the-last-copy.md) and [H3](H3-double-in-a-parted-twin.md) lost mail so within one.

@@ -161,3 +161,5 @@ It is still excused if the tombstone was sent and may not have arrived, as the j
 - L1's open test, now `...HasAYoungerOneDestroysNothing`: **it demands something else.** The folder may now leave the account, with exit 0. No import could meet the old demand and `TestMbsyncDownloadsNothingAgainAfterAnImport`, as both sources answer alike. It adds that the folder stays if it can't be saved, and that bytes, flags and dates come back.
 - `TestBugV2AnAccountThatIsNeverIdleIsImportedInto`: stricter. The load and the 3 s are the same, for three real batches in place of one empty rule, and all that clients saw is checked. It calls `Import`, as an import now does.
 - `HOME` in test/clients and test/check, and the scripted source's new fields: as strict. With none of those set, the source answers as before.
+- `TestTwoMovesAtOnceLoseNothing...` (H7): stricter. It allowed two messages where one move was to another account, and now allows one. It fails without the fix.
+- `TestBugH7TwoMovesAtOnce...`: stricter. It has only lost its mark, and fails without the fix. The mark has gone to a new test, of sides that are apart.

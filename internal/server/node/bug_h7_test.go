@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -53,7 +54,7 @@ func TestBugH7TwoMovesAtOnceOnBothSidesOneToAnotherAccount(t *testing.T) {
 }
 
 // rivalMoves has a session on each side move one message, the second so much later. It returns how many messages that makes.
-func rivalMoves(r *rig, to [2]string, later time.Duration, meanwhile func()) (messages int) {
+func rivalMoves(r *rig, to [2]string, later time.Duration, meanwhile func()) int {
 	r.pair()
 	u10Do(r, a, "team", "SETACL Junk ann lrswite", "SETACL Trash ann lrswite")
 	r.must(r.send(a, "ann", "the contract", 100))
@@ -67,6 +68,10 @@ func rivalMoves(r *rig, to [2]string, later time.Duration, meanwhile func()) (me
 	moves.Wait()
 	r.wire.repair()
 	r.settle()
+	return countAfterRivalMoves(r)
+}
+
+func countAfterRivalMoves(r *rig) (messages int) {
 	for _, in := range [][2]string{{"ann", "INBOX"}, {"ann", "Trash"}, {"team", "Junk"}, {"team", "Trash"}} {
 		_, found, err := readFolder(r.t.Context(), r.sides[a].Node, in[0], in[1])
 		r.must(err)
@@ -124,4 +129,30 @@ func TestBugH7TwoMovesOnSidesThatAreApart(t *testing.T) {
 			r.t.Errorf("there are %d messages", n)
 		}
 	})
+}
+
+func TestBugH7RivalMovesOfSeveralParts(t *testing.T) {
+	skipIfRacing(t)
+	t.Parallel()
+	const doublings = 10
+	for _, to := range rivalTargets[:3] {
+		story(t, func(r *rig) {
+			r.pair()
+			u10Do(r, a, "team", "SETACL Junk ann lrswite", "SETACL Trash ann lrswite")
+			r.must(r.send(a, "ann", "the contract", 100))
+			u10Do(r, a, "ann", slices.Repeat([]string{"COPY 1:* INBOX", "NOOP"}, doublings)...)
+			r.settle()
+			sessions := [2]*client{u10Do(r, a, "ann"), u10Do(r, b, "ann")}
+			r.wire.setRoundTrip(20 * time.Millisecond)
+			var moves sync.WaitGroup
+			for side, c := range sessions {
+				moves.Go(func() { c.ask("MOVE 1:* " + to[side]) })
+			}
+			moves.Wait()
+			r.settle()
+			if n := countAfterRivalMoves(r); n != 1<<doublings {
+				r.t.Errorf("to %v: there are %d messages", to, n)
+			}
+		})
+	}
 }
