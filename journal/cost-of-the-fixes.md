@@ -45,3 +45,17 @@ An open behind a backlog takes some 20 ms longer, a rebuild a tenth more memory,
 | most memory, MiB | 1,328 | 1,310 |
 
 **Not measured:** the second sync in a row that [K3](bugs/K3-torn-log-after-a-power-cut.md) adds to IMAP's changes and to work done apart, which no figure above depends on.
+
+## With the third fixes
+| | 101206c | c1ec0dc |
+| --- | --- | --- |
+| `steady`, as above: replicated a second | 8,091; 7,714; 8,088 | 8,066; 7,299; 8,022 |
+| ack p99, ms | 13.9; 14.1; 13.5 | 13.3; 14.9; 13.5 |
+| CPU seconds per 1,000 | 1.11; 1.17; 1.10 | 1.15; 1.23; 1.12 |
+| most memory, MiB | 275; 269; 266 | **283; 289; 285** |
+| `catchup --shape split`, as above: safe, s | 4.03; 4.53; 3.87 | 4.20; 4.10; 4.20 |
+| live ack p99, ms | 162; 131; 196 | 223; 149; 182 |
+| opening a mailbox p99, ms | 45; 53; 45 | 50; 50; 53 |
+| stale opens ([N11](bugs/N11-a-stale-open-and-a-redirect-sent-twice.md)) | 1; 0; 0 | 1; 0; 0 |
+
+But for memory, the ranges overlap in every row. A MOVE to another account has since become slower: see [H7](bugs/H7-two-moves-to-two-accounts.md).

@@ -22,12 +22,19 @@ With `TWINBOX_KNOWN_BUGS=fail` that test fails as any other does.
 | [C1](C1-import-misses-part-of-a-namespace.md) | fixed | an import left out a public namespace's root, and any namespace with `list = no`, with exit 0 |
 | [C2](C2-inbox-imported-twice.md) | fixed | an import brought the inbox twice from a Dovecot with `prefix = Mail/` |
 | [E1](E1-move-drops-a-copy.md) | fixed | moving an account deleted one of two copies that a client had put in one folder |
-| [E2](E2-flag-behind-a-lost-deletion.md) | partly fixed | a restored disk's mail or flag change was skipped, though the peer never had it |
+| [E2](E2-flag-behind-a-lost-deletion.md) | fixed | a restored disk's mail or flag change was skipped, though the peer never had it |
 | [E3](E3-drop-of-the-last-copy.md) | fixed | a double was dropped for a copy that the peer's user was deleting, and both went |
 | [E4](E4-default-validity-in-a-move.md) | fixed | a crash of the new pair's home in a move gave the copy other UIDVALIDITYs |
 | [E5](E5-double-after-a-long-outage.md) | fixed | a folder kept one delivery twice if the sides had been apart for over the retry window |
+| [E6](E6-revocation-in-a-merged-folder.md) | fixed | a revocation was lost if the peer had just merged or renamed its folder |
+| [E7](E7-half-a-batch-imported-twice.md) | fixed | an import that was run again after a lost disk doubled part of a batch |
+| [E8](E8-import-passed-over-lost-bodies.md) | fixed | an import that was run again after a lost disk passed over that disk's mail, and exited with 0 |
+| [E9](E9-a-drop-that-a-lost-disk-never-stored.md) | fixed | the last copy of a delivery was lost with the disk that was to rescue it |
+| [E10](E10-validity-fell-after-a-cut-join.md) | fixed | a name's UIDVALIDITY went down on one server after a join that was cut short |
+| [E11](E11-a-lost-disks-import-numbers-reused.md) | fixed | an import that was run again after a lost disk gave that disk's UIDs to other mail |
+| [E12](E12-own-uids-among-an-imports.md) | fixed | a side that was alone issued UIDs which an import had given to other mail |
 | [F1](F1-key-of-a-renamed-account.md) | fixed | in a fleet, `account add` could give out a key that a renamed account had |
-| [F2](F2-keys-after-joining-a-fleet.md) | partly fixed | after a lone pair had joined a fleet, a name's next owner got the former owner's mail or rights |
+| [F2](F2-keys-after-joining-a-fleet.md) | fixed | after a lone pair had joined a fleet, a name's next owner got the former owner's mail or rights |
 | [F3](F3-aliases-in-a-fleet.md) | fixed | in a fleet, aliases got 550 or NOTFOUND |
 | [F4](F4-revocation-after-a-move.md) | fixed | after a move away and back, a restored side gave a revoked right back |
 | [F5](F5-import-deletes-public-folders.md) | fixed | the last import of all accounts deleted the public folders, and said "0 changes" |
@@ -42,9 +49,20 @@ With `TWINBOX_KNOWN_BUGS=fail` that test fails as any other does.
 | [F14](F14-plus-in-a-name.md) | partly fixed | adding `smith@x` took all mail of the account `smith+jones@x` |
 | [G1](G1-stop-waits-for-room.md) | fixed | a stop never ended while a command waited for room on the disk |
 | [G2](G2-a-long-hello.md) | fixed | after very many starts, the sides never linked again on a narrow link |
+| [G3](G3-own-disk-blamed-on-the-peer.md) | fixed | a disk that couldn't read back a large message called it lost on both sides |
+| [G4](G4-one-failed-read-of-a-body.md) | fixed | one read of a body that failed cost its message the UID |
+| [G5](G5-hidden-for-good.md) | fixed | a message with a sound copy stayed hidden for good, and status said OK |
+| [G6](G6-failed-write-hung-the-server.md) | fixed | a failed write of the metadata's log could hang the server, in place of stopping it |
+| [G7](G7-status-crashed-as-the-link-came-up.md) | fixed | asking for the status just as the link came up could crash the server |
+| [G8](G8-a-recovery-made-the-backlog-young.md) | fixed | after a recovery, status gave mail on one disk too young an age |
+| [G9](G9-scrub-chased-its-repairs.md) | fixed | `verify` chased its own repairs on a disk that can't read |
 | [H1](H1-late-move-after-a-round-trip.md) | fixed | a late disk's move was dropped if the account had been on another pair meanwhile |
 | [H2](H2-replaced-machine-without-its-disk.md) | fixed | a replaced machine that had booted without its disk said to switch it off |
 | [H3](H3-double-in-a-parted-twin.md) | fixed | a merge that was taken back showed a double, and deleting one copy took both |
+| [H4](H4-cache-that-crossed-while-apart.md) | fixed | a QRESYNC cache that crossed while the sides were apart kept the other side's UIDs for good |
+| [H5](H5-scripts-misread-untidy-mail.md) | fixed | a script discarded or rejected untidy mail that it keeps in Pigeonhole |
+| [H6](H6-a-reset-just-after-a-start.md) | fixed | on a long link, a reset just after a start made that side serve alone |
+| [H7](H7-two-moves-to-two-accounts.md) | partly fixed | a message that both sides move at once, to different accounts, ends in both folders |
 | [I1](I1-strangers-who-do-not-read.md) | fixed | a stranger who didn't read escaped the limits on strangers, and could take every connection and file |
 | [I2](I2-seen-but-unsent.md) | fixed | FETCH marked mail `\Seen`, and then failed to send it |
 | [I3](I3-second-alias.md) | fixed | a second alias passed for a retry |
@@ -58,7 +76,15 @@ With `TWINBOX_KNOWN_BUGS=fail` that test fails as any other does.
 | [J5](J5-export-garbled-far-dates.md) | fixed | an export garbled dates after 2262 or before 1678 |
 | [J6](J6-junk-hook-between-accounts.md) | fixed | the Junk hook never heard of a move between two accounts |
 | [J7](J7-import-hid-why-it-failed.md) | fixed | an import blamed a closed connection for a date that it couldn't read |
-| [J8](J8-panic-at-a-failing-start.md) | open | a start whose disk fails can end in a panic, not in its error |
+| [J8](J8-panic-at-a-failing-start.md) | fixed | a start whose disk fails can end in a panic, not in its error |
+| [J9](J9-keywords-stopped-a-restore.md) | fixed | one message with many keywords stopped a restore for good |
+| [J10](J10-a-year-of-five-digits.md) | fixed | an imported date could break FETCH's syntax |
+| [J11](J11-restored-out-of-reach.md) | fixed | a restore could put mail where no client or export found it |
+| [J12](J12-a-redirect-hid-deleted-mail.md) | fixed | a restore passed over deleted mail whose redirect was still waiting |
+| [J13](J13-a-broken-connection-asked-for-replace.md) | fixed | a broken connection made an import ask for `--replace` |
+| [J14](J14-a-lost-disk-put-folders-in-use.md) | partly fixed | after a lost disk, imports took every folder for one that is in use |
+| [J15](J15-an-import-destroyed-single-messages.md) | fixed | an import destroyed a message that the source had lost |
+| [J16](J16-a-source-that-came-back-doubled-mail.md) | fixed | a source that came back to its old mail doubled what had been moved here |
 | [K1](K1-late-disk-dropped.md) | partly fixed | a disk that turned up late had its mail confirmed and dropped |
 | [K2](K2-move-on-an-old-disk.md) | partly fixed | damaged metadata destroyed mail that was moved away from a deletion |
 | [K3](K3-torn-log-after-a-power-cut.md) | fixed | a power cut that tore the log's end lost a change that the outbox held |
@@ -72,7 +98,7 @@ With `TWINBOX_KNOWN_BUGS=fail` that test fails as any other does.
 | [K11](K11-repeat-swallowed.md) | fixed | a repeat after the retry window was swallowed |
 | [K12](K12-stop-waits-for-no-body.md) | fixed | A planned stop waited for no body, so new mail was hidden and renumbered |
 | [K13](K13-rename-undoes-a-password.md) | fixed | a rename on one side undid a new password on the other |
-| [L1](L1-source-behind.md) | partly fixed | one run against a source that was behind deleted mail for good |
+| [L1](L1-source-behind.md) | fixed | one run against a source that was behind deleted mail for good |
 | [L2](L2-renamed-folder-autoexpunge.md) | fixed | a folder that a client moved to Trash was emptied at once |
 | [L3](L3-accept-removes-a-renamed-account.md) | fixed | following status's first advice removed a renamed account's mailbox |
 | [L4](L4-restore-many-keywords.md) | fixed | `restore account` failed for good at a folder with over 512 keywords |
@@ -134,13 +160,21 @@ With `TWINBOX_KNOWN_BUGS=fail` that test fails as any other does.
 | [Q3](Q3-a-snapshot-behind-many-starts.md) | fixed | snapshots of both machines, and then 65 starts of one, still had a right disk emptied |
 | [Q4](Q4-a-recovery-miscounted-a-folder.md) | fixed | after damage to one side's metadata, sound folders got a new UIDVALIDITY |
 | [Q5](Q5-a-cancel-left-a-partner-waiting.md) | fixed | cancelling a move left the accounts that it was taking along waiting for ever |
+| [Q6](Q6-erased-while-in-use.md) | fixed | an account that was in use was erased, with its new mail and no warning |
+| [Q7](Q7-a-new-machine-reused-a-key.md) | fixed | a new machine gave a new account the key, and so the mail, of a renamed one |
+| [Q8](Q8-declared-and-then-lost.md) | partly fixed | UIDs were used again after the side that had run `declare-gone` was lost |
+| [Q9](Q9-loss-named-another-person.md) | fixed | `loss` and `status` named the wrong person for a renamed account's lost mail |
+| [Q10](Q10-an-old-line-at-a-start.md) | fixed | a side that had just started filed a new owner's mail with the name's old owner |
+| [Q11](Q11-mail-for-an-unknown-account.md) | fixed | a replaced machine's mail for an account that only it knew was hidden in silence |
+| [Q12](Q12-a-line-between-two-renames.md) | fixed | a new machine kept the line of a name that its account had left |
+| [Q13](Q13-an-old-password-on-a-new-machine.md) | fixed | a new machine kept a renamed account's old password |
 | [R1](R1-own-view-on-a-link.md) | fixed | a linked side showed a stale folder, and that look renumbered mail |
 | [R2](R2-one-burst-and-then-one-disk.md) | fixed | after one burst in a busy folder, all mail was acknowledged from one disk |
 | [R3](R3-refused-long-after-a-rebuild.md) | fixed | long after a rebuild had ended, the survivor refused a busy account |
 | [R4](R4-ok-for-anothers-change.md) | fixed | OK for a change that the peer knew nothing of |
 | [R5](R5-conditional-store.md) | fixed | a conditional STORE was carried out, and answered MODIFIED |
 | [R6](R6-a-reset-beside-a-slow-disk.md) | fixed | beside a slow disk, one TCP reset became a split brain |
-| [R7](R7-a-stuck-stream.md) | open | a stream that is stuck makes clients wait |
+| [R7](R7-a-stuck-stream.md) | partly fixed | a stream that is stuck makes clients wait |
 | [R8](R8-two-silences.md) | open | two silences with a moment between them cost a command nearly 4 s |
 | [R9](R9-flooded-accounts.md) | partly fixed | readers of a flooded account wait |
 | [R10](R10-starved-sides-do-not-link.md) | partly fixed | starved sides did not link |
@@ -166,6 +200,12 @@ With `TWINBOX_KNOWN_BUGS=fail` that test fails as any other does.
 | [T3](T3-missing-file-went-unlisted.md) | fixed | mail in a file that was deleted under a running server could go unlisted |
 | [T4](T4-unread-tail-was-cut.md) | fixed | the part of a file that a recovery could not read was cut off |
 | [T5](T5-bad-sector-stops-backups.md) | fixed | one bad sector in a file of mail stopped every backup |
+| [T6](T6-a-move-dropped-what-lost-disks-had.md) | fixed | a move dropped the last copy of mail whose owner had lost both disks |
+| [T7](T7-a-restored-directory-hid-an-account.md) | fixed | after a restore of the directory, an account's latest mail could lie unseen on another pair |
+| [T8](T8-two-pairs-one-uidvalidity.md) | fixed | two pairs could renumber an account under the same new UIDVALIDITY |
+| [T9](T9-a-restored-directory-repeated-a-discard.md) | fixed | a restored directory repeated a `--discard`, and dropped the live account |
+| [T10](T10-an-unfinished-copy-was-served.md) | partly fixed | a restored directory had a pair serve a move's unfinished copy |
+| [T11](T11-a-better-disk-doubled-restored-mail.md) | partly fixed | a better disk doubled mail that `restore account` had brought back |
 | [U1](U1-copy-by-number.md) | fixed | after a promotion, COPY, STORE and EXPUNGE destroyed another message |
 | [U2](U2-second-move.md) | fixed | a MOVE between accounts said OK, and filed nothing |
 | [U3](U3-merged-folders.md) | partly fixed | merging folders of one name dropped revocations |
@@ -178,8 +218,9 @@ With `TWINBOX_KNOWN_BUGS=fail` that test fails as any other does.
 | [U10](U10-deletion-overtakes-copy.md) | fixed | a deletion overtook its own copy in a catch-up |
 | [U11](U11-one-bit-drops-the-log.md) | fixed | one bit in Pebble's log made a recovery drop all logs |
 | [V1](V1-an-earlier-build-served-newer-data.md) | fixed | nothing stopped a build from before the fixes serving a data folder from after them |
-| [V2](V2-a-busy-account-never-moved.md) | partly fixed | the move of a busy account, or an import into one, could wait for ever |
+| [V2](V2-a-busy-account-never-moved.md) | fixed | the move of a busy account, or an import into one, could wait for ever |
 | [W1](W1-burst-on-a-narrow-link.md) | partly fixed | behind a burst on a narrow link, every account's clients wait |
+| [W2](W2-a-path-that-narrows.md) | open | a path that suddenly narrows a hundredfold can end the link |
 | [X1](X1-uncounted-scripts.md) | fixed | a script could run for minutes without counting as slow, and hold all of the MTA's connections |
 | [X2](X2-redirects-beyond-the-quota.md) | fixed | mail that was only redirected was never checked against the quota |
 | [X3](X3-refused-redirects.md) | fixed | mail whose redirects were all refused was in INBOX once for each of them |
