@@ -185,7 +185,7 @@ One test's name has gone, which is L1's above. What is marked **tightened** here
 | `moves/bug_t11_test.go` (new), `node/bug_r7_test.go`, `bug_h6_test.go`, `merge/inherit_test.go`, `store/bug_j8_test.go` | Stricter: marks have gone, and the stories are the same. |
 | `fleet/taken_test.go` (new) | `removeBob` has the same steps, but Bob's hash is salted. The three older tests pass with the plain one too. The newest fails with it, which is the limit that [F2](../bugs/F2-keys-after-joining-a-fleet.md) records. |
 | `cmd/twinbox/bug_q7_test.go`, `bug_q11_test.go`, `bug_q6_test.go` (new) | Q7's demand a 250 where one demanded a 451, and the sides now meet only after the operator's steps. The renamed account must still have only its own mail, and that is checked more often. Q11's log may be either side's, and a warning is demanded too. Q6's lost a comment. |
-| `clients/bug_e8_test.go`, `bug_j14_test.go`, `bug_j16_test.go` (new) | As strict: the same stories, with helpers. J16's list was sorted twice. |
+| `clients/bug_e8_test.go`, `bug_j14_test.go`, `bug_j16_test.go` (new) | As strict: the same stories, split into functions. J16's list was sorted twice. |
 | `clients/reimport_doubt_test.go` | L1's open test demands something else, as said above: the folder may go if it was saved. The rest is as strict. |
 | `directory/names_test.go`, `node/bug_v2_test.go`, `moves/bug_q5_test.go`, `clients/import_test.go`, `listen/free_test.go`, `body/bug_t2_test.go`, `protocol/withdrawals_test.go` | The verdicts above hold. |
 | `node/crossing_test.go`; `peer/bug_r7_test.go` (new) | A comment; a peer with no detours in place of an older one, with one more demand. |
@@ -193,3 +193,5 @@ One test's name has gone, which is L1's above. What is marked **tightened** here
 | `sim/faults.go`, `machines.go`, `run.go`, `sharing.go`, `sim_test.go`, `mutation_test.go` | Stricter. New acts come last, but `declareWrongly` is longer, so the acts after it draw other numbers. No pinned seed has that act. |
 | `sim/bug_e_test.go` | The seeds are the same. But E4's, and the first of E1's, pass without their fixes, as they did at 2fa5c33. E1's second seed and `merge`'s tests of both still fail so. |
 | `test/check` | The verdicts above hold. `doctor.go` tells the old lies as before, and only the new clients' sessions are `quiet`. |
+| `node/bug_h7_test.go` (new) | Stricter, by reading: one message where two were allowed, and the same story without its mark. The mark is on a new test, of sides that are apart. |
+| `packaging/frozen-commit` | The upgrade test has the same steps, but now starts from a build of 93975be, where it started from the tree itself. So it needs git and that commit. It tries neither 101206c nor 2fa5c33. |
