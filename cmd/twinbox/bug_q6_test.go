@@ -4,8 +4,11 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
+	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
@@ -101,4 +104,26 @@ func TestBugQ6WhatAClientStoredOutlastsAnEraseThatItsSideHadNotHeardOf(t *testin
 	must.Get(c.Append("INBOX", "", []byte("Subject: a draft\r\n\r\n")))(t)
 	p.Wire.Heal()
 	p.expectKept("first@x")
+}
+
+// The erasing side's restore is the later one, so the other's passes for one that it knew of.
+func TestBugQ6MailOutlastsAnEraseByASideThatHadRestoredTheAccountToo(t *testing.T) {
+	if isolate.KnownBug(t) {
+		return
+	}
+	p := startTwoFiles(t, "")
+	p.account(p.A, "", "remove first@x")
+	pairtest.Part(t, p.Pair)
+	p.account(p.B, "", "restore first@x")
+	p.account(p.A, "", "restore first@x")
+	p.account(p.A, "", "remove first@x")
+	expect(t, p.A, "account erase first@x", 1)
+	answers(t, p.B, "first@x", 250)
+	p.meetAgain()
+	awaitStatus(t, p.A, "the warning, or the erasure", func(s status.Pair) bool {
+		return strings.Contains(p.A.Log()+p.B.Log(), "action=erase account=first@x key=") ||
+			slices.ContainsFunc(s.Problems, func(x status.Problem) bool { return strings.Contains(x.Text, "nothing is erased") })
+	})
+	awaitStatus(t, p.A, "the sides agree", func(s status.Pair) bool { return s.Sides[0].Backlog.Accounts+s.Sides[1].Backlog.Accounts == 0 })
+	expect(t, p.B, "export --key first@x first@x "+t.TempDir(), 0, "Wrote 1 message")
 }

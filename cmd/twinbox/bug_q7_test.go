@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
@@ -155,5 +156,29 @@ func TestANewMachineWithACopyOfTheHistoryTakesMailAndLinks(t *testing.T) {
 	awaitCalm(t, p.Pair)
 	if got := inbox(p.A.IMAP, "anne@x", "a"); got != 1 {
 		t.Errorf("the account has %d messages, want 1", got)
+	}
+}
+
+// A machine that begins with a backup doesn't count as new, so only the dates can give its `add` away.
+func TestBugQ7APasswordFromARestoredMachineOpensNoEarlierOwnersMailWhateverItsClock(t *testing.T) {
+	if isolate.KnownBug(t) {
+		return
+	}
+	p, backup := startTwoFiles(t, ""), t.TempDir()
+	answers(t, p.A, "first@x", 250)
+	awaitCalm(t, p.Pair)
+	expect(t, p.B, "backup "+backup, 0)
+	p.account(p.A, "", "rename first@x second@x")
+	pairtest.Part(t, p.Pair)
+	p.replaceMachine(p.B)
+	expect(t, p.B, "restore server "+backup, 0)
+	p.write(p.B, "")
+	p.addByASlowClock(p.B)
+	start(t, p.B)
+	p.meetAgain()
+	for _, s := range p.Servers() {
+		if own, others := inbox(s.IMAP, "second@x", "first"), inbox(s.IMAP, "second@x", "new"); own != 1 || others != -1 {
+			t.Errorf("on side %v the owner's password shows %d messages, want 1, and the other's %d, want a refusal", s.Side, own, others)
+		}
 	}
 }

@@ -1,6 +1,6 @@
 # F2: after a lone pair had joined a fleet, a name's next owner got the former owner's mail or rights
 
-**Fixed.**
+**Partly fixed.**
 
 - **Showed:** `account add` of a name that was renamed or erased before the join gave out its first key again.
 - **Cause:** The import carried only the live lines. The directory knew nothing of earlier owners.
@@ -12,5 +12,6 @@
   That costs one person who was migrated his old rights, also on a pair that joined under an earlier build. With roles in etcd, such a pair waits for the operator to end a membership, and needs to read `renamed/`.
 - **Attack:** An `add` between an import without the history and the pair's start reused a key. And even with the history, an account that the fleet already had got a removed one's rights. Both are fixed. A member who was named while a pair was joining, and added after its start, got another key than the mailbox had, and so no access. That is fixed too (`TestBugF2AMemberWhoWasNamed...`).
 - **Second attack:** An account that was restored after its pair had stopped for the join still counted as removed in the sides' own records. It was sealed, and lost its rights and memberships.
-  A side now knows it by its salted password hash, and notes that (`TestBugF2AnAccountThatWasRestored...`). With any other password it still needs `--reopen`, as the guide says.
+  A side now knows it by its salted password hash, and notes that (`TestBugF2AnAccountThatWasRestored...`).
   Joins under the roles of both earlier builds, with an empty disk, and with one side alone, held.
+- **Left:** with an unsalted or changed password, such an account is still sealed until `--reopen`, and loses its rights and memberships. `TestBugF2ARestoredAccountWithANewPassword...` is expected to fail.

@@ -34,7 +34,7 @@ With `TWINBOX_KNOWN_BUGS=fail` that test fails as any other does.
 | [E11](E11-a-lost-disks-import-numbers-reused.md) | fixed | an import that was run again after a lost disk gave that disk's UIDs to other mail |
 | [E12](E12-own-uids-among-an-imports.md) | fixed | a side that was alone issued UIDs which an import had given to other mail |
 | [F1](F1-key-of-a-renamed-account.md) | fixed | in a fleet, `account add` could give out a key that a renamed account had |
-| [F2](F2-keys-after-joining-a-fleet.md) | fixed | after a lone pair had joined a fleet, a name's next owner got the former owner's mail or rights |
+| [F2](F2-keys-after-joining-a-fleet.md) | partly fixed | after a lone pair had joined a fleet, a name's next owner got the former owner's mail or rights |
 | [F3](F3-aliases-in-a-fleet.md) | fixed | in a fleet, aliases got 550 or NOTFOUND |
 | [F4](F4-revocation-after-a-move.md) | fixed | after a move away and back, a restored side gave a revoked right back |
 | [F5](F5-import-deletes-public-folders.md) | fixed | the last import of all accounts deleted the public folders, and said "0 changes" |
@@ -54,7 +54,7 @@ With `TWINBOX_KNOWN_BUGS=fail` that test fails as any other does.
 | [G5](G5-hidden-for-good.md) | fixed | a message with a sound copy stayed hidden for good, and status said OK |
 | [G6](G6-failed-write-hung-the-server.md) | fixed | a failed write of the metadata's log could hang the server, in place of stopping it |
 | [G7](G7-status-crashed-as-the-link-came-up.md) | fixed | asking for the status just as the link came up could crash the server |
-| [G8](G8-a-recovery-made-the-backlog-young.md) | fixed | after a recovery, status gave mail on one disk too young an age |
+| [G8](G8-a-recovery-made-the-backlog-young.md) | partly fixed | after a recovery, status gave mail on one disk too young an age |
 | [G9](G9-scrub-chased-its-repairs.md) | fixed | `verify` chased its own repairs on a disk that can't read |
 | [H1](H1-late-move-after-a-round-trip.md) | fixed | a late disk's move was dropped if the account had been on another pair meanwhile |
 | [H2](H2-replaced-machine-without-its-disk.md) | fixed | a replaced machine that had booted without its disk said to switch it off |
@@ -160,8 +160,8 @@ With `TWINBOX_KNOWN_BUGS=fail` that test fails as any other does.
 | [Q3](Q3-a-snapshot-behind-many-starts.md) | fixed | snapshots of both machines, and then 65 starts of one, still had a right disk emptied |
 | [Q4](Q4-a-recovery-miscounted-a-folder.md) | fixed | after damage to one side's metadata, sound folders got a new UIDVALIDITY |
 | [Q5](Q5-a-cancel-left-a-partner-waiting.md) | fixed | cancelling a move left the accounts that it was taking along waiting for ever |
-| [Q6](Q6-erased-while-in-use.md) | fixed | an account that was in use was erased, with its new mail and no warning |
-| [Q7](Q7-a-new-machine-reused-a-key.md) | fixed | a new machine gave a new account the key, and so the mail, of a renamed one |
+| [Q6](Q6-erased-while-in-use.md) | partly fixed | an account that was in use was erased, with its new mail and no warning |
+| [Q7](Q7-a-new-machine-reused-a-key.md) | partly fixed | a new machine gave a new account the key, and so the mail, of a renamed one |
 | [Q8](Q8-declared-and-then-lost.md) | partly fixed | UIDs were used again after the side that had run `declare-gone` was lost |
 | [Q9](Q9-loss-named-another-person.md) | fixed | `loss` and `status` named the wrong person for a renamed account's lost mail |
 | [Q10](Q10-an-old-line-at-a-start.md) | fixed | a side that had just started filed a new owner's mail with the name's old owner |
@@ -200,7 +200,7 @@ With `TWINBOX_KNOWN_BUGS=fail` that test fails as any other does.
 | [T3](T3-missing-file-went-unlisted.md) | fixed | mail in a file that was deleted under a running server could go unlisted |
 | [T4](T4-unread-tail-was-cut.md) | fixed | the part of a file that a recovery could not read was cut off |
 | [T5](T5-bad-sector-stops-backups.md) | fixed | one bad sector in a file of mail stopped every backup |
-| [T6](T6-a-move-dropped-what-lost-disks-had.md) | fixed | a move dropped the last copy of mail whose owner had lost both disks |
+| [T6](T6-a-move-dropped-what-lost-disks-had.md) | partly fixed | a move dropped the last copy of mail whose owner had lost both disks |
 | [T7](T7-a-restored-directory-hid-an-account.md) | fixed | after a restore of the directory, an account's latest mail could lie unseen on another pair |
 | [T8](T8-two-pairs-one-uidvalidity.md) | fixed | two pairs could renumber an account under the same new UIDVALIDITY |
 | [T9](T9-a-restored-directory-repeated-a-discard.md) | fixed | a restored directory repeated a `--discard`, and dropped the live account |

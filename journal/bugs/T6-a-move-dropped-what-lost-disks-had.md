@@ -1,6 +1,6 @@
 # T6: a move dropped the last copy of mail whose owner had lost both disks
 
-**Fixed.**
+**Partly fixed.**
 
 - **Showed:** one pair of a move lost both disks, and was restored from a backup. The move went on by itself. If that was the new pair, in `freeing`, the old one dropped the whole account, which the new one now lacked.
   If it was the old pair, in `copying`, the new one's complete copy was overwritten with the backup, or dropped by a cancel.
@@ -10,5 +10,6 @@
 - **Cost:** such a move needs `--discard`. So does an account's first move, or one from a pair that once lost both disks, if an import or `--reopen` changes INBOX's UIDVALIDITY half way. A new field in the calls of a move; an earlier build doesn't send it.
 - **Test:** `TestBugT6...` (`moves`, which also follows the advice, and `merge`).
 - **Attack:** Real processes: either pair with two empty disks and `resume`, two new machines, or both machines rolled back with their witnesses. The rule for a new pair that shows no trace of the move did nothing
-  unless the account had been imported, as INBOX otherwise has one UIDVALIDITY on every pair, and the only copy was dropped. The old pair now keeps it unless the new one shows a finished copy (`TestBugT6...WasRolledBack`).
-  If the *old* pair goes back in the copying phase and neither its witnesses nor the directory's show that, the move starts again from what it has. It has lost that mail as it would with no move.
+  unless the account had been imported, as INBOX otherwise has one UIDVALIDITY on every pair, and the only copy was dropped. The old pair now keeps it unless the new one shows a finished copy (`TestBugT6...WhoseNewPairWasRolledBack`).
+- **Left:** if the *old* pair goes back in the copying phase and neither its witnesses nor the directory's show that, the move starts again from what it has. It has lost that mail as it would with no move,
+  but the move drops a copy that had it. `TestBugT6...WhoseOldPairWasRolledBack` is expected to fail.

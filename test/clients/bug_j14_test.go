@@ -104,3 +104,15 @@ func TestBugJ14NorDoTwoLostDisksBetweenTheSameRuns(t *testing.T) {
 	importFrom(t, source, p)
 	expect(t, "INBOX", converged(t, p, user)["INBOX"].contents(), "2")
 }
+
+func TestBugJ14TheSourcesNewMailKeepsItsUIDAfterALostDisk(t *testing.T) {
+	if isolate.KnownBug(t) {
+		return
+	}
+	_, source, p := jumpedSinceAnImport(t)
+	deliver(t, source, "4")
+	importFrom(t, source, p)
+	if uid := converged(t, p, user)["INBOX"].uidOf("4"); uid != 3 {
+		t.Errorf("the source's UID 3 has become %d", uid)
+	}
+}

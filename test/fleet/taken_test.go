@@ -10,6 +10,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/lab/fleet"
 	"twinbox.dev/twinbox/internal/lab/fleet/fleettest"
+	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
@@ -167,4 +168,27 @@ func TestBugF2AnAccountThatWasRestoredJustBeforeItsPairJoinedKeepsAllThatItHad(t
 	must.Get(f.Run(t.Context(), "back\n", "account", "passwd", "bob@x"))(t)
 	must.Succeed(t, errors.Join(p.Stop(), os.Remove(p.A.Witness+".share"), os.Remove(p.B.Witness+".share")))
 	hasAll("back")
+}
+
+// Only an unchanged, salted hash tells the sides that this is the Bob whom they have as removed.
+func TestBugF2ARestoredAccountWithANewPasswordKeepsAllThatItHadInTheFleet(t *testing.T) {
+	if isolate.KnownBug(t) {
+		return
+	}
+	f := must.Get(fleet.New(t.Context(), fleet.Options{Pairs: 1, Options: pairtest.WithDefaults(t, pair.Options{Users: 1})}))(t)
+	t.Cleanup(f.Close)
+	p := f.Pairs[0]
+	must.Succeed(t, errors.Join(p.A.Configure(""), p.B.Configure("")))
+	removeBob(t, p, false)
+	must.Get(twinbox(t, "account", "restore", "bob@x", "--config", p.A.ConfigFile).CombinedOutput())(t)
+	must.Get(f.Run(t.Context(), string(must.Get(os.ReadFile(p.Accounts))(t)), "account", "import", "-"))(t)
+	must.Get(f.Run(t.Context(), "back\n", "account", "passwd", "bob@x"))(t)
+	must.Succeed(t, errors.Join(p.A.Configure(f.Config(0)), p.B.Configure(f.Config(0)), p.Start(t.Context())))
+	for _, s := range p.Servers() {
+		fleettest.AwaitReady(t, s.Admin)
+		if err := errors.Join(holds(s, "bob@x", "back", 1),
+			f2Ask(s, "bob@x", "back", "EXAMINE Shared/ann@x/INBOX"), f2Ask(s, "payroll@x*bob@x", "back", "EXAMINE INBOX")); err != nil {
+			t.Errorf("on side %v Bob lacks his mail, his right or his membership: %v", s.Side, err)
+		}
+	}
 }

@@ -2,11 +2,15 @@ package moves_test
 
 import (
 	"errors"
+	"os"
 	"strings"
 	"testing"
 
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/lab/fleet"
+	"twinbox.dev/twinbox/internal/lab/isolate"
+	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/watch"
 )
 
@@ -94,5 +98,41 @@ func TestBugT6AMoveDropsNoCopyOfAnAccountWhoseNewPairWasRolledBack(t *testing.T)
 			s.run("account", "move", "--assume", s.account, fleet.PairName(0))
 			s.eventually("the account on the old pair", func() bool { return s.command(0, "EXAMINE INBOX") == nil })
 		})
+	}
+}
+
+// Both of the old pair's machines go back by less than the directory's witness can tell. The move's copy is all that is left of the latest mail.
+func TestBugT6AMoveDropsNoCopyOfAnAccountWhoseOldPairWasRolledBack(t *testing.T) {
+	if isolate.KnownBug(t) {
+		return
+	}
+	s := newScene(t)
+	p, witnesses := s.fleet.Pairs[0], map[string][]byte{}
+	s.deliver(a)
+	s.must(watch.AwaitSafe(s.ctx, p.A.Admin))
+	for _, side := range p.Servers() {
+		witnesses[side.Witness] = must.Get(os.ReadFile(side.Witness))(t)
+	}
+	s.must(errors.Join(p.A.Snapshot("earlier"), p.B.Snapshot("earlier")))
+	latest := s.deliver(a).Bytes
+	if s.stallOnceCopied(); !s.exports(1, latest) {
+		t.Fatal("the move has not copied the latest message")
+	}
+	p.A.Kill()
+	p.B.Kill()
+	for _, side := range p.Servers() {
+		s.must(errors.Join(side.Restore("earlier"), os.WriteFile(side.Witness, witnesses[side.Witness], 0o600)))
+	}
+	must.Get(s.directory.Update(s.ctx, pair.User(1), func(record *directory.Account) error {
+		record.Move = nil // the stall ends
+		return nil
+	}))(t)
+	s.must(p.Start(s.ctx))
+	s.eventually("the move's end, or its refusal", func() bool {
+		record, err := s.directory.Account(s.ctx, s.account)
+		return err == nil && (record.Move == nil || strings.Contains(record.Move.Trouble, "the only copy"))
+	})
+	if !s.exports(0, latest) && !s.exports(1, latest) {
+		t.Error("the only copy of the latest message is gone")
 	}
 }
