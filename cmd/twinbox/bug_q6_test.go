@@ -8,7 +8,6 @@ import (
 	"strings"
 	"testing"
 
-	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
@@ -108,9 +107,6 @@ func TestBugQ6WhatAClientStoredOutlastsAnEraseThatItsSideHadNotHeardOf(t *testin
 
 // The erasing side's restore is the later one, so the other's passes for one that it knew of.
 func TestBugQ6MailOutlastsAnEraseByASideThatHadRestoredTheAccountToo(t *testing.T) {
-	if isolate.KnownBug(t) {
-		return
-	}
 	p := startTwoFiles(t, "")
 	p.account(p.A, "", "remove first@x")
 	pairtest.Part(t, p.Pair)

@@ -1,6 +1,6 @@
 # Q6: an account that was in use was erased, with its new mail and no warning
 
-**Partly fixed.**
+**Fixed.**
 
 - **Showed:** while the sides were apart, one was told to `erase` a removed account and the other to `restore` it. That exited with 0, and the account took mail. At the meeting all of it went, and status said OK.
   So did the mail of an account that a new machine had added under a name whose earlier owner was erased: see [Q7](Q7-a-new-machine-reused-a-key.md).
@@ -10,5 +10,5 @@
 - **Cost:** one more `erase` in that case. The account itself stays erased: its mail can be exported.
 - **Test:** `TestBugQ6...` (`cmd/twinbox`).
 - **Attack:** the mail still went if a new machine's clock was behind the first owner's `add`, or if clients had stored all of it. Both are fixed, and tested there.
-- **Left:** if the erasing side had itself restored and removed the account again, the two restores' dates decide whether the other is marked.
-  If its own was the later, the other side's new mail goes with no warning, though both clocks are right. `TestBugQ6MailOutlastsAnEraseByASide...` is expected to fail.
+  It also went if the erasing side had itself restored the account, later, and removed it again. A side's own restore or rename now counts unless the peer's entry still has its date (`TestBugQ6MailOutlastsAnEraseByASide...`).
+  So if one side has renamed or restored an account, and the other does so again and removes it before the first hears of that, its mail also waits for an `erase`.

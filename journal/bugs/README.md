@@ -160,7 +160,7 @@ With `TWINBOX_KNOWN_BUGS=fail` that test fails as any other does.
 | [Q3](Q3-a-snapshot-behind-many-starts.md) | fixed | snapshots of both machines, and then 65 starts of one, still had a right disk emptied |
 | [Q4](Q4-a-recovery-miscounted-a-folder.md) | fixed | after damage to one side's metadata, sound folders got a new UIDVALIDITY |
 | [Q5](Q5-a-cancel-left-a-partner-waiting.md) | fixed | cancelling a move left the accounts that it was taking along waiting for ever |
-| [Q6](Q6-erased-while-in-use.md) | partly fixed | an account that was in use was erased, with its new mail and no warning |
+| [Q6](Q6-erased-while-in-use.md) | fixed | an account that was in use was erased, with its new mail and no warning |
 | [Q7](Q7-a-new-machine-reused-a-key.md) | partly fixed | a new machine gave a new account the key, and so the mail, of a renamed one |
 | [Q8](Q8-declared-and-then-lost.md) | partly fixed | UIDs were used again after the side that had run `declare-gone` was lost |
 | [Q9](Q9-loss-named-another-person.md) | fixed | `loss` and `status` named the wrong person for a renamed account's lost mail |

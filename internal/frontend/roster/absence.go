@@ -82,11 +82,14 @@ func (a *absence) mark(ours, theirs history) {
 	}
 }
 
-// markOverruled has all the mail of an account count as stray, if the peer's removal or erasure stands against a later command of ours that
-// gave it its name. That was in use here, and whoever removed it didn't know.
+// markOverruled has all the mail of an account count as stray, if the peer's removal or erasure stands against a command of ours that
+// gave it its name, and that the peer may not have heard of. That was in use here, and whoever removed it didn't know.
 func markOverruled(ours, theirs history, weAreNew bool) {
 	for key, e := range theirs {
-		if e.gone() && ours[key].compare(e) < 0 && (ours[key].Began.After(e.Began) || weAreNew && ours[key].mayReuseKeyOf(e)) {
+		our := ours[key]
+		// The peer's later restore or rename hides whether it knew of ours.
+		rival := our.State == active && our.Turn > 0 && !our.Heard && !our.Began.Equal(e.Began)
+		if e.gone() && our.compare(e) < 0 && (our.Began.After(e.Began) || rival || weAreNew && our.mayReuseKeyOf(e)) {
 			e.Unheard = auth.SinceEver
 			theirs[key] = e
 		}
