@@ -12,3 +12,5 @@
 - **Attack:** the mail still went if a new machine's clock was behind the first owner's `add`, or if clients had stored all of it. Both are fixed, and tested there.
   It also went if the erasing side had itself restored the account, later, and removed it again. A side's own restore or rename now counts unless the peer's entry still has its date (`TestBugQ6MailOutlastsAnEraseByASide...`).
   So if one side has renamed or restored an account, and the other does so again and removes it before the first hears of that, its mail also waits for an `erase`.
+  If both sides' commands had the same turn and the erasing side heard first, it took the other's date, which hid the conflict; it no longer does (`TestBugQ6AnOverruledCommand...`, `roster`).
+  Renames, a repeated command, a restart and swapped sides kept the mail. If the side that took the mail has itself removed the account again, the other's later restore, removal and `erase` still take it with no warning, as an `erase` does whenever both have removed it.

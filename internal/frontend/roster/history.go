@@ -101,7 +101,9 @@ func (e entry) merged(o entry) entry {
 	if e.Turn != o.Turn {
 		return e
 	}
-	if e.Began.IsZero() || !o.Began.IsZero() && o.Began.Before(e.Began) {
+	// A removal that took the date of a command which it overrules would seem to have known of it: see markOverruled.
+	overrules := e.gone() && !o.gone()
+	if !overrules && (e.Began.IsZero() || !o.Began.IsZero() && o.Began.Before(e.Began)) {
 		e.Began = o.Began
 	}
 	e.Notes = e.With(o.Notes)
