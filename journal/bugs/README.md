@@ -168,6 +168,7 @@ With `TWINBOX_KNOWN_BUGS=fail` that test fails as any other does.
 | [Q11](Q11-mail-for-an-unknown-account.md) | fixed | a replaced machine's mail for an account that only it knew was hidden in silence |
 | [Q12](Q12-a-line-between-two-renames.md) | fixed | a new machine kept the line of a name that its account had left |
 | [Q13](Q13-an-old-password-on-a-new-machine.md) | fixed | a new machine kept a renamed account's old password |
+| [Q14](Q14-a-session-outlived-a-rename.md) | fixed | a session under an account's old name outlived the command that had ended it |
 | [R1](R1-own-view-on-a-link.md) | fixed | a linked side showed a stale folder, and that look renumbered mail |
 | [R2](R2-one-burst-and-then-one-disk.md) | fixed | after one burst in a busy folder, all mail was acknowledged from one disk |
 | [R3](R3-refused-long-after-a-rebuild.md) | fixed | long after a rebuild had ended, the survivor refused a busy account |
