@@ -148,3 +148,19 @@ They falsify the first 60 answers that failed or were slow, and those are likely
 
 Most of the README's other known issues were not aimed at. They stand.
 **Not run:** the benchmarks, the simulator, a pair of mixed versions, databases of accounts, an operator in a fleet, and most scenarios. Nothing after 5755b5f was in a run of the recorder.
+
+## Again, on b60b660
+One of the authors repeated the same runs unchanged, with seeds from 1001, at a load of 8 to 20. That commit has all of the third fixes but the last two repairs of Q6, and Q14's.
+
+| runs | result |
+| --- | --- |
+| The frozen checker: all faults (1001), and its three loads (1002-1004) | Held, but for R11 once in 1004. |
+| `test/check`: 1005, 1006, 1011, 1034 | R11 twice in 1011. D25 once in 1006, in a slow join with a lease of 500 ms, which looks like the relay's effect above. |
+| `test/check -operator`: 1021-1025 | R11 once in 1021. D33 in 1021 and 1022, from the first lost disk on (J14). D29 three times in 1022, which is new: [Q14](../bugs/Q14-a-session-outlived-a-rename.md). D36 held. |
+| `twinlab chaos`: all faults with `--timing`, without and with a flood (1012, 1013), and lost disks (1014) | Held. The long waits of 913 did not come again. |
+| `twinlab scenario` `silence`, `restart` and `backlog` | Held. The longest wait was 2.0 s. |
+| The fleet: 1031-1033 | Held, but for availability, which those runs don't judge. |
+| The doctor, on 1025 | 68 lies were caught. **Those about D15 and D16 were not**, and that was not traced. |
+
+In the last five rounds of 1022 the imported account also had up to 65 messages more than its source. That would be J14's other remainder, as many disks were lost in that run; it was not traced.
+Also on b60b660: the review's tests, of which 165 pass and five are known to fail (P4, R8, R11, U3's second, Y4), and the upgrade test from 101206c, which passed. On 2fa5c33, 300,000 fresh seeds from 710000001 held.
