@@ -14,9 +14,13 @@ import (
 
 type backupCommand struct {
 	adminFlags
-	Dir       string   `arg:"" help:"The folder that holds this server's backups. Each is a folder in it."`
-	Admin     string   `placeholder:"HOST:PORT" help:"The server's admin port, if this runs on another machine."`
-	Check     bool     `help:"Take none, but read the newest (or the one named) and check every file and every message."`
+	Dir   string `arg:"" help:"The folder that holds this server's backups. Each is a folder in it."`
+	Admin string `placeholder:"HOST:PORT" help:"The server's admin port, if this runs on another machine."`
+	// Check finds a rotten body before the backup is needed. The gain was not measured. It is off because it reads everything, while a
+	// backup costs only what is new. Run it now and then, and before a restore. See journal/lost-bodies.md.
+	Check bool `help:"Take none, but read the newest (or the one named) and check every file and every message."`
+	// EncryptTo keeps the mail from whoever holds the backup. The gain was not measured. It is off because the backup is lost with the
+	// private key. Use it if backups leave your own machines. See journal/admin-trust.md.
 	EncryptTo []string `placeholder:"RECIPIENT" help:"Encrypt with age, to this public key (age1...) or those in this file. May be repeated."`
 	identityFlag
 }

@@ -23,7 +23,9 @@ type exportCommand struct {
 	Key     string `placeholder:"KEY" help:"Read the mail of an earlier owner of the name; see account list --removed."`
 	Pair    string `placeholder:"NAME" help:"Read what this pair of the fleet holds, though it doesn't own the account."`
 	All     bool   `short:"A" help:"Write every account of the pair or the fleet, each in a folder of its name."`
-	Apart   bool   `help:"With --all, go ahead though a side is away or behind, and may have mail that the export then lacks."`
+	// Apart gets the mail out during an outage. The gain was not measured. It is off because the export may be incomplete. Use it if it
+	// can't wait for the peer. No journal entry weighs this flag.
+	Apart bool `help:"With --all, go ahead though a side is away or behind, and may have mail that the export then lacks."`
 }
 
 func (c exportCommand) Run() error {

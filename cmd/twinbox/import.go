@@ -39,13 +39,17 @@ type importIMAPCommand struct {
 	Master             string   `placeholder:"NAME" and:"master" help:"A user who may log in for every account."`
 	MasterPasswordFile string   `placeholder:"FILE" and:"master" help:"Holds that user's password."`
 	CAFile             string   `name:"ca-file" placeholder:"FILE" help:"The authority that signed the old server's certificate."`
-	Plain              bool     `help:"Use imap:// without STARTTLS."`
-	Replace            bool     `help:"Follow a source that has been emptied, put back or rebuilt since the last import. That deletes the imported mail that it lacks."`
-	SaveIn             string   `placeholder:"DIR" help:"Where mail that the source no longer has is saved, before it is deleted here (~/twinbox-deleted, or with no home, beside the witness)."`
-	UIDLFormat         string   `name:"pop3-uidl-format" default:"%08Xu%08Xv" placeholder:"FORMAT" help:"The old server's pop3_uidl_format, so that POP3 clients download nothing again (${default})."`
-	Sieve              string   `placeholder:"HOST:PORT" help:"Copy the Sieve scripts too, from the old server's ManageSieve."`
-	Namespace          string   `placeholder:"PREFIX" help:"Copy the public folders under this prefix, such as Public/, in place of the account's own. Name only the public account."`
-	Parallel           int      `default:"8" placeholder:"N" help:"How many accounts are copied at once (${default})."`
+	// Plain reaches an old server that has no TLS. The gain was not measured. It is off because passwords and mail then cross in clear
+	// text. Use it on loopback, or in a tunnel. No entry weighs this flag.
+	Plain bool `help:"Use imap:// without STARTTLS."`
+	// Replace lets an import go on from a source that has gone back. The gain was not measured. It is off because the mail that it
+	// deletes may be what the source has lost. Use it once you know that the source is right. See journal/bugs/L1-source-behind.md.
+	Replace    bool   `help:"Follow a source that has been emptied, put back or rebuilt since the last import. That deletes the imported mail that it lacks."`
+	SaveIn     string `placeholder:"DIR" help:"Where mail that the source no longer has is saved, before it is deleted here (~/twinbox-deleted, or with no home, beside the witness)."`
+	UIDLFormat string `name:"pop3-uidl-format" default:"%08Xu%08Xv" placeholder:"FORMAT" help:"The old server's pop3_uidl_format, so that POP3 clients download nothing again (${default})."`
+	Sieve      string `placeholder:"HOST:PORT" help:"Copy the Sieve scripts too, from the old server's ManageSieve."`
+	Namespace  string `placeholder:"PREFIX" help:"Copy the public folders under this prefix, such as Public/, in place of the account's own. Name only the public account."`
+	Parallel   int    `default:"8" placeholder:"N" help:"How many accounts are copied at once (${default})."`
 }
 
 func (c importIMAPCommand) Run() error {

@@ -83,6 +83,8 @@ func (c lossListCommand) Run() error {
 type lossAcknowledgeCommand struct {
 	lossFlags
 	riskFlag
+	// Alone clears a loss during an outage. The gain was not measured. It is off because the peer may have the mail. Use it only if the
+	// peer's disk is gone for good. See journal/lost-bodies.md.
 	Alone bool `help:"Go on though the peer is away. If it comes back, its good copies are deleted too."`
 }
 

@@ -14,13 +14,22 @@ import (
 
 type accountMoveCommand struct {
 	directoryFlags
-	Name    string `arg:"" help:"The account."`
-	Pair    string `arg:"" optional:"" help:"The pair that is to have it."`
-	Discard bool   `xor:"how" help:"Drop any mail of the account that the new pair holds from earlier."`
-	Alone   bool   `help:"Leave behind the accounts that it shares folders with, which ends that sharing. Otherwise they move too."`
-	Cancel  bool   `xor:"how" help:"End a move that is waiting, and leave the account where it is now."`
-	Assume  bool   `xor:"how" help:"Move no mail: only tell a directory that was restored from a snapshot that the pair has it."`
-	Reopen  bool   `xor:"how" help:"Move no mail: have the pair serve an account that it had given away, empty and under new UIDVALIDITYs."`
+	Name string `arg:"" help:"The account."`
+	Pair string `arg:"" optional:"" help:"The pair that is to have it."`
+	// Discard lets a move go on over mail that the new pair already has. The gain was not measured. It is off because that may be the
+	// only copy. Use it when the move asks for it, once that mail is exported or backed up. See
+	// journal/bugs/F12-move-discards-new-mail.md.
+	Discard bool `xor:"how" help:"Drop any mail of the account that the new pair holds from earlier."`
+	// Alone moves one account, and not its whole group. The gain was not measured. It is off because folders are shared only within a
+	// pair. Use it if that sharing may end. See journal/shared-folders.md.
+	Alone  bool `help:"Leave behind the accounts that it shares folders with, which ends that sharing. Otherwise they move too."`
+	Cancel bool `xor:"how" help:"End a move that is waiting, and leave the account where it is now."`
+	// Assume corrects the directory without copying. The gain was not measured. It is off because it takes the operator's word for where
+	// the mail is. Use it for accounts that moved after the snapshot was taken. See journal/bugs/K8-served-as-empty.md.
+	Assume bool `xor:"how" help:"Move no mail: only tell a directory that was restored from a snapshot that the pair has it."`
+	// Reopen lets an account take mail again when no pair serves it. The gain was not measured. It is off because its owner then sees an
+	// empty mailbox. Use it if the pair that had the mail is gone, and then restore a backup. See journal/bugs/K8-served-as-empty.md.
+	Reopen bool `xor:"how" help:"Move no mail: have the pair serve an account that it had given away, empty and under new UIDVALIDITYs."`
 }
 
 func (c accountMoveCommand) Run() error {

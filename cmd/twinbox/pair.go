@@ -21,15 +21,17 @@ type pairCommand struct {
 
 type pairAddCommand struct {
 	directoryFlags
-	Name    string   `arg:"" help:"The name that both sides have as \"pair\" in their configuration."`
-	HostA   string   `arg:"" help:"The name or address by which MTAs, proxies and routers reach side a."`
-	HostB   string   `arg:"" help:"The same for side b."`
-	IMAP    []string `name:"imap" default:"143" placeholder:"PORT" help:"The IMAP port of both sides (${default}), or of each, as A,B."`
-	LMTP    []string `name:"lmtp" default:"24" placeholder:"PORT" help:"The same for LMTP (${default})."`
-	POP3    []string `name:"pop3" default:"110" placeholder:"PORT" help:"The same for POP3 (${default}), if the pair serves it."`
-	Sieve   []string `default:"4190" placeholder:"PORT" help:"The same for ManageSieve (${default}), likewise."`
-	Admin   []string `default:"7080" placeholder:"PORT" help:"The same for the admin port (${default})."`
-	Replace bool     `help:"Change the addresses of a pair that exists."`
+	Name  string   `arg:"" help:"The name that both sides have as \"pair\" in their configuration."`
+	HostA string   `arg:"" help:"The name or address by which MTAs, proxies and routers reach side a."`
+	HostB string   `arg:"" help:"The same for side b."`
+	IMAP  []string `name:"imap" default:"143" placeholder:"PORT" help:"The IMAP port of both sides (${default}), or of each, as A,B."`
+	LMTP  []string `name:"lmtp" default:"24" placeholder:"PORT" help:"The same for LMTP (${default})."`
+	POP3  []string `name:"pop3" default:"110" placeholder:"PORT" help:"The same for POP3 (${default}), if the pair serves it."`
+	Sieve []string `default:"4190" placeholder:"PORT" help:"The same for ManageSieve (${default}), likewise."`
+	Admin []string `default:"7080" placeholder:"PORT" help:"The same for the admin port (${default})."`
+	// Replace points the fleet at a pair's new machines. The gain was not measured. It is off so that a mistyped name can't redirect a
+	// pair that is in use. Use it when an address changes. journal/fleet.md has the directory; no entry weighs this flag.
+	Replace bool `help:"Change the addresses of a pair that exists."`
 }
 
 func (c pairAddCommand) Run() error {

@@ -53,7 +53,9 @@ type restoreAccountCommand struct {
 	Folder  string `placeholder:"NAME" help:"Only the mail that was in this folder."`
 	Into    string `placeholder:"NAME" help:"Put it all in this folder, and not where it was."`
 	DryRun  bool   `help:"Count the messages, and change nothing."`
-	Alone   bool   `help:"Go on though the sides are apart or catching up. Mail of the backup that has yet to reach the side that answers is then doubled."`
+	// Alone brings mail back during an outage. The gain was not measured. It is off because mail that has not crossed looks deleted, and
+	// is doubled. Use it if the peer is down and the user can't wait. See journal/import-and-backup.md.
+	Alone bool `help:"Go on though the sides are apart or catching up. Mail of the backup that has yet to reach the side that answers is then doubled."`
 }
 
 func (c restoreAccountCommand) Run() error {

@@ -23,6 +23,8 @@ If the peer or its disk can be brought back, do that instead.
 
 // riskFlag is part of the commands that take the operator's word for something.
 type riskFlag struct {
+	// Yes lets a script run the command. The gain was not measured. It is off because a wrong word can lose mail or reuse UIDs. Use it
+	// only where the script has checked what the question asks. See journal/old-disks.md and journal/lost-bodies.md.
 	Yes bool `short:"y" help:"Accept the risks without being asked."`
 }
 

@@ -9,6 +9,8 @@ import (
 
 // judgeFlags are shared by chaos and check.
 type judgeFlags struct {
+	// Timing also holds a run to the promised waits. The gain was not measured. It is off because a starved machine really does make
+	// clients wait, and make test must pass on one. Use it for long runs on a quiet machine. See journal/history-checker.md.
 	Timing bool `help:"Fail on a long wait, and let no slow reply excuse anything. For machines that aren't overloaded."`
 }
 

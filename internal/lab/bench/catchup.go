@@ -27,7 +27,9 @@ const (
 )
 
 type catchup struct {
-	Shape     string  `enum:"wide,deep,split,rebuild,two" default:"split" help:"wide: side b was down. deep: the same, in few mailboxes. split: a partition, with work and readers on both sides. rebuild: side b returns with an empty disk. two: two changes to one large folder."`
+	Shape string `enum:"wide,deep,split,rebuild,two" default:"split" help:"wide: side b was down. deep: the same, in few mailboxes. split: a partition, with work and readers on both sides. rebuild: side b returns with an empty disk. two: two changes to one large folder."`
+	// Full measures the size that is promised in 60 s: the split shape took 47 s. It is off because of the disk that it needs. Use it
+	// before a release. See journal/cost-of-the-fixes.md.
 	Full      bool    `help:"A six-hour outage: 900,000 messages in 400,000 mailboxes (deep: 5,000), which takes 65 GB. By default a twentieth."`
 	Mailboxes int     `help:"Mailboxes that change."`
 	Messages  int     `help:"Messages delivered during the outage: one to each mailbox, and the rest by Zipf's law."`

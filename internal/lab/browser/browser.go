@@ -88,6 +88,8 @@ func (p *Page) Await(condition string) {
 }
 
 // Shoot saves a screenshot, if TWINBOX_SCREENSHOTS names a folder.
+// That lets a person see the console, and has no gain to measure. It is off because no test reads the pictures. Set it after
+// changing the page. journal/status.md has the console.
 func (p *Page) Shoot(name string) {
 	p.t.Helper()
 	if dir := os.Getenv("TWINBOX_SCREENSHOTS"); dir != "" {

@@ -15,6 +15,8 @@ import (
 	"twinbox.dev/twinbox/internal/lab/sim/judge"
 )
 
+// With -mutate the simulator shows that it notices when a rule is missing. It is off because each rule needs a build and thousands
+// of seeds. Use it after changing a rule or a check. journal/simulator.md has the seeds that fail for each.
 var mutate = flag.Bool("mutate", false, "build the rules with each safety rule taken out; see `make mutations`")
 
 // edit replaces one piece of a source file, for one build. The server has no switches for this.

@@ -15,6 +15,8 @@ type Admin struct {
 	Peer      string   `toml:"peer"`
 	Hosts     []string `toml:"hosts"`
 	// These have tokens of their own, which the server never stores.
+	// They last through a change of the pair's key, and put a name in the audit log. The gain was not measured. There are none by
+	// default, as the pair's own tokens serve one pair. List them if several people or pairs are involved. See journal/admin-trust.md.
 	Operators map[string]trust.PublicKey `toml:"operators"`
 	Monitors  map[string]trust.PublicKey `toml:"monitors"`
 }

@@ -8,6 +8,8 @@ import (
 )
 
 // Junk is the [junk] table: whom to tell of mail that is moved into Junk, and out of it.
+// With it users train the spam filter. The gain was not measured. It is off because it sends their mail to another program. Set it
+// if the filter learns over HTTP, as rspamd does. See journal/daily-work.md.
 type Junk struct {
 	SpamURL string `toml:"spam_url"`
 	HamURL  string `toml:"ham_url"`

@@ -19,21 +19,27 @@ import (
 
 // Config is a configuration file, with its defaults filled in and its paths made absolute.
 type Config struct {
-	SideName           string     `toml:"side"`
-	Pair               string     `toml:"pair"`
-	Data               string     `toml:"data"`
-	Witness            string     `toml:"witness"`
-	Accounts           string     `toml:"accounts"`
-	Database           string     `toml:"database"` // a file for LoadDatabase
-	MaxMessageSize     Size       `toml:"max_message_size"`
-	MaxAccountMessages int64      `toml:"max_account_messages"`
-	RetryWindow        Duration   `toml:"retry_window"`
-	KeepRemoved        Duration   `toml:"keep_removed"`
-	ScrubInterval      Duration   `toml:"scrub_interval"`
-	DiskBudget         Size       `toml:"disk_budget"`
-	LogLevel           slog.Level `toml:"log_level"`
-	MailLog            bool       `toml:"mail_log"`
-	LogFormat          string     `toml:"log_format"`
+	SideName string `toml:"side"`
+	Pair     string `toml:"pair"`
+	Data     string `toml:"data"`
+	Witness  string `toml:"witness"`
+	Accounts string `toml:"accounts"`
+	// Database keeps the accounts in step with SQL or LDAP. The gain was not measured. With 5,000 accounts a side used 1.6 s of CPU in
+	// 30 s, and with 400,000, 7.0 s. It is off because a pair needs no other machine. Set it if the users are already kept in one. See
+	// journal/databases.md.
+	Database           string   `toml:"database"` // a file for LoadDatabase
+	MaxMessageSize     Size     `toml:"max_message_size"`
+	MaxAccountMessages int64    `toml:"max_account_messages"`
+	RetryWindow        Duration `toml:"retry_window"`
+	KeepRemoved        Duration `toml:"keep_removed"`
+	ScrubInterval      Duration `toml:"scrub_interval"`
+	// DiskBudget defers new mail before the bodies take more than this. The gain was not measured. It is off because mail is deferred
+	// anyway when the disk is nearly full. Set it if other programs or servers share the disk. journal/full-disk.md has that reserve; no
+	// entry weighs this key.
+	DiskBudget Size       `toml:"disk_budget"`
+	LogLevel   slog.Level `toml:"log_level"`
+	MailLog    bool       `toml:"mail_log"`
+	LogFormat  string     `toml:"log_format"`
 
 	IMAP   IMAP   `toml:"imap"`
 	OAuth  OAuth  `toml:"oauth"`
@@ -51,6 +57,8 @@ type Config struct {
 	Sharing   Sharing   `toml:"sharing"`
 	Directory Directory `toml:"directory"`
 
+	// Autoexpunge frees the space of old mail, as in Trash. The gain was not measured. It is off because it deletes mail that nobody
+	// asked to delete. Set it for the folders that users expect to empty themselves. See journal/daily-work.md.
 	Autoexpunge map[string]Duration `toml:"autoexpunge"` // by folder
 	Junk        Junk                `toml:"junk"`
 }
@@ -58,7 +66,11 @@ type Config struct {
 // IMAP is the [imap] table.
 type IMAP struct {
 	Listener
-	PlainFrom             Networks  `toml:"plain_from"`
+	// PlainFrom lets a proxy that ends TLS pass passwords on. The gain was not measured. It is off because they then cross the network
+	// in clear text. Set it to such proxies, on a network that you trust. No entry weighs this key; see SECURITY.md.
+	PlainFrom Networks `toml:"plain_from"`
+	// ListenTLS serves clients that begin with TLS. The gain was not measured. It is off because it needs a certificate. Set it, to port
+	// 993 or 995, if clients connect directly. No entry weighs this key.
 	ListenTLS             Addresses `toml:"listen_tls"`
 	MaxConnections        int       `toml:"max_connections"`
 	MaxAccountConnections int       `toml:"max_account_connections"`
@@ -66,10 +78,15 @@ type IMAP struct {
 }
 
 // POP3 is the [pop3] table, which has the keys of [imap]. Without an address there is no POP3.
+// With one, clients that speak nothing else can fetch mail. The gain was not measured. It is off because it is one more port that
+// takes passwords. Turn it on if the old server had POP3 users. journal/summaries.md says how their UIDLs are kept.
 type POP3 IMAP
 
 // Login is the [login] table: the master users, and what those who have not logged in may cost.
 type Login struct {
+	// Masters lets staff open any account without its password. The gain was not measured. It is off because one such password then
+	// opens all mail. Set it for a help desk, or a program that works for every user. No entry weighs this key; see
+	// docs/configuration.md.
 	Masters string `toml:"masters"` // a passwd-file
 
 	MaxAddressConnections int      `toml:"max_address_connections"`
@@ -106,6 +123,9 @@ type Peer struct {
 }
 
 // TLS is the [tls] table: the certificate that IMAP and LMTP clients see.
+// With one they can encrypt, and so log in from other machines. The gain was not measured. An idle session with TLS took 45 to 50 KB
+// (journal/first-design-catch-up.md). It is off because only the operator has a certificate that clients trust. Set it unless all of
+// them come from loopback or through a proxy that ends TLS.
 type TLS struct {
 	CertFile string `toml:"cert_file"`
 	KeyFile  string `toml:"key_file"`

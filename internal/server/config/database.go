@@ -33,11 +33,16 @@ type Database struct {
 type LDAP struct {
 	BindDN       string `toml:"bind_dn"`
 	BindPassword string `toml:"bind_password"`
-	StartTLS     bool   `toml:"start_tls"`
-	CAFile       string `toml:"ca_file"`
-	Base         string `toml:"base"`
-	Disabled     string `toml:"disabled"` // a filter
+	// StartTLS encrypts an ldap:// connection, which carries passwords. The gain was not measured. It is off because ldaps://, ldapi://
+	// and loopback don't need it. Turn it on for ldap:// to another machine, which is refused without it. journal/databases.md has the
+	// design; no entry weighs this key.
+	StartTLS bool   `toml:"start_tls"`
+	CAFile   string `toml:"ca_file"`
+	Base     string `toml:"base"`
+	Disabled string `toml:"disabled"` // a filter
 	// LoginByBind has the server check passwords, in place of Attributes.Password.
+	// Users can then log in though it shows no hashes. The gain was not measured. It is off because logins then depend on LDAP: in an
+	// outage only a password that this server remembers will do. Turn it on for Active Directory and its like. See journal/databases.md.
 	LoginByBind bool `toml:"login_by_bind"`
 
 	Attributes struct {

@@ -3,6 +3,8 @@ package config
 import "strings"
 
 // Directory is the [directory] table: how to reach a fleet's etcd cluster.
+// With it many pairs share one list of accounts, and can move them. journal/fleet.md has the figures for 600 pairs. It is off
+// because a lone pair needs no etcd. Set it when one pair is not enough.
 type Directory struct {
 	Endpoints []string `toml:"endpoints"`
 	CAFile    string   `toml:"ca_file"`

@@ -11,10 +11,13 @@ import (
 
 // Listener is where a service listens, and who may use it.
 type Listener struct {
-	Listen     Addresses `toml:"listen"`
-	Allow      Networks  `toml:"allow"`
-	ProxyFrom  Networks  `toml:"proxy_from"`
-	SocketMode Mode      `toml:"socket_mode"` // of Unix sockets; 0 is for their owner and group
+	Listen Addresses `toml:"listen"`
+	Allow  Networks  `toml:"allow"`
+	// ProxyFrom lets allow, the login throttle and the mail log see a proxy's clients. The gain was not measured. It is off because
+	// those addresses are believed about who is calling, and must send a PROXY header. Set it behind HAProxy, nginx or a router.
+	// journal/fair-shares.md has the throttle; no entry weighs this key.
+	ProxyFrom  Networks `toml:"proxy_from"`
+	SocketMode Mode     `toml:"socket_mode"` // of Unix sockets; 0 is for their owner and group
 }
 
 // Addresses is written as one address, or as a list. Each is a host and a port, or "unix:" and a path.

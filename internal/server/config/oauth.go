@@ -3,6 +3,8 @@ package config
 import "net/url"
 
 // OAuth is the [oauth] table: the OpenID Connect provider whose tokens let users in.
+// With it they need no mail password. The gain was not measured. It is off because whoever controls the provider can open any
+// account. Set it if the site has single sign-on. See journal/databases.md.
 type OAuth struct {
 	Issuer    string   `toml:"issuer"`
 	Audiences []string `toml:"audiences"`

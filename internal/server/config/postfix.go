@@ -1,14 +1,25 @@
 package config
 
 // SASL is the [sasl] table: where an MTA has its senders' passwords checked.
+// With it Postfix needs no Dovecot for that. The gain was not measured. It is off until it has an address, as it is one more place
+// to try passwords. Give it one if users send mail through a Postfix that has no other source of accounts. See journal/postfix.md.
 type SASL struct{ Listener }
 
 // Quota is the [quota] table. Its listener is for Postfix's policy service.
 type Quota struct {
+	// With an address, Postfix refuses mail for a full account while the sender is connected, and has no bounce to send. That gain was
+	// not measured; the slowest of 47,878 answers a second took 7 ms. It is off because it is one more port, and Postfix must be told of
+	// it. Turn it on if accounts have quotas and Postfix takes mail from the internet. See journal/postfix.md.
 	Listener
+	// Default keeps an account that has no quota from filling the disk. The gain was not measured. It is off because no one size suits
+	// every site. Set it if the accounts don't carry their own. journal/postfix.md says where such mail is refused.
 	Default Size `toml:"default"`
 	Reply   int  `toml:"reply"`
-	AtRcpt  bool `toml:"at_rcpt"`
+	// AtRcpt refuses mail for a full account before its text is sent, so that Postfix's reject_unverified_recipient sees it. The gain
+	// was not measured. It is off because a retry is known only by its text: mail that filled the account may then bounce though it
+	// arrived. Turn it on if senders must be refused at once and the policy service can't be used, as in a fleet. See
+	// journal/postfix.md.
+	AtRcpt bool `toml:"at_rcpt"`
 }
 
 // The replies to mail for a full account.

@@ -14,6 +14,8 @@ import (
 	"twinbox.dev/twinbox/internal/core/mailbox"
 )
 
+// With -thorough about 1,500 outages are tried. What more that finds was not measured. It is off to keep make test short. Use it
+// after changing what is synced, or when. See journal/checks/review.md.
 var thorough = flag.Bool("thorough", false, "try every kind of outage at each sync, and run the tests that take a minute")
 
 // outage says which sides lose power, given the one that was about to sync.
