@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** whoever made [the attack on the names](../checks/attack-names.md).
 - **Showed:** Two lines of an import had one alias, or an account was restored after its alias had gone to another. Routers named one owner, and the server filed the mail with the other, which could change at any restart. Once the other had lost it, its mail was deferred until a restart.
 - **Cause:** Routers go by the alias's place, which the first writer keeps. A server went by whichever record it had read last, and remembered only that one.
 - **Fix:** An import and a restore leave out an alias that another account has, so the first line counts, as in a lone pair's file. A server looks at every account that has had the alias.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** whoever made [the attack on late disks](../checks/attack-late-disks.md).
 - **Showed:** an account was moving back to a pair whose replaced machine booted just then, and handed over a message. The move rightly waited, but said only that the new pair
   "may hold the only copy", and to see what to do about a restored directory. That advice is `--assume`, which here would have served a copy that was not complete. Nothing was lost.
 - **Cause:** late mail was told from a client's changes only on the old pair.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** whoever made [the attack on the front ends](../checks/attack-front-ends.md).
 - **Showed:** with a store that had activated a script and then could not confirm it, SETACTIVE got `NO (TRYLATER)`. The user believes that the old filters still run.
 - **Cause:** `ErrUnconfirmed` wraps `ErrUnavailable`, and only IMAP told them apart.
 - **Fix:** it gets `BYE (TRYLATER)`, as other changes of unknown fate do.

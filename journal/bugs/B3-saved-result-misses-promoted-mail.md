@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** whoever made [the attack on the front ends](../checks/attack-front-ends.md).
 - **Showed:** `UID SEARCH RETURN (SAVE)` found a message under its old UID, and told of the promotion in the same answer. `UID MOVE $` then said OK and moved nothing. So did STORE, COPY and UID EXPUNGE.
 - **Cause:** the fixes of U4 and I5 look only at the UIDs that a command spells out.
 - **Fix:** `$` spells out all that the search found, so such a command gets `NO [EXPUNGEISSUED]`. Hidden mail that is marked `\Deleted` is still expunged or undeleted by it.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** whoever made [the attack on the front ends](../checks/attack-front-ends.md).
 - **Showed:** with `quota.reply = 552`, the owner emptied INBOX on one side while the link was slow. Mail to the other side then got 552, at RCPT too (D24).
 - **Cause:** "caught up" is about the backlog with which a link began. It stays true however far a side lags later.
 - **Fix:** before a 552 the side learns the peer's changes, and tries again. If that takes over 2 s it says 452.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** whoever made [the attack on the front ends](../checks/attack-front-ends.md).
 - **Showed:** `fileinto "Absent/${1}"`, after a match on the subject, put that subject in the log. With `:create` the `delivered` line had it (D41).
 - **Cause:** both lines named the folder after its variables had been put in.
 - **Fix:** they give such a name as the script spells it. A folder that the owner made, and that the script only chose, is named as before.

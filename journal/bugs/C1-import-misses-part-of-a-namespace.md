@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** whoever made [the attack on the commands](../checks/attack-commands.md).
 - **Showed:** with a real Dovecot, `--namespace Team/` said "up to date" without the mail in `Team` itself. With `list = no` it brought nothing at all, nor did the ordinary run from a second private namespace.
 - **Cause:** the import knew only what `LIST "" *` gave, and took only names that begin with the whole prefix.
 - **Fix:** a namespace of which that shows nothing is listed by its prefix, and its root is opened. If that has mail, it becomes a folder of its name.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** whoever made [the attack on the merge](../checks/attack-merge.md).
 - **Showed:** in 5 of 12,000 [scratch imports](../checks/attack-merge.md). A folder's first batch never crossed. Home showed it alone, with new mail above it, and lost its disk. The next run took the same UIDVALIDITY,
   so a UID got a second message, or UIDNEXT fell. A later batch did the same if the source's UIDs went further than a jump.
 - **Cause:** the jump goes by the survivor's views, which knew nothing of those numbers.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** whoever made [the attack on the merge](../checks/attack-merge.md).
 - **Showed:** in a scratch act of the simulator that imports through cuts, crashes and lost disks. Home's disk was lost when some of a batch's messages had crossed. The next run brought those again, and exited with 0.
 - **Cause:** the record of how far a folder has got crosses last. The import found the messages' identities taken, and made others.
 - **Fix:** a message that is alive under the identity that the import would give it is that message. It gets the source's UID if the folder can still keep those.

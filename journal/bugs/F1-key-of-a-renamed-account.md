@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** Remove, add, rename, restore, remove, add: two accounts had one mailbox, or the keeper erased the live one.
 - **Cause:** A key that was renamed away was only in the name's place, which a restore overwrote.
 - **Fix:** A rename records a departure for good ([F2](F2-keys-after-joining-a-fleet.md)); for earlier renames the keys under `renamed/` count. The keeper never gets a key that the share has ([L8](L8-refused-directory-erases.md)).

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** The account's name got 451, and its alias bounced.
 - **Cause:** A side remembered, and heard from its peer, only names.
 - **Fix:** It remembers the aliases of accounts whose lines are in doubt, and defers any alias that its peer's file has.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** the move went on, found that the new pair differed, allowed itself `--discard`, and deleted acknowledged mail. Meanwhile the old pair served its outdated copy.
 - **Cause:** the move took for granted that the new pair held only its own copy, and all that the old pair knew of the change of owner was in the directory.
 - **Fix:** the account's facts say whether it is a move's copy that nobody has changed. Only that is mirrored into or dropped. The operator's `--discard` lapses once it has been used.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** 550 for about 100 ms after a start.
 - **Cause:** As [K7](K7-bounce-while-apart.md), before the first try at a link.
 - **Fix:** That of K7. A lookup of an unknown name also gives the first link its second, so that it seldom has to defer.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** Routers refused all mail for imported aliases, and the wrong pair bounced any alias.
 - **Cause:** Only `account follow` placed aliases, and servers never looked for them in the directory.
 - **Fix:** An import places them, and a rename, a removal and a restore move them in the account's own transaction. A server defers another pair's alias, and forwards one's mail after a move as it does the account's.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** a former guest read the folder again, on both sides. An import after a move did the same.
 - **Cause:** leaving a pair wiped all records of revocations, and a parcel had only the live entries.
 - **Fix:** leaving revokes every entry, in one note for each folder that names nobody and outlasts the wipe. A parcel also carries the entries that clients have emptied.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** the runbook's own steps emptied the public account, with exit 0.
 - **Cause:** a run took every imported name that it didn't list for deleted, whichever namespace had brought it.
 - **Fix:** `Arrival.Source` keeps the namespace, and a run deletes, changes and shares only its own. Two namespaces with mail under one name fail that folder. Folders are deleted last, only if none has failed, and each is counted and named.

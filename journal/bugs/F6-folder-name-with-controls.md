@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** LIST showed it, and EXAMINE, RENAME and DELETE refused its name.
 - **Cause:** the import took any name, and IMAP takes none with such characters.
 - **Fix:** they become `_`, with a note. Two names that would then be the same fail the account.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** mail for Work ended up in "Work (conflict)", though nobody had renamed anything.
 - **Cause:** a move stamps each folder's name, so that an old disk's rename loses, and that stamp counted as a rename.
 - **Fix:** the parcel says which folders were never renamed. `Folder.Mirrored` marks their stamp, which still beats an old disk, but is no rename.

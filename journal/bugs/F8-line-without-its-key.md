@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** 250s for up to 250 ms, and no mail in the inbox.
 - **Cause:** A lookup took the new file's line with the old file's review.
 - **Fix:** A line counts only once a review has seen that name with that key; a lookup makes the review if need be. That also covers a line that comes back, and a start.

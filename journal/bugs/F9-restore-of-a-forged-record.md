@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** A forged removal got the pair another's password hash, or had another pair delete or open a victim's mail.
 - **Cause:** The restore stored whatever account the pair's own record held.
 - **Fix:** A removal leaves the account's hash under `seal/`, where no pair can write, and a restore refuses a record that differs. A hash, so that no password outlasts an erasure.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** whoever made [the attack on storage](../checks/attack-storage.md).
 - **Showed:** on a full tmpfs, with a large STORE under way, the server still ran a minute after SIGTERM.
 - **Cause:** a command whose change waits for its sync can't be cut off, and only the closing of the data folder had a limit.
 - **Fix:** the whole stop has one, of 25 s. The server then exits with an error, which says that mail may be on its disk only.

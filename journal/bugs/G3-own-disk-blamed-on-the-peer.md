@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** whoever made [the attack on storage](../checks/attack-storage.md).
 - **Showed:** a side whose reads failed was sent a body of over 2 MB. Both sides hid the message, the one with the only sound copy counted nothing as on one disk, and `twinbox loss acknowledge` deleted it.
 - **Cause:** such a body is written first, and then read back and compared with its id. Any failure of that passed for the peer's answer that it has no sound copy.
 - **Fix:** a read that fails, or a wrong checksum, is this side's fault, as the peer has just tested those. It is logged, and the body is fetched again. Only wrong bytes with right checksums count against the peer.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** whoever made [the attack on storage](../checks/attack-storage.md).
 - **Showed:** a's disk failed for a moment as b fetched a body, so b called the message lost. b's disk was replaced before it asked again. Both disks then had the body, no client saw the message, and `loss` and `verify` named nothing.
   Also: if a large body could be tested but then not read as it was sent, its delivery got a 250, though neither disk could read it.
   And a side that had stored such a fact, but lost its link or its power before it had listed the body, hid the message and named nothing.

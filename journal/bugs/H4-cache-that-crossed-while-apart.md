@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** whoever made [the attack on the front ends](../checks/attack-front-ends.md).
 - **Showed:** a client cached new mail on one side, resynchronised on the other while they were apart, and stayed connected while they converged. The first side's UIDs were promoted or deleted, and it was never told. No later resynchronisation helped, so it showed that mail twice, or after its deletion (D10).
 - **Cause:** a session sent `VANISHED` only for UIDs that it had listed itself, and then a HIGHESTMODSEQ past the others.
 - **Fix:** a QRESYNC session that has been shown its folder apart names the others in `VANISHED (EARLIER)`, which changes no sequence number. Its HIGHESTMODSEQ waits until it has.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** whoever made [the attack on the front ends](../checks/attack-front-ends.md).
 - **Showed:** in a comparison with Pigeonhole (D26). `if not address :is "from" "john@x" { discard; }` discarded mail from `Doe, John <john@x>`. `header :contains "subject" "a b"` missed a subject that was folded there with a tab.
   `date` found nothing in a folded date, and `body :is ""` matched a multipart whose boundary never came, whatever text it had. In `:regex`, `\<` and `\>` were plain characters.
 - **Cause:** one broken address hid all others in its field. Dates went through Go's strict parser. The empty part that IMAP's grammar needs counted as content, and so did the body that a bare header lacks.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** whoever made [the attack on the front ends](../checks/attack-front-ends.md).
 - **Showed:** a side starts beside a peer that has been alone, and their first link is reset within 0.2 s. With a round trip of 120 ms or more, or at 20 KB/s, the side showed a folder without the outage's mail for a moment (D14). That counts as a split brain, so recent mail could get new UIDs.
   On a short link it took a network that came up late in the side's first lease.
 - **Cause:** the peer pauses for half a lease after a link that died young ([U6](U6-alone-after-a-crash-loop.md)). Two greetings and that pause outlasted the lease for which a side waits after its start.

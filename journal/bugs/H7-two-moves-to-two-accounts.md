@@ -2,6 +2,7 @@
 
 **Partly fixed.**
 
+- **Found by:** whoever made [the attack on the front ends](../checks/attack-front-ends.md).
 - **Showed:** two sessions, one on each side, move one message to different folders, at least one in another account. Both get OK, and both folders have it. On a linked pair that took two commands within about a round trip: 46 of 50 pairs that were sent together.
   [The manual](../../docs/shared-folders.md) has always said so, but D27 says "doubles nothing" with no such limit. Nothing is lost, and no folder has it twice.
 - **Cause:** each side decides a MOVE by itself. Within an account the later move wins in the merge. A message in another account has a new identity in another log, and no merge sees both.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** a poller that searches for unseen mail never got the message.
 - **Cause:** the flag was stored for a batch before any body was opened.
 - **Fix:** the flag is stored once the batch has been written to the connection, and before the OK. As in Dovecot, the response with the body shows it already,

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** the STORE and EXPUNGE after it then deleted mail that was never copied.
 - **Cause:** only reads looked for new mail, and the COPY's answer announced it.
 - **Fix:** UID COPY, MOVE, STORE, EXPUNGE and FETCH first tell of new mail if they spell out one of its UIDs, even while a promotion waits. A `*` alone does not. A COPY announces nothing ([U1](U1-copy-by-number.md)).

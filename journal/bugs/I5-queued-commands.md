@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** pipelined deletions missed, and the mail stayed under its new UID.
 - **Cause:** the answers to MOVE, EXPUNGE, APPEND, STATUS and NOOP told of the promotion, and only the session's own buffer counted as a queue.
 - **Fix:** while a command has come, over TLS too, only expunges of mail that has left the folder are told. A command that was still on its way, and spells out an old UID, is refused.

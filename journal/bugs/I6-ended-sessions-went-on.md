@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** after `Ended 3 sessions.`, a FETCH was still sent 127 of its 128 messages.
 - **Cause:** an IMAP session looked at its end only between commands. A time of grace is no cure, as a fast client takes a whole mailbox in seconds.
 - **Fix:** the session's command is cancelled at once, and it is sent at most 1 KiB more, which is enough for the BYE. A write that is blocked is cut off after a second.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** whoever made [the attack on the commands](../checks/attack-commands.md).
 - **Showed:** a folder was imported, and renamed or thinned out here. The source showed another folder under that name, and then the first mail again. What had been moved came twice, and what had been deleted here came back unasked.
   So did one moved message, under `--replace`, if the source had deleted it and was then put back. And so did one after a single new UIDVALIDITY, with exit 0, if the folder had kept as many that the source had deleted.
 - **Cause:** mail in other folders counted only if some was missing that the last run had counted. That count knew nothing of earlier UIDVALIDITYs, or of mail that the source had deleted.

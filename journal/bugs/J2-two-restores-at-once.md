@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** whoever made [the attack on the commands](../checks/attack-commands.md).
 - **Showed:** 12,000 messages for 6,000, and both runs exited with 0.
 - **Cause:** a run asks once what the account lacks, and then adds that, however long it takes.
 - **Fix:** each batch names the bodies that the run found absent, and has not brought since. The server takes one batch of an account at a time, and refuses it if the account has any of them.

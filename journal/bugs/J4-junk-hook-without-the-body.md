@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** whoever made [the attack on the commands](../checks/attack-commands.md).
 - **Showed:** a message whose copy had rotted was moved to Junk. The call was dropped after five tries, though the peer's copy was sound. By reading, the same went for any move on a side that was still fetching bodies.
 - **Cause:** the hook read only its own disk.
 - **Fix:** it reads through to the peer, as a client does, and waits while that is away.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** whoever made [the attack on storage](../checks/attack-storage.md).
 - **Showed:** a sync failed with EIO while Pebble was opening. The log had a stack in place of the error. That start was failing anyway, and the next was sound. In one of about 100 random runs with such errors, the panic came from `Open` itself, and the start took sound metadata for damaged. The same could end a running server, if its disk failed as a backup added the peer's mail to its checkpoint.
 - **Cause:** the flush of the replayed log starts a compaction, and the collection of statistics. If Pebble's `Open` then fails, it closes its caches under those.
 - **Fix:** while Pebble opens for writing, or writes a recovery's draft, a call that fails never returns to it. It stops the store with its error, as a failed sync does in one that is open. A backup's checkpoint is opened with no such work.

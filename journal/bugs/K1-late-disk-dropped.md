@@ -2,6 +2,7 @@
 
 **Partly fixed.** No mail is lost, but a backup from before the upgrade may bring deleted mail back.
 
+- **Found by:** the review of 101206c.
 - **Showed:** after eight starts of a side, or one rebuild of its peer, an old data folder or a replaced machine lost the mail that only it had. Status said to switch it off.
 - **Cause:** an account remembered eight of the peer's epochs, and a rebuild none. All earlier changes counted as stored.
 - **Fix:** nothing is written off. An account records how far it reflects each epoch of either side, and passes that on with a resupply, a salvage and an inheritance.

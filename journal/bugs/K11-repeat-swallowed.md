@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** the same bytes came again just as the link ended, got a 250, and were deleted at the join.
 - **Cause:** one side pruned the tombstone at once, while the other had yet to hear that the deletion was stored, and so took the repeat for a retry.
 - **Fix:** a delivery's tombstone stays for ten minutes after its deletion is agreed, and expires only on a pair that has caught up. A repeat meanwhile takes another identity.

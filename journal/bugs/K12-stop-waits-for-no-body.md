@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** SIGTERM just after a 20 MiB delivery: the peer listed the message, hid it, and later gave it a new UID.
 - **Cause:** The stop waited half a second, for rounds only.
 - **Fix:** A linked side that had caught up waits until nothing is on its disk only. In a catch-up it has the peer fetch just the bodies that came since the link, so a backlog doesn't hold it up. It logs what it leaves.

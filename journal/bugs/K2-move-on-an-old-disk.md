@@ -2,6 +2,7 @@
 
 **Partly fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** apart, one side moved a message and the other deleted it. If the mover was then recovered, restored or replaced, the message was gone.
 - **Cause:** only the mover rescued, on storing the tombstone, and an old disk never stores it.
 - **Fix:** when a side learns that its peer's disk is lost, it marks its deletions that this disk never stored (`Message.Unheard`). A late disk's move rescues from those, and from no later one.

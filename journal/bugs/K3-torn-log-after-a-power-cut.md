@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** a delivery lost, deleted mail back, and a UID given to two messages.
 - **Cause:** Pebble and the outbox were synced side by side, so a start had to accept Pebble one sync behind, and could not tell that from damage.
 - **Fix:** a frame is now written only after Pebble's sync has ended. A frame that Pebble lacks is therefore damage, and the recovery replays it. A commit that shows UIDs under a mark gets a frame too, though it has nothing to copy. The trial's wait for the witness is gone: beside a slow witness it cured nothing. To replay a frame with no recovery would not do, as frames hold neither UIDs nor the index of bodies.

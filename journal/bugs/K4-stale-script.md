@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** with `discard;` taken out on a, a delivery to b got 250 and was nowhere, while b caught up, lagged, or was a restored backup.
 - **Cause:** a delivery ran whatever script its side had, and waited only for a rebuild, for a second.
 - **Fix:** the filter says what is at stake. If the account's scripts lead to a discard, a rejection or a redirect, the side learns the peer's changes, or answers 451. It runs the scripts again if they, or any answer that they got, have changed.

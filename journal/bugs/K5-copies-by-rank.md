@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** after a lost 250 and a retry that the sides filed differently while apart, a deletion took a copy that its side had never seen.
 - **Cause:** copies were numbered by their rank among that side's folders, so one identity meant Archive here and INBOX there.
 - **Fix:** a copy's identity follows from its folder. Only the one in INBOX has the delivery's own, so it still matches a side that had no script; for `user+Folder@` none has.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** Mail for an account that was added on the other side during a partition bounced.
 - **Cause:** Having no link counted as having heard the peer.
 - **Fix:** A name is unknown to LMTP only if the peer has just answered, or after `declare-gone` or `resume`. Logins are refused as before, and the database is still asked, so its new accounts work apart.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** a snapshot named the old pair as the owner. That served the account as empty, under its old UIDVALIDITY and from UID 1.
 - **Cause:** the account was marked as vacated, but clients were let in on the directory's word alone. A move even took the mark off.
 - **Fix:** a vacated account defers deliveries, refuses clients, can't be moved on, and is named by status. `account move --assume` ends that if another pair has the mail.

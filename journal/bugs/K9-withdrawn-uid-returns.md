@@ -2,6 +2,7 @@
 
 **Partly fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** apart, a side withdrew the UID of a damaged body. Its metadata was then damaged, or its disk replaced. The message came back under that UID, so a client that follows UIDNEXT never fetched it again.
 - **Cause:** the withdrawal was only in the view, which a rebuild discards.
 - **Fix:** the withdrawal of an agreed UID is also a fact, like a move within the folder. So it is in the outbox and in backups, and the peer gives the message a new UID.

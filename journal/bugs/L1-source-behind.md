@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** a lagging or restored Dovecot emptied a folder, and later runs said "up to date". New mail under a reused UID was never fetched.
 - **Cause:** runs compared only UIDs and flags, and never looked below the last run's UIDNEXT.
 - **Fix:** the folder fails if UIDNEXT has fallen, or an old UID has a message that the last run did not find there (suspected by date, size, absence or the folder's last message, and decided by its bytes). `--replace` goes back to that UID, takes the source's mail under new UIDs, and skips what is here already.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** Each side read its own replica. The one that was behind gave the new account the old owner's id and password, and later advised a second `accept`.
 - **Cause:** The new account had no id, and took whichever came next.
 - **Fix:** A name's new account notes its earlier owners' ids (`former_ids`), in a lone pair and in a fleet, even if they were erased. An answer with one of those puts it on hold, and plain `accept` refuses that hold. The review's fix asked the database from the command, which may itself reach the stale replica, and which a fleet's command can't do.

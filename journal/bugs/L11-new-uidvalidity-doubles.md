@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** `Work holds ["1" "1 \Seen" "2" "2" "3" "3"]`.
 - **Cause:** the earlier import's mail was taken for our own, and all the source's for new.
 - **Fix:** messages are matched by their bytes, also those that were moved here. If the rest might have been deleted here, or replacing an unused folder would lose mail, the folder fails and asks for `--replace`.

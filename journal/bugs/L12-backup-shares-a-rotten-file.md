@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** a new backup of a sound server could not be restored.
 - **Cause:** only the size of a shared file was checked.
 - **Fix:** each file is hashed before it is shared, encrypted ones as they are stored, and copied afresh if it differs.

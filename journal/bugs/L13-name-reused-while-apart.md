@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** After a rename it stayed in the old owner's inbox. After a removal, an `erase` that was run before the sides met took it.
 - **Cause:** Nothing made sure that both sides had heard of a rename, and any later `erase` counted as consent.
 - **Fix:** A renamed account's old name goes to nobody until the keeper has found that both sides obey the rename, or the peer is declared gone; in a fleet too. The keeper notes when it finds stray mail, and only an `erase` after that counts. On a linked lone pair `erase` has the sides look first, and says what it takes.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** `INBOX holds []`.
 - **Cause:** the server trimmed a header's text.
 - **Fix:** only the command trims, and only the one space after the colon of `--header`.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** home was lost with a batch that had not crossed, the import was run again, and the first disk came back.
 - **Cause:** each run gave the same messages new identities.
 - **Fix:** the identity follows from the source's folder, UIDVALIDITY, UID and bytes. If that is taken, by a message or a tombstone, the next in a chain is used.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** with a rule for `Trash/*`, one RENAME cost all of the folder's older mail.
 - **Cause:** autoexpunge looked only at each message's save date.
 - **Fix:** nothing is due until the folder has had its name for the whole age. That covers a parent's rename, and one that makes the folder anew because the peer has yet to hear of it. The name is checked again before each batch.

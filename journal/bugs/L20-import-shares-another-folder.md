@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** a guest read a private folder that had taken the name of an imported one.
 - **Cause:** rights were imported by name.
 - **Fix:** `Arrival.Folder` keeps the imported folder's identity, and no other gets rights. A note says so. Nor do rights follow a source that the import has refused.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** In a fleet, with LDAP away, a name's first owner opened the next owner's shared mailboxes.
 - **Cause:** A shared mailbox carries its members by name, so the remembered password was looked for under the name's first key.
 - **Fix:** It is looked for under the member's key. If a rename hides which key that is, it is kept under the mailbox's list of members.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** The database renamed ann and gave the name to another. `account accept` then removed her mailbox.
 - **Cause:** The hold was `other-id`, though the owner's id was still listed.
 - **Fix:** `accept` refuses, with the right advice, while the owner's id is listed under another name (`renamed`), or the name has another account's id, as from a stale replica (`others-id`). Status names `remove` only for mail that is to go, and says to put the names back where `rename` refuses.

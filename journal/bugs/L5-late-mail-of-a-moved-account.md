@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** the mail went into the copy that the old pair had vacated, and status said OK.
 - **Cause:** only a counter noted it.
 - **Fix:** status names each vacated account that holds mail, after a restart too, and says how to save it. If such mail comes between the freeze and the end of the move, the old pair keeps its copy, and the move says why it waits.

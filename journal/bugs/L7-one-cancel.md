@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** a move that waited in `freeing` was given up by the first `--cancel`. `account erase` later said that the mail was erased.
 - **Cause:** the phase stood for "has been cancelled before", but a move that succeeds has it too.
 - **Fix:** the record says whether it has been cancelled. Only a second `--cancel` gives up the removal.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** An LDAP entry was deleted and made again under the same DN. Until the next listing, the new person's password opened the old mailbox.
 - **Cause:** The login bound to the DN, and never looked at the id.
 - **Fix:** What stands for the password now has the hashed id beside the DN. After a good bind the server reads the entry's id, as the user who lists the accounts, and compares.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** mail that was moved to Trash an hour ago, by a side 40 days behind, went at the next pass.
 - **Cause:** the save date is read off one clock and trusted for good.
 - **Fix:** each side keeps the spans of readings that its peer's clock never vouched for (`core/clock`), and they tell each other on every link. Mail or a rename with such a date counts from when the clocks next agreed.

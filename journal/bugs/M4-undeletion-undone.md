@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** the message was marked again after the partition, and the next CLOSE destroyed it.
 - **Cause:** the earlier mover's record of `\Deleted` was dropped, whether it was on or off.
 - **Fix:** only a mark stays behind. A side that takes a removal from an earlier mover tells its peer, so that the facts stay equal. Both checkers now demand that outcome.

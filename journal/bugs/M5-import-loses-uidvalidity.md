@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** the folder got a third UIDVALIDITY, and later runs skipped the source's changes in silence.
 - **Cause:** the side that led the next join found its own unused UIDVALIDITY higher.
 - **Fix:** it gives way to a later era that an import has begun, unless it has shown the folder alone. Then the third one is right, as the folder is in use, and each later run says what it leaves out.

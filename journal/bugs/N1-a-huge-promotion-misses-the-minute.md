@@ -2,6 +2,7 @@
 
 **Partly fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** 75,000 messages with 60 long keywords each, half taken on each side of a partition, took 57 to 188 s to be on both sides. On the fake clock, with a link that carries the facts in 30 s, a promotion took 86 s.
 - **Cause:** a message's keywords crossed in its fact, again in the follower's report, and again in the verdict, one after the other.
 - **Fix:** a report or a verdict of several parts spells each flag once, and then gives its number ([glossary.go](../../internal/core/protocol/glossary.go)). A folder has only some hundreds.

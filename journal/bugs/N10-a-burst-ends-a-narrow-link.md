@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** in 3 runs of 21 of a catch-up on a link with one queue. The guard `TestBugZ9...` failed for the same reason, in 2 runs of 32.
 - **Cause:** heartbeats wait behind whatever is in a shared queue. The window's first 64 KiB, pushed bodies and new work together can take over 6 s, after which the link ended though bytes were crossing both ways. After 8 s an idle connection counted as dead too.
 - **Fix:** the reprieve counts from the last sign that the answers are only queueing: a signal of the peer's, or traffic with neither signals nor keepalives in it (`BackedUp`). Idle connections are excused for that time. Both end after 30 s.

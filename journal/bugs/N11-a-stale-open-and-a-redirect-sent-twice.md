@@ -2,6 +2,7 @@
 
 **Fixed**, as far as can be shown. Neither event's record was kept, so both causes are inferred from new runs.
 
+- **Found by:** the review of 101206c.
 - **Showed:** one open of 7,094 lacked some of its backlog in a catch-up of 400,000 mailboxes. One redirect of 4,642 filtered deliveries reached the relay twice, in a fleet with kills.
 - **Cause:** of the open, probably [R1](R1-own-view-on-a-link.md). In `twinlab bench catchup` with 10,000 and 20,000 mailboxes, 101206c had 1 stale open of 14,039, and the fixed tree none of 30,643.
   One against none proves little. `test/check` says more: it found 59 breaches of D14 in three runs of 101206c, and none in any run since. The full size was not run again.

@@ -2,6 +2,7 @@
 
 **Partly fixed.** Busy hosts no longer end links or show stale folders. The wait remains.
 
+- **Found by:** the review of 101206c.
 - **Showed:** with 20 servers on four cores, clients waited up to 12 s after a repair ([600 pairs](../checks/600-pairs.md)); that run was not repeated. In a model, twenty pairs share two hosts, each of which serves four reads or syncs at a time. At 100 ms each a listing takes 6 to 9 s. At 150 ms links ended, and listings lacked the other side's mail, at 101206c too.
 - **Cause:** a client's work queues with twenty catch-ups. Once a call waited a lease behind the neighbours', its server had finished nothing for that long, and took its disk for hung. Both sides did, and each then served apart.
 - **Fix:** heartbeats say whether the sender's disk has lately taken half a lease for something. A side leaves so that its peer's clients need not wait, so beside such a peer it stays, until one call has taken fifteen leases. Slow reads that end also show that a sync is only queueing.

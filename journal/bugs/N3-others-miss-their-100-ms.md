@@ -2,6 +2,7 @@
 
 **Partly fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** in timed runs of the bully, logins' p99 was 209 to 692 ms in four of fourteen runs of `spray` and `botnet`, and deliveries' 127 and 105 ms once each. `copies` once left 1.2 cores at work.
 - **Cause:** a large COPY was staged until it met the quota, and then dropped. So each of the attack's two thousand refusals wrote to the store, which had that to compact.
   That this was the busy core is an inference: four more runs before the fix left 0.1 cores at most. The cause of the slow logins was not looked for.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** Go 1.26.8 has ten, and `make release` took it.
 - **Cause:** Nothing checked, and a `toolchain` line in go.mod is ignored where `GOTOOLCHAIN=local` is set.
 - **Fix:** packaging/release.sh refuses a Go before 1.26.10 or 1.27.3. CI and the README build the release with `GOTOOLCHAIN=go1.27.3`.

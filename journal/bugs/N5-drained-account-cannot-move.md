@@ -2,6 +2,7 @@
 
 **Fixed.** The aliases that are listed under this id are another matter.
 
+- **Found by:** the review of 101206c.
 - **Showed:** the freeze never fitted in its 1.5 s.
 - **Cause:** every pass, the frozen one too, carried all deleted deliveries of the retry window.
 - **Fix:** a pass carries only those that no earlier pass of that attempt has.

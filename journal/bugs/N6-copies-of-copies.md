@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** as [U10](U10-deletion-overtakes-copy.md), in three more ways. The third lost a renamed Sieve script.
 - **Cause:** a middle copy that has been deleted never crosses, but its original's deletion did. Two accounts' logs cross separately. Notes travelled as they are now.
 - **Fix:** copying a copy that the peer lacks logs its originals' deletions again, and they cross there. A COPY to another account that the peer has yet to store leaves a handoff,

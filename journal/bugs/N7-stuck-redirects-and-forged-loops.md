@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** the review had only read these. Both tests failed before the fix: the post stayed for good, and spam with that field stayed in INBOX.
 - **Cause:** only a 5xx ended a post. A loop was a failure of the script, which undoes it and stops the later ones.
 - **Fix:** a post that the relay still defers after five days, and after some eight minutes of tries by this process, counts as refused, so its mail goes to INBOX. A relay that can't be reached ends nothing.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** with the limit on open files lowered, the process ended in a panic. The backup of an empty or half-rebuilt side only warned, and a restore from the folder then took it. Both were reproduced first.
 - **Cause:** Pebble panics if it can't start a log. A backup did not record the state of its server's disk.
 - **Fix:** files of the metadata wait up to 20 s for a descriptor, and the server then stops with an error. Such a backup exits with 1, says so in its manifest, and is named `*.incomplete`, so that it is used only if it is named. A side with no room for metadata is hindered, as in [O8](O8-hung-disk-is-ready.md): it is not ready beside a peer that is better off, and stays ready as the only side.

@@ -2,6 +2,7 @@
 
 **Partly fixed.** A link that ends while the bulk of a promotion is crossing now promotes nothing. One that ends in the moment after still does.
 
+- **Found by:** the review of 101206c.
 - **Showed:** 2,940 of 7,832 messages in the review. Its program was not kept, so this is a new one of that description, on the fake clock: 50 deliveries a second and a listing a second on each side,
   30 s apart, then ten times 2 s of a 1 Mbit/s link and 3 s of none. The share of 8,002 messages that had three UIDs or more, on both sides together:
 

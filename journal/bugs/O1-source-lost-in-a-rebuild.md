@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** side b started once without its disk, or was replaced, while it was rebuilding a. When the disk came back, 0 of 1,500 messages were left, and `status`, `loss` and `verify` said OK.
 - **Cause:** the pair forgot that its last rebuild had had no sound source. So it passed for sound, and the returning disk for an old one, which hands over only its log.
 - **Fix:** an empty folder with a witness is refused beside a peer that is half rebuilt, until its disk is mounted or that peer is resumed. And each meeting with no sound disk is stored on both sides as a *gap* (`protocol/gap.go`). A disk from before a gap is *late*, unless a whole copy that the pair took over had got as far. It then logs all its messages again before its rebuild, or before it says "switch it off". All mail that crosses a gap is pinned, so what users delete afterwards stays deleted. A replaced machine is also told in which accounts the pair lacks bodies, and offers those.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** Status said OK, the stop exited with 0, and the runbook's next step gave up the only copy of a large message.
 - **Cause:** That of [K12](K12-stop-waits-for-no-body.md); and nothing said what a stop had left behind.
 - **Fix:** K12's. The stop also warns of mail that may be on its disk only, and replace-a-disk.md has the operator look at that, and at the peer's status, before the disk goes.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** `account remove` by a clock 40 days behind was final five seconds later.
 - **Cause:** Both sides counted `keep_removed` from the command's date.
 - **Fix:** The keeper notes when it first sees a removal, by the later of the two sides' clocks. Both sides count from that too.

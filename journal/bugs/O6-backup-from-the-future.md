@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** a restore from the folder lacked all later mail.
 - **Cause:** the newest is found by name, and names came from the clock alone.
 - **Fix:** a new backup is never named earlier than the last. If the clock says otherwise, it is named a millisecond after that one, with a warning. To refuse would have left the site with no new backups.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** a deleted draft was back, and UIDVALIDITY changed again.
 - **Cause:** a side would not call a machine replaced that had met a later disk than its own, so both salvaged. A salvage pinned only deliveries.
 - **Fix:** a machine from before a gap, on a side that now has another, is replaced. It is late, and so hands over the mail since the backup too. A salvage pins every message, and those tombstones go with an account that moves. See [O1](O1-source-lost-in-a-rebuild.md).

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** Over 20 s into a hang, `/readyz?own` said `ready, alone`, and HAProxy kept all clients there beside a healthy peer.
 - **Cause:** Readiness never looked at the disk.
 - **Fix:** A side is *hindered* by a stall of over 5 s (and for 10 s after, so that it doesn't flap), by no room for changes, or by a rebuild that was cut short. It then asks its peer, though it has left the link, and steps out only if that side is better off. With no answer the peer may be dead, so it steps out only once the stall has lasted 15 s. The router weighs the two sides' words itself. `twinbox_ready` is 0 in a stall. The review's fix stepped out unasked, which left out both sides, or the only one, when they were merely slow.

@@ -2,6 +2,7 @@
 
 **Partly fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** mail that was on both right disks was on neither, and no loss was known.
 - **Cause:** as [O1](O1-source-lost-in-a-rebuild.md): the salvaged pair passed for sound.
 - **Fix:** the right disks are late, and hand over all their mail. A disk from before a gap no longer makes the pair that went on without it count as old, so UIDVALIDITY does not change a second time. If one of the copies came with its witness it passes for sound, and no gap is seen. So the pair also remembers how far each lost disk was known to have got, and a disk that knows of more is not emptied.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** a message that was marked, and then hidden for want of its body, returned under a new UID.
 - **Cause:** deletions went by the view, which had lost it.
 - **Fix:** EXPUNGE takes hidden mail that is marked, in its own step, whether or not the session still lists it. To make that safe, an undeletion reaches such mail, a COPY that covers it or copies other marked mail is refused,

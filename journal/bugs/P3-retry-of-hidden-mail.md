@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** the MTA's retry brought the body, and the message stayed hidden until the link was back.
 - **Cause:** a withdrawn message got its next UID only from the join.
 - **Fix:** a retry makes it due for a UID at once.

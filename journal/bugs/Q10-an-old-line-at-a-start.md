@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** whoever made [the attack on the operator's procedures](../checks/attack-operator.md).
 - **Showed:** side b was declared gone, ann renamed to anne, and the name given to somebody else. Then b was started beside its peer, on its own machine or on a new one with the old account file.
   The mail for ann that came in its first moments went into Anne's inbox, with no word of it. After a removal it went to the removed account, and status warned.
 - **Cause:** logins waited for the peer's news of the accounts after a start, but a recipient that the file had did not. The delivery itself then waited for the link, with the old key.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** whoever made [the attack on the operator's procedures](../checks/attack-operator.md).
 - **Showed:** an account was added on b while the sides were apart, and took mail. Then b's machine was replaced. The old one handed that mail over, and said to switch it off. No account had it, new mail for the name bounced, and status said OK.
 - **Cause:** a replaced machine hands over mail, but not the account file or its history.
 - **Fix:** a key for which a late disk or a replaced machine brings mail, and which neither side knows, counts as an account whose line is missing. Status names it, its mail is deferred, and `account add` gives it that mail.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** whoever ran [the check of the promises](../checks/after-the-first-fixes.md).
 - **Showed:** `test/check`, seed 115 (`-lease 500ms -accounts 1 -bulk`, with `slow-join`), broke D15. A STATUS waited 3.8 s for its account's records, and got `NO [UNAVAILABLE]` 10 ms after the next cut, on a healthy side.
 - **Cause:** a client is refused after 7.5 leases if only the peer's return can help it. Time on a link counted too, and since [R1](R1-own-view-on-a-link.md) that can be long. A side needs up to a lease after a break to go on alone.
 - **Fix:** only time with no link, or in an account that is set aside, counts.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** whoever ran [the check of the promises](../checks/after-the-second-fixes.md).
 - **Showed:** in a fleet under faults (seed 611), `account move ann` took bob along, and `account move --cancel ann` ended only hers. His move then waited for her until the run gave up, two minutes later. No mail was lost or held up.
   It would have gone ahead, unasked, whenever she stopped sharing with him.
 - **Cause:** each partner has a move of its own, which the command starts. It returned at the first that was cancelled.

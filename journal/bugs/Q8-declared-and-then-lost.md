@@ -2,6 +2,7 @@
 
 **Partly fixed.**
 
+- **Found by:** whoever made [the attack on the operator's procedures](../checks/attack-operator.md).
 - **Showed:** b was down, and a was told that it was gone. Then a's disk was lost, and b came back with its own. New mail got the UIDs that a had shown for other messages, under the same UIDVALIDITY. The command's prompt named that risk.
 - **Cause:** a had jumped once, and b never heard of that. At the rebuild b jumped once too, to the same place.
 - **Fix:** the witness counts the declarations since it was last clear, and the rebuild jumps once more for each.

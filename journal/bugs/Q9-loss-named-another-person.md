@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** whoever made [the attack on the operator's procedures](../checks/attack-operator.md).
 - **Showed:** after ann had been renamed to anne, her lost messages were listed as ann's. If that name had a new owner, the runbook's next steps restored, and told, that one.
 - **Cause:** both printed the name that the account's key was made for.
 - **Fix:** the server gives the name that the key has now. `loss --json` has it in a new field, `names`.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** after a partition or a planned restart, an account whose records took over a second to cross was shown without the peer's mail, which the join then promoted.
 - **Cause:** a side that had been alone gave a join one second, and then showed its own view (the stances Alone and Contested). The simulator's judge excused every such look.
 - **Fix:** a side shows its own view only with no link. Both stances are gone, with the time-out and all that served them. A peer that can't bid [says goodbye](Z12-peer-whose-reads-hang.md). A link that has matured also ends the silence, so a reset in a catch-up costs a wait and not a stale look. The judge excuses only a side with no link.

@@ -2,6 +2,7 @@
 
 **Partly fixed.** They link, but when starved that badly they don't stay linked.
 
+- **Found by:** the review of 101206c.
 - **Showed:** two servers at nice 19, beside eight busy loops on one core, had no link after two minutes.
 - **Cause:** a handshake began every 100 ms however many were under way, and each had a fixed 2 s. So had the greeting that follows.
 - **Fix:** beyond three handshakes, only eight more begin in the time that one is given. That time doubles, up to 32 s, when one that has heard something runs out of it, and goes back once a link comes up quickly. Attempts that hear nothing change nothing, so a partition's end is noticed as soon as before. A side that is alone gives each greeting more time than the last that lapsed, up to three leases more; its clients don't wait for that.

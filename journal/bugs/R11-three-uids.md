@@ -2,6 +2,7 @@
 
 **Open.** It breaks the "once" of [promise 3](../../docs/promises.md) only for a client that uses both sides while they are apart. Each side shows one new UID, which is what D9 of [the list](../checks/PROMISES.md) allows. Every cure breaks a promise or slows every delivery.
 
+- **Found by:** the review of 101206c.
 - **Showed:** the follower took a message, the leader stored and numbered it, and the verdict was lost. Each side showed it under its own UID, and the join gave it a third.
 - **Cause:** a message's fact crosses before its UID does. Once the sides have shown two UIDs, the join can keep neither: each is missing on one side, and is below a UIDNEXT that a client has seen (B6).
 - **Why only three cures are possible:** ask what each side would show if it were cut off now. The side that took the mail would show it (B9, D14), at first under a UID of its own.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** a side whose disk took writes but could not read them back acknowledged a 3 MB message beside a peer that kept up. Replacing that disk lost it.
 - **Cause:** the peer was told that there was no copy, took the message off its list of lacking bodies, and so confirmed it as held.
 - **Fix:** before it answers, a side that has met any damage checks that it still holds the body. If not, a delivery gets a 451, for each recipient, and the retry supplies the body. An APPEND gets BYE, since its message has been recorded.

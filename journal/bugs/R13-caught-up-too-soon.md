@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** both sides logged that they had caught up, and after a cut one could not read a message of the backlog.
 - **Cause:** `Whole` compared the count of lacking bodies with a list of new mail that still had some which had come, so the two could agree by chance.
 - **Fix:** it prunes that list first.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** after over 1,024 changes in an account that the slow side led, a listing on the healthy side took 9 s, or as long as the peer's witness hung.
 - **Cause:** a follower asked for the lead only once it had sent all its log, which a full window prevents. And a witness that hung was masked by the bodies that were still being written to the other disk.
 - **Fix:** what a full window holds back counts as the leader's delay, so the follower asks for the lead. The witness's write is timed by itself, and at a lease the side [says goodbye](Z12-peer-whose-reads-hang.md).

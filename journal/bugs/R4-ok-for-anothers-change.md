@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** two sessions made the same change within a round trip. The second got its OK at once, and the peer still showed the old state.
 - **Cause:** the second change did nothing, so the look that follows it waited for nothing.
 - **Fix:** a change that does nothing waits as if it had made all of this side's changes that the peer has yet to store.

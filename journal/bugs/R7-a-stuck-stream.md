@@ -2,6 +2,7 @@
 
 **Partly fixed.** Records and bodies go round a stuck connection after 2 s, but only 4 KiB in a round trip.
 
+- **Found by:** the review of 101206c.
 - **Showed:** while TCP backs off on the connection for rounds alone, a client whose side has had a notice waited for all of that: 6 s, and 8 s at most.
 - **Cause:** heartbeats have their own connection, so the link lives, and nothing acted on a stuck one before four leases.
 - **Fix:** a *detour* ([detour.go](../../internal/replication/peer/detour.go)). Each socket keeps the last bytes that it wrote. A reader whose keepalive is overdue asks, beside the signals, for the bytes from its place, and gets them once they are 2 s old.

@@ -2,6 +2,7 @@
 
 **Partly fixed.** A flood is slowed to what the link carries, unless it has too many connections. See also [R14](R14-waiting-for-a-slow-leader.md) and [R2](R2-one-burst-and-then-one-disk.md).
 
+- **Found by:** the review of 101206c.
 - **Showed:** with 400 deliveries a second to one account on a link of 64 KB/s, STATUS waited 3.7 to 5.1 s.
 - **Cause:** deliveries are acknowledged with a notice, faster than their records cross, and a look must have all that was acknowledged before it. And it takes up to six crossings, each of which queued for half a second behind the flood's bodies.
 - **Fix:** a link is *crowded* once the peer has taken over 400 ms to *read* new work, and for 3 s after; for longer while a flood is being slowed and bodies still wait on a path that has not been seen to carry some 500 KB/s. Then no body is pushed, and a delivery is stored as before,

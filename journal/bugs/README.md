@@ -1,6 +1,6 @@
 # Bugs
 
-One page for each bug that the review of 101206c found, or that an attack on a fix did: how it showed, its cause, the fix, what that cost, and its test.
+One page for each bug that the review of 101206c found, or that an attack on a fix did: who found it, how it showed, its cause, the fix, what that cost, and its test.
 A bug's tests are named `TestBug` and its id. Those of Y and Z mostly guard against fixes that were tried and did harm.
 One that is not wholly fixed has a test that is expected to fail ([isolate](../../internal/lab/isolate/isolate.go)), and a line in [the known issues](../../README.md#known-issues).
 With `TWINBOX_KNOWN_BUGS=fail` that test fails as any other does.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** after a single EIO, five deliveries were lost, and collection removed their sound segment.
 - **Cause:** the scan of the segments and the outbox's reader took any error for damage, and nothing read them again.
 - **Fix:** a failed read is repeated, for five seconds in a recovery and a tenth of one otherwise, so a passing error starts no recovery either. Any error but a bad sector's fails the start. A segment that stays unreadable is noted, is neither cut nor collected while any body is lacking, and is read again by collection and by each scrub. A stretch of the outbox that stays unreadable counts as damage ([S3](S3-damaged-outbox.md)).

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** one side named deleted mail as lost for good. If its bytes came again, both sides showed it under a new UIDVALIDITY.
 - **Cause:** `Empty` kept every message with any line that had not crossed, and noting a lost body logs one. The peer ignores that line.
 - **Fix:** it keeps only what such a line creates or deletes. The peer resupplies all else.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** `NO Mailbox doesn't exist: Work/~old`.
 - **Cause:** listescape escapes a `~` that begins a level, and the export did not.
 - **Fix:** it is written as `\7e`.

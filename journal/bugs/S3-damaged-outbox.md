@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** four deliveries lost and two deletions undone, with every table and log sound.
 - **Cause:** the outbox was read only up to its first damage, and its lines then cut off those of the metadata.
 - **Fix:** the outbox is read past damage, and the metadata's lines fill each gap in it by position, in the middle as at the end. If neither was whole, the recovery says that unconfirmed changes may be missing (`store.GapUnconfirmed`).

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** a side with a full disk lacked two messages of three, and `verify` exited with 0.
 - **Cause:** the scrub dropped the error of fetching a body that had never arrived, and counted only listed losses.
 - **Fix:** each body that is still wanted, absent and not listed after that attempt is counted in `awaited_bodies`. `verify` names the side, and exits with 1.

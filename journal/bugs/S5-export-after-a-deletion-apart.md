@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** the deleted mail was written to other messages' files, and a restore stopped at that folder.
 - **Cause:** a deleted folder keeps its entries until the next verdict, and `Pack` packed them.
 - **Fix:** `PackShown` leaves them out, without changing any view. An export also checks each body against its hash, and the count at the end.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** 9 messages of 20 came back, and every command had exited with 0.
 - **Cause:** nothing read the live log, and `restore account` compared no file with the backup's manifest.
 - **Fix:** the check before a backup reads the log, and replaces a damaged one by a flush. The checkpoint is then opened, and must have an unbroken history up to the server's position. `restore account` checks the files of the metadata that have no checksums of their own to fail on.

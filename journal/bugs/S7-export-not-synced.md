@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** after a power cut an account's messages were empty files, and the next run exited with 0.
 - **Cause:** no sync before the rename, and any name in the folder counted as an export.
 - **Fix:** every export syncs its files, its folders and their parents, before and after the rename. An empty folder is filled, and one that is no export fails its account.

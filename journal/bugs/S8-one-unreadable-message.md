@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** with the peer away, `the export holds []`.
 - **Cause:** the server gave up at the first body that it couldn't hold or read.
 - **Fix:** it goes on, and the command tells by the hash which are not whole. It leaves those out, names them, and exits with 1. With `--all` the account is put in place with a file that says so; later runs fail for it too, and replace it only with a whole one, and only if it is unused.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** whoever made [the attack on storage](../checks/attack-storage.md).
 - **Showed:** a backup copied a file with a damaged message, and said so. The fault passed, and `verify` found the message sound. Every later backup then passed for whole, and lacked it. Only `backup --check` told.
 - **Cause:** a file of mail is shared by its name and size, and only files that are copied are read. That relied on the server's index to remember the damage. The same went for files that a run had been unable to check.
 - **Fix:** the manifest lists those files as `doubted`, and the next run copies and reads them afresh.

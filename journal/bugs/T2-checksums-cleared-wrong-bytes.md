@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** whoever made [the attack on storage](../checks/attack-storage.md).
 - **Showed:** one block of a body was replaced by another's, as by a misdirected write or bad memory, so its checksums were right. The scrub found that. Collection or an export then cleared the mark, and the wrong bytes were served. A retry or a restore that brought the right bytes was dropped as a duplicate.
 - **Cause:** any test that passed cleared the mark, and most test only the checksums.
 - **Fix:** a marked copy is always compared with its id. It is not offered to the peer, which takes an offer on its checksums.

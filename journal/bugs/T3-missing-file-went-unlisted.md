@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** whoever made [the attack on storage](../checks/attack-storage.md).
 - **Showed:** in two ways, a body was gone from this disk and counted as here, until it was read or scrubbed.
 - **Cause:** `Hold` vouched from memory for a body that had come ahead of its message, as in a catch-up, and `CheckFiles` passed over it as unused. And if collection missed the file first, it forgot the segment, so `CheckFiles` saw nothing missing.
 - **Fix:** `CheckFiles` drops such a body from memory. Collection lists the bodies of a file that it can't find.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** whoever made [the attack on the fleet](../checks/attack-fleet.md).
 - **Showed:** in the merge rules, not with real processes. An account had been on two pairs, and each gave it new UIDVALIDITYs, by `--reopen` or after losing both disks.
   If its counter was ahead of the clock, as after a lost disk or for a name's later owner, both picked the same. A client that saw one and then, after `--assume`, the other, found other mail under its UIDs.
 - **Cause:** a move copies the counter, and each restart goes the same distance beyond it.

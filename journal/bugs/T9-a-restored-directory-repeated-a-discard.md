@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** whoever made [the attack on the fleet](../checks/attack-fleet.md).
 - **Showed:** in a random story. The snapshot had a move that was about to use its `--discard`, and the old pair was restored from a backup too, so it had no mark of that move. The new pair dropped all that it had taken since.
 - **Cause:** the operator's word was for what the new pair held then, and the record doesn't say when that was.
 - **Fix:** it counts only while the directory's history reaches back to the record's last change, as for a freeze. A restore compacts that.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** a script that copied and flagged by sequence number lost mail that it had never copied. A UID COPY to a drop box made the deletion after it miss.
 - **Cause:** the COPY's answer told of the promotion, so the same set then named other messages. Its EXISTS did the same to a set that ends in `*`.
 - **Fix:** a COPY tells of no promotion, of other expunges only if its set is plain UIDs, and of new mail only if it goes to the selected folder. One that is refused for a hidden message keeps the numbers too.

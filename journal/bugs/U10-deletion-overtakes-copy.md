@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** old mail that was read, and later copied and expunged in an outage, was in no folder after that disk was lost in the catch-up.
 - **Cause:** each line of the log travelled with its message as it is now, so the line for `\Seen` carried the tombstone.
 - **Fix:** a tombstone crosses only at its own line (`DeletionAt`). The trial fix skipped an earlier move too, so the peer kept the message in a folder that was deleted next,

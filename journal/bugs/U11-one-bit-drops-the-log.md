@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** with the peer's disk lost too, every account went back to the last flush, in silence.
 - **Cause:** if Pebble could not replay a log, the recovery hid them all.
 - **Fix:** the recovery reads the logs itself, and gives Pebble every sound batch, before the damage and after it. It records that something was left out. A start that is behind its witness looks for such a hole too, as Pebble takes one in a log's last block for its end.

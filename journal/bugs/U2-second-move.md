@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** after a lost disk had left a message in both folders, and the spare was deleted, moving it again lost it.
 - **Cause:** the new message's identity follows from the old one's, and any record of it passed for the same move.
 - **Fix:** that record counts only while its message is in the folder and unmarked. Otherwise the MOVE takes a new identity, even if the first handoff is still waiting.

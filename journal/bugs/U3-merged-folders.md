@@ -2,6 +2,7 @@
 
 **Partly fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** a guest read mail that was saved after his rights were revoked; a grant and a special use were lost.
 - **Cause:** a RENAME that makes a folder anew copied only the live entries, and a merge copied nothing.
 - **Fix:** the RENAME repeats revocations too. A merge keeps the special use, both folders' revocations, and at most the rights that both gave.

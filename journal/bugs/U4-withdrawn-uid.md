@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** mail that a user had deleted or moved was back in INBOX, and flags were dropped.
 - **Cause:** such a UID named no message, so it was passed over.
 - **Fix:** COPY, MOVE and setting `\Deleted` are refused. Any other flag reaches the message. Once the session has been told, every change that spells out the UID is refused.

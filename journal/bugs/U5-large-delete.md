@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** after RENAME's OK the folder was emptied, and the DELETE said that there was none.
 - **Cause:** the parts went by the folder's identity.
 - **Fix:** each part, and the last step, checks in its own step that the name still means that folder.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** after three links that died in their first half second, the next start showed a stale folder, and mail was renumbered.
 - **Cause:** the healthy side's pause between links doubled up to four leases, and a side that starts waits only one.
 - **Fix:** the pause is always half a lease. That is enough for a young link's leases to run out, which is all that it is for.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** the peer was lost in a rebuild, and accounts whose bodies had all come were refused until `resume`.
 - **Cause:** bodies are crossed off an account's list only once the pair is current, and nothing looked again while apart.
 - **Fix:** a client's call on a side with no link crosses off what has come, up to the first body that is missing.

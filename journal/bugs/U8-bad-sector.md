@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** a body was lost though all its bytes could be read.
 - **Cause:** measuring a record reads beyond its end.
 - **Fix:** segments, logs and the outbox are read sector by sector around an error, with zeros for what can't be had (`disk.Gleaner`). Checksums and the hash still decide.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** replacing a disk then lost the message.
 - **Cause:** a recovery keeps no list of the bodies that have yet to cross, and a salvage made none.
 - **Fix:** `Salvage` lists each message whose body is not on this disk. That meeting is also a gap: see [O1](O1-source-lost-in-a-rebuild.md).

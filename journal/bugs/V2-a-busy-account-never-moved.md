@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** CI.
 - **Showed:** in CI, `TestAFreezeEndsThoughItsDriverStaysDown` gave up on a move two minutes after its driver had come back. Fourteen more runs passed, but took 22 to 70 s. Nothing was lost.
 - **Cause:** an install needs home to lead, and a gap between rounds. After home's outage its peer leads, and home asked for the lead only when a verdict was late, which a busy account's never is. That was so in 101206c, for imports.
   [F12](F12-move-discards-new-mail.md)'s last repair brought it to every move, by an install before the freeze. That also never ended on an account whose rounds overlap.

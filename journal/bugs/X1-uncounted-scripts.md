@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** one user's script held 19 of the MTA's 20 connections after 20 s, in three ways. Two CHECKSCRIPTs kept everybody else from saving a script.
 - **Cause:** work was only counted, and three steps cost thousands of times their count. Deliveries and uploads waited for their places without limit.
 - **Fix:** ranges in a regular expression are weighed rightly; `:contains` takes linear time, and so does IMAP's SEARCH, which had the same flaw; the end of the header is found once. A fourth way, opening thousands of tiny parts, is charged too.

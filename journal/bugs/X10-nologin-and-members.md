@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** Members went on opening a mailbox that had `nologin`, or that its database had disabled.
 - **Cause:** Only the record whose password was given was looked at, and one field stood for both `nologin` and a locked password.
 - **Fix:** They are two fields now. `nologin`, `disabled` and a line that can't be read keep members out, and end their sessions. A password of `!` does not.

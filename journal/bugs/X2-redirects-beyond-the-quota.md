@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** with `redirect` to an address that the relay defers or refuses, an account held 1,172% of its quota, and would have filled the disk.
 - **Cause:** only the copies were checked, and a filing without any adds nothing. The text of a vacation reply, up to 200 KB, counted for nothing either.
 - **Fix:** a filing that makes only posts is taken while the account is not yet over its quota. So it exceeds that by one delivery at most, and a full account still forwards. A post's text is charged.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** three redirects that the relay refused left three copies in INBOX.
 - **Cause:** the copy's identity followed from the post's, which has the address in it.
 - **Fix:** a post carries its delivery's identity, and the copy takes that. So it is also the same message as one that the other side, or another alias, has put in INBOX.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** He was no longer listed, and went on logging in.
 - **Cause:** The members' passwords, which logins go by, were changed in a second write.
 - **Fix:** One write changes both. A run that finds him no member gathers the passwords too, which repairs what an earlier release left.

@@ -2,6 +2,7 @@
 
 **Partly fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** one message to `old@` and `sales@` got two 250s, and was filed only as the first asked.
 - **Cause:** a delivery's identity has the account but not the address, and a known identity meant a retry.
 - **Fix:** the identity stays, so an account without a script still gets one copy. A filing's memo says for which aliases the scripts have run. A further alias runs them, and makes only the copies and posts that are missing ([K5](K5-copies-by-rank.md)).

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** two messages of 8 MB to 50 recipients each took up to 2 GiB under one `body` test. A stranger could send them.
 - **Cause:** every recipient parsed the message for itself, all at once, and every limit was by account.
 - **Fix:** each run first claims an estimate of its memory from 288 MiB that all accounts share. Three classes of size each have a part, one account gets 64 MiB at most, and only two recipients of a message queue at a time.

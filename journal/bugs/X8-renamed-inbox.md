@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** a guest with no right to INBOX read its 400 messages.
 - **Cause:** the way for large folders used CREATE, which inherits rights.
 - **Fix:** it makes a folder that inherits none, as the small way does.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** After 720 logins for unknown names, the previous password opened the mailbox while LDAP was up.
 - **Cause:** Any failed question counted as an outage, even one that had only waited for a place behind other clients'.
 - **Fix:** The remembered password counts only once the server's own probe, which takes no such place, has failed too. Otherwise the login is told to try again.

@@ -2,6 +2,7 @@
 
 **Open.** It is the price of [P3](P3-retry-of-hidden-mail.md), and no fix keeps the other promises.
 
+- **Found by:** the review of 101206c, whose guard test it is.
 - **Showed:** a side withdraws a UID, shows the message again after a retry, and the peer shows new mail in that folder too. The join then promotes it.
 - **Cause:** the message's second UID is issued apart, like any new mail's.
 - **Fix:** none is possible. When the retry comes, the side can do only one of four things:

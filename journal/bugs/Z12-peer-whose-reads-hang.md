@@ -2,6 +2,7 @@
 
 **Partly fixed.** A peer whose reads hang leaves. One whose reads are only slow still delays its bid.
 
+- **Found by:** the review of 101206c.
 - **Showed:** on a linked, current pair, the first look at an account on the healthy side waited for as long as the peer's reads hung.
 - **Cause:** a look needs the peer's bid, and only a sync counted towards a hung disk. So the peer answered heartbeats, and never said goodbye.
 - **Fix:** every read is timed by itself (`disk.Watch`). If one of metadata takes a lease, or one of a body four, and no slow read or sync ends meanwhile, the disk has hung: the side says goodbye, stops serving alone if it was, and shows that in `disk_stalled_seconds`. While slow calls keep ending it is a queue, and one call may take fifteen leases. Time spent waiting for a processor is left out.
