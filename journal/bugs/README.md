@@ -54,7 +54,7 @@ With `TWINBOX_KNOWN_BUGS=fail` that test fails as any other does.
 | [G5](G5-hidden-for-good.md) | fixed | a message with a sound copy stayed hidden for good, and status said OK |
 | [G6](G6-failed-write-hung-the-server.md) | fixed | a failed write of the metadata's log could hang the server, in place of stopping it |
 | [G7](G7-status-crashed-as-the-link-came-up.md) | fixed | asking for the status just as the link came up could crash the server |
-| [G8](G8-a-recovery-made-the-backlog-young.md) | partly fixed | after a recovery, status gave mail on one disk too young an age |
+| [G8](G8-a-recovery-made-the-backlog-young.md) | fixed | after a recovery, status gave mail on one disk too young an age |
 | [G9](G9-scrub-chased-its-repairs.md) | fixed | `verify` chased its own repairs on a disk that can't read |
 | [H1](H1-late-move-after-a-round-trip.md) | fixed | a late disk's move was dropped if the account had been on another pair meanwhile |
 | [H2](H2-replaced-machine-without-its-disk.md) | fixed | a replaced machine that had booted without its disk said to switch it off |
