@@ -19,6 +19,7 @@ With `TWINBOX_KNOWN_BUGS=fail` that test fails as any other does.
 | [B8](B8-close-of-a-renamed-folder.md) | fixed | CLOSE said OK, and the mail that was marked lived on |
 | [B9](B9-no-for-a-change-that-was-cut-off.md) | fixed | a change that was cut off while it waited for the peer could get NO |
 | [B10](B10-token-for-a-lookalike.md) | fixed | a token for a lookalike address opened an account whose name is not ASCII |
+| [B11](B11-a-redirect-asked-for-smtputf8.md) | fixed | Postfix bounced a redirect with UTF-8 in its header |
 | [C1](C1-import-misses-part-of-a-namespace.md) | fixed | an import left out a public namespace's root, and any namespace with `list = no`, with exit 0 |
 | [C2](C2-inbox-imported-twice.md) | fixed | an import brought the inbox twice from a Dovecot with `prefix = Mail/` |
 | [E1](E1-move-drops-a-copy.md) | fixed | moving an account deleted one of two copies that a client had put in one folder |

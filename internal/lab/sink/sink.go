@@ -12,9 +12,10 @@ import (
 
 // Mail is a message that the sink has taken.
 type Mail struct {
-	From, To string
-	Text     string // its lines end with LF
-	At       time.Time
+	From, To   string
+	Parameters string // of MAIL
+	Text       string // its lines end with LF
+	At         time.Time
 }
 
 // Sink listens on loopback. It is safe for concurrent use.
@@ -86,10 +87,12 @@ func (s *Sink) converse(c *textproto.Conn) {
 			return
 		}
 		_, path, _ := strings.Cut(line, "<")
-		path, _, _ = strings.Cut(path, ">")
+		path, parameters, _ := strings.Cut(path, ">")
 		switch reply = "250 OK"; strings.ToUpper(line[:min(4, len(line))]) {
+		case "EHLO":
+			reply = "250-sink\r\n250-8BITMIME\r\n250 SMTPUTF8"
 		case "MAIL":
-			m = Mail{From: path}
+			m = Mail{From: path, Parameters: strings.TrimSpace(parameters)}
 		case "RCPT":
 			m.To = path
 			reply = s.reply(Recipient, m, reply)

@@ -11,6 +11,7 @@ import (
 	"net/textproto"
 	"strings"
 	"time"
+	"unicode"
 
 	"twinbox.dev/twinbox/internal/frontend/backend"
 )
@@ -75,7 +76,7 @@ func (c *connection) send(post *backend.Post) (err error) {
 		}
 	}()
 	c.conn.SetDeadline(time.Now().Add(commandPatience))
-	if err := c.client.Mail(quoted(post.From)); err != nil {
+	if err := c.begin(quoted(post.From), post.To); err != nil {
 		return err
 	}
 	if err := c.client.Rcpt(quoted(post.To)); err != nil {
@@ -90,6 +91,27 @@ func (c *connection) send(post *backend.Post) (err error) {
 		return err
 	}
 	return w.Close()
+}
+
+// begin sends MAIL. Only an address that needs SMTPUTF8 asks for it (RFC 6531, section 3.4), where smtp.Client
+// always would: the relay bounces such mail if its header has UTF-8 and the next server lacks the extension.
+func (c *connection) begin(from, to string) error {
+	if strings.ContainsAny(from, "\r\n") {
+		return errors.New("the sender's address has a line break")
+	}
+	var parameters string
+	if offered, _ := c.client.Extension("8BITMIME"); offered {
+		parameters += " BODY=8BITMIME"
+	}
+	international := strings.ContainsFunc(from+to, func(r rune) bool { return r > unicode.MaxASCII })
+	if offered, _ := c.client.Extension("SMTPUTF8"); offered && international {
+		parameters += " SMTPUTF8"
+	}
+	if err := c.client.Text.PrintfLine("MAIL FROM:<%s>%s", from, parameters); err != nil {
+		return err
+	}
+	_, _, err := c.client.Text.ReadResponse(250)
+	return err
 }
 
 // write leaves out the first line of forwarded mail, which is the Return-Path of its delivery here.
