@@ -202,11 +202,11 @@ With `TWINBOX_KNOWN_BUGS=fail` that test fails as any other does.
 | [T3](T3-missing-file-went-unlisted.md) | fixed | mail in a file that was deleted under a running server could go unlisted |
 | [T4](T4-unread-tail-was-cut.md) | fixed | the part of a file that a recovery could not read was cut off |
 | [T5](T5-bad-sector-stops-backups.md) | fixed | one bad sector in a file of mail stopped every backup |
-| [T6](T6-a-move-dropped-what-lost-disks-had.md) | partly fixed | a move dropped the last copy of mail whose owner had lost both disks |
+| [T6](T6-a-move-dropped-what-lost-disks-had.md) | fixed | a move dropped the last copy of mail whose owner had lost both disks |
 | [T7](T7-a-restored-directory-hid-an-account.md) | fixed | after a restore of the directory, an account's latest mail could lie unseen on another pair |
 | [T8](T8-two-pairs-one-uidvalidity.md) | fixed | two pairs could renumber an account under the same new UIDVALIDITY |
 | [T9](T9-a-restored-directory-repeated-a-discard.md) | fixed | a restored directory repeated a `--discard`, and dropped the live account |
-| [T10](T10-an-unfinished-copy-was-served.md) | partly fixed | a restored directory had a pair serve a move's unfinished copy |
+| [T10](T10-an-unfinished-copy-was-served.md) | fixed | a restored directory had a pair serve a move's unfinished copy |
 | [T11](T11-a-better-disk-doubled-restored-mail.md) | partly fixed | a better disk doubled mail that `restore account` had brought back |
 | [U1](U1-copy-by-number.md) | fixed | after a promotion, COPY, STORE and EXPUNGE destroyed another message |
 | [U2](U2-second-move.md) | fixed | a MOVE between accounts said OK, and filed nothing |

@@ -1,6 +1,6 @@
 # T10: a restored directory had a pair serve a move's unfinished copy
 
-**Partly fixed.**
+**Fixed.**
 
 - **Showed:** in a random story. An account had left a pair, and was being copied back. The directory was restored to its earlier stay there, and nobody ran `--assume`.
   That pair served the copy, which lacked the latest mail, and could give its UIDs to other mail. The same went for a copy that a second `--cancel` had left.
@@ -10,6 +10,8 @@
 - **Test:** `TestBugT10...` (`moves`, `move`).
 - **Attack:** 1,800 moves among three pairs under load, with cancels, `--discard`, kills, cuts, disks that came back late, and sides on both earlier builds, locked nobody out. A pass that failed half way left the copy unsealed, and
   so did any failed freeze until the driver came back. Both are fixed.
-- **Left:** the copy of a failed freeze stays unsealed if that pair's home side hears nothing of the directory from the freeze until the restore (`TestBugT10...FailedUnseen`, expected to fail). The other pair's status names the account ([T7](T7-a-restored-directory-hid-an-account.md)).
-- **Tried:** the seal above, which needs the directory's word. Without that the pair has heard the same as if the owner had changed. It could refuse every account whose last freeze the directory doesn't know,
-  but then a rightful `--assume` would need `--reopen`, and renumber the account.
+- **A freeze that failed unseen:** its copy stayed unsealed if that pair heard nothing of the directory from the freeze until the restore. Now the freeze's pass leaves a seal too, which names the freeze.
+  The account's record lifts it if it says that this very freeze changed the owner (`arrived`), or that the operator has named the owner since (`assumed`, a revision of etcd). A record from before the freeze says neither,
+  and a rightful `--assume` still renumbers nothing (`TestBugT10...FailedUnseen`, `TestBugT10AFinishedCopy...`). The new pair takes the seal off both disks before the old one drops its copy.
+  The first test was replaced: it had faked the failure after a real change of owner, which the new pair had heard of. It now kills all four servers in a real freeze.
+- **Cost of that:** two more facts in each move, and two fields in the record. An earlier build's `--assume` doesn't lift this seal. It is not set while the driver or a side of the new pair runs an earlier build.

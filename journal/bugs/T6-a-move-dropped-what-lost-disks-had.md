@@ -1,6 +1,6 @@
 # T6: a move dropped the last copy of mail whose owner had lost both disks
 
-**Partly fixed.**
+**Fixed.**
 
 - **Showed:** one pair of a move lost both disks, and was restored from a backup. The move went on by itself. If that was the new pair, in `freeing`, the old one dropped the whole account, which the new one now lacked.
   If it was the old pair, in `copying`, the new one's complete copy was overwritten with the backup, or dropped by a cancel.
@@ -11,5 +11,7 @@
 - **Test:** `TestBugT6...` (`moves`, which also follows the advice, and `merge`).
 - **Attack:** Real processes: either pair with two empty disks and `resume`, two new machines, or both machines rolled back with their witnesses. The rule for a new pair that shows no trace of the move did nothing
   unless the account had been imported, as INBOX otherwise has one UIDVALIDITY on every pair, and the only copy was dropped. The old pair now keeps it unless the new one shows a finished copy (`TestBugT6...WhoseNewPairWasRolledBack`).
-- **Left:** if the *old* pair goes back in the copying phase and neither its witnesses nor the directory's show that, the move starts again from what it has. It has lost that mail as it would with no move,
-  but the move drops a copy that had it. `TestBugT6...WhoseOldPairWasRolledBack` is expected to fail.
+- **The old pair rolled back unseen:** if neither its witnesses nor the directory's showed that, the move started again from what it had, and dropped a copy with the newer mail.
+  Each pass now leaves with the copy how far the owner's history had got: the last changes that it had heard of, by epoch. An owner that lacks one of those neither mirrors into the copy nor has it dropped, by a cancel either.
+  The move says `has gone back in time`, with the advice above (`TestBugT6...WhoseOldPairWasRolledBack`). One lost disk doesn't do that, as a pass reads only what both sides have (`TestBugT6AMoveGoesOn...`).
+  Format: a new field in INBOX's seal, and in the calls of a move. It needs this build on the home side of both pairs.

@@ -5,6 +5,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	etcd "go.etcd.io/etcd/client/v3"
 
@@ -14,7 +15,6 @@ import (
 	"twinbox.dev/twinbox/internal/fleet/move"
 	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/lab/fleet"
-	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/watch"
@@ -25,6 +25,7 @@ func (s *scene) servesOutdated() bool {
 	s.deliver(a)
 	must.Get(s.directory.Update(s.ctx, s.account, func(record *directory.Account) error {
 		record.Pair, record.Move, record.Quota = fleet.PairName(1), nil, 123456789
+		record.Stayed, record.Arrived, record.Assumed = "", "", 0
 		return nil
 	}))(s.t)
 	if p := s.fleet.Pairs[1]; !p.A.Running() {
@@ -130,19 +131,88 @@ func TestBugT10NoFreezeCountsAsFailedAfterARestore(t *testing.T) {
 	}
 }
 
+// killInFreeze kills all four servers in a freeze that has finished its copy. The old pair's link is slow, so that this comes in time.
+func (s *scene) killInFreeze() (frozen directory.Account) {
+	old, next := s.fleet.Pairs[0], s.fleet.Pairs[1]
+	for {
+		var freeze string
+		old.Wire.SetDelay(100 * time.Millisecond)
+		s.start(s.account)
+		s.eventually("the old pair's seal, or the move's end", func() bool {
+			record, _ := s.shares[0].Account(s.account)
+			if record.In(directory.Frozen) {
+				freeze = record.Move.Step
+				return wrote(old.Servers()[mailbox.Home(s.account)], freeze)
+			}
+			return record.Pair != fleet.PairName(0)
+		})
+		for _, server := range []*pair.Server{old.A, old.B, next.A, next.B} {
+			server.Kill()
+		}
+		old.Wire.SetDelay(0)
+		if frozen = must.Get(s.directory.Account(s.ctx, s.account))(s.t); frozen.In(directory.Frozen) && frozen.Move.Step == freeze {
+			return frozen
+		}
+		s.must(errors.Join(old.Start(s.ctx), next.Start(s.ctx)))
+		s.arrives(s.account, 1)
+		s.arrives(s.account, s.start(s.account))
+	}
+}
+
 // The new pair is down from the freeze until the restore.
 func TestBugT10ARestoredDirectoryHasNoCopyServedWhoseFreezeFailedUnseen(t *testing.T) {
-	if isolate.KnownBug(t) {
-		return
-	}
 	s := newScene(t)
-	s.abandon(1)
-	s.must(errors.Join(s.fleet.Pairs[0].Stop(), s.fleet.Pairs[1].Stop()))
-	s.refreeze()
+	s.deliver(a)
+	s.killInFreeze()
 	s.run("account", "move", "--assume", s.account, fleet.PairName(0))
 	s.must(s.fleet.Pairs[0].Start(s.ctx))
 	s.arrives(s.account, 0)
 	if s.servesOutdated() {
 		t.Error("the pair shows an INBOX that lacks the latest mail, and will give its UID to other mail")
+	}
+}
+
+// A finished copy needs no --reopen, and no server of the old pair.
+func TestBugT10AFinishedCopyIsServedOnceItsPairIsNamed(t *testing.T) {
+	t.Parallel()
+	for _, by := range []string{"the driver", "a clerk of an earlier release", "the operator, after a restore", "the move, after a restore"} {
+		t.Run(by, func(t *testing.T) {
+			s := newScene(t)
+			s.deliver(a)
+			before := must.Get(k8Read(s, s.fleet.Pairs[0].A))(t)
+			frozen := s.killInFreeze()
+			if strings.HasSuffix(by, "after a restore") {
+				raw := must.Get(etcd.NewFromURLs([]string{s.fleet.Endpoint}))(t)
+				defer raw.Close()
+				must.Get(raw.Compact(s.ctx, must.Get(raw.Put(s.ctx, "bump", ""))(t).Header.Revision))(t)
+			} else {
+				must.Get(s.directory.Take(s.ctx, fleet.PairName(0), frozen.StepTo(directory.Freeing)))(t)
+			}
+			switch by {
+			case "the driver": // and the old pair is gone for good
+				s.must(errors.Join(move.Cancel(s.ctx, s.directory, s.account), move.Cancel(s.ctx, s.directory, s.account)))
+			case "a clerk of an earlier release":
+				must.Get(s.directory.Update(s.ctx, s.account, func(record *directory.Account) error {
+					record.Arrived = ""
+					return nil
+				}))(t)
+			case "the operator, after a restore":
+				s.run("account", "move", "--assume", s.account, fleet.PairName(1))
+			case "the move, after a restore":
+				s.must(s.fleet.Pairs[0].Start(s.ctx))
+			}
+			s.must(s.fleet.Pairs[1].Start(s.ctx))
+			for _, server := range s.fleet.Pairs[1].Servers() {
+				var after k8Inbox
+				s.eventually("the account on the new pair", func() bool {
+					var err error
+					after, err = k8Read(s, server)
+					return err == nil
+				})
+				if after.UIDValidity != before.UIDValidity || after.Messages != before.Messages {
+					t.Errorf("the old pair showed %+v, and side %v shows %+v", before.Folder, server.Side, after.Folder)
+				}
+			}
+		})
 	}
 }

@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"twinbox.dev/twinbox/internal/fleet/directory"
+	"twinbox.dev/twinbox/internal/fleet/move"
 	"twinbox.dev/twinbox/internal/lab/fleet"
-	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/watch"
@@ -103,36 +103,82 @@ func TestBugT6AMoveDropsNoCopyOfAnAccountWhoseNewPairWasRolledBack(t *testing.T)
 
 // Both of the old pair's machines go back by less than the directory's witness can tell. The move's copy is all that is left of the latest mail.
 func TestBugT6AMoveDropsNoCopyOfAnAccountWhoseOldPairWasRolledBack(t *testing.T) {
-	if isolate.KnownBug(t) {
-		return
+	t.Parallel()
+	for _, when := range []string{"in a pass", "and the move cancelled", "with the directory, after the freeze"} {
+		t.Run(when, func(t *testing.T) {
+			s := newScene(t)
+			p, witnesses := s.fleet.Pairs[0], map[string][]byte{}
+			s.deliver(a)
+			s.must(watch.AwaitSafe(s.ctx, p.A.Admin))
+			for _, side := range p.Servers() {
+				witnesses[side.Witness] = must.Get(os.ReadFile(side.Witness))(t)
+			}
+			s.must(errors.Join(p.A.Snapshot("earlier"), p.B.Snapshot("earlier")))
+			latest := s.deliver(a).Bytes
+			if when == "with the directory, after the freeze" {
+				s.arrives(s.account, s.start(s.account))
+			} else {
+				s.stallOnceCopied()
+			}
+			if !s.exports(1, latest) {
+				t.Fatal("the move has not copied the latest message")
+			}
+			p.A.Kill()
+			p.B.Kill()
+			for _, side := range p.Servers() {
+				s.must(errors.Join(side.Restore("earlier"), os.WriteFile(side.Witness, witnesses[side.Witness], 0o600)))
+			}
+			must.Get(s.directory.Update(s.ctx, pair.User(1), func(record *directory.Account) error {
+				record.Move = nil // the stall ends
+				return nil
+			}))(t)
+			switch when {
+			case "and the move cancelled":
+				s.must(move.Cancel(s.ctx, s.directory, s.account))
+			case "with the directory, after the freeze":
+				must.Get(s.directory.Update(s.ctx, s.account, func(record *directory.Account) error {
+					record.Pair, record.Arrived = fleet.PairName(0), ""
+					record.Move = &directory.Move{From: record.Pair, To: fleet.PairName(1), Phase: directory.Copying, Step: "long past"}
+					return nil
+				}))(t)
+			}
+			s.must(p.Start(s.ctx))
+			s.eventually("the move's end, or its refusal", func() bool {
+				record, err := s.directory.Account(s.ctx, s.account)
+				return err == nil && (record.Move == nil || strings.Contains(record.Move.Trouble, "the only copy"))
+			})
+			if !s.exports(1, latest) {
+				t.Fatal("the only copy of the latest message is gone")
+			}
+
+			dir, end := t.TempDir(), 1
+			s.run("backup", "--config", s.fleet.Pairs[1].A.ConfigFile, dir)
+			s.must(watch.AwaitSafe(s.ctx, p.A.Admin))
+			s.run("restore", "account", "--config", p.A.ConfigFile, dir, s.account)
+			if when == "and the move cancelled" {
+				end = 0
+				s.run("account", "move", "--cancel", s.account)
+			} else {
+				s.run("account", "move", "--discard", s.account, fleet.PairName(1))
+			}
+			s.arrives(s.account, end)
+			if found, err := k8Read(s, s.fleet.Pairs[end].B); err != nil || found.Messages != 2 || !s.exports(end, latest) {
+				t.Errorf("the owner shows %+v (%v)", found.Folder, err)
+			}
+		})
 	}
+}
+
+// The owner's other side has all that a pass has read, so one lost disk is no reason to wait.
+func TestBugT6AMoveGoesOnAfterTheOldPairHasLostOneDisk(t *testing.T) {
 	s := newScene(t)
-	p, witnesses := s.fleet.Pairs[0], map[string][]byte{}
 	s.deliver(a)
-	s.must(watch.AwaitSafe(s.ctx, p.A.Admin))
-	for _, side := range p.Servers() {
-		witnesses[side.Witness] = must.Get(os.ReadFile(side.Witness))(t)
+	s.deliver(b)
+	s.stallOnceCopied()
+	for _, side := range s.fleet.Pairs[0].Servers() {
+		side.Kill()
+		s.must(errors.Join(side.Wipe(), side.Start(), side.WaitReady(s.ctx), watch.AwaitSafe(s.ctx, side.Admin)))
 	}
-	s.must(errors.Join(p.A.Snapshot("earlier"), p.B.Snapshot("earlier")))
-	latest := s.deliver(a).Bytes
-	if s.stallOnceCopied(); !s.exports(1, latest) {
-		t.Fatal("the move has not copied the latest message")
-	}
-	p.A.Kill()
-	p.B.Kill()
-	for _, side := range p.Servers() {
-		s.must(errors.Join(side.Restore("earlier"), os.WriteFile(side.Witness, witnesses[side.Witness], 0o600)))
-	}
-	must.Get(s.directory.Update(s.ctx, pair.User(1), func(record *directory.Account) error {
-		record.Move = nil // the stall ends
-		return nil
-	}))(t)
-	s.must(p.Start(s.ctx))
-	s.eventually("the move's end, or its refusal", func() bool {
-		record, err := s.directory.Account(s.ctx, s.account)
-		return err == nil && (record.Move == nil || strings.Contains(record.Move.Trouble, "the only copy"))
-	})
-	if !s.exports(0, latest) && !s.exports(1, latest) {
-		t.Error("the only copy of the latest message is gone")
-	}
+	s.must(move.Cancel(s.ctx, s.directory, s.account))
+	s.arrives(s.account, 0)
 }

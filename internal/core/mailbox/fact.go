@@ -252,12 +252,15 @@ func (a *Announcement) Code(c *codec.Coder) {
 type Seal struct {
 	At     Stamp
 	Freeze string // the step of the move, or "" if the account has stayed after all
+	// Source, on a move's copy, is how far the history of the pair that it was made from had got. It outlasts the seal.
+	Source string
 }
 
 // Code implements codec.Record.
 func (s *Seal) Code(c *codec.Coder) {
 	codec.Int(c, 1, &s.At)
 	codec.String(c, 2, &s.Freeze)
+	codec.String(c, 3, &s.Source)
 }
 
 // Sealed returns the freeze whose seal is in force, or "".

@@ -23,20 +23,23 @@ func (a *Account) Sealed() string { return a.stay().Sealed() }
 // OutrankSeals comes before each freeze, on both sides. It voids an earlier seal that only a lost disk has.
 func (a *Account) OutrankSeals() {
 	defer a.beginMoving()()
-	a.setSeal(mailbox.Seal{At: a.stamp()})
+	a.setSeal(mailbox.Seal{At: a.stamp(), Source: a.stay().Seal.Source})
 }
 
 // Seal is a move's last act before the owner changes. It reads no clock, so the next OutrankSeals is later even if it never hears of this.
-func (a *Account) Seal(freeze string) {
+func (a *Account) Seal(freeze string) { a.SealCopy(freeze, a.stay().Seal.Source) }
+
+// SealCopy is Seal for a copy that has been brought as far as a History of the owner's.
+func (a *Account) SealCopy(freeze, source string) {
 	defer a.beginMoving()()
 	n := a.stay()
-	a.setSeal(mailbox.Seal{At: a.justAbove(max(n.Seal.At, n.Arrival.At)), Freeze: freeze})
+	a.setSeal(mailbox.Seal{At: a.justAbove(max(n.Seal.At, n.Arrival.At)), Freeze: freeze, Source: source})
 }
 
 // Unseal is for a copy that is known not to be outdated.
 func (a *Account) Unseal() {
 	if a.Sealed() != "" {
-		a.setSeal(mailbox.Seal{At: a.stamp()})
+		a.setSeal(mailbox.Seal{At: a.stamp(), Source: a.stay().Seal.Source})
 	}
 }
 
@@ -87,6 +90,16 @@ func (p *Parcel) Stay() (s Stay) {
 		}
 	}
 	return s
+}
+
+// Source returns the History of the owner's that a move's copy was last brought up to, or "".
+func (p *Parcel) Source() string {
+	for _, n := range p.Names {
+		if n.Name == mailbox.Inbox && !n.Arrival.Vacated {
+			return n.Seal.Source
+		}
+	}
+	return ""
 }
 
 // PredatesSalvageOf reports whether another pair has lost both disks since one of the two copies was made from the other.

@@ -42,6 +42,10 @@ type Account struct {
 	LeftOn []string `json:"left_on,omitempty"`
 	// Stayed is the Step of the last freeze that is known to have ended with no change of owner. It lifts that freeze's seal.
 	Stayed string `json:"stayed,omitempty"`
+	// Arrived is the Step of the last freeze that has changed the owner. Assumed is the directory's revision when the
+	// operator named the owner, if that was since. Either lifts the seal of the new pair's copy: see Vouches.
+	Arrived string `json:"arrived,omitempty"`
+	Assumed int64  `json:"assumed,omitempty"`
 
 	RestoredBy string `json:"restored_by,omitempty"` // if it was ever removed
 

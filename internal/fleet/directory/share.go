@@ -151,6 +151,9 @@ func (s *Share) routed(alias string, owners []Account) (Account, bool) {
 // Run follows the directory until ctx ends.
 func (s *Share) Run(ctx context.Context) { s.copy.run(ctx) }
 
+// Pair returns the name of the pair whose share it is.
+func (s *Share) Pair() string { return s.pair }
+
 // Loaded reports whether there is a copy at all. Without one the server takes no mail.
 func (s *Share) Loaded() bool { return s.copy.at() > 0 }
 

@@ -53,8 +53,15 @@ const Ended Phase = "ended"
 
 // StepTo returns the step that takes an account's move to a phase.
 func (a Account) StepTo(p Phase) Step {
-	return Step{Account: a.Name, Present: a.Move.Step, Phase: p, Next: rand.Text()}
+	next := rand.Text()
+	if a.In(Frozen) && p == Freeing {
+		next = handedOverIn(a.Move.Step)
+	}
+	return Step{Account: a.Name, Present: a.Move.Step, Phase: p, Next: next}
 }
+
+// handedOverIn returns the Step that follows a freeze which changes the owner. It repeats Arrived, which a clerk of an earlier release doesn't write.
+func handedOverIn(freeze string) string { return "after " + freeze }
 
 // apply has the rules: which pair may take a move from which phase to which, and what else that changes.
 func (s Step) apply(a *Account, by string) error {
@@ -76,7 +83,7 @@ func (s Step) apply(a *Account, by string) error {
 	case change == [2]Phase{Copying, Preparing}:
 		m.Restarted, m.Ready = true, false
 	case change == [2]Phase{Frozen, Freeing}:
-		a.Pair = m.To
+		a.Pair, a.Arrived, a.Assumed = m.To, m.Step, 0
 	case change == [2]Phase{Freeing, Ended}, change == [2]Phase{Reopening, Ended}:
 		a.Move, a.LeftOn = nil, without(a.LeftOn, m.From, m.To)
 	default:

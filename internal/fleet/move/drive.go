@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/fleet/directory"
@@ -196,14 +197,21 @@ func (t trip) pass(ctx context.Context, pack func(*merge.Account, *merge.Parcel)
 	var parcel *merge.Parcel
 	var ids []mailbox.ContentID
 	var lost, posts int
+	var wentBack bool
+	c := callFor(t.Account)
+	c.SealArrival = outlines[0].KnowsArrivals && outlines[1].KnowsArrivals
 	if err := t.Replica.Survey(ctx, t.Key(), func(a *merge.Account) {
 		parcel, ids = pack(a, outlines[0])
 		lost, posts = len(a.AllLost()), int(a.Posts)
+		c.History, wentBack = a.History(), a.WentBack(outlines[0].Source())
 	}); err != nil {
 		return nil, nil, err
 	}
 	if parcel.Sealed() { // a rebuild has only just brought that
 		return nil, nil, errOutdated
+	}
+	if wentBack { // the pass would overwrite what only the copy still has
+		return nil, nil, merge.ErrDiverged
 	}
 	if lost > 0 { // they are in no view, so the parcel would drop them in silence
 		return nil, nil, fmt.Errorf("the account has %s that neither side can read: see `twinbox loss`", amount.Count(lost, "message"))
@@ -218,7 +226,7 @@ func (t trip) pass(ctx context.Context, pack func(*merge.Account, *merge.Parcel)
 	}
 	t.carried.Spare(parcel)
 	err = t.to[0].Call(ctx, "move/mirror", func(w *transfer.Writer) error {
-		if err := errors.Join(w.Record(callFor(t.Account)), w.Annex(parcel)); err != nil {
+		if err := errors.Join(w.Record(c), w.Annex(parcel)); err != nil {
 			return err
 		}
 		return bodies.Send(ctx, t.Replica, w, ids)
@@ -254,16 +262,21 @@ func (t trip) vacate(ctx context.Context) error {
 	if lapsed, err := t.Directory.DiscardHasLapsed(ctx, t.Account); err != nil || lapsed {
 		return cmp.Or(err, errLapsed) // the report of that is a change
 	}
-	owner, other := t.from[0], t.to[0]
+	asked, other := []transfer.Client{t.from[0], t.to[0]}, t.to[0]
 	if t.moved() {
-		owner, other = other, owner
+		asked, other = t.to[:1], t.from[0]
 	}
-	outlines, err := t.settle(ctx, owner)
+	outlines, err := t.settle(ctx, asked...) // the owner's is the first
 	if err != nil {
 		return err
 	}
 	c := callFor(t.Account)
 	c.Owner, c.OwnerVacated = outlines[0].Stay(), outlines[0].Vacated()
+	if !t.moved() {
+		if err := t.Replica.Peek(t.Key(), func(l *ledger.Ledger) { c.OwnerWentBack = l.WentBack(outlines[1].Source()) }); err != nil {
+			return err
+		}
+	}
 	if err := other.Ask(ctx, "move/vacate", c, nil); err != nil || !c.OwnerVacated || t.In(directory.Freeing) {
 		return err
 	}

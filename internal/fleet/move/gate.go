@@ -30,6 +30,12 @@ func (g Gate) Await(ctx context.Context, account string) error {
 	return nil
 }
 
+// Forgot implements replica.Gate.
+func (g Gate) Forgot(account, seal string) bool {
+	a, found := g.WithKey(account)
+	return found && a.Pair == g.Pair() && !a.In(directory.Frozen) && !lifts(a, seal)
+}
+
 // Find is the share's, for LMTP: it also has the accounts whose mail we forward. It implements auth.Source.
 func (s *Server) Find(name string) (auth.Record, error) {
 	// One look, as the owner may change between two.

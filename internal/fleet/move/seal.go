@@ -3,6 +3,7 @@ package move
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"twinbox.dev/twinbox/internal/core/ledger"
@@ -36,23 +37,50 @@ func (t trip) seal(ctx context.Context, outlines []*merge.Parcel) error {
 // unfinished stands in the new pair's seal where the old pair's has its freeze. The directory never lifts it.
 const unfinished = "unfinished copy"
 
-// mirror is a pass on the new pair. All but the freeze's leave the copy sealed: a directory that is put back
-// to an earlier stay there would have it serve that, without what clients have done since the pass.
-func mirror(a *merge.Account, parcel *merge.Parcel, phase directory.Phase) error {
+// arriving is the form of the new pair's seal after a freeze's pass, with the freeze's revision and step. The copy is complete, but
+// that pair may hear nothing more until the directory is put back to an earlier stay there, and so never that the freeze failed.
+const arriving = "arriving at %d in %q"
+
+func readArriving(seal string) (revision int64, freeze string, ok bool) {
+	_, err := fmt.Sscanf(seal, arriving, &revision, &freeze)
+	return revision, freeze, err == nil
+}
+
+func isArriving(seal string) bool {
+	_, _, ok := readArriving(seal)
+	return ok
+}
+
+// lifts reports whether a record says that its owner may serve a copy with a seal.
+func lifts(record directory.Account, seal string) bool {
+	if revision, freeze, ok := readArriving(seal); ok {
+		return record.Vouches(freeze, revision)
+	}
+	return record.Stayed == seal
+}
+
+// mirror is a pass on the new pair. It leaves the copy sealed: a directory that is put back to an earlier
+// stay there would have it serve that, without what clients have done since the pass.
+func mirror(a *merge.Account, parcel *merge.Parcel, phase directory.Phase, c call) error {
 	closed := func() bool { return a.Vacated() || a.Sealed() != "" }
 	wasClosed := closed()
 	err := a.Mirror(parcel)
 	switch {
 	case err == nil && phase == directory.Frozen:
+		var seal string
+		if c.SealArrival {
+			seal = fmt.Sprintf(arriving, c.Revision, c.Step)
+		}
 		a.OutrankSeals()
+		a.SealCopy(seal, c.History)
 	case err == nil, wasClosed && !closed(): // one that fails half way has opened it too
-		a.Seal(unfinished)
+		a.SealCopy(unfinished, c.History)
 	}
 	return err
 }
 
-// sealIfFailed seals the new pair's copy again after a freeze that didn't change the owner. Whatever ended that may keep the next pass away for long.
-// Our share had the freeze at revision.
+// sealIfFailed marks the new pair's copy as unfinished after a freeze that didn't change the owner, so that not even --assume has it served.
+// Whatever ended that may keep the next pass away for long. Our share had the freeze at revision.
 func (s *Server) sealIfFailed(ctx context.Context, frozen directory.Account, revision int64) {
 	key := frozen.Key()
 	elsewhere := func() bool {
@@ -64,7 +92,7 @@ func (s *Server) sealIfFailed(ctx context.Context, frozen directory.Account, rev
 		if failed {
 			err = s.Replica.Amend(ctx, key, func(a *merge.Account) error {
 				// No later freeze has had its pass, as our share would show that first.
-				if elsewhere() && a.OnlyACopy() && !a.Vacated() && a.Sealed() == "" {
+				if elsewhere() && a.OnlyACopy() && !a.Vacated() && (a.Sealed() == "" || isArriving(a.Sealed())) {
 					a.Seal(unfinished)
 					s.Log.Info("sealed the copy of a freeze that has failed", "account", frozen.Name)
 				}
@@ -88,7 +116,7 @@ func (t trip) forestall(ctx context.Context, outlines []*merge.Parcel) error {
 		return nil
 	}
 	return t.Replica.Amend(ctx, t.Key(), func(a *merge.Account) error {
-		if freeze := a.Sealed(); freeze != "" && freeze != t.Stayed {
+		if freeze := a.Sealed(); freeze != "" && !lifts(t.Account, freeze) {
 			return errOutdated
 		}
 		a.OutrankSeals()
@@ -105,13 +133,13 @@ func (t trip) unseal(ctx context.Context) error {
 	if err := t.Replica.Peek(t.Key(), func(l *ledger.Ledger) { freeze = l.Name(mailbox.Inbox).Fact.Sealed() }); err != nil || freeze == "" {
 		return err
 	}
-	if freeze != t.Stayed {
+	if !lifts(t.Account, freeze) {
 		copies, err := t.settle(ctx, t.from[0], t.to[0], t.to[1])
 		if err != nil {
 			return err
 		}
 		for _, theirs := range copies[1:] {
-			if theirs.Vacated() || theirs.Sealed() || !theirs.Matches(copies[0]) {
+			if theirs.Vacated() || sealedForGood(theirs) || !theirs.Matches(copies[0]) {
 				return errOutdated
 			}
 		}
@@ -122,29 +150,40 @@ func (t trip) unseal(ctx context.Context) error {
 	})
 }
 
-// liftSeals is unseal for a move that has ended without another step. The directory's word alone would not outlast a restore.
+// sealedForGood reports whether an outline has any seal but that of a finished copy.
+func sealedForGood(outline *merge.Parcel) bool {
+	return slices.ContainsFunc(outline.Names, func(n mailbox.Name) bool { return n.Sealed() != "" && !isArriving(n.Sealed()) })
+}
+
+// liftSeals is unseal for a move that has ended without another step, or whose driver is away. The directory's word alone would not outlast a restore.
 func (s *Server) liftSeals(ctx context.Context) {
 	for ; ctx.Err() == nil; sleep.For(ctx, retryPause) {
-		s.Replica.Sealed(func(key, freeze string) {
+		s.Replica.Sealed(func(key, seal string) {
 			record, _ := s.Share.WithKey(key)
-			if record.Move != nil || record.Pair != s.Pair || record.Stayed != freeze || mailbox.Home(key) != s.Side {
+			if record.Move != nil && record.Move.From == s.Pair || record.Pair != s.Pair || !lifts(record, seal) || mailbox.Home(key) != s.Side {
 				return
 			}
 			ctx, cancel := context.WithTimeout(ctx, settlePatience)
 			defer cancel()
-			if s.Replica.Amend(ctx, key, func(a *merge.Account) error {
-				liftSeal(a, freeze)
-				return nil
-			}) == nil { // or else the sides are apart, and the next round tries again
+			// If the sides are apart, the next round tries again.
+			if s.lift(ctx, record) == nil && !isArriving(seal) {
 				s.Log.Info("lifted the seal of a move that was given up", "account", record.Name)
 			}
 		})
 	}
 }
 
-// liftSeal takes away the seal of a freeze that the account has stayed through, and no other.
-func liftSeal(a *merge.Account, stayed string) {
-	if a.Sealed() == stayed {
+// lift is liftSeal on both sides, for the owner's home.
+func (s *Server) lift(ctx context.Context, record directory.Account) error {
+	return s.Replica.Amend(ctx, record.Key(), func(a *merge.Account) error {
+		liftSeal(a, record)
+		return nil
+	})
+}
+
+// liftSeal takes away a seal that the record lifts, and no other.
+func liftSeal(a *merge.Account, record directory.Account) {
+	if lifts(record, a.Sealed()) {
 		a.Unseal()
 	}
 }

@@ -32,7 +32,7 @@ func TestBugT10APassThatFailsHalfWayLeavesTheCopySealed(t *testing.T) {
 		for _, pass := range []string{"first", "second"} {
 			parcel, _ := from.Pack(to.Outline())
 			parcel.Folders[0].Digest = parcel.Folders[1].Digest
-			if err := mirror(to, parcel, phase); err == nil || to.Sealed() == "" {
+			if err := mirror(to, parcel, phase, call{}); err == nil || to.Sealed() == "" {
 				t.Errorf("%s: the %s pass ended with %v, and the seal is %q", phase, pass, err, to.Sealed())
 			}
 		}

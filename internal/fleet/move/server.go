@@ -114,6 +114,11 @@ type call struct {
 	Revision      int64
 	Owner         merge.Stay // that of the pair which the directory calls the owner
 	OwnerVacated  bool       // repeats that, for an earlier release
+	OwnerWentBack bool       // it lacks changes that it had when it last brought the callee's copy up to date
+
+	// Of a pass: how far the caller's history had got, and whether both of the callee's sides know the seal of a finished copy.
+	History     string
+	SealArrival bool
 }
 
 func callFor(a directory.Account) call {
@@ -162,16 +167,21 @@ func (s *Server) serveSettle(ctx context.Context, r transfer.Reader, w *transfer
 	if err := r.Checked(s.admit(ctx, &c)).Read(&c, nil); err != nil {
 		return err
 	}
-	if record, _ := s.Share.WithKey(c.Account); record.In(directory.Frozen) {
-		if err := s.Replica.AwaitHandoffs(ctx, c.Account); err != nil {
-			return err
-		}
+	var err error
+	switch record, _ := s.Share.WithKey(c.Account); {
+	case record.In(directory.Frozen):
+		err = s.Replica.AwaitHandoffs(ctx, c.Account)
+	case record.In(directory.Freeing) && record.Pair == s.Pair && record.Move.To == s.Pair && mailbox.Home(c.Account) == s.Side:
+		err = s.lift(ctx, record) // before the old pair drops its copy
+	}
+	if err != nil {
+		return err
 	}
 	var outline *merge.Parcel
 	if err := s.Replica.Survey(ctx, c.Account, func(a *merge.Account) { outline = a.Outline() }); err != nil {
 		return err
 	}
-	outline.KnowsSeals = true
+	outline.KnowsSeals, outline.KnowsArrivals = true, true
 	return w.Record(outline)
 }
 
@@ -201,6 +211,9 @@ func (s *Server) serveVacate(ctx context.Context, r transfer.Reader, _ *transfer
 		case s.Pair == m.To && !a.OnlyACopy():
 			return fmt.Errorf("pair %s may hold the only copy of some mail, as the account has changed there since it was copied; "+
 				"if the directory was restored, see docs/runbook/grow.md", s.Pair)
+		case c.OwnerWentBack:
+			return fmt.Errorf("pair %s may hold the only copy of some mail, as the account's owner has gone back in time since it was copied; back up pair %[1]s, "+
+				"run `twinbox restore account` with that backup, then repeat the move with --discard", s.Pair)
 		case s.Pair == m.From && a.CameAfter(c.Owner):
 			return fmt.Errorf("pair %s may hold the only copy of some mail, as the account has moved back there since; "+
 				"if the directory was restored, see docs/runbook/grow.md", s.Pair)
@@ -230,7 +243,7 @@ func (s *Server) serveMirror(ctx context.Context, r transfer.Reader, _ *transfer
 				return merge.ErrDiverged
 			}
 		}
-		return mirror(a, parcel, m.Phase)
+		return mirror(a, parcel, m.Phase, c)
 	})
 }
 

@@ -36,7 +36,7 @@ func (s *Server) Troubles(removals *directory.Removals) []auth.Trouble {
 	})
 	s.Replica.Sealed(func(key, freeze string) {
 		delete(unmoved, key)
-		if s.Share.Forgot(key, freeze) {
+		if (Gate{s.Share}).Forgot(key, freeze) {
 			troubles.Count(givenAway, s.Share.NameNow(key))
 		}
 	})
@@ -69,7 +69,7 @@ func Reopen(ctx context.Context, d *directory.Client, name, owner string) error 
 
 func (t trip) reopen(ctx context.Context) error {
 	if err := t.Replica.Install(ctx, t.Key(), func(a *merge.Account) error {
-		liftSeal(a, t.Stayed) // such an account was never given away, and keeps its numbers
+		liftSeal(a, t.Account) // such an account was never given away, and keeps its numbers
 		a.Reopen()
 		return nil
 	}); err != nil {

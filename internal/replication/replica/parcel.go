@@ -30,8 +30,8 @@ type Gate interface {
 	Open(account string) bool
 	// Await returns nil once the gate is open, and backend.ErrMoved if it won't be soon.
 	Await(ctx context.Context, account string) error
-	// Forgot reports whether the gate is open for an account, yet doesn't know that a freeze has ended with the account still here.
-	Forgot(account, freeze string) bool
+	// Forgot reports whether the gate is open for an account, yet doesn't know that the freeze which has sealed our copy has ended with the account here.
+	Forgot(account, seal string) bool
 }
 
 // Owns reports whether the gate is open for an account.
