@@ -1,6 +1,6 @@
 # F2: after a lone pair had joined a fleet, a name's next owner got the former owner's mail or rights
 
-**Partly fixed.**
+**Fixed.**
 
 - **Showed:** `account add` of a name that was renamed or erased before the join gave out its first key again.
 - **Cause:** The import carried only the live lines. The directory knew nothing of earlier owners.
@@ -14,4 +14,6 @@
 - **Second attack:** An account that was restored after its pair had stopped for the join still counted as removed in the sides' own records. It was sealed, and lost its rights and memberships.
   A side now knows it by its salted password hash, and notes that (`TestBugF2AnAccountThatWasRestored...`).
   Joins under the roles of both earlier builds, with an empty disk, and with one side alone, held.
-- **Left:** with an unsalted or changed password, such an account is still sealed until `--reopen`, and loses its rights and memberships. `TestBugF2ARestoredAccountWithANewPassword...` is expected to fail.
+- **With an unsalted or changed password** such an account was still sealed, as only its line reaches the fleet, and that said nothing. Now `account restore` writes into the line which removal it has undone (`restored=`).
+  The import notes that with the account (`witness/PAIR/restored/`), if it adds it, and a side that has that very removal passes over it (`TestBugF2ARestoredAccountWithANewPassword...`, `TestBugF2OnlyTheLineThatWasRestored...`).
+  A line without the field, as an earlier build restores it, is still known by its salted hash.

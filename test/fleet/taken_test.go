@@ -10,7 +10,6 @@ import (
 
 	"twinbox.dev/twinbox/internal/lab/fleet"
 	"twinbox.dev/twinbox/internal/lab/fleet/fleettest"
-	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
@@ -151,7 +150,8 @@ func TestBugF2AnAccountThatWasRestoredJustBeforeItsPairJoinedKeepsAllThatItHad(t
 	}
 	removeBob(t, p, false)
 	must.Get(twinbox(t, "account", "restore", "bob@x", "--config", p.A.ConfigFile).CombinedOutput())(t)
-	must.Get(f.Run(t.Context(), string(must.Get(os.ReadFile(p.Accounts))(t)), "account", "import", "-"))(t)
+	unmarked := regexp.MustCompile(`restored=\d+`).ReplaceAllString(string(must.Get(os.ReadFile(p.Accounts))(t)), "") // as an earlier release leaves it
+	must.Get(f.Run(t.Context(), unmarked, "account", "import", "-"))(t)
 	hasAll := func(password string) {
 		must.Succeed(t, errors.Join(p.A.Configure(f.Config(0)), p.B.Configure(f.Config(0)), p.Start(t.Context())))
 		for _, s := range p.Servers() {
@@ -170,11 +170,9 @@ func TestBugF2AnAccountThatWasRestoredJustBeforeItsPairJoinedKeepsAllThatItHad(t
 	hasAll("back")
 }
 
-// Only an unchanged, salted hash tells the sides that this is the Bob whom they have as removed.
+// No password tells the sides that this is the Bob whom they have as removed.
 func TestBugF2ARestoredAccountWithANewPasswordKeepsAllThatItHadInTheFleet(t *testing.T) {
-	if isolate.KnownBug(t) {
-		return
-	}
+	t.Parallel()
 	f := must.Get(fleet.New(t.Context(), fleet.Options{Pairs: 1, Options: pairtest.WithDefaults(t, pair.Options{Users: 1})}))(t)
 	t.Cleanup(f.Close)
 	p := f.Pairs[0]

@@ -39,7 +39,7 @@ const (
 	formerKey  = root + "former/"  // name, " ", key -> the pair that has its removal
 	renamedKey = root + "renamed/" // key -> its account's name, if that has ever changed
 	joiningKey = root + "joining/" // pair -> nothing; it had not run in the fleet when an import began
-	witnessKey = root + "witness/" // pair, "/", side -> what that side last said of its disk. Also clearedPath
+	witnessKey = root + "witness/" // pair, "/", side -> what that side last said of its disk. Also clearedPath and restoredPath
 )
 
 const (

@@ -26,6 +26,9 @@ type TakenKey struct {
 
 func clearedPath(pair, key string) string { return witnessKey + pair + "/cleared/" + key }
 
+// restoredPath is where an import says which of a lone pair's removals the line of an account had undone.
+func restoredPath(pair, key string) string { return witnessKey + pair + "/restored/" + key }
+
 // TakenKeys comes after NoteFormerOwners, as no more are taken from then on.
 func (c *Client) TakenKeys(ctx context.Context, pair string, former []auth.Removed) (taken []TakenKey, _ error) {
 	for _, r := range former {
@@ -43,7 +46,13 @@ func (c *Client) TakenKeys(ctx context.Context, pair string, former []auth.Remov
 		} else if revision == 0 || p.key(name) != r.Key {
 			continue
 		}
-		got, err := c.get(ctx, clearedPath(pair, r.Key))
+		got, err := c.get(ctx, restoredPath(pair, r.Key))
+		if err != nil {
+			return nil, err
+		} else if len(got.Kvs) > 0 && string(got.Kvs[0].Value) == auth.RemovalID(r.At) {
+			continue
+		}
+		got, err = c.get(ctx, clearedPath(pair, r.Key))
 		if err != nil {
 			return nil, err
 		}
@@ -65,8 +74,8 @@ func (c *Client) TakenKeys(ctx context.Context, pair string, former []auth.Remov
 	return taken, nil
 }
 
-// noteIfRestored reports whether a pair's account is the removed one itself, which was restored while a side was not running.
-// Its password may change, so that is recorded: as cleared before any right was given.
+// noteIfRestored reports whether a pair's account is the removed one itself, which was restored while a side was not running,
+// though its line didn't say so. Its password may change, so that is recorded: as cleared before any right was given.
 func (c *Client) noteIfRestored(ctx context.Context, pair, name string, r auth.Removed) (bool, error) {
 	a, err := c.AccountAt(ctx, pair, name)
 	if err != nil || a.Password != r.Password {

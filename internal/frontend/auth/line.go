@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
+	"time"
 	"unicode"
 )
 
@@ -25,6 +27,7 @@ const (
 	databaseKey = "database" // with the hashed id, if there is one
 	formerKey   = "former_ids"
 	heldKey     = "held"
+	restoredKey = "restored"
 )
 
 // IsAccountLine tells an account's line from a blank one or a comment.
@@ -115,6 +118,30 @@ func PasswordIn(line string) string {
 func WithPassword(line, stored string) string {
 	name, rest, _ := strings.Cut(strings.TrimRight(line, "\r\n"), ":")
 	return name + ":" + stored + rest[len(PasswordIn(line)):] + "\n"
+}
+
+// Restored returns a line that says which removal of its account has been undone. A side that has missed the restore can tell from that alone.
+func Restored(line string, removal time.Time) string {
+	fields := strings.SplitN(strings.TrimRight(line, "\r\n"), ":", extraField+1)
+	fields = append(fields, make([]string, extraField+1-len(fields))...)
+	extra := slices.DeleteFunc(strings.Fields(fields[extraField]), func(pair string) bool { return strings.HasPrefix(pair, restoredKey+"=") })
+	fields[extraField] = strings.Join(append(extra, restoredKey+"="+RemovalID(removal)), " ")
+	return strings.Join(fields, ":") + "\n"
+}
+
+// RemovalID tells one removal of an account from all others.
+func RemovalID(at time.Time) string { return strconv.FormatInt(at.UnixNano(), 10) }
+
+// RestoredIn returns the RemovalID in a line that Restored has made, or "".
+func RestoredIn(line string) string {
+	if fields := strings.SplitN(line, ":", extraField+1); len(fields) > extraField {
+		for pair := range strings.FieldsSeq(fields[extraField]) {
+			if id, found := strings.CutPrefix(pair, restoredKey+"="); found {
+				return id
+			}
+		}
+	}
+	return ""
 }
 
 // Renamed returns a line under another name, with its key written out and the rest as it was.

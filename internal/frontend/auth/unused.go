@@ -68,7 +68,7 @@ func (t *table) unusedIn(line string) (unused []string) {
 	r, extra, _ := ParseLine(line)
 	for pair := range strings.FieldsSeq(extra) {
 		switch key, value, _ := strings.Cut(pair, "="); key {
-		case membersKey, noLoginKey, keyKey, netsKey, aliasesKey, databaseKey, formerKey, heldKey:
+		case membersKey, noLoginKey, keyKey, netsKey, aliasesKey, databaseKey, formerKey, heldKey, restoredKey:
 		case quotaKey:
 			unused = append(unused, unusedInQuotaRule(value)...)
 		default:

@@ -103,7 +103,7 @@ func (f Files) Restore(r auth.Removed) (whole bool, err error) {
 			return err
 		}
 		whole = e.Line != ""
-		b.Put(cmp.Or(e.Line, auth.Record{Account: auth.Account{Name: e.Name, AssignedKey: e.Key}}.Line()))
+		b.Put(auth.Restored(cmp.Or(e.Line, auth.Record{Account: auth.Account{Name: e.Name, AssignedKey: e.Key}}.Line()), e.At))
 		e = e.becomes(active)
 		e.Began = e.At
 		b.history[e.Key] = e
