@@ -1,13 +1,14 @@
 # T11: a better disk doubled mail that `restore account` had brought back
 
-**Partly fixed.**
+**Fixed.**
 
 - **Showed:** a pair lost both disks, and an account's later mail was brought back with `restore account`. A disk or backup that had the originals was then put in, and each such message was there twice. So it was if the originals were on a side that was away.
 - **Cause:** restored mail has new identities, as the old ones may be deleted for good. A better disk hands over all that the pair doesn't know by its identity.
-- **Fix:** a restored copy's identity follows from its original's, and it names an original that its side knew nothing of. A side that gets both drops the copy as it does any double, and gives its flags to the original.
+- **Fix:** a restored copy's identity follows from its UIDL, which is its original's however often it has been restored or rescued. It also names an original that its side knew nothing of.
+  A side that gets both drops the copy as it does any double, and gives its flags to the original. Of two copies it keeps the later in their chain of identities.
   A copy that a client has moved is that client's own, and stays. An original is never dropped: if the copy has been deleted, it is shown.
-- **Cost:** tags 49 and 50 in a message's fact, and 49 in an account's head. In an account that has had such a copy, each new message from the peer takes two more lookups. The copy's UID goes when its original comes.
-- **Test:** `TestBugT11...` (`moves`, `merge`), and four guards in `merge/restore_test.go`.
+- **Cost:** tags 49 and 50 in a message's fact, and 49 in an account's head. In an account that has had restored mail, each new message from the peer takes four more lookups. The copy's UID goes when its original comes.
+- **Test:** `TestBugT11...` (`moves`, `merge`), and five guards in `merge/restore_test.go`.
 - **Attack:** some 8,000 random stories on whole servers (restores, deletions, moves, short links, old and empty disks on one side or both), and originals with damaged bodies. Three ways left neither copy, and are fixed:
   - A second restore, on a side that had not heard of the first, had the identity of a deleted copy, and went at the meeting.
   - One better disk brought the original, and the next its deletion from before the restore.
@@ -15,4 +16,11 @@
 
   For the first two, a message and its tombstone have the stamp of the last restore. A deletion that knew only of an earlier one, or a late disk's that knew of none, leaves a rescued copy.
   So a deletion that crosses a restore may have to be repeated. Imports, moves between pairs and a peer of 101206c were only read.
-- **Left:** mail that is restored twice may stay beside its original: from a backup of the first copy, or on a side that has not heard that the first was dropped. Nothing is lost, and no cure was tried.
+- **Restored twice:** at first a copy's identity followed from that of the message in the backup, so a copy of a copy, or a rescued one, stayed beside its original.
+  Of 30,000 random stories of one message (`TestBugT11AnyStory...`), 3,757 ended with two or three, and 28 with none though it had been restored last. The 28, and more that longer runs found, had three causes:
+  - A late disk's copy was dropped at once, for an original that the peer had deleted. The peer never had the copy, and so couldn't rescue it. The side that dropped it now does.
+  - The identity for a rescued copy was taken by the tombstone of an earlier restore's. The rescue now takes the next.
+  - A drop, or the deletion of an earlier restore's copy, passed for a deletion of the last one.
+
+  Those stories have no pruning and no rebuild. The search for copies ends after 64 restores of one message whose tombstones are all still kept.
+  Imported mail that is restored twice, with a move between pairs in between, stays beside its original if the copy is the one that turns up late: neither its UIDL nor its fact then names that.

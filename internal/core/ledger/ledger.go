@@ -87,7 +87,7 @@ type Head struct {
 	Omissions          int64 // how many messages are exceptions to that; see omissions.go
 	Bequest            Bequest
 	LongChain          uint64 // the line of our last copy that may have more originals than it lists; see package merge's order.go
-	Replacements       bool   // it has had a message that Replaces another
+	Replacements       bool   // it has had restored mail
 
 	// Mark rises before a view is shown that the peer has not stored. It is live until the peer has absorbed it.
 	// Absorbed is how much of the peer's mark our views account for, and Confirmed how much of ours the peer's are known to.

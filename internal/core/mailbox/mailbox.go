@@ -101,6 +101,17 @@ func (id ID) Repeated() ID { return id.derive("repeated") }
 // Restored returns the identity under which a message comes back from a backup.
 func (id ID) Restored() ID { return id.derive("restored") }
 
+// First returns the identity that a message had before any rescue or restore, given its stored UIDL. That of imported mail doesn't tell, so it then returns a stand-in.
+func (id ID) First(stored string, content ContentID) ID {
+	if stored == "" {
+		return id
+	}
+	if first, err := hex.DecodeString(stored); err == nil && len(first) == len(id) {
+		return ID(first)
+	}
+	return ID(content[:len(ID{})]).derive("uidl " + stored)
+}
+
 // ImportedID returns the identity of a message on another IMAP server.
 func ImportedID(folder string, validity uint32, uid UID, content ContentID) ID {
 	return ID(content[:len(ID{})]).derive(fmt.Sprintf("import %d %d %s", validity, uid, folder))

@@ -75,32 +75,6 @@ func (a *Account) dropIfDouble(m *ledger.Message) {
 	}
 }
 
-// dropRestored is for a message that has come from the peer, and may be a restored copy or the original of one.
-// That had been on a lost disk, or on a side that was apart. The copy is the double, whichever folders they are in.
-func (a *Account) dropRestored(m *ledger.Message) {
-	if !a.Replacements {
-		return
-	}
-	a.dropReplacement(cmp.Or(a.Repeat(m.ID.Restored()), a.Message(m.ID.Restored())), m)
-	if m.Replaces != (mailbox.ID{}) {
-		a.dropReplacement(m, a.Message(m.Replaces))
-	}
-}
-
-func (a *Account) dropReplacement(double, original *ledger.Message) {
-	if !asFiled(double) || double.Gone || original == nil || original.Gone || original.Folder == 0 {
-		return
-	}
-	// With another date it is the same mail sent again, under an identity that had been forgotten.
-	if double.Replaces != original.ID || double.Content != original.Content || double.Date != original.Date {
-		return
-	}
-	if a.OwesResupply() { // the peer may have only the copy, so the drop must not get ahead of the original
-		a.offer(original)
-	}
-	a.dropFor(double, original)
-}
-
 // asFiled reports whether a message was delivered to a folder, and is known not to have been moved by a client.
 func asFiled(m *ledger.Message) bool {
 	return m != nil && m.Delivered && m.Folder != 0 && m.LastMove() == 0 && !m.MaybeMoved
@@ -180,7 +154,8 @@ func (a *Account) spareDoubles(ch *Change, late bool) {
 			continue
 		}
 		fact.Flags = withoutDeleted(fact.Flags)
-		if late && ch.Renewed < double.Unheard {
+		// The peer may never have had a restored copy, if it came from a late disk and was dropped at once.
+		if late && ch.Renewed < double.Unheard || fact.Restored > ch.Message.Restored {
 			a.keepAsNew(fact, true)
 		} else {
 			a.NoteEscape(double, ledger.Escape{Message: fact, Held: a.holds(fact.Content), LastCopy: true})
@@ -191,7 +166,7 @@ func (a *Account) spareDoubles(ch *Change, late bool) {
 // forgetDouble undoes that, if the peer has deleted the double too. A tombstone that only retells our drop may come ahead of its rescue.
 func (a *Account) forgetDouble(ch *Change, late bool) {
 	m := a.Message(ch.Message.ID)
-	if !ch.Deletes || m == nil || !m.Gone || m.DroppedFor == (mailbox.ID{}) {
+	if !ch.Deletes || m == nil || !m.Gone || m.DroppedFor == (mailbox.ID{}) || restoredAgain(&m.Message, ch.Message) {
 		return
 	}
 	if m.Escape != nil && m.Escape.LastCopy {

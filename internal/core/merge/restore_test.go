@@ -7,7 +7,6 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
-	"twinbox.dev/twinbox/internal/lab/isolate"
 )
 
 // restore brings back the message of a letter, as from a backup.
@@ -170,14 +169,33 @@ func TestDeletingMailThatBothSidesRestoredIsFinalOnceTheyHaveMet(t *testing.T) {
 
 // The copy has been deleted, and is restored from a later backup, which knows nothing of the original.
 func TestBugT11MailThatWasRestoredTwiceIsNotDoubledByItsOriginal(t *testing.T) {
-	if isolate.KnownBug(t) {
-		return
-	}
 	r := newRace(t)
 	r.deliver(r.a, 'x', "")
 	r.restore(r.b, 'x', mailbox.Inbox)
 	r.removeFirst(r.b, mailbox.Inbox)
-	_, _, err := r.b.Add(mailbox.Inbox, merge.Mail{Restores: mailbox.ID{'x'}.Restored()}, mailbox.Quota{})
+	_, _, err := r.b.Add(mailbox.Inbox, merge.Mail{Restores: mailbox.ID{'x'}.Restored(), UIDL: mailbox.ID{'x'}.String()}, mailbox.Quota{})
 	r.must(err)
 	r.endsWithCopies(1)
+}
+
+// Side a has deleted the original, and has yet to say so. A late disk brings b a copy, which b drops for that original before a has had it.
+func TestBugT11ACopyThatWasDroppedAtOnceOutlastsItsOriginalsDeletion(t *testing.T) {
+	lost, r := newRace(t), newRace(t)
+	lost.b.Self.Epoch = 3
+	r.deliver(r.a, 'x', "")
+	tell(r.a, r.b)
+	r.removeFirst(r.a, mailbox.Inbox)
+	lost.restore(lost.b, 'x', mailbox.Inbox)
+	log, _ := lost.b.Outbox(0, math.MaxInt)
+	r.b.Inherit(log)
+	r.endsWithCopies(1)
+}
+
+// The backup has an original, and a copy that a client had moved.
+func TestBothOfTwoMessagesWithOneUIDLAreRestored(t *testing.T) {
+	r := newRace(t)
+	r.restore(r.a, 'x', mailbox.Inbox)
+	_, _, err := r.a.Add("Junk", merge.Mail{Restores: mailbox.ID{'x'}.Restored(), UIDL: mailbox.ID{'x'}.String()}, mailbox.Quota{})
+	r.must(err)
+	r.endsWithCopies(2)
 }

@@ -1,0 +1,109 @@
+package merge
+
+import (
+	"slices"
+
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+)
+
+// Mail that comes back from a backup can't have its old identity, as a deletion of that may be anywhere. But the original may yet turn up,
+// on a lost disk or a side that was apart, and so may another restore's copy. All of those have one UIDL, and each copy's identity follows
+// from that, whichever of them the backup had. A side that gets two keeps the original, or else the copy that is last in the chain of identities.
+// That order is the same everywhere, so two can't each be dropped for the other.
+
+// maxRestores bounds the search along that chain. A copy beyond it stays.
+const maxRestores = 64
+
+// restore makes a delivery of mail from a backup, so that if the peer restores it too there is only one.
+func (a *Account) restore(f *ledger.Folder, mail Mail) *ledger.Message {
+	first := mail.Restores.First(mail.UIDL, mail.Content)
+	mail.UIDL = mail.Restores.UIDL(mail.UIDL)
+	m := mailbox.Message{ID: first.Restored(), Folder: f.ID(), Restored: a.stamp()}
+	if a.Message(mail.Restores) == nil {
+		m.Replaces = mail.Restores
+	} else if first.String() == mail.UIDL && a.Message(first) == nil {
+		m.Replaces = first
+	}
+	// The backup may have had two, if a client had moved one. Both are asked for, so neither is the other's double.
+	m.MaybeMoved = len(a.restoredCopies(&mailbox.Message{UIDL: mail.UIDL, Content: mail.Content, Date: mail.Date})) > 0
+	return a.deliver(m, mail)
+}
+
+// sameMail reports whether k is in a folder, and is like's mail. With another date it has been sent again, under an identity that had been forgotten.
+func sameMail(k *ledger.Message, like *mailbox.Message) bool {
+	return k != nil && !k.Gone && k.Folder != 0 && k.Content == like.Content && k.Date == like.Date && k.ID.UIDL(k.UIDL) == like.ID.UIDL(like.UIDL)
+}
+
+// withRescues returns the records of an identity and of the rescues that follow it. The first two may have been pruned.
+func (a *Account) withRescues(id mailbox.ID) (records []*ledger.Message) {
+	for depth := range maxRestores {
+		if m := a.Message(id); m != nil {
+			records = append(records, m)
+		} else if len(records) > 0 || depth > 1 {
+			break
+		}
+		id = id.Rescued()
+	}
+	return records
+}
+
+// restoredCopies returns the live ones of a message's mail, in the order of their chain.
+func (a *Account) restoredCopies(like *mailbox.Message) (copies []*ledger.Message) {
+	id := like.ID.First(like.UIDL, like.Content).Restored()
+	latest := a.Repeat(id) // the tombstones before it may have been pruned
+	for range maxRestores {
+		records := a.withRescues(id)
+		if len(records) == 0 && latest == nil {
+			break
+		}
+		if latest != nil && latest.ID == id {
+			latest = nil
+		}
+		copies, id = append(copies, records...), id.Repeated()
+	}
+	return slices.DeleteFunc(copies, func(k *ledger.Message) bool { return !sameMail(k, like) })
+}
+
+// originalOf returns the live message that some copies stand for, or nil. The UIDL of imported mail doesn't tell its identity, but a copy may.
+func (a *Account) originalOf(m *ledger.Message, copies []*ledger.Message) *ledger.Message {
+	candidates := append(a.withRescues(m.ID.First(m.UIDL, m.Content)), m)
+	for _, k := range copies {
+		if k.Replaces != (mailbox.ID{}) {
+			candidates = append(candidates, a.withRescues(k.Replaces)...)
+		}
+	}
+	for _, k := range candidates {
+		if sameMail(k, &m.Message) && k.Replaces == (mailbox.ID{}) && !slices.Contains(copies, k) {
+			return k
+		}
+	}
+	return nil
+}
+
+// dropRestored is for a message that has come from the peer, and may be a restored copy or the original of one.
+// It drops the doubles, whichever folders they are in. A copy that a client has moved is that client's own, and stays.
+func (a *Account) dropRestored(m *ledger.Message) {
+	if !a.Replacements {
+		return
+	}
+	copies := a.restoredCopies(&m.Message)
+	if len(copies) == 0 {
+		return
+	}
+	kept := a.originalOf(m, copies)
+	copies = slices.DeleteFunc(copies, func(k *ledger.Message) bool { return k.Restored == 0 || k.MaybeMoved })
+	if kept == nil && len(copies) > 0 {
+		kept, copies = copies[len(copies)-1], copies[:len(copies)-1]
+	}
+	for _, double := range copies {
+		// One that replaces nothing was restored on a side that had the original's deletion, which is on its way.
+		if double.LastMove() != 0 || double.Replaces == (mailbox.ID{}) && kept.UIDL == "" {
+			continue
+		}
+		if a.OwesResupply() { // the peer may have only the double, so the drop must not get ahead of what is kept
+			a.offer(kept)
+		}
+		a.dropFor(double, kept)
+	}
+}
