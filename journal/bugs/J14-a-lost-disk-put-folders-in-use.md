@@ -6,9 +6,17 @@
 - **Cause:** a folder counts as unused while its modseq is where the import left it, and the jump after a lost disk moves that.
 - **Fix:** whole jumps, and a restamping, don't count as changes. The source's new mail can't keep its UIDs, as the lost disk may have shown those, so the import numbers it itself.
   Later runs pair it with its originals, by its identity or else by its bytes. What has none left is [saved](J15-an-import-destroyed-single-messages.md), and then deleted.
-- **Cost:** two fields in an import's request. The first run after a lost disk writes a record for each folder.
-- **Test:** `TestBugJ14...` (test/clients). The two for what is left are expected to fail.
-- **Attack:** a second lost disk put a folder in use, if no run had had anything to do there since the first. Each run now notes the jump.
-- **Left:** those UIDs, so the checker still finds D33 broken after a lost disk. To keep them could give one UID to two messages.
-  And two lost disks with no run between them. Each restamping takes a modseq, and a view remembers only the last, so two look just like one and a user's change. To follow the source then could undo that change.
-  A restamping by a whole jump would leave no trace, but would go beyond the modseqs that the next lost disk's jump allows for.
+  Modseqs could not tell two restampings, or a promotion, from a user's change. So an import also records a sum of the folder's messages and flags, whatever their numbers, and after a jump that decides.
+  The server goes by it only if the command has too, as that saves what is to be deleted.
+- **Cost:** three fields in an import's request, and tag 30 in a name's arrival. The first run after a lost disk reads each folder's entries, and writes a record for it.
+  A folder that an earlier build imported has no sum until a run next has something to do there.
+- **Test:** `TestBugJ14...` (test/clients, `merge`). The two for what is left are expected to fail.
+- **Attack:** a second lost disk put a folder in use, if no run had had anything to do there since the first.
+  And `test/check -operator -lease 1s -seed 1022 -faults empty-disk,old-disk,new-machine,restored,kill` left the account with ever more messages than its source. None was doubled: all were in one folder, and the source had deleted them.
+  The peer's disk had been lost while a batch of that folder was crossing. Home promoted the batch, and that passed for a change. No note said so, as the notes counted only mail with the source's UIDs.
+  Both are fixed. With the sum, that command found nothing but UIDs to differ from the source.
+- **Left, and no cure is possible:** those UIDs, so the checker still finds D33 broken after a lost disk. A machine that is lost with its witness may have served alone, and shown the source's next UID for mail of its own
+  (`TestAnImportReusesNoUIDThatALostMachineHasShown`), or a higher one, below which no client looks again. Or it may have been idle. What is left of the pair is the same in each case, so it must do the same.
+  To keep the UID breaks "a UID never names two messages" in the first case, and hides the mail in the second. A new UIDVALIDITY would renumber all mail, and not only the new.
+- **Left, with no cure built:** home's disk is lost when part of a batch has crossed, which takes over 256 changes in the account's log. The folder then matches neither sum, and counts as in use. Nothing is lost or doubled.
+  The source can vouch for the new mail among that part, but nothing says whether its flag changes and deletions were the import's or a user's. It would take a batch that crosses whole.

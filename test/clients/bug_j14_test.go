@@ -1,9 +1,12 @@
 package clients
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"testing"
 
+	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
@@ -93,9 +96,7 @@ func TestBugJ14MailUnderOurUIDsFollowsItsOwnOriginal(t *testing.T) {
 }
 
 func TestBugJ14NorDoTwoLostDisksBetweenTheSameRuns(t *testing.T) {
-	if isolate.KnownBug(t) {
-		return
-	}
+	t.Parallel()
 	old, source, p := jumpedSinceAnImport(t)
 	loseAMachine(t, p)
 	for _, command := range []string{"SELECT INBOX", `STORE 1 +FLAGS (\Deleted)`, "CLOSE"} {
@@ -103,6 +104,43 @@ func TestBugJ14NorDoTwoLostDisksBetweenTheSameRuns(t *testing.T) {
 	}
 	importFrom(t, source, p)
 	expect(t, "INBOX", converged(t, p, user)["INBOX"].contents(), "2")
+}
+
+func TestBugJ14ADeletionThatIsLeftOutIsNotedWhateverItsUIDHere(t *testing.T) {
+	t.Parallel()
+	old, source, p := jumpedSinceAnImport(t)
+	old.append("Used", "", "4")
+	importFrom(t, source, p)
+	for _, command := range []string{"SELECT Used", `STORE 2 +FLAGS (\Deleted)`, "CLOSE"} {
+		old.do("%s", command)
+	}
+	says(t, importFrom(t, source, p), "Used is in use here, so it keeps what it has of 1 message")
+}
+
+// The machine that is lost has shown the source's next UID for mail of its own, and nothing that is left knows of that.
+func TestAnImportReusesNoUIDThatALostMachineHasShown(t *testing.T) {
+	t.Parallel()
+	source, p := dovecot(t, ""), operated(t, "")
+	deliver(t, source, "1", "2")
+	importFrom(t, source, p)
+	awaitSafe(t, p)
+	home, other := p.A, p.B
+	if mailbox.Home(user) == mailbox.B {
+		home, other = other, home
+	}
+	other.Kill()
+	alone := login(t, home, user)
+	alone.append("INBOX", "", "lost")
+	says(t, fmt.Sprint(alone.do("SELECT INBOX")), "UIDNEXT 4")
+	home.Kill()
+	must.Succeed(t, errors.Join(home.Wipe(), os.RemoveAll(home.Witness), other.Start(), home.Start()))
+	converged(t, p, user)
+	awaitSafe(t, p)
+	deliver(t, source, "3")
+	importFrom(t, source, p)
+	if uid := converged(t, p, user)["INBOX"].uidOf("3"); uid <= 3 {
+		t.Errorf("the source's new mail has UID %d, and a client has seen other mail as 3", uid)
+	}
 }
 
 func TestBugJ14TheSourcesNewMailKeepsItsUIDAfterALostDisk(t *testing.T) {

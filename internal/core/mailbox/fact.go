@@ -285,6 +285,8 @@ type Arrival struct {
 	Next     UID
 	// ModSeq is where the import left the folder, or 0 if it had been changed here before that.
 	ModSeq ModSeq
+	// Sum is of the messages and flags that the import left there, whatever their numbers. It is 0 if that is not known.
+	Sum uint64
 	// Source names the namespace that it came from. Older releases kept neither that nor the rest.
 	Source string
 	// Folder is the one that was imported. The name may since have gone to another.
@@ -328,6 +330,7 @@ func (a *Arrival) Code(c *codec.Coder) {
 	codec.Int(c, 27, &a.Last)
 	codec.Int(c, 28, &a.LastDate)
 	codec.Bool(c, 29, &a.Strayed)
+	codec.Int(c, 30, &a.Sum)
 }
 
 // Code implements codec.Record.

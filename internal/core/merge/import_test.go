@@ -8,6 +8,8 @@ import (
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/lab/isolate"
+	"twinbox.dev/twinbox/internal/lab/must"
 )
 
 // importRest brings what an account has yet to get of a folder with six messages, so many at a time.
@@ -218,4 +220,57 @@ func TestBugE11AJumpPassesTheUIDsThatAnImportMayHaveBrought(t *testing.T) {
 			c.look(c.b, false)
 		}
 	})
+}
+
+// Home has imported a batch, and loses its peer's disk before that is agreed. So the batch is promoted, which is no user's change.
+func TestBugJ14APromotionAfterALostDiskPutsNoFolderInUse(t *testing.T) {
+	for name, c := range map[string]struct {
+		flagged, senderKnows bool
+		left                 int64
+	}{"untouched": {false, true, 5}, "flagged here": {true, true, 6}, "the sender has saved nothing": {false, false, 6}} {
+		t.Run(name, func(t *testing.T) {
+			a := emptyAccount(1)
+			importRest(t, a, 2)
+			more := merge.Import{Name: "Old", Validity: 7, HighWater: mailbox.HighWater{Next: 8}, From: 7, Through: 8,
+				Entries: []mailbox.Entry{{UID: 2, Flags: []string{mailbox.Seen}}, {UID: 7}}, Vanished: []mailbox.UID{1}}
+			must.Get(a.Import(&more))(t)
+			for range 2 {
+				a.Self.Harmful++
+				a.Overtake()
+			}
+			f := must.Get(a.OpenName("Old"))(t)
+			entries := a.Entries(f, 0, mailbox.MaxUID)
+			if entries[0].UID < 8 {
+				t.Fatalf("nothing was promoted: %v", entries)
+			}
+			if c.flagged {
+				must.Get(a.Store(f.Ref(), []mailbox.UID{entries[2].UID}, mailbox.FlagChange{Op: mailbox.AddFlags, Flags: []string{mailbox.Seen}}))(t)
+				must.Get(a.OpenName("Old"))(t)
+			}
+			must.Get(a.Import(&merge.Import{Name: "Old", Validity: 7, HighWater: mailbox.HighWater{Next: 8}, From: 8, Through: 8,
+				Untouched: c.senderKnows, Removed: []mailbox.UID{entries[1].UID}}))(t)
+			if a.Messages != c.left {
+				t.Errorf("%d messages are left, want %d", a.Messages, c.left)
+			}
+		})
+	}
+}
+
+// Home's disk is lost when a batch has crossed but for its last lines, and the import is run again.
+func TestBugJ14NorDoesABatchThatHadHalfCrossed(t *testing.T) {
+	if isolate.KnownBug(t) {
+		return
+	}
+	home, survivor := emptyAccount(1), emptyAccount(2)
+	importRest(t, home, 3)
+	log, _ := home.Outbox(0, math.MaxInt)
+	survivor.Merge(log[:len(log)-2])
+	survivor.Tree()
+	survivor.Self.Harmful++
+	survivor.Overtake()
+	must.Get(survivor.OpenName("Old"))(t)
+	importRest(t, survivor, 3)
+	if survivor.Name("Old").Fact.Arrival.ModSeq == 0 {
+		t.Error("the folder counts as in use")
+	}
 }

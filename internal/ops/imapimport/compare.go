@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
@@ -25,6 +26,8 @@ type local struct {
 	subscribed   bool
 	last         mailbox.Arrival
 	account      *merge.Parcel
+	// untouched reports whether the folder is as the last run left it.
+	untouched func() bool
 }
 
 func find(have *merge.Parcel, name string) local {
@@ -35,12 +38,10 @@ func find(have *merge.Parcel, name string) local {
 	if i := slices.IndexFunc(have.Folders, func(p merge.Packed) bool { return p.Name == name }); i >= 0 {
 		here.Packed = have.Folders[i]
 	}
+	here.untouched = sync.OnceValue(func() bool {
+		return here.Name != "" && merge.AsImported(here.View, here.last, func() []mailbox.Entry { return here.Entries })
+	})
 	return here
-}
-
-// untouched reports whether the folder is as the last run left it.
-func (l local) untouched() bool {
-	return l.Name != "" && merge.AsImported(l.View, l.last)
 }
 
 // imported returns the entries that have the source's UIDs.
@@ -196,6 +197,10 @@ func (j *job) resume(in *merge.Import, here local, theirs []mailbox.Entry) error
 		case e.UID < in.From && !slices.Equal(folded(now.Flags), folded(e.Flags)):
 			in.Entries = append(in.Entries, *now)
 		}
+	}
+	// The server counts only what it leaves out for mail that has the source's UIDs.
+	if gone := int(here.last.Count) - len(old); gone > 0 && len(in.Vanished) == 0 && !here.untouched() && len(here.imported()) < len(here.Entries) {
+		j.notef("%s is in use here, so it keeps what it has of %s that the source has deleted", in.Name, amount.Count(gone, "message"))
 	}
 	return nil
 }
