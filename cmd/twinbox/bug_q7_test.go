@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
@@ -159,11 +158,8 @@ func TestANewMachineWithACopyOfTheHistoryTakesMailAndLinks(t *testing.T) {
 	}
 }
 
-// A machine that begins with a backup doesn't count as new, so only the dates can give its `add` away.
 func TestBugQ7APasswordFromARestoredMachineOpensNoEarlierOwnersMailWhateverItsClock(t *testing.T) {
-	if isolate.KnownBug(t) {
-		return
-	}
+	t.Parallel()
 	p, backup := startTwoFiles(t, ""), t.TempDir()
 	answers(t, p.A, "first@x", 250)
 	awaitCalm(t, p.Pair)
@@ -179,6 +175,55 @@ func TestBugQ7APasswordFromARestoredMachineOpensNoEarlierOwnersMailWhateverItsCl
 	for _, s := range p.Servers() {
 		if own, others := inbox(s.IMAP, "second@x", "first"), inbox(s.IMAP, "second@x", "new"); own != 1 || others != -1 {
 			t.Errorf("on side %v the owner's password shows %d messages, want 1, and the other's %d, want a refusal", s.Side, own, others)
+		}
+	}
+}
+
+func TestBugQ7ARestoredMachineGivesNoMailToAnEarlierOwner(t *testing.T) {
+	t.Parallel()
+	p, backup := newTwoFiles(t, ""), t.TempDir()
+	p.account(p.A, "o", "add old@x") // before its side has heard its peer
+	p.start(p.A, p.B)
+	awaitCalm(t, p.Pair)
+	expect(t, p.B, "backup "+backup, 0)
+	p.account(p.B, "", "set old@x --quota 1G") // which returns once both sides have had a round
+	history := must.Get(os.ReadFile(p.file(p.A) + ".history"))(t)
+	old := regexp.MustCompile(`(?m)^old@x:.*\n`).Find(must.Get(os.ReadFile(p.file(p.A)))(t))
+	p.account(p.A, "", "rename first@x second@x")
+	pairtest.Part(t, p.Pair)
+	p.replaceMachine(p.B)
+	expect(t, p.B, "restore server "+backup, 0)
+	p.write(p.B, string(old))
+	must.Succeed(t, os.WriteFile(p.file(p.B)+".history", history, 0o600))
+	p.account(p.B, "new", "add first@x")
+	p.account(p.B, "n", "add nobodys@x")
+	start(t, p.B)
+	answers(t, p.B, "first@x", 451)
+	answers(t, p.B, "old@x", 250)
+	p.meetAgain()
+	answers(t, p.B, "nobodys@x", 250)
+	awaitCalm(t, p.Pair)
+	if got := inbox(p.A.IMAP, "second@x", "first"); got != 0 {
+		t.Errorf("the renamed account has %d messages, want none", got)
+	}
+}
+
+func TestBugQ7ANewMachineThatRemovedItsAccountGivesNoMailToAnEarlierOwner(t *testing.T) {
+	t.Parallel()
+	p := addOnANewMachine(t, "# nobody yet\n")
+	answers(t, p.B, "first@x", 250)
+	p.account(p.B, "", "remove first@x")
+	p.Wire.Heal()
+	awaitStatus(t, p.B, "it refuses the link", func(p status.Pair) bool { return strings.Contains(p.Sides[1].Trouble, "who is now second@x") })
+	expect(t, p.B, "resume --yes", 0)
+	p.account(p.B, "", "restore first@x")
+	expect(t, p.B, "export first@x "+t.TempDir(), 0, "Wrote 1 message")
+	expect(t, p.B, "mail expunge first@x --apart --folder * --every-message", 0)
+	p.meetAgain()
+	awaitCalm(t, p.Pair)
+	for _, s := range p.Servers() {
+		if got := inbox(s.IMAP, "second@x", "first"); got != 1 {
+			t.Errorf("on side %v the renamed account has %d messages, want 1", s.Side, got)
 		}
 	}
 }

@@ -1,17 +1,21 @@
 # Q7: a new machine gave a new account the key, and so the mail, of a renamed one
 
-**Partly fixed.**
+**Fixed.**
 
 - **Showed:** ann was renamed to anne. Side b's machine was replaced as the runbook says, with the account file, and `account add ann` was run there before it had linked. After the meeting the new Ann's password opened Anne's mailbox,
   Anne's own did not, and the new Ann's mail was in it. Status said OK.
 - **Cause:** only the history knew that the name had had an owner, and a new machine has none. So `add` gave the first key again, and the meeting took it for a new password of that key.
 - **Fix:** `add` and `rename` count the keys in the file too. If the file is too old for that, the meeting drops the `add`, and logs an error.
   A new machine that has mail for an account that was added on it first asks its peer about that key. It makes no link until mail that would go to a renamed account has been exported and deleted.
-- **Cost:** an operator, in that case. That question needs the new side to reach `peer.address`. If both sides add an account while apart, and one has renamed or removed it, the other's line may be dropped.
-- **Test:** `TestBugQ7...`, `TestANewPairsFirstSide...` and `TestANewMachineWithACopy...` (`cmd/twinbox`).
+  A machine that begins with a backup or a witness defers the mail of the accounts that are added on it, until it has heard its peer or is resumed.
+- **Cost:** an operator, in that case. Format: `origin` and `blind` in the history. That question needs the new side to reach `peer.address`. If both sides add an account while apart, and one has renamed or removed it, the other's line may be dropped.
+- **Test:** `TestBugQ7...`, `TestANewPairsFirstSide...` and `TestANewMachineWithACopy...` (`cmd/twinbox`, `roster`).
 - **Attack:** the first fix deferred that mail. So a new pair's first side took none, nor did a new machine that had been given the history, and one that was resumed still gave it to the earlier owner. The question replaces that.
   The meeting went by the two commands' dates, and a slow clock gave the new password Anne's mailbox: a new side's `add` is now known without them. And a side that linked in its first moment forgot that it was new.
-- **Left:** a machine that begins with a restored backup or a witness doesn't count as new, and only the dates give its `add` away. With a slow clock, the new password opens the earlier owner's mailbox, and that owner's does not.
-  `TestBugQ7APasswordFromARestoredMachine...` is expected to fail.
-- **Limits:** a peer on 101206c can't be asked.
-  A delivery that is under way as the peer is asked isn't seen, nor are folders and scripts. `remove` or `rename` of such an account is taken for a command about the earlier owner.
+- **Second attack:** a machine that began with a restored backup or a witness didn't count as new, so a slow clock still gave the new password Anne's mailbox. And a `rename` or `remove` of the new Ann was taken for one of Anne.
+  A key's first rename or removal now records which `add` it was about, and the meeting drops any other `add` of that key with the commands that followed it, whatever the dates. An `erase` still stands, but status warns and Anne's mail is kept.
+  Where an earlier release ran the rename, any side that has never heard its peer's names counts as new.
+- **Limits:** a peer on 101206c can't be asked. A delivery that is under way as the peer is asked isn't seen, nor are folders and scripts.
+  If the earlier owner was renamed by that release, with a bare `--file` or before the sides had ever met, a `remove` or `rename` of the new account is still taken for a command about that owner.
+  A side that has had the first Ann takes an `add` of her missing line for her own. If it has kept its `<witness>.names`, or is resumed after a restore, it files that name's mail with her until it hears of the rename,
+  as it would with her old line ([Q10](Q10-an-old-line-at-a-start.md)), and a resumed one lets the new password read what it has of hers. It can't know better. At the meeting the `add` is dropped, and the log says where the mail is.

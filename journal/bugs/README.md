@@ -162,7 +162,7 @@ With `TWINBOX_KNOWN_BUGS=fail` that test fails as any other does.
 | [Q4](Q4-a-recovery-miscounted-a-folder.md) | fixed | after damage to one side's metadata, sound folders got a new UIDVALIDITY |
 | [Q5](Q5-a-cancel-left-a-partner-waiting.md) | fixed | cancelling a move left the accounts that it was taking along waiting for ever |
 | [Q6](Q6-erased-while-in-use.md) | fixed | an account that was in use was erased, with its new mail and no warning |
-| [Q7](Q7-a-new-machine-reused-a-key.md) | partly fixed | a new machine gave a new account the key, and so the mail, of a renamed one |
+| [Q7](Q7-a-new-machine-reused-a-key.md) | fixed | a new machine gave a new account the key, and so the mail, of a renamed one |
 | [Q8](Q8-declared-and-then-lost.md) | partly fixed | UIDs were used again after the side that had run `declare-gone` was lost |
 | [Q9](Q9-loss-named-another-person.md) | fixed | `loss` and `status` named the wrong person for a renamed account's lost mail |
 | [Q10](Q10-an-old-line-at-a-start.md) | fixed | a side that had just started filed a new owner's mail with the name's old owner |

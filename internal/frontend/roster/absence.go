@@ -89,7 +89,9 @@ func markOverruled(ours, theirs history, weAreNew bool) {
 		our := ours[key]
 		// The peer's later restore or rename hides whether it knew of ours.
 		rival := our.State == active && our.Turn > 0 && !our.Heard && !our.Began.Equal(e.Began)
-		if e.gone() && our.compare(e) < 0 && (our.Began.After(e.Began) || rival || weAreNew && our.mayReuseKeyOf(e)) {
+		twoPeople := our.isStrangerTo(e) || e.isStrangerTo(our) || weAreNew && our.mayReuseKeyOf(e)
+		stands := our.compare(e) < 0 || our.reusesKeyOf(e)
+		if e.gone() && stands && (our.Began.After(e.Began) || rival || twoPeople) {
 			e.Unheard = auth.SinceEver
 			theirs[key] = e
 		}

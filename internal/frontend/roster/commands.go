@@ -41,6 +41,7 @@ func (f Files) Add(r auth.Record, password string) error {
 		}
 		b.Put(r.Line())
 		e = e.becomes(active)
+		e.Blind = e.Blind || e.Began.IsZero() && f.Memory != "" && !f.informed()
 		e.Added, e.Began, e.PasswordAt = true, cmp.Or(e.Began, e.At), after(e.PasswordAt)
 		b.history[e.Key] = e
 		return nil
@@ -73,7 +74,7 @@ func (f Files) Remove(name string) error {
 		key := b.owner(name)
 		switch {
 		case key != "":
-			e := b.entryOf(name, key).becomes(removed)
+			e := b.turning(name, key).becomes(removed)
 			if r.Key() == key {
 				e.Line = line
 			}

@@ -50,6 +50,9 @@ func (f Files) edit(change func(book) error) error {
 			return err
 		}
 		b := book{e, f, h}
+		if f.informed() {
+			h.clearBlind()
+		}
 		if err := change(b); err != nil {
 			return err
 		}
@@ -75,6 +78,15 @@ func (b book) entryOf(name, key string) entry {
 	return e
 }
 
+// turning is entryOf for a removal or a rename.
+func (b book) turning(name, key string) entry {
+	e := b.entryOf(name, key)
+	if e.Turn == 0 {
+		e.Origin = origin{e.Began, b.informed()}
+	}
+	return e
+}
+
 // names is every name that either side has had, and that no command has removed. It stays text, since there
 // may be 400,000. Each has a line: the name, and after a space the key if one was assigned.
 // The aliases are kept in the same form, each with its account's key.
@@ -82,6 +94,12 @@ type names string
 
 // compared begins the text once the peer's names are in it. No name begins with "#".
 const compared = "#compared\n"
+
+// informed reports whether this side is known to have heard its peer's names.
+func (f Files) informed() bool {
+	known, _ := f.readNames() // only the server's user may be able to
+	return strings.HasPrefix(string(known), compared)
+}
 
 func (f Files) readNames() (names, error) {
 	if f.Memory == "" {

@@ -43,11 +43,21 @@ type entry struct {
 	SetAt time.Time `json:"set_at,omitzero"`
 	// PasswordAt is when a command last gave it a password. It too is apart, so that no rename or restore brings an old one back.
 	PasswordAt time.Time `json:"password_at,omitzero"`
+	Origin     origin    `json:"origin,omitzero"`
 	auth.Notes
 
 	// The sides need not agree on these.
 	Line  string `json:"line,omitempty"`  // of a removed account, to restore
 	Heard bool   `json:"heard,omitempty"` // the command was run on the peer, and may be repeated here
+	// Blind says that it was added on this side, which has never heard its peer.
+	Blind bool `json:"blind,omitempty"`
+}
+
+// origin says which account the key's first removal or rename was about. Its date is only a name, and is never put in order.
+// It is zero if an earlier release ran that command.
+type origin struct {
+	Began    time.Time `json:"began,omitzero"`     // of the `account add`; zero if the line was written in
+	Informed bool      `json:"informed,omitempty"` // that side had heard its peer, at some time
 }
 
 func (e entry) gone() bool { return e.State == removed || e.State == erased }
@@ -65,7 +75,11 @@ func (e entry) compare(o entry) int {
 
 // reusesKeyOf reports whether e comes from an `account add` on a side that didn't know that the name had had an owner, as a new
 // machine doesn't. It has that owner's key, but is somebody else's. Commands that knew of each other are in order whatever the clocks say.
+// An erasure is final all the same.
 func (e entry) reusesKeyOf(o entry) bool {
+	if e.isStrangerTo(o) && e.State != erased {
+		return true
+	}
 	left := o.Began
 	if o.State == removed {
 		left = o.At
@@ -73,13 +87,27 @@ func (e entry) reusesKeyOf(o entry) bool {
 	return e.Turn == 0 && o.Turn > 0 && e.Began.After(left)
 }
 
+// isStrangerTo reports whether o's account has been renamed or removed, and e's comes from an `account add` which that knew nothing of.
+func (e entry) isStrangerTo(o entry) bool {
+	added := e.Origin.Began
+	if e.Turn == 0 {
+		added = e.Began
+	}
+	return e.mayBeAStranger() && o.Origin.Informed && !added.Equal(o.Origin.Began)
+}
+
+// mayBeAStranger reports whether e comes from an `account add`, and no side that had heard its peer has renamed or removed it.
+func (e entry) mayBeAStranger() bool {
+	return e.onlyAdded() || !e.Origin.Began.IsZero() && !e.Origin.Informed
+}
+
 // onlyAdded reports whether e comes from an `account add`, with no removal or rename since.
 func (e entry) onlyAdded() bool { return e.Turn == 0 && !e.Began.IsZero() }
 
-// mayReuseKeyOf is reusesKeyOf for the entry of a new side, and trusts no clock. If that side was given a copy of the history,
-// o has most likely kept one of e's dates.
+// mayReuseKeyOf is reusesKeyOf for the entry of a side that has never heard its peer, and needs no clock and no Origin.
+// If that side was given a copy of the history, o has most likely kept one of e's dates.
 func (e entry) mayReuseKeyOf(o entry) bool {
-	return e.onlyAdded() && o.Turn > 0 && !e.Began.Equal(o.Began) && !e.PasswordAt.Equal(o.PasswordAt)
+	return e.onlyAdded() && o.Turn > 0 && !e.Began.Equal(o.Began) && !e.Began.Equal(o.Origin.Began) && !e.PasswordAt.Equal(o.PasswordAt)
 }
 
 // merged is the same on both sides, whichever of the two each had.
@@ -89,6 +117,8 @@ func (e entry) merged(o entry) entry {
 	}
 	if o.reusesKeyOf(e) {
 		return e
+	} else if e.reusesKeyOf(o) {
+		return o
 	}
 	if o.SetAt.After(e.SetAt) {
 		e.SetAt = o.SetAt
@@ -105,6 +135,9 @@ func (e entry) merged(o entry) entry {
 	overrules := e.gone() && !o.gone()
 	if !overrules && (e.Began.IsZero() || !o.Began.IsZero() && o.Began.Before(e.Began)) {
 		e.Began = o.Began
+	}
+	if e.compare(o) == 0 { // an earlier release drops it
+		e.Origin = cmp.Or(e.Origin, o.Origin)
 	}
 	e.Notes = e.With(o.Notes)
 	e.Emptied = e.Emptied || o.Emptied && e.compare(o) == 0
@@ -126,14 +159,14 @@ func (e entry) hasNewerPassword(o entry) bool {
 
 // shared returns the part that the sides agree on.
 func (e entry) shared() entry {
-	e.Line, e.Heard = "", false
+	e.Line, e.Heard, e.Blind = "", false, false
 	return e
 }
 
 // becomes returns the entry of a new command, which comes after e's whatever the clock says.
 func (e entry) becomes(s state) entry {
 	next := entry{Key: e.Key, Name: e.Name, Formerly: e.Formerly, State: s, Turn: e.Turn, At: after(e.At), Began: e.Began,
-		SetAt: e.SetAt, PasswordAt: e.PasswordAt}
+		SetAt: e.SetAt, PasswordAt: e.PasswordAt, Origin: e.Origin, Blind: e.Blind}
 	if next.Next = e.Next; s == erased {
 		next.Notes, next.IDs = next.With(e.Notes), strings.Join(slices.Compact(slices.Sorted(slices.Values(e.ownersIDs()))), " ")
 	} else if e.gone() != next.gone() {
@@ -182,6 +215,16 @@ func (h history) String() string {
 func (h history) take(other history) {
 	for key, theirs := range other {
 		h[key] = h[key].merged(theirs)
+	}
+}
+
+// clearBlind is for a side that has heard its peer. A copy of its history would pass the marks on to another machine.
+func (h history) clearBlind() {
+	for key, e := range h {
+		if e.Blind {
+			e.Blind = false
+			h[key] = e
+		}
 	}
 }
 

@@ -32,13 +32,15 @@ type newcomer struct {
 	clearedAt time.Time                 // only MayMeet uses it
 }
 
-// isNew reports whether this side knows only what it was given, and what has been done on it.
-func (r *Roster) isNew(v *view) bool { return r.link.New && !v.compared }
-
-// mayHaveAnothersKey reports whether an account was added on a new machine, and its mail would come too late for MayMeet to see.
+// mayHaveAnothersKey reports whether an account was added on a side that has never heard its peer, and MayMeet would not see its mail.
 func (r *Roster) mayHaveAnothersKey(record auth.Record) bool {
-	if v := r.view.Load(); !r.isNew(v) || !v.history[record.Key()].onlyAdded() {
+	v := r.view.Load()
+	e := v.history[record.Key()]
+	if v.compared || !e.mayBeAStranger() {
 		return false
+	}
+	if !r.link.New { // it began with a backup or a witness, so it knows that it has a peer to wait for
+		return e.Blind && !r.link.PeerGone()
 	}
 	at := r.reachedAt.Load()
 	return at != nil && time.Since(*at) < meetingTime || r.status().Linked
@@ -59,9 +61,10 @@ func (r *Roster) MayMeet(ctx context.Context, side *replica.Replica) error {
 			return fmt.Errorf("this new side has mail for accounts that were added on it, and must first ask at `peer.address` whose their names were: %w", err)
 		}
 		for _, key := range keys {
-			if e, theirs := ours[key], a.History[key]; theirs.State == active && theirs.Name != e.Name && e.mayReuseKeyOf(theirs) {
+			if e, theirs := ours[key], a.History[key]; theirs.State == active && theirs.Name != e.Name && (e.isStrangerTo(theirs) || e.mayReuseKeyOf(theirs)) {
 				return fmt.Errorf("%w: %s was added on this new side, and its mail would go to the name's earlier owner, who is now %s: "+
-					"here, run `twinbox resume`, save that mail with `twinbox export`, and delete it with `twinbox mail expunge`; leave the account as it is",
+					"here, run `twinbox resume`, save that mail with `twinbox export`, and delete it with `twinbox mail expunge`; "+
+					"restore the account first if you have removed it, and don't erase it",
 					replica.ErrMayNotMeet, e.Name, theirs.Name)
 			}
 		}
@@ -80,7 +83,7 @@ func (r *Roster) addedWithMail(side *replica.Replica) (history, error) {
 	all, _ := r.files.history() // a review reports any damage
 	added := history{}
 	for key, e := range all {
-		if !e.onlyAdded() {
+		if !e.mayBeAStranger() || e.State == erased {
 			continue
 		}
 		if err := side.Peek(key, func(l *ledger.Ledger) {

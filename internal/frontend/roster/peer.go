@@ -83,7 +83,7 @@ type answer struct {
 	Digests *digests `json:",omitempty"` // if the total differs
 	Lines   []listed `json:",omitempty"`
 	History history  `json:",omitempty"`
-	New     bool     `json:",omitempty"` // see Roster.isNew
+	New     bool     `json:",omitempty"` // it has never heard its peer's names
 }
 
 type listed struct {
@@ -211,7 +211,7 @@ func (r *Roster) answer(_ context.Context, q question) (a answer, _ error) {
 	v := r.review()
 	if len(q.Buckets) > 0 {
 		a = v.list(q.Buckets)
-		a.New = r.isNew(v)
+		a.New = !v.compared
 		return a, nil
 	}
 	if len(q.Keys) > 0 {
@@ -234,7 +234,7 @@ func (v *view) list(wanted []int) answer {
 	a := answer{History: history{}}
 	for key, e := range v.history {
 		if slices.Contains(wanted, bucketOf(e.Name)) {
-			e.Heard = false
+			e.Heard, e.Blind = false, false
 			a.History[key] = e
 		}
 	}
@@ -286,7 +286,7 @@ func (r *Roster) compare(ctx context.Context) error {
 		}
 	}
 	r.absence.mark(v.history, heard.history)
-	markOverruled(v.history, heard.history, r.isNew(v))
+	markOverruled(v.history, heard.history, !v.compared)
 	if err = r.follow(v, heard.history, heard.lines); err == nil {
 		err = r.adopt(v, heard.lines)
 	}
@@ -349,7 +349,7 @@ func (r *Roster) follow(v *view, theirs history, lines map[string]listed) error 
 	err := r.files.editExisting(func(b book) error {
 		passwords := map[string]string{}
 		for _, e := range entries {
-			r.dropNamesake(b, e, r.isNew(v))
+			r.dropNamesake(b, e, !v.compared)
 			passwords[e.Key] = r.choosePassword(b, e, lines[e.Name])
 		}
 		renamed := b.takeRenamed(entries)
@@ -383,7 +383,8 @@ func (r *Roster) dropNamesake(b book, theirs entry, weAreNew bool) {
 		b.Delete(ours.Name)
 	}
 	delete(b.history, ours.Key)
-	r.log.Error("an account was added here by a side that didn't know of its name's earlier owner, and has been dropped: add it again",
+	r.log.Error("an account was added here by a side that didn't know of its name's earlier owner, and has been dropped: add it again. "+
+		"Any mail that it took here is now under the earlier owner's key: find it in the mail log",
 		"name", ours.Name, "earlier_owner", theirs.Name)
 }
 
