@@ -123,3 +123,19 @@ func TestBugQ6MailOutlastsAnEraseByASideThatHadRestoredTheAccountToo(t *testing.
 	awaitStatus(t, p.A, "the sides agree", func(s status.Pair) bool { return s.Sides[0].Backlog.Accounts+s.Sides[1].Backlog.Accounts == 0 })
 	expect(t, p.B, "export --key first@x first@x "+t.TempDir(), 0, "Wrote 1 message")
 }
+
+// The mail comes after the erasure, so no order of these commands on one server would have taken it.
+func TestBugQ6MailOutlastsAnEraseThoughItsOwnSideHasRemovedTheAccountAgain(t *testing.T) {
+	t.Parallel()
+	p := startTwoFiles(t, "")
+	p.account(p.A, "", "remove first@x")
+	pairtest.Part(t, p.Pair)
+	p.account(p.B, "", "restore first@x")
+	p.account(p.A, "", "restore first@x")
+	p.account(p.A, "", "remove first@x")
+	expect(t, p.A, "account erase first@x", 1)
+	answers(t, p.B, "first@x", 250)
+	p.account(p.B, "", "remove first@x")
+	p.Wire.Heal()
+	p.expectKept("first@x")
+}

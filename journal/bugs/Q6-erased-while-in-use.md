@@ -13,4 +13,7 @@
   It also went if the erasing side had itself restored the account, later, and removed it again. A side's own restore or rename now counts unless the peer's entry still has its date (`TestBugQ6MailOutlastsAnEraseByASide...`).
   So if one side has renamed or restored an account, and the other does so again and removes it before the first hears of that, its mail also waits for an `erase`.
   If both sides' commands had the same turn and the erasing side heard first, it took the other's date, which hid the conflict; it no longer does (`TestBugQ6AnOverruledCommand...`, `roster`).
-  Renames, a repeated command, a restart and swapped sides kept the mail. If the side that took the mail has itself removed the account again, the other's later restore, removal and `erase` still take it with no warning, as an `erase` does whenever both have removed it.
+  Renames, a repeated command, a restart and swapped sides kept the mail.
+- **Second attack:** the mail still went, unwarned, if its own side had removed the account again after the other's later restore, removal and `erase`. That was a real loss: it had come after the erasure, and a removal promises to keep mail for `keep_removed`.
+  A restore or rename now counts though a removal has followed it (`TestBugQ6MailOutlastsAnEraseThoughItsOwnSide...`, `TestBugQ6ARestoreIsMarked...`).
+- **Limits:** a side that has only not heard of a removal goes on taking the account's mail. That is its owner's, and an `erase` takes it like the rest.

@@ -88,7 +88,7 @@ func markOverruled(ours, theirs history, weAreNew bool) {
 	for key, e := range theirs {
 		our := ours[key]
 		// The peer's later restore or rename hides whether it knew of ours.
-		rival := our.State == active && our.Turn > 0 && !our.Heard && !our.Began.Equal(e.Began)
+		rival := our.wasNamedAgain() && !our.Heard && !our.Began.Equal(e.Began)
 		twoPeople := our.isStrangerTo(e) || e.isStrangerTo(our) || weAreNew && our.mayReuseKeyOf(e)
 		stands := our.compare(e) < 0 || our.reusesKeyOf(e)
 		if e.gone() && stands && (our.Began.After(e.Began) || rival || twoPeople) {

@@ -1,10 +1,12 @@
 package roster
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/lab/must"
 )
 
 // Each side pulls for itself, so the erasing side may have merged the other's entry before that one reads the erasure.
@@ -17,6 +19,33 @@ func TestBugQ6AnOverruledCommandIsMarkedThoughTheErasingSideHeardFirst(t *testin
 		markOverruled(history{renamed.Key: renamed}, theirs, false)
 		if theirs[erasure.Key].Unheard != auth.SinceEver {
 			t.Errorf("%s: the renamed account's mail would be erased with no warning", name)
+		}
+	}
+}
+
+func TestBugQ6ARestoreIsMarkedThoughBothSidesHaveRemovedTheAccountSince(t *testing.T) {
+	t.Parallel()
+	for first := range 2 {
+		for restores, want := range [][2]int64{{}, auth.SinceEver} {
+			sides := twoRosters(t, "ann:{PLAIN}first\n")
+			meet(t, sides, 0)
+			erases, other := sides[0].files, sides[1].files
+			ann := func(f Files) auth.Removed { return must.Get(f.Removed())(t)[0] }
+			must.Succeed(t, errors.Join(other.Remove("ann"), erases.Remove("ann")))
+			for _, f := range []Files{other, erases}[1-restores:] {
+				must.Get(f.Restore(ann(f)))(t)
+				must.Succeed(t, f.Remove("ann"))
+			}
+			must.Succeed(t, erases.Erase(ann(erases)))
+			meet(t, sides, first)
+			for side, r := range sides {
+				if all := r.Removed(); len(all) != 1 || !all[0].Erased || all[0].Unheard != want {
+					t.Errorf("with side %d first and %d restores that were overruled, side %d has %+v", first, restores, side, all)
+				}
+			}
+			if a, b := sides[0].review().digests, sides[1].review().digests; a != b {
+				t.Error("the sides differ")
+			}
 		}
 	}
 }

@@ -101,6 +101,11 @@ func (e entry) mayBeAStranger() bool {
 	return e.onlyAdded() || !e.Origin.Began.IsZero() && !e.Origin.Informed
 }
 
+// wasNamedAgain reports whether e comes from a restore or a rename, or from a removal that followed one.
+func (e entry) wasNamedAgain() bool {
+	return e.State == active && e.Turn > 0 || e.State == removed && e.Turn > 1
+}
+
 // onlyAdded reports whether e comes from an `account add`, with no removal or rename since.
 func (e entry) onlyAdded() bool { return e.Turn == 0 && !e.Began.IsZero() }
 
@@ -132,7 +137,7 @@ func (e entry) merged(o entry) entry {
 		return e
 	}
 	// A removal that took the date of a command which it overrules would seem to have known of it: see markOverruled.
-	overrules := e.gone() && !o.gone()
+	overrules := e.gone() && (!o.gone() || o.wasNamedAgain() && e.compare(o) > 0)
 	if !overrules && (e.Began.IsZero() || !o.Began.IsZero() && o.Began.Before(e.Began)) {
 		e.Began = o.Began
 	}
