@@ -103,7 +103,11 @@ func (c restoreAccountCommand) Run() error {
 		var failures error
 		for _, m := range missing {
 			for _, e := range m.Lacking {
-				fmt.Fprintf(os.Stderr, "%s: the backup has no sound copy of UID %d, id %s\n", m.Folder, e.UID, e.Content.Name())
+				which := fmt.Sprint("UID ", e.UID)
+				if e.UID == 0 {
+					which = "a hidden message"
+				}
+				fmt.Fprintf(os.Stderr, "%s: the backup has no sound copy of %s, id %s\n", m.Folder, which, e.Content.Name())
 			}
 			lacking += len(m.Lacking)
 			if err := c.restore(ctx, then, server, m); err != nil {

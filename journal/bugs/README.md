@@ -221,6 +221,8 @@ With `TWINBOX_KNOWN_BUGS=fail` that test fails as any other does.
 | [U11](U11-one-bit-drops-the-log.md) | fixed | one bit in Pebble's log made a recovery drop all logs |
 | [V1](V1-an-earlier-build-served-newer-data.md) | fixed | nothing stopped a build from before the fixes serving a data folder from after them |
 | [V2](V2-a-busy-account-never-moved.md) | fixed | the move of a busy account, or an import into one, could wait for ever |
+| [V3](V3-one-backup-one-uidvalidity-twice.md) | fixed | a backup that was restored twice gave one UIDVALIDITY twice |
+| [V4](V4-commands-passed-over-lost-mail.md) | fixed | `mail expunge` and `restore account` passed over lost mail, with exit 0 |
 | [W1](W1-burst-on-a-narrow-link.md) | partly fixed | behind a burst on a narrow link, every account's clients wait |
 | [W2](W2-a-path-that-narrows.md) | open | a path that suddenly narrows a hundredfold can end the link |
 | [X1](X1-uncounted-scripts.md) | fixed | a script could run for minutes without counting as slow, and hold all of the MTA's connections |

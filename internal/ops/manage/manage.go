@@ -191,7 +191,7 @@ func (j job) forFolder(ctx context.Context, account backend.Account, of auth.Acc
 		return err
 	}
 	matcher := j.Query.matcher()
-	return eachBatch(ctx, account, f.Name, func(ref backend.Ref, entries []mailbox.Entry) (err error) {
+	err := eachBatch(ctx, account, f.Name, func(ref backend.Ref, entries []mailbox.Entry) (err error) {
 		var found []*Message
 		var uids []mailbox.UID
 		for _, e := range entries {
@@ -214,6 +214,19 @@ func (j job) forFolder(ctx context.Context, account backend.Account, of auth.Acc
 		}
 		return err
 	})
+	return errors.Join(err, j.reportLost(of, f.Name))
+}
+
+// reportLost names the hidden messages that may meet the conditions. They come back if a copy turns up.
+func (j job) reportLost(of auth.Account, folder string) error {
+	lost, err := j.Node.LostIn(of.Key(), folder)
+	for _, e := range lost {
+		if j.Query.takesEntry(e) {
+			j.emit(Line{Problem: fmt.Sprintf("%s, folder %s: message %s is hidden, as it can't be read, and was left alone; see `twinbox loss`",
+				of.Name, folder, e.Content.Name())})
+		}
+	}
+	return err
 }
 
 // batchSize bounds one change, which all accounts' mail waits behind.

@@ -12,6 +12,14 @@ func (n *Node) Usage(key string) (used mailbox.Usage, err error) {
 	return used, err
 }
 
+// LostIn returns the messages that a folder hides, as this side has no sound copy. It shows nothing either.
+func (n *Node) LostIn(key, folder string) (entries []mailbox.Entry, err error) {
+	err = n.Peek(key, func(l *ledger.Ledger) {
+		entries = (&merge.Account{Ledger: l, Stance: merge.Joined}).HiddenIn(l.Lookup(folder))
+	})
+	return entries, err
+}
+
 // InStep reports whether the sides are linked, and have caught up with each other.
 func (n *Node) InStep() bool {
 	s := n.Status()
