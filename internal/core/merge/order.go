@@ -84,9 +84,17 @@ func (a *Account) keepOrder(all []derivation) {
 	}
 }
 
-// deleteAgain makes a tombstone cross behind all that the log has now.
+// deleteAgain makes a tombstone cross behind all that the log has now. A drop stays ahead of our later deletion
+// of the copy that was kept: behind that, the peer would take the double for the last copy, and rescue it.
 func (a *Account) deleteAgain(m *ledger.Message) {
+	was := m.DeletionAt
 	a.NoteDeletion(a.recordMessage(m.Message, false, ours))
+	if m.DroppedFor == (mailbox.ID{}) {
+		return
+	}
+	if kept := a.Message(m.DroppedFor); kept != nil && kept.Gone && kept.DeletionAt > was {
+		a.deleteAgain(kept)
+	}
 }
 
 // crossesAt reports whether a line is the one at which a deletion of ours crosses. The peer may have confirmed the earlier ones without it.

@@ -28,3 +28,6 @@ func TestBugE3ALateDropSparesTheLastCopy(t *testing.T) { playSeed(t, 510196150) 
 
 // The side that was to get the drop, and rescue the double, loses its disk once its deletion of the other copy has crossed.
 func TestBugE9ADropThatALostDiskNeverStoredSparesTheLastCopy(t *testing.T) { playSeed(t, 720039955) }
+
+// A copy of a copy logs a drop again, behind the same side's deletion of the message that was kept.
+func TestBugE13ADropStaysAheadOfItsSidesDeletionOfTheOtherCopy(t *testing.T) { playSeed(t, 810020890) }
