@@ -218,7 +218,8 @@ func (c accountAddCommand) Run() error {
 type accountPasswdCommand struct {
 	accountFlags
 	newPassword
-	Name string `arg:"" help:"The account."`
+	Enable bool   `help:"In a fleet, also lift the account's nologin."`
+	Name   string `arg:"" help:"The account."`
 }
 
 func (c accountPasswdCommand) Run() error {
@@ -226,6 +227,15 @@ func (c accountPasswdCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	return c.edit("passwd", c.Name, func(s side) error { return s.SetPassword(c.Name, stored) },
-		func(ctx context.Context, d *directory.Client) error { return d.SetPassword(ctx, c.Name, stored) })
+	return c.edit("passwd", c.Name, func(s side) error {
+		if c.Enable {
+			return errors.New("--enable is for a fleet: on a lone pair, take nologin out of the account's line on both sides")
+		}
+		return s.SetPassword(c.Name, stored)
+	}, func(ctx context.Context, d *directory.Client) error {
+		if c.Enable {
+			return d.Enable(ctx, c.Name, stored)
+		}
+		return d.SetPassword(ctx, c.Name, stored)
+	})
 }

@@ -309,6 +309,9 @@ func (c *Client) open(ctx context.Context, a Account, before string, also writes
 	if err := c.noteMembers(ctx, a); err != nil {
 		return err
 	}
+	if err := c.yieldAlias(ctx, a, before, &also); err != nil {
+		return err
+	}
 	// Those that don't fit go first: their mail is deferred until the account is there, and a second run finishes the work.
 	aliases, rest := fit(a.pointAliases(before))
 	if err := c.each(ctx, rest); err != nil {
@@ -338,11 +341,23 @@ func (c *Client) keyFor(ctx context.Context, name string) (string, error) {
 	return c.nextKey(ctx, name, free)
 }
 
-// SetPassword replaces an account's stored password.
+// SetPassword replaces an account's stored password. It refuses one that has nologin.
 func (c *Client) SetPassword(ctx context.Context, name, stored string) error {
+	return c.setPassword(ctx, name, stored, false)
+}
+
+// Enable is SetPassword that also lifts nologin.
+func (c *Client) Enable(ctx context.Context, name, stored string) error {
+	return c.setPassword(ctx, name, stored, true)
+}
+
+func (c *Client) setPassword(ctx context.Context, name, stored string, enable bool) error {
 	a, err := c.Update(ctx, name, func(a *Account) error {
 		if a.FromDatabase {
 			return auth.ErrFromDatabase
+		}
+		if a.Disabled && !enable { // its shared mailboxes would let it in with any password that it had
+			return fmt.Errorf("%s has nologin, and so keeps no password; to let it log in again, repeat this with --enable", a.Name)
 		}
 		a.Password, a.Disabled, a.Locked = stored, false, false
 		return nil

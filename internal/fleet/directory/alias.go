@@ -3,6 +3,7 @@ package directory
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -97,7 +98,12 @@ func (c *Client) hasAlias(ctx context.Context, name, alias string) (bool, error)
 // reclaimAliases is claimAliases for one account.
 func (c *Client) reclaimAliases(ctx context.Context, a *Account) error {
 	owners := map[string]string{}
-	for _, alias := range a.Aliases {
+	for _, alias := range slices.Clone(a.Aliases) {
+		if p, revision, err := c.placeOf(ctx, alias.Name); err != nil {
+			return err
+		} else if revision != 0 && !p.removed { // it has become a name
+			a.dropAlias(alias.Name)
+		}
 		got, err := c.get(ctx, aliasPath(alias.Name))
 		if err != nil {
 			return err
@@ -106,6 +112,66 @@ func (c *Client) reclaimAliases(ctx context.Context, a *Account) error {
 		}
 	}
 	return c.claimAliases(ctx, a, owners)
+}
+
+// A name comes before an alias. Routers know all names, but a server only its own pair's. So an
+// account that kept an alias which has become a name would get that name's mail whenever it came to its pair.
+
+func (a *Account) dropAlias(name string) {
+	a.Aliases = slices.DeleteFunc(a.Aliases, func(alias auth.Alias) bool { return alias.Name == name })
+}
+
+// yieldAlias adds to the writes that give an account its name what takes that name from another's aliases. before is as in open.
+func (c *Client) yieldAlias(ctx context.Context, a Account, before string, w *writes) error {
+	got, err := c.get(ctx, aliasPath(a.Name))
+	if err != nil || len(got.Kvs) == 0 || string(got.Kvs[0].Value) == before || a.Record().HasAlias(a.Name) {
+		return err
+	}
+	owner, err := c.Account(ctx, string(got.Kvs[0].Value))
+	switch {
+	case errors.Is(err, auth.ErrUnknown):
+		return nil
+	case err != nil:
+		return err
+	case owner.Move != nil:
+		return fmt.Errorf("%s is an alias of %s, which is moving to pair %s; try again when that has ended", a.Name, owner.Name, owner.Move.To)
+	}
+	owner.dropAlias(a.Name)
+	w.conditions = append(w.conditions, unchanged(placeKey+owner.Name, owner.Revision))
+	w.ops = append(append(w.ops, owner.puts()...), etcd.OpDelete(aliasPath(a.Name)))
+	return nil
+}
+
+// dropShadowedAliases takes from their accounts the aliases that are another account's name. It follows whatever adds accounts in bulk.
+func (c *Client) dropShadowedAliases(ctx context.Context) error {
+	owners, err := c.aliasOwners(ctx)
+	if err != nil || len(owners) == 0 {
+		return err
+	}
+	var shadowed []string
+	if err := c.Places(ctx, func(name, _ string) {
+		if owner := owners[name]; owner != "" && owner != name {
+			shadowed = append(shadowed, name)
+		}
+	}); err != nil {
+		return err
+	}
+	for _, name := range shadowed {
+		if err := c.dropShadowedAlias(ctx, owners[name], name); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Client) dropShadowedAlias(ctx context.Context, owner, alias string) error {
+	if _, err := c.Update(ctx, owner, func(a *Account) error {
+		a.dropAlias(alias)
+		return nil
+	}); err != nil && !errors.Is(err, auth.ErrUnknown) {
+		return err
+	}
+	return c.each(ctx, Account{Name: owner, Aliases: []auth.Alias{{Name: alias}}}.dropAliases())
 }
 
 // fit splits operations into those that fit into an account's own transaction, and the rest.

@@ -57,6 +57,15 @@ func (c *Client) CopyDatabase(ctx context.Context, answer []auth.Record) (userdb
 		r.MemberPasswords, r.MemberNets = accounts[r.Name].MemberPasswords, accounts[r.Name].MemberNets
 		accounts[r.Name] = r
 	}
+	for name, r := range accounts {
+		for _, alias := range r.Aliases { // of an account that a command has added: Reconcile sees to the database's own
+			if _, isName := accounts[alias.Name]; isName && alias.Name != name && alias.Lost == 0 && !r.FromDatabase {
+				if err := c.dropShadowedAlias(ctx, name, alias.Name); err != nil {
+					return plan, err
+				}
+			}
+		}
+	}
 	return plan, errors.Join(c.placeAliases(ctx, accounts, userdb.Plussed(answer), aliases), c.gatherStalePasswords(ctx, accounts))
 }
 
