@@ -135,12 +135,16 @@ func (l local) straysAmong(name string, theirs []mailbox.Entry) contents {
 }
 
 // strays returns the messages that have numbers of ours, and may be this folder's imported mail that was renumbered or moved here.
-// If all of that is still in its place, one in another folder is only a copy.
+// If all of that is still in its place, one in another folder is only a copy. So is one in a folder that still follows the source:
+// nobody has moved it there, and this run may delete it.
 func (l local) strays() contents {
 	inPlace, all := l.inPlace(), contents{}
 	for _, f := range l.account.Folders {
-		if f.Name != "" && (f.Name == l.Name || !inPlace) {
-			all.add(f.Entries[len(find(l.account, f.Name).imported()):])
+		if f.Name == "" || f.Name != l.Name && inPlace {
+			continue
+		}
+		if there := find(l.account, f.Name); f.Name == l.Name || !there.untouched() {
+			all.add(f.Entries[len(there.imported()):])
 		}
 	}
 	return all
@@ -439,6 +443,9 @@ func (j *job) lacking(in *merge.Import, here local, theirs []mailbox.Entry) ([]m
 		imported := here.imported()
 		brought := slices.DeleteFunc(slices.Clone(below(theirs, in.From)), func(e mailbox.Entry) bool { return entryAt(imported, e.UID) != nil })
 		ours := here.straysAmong(in.Name, repeats)
+		for _, uid := range in.Removed { // which are about to go
+			ours[entryAt(here.Entries, uid).Content]--
+		}
 		if len(maps.Clone(ours).without(repeats)) < len(repeats) {
 			if err := j.identify(brought); err != nil {
 				return nil, err

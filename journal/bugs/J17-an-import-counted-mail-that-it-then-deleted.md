@@ -1,0 +1,12 @@
+# J17: an import left out mail as being here already, and then deleted it here
+
+**Fixed.**
+
+- **Found by:** an outside tester of the commands. One of us found the second way, by reading.
+- **Showed:** a machine was replaced, so a folder's new mail got UIDs of ours. At the source that folder then took the name of one that was in use here. The run left its mail out of the one, and deleted the other, with exit 0.
+  No later run brought it, and with `--replace` nothing was saved. So it went within one folder, if the source was put back and then showed such a message again.
+- **Cause:** where the source's numbers are in doubt, any message with a UID of ours counted as one that a user had moved, and so as here already.
+  That held while such mail was only in folders that are in use. Since [J14](J14-a-lost-disk-put-folders-in-use.md) it is also in those that follow the source's deletions.
+- **Fix:** mail in another folder that still follows the source doesn't count, and nor does what the run is about to delete from the folder itself.
+- **Cost:** a run may ask for `--replace` where it did not.
+- **Test:** `TestBugJ17...` (test/clients).

@@ -1,0 +1,41 @@
+package clients
+
+import (
+	"testing"
+
+	"twinbox.dev/twinbox/internal/lab/must"
+)
+
+// Work's mail has UIDs of ours, as a machine has been lost. At the source it then takes the place of a folder that is in use here.
+func TestBugJ17MailThatARunDeletesIsNotHereAlready(t *testing.T) {
+	t.Parallel()
+	old, source, p := jumpedSinceAnImport(t)
+	old.do("CREATE Work")
+	importFrom(t, source, p)
+	loseAMachine(t, p)
+	old.append("Work", "", "4")
+	importFrom(t, source, p)
+	now := login(t, p.A, user)
+	for _, command := range []string{"SELECT Used", `STORE 1 +FLAGS (\Deleted)`, "CLOSE"} {
+		now.do("%s", command)
+	}
+	old.do("DELETE Used")
+	old.do("RENAME Work Used")
+	must.Get(importWith(t, source, p, "--replace"))(t)
+	expect(t, "Used", converged(t, p, user)["Used"].contents(), "4")
+}
+
+// The source is put back to before a message that has a UID of ours, and then gets that again.
+func TestBugJ17NorIsItInItsOwnFolder(t *testing.T) {
+	t.Parallel()
+	_, source, p := jumpedSinceAnImport(t)
+	whileStopped(t, source, source.Snapshot, "before")
+	deliver(t, source, "4")
+	importFrom(t, source, p)
+	whileStopped(t, source, source.Snapshot, "after")
+	whileStopped(t, source, source.Restore, "before")
+	must.Get(importWith(t, source, p, "--replace"))(t)
+	whileStopped(t, source, source.Restore, "after")
+	importFrom(t, source, p)
+	expect(t, "INBOX", converged(t, p, user)["INBOX"].contents(), "1", "2", "4")
+}
