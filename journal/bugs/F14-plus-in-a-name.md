@@ -11,5 +11,7 @@
 - **Tried:** A side that is apart deferred every `+detail`. That passed the open test, and failed two others: it stops all tagged mail of known users for the whole outage, which D28 and the promise that either side takes mail forbid.
   Nothing in between can work. Side b's disk, files and messages are the same whether or not a's file was edited, so its answer is too. Holding the new line on side a changes nothing on b.
   So a lone side now remembers what it took for details while apart, up to 10,000 addresses and until it restarts, and logs an error for each that its peer turns out to have.
+  Two more were weighed, and not built. To defer only a detail that names no folder stops most tagged mail as before, and still fails if smith has a folder `jones`.
+  To move such mail at the meeting comes after smith may have read it, and to hide it until then is to withhold all tagged mail for the outage. Side b must give one answer in two cases that need different ones, so no cure is possible while both promises stand.
 - **Attack:** The cure is on the giving side: a lone pair's `add`, `rename` and `restore` refuse a name with a `+` while the peer can't hear of it. A side that had just started took such an address for a detail, and now gives its peer up to 1 s. A directory that hung cost each `+detail` recipient a second, for the 40 s until its connection was given up; now only the first waits.
 - **Second attack:** Two more ways to the wrong person, both fixed. For up to 250 ms after its line had gone missing, an address was neither in the file nor in doubt. And one that a database listed, but that waited for `account rename` or `accept`, was taken for a detail for all that time, in a lone pair and in a fleet.

@@ -99,9 +99,9 @@ func (a *Atlas) Place(name string) (pair, key string, err error) {
 	return p.pair, p.key(name), nil
 }
 
-// Claims reports whether the copy has a canonical name or alias.
+// Claims reports whether the copy has a canonical name or alias, if only as one that was removed or renamed.
 func (a *Atlas) Claims(address string) bool {
-	_, isName := a.live(address)
+	_, isName := a.places.get(address)
 	_, isAlias := a.places.get(aliasMark + address)
 	return isName || isAlias
 }

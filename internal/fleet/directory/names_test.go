@@ -157,6 +157,19 @@ func TestBugN5AnotherPairsAddressComesBeforeADetail(t *testing.T) {
 	gives(map[string]error{"anne+Lists": nil, "anne+left": auth.ErrBusy})
 }
 
+func TestBugQ19ARemovedAddressIsNotTakenForADetailInAFleet(t *testing.T) {
+	d := start(t)
+	importText(t, d, "anne:::::::pair=p\nanne+here:::::::pair=p\nanne+there:::::::pair=q\n")
+	must.Succeed(t, errors.Join(d.Remove(t.Context(), "anne+there"), d.Remove(t.Context(), "anne+here")))
+	f := follow(t, d, "")
+	f.awaitAnswer(t, "nobody", auth.ErrUnknown)
+	for address, want := range map[string]error{"anne+Lists": nil, "anne+here": auth.ErrUnknown, "anne+there": auth.ErrUnknown} {
+		if a, _, err := auth.New(f.Share).Lookup(address); !errors.Is(err, want) {
+			t.Errorf("%s goes to %q (%v), want %v", address, a.Name, err, want)
+		}
+	}
+}
+
 func TestBugL8RemovalsFollowNoDirectoryThatTheShareRefuses(t *testing.T) {
 	d, path, ctx := start(t), filepath.Join(t.TempDir(), "share"), t.Context()
 	add(t, d, "ann", "p")

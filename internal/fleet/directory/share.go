@@ -189,7 +189,7 @@ func (s *Share) Claims(address string) bool {
 	}
 	p, err := s.askUnlessSilent(address)
 	if !errors.Is(err, errAway) {
-		return p.pair != "" || errors.Is(err, errAlias)
+		return p.pair != "" || p.removed || errors.Is(err, errAlias)
 	}
 	s.copy.mu.RLock()
 	defer s.copy.mu.RUnlock()

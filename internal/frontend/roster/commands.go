@@ -39,6 +39,7 @@ func (f Files) Add(r auth.Record, password string) error {
 				return err
 			}
 		}
+		b.displaceUsurper(r.Name)
 		b.Put(r.Line())
 		e = e.becomes(active)
 		e.Blind = e.Blind || e.Began.IsZero() && f.Memory != "" && !f.informed()
@@ -52,7 +53,7 @@ func (f Files) Add(r auth.Record, password string) error {
 func (f Files) SetPassword(name, stored string) error {
 	return f.edit(func(b book) error {
 		r, line := b.Find(name)
-		if line == "" || b.history[r.Key()].gone() {
+		if !b.isAccount(r, line) {
 			return b.unknown(name)
 		}
 		if r.FromDatabase {
@@ -104,6 +105,7 @@ func (f Files) Restore(r auth.Removed) (whole bool, err error) {
 			return err
 		}
 		whole = e.Line != ""
+		b.displaceUsurper(r.Name)
 		b.Put(auth.Restored(cmp.Or(e.Line, auth.Record{Account: auth.Account{Name: e.Name, AssignedKey: e.Key}}.Line()), e.At))
 		e = e.becomes(active)
 		e.Began = e.At
@@ -133,9 +135,37 @@ func (f Files) Removed() ([]auth.Removed, error) {
 	return h.removed(), err
 }
 
+// isAccount reports whether what Find has returned is a line that commands may act on.
+func (b book) isAccount(r auth.Record, line string) bool {
+	return line != "" && !b.history[r.Key()].gone() && !b.usurps(r)
+}
+
+// usurps is the history's. A command that can't tell which lines have been served takes it that this one has.
+func (b book) usurps(r auth.Record) bool {
+	left := b.history.leftNames()
+	if !left[r.Name] || b.Memory == "" {
+		return false
+	}
+	known, err := b.readNames()
+	return err == nil && b.history.usurps(r, left, known)
+}
+
+// displaceUsurper comes before a name's line is replaced. The peer's file may have that line too, and may even have taken mail by it.
+func (b book) displaceUsurper(name string) {
+	if r, line := b.Find(name); line != "" && b.usurps(r) {
+		e := displacedOwner(r.Key())
+		for _, former := range b.history.formerOwners(name) { // a command with no --key must not take it for the last owner
+			if at := b.history[former.Key].At; !at.After(e.At) {
+				e.At = at.Add(-1)
+			}
+		}
+		b.history[e.Key] = e
+	}
+}
+
 // owner returns the key of the account that has a name, or "" if none has.
 func (b book) owner(name string) string {
-	if r, line := b.Find(name); line != "" && !b.history[r.Key()].gone() {
+	if r, line := b.Find(name); b.isAccount(r, line) {
 		return r.Key()
 	}
 	for _, e := range b.history {

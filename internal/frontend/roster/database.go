@@ -100,25 +100,38 @@ func (b book) known() (userdb.Known, error) {
 	return userdb.Known{Accounts: accounts, HadOwner: func(name string) bool { return hadOwner[name] }}, err
 }
 
-// adopt takes the database's accounts that the peer has a line for, and we have none.
+// adopt takes the database's accounts that the peer has a line for, and we have none. At a first meeting it also
+// takes them in place of lines that don't say whose they are, as a file from before the database would take any id.
 func (r *Roster) adopt(v *view, theirs map[string]listed) error {
-	var lacking []auth.Record
+	var lacking, outdated []auth.Record
 	for name, l := range theirs {
 		account, _, _ := auth.ParseLine(l.Line)
-		if _, found := v.contents.Find(name); !found && account.FromDatabase {
+		switch ours, found := v.contents.Find(name); {
+		case !account.FromDatabase:
+		case !found:
 			lacking = append(lacking, account)
+		case !v.compared && ours.Key() == account.Key() && ours.ID == "" && (!ours.FromDatabase || account.ID != ""):
+			outdated = append(outdated, account)
 		}
 	}
-	if len(lacking) == 0 {
+	if len(lacking)+len(outdated) == 0 {
 		return nil
 	}
 	err := r.files.editExisting(func(b book) error {
 		taken := map[string]bool{} // names and ids; no name has a space
-		for name, ours := range b.Records() {
+		records := b.Records()
+		for name, ours := range records {
 			taken[name], taken["id "+ours.ID] = true, ours.ID != ""
 		}
-		b.PutAll(slices.DeleteFunc(lacking, func(a auth.Record) bool {
-			return taken[a.Name] || taken["id "+a.ID] || !b.history.allows(a.Name, a.Key())
+		for i, a := range outdated {
+			if !b.history[a.Key()].SetAt.IsZero() { // follow has seen to those
+				outdated[i].Members = records[a.Name].Members
+			}
+		}
+		lacking = slices.DeleteFunc(lacking, func(a auth.Record) bool { return taken[a.Name] })
+		outdated = slices.DeleteFunc(outdated, func(a auth.Record) bool { return records[a.Name].Key() != a.Key() })
+		b.PutAll(slices.DeleteFunc(append(lacking, outdated...), func(a auth.Record) bool {
+			return taken["id "+a.ID] || !b.history.allows(a.Name, a.Key())
 		}))
 		return nil
 	})
@@ -189,7 +202,7 @@ func (e entry) ownersIDs() []string {
 func (f Files) ForgetID(name string) error {
 	return f.edit(func(b book) error {
 		r, line := b.Find(name)
-		if line == "" || b.history[r.Key()].gone() {
+		if !b.isAccount(r, line) {
 			return b.unknown(name)
 		}
 		r.ForgetID()

@@ -32,6 +32,16 @@ func digestOf(r auth.Record) uint64 {
 	return xxhash.Sum64String(r.Line())
 }
 
+// lostAliasesOf is added to the bucket's digest, though not to the line's. So a side that never saw an alias hears of it, and status says nothing.
+func lostAliasesOf(r auth.Record) (sum uint64) {
+	for _, alias := range r.Aliases {
+		if alias.Lost != 0 {
+			sum += xxhash.Sum64String(alias.Name)
+		}
+	}
+	return sum
+}
+
 func (e entry) digest() uint64 {
 	text, _ := json.Marshal(e.shared()) // an entry holds nothing that it could refuse
 	return xxhash.Sum64(text)

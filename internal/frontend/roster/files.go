@@ -126,6 +126,15 @@ func (n names) all(visit func(name, key string) bool) {
 	}
 }
 
+func (n names) has(name, key string) bool {
+	for other, othersKey := range n.all {
+		if other == name && othersKey == key {
+			return true
+		}
+	}
+	return false
+}
+
 func writeName(to *strings.Builder, name, key string) {
 	if to.WriteString(name); key != name {
 		to.WriteString(" " + key)

@@ -126,7 +126,9 @@ func (e entry) merged(o entry) entry {
 		return o
 	}
 	if o.SetAt.After(e.SetAt) {
-		e.SetAt = o.SetAt
+		if e.SetAt = o.SetAt; e.State == removed && e.Line != "" {
+			e.Line = withSettingsOf(e.Line, o.Line)
+		}
 	}
 	if o.hasNewerPassword(e) {
 		if e.PasswordAt = o.PasswordAt; e.State == removed && o.Line != "" {

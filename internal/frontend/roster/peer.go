@@ -239,7 +239,7 @@ func (v *view) list(wanted []int) answer {
 		}
 	}
 	for r, line := range v.contents.All() {
-		if !slices.Contains(wanted, bucketOf(r.Name)) {
+		if !slices.Contains(wanted, bucketOf(r.Name)) || v.usurped[r.Name] { // the peer would take that for a known account
 			continue
 		}
 		if v.history[r.Key()].State != active && !r.FromDatabase {
@@ -347,10 +347,10 @@ func (r *Roster) follow(v *view, theirs history, lines map[string]listed) error 
 		return 1
 	})
 	err := r.files.editExisting(func(b book) error {
-		passwords := map[string]string{}
+		passwords, settings := map[string]string{}, map[string]string{}
 		for _, e := range entries {
 			r.dropNamesake(b, e, !v.compared)
-			passwords[e.Key] = r.choosePassword(b, e, lines[e.Name])
+			passwords[e.Key], settings[e.Key] = r.choosePassword(b, e, lines[e.Name]), b.chooseSettings(e, lines[e.Name])
 		}
 		renamed := b.takeRenamed(entries)
 		for _, e := range entries {
@@ -361,9 +361,9 @@ func (r *Roster) follow(v *view, theirs history, lines map[string]listed) error 
 				e.Heard = true
 				e = b.carryOut(e, lines[e.Name])
 			}
-			b.copySettings(e, lines[e.Name])
 			b.history.take(history{e.Key: e})
 			b.putPassword(e.Key, passwords[e.Key])
+			b.putSettings(e.Key, settings[e.Key])
 		}
 		return nil
 	})
@@ -410,23 +410,29 @@ func (b book) carryOut(e entry, theirs listed) entry {
 	return e
 }
 
-// choosePassword returns the line, ours or the peer's, whose password an account is to have once the peer's command is
-// carried out. That is the newer, or else the later command's. It is "" if there is nothing to choose.
-func (r *Roster) choosePassword(b book, e entry, listing listed) string {
+// linesOf returns each side's line of the account that the peer's entry is for, from its file or its history. One that is missing is "".
+func (b book) linesOf(e entry, listing listed) (ours, theirs string) {
 	before := b.history[e.Key]
-	ours, theirs := before.Line, e.Line
+	ours, theirs = before.Line, e.Line
 	for _, name := range []string{e.Name, cmp.Or(before.Name, auth.NameOf(e.Key))} { // a new machine may have the renamed line, and no history
 		if record, line := b.Find(name); !before.gone() && record.Key() == e.Key {
-			if ours = line; record.FromDatabase {
-				return ""
-			}
+			ours = line
 		}
 	}
 	if !e.gone() && listing.Key == e.Key {
 		theirs = listing.Line
 	}
+	return ours, theirs
+}
+
+// choosePassword returns the line, ours or the peer's, whose password an account is to have once the peer's command is
+// carried out. That is the newer, or else the later command's. It is "" if there is nothing to choose.
+func (r *Roster) choosePassword(b book, e entry, listing listed) string {
+	before := b.history[e.Key]
+	ours, theirs := b.linesOf(e, listing)
+	record, _, _ := auth.ParseLine(ours)
 	switch {
-	case ours == "" || theirs == "":
+	case ours == "" || theirs == "" || record.FromDatabase && !before.gone():
 		return ""
 	case e.hasNewerPassword(before), !e.gone() && before.compare(e) < 0 && !before.hasNewerPassword(e):
 		// Two sides that were each given the account have salted its password differently.

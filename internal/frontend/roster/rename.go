@@ -18,7 +18,7 @@ func (f Files) Rename(from, to string) error {
 	to = auth.Canonical(to)
 	return f.edit(func(b book) error {
 		r, line := b.Find(from)
-		if line == "" || b.history[r.Key()].gone() {
+		if !b.isAccount(r, line) {
 			if e := b.history[b.owner(to)]; slices.Contains(e.names(), auth.Canonical(from)) && b.repeats(e) {
 				return nil
 			}
@@ -66,6 +66,28 @@ func (h history) formerOwners(name string) (former []auth.Removed) {
 		}
 	}
 	return former
+}
+
+// leftNames returns the names that a removal or a rename has taken from a key.
+func (h history) leftNames() map[string]bool {
+	left := map[string]bool{}
+	for _, e := range h {
+		if !e.gone() && e.Formerly == "" {
+			continue
+		}
+		for _, name := range e.names() {
+			if !h.allows(name, e.Key) {
+				left[name] = true
+			}
+		}
+	}
+	return left
+}
+
+// usurps reports whether a line has been written in, with no key, for a name whose earlier owner had a key of another name. It would
+// get that owner's UIDVALIDITYs. One that this side has served already is left alone. left is h.leftNames().
+func (h history) usurps(r auth.Record, left map[string]bool, known names) bool {
+	return left[r.Name] && r.Key() == r.Name && !r.FromDatabase && h[r.Name].Key == "" && !known.has(r.Name, r.Name)
 }
 
 // takeRenamed takes out the lines that the peer's commands have renamed, and returns them by key, under

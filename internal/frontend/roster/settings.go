@@ -15,7 +15,7 @@ func (f Files) Set(name string, s auth.Settings, dryRun bool) (r auth.Record, er
 	err = f.edit(func(b book) error {
 		find := func(name string) (auth.Record, string, error) {
 			r, line := b.Find(name)
-			if line == "" || b.history[r.Key()].gone() {
+			if !b.isAccount(r, line) {
 				return r, "", b.unknown(name)
 			}
 			return r, line, nil
@@ -51,11 +51,35 @@ func (f Files) Set(name string, s auth.Settings, dryRun bool) (r auth.Record, er
 	return r, err
 }
 
-// copySettings takes the quota and the members from the peer's line, if its `account set` is the later.
-func (b book) copySettings(e entry, theirs listed) {
-	ours, line := b.Find(b.history[e.Key].merged(e).Name) // we may have renamed it meanwhile
-	set, _, err := auth.ParseLine(theirs.Line)
-	if err == nil && line != "" && ours.Key() == e.Key && theirs.Key == e.Key && e.SetAt.After(b.history[e.Key].SetAt) {
-		b.Put(auth.WithSettings(line, set))
+// chooseSettings returns the line, ours or the peer's, that has had the later `account set`. It is "" if there is nothing to choose.
+func (b book) chooseSettings(e entry, listing listed) string {
+	ours, theirs := b.linesOf(e, listing)
+	switch before := b.history[e.Key]; {
+	case e.SetAt.After(before.SetAt):
+		return theirs
+	case before.SetAt.After(e.SetAt):
+		return ours
 	}
+	return ""
+}
+
+// putSettings gives an account the quota and the members of a line, in the file or, if it is removed, in what a restore brings back.
+func (b book) putSettings(key, from string) {
+	e := b.history[key]
+	switch record, line := b.Find(e.Name); {
+	case e.State == removed && e.Line != "":
+		e.Line = withSettingsOf(e.Line, from)
+		b.history[key] = e
+	case !e.gone() && line != "" && record.Key() == key:
+		b.Put(withSettingsOf(line, from))
+	}
+}
+
+// withSettingsOf leaves the line as it is if from is "", or can't be read.
+func withSettingsOf(line, from string) string {
+	set, _, err := auth.ParseLine(from)
+	if from == "" || err != nil {
+		return line
+	}
+	return auth.WithSettings(line, set)
 }

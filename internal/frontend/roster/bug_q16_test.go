@@ -1,0 +1,87 @@
+package roster
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"testing"
+
+	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/lab/must"
+)
+
+const writtenIn = "anne:{PLAIN}written\n"
+
+func appendLine(t *testing.T, r *Roster, line string) {
+	must.Succeed(t, os.WriteFile(r.files.Accounts, append(must.Get(os.ReadFile(r.files.Accounts))(t), line...), 0o600))
+}
+
+// served reports whether a lookup of the name would be answered by its line.
+func served(r *Roster, name string) bool {
+	r.review()
+	record, v, err := r.lookUp(name)
+	return err == nil && v.objection(record) == ""
+}
+
+func TestBugQ16ALineForANameThatARenamedAccountHadWaitsForACommand(t *testing.T) {
+	t.Parallel()
+	remove := func(f Files) error { return f.Remove("anne") }
+	rename := func(f Files) error {
+		return errors.Join(f.Rename("anne", "annie"), f.edit(func(b book) error {
+			e := b.history["ann"]
+			e.Next = 1 // the keeper has confirmed it
+			b.history["ann"] = e
+			return nil
+		}))
+	}
+	add := func(f Files) error {
+		return f.Add(auth.Record{Account: auth.Account{Name: "anne"}, Password: "{PLAIN}new"}, "new")
+	}
+	restore := func(f Files) error {
+		_, err := f.Restore(must.Get(f.Removed())(t)[0])
+		return err
+	}
+	for i, c := range []struct {
+		leave, settle func(Files) error
+		key           string
+	}{{remove, add, "anne*1"}, {rename, add, "anne*1"}, {remove, restore, "ann"}} {
+		t.Run(fmt.Sprint(i), func(t *testing.T) {
+			sides := twoRosters(t, "ann:{PLAIN}first\n")
+			f := sides[0].files
+			must.Succeed(t, errors.Join(f.Rename("ann", "anne"), c.leave(f)))
+			meet(t, sides, 0)
+			for side, r := range sides {
+				if appendLine(t, r, writtenIn); served(r, "anne") || len(r.Troubles()) != 1 {
+					t.Fatalf("side %d serves the line, or has not one trouble but %v", side, r.Troubles())
+				}
+				meet(t, sides, 0)
+			}
+			if _, err := f.Set("anne", auth.Settings{}, false); err == nil || f.SetPassword("anne", "{PLAIN}next") == nil {
+				t.Error("a command has taken the line for an account")
+			}
+			must.Succeed(t, c.settle(f))
+			meet(t, sides, 0)
+			for side, r := range sides {
+				if record, _ := r.Current("anne"); !served(r, "anne") || record.Key() != c.key || len(r.Troubles()) != 0 {
+					t.Errorf("side %d has %q, and the troubles %v", side, record.Line(), r.Troubles())
+				}
+				if all := r.Removed(); len(all) == 2 && all[1].Key != "ann" {
+					t.Errorf("side %d takes %s for the name's last owner", side, all[1].Key)
+				}
+			}
+		})
+	}
+}
+
+func TestALineThatAnEarlierReleaseHasServedStaysAnAccount(t *testing.T) {
+	t.Parallel()
+	r := twoRosters(t, "ann:{PLAIN}first\n")[0]
+	must.Succeed(t, errors.Join(r.files.Rename("ann", "anne"), r.files.Remove("anne")))
+	appendLine(t, r, writtenIn)
+	must.Succeed(t, os.WriteFile(r.files.namesPath(), []byte(compared+"anne\n"), 0o600))
+	r.memory.names = must.Get(r.files.readNames())(t)
+	if !served(r, "anne") {
+		t.Errorf("it has the troubles %v", r.Troubles())
+	}
+	must.Succeed(t, r.files.SetPassword("anne", "{PLAIN}next"))
+}

@@ -1,0 +1,23 @@
+package roster
+
+import (
+	"os"
+	"testing"
+
+	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/lab/must"
+)
+
+func TestBugQ18ASideHearsOfAnAliasThatCameAndWentWhileItWasAway(t *testing.T) {
+	t.Parallel()
+	ann := auth.Record{Account: auth.Account{Name: "ann"}, Password: "{PLAIN}first", FromDatabase: true}
+	sides := twoRosters(t, ann.Line())
+	for _, aliases := range [][]auth.Alias{{{Name: "sales", Lost: 1e9}}, nil} { // and then its 7 days are over
+		ann.Aliases = aliases
+		must.Succeed(t, os.WriteFile(sides[0].files.Accounts, []byte(ann.Line()), 0o600))
+		meet(t, sides, 0)
+		if away := sides[1]; away.review().inDoubt("sales") != (aliases != nil) || len(away.Troubles()) != 0 {
+			t.Errorf("its peer has %q, and it has it in doubt: %v; the troubles are %v", ann.Line(), away.review().inDoubt("sales"), away.Troubles())
+		}
+	}
+}
