@@ -217,6 +217,7 @@ With `TWINBOX_KNOWN_BUGS=fail` that test fails as any other does.
 | [T11](T11-a-better-disk-doubled-restored-mail.md) | fixed | a better disk doubled mail that `restore account` had brought back |
 | [T12](T12-an-alias-took-another-pairs-mail.md) | fixed | in a fleet, a pair filed mail for another pair's account with the owner of an alias of that name |
 | [T13](T13-a-new-password-lifted-nologin.md) | fixed | in a fleet, `account passwd` lifted `nologin` |
+| [T14](T14-a-slow-follower-undid-a-change.md) | fixed | of two `account follow` services, the slower brought an old password back |
 | [U1](U1-copy-by-number.md) | fixed | after a promotion, COPY, STORE and EXPUNGE destroyed another message |
 | [U2](U2-second-move.md) | fixed | a MOVE between accounts said OK, and filed nothing |
 | [U3](U3-merged-folders.md) | partly fixed | merging folders of one name dropped revocations |

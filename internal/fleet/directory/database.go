@@ -21,6 +21,15 @@ import (
 // UseDatabase keeps servers and routers from calling a name unknown that a database has, or may have. It comes before any lookup.
 func (c *Client) UseDatabase(db *userdb.DB) { c.database = db }
 
+// BeforeListing is a userdb.Follower's. A record that changes from now on may have a later answer than ours, and is left to the next round.
+func (c *Client) BeforeListing(ctx context.Context) error {
+	now, err := c.get(ctx, placeKey)
+	if err == nil {
+		c.listingBegan = now.Header.Revision
+	}
+	return err
+}
+
 // CopyDatabase is a userdb.Copy. Every write is conditional and is worked out afresh in each
 // round, so any number of followers may run, and one that is killed leaves nothing half done.
 func (c *Client) CopyDatabase(ctx context.Context, answer []auth.Record) (userdb.Plan, error) {
@@ -39,17 +48,22 @@ func (c *Client) CopyDatabase(ctx context.Context, answer []auth.Record) (userdb
 	}); err != nil {
 		return userdb.Plan{}, err
 	}
-	accounts := map[string]auth.Record{}
+	accounts, written := map[string]auth.Record{}, map[string]string{}
 	if _, err := c.scan(ctx, shareKey, func(path string, value []byte, revision int64) error {
 		_, name, _ := strings.Cut(path, "/")
 		a, err := decodeAccount(name, value, revision)
-		accounts[name] = a.Record()
+		if accounts[name] = a.Record(); c.listingBegan != 0 && revision > c.listingBegan {
+			written[name] = shareKey + path
+		}
 		return err
 	}); err != nil {
 		return userdb.Plan{}, err
 	}
 
 	plan := userdb.Reconcile(userdb.Known{Accounts: accounts, HadOwner: func(name string) bool { return hadOwner[name] }}, answer, time.Now())
+	if plan.Put, err = c.withoutOvertaken(ctx, plan.Put, accounts, written); err != nil {
+		return plan, err
+	}
 	if err := c.putAll(ctx, plan.Put, accounts); err != nil {
 		return plan, err
 	}
@@ -67,6 +81,32 @@ func (c *Client) CopyDatabase(ctx context.Context, answer []auth.Record) (userdb
 		}
 	}
 	return plan, errors.Join(c.placeAliases(ctx, accounts, userdb.Plussed(answer), aliases), c.gatherStalePasswords(ctx, accounts))
+}
+
+// withoutOvertaken leaves out the accounts whose lines have changed since the listing began. written has the paths of the records
+// that have been written since. That alone doesn't count, as a move that waits may write its record for ever.
+func (c *Client) withoutOvertaken(ctx context.Context, put []auth.Record, accounts map[string]auth.Record, written map[string]string) ([]auth.Record, error) {
+	overtaken := map[string]bool{}
+	for _, r := range put {
+		if written[r.Name] == "" {
+			continue
+		}
+		got, err := c.get(ctx, written[r.Name], etcd.WithRev(c.listingBegan))
+		if err != nil {
+			return nil, err
+		}
+		var then Account
+		if len(got.Kvs) > 0 {
+			then, _ = decodeAccount(r.Name, got.Kvs[0].Value, 0) // one that was damaged differs
+		}
+		if then.Record().Line() != accounts[r.Name].Line() {
+			overtaken[r.Name] = true
+		}
+	}
+	// An alias goes from one record to another, so none changes hands on an answer that is outdated.
+	return slices.DeleteFunc(put, func(r auth.Record) bool {
+		return overtaken[r.Name] || len(overtaken) > 0 && !slices.Equal(r.Aliases, accounts[r.Name].Aliases)
+	}), nil
 }
 
 var errOvertaken = errors.New("a command has changed the account since it was read")

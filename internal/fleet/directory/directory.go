@@ -57,6 +57,8 @@ type Client struct {
 	etcd     *etcd.Client
 	pageSize int64
 	database *userdb.DB // nil if the accounts come from none
+
+	listingBegan int64 // the directory's revision then, for a process that follows a database
 }
 
 // Open does not wait for the directory, and succeeds while that is away.

@@ -17,6 +17,9 @@ type Copy func(ctx context.Context, answer []auth.Record) (Plan, error)
 // Follower keeps a copy up to date. It is safe for concurrent use.
 type Follower struct {
 	*DB
+	// BeforeListing, unless it is nil, begins each round. It is for a copy that other followers write too.
+	BeforeListing func(context.Context) error
+
 	copy  Copy
 	hurry chan struct{}
 	next  atomic.Pointer[chan struct{}] // closed at the end of a round that has not begun yet
@@ -68,11 +71,20 @@ func (f *Follower) Run(ctx context.Context) {
 // Once makes one round, and logs what has changed. After an error from the database the copy is as it was.
 func (f *Follower) Once(ctx context.Context) error {
 	var plan Plan
-	failed := "the database can't be read, so known accounts go on as they were, and mail for unknown names is deferred: "
-	answer, err := f.List(ctx)
+	var answer Answer
+	var err error
+	const notCopied = "the copy of the database can't be brought up to date: "
+	failed := notCopied
+	if f.BeforeListing != nil {
+		err = f.BeforeListing(ctx)
+	}
+	if err == nil {
+		failed = "the database can't be read, so known accounts go on as they were, and mail for unknown names is deferred: "
+		answer, err = f.List(ctx)
+	}
 	if err == nil {
 		f.plussed.Store(new(Plussed(answer.Accounts)))
-		failed = "the copy of the database can't be brought up to date: "
+		failed = notCopied
 		plan, err = f.copy(ctx, answer.Accounts)
 	}
 	if ctx.Err() != nil {

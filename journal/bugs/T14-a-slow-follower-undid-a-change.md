@@ -1,0 +1,10 @@
+# T14: of two `account follow` services, the slower brought an old password back
+
+**Fixed.**
+
+- **Found by:** an outside tester of accounts and names.
+- **Showed:** One follower copied a new password. The other, whose listing had begun before the change, wrote the old one over it, until the next listing. So too for `disabled`, an alias, and a new account.
+- **Cause:** A follower read the directory only after the database, so it took every record for older than its answer.
+- **Fix:** It notes the directory's revision before each listing, and leaves a record that has changed since to its next round. If there is such a record to leave, it changes no account's aliases either.
+- **Cost:** A change waits one more listing if a command has just changed that account. Both followers need this build.
+- **Test:** `TestBugT14...` (`directory`).
