@@ -195,6 +195,25 @@ func (d *Disk) wentOnWithout(other *Disk) bool {
 	return slices.ContainsFunc(d.Gaps.Known, other.predates) && !slices.ContainsFunc(other.Gaps.Known, d.predates)
 }
 
+// hasTheLaterGap reports whether the other disk is from before one of our gaps, and none of its own came after that.
+// We may not know of them all, as our gap may have begun from an empty disk or an old backup. Their dates then tell,
+// or within one second, that the last peer which the other met was this machine.
+func (d *Disk) hasTheLaterGap(other *Disk) bool {
+	ours, missed := d.lastGapAfter(other)
+	theirs, forked := other.lastGapAfter(d)
+	return missed && (!forked || ours > theirs || ours == theirs && other.PeerMachine == d.Machine)
+}
+
+// lastGapAfter returns the date of the last of our gaps that the other disk is from before, if there is one.
+func (d *Disk) lastGapAfter(other *Disk) (at uint32, found bool) {
+	for _, gap := range d.Gaps.Known {
+		if other.predates(gap) {
+			at, found = max(at, gap.At), true
+		}
+	}
+	return at, found
+}
+
 // blank reports whether the folder has never had the pair's mail. One that has lost even its own record to damage may have.
 func (d *Disk) blank() bool { return d.Pair == 0 && !d.Gaps.Incomplete }
 

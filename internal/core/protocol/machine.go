@@ -60,7 +60,7 @@ func (d *Disk) Replaces(other *Disk) bool {
 	if other.Replaced {
 		return other.Pair == 0 || other.Pair == d.Pair
 	}
-	if d.MayServe() && d.wentOnWithout(other) && other.Machine != d.PeerMachine && other.MayServe() && other.Pair == d.Pair {
+	if d.MayServe() && d.hasTheLaterGap(other) && other.Machine != d.PeerMachine && other.MayServe() && other.Pair == d.Pair {
 		// The pair has gone on without it since a gap, in which the record of its replacement may have been lost.
 		return other.outdated(d)
 	}

@@ -93,3 +93,40 @@ func TestAnOldBackupCannotCallItsSoundPeerReplaced(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// The pair has had a gap. Side a is then put back to before that, or starts afresh, and gets a new peer. So each of a and the old b lacks a gap of the other's.
+func TestBugJ18AMachineIsToldThoughItKnowsOfAGapThatThePairHasForgotten(t *testing.T) {
+	for name, c := range map[string]struct {
+		afresh, newA bool
+		later        uint32
+	}{"from a backup": {later: 1}, "afresh": {afresh: true, later: 1}, "within a second": {}, "on a new machine": {newA: true, later: 1}} {
+		t.Run(name, func(t *testing.T) {
+			a, b := newPair(t, 1)
+			backup := a.disk.Clone()
+			backup.FindOld()
+			a, b = machine{backup, a.witness}.boot(t, 2), b.emptied().boot(t, 2<<8)
+			rebuild(t, a, b)
+			old := b.boot(t, 3<<8)
+			switch {
+			case c.afresh:
+				a = a.emptied().boot(t, 3)
+				a.disk.Resume(0)
+			case c.newA:
+				a = machine{disk: backup}.boot(t, 3)
+			default:
+				a = machine{backup, a.witness}.boot(t, 3)
+			}
+			rebuild(t, a, machine{disk: Disk{Side: mailbox.B}}.boot(t, 4<<8))
+			if len(a.disk.Gaps.Known) != 1 || !old.disk.predates(a.disk.Gaps.Known[0]) {
+				t.Fatalf("side a knows of %v", a.disk.Gaps.Known)
+			}
+			a.disk.Gaps.Known[0].At += c.later
+			if !a.disk.Replaces(&old.disk) || old.disk.Replaces(&a.disk) {
+				t.Fatalf("the old machine is told: %v; side a is: %v", a.disk.Replaces(&old.disk), old.disk.Replaces(&a.disk))
+			}
+			if old.disk.Retire(&a.disk); old.disk.Late == 0 {
+				t.Error("it would hand over only its log")
+			}
+		})
+	}
+}
