@@ -21,3 +21,24 @@ func TestBugQ18ASideHearsOfAnAliasThatCameAndWentWhileItWasAway(t *testing.T) {
 		}
 	}
 }
+
+func TestBugQ18ASideHearsOfALineThatCameAndWentWhileItWasAway(t *testing.T) {
+	t.Parallel()
+	sides := twoRosters(t, "")
+	stayed, away := sides[0], sides[1]
+	for _, lines := range []string{"bob:{PLAIN}b::::::aliases=sales\n", ""} {
+		must.Succeed(t, os.WriteFile(stayed.files.Accounts, []byte(lines), 0o600))
+		stayed.review()
+	}
+	for _, want := range []bool{true, false} {
+		meet(t, sides, 0)
+		for side, r := range sides {
+			if v := r.review(); v.inDoubt("bob") != want || v.inDoubt("sales") != want || (len(r.Troubles()) == 1) != want || v.digests != stayed.review().digests {
+				t.Errorf("side %d has the doubts %v and %v, and the troubles %v; want any: %v", side, v.doubts, v.lostAliases, r.Troubles(), want)
+			}
+		}
+		if want {
+			must.Succeed(t, away.files.Remove("bob"))
+		}
+	}
+}

@@ -42,6 +42,9 @@ func lostAliasesOf(r auth.Record) (sum uint64) {
 	return sum
 }
 
+// missingDigest stands for a known account that has no line, so that a side which never saw it hears of it.
+func missingDigest(name string) uint64 { return xxhash.Sum64String("missing " + name) }
+
 func (e entry) digest() uint64 {
 	text, _ := json.Marshal(e.shared()) // an entry holds nothing that it could refuse
 	return xxhash.Sum64(text)

@@ -82,6 +82,7 @@ type question struct {
 type answer struct {
 	Digests *digests `json:",omitempty"` // if the total differs
 	Lines   []listed `json:",omitempty"`
+	Missing []listed `json:",omitempty"` // the known accounts that have no line
 	History history  `json:",omitempty"`
 	New     bool     `json:",omitempty"` // it has never heard its peer's names
 }
@@ -247,6 +248,15 @@ func (v *view) list(wanted []int) answer {
 		}
 		a.Lines = append(a.Lines, listed{r.Name, r.Key(), digestOf(r), r.Aliases, line})
 	}
+	lost := map[string][]auth.Alias{}
+	for alias, key := range v.lostAliases {
+		lost[key] = append(lost[key], auth.Alias{Name: alias})
+	}
+	for name, key := range v.unmatched {
+		if v.doubts[name] == missing && slices.Contains(wanted, bucketOf(name)) {
+			a.Missing = append(a.Missing, listed{Name: name, Key: key, Aliases: lost[key]})
+		}
+	}
 	return a
 }
 
@@ -283,6 +293,11 @@ func (r *Roster) compare(ctx context.Context) error {
 		maps.Copy(heard.history, a.History)
 		for _, l := range a.Lines {
 			heard.lines[l.Name] = l
+		}
+		for _, l := range a.Missing { // its line may have come and gone while we were away
+			if _, found := v.contents.Find(l.Name); !found {
+				heard.lines[l.Name] = l
+			}
 		}
 	}
 	r.absence.mark(v.history, heard.history)
@@ -350,6 +365,7 @@ func (r *Roster) follow(v *view, theirs history, lines map[string]listed) error 
 		passwords, settings := map[string]string{}, map[string]string{}
 		for _, e := range entries {
 			r.dropNamesake(b, e, !v.compared)
+			r.reportOverruled(b.history[e.Key], e, lines[e.Name])
 			passwords[e.Key], settings[e.Key] = r.choosePassword(b, e, lines[e.Name]), b.chooseSettings(e, lines[e.Name])
 		}
 		renamed := b.takeRenamed(entries)
@@ -386,6 +402,15 @@ func (r *Roster) dropNamesake(b book, theirs entry, weAreNew bool) {
 	r.log.Error("an account was added here by a side that didn't know of its name's earlier owner, and has been dropped: add it again. "+
 		"Any mail that it took here is now under the earlier owner's key: find it in the mail log",
 		"name", ours.Name, "earlier_owner", theirs.Name)
+}
+
+// reportOverruled tells of a removal of ours that gives way to the peer's rename, unless the peer has restored the account on purpose.
+func (r *Roster) reportOverruled(ours, theirs entry, listing listed) {
+	unheard := ours.State == removed && !ours.Heard && ours.Next == 0 && auth.RestoredIn(listing.Line) != auth.RemovalID(ours.At)
+	if unheard && theirs.State == active && theirs.Name != ours.Name && ours.compare(theirs) < 0 {
+		r.log.Error("an account that was removed here has been renamed on the peer meanwhile, and is in use: remove it again",
+			"name", ours.Name, "now", theirs.Name)
+	}
 }
 
 // carryOut changes no more of a line than a command would have, as the rest may have been edited here.
