@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/flate"
@@ -59,8 +60,9 @@ var errOnlyPadding = errors.New("the compressed input holds next to nothing")
 
 // inflater decompresses a client's input.
 type inflater struct {
-	plain  io.Reader
-	credit int
+	compressed *bufio.Reader
+	plain      io.Reader
+	credit     int
 }
 
 func newInflater(receive func([]byte) (int, error)) *inflater {
@@ -74,8 +76,9 @@ func newInflater(receive func([]byte) (int, error)) *inflater {
 		f.credit -= n
 		return n, err
 	})
+	f.compressed = bufio.NewReaderSize(compressed, buffer)
 	// Some clients end a command with zlib's partial flush, and not with an empty stored block.
-	f.plain = flate.NewReaderOpts(bufio.NewReaderSize(compressed, buffer), flate.WithPartialBlock())
+	f.plain = flate.NewReaderOpts(f.compressed, flate.WithPartialBlock())
 	return f
 }
 
@@ -84,6 +87,26 @@ func (f *inflater) Read(p []byte) (int, error) {
 	f.credit = min(f.credit+n*inflateEarns, inflateSaves)
 	return n, err
 }
+
+// nextIsCompressed reports whether more input has come than the rest of a flush. It can't be
+// inflated ahead, as the inflater never gets over a read that fails. So it may be any command.
+func (s *session) nextIsCompressed() bool {
+	const flushBytes = 5 // an empty stored block (RFC 1951, section 3.2.4)
+	if s.conn.inflater == nil {
+		return false
+	}
+	s.conn.impatient = true
+	defer func() { s.conn.impatient = false }()
+	in := s.conn.inflater.compressed
+	if _, err := in.Peek(flushBytes + 1); err != nil {
+		return false
+	}
+	rest, _ := in.Peek(in.Buffered())
+	return slices.ContainsFunc(rest[flushBytes:], func(b byte) bool { return b != 0 && b != 0xff }) // a client may flush twice
+}
+
+// pipelined reports whether the client has already sent more than the current command.
+func (s *session) pipelined() bool { return s.in.Pipelined() || s.nextIsCompressed() }
 
 type readerFunc func([]byte) (int, error)
 

@@ -88,7 +88,7 @@ func (s *session) finishRun(more bool) {
 		// Only the last STORE follows the folder, or it would tell of the later ones' flags.
 		last := i == len(commands)-1
 		if err == nil && s.view != nil && (last || q.cmd.Name != "STORE") {
-			err = s.update(q.cmd, more || !last || s.in.Pipelined())
+			err = s.update(q.cmd, more || !last || s.pipelined())
 		}
 		s.answer(q.tag, q.cmd, code, err)
 		s.srv.opts.MailLog.Command(q.cmd.Name, time.Since(q.began), err)
