@@ -20,6 +20,11 @@ With `TWINBOX_KNOWN_BUGS=fail` that test fails as any other does.
 | [B9](B9-no-for-a-change-that-was-cut-off.md) | fixed | a change that was cut off while it waited for the peer could get NO |
 | [B10](B10-token-for-a-lookalike.md) | fixed | a token for a lookalike address opened an account whose name is not ASCII |
 | [B11](B11-a-redirect-asked-for-smtputf8.md) | fixed | Postfix bounced a redirect with UTF-8 in its header |
+| [B12](B12-a-move-to-another-account-drops-flags.md) | partly fixed | a MOVE to another account dropped the peer's flag changes, an undeletion too |
+| [B13](B13-compressed-commands-were-not-queued.md) | fixed | with COMPRESS, queued UID commands missed their messages after a promotion |
+| [B14](B14-a-session-kept-its-quota.md) | fixed | an open IMAP session kept the quota that it had at login |
+| [B15](B15-a-uidl-changed-in-another-account.md) | partly fixed | a MOVE to another account and back changed the POP3 UIDL |
+| [B16](B16-a-bounce-by-an-old-quota.md) | fixed | just after a partition, a side bounced mail by a quota that had been raised |
 | [C1](C1-import-misses-part-of-a-namespace.md) | fixed | an import left out a public namespace's root, and any namespace with `list = no`, with exit 0 |
 | [C2](C2-inbox-imported-twice.md) | fixed | an import brought the inbox twice from a Dovecot with `prefix = Mail/` |
 | [E1](E1-move-drops-a-copy.md) | fixed | moving an account deleted one of two copies that a client had put in one folder |

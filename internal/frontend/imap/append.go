@@ -164,7 +164,7 @@ func (a *appending) receive(c command.Message) error {
 }
 
 func (s *session) write(message io.Reader) (backend.Body, error) {
-	return s.srv.opts.Store.Receive(s.ctx, s.turn.Upload(s.ctx, message, s.user.Quota))
+	return s.srv.opts.Store.Receive(s.ctx, s.turn.Upload(s.ctx, message, s.account.User().Quota))
 }
 
 // writeBehind is write, but returns once the message has been read, so that those of a run share their syncs.
@@ -177,7 +177,7 @@ func (s *session) writeBehind(message io.Reader) (await func() (backend.Body, er
 		from.CloseWithError(err)
 		return err
 	})
-	_, err = io.Copy(to, s.turn.Upload(s.ctx, message, s.user.Quota))
+	_, err = io.Copy(to, s.turn.Upload(s.ctx, message, s.account.User().Quota))
 	if to.CloseWithError(err); err != nil {
 		return nil, cmp.Or(receiving.Wait(), err)
 	}

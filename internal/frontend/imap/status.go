@@ -91,16 +91,16 @@ func (s *session) getQuota(root command.Folder) error {
 		return no(`[NONEXISTENT] The only quota root is ""`)
 	}
 	var resources []string
-	if hasQuota(s.user) {
+	if user := s.account.User(); hasQuota(user) {
 		used, err := s.account.Usage(s.ctx)
 		if err != nil {
 			return err
 		}
-		if s.user.Quota > 0 {
-			resources = append(resources, fmt.Sprintf("STORAGE %d %d", (used.Bytes+1023)/1024, s.user.Quota/1024))
+		if user.Quota > 0 {
+			resources = append(resources, fmt.Sprintf("STORAGE %d %d", (used.Bytes+1023)/1024, user.Quota/1024))
 		}
-		if s.user.MessageQuota > 0 {
-			resources = append(resources, fmt.Sprintf("MESSAGE %d %d", used.Messages, s.user.MessageQuota))
+		if user.MessageQuota > 0 {
+			resources = append(resources, fmt.Sprintf("MESSAGE %d %d", used.Messages, user.MessageQuota))
 		}
 	}
 	s.out.Linef(`* QUOTA "" (%s)`, strings.Join(resources, " "))

@@ -97,10 +97,13 @@ func (s *Server) deliver(tx *transaction, body backend.Body) []error {
 		r := &tx.recipients[i]
 		ctx := backend.WithWatcher(s.aborted, func(deeds []mailbox.Deed) { r.deeds = deeds })
 		d := backend.Delivery{
-			Account: r.account.Key(), Detail: r.detail, Alias: r.alias(), Sender: tx.sender, Body: body, Quota: r.account.Limit(s.opts.MaxAccountMessages),
+			Account: r.account.Key(), Detail: r.detail, Alias: r.alias(), Sender: tx.sender, Body: body,
 			Recipient: r.address, Start: tx.start, Began: began, Running: running, Filed: filed,
 		}
-		results[i] = s.judgeRoom(d.Account, func() error { return s.opts.Store.Deliver(ctx, d) })
+		results[i] = s.judgeRoom(r.account, func(limit mailbox.Quota) error {
+			d.Quota = limit
+			return s.opts.Store.Deliver(ctx, d)
+		})
 	}
 	if len(results) == 1 { // the usual case, which needs no goroutine
 		deliverTo(0, nil)

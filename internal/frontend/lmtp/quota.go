@@ -17,6 +17,8 @@ type Quota struct {
 	AtRcpt bool
 	// Bounce, if set, says whether a refusal is for good.
 	Bounce func() bool
+	// Latest, if set, returns the account with a key once this side has heard of the peer's commands, which may have raised its quota.
+	Latest func(ctx context.Context, key string) (_ auth.Account, known bool)
 }
 
 // bouncePatience is how long a refusal waits for the peer's changes, so that it can be for good.
@@ -27,12 +29,12 @@ var errSurelyFull = errors.New("the account is over its quota, and its mail boun
 
 // Refusal returns the reply for a message that an account has no room for, and "" if it may have. A size of 0 is unknown.
 func (s *Server) Refusal(account auth.Account, size int64) string {
-	err := s.judgeRoom(account.Key(), func() error {
+	err := s.judgeRoom(account, func(limit mailbox.Quota) error {
 		used, err := s.opts.Quota.Usage(account.Key())
 		if err != nil {
 			return nil
 		}
-		return account.Limit(s.opts.MaxAccountMessages).CheckDelivery(used, mailbox.Usage{Bytes: mailbox.Charge(size, 0), Messages: 1})
+		return limit.CheckDelivery(used, mailbox.Usage{Bytes: mailbox.Charge(size, 0), Messages: 1})
 	})
 	if err == nil {
 		return ""
@@ -41,21 +43,27 @@ func (s *Server) Refusal(account auth.Account, size int64) string {
 }
 
 // judgeRoom returns try's error. Before a full account's mail bounces, this side learns the peer's changes and tries
-// again, as the owner may have made room there.
-func (s *Server) judgeRoom(key string, try func() error) error {
-	refusal := try()
+// again, as the owner or the operator may have made room there.
+func (s *Server) judgeRoom(owner auth.Account, try func(mailbox.Quota) error) error {
+	refusal := try(owner.Limit(s.opts.MaxAccountMessages))
 	if !s.mayBounce(refusal) {
 		return refusal
 	}
 	ctx, cancel := context.WithTimeout(s.aborted, bouncePatience)
 	defer cancel()
-	account := s.opts.Store.Open(key)
+	account := s.opts.Store.Open(owner.Key())
 	defer account.Close()
 	if _, err := account.Usage(ctx); err != nil {
 		return refusal
 	}
+	if latest := s.opts.Quota.Latest; latest != nil {
+		var known bool
+		if owner, known = latest(ctx, owner.Key()); !known {
+			return refusal
+		}
+	}
 	// The link may have ended meanwhile, and with it the wait.
-	if refusal = try(); s.mayBounce(refusal) {
+	if refusal = try(owner.Limit(s.opts.MaxAccountMessages)); s.mayBounce(refusal) {
 		return errSurelyFull
 	}
 	return refusal

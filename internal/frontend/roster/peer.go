@@ -194,6 +194,17 @@ func (round *round) await(limit time.Duration) word {
 	return noAnswer
 }
 
+// Hear reports whether the peer has answered a new round before ctx ended, and its commands have been carried out.
+func (r *Roster) Hear(ctx context.Context) bool {
+	round := r.prompt()
+	select {
+	case <-round.done:
+		return round.err == nil
+	case <-ctx.Done():
+		return false
+	}
+}
+
 // Sync returns once this side has read its files, and has taken over what commands have done on the other.
 func (r *Roster) Sync(ctx context.Context) error {
 	round := r.prompt()
