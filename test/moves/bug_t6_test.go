@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	etcd "go.etcd.io/etcd/client/v3"
+
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/fleet/move"
 	"twinbox.dev/twinbox/internal/lab/fleet"
@@ -125,6 +127,9 @@ func TestBugT6AMoveDropsNoCopyOfAnAccountWhoseOldPairWasRolledBack(t *testing.T)
 			}
 			p.A.Kill()
 			p.B.Kill()
+			raw := must.Get(etcd.NewFromURLs([]string{s.fleet.Endpoint}))(t)
+			defer raw.Close()
+			must.Get(raw.Delete(s.ctx, "/twinbox/1/witness/"+fleet.PairName(0)+"/", etcd.WithPrefix()))(t) // a side may have just written there
 			for _, side := range p.Servers() {
 				s.must(errors.Join(side.Restore("earlier"), os.WriteFile(side.Witness, witnesses[side.Witness], 0o600)))
 			}
