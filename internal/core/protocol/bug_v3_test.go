@@ -27,3 +27,15 @@ func TestBugV3ABackupThatIsRestoredTwiceGivesTwoBases(t *testing.T) {
 		t.Errorf("the base went from %d to %d", backup.disk.Base, bases)
 	}
 }
+
+func TestBugV3SoDoesOneThatIsResumedTwice(t *testing.T) {
+	const now = 1_800_000_000
+	backup, _ := newPair(t, 1)
+	backup.disk.Base = now + merge.ValidityJump
+	backup.disk.FindOld()
+	first, second := machine{disk: backup.disk}.boot(t, 2).disk, machine{disk: backup.disk}.boot(t, 3).disk
+	first.Resume(now)
+	if second.Resume(now + 3600); first.Base < backup.disk.Base || second.Base <= first.Base {
+		t.Errorf("the bases are %d and %d", first.Base, second.Base)
+	}
+}
