@@ -218,6 +218,8 @@ func (c accountAddCommand) Run() error {
 type accountPasswdCommand struct {
 	accountFlags
 	newPassword
+	// Enable lets a suspended account in again. The gain was not measured. It is off so that a new password ends no suspension by
+	// accident. Use it when the suspension is over. See journal/bugs/T13-a-new-password-lifted-nologin.md.
 	Enable bool   `help:"In a fleet, also lift the account's nologin."`
 	Name   string `arg:"" help:"The account."`
 }
