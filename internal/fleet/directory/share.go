@@ -86,6 +86,17 @@ func (s *Share) index(name, record string) {
 
 // NameNow implements auth.Renamer.
 func (s *Share) NameNow(key string) string {
+	last, first := s.lastName(key), auth.NameOf(key)
+	if last != first { // it may have got its first name back, which leaves no trace in its record
+		if a, found := s.WithKey(key); found {
+			return a.Name
+		}
+	}
+	return last
+}
+
+// lastName returns the name that an account last had here by a rename, or else its first.
+func (s *Share) lastName(key string) string {
 	s.copy.mu.RLock()
 	defer s.copy.mu.RUnlock()
 	return cmp.Or(s.renamed[key], auth.NameOf(key))
@@ -169,8 +180,8 @@ func (s *Share) Account(name string) (Account, bool) {
 
 // WithKey returns the account that has a key now.
 func (s *Share) WithKey(key string) (Account, bool) {
-	a, found := s.Account(s.NameNow(key))
-	if !found || a.Key() != key { // an earlier release could give a renamed account's key to its old name again
+	a, found := s.Account(s.lastName(key))
+	if !found || a.Key() != key { // it has its first name back, or an earlier release gave that name its key again
 		a, found = s.Account(auth.NameOf(key))
 	}
 	return a, found && a.Key() == key
