@@ -9,6 +9,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"log/slog"
+	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -47,6 +48,7 @@ type Sender struct {
 
 	mu       sync.Mutex
 	deferred map[backend.PostID]deferral
+	inHand   map[backend.PostID]bool // a worker has it, until it is deleted or put off
 }
 
 type deferral struct {
@@ -55,7 +57,9 @@ type deferral struct {
 }
 
 // New returns a sender that does nothing until it is run.
-func New(opts Options) *Sender { return &Sender{opts: opts} }
+func New(opts Options) *Sender {
+	return &Sender{opts: opts, deferred: map[backend.PostID]deferral{}, inHand: map[backend.PostID]bool{}}
+}
 
 // Waiting returns how many posts either side had yet to send, at the last look.
 func (s *Sender) Waiting() int64 { return s.waiting.Load() }
@@ -70,68 +74,100 @@ func (s *Sender) Run(stopping, aborted context.Context) {
 			continue
 		}
 		pause = firstPause
-		select { // some posts come with no word, as in a rebuild
-		case <-s.opts.Store.Posted():
-		case <-time.After(firstPause):
-		case <-stopping.Done():
+	}
+}
+
+// round tries each post that is due, and waits for more. It goes on while any is in mid-send, so that
+// a slow one holds up only its own connection. It gives up if the relay can't be reached.
+func (s *Sender) round(stopping, aborted context.Context) error {
+	group, ctx := errgroup.WithContext(stopping)
+	workers := make(chan struct{}, connections)
+	for {
+		due := make(chan backend.PostID)
+		err := s.eachDue(func(id backend.PostID) {
+			if ctx.Err() != nil {
+				return
+			}
+			s.setInHand(id, true)
+			select {
+			case due <- id:
+			case workers <- struct{}{}:
+				group.Go(func() error {
+					defer func() { <-workers }()
+					return s.work(ctx, aborted, id, due)
+				})
+			case <-ctx.Done():
+				s.setInHand(id, false)
+			}
+		})
+		close(due)
+		if err == nil {
+			select { // some posts come with no word, as in a rebuild
+			case <-s.opts.Store.Posted():
+			case <-time.After(firstPause):
+			case <-ctx.Done():
+			}
+		}
+		if err != nil || ctx.Err() != nil || len(workers) == 0 {
+			return errors.Join(err, group.Wait())
 		}
 	}
 }
 
-// round tries each post that is due. It gives up if the relay can't be reached.
-func (s *Sender) round(stopping, aborted context.Context) error {
-	group, ctx := errgroup.WithContext(stopping)
-	due := make(chan backend.PostID)
-	work := func() error {
-		c := &connection{opts: &s.opts, aborted: aborted}
-		defer c.quit()
-		for id := range due {
-			if err := s.try(ctx, c, id); err != nil {
-				return err
-			}
+// work tries a post, and then those that are due, over one connection.
+func (s *Sender) work(ctx, aborted context.Context, id backend.PostID, due <-chan backend.PostID) error {
+	c := &connection{opts: &s.opts, aborted: aborted}
+	defer c.quit()
+	for more := true; more; id, more = <-due {
+		err := s.try(ctx, c, id)
+		s.setInHand(id, false)
+		if err != nil {
+			return err
 		}
-		return nil
 	}
-	workers := 0
-	err := s.eachDue(func(id backend.PostID) {
-		if workers < connections {
-			workers++
-			group.Go(work)
-		}
-		select {
-		case due <- id:
-		case <-ctx.Done():
-		}
-	})
-	close(due)
-	return errors.Join(err, group.Wait())
+	return nil
+}
+
+func (s *Sender) setInHand(id backend.PostID, inHand bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if inHand {
+		s.inHand[id] = true
+	} else {
+		delete(s.inHand, id)
+	}
 }
 
 // eachDue also counts the posts, and forgets the deferrals of those that are gone.
 func (s *Sender) eachDue(visit func(backend.PostID)) error {
 	s.mu.Lock()
-	earlier := s.deferred
-	s.deferred = map[backend.PostID]deferral{}
+	gone := maps.Clone(s.deferred)
 	s.mu.Unlock()
 	for last, count := (backend.PostID{}), 0; ; {
 		page, err := s.opts.Store.Posts(last)
 		if err != nil || len(page) == 0 {
 			s.waiting.Store(int64(count))
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			for id := range gone {
+				delete(s.deferred, id)
+			}
 			return err
 		}
 		last, count = page[len(page)-1], count+len(page)
 		for _, id := range page {
-			d, deferred := earlier[id]
-			if deferred {
-				s.mu.Lock()
-				s.deferred[id] = d
-				s.mu.Unlock()
-			}
-			if !time.Now().Before(d.until) {
+			delete(gone, id)
+			if s.isDue(id) {
 				visit(id)
 			}
 		}
 	}
+}
+
+func (s *Sender) isDue(id backend.PostID) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return !s.inHand[id] && !time.Now().Before(s.deferred[id].until)
 }
 
 func (s *Sender) putOff(id backend.PostID, longest time.Duration) {
