@@ -44,6 +44,25 @@ var errLargeRegex = errors.New("the regular expression is too large")
 // bracketOrEscape finds the pieces of a pattern in which a character may lose its meaning.
 var bracketOrEscape = regexp.MustCompile(`(?s)\[\^?\]?(?:\[:\w+:\]|[^]])*\]|\\.`)
 
+// posixPiece finds those pieces too, as POSIX reads them, and repeats with no lower bound.
+var posixPiece = regexp.MustCompile(`(?s)\[\^?\]?(?:\[:\w+:\]|` + collating.String() + `|[^]])*\]|\\.|\{,\d*\}`)
+
+// collating finds [.x.] and [=x=], which inside brackets stand for a character of ASCII other than "]".
+var collating = regexp.MustCompile(`\[\.[ -\\^-~]\.\]|\[=[ -\\^-~]=\]`)
+
+// respelled replaces what Go would take for plain characters: {,n} and what collating finds.
+func respelled(pattern string) string {
+	return posixPiece.ReplaceAllStringFunc(pattern, func(piece string) string {
+		switch piece[0] {
+		case '{':
+			return "{0" + piece[1:]
+		case '[':
+			return "[" + collating.ReplaceAllStringFunc(piece[1:], func(c string) string { return fmt.Sprintf(`\x%02x`, c[2]) })
+		}
+		return piece
+	})
+}
+
 // withWordEdges replaces \< and \>, which Go would take for those characters.
 func withWordEdges(pattern, start, end string) string {
 	return bracketOrEscape.ReplaceAllStringFunc(pattern, func(piece string) string {
@@ -59,6 +78,19 @@ func withWordEdges(pattern, start, end string) string {
 
 // compileRegex takes POSIX's extended syntax, and the likes of \w and \b, which C libraries add.
 func compileRegex(pattern string, anyCase bool) (*regex, error) {
+	if len(pattern) > maxRegex {
+		return nil, errLargeRegex
+	}
+	// Scripts are stored with patterns that compile only as plain characters, such as .{,2000}. To refuse one would stop all its script's rules.
+	if meant := respelled(pattern); meant != pattern {
+		if re, err := compileAsSpelled(meant, anyCase); err == nil {
+			return re, nil
+		}
+	}
+	return compileAsSpelled(pattern, anyCase)
+}
+
+func compileAsSpelled(pattern string, anyCase bool) (*regex, error) {
 	folding := foldingCost(pattern)
 	if len(pattern) > maxRegex || folding > maxRegex {
 		return nil, errLargeRegex

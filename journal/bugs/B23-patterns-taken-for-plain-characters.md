@@ -1,0 +1,11 @@
+# B23: parts of a regular expression were taken for plain characters
+
+**Fixed.**
+
+- **Found by:** an outside tester of the front ends.
+- **Showed:** a rule with `:regex "#[0-9]{,2}x"` or `[[.a.]]` was accepted, and did not match what it does in Pigeonhole (D26).
+- **Cause:** Go's parser knows neither, and has no error for them.
+- **Fix:** `{,n}`, `[.x.]` and `[=x=]` are respelled first. If the result doesn't compile, as with `.{,2000}`, the pattern is read as before: an error would stop every rule of a script that is stored already.
+- **Cost:** stored rules that have one begin to match. They count for their true size, so a script at the limit for all its patterns could now be over it, and leave its mail in INBOX.
+- **Test:** `TestBugB23...` (`test/sieve`).
+- **Not changed:** `\d`, whole characters, case beyond ASCII, and the rest of [the list](../../docs/sieve.md#beside-pigeonhole). Scripts that were written here may rely on those.
