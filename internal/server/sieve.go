@@ -28,7 +28,7 @@ func (s *Server) openFilter() (err error) {
 	s.filter, err = filter.New(filter.Options{
 		Site: s.sieveSite(), Before: c.Before, After: c.After, Global: c.Global, Shares: s.shares, Log: s.log,
 		Keys:    func() []string { return s.keys.Keys().Link },
-		Foreign: func(user, folder string) bool { return sharing().Foreign(user, folder) },
+		Foreign: func(key, folder string) bool { return sharing().Foreign(s.accounts.NameNow(key), folder) },
 	})
 	return err
 }

@@ -32,8 +32,8 @@ type Options struct {
 	Log           *slog.Logger
 	// Keys returns the pair's secrets, newest first. They seal redirected mail. If it is nil, the filter makes one up.
 	Keys func() []string
-	// Foreign, if set, reports whether a name stands for a folder of another account. No script creates one such, as it would hide that.
-	Foreign func(user, folder string) bool
+	// Foreign, if set, reports whether a name stands for a folder of another account than the key's. No script creates one such, as it would hide that.
+	Foreign func(key, folder string) bool
 }
 
 // Filter implements backend.Filter.
@@ -125,7 +125,7 @@ func (f *Filter) Run(ctx context.Context, c backend.Case) (mailbox.Filing, error
 	}
 	for i := range out.Copies {
 		if wanted := &out.Copies[i]; wanted.Create && f.opts.Foreign != nil {
-			wanted.Create = !f.opts.Foreign(d.Owner, wanted.Folder)
+			wanted.Create = !f.opts.Foreign(c.Account, wanted.Folder)
 		}
 	}
 	if out.Keep {
