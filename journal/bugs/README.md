@@ -25,6 +25,12 @@ With `TWINBOX_KNOWN_BUGS=fail` that test fails as any other does.
 | [B14](B14-a-session-kept-its-quota.md) | fixed | an open IMAP session kept the quota that it had at login |
 | [B15](B15-a-uidl-changed-in-another-account.md) | partly fixed | a MOVE to another account and back changed the POP3 UIDL |
 | [B16](B16-a-bounce-by-an-old-quota.md) | fixed | just after a partition, a side bounced mail by a quota that had been raised |
+| [B20](B20-nginx-drops-the-mailbox.md) | open | through nginx, a member who names a shared mailbox gets their own |
+| [B21](B21-a-name-that-an-account-had-left.md) | fixed | a pair knew an account by a name that it had left |
+| [B22](B22-one-slow-redirect.md) | fixed | one redirect that the relay was slow over held up all others |
+| [B23](B23-patterns-taken-for-plain-characters.md) | fixed | parts of a regular expression were taken for plain characters |
+| [B24](B24-an-alias-hid-a-public-folder.md) | fixed | mail to an alias let a script hide a public folder |
+| [B25](B25-a-rename-hid-public-folders.md) | fixed | a RENAME to "Public" or "Shared" hid other accounts' folders |
 | [C1](C1-import-misses-part-of-a-namespace.md) | fixed | an import left out a public namespace's root, and any namespace with `list = no`, with exit 0 |
 | [C2](C2-inbox-imported-twice.md) | fixed | an import brought the inbox twice from a Dovecot with `prefix = Mail/` |
 | [E1](E1-move-drops-a-copy.md) | fixed | moving an account deleted one of two copies that a client had put in one folder |

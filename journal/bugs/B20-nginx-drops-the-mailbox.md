@@ -1,0 +1,16 @@
+# B20: through nginx, a member who names a shared mailbox gets their own
+
+**Open.**
+
+- **Found by:** an outside tester of the front ends.
+- **Showed:** `AUTHENTICATE PLAIN` with `help` as the authorization identity, and Ann's name and password, opens Ann's own mailbox with OK. No right is widened, but the client works in the wrong account. `help*ann` works.
+- **Cause:** nginx drops that identity, and logs in to the server as Ann.
+- **Fix:** none was found. These were tried with nginx 1.22.1:
+  - *The router refuses, or renames the user.* Its request from nginx is the same, field for field, as for `LOGIN ann`, even `Auth-Method: plain`. It could only refuse every member's own login.
+  - *`imap_auth login`.* nginx stops listing PLAIN, but still accepts it. And curl, told to name a mailbox, falls back to a login without one, so it gets the same wrong answer. Clients that are set to PLAIN would be put at risk for nothing.
+  - *`pop3_auth` without `plain`.* nginx still accepts `AUTH PLAIN`.
+
+  What is left is a change to nginx, or an IMAP and POP3 proxy of our own.
+- **Cost:** none. The documents and the shipped configuration now say which login to use.
+- **Test:** `TestBugB20...` (`test/postfix`), expected to fail.
+- **Left:** all of it. By reading, `twinbox import imap --master` from behind an nginx meets the same, and would copy the master user's own mailbox, if there is one. The runbook says so.
