@@ -4,10 +4,14 @@ import (
 	"context"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/replication/replica"
 )
 
 // Inventory is the bodies that an account's messages use, and those of them that neither disk can give.
-type Inventory struct{ Used, Lacking []mailbox.ContentID }
+type Inventory struct {
+	Used, Lacking []mailbox.ContentID
+	Returned      []replica.Returned // an earlier release lists none
+}
 
 // Inventory has the server read all of an account's mail, and repair what it can from its peer.
 func (c Client) Inventory(ctx context.Context, account string) (in Inventory, err error) {
@@ -22,6 +26,9 @@ func (s mail) inventory(ctx context.Context, r Reader, w *Writer) (err error) {
 	}
 	var in Inventory
 	if in.Used, in.Lacking, err = s.replica.Inventory(ctx, account); err != nil {
+		return err
+	}
+	if in.Returned, err = s.replica.Returned(ctx, account); err != nil {
 		return err
 	}
 	// As in pack, an account that was removed still has its mail.

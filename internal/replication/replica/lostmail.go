@@ -152,8 +152,40 @@ func (r *Replica) Unused(id mailbox.ContentID) bool {
 	return err == nil && len(owners) == 0
 }
 
-// UsesAny reports whether a message of an account has one of some bodies, as Inventory would.
-func (r *Replica) UsesAny(ctx context.Context, account string, ids []mailbox.ContentID) (uses bool, err error) {
+// Returned is a body that only restored messages use, and their UIDLs.
+type Returned struct {
+	Content mailbox.ContentID
+	UIDLs   []string
+}
+
+// Returned lists those of an account.
+func (r *Replica) Returned(ctx context.Context, account string) (all []Returned, err error) {
+	uidls, ordinary := map[mailbox.ContentID][]string{}, map[mailbox.ContentID]bool{}
+	err = r.Look(ctx, account, func(a *merge.Account) {
+		if !a.Replacements {
+			return
+		}
+		restored := a.MessagesWhere(func(m *ledger.Message) bool {
+			if m.Gone || m.Post != nil {
+				return false
+			}
+			ordinary[m.Content] = ordinary[m.Content] || m.Restored == 0
+			return m.Restored != 0
+		})
+		for _, m := range restored {
+			uidls[m.Content] = append(uidls[m.Content], m.ID.UIDL(m.UIDL))
+		}
+	})
+	for id := range uidls {
+		if !ordinary[id] {
+			all = append(all, Returned{id, uidls[id]})
+		}
+	}
+	return all, err
+}
+
+// UsesAny reports whether a message of an account has one of some bodies, as Inventory would. Those with some UIDLs don't count.
+func (r *Replica) UsesAny(ctx context.Context, account string, ids []mailbox.ContentID, except []string) (uses bool, err error) {
 	var messages []mailbox.ID
 	for _, id := range ids {
 		owners, err := r.opts.Bodies.Owners(id)
@@ -169,7 +201,7 @@ func (r *Replica) UsesAny(ctx context.Context, account string, ids []mailbox.Con
 	err = r.Look(ctx, account, func(a *merge.Account) {
 		uses = slices.ContainsFunc(messages, func(id mailbox.ID) bool {
 			m := a.Message(id)
-			return m != nil && !m.Gone && m.Post == nil
+			return m != nil && !m.Gone && m.Post == nil && !slices.Contains(except, m.ID.UIDL(m.UIDL))
 		})
 	})
 	return uses, err

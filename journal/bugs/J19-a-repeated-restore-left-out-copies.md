@@ -1,0 +1,10 @@
+# J19: `restore account` that was run again left out a folder of copies
+
+**Fixed.**
+
+- **Found by:** an outside tester of the commands.
+- **Showed:** a backup had mail in INBOX, and copies of some in another folder. A restore broke off in INBOX. The next brought the rest of INBOX and none of the copies, and exited with 0.
+- **Cause:** a message counts as present if any has its bytes, and the first run's messages counted too.
+- **Fix:** if only restored messages have those bytes, and each has the UIDL of one in this backup, they stand for those alone. If anything else has them, all count as present, as before.
+- **Cost:** in an account that has had restored mail, the server reads its records once more for each restore or import. A field each in the inventory and in the request that adds mail. An earlier server behaves as before.
+- **Test:** `TestBugJ19...` (test/clients).
