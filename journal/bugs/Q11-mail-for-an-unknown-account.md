@@ -11,4 +11,4 @@
 - **Attack:** if the name had another owner on the pair, the key was only logged, and a later owner could get it and its mail. It is now recorded as removed, with stray mail, in a turn before the first: any real command stands against that,
   so a machine that is reinstated has its account back. And a key was forgotten at a restart if the peer was away: it is now recorded at once.
 - **Limits:** the machine's other commands, such as a new password, are lost with it, as any change is that only one disk had. If the pair gives the same key out before that machine is back, it is one account, as when both sides are given one command.
-  A kill in the quarter of a second after the mail has come leaves the key unrecorded.
+  A kill in the quarter of a second after the mail has come leaves the key to be found at the next start: see [Q20](Q20-mail-under-a-forgotten-key.md).

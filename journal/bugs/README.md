@@ -191,6 +191,7 @@ With `TWINBOX_KNOWN_BUGS=fail` that test fails as any other does.
 | [Q17](Q17-an-old-file-took-any-id.md) | fixed | a new machine with an old file let a name's new owner into the old owner's mail |
 | [Q18](Q18-a-lost-alias-bounced.md) | fixed | a side bounced an alias or a name that had come and gone while it was down |
 | [Q19](Q19-a-removed-address-became-a-detail.md) | fixed | mail for a removed or renamed account with a `+` in its name went to another person |
+| [Q20](Q20-mail-under-a-forgotten-key.md) | fixed | mail under a key that both sides had forgotten was hidden in silence |
 | [R1](R1-own-view-on-a-link.md) | fixed | a linked side showed a stale folder, and that look renumbered mail |
 | [R2](R2-one-burst-and-then-one-disk.md) | fixed | after one burst in a busy folder, all mail was acknowledged from one disk |
 | [R3](R3-refused-long-after-a-rebuild.md) | fixed | long after a rebuild had ended, the survivor refused a busy account |

@@ -49,6 +49,7 @@ type peer struct {
 
 	peerTotal atomic.Uint64 // in its last question
 	between   atomic.Pointer[[]auth.Trouble]
+	orphans   orphans
 	last      outcome // only Run uses it
 	absence   absence
 	details   details
@@ -106,6 +107,7 @@ func (r *Roster) Run(ctx context.Context) {
 	if r.database != nil {
 		go r.database.Run(ctx)
 	}
+	go r.suspectStored()
 	start := sync.OnceFunc(func() { close(r.started) })
 	defer start()
 	starting := time.AfterFunc(patience, start)
@@ -118,6 +120,7 @@ func (r *Roster) Run(ctx context.Context) {
 	for began, heard := time.Now(), false; ; {
 		this, asked, status := r.next.Swap(newRound()), r.standing(), r.status()
 		r.absence.look(status, heard)
+		orphans := r.orphans.take()
 		this.err = r.compare(ctx)
 		if heard = this.answered(); heard {
 			r.absence.end(status)
@@ -126,6 +129,11 @@ func (r *Roster) Run(ctx context.Context) {
 			hear()
 		}
 		r.claimLateMail()
+		if this.err == nil {
+			r.claimOrphans(orphans)
+		} else {
+			r.orphans.add(orphans)
+		}
 		r.reportDetails(heard)
 		close(this.done)
 		pause := lookEvery

@@ -63,6 +63,21 @@ func (r *Replica) Peek(name string, look func(*ledger.Ledger)) error {
 	return nil
 }
 
+// AccountsWithMail reads the whole store's list of them.
+func (r *Replica) AccountsWithMail() (names []string, _ error) {
+	if !r.enlist() {
+		return nil, store.ErrClosed
+	}
+	defer r.workers.Done()
+	err := each(r.ctx, r.store.Accounts, func(q store.Queued) error {
+		if q.Changes > 0 {
+			names = append(names, q.Account)
+		}
+		return nil
+	})
+	return names, err
+}
+
 // OnLag has observe told how long changes took to reach the peer's disk. It runs inside a step.
 func (r *Replica) OnLag(observe func(time.Duration)) { r.hooks.lag.Store(&observe) }
 

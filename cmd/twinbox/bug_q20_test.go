@@ -1,0 +1,77 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
+)
+
+// moveDiskToANewMachine has side b take mail while apart, and then lose all but its data folder.
+func moveDiskToANewMachine(t *testing.T, apart func(twoFiles)) twoFiles {
+	p := startTwoFiles(t, quickLease)
+	p.account(p.A, "o", "add other@x") // after which neither side counts as new
+	pairtest.Part(t, p.Pair)
+	apart(p)
+	p.B.Kill()
+	for _, file := range append(must.Get(filepath.Glob(p.B.Witness+"*"))(t), p.file(p.B)+".history") {
+		must.Succeed(t, os.RemoveAll(file))
+	}
+	p.write(p.B, firstLine)
+	p.Wire.Heal()
+	p.start(p.B)
+	return p
+}
+
+func TestBugQ20MailForAnAccountThatOnlyALostSystemDiskKnewIsNamed(t *testing.T) {
+	t.Parallel()
+	p := moveDiskToANewMachine(t, func(p twoFiles) {
+		p.account(p.B, "new", "add ann@x")
+		answers(t, p.B, "ann@x", 250)
+	})
+	p.awaitWarning(p.A, "side b: 1 account: missing from this side's account file")
+	answers(t, p.B, "ann@x", 451)
+	awaitAnswer(t, p.A, "ann@x", 451)
+	p.account(p.B, "again", "add ann@x")
+	awaitCalm(t, p.Pair)
+	if got := inbox(p.A.IMAP, "ann@x", "again"); got != 1 {
+		t.Errorf("the account has %d messages, want 1", got)
+	}
+}
+
+func TestBugQ20OnlyTheLastOfANamesUnknownOwnersGetsItBack(t *testing.T) {
+	t.Parallel()
+	p := moveDiskToANewMachine(t, func(p twoFiles) {
+		p.account(p.B, "old", "add ann@x")
+		answers(t, p.B, "ann@x", 250)
+		answers(t, p.B, "ann@x", 250)
+		p.account(p.B, "", "remove ann@x")
+		p.account(p.B, "new", "add ann@x")
+		answers(t, p.B, "ann@x", 250)
+	})
+	p.awaitWarning(p.B, "missing from this side's account file")
+	p.awaitWarning(p.B, "nothing is erased")
+	p.account(p.B, "again", "add ann@x")
+	if got := inbox(p.B.IMAP, "ann@x", "again"); got != 1 {
+		t.Errorf("the last owner has %d messages, want 1", got)
+	}
+	expect(t, p.B, "export --key ann@x ann@x "+t.TempDir(), 0, "Wrote 2 messages")
+}
+
+// Status says to copy the right line, where the sides have given a name two keys.
+func TestBugQ20MailOfALineThatGivesWayToAnotherKeyIsNamed(t *testing.T) {
+	t.Parallel()
+	p := startTwoFiles(t, quickLease)
+	p.account(p.A, "o", "add other@x")
+	pairtest.Part(t, p.Pair)
+	p.write(p.B, string(must.Get(os.ReadFile(p.file(p.B)))(t))+"ann@x:{PLAIN}pw\n")
+	awaitAnswer(t, p.B, "ann@x", 250)
+	p.account(p.A, "", "rename other@x ann@x")
+	p.Wire.Heal()
+	p.awaitWarning(p.B, "side b: 1 account: not the same") // by then it has rewritten its file
+	p.write(p.B, string(must.Get(os.ReadFile(p.file(p.A)))(t)))
+	p.awaitWarning(p.B, "nothing is erased")
+	expect(t, p.B, "export --key ann@x ann@x "+t.TempDir(), 0, "Wrote 1 message")
+}
