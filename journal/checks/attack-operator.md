@@ -34,7 +34,17 @@ The other failures that were looked into were the driver's, or documented limits
 By another reader. Each story replaced a machine four times, under deliveries to every account on both sides, with renames, new passwords and reused names before and meanwhile. The new machine had its own, its peer's or an older account file,
 with or without the history. There were cuts, kills, `declare-gone` and `resume`, and replaced machines that handed over. It found [Q12](../bugs/Q12-a-line-between-two-renames.md) and [Q13](../bugs/Q13-an-old-password-on-a-new-machine.md).
 With those fixed, 120 stories ended at OK with no message lost, doubled or with another person. It had no IMAP changes, and no commands on a machine that had yet to link.
-So the five messages are still unexplained, though Q7, Q10 and Q11 could each have hidden them. A new machine and a replaced one were also run with PostgreSQL, MariaDB and LDAP accounts and aliases, with no false warning.
+A new machine and a replaced one were also run with PostgreSQL, MariaDB and LDAP accounts and aliases, with no false warning.
+
+## A third driver, for the same loss
+By a third reader, with the first driver's faults, IMAP changes and commands, also on machines that had yet to link. Its judge followed each message and copy, and it kept every failing record. It is not in the tree either.
+
+- **On 2fa5c33,** 4 of 136 stories lost mail, one of them five messages after renames and a new machine. Each time the mail came from a replaced machine or its disk, under a key that the pair didn't know: that is Q11, in one story together with Q20.
+  The same four seeds lost nothing on later builds. So Q11 is the likely cause of the first loss, though without its record nothing can prove that. One more story had a message twice, after `resume`; it was not traced, and its seed passed later.
+- **On later builds,** 578 stories found [Q20](../bugs/Q20-mail-under-a-forgotten-key.md), and nothing doubled or with another account. Thirteen never reached their end, as the driver misread status, or had replaced both machines at once.
+  One lost three messages when both sides' logs were damaged within a second; status said that mail may be missing. In a few, a side that had not heard of an `erase` took mail for that account, which went with it.
+- Deleted mail came back in 36 stories, each after a gap, a rollback or `resume` (and once in an erased account, which no client sees), and a UID was used again only after a rollback. Six of those revivals were traced, to [O9](../bugs/O9-right-disks-emptied.md)'s kind or the documented limits. The others were not.
+  Flags and the renumbering of agreed UIDs were not judged.
 
 ## Not tried
 Rights, a change of key, a reload, and an account that is set aside.
