@@ -31,6 +31,7 @@ With `TWINBOX_KNOWN_BUGS=fail` that test fails as any other does.
 | [B23](B23-patterns-taken-for-plain-characters.md) | fixed | parts of a regular expression were taken for plain characters |
 | [B24](B24-an-alias-hid-a-public-folder.md) | fixed | mail to an alias let a script hide a public folder |
 | [B25](B25-a-rename-hid-public-folders.md) | fixed | a RENAME to "Public" or "Shared" hid other accounts' folders |
+| [B26](B26-first-mail-without-the-script.md) | fixed | a side that started on an old disk took its first mail without the user's script |
 | [C1](C1-import-misses-part-of-a-namespace.md) | fixed | an import left out a public namespace's root, and any namespace with `list = no`, with exit 0 |
 | [C2](C2-inbox-imported-twice.md) | fixed | an import brought the inbox twice from a Dovecot with `prefix = Mail/` |
 | [E1](E1-move-drops-a-copy.md) | fixed | moving an account deleted one of two copies that a client had put in one folder |
