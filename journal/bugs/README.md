@@ -23,7 +23,7 @@ With `TWINBOX_KNOWN_BUGS=fail` that test fails as any other does.
 | [B12](B12-a-move-to-another-account-drops-flags.md) | partly fixed | a MOVE to another account dropped the peer's flag changes, an undeletion too |
 | [B13](B13-compressed-commands-were-not-queued.md) | fixed | with COMPRESS, queued UID commands missed their messages after a promotion |
 | [B14](B14-a-session-kept-its-quota.md) | fixed | an open IMAP session kept the quota that it had at login |
-| [B15](B15-a-uidl-changed-in-another-account.md) | partly fixed | a MOVE to another account and back changed the POP3 UIDL |
+| [B15](B15-a-uidl-changed-in-another-account.md) | open | a MOVE to another account and back changes the POP3 UIDL |
 | [B16](B16-a-bounce-by-an-old-quota.md) | fixed | just after a partition, a side bounced mail by a quota that had been raised |
 | [B20](B20-nginx-drops-the-mailbox.md) | open | through nginx, a member who names a shared mailbox gets their own |
 | [B21](B21-a-name-that-an-account-had-left.md) | fixed | a pair knew an account by a name that it had left |

@@ -52,7 +52,7 @@ type Message struct {
 	DroppedFor ID
 	// Losses counts the losses of its last body and the repairs, so it is odd while there is none.
 	Losses uint32
-	// UIDL is what POP3 clients know it by, if that isn't its identity: it was imported, rescued, restored or moved from another account.
+	// UIDL is what POP3 clients know it by, if that isn't its identity: it was imported, rescued or restored.
 	UIDL string
 	// Post is set if it waits for the relay. It is then in no folder.
 	Post *Post

@@ -9,32 +9,40 @@ import (
 	"twinbox.dev/twinbox/internal/lab/must"
 )
 
-// uidlsThereAndBack returns a message's UIDL before and after it has been in another account.
-func uidlsThereAndBack(t *testing.T, stored string) (before, after string) {
-	ann, bob := newRace(t).a, newRace(t).a
-	ann.Watch(func() { must.Succeed(t, ann.Deliver(mailbox.ID{1}, merge.Mail{UIDL: stored}, "", mailbox.Quota{})) })
-	m := ann.Message(mailbox.ID{1})
-	for _, way := range [][2]*merge.Account{{ann, bob}, {bob, ann}} {
-		from, to := way[0], way[1]
-		ref, uids := race{t, from, to}.sole(mailbox.Inbox)
-		welcome := must.Get(to.Welcome("there", "here", mailbox.Inbox, nil, mailbox.Quota{}, mailbox.Usage{}))(t)
-		handed := must.Get(from.HandOff(ref, uids, welcome))(t)
-		to.Watch(func() { m = to.Take("there", handed[0]) })
-	}
-	return mailbox.ID{1}.UIDL(stored), m.ID.UIDL(m.UIDL)
+// withOneMessage returns an account whose INBOX has a message with identity 1.
+func withOneMessage(t *testing.T) *merge.Account {
+	a := newRace(t).a
+	a.Watch(func() { must.Succeed(t, a.Deliver(mailbox.ID{1}, merge.Mail{}, "", mailbox.Quota{})) })
+	return a
+}
+
+// handOn moves an inbox's message to another account's, and returns its UIDL there.
+func handOn(t *testing.T, source string, from, to *merge.Account) (uidl string) {
+	ref, uids := race{t, from, to}.sole(mailbox.Inbox)
+	welcome := must.Get(to.Welcome(source, "target", mailbox.Inbox, nil, mailbox.Quota{}, mailbox.Usage{}))(t)
+	handed := must.Get(from.HandOff(ref, uids, welcome))(t)
+	to.Watch(func() {
+		m := to.Take(source, handed[0])
+		uidl = m.ID.UIDL(m.UIDL)
+	})
+	return uidl
 }
 
 func TestBugB15AUIDLOutlastsAStayInAnotherAccount(t *testing.T) {
-	if before, after := uidlsThereAndBack(t, ""); after != before {
+	if isolate.KnownBug(t) {
+		return
+	}
+	ann, bob := withOneMessage(t), newRace(t).a
+	handOn(t, "ann", ann, bob)
+	if before, after := (mailbox.ID{1}).UIDL(""), handOn(t, "bob", bob, ann); after != before {
 		t.Errorf("the UIDL was %s, and is %s", before, after)
 	}
 }
 
-func TestBugB15SoDoesAnImportedOne(t *testing.T) {
-	if isolate.KnownBug(t) {
-		return
-	}
-	if before, after := uidlsThereAndBack(t, "000000015f3a9c01"); after != before {
-		t.Errorf("the UIDL was %s, and is %s", before, after)
+// An identity is unique only within its account.
+func TestBugB15MailFromTwoAccountsHasTwoUIDLs(t *testing.T) {
+	team := newRace(t).a
+	if uidl := handOn(t, "ann", withOneMessage(t), team); uidl == handOn(t, "bob", withOneMessage(t), team) {
+		t.Errorf("both are %s", uidl)
 	}
 }
