@@ -155,7 +155,8 @@ func (a *Account) spareDoubles(ch *Change, late bool) {
 		}
 		fact.Flags = withoutDeleted(fact.Flags)
 		// The peer may never have had a restored copy, if it came from a late disk and was dropped at once.
-		if late && ch.Renewed < double.Unheard || fact.Restored > ch.Message.Restored {
+		// A deletion that comes after the drop has been agreed is final, whatever its stamp: an earlier release keeps none.
+		if late && ch.Renewed < double.Unheard || fact.Restored > ch.Message.Restored && double.DeletionAt > a.Covered {
 			a.keepAsNew(fact, true)
 		} else {
 			a.NoteEscape(double, ledger.Escape{Message: fact, Held: a.holds(fact.Content), LastCopy: true})

@@ -199,3 +199,16 @@ func TestBothOfTwoMessagesWithOneUIDLAreRestored(t *testing.T) {
 	r.must(err)
 	r.endsWithCopies(2)
 }
+
+// An earlier release keeps no stamp of a restore, so its deletions never seem to know of one.
+func TestBugT11ADeletionWithNoStampIsFinalOnceTheDropIsAgreed(t *testing.T) {
+	r := newRace(t)
+	r.deliver(r.b, 'x', "")
+	r.restore(r.a, 'x', mailbox.Inbox)
+	tell(r.b, r.a)
+	r.a.Trim(r.a.Seq, 0)
+	r.removeFirst(r.b, mailbox.Inbox)
+	if tell(r.b, r.a); r.a.Messages != 0 {
+		t.Error("the mail is back")
+	}
+}
