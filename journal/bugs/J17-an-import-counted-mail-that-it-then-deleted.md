@@ -9,4 +9,6 @@
   That held while such mail was only in folders that are in use. Since [J14](J14-a-lost-disk-put-folders-in-use.md) it is also in those that follow the source's deletions.
 - **Fix:** mail in another folder that still follows the source doesn't count, and nor does what the run is about to delete from the folder itself.
 - **Cost:** a run may ask for `--replace` where it did not.
+  One that finds a folder newly in use has to record that, and so needs both sides even if it brings nothing.
+- **Attack:** an outside tester found that J14's sum let a folder follow the source again when a user's change was undone, after a run had counted on its mail to stay. A run now clears such a folder's sum first.
 - **Test:** `TestBugJ17...` (test/clients).

@@ -39,3 +39,26 @@ func TestBugJ17NorIsItInItsOwnFolder(t *testing.T) {
 	importFrom(t, source, p)
 	expect(t, "INBOX", converged(t, p, user)["INBOX"].contents(), "1", "2", "4")
 }
+
+// Work is in use only by a flag, which is taken off again once a run has counted on its mail to stay.
+func TestBugJ17AFolderThatARunHasFoundInUseStaysSo(t *testing.T) {
+	t.Parallel()
+	old, source, p := jumpedSinceAnImport(t)
+	old.do("CREATE Work")
+	importFrom(t, source, p)
+	loseAMachine(t, p)
+	old.append("Work", "", "4")
+	importFrom(t, source, p)
+	loseAMachine(t, p)
+	now := login(t, p.A, user)
+	for _, command := range []string{"SELECT Used", `STORE 1 +FLAGS (\Deleted)`, "CLOSE", "SELECT Work", `STORE 1 +FLAGS (\Flagged)`} {
+		now.do("%s", command)
+	}
+	old.do("DELETE Used")
+	old.do("RENAME Work Used")
+	must.Get(importWith(t, source, p, "--replace"))(t)
+	now.do(`STORE 1 -FLAGS (\Flagged)`)
+	must.Get(importWith(t, source, p, "--replace"))(t)
+	all := converged(t, p, user)
+	expect(t, "the two folders", append(all["Used"].contents(), all["Work"].contents()...), "4")
+}
