@@ -30,7 +30,11 @@ func Judge(name string, sides [2]Side) Pair {
 		if s.Error != "" || s.Linked {
 			s = sides[1]
 		}
-		p.note(Warning, "apart for %v: %s", s.For, cmp.Or(s.Trouble, "looking for the peer"))
+		why := cmp.Or(s.Trouble, "looking for the peer")
+		if b := sides[1]; b.Trouble != "" && b.Trouble != s.Trouble { // a side that refuses the link may be alone in knowing why
+			why += "; side b says: " + b.Trouble
+		}
+		p.note(Warning, "apart for %v: %s", s.For, why)
 	case Rebuilding:
 		p.CatchUp = rebuild(sides)
 		p.note(Warning, "an old or empty disk is being rebuilt from its peer: %v", p.CatchUp)
