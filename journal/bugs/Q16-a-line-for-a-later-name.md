@@ -1,6 +1,6 @@
 # Q16: a line that was written in for a renamed account's later name got its UIDVALIDITY
 
-**Fixed.**
+**Partly fixed.**
 
 - **Found by** an outside tester of accounts and logins.
 - **Showed:** ann was renamed to anne, and then removed or renamed again. A line for anne, with no `key=`, was then written into the files. It was served at once, as an empty mailbox with the old owner's UIDVALIDITY, so UID 1 named two messages.
@@ -8,4 +8,8 @@
 - **Fix:** such a line waits for `account add` or `restore`, like that of any removed account, and status says so. The command records the line's key as removed, so that the peer drops it too, and warns if it has any mail.
 - **Cost:** `account list --removed` shows that key until it is erased.
 - **Test:** `TestBugQ16...` and `TestALineThatAnEarlierReleaseHasServed...` (`roster`).
-- **Limits:** a line that a side has already served stays an account there, as it may have mail: one from before the upgrade, or one that the side read before it had heard of the rename.
+- **Attack:** the fix did harm. A new machine that was given the history held a line which its peer had served since before the upgrade, and the `account add` that status advised then retired that account.
+  At its first meeting a side now serves such a line if its peer does (`TestBugQ16ANewMachine...`).
+- **Left:** a line that a side has already served stays an account there, with the old owner's UIDVALIDITYs. One from before the upgrade has shown its UIDs already.
+  One that the side read before it had heard of the rename is within D29's "weaker while apart", but only until the meeting, and it is served after that too. That test is expected to fail.
+  To hold such lines too would lock out accounts that work, as the attack showed: a side doesn't record when it first read a line, and its mail can't be moved to another key.

@@ -16,4 +16,5 @@
   Renames, a repeated command, a restart and swapped sides kept the mail.
 - **Second attack:** the mail still went, unwarned, if its own side had removed the account again after the other's later restore, removal and `erase`. That was a real loss: it had come after the erasure, and a removal promises to keep mail for `keep_removed`.
   A restore or rename now counts though a removal has followed it (`TestBugQ6MailOutlastsAnEraseThoughItsOwnSide...`, `TestBugQ6ARestoreIsMarked...`).
+- **Third attack:** a rename and a removal that were each run on both sides gave a false warning, and `keep_removed` erased nothing. Two removals now mark nothing, as that time begins only at the meeting (`TestBugQ6TheSameRename...`).
 - **Limits:** a side that has only not heard of a removal goes on taking the account's mail. That is its owner's, and an `erase` takes it like the rest.

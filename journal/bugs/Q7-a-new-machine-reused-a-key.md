@@ -1,6 +1,6 @@
 # Q7: a new machine gave a new account the key, and so the mail, of a renamed one
 
-**Fixed.**
+**Partly fixed.**
 
 - **Showed:** ann was renamed to anne. Side b's machine was replaced as the runbook says, with the account file, and `account add ann` was run there before it had linked. After the meeting the new Ann's password opened Anne's mailbox,
   Anne's own did not, and the new Ann's mail was in it. Status said OK.
@@ -8,14 +8,20 @@
 - **Fix:** `add` and `rename` count the keys in the file too. If the file is too old for that, the meeting drops the `add`, and logs an error.
   A new machine that has mail for an account that was added on it first asks its peer about that key. It makes no link until mail that would go to a renamed account has been exported and deleted.
   A machine that begins with a backup or a witness defers the mail of the accounts that are added on it, until it has heard its peer or is resumed.
-- **Cost:** an operator, in that case. Format: `origin` and `blind` in the history. That question needs the new side to reach `peer.address`. If both sides add an account while apart, and one has renamed or removed it, the other's line may be dropped.
+- **Cost:** an operator, in that case. Format: `origin` and `blind` in the history. That question needs the new side to reach `peer.address`. If both sides add an account while apart, and one has renamed or removed it, the other's line is dropped if it was added after that, or has not been changed since.
 - **Test:** `TestBugQ7...`, `TestANewPairsFirstSide...` and `TestANewMachineWithACopy...` (`cmd/twinbox`, `roster`).
 - **Attack:** the first fix deferred that mail. So a new pair's first side took none, nor did a new machine that had been given the history, and one that was resumed still gave it to the earlier owner. The question replaces that.
   The meeting went by the two commands' dates, and a slow clock gave the new password Anne's mailbox: a new side's `add` is now known without them. And a side that linked in its first moment forgot that it was new.
 - **Second attack:** a machine that began with a restored backup or a witness didn't count as new, so a slow clock still gave the new password Anne's mailbox. And a `rename` or `remove` of the new Ann was taken for one of Anne.
   A key's first rename or removal now records which `add` it was about, and the meeting drops any other `add` of that key with the commands that followed it, whatever the dates. An `erase` still stands, but status warns and Anne's mail is kept.
   Where an earlier release ran the rename, any side that has never heard its peer's names counts as new.
-- **Limits:** a peer on 101206c can't be asked. A delivery that is under way as the peer is asked isn't seen, nor are folders and scripts.
-  If the earlier owner was renamed by that release, with a bare `--file` or before the sides had ever met, a `remove` or `rename` of the new account is still taken for a command about that owner.
+- **Third attack:** the second fix did harm. If both sides added an account while apart and one renamed it, the other's new password and `account set` were dropped with its `add`.
+  An `add` now records that its side knew the name to be free (`fresh` in the history). Once such an account has been changed, the dates decide, as they did before (`TestBugQ7ARenameUndoesNoChange...`).
+- **Left:** a test of the first case is expected to fail.
+  - If the earlier owner was renamed by 101206c, with a bare `--file` or before the sides had ever met, a `remove` or `rename` of the new account is taken for a command about that owner. Her mail is kept.
+    Nothing records which `add` that rename was about. To drop every such command would also drop the rightful removal on a machine that was given a copy of the history, so that was not done.
+  - The new owner's mail still goes to the earlier one if the peer is on 101206c, which can't be asked, or if the delivery is under way as the peer is asked. So do folders and scripts. Two ledgers of one key can't be parted once they have merged.
+- **Limits:** these are within D29's "weaker while apart", and the promises' exception for a machine that is rolled back or resumed.
   A side that has had the first Ann takes an `add` of her missing line for her own. If it has kept its `<witness>.names`, or is resumed after a restore, it files that name's mail with her until it hears of the rename,
   as it would with her old line ([Q10](Q10-an-old-line-at-a-start.md)), and a resumed one lets the new password read what it has of hers. It can't know better. At the meeting the `add` is dropped, and the log says where the mail is.
+  And if sides that are apart each add one name, for two people, those share one account, even if one side has renamed it since.

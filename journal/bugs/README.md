@@ -179,7 +179,7 @@ With `TWINBOX_KNOWN_BUGS=fail` that test fails as any other does.
 | [Q4](Q4-a-recovery-miscounted-a-folder.md) | fixed | after damage to one side's metadata, sound folders got a new UIDVALIDITY |
 | [Q5](Q5-a-cancel-left-a-partner-waiting.md) | fixed | cancelling a move left the accounts that it was taking along waiting for ever |
 | [Q6](Q6-erased-while-in-use.md) | fixed | an account that was in use was erased, with its new mail and no warning |
-| [Q7](Q7-a-new-machine-reused-a-key.md) | fixed | a new machine gave a new account the key, and so the mail, of a renamed one |
+| [Q7](Q7-a-new-machine-reused-a-key.md) | partly fixed | a new machine gave a new account the key, and so the mail, of a renamed one |
 | [Q8](Q8-declared-and-then-lost.md) | partly fixed | UIDs were used again after the side that had run `declare-gone` was lost |
 | [Q9](Q9-loss-named-another-person.md) | fixed | `loss` and `status` named the wrong person for a renamed account's lost mail |
 | [Q10](Q10-an-old-line-at-a-start.md) | fixed | a side that had just started filed a new owner's mail with the name's old owner |
@@ -188,11 +188,13 @@ With `TWINBOX_KNOWN_BUGS=fail` that test fails as any other does.
 | [Q13](Q13-an-old-password-on-a-new-machine.md) | fixed | a new machine kept a renamed account's old password |
 | [Q14](Q14-a-session-outlived-a-rename.md) | fixed | a session under an account's old name outlived the command that had ended it |
 | [Q15](Q15-a-restore-let-a-member-back-in.md) | fixed | a restore let a member who had been shut out back into a shared mailbox |
-| [Q16](Q16-a-line-for-a-later-name.md) | fixed | a line that was written in for a renamed account's later name got its UIDVALIDITY |
-| [Q17](Q17-an-old-file-took-any-id.md) | fixed | a new machine with an old file let a name's new owner into the old owner's mail |
+| [Q16](Q16-a-line-for-a-later-name.md) | partly fixed | a line that was written in for a renamed account's later name got its UIDVALIDITY |
+| [Q17](Q17-an-old-file-took-any-id.md) | partly fixed | a new machine with an old file let a name's new owner into the old owner's mail |
 | [Q18](Q18-a-lost-alias-bounced.md) | fixed | a side bounced an alias or a name that had come and gone while it was down |
 | [Q19](Q19-a-removed-address-became-a-detail.md) | fixed | mail for a removed or renamed account with a `+` in its name went to another person |
 | [Q20](Q20-mail-under-a-forgotten-key.md) | fixed | mail under a key that both sides had forgotten was hidden in silence |
+| [Q30](Q30-a-rename-undid-a-removal.md) | fixed | a rename on the other side undid a removal |
+| [Q31](Q31-status-hid-side-bs-reason.md) | fixed | status didn't say why side b refused the link |
 | [R1](R1-own-view-on-a-link.md) | fixed | a linked side showed a stale folder, and that look renumbered mail |
 | [R2](R2-one-burst-and-then-one-disk.md) | fixed | after one burst in a busy folder, all mail was acknowledged from one disk |
 | [R3](R3-refused-long-after-a-rebuild.md) | fixed | long after a rebuild had ended, the survivor refused a busy account |

@@ -91,7 +91,8 @@ func markOverruled(ours, theirs history, weAreNew bool) {
 		rival := our.wasNamedAgain() && !our.Heard && !our.Began.Equal(e.Began)
 		twoPeople := our.isStrangerTo(e) || e.isStrangerTo(our) || weAreNew && our.mayReuseKeyOf(e)
 		stands := our.compare(e) < 0 || our.reusesKeyOf(e)
-		if e.gone() && stands && (our.Began.After(e.Began) || rival || twoPeople) {
+		agreed := our.State == removed && e.State == removed && e.Seen == 0 // keep_removed begins only now
+		if e.gone() && stands && (!agreed && (our.Began.After(e.Began) || rival) || twoPeople) {
 			e.Unheard = auth.SinceEver
 			theirs[key] = e
 		}

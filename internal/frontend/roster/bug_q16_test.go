@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/must"
 )
 
@@ -84,4 +85,40 @@ func TestALineThatAnEarlierReleaseHasServedStaysAnAccount(t *testing.T) {
 		t.Errorf("it has the troubles %v", r.Troubles())
 	}
 	must.Succeed(t, r.files.SetPassword("anne", "{PLAIN}next"))
+}
+
+func TestBugQ16ANewMachineServesALineThatItsPeerDoes(t *testing.T) {
+	t.Parallel()
+	for known, want := range map[names]bool{compared + "anne\n": true, compared: false} {
+		sides := twoRosters(t, "ann:{PLAIN}first\n")
+		old, fresh := sides[0], sides[1]
+		must.Succeed(t, errors.Join(old.files.Rename("ann", "anne"), old.files.Remove("anne")))
+		appendLine(t, old, writtenIn)
+		must.Succeed(t, os.WriteFile(old.files.namesPath(), []byte(known), 0o600))
+		old.memory.names = known
+		for _, path := range []func(Files) string{func(f Files) string { return f.Accounts }, Files.historyPath} {
+			must.Succeed(t, os.WriteFile(path(fresh.files), must.Get(os.ReadFile(path(old.files)))(t), 0o600))
+		}
+		meet(t, sides, 0)
+		for side, r := range sides {
+			if served(r, "anne") != want || (len(r.Troubles()) == 0) != want {
+				t.Errorf("the line is an account: %v, and side %d has the troubles %v", want, side, r.Troubles())
+			}
+		}
+	}
+}
+
+func TestBugQ16ALineThatWasReadWhileApartWaitsOnceItsSideHasHeard(t *testing.T) {
+	if isolate.KnownBug(t) {
+		return
+	}
+	t.Parallel()
+	sides := twoRosters(t, "ann:{PLAIN}first\n")
+	meet(t, sides, 0)
+	tell(t, sides, "a:rename a:remove")
+	appendLine(t, sides[1], writtenIn)
+	sides[1].review()
+	if meet(t, sides, 0); served(sides[1], "anne") {
+		t.Error("the new owner is served with the old one's UIDVALIDITYs")
+	}
 }

@@ -5,7 +5,9 @@ import (
 	"testing"
 
 	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/replication/replica"
 )
 
 func TestBugQ17ANewMachineLearnsWhoseAnAccountIsBeforeItAsksTheDatabase(t *testing.T) {
@@ -23,5 +25,38 @@ func TestBugQ17ANewMachineLearnsWhoseAnAccountIsBeforeItAsksTheDatabase(t *testi
 		if got, _ := fresh.review().contents.Find("ann"); got.Line() != held.Line() {
 			t.Errorf("with a line %s it has %q, want %q", name, got.Line(), held.Line())
 		}
+	}
+}
+
+func TestBugQ17ANewMachineLearnsWhoseARenamedAccountIs(t *testing.T) {
+	t.Parallel()
+	sides := twoRosters(t, "ann:{PLAIN}first\n")
+	old, fresh := sides[0], sides[1]
+	must.Succeed(t, old.files.Rename("ann", "anne"))
+	held := auth.Record{Account: auth.Account{Name: "anne", AssignedKey: "ann"}, FromDatabase: true, ID: auth.HashID("1"), Held: auth.OtherID}
+	must.Succeed(t, os.WriteFile(old.files.Accounts, []byte(held.Line()), 0o600))
+	must.Succeed(t, fresh.compare(t.Context()))
+	if got, _ := fresh.review().contents.Find("anne"); got.Line() != held.Line() {
+		t.Errorf("it has %q, want %q", got.Line(), held.Line())
+	}
+}
+
+func TestBugQ17ASideWhoseFileIsOverwrittenStillKnowsWhoseAnAccountIs(t *testing.T) {
+	if isolate.KnownBug(t) {
+		return
+	}
+	t.Parallel()
+	ann := auth.Record{Account: auth.Account{Name: "ann"}, Password: "{PLAIN}first", FromDatabase: true, ID: auth.HashID("1")}
+	sides := twoRosters(t, ann.Line())
+	meet(t, sides, 0)
+	r := sides[1]
+	must.Succeed(t, os.WriteFile(r.files.Accounts, []byte("ann:{PLAIN}first\n"), 0o600))
+	meet(t, sides, 0)
+	r.started, r.status = make(chan struct{}), func() replica.Status { return replica.Status{Linked: true} }
+	close(r.started)
+	ann.Password, ann.ID = "{PLAIN}new", auth.HashID("2")
+	must.Get(r.copyDatabase(t.Context(), []auth.Record{ann}))(t)
+	if got, _ := r.review().contents.Find("ann"); got.Password == ann.Password {
+		t.Errorf("the new owner's password opens the old mailbox: %q", got.Line())
 	}
 }

@@ -42,3 +42,27 @@ func TestBugQ18ASideHearsOfALineThatCameAndWentWhileItWasAway(t *testing.T) {
 		}
 	}
 }
+
+func TestBugQ18ASideHearsOfAnAliasThatAMissingLineGotWhileItWasAway(t *testing.T) {
+	t.Parallel()
+	const line = "bob:{PLAIN}b\n"
+	for _, awayHas := range []string{line, ""} {
+		sides := twoRosters(t, line)
+		meet(t, sides, 0)
+		stayed, away := sides[0], sides[1]
+		for _, lines := range []string{"bob:{PLAIN}b::::::aliases=sales\n", ""} {
+			must.Succeed(t, os.WriteFile(stayed.files.Accounts, []byte(lines), 0o600))
+			stayed.review()
+		}
+		must.Succeed(t, os.WriteFile(away.files.Accounts, []byte(awayHas), 0o600))
+		if meet(t, sides, 0); !away.review().inDoubt("sales") || (len(away.Troubles()) == 0) != (awayHas == line) {
+			t.Errorf("with the lines %q it has the alias in doubt: %v, and the troubles %v", awayHas, away.review().inDoubt("sales"), away.Troubles())
+		}
+		for _, r := range sides {
+			must.Succeed(t, os.WriteFile(r.files.Accounts, []byte(line), 0o600))
+		}
+		if meet(t, sides, 0); away.review().inDoubt("sales") || stayed.review().inDoubt("sales") {
+			t.Error("the alias is in doubt though the line is back without it")
+		}
+	}
+}

@@ -49,3 +49,18 @@ func TestBugQ6ARestoreIsMarkedThoughBothSidesHaveRemovedTheAccountSince(t *testi
 		}
 	}
 }
+
+func TestBugQ6TheSameRenameAndRemovalOnBothSidesNeedNoErase(t *testing.T) {
+	t.Parallel()
+	for first := range 2 {
+		sides := twoRosters(t, "ann:{PLAIN}first\n")
+		meet(t, sides, 0)
+		tell(t, sides, "a:rename b:rename a:remove b:remove")
+		meet(t, sides, first)
+		for side, r := range sides {
+			if all := r.Removed(); len(all) != 1 || all[0].Unheard != [2]int64{} {
+				t.Errorf("with side %d first, side %d has %+v", first, side, all)
+			}
+		}
+	}
+}

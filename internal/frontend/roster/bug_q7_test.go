@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/must"
 )
 
@@ -109,6 +110,43 @@ func TestAPasswordOutlastsARenameThoughItsSideHasLostItsWitness(t *testing.T) {
 		for side, r := range sides {
 			if record, err := r.Current("anne"); record.Password != "{PLAIN}next" {
 				t.Errorf("side %d has %q (%v)", side, record.Line(), err)
+			}
+		}
+	}
+}
+
+// Nothing says which `add` an earlier release's rename was about.
+func TestBugQ7ANamesakesRemovalLeavesAnOwnerAloneWhomAnEarlierReleaseRenamed(t *testing.T) {
+	if isolate.KnownBug(t) {
+		return
+	}
+	t.Parallel()
+	sides := twoRosters(t, "ann:{PLAIN}first\n")
+	old, fresh := sides[0], sides[1]
+	must.Succeed(t, errors.Join(old.compare(t.Context()), old.files.Rename("ann", "anne"), os.WriteFile(fresh.files.Accounts, nil, 0o600)))
+	rewrite(t, old.files, "ann", func(e *entry) {
+		*e = entry{Key: e.Key, Name: e.Name, Formerly: e.Formerly, State: e.State, Turn: e.Turn, At: e.At, Began: e.Began}
+	})
+	must.Succeed(t, fresh.files.Add(auth.Record{Account: auth.Account{Name: "ann"}, Password: "{PLAIN}new"}, "new"))
+	must.Succeed(t, fresh.files.Remove("ann"))
+	if meet(t, sides, 0); !served(old, "anne") {
+		t.Errorf("anne is gone: %+v", old.Removed())
+	}
+}
+
+func TestBugQ7ARenameUndoesNoChangeOfAnAccountThatBothSidesAddedApart(t *testing.T) {
+	t.Parallel()
+	for first := range 2 {
+		sides := twoRosters(t, "")
+		meet(t, sides, 0)
+		for _, r := range sides {
+			must.Succeed(t, r.files.Add(auth.Record{Account: auth.Account{Name: "ann"}, Password: "{PLAIN}leaked"}, "leaked"))
+		}
+		tell(t, sides, "b:passwd a:rename")
+		meet(t, sides, first)
+		for side, r := range sides {
+			if record, err := r.Current("anne"); record.Password != "{PLAIN}next" || len(r.Names()) != 1 || len(r.Troubles()) != 0 {
+				t.Errorf("side %d has %q (%v), the names %v, and the troubles %v", side, record.Line(), err, r.Names(), r.Troubles())
 			}
 		}
 	}

@@ -38,6 +38,7 @@ func (f Files) Add(r auth.Record, password string) error {
 			if err := b.checkHeard(r.Name, r.Key()); err != nil {
 				return err
 			}
+			e.Fresh = f.informed()
 		}
 		b.displaceUsurper(r.Name)
 		b.Put(r.Line())
@@ -108,7 +109,7 @@ func (f Files) Restore(r auth.Removed) (whole bool, err error) {
 		b.displaceUsurper(r.Name)
 		b.Put(auth.Restored(cmp.Or(e.Line, auth.Record{Account: auth.Account{Name: e.Name, AssignedKey: e.Key}}.Line()), e.At))
 		e = e.becomes(active)
-		e.Began = e.At
+		e.Began, e.LiveSince = e.At, e.At.UnixNano()
 		b.history[e.Key] = e
 		return nil
 	})

@@ -103,35 +103,33 @@ func (b book) known() (userdb.Known, error) {
 // adopt takes the database's accounts that the peer has a line for, and we have none. At a first meeting it also
 // takes them in place of lines that don't say whose they are, as a file from before the database would take any id.
 func (r *Roster) adopt(v *view, theirs map[string]listed) error {
-	var lacking, outdated []auth.Record
+	replaces := func(a, ours auth.Record) bool {
+		return !v.compared && ours.Key() == a.Key() && ours.ID == "" && (!ours.FromDatabase || a.ID != "")
+	}
+	var wanted []auth.Record
 	for name, l := range theirs {
 		account, _, _ := auth.ParseLine(l.Line)
-		switch ours, found := v.contents.Find(name); {
-		case !account.FromDatabase:
-		case !found:
-			lacking = append(lacking, account)
-		case !v.compared && ours.Key() == account.Key() && ours.ID == "" && (!ours.FromDatabase || account.ID != ""):
-			outdated = append(outdated, account)
+		if ours, found := v.contents.Find(name); account.FromDatabase && (!found || ours.Key() != account.Key() && !v.compared || replaces(account, ours)) {
+			wanted = append(wanted, account)
 		}
 	}
-	if len(lacking)+len(outdated) == 0 {
+	if len(wanted) == 0 {
 		return nil
 	}
 	err := r.files.editExisting(func(b book) error {
-		taken := map[string]bool{} // names and ids; no name has a space
-		records := b.Records()
-		for name, ours := range records {
-			taken[name], taken["id "+ours.ID] = true, ours.ID != ""
+		taken := map[string]bool{} // ids
+		records := b.Records()     // follow may have renamed some since v
+		for _, ours := range records {
+			taken[ours.ID] = ours.ID != ""
 		}
-		for i, a := range outdated {
-			if !b.history[a.Key()].SetAt.IsZero() { // follow has seen to those
-				outdated[i].Members = records[a.Name].Members
+		for i, a := range wanted {
+			if ours, found := records[a.Name]; found && !b.history[a.Key()].SetAt.IsZero() { // follow has seen to those
+				wanted[i].Members = ours.Members
 			}
 		}
-		lacking = slices.DeleteFunc(lacking, func(a auth.Record) bool { return taken[a.Name] })
-		outdated = slices.DeleteFunc(outdated, func(a auth.Record) bool { return records[a.Name].Key() != a.Key() })
-		b.PutAll(slices.DeleteFunc(append(lacking, outdated...), func(a auth.Record) bool {
-			return taken["id "+a.ID] || !b.history.allows(a.Name, a.Key())
+		b.PutAll(slices.DeleteFunc(wanted, func(a auth.Record) bool {
+			ours, found := records[a.Name]
+			return found && !replaces(a, ours) || taken[a.ID] || !b.history.allows(a.Name, a.Key())
 		}))
 		return nil
 	})

@@ -42,8 +42,11 @@ func lostAliasesOf(r auth.Record) (sum uint64) {
 	return sum
 }
 
-// missingDigest stands for a known account that has no line, so that a side which never saw it hears of it.
+// missingDigest stands for a known account that has no line, or for one of its aliases, so that a side which never saw it hears of it.
 func missingDigest(name string) uint64 { return xxhash.Sum64String("missing " + name) }
+
+// usurpedDigest makes a line that is held differ from the same line on a side that serves it.
+func usurpedDigest(name string) uint64 { return xxhash.Sum64String("usurped " + name) }
 
 func (e entry) digest() uint64 {
 	text, _ := json.Marshal(e.shared()) // an entry holds nothing that it could refuse

@@ -37,6 +37,7 @@ type entry struct {
 	At       time.Time `json:"at"`
 	Began    time.Time `json:"began,omitzero"`  // when a command last gave it the name
 	Added    bool      `json:"added,omitempty"` // the command was `account add`
+	Fresh    bool      `json:"fresh,omitempty"` // it was added on a side that had heard its peer's names, and that one was free
 	ErasedBy string    `json:"erased_by,omitempty"`
 	IDs      string    `json:"ids,omitempty"` // of an erased account: the hashed ids that its line had, with spaces between
 	// SetAt is when `account set` was last run. It is apart from At, so that neither that nor a new password undoes the other.
@@ -44,6 +45,8 @@ type entry struct {
 	// PasswordAt is when a command last gave it a password. It too is apart, so that no rename or restore brings an old one back.
 	PasswordAt time.Time `json:"password_at,omitzero"`
 	Origin     origin    `json:"origin,omitzero"`
+	// LiveSince is when it was last restored, in Unix nanoseconds, or 1 if it never was. It is 0 where Began says as much, or is all that is known.
+	LiveSince int64 `json:"live_since,omitempty"`
 	auth.Notes
 
 	// The sides need not agree on these.
@@ -77,7 +80,9 @@ func (e entry) compare(o entry) int {
 // machine doesn't. It has that owner's key, but is somebody else's. Commands that knew of each other are in order whatever the clocks say.
 // An erasure is final all the same.
 func (e entry) reusesKeyOf(o entry) bool {
-	if e.isStrangerTo(o) && e.State != erased {
+	// Sides that are apart may each be given a new account. To drop e would undo the changes since, so the dates must decide.
+	changedTwin := e.Turn == 0 && e.Fresh && !o.Origin.Began.IsZero() && (!e.Added || !e.SetAt.IsZero())
+	if e.isStrangerTo(o) && e.State != erased && !changedTwin {
 		return true
 	}
 	left := o.Began
@@ -104,6 +109,24 @@ func (e entry) mayBeAStranger() bool {
 // wasNamedAgain reports whether e comes from a restore or a rename, or from a removal that followed one.
 func (e entry) wasNamedAgain() bool {
 	return e.State == active && e.Turn > 0 || e.State == removed && e.Turn > 1
+}
+
+// liveSince is no earlier than the last restore of an account that is active.
+func (e entry) liveSince() int64 {
+	switch {
+	case e.Turn == 0:
+		return 1
+	case e.LiveSince != 0:
+		return e.LiveSince
+	}
+	return cmp.Or(e.Began, e.At).UnixNano()
+}
+
+// outlasts reports whether e is a removal that o comes after in the order of commands, though no later restore has undone it.
+// A restore that knew of the removal is the later one whatever the clocks say.
+func (e entry) outlasts(o entry) bool {
+	twoPeople := (e.mayBeAStranger() || o.mayBeAStranger()) && !e.Origin.Began.Equal(o.Origin.Began)
+	return e.State == removed && e.Turn > 0 && o.State == active && e.compare(o) < 0 && o.liveSince() < e.At.UnixNano() && !twoPeople
 }
 
 // onlyAdded reports whether e comes from an `account add`, with no removal or rename since.
@@ -144,7 +167,8 @@ func (e entry) merged(o entry) entry {
 		e.Began = o.Began
 	}
 	if e.compare(o) == 0 { // an earlier release drops it
-		e.Origin = cmp.Or(e.Origin, o.Origin)
+		e.Origin, e.LiveSince = cmp.Or(e.Origin, o.Origin), cmp.Or(e.LiveSince, o.LiveSince)
+		e.Fresh = e.Fresh || o.Fresh
 	}
 	e.Notes = e.With(o.Notes)
 	e.Emptied = e.Emptied || o.Emptied && e.compare(o) == 0
@@ -173,7 +197,10 @@ func (e entry) shared() entry {
 // becomes returns the entry of a new command, which comes after e's whatever the clock says.
 func (e entry) becomes(s state) entry {
 	next := entry{Key: e.Key, Name: e.Name, Formerly: e.Formerly, State: s, Turn: e.Turn, At: after(e.At), Began: e.Began,
-		SetAt: e.SetAt, PasswordAt: e.PasswordAt, Origin: e.Origin, Blind: e.Blind}
+		SetAt: e.SetAt, PasswordAt: e.PasswordAt, Origin: e.Origin, Fresh: e.Fresh, Blind: e.Blind}
+	if s == active {
+		next.LiveSince = e.LiveSince
+	}
 	if next.Next = e.Next; s == erased {
 		next.Notes, next.IDs = next.With(e.Notes), strings.Join(slices.Compact(slices.Sorted(slices.Values(e.ownersIDs()))), " ")
 	} else if e.gone() != next.gone() {

@@ -1,0 +1,104 @@
+package roster
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"twinbox.dev/twinbox/internal/frontend/auth"
+)
+
+// tell runs steps such as "a:remove b:rename b:hear" on ann's account. Each rename adds an e to her name.
+func tell(t *testing.T, sides [2]*Roster, story string) {
+	t.Helper()
+	for step := range strings.FieldsSeq(story) {
+		r := sides[step[0]-'a']
+		r.review()
+		var err error
+		switch name := r.NameNow("ann"); step[2:] {
+		case "rename":
+			err = r.files.Rename(name, name+"e")
+		case "remove":
+			err = r.files.Remove(name)
+		case "restore":
+			_, err = r.files.Restore(r.Removed()[0])
+		case "passwd":
+			err = r.files.SetPassword(name, "{PLAIN}next")
+		case "regenerate": // the line loses what a restore has added
+			err = os.WriteFile(r.files.Accounts, []byte(name+":{PLAIN}first::::::key=ann\n"), 0o600)
+		case "hear":
+			err = r.compare(t.Context())
+		default:
+			err = errors.New("no such step")
+		}
+		if err != nil {
+			t.Fatalf("%s: %v", step, err)
+		}
+	}
+}
+
+func TestBugQ30OnlyALaterRestoreUndoesARemoval(t *testing.T) {
+	t.Parallel()
+	for story, stands := range map[string]bool{
+		"b:rename b:rename a:remove":                           true,
+		"a:remove b:rename":                                    true,
+		"a:passwd a:remove b:rename b:rename":                  true,
+		"a:remove b:rename b:passwd b:rename":                  true,
+		"a:remove b:rename a:hear b:rename b:rename":           true,
+		"b:remove b:restore a:remove":                          true,
+		"b:remove b:restore a:remove b:passwd b:rename":        true,
+		"a:remove b:remove b:restore":                          false,
+		"a:rename a:remove b:remove b:restore":                 false,
+		"a:remove b:hear b:restore b:regenerate b:rename":      false,
+		"a:remove b:hear b:restore b:remove b:restore":         false,
+		"b:rename b:rename a:remove a:hear b:hear b:restore":   false,
+		"b:rename a:hear a:remove b:hear b:restore b:rename":   false,
+		"b:rename b:rename b:rename a:remove a:restore b:hear": false,
+	} {
+		for first := range 2 {
+			t.Run(fmt.Sprint(story, ", first ", first), func(t *testing.T) {
+				sides := twoRosters(t, "ann:{PLAIN}first\n")
+				meet(t, sides, 0)
+				tell(t, sides, story)
+				meet(t, sides, first)
+				for side, r := range sides {
+					all := r.Removed()
+					if served(r, r.NameNow("ann")) == stands || stands && (len(all) != 1 || all[0].Unheard != auth.SinceEver) {
+						t.Fatalf("side %d has the accounts %v, and %+v removed", side, r.Names(), all)
+					}
+				}
+				if stands {
+					tell(t, sides, string(rune('a'+first))+":restore")
+					meet(t, sides, first)
+				}
+				for side, r := range sides {
+					record, err := r.Current(r.NameNow("ann"))
+					if err != nil || (record.Password == "{PLAIN}next") != strings.Contains(story, "passwd") ||
+						len(r.Troubles()) != 0 || r.review().digests != sides[0].review().digests {
+						t.Errorf("in the end side %d has %q (%v), and the troubles %v", side, record.Line(), err, r.Troubles())
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestARestoreUndoesARemovalThatAFastClockHasDated(t *testing.T) {
+	t.Parallel()
+	for _, earlierRelease := range []bool{false, true} {
+		sides := twoRosters(t, "ann:{PLAIN}first\n")
+		tell(t, sides, "a:remove")
+		rewrite(t, sides[0].files, "ann", func(e *entry) { e.At = e.At.AddDate(9, 0, 0) })
+		if tell(t, sides, "b:hear b:restore"); earlierRelease {
+			rewrite(t, sides[1].files, "ann", func(e *entry) {
+				*e = entry{Key: e.Key, Name: e.Name, State: e.State, Turn: e.Turn, At: e.At, Began: e.Began}
+			})
+		}
+		tell(t, sides, "b:rename")
+		if meet(t, sides, 0); !served(sides[0], "anne") || !served(sides[1], "anne") {
+			t.Errorf("restored by an earlier release: %v, and it is removed again", earlierRelease)
+		}
+	}
+}
