@@ -103,6 +103,7 @@ With `TWINBOX_KNOWN_BUGS=fail` that test fails as any other does.
 | [J18](J18-a-forgotten-gap-kept-a-machine-in-service.md) | fixed | after a second loss of both disks, a replaced machine was never told so |
 | [J19](J19-a-repeated-restore-left-out-copies.md) | fixed | `restore account` that was run again left out a folder of copies |
 | [J20](J20-two-gaps-in-a-query.md) | fixed | `twinbox mail` passed over empty messages, and folders that begin like INBOX |
+| [J21](J21-a-mark-took-restored-mail.md) | fixed | an old `\Deleted` took mail that `restore account` had brought back |
 | [K1](K1-late-disk-dropped.md) | partly fixed | a disk that turned up late had its mail confirmed and dropped |
 | [K2](K2-move-on-an-old-disk.md) | partly fixed | damaged metadata destroyed mail that was moved away from a deletion |
 | [K3](K3-torn-log-after-a-power-cut.md) | fixed | a power cut that tore the log's end lost a change that the outbox held |

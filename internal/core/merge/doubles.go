@@ -105,6 +105,9 @@ func (a *Account) dropFor(double, kept *ledger.Message) {
 	if !kept.Gone {
 		tombstone.DroppedFor = kept.ID
 		a.NoteDoubles(kept, append(slices.Clip(kept.Doubles), double.Message))
+		if missedRestore(&kept.Message, &double.Message) {
+			a.unmark(kept)
+		}
 		flagged := kept.Message
 		flagged.Restored = double.Restored
 		flagged.Flags = slices.DeleteFunc(slices.Clone(double.Flags), func(f mailbox.Flag) bool { return f.Name == mailbox.Deleted })

@@ -107,3 +107,29 @@ func (a *Account) dropRestored(m *ledger.Message) {
 		a.dropFor(double, kept)
 	}
 }
+
+// missedRestore reports whether a message was marked \Deleted by a side that had not heard of a restore, whose copy has no such mark.
+func missedRestore(marked, restored *mailbox.Message) bool {
+	return restored.Restored > marked.Restored && deletedMark(marked).On && !deletedMark(restored).On
+}
+
+// markCrossesRestore is missedRestore for two facts of one message. One with no stamp counts only if it is a late disk's: an earlier release keeps none.
+func (a *Account) markCrossesRestore(fact *mailbox.Message, late bool) bool {
+	if fact.Gone || fact.Restored == 0 && !late {
+		return false
+	}
+	m := a.Message(fact.ID)
+	return m != nil && !m.Gone && (missedRestore(fact, &m.Message) || m.Restored != 0 && missedRestore(&m.Message, fact))
+}
+
+// unmark takes \Deleted from a message that stands for restored mail, or the next EXPUNGE would undo the restore.
+func (a *Account) unmark(m *ledger.Message) {
+	mark := deletedMark(&m.Message)
+	if m.Gone || !mark.On {
+		return
+	}
+	fact := m.Message
+	mark.On, mark.Changed = false, a.justAbove(mark.Changed)
+	fact.Flags = append(withoutDeleted(fact.Flags), mark)
+	a.recordMessage(fact, false, ours)
+}

@@ -3,6 +3,7 @@ package merge_test
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
@@ -211,4 +212,88 @@ func TestBugT11ADeletionWithNoStampIsFinalOnceTheDropIsAgreed(t *testing.T) {
 	if tell(r.b, r.a); r.a.Messages != 0 {
 		t.Error("the mail is back")
 	}
+}
+
+// markFirst sets \Deleted on the first message of INBOX.
+func (r race) markFirst(on *merge.Account) {
+	f, err := on.OpenName(mailbox.Inbox)
+	r.must(err)
+	_, err = on.Store(f.Ref(), []mailbox.UID{on.Entries(f, 0, mailbox.MaxUID)[0].UID}, mailbox.FlagChange{Op: mailbox.AddFlags, Flags: []string{mailbox.Deleted}})
+	r.must(err)
+}
+
+// endsMarked lets the sides meet, and checks whether an EXPUNGE would take the one message of INBOX.
+func (r race) endsMarked(want bool) {
+	r.Helper()
+	r.endsWithCopies(1)
+	for _, side := range []*merge.Account{r.a, r.b} {
+		f, err := side.OpenName(mailbox.Inbox)
+		r.must(err)
+		if marked := slices.Contains(side.Entries(f, 0, mailbox.MaxUID)[0].Flags, mailbox.Deleted); marked != want {
+			r.Errorf(`on side %v \Deleted is %v, want %v`, side.Self.Side, marked, want)
+		}
+	}
+}
+
+// Side a has marked the mail \Deleted, and b restores it without having heard of that.
+func TestBugJ21RestoredMailTakesNoEarlierMark(t *testing.T) {
+	for what, get := range map[string]func(race){
+		"the original":    func(r race) { r.deliver(r.a, 'x', "") },
+		"an earlier copy": func(r race) { r.restore(r.a, 'x', mailbox.Inbox) },
+	} {
+		for how, take := range map[string]func(*merge.Account, []merge.Change){
+			"a link": (*merge.Account).Merge, "an old disk": (*merge.Account).MergeLate, "a replaced machine": (*merge.Account).Inherit} {
+			for _, markCrossesFirst := range []bool{false, true} {
+				t.Run(fmt.Sprint(what, ", ", how, ", ", markCrossesFirst), func(t *testing.T) {
+					r := newRace(t)
+					get(r)
+					r.markFirst(r.a)
+					r.restore(r.b, 'x', mailbox.Inbox)
+					from, to := r.b, r.a
+					if markCrossesFirst {
+						from, to = to, from
+					}
+					log, _ := from.Outbox(0, math.MaxInt)
+					take(to, log)
+					r.endsMarked(false)
+					r.markFirst(r.a)
+					r.endsMarked(true)
+				})
+			}
+		}
+	}
+}
+
+// Both disks were lost. One machine then brings the original, and another its mark.
+func TestBugJ21RestoredMailTakesNoMarkThatTurnsUpAfterItsOriginal(t *testing.T) {
+	lost, r := newRace(t), newRace(t)
+	r.a.Self.Epoch, r.b.Self.Epoch = 3, 4
+	lost.deliver(lost.a, 'x', "")
+	r.restore(r.b, 'x', mailbox.Inbox)
+	log, _ := lost.a.Outbox(0, math.MaxInt)
+	r.b.Inherit(log)
+	r.endsMarked(false)
+	lost.markFirst(lost.a)
+	log, _ = lost.a.Outbox(0, math.MaxInt)
+	r.a.Inherit(log)
+	r.endsMarked(false)
+}
+
+func TestAMarkThatKnowsOfTheRestoreStays(t *testing.T) {
+	t.Run("on the original, once it has taken the copy's place", func(t *testing.T) {
+		r := newRace(t)
+		r.deliver(r.a, 'x', "")
+		r.restore(r.b, 'x', mailbox.Inbox)
+		tell(r.b, r.a)
+		r.markFirst(r.a)
+		r.endsMarked(true)
+	})
+	t.Run("on both the original and the copy", func(t *testing.T) {
+		r := newRace(t)
+		r.deliver(r.a, 'x', "")
+		r.markFirst(r.a)
+		r.restore(r.b, 'x', mailbox.Inbox)
+		r.markFirst(r.b)
+		r.endsMarked(true)
+	})
 }
