@@ -2,18 +2,23 @@ package moves_test
 
 import (
 	"errors"
+	"log/slog"
 	"os"
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	etcd "go.etcd.io/etcd/client/v3"
 
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/fleet/move"
 	"twinbox.dev/twinbox/internal/lab/fleet"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/watch"
+	"twinbox.dev/twinbox/internal/storage/store"
 )
 
 // backUp returns what stops a pair, and gives it that backup and an empty disk in place of its own.
@@ -186,4 +191,33 @@ func TestBugT6AMoveGoesOnAfterTheOldPairHasLostOneDisk(t *testing.T) {
 	}
 	s.must(move.Cancel(s.ctx, s.directory, s.account))
 	s.arrives(s.account, 0)
+}
+
+// A side of an earlier release noted no changes by epoch, so a home that is rebuilt from it has all the mail, and less of that record.
+func TestBugT6AMoveGoesOnAfterHomeIsRebuiltFromAnUpgradedPeer(t *testing.T) {
+	s := newScene(t)
+	sides := s.fleet.Pairs[0].Servers()
+	home, peer := sides[mailbox.Home(s.account)], sides[mailbox.Home(s.account).Peer()]
+	s.deliver(a)
+	s.deliver(b)
+	s.must(errors.Join(watch.AwaitSafe(s.ctx, home.Admin), watch.AwaitSafe(s.ctx, peer.Admin), peer.Stop()))
+	meta := must.Get(store.Open(store.Options{FS: vfs.Default, Dir: peer.Data, Witness: peer.Witness, Side: mailbox.Home(s.account).Peer(), Log: slog.New(slog.DiscardHandler)}))(t)
+	kv := meta.Account(s.account)
+	l := ledger.Open(kv, 0)
+	l.ForgetHeard()
+	l.Flush()
+	must.Get(kv.Commit())(t)
+	s.must(errors.Join(meta.Sync(), meta.Close(), peer.Start(), peer.WaitReady(s.ctx), watch.AwaitSafe(s.ctx, peer.Admin)))
+
+	s.stallOnceCopied()
+	home.Kill()
+	s.must(errors.Join(home.Wipe(), home.Start(), home.WaitReady(s.ctx), watch.AwaitSafe(s.ctx, home.Admin)))
+	s.must(move.Cancel(s.ctx, s.directory, s.account))
+	s.eventually("the move's end", func() bool {
+		record, err := s.directory.Account(s.ctx, s.account)
+		if record.Move != nil && strings.Contains(record.Move.Trouble, "the only copy") {
+			t.Fatal(record.Move.Trouble)
+		}
+		return err == nil && record.Move == nil
+	})
 }

@@ -197,13 +197,14 @@ func (t trip) pass(ctx context.Context, pack func(*merge.Account, *merge.Parcel)
 	var parcel *merge.Parcel
 	var ids []mailbox.ContentID
 	var lost, posts int
+	var heard ledger.Heard
 	var wentBack bool
 	c := callFor(t.Account)
 	c.SealArrival = outlines[0].KnowsArrivals && outlines[1].KnowsArrivals
 	if err := t.Replica.Survey(ctx, t.Key(), func(a *merge.Account) {
 		parcel, ids = pack(a, outlines[0])
 		lost, posts = len(a.AllLost()), int(a.Posts)
-		c.History, wentBack = a.History(), a.WentBack(outlines[0].Source())
+		heard, wentBack = a.Heard, a.WentBack(outlines[0].Source())
 	}); err != nil {
 		return nil, nil, err
 	}
@@ -218,6 +219,9 @@ func (t trip) pass(ctx context.Context, pack func(*merge.Account, *merge.Parcel)
 	}
 	if posts > 0 { // nor are these, and if they travelled, both pairs could send them
 		return nil, nil, fmt.Errorf("the account has %s waiting for the relay", amount.Count(posts, "message"))
+	}
+	if c.History, err = t.history(ctx, heard, outlines[3]); err != nil {
+		return nil, nil, err
 	}
 	var bodies transfer.Bodies
 	defer bodies.Release()
@@ -235,6 +239,19 @@ func (t trip) pass(ctx context.Context, pack func(*merge.Account, *merge.Parcel)
 		t.carried.Note(parcel)
 	}
 	return parcel, outlines, err
+}
+
+// history returns as much of what a pass has heard as our peer has noted too. Its outline is from before the pass, so it may have to be asked again.
+func (t trip) history(ctx context.Context, heard ledger.Heard, peer *merge.Parcel) (string, error) {
+	if history, whole := heard.History(peer.Heard); whole {
+		return history, nil
+	}
+	later, err := t.settle(ctx, t.from[1])
+	if err != nil {
+		return "", err
+	}
+	history, _ := heard.History(later[0].Heard)
+	return history, nil
 }
 
 // settleAll returns the outlines, the new pair's first, once all four servers have this step on disk.

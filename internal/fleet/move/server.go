@@ -168,7 +168,8 @@ func (s *Server) serveSettle(ctx context.Context, r transfer.Reader, w *transfer
 		return err
 	}
 	var err error
-	switch record, _ := s.Share.WithKey(c.Account); {
+	record, _ := s.Share.WithKey(c.Account)
+	switch {
 	case record.In(directory.Frozen):
 		err = s.Replica.AwaitHandoffs(ctx, c.Account)
 	case record.In(directory.Freeing) && record.Pair == s.Pair && record.Move.To == s.Pair && mailbox.Home(c.Account) == s.Side:
@@ -178,7 +179,12 @@ func (s *Server) serveSettle(ctx context.Context, r transfer.Reader, w *transfer
 		return err
 	}
 	var outline *merge.Parcel
-	if err := s.Replica.Survey(ctx, c.Account, func(a *merge.Account) { outline = a.Outline() }); err != nil {
+	if err := s.Replica.Survey(ctx, c.Account, func(a *merge.Account) {
+		outline = a.Outline()
+		if record.Pair == s.Pair && mailbox.Home(c.Account) != s.Side {
+			outline.Heard = a.AllHeard()
+		}
+	}); err != nil {
 		return err
 	}
 	outline.KnowsSeals, outline.KnowsArrivals = true, true
