@@ -8,3 +8,5 @@
 - **Fix:** It notes the directory's revision before each listing, and leaves a record that has changed since to its next round. If there is such a record to leave, it changes no account's aliases either.
 - **Cost:** A change waits one more listing if a command has just changed that account. Both followers need this build.
 - **Test:** `TestBugT14...` (`directory`).
+- **Attack:** An outside tester of the fleet's fixes had a change made and undone within one slow listing, and the slow follower made it again: a disabled account logged in.
+  It now looks at every version of the record since its listing began, and not just the first and the last.

@@ -33,3 +33,21 @@ func TestBugT14ASlowFollowerUndoesNothingThatAnotherHasCopied(t *testing.T) {
 		t.Errorf("after the next round Ann is %+v", ann)
 	}
 }
+
+func TestBugT14ASlowFollowerRepeatsNoChangeThatWasUndoneDuringItsListing(t *testing.T) {
+	d, ctx := start(t), t.Context()
+	slow := must.Get(directory.Open(d.Config))(t)
+	defer slow.Close()
+	listed := func(password string) []auth.Record {
+		return []auth.Record{{Account: auth.Account{Name: "ann"}, Password: password, FromDatabase: true}}
+	}
+	must.Get(d.CopyDatabase(ctx, listed("{PLAIN}own")))(t)
+	must.Succeed(t, slow.BeforeListing(ctx))
+	must.Get(d.CopyDatabase(ctx, listed("{PLAIN}temporary")))(t)
+	must.Get(d.CopyDatabase(ctx, listed("{PLAIN}own")))(t)
+	must.Succeed(t, d.Assume(ctx, "ann", must.Get(d.Account(ctx, "ann"))(t).Pair))
+	must.Get(slow.CopyDatabase(ctx, listed("{PLAIN}temporary")))(t)
+	if ann := must.Get(d.Account(ctx, "ann"))(t); ann.Password != "{PLAIN}own" {
+		t.Errorf("Ann is %+v", ann)
+	}
+}

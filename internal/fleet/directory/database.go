@@ -91,15 +91,11 @@ func (c *Client) withoutOvertaken(ctx context.Context, put []auth.Record, accoun
 		if written[r.Name] == "" {
 			continue
 		}
-		got, err := c.get(ctx, written[r.Name], etcd.WithRev(c.listingBegan))
+		changed, err := c.changedDuringListing(ctx, written[r.Name], accounts[r.Name])
 		if err != nil {
 			return nil, err
 		}
-		var then Account
-		if len(got.Kvs) > 0 {
-			then, _ = decodeAccount(r.Name, got.Kvs[0].Value, 0) // one that was damaged differs
-		}
-		if then.Record().Line() != accounts[r.Name].Line() {
+		if changed {
 			overtaken[r.Name] = true
 		}
 	}
@@ -107,6 +103,22 @@ func (c *Client) withoutOvertaken(ctx context.Context, put []auth.Record, accoun
 	return slices.DeleteFunc(put, func(r auth.Record) bool {
 		return overtaken[r.Name] || len(overtaken) > 0 && !slices.Equal(r.Aliases, accounts[r.Name].Aliases)
 	}), nil
+}
+
+// changedDuringListing looks at each version of a record, back to the listing's start, as a change may have been undone since.
+func (c *Client) changedDuringListing(ctx context.Context, path string, now auth.Record) (bool, error) {
+	for revision := int64(0); revision == 0 || revision >= c.listingBegan; {
+		got, err := c.get(ctx, path, etcd.WithRev(revision))
+		if err != nil || len(got.Kvs) == 0 {
+			return true, err
+		}
+		then, _ := decodeAccount(now.Name, got.Kvs[0].Value, 0) // one that was damaged differs
+		if then.Record().Line() != now.Line() {
+			return true, nil
+		}
+		revision = got.Kvs[0].ModRevision - 1
+	}
+	return false, nil
 }
 
 var errOvertaken = errors.New("a command has changed the account since it was read")
