@@ -17,10 +17,9 @@ func (s *Server) quota(n *node.Node) lmtp.Quota {
 		// A side that is apart or behind may not know that the owner has made room on the other.
 		q.Bounce = n.InStep
 		q.Latest = func(ctx context.Context, key string) (auth.Account, bool) {
-			if s.share == nil && !s.roster.Hear(ctx) {
-				return auth.Account{}, false
-			}
-			return s.accounts.WithKey(key)
+			sure := s.share != nil || s.roster.Hear(ctx) && s.roster.SureOf(s.accounts.NameNow(key))
+			account, here := s.accounts.WithKey(key)
+			return account, sure && here
 		}
 	}
 	return q

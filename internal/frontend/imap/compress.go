@@ -91,7 +91,7 @@ func (f *inflater) Read(p []byte) (int, error) {
 // nextIsCompressed reports whether more input has come than the rest of a flush. It can't be
 // inflated ahead, as the inflater never gets over a read that fails. So it may be any command.
 func (s *session) nextIsCompressed() bool {
-	const flushBytes = 5 // an empty stored block (RFC 1951, section 3.2.4)
+	const flushBytes = 3 // of a partial flush; an empty stored block has only 0 and 0xff (RFC 1951, section 3.2.4)
 	if s.conn.inflater == nil {
 		return false
 	}
@@ -102,7 +102,7 @@ func (s *session) nextIsCompressed() bool {
 		return false
 	}
 	rest, _ := in.Peek(in.Buffered())
-	return slices.ContainsFunc(rest[flushBytes:], func(b byte) bool { return b != 0 && b != 0xff }) // a client may flush twice
+	return slices.ContainsFunc(rest[flushBytes:], func(b byte) bool { return b != 0 && b != 0xff })
 }
 
 // pipelined reports whether the client has already sent more than the current command.

@@ -49,6 +49,7 @@ type peer struct {
 
 	peerTotal atomic.Uint64 // in its last question
 	between   atomic.Pointer[[]auth.Trouble]
+	disputed  atomic.Pointer[map[string]bool] // the names whose lines differ
 	orphans   orphans
 	last      outcome // only Run uses it
 	absence   absence
@@ -213,6 +214,12 @@ func (r *Roster) Hear(ctx context.Context) bool {
 	}
 }
 
+// SureOf reports whether the peer had the same line for an account at the last round, and any database is being read.
+func (r *Roster) SureOf(name string) bool {
+	disputed := r.disputed.Load()
+	return (disputed == nil || !(*disputed)[name]) && (r.database == nil || !r.database.Failing())
+}
+
 // Sync returns once this side has read its files, and has taken over what commands have done on the other.
 func (r *Roster) Sync(ctx context.Context) error {
 	round := r.prompt()
@@ -286,6 +293,7 @@ func (r *Roster) compare(ctx context.Context) error {
 	case err != nil:
 		return err
 	case summary.Digests == nil:
+		r.disputed.Store(nil)
 		if r.between.Store(nil); !v.compared || len(v.peersAliases)+len(v.peersKeys) > 0 {
 			r.reviewWith(&news{lines: map[string]listed{}})
 			r.hurryDatabase()
@@ -330,7 +338,8 @@ func (r *Roster) compare(ctx context.Context) error {
 	v = r.reviewWith(&heard)
 	r.hurryDatabase()
 
-	troubles := v.differences(differ, heard.lines)
+	disputed, troubles := v.differences(differ, heard.lines)
+	r.disputed.Store(&disputed)
 	if err != nil {
 		troubles = append(troubles, auth.Trouble{What: err.Error()})
 	}
@@ -340,17 +349,18 @@ func (r *Roster) compare(ctx context.Context) error {
 }
 
 // differences leaves out the lines that only one side has, as the other reports those.
-func (v *view) differences(buckets []int, theirs map[string]listed) []auth.Trouble {
-	t := auth.Trouble{What: differing}
+func (v *view) differences(buckets []int, theirs map[string]listed) (names map[string]bool, _ []auth.Trouble) {
+	names, t := map[string]bool{}, auth.Trouble{What: differing}
 	for _, ours := range v.list(buckets).Lines {
 		if l := theirs[ours.Name]; l.Digest != 0 && l.Digest != ours.Digest {
+			names[ours.Name] = true
 			t.Count(ours.Name)
 		}
 	}
 	if t.Accounts == 0 {
-		return nil
+		return nil, nil
 	}
-	return []auth.Trouble{t}
+	return names, []auth.Trouble{t}
 }
 
 type notApplied struct{ error }
