@@ -10,6 +10,7 @@
 - **Test:** `TestBugQ16...` and `TestALineThatAnEarlierReleaseHasServed...` (`roster`).
 - **Attack:** the fix did harm. A new machine that was given the history held a line which its peer had served since before the upgrade, and the `account add` that status advised then retired that account.
   At its first meeting a side now serves such a line if its peer does (`TestBugQ16ANewMachine...`).
+  A database that listed the name took a waiting line over, and it was then served. It no longer does (`TestBugQ16ADatabase...`).
 - **Left:** a line that a side has already served stays an account there, with the old owner's UIDVALIDITYs. One from before the upgrade has shown its UIDs already.
   One that the side read before it had heard of the rename is within D29's "weaker while apart", but only until the meeting, and it is served after that too. That test is expected to fail.
   To hold such lines too would lock out accounts that work, as the attack showed: a side doesn't record when it first read a line, and its mail can't be moved to another key.

@@ -122,3 +122,15 @@ func TestBugQ16ALineThatWasReadWhileApartWaitsOnceItsSideHasHeard(t *testing.T) 
 		t.Error("the new owner is served with the old one's UIDVALIDITYs")
 	}
 }
+
+func TestBugQ16ADatabaseTakesOverNoLineThatWaits(t *testing.T) {
+	t.Parallel()
+	sides := twoRosters(t, "ann:{PLAIN}first\n")
+	tell(t, sides, "a:rename a:remove")
+	meet(t, sides, 0)
+	r := sides[0]
+	appendLine(t, r, writtenIn)
+	if got := list(t, r, auth.Record{Account: auth.Account{Name: "anne"}, Password: "{PLAIN}new", FromDatabase: true}); served(r, "anne") {
+		t.Errorf("it serves %q", got.Line())
+	}
+}

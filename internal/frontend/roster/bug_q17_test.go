@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"twinbox.dev/twinbox/internal/frontend/auth"
-	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/replication/replica"
 )
@@ -41,22 +40,39 @@ func TestBugQ17ANewMachineLearnsWhoseARenamedAccountIs(t *testing.T) {
 	}
 }
 
-func TestBugQ17ASideWhoseFileIsOverwrittenStillKnowsWhoseAnAccountIs(t *testing.T) {
-	if isolate.KnownBug(t) {
-		return
-	}
-	t.Parallel()
-	ann := auth.Record{Account: auth.Account{Name: "ann"}, Password: "{PLAIN}first", FromDatabase: true, ID: auth.HashID("1")}
-	sides := twoRosters(t, ann.Line())
-	meet(t, sides, 0)
-	r := sides[1]
-	must.Succeed(t, os.WriteFile(r.files.Accounts, []byte("ann:{PLAIN}first\n"), 0o600))
-	meet(t, sides, 0)
+// list gives a side a database's answer, and returns the line that its first account then has.
+func list(t *testing.T, r *Roster, answer ...auth.Record) auth.Record {
+	t.Helper()
 	r.started, r.status = make(chan struct{}), func() replica.Status { return replica.Status{Linked: true} }
 	close(r.started)
-	ann.Password, ann.ID = "{PLAIN}new", auth.HashID("2")
-	must.Get(r.copyDatabase(t.Context(), []auth.Record{ann}))(t)
-	if got, _ := r.review().contents.Find("ann"); got.Password == ann.Password {
-		t.Errorf("the new owner's password opens the old mailbox: %q", got.Line())
+	must.Get(r.copyDatabase(t.Context(), answer))(t)
+	got, _ := r.review().contents.Find(answer[0].Name)
+	return got
+}
+
+func TestBugQ17ASideWhoseFileIsOverwrittenStillKnowsWhoseAnAccountIs(t *testing.T) {
+	t.Parallel()
+	ann := auth.Record{Account: auth.Account{Name: "ann"}, Password: "{PLAIN}first", FromDatabase: true}
+	for _, old := range []string{"ann:{PLAIN}first\n", ann.Line(), ""} {
+		sides := twoRosters(t, "ann:{PLAIN}first\n")
+		meet(t, sides, 0)
+		owner, next := ann, ann
+		owner.ID, next.ID, next.Password = auth.HashID("1"), auth.HashID("2"), "{PLAIN}new"
+		for side, r := range sides {
+			for _, answer := range []auth.Record{owner, owner, next} {
+				must.Succeed(t, os.WriteFile(r.files.Accounts, []byte(old), 0o600))
+				got := list(t, r, answer)
+				if held := answer.ID == next.ID; got.ID != owner.ID || (got.Held == auth.OtherID) != held || (got.Password == "") != held {
+					t.Errorf("side %d was given the file %q and the answer %q, and has %q", side, old, answer.Line(), got.Line())
+				}
+			}
+		}
+		must.Succeed(t, sides[0].files.ForgetID("ann"))
+		meet(t, sides, 0)
+		for side, r := range sides {
+			if got := list(t, r, next); got.Line() != next.Line() {
+				t.Errorf("the new id has been accepted, and side %d has %q", side, got.Line())
+			}
+		}
 	}
 }

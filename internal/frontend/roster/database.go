@@ -52,13 +52,24 @@ func (r *Roster) copyDatabase(_ context.Context, answer []auth.Record) (plan use
 		if err != nil {
 			return err
 		}
+		ids, err := readNames(b.idsPath())
+		if err != nil {
+			return err
+		}
+		recallIDs(ids, known.Accounts, answer)
 		plan = userdb.Reconcile(known, answer, time.Now())
 		for i, account := range plan.Put {
 			if _, exists := known.Accounts[account.Name]; !exists {
 				plan.Put[i].AssignedKey = auth.FirstKey(account.Name, account.ID)
 			}
+			known.Accounts[account.Name] = plan.Put[i]
 		}
 		b.PutAll(plan.Put)
+		if fresh := idsOf(known.Accounts); fresh != ids {
+			if err := auth.Replace(b.idsPath(), string(fresh), nil); err != nil { // the lines have them too, and a new password must not wait
+				r.log.Error("can't keep the copy of the accounts' ids", "error", err)
+			}
+		}
 		return nil
 	})
 	if r.copied = (idleRound{}); err == nil && len(plan.Put) == 0 {
@@ -79,8 +90,11 @@ func (f Files) editExisting(change func(book) error) error {
 
 // known has the accounts whose lines have gone missing too, so that they come back under their keys.
 func (b book) known() (userdb.Known, error) {
-	accounts := b.Records()
-	maps.DeleteFunc(accounts, func(name string, r auth.Record) bool { return !b.history.allows(name, r.Key()) })
+	accounts, left := b.Records(), b.history.leftNames()
+	names, err := b.readNames()
+	maps.DeleteFunc(accounts, func(name string, r auth.Record) bool {
+		return !b.history.allows(name, r.Key()) || b.history.usurps(r, left, names)
+	})
 	expect := func(name, key string) {
 		if _, found := accounts[name]; !found && b.history.allows(name, key) {
 			accounts[name] = auth.Record{Account: auth.Account{Name: name, AssignedKey: key}, ID: auth.IDIn(key)}
@@ -93,7 +107,6 @@ func (b book) known() (userdb.Known, error) {
 			hadOwner[name] = true
 		}
 	}
-	names, err := b.readNames()
 	for name, key := range names.all {
 		expect(name, key)
 	}

@@ -22,6 +22,7 @@ func (f Files) historyPath() string     { return auth.RealPath(f.Accounts) + ".h
 func (f Files) historyCopyPath() string { return f.Memory + ".history" }
 func (f Files) namesPath() string       { return f.Memory + ".names" }
 func (f Files) absencePath() string     { return f.Memory + ".apart" }
+func (f Files) idsPath() string         { return f.Memory + ".ids" }
 func (f Files) aliasesPath() string     { return f.Memory + ".aliases" }
 
 // history returns all that this side has recorded. With an error, that is what could be read.

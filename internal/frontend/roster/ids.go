@@ -1,0 +1,49 @@
+package roster
+
+import (
+	"slices"
+	"strings"
+
+	"twinbox.dev/twinbox/internal/frontend/auth"
+)
+
+// An account that a database has taken over has its id in its line, and not in its key. An old file would take any id for it,
+// so the server keeps a copy of those ids, each with its key. A line's own id counts before the copy.
+
+// recallIDs gives the accounts whose lines have lost their ids those back, unless the answer is about to.
+func recallIDs(kept names, accounts map[string]auth.Record, answer []auth.Record) {
+	lacking := map[string]auth.Record{} // by key
+	for _, r := range accounts {
+		forgotten := r.Held == auth.OtherID || r.Held == auth.FormerID // only ForgetID leaves such a line without one
+		if r.ID == "" && !forgotten {
+			lacking[r.Key()] = r
+		}
+	}
+	if len(lacking) == 0 {
+		return
+	}
+	answered, named, identified := map[string]string{}, map[string]int{}, map[string]int{}
+	for _, r := range answer {
+		answered[r.Name] = r.ID
+		named[r.Name]++
+		identified[r.ID]++
+	}
+	for id, key := range kept.all {
+		if r, found := lacking[key]; found && (answered[r.Name] != id || named[r.Name] > 1 || identified[id] > 1) {
+			r.ID = id
+			accounts[r.Name] = r
+		}
+	}
+}
+
+// idsOf returns the copy of the accounts' ids.
+func idsOf(accounts map[string]auth.Record) names {
+	var lines []string
+	for _, r := range accounts {
+		if r.ID != "" && r.ID != auth.IDIn(r.Key()) {
+			lines = append(lines, r.ID+" "+r.Key()+"\n")
+		}
+	}
+	slices.Sort(lines)
+	return names(strings.Join(lines, ""))
+}
