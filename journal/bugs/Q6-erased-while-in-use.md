@@ -18,3 +18,4 @@
   A restore or rename now counts though a removal has followed it (`TestBugQ6MailOutlastsAnEraseThoughItsOwnSide...`, `TestBugQ6ARestoreIsMarked...`).
 - **Third attack:** a rename and a removal that were each run on both sides gave a false warning, and `keep_removed` erased nothing. Two removals now mark nothing, as that time begins only at the meeting (`TestBugQ6TheSameRename...`).
 - **Limits:** a side that has only not heard of a removal goes on taking the account's mail. That is its owner's, and an `erase` takes it like the rest.
+  Both sides must be on this release: a side on 101206c that erases doesn't wait for the mark.
