@@ -2,6 +2,7 @@
 
 **Partly fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** From then on it went to the new account.
 - **Cause:** The whole address was tried only if the part before the `+` failed.
 - **Fix:** A whole address comes first if it is known as a name or an alias: here, on the peer, as a missing line, at the router, or on another pair.

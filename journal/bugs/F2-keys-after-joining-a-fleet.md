@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** the review of 101206c.
 - **Showed:** `account add` of a name that was renamed or erased before the join gave out its first key again.
 - **Cause:** The import carried only the live lines. The directory knew nothing of earlier owners.
 - **Fix:** The directory records each *departure* of a key from a name (`left/`). The import writes those of `<file>.history` first, and that of a renamed line together with its account. A server adds what its own history has when it starts in a fleet, for an import from a pipe or a copy. `add` and `account follow` obey them. A line whose key another account has, or had, is a bad line. Until a pair that was given accounts by an import has run in the fleet (`joining/`), `add` gives generation 4160, which no lone pair reaches. An import whose history has a removed key that is live in the fleet adds nothing. No removed place is written, so a former name's new owner is never passed over (Z11).

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** whoever ran [the check of the promises](../checks/after-the-third-fixes.md).
 - **Showed:** in the check of the promises (D36). A side that was apart recovered its metadata, and `oldest_seconds` began again, and with it the 60 s alarm. The count was right.
 - **Cause:** a recovery writes the log afresh, with the time of day. And after any start, the age ran from that start until the monitor had been through the queue once.
 - **Fix:** the outbox's copies say since when the peer has lacked their lines, and a recovery takes that, or what the damaged records say. The count at a start notes the earliest such time, for the monitor.

@@ -2,6 +2,7 @@
 
 **Partly fixed.**
 
+- **Found by:** whoever made [the attack on the commands](../checks/attack-commands.md).
 - **Showed:** an account was imported, and a machine was replaced. Later runs left out the source's deletions and flag changes in every folder, with a note and exit 0. Nothing was lost.
 - **Cause:** a folder counts as unused while its modseq is where the import left it, and the jump after a lost disk moves that.
 - **Fix:** whole jumps, and a restamping, don't count as changes. The source's new mail can't keep its UIDs, as the lost disk may have shown those, so the import numbers it itself.

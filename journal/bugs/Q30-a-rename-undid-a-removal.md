@@ -2,7 +2,7 @@
 
 **Fixed.**
 
-- **Found by** an outside tester of accounts and logins.
+- **Found by:** an outside tester of accounts and logins.
 - **Showed:** while the sides were apart, b renamed ann twice, and a then removed her. After the meeting she logged in on both sides, and status said OK. One later rename did it too, and so did an earlier removal and restore.
 - **Cause:** commands are ranked by how many removals, restores and renames came before them, and then by date. So a rename could outrank a removal of which it knew nothing.
 - **Fix:** only a later restore undoes a removal. The history records when an account was last restored, and a side whose removal is outranked with no such restore repeats it, under the account's new name.

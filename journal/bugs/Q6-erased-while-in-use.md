@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** whoever made [the attack on the operator's procedures](../checks/attack-operator.md).
 - **Showed:** while the sides were apart, one was told to `erase` a removed account and the other to `restore` it. That exited with 0, and the account took mail. At the meeting all of it went, and status said OK.
   So did the mail of an account that a new machine had added under a name whose earlier owner was erased: see [Q7](Q7-a-new-machine-reused-a-key.md).
 - **Cause:** an erasure stands against every other command, and mail counted as stray only if the name had gone to another key.

@@ -2,6 +2,7 @@
 
 **Partly fixed.**
 
+- **Found by:** whoever made [the attack on the operator's procedures](../checks/attack-operator.md).
 - **Showed:** ann was renamed to anne. Side b's machine was replaced as the runbook says, with the account file, and `account add ann` was run there before it had linked. After the meeting the new Ann's password opened Anne's mailbox,
   Anne's own did not, and the new Ann's mail was in it. Status said OK.
 - **Cause:** only the history knew that the name had had an owner, and a new machine has none. So `add` gave the first key again, and the meeting took it for a new password of that key.

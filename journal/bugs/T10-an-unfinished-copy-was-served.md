@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** whoever made [the attack on the fleet](../checks/attack-fleet.md).
 - **Showed:** in a random story. An account had left a pair, and was being copied back. The directory was restored to its earlier stay there, and nobody ran `--assume`.
   That pair served the copy, which lacked the latest mail, and could give its UIDs to other mail. The same went for a copy that a second `--cancel` had left.
 - **Cause:** the first pass takes off the mark that says the account has left, and nothing said that the copy was not yet the account.

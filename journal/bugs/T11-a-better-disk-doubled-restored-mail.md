@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** whoever made [the attack on the fleet](../checks/attack-fleet.md).
 - **Showed:** a pair lost both disks, and an account's later mail was brought back with `restore account`. A disk or backup that had the originals was then put in, and each such message was there twice. So it was if the originals were on a side that was away.
 - **Cause:** restored mail has new identities, as the old ones may be deleted for good. A better disk hands over all that the pair doesn't know by its identity.
 - **Fix:** a restored copy's identity follows from its UIDL, which is its original's however often it has been restored or rescued. It also names an original that its side knew nothing of.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** whoever made [the attack on the fleet](../checks/attack-fleet.md).
 - **Showed:** one pair of a move lost both disks, and was restored from a backup. The move went on by itself. If that was the new pair, in `freeing`, the old one dropped the whole account, which the new one now lacked.
   If it was the old pair, in `copying`, the new one's complete copy was overwritten with the backup, or dropped by a cancel.
 - **Cause:** a move took for granted that the owner has all that it once had.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Found by:** whoever made [the attack on the fleet](../checks/attack-fleet.md).
 - **Showed:** the directory and the old pair were both restored to before a move. That pair served what its backup had, and the new one kept all later mail, where no client saw it. No status said so.
   The same went for an account that the snapshot lacked, whether or not it was added again on another pair.
 - **Cause:** only the old pair looked out for a move that the directory had forgotten.
