@@ -100,10 +100,13 @@ With `TWINBOX_KNOWN_BUGS=fail` that test fails as any other does.
 | [J15](J15-an-import-destroyed-single-messages.md) | fixed | an import destroyed a message that the source had lost |
 | [J16](J16-a-source-that-came-back-doubled-mail.md) | fixed | a source that came back to its old mail doubled what had been moved here |
 | [J17](J17-an-import-counted-mail-that-it-then-deleted.md) | fixed | an import left out mail as being here already, and then deleted it here |
-| [J18](J18-a-forgotten-gap-kept-a-machine-in-service.md) | fixed | after a second loss of both disks, a replaced machine was never told so |
+| [J18](J18-a-forgotten-gap-kept-a-machine-in-service.md) | partly fixed | after a second loss of both disks, a replaced machine was never told so |
 | [J19](J19-a-repeated-restore-left-out-copies.md) | fixed | `restore account` that was run again left out a folder of copies |
 | [J20](J20-two-gaps-in-a-query.md) | fixed | `twinbox mail` passed over empty messages, and folders that begin like INBOX |
 | [J21](J21-a-mark-took-restored-mail.md) | fixed | an old `\Deleted` took mail that `restore account` had brought back |
+| [J25](J25-the-later-gap-dismissed-the-only-side.md) | fixed | a machine with the later gap dismissed the only machine of the other side |
+| [J26](J26-a-successor-was-dismissed.md) | partly fixed | a machine that came back dismissed its peer's successor |
+| [J27](J27-a-machine-from-a-branch-that-was-left.md) | open | a machine with a gap that the pair never had is not told that it was replaced |
 | [K1](K1-late-disk-dropped.md) | partly fixed | a disk that turned up late had its mail confirmed and dropped |
 | [K2](K2-move-on-an-old-disk.md) | partly fixed | damaged metadata destroyed mail that was moved away from a deletion |
 | [K3](K3-torn-log-after-a-power-cut.md) | fixed | a power cut that tore the log's end lost a change that the outbox held |

@@ -196,12 +196,13 @@ func (d *Disk) wentOnWithout(other *Disk) bool {
 }
 
 // hasTheLaterGap reports whether the other disk is from before one of our gaps, and none of its own came after that.
-// We may not know of them all, as our gap may have begun from an empty disk or an old backup. Their dates then tell,
-// or within one second, that the last peer which the other met was this machine.
+// We may not know of them all, as our gap may have begun from an empty disk or an old backup. Dates alone don't settle that, as
+// the pair may have gone back to the other's history since. So this machine must be the last that the other met, and
+// must have met its own peer itself: a resumed disk only repeats what its backup says.
 func (d *Disk) hasTheLaterGap(other *Disk) bool {
 	ours, missed := d.lastGapAfter(other)
 	theirs, forked := other.lastGapAfter(d)
-	return missed && (!forked || ours > theirs || ours == theirs && other.PeerMachine == d.Machine)
+	return missed && (!forked || ours >= theirs && other.PeerMachine == d.Machine && !d.Resumed)
 }
 
 // lastGapAfter returns the date of the last of our gaps that the other disk is from before, if there is one.

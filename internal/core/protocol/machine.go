@@ -29,6 +29,8 @@ type Machines struct {
 	Former               []Former // of both sides, so that one that is rebuilt learns them too
 	// Replaced: we have been told so. We then take no mail, show nothing, and only hand over our log.
 	Replaced bool
+	// Affirmed is when it was last taken for its side, by a peer at a meeting or by an operator who resumed it. It is in Unix seconds, or 0 if not known.
+	Affirmed uint32
 }
 
 // Former is a machine that has had a successor.
@@ -46,6 +48,7 @@ func (m *Machines) Code(c *codec.Coder) {
 	codec.Int(c, 2, &m.PeerMachine)
 	codec.List(c, 3, &m.Former)
 	codec.Bool(c, 4, &m.Replaced)
+	codec.Int(c, 5, &m.Affirmed)
 }
 
 // Code implements codec.Record.
@@ -62,7 +65,7 @@ func (d *Disk) Replaces(other *Disk) bool {
 	}
 	if d.MayServe() && d.hasTheLaterGap(other) && other.Machine != d.PeerMachine && other.MayServe() && other.Pair == d.Pair {
 		// The pair has gone on without it since a gap, in which the record of its replacement may have been lost.
-		return other.outdated(d)
+		return other.outdated(d) && !other.succeededPeerOf(d)
 	}
 	if len(other.PeerEpochs) > 0 && !d.accountsFor(other.PeerPosition()) {
 		return false // it has met a later disk of our side, which took it: what ours says of it is out of date
@@ -77,6 +80,13 @@ func (d *Disk) Replaces(other *Disk) bool {
 		}
 		return other.trustedByWitness() && other.Birth <= f.Birth && other.has(f.Reached)
 	})
+}
+
+// succeededPeerOf reports whether this machine came after the last that the other met: it knows that one as replaced, or stands
+// alone on an operator's word, and was affirmed later. Neither would do alone: a replaced machine can be put to use again, and a clock can be wrong.
+func (d *Disk) succeededPeerOf(other *Disk) bool {
+	later := other.Affirmed != 0 && d.Affirmed > other.Affirmed
+	return later && (d.Resumed || slices.Contains(d.Former, Former{Machine: other.PeerMachine}))
 }
 
 // trustedByWitness holds for a disk that has come with its own witness, whatever a fleet's directory has made of the two.
