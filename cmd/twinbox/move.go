@@ -58,6 +58,12 @@ func (c accountMoveCommand) Run() error {
 
 // moveAccount takes along the accounts that share folders with it, unless it is to move alone. It returns how many have arrived.
 func moveAccount(ctx context.Context, d *directory.Client, name, to string, discard, alone bool) (moved int, err error) {
+	var begun []string
+	if !alone {
+		if begun, err = move.TakenAlong(ctx, d, auth.Canonical(name), to); err != nil {
+			return 0, err
+		}
+	}
 	if err = move.Start(ctx, d, name, to, discard); err == nil && alone {
 		err = move.Alone(ctx, d, name)
 	}
@@ -71,7 +77,7 @@ func moveAccount(ctx context.Context, d *directory.Client, name, to string, disc
 			sayOwner(name, owner)
 			moved++
 		},
-	})
+	}, begun...)
 	return moved, stoppedWatching(ctx, name, err)
 }
 
