@@ -16,3 +16,6 @@
   and a rightful `--assume` still renumbers nothing (`TestBugT10...FailedUnseen`, `TestBugT10AFinishedCopy...`). The new pair takes the seal off both disks before the old one drops its copy.
   The first test was replaced: it had faked the failure after a real change of owner, which the new pair had heard of. It now kills all four servers in a real freeze.
 - **Cost of that:** two more facts in each move, and two fields in the record. An earlier build's `--assume` doesn't lift this seal. It is not set while the driver or a side of the new pair runs an earlier build.
+- **Attack:** An outside tester of the fleet's fixes cancelled a move in `freeing` with the last release's command, before the new pair's home had lifted that seal. The command drops `arrived`, so both sides refused the account until `--assume`.
+  Home now looks through the record's versions since the freeze for one that vouches, and the present release's cancel keeps what an earlier clerk has said (`TestBugT10AFinishedCopy...`, `TestBugT10ACancel...`).
+  After the old command the account waits for its home side. If etcd has compacted those versions by then, it needs `--assume`, and status says so.

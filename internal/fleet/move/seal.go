@@ -160,13 +160,17 @@ func (s *Server) liftSeals(ctx context.Context) {
 	for ; ctx.Err() == nil; sleep.For(ctx, retryPause) {
 		s.Replica.Sealed(func(key, seal string) {
 			record, _ := s.Share.WithKey(key)
-			if record.Move != nil && record.Move.From == s.Pair || record.Pair != s.Pair || !lifts(record, seal) || mailbox.Home(key) != s.Side {
+			if record.Move != nil && record.Move.From == s.Pair || record.Pair != s.Pair || mailbox.Home(key) != s.Side {
 				return
 			}
 			ctx, cancel := context.WithTimeout(ctx, settlePatience)
 			defer cancel()
+			lifted := lifts(record, seal)
+			if revision, freeze, ok := readArriving(seal); ok && !lifted {
+				record, lifted = s.Directory.OnceVouched(ctx, s.Pair, record.Name, freeze, revision)
+			}
 			// If the sides are apart, the next round tries again.
-			if s.lift(ctx, record) == nil && !isArriving(seal) {
+			if lifted && s.lift(ctx, record) == nil && !isArriving(seal) {
 				s.Log.Info("lifted the seal of a move that was given up", "account", record.Name)
 			}
 		})
