@@ -49,7 +49,7 @@ func (c *Client) TakenKeys(ctx context.Context, pair string, former []auth.Remov
 		got, err := c.get(ctx, restoredPath(pair, r.Key))
 		if err != nil {
 			return nil, err
-		} else if len(got.Kvs) > 0 && string(got.Kvs[0].Value) == auth.RemovalID(r.At) {
+		} else if len(got.Kvs) > 0 && r.RestoredAs(string(got.Kvs[0].Value)) {
 			continue
 		}
 		got, err = c.get(ctx, clearedPath(pair, r.Key))

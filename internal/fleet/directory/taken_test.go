@@ -1,10 +1,14 @@
 package directory_test
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/frontend/roster"
+	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/must"
 )
 
@@ -17,5 +21,71 @@ func TestBugF2OnlyTheLineThatWasRestoredHasARemovedAccountsKeyByRight(t *testing
 		if taken := must.Get(d.TakenKeys(t.Context(), "p", []auth.Removed{{Name: name, Key: name, At: at}}))(t); len(taken) != want {
 			t.Errorf("%s: the keys that are taken are %v", name, taken)
 		}
+	}
+}
+
+// missRestore has two sides know Bob, lets story run their commands, and imports the first one's file. It reports whether the second takes him for another.
+func missRestore(t *testing.T, added bool, story func(remove func(side int), copyFiles, restore func())) bool {
+	var sides [2]roster.Files
+	for i := range sides {
+		dir := t.TempDir()
+		sides[i] = roster.Files{Accounts: filepath.Join(dir, "passwd"), Memory: filepath.Join(dir, "witness")}
+	}
+	first, lines := sides[0], "ann:{PLAIN}pw\n"
+	if !added {
+		lines += "bob:{PLAIN}pw\n"
+	}
+	must.Succeed(t, os.WriteFile(first.Accounts, []byte(lines), 0o600))
+	if added {
+		must.Succeed(t, first.Add(auth.Record{Account: auth.Account{Name: "bob"}, Password: "{PLAIN}pw"}, "pw"))
+	}
+	copyFiles := func() {
+		for _, from := range must.Get(filepath.Glob(first.Accounts + "*"))(t) {
+			to := filepath.Join(filepath.Dir(sides[1].Accounts), filepath.Base(from))
+			must.Succeed(t, os.WriteFile(to, must.Get(os.ReadFile(from))(t), 0o600))
+		}
+	}
+	copyFiles()
+	story(func(side int) { must.Succeed(t, sides[side].Remove("bob")) }, copyFiles,
+		func() { must.Get(first.Restore(auth.Removed{Name: "bob", Key: "bob"}))(t) })
+	d := start(t)
+	importText(t, d, string(must.Get(os.ReadFile(first.Accounts))(t)))
+	former := must.Get(sides[1].FormerOwners())(t)
+	if len(former) != 1 {
+		t.Fatalf("the second side has removed %v", former)
+	}
+	return len(must.Get(d.TakenKeys(t.Context(), must.Get(d.Account(t.Context(), "bob"))(t).Pair, former))(t)) > 0
+}
+
+func removeApart(remove func(side int), _, restore func()) {
+	remove(0)
+	remove(1)
+	restore()
+}
+
+func TestBugF2ASideKnowsARestoredAccountThatItHadRemovedByItself(t *testing.T) {
+	if missRestore(t, true, removeApart) {
+		t.Error("Bob is taken for a namesake")
+	}
+}
+
+func TestBugF2ASideKnowsAnAccountThatWasRestoredTwice(t *testing.T) {
+	if missRestore(t, false, func(remove func(side int), copyFiles, restore func()) {
+		remove(0)
+		copyFiles()
+		restore()
+		remove(0)
+		restore()
+	}) {
+		t.Error("Bob is taken for a namesake")
+	}
+}
+
+func TestBugF2ASideKnowsARestoredLineThatWasWrittenInAndThatItHadRemovedByItself(t *testing.T) {
+	if isolate.KnownBug(t) {
+		return
+	}
+	if missRestore(t, false, removeApart) {
+		t.Error("Bob is taken for a namesake")
 	}
 }

@@ -120,28 +120,40 @@ func WithPassword(line, stored string) string {
 	return name + ":" + stored + rest[len(PasswordIn(line)):] + "\n"
 }
 
-// Restored returns a line that says which removal of its account has been undone. A side that has missed the restore can tell from that alone.
-func Restored(line string, removal time.Time) string {
+// Restored returns a line that also bears the dates of a removal which has been undone, or of the command that added its account.
+// They only serve as names: a side that has missed the restore can tell from any of them that this is the account which it has as removed.
+func Restored(line string, dates ...time.Time) string {
 	fields := strings.SplitN(strings.TrimRight(line, "\r\n"), ":", extraField+1)
 	fields = append(fields, make([]string, extraField+1-len(fields))...)
-	extra := slices.DeleteFunc(strings.Fields(fields[extraField]), func(pair string) bool { return strings.HasPrefix(pair, restoredKey+"=") })
-	fields[extraField] = strings.Join(append(extra, restoredKey+"="+RemovalID(removal)), " ")
+	extra := strings.Fields(fields[extraField])
+	for _, date := range dates {
+		if mark := restoredKey + "=" + dateID(date); !date.IsZero() && !slices.Contains(extra, mark) {
+			extra = append(extra, mark)
+		}
+	}
+	fields[extraField] = strings.Join(extra, " ")
 	return strings.Join(fields, ":") + "\n"
 }
 
-// RemovalID tells one removal of an account from all others.
-func RemovalID(at time.Time) string { return strconv.FormatInt(at.UnixNano(), 10) }
+func dateID(date time.Time) string { return strconv.FormatInt(date.UnixNano(), 10) }
 
-// RestoredIn returns the RemovalID in a line that Restored has made, or "".
+// RestoredIn returns the dates in a line that Restored has made, with spaces between, or "".
 func RestoredIn(line string) string {
+	var ids []string
 	if fields := strings.SplitN(line, ":", extraField+1); len(fields) > extraField {
 		for pair := range strings.FieldsSeq(fields[extraField]) {
 			if id, found := strings.CutPrefix(pair, restoredKey+"="); found {
-				return id
+				ids = append(ids, id)
 			}
 		}
 	}
-	return ""
+	return strings.Join(ids, " ")
+}
+
+// RestoredAs reports whether the line that RestoredIn has read is this account's.
+func (r Removed) RestoredAs(restored string) bool {
+	ids := strings.Fields(restored)
+	return slices.Contains(ids, dateID(r.At)) || !r.Added.IsZero() && slices.Contains(ids, dateID(r.Added))
 }
 
 // Renamed returns a line under another name, with its key written out and the rest as it was.

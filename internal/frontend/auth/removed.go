@@ -26,6 +26,8 @@ type Removed struct {
 	Reused   time.Time `json:"reused,omitzero"`     // when its name went to another account
 	// Password is the stored one, if a lone side has kept it for a restore.
 	Password string `json:"-"`
+	// Added is the date of its `account add`, if a lone side knows that and could restore it.
+	Added time.Time `json:"-"`
 	Notes
 }
 

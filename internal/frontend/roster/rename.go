@@ -133,6 +133,9 @@ func (f Files) FormerOwners() (former []auth.Removed, err error) {
 					line, _, _ := auth.ParseLine(e.Line) // an erased account has none
 					r.At, r.Password = e.At, line.Password
 				}
+				if e.State == removed {
+					r.Added = e.Origin.Began
+				}
 				former = append(former, r)
 			}
 		}
