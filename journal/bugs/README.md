@@ -48,6 +48,7 @@ With `TWINBOX_KNOWN_BUGS=fail` that test fails as any other does.
 | [E11](E11-a-lost-disks-import-numbers-reused.md) | fixed | an import that was run again after a lost disk gave that disk's UIDs to other mail |
 | [E12](E12-own-uids-among-an-imports.md) | fixed | a side that was alone issued UIDs which an import had given to other mail |
 | [E13](E13-a-drop-fell-behind-a-deletion.md) | fixed | a deleted message came back as the last copy of a double |
+| [E14](E14-a-poured-delivery-beside-its-double.md) | fixed | a side showed a delivery beside its double, and both could go |
 | [F1](F1-key-of-a-renamed-account.md) | fixed | in a fleet, `account add` could give out a key that a renamed account had |
 | [F2](F2-keys-after-joining-a-fleet.md) | partly fixed | after a lone pair had joined a fleet, a name's next owner got the former owner's mail or rights |
 | [F3](F3-aliases-in-a-fleet.md) | fixed | in a fleet, aliases got 550 or NOTFOUND |

@@ -31,3 +31,6 @@ func TestBugE9ADropThatALostDiskNeverStoredSparesTheLastCopy(t *testing.T) { pla
 
 // A copy of a copy logs a drop again, behind the same side's deletion of the message that was kept.
 func TestBugE13ADropStaysAheadOfItsSidesDeletionOfTheOtherCopy(t *testing.T) { playSeed(t, 810020890) }
+
+// The link ends when the peer's pouring of a delivery has crossed, and its drop of the double has not.
+func TestBugE14ADoubleIsDroppedWhenThePeerPoursItsDeliveryIn(t *testing.T) { playSeed(t, 840162175) }
