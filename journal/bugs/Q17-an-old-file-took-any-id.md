@@ -1,6 +1,6 @@
 # Q17: a new machine with an old file let a name's new owner into the old owner's mail
 
-**Fixed.**
+**Partly fixed.**
 
 - **Found by:** an outside tester of accounts and logins.
 - **Showed:** a database with ids had taken over a file's accounts, and then gave one name to somebody new. Both sides held that name. Side b's machine was replaced, with the file from before the database. It took the new id for the old mailbox, and the new person read that.
@@ -10,4 +10,6 @@
 - **Cost:** the file `<witness>.ids`, with a line for each account whose id is not in its key.
 - **Test:** `TestBugQ17...` (`roster`).
 - **Attack:** it still happened if the account had been renamed, as the lines were judged before the rename was carried out. They are now judged after (`TestBugQ17ANewMachineLearnsWhoseARenamed...`).
-- **Limits:** the copy is made at a listing, so the upgrade's first must have come before the file is overwritten. A side that has lost its files, and whose peer is gone, knows no ids: that is D29's "database without ids".
+- **Still open:** the copy is made at a listing. A file that is overwritten after a side's first meeting, and before its first listing, still takes any id (`TestBugQ17AFileThatIsOverwrittenBefore...`, expected to fail).
+  To make the copy whenever the file is read should end that, and has not been tried.
+- **Limits:** a side that has lost its files, and whose peer is gone, knows no ids: that is D29's "database without ids".

@@ -195,7 +195,7 @@ With `TWINBOX_KNOWN_BUGS=fail` that test fails as any other does.
 | [Q14](Q14-a-session-outlived-a-rename.md) | fixed | a session under an account's old name outlived the command that had ended it |
 | [Q15](Q15-a-restore-let-a-member-back-in.md) | fixed | a restore let a member who had been shut out back into a shared mailbox |
 | [Q16](Q16-a-line-for-a-later-name.md) | partly fixed | a line that was written in for a renamed account's later name got its UIDVALIDITY |
-| [Q17](Q17-an-old-file-took-any-id.md) | fixed | a new machine with an old file let a name's new owner into the old owner's mail |
+| [Q17](Q17-an-old-file-took-any-id.md) | partly fixed | a new machine with an old file let a name's new owner into the old owner's mail |
 | [Q18](Q18-a-lost-alias-bounced.md) | fixed | a side bounced an alias or a name that had come and gone while it was down |
 | [Q19](Q19-a-removed-address-became-a-detail.md) | fixed | mail for a removed or renamed account with a `+` in its name went to another person |
 | [Q20](Q20-mail-under-a-forgotten-key.md) | fixed | mail under a key that both sides had forgotten was hidden in silence |
@@ -237,7 +237,7 @@ With `TWINBOX_KNOWN_BUGS=fail` that test fails as any other does.
 | [T7](T7-a-restored-directory-hid-an-account.md) | fixed | after a restore of the directory, an account's latest mail could lie unseen on another pair |
 | [T8](T8-two-pairs-one-uidvalidity.md) | fixed | two pairs could renumber an account under the same new UIDVALIDITY |
 | [T9](T9-a-restored-directory-repeated-a-discard.md) | fixed | a restored directory repeated a `--discard`, and dropped the live account |
-| [T10](T10-an-unfinished-copy-was-served.md) | fixed | a restored directory had a pair serve a move's unfinished copy |
+| [T10](T10-an-unfinished-copy-was-served.md) | partly fixed | a restored directory had a pair serve a move's unfinished copy |
 | [T11](T11-a-better-disk-doubled-restored-mail.md) | fixed | a better disk doubled mail that `restore account` had brought back |
 | [T12](T12-an-alias-took-another-pairs-mail.md) | fixed | in a fleet, a pair filed mail for another pair's account with the owner of an alias of that name |
 | [T13](T13-a-new-password-lifted-nologin.md) | fixed | in a fleet, `account passwd` lifted `nologin` |

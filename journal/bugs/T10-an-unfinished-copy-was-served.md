@@ -1,6 +1,6 @@
 # T10: a restored directory had a pair serve a move's unfinished copy
 
-**Fixed.**
+**Partly fixed.**
 
 - **Found by:** whoever made [the attack on the fleet](../checks/attack-fleet.md).
 - **Showed:** in a random story. An account had left a pair, and was being copied back. The directory was restored to its earlier stay there, and nobody ran `--assume`.
@@ -19,3 +19,5 @@
 - **Attack:** An outside tester of the fleet's fixes cancelled a move in `freeing` with the last release's command, before the new pair's home had lifted that seal. The command drops `arrived`, so both sides refused the account until `--assume`.
   Home now looks through the record's versions since the freeze for one that vouches, and the present release's cancel keeps what an earlier clerk has said (`TestBugT10AFinishedCopy...`, `TestBugT10ACancel...`).
   After the old command the account waits for its home side. If etcd has compacted those versions by then, it needs `--assume`, and status says so.
+- **Still open:** the story that was replaced still fails (`TestBugT10...TakenUnseen`, expected to fail). A pair owns the account, and is down while `--assume` gives it to another. The directory is then restored to before that, and nobody repeats the `--assume`.
+  The pair serves its outdated copy. No seal can cure that: its disks and the directory are just as if nothing had happened. It would have to ask every other pair before it serves, and so wait for any that is down.

@@ -195,3 +195,22 @@ One test's name has gone, which is L1's above. What is marked **tightened** here
 | `test/check` | The verdicts above hold. `doctor.go` tells the old lies as before, and only the new clients' sessions are `quiet`. |
 | `node/bug_h7_test.go` (new) | Stricter, by reading: one message where two were allowed, and the same story without its mark. The mark is on a new test, of sides that are apart. |
 | `packaging/frozen-commit` | The upgrade test has the same steps, but now starts from a build of 93975be, where it started from the tree itself. So it needs git and that commit. It tries neither 101206c nor 2fa5c33. |
+
+## Since 90f9672
+By somebody who wrote none of the changes: each test, scenario and helper that lost or changed a line, commit by commit. Where a story was replaced, the old one was run against the fix.
+No checker, seed or CI file has changed. What is marked **tightened** only brings back an old story, and has had no second reader.
+
+| test | verdict |
+| --- | --- |
+| `TestBugT10...FailedUnseen` | The new story is the true one for its name, and fails without the new seal. But **it was looser:** the old story still fails, in 3 runs of 3, and had gone with its known issue. **Tightened:** it is back as `...TakenUnseen`, expected to fail. |
+| `TestBugQ17ASideWhoseFileIsOverwritten...` | It demands more, of three files. But **it was looser:** it now has a listing before the new id, and the old story, with none, still fails. **Tightened:** that is back, expected to fail. |
+| `TestBugT6...WhoseOldPairWasRolledBack` | Stricter. The old story is its first case. The new pair must now keep the copy, where either might, and the directory's witness can't help. All three cases fail without the fix. |
+| `TestBugG8...` (`ledger`) | As strict. The old story fails, but its message had no time of arrival, which every build gives. The new ones demand the exact second, and all four fail without the fix. |
+| `TestASideSaysThatItsRemovalHasGivenWay...` | Rightly deleted: it demanded a line in the log for what Q30 has ended. `TestBugQ30...` has both of its stories, give or take a step, and demands the right outcome. |
+| `merge/testdata`, four files | As strict. Only UIDVALIDITYs differ (V3), and each still rises. The three stories of a witness's highest UIDVALIDITY still fail if `resume` or the hello ignores that. |
+| `TestBugJ18...`, `TestBugB15...` (new) | A case of each passed and is now marked, as its cure did harm. Each has a known issue. B15's case of an imported UIDL has gone; it was marked, and has the same cause. |
+| `TestBugF2AnAccountThatWasRestored...` | As strict. It takes the new field out of the line, and so still tries the salted hash. The next test has the field. |
+| `TestBugT11MailThatWasRestoredTwice...` | As strict. The copy now has its UIDL, as one from a backup does. |
+| `bug_q7_test.go`, `bug_j14_test.go`, F2's other test | Stricter: marks have gone, and the stories are the same. |
+| `servesOutdated`, `seal_test.go`, `lab/sink` | As strict. The record that is put back also loses the fields that were written since; a new argument; the sink offers SMTPUTF8, and keeps MAIL's parameters. |
+| 5e28d13 (K11, G5, Q8) | Stricter, by reading: it only adds tests and checks. |

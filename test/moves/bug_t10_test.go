@@ -15,6 +15,7 @@ import (
 	"twinbox.dev/twinbox/internal/fleet/move"
 	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/lab/fleet"
+	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/watch"
@@ -164,6 +165,23 @@ func TestBugT10ARestoredDirectoryHasNoCopyServedWhoseFreezeFailedUnseen(t *testi
 	s := newScene(t)
 	s.deliver(a)
 	s.killInFreeze()
+	s.run("account", "move", "--assume", s.account, fleet.PairName(0))
+	s.must(s.fleet.Pairs[0].Start(s.ctx))
+	s.arrives(s.account, 0)
+	if s.servesOutdated() {
+		t.Error("the pair shows an INBOX that lacks the latest mail, and will give its UID to other mail")
+	}
+}
+
+// The new pair has been the owner, and is down while a first restore and --assume take the account from it. The second restore gives it back.
+func TestBugT10ARestoredDirectoryHasNoCopyServedWhoseAccountWasTakenUnseen(t *testing.T) {
+	if isolate.KnownBug(t) {
+		return
+	}
+	s := newScene(t)
+	s.abandon(1)
+	s.must(errors.Join(s.fleet.Pairs[0].Stop(), s.fleet.Pairs[1].Stop()))
+	s.refreeze()
 	s.run("account", "move", "--assume", s.account, fleet.PairName(0))
 	s.must(s.fleet.Pairs[0].Start(s.ctx))
 	s.arrives(s.account, 0)

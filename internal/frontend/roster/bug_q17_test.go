@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/replication/replica"
 )
@@ -74,5 +75,22 @@ func TestBugQ17ASideWhoseFileIsOverwrittenStillKnowsWhoseAnAccountIs(t *testing.
 				t.Errorf("the new id has been accepted, and side %d has %q", side, got.Line())
 			}
 		}
+	}
+}
+
+// The side has had no listing since the upgrade, and so has no copy of the ids yet.
+func TestBugQ17AFileThatIsOverwrittenBeforeTheFirstListingTakesNoNewID(t *testing.T) {
+	if isolate.KnownBug(t) {
+		return
+	}
+	t.Parallel()
+	ann := auth.Record{Account: auth.Account{Name: "ann"}, Password: "{PLAIN}first", FromDatabase: true, ID: auth.HashID("1")}
+	sides := twoRosters(t, ann.Line())
+	meet(t, sides, 0)
+	must.Succeed(t, os.WriteFile(sides[1].files.Accounts, []byte("ann:{PLAIN}first\n"), 0o600))
+	meet(t, sides, 0)
+	ann.Password, ann.ID = "{PLAIN}new", auth.HashID("2")
+	if got := list(t, sides[1], ann); got.Password == ann.Password {
+		t.Errorf("the new owner's password opens the old mailbox: %q", got.Line())
 	}
 }
