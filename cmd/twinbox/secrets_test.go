@@ -118,6 +118,8 @@ func TestDataFilesArePrivateWhateverTheUmask(t *testing.T) {
 	must.Succeed(t, careless.Start())
 	t.Cleanup(func() { careless.Wait() })
 	must.Await(t, "it takes mail", func() bool { return deliver(p.A.LMTP, pair.User(0), "private") == nil })
+	start(t, p.B)
+	awaitCalm(t, p)
 	backups := filepath.Join(t.TempDir(), "backups")
 	must.Succeed(t, exec.Command("sh", "-c", `umask 0 && exec "$0" backup --config "$1" "$2"`, pairtest.Program(t), p.A.ConfigFile, backups).Run())
 	must.Succeed(t, careless.Process.Signal(os.Interrupt))

@@ -106,6 +106,7 @@ With `TWINBOX_KNOWN_BUGS=fail` that test fails as any other does.
 | [J19](J19-a-repeated-restore-left-out-copies.md) | fixed | `restore account` that was run again left out a folder of copies |
 | [J20](J20-two-gaps-in-a-query.md) | fixed | `twinbox mail` passed over empty messages, and folders that begin like INBOX |
 | [J21](J21-a-mark-took-restored-mail.md) | fixed | an old `\Deleted` took mail that `restore account` had brought back |
+| [J22](J22-a-new-machines-first-backup.md) | fixed | the first backup of a new machine was empty, and passed for whole |
 | [J25](J25-the-later-gap-dismissed-the-only-side.md) | fixed | a machine with the later gap dismissed the only machine of the other side |
 | [J26](J26-a-successor-was-dismissed.md) | partly fixed | a machine that came back dismissed its peer's successor |
 | [J27](J27-a-machine-from-a-branch-that-was-left.md) | open | a machine with a gap that the pair never had is not told that it was replaced |

@@ -29,8 +29,6 @@ type manifest struct {
 	Files  map[string]file `json:"files"` // as the server had them
 	// Unfilled says that the server's disk did not hold all of the pair's accounts.
 	Unfilled bool `json:"unfilled,omitempty"`
-	// Unpaired says that it had never met a peer.
-	Unpaired bool `json:"unpaired,omitempty"`
 	// Doubted is the files that were copied with damaged mail or bad sectors in them, or could not be checked. The
 	// next backup must not share them: it would not read them, and the server's may be sound by then.
 	Doubted []string `json:"doubted,omitempty"`

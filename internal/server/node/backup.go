@@ -5,11 +5,13 @@ import (
 	"errors"
 	"io/fs"
 	"path"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/storage/store"
+	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
 // ErrBackingUp means that another backup is running.
@@ -31,17 +33,20 @@ type Filling int
 const (
 	Filled   Filling = iota // every account, as far as anybody will ever have them
 	Unfilled                // it is empty, old or being rebuilt
-	Unpaired                // it knows of no pair: it is new, or the machine has lost both its disks
 )
 
-// Filling returns this disk's.
-func (n *Node) Filling() Filling {
-	switch d := n.store.Disk(); {
-	case d.Old, d.Awaits != 0:
-		return Unfilled
-	case d.Pair == 0:
-		return Unpaired
-	case d.Refilled(), d.Resumed:
+// firstMeeting is how long the sides of a new pair may take to find each other.
+const firstMeeting = 5 * time.Second
+
+// Filling returns this disk's. Until a side has met its peer, it can't tell a new pair from one whose machine it replaces, so it waits a little for that.
+func (n *Node) Filling(ctx context.Context) Filling {
+	ctx, cancel := context.WithTimeout(ctx, firstMeeting)
+	defer cancel()
+	d := n.store.Disk()
+	for d.Pair == 0 && d.Awaits == 0 && sleep.For(ctx, 50*time.Millisecond) {
+		d = n.store.Disk()
+	}
+	if d.Pair != 0 && !d.Old && d.Awaits == 0 && (d.Refilled() || d.Resumed) {
 		return Filled
 	}
 	return Unfilled
