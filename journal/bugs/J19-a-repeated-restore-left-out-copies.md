@@ -7,4 +7,6 @@
 - **Cause:** a message counts as present if any has its bytes, and the first run's messages counted too.
 - **Fix:** if only restored messages have those bytes, and each has the UIDL of one in this backup, they stand for those alone. If anything else has them, all count as present, as before.
 - **Cost:** in an account that has had restored mail, the server reads its records once more for each restore or import. A field each in the inventory and in the request that adds mail. An earlier server behaves as before.
-- **Test:** `TestBugJ19...` (test/clients).
+- **Attack:** an outside tester found two faults in the server's check for a second restore, both new, and both fixed. It took a user's COPY of mail that was just back for another restore's, and failed the folder.
+  And it took time by the square of the number of identical messages: with 3,584 of them, deliveries waited 8 s.
+- **Test:** `TestBugJ19...` (test/clients, cmd/twinbox).

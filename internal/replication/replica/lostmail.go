@@ -185,9 +185,17 @@ func (r *Replica) Returned(ctx context.Context, account string) (all []Returned,
 }
 
 // UsesAny reports whether a message of an account has one of some bodies, as Inventory would. Those with some UIDLs don't count.
-func (r *Replica) UsesAny(ctx context.Context, account string, ids []mailbox.ContentID, except []string) (uses bool, err error) {
+// For a body that the caller has itself returned, only restored messages count: a client may have copied the caller's.
+func (r *Replica) UsesAny(ctx context.Context, account string, absent, returned []mailbox.ContentID, except []string) (uses bool, err error) {
+	anyCounts := map[mailbox.ContentID]bool{}
+	for _, id := range returned {
+		anyCounts[id] = false
+	}
+	for _, id := range absent {
+		anyCounts[id] = true
+	}
 	var messages []mailbox.ID
-	for _, id := range ids {
+	for id := range anyCounts {
 		owners, err := r.opts.Bodies.Owners(id)
 		if err != nil {
 			return false, err
@@ -198,10 +206,14 @@ func (r *Replica) UsesAny(ctx context.Context, account string, ids []mailbox.Con
 			}
 		}
 	}
+	excepted := make(map[string]bool, len(except))
+	for _, uidl := range except {
+		excepted[uidl] = true
+	}
 	err = r.Look(ctx, account, func(a *merge.Account) {
 		uses = slices.ContainsFunc(messages, func(id mailbox.ID) bool {
 			m := a.Message(id)
-			return m != nil && !m.Gone && m.Post == nil && !slices.Contains(except, m.ID.UIDL(m.UIDL))
+			return m != nil && !m.Gone && m.Post == nil && (anyCounts[m.Content] || m.Restored != 0) && !excepted[m.ID.UIDL(m.UIDL)]
 		})
 	})
 	return uses, err
