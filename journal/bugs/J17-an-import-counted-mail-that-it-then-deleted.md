@@ -11,4 +11,5 @@
 - **Cost:** a run may ask for `--replace` where it did not.
   One that finds a folder newly in use has to record that, and so needs both sides even if it brings nothing.
 - **Attack:** an outside tester found that J14's sum let a folder follow the source again when a user's change was undone, after a run had counted on its mail to stay. A run now clears such a folder's sum first.
+  At first it did so only for a folder that held such mail. Another tester moved the mail out before the run, and back after it. Now every changed folder loses its sum.
 - **Test:** `TestBugJ17...` (test/clients).

@@ -62,3 +62,24 @@ func TestBugJ17AFolderThatARunHasFoundInUseStaysSo(t *testing.T) {
 	all := converged(t, p, user)
 	expect(t, "the two folders", append(all["Used"].contents(), all["Work"].contents()...), "4")
 }
+
+// Work is in use only as its message is in Trash, where a run counts on it. The message is then moved back.
+func TestBugJ17SoDoesOneThatMailHasLeft(t *testing.T) {
+	t.Parallel()
+	old, source, p := jumpedSinceAnImport(t)
+	old.do("CREATE Work")
+	old.append("Work", "", "4")
+	importFrom(t, source, p)
+	loseAMachine(t, p)
+	now := login(t, p.A, user)
+	for _, command := range []string{"SELECT Used", `STORE 1 +FLAGS (\Deleted)`, "CLOSE", "SELECT Work", "MOVE 1 Trash", "SELECT Trash"} {
+		now.do("%s", command)
+	}
+	old.do("DELETE Used")
+	old.do("RENAME Work Used")
+	must.Get(importWith(t, source, p, "--replace"))(t)
+	now.do("MOVE 1 Work")
+	must.Get(importWith(t, source, p, "--replace"))(t)
+	all := converged(t, p, user)
+	expect(t, "the two folders", append(all["Used"].contents(), all["Work"].contents()...), "4")
+}
