@@ -58,16 +58,22 @@ func TestBugJ19AUsersCopyIsNotTakenForAnotherRestores(t *testing.T) {
 	must.Succeed(t, h.from.Return(t.Context(), h.server, "Work", h.work))
 }
 
-// The check holds the account. It once compared each entry with each UIDL, which takes minutes for this batch. Only the last entry fails it.
+// The check holds the account. It once compared each copy with each UIDL, for each entry, which takes minutes for this batch. Only the last entry fails it.
 func TestBugJ19ManyCopiesOfOneMessageAreCheckedAtOnce(t *testing.T) {
 	t.Parallel()
 	h := restoreHalf(t)
 	var known []string
-	for i := range 100_000 {
+	for i := range 40_000 {
 		known = append(known, fmt.Sprintf("%032x", i))
 	}
+	copies := slices.Repeat(h.inbox[:1], 64)
+	for i := range copies {
+		copies[i].Message = mailbox.ID{1, byte(i)}
+		known = append(known, copies[i].Message.String())
+	}
+	must.Succeed(t, h.from.Return(t.Context(), h.server, mailbox.Inbox, copies))
 	known = append(known, h.inbox[0].Message.UIDL(h.inbox[0].UIDL))
-	batch := append(slices.Repeat(h.work[:1], 200_000), h.work[1])
+	batch := append(slices.Repeat(h.work[:1], 10_000), h.work[1])
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	defer cancel()
 	err := h.server.Append(ctx, pair.User(0), "Work", batch, nil, known, func(*transfer.Writer) error { return nil })

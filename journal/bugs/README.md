@@ -239,7 +239,7 @@ With `TWINBOX_KNOWN_BUGS=fail` that test fails as any other does.
 | [T8](T8-two-pairs-one-uidvalidity.md) | fixed | two pairs could renumber an account under the same new UIDVALIDITY |
 | [T9](T9-a-restored-directory-repeated-a-discard.md) | fixed | a restored directory repeated a `--discard`, and dropped the live account |
 | [T10](T10-an-unfinished-copy-was-served.md) | partly fixed | a restored directory had a pair serve a move's unfinished copy |
-| [T11](T11-a-better-disk-doubled-restored-mail.md) | fixed | a better disk doubled mail that `restore account` had brought back |
+| [T11](T11-a-better-disk-doubled-restored-mail.md) | partly fixed | a better disk doubled mail that `restore account` had brought back |
 | [T12](T12-an-alias-took-another-pairs-mail.md) | fixed | in a fleet, a pair filed mail for another pair's account with the owner of an alias of that name |
 | [T13](T13-a-new-password-lifted-nologin.md) | fixed | in a fleet, `account passwd` lifted `nologin` |
 | [T14](T14-a-slow-follower-undid-a-change.md) | fixed | of two `account follow` services, the slower brought an old password back |

@@ -8,6 +8,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/lab/isolate"
 )
 
 // restore brings back the message of a letter, as from a backup.
@@ -296,4 +297,45 @@ func TestAMarkThatKnowsOfTheRestoreStays(t *testing.T) {
 		r.markFirst(r.b)
 		r.endsMarked(true)
 	})
+}
+
+// Side b has restored imported mail from the backup of an earlier copy. That had been moved between pairs, and so did not name its original.
+func TestBugT11ALateCopyOfImportedMailThatNamesNoOriginalIsDropped(t *testing.T) {
+	if isolate.KnownBug(t) {
+		return
+	}
+	const uidl = "0000000158a4b1c2"
+	r := newRace(t)
+	r.must(r.a.Deliver(mailbox.ID{'x'}, merge.Mail{UIDL: uidl}, "", mailbox.Quota{}))
+	earlierCopy := mailbox.ID{'x'}.First(uidl, mailbox.ContentID{}).Restored()
+	_, _, err := r.b.Add(mailbox.Inbox, merge.Mail{Restores: earlierCopy, UIDL: uidl}, mailbox.Quota{})
+	r.must(err)
+	log, _ := r.b.Outbox(0, math.MaxInt)
+	if r.a.Inherit(log); r.a.Messages != 1 {
+		t.Errorf("there are %d copies", r.a.Messages)
+	}
+}
+
+// Side b stored the drop while it ran an earlier release, which keeps no stamp. It later deletes the mail, and its disk turns up late.
+func TestBugT11ALateDeletionIsFinalThoughAnEarlierReleaseLostTheStamp(t *testing.T) {
+	if isolate.KnownBug(t) {
+		return
+	}
+	r := newRace(t)
+	r.deliver(r.b, 'x', "")
+	r.restore(r.a, 'x', mailbox.Inbox)
+	tell(r.b, r.a)
+	log, _ := r.a.Outbox(0, math.MaxInt)
+	for _, ch := range log {
+		if ch.Message != nil {
+			ch.Message.Restored, ch.Message.Replaces = 0, mailbox.ID{}
+		}
+	}
+	r.b.Merge(log)
+	r.a.Trim(r.a.Seq, 0)
+	r.removeFirst(r.b, mailbox.Inbox)
+	log, _ = r.b.Outbox(0, math.MaxInt)
+	if r.a.Inherit(log); r.a.Messages != 0 {
+		t.Error("the mail is back")
+	}
 }
