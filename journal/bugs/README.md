@@ -243,6 +243,7 @@ With `TWINBOX_KNOWN_BUGS=fail` that test fails as any other does.
 | [T12](T12-an-alias-took-another-pairs-mail.md) | fixed | in a fleet, a pair filed mail for another pair's account with the owner of an alias of that name |
 | [T13](T13-a-new-password-lifted-nologin.md) | fixed | in a fleet, `account passwd` lifted `nologin` |
 | [T14](T14-a-slow-follower-undid-a-change.md) | fixed | of two `account follow` services, the slower brought an old password back |
+| [T15](T15-an-upgrade-stopped-a-move.md) | open | a move waited for good after the new pair was upgraded in its copy |
 | [U1](U1-copy-by-number.md) | fixed | after a promotion, COPY, STORE and EXPUNGE destroyed another message |
 | [U2](U2-second-move.md) | fixed | a MOVE between accounts said OK, and filed nothing |
 | [U3](U3-merged-folders.md) | partly fixed | merging folders of one name dropped revocations |

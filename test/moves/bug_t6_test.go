@@ -201,22 +201,34 @@ func TestBugT6AMoveGoesOnAfterHomeIsRebuiltFromAnUpgradedPeer(t *testing.T) {
 	s.deliver(a)
 	s.deliver(b)
 	s.must(errors.Join(watch.AwaitSafe(s.ctx, home.Admin), watch.AwaitSafe(s.ctx, peer.Admin), peer.Stop()))
-	meta := must.Get(store.Open(store.Options{FS: vfs.Default, Dir: peer.Data, Witness: peer.Witness, Side: mailbox.Home(s.account).Peer(), Log: slog.New(slog.DiscardHandler)}))(t)
-	kv := meta.Account(s.account)
-	l := ledger.Open(kv, 0)
-	l.ForgetHeard()
-	l.Flush()
-	must.Get(kv.Commit())(t)
-	s.must(errors.Join(meta.Sync(), meta.Close(), peer.Start(), peer.WaitReady(s.ctx), watch.AwaitSafe(s.ctx, peer.Admin)))
+	s.editLedger(0, mailbox.Home(s.account).Peer(), (*ledger.Ledger).ForgetHeard)
+	s.must(errors.Join(peer.Start(), peer.WaitReady(s.ctx), watch.AwaitSafe(s.ctx, peer.Admin)))
 
 	s.stallOnceCopied()
 	home.Kill()
 	s.must(errors.Join(home.Wipe(), home.Start(), home.WaitReady(s.ctx), watch.AwaitSafe(s.ctx, home.Admin)))
+	s.cancelEnds()
+}
+
+// editLedger changes the account on the disk of a side that is stopped.
+func (s *scene) editLedger(i int, side mailbox.Side, edit func(*ledger.Ledger)) {
+	server := s.fleet.Pairs[i].Servers()[side]
+	meta := must.Get(store.Open(store.Options{FS: vfs.Default, Dir: server.Data, Witness: server.Witness, Side: side, Log: slog.New(slog.DiscardHandler)}))(s.t)
+	kv := meta.Account(s.account)
+	l := ledger.Open(kv, 0)
+	edit(l)
+	l.Flush()
+	must.Get(kv.Commit())(s.t)
+	s.must(errors.Join(meta.Sync(), meta.Close()))
+}
+
+// cancelEnds cancels the move, which must then end with no word of a copy that it has to keep.
+func (s *scene) cancelEnds() {
 	s.must(move.Cancel(s.ctx, s.directory, s.account))
 	s.eventually("the move's end", func() bool {
 		record, err := s.directory.Account(s.ctx, s.account)
 		if record.Move != nil && strings.Contains(record.Move.Trouble, "the only copy") {
-			t.Fatal(record.Move.Trouble)
+			s.t.Fatal(record.Move.Trouble)
 		}
 		return err == nil && record.Move == nil
 	})

@@ -215,8 +215,8 @@ func (s *Server) serveVacate(ctx context.Context, r transfer.Reader, _ *transfer
 			return fmt.Errorf("a disk that turned up late has brought mail to pair %s, which may hold the only copy; unless the directory was restored "+
 				"(see docs/runbook/grow.md), save it with `twinbox export --pair %[1]s`, then repeat the move with --discard", s.Pair)
 		case s.Pair == m.To && !a.OnlyACopy():
-			return fmt.Errorf("pair %s may hold the only copy of some mail, as the account has changed there since it was copied; "+
-				"if the directory was restored, see docs/runbook/grow.md", s.Pair)
+			return fmt.Errorf("pair %s may hold the only copy of some mail, as the account has changed there since it was copied, "+
+				"or a side there ran an earlier release meanwhile; see docs/runbook/grow.md", s.Pair)
 		case c.OwnerWentBack:
 			return fmt.Errorf("pair %s may hold the only copy of some mail, as the account's owner has gone back in time since it was copied; back up pair %[1]s, "+
 				"run `twinbox restore account` with that backup, then repeat the move with --discard", s.Pair)
