@@ -8,8 +8,13 @@
 - **Fix:** at its first meeting, which comes before its first listing, a side also takes the peer's line in place of one that has no id.
   And each side keeps a copy of the ids, for a line that loses its own later, as when the file is overwritten with an old one. Only `account accept --keep-mail` makes it forget one.
 - **Cost:** the file `<witness>.ids`, with a line for each account whose id is not in its key.
+  The copy outlasts a return to the plain file, so a second takeover from a table that is numbered anew holds the accounts until it is deleted: `docs/databases.md` has the steps (`TestATableThatIsNumberedAnew...`).
+  It is not dropped at a start without a database, as a configuration that was rolled back by mistake would then bring this bug back.
+  A side that was down during `account accept --keep-mail`, and starts with an old file, needs that command too.
 - **Test:** `TestBugQ17...` (`roster`).
 - **Attack:** it still happened if the account had been renamed, as the lines were judged before the rename was carried out. They are now judged after (`TestBugQ17ANewMachineLearnsWhoseARenamed...`).
 - **Still open:** the copy is made at a listing. A file that is overwritten after a side's first meeting, and before its first listing, still takes any id (`TestBugQ17AFileThatIsOverwrittenBefore...`, expected to fail).
   To make the copy whenever the file is read should end that, and has not been tried.
+  And only a listing reads the copy. Until the next one an old file lifts a hold: the new owner's mail goes to the old mailbox, which the old password opens (`TestBugQ17AnOldFileLiftsNoHold...`, expected to fail).
+  To doubt a line that has no id while the copy has one should end that. It has not been tried, as it would also hold the accounts of a pair that has gone back to its file on purpose.
 - **Limits:** a side that has lost its files, and whose peer is gone, knows no ids: that is D29's "database without ids".

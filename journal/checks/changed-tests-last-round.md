@@ -206,7 +206,7 @@ No checker, seed or CI file has changed. What is marked **tightened** only bring
 | `TestBugQ17ASideWhoseFileIsOverwritten...` | It demands more, of three files. But **it was looser:** it now has a listing before the new id, and the old story, with none, still fails. **Tightened:** that is back, expected to fail. |
 | `TestBugT6...WhoseOldPairWasRolledBack` | Stricter. The old story is its first case. The new pair must now keep the copy, where either might, and the directory's witness can't help. All three cases fail without the fix. |
 | `TestBugG8...` (`ledger`) | As strict. The old story fails, but its message had no time of arrival, which every build gives. The new ones demand the exact second, and all four fail without the fix. |
-| `TestASideSaysThatItsRemovalHasGivenWay...` | Rightly deleted: it demanded a line in the log for what Q30 has ended. `TestBugQ30...` has both of its stories, give or take a step, and demands the right outcome. |
+| `TestASideSaysThatItsRemovalHasGivenWay...` | Rightly deleted: it demanded a line in the log for what Q30 has ended. `TestBugQ30...` has both of its stories, give or take a step, and demands the right outcome. Q30's fix has since been undone: this test is back unchanged, and the stories in which a removal must stand are expected to fail. |
 | `merge/testdata`, four files | As strict. Only UIDVALIDITYs differ (V3), and each still rises. The three stories of a witness's highest UIDVALIDITY still fail if `resume` or the hello ignores that. |
 | `TestBugJ18...`, `TestBugB15...` (new) | A case of each passed and is now marked, as its cure did harm. Each has a known issue. B15's case of an imported UIDL has gone; it was marked, and has the same cause. |
 | `TestBugF2AnAccountThatWasRestored...` | As strict. It takes the new field out of the line, and so still tries the salted hash. The next test has the field. |

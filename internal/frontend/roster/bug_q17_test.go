@@ -94,3 +94,43 @@ func TestBugQ17AFileThatIsOverwrittenBeforeTheFirstListingTakesNoNewID(t *testin
 		t.Errorf("the new owner's password opens the old mailbox: %q", got.Line())
 	}
 }
+
+func TestBugQ17AnOldFileLiftsNoHoldBeforeTheNextListing(t *testing.T) {
+	if isolate.KnownBug(t) {
+		return
+	}
+	t.Parallel()
+	const old = "ann:{PLAIN}first\n"
+	sides := twoRosters(t, old)
+	meet(t, sides, 0)
+	r := sides[0]
+	for _, id := range []string{"1", "2"} {
+		list(t, r, auth.Record{Account: auth.Account{Name: "ann"}, Password: "{PLAIN}first", FromDatabase: true, ID: auth.HashID(id)})
+	}
+	must.Succeed(t, os.WriteFile(r.files.Accounts, []byte(old), 0o600))
+	if served(r, "ann") {
+		t.Error("the old owner's mailbox takes the new owner's mail")
+	}
+}
+
+// The steps are those of docs/databases.md.
+func TestATableThatIsNumberedAnewTakesOverOnceTheIDsAreDeleted(t *testing.T) {
+	t.Parallel()
+	const old = "ann:{PLAIN}first\nbob:{PLAIN}first\n"
+	sides := twoRosters(t, old)
+	meet(t, sides, 0)
+	r := sides[0]
+	row := func(name, id string) auth.Record {
+		return auth.Record{Account: auth.Account{Name: name}, Password: "{PLAIN}first", FromDatabase: true, ID: auth.HashID(id)}
+	}
+	list(t, r, row("ann", "1"), row("bob", "2"))
+	must.Succeed(t, os.WriteFile(r.files.Accounts, []byte(old), 0o600))
+	if got := list(t, r, row("ann", "2"), row("bob", "1")); got.Held == "" {
+		t.Errorf("with another account's id it has %q", got.Line())
+	}
+	must.Succeed(t, os.WriteFile(r.files.Accounts, []byte(old), 0o600))
+	must.Succeed(t, os.Remove(r.files.idsPath()))
+	if got, want := list(t, r, row("ann", "2"), row("bob", "1")), row("ann", "2"); got.Line() != want.Line() {
+		t.Errorf("it has %q, want %q", got.Line(), want.Line())
+	}
+}

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/lab/isolate"
+	"twinbox.dev/twinbox/internal/lab/must"
 )
 
 // tell runs steps such as "a:remove b:rename b:hear" on ann's account. Each rename adds an e to her name.
@@ -23,7 +25,9 @@ func tell(t *testing.T, sides [2]*Roster, story string) {
 		case "remove":
 			err = r.files.Remove(name)
 		case "restore":
-			_, err = r.files.Restore(r.Removed()[0])
+			if err = errors.New("nothing is removed"); len(r.Removed()) > 0 {
+				_, err = r.files.Restore(r.Removed()[0])
+			}
 		case "passwd":
 			err = r.files.SetPassword(name, "{PLAIN}next")
 		case "regenerate": // the line loses what a restore has added
@@ -40,23 +44,37 @@ func tell(t *testing.T, sides [2]*Roster, story string) {
 }
 
 func TestBugQ30OnlyALaterRestoreUndoesARemoval(t *testing.T) {
+	if isolate.KnownBug(t) {
+		return
+	}
 	t.Parallel()
-	for story, stands := range map[string]bool{
-		"b:rename b:rename a:remove":                           true,
-		"a:remove b:rename":                                    true,
-		"a:passwd a:remove b:rename b:rename":                  true,
-		"a:remove b:rename b:passwd b:rename":                  true,
-		"a:remove b:rename a:hear b:rename b:rename":           true,
-		"b:remove b:restore a:remove":                          true,
-		"b:remove b:restore a:remove b:passwd b:rename":        true,
-		"a:remove b:remove b:restore":                          false,
-		"a:rename a:remove b:remove b:restore":                 false,
-		"a:remove b:hear b:restore b:regenerate b:rename":      false,
-		"a:remove b:hear b:restore b:remove b:restore":         false,
-		"b:rename b:rename a:remove a:hear b:hear b:restore":   false,
-		"b:rename a:hear a:remove b:hear b:restore b:rename":   false,
-		"b:rename b:rename b:rename a:remove a:restore b:hear": false,
-	} {
+	checkRemoval(t, true,
+		"b:rename b:rename a:remove",
+		"a:remove b:rename",
+		"a:passwd a:remove b:rename b:rename",
+		"a:remove b:rename b:passwd b:rename",
+		"a:remove b:rename a:hear b:rename b:rename",
+		"b:remove b:restore a:remove",
+		"b:remove b:restore a:remove b:passwd b:rename",
+	)
+	checkRemoval(t, false, "b:rename b:rename a:remove a:hear b:hear b:restore")
+}
+
+func TestALaterRestoreUndoesARemoval(t *testing.T) {
+	t.Parallel()
+	checkRemoval(t, false,
+		"a:remove b:remove b:restore",
+		"a:rename a:remove b:remove b:restore",
+		"a:remove b:hear b:restore b:regenerate b:rename",
+		"a:remove b:hear b:restore b:remove b:restore",
+		"b:rename a:hear a:remove b:hear b:restore b:rename",
+		"b:rename b:rename b:rename a:remove a:restore b:hear",
+	)
+}
+
+// checkRemoval has the sides meet after each story, and demands that its removal stands, or that it does not.
+func checkRemoval(t *testing.T, stands bool, stories ...string) {
+	for _, story := range stories {
 		for first := range 2 {
 			t.Run(fmt.Sprint(story, ", first ", first), func(t *testing.T) {
 				sides := twoRosters(t, "ann:{PLAIN}first\n")
@@ -99,6 +117,28 @@ func TestARestoreUndoesARemovalThatAFastClockHasDated(t *testing.T) {
 		tell(t, sides, "b:rename")
 		if meet(t, sides, 0); !served(sides[0], "anne") || !served(sides[1], "anne") {
 			t.Errorf("restored by an earlier release: %v, and it is removed again", earlierRelease)
+		}
+	}
+}
+
+func TestBugQ30AnOldCopyOfTheHistoryRemovesNoRestoredAccount(t *testing.T) {
+	t.Parallel()
+	sides := twoRosters(t, "ann:{PLAIN}first\n")
+	meet(t, sides, 0)
+	tell(t, sides, "a:remove")
+	saved := must.Get(os.ReadFile(sides[0].files.historyPath()))(t)
+	tell(t, sides, "a:restore b:rename b:rename")
+	meet(t, sides, 0)
+
+	replaced := twoRosters(t, "")
+	must.Succeed(t, os.WriteFile(replaced[0].files.historyPath(), saved, 0o600))
+	for _, path := range []func(Files) string{func(f Files) string { return f.Accounts }, Files.historyPath, Files.namesPath} {
+		must.Succeed(t, os.WriteFile(path(replaced[1].files), must.Get(os.ReadFile(path(sides[1].files)))(t), 0o600))
+	}
+	meet(t, replaced, 0)
+	for side, r := range replaced {
+		if !served(r, "annee") {
+			t.Errorf("side %d has the accounts %v, and %+v removed", side, r.Names(), r.Removed())
 		}
 	}
 }

@@ -109,7 +109,7 @@ func (f Files) Restore(r auth.Removed) (whole bool, err error) {
 		b.displaceUsurper(r.Name)
 		b.Put(auth.Restored(cmp.Or(e.Line, auth.Record{Account: auth.Account{Name: e.Name, AssignedKey: e.Key}}.Line()), e.At, e.Origin.Began))
 		e = e.becomes(active)
-		e.Began, e.LiveSince = e.At, e.At.UnixNano()
+		e.Began = e.At
 		b.history[e.Key] = e
 		return nil
 	})

@@ -45,8 +45,6 @@ type entry struct {
 	// PasswordAt is when a command last gave it a password. It too is apart, so that no rename or restore brings an old one back.
 	PasswordAt time.Time `json:"password_at,omitzero"`
 	Origin     origin    `json:"origin,omitzero"`
-	// LiveSince is when it was last restored, in Unix nanoseconds, or 1 if it never was. It is 0 where Began says as much, or is all that is known.
-	LiveSince int64 `json:"live_since,omitempty"`
 	auth.Notes
 
 	// The sides need not agree on these.
@@ -111,24 +109,6 @@ func (e entry) wasNamedAgain() bool {
 	return e.State == active && e.Turn > 0 || e.State == removed && e.Turn > 1
 }
 
-// liveSince is no earlier than the last restore of an account that is active.
-func (e entry) liveSince() int64 {
-	switch {
-	case e.Turn == 0:
-		return 1
-	case e.LiveSince != 0:
-		return e.LiveSince
-	}
-	return cmp.Or(e.Began, e.At).UnixNano()
-}
-
-// outlasts reports whether e is a removal that o comes after in the order of commands, though no later restore has undone it.
-// A restore that knew of the removal is the later one whatever the clocks say.
-func (e entry) outlasts(o entry) bool {
-	twoPeople := (e.mayBeAStranger() || o.mayBeAStranger()) && !e.Origin.Began.Equal(o.Origin.Began)
-	return e.State == removed && e.Turn > 0 && o.State == active && e.compare(o) < 0 && o.liveSince() < e.At.UnixNano() && !twoPeople
-}
-
 // onlyAdded reports whether e comes from an `account add`, with no removal or rename since.
 func (e entry) onlyAdded() bool { return e.Turn == 0 && !e.Began.IsZero() }
 
@@ -167,7 +147,7 @@ func (e entry) merged(o entry) entry {
 		e.Began = o.Began
 	}
 	if e.compare(o) == 0 { // an earlier release drops it
-		e.Origin, e.LiveSince = cmp.Or(e.Origin, o.Origin), cmp.Or(e.LiveSince, o.LiveSince)
+		e.Origin = cmp.Or(e.Origin, o.Origin)
 		e.Fresh = e.Fresh || o.Fresh
 	}
 	e.Notes = e.With(o.Notes)
@@ -198,9 +178,6 @@ func (e entry) shared() entry {
 func (e entry) becomes(s state) entry {
 	next := entry{Key: e.Key, Name: e.Name, Formerly: e.Formerly, State: s, Turn: e.Turn, At: after(e.At), Began: e.Began,
 		SetAt: e.SetAt, PasswordAt: e.PasswordAt, Origin: e.Origin, Fresh: e.Fresh, Blind: e.Blind}
-	if s == active {
-		next.LiveSince = e.LiveSince
-	}
 	if next.Next = e.Next; s == erased {
 		next.Notes, next.IDs = next.With(e.Notes), strings.Join(slices.Compact(slices.Sorted(slices.Values(e.ownersIDs()))), " ")
 	} else if e.gone() != next.gone() {

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -169,5 +170,23 @@ func TestBugQ13ANewMachineTakesARenamedAccountsNewPassword(t *testing.T) {
 	must.Succeed(t, errors.Join(old.files.SetPassword("anne", "{PLAIN}next"), fresh.compare(t.Context())))
 	if record, err := fresh.Current("anne"); err != nil || record.Password != "{PLAIN}next" || len(fresh.Troubles()) != 0 {
 		t.Errorf("it has %v (%v), and the troubles %v", record, err, fresh.Troubles())
+	}
+}
+
+func TestASideSaysThatItsRemovalHasGivenWayToARename(t *testing.T) {
+	t.Parallel()
+	for _, heard := range []bool{false, true} {
+		sides := twoRosters(t, "ann:{PLAIN}first\n")
+		var log strings.Builder
+		a, b := sides[0], sides[1]
+		a.log = slog.New(slog.NewTextHandler(&log, nil))
+		if must.Succeed(t, a.files.Remove("ann")); heard {
+			meet(t, sides, 0)
+			must.Get(b.files.Restore(b.Removed()[0]))(t)
+		}
+		must.Succeed(t, errors.Join(b.files.Rename("ann", "anen"), b.files.Rename("anen", "anne")))
+		if meet(t, sides, 0); strings.Contains(log.String(), "remove it again") == heard {
+			t.Errorf("the peer had heard of the removal: %v, and the log has %q", heard, log.String())
+		}
 	}
 }

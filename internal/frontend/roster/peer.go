@@ -327,7 +327,6 @@ func (r *Roster) compare(ctx context.Context) error {
 			}
 		}
 	}
-	repeatRemovals(v.history, heard)
 	r.absence.mark(v.history, heard.history)
 	markOverruled(v.history, heard.history, !v.compared)
 	if err = r.follow(v, heard.history, heard.lines); err == nil {
@@ -395,6 +394,7 @@ func (r *Roster) follow(v *view, theirs history, lines map[string]listed) error 
 		passwords, settings := map[string]string{}, map[string]string{}
 		for _, e := range entries {
 			r.dropNamesake(b, e, !v.compared)
+			r.reportOverruled(b.history[e.Key], e, lines[e.Name])
 			passwords[e.Key], settings[e.Key] = r.choosePassword(b, e, lines[e.Name]), b.chooseSettings(e, lines[e.Name])
 		}
 		renamed := b.takeRenamed(entries)
@@ -433,22 +433,13 @@ func (r *Roster) dropNamesake(b book, theirs entry, weAreNew bool) {
 		"name", ours.Name, "earlier_owner", theirs.Name)
 }
 
-// repeatRemovals turns each entry of the peer's that would undo a removal of ours into a removal that comes after it, as if that
-// had been run there. The account was in use meanwhile, so its mail is kept, and status warns, until it is restored or erased.
-func repeatRemovals(ours history, theirs news) {
-	for key, e := range theirs.history {
-		our := ours[key]
-		if !our.outlasts(e) {
-			continue
-		}
-		again := e.becomes(removed)
-		again.At, again.Next, again.Unheard = slices.MaxFunc([]time.Time{e.At, our.At}, time.Time.Compare).Add(1), 0, auth.SinceEver
-		if l := theirs.lines[e.Name]; l.Key == key && l.Line != "" {
-			again.Line = l.Line
-		} else if again.PasswordAt, again.SetAt = our.PasswordAt, our.SetAt; our.Line != "" {
-			again.Line = auth.Renamed(our.Line, e.Name)
-		}
-		theirs.history[key] = again
+// reportOverruled tells of a removal of ours that gives way to the peer's rename, unless the peer has restored the account on purpose.
+func (r *Roster) reportOverruled(ours, theirs entry, listing listed) {
+	restored := auth.Removed{At: ours.At}.RestoredAs(auth.RestoredIn(listing.Line))
+	unheard := ours.State == removed && !ours.Heard && ours.Next == 0 && !restored
+	if unheard && theirs.State == active && theirs.Name != ours.Name && ours.compare(theirs) < 0 {
+		r.log.Error("an account that was removed here has been renamed on the peer meanwhile, and is in use: remove it again",
+			"name", ours.Name, "now", theirs.Name)
 	}
 }
 

@@ -36,7 +36,6 @@ func (f Files) Rename(from, to string) error {
 		b.Delete(from)
 		b.Put(auth.Renamed(line, to))
 		e := b.turning(r.Name, r.Key()).becomes(active)
-		e.LiveSince = b.history[e.Key].liveSince()
 		// A turn of its own, so that a new password on a side that hasn't heard doesn't undo it.
 		e.Name, e.Formerly, e.Turn, e.Began = to, strings.Join(e.names(), " "), e.Turn+1, e.At
 		e.Next = 0 // until both sides have heard
