@@ -206,11 +206,13 @@ No checker, seed or CI file has changed. What is marked **tightened** only bring
 | `TestBugQ17ASideWhoseFileIsOverwritten...` | It demands more, of three files. But **it was looser:** it now has a listing before the new id, and the old story, with none, still fails. **Tightened:** that is back, expected to fail. |
 | `TestBugT6...WhoseOldPairWasRolledBack` | Stricter. The old story is its first case. The new pair must now keep the copy, where either might, and the directory's witness can't help. All three cases fail without the fix. |
 | `TestBugG8...` (`ledger`) | As strict. The old story fails, but its message had no time of arrival, which every build gives. The new ones demand the exact second, and all four fail without the fix. |
-| `TestASideSaysThatItsRemovalHasGivenWay...` | Rightly deleted: it demanded a line in the log for what Q30 has ended. `TestBugQ30...` has both of its stories, give or take a step, and demands the right outcome. Q30's fix has since been undone: this test is back unchanged, and the stories in which a removal must stand are expected to fail. |
+| `TestASideSaysThatItsRemovalHasGivenWay...`, `TestBugQ30...` | As strict. The first went with Q30's fix, and came back unchanged when that was undone. All 14 stories of the second are kept, and eight are now expected to fail. |
 | `merge/testdata`, four files | As strict. Only UIDVALIDITYs differ (V3), and each still rises. The three stories of a witness's highest UIDVALIDITY still fail if `resume` or the hello ignores that. |
 | `TestBugJ18...`, `TestBugB15...` (new) | A case of each passed and is now marked, as its cure did harm. Each has a known issue. B15's case of an imported UIDL has gone; it was marked, and has the same cause. |
 | `TestBugF2AnAccountThatWasRestored...` | As strict. It takes the new field out of the line, and so still tries the salted hash. The next test has the field. |
 | `TestBugT11MailThatWasRestoredTwice...` | As strict. The copy now has its UIDL, as one from a backup does. |
 | `bug_q7_test.go`, `bug_j14_test.go`, F2's other test | Stricter: marks have gone, and the stories are the same. |
-| `servesOutdated`, `seal_test.go`, `lab/sink` | As strict. The record that is put back also loses the fields that were written since; a new argument; the sink offers SMTPUTF8, and keeps MAIL's parameters. |
+| `servesOutdated`, `seal_test.go`, `lab/sink` | As strict. The record that is put back also loses the fields that were written since; a new argument; the sink offers SMTPUTF8, and keeps MAIL's parameters. T6's `editLedger` and `cancelEnds` have the steps that they replace. |
+| `TestBugJ19ManyCopies...` (new) | Its batch is smaller, but it has more copies, and the same 30 s. It still fails without the fix. |
+| `TestDataFilesArePrivate...` | As strict. It starts the peer before the backup, as J22 needs, and checks the same modes. |
 | 5e28d13 (K11, G5, Q8) | Stricter, by reading: it only adds tests and checks. |
