@@ -12,3 +12,4 @@
 - **Weighed:** the dates alone would spare it. But then one wrong clock, or two old machines that boot and meet each other, would keep an ordinary replaced machine in service.
 - **Cost:** a new field, tag 5 of `Machines`, on the disk and in the hello. Where it is missing the rule is as before. A replaced machine is not told if its clock was ahead and it was resumed, or its predecessor is back in service.
 - **Test:** `TestBugJ26...` (`protocol`). One is expected to fail.
+- **Attack:** another tester found that this spared a machine which the pair knew as replaced, if it had since been restored and resumed. Such a machine is told again.

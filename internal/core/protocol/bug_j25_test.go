@@ -174,3 +174,15 @@ func TestBugJ27AMachineWithAGapThatThePairNeverHadIsTold(t *testing.T) {
 		t.Error("it would hand over only its log")
 	}
 }
+
+func TestBugJ26AMachineThatIsKnownAsReplacedIsToldThoughItWasResumedLater(t *testing.T) {
+	f := newFork(t, false)
+	a, restored := f.sameA(), *f.b1
+	f.link(a, f.newB())
+	restored.disk = restored.disk.Clone()
+	restored.disk.FindOld()
+	old := f.boot(restored)
+	if old.disk.Resume(f.now + 1); !a.disk.Replaces(&old.disk) {
+		t.Error("it is not told")
+	}
+}

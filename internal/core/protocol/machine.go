@@ -65,7 +65,7 @@ func (d *Disk) Replaces(other *Disk) bool {
 	}
 	if d.MayServe() && d.hasTheLaterGap(other) && other.Machine != d.PeerMachine && other.MayServe() && other.Pair == d.Pair {
 		// The pair has gone on without it since a gap, in which the record of its replacement may have been lost.
-		return other.outdated(d) && !other.succeededPeerOf(d)
+		return other.outdated(d) && (slices.Contains(d.Former, Former{Machine: other.Machine}) || !other.succeededPeerOf(d))
 	}
 	if len(other.PeerEpochs) > 0 && !d.accountsFor(other.PeerPosition()) {
 		return false // it has met a later disk of our side, which took it: what ours says of it is out of date
