@@ -272,5 +272,6 @@ With `TWINBOX_KNOWN_BUGS=fail` that test fails as any other does.
 | [X8](X8-renamed-inbox.md) | fixed | renaming a large INBOX shared it with the new parent's guests |
 | [X9](X9-old-ldap-password.md) | fixed | A stranger could make an old LDAP password work |
 | [X10](X10-nologin-and-members.md) | fixed | `nologin` did not keep members out of a shared mailbox |
+| [X11](X11-a-race-as-ldap-began-tls.md) | fixed | a question to LDAP that timed out just as TLS began was a data race |
 | [Y4](Y4-second-renumbering.md) | open | hidden mail that a retry brings can get two new UIDs in one break |
 | [Z12](Z12-peer-whose-reads-hang.md) | partly fixed | a peer whose reads hung made the healthy side's clients wait for ever |
