@@ -30,4 +30,6 @@ B11, B12 and J17 could lose mail. [The bugs' pages](../bugs/README.md) have the 
 - Two runs with cuts ended with mail in two folders, which fits H7. One run that hung in its own harness showed one modseq with two sets of flags, while the sides may have been apart.
 - A STORE or EXPUNGE that meets a move's freeze can get OK with no untagged answer. In 227 moves no client's cache went wrong by that.
 - The policy service and `at_rcpt` defer mail for a full account whose script would only forward it. The manual now says so.
+- From reading only: commands that conflict while apart can give back a membership, share a key, or forget a former name; a side that alone can't reach the database ignores its peer's hold;
+  an import can give a folder that is in use the rights of a new one at the source; and `export` or `import` on a stale side can reach a name's former owner.
 - Hardly tried: OAuth, LDAP, MySQL, etcd's roles or several members, encrypted backups, and wrong clocks.
