@@ -83,3 +83,32 @@ func TestBugJ17SoDoesOneThatMailHasLeft(t *testing.T) {
 	all := converged(t, p, user)
 	expect(t, "the two folders", append(all["Used"].contents(), all["Work"].contents()...), "4")
 }
+
+// Work is called Job here while a run counts on its mail, and then gets its name back. No modseq tells of that.
+func TestBugJ17SoDoesOneThatWasRenamed(t *testing.T) {
+	t.Parallel()
+	source, p := dovecot(t, ""), operated(t, "")
+	old := login(t, source, user)
+	old.do("CREATE Used")
+	old.append("Used", "", "3")
+	old.do("CREATE Work")
+	for must.Get(look(old.IMAP, "Work"))(t).UIDValidity%3 == 2 { // one in the shared lane would change at the rename
+		for _, command := range []string{"EXAMINE INBOX", "DELETE Work", "CREATE Work"} {
+			old.do("%s", command)
+		}
+	}
+	old.do("EXAMINE INBOX")
+	old.append("Work", "", "4")
+	importFrom(t, source, p)
+	now := login(t, p.A, user)
+	for _, command := range []string{"SELECT Used", `STORE 1 +FLAGS (\Deleted)`, "CLOSE", "RENAME Work Job"} {
+		now.do("%s", command)
+	}
+	old.do("DELETE Used")
+	old.do("RENAME Work Used")
+	must.Get(importWith(t, source, p, "--replace"))(t)
+	now.do("RENAME Job Work")
+	must.Get(importWith(t, source, p, "--replace"))(t)
+	all := converged(t, p, user)
+	expect(t, "the two folders", append(all["Used"].contents(), all["Work"].contents()...), "4")
+}
