@@ -13,8 +13,9 @@
   A side that was down during `account accept --keep-mail`, and starts with an old file, needs that command too.
 - **Test:** `TestBugQ17...` (`roster`).
 - **Attack:** it still happened if the account had been renamed, as the lines were judged before the rename was carried out. They are now judged after (`TestBugQ17ANewMachineLearnsWhoseARenamed...`).
-- **Still open:** the copy is made at a listing. A file that is overwritten after a side's first meeting, and before its first listing, still takes any id (`TestBugQ17AFileThatIsOverwrittenBefore...`, expected to fail).
-  To make the copy whenever the file is read should end that, and has not been tried.
-  And only a listing reads the copy. Until the next one an old file lifts a hold: the new owner's mail goes to the old mailbox, which the old password opens (`TestBugQ17AnOldFileLiftsNoHold...`, expected to fail).
-  To doubt a line that has no id while the copy has one should end that. It has not been tried, as it would also hold the accounts of a pair that has gone back to its file on purpose.
+  And the copy was made only at a listing, so a file that was overwritten before the first one still took any id. An id that the copy lacks is now added whenever the file is read, at the cost of one more pass over its lines (`TestBugQ17AFileThatIsOverwrittenBefore...`).
+- **Still open:** only a listing goes by the copy. Until the next one an old file lifts a hold: the new owner's mail goes to the old mailbox, which the old password opens (`TestBugQ17AnOldFileLiftsNoHold...`, expected to fail).
+- **Tried:** to doubt a line whose id is missing, or is not the copy's, on a side that has a database. The test then passes, but the copy doesn't say who was on hold.
+  So an old file shut out every account that had been taken over, for as long as the database was away. And one that the table no longer had stayed shut out after any number of listings. That was not kept.
+  A cure needs the holds in the copy too.
 - **Limits:** a side that has lost its files, and whose peer is gone, knows no ids: that is D29's "database without ids".

@@ -78,11 +78,8 @@ func TestBugQ17ASideWhoseFileIsOverwrittenStillKnowsWhoseAnAccountIs(t *testing.
 	}
 }
 
-// The side has had no listing since the upgrade, and so has no copy of the ids yet.
+// The side has had no listing since the upgrade.
 func TestBugQ17AFileThatIsOverwrittenBeforeTheFirstListingTakesNoNewID(t *testing.T) {
-	if isolate.KnownBug(t) {
-		return
-	}
 	t.Parallel()
 	ann := auth.Record{Account: auth.Account{Name: "ann"}, Password: "{PLAIN}first", FromDatabase: true, ID: auth.HashID("1")}
 	sides := twoRosters(t, ann.Line())

@@ -66,7 +66,7 @@ func (r *Roster) copyDatabase(_ context.Context, answer []auth.Record) (plan use
 		}
 		b.PutAll(plan.Put)
 		if fresh := idsOf(known.Accounts); fresh != ids {
-			if err := auth.Replace(b.idsPath(), string(fresh), nil); err != nil { // the lines have them too, and a new password must not wait
+			if err := r.replaceIDs(fresh); err != nil { // the lines have them too, and a new password must not wait
 				r.log.Error("can't keep the copy of the accounts' ids", "error", err)
 			}
 		}

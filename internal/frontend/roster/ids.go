@@ -36,11 +36,48 @@ func recallIDs(kept names, accounts map[string]auth.Record, answer []auth.Record
 	}
 }
 
+// keepNewIDs adds the file's ids for the keys that the copy lacks, as the file may be overwritten before the next listing.
+// Only a listing changes or drops one.
+func (r *Roster) keepNewIDs(contents auth.Contents) error {
+	fresh := map[string]string{} // by key
+	for line := range contents.All() {
+		if idOnlyInLine(line) {
+			fresh[line.Key()] = line.ID
+		}
+	}
+	if len(fresh) == 0 {
+		return nil
+	}
+	r.idsMu.Lock()
+	defer r.idsMu.Unlock()
+	kept, err := readNames(r.files.idsPath())
+	for _, key := range kept.all {
+		delete(fresh, key)
+	}
+	if err != nil || len(fresh) == 0 {
+		return err
+	}
+	var added strings.Builder
+	for key, id := range fresh {
+		added.WriteString(id + " " + key + "\n")
+	}
+	return auth.Replace(r.files.idsPath(), string(kept)+added.String(), nil)
+}
+
+// replaceIDs is for a listing.
+func (r *Roster) replaceIDs(ids names) error {
+	r.idsMu.Lock()
+	defer r.idsMu.Unlock()
+	return auth.Replace(r.files.idsPath(), string(ids), nil)
+}
+
+func idOnlyInLine(r auth.Record) bool { return r.ID != "" && r.ID != auth.IDIn(r.Key()) }
+
 // idsOf returns the copy of the accounts' ids.
 func idsOf(accounts map[string]auth.Record) names {
 	var lines []string
 	for _, r := range accounts {
-		if r.ID != "" && r.ID != auth.IDIn(r.Key()) {
+		if idOnlyInLine(r) {
 			lines = append(lines, r.ID+" "+r.Key()+"\n")
 		}
 	}
