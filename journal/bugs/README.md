@@ -200,7 +200,7 @@ With `TWINBOX_KNOWN_BUGS=fail` an expected failure fails as any other does.
 | [Q17](Q17-an-old-file-took-any-id.md) | partly fixed | a new machine with an old file let a name's new owner into the old owner's mail |
 | [Q18](Q18-a-lost-alias-bounced.md) | fixed | a side bounced an alias or a name that had come and gone while it was down |
 | [Q19](Q19-a-removed-address-became-a-detail.md) | fixed | mail for a removed or renamed account with a `+` in its name went to another person |
-| [Q20](Q20-mail-under-a-forgotten-key.md) | fixed | mail under a key that both sides had forgotten was hidden in silence |
+| [Q20](Q20-mail-under-a-forgotten-key.md) | partly fixed | mail under a key that both sides had forgotten was hidden in silence |
 | [Q30](Q30-a-rename-undid-a-removal.md) | open | a rename on the other side undid a removal |
 | [Q31](Q31-status-hid-side-bs-reason.md) | fixed | status didn't say why side b refused the link |
 | [Q32](Q32-a-password-after-an-old-sides-rename.md) | open | a new password that follows a rename on a side with 101206c doesn't reach the upgraded side |
