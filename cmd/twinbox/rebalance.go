@@ -39,7 +39,7 @@ func (f planFlags) rebalance(ctx context.Context, d *directory.Client, drain str
 	for _, name := range moving {
 		if f.DryRun {
 			fmt.Printf("%s is moving already\n", name)
-		} else if _, err := awaitMove(ctx, d, name); err != nil {
+		} else if err := finishMove(ctx, d, name); err != nil {
 			return fmt.Errorf("%s: %w", name, err)
 		}
 	}
@@ -72,6 +72,18 @@ func (f planFlags) rebalance(ctx context.Context, d *directory.Client, drain str
 	}
 }
 
+// finishMove awaits a move that is under way. It gives up one of an earlier plan's that has partners, as that command would have.
+func finishMove(ctx context.Context, d *directory.Client, name string) error {
+	_, tied := awaitMove(ctx, d, name)
+	if !errors.As(tied, new(move.Tied)) {
+		return tied
+	}
+	if a, err := d.Account(ctx, name); err != nil || a.Move == nil || !a.Move.Planned {
+		return cmp.Or(err, tied)
+	}
+	return giveUp(ctx, d, name)
+}
+
 // moveEach returns the moves that it has given up, as they would have parted accounts that share folders.
 func (f planFlags) moveEach(ctx context.Context, d *directory.Client, plan []move.Planned) (tied []move.Planned, _ error) {
 	var mu sync.Mutex
@@ -80,7 +92,7 @@ func (f planFlags) moveEach(ctx context.Context, d *directory.Client, plan []mov
 	for i := 0; i < len(plan) && running.Err() == nil; i++ {
 		group.Go(func() error {
 			p := plan[i]
-			if err := move.Start(running, d, p.Account, p.To, false); err != nil {
+			if err := p.Start(running, d); err != nil {
 				return err
 			}
 			switch owner, err := awaitMove(running, d, p.Account); {
