@@ -51,6 +51,8 @@ With `TWINBOX_KNOWN_BUGS=fail` an expected failure fails as any other does.
 | [E12](E12-own-uids-among-an-imports.md) | fixed | a side that was alone issued UIDs which an import had given to other mail |
 | [E13](E13-a-drop-fell-behind-a-deletion.md) | fixed | a deleted message came back as the last copy of a double |
 | [E14](E14-a-poured-delivery-beside-its-double.md) | fixed | a side showed a delivery beside its double, and both could go |
+| [E15](E15-a-shifted-double-was-not-rescued.md) | fixed | a double that had left its folder without a MOVE was not rescued |
+| [E16](E16-three-seeds-undo-a-change.md) | open | in three seeds, the simulator's judge says that a change was undone |
 | [F1](F1-key-of-a-renamed-account.md) | fixed | in a fleet, `account add` could give out a key that a renamed account had |
 | [F2](F2-keys-after-joining-a-fleet.md) | partly fixed | after a lone pair had joined a fleet, a name's next owner got the former owner's mail or rights |
 | [F3](F3-aliases-in-a-fleet.md) | fixed | in a fleet, aliases got 550 or NOTFOUND |

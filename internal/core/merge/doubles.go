@@ -135,8 +135,8 @@ func (a *Account) isLastCopy(double mailbox.Message, droppedFor mailbox.ID) bool
 // in one folder and within the retry window, it never did. The double then came after the deletion, as any retry may.
 func (a *Account) mayShowBoth(double mailbox.Message, kept *ledger.Message, tombstone *mailbox.Message) bool {
 	id := cmp.Or(kept.Repeats, kept.ID)
-	return !asFiled(&ledger.Message{Message: *tombstone}) || !asFiled(&ledger.Message{Message: double}) || a.Delivered(id) != kept ||
-		a.Delivered(id.CopiedTo(tombstone.Folder)) != a.Message(double.ID)
+	return !asFiled(&ledger.Message{Message: *tombstone}) || !asFiled(&ledger.Message{Message: double}) || double.Folder != tombstone.Folder ||
+		a.Delivered(id) != kept || a.Delivered(id.CopiedTo(tombstone.Folder)) != a.Message(double.ID)
 }
 
 // spareDoubles comes before a tombstone of the peer's is merged. It keeps what it takes to rescue a double that we have dropped

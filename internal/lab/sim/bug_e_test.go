@@ -1,6 +1,11 @@
 package sim
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+
+	"twinbox.dev/twinbox/internal/lab/isolate"
+)
 
 func playSeed(t *testing.T, seed uint64) {
 	t.Helper()
@@ -34,3 +39,15 @@ func TestBugE13ADropStaysAheadOfItsSidesDeletionOfTheOtherCopy(t *testing.T) { p
 
 // The link ends when the peer's pouring of a delivery has crossed, and its drop of the double has not.
 func TestBugE14ADoubleIsDroppedWhenThePeerPoursItsDeliveryIn(t *testing.T) { playSeed(t, 840162175) }
+
+// The side that filed the double has it in another folder, with no MOVE, when its user deletes the copy that the peer keeps.
+func TestBugE15ADoubleThatWasShiftedAwayIsTheLastCopy(t *testing.T) { playSeed(t, 860207585) }
+
+func TestBugE16SeedsThatUndoAChange(t *testing.T) {
+	if isolate.KnownBug(t) {
+		return
+	}
+	for _, seed := range []uint64{860088274, 860202807, 860237360} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { playSeed(t, seed) })
+	}
+}
