@@ -76,3 +76,5 @@ But for memory, the ranges overlap in every row. A MOVE to another account has s
 | stale opens in the six catch-ups ([N11](bugs/N11-a-stale-open-and-a-redirect-sent-twice.md)) | 1 | 5 |
 
 A catch-up takes about 7% longer and 8% more memory, and an open behind a backlog 7 to 35 ms more at p99. Steady load has lost nothing.
+
+**The full size** on 05353bf, once: safe in 49.1 s, and current in 45.7 s. Live acks took 207 ms at p99, and opens 78 ms. It took 1,419 MiB, one open was stale, and no mailbox was wrong.

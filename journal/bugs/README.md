@@ -11,7 +11,7 @@ With `TWINBOX_KNOWN_BUGS=fail` an expected failure fails as any other does.
 | [A1](A1-an-alias-with-two-owners.md) | fixed | in a fleet, an alias that two accounts had went to either |
 | [A2](A2-a-move-back-blamed-the-directory.md) | fixed | a move that a late disk held up blamed the directory, and named no way on |
 | [A3](A3-a-move-run-again-never-ended.md) | fixed | `account move` that was run again never ended, or left partners waiting |
-| [A4](A4-a-plan-split-a-chain.md) | fixed | `rebalance` and `pair drain` parted accounts that share folders |
+| [A4](A4-a-plan-split-a-chain.md) | partly fixed | `rebalance` and `pair drain` parted accounts that share folders |
 | [B1](B1-quit-deletes-unsent-mail.md) | fixed | a pipelined POP3 QUIT deleted mail that had not left the server |
 | [B2](B2-managesieve-no-for-a-change.md) | fixed | ManageSieve said NO to a change that was made |
 | [B3](B3-saved-result-misses-promoted-mail.md) | fixed | a change to `$` said OK, and passed over promoted or hidden mail |

@@ -1,12 +1,16 @@
 package moves_test
 
 import (
+	"slices"
+	"sync"
 	"testing"
+	"time"
 
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/fleet/move"
 	"twinbox.dev/twinbox/internal/lab/fleet"
 	"twinbox.dev/twinbox/internal/lab/fleet/fleettest"
+	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/server/config"
@@ -58,4 +62,37 @@ func TestBugA4AMoveTakesUpAnInterruptedPlan(t *testing.T) {
 	c := startChain(t)
 	c.interruptPlan()
 	c.moveAll()
+}
+
+func TestBugA4AMoveBesideARebalanceLeavesAChainWhole(t *testing.T) {
+	if isolate.KnownBug(t) {
+		return
+	}
+	const users = 32
+	var names []string
+	for i := range users {
+		names = append(names, pair.User(i))
+	}
+	slices.Sort(names)
+	names = names[4:16] // the plan comes to these in its turn
+	f := fleettest.Start(t, fleet.Options{Pairs: 1, Options: pair.Options{Users: users}})
+	d := must.Get(directory.Open(config.Directory{Endpoints: []string{f.Endpoint}}))(t)
+	t.Cleanup(d.Close)
+	for i, guest := range names[1:] {
+		must.Get(askAs(f.Pairs[0].A, names[i], "SETACL INBOX "+guest+" lr"))(t)
+	}
+	must.Get(f.AddPair(t.Context()))(t)
+	must.Succeed(t, f.Pairs[1].Start(t.Context()))
+	c := chain{t, f, d, fleet.PairName(1)}
+	var commands sync.WaitGroup // either may fail
+	commands.Go(func() { _, _ = c.run("rebalance", "--parallel", "2") })
+	time.Sleep(500 * time.Millisecond)
+	_, _ = c.run("account", "move", names[len(names)-1], c.to)
+	commands.Wait()
+	first := must.Get(d.Account(t.Context(), names[0]))(t)
+	for _, name := range names {
+		if a := must.Get(d.Account(t.Context(), name))(t); a.Pair != first.Pair {
+			t.Fatalf("%s is on %s, and %s on %s", a.Name, a.Pair, first.Name, first.Pair)
+		}
+	}
 }
