@@ -18,3 +18,5 @@
 - **Tried:** pacing the link alone, which only moved the queue. Putting changes ahead of bodies without slowing the flood for those, which left a tenth more mail on one disk.
 - **Left:** each connection may still bring a message every 2.5 s, which with 600 of them is more than 16 KB/s carry (`TestBugR9ReadersDoNotWaitLongThough...`, expected to fail).
   Such a link leaves a stale look, a long wait for the reader or for the MTA, or a 451, and each breaks a promise. After an outage it is limit 4.
+- **Also seen, and not traced:** in `twinlab chaos --faults all --timing --flood 200`, flooded accounts on the sound side waited up to 8.8 s as its peer began a rebuild ([seeds 913, 1210 and 1403](../checks/after-the-last-fixes.md)).
+  Each time the machine was overloaded. It may be another bug, and has no test of its own.
