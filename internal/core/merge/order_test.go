@@ -286,21 +286,6 @@ func TestBugN6APeerThatHasHadAnOriginalAlwaysHasACopy(t *testing.T) {
 	}
 }
 
-// The handoff was made for a peer that knew it, which has since gone back to the earlier release.
-func TestBugN6AHandoffThatIsInTheLogDoesNotReachAPeerThatWouldFileItAgain(t *testing.T) {
-	for _, refiles := range []bool{false, true} {
-		r := newRace(t)
-		r.deliver(r.a, 'x', "")
-		r.a.Cover([]merge.Handed{{Handoff: mailbox.Handoff{Account: "other", To: mailbox.InboxID, Copy: mailbox.ID{'c'}}, Sent: merge.Sent{ID: mailbox.ID{'x'}}}})
-		r.a.Self.PeerRefiles = refiles
-		tell(r.a, r.b)
-		handoffs := r.b.MessagesWhere(func(m *ledger.Message) bool { return m.Handoff != nil })
-		if (len(handoffs) == 0) != refiles || r.b.Message(mailbox.ID{'x'}) == nil || !r.b.HasHeard(ledger.Position{Epoch: r.a.Self.Epoch, Seq: r.a.Own}) {
-			t.Errorf("the peer would file it again: %v; it has %d handoffs and %d messages", refiles, len(handoffs), r.b.Messages)
-		}
-	}
-}
-
 // An account that is opened again no longer knows how far its log has been sent.
 func TestBugN6ALongChainThatNeverCrossedCanGoOnAfterARestart(t *testing.T) {
 	r, kv := newRace(t), new(memkv.KV)

@@ -39,10 +39,6 @@ type Setting struct {
 	Pending uint64 // the ticket that covers the account's earlier steps
 	// Small makes chunks, parts and verdicts as small as they go, so that the simulator's short logs need several.
 	Small bool
-	// Glossaries and Drafts say that the peer on the step's link reads a Glossary, and a Draft.
-	Glossaries, Drafts bool
-	// Claims says that it concedes a Claim.
-	Claims bool
 }
 
 // step is what lasts from Begin to End.
@@ -346,9 +342,7 @@ func (a *Account) emit(m Message) {
 			a.draft = nil
 		}
 	}
-	if a.setting.Glossaries {
-		a.words.abridge(&m)
-	}
+	a.words.abridge(&m)
 	a.out = append(a.out, &m)
 }
 

@@ -16,7 +16,7 @@ import (
 func splitBrain(messages int, drafts bool) (pair [2]*server) {
 	for side := range pair {
 		s := newServer(side)
-		s.drafts, pair[side] = drafts, s
+		s.hurried, pair[side] = !drafts, s
 		s.alone(func() {
 			for i := range messages {
 				_ = s.account.Deliver(mailbox.ID{byte(side), byte(i >> 8), byte(i)}, merge.Mail{Size: int64(i)}, "", mailbox.Quota{})
@@ -40,8 +40,8 @@ func join(t *testing.T, pair [2]*server, turn func(s *server, crossed int) [][]b
 		if pair[side] == follower && leader.account.phase != unjoined && !follower.account.Current() {
 			atRisk += len(data)
 		}
-		if m := decode(data); !leader.drafts && (m.Draft != nil || m.Runs != nil) {
-			t.Fatal("a peer that reads no draft was sent one")
+		if m := decode(data); leader.hurried && (m.Draft != nil || m.Runs != nil) {
+			t.Fatal("a leader with no time for a draft has sent one")
 		}
 	}, turn)
 	var views [2][]mailbox.Entry

@@ -80,7 +80,7 @@ func (a *Account) Claimed(folder mailbox.Ref, uids []mailbox.UID) bool {
 // TakeTurn reports whether messages may go to another account now, and claims them if that is due. EndTurn must follow either way.
 func (a *Account) TakeTurn(t *Turn, folder mailbox.Ref, uids []mailbox.UID) bool {
 	p := &a.place
-	if p.link == 0 || p.aside || !a.setting.Claims {
+	if p.link == 0 || p.aside {
 		return true
 	}
 	if !slices.Contains(a.turns, t) && !a.Claimed(folder, uids) {

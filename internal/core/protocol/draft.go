@@ -96,7 +96,7 @@ func (a *Account) drafted() bool {
 	}
 	few := uint64(a.sizes().undrafted)
 	if a.draft == nil {
-		if !a.setting.Drafts || !a.bothSound() || a.Seq-a.Covered <= few {
+		if !a.bothSound() || a.Seq-a.Covered <= few {
 			return true
 		}
 		forecast, promotes := a.Foresee(a.report)

@@ -20,7 +20,7 @@ type server struct {
 	now     Moment
 	disk    Condition
 	id      uint64
-	drafts  bool      // its peer reads them
+	hurried bool      // its clients have waited too long for a draft
 	signals []*Signal // that it has sent, and that have yet to arrive
 }
 
@@ -35,8 +35,11 @@ func newServer(side int) *server {
 // step returns what it sends, encoded.
 func (s *server) step(do func()) (sent [][]byte) {
 	a := s.account
-	a.Begin(s.Place("u", s.now), Setting{Self: s.self, Trusted: true, Synced: 1, Drafts: s.drafts})
+	a.Begin(s.Place("u", s.now), Setting{Self: s.self, Trusted: true, Synced: 1})
 	do()
+	if s.hurried {
+		a.urgent, a.draftBegan = true, s.now-s.longestQueue()-1
+	}
 	out, _ := a.End()
 	a.Flush()
 	a.Committed(1)

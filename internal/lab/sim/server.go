@@ -219,7 +219,7 @@ func (s *server) step(acc *account, do func(*protocol.Account)) {
 		}
 	}()
 	a.Begin(place, protocol.Setting{Self: s.self(), Trusted: s.disk.MayServe(), Synced: uint64(s.syncs),
-		Pending: uint64(s.tickets[i]), Small: s.w.seed/3%3 == 2, Glossaries: s.w.seed/9%4 != 3, Drafts: s.w.seed/9%4 != 3})
+		Pending: uint64(s.tickets[i]), Small: s.w.seed/3%3 == 2})
 	if do != nil {
 		do(a)
 	}

@@ -93,14 +93,14 @@ func TestALinkSpeaksTheNewestVersionThatBothEndsHave(t *testing.T) {
 	}
 }
 
-func TestAPeerFromBeforeRelease1IsRefused(t *testing.T) {
+func TestAPeerFromBeforeTheLastReleaseIsRefused(t *testing.T) {
 	r := newRig(t)
-	r.versions[1] = versions{0, 10} // its serial number was its one version
+	r.versions[1] = versions{oldestVersion - 1, oldestVersion - 1}
 	r.next(0)
 	r.next(1)
-	eventually(t, "it points to the import", func() bool {
+	eventually(t, "it says how to upgrade", func() bool {
 		err := r.connectors[0].LastError()
-		return errors.Is(err, ErrVersion) && strings.Contains(err.Error(), "twinbox import imap")
+		return errors.Is(err, ErrVersion) && strings.Contains(err.Error(), "one release at a time")
 	})
 }
 

@@ -23,27 +23,12 @@ type versions struct{ oldest, newest int64 }
 
 // spoken is ours. A new field in a message needs no new version (see package codec); a new rule does,
 // and waits until Link.Version says that both sides have it.
-var spoken = versions{firstTagged, Version}
+var spoken = versions{oldestVersion, Version}
 
-// Version is the newest that this release speaks.
-const Version = 12
+// Version is the newest that this release speaks, and oldestVersion the newest that the last release did.
+const Version, oldestVersion = 13, 12
 
-// FirstWithGlossaries is the version from which long reports and verdicts may spell each flag only once.
-const FirstWithGlossaries = 12
-
-// FirstWithAsk is the version from which a side answers Connector.Ask.
-const FirstWithAsk = 12
-
-// FirstWithDrafts is the version from which a long promotion's entries may cross ahead of its verdict.
-const FirstWithDrafts = 12
-
-// FirstWithClaims is the version from which a MOVE to another account claims its messages.
-const FirstWithClaims = 12
-
-// firstTagged is the version of release 1.0. Those before it had no tags in their messages.
-const firstTagged = 11
-
-// The range travels as a certificate's serial number. An older release reads that as one version, and refuses it.
+// The range travels as a certificate's serial number.
 func (v versions) serial() *big.Int { return big.NewInt(v.oldest<<32 | v.newest) }
 
 func versionsOf(c *x509.Certificate) versions {
@@ -143,8 +128,6 @@ func (id *identity) check(chain []*x509.Certificate) error {
 		return ErrSameSide
 	case !slices.ContainsFunc(id.other, holds):
 		return ErrWrongKey
-	case speaks.newest < firstTagged:
-		return fmt.Errorf("%w, from before release 1.0: keep the old pair together, and copy its mail to a new pair with `twinbox import imap`, which keeps the UIDs", ErrVersion)
 	case id.versions.shared(speaks) == 0:
 		return fmt.Errorf("%w (it has %d to %d, this server %d to %d): upgrade one release at a time", ErrVersion, speaks.oldest, speaks.newest, id.versions.oldest, id.versions.newest)
 	}

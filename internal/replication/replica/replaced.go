@@ -186,7 +186,9 @@ func (r *Replica) visit() error {
 		return err
 	}
 	var told dismissal
-	_ = codec.Decode(answer, &told) // an earlier release says only yes
+	if err := codec.Decode(answer, &told); err != nil {
+		return err
+	}
 
 	for _, name := range told.bodiless { // first, so that status never says that all has been handed over
 		r.nudge(name, func(a *account) { a.PeerLacks.Messages = max(a.PeerLacks.Messages, min(1, a.Messages)) })
@@ -212,7 +214,7 @@ func (r *Replica) visit() error {
 	if err != nil {
 		return err
 	}
-	if err := r.sayAllIsHandedOver(v); err != nil || len(told.host.Epochs) == 0 { // an earlier release would say yes to anything
+	if err := r.sayAllIsHandedOver(v); err != nil {
 		return err
 	}
 	return r.askIfNeeded(v)

@@ -11,7 +11,6 @@ import (
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/frontend/backend"
-	"twinbox.dev/twinbox/internal/replication/peer"
 	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/storage/store"
 )
@@ -83,12 +82,7 @@ func (a *account) step(work func(*state)) (_ store.Ticket, err error) {
 	}
 	bytes, repairs, mark, empty := a.Bytes, a.Repairs, a.Mark, a.Messages == 0
 	handoffs, lateMail := a.Handoffs, a.LateMail
-	setting := a.setting(s)
-	if l := r.conn.Load(); l != nil { // if it is not the place's link, nothing of this step is sent
-		setting.Glossaries, setting.Drafts = l.Version >= peer.FirstWithGlossaries, l.Version >= peer.FirstWithDrafts
-		setting.Claims = l.Version >= peer.FirstWithClaims
-	}
-	a.Begin(place, setting)
+	a.Begin(place, a.setting(s))
 	work(s)
 	out, quiet := a.End()
 	l := r.conn.Load()
