@@ -190,11 +190,11 @@ func askPassword() (string, error) {
 type accountAddCommand struct {
 	accountFlags
 	newPassword
-	Name     string      `arg:"" help:"The address, such as ann@example.org."`
-	Quota    config.Size `placeholder:"SIZE" help:"The most mail that it may hold, such as 2GiB."`
-	Messages uint32      `placeholder:"N" help:"The most messages that it may hold, in place of the server's max_account_messages."`
-	Pair     string      `placeholder:"NAME" help:"In a fleet, the pair to put it on. By default the one with the fewest accounts."`
-	Members  []string    `placeholder:"NAME" help:"Make it a shared mailbox, which these accounts open with their own passwords."`
+	Name     string    `arg:"" help:"The address, such as ann@example.org."`
+	Quota    quotaFlag `placeholder:"SIZE" help:"The most mail that it may hold, such as 2GiB, or unlimited."`
+	Messages uint32    `placeholder:"N" help:"The most messages that it may hold, in place of the server's max_account_messages."`
+	Pair     string    `placeholder:"NAME" help:"In a fleet, the pair to put it on. By default the one with the fewest accounts."`
+	Members  []string  `placeholder:"NAME" help:"Make it a shared mailbox, which these accounts open with their own passwords."`
 }
 
 func (c accountAddCommand) Run() error {

@@ -120,22 +120,25 @@ func (c accountListCommand) listRemoved(out io.Writer) error {
 func (c accountListCommand) print(out io.Writer, r auth.Record, pair string) error {
 	if c.JSON {
 		return json.NewEncoder(out).Encode(struct {
-			Name     string    `json:"name"`
-			Pair     string    `json:"pair,omitempty"`
-			Quota    int64     `json:"quota,omitempty"`
-			Messages int64     `json:"message_quota,omitempty"`
-			Members  []string  `json:"members,omitempty"`
-			Held     auth.Hold `json:"held,omitempty"`
-		}{r.Name, pair, r.Quota, r.MessageQuota, r.MemberNames(), r.Held})
+			Name      string    `json:"name"`
+			Pair      string    `json:"pair,omitempty"`
+			Quota     int64     `json:"quota,omitempty"`
+			Messages  int64     `json:"message_quota,omitempty"`
+			Members   []string  `json:"members,omitempty"`
+			Held      auth.Hold `json:"held,omitempty"`
+			Unlimited bool      `json:"quota_unlimited,omitempty"`
+		}{r.Name, pair, auth.OwnLimit(r.Quota), auth.OwnLimit(r.MessageQuota), r.MemberNames(), r.Held, r.Quota == auth.Unlimited})
 	}
 	line := r.Name
 	if pair != "" {
 		line += "  on " + pair
 	}
-	if r.Quota > 0 {
+	if r.Quota == auth.Unlimited {
+		line += "  quota unlimited"
+	} else if r.Quota > 0 {
 		line += "  quota " + config.Size(r.Quota).String()
 	}
-	if r.MessageQuota > 0 {
+	if auth.OwnLimit(r.MessageQuota) > 0 {
 		line += fmt.Sprintf("  at most %d messages", r.MessageQuota)
 	}
 	if len(r.Members) > 0 {

@@ -4,21 +4,34 @@ import (
 	"context"
 	"errors"
 	"os"
+	"strings"
 
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/server/config"
 )
 
+// quotaFlag is a size, or "unlimited".
+type quotaFlag config.Size
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (q *quotaFlag) UnmarshalText(text []byte) error {
+	if strings.EqualFold(string(text), "unlimited") {
+		*q = auth.Unlimited
+		return nil
+	}
+	return (*config.Size)(q).UnmarshalText(text)
+}
+
 type accountSetCommand struct {
 	accountFlags
-	Name         string       `arg:"" help:"The account."`
-	Quota        *config.Size `placeholder:"SIZE" help:"The most mail that it may hold, such as 2GiB. 0 is the server's quota.default."`
-	Messages     *uint32      `placeholder:"N" help:"The most messages that it may hold. 0 is the server's max_account_messages."`
-	AddMember    []string     `placeholder:"NAME" help:"Let these accounts open it with their own passwords."`
-	RemoveMember []string     `placeholder:"NAME" help:"Shut these out, and end their sessions in it."`
-	DryRun       bool         `help:"Only print the account as it would be."`
-	JSON         bool         `help:"Print it as JSON."`
+	Name         string     `arg:"" help:"The account."`
+	Quota        *quotaFlag `placeholder:"SIZE" help:"The most mail that it may hold, such as 2GiB, or unlimited. 0 is the server's quota.default."`
+	Messages     *uint32    `placeholder:"N" help:"The most messages that it may hold. 0 is the server's max_account_messages."`
+	AddMember    []string   `placeholder:"NAME" help:"Let these accounts open it with their own passwords."`
+	RemoveMember []string   `placeholder:"NAME" help:"Shut these out, and end their sessions in it."`
+	DryRun       bool       `help:"Only print the account as it would be."`
+	JSON         bool       `help:"Print it as JSON."`
 }
 
 func (c accountSetCommand) Run() error {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -80,7 +79,7 @@ func (r *Record) SetPassword(stored string) (err error) {
 func (r *Record) parseField(pair string) error {
 	switch key, value, _ := strings.Cut(pair, "="); key {
 	case quotaKey:
-		return r.SetQuotaRule(value)
+		return r.setQuotaField(value)
 	case membersKey:
 		r.Members = strings.Split(Canonical(value), ",")
 	case keyKey:
@@ -219,39 +218,6 @@ func checkName(name string) error {
 	reserved := func(r rune) bool { return r <= ' ' || r == ':' || r == '*' || r == ',' || unicode.IsControl(r) }
 	if name == "" || name[0] == '#' || len(name) > maxName || strings.ContainsFunc(name, reserved) {
 		return fmt.Errorf(`an account's name has 1 to %d bytes, with no space, ":", "*" or "," and no leading "#"`, maxName)
-	}
-	return nil
-}
-
-func isQuotaLimit(key string) bool { return key == "storage" || key == "bytes" || key == "messages" }
-
-// SetQuotaRule reads a rule such as *:storage=2G:messages=100000. A number without a unit
-// counts kilobytes after storage=, and bytes after bytes=. Other limits are passed over.
-func (a *Account) SetQuotaRule(rule string) error {
-	limits, ok := strings.CutPrefix(rule, "*:")
-	if !ok {
-		return nil // a rule for one folder
-	}
-	for limit := range strings.SplitSeq(limits, ":") {
-		key, value, _ := strings.Cut(limit, "=")
-		if !isQuotaLimit(key) {
-			continue
-		}
-		digits := strings.TrimRightFunc(value, unicode.IsLetter)
-		unit := strings.ToUpper(value[len(digits):])
-		if unit == "" && key == "storage" {
-			unit = "K"
-		}
-		power := strings.Index("BKMGT", strings.TrimSuffix(strings.TrimSuffix(unit, "B"), "I"))
-		n, err := strconv.ParseInt(digits, 10, 64)
-		if err != nil || n < 0 || power < 0 || n > math.MaxInt64>>(10*power) {
-			return fmt.Errorf("bad quota %q; write it as *:storage=2G", rule)
-		}
-		if n <<= 10 * power; key == "messages" {
-			a.MessageQuota = n
-		} else {
-			a.Quota = n
-		}
 	}
 	return nil
 }

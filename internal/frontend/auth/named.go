@@ -1,9 +1,6 @@
 package auth
 
-import (
-	"cmp"
-	"fmt"
-)
+import "fmt"
 
 // Named returns the account that has just this name. Unlike Lookup it follows no "+" and no alias, so a command can't hit another.
 func (a *Accounts) Named(name string) (Account, error) {
@@ -21,7 +18,7 @@ func (a *Accounts) Here(name string) (Account, bool) {
 		find = source.Current
 	}
 	r, err := find(Canonical(name))
-	r.Quota = cmp.Or(r.Quota, a.quota)
+	r.Quota = a.quotaOf(r)
 	return r.Account, err == nil && r.Held == "" && r.Name == Canonical(name)
 }
 

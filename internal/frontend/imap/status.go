@@ -99,7 +99,7 @@ func (s *session) getQuota(root command.Folder) error {
 		if user.Quota > 0 {
 			resources = append(resources, fmt.Sprintf("STORAGE %d %d", (used.Bytes+1023)/1024, user.Quota/1024))
 		}
-		if user.MessageQuota > 0 {
+		if auth.OwnLimit(user.MessageQuota) > 0 {
 			resources = append(resources, fmt.Sprintf("MESSAGE %d %d", used.Messages, user.MessageQuota))
 		}
 	}
@@ -109,7 +109,7 @@ func (s *session) getQuota(root command.Folder) error {
 
 // hasQuota reports whether the account has a quota of its own. The server's limit on messages
 // is not shown, or every client would draw a gauge that is always empty.
-func hasQuota(a auth.Account) bool { return a.Quota > 0 || a.MessageQuota > 0 }
+func hasQuota(a auth.Account) bool { return a.Quota > 0 || auth.OwnLimit(a.MessageQuota) > 0 }
 
 func (s *session) quotaOf(a auth.Account) mailbox.Quota {
 	return a.Limit(s.srv.opts.Limits.AccountMessages)

@@ -283,7 +283,7 @@ func (db *DB) stored(password string) string {
 	return "{" + scheme + "}" + data
 }
 
-// setQuota takes bytes, a size such as 2G, or one of Dovecot's rules. PostfixAdmin writes -1 or 0 for none.
+// setQuota takes bytes, a size such as 2G, or one of Dovecot's rules. 0 is no limit, and -1 is PostfixAdmin's for none of its own.
 func setQuota(r *auth.Record, from row) error {
 	var bytes, messages config.Size
 	switch {
@@ -295,12 +295,14 @@ func setQuota(r *auth.Record, from row) error {
 		if err := bytes.UnmarshalText([]byte(from.quota)); err != nil {
 			return err
 		}
-		r.Quota = int64(bytes)
+		r.Quota = cmp.Or(int64(bytes), auth.Unlimited)
 	}
 	if from.messages == "" {
 		return nil
 	}
-	err := messages.UnmarshalText([]byte(from.messages))
-	r.MessageQuota = int64(messages)
-	return err
+	if err := messages.UnmarshalText([]byte(from.messages)); err != nil {
+		return err
+	}
+	r.MessageQuota = cmp.Or(int64(messages), auth.Unlimited)
+	return nil
 }
