@@ -272,3 +272,34 @@ func TestBugJ11ARestoreMakesNoFolderThatAClientCouldNot(t *testing.T) {
 	must.Get(twinbox(t, p.A, "", "restore", "account", backups, user, "--into", "Recovered/"))(t)
 	expect(t, "Recovered", converged(t, p, user)["Recovered"].contents(), "a0000")
 }
+
+// Bug J30. The worker that finishes moves between accounts, or the peer's, may file a message before the client's command does.
+func TestTheJunkHookHearsOfEachMoveWhoeverFilesIt(t *testing.T) {
+	t.Parallel()
+	subjects := numbered("pills", 4)
+	heard := make(chan string, len(subjects))
+	filter := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		message, _ := io.ReadAll(r.Body)
+		heard <- subjectOf(message)
+	}))
+	t.Cleanup(filter.Close)
+	p := operated(t, fmt.Sprintf("junk = {spam_url = '%s'}\n", filter.URL)+stayLinked)
+	deliver(t, p.A, subjects...)
+	login(t, p.A, user).do("SETACL INBOX %s lrite", bob)
+	guest := login(t, p.A, bob)
+	guest.do("SELECT %s", usersInbox)
+	p.Wire.SetDelay(60 * time.Millisecond) // the command waits for the peer between its two halves, and the worker does not
+	for range subjects {
+		guest.do("MOVE 1 Junk")
+	}
+	for _, want := range subjects {
+		select {
+		case got := <-heard:
+			if got != want {
+				t.Fatalf("the filter heard %q, want %q", got, want)
+			}
+		case <-time.After(patience):
+			t.Fatalf("the filter has not heard %q", want)
+		}
+	}
+}
