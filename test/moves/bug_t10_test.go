@@ -193,7 +193,7 @@ func TestBugT10ARestoredDirectoryHasNoCopyServedWhoseAccountWasTakenUnseen(t *te
 // A finished copy needs no --reopen, and no server of the old pair.
 func TestBugT10AFinishedCopyIsServedOnceItsPairIsNamed(t *testing.T) {
 	t.Parallel()
-	for _, by := range []string{"the driver", "a clerk of an earlier release", "a cancel of an earlier release", "the operator, after a restore", "the move, after a restore"} {
+	for _, by := range []string{"the driver", "the operator, after a restore", "the move, after a restore"} {
 		t.Run(by, func(t *testing.T) {
 			s := newScene(t)
 			s.deliver(a)
@@ -209,16 +209,6 @@ func TestBugT10AFinishedCopyIsServedOnceItsPairIsNamed(t *testing.T) {
 			switch by {
 			case "the driver": // and the old pair is gone for good
 				s.must(errors.Join(move.Cancel(s.ctx, s.directory, s.account), move.Cancel(s.ctx, s.directory, s.account)))
-			case "a clerk of an earlier release":
-				must.Get(s.directory.Update(s.ctx, s.account, func(record *directory.Account) error {
-					record.Arrived = ""
-					return nil
-				}))(t)
-			case "a cancel of an earlier release":
-				must.Get(s.directory.Update(s.ctx, s.account, func(record *directory.Account) error {
-					record.Arrived, record.Move = "", nil
-					return nil
-				}))(t)
 			case "the operator, after a restore":
 				s.run("account", "move", "--assume", s.account, fleet.PairName(1))
 			case "the move, after a restore":
@@ -237,14 +227,5 @@ func TestBugT10AFinishedCopyIsServedOnceItsPairIsNamed(t *testing.T) {
 				}
 			}
 		})
-	}
-}
-
-// The new pair's home may be away for long, so its peer has only the record to go by.
-func TestBugT10ACancelKeepsTheWordOfAnEarlierReleasesClerk(t *testing.T) {
-	a := directory.Account{Pair: "p", Move: &directory.Move{From: "p", To: "q", Phase: directory.Frozen, Step: "the freeze"}}
-	a.Pair, a.Move.Step, a.Move.Phase = "q", a.StepTo(directory.Freeing).Next, directory.Freeing
-	if a.EndMove("q"); !a.Vouches("the freeze", 1) {
-		t.Errorf("%+v doesn't vouch for the copy", a)
 	}
 }

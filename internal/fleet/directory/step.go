@@ -53,15 +53,8 @@ const Ended Phase = "ended"
 
 // StepTo returns the step that takes an account's move to a phase.
 func (a Account) StepTo(p Phase) Step {
-	next := rand.Text()
-	if a.In(Frozen) && p == Freeing {
-		next = handedOverIn(a.Move.Step)
-	}
-	return Step{Account: a.Name, Present: a.Move.Step, Phase: p, Next: next}
+	return Step{Account: a.Name, Present: a.Move.Step, Phase: p, Next: rand.Text()}
 }
-
-// handedOverIn returns the Step that follows a freeze which changes the owner. It repeats Arrived, which a clerk of an earlier release doesn't write.
-func handedOverIn(freeze string) string { return "after " + freeze }
 
 // apply has the rules: which pair may take a move from which phase to which, and what else that changes.
 func (s Step) apply(a *Account, by string) error {

@@ -127,15 +127,14 @@ func (t trip) copy(ctx context.Context) error {
 	}
 	defer t.Replica.TrackChanges(t.Key())()
 	var err error
-	var outlines []*merge.Parcel
 	pack := (*merge.Account).Pack
 	for passes, took := 0, shortPass; err == nil && took >= shortPass && passes < maxPasses; passes++ {
 		began := time.Now()
-		_, outlines, err = t.pass(ctx, pack)
+		_, err = t.pass(ctx, pack)
 		took, pack = time.Since(began), (*merge.Account).PackAgain
 	}
 	if err == nil {
-		err = t.forestall(ctx, outlines)
+		err = t.forestall(ctx)
 	}
 	if err == nil {
 		err = t.meetPartners(ctx)
@@ -174,7 +173,7 @@ func (t *trip) handOver(ctx context.Context) error {
 func (t trip) lastPass(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, freezeLimit)
 	defer cancel()
-	sent, outlines, err := t.pass(ctx, (*merge.Account).PackAgain)
+	sent, err := t.pass(ctx, (*merge.Account).PackAgain)
 	if err != nil {
 		return err
 	}
@@ -185,14 +184,14 @@ func (t trip) lastPass(ctx context.Context) error {
 	if !sent.Matches(copies[0]) || !sent.Matches(copies[1]) {
 		return merge.ErrDiverged
 	}
-	return t.seal(ctx, outlines)
+	return t.seal(ctx)
 }
 
-// pass brings the new pair up to date, and returns what it sent, and the outlines of all four servers before that.
-func (t trip) pass(ctx context.Context, pack func(*merge.Account, *merge.Parcel) (*merge.Parcel, []mailbox.ContentID)) (*merge.Parcel, []*merge.Parcel, error) {
+// pass brings the new pair up to date, and returns what it sent.
+func (t trip) pass(ctx context.Context, pack func(*merge.Account, *merge.Parcel) (*merge.Parcel, []mailbox.ContentID)) (*merge.Parcel, error) {
 	outlines, err := t.settleAll(ctx)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	var parcel *merge.Parcel
 	var ids []mailbox.ContentID
@@ -200,33 +199,33 @@ func (t trip) pass(ctx context.Context, pack func(*merge.Account, *merge.Parcel)
 	var heard ledger.Heard
 	var wentBack bool
 	c := callFor(t.Account)
-	c.SealArrival = outlines[0].KnowsArrivals && outlines[1].KnowsArrivals
+	c.SealArrival = true
 	if err := t.Replica.Survey(ctx, t.Key(), func(a *merge.Account) {
 		parcel, ids = pack(a, outlines[0])
 		lost, posts = len(a.AllLost()), int(a.Posts)
 		heard, wentBack = a.Heard, a.WentBack(outlines[0].Source())
 	}); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	if parcel.Sealed() { // a rebuild has only just brought that
-		return nil, nil, errOutdated
+		return nil, errOutdated
 	}
 	if wentBack { // the pass would overwrite what only the copy still has
-		return nil, nil, merge.ErrDiverged
+		return nil, merge.ErrDiverged
 	}
 	if lost > 0 { // they are in no view, so the parcel would drop them in silence
-		return nil, nil, fmt.Errorf("the account has %s that neither side can read: see `twinbox loss`", amount.Count(lost, "message"))
+		return nil, fmt.Errorf("the account has %s that neither side can read: see `twinbox loss`", amount.Count(lost, "message"))
 	}
 	if posts > 0 { // nor are these, and if they travelled, both pairs could send them
-		return nil, nil, fmt.Errorf("the account has %s waiting for the relay", amount.Count(posts, "message"))
+		return nil, fmt.Errorf("the account has %s waiting for the relay", amount.Count(posts, "message"))
 	}
 	if c.History, err = t.history(ctx, heard, outlines[3]); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	var bodies transfer.Bodies
 	defer bodies.Release()
 	if err := bodies.Hold(ctx, t.Replica, ids); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	t.carried.Spare(parcel)
 	err = t.to[0].Call(ctx, "move/mirror", func(w *transfer.Writer) error {
@@ -238,7 +237,7 @@ func (t trip) pass(ctx context.Context, pack func(*merge.Account, *merge.Parcel)
 	if err == nil {
 		t.carried.Note(parcel)
 	}
-	return parcel, outlines, err
+	return parcel, err
 }
 
 // history returns as much of what a pass has heard as our peer has noted too. Its outline is from before the pass, so it may have to be asked again.

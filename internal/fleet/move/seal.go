@@ -23,11 +23,7 @@ import (
 var errOutdated = errors.New("the old pair's copy may be outdated: " + givenAway)
 
 // seal comes when the new pair has all of the account, and returns once both our sides have the seal on disk.
-// It sets none if an earlier release may end the freeze. That would lift no seal, and would serve the copy until it no longer matched.
-func (t trip) seal(ctx context.Context, outlines []*merge.Parcel) error {
-	if !t.Move.Witnessed || !allKnowSeals(outlines) {
-		return nil
-	}
+func (t trip) seal(ctx context.Context) error {
 	return t.Replica.Install(ctx, t.Key(), func(a *merge.Account) error {
 		a.Seal(t.Move.Step)
 		return nil
@@ -67,12 +63,8 @@ func mirror(a *merge.Account, parcel *merge.Parcel, phase directory.Phase, c cal
 	err := a.Mirror(parcel)
 	switch {
 	case err == nil && phase == directory.Frozen:
-		var seal string
-		if c.SealArrival {
-			seal = fmt.Sprintf(arriving, c.Revision, c.Step)
-		}
 		a.OutrankSeals()
-		a.SealCopy(seal, c.History)
+		a.SealCopy(fmt.Sprintf(arriving, c.Revision, c.Step), c.History)
 	case err == nil, wasClosed && !closed(): // one that fails half way has opened it too
 		a.SealCopy(unfinished, c.History)
 	}
@@ -105,16 +97,9 @@ func (s *Server) sealIfFailed(ctx context.Context, frozen directory.Account, rev
 	}
 }
 
-func allKnowSeals(outlines []*merge.Parcel) bool {
-	return !slices.ContainsFunc(outlines, func(p *merge.Parcel) bool { return !p.KnowsSeals })
-}
-
 // forestall comes before a freeze, whose end has the directory forget the last one. That one's seal may be only on a disk
 // that has been replaced, and may yet turn up.
-func (t trip) forestall(ctx context.Context, outlines []*merge.Parcel) error {
-	if !allKnowSeals(outlines) {
-		return nil
-	}
+func (t trip) forestall(ctx context.Context) error {
 	return t.Replica.Amend(ctx, t.Key(), func(a *merge.Account) error {
 		if freeze := a.Sealed(); freeze != "" && !lifts(t.Account, freeze) {
 			return errOutdated
@@ -165,12 +150,8 @@ func (s *Server) liftSeals(ctx context.Context) {
 			}
 			ctx, cancel := context.WithTimeout(ctx, settlePatience)
 			defer cancel()
-			lifted := lifts(record, seal)
-			if revision, freeze, ok := readArriving(seal); ok && !lifted {
-				record, lifted = s.Directory.OnceVouched(ctx, s.Pair, record.Name, freeze, revision)
-			}
 			// If the sides are apart, the next round tries again.
-			if lifted && s.lift(ctx, record) == nil && !isArriving(seal) {
+			if lifts(record, seal) && s.lift(ctx, record) == nil && !isArriving(seal) {
 				s.Log.Info("lifted the seal of a move that was given up", "account", record.Name)
 			}
 		})

@@ -113,12 +113,11 @@ type call struct {
 	Account, Step string // the account by its key
 	Revision      int64
 	Owner         merge.Stay // that of the pair which the directory calls the owner
-	OwnerVacated  bool       // repeats that, for an earlier release
+	OwnerVacated  bool       // that pair has given the account away
 	OwnerWentBack bool       // it lacks changes that it had when it last brought the callee's copy up to date
 
-	// Of a pass: how far the caller's history had got, and whether both of the callee's sides know the seal of a finished copy.
-	History     string
-	SealArrival bool
+	History     string // of a pass: how far the caller's history had got
+	SealArrival bool   // always set in a pass, or 50b7ed17 would not seal a finished copy
 }
 
 func callFor(a directory.Account) call {
@@ -215,8 +214,8 @@ func (s *Server) serveVacate(ctx context.Context, r transfer.Reader, _ *transfer
 			return fmt.Errorf("a disk that turned up late has brought mail to pair %s, which may hold the only copy; unless the directory was restored "+
 				"(see docs/runbook/grow.md), save it with `twinbox export --pair %[1]s`, then repeat the move with --discard", s.Pair)
 		case s.Pair == m.To && !a.OnlyACopy():
-			return fmt.Errorf("pair %s may hold the only copy of some mail, as the account has changed there since it was copied, "+
-				"or a side there ran an earlier release meanwhile; see docs/runbook/grow.md", s.Pair)
+			return fmt.Errorf("pair %s may hold the only copy of some mail, as the account has changed there since it was copied; "+
+				"see docs/runbook/grow.md", s.Pair)
 		case c.OwnerWentBack:
 			return fmt.Errorf("pair %s may hold the only copy of some mail, as the account's owner has gone back in time since it was copied; back up pair %[1]s, "+
 				"run `twinbox restore account` with that backup, then repeat the move with --discard", s.Pair)
