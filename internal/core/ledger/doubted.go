@@ -48,7 +48,8 @@ func (l *Ledger) dropDoubted(m *Message) {
 	l.kv.Delete(l.listKey(doubtedKey, m.ID))
 }
 
-func (l *Ledger) takeDoubted(visit func(*Message)) {
+// TakeDoubted is for when the peer's facts have all come. It visits each doubted one, and drops it.
+func (l *Ledger) TakeDoubted(visit func(*Message)) {
 	if !l.Doubts {
 		return
 	}
@@ -61,12 +62,12 @@ func (l *Ledger) takeDoubted(visit func(*Message)) {
 	l.Doubts = false
 }
 
-// DropDoubted is for when the peer's facts have all come.
-func (l *Ledger) DropDoubted() { l.takeDoubted(func(*Message) {}) }
+// DropDoubted drops them unseen.
+func (l *Ledger) DropDoubted() { l.TakeDoubted(func(*Message) {}) }
 
-// RestoreDoubted is for when they never will. It puts back those that the peer has not spoken of, and returns them.
+// RestoreDoubted is for when the peer's never will come. It puts back those that the peer has not spoken of, and returns them.
 func (l *Ledger) RestoreDoubted(now Age) (restored []*Message) {
-	l.takeDoubted(func(m *Message) {
+	l.TakeDoubted(func(m *Message) {
 		if l.Message(m.ID) == nil {
 			l.putMessage(m, now)
 			restored = append(restored, l.Message(m.ID))

@@ -31,6 +31,10 @@ type KV interface {
 	// Link and Unlink record whether a message needs a body.
 	Link(mailbox.ContentID, mailbox.ID)
 	Unlink(mailbox.ContentID, mailbox.ID)
+	// Retain records whether the bin keeps a body, which it can do without.
+	Retain(content mailbox.ContentID, owner mailbox.ID, retained bool)
+	// ListBin changes the account's line in the list of bins.
+	ListBin(was, now BinSummary)
 	// Post records whether a message is waiting for the relay.
 	Post(id mailbox.ID, waiting bool)
 	// Handoff records whether a message is on its way to another account.
@@ -70,6 +74,7 @@ const (
 	noteKey      = 'o' // kind, name -> note
 	heardKey     = 'k' // epoch -> Position
 	omittedKey   = 'g' // identity -> Omission
+	binKey       = 't' // serial -> Binned
 )
 
 // Head is the account's summary.
@@ -132,6 +137,8 @@ type Head struct {
 
 	Batches   []Batch
 	LastBatch uint64 // its number
+
+	Bin Bin
 }
 
 // Dirty reports whether the account needs a round.
@@ -214,6 +221,7 @@ func (h *Head) Code(c *codec.Coder) {
 	codec.Int(c, 90, &h.Reborn)
 	codec.Int(c, 91, &h.Renewed)
 	codec.Nested(c, 95, &h.Bequest)
+	codec.Nested(c, 120, &h.Bin)
 }
 
 // Ledger is an open account. It is not safe for concurrent use.
@@ -233,6 +241,7 @@ type Ledger struct {
 
 	savedHead   []byte
 	savedQueue  *Due
+	savedBin    BinSummary
 	copied      copied
 	folders     cache[mailbox.FolderID, Folder]
 	names       cache[string, Name]
@@ -261,7 +270,7 @@ func Open(kv KV, base uint32) *Ledger {
 		l.revision, l.TreeRevision = 1, 1
 	}
 	l.SetBase(base)
-	l.savedHead = codec.Append(nil, &l.Head)
+	l.savedHead, l.savedBin = codec.Append(nil, &l.Head), l.binSummary()
 	return l
 }
 
@@ -300,6 +309,7 @@ func (l *Ledger) Flush() {
 		l.kv.Queue(was, now)
 		l.savedQueue = now
 	}
+	l.flushBin()
 	l.trimCaches()
 }
 

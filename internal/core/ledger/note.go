@@ -58,6 +58,8 @@ func (l *Ledger) PutNote(fact mailbox.Note, age Age, now int64) {
 	case mailbox.Granted:
 		l.putGrant(fact)
 		return
+	case mailbox.LegalHold:
+		l.setHeld(fact.Exists)
 	case mailbox.Invitation:
 		l.Invited = true
 	case mailbox.Memo:

@@ -50,6 +50,8 @@ type Message struct {
 	MaybeMoved bool
 	// DroppedFor is set in the tombstone of a delivery's double. It names the copy that was alive, and was kept in its place.
 	DroppedFor ID
+	// Disposal, in a tombstone, says how each side is to keep the deleted message.
+	Disposal Disposal
 	// Losses counts the losses of its last body and the repairs, so it is odd while there is none.
 	Losses uint32
 	// UIDL is what POP3 clients know it by, if that isn't its identity: it was imported, rescued or restored.
@@ -60,10 +62,20 @@ type Message struct {
 	Handoff *Handoff
 }
 
+// Disposal is a kind of deletion. No merge rule depends on it.
+type Disposal uint8
+
+// The kinds.
+const (
+	Ordinary Disposal = iota // the message can be undeleted
+	Doubled                  // the server dropped it for another copy, so it is undeleted only if no other is
+	Purged                   // the operator wants it gone at once
+)
+
 // Tombstone returns what is kept of the message once it is deleted.
 func (m *Message) Tombstone() Message {
 	return Message{ID: m.ID, Gone: true, Delivered: m.Delivered, Pinned: m.Pinned, Unheard: m.Unheard, Folder: m.Folder, Moves: m.Moves, Repeats: m.Repeats,
-		MaybeMoved: m.MaybeMoved, DroppedFor: m.DroppedFor, Restored: m.Restored}
+		MaybeMoved: m.MaybeMoved, DroppedFor: m.DroppedFor, Disposal: m.Disposal, Restored: m.Restored}
 }
 
 // LastMove returns the stamp of the last MOVE by a client, or 0.
@@ -149,6 +161,7 @@ func (m *Message) Code(c *codec.Coder) {
 	codec.Array(c, 47, m.DroppedFor[:])
 	codec.Array(c, 49, m.Replaces[:])
 	codec.Int(c, 50, &m.Restored)
+	codec.Int(c, 60, &m.Disposal)
 }
 
 // Folder is the fact of a folder.

@@ -34,6 +34,7 @@ const (
 	Memo                             // something that scripts remember for a while, such as who has had a vacation reply
 	Granted                          // an entry of a folder's access list; see GrantKey
 	Invitation                       // its name is the key of an account that has, at some time, shared a folder with this one
+	LegalHold                        // it has no name, and exists while none of the account's mail may be destroyed
 )
 
 // NoteKey names a note.

@@ -102,6 +102,7 @@ func (a *Account) dropFor(double, kept *ledger.Message) {
 		a.NoteOriginals(kept, append(slices.Clip(kept.Originals), double.ID))
 	}
 	tombstone := double.Tombstone()
+	tombstone.Disposal = mailbox.Doubled
 	if !kept.Gone {
 		tombstone.DroppedFor = kept.ID
 		a.NoteDoubles(kept, append(slices.Clip(kept.Doubles), double.Message))

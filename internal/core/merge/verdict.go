@@ -205,7 +205,7 @@ func (a *Account) Agree(v Issued) {
 		a.TreeRevision = 0
 	}
 	a.Confirmed, a.AgreedCounter = max(a.Confirmed, v.mark), v.counter
-	a.DropDoubted()
+	a.binDoubted()
 	a.Rebuilding, a.Refilling = false, a.Refilling && a.Lacking.Messages > 0
 	a.Trim(v.through, a.lingerSince())
 	a.TreeStale = a.TreeStale && a.Covered < a.Seq

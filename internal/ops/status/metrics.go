@@ -99,6 +99,8 @@ func gauges(s Side) []value {
 		{"catch_up_eta_seconds", float64(catchUp.ETA), "How long the backlog will take to cross; 0 if there is none, or no telling."},
 		{"catch_up_idle_seconds", float64(catchUp.Idle), "While catching up, how long nothing has crossed."},
 		{"stored_bytes", float64(s.Stored), "Bodies on disk, with those that have yet to be collected."},
+		{"deleted_bytes", float64(s.Deleted.Bytes), "The size of the deleted mail that is kept."},
+		{"deleted_reach_seconds", float64(s.Deleted.Reach), "How far back all deleted mail is kept. It falls below keep_deleted when the disk is over 75% full."},
 		{"account_troubles", float64(len(s.Accounts)), "Kinds of trouble with the accounts, such as files that differ between the sides."},
 		{"disk_full", bit(s.DiskFull), "1 while deliveries are deferred for want of space."},
 		{"disk_stalled_seconds", float64(s.Stalled), "How long the oldest sync or read that is under way has taken."},

@@ -189,7 +189,7 @@ func (m *Monitor) Side(withHistory bool) Side {
 		Ready: s.Ready, Refilling: !disk.Rebuilt && !disk.Whole && !disk.Resumed, Rebuilding: s.Rebuilding,
 		AwaitsDisk: disk.Awaits != 0, Replaced: disk.Replaced, Late: disk.Late != 0, Gaps: m.node.Gaps(), WitnessClear: disk.Clear, PeerGone: disk.PeerGone,
 		MetadataDamaged: m.node.Recovering(), MetadataSetAside: m.node.HasSetAside(), RecordsLost: disk.Gaps.Incomplete,
-		Stored: s.Bodies.Bytes, DiskFull: s.Bodies.Full, Stalled: seconds(m.node.Stalled()),
+		Deleted: deletedOf(s.Deleted), Stored: s.Bodies.Bytes, DiskFull: s.Bodies.Full, Stalled: seconds(m.node.Stalled()),
 		Duplicates: s.Duplicates, HandedOver: s.HandedOver && disk.Awaits == 0,
 		LostBodies: s.Losses.Lost, DamagedBodies: s.Losses.Damaged, Checking: s.Checking,
 		LossAccounts: len(s.Losses.Accounts), LossNames: m.someNames(s.Losses.Accounts),

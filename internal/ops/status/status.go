@@ -96,6 +96,8 @@ type Side struct {
 	DiskFull bool    `json:"disk_full"`
 	Stalled  Seconds `json:"disk_stalled_seconds"`
 
+	Deleted Deleted `json:"deleted_mail"`
+
 	// LostBodies can't be had from either side, or are damaged here while the peer is away. DamagedBodies are being fetched from it.
 	LostBodies    int64    `json:"lost_bodies"`
 	DamagedBodies int64    `json:"damaged_bodies"`

@@ -41,6 +41,7 @@ type Status struct {
 	// Uncrossed is about how many of the backlog's bytes have yet to be sent. Bodies go long before their messages leave it.
 	Uncrossed int64
 	Bodies    body.Stats
+	Deleted   BinStatus
 	// HandedOver says that this machine has been replaced, and that both of the pair's disks have its mail.
 	HandedOver bool
 
@@ -71,6 +72,7 @@ func (r *Replica) Status() Status {
 		RepairedBodies: r.counts.repaired.Load(), Revived: r.counts.revived.Load(), Losses: *r.losses.summary.Load(),
 	}
 	status.HandedOver, status.LateMail = r.handedOver.Load(), r.counts.lateMail.Load()
+	status.Deleted = r.bins.status()
 	status.Checking = status.Bodies.Unchecked || status.Bodies.LossVersion > status.Losses.version
 	if status.Uncrossed = status.Backlog.Bytes; status.Linked && !status.CaughtUp {
 		if planned := s.link.backfill.bytes.Load(); planned > 0 {

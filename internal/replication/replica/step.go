@@ -80,7 +80,7 @@ func (a *account) step(work func(*state)) (_ store.Ticket, err error) {
 	if a.load(s); !s.retired {
 		a.Reclaim() // a machine that has been reinstated hands over its log as any old disk does
 	}
-	bytes, repairs, mark, empty := a.Bytes, a.Repairs, a.Mark, a.Messages == 0
+	bytes, repairs, mark, empty := a.Bytes+a.Bin.Bytes, a.Repairs, a.Mark, a.Messages == 0
 	handoffs, lateMail := a.Handoffs, a.LateMail
 	a.Begin(place, a.setting(s))
 	work(s)
@@ -102,8 +102,8 @@ func (a *account) step(work func(*state)) (_ store.Ticket, err error) {
 	if a.Handoffs > handoffs && s.link != nil { // without one, none can end
 		r.noteHandoffs()
 	}
-	if a.Bytes < bytes {
-		r.opts.Bodies.Freed(bytes - a.Bytes)
+	if freed := bytes - a.Bytes - a.Bin.Bytes; freed > 0 {
+		r.opts.Bodies.Freed(freed)
 	}
 	if empty && a.Messages > 0 && a.Vacated() {
 		r.counts.revived.Add(1)

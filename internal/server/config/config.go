@@ -31,6 +31,8 @@ type Config struct {
 	MaxMessageSize     Size     `toml:"max_message_size"`
 	MaxAccountMessages int64    `toml:"max_account_messages"`
 	RetryWindow        Duration `toml:"retry_window"`
+	KeepDeleted        Duration `toml:"keep_deleted"`
+	MaxHeldSize        Size     `toml:"max_held_size"` // of one account's deleted mail, under a legal hold
 	KeepRemoved        Duration `toml:"keep_removed"`
 	ScrubInterval      Duration `toml:"scrub_interval"`
 	// DiskBudget defers new mail before the bodies take more than this. The gain was not measured. It is off because mail is deferred
@@ -138,6 +140,8 @@ func defaults() Config {
 		MaxMessageSize:     256 << 20,
 		MaxAccountMessages: 5_000_000,
 		RetryWindow:        Duration{7 * day},
+		KeepDeleted:        Duration{14 * day},
+		MaxHeldSize:        50 << 30,
 		KeepRemoved:        Duration{30 * day},
 		ScrubInterval:      Duration{7 * day},
 		MailLog:            true,

@@ -38,7 +38,8 @@ type collector struct {
 	keepAll              func() bool
 	freed                atomic.Int64 // since the last pass began
 	reclaimed, rewritten atomic.Int64
-	doubted              sync.Map // of segment.ID
+	squeezes             atomic.Int32 // calls of Squeeze that are running
+	doubted              sync.Map     // of segment.ID
 
 	// running is held during a pass, and guards the next three. It is no sync.Mutex, as the tests' fake clock stands still while one is waited for.
 	running  chan struct{}
@@ -107,6 +108,11 @@ func (c *collector) paused() bool {
 	return c.pauses > 0
 }
 
+// forbidden needs c.mu.
+func (c *collector) forbidden() bool {
+	return c.pauses > 0 && !c.Full() || c.keepAll != nil && c.keepAll()
+}
+
 func (c *collector) due(waited time.Duration) bool {
 	freed, low := c.freed.Load(), c.space.low()
 	switch {
@@ -124,7 +130,7 @@ func (c *collector) passUnlessPaused(ctx context.Context) error {
 	c.running <- struct{}{}
 	defer func() { <-c.running }()
 	c.mu.Lock()
-	paused := c.pauses > 0 && !c.Full() || c.keepAll != nil && c.keepAll()
+	paused := c.forbidden()
 	c.cancel = cancel
 	c.mu.Unlock()
 	if paused {
@@ -158,7 +164,7 @@ func (c *collector) pass(ctx context.Context) error {
 		return err
 	}
 	share := worthwhile
-	if c.space.low() {
+	if c.space.low() || c.squeezes.Load() > 0 {
 		share = worthwhileWhenLow
 	}
 	victims := slices.DeleteFunc(all, func(u usage) bool { return !u.wastes(share) || c.isUnread(u.segment) })

@@ -65,7 +65,7 @@ func (c *collector) cull(ctx context.Context) (err error) {
 	return nil
 }
 
-// sift goes through a page of suspects. It clears those that are in use, adds the rest to dead, and returns where to go on, or nil.
+// sift goes through a page of suspects. It clears those that are in use or retained, adds the rest to dead, and returns where to go on, or nil.
 func (c *collector) sift(dead []suspect, from []byte) (_ []suspect, next []byte, err error) {
 	list, err := c.db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: []byte{suspectPrefix + 1}})
 	if err != nil {
@@ -74,11 +74,21 @@ func (c *collector) sift(dead []suspect, from []byte) (_ []suspect, next []byte,
 	cleared := c.db.NewBatch()
 	defer cleared.Close()
 	err = c.withView(func(v view) error { // which is no older than the list
+		retained, err := v.retained()
+		if err != nil {
+			return err
+		}
+		defer retained.Close()
 		list.First()
 		for n := 0; list.Valid() && n < suspectsPage; n++ {
-			if referenced, err := v.referenced(suspect(list.Key()).id()); err != nil {
+			id := suspect(list.Key()).id()
+			stays, err := v.referenced(id)
+			if err == nil && !stays {
+				stays, err = retained.has(id)
+			}
+			if err != nil {
 				return err
-			} else if referenced {
+			} else if stays {
 				_ = cleared.Delete(list.Key(), nil) // can't fail without an index
 			} else {
 				dead = append(dead, bytes.Clone(list.Key()))
@@ -105,15 +115,24 @@ func (c *collector) drop(dead []suspect) error {
 		return err
 	}
 	defer v.Close()
+	retained, err := v.retained()
+	if err != nil {
+		return err
+	}
+	defer retained.Close()
 	batch := c.db.NewBatch()
 	defer batch.Close()
 	var dropped []mailbox.ContentID
 	for _, key := range dead {
 		it, err := v.find(key.id())
+		if err != nil {
+			return err
+		}
+		isRetained, err := retained.has(it.id)
 		switch {
 		case err != nil:
 			return err
-		case it.referenced:
+		case it.referenced, isRetained:
 		case shard.pinned[it.id] != nil:
 			c.Freed(0) // it may be let go without ever being linked
 			continue

@@ -181,13 +181,15 @@ func (s *Store) InUse(ids []mailbox.ContentID) (used []mailbox.ContentID, err er
 		}
 		defer entries.Close()
 		suspects.First()
+		retained, err := v.retained()
+		if err != nil {
+			return err
+		}
+		defer retained.Close()
+		retained.First()
 		for _, id := range ids {
-			// One that is here and no suspect is in use. Seeking its references would read a block of every level of the index.
-			key := suspectKey(id, nil)
-			if suspects.Valid() && bytes.Compare(suspects.Key(), key) < 0 {
-				suspects.SeekGE(key)
-			}
-			suspected := suspects.Valid() && bytes.HasPrefix(suspects.Key(), key) || suspects.Error() != nil
+			// One that is here, and neither a suspect nor retained, is in use. Seeking its references would read a block of every level of the index.
+			suspected := mayList(suspects, suspectKey(id, nil)) || mayList(retained.Iterator, retainedKey(id, nil))
 			value, here := disk.Find(entries, entryKey(id))
 			if here {
 				if e, err := decodeEntry(value); err == nil && e.damaged {
@@ -207,4 +209,12 @@ func (s *Store) InUse(ids []mailbox.ContentID) (used []mailbox.ContentID, err er
 		return nil
 	})
 	return used, err
+}
+
+// mayList reports whether a key has a prefix, or the list can't be read. It only moves forwards.
+func mayList(list *pebble.Iterator, prefix []byte) bool {
+	if list.Valid() && bytes.Compare(list.Key(), prefix) < 0 {
+		list.SeekGE(prefix)
+	}
+	return list.Valid() && bytes.HasPrefix(list.Key(), prefix) || list.Error() != nil
 }

@@ -12,13 +12,6 @@ import (
 	"twinbox.dev/twinbox/internal/storage/disk"
 )
 
-// Format numbers the layout of a data folder. A new field in a record needs no new format (see package codec),
-// unless a build that passed over it would do harm. One of format 4 would forget which mail may be a last copy.
-const Format = 5
-
-// oldestFormat is taken over as it is, and labelled anew at the first start. Those before it had no tags in their records.
-const oldestFormat = 4
-
 // The label says whose a data folder is. It can be read without opening the
 // metadata, which would change the folder, and an operator can read it too.
 const (

@@ -132,7 +132,8 @@ func (s *Store) draft(last *frame, seen *protocol.Witness) (err error) {
 		err = s.db.Flush()
 	}
 	err = errors.Join(err, s.db.Close())
-	if s.db, s.queue = nil, (queueTotals{}); err != nil {
+	s.db, s.queue, s.bins = nil, queueTotals{}, binTotals{}
+	if err != nil {
 		return err
 	}
 	return errors.Join(s.opts.FS.RemoveAll(s.path(mergedDir)), s.fs.Retry(func() error { return s.mark(s.opts.FS.PathJoin(draftDir, draftFile)) }))

@@ -17,6 +17,8 @@ import (
 // Links, the queue and reminders are kept as keys too, so that a crash undoes
 // them with the rest. The ledger's own keys start with a small letter.
 const (
+	binKey      = "B" // -> BinSummary
+	retainedKey = "K" // identity, content
 	guestKey    = "G" // who, folder
 	handoffKey  = "H" // identity
 	linkKey     = "L" // identity -> content
@@ -115,6 +117,24 @@ func (kv *KV) Link(content mailbox.ContentID, id mailbox.ID) {
 func (kv *KV) Unlink(content mailbox.ContentID, id mailbox.ID) {
 	if !bytes.Equal(kv.write(linkKey+string(id[:]), nil), content[:]) {
 		kv.Fail(fmt.Errorf("message %v was not linked to the body that it let go", id))
+	}
+}
+
+// Retain implements ledger.KV.
+func (kv *KV) Retain(content mailbox.ContentID, id mailbox.ID, retained bool) {
+	kv.list(retainedKey+string(id[:])+string(content[:]), retained)
+}
+
+// ListBin implements ledger.KV.
+func (kv *KV) ListBin(was, now ledger.BinSummary) {
+	encode := func(b ledger.BinSummary) []byte {
+		if b == (ledger.BinSummary{}) {
+			return nil
+		}
+		return fmt.Append(nil, b)
+	}
+	if !bytes.Equal(kv.write(binKey, encode(now)), encode(was)) {
+		kv.Fail(fmt.Errorf("the bin was not listed as %+v", was))
 	}
 }
 

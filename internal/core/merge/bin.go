@@ -1,0 +1,69 @@
+package merge
+
+import (
+	"cmp"
+	"slices"
+
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+)
+
+// What goes into the bin; see ledger/bin.go. Nothing here reads it.
+
+// BinRules are the server's settings for the bin.
+type BinRules struct {
+	Keeps   bool  // deleted mail is kept even without a legal hold
+	MaxHeld int64 // an account under a hold takes no new mail once its bin has so many bytes; 0 is no limit
+}
+
+// binDeleted comes just before a live message's tombstone is recorded.
+func (a *Account) binDeleted(m, tombstone *mailbox.Message, from origin) {
+	switch {
+	case a.moving: // the pair that the account is leaving has it in its bin, which comes too
+	case from == ours:
+		a.bin(m, tombstone.Disposal, a.Seq+1)
+	default:
+		a.bin(m, tombstone.Disposal, 0)
+	}
+}
+
+// bin keeps a live message that is about to be dropped. line is where the log will have that, or 0 if the peer need not confirm it.
+func (a *Account) bin(m *mailbox.Message, how mailbox.Disposal, line uint64) {
+	if !a.bins(m, how) {
+		return
+	}
+	folder := a.Folder(m.Folder).Fact
+	a.PutBinned(ledger.Binned{
+		ID: m.ID, Content: m.Content, Size: m.Size, Date: m.Date, UIDL: m.UIDL,
+		Flags:  slices.DeleteFunc(m.FlagsOn(), func(flag string) bool { return flag == mailbox.Deleted }),
+		Folder: cmp.Or(folder.Name, mailbox.Inbox), Use: folder.Use,
+		At: a.Self.Now.UnixMicro(), Age: int64(a.Self.Age), Line: line, Double: how == mailbox.Doubled,
+	})
+}
+
+func (a *Account) bins(m *mailbox.Message, how mailbox.Disposal) bool {
+	switch {
+	case !m.Counts(), m.Post != nil, m.Lost():
+		return false
+	case a.Bin.Held: // even what was moved to another account, which may be under none
+		return true
+	}
+	return a.Self.Bin.Keeps && how != mailbox.Purged && m.Handoff == nil
+}
+
+// binDoubted ends a rebuild. What the old disk had, and the peer has not, is taken for deleted.
+func (a *Account) binDoubted() {
+	if (a.Rebuilding || a.Doubts) && a.Vacated() { // the old disk has missed an erasure, or a move
+		a.DropDoubted()
+		a.EmptyBin()
+		return
+	}
+	a.TakeDoubted(func(old *ledger.Message) {
+		switch m := a.Message(old.ID); {
+		case m == nil:
+			a.bin(&old.Message, mailbox.Ordinary, 0)
+		case m.Gone:
+			a.bin(&old.Message, m.Disposal, 0)
+		}
+	})
+}

@@ -1,0 +1,166 @@
+package replica
+
+import (
+	"errors"
+	"math"
+	"sort"
+	"sync/atomic"
+	"time"
+
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/storage/store"
+)
+
+// binStep is how many deleted messages one step deals with, while the account's clients wait.
+const binStep = 1024
+
+// binKeeper drops deleted mail when it is old, or the disk is crowded. See journal/deleted-mail.md.
+type binKeeper struct {
+	r          *Replica
+	wholeSince atomic.Pointer[time.Time] // see store.BinsWholeSince
+	saved      time.Time
+	// eagerness doubles with each round that has left the disk crowded, as a body may be compressed, or still in use.
+	eagerness int64
+	warned    time.Time
+}
+
+// BinStatus is the deleted mail that a side keeps.
+type BinStatus struct {
+	ledger.Tally
+	HeldBytes int64         // the part that is under legal holds
+	Reach     time.Duration // it has all that was deleted within this time
+}
+
+func (k *binKeeper) status() (s BinStatus) {
+	totals := k.r.store.BinTotals()
+	for _, t := range totals {
+		s.Messages, s.Bytes = s.Messages+t.Messages, s.Bytes+t.Bytes
+	}
+	s.HeldBytes = totals[ledger.BinHeld].Bytes
+	if since := *k.wholeSince.Load(); !since.IsZero() {
+		s.Reach = max(0, min(k.r.opts.KeepDeleted, time.Since(since)))
+	}
+	return s
+}
+
+func newBinKeeper(r *Replica) *binKeeper {
+	k := &binKeeper{r: r, eagerness: 1}
+	k.saved, _ = r.store.BinsWholeSince() // then it is whole from now on
+	switch {
+	case r.opts.KeepDeleted == 0:
+		k.wholeSince.Store(new(time.Time))
+	case k.saved.IsZero(), r.state.Load().self.Old:
+		k.wholeSince.Store(new(time.Now()))
+	default:
+		k.wholeSince.Store(new(k.saved))
+	}
+	return k
+}
+
+func (k *binKeeper) run() {
+	r := k.r
+	var expired time.Time
+	for r.sleep(time.Second) {
+		var err error
+		if time.Since(expired) >= min(r.opts.KeepDeleted/16, time.Minute) {
+			expired, err = time.Now(), k.expire()
+		}
+		err = errors.Join(err, k.giveWay())
+		if err != nil && r.ctx.Err() == nil && !errors.Is(err, store.ErrClosed) {
+			r.log.Warn("can't drop deleted mail yet", "error", err)
+		}
+		k.saveReach()
+	}
+}
+
+// missed notes that mail which was deleted at some time is not here.
+func (k *binKeeper) missed(at time.Time) {
+	if since := *k.wholeSince.Load(); !since.IsZero() && at.After(since) {
+		k.wholeSince.Store(&at)
+	}
+}
+
+func (k *binKeeper) saveReach() {
+	since := *k.wholeSince.Load()
+	if since.Equal(k.saved) {
+		return
+	}
+	if err := k.r.store.SetBinsWholeSince(since); err == nil { // a full disk only puts it off
+		k.saved = since
+	}
+}
+
+func (k *binKeeper) expire() error {
+	if k.r.store.BinTotals()[ledger.BinConfirmed].Messages == 0 {
+		return nil
+	}
+	through := int64(k.r.store.Age()) - int64(math.Ceil(k.r.opts.KeepDeleted.Seconds())) - 1 // an age is rounded down
+	due, err := k.r.store.Bins(ledger.BinConfirmed, through)
+	for _, bin := range due {
+		k.shed(bin, func(b *ledger.Binned, _ int64) bool { return b.Age <= through })
+	}
+	return err
+}
+
+// shed returns how many bytes it has dropped from the start of a bin.
+func (k *binKeeper) shed(bin store.Bin, goes func(b *ledger.Binned, left int64) bool) (bytes int64) {
+	for k.r.ctx.Err() == nil {
+		var shed []*ledger.Binned
+		k.r.nudge(bin.Account, func(a *account) { shed = a.Shed(bin.State, binStep, goes) })
+		for _, b := range shed {
+			bytes += b.Size
+			k.missed(time.UnixMicro(b.At))
+		}
+		if len(shed) < binStep {
+			break
+		}
+	}
+	return bytes
+}
+
+// giveWay drops about as much as the disk is over its mark, and has that collected before it looks again.
+func (k *binKeeper) giveWay() error {
+	const maxEagerness = 1 << 10
+	bodies := k.r.opts.Bodies
+	want := bodies.Excess() * k.eagerness
+	dropped, err := k.shedLargest(ledger.BinConfirmed, want)
+	if err == nil && dropped == 0 && bodies.Full() {
+		dropped, err = k.shedLargest(ledger.BinUnconfirmed, want)
+	}
+	if dropped == 0 {
+		k.eagerness = 1
+		return err
+	}
+	k.eagerness = min(2*k.eagerness, maxEagerness)
+	if time.Since(k.warned) > time.Hour {
+		k.warned = time.Now()
+		k.r.log.Warn("the disk is over 75% full, so deleted mail is dropped before keep_deleted has passed: add space", "reaches_back", k.status().Reach.Round(time.Second))
+	}
+	if k.r.store.BinTotals()[ledger.BinConfirmed].Messages == 0 { // there is nothing left that more rewriting would save
+		return bodies.Collect(k.r.ctx)
+	}
+	return bodies.Squeeze(k.r.ctx)
+}
+
+// shedLargest cuts the largest bins down to one size, so that one account's deletions can't flush the others'.
+func (k *binKeeper) shedLargest(state ledger.BinState, want int64) (dropped int64, _ error) {
+	total := k.r.store.BinTotals()[state].Bytes
+	if want == 0 || total == 0 {
+		return 0, nil
+	}
+	bins, err := k.r.store.Bins(state, math.MaxInt64)
+	level := int64(sort.Search(int(total), func(level int) bool { return bytesAbove(bins, int64(level)+1) < want }))
+	for _, bin := range bins {
+		if bin.Bytes > level {
+			dropped += k.shed(bin, func(_ *ledger.Binned, left int64) bool { return left > level })
+		}
+	}
+	return dropped, err
+}
+
+func bytesAbove(bins []store.Bin, level int64) (bytes int64) {
+	for _, bin := range bins {
+		bytes += max(0, bin.Bytes-level)
+	}
+	return bytes
+}

@@ -1,0 +1,69 @@
+package body
+
+import (
+	"bytes"
+	"context"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+)
+
+// A body that is retained is not collected. That is all: unless it has a reference too, it is not sent, repaired or missed.
+//
+//	'K' id owner
+const retainedPrefix = 'K'
+
+func retainedKey(id mailbox.ContentID, owner []byte) []byte {
+	return append(append(append(make([]byte, 0, keySize+len(owner)), retainedPrefix), id[:]...), owner...)
+}
+
+// Retain is Link for an owner that can do without the body.
+func Retain(batch *pebble.Batch, id mailbox.ContentID, owner []byte) {
+	_ = batch.Set(retainedKey(id, owner), nil, nil) // a batch only appends to memory
+}
+
+// Unretain undoes Retain. Tell Freed once the batch is committed.
+func Unretain(batch *pebble.Batch, id mailbox.ContentID, owner []byte) {
+	_ = batch.Delete(retainedKey(id, owner), nil)
+	_ = batch.Set(suspectKey(id, owner), nil, nil)
+}
+
+// retained is those keys, at the same moment as a view.
+type retained struct{ *pebble.Iterator }
+
+func (v view) retained() (retained, error) {
+	iter, err := v.Clone(pebble.CloneOptions{IterOptions: &pebble.IterOptions{LowerBound: []byte{retainedPrefix}, UpperBound: []byte{retainedPrefix + 1}}})
+	return retained{iter}, err
+}
+
+func (r retained) has(id mailbox.ContentID) (bool, error) {
+	first := retainedKey(id, nil)
+	return r.SeekGE(first) && bytes.HasPrefix(r.Key(), first), r.Error()
+}
+
+// Excess returns by how many bytes the store is over three quarters full. It is 0 while no space would be given back.
+func (s *Store) Excess() int64 {
+	s.collector.mu.Lock()
+	defer s.collector.mu.Unlock()
+	if s.collector.forbidden() {
+		return 0
+	}
+	return s.space.excess()
+}
+
+// excess goes by the limit that would be reached first: the budget, or the disk.
+func (s *space) excess() int64 {
+	m, stored := s.current(), s.segments.Bytes()
+	if s.budget > 0 && s.budget-stored <= s.free(m)-m.reserve {
+		return max(0, stored-s.budget/4*3)
+	}
+	return max(0, m.total/4-s.free(m))
+}
+
+// Squeeze is Collect, but goes to as much trouble as on a disk that is nearly full.
+func (s *Store) Squeeze(ctx context.Context) error {
+	s.collector.squeezes.Add(1)
+	defer s.collector.squeezes.Add(-1)
+	return s.Collect(ctx)
+}
