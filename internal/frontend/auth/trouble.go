@@ -13,7 +13,8 @@ import (
 type Trouble struct {
 	What     string `json:"what"` // and what to do
 	Accounts int    `json:"accounts"`
-	Example  string `json:"example,omitempty"` // the name of one
+	Example  string `json:"example,omitempty"`  // the name of one
+	Critical bool   `json:"critical,omitempty"` // otherwise it is a warning
 }
 
 func (t Trouble) String() string {

@@ -151,7 +151,11 @@ func (p *Pair) judgeSide(s Side) {
 		p.note(Warning, "side %s is still checking that it has all its mail", s.Side)
 	}
 	for _, t := range s.Accounts {
-		p.note(Warning, "side %s: %v", s.Side, t)
+		health := Warning
+		if t.Critical {
+			health = Critical
+		}
+		p.note(health, "side %s: %v", s.Side, t)
 	}
 	p.judgeReplication(s)
 }
