@@ -1,6 +1,6 @@
 # B20: through nginx, a member who names a shared mailbox gets their own
 
-**Open.**
+**A limit:** see [the promises](../../docs/promises.md).
 
 - **Found by:** an outside tester of the front ends.
 - **Showed:** `AUTHENTICATE PLAIN` with `help` as the authorization identity, and Ann's name and password, opens Ann's own mailbox with OK. No right is widened, but the client works in the wrong account. `help*ann` works.
@@ -12,5 +12,5 @@
 
   What is left is a change to nginx, or an IMAP and POP3 proxy of our own.
 - **Cost:** none. The documents and the shipped configuration now say which login to use.
-- **Test:** `TestBugB20...` (`test/postfix`), expected to fail.
+- **Test:** `TestThroughNginxOnlyTheLoginNameChoosesASharedMailbox` (`test/postfix`) asserts what does happen. The two logins reach the router as the same request, so no rule of ours can tell them apart.
 - **Left:** all of it. By reading, `twinbox import imap --master` from behind an nginx meets the same, and would copy the master user's own mailbox, if there is one. The runbook says so.

@@ -10,6 +10,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
 func (r *Router) handler() http.Handler {
@@ -60,9 +61,11 @@ func (r *Router) answerNginx(w http.ResponseWriter, request *http.Request) {
 		h.Set("Auth-Status", "OK")
 		h.Set("Auth-Server", ip)
 		h.Set("Auth-Port", port)
-	case errors.Is(err, auth.ErrUnknown): // the words, and about the wait, of a server's own refusal
+	case errors.Is(err, auth.ErrUnknown):
+		// All as after a server's own refusal, or a client could tell who exists. With Auth-Wait, nginx would let it try again.
+		r.log.Info("login failed", "service", request.Header.Get("Auth-Protocol"), "client", request.Header.Get("Client-IP"), "session", "router")
+		sleep.For(request.Context(), auth.FailureDelay)
 		h.Set("Auth-Status", p.denied+" Authentication failed")
-		h.Set("Auth-Wait", "1")
 	default:
 		h.Set("Auth-Status", p.unavailable+" The mailbox can't be reached now; try again later")
 	}

@@ -23,11 +23,12 @@ type Router struct {
 	atlas     *directory.Atlas
 	addresses *auth.Accounts // so that user+detail is read as a server would read it
 	health    *health
+	log       *slog.Logger
 }
 
 // New returns a router. Run makes it work.
 func New(atlas *directory.Atlas, log *slog.Logger) *Router {
-	return &Router{atlas: atlas, addresses: auth.New(placed{atlas}), health: &health{log: log, keyring: atlas.Keyring}}
+	return &Router{atlas: atlas, addresses: auth.New(placed{atlas}), health: &health{log: log, keyring: atlas.Keyring}, log: log}
 }
 
 // Run answers Postfix on one listener and nginx on the other, until ctx ends. It closes both.

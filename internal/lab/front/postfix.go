@@ -42,7 +42,6 @@ inet_protocols = ipv4
 mynetworks = 127.0.0.0/8
 smtpd_peername_lookup = no
 smtp_dns_support_level = disabled
-lmtp_dns_support_level = disabled
 local_header_rewrite_clients =
 in_flow_delay = 0
 queue_run_delay = 1s

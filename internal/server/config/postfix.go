@@ -15,10 +15,9 @@ type Quota struct {
 	// every site. Set it if the accounts don't carry their own. journal/postfix.md says where such mail is refused.
 	Default Size `toml:"default"`
 	Reply   int  `toml:"reply"`
-	// AtRcpt refuses mail for a full account before its text is sent, so that Postfix's reject_unverified_recipient sees it. The gain
-	// was not measured. It is off because a retry is known only by its text: mail that filled the account may then bounce though it
-	// arrived. Turn it on if senders must be refused at once and the policy service can't be used, as in a fleet. See
-	// journal/postfix.md.
+	// AtRcpt refuses mail for a full account before its text is sent. The gain was not measured. It is off because a retry is known
+	// only by its text: mail that filled the account may then bounce though it arrived. Turn it on if the MTA's retries of large
+	// messages for full accounts load the network. See journal/postfix.md.
 	AtRcpt bool `toml:"at_rcpt"`
 }
 
