@@ -46,14 +46,27 @@ func (c accountMoveCommand) Run() error {
 		case c.Cancel:
 			err = move.Cancel(ctx, d, c.Name)
 		default:
-			_, err = moveAccount(ctx, d, c.Name, c.Pair, c.Discard, c.Alone)
-			return err
+			return c.move(ctx, d)
 		}
 		if err == nil {
 			_, err = awaitMove(ctx, d, c.Name)
 		}
 		return err
 	})
+}
+
+func (c accountMoveCommand) move(ctx context.Context, d *directory.Client) error {
+	unlock, err := d.Lock(ctx, directory.ForMove, sayLocked)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	_, err = moveAccount(ctx, d, c.Name, c.Pair, c.Discard, c.Alone)
+	return err
+}
+
+func sayLocked() {
+	fmt.Fprintln(os.Stderr, "waiting for another command that moves accounts: let that end, or stop it with Ctrl-C")
 }
 
 // moveAccount takes along the accounts that share folders with it, unless it is to move alone. It returns how many have arrived.

@@ -32,6 +32,13 @@ type planFlags struct {
 // rebalance finishes the moves that are under way, as they would upset the counts, and then makes its own.
 // Accounts that share folders stay where they are, unless their pair is being drained: then they go together.
 func (f planFlags) rebalance(ctx context.Context, d *directory.Client, drain string) error {
+	if !f.DryRun {
+		unlock, err := d.Lock(ctx, directory.ForPlan, sayLocked)
+		if err != nil {
+			return err
+		}
+		defer unlock()
+	}
 	moving, err := d.Moving(ctx)
 	if err != nil {
 		return err
@@ -78,9 +85,6 @@ func finishMove(ctx context.Context, d *directory.Client, name string) error {
 	if !errors.As(tied, new(move.Tied)) {
 		return tied
 	}
-	if a, err := d.Account(ctx, name); err != nil || a.Move == nil || !a.Move.Planned {
-		return cmp.Or(err, tied)
-	}
 	return giveUp(ctx, d, name)
 }
 
@@ -113,7 +117,7 @@ func (f planFlags) moveEach(ctx context.Context, d *directory.Client, plan []mov
 }
 
 func giveUp(ctx context.Context, d *directory.Client, name string) error {
-	if err := move.Cancel(ctx, d, name); err != nil {
+	if err := move.GiveUp(ctx, d, name); err != nil {
 		return err
 	}
 	_, err := move.Await(ctx, d, name, func(why string) { sayWaiting(name, why) })

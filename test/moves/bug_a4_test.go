@@ -10,7 +10,6 @@ import (
 	"twinbox.dev/twinbox/internal/fleet/move"
 	"twinbox.dev/twinbox/internal/lab/fleet"
 	"twinbox.dev/twinbox/internal/lab/fleet/fleettest"
-	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/server/config"
@@ -65,9 +64,6 @@ func TestBugA4AMoveTakesUpAnInterruptedPlan(t *testing.T) {
 }
 
 func TestBugA4AMoveBesideARebalanceLeavesAChainWhole(t *testing.T) {
-	if isolate.KnownBug(t) {
-		return
-	}
 	const users = 32
 	var names []string
 	for i := range users {
@@ -94,5 +90,15 @@ func TestBugA4AMoveBesideARebalanceLeavesAChainWhole(t *testing.T) {
 		if a := must.Get(d.Account(t.Context(), name))(t); a.Pair != first.Pair {
 			t.Fatalf("%s is on %s, and %s on %s", a.Name, a.Pair, first.Name, first.Pair)
 		}
+	}
+}
+
+// Bug A4. The lock is gone with a command that was interrupted, and its moves go on.
+func TestAPlanGivesUpNoMoveThatAnotherCommandHasTakenOver(t *testing.T) {
+	c := startChain(t)
+	c.interruptPlan()
+	must.Succeed(t, move.Start(t.Context(), c.directory, pair.User(0), c.to, false))
+	if err := move.GiveUp(t.Context(), c.directory, pair.User(0)); err == nil || c.account(0).Move == nil {
+		t.Errorf("the plan has cancelled it: %v", err)
 	}
 }

@@ -39,6 +39,7 @@ const (
 	formerKey  = root + "former/"  // name, " ", key -> the pair that has its removal
 	renamedKey = root + "renamed/" // key -> its account's name, if that has ever changed
 	joiningKey = root + "joining/" // pair -> nothing; it had not run in the fleet when an import began
+	lockKey    = root + "lock/"    // a Lock, "/", a lease -> nothing, while a command that moves accounts runs
 	witnessKey = root + "witness/" // pair, "/", side -> what that side last said of its disk. Also clearedPath and restoredPath
 )
 
@@ -47,6 +48,8 @@ const (
 	maxOps   = 128              // in one transaction: the default of etcd's --max-txn-ops
 	// maxBranches is for operations that are transactions themselves, whose own count against the same limit.
 	maxBranches = maxOps / 2
+	// maxBytes is for the records in one transaction. It leaves room for their keys within the default of etcd's --max-request-bytes.
+	maxBytes = 1400 << 10
 )
 
 // ErrConflict means that somebody else has changed the record since it was read.
@@ -68,7 +71,10 @@ func Open(c config.Directory) (*Client, error) {
 	options := etcd.Config{
 		Endpoints: c.Endpoints, Logger: zap.NewNop(),
 		DialKeepAliveTime: 30 * time.Second, DialKeepAliveTimeout: 10 * time.Second,
-		DialOptions: []grpc.DialOption{grpc.WithConnectParams(grpc.ConnectParams{Backoff: retry, MinConnectTimeout: patience})},
+		DialOptions: []grpc.DialOption{
+			grpc.WithConnectParams(grpc.ConnectParams{Backoff: retry, MinConnectTimeout: patience}),
+			grpc.WithChainUnaryInterceptor(callWithLeader), grpc.WithChainStreamInterceptor(streamWithLeader),
+		},
 	}
 	if c.CAFile != "" || c.CertFile != "" {
 		var err error

@@ -25,6 +25,8 @@ const (
 	clerkAtOnce = 16
 	// clerkRest is how long a clerk rests after trouble, and the longest that it trusts a silent watch.
 	clerkRest = time.Second
+	// watchPause follows a watch that has failed, as on a member without a leader.
+	watchPause = 100 * time.Millisecond
 )
 
 var (
@@ -125,12 +127,13 @@ func (c *Client) askClerk(ctx context.Context, pair string, s Step) error {
 func (c *Client) awaitEvent(ctx context.Context, within time.Duration, key string, options ...etcd.OpOption) bool {
 	ctx, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
-	for news := range c.etcd.Watch(ctx, key, options...) {
-		if len(news.Events) > 0 {
-			return true
+	for again := true; again; again = sleep.For(ctx, watchPause) {
+		for news := range c.etcd.Watch(ctx, key, options...) {
+			if len(news.Events) > 0 {
+				return true
+			}
 		}
 	}
-	<-ctx.Done() // a watch that fails at once must not make its caller spin
 	return false
 }
 
