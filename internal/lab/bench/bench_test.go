@@ -93,18 +93,20 @@ func TestEachBenchmarkRuns(t *testing.T) {
 	t.Parallel()
 	const catchup = "catchup --mailboxes 24 --live 20 --opens 10 --shape "
 	together(t, map[string]func(*testing.T){
-		"steady":   passes("steady --mailboxes 10 --rate 50 --duration 1s", "replicated_per_s", "lag_samples", "disk_mib_s"),
-		"kill":     passes("steady --mailboxes 10 --rate 20 --duration 2s --kill", "after_samples"),
-		"wide":     passes(catchup+"wide --unchanged 5 --depth 2", "catchup_s", "current_s", "safe_s", "copy_s", "peak_rss_mib"),
-		"rebuild":  passes(catchup+"rebuild", "safe_s", "copy_s"),
-		"split":    passes(catchup+"split --round-trip 10ms --link-mbit 100", "catchup_s", "link_full_percent"),
-		"two":      passes("catchup --shape two --depth 50", "link_bytes"),
-		"churn":    passes("churn --messages 150 --mailboxes 2 --rate 50", "messages"),
-		"old":      passes("old --messages 400 --large 100 --mailboxes 4 --months 2 --stores old --rows catchup,collect --duration 300ms --live 20 --backlog 5", "old.collect.open_samples"),
-		"sessions": passes("sessions --count 10 --rest 0s", "rss_after_mib"),
-		"bulk":     passes("bulk --messages 100", "expunge_s"),
-		"pipeline": passes("pipeline --commands 10 --mean 2000", "b.store_s"),
-		"running":  runningServers,
+		"steady":    passes("steady --mailboxes 10 --rate 50 --duration 1s", "replicated_per_s", "lag_samples", "disk_mib_s"),
+		"kill":      passes("steady --mailboxes 10 --rate 20 --duration 2s --kill", "after_samples"),
+		"wide":      passes(catchup+"wide --unchanged 5 --depth 2", "catchup_s", "current_s", "safe_s", "copy_s", "peak_rss_mib"),
+		"rebuild":   passes(catchup+"rebuild", "safe_s", "copy_s"),
+		"split":     passes(catchup+"split --round-trip 10ms --link-mbit 100", "catchup_s", "link_full_percent"),
+		"day":       passes(catchup+"day --depth 5 --mean 2000 --messages 60 --changes 90 --commands 200", "safe_s", "cpu_ms_per_change", "command_samples"),
+		"day-split": passes(catchup+"day-split --depth 5 --mean 2000 --messages 60 --changes 90 --commands 200", "safe_s", "command_samples"),
+		"two":       passes("catchup --shape two --depth 50", "link_bytes"),
+		"churn":     passes("churn --messages 150 --mailboxes 2 --rate 50", "messages"),
+		"old":       passes("old --messages 400 --large 100 --mailboxes 4 --months 2 --stores old --rows catchup,collect --duration 300ms --live 20 --backlog 5", "old.collect.open_samples"),
+		"sessions":  passes("sessions --count 10 --rest 0s", "rss_after_mib"),
+		"bulk":      passes("bulk --messages 100", "expunge_s"),
+		"pipeline":  passes("pipeline --commands 10 --mean 2000", "b.store_s"),
+		"running":   runningServers,
 	})
 }
 

@@ -4,20 +4,15 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"os"
-	"slices"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"twinbox.dev/twinbox/internal/lab/load"
 	"twinbox.dev/twinbox/internal/lab/mail"
 	"twinbox.dev/twinbox/internal/lab/tally"
 	"twinbox.dev/twinbox/internal/lab/watch"
 	"twinbox.dev/twinbox/internal/lab/wire"
-	"twinbox.dev/twinbox/internal/support/client"
 )
 
 // The six-hour outage of journal/main-job.md. The default is a twentieth of it.
@@ -27,20 +22,31 @@ const (
 )
 
 type catchup struct {
-	Shape string `enum:"wide,deep,split,rebuild,two" default:"split" help:"wide: side b was down. deep: the same, in few mailboxes. split: a partition, with work and readers on both sides. rebuild: side b returns with an empty disk. two: two changes to one large folder."`
+	Shape string `enum:"wide,deep,split,rebuild,two,day,day-split" default:"split" help:"wide: side b was down. deep: the same, in few mailboxes. split: a partition, with work and readers on both sides. rebuild: side b returns with an empty disk. two: two changes to one large folder. day: side b was down for six hours of a working day, and clients stay attached. day-split: the same as a partition."`
 	// Full measures the size that is promised in 60 s: the split shape took 47 s. It is off because of the disk that it needs. Use it
 	// before a release. See journal/cost-of-the-fixes.md.
-	Full      bool    `help:"A six-hour outage: 900,000 messages in 400,000 mailboxes (deep: 5,000), which takes 65 GB. By default a twentieth."`
+	Full      bool    `help:"A six-hour outage: 900,000 messages in 400,000 mailboxes (deep: 5,000), which takes 65 GB. day: 2 million messages and 3 million changes in 100,000 mailboxes. By default a twentieth."`
 	Mailboxes int     `help:"Mailboxes that change."`
 	Messages  int     `help:"Messages delivered during the outage: one to each mailbox, and the rest by Zipf's law."`
-	Depth     int     `help:"Small messages that each of them holds beforehand. By default 1 (two: 100,000)."`
+	Depth     int     `help:"Small messages that each of them holds beforehand. By default 1 (two: 100,000; day: 100 on average)."`
 	Unchanged int     `help:"Further mailboxes, with one small message each, that don't change."`
 	Live      float64 `default:"500" help:"Deliveries a second during the catch-up."`
 	Opens     float64 `default:"50" help:"Changed mailboxes opened a second during the catch-up."`
+	Changes   int     `help:"day: single flag changes, moves and expunges during the outage. By default 30 for each mailbox."`
+	Sessions  int     `help:"day: clients that stay attached, of which half change sides. By default one for five mailboxes, and at most 15,000."`
+	Commands  float64 `help:"day: what they all send in a second. By default one for ten mailboxes."`
+
+	activity mail.Zipf
 }
+
+func (c *catchup) day() bool       { return c.Shape == "day" || c.Shape == "day-split" }
+func (c *catchup) partition() bool { return c.Shape == "split" || c.Shape == "day-split" }
 
 // AfterApply is called by kong, and fills in the sizes that depend on the shape.
 func (c *catchup) AfterApply() error {
+	if c.day() {
+		return c.sizeDay()
+	}
 	mailboxes, messages, depth := fullMailboxes, fullMessages, 1
 	if c.Shape == "deep" {
 		mailboxes = fullDeepMailboxes
@@ -66,6 +72,8 @@ func (c *catchup) depth(account int) int {
 	switch {
 	case account >= c.Mailboxes:
 		return 1
+	case c.day():
+		return 1 + int(float64(c.Depth*c.Mailboxes)*c.activity.Share(account))
 	case c.Shape == "split" && isEdited(account):
 		return max(c.Depth, editedMessages)
 	}
@@ -98,13 +106,22 @@ func (c *catchup) run(ctx context.Context, r *rig) error {
 	if c.Shape == "rebuild" {
 		before = [2]shelf{}
 	}
+	l := newLive(r, c.Mailboxes)
+	o := &opener{live: l, mailboxes: c.Mailboxes, backlog: r.tally.Latest(), bothSides: c.partition()}
+	clients := new(attached)
+	if c.day() {
+		l.recipients = c.activity
+		clients, err = attach(ctx, o, c.Sessions, c.staysOn)
+	}
+	defer clients.hangUp()
+	if err != nil {
+		return err
+	}
 	r.say("%d messages in %d mailboxes are waiting; dropping the page cache", c.Messages, c.Mailboxes)
 	if err := r.dropCache(); err != nil {
 		return err
 	}
 
-	l := newLive(r, c.Mailboxes)
-	o := &opener{live: l, mailboxes: c.Mailboxes, backlog: r.tally.Latest(), bothSides: c.Shape == "split"}
 	all, running := errgroup.WithContext(ctx)
 	stop, cancel := context.WithCancel(running)
 	defer cancel()
@@ -121,6 +138,7 @@ func (c *catchup) run(ctx context.Context, r *rig) error {
 		return nil
 	})
 	all.Go(func() error { return o.run(stop, began, c.Opens) })
+	all.Go(func() error { return clients.run(stop, c.Commands) })
 	all.Go(func() (err error) {
 		err = r.awaitCaughtUp(running, outage, l)
 		if cancel(); err == nil {
@@ -141,14 +159,22 @@ func (c *catchup) run(ctx context.Context, r *rig) error {
 		r.figures.add("current_s", min(took, cmp.Or(o.current.Load(), &end.at).Sub(began.at)).Seconds())
 	}
 	r.figures.add("safe_s", took.Seconds())
-	r.figures.add("first_byte_s", o.linked.Sub(began.at).Seconds())
+	r.figures.add("first_byte_s", o.linked.Load().Sub(began.at).Seconds())
 	r.figures.add("live_held_s", l.heldFor.Seconds())
 	l.addFigures()
 	r.figures.addLatencies("open", &o.took)
 	r.figures.addLatencies("select", &o.selected)
 	r.figures.add("open_refused", o.refused.Load())
 	r.figures.add("open_stale", o.stale.Load())
+	if err := clients.addFigures(r); err != nil {
+		return err
+	}
 	r.addCosts(began, end, end.delivered-outage.delivered)
+	if c.day() && r.pair != nil {
+		changes := end.delivered - outage.delivered + r.edited.Load()
+		r.figures.add("changes", changes)
+		r.figures.add("cpu_ms_per_change", milliseconds(end.cpu-began.cpu)/float64(changes))
+	}
 	backlog := [2][]block{after[wire.A].since(before[wire.A]), after[wire.B].since(before[wire.B])}
 	if err := r.addPlainCopy(ctx, backlog, took); err != nil {
 		return err
@@ -158,6 +184,9 @@ func (c *catchup) run(ctx context.Context, r *rig) error {
 
 // diverge makes the outage and its backlog, and returns the mark where they began.
 func (c *catchup) diverge(ctx context.Context, r *rig) (mark, error) {
+	if c.day() {
+		return c.workingDay(ctx, r)
+	}
 	recipients, zipf := make([]int, c.Messages), mail.NewZipf(c.Mailboxes)
 	for i := range recipients {
 		if recipients[i] = i; i >= c.Mailboxes {
@@ -187,92 +216,4 @@ func loseDisk(ctx context.Context, r *rig, recipients []int) (mark, error) {
 	}
 	r.takeDown()
 	return began, errors.Join(os.RemoveAll(r.pair.B.Data), os.Mkdir(r.pair.B.Data, 0o755))
-}
-
-// An opener opens mailboxes that were in the backlog, and times each from
-// connecting until it shows all of that backlog. From outside there is no
-// telling which ones have crossed already, so about half will have.
-type opener struct {
-	live      *live
-	mailboxes int
-	backlog   mail.Token // its last message
-	bothSides bool       // have something to learn, not only b
-
-	current  atomic.Pointer[time.Time] // since when status has claimed that
-	linked   time.Time
-	took     load.Latencies
-	selected load.Latencies // the part of that until the folder was selected, before it was listed
-	refused  atomic.Int64   // opens that were repeated because a command was refused
-	stale    atomic.Int64   // opens that were repeated because they showed a folder without all of its backlog
-}
-
-var errStale = fmt.Errorf("%w: the folder lacks part of its backlog", tally.ErrBehind)
-
-// run begins when mail starts to cross: until then a side is rightly alone.
-func (o *opener) run(stop context.Context, began mark, rate float64) error {
-	const handshakeBytes = 16 << 10
-	r := o.live.rig
-	for r.wire.Bytes() < began.linkBytes()+handshakeBytes && load.Sleep(stop, tick) == nil {
-	}
-	o.linked = time.Now()
-	return load.Pace(stop, rate, func(due time.Time) error {
-		if o.live.held.Load() {
-			return nil
-		}
-		side, account := wire.B, r.intN(o.mailboxes)
-		if o.bothSides {
-			side = wire.Side(r.intN(2))
-		}
-		var refused, stale bool
-		var listing time.Duration
-		claimed := o.current.Load() != nil
-		err := eventually(stop, 10*r.Patience, func() error {
-			err := r.session(side, account, func(c *client.IMAP) (err error) {
-				listing, err = o.look(c, account)
-				return err
-			})
-			_, no := errors.AsType[client.Refusal](err)
-			refused, stale = refused || no, stale || errors.Is(err, errStale)
-			return err
-		})
-		if refused {
-			o.refused.Add(1)
-		}
-		if stale {
-			o.stale.Add(1)
-		}
-		o.took.Add(due, time.Since(due))
-		o.selected.Add(due, time.Since(due)-listing)
-		if stop.Err() != nil {
-			return nil // the servers may have been killed under it
-		}
-		if claimed && stale {
-			return fmt.Errorf("%w: status said that the pair was current, and then %s lacked mail on side %v", errWrong, r.user(account), side)
-		}
-		return err
-	})
-}
-
-// look opens the inbox, and lists the part of it where the backlog should be. It returns how long the listing took.
-func (o *opener) look(c *client.IMAP, account int) (listing time.Duration, _ error) {
-	opened, err := do(c, "EXAMINE INBOX")
-	if _, refused := errors.AsType[client.Refusal](err); refused {
-		return 0, fmt.Errorf("%w: %w", tally.ErrBehind, err)
-	} else if err != nil {
-		return 0, err
-	}
-	began := time.Now()
-	// Only old mail is small.
-	recent := slices.DeleteFunc(o.live.rig.tally.Entries(account), func(e tally.Entry) bool { return tally.SizeOf(e.Token) == tally.Small })
-	listed, err := do(c, fmt.Sprintf("FETCH %d:* %s", max(1, int(opened.Folder().Messages)-len(recent)+1), tokenItem))
-	if err != nil {
-		return 0, fmt.Errorf("%w: %w", tally.ErrBehind, err) // a promotion may have expunged them
-	}
-	uids := uidsOf(listed)
-	for _, e := range recent {
-		if e.Token <= o.backlog && uids[e.Token] == 0 {
-			return 0, fmt.Errorf("%w: message %d is missing", errStale, e.Token)
-		}
-	}
-	return time.Since(began), nil
 }

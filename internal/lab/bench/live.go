@@ -69,13 +69,17 @@ func (l *live) flatOut(ctx, stop context.Context) (err error) {
 
 func (l *live) pace(stop context.Context, rate float64, f func(due time.Time) error) error {
 	return load.Pace(stop, rate, func(due time.Time) error {
-		l.underWay.Add(1) // first, so that whoever holds the load can't miss this one
-		defer l.underWay.Add(-1)
-		if l.held.Load() {
-			return nil
-		}
-		return f(due)
+		return l.unlessHeld(func() error { return f(due) })
 	})
+}
+
+func (l *live) unlessHeld(f func() error) error {
+	l.underWay.Add(1) // first, so that whoever holds the load can't miss this one
+	defer l.underWay.Add(-1)
+	if l.held.Load() {
+		return nil
+	}
+	return f()
 }
 
 func (l *live) deliver(ctx context.Context, due time.Time) error {

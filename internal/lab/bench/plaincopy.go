@@ -23,6 +23,7 @@ import (
 const (
 	copyBlock   = 4 * mebibyte
 	copyStreams = 4 // each way
+	copyRuns    = 3 // the fastest counts: the same copy can take 6 s or 11, and a slow one would flatter the catch-up
 	pageSize    = 4096
 )
 
@@ -79,24 +80,42 @@ func (r *rig) addPlainCopy(ctx context.Context, blocks [2][]block, catchUp time.
 		return nil
 	}
 	r.say("timing a plain copy of the same bytes")
+	var times [copyRuns]time.Duration
+	var bytes int64
+	for i := range times {
+		var err error
+		times[i], bytes, err = r.plainCopy(ctx, blocks)
+		if err != nil {
+			return err
+		}
+	}
+	fastest := slices.Min(times[:])
+	r.figures.add("copy_mib", float64(bytes)/mebibyte)
+	r.figures.add("copy_s", fastest.Seconds())
+	r.figures.add("copy_slowest_s", slices.Max(times[:]).Seconds())
+	r.figures.add("safe_vs_copy", catchUp.Seconds()/fastest.Seconds())
+	return nil
+}
+
+func (r *rig) plainCopy(ctx context.Context, blocks [2][]block) (took time.Duration, bytes int64, _ error) {
 	var ports [2]net.Listener
 	for side := range ports {
 		port, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {
-			return err
+			return 0, 0, err
 		}
 		defer port.Close()
 		ports[side] = port
 	}
 	link, err := wire.New(ports[wire.A].Addr().String(), ports[wire.B].Addr().String())
 	if err != nil {
-		return err
+		return 0, 0, err
 	}
 	defer link.Close()
 	r.slow(link)
 	dir, err := os.MkdirTemp(r.Dir, "plain-copy")
 	if err != nil {
-		return err
+		return 0, 0, err
 	}
 	defer os.RemoveAll(dir)
 
@@ -112,20 +131,16 @@ func (r *rig) addPlainCopy(ctx context.Context, blocks [2][]block, catchUp time.
 		for range copyStreams {
 			out, err := net.Dial("tcp", link.Address(from))
 			if err != nil {
-				return err
+				return 0, 0, err
 			}
 			all.Go(func() error { return errors.Join(sendBlocks(next, out), out.Close()) })
 			all.Go(func() error { return storeBlocks(ports[from.Other()], dir) })
 		}
 	}
 	if err := all.Wait(); err != nil {
-		return err
+		return 0, 0, err
 	}
-	took := time.Since(began)
-	r.figures.add("copy_mib", float64(link.Bytes())/mebibyte)
-	r.figures.add("copy_s", took.Seconds())
-	r.figures.add("safe_vs_copy", catchUp.Seconds()/took.Seconds())
-	return nil
+	return time.Since(began), link.Bytes(), nil
 }
 
 func sendBlocks(next <-chan block, out net.Conn) error {

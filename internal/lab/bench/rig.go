@@ -39,6 +39,7 @@ type rig struct {
 	wrong   error // the first wrong answer that the run went on after
 
 	delivered, deliveredBytes atomic.Int64
+	edited                    atomic.Int64 // single changes of a working day
 	buffers                   sync.Pool
 
 	began time.Time
@@ -238,6 +239,7 @@ func (r *rig) addCosts(from, to mark, messages int64) {
 	}
 	r.figures.add("retries", r.sender.Retries.Load())
 	if r.pair != nil {
+		r.figures.add("cpu_s", (to.cpu - from.cpu).Seconds())
 		r.figures.add("cpu_s_per_1000", 1000*(to.cpu-from.cpu).Seconds()/float64(messages))
 		r.figures.add("peak_rss_mib", float64(max(r.pair.A.Usage().PeakRSS, r.pair.B.Usage().PeakRSS))/mebibyte)
 	}

@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -25,23 +26,9 @@ func isEdited(account int) bool { return account%editedEvery == 0 }
 // a promotion.
 func (c *catchup) split(ctx context.Context, r *rig, recipients []int) (mark, error) {
 	edited := (c.Mailboxes + editedEvery - 1) / editedEvery
-	began := r.mark()
-	err := r.each(ctx, "creating folders", edited, func(_ context.Context, i int) error {
-		return r.session(wire.A, i*editedEvery, func(c *client.IMAP) error {
-			created, err := c.Do("CREATE %v", tally.Archive)
-			if _, exists := created.Code("ALREADYEXISTS"); exists {
-				return nil
-			}
-			return err
-		})
-	})
-	if err == nil {
-		_, err = r.awaitQuiet(ctx, began, nil)
-	}
-	if err != nil {
+	if err := r.createArchives(ctx, edited, editedEvery); err != nil {
 		return mark{}, err
 	}
-
 	r.wire.Cut()
 	outage := r.mark()
 	eitherSide := func(int) wire.Side { return wire.Side(r.intN(2)) }
@@ -68,8 +55,36 @@ func (c *catchup) split(ctx context.Context, r *rig, recipients []int) (mark, er
 	})
 }
 
+// createArchives gives that folder to so many accounts, a stride apart, on both sides.
+func (r *rig) createArchives(ctx context.Context, accounts, stride int) error {
+	began := r.mark()
+	err := r.each(ctx, "creating folders", accounts, func(_ context.Context, i int) error {
+		return r.session(wire.A, i*stride, func(c *client.IMAP) error {
+			created, err := c.Do("CREATE %v", tally.Archive)
+			if _, exists := created.Code("ALREADYEXISTS"); exists {
+				return nil
+			}
+			return err
+		})
+	})
+	if err == nil {
+		_, err = r.awaitQuiet(ctx, began, nil)
+	}
+	return err
+}
+
 // An edit is the IMAP commands for a change that the tally has recorded.
 type edit []string
+
+// make sends them one at a time: a server may run pipelined commands in any order that it finds harmless.
+func (e edit) make(c *client.IMAP) error {
+	for _, command := range e {
+		if _, err := do(c, command); err != nil {
+			return err
+		}
+	}
+	return nil
+}
 
 func (r *rig) flag(account int, e tally.Entry, flags tally.Flags) edit {
 	r.tally.Flag(account, e.Token, flags)
@@ -93,17 +108,7 @@ func expungeUIDs(set string) edit {
 // edit selects the inbox, which shows its new mail, and makes changes there.
 func (r *rig) edit(side wire.Side, account int, edits ...edit) error {
 	return r.session(side, account, func(c *client.IMAP) error {
-		commands := []string{"SELECT INBOX"}
-		for _, e := range edits {
-			commands = append(commands, e...)
-		}
-		// One at a time: a server may run pipelined commands in any order that it finds harmless.
-		for _, command := range commands {
-			if _, err := do(c, command); err != nil {
-				return err
-			}
-		}
-		return nil
+		return append(edit{"SELECT INBOX"}, slices.Concat(edits...)...).make(c)
 	})
 }
 

@@ -26,6 +26,14 @@ func NewZipfFrom(n int, first float64) Zipf {
 // Weight returns the sum of the proportions.
 func (z Zipf) Weight() float64 { return z.cumulative[len(z.cumulative)-1] }
 
+// Share returns how likely a number is.
+func (z Zipf) Share(k int) float64 {
+	if k == 0 {
+		return z.cumulative[0] / z.Weight()
+	}
+	return (z.cumulative[k] - z.cumulative[k-1]) / z.Weight()
+}
+
 // Pick draws one number.
 func (z Zipf) Pick(r *rand.Rand) int {
 	k, _ := slices.BinarySearch(z.cumulative, r.Float64()*z.Weight())

@@ -46,7 +46,7 @@ func (y *Tally) Read(c *client.IMAP, account int) (Copy, error) {
 				if _, err := y.Source(t).Check(m.Body); err != nil {
 					damage = fmt.Errorf("%v, UID %d: %w", folder, m.UID, err)
 				}
-				held.Entries = append(held.Entries, Entry{Token: t, UID: m.UID, Folder: folder, Flags: parseFlags(m.Flags)})
+				held.Entries = append(held.Entries, Entry{Token: t, UID: m.UID, Folder: folder, Flags: ParseFlags(m.Flags)})
 			}
 		})
 		if err := cmp.Or(damage, err); err != nil {
@@ -117,7 +117,8 @@ func (f Flags) Names() []string {
 	return names
 }
 
-func parseFlags(names []string) Flags {
+// ParseFlags undoes Names.
+func ParseFlags(names []string) Flags {
 	var flags Flags
 	for _, name := range names {
 		if bit := slices.Index((Seen | Flagged).Names(), name); bit >= 0 {
