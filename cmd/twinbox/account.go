@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"strings"
 	"time"
@@ -45,18 +44,18 @@ type accountFlags struct {
 // side is one side of a lone pair.
 type side struct {
 	roster.Files
-	config *config.Config // nil with --file
+	config *config.Config // nil for a bare --file
 }
 
 // with calls the one function that suits where the accounts are.
 func (f accountFlags) with(inFile func(side) error, inFleet func(context.Context, *directory.Client) error) error {
 	if f.File != "" {
-		files := roster.Files{Accounts: f.File}
 		// This machine's own account file is no bare one, by whatever path it is named.
-		if c, err := config.Load(f.Config); err == nil && !c.InFleet() && sameFile(c.Accounts, f.File) {
-			files.Memory = server.AccountFiles(c).Memory
+		c, err := config.Load(f.Config)
+		if err == nil && !c.InFleet() && sameFile(c.Accounts, f.File) {
+			return inFile(side{server.AccountFiles(c), c})
 		}
-		return inFile(side{Files: files})
+		return inFile(side{Files: roster.Files{Accounts: f.File}})
 	}
 	if len(f.Directory) == 0 {
 		c, err := config.Load(f.Config)
@@ -76,40 +75,41 @@ func sameFile(x, y string) bool {
 	return xErr == nil && yErr == nil && os.SameFile(xInfo, yInfo)
 }
 
-// checkPlus comes before a command that gives out a name. A side that has not heard of ann+x@ takes it for a detail of ann@, and
-// can't defer every detail for as long as it is apart. So a lone pair gives out such a name only while its peer can hear of it.
-func (f accountFlags) checkPlus(s side, verb, name string) error {
-	if s.config == nil || !strings.Contains(name, "+") {
-		return nil
-	} else if _, err := os.Stat(s.config.Witness); errors.Is(err, fs.ErrNotExist) { // it has never run
+// hearPeer comes before a change that needs the peer. It returns nil once each side has the other's commands,
+// or if the operator has said that the peer is gone. A bare file has no peer.
+func (f accountFlags) hearPeer(s side, name string, why roster.NeedsPeer) error {
+	if s.config == nil {
 		return nil
 	}
-	err := f.spread(s, verb, name)
+	err := f.spread(s, "sync", name)
 	if err == nil || errors.Is(err, transfer.ErrPeerGone) {
 		return nil
 	}
-	return fmt.Errorf("a side that has not heard of %s would give its mail to the name before the +, so try again when the sides are linked: %w", name, err)
-}
-
-// naming returns a change that gives out a name, with the check that must come first.
-func (f accountFlags) naming(verb, name string, change func(side) error) func(side) error {
-	return func(s side) error {
-		if err := f.checkPlus(s, verb, name); err != nil {
-			return err
-		}
-		return change(s)
-	}
+	return fmt.Errorf("%s is unchanged, as %w.\nTry again when the sides are linked. If side %v is lost for good, "+
+		"first run `twinbox declare-gone` here, or `twinbox resume` if status asks for that.\nThis command %w", name, why, s.config.Side().Peer(), err)
 }
 
 // edit is with for a change. In a lone pair it then has both servers follow, or says which didn't.
 func (f accountFlags) edit(verb, name string, inFile func(side) error, inFleet func(context.Context, *directory.Client) error) error {
 	return f.with(func(s side) error {
-		if err := onceHeard(func() error { return inFile(s) }); err != nil {
+		s.Apart = true // most changes need not wait to find out
+		err := inFile(s)
+		if why, refused := errors.AsType[roster.NeedsPeer](err); refused {
+			if err := f.hearPeer(s, name, why); err != nil {
+				return err
+			}
+			s.Apart = false
+			err = onceHeard(func() error { return inFile(s) })
+		}
+		if err != nil {
 			return err
 		}
 		if err := f.spread(s, verb, name); err != nil {
-			fmt.Fprintf(os.Stderr, "Changed %s, but %v.\nThe other side makes the same change when the two are next linked. "+
-				"If it takes mail before then, run this command there too.\n", s.Accounts, err)
+			advice := "The other side makes the same change when the two are next linked."
+			if s.Apart {
+				advice += " If it takes mail before then, run this command there too."
+			}
+			fmt.Fprintf(os.Stderr, "Changed %s, but %v.\n%s\n", s.Accounts, err, advice)
 		}
 		return nil
 	}, func(ctx context.Context, d *directory.Client) error {
@@ -206,7 +206,7 @@ func (c accountAddCommand) Run() error {
 			return err
 		}
 	}
-	return c.edit("add", c.Name, c.naming("add", c.Name, func(s side) error { return s.Add(r, typed) }), func(ctx context.Context, d *directory.Client) error {
+	return c.edit("add", c.Name, func(s side) error { return s.Add(r, typed) }, func(ctx context.Context, d *directory.Client) error {
 		pair, err := d.Add(ctx, r, c.Pair)
 		if err == nil {
 			fmt.Printf("%s is on pair %s.\n", r.Name, pair)

@@ -12,7 +12,6 @@ import (
 	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/frontend/roster"
 	"twinbox.dev/twinbox/internal/lab/fakeclock"
-	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
@@ -131,7 +130,7 @@ func TestBugK13NoCommandOnTheOtherSideUndoesAPasswordOrAShutOutMember(t *testing
 			p.account(p.A, "", "add team@x --members first@x,ann@x")
 			pairtest.Part(t, p.Pair)
 			for _, line := range c.apart {
-				p.account(p.A, "", line)
+				p.unasked(p.A, "", line)
 			}
 			p.account(p.B, "new", "passwd ann@x")
 			p.account(p.B, "", "set team@x --remove-member first@x")
@@ -154,7 +153,7 @@ func TestBugL13ARenamedAccountsNameIsFreeOnceBothSidesHaveHeard(t *testing.T) {
 	p := startTwoFiles(t, "")
 	awaitAnswer(t, p.A, "nobody@x", 550)
 	pairtest.Part(t, p.Pair)
-	p.account(p.A, "", "rename first@x second@x")
+	p.unasked(p.A, "", "rename first@x second@x")
 	expect(t, p.A, "account add first@x --members second@x", 1, "has not heard")
 	p.Wire.Heal()
 	awaitLink(t, p.Pair)
@@ -181,7 +180,7 @@ func TestBugL19ALonePairsNewOwnerHasHigherUIDValiditiesAfterARename(t *testing.T
 		must.Succeed(t, errors.Join(err, os.WriteFile(path, []byte(strings.Replace(string(history), `"next":1`, `"next":7`, 1)), 0o600)))
 	}
 	p.account(p.A, "new", "passwd second@x")
-	p.account(p.A, "n", "add first@x")
+	p.unasked(p.A, "n", "add first@x")
 	if text := string(must.Get(os.ReadFile(p.file(p.A)))(t)); !strings.Contains(text, "key=first@x*7") {
 		t.Errorf("the new owner's key doesn't follow the servers' note:\n%s", text)
 	}
@@ -228,11 +227,11 @@ func TestBugL13StrayMailIsKeptThroughARestartARenameAndAnErase(t *testing.T) {
 	awaitAnswer(t, p.B, "nobody@x", 550)
 	pairtest.Part(t, p.Pair)
 	p.account(p.A, "", "remove first@x")
-	p.account(p.A, "new", "add first@x")
+	p.unasked(p.A, "new", "add first@x")
 	answers(t, p.B, "first@x", 250)
 	answers(t, p.B, "nobody@x", 451)
-	p.account(p.A, "", "rename first@x second@x")
-	expect(t, p.A, "account erase first@x", 1)
+	p.unasked(p.A, "", "rename first@x second@x")
+	p.eraseUnasked(p.A)
 	p.B.Kill()
 	p.Wire.Heal()
 	p.start(p.B)
@@ -247,13 +246,9 @@ func TestBugL13MailFromBeforeASideWasDownIsNoStray(t *testing.T) {
 	awaitCalm(t, p.Pair)
 	must.Succeed(t, p.B.Stop())
 	p.account(p.A, "", "remove first@x")
-	p.account(p.A, "new", "add first@x")
-	expect(t, p.A, "account erase first@x", 1)
 	p.start(p.B)
-	must.Await(t, "the mail is erased", func() bool {
-		removed, _ := roster.Files{Accounts: p.file(p.A)}.Removed()
-		return len(removed) == 1 && removed[0].Emptied
-	})
+	p.account(p.A, "new", "add first@x")
+	expect(t, p.A, "account erase first@x", 0, "^Erased the mail")
 }
 
 // A machine that has been replaced never hears of the reuse, and so notes nothing.
@@ -278,9 +273,9 @@ func TestBugL13AReplacedMachinesMailOutlastsAnEarlierErase(t *testing.T) {
 	awaitAnswer(t, p.B, "nobody@x", 550)
 	pairtest.Part(t, p.Pair)
 	p.account(p.A, "", "remove first@x")
-	p.account(p.A, "new", "add first@x")
+	p.unasked(p.A, "new", "add first@x")
 	answers(t, p.B, "first@x", 250)
-	p.account(p.A, "", "rename first@x second@x")
+	p.unasked(p.A, "", "rename first@x second@x")
 	p.B.Kill()
 	old := pairtest.CloneB(t, p.Pair, quickLease)
 	must.Succeed(t, errors.Join(p.B.Wipe(), os.Remove(p.B.Witness), os.RemoveAll(p.B.Witness+".apart")))
@@ -301,7 +296,7 @@ func TestBugL13NamingTheConfiguredFileSkipsNoCheck(t *testing.T) {
 	t.Parallel()
 	p := startTwoFiles(t, "")
 	pairtest.Part(t, p.Pair)
-	p.account(p.A, "", "rename first@x second@x --file "+p.file(p.A))
+	p.account(p.A, "", "remove first@x --file "+p.file(p.A))
 	expect(t, p.A, "account add first@x --members second@x --file "+p.file(p.A), 1, "has not heard")
 }
 
@@ -348,32 +343,24 @@ func TestBugF14ASideThatHasJustStartedAsksItsPeerBeforeItTakesADetail(t *testing
 	}
 }
 
-// No command is asked, and side b can't tell the address from a detail, which it must take while apart.
-func TestBugF14AnAddressThatWasWrittenInWhileApartIsNotTakenForADetail(t *testing.T) {
-	if isolate.KnownBug(t) {
-		return
-	}
-	t.Parallel()
-	p := startTwoFiles(t, "")
-	pairtest.Part(t, p.Pair)
-	p.write(p.A, firstLine+"first+last@x:{PLAIN}l\n")
-	answers(t, p.B, "first+last@x", 451)
-}
-
-func TestBugF14ASideNamesTheAddressThatItTookForADetailWhileApart(t *testing.T) {
+// A limit (F14): no command is asked, and side b can't tell the address from a detail, which it must take while apart.
+func TestAnAddressWrittenInOnOneSideIsADetailOnTheOtherUntilTheyMeet(t *testing.T) {
 	t.Parallel()
 	p := startTwoFiles(t, "")
 	pairtest.Part(t, p.Pair)
 	p.write(p.A, firstLine+"first+last@x:{PLAIN}l\n")
 	answers(t, p.B, "nobody@x", 451) // so a round has failed
 	answers(t, p.B, "first+Lists@x", 250)
-	if deliver(p.B.LMTP, "first+last@x", "hello") != nil {
-		return // to defer it would be better still
-	}
+	answers(t, p.B, "first+last@x", 250)
+
 	p.Wire.Heal()
-	must.Await(t, "side b says so", func() bool { return strings.Contains(p.B.Log(), "address=first+last@x") })
+	must.Await(t, "side b logs the address", func() bool { return strings.Contains(p.B.Log(), "address=first+last@x") })
 	if strings.Contains(p.B.Log(), "address=first+lists@x") {
 		t.Error("it names a true detail too")
+	}
+	answers(t, p.B, "first+last@x", 451)
+	if first, last := inbox(p.A.IMAP, "first@x", "first"), inbox(p.A.IMAP, "first+last@x", "l"); first != 2 || last != 0 {
+		t.Errorf("first@x has %d messages, want 2, and first+last@x %d, want none", first, last)
 	}
 }
 

@@ -67,7 +67,12 @@ func TestAccountsChangeUnderLoadAndFaults(t *testing.T) {
 		if owner > 0 {
 			p.account(here, "", "remove ann@x")
 		}
-		p.account(here, password, "add ann@x")
+		if owner%4 == 0 {
+			p.account(here, password, "add ann@x")
+		} else {
+			expect(t, here, "account add ann@x --members first@x", 1, "when the sides are linked")
+			p.unasked(here, password, "add ann@x")
+		}
 		p.Wire.Heal()
 		p.start(slices.DeleteFunc([]*pair.Server{p.A, p.B}, (*pair.Server).Running)...)
 

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/frontend/roster"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
@@ -64,6 +65,12 @@ func (p twoFiles) start(servers ...*pair.Server) {
 	awaitStatus(p.t, p.A, "the pair has caught up", func(p status.Pair) bool {
 		return p.State == status.Linked && p.Sides[0].Error+p.Sides[1].Error == "" && p.Sides[0].Ready && p.Sides[1].Ready
 	})
+	for _, s := range p.Servers() {
+		must.Await(p.t, "the side has heard its peer's names", func() bool {
+			names, _ := os.ReadFile(s.Witness + ".names")
+			return strings.HasPrefix(string(names), "#compared")
+		})
+	}
 }
 
 // account runs a command that must succeed.
@@ -74,6 +81,18 @@ func (p twoFiles) account(s *pair.Server, password, line string) string {
 		args = append(args, "--scheme", "SSHA")
 	}
 	return succeeds(p.t, password+"\n", append(args, "--config", s.ConfigFile)...)
+}
+
+// unasked runs a command without the check for the peer. So it goes if the link breaks just after that, or on a side with 1.0.0.
+func (p twoFiles) unasked(s *pair.Server, password, line string) {
+	p.t.Helper()
+	p.account(&pair.Server{ConfigFile: os.DevNull}, password, line+" --file "+p.file(s))
+}
+
+// eraseUnasked is unasked, to erase the account that was removed first.
+func (p twoFiles) eraseUnasked(s *pair.Server) {
+	files := roster.Files{Accounts: p.file(s), Memory: s.Witness}
+	must.Succeed(p.t, files.Erase(must.Get(files.Removed())(p.t)[0]))
 }
 
 // answers delivers a message, and checks the code of the last reply.
@@ -177,11 +196,8 @@ func TestAccountCommandsChangeBothSidesOrSayWhichNot(t *testing.T) {
 	t.Parallel()
 	p := newTwoFiles(t, "")
 	for _, s := range p.Servers() { // in turn, with no server
-		for _, line := range []string{"add ann@x", "remove ann@x", "add ann@x"} {
-			password := map[bool]string{true: "a"}[strings.HasPrefix(line, "add")]
-			if out := p.account(s, password, line); !strings.Contains(out, "could not reach side") {
-				t.Errorf("%s says %q", line, out)
-			}
+		if out := p.account(s, "a", "add ann@x"); !strings.Contains(out, "could not reach side") {
+			t.Errorf("add says %q", out)
 		}
 	}
 	// Each side has salted the password differently. Agreeing on one of the two ends no session.
@@ -317,7 +333,7 @@ func TestErasedMailStaysErased(t *testing.T) {
 	must.Succeed(t, deliver(p.B.LMTP, "first@x", large()))
 	must.Succeed(t, errors.Join(p.B.Stop(), p.B.Snapshot("old"), p.A.Start(), p.A.WaitReady(t.Context())))
 	p.account(p.A, "", "remove first@x")
-	expect(t, p.A, "account erase first@x", 1, "can no longer be restored", "side b")
+	p.eraseUnasked(p.A)
 	p.start(p.B)
 	emptied := func() {
 		t.Helper()
@@ -386,8 +402,8 @@ func TestMailForANewOwnerIsNotErasedWithTheOldOwners(t *testing.T) {
 	p := startTwoFiles(t, "")
 	p.Wire.Cut()
 	p.account(p.A, "", "remove first@x")
-	expect(t, p.A, "account erase first@x", 1)
-	p.account(p.A, "new", "add first@x")
+	p.eraseUnasked(p.A)
+	p.unasked(p.A, "new", "add first@x")
 	reused := time.Now().Unix()
 	must.Await(t, "a message's date is later", func() bool { return time.Now().Unix() > reused })
 	answers(t, p.B, "first@x", 250)

@@ -10,6 +10,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/frontend/roster"
 	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
@@ -86,7 +87,7 @@ func (c accountRestoreCommand) Run() error {
 		}
 		return all[len(all)-1], nil
 	}
-	return c.edit("restore", c.Name, c.naming("restore", c.Name, func(s side) error {
+	return c.edit("restore", c.Name, func(s side) error {
 		r, err := latest(s.removed(c.Name))
 		if err != nil {
 			return err
@@ -96,7 +97,7 @@ func (c accountRestoreCommand) Run() error {
 			fmt.Fprintf(os.Stderr, "The line of %s had gone missing before it was removed, so give it a password with `twinbox account passwd`.\n", r.Name)
 		}
 		return err
-	}), func(ctx context.Context, d *directory.Client) error {
+	}, func(ctx context.Context, d *directory.Client) error {
 		r, err := latest(d.Removed(ctx, c.Name))
 		if err != nil {
 			return err
@@ -112,11 +113,19 @@ type accountEraseCommand struct {
 
 func (accountEraseCommand) Help() string {
 	return "It erases the mail of every removed owner of the name, and never the present owner's. " +
-		"Exits with 0 once both sides have. Backups are not touched."
+		"The sides of a lone pair must be linked. Exits with 0 once both have erased it. Backups are not touched."
 }
 
 func (c accountEraseCommand) Run() error {
 	return c.with(func(s side) error {
+		if _, err := c.pick(s.removed(c.Name)); err != nil {
+			return err
+		}
+		if !c.DryRun { // this also has the sides look for mail that may be the name's next owner's
+			if err := c.hearPeer(s, c.Name, roster.Erasing); err != nil {
+				return err
+			}
+		}
 		ctx, stop := untilSignal()
 		defer stop()
 		return c.erase(ctx, func() ([]auth.Removed, error) { return s.removed(c.Name) }, s.Erase, func() error { return c.spread(s, "erase", c.Name) })
@@ -129,11 +138,6 @@ func (c accountEraseCommand) Run() error {
 func (c accountEraseCommand) erase(ctx context.Context, list func() ([]auth.Removed, error), erase func(auth.Removed) error, spread func() error) error {
 	picked := func() ([]auth.Removed, error) { return c.pick(list()) }
 	all, err := picked()
-	if !c.DryRun && slices.ContainsFunc(all, func(r auth.Removed) bool { return !r.Reused.IsZero() }) {
-		// Mail for the name's next owner goes only if it has been found by now. If the sides can't look, it is kept.
-		_ = spread()
-		all, err = picked()
-	}
 	for i := 0; err == nil && i < len(all); i++ {
 		if all[i].Stray != 0 && !all[i].Emptied {
 			fmt.Fprintf(os.Stderr, "The mail of key %s includes some that may have come after %s had gone to another owner.\n", all[i].Key, all[i].Name)

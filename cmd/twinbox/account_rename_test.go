@@ -20,7 +20,7 @@ func TestARenameOutlastsWhatASideDidApart(t *testing.T) {
 	open, before := session(t, p.B, "ann@x", "a")
 
 	p.Wire.Cut()
-	p.account(p.A, "", "rename ann@x anne@x")
+	p.unasked(p.A, "", "rename ann@x anne@x")
 	p.account(p.B, "b", "passwd ann@x")
 	hashed := strings.Split(strings.Split(string(must.Get(os.ReadFile(p.file(p.B)))(t)), "ann@x:")[1], ":")[0]
 	answers(t, p.B, "ann@x", 250) // it hasn't heard, so this is still Anne's
@@ -59,7 +59,7 @@ func TestANameGivenToTwoAccountsApartIsDeferred(t *testing.T) {
 	answers(t, p.A, "ann@x", 250)
 
 	p.Wire.Cut()
-	p.account(p.A, "", "rename ann@x sales@x")
+	p.unasked(p.A, "", "rename ann@x sales@x")
 	p.account(p.B, "b", "add sales@x")
 	answers(t, p.B, "sales@x", 250)
 	answers(t, p.B, "sales@x", 250)

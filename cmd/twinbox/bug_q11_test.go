@@ -17,7 +17,7 @@ func handOverForAnUnknownAccount(t *testing.T, name string) twoFiles {
 	if name == "first@x" {
 		p.account(p.B, "", "remove first@x")
 	}
-	p.account(p.B, "new", "add "+name)
+	p.unasked(p.B, "new", "add "+name)
 	answers(t, p.B, name, 250)
 	p.B.Kill()
 	old := pairtest.CloneB(t, p.Pair, quickLease)
@@ -58,7 +58,7 @@ func TestBugQ11MailForAnOwnerThatOnlyAReplacedMachineKnewGoesToNoLaterOne(t *tes
 	p.awaitWarning(p.A, "nothing is erased")
 	pairtest.Part(t, p.Pair)
 	p.account(p.A, "", "remove first@x")
-	p.account(p.A, "third", "add first@x")
+	p.unasked(p.A, "third", "add first@x")
 	if got := inbox(p.A.IMAP, "first@x", "third"); got != 0 {
 		t.Errorf("a later owner has %d messages, want none", got)
 	}

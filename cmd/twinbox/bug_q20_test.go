@@ -48,7 +48,7 @@ func TestBugQ20OnlyTheLastOfANamesUnknownOwnersGetsItBack(t *testing.T) {
 		answers(t, p.B, "ann@x", 250)
 		answers(t, p.B, "ann@x", 250)
 		p.account(p.B, "", "remove ann@x")
-		p.account(p.B, "new", "add ann@x")
+		p.unasked(p.B, "new", "add ann@x")
 		answers(t, p.B, "ann@x", 250)
 	})
 	p.awaitWarning(p.B, "missing from this side's account file")
@@ -68,7 +68,7 @@ func TestBugQ20MailOfALineThatGivesWayToAnotherKeyIsNamed(t *testing.T) {
 	pairtest.Part(t, p.Pair)
 	p.write(p.B, string(must.Get(os.ReadFile(p.file(p.B)))(t))+"ann@x:{PLAIN}pw\n")
 	awaitAnswer(t, p.B, "ann@x", 250)
-	p.account(p.A, "", "rename other@x ann@x")
+	p.unasked(p.A, "", "rename other@x ann@x")
 	p.Wire.Heal()
 	p.awaitWarning(p.B, "side b: 1 account: not the same") // by then it has rewritten its file
 	p.write(p.B, string(must.Get(os.ReadFile(p.file(p.A)))(t)))

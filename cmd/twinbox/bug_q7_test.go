@@ -23,7 +23,7 @@ func addOnANewMachine(t *testing.T, lines string) twoFiles {
 	if p.replaceMachine(p.B); lines != "" {
 		p.write(p.B, lines)
 	}
-	p.account(p.B, "new", "add first@x")
+	p.unasked(p.B, "new", "add first@x")
 	must.Succeed(t, errors.Join(p.B.Start(), p.B.WaitReady(t.Context())))
 	return p
 }
@@ -212,7 +212,7 @@ func TestBugQ7ANewMachineThatRemovedItsAccountGivesNoMailToAnEarlierOwner(t *tes
 	t.Parallel()
 	p := addOnANewMachine(t, "# nobody yet\n")
 	answers(t, p.B, "first@x", 250)
-	p.account(p.B, "", "remove first@x")
+	p.unasked(p.B, "", "remove first@x")
 	p.Wire.Heal()
 	awaitStatus(t, p.B, "it refuses the link", func(p status.Pair) bool { return strings.Contains(p.Sides[1].Trouble, "who is now second@x") })
 	expect(t, p.B, "resume --yes", 0)

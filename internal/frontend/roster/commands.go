@@ -8,7 +8,7 @@ import (
 	"twinbox.dev/twinbox/internal/frontend/auth"
 )
 
-// The commands change one side's files, and need no server. Add and Remove may be repeated once on the
+// The commands change one side's files, and most need no server: see apart.go. Add and Remove may be repeated once on the
 // side that heard of them from its peer, as scripts run them on both sides in turn.
 
 // Add adds an account. password is the one that r has stored. A name whose line had only gone
@@ -18,7 +18,7 @@ func (f Files) Add(r auth.Record, password string) error {
 	if err != nil {
 		return err
 	}
-	return f.edit(func(b book) error {
+	return f.command(func(b book) error {
 		for i, member := range r.Members {
 			r.Members[i] = b.keyFor(auth.NameOf(member))
 		}
@@ -35,7 +35,7 @@ func (f Files) Add(r auth.Record, password string) error {
 			return fmt.Errorf("%s is already in %s", r.Name, f.Accounts)
 		}
 		if b.owner(r.Name) == "" {
-			if err := b.checkHeard(r.Name, r.Key()); err != nil {
+			if err := cmp.Or(b.checkFresh(r.Name), b.checkHeard(r.Name, r.Key())); err != nil {
 				return err
 			}
 			e.Fresh = f.informed()
@@ -52,7 +52,7 @@ func (f Files) Add(r auth.Record, password string) error {
 
 // SetPassword replaces an account's stored password, and keeps the rest of its line.
 func (f Files) SetPassword(name, stored string) error {
-	return f.edit(func(b book) error {
+	return f.command(func(b book) error {
 		r, line := b.Find(name)
 		if !b.isAccount(r, line) {
 			return b.unknown(name)
@@ -71,10 +71,12 @@ func (f Files) SetPassword(name, stored string) error {
 // Remove retires an account, even if its line has gone missing.
 func (f Files) Remove(name string) error {
 	name = auth.Canonical(name)
-	return f.edit(func(b book) error {
+	return f.command(func(b book) error {
 		r, line := b.Find(name)
 		key := b.owner(name)
 		switch {
+		case key != "" && f.Apart && !f.informed():
+			return RemovingUnmet
 		case key != "":
 			e := b.turning(name, key).becomes(removed)
 			if r.Key() == key {
@@ -96,12 +98,14 @@ func (f Files) Remove(name string) error {
 // Restore gives a removed account its name, its line and its mail back.
 // It reports whether this side had the line; if not, the account has no password.
 func (f Files) Restore(r auth.Removed) (whole bool, err error) {
-	err = f.edit(func(b book) error {
+	err = f.command(func(b book) error {
 		e := b.history[r.Key]
 		if e.State != removed {
 			return fmt.Errorf("%s has just been restored or erased", r.Name)
 		} else if b.owner(r.Name) != "" {
 			return auth.ErrNameInUse
+		} else if f.Apart && !e.removedOnlyHere() {
+			return Restoring
 		} else if err := b.checkHeard(r.Name, r.Key); err != nil {
 			return err
 		}
@@ -117,17 +121,20 @@ func (f Files) Restore(r auth.Removed) (whole bool, err error) {
 }
 
 // Erase makes a removal final, unless the account has been restored or removed anew since r was read.
+// The caller has heard the peer.
 func (f Files) Erase(r auth.Removed) error {
-	return f.edit(func(b book) error {
-		e := b.history[r.Key]
-		if !e.gone() || !e.At.Equal(r.At) {
-			return fmt.Errorf("the record of %s has just changed; try again", r.Name)
-		}
-		e = e.becomes(erased)
-		e.ErasedBy = r.ErasedBy
-		b.history[r.Key] = e
-		return nil
-	})
+	return f.command(func(b book) error { return b.erase(r) })
+}
+
+func (b book) erase(r auth.Removed) error {
+	e := b.history[r.Key]
+	if !e.gone() || !e.At.Equal(r.At) {
+		return fmt.Errorf("the record of %s has just changed; try again", r.Name)
+	}
+	e = e.becomes(erased)
+	e.ErasedBy = r.ErasedBy
+	b.history[r.Key] = e
+	return nil
 }
 
 // Removed returns the removed accounts, the latest last.

@@ -211,7 +211,7 @@ func (e entry) ownersIDs() []string {
 
 // ForgetID is auth.Record's, for an account that keeps its mail.
 func (f Files) ForgetID(name string) error {
-	return f.edit(func(b book) error {
+	return f.command(func(b book) error {
 		r, line := b.Find(name)
 		if !b.isAccount(r, line) {
 			return b.unknown(name)

@@ -16,6 +16,8 @@ type Files struct {
 	// Memory begins the names of the files that only the server writes: its copy of the history, for
 	// when it may not write beside the accounts, and the names that it knows. A command can do without.
 	Memory string
+	// Apart says that the peer may not have been heard. A command that needs it then changes nothing, and returns a NeedsPeer.
+	Apart bool
 }
 
 func (f Files) historyPath() string     { return auth.RealPath(f.Accounts) + ".history" }
@@ -62,6 +64,11 @@ func (f Files) edit(change func(book) error) error {
 		}
 		return b.record()
 	})
+}
+
+// command is edit for an operator's command. The server's own changes don't come here.
+func (f Files) command(change func(book) error) error {
+	return f.edit(change)
 }
 
 func (b book) record() error {

@@ -3,10 +3,7 @@ package roster
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"slices"
 	"strings"
 
@@ -16,10 +13,10 @@ import (
 // Rename gives an account another name. Its key stays, and with it the mail and the memberships.
 func (f Files) Rename(from, to string) error {
 	to = auth.Canonical(to)
-	return f.edit(func(b book) error {
+	return f.command(func(b book) error {
 		r, line := b.Find(from)
 		if !b.isAccount(r, line) {
-			if e := b.history[b.owner(to)]; slices.Contains(e.names(), auth.Canonical(from)) && b.repeats(e) {
+			if e := b.history[b.owner(to)]; e.hasHad(auth.Canonical(from)) && b.repeats(e) {
 				return nil
 			}
 			return b.unknown(from)
@@ -30,7 +27,7 @@ func (f Files) Rename(from, to string) error {
 		if err := auth.CheckRename(r.Key(), to, b.formerOwners(to)); err != nil {
 			return err
 		}
-		if err := b.checkHeard(to, r.Key()); err != nil {
+		if err := cmp.Or(f.refuseApart(Renaming), b.checkHeard(to, r.Key())); err != nil {
 			return err
 		}
 		b.Delete(from)
@@ -49,6 +46,10 @@ func (e entry) names() []string {
 	return slices.Compact(slices.Sorted(slices.Values(append(strings.Fields(e.Formerly), e.Name, auth.NameOf(e.Key)))))
 }
 
+func (e entry) hasHad(name string) bool {
+	return e.Name == name || auth.NameOf(e.Key) == name || slices.Contains(strings.Fields(e.Formerly), name)
+}
+
 // allows reports whether a key can have a name: no command has removed it, or given it another.
 func (h history) allows(name, key string) bool {
 	e := h[key]
@@ -61,7 +62,7 @@ func (h history) gives(name, key string) bool { return h[key].State == active &&
 // formerOwners returns the keys that have had a name, and have lost it by a removal or a rename.
 func (h history) formerOwners(name string) (former []auth.Removed) {
 	for _, e := range h {
-		if !h.allows(name, e.Key) && slices.Contains(e.names(), name) {
+		if !h.allows(name, e.Key) && e.hasHad(name) {
 			former = append(former, auth.Removed{Key: e.Key, Notes: e.Notes})
 		}
 	}
@@ -149,10 +150,8 @@ func (e entry) renameUnconfirmed() bool { return e.Formerly != "" && e.Next == 0
 // A side that has no witness has never run, and a bare file, with no configuration, is the operator's own affair.
 func (b book) checkHeard(name, key string) error {
 	for _, e := range b.history {
-		if e.Key == key || e.Name == name || !e.renameUnconfirmed() || !slices.Contains(e.names(), name) {
-			continue
-		}
-		if _, err := os.Stat(b.Memory); !errors.Is(err, fs.ErrNotExist) {
+		unconfirmed := e.Key != key && e.Next == 0 && !b.history.allows(name, e.Key)
+		if unconfirmed && e.hasHad(name) && b.hasRun() {
 			return fmt.Errorf("%s: %w", name, auth.ErrRenameUnheard)
 		}
 	}

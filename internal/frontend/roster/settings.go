@@ -12,7 +12,7 @@ var errDryRun = errors.New("it is a dry run")
 
 // Set changes an account's quota or members, and returns it as it then is.
 func (f Files) Set(name string, s auth.Settings, dryRun bool) (r auth.Record, err error) {
-	err = f.edit(func(b book) error {
+	err = f.command(func(b book) error {
 		find := func(name string) (auth.Record, string, error) {
 			r, line := b.Find(name)
 			if !b.isAccount(r, line) {
