@@ -50,7 +50,7 @@ func (s *Server) unready(open context.Context) string {
 func (s *Server) adminHandler(open context.Context, n *node.Node) http.Handler {
 	calls := new(transfer.Mux)
 	transfer.ServeMail(calls, n.Replica, s.accounts)
-	transfer.ServeScripts(calls, n.Replica, s.accounts, s.sieveSite())
+	transfer.ServeScripts(calls, n.Replica, s.accounts, s.sieveSite(), s.filter.Broken().Check)
 	transfer.ServeRights(calls, n.Replica, s.accounts, s.sharing())
 	backup.Serve(calls, n)
 	if s.roster != nil {

@@ -7,6 +7,9 @@ import (
 	"sync"
 	"time"
 
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/frontend/backend"
 	"twinbox.dev/twinbox/internal/frontend/listen"
 	"twinbox.dev/twinbox/internal/frontend/sieve"
@@ -40,6 +43,8 @@ func (s *Server) serveSieve(ps ports, n *node.Node) (stop func()) {
 	aborted, abort := context.WithCancel(context.Background())
 	var work sync.WaitGroup
 	go s.filter.Watch(stopping)
+	broken := s.showBrokenScripts(n)
+	work.Go(func() { broken.Watch(stopping, func() []string { return s.keysOf(s.manager(n).Names()) }) })
 	if ps.sieve.Listener != nil {
 		editors := manage.NewServer(manage.Options{
 			Site: s.sieveSite(), Store: n, Auth: s.accounts, Shares: s.shares, TLS: s.tls, Identity: s.identity, MailLog: s.mailLog,
@@ -64,4 +69,35 @@ func (s *Server) serveSieve(ps ports, n *node.Node) (stop func()) {
 		time.AfterFunc(stopPatience, abort)
 		_ = unlessStopped(aborted, 0, func() error { work.Wait(); return nil }) // what is left waits for a disk that hangs
 	})
+}
+
+// showBrokenScripts has status name the accounts whose active scripts can't run.
+func (s *Server) showBrokenScripts(n *node.Node) *filter.Broken {
+	broken := s.filter.NewBroken(func(key string) (set merge.ScriptSet, err error) {
+		owner, unknown := s.accounts.Named(s.accounts.NameNow(key))
+		if unknown != nil || owner.Key() != key || !n.Owns(key) {
+			return set, nil
+		}
+		err = n.Peek(key, func(l *ledger.Ledger) { set = merge.ScriptsInUse(l) })
+		return set, err
+	})
+	others := s.monitor.Accounts
+	s.monitor.Accounts = func() []auth.Trouble {
+		tally := auth.Tally{}
+		for _, key := range broken.Accounts() {
+			tally.Count("the active Sieve script can't run, so none of its rules apply: see the log, and correct it over ManageSieve", s.accounts.NameNow(key))
+		}
+		return append(others(), tally.Troubles()...)
+	}
+	return broken
+}
+
+func (s *Server) keysOf(names []string) (keys []string) {
+	for _, name := range names {
+		owner, err := s.accounts.Named(name)
+		if err == nil {
+			keys = append(keys, owner.Key())
+		}
+	}
+	return keys
 }

@@ -34,12 +34,12 @@ func TestTheOtherSideObeysAScriptAndARetryFilesNothingTwice(t *testing.T) {
 		}
 		sc.deliver(s, "again", "Message-ID: <advert@example.org>")
 		must.Succeed(t, sc.try(s, user, append(letter("large"), strings.Repeat("hay and more hay\r\n", 20_000)+"needle\r\n"...)))
-		must.Succeed(t, sc.try(s, "u0+Sent@example.test", letter("tagged")))
+		must.Succeed(t, sc.try(s, "u0+Junk@example.test", letter("tagged")))
 		if reply, _ := sc.try(s, user, letter("rude")).(client.Reply); reply.Code != 550 || !strings.Contains(reply.Text, "5.7.1 Really.") {
 			t.Errorf("the rejection was %+v", reply)
 		}
 	}
-	sc.wantMail(`INBOX/astray INBOX/large[$Found] INBOX/order Junk/advert Sent/tagged Shop/2027/order[\Flagged]`)
+	sc.wantMail(`INBOX/astray INBOX/large[$Found] INBOX/order Junk/advert Junk/tagged Shop/2027/order[\Flagged]`)
 	sc.wantSent(`onward>"odd one"@example.net`, "order>boss@example.net")
 	for _, m := range sc.relay.Mail() {
 		if m.From != sender || !regexp.MustCompile("^X-Sieve-Redirected-From: "+user+"\nX-Twinbox-Redirected: [0-9a-f]{32}\nMessage-ID").MatchString(m.Text) || !strings.Contains(m.Text, "\n\n.About") {
@@ -215,10 +215,8 @@ func TestScriptsAreExportedBackedUpAndImported(t *testing.T) {
 	}
 
 	other := newScene(t, "[sieve]\n"+stayLinked)
-	importAll := func() string {
-		return other.twinbox("import", "imap", "imap://"+sc.B.IMAP, writeFile(t, dir, "logins", user+":"+pair.Password), "--plain", "--sieve", sc.B.Sieve)
-	}
-	if said := importAll(); !strings.Contains(said, `the script "Grüße" can't run here`) { // that pair has no relay
+	said, err := other.importFrom(sc.B)
+	if err == nil || !strings.Contains(said, `the script "Grüße" can't run here`) { // that pair has no relay
 		t.Error(said)
 	}
 	other.wantScripts(other.B, "Grüße*", "spare")
@@ -228,7 +226,7 @@ func TestScriptsAreExportedBackedUpAndImported(t *testing.T) {
 	sc.twinbox("backup", filepath.Join(dir, "backups"))
 	must.Get(sc.editor(sc.B).Do("DELETESCRIPT", "spare"))(t)
 	other.install(other.B, "mine", "keep;")
-	importAll()
+	must.Get(other.importFrom(sc.B))(t)
 	other.wantScripts(other.A, "Grüße", "mine*")
 	sc.twinbox("restore", "account", filepath.Join(dir, "backups"), user)
 	sc.wantScripts(sc.B, "Grüße*", "spare")

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 )
 
@@ -24,6 +25,25 @@ func (p *Parcel) ScriptSet() ScriptSet {
 		} else if n.Kind == mailbox.Script && n.Exists {
 			set.Texts[n.Name] = n.Text
 		}
+	}
+	return set
+}
+
+// ScriptsInUse returns an account's scripts if one has been chosen. If not, that costs no read.
+func ScriptsInUse(l *ledger.Ledger) ScriptSet {
+	if !l.Filtered {
+		return ScriptSet{}
+	}
+	choice := l.Note(activeKey)
+	set := ScriptSet{Texts: map[string]string{}}
+	for _, n := range l.Notes(mailbox.Script) {
+		if n.Exists {
+			set.Texts[n.Name] = n.Text
+		}
+	}
+	// An import may have left out the script that it chose. If a client has deleted it, none is active.
+	if _, exists := set.Texts[choice.Text]; exists || choice.Imported {
+		set.Active = choice.Text
 	}
 	return set
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/frontend/auth"
@@ -31,7 +32,8 @@ func (c Client) RestoreScripts(ctx context.Context, account string, set merge.Sc
 }
 
 // ServeScripts serves both. A script that can't run at this site is kept all the same, for its owner to correct.
-func ServeScripts(m *Mux, r *replica.Replica, accounts *auth.Accounts, site sieve.Site) {
+// If that is the active one the import fails, with what faultOf says of the account.
+func ServeScripts(m *Mux, r *replica.Replica, accounts *auth.Accounts, site sieve.Site, faultOf func(key string) error) {
 	m.Handle("scripts", func(ctx context.Context, in Reader, w *Writer) error {
 		var request scriptsRequest
 		var none Bodies
@@ -61,6 +63,11 @@ func ServeScripts(m *Mux, r *replica.Replica, accounts *auth.Accounts, site siev
 		}
 		for _, err := range refused {
 			warnings = append(warnings, err.Error())
+		}
+		fault := faultOf(request.Account)
+		if fault != nil && !request.Restore {
+			return fmt.Errorf("the active script can't run here, so none of its rules would apply: %w; correct it, or make another active%s",
+				fault, strings.Join(append([]string{""}, warnings...), "\n  "))
 		}
 		return w.Record(warnings)
 	})

@@ -76,3 +76,6 @@ type PostStore interface {
 	// EndPost deletes one that the relay has taken, or refused for good. It reports whether the mail has gone to INBOX instead.
 	EndPost(id PostID, refused bool) (returned bool, err error)
 }
+
+// Kept stands, in a Filter's copy, for the folder that the mail would go to if there were no scripts.
+const Kept = ""

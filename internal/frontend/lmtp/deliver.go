@@ -39,13 +39,14 @@ func (s *session) accept(message io.Reader) {
 	body.Release()
 	refused := 0
 	for i, err := range results {
+		final := outcome(err)
 		if _, rejected := errors.AsType[backend.Rejection](err); err != nil && !rejected {
 			refused++
 			s.server.quiet.Do(func() {
-				s.server.opts.Log.Warn("deferred a delivery", "account", tx.recipients[i].account.Name, "error", err)
+				s.server.opts.Log.Warn(final.event(), "account", tx.recipients[i].account.Name, "error", err)
 			})
 		}
-		s.conclude(tx.recipients[i], record, outcome(err))
+		s.conclude(tx.recipients[i], record, final)
 	}
 	// Don't let these wait for a transaction that is pipelined behind this one.
 	s.flush()
@@ -98,7 +99,7 @@ func (s *Server) deliver(tx *transaction, body backend.Body) []error {
 		ctx := backend.WithWatcher(s.aborted, func(deeds []mailbox.Deed) { r.deeds = deeds })
 		d := backend.Delivery{
 			Account: r.account.Key(), Detail: r.detail, Alias: r.alias(), Sender: tx.sender, Body: body,
-			Recipient: r.address, Start: tx.start, Began: began, Running: running, Filed: filed,
+			Recipient: r.address, Start: tx.start, Began: began, Running: running, Filed: filed, IgnoreDetail: s.opts.IgnoreDetails,
 		}
 		results[i] = s.judgeRoom(r.account, func(limit mailbox.Quota) error {
 			d.Quota = limit

@@ -61,6 +61,14 @@ const (
 // isMisuse tells a broken client from one that has merely tried a wrong address.
 func (r reply) isMisuse() bool { return r[:2] == "50" && r != replyNoRecipients }
 
+// event says, for the log, what a refusal makes the MTA do.
+func (r reply) event() string {
+	if r[0] == '5' {
+		return "bounced a delivery"
+	}
+	return "deferred a delivery"
+}
+
 // outcome is a recipient's final reply.
 func outcome(err error) reply {
 	if reason, ok := errors.AsType[backend.Rejection](err); ok {

@@ -35,6 +35,8 @@ type Options struct {
 	MailLog    *maillog.Log
 	// Answered, if set, hears how long each message waited for its answer, and how many recipients were refused.
 	Answered func(took time.Duration, refused int)
+	// IgnoreDetails, if set, files mail for user+Folder@ as that for user@.
+	IgnoreDetails bool
 
 	MaxConnections     int
 	MaxRecipients      int

@@ -12,6 +12,9 @@ type Field struct {
 	rest string // what follows the colon
 }
 
+// NewField returns a field that no message has.
+func NewField(name, value string) Field { return Field{name, value} }
+
 // Fields is a header's fields. A stranger's message may have very many, so each takes only four bytes beyond its text.
 type Fields struct {
 	text string

@@ -16,15 +16,22 @@ func (r *run) accept() {
 	}
 }
 
-// keep follows RFC 5228, section 4.3.
+// keep follows RFC 5228, section 4.3. Of the actions for one folder, the last gives the flags (RFC 5232, section 3).
 func (a *arguments) keep() command {
 	takeFlags, flags := a.flagsTag()
 	a.tags(takeFlags)
 	return func(r *run) {
 		r.accept()
-		r.out.Keep, r.out.Flags = true, r.flagsIn(slices.Concat(r.out.Flags, flags(r))...)
+		r.out.Keep, r.out.Flags = true, flags(r)
+		i := slices.IndexFunc(r.out.Copies, isInInbox)
+		if i >= 0 {
+			r.out.Copies = slices.Clone(r.out.Copies) // as in fileInto
+			r.out.Copies[i].Flags = r.out.Flags
+		}
 	}
 }
+
+func isInInbox(c mailbox.Copy) bool { return c.Folder == mailbox.Inbox && c.Use == "" }
 
 // fileInto follows RFC 5228, section 4.1; RFC 3894; RFC 5490, section 3.2; and RFC 8579, section 4.
 func (a *arguments) fileInto() command {
@@ -34,7 +41,7 @@ func (a *arguments) fileInto() command {
 	a.tags(takeFlags, a.option("copy", "copy", func() { copies = true }), a.option("create", "mailbox", func() { create = true }),
 		a.option("specialuse", "special-use", func() { use = checked(a, a.text(), specialUse) }))
 	name := a.text()
-	folder := checked(a, name, FolderName)
+	folder := checkedInRun(a, name, FolderName) // as in Pigeonhole, so that one such rule spoils no other
 	return func(r *run) {
 		r.accept()
 		r.implicitKeep = r.implicitKeep && copies
@@ -45,11 +52,14 @@ func (a *arguments) fileInto() command {
 		if !slices.Contains(mailbox.SpecialUses[:], c.Use) {
 			c.Use = "" // no folder has it, or may be given it
 		}
+		if r.out.Keep && isInInbox(c) {
+			r.out.Flags = c.Flags
+		}
 		i := slices.IndexFunc(r.out.Copies, func(other mailbox.Copy) bool { return other.Folder == c.Folder && other.Use == c.Use })
 		switch {
 		case i >= 0:
 			r.out.Copies = slices.Clone(r.out.Copies) // an earlier script's outcome must outlast a failure of this one
-			c.Create, c.Flags = c.Create || r.out.Copies[i].Create, r.flagsIn(slices.Concat(r.out.Copies[i].Flags, c.Flags)...)
+			c.Create = c.Create || r.out.Copies[i].Create
 			r.out.Copies[i] = c
 		case len(r.out.Copies) == maxCopies:
 			r.fail("fileinto: more than %d folders for one message", maxCopies)

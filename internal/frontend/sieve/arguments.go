@@ -108,6 +108,11 @@ func checked[T any](a *arguments, t text, check func(string) (T, error)) func(*r
 		}
 		return func(*run) T { return value }
 	}
+	return checkedInRun(a, t, check)
+}
+
+// checkedInRun fails only the runs that come to use the string.
+func checkedInRun[T any](a *arguments, t text, check func(string) (T, error)) func(*run) T {
 	name := a.name
 	return func(r *run) T {
 		value, err := check(t.in(r))

@@ -13,6 +13,7 @@ type (
 type compiler struct {
 	site      Site
 	required  map[string]bool
+	includes  []Include
 	regexSize int // of all the script's regular expressions
 }
 

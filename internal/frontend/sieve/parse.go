@@ -32,16 +32,21 @@ type argument struct {
 	tag     string // in lower case, without its colon
 	number  int64
 	strings []string
+	extents []extent // of each string
 }
 
+// extent is a run of a script's bytes.
+type extent struct{ start, end int }
+
 type parser struct {
+	size  int // of the whole script
 	rest  string
 	line  int
 	depth int
 }
 
 func parse(source string) []*node {
-	p := &parser{rest: source, line: 1}
+	p := &parser{size: len(source), rest: source, line: 1}
 	if !utf8.ValidString(source) || strings.Contains(source, "\x00") {
 		fail(1, "the script is not UTF-8 text")
 	}
@@ -189,18 +194,28 @@ func (p *parser) argument() (a argument, ok bool) {
 		return argument{kind: aNumber, number: p.number()}, true
 	case p.accept('['):
 		for more := true; more; more = p.accept(',') {
-			s, ok := p.string()
-			if !ok {
+			if !p.stringFor(&a) {
 				p.expected("a string")
 			}
-			a.strings = append(a.strings, s)
 		}
 		p.expect(']')
 		a.kind = aList
 		return a, true
 	}
+	a.kind = aString
+	ok = p.stringFor(&a)
+	return a, ok
+}
+
+// stringFor adds a string to an argument, if one comes next.
+func (p *parser) stringFor(a *argument) bool {
+	p.next()
+	start := p.size - len(p.rest)
 	s, ok := p.string()
-	return argument{kind: aString, strings: []string{s}}, ok
+	if ok {
+		a.strings, a.extents = append(a.strings, s), append(a.extents, extent{start, p.size - len(p.rest)})
+	}
+	return ok
 }
 
 // number follows section 2.4.1.

@@ -96,6 +96,10 @@ func (r *run) at(line int) {
 	r.spend(stepEffort)
 }
 
+// deliveredTo is a field that Dovecot's LMTP puts first, with the envelope's recipient, and that many scripts go by.
+// Only scripts see ours: the stored bytes are the same for all recipients.
+const deliveredTo = "Delivered-To"
+
 // named returns the header's fields of some names, name by name.
 func (r *run) named(names ...string) (found []message.Field) {
 	if r.fields == nil {
@@ -104,6 +108,10 @@ func (r *run) named(names ...string) (found []message.Field) {
 		r.fields = fields
 	}
 	for _, name := range names {
+		if strings.EqualFold(name, deliveredTo) {
+			found = append(found, message.NewField(deliveredTo, addressPart("all").of(r.To)[0]))
+			r.spend(len(r.To) + 32*memoryEffort)
+		}
 		for f := range r.fields.Named(name) {
 			found = append(found, f)
 			r.spend(f.Size() + 32*memoryEffort)
@@ -140,13 +148,14 @@ func (a *arguments) include() command {
 		a.fail("%.64q can't be a script's name", name.source)
 	}
 	which := inclusion{name.source, location == "global"}
+	a.includes = append(a.includes, Include{which.name, which.global, optional})
 	return func(r *run) {
 		switch {
 		case once && slices.Contains(r.included, which):
 			return
 		case slices.Contains(r.stack, which):
 			r.fail("include: %q includes itself", which.name)
-		case len(r.included) == maxIncludes || len(r.stack) == maxIncludeDepth:
+		case len(r.included) == MaxIncludes || len(r.stack) == maxIncludeDepth:
 			r.fail("include: too many scripts are included")
 		}
 		r.included = append(r.included, which)

@@ -20,7 +20,7 @@ const (
 	maxEffort       = 200_000_000 // a unit is about what a regular expression's slowest step takes: about a second in all
 	maxCopies       = 32
 	maxMemos        = 16
-	maxIncludes     = 64
+	MaxIncludes     = 64
 	maxIncludeDepth = 10
 	maxVariables    = 255
 	maxVariable     = 4 << 10 // a longer value is cut short (RFC 5229, section 6)
@@ -87,16 +87,26 @@ func catch(err *error) {
 
 // Script is a compiled script. It is safe for concurrent use.
 type Script struct {
-	block  command
-	memory int
+	block    command
+	memory   int
+	includes []Include
 }
+
+// Include is a script that another names.
+type Include struct {
+	Name             string
+	Global, Optional bool
+}
+
+// Includes returns those that it may run.
+func (s *Script) Includes() []Include { return s.includes }
 
 // Compile checks a script. Its error is an *Error.
 func Compile(source string, site Site) (s *Script, err error) {
 	defer catch(&err)
 	c := &compiler{site: site, required: map[string]bool{}}
 	block := c.script(parse(source))
-	return &Script{block, 32*len(source) + 128*c.regexSize}, nil
+	return &Script{block, 32*len(source) + 128*c.regexSize, c.includes}, nil
 }
 
 // Memory returns about how many bytes the script takes.

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/frontend/message"
 )
 
 const crlf = "\r\n"
@@ -93,7 +94,12 @@ func (r *run) automatic() bool {
 
 // addressed returns the user's address that the header names (section 4.5), or "" if there is none or the mail is the user's own.
 func (v *vacation) addressed(r *run) string {
-	own := append(v.addresses.in(r), r.To, r.Owner)
+	own := []string{r.To, r.Owner}
+	for _, given := range v.addresses.in(r) { // each may have a name, as in "Pat Doe <pat@example.org>"
+		r.spend(memoryEffort * len(given))
+		addresses, _ := message.NewField("To", given).Addresses()
+		own = append(append(own, given), addresses...)
+	}
 	isOwn := func(address string) bool {
 		r.spend(stepEffort * len(own))
 		return slices.ContainsFunc(own, func(s string) bool { return strings.EqualFold(s, address) })

@@ -41,6 +41,7 @@ type Filter struct {
 	opts     Options
 	operator atomic.Pointer[operator]
 	compiled cache
+	broken   atomic.Pointer[Broken]
 }
 
 // New reads the operator's scripts, which must all be sound.
@@ -66,8 +67,8 @@ type named struct {
 	compiled
 }
 
-// Run implements backend.Filter. Each script runs only if the one before it has kept the message. After one
-// that fails no other runs, and the message is kept: what went before it stands, and nothing that it did.
+// Run implements backend.Filter. Each script runs only if the one before it has kept the message. One that fails has done nothing.
+// If that is the account's, the operator's later ones run all the same. If it is the operator's, no other runs, and the message is kept.
 func (f *Filter) Run(ctx context.Context, c backend.Case) (mailbox.Filing, error) {
 	if c.Running != nil {
 		c.Running <- struct{}{} // those ahead have limits on their time
@@ -100,6 +101,12 @@ func (f *Filter) Run(ctx context.Context, c backend.Case) (mailbox.Filing, error
 		next, err := s.run(d, out)
 		if _, broken := errors.AsType[*sieve.Error](err); broken {
 			f.opts.Log.Warn("kept a message in INBOX, as a script has failed", "account", c.Account, "script", s.name, "error", err)
+			if b := f.broken.Load(); b != nil {
+				_ = b.Check(c.Account) // it is noted
+			}
+			if isOwn {
+				continue
+			}
 			break
 		} else if err != nil {
 			return mailbox.Filing{}, fmt.Errorf("running a script: %w", err)
@@ -129,7 +136,7 @@ func (f *Filter) Run(ctx context.Context, c backend.Case) (mailbox.Filing, error
 		}
 	}
 	if out.Keep {
-		out.Copies = append(out.Copies, mailbox.Copy{Folder: c.Detail, Flags: out.Flags})
+		out.Copies = append(out.Copies, mailbox.Copy{Folder: backend.Kept, Flags: out.Flags})
 	} else if len(out.Copies)+len(out.Redirects) == 0 {
 		f.opts.Log.Info("a script has discarded a message", "account", c.Account, "sender", c.Sender)
 	}
