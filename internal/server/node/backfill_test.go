@@ -65,6 +65,7 @@ func TestASideServesAndThenCollectsWhatCrossedBeforeItsPeerDied(t *testing.T) {
 	t.Parallel()
 	skipIfRacing(t)
 	story(t, func(r *rig) {
+		r.keepDeleted = 0
 		cutInMidBackfill(r)
 		r.wire.limit(backfilled / 8)
 		r.wire.repair()

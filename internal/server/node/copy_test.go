@@ -128,6 +128,7 @@ func TestALargeCopyThatItsClientLeavesIsFinishedOrDropped(t *testing.T) {
 
 func TestALargeCopyKeepsTheBodiesOfOriginalsThatAreDeletedMeanwhile(t *testing.T) {
 	story(t, func(r *rig) {
+		r.keepDeleted = 0
 		r.pair()
 		copier := r.beginCopy("ann", "ann")
 		r.must(r.mark(a, "ann", "original", mailbox.Deleted))

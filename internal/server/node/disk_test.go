@@ -104,6 +104,7 @@ func (r *rig) awaitSpace(side int) {
 func TestDeletedMailLeavesNothing(t *testing.T) {
 	t.Parallel()
 	story(t, func(r *rig) {
+		r.keepDeleted = 0
 		const window = 20 * time.Second
 		r.tweak = func(o *node.Options) { o.RetryWindow = window }
 		stock(r)

@@ -553,6 +553,7 @@ func TestAReplacedMachineBringsBackBodiesThatThePairHasLostSince(t *testing.T) {
 func TestAGapKeepsBodiesUntilItIsAcknowledged(t *testing.T) {
 	t.Parallel()
 	story(t, func(r *rig) {
+		r.keepDeleted = 0
 		r.pair()
 		r.must(r.send(a, "u0", "large", 100<<10))
 		r.settle()

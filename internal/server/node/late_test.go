@@ -9,7 +9,6 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/server/node"
 )
 
@@ -180,19 +179,21 @@ func TestBugK2AReplacedMachineBringsTheBodyOfWhatItRescues(t *testing.T) {
 // loseMoverInReunion has b move a message that a deletes, and gives b a new machine so long after they have linked again.
 // It returns the old one, and whether the move had crossed, which a second move shows.
 func loseMoverInReunion(r *rig, after time.Duration, collected bool) (old *vfs.MemFS, crossed bool) {
-	r.pair()
-	size := 100 // too little to be worth collecting
 	if collected {
-		size = 100 << 10
+		r.keepDeleted = 0
 	}
-	r.must(r.send(a, "u0", "saved", size))
+	r.pair()
+	r.must(r.send(a, "u0", "saved", 100<<10))
 	r.must(r.send(a, "u0", "marker", 10<<10))
 	r.settle()
 	r.part()
 	k2Move(r, b, mailbox.Inbox, "Sent", "saved")
 	k2Move(r, b, mailbox.Inbox, "Sent", "marker")
-	if k2Move(r, a, mailbox.Inbox, "", "saved"); collected {
+	k2Move(r, a, mailbox.Inbox, "", "saved")
+	if collected {
 		r.awaitSpace(a)
+	} else {
+		time.Sleep(2 * time.Minute) // long enough for a collection
 	}
 	r.wire.setRoundTrip(100 * time.Millisecond)
 	r.wire.repair()
@@ -248,18 +249,22 @@ func TestBugK2AMoveThatHasCrossedOutlastsItsMachine(t *testing.T) {
 	}
 }
 
-// The mover's disk has the only body by then. The message is named as lost.
-func TestBugK2AMoveThatHasCrossedOutlastsItsDiskThoughTheBodyWasCollected(t *testing.T) {
+// Bug K2. The deleting side keeps the body until its peer has confirmed the deletion, though that outlasts keep_deleted, or the disk is crowded.
+func TestAMoveThatHasCrossedADeletionOutlastsItsDisk(t *testing.T) {
 	skipIfRacing(t)
-	if isolate.KnownBug(t) {
-		return
-	}
 	t.Parallel()
-	atEachMomentOfAReunion(t, "lost", func(r *rig, after time.Duration) {
-		if _, crossed := loseMoverInReunion(r, after, true); crossed && inSent(r, a) != 2 {
-			r.t.Error("the moved message is lost")
-		}
-	})
+	for name, tweak := range map[string]func(*node.Options){
+		"by default": func(*node.Options) {},
+		"expired":    func(o *node.Options) { o.KeepDeleted = time.Second },
+		"crowded":    func(o *node.Options) { o.DiskBudget = 130 << 10 },
+	} {
+		atEachMomentOfAReunion(t, name, func(r *rig, after time.Duration) {
+			r.tweak = tweak
+			if _, crossed := loseMoverInReunion(r, after, false); crossed && inSent(r, a) != 2 {
+				r.t.Error("the moved message is lost")
+			}
+		})
+	}
 }
 
 // From the move until the other disk has the body again, the status counts something as on one disk, and neither side says that it has caught up.
@@ -267,6 +272,7 @@ func TestBugK2AMoveWhoseBodyThePeerHasCollectedCountsAsOnOneDisk(t *testing.T) {
 	t.Parallel()
 	for mover := range 2 {
 		story(t, func(r *rig) {
+			r.keepDeleted = 0
 			deleter := 1 - mover
 			r.pair()
 			r.must(r.send(a, "u0", "saved", 100<<10))

@@ -20,6 +20,7 @@ import (
 	"twinbox.dev/twinbox/internal/frontend/backend"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/server/node"
+	"twinbox.dev/twinbox/internal/server/node/nodetest"
 	"twinbox.dev/twinbox/internal/storage/store"
 )
 
@@ -281,28 +282,34 @@ func losePowerAtEverySync(t *testing.T, missing func(*rig, *vfs.MemFS) []string)
 // Until the peer has said which messages there are, most bodies look like garbage.
 func TestNothingIsCollectedBeforeTheRebuildEndsEvenOnAFullDisk(t *testing.T) {
 	t.Parallel()
-	story(t, func(r *rig) {
-		fill(r)
-		r.settle()
-		r.wire.cut()
-		r.stop(b)
-		r.must(r.sides[b].disk.RemoveAll("/data/meta"))
-		for range 2 {
-			r.restart(b, r.sides[b].disk)
-			time.Sleep(time.Minute)
-			if s := r.sides[b].Status().Bodies; !s.Full || s.Reclaimed > 0 {
-				t.Fatalf("the bodies are %+v", s)
+	for _, keep := range []time.Duration{0, nodetest.KeepDeleted} {
+		story(t, func(r *rig) {
+			r.keepDeleted = keep
+			fill(r)
+			r.settle()
+			r.wire.cut()
+			r.stop(b)
+			r.must(r.sides[b].disk.RemoveAll("/data/meta"))
+			for range 2 {
+				r.restart(b, r.sides[b].disk)
+				time.Sleep(time.Minute)
+				if s := r.sides[b].Status().Bodies; !s.Full || s.Reclaimed > 0 {
+					t.Fatalf("the bodies are %+v", s)
+				}
 			}
-		}
-		sent := r.wire.carried[a].Load()
-		r.wire.repair()
-		r.converge()
-		if sent = r.wire.carried[a].Load() - sent; sent > 40<<10 {
-			t.Errorf("the rebuild took %d bytes, though every body was there", sent)
-		}
-		together(func(account string) { r.must(r.mark(b, account, "filling", mailbox.Deleted)) })
-		r.awaitSpace(b)
-	})
+			sent := r.wire.carried[a].Load()
+			r.wire.repair()
+			r.converge()
+			if sent = r.wire.carried[a].Load() - sent; sent > 40<<10 {
+				t.Errorf("the rebuild took %d bytes, though every body was there", sent)
+			}
+			together(func(account string) { r.must(r.mark(b, account, "filling", mailbox.Deleted)) })
+			r.await("room", func() bool { return !r.sides[b].Status().Bodies.Full })
+			if keep == 0 {
+				r.awaitSpace(b)
+			}
+		})
+	}
 }
 
 // A rebuild reads all the sound side's metadata, so that is just when old damage comes to light.

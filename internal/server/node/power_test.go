@@ -77,6 +77,7 @@ var plots = []plot{
 		r.wire.repair()
 	}, rebuild},
 	{"collection", func(r *rig) {
+		r.keepDeleted = 0
 		stock(r)
 		together(func(account string) { r.must(r.send(a, account, "large", 50<<10)) })
 	}, func(r *rig) {

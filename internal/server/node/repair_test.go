@@ -87,6 +87,7 @@ func TestVerifyFindsAndRepairsDamage(t *testing.T) {
 func TestResume(t *testing.T) {
 	t.Parallel()
 	story(t, func(r *rig) {
+		r.keepDeleted = 0
 		stock(r)
 		if err := r.sides[b].Resume(); !errors.Is(err, replica.ErrLinked) {
 			t.Errorf("resuming while linked gave %v", err)
@@ -144,6 +145,7 @@ func TestAnOverrideStartsAboveWhatTheWitnessHasSeen(t *testing.T) {
 func TestASoundSideCollectsWhileItsPeerIsHalfRebuilt(t *testing.T) {
 	t.Parallel()
 	story(t, func(r *rig) {
+		r.keepDeleted = 0
 		stock(r)
 		r.must(r.send(a, "u0", "large", 100<<10))
 		r.restore(b, vfs.NewCrashableMem())

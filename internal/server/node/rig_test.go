@@ -35,6 +35,8 @@ type rig struct {
 	wire  wire
 	sides [2]*server
 	tweak func(*node.Options)
+	// keepDeleted starts as the default. A story that wants the space of deleted mail back sets it to 0.
+	keepDeleted time.Duration
 	// fault, if set, comes before every operation on a disk. It may wait, or fail the operation.
 	fault atomic.Pointer[func(side int, op errorfs.Op) error]
 }
@@ -68,7 +70,7 @@ func story(t *testing.T, tell func(*rig)) {
 }
 
 func newRig(t testing.TB) *rig {
-	r := &rig{t: t, tweak: func(*node.Options) {}}
+	r := &rig{t: t, tweak: func(*node.Options) {}, keepDeleted: nodetest.KeepDeleted}
 	for side := range r.sides {
 		r.sides[side] = &server{disk: vfs.NewCrashableMem()}
 	}
@@ -121,6 +123,7 @@ func (r *rig) start(side int) {
 		r.unplug(side)
 	}
 	o.Lease, o.PeerListener, o.Dial = 0, port, port.dial
+	o.KeepDeleted = r.keepDeleted
 	r.tweak(&o)
 	var err error
 	if s.Node, err = node.Open(o); errors.Is(err, store.ErrDamaged) {

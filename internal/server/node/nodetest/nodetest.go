@@ -41,10 +41,13 @@ func Pair(t testing.TB, tweak ...func(*node.Options)) (a, b *node.Node) {
 	return nodes[0], nodes[1]
 }
 
+// KeepDeleted is a server's default.
+const KeepDeleted = 14 * 24 * time.Hour
+
 // Options returns a side's options, but for how it reaches its peer.
 func Options(t testing.TB, side mailbox.Side, fs vfs.FS) node.Options {
 	return node.Options{Side: side, FS: fs, Data: "/data", Witness: "/state/witness", Keys: func() []string { return []string{"a key for tests"} },
-		Lease: 30 * time.Second, Log: slog.New(slog.NewTextHandler(t.Output(), nil)).With("side", side)}
+		Lease: 30 * time.Second, KeepDeleted: KeepDeleted, Log: slog.New(slog.NewTextHandler(t.Output(), nil)).With("side", side)}
 }
 
 // Listen listens on a free port.
