@@ -138,6 +138,9 @@ func (c accountEraseCommand) Run() error {
 func (c accountEraseCommand) erase(ctx context.Context, list func() ([]auth.Removed, error), erase func(auth.Removed) error, spread func() error) error {
 	picked := func() ([]auth.Removed, error) { return c.pick(list()) }
 	all, err := picked()
+	if err == nil {
+		err = c.mail().refuseIfHeld(all)
+	}
 	for i := 0; err == nil && i < len(all); i++ {
 		if all[i].Stray != 0 && !all[i].Emptied {
 			fmt.Fprintf(os.Stderr, "The mail of key %s includes some that may have come after %s had gone to another owner.\n", all[i].Key, all[i].Name)

@@ -30,6 +30,8 @@ type accountSetCommand struct {
 	Messages     *uint32    `placeholder:"N" help:"The most messages that it may hold. 0 is the server's max_account_messages."`
 	AddMember    []string   `placeholder:"NAME" help:"Let these accounts open it with their own passwords."`
 	RemoveMember []string   `placeholder:"NAME" help:"Shut these out, and end their sessions in it."`
+	LegalHold    *bool      `negatable:"release-legal-hold" help:"Keep all of its mail, even what is deleted, until the hold is released."`
+	Key          string     `placeholder:"KEY" help:"Hold or release an earlier owner of the name; see account list --removed."`
 	DryRun       bool       `help:"Only print the account as it would be."`
 	JSON         bool       `help:"Print it as JSON."`
 }
@@ -39,8 +41,14 @@ func (c accountSetCommand) Run() error {
 	if c.Messages != nil {
 		s.MessageQuota = new(int64(*c.Messages))
 	}
-	if s.Quota == nil && s.MessageQuota == nil && len(s.Add)+len(s.Remove) == 0 {
-		return errors.New("give --quota, --messages, --add-member or --remove-member")
+	changes := s.Quota != nil || s.MessageQuota != nil || len(s.Add)+len(s.Remove) > 0
+	switch {
+	case changes && (c.LegalHold != nil || c.Key != ""):
+		return errors.New("a legal hold, with its --key, takes a command of its own")
+	case c.LegalHold != nil:
+		return c.setLegalHold(*c.LegalHold)
+	case !changes:
+		return errors.New("give --quota, --messages, --add-member, --remove-member, --legal-hold or --release-legal-hold")
 	}
 	var r auth.Record
 	var pair string

@@ -22,6 +22,7 @@ type exportCommand struct {
 	Dir     string `arg:"" optional:"" help:"The new folder to write to."`
 	Key     string `placeholder:"KEY" help:"Read the mail of an earlier owner of the name; see account list --removed."`
 	Pair    string `placeholder:"NAME" help:"Read what this pair of the fleet holds, though it doesn't own the account."`
+	Deleted bool   `help:"Add the deleted mail that the pair keeps, in folders below 'Deleted mail'."`
 	All     bool   `short:"A" help:"Write every account of the pair or the fleet, each in a folder of its name."`
 	// Apart gets the mail out during an outage. The gain was not measured. It is off because the export may be incomplete. Use it if it
 	// can't wait for the peer. No journal entry weighs this flag.
@@ -38,15 +39,9 @@ func (c exportCommand) Run() error {
 		return errors.New("name an account and a folder, or give --all and a folder")
 	}
 	return c.withServers(func(ctx context.Context, find finder) error {
-		key, err := c.keyOf(c.Account)
+		key, err := c.keyAmongOwners(c.Account, c.Key)
 		if err != nil {
 			return err
-		}
-		if c.Key != "" {
-			if c.Key != key && auth.NameOf(c.Key) != auth.Canonical(c.Account) {
-				return fmt.Errorf("%s is no key of %s; see `twinbox account list --removed`, and give the name that the key begins with", c.Key, c.Account)
-			}
-			key = c.Key
 		}
 		server, err := eitherSide(ctx, find, key, c.Pair)
 		if err != nil {
@@ -60,6 +55,18 @@ func (c exportCommand) Run() error {
 		}
 		return err
 	})
+}
+
+// keyAmongOwners returns the key of a name's present owner, or the one that --key has chosen.
+func (m mailFlags) keyAmongOwners(name, chosen string) (string, error) {
+	key, err := m.keyOf(name)
+	if err != nil || chosen == "" {
+		return key, err
+	}
+	if chosen != key && auth.NameOf(chosen) != auth.Canonical(name) {
+		return "", fmt.Errorf("%s is no key of %s; see `twinbox account list --removed`, and give the name that the key begins with", chosen, name)
+	}
+	return chosen, nil
 }
 
 // unreadable says which messages an export lacks. It has all the others.
@@ -77,11 +84,7 @@ func (u unreadable) Error() string {
 func (c exportCommand) export(ctx context.Context, server transfer.Client, key, dir string) (messages int, err error) {
 	var p merge.Parcel
 	create := sync.OnceValues(func() (*maildir.Writer, error) { return maildir.Create(dir, &p) })
-	pack := server.Pack
-	if c.Pair != "" {
-		pack = server.PackRemains
-	}
-	if err := pack(ctx, key, &p, func(_ string, _ int64, content io.Reader) error {
+	if err := server.PackMore(ctx, key, transfer.More{Remains: c.Pair != "", Deleted: c.Deleted}, &p, func(_ string, _ int64, content io.Reader) error {
 		w, err := create()
 		if messages++; err != nil {
 			return err

@@ -28,6 +28,7 @@ type commands struct {
 	Quota       quotaCommand       `cmd:"" help:"Show how much accounts hold, and may hold."`
 	Folders     foldersCommand     `cmd:"" help:"List accounts' folders, with their sizes."`
 	Mail        mailCommand        `cmd:"" help:"Search, move or expunge mail, in one account or in all."`
+	Undelete    undeleteCommand    `cmd:"" help:"Bring back mail that was deleted within keep_deleted (14 days)."`
 	ACL         aclCommand         `cmd:"" name:"acl" help:"List or change who may open an account's folders."`
 	Sessions    sessionsCommand    `cmd:"" help:"List or end clients' sessions."`
 	Pair        pairCommand        `cmd:"" help:"Work with the pairs of a fleet."`

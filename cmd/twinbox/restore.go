@@ -49,22 +49,30 @@ func (c restoreServerCommand) Run() error {
 type restoreAccountCommand struct {
 	mailFlags
 	backupArg
-	Account string `arg:"" help:"The account."`
-	Folder  string `placeholder:"NAME" help:"Only the mail that was in this folder."`
-	Into    string `placeholder:"NAME" help:"Put it all in this folder, and not where it was."`
-	DryRun  bool   `help:"Count the messages, and change nothing."`
+	Account string   `arg:"" help:"The account."`
+	Folder  []string `sep:"none" placeholder:"NAME" help:"Only the mail that was in this folder or its subfolders: a name, a special use ('\\Sent'), or a beginning and a '*'. It may be repeated."`
+	Into    string   `placeholder:"NAME" help:"Put it all in this folder, and not where it was."`
+	DryRun  bool     `help:"Count the messages, and change nothing."`
 	// Alone brings mail back during an outage. The gain was not measured. It is off because mail that has not crossed looks deleted, and
 	// is doubled. Use it if the peer is down and the user can't wait. See journal/import-and-backup.md.
 	Alone bool `help:"Go on though the sides are apart or catching up. Mail of the backup that has yet to reach the side that answers is then doubled."`
 }
 
-func (c restoreAccountCommand) Run() error {
-	if c.Into != "" {
-		into, err := sieve.FolderName(strings.TrimSuffix(c.Into, mailbox.Separator)) // as CREATE does
-		if err != nil {
-			return fmt.Errorf("--into %q: %w", c.Into, err)
-		}
-		c.Into = into
+// intoFolder returns the folder that --into names, if it names any, as CREATE would make it.
+func intoFolder(flag string) (string, error) {
+	if flag == "" {
+		return "", nil
+	}
+	into, err := sieve.FolderName(strings.TrimSuffix(flag, mailbox.Separator))
+	if err != nil {
+		return "", fmt.Errorf("--into %q: %w", flag, err)
+	}
+	return into, nil
+}
+
+func (c restoreAccountCommand) Run() (err error) {
+	if c.Into, err = intoFolder(c.Into); err != nil {
+		return err
 	}
 	open := func(key string) (*backup.Account, error) { return backup.OpenFolder(c.Backup, key) }
 	if !backup.IsFolder(c.Backup) {
@@ -92,7 +100,7 @@ func (c restoreAccountCommand) Run() error {
 			return fmt.Errorf("%w, so mail that has yet to cross could look deleted, and come back twice: wait until `twinbox status` says OK; "+
 				"or, if one side is down and this is a backup of the other, add --alone", err)
 		}
-		missing, lacking, err := then.Missing(ctx, server, mailbox.FolderName(c.Folder))
+		missing, lacking, err := then.Missing(ctx, server, c.Folder...)
 		if err != nil {
 			return err
 		}
@@ -149,7 +157,7 @@ func (c restoreAccountCommand) restore(ctx context.Context, then *backup.Account
 }
 
 func (c restoreAccountCommand) restoreScripts(ctx context.Context, then *backup.Account, server transfer.Client, key, verb string) error {
-	if c.Folder != "" {
+	if len(c.Folder) > 0 {
 		return nil
 	}
 	set, err := then.MissingScripts(ctx, server)

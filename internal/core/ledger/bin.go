@@ -20,8 +20,9 @@ type Binned struct {
 	Size, Date  int64
 	Flags       []string // without \Deleted
 	UIDL        string   // as in its fact
-	Folder, Use string
-	At          int64 // when it was deleted, in Unix microseconds
+	FolderID    mailbox.FolderID
+	Folder, Use string // as they were then
+	At          int64  // when it was deleted, in Unix microseconds
 	// Age is this disk's at that time. It is negative if that was before the disk's first start.
 	Age int64
 	// Line is where the log has the deletion, or 0 if that is not this side's.
@@ -45,6 +46,7 @@ func (b *Binned) Code(c *codec.Coder) {
 	codec.Int(c, 11, &b.Age)
 	codec.Int(c, 12, &b.Line)
 	codec.Bool(c, 13, &b.Double)
+	codec.Int(c, 14, &b.FolderID)
 }
 
 // Entry returns the message as a folder would list it, but with no UID.

@@ -67,9 +67,10 @@ type Disposal uint8
 
 // The kinds.
 const (
-	Ordinary Disposal = iota // the message can be undeleted
-	Doubled                  // the server dropped it for another copy, so it is undeleted only if no other is
-	Purged                   // the operator wants it gone at once
+	Ordinary   Disposal = iota // the message can be undeleted
+	Doubled                    // the server dropped it for another copy, so it is undeleted only if no other is
+	Purged                     // the operator wants it gone at once
+	Unreadable                 // the operator has given up its bytes for lost, so not even a legal hold keeps it
 )
 
 // Tombstone returns what is kept of the message once it is deleted.

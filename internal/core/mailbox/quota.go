@@ -14,10 +14,15 @@ type Usage struct {
 	Names           int64 // bytes in the records of its folders and their names, past ones included
 	// Passing says that some of this will go by itself: mail that waits for the relay, is on its way to another account, or is staged by a COPY.
 	Passing bool
+	// HoldIsFull says that no new message fits, whatever the quota: a legal hold keeps as much of its deleted mail as it may.
+	HoldIsFull bool
 }
 
 // Check returns ErrOverQuota unless more fits beside used. What takes no room always does.
 func (q Quota) Check(used, more Usage) error {
+	if used.HoldIsFull && more.Messages > 0 {
+		return ErrOverQuota
+	}
 	exceeds := func(limit, used, more int64) bool { return limit > 0 && more > 0 && used+more > limit }
 	if exceeds(q.Bytes, used.Bytes, more.Bytes) || exceeds(q.Messages, used.Messages, more.Messages) {
 		return ErrOverQuota
@@ -35,7 +40,7 @@ var ErrFullForNow = fmt.Errorf("%w, with the mail that is in transit", ErrOverQu
 
 // Refuse returns the error for a delivery that doesn't fit.
 func (u Usage) Refuse() error {
-	if u.Passing {
+	if u.Passing || u.HoldIsFull {
 		return ErrFullForNow
 	}
 	return ErrOverQuota

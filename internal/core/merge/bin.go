@@ -18,13 +18,11 @@ type BinRules struct {
 
 // binDeleted comes just before a live message's tombstone is recorded.
 func (a *Account) binDeleted(m, tombstone *mailbox.Message, from origin) {
-	switch {
-	case a.moving: // the pair that the account is leaving has it in its bin, which comes too
-	case from == ours:
-		a.bin(m, tombstone.Disposal, a.Seq+1)
-	default:
-		a.bin(m, tombstone.Disposal, 0)
+	var line uint64
+	if from == ours {
+		line = a.Seq + 1
 	}
+	a.bin(m, tombstone.Disposal, line)
 }
 
 // bin keeps a live message that is about to be dropped. line is where the log will have that, or 0 if the peer need not confirm it.
@@ -35,15 +33,15 @@ func (a *Account) bin(m *mailbox.Message, how mailbox.Disposal, line uint64) {
 	folder := a.Folder(m.Folder).Fact
 	a.PutBinned(ledger.Binned{
 		ID: m.ID, Content: m.Content, Size: m.Size, Date: m.Date, UIDL: m.UIDL,
-		Flags:  slices.DeleteFunc(m.FlagsOn(), func(flag string) bool { return flag == mailbox.Deleted }),
-		Folder: cmp.Or(folder.Name, mailbox.Inbox), Use: folder.Use,
+		Flags:    slices.DeleteFunc(m.FlagsOn(), func(flag string) bool { return flag == mailbox.Deleted }),
+		FolderID: m.Folder, Folder: cmp.Or(folder.Name, mailbox.Inbox), Use: folder.Use,
 		At: a.Self.Now.UnixMicro(), Age: int64(a.Self.Age), Line: line, Double: how == mailbox.Doubled,
 	})
 }
 
 func (a *Account) bins(m *mailbox.Message, how mailbox.Disposal) bool {
 	switch {
-	case !m.Counts(), m.Post != nil, m.Lost():
+	case !m.Counts(), m.Post != nil, m.Lost(), how == mailbox.Unreadable:
 		return false
 	case a.Bin.Held: // even what was moved to another account, which may be under none
 		return true

@@ -5,6 +5,6 @@ import "twinbox.dev/twinbox/internal/core/mailbox"
 // Discard deletes a message whose bytes are lost, on the operator's word, whether or not a view shows it.
 func (a *Account) Discard(id mailbox.ID) {
 	if m := a.Message(id); m != nil && !m.Gone {
-		a.bury(m)
+		a.buryAs(m, mailbox.Unreadable)
 	}
 }

@@ -8,7 +8,7 @@ import "twinbox.dev/twinbox/internal/core/mailbox"
 func (a *Account) Usage() mailbox.Usage {
 	batched := a.Batched()
 	return mailbox.Usage{Bytes: a.Bytes + a.Surcharge + batched.Bytes, Messages: a.Messages + batched.Messages, Names: a.NameBytes,
-		Passing: a.Posts > 0 || a.movesOut() || batched.Messages > 0}
+		Passing: a.Posts > 0 || a.movesOut() || batched.Messages > 0, HoldIsFull: a.holdIsFull()}
 }
 
 // movesOut reports whether a handoff takes room, as that of a MOVE does and that of a COPY doesn't. Such mail is in no folder.

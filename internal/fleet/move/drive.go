@@ -14,6 +14,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/fleet/transfer"
+	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/support/amount"
 	"twinbox.dev/twinbox/internal/support/sleep"
 )
@@ -66,10 +67,11 @@ type trip struct {
 	directory.Account
 	from, to [2]transfer.Client
 	carried  merge.Carried
+	deleted  *replica.BinReader
 }
 
 func (s *Server) step(ctx context.Context, a directory.Account) (err error) {
-	t := trip{Server: s, Account: a, carried: merge.NewCarried()}
+	t := trip{Server: s, Account: a, carried: merge.NewCarried(), deleted: s.Replica.Bins().Reader(a.Key())}
 	if t.from, err = s.reach(ctx, a.Move.From, a.Key()); err != nil {
 		return err
 	}
@@ -236,6 +238,7 @@ func (t trip) pass(ctx context.Context, pack func(*merge.Account, *merge.Parcel)
 	}, func(r transfer.Reader) error { return r.Read(nil, nil) })
 	if err == nil {
 		t.carried.Note(parcel)
+		err = t.passDeleted(ctx, outlines)
 	}
 	return parcel, err
 }

@@ -132,6 +132,7 @@ func (s *Server) Serve(m *transfer.Mux) {
 	m.Handle("move/settle", s.serveSettle)
 	m.Handle("move/vacate", s.serveVacate)
 	m.Handle("move/mirror", s.serveMirror)
+	m.Handle("move/deleted", s.serveDeleted)
 	m.Handle("move/deliver", s.serveDeliver)
 }
 
@@ -186,7 +187,7 @@ func (s *Server) serveSettle(ctx context.Context, r transfer.Reader, w *transfer
 	}); err != nil {
 		return err
 	}
-	outline.KnowsSeals, outline.KnowsArrivals = true, true
+	outline.KnowsSeals, outline.KnowsArrivals, outline.KnowsBins = true, true, true
 	return w.Record(outline)
 }
 

@@ -1,4 +1,4 @@
-// Package manage does an operator's daily work on accounts' mail: listing, searching, moving and expunging
+// Package manage does an operator's daily work on accounts' mail: listing, searching, moving, expunging and undeleting
 // it, by command or by the clock. It uses the mail store as an IMAP client does, so the same promises hold.
 package manage
 
@@ -7,7 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
+	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/frontend/backend"
@@ -37,6 +39,7 @@ const (
 	Search      Verb = "search"
 	Move        Verb = "move"
 	Expunge     Verb = "expunge"
+	Undelete    Verb = "undelete"
 	ListRights  Verb = "acl list"
 	SetRights   Verb = "acl set"
 )
@@ -47,12 +50,15 @@ type Request struct {
 	Account string `json:"account,omitempty"` // its name
 	All     bool   `json:"all,omitempty"`
 	// Among narrows All to these names, of which the pair need not have any.
-	Among  []string `json:"among,omitempty"`
-	Query  Query    `json:"query,omitzero"`
-	Into   string   `json:"into,omitempty"` // for Move
-	DryRun bool     `json:"dry_run,omitempty"`
-	Who    string   `json:"who,omitempty"` // for SetRights, with SETACL's
-	Rights string   `json:"rights,omitempty"`
+	Among []string `json:"among,omitempty"`
+	Query Query    `json:"query,omitzero"`
+	Into  string   `json:"into,omitempty"` // for Move and Undelete
+	// Purge has Expunge keep nothing for Undelete.
+	Purge        bool      `json:"purge,omitempty"`
+	DeletedSince time.Time `json:"deleted_since,omitzero"` // for Undelete
+	DryRun       bool      `json:"dry_run,omitempty"`
+	Who          string    `json:"who,omitempty"` // for SetRights, with SETACL's
+	Rights       string    `json:"rights,omitempty"`
 	// Apart allows looking at folders with no link. As for a client, that may have their new mail renumbered.
 	Apart bool `json:"apart,omitempty"`
 }
@@ -62,7 +68,7 @@ func (r Request) Check() error {
 	switch _, err := mailbox.ParseRightsChange(r.Rights); {
 	case err != nil:
 		return err
-	case !slices.Contains([]Verb{ShowQuota, ListFolders, Search, Move, Expunge, ListRights, SetRights}, r.Verb):
+	case !slices.Contains([]Verb{ShowQuota, ListFolders, Search, Move, Expunge, Undelete, ListRights, SetRights}, r.Verb):
 		return fmt.Errorf("this release doesn't know %q", r.Verb)
 	case r.All == (r.Account != ""):
 		return errors.New("name one account, or give --all")
@@ -84,6 +90,7 @@ type Line struct {
 	Folder  *Folder  `json:"folder,omitempty"`
 	Message *Message `json:"message,omitempty"`
 	Access  *Access  `json:"access,omitempty"`
+	Skipped int      `json:"skipped,omitempty"` // so many deleted messages are still in the account
 	Problem string   `json:"problem,omitempty"` // the work goes on with the next message, folder or account
 	End     bool     `json:"end,omitempty"`
 	// Accounts comes with End, and names those that the request was about.
@@ -97,6 +104,9 @@ type Quota struct {
 	Messages     int64  `json:"messages"`
 	Limit        int64  `json:"quota,omitempty"`
 	MessageLimit int64  `json:"message_quota"`
+	// DeletedBytes is the deleted mail that this side keeps, which doesn't count.
+	DeletedBytes int64 `json:"deleted_bytes,omitempty"`
+	LegalHold    bool  `json:"legal_hold,omitempty"`
 }
 
 // Folder is a folder's summary.
@@ -133,7 +143,7 @@ func (j job) run(ctx context.Context, names []string) {
 		if err != nil {
 			j.emit(Line{Problem: name + ": " + err.Error()})
 		}
-		if ctx.Err() != nil || errors.Is(err, errApart) {
+		if ctx.Err() != nil || errors.Is(err, errApart) || errors.Is(err, errNotInStep) {
 			return
 		}
 	}
@@ -145,11 +155,9 @@ func (j job) forAccount(ctx context.Context, name string) error {
 	case err != nil:
 		return err
 	case j.Verb == ShowQuota:
-		used, err := j.Node.Usage(owner.Key())
-		if limit := owner.Limit(j.MaxMessages); err == nil {
-			j.emit(Line{Quota: &Quota{owner.Name, used.Bytes, used.Messages, limit.Bytes, limit.Messages}})
-		}
-		return err
+		return j.showQuota(owner)
+	case j.Verb == Undelete:
+		return j.undelete(ctx, owner)
 	case !j.Apart && j.Verb != ListRights && j.Verb != SetRights && !j.Node.Status().Linked:
 		return errApart
 	}
@@ -178,6 +186,18 @@ func (j job) forAccount(ctx context.Context, name string) error {
 	return nil
 }
 
+func (j job) showQuota(owner auth.Account) error {
+	var bin ledger.Bin
+	used, err := j.Node.Usage(owner.Key())
+	if err == nil {
+		err = j.Node.Peek(owner.Key(), func(l *ledger.Ledger) { bin = l.Bin })
+	}
+	if limit := owner.Limit(j.MaxMessages); err == nil {
+		j.emit(Line{Quota: &Quota{owner.Name, used.Bytes, used.Messages, limit.Bytes, limit.Messages, bin.Bytes, bin.Held}})
+	}
+	return err
+}
+
 func (j job) forFolder(ctx context.Context, account backend.Account, of auth.Account, f backend.Folder) error {
 	owner := of.Name
 	switch j.Verb {
@@ -194,18 +214,21 @@ func (j job) forFolder(ctx context.Context, account backend.Account, of auth.Acc
 	err := eachBatch(ctx, account, f.Name, func(ref backend.Ref, entries []mailbox.Entry) (err error) {
 		var found []*Message
 		var uids []mailbox.UID
+		var bodies []mailbox.ContentID
 		for _, e := range entries {
 			if m, err := matcher.match(ctx, account, e); err != nil {
 				j.emit(Line{Problem: fmt.Sprintf("%s, folder %s, UID %d: %v", owner, f.Name, e.UID, err)})
 			} else if m != nil {
 				m.Account, m.Folder = owner, f.Name
-				found, uids = append(found, m), append(uids, e.UID)
+				found, uids, bodies = append(found, m), append(uids, e.UID), append(bodies, e.Content)
 			}
 		}
 		switch {
 		case j.DryRun || len(uids) == 0:
 		case j.Verb == Move:
 			_, err = account.Move(ctx, ref, uids, mailbox.FolderName(j.Into))
+		case j.Verb == Expunge && j.Purge:
+			err = j.purge(ctx, of, ref, uids, bodies)
 		case j.Verb == Expunge:
 			err = account.Remove(ctx, ref, uids)
 		}

@@ -14,7 +14,7 @@ func TestBugJ20AQueryTakesAnEmptyMessage(t *testing.T) {
 
 func TestBugJ20APatternThatBeginsLikeInboxTakesOtherFoldersToo(t *testing.T) {
 	for name, want := range map[string]bool{"INBOX": true, "INBOX/Old": true, "inboxes": true, "Inboxes": false} {
-		if folderMatches("inbox*", name, "") != want {
+		if mailbox.FolderMatches("inbox*", name, "") != want {
 			t.Errorf("inbox* takes %s: %v", name, !want)
 		}
 	}

@@ -75,6 +75,7 @@ type causes struct {
 type reading struct {
 	record auth.Removed
 	stray  bool
+	held   bool // only a legal hold keeps it from being erased
 }
 
 // NewKeeper returns one that erases an account once it has been removed for keep.
@@ -216,15 +217,20 @@ func (k *Keeper) next(r auth.Removed, l *ledger.Ledger) int {
 
 // tend only looks, unless it may erase.
 func (k *Keeper) tend(ctx context.Context, r auth.Removed, mayErase bool) error {
-	last := k.read[r.Key]
-	if last.record != r || mayErase && k.due(r) && !last.stray {
+	held, err := k.awaitsRelease(r)
+	if err != nil {
+		return err
+	}
+	last, mayErase := k.read[r.Key], mayErase && !held
+	changed := last.record != r || last.held != held
+	if changed || mayErase && k.due(r) && !last.stray {
 		stray, err := k.examine(ctx, r, mayErase)
 		if errors.Is(err, errUnheard) {
 			return nil
 		} else if err != nil {
 			return err
 		}
-		last = reading{r, stray}
+		last = reading{r, stray, held}
 		k.read[r.Key] = last
 	}
 	if !mayErase || !k.due(r) || last.stray {
@@ -291,6 +297,9 @@ func (k *Keeper) examine(ctx context.Context, r auth.Removed, mayErase bool) (st
 	}
 	if mayErase && r.Erased && !stray && !(empty && r.Emptied) {
 		if err := k.node.Install(ctx, r.Key, func(a *merge.Account) error {
+			if isHeld(a.Ledger) {
+				return merge.ErrHeld
+			}
 			if stray = noteStrayMail(a.Ledger, r, &notes); !stray { // a replaced machine may have handed some over since
 				a.Vacate()
 			}
@@ -311,7 +320,7 @@ func (k *Keeper) examine(ctx context.Context, r auth.Removed, mayErase bool) (st
 }
 
 func isEmpty(l *ledger.Ledger) bool {
-	return l.Messages == 0 && len(l.AllNotes()) == 0 && !slices.ContainsFunc(l.Folders(), func(f *ledger.Folder) bool { return f.ID() > mailbox.LastDefaultID })
+	return l.Messages+l.Bin.Messages == 0 && len(l.AllNotes()) == 0 && !slices.ContainsFunc(l.Folders(), func(f *ledger.Folder) bool { return f.ID() > mailbox.LastDefaultID })
 }
 
 // noteStrayMail reports whether mail was delivered to an account after its name had gone to another. Its sender was told that

@@ -77,6 +77,13 @@ func (r *Replica) Acknowledge(ctx context.Context, account string, peerGone bool
 }
 
 func (r *Replica) discard(ctx context.Context, u store.User) error {
+	var held *ledger.Binned
+	if err := r.Peek(u.Account, func(l *ledger.Ledger) { held = l.BinnedAs(u.Message) }); err != nil {
+		return err
+	}
+	if held != nil {
+		return r.bins.giveUp(ctx, u.Account, held.Content)
+	}
 	h := r.Open(u.Account).(*handle)
 	defer h.Close()
 	return h.write(ctx, func() error {
@@ -120,6 +127,8 @@ func (r *Replica) describe(u store.User, loss body.Loss) (LostMessage, error) {
 	err := r.Peek(u.Account, func(l *ledger.Ledger) {
 		if m := l.Message(u.Message); m != nil && !m.Gone {
 			d.Folder, d.UID, d.Date, d.Size = l.Folder(m.Folder).Fact.Name, m.UIDIn(m.Folder), time.Unix(m.Date, 0).UTC(), m.Size
+		} else if held := l.BinnedAs(u.Message); held != nil {
+			d.Folder, d.Date, d.Size = held.Folder+" (deleted)", time.Unix(held.Date, 0).UTC(), held.Size
 		}
 	})
 	return d, err

@@ -72,7 +72,7 @@ func (r *Replica) Status() Status {
 		RepairedBodies: r.counts.repaired.Load(), Revived: r.counts.revived.Load(), Losses: *r.losses.summary.Load(),
 	}
 	status.HandedOver, status.LateMail = r.handedOver.Load(), r.counts.lateMail.Load()
-	status.Deleted = r.bins.status()
+	status.Deleted, status.CaughtUp = r.binKeeper.status(), status.CaughtUp && r.bins.heldIsSafe(s.link)
 	status.Checking = status.Bodies.Unchecked || status.Bodies.LossVersion > status.Losses.version
 	if status.Uncrossed = status.Backlog.Bytes; status.Linked && !status.CaughtUp {
 		if planned := s.link.backfill.bytes.Load(); planned > 0 {

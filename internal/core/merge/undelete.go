@@ -1,0 +1,74 @@
+package merge
+
+import (
+	"errors"
+
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+)
+
+// An operator's commands on deleted mail.
+
+// ErrHeld refuses to destroy mail.
+var ErrHeld = errors.New("the account is under a legal hold: lift that first, with `twinbox account set --release-legal-hold`")
+
+// Undelete brings a message back as if from a backup, so that if the peer does too there is only one. It makes the
+// folder if need be, and ignores the quota. It reports false if the message is there already. Its body must be on this disk.
+func (a *Account) Undelete(b *ledger.Binned, folder, use string) (returned bool, err error) {
+	if a.returnOf(b) != nil {
+		return false, nil
+	}
+	id := a.FolderNamed(folder)
+	if id == 0 {
+		if id, err = a.createFolder(folder, use); err != nil {
+			return false, err
+		}
+		_ = a.Subscribe(folder, true) // the mail matters more
+	}
+	mail := mailOf(b.Entry())
+	mail.Restores = b.ID
+	mail.Flags, _ = spell(a.Folder(id), mail.Flags) // it keeps its keywords, however many the folder has
+	a.restore(a.Folder(id), mail)
+	return true, nil
+}
+
+// returnOf returns the live message that a deleted one has come back as, or nil.
+func (a *Account) returnOf(b *ledger.Binned) *ledger.Message {
+	like := &mailbox.Message{ID: b.ID, UIDL: b.UIDL, Content: b.Content, Date: b.Date}
+	if copies := a.restoredCopies(like); len(copies) > 0 {
+		return copies[0]
+	}
+	return nil
+}
+
+// HasUndeleted reports whether a deleted message has come back, and this disk has its body.
+func (a *Account) HasUndeleted(b *ledger.Binned) bool {
+	m := a.returnOf(b)
+	return m != nil && !m.Lost() && !a.Lacks(m.ID)
+}
+
+// Purge is Remove, but neither side keeps the messages.
+func (a *Account) Purge(ref mailbox.Ref, uids []mailbox.UID) error {
+	if a.Bin.Held {
+		return ErrHeld
+	}
+	f, err := a.openFor(ref, mailbox.MayRemove)
+	if err != nil {
+		return err
+	}
+	for _, m := range a.chooseWithHidden(f, uids) {
+		a.buryAs(m, mailbox.Purged)
+	}
+	return nil
+}
+
+// SetLegalHold begins or lifts the hold. It is a fact, so it reaches the peer, and goes wherever the account's mail does.
+func (a *Account) SetLegalHold(held bool) {
+	a.writeNote(mailbox.Note{NoteKey: mailbox.NoteKey{Kind: mailbox.LegalHold}, Exists: held})
+}
+
+// holdIsFull reports whether an account has as much deleted mail as a legal hold may keep.
+func (a *Account) holdIsFull() bool {
+	least := a.Bin.Messages * mailbox.Charge(0, 0)
+	return a.Bin.Held && a.Self.Bin.MaxHeld > 0 && max(a.Bin.Bytes, least) >= a.Self.Bin.MaxHeld
+}

@@ -1,0 +1,96 @@
+package transfer
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/frontend/access"
+	"twinbox.dev/twinbox/internal/replication/replica"
+)
+
+// packDeleted adds the deleted mail that either side keeps to a parcel, in folders that the account doesn't have, and its bodies to ids.
+func (s mail) packDeleted(ctx context.Context, account string, p *merge.Parcel, ids []mailbox.ContentID) ([]mailbox.ContentID, error) {
+	access.Note(ctx, "deleted", true)
+	deleted, err := s.replica.Bins().Reader(account).Read(ctx)
+	if err != nil && !errors.Is(err, replica.ErrApart) { // the caller warns of that, as for live mail
+		return nil, err
+	}
+	top := "Deleted mail"
+	for slices.ContainsFunc(p.Folders, func(f merge.Packed) bool { return strings.HasPrefix(f.Name, top) }) {
+		top += "_"
+	}
+	folders := map[string][]mailbox.Entry{}
+	for _, m := range deleted {
+		e := m.Entry()
+		e.UID = mailbox.UID(len(folders[m.Folder]) + 1)
+		folders[m.Folder] = append(folders[m.Folder], e)
+	}
+	for _, name := range slices.Sorted(maps.Keys(folders)) {
+		f := merge.Packed{Messages: uint32(len(folders[name]))}
+		f.Name, f.Entries = top+mailbox.Separator+name, folders[name]
+		f.Validity, f.Next = 1, mailbox.UID(f.Messages+1)
+		p.Folders = append(p.Folders, f)
+		for _, e := range f.Entries {
+			ids = append(ids, e.Content)
+		}
+	}
+	return ids, nil
+}
+
+type holdRequest struct {
+	Account string
+	Held    bool
+}
+
+// Held reports whether a server knows an account to be under a legal hold.
+func (c Client) Held(ctx context.Context, account string) (held bool, err error) {
+	err = c.Ask(ctx, "held", holdRequest{Account: account}, &held)
+	return held, err
+}
+
+func (s mail) held(ctx context.Context, r Reader, w *Writer) error {
+	var request holdRequest
+	if err := r.Read(&request, nil); err != nil {
+		return err
+	}
+	access.Note(ctx, "account", request.Account)
+	held, err := s.replica.Bins().Held(request.Account)
+	if err != nil {
+		return err
+	}
+	return w.Record(held)
+}
+
+// SetHold begins or lifts an account's legal hold. The account may have been removed.
+func (c Client) SetHold(ctx context.Context, account string, held bool) error {
+	return c.Ask(ctx, "hold", holdRequest{account, held}, nil)
+}
+
+func (s mail) setHold(ctx context.Context, r Reader, _ *Writer) error {
+	var request holdRequest
+	if err := r.Read(&request, nil); err != nil {
+		return err
+	}
+	access.Describe(ctx, "legal hold")
+	access.Note(ctx, "account", request.Account)
+	access.Note(ctx, "held", request.Held)
+	if request.Held && s.replica.Bins().PeerHasNone() {
+		return errors.New("the other side runs a release that knows no legal hold, and could erase the account: upgrade it first")
+	}
+	change, unknown := s.replica.Change, s.check(request.Account)
+	if unknown != nil {
+		change = s.replica.ChangeUngated
+	}
+	return change(ctx, request.Account, func(a *merge.Account) error {
+		if unknown != nil && !a.Bin.Held && a.Messages+a.Bin.Messages == 0 {
+			return unknown
+		}
+		a.SetLegalHold(request.Held)
+		return nil
+	})
+}

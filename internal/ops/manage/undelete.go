@@ -1,0 +1,244 @@
+package manage
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/replication/replica"
+	"twinbox.dev/twinbox/internal/storage/body"
+)
+
+var errNotInStep = errors.New("the sides are apart or catching up, and each may have mail that the other lacks: wait until `twinbox status` says OK, or give --alone")
+
+const trash = `\Trash`
+
+// undeletion is that work on one account.
+type undeletion struct {
+	job
+	owner   auth.Account
+	account backend.Account
+
+	// What the account has. A message that has been brought back stands only for itself, and any other for all with its bytes.
+	lineages map[ledger.Lineage]bool
+	bodies   map[mailbox.ContentID]presence
+	folders  map[mailbox.FolderID]mailbox.Folder
+
+	returned []mailbox.ContentID
+	skipped  int
+}
+
+// presence is the best reason that the account's copies of some bytes give for leaving a deleted one alone.
+type presence uint8
+
+const (
+	backInTrash   presence = iota + 1 // which is enough for a double that the server dropped
+	backElsewhere                     // and for a copy in Trash, as many clients delete by copying there
+	neverDeleted                      // and for any
+)
+
+// needs returns the least presence at which a message is left alone.
+func needs(m *ledger.Binned) presence {
+	switch {
+	case m.Double:
+		return backInTrash
+	case m.Use == trash:
+		return backElsewhere
+	}
+	return neverDeleted
+}
+
+func (u *undeletion) noteBack(content mailbox.ContentID, use string) {
+	if use == trash {
+		u.bodies[content] = max(u.bodies[content], backInTrash)
+	} else {
+		u.bodies[content] = max(u.bodies[content], backElsewhere)
+	}
+}
+
+func (j job) undelete(ctx context.Context, owner auth.Account) error {
+	if !j.Apart && !j.Node.InStep() {
+		return errNotInStep
+	}
+	deleted, err := j.Node.Bins().Reader(owner.Key()).Read(ctx)
+	if err != nil && !(j.Apart && errors.Is(err, replica.ErrApart)) {
+		return err
+	}
+	u := &undeletion{job: j, owner: owner, account: j.Node.Open(owner.Key())}
+	defer u.account.Close()
+	if err := j.Node.Look(ctx, owner.Key(), u.takeStock); err != nil {
+		return err
+	}
+	ctx = backend.WithWatcher(ctx, j.MailLog.Acting(j.client, owner, j.operator).Did)
+	for batch := range slices.Chunk(u.candidates(deleted), batchSize) {
+		if err := cmp.Or(u.bringBack(ctx, batch), ctx.Err()); err != nil {
+			return fmt.Errorf("%w; running the command again brings back only the rest", err)
+		}
+	}
+	if u.skipped > 0 {
+		j.emit(Line{Skipped: u.skipped})
+	}
+	_ = j.Node.Bins().Tidy(ctx, owner.Key(), u.returned) // a record that stays is skipped, until it expires
+	return nil
+}
+
+func (u *undeletion) takeStock(a *merge.Account) {
+	u.lineages, u.bodies, u.folders = map[ledger.Lineage]bool{}, map[mailbox.ContentID]presence{}, map[mailbox.FolderID]mailbox.Folder{}
+	for _, f := range a.Folders() {
+		u.folders[f.ID()] = f.Fact
+	}
+	a.MessagesWhere(func(m *ledger.Message) bool {
+		if m.Gone || m.Post != nil || m.Handoff != nil {
+			return false
+		}
+		u.lineages[ledger.Lineage{Content: m.Content, First: m.ID.First(m.UIDL, m.Content)}] = true
+		if m.Restored == 0 {
+			u.bodies[m.Content] = neverDeleted
+		} else {
+			u.noteBack(m.Content, u.folders[m.Folder].Use)
+		}
+		return false
+	})
+}
+
+// candidates returns the last deletion of each message, if that meets the conditions that need no body.
+// They are in order of date, but those that may give way to another copy come last.
+func (u *undeletion) candidates(deleted []ledger.Binned) []ledger.Binned {
+	last := make(map[ledger.Lineage]ledger.Binned, len(deleted))
+	for _, m := range deleted {
+		if earlier, found := last[m.Lineage()]; !found || supersedes(&m, &earlier) {
+			last[m.Lineage()] = m
+		}
+	}
+	all := slices.DeleteFunc(slices.Collect(maps.Values(last)), func(m ledger.Binned) bool {
+		inFolder := u.Query.takesFolder(m.Folder, m.Use) || u.Query.takesFolder(u.folderOf(&m), m.Use)
+		return !inFolder || time.UnixMicro(m.At).Before(u.DeletedSince) || !u.Query.takesEntry(m.Entry())
+	})
+	slices.SortFunc(all, func(x, y ledger.Binned) int {
+		return cmp.Or(cmp.Compare(needs(&y), needs(&x)), cmp.Compare(x.Date, y.Date), cmp.Compare(x.At, y.At), cmp.Compare(x.Serial, y.Serial))
+	})
+	return all
+}
+
+// supersedes prefers a user's deletion to the server's, and then the later.
+func supersedes(m, other *ledger.Binned) bool {
+	if m.Double != other.Double {
+		return other.Double
+	}
+	return m.At > other.At
+}
+
+// folderOf returns the name that a message's folder has now, or had if it is gone.
+func (u *undeletion) folderOf(m *ledger.Binned) string {
+	if f := u.folders[m.FolderID]; f.Exists {
+		return f.Name
+	}
+	return m.Folder
+}
+
+// skips reports whether the account still has a message, and counts those.
+func (u *undeletion) skips(m ledger.Binned) bool {
+	has := u.lineages[m.Lineage()] || u.bodies[m.Content] >= needs(&m)
+	if has {
+		u.skipped++
+	}
+	return has
+}
+
+// choice is a deleted message that meets all the conditions.
+type choice struct {
+	ledger.Binned
+	result *Message
+	isNew  bool // no other run has brought it back meanwhile
+}
+
+func (u *undeletion) bringBack(ctx context.Context, batch []ledger.Binned) error {
+	batch = slices.DeleteFunc(batch, u.skips)
+	pins, err := u.Node.Bins().Pin(ctx, batch)
+	if err != nil {
+		return err
+	}
+	defer body.ReleaseAll(pins)
+	chosen := u.choose(ctx, batch, pins)
+	if !u.DryRun && len(chosen) > 0 {
+		if err := u.file(ctx, chosen); err != nil {
+			return err
+		}
+	}
+	for _, c := range chosen {
+		if c.isNew {
+			u.returned = append(u.returned, c.Content)
+		}
+		if c.isNew || u.DryRun {
+			u.emit(Line{Message: c.result})
+		}
+	}
+	return nil
+}
+
+var errNoCopy = errors.New("no side that answers has a sound copy: try again once both do, or use `twinbox restore account`")
+
+func (u *undeletion) choose(ctx context.Context, batch []ledger.Binned, pins []*body.Pin) (chosen []choice) {
+	matcher := u.Query.matcher()
+	for i, m := range batch {
+		if u.skips(m) {
+			continue
+		}
+		result, err := (*Message)(nil), errNoCopy
+		if pins[i] != nil {
+			result, err = matcher.match(ctx, u.account, m.Entry())
+		}
+		if err != nil {
+			u.complain(&m, err)
+		} else if result != nil {
+			result.Account, result.Folder = u.owner.Name, cmp.Or(mailbox.FolderName(u.Into), u.folderOf(&m))
+			result.Deleted = time.UnixMicro(m.At).UTC()
+			chosen = append(chosen, choice{Binned: m, result: result})
+			u.noteBack(m.Content, m.Use)
+		}
+	}
+	return chosen
+}
+
+func (u *undeletion) complain(m *ledger.Binned, err error) {
+	u.emit(Line{Problem: fmt.Sprintf("%s, folder %s, message %s: %v", u.owner.Name, m.Folder, m.Content.Name(), err)})
+}
+
+// file makes one change of them all. A folder that can't be made stops only its own mail.
+func (u *undeletion) file(ctx context.Context, chosen []choice) error {
+	refusals := make([]error, len(chosen))
+	err := u.Node.Change(ctx, u.owner.Key(), func(a *merge.Account) error {
+		for i := range chosen {
+			c := &chosen[i]
+			if u.Into != "" {
+				c.Use = ""
+			}
+			c.isNew, refusals[i] = a.Undelete(&c.Binned, c.result.Folder, c.Use)
+		}
+		return nil
+	})
+	for i, refusal := range refusals {
+		if refusal != nil {
+			u.complain(&chosen[i].Binned, fmt.Errorf("its folder can't be made, so name another with --into: %w", refusal))
+		}
+	}
+	return err
+}
+
+// purge deletes messages so that neither side keeps them, nor any copy that was deleted before.
+func (j job) purge(ctx context.Context, owner auth.Account, ref backend.Ref, uids []mailbox.UID, bodies []mailbox.ContentID) error {
+	err := j.Node.Bins().Purge(ctx, owner.Key(), bodies) // first, as a second run would find no message
+	if err != nil && !(j.Apart && errors.Is(err, replica.ErrApart)) {
+		return err
+	}
+	return j.Node.Change(ctx, owner.Key(), func(a *merge.Account) error { return a.Purge(ref, uids) })
+}

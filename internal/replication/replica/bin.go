@@ -1,0 +1,296 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"twinbox.dev/twinbox/internal/core/codec"
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/storage/body"
+	"twinbox.dev/twinbox/internal/storage/store"
+)
+
+// firstWithBins is the first peer protocol whose servers keep deleted mail.
+const firstWithBins = 13
+
+// Bins is the deleted mail of both sides, for an operator's commands and for moves. The Age
+// of a message that it returns or takes counts from now, and so is not above zero.
+type Bins struct {
+	r *Replica
+	// Each of these has the peer run our method of that name.
+	peerPage, peerPurge, peerTidy, peerDropLost, peerAdopt, peerCopyHeld binCall
+
+	held heldCopies
+}
+
+// Bins returns them.
+func (r *Replica) Bins() *Bins { return r.bins }
+
+// binRequest is what the sides ask each other about an account's bin, and answer.
+type binRequest struct {
+	account  string
+	after    uint64
+	messages []ledger.Binned
+}
+
+func (q *binRequest) Code(c *codec.Coder) {
+	codec.String(c, 1, &q.account)
+	codec.Int(c, 2, &q.after)
+	codec.List(c, 3, &q.messages)
+}
+
+type binCall func(context.Context, binRequest) ([]ledger.Binned, error)
+
+func newBins(r *Replica) *Bins {
+	b := &Bins{r: r}
+	b.peerPage = b.topic("bin-page", b.page)
+	b.peerPurge = b.topic("bin-purge", unanswered(b.purge))
+	b.peerTidy = b.topic("bin-tidy", unanswered(b.tidy))
+	b.peerDropLost = b.topic("bin-drop-lost", unanswered(b.dropLost))
+	b.peerAdopt = b.topic("bin-adopt", unanswered(b.adopt))
+	b.peerCopyHeld = b.topic("bin-copy-held", unanswered(b.copyHeld))
+	return b
+}
+
+func unanswered(do func(context.Context, binRequest) error) binCall {
+	return func(ctx context.Context, q binRequest) ([]ledger.Binned, error) { return nil, do(ctx, q) }
+}
+
+// topic returns how to make a call on the peer. One that runs an earlier release has no bin, and is not asked.
+func (b *Bins) topic(name string, answer binCall) binCall {
+	ask := Topic(b.r, name, func(ctx context.Context, request []byte) (_ []byte, err error) {
+		if !b.r.enlist() {
+			return nil, store.ErrClosed
+		}
+		defer b.r.workers.Done()
+		var q, reply binRequest
+		if err = codec.Decode(request, &q); err == nil {
+			reply.messages, err = answer(ctx, q)
+		}
+		return codec.Append(nil, &reply), err
+	})
+	return func(ctx context.Context, q binRequest) ([]ledger.Binned, error) {
+		if b.PeerHasNone() {
+			return nil, nil
+		}
+		var reply binRequest
+		data, err := ask(ctx, codec.Append(nil, &q))
+		if err == nil {
+			err = codec.Decode(data, &reply)
+		}
+		return reply.messages, err
+	}
+}
+
+// PeerHasNone reports whether the peer is linked, and runs a release that keeps no deleted mail.
+func (b *Bins) PeerHasNone() bool {
+	l := b.r.state.Load().link
+	return l != nil && l.Version < firstWithBins
+}
+
+// Held reports whether this side knows an account to be under a legal hold.
+func (b *Bins) Held(account string) (held bool, err error) {
+	err = b.r.Peek(account, func(l *ledger.Ledger) { held = l.Bin.Held })
+	return held, err
+}
+
+// page returns this side's next messages.
+func (b *Bins) page(_ context.Context, q binRequest) (page []ledger.Binned, _ error) {
+	now := int64(b.r.store.Age())
+	err := b.r.Peek(q.account, func(l *ledger.Ledger) {
+		l.EachBinned(q.after, func(m *ledger.Binned) bool {
+			m.Age = min(0, m.Age-now)
+			page = append(page, *m)
+			return len(page) < binStep
+		})
+	})
+	return page, err
+}
+
+// eachPage visits one side's messages after a serial, which it advances.
+func eachPage(ctx context.Context, read binCall, account string, after *uint64, visit func([]ledger.Binned) error) error {
+	for {
+		page, err := read(ctx, binRequest{account: account, after: *after})
+		if err != nil || len(page) == 0 {
+			return err
+		}
+		last := page[len(page)-1].Serial
+		if err := errors.Join(visit(page), ctx.Err()); err != nil {
+			return err
+		}
+		*after = last
+	}
+}
+
+// deletion is what the two sides' records of one deleted message have in common.
+type deletion struct {
+	id      mailbox.ID
+	content mailbox.ContentID
+}
+
+func deletionOf(m *ledger.Binned) deletion { return deletion{m.ID, m.Content} }
+
+// BinReader returns an account's deleted messages, each once, whichever side has them.
+type BinReader struct {
+	bins         *Bins
+	account      string
+	ours, theirs uint64
+	link         *link // on another, the peer may have another disk
+	seen         map[deletion]bool
+}
+
+// Reader returns one that is at the start.
+func (b *Bins) Reader(account string) *BinReader {
+	return &BinReader{bins: b, account: account, seen: map[deletion]bool{}}
+}
+
+// Read returns those that it has not returned before. With ErrApart it returns only this side's.
+func (r *BinReader) Read(ctx context.Context) (all []ledger.Binned, _ error) {
+	at := map[deletion]int{}
+	add := func(page []ledger.Binned) error {
+		for _, m := range page {
+			key := deletionOf(&m)
+			if i, again := at[key]; again && m.At > all[i].At { // the same mail may be delivered and deleted twice
+				all[i] = m
+			} else if !r.seen[key] {
+				r.seen[key], at[key], all = true, len(all), append(all, m)
+			}
+		}
+		return nil
+	}
+	if l := r.bins.r.state.Load().link; l != r.link {
+		r.link, r.theirs = l, 0
+	}
+	err := eachPage(ctx, r.bins.page, r.account, &r.ours, add)
+	if err == nil {
+		err = eachPage(ctx, r.bins.peerPage, r.account, &r.theirs, add)
+	}
+	return all, err
+}
+
+// Pin pins the bodies of deleted messages. No scrub looks after those, so it reads each, and fetches
+// from the peer any that is missing or damaged. The pin of one that neither side can supply is nil.
+func (b *Bins) Pin(ctx context.Context, messages []ledger.Binned) ([]*body.Pin, error) {
+	bodies := b.r.opts.Bodies
+	ids := make([]mailbox.ContentID, len(messages))
+	for i := range messages {
+		ids[i] = messages[i].Content
+	}
+	here := bodies.HoldAll(ids)
+	defer body.ReleaseAll(here)
+	var absent []mailbox.ContentID
+	checked := map[mailbox.ContentID]bool{}
+	for _, id := range ids {
+		if checked[id] {
+			continue
+		}
+		checked[id] = true
+		err := bodies.Verify(id)
+		if body.Absent(err) {
+			absent = append(absent, id)
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	if l := b.r.state.Load().link; l != nil && len(absent) > 0 {
+		fetched, err := l.pull(ctx, absent, 0, false)
+		defer body.ReleaseAll(fetched)
+		if err != nil {
+			return nil, err
+		}
+	}
+	return bodies.HoldAll(ids), nil
+}
+
+// onBothSides runs a call here and on the peer, for some of the messages at a time.
+func onBothSides(ctx context.Context, here func(context.Context, binRequest) error, there binCall, account string, messages []ledger.Binned) (err error) {
+	for some := range slices.Chunk(messages, 16*binStep) {
+		q := binRequest{account: account, messages: some}
+		if err := here(ctx, q); err != nil {
+			return err
+		}
+		if err == nil {
+			_, err = there(ctx, q)
+		}
+	}
+	return err
+}
+
+// Purge drops, on both sides, the deleted messages that have some bodies. After ErrApart the peer still has its own.
+func (b *Bins) Purge(ctx context.Context, account string, bodies []mailbox.ContentID) error {
+	return onBothSides(ctx, b.purge, b.peerPurge, account, naming(bodies))
+}
+
+// naming returns messages that have only a body.
+func naming(bodies []mailbox.ContentID) []ledger.Binned {
+	messages := make([]ledger.Binned, len(bodies))
+	for i, id := range bodies {
+		messages[i].Content = id
+	}
+	return messages
+}
+
+func (b *Bins) purge(_ context.Context, q binRequest) error {
+	b.drop(q, func(a *account, _ *ledger.Binned) bool { return !a.Bin.Held })
+	return b.r.store.Sync()
+}
+
+// Tidy has each side drop its records of the messages with some bodies, if they have been undeleted and it has them whole.
+func (b *Bins) Tidy(ctx context.Context, account string, bodies []mailbox.ContentID) error {
+	return onBothSides(ctx, b.tidy, b.peerTidy, account, naming(bodies))
+}
+
+func (b *Bins) tidy(_ context.Context, q binRequest) error {
+	b.drop(q, func(a *account, m *ledger.Binned) bool { return !a.Bin.Held && a.HasUndeleted(m) })
+	return nil
+}
+
+// giveUp drops held messages whose body is lost, on the operator's word. A peer that is away keeps its own.
+func (b *Bins) giveUp(ctx context.Context, account string, lost mailbox.ContentID) error {
+	err := onBothSides(ctx, b.dropLost, b.peerDropLost, account, []ledger.Binned{{Content: lost}})
+	if errors.Is(err, ErrApart) {
+		return nil
+	}
+	return err
+}
+
+func (b *Bins) dropLost(_ context.Context, q binRequest) error {
+	b.drop(q, func(a *account, m *ledger.Binned) bool { return !a.holds(m.Content) })
+	return b.r.store.Sync()
+}
+
+// drop goes through the deleted messages that have a body of the request's.
+func (b *Bins) drop(q binRequest, goes func(*account, *ledger.Binned) bool) {
+	named := map[mailbox.ContentID]bool{}
+	for _, m := range q.messages {
+		named[m.Content] = true
+	}
+	for read := binStep; read == binStep; {
+		read = 0
+		b.r.nudge(q.account, func(a *account) {
+			var dropped []*ledger.Binned
+			a.EachBinned(q.after, func(m *ledger.Binned) bool {
+				if named[m.Content] && goes(a, m) {
+					dropped = append(dropped, m)
+				}
+				q.after, read = m.Serial, read+1
+				return read < binStep
+			})
+			a.Unbin(dropped...)
+		})
+	}
+}
+
+// Adopt puts another pair's deleted messages on both disks. The caller holds their bodies.
+func (b *Bins) Adopt(ctx context.Context, account string, messages []ledger.Binned) error {
+	return onBothSides(ctx, b.adopt, b.peerAdopt, account, messages)
+}
+
+func (b *Bins) adopt(ctx context.Context, q binRequest) error {
+	if err := b.newCopy(q.account).add(ctx, q.messages); err != nil {
+		return err
+	}
+	return b.r.store.Sync()
+}

@@ -1,0 +1,152 @@
+package replica
+
+import (
+	"context"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/storage/body"
+)
+
+// binCopy adds another server's deleted messages to an account's bin, but for those that it has.
+type binCopy struct {
+	bins         *Bins
+	account      string
+	ours, theirs uint64           // how far each bin has been read
+	unmatched    map[deletion]int // ours that the other server has yet to name
+}
+
+func (b *Bins) newCopy(account string) *binCopy {
+	return &binCopy{bins: b, account: account, unmatched: map[deletion]int{}}
+}
+
+func (c *binCopy) add(ctx context.Context, messages []ledger.Binned) error {
+	for some := range slices.Chunk(messages, binStep) {
+		pins, err := c.bins.Pin(ctx, some)
+		a := c.bins.r.acquire(c.account)
+		for done := false; !done && err == nil; {
+			_, err = a.step(func(*state) {
+				if done = c.readOurs(a); done {
+					c.put(a, some)
+				}
+			})
+		}
+		a.release()
+		body.ReleaseAll(pins)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readOurs reads on in the bin, and reports whether it has got to the end.
+func (c *binCopy) readOurs(a *account) bool {
+	read := 0
+	a.EachBinned(c.ours, func(m *ledger.Binned) bool {
+		c.unmatched[deletionOf(m)]++
+		c.ours, read = m.Serial, read+1
+		return read < binStep
+	})
+	return read < binStep
+}
+
+func (c *binCopy) put(a *account, messages []ledger.Binned) {
+	for _, m := range messages {
+		key := deletionOf(&m)
+		switch n := c.unmatched[key]; {
+		case n > 1:
+			c.unmatched[key]--
+		case n == 1:
+			delete(c.unmatched, key)
+		case isLive(a.Message(m.ID)): // its deletion is on its way
+		default:
+			m.Age, m.Line = m.Age+int64(a.Self.Age), 0
+			a.PutBinned(m)
+		}
+	}
+	c.ours = a.Bin.Last
+}
+
+func isLive(m *ledger.Message) bool { return m != nil && !m.Gone }
+
+// heldCopies keeps the deleted mail of accounts under a legal hold on both disks. Each side bins what it sees deleted, so
+// that leaves what a lost disk had, and mail that came and went before it crossed. A side whose bin grows has its peer look.
+type heldCopies struct {
+	whole  atomic.Pointer[link] // the last on which the peer has copied all that we had
+	copies sync.Map             // account -> heldCopy, of the peer's bins
+}
+
+type heldCopy struct {
+	*binCopy
+	link *link
+}
+
+// copyHeld takes what the peer has in an account's bin. The peer asks for one at a time.
+func (b *Bins) copyHeld(ctx context.Context, q binRequest) error {
+	l := b.r.state.Load().link
+	last, _ := b.held.copies.LoadAndDelete(q.account) // after a failure it starts again
+	c, _ := last.(heldCopy)
+	if c.binCopy == nil || c.link != l {
+		c = heldCopy{b.newCopy(q.account), l}
+	}
+	if err := eachPage(ctx, b.peerPage, q.account, &c.theirs, func(page []ledger.Binned) error { return c.add(ctx, page) }); err != nil {
+		return err
+	}
+	b.held.copies.Store(q.account, c)
+	return b.r.store.Sync()
+}
+
+// heldIsSafe reports whether the held mail that this side had when a link came up is on the peer's disk too.
+func (b *Bins) heldIsSafe(l *link) bool {
+	return b.held.whole.Load() == l || b.r.store.BinTotals()[ledger.BinHeld].Messages == 0
+}
+
+// keepHeldCopied reads the list of held accounts only on a new link, or when one of their bins has changed.
+func (b *Bins) keepHeldCopied() {
+	r := b.r
+	var on *link
+	var copied map[string]ledger.Tally
+	var total ledger.Tally
+	var told string
+	for s := r.state.Load(); r.pause(r.ctx, s, nil, time.Second) == nil; {
+		s = r.state.Load()
+		if s.link != on {
+			on, copied = s.link, map[string]ledger.Tally{}
+		}
+		now := r.store.BinTotals()[ledger.BinHeld]
+		if on == nil || !s.safe || now == total && b.held.whole.Load() == on {
+			continue
+		}
+		err := b.offerHeld(on.ctx, copied)
+		if err == nil {
+			total = now
+			b.held.whole.Store(on)
+		} else if on.Err() == nil && r.ctx.Err() == nil && err.Error() != told {
+			told = err.Error()
+			r.log.Warn("the peer can't copy the deleted mail that is under a legal hold yet", "error", err)
+		}
+	}
+}
+
+// offerHeld has the peer copy each held bin that has changed since it last did.
+func (b *Bins) offerHeld(ctx context.Context, copied map[string]ledger.Tally) error {
+	bins, err := b.r.store.Bins(ledger.BinHeld, math.MaxInt64)
+	for _, bin := range bins {
+		if bin.Tally == copied[bin.Account] {
+			continue
+		}
+		if _, err := b.peerCopyHeld(ctx, binRequest{account: bin.Account}); err != nil {
+			return err
+		}
+		if most := b.r.opts.MaxHeld; copied[bin.Account].Bytes < most && most <= bin.Bytes {
+			b.r.log.Error("an account under a legal hold has its new mail deferred, as it has so much deleted mail: raise max_held_size", "account", bin.Account)
+		}
+		copied[bin.Account] = bin.Tally
+	}
+	return err
+}
