@@ -33,6 +33,7 @@ import (
 	"twinbox.dev/twinbox/internal/server/config"
 	"twinbox.dev/twinbox/internal/server/node"
 	"twinbox.dev/twinbox/internal/support/logqueue"
+	"twinbox.dev/twinbox/internal/support/uptime"
 )
 
 const (
@@ -114,7 +115,8 @@ func (s *Server) Run(ctx context.Context) error {
 	c := s.config
 	testimony, heard := s.testimony(ctx)
 	options := node.Options{
-		Side: c.Side(), FS: vfs.Default, Data: c.Data, Witness: c.Witness, Testimony: testimony, Gate: s.gate(),
+		Uptime: uptime.Read,
+		Side:   c.Side(), FS: vfs.Default, Data: c.Data, Witness: c.Witness, Testimony: testimony, Gate: s.gate(),
 		Keys: func() []string { return s.keys.Keys().Link }, PeerListener: ports.peer, PeerAddress: c.Peer.Address, Lease: c.Peer.Lease.Duration, Wait: c.Peer.Wait.Duration,
 		RetryWindow: c.RetryWindow.Duration, ScrubInterval: c.ScrubInterval.Duration,
 		KeepDeleted: c.KeepDeleted.Duration, MaxHeld: int64(c.MaxHeldSize),

@@ -113,6 +113,7 @@ type Head struct {
 	// The births of the two disks that these records belong to, and for how many harmful ones
 	// the numbers have jumped. See package merge's rebuild.go.
 	Birth, PeerBirth, Jumped uint32
+	Extra                    uint64 // how much further they have gone for those
 	Declared                 uint32 // the last declaration that the peer is gone for which they have
 	Reborn                   uint64 // where the log stood when these records were last an old disk's
 	Rebuilding               bool   // the views were discarded, and no verdict has replaced them
@@ -221,6 +222,7 @@ func (h *Head) Code(c *codec.Coder) {
 	codec.Int(c, 90, &h.Reborn)
 	codec.Int(c, 91, &h.Renewed)
 	codec.Nested(c, 95, &h.Bequest)
+	codec.Int(c, 110, &h.Extra)
 	codec.Nested(c, 120, &h.Bin)
 }
 

@@ -112,9 +112,12 @@ func (l *lease) grant(now Moment) time.Duration {
 	return max(0, until-now)
 }
 
+// usable is how much of a lease its holder counts on, as clocks run at slightly different rates.
+func usable(length time.Duration) time.Duration { return length - length/16 }
+
 // granted takes the peer's answer to a heartbeat. Only answers break a silence, as only they show that the link works both ways.
 func (l *lease) granted(now, asked Moment, length time.Duration) {
-	l.held = max(l.held, asked+length-length/16) // clocks run at slightly different rates
+	l.held = max(l.held, asked+usable(length))
 	if l.roundTrip == 0 {
 		l.roundTrip, l.distance = now-asked, now-asked
 	}

@@ -10,7 +10,7 @@ import (
 
 func TestAFullWitnessFitsInASector(t *testing.T) {
 	const syncs = 1<<42 - 1 // a century's, at a thousand a second
-	w := Witness{Pair: math.MaxUint64, Highest: math.MaxUint32, Leaps: math.MaxUint32, Machine: math.MaxUint64, Clear: true, Provisional: true, Framed: syncs}
+	w := Witness{Pair: math.MaxUint64, Highest: math.MaxUint32, Leaps: math.MaxUint32, PeerBirth: math.MaxUint32, Machine: math.MaxUint64, Clear: true, Provisional: true, Framed: syncs}
 	for range maxWitnessed {
 		w.Epochs = append(w.Epochs, ledger.Position{Epoch: math.MaxUint64, Seq: syncs})
 	}

@@ -20,8 +20,10 @@ type Witness struct {
 	Machine uint64
 	// Clear says that this side has no live mark: clients have seen nothing that the peer doesn't account for.
 	Clear bool
-	// Leaps counts how often this side has been told that its peer is gone, and so has jumped, since the peer last knew all its numbers.
+	// Leaps counts how often this side has been told that its peer is gone, and so may have jumped, since the peer last knew all its numbers.
 	Leaps uint32
+	// PeerBirth is the disk's. If that is lost, it tells the peer's present disk from one that has had a successor.
+	PeerBirth uint32
 	// Provisional is Disk.Provisional.
 	Provisional bool
 	// Framed is the last sync of the last epoch that added to the store's outbox, which can't itself tell that it has lost its end.
@@ -48,6 +50,13 @@ func (w *Witness) Code(c *codec.Coder) {
 	codec.Int(c, 52, &w.Unsent)
 	codec.Int(c, 70, &w.FileSystems)
 	codec.Int(c, 71, &w.Leaps)
+	codec.Int(c, 110, &w.PeerBirth)
+}
+
+// WouldMislead reports whether a crash must not leave this witness in place of the next.
+func (w *Witness) WouldMislead(next Witness) bool {
+	wentFurther := w.Clear && !next.Clear || w.Leaps < next.Leaps
+	return wentFurther || w.Machine != next.Machine || w.PeerBirth != next.PeerBirth
 }
 
 // History has an item for each start, oldest first. Numbers alone prove nothing: a restored disk counts upwards too.
@@ -77,6 +86,7 @@ func (h History) last() (p ledger.Position) {
 func (d *Disk) Witness() Witness {
 	w := Witness{Pair: max(d.Pair, d.Awaits), Epochs: d.Witnessed, Highest: max(d.Highest, d.Base), Machine: d.Machine, Clear: d.Clear, Provisional: d.Provisional}
 	w.Withdrew, w.Withdrawals, w.Leaps = d.Withdrew, len(d.Withdrew), d.Leaps
+	w.PeerBirth = max(d.PeerBirth, d.WitnessedPeerBirth)
 	if d.Awaits == 0 || len(w.Epochs) == 0 {
 		w.Epochs = slices.Concat(w.Epochs[max(0, len(w.Epochs)+1-maxWitnessed):], History{*d.Position()})
 	}
@@ -89,7 +99,7 @@ func (d *Disk) Start(epoch uint64, w *Witness) error {
 	switch {
 	case w == nil:
 		d.Unwitnessed, d.Vouched = d.Pair != 0, false
-		w = &Witness{Machine: epoch}
+		w = &Witness{Machine: epoch, Leaps: d.Leaps}
 	case d.has(w.Epochs.last()):
 	case w.Pair != 0 && d.Pair != 0 && w.Pair != d.Pair && !w.Provisional && !d.Provisional:
 		return ErrOtherPair
@@ -103,8 +113,14 @@ func (d *Disk) Start(epoch uint64, w *Witness) error {
 		d.Gaps.MetIn = d.Epochs.last().Epoch
 	}
 	d.Witnessed, d.Highest, d.Machine, d.Clear = w.Epochs, w.Highest, w.Machine, w.Clear
-	if d.Withdrew, d.Leaps = w.Withdrew, w.Leaps; d.PeerGone {
-		d.Leaps = max(d.Leaps, 1) // a crash may have come before the witness was written
+	d.Withdrew = w.Withdrew
+	if d.Vouched {
+		d.WitnessedPeerBirth = w.PeerBirth
+	}
+	if d.PeerGone {
+		d.Leaps = max(d.Leaps, w.Leaps, 1) // a crash may have come before the witness was written
+	} else {
+		d.Leaps = w.Leaps
 	}
 	d.Epochs = append(d.Epochs, ledger.Position{Epoch: epoch})
 	return nil
@@ -118,15 +134,4 @@ func (d *Disk) SetClear() {
 	if d.Clear = true; !d.PeerGone {
 		d.Leaps = 0
 	}
-}
-
-// harmless reports whether the disk that d stands in for is known to have shown clients nothing beyond
-// what the peer has. A clear witness proves that only if it is not itself old: it must have found
-// the disk old by itself, and have got as far as the peer knows this side to have got.
-func (d *Disk) harmless(peer *Disk) bool {
-	known := peer.PeerPosition()
-	if d.Pair == 0 && d.has(known) && !peer.Rebuilt {
-		return true // the peer has counted this loss already, at a meeting that broke off
-	}
-	return d.Vouched && d.Clear && d.Witness().Epochs.has(known)
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -128,8 +129,18 @@ func (s *server) tick() {
 	if len(s.unsynced) > 0 {
 		c.Stalled = s.w.now - s.syncFrom
 	}
-	if _, ended := s.Tick(s.moment(), c); ended != nil {
+	if _, ended := s.Tick(s.readClocks(), c); ended != nil {
 		s.unlink(ended.Error())
+	}
+	if s.Leased(s.moment()) {
+		s.notePeerHeard()
+	}
+}
+
+func (s *server) notePeerHeard() {
+	s.disk.PeerHeard = uint32(s.timeOfDay().Unix())
+	if s.w.seed == 0 { // a script's jumps get no extra, so that its UIDs don't depend on how long its lines take
+		s.disk.PeerHeard = math.MaxUint32
 	}
 }
 
@@ -252,6 +263,7 @@ func (s *server) meet(theirs protocol.Hello) {
 	}
 	reborn := met.Birth != s.disk.Birth
 	s.disk, s.doubted = met, false
+	s.notePeerHeard()
 	s.sync()
 	s.Met(e.id, s.moment(), reborn)
 }

@@ -90,7 +90,7 @@ func (r *request) confirm(c *protocol.Call) (outcome protocol.Outcome) {
 		return protocol.Wait
 	}
 	if !r.wait(func() bool {
-		outcome, _ = r.Confirm(c, r.moment())
+		outcome, _ = r.Confirm(c, r.readClocks())
 		return outcome != protocol.Wait
 	}) {
 		return protocol.Wait

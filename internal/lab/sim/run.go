@@ -41,6 +41,10 @@ func Run(seed uint64, trace io.Writer) (Stats, error) {
 			act()
 			w.converge()
 		}
+		if seed%13 == 0 && w.failure == nil {
+			st.suspends()
+			w.converge()
+		}
 	})
 	w.stats["links"] = int(w.links)
 	return w.stats, err

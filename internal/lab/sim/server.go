@@ -48,6 +48,8 @@ type process struct {
 	started     time.Duration
 	rate        float64 // of its monotonic clock
 	pausedUntil time.Duration
+	// When the last suspend ends, how long they all took, and how much of that the time since boot has counted.
+	wakes, uncounted, asleep time.Duration
 
 	disk   protocol.Disk
 	ageWas ledger.Age
@@ -145,7 +147,7 @@ func (s *server) stop() {
 }
 
 func (s *server) moment() protocol.Moment {
-	return time.Millisecond + time.Duration(float64(s.w.now-s.started)*s.rate)
+	return time.Millisecond + time.Duration(float64(max(s.w.now, s.wakes)-s.uncounted-s.started)*s.rate)
 }
 
 // dayOne is when every run starts, in Unix seconds.
@@ -211,7 +213,7 @@ func (s *server) step(acc *account, do func(*protocol.Account)) {
 	if s.open[i] == nil {
 		s.open[i] = protocol.Open(acc.name, kv, s.disk.Base, s.Side)
 	}
-	a, place := s.open[i], s.Place(acc.name, s.moment())
+	a, place := s.open[i], s.Place(acc.name, s.readClocks())
 	mark, seq, began := a.Mark, a.Seq, s.w.clock.Tick()
 	defer func() {
 		if a.Aside() {

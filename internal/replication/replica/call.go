@@ -203,7 +203,7 @@ func (a *account) await(ctx context.Context, s *state, w *signal) error {
 func (a *account) confirm(ctx context.Context, p *protocol.Call) (bool, error) {
 	var news <-chan struct{} // most calls never wait, so the first look asks for none
 	for {
-		s, now := a.r.state.Load(), a.r.now()
+		s, now := a.r.state.Load(), a.r.leaseTime()
 		outcome, again := a.r.side.Confirm(p, now)
 		if outcome != protocol.Wait {
 			return outcome == protocol.Answer, nil

@@ -6,8 +6,20 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/clock"
+	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/support/sleep"
 )
+
+// leaseTime is now, for a decision that rests on the lease. The side first hears of the other clocks, which may have counted a suspend.
+func (r *Replica) leaseTime() protocol.Moment {
+	now := r.now()
+	clocks := protocol.Clocks{Day: time.Duration(time.Now().UnixNano())}
+	if r.opts.Uptime != nil {
+		clocks.Boot = r.opts.Uptime()
+	}
+	r.side.ReadClocks(now, clocks)
+	return now
+}
 
 // timeOfDay drives the clock.Record, whether or not autoexpunge is on: it may be turned on later.
 type timeOfDay struct {

@@ -65,7 +65,7 @@ func (a *account) step(work func(*state)) (_ store.Ticket, err error) {
 	r := a.r
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	place := r.side.Place(a.name, r.now())
+	place := r.side.Place(a.name, r.leaseTime())
 	s := r.state.Load()
 	if s.closed {
 		return 0, store.ErrClosed

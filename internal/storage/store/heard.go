@@ -3,6 +3,7 @@ package store
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -26,6 +27,17 @@ func (s *Store) HeardPeer(seq uint64) {
 		s.heard.news.Add(1)
 		s.unsynced.Store(true)
 	}
+}
+
+// PeerAnswered notes the time of day at which it did. An idle store saves that once a minute.
+func (s *Store) PeerAnswered(now time.Time) {
+	s.diskMu.Lock()
+	defer s.diskMu.Unlock()
+	seconds := uint32(now.Unix())
+	if seconds/60 != s.disk.PeerHeard/60 {
+		s.unsynced.Store(true)
+	}
+	s.disk.PeerHeard = seconds
 }
 
 // logHeard comes before a step's commit. It writes about once for each of the peer's syncs.

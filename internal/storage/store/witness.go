@@ -117,7 +117,7 @@ func (w *witness) write(seen protocol.Witness) error {
 	}
 	w.writes.End(call)
 	w.unsynced.Store(true)
-	if err == nil && (w.last.Clear && !seen.Clear || w.last.Machine != seen.Machine || w.last.Leaps < seen.Leaps || added) {
+	if err == nil && (added || w.last.WouldMislead(seen)) {
 		call = w.writes.Begin()
 		err = w.file.SyncData()
 		w.writes.End(call)

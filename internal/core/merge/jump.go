@@ -1,0 +1,99 @@
+package merge
+
+import (
+	"math/bits"
+
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+)
+
+// A lost disk may have shown numbers that nobody remembers, but no side ever goes this
+// far beyond what its peer knows. So after a jump, all numbers are new.
+const (
+	jump         = 1 << 24 // UIDs and modseqs
+	ValidityJump = 1 << 20
+)
+
+// UnwitnessedExtra is for a loss of the witness too. Nobody can then say that the lost side had not declared its peer gone, and jumped.
+const UnwitnessedExtra = jump
+
+// maxExtra leaves a jump room to clear MaxUnagreed numbers on top of a lost side's extra.
+const maxExtra = jump / 4
+
+// ExtraAfter returns how much further a side jumps that has not heard the lost machine for so many seconds.
+//
+// That machine may have replaced this one meanwhile, and so have jumped from the same numbers. This later jump must clear
+// all that it has used since. The extra grows by a turn of both lanes for each second at first, and then by the
+// same amount for each doubling of the time, for 97 days. It uses no floats, as both sides must get the same.
+func ExtraAfter(seconds uint32) uint64 {
+	const firstSpan, doublings = 128, 16
+	const perDoubling = maxExtra / doublings
+	t := uint64(seconds) + firstSpan
+	whole := uint64(bits.Len64(t/firstSpan) - 1)
+	span := uint64(firstSpan) << whole
+	return min(whole*perDoubling+(t-span)*perDoubling/span, maxExtra)
+}
+
+// takeOwed returns how far the numbers have yet to go for the pair's losses, and notes that they have.
+func (a *Account) takeOwed() (distance uint64) {
+	jumped, extra := max(a.Jumped, a.Self.Harmful), max(a.Extra, a.Self.Extra)
+	distance = uint64(jumped-a.Jumped)*jump + extra - a.Extra
+	a.Jumped, a.Extra = jumped, extra
+	return distance
+}
+
+// jumpAll goes as far as is owed, and at least a distance.
+func (a *Account) jumpAll(least uint64) {
+	distance := max(a.takeOwed(), least)
+	if distance == 0 {
+		a.Audit() // the peer may be waiting for a join
+		return
+	}
+	a.jumpBy(distance)
+}
+
+func (a *Account) jumpBy(distance uint64) {
+	a.Floor = max(a.Floor, a.Counter) + uint32(distance/(jump/ValidityJump))
+	a.Counter = a.Floor
+	for _, f := range a.Folders() {
+		a.passImport(f)
+		f.Next = mailbox.UID(min(uint64(f.Next)+distance, uint64(mailbox.MaxUID)))
+		f.ModSeq += mailbox.ModSeq(distance)
+		f.Horizon = f.ModSeq // nobody remembers what the lost disk showed and we lack
+		a.Touch(f)
+	}
+	a.countJumps((distance + jump - 1) / jump)
+}
+
+// overtake puts all our numbers above any that a lost disk may have shown, which are within a distance.
+func (a *Account) overtake(distance uint64) {
+	a.Mark++
+	for _, f := range a.Folders() {
+		for _, e := range a.Entries(f, f.Agreed.Next, mailbox.MaxUID) { // to be numbered again
+			a.log(ledger.Change{Message: e.Message, To: f.ID()}, theirs)
+		}
+	}
+	a.withdrawMoved(true)
+	a.jumpBy(distance)
+	a.withdrawUnagreed()
+}
+
+// foresee does now what the peer's rebuild would do, so that the numbers shown until then can stay.
+func (a *Account) foresee() {
+	a.Declared = a.Self.Declared
+	a.overtake(jump + a.Self.Advance)
+}
+
+// Overtake deals with the harmful losses of the peer's disk that have come to light. It is due
+// before the account's rebuild, and before a leader shows anything while that is still to come.
+func (a *Account) Overtake() {
+	harmful := a.Self.Harmful
+	foreseen := a.Jumped+1 == harmful && a.Self.Foreseen == harmful && a.Declared == a.Self.Declared
+	owed, gone := a.takeOwed(), jump+a.Self.Advance
+	switch {
+	case foreseen && owed > gone:
+		a.jumpBy(owed - gone)
+	case !foreseen && owed > 0:
+		a.overtake(owed)
+	}
+}

@@ -1,0 +1,64 @@
+package protocol
+
+import (
+	"slices"
+	"time"
+)
+
+// The monotonic clock may stand still while a machine is suspended, and its peer goes on alone. So the lease that a side
+// holds ends as soon as any clock says so. The lease that it gave, and the peer's silence, count by the monotonic
+// clock alone: a clock that is set can make clients wait for the next heartbeat, but ends no link and makes nobody alone.
+
+// Clocks are the readings of a machine's other clocks, each from any fixed origin.
+type Clocks struct {
+	Boot time.Duration // counts a suspend that the kernel knows of
+	Day  time.Duration // the time of day, which a hypervisor may put right after one that it doesn't
+}
+
+func (c Clocks) plus(d time.Duration) Clocks { return Clocks{c.Boot + d, c.Day + d} }
+
+// since returns the most time that either clock has counted.
+func (c Clocks) since(then Clocks) time.Duration { return max(c.Boot-then.Boot, c.Day-then.Day) }
+
+// reading has the clocks as they were last read, as of a moment.
+type reading struct {
+	at Moment
+	Clocks
+}
+
+// ReadClocks must come before each Tick, Place and Confirm. The clocks must have been read after now was.
+func (s *Side) ReadClocks(now Moment, c Clocks) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if now < s.latest.at {
+		return // another caller has read them since
+	}
+	uncounted := c.since(s.latest.Clocks) - (now - s.latest.at)
+	if s.latest.at != 0 && uncounted > s.Lease/2 {
+		s.back(max(now, s.silent)) // a link that has died meanwhile may take a whole silence to end, and only then can the next begin
+	}
+	s.latest = reading{now, c}
+	s.heedClocks()
+}
+
+// grantedByClocks notes when a lease ends by the other clocks. It counts from readings made before its heartbeat left.
+func (s *Side) grantedByClocks(asked Moment, length time.Duration) {
+	i := slices.IndexFunc(s.link.beats, func(beat reading) bool { return beat.at == asked })
+	if i >= 0 {
+		s.heldUntil, s.link.beats = s.link.beats[i].plus(usable(length)), s.link.beats[i+1:]
+	}
+	s.heedClocks()
+}
+
+func (s *Side) heedClocks() {
+	if s.latest.since(s.heldUntil) >= 0 {
+		s.held = 0
+	}
+}
+
+// Leased reports whether the side holds a lease, and so has just heard its peer.
+func (s *Side) Leased(now Moment) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return now < s.held
+}
