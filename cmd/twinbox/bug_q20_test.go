@@ -1,12 +1,15 @@
 package main
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
+	"twinbox.dev/twinbox/internal/ops/status"
 )
 
 // moveDiskToANewMachine has side b take mail while apart, and then lose all but its data folder.
@@ -74,4 +77,24 @@ func TestBugQ20MailOfALineThatGivesWayToAnotherKeyIsNamed(t *testing.T) {
 	p.write(p.B, string(must.Get(os.ReadFile(p.file(p.A)))(t)))
 	p.awaitWarning(p.B, "nothing is erased")
 	expect(t, p.B, "export --key ann@x ann@x "+t.TempDir(), 0, "Wrote 1 message")
+}
+
+// Bug Q20.
+func TestASideWithNoPeerNamesTheMailThatNoAccountHas(t *testing.T) {
+	t.Parallel()
+	p := startTwoFiles(t, quickLease)
+	p.account(p.A, "a", "add ann@x")
+	answers(t, p.A, "ann@x", 250)
+	must.Succeed(t, p.Stop())
+	for _, file := range []string{p.A.Witness + ".names", p.A.Witness + ".history", p.file(p.A) + ".history"} {
+		must.Succeed(t, os.Remove(file))
+	}
+	p.write(p.A, firstLine)
+	start(t, p.A)
+	named := func(p status.Pair) bool {
+		return strings.Contains(fmt.Sprint(p.Problems), "no account here has its key")
+	}
+	awaitStatus(t, p.A, "status names the mail", named)
+	p.account(p.A, "again", "add ann@x")
+	awaitStatus(t, p.A, "the warning has gone", func(p status.Pair) bool { return !named(p) })
 }

@@ -3,20 +3,15 @@ package accounts_test
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
-	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/must"
 )
 
-// Only side b saw the row, and it then loses all but its data folder.
-func TestBugQ20MailForARowThatOnlyALostSystemDiskKnewIsNamed(t *testing.T) {
-	t.Parallel()
-	if isolate.KnownBug(t) {
-		return
-	}
-	ann := person{id: 2, name: "ann@x", password: "a"}
-	s := startSite(t, "postgres", true, "100ms", first)
+// forgetRow has only side b see a row and take its mail. The row then goes, and side b loses all but its data folder.
+func forgetRow(t *testing.T, ids bool, ann person) site {
+	s := startSite(t, "postgres", ids, "100ms", first)
 	s.A.Kill()
 	s.db.put(ann)
 	must.Await(t, "side b takes mail for the new row", func() bool { return deliver(s.B, ann.name) == 250 })
@@ -29,5 +24,31 @@ func TestBugQ20MailForARowThatOnlyALostSystemDiskKnewIsNamed(t *testing.T) {
 	}
 	write(t, copyOf(s.B), "")
 	must.Succeed(t, s.Start(t.Context()))
-	s.awaitStatus(ann.name)
+	must.Await(t, "status names the mail", func() bool {
+		out, _ := s.try(s.A, "status")
+		return strings.Contains(out, ann.name+": has mail that no account has")
+	})
+	return s
+}
+
+func TestBugQ20MailForARowThatOnlyALostSystemDiskKnewIsNamed(t *testing.T) {
+	t.Parallel()
+	ann := person{id: 2, name: "ann@x", password: "a"}
+	s := forgetRow(t, true, ann)
+	s.db.put(ann)
+	s.run(s.A, "account restore ann@x")
+	s.awaitCalm()
+	s.has(ann.name, "a", 1)
+}
+
+// Bug Q20.
+func TestMailThatNoAccountHasGoesToNoLaterRowOfItsName(t *testing.T) {
+	t.Parallel()
+	s := forgetRow(t, false, person{id: 2, name: "ann@x", password: "a"})
+	s.db.put(person{id: 3, name: "ann@x", password: "new"})
+	s.awaitStatus("twinbox account accept")
+	s.answers("ann@x", 451)
+	s.run(s.A, "account accept ann@x")
+	s.comesToAnswer("ann@x", 250)
+	s.has("ann@x", "new", 2)
 }

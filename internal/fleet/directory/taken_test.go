@@ -8,7 +8,6 @@ import (
 
 	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/frontend/roster"
-	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/must"
 )
 
@@ -81,11 +80,9 @@ func TestBugF2ASideKnowsAnAccountThatWasRestoredTwice(t *testing.T) {
 	}
 }
 
-func TestBugF2ASideKnowsARestoredLineThatWasWrittenInAndThatItHadRemovedByItself(t *testing.T) {
-	if isolate.KnownBug(t) {
-		return
-	}
-	if missRestore(t, false, removeApart) {
-		t.Error("Bob is taken for a namesake")
+// Bugs F2 and Q30. The first side has undone only its own removal, so the second's stands, as it would at their meeting.
+func TestARemovalThatNoRestoreHasSeenStandsInAFleetToo(t *testing.T) {
+	if !missRestore(t, false, removeApart) {
+		t.Error("Bob is served")
 	}
 }

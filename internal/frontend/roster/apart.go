@@ -67,5 +67,5 @@ func (f Files) hasRun() bool {
 // If the peer has it after all, it has not acted on it: to erase the account or give its name out, it needs this side.
 func (e entry) removedOnlyHere() bool {
 	byOwnCommand := e.State == removed && e.Turn > 0 && !e.Heard
-	return byOwnCommand && e.Seen == 0
+	return byOwnCommand && e.Seen == 0 && e.Rivals == ""
 }

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"twinbox.dev/twinbox/internal/frontend/auth"
-	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/must"
 )
 
@@ -108,17 +107,20 @@ func TestBugQ16ANewMachineServesALineThatItsPeerDoes(t *testing.T) {
 	}
 }
 
-func TestBugQ16ALineThatWasReadWhileApartWaitsOnceItsSideHasHeard(t *testing.T) {
-	if isolate.KnownBug(t) {
-		return
-	}
+// Bug Q16. A rename needs the peer, so no side reads such a line without knowing of the name's last owner.
+func TestALineWrittenInWhileApartGetsNoRenamedAccountsUIDValidities(t *testing.T) {
 	t.Parallel()
 	sides := twoRosters(t, "ann:{PLAIN}first\n")
 	meet(t, sides, 0)
-	tell(t, sides, "a:rename a:remove")
-	appendLine(t, sides[1], writtenIn)
-	sides[1].review()
-	if meet(t, sides, 0); served(sides[1], "anne") {
+	if err := apart(sides[0]).Rename("ann", "anne"); err != Renaming {
+		t.Fatalf("a rename without the peer gives %v", err)
+	}
+	tell(t, sides, "a:rename b:hear")
+	must.Succeed(t, apart(sides[0]).Remove("anne"))
+	must.Succeed(t, os.WriteFile(sides[1].files.Accounts, []byte(writtenIn), 0o600))
+	before := served(sides[1], "anne")
+	meet(t, sides, 0)
+	if before || served(sides[1], "anne") {
 		t.Error("the new owner is served with the old one's UIDVALIDITYs")
 	}
 }

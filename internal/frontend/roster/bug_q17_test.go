@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"twinbox.dev/twinbox/internal/frontend/auth"
-	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/replication/replica"
 )
@@ -93,9 +92,6 @@ func TestBugQ17AFileThatIsOverwrittenBeforeTheFirstListingTakesNoNewID(t *testin
 }
 
 func TestBugQ17AnOldFileLiftsNoHoldBeforeTheNextListing(t *testing.T) {
-	if isolate.KnownBug(t) {
-		return
-	}
 	t.Parallel()
 	const old = "ann:{PLAIN}first\n"
 	sides := twoRosters(t, old)

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"twinbox.dev/twinbox/internal/frontend/auth"
-	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/must"
 )
 
@@ -44,9 +43,6 @@ func tell(t *testing.T, sides [2]*Roster, story string) {
 }
 
 func TestBugQ30OnlyALaterRestoreUndoesARemoval(t *testing.T) {
-	if isolate.KnownBug(t) {
-		return
-	}
 	t.Parallel()
 	checkRemoval(t, true,
 		"b:rename b:rename a:remove",
@@ -55,6 +51,10 @@ func TestBugQ30OnlyALaterRestoreUndoesARemoval(t *testing.T) {
 		"a:remove b:rename b:passwd b:rename",
 		"a:remove b:rename a:hear b:rename b:rename",
 		"b:remove b:restore a:remove",
+		"a:remove b:remove b:restore",
+		"a:rename a:remove b:remove b:restore",
+		"a:remove b:remove a:hear b:restore",
+		"b:remove a:remove a:hear b:restore",
 		"b:remove b:restore a:remove b:passwd b:rename",
 	)
 	checkRemoval(t, false, "b:rename b:rename a:remove a:hear b:hear b:restore")
@@ -63,10 +63,10 @@ func TestBugQ30OnlyALaterRestoreUndoesARemoval(t *testing.T) {
 func TestALaterRestoreUndoesARemoval(t *testing.T) {
 	t.Parallel()
 	checkRemoval(t, false,
-		"a:remove b:remove b:restore",
-		"a:rename a:remove b:remove b:restore",
 		"a:remove b:hear b:restore b:regenerate b:rename",
 		"a:remove b:hear b:restore b:remove b:restore",
+		"a:remove b:remove b:hear b:restore",
+		"b:remove a:remove b:hear b:restore",
 		"b:rename a:hear a:remove b:hear b:restore b:rename",
 		"b:rename b:rename b:rename a:remove a:restore b:hear",
 	)

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"twinbox.dev/twinbox/internal/frontend/auth"
-	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/must"
 )
 
@@ -117,9 +116,6 @@ func TestAPasswordOutlastsARenameThoughItsSideHasLostItsWitness(t *testing.T) {
 
 // Nothing says which `add` an earlier release's rename was about.
 func TestBugQ7ANamesakesRemovalLeavesAnOwnerAloneWhomAnEarlierReleaseRenamed(t *testing.T) {
-	if isolate.KnownBug(t) {
-		return
-	}
 	t.Parallel()
 	sides := twoRosters(t, "ann:{PLAIN}first\n")
 	old, fresh := sides[0], sides[1]
@@ -128,7 +124,9 @@ func TestBugQ7ANamesakesRemovalLeavesAnOwnerAloneWhomAnEarlierReleaseRenamed(t *
 		*e = entry{Key: e.Key, Name: e.Name, Formerly: e.Formerly, State: e.State, Turn: e.Turn, At: e.At, Began: e.Began}
 	})
 	must.Succeed(t, fresh.files.Add(auth.Record{Account: auth.Account{Name: "ann"}, Password: "{PLAIN}new"}, "new"))
-	must.Succeed(t, fresh.files.Remove("ann"))
+	if err := apart(fresh).Remove("ann"); err != RemovingUnmet {
+		t.Errorf("the removal gives %v", err)
+	}
 	if meet(t, sides, 0); !served(old, "anne") {
 		t.Errorf("anne is gone: %+v", old.Removed())
 	}

@@ -111,7 +111,9 @@ func (f Files) Restore(r auth.Removed) (whole bool, err error) {
 		}
 		whole = e.Line != ""
 		b.displaceUsurper(r.Name)
-		b.Put(auth.Restored(cmp.Or(e.Line, auth.Record{Account: auth.Account{Name: e.Name, AssignedKey: e.Key}}.Line()), e.At, e.Origin.Began))
+		id := auth.IDIn(e.Key)
+		blank := auth.Record{Account: auth.Account{Name: e.Name, AssignedKey: e.Key}, FromDatabase: id != "", ID: id}
+		b.Put(auth.Restored(cmp.Or(e.Line, blank.Line()), e.At, e.Origin.Began))
 		e = e.becomes(active)
 		e.Began = e.At
 		b.history[e.Key] = e

@@ -18,7 +18,12 @@ import (
 // and takes from its peer only the lines that it lacks, so a new machine needs no database to begin.
 
 // UseDatabase has Run keep the account file up to date with a database. It comes before Connect.
-func (r *Roster) UseDatabase(db *userdb.DB) { r.database = db.Follow(r.copyDatabase) }
+func (r *Roster) UseDatabase(db *userdb.DB) error {
+	r.database = db.Follow(r.copyDatabase)
+	held, err := readHolds(r.files.holdsPath())
+	r.view.Store(&view{history: r.view.Load().history, held: held})
+	return err
+}
 
 // idleRound is one that changed nothing. Most are like the one before, and need not read the whole file to find that out.
 type idleRound struct {
@@ -29,6 +34,7 @@ type idleRound struct {
 type copyInput struct {
 	answer uint64 // the sum of its digests
 	view   *view
+	alone  bool  // the peer has been declared gone
 	hour   int64 // as lost aliases expire
 }
 
@@ -36,17 +42,18 @@ var errNeverMet = errors.New("this side has never met its peer, which may know w
 
 func (r *Roster) copyDatabase(_ context.Context, answer []auth.Record) (plan userdb.Plan, err error) {
 	r.hearPeer()
-	now := copyInput{view: r.review(), hour: time.Now().Truncate(time.Hour).Unix()}
-	if !now.view.compared && !r.link.PeerGone() {
+	now := copyInput{view: r.review(), alone: r.link.PeerGone(), hour: time.Now().Truncate(time.Hour).Unix()}
+	if !now.view.compared && !now.alone {
 		return plan, errNeverMet
 	}
 	for _, account := range answer {
 		now.answer += digestOf(account)
 	}
 	if now == r.copied.from {
+		r.noteListing()
 		return r.copied.plan, nil
 	}
-	defer r.review()
+	held := holds{}
 	err = r.files.editExisting(func(b book) error {
 		known, err := b.known()
 		if err != nil {
@@ -57,7 +64,11 @@ func (r *Roster) copyDatabase(_ context.Context, answer []auth.Record) (plan use
 			return err
 		}
 		recallIDs(ids, known.Accounts, answer)
+		b.PutAll(now.view.held.recall(known.Accounts, answer, b.history))
 		plan = userdb.Reconcile(known, answer, time.Now())
+		if !now.alone {
+			b.history.refuseRemovedIDs(&plan, known)
+		}
 		for i, account := range plan.Put {
 			if _, exists := known.Accounts[account.Name]; !exists {
 				plan.Put[i].AssignedKey = auth.FirstKey(account.Name, account.ID)
@@ -65,6 +76,9 @@ func (r *Roster) copyDatabase(_ context.Context, answer []auth.Record) (plan use
 			known.Accounts[account.Name] = plan.Put[i]
 		}
 		b.PutAll(plan.Put)
+		for _, account := range known.Accounts {
+			held.note(account, b.history)
+		}
 		if fresh := idsOf(known.Accounts); fresh != ids {
 			if err := r.replaceIDs(fresh); err != nil { // the lines have them too, and a new password must not wait
 				r.log.Error("can't keep the copy of the accounts' ids", "error", err)
@@ -75,7 +89,40 @@ func (r *Roster) copyDatabase(_ context.Context, answer []auth.Record) (plan use
 	if r.copied = (idleRound{}); err == nil && len(plan.Put) == 0 {
 		r.copied = idleRound{now, plan}
 	}
-	return plan, err
+	if err != nil {
+		return plan, err
+	}
+	if !maps.Equal(held, r.view.Load().held) {
+		r.reviewWith(&news{held: held})
+	}
+	r.review()
+	r.noteListing()
+	return plan, nil
+}
+
+const removedID = "has the id of an account that was removed here, and that the other side may have renamed, so mail is deferred until the sides are linked"
+
+// refuseRemovedIDs makes no second mailbox for a person whose removal the peer has yet to hear of.
+func (h history) refuseRemovedIDs(plan *userdb.Plan, known userdb.Known) {
+	ids := map[string]bool{}
+	for _, e := range h {
+		if e.State == removed && e.Seen == 0 {
+			for _, id := range e.ownersIDs() {
+				ids[id] = true
+			}
+		}
+	}
+	refused := auth.Tally{}
+	plan.Put = slices.DeleteFunc(plan.Put, func(r auth.Record) bool {
+		_, exists := known.Accounts[r.Name]
+		if exists || !ids[r.ID] {
+			return false
+		}
+		plan.Refused[r.Name] = true
+		refused.Count(removedID, r.Name)
+		return true
+	})
+	plan.Troubles = append(plan.Troubles, refused.Troubles()...)
 }
 
 // editExisting is for the server, which must not take a file that has gone for one that is empty.

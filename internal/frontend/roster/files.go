@@ -23,7 +23,7 @@ type Files struct {
 func (f Files) historyPath() string     { return auth.RealPath(f.Accounts) + ".history" }
 func (f Files) historyCopyPath() string { return f.Memory + ".history" }
 func (f Files) namesPath() string       { return f.Memory + ".names" }
-func (f Files) absencePath() string     { return f.Memory + ".apart" }
+func (f Files) holdsPath() string       { return f.Memory + ".holds" }
 func (f Files) idsPath() string         { return f.Memory + ".ids" }
 func (f Files) aliasesPath() string     { return f.Memory + ".aliases" }
 

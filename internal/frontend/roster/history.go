@@ -46,6 +46,7 @@ type entry struct {
 	PasswordAt time.Time `json:"password_at,omitzero"`
 	Origin     origin    `json:"origin,omitzero"`
 	auth.Notes
+	undoing
 
 	// The sides need not agree on these.
 	Line  string `json:"line,omitempty"`  // of a removed account, to restore
@@ -55,7 +56,7 @@ type entry struct {
 }
 
 // origin says which account the key's first removal or rename was about. Its date is only a name, and is never put in order.
-// It is zero if an earlier release ran that command.
+// It is zero if 101206c ran that command.
 type origin struct {
 	Began    time.Time `json:"began,omitzero"`     // of the `account add`; zero if the line was written in
 	Informed bool      `json:"informed,omitempty"` // that side had heard its peer, at some time
@@ -139,14 +140,14 @@ func (e entry) merged(o entry) entry {
 		}
 	}
 	if e.Turn != o.Turn {
-		return e
+		return e.withRemovalsOf(o)
 	}
 	// A removal that took the date of a command which it overrules would seem to have known of it: see markOverruled.
 	overrules := e.gone() && (!o.gone() || o.wasNamedAgain() && e.compare(o) > 0)
 	if !overrules && (e.Began.IsZero() || !o.Began.IsZero() && o.Began.Before(e.Began)) {
 		e.Began = o.Began
 	}
-	if e.compare(o) == 0 { // an earlier release drops it
+	if e.compare(o) == 0 { // a history that 101206c has stored lacks them
 		e.Origin = cmp.Or(e.Origin, o.Origin)
 		e.Fresh = e.Fresh || o.Fresh
 	}
@@ -155,18 +156,10 @@ func (e entry) merged(o entry) entry {
 	if e.State == removed {
 		e.Line = cmp.Or(e.Line, o.Line)
 	}
-	return e
+	return e.withRemovalsOf(o)
 }
 
-// hasNewerPassword reports whether e's is to stand against o's. An earlier release sets no PasswordAt,
-// so within a turn its later command wins, unless that is a removal, a restore or a rename.
-func (e entry) hasNewerPassword(o entry) bool {
-	gavePassword := o.State == active && (o.Added || !o.At.Equal(o.Began))
-	if e.Turn == o.Turn && o.PasswordAt.IsZero() && gavePassword && e.compare(o) < 0 {
-		return false
-	}
-	return e.PasswordAt.After(o.PasswordAt)
-}
+func (e entry) hasNewerPassword(o entry) bool { return e.PasswordAt.After(o.PasswordAt) }
 
 // shared returns the part that the sides agree on.
 func (e entry) shared() entry {
@@ -178,10 +171,14 @@ func (e entry) shared() entry {
 func (e entry) becomes(s state) entry {
 	next := entry{Key: e.Key, Name: e.Name, Formerly: e.Formerly, State: s, Turn: e.Turn, At: after(e.At), Began: e.Began,
 		SetAt: e.SetAt, PasswordAt: e.PasswordAt, Origin: e.Origin, Fresh: e.Fresh, Blind: e.Blind}
-	if next.Next = e.Next; s == erased {
+	next.Next = e.Next
+	switch {
+	case s == erased:
 		next.Notes, next.IDs = next.With(e.Notes), strings.Join(slices.Compact(slices.Sorted(slices.Values(e.ownersIDs()))), " ")
-	} else if e.gone() != next.gone() {
-		next.Turn++
+	case e.gone() != next.gone():
+		next.Turn, next.undoing = e.nextTurn()
+	default:
+		next.undoing = e.undoing
 	}
 	return next
 }

@@ -9,7 +9,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -26,7 +25,7 @@ func twoRosters(t *testing.T, lines string) (sides [2]*Roster) {
 		path := filepath.Join(t.TempDir(), "passwd")
 		must.Succeed(t, os.WriteFile(path, []byte(lines), 0o600))
 		r := must.Get(Open(Files{Accounts: path, Memory: path + ".witness"}, slog.New(slog.DiscardHandler)))(t)
-		r.link.Changed = func() {}
+		r.link = Link{Changed: func() {}, PeerGone: func() bool { return false }}
 		r.ask = func(ctx context.Context, q question) (a answer, _ error) {
 			theirs, err := sides[1-i].answer(ctx, q)
 			return a, errors.Join(err, json.Unmarshal(must.Get(json.Marshal(theirs))(t), &a))
@@ -34,6 +33,13 @@ func twoRosters(t *testing.T, lines string) (sides [2]*Roster) {
 		sides[i] = r
 	}
 	return sides
+}
+
+// apart returns a side's files as a command has them when the peer doesn't answer.
+func apart(r *Roster) Files {
+	f := r.files
+	f.Apart = true
+	return f
 }
 
 func TestBugK13TheLastPasswordStandsInWhateverOrderTheSidesHear(t *testing.T) {
@@ -115,7 +121,6 @@ func TestBugK13ALoginAtTheStartWaitsForASlowFirstRound(t *testing.T) {
 		must.Succeed(t, sides[1].files.SetPassword("ann", "{PLAIN}new"))
 		r, ask := sides[0], sides[0].ask
 		r.started, r.status = make(chan struct{}), func() replica.Status { return replica.Status{Linked: true, Links: 1} }
-		r.absence = openAbsence(r.files.absencePath(), r.status())
 		r.ask = func(ctx context.Context, q question) (answer, error) {
 			time.Sleep(patience * 6 / 10) // a round that finds news asks twice
 			return ask(ctx, q)
@@ -170,23 +175,5 @@ func TestBugQ13ANewMachineTakesARenamedAccountsNewPassword(t *testing.T) {
 	must.Succeed(t, errors.Join(old.files.SetPassword("anne", "{PLAIN}next"), fresh.compare(t.Context())))
 	if record, err := fresh.Current("anne"); err != nil || record.Password != "{PLAIN}next" || len(fresh.Troubles()) != 0 {
 		t.Errorf("it has %v (%v), and the troubles %v", record, err, fresh.Troubles())
-	}
-}
-
-func TestASideSaysThatItsRemovalHasGivenWayToARename(t *testing.T) {
-	t.Parallel()
-	for _, heard := range []bool{false, true} {
-		sides := twoRosters(t, "ann:{PLAIN}first\n")
-		var log strings.Builder
-		a, b := sides[0], sides[1]
-		a.log = slog.New(slog.NewTextHandler(&log, nil))
-		if must.Succeed(t, a.files.Remove("ann")); heard {
-			meet(t, sides, 0)
-			must.Get(b.files.Restore(b.Removed()[0]))(t)
-		}
-		must.Succeed(t, errors.Join(b.files.Rename("ann", "anen"), b.files.Rename("anen", "anne")))
-		if meet(t, sides, 0); strings.Contains(log.String(), "remove it again") == heard {
-			t.Errorf("the peer had heard of the removal: %v, and the log has %q", heard, log.String())
-		}
 	}
 }

@@ -52,7 +52,6 @@ type peer struct {
 	disputed  atomic.Pointer[map[string]bool] // the names whose lines differ
 	orphans   orphans
 	last      outcome // only Run uses it
-	absence   absence
 	details   details
 	rehashed  sync.Map // a stored password -> the one that it replaced, where both sides had added the account
 }
@@ -99,7 +98,6 @@ type listed struct {
 // Connect comes before Run and any lookup.
 func (r *Roster) Connect(link Link) {
 	r.link, r.status, r.started = link, link.Replica.Status, make(chan struct{})
-	r.absence = openAbsence(r.files.absencePath(), r.status())
 	r.ask = replica.Topic(link.Replica, topic, r.answer)
 }
 
@@ -118,23 +116,18 @@ func (r *Roster) Run(ctx context.Context) {
 	briefing := time.AfterFunc(r.status().Lease, brief)
 	defer briefing.Stop()
 	hear := sync.OnceFunc(func() { close(r.heard) })
-	for began, heard := time.Now(), false; ; {
+	for began := time.Now(); ; {
 		this, asked, status := r.next.Swap(newRound()), r.standing(), r.status()
-		r.absence.look(status, heard)
-		orphans := r.orphans.take()
+		r.suspectLate()
+		orphans, listings := r.orphans.take()
 		this.err = r.compare(ctx)
-		if heard = this.answered(); heard {
-			r.absence.end(status)
+		heard := this.answered()
+		if heard {
 			r.heardOn.Store(status.Links)
 			brief()
 			hear()
 		}
-		r.claimLateMail()
-		if this.err == nil {
-			r.claimOrphans(orphans)
-		} else {
-			r.orphans.add(orphans)
-		}
+		r.settleOrphans(orphans, listings, this.err)
 		r.reportDetails(heard)
 		close(this.done)
 		pause := lookEvery
@@ -150,7 +143,6 @@ func (r *Roster) Run(ctx context.Context) {
 			case <-r.hurry:
 				cause = true
 			case <-time.After(pause):
-				r.absence.look(r.status(), heard)
 				cause = this.err != nil || r.standing() != asked
 			}
 		}
@@ -327,7 +319,7 @@ func (r *Roster) compare(ctx context.Context) error {
 			}
 		}
 	}
-	r.absence.mark(v.history, heard.history)
+	markReused(v.history, heard.history)
 	markOverruled(v.history, heard.history, !v.compared)
 	if err = r.follow(v, heard.history, heard.lines); err == nil {
 		err = r.adopt(v, heard.lines)
@@ -381,20 +373,22 @@ func (r *Roster) follow(v *view, theirs history, lines map[string]listed) error 
 	if !slices.ContainsFunc(entries, changes) {
 		return nil
 	}
-	// Removals come first, since a name may have gone to another key.
-	slices.SortFunc(entries, func(x, y entry) int {
-		if x.gone() == y.gone() {
-			return x.At.Compare(y.At)
-		} else if x.gone() {
-			return -1
-		}
-		return 1
-	})
 	err := r.files.editExisting(func(b book) error {
+		for i, e := range entries {
+			r.dropNamesake(b, e, !v.compared)
+			entries[i] = r.upholdRemoval(b.history[e.Key], e, lines[e.Name])
+		}
+		// Removals come first, since a name may have gone to another key.
+		slices.SortFunc(entries, func(x, y entry) int {
+			if x.gone() == y.gone() {
+				return x.At.Compare(y.At)
+			} else if x.gone() {
+				return -1
+			}
+			return 1
+		})
 		passwords, settings := map[string]string{}, map[string]string{}
 		for _, e := range entries {
-			r.dropNamesake(b, e, !v.compared)
-			r.reportOverruled(b.history[e.Key], e, lines[e.Name])
 			passwords[e.Key], settings[e.Key] = r.choosePassword(b, e, lines[e.Name]), b.chooseSettings(e, lines[e.Name])
 		}
 		renamed := b.takeRenamed(entries)
@@ -431,16 +425,6 @@ func (r *Roster) dropNamesake(b book, theirs entry, weAreNew bool) {
 	r.log.Error("an account was added here by a side that didn't know of its name's earlier owner, and has been dropped: add it again. "+
 		"Any mail that it took here is now under the earlier owner's key: find it in the mail log",
 		"name", ours.Name, "earlier_owner", theirs.Name)
-}
-
-// reportOverruled tells of a removal of ours that gives way to the peer's rename, unless the peer has restored the account on purpose.
-func (r *Roster) reportOverruled(ours, theirs entry, listing listed) {
-	restored := auth.Removed{At: ours.At}.RestoredAs(auth.RestoredIn(listing.Line))
-	unheard := ours.State == removed && !ours.Heard && ours.Next == 0 && !restored
-	if unheard && theirs.State == active && theirs.Name != ours.Name && ours.compare(theirs) < 0 {
-		r.log.Error("an account that was removed here has been renamed on the peer meanwhile, and is in use: remove it again",
-			"name", ours.Name, "now", theirs.Name)
-	}
 }
 
 // carryOut changes no more of a line than a command would have, as the rest may have been edited here.

@@ -32,13 +32,18 @@ func (f Files) Rename(from, to string) error {
 		}
 		b.Delete(from)
 		b.Put(auth.Renamed(line, to))
-		e := b.turning(r.Name, r.Key()).becomes(active)
-		// A turn of its own, so that a new password on a side that hasn't heard doesn't undo it.
-		e.Name, e.Formerly, e.Turn, e.Began = to, strings.Join(e.names(), " "), e.Turn+1, e.At
-		e.Next = 0 // until both sides have heard
-		b.history[e.Key] = e
+		b.history[r.Key()] = b.turning(r.Name, r.Key()).renamedTo(to)
 		return nil
 	})
+}
+
+// renamedTo takes a turn of its own, so that a new password on a side that hasn't heard doesn't undo it.
+func (e entry) renamedTo(name string) entry {
+	next := e.becomes(active)
+	next.Turn, next.undoing = e.nextTurn()
+	next.Name, next.Formerly, next.Began = name, strings.Join(e.names(), " "), next.At
+	next.Next = 0 // until both sides have heard
+	return next
 }
 
 // names returns all that an account has had.

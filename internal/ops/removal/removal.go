@@ -30,8 +30,9 @@ const (
 	rereadEvery = time.Hour
 )
 
-const strayMail = "removed, but a side that had not heard of it took mail for the name's new owner, or what may be that, so nothing is erased: " +
-	"find it with `twinbox account list --removed`, save it with `twinbox export --key`, and run `twinbox account erase`"
+const strayMail = "has mail that no account has: it was in use on a side that had not heard of its removal, or that side took mail for the name's new owner, " +
+	"or its record is lost. So nothing is erased: find it with `twinbox account list --removed`, and either run `twinbox account restore`, " +
+	"or save it with `twinbox export --key` and run `twinbox account erase`"
 
 // Register is where a pair's removed accounts are recorded. A change fails if the record is no longer the one that was read.
 type Register interface {

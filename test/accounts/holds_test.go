@@ -1,0 +1,37 @@
+package accounts_test
+
+import (
+	"errors"
+	"os"
+	"strings"
+	"testing"
+
+	"twinbox.dev/twinbox/internal/lab/must"
+)
+
+// Bug Q17.
+func TestAHoldOutlastsAnOldFileAndARestartWhileTheDatabaseIsDown(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, "postgres", true, "100ms", first, person{id: 2, name: "ann@x", password: "a"})
+	s.answers("ann@x", 250)
+	old := string(must.Get(os.ReadFile(copyOf(s.B)))(t))
+	s.db.delete(2)
+	s.db.put(person{id: 3, name: "ann@x", password: "new"})
+	must.Await(t, "side b has kept the hold", func() bool {
+		holds, _ := os.ReadFile(s.B.Witness + ".holds")
+		return strings.Contains(string(holds), "other-id")
+	})
+	s.db.kill()
+	s.B.Kill()
+	write(t, copyOf(s.B), old)
+	must.Succeed(t, errors.Join(s.B.Start(), s.B.WaitReady(t.Context())))
+	s.awaitStatus("was on hold")
+	s.answers("ann@x", 451)
+	s.answers(first.name, 250)
+
+	s.db.start()
+	s.awaitStatus("side b: ann@x: has another id")
+	s.run(s.B, "account accept ann@x")
+	s.awaitCalm()
+	s.has("ann@x", "new", 0)
+}
