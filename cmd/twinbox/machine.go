@@ -2,7 +2,9 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 
 	"twinbox.dev/twinbox/internal/replication/replica"
 )
@@ -54,5 +56,53 @@ func (c reinstateCommand) Run() error {
 		return err
 	}
 	fmt.Printf("This machine is side %s again. It is rebuilt from its peer as soon as the machine that replaced it has stopped.\n", server.config.Side())
+	return nil
+}
+
+const (
+	admitRisks = `This takes over the mail that only %v has.
+
+  - All else that was done there is dropped: deletions, moves, flags, Sieve scripts, rights and account commands.
+`
+	admitToLinked = "  - The pair is linked, and stays as it is. Switch that machine off when its status says so.\n"
+	admitToAlone  = "  - That machine becomes side %s, and is rebuilt from this one. If the side's present machine comes back, it is told that it was replaced.\n"
+)
+
+type admitCommand struct {
+	adminFlags
+	riskFlag
+	Machine string `arg:"" optional:"" help:"The machine, as status names it. Needed only if there are several."`
+}
+
+func (c admitCommand) Run() error {
+	ctx := context.Background()
+	server, p, err := c.running(ctx)
+	if err != nil {
+		return err
+	}
+	side := server.config.Side()
+	here := p.Sides[side]
+	named := slices.DeleteFunc(here.Refused, func(m replica.Refused) bool { return c.Machine != "" && m.Machine != c.Machine })
+	switch {
+	case here.StandingBy:
+		return errors.New("this is the machine that stands by: run `twinbox admit` on the other side")
+	case len(named) == 0:
+		return replica.ErrNotRefused
+	case len(named) > 1:
+		return fmt.Errorf("side %s refuses %d machines: name one of those in `twinbox status`", side, len(named))
+	}
+	fmt.Printf(admitRisks, named[0])
+	if here.Linked {
+		fmt.Print(admitToLinked)
+	} else {
+		fmt.Printf(admitToAlone, side.Peer())
+	}
+	if err := c.ask(); err != nil {
+		return err
+	}
+	if err := server.Admit(ctx, named[0].Machine); err != nil {
+		return err
+	}
+	fmt.Printf("Machine %s is admitted. Follow it with `twinbox status --watch`.\n", named[0].Machine)
 	return nil
 }

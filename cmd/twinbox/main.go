@@ -22,6 +22,7 @@ type commands struct {
 	Resume      resumeCommand      `cmd:"" help:"Make a side with an old or empty disk serve, when its peer is gone for good."`
 	DeclareGone declareGoneCommand `cmd:"" help:"Say that the peer's machine is lost, so that mail which comes until it is replaced keeps its UIDs."`
 	Reinstate   reinstateCommand   `cmd:"" help:"Put a machine that has been replaced back into service."`
+	Admit       admitCommand       `cmd:"" help:"Take the mail of a machine that this side refuses, and let it in."`
 	Init        initCommand        `cmd:"" help:"Write the configuration and the key for a new pair."`
 	Config      configCommand      `cmd:"" help:"Work with a configuration file."`
 	Account     accountCommand     `cmd:"" help:"Edit the accounts: in a fleet's directory, or in the file of each side of a lone pair."`

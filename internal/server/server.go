@@ -124,7 +124,7 @@ func (s *Server) Run(ctx context.Context) error {
 		Filter: s.filter, AwaitScripts: len(c.Sieve.Listen) > 0,
 	}
 	if s.roster != nil {
-		options.MayMeet = s.roster.MayMeet
+		options.MayMeet, options.Accounts = s.roster.MayMeet, s.roster
 	}
 	var n *node.Node
 	if err := unlessStopped(ctx, stopPatience, func() (err error) {

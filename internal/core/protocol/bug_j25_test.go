@@ -6,7 +6,6 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/codec"
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/lab/isolate"
 )
 
 // fork is a pair whose history has two branches, with a clock that moves on at each meeting.
@@ -75,11 +74,35 @@ func (f *fork) goOnAndBack(a *machine) (last, b2 *machine) {
 	return last, f.boot(*b2)
 }
 
-// wantMerged checks that a is rebuilt from b, and first hands over all its mail.
+// wantMerged checks that b does not take a out of service, and that all a's mail gets to b: at their meeting, or else once it is admitted.
 func wantMerged(t *testing.T, a, b *machine) {
 	t.Helper()
-	if err := meeting(a, b); err != nil || a.disk.Late == 0 {
-		t.Errorf("the meeting ends with %v, and side a is late for gap %x", err, a.disk.Late)
+	err := meeting(a, b)
+	if !errors.Is(err, ErrSpare) {
+		if err != nil || a.disk.Late == 0 {
+			t.Errorf("the meeting ends with %v, and side a is late for gap %x", err, a.disk.Late)
+		}
+		return
+	}
+	if b.disk.Receive(&a.disk, false) != StandBy || a.disk.MustStandBy(&b.disk, false) {
+		t.Error("side a is taken out of service, or is not named")
+	}
+	if !a.disk.MayHaveMoreThan(&b.disk) || !b.disk.MayHaveMoreThan(&a.disk) {
+		t.Error("one of them would hand over only its log")
+	}
+}
+
+// wantStandsBy checks that a linked host stops a visitor, would get all its mail, and is not stopped by it.
+func wantStandsBy(t *testing.T, host, visitor *machine) {
+	t.Helper()
+	if host.disk.Receive(&visitor.disk, true) != StandBy || !visitor.disk.MustStandBy(&host.disk, true) {
+		t.Error("it is not told")
+	}
+	if !visitor.disk.MayHaveMoreThan(&host.disk) {
+		t.Error("it would hand over only its log")
+	}
+	if visitor.disk.Receive(&host.disk, false) == Dismissed || host.disk.MustStandBy(&visitor.disk, false) {
+		t.Error("it can stop the host")
 	}
 }
 
@@ -116,7 +139,9 @@ func TestBugJ26AMachineDoesNotDismissItsPeersSuccessor(t *testing.T) {
 	f := newFork(t, false)
 	a, b2 := f.goOnAndBack(f.sameA())
 	wantMerged(t, a, b2)
-	if !a.disk.Replaces(&f.b1.disk) {
+	b2.disk.Yield(&a.disk, 99, Admitted)
+	f.link(a, b2)
+	if a.disk.Receive(&f.b1.disk, true) != Dismissed {
 		t.Error("the other b is not told")
 	}
 }
@@ -132,9 +157,6 @@ func TestAMachineIsToldThoughItsPredecessorIsBackInService(t *testing.T) {
 }
 
 func TestBugJ26AMachineDoesNotDismissALaterOneThatNeverKnewItsPeer(t *testing.T) {
-	if isolate.KnownBug(t) {
-		return
-	}
 	f := newFork(t, false)
 	a, b2 := f.goOnAndBack(f.newA())
 	wantMerged(t, a, b2)
@@ -155,24 +177,15 @@ func TestAMachineThatWasResumedBeforeAGapIsTold(t *testing.T) {
 	resumed, b2 := f.newA(), f.newB()
 	resumed.disk.Resume(f.now)
 	f.link(f.sameA(), b2)
-	if !b2.disk.Replaces(&resumed.disk) {
+	if b2.disk.Receive(&resumed.disk, true) != StandBy || !resumed.disk.MustStandBy(&b2.disk, true) {
 		t.Error("it is not told")
 	}
 }
 
-// A linked side answers a third machine only if it Replaces it.
 func TestBugJ27AMachineWithAGapThatThePairNeverHadIsTold(t *testing.T) {
-	if isolate.KnownBug(t) {
-		return
-	}
 	f := newFork(t, false)
 	a, b2 := f.goOnAndBack(f.sameA())
-	if !a.disk.Replaces(&b2.disk) {
-		t.Error("it is not told")
-	}
-	if b2.disk.Retire(&a.disk); b2.disk.Late == 0 {
-		t.Error("it would hand over only its log")
-	}
+	wantStandsBy(t, a, b2)
 }
 
 func TestBugJ26AMachineThatIsKnownAsReplacedIsToldThoughItWasResumedLater(t *testing.T) {

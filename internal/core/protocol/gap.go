@@ -195,24 +195,9 @@ func (d *Disk) wentOnWithout(other *Disk) bool {
 	return slices.ContainsFunc(d.Gaps.Known, other.predates) && !slices.ContainsFunc(other.Gaps.Known, d.predates)
 }
 
-// hasTheLaterGap reports whether the other disk is from before one of our gaps, and none of its own came after that.
-// We may not know of them all, as our gap may have begun from an empty disk or an old backup. Dates alone don't settle that, as
-// the pair may have gone back to the other's history since. So this machine must be the last that the other met, and
-// must have met its own peer itself: a resumed disk only repeats what its backup says.
-func (d *Disk) hasTheLaterGap(other *Disk) bool {
-	ours, missed := d.lastGapAfter(other)
-	theirs, forked := other.lastGapAfter(d)
-	return missed && (!forked || ours >= theirs && other.PeerMachine == d.Machine && !d.Resumed)
-}
-
-// lastGapAfter returns the date of the last of our gaps that the other disk is from before, if there is one.
-func (d *Disk) lastGapAfter(other *Disk) (at uint32, found bool) {
-	for _, gap := range d.Gaps.Known {
-		if other.predates(gap) {
-			at, found = max(at, gap.At), true
-		}
-	}
-	return at, found
+// forkedFrom reports whether each disk is from before a gap of the other's.
+func (d *Disk) forkedFrom(other *Disk) bool {
+	return slices.ContainsFunc(d.Gaps.Known, other.predates) && slices.ContainsFunc(other.Gaps.Known, d.predates)
 }
 
 // blank reports whether the folder has never had the pair's mail. One that has lost even its own record to damage may have.
@@ -236,7 +221,7 @@ func (d *Disk) lateBeside(peer *Disk) (late uint64, partly bool) {
 
 // Retire notes that this machine has had a successor, as the other side has said.
 func (d *Disk) Retire(other *Disk) {
-	d.Replaced = true
+	d.Service = Replaced
 	if late, partly := d.lateBeside(other); late != d.Gaps.Offered {
 		d.Late, d.PartlyLate = late, partly
 	}
@@ -244,7 +229,7 @@ func (d *Disk) Retire(other *Disk) {
 
 // NoteOffered notes that each account of a replaced machine has had a step, and so has offered all its mail for that gap.
 func (d *Disk) NoteOffered(gap uint64) {
-	if d.Replaced && d.Late == gap {
+	if d.Service == Replaced && d.Late == gap {
 		d.Late, d.Gaps.Offered = 0, gap
 	}
 }

@@ -23,14 +23,40 @@ var (
 // maxFormer is how many replaced machines a pair remembers.
 const maxFormer = 32
 
-// Machines says which machines have been the pair's sides.
+// Service says whether a machine counts as its side.
+//
+//	any        -> Replaced    it is told that it has had a successor
+//	Replaced   -> Reinstated  `twinbox reinstate`
+//	any other  -> StandingBy  the other side turns it away as a spare
+//	StandingBy -> Admitted    it has handed over its mail, after `twinbox admit`; or to Replaced, if the pair was linked
+//	any other  -> InService   a meeting, or `twinbox resume`
+type Service uint8
+
+// The states.
+const (
+	Unstated Service = iota // a release of protocol 12, which is in service
+	InService
+	Replaced   // it only hands over its log
+	Reinstated // it comes as an old disk, on an operator's word, so it is no spare
+	StandingBy
+	Admitted
+)
+
+// Active reports whether the machine may take mail and show it, as far as its disk allows.
+func (s Service) Active() bool { return s == Unstated || s == InService || s == Reinstated }
+
+// Machines says which machines have been the pair's sides. Its slices are shared, and so never changed in place.
 type Machines struct {
 	Machine, PeerMachine uint64
 	Former               []Former // of both sides, so that one that is rebuilt learns them too
-	// Replaced: we have been told so. We then take no mail, show nothing, and only hand over our log.
-	Replaced bool
-	// Affirmed is when it was last taken for its side, by a peer at a meeting or by an operator who resumed it. It is in Unix seconds, or 0 if not known.
-	Affirmed uint32
+	Service              Service
+
+	// The rest is for spare.go.
+	Used      ledger.Position // when it began to serve clients without its peer, in the last run that has since a meeting
+	PeerUses  History         // the last few that the peer has brought to meetings, as its snapshots may have them too
+	Commanded bool            // it has run an account command that no peer has heard of; never stored
+	Recovered bool            // the disk is old only for damage to its metadata
+	Knocks    []Knock
 }
 
 // Former is a machine that has had a successor.
@@ -47,8 +73,17 @@ func (m *Machines) Code(c *codec.Coder) {
 	codec.Int(c, 1, &m.Machine)
 	codec.Int(c, 2, &m.PeerMachine)
 	codec.List(c, 3, &m.Former)
-	codec.Bool(c, 4, &m.Replaced)
-	codec.Int(c, 5, &m.Affirmed)
+	replaced := m.Service == Replaced // as protocol 12 and disk format 5 have it; their tag 5 is retired
+	codec.Bool(c, 4, &replaced)
+	codec.Int(c, 6, &m.Service)
+	if replaced && m.Service == Unstated {
+		m.Service = Replaced
+	}
+	codec.Nested(c, 7, &m.Used)
+	codec.List(c, 8, (*[]ledger.Position)(&m.PeerUses))
+	codec.Bool(c, 9, &m.Commanded)
+	codec.Bool(c, 10, &m.Recovered)
+	codec.List(c, 11, &m.Knocks)
 }
 
 // Code implements codec.Record.
@@ -60,14 +95,13 @@ func (f *Former) Code(c *codec.Coder) {
 
 // Replaces reports whether other is a machine of our peer's side that has had a successor.
 func (d *Disk) Replaces(other *Disk) bool {
-	if other.Replaced {
-		return other.Pair == 0 || other.Pair == d.Pair
+	if other.Service == Replaced {
+		return other.Pair == 0 || other.Provisional || other.Pair == d.Pair
 	}
-	if d.MayServe() && d.hasTheLaterGap(other) && other.Machine != d.PeerMachine && other.MayServe() && other.Pair == d.Pair {
-		// The pair has gone on without it since a gap, in which the record of its replacement may have been lost.
-		return other.outdated(d) && (slices.Contains(d.Former, Former{Machine: other.Machine}) || !other.succeededPeerOf(d))
+	if d.leftBehind(other) {
+		return other.outdated(d)
 	}
-	if len(other.PeerEpochs) > 0 && !d.accountsFor(other.PeerPosition()) {
+	if other.knowsMoreOf(d) {
 		return false // it has met a later disk of our side, which took it: what ours says of it is out of date
 	}
 	// Whichever machine has the side's present disk is that side.
@@ -82,11 +116,22 @@ func (d *Disk) Replaces(other *Disk) bool {
 	})
 }
 
-// succeededPeerOf reports whether this machine came after the last that the other met: it knows that one as replaced, or stands
-// alone on an operator's word, and was affirmed later. Neither would do alone: a replaced machine can be put to use again, and a clock can be wrong.
-func (d *Disk) succeededPeerOf(other *Disk) bool {
-	later := other.Affirmed != 0 && d.Affirmed > other.Affirmed
-	return later && (d.Resumed || slices.Contains(d.Former, Former{Machine: other.PeerMachine}))
+// leftBehind reports whether the pair has gone on without other since a gap, in which the record of its replacement may have been lost.
+func (d *Disk) leftBehind(other *Disk) bool {
+	switch {
+	case !d.MayServe(), !other.MayServe(), other.Pair != d.Pair, other.Machine == d.PeerMachine:
+		return false
+	case slices.Contains(d.Former, Former{Machine: other.Machine}):
+	case other.Resumed && d.judges(other):
+		return false // its backup is from before the gap, but the machine may be new
+	}
+	return d.wentOnWithout(other)
+}
+
+// knowsAsReplaced reports whether other has had a successor, and doesn't have that one's disk.
+func (d *Disk) knowsAsReplaced(other *Disk) bool {
+	former := other.Machine != d.PeerMachine && slices.Contains(d.Former, Former{Machine: other.Machine})
+	return former && !other.accountsFor(d.PeerPosition())
 }
 
 // trustedByWitness holds for a disk that has come with its own witness, whatever a fleet's directory has made of the two.
@@ -119,6 +164,11 @@ func meetMachines(ours, theirs *Disk) Machines {
 		}
 	}
 	m.PeerMachine, m.Former = theirs.Machine, former[max(0, len(former)-maxFormer):]
+	m.Service, m.Used, m.Commanded, m.Recovered = InService, ledger.Position{}, false, false
+	m.Knocks = slices.DeleteFunc(slices.Clone(m.Knocks), ours.knockOf(theirs))
+	if theirs.Used.Epoch != 0 && !slices.Contains(m.PeerUses, theirs.Used) {
+		m.PeerUses = slices.Concat(m.PeerUses[max(0, len(m.PeerUses)+1-maxUses):], History{theirs.Used})
+	}
 	return m
 }
 
@@ -126,5 +176,12 @@ func meetMachines(ours, theirs *Disk) Machines {
 // comes as an old disk, and the machine that it takes over from is then the replaced one.
 func (d *Disk) Reinstate(machine uint64) {
 	d.FindOld()
-	d.Machine, d.Replaced, d.Vouched, d.Clear = machine, false, false, false
+	d.Machine, d.Service, d.Vouched, d.Clear = machine, Reinstated, false, false
+}
+
+// Recover notes that the disk is old because its metadata was damaged. It is still the disk that its peer knows.
+func (d *Disk) Recover() {
+	own := d.Recovered || !d.Old && !d.Resumed
+	d.FindOld()
+	d.Recovered = own
 }

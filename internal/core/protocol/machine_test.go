@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/lab/isolate"
 )
 
 // machine is a disk and its witness.
@@ -101,16 +100,10 @@ func TestBugJ18AMachineIsToldThoughItKnowsOfAGapThatThePairHasForgotten(t *testi
 }
 
 func TestBugJ18AMachineIsToldByTwoNewOnes(t *testing.T) {
-	if isolate.KnownBug(t) {
-		return
-	}
 	toldAfterTwoGaps(t, map[string]secondGap{"on a new machine": {newA: true, later: 1}})
 }
 
 func TestBugJ18AMachineIsToldThoughAClockWasWrong(t *testing.T) {
-	if isolate.KnownBug(t) {
-		return
-	}
 	toldAfterTwoGaps(t, map[string]secondGap{"the first gap has the later date": {firstAhead: 1}})
 }
 
@@ -143,12 +136,7 @@ func toldAfterTwoGaps(t *testing.T, cases map[string]secondGap) {
 			}
 			a.disk.Gaps.Known[0].At += c.later
 			old.disk.Gaps.Known[0].At += c.firstAhead
-			if !a.disk.Replaces(&old.disk) || old.disk.Replaces(&a.disk) {
-				t.Fatalf("the old machine is told: %v; side a is: %v", a.disk.Replaces(&old.disk), old.disk.Replaces(&a.disk))
-			}
-			if old.disk.Retire(&a.disk); old.disk.Late == 0 {
-				t.Error("it would hand over only its log")
-			}
+			wantStandsBy(t, a, old)
 		})
 	}
 }

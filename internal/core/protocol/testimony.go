@@ -24,7 +24,7 @@ func (t *Testimony) Code(c *codec.Coder) {
 // Testimony returns what the directory should hear, once the disk is durable. Its Pair is 0 if
 // there is nothing to say: the folder is empty or has made its pair up, or it is for the machine's successor to speak.
 func (d *Disk) Testimony() Testimony {
-	if d.Replaced || d.Provisional {
+	if !d.Service.Active() || d.Provisional {
 		return Testimony{}
 	}
 	return Testimony{d.Pair, *d.Position(), max(d.Highest, d.Base), d.Birth}
@@ -39,7 +39,9 @@ func (d *Disk) Refuted(t Testimony) bool {
 // Hear comes after Start, and like it must be durable before the testimony is replaced.
 func (d *Disk) Hear(t Testimony) {
 	if d.Highest = max(d.Highest, t.Highest); d.Refuted(t) {
+		used := d.Used // the directory may only now give away a copy that has been running
 		d.FindOld()
+		d.Used = used
 		d.Vouched = d.Vouched && d.Witnessed.has(t.Position)
 	}
 	if d.Pair == 0 && d.Awaits == 0 {

@@ -99,6 +99,7 @@ func (d *Disk) Start(epoch uint64, w *Witness) error {
 	switch {
 	case w == nil:
 		d.Unwitnessed, d.Vouched = d.Pair != 0, false
+		d.forgetUse()
 		w = &Witness{Machine: epoch, Leaps: d.Leaps}
 	case d.has(w.Epochs.last()):
 	case w.Pair != 0 && d.Pair != 0 && w.Pair != d.Pair && !w.Provisional && !d.Provisional:
@@ -122,6 +123,7 @@ func (d *Disk) Start(epoch uint64, w *Witness) error {
 	} else {
 		d.Leaps = w.Leaps
 	}
+	d.Service = max(d.Service, InService)
 	d.Epochs = append(d.Epochs, ledger.Position{Epoch: epoch})
 	return nil
 }

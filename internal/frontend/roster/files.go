@@ -68,7 +68,12 @@ func (f Files) edit(change func(book) error) error {
 
 // command is edit for an operator's command. The server's own changes don't come here.
 func (f Files) command(change func(book) error) error {
-	return f.edit(change)
+	return f.edit(func(b book) error {
+		if err := change(b); err != nil {
+			return err
+		}
+		return b.noteCommand()
+	})
 }
 
 func (b book) record() error {

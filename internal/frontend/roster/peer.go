@@ -99,6 +99,7 @@ type listed struct {
 func (r *Roster) Connect(link Link) {
 	r.link, r.status, r.started = link, link.Replica.Status, make(chan struct{})
 	r.ask = replica.Topic(link.Replica, topic, r.answer)
+	replica.Topic(link.Replica, copyTopic, r.answerCopy)
 }
 
 // Run follows the files and the peer until ctx ends.
@@ -124,6 +125,7 @@ func (r *Roster) Run(ctx context.Context) {
 		heard := this.answered()
 		if heard {
 			r.heardOn.Store(status.Links)
+			r.noteShared()
 			brief()
 			hear()
 		}

@@ -135,6 +135,8 @@ var mutations = []struct {
 	{"a merge giving way to a rename", judge.Unrenamed, []edit{{"core/merge/tree.go", "			a.part(f)\n", ""}}},
 	{"the mail going back with it", judge.Unmerged, []edit{{"core/merge/tree.go", "			a.shift(m, f, m.Poured[:i], a.justAbove(m.Moved))\n", ""}}},
 	{"a conflict giving way to a rename", judge.Unrenamed, []edit{{"core/merge/tree.go", "a.justAbove(fact.Renamed)", "a.stamp()"}}},
+	{"refusing a spare that has been used", judge.Lost, []edit{{"core/protocol/spare.go", "return served ||", "return served && false ||"}}},
+	{"a spare's disowning its changes", judge.Lost, []edit{{"lab/sim/spares.go", "a.Disown(tree)", "_ = tree"}}},
 	{"the witness", judge.Backwards, []edit{{"core/protocol/witness.go", "case d.has(w.Epochs.last()):", "case true:"}}},
 	{"the peer's memory of a disk", Unnoticed, []edit{{"core/protocol/disk.go", "!d.accountsFor(peer.PeerPosition())", "false"}}},
 	// These rules are the driver's, so here it is the simulator's own driver that is changed.
@@ -167,7 +169,7 @@ var rareMutations = []struct {
 	{"logging a filing that loses", "TestARetryThatWasFiledElsewhereIsShownInOneFolder", []edit{{"core/merge/facts.go", "now.Moved == fact.Moved", "false"}}},
 	{"no notice of what waits for our disk", "TestThePeerOwesNothingForAMessageThatItCannotTakeYet", []edit{{"core/protocol/call.go", "t.inOrder < c.own", "false"}}},
 	{"a whole lease after a reset in a catch-up", "TestALinkThatIsResetInACatchUpLeavesNobodyAlone", []edit{{"core/protocol/side.go", "s.contact == linked && s.mature {", "false {"}}},
-	{"an old disk's word on machines", "TestAnOldBackupCannotCallItsSoundPeerReplaced", []edit{{"core/protocol/machine.go", "!d.accountsFor(other.PeerPosition())", "false"}}},
+	{"an old disk's word on machines", "TestAnOldBackupCannotCallItsSoundPeerReplaced", []edit{{"core/protocol/machine.go", "other.knowsMoreOf(d)", "false"}}},
 }
 
 // overlay writes the edited files, and returns the flag that makes the go command use them.

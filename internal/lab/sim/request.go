@@ -78,6 +78,9 @@ func (r *request) admit(c *protocol.Call, do func(*protocol.Account, judge.Visit
 			if visit.Alone && r.doubted {
 				r.w.waive(judge.Numbers | judge.Changes)
 			}
+			if !r.met() && c.Need != protocol.ToDeliver && c.Need != protocol.ToLearn {
+				r.disk.NoteUse()
+			}
 			do(a, visit)
 			r.own = a.Own
 		})

@@ -45,6 +45,10 @@ func Run(seed uint64, trace io.Writer) (Stats, error) {
 			st.suspends()
 			w.converge()
 		}
+		if seed%13 == 1 && w.failure == nil {
+			st.drill()
+			w.converge()
+		}
 	})
 	w.stats["links"] = int(w.links)
 	return w.stats, err

@@ -68,6 +68,11 @@ func (c Client) Reinstate(ctx context.Context) error {
 	return c.call(ctx, http.MethodPost, "/api/reinstate", nil, new(struct{}))
 }
 
+// Admit lets in a machine that this side is turning away.
+func (c Client) Admit(ctx context.Context, machine string) error {
+	return c.call(ctx, http.MethodPost, "/api/admit?machine="+url.QueryEscape(machine), nil, new(struct{}))
+}
+
 func (c Client) call(ctx context.Context, method, path string, body []byte, result any) error {
 	return c.callWithin(ctx, math.MaxInt64, method, path, body, result)
 }

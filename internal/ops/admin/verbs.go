@@ -107,3 +107,12 @@ func (s *server) reinstate(context.Context, *http.Request) (struct{}, error) {
 	s.Log.Warn("the operator has put this machine back into service: it answers no IMAP until the peer has refilled it")
 	return struct{}{}, nil
 }
+
+func (s *server) admit(_ context.Context, r *http.Request) (struct{}, error) {
+	machine := r.URL.Query().Get("machine")
+	if err := s.Node.AdmitMachine(machine); err != nil {
+		return struct{}{}, refusal{http.StatusConflict, err}
+	}
+	s.Log.Warn("the operator has admitted a machine that was turned away: taking over its mail", "machine", machine)
+	return struct{}{}, nil
+}

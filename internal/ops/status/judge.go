@@ -118,12 +118,22 @@ func (p *Pair) judgeSide(s Side) {
 		p.note(Critical, replaced+"keep its disk, as it has lost some of its metadata, and so can't tell whether it holds mail that the pair lacks", s.Side)
 	case s.Replaced:
 		p.note(Critical, replaced+"it has handed over all that it held, so switch it off, or see `twinbox reinstate`", s.Side)
+	case s.StandingBy:
+		p.note(Critical, "machine %s stands by, as the other side does not take it for side %s, so it answers no IMAP and defers deliveries: "+
+			"switch it off or, if its mail is wanted, run `twinbox admit %[1]s` on the other side", s.Machine, s.Side)
 	case s.AwaitsDisk:
 		p.note(Critical, "side %s answers no IMAP and defers deliveries, as its data folder is empty though it has had mail: "+
 			"mount its disk, or start a peer that has the mail; if both disks are gone for good, restore a backup or see `twinbox resume`", s.Side)
 	case !s.Serves():
 		p.note(Critical, "side %s answers no IMAP until it meets its peer, as its disk is new or may be old: "+
 			"start the peer or, if that is gone for good, see `twinbox resume`", s.Side)
+	}
+	for _, m := range s.Refused {
+		if m.Admitted {
+			p.note(Warning, "side %s is taking over the mail of %v: leave it running", s.Side, m)
+		} else {
+			p.note(Warning, "side %s refuses %v, which is not its peer: switch it off or, if its mail is wanted, run `twinbox admit %s` on side %[1]s", s.Side, m, m.Machine)
+		}
 	}
 	if near := s.NearLimit; near != nil {
 		p.note(Warning, "side %s has used %d%% of the UIDs that %s of %s may have without the peer: at 100%% it gets a new UIDVALIDITY, and clients fetch it again; bring the peer back",

@@ -71,7 +71,12 @@ type Side struct {
 	// RecordsLost says that the recovery could not read everything. It too lasts until the rebuild.
 	RecordsLost bool `json:"records_lost"`
 
-	// Either of these two defers deliveries.
+	// Machine is what the other side calls it, until it is started again. Refused are the machines that it is turning away.
+	Machine string            `json:"machine"`
+	Refused []replica.Refused `json:"refused_machines"`
+
+	// Each of these three defers deliveries.
+	StandingBy bool `json:"standing_by"` // the other side has turned it away
 	AwaitsDisk bool `json:"awaits_disk"` // its data folder is empty, though it has had mail
 	Replaced   bool `json:"replaced"`    // by another machine
 	// HandedOver says that it has been replaced, and that both of the pair's disks have its mail.

@@ -55,6 +55,7 @@ type Link struct {
 	Bulk    []*Stream // other bodies; Bulk[i] here talks to Bulk[i] there
 	Calls   *Calls    // an operator's requests
 	Version int64     // of the protocol: the newest that both ends speak
+	Remote  Remote
 
 	streams   []*Stream
 	window    *window

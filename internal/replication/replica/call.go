@@ -120,6 +120,7 @@ func (c *call) pass(need protocol.Need, work func() error) (*protocol.Call, erro
 				result = backend.ErrUnavailable
 				return
 			}
+			c.r.noteUse(need)
 			c.As(c.guest, func() { result = work() })
 		})
 		if err != nil {
@@ -177,7 +178,7 @@ func (c *call) admit(p *protocol.Call, work func()) (store.Ticket, error) {
 			err = c.r.opts.Gate.Await(c.ctx, c.name)
 		default:
 			if err = c.await(c.ctx, seen, ready); err == nil && inVain != nil {
-				if *inVain += time.Since(began); seen.retired || noLink+aside > time.Duration(hopeless*float64(c.r.timing.Lease)) {
+				if *inVain += time.Since(began); !seen.service.Active() || noLink+aside > time.Duration(hopeless*float64(c.r.timing.Lease)) {
 					err = backend.ErrUnavailable
 				}
 			}

@@ -6,8 +6,6 @@ import (
 	"errors"
 	"io"
 	"slices"
-	"strings"
-	"time"
 
 	"twinbox.dev/twinbox/internal/core/clock"
 	"twinbox.dev/twinbox/internal/core/codec"
@@ -20,8 +18,7 @@ import (
 	"twinbox.dev/twinbox/internal/storage/store"
 )
 
-// A side that has no link may be a machine that was replaced, whose peer is linked to the successor (see protocol's
-// machine.go). So it visits the other side, sends its hello, and is answered no, or with a dismissal. After that it hands over its log:
+// A machine that is told at a visit that it was replaced (see protocol's machine.go) hands over its log:
 // a bequest and the bodies that it needs, which the host answers with yes once they are durable, and then the next.
 // Facts cross before bodies, so the host may also lack bodies for facts that it has confirmed. Those it is offered, and picks from.
 // The host's disk may be lost before the successor has any of that. So each visit asks whether it has still heard what it took,
@@ -34,17 +31,6 @@ const (
 	bequestChanges = 64
 	bodyFrame      = 256 << 10 // a body is several, and then an empty one
 )
-
-// dismissal tells a machine that it has been replaced, and what the pair may need of it beyond its log.
-type dismissal struct {
-	host     protocol.Disk
-	bodiless []string // the accounts in which the host lacks bodies, however long ago it confirmed them
-}
-
-func (d *dismissal) Code(c *codec.Coder) {
-	codec.Nested(c, 1, &d.host)
-	codec.Strings(c, 2, &d.bodiless)
-}
 
 // bequest is a part of one account's log, or an offer of some of its bodies.
 type bequest struct {
@@ -63,6 +49,9 @@ type bequest struct {
 	taken *ledger.Position
 	// ends, in place of them too, asks whether both of the pair's disks have all that the host has.
 	ends bool
+	// Only a spare sends these. The host answers with a byte for each message that it lists, or with the account's tree.
+	listed    []merge.Change
+	wantsTree bool
 }
 
 // bodies returns those that follow the bequest, in order.
@@ -88,23 +77,13 @@ func (b *bequest) Code(c *codec.Coder) {
 	codec.Optional(c, 30, &b.former)
 	codec.Optional(c, 31, &b.taken)
 	codec.Bool(c, 32, &b.ends)
+	codec.List(c, 33, &b.listed)
+	codec.Bool(c, 34, &b.wantsTree)
 }
 
 type offered struct{ content mailbox.ContentID }
 
 func (o *offered) Code(c *codec.Coder) { codec.Array(c, 1, o.content[:]) }
-
-func say(v *peer.Visit, yes bool) error {
-	if yes {
-		return v.Send([]byte{1})
-	}
-	return v.Send(nil)
-}
-
-func hear(v *peer.Visit) (yes bool, err error) {
-	frame, err := v.Receive()
-	return len(frame) > 0, err
-}
 
 // nextLink waits for a connection to the peer. A replaced machine looks for none, or it might get in before its successor.
 func (r *Replica) nextLink() (*peer.Link, error) {
@@ -125,7 +104,7 @@ func (r *Replica) nextLink() (*peer.Link, error) {
 }
 
 func (r *Replica) awaitRetired(ctx context.Context, retired bool) error {
-	for s := r.state.Load(); s.retired != retired; s = r.state.Load() {
+	for s := r.state.Load(); s.retired() != retired; s = r.state.Load() {
 		if err := await(ctx, s.replaced); err != nil {
 			return err
 		}
@@ -134,72 +113,28 @@ func (r *Replica) awaitRetired(ctx context.Context, retired bool) error {
 }
 
 // Replaced reports whether this machine has been told that it has a successor.
-func (r *Replica) Replaced() bool { return r.state.Load().retired }
+func (r *Replica) Replaced() bool { return r.state.Load().retired() }
+
+func (s *state) retired() bool { return s.service == protocol.Replaced }
 
 // retire needs diskMu.
 func (r *Replica) retire(other *protocol.Disk) error {
 	was := r.store.Disk()
 	now := was
-	if now.Retire(other); was.Replaced && now.Late == was.Late {
+	now.Retire(other)
+	if was.Service == protocol.Replaced && now.Late == was.Late {
 		return nil
 	}
 	r.log.Error(replacedAdvice)
-	_, err := r.changeDisk(func(d *protocol.Disk) error {
-		d.Retire(other)
-		return nil
-	})
-	return err
+	return r.amendDisk(func(d *protocol.Disk) { d.Retire(other) })
 }
 
-// keepVisiting begins at once and is frequent, so that a replaced machine hears of it within the lease that it waits before it serves alone.
-func (r *Replica) keepVisiting() {
-	var visited time.Time // as a replaced machine. It asks again now and then, as the pair may have lost mail since.
-	for ok := true; ok; ok = r.sleep(r.opts.Lease / 2) {
-		s, q := r.state.Load(), r.store.Queue()
-		rest := 2 * r.opts.Lease
-		if r.handedOver.Load() {
-			rest = 30 * r.opts.Lease
-		}
-		if r.withPeer() || time.Since(visited) < rest && s.retired && s.self.Late == 0 && q.Changes+q.Messages == 0 {
-			continue
-		}
-		if err := r.visit(); err != nil {
-			r.log.Debug("visiting the other side", "error", err) // the search for a link reports the same trouble
-		} else if r.Replaced() {
-			visited = time.Now()
-		}
-	}
-}
-
-func (r *Replica) visit() error {
-	v, err := r.opts.Peer.Visit(r.ctx)
-	if err != nil {
-		return err
-	}
-	defer v.Close()
-	asked := r.store.Disk()
-	if err := v.Send(codec.Append(nil, &asked)); err != nil {
-		return err
-	}
-	answer, err := v.Receive()
-	if err != nil || len(answer) == 0 {
-		return err
-	}
-	var told dismissal
-	if err := codec.Decode(answer, &told); err != nil {
-		return err
-	}
-
+func (r *Replica) visitAsReplaced(v *peer.Visit, asked *protocol.Disk, told *dismissal) error {
 	for _, name := range told.bodiless { // first, so that status never says that all has been handed over
 		r.nudge(name, func(a *account) { a.PeerLacks.Messages = max(a.PeerLacks.Messages, min(1, a.Messages)) })
 	}
-	r.diskMu.Lock()
-	now := r.store.Disk()
-	stands := now.Machine == asked.Machine && now.Birth == asked.Birth && !r.withPeer()
-	if stands {
-		err = r.retire(&told.host)
-	}
-	if r.diskMu.Unlock(); err != nil || !stands {
+	stands, err := r.unlessChanged(asked, func() error { return r.retire(&told.host) })
+	if err != nil || !stands {
 		return err
 	}
 	if err := r.offerAll(); err != nil {
@@ -307,7 +242,7 @@ func (r *Replica) bequeath(v *peer.Visit, name string) error {
 	for {
 		b, through := bequest{account: name, clock: r.ReadClock().Record}, uint64(0)
 		ticket, err := a.step(func(s *state) {
-			if s.retired && a.Stored < a.Own {
+			if s.retired() && a.Stored < a.Own {
 				b.changes, through = a.Outbox(a.Stored, bequestChanges)
 			}
 		})
@@ -394,58 +329,21 @@ func (r *Replica) readBody(id mailbox.ContentID, use func([]byte) error) error {
 	}
 }
 
-// host answers a visit.
-func (r *Replica) host(v *peer.Visit) {
-	if !r.enlist() {
-		return
+// takeFromReplaced is the host's end.
+func (r *Replica) takeFromReplaced(v *peer.Visit, b bequest, began *state) (taken bool, err error) {
+	switch {
+	case b.former != nil:
+		return true, r.keepCopy(b.former)
+	case b.ends:
+		return r.awaitBothDisks(began) == nil, nil
+	case b.taken != nil:
+		r.nudge(b.account, func(a *account) { taken = a.Health() == merge.Sound && a.HasAllThrough(*b.taken) })
+	case len(b.offer) == 0:
+		return r.inherit(v, b, (*merge.Account).Inherit)
+	case r.isSound(b.account):
+		return true, r.takeOffer(v, b.offer)
 	}
-	defer r.workers.Done()
-	defer context.AfterFunc(r.ctx, v.Close)()
-	var visitor protocol.Disk
-	if frame, err := v.Receive(); err != nil || codec.Decode(frame, &visitor) != nil {
-		return
-	}
-	disk := r.store.Disk()
-	if !disk.Replaces(&visitor) || disk.Replaced {
-		_ = say(v, false) // it will ask again
-		return
-	}
-	began := r.state.Load()
-	bodiless, err := r.bodiless()
-	if err != nil || v.Send(codec.Append(nil, &dismissal{disk, bodiless})) != nil {
-		return
-	}
-	if !visitor.Replaced {
-		r.log.Warn("a machine that has been replaced is running again: told it so, and taking over the mail that only it has")
-	}
-	for {
-		frame, err := v.Receive()
-		if err != nil {
-			return
-		}
-		var b bequest
-		var taken bool
-		switch {
-		case codec.Decode(frame, &b) != nil || strings.ContainsRune(b.account, 0):
-			err = codec.ErrMalformed
-		case b.former != nil:
-			taken, err = true, r.keepCopy(b.former)
-		case b.ends:
-			taken = r.awaitBothDisks(began) == nil
-		case b.taken != nil:
-			r.nudge(b.account, func(a *account) { taken = a.Health() == merge.Sound && a.HasAllThrough(*b.taken) })
-		case len(b.offer) == 0:
-			taken, err = r.inherit(v, b)
-		case r.isSound(b.account):
-			taken, err = true, r.takeOffer(v, b.offer)
-		}
-		if err != nil {
-			r.log.Warn("can't take over a replaced machine's mail now; it will try again", "error", err)
-		}
-		if err != nil || say(v, taken) != nil {
-			return
-		}
-	}
+	return taken, nil
 }
 
 // bodiless returns the accounts that have damaged or lost mail, or are waiting for bodies.
@@ -541,7 +439,7 @@ func (r *Replica) receiveBody(v *peer.Visit, id mailbox.ContentID) (*body.Pin, e
 }
 
 // inherit stores a bequest, unless our own records of the account are being rebuilt. If the account has left, the status names its mail.
-func (r *Replica) inherit(v *peer.Visit, b bequest) (taken bool, err error) {
+func (r *Replica) inherit(v *peer.Visit, b bequest, rule func(*merge.Account, []merge.Change)) (taken bool, err error) {
 	for _, id := range b.bodies() {
 		pin, err := r.receiveBody(v, id)
 		if err != nil {
@@ -560,7 +458,7 @@ func (r *Replica) inherit(v *peer.Visit, b bequest) (taken bool, err error) {
 	ticket, err := a.step(func(s *state) {
 		if taken = s.mayServe && a.Health() == merge.Sound; taken {
 			a.Want(false)
-			a.Inherit(b.changes)
+			rule(&a.Account.Account, b.changes)
 		}
 	})
 	if err != nil {

@@ -77,7 +77,8 @@ func (a *account) step(work func(*state)) (_ store.Ticket, err error) {
 			err = a.setAside(panicked)
 		}
 	}()
-	if a.load(s); !s.retired {
+	a.load(s)
+	if !s.retired() {
 		a.Reclaim() // a machine that has been reinstated hands over its log as any old disk does
 	}
 	bytes, repairs, mark, empty := a.Bytes+a.Bin.Bytes, a.Repairs, a.Mark, a.Messages == 0

@@ -113,6 +113,7 @@ func TestResume(t *testing.T) {
 		r.awaitSpace(b)
 
 		r.wire.repair() // the peer was not gone after all
+		r.admit(a)
 		r.views = map[string][]view{}
 		r.converge()
 	})
@@ -264,6 +265,9 @@ func TestARolledBackMachine(t *testing.T) {
 				r.must(r.read(b, account))
 			})
 			r.wire.repair()
+			if apart {
+				r.admit(a)
+			}
 			r.converge()
 		})
 	}

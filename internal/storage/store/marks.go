@@ -61,3 +61,13 @@ func (s *Store) NoteWithdrawal(w merge.Withdrawal) bool {
 	s.disk.Withdrew = append(s.disk.Withdrew, w)
 	return true
 }
+
+// NoteUse is protocol's Disk.NoteUse. It starts a sync, and doesn't wait for it.
+func (s *Store) NoteUse() {
+	s.diskMu.Lock()
+	defer s.diskMu.Unlock()
+	if s.disk.NoteUse() {
+		s.diskChanged = true
+		s.Probe()
+	}
+}

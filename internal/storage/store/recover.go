@@ -263,7 +263,7 @@ func (s *Store) fillDraft(last *frame, seen *protocol.Witness) error {
 	_ = batch.Set([]byte{replayedKey}, codec.Append(nil, &saved.epochs), nil)
 	if d := saved.disk; d != nil {
 		d.Position().Seq = saved.progress.seq
-		d.FindOld()
+		d.Recover()
 		s.record(batch, &frame{at: *d.Position(), progress: saved.progress, disk: d})
 	}
 	q := s.Queue()

@@ -1,0 +1,244 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/lab/pair"
+	"twinbox.dev/twinbox/internal/lab/wire"
+	"twinbox.dev/twinbox/internal/ops/status"
+)
+
+// Bug J31.
+
+const drillLease = "peer.lease = \"1s\"\n"
+
+// drill is a production pair with one message, a backup of side a, and two spare machines with the same key.
+type drill struct {
+	twoFiles
+	spares twoFiles
+	backup string
+	reach  *wire.Wire // from the spare a to the real b; cut at first
+}
+
+func newDrill(t *testing.T) *drill {
+	t.Parallel()
+	d := &drill{twoFiles: startTwoFiles(t, drillLease), spares: newTwoFiles(t, ""), backup: t.TempDir()}
+	must.Succeed(t, deliver(d.A.LMTP, "first@x", "one"))
+	awaitCalm(t, d.Pair)
+	expect(t, d.A, "backup "+d.backup, 0)
+	d.reach = must.Get(wire.New(d.spares.A.Peer, d.B.Peer))(t)
+	t.Cleanup(d.reach.Close)
+	d.reach.Cut()
+	d.aim(d.spares.A, d.reach.Address(wire.A))
+	return d
+}
+
+// aim gives a spare production's key, and an address for its peer.
+func (d *drill) aim(spare *pair.Server, address string) {
+	d.spares.configure(spare, fmt.Sprintf("%speer.address = %q\npeer.key_file = %q", drillLease, address, filepath.Join(filepath.Dir(d.Accounts), "pair.key")))
+}
+
+func (d *drill) restored() *pair.Server {
+	expect(d.t, d.spares.A, "restore server "+d.backup, 0)
+	start(d.t, d.spares.A)
+	return d.spares.A
+}
+
+func (d *drill) resumed() *pair.Server {
+	expect(d.t, d.restored(), "resume --yes", 0, "is serving")
+	return d.spares.A
+}
+
+func (d *drill) imap(s *pair.Server, commands ...string) {
+	d.t.Helper()
+	c, _ := session(d.t, s, "first@x", "first")
+	for _, command := range commands {
+		must.Get(c.Do("%s", command))(d.t)
+	}
+}
+
+func (d *drill) expunge(s *pair.Server) {
+	d.t.Helper()
+	d.imap(s, "SELECT INBOX", `STORE 1 +FLAGS (\Deleted)`, "EXPUNGE")
+}
+
+// holds checks the subjects in a folder.
+func (d *drill) holds(s *pair.Server, folder string, want ...string) {
+	d.t.Helper()
+	c, _ := session(d.t, s, "first@x", "first")
+	must.Get(c.Do("SELECT %s", folder))(d.t)
+	must.Get(c.Do("EXPUNGE"))(d.t) // so that a mark counts as a loss
+	var got []string
+	for _, m := range must.Get(c.Do("UID FETCH 1:* BODY.PEEK[]"))(d.t).Messages() {
+		_, rest, _ := strings.Cut(string(m.Body), "Subject: ")
+		got = append(got, strings.Fields(rest)[0])
+	}
+	slices.Sort(got)
+	if !slices.Equal(got, want) {
+		d.t.Errorf("side %v's %s holds %v, want %v", s.Side, folder, got, want)
+	}
+}
+
+func (d *drill) awaitNamed(spare *pair.Server) {
+	d.t.Helper()
+	var name string
+	awaitStatus(d.t, spare, "it answers", func(p status.Pair) bool {
+		name = p.Sides[0].Machine
+		return name != ""
+	})
+	awaitStatus(d.t, d.B, "side b names the spare", func(p status.Pair) bool {
+		return slices.ContainsFunc(p.Problems, func(p status.Problem) bool { return strings.Contains(p.Text, "`twinbox admit "+name+"`") })
+	})
+}
+
+// awaitRefused lets the spare reach side b.
+func (d *drill) awaitRefused(spare *pair.Server) {
+	d.t.Helper()
+	d.reach.Heal()
+	d.awaitNamed(spare)
+	awaitStatus(d.t, spare, "the spare stands by", func(p status.Pair) bool { return p.Sides[0].StandingBy })
+}
+
+func (d *drill) part() {
+	d.Wire.Cut()
+	awaitStatus(d.t, d.B, "side b is apart", func(p status.Pair) bool { return !p.Sides[1].Linked })
+}
+
+// unharmed brings the real a back, beside the spare.
+func (d *drill) unharmed(inbox ...string) {
+	d.t.Helper()
+	d.Wire.Heal()
+	if !d.A.Running() {
+		start(d.t, d.A)
+	}
+	d.start()
+	for _, s := range d.Servers() {
+		d.holds(s, "INBOX", inbox...)
+	}
+}
+
+func TestADrillOnARestoredSpareDeletesNothing(t *testing.T) {
+	d := newDrill(t)
+	spare := d.resumed()
+	d.expunge(spare)
+	d.part()
+	d.awaitRefused(spare)
+	answers(t, spare, "first@x", 451)
+	expect(t, spare, "resume --yes", 1, "twinbox admit")
+	expect(t, spare, "reinstate", 1)
+	expect(t, spare, "admit --yes", 1, "on the other side")
+	d.unharmed("one")
+}
+
+func TestAnEmptySpareThatHasKnockedTakesNobodysPlace(t *testing.T) {
+	d := newDrill(t)
+	spare := d.spares.A
+	start(t, spare)
+	d.awaitRefused(spare)
+	d.part()
+	d.B.Kill()
+	must.Succeed(t, errors.Join(spare.Stop(), spare.Wipe())) // so that only side b remembers
+	start(t, d.B, spare)
+	d.awaitRefused(spare)
+	d.unharmed("one")
+}
+
+func TestACloneWithTheWitnessDeletesNothing(t *testing.T) {
+	d := newDrill(t)
+	clone := d.spares.A
+	d.A.Pause()
+	err := exec.Command("cp", "-a", d.A.Data, d.A.Witness, clone.Dir).Run()
+	d.A.Resume()
+	must.Succeed(t, errors.Join(err, deliver(d.A.LMTP, "first@x", "two")))
+	awaitCalm(t, d.Pair)
+	start(t, clone)
+	d.expunge(clone)
+	d.A.Kill()
+	d.awaitRefused(clone)
+	d.unharmed("one", "two")
+}
+
+func TestDeclareGoneLetsNoSpareIn(t *testing.T) {
+	d := newDrill(t)
+	spare := d.resumed()
+	d.expunge(spare)
+	d.A.Kill()
+	d.part()
+	expect(t, d.B, "declare-gone --yes", 0)
+	d.awaitRefused(spare)
+	d.unharmed("one")
+}
+
+func TestAnAccountThatIsRemovedOnASpareStays(t *testing.T) {
+	d := newDrill(t)
+	spare := d.resumed()
+	d.spares.account(spare, "", "remove first@x")
+	d.A.Kill()
+	d.awaitRefused(spare)
+	answers(t, d.B, "first@x", 250)
+
+	expect(t, d.B, "admit --yes", 0, "becomes side a")
+	awaitStatus(t, spare, "it is side a", func(p status.Pair) bool { return p.Health == status.OK })
+	answers(t, d.B, "first@x", 250)
+	awaitAnswer(t, spare, "first@x", 250)
+}
+
+func TestTwoSparesThatHaveLinkedDismissNobody(t *testing.T) {
+	d := newDrill(t)
+	for _, s := range d.spares.Servers() {
+		d.aim(s, d.spares.Wire.Address(s.Side))
+	}
+	spare := d.restored()
+	d.spares.start(d.spares.B)
+	must.Succeed(t, deliver(spare.LMTP, "first@x", "theirs"))
+	awaitStatus(t, spare, "it is in no log", func(p status.Pair) bool { return p.Sides[0].Backlog.Accounts == 0 })
+	must.Succeed(t, d.spares.Stop())
+	d.A.Kill()
+	d.aim(spare, d.reach.Address(wire.A))
+	start(t, spare)
+	d.reach.Heal()
+	d.awaitNamed(spare)
+	d.holds(d.B, "INBOX", "one")
+	d.unharmed("one")
+
+	// Bugs J18 and J27: the linked pair names it, and takes all its mail on a command.
+	d.awaitNamed(spare)
+	expect(t, d.B, "admit --yes", 0, "The pair is linked")
+	awaitStatus(t, spare, "it may be switched off", func(p status.Pair) bool { return p.Sides[0].HandedOver })
+	awaitCalm(t, d.Pair)
+	d.unharmed("one", "theirs")
+}
+
+func TestAnAdmittedSpareBringsOnlyItsMail(t *testing.T) {
+	d := newDrill(t)
+	d.imap(d.A, "CREATE Work", "CREATE Play", "SELECT INBOX", "COPY 1 Work", "COPY 1 Play")
+	for _, subject := range []string{"three", "two"} {
+		must.Succeed(t, deliver(d.A.LMTP, "first@x", subject))
+	}
+	awaitCalm(t, d.Pair)
+	expect(t, d.A, "backup "+d.backup, 0)
+	spare := d.resumed()
+	d.expunge(spare)
+	must.Succeed(t, deliver(spare.LMTP, "first@x", "new"))
+	d.imap(spare, "SELECT INBOX", "CREATE Mine", "COPY 3 Mine", `STORE 2 +FLAGS (\Deleted)`, "MOVE 1 Trash", "DELETE Work", "RENAME Play Zoo")
+	d.A.Kill()
+	d.awaitRefused(spare)
+
+	expect(t, d.B, "admit nobody --yes", 1, "no such machine")
+	expect(t, d.B, "admit --yes", 0)
+	awaitStatus(t, spare, "it is side a", func(p status.Pair) bool { return p.Health == status.OK })
+	for _, s := range []*pair.Server{spare, d.B} {
+		d.holds(s, "INBOX", "new", "one", "three", "two")
+		d.holds(s, "Work", "one")
+		d.holds(s, "Play", "one")
+		d.holds(s, "Mine", "new")
+	}
+	expect(t, d.B, "verify", 0)
+}

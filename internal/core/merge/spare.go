@@ -1,0 +1,103 @@
+package merge
+
+import (
+	"slices"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+)
+
+// A spare that an operator has admitted (see protocol's spare.go) gives the pair the mail that it lacks, and nothing else.
+// A move, a flag, a folder's removal or a script can each do the work of a deletion, so none of those cross.
+
+// MailFrom returns about so many of the messages, as changes with no position, and where to go on from.
+func (a *Account) MailFrom(first mailbox.ID, room int) (mail []Change, next mailbox.ID, more bool) {
+	messages, next, more := a.MessagesFrom(first, room)
+	for _, m := range messages {
+		mail = append(mail, Change{Creates: true, Message: new(m.Message), Elapsed: m.Receipt(a.Self.Age).Elapsed})
+	}
+	return a.onlyMail(mail), next, more
+}
+
+// LoggedMail is Outbox, with only the lines that make a message.
+func (a *Account) LoggedMail(after uint64, room int) (mail []Change, through uint64) {
+	mail, through = a.Outbox(after, room)
+	return a.onlyMail(mail), through
+}
+
+func (a *Account) onlyMail(changes []Change) []Change {
+	mail := slices.DeleteFunc(changes, func(ch Change) bool { return !ch.NeedsBody() })
+	for i, ch := range mail {
+		if ch.Message.Folder > mailbox.InboxID {
+			mail[i].Folder = new(a.Folder(ch.Message.Folder).Fact)
+		}
+	}
+	return mail
+}
+
+// WouldAdopt reports whether a spare's message has never been here, for all that we know.
+func (a *Account) WouldAdopt(ch *Change) bool {
+	heard := ch.Seq != 0 && a.reflects(ch)
+	return ch.NeedsBody() && !heard && a.Message(ch.Message.ID) == nil
+}
+
+// Adopt takes those messages as our own. They are pinned, as a hand-over that breaks off begins again.
+func (a *Account) Adopt(mail []Change) {
+	before := a.Seq
+	for _, ch := range mail {
+		if !a.WouldAdopt(&ch) {
+			continue
+		}
+		if f := ch.Folder; f != nil && a.Folder(f.ID).Fact.Name == "" {
+			a.Clock = max(a.Clock, f.Renamed, f.Changed)
+			a.recordFolder(*f, ours)
+		}
+		fact := *ch.Message
+		fact.Flags, fact.Pinned = withoutDeleted(fact.Flags), true
+		a.passStampsOf(&fact)
+		m := a.recordMessage(fact, true, ours)
+		if !a.holds(m.Content) {
+			a.Lack(m)
+		}
+		if m.Delivered {
+			a.NoteDelivery(m, ch.Elapsed, a.Self.Age)
+		}
+	}
+	if a.Seq > before {
+		a.noteLateMail()
+	}
+}
+
+// TreeFacts returns those of the folders and their names, for a spare's Disown.
+func (a *Account) TreeFacts() (tree []Change) {
+	for _, f := range a.Folders() {
+		tree = append(tree, Change{Folder: new(f.Fact)})
+	}
+	for _, n := range a.Names() {
+		tree = append(tree, Change{Name: new(n.Fact)})
+	}
+	return tree
+}
+
+// Disown runs on a spare once the pair has its mail. It drops all that an old disk would tell at its rebuild: the log, and
+// what it has made of the pair's tree. The views stay, so that the pair learns which numbers they have shown.
+func (a *Account) Disown(tree []Change) {
+	for _, f := range a.Folders() {
+		was := f.Fact
+		f.Fact = mailbox.Folder{ID: was.ID, Name: was.Name, Renamed: was.Renamed, FirstValidity: was.FirstValidity}
+		a.PutFolder(f)
+	}
+	for _, n := range a.Names() {
+		n.Fact = mailbox.Name{Name: n.Fact.Name, Highest: n.Fact.Highest}
+		a.PutName(n)
+	}
+	for _, ch := range tree {
+		if ch.Folder != nil {
+			a.recordFolder(*ch.Folder, theirs)
+		} else if ch.Name != nil {
+			a.recordName(mergeName(*ch.Name, a.Name(ch.Name.Name).Fact), theirs)
+		}
+	}
+	a.DropNotes()
+	a.CancelBatches()
+	a.Trim(a.Seq, a.Self.Age)
+}

@@ -1,0 +1,236 @@
+package protocol
+
+import (
+	"errors"
+	"math"
+	"slices"
+
+	"twinbox.dev/twinbox/internal/core/codec"
+	"twinbox.dev/twinbox/internal/core/ledger"
+)
+
+// A spare has a side's configuration and key, and perhaps a copy of its disk. What was deleted on it, as in a restore
+// drill, must not be deleted in production. So a sound side links unasked only with its peer's present disk, or with
+// one that has not been used since it was made, restored or rolled back. Any other stands by until an operator admits it.
+// It then hands over its mail and nothing else (merge's spare.go). journal/spares.md has the reasons.
+
+// Why a spare gets no link.
+var (
+	ErrSpare   = errors.New("turned away a machine that is not this side's peer")
+	ErrRefused = errors.New("the other side does not take this machine for its peer")
+)
+
+const (
+	maxKnocks = 32
+	maxUses   = 8
+)
+
+// Knock is a machine that called while its side's own machine was linked.
+type Knock struct {
+	Machine uint64
+	Epoch   uint64 // a clone has the original's number, but no start in common with it since
+}
+
+// Code implements codec.Record.
+func (k *Knock) Code(c *codec.Coder) {
+	codec.Int(c, 1, &k.Machine)
+	codec.Int(c, 2, &k.Epoch)
+}
+
+// NoteUse notes that a client is being served without the peer, and reports whether that is news.
+func (d *Disk) NoteUse() bool {
+	if d.Used.Epoch == d.Position().Epoch {
+		return false
+	}
+	d.Used = *d.Position()
+	return true
+}
+
+// forgetUse is for a disk that has just been restored, or has come to another machine. What was done after an override stays
+// on record, as no side of the pair was ever in that state.
+func (d *Disk) forgetUse() {
+	if !d.Resumed && !d.Old {
+		d.Used = ledger.Position{}
+	}
+}
+
+// HasMet reports whether other is a run of our peer's that we have linked with.
+func (d *Disk) HasMet(other *Disk) bool { return slices.Contains(d.PeerEpochs, other.Position().Epoch) }
+
+// NoteKnock remembers a visitor that has been told to stand by on a link.
+func (d *Disk) NoteKnock(visitor *Disk) {
+	knocks := append(slices.Clone(d.Knocks), Knock{visitor.Machine, visitor.Position().Epoch})
+	d.Knocks = knocks[max(0, len(knocks)-maxKnocks):]
+}
+
+// HasKnocked reports whether other is among those.
+func (d *Disk) HasKnocked(other *Disk) bool { return slices.ContainsFunc(d.Knocks, d.knockOf(other)) }
+
+func (d *Disk) knockOf(other *Disk) func(Knock) bool {
+	return func(k Knock) bool {
+		return other.has(ledger.Position{Epoch: k.Epoch}) || k.Machine == other.Machine && k.Machine != d.PeerMachine
+	}
+}
+
+// sound reports whether the disk has all the pair's mail, for all that it knows. Standing by doesn't change that.
+func (d *Disk) sound() bool { return d.current() && d.Refilled() && !d.Resumed }
+
+// isPresentDiskOf reports whether this is the disk that host last linked with, and lacks nothing that host has heard of.
+func (d *Disk) isPresentDiskOf(host *Disk) bool {
+	restored := d.Old || d.Resumed && d.Birth > host.PeerBirth
+	switch {
+	case d.Pair != host.Pair, d.Birth < host.PeerBirth, restored && !d.Recovered:
+		return false
+	case slices.ContainsFunc(d.Gaps.Known, host.predates):
+		return false
+	}
+	return d.accountsFor(host.PeerPosition()) || d.Recovered && d.isPresentMachineOf(host)
+}
+
+// isPresentMachineOf is the same for the machine, whatever its disk. A clone's witness stopped when it was copied.
+func (d *Disk) isPresentMachineOf(host *Disk) bool {
+	return d.Machine == host.PeerMachine && d.Witness().Epochs.has(host.PeerPosition())
+}
+
+// knowsMoreOf reports whether this disk has met one of host's side that had something which host lacks.
+func (d *Disk) knowsMoreOf(host *Disk) bool {
+	return len(d.PeerEpochs) > 0 && !host.accountsFor(d.PeerPosition())
+}
+
+// usedWithout reports whether clients or commands may have changed this disk or its accounts, other than on host's peer.
+func (d *Disk) usedWithout(host *Disk) bool {
+	served := d.Used.Epoch != 0 && !slices.Contains(host.PeerUses, d.Used)
+	return served || !d.isPresentMachineOf(host) && (d.Commanded || d.linkedWithout(host))
+}
+
+// linkedWithout reports whether this disk comes from a meeting of two runs that host has never heard of, as of two spares.
+func (d *Disk) linkedWithout(host *Disk) bool {
+	if d.Old || d.Resumed || len(d.PeerEpochs) == 0 {
+		return false // a backup only repeats the meetings of its original
+	}
+	return !slices.Contains(host.PeerEpochs, d.Gaps.MetIn) && !host.has(ledger.Position{Epoch: d.PeerPosition().Epoch})
+}
+
+// isCopyOfLost reports whether this disk ends before one that host knows as lost, and so is not that one.
+func (d *Disk) isCopyOfLost(host *Disk) bool {
+	return slices.ContainsFunc(d.Epochs, func(e ledger.Position) bool {
+		end := host.Gaps.Ends.Reached(e.Epoch)
+		return e.Seq < end && end != math.MaxUint64
+	})
+}
+
+// judges reports whether the rules for spares are in force between two machines.
+func (d *Disk) judges(other *Disk) bool {
+	samePair := other.NamedPair() == 0 || other.NamedPair() == d.Pair
+	return samePair && d.Service != Unstated && other.Service != Unstated
+}
+
+// turnsAway reports whether this side will have no link with other.
+func (d *Disk) turnsAway(other *Disk) bool {
+	switch {
+	case d.Replaces(other):
+		return true
+	case !d.sound(), other.Service == Reinstated:
+		return false
+	case !d.judges(other):
+		return other.MayServe() && d.forkedFrom(other) // it would leave the meeting, and take itself for replaced
+	case d.HasKnocked(other) && other.Service != Admitted:
+		return true
+	case other.isPresentDiskOf(d): // so is a copy of it, if the pair has been idle since
+		return other.Machine != d.PeerMachine && other.usedWithout(d)
+	}
+	return other.Service == StandingBy || other.usedWithout(d)
+}
+
+// obeys reports whether this machine takes host's word that it is out of service. If neither has a link, and each
+// would turn the other away, nothing says which is the spare, and both go on until an operator does.
+func (d *Disk) obeys(host *Disk, hostIsLinked bool) bool {
+	switch {
+	case !host.Service.Active(), d.knowsAsReplaced(host):
+		return false
+	case hostIsLinked, !d.turnsAway(host):
+		return true
+	}
+	return host.isPresentMachineOf(d) && !d.isPresentMachineOf(host) && !d.HasKnocked(host)
+}
+
+// dismisses reports whether other is to retire, and hand over its log, deletions and all. A drill on a machine that was replaced is not.
+func (d *Disk) dismisses(other *Disk) bool {
+	switch {
+	case !d.Replaces(other), other.Service == StandingBy:
+		return false
+	case other.Service == Replaced:
+		return true
+	case other.Used.Epoch != 0 && (other.Resumed || other.isCopyOfLost(d)):
+		return false
+	}
+	return other.obeys(d, false) // two spares can be linked too, and standing by is easier to undo
+}
+
+// turnAway returns why two machines can't be each other's peers, if they can't.
+func turnAway(ours, theirs *Disk) error {
+	switch {
+	case ours.Service == Replaced, theirs.dismisses(ours):
+		return ErrReplaced
+	case ours.dismisses(theirs):
+		return ErrPeerReplaced
+	case ours.NamedPair() != 0 && theirs.NamedPair() != 0 && ours.NamedPair() != theirs.NamedPair():
+		return ErrOtherPair
+	case ours.turnsAway(theirs):
+		return ErrSpare
+	case theirs.turnsAway(ours):
+		return ErrRefused
+	}
+	return nil
+}
+
+// Reception is what a side tells a machine that visits it.
+type Reception uint8
+
+// The receptions. The first is all that protocol 12 has.
+const (
+	Dismissed Reception = iota // it has been replaced
+	StandBy
+	NoObjection
+)
+
+// Receive returns what to tell a visitor. linked must say that the peer has answered a heartbeat which
+// was sent after the visit began: until then the visitor may be that very peer, after a restart.
+func (d *Disk) Receive(visitor *Disk, linked bool) Reception {
+	switch {
+	case !d.Service.Active():
+		return NoObjection
+	case d.dismisses(visitor):
+		return Dismissed
+	case !d.judges(visitor), visitor.Service == Reinstated:
+		return NoObjection
+	case d.turnsAway(visitor), linked && !d.HasMet(visitor):
+		return StandBy
+	}
+	return NoObjection
+}
+
+// MustStandBy reports whether this machine, which host has turned away, has yet to stop serving for that.
+func (d *Disk) MustStandBy(host *Disk, hostIsLinked bool) bool {
+	return d.Service != Replaced && d.Service != StandingBy && d.obeys(host, hostIsLinked)
+}
+
+// StandBy takes the machine out of service.
+func (d *Disk) StandBy() { d.Service = StandingBy }
+
+// MayHaveMoreThan reports whether this disk may have mail that is neither in its log nor ever was on host's.
+func (d *Disk) MayHaveMoreThan(host *Disk) bool {
+	late, _ := d.lateBeside(host)
+	ranTwice := slices.Contains(host.PeerEpochs, d.Used.Epoch) // a snapshot with its memory, whose lines the host seems to have heard
+	return late != 0 || ranTwice || d.knowsMoreOf(host) || slices.ContainsFunc(d.Gaps.Known, host.predates)
+}
+
+// Yield ends the hand-over of a machine that an operator has admitted. It is now an old disk with nothing to tell, and
+// no past of its own, under a new random number. next is Admitted if it is to take its side's place, and otherwise Replaced.
+func (d *Disk) Yield(host *Disk, machine uint64, next Service) {
+	d.FindOld()
+	d.Vouched, d.Clear = false, false // it may have shown any UID
+	d.Machines = Machines{Machine: machine, Service: next}
+	d.PeerEpochs, d.PeerSeq, d.PeerEnds, d.PeerBirth = nil, 0, nil, 0
+	d.Gaps, d.Late = Gaps{Known: host.Gaps.Known, Incomplete: d.Gaps.Incomplete, Reported: true}, 0
+}

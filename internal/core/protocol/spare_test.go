@@ -1,0 +1,130 @@
+package protocol
+
+import (
+	"errors"
+	"testing"
+)
+
+// snapshot returns a copy of a machine, and has its peer hear of a later change.
+func snapshot(m, peer *machine) machine {
+	copied := machine{m.disk.Clone(), m.witness}
+	m.sync()
+	peer.disk.PeerSeq = m.disk.Position().Seq
+	return copied
+}
+
+func used(m *machine) *machine {
+	m.disk.NoteUse()
+	return m
+}
+
+func resumed(m *machine) *machine {
+	m.disk.Resume(1)
+	return m
+}
+
+func commanded(m *machine) *machine {
+	m.disk.Commanded = true
+	return m
+}
+
+func TestWhichMachinesASoundSideLinksWith(t *testing.T) {
+	knocked := func(f *fork, m *machine) machine {
+		f.b1.disk.NoteKnock(&m.disk)
+		return *m
+	}
+	for name, c := range map[string]struct {
+		sideA func(*fork) *machine
+		want  error
+	}{
+		"its peer, which has served alone": {func(f *fork) *machine { return commanded(used(f.boot(*f.a))) }, nil},
+		"a new machine":                    {func(f *fork) *machine { return f.boot(machine{}) }, nil},
+		"a new disk, after a command":      {func(f *fork) *machine { return commanded(f.boot(f.a.emptied())) }, nil},
+		"a backup that is only resumed":    {func(f *fork) *machine { return resumed(f.newA()) }, nil},
+		"a snapshot":                       {func(f *fork) *machine { return f.boot(snapshot(f.a, f.b1)) }, nil},
+		"the used disk in a new machine":   {func(f *fork) *machine { return f.boot(machine{disk: used(f.a).disk}) }, nil},
+		"a snapshot from an outage that is over": {func(f *fork) *machine {
+			copied := snapshot(used(f.a), f.b1)
+			f.link(f.a, f.b1)
+			return f.boot(copied)
+		}, nil},
+		"its peer, resumed after damage": {func(f *fork) *machine {
+			f.a.disk.Recover()
+			return used(resumed(f.boot(*f.a)))
+		}, nil},
+
+		"a backup that has served":            {func(f *fork) *machine { return used(resumed(f.newA())) }, ErrSpare},
+		"the same, once its witness is lost":  {func(f *fork) *machine { return f.boot(machine{disk: used(resumed(f.newA())).disk}) }, ErrSpare},
+		"an idle pair's copy that has served": {func(f *fork) *machine { return used(resumed(f.boot(machine{disk: f.a.disk}))) }, ErrSpare},
+		"a backup that has run a command":     {func(f *fork) *machine { return commanded(f.newA()) }, ErrSpare},
+		"a clone that has served, restarted":  {func(f *fork) *machine { return f.boot(*used(f.boot(snapshot(f.a, f.b1)))) }, ErrSpare},
+		"a clone that has run a command":      {func(f *fork) *machine { return commanded(f.boot(snapshot(f.a, f.b1))) }, ErrSpare},
+		"a spare that has knocked, emptied":   {func(f *fork) *machine { return f.boot(new(knocked(f, f.newA())).emptied()) }, ErrSpare},
+		"an exact clone that has knocked":     {func(f *fork) *machine { return f.boot(knocked(f, f.boot(*f.a))) }, ErrSpare},
+		"a drill on the machine that was replaced": {func(f *fork) *machine {
+			f.link(f.boot(machine{}), f.b1)
+			return used(resumed(f.sameA()))
+		}, ErrSpare},
+		"a used clone of the machine that was replaced": {func(f *fork) *machine {
+			copied := snapshot(f.a, f.b1)
+			f.link(f.boot(machine{}), f.b1)
+			return used(f.boot(copied))
+		}, ErrSpare},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFork(t, false)
+			a := c.sideA(f)
+			f.b1.disk.DeclarePeerGone(1)
+			if err := meeting(a, f.b1); !errors.Is(err, c.want) {
+				t.Fatalf("the meeting ends with %v", err)
+			}
+			if c.want == nil {
+				return
+			}
+			if !a.disk.MustStandBy(&f.b1.disk, false) {
+				t.Error("it goes on serving")
+			}
+			a.disk.Yield(&f.b1.disk, 99, Admitted)
+			if err := meeting(a, f.b1); err != nil || a.disk.Refilled() || !f.b1.disk.Refilled() {
+				t.Errorf("once it is admitted the meeting ends with %v, and the sides stand: %v, %v", err, a.disk.Refilled(), f.b1.disk.Refilled())
+			}
+		})
+	}
+}
+
+func TestAClonesKnockDoesNotCountAgainstTheOriginal(t *testing.T) {
+	f := newFork(t, false)
+	f.b1.disk.NoteKnock(&f.boot(*f.a).disk)
+	f.link(f.boot(*f.a), f.b1)
+}
+
+func TestTwoLinkedSparesRetireNobody(t *testing.T) {
+	f := newFork(t, false)
+	spare := f.newA()
+	f.link(spare, f.newB())
+	if err := meeting(spare, f.b1); !errors.Is(err, ErrSpare) || f.b1.disk.MustStandBy(&spare.disk, false) {
+		t.Errorf("the meeting ends with %v, or the real b gives way", err)
+	}
+	if spare.disk.Receive(&f.b1.disk, true) != StandBy {
+		t.Error("the real b is retired, if its peer's address leads to them")
+	}
+	f.b1.disk.StandBy()
+	f.link(f.a, f.b1)
+	if !f.b1.disk.MayServe() {
+		t.Error("its real peer has not put it back into service")
+	}
+}
+
+// Bug J26.
+func TestNobodyObeysAMachineThatItKnowsAsReplaced(t *testing.T) {
+	f := newFork(t, false)
+	oldA, oldB := snapshot(f.a, f.b1), snapshot(f.b1, f.a)
+	a2, b2 := f.boot(machine{}), f.newB()
+	f.link(a2, f.b1)
+	f.link(a2, b2)
+	b1 := f.boot(oldB)
+	f.link(f.boot(oldA), b1)
+	if b1.disk.Receive(&a2.disk, true) == Dismissed || a2.disk.MustStandBy(&b1.disk, true) {
+		t.Error("two old images that have linked stop production")
+	}
+}

@@ -1,0 +1,133 @@
+package roster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"slices"
+
+	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/replication/replica"
+)
+
+// Commands that were run on a spare must not reach the pair. This file implements replica.Accounts.
+
+const copyTopic = "roster-copy"
+
+// unsharedPaths are where a command may leave word of itself. Beside the witness is better, as nobody copies that folder to a new machine.
+func (f Files) unsharedPaths() []string {
+	paths := []string{auth.RealPath(f.Accounts) + ".unshared"}
+	if f.Memory != "" {
+		return append([]string{f.Memory + ".unshared"}, paths...)
+	}
+	return paths
+}
+
+// noteCommand is part of each of the operator's commands.
+func (b book) noteCommand() (err error) {
+	for _, path := range b.unsharedPaths() {
+		if err = b.WriteLike(path, ""); err == nil {
+			break
+		}
+	}
+	return err
+}
+
+// Unshared reports whether a command has been run here since the peer last answered a round.
+func (r *Roster) Unshared() bool {
+	return slices.ContainsFunc(r.files.unsharedPaths(), func(path string) bool {
+		_, err := os.Stat(path)
+		return err == nil
+	})
+}
+
+func (r *Roster) noteShared() {
+	for _, path := range r.files.unsharedPaths() {
+		_ = os.Remove(path) // one that is left can cost only a `twinbox admit`
+	}
+}
+
+// accountsCopy is some buckets of a side's accounts.
+type accountsCopy struct {
+	Lines   map[string]string // by name
+	History history
+}
+
+func (r *Roster) answerCopy(_ context.Context, wanted []int) (accountsCopy, error) {
+	v := r.review()
+	c := accountsCopy{Lines: map[string]string{}, History: v.list(wanted).History}
+	for record, line := range v.contents.All() {
+		if slices.Contains(wanted, bucketOf(record.Name)) {
+			c.Lines[record.Name] = auth.WithPassword(line, auth.PasswordIn(line)) // which ends it with a line break
+		}
+	}
+	return c, nil
+}
+
+// TakePeers makes our accounts and their history the same as the peer's. The account file is first copied, for the operator.
+func (r *Roster) TakePeers(ctx context.Context, side *replica.Replica) error {
+	theirs := accountsCopy{map[string]string{}, history{}}
+	var all []int
+	for i := range len(digests{}) {
+		all = append(all, i)
+	}
+	for some := range slices.Chunk(all, bucketsPerCall) {
+		part, err := replica.AskTopicApart[accountsCopy](ctx, side, copyTopic, some)
+		if err != nil {
+			return fmt.Errorf("asking for them: %w", err)
+		}
+		maps.Copy(theirs.Lines, part.Lines)
+		maps.Copy(theirs.History, part.History)
+	}
+	if err := r.replaceWith(theirs); err != nil {
+		return fmt.Errorf("the server must be able to write the account file and its folder: %w", err)
+	}
+	r.noteShared()
+	r.reviewWith(new(news))
+	return nil
+}
+
+func (r *Roster) replaceWith(theirs accountsCopy) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	err := r.files.edit(func(b book) error {
+		if err := b.keepCopy(); err != nil {
+			return err
+		}
+		ours := b.Records()
+		for name := range ours {
+			if theirs.Lines[name] == "" {
+				b.Delete(name)
+			}
+		}
+		for name, line := range theirs.Lines {
+			record, _, _ := auth.ParseLine(line)
+			if ours[name].Line() != record.Line() {
+				b.Put(line)
+			}
+		}
+		clear(b.history)
+		maps.Copy(b.history, theirs.History)
+		return errors.Join(r.remember(&view{history: theirs.History}, "", ""), r.replaceIDs(""))
+	})
+	if err == nil {
+		r.view.Store(&view{history: theirs.History})
+	}
+	return err
+}
+
+// keepCopy does nothing if there is one, as that may be from a try that broke off.
+func (b book) keepCopy() error {
+	path := auth.RealPath(b.Accounts) + ".before-admit"
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	text, err := os.ReadFile(b.Accounts)
+	if err != nil {
+		return err
+	}
+	return b.WriteLike(path, string(text))
+}

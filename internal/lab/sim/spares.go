@@ -1,0 +1,123 @@
+package sim
+
+import (
+	"math"
+
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/core/protocol"
+	"twinbox.dev/twinbox/internal/lab/sim/judge"
+)
+
+// admit is the operator's answer to a side that has been turned away as a spare, and the visit that follows.
+func (s *server) admit() {
+	host := s.peer()
+	if !host.running() || !host.disk.MayServe() || host.disk.Receive(&s.disk, false) != protocol.StandBy {
+		return
+	}
+	s.log("IS ADMITTED")
+	s.w.stats["admitted_spares"]++
+	s.unlink("it was turned away")
+	host.unlink("it has turned a spare away")
+	s.w.waive(judge.Changes) // all but the spare's mail is dropped
+	all := s.disk.MayHaveMoreThan(&host.disk)
+	s.disk.StandBy()
+	for _, acc := range s.w.accounts {
+		var mail, tree []merge.Change
+		s.step(acc, func(a *protocol.Account) {
+			if all {
+				mail, _, _ = a.MailFrom(mailbox.ID{}, math.MaxInt)
+			} else {
+				mail, _ = a.LoggedMail(a.Stored, math.MaxInt)
+			}
+		})
+		for _, ch := range mail {
+			if s.bodies[ch.Message.Content] {
+				host.bodies[ch.Message.Content] = true
+			}
+		}
+		host.step(acc, func(a *protocol.Account) {
+			a.Want(false)
+			a.Adopt(mail)
+			tree = a.TreeFacts()
+		})
+		s.step(acc, func(a *protocol.Account) { a.Disown(tree) })
+	}
+	host.sync()
+	s.disk.Yield(&host.disk, s.w.rand.Uint64()|1, protocol.Admitted)
+	s.doubted = false
+}
+
+// drill starts a copy of a side in its place, once all the mail has been deleted there, and the folders changed. The pair must keep both.
+func (st *storm) drill() {
+	st.log("A SPARE IS TO BE DRILLED ON")
+	st.stats["drills"]++
+	s, acc := st.server(), st.account()
+	snapshot := s.justOld()
+	st.do(func(t *task) { _ = t.deliver(s, acc, st.letter(acc)) }) // so that the peer can tell the copy
+	st.settle()
+	before := st.placesOn(s.peer())
+	s.sever()
+	s.loseDisk(snapshot, witnessRolledBack)
+	s.start()
+	s.disk.NoteUse()
+	for _, acc := range st.accounts {
+		s.wreck(acc)
+	}
+	precious := st.newLetter(acc, 1000, "INBOX")
+	st.do(func(t *task) { _ = t.deliver(s, acc, precious) })
+	st.heal()
+	for _, s := range st.servers {
+		after := st.placesOn(s)
+		for where := range before {
+			if !after[where] {
+				st.fail(judge.Lost, "after a drill, %v lacks %s in %s", s.side, judge.Short(where.message), where.folder)
+			}
+		}
+		if !s.kvs[acc.index].Linked(precious.id) {
+			st.fail(judge.Lost, "%v lacks what the spare handed over", s.side)
+		}
+	}
+}
+
+type place struct {
+	account, folder string
+	message         mailbox.ID
+}
+
+func (st *storm) placesOn(s *server) map[place]bool {
+	st.viewsOn(s)
+	places := map[place]bool{}
+	for _, acc := range st.accounts {
+		s.step(acc, func(a *protocol.Account) {
+			for _, f := range a.Tree() {
+				for _, e := range a.Entries(f, 1, mailbox.MaxUID) {
+					places[place{acc.name, f.Name, e.Message}] = true
+				}
+			}
+		})
+	}
+	return places
+}
+
+// wreck goes behind the judges' backs, so that they excuse none of it.
+func (s *server) wreck(acc *account) {
+	kv := s.kvs[acc.index]
+	a := merge.Account{Ledger: ledger.Open(kv, s.disk.Base)}
+	a.Begin(s.self())
+	a.Stance = merge.Apart
+	_ = a.Rename("INBOX", "Drill") // each may be refused, as a client's may
+	for _, f := range a.Tree() {
+		if s.w.chance(0.3) {
+			_ = a.Rename(f.Name, "Drill "+f.Name)
+		} else {
+			_ = a.Delete(f.Name)
+		}
+	}
+	a.Flush()
+	if err := kv.Commit(); err != nil {
+		s.w.fail(Records, "%s on the spare: %v", acc.name, err)
+	}
+	s.sync()
+}

@@ -1,0 +1,257 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+
+	"twinbox.dev/twinbox/internal/core/codec"
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/core/protocol"
+	"twinbox.dev/twinbox/internal/replication/peer"
+	"twinbox.dev/twinbox/internal/storage/store"
+)
+
+// A spare that has been turned away stands by, and goes on visiting. Once it is admitted, one visit does all the rest:
+//
+//  1. It lists its mail, and sends what the host picks. That changes nothing here.
+//  2. It asks whether that is safe: on both disks, if the pair is linked.
+//  3. It drops all else that it would tell at a rebuild, and takes the host's accounts.
+//
+// A visit that breaks off begins again.
+
+const standByAdvice = "the other side does not take this machine for its peer: deferring deliveries, and answering no IMAP. " +
+	"Switch it off, or see `twinbox admit` on the other side"
+
+var errNotNow = errors.New("the other side can't take it now")
+
+// Accounts is what the rules for spares need of a lone pair's account files.
+type Accounts interface {
+	// Unshared reports whether an account command has been run here since the last link.
+	Unshared() bool
+	// TakePeers puts the other side's accounts in the place of ours. There is no link.
+	TakePeers(context.Context, *Replica) error
+}
+
+// introduction returns the disk's record as the other side is to see it.
+func (r *Replica) introduction() protocol.Disk {
+	d := r.store.Disk()
+	d.Commanded = r.opts.Accounts != nil && r.opts.Accounts.Unshared()
+	return d
+}
+
+// noteUse is called in the step that serves a client, so that the note is as durable as what the client did.
+func (r *Replica) noteUse(need protocol.Need) {
+	if need != protocol.ToLearn && !r.withPeer() {
+		r.store.NoteUse()
+	}
+}
+
+// standBy needs diskMu.
+func (r *Replica) standBy(host *protocol.Disk, hostIsLinked bool) error {
+	r.refusals.suffered.Store(int64(r.now()))
+	d := r.introduction()
+	if !d.MustStandBy(host, hostIsLinked) {
+		return nil
+	}
+	r.log.Error(standByAdvice, "machine", MachineName(&d))
+	return r.amendDisk((*protocol.Disk).StandBy)
+}
+
+// justRefused reports whether the other side is there, and is turning this machine away.
+func (r *Replica) justRefused() bool {
+	at := protocol.Moment(r.refusals.suffered.Load())
+	return at != 0 && r.now()-at < 2*r.timing.Lease
+}
+
+func (r *Replica) visitAsSpare(v *peer.Visit, asked *protocol.Disk, told *dismissal) error {
+	// The operator needs it in service to take out the mail that must not cross.
+	if err := r.mayMeet(r.ctx); err != nil {
+		return err
+	}
+	stands, err := r.unlessChanged(asked, func() error { return r.standBy(&told.host, told.linked) })
+	if err != nil || !stands || told.admission == notAdmitted {
+		return err
+	}
+	// Even a machine that would not obey the host obeys the operator.
+	_, err = r.unlessChanged(asked, func() error { return r.amendDisk((*protocol.Disk).StandBy) })
+	if err != nil {
+		return err
+	}
+	accounts, offer := r.store.Dirty, (*account).offerLoggedMail
+	if asked.MayHaveMoreThan(&told.host) {
+		accounts, offer = r.store.Accounts, (*account).offerAllMail
+	}
+	err = r.eachAccount(accounts, func(a *account) error { return offer(a, v) })
+	for _, name := range told.bodiless {
+		if err == nil {
+			err = r.offerBodies(v, name)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	if err := v.Send(codec.Append(nil, &bequest{ends: true})); err != nil {
+		return err
+	}
+	if err := hearYes(v); err != nil {
+		return err
+	}
+	_, err = r.unlessChanged(asked, func() error { return r.yield(v, told, accounts) })
+	return err
+}
+
+// yield needs diskMu, which keeps a meeting from finding it half done.
+func (r *Replica) yield(v *peer.Visit, told *dismissal, accounts func(string) ([]store.Queued, error)) error {
+	if err := r.amendDisk((*protocol.Disk).FindOld); err != nil {
+		return err
+	}
+	if err := r.eachAccount(accounts, func(a *account) error { return a.disown(v) }); err != nil {
+		return err
+	}
+	if r.opts.Accounts != nil {
+		if err := r.opts.Accounts.TakePeers(r.ctx, r); err != nil {
+			r.log.Error("can't take the other side's accounts; trying again", "error", err)
+			return err
+		}
+	}
+	next := protocol.Replaced
+	if told.admission == toTakePlace {
+		next = protocol.Admitted
+	}
+	r.log.Warn("the operator has admitted this machine, and it has handed over its mail. All else that was done here without the pair is dropped")
+	r.stopTurningAway(v.Remote())
+	return r.amendDisk(func(d *protocol.Disk) { d.Yield(&told.host, rand.Uint64()|1, next) })
+}
+
+// amendDisk is changeDisk for a change that can't fail.
+func (r *Replica) amendDisk(change func(*protocol.Disk)) error {
+	_, err := r.changeDisk(func(d *protocol.Disk) error {
+		change(d)
+		return nil
+	})
+	return err
+}
+
+func (r *Replica) eachAccount(list func(string) ([]store.Queued, error), do func(*account) error) error {
+	return each(r.ctx, list, func(q store.Queued) error {
+		a := r.acquire(q.Account)
+		defer a.release()
+		return do(a)
+	})
+}
+
+func hearYes(v *peer.Visit) error {
+	if yes, err := hear(v); !yes {
+		return cmp.Or(err, errNotNow)
+	}
+	return nil
+}
+
+// enquire sends a bequest that is answered with a frame, ahead of its yes or no.
+func enquire(v *peer.Visit, b bequest) ([]byte, error) {
+	if err := v.Send(codec.Append(nil, &b)); err != nil {
+		return nil, err
+	}
+	answer, err := v.Receive()
+	if err != nil {
+		return nil, err
+	}
+	return answer, hearYes(v)
+}
+
+func (a *account) offerLoggedMail(v *peer.Visit) error {
+	var through uint64
+	return a.offerMail(v, func() (mail []merge.Change, more bool) {
+		mail, through = a.LoggedMail(max(through, a.Stored), bequestChanges)
+		return mail, through < a.Own
+	})
+}
+
+func (a *account) offerAllMail(v *peer.Visit) error {
+	var next mailbox.ID
+	return a.offerMail(v, func() (mail []merge.Change, more bool) {
+		mail, next, more = a.MailFrom(next, bequestChanges)
+		return mail, more
+	})
+}
+
+// offerMail runs next in step after step, and sends the messages that the host wants of each part.
+func (a *account) offerMail(v *peer.Visit, next func() ([]merge.Change, bool)) error {
+	for more := true; more; {
+		var mail []merge.Change
+		if _, err := a.step(func(*state) { mail, more = next() }); err != nil {
+			return err
+		}
+		if len(mail) == 0 {
+			continue
+		}
+		picks, err := enquire(v, bequest{account: a.name, listed: mail})
+		if err != nil || len(picks) != len(mail) {
+			return cmp.Or(err, codec.ErrMalformed)
+		}
+		if !slices.Contains(picks, 1) {
+			continue
+		}
+		b := bequest{account: a.name, clock: a.r.ReadClock().Record}
+		for i, ch := range mail {
+			if picks[i] == 1 {
+				b.changes = append(b.changes, ch)
+			}
+		}
+		if err := a.r.sendBequest(v, b); err != nil {
+			return err
+		}
+		if err := hearYes(v); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (a *account) disown(v *peer.Visit) error {
+	answer, err := enquire(v, bequest{account: a.name, wantsTree: true})
+	if err != nil {
+		return err
+	}
+	var tree bequest
+	if err := errors.Join(codec.Decode(answer, &tree), a.r.store.Admit()); err != nil {
+		return err
+	}
+	_, err = a.step(func(*state) {
+		a.Disown(tree.changes)
+		a.PeerLacks = ledger.Tally{}
+	})
+	return err
+}
+
+// takeFromSpare is the host's end.
+func (r *Replica) takeFromSpare(v *peer.Visit, b bequest, admitted admission, began *state) (sound bool, err error) {
+	switch {
+	case b.ends && admitted == toTakePlace:
+		return !r.withPeer(), nil
+	case b.ends:
+		return r.awaitBothDisks(began) == nil, nil
+	case len(b.changes) > 0:
+		return r.inherit(v, b, (*merge.Account).Adopt)
+	case len(b.offer) > 0:
+		return true, r.takeOffer(v, b.offer)
+	}
+	answer := make([]byte, len(b.listed))
+	r.nudge(b.account, func(a *account) {
+		sound = a.Health() == merge.Sound
+		for i := range b.listed {
+			if a.WouldAdopt(&b.listed[i]) {
+				answer[i] = 1
+			}
+		}
+		if b.wantsTree {
+			answer = codec.Append(nil, &bequest{changes: a.TreeFacts()})
+		}
+	})
+	return sound, v.Send(answer)
+}

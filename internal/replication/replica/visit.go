@@ -1,0 +1,193 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"time"
+
+	"twinbox.dev/twinbox/internal/core/codec"
+	"twinbox.dev/twinbox/internal/core/protocol"
+	"twinbox.dev/twinbox/internal/replication/peer"
+	"twinbox.dev/twinbox/internal/support/sleep"
+)
+
+// A side that has no link may be a machine that was replaced, or a spare, while the other side is linked to somebody else.
+// So it visits the other side, and sends its disk's record. The answer is empty, or a dismissal. What follows
+// that is in replaced.go and standby.go.
+
+// dismissal tells a machine that it is out of service, and what the pair wants of it.
+type dismissal struct {
+	host      protocol.Disk
+	reception protocol.Reception
+	linked    bool      // the host is
+	admission admission // of one that is to stand by
+	bodiless  []string  // the accounts in which the host lacks bodies, however long ago it confirmed them
+}
+
+func (d *dismissal) Code(c *codec.Coder) {
+	codec.Nested(c, 1, &d.host)
+	codec.Strings(c, 2, &d.bodiless)
+	codec.Int(c, 3, &d.reception)
+	codec.Bool(c, 4, &d.linked)
+	codec.Int(c, 5, &d.admission)
+}
+
+func say(v *peer.Visit, yes bool) error {
+	if yes {
+		return v.Send([]byte{1})
+	}
+	return v.Send(nil)
+}
+
+func hear(v *peer.Visit) (yes bool, err error) {
+	frame, err := v.Receive()
+	return len(frame) > 0, err
+}
+
+// keepVisiting begins at once and is frequent, so that a machine is told within the lease that it waits before it serves alone.
+func (r *Replica) keepVisiting() {
+	var visited time.Time // as a replaced machine. It asks again now and then, as the pair may have lost mail since.
+	for ok := true; ok; ok = r.sleep(r.opts.Lease / 2) {
+		s, q := r.state.Load(), r.store.Queue()
+		rest := 2 * r.opts.Lease
+		if r.handedOver.Load() {
+			rest = 30 * r.opts.Lease
+		}
+		idle := r.Replaced() && s.self.Late == 0 && q.Changes+q.Messages == 0
+		if r.withPeer() || idle && time.Since(visited) < rest {
+			continue
+		}
+		if err := r.visit(); err != nil {
+			r.log.Debug("visiting the other side", "error", err) // the search for a link reports the same trouble
+		} else if r.Replaced() {
+			visited = time.Now()
+		}
+	}
+}
+
+func (r *Replica) visit() error {
+	v, err := r.opts.Peer.Visit(r.ctx)
+	if err != nil {
+		return err
+	}
+	defer v.Close()
+	asked := r.introduction()
+	if err := v.Send(codec.Append(nil, &asked)); err != nil {
+		return err
+	}
+	answer, err := v.Receive()
+	if err != nil {
+		return err
+	}
+	if len(answer) == 0 {
+		return nil
+	}
+	var told dismissal
+	if codec.Decode(answer, &told) != nil || len(told.host.Epochs) == 0 {
+		return codec.ErrMalformed
+	}
+	if told.reception == protocol.StandBy {
+		return r.visitAsSpare(v, &asked, &told)
+	}
+	return r.visitAsReplaced(v, &asked, &told)
+}
+
+// unlessChanged runs heed under diskMu, if what the host was asked about still holds.
+func (r *Replica) unlessChanged(asked *protocol.Disk, heed func() error) (stands bool, _ error) {
+	r.diskMu.Lock()
+	defer r.diskMu.Unlock()
+	now := r.store.Disk()
+	if now.Machine != asked.Machine || now.Birth != asked.Birth || r.withPeer() {
+		return false, nil
+	}
+	return true, heed()
+}
+
+// host answers a visit.
+func (r *Replica) host(v *peer.Visit) {
+	if !r.enlist() {
+		return
+	}
+	defer r.workers.Done()
+	defer context.AfterFunc(r.ctx, v.Close)()
+	var visitor protocol.Disk
+	frame, err := v.Receive()
+	if err != nil || codec.Decode(frame, &visitor) != nil || len(visitor.Epochs) == 0 {
+		return
+	}
+	began := r.state.Load()
+	told, err := r.receiveVisitor(&visitor, v.Remote())
+	switch {
+	case err != nil:
+	case told.reception == protocol.NoObjection:
+		_ = say(v, false) // it will ask again
+	case v.Send(codec.Append(nil, &told)) != nil:
+	case told.reception == protocol.Dismissed:
+		if visitor.Service != protocol.Replaced {
+			r.log.Warn("a machine that has been replaced is running again: told it so, and taking over the mail that only it has")
+		}
+		r.takeBequests(v, func(b bequest) (bool, error) { return r.takeFromReplaced(v, b, began) })
+	case told.admission != notAdmitted:
+		r.takeBequests(v, func(b bequest) (bool, error) {
+			r.turnAway(&visitor, v.Remote()) // it is still there, however long this takes
+			return r.takeFromSpare(v, b, told.admission, began)
+		})
+	}
+}
+
+func (r *Replica) receiveVisitor(visitor *protocol.Disk, from peer.Remote) (told dismissal, err error) {
+	told.host = r.store.Disk()
+	if told.host.Receive(visitor, false) != protocol.Dismissed && !told.host.HasMet(visitor) {
+		told.linked = r.peerAnswersAgain()
+		told.host = r.store.Disk()
+	}
+	told.reception = told.host.Receive(visitor, told.linked)
+	if told.reception != protocol.StandBy {
+		r.stopTurningAway(from)
+	} else {
+		told.admission = r.turnAway(visitor, from)
+		if told.linked && !told.host.HasKnocked(visitor) && !told.host.HasMet(visitor) {
+			_, err = r.updateDisk(func(d *protocol.Disk) error {
+				d.NoteKnock(visitor)
+				return nil
+			})
+		}
+	}
+	if err == nil && (told.reception == protocol.Dismissed || told.admission != notAdmitted) {
+		told.bodiless, err = r.bodiless()
+	}
+	return told, err
+}
+
+// peerAnswersAgain waits until the peer has answered a heartbeat that has yet to be sent, or there is no link.
+func (r *Replica) peerAnswersAgain() bool {
+	l, since := r.state.Load().link, r.now()
+	for l != nil && sleep.For(l.ctx, r.timing.Glance()) {
+		if protocol.Moment(l.answered.Load()) > since {
+			return true
+		}
+	}
+	return false
+}
+
+// takeBequests answers each with whether it was taken, until the visit ends.
+func (r *Replica) takeBequests(v *peer.Visit, take func(bequest) (bool, error)) {
+	for {
+		frame, err := v.Receive()
+		if err != nil {
+			return
+		}
+		var b bequest
+		taken, err := false, codec.ErrMalformed
+		if codec.Decode(frame, &b) == nil && !strings.ContainsRune(b.account, 0) {
+			taken, err = take(b)
+		}
+		if err != nil && !errors.Is(err, context.Canceled) {
+			r.log.Warn("can't take over another machine's mail now; it will try again", "error", err)
+		}
+		if err != nil || say(v, taken) != nil {
+			return
+		}
+	}
+}
