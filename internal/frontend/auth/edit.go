@@ -173,36 +173,3 @@ func named(name string) func(line string) bool {
 	name = Canonical(name)
 	return func(line string) bool { return IsAccountLine(line) && nameOf(line) == name }
 }
-
-// Replace writes a file in one step and durably, so that nobody reads half of it.
-// It takes the owner and mode from like, unless that is nil: root may edit what the server must read.
-func Replace(path, text string, like os.FileInfo) (err error) {
-	defer func() {
-		if err != nil {
-			err = fmt.Errorf("writing %s: %w", path, err)
-		}
-	}()
-	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path))
-	if err != nil {
-		return err
-	}
-	defer os.Remove(file.Name())
-	_, err = file.WriteString(text)
-	if like != nil {
-		if owner := like.Sys().(*syscall.Stat_t); int(owner.Uid) != os.Geteuid() || int(owner.Gid) != os.Getegid() {
-			err = errors.Join(err, file.Chown(int(owner.Uid), int(owner.Gid)))
-		}
-		err = errors.Join(err, file.Chmod(like.Mode()))
-	}
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := os.Rename(file.Name(), path); err != nil {
-		return err
-	}
-	dir, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
-}

@@ -232,5 +232,26 @@ func readFile(path string) (string, os.FileInfo, error) {
 	if _, err := io.Copy(&text, file); err != nil {
 		return "", nil, err
 	}
-	return text.String(), info, nil
+	if err := checkText(text.String()); err != nil {
+		return "", info, err
+	}
+	return strings.TrimPrefix(text.String(), byteOrderMark), info, nil
+}
+
+// byteOrderMark is what editors on Windows put before the first name.
+const byteOrderMark = "\ufeff"
+
+// checkText refuses a file whose lines would be misread, so that mail for its accounts would bounce.
+func checkText(text string) error {
+	if strings.HasPrefix(text, "\xff\xfe") || strings.HasPrefix(text, "\xfe\xff") {
+		return errors.New("it is in UTF-16; save it as UTF-8")
+	}
+	number := 0
+	for line := range strings.Lines(text) {
+		number++
+		if strings.Contains(strings.TrimRight(line, " \t\r\n"), "\r") {
+			return fmt.Errorf("line %d goes on after a carriage return; end each line with LF or CRLF", number)
+		}
+	}
+	return nil
 }
