@@ -96,7 +96,7 @@ func (g *Gate) tlsFor(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 
 func (g *Gate) admit(w http.ResponseWriter, r *http.Request, next http.Handler) {
 	c := r.Context().Value(connKey{}).(*conn)
-	secure, local := c.state(), listen.IsLocal(c.RemoteAddr())
+	secure, local := c.state(), listen.IsLocal(c.Conn)
 	from, _ := netip.ParseAddrPort(r.RemoteAddr)
 	v := &visit{audit: g.audit, from: from.Addr().Unmap()}
 	switch {

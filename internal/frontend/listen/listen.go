@@ -73,9 +73,10 @@ func (l *listener) Accept() (net.Conn, error) {
 			})
 			time.Sleep(acceptPause)
 		case l.rules().ProxyFrom.Contains(ipOf(conn.RemoteAddr())):
+			check := func(h *proxyproto.Header) error { return l.checkProxied(h, conn.RemoteAddr()) }
 			return proxyproto.NewConn(conn, proxyproto.WithPolicy(proxyproto.REQUIRE),
-				proxyproto.SetReadHeaderTimeout(proxyTimeout), proxyproto.ValidateHeader(l.checkProxied)), nil
-		case l.allows(conn.RemoteAddr()):
+				proxyproto.SetReadHeaderTimeout(proxyTimeout), proxyproto.ValidateHeader(check)), nil
+		case l.allows(conn.RemoteAddr(), conn.RemoteAddr()):
 			return conn, nil
 		default:
 			conn.Close()
@@ -83,16 +84,17 @@ func (l *listener) Accept() (net.Conn, error) {
 	}
 }
 
-func (l *listener) checkProxied(h *proxyproto.Header) error {
+func (l *listener) checkProxied(h *proxyproto.Header, proxy net.Addr) error {
 	// A LOCAL header is the proxy speaking for itself, as in a health check. A socket on the proxy's machine is none on ours.
-	if _, socket := h.SourceAddr.(*net.UnixAddr); h.Command.IsLocal() || !socket && l.allows(h.SourceAddr) {
+	if _, socket := h.SourceAddr.(*net.UnixAddr); h.Command.IsLocal() || !socket && l.allows(h.SourceAddr, proxy) {
 		return nil
 	}
 	return errors.New("the proxy's client is not in the allow list")
 }
 
-func (l *listener) allows(client net.Addr) bool {
-	if IsLocal(client) || l.rules().Allow.Contains(ipOf(client)) {
+// allows judges a client that has come by way of hop, which is itself unless there is a proxy.
+func (l *listener) allows(client, hop net.Addr) bool {
+	if isLoopback(client) && isLoopback(hop) || l.rules().Allow.Contains(ipOf(client)) {
 		return true
 	}
 	l.quiet.Do(func() {

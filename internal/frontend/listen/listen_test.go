@@ -12,7 +12,9 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/server/config"
@@ -53,21 +55,25 @@ func TestProxyProtocol(t *testing.T) {
 type arrivals struct {
 	net.Listener
 	from []string
+	send string
 }
 
 type arrival struct {
 	net.Conn
 	from net.Addr
+	sent io.Reader
 }
 
-func (a arrival) RemoteAddr() net.Addr { return a.from }
-func (arrival) Close() error           { return nil }
-func (*arrivals) Addr() net.Addr       { return nil }
+func (a arrival) RemoteAddr() net.Addr          { return a.from }
+func (a arrival) Read(p []byte) (int, error)    { return a.sent.Read(p) }
+func (arrival) SetReadDeadline(time.Time) error { return nil }
+func (arrival) Close() error                    { return nil }
+func (*arrivals) Addr() net.Addr                { return nil }
 
 func (a *arrivals) Accept() (net.Conn, error) {
 	from := a.from[0]
 	a.from = a.from[1:]
-	return arrival{from: net.TCPAddrFromAddrPort(netip.MustParseAddrPort(from))}, nil
+	return arrival{from: net.TCPAddrFromAddrPort(netip.MustParseAddrPort(from)), sent: strings.NewReader(a.send)}, nil
 }
 
 func TestStrangersAreTurnedAway(t *testing.T) {
@@ -78,6 +84,29 @@ func TestStrangersAreTurnedAway(t *testing.T) {
 	for _, want := range []string{"10.0.0.1", "::1"} {
 		if got := ipOf(must.Value(l.Accept()).RemoteAddr()).String(); got != want {
 			t.Errorf("accepted %s, want %s", got, want)
+		}
+	}
+}
+
+// Bug L43.
+func TestLoopbackInAProxyHeaderIsOnTheProxysMachine(t *testing.T) {
+	for _, c := range []struct {
+		proxy         string
+		allow         config.Networks
+		served, local bool
+	}{
+		{"127.0.0.1:1", nil, true, true},
+		{"10.0.0.1:1", nil, false, false},
+		{"10.0.0.1:1", networks("127.0.0.1/32"), true, false},
+	} {
+		l := &listener{
+			Listener: &arrivals{from: []string{c.proxy}, send: "PROXY TCP4 127.0.0.1 127.0.0.1 5000 24\r\nhi"},
+			rules:    func() config.Listener { return config.Listener{ProxyFrom: config.Everyone(), Allow: c.allow} }, log: slog.New(slog.DiscardHandler),
+		}
+		conn := must.Value(l.Accept())
+		got, _ := io.ReadAll(conn)
+		if (string(got) == "hi") != c.served || IsLocal(conn) != c.local || Sheltered(conn, nil) != c.local {
+			t.Errorf("%+v: read %q, local %v", c, got, IsLocal(conn))
 		}
 	}
 }

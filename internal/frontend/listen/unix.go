@@ -56,7 +56,10 @@ func socketFree(path string) error {
 }
 
 // IsLocal reports whether a client is on this machine: on loopback, or on a Unix socket.
-func IsLocal(client net.Addr) bool {
+// Loopback in a PROXY header is on the proxy's machine.
+func IsLocal(c net.Conn) bool { return isLoopback(c.RemoteAddr()) && isLoopback(hopOf(c).RemoteAddr()) }
+
+func isLoopback(client net.Addr) bool {
 	_, socket := client.(*net.UnixAddr)
 	return socket || ipOf(client).IsLoopback()
 }

@@ -34,7 +34,7 @@ func TestASocketReplacesOnlyADeadOne(t *testing.T) {
 	}
 	for network, address := range map[string]string{"tcp": l.Addr().String(), "unix": path} {
 		defer must.Value(net.Dial(network, address)).Close()
-		if conn := must.Value(l.Accept()); conn.LocalAddr().String() != address || !IsLocal(conn.RemoteAddr()) {
+		if conn := must.Value(l.Accept()); conn.LocalAddr().String() != address || !IsLocal(conn) {
 			t.Errorf("accepted %s at %s, want %s", conn.RemoteAddr(), conn.LocalAddr(), address)
 		}
 	}
