@@ -140,6 +140,7 @@ func TestTokensOfAnOpenIDProvider(t *testing.T) {
 	key := idp.Key.Load()
 	good := idp.Token(key, nil)
 	session := try(p.A, "a good token", "ann@x", good, accepted)
+	try(p.A, "a nonce beside a scope", "", idp.Token(key, oidctest.Claims{"typ": "Bearer", "nonce": "n"}), accepted)
 	try(p.A, "no name", "", good, accepted)
 	try(p.A, "a shared mailbox", "help@x", good, accepted)
 
@@ -154,6 +155,9 @@ func TestTokensOfAnOpenIDProvider(t *testing.T) {
 		"disabled":         idp.Token(key, oidctest.Claims{"email": "off@x"}),
 		"unknown":          idp.Token(key, oidctest.Claims{"email": "nobody@x"}),
 		"a lookalike":      idp.Token(key, oidctest.Claims{"email": "\u212aim@x"}), // the Kelvin sign, whose lower case is k
+		"an ID token":      idp.Token(key, oidctest.Claims{"typ": "ID"}),
+		"one of Cognito's": idp.Token(key, oidctest.Claims{"token_use": "id"}),
+		"one with no kind": idp.Token(key, oidctest.Claims{"at_hash": "x"}),
 		"forged":           idp.Token(oidctest.NewKey(), nil),
 		"unsigned":         base64.RawURLEncoding.EncodeToString([]byte(`{"alg":"none"}`)) + "." + strings.Split(good, ".")[1] + ".",
 		"opaque":           "abc",

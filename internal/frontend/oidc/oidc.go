@@ -87,6 +87,8 @@ func (p *Provider) ownerOf(token *oidc.IDToken) (string, error) {
 	switch {
 	case !slices.ContainsFunc(token.Audience, func(audience string) bool { return slices.Contains(p.config.Audiences, audience) }):
 		return "", fmt.Errorf("it is meant for %q", token.Audience)
+	case isOtherKind(claims):
+		return "", errors.New("it is no access token")
 	case p.config.Scope != "" && !hasScope(claims, p.config.Scope):
 		return "", fmt.Errorf("it lacks the scope %s", p.config.Scope)
 	case owner == "":
@@ -95,6 +97,22 @@ func (p *Provider) ownerOf(token *oidc.IDToken) (string, error) {
 		return "", errors.New("the provider has not verified its email address")
 	}
 	return owner, nil
+}
+
+// isOtherKind tells an ID token, or another that the same keys sign, from an access token. Few providers mark
+// the latter as RFC 9068 asks, so this goes by the marks of the former.
+func isOtherKind(claims map[string]any) bool {
+	has := func(names ...string) bool {
+		return slices.ContainsFunc(names, func(name string) bool { return claims[name] != nil })
+	}
+	for _, name := range []string{"typ", "token_use"} { // Keycloak's, and Cognito's
+		kind, _ := claims[name].(string)
+		if slices.Contains([]string{"id", "refresh", "offline", "logout"}, strings.ToLower(kind)) {
+			return true
+		}
+	}
+	// OpenID Connect Core, section 2, and Back-Channel Logout, section 2.4. Some providers copy the nonce into access tokens, beside a scope.
+	return has("at_hash", "c_hash", "events") || has("nonce") && !has("scope", "scp")
 }
 
 // hasScope reads "scope" (RFC 9068, section 2.2.3) and the "scp" that some providers write, as a string or a list.
