@@ -17,7 +17,7 @@ type leveler func() slog.Level
 
 func (l leveler) Level() slog.Level { return l() }
 
-func (s *Server) logLevel() slog.Level { return s.latest.Load().LogLevel }
+func (s *Server) logLevel() slog.Level { return slog.Level(s.latest.Load().LogLevel) }
 
 func (s *Server) logHandler(to io.Writer, level leveler, replace func([]string, slog.Attr) slog.Attr) slog.Handler {
 	options := &slog.HandlerOptions{Level: level, ReplaceAttr: replace}

@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
@@ -38,10 +37,10 @@ type Config struct {
 	// DiskBudget defers new mail before the bodies take more than this. The gain was not measured. It is off because mail is deferred
 	// anyway when the disk is nearly full. Set it if other programs or servers share the disk. journal/full-disk.md has that reserve; no
 	// entry weighs this key.
-	DiskBudget Size       `toml:"disk_budget"`
-	LogLevel   slog.Level `toml:"log_level"`
-	MailLog    bool       `toml:"mail_log"`
-	LogFormat  string     `toml:"log_format"`
+	DiskBudget Size   `toml:"disk_budget"`
+	LogLevel   Level  `toml:"log_level"`
+	MailLog    bool   `toml:"mail_log"`
+	LogFormat  string `toml:"log_format"`
 
 	IMAP   IMAP   `toml:"imap"`
 	OAuth  OAuth  `toml:"oauth"`
@@ -208,31 +207,6 @@ func decode(text []byte) (Config, error) {
 	c := defaults()
 	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&c)
 	return c, err
-}
-
-func explain[T any](path string, text []byte, err error, decode func([]byte) (T, error)) error {
-	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		var all []error
-		for _, e := range unknown.Errors {
-			line, _ := e.Position()
-			all = append(all, atLine(path, line, fmt.Sprintf("unknown key %q", strings.Join(e.Key(), "."))))
-		}
-		return errors.Join(all...)
-	}
-	if e, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := e.Position()
-		return atLine(path, line, strings.TrimPrefix(e.Error(), "toml: "))
-	}
-	// The decoder gives no position when UnmarshalText refuses a value that isn't a
-	// string. It is on the first line up to which the text fails in the same way.
-	end, number := 0, 0
-	for line := range bytes.Lines(text) {
-		end, number = end+len(line), number+1
-		if _, e := decode(text[:end]); e != nil && e.Error() == err.Error() {
-			break
-		}
-	}
-	return atLine(path, number, err.Error())
 }
 
 func atLine(path string, line int, problem string) error {

@@ -89,6 +89,14 @@ func TestErrorsNameTheLine(t *testing.T) {
 		{":2424", "", "line 8: lmtp.listen must be a host and a port"},
 		{"7002", "7001", "line 11: peer.address must be the other side's"},
 		{"/var/lib", "/srv", "line 3: witness must lie outside"},
+		{"[imap]\n", "[imap]\nmax_connections = \"10\"\n", "line 6: imap.max_connections must be a whole number, without quotes"},
+		{"[imap]\n", "[imap]\nallow = \"10.0.0.1\"\n", "line 6: imap.allow must be a list"},
+		{"[imap]\n", "quota.at_rcpt = 1\n[imap]\n", "line 5: quota.at_rcpt must be true or false"},
+		{`"b"`, `true`, "line 1: side must be text in quotes"},
+		{"[imap]\n", "log_level = \"info.\"\n[imap]\n", `line 5: "info." is no log level`},
+		{` "b"`, "\u00a0\"b\"", "line 1: column 7 has a non-breaking space"},
+		{`"b"`, "“b”", "line 1: column 8 has U+201C"},
+		{"side", "\ufeffside", "line 1: save the file as UTF-8"},
 		{"key_file", "#", "peer.key_file is missing"},
 	} {
 		if _, err := load(t, c.old, c.new); err == nil || !strings.Contains(err.Error(), c.want) {

@@ -40,6 +40,8 @@ type LDAP struct {
 	CAFile   string `toml:"ca_file"`
 	Base     string `toml:"base"`
 	Disabled string `toml:"disabled"` // a filter
+	// IgnoreReferrals lead to no account. While there is any other, no name is certainly unknown.
+	IgnoreReferrals []string `toml:"ignore_referrals"`
 	// LoginByBind has the server check passwords, in place of Attributes.Password.
 	// Users can then log in though it shows no hashes. The gain was not measured. It is off because logins then depend on LDAP: in an
 	// outage only a password that this server remembers will do. Turn it on for Active Directory and its like. See journal/databases.md.

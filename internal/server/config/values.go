@@ -2,6 +2,7 @@ package config
 
 import (
 	"fmt"
+	"log/slog"
 	"math"
 	"net/netip"
 	"strconv"
@@ -25,6 +26,17 @@ func (d *Duration) UnmarshalText(text []byte) (err error) {
 	}
 	if err != nil {
 		return fmt.Errorf(`%q is no duration; write it as "2s", "90m" or "7d"`, text)
+	}
+	return nil
+}
+
+// Level is the least important kind of line that is logged.
+type Level slog.Level
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (l *Level) UnmarshalText(text []byte) error {
+	if (*slog.Level)(l).UnmarshalText(text) != nil {
+		return fmt.Errorf(`%q is no log level; write "debug", "info", "warn" or "error"`, text)
 	}
 	return nil
 }
