@@ -7,10 +7,8 @@ import (
 	"io"
 	"os"
 
-	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/ops/doveconf"
 	"twinbox.dev/twinbox/internal/server/config"
-	"twinbox.dev/twinbox/internal/support/amount"
 	"twinbox.dev/twinbox/internal/support/trust"
 )
 
@@ -35,31 +33,12 @@ func (c configCheckCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	unused, err := s.Unused()
-	if err != nil {
-		return err
-	}
-	for _, note := range unused {
+	notes, err := s.Check(context.Background())
+	for _, note := range notes {
 		fmt.Println(note)
 	}
-	if db := s.Database(); db != nil {
-		answer, err := db.List(context.Background())
-		if err == nil {
-			_, err = db.Lookup(context.Background(), answer.Accounts[0].Name) // that query is another
-		}
-		if err != nil {
-			return fmt.Errorf("the database: %w", err)
-		}
-		withoutID := auth.Tally{}
-		for _, r := range answer.Accounts {
-			if r.Held == auth.NoID {
-				withoutID.Count("has no id, though the settings name one, so the name's next owner could open its mail", r.Name)
-			}
-		}
-		for _, t := range append(answer.Troubles, withoutID.Troubles()...) {
-			fmt.Println(t)
-		}
-		fmt.Println("the database lists", amount.Count(len(answer.Accounts), "account"))
+	if err != nil {
+		return err
 	}
 	fmt.Println(c.Config, "is good")
 	return nil

@@ -77,19 +77,28 @@ func (ps ports) forClients() []*port {
 
 func (ps ports) all() []*port { return append(ps.forClients(), ps.peer) }
 
-// free returns an error for each port that couldn't be opened, without opening any.
-func (ps ports) free() error {
-	taken := map[string]bool{}
+// free returns an error for each address that clashes with another of ours, or that try refuses. It opens none.
+func (ps ports) free(try func(address string) error) error {
+	var taken []string
 	return each(ps.all(), func(p *port) (problems error) {
 		for _, address := range p.rules.Listen {
-			if taken[address] {
-				problems = errors.Join(problems, fmt.Errorf("%s: %w", address, syscall.EADDRINUSE))
+			if slices.ContainsFunc(taken, func(other string) bool { return clash(address, other) }) {
+				problems = errors.Join(problems, fmt.Errorf("%s: %w by another key of the configuration", address, syscall.EADDRINUSE))
 			} else if !strings.HasSuffix(address, ":0") {
-				taken[address], problems = true, errors.Join(problems, listen.Free(address))
+				taken, problems = append(taken, address), errors.Join(problems, try(address))
 			}
 		}
 		return problems
 	})
+}
+
+// clash reports whether two addresses are the same, or one of them takes the other's port on every interface.
+func clash(x, y string) bool {
+	hostX, portX, _ := net.SplitHostPort(x)
+	hostY, portY, _ := net.SplitHostPort(y)
+	everywhere := func(host string) bool { return host == "" || net.ParseIP(host).IsUnspecified() }
+	samePort := portX != "" && portX == portY
+	return x == y || samePort && (everywhere(hostX) || everywhere(hostY))
 }
 
 func (ps ports) open(some ...*port) error {

@@ -106,7 +106,7 @@ func (s *Server) Run(ctx context.Context) error {
 	// The clients' stay closed while the store opens: a client that is refused goes to the other side, and one that is not would wait.
 	ports := s.ports()
 	defer ports.close()
-	if err := ports.free(); err != nil {
+	if err := ports.free(listen.Free); err != nil {
 		return err
 	}
 	if err := ports.open(ports.peer); err != nil {

@@ -34,20 +34,31 @@ var first = person{id: 1, name: "first@x", password: "first"}
 
 // startSite asks the database every refresh. With a long one, only a client's own question can bring a change.
 func startSite(t *testing.T, kind string, ids bool, refresh string, people ...person) site {
+	s := newSite(t, kind, ids, people...)
+	s.start(refresh, s.db.settings, "")
+	return s
+}
+
+// newSite starts only the database.
+func newSite(t *testing.T, kind string, ids bool, people ...person) site {
 	s := site{Pair: pairtest.New(t, pair.Options{}), t: t}
 	s.db = kinds[kind](t, s.A.IMAPS, ids)
 	for _, p := range people {
 		s.db.put(p)
 	}
-	settings := filepath.Join(t.TempDir(), "database.toml")
-	write(t, settings, fmt.Sprintf("refresh = %q\n%s", refresh, s.db.settings))
+	return s
+}
+
+// start takes the database's settings, and more keys for the servers.
+func (s site) start(refresh, database, config string) {
+	t, settings := s.t, filepath.Join(s.t.TempDir(), "database.toml")
+	write(t, settings, fmt.Sprintf("refresh = %q\n%s", refresh, database))
 	for _, side := range s.Servers() {
 		write(t, copyOf(side), "")
-		must.Succeed(t, side.Configure(fmt.Sprintf("accounts = %q\ndatabase = %q\npeer.lease = '500ms'\nlogin.max_failures = 100", copyOf(side), settings)))
+		must.Succeed(t, side.Configure(fmt.Sprintf("accounts = %q\ndatabase = %q\npeer.lease = '500ms'\nlogin.max_failures = 100\n%s", copyOf(side), settings, config)))
 	}
 	must.Succeed(t, s.Start(t.Context()))
 	s.awaitCalm()
-	return s
 }
 
 func copyOf(s *pair.Server) string { return filepath.Join(s.Dir, "passwd") }

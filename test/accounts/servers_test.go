@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"os/user"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"strconv"
 	"strings"
@@ -31,7 +32,9 @@ type person struct {
 // database is a real server, set up for one of the examples in deploy/.
 type database struct {
 	*daemon
-	settings string // the example, with our address in it
+	settings string       // shipped, with the ids that the test has asked for
+	shipped  string       // the example, with our address in it
+	change   func(string) // takes SQL or LDIF
 	put      func(person)
 	delete   func(id int)
 }
@@ -148,22 +151,27 @@ func program(t *testing.T, pattern, debianPackage string) string {
 const tables = `
 CREATE TABLE domain (domain varchar(255) PRIMARY KEY, active boolean NOT NULL DEFAULT true) %[1]s;
 CREATE TABLE mailbox (username varchar(255) PRIMARY KEY, password varchar(255) NOT NULL, name varchar(255) NOT NULL DEFAULT '',
-	quota bigint NOT NULL, domain varchar(255) NOT NULL, active boolean NOT NULL, id int) %[1]s;
+	quota bigint NOT NULL, domain varchar(255) NOT NULL, active boolean NOT NULL, id int, created timestamp NOT NULL DEFAULT CURRENT_TIMESTAMP) %[1]s;
 CREATE TABLE alias (address varchar(255) PRIMARY KEY, goto text NOT NULL, active boolean NOT NULL DEFAULT true) %[1]s;
 INSERT INTO domain (domain) VALUES ('x');
 INSERT INTO alias (address, goto) VALUES ('away@x', 'somebody@example.org'), ('@x', 'first@x');
 `
 
 func sqlDatabase(d *daemon, settings string, ids bool, run func(string)) *database {
+	shipped := settings
+	settings = regexp.MustCompile(`,\n.* AS id\n`).ReplaceAllString(settings, "\n")
+	hashes := map[string]string{} // a row that is put back has the same salt
 	if ids {
 		settings = strings.Replace(settings, "SELECT m.username", "SELECT m.id, m.username", 1)
 	}
 	const remove = "DELETE FROM alias WHERE address <> '@x' AND goto IN (SELECT username FROM mailbox WHERE id = %d); DELETE FROM mailbox WHERE id = %[1]d;"
-	return &database{d, settings, func(p person) {
+	return &database{d, settings, shipped, run, func(p person) {
 		// Like PostfixAdmin, this writes no scheme, and gives each mailbox an alias to itself.
-		_, hash, _ := strings.Cut(must.Value(auth.Hash("SHA256-CRYPT", p.password)), "}")
+		if hashes[p.password] == "" {
+			_, hashes[p.password], _ = strings.Cut(must.Value(auth.Hash("SHA256-CRYPT", p.password)), "}")
+		}
 		statements := fmt.Sprintf(remove, p.id) + fmt.Sprintf("INSERT INTO mailbox (username, password, quota, domain, active, id) VALUES ('%s', '%s', %d, 'x', %v, %d);",
-			p.name, hash, p.quota, !p.disabled, p.id)
+			p.name, hashes[p.password], p.quota, !p.disabled, p.id)
 		for alias := range strings.FieldsSeq(p.name + " " + p.alias) {
 			statements += fmt.Sprintf("INSERT INTO alias (address, goto) VALUES ('%s', '%s');", alias, p.name)
 		}
@@ -219,6 +227,7 @@ include /etc/ldap/schema/cosine.schema
 include /etc/ldap/schema/inetorgperson.schema
 include /etc/ldap/schema/misc.schema
 attributetype ( 2.25.1 NAME 'mailQuota' SYNTAX 1.3.6.1.4.1.1466.115.121.1.15 )
+attributetype ( 2.25.2 NAME 'proxyAddresses' EQUALITY caseIgnoreMatch SYNTAX 1.3.6.1.4.1.1466.115.121.1.15 )
 modulepath /usr/lib/ldap
 moduleload back_mdb
 TLSCertificateFile %s
@@ -229,6 +238,7 @@ suffix dc=example,dc=org
 rootdn cn=root,dc=example,dc=org
 rootpw root
 access to attrs=userPassword by dn.exact=cn=twinbox,dc=example,dc=org %s by * auth
+access to filter=(description=hidden) attrs=employeeType by * none
 access to * by users read
 `
 
@@ -262,7 +272,7 @@ func startLDAP(t *testing.T, address string, byBind bool) *database {
 		"login_by_bind = false", fmt.Sprint("login_by_bind = ", byBind))
 	dn := func(id int) string { return fmt.Sprintf("dn: cn=%d,ou=people,dc=example,dc=org\n", id) }
 	entered := map[int]bool{}
-	return &database{d, settings, func(p person) {
+	return &database{d, settings, settings, modify, func(p person) {
 		values := map[string]string{"mail": p.name, "userPassword": must.Value(auth.Hash("SSHA", p.password)), "mailQuota": strconv.Itoa(p.quota),
 			"mailLocalAddress": cmp.Or(p.alias, p.name), "employeeType": map[bool]string{true: "former", false: "staff"}[p.disabled]}
 		add, change := "objectClass: inetOrgPerson\nobjectClass: extensibleObject\nsn: s\n", "changetype: modify\n"

@@ -32,6 +32,7 @@ type Account struct {
 	ID           string       `json:"id,omitempty"`
 	FormerIDs    []string     `json:"former_ids,omitempty"`
 	Held         auth.Hold    `json:"held,omitempty"`
+	LastPassword string       `json:"last_password,omitempty"`
 	// These repeat the members' own, since they may live on other pairs.
 	MemberNets      map[string][]string `json:"member_nets,omitempty"`
 	MemberPasswords map[string]string   `json:"member_passwords,omitempty"`
@@ -76,14 +77,14 @@ func newAccount(r auth.Record, pair string) Account {
 func (a *Account) take(r auth.Record) {
 	a.Password, a.Disabled, a.Quota, a.Messages, a.Nets = r.Password, r.Disabled, r.Quota, r.MessageQuota, r.Nets
 	a.Aliases, a.FromDatabase, a.ID, a.Held = r.Aliases, r.FromDatabase, r.ID, r.Held
-	a.Locked, a.FormerIDs = r.Locked, r.FormerIDs
+	a.Locked, a.FormerIDs, a.LastPassword = r.Locked, r.FormerIDs, r.LastPassword
 }
 
 // Record returns the account as package auth knows it.
 func (a Account) Record() auth.Record {
 	return auth.Record{Account: auth.Account{Name: a.Name, Quota: a.Quota, MessageQuota: a.Messages, AssignedKey: a.AssignedKey},
 		Password: a.Password, Disabled: a.Disabled, Members: a.Members, Nets: a.Nets, MemberPasswords: a.MemberPasswords, MemberNets: a.MemberNets,
-		Aliases: a.Aliases, FromDatabase: a.FromDatabase, ID: a.ID, Held: a.Held, Locked: a.Locked, FormerIDs: a.FormerIDs}
+		Aliases: a.Aliases, FromDatabase: a.FromDatabase, ID: a.ID, Held: a.Held, Locked: a.Locked, FormerIDs: a.FormerIDs, LastPassword: a.LastPassword}
 }
 
 func decodeAccount(name string, value []byte, revision int64) (Account, error) {

@@ -65,9 +65,9 @@ func salted(newHash func() hash.Hash) scheme {
 		}
 		return storedHash{match: func(_, password string) bool { return same(digest(password, raw[size:]), raw) }}, nil
 	}
-	return scheme{parse, func(password string) (string, error) {
+	return scheme{parse: parse, hash: func(password string) (string, error) {
 		return base64.StdEncoding.EncodeToString(digest(password, []byte(rand.Text()[:8]))), nil
-	}, true}
+	}, binary: true}
 }
 
 // digestMD5 is RFC 2831's H(user:realm:password), where the realm is the domain.

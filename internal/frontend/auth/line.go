@@ -27,6 +27,7 @@ const (
 	formerKey   = "former_ids"
 	heldKey     = "held"
 	restoredKey = "restored"
+	lastKey     = "last_password"
 )
 
 // IsAccountLine tells an account's line from a blank one or a comment.
@@ -76,8 +77,16 @@ func (r *Record) SetPassword(stored string) (err error) {
 	return err
 }
 
+// cutField splits an extra field. Dovecot's suffix only keeps a later source from changing it.
+func cutField(pair string) (key, value string) {
+	key, value, _ = strings.Cut(pair, "=")
+	return strings.TrimSuffix(key, ":protected"), value
+}
+
 func (r *Record) parseField(pair string) error {
-	switch key, value, _ := strings.Cut(pair, "="); key {
+	switch key, value := cutField(pair); key {
+	case "fail", "noauthenticate", "allow_real_nets", "delay_until", "userdb_tempfail":
+		return fmt.Errorf("the field %s limits logins in Dovecot, and can't be obeyed here; take it out, or use %s or %s", key, noLoginKey, netsKey)
 	case quotaKey:
 		return r.setQuotaField(value)
 	case membersKey:
@@ -100,6 +109,8 @@ func (r *Record) parseField(pair string) error {
 		r.FromDatabase, r.ID = true, value
 	case formerKey:
 		r.FormerIDs = strings.Split(value, ",")
+	case lastKey:
+		r.LastPassword = value
 	case heldKey:
 		r.Held = cmp.Or(r.Held, Hold(value))
 	}
@@ -201,6 +212,9 @@ func (r Record) Line() string {
 	}
 	if r.Held != "" {
 		extra = append(extra, heldKey+"="+string(r.Held))
+	}
+	if r.LastPassword != "" {
+		extra = append(extra, lastKey+"="+r.LastPassword)
 	}
 	line := r.Name + ":" + r.Password
 	if r.Locked {

@@ -32,6 +32,8 @@ type scheme struct {
 	parse  func(data string) (storedHash, error)
 	hash   func(password string) (string, error) // nil if it is too weak for new passwords
 	binary bool                                  // parse takes base64, and not text
+	// anyCrypt says that the data names the algorithm, as Dovecot hands it to crypt(3).
+	anyCrypt bool
 }
 
 // schemes has all that `doveadm pw -l` lists, but for OTP, PLAIN-TRUNC and PLAIN-MD4, and one of our own.
@@ -43,11 +45,11 @@ var schemes = map[string]scheme{
 	"ARGON2I":       {parse: parseArgon2},
 	"ARGON2":        {parse: parseArgon2},
 	"BLF-CRYPT":     {parse: parseBcrypt, hash: hashBcrypt},
-	"SHA512-CRYPT":  {parse: parseSHACrypt, hash: hashSHA512Crypt},
-	"SHA256-CRYPT":  {parse: parseSHACrypt, hash: hashSHA256Crypt},
+	"SHA512-CRYPT":  {parse: parseCrypt, hash: hashSHA512Crypt, anyCrypt: true},
+	"SHA256-CRYPT":  {parse: parseCrypt, hash: hashSHA256Crypt, anyCrypt: true},
 	"MD5-CRYPT":     {parse: parseMD5Crypt},
-	"DES-CRYPT":     {parse: parseDESCrypt},
-	"CRYPT":         {parse: parseCrypt},
+	"DES-CRYPT":     {parse: parseCrypt, anyCrypt: true},
+	"CRYPT":         {parse: parseCrypt, anyCrypt: true},
 	"MD5":           {parse: parseMD5},
 	"PBKDF2":        {parse: parsePBKDF2},
 	"SCRAM-SHA-1":   scram(sha1.New),
@@ -78,7 +80,7 @@ var encodings = map[string]func(string) ([]byte, error){
 // CheckScheme says if a scheme's name is none that can be read.
 func CheckScheme(name string) error {
 	_, _, err := findScheme("{" + name + "}")
-	if strings.EqualFold(name, "CRYPT") { // which goes by the data
+	if errors.Is(err, errUnknownCrypt) { // as there is no data
 		return nil
 	}
 	return err
@@ -115,11 +117,13 @@ func findScheme(stored string) (s scheme, data string, err error) {
 			data = base64.StdEncoding.EncodeToString(raw)
 		}
 	}
-	if name == "CRYPT" && cryptParser(data) == nil {
-		return s, "", errors.New("unknown kind of CRYPT password; if it is plain text, put {PLAIN} before it")
+	if s.anyCrypt && cryptParser(data) == nil {
+		return s, "", errUnknownCrypt
 	}
 	return s, data, nil
 }
+
+var errUnknownCrypt = errors.New("unknown kind of CRYPT password; if it is plain text, put {PLAIN} before it")
 
 // cryptParser returns the one for a crypt(3) string, or nil.
 func cryptParser(data string) func(string) (storedHash, error) {
@@ -147,6 +151,12 @@ func parseMD5(data string) (storedHash, error) {
 		return parseMD5Crypt(data)
 	}
 	return unsalted(md5.New).parse(data)
+}
+
+// CheckHash says if a stored password is one that nothing can match.
+func CheckHash(stored string) error {
+	_, err := parseHash(stored)
+	return err
 }
 
 func parseHash(stored string) (storedHash, error) {

@@ -16,7 +16,7 @@ func Check(path string) error {
 		}
 		r, _, err := ParseLine(line)
 		if r.Password != "" {
-			_, err = parseHash(r.Password)
+			err = CheckHash(r.Password)
 		}
 		if err != nil {
 			problems = append(problems, fmt.Errorf("accounts file %s: %w", path, BadLine{number, r.Name, err}))
@@ -65,10 +65,13 @@ func (t *table) unusedIn(line string) (unused []string) {
 			unused = append(unused, "the field "+name)
 		}
 	}
-	r, extra, _ := ParseLine(line)
+	r, extra, err := ParseLine(line)
+	if err != nil { // Check says what that does
+		return unused
+	}
 	for pair := range strings.FieldsSeq(extra) {
-		switch key, value, _ := strings.Cut(pair, "="); key {
-		case membersKey, noLoginKey, keyKey, netsKey, aliasesKey, databaseKey, formerKey, heldKey, restoredKey:
+		switch key, value := cutField(pair); key {
+		case membersKey, noLoginKey, keyKey, netsKey, aliasesKey, databaseKey, formerKey, heldKey, lastKey, restoredKey:
 		case quotaKey:
 			unused = append(unused, unusedInQuotaRule(value)...)
 		default:

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/frontend/userdb"
 )
@@ -47,7 +49,7 @@ func (r *Roster) copyDatabase(_ context.Context, answer []auth.Record) (plan use
 		return plan, errNeverMet
 	}
 	for _, account := range answer {
-		now.answer += digestOf(account)
+		now.answer += xxhash.Sum64String(account.Line())
 	}
 	if now == r.copied.from {
 		r.noteListing()

@@ -26,8 +26,13 @@ func (d *digests) total() (sum uint64) {
 	return sum
 }
 
-// digestOf leaves out the aliases that a database has lost, which each side notices at its own time.
+// digestOf leaves out the aliases that a database has lost, which each side notices at its own time, and likewise the last password before a hold.
+// A database's quota of 0 counts as none, as it does for a peer of protocol 12: most rows have it, and an upgrade waits for a status of OK.
 func digestOf(r auth.Record) uint64 {
+	r.LastPassword = ""
+	if r.FromDatabase {
+		r.Quota, r.MessageQuota = auth.OwnLimit(r.Quota), auth.OwnLimit(r.MessageQuota)
+	}
 	r.Aliases = slices.DeleteFunc(slices.Clone(r.Aliases), func(a auth.Alias) bool { return a.Lost != 0 })
 	return xxhash.Sum64String(r.Line())
 }

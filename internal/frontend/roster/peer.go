@@ -324,7 +324,7 @@ func (r *Roster) compare(ctx context.Context) error {
 	markReused(v.history, heard.history)
 	markOverruled(v.history, heard.history, !v.compared)
 	if err = r.follow(v, heard.history, heard.lines); err == nil {
-		err = r.adopt(v, heard.lines)
+		err = cmp.Or(r.adopt(v, heard.lines), r.holdReturned(v, heard))
 	}
 	// A removal counts even if our files can't be written. Other commands are tried again.
 	maps.DeleteFunc(heard.history, func(_ string, e entry) bool { return !e.gone() })

@@ -34,7 +34,7 @@ func openSQL(c config.Database) (*sqlDriver, error) {
 			return nil, errors.New(`connect must be like "postgres://user:password@host/database", and the files that it names must be readable`)
 		}
 		where.DefaultQueryExecMode = pgx.QueryExecModeExec // no statement is prepared, so a pooler may be in between
-		d.db, d.equals = stdlib.OpenDB(*where), "lower(%s) = lower($1)"
+		d.db, d.equals = stdlib.OpenDB(*where, stdlib.OptionBeforeConnect(shareDeadline)), "lower(%s) = lower($1)"
 	} else {
 		where, err := mysql.ParseDSN(c.Connect)
 		if err != nil {
@@ -52,9 +52,27 @@ func openSQL(c config.Database) (*sqlDriver, error) {
 	return d, nil
 }
 
+// shareDeadline gives each of PostgreSQL's hosts a part of the time, unless connect_timeout does. A silent one would take it all.
+func shareDeadline(ctx context.Context, where *pgx.ConnConfig) error {
+	hosts := map[string]bool{fmt.Sprint(where.Host, ":", where.Port): true}
+	for _, other := range where.Fallbacks { // which has a host again to try it without TLS
+		hosts[fmt.Sprint(other.Host, ":", other.Port)] = true
+	}
+	deadline, limited := ctx.Deadline()
+	if limited && where.ConnectTimeout == 0 && len(hosts) > 1 {
+		where.ConnectTimeout = min(patience, time.Until(deadline)/time.Duration(len(hosts)))
+	}
+	return nil
+}
+
 func (d *sqlDriver) close() { _ = d.db.Close() }
 
-func (d *sqlDriver) rows(ctx context.Context, name string) ([]row, error) {
+func (d *sqlDriver) rows(ctx context.Context, name string) ([]row, []string, error) {
+	rows, err := d.withAliases(ctx, name)
+	return rows, nil, err
+}
+
+func (d *sqlDriver) withAliases(ctx context.Context, name string) ([]row, error) {
 	rows, err := d.accountRows(ctx, name)
 	if err != nil || d.aliases == "" || name != "" && len(rows) > 0 {
 		return rows, err

@@ -34,8 +34,9 @@ var errAway = errors.New("the database of accounts is away")
 
 // driver is one kind of database.
 type driver interface {
-	// rows returns the accounts that have a name or alias, or with "" all. It never returns part of them.
-	rows(ctx context.Context, name string) ([]row, error)
+	// rows returns the accounts that have a name or alias, or with "" all. It returns part of them only with referrals,
+	// which say where the others may be.
+	rows(ctx context.Context, name string) (_ []row, referrals []string, _ error)
 	close()
 }
 
@@ -44,7 +45,8 @@ type row struct {
 	name, password, quota, messages, id, nets string
 	disabled                                  bool
 	idExpected                                bool // the settings ask for ids, so one that is "" is missing
-	aliases                                   []string
+	unjudged                                  bool // the server can't say whether it is disabled
+	aliases, otherNames                       []string
 }
 
 // DB is safe for concurrent use.
@@ -99,7 +101,7 @@ type Answer struct {
 func (db *DB) List(ctx context.Context) (a Answer, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, db.config.Timeout.Duration)
 	defer cancel()
-	rows, err := db.driver.rows(ctx, "")
+	rows, referrals, err := db.driver.rows(ctx, "")
 	if err != nil {
 		return a, err
 	}
@@ -111,13 +113,20 @@ func (db *DB) List(ctx context.Context) (a Answer, _ error) {
 			continue
 		} else if err != nil {
 			t.Count("can't log in, as the database gives "+err.Error(), r.Name)
+		} else if r.Password != "" && auth.CheckHash(r.Password) != nil {
+			t.Count("can't log in, as the database gives a password that is damaged, or in another scheme (see default_scheme)", r.Name)
 		}
 		if row.idExpected && row.id == "" {
 			r.Held = auth.NoID
 		}
 		a.Accounts = append(a.Accounts, r)
 	}
-	if a.Troubles = t.Troubles(); len(a.Accounts) == 0 {
+	a.Troubles = t.Troubles()
+	for _, referral := range referrals {
+		a.Troubles = append(a.Troubles, auth.Trouble{What: fmt.Sprintf("the LDAP server refers to %s, which is not followed, so mail for unknown names is deferred: "+
+			"ask a server that has all accounts or, if none is there, add it to ldap.ignore_referrals", referral)})
+	}
+	if len(a.Accounts) == 0 {
 		return a, errors.New("it lists no account at all")
 	}
 	return a, nil
@@ -129,8 +138,9 @@ func (db *DB) Lookup(ctx context.Context, name string) (auth.Record, error) {
 		return auth.Record{}, auth.ErrUnknown
 	}
 	var rows []row
+	var referrals []string
 	if err := db.ask(ctx, func(ctx context.Context) (err error) {
-		rows, err = db.driver.rows(ctx, name)
+		rows, referrals, err = db.driver.rows(ctx, name)
 		return err
 	}); err != nil {
 		return auth.Record{}, err
@@ -140,6 +150,9 @@ func (db *DB) Lookup(ctx context.Context, name string) (auth.Record, error) {
 		if r, _ := db.record(row); r.Name == name || r.Name != "" && r.HasAlias(name) {
 			return r, nil
 		}
+	}
+	if len(referrals) > 0 {
+		return auth.Record{}, fmt.Errorf("%s may be at %s", name, referrals[0])
 	}
 	return auth.Record{}, auth.ErrUnknown
 }
@@ -225,7 +238,7 @@ func (db *DB) watch() {
 func (db *DB) probe() {
 	ctx, cancel := context.WithTimeout(db.open, patience)
 	defer cancel()
-	_, err := db.driver.rows(ctx, "probe@twinbox.invalid")
+	_, _, err := db.driver.rows(ctx, "probe@twinbox.invalid")
 	if db.open.Err() != nil {
 		return
 	}
@@ -254,6 +267,9 @@ func (db *DB) record(from row) (r auth.Record, err error) {
 			r.Aliases = append(r.Aliases, auth.Alias{Name: auth.Canonical(alias)})
 		}
 	}
+	for _, name := range from.otherNames {
+		r.OtherNames = append(r.OtherNames, auth.Canonical(name))
+	}
 	if nets := strings.FieldsFunc(from.nets, func(c rune) bool { return c == ',' || unicode.IsSpace(c) }); len(nets) > 0 {
 		r.Nets = nets
 	}
@@ -262,6 +278,9 @@ func (db *DB) record(from row) (r auth.Record, err error) {
 	}
 	if setQuota(&r, from) != nil {
 		err = errors.New("a quota that can't be read")
+	}
+	if from.unjudged {
+		err = errors.New("no answer to the filter ldap.disabled (check its spelling, and let bind_dn search its attributes)")
 	}
 	if r.Disabled = r.Disabled || from.disabled || err != nil; r.Disabled {
 		r.Password = ""

@@ -1,0 +1,47 @@
+package userdb
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"twinbox.dev/twinbox/internal/frontend/auth"
+)
+
+// Verdict is what a server would make of the database now.
+type Verdict struct {
+	Accounts int
+	Refusals []auth.Trouble // for which it would defer mail, or refuse logins
+	Notes    []auth.Trouble
+}
+
+// Check runs every query, and works out what the answer would do to a copy of the accounts.
+func (db *DB) Check(ctx context.Context, known Known) (Verdict, error) {
+	answer, err := db.List(ctx)
+	if err == nil {
+		_, err = db.Lookup(ctx, answer.Accounts[0].Name) // that query is another
+	}
+	if err != nil {
+		return Verdict{}, err
+	}
+	plan := Reconcile(known, answer.Accounts, time.Now())
+	after := map[string]auth.Record{}
+	maps.Copy(after, known.Accounts)
+	for _, r := range plan.Put {
+		after[r.Name] = r
+	}
+	holds, notes := auth.Tally{}, auth.Tally{}
+	for name, r := range after {
+		holds.Count(r.Held.Advice(), name)
+	}
+	for _, r := range answer.Accounts {
+		if r.Held == auth.NoID {
+			notes.Count("has no id, though the settings name one, so the name's next owner could open its mail", r.Name)
+		}
+	}
+	for _, alias := range plan.Contested {
+		notes.Count("is an alias of several accounts, so your MTA must expand it: here its mail is deferred", alias)
+	}
+	return Verdict{len(answer.Accounts), slices.Concat(answer.Troubles, plan.Troubles, holds.Troubles()), notes.Troubles()}, nil
+}

@@ -1,0 +1,91 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"syscall"
+
+	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/frontend/listen"
+	"twinbox.dev/twinbox/internal/frontend/userdb"
+	"twinbox.dev/twinbox/internal/support/amount"
+)
+
+// Check returns an error for whatever would stop the server from starting, or make it refuse an account, and
+// a sentence for each other thing that is worth knowing. It changes nothing, so the server may be running.
+func (s *Server) Check(ctx context.Context) (notes []string, _ error) {
+	notes, fileErr := s.unused()
+	more, databaseErr := s.checkDatabase(ctx)
+	// The file may be meant for another machine, and a service manager may make a socket's folder. So these are only notes.
+	if err := s.ports().free(freeButForUs); err != nil && s.ports().free(anywhere) == nil {
+		notes = append(notes, "on this machine, as it is now, the server couldn't listen: "+err.Error())
+	}
+	return append(notes, more...), errors.Join(fileErr, databaseErr, s.ports().free(anywhere),
+		checkKind("data", s.config.Data, fs.ModeDir, "a folder"), checkKind("witness", s.config.Witness, 0, "a file"))
+}
+
+func anywhere(string) error { return nil }
+
+// freeButForUs passes over what may be due to a server that is running, or that has more rights than we.
+func freeButForUs(address string) error {
+	err := listen.Free(address)
+	if errors.Is(err, syscall.EADDRINUSE) || errors.Is(err, fs.ErrPermission) {
+		return nil
+	}
+	return err
+}
+
+// checkKind is for a path that the server makes if nothing is there.
+func checkKind(key, path string, want fs.FileMode, kind string) error {
+	info, err := os.Stat(path)
+	switch {
+	case errors.Is(err, syscall.ENOTDIR):
+		return fmt.Errorf("%s: %w", key, err)
+	case err == nil && info.Mode().Type() != want:
+		return fmt.Errorf("%s must be %s, and %s is not", key, kind, path)
+	}
+	return nil
+}
+
+// unused returns a sentence for each thing in the configuration and the account file that has no effect.
+// A bad line, which a server would start with, is an error.
+func (s *Server) unused() ([]string, error) {
+	if s.masters != nil {
+		if err := auth.Check(s.config.Login.Masters); err != nil {
+			return nil, err
+		}
+	}
+	if s.config.InFleet() {
+		return s.config.Unused(), nil
+	}
+	fields, err := auth.Unused(s.config.Accounts)
+	return append(s.config.Unused(), fields...), cmp.Or(err, auth.Check(s.config.Accounts))
+}
+
+// checkDatabase judges a fleet's rows by themselves, as a server may read only its own share of the copy.
+func (s *Server) checkDatabase(ctx context.Context) (notes []string, err error) {
+	if s.database == nil {
+		return nil, nil
+	}
+	known := userdb.Known{HadOwner: func(string) bool { return false }}
+	if !s.config.InFleet() {
+		if known, err = AccountFiles(s.config).Known(); err != nil {
+			return nil, err
+		}
+	}
+	verdict, err := s.database.Check(ctx, known)
+	if err != nil {
+		return nil, fmt.Errorf("the database: %w", err)
+	}
+	for _, t := range verdict.Notes {
+		notes = append(notes, t.String())
+	}
+	for _, t := range verdict.Refusals {
+		err = errors.Join(err, errors.New(t.String()))
+	}
+	return append(notes, "the database lists "+amount.Count(verdict.Accounts, "account")), err
+}

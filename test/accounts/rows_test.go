@@ -1,0 +1,105 @@
+package accounts_test
+
+import (
+	"net"
+	"strings"
+	"testing"
+
+	"twinbox.dev/twinbox/internal/lab/must"
+)
+
+func (s site) failsCheck(words string) {
+	s.t.Helper()
+	out, err := s.try(s.A, "config check")
+	if err == nil || !strings.Contains(out, words) || strings.Contains(out, "is good") {
+		s.t.Errorf("config check should fail with %q, and says (%v):\n%s", words, err, out)
+	}
+}
+
+// Bug L41.
+func TestARowThatIsMadeAgainWithoutAnIDWaitsForACommand(t *testing.T) {
+	t.Parallel()
+	ann := person{id: 2, name: "ann@x", password: "a"}
+	s := startSite(t, "postgres", false, "100ms", first, ann)
+	s.answers("ann@x", 250)
+	held := func(why string) {
+		must.Await(t, "side a has the hold "+why, func() bool { return strings.Contains(s.run(s.A, "account list"), why) })
+	}
+	for _, c := range []struct {
+		password, command string
+		messages          int
+	}{{"same person", "account accept ann@x --keep-mail", 2}, {"new owner", "account accept ann@x", 0}} {
+		s.B.Kill() // it misses that the row was gone
+		s.db.delete(ann.id)
+		held("not-in-database")
+		ann.password = c.password
+		s.db.put(ann)
+		held("other-password")
+		must.Succeed(t, s.B.Start())
+		s.awaitStatus("ann@x: is back in the database")
+		s.answers("ann@x", 451)
+		logsIn(t, s.A, "ann@x", c.password, tryAgain)
+		logsIn(t, s.B, "ann@x", c.password, tryAgain)
+		s.run(s.B, c.command)
+		s.awaitCalm()
+		s.has("ann@x", c.password, c.messages)
+	}
+}
+
+// Bug L41.
+func TestPostfixAdminsRowsHaveIDs(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []string{"postgres", "mariadb"} {
+		s := newSite(t, kind, false, first, person{id: 2, name: "ann@x", password: "a"})
+		s.db.change("UPDATE mailbox SET created = '2020-01-02 03:04:05';")
+		s.start("100ms", s.db.shipped, "")
+		s.db.put(person{id: 2, name: "ann@x", password: "new"}) // in one transaction, so no listing lacks it
+		s.awaitStatus("ann@x: has another id")
+		logsIn(t, s.A, "ann@x", "new", tryAgain)
+	}
+}
+
+// Bug L40.
+func TestARowWithAQuotaOfZeroHasNoLimit(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, "postgres", false, first, person{id: 2, name: "ann@x", password: "a", quota: -1})
+	s.start("100ms", s.db.settings, "quota.default = 10")
+	s.answers(first.name, 250)
+	s.answers("ann@x", 452)
+	s.db.change("UPDATE mailbox SET quota = 0;")
+	s.comesToAnswer("ann@x", 250)
+}
+
+// Bug L44.
+func TestConfigCheckFailsForRowsThatTheServerRefuses(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, "postgres", true, "1h", first, person{id: 2, name: "ann@x", password: "a"})
+	const insert = "DELETE FROM mailbox WHERE id = 3; INSERT INTO mailbox (id, quota, domain, active, username, password) VALUES (3, 0, 'x', true, "
+	for values, want := range map[string]string{
+		"'Ann@x', '{PLAIN}p'":                       "ann@x: shares its name or id",
+		"'b b@x', '{PLAIN}p'":                       "left out",
+		"'bob@x', '{ROT13}p'":                       "bob@x: can't log in",
+		"'bob@x', '{SSHA}p'":                        "damaged",
+		"'bob@x', '{SHA512-CRYPT}$y$j9T$salt$hash'": "no known scheme",
+	} {
+		s.db.change(insert + values + ");")
+		s.failsCheck(want)
+	}
+	s.db.change("DELETE FROM mailbox WHERE id = 3;")
+	s.run(s.A, "config check")
+	s.db.change("UPDATE mailbox SET id = 4 WHERE id = 2;")
+	s.failsCheck("ann@x: has another id")
+	s.db.delete(4)
+	s.failsCheck("ann@x: no longer in the database")
+}
+
+// Bug L45.
+func TestPostgreSQLsSecondHostServesWhileTheFirstIsSilent(t *testing.T) {
+	t.Parallel()
+	silent := must.Get(net.Listen("tcp", "127.0.0.1:0"))(t)
+	defer silent.Close()
+	s := newSite(t, "postgres", false, first)
+	s.start("100ms", strings.Replace(s.db.settings, "password@", "password@"+silent.Addr().String()+",", 1), "")
+	s.answers(first.name, 250)
+	s.comesToAnswer("nobody@x", 550)
+}
