@@ -30,7 +30,7 @@ type riskFlag struct {
 
 // confirm asks whether the peer is really gone.
 func (f riskFlag) confirm(peer status.Side) error {
-	if peer.Error == "" && !peer.AwaitsDisk && !peer.Replaced {
+	if peer.Error == "" && !peer.AwaitsDisk && !peer.Replaced && !peer.StandingBy {
 		fmt.Printf("\nSIDE %s IS RUNNING: its admin port answers. Repair the link instead.\n", peer.Side)
 	}
 	return f.ask()

@@ -59,7 +59,7 @@ func (i *Intruder) intoFolders(to *Server) {
 
 var (
 	forOperators = []string{"GET /api/inspect?account=u0@example.test", "GET /api/sessions", "DELETE /api/sessions?account=u0@example.test", "GET /api/loss",
-		"POST /api/verify", "POST /api/loss/acknowledge", "POST /api/resume", "POST /api/declare-gone", "POST /api/reinstate", "POST /api/side", "POST /api/mail",
+		"POST /api/verify", "POST /api/loss/acknowledge", "POST /api/resume", "POST /api/declare-gone", "POST /api/reinstate", "POST /api/admit", "POST /api/side", "POST /api/mail",
 		"POST /transfer/1/backup", "POST /transfer/1/pack", "POST /transfer/1/import", "POST /transfer/1/inventory", "GET /debug/pprof/"}
 	forAnybody = []string{"/", "/api/status", "/metrics", "/readyz", "/healthz"}
 )

@@ -47,7 +47,7 @@ func (p Pair) Print(out io.Writer) {
 	}
 	row("link", func(s Side) string { return fmt.Sprint(either(s.Linked, "linked", "apart"), " for ", max(1, s.For)) })
 	row("IMAP", func(s Side) string {
-		return either(s.Ready, either(s.Refilling, "as accounts are refilled", "serving"), either(s.Replaced, "none: replaced", "waits for the peer"))
+		return either(s.Ready, either(s.Refilling, "as accounts are refilled", "serving"), either(s.Replaced, "none: replaced", either(s.StandingBy, "none: standing by", "waits for the peer")))
 	})
 	row("mailboxes current", func(s Side) string { return clock(s, s.Current, s.CurrentAfter) })
 	row("backlog on both disks", func(s Side) string { return clock(s, s.CaughtUp, s.SafeAfter) })

@@ -43,7 +43,7 @@ export function showSilence(name, why) {
 function showSide(side) {
   const figure = (label, value) => html("div", {}, html("dd", {}, value), html("dt", {}, label));
   const { backlog } = side;
-  const note = side.error ? "no answer" : `${side.ready ? "serving" : side.replaced ? "replaced: out of service" : side.awaits_disk ? "empty disk: defers mail" : "takes mail, but no IMAP"} · up ${duration(Math.ceil(side.uptime_seconds))}`;
+  const note = side.error ? "no answer" : `${side.ready ? "serving" : side.standing_by ? "refused: standing by" : side.replaced ? "replaced: out of service" : side.awaits_disk ? "empty disk: defers mail" : "takes mail, but no IMAP"} · up ${duration(Math.ceil(side.uptime_seconds))}`;
   show($(`#side-${side.side}`),
     html("h3", {}, `Side ${side.side}`, html("span", { class: "quiet" }, note)),
     !side.error && html("dl", {},
