@@ -38,14 +38,15 @@ func (f trafficFlags) plan() (chaos.Plan, error) {
 type chaosCommand struct {
 	trafficFlags
 	judgeFlags
-	Server  string        `type:"existingfile" help:"The twinbox program (default: the one beside twinlab, or else one built from this tree)."`
-	Rival   string        `enum:",dovecot" default:"" help:"Run this in place of Twinbox: dovecot."`
-	Faults  []string      `help:"The faults to cause, or all (default: all but full-disk, slow-disk, hung-disk and power-cut, which need root). An unknown name lists them."`
-	Outage  time.Duration `help:"Put an outage of this length before each fault, so that the fault hits a catch-up."`
-	Dir     string        `type:"existingdir" help:"Where to make the run's folder (default: the temporary folder)."`
-	Filters bool          `default:"true" negatable:"" help:"Add an account whose mail Sieve scripts file and forward. A server without Sieve needs --no-filters."`
-	Sharing bool          `default:"true" negatable:"" help:"Add accounts that share folders, move mail between them and revoke rights. A server without ACL needs --no-sharing."`
-	Keep    bool          `help:"Keep the record, logs and data even if all is well."`
+	Server   string        `type:"existingfile" help:"The twinbox program (default: the one beside twinlab, or else one built from this tree)."`
+	Rival    string        `enum:",dovecot" default:"" help:"Run this in place of Twinbox: dovecot."`
+	Faults   []string      `help:"The faults to cause, or all (default: all but full-disk, slow-disk, hung-disk and power-cut, which need root). An unknown name lists them."`
+	Outage   time.Duration `help:"Put an outage of this length before each fault, so that the fault hits a catch-up."`
+	Dir      string        `type:"existingdir" help:"Where to make the run's folder (default: the temporary folder)."`
+	Filters  bool          `default:"true" negatable:"" help:"Add an account whose mail Sieve scripts file and forward. A server without Sieve needs --no-filters."`
+	Sharing  bool          `default:"true" negatable:"" help:"Add accounts that share folders, move mail between them and revoke rights. A server without ACL needs --no-sharing."`
+	Undelete bool          `default:"true" negatable:"" help:"Add an account whose mail is deleted and undeleted. An earlier release, or a disk that is over 75% full, needs --no-undelete."`
+	Keep     bool          `help:"Keep the record, logs and data even if all is well."`
 }
 
 func (c *chaosCommand) Run(ctx context.Context) error {
@@ -99,6 +100,9 @@ func (c *chaosCommand) run(ctx context.Context, dir string, plan chaos.Plan) (er
 	}
 	if c.Sharing && c.Rival == "" {
 		extras = append(extras, chaos.NewSharing())
+	}
+	if c.Undelete && c.Rival == "" {
+		extras = append(extras, chaos.NewUndeleting())
 	}
 	for _, extra := range extras {
 		opts.Users += extra.Users()

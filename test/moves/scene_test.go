@@ -59,9 +59,11 @@ type scene struct {
 	astray atomic.Bool // one connection in eight goes to the other pair
 }
 
-func newScene(t *testing.T) *scene {
+func newScene(t *testing.T) *scene { return newSceneWith(t, "") }
+
+func newSceneWith(t *testing.T, settings string) *scene {
 	t.Parallel()
-	s := &scene{t: t, account: pair.User(0), fleet: fleettest.Start(t, fleet.Options{Pairs: 2, Options: pair.Options{Users: accounts}})}
+	s := &scene{t: t, account: pair.User(0), fleet: fleettest.Start(t, fleet.Options{Pairs: 2, Options: pair.Options{Users: accounts, Config: settings}})}
 	ctx, cancel := context.WithTimeout(t.Context(), 5*patience)
 	var err error
 	s.ctx = ctx

@@ -30,6 +30,7 @@ type churn struct {
 	Messages  int     `default:"240000" help:"Small messages delivered, and three days later deleted. A pair's real month has 3300000."`
 	Mailboxes int     `default:"500" help:"Recipients."`
 	Rate      float64 `default:"4000" help:"Deliveries a second, which sets the length of a day."`
+	KeepDays  int     `default:"4" help:"keep_deleted, in those days. With over 4, the disk is still filling during the first quiet period."`
 }
 
 func (c *churn) accounts() int { return c.Mailboxes }
@@ -41,8 +42,9 @@ func (c *churn) run(ctx context.Context, r *rig) error {
 	daily := c.Messages / monthDays
 	dayLength := time.Duration(float64(daily) / c.Rate * float64(time.Second))
 	if !r.RivalOnly {
+		config := fmt.Sprintf("retry_window = %q\nkeep_deleted = %q\n%s", retryDays*dayLength, time.Duration(c.KeepDays)*dayLength, r.Config)
 		for _, s := range r.servers() {
-			if err := s.Configure(fmt.Sprintf("retry_window = %q\n%s", retryDays*dayLength, r.Config)); err != nil {
+			if err := s.Configure(config); err != nil {
 				return err
 			}
 		}

@@ -75,23 +75,34 @@ func (*twinbox) forks() bool { return false }
 
 // Verify runs `twinbox verify` until the server has checked all its own files, which it may restart for.
 func (s *Server) Verify(ctx context.Context) error {
-	t, ok := s.product.(*twinbox)
-	if !ok {
-		return errors.New("only Twinbox can be verified")
-	}
 	checked := regexp.MustCompile(fmt.Sprintf(`(?m)^side %v: \d`, s.Side))
 	for {
 		if err := s.WaitReady(ctx); err != nil {
 			return err
 		}
-		cmd := exec.CommandContext(ctx, cmp.Or(s.Program, t.program), "verify", "--config", s.ConfigFile)
-		cmd.Env = append(cmd.Environ(), s.env...)
-		if out, _ := cmd.CombinedOutput(); checked.Match(out) { // its exit status speaks of the peer too
+		out, err := s.Command(ctx, "verify")
+		switch {
+		case errors.Is(err, errNoCommands):
+			return err
+		case checked.Match(out): // its exit status speaks of the peer too
 			return nil
-		} else if ctx.Err() != nil {
+		case ctx.Err() != nil:
 			return s.failure(fmt.Errorf("was not verified: %s", out))
 		}
 	}
+}
+
+var errNoCommands = errors.New("only Twinbox has that command")
+
+// Command runs one of twinbox's with the server's configuration, and returns all that it prints.
+func (s *Server) Command(ctx context.Context, args ...string) ([]byte, error) {
+	t, ok := s.product.(*twinbox)
+	if !ok {
+		return nil, errNoCommands
+	}
+	cmd := exec.CommandContext(ctx, cmp.Or(s.Program, t.program), append(args, "--config", s.ConfigFile)...)
+	cmd.Env = append(cmd.Environ(), s.env...)
+	return cmd.CombinedOutput()
 }
 
 // FindProgram returns the twinbox beside the running program, or else builds one from this source tree into dir.
