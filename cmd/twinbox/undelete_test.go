@@ -118,6 +118,15 @@ func TestPurgedMailCannotBeUndeleted(t *testing.T) {
 	expect(t, p.B, "undelete "+ann, 0, "ann's\nBrought back 1 message")
 }
 
+func TestMailThatWasMovedToAnotherAccountIsNotUndeleted(t *testing.T) {
+	t.Parallel()
+	p, ann := startWithMail(t, "", "moved", "deleted")
+	imapSession(t, p.A, ann, "SETACL INBOX "+pair.User(1)+" lrswite")
+	imapSession(t, p.A, pair.User(1), "SELECT Shared/"+ann+"/INBOX", "MOVE 1 Junk", `STORE 1 +FLAGS (\Deleted)`, "EXPUNGE")
+	awaitInStep(t, p)
+	expect(t, p.A, "undelete --all", 0, "deleted\nBrought back 1 message")
+}
+
 func TestKeepDeletedZeroKeepsNothing(t *testing.T) {
 	t.Parallel()
 	p, ann := startWithMail(t, "keep_deleted = 0", "one")

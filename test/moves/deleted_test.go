@@ -13,7 +13,7 @@ func TestDeletedMailAndItsLegalHoldMoveWithTheAccount(t *testing.T) {
 	s := newSceneWith(t, `disk_budget = "100MiB"`) // or it would give way on a machine whose own disk is over 75% full
 	expect := func(want string, args ...string) {
 		t.Helper()
-		if out := s.run(append(args, "--config", s.fleet.Pairs[0].A.ConfigFile, s.account)...); !strings.Contains(out, want) {
+		if out := s.run(append(args, "--config", s.fleet.Pairs[s.owner(s.account)].A.ConfigFile, s.account)...); !strings.Contains(out, want) {
 			t.Errorf("%q: found no %q in %s", args, want, out)
 		}
 	}

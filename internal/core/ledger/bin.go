@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"encoding/binary"
-	"math"
 
 	"twinbox.dev/twinbox/internal/core/codec"
 	"twinbox.dev/twinbox/internal/core/mailbox"
@@ -26,9 +25,8 @@ type Binned struct {
 	// Age is this disk's at that time. It is negative if that was before the disk's first start.
 	Age int64
 	// Line is where the log has the deletion, or 0 if that is not this side's.
-	Line uint64
-	// Double says that the server dropped it for another copy.
-	Double bool
+	Line     uint64
+	Disposal mailbox.Disposal
 }
 
 // Code implements codec.Record.
@@ -45,7 +43,7 @@ func (b *Binned) Code(c *codec.Coder) {
 	codec.Int(c, 10, &b.At)
 	codec.Int(c, 11, &b.Age)
 	codec.Int(c, 12, &b.Line)
-	codec.Bool(c, 13, &b.Double)
+	codec.Int(c, 13, &b.Disposal)
 	codec.Int(c, 14, &b.FolderID)
 }
 
@@ -53,6 +51,9 @@ func (b *Binned) Code(c *codec.Coder) {
 func (b *Binned) Entry() mailbox.Entry {
 	return mailbox.Entry{Message: b.ID, Content: b.Content, Size: b.Size, Date: b.Date, Flags: b.Flags, UIDL: b.UIDL}
 }
+
+// Charge is what it counts for in the bin's size, so that no message is free.
+func (b *Binned) Charge() int64 { return mailbox.Charge(b.Size, mailbox.KeywordBytes(b.Flags...)) }
 
 // Lineage is what a message shares with its rescued and restored copies, and with no copy that a client has made.
 type Lineage struct {
@@ -130,7 +131,7 @@ func (l *Ledger) PutBinned(b Binned) {
 	if l.Bin.Messages == 0 {
 		l.Bin.beginWith(&b)
 	}
-	l.Bin.add(b.Size, +1)
+	l.Bin.add(b.Charge(), +1)
 	l.set(l.key(binKey, b.Serial), &b)
 	l.kv.Retain(b.Content, binOwner(b.Serial), true)
 	if l.Bin.Held {
@@ -179,7 +180,7 @@ func (l *Ledger) scanBin(from uint64, visit func(*Binned) bool) {
 // Unbin drops messages that this step has read from the bin.
 func (l *Ledger) Unbin(messages ...*Binned) {
 	for _, b := range messages {
-		l.Bin.add(b.Size, -1)
+		l.Bin.add(b.Charge(), -1)
 		l.kv.Delete(l.key(binKey, b.Serial))
 		l.kv.Retain(b.Content, binOwner(b.Serial), false)
 		if l.Bin.Held {
@@ -205,7 +206,7 @@ func (l *Ledger) Shed(state BinState, most int, goes func(b *Binned, left int64)
 		if state == BinConfirmed && b.Line > l.Covered || !goes(b, left) {
 			return false
 		}
-		shed, left = append(shed, b), left-b.Size
+		shed, left = append(shed, b), left-b.Charge()
 		return len(shed) < most
 	})
 	l.Unbin(shed...)
@@ -214,9 +215,12 @@ func (l *Ledger) Shed(state BinState, most int, goes func(b *Binned, left int64)
 
 // EmptyBin drops it all, even under a hold.
 func (l *Ledger) EmptyBin() {
-	for more := true; more; {
-		more = len(l.Shed(l.binSummary().State, math.MaxInt, func(*Binned, int64) bool { return true })) > 0
-	}
+	var all []*Binned
+	l.EachBinned(0, func(b *Binned) bool {
+		all = append(all, b)
+		return true
+	})
+	l.Unbin(all...)
 }
 
 // setHeld follows the note of the legal hold.

@@ -71,6 +71,7 @@ const (
 	Doubled                    // the server dropped it for another copy, so it is undeleted only if no other is
 	Purged                     // the operator wants it gone at once
 	Unreadable                 // the operator has given up its bytes for lost, so not even a legal hold keeps it
+	HandedOff                  // it was moved to another account, so it is never undeleted
 )
 
 // Tombstone returns what is kept of the message once it is deleted.

@@ -35,18 +35,18 @@ func (a *Account) bin(m *mailbox.Message, how mailbox.Disposal, line uint64) {
 		ID: m.ID, Content: m.Content, Size: m.Size, Date: m.Date, UIDL: m.UIDL,
 		Flags:    slices.DeleteFunc(m.FlagsOn(), func(flag string) bool { return flag == mailbox.Deleted }),
 		FolderID: m.Folder, Folder: cmp.Or(folder.Name, mailbox.Inbox), Use: folder.Use,
-		At: a.Self.Now.UnixMicro(), Age: int64(a.Self.Age), Line: line, Double: how == mailbox.Doubled,
+		At: a.Self.Now.UnixMicro(), Age: int64(a.Self.Age), Line: line, Disposal: how,
 	})
 }
 
 func (a *Account) bins(m *mailbox.Message, how mailbox.Disposal) bool {
 	switch {
-	case !m.Counts(), m.Post != nil, m.Lost(), how == mailbox.Unreadable:
+	case m.Gone, m.Folder == 0, m.Lost(), how == mailbox.Unreadable:
 		return false
 	case a.Bin.Held: // even what was moved to another account, which may be under none
 		return true
 	}
-	return a.Self.Bin.Keeps && how != mailbox.Purged && m.Handoff == nil
+	return a.Self.Bin.Keeps && how != mailbox.Purged && how != mailbox.HandedOff
 }
 
 // binDoubted ends a rebuild. What the old disk had, and the peer has not, is taken for deleted.

@@ -69,6 +69,5 @@ func (a *Account) SetLegalHold(held bool) {
 
 // holdIsFull reports whether an account has as much deleted mail as a legal hold may keep.
 func (a *Account) holdIsFull() bool {
-	least := a.Bin.Messages * mailbox.Charge(0, 0)
-	return a.Bin.Held && a.Self.Bin.MaxHeld > 0 && max(a.Bin.Bytes, least) >= a.Self.Bin.MaxHeld
+	return a.Bin.Held && a.Self.Bin.MaxHeld > 0 && a.Bin.Bytes >= a.Self.Bin.MaxHeld
 }

@@ -159,7 +159,7 @@ func (s *server) age() ledger.Age { return s.ageWas + ledger.Age((s.w.now-s.star
 
 func (s *server) self() merge.Self {
 	return merge.Self{Side: s.side, Epoch: s.disk.Position().Epoch, Base: s.disk.Base, Now: s.timeOfDay(), Age: s.age(), RetryWindow: s.w.window(), Births: s.disk.Births,
-		Holds: func(id mailbox.ContentID) bool { return s.bodies[id] }}
+		Bin: merge.BinRules{Keeps: true}, Holds: func(id mailbox.ContentID) bool { return s.bodies[id] }}
 }
 
 // work does what is due.

@@ -49,7 +49,7 @@ const (
 // needs returns the least presence at which a message is left alone.
 func needs(m *ledger.Binned) presence {
 	switch {
-	case m.Double:
+	case m.Disposal == mailbox.Doubled:
 		return backInTrash
 	case m.Use == trash:
 		return backElsewhere
@@ -97,7 +97,7 @@ func (u *undeletion) takeStock(a *merge.Account) {
 		u.folders[f.ID()] = f.Fact
 	}
 	a.MessagesWhere(func(m *ledger.Message) bool {
-		if m.Gone || m.Post != nil || m.Handoff != nil {
+		if m.Gone || m.Folder == 0 {
 			return false
 		}
 		u.lineages[ledger.Lineage{Content: m.Content, First: m.ID.First(m.UIDL, m.Content)}] = true
@@ -121,7 +121,8 @@ func (u *undeletion) candidates(deleted []ledger.Binned) []ledger.Binned {
 	}
 	all := slices.DeleteFunc(slices.Collect(maps.Values(last)), func(m ledger.Binned) bool {
 		inFolder := u.Query.takesFolder(m.Folder, m.Use) || u.Query.takesFolder(u.folderOf(&m), m.Use)
-		return !inFolder || time.UnixMicro(m.At).Before(u.DeletedSince) || !u.Query.takesEntry(m.Entry())
+		wanted := inFolder && !time.UnixMicro(m.At).Before(u.DeletedSince) && u.Query.takesEntry(m.Entry())
+		return !wanted || m.Disposal == mailbox.HandedOff
 	})
 	slices.SortFunc(all, func(x, y ledger.Binned) int {
 		return cmp.Or(cmp.Compare(needs(&y), needs(&x)), cmp.Compare(x.Date, y.Date), cmp.Compare(x.At, y.At), cmp.Compare(x.Serial, y.Serial))
@@ -131,8 +132,9 @@ func (u *undeletion) candidates(deleted []ledger.Binned) []ledger.Binned {
 
 // supersedes prefers a user's deletion to the server's, and then the later.
 func supersedes(m, other *ledger.Binned) bool {
-	if m.Double != other.Double {
-		return other.Double
+	isDouble, otherIsDouble := m.Disposal == mailbox.Doubled, other.Disposal == mailbox.Doubled
+	if isDouble != otherIsDouble {
+		return otherIsDouble
 	}
 	return m.At > other.At
 }

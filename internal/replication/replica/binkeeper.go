@@ -108,7 +108,7 @@ func (k *binKeeper) shed(bin store.Bin, goes func(b *ledger.Binned, left int64) 
 		var shed []*ledger.Binned
 		k.r.nudge(bin.Account, func(a *account) { shed = a.Shed(bin.State, binStep, goes) })
 		for _, b := range shed {
-			bytes += b.Size
+			bytes += b.Charge()
 			k.missed(time.UnixMicro(b.At))
 		}
 		if len(shed) < binStep {
@@ -122,10 +122,10 @@ func (k *binKeeper) shed(bin store.Bin, goes func(b *ledger.Binned, left int64) 
 func (k *binKeeper) giveWay() error {
 	const maxEagerness = 1 << 10
 	bodies := k.r.opts.Bodies
-	want := bodies.Excess() * k.eagerness
-	dropped, err := k.shedLargest(ledger.BinConfirmed, want)
+	excess := bodies.Excess()
+	dropped, err := k.shedLargest(ledger.BinConfirmed, excess)
 	if err == nil && dropped == 0 && bodies.Full() {
-		dropped, err = k.shedLargest(ledger.BinUnconfirmed, want)
+		dropped, err = k.shedLargest(ledger.BinUnconfirmed, excess)
 	}
 	if dropped == 0 {
 		k.eagerness = 1
@@ -143,13 +143,20 @@ func (k *binKeeper) giveWay() error {
 }
 
 // shedLargest cuts the largest bins down to one size, so that one account's deletions can't flush the others'.
-func (k *binKeeper) shedLargest(state ledger.BinState, want int64) (dropped int64, _ error) {
-	total := k.r.store.BinTotals()[state].Bytes
-	if want == 0 || total == 0 {
+func (k *binKeeper) shedLargest(state ledger.BinState, excess int64) (dropped int64, _ error) {
+	if excess == 0 || k.r.store.BinTotals()[state].Messages == 0 {
 		return 0, nil
 	}
 	bins, err := k.r.store.Bins(state, math.MaxInt64)
-	level := int64(sort.Search(int(total), func(level int) bool { return bytesAbove(bins, int64(level)+1) < want }))
+	var largest int64
+	for _, bin := range bins {
+		largest = max(largest, bin.Bytes)
+	}
+	levelFor := func(want int64) int64 {
+		return int64(sort.Search(int(largest), func(level int) bool { return bytesAbove(bins, int64(level)+1) < want }))
+	}
+	// Eagerness at most halves the largest: it may have been learnt from copies of one body, which free nothing.
+	level := min(levelFor(excess), max(levelFor(excess*k.eagerness), largest/2))
 	for _, bin := range bins {
 		if bin.Bytes > level {
 			dropped += k.shed(bin, func(_ *ledger.Binned, left int64) bool { return left > level })

@@ -58,7 +58,7 @@ func (s *space) excess() int64 {
 	if s.budget > 0 && s.budget-stored <= s.free(m)-m.reserve {
 		return max(0, stored-s.budget/4*3)
 	}
-	return max(0, m.total/4-s.free(m))
+	return max(0, max(m.total/4, 2*m.reserve)-s.free(m))
 }
 
 // Squeeze is Collect, but goes to as much trouble as on a disk that is nearly full.

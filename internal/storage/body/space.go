@@ -52,9 +52,10 @@ type space struct {
 func Ballast(fs vfs.FS, dir string) string { return fs.PathJoin(dir, "ballast") }
 
 type measurement struct {
-	when                 time.Time
-	stored               int64 // the segments' bytes at the time
-	total, free, reserve int64
+	when          time.Time
+	stored        int64 // the segments' bytes at the time
+	total         int64 // as df's percentage counts it: without the blocks that we may not use
+	free, reserve int64
 }
 
 func (m *measurement) nearlyGone() bool { return m.free < m.reserve/4 }
@@ -86,7 +87,7 @@ func (s *space) measureLocked() {
 	m := &measurement{when: time.Now(), stored: s.segments.Bytes(), free: math.MaxInt64 / 2}
 	// A file system that can't tell still refuses a write when it is full.
 	if usage, err := s.fs.GetDiskUsage(s.dir); err == nil {
-		m.total, m.free, m.reserve = int64(usage.TotalBytes), int64(usage.AvailBytes), min(int64(usage.TotalBytes/8), maxReserve)
+		m.total, m.free, m.reserve = int64(usage.UsedBytes+usage.AvailBytes), int64(usage.AvailBytes), min(int64(usage.TotalBytes/8), maxReserve)
 		s.trim(m)
 	}
 	s.last.Store(m)

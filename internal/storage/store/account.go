@@ -25,6 +25,7 @@ type Account struct {
 	key    []byte        // the prefix, then room for the rest
 	batch  *pebble.Batch // nil until it is first needed
 	queued Queue         // what the batch adds to the totals
+	binned BinTotals     // the same
 
 	begun  bool
 	finder *pebble.Iterator
@@ -216,7 +217,8 @@ func (a *Account) Commit() (Ticket, error) {
 			a.s.Fail(err)
 		}
 		a.s.queue.add(a.queued)
-		a.batch, a.queued = nil, Queue{}
+		a.s.bins.commit(a.binned)
+		a.batch, a.queued, a.binned = nil, Queue{}, BinTotals{}
 		if a.vouched {
 			a.s.outbox.demand()
 		}

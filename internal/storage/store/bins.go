@@ -55,8 +55,8 @@ func (a *Account) ListBin(was, now ledger.BinSummary) {
 	if now != none {
 		a.check(a.writer().Set(Bin{a.name, now}.key(), codec.Append(nil, &now.Tally), nil))
 	}
-	a.s.bins.add(was, -1) // nothing comes between this and the commit, whose failure stops the store
-	a.s.bins.add(now, +1)
+	a.binned.add(was, -1)
+	a.binned.add(now, +1)
 }
 
 // Bins returns the bins in a state whose first message is from an age or before.
@@ -81,11 +81,20 @@ type binTotals struct {
 	BinTotals
 }
 
-func (t *binTotals) add(b ledger.BinSummary, sign int64) {
+func (t *BinTotals) add(b ledger.BinSummary, sign int64) {
+	t[b.State].Messages += sign * b.Messages
+	t[b.State].Bytes += sign * b.Bytes
+}
+
+func (t *binTotals) commit(more BinTotals) {
+	if more == (BinTotals{}) { // as in nearly every step
+		return
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.BinTotals[b.State].Messages += sign * b.Messages
-	t.BinTotals[b.State].Bytes += sign * b.Bytes
+	for state, tally := range more {
+		t.add(ledger.BinSummary{Tally: tally, State: ledger.BinState(state)}, +1)
+	}
 }
 
 // BinTotals is too low for a moment after the start.
@@ -101,12 +110,14 @@ func (s *Store) BinTotals() (totals BinTotals) {
 // countBins adds what was there at the start to the totals.
 func (s *Store) countBins(it *pebble.Iterator) {
 	defer it.Close()
+	var found BinTotals
 	for it.First(); it.Valid(); {
 		b, err := readBin(it)
 		if err == nil {
-			s.bins.add(b.BinSummary, +1)
+			found.add(b.BinSummary, +1)
 		}
 	}
+	s.bins.commit(found)
 }
 
 type unixMicro int64
