@@ -14,7 +14,7 @@ One run of `go test -bench` on a busy machine, with a two-part message (half tex
 | `BODY[2]`, 64 MiB | 60 ms, 67 MB | 48 ms, 70 kB |
 | of 48 awkward messages, `BODY[]` is not the message | 5 | 0 |
 
-The last row decided it, and the memory would have. go-message and x/text still convert charsets and decompose characters.
+The last row decided it, and the memory would have. x/text still [converts charsets](charsets.md) and decomposes characters.
 
 **Also our own, and why.** `net/mail` drops groups and routes, and decodes words that an envelope must show encoded.
 `mime.ParseMediaType` loses the order and encoding of parameters. The standard base64 and quoted-printable readers stop at the

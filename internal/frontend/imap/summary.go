@@ -13,15 +13,16 @@ import (
 
 // The summaries that spare us reading a message again. Each is made when a client first needs it, so an account has only those
 // that its clients use. They are stored: when the parser or a response changes what one holds, give it a new number.
+// Disks may still hold some of the numbers 1, 6 and 7.
 const (
 	noSummary        backend.SummaryKind = 0
-	keysSummary      backend.SummaryKind = 1 // message.Keys, encoded
+	keysSummary      backend.SummaryKind = 8 // message.Keys, encoded
 	fieldsSummary    backend.SummaryKind = 2 // the message's ListedFields
 	envelopeSummary  backend.SummaryKind = 3 // this and the next three are as FETCH sends them
 	bodySummary      backend.SummaryKind = 4
 	structureSummary backend.SummaryKind = 5
-	previewSummary   backend.SummaryKind = 6
-	searchSummary    backend.SummaryKind = 7 // its SearchText
+	previewSummary   backend.SummaryKind = 9
+	searchSummary    backend.SummaryKind = 10 // its SearchText
 )
 
 // summaryFor returns the kind that can answer for an item.

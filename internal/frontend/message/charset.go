@@ -6,7 +6,6 @@ import (
 	"regexp"
 	"strings"
 
-	"github.com/emersion/go-message/charset"
 	"golang.org/x/text/transform"
 )
 
@@ -29,38 +28,55 @@ func toUTF8(name string, r io.Reader) (converted io.Reader, known bool) {
 	if strings.EqualFold(name, "utf-8") || strings.EqualFold(name, "us-ascii") {
 		return r, true
 	}
-	converted, err := charset.Reader(name, r)
-	if err != nil {
+	decoder := decoderFor(name)
+	if decoder == nil {
 		return r, false
 	}
-	return converted, true
+	return transform.NewReader(r, decoder), true
 }
 
 // encodedWord captures the charset, the encoding and the text (RFC 2047, section 2;
 // RFC 2231, section 5).
 var encodedWord = regexp.MustCompile(`=\?([^?*\s]+)(?:\*[^?\s]*)?\?([BbQq])\?([^?]*)\?=`)
 
-// decodeWords turns the encoded words of a header field into UTF-8.
+// decodeWords turns the encoded words of a header field into UTF-8. Neighbours in one charset are converted together, as some mailers split a character between two.
 func decodeWords(s string) string {
 	var out strings.Builder
+	var charset string
+	var pending []byte // in that charset
+	flush := func() {
+		if len(pending) == 0 {
+			return
+		}
+		text := string(pending)
+		if converted, err := Decode(charset, text); err == nil {
+			text = converted
+		}
+		out.WriteString(text)
+		pending = pending[:0]
+	}
 	for first := true; ; first = false {
 		at := encodedWord.FindStringSubmatchIndex(s)
 		if at == nil {
+			flush()
 			return out.String() + s
 		}
-		if gap := s[:at[0]]; first || strings.Trim(gap, " \t") != "" {
+		gap, name, encoding, text := s[:at[0]], s[at[2]:at[3]], s[at[4]:at[5]], s[at[6]:at[7]]
+		if !first && strings.Trim(gap, " \t") == "" {
+			gap = ""
+		}
+		if gap != "" || !strings.EqualFold(name, charset) {
+			flush()
 			out.WriteString(gap)
 		}
-		name, encoding, text := s[at[2]:at[3]], s[at[4]:at[5]], s[at[6]:at[7]]
 		var decoder transform.Transformer = new(base64Decoder)
 		if strings.EqualFold(encoding, "q") {
 			decoder, text = quotedPrintableDecoder{}, strings.ReplaceAll(text, "_", "=20")
 		}
-		text, _, _ = transform.String(decoder, text) // neither decoder ever fails
-		if converted, err := Decode(name, text); err == nil {
-			text = converted
+		text, _, _ = transform.String(decoder, text)                                    // neither decoder ever fails
+		if strings.HasPrefix(text, "\xfe\xff") || strings.HasPrefix(text, "\xff\xfe") { // UTF-16 begins anew
+			flush()
 		}
-		out.WriteString(text)
-		s = s[at[1]:]
+		charset, pending, s = name, append(pending, text...), s[at[1]:]
 	}
 }

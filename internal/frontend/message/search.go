@@ -39,14 +39,32 @@ func fold(dst, text []byte) []byte {
 			continue
 		}
 		r, size := utf8.DecodeRune(text[i:])
-		if pieces := norm.NFKD.Properties(text[i:]).Decomposition(); pieces != nil {
+		pieces := norm.NFKD.Properties(text[i:]).Decomposition()
+		switch {
+		case pieces != nil:
 			dst = fold(dst, pieces)
-		} else {
-			dst = utf8.AppendRune(dst, unicode.ToTitle(r))
+		case firstHangul <= r && r <= lastHangul:
+			dst = appendJamo(dst, r)
+		default:
+			dst = utf8.AppendRune(dst, unicode.ToTitle(likeWindows(r)))
 		}
 		i += size
 	}
 	return dst
+}
+
+const firstHangul, lastHangul = '가', '힣'
+
+// appendJamo decomposes a Hangul syllable. That is by a rule, and so in no table (the Unicode Standard, section 3.12).
+func appendJamo(dst []byte, syllable rune) []byte {
+	const firstLead, firstVowel, noTail, vowels, tails = 0x1100, 0x1161, 0x11a7, 21, 28
+	n := syllable - firstHangul
+	dst = utf8.AppendRune(dst, firstLead+n/tails/vowels)
+	dst = utf8.AppendRune(dst, firstVowel+n/tails%vowels)
+	if n%tails == 0 {
+		return dst
+	}
+	return utf8.AppendRune(dst, noTail+n%tails)
 }
 
 func (p Pattern) in(s string) bool { return substring.InBytes(fold(nil, []byte(s)), p.folded) }
