@@ -14,6 +14,15 @@ import (
 
 // breaksOff returns an address that leads to a server, and ends each connection once that has sent so many bytes.
 func breaksOff(t *testing.T, server string, after int64) string {
+	return breakingProxy(t, server, after, func(net.Listener) {})
+}
+
+// goesAway is breaksOff for a server that then takes no other connection.
+func goesAway(t *testing.T, server string, after int64) string {
+	return breakingProxy(t, server, after, func(l net.Listener) { l.Close() })
+}
+
+func breakingProxy(t *testing.T, server string, after int64, then func(net.Listener)) string {
 	l := must.Get(net.Listen("tcp", "127.0.0.1:0"))(t)
 	t.Cleanup(func() { l.Close() })
 	pass := func(near net.Conn) {
@@ -22,6 +31,7 @@ func breaksOff(t *testing.T, server string, after int64) string {
 			defer far.Close()
 			go io.Copy(far, near)
 			io.CopyN(near, far, after)
+			then(l)
 		}
 	}
 	go func() {
@@ -42,7 +52,7 @@ func TestAnImportThatBreaksOffGoesOnFromItsLastThousand(t *testing.T) {
 		old.do("COPY 1:* INBOX")
 	}
 	const inTheSecondThousand = 1_800_000
-	out, _ := twinbox(t, p.A, user+":"+pair.Password+"\n", "import", "imap", "--plain", "imap://"+breaksOff(t, source.IMAP, inTheSecondThousand), "-")
+	out, _ := twinbox(t, p.A, user+":"+pair.Password+"\n", "import", "imap", "--plain", "imap://"+goesAway(t, source.IMAP, inTheSecondThousand), "-")
 	says(t, out, "FAILED")
 	says(t, importFrom(t, source, p), "1,048 new messages", "1 of 1 account up")
 	alike(t, source, p.B)

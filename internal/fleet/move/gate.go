@@ -60,6 +60,7 @@ type forwarder struct {
 type forwarded struct {
 	Account, Detail, Alias, Sender, Recipient string
 	Quota                                     mailbox.Quota
+	IgnoreDetail                              bool
 }
 
 func (f forwarder) Deliver(ctx context.Context, d backend.Delivery) error {
@@ -84,7 +85,7 @@ func (f forwarder) Deliver(ctx context.Context, d backend.Delivery) error {
 	// The delivery keeps its identity, so trying twice makes one message.
 	for _, owner := range owners {
 		err = owner.Call(ctx, "move/deliver", func(w *transfer.Writer) error {
-			if err := w.Record(forwarded{d.Account, d.Detail, d.Alias, d.Sender, d.Recipient, d.Quota}); err != nil {
+			if err := w.Record(forwarded{d.Account, d.Detail, d.Alias, d.Sender, d.Recipient, d.Quota, d.IgnoreDetail}); err != nil {
 				return err
 			}
 			return transfer.SendBody(ctx, f.s.Replica, w, d.Body.Content(), d.Body.Size())
@@ -133,5 +134,5 @@ func (s *Server) serveDeliver(ctx context.Context, r transfer.Reader, _ *transfe
 	if err != nil {
 		return err
 	}
-	return s.deliver(ctx, backend.Delivery{Account: f.Account, Detail: f.Detail, Alias: f.Alias, Sender: f.Sender, Recipient: f.Recipient, Quota: f.Quota, Body: body})
+	return s.deliver(ctx, backend.Delivery{Account: f.Account, Detail: f.Detail, Alias: f.Alias, Sender: f.Sender, Recipient: f.Recipient, Quota: f.Quota, IgnoreDetail: f.IgnoreDetail, Body: body})
 }

@@ -4,15 +4,19 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"maps"
 	"net"
+	"slices"
 	"time"
 
+	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/frontend/sieve"
 	"twinbox.dev/twinbox/internal/support/client"
 )
 
 // scripts copies the account's Sieve scripts, over ManageSieve.
-func (j *job) scripts(ctx context.Context, s Source, l Login) error {
+func (j *job) scripts(ctx context.Context, s Source, l Login, t tree) error {
 	var secure *tls.Config
 	if !s.Plain {
 		secure = s.TLS.Clone()
@@ -36,7 +40,34 @@ func (j *job) scripts(ctx context.Context, s Source, l Login) error {
 	if set.Texts, set.Active, err = c.Scripts(); err != nil {
 		return err
 	}
+	for _, name := range slices.Sorted(maps.Keys(set.Texts)) {
+		set.Texts[name] = j.followFolders(name, set.Texts[name], t)
+	}
 	warnings, err := j.home.ImportScripts(ctx, j.account, set)
 	j.Warnings = append(j.Warnings, warnings...)
 	return err
+}
+
+// followFolders returns a script with the names that its folders have here.
+func (j *job) followFolders(script, text string, t tree) string {
+	own := space{separator: t.separator}
+	if len(t.spaces.personal) > 0 {
+		own = t.spaces.personal[0]
+	}
+	renamed, computed, _ := sieve.RenameFolders(text, func(there string) string { // the server says why a script can't be read
+		here, isOwn := t.spaces.localName(there, own.separator)
+		if isOwn || withoutPrefix(there, readable(own.prefix)) == "" {
+			return here
+		}
+		j.noteOnce("the script %q names %s, but here no script can file in a shared folder, so that mail stays in INBOX", script, there)
+		return there
+	})
+	namesChange := own.prefix != "" || own.separator != mailbox.Separator
+	switch {
+	case computed && namesChange:
+		j.notef("check the script %q: it makes folders' names from variables, and here those have / between their levels, and no prefix", script)
+	case renamed != text:
+		j.notef("the script %q now has the names that its folders have here", script)
+	}
+	return renamed
 }

@@ -1,4 +1,5 @@
-// Package client has the lab's LMTP and IMAP clients. They pipeline, put a
+// Package client has the LMTP, IMAP and ManageSieve clients of the lab, and of imports.
+// They pipeline, put a
 // deadline on every wait, and show what a server really sent, which a
 // general-purpose library hides. A client is for one goroutine, except Close.
 package client
@@ -29,12 +30,26 @@ func dial(addr string, timeout time.Duration, secure *tls.Config) (conn, error) 
 	if err != nil {
 		return conn{}, err
 	}
-	c := conn{Timeout: timeout, tcp: stream.(*net.TCPConn), stream: stream}
+	c := newConn(stream.(*net.TCPConn), timeout)
 	if secure != nil {
-		c.stream = tls.Client(stream, secure)
+		if err := c.Secure(secure); err != nil {
+			return conn{}, errors.Join(err, c.Close())
+		}
 	}
-	c.in = bufio.NewReaderSize(c.stream, 8<<10)
 	return c, nil
+}
+
+func newConn(tcp *net.TCPConn, timeout time.Duration) conn {
+	return conn{Timeout: timeout, tcp: tcp, stream: tcp, in: bufio.NewReaderSize(tcp, 8<<10)}
+}
+
+// Secure begins TLS. It drops whatever has come in clear text and has not been read, as anybody may have sent that.
+func (c *conn) Secure(config *tls.Config) error {
+	inside := tls.Client(c.tcp, config)
+	c.stream = inside
+	c.in.Reset(inside)
+	c.extend()
+	return inside.Handshake()
 }
 
 // Close resets the connection. An orderly close would hold its port for a

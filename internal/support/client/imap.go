@@ -2,8 +2,10 @@ package client
 
 import (
 	"crypto/tls"
+	"encoding/base64"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"strconv"
 	"strings"
@@ -17,6 +19,7 @@ type IMAP struct {
 	out      []byte // commands not yet written
 	sent     int    // the tag of the last command queued
 	answered int    // and of the last one that Wait returned
+	lenient  bool
 }
 
 // A Result is everything that a server sent up to the end of one command.
@@ -44,15 +47,25 @@ func DialIMAPS(addr string, timeout time.Duration, secure *tls.Config) (*IMAP, e
 		return nil, err
 	}
 	c := &IMAP{conn: conn}
-	greeting, err := c.read()
-	if err == nil && greeting.Kind != "OK" {
-		err = Refusal{greeting}
-	}
-	if err != nil {
+	if err := c.Greeting(); err != nil {
 		c.Close()
 		return nil, fmt.Errorf("IMAP greeting from %s: %w", addr, err)
 	}
 	return c, nil
+}
+
+// LenientIMAP returns a client for a server that may stray from the grammar. Begin with Secure or Greeting.
+func LenientIMAP(tcp *net.TCPConn, timeout time.Duration) *IMAP {
+	return &IMAP{conn: newConn(tcp, timeout), lenient: true}
+}
+
+// Greeting reads the server's.
+func (c *IMAP) Greeting() error {
+	greeting, err := c.read()
+	if err == nil && greeting.Kind != "OK" {
+		return Refusal{greeting}
+	}
+	return err
 }
 
 // Quote makes an IMAP quoted string.
@@ -88,6 +101,58 @@ func (c *IMAP) Do(format string, args ...any) (Result, error) {
 	return c.Wait()
 }
 
+// Raw is an argument that is sent as it is.
+type Raw string
+
+// DoWith is Do for arguments that are Raw, or strings of any bytes. It needs no LITERAL+, so nothing may be queued.
+func (c *IMAP) DoWith(command string, arguments ...any) (Result, error) {
+	lines := []string{command}
+	for _, argument := range arguments {
+		last := &lines[len(lines)-1]
+		switch text, isString := argument.(string); {
+		case !isString:
+			*last += fmt.Sprintf(" %s", argument)
+		case strings.ContainsFunc(text, func(c rune) bool { return c < ' ' || c > '~' }):
+			*last += fmt.Sprintf(" {%d}", len(text))
+			lines = append(lines, text)
+		default:
+			*last += " " + Quote(text)
+		}
+	}
+	return c.converse(lines...)
+}
+
+// converse sends a command, and each further line of it when the server asks for more.
+func (c *IMAP) converse(lines ...string) (Result, error) {
+	c.Send("%s", lines[0])
+	for _, line := range lines[1:] {
+		result, err := c.awaitAgreement()
+		if err != nil {
+			return result, err
+		}
+		c.out = append(c.out, line+"\r\n"...)
+	}
+	return c.Wait()
+}
+
+func (c *IMAP) awaitAgreement() (result Result, err error) {
+	result.Done, err = c.readTo("+", result.keep)
+	if err != nil {
+		c.answered++
+	}
+	return result, err
+}
+
+// LoginFor logs in on behalf of an account (RFC 4616).
+func (c *IMAP) LoginFor(account, user, password string) error {
+	_, err := c.converse("AUTHENTICATE PLAIN", plain(account, user, password))
+	return err
+}
+
+func plain(account, user, password string) string {
+	return base64.StdEncoding.EncodeToString([]byte(account + "\x00" + user + "\x00" + password))
+}
+
 // Login logs in.
 func (c *IMAP) Login(user, password string) error {
 	_, err := c.Do("LOGIN %s %s", Quote(user), Quote(password))
@@ -103,12 +168,7 @@ func (c *IMAP) Append(folder, flags string, message []byte) (Result, error) {
 // agreed. Read on with Next, and end with Done.
 func (c *IMAP) Idle() (Result, error) {
 	c.Send("IDLE")
-	var result Result
-	var err error
-	if result.Done, err = c.readTo("+", result.keep); err != nil {
-		c.answered++
-	}
-	return result, err
+	return c.awaitAgreement()
 }
 
 // Next waits this long for a response, and says whether one came. With no

@@ -3,11 +3,12 @@ package client
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 )
 
-// maxLiteral bounds what a server can make the lab allocate.
+// maxLiteral bounds what a server can make us allocate.
 const maxLiteral = 1 << 30
 
 // A Response is one response of an IMAP server, literals included.
@@ -61,15 +62,15 @@ func (c *IMAP) read() (Response, error) {
 		return Response{}, err
 	}
 	var r Response
-	r.Tag, line, _ = strings.Cut(line, " ")
+	r.Tag, line = c.word(line)
 	if r.Tag == "+" {
 		r.Text = line
 		return r, nil
 	}
-	r.Kind, line, _ = strings.Cut(line, " ")
+	r.Kind, line = c.word(line)
 	if n, err := strconv.ParseUint(r.Kind, 10, 32); err == nil {
 		r.Num = uint32(n)
-		r.Kind, line, _ = strings.Cut(line, " ")
+		r.Kind, line = c.word(line)
 	}
 	r.Kind = strings.ToUpper(r.Kind)
 	switch r.Kind {
@@ -81,15 +82,28 @@ func (c *IMAP) read() (Response, error) {
 		}
 		line, _, _ = strings.Cut(code, "]")
 	}
-	p := parser{conn: &c.conn, rest: line}
-	r.Fields, err = p.list(false)
+	p := parser{conn: &c.conn, rest: line, lenient: c.lenient}
+	if c.lenient {
+		r.Fields, err = p.fieldsOf(r)
+	} else {
+		r.Fields, err = p.list(false)
+	}
 	return r, err
+}
+
+func (c *IMAP) word(line string) (word, rest string) {
+	word, rest, _ = strings.Cut(line, " ")
+	if c.lenient {
+		rest = strings.TrimLeft(rest, " ")
+	}
+	return word, rest
 }
 
 // A parser reads the values of one response, and the lines after its literals.
 type parser struct {
-	conn *conn
-	rest string
+	conn    *conn
+	rest    string
+	lenient bool
 }
 
 func (p *parser) list(nested bool) (List, error) {
@@ -105,13 +119,16 @@ func (p *parser) list(nested bool) (List, error) {
 		}
 		var v Value
 		var err error
-		switch p.rest[0] {
-		case '(':
+		switch {
+		case p.rest[0] == '(' && p.atFlags(list):
+			p.rest = p.rest[1:]
+			v.List = p.flags()
+		case p.rest[0] == '(':
 			p.rest = p.rest[1:]
 			v.List, err = p.list(true)
-		case '"':
+		case p.rest[0] == '"':
 			v.Bytes, err = p.quoted()
-		case '{', '~':
+		case p.atLiteral():
 			v.Bytes, err = p.literal()
 		default:
 			v.Bytes = p.atom()
@@ -144,8 +161,13 @@ func (p *parser) literal() ([]byte, error) {
 		return nil, fmt.Errorf("bad literal %q", p.rest)
 	}
 	text := make([]byte, size)
-	if _, err := io.ReadFull(p.conn.in, text); err != nil {
-		return nil, err
+	for piece := range slices.Chunk(text, 1<<20) {
+		if p.lenient { // a large message may come over a slow line
+			p.conn.extend()
+		}
+		if _, err := io.ReadFull(p.conn.in, piece); err != nil {
+			return nil, err
+		}
 	}
 	p.rest, err = p.conn.line()
 	return text, err
@@ -153,11 +175,11 @@ func (p *parser) literal() ([]byte, error) {
 
 // atom takes a section in brackets, spaces and all, as part of the name before it.
 func (p *parser) atom() []byte {
-	end, inSection := 0, false
+	end, inSection, group := 0, false, p.bracketsGroup()
 	for ; end < len(p.rest); end++ {
 		c := p.rest[end]
 		if c == '[' || c == ']' {
-			inSection = c == '['
+			inSection = c == '[' && group
 		} else if !inSection && (c == ' ' || c == '(' || c == ')') {
 			break
 		}

@@ -2,7 +2,6 @@ package client
 
 import (
 	"crypto/tls"
-	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -32,16 +31,22 @@ func DialSieve(addr string, timeout time.Duration, secure *tls.Config) (*Sieve, 
 	}
 	c := &Sieve{conn: plain}
 	if err = c.greeting(); err == nil && secure != nil {
-		if _, err = c.Do("STARTTLS"); err == nil {
-			c.stream = tls.Client(c.tcp, secure)
-			c.in.Reset(c.stream)
-			err = c.greeting()
-		}
+		err = c.startTLS(secure)
 	}
 	if err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
 	return c, nil
+}
+
+func (c *Sieve) startTLS(secure *tls.Config) error {
+	if _, err := c.Do("STARTTLS"); err != nil {
+		return err
+	}
+	if err := c.Secure(secure); err != nil {
+		return err
+	}
+	return c.greeting()
 }
 
 func (c *Sieve) greeting() error {
@@ -55,7 +60,7 @@ func (c *Sieve) greeting() error {
 
 // Login logs in, on behalf of account unless that is "".
 func (c *Sieve) Login(account, user, password string) error {
-	_, err := c.Do("AUTHENTICATE", "PLAIN", base64.StdEncoding.EncodeToString([]byte(account+"\x00"+user+"\x00"+password)))
+	_, err := c.Do("AUTHENTICATE", "PLAIN", plain(account, user, password))
 	return err
 }
 
