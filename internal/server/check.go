@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"syscall"
 
 	"twinbox.dev/twinbox/internal/frontend/auth"
@@ -20,11 +21,12 @@ import (
 func (s *Server) Check(ctx context.Context) (notes []string, _ error) {
 	notes, fileErr := s.unused()
 	more, databaseErr := s.checkDatabase(ctx)
+	clashes, unusable := s.ports().free(anywhere), s.ports().free(freeButForUs)
 	// The file may be meant for another machine, and a service manager may make a socket's folder. So these are only notes.
-	if err := s.ports().free(freeButForUs); err != nil && s.ports().free(anywhere) == nil {
-		notes = append(notes, "on this machine, as it is now, the server couldn't listen: "+err.Error())
+	if unusable != nil && clashes == nil {
+		notes = append(notes, "on this machine, as it is now, the server couldn't listen: "+unusable.Error())
 	}
-	return append(notes, more...), errors.Join(fileErr, databaseErr, s.ports().free(anywhere),
+	return append(notes, more...), errors.Join(fileErr, databaseErr, clashes,
 		checkKind("data", s.config.Data, fs.ModeDir, "a folder"), checkKind("witness", s.config.Witness, 0, "a file"))
 }
 
@@ -63,7 +65,22 @@ func (s *Server) unused() ([]string, error) {
 		return s.config.Unused(), nil
 	}
 	fields, err := auth.Unused(s.config.Accounts)
-	return append(s.config.Unused(), fields...), cmp.Or(err, auth.Check(s.config.Accounts))
+	return slices.Concat(s.config.Unused(), fields, s.zeroesWithALimit()), cmp.Or(err, auth.Check(s.config.Accounts))
+}
+
+// zeroesWithALimit names the lines that would have no quota in Dovecot, and have the default here.
+func (s *Server) zeroesWithALimit() []string {
+	records, _ := auth.List(s.config.Accounts) // unused reports a file that can't be read
+	t := auth.Trouble{What: "has quota.default, as bytes=0:messages=N is what --messages writes; for no limit, write storage=0"}
+	for _, r := range records {
+		if r.Quota == 0 && r.MessageQuota > 0 && !r.FromDatabase {
+			t.Count(r.Name)
+		}
+	}
+	if t.Accounts == 0 || s.config.Quota.Default == 0 {
+		return nil
+	}
+	return []string{t.String()}
 }
 
 // checkDatabase judges a fleet's rows by themselves, as a server may read only its own share of the copy.

@@ -65,6 +65,9 @@ func TestACommandExemptsAnAccountFromTheDefaultQuota(t *testing.T) {
 		s.awaitCalm()
 		s.answers(first.name, step.want)
 	}
+	if out := s.run(s.A, "config check"); !strings.Contains(out, "first@x: has quota.default") {
+		t.Errorf("config check says: %s", out)
+	}
 }
 
 // Bug L43.

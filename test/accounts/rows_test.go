@@ -2,10 +2,14 @@ package accounts_test
 
 import (
 	"net"
+	"path/filepath"
 	"strings"
 	"testing"
 
+	"twinbox.dev/twinbox/internal/lab/fleet"
+	"twinbox.dev/twinbox/internal/lab/fleet/fleettest"
 	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/lab/pair"
 )
 
 func (s site) failsCheck(words string) {
@@ -56,6 +60,14 @@ func TestPostfixAdminsRowsHaveIDs(t *testing.T) {
 		s.db.put(person{id: 2, name: "ann@x", password: "new"}) // in one transaction, so no listing lacks it
 		s.awaitStatus("ann@x: has another id")
 		logsIn(t, s.A, "ann@x", "new", tryAgain)
+
+		s.answers(first.name, 250)
+		s.run(s.A, "account rename first@x second@x")
+		s.db.change("UPDATE mailbox SET username = 'second@x' WHERE id = 1;")
+		s.awaitStatus("ann@x and 1 more: has another id")
+		s.run(s.A, "account accept second@x --keep-mail")
+		s.comesToAnswer("second@x", 250)
+		s.has("second@x", first.password, 4)
 	}
 }
 
@@ -70,10 +82,40 @@ func TestARowWithAQuotaOfZeroHasNoLimit(t *testing.T) {
 	s.comesToAnswer("ann@x", 250)
 }
 
+// Bugs L40 and L41.
+func TestAFleetsDirectoryKeepsNoLimitAndTheLastPassword(t *testing.T) {
+	t.Parallel()
+	ann := person{id: 2, name: "ann@x", password: "a", quota: -1}
+	s, settings := newSite(t, "postgres", false, first, ann), filepath.Join(t.TempDir(), "database.toml")
+	write(t, settings, s.db.settings)
+	f := fleettest.Start(t, fleet.Options{Pairs: 1, Options: pair.Options{Config: "quota.default = 10"}})
+	s.Pair = f.Pairs[0]
+	run := func(line string) string { return must.Get(f.Run(t.Context(), "", strings.Fields(line)...))(t) }
+	follow := "account follow --once " + settings
+	run(follow)
+	run("account add help@x --members first@x --quota unlimited")
+	for _, side := range s.Servers() {
+		must.Await(t, "help@x takes mail", func() bool { return deliver(side, "help@x") == 250 })
+	}
+	s.answers(first.name, 250)
+	s.answers(ann.name, 452)
+
+	s.db.delete(ann.id)
+	run(follow)
+	s.db.put(person{id: 2, name: "ann@x", password: "new"})
+	run(follow)
+	s.awaitStatus("ann@x: is back in the database")
+	logsIn(t, s.A, ann.name, "new", tryAgain)
+	run("account accept ann@x --keep-mail")
+	run(follow)
+	s.comesToAnswer(ann.name, 250)
+}
+
 // Bug L44.
 func TestConfigCheckFailsForRowsThatTheServerRefuses(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, "postgres", true, "1h", first, person{id: 2, name: "ann@x", password: "a"})
+	s.A.Kill() // so that its copy stays as it is
 	const insert = "DELETE FROM mailbox WHERE id = 3; INSERT INTO mailbox (id, quota, domain, active, username, password) VALUES (3, 0, 'x', true, "
 	for values, want := range map[string]string{
 		"'Ann@x', '{PLAIN}p'":                       "ann@x: shares its name or id",
