@@ -266,6 +266,7 @@ func (s *Side) hear(t *seat, now Moment, m *Message) {
 
 // SetAside gives up on an account for now.
 func (s *Side) SetAside(name string, now Moment) {
+	defer s.Stirred() // the peer says nothing that would wake its calls
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.contact != linked {

@@ -208,9 +208,13 @@ func (s *server) receive(f frame) {
 			s.log("%s hears the signal %+v", f.signal.Account, *f.signal)
 			s.w.stats[signalNames[f.signal.Kind]]++
 		}
+		if f.signal.Kind == protocol.Receipt {
+			s.heardOf(s.w.account(f.signal.Account))
+		}
 		if step, ended := s.Hear(e.id, s.moment(), f.signal); ended != nil {
 			s.unlink(ended.Error())
 		} else if step {
+			s.heardOf(s.w.account(f.signal.Account))
 			s.step(s.w.account(f.signal.Account), nil)
 		}
 	case f.acc != nil:
@@ -221,6 +225,7 @@ func (s *server) receive(f frame) {
 		s.disk.PeerSeq = max(s.disk.PeerSeq, f.seq)
 		s.whenDurable(func() { s.heard = max(s.heard, f.synced) })
 		s.sentAt[m] = f.sent
+		s.heardOf(f.acc)
 		for _, m := range s.Heard(e.id, s.moment(), m) {
 			s.take(f.acc, m)
 		}

@@ -21,6 +21,7 @@ type request struct {
 	asked   judge.Tick
 	until   time.Duration
 	command protocol.Command
+	sleep   sleep
 	own     uint64 // how long our log was at its last call
 }
 
@@ -65,7 +66,8 @@ func (r *request) call(need protocol.Need) *protocol.Call {
 // admit runs do in a step, once the call may go on.
 func (r *request) admit(c *protocol.Call, do func(*protocol.Account, judge.Visit)) bool {
 	return r.poll(func(a *protocol.Account) bool {
-		return a.Admit(c, func() {
+		slept := r.sleep
+		admitted := a.Admit(c, func() {
 			visit := r.acc.judge.Visit(r.side, r.asked)
 			// The judge excuses only a side with no link, whatever the rules made of the call.
 			visit.Alone, visit.Marked = c.Alone() && r.Standing(r.moment()).Link == 0, c.Marked()
@@ -84,6 +86,11 @@ func (r *request) admit(c *protocol.Call, do func(*protocol.Account, judge.Visit
 			do(a, visit)
 			r.own = a.Own
 		})
+		r.sleep = sleep{c, c.LookAgain()}
+		if admitted {
+			r.goesOn(slept)
+		}
+		return admitted
 	})
 }
 
@@ -93,7 +100,11 @@ func (r *request) confirm(c *protocol.Call) (outcome protocol.Outcome) {
 		return protocol.Wait
 	}
 	if !r.wait(func() bool {
-		outcome, _ = r.Confirm(c, r.readClocks())
+		slept := r.sleep
+		outcome, r.sleep.until = r.Confirm(c, r.readClocks())
+		if outcome != protocol.Wait {
+			r.goesOn(slept)
+		}
 		return outcome != protocol.Wait
 	}) {
 		return protocol.Wait

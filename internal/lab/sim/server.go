@@ -111,6 +111,7 @@ func (s *server) start() {
 	}
 	s.disk.Highest = 0 // it is not on the disk
 	s.Side = protocol.NewSide(timing, oneThread{}, s.moment())
+	s.Stirred = s.stirred
 	if err := s.disk.Start(s.w.rand.Uint64()|1, s.witness); err != nil {
 		s.w.fail(Stuck, "%v can't start: %v", s.side, err)
 	}
@@ -233,6 +234,7 @@ func (s *server) step(acc *account, do func(*protocol.Account)) {
 		s.w.fail(Records, "%s on %v: %v", acc.name, s.side, err)
 	}
 	a.Committed(uint64(s.syncs + 1))
+	s.stepped(acc, a)
 	s.disk.Highest, s.disk.Clear = max(s.disk.Highest, a.Counter), s.disk.Clear && a.Mark == mark
 	s.needsBodies[i] = a.Lacking.Messages > 0 || s.w.stats["lost_bodies"] > 0 && s.w.chance(0.9) && len(a.AllLost()) > 0
 	if a.Repairs > 0 && !acc.damaged {

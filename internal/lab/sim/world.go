@@ -31,6 +31,7 @@ const (
 	Unnoticed  judge.Promise = "an old disk went unnoticed by a peer that knew better"
 	NotSafe    judge.Promise = "a body that was said to be on both disks is not"
 	Disturbed  judge.Promise = "a slow peer ended a link, or held up the healthy side"
+	Overslept  judge.Promise = "a waiting call was not woken when it could go on"
 	Panicked   judge.Promise = "a server panicked"
 )
 

@@ -29,6 +29,7 @@ type shard struct {
 	idle   list.List // of *account, longest idle first
 	// An account that is loaded again may have commits that are not durable yet.
 	dropped store.Ticket
+	stirred bell // see Replica.stir; one for all accounts would be a lock that they share
 }
 
 // acquire returns an account, which stays in memory until it is released.
@@ -64,9 +65,7 @@ func (r *Replica) base(s *state, name string) uint32 {
 func (r *Replica) tellNews(name string) {
 	a := r.acquire(name)
 	defer a.release()
-	a.queue.mu.Lock()
-	defer a.queue.mu.Unlock()
-	a.queue.tell()
+	a.news.ring()
 }
 
 // retain is acquire for a caller that holds the account already.

@@ -113,7 +113,7 @@ func (b *Bins) keepHeldCopied() {
 	var copied map[string]ledger.Tally
 	var total ledger.Tally
 	var told string
-	for s := r.state.Load(); r.pause(r.ctx, s, nil, time.Second) == nil; {
+	for s := r.state.Load(); r.pause(r.ctx, s.replaced, nil, time.Second) == nil; {
 		s = r.state.Load()
 		if s.link != on {
 			on, copied = s.link, map[string]ledger.Tally{}

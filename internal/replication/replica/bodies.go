@@ -48,7 +48,7 @@ func (h *handle) obtainAll(ctx context.Context, lacking []ledger.Lack) error {
 		if withdrawn {
 			return backend.ErrWithdrawn
 		}
-		if err := r.pause(ctx, r.state.Load(), nil, r.timing.Glance()); err != nil {
+		if err := r.pause(ctx, r.state.Load().replaced, nil, r.timing.Glance()); err != nil {
 			return err
 		}
 	}

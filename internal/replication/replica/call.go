@@ -149,8 +149,9 @@ func (c *call) pass(need protocol.Need, work func() error) (*protocol.Call, erro
 func (c *call) admit(p *protocol.Call, work func()) (store.Ticket, error) {
 	// Time on a link doesn't count: a side needs a lease after its end to go on alone. Nor do the breaks add up, if it could.
 	var noLink, aside time.Duration
+	hope := time.Duration(hopeless * float64(c.r.timing.Lease))
 	for {
-		began := time.Now()
+		began, stirred := time.Now(), c.shard.stirred.listen()
 		var admitted, barred bool
 		var inVain *time.Duration
 		var ready *signal
@@ -168,7 +169,7 @@ func (c *call) admit(p *protocol.Call, work func()) (store.Ticket, error) {
 				case c.Trusted() && !c.Refilling:
 					noLink = 0
 				}
-				ready = c.when(func() bool { return c.Admits(p) })
+				ready = c.when(func() bool { return c.Wakes(p) })
 			}
 		})
 		switch {
@@ -176,12 +177,16 @@ func (c *call) admit(p *protocol.Call, work func()) (store.Ticket, error) {
 			return ticket, err
 		case barred:
 			err = c.r.opts.Gate.Await(c.ctx, c.name)
+		case inVain == nil:
+			err = c.r.sleepUntil(c.ctx, stirred, ready.fired, p.LookAgain())
+		case !seen.service.Active() || noLink+aside >= hope:
+			err = backend.ErrUnavailable
 		default:
-			if err = c.await(c.ctx, seen, ready); err == nil && inVain != nil {
-				if *inVain += time.Since(began); !seen.service.Active() || noLink+aside > time.Duration(hopeless*float64(c.r.timing.Lease)) {
-					err = backend.ErrUnavailable
-				}
-			}
+			err = c.r.sleepUntil(c.ctx, stirred, ready.fired, min(p.LookAgain(), c.r.now()+hope-noLink-aside))
+			*inVain += time.Since(began)
+		}
+		if ready != nil {
+			c.cancel(ready)
 		}
 		if err != nil {
 			return 0, err
@@ -189,51 +194,21 @@ func (c *call) admit(p *protocol.Call, work func()) (store.Ticket, error) {
 	}
 }
 
-// await waits for a signal, a change of state or a glance's time.
-func (a *account) await(ctx context.Context, s *state, w *signal) error {
-	err := a.r.pause(ctx, s, w.fired, a.r.timing.Glance())
-	select {
-	case <-w.fired:
-	default:
-		a.cancel(w)
-	}
-	return err
-}
-
 // confirm waits until the client may be answered. It reports false if the call has to be admitted again.
 func (a *account) confirm(ctx context.Context, p *protocol.Call) (bool, error) {
-	var news <-chan struct{} // most calls never wait, so the first look asks for none
+	var stirred, news <-chan struct{} // most calls never wait, so the first look asks for neither
 	for {
-		s, now := a.r.state.Load(), a.r.leaseTime()
-		outcome, again := a.r.side.Confirm(p, now)
+		outcome, again := a.r.side.Confirm(p, a.r.leaseTime())
 		if outcome != protocol.Wait {
 			return outcome == protocol.Answer, nil
 		}
 		if news != nil {
-			if err := a.r.pause(ctx, s, news, again-now); err != nil {
+			if err := a.r.sleepUntil(ctx, stirred, news, again); err != nil {
 				return false, err
 			}
 		}
-		news = a.queue.awaitNews()
+		stirred, news = a.shard.stirred.listen(), a.news.listen()
 	}
-}
-
-func (r *Replica) pause(ctx context.Context, s *state, event <-chan struct{}, most time.Duration) error {
-	if s.closed {
-		return store.ErrClosed
-	}
-	timer := time.NewTimer(most)
-	defer timer.Stop()
-	select {
-	case <-event:
-	case <-s.replaced:
-	case <-timer.C:
-	case <-ctx.Done():
-	}
-	if err := r.store.Err(); err != nil {
-		return err
-	}
-	return ctx.Err()
 }
 
 // whileLinked runs done in step after step until it reports true. It is for the operator's work, which needs the peer.

@@ -149,7 +149,7 @@ func (l *link) pullBacklog(wantsAll bool) {
 		if current {
 			event = nil
 		}
-		if l.r.pause(l.ctx, l.r.state.Load(), event, rest) != nil {
+		if l.r.pause(l.ctx, l.r.state.Load().replaced, event, rest) != nil {
 			return
 		}
 	}

@@ -16,7 +16,6 @@ type queue struct {
 	messages []*protocol.Message
 	working  bool
 	hurried  chan struct{} // see hurry
-	news     chan struct{} // closed when the peer is next heard of the account; nil if nobody waits for that
 }
 
 // post puts a message in its account's queue. The account must then be served.
@@ -30,7 +29,7 @@ func (l *link) post(m *protocol.Message) (a *account, urgent bool) {
 	}
 	due := l.r.side.Heard(l.id, l.r.now(), m)
 	q.messages = append(q.messages, due...)
-	q.tell()
+	a.news.ring()
 	if urgent = anyUrgent(due); urgent && q.hurried != nil {
 		close(q.hurried)
 		q.hurried = nil
@@ -53,23 +52,6 @@ func (q *queue) hurry(taken []*protocol.Message) <-chan struct{} {
 		q.hurried = hurried
 	}
 	return hurried
-}
-
-func (q *queue) awaitNews() <-chan struct{} {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if q.news == nil {
-		q.news = make(chan struct{})
-	}
-	return q.news
-}
-
-// tell needs q.mu.
-func (q *queue) tell() {
-	if q.news != nil {
-		close(q.news)
-		q.news = nil
-	}
 }
 
 // stepSize is about how many changes and entries one step takes. The account's deliveries wait meanwhile.

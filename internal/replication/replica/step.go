@@ -23,6 +23,7 @@ type account struct {
 	users  int // under the shard's lock, like idle
 	idle   *list.Element
 	queue  queue
+	news   bell // rings when the peer is heard of the account
 	outbox outbox
 
 	clients  lock // see call.step
@@ -230,6 +231,11 @@ func (a *account) when(ready func() bool) *signal {
 
 // cancel is for a signal that is no longer waited for.
 func (a *account) cancel(w *signal) {
+	select {
+	case <-w.fired:
+		return
+	default:
+	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.waiters = slices.DeleteFunc(a.waiters, func(other *waiter) bool { return other == &w.waiter })

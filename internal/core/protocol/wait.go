@@ -1,0 +1,79 @@
+package protocol
+
+// A call that has to wait sleeps, as thousands that looked again and again would starve the catch-up that they wait for.
+// Three things wake it, and the simulator checks that they are enough:
+//
+//   - Its account: a step after which Wakes holds or, for Confirm, the peer's next word of the account.
+//   - The side: a change that concerns every account, for which Side.Stirred is called.
+//   - The time that LookAgain or Confirm has named.
+
+// outlook is what all waiting calls depend on.
+type outlook struct {
+	contact            contact
+	link               uint64
+	alone, peerThrough bool
+}
+
+func (s *Side) outlook() outlook { return outlook{s.contact, s.link.id, s.alone, s.link.peerThrough} }
+
+// lockToChange is for whatever may change the link or the lease. Unlocking wakes the calls that this concerns.
+func (s *Side) lockToChange(now Moment) (unlock func()) {
+	s.mu.Lock()
+	before, held, given := s.outlook(), s.held, s.given
+	lapsed := held <= max(now, s.awake)+s.Glance() // a call may have read the clock after the caller did
+	return func() {
+		stirred := s.outlook() != before || lapsed && s.held > held || s.given < given
+		s.mu.Unlock()
+		if stirred {
+			s.Stirred()
+		}
+	}
+}
+
+// LookAgain returns when a call that Admit has turned away must ask again, unless it is woken before. That may be never.
+func (c *Call) LookAgain() Moment { return c.again }
+
+// Wakes reports, at the end of a step, whether a call that Admit has turned away must ask again now.
+func (a *Account) Wakes(c *Call) bool { return a.way(c) != waiting || a.nextLook(c) < c.again }
+
+// nextLook returns the earliest moment at which time alone could admit a call, or give press something to do.
+func (a *Account) nextLook(c *Call) Moment {
+	p := &a.place
+	switch {
+	case p.link == 0 && a.Refilling:
+		return p.now + a.side.Interval() // for LookForRefill
+	case p.link == 0:
+		return p.free
+	case !p.leased:
+		return never
+	case !a.urgent && a.wayOnLink(c) != agreed: // a new sitting, which has yet to hear that a client waits
+		return p.now
+	case a.promoting:
+		return p.now + a.side.Interval() // for worthWaiting
+	case p.role == Unelected, !a.Trusted(), !c.known, a.received < c.asked.peer:
+		return never
+	case p.role == Following:
+		return a.nextAskForLead(c)
+	case p.now >= a.deadline(c): // something else is in the way
+		return never
+	}
+	return min(a.deadline(c), p.now+p.patience) // a debt may arise at any moment
+}
+
+func (a *Account) nextAskForLead(c *Call) Moment {
+	p := &a.place
+	switch handedIn := a.handedIn(c.asked.own); {
+	case !handedIn && a.durable < c.asked.own: // only a step notices our disk's sync
+		return p.now + a.side.Glance()
+	case !handedIn:
+		return never
+	case c.owedSince == 0, c.Need.installs() && a.phase == current && !p.takes:
+		return p.now
+	case p.takes:
+		return never
+	}
+	if due := max(p.turn, c.owedSince) + p.patience; due > p.now {
+		return due
+	}
+	return p.now + p.patience // the leader's turn has yet to begin
+}
