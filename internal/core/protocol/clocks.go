@@ -28,8 +28,10 @@ type reading struct {
 
 // ReadClocks must come before each Tick, Place and Confirm. The clocks must have been read after now was.
 func (s *Side) ReadClocks(now Moment, c Clocks) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	if s.knowsClocks(now, c) {
+		return
+	}
+	defer s.lockToChange(now)()
 	if now < s.latest.at {
 		return // another caller has read them since
 	}
@@ -39,6 +41,13 @@ func (s *Side) ReadClocks(now Moment, c Clocks) {
 	}
 	s.latest = reading{now, c}
 	s.heedClocks()
+}
+
+// knowsClocks reports whether a reading says nothing new: no clock has moved by more than an instant, or has ended the lease.
+func (s *Side) knowsClocks(now Moment, c Clocks) bool {
+	defer s.anyTable(now).lock().Unlock()
+	moved := max(now-s.latest.at, c.since(s.latest.Clocks), s.latest.since(c))
+	return s.latest.at != 0 && moved <= s.instant() && (s.held == 0 || c.since(s.heldUntil) < 0)
 }
 
 // grantedByClocks notes when a lease ends by the other clocks. It counts from readings made before its heartbeat left.
@@ -58,7 +67,6 @@ func (s *Side) heedClocks() {
 
 // Leased reports whether the side holds a lease, and so has just heard its peer.
 func (s *Side) Leased(now Moment) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	defer s.anyTable(now).lock().Unlock()
 	return now < s.held
 }

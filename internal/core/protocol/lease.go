@@ -18,8 +18,11 @@ type Timing struct {
 // Interval is the time between heartbeats.
 func (t Timing) Interval() time.Duration { return t.Lease / 8 }
 
-// Glance is how often a client that is waiting should look again.
+// Glance is how often to look for something that no event announces.
 func (t Timing) Glance() time.Duration { return t.Lease / 64 }
+
+// instant is how far what a side has noted of its clocks may lag behind them.
+func (t Timing) instant() time.Duration { return t.Lease / 512 }
 
 // A link that dies within its youth doesn't break a silence.
 func (t Timing) youth() time.Duration { return min(t.Lease/4, time.Second/2) }

@@ -7,31 +7,29 @@ import "twinbox.dev/twinbox/internal/core/codec"
 
 // Rest says that an account has been dropped from memory, and that no call holds it.
 func (s *Side) Rest(name string) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	t := s.link.seats[name]
+	table := s.tableOf(name).lock()
+	defer table.Unlock()
+	t := table.seats[name]
 	if t == nil || t.attempt > 0 || t.takes || t.owed != nil || t.verdict != (debt{}) || t.parts != (lap{}) || len(t.heard.early)+len(t.sent.early) > 0 {
 		return
 	}
-	if s.link.packed == nil {
-		s.link.packed = map[string]string{}
-	}
 	var buf [128]byte
-	s.link.packed[t.name] = string(codec.Append(buf[:0], t))
-	delete(s.link.seats, name)
+	put(&table.packed, t.name, string(codec.Append(buf[:0], t)))
+	delete(table.seats, name)
 }
 
 // find returns an account's seat on the link, or nil if it has not been spoken of.
 func (s *Side) find(name string) *seat {
-	t := s.link.seats[name]
+	table := s.tableOf(name)
+	t := table.seats[name]
 	if t != nil {
 		return t
 	}
-	if packed, found := s.link.packed[name]; found {
+	if packed, found := table.packed[name]; found {
 		t = &seat{name: name}
 		_ = codec.Decode([]byte(packed), t) // it has never left memory
-		s.link.seats[name] = t
-		delete(s.link.packed, name)
+		table.seats[name] = t
+		delete(table.packed, name)
 	}
 	return t
 }

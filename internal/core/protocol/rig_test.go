@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"sync"
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/codec"
@@ -27,7 +26,7 @@ type server struct {
 func newServer(side int) *server {
 	s := &server{now: time.Second, disk: Condition{Trusted: true},
 		self: merge.Self{Side: mailbox.Side(side), Epoch: uint64(side + 1), Base: 1000, Now: time.Unix(1000, 0), Births: merge.Births{Rebuilt: true}}}
-	s.Side = NewSide(timing, new(sync.Mutex), s.now)
+	s.Side = NewSide(timing, 1, s.now)
 	s.account = Open("u", new(memkv.KV), s.self.Base, s.Side)
 	return s
 }
@@ -63,7 +62,7 @@ func (s *server) receive(m *Message) (sent [][]byte) {
 // alone ends the link, waits out the silence, and runs a client's call.
 func (s *server) alone(call func()) {
 	s.Broken(s.id, s.now)
-	for !s.Standing(s.now).Alone || s.together != nil {
+	for !s.Standing(s.now).Alone || s.tables[0].together != nil {
 		s.now += timing.Interval()
 	}
 	s.step(func() { s.account.Admit(&Call{Command: new(Command)}, call) })

@@ -49,7 +49,7 @@ func (a *Account) hearFollower(m *Message) {
 
 func (a *Account) settle() {
 	if !a.settled && a.place.attempt > 0 {
-		a.atSeat(func(s *Side, _ *seat) { delete(s.link.aside, a.name) })
+		a.atSeat(func(s *Side, _ *seat) { delete(s.tableOf(a.name).aside, a.name) })
 	}
 	a.settled = true
 	a.noteSafe()

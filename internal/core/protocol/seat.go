@@ -24,7 +24,7 @@ const (
 )
 
 // seat is an account's place in the link's table. It is kept apart from the account for two reasons: an account that is dropped
-// from memory must not forget it, and notices and hand-overs must not wait for an account's lock. The Side's lock guards it.
+// from memory must not forget it, and notices and hand-overs must not wait for an account's lock. Its table's lock guards it.
 // A new field needs its place in rest.go.
 type seat struct {
 	name    string
@@ -53,7 +53,7 @@ type seat struct {
 	// turn is since when the leader has had all that it needs from us for a verdict: our report, and our last acknowledgement.
 	turn Moment
 
-	kept kept // under the account's lock, and not the Side's
+	kept kept // under the account's lock, and not the table's
 }
 
 // sequence puts messages back in order.
@@ -103,7 +103,7 @@ func (s *Side) seat(name string) *seat {
 	t := s.find(name)
 	if t == nil {
 		t = &seat{name: name}
-		s.link.seats[name] = t
+		put(&s.tableOf(name).seats, name, t)
 	}
 	return t
 }
@@ -151,25 +151,20 @@ func (s *Side) newTerm(t *seat, role Role) {
 
 // joinUp ends an account's being alone.
 func (s *Side) joinUp(name string) {
-	if !s.alone {
-		return
+	if s.alone {
+		put(&s.tableOf(name).together, name, struct{}{})
 	}
-	if s.together == nil {
-		s.together = map[string]struct{}{}
-	}
-	s.together[name] = struct{}{}
 }
 
 func (s *Side) isAlone(name string) bool {
-	_, together := s.together[name]
+	_, together := s.tableOf(name).together[name]
 	return s.alone && !together
 }
 
 // Sent notes that a message is leaving now. Debts date from here, so that our own disk's time is not held against the peer.
 // The peer takes them in order, so one that leaves early counts only once those before it have left too.
 func (s *Side) Sent(id uint64, now Moment, m *Message) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	defer s.tableOf(m.Account).lock().Unlock()
 	if t := s.find(m.Account); s.on(id) && t != nil && t.attempt == m.Attempt {
 		t.left = max(t.left, m.Through)
 		t.sent.pass(m, func(m *Message) { s.noteLeft(t, now, m) })
@@ -213,8 +208,7 @@ func (s *Side) settle(d *debt) {
 // Heard takes a message off the link, and returns those that are now in order, for their account to Receive.
 // What they confirm counts at once: the account's step may be a while in coming, and that is not the peer's delay.
 func (s *Side) Heard(id uint64, now Moment, m *Message) (due []*Message) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	defer s.tableOf(m.Account).lock().Unlock()
 	if !s.on(id) {
 		return nil
 	}
@@ -267,8 +261,7 @@ func (s *Side) hear(t *seat, now Moment, m *Message) {
 // SetAside gives up on an account for now.
 func (s *Side) SetAside(name string, now Moment) {
 	defer s.Stirred() // the peer says nothing that would wake its calls
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	defer s.tableOf(name).lock().Unlock()
 	if s.contact != linked {
 		return
 	}
@@ -284,13 +277,20 @@ func (s *Side) setAside(old *seat, attempt uint64) *seat {
 	}
 	s.settle(&old.verdict)
 	t := &seat{name: old.name, attempt: attempt, warned: old.warned, receipts: old.receipts}
-	s.link.seats[t.name], s.link.aside[t.name] = t, t
+	table := s.tableOf(t.name)
+	put(&table.seats, t.name, t)
+	put(&table.aside, t.name, t)
 	return t
 }
 
 // Aside returns the accounts that have been set aside and have not joined since, in order. Wanting one tries it again, if that is due.
 func (s *Side) Aside() []string {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return slices.Sorted(maps.Keys(s.link.aside))
+	var names []string
+	for i := range s.tables {
+		table := s.tables[i].lock()
+		names = slices.AppendSeq(names, maps.Keys(table.aside))
+		table.Unlock()
+	}
+	slices.Sort(names)
+	return names
 }

@@ -161,7 +161,7 @@ func TestAMarkThatWasBidForAResupplyIsAbsorbedWithoutOne(t *testing.T) {
 	noteOld(pair[1], pair[0])
 	pair[1].self.Rebuilt = true
 	exchange(pair, 100, func(int, []byte) { pair[0].self.Rebuilt = true })
-	if seat := pair[0].link.seats["u"]; seat.role != Leading || seat.mark > seat.absorbed {
+	if seat := pair[0].find("u"); seat.role != Leading || seat.mark > seat.absorbed {
 		t.Errorf("with the role %v, the mark is %d, and the peer has absorbed %d", seat.role, seat.mark, seat.absorbed)
 	}
 }

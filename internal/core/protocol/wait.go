@@ -16,20 +16,6 @@ type outlook struct {
 
 func (s *Side) outlook() outlook { return outlook{s.contact, s.link.id, s.alone, s.link.peerThrough} }
 
-// lockToChange is for whatever may change the link or the lease. Unlocking wakes the calls that this concerns.
-func (s *Side) lockToChange(now Moment) (unlock func()) {
-	s.mu.Lock()
-	before, held, given := s.outlook(), s.held, s.given
-	lapsed := held <= max(now, s.awake)+s.Glance() // a call may have read the clock after the caller did
-	return func() {
-		stirred := s.outlook() != before || lapsed && s.held > held || s.given < given
-		s.mu.Unlock()
-		if stirred {
-			s.Stirred()
-		}
-	}
-}
-
 // LookAgain returns when a call that Admit has turned away must ask again, unless it is woken before. That may be never.
 func (c *Call) LookAgain() Moment { return c.again }
 

@@ -56,7 +56,7 @@ var mutations = []struct {
 		{"core/protocol/call.go", " || leased && now >= s.held {", " {"},
 		{"core/protocol/place.go", "now < s.held", "true"},
 	}},
-	{"waking calls for a new lease", Overslept, []edit{{"core/protocol/wait.go", "lapsed && s.held > held", "lapsed && s.held > held && false"}}},
+	{"waking calls for a new lease", Overslept, []edit{{"core/protocol/locks.go", "lapsed && s.held > held", "lapsed && s.held > held && false"}}},
 	{"waking a call at the leader's deadline", Overslept, []edit{{"core/protocol/wait.go", "return min(a.deadline(c), p.now+p.patience)", "return never"}}},
 	{"lease given", judge.Lost, []edit{{"core/protocol/lease.go", "l.given = max(l.given, until)", ""}}},
 	{"raising the mark", judge.WrongCache, []edit{{"core/protocol/place.go", "	if a.exported {\n", "if false {\n"}}},

@@ -98,11 +98,6 @@ func (s *server) log(format string, args ...any) {
 	}
 }
 
-type oneThread struct{}
-
-func (oneThread) Lock()   {}
-func (oneThread) Unlock() {}
-
 func (s *server) start() {
 	s.process = &process{
 		started: s.w.now, rate: 0.98 + 0.04*s.w.rand.Float64(),
@@ -110,7 +105,7 @@ func (s *server) start() {
 		tickets: make([]int, len(s.kvs)), news: make([]int, len(s.kvs)), needsBodies: make([]bool, len(s.kvs)), sentAt: map[*protocol.Message]judge.Tick{},
 	}
 	s.disk.Highest = 0 // it is not on the disk
-	s.Side = protocol.NewSide(timing, oneThread{}, s.moment())
+	s.Side = protocol.NewSide(timing, 1, s.moment())
 	s.Stirred = s.stirred
 	if err := s.disk.Start(s.w.rand.Uint64()|1, s.witness); err != nil {
 		s.w.fail(Stuck, "%v can't start: %v", s.side, err)

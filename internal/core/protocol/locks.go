@@ -1,0 +1,81 @@
+package protocol
+
+import (
+	"hash/maphash"
+	"sync"
+)
+
+// Every step and every answer asks the Side, so its accounts are spread over tables, each with a lock of its own.
+//
+//   - A table's lock guards its seats. Holding it also allows reading all else of the Side.
+//   - Changing anything else takes every table's lock. So a lease is still given wholly before a notice, or after it.
+//   - The link's debts have a lock of their own, which is taken last.
+
+// table is what a side knows of some of the accounts.
+type table struct {
+	sync.Mutex
+	seated
+	together map[string]struct{} // see Side.alone
+	_        [64]byte            // keeps the next lock out of this one's cache line
+}
+
+// seated is forgotten when the link ends.
+type seated struct {
+	seats  map[string]*seat
+	packed map[string]string // more seats; see rest.go
+	aside  map[string]*seat
+}
+
+var tableSeed = maphash.MakeSeed()
+
+func (s *Side) tableOf(name string) *table {
+	return &s.tables[maphash.String(tableSeed, name)%uint64(len(s.tables))]
+}
+
+// anyTable is for a caller that only reads.
+func (s *Side) anyTable(now Moment) *table { return &s.tables[uint64(now)>>6%uint64(len(s.tables))] }
+
+func (t *table) lock() *table {
+	t.Lock()
+	return t
+}
+
+// put makes a map when it is first needed, as most tables of a small pair stay empty.
+func put[V any](m *map[string]V, name string, value V) {
+	if *m == nil {
+		*m = map[string]V{}
+	}
+	(*m)[name] = value
+}
+
+// lockAndLook locks a table, and has the side look at the clock first if that would change anything.
+func (s *Side) lockAndLook(t *table, now Moment) *table {
+	t.Lock()
+	becomesAlone := s.contact == apart && now >= s.free() && (!s.alone || t.together != nil)
+	if becomesAlone || now > s.awake+s.instant() {
+		t.Unlock()
+		unlock := s.lockToChange(now)
+		s.look(now)
+		unlock()
+		t.Lock()
+	}
+	return t
+}
+
+// lockToChange is for whatever may change the link or the lease. Unlocking wakes the calls that this concerns.
+func (s *Side) lockToChange(now Moment) (unlock func()) {
+	for i := range s.tables {
+		s.tables[i].Lock()
+	}
+	before, held, given := s.outlook(), s.held, s.given
+	lapsed := held <= max(now, s.awake)+s.Glance() // a call may have read the clock after the caller did
+	return func() {
+		stirred := s.outlook() != before || lapsed && s.held > held || s.given < given
+		for i := range s.tables {
+			s.tables[i].Unlock()
+		}
+		if stirred {
+			s.Stirred()
+		}
+	}
+}
