@@ -165,6 +165,19 @@ func TestMergingTwoFoldersUndoesNoRename(t *testing.T) {
 	})
 }
 
+// Bug E16.
+func TestARenameOfARevivedFolderTakesTheMailThatThePeerHasMerged(t *testing.T) {
+	r := newRace(t)
+	r.twins(r.b, r.a)
+	r.deliver(r.b, 'c', "Work")
+	tell(r.a, r.b)
+	r.must(r.a.Delete("Work")) // having merged the two
+	tell(r.b, r.a)
+	r.b.Tree() // which merges them too
+	r.must(r.a.Rename("Work", "Old"))
+	r.ends("Old[c]")
+}
+
 func TestDeletingATwinTakesOnlyTheMailThatItShowed(t *testing.T) {
 	for _, loses := range []bool{true, false} {
 		for _, heard := range []bool{true, false} {

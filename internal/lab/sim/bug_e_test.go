@@ -3,8 +3,6 @@ package sim
 import (
 	"fmt"
 	"testing"
-
-	"twinbox.dev/twinbox/internal/lab/isolate"
 )
 
 func playSeed(t *testing.T, seed uint64) {
@@ -44,9 +42,6 @@ func TestBugE14ADoubleIsDroppedWhenThePeerPoursItsDeliveryIn(t *testing.T) { pla
 func TestBugE15ADoubleThatWasShiftedAwayIsTheLastCopy(t *testing.T) { playSeed(t, 860207585) }
 
 func TestBugE16SeedsThatUndoAChange(t *testing.T) {
-	if isolate.KnownBug(t) {
-		return
-	}
 	for _, seed := range []uint64{860088274, 860202807, 860237360} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { playSeed(t, seed) })
 	}

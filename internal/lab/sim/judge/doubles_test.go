@@ -54,6 +54,19 @@ func TestTheJudgeOnDoublesAndMarks(t *testing.T) {
 		}
 		s.DiskLost(a, 0, func(mailbox.ID) bool { return true })
 	}
+	// Bug E16.
+	markedRescue := func(s tale, diskTurnsUp bool) {
+		s.on(b).Moved(doubleID, other)
+		copied := s.clock.Tick()
+		s.drop(a)
+		s.on(a).Deleted(keptID, work)
+		s.DiskLost(b, 0, func(mailbox.ID) bool { return true })
+		s.on(a).Flagged(doubleID.Rescued(), mailbox.Deleted, true)
+		if diskTurnsUp {
+			s.HandedOver(b, copied)
+		}
+		s.ends(other, doubleID.Rescued())
+	}
 	for name, c := range map[string]struct {
 		broken Promise
 		story  func(tale)
@@ -113,6 +126,8 @@ func TestTheJudgeOnDoublesAndMarks(t *testing.T) {
 			s.message(doubleID.Rescued())
 			s.ends(other, doubleID.Rescued())
 		}},
+		"a late disk's move takes the mark from its rescued copy": {none, func(s tale) { markedRescue(s, true) }},
+		"the mark goes, and no disk has turned up":                {Unmerged, func(s tale) { markedRescue(s, false) }},
 		"it is not": {Lost, func(s tale) {
 			s.on(b).Moved(doubleID, other)
 			s.drop(a)
