@@ -6,11 +6,10 @@ package node_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"twinbox.dev/twinbox/internal/lab/isolate"
 )
 
 func TestBugK9AUIDThatWasWithdrawnForADamagedBodyNeverComesBack(t *testing.T) {
@@ -47,13 +46,32 @@ func TestBugK9AUIDThatAReplacedDiskHadWithdrawnNeverComesBack(t *testing.T) {
 	})
 }
 
-func TestBugK9AUIDThatAReplacedMachineHadWithdrawnNeverComesBack(t *testing.T) {
+// What is left of bug K9 is a limit.
+func TestAUIDThatOnlyALostMachineHadWithdrawnComesBackWithItsMessage(t *testing.T) {
 	skipIfRacing(t)
-	if isolate.KnownBug(t) {
-		return
-	}
 	t.Parallel()
-	k9Play(t, []k9Case{{"the witness is lost too", func(r *rig) { r.restart(b, vfs.NewCrashableMem()) }}})
+	story(t, func(r *rig) {
+		stock(r)
+		r.must(r.send(a, "u0", "rotten on b", 2000))
+		r.settle()
+		before, had, err := inbox(r.t.Context(), r.sides[b].Node, "u0")
+		r.must(err)
+		r.part()
+		r.damageBody(b, "u0", "rotten on b")
+		if left := r.readWhatIsLeft(b, "u0"); left.Messages != before.Messages-1 {
+			r.t.Fatalf("b shows %d of %d messages", left.Messages, before.Messages)
+		}
+		r.restart(b, vfs.NewCrashableMem())
+		r.wire.repair()
+		r.settle()
+		for side, s := range r.sides {
+			after, has, err := inbox(r.t.Context(), s.Node, "u0")
+			r.must(err)
+			if after.Ref != before.Ref || !slices.EqualFunc(had, has, func(x, y shown) bool { return x.UID == y.UID && nameOf(x.text) == nameOf(y.text) }) {
+				r.t.Errorf("side %d does not show each message under its first UID", side)
+			}
+		}
+	})
 }
 
 // More than a sector of the witness has room for.

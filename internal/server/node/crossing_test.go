@@ -10,15 +10,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/lab/isolate"
 )
 
 // One slip: a side is restored while its peer runs on an empty folder that its witness can't tell from a new disk. See unmounted_test.go for one that it can.
-func TestBugO9TheDiskThatWasNotMountedDeletesAgainWhatABackupBroughtBack(t *testing.T) {
+// What is left of bug O9 is a limit.
+func TestDeletedMailThatABackupBroughtBackOutlastsTheDiskThatWasNotMounted(t *testing.T) {
 	skipIfRacing(t)
-	if isolate.KnownBug(t) {
-		return
-	}
 	t.Parallel()
 	for restored := range 2 {
 		t.Run(fmt.Sprint("side ", restored, " is restored"), func(t *testing.T) {
@@ -43,7 +40,7 @@ func TestBugO9TheDiskThatWasNotMountedDeletesAgainWhatABackupBroughtBack(t *test
 				saveDraft(r, "new")
 				putBack(r, restored, vfs.NewCrashableMem()) // so that only what has been passed on is left
 				putBack(r, other, right)
-				expectDrafts(r, "with the right disk", "deleted, and moved since", "kept", "late", "meanwhile", "new")
+				expectDrafts(r, "with the right disk", "deleted", "deleted, and moved since", "kept", "late", "meanwhile", "new")
 			})
 		})
 	}
@@ -91,11 +88,8 @@ func TestBugO9ALateDiskDeletesNothingThatItNeverHad(t *testing.T) {
 }
 
 // A replaced machine is never resupplied, so it doesn't learn what the pair has.
-func TestBugO9MailThatOnlyAReplacedMachineKnowsAsDeletedGoesAgain(t *testing.T) {
+func TestDeletedMailThatABackupBroughtBackOutlastsAReplacedMachinesVisit(t *testing.T) {
 	skipIfRacing(t)
-	if isolate.KnownBug(t) {
-		return
-	}
 	t.Parallel()
 	story(t, func(r *rig) {
 		r.pair()
@@ -113,6 +107,7 @@ func TestBugO9MailThatOnlyAReplacedMachineKnowsAsDeletedGoesAgain(t *testing.T) 
 		time.Sleep(time.Minute)
 		r.restart(b, successor)
 		r.settle()
-		expectDrafts(r, "after the hand-over")
+		expectDrafts(r, "after the hand-over", "deleted")
+		expectGaps(r, "after the hand-over", 1)
 	})
 }

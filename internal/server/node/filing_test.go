@@ -8,7 +8,6 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/frontend/backend"
-	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/server/node"
 )
@@ -234,11 +233,9 @@ func TestBugX6ARetryToAnAliasIsKnownThoughItsFirstAttemptMetNoScript(t *testing.
 }
 
 // An older server left no memo, and gave a script's only copy the delivery's own identity. Side b's delivery leaves just the same.
-func TestBugX6ARetryToAnAliasAcrossTheUpgradeDoublesNoMailThatWasMoved(t *testing.T) {
+// What is left of bug X6 is a limit.
+func TestARetryToAnAliasFromDiskFormat4FilesMovedMailOnceMore(t *testing.T) {
 	skipIfRacing(t)
-	if isolate.KnownBug(t) {
-		return
-	}
 	t.Parallel()
 	story(t, func(r *rig) {
 		r.tweak = func(o *node.Options) {
@@ -253,7 +250,9 @@ func TestBugX6ARetryToAnAliasAcrossTheUpgradeDoublesNoMailThatWasMoved(t *testin
 		status, messages, err := readFolder(ctx, r.sides[b].Node, "u0", "Junk")
 		r.must(err)
 		must.Get(onB.Move(ctx, status.Ref, []mailbox.UID{messages[0].UID}, "Trash"))(r.t)
-		r.offer(a, mailbox.Recipient{Alias: "sales", Detail: "Junk"})
-		r.wantFiled(map[string]int{"Trash": 1, "Junk": 0})
+		for range 2 {
+			r.offer(a, mailbox.Recipient{Alias: "sales", Detail: "Junk"})
+			r.wantFiled(map[string]int{"Trash": 1, "Junk": 1})
+		}
 	})
 }

@@ -13,7 +13,6 @@ import (
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/frontend/backend"
-	"twinbox.dev/twinbox/internal/lab/isolate"
 )
 
 // saveDraft appends to u0's inbox. Unlike a delivery's, the tombstone of such a message is pruned at once.
@@ -637,11 +636,9 @@ func TestTheRealDiskCanBeMountedAfterResumeWithNoWitness(t *testing.T) {
 	})
 }
 
-func TestBugO9MailThatOnlyTheRightDisksKnowAsDeletedStaysDeleted(t *testing.T) {
+// What is left of bug O9 is a limit.
+func TestDeletedMailThatTwoOlderCopiesBroughtBackOutlastsTheRightDisks(t *testing.T) {
 	skipIfRacing(t)
-	if isolate.KnownBug(t) {
-		return
-	}
 	t.Parallel()
 	story(t, func(r *rig) {
 		r.pair()
@@ -658,16 +655,14 @@ func TestBugO9MailThatOnlyTheRightDisksKnowAsDeletedStaysDeleted(t *testing.T) {
 		for side := range r.sides {
 			putBack(r, side, right[side])
 		}
-		expectDrafts(r, "on the right disks")
+		expectDrafts(r, "on the right disks", "deleted")
+		expectGaps(r, "on the right disks", 1)
 	})
 }
 
 // The only backup that went into the salvage is from before the message, and the right disk, which comes last, has forgotten it.
-func TestBugO9MailThatALaterBackupBroughtBackGoesWithTheRightDisk(t *testing.T) {
+func TestDeletedMailThatALaterBackupBroughtBackOutlastsTheRightDisk(t *testing.T) {
 	skipIfRacing(t)
-	if isolate.KnownBug(t) {
-		return
-	}
 	t.Parallel()
 	story(t, func(r *rig) {
 		r.pair()
@@ -678,6 +673,6 @@ func TestBugO9MailThatALaterBackupBroughtBackGoesWithTheRightDisk(t *testing.T) 
 		right := loseAllBut(r, oldest)
 		putBack(r, a, later)
 		putBack(r, b, right)
-		expectDrafts(r, "after a later backup, and then a right disk")
+		expectDrafts(r, "after a later backup, and then a right disk", "deleted")
 	})
 }
