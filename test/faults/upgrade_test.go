@@ -24,19 +24,49 @@ const repository = "../.."
 func TestAnUpgradeFromTheLastRelease(t *testing.T) {
 	t.Parallel()
 	old := lastRelease(t)
-	onOld := func(t *testing.T, config string) *scene {
-		return newSceneWith(t, func(p *pair.Pair) error {
-			p.A.Program, p.B.Program = old, old
-			return errors.Join(p.A.Configure(config), p.B.Configure(config))
-		}).underLoad()
-	}
 	t.Run("one side at a time loses and renumbers nothing", func(t *testing.T) {
 		// With this lease a starved machine is never taken for a partition, which would excuse new UIDs.
-		s := onOld(t, "peer.lease = '1m'")
+		s := onProgram(t, old, "peer.lease = '1m'")
 		s.Part = nil // or the last reading would wait that long
 		upgradeInTurn(s)
 	})
-	t.Run("half done survives faults", func(t *testing.T) { faultsBetweenReleases(onOld(t, "")) })
+	t.Run("half done survives faults", func(t *testing.T) { faultsBetweenReleases(onProgram(t, old, "")) })
+}
+
+// lastOfFormat4 speaks only peer protocol 11, so both sides are upgraded at once.
+const lastOfFormat4 = "101206cb8f06760c0d2db5639979307710c5117f"
+
+func TestAnUpgradeFromDiskFormat4KeepsAllMailAndItsUIDs(t *testing.T) {
+	t.Parallel()
+	old := build(t, lastOfFormat4)
+	t.Run("with a backlog", func(t *testing.T) { upgradeAtOnce(onProgram(t, old, "peer.lease = '1m'")) })
+}
+
+func upgradeAtOnce(s *scene) {
+	s.Part = nil // or the last reading would wait that long
+	flagged, moved, deleted := s.deliver(a), s.deliver(b), s.deliver(a)
+	s.flag(b, flagged, "$Old", true)
+	s.move(a, moved, work)
+	s.remove(b, deleted)
+	startB := s.upgrade(b)
+	onOneDisk := s.deliver(a)
+	before := map[string]*history.View{inbox: s.look(a, inbox), work: s.look(a, work)}
+	s.relink(s.upgrade(a), startB)
+	s.must(s.Deliver(b, s.account, inbox, deleted))
+	for folder, want := range before {
+		if got := s.look(b, folder); !reflect.DeepEqual(got, want) {
+			s.t.Errorf("%s is\n%+v, and was\n%+v", folder, got, want)
+		}
+	}
+	s.bothHold(inbox, flagged, onOneDisk)
+	s.t.Log(s.finish())
+}
+
+func onProgram(t *testing.T, program, config string) *scene {
+	return newSceneWith(t, func(p *pair.Pair) error {
+		p.A.Program, p.B.Program = program, program
+		return errors.Join(p.A.Configure(config), p.B.Configure(config))
+	}).underLoad()
 }
 
 // upgrade stops a side, and returns the repair that starts it again as this tree's program.
@@ -110,6 +140,10 @@ func lastRelease(t *testing.T) (program string) {
 		t.Log("no formats are frozen yet, so this tree is upgraded to itself")
 		return pairtest.Program(t)
 	}
+	return build(t, commit)
+}
+
+func build(t *testing.T, commit string) (program string) {
 	pairtest.Need(t, "git", "git")
 	source := t.TempDir()
 	if err := fetchSource(commit, source); err != nil {
