@@ -5,7 +5,6 @@ import (
 	"os"
 	"testing"
 
-	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/ops/status"
@@ -49,17 +48,11 @@ func TestBugQ8NoUIDIsUsedAgainAfterTheSideThatDeclaredIsLost(t *testing.T) {
 }
 
 func TestBugQ8NoUIDIsUsedAgainAfterTheMachineThatDeclaredIsLostWithItsWitness(t *testing.T) {
-	if isolate.KnownBug(t) {
-		return
-	}
 	t.Parallel()
 	loseTheSideThatDeclared(t, true, false)
 }
 
 func TestBugQ8NoUIDIsUsedAgainAfterBothHaveDeclaredAndOneMachineIsLost(t *testing.T) {
-	if isolate.KnownBug(t) {
-		return
-	}
 	t.Parallel()
 	loseTheSideThatDeclared(t, true, true)
 }

@@ -13,8 +13,8 @@ const declareGoneRisks = `This tells side %s that its peer's machine is lost, wi
 
   - Mail that has been shown here since the sides last agreed gets new UIDs now, once. Mail that comes from now on
     keeps its UIDs when the new machine is rebuilt, however long that takes.
-  - If the peer comes back with its disk after all, the sides merge as after any outage. But if either machine is
-    lost before they have, a client may see a wrong message under a cached number.
+  - If the peer comes back with its disk after all, the sides merge as after any outage. But if this is run on both
+    sides, and one is lost before they have merged, its clients may miss mail that the other has shown meanwhile.
 
 If only the peer's disk is lost, don't do this: replace the disk, and leave the witness as it is.
 `

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -250,10 +251,18 @@ func TestMailKeepsItsUIDsOnceThePeerIsDeclaredGone(t *testing.T) {
 	start(t, p.A)
 	expect(t, p.A, "status", 1, "its peer's machine is gone")
 	must.Succeed(t, deliver(p.A.LMTP, pair.User(0), "during the repair"))
-	before := must.Get(examine(p.A))(t)
+	numbers := func(s *pair.Server) (validity uint32, uids []uint32) {
+		c, validity := session(t, s, pair.User(0), pair.Password)
+		for _, m := range must.Get(c.Do("UID FETCH 1:* UID"))(t).Messages() {
+			uids = append(uids, m.UID)
+		}
+		return validity, uids
+	}
+	validity, before := numbers(p.A)
 	start(t, p.B)
 	awaitCalm(t, p)
-	if after := must.Get(examine(p.B))(t); after.Messages != 2 || after.UIDNext != before.UIDNext {
-		t.Errorf("the inbox was %+v, and is %+v", before, after)
+	validityAfter, after := numbers(p.B)
+	if len(after) != 2 || validityAfter != validity || !slices.Equal(before, after) {
+		t.Errorf("the inbox had UIDs %v under %d, and has %v under %d", before, validity, after, validityAfter)
 	}
 }

@@ -1,0 +1,65 @@
+package protocol
+
+import (
+	"testing"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/lab/must"
+)
+
+func pairThatHasMet(t *testing.T) (a, b *machine) {
+	a, b = machine{disk: Disk{Side: mailbox.A}}.boot(t, 1), machine{disk: Disk{Side: mailbox.B}}.boot(t, 2)
+	must.Succeed(t, meeting(a, b))
+	return a, b
+}
+
+func TestBothSidesWorkOutTheSameExtra(t *testing.T) {
+	const heard, hour = 1_800_000_000, 3600
+	for name, c := range map[string]struct {
+		clockA, clockB      uint32
+		witness, protocol12 bool
+		want                uint64
+	}{
+		"a new disk":                  {heard + hour, heard + hour, true, false, merge.ExtraAfter(hour)},
+		"a new machine":               {heard + hour, heard + hour, false, false, merge.ExtraAfter(hour) + merge.UnwitnessedExtra},
+		"a clock that has been reset": {1, heard + hour, true, false, merge.ExtraAfter(hour)},
+		"two of those":                {1, 1, true, false, 0},
+		"a peer on protocol 12":       {heard + hour, heard + hour, false, true, 0},
+	} {
+		a, lost := pairThatHasMet(t)
+		a.disk.PeerHeard = heard
+		next := machine{disk: Disk{Side: mailbox.B}}
+		if c.witness {
+			next.witness = lost.witness
+		}
+		ours, theirs := a.disk.Hello(c.clockA), next.boot(t, 3).disk.Hello(c.clockB)
+		ours.Protocol12 = c.protocol12
+		onA, onB := must.Get(Meet(ours, theirs))(t), must.Get(Meet(theirs, ours))(t)
+		if onA.Harmful != 1 || onA.Extra != c.want || onB.Extra != c.want {
+			t.Errorf("%s: %d jumps, with extras of %d and %d, want one with %d", name, onA.Harmful, onA.Extra, onB.Extra, c.want)
+		}
+	}
+}
+
+// Bug Q8.
+func TestASecondDeclarationJumpsOnlyOnceThePeerHasStoredTheFirst(t *testing.T) {
+	for _, stored := range []bool{false, true} {
+		a, b := pairThatHasMet(t)
+		a.disk.DeclarePeerGone(0)
+		must.Succeed(t, meeting(a, b))
+		if stored {
+			a.disk.SetClear()
+		}
+		a.sync()
+		a.disk.DeclarePeerGone(0)
+		a = a.boot(t, 3) // before the witness has heard of that
+		if !a.disk.PeerGone || (a.disk.Declared == 2) != stored {
+			t.Errorf("stored: %v; the disk has %+v", stored, a.disk.Births)
+		}
+		must.Succeed(t, meeting(a, machine{disk: Disk{Side: mailbox.B}}.boot(t, 4)))
+		if (a.disk.Foreseen == a.disk.Harmful) != stored {
+			t.Errorf("stored: %v; at the rebuild the disk has %+v", stored, a.disk.Births)
+		}
+	}
+}
