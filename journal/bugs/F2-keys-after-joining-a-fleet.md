@@ -1,6 +1,6 @@
 # F2: after a lone pair had joined a fleet, a name's next owner got the former owner's mail or rights
 
-**Partly fixed.**
+**Fixed.**
 
 - **Found by:** the review of 101206c.
 - **Showed:** `account add` of a name that was renamed or erased before the join gave out its first key again.
@@ -20,6 +20,6 @@
   A line without the field, as an earlier build restores it, is still known by its salted hash.
 - **Third attack:** An outside tester of the fleet's fixes had the sides remember different removals: the account was restored twice, or removed on each side while they were apart. It was sealed as before.
   A line now keeps a `restored=` for each removal that it has undone, and one for the `account add` that made it, which both sides know (`TestBugF2ASideKnows...`).
-- **Left:** an account whose line was written in by hand has no such date. If each side removed it while apart, and its password is unsalted or changed, it is sealed until `--reopen`, and loses its rights and memberships.
-  Nothing that the second side knows of it then tells it from another pair's restored namesake. To pass over any restored line would give that one the mail (`TestBugF2OnlyTheLineThatWasRestored...`).
-  `TestBugF2ASideKnowsARestoredLineThatWasWrittenIn...` is expected to fail.
+- **The last case** was a line written in by hand, removed on each side, and restored after the pair had stopped. A restore now [needs the peer](../account-commands-apart.md), so both sides record it.
+  A side may still undo its own removal. The other side's then stands, as it would at their meeting ([Q30](Q30-a-rename-undid-a-removal.md)), and the account is sealed until `--reopen` (`TestARemovalThatNoRestoreHasSeenStands...`).
+  To pass over any restored line instead would give another pair's namesake the mail (`TestBugF2OnlyTheLineThatWasRestored...`).

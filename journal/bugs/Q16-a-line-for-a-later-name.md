@@ -1,6 +1,6 @@
 # Q16: a line that was written in for a renamed account's later name got its UIDVALIDITY
 
-**Partly fixed.**
+**Fixed.**
 
 - **Found by:** an outside tester of accounts and logins.
 - **Showed:** ann was renamed to anne, and then removed or renamed again. A line for anne, with no `key=`, was then written into the files. It was served at once, as an empty mailbox with the old owner's UIDVALIDITY, so UID 1 named two messages.
@@ -11,6 +11,5 @@
 - **Attack:** the fix did harm. A new machine that was given the history held a line which its peer had served since before the upgrade, and the `account add` that status advised then retired that account.
   At its first meeting a side now serves such a line if its peer does (`TestBugQ16ANewMachine...`).
   A database that listed the name took a waiting line over, and it was then served. It no longer does (`TestBugQ16ADatabase...`).
-- **Left:** a line that a side has already served stays an account there, with the old owner's UIDVALIDITYs. One from before the upgrade has shown its UIDs already.
-  One that the side read before it had heard of the rename is within D29's "weaker while apart", but only until the meeting, and it is served after that too. That test is expected to fail.
-  To hold such lines too would lock out accounts that work, as the attack showed: a side doesn't record when it first read a line, and its mail can't be moved to another key.
+- **While apart:** a side that read the line before it had heard of the rename went on serving it. A rename now [needs the peer](../account-commands-apart.md), so both sides know of every name that an account has had (`TestALineWrittenInWhileApart...`).
+- **Limit:** a line that a side has already served stays an account there: one from before the upgrade, or on a side that was wrongly declared gone. It has shown its UIDs, and its mail can't be moved to another key.

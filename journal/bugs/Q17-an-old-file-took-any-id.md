@@ -1,6 +1,6 @@
 # Q17: a new machine with an old file let a name's new owner into the old owner's mail
 
-**Partly fixed.**
+**Fixed.**
 
 - **Found by:** an outside tester of accounts and logins.
 - **Showed:** a database with ids had taken over a file's accounts, and then gave one name to somebody new. Both sides held that name. Side b's machine was replaced, with the file from before the database. It took the new id for the old mailbox, and the new person read that.
@@ -14,8 +14,9 @@
 - **Test:** `TestBugQ17...` (`roster`).
 - **Attack:** it still happened if the account had been renamed, as the lines were judged before the rename was carried out. They are now judged after (`TestBugQ17ANewMachineLearnsWhoseARenamed...`).
   And the copy was made only at a listing, so a file that was overwritten before the first one still took any id. An id that the copy lacks is now added whenever the file is read, at the cost of one more pass over its lines (`TestBugQ17AFileThatIsOverwrittenBefore...`).
-- **Still open:** only a listing goes by the copy. Until the next one an old file lifts a hold: the new owner's mail goes to the old mailbox, which the old password opens (`TestBugQ17AnOldFileLiftsNoHold...`, expected to fail).
-- **Tried:** to doubt a line whose id is missing, or is not the copy's, on a side that has a database. The test then passes, but the copy doesn't say who was on hold.
+- **Until the next listing** an old file still lifted a hold. A side now keeps its held lines in `<witness>.holds`, and defers a name whose line has lost its hold.
+  Only that side's own listing, or a command, lifts one: the peer's may come from a stale replica. The listing starts from the kept line, so it judges as if the file had never been touched.
+  The cost is a line for each account that is on hold, and one more pass over the file at each change (`TestBugQ17AnOldFileLiftsNoHold...`, `TestAHoldOutlastsAnOldFileAndARestart...`).
+- **Tried before that:** to doubt a line whose id is missing, or is not the copy's, on a side that has a database. The test then passes, but the copy doesn't say who was on hold.
   So an old file shut out every account that had been taken over, for as long as the database was away. And one that the table no longer had stayed shut out after any number of listings. That was not kept.
-  A cure needs the holds in the copy too.
 - **Limits:** a side that has lost its files, and whose peer is gone, knows no ids: that is D29's "database without ids".

@@ -1,6 +1,6 @@
 # Q20: mail under a key that both sides had forgotten was hidden in silence
 
-**Partly fixed.**
+**Fixed.**
 
 - **Found by:** one of us: the first case by reading [Q11](Q11-mail-for-an-unknown-account.md)'s fix, and the second with [a driver of operator's stories](../checks/attack-operator.md).
 - **Showed:** an account was added on b while the sides were apart, and took mail. Then b lost its system disk, and its data folder went into a new machine with a's account file. The mail was on both disks, no account had it, and status said OK.
@@ -10,6 +10,8 @@
   Of several such keys of one name, the latest owner's gets the name.
 - **Cost:** one pass over the store's accounts after each start, in the background, as in a fleet. If both sides have lost the history, status now names the removed accounts that still have mail.
 - **Test:** `TestBugQ20...` (three, `cmd/twinbox`).
-- **Still open:** a side that has a database does not look for such keys. If only the lost machine saw a row, and the row has gone since, its mail is on disk, no account has it, and status says OK (`TestBugQ20MailForARow...` in `test/accounts`, expected to fail).
-- **Tried:** to look for them with a database too. The test then passes, but a key that is claimed has no line, and so takes any id unless it has one in it.
+- **With a database** a side didn't look for such keys. It does now, after a round with the peer and a listing that both began later. The key is recorded as removed, with stray mail, and never gets its name by itself:
+  a row of that name waits for `account restore` or `accept` (`TestBugQ20MailForARow...`, `TestMailThatNoAccountHasGoesToNoLaterRow...`).
+- **With no peer,** or the database away, status names the key and nothing is recorded. A removal that was made up then would remove an account that only the peer's file has (`TestASideWithNoPeerNamesTheMail...`).
+- **Tried first:** to call them missing with a database too. The test then passes, but a key that is claimed has no line, and so takes any id unless it has one in it.
   With PostgreSQL, a name that had gone to somebody new meanwhile got the last owner's key, and the new password opened that mail. That is worse than hiding it, and was not kept.

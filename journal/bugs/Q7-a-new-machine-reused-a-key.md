@@ -1,6 +1,6 @@
 # Q7: a new machine gave a new account the key, and so the mail, of a renamed one
 
-**Partly fixed.**
+**Fixed.**
 
 - **Found by:** whoever made [the attack on the operator's procedures](../checks/attack-operator.md).
 - **Showed:** ann was renamed to anne. Side b's machine was replaced as the runbook says, with the account file, and `account add ann` was run there before it had linked. After the meeting the new Ann's password opened Anne's mailbox,
@@ -18,10 +18,9 @@
   Where an earlier release ran the rename, any side that has never heard its peer's names counts as new.
 - **Third attack:** the second fix did harm. If both sides added an account while apart and one renamed it, the other's new password and `account set` were dropped with its `add`.
   An `add` now records that its side knew the name to be free (`fresh` in the history). Once such an account has been changed, the dates decide, as they did before (`TestBugQ7ARenameUndoesNoChange...`).
-- **Left:** a test of the first case is expected to fail.
-  - If the earlier owner was renamed by 101206c, with a bare `--file` or before the sides had ever met, a `remove` or `rename` of the new account is taken for a command about that owner. Her mail is kept.
-    Nothing records which `add` that rename was about. To drop every such command would also drop the rightful removal on a machine that was given a copy of the history, so that was not done.
-  - The new owner's mail still goes to the earlier one if the peer is on 101206c, which can't be asked, or if the delivery is under way as the peer is asked. So do folders and scripts. Two ledgers of one key can't be parted once they have merged.
+- **The last case:** where nothing recorded which `add` a rename was about, a `remove` or `rename` of the new account was taken for one of the earlier owner.
+  A machine that has never linked now [refuses both](../account-commands-apart.md) (`TestAMachineThatHasNeverLinkedAddsButRemovesNothing`). A peer on 101206c, which couldn't be asked, no longer links.
+  Nothing was done here about a delivery that is under way just as the peer is asked. It now also takes `twinbox admit`, as a sound side refuses a new machine that has run an account command.
 - **Limits:** these are within D29's "weaker while apart", and the promises' exception for a machine that is rolled back or resumed.
   A side that has had the first Ann takes an `add` of her missing line for her own. If it has kept its `<witness>.names`, or is resumed after a restore, it files that name's mail with her until it hears of the rename,
   as it would with her old line ([Q10](Q10-an-old-line-at-a-start.md)), and a resumed one lets the new password read what it has of hers. It can't know better. At the meeting the `add` is dropped, and the log says where the mail is.

@@ -17,6 +17,7 @@ import (
 
 	"github.com/emersion/go-sasl"
 
+	"twinbox.dev/twinbox/internal/frontend/roster"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
@@ -325,8 +326,8 @@ func TestARenameKeepsTheMailAndAReusedAddressDoesNot(t *testing.T) {
 		s.awaitStatus("twinbox account rename OLD NEW")
 		s.answers("anne@x", 451)
 		s.answers("ann@x", 451)
-		s.B.Kill() // it hears of the command later
-		s.run(s.A, "account rename ann@x anne@x")
+		s.B.Kill() // it hears of the command later, as if it had died just after it was asked
+		must.Succeed(t, roster.Files{Accounts: copyOf(s.A), Memory: s.A.Witness}.Rename("ann@x", "anne@x"))
 		must.Succeed(t, s.B.Start())
 		s.awaitCalm()
 		s.answers("anne@x", 250)

@@ -139,6 +139,14 @@ func TestBugF2AJoiningPairThatMayNotEndAMembershipWaitsForTheOperator(t *testing
 	must.Eventually(t, func() error { return f2Ask(p.A, "payroll@x*ann@x", "ann", "EXAMINE INBOX") })
 }
 
+// restoreBobInTheFile is for a pair that has stopped. That refuses a restore, but nothing is checked of a bare file.
+func restoreBobInTheFile(t *testing.T, p *pair.Pair) {
+	if twinbox(t, "account", "restore", "bob@x", "--config", p.A.ConfigFile).Run() == nil {
+		t.Fatal("a removal that both sides have was undone without them")
+	}
+	must.Get(twinbox(t, "account", "restore", "bob@x", "--config", os.DevNull, "--file", p.Accounts).CombinedOutput())(t)
+}
+
 // The sides' own records still call Bob removed, as the command came after they had stopped.
 func TestBugF2AnAccountThatWasRestoredJustBeforeItsPairJoinedKeepsAllThatItHad(t *testing.T) {
 	t.Parallel()
@@ -149,7 +157,7 @@ func TestBugF2AnAccountThatWasRestoredJustBeforeItsPairJoinedKeepsAllThatItHad(t
 		must.Succeed(t, s.Configure(""))
 	}
 	removeBob(t, p, false)
-	must.Get(twinbox(t, "account", "restore", "bob@x", "--config", p.A.ConfigFile).CombinedOutput())(t)
+	restoreBobInTheFile(t, p)
 	unmarked := regexp.MustCompile(`restored=\d+`).ReplaceAllString(string(must.Get(os.ReadFile(p.Accounts))(t)), "") // as an earlier release leaves it
 	must.Get(f.Run(t.Context(), unmarked, "account", "import", "-"))(t)
 	hasAll := func(password string) {
@@ -178,7 +186,7 @@ func TestBugF2ARestoredAccountWithANewPasswordKeepsAllThatItHadInTheFleet(t *tes
 	p := f.Pairs[0]
 	must.Succeed(t, errors.Join(p.A.Configure(""), p.B.Configure("")))
 	removeBob(t, p, false)
-	must.Get(twinbox(t, "account", "restore", "bob@x", "--config", p.A.ConfigFile).CombinedOutput())(t)
+	restoreBobInTheFile(t, p)
 	must.Get(f.Run(t.Context(), string(must.Get(os.ReadFile(p.Accounts))(t)), "account", "import", "-"))(t)
 	must.Get(f.Run(t.Context(), "back\n", "account", "passwd", "bob@x"))(t)
 	must.Succeed(t, errors.Join(p.A.Configure(f.Config(0)), p.B.Configure(f.Config(0)), p.Start(t.Context())))
