@@ -3,6 +3,7 @@ package main
 import (
 	"flag"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -172,6 +173,27 @@ func TestALegalHoldKeepsAllUntilItIsReleased(t *testing.T) {
 
 	expect(t, p.B, "account set "+ann+" --release-legal-hold", 0, "under no legal hold")
 	expect(t, p.A, "account erase "+ann, 0)
+}
+
+func TestABackupSuppliesHeldMailThatBothDisksHaveLost(t *testing.T) {
+	t.Parallel()
+	p, ann := startWithMail(t, "", "evidence")
+	expect(t, p.A, "account set "+ann+" --legal-hold", 0)
+	emptyFolder(t, p.A, ann, "INBOX")
+	backups := t.TempDir()
+	expect(t, p.A, "backup "+backups, 0)
+	must.Succeed(t, p.Stop())
+	for _, s := range p.Servers() {
+		for _, file := range must.Get(filepath.Glob(filepath.Join(s.Data, "bodies", "*.seg")))(t) {
+			must.Succeed(t, os.Remove(file))
+		}
+	}
+	must.Succeed(t, p.Start(t.Context()))
+	awaitStatus(t, p.A, "the loss is known", func(now status.Pair) bool { return now.Sides[0].Linked && now.Sides[0].LostBodies > 0 })
+	awaitInStep(t, p)
+	expect(t, p.A, "loss", 2, `INBOX \(deleted\)`)
+	expect(t, p.A, "restore account "+backups+" "+ann, 0, "deleted mail: 1 message that neither disk had")
+	expect(t, p.A, "undelete "+ann, 0, "Brought back 1 message")
 }
 
 func TestALegalHoldOutlastsKeepRemoved(t *testing.T) {

@@ -214,13 +214,25 @@ func (l *Ledger) Shed(state BinState, most int, goes func(b *Binned, left int64)
 }
 
 // EmptyBin drops it all, even under a hold.
-func (l *Ledger) EmptyBin() {
-	var all []*Binned
+func (l *Ledger) EmptyBin() { l.Unbin(l.AllBinned()...) }
+
+// AllBinned returns the whole bin.
+func (l *Ledger) AllBinned() (all []*Binned) {
 	l.EachBinned(0, func(b *Binned) bool {
 		all = append(all, b)
 		return true
 	})
-	l.Unbin(all...)
+	return all
+}
+
+// HeldContents returns the bodies that the bin uses, as it is under a legal hold.
+func (l *Ledger) HeldContents() (ids []mailbox.ContentID) {
+	if l.Bin.Held {
+		for _, b := range l.AllBinned() {
+			ids = append(ids, b.Content)
+		}
+	}
+	return ids
 }
 
 // setHeld follows the note of the legal hold.

@@ -135,10 +135,10 @@ func (r *Replica) describe(u store.User, loss body.Loss) (LostMessage, error) {
 }
 
 // Inventory returns the bodies that an account's messages use, whether or not a view shows
-// them, and those that can't be had from either disk. It reads them all. Mail that only waits for the relay is not in use.
+// them, and those that can't be had from either disk. It reads them all. Mail that only waits for the relay, or is deleted and held, is not in use.
 func (r *Replica) Inventory(ctx context.Context, account string) (used, lacking []mailbox.ContentID, err error) {
 	var all []mailbox.ContentID
-	if err := r.Look(ctx, account, func(a *merge.Account) { used, all = a.KeptContents(), a.Contents() }); err != nil {
+	if err := r.Look(ctx, account, func(a *merge.Account) { used, all = a.KeptContents(), append(a.Contents(), a.HeldContents()...) }); err != nil {
 		return nil, nil, err
 	}
 	for _, id := range all {

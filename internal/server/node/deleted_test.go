@@ -116,19 +116,21 @@ func TestTheLargestAccountsDeletedMailGivesWayBeforeMailIsDeferred(t *testing.T)
 
 func TestDeletedCopiesThatFreeNothingFlushNoOtherAccount(t *testing.T) {
 	t.Parallel()
-	story(t, func(r *rig) {
-		const budget = 1 << 20
-		r.tweak = func(o *node.Options) { o.DiskBudget = budget }
-		r.pair()
-		r.must(r.send(a, "copier", "original", 100<<10))
-		r.multiply("copier", 7)
-		r.deleteUnread(a, "copier", "")
-		r.sendAndDelete(a, "modest", "mail", 70, 10<<10)
-		time.Sleep(5 * time.Minute)
-		if kept, stored := len(r.binOf(a, "modest")), r.sides[a].Status().Bodies.Bytes; kept < 30 || stored > budget*3/4 {
-			t.Errorf("the other account keeps %d deleted messages, and the disk has %d bytes", kept, stored)
-		}
-	})
+	for _, size := range []int{100 << 10, 130 << 10, 170 << 10} {
+		story(t, func(r *rig) {
+			const budget = 1 << 20
+			r.tweak = func(o *node.Options) { o.DiskBudget = budget }
+			r.pair()
+			r.must(r.send(a, "copier", "original", size))
+			r.multiply("copier", 7)
+			r.deleteUnread(a, "copier", "")
+			r.sendAndDelete(a, "modest", "mail", 80-size/(10<<10), 10<<10)
+			time.Sleep(5 * time.Minute)
+			if kept, stored := len(r.binOf(a, "modest")), r.sides[a].Status().Bodies.Bytes; kept < 30 || stored > budget*3/4 {
+				t.Errorf("the other account keeps %d deleted messages, and the disk has %d bytes", kept, stored)
+			}
+		})
+	}
 }
 
 func TestAnUnconfirmedDeletionGivesWayOnlyToNewMail(t *testing.T) {
