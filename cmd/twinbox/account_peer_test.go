@@ -84,7 +84,7 @@ func TestAMachineThatHasNeverLinkedAddsButRemovesNothing(t *testing.T) {
 	p.account(p.B, "new", "add first@x")
 	start(t, p.B)
 	p.refusesApart(p.B, "remove first@x", "rename first@x third@x")
-	p.meetAgain()
+	p.meetByAdmission()
 	if got := inbox(p.B.IMAP, "second@x", "first"); got != 1 {
 		t.Errorf("the name's earlier owner has %d messages, want 1", got)
 	}

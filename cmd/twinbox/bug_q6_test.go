@@ -67,7 +67,7 @@ func TestBugQ6MailOfAnAccountThatANewMachineAddedOutlastsItsNamesakesErasure(t *
 			must.Succeed(t, errors.Join(s.Start(), s.WaitReady(t.Context())))
 			expect(t, s, "resume --yes", 0)
 			answers(t, s, "first@x", 250)
-			p.Wire.Heal()
+			p.admit(p.Servers()[1-side])
 			p.expectKept("first@x")
 		})
 	}
@@ -88,7 +88,7 @@ func TestBugQ6MailOutlastsANamesakesErasureWhateverTheNewMachinesClock(t *testin
 	start(t, p.B)
 	expect(t, p.B, "resume --yes", 0)
 	answers(t, p.B, "first@x", 250)
-	p.Wire.Heal()
+	p.admit(p.A)
 	p.expectKept("first@x")
 }
 

@@ -34,11 +34,32 @@ func (p twoFiles) meetAgain() {
 	p.account(p.A, "o", "add other@x") // each command has both sides follow
 }
 
+// admit heals the link, and lets in the machine that the host then refuses.
+func (p twoFiles) admit(host *pair.Server) {
+	p.t.Helper()
+	p.Wire.Heal()
+	var name string
+	awaitStatus(p.t, p.Servers()[host.Side.Other()], "the machine has a name", func(s status.Pair) bool {
+		name = s.Sides[host.Side.Other()].Machine
+		return name != ""
+	})
+	p.awaitWarning(host, "twinbox admit "+name)
+	expect(p.t, host, "admit --yes "+name, 0)
+}
+
+func (p twoFiles) meetByAdmission() {
+	p.admit(p.A)
+	p.meetAgain()
+}
+
 func TestBugQ7ANewMachineGivesARenamedAccountsNameANewKey(t *testing.T) {
 	t.Parallel()
 	p := addOnANewMachine(t, "")
-	p.meetAgain()
 	answers(t, p.B, "first@x", 250)
+	p.meetByAdmission()
+	p.awaitWarning(p.A, "missing from this side's account file")
+	p.account(p.A, "new", "add first@x")
+	awaitCalm(t, p.Pair)
 	for _, s := range p.Servers() {
 		if renamed, added := inbox(s.IMAP, "second@x", "first"), inbox(s.IMAP, "first@x", "new"); renamed != 1 || added != 1 {
 			t.Errorf("on side %v the renamed account has %d messages and the new one %d, want 1 each", s.Side, renamed, added)
@@ -49,13 +70,15 @@ func TestBugQ7ANewMachineGivesARenamedAccountsNameANewKey(t *testing.T) {
 func TestBugQ7APasswordFromANewMachineOpensNoEarlierOwnersMail(t *testing.T) {
 	t.Parallel()
 	p := addOnANewMachine(t, "# nobody yet\n")
-	p.meetAgain()
+	p.meetByAdmission()
 	for _, s := range p.Servers() {
 		if own, others := inbox(s.IMAP, "second@x", "first"), inbox(s.IMAP, "second@x", "new"); own != 1 || others != -1 {
 			t.Errorf("on side %v the owner's password shows %d messages, want 1, and the other's %d, want a refusal", s.Side, own, others)
 		}
 	}
-	must.Await(t, "the log tells of it", func() bool { return strings.Contains(p.B.Log(), "add it again") })
+	if kept := must.Get(os.ReadFile(p.file(p.B) + ".before-admit"))(t); !strings.Contains(string(kept), "first@x:") {
+		t.Errorf("the account that was dropped is not in the copy: %q", kept)
+	}
 }
 
 // keepApart checks that the new machine makes no link while it has a message under the renamed account's key, and follows its advice.
@@ -73,7 +96,7 @@ func (p twoFiles) keepApart() {
 	expect(t, p.B, "resume --yes", 0)
 	expect(t, p.B, "export first@x "+t.TempDir(), 0, "Wrote 1 message")
 	expect(t, p.B, "mail expunge first@x --apart --folder * --every-message", 0)
-	p.meetAgain()
+	p.meetByAdmission()
 	awaitCalm(t, p.Pair)
 	for _, s := range p.Servers() {
 		if got := inbox(s.IMAP, "second@x", "first"); got != 1 {
@@ -111,7 +134,7 @@ func TestBugQ7APasswordFromANewMachineOpensNoEarlierOwnersMailWhateverItsClock(t
 	p.write(p.B, "")
 	p.addByASlowClock(p.B)
 	start(t, p.B)
-	p.meetAgain()
+	p.meetByAdmission()
 	for _, s := range p.Servers() {
 		if own, others := inbox(s.IMAP, "second@x", "first"), inbox(s.IMAP, "second@x", "new"); own != 1 || others != -1 {
 			t.Errorf("on side %v the owner's password shows %d messages, want 1, and the other's %d, want a refusal", s.Side, own, others)
@@ -171,7 +194,7 @@ func TestBugQ7APasswordFromARestoredMachineOpensNoEarlierOwnersMailWhateverItsCl
 	p.write(p.B, "")
 	p.addByASlowClock(p.B)
 	start(t, p.B)
-	p.meetAgain()
+	p.meetByAdmission()
 	for _, s := range p.Servers() {
 		if own, others := inbox(s.IMAP, "second@x", "first"), inbox(s.IMAP, "second@x", "new"); own != 1 || others != -1 {
 			t.Errorf("on side %v the owner's password shows %d messages, want 1, and the other's %d, want a refusal", s.Side, own, others)
@@ -200,7 +223,8 @@ func TestBugQ7ARestoredMachineGivesNoMailToAnEarlierOwner(t *testing.T) {
 	start(t, p.B)
 	answers(t, p.B, "first@x", 451)
 	answers(t, p.B, "old@x", 250)
-	p.meetAgain()
+	p.meetByAdmission()
+	p.account(p.B, "n", "add nobodys@x")
 	answers(t, p.B, "nobodys@x", 250)
 	awaitCalm(t, p.Pair)
 	if got := inbox(p.A.IMAP, "second@x", "first"); got != 0 {
@@ -219,7 +243,7 @@ func TestBugQ7ANewMachineThatRemovedItsAccountGivesNoMailToAnEarlierOwner(t *tes
 	p.account(p.B, "", "restore first@x")
 	expect(t, p.B, "export first@x "+t.TempDir(), 0, "Wrote 1 message")
 	expect(t, p.B, "mail expunge first@x --apart --folder * --every-message", 0)
-	p.meetAgain()
+	p.meetByAdmission()
 	awaitCalm(t, p.Pair)
 	for _, s := range p.Servers() {
 		if got := inbox(s.IMAP, "second@x", "first"); got != 1 {

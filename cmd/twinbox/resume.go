@@ -17,6 +17,7 @@ const resumeRisks = `This tells side %s that its peer is gone for good, and make
   - Clients may have to download their folders again.
   - If the peer is in fact serving, a client that visits both may see a wrong message under a cached
     number until they meet. The peer's copy then stands, and mail taken here meanwhile is added to it.
+    If a client has been served here, that takes "twinbox admit" on the peer, and only the mail is kept.
 
 If the peer or its disk can be brought back, do that instead.
 `

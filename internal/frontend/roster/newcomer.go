@@ -87,7 +87,7 @@ func (r *Roster) addedWithMail(side *replica.Replica) (history, error) {
 			continue
 		}
 		if err := side.Peek(key, func(l *ledger.Ledger) {
-			if l.Messages > 0 {
+			if l.Messages > 0 && l.Backlog.Messages > 0 { // a backup's mail is the earlier owner's own
 				added[key] = e
 			}
 		}); err != nil {

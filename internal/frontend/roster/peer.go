@@ -100,6 +100,7 @@ func (r *Roster) Connect(link Link) {
 	r.link, r.status, r.started = link, link.Replica.Status, make(chan struct{})
 	r.ask = replica.Topic(link.Replica, topic, r.answer)
 	replica.Topic(link.Replica, copyTopic, r.answerCopy)
+	replica.Topic(link.Replica, warnTopic, r.answerWarning)
 }
 
 // Run follows the files and the peer until ctx ends.

@@ -15,7 +15,10 @@ import (
 
 // Commands that were run on a spare must not reach the pair. This file implements replica.Accounts.
 
-const copyTopic = "roster-copy"
+const (
+	copyTopic = "roster-copy"
+	warnTopic = "roster-spare"
+)
 
 // unsharedPaths are where a command may leave word of itself. Beside the witness is better, as nobody copies that folder to a new machine.
 func (f Files) unsharedPaths() []string {
@@ -38,16 +41,51 @@ func (b book) noteCommand() (err error) {
 
 // Unshared reports whether a command has been run here since the peer last answered a round.
 func (r *Roster) Unshared() bool {
-	return slices.ContainsFunc(r.files.unsharedPaths(), func(path string) bool {
+	exists := func(path string) bool {
 		_, err := os.Stat(path)
 		return err == nil
-	})
+	}
+	recorded := exists(r.files.historyPath()) || exists(r.files.historyCopyPath())
+	return recorded && slices.ContainsFunc(r.files.unsharedPaths(), exists)
 }
 
 func (r *Roster) noteShared() {
 	for _, path := range r.files.unsharedPaths() {
 		_ = os.Remove(path) // one that is left can cost only a `twinbox admit`
 	}
+}
+
+// WarnPeer comes before this spare hands over its mail. Some may be for a key that the pair has removed or erased, and that
+// a command here has put to use. The pair must keep that for the operator, and not erase it as the old owner's.
+func (r *Roster) WarnPeer(ctx context.Context, side *replica.Replica) error {
+	v := r.review()
+	for some := range slices.Chunk(allBuckets(), bucketsPerCall) {
+		if _, err := replica.AskTopicApart[struct{}](ctx, side, warnTopic, answer{History: v.list(some).History, New: !v.compared}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *Roster) answerWarning(_ context.Context, spare answer) (struct{}, error) {
+	v, ours := r.review(), history{}
+	for key := range spare.History {
+		if v.history[key].gone() {
+			ours[key] = v.history[key]
+		}
+	}
+	markOverruled(spare.History, ours, spare.New)
+	if len(ours) > 0 {
+		r.reviewWith(&news{history: ours})
+	}
+	return struct{}{}, nil
+}
+
+func allBuckets() (all []int) {
+	for i := range len(digests{}) {
+		all = append(all, i)
+	}
+	return all
 }
 
 // accountsCopy is some buckets of a side's accounts.
@@ -70,11 +108,7 @@ func (r *Roster) answerCopy(_ context.Context, wanted []int) (accountsCopy, erro
 // TakePeers makes our accounts and their history the same as the peer's. The account file is first copied, for the operator.
 func (r *Roster) TakePeers(ctx context.Context, side *replica.Replica) error {
 	theirs := accountsCopy{map[string]string{}, history{}}
-	var all []int
-	for i := range len(digests{}) {
-		all = append(all, i)
-	}
-	for some := range slices.Chunk(all, bucketsPerCall) {
+	for some := range slices.Chunk(allBuckets(), bucketsPerCall) {
 		part, err := replica.AskTopicApart[accountsCopy](ctx, side, copyTopic, some)
 		if err != nil {
 			return fmt.Errorf("asking for them: %w", err)

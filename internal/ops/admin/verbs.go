@@ -35,6 +35,9 @@ func (s *server) status(ctx context.Context, r *http.Request) (status.Pair, erro
 			if near := sides[i].NearLimit; near != nil {
 				near.Account, near.Folder = "", ""
 			}
+			for j := range sides[i].Refused {
+				sides[i].Refused[j].Address = ""
+			}
 			for j := range sides[i].Accounts {
 				sides[i].Accounts[j].Example = ""
 			}

@@ -41,7 +41,12 @@ type Refused struct {
 	Admitted bool   `json:"admitted"` // and it is handing over its mail
 }
 
-func (m Refused) String() string { return fmt.Sprintf("machine %s at %s", m.Machine, m.Address) }
+func (m Refused) String() string {
+	if m.Address == "" { // status gives none without a token
+		return "machine " + m.Machine
+	}
+	return fmt.Sprintf("machine %s at %s", m.Machine, m.Address)
+}
 
 // MachineName is how operators know a running machine. It changes at each start, as a clone shares all else with its original.
 func MachineName(d *protocol.Disk) string { return fmt.Sprintf("%08x", d.Position().Epoch>>32) }
@@ -55,8 +60,7 @@ type refusal struct {
 type refusals struct {
 	mu        sync.Mutex
 	byProcess map[string]*refusal
-	// suffered is when the other side last turned this machine away, as a protocol.Moment, or 0.
-	suffered atomic.Int64
+	suffered  atomic.Pointer[rebuff] // the last
 }
 
 // lockRefusals drops those that have lapsed.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 
@@ -33,6 +34,8 @@ var errNotNow = errors.New("the other side can't take it now")
 type Accounts interface {
 	// Unshared reports whether an account command has been run here since the last link.
 	Unshared() bool
+	// WarnPeer tells the other side which removed accounts have been in use here, so that it erases none of the mail that follows.
+	WarnPeer(context.Context, *Replica) error
 	// TakePeers puts the other side's accounts in the place of ours. There is no link.
 	TakePeers(context.Context, *Replica) error
 }
@@ -53,7 +56,7 @@ func (r *Replica) noteUse(need protocol.Need) {
 
 // standBy needs diskMu.
 func (r *Replica) standBy(host *protocol.Disk, hostIsLinked bool) error {
-	r.refusals.suffered.Store(int64(r.now()))
+	r.refusals.suffered.Store(&rebuff{r.now(), protocol.ErrRefused})
 	d := r.introduction()
 	if !d.MustStandBy(host, hostIsLinked) {
 		return nil
@@ -62,23 +65,43 @@ func (r *Replica) standBy(host *protocol.Disk, hostIsLinked bool) error {
 	return r.amendDisk((*protocol.Disk).StandBy)
 }
 
-// justRefused reports whether the other side is there, and is turning this machine away.
-func (r *Replica) justRefused() bool {
-	at := protocol.Moment(r.refusals.suffered.Load())
-	return at != 0 && r.now()-at < 2*r.timing.Lease
+// rebuff is a time that the other side has turned this machine away.
+type rebuff struct {
+	at  protocol.Moment
+	why error
+}
+
+// rebuffed returns why the other side gives this machine no link, if it is there and has just said so.
+func (r *Replica) rebuffed() error {
+	if last := r.refusals.suffered.Load(); last != nil && r.now()-last.at < 2*r.timing.Lease {
+		return last.why
+	}
+	return nil
 }
 
 func (r *Replica) visitAsSpare(v *peer.Visit, asked *protocol.Disk, told *dismissal) error {
-	// The operator needs it in service to take out the mail that must not cross.
+	// Its mail might go to the wrong person. The operator needs it in service to take that out.
 	if err := r.mayMeet(r.ctx); err != nil {
+		r.refusals.suffered.Store(&rebuff{r.now(), err})
 		return err
 	}
 	stands, err := r.unlessChanged(asked, func() error { return r.standBy(&told.host, told.linked) })
 	if err != nil || !stands || told.admission == notAdmitted {
 		return err
 	}
+	err = r.handOverAsSpare(v, asked, told)
+	if err != nil && !errors.Is(err, errNotNow) {
+		r.log.Warn("this machine is admitted, and can't finish its hand-over: trying again", "error", err)
+	}
+	return err
+}
+
+func (r *Replica) handOverAsSpare(v *peer.Visit, asked *protocol.Disk, told *dismissal) error {
 	// Even a machine that would not obey the host obeys the operator.
-	_, err = r.unlessChanged(asked, func() error { return r.amendDisk((*protocol.Disk).StandBy) })
+	_, err := r.unlessChanged(asked, func() error { return r.amendDisk((*protocol.Disk).StandBy) })
+	if err == nil && r.opts.Accounts != nil {
+		err = r.opts.Accounts.WarnPeer(r.ctx, r)
+	}
 	if err != nil {
 		return err
 	}
@@ -115,8 +138,7 @@ func (r *Replica) yield(v *peer.Visit, told *dismissal, accounts func(string) ([
 	}
 	if r.opts.Accounts != nil {
 		if err := r.opts.Accounts.TakePeers(r.ctx, r); err != nil {
-			r.log.Error("can't take the other side's accounts; trying again", "error", err)
-			return err
+			return fmt.Errorf("taking the other side's accounts: %w", err)
 		}
 	}
 	next := protocol.Replaced

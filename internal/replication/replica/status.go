@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -80,7 +81,7 @@ func (r *Replica) Status() Status {
 		}
 	}
 	if !status.Linked {
-		status.Trouble = r.opts.Peer.LastError()
+		status.Trouble = cmp.Or(r.rebuffed(), r.opts.Peer.LastError())
 		if last := r.linkErr.Load(); last != nil && status.Trouble == nil { // a new link may clear it at any moment
 			status.Trouble = *last
 		}
