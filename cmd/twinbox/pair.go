@@ -12,11 +12,13 @@ import (
 )
 
 type pairCommand struct {
-	Add    pairAddCommand    `cmd:"" help:"Tell the directory of a pair, so that it gets accounts and mail."`
-	List   pairListCommand   `cmd:"" help:"List the pairs."`
-	Drain  pairDrainCommand  `cmd:"" help:"Give a pair no new accounts, and move those that it has to the others."`
-	Remove pairRemoveCommand `cmd:"" help:"Remove a pair that holds no accounts."`
-	Clerk  pairClerkCommand  `cmd:"" help:"Record the steps of moves for the pairs, whose roles in etcd keep them from it. Keep this running."`
+	Add     pairAddCommand     `cmd:"" help:"Tell the directory of a pair, so that it gets accounts and mail."`
+	List    pairListCommand    `cmd:"" help:"List the pairs."`
+	Drain   pairDrainCommand   `cmd:"" help:"Give a pair no new accounts, and move those that it has to the others."`
+	Remove  pairRemoveCommand  `cmd:"" help:"Remove a pair that holds no accounts."`
+	Reclaim pairReclaimCommand `cmd:"" help:"Give a pair the accounts whose mail it has, and that the directory put elsewhere before it joined, or by a restore."`
+	Excuse  pairExcuseCommand  `cmd:"" help:"After a restore of the directory, stop waiting for a pair that is down to say which accounts it had."`
+	Clerk   pairClerkCommand   `cmd:"" help:"Record the steps of moves for the pairs, whose roles in etcd keep them from it. Keep this running."`
 }
 
 type pairAddCommand struct {
@@ -116,4 +118,45 @@ type pairRemoveCommand struct {
 
 func (c pairRemoveCommand) Run() error {
 	return c.withDirectory(func(ctx context.Context, d *directory.Client) error { return d.RemovePair(ctx, c.Name) })
+}
+
+type pairReclaimCommand struct {
+	directoryFlags
+	Name   string `arg:"" help:"The pair."`
+	DryRun bool   `help:"Print the accounts, and change nothing."`
+}
+
+func (pairReclaimCommand) Help() string {
+	return "It is `account move --assume` for each of them, and moves no mail. A pair that took mail for one meanwhile keeps that, and says so in its status."
+}
+
+func (c pairReclaimCommand) Run() error {
+	return c.withDirectory(func(ctx context.Context, d *directory.Client) error {
+		var n int
+		err := d.Reclaim(ctx, c.Name, c.DryRun, func(a directory.Account) {
+			n++
+			if c.DryRun {
+				fmt.Printf("%s would be on pair %s, and not on %s\n", a.Name, c.Name, a.Pair)
+			} else {
+				sayOwner(a.Name, c.Name)
+			}
+		})
+		if n == 0 && err == nil {
+			fmt.Printf("no account waits because of pair %s; for one that its status names, use `twinbox account move --assume`\n", c.Name)
+		}
+		return err
+	})
+}
+
+type pairExcuseCommand struct {
+	directoryFlags
+	Name string `arg:"" help:"The pair."`
+}
+
+func (pairExcuseCommand) Help() string {
+	return "First run `account move --assume` for each account that came to that pair after the snapshot, or its old pair may serve an outdated copy."
+}
+
+func (c pairExcuseCommand) Run() error {
+	return c.withDirectory(func(ctx context.Context, d *directory.Client) error { return d.Excuse(ctx, c.Name) })
 }

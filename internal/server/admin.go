@@ -43,6 +43,8 @@ func (s *Server) unready(open context.Context) string {
 		return "stopping"
 	case s.share != nil && !s.share.Loaded():
 		return "waiting for a first copy of the directory"
+	case s.lone.unplaced.Load() != nil && s.share.Empty():
+		return "waiting for its accounts to be imported"
 	}
 	return ""
 }

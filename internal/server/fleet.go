@@ -60,25 +60,32 @@ func (s *Server) joinFleet(n *node.Node, heard bool) (refuted <-chan struct{}, l
 		return nil, func(time.Duration) {}
 	}
 	ctx, cancel := context.WithCancel(context.Background())
+	if !heard || s.share.LoadIfRestored(ctx) != nil {
+		s.log.Info("starting without word from the directory")
+	}
 	found := make(chan struct{})
 	var work sync.WaitGroup
 	joining, cleared := !s.share.Loaded(), make(chan struct{})
 	work.Go(func() {
-		former := s.tellFormerOwners(ctx)
+		s.tellLonePast(ctx)
+		unplaced := s.lookForPlaces(ctx, n, s.lone.owners)
+		work.Go(func() { s.awaitPlaces(ctx, n, unplaced) })
+		work.Go(func() { s.keyring.Run(ctx) }) // only now, so that its first copy has what we have just said
 		work.Go(func() {
 			defer close(cleared)
-			s.disinherit(ctx, n, former, joining)
+			s.disinherit(ctx, n, s.lone.former, joining)
 		})
 		s.keepAnnouncing(ctx) // which tells commands that they now know of those
 	})
 	work.Go(func() {
 		if joining { // it isn't ready before that
 			<-cleared
+			_ = s.share.Heed(ctx, s.keyring) // it fails only when ctx ends
 		}
+		work.Go(func() { s.share.Confer(ctx, s.keyring, s.config.Side()) })
 		s.share.Run(ctx)
 	})
 	work.Go(func() { s.mover.Run(ctx) })
-	work.Go(func() { s.keyring.Run(ctx) })
 	work.Go(func() {
 		// The testimony is evidence, so it isn't overwritten before it has been heard.
 		for !heard {

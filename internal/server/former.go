@@ -2,38 +2,18 @@ package server
 
 import (
 	"context"
-	"errors"
 	"math"
-
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/frontend/auth"
-	"twinbox.dev/twinbox/internal/frontend/roster"
 	"twinbox.dev/twinbox/internal/server/node"
 	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
 // removedSeal stands in a seal where a move has its freeze. The directory never lifts it.
 const removedSeal = "removed before the pair joined"
-
-// tellFormerOwners gives the directory the keys that this side has seen used up in a lone pair.
-func (s *Server) tellFormerOwners(ctx context.Context) []auth.Removed {
-	former, err := roster.Files{Memory: s.config.Witness}.FormerOwners()
-	if err != nil {
-		s.log.Warn("can't read all of the record of the accounts that this side had before it joined the fleet", "error", err)
-	}
-	for ok := true; ok; ok = err != nil && sleep.About(ctx, witnessRetry) {
-		err = s.directory.NoteFormerOwners(ctx, s.config.Pair, former)
-		if errors.Is(err, rpctypes.ErrPermissionDenied) {
-			s.log.Error("can't tell the directory of the accounts that this side had removed before it joined the fleet", "error", err)
-			break
-		}
-	}
-	return former
-}
 
 // disinherit returns once no account of the fleet has anything of one that this side had removed, or when ctx ends.
 // It runs at each start, as a restored disk brings such rights back. joining says that the side has yet to serve in the fleet.

@@ -69,6 +69,7 @@ type Server struct {
 	directory *directory.Client // nil for a lone pair, as are those below
 	share     *directory.Share
 	keyring   *directory.Keyring
+	lone      lonePast
 	mover     *move.Server
 }
 

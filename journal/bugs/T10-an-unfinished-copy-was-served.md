@@ -1,6 +1,6 @@
 # T10: a restored directory had a pair serve a move's unfinished copy
 
-**Partly fixed.**
+**Fixed.**
 
 - **Found by:** whoever made [the attack on the fleet](../checks/attack-fleet.md).
 - **Showed:** in a random story. An account had left a pair, and was being copied back. The directory was restored to its earlier stay there, and nobody ran `--assume`.
@@ -17,7 +17,8 @@
   The first test was replaced: it had faked the failure after a real change of owner, which the new pair had heard of. It now kills all four servers in a real freeze.
 - **Cost of that:** two more facts in each move, and two fields in the record. An earlier build's `--assume` doesn't lift this seal. It is not set while the driver or a side of the new pair runs an earlier build.
 - **Attack:** An outside tester of the fleet's fixes cancelled a move in `freeing` with the last release's command, before the new pair's home had lifted that seal. The command drops `arrived`, so both sides refused the account until `--assume`.
-  Home now looks through the record's versions since the freeze for one that vouches, and the present release's cancel keeps what an earlier clerk has said (`TestBugT10AFinishedCopy...`, `TestBugT10ACancel...`).
-  After the old command the account waits for its home side. If etcd has compacted those versions by then, it needs `--assume`, and status says so.
-- **Still open:** the story that was replaced still fails (`TestBugT10...TakenUnseen`, expected to fail). A pair owns the account, and is down while `--assume` gives it to another. The directory is then restored to before that, and nobody repeats the `--assume`.
-  The pair serves its outdated copy. No seal can cure that: its disks and the directory are just as if nothing had happened. It would have to ask every other pair before it serves, and so wait for any that is down.
+  Home then looked through the record's earlier versions. That went with [101206c's part in fleets](T15-an-upgrade-stopped-a-move.md).
+- **An account that was taken unseen:** a pair owns the account, and is down while `--assume` gives it to another. The directory is then restored to before that, and nobody repeats the `--assume`.
+  The pair served its outdated copy. No seal can cure that: its disks and the record are just as if nothing had happened. Only the jump of etcd's revision differs.
+  So it now waits until every pair has said what the restore took from it: see [where the mail is](../where-the-mail-is.md).
+  The old test faked the restore by writing the record, with no jump. `TestAPairThatSleptThroughARestoreServesNoOutdatedCopy` puts etcd's own files back.

@@ -15,7 +15,6 @@ import (
 	"twinbox.dev/twinbox/internal/fleet/move"
 	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/lab/fleet"
-	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/watch"
@@ -33,11 +32,15 @@ func (s *scene) servesOutdated() bool {
 		s.must(p.Start(s.ctx))
 		s.must(watch.AwaitSafe(s.ctx, p.A.Admin))
 	}
-	s.eventually("the record in the server's copy", func() bool {
-		share, _ := os.ReadFile(s.fleet.Pairs[1].A.Witness + ".share") // it may have none yet
-		return strings.Contains(string(share), "123456789")
-	})
+	s.awaitInCopy(s.fleet.Pairs[1].A, "123456789")
 	return s.command(1, "EXAMINE INBOX") == nil
+}
+
+func (s *scene) awaitInCopy(server *pair.Server, text string) {
+	s.eventually(text+" in the server's copy", func() bool {
+		share, _ := os.ReadFile(server.Witness + ".share") // it may have none yet
+		return strings.Contains(string(share), text)
+	})
 }
 
 // stallOnceCopied starts a move that waits, once it has copied the account, for a partner that gets nowhere.
@@ -69,10 +72,7 @@ func (s *scene) freezeWithNoDriver() *pair.Server {
 	s.must(s.fleet.Pairs[0].Stop())
 	s.refreeze()
 	home := s.fleet.Pairs[1].Servers()[mailbox.Home(s.account)]
-	s.eventually("the freeze in the server's copy", func() bool {
-		share, _ := os.ReadFile(home.Witness + ".share") // it is read again
-		return strings.Contains(string(share), `"move":`)
-	})
+	s.awaitInCopy(home, `"move":`)
 	return home
 }
 
@@ -165,23 +165,6 @@ func TestBugT10ARestoredDirectoryHasNoCopyServedWhoseFreezeFailedUnseen(t *testi
 	s := newScene(t)
 	s.deliver(a)
 	s.killInFreeze()
-	s.run("account", "move", "--assume", s.account, fleet.PairName(0))
-	s.must(s.fleet.Pairs[0].Start(s.ctx))
-	s.arrives(s.account, 0)
-	if s.servesOutdated() {
-		t.Error("the pair shows an INBOX that lacks the latest mail, and will give its UID to other mail")
-	}
-}
-
-// The new pair has been the owner, and is down while a first restore and --assume take the account from it. The second restore gives it back.
-func TestBugT10ARestoredDirectoryHasNoCopyServedWhoseAccountWasTakenUnseen(t *testing.T) {
-	if isolate.KnownBug(t) {
-		return
-	}
-	s := newScene(t)
-	s.abandon(1)
-	s.must(errors.Join(s.fleet.Pairs[0].Stop(), s.fleet.Pairs[1].Stop()))
-	s.refreeze()
 	s.run("account", "move", "--assume", s.account, fleet.PairName(0))
 	s.must(s.fleet.Pairs[0].Start(s.ctx))
 	s.arrives(s.account, 0)

@@ -272,7 +272,17 @@ func (c *Client) Add(ctx context.Context, r auth.Record, pair string) (string, e
 	}
 	r.Succeed(ids)
 	a := newAccount(r, pair)
-	key, err := c.nextKey(ctx, a.Name, free)
+	brought, err := c.keepWithMail(ctx, &a, free)
+	if err != nil {
+		return "", err
+	}
+	key, also := a.Key(), reuse(free.removals)
+	if brought {
+		free.pair = a.Pair
+		also, err = c.recordRename(ctx, a)
+	} else {
+		key, err = c.nextKey(ctx, a.Name, free)
+	}
 	if err != nil {
 		return "", err
 	}
@@ -301,7 +311,7 @@ func (c *Client) Add(ctx context.Context, r auth.Record, pair string) (string, e
 			return "", err
 		}
 	}
-	return a.Pair, c.open(ctx, a, a.Name, reuse(free.removals))
+	return a.Pair, c.open(ctx, a, a.Name, also)
 }
 
 // open stores an account that is new, restored or renamed, and lets it into its shared mailboxes, and its members into it.

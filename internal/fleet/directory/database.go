@@ -37,12 +37,12 @@ func (c *Client) CopyDatabase(ctx context.Context, answer []auth.Record) (userdb
 	if err != nil {
 		return userdb.Plan{}, err
 	}
-	aliases := map[string]string{}
+	aliases, retired := map[string]string{}, map[string]bool{}
 	if _, err := c.scan(ctx, placeKey, func(name string, value []byte, _ int64) error {
 		if alias, isAlias := strings.CutPrefix(name, aliasMark); isAlias {
 			aliases[alias] = string(value)
 		} else if readPlace(string(value)).removed {
-			hadOwner[name] = true
+			hadOwner[name], retired[name] = true, true
 		}
 		return nil
 	}); err != nil {
@@ -60,14 +60,27 @@ func (c *Client) CopyDatabase(ctx context.Context, answer []auth.Record) (userdb
 		return userdb.Plan{}, err
 	}
 
-	plan := userdb.Reconcile(userdb.Known{Accounts: accounts, HadOwner: func(name string) bool { return hadOwner[name] }}, answer, time.Now())
+	known, err := c.withBrought(ctx, accounts, retired, hadOwner)
+	if err != nil {
+		return userdb.Plan{}, err
+	}
+	plan := userdb.Reconcile(userdb.Known{Accounts: known, HadOwner: func(name string) bool { return hadOwner[name] }}, answer, time.Now())
 	if plan.Put, err = c.withoutOvertaken(ctx, plan.Put, accounts, written); err != nil {
 		return plan, err
 	}
 	if err := c.putAll(ctx, plan.Put, accounts); err != nil {
 		return plan, err
 	}
+	refused, err := c.addAll(ctx, plan.Put, accounts)
+	if err != nil {
+		return plan, err
+	}
+	var refusal error // which holds up no other account
 	for _, r := range plan.Put {
+		if refused[r.Name] != nil {
+			refusal = cmp.Or(refusal, refused[r.Name])
+			continue
+		}
 		r.MemberPasswords, r.MemberNets = accounts[r.Name].MemberPasswords, accounts[r.Name].MemberNets
 		accounts[r.Name] = r
 	}
@@ -80,7 +93,34 @@ func (c *Client) CopyDatabase(ctx context.Context, answer []auth.Record) (userdb
 			}
 		}
 	}
-	return plan, errors.Join(c.placeAliases(ctx, accounts, userdb.Plussed(answer), aliases), c.gatherStalePasswords(ctx, accounts))
+	return plan, errors.Join(refusal, c.placeAliases(ctx, accounts, userdb.Plussed(answer), aliases), c.gatherStalePasswords(ctx, accounts))
+}
+
+// withBrought adds the accounts that lone pairs have brought and that have no place yet, so that each keeps its key, and no other id gets it.
+func (c *Client) withBrought(ctx context.Context, accounts map[string]auth.Record, retired, hadOwner map[string]bool) (map[string]auth.Record, error) {
+	o, err := c.origins(ctx)
+	if err != nil {
+		return nil, err
+	}
+	all := maps.Clone(accounts)
+	for name := range o.brought {
+		if _, found := accounts[name]; found || retired[name] {
+			continue
+		}
+		if hadOwner[name] {
+			left, err := c.departures(ctx, name)
+			if err != nil {
+				return nil, err
+			}
+			o.forget(name, left)
+		}
+		a := Account{Name: name}
+		if len(o.brought[name]) > 0 && o.keep(&a) == nil {
+			a.ID = auth.IDIn(a.Key())
+			all[name] = a.Record()
+		}
+	}
+	return all, nil
 }
 
 // withoutOvertaken leaves out the accounts whose lines have changed since the listing began. written has the paths of the records
@@ -123,14 +163,13 @@ func (c *Client) changedDuringListing(ctx context.Context, path string, now auth
 
 var errOvertaken = errors.New("a command has changed the account since it was read")
 
+// putAll changes the accounts that the directory had before.
 func (c *Client) putAll(ctx context.Context, records []auth.Record, before map[string]auth.Record) error {
-	var added []Account
 	writers, writing := errgroup.WithContext(ctx)
 	writers.SetLimit(importWriters)
 	for _, r := range records {
 		old, exists := before[r.Name]
 		if !exists {
-			added = append(added, newAccount(r, ""))
 			continue
 		}
 		writers.Go(func() error {
@@ -147,25 +186,46 @@ func (c *Client) putAll(ctx context.Context, records []auth.Record, before map[s
 			return err
 		})
 	}
-	if err := writers.Wait(); err != nil || len(added) == 0 {
-		return err
+	return writers.Wait()
+}
+
+// addAll adds the others. It returns why some can't be added now, by name.
+func (c *Client) addAll(ctx context.Context, records []auth.Record, before map[string]auth.Record) (refused map[string]error, _ error) {
+	records = slices.DeleteFunc(slices.Clone(records), func(r auth.Record) bool { return before[r.Name].Name != "" })
+	if len(records) == 0 {
+		return nil, nil
 	}
 	placer, err := c.placer(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	writers, writing = errgroup.WithContext(ctx)
+	refused = map[string]error{}
+	var added []Account
+	for _, r := range records {
+		// Even a fleet's only pair is waited for: a database doesn't have its keys, as its account file does.
+		if o := placer.origins; o.silent != "" && len(o.brought[r.Name]) == 0 {
+			refused[r.Name] = o.errSilent(r.Name)
+			continue
+		}
+		a := newAccount(r, "")
+		switch err := placer.assign(&a); {
+		case err != nil:
+			refused[r.Name] = err
+		case auth.NameOf(a.Key()) != a.Name:
+			_, refused[r.Name] = c.importChecked(ctx, a, "")
+		default:
+			added = append(added, a)
+		}
+	}
+	writers, writing := errgroup.WithContext(ctx)
 	writers.SetLimit(importWriters)
 	for batch := range slices.Chunk(added, importBatch) {
-		for i := range batch {
-			batch[i].Pair = placer.next()
-		}
 		writers.Go(func() error {
 			_, err := c.create(writing, batch)
 			return err
 		})
 	}
-	return writers.Wait()
+	return refused, writers.Wait()
 }
 
 // placeAliases tells routers of the accounts' aliases. placed is what they know now.

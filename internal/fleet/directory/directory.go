@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
@@ -32,7 +33,7 @@ const (
 	moveKey    = root + "move/"    // account -> nothing; the accounts that are moving
 	stepKey    = root + "step/"    // pair, "/", account, " ", a random name -> Step, until a clerk has taken it
 	memberKey  = root + "member/"  // member, "*", shared mailbox -> nothing
-	publicKey  = root + "key/"     // pair, "/", side -> the public keys that it has announced, one to a line
+	publicKey  = root + "key/"     // pair, "/", side -> the public keys that it has announced, one to a line. Also the bulletin
 	removedKey = root + "removed/" // pair, "/", key -> removal; kept for good. Also the pair's notes on departures: see notePath
 	sealKey    = root + "seal/"    // key -> seal of the account in its removal, which the pair could rewrite
 	leftKey    = root + "left/"    // name, " ", key -> departure; kept for good
@@ -40,7 +41,7 @@ const (
 	renamedKey = root + "renamed/" // key -> its account's name, if that has ever changed
 	joiningKey = root + "joining/" // pair -> nothing; it had not run in the fleet when an import began
 	lockKey    = root + "lock/"    // a Lock, "/", a lease -> nothing, while a command that moves accounts runs
-	witnessKey = root + "witness/" // pair, "/", side -> what that side last said of its disk. Also clearedPath and restoredPath
+	witnessKey = root + "witness/" // pair, "/", side -> what that side last said of its disk. Also broughtPath, clearedPath and restoredPath
 )
 
 const (
@@ -59,7 +60,8 @@ var ErrConflict = errors.New("the record in the directory has changed meanwhile"
 type Client struct {
 	etcd     *etcd.Client
 	pageSize int64
-	database *userdb.DB // nil if the accounts come from none
+	database *userdb.DB              // nil if the accounts come from none
+	keyring  atomic.Pointer[Keyring] // that of a server or a router
 
 	listingBegan int64 // the directory's revision then, for a process that follows a database
 }

@@ -18,6 +18,7 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	etcd "go.etcd.io/etcd/client/v3"
 
+	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/fleet/directory/directorytest"
 	"twinbox.dev/twinbox/internal/frontend/auth"
@@ -33,8 +34,14 @@ func addPairs(t *testing.T, d *directorytest.Directory, names ...string) {
 	}
 }
 
-// start returns a directory with the pairs p and q.
+// start returns a directory with the pairs p and q, which have run in the fleet.
 func start(t *testing.T) *directorytest.Directory {
+	d := startBeforePairs(t)
+	must.Succeed(t, errors.Join(d.Announce(t.Context(), "p", mailbox.A, nil), d.Announce(t.Context(), "q", mailbox.A, nil)))
+	return d
+}
+
+func startBeforePairs(t *testing.T) *directorytest.Directory {
 	t.Parallel()
 	d := directorytest.Start(t)
 	addPairs(t, d, "p", "q")

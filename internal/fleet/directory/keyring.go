@@ -50,12 +50,18 @@ type Keyring struct {
 	copy     *mirror
 	we       func() trust.Identity
 	channels sync.Map // pair -> *trust.Channel
+
+	decoding  sync.Mutex
+	decoded   *bulletin
+	decodedAt int64
 }
 
 // Keyring reads the copy in a file, unless that is "". Run keeps it up to date.
 // Its channels show the identity that we returns, or none if that is nil.
 func (c *Client) Keyring(path string, we func() trust.Identity, log *slog.Logger) *Keyring {
-	return &Keyring{copy: c.mirror(publicKey, path, time.Second, func(_, _ string) {}, log), we: we}
+	k := &Keyring{copy: c.mirror(publicKey, path, time.Second, func(_, _ string) {}, log), we: we}
+	c.keyring.Store(k)
+	return k
 }
 
 // Run follows the directory until ctx ends.

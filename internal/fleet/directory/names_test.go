@@ -307,7 +307,7 @@ func TestBugF14ADirectoryThatHangsHoldsUpOneDetailAndNotEach(t *testing.T) {
 
 // Nothing but the pair's own machines knows of its erased names.
 func TestBugF2ANameAddedBetweenAnImportWithNoHistoryAndThePairsStartGetsAKeyOfItsOwn(t *testing.T) {
-	d := start(t)
+	d := startBeforePairs(t)
 	importText(t, d, "payroll:::::::pair=p members=bob\n")
 	add(t, d, "bob", "q")
 	must.Succeed(t, d.NoteFormerOwners(t.Context(), "p", []auth.Removed{{Name: "bob", Key: "bob"}}))
@@ -317,7 +317,7 @@ func TestBugF2ANameAddedBetweenAnImportWithNoHistoryAndThePairsStartGetsAKeyOfIt
 }
 
 func TestBugF2OnlyWhileAPairIsJoiningAreKeysSetApart(t *testing.T) {
-	d, ctx := start(t), t.Context()
+	d, ctx := startBeforePairs(t), t.Context()
 	importText(t, d, "anne:::::::pair=p key=ann\n") // there may have been an ann*1 since
 	add(t, d, "ann", "q")
 	hasKey(t, d, "ann", auth.KeyOf("ann", auth.SafeGeneration))

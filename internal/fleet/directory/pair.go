@@ -83,7 +83,7 @@ func (c *Client) DrainPair(ctx context.Context, name string) error {
 
 // RemovePair removes a pair that has no part in any account.
 func (c *Client) RemovePair(ctx context.Context, name string) error {
-	if _, err := c.Pair(ctx, name); err != nil {
+	if err := c.checkKnownOrStarted(ctx, name); err != nil {
 		return err
 	}
 	removed, err := c.RemovedFrom(ctx, name)
@@ -101,6 +101,15 @@ func (c *Client) RemovePair(ctx context.Context, name string) error {
 		[]etcd.Op{etcd.OpDelete(pairKey + name), etcd.OpDelete(witnessKey+name+"/", etcd.WithPrefix()), etcd.OpDelete(publicKey+name+"/", etcd.WithPrefix())})
 	if err == nil && !r.Succeeded {
 		return fmt.Errorf("pair %s still holds accounts; move them off with `twinbox pair drain %[1]s`", name)
+	}
+	return err
+}
+
+// checkKnownOrStarted also passes a name that servers have run under, and that was never added.
+func (c *Client) checkKnownOrStarted(ctx context.Context, name string) error {
+	b, err := c.bulletin(ctx)
+	if err == nil && !b.started[name] {
+		_, err = c.Pair(ctx, name)
 	}
 	return err
 }
@@ -169,42 +178,4 @@ func decodePair(name string, value []byte) (p Pair, err error) {
 func encode[T Pair | Account | Step | removal | departure | seal](record T) string {
 	text, _ := json.Marshal(record) // these hold nothing that it could refuse
 	return string(text)
-}
-
-// placer picks pairs for new accounts.
-type placer struct {
-	open   []Pair // those that are not draining
-	counts []int
-	known  map[string]bool
-	at     int // in open
-	left   int // of the present run
-}
-
-func (c *Client) placer(ctx context.Context) (*placer, error) {
-	pairs, err := c.Pairs(ctx)
-	if err != nil {
-		return nil, err
-	}
-	p := &placer{known: map[string]bool{}}
-	for _, pair := range pairs {
-		p.known[pair.Name] = true
-	}
-	p.open = slices.DeleteFunc(pairs, func(pair Pair) bool { return pair.Draining })
-	if len(p.open) == 0 {
-		return nil, errors.New("no pair takes new accounts; add one with `twinbox pair add`")
-	}
-	p.counts, err = c.Counts(ctx, p.open)
-	return p, err
-}
-
-// next returns the pair with the fewest accounts. It stays with that pair for a short run,
-// so that a bulk import wakes two servers with each transaction, and not a hundred.
-func (p *placer) next() string {
-	if p.left == 0 {
-		p.at = slices.Index(p.counts, slices.Min(p.counts))
-		p.left = min(1+p.counts[p.at]/32, importBatch)
-	}
-	p.left--
-	p.counts[p.at]++
-	return p.open[p.at].Name
 }

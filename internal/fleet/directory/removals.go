@@ -3,12 +3,10 @@ package directory
 import (
 	"context"
 	"log/slog"
-	"maps"
 	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
-	"time"
 
 	etcd "go.etcd.io/etcd/client/v3"
 
@@ -92,31 +90,17 @@ func (r *Removals) Removed() []auth.Removed {
 	return removed
 }
 
-// removalLag is how far this copy may be behind the share.
-const removalLag = 3 * time.Second
-
-// Disowned returns the keys that the directory has taken from the pair by neither a move nor a removal, as a restore does.
-func (r *Removals) Disowned() map[string]bool {
+// Without returns those of the keys that no removed account has, or none while it can't tell.
+func (r *Removals) Without(keys []string) []string {
 	lists := r.decoded.Load()
-	if !lists.loaded {
+	if !lists.loaded || !r.share.Loaded() {
 		return nil
 	}
-	keys := map[string]bool{}
-	r.share.copy.mu.RLock()
-	for key, at := range r.share.copy.lost {
-		if key, found := strings.CutPrefix(key, owned); found && time.Since(time.Unix(0, at)).Abs() > removalLag {
-			keys[key] = true
-		}
-	}
-	r.share.copy.mu.RUnlock()
+	removed := map[string]bool{}
 	for _, a := range lists.removed {
-		delete(keys, a.Key)
+		removed[a.Key] = true
 	}
-	maps.DeleteFunc(keys, func(key string, _ bool) bool {
-		_, live := r.share.WithKey(key)
-		return live
-	})
-	return keys
+	return slices.DeleteFunc(keys, func(key string) bool { return removed[key] })
 }
 
 // Renamed returns the renames that the share has heard of, and that the pair has yet to confirm. Each has the old name.

@@ -28,13 +28,13 @@ type Share struct {
 	plussed map[string]bool     // the names that have a "+"
 
 	silent, probing atomic.Bool // see askUnlessSilent
+
+	sawRestore bool                     // this process followed the directory until its last restore; under the copy's lock
+	unreported atomic.Pointer[[]string] // the pairs that have not reported since
 }
 
 // anyKey stands in the copy's lost for all that the pair may have had before the copy began. No account has that key.
 const anyKey = "*"
-
-// owned comes before a key in the copy's lost if the pair was its owner until then. No key has a space.
-const owned = "owned "
 
 // Share reads the copy in a file, if there is one. Run keeps it up to date.
 func (c *Client) Share(pair, path string, log *slog.Logger) *Share {
@@ -48,11 +48,9 @@ func (c *Client) Share(pair, path string, log *slog.Logger) *Share {
 		old, _ := decodeAccount(name, []byte(record), 0)
 		if next, _ := decodeAccount(name, []byte(successor), 0); successor == "" || next.Key() != old.Key() {
 			s.copy.lost[old.Key()] = time.Now().UnixNano()
-			if delete(s.copy.lost, owned+old.Key()); old.Pair == pair {
-				s.copy.lost[owned+old.Key()] = s.copy.lost[old.Key()]
-			}
 		}
 	}
+	s.copy.reloading = s.noteRestore
 	// A restore is made in the directory, and passes no admin port.
 	s.copy.added = func(name, record string) {
 		if a, err := decodeAccount(name, []byte(record), 0); err == nil && a.RestoredBy != "" && a.Move == nil {
@@ -102,7 +100,7 @@ func (s *Share) lastName(key string) string {
 	return cmp.Or(s.renamed[key], auth.NameOf(key))
 }
 
-// Troubles returns the accounts that are on hold.
+// Troubles returns the accounts that are on hold, or withheld.
 func (s *Share) Troubles() []auth.Trouble {
 	s.copy.mu.RLock()
 	names := slices.Collect(maps.Keys(s.held))
@@ -112,7 +110,7 @@ func (s *Share) Troubles() []auth.Trouble {
 		a, _ := s.Account(name)
 		holds.Count(a.Held.Advice(), name)
 	}
-	return holds.Troubles()
+	return append(holds.Troubles(), s.withheldTroubles()...)
 }
 
 // WithAddress returns the account that has a canonical name, or else that has it as an alias or has lately lost it.
@@ -167,6 +165,13 @@ func (s *Share) Pair() string { return s.pair }
 
 // Loaded reports whether there is a copy at all. Without one the server takes no mail.
 func (s *Share) Loaded() bool { return s.copy.at() > 0 }
+
+// Empty reports whether the pair has a part in no account.
+func (s *Share) Empty() bool {
+	s.copy.mu.RLock()
+	defer s.copy.mu.RUnlock()
+	return len(s.copy.entries) == 0
+}
 
 // Account returns what the copy says of a canonical name.
 func (s *Share) Account(name string) (Account, bool) {
@@ -254,6 +259,9 @@ func (s *Share) Wait(ctx context.Context, revision int64) error {
 // name unknown; for another pair's account, and in any doubt, the answer is auth.ErrBusy.
 func (s *Share) Find(name string) (auth.Record, error) {
 	if a, found := s.WithAddress(name); found && a.Pair == s.pair {
+		if s.Withheld(a.Key()) != nil {
+			return auth.Record{}, auth.ErrBusy
+		}
 		return a.Record().At(name), nil
 	}
 	p, revision, err := s.copy.place(name)

@@ -23,7 +23,8 @@ type snapshot struct {
 	revision int64
 	entries  map[string]string
 	// lost says when the copy gave up what it no longer has, in Unix nanoseconds. Only a share fills it, by key.
-	lost map[string]int64
+	lost    map[string]int64
+	reserve reserve // a share's too
 }
 
 // Code implements codec.Record.
@@ -41,16 +42,25 @@ func (s *snapshot) Code(c *codec.Coder) {
 			s.entries[pairs[0]] = pairs[1]
 		}
 	}
+	codeNumbers(c, 5, 6, &s.lost)
+	codec.Int(c, 7, &s.reserve.restored)
+	codeNumbers(c, 8, 9, &s.reserve.claimed)
+	codeNumbers(c, 10, 11, &s.reserve.doubted)
+	codeNumbers(c, 12, 13, &s.reserve.unclaimed)
+}
+
+func codeNumbers(c *codec.Coder, keysTag, numbersTag codec.Tag, m *map[string]int64) {
 	var keys []string
-	var times []int64
-	for key, at := range s.lost {
-		keys, times = append(keys, key), append(times, at)
+	var numbers []int64
+	for key, n := range *m {
+		keys, numbers = append(keys, key), append(numbers, n)
 	}
-	codec.Strings(c, 5, &keys)
-	if codec.Ints(c, 6, &times); c.Decoding() {
-		s.lost = make(map[string]int64, len(keys))
-		for i := range min(len(keys), len(times)) {
-			s.lost[keys[i]] = times[i]
+	codec.Strings(c, keysTag, &keys)
+	codec.Ints(c, numbersTag, &numbers)
+	if c.Decoding() {
+		*m = make(map[string]int64, len(keys))
+		for i := range min(len(keys), len(numbers)) {
+			(*m)[keys[i]] = numbers[i]
 		}
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"strconv"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	etcd "go.etcd.io/etcd/client/v3"
 
 	"twinbox.dev/twinbox/internal/frontend/auth"
@@ -35,15 +34,11 @@ func (c *Client) TakenKeys(ctx context.Context, pair string, former []auth.Remov
 		if r.At.IsZero() || slices.ContainsFunc(taken, func(k TakenKey) bool { return k.Key == r.Key }) {
 			continue
 		}
-		name, err := c.nameNow(ctx, r.Key)
-		if err != nil && !errors.Is(err, rpctypes.ErrPermissionDenied) { // the roles of an earlier release don't allow it
-			return nil, err
-		}
 		// One that the fleet has removed counts too, as it can be restored.
-		p, revision, err := c.placeOf(ctx, name)
+		p, found, err := c.placeOfKey(ctx, r.Key)
 		if err != nil {
 			return nil, err
-		} else if revision == 0 || p.key(name) != r.Key {
+		} else if !found {
 			continue
 		}
 		got, err := c.get(ctx, restoredPath(pair, r.Key))
@@ -63,7 +58,7 @@ func (c *Client) TakenKeys(ctx context.Context, pair string, former []auth.Remov
 			}
 		}
 		if k.Cleared.IsZero() && p.pair == pair && !p.removed && auth.Salted(r.Password) {
-			if restored, err := c.noteIfRestored(ctx, pair, name, r); err != nil {
+			if restored, err := c.noteIfRestored(ctx, pair, r); err != nil {
 				return nil, err
 			} else if restored {
 				continue
@@ -76,7 +71,8 @@ func (c *Client) TakenKeys(ctx context.Context, pair string, former []auth.Remov
 
 // noteIfRestored reports whether a pair's account is the removed one itself, which was restored while a side was not running,
 // though its line didn't say so. Its password may change, so that is recorded: as cleared before any right was given.
-func (c *Client) noteIfRestored(ctx context.Context, pair, name string, r auth.Removed) (bool, error) {
+func (c *Client) noteIfRestored(ctx context.Context, pair string, r auth.Removed) (bool, error) {
+	name, _ := c.nameNow(ctx, r.Key) // after an error it is the first, and no account if that is wrong
 	a, err := c.AccountAt(ctx, pair, name)
 	if err != nil || a.Password != r.Password {
 		return false, err

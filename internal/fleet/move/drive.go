@@ -78,6 +78,9 @@ func (s *Server) step(ctx context.Context, a directory.Account) (err error) {
 	if t.to, err = s.reach(ctx, a.Move.To, a.Key()); err != nil {
 		return err
 	}
+	if why := s.Share.Withheld(a.Key()); why != nil && !a.In(directory.Frozen) {
+		return why
+	}
 	if err := t.unseal(ctx); err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
@@ -42,11 +43,14 @@ type Options struct {
 // Server is one server's part in moves.
 type Server struct {
 	Options
-	copying chan struct{}
+	copying  chan struct{}
+	stranded atomic.Pointer[auth.Trouble]
 }
 
 // NewServer returns a server that does nothing until it is run.
-func NewServer(o Options) *Server { return &Server{o, make(chan struct{}, maxCopying)} }
+func NewServer(o Options) *Server {
+	return &Server{Options: o, copying: make(chan struct{}, maxCopying)}
+}
 
 // Run drives the moves that are ours to drive, and watches over the others, until ctx ends.
 func (s *Server) Run(ctx context.Context) {
@@ -197,13 +201,16 @@ func (s *Server) serveVacate(ctx context.Context, r transfer.Reader, _ *transfer
 		return err
 	}
 	return s.overwrite(ctx, c, func(a *merge.Account, m *directory.Move) error {
+		untouched := m.Phase == directory.Preparing && !m.Restarted // nothing here is of this move
 		switch {
 		case a.Unused():
 		case c.OwnerVacated:
 			return fmt.Errorf("pair %s may hold the only copy, as the owner's was removed by an earlier move; "+
 				"if the directory was restored, see docs/runbook/grow.md", s.Pair)
 		case m.Discard:
-		case m.Phase == directory.Preparing && !m.Restarted:
+		case untouched && !a.Vacated() && a.Sealed() == "":
+			return directory.NeverHandedOver(s.Share.NameNow(c.Account), s.Pair)
+		case untouched:
 			return fmt.Errorf("pair %s still holds a copy of this account from earlier, with %s; "+
 				"save that mail with `twinbox export --pair %[1]s`, then repeat the move with --discard", s.Pair, amount.Count(a.Messages, "message"))
 		case a.PredatesSalvageOf(c.Owner):

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/frontend/auth"
@@ -16,18 +15,14 @@ const (
 		"if the directory was restored, name its pair with `twinbox account move --assume`, or else see `--reopen` in docs/runbook/grow.md"
 	lateMail = "it has left this pair, and a disk that turned up late has brought mail that no client can see: " +
 		"save that with `twinbox export --pair`, and see docs/runbook/grow.md"
-	disowned = "its mail is on this pair, where no client can see it, and no move has taken it away: " +
-		"if the directory was restored, see docs/runbook/grow.md"
 )
 
 var errGivenAway = errors.New("the old pair has no mail to move: " + givenAway)
 
 // Troubles returns the accounts that have left this pair, and need the operator.
-func (s *Server) Troubles(removals *directory.Removals) []auth.Trouble {
+func (s *Server) Troubles() []auth.Trouble {
 	troubles := auth.Tally{}
-	unmoved := removals.Disowned() // but a side that was down at the end of a move hasn't seen the owner change
 	s.Replica.Vacated(func(key string, messages int64) {
-		delete(unmoved, key)
 		if a, found := s.Share.WithKey(key); found && a.Pair == s.Pair {
 			troubles.Count(givenAway, a.Name)
 		} else if messages > 0 {
@@ -35,17 +30,12 @@ func (s *Server) Troubles(removals *directory.Removals) []auth.Trouble {
 		}
 	})
 	s.Replica.Sealed(func(key, freeze string) {
-		delete(unmoved, key)
 		if (Gate{s.Share}).Forgot(key, freeze) {
 			troubles.Count(givenAway, s.Share.NameNow(key))
 		}
 	})
-	for key := range unmoved {
-		_ = s.Replica.Peek(key, func(l *ledger.Ledger) { // the server is stopping
-			if l.Messages > 0 {
-				troubles.Count(disowned, s.Share.NameNow(key))
-			}
-		})
+	if t := s.stranded.Load(); t != nil && t.Accounts > 0 {
+		return append(troubles.Troubles(), *t)
 	}
 	return troubles.Troubles()
 }

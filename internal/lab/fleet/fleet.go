@@ -97,6 +97,11 @@ func (f *Fleet) AddPair(ctx context.Context) (*pair.Pair, error) {
 		return nil, err
 	}
 	f.Pairs = append(f.Pairs, p)
+	return p, f.Enter(ctx, name, p)
+}
+
+// Enter tells the directory of a pair.
+func (f *Fleet) Enter(ctx context.Context, name string, p *pair.Pair) error {
 	ports := func(a, b string) string {
 		_, a, _ = net.SplitHostPort(a)
 		_, b, _ = net.SplitHostPort(b)
@@ -104,11 +109,11 @@ func (f *Fleet) AddPair(ctx context.Context) (*pair.Pair, error) {
 	}
 	add := []string{"pair", "add", name, "127.0.0.1", "127.0.0.1",
 		"--imap", ports(p.A.IMAP, p.B.IMAP), "--lmtp", ports(p.A.LMTP, p.B.LMTP), "--admin", ports(p.A.Admin, p.B.Admin)}
-	if strings.Contains(o.Config, "pop3") || strings.Contains(o.Config, "sieve") { // an older program has neither
+	if strings.Contains(f.opts.Config, "pop3") || strings.Contains(f.opts.Config, "sieve") { // an older program has neither
 		add = append(add, "--pop3", ports(p.A.POP3, p.B.POP3), "--sieve", ports(p.A.Sieve, p.B.Sieve))
 	}
-	_, err = f.Run(ctx, "", add...)
-	return p, err
+	_, err := f.Run(ctx, "", add...)
+	return err
 }
 
 // Config returns what the i'th pair's servers are configured with.

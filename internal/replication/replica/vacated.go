@@ -21,6 +21,23 @@ func (r *Replica) Sealed(visit func(account, freeze string)) {
 	}
 }
 
+// Kept visits the accounts that have messages here, and are neither vacated nor sealed.
+func (r *Replica) Kept(visit func(account string)) {
+	for name := range r.kept.Range {
+		visit(name.(string))
+	}
+}
+
+// Keeps reports whether Kept would visit an account. It reads the disk, and so is right just after the start too.
+func (r *Replica) Keeps(name string) (kept bool, err error) {
+	err = r.Peek(name, func(l *ledger.Ledger) { kept = keeps(l.Messages, l.Name(mailbox.Inbox).Fact) })
+	return kept, err
+}
+
+func keeps(messages int64, stay mailbox.Name) bool {
+	return messages > 0 && !stay.Arrival.Vacated && stay.Sealed() == ""
+}
+
 // noteVacated needs the account's lock.
 func (r *Replica) noteVacated(name string, l *ledger.Ledger) {
 	if r.opts.Gate == nil {
@@ -36,6 +53,11 @@ func (r *Replica) noteVacated(name string, l *ledger.Ledger) {
 		r.sealed.Store(name, freeze)
 	} else {
 		r.sealed.Delete(name)
+	}
+	if !keeps(l.Messages, stay) {
+		r.kept.Delete(name)
+	} else if _, known := r.kept.Load(name); !known {
+		r.kept.Store(name, nil)
 	}
 }
 

@@ -53,3 +53,6 @@ func (s *Server) Close() {
 	s.etcd.Server.HardStop() // or Close would wait for the watchers
 	s.etcd.Close()
 }
+
+// Revision returns that of the last change.
+func (s *Server) Revision() int64 { return s.etcd.Server.KV().Rev() }

@@ -1,0 +1,79 @@
+package directory
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+)
+
+// What a pair has to tell the whole fleet lies beside its public keys, as etcd's roles let it write only there what all can read.
+// It is all in the paths: a value would be taken for a key.
+
+func joiningPath(pair string) string { return publicKey + pair + "/joining" }
+
+func reportPath(pair string, side mailbox.Side, revision int64) string {
+	return fmt.Sprintf("%s%s/report/%d/%v", publicKey, pair, revision, side)
+}
+
+func (k claim) path() string {
+	return fmt.Sprintf("%s%s/claim/%d/%s", publicKey, k.pair, k.since, k.key)
+}
+
+// bulletin is what the pairs have told the fleet.
+type bulletin struct {
+	started  map[string]bool  // the pairs that have run in it
+	joining  map[string]bool  // lone pairs, until the directory has all their accounts
+	reported map[string]int64 // by sideName: the revision at which it last made its claims after a restore
+	claims   []claim
+}
+
+func newBulletin() *bulletin {
+	return &bulletin{started: map[string]bool{}, joining: map[string]bool{}, reported: map[string]int64{}}
+}
+
+// read takes in a path below publicKey.
+func (b *bulletin) read(path string) {
+	parts := append(strings.SplitN(path, "/", 4), "", "", "")
+	pair, kind, subject := parts[0], parts[1], parts[3]
+	revision, _ := strconv.ParseInt(parts[2], 10, 64) // not every kind has one
+	b.started[pair] = true
+	switch kind {
+	case "joining":
+		b.joining[pair] = true
+	case "report":
+		side := pair + "/" + subject
+		b.reported[side] = max(b.reported[side], revision)
+	case "claim":
+		b.claims = append(b.claims, claim{pair, subject, revision})
+	}
+}
+
+func (c *Client) bulletin(ctx context.Context) (*bulletin, error) {
+	b := newBulletin()
+	paths, err := c.names(ctx, publicKey)
+	for _, path := range paths {
+		b.read(path)
+	}
+	return b, err
+}
+
+// bulletin waits until there is a copy. The caller must not change the result.
+func (k *Keyring) bulletin(ctx context.Context) (*bulletin, error) {
+	if _, err := k.copy.beyond(ctx, 0); err != nil {
+		return nil, err
+	}
+	k.decoding.Lock()
+	defer k.decoding.Unlock()
+	k.copy.mu.RLock()
+	defer k.copy.mu.RUnlock()
+	if k.decodedAt != k.copy.revision {
+		k.decoded, k.decodedAt = newBulletin(), k.copy.revision
+		for path := range k.copy.entries {
+			k.decoded.read(path)
+		}
+	}
+	return k.decoded, nil
+}
