@@ -3,7 +3,6 @@ package accounts_test
 import (
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"twinbox.dev/twinbox/internal/lab/must"
@@ -24,10 +23,7 @@ func forgetRow(t *testing.T, ids bool, ann person) site {
 	}
 	write(t, copyOf(s.B), "")
 	must.Succeed(t, s.Start(t.Context()))
-	must.Await(t, "status names the mail", func() bool {
-		out, _ := s.try(s.A, "status")
-		return strings.Contains(out, ann.name+": has mail that no account has")
-	})
+	s.awaitOfEitherSide(ann.name + ": has mail that no account has")
 	return s
 }
 

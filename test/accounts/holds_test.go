@@ -9,6 +9,15 @@ import (
 	"twinbox.dev/twinbox/internal/lab/must"
 )
 
+// awaitOfEitherSide is awaitStatus for what only one side reports.
+func (s site) awaitOfEitherSide(words string) {
+	s.t.Helper()
+	must.Await(s.t, "status says "+words, func() bool {
+		out, _ := s.try(s.A, "status") // a warning is no success
+		return strings.Contains(out, words)
+	})
+}
+
 // Bug Q17.
 func TestAHoldOutlastsAnOldFileAndARestartWhileTheDatabaseIsDown(t *testing.T) {
 	t.Parallel()
@@ -25,12 +34,12 @@ func TestAHoldOutlastsAnOldFileAndARestartWhileTheDatabaseIsDown(t *testing.T) {
 	s.B.Kill()
 	write(t, copyOf(s.B), old)
 	must.Succeed(t, errors.Join(s.B.Start(), s.B.WaitReady(t.Context())))
-	s.awaitStatus("was on hold")
+	s.awaitOfEitherSide("was on hold")
 	s.answers("ann@x", 451)
 	s.answers(first.name, 250)
 
 	s.db.start()
-	s.awaitStatus("side b: ann@x: has another id")
+	s.awaitOfEitherSide("side b: ann@x: has another id")
 	s.run(s.B, "account accept ann@x")
 	s.awaitCalm()
 	s.has("ann@x", "new", 0)
