@@ -5,14 +5,18 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
+	"twinbox.dev/twinbox/internal/support/client"
 )
 
 // quirky is a source whose answers are spelled out. Each folder has three messages, whose subjects are its number and their UID.
@@ -88,11 +92,13 @@ func (q quirky) serveIMAP(in *bufio.Reader, out io.Writer) {
 }
 
 func (q quirky) fetch(out io.Writer, folder int, request string) (goesOn bool) {
-	var from, through int
-	fmt.Sscanf(strings.Replace(request, "*", "3", 1), "%d:%d", &from, &through)
-	for uid := from; uid <= max(from, through); uid++ {
+	set, _, _ := strings.Cut(request, " ")
+	wanted, _ := client.ParseSet(strings.Replace(set, "*", "3", 1))
+	for uid := uint32(1); uid <= 3; uid++ {
 		text, items := letter(fmt.Sprint(folder, ".", uid)), "UID"
 		switch {
+		case !wanted.Contains(uid):
+			continue
 		case folder == 0 && uid == 2 && q.hangsUpAt != "" && strings.Contains(request, q.hangsUpAt):
 			fmt.Fprint(out, "* 2 FETCH (UID 2 BODY[] {99}\r\ncut short")
 			return false
@@ -175,29 +181,74 @@ func TestAnImportTakesFoldersOfAnyName(t *testing.T) {
 	}
 }
 
-func TestAMessageAtWhichTheSourceHangsUpStopsNoOtherFolder(t *testing.T) {
+func TestAMessageAtWhichTheSourceHangsUpStopsNoOtherAndComesOnceItIsRepaired(t *testing.T) {
 	t.Parallel()
-	for item, before := range map[string][]string{"BODY": {"0.1"}, "RFC822.SIZE": nil} {
-		t.Run(item, func(t *testing.T) {
+	for _, c := range []struct {
+		item  string
+		inUse bool
+	}{{"BODY", false}, {"RFC822.SIZE", false}, {"BODY", true}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			t.Parallel()
 			source, p := plainSource(), operated(t, stayLinked)
-			source.hangsUpAt = item
-			out, err := source.importTo(t, p)
-			if err == nil || !strings.Contains(out, "(UID 2)") {
-				t.Errorf("the import says: %s", out)
+			source.hangsUpAt = c.item
+			for range 2 {
+				out, err := source.importTo(t, p)
+				if err == nil || !strings.Contains(out, "(UID 2)") {
+					t.Errorf("the import says: %s", out)
+				}
 			}
 			all := converged(t, p, user)
 			expect(t, "Work", all["Work"].contents(), "1.1", "1.2", "1.3")
-			expect(t, "INBOX", all["INBOX"].contents(), before...)
+			expect(t, "INBOX", all["INBOX"].contents(), "0.1", "0.3")
+			want := []string{"0.1", "0.2", "0.3"}
+			if c.inUse {
+				deliver(t, p.A, "ours")
+				want = append(want, "ours")
+			}
 
-			must.Get(plainSource().importTo(t, p))(t)
+			says(t, must.Get(plainSource().importTo(t, p))(t), "1 new message,")
+			says(t, must.Get(plainSource().importTo(t, p))(t), "0 new messages")
 			inbox := converged(t, p, user)["INBOX"]
-			expect(t, "INBOX", inbox.contents(), "0.1", "0.2", "0.3")
-			if inbox.uidOf("0.2") != 2 {
-				t.Errorf("the repaired message has not kept its UID: %v", inbox)
+			expect(t, "INBOX", inbox.contents(), want...)
+			if inbox.uidOf("0.3") != 3 || inbox.uidOf("0.2") <= 3 {
+				t.Errorf("only the repaired message should have a new UID, above the others: %v", inbox)
 			}
 		})
 	}
+}
+
+func TestMailThatIsHereStaysWhenTheSourceCanNoLongerReadIt(t *testing.T) {
+	t.Parallel()
+	source, p := plainSource(), operated(t, stayLinked)
+	must.Get(source.importTo(t, p))(t)
+	for _, source.hangsUpAt = range []string{"BODY", "RFC822.SIZE"} {
+		out, _ := source.importTo(t, p)
+		expect(t, out+"INBOX", converged(t, p, user)["INBOX"].contents(), "0.1", "0.2", "0.3")
+	}
+}
+
+// Dovecot hangs up at a Maildir file that is shorter than its name says.
+func TestAnImportGoesPastWhatDovecotCannotRead(t *testing.T) {
+	t.Parallel()
+	source, p := dovecot(t, "mail_location = maildir:~/vmail\n"), operated(t, stayLinked)
+	deliver(t, source, "1 bad", "2", "3 bad", "4", "5 bad")
+	whileStopped(t, source, func(box string) error {
+		for _, file := range must.Get(filepath.Glob(box + "/cur/*"))(t) {
+			text := must.Get(os.ReadFile(file))(t)
+			must.Succeed(t, os.WriteFile(file, regexp.MustCompile("Subject: . bad.*\n").ReplaceAll(text, nil), 0o600))
+		}
+		return nil
+	}, homeOf(t, source)+"/vmail")
+	importRefuses(t, source, p, "2 new messages", "(UID 1,3,5)")
+
+	old := login(t, source, user)
+	for _, command := range []string{"SELECT INBOX", `STORE 1,3,5 +FLAGS (\Deleted)`, `STORE 2 +FLAGS (\Seen)`, "CLOSE"} {
+		old.do("%s", command)
+	}
+	deliver(t, source, "6")
+	importFrom(t, source, p)
+	converged(t, p, user)
+	alike(t, source, p.A)
 }
 
 func TestAnImportedScriptFollowsItsFolders(t *testing.T) {
@@ -224,4 +275,23 @@ func TestAnImportAdvisesOnTheUsersOwnQuota(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestScriptsSeeDeliveredToAsDovecotWritesIt(t *testing.T) {
+	t.Parallel()
+	old, source, p := dovecot(t, ""), plainSource(), operated(t, stayLinked)
+	send := func(s *pair.Server) {
+		c := must.Get(client.DialLMTP(s.LMTP, time.Minute))(t)
+		defer c.Close()
+		must.Succeed(t, c.Deliver("ann@example.org", "u0+Shop@example.test", append([]byte("Delivered-To: list@example.org\r\n"), letter("tagged")...)))
+	}
+	send(old)
+	s := login(t, old, user)
+	s.do("EXAMINE INBOX")
+	first := regexp.MustCompile("Delivered-To: (.*)\r").FindSubmatch(s.do("FETCH 1 BODY.PEEK[]").Messages()[0].Body)[1]
+
+	source.script = fmt.Sprintf(`require ["index", "fileinto"]; if header :index 1 :comparator "i;octet" :is "Delivered-To" %q { fileinto "Junk"; }`, first)
+	must.Get(source.importTo(t, p))(t)
+	send(p.A)
+	expect(t, "Junk", converged(t, p, user)["Junk"].contents(), "tagged")
 }

@@ -193,16 +193,17 @@ func TestBugL1AFolderThatWasRenamedOrDeletedIsStillFollowed(t *testing.T) {
 type scriptedSource struct {
 	address string
 
-	mu        sync.Mutex
-	subjects  []string
-	fetches   int
-	varies    bool // as a server's that makes each message up from its parts, with new MIME boundaries
-	breaksAt  int  // the UID whose bytes it doesn't hand over
-	date      string
-	flags     map[int]string // by UID
-	others    map[string]scriptedFolder
-	selected  string
-	hangsUpAt string // the command that it doesn't answer
+	mu         sync.Mutex
+	subjects   []string
+	fetches    int
+	varies     bool // as a server's that makes each message up from its parts, with new MIME boundaries
+	breaksAt   int  // the UID at whose bytes it breaks down, until this is set to 0
+	brokenDown bool
+	date       string
+	flags      map[int]string // by UID
+	others     map[string]scriptedFolder
+	selected   string
+	hangsUpAt  string // the command that it doesn't answer
 }
 
 type scriptedFolder struct {
@@ -220,7 +221,7 @@ func scripted(t *testing.T) *scriptedSource {
 			for lines := bufio.NewScanner(conn); lines.Scan(); {
 				tag, command, _ := strings.Cut(lines.Text(), " ")
 				var hangsUp bool
-				if s.change(func() { hangsUp = command == s.hangsUpAt }); hangsUp {
+				if s.change(func() { hangsUp = command == s.hangsUpAt || s.brokenDown && s.breaksAt != 0 }); hangsUp {
 					break
 				}
 				fmt.Fprintf(conn, "%s%s OK done\r\n", s.answer(command), tag)
@@ -259,11 +260,13 @@ func (s *scriptedSource) answer(command string) string {
 		for span := range strings.SplitSeq(strings.ReplaceAll(words[2], "*", fmt.Sprint(len(f.subjects))), ",") {
 			var from, through int
 			fmt.Sscanf(span, "%d:%d", &from, &through)
-			for uid := from; uid <= max(from, through); uid++ {
+			for uid := from; uid <= min(max(from, through), len(f.subjects)); uid++ {
 				switch m := fmt.Sprintf("X-Made: %04d\r\n%s", s.fetches, letter(f.subjects[uid-1])); {
 				case !strings.Contains(command, "BODY"):
 					fmt.Fprintf(&text, "* %d FETCH (UID %[1]d FLAGS (%s) INTERNALDATE %q RFC822.SIZE %d)\r\n", uid, s.flags[uid], s.date, len(m))
-				case uid != s.breaksAt:
+				case uid == s.breaksAt:
+					s.brokenDown = true
+				default:
 					fmt.Fprintf(&text, "* %d FETCH (UID %[1]d BODY[] {%d}\r\n%s)\r\n", uid, len(m), m)
 				}
 			}
@@ -313,7 +316,7 @@ func TestBugL1AReplaceThatBreaksOffGoesOnWhereItWas(t *testing.T) {
 	now := append(numbered("a", 1), numbered("b", 1150)...)
 	now[1050], now[1060] = "a1050", now[5]
 	source.change(func() { source.subjects, source.breaksAt = now, 1140 })
-	if out, err := source.importTo(t, p, "--replace"); err == nil || !strings.Contains(out, "1,137 new messages") {
+	if out, err := source.importTo(t, p, "--replace"); err == nil || !strings.Contains(out, "1,000 new messages") {
 		t.Fatalf("it was to fail in its second batch: %s", out)
 	}
 	source.change(func() { source.breaksAt = 0 })

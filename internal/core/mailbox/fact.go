@@ -315,6 +315,8 @@ type Arrival struct {
 	// Strayed says that mail which came under an earlier UIDVALIDITY has stayed, in a folder that was in use.
 	// The source may show it again, and no census says where it is by then, or whether it was deleted here.
 	Strayed bool
+	// Skipped is the UIDs below Next of the messages that the source could not read, as IMAP spells a set. Later runs ask for them again.
+	Skipped string
 	Census
 }
 
@@ -346,6 +348,7 @@ func (a *Arrival) Code(c *codec.Coder) {
 	codec.Int(c, 28, &a.LastDate)
 	codec.Bool(c, 29, &a.Strayed)
 	codec.Int(c, 30, &a.Sum)
+	codec.String(c, 31, &a.Skipped)
 }
 
 // Code implements codec.Record.

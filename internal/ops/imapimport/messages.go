@@ -2,6 +2,7 @@ package imapimport
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -16,8 +17,10 @@ import (
 	"twinbox.dev/twinbox/internal/support/client"
 )
 
-// maxListed is how many UIDs a command names one by one.
+// maxListed is how many UIDs, or runs of them, a command names.
 const maxListed = 100
+
+const description = "(UID FLAGS INTERNALDATE RFC822.SIZE)"
 
 var errChanged = errors.New("the source did not hand over a message that it lists")
 
@@ -36,7 +39,7 @@ func (w withheld) Error() string {
 
 func (w withheld) Unwrap() error { return errChanged }
 
-// examine opens a folder, notes how far it has got, and returns its messages by UID.
+// examine opens a folder, notes how far it has got, and returns its messages by UID, but for the unreadable ones.
 func (j *job) examine(f folder, in *merge.Import) (entries []mailbox.Entry, err error) {
 	status, err := j.source.examine(f.there)
 	if err != nil {
@@ -52,19 +55,26 @@ func (j *job) examine(f folder, in *merge.Import) (entries []mailbox.Entry, err 
 	}
 	var mentioned []mailbox.UID // in news of a change of flags, which can come at any time (RFC 9051, section 7.5.2)
 	answered := map[uint32]bool{}
-	err = j.source.fetch("UID FETCH 1:* (UID FLAGS INTERNALDATE RFC822.SIZE)", func(r client.Response) error {
-		m, size := r.Message(), r.Fields.At(0).List.Get("RFC822.SIZE")
+	leftOut := map[uint32]bool{}
+	visit := func(r client.Response) error {
+		m, size := r.Message(), sizeIn(r)
 		switch {
 		case m.UID == 0:
-		case m.Date == "" && size.Bytes == nil:
+		case slices.Contains(f.unreadable, mailbox.UID(m.UID)):
+			answered[m.Seq], leftOut[m.UID] = true, true
+			in.Next = max(in.Next, mailbox.UID(m.UID)+1)
+		case m.Date == "" && size == 0:
 			mentioned = append(mentioned, mailbox.UID(m.UID))
 		default:
 			answered[m.Seq] = true
-			entries = append(entries, j.entryOf(f, m, int64(size.Uint())))
+			entries = append(entries, j.entryOf(f, m, size))
 			in.Next = max(in.Next, mailbox.UID(m.UID)+1)
 		}
 		return nil
-	})
+	}
+	for _, command := range describing(f.unreadable) {
+		err = cmp.Or(err, j.source.fetch(command, visit))
+	}
 	for seq := uint32(1); seq <= status.Messages; seq++ {
 		if !answered[seq] { // it would be taken as deleted
 			return nil, fmt.Errorf("after %d of its %s, %w", seq-1, amount.Count(status.Messages, "message"), j.blame(f, seq, err))
@@ -73,11 +83,29 @@ func (j *job) examine(f folder, in *merge.Import) (entries []mailbox.Entry, err 
 	slices.SortStableFunc(entries, func(x, y mailbox.Entry) int { return byUID(x, y.UID) })
 	entries = slices.CompactFunc(entries, func(x, y mailbox.Entry) bool { return x.UID == y.UID })
 	unlisted := slices.ContainsFunc(mentioned, func(uid mailbox.UID) bool { return entryAt(entries, uid) == nil })
-	if err != nil || unlisted || len(entries) < int(status.Messages) {
+	if err != nil || unlisted || len(entries)+len(leftOut) < int(status.Messages) {
 		return nil, errors.Join(errChanged, err)
 	}
 	return entries, nil
 }
+
+// describing returns the commands that describe all messages, and ask nothing but the UID of some.
+func describing(except []mailbox.UID) (commands []string) {
+	if len(except) == 0 {
+		return []string{"UID FETCH 1:* " + description}
+	}
+	from := mailbox.UID(1)
+	for _, uid := range except {
+		if from < uid {
+			commands = append(commands, fmt.Sprintf("UID FETCH %d:%d %s", from, uid-1, description))
+		}
+		from = uid + 1
+	}
+	// A "*" would take in the last message, even if that is below from.
+	return append(commands, fmt.Sprintf("UID FETCH %d:4294967295 %s", from, description), "UID FETCH "+uidList(except)+" (UID)")
+}
+
+func sizeIn(r client.Response) int64 { return int64(r.Fields.At(0).List.Get("RFC822.SIZE").Uint()) }
 
 // blame names a message that the source didn't describe by its UID, which takes no reading.
 func (j *job) blame(f folder, seq uint32, why error) error {
@@ -124,8 +152,8 @@ func (j *job) fetch(batch []mailbox.Entry, pass func(size int64, content io.Read
 	if len(batch) == 0 {
 		return nil
 	}
-	var unpassed error
-	err := j.source.fetch("UID FETCH "+uidSet(batch)+" (UID BODY.PEEK[])", func(r client.Response) error {
+	var err, unpassed error
+	visit := func(r client.Response) error {
 		m := r.Message()
 		e := entryAt(batch, mailbox.UID(m.UID))
 		if e == nil || !hasBody(m, e.Size) {
@@ -135,7 +163,13 @@ func (j *job) fetch(batch []mailbox.Entry, pass func(size int64, content io.Read
 		j.progress(e.Size)
 		unpassed = pass(e.Size, bytes.NewReader(m.Body))
 		return unpassed
-	})
+	}
+	for _, set := range uidSets(batch) {
+		err = j.source.fetch("UID FETCH "+set+" (UID BODY.PEEK[])", visit)
+		if err != nil {
+			break
+		}
+	}
 	lacking := slices.IndexFunc(batch, func(e mailbox.Entry) bool { return e.Content == mailbox.ContentID{} })
 	if lacking >= 0 && unpassed == nil {
 		return withheld{batch[lacking].UID, err}
@@ -149,21 +183,31 @@ func hasBody(m client.Message, listedSize int64) bool {
 	return m.Body != nil && (!standsIn || int64(len(m.Body)) == listedSize)
 }
 
-func uidSet(batch []mailbox.Entry) string {
-	if len(batch) > maxListed {
-		return fmt.Sprintf("%d:%d", batch[0].UID, batch[len(batch)-1].UID)
+// uidSets names just a batch's messages, as one between them may be unreadable. Servers limit a command's length (RFC 7162, section 4).
+func uidSets(batch []mailbox.Entry) (sets []string) {
+	var uids []mailbox.UID
+	for _, e := range batch {
+		uids = append(uids, e.UID)
 	}
-	var runs []string // they may lie far apart
-	for len(batch) > 0 {
+	for runs := range slices.Chunk(strings.Split(uidList(uids), ","), maxListed) {
+		sets = append(sets, strings.Join(runs, ","))
+	}
+	return sets
+}
+
+// uidList spells UIDs that are in order.
+func uidList(uids []mailbox.UID) string {
+	var runs []string
+	for len(uids) > 0 {
 		n := 1
-		for n < len(batch) && batch[n].UID == batch[n-1].UID+1 {
+		for n < len(uids) && uids[n] == uids[n-1]+1 {
 			n++
 		}
-		run := fmt.Sprint(batch[0].UID)
+		run := fmt.Sprint(uids[0])
 		if n > 1 {
-			run += fmt.Sprint(":", batch[n-1].UID)
+			run += fmt.Sprint(":", uids[n-1])
 		}
-		runs, batch = append(runs, run), batch[n:]
+		runs, uids = append(runs, run), uids[n:]
 	}
 	return strings.Join(runs, ",")
 }

@@ -37,14 +37,16 @@ type Source struct {
 // Login is an account, under the name that it has on both servers.
 type Login struct{ Name, Password string }
 
-// session is an account at the source. Some servers hang up at a message that they can't read, so it connects again for the next folder.
+// session is an account at the source. Some servers hang up at a message that they can't read, so it connects again for the next command.
 // Folders are named by the very bytes that the source has listed.
 type session struct {
-	connect func() (*client.IMAP, error)
-	conn    *client.IMAP
-	caps    map[string]bool
-	broken  error // why conn is spent
-	gone    error // why there will be no other
+	connect  func() (*client.IMAP, error)
+	conn     *client.IMAP
+	caps     map[string]bool
+	opened   string // the folder that was last examined
+	validity uint32 // its UIDVALIDITY
+	broken   error  // why conn is spent
+	gone     error  // why there will be no other
 }
 
 // open returns a session that ends with ctx.
@@ -176,16 +178,32 @@ func (c *session) examine(name string) (client.Folder, error) {
 	result, err := c.do("EXAMINE", arguments...)
 	for _, r := range result.Untagged {
 		if r.Kind == "EXISTS" {
-			return result.Folder(), err
+			status := result.Folder()
+			c.opened, c.validity = name, status.UIDValidity
+			return status, err
 		}
 	}
 	return client.Folder{}, cmp.Or(err, errors.New("the source doesn't say how many messages it has")) // which must not pass for none
 }
 
+// reopen goes back to the folder, if the connection has ended.
+func (c *session) reopen() error {
+	if c.broken == nil {
+		return nil
+	}
+	was := c.validity
+	status, err := c.examine(c.opened)
+	if err == nil && status.UIDValidity != was {
+		c.validity = was
+		return c.settle(errors.New("the folder has had a new UIDVALIDITY meanwhile"), "")
+	}
+	return err
+}
+
 // fetch visits each FETCH response to a command, in the folder that is open, until visit fails.
 func (c *session) fetch(command string, visit func(client.Response) error) error {
-	if c.broken != nil {
-		return c.broken
+	if err := c.reopen(); err != nil {
+		return err
 	}
 	var failure error
 	var bye string
