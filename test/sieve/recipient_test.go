@@ -2,6 +2,7 @@ package sieve
 
 import (
 	"bytes"
+	"strings"
 	"testing"
 
 	"twinbox.dev/twinbox/internal/lab/must"
@@ -63,4 +64,26 @@ func TestVacationKnowsAnAddressThatHasAName(t *testing.T) {
 	sc.install(sc.A, "main", `vacation :addresses ["", "no address", "Pat Doe <Sales@example.test>"] "Away.";`)
 	must.Succeed(t, sc.try(sc.A, user, []byte("To: sales@example.test\r\nSubject: offer\r\n\r\n")))
 	sc.wantSent("Auto: offer>" + sender)
+}
+
+func TestFilingByDetailCanBeTurnedOff(t *testing.T) {
+	for name, script := range scriptsThatKeep {
+		t.Run(name, func(t *testing.T) {
+			sc := start(t, "[lmtp]\nfile_by_detail = false\n"+stayLinked)
+			if script != "" {
+				sc.install(sc.A, "main", script)
+			}
+			sc.imap("CREATE Shop")
+			sc.deliverWithDetails("Shop")
+			sc.wantMail("INBOX/Shop")
+		})
+	}
+}
+
+func TestMailThatBouncesIsNotLoggedAsDeferred(t *testing.T) {
+	sc := start(t, "[quota]\ndefault = '1KiB'\nreply = 552\n"+stayLinked)
+	must.Await(t, "the log to tell of a bounce", func() bool {
+		reply, _ := sc.try(sc.A, user, append(letter("large"), bytes.Repeat([]byte("x\r\n"), 1000)...)).(client.Reply)
+		return reply.Code == 552 && strings.Contains(sc.A.Log(), `msg="bounced a delivery"`)
+	})
 }

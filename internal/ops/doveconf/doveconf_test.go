@@ -78,3 +78,28 @@ func TestOtherInputIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestADetailChoosesAFolderOnlyIfItDidInDovecot(t *testing.T) {
+	for doveconf, want := range map[string]bool{
+		"protocols = imap lmtp\n":                                   false,
+		"lmtp_save_to_detail_mailbox = yes\n":                       true,
+		"protocol lmtp {\n  lmtp_save_to_detail_mailbox = yes\n}\n": true,
+	} {
+		if c, text := load(t, doveconf); c.LMTP.FileByDetail != want {
+			t.Errorf("from\n%s\nit made\n%s", doveconf, text)
+		}
+	}
+}
+
+func TestWhatIsNotCarriedIsRanked(t *testing.T) {
+	_, text := load(t, "log_path = /var/log/mail\nimap_id_send = name *\nplugin {\n  fts = solr\n  imapsieve_mailbox1_name = Junk\n"+
+		"  quota2 = dict:Domain quota:%d:proxy::sql\n  mail_crypt_global_private_key = hush\n}\n")
+	rest := text
+	for _, want := range []string{"[junk]", "NOT CARRIED", "clear text", "mail_crypt_global_private_key = ...", "none for a domain", "quota2", "fts",
+		"NOT CARRIED", "imap_id_send", "NOT CARRIED", "log_path"} {
+		var found bool
+		if _, rest, found = strings.Cut(rest, want); !found {
+			t.Fatalf("%q is not in its place:\n%s", want, text)
+		}
+	}
+}

@@ -34,6 +34,7 @@ func (c *conversion) text() (string, error) {
 			notCarried = append(notCarried, line+" = "+set.value)
 		}
 	})
+	grave, others, slight := ranked(notCarried)
 	var text strings.Builder
 	fmt.Fprintf(&text, "# Made from `doveconf -n`. docs/configuration.md describes the keys. Read the notes at the end.\n%s", keys)
 	for _, notes := range []struct {
@@ -41,7 +42,9 @@ func (c *conversion) text() (string, error) {
 		lines []string
 	}{
 		{"TO DO, and then run `twinbox config check`:", c.byHand},
-		{"NOT CARRIED, as these have no counterpart, or none that means just the same:", notCarried},
+		{"NOT CARRIED, and to be weighed before you switch, the gravest first:", grave},
+		{"NOT CARRIED, as these have no counterpart, or none that means just the same:", others},
+		{"NOT CARRIED, but only of logging and tuning:", slight},
 		{"Not needed:", notNeeded},
 	} {
 		if len(notes.lines) > 0 {

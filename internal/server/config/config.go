@@ -111,6 +111,7 @@ type LMTP struct {
 	Listener
 	MaxConnections int      `toml:"max_connections"`
 	MaxRecipients  int      `toml:"max_recipients"`
+	FileByDetail   bool     `toml:"file_by_detail"`
 	IdleTimeout    Duration `toml:"idle_timeout"`
 }
 
@@ -159,7 +160,7 @@ func defaults() Config {
 		},
 		Shares: Shares{Memory: 64 << 20, Upload: 512 << 20, UploadRate: 64 << 20, LoginRate: 1000},
 		Login:  Login{MaxAddressConnections: 10_000, MaxFailures: 5, MaxAddressFailures: 100, MaxAccountFailures: 20, Remember: Duration{time.Hour}},
-		LMTP:   LMTP{MaxConnections: 4000, MaxRecipients: 1000, IdleTimeout: Duration{5 * time.Minute}},
+		LMTP:   LMTP{MaxConnections: 4000, MaxRecipients: 1000, FileByDetail: true, IdleTimeout: Duration{5 * time.Minute}},
 		Quota:  Quota{Reply: DeferFull},
 		Sieve:  Sieve{Listener: Listener{Allow: Everyone()}, MaxRedirects: 4, SpamMax: 10},
 		Peer:   Peer{Lease: Duration{2 * time.Second}},
