@@ -26,10 +26,12 @@ func TestAHoldOutlastsAnOldFileAndARestartWhileTheDatabaseIsDown(t *testing.T) {
 	old := string(must.Get(os.ReadFile(copyOf(s.B)))(t))
 	s.db.delete(2)
 	s.db.put(person{id: 3, name: "ann@x", password: "new"})
-	must.Await(t, "side b has kept the hold", func() bool {
-		holds, _ := os.ReadFile(s.B.Witness + ".holds")
-		return strings.Contains(string(holds), "other-id")
-	})
+	for _, side := range s.Servers() { // each lists for itself
+		must.Await(t, "the side has kept the hold", func() bool {
+			holds, _ := os.ReadFile(side.Witness + ".holds")
+			return strings.Contains(string(holds), "other-id")
+		})
+	}
 	s.db.kill()
 	s.B.Kill()
 	write(t, copyOf(s.B), old)
