@@ -1,8 +1,10 @@
 package main
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -241,4 +243,15 @@ func TestAnAdmittedSpareBringsOnlyItsMail(t *testing.T) {
 		d.holds(s, "Mine", "new")
 	}
 	expect(t, d.B, "verify", 0)
+}
+
+func TestADrillWithItsOwnKeyLeavesProductionAlone(t *testing.T) {
+	d := newDrill(t)
+	key := filepath.Join(t.TempDir(), "pair.key")
+	must.Succeed(t, os.WriteFile(key, []byte(rand.Text()+rand.Text()), 0o600))
+	d.spares.configure(d.spares.A, fmt.Sprintf("%speer.address = %q\npeer.key_file = %q", drillLease, d.B.Peer, key))
+	d.part()
+	d.expunge(d.resumed())
+	d.unharmed("one")
+	awaitCalm(t, d.Pair)
 }

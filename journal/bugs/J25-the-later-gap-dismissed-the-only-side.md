@@ -5,6 +5,5 @@
 - **Found by:** an outside tester of the fixes.
 - **Showed:** a pair had had two meetings with no sound disk. A new side a knew only of the first, from a backup or from a repaired b. The b of the second told it that it was replaced, and it stopped serving.
 - **Cause:** the later gap was taken for the later history. But a pair can go back to an earlier one.
-- **Fix:** when each knows of a gap that the other lacks, a side tells the other only if it is the last machine that the other met, and is not a resumed backup.
-- **Cost:** a pair of two new machines again does not tell an old one, as J18 says. To dismiss the wrong machine is worse.
+- **Fix:** when each knows of a gap that the other lacks, neither dismisses the other. Dates no longer count: see [Spares](../spares.md).
 - **Test:** `TestBugJ25...` (`protocol`).

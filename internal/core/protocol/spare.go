@@ -97,6 +97,17 @@ func (d *Disk) knowsMoreOf(host *Disk) bool {
 	return len(d.PeerEpochs) > 0 && !host.accountsFor(d.PeerPosition())
 }
 
+// wentOnFrom reports whether this is host's peer at a later time, so that it is host which has been rolled back.
+func (d *Disk) wentOnFrom(host *Disk) bool {
+	switch {
+	case !d.sound() || !d.knowsMoreOf(host):
+		return false
+	case d.isPresentMachineOf(host):
+		return true
+	}
+	return d.isPresentDiskOf(host) && (d.Birth > host.PeerBirth || d.PeerMachine == host.Machine)
+}
+
 // usedWithout reports whether clients or commands may have changed this disk or its accounts, other than on host's peer.
 func (d *Disk) usedWithout(host *Disk) bool {
 	served := d.Used.Epoch != 0 && !slices.Contains(host.PeerUses, d.Used)
@@ -136,22 +147,28 @@ func (d *Disk) turnsAway(other *Disk) bool {
 		return other.MayServe() && d.forkedFrom(other) // it would leave the meeting, and take itself for replaced
 	case d.HasKnocked(other) && other.Service != Admitted:
 		return true
+	case other.wentOnFrom(d):
+		return false
 	case other.isPresentDiskOf(d): // so is a copy of it, if the pair has been idle since
 		return other.Machine != d.PeerMachine && other.usedWithout(d)
 	}
 	return other.Service == StandingBy || other.usedWithout(d)
 }
 
-// obeys reports whether this machine takes host's word that it is out of service. If neither has a link, and each
-// would turn the other away, nothing says which is the spare, and both go on until an operator does.
+// obeys reports whether this machine takes host's word that it is out of service. If neither has a link, and neither
+// takes the other for its peer, nothing says which is the spare, and both go on until an operator does.
 func (d *Disk) obeys(host *Disk, hostIsLinked bool) bool {
 	switch {
 	case !host.Service.Active(), d.knowsAsReplaced(host):
 		return false
-	case hostIsLinked, !d.turnsAway(host):
+	case hostIsLinked:
+		return true
+	case d.turnsAway(host):
+		return false
+	case !d.sound(), !d.judges(host):
 		return true
 	}
-	return host.isPresentMachineOf(d) && !d.isPresentMachineOf(host) && !d.HasKnocked(host)
+	return host.isPresentDiskOf(d) || host.isPresentMachineOf(d)
 }
 
 // dismisses reports whether other is to retire, and hand over its log, deletions and all. A drill on a machine that was replaced is not.

@@ -128,3 +128,28 @@ func TestNobodyObeysAMachineThatItKnowsAsReplaced(t *testing.T) {
 		t.Error("two old images that have linked stop production")
 	}
 }
+
+// The snapshot knows only of side a's first machine, or of no gap. So side a looks like a spare to it.
+func TestASnapshotStopsNoSideThatHasGoneOn(t *testing.T) {
+	for name, c := range map[string]struct {
+		goOn  func(*fork) (a, b *machine)
+		links bool
+	}{
+		"on a new machine":          {func(f *fork) (a, b *machine) { return f.boot(machine{}), f.b1 }, true},
+		"with its disk moved":       {func(f *fork) (a, b *machine) { return f.boot(machine{disk: f.a.disk}), f.b1 }, true},
+		"after a gap":               {func(f *fork) (a, b *machine) { return f.sameA(), f.boot(f.b1.emptied()) }, true},
+		"after a gap, on a new one": {func(f *fork) (a, b *machine) { return f.newA(), f.boot(f.b1.emptied()) }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFork(t, false)
+			copied := snapshot(f.b1, f.a)
+			a, b := c.goOn(f)
+			f.link(a, b)
+			b = f.boot(copied)
+			err := meeting(used(a), b)
+			if (err == nil) != c.links || err != nil && a.disk.MustStandBy(&b.disk, false) {
+				t.Errorf("the meeting ends with %v, or side a gives way", err)
+			}
+		})
+	}
+}

@@ -34,7 +34,7 @@ const (
 // drive takes one account through the phases, until ctx ends. After any failure it starts from the record again.
 func (s *Server) drive(ctx context.Context, moving directory.Account) {
 	for ctx.Err() == nil {
-		if s.Replica.Replaced() { // the move is its successor's to drive
+		if s.Replica.OutOfService() { // the move is for the side's real machine to drive
 			sleep.For(ctx, retryPause)
 			continue
 		}

@@ -40,6 +40,9 @@ type Accounts interface {
 	TakePeers(context.Context, *Replica) error
 }
 
+// OutOfService reports whether this machine stands by, or has been replaced.
+func (r *Replica) OutOfService() bool { return !r.state.Load().service.Active() }
+
 // introduction returns the disk's record as the other side is to see it.
 func (r *Replica) introduction() protocol.Disk {
 	d := r.store.Disk()

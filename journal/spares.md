@@ -1,0 +1,58 @@
+# Spares: who may take a side's place
+
+## The problem
+Whatever had the pair's key and reached an unlinked side became its peer. The review of 50b7ed17 ran six restore drills, and each deleted production
+mail, bounced it, or dismissed a real side ([J31](bugs/J31-a-restore-drill-deleted-mail.md)). A restored disk hands over its log, deletions and all. That is right
+for a side's own backup, and wrong for a copy that somebody has played with.
+
+## The options
+| | gain | cost |
+| --- | --- | --- |
+| Pairings, in which any unlinked host takes a new machine | Cures J18 and J27. | In its model the spare still dismissed production. Not built. |
+| Link only with the known machine, until `declare-gone` | A dozen lines. | Every new machine needs a command: 19 of 408 tests in `node` met the refusal. A clone with the witness gets in, and so does any spare after `declare-gone`. |
+| A timer before a newcomer may link | No command. | A longer cut repeats the failure. Not built. |
+| **Refuse what has been used, or has knocked** | A new disk or machine refills by itself. All six drills are harmless. | A side that served clients after a rollback or a `resume` needs `admit`, and keeps only its mail. 2 tests in `node` needed the command, and 12 in `cmd/twinbox` in which a new machine adds an account. |
+
+## How "used" is known
+- **Clients.** The first call that is served with no link puts the disk's position in its record. A meeting, a restore or a new witness clears that. A rollback can't, as
+  the machine doesn't know of it. So the peer remembers the last eight positions that were brought to it: a snapshot that was taken in an outage has one of those.
+- **Account commands** leave a file beside the witness, as they need no server and outlast the data folder. They don't count on the peer's own machine, or a password
+  that was changed during a repair would keep the new disk from refilling. A clone's witness gives it away, as it ends before what the peer has heard.
+- **A link with another spare** counts too. The rule as first worded missed that: two spares that follow "both disks are lost" may never serve a client, and still call the real b replaced.
+- **A knock** counts once the peer has answered a heartbeat that was sent after it. Until then the visitor may be that peer, restarted. It is remembered by the visitor's
+  start, and not only by its machine number, which a clone shares with the real side.
+
+## The hand-over
+Leaving out deletions is not enough. A move to Trash, a `\Deleted` flag, a folder's removal and a Sieve script each destroy mail later. So the host takes only messages
+that it has never had. Nor is it enough to filter the log: an old disk retells all its folders, names and scripts at its rebuild. Three ways to stop that were weighed:
+
+- Wipe the spare. That loses its views, from which the pair learns of UIDs that were used twice, and leaves one copy of everything until the rebuild ends.
+- Reset its stamps to zero, so that the pair's facts win. A folder that was never renamed has stamp zero too, and the tie goes by name.
+- **Overwrite its facts with the host's,** at a round trip for each account that has changes. Chosen.
+
+The spare changes nothing until the host has said that the mail is safe, so a hand-over that breaks off begins again. An admission is kept in memory, for one run of
+one machine, so none lies in wait.
+
+## Who obeys whom
+A spare pair and a real pair that has recovered from a double loss have the same history. So of two unlinked machines that each take the other for a spare, neither gives way,
+and both say so in status. A linked side stops a visitor, unless that knows it as replaced. It has the visitor stand by, and doesn't retire it, as the real peer undoes that by linking.
+This made the dates of gaps and meetings dead (`Affirmed`, `hasTheLaterGap`, `succeededPeerOf`), and no clock decides who serves any more.
+
+A refused process is passed over at the TLS handshake, so it can't win the race for the link. Its goodbye is not heard either, as that would end the lease of the real peer.
+
+## Wrong guesses
+- **That a recovery from damaged metadata should keep the record of use.** A recovered disk can be a few syncs behind, so it looked like a used clone. Seven tests failed.
+- **That "knows of a later disk of my side" means "was linked elsewhere".** It is also true of the real peer of a snapshot. Both ends of the meeting must be unknown.
+- **That a machine which I don't refuse may be obeyed.** An unused snapshot of b, from before a's machine was replaced, then stopped the real a. Found by reading; `TestASnapshotStopsNoSideThatHasGoneOn`.
+- **That dropping a spare's account commands is harmless.** It had added an erased name and taken mail for it. The pair took that mail for the old owner's, and erased it.
+  Q6's tests caught it. The spare now first says which keys it has used.
+- **That a disk which lacks nothing is the present one.** On an idle pair every copy lacks nothing. So one that has been used under another machine number is refused,
+  at the price of an `admit` for a side that lost its witness, was resumed, and served.
+
+## What is left
+- An unused spare that first reaches b while a is away is a new machine, for all that b can tell. The real a then needs `reinstate`. No mail is lost.
+- A clone with the witness is the present disk if the peer has heard of no change since it was made. Telling them apart needs a sync and a message on an idle pair, every few seconds. Not built.
+- A side that isn't sound, or speaks protocol 12, links as before.
+- A replaced machine that is booted out of reach still hands over its deletions later. It can't be told from one that was cut off with real users.
+
+The runbook's drill uses a key of its own, which closes all of these.
