@@ -74,6 +74,8 @@ const (
 	noteKey      = 'o' // kind, name -> note
 	heardKey     = 'k' // epoch -> Position
 	omittedKey   = 'g' // identity -> Omission
+	uidlKey      = 'u' // UIDL -> bearers
+	forwardKey   = 'a' // identity -> Departure
 	binKey       = 't' // serial -> Binned
 )
 
@@ -93,6 +95,7 @@ type Head struct {
 	Bequest            Bequest
 	LongChain          uint64 // the line of our last copy that may have more originals than it lists; see package merge's order.go
 	Replacements       bool   // it has had restored mail
+	UIDLsIndexed       bool   // see uidl.go
 
 	// Mark rises before a view is shown that the peer has not stored. It is live until the peer has absorbed it.
 	// Absorbed is how much of the peer's mark our views account for, and Confirmed how much of ours the peer's are known to.
@@ -134,6 +137,7 @@ type Head struct {
 
 	Grants   int64 // the records of access lists' entries
 	Handoffs int64 // how many messages are on their way to other accounts
+	Forwards int64 // how many have flags that are to follow them; see forward.go
 	Invited  bool  // it has a note of that kind
 
 	Batches   []Batch
@@ -224,6 +228,8 @@ func (h *Head) Code(c *codec.Coder) {
 	codec.Nested(c, 95, &h.Bequest)
 	codec.Int(c, 110, &h.Extra)
 	codec.Nested(c, 120, &h.Bin)
+	codec.Bool(c, 130, &h.UIDLsIndexed)
+	codec.Int(c, 131, &h.Forwards)
 }
 
 // Ledger is an open account. It is not safe for concurrent use.

@@ -54,8 +54,12 @@ type Message struct {
 	Disposal Disposal
 	// Losses counts the losses of its last body and the repairs, so it is odd while there is none.
 	Losses uint32
-	// UIDL is what POP3 clients know it by, if that isn't its identity: it was imported, rescued or restored.
+	// UIDL is what POP3 clients know it by, if that isn't its identity: it was imported, rescued or restored, or is back from another account.
 	UIDL string
+	// Former has its UIDLs in the accounts that it has been moved out of.
+	Former []FormerUIDL
+	// Went is set in the tombstone of a message that was moved to another account.
+	Went *Departure
 	// Post is set if it waits for the relay. It is then in no folder.
 	Post *Post
 	// Handoff is set if it is on its way to another account. It is then in no folder either.
@@ -77,7 +81,7 @@ const (
 // Tombstone returns what is kept of the message once it is deleted.
 func (m *Message) Tombstone() Message {
 	return Message{ID: m.ID, Gone: true, Delivered: m.Delivered, Pinned: m.Pinned, Unheard: m.Unheard, Folder: m.Folder, Moves: m.Moves, Repeats: m.Repeats,
-		MaybeMoved: m.MaybeMoved, DroppedFor: m.DroppedFor, Disposal: m.Disposal, Restored: m.Restored}
+		MaybeMoved: m.MaybeMoved, DroppedFor: m.DroppedFor, Disposal: m.Disposal, Restored: m.Restored, Went: m.Went}
 }
 
 // LastMove returns the stamp of the last MOVE by a client, or 0.
@@ -164,6 +168,8 @@ func (m *Message) Code(c *codec.Coder) {
 	codec.Array(c, 49, m.Replaces[:])
 	codec.Int(c, 50, &m.Restored)
 	codec.Int(c, 60, &m.Disposal)
+	codec.List(c, 130, &m.Former)
+	codec.Optional(c, 131, &m.Went)
 }
 
 // Folder is the fact of a folder.

@@ -5,6 +5,11 @@ import (
 	"strings"
 )
 
+// Beats reports whether a change of a flag replaces another. Those that were made in two accounts can have one stamp.
+func (f Flag) Beats(other Flag) bool {
+	return f.Changed > other.Changed || f.Changed == other.Changed && other.On && !f.On
+}
+
 // FlagFinder finds names in a list without regard to case, at a cost that doesn't grow with the list.
 type FlagFinder[T any] struct {
 	list   []T

@@ -26,7 +26,8 @@ func (a *Account) restore(f *ledger.Folder, mail Mail) *ledger.Message {
 		m.Replaces = first
 	}
 	// The backup may have had two, if a client had moved one. Both are asked for, so neither is the other's double.
-	m.MaybeMoved = len(a.restoredCopies(&mailbox.Message{UIDL: mail.UIDL, Content: mail.Content, Date: mail.Date})) > 0
+	like := &mailbox.Message{UIDL: mail.UIDL, Content: mail.Content, Date: mail.Date}
+	m.MaybeMoved = len(a.restoredCopies(like)) > 0 || len(a.storedLike(like)) > 0
 	return a.deliver(m, mail)
 }
 
@@ -65,9 +66,19 @@ func (a *Account) restoredCopies(like *mailbox.Message) (copies []*ledger.Messag
 	return slices.DeleteFunc(copies, func(k *ledger.Message) bool { return !sameMail(k, like) })
 }
 
-// originalOf returns the live message that some copies stand for, or nil. The UIDL of imported mail doesn't tell its identity, but a copy may.
+// storedLike returns the live messages of some mail that store its UIDL. That of imported mail tells no identity.
+func (a *Account) storedLike(like *mailbox.Message) []*ledger.Message {
+	if like.UIDL == "" {
+		return nil
+	}
+	return slices.DeleteFunc(a.WithStoredUIDL(like.UIDL), func(k *ledger.Message) bool { return !sameMail(k, like) })
+}
+
+// originalOf returns the live message that some copies stand for, or nil. One that has regained its UIDL,
+// on coming back from another account, counts only if a copy names it: its user has put it beside them.
 func (a *Account) originalOf(m *ledger.Message, copies []*ledger.Message) *ledger.Message {
-	candidates := append(a.withRescues(m.ID.First(m.UIDL, m.Content)), m)
+	byUIDL := slices.DeleteFunc(append(a.storedLike(&m.Message), m), func(k *ledger.Message) bool { return len(k.Former) > 0 })
+	candidates := append(a.withRescues(m.ID.First(m.UIDL, m.Content)), byUIDL...)
 	for _, k := range copies {
 		if k.Replaces != (mailbox.ID{}) {
 			candidates = append(candidates, a.withRescues(k.Replaces)...)

@@ -24,7 +24,9 @@ type restoreStory struct {
 	backups []mailbox.Message
 	wanted  bool // it has not been deleted since it was last restored
 	moves   bool // clients move it, and a copy that they have moved may stay
-	steps   []string
+	// The backup of a pair that an account has moved to doesn't say what a copy replaces.
+	movedPairs bool
+	steps      []string
 }
 
 func (s *restoreStory) copies(on *merge.Account) (live []mailbox.Message) {
@@ -59,7 +61,7 @@ func (s *restoreStory) step() {
 	switch what := s.IntN(8); {
 	case what < 3 && len(live) == 0 && len(s.backups) > 0:
 		old := s.backups[s.IntN(len(s.backups))]
-		if old.UIDL != (mailbox.ID{'x'}).String() { // the backup of a pair that an account has moved to doesn't say, and needn't unless it was imported
+		if old.UIDL != (mailbox.ID{'x'}).String() && !s.movedPairs {
 			old.ID = cmp.Or(old.Replaces, old.ID)
 		}
 		_, _, err := on.Add([]string{mailbox.Inbox, "Junk"}[s.IntN(2)], merge.Mail{Restores: old.ID, UIDL: old.UIDL}, mailbox.Quota{})
@@ -96,9 +98,10 @@ func (s *restoreStory) meet() {
 }
 
 func TestBugT11AnyStoryOfRestoresLeavesOneCopy(t *testing.T) {
-	for seed := range *restoreStories {
+	for story := range 2 * *restoreStories {
+		seed := story / 2
 		s := restoreStory{race: newRace(t), Rand: rand.New(rand.NewPCG(seed, 11)), lost: newRace(t).b, told: map[*merge.Account]uint64{}, wanted: true, moves: seed%3 == 0}
-		s.lost.Self.Epoch = 3
+		s.lost.Self.Epoch, s.movedPairs = 3, story%2 == 1
 		first := []*merge.Account{s.a, s.lost}[s.IntN(2)]
 		uidl := []string{"", "", "1.7", strings.Repeat("0", 32)}[seed%4] // the last two are those of imported mail
 		s.must(first.Deliver(mailbox.ID{'x'}, merge.Mail{UIDL: uidl}, "", mailbox.Quota{}))

@@ -8,7 +8,6 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
-	"twinbox.dev/twinbox/internal/lab/isolate"
 )
 
 // restore brings back the message of a letter, as from a backup.
@@ -301,9 +300,6 @@ func TestAMarkThatKnowsOfTheRestoreStays(t *testing.T) {
 
 // Side b has restored imported mail from the backup of an earlier copy. That had been moved between pairs, and so did not name its original.
 func TestBugT11ALateCopyOfImportedMailThatNamesNoOriginalIsDropped(t *testing.T) {
-	if isolate.KnownBug(t) {
-		return
-	}
 	const uidl = "0000000158a4b1c2"
 	r := newRace(t)
 	r.must(r.a.Deliver(mailbox.ID{'x'}, merge.Mail{UIDL: uidl}, "", mailbox.Quota{}))
@@ -316,26 +312,11 @@ func TestBugT11ALateCopyOfImportedMailThatNamesNoOriginalIsDropped(t *testing.T)
 	}
 }
 
-// Side b stored the drop while it ran an earlier release, which keeps no stamp. It later deletes the mail, and its disk turns up late.
-func TestBugT11ALateDeletionIsFinalThoughAnEarlierReleaseLostTheStamp(t *testing.T) {
-	if isolate.KnownBug(t) {
-		return
-	}
+// The restore was asked for though the original is there.
+func TestImportedMailThatIsRestoredBesideItsOriginalStays(t *testing.T) {
 	r := newRace(t)
-	r.deliver(r.b, 'x', "")
-	r.restore(r.a, 'x', mailbox.Inbox)
-	tell(r.b, r.a)
-	log, _ := r.a.Outbox(0, math.MaxInt)
-	for _, ch := range log {
-		if ch.Message != nil {
-			ch.Message.Restored, ch.Message.Replaces = 0, mailbox.ID{}
-		}
-	}
-	r.b.Merge(log)
-	r.a.Trim(r.a.Seq, 0)
-	r.removeFirst(r.b, mailbox.Inbox)
-	log, _ = r.b.Outbox(0, math.MaxInt)
-	if r.a.Inherit(log); r.a.Messages != 0 {
-		t.Error("the mail is back")
-	}
+	r.must(r.a.Deliver(mailbox.ID{'x'}, merge.Mail{UIDL: "1.7"}, "", mailbox.Quota{}))
+	_, _, err := r.a.Add("Junk", merge.Mail{Restores: mailbox.ID{'y'}, UIDL: "1.7"}, mailbox.Quota{})
+	r.must(err)
+	r.endsWithCopies(2)
 }

@@ -15,7 +15,7 @@ func TestScenarios(t *testing.T) {
 		if !strings.HasSuffix(path, ".txt") {
 			return
 		}
-		script := sim.NewScript()
+		script := sim.NewScript(0)
 		end := func() {
 			if err := script.End(); err != nil {
 				t.Error(err)
@@ -24,7 +24,7 @@ func TestScenarios(t *testing.T) {
 		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
 			if d.Cmd == "afresh" {
 				end()
-				script = sim.NewScript()
+				script = sim.NewScript(len(d.CmdArgs))
 			}
 			told, err := script.Play(d.Input)
 			if err != nil {

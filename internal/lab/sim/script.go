@@ -29,9 +29,9 @@ type Script struct {
 
 const day = 24 * time.Hour
 
-// NewScript returns a pair that is linked.
-func NewScript() *Script {
-	w := newWorld(0, nil, mailbox.A)
+// NewScript returns a pair that is linked, and has so many more accounts.
+func NewScript(more int) *Script {
+	w := newWorld(0, nil, slices.Repeat([]mailbox.Side{mailbox.A}, 1+more)...)
 	w.retryWindow = 7 * day
 	w.settle()
 	return &Script{
@@ -82,6 +82,10 @@ func (sc *Script) onPair(verb string, args []string) {
 			s.ageWas += ledger.Age(time.Duration(number(args[0])) * day / time.Second)
 		}
 		sc.sleep(leaseLength)
+	case "other":
+		sc.acc, sc.sessions = sc.accounts[1-sc.acc.index], [2]map[string]*session{{}, {}}
+	case "handoffs":
+		sc.finishAllHandoffs()
 	case "calm":
 		sc.clearWitnesses()
 	case "move":
@@ -176,6 +180,8 @@ func (sc *Script) client(t *task, s *server, verb string, args []string) error {
 		c = deleteScript(args[0])
 	case "show":
 		return sc.show(t, s, strings.Join(args, " "))
+	case "uidls":
+		return sc.uidls(t, s)
 	case "changes":
 		return sc.changes(t, s, args[0], mailbox.ModSeq(number(args[1])))
 	case "list":
@@ -236,6 +242,8 @@ func (sc *Script) onMessage(t *task, s *server, verb, subject, folder string, ar
 		c = se.copy(uids, args[0])
 	case "move":
 		c = se.move(uids, args[0])
+	case "give":
+		return t.moveTo(se, sc.acc, uids[0], sc.accounts[1-sc.acc.index], mailbox.Inbox)
 	case "delete":
 		return errors.Join(t.change(s, sc.acc, se.store(uids, mailbox.AddFlags, mailbox.Deleted)), t.change(s, sc.acc, se.expunge(uids)))
 	default:
@@ -252,6 +260,17 @@ func (sc *Script) show(t *task, s *server, name string) error {
 	sc.sessions[s.side][name] = se
 	fmt.Fprintf(&sc.out, "%v shows %s (validity %d, next %d, modseq %d):%s\n",
 		s.side, name, se.Validity-dayOne, se.Next, se.ModSeq, sc.describe(se.Entries))
+	return nil
+}
+
+func (sc *Script) uidls(t *task, s *server) error {
+	se, err := t.selectFolder(s, sc.acc, mailbox.Inbox, nil)
+	if err != nil {
+		return err
+	}
+	for _, e := range se.Entries {
+		fmt.Fprintf(&sc.out, "%v lists %s as %.8s\n", s.side, sc.subjects[e.Content], e.Message.UIDL(e.UIDL))
+	}
 	return nil
 }
 

@@ -74,6 +74,9 @@ func (r *Replica) Status() Status {
 	}
 	status.HandedOver, status.LateMail = r.handedOver.Load(), r.counts.lateMail.Load()
 	status.Deleted, status.CaughtUp = r.binKeeper.status(), status.CaughtUp && r.bins.heldIsSafe(s.link)
+	if r.forwards.due.Load() > 0 {
+		status.Current, status.CaughtUp = false, false
+	}
 	status.Checking = status.Bodies.Unchecked || status.Bodies.LossVersion > status.Losses.version
 	if status.Uncrossed = status.Backlog.Bytes; status.Linked && !status.CaughtUp {
 		if planned := s.link.backfill.bytes.Load(); planned > 0 {

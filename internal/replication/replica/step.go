@@ -83,9 +83,12 @@ func (a *account) step(work func(*state)) (_ store.Ticket, err error) {
 		a.Reclaim() // a machine that has been reinstated hands over its log as any old disk does
 	}
 	bytes, repairs, mark, empty := a.Bytes+a.Bin.Bytes, a.Repairs, a.Mark, a.Messages == 0
-	handoffs, lateMail := a.Handoffs, a.LateMail
+	handoffs, forwards, lateMail := a.Handoffs, a.Forwards, a.LateMail
 	a.Begin(place, a.setting(s))
 	work(s)
+	if a.Forwards > forwards {
+		defer r.noteForward()()
+	}
 	out, quiet := a.End()
 	l := r.conn.Load()
 	linked := l != nil && l.id == place.Link()

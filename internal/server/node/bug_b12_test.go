@@ -4,7 +4,6 @@ import (
 	"strings"
 	"testing"
 
-	"twinbox.dev/twinbox/internal/lab/isolate"
 )
 
 // movedPastAChange has b replace a marked message's flags while a moves it to another account. It returns what FETCH then says.
@@ -43,10 +42,7 @@ func TestBugB12AMoveToAnotherAccountUndoesNoUndeletion(t *testing.T) {
 }
 
 func TestBugB12AMoveToAnotherAccountKeepsThePeersFlags(t *testing.T) {
-	skipIfRacing(t)
-	if isolate.KnownBug(t) {
-		return
-	}
+	t.Parallel()
 	story(t, func(r *rig) {
 		if got := movedPastAChange(r, answeredApart(r)); !strings.Contains(got, `\Answered`) {
 			r.t.Errorf("%q", got)

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"twinbox.dev/twinbox/internal/lab/isolate"
 )
 
 // twoMovesAtOnce has a session on a move a message to Trash, while another moves it to a folder of some account's. It returns how many messages that makes.
@@ -119,14 +118,18 @@ func TestRivalMovesLoseNothingWheneverTheLinkBreaks(t *testing.T) {
 	}
 }
 
-func TestBugH7TwoMovesOnSidesThatAreApart(t *testing.T) {
-	skipIfRacing(t)
-	if isolate.KnownBug(t) {
-		return
-	}
+// Bug H7.
+func TestTwoMovesToTwoAccountsOnSidesThatAreApartMakeACopyInEach(t *testing.T) {
+	t.Parallel()
 	story(t, func(r *rig) {
-		if n := rivalMoves(r, rivalTargets[0], 0, r.wire.cut); n != 1 {
-			r.t.Errorf("there are %d messages", n)
+		rivalMoves(r, [2]string{"Trash", teams + "Junk"}, 0, r.wire.cut)
+		for in, want := range map[[2]string]int{{"ann", "INBOX"}: 0, {"ann", "Trash"}: 1, {"team", "Junk"}: 1, {"team", "Trash"}: 0} {
+			for _, side := range []int{a, b} {
+				_, found, err := readFolder(r.t.Context(), r.sides[side].Node, in[0], in[1])
+				if err != nil || len(found) != want {
+					r.t.Errorf("on side %d, %v has %d messages, want %d (%v)", side, in, len(found), want, err)
+				}
+			}
 		}
 	})
 }

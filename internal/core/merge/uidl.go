@@ -1,0 +1,36 @@
+package merge
+
+import (
+	"slices"
+
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+)
+
+// A UIDL is unique only within its account. So a message that is moved to another has a new one there,
+// but remembers those that it had, and takes its old one again if it comes back.
+
+// maxFormerUIDLs is how many accounts a message remembers.
+const maxFormerUIDLs = 8
+
+// leaving returns what a message remembers once it has left an account. That account comes last.
+func leaving(m *ledger.Message, account string) []mailbox.FormerUIDL {
+	former := slices.DeleteFunc(slices.Clone(m.Former), func(u mailbox.FormerUIDL) bool { return u.Account == account })
+	former = append(former, mailbox.FormerUIDL{Account: account, UIDL: m.ID.UIDL(m.UIDL)})
+	return former[max(0, len(former)-maxFormerUIDLs):]
+}
+
+// regainedUIDL returns the one that a message had in this account, which has that key, unless another has it by now.
+func (a *Account) regainedUIDL(former []mailbox.FormerUIDL, account string) string {
+	i := slices.IndexFunc(former, func(u mailbox.FormerUIDL) bool { return u.Account == account })
+	if i < 0 || a.hasUIDL(former[i].UIDL) {
+		return ""
+	}
+	return former[i].UIDL
+}
+
+// hasUIDL reports whether a live message has one.
+func (a *Account) hasUIDL(uidl string) bool {
+	m := a.Message(mailbox.ID{}.First(uidl, mailbox.ContentID{}))
+	return m != nil && !m.Gone || len(a.WithStoredUIDL(uidl)) > 0
+}
