@@ -42,6 +42,9 @@ type importIMAPCommand struct {
 	// Plain reaches an old server that has no TLS. The gain was not measured. It is off because passwords and mail then cross in clear
 	// text. Use it on loopback, or in a tunnel. No entry weighs this flag.
 	Plain bool `help:"Use imap:// without STARTTLS."`
+	// More keeps the source's UIDs for its later mail if a machine is lost between two runs; without it clients fetch that mail again. It is off
+	// because the accounts are then not served in an outage. Use it for each run but the last. See journal/importing-accounts.md.
+	More bool `help:"More runs will follow. Until one without this, a lost machine costs the accounts no UIDs, but they are served only while the sides are linked."`
 	// Replace lets an import go on from a source that has gone back. The gain was not measured. It is off because the mail that it
 	// deletes may be what the source has lost. Use it once you know that the source is right. See journal/bugs/L1-source-behind.md.
 	Replace    bool   `help:"Follow a source that has been emptied, put back or rebuilt since the last import. That deletes the imported mail that it lacks."`
@@ -157,7 +160,7 @@ func describeImport(name string, r imapimport.Result, err error) string {
 }
 
 func (c importIMAPCommand) source() (imapimport.Source, error) {
-	s := imapimport.Source{URL: c.Source, TLS: &tls.Config{}, Plain: c.Plain, Master: c.Master, Replace: c.Replace, Sieve: c.Sieve, Namespace: c.Namespace, UIDLs: imapimport.UIDLFormat(c.UIDLFormat)}
+	s := imapimport.Source{URL: c.Source, TLS: &tls.Config{}, Plain: c.Plain, Master: c.Master, Replace: c.Replace, More: c.More, Sieve: c.Sieve, Namespace: c.Namespace, UIDLs: imapimport.UIDLFormat(c.UIDLFormat)}
 	if err := s.UIDLs.Check(); err != nil {
 		return s, err
 	}

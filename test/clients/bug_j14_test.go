@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 )
@@ -140,17 +139,5 @@ func TestAnImportReusesNoUIDThatALostMachineHasShown(t *testing.T) {
 	importFrom(t, source, p)
 	if uid := converged(t, p, user)["INBOX"].uidOf("3"); uid <= 3 {
 		t.Errorf("the source's new mail has UID %d, and a client has seen other mail as 3", uid)
-	}
-}
-
-func TestBugJ14TheSourcesNewMailKeepsItsUIDAfterALostDisk(t *testing.T) {
-	if isolate.KnownBug(t) {
-		return
-	}
-	_, source, p := jumpedSinceAnImport(t)
-	deliver(t, source, "4")
-	importFrom(t, source, p)
-	if uid := converged(t, p, user)["INBOX"].uidOf("4"); uid != 3 {
-		t.Errorf("the source's UID 3 has become %d", uid)
 	}
 }

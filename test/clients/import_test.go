@@ -59,9 +59,10 @@ func dovecot(t *testing.T, config string) *pair.Server {
 	return s
 }
 
-func importFrom(t *testing.T, source *pair.Server, p *pair.Pair) string {
+func importFrom(t *testing.T, source *pair.Server, p *pair.Pair, flags ...string) string {
 	t.Helper()
-	return must.Get(twinbox(t, p.B, user+":"+pair.Password+"\n", "import", "imap", "--plain", "imap://"+source.IMAP, "-"))(t)
+	args := append([]string{"import", "imap", "--plain", "imap://" + source.IMAP, "-"}, flags...)
+	return must.Get(twinbox(t, p.B, user+":"+pair.Password+"\n", args...))(t)
 }
 
 func (s session) append(folder, flags, subject string) {

@@ -132,6 +132,10 @@ type Head struct {
 	// WaryUntil is set if the account came from a pair that had just lost a disk. See package merge's pinned.go.
 	WaryUntil Age
 
+	// Importing is that of INBOX's name. It last changed at a line of the log. See package merge's importing.go.
+	Importing     mailbox.Importing
+	ImportingLine uint64
+
 	Filtered bool  // a script has been chosen
 	Posts    int64 // how many of the Messages wait for the relay
 
@@ -230,6 +234,8 @@ func (h *Head) Code(c *codec.Coder) {
 	codec.Nested(c, 120, &h.Bin)
 	codec.Bool(c, 130, &h.UIDLsIndexed)
 	codec.Int(c, 131, &h.Forwards)
+	codec.Nested(c, 132, &h.Importing)
+	codec.Int(c, 133, &h.ImportingLine)
 }
 
 // Ledger is an open account. It is not safe for concurrent use.

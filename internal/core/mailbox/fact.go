@@ -190,6 +190,8 @@ type Folder struct {
 	Mirrored Stamp
 	// Heir is the folder that took over its mail, if it is gone for a merge or for a RENAME that made it anew. It changes with Changed.
 	Heir FolderID
+	// Landing is where our own UIDs go on, if it was spared a jump while its account was being imported.
+	Landing Number
 }
 
 // LastRename returns when it was last given another name, or 0 if it has the one that it was created under.
@@ -215,6 +217,7 @@ func (f *Folder) Code(c *codec.Coder) {
 	codec.Int(c, 11, &f.Unmade)
 	codec.Int(c, 20, &f.Mirrored)
 	codec.Int(c, 48, &f.Heir)
+	codec.Nested(c, 130, &f.Landing)
 }
 
 // The default folders have the same ids in every account.
@@ -246,6 +249,7 @@ type Name struct {
 	Used, Late Stamp
 	Seal       Seal // on INBOX
 	Announced  Announcement
+	Importing  Importing // on INBOX
 }
 
 // Announcement says that an import is about to bring a name's folder the source's UIDs below Next. Both disks have it before
@@ -368,4 +372,5 @@ func (n *Name) Code(c *codec.Coder) {
 	codec.Int(c, 11, &n.Late)
 	codec.Nested(c, 40, &n.Seal)
 	codec.Nested(c, 49, &n.Announced)
+	codec.Nested(c, 130, &n.Importing)
 }

@@ -28,6 +28,9 @@ func (a *Account) Announce(in *Import) error {
 		name.Announced, name.Announced.At = now, a.stamp()
 		a.recordName(name, ours)
 	}
+	if in.Begins {
+		a.BeginImporting()
+	}
 	return nil
 }
 

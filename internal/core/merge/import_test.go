@@ -8,7 +8,6 @@ import (
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
-	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/must"
 )
 
@@ -256,21 +255,30 @@ func TestBugJ14APromotionAfterALostDiskPutsNoFolderInUse(t *testing.T) {
 	}
 }
 
-// Home's disk is lost when a batch has crossed but for its last lines, and the import is run again.
+// Home's disk is lost after any number of messages to its peer, of any size, and the import is run again.
 func TestBugJ14NorDoesABatchThatHadHalfCrossed(t *testing.T) {
-	if isolate.KnownBug(t) {
-		return
-	}
-	home, survivor := emptyAccount(1), emptyAccount(2)
-	importRest(t, home, 3)
-	log, _ := home.Outbox(0, math.MaxInt)
-	survivor.Merge(log[:len(log)-2])
-	survivor.Tree()
-	survivor.Self.Harmful++
-	survivor.Overtake()
-	must.Get(survivor.OpenName("Old"))(t)
-	importRest(t, survivor, 3)
-	if survivor.Name("Old").Fact.Arrival.ModSeq == 0 {
-		t.Error("the folder counts as in use")
+	batch := merge.Import{Name: "Old", Validity: 7, HighWater: mailbox.HighWater{Next: 9}, From: 7, Through: 9,
+		Entries: []mailbox.Entry{{UID: 2, Flags: []string{mailbox.Seen}}, {UID: 3, Flags: []string{mailbox.Seen}}, {UID: 7}, {UID: 8}}, Vanished: []mailbox.UID{1}}
+	for room := 1; room < 8; room++ {
+		for messages, more := 0, true; more; messages++ {
+			c := cache{race: newRace(t), folder: "Old"}
+			c.a.Stance = merge.Joined
+			importRest(t, c.a, 3)
+			c.agree()
+			must.Get(c.a.Import(&batch))(t)
+			through := c.a.Stored
+			for range messages {
+				var log []merge.Change
+				log, through = c.a.Outbox(through, room)
+				c.b.Merge(log)
+			}
+			more = through < c.a.Own
+			c.b.Self.Harmful++
+			c.b.Overtake()
+			f := must.Get(c.b.OpenName("Old"))(t)
+			if !merge.AsImported(f.View, c.b.Name("Old").Fact.Arrival, func() []mailbox.Entry { return c.b.Entries(f, 0, mailbox.MaxUID) }) {
+				t.Fatalf("after %d messages of %d changes, the folder counts as in use", messages, room)
+			}
+		}
 	}
 }

@@ -56,13 +56,14 @@ func (a *Account) jumpBy(distance uint64) {
 	a.Floor = max(a.Floor, a.Counter) + uint32(distance/(jump/ValidityJump))
 	a.Counter = a.Floor
 	for _, f := range a.Folders() {
-		a.passImport(f)
-		f.Next = mailbox.UID(min(uint64(f.Next)+distance, uint64(mailbox.MaxUID)))
+		a.jumpUIDs(f, distance)
 		f.ModSeq += mailbox.ModSeq(distance)
 		f.Horizon = f.ModSeq // nobody remembers what the lost disk showed and we lack
 		a.Touch(f)
 	}
-	a.countJumps((distance + jump - 1) / jump)
+	if !a.peerShowsNothing() {
+		a.countJumps((distance + jump - 1) / jump)
+	}
 }
 
 // overtake puts all our numbers above any that a lost disk may have shown, which are within a distance.

@@ -55,6 +55,10 @@ func (a *Account) publish(f *ledger.Folder, ids []mailbox.ID) {
 	if fresh = inOrder(fresh); a.Stance > Joined && len(fresh) > 0 { // it may lack the peer's views
 		a.passImport(f)
 	}
+	if len(fresh) > 0 {
+		a.EndImporting()
+		passLanding(f)
+	}
 	next := uint64(f.Next)
 	for range fresh {
 		next = uint64(a.inLane(mailbox.UID(next))) + 1

@@ -16,6 +16,8 @@ import (
 // Prefix begins the path of every call. Its number is the version of their records.
 const Prefix = "/transfer/1/"
 
+var errUnknownCall = errors.New("the server doesn't know")
+
 // Mux serves calls. It must be behind access.Need, or access.NeedServer.
 type Mux struct{ http.ServeMux }
 
@@ -77,7 +79,7 @@ func (c Client) exchange(ctx context.Context, verb string, body io.Reader, recei
 	case http.StatusOK:
 		return receive(Reader{from: response.Body})
 	case http.StatusNotFound:
-		return fmt.Errorf("the server doesn't know %s%s; it may run another release, or be in no fleet", Prefix, verb)
+		return fmt.Errorf("%w %s%s; it may run another release, or be in no fleet", errUnknownCall, Prefix, verb)
 	}
 	text, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorLen))
 	return errors.New(strings.TrimSpace(string(text)))

@@ -51,7 +51,21 @@ func Run(seed uint64, trace io.Writer) (Stats, error) {
 		}
 	})
 	w.stats["links"] = int(w.links)
+	if err == nil && seed%13 == 0 {
+		err = runImport(seed, trace, w.stats)
+	}
 	return w.stats, err
+}
+
+// runImport has a world of its own, as only an account that has never had mail counts as being imported.
+func runImport(seed uint64, trace io.Writer, stats Stats) error {
+	w := newWorld(seed, trace, mailbox.Side(seed%2))
+	defer w.close()
+	return w.guard(func() {
+		newStorm(w).importing()
+		w.converge()
+		stats["imports"] = w.stats["imports"]
+	})
 }
 
 // storm is a run's random part. Each run leaves out about half the kinds of event, so

@@ -86,6 +86,10 @@ func (sc *Script) onPair(verb string, args []string) {
 		sc.acc, sc.sessions = sc.accounts[1-sc.acc.index], [2]map[string]*session{{}, {}}
 	case "handoffs":
 		sc.finishAllHandoffs()
+	case "import":
+		sc.importLetter(sc.acc, sc.letter(args[0], ""))
+	case "import-ends":
+		sc.endImport(sc.acc)
 	case "calm":
 		sc.clearWitnesses()
 	case "move":

@@ -1,0 +1,93 @@
+package merge
+
+import (
+	"slices"
+
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+)
+
+// A machine that is lost may have shown any UID, so after the jump an import could keep none of its source's. But while an
+// account is being imported, neither side shows a view that the other lacks. The jump then leaves the folders' next UIDs alone. It
+// only notes where it would have landed, and our own UIDs go on from there: an operator may have overridden the refusal.
+//
+// That ends when the command says so, or by itself with the first UID of our own, as the account is then in use.
+
+// BeginImporting does nothing to an account that is in use.
+func (a *Account) BeginImporting() {
+	if !a.Importing.On && !slices.ContainsFunc(a.Folders(), a.inUse) {
+		a.setImporting(true)
+	}
+}
+
+// EndImporting lets a side serve the account alone again, once the sides have agreed on that.
+func (a *Account) EndImporting() {
+	if a.Importing.On {
+		a.setImporting(false)
+	}
+}
+
+// inUse reports whether a folder has had mail of its own, or an import has found it changed.
+func (a *Account) inUse(f *ledger.Folder) bool {
+	last := a.Name(f.Fact.Name).Fact.Arrival
+	if last.Validity == 0 || last.Validity != f.Validity {
+		return f.Name != "" && f.Next > 1
+	}
+	return f.Next > last.Next || last.ModSeq == 0
+}
+
+func (a *Account) setImporting(on bool) {
+	inbox := a.stay()
+	a.Clock = max(a.Clock, inbox.Importing.At)
+	inbox.Importing = mailbox.Importing{On: on, At: a.stamp()}
+	a.recordName(inbox, ours)
+}
+
+// noteImporting follows the line of a name's fact, so that the account's head alone can tell.
+func (a *Account) noteImporting(name *mailbox.Name) {
+	if name.Name != mailbox.Inbox || name.Importing == a.Importing {
+		return
+	}
+	if name.Importing.On || a.Importing.On {
+		a.ImportingLine = a.Seq
+	}
+	a.Importing = name.Importing
+}
+
+// NeedsPeer reports whether the peer may count on this side to show no view of its own.
+func (a *Account) NeedsPeer() bool {
+	overridden := a.Self.PeerGone || a.Self.Resumed
+	return (a.Importing.On || a.ImportingLine > a.Covered) && !overridden
+}
+
+// peerShowsNothing is the other half of that.
+func (a *Account) peerShowsNothing() bool { return a.Importing.On && a.ImportingLine <= a.Covered }
+
+// jumpUIDs puts a folder's next UID of our own so far on.
+func (a *Account) jumpUIDs(f *ledger.Folder, distance uint64) {
+	was := f.Next
+	passLanding(f)
+	a.passImport(f)
+	f.Next = mailbox.UID(min(uint64(f.Next)+distance, uint64(mailbox.MaxUID)))
+	if a.peerShowsNothing() {
+		fact := f.Fact
+		fact.Landing, f.Next = mailbox.Number{Era: f.Era, UID: f.Next}, was
+		a.recordFolder(fact, ours)
+	}
+}
+
+// passLanding makes up for the jumps that a folder was spared.
+func passLanding(f *ledger.Folder) {
+	if f.Fact.Landing.Era == f.Era {
+		f.Next = max(f.Next, f.Fact.Landing.UID)
+	}
+}
+
+// doubtImporting is for the view of a stale disk. One that was rolled back to before the import may have shown UIDs after all.
+func (a *Account) doubtImporting(f *ledger.Folder, stale *mailbox.View) {
+	if a.Importing.On && stale.Served != 0 && stale.Next > stale.Agreed.Next {
+		passLanding(f)
+		f.Next = max(f.Next, stale.Next)
+		a.Touch(f)
+	}
+}

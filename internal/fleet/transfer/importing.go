@@ -1,0 +1,45 @@
+package transfer
+
+import (
+	"context"
+	"errors"
+
+	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/frontend/access"
+)
+
+type endRunRequest struct {
+	Account string
+	More    bool
+}
+
+// EndRun follows a run of an import, and says whether more are to come. If so, the account counts as being imported until then.
+func (c Client) EndRun(ctx context.Context, account string, more bool) error {
+	err := c.Ask(ctx, "end-run", endRunRequest{account, more}, nil)
+	if errors.Is(err, errUnknownCall) && !more { // an earlier release has nothing to end
+		return nil
+	}
+	return err
+}
+
+func (s mail) endRun(ctx context.Context, r Reader, _ *Writer) error {
+	var request endRunRequest
+	if err := r.Read(&request, nil); err != nil {
+		return err
+	}
+	access.Note(ctx, "account", request.Account)
+	switch {
+	case !s.accounts.Has(request.Account), s.replica.Importing(request.Account) == request.More:
+		return nil
+	case request.More && !s.replica.PeerKnowsImporting():
+		return errors.New("--more needs both sides linked, and on this release")
+	}
+	return s.replica.Amend(ctx, request.Account, func(a *merge.Account) error {
+		if !request.More {
+			a.EndImporting()
+		} else if s.replica.Owns(request.Account) {
+			a.BeginImporting()
+		}
+		return nil
+	})
+}

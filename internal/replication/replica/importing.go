@@ -1,0 +1,26 @@
+package replica
+
+// firstWithImporting is the version from which a side shows nothing alone of an account that is being imported.
+const firstWithImporting = 13
+
+// PeerKnowsImporting reports whether the sides are linked, and an account may count as being imported.
+func (r *Replica) PeerKnowsImporting() bool {
+	l := r.conn.Load()
+	return l != nil && l.Version >= firstWithImporting
+}
+
+// Importing reports whether an account does so, as far as this side knows.
+func (r *Replica) Importing(name string) (on bool) {
+	r.nudge(name, func(a *account) { on = a.Importing.On })
+	return on
+}
+
+// explainRefusal is for a client that has waited in vain.
+func (a *account) explainRefusal() {
+	_, _ = a.step(func(*state) { // the client gets its own error
+		if a.NeedsPeer() {
+			a.r.log.Warn("refused a client, as its account is being imported and needs both sides: bring the peer back, or see `twinbox declare-gone`; "+
+				"then run `twinbox import imap` without --more", "account", a.name)
+		}
+	})
+}
