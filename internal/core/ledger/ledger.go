@@ -91,7 +91,8 @@ type Head struct {
 	// The bodies that this side lacks, and those that the peer last said it does.
 	Lacking, PeerLacks Tally
 	Heard              Heard
-	Omissions          int64 // how many messages are exceptions to that; see omissions.go
+	HeardForgotten     uint64 // where the log stood when that record was last dropped, or lost
+	Omissions          int64  // how many messages are exceptions to that; see omissions.go
 	Bequest            Bequest
 	LongChain          uint64 // the line of our last copy that may have more originals than it lists; see package merge's order.go
 	Replacements       bool   // it has had restored mail
@@ -236,6 +237,7 @@ func (h *Head) Code(c *codec.Coder) {
 	codec.Int(c, 131, &h.Forwards)
 	codec.Nested(c, 132, &h.Importing)
 	codec.Int(c, 133, &h.ImportingLine)
+	codec.Int(c, 134, &h.HeardForgotten)
 }
 
 // Ledger is an open account. It is not safe for concurrent use.

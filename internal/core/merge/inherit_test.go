@@ -11,7 +11,6 @@ import (
 	"twinbox.dev/twinbox/internal/core/ledger/memkv"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
-	"twinbox.dev/twinbox/internal/lab/isolate"
 )
 
 func handOver(from, to *merge.Account) {
@@ -244,24 +243,6 @@ func TestBugH1AMoveOnALateDiskRescuesThoughTheAccountHasBeenAway(t *testing.T) {
 		if a.MergeLate(changes); (a.Survivor(id) != nil) != deletedInTime {
 			t.Errorf("deleted before the rebuild=%v, and the account has %d messages", deletedInTime, a.Messages)
 		}
-	}
-}
-
-// An earlier build kept only the last eight of the peer's epochs, and none of its own.
-func TestBugK1ABackupFromBeforeTheUpgradeBringsBackNoDeletedMail(t *testing.T) {
-	if isolate.KnownBug(t) {
-		return
-	}
-	a, b := emptyAccount(1), emptyAccount(2)
-	if _, err := b.Import(&merge.Import{Name: mailbox.Inbox, Validity: 7, Through: 2, Entries: []mailbox.Entry{{UID: 1}}}); err != nil {
-		t.Fatal(err)
-	}
-	backup, _ := b.Outbox(0, 1000)
-	handOver(b, a)
-	a.Forget(a.Recount()[0]) // deleted, and its tombstone pruned
-	a.ForgetHeard()
-	if a.MergeLate(backup); a.Messages != 0 {
-		t.Error("the deleted message is back")
 	}
 }
 

@@ -14,7 +14,7 @@ import (
 const maxFormerUIDLs = 8
 
 // leaving returns what a message remembers once it has left an account. That account comes last.
-func leaving(m *ledger.Message, account string) []mailbox.FormerUIDL {
+func leaving(m *mailbox.Message, account string) []mailbox.FormerUIDL {
 	former := slices.DeleteFunc(slices.Clone(m.Former), func(u mailbox.FormerUIDL) bool { return u.Account == account })
 	former = append(former, mailbox.FormerUIDL{Account: account, UIDL: m.ID.UIDL(m.UIDL)})
 	return former[max(0, len(former)-maxFormerUIDLs):]
@@ -23,14 +23,18 @@ func leaving(m *ledger.Message, account string) []mailbox.FormerUIDL {
 // regainedUIDL returns the one that a message had in this account, which has that key, unless another has it by now.
 func (a *Account) regainedUIDL(former []mailbox.FormerUIDL, account string) string {
 	i := slices.IndexFunc(former, func(u mailbox.FormerUIDL) bool { return u.Account == account })
-	if i < 0 || a.hasUIDL(former[i].UIDL) {
+	if i < 0 || len(a.withUIDL(former[i].UIDL)) > 0 {
 		return ""
 	}
 	return former[i].UIDL
 }
 
-// hasUIDL reports whether a live message has one.
-func (a *Account) hasUIDL(uidl string) bool {
+// withUIDL returns the live messages that have one.
+func (a *Account) withUIDL(uidl string) []*ledger.Message {
+	all := a.WithStoredUIDL(uidl)
 	m := a.Message(mailbox.ID{}.First(uidl, mailbox.ContentID{}))
-	return m != nil && !m.Gone || len(a.WithStoredUIDL(uidl)) > 0
+	if m != nil && !m.Gone {
+		all = append(all, m)
+	}
+	return all
 }

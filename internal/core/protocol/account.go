@@ -124,7 +124,7 @@ const (
 
 // Open loads an account.
 func Open(name string, kv ledger.KV, base uint32, side *Side) *Account {
-	a := &Account{Account: merge.Account{Ledger: ledger.Open(kv, base)}, name: name, side: side, exported: true}
+	a := &Account{Account: merge.Account{Ledger: ledger.Open(kv, base), Key: name}, name: name, side: side, exported: true}
 	a.durable = a.Own // if it isn't yet, the peer only waits a little for it
 	return a
 }

@@ -123,6 +123,17 @@ func (sc *Script) onSide(s *server, verb string, args []string) {
 		s.resume()
 	case "clock":
 		s.skew = time.Duration(number(args[0])) * day
+	case "forget-heard":
+		s.step(sc.acc, func(a *protocol.Account) { a.Heard = ledger.Heard{} })
+		s.sync()
+	case "discard":
+		s.step(sc.acc, func(a *protocol.Account) {
+			for _, h := range a.Quarantined() {
+				fmt.Fprintf(&sc.out, "%v discards %s\n", s.side, sc.subjects[h.Content])
+				a.EndHandoff(h, false)
+			}
+			a.Want(true)
+		})
 	case "records":
 		s.step(sc.acc, func(a *protocol.Account) {
 			tombstones := len(s.kvs[0].Keys(string(ledger.MessageKey))) - int(a.Messages)

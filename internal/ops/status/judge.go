@@ -51,6 +51,11 @@ func Judge(name string, sides [2]Side) Pair {
 	if i := slices.IndexFunc(sides[:], func(s Side) bool { return s.Aside > 0 }); i >= 0 { // the sides do that together
 		p.note(Critical, "set aside, and refusing IMAP until a retry succeeds: %s; see both sides' logs", amount.Some(sides[i].AsideNames, sides[i].Aside, "account"))
 	}
+	keeper := slices.MaxFunc(sides[:], func(a, b Side) int { return cmp.Compare(a.Quarantines, b.Quarantines) })
+	if keeper.Quarantines > 0 {
+		p.note(Warning, "an old disk has brought mail that may have been deleted since, and it is hidden until you decide: see `twinbox quarantine` for %s",
+			amount.Some(keeper.QuarantineNames, keeper.Quarantines, "account"))
+	}
 	for _, g := range replica.AllGaps(sides[0].Gaps, sides[1].Gaps) {
 		p.note(Critical, "mail may be missing, and no space is freed: at %v; start any disk that has more or restore a backup, and then see `twinbox loss`", g)
 	}

@@ -108,6 +108,9 @@ type Side struct {
 	DamagedBodies int64    `json:"damaged_bodies"`
 	LossAccounts  int      `json:"loss_accounts"`                // how many have either
 	LossNames     []string `json:"loss_account_names,omitempty"` // the first few
+	// The accounts that have mail in quarantine, and the first few.
+	Quarantines     int      `json:"quarantine_accounts"`
+	QuarantineNames []string `json:"quarantine_account_names,omitempty"`
 	// Gaps are the events at which mail may have gone missing, until the operator acknowledges them.
 	Gaps []replica.Gap `json:"gaps"`
 	// Checking says that the counts may be too low, for a moment after the start or after damage is found.

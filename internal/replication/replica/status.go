@@ -43,6 +43,8 @@ type Status struct {
 	Uncrossed int64
 	Bodies    body.Stats
 	Deleted   BinStatus
+	// Quarantines is the accounts that have mail in quarantine.
+	Quarantines []string
 	// HandedOver says that this machine has been replaced, and that both of the pair's disks have its mail.
 	HandedOver bool
 
@@ -77,6 +79,7 @@ func (r *Replica) Status() Status {
 	if r.forwards.due.Load() > 0 {
 		status.Current, status.CaughtUp = false, false
 	}
+	status.Quarantines = r.quarantines.list()
 	status.Checking = status.Bodies.Unchecked || status.Bodies.LossVersion > status.Losses.version
 	if status.Uncrossed = status.Backlog.Bytes; status.Linked && !status.CaughtUp {
 		if planned := s.link.backfill.bytes.Load(); planned > 0 {

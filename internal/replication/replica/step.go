@@ -116,6 +116,7 @@ func (a *account) step(work func(*state)) (_ store.Ticket, err error) {
 	if a.LateMail > lateMail {
 		r.late.Store(a.name, nil)
 		r.counts.lateMail.Add(1)
+		r.noteHandoffs() // it may be in quarantine
 	}
 	r.noteVacated(a.name, a.Ledger)
 	if n := a.Repairs - repairs; n > 0 {

@@ -1,0 +1,74 @@
+package merge
+
+import (
+	"slices"
+
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+)
+
+// Disks of format 4 kept no lasting record of which changes had crossed. If one turns up late, a message of its log that we know
+// nothing of may be the only copy, or may have been deleted long ago. Nothing tells which, so it waits in quarantine for the operator.
+//
+// It waits as a handoff to its own account, which no worker takes. So it is on both disks and in backups, and never expires.
+
+// quarantine returns a late disk's changes, with such mail as handoffs.
+func (a *Account) quarantine(changes []Change) []Change {
+	doubtful := func(ch Change) bool {
+		if !ch.Unrecorded || !ch.NeedsBody() || ch.Message.Folder == 0 {
+			return false
+		}
+		return !a.reflects(&ch) && a.Message(ch.Message.ID) == nil
+	}
+	// With no sound disk all mail is kept. So is that of an account which has left, where no client sees it.
+	if a.Health() != Sound || !slices.ContainsFunc(changes, doubtful) || a.Vacated() {
+		return changes
+	}
+	changes = slices.Clone(changes)
+	for i, ch := range changes {
+		if doubtful(ch) {
+			m := ch.Message
+			changes[i].Message = &mailbox.Message{
+				ID: m.ID.Quarantined(), Delivered: true, Content: m.Content, Size: m.Size, Date: m.Date, Arrived: m.Arrived, Flags: withoutDeleted(m.Flags),
+				Handoff: &mailbox.Handoff{Account: a.Key, To: m.Folder, From: m.Folder, Quarantined: true}, Former: leaving(m, a.Key),
+			}
+		}
+	}
+	return changes
+}
+
+// unrecorded reports whether a line of ours was logged in format 4, which noted none of its own as heard.
+func (a *Account) unrecorded(line *ledger.Change) bool {
+	return line.Creates && line.Seq > a.HeardForgotten && !a.HasHeard(line.Position)
+}
+
+// Quarantined returns the mail that waits for the operator. It may read the whole account.
+func (a *Account) Quarantined() (all []Handed) {
+	if a.Handoffs == 0 {
+		return nil
+	}
+	for _, m := range inOrder(a.MessagesWhere(func(m *ledger.Message) bool { return m.Handoff != nil && m.Handoff.Quarantined })) {
+		h, _ := a.Handed(m.ID)
+		all = append(all, h)
+	}
+	return all
+}
+
+// Release files that mail in a folder, or with no name where it was. It passes over any that has come back in another way.
+func (a *Account) Release(all []Handed, into string) error {
+	if into != "" && len(all) > 0 && a.FolderNamed(into) == 0 {
+		if err := a.Recreate(into); err != nil {
+			return err
+		}
+	}
+	for _, h := range all {
+		if into != "" {
+			h.Handoff.From = a.FolderNamed(into)
+		}
+		if !slices.ContainsFunc(a.withUIDL(h.former[len(h.former)-1].UIDL), func(m *ledger.Message) bool { return m.Content == h.Content }) {
+			a.putBack(h)
+		}
+		a.EndHandoff(h, false)
+	}
+	return nil
+}

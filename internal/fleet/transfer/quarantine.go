@@ -1,0 +1,76 @@
+package transfer
+
+import (
+	"cmp"
+	"context"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/frontend/access"
+)
+
+// Ruling is what becomes of an account's quarantined mail.
+type Ruling string
+
+// The rulings.
+const (
+	Leave   Ruling = "leave"
+	Release Ruling = "release"
+	Discard Ruling = "discard"
+)
+
+// Quarantined is one such message.
+type Quarantined struct {
+	Folder     string
+	Date, Size int64
+}
+
+type quarantineRequest struct {
+	Account, Into string
+	Ruling        Ruling
+}
+
+// Quarantine returns an account's quarantined mail, and rules on it. into names a folder for what is released, unless that is to go where it was.
+func (c Client) Quarantine(ctx context.Context, account string, ruling Ruling, into string) (listed []Quarantined, err error) {
+	err = c.Ask(ctx, "quarantine", quarantineRequest{account, into, ruling}, &listed)
+	return listed, err
+}
+
+func (s mail) quarantine(ctx context.Context, r Reader, w *Writer) error {
+	var request quarantineRequest
+	if err := r.Read(&request, nil); err != nil {
+		return err
+	}
+	access.Note(ctx, "account", request.Account)
+	access.Note(ctx, "ruling", request.Ruling)
+	err := s.check(request.Account)
+	if err != nil {
+		return err
+	}
+	var listed []Quarantined
+	list := func(a *merge.Account) []merge.Handed {
+		all := a.Quarantined()
+		listed = make([]Quarantined, len(all))
+		for i, h := range all {
+			listed[i] = Quarantined{cmp.Or(a.Folder(h.To).Fact.Name, mailbox.Inbox), h.Date, h.Size}
+		}
+		return all
+	}
+	switch request.Ruling {
+	case Release:
+		err = s.replica.Amend(ctx, request.Account, func(a *merge.Account) error { return a.Release(list(a), request.Into) })
+	case Discard:
+		err = s.replica.Amend(ctx, request.Account, func(a *merge.Account) error {
+			for _, h := range list(a) {
+				a.EndHandoff(h, false)
+			}
+			return nil
+		})
+	default:
+		err = s.replica.Look(ctx, request.Account, func(a *merge.Account) { list(a) })
+	}
+	if err != nil {
+		return err
+	}
+	return w.Record(listed)
+}
