@@ -1,6 +1,6 @@
 # B12: a MOVE to another account dropped the peer's flag changes, an undeletion too
 
-**Partly fixed.**
+**Fixed.**
 
 - **Found by:** an outside tester of the clients and connectors.
 - **Showed:** while apart, b cleared a message's `\Deleted` and set `\Answered`, and a moved it to a shared folder. It arrived with the old flags, and the next CLOSE destroyed it (D12, D13).
@@ -8,5 +8,6 @@
 - **Fix:** `\Deleted` stays behind unless the account has been compared with the peer's. So no mail is lost.
 - **Cost:** a marked message that is moved to another account while the sides are apart arrives unmarked.
 - **Test:** `TestBugB12...` (`node`).
-- **Left:** the peer's other flag changes are still dropped, as they are for a COPY. `TestBugB12...KeepsThePeersFlags` is expected to fail.
-- **Tried:** nothing was built for that. The side that has the change would have to log a second handoff with it, which needs the flags' stamps and the mover's rights to travel, and the simulator's judge to follow flags between accounts.
+- **The other flags:** those were dropped too. They now keep their stamps on the way, and a change that meets the message's tombstone follows it as a *forward*,
+  within the mover's rights. `\Deleted` never does. See [the design](../mail-between-accounts.md), `facts-other-accounts.txt`, and the simulator's `flagWhileMoved`.
+- **Limit:** a forward is taken some 30 ms after the change has crossed, and a client that looks meanwhile sees the old flags, and then the change. A disk that turns up after the tombstone has been pruned brings none.

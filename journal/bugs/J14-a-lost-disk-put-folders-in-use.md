@@ -1,6 +1,6 @@
 # J14: after a lost disk, imports took every folder for one that is in use
 
-**Partly fixed.**
+**Fixed.** Between two runs, keeping the UIDs takes `--more`.
 
 - **Found by:** whoever made [the attack on the commands](../checks/attack-commands.md).
 - **Showed:** an account was imported, and a machine was replaced. Later runs left out the source's deletions and flag changes in every folder, with a note and exit 0. Nothing was lost.
@@ -11,13 +11,12 @@
   The server goes by it only if the command has too, as that saves what is to be deleted.
 - **Cost:** three fields in an import's request, and tag 30 in a name's arrival. The first run after a lost disk reads each folder's entries, and writes a record for it.
   A folder that an earlier build imported has no sum until a run next has something to do there.
-- **Test:** `TestBugJ14...` (test/clients, `merge`). The two for what is left are expected to fail.
+- **Test:** `TestBugJ14...` (test/clients, `merge`).
 - **Attack:** a second lost disk put a folder in use, if no run had had anything to do there since the first.
   And `test/check -operator -lease 1s -seed 1022 -faults empty-disk,old-disk,new-machine,restored,kill` left the account with ever more messages than its source. None was doubled: all were in one folder, and the source had deleted them.
   The peer's disk had been lost while a batch of that folder was crossing. Home promoted the batch, and that passed for a change. No note said so, as the notes counted only mail with the source's UIDs.
   Both are fixed. With the sum, that command found nothing but UIDs to differ from the source.
-- **Left, and no cure is possible:** those UIDs, so the checker still finds D33 broken after a lost disk. A machine that is lost with its witness may have served alone, and shown the source's next UID for mail of its own
-  (`TestAnImportReusesNoUIDThatALostMachineHasShown`), or a higher one, below which no client looks again. Or it may have been idle. What is left of the pair is the same in each case, so it must do the same.
-  To keep the UID breaks "a UID never names two messages" in the first case, and hides the mail in the second. A new UIDVALIDITY would renumber all mail, and not only the new.
-- **Left, with no cure built:** home's disk is lost when part of a batch has crossed, which takes over 256 changes in the account's log. The folder then matches neither sum, and counts as in use. Nothing is lost or doubled.
-  The source can vouch for the new mail among that part, but nothing says whether its flag changes and deletions were the import's or a user's. It would take a batch that crosses whole.
+- **The UIDs:** a machine that is lost with its witness may have served alone, and shown the source's next UID for mail of its own (`TestAnImportReusesNoUIDThatALostMachineHasShown`), or it may have been idle.
+  What is left of the pair is the same in each case. So [an account that is being imported](../importing-accounts.md) is now shown by no side alone, and is spared the jump (`imports.txt`, `TestTheSourcesNewMailKeepsItsUID...`).
+- **Half a batch:** if home's disk was lost when part of a batch had crossed, the folder matched neither sum, and counted as in use. A batch of up to 65,536 changes now crosses in one message.
+- **Limit:** the batch that is under way when home's disk is lost may still get our UIDs, and so may all that follows it.

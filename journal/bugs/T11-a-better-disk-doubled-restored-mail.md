@@ -1,6 +1,6 @@
 # T11: a better disk doubled mail that `restore account` had brought back
 
-**Partly fixed.**
+**Fixed.**
 
 - **Found by:** whoever made [the attack on the fleet](../checks/attack-fleet.md).
 - **Showed:** a pair lost both disks, and an account's later mail was brought back with `restore account`. A disk or backup that had the originals was then put in, and each such message was there twice. So it was if the originals were on a side that was away.
@@ -25,9 +25,8 @@
   - A drop, or the deletion of an earlier restore's copy, passed for a deletion of the last one.
 
   Those stories have no pruning and no rebuild. The search for copies ends after 64 restores of one message whose tombstones are all still kept.
-- **Left:** two cases, each of which needs a late disk, and leaves a message too many. Each has a test that is expected to fail (`TestBugT11ALateCopyOfImportedMail...`, `TestBugT11ALateDeletionIsFinal...`).
-  - Imported mail that is restored twice, with a move between pairs in between, stays beside its original if the copy is the one that turns up late: neither its UIDL nor its fact then names that.
-  - If an original took a copy's place while one side ran 101206c, that side has no stamp, even after its upgrade. If it deletes the mail while apart, and its disk turns up late, a rescued copy stays. An outside tester found this.
-- **Tried:** for the first, a search of the account for the original. That cures it, but holds the account for a reading of all its records for each restored message that was imported:
-  4,000 of them took 16 s to merge in place of 0.1 s. It needs an index by UIDL, which is a new format.
-  For the second, rescuing only while the drop is on record. That changed nothing, as it still is. Such a deletion looks just like one from before the restore, which must not take the mail.
+- **Imported mail:** if that was restored twice, with a move between pairs in between, a copy that turned up late stayed beside its original: neither its UIDL nor its fact named that.
+  A search of the account cured it, but 4,000 such messages then took 16 s to merge in place of 0.1 s. There is now [an index by UIDL](../mail-between-accounts.md#the-index), which only accounts that need it have.
+  The random stories now run with such backups too. They caught a first version that used the index only if the UIDL didn't look like an identity: an imported one may.
+- **Gone with the link to 101206c:** a side of that release kept no stamp of a restore, so its late deletion left a rescued copy. Its test went too.
+  A message that it stored in that way still has no stamp, so there a deletion that turns up late may have to be repeated.
