@@ -76,7 +76,7 @@ var mutations = []struct {
 	{"promoting both sides", judge.WrongCache, promoteLow},
 	{"restamping", judge.LowModSeq, []edit{{"core/merge/join.go", "		e.ModSeq = f.ModSeq\n", ""}}},
 	{"the jump", judge.Backwards, []edit{
-		{"core/merge/jump.go", "uint64(f.Next)+distance", "uint64(f.Next)"},
+		{"core/merge/importing.go", "uint64(f.Next)+distance", "uint64(f.Next)"},
 		{"core/merge/jump.go", "mailbox.ModSeq(distance)", "0"},
 	}},
 	{"waiting for the peer before pruning", Mismatch, []edit{

@@ -28,6 +28,8 @@ type Source struct {
 	// Replace follows the source even if it seems to have been emptied, to have gone back, or to be another.
 	Replace bool
 	UIDLs   UIDLFormat
+	// More says that this run is not the last.
+	More bool
 	// Sieve, if set, is the host and port of its ManageSieve.
 	Sieve string
 	// Namespace, if set, is the prefix of the one to import in place of the user's own.

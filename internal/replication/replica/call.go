@@ -181,6 +181,7 @@ func (c *call) admit(p *protocol.Call, work func()) (store.Ticket, error) {
 			err = c.r.sleepUntil(c.ctx, stirred, ready.fired, p.LookAgain())
 		case !seen.service.Active() || noLink+aside >= hope:
 			err = backend.ErrUnavailable
+			c.explainRefusal()
 		default:
 			err = c.r.sleepUntil(c.ctx, stirred, ready.fired, min(p.LookAgain(), c.r.now()+hope-noLink-aside))
 			*inVain += time.Since(began)
