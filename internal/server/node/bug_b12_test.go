@@ -3,7 +3,6 @@ package node_test
 import (
 	"strings"
 	"testing"
-
 )
 
 // movedPastAChange has b replace a marked message's flags while a moves it to another account. It returns what FETCH then says.
