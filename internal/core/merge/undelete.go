@@ -14,12 +14,16 @@ var ErrHeld = errors.New("the account is under a legal hold: lift that first, wi
 
 // Undelete brings a message back as if from a backup, so that if the peer does too there is only one. It makes the
 // folder if need be, and ignores the quota. It reports false if the message is there already. Its body must be on this disk.
-func (a *Account) Undelete(b *ledger.Binned, folder, use string) (returned bool, err error) {
+func (a *Account) Undelete(b *ledger.Binned, folder string) (returned bool, err error) {
 	if a.returnOf(b) != nil {
 		return false, nil
 	}
 	id := a.FolderNamed(folder)
 	if id == 0 {
+		var use string
+		if folder == b.Folder {
+			use = b.Use
+		}
 		if id, err = a.createFolder(folder, use); err != nil {
 			return false, err
 		}
@@ -35,6 +39,9 @@ func (a *Account) Undelete(b *ledger.Binned, folder, use string) (returned bool,
 // returnOf returns the live message that a deleted one has come back as, or nil.
 func (a *Account) returnOf(b *ledger.Binned) *ledger.Message {
 	like := &mailbox.Message{ID: b.ID, UIDL: b.UIDL, Content: b.Content, Date: b.Date}
+	if m := a.Message(b.Lineage().First.Restored()); sameMail(m, like) { // the usual case, in one lookup and not six
+		return m
+	}
 	if copies := a.restoredCopies(like); len(copies) > 0 {
 		return copies[0]
 	}

@@ -7,7 +7,10 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
@@ -35,6 +38,7 @@ type undeletion struct {
 
 	returned []mailbox.ContentID
 	skipped  int
+	telling  sync.Mutex
 }
 
 // presence is the best reason that the account's copies of some bytes give for leaving a deleted one alone.
@@ -79,10 +83,8 @@ func (j job) undelete(ctx context.Context, owner auth.Account) error {
 		return err
 	}
 	ctx = backend.WithWatcher(ctx, j.MailLog.Acting(j.client, owner, j.operator).Did)
-	for batch := range slices.Chunk(u.candidates(deleted), batchSize) {
-		if err := cmp.Or(u.bringBack(ctx, batch), ctx.Err()); err != nil {
-			return fmt.Errorf("%w; running the command again brings back only the rest", err)
-		}
+	if err := u.bringBack(ctx, u.candidates(deleted)); err != nil {
+		return fmt.Errorf("%w; running the command again brings back only the rest", err)
 	}
 	if u.skipped > 0 {
 		j.emit(Line{Skipped: u.skipped})
@@ -159,32 +161,35 @@ func (u *undeletion) skips(m ledger.Binned) bool {
 // choice is a deleted message that meets all the conditions.
 type choice struct {
 	ledger.Binned
-	result *Message
-	isNew  bool // no other run has brought it back meanwhile
+	result  *Message
+	isNew   bool // no other run has brought it back meanwhile
+	refusal error
 }
 
-func (u *undeletion) bringBack(ctx context.Context, batch []ledger.Binned) error {
-	batch = slices.DeleteFunc(batch, u.skips)
-	pins, err := u.Node.Bins().Pin(ctx, batch)
-	if err != nil {
-		return err
-	}
-	defer body.ReleaseAll(pins)
-	chosen := u.choose(ctx, batch, pins)
-	if !u.DryRun && len(chosen) > 0 {
-		if err := u.file(ctx, chosen); err != nil {
-			return err
+// bringBack reads each batch while the one before it is filed.
+func (u *undeletion) bringBack(ctx context.Context, candidates []ledger.Binned) error {
+	filing, ctx := errgroup.WithContext(ctx)
+	filing.SetLimit(1)
+	for batch := range slices.Chunk(candidates, batchSize) {
+		batch = slices.DeleteFunc(batch, u.skips)
+		pins, err := u.Node.Bins().Pin(ctx, batch)
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			body.ReleaseAll(pins)
+			return cmp.Or(filing.Wait(), err)
 		}
+		chosen := u.choose(ctx, batch, pins)
+		filing.Go(func() error {
+			defer body.ReleaseAll(pins)
+			return u.file(ctx, chosen)
+		})
 	}
-	for _, c := range chosen {
-		if c.isNew {
-			u.returned = append(u.returned, c.Content)
-		}
-		if c.isNew || u.DryRun {
-			u.emit(Line{Message: c.result})
-		}
-	}
-	return nil
+	return filing.Wait()
+}
+
+func (u *undeletion) tell(line Line) {
+	u.telling.Lock()
+	defer u.telling.Unlock()
+	u.emit(line)
 }
 
 var errNoCopy = errors.New("no side that answers has a sound copy: try again once both do, or use `twinbox restore account`")
@@ -212,28 +217,35 @@ func (u *undeletion) choose(ctx context.Context, batch []ledger.Binned, pins []*
 }
 
 func (u *undeletion) complain(m *ledger.Binned, err error) {
-	u.emit(Line{Problem: fmt.Sprintf("%s, folder %s, message %s: %v", u.owner.Name, m.Folder, m.Content.Name(), err)})
+	u.tell(Line{Problem: fmt.Sprintf("%s, folder %s, message %s: %v", u.owner.Name, m.Folder, m.Content.Name(), err)})
 }
 
 // file makes one change of them all. A folder that can't be made stops only its own mail.
 func (u *undeletion) file(ctx context.Context, chosen []choice) error {
-	refusals := make([]error, len(chosen))
-	err := u.Node.Change(ctx, u.owner.Key(), func(a *merge.Account) error {
-		for i := range chosen {
-			c := &chosen[i]
-			if u.Into != "" {
-				c.Use = ""
+	if !u.DryRun && len(chosen) > 0 {
+		err := u.Node.Change(ctx, u.owner.Key(), func(a *merge.Account) error {
+			for i := range chosen {
+				c := &chosen[i]
+				c.isNew, c.refusal = a.Undelete(&c.Binned, c.result.Folder)
 			}
-			c.isNew, refusals[i] = a.Undelete(&c.Binned, c.result.Folder, c.Use)
-		}
-		return nil
-	})
-	for i, refusal := range refusals {
-		if refusal != nil {
-			u.complain(&chosen[i].Binned, fmt.Errorf("its folder can't be made, so name another with --into: %w", refusal))
+			return nil
+		})
+		if err != nil {
+			return err
 		}
 	}
-	return err
+	for _, c := range chosen {
+		switch {
+		case c.refusal != nil:
+			u.complain(&c.Binned, fmt.Errorf("its folder can't be made, so name another with --into: %w", c.refusal))
+		case c.isNew:
+			u.returned = append(u.returned, c.Content)
+			u.tell(Line{Message: c.result})
+		case u.DryRun:
+			u.tell(Line{Message: c.result})
+		}
+	}
+	return nil
 }
 
 // purge deletes messages so that neither side keeps them, nor any copy that was deleted before.

@@ -1,9 +1,12 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"twinbox.dev/twinbox/internal/core/codec"
 	"twinbox.dev/twinbox/internal/core/ledger"
@@ -180,19 +183,9 @@ func (b *Bins) Pin(ctx context.Context, messages []ledger.Binned) ([]*body.Pin, 
 	}
 	here := bodies.HoldAll(ids)
 	defer body.ReleaseAll(here)
-	var absent []mailbox.ContentID
-	checked := map[mailbox.ContentID]bool{}
-	for _, id := range ids {
-		if checked[id] {
-			continue
-		}
-		checked[id] = true
-		err := bodies.Verify(id)
-		if body.Absent(err) {
-			absent = append(absent, id)
-		} else if err != nil {
-			return nil, err
-		}
+	absent, err := b.unsound(ids)
+	if err != nil {
+		return nil, err
 	}
 	if l := b.r.state.Load().link; l != nil && len(absent) > 0 {
 		fetched, err := l.pull(ctx, absent, 0, false)
@@ -204,18 +197,49 @@ func (b *Bins) Pin(ctx context.Context, messages []ledger.Binned) ([]*body.Pin, 
 	return bodies.HoldAll(ids), nil
 }
 
-// onBothSides runs a call here and on the peer, for some of the messages at a time.
-func onBothSides(ctx context.Context, here func(context.Context, binRequest) error, there binCall, account string, messages []ledger.Binned) (err error) {
-	for some := range slices.Chunk(messages, 16*binStep) {
-		q := binRequest{account: account, messages: some}
-		if err := here(ctx, q); err != nil {
-			return err
+// unsound reads bodies, and returns those that are missing or damaged. Each read goes to the disk, so they go side by side.
+func (b *Bins) unsound(ids []mailbox.ContentID) (absent []mailbox.ContentID, _ error) {
+	const readers = 16
+	results := map[mailbox.ContentID]*error{}
+	var reads errgroup.Group
+	reads.SetLimit(readers)
+	for _, id := range ids {
+		if results[id] != nil {
+			continue
 		}
-		if err == nil {
-			_, err = there(ctx, q)
+		result := new(error)
+		results[id] = result
+		reads.Go(func() error {
+			*result = b.r.opts.Bodies.Verify(id)
+			if body.Absent(*result) {
+				return nil
+			}
+			return *result
+		})
+	}
+	err := reads.Wait()
+	for id, result := range results {
+		if *result != nil {
+			absent = append(absent, id)
 		}
 	}
-	return err
+	return absent, err
+}
+
+// onBothSides runs a call here and on the peer, for some of the messages at a time.
+func onBothSides(ctx context.Context, here func(context.Context, binRequest) error, there binCall, account string, messages []ledger.Binned) error {
+	run := func(call binCall) error {
+		for some := range slices.Chunk(messages, 16*binStep) {
+			if _, err := call(ctx, binRequest{account: account, messages: some}); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	theirs := make(chan error, 1)
+	go func() { theirs <- run(there) }()
+	ours := run(unanswered(here))
+	return cmp.Or(ours, <-theirs)
 }
 
 // Purge drops, on both sides, the deleted messages that have some bodies. After ErrApart the peer still has its own.

@@ -123,7 +123,7 @@ func TestDeletedCopiesThatFreeNothingFlushNoOtherAccount(t *testing.T) {
 			r.pair()
 			r.must(r.send(a, "copier", "original", size))
 			r.multiply("copier", 7)
-			r.deleteUnread(a, "copier", "")
+			r.must(r.sides[a].Change(r.t.Context(), "copier", func(a *merge.Account) error { return a.Delete("Trash") }))
 			r.sendAndDelete(a, "modest", "mail", 80-size/(10<<10), 10<<10)
 			time.Sleep(5 * time.Minute)
 			if kept, stored := len(r.binOf(a, "modest")), r.sides[a].Status().Bodies.Bytes; kept < 30 || stored > budget*3/4 {
