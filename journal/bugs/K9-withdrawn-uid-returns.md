@@ -1,6 +1,6 @@
 # K9: a withdrawn UID came back below UIDNEXT
 
-**Partly fixed.**
+**Fixed, but for [a limit](../../docs/promises.md#5-several-losses-one-after-another).**
 
 - **Found by:** the review of 101206c.
 - **Showed:** apart, a side withdrew the UID of a damaged body. Its metadata was then damaged, or its disk replaced. The message came back under that UID, so a client that follows UIDNEXT never fetched it again.
@@ -13,6 +13,6 @@
 - **Attack:** the first fix lost the fact with a replaced disk, and the second kept only the last 20. The third had to grow the file, so a full disk under the witness held up every sync. The room is now reserved, where the file system can.
   That could take a small disk's last room from the record of the accounts, so it is done only with 768 KiB free. Servers start with the witness on 16 KiB, on a full disk, and on ramfs.
   By reading, a torn write leaves only hashes that match nothing, and 101206c takes a witness that has grown for a missing one, which is safe.
-- **Left:** a machine that is lost with its witness before the sides meet (`TestBugK9AUIDThatAReplacedMachine...`, expected to fail).
+- **Left:** a machine that is lost with its witness before the sides meet (`TestAUIDThatOnlyALostMachineHadWithdrawn...` asserts what happens).
 - **Why no cure:** the peer's state is then the same whichever UIDs were withdrawn, or none. To keep them all is this bug, and to replace them all breaks the promise that a lost disk takes no agreed UID.
   So a cure must never withdraw one while apart. That breaks the promise that such a message is hidden, and stops a syncing client at it for the whole outage, which is far likelier than losing the machine too.

@@ -1,6 +1,6 @@
 # O9: both right disks were emptied after both sides had run on older copies
 
-**Partly fixed.**
+**Fixed, but for [a limit](../../docs/promises.md#5-several-losses-one-after-another).**
 
 - **Found by:** the review of 101206c.
 - **Showed:** mail that was on both right disks was on neither, and no loss was known.
@@ -15,7 +15,7 @@
 - **Left:** nothing is lost, but mail that was deleted between the older copy and the right disk is brought back by the salvage, and mostly stays: the right disk has pruned those tombstones.
   A backup that is put back does the same, in the accounts of which no whole copy went into the salvage. One slip is still enough, if a is given the wrong empty disk, or its mail never had a file system of its own. Status is then critical.
   Those can't be prevented: the two servers' folders, witnesses and mounts are then just what they are after restore.md's steps for two lost disks, which must link with no further command.
-  `TestBugO9MailThat...` (three) and `TestBugO9TheDiskThatWasNotMounted...` are expected to fail.
+  The four `TestDeletedMailThat...` assert what happens.
 - **Tried, and undone as it lost mail** (b6fd5e7): the copy left a note of what it had heard, and a late disk that had heard all of that deleted again what it lacked. That cured all but a replaced machine's case.
   But to have heard of a message and lack it doesn't prove that the pair's copy may go. Two losses were shown, on both sides and with no word of them (`absence_test.go`, which now guards against both):
   1. A client had copied a message and expunged the original. The backup brought the original back, and the user deleted the copy as a double. The right disk then deleted the original.

@@ -1,6 +1,6 @@
 # X6: a second alias of one account passed for a retry, so its script never ran
 
-**Partly fixed.**
+**Fixed, but for [a limit](../../docs/promises.md#6-folders-moves-and-names).**
 
 - **Found by:** the review of 101206c.
 - **Showed:** one message to `old@` and `sales@` got two 250s, and was filed only as the first asked.
@@ -11,4 +11,4 @@
 - **Attack:** a retry to an alias whose first attempt had met no script was filed and forwarded anew, on a linked pair. That attempt now leaves a memo too. Retries of mail that 101206c had filtered were known, during and after a rolling upgrade.
   Mail that the old pair forwarded at the end of a move lost its alias, so the bug was still there. The call now carries it.
 - **Left:** 101206c left no such memo. If it filed an alias's mail in one folder other than INBOX, a client moves it, and the MTA's retry comes after the upgrade, that folder gets it again.
-  Only a new mark on every message would tell that from a second alias. Its test is expected to fail.
+  Only a new mark on every message would tell that from a second alias. `TestARetryToAnAliasFromDiskFormat4...` asserts that it happens, and only once.
