@@ -34,9 +34,13 @@ A restore shows as a jump of a billion in the revision. At 3.7 writes a second, 
 If every pair waited for every report, one dead pair would stop the fleet. So a side that was running doubts only the accounts that it gains. One that was not doubts all, as it can't know what happened meanwhile.
 A side that was running reports for its pair. Otherwise both must, since the one that stopped first may not know of the account.
 
+## Tried
+The runbook was followed once on etcd 3.4.16, from a lone pair on 50b7ed17, with the second pair left on that release, and moves both ways.
+Of 878 deliveries meanwhile none bounced, and each account had its count and its UIDVALIDITY on both sides afterwards.
+
 ## What it costs, and what is left
 - The words lie beside the pairs' public keys, with empty values. So etcd's roles needn't change, and 50b7ed17 passes over them. It makes no reports, and heeds no claims.
-- A pair that was broken into can now make others defer mail, by a false claim or mark. It still can't read or draw any. `pair remove` deletes its words.
+- A pair that was broken into can now make others defer mail, by a false claim or mark. It still can't read or draw any. `--assume` settles each claim, and `pair remove` then deletes its words.
 - A side that starts while the directory is away serves from its copy, as it always has, and learns of a restore only when it hears from it.
   At first it did so for a second even with the directory there, which the test caught. It now looks before it serves.
 - A side that has lost its copy of the share can't see the jump. It heeds claims, but neither waits nor reports.

@@ -151,6 +151,7 @@ func TestAPairThatJoinsAfterItsAccountsWerePlacedGetsThemBack(t *testing.T) {
 			t.Error("the new pair shows an empty mailbox")
 		}
 		g.isRefused("account move dan@x old", "--assume dan@x old")
+		g.isRefused("pair remove old", "never handed over")
 
 		g.succeeds("account move --assume dan@x old")
 		g.succeeds("pair reclaim old")

@@ -83,7 +83,7 @@ func (c *Client) DrainPair(ctx context.Context, name string) error {
 
 // RemovePair removes a pair that has no part in any account.
 func (c *Client) RemovePair(ctx context.Context, name string) error {
-	if err := c.checkKnownOrStarted(ctx, name); err != nil {
+	if err := c.checkRemovable(ctx, name); err != nil {
 		return err
 	}
 	removed, err := c.RemovedFrom(ctx, name)
@@ -105,11 +105,16 @@ func (c *Client) RemovePair(ctx context.Context, name string) error {
 	return err
 }
 
-// checkKnownOrStarted also passes a name that servers have run under, and that was never added.
-func (c *Client) checkKnownOrStarted(ctx context.Context, name string) error {
-	b, err := c.bulletin(ctx)
-	if err == nil && !b.started[name] {
-		_, err = c.Pair(ctx, name)
+// checkRemovable fails while a pair claims an account. It passes a name that servers have run under, and that was never added.
+func (c *Client) checkRemovable(ctx context.Context, name string) error {
+	var claimed error
+	err := c.Reclaim(ctx, name, true, func(a Account) { claimed = NeverHandedOver(a.Name, name) })
+	if !errors.Is(err, ErrNoPair) {
+		return errors.Join(err, claimed)
+	}
+	b, failure := c.bulletin(ctx)
+	if failure != nil || b.started[name] {
+		return failure
 	}
 	return err
 }

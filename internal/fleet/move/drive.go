@@ -293,7 +293,7 @@ func (t trip) vacate(ctx context.Context) error {
 		return err
 	}
 	c := callFor(t.Account)
-	c.Owner, c.OwnerVacated = outlines[0].Stay(), outlines[0].Vacated()
+	c.Owner, c.OwnerValidity, c.OwnerVacated = outlines[0].Stay(), inboxValidity(outlines[0]), outlines[0].Vacated()
 	if !t.moved() {
 		if err := t.Replica.Peek(t.Key(), func(l *ledger.Ledger) { c.OwnerWentBack = l.WentBack(outlines[1].Source()) }); err != nil {
 			return err

@@ -117,6 +117,7 @@ type call struct {
 	Account, Step string // the account by its key
 	Revision      int64
 	Owner         merge.Stay // that of the pair which the directory calls the owner
+	OwnerValidity uint32     // of its INBOX
 	OwnerVacated  bool       // that pair has given the account away
 	OwnerWentBack bool       // it lacks changes that it had when it last brought the callee's copy up to date
 
@@ -201,18 +202,14 @@ func (s *Server) serveVacate(ctx context.Context, r transfer.Reader, _ *transfer
 		return err
 	}
 	return s.overwrite(ctx, c, func(a *merge.Account, m *directory.Move) error {
-		untouched := m.Phase == directory.Preparing && !m.Restarted // nothing here is of this move
 		switch {
 		case a.Unused():
 		case c.OwnerVacated:
 			return fmt.Errorf("pair %s may hold the only copy, as the owner's was removed by an earlier move; "+
 				"if the directory was restored, see docs/runbook/grow.md", s.Pair)
 		case m.Discard:
-		case untouched && !a.Vacated() && a.Sealed() == "":
-			return directory.NeverHandedOver(s.Share.NameNow(c.Account), s.Pair)
-		case untouched:
-			return fmt.Errorf("pair %s still holds a copy of this account from earlier, with %s; "+
-				"save that mail with `twinbox export --pair %[1]s`, then repeat the move with --discard", s.Pair, amount.Count(a.Messages, "message"))
+		case m.Phase == directory.Preparing && !m.Restarted:
+			return s.errInTheWay(a, c)
 		case a.PredatesSalvageOf(c.Owner):
 			return fmt.Errorf("pair %s may hold the only copy of some mail, as the account's owner has lost both disks; back up pair %[1]s, "+
 				"run `twinbox restore account` with that backup, then repeat the move with --discard", s.Pair)
@@ -237,6 +234,30 @@ func (s *Server) serveVacate(ctx context.Context, r transfer.Reader, _ *transfer
 		a.Vacate()
 		return nil
 	})
+}
+
+// errInTheWay tells the operator what the mail is that was here before a move began.
+// Disks from before an earlier move have no mark of that, but the owner then has the same INBOX, and got it later.
+func (s *Server) errInTheWay(a *merge.Account, c call) error {
+	discard := fmt.Sprintf("save that mail with `twinbox export --pair %s`, then repeat the move with --discard", s.Pair)
+	kept := directory.NeverHandedOver(s.Share.NameNow(c.Account), s.Pair)
+	ownersIsLater := c.Owner.Arrived() && !a.CameAfter(c.Owner)
+	switch {
+	case a.Vacated(), a.Sealed() != "", ownersIsLater && c.OwnerValidity == a.Folder(mailbox.InboxID).Validity:
+		return fmt.Errorf("pair %s still holds a copy of this account from earlier, with %s; %s", s.Pair, amount.Count(a.Messages, "message"), discard)
+	case ownersIsLater && a.Self.Salvaged: // which has changed our UIDVALIDITY
+		return fmt.Errorf("if pair %s was restored from before the account left it, it has only an old copy: %s; otherwise %w", s.Pair, discard, kept)
+	}
+	return kept
+}
+
+func inboxValidity(outline *merge.Parcel) uint32 {
+	for _, f := range outline.Folders {
+		if f.ID == mailbox.InboxID {
+			return f.Validity
+		}
+	}
+	return 0
 }
 
 func (s *Server) serveMirror(ctx context.Context, r transfer.Reader, _ *transfer.Writer) error {
