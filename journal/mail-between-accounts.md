@@ -20,6 +20,7 @@ A side now calls itself current only once its worker has been through its new fo
 
 ## UIDLs
 The first cure carried one UIDL everywhere, and lost mail. A message now has one for each account, and regains it only where it is free.
+The simulator (seed 1693) showed that "free" was too strict: a side that had only the other account's log still held the message itself. So it also remembers its identity there.
 
 ## The index
 "Is it free?" needs an index by UIDL, and so does [T11](bugs/T11-a-better-disk-doubled-restored-mail.md), where a search for each message took 16 s in place of 0.1 s.

@@ -27,10 +27,14 @@ func (d *Departure) Code(c *codec.Coder) {
 func (d *Departure) Forward() ID { return d.Handoff.derive("forward") }
 
 // FormerUIDL is what POP3 clients knew a message by in an account that it has left.
-type FormerUIDL struct{ Account, UIDL string }
+type FormerUIDL struct {
+	Account, UIDL string
+	Message       ID // its identity there
+}
 
 // Code implements codec.Record.
 func (u *FormerUIDL) Code(c *codec.Coder) {
 	codec.String(c, 1, &u.Account)
 	codec.String(c, 2, &u.UIDL)
+	codec.Array(c, 3, u.Message[:])
 }

@@ -48,3 +48,14 @@ func TestMailThatComesBackIsNoRestoredCopysOriginal(t *testing.T) {
 		ann.endsWithCopies(2)
 	})
 }
+
+// Bug B15. The other account's log has crossed first.
+func TestMailRegainsItsUIDLOnASideThatHasYetToHearThatItLeft(t *testing.T) {
+	eachUIDL(t, func(ann race, uidl string, _ func(*merge.Account)) {
+		bob := newRace(t).a
+		handOn(t, "ann", "bob", ann.a, bob)
+		if got := handOn(t, "bob", "ann", bob, ann.b); got != uidl {
+			t.Errorf("the UIDL was %s, and is %s", uidl, got)
+		}
+	})
+}
