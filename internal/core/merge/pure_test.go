@@ -15,7 +15,7 @@ import (
 func TestPure(t *testing.T) {
 	pure := []string{"mailbox", "codec", "ledger", "merge", "protocol"}
 	imports := strings.Fields(`bytes cmp crypto/sha256 encoding/binary encoding/hex errors fmt maps math math/bits
-		slices strconv strings time github.com/cespare/xxhash/v2 github.com/RoaringBitmap/roaring/v2 google.golang.org/protobuf/encoding/protowire`)
+		slices strconv strings sync sync/atomic time github.com/cespare/xxhash/v2 github.com/RoaringBitmap/roaring/v2 google.golang.org/protobuf/encoding/protowire`)
 	for _, name := range pure {
 		imports = append(imports, "twinbox.dev/twinbox/internal/core/"+name)
 	}
@@ -23,6 +23,9 @@ func TestPure(t *testing.T) {
 	partly := map[string][]string{
 		"time": {"Time", "Duration", "Second", "Millisecond", "Microsecond"},
 		"fmt":  {"Errorf", "Sprintf", "Sprint"},
+		// In the simulator's one thread these never wait.
+		"sync":   {"Mutex"},
+		"atomic": {"Int64"},
 	}
 
 	fset := token.NewFileSet()

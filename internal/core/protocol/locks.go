@@ -1,8 +1,9 @@
 package protocol
 
 import (
-	"hash/maphash"
 	"sync"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // Every step and every answer asks the Side, so its accounts are spread over tables, each with a lock of its own.
@@ -26,10 +27,8 @@ type seated struct {
 	aside  map[string]*seat
 }
 
-var tableSeed = maphash.MakeSeed()
-
 func (s *Side) tableOf(name string) *table {
-	return &s.tables[maphash.String(tableSeed, name)%uint64(len(s.tables))]
+	return &s.tables[xxhash.Sum64String(name)%uint64(len(s.tables))]
 }
 
 // anyTable is for a caller that only reads.
