@@ -85,7 +85,7 @@ func TestTheOperatorsScriptsRunAroundTheUsers(t *testing.T) {
 	writeFile(t, before, "20-new.sieve", "no such command;")
 	sc.awaitLog(sc.A, `still using the operator's earlier Sieve scripts.*20-new.sieve, line 1`)
 	sc.deliver(sc.A, "spam3", "X-Spam-Score: 9.1")
-	sc.wantMail("INBOX/broken-late Junk/spam1 Junk/spam2 Junk/spam3 Sent/mine-late[$Marked] Trash/late[$Marked]")
+	sc.wantMail("Junk/spam1 Junk/spam2 Junk/spam3 Sent/mine-late[$Marked] Trash/broken-late Trash/late[$Marked]")
 	writeFile(t, before, "20-new.sieve", `require "reject"; reject "Closed.";`)
 	must.Await(t, "the new script", func() bool { return sc.try(sc.A, "u1@example.test", letter(time.Now().String())) != nil })
 }
