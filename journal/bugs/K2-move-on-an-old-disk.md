@@ -1,6 +1,6 @@
 # K2: damaged metadata destroyed mail that was moved away from a deletion
 
-**Partly fixed.**
+**Fixed**, but for a disk that fills, or `keep_deleted = 0`.
 
 - **Found by:** the review of 101206c.
 - **Showed:** apart, one side moved a message and the other deleted it. If the mover was then recovered, restored or replaced, the message was gone.
@@ -19,8 +19,9 @@
   When a replaced machine took the rescued copy, that deletion crossed ahead of the copy that it had made first. It is fixed with [U10](U10-deletion-overtakes-copy.md)'s variant.
   A third found that both sides said "caught up" a round trip before a rescued message's body had crossed. That body now counts as backlog, though it is still pulled first (`TestBugK2AMoveWhoseBody...` in `node`).
   And a deletion that [N6](N6-copies-of-copies.md) had logged again got no mark if the lost disk had confirmed its first line, which is left out (`TestBugK2AMoveRescuesFromADeletionThat...` in `merge`).
-- **Left:** if the deleting side had collected the body before the move crossed, the mover's disk has the only one. Lost for good in the next round trips, it takes the message with it. The pair names it as lost, and a late disk or machine brings it back (`TestBugK2AMoveThatHasCrossedOutlastsItsDiskThough...`, expected to fail).
-  **No rule can save it.** A side that is alone can't tell whether its peer has moved a message, and must give back the space of deleted mail (D3, D30). From then until the body has crossed again, the bytes are on one disk.
-  That is the first limit: "changes made while apart, until they have crossed, bodies too". A moment earlier the move would be undone, and the deletion would take the message with no word. Status counts it as on one disk throughout.
-- **Tried:** keeping deleted bodies while apart and there is room. That cured it on a disk with room, but three tests failed that want a lone side's space back within a minute, S12's and this bug's own among them. So no delay that is worth having passes them.
+- **The last part:** if the deleting side had collected the body before the move crossed, the mover's disk had the only one. Lost in the next round trips, it took the message with it.
+  Each side now [keeps deleted mail](../deleted-mail.md). A deletion that the peer has not confirmed neither expires nor gives way to a crowded disk (`TestAMoveThatHasCrossedADeletionOutlastsItsDisk`).
+- **Left:** on a full disk that body does go, as new mail comes first (D3, D30). With `keep_deleted = 0` it goes at once. The pair then names the message as lost, and a late disk or a backup brings it back.
+- **Tried:** we first kept deleted bodies only while apart, and gave that up because three tests wanted a lone side's space back within a minute. We wrote that no rule could save the message.
+  That was wrong: those tests asked for more than a user needs, which is the space before mail is deferred.
   Not built: holding the move back until its body is here. That would pass the test, and lose the same mail without naming it.
