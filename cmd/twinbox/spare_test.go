@@ -220,14 +220,17 @@ func TestTwoSparesThatHaveLinkedDismissNobody(t *testing.T) {
 
 func TestAnAdmittedSpareBringsOnlyItsMail(t *testing.T) {
 	d := newDrill(t)
+	d.account(d.A, "o", "add other@x")
 	d.imap(d.A, "CREATE Work", "CREATE Play", "SELECT INBOX", "COPY 1 Work", "COPY 1 Play")
 	for _, subject := range []string{"three", "two"} {
 		must.Succeed(t, deliver(d.A.LMTP, "first@x", subject))
 	}
 	awaitCalm(t, d.Pair)
 	expect(t, d.A, "backup "+d.backup, 0)
+	d.spares.write(d.spares.A, string(must.Get(os.ReadFile(d.file(d.A)))(t)))
 	spare := d.resumed()
 	d.expunge(spare)
+	d.imap(spare, "SETACL INBOX other@x lr")
 	must.Succeed(t, deliver(spare.LMTP, "first@x", "new"))
 	d.imap(spare, "SELECT INBOX", "CREATE Mine", "COPY 3 Mine", `STORE 2 +FLAGS (\Deleted)`, "MOVE 1 Trash", "DELETE Work", "RENAME Play Zoo")
 	d.A.Kill()
@@ -241,6 +244,10 @@ func TestAnAdmittedSpareBringsOnlyItsMail(t *testing.T) {
 		d.holds(s, "Work", "one")
 		d.holds(s, "Play", "one")
 		d.holds(s, "Mine", "new")
+		c, _ := session(t, s, "first@x", "first")
+		if rights := fmt.Sprint(must.Get(c.Do("GETACL INBOX"))(t)); strings.Contains(rights, "other@x") || !strings.Contains(rights, "first@x") {
+			t.Errorf("side %v has the rights %s", s.Side, rights)
+		}
 	}
 	expect(t, d.B, "verify", 0)
 }
