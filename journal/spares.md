@@ -30,6 +30,10 @@ that it has never had. Nor is it enough to filter the log: an old disk retells a
 - Reset its stamps to zero, so that the pair's facts win. A folder that was never renamed has stamp zero too, and the tie goes by name.
 - **Overwrite its facts with the host's,** at a round trip for each account that has changes. Chosen.
 
+One fact does cross: the highest UIDVALIDITY that a name has had, as it must not go down for a client of the spare. The simulator's drill hid from the judge that the spare
+had raised one, and so failed on 4 of 2,000 seeds (6202, 6267, 18279, 22270). It now allows a new UIDVALIDITY in just those accounts.
+Of 10,000 seeds, a thirteenth of them with a drill, 762 lose mail without the refusal, and 737 if the spare keeps its own log and facts.
+
 The spare changes nothing until the host has said that the mail is safe, so a hand-over that breaks off begins again. An admission is kept in memory, for one run of
 one machine, so none lies in wait.
 

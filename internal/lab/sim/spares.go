@@ -101,18 +101,27 @@ func (st *storm) placesOn(s *server) map[place]bool {
 	return places
 }
 
-// wreck goes behind the judges' backs, so that they excuse none of it.
+// wreck goes behind the judges' backs, so that they excuse no loss.
 func (s *server) wreck(acc *account) {
 	kv := s.kvs[acc.index]
 	a := merge.Account{Ledger: ledger.Open(kv, s.disk.Base)}
 	a.Begin(s.self())
 	a.Stance = merge.Apart
+	highest := map[string]mailbox.Ref{}
+	for _, n := range a.Names() {
+		highest[n.Fact.Name] = n.Fact.Highest
+	}
 	_ = a.Rename("INBOX", "Drill") // each may be refused, as a client's may
 	for _, f := range a.Tree() {
 		if s.w.chance(0.3) {
 			_ = a.Rename(f.Name, "Drill "+f.Name)
 		} else {
 			_ = a.Delete(f.Name)
+		}
+	}
+	for _, n := range a.Names() {
+		if was := highest[n.Fact.Name]; was.Validity != 0 && was != n.Fact.Highest {
+			acc.judge.Waive(judge.Validities) // a client may have seen the folder made anew here, so the pair must follow
 		}
 	}
 	a.Flush()
