@@ -48,6 +48,7 @@ A refused process is passed over at the TLS handshake, so it can't win the race 
 - **That a recovery from damaged metadata should keep the record of use.** A recovered disk can be a few syncs behind, so it looked like a used clone. Seven tests failed.
 - **That "knows of a later disk of my side" means "was linked elsewhere".** It is also true of the real peer of a snapshot. Both ends of the meeting must be unknown.
 - **That a machine which I don't refuse may be obeyed.** An unused snapshot of b, from before a's machine was replaced, then stopped the real a. Found by reading; `TestASnapshotStopsNoSideThatHasGoneOn`.
+- **That only a sound peer can show a side to be a snapshot.** One that had lost its witness was refused by the snapshot, and stood by. The simulator found it (seed 6391).
 - **That dropping a spare's account commands is harmless.** It had added an erased name and taken mail for it. The pair took that mail for the old owner's, and erased it.
   Q6's tests caught it. The spare now first says which keys it has used.
 - **That a disk which lacks nothing is the present one.** On an idle pair every copy lacks nothing. So one that has been used under another machine number is refused,

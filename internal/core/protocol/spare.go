@@ -100,7 +100,7 @@ func (d *Disk) knowsMoreOf(host *Disk) bool {
 // wentOnFrom reports whether this is host's peer at a later time, so that it is host which has been rolled back.
 func (d *Disk) wentOnFrom(host *Disk) bool {
 	switch {
-	case !d.sound() || !d.knowsMoreOf(host):
+	case d.Old, d.Resumed, !d.knowsMoreOf(host):
 		return false
 	case d.isPresentMachineOf(host):
 		return true

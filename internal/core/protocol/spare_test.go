@@ -153,3 +153,12 @@ func TestASnapshotStopsNoSideThatHasGoneOn(t *testing.T) {
 		})
 	}
 }
+
+// Seed 6391.
+func TestASnapshotGivesWayToAPeerThatHasLostItsWitness(t *testing.T) {
+	f := newFork(t, false)
+	copied := snapshot(f.b1, f.a)
+	a := f.boot(f.a.emptied())
+	f.link(a, f.boot(*f.b1))
+	f.link(f.boot(machine{disk: a.disk}), f.boot(copied))
+}
