@@ -32,6 +32,7 @@ type Command struct {
 	Bulk     bulk      `cmd:"" help:"Time STORE, COPY, MOVE and EXPUNGE of a large folder, and the account's other clients meanwhile."`
 	Pipeline pipeline  `cmd:"" help:"Time many APPENDs and STOREs that are sent at once. Give it a --round-trip."`
 	Sessions sessions  `cmd:"" help:"Measure the memory of an idle TLS session."`
+	Herd     herd      `cmd:"" help:"Take a side away from many TLS sessions, and time their return to the other."`
 }
 
 // Options are the flags that all benchmarks share.

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -89,11 +90,15 @@ func (s *sessions) run(ctx context.Context, r *rig) error {
 
 // offerTLS gives a server a new certificate and a port for it, from its next start.
 func offerTLS(s *pair.Server, config string) (address string, trust *tls.Config, err error) {
-	const name = "twinbox.test"
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
 		return "", nil, err
 	}
+	return offerTLSWith(s, config, key)
+}
+
+func offerTLSWith(s *pair.Server, config string, key crypto.Signer) (address string, trust *tls.Config, err error) {
+	const name = "twinbox.test"
 	template := &x509.Certificate{DNSNames: []string{name}, NotAfter: time.Now().Add(24 * time.Hour)}
 	certificate, err1 := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	secret, err2 := x509.MarshalPKCS8PrivateKey(key)
