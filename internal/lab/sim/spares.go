@@ -13,8 +13,14 @@ import (
 // admit is the operator's answer to a side that has been turned away as a spare, and the visit that follows.
 func (s *server) admit() {
 	host := s.peer()
-	if !host.running() || !host.disk.MayServe() || host.disk.Receive(&s.disk, false) != protocol.StandBy {
+	if !host.running() || host.disk.Receive(&s.disk, false) != protocol.StandBy {
 		return
+	}
+	if host.doubted && s.heard > host.copied && s.disk.Receive(&host.disk, false) == protocol.StandBy {
+		return // each turns the other away, and the operator knows which was rolled back
+	}
+	if !host.disk.MayServe() { // an old disk has no other peer to hope for, and admits nobody until it is resumed
+		host.resume()
 	}
 	s.log("IS ADMITTED")
 	s.w.stats["admitted_spares"]++
@@ -117,6 +123,9 @@ func (s *server) wreck(acc *account) {
 			_ = a.Rename(f.Name, "Drill "+f.Name)
 		} else {
 			_ = a.Delete(f.Name)
+		}
+		if !f.Fact.Exists && f.Holds > 0 { // hidden mail brings it back, under a UIDVALIDITY that the pair must then pass
+			acc.judge.FolderChanged(f.ID(), f.Fact.Name, false)
 		}
 	}
 	for _, n := range a.Names() {
