@@ -124,9 +124,6 @@ func (s *server) wreck(acc *account) {
 		} else {
 			_ = a.Delete(f.Name)
 		}
-		if !f.Fact.Exists && f.Holds > 0 { // hidden mail brings it back, under a UIDVALIDITY that the pair must then pass
-			acc.judge.FolderChanged(f.ID(), f.Fact.Name, false)
-		}
 	}
 	for _, n := range a.Names() {
 		if was := highest[n.Fact.Name]; was.Validity != 0 && was != n.Fact.Highest {
