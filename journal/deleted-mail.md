@@ -71,9 +71,10 @@ Left: a replaced machine hands over its live mail, and not its bin.
 | --- | --- | --- | --- |
 | 0 | 166 | 189 | 162 |
 | 4 of its days | 189 | 245 | 200 |
+| 14, with a `disk_budget` of 80 MiB for bodies | 201 | 257 | 214 |
 
 In the outage nothing expires, as the peer has confirmed nothing. Of the 11 MiB between early and late, 9 are metadata, which was 47 at the end of the outage and 34 late.
 
 ## Under faults
 `twinlab chaos` deletes on both sides, and undeletes on both, with and without `--alone`. Its check is that nothing is there twice or comes back unasked, that a last run brings back all that a surviving disk must have kept, and that one more brings back nothing.
-After S20, eight runs passed, with 3,013 messages deleted and 4,972 returns. In one, which lost or damaged each disk several times, 271 were gone for good. That is the price of not replicating the bin.
+After S20, nine runs passed, with 3,640 messages deleted and 5,851 returns. In one, which lost or damaged each disk several times, 271 were gone for good. That is the price of not replicating the bin.
