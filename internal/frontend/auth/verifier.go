@@ -15,7 +15,22 @@ const (
 	// doubtCost is how far back in the queue each degree of doubt puts a login. All get their turn.
 	doubtCost   = 25 * time.Millisecond
 	maxPassword = 1024 // the cost of SHA-crypt grows with the square of the length
+	// secondTryDoubt puts a connection's later passwords behind all first ones, for which others are waiting to be let in.
+	secondTryDoubt = int(maxHashWait / doubtCost)
 )
+
+// A Ticket is a connection's place among those who are logging in, as share.Ticket is.
+type Ticket interface {
+	BeginHash(context.Context) (again bool, _ error)
+	EndHash()
+}
+
+type ticketKey struct{}
+
+// WithTicket returns the context for a Login whose slow hashes are to count on a ticket.
+func WithTicket(ctx context.Context, t Ticket) context.Context {
+	return context.WithValue(ctx, ticketKey{}, t)
+}
 
 // verifier checks passwords. It lets a storm of logins use at most half of the cores and
 // hashMemory, so that deliveries go on. Those that the throttle doubts least go first.
@@ -64,7 +79,20 @@ func (v *verifier) verifySlowly(ctx context.Context, try *attempt, h storedHash,
 	if v.recent.has(try.both, proof) {
 		return nil
 	}
-	job := newHashing(min(max(h.memory, v.share), hashMemory), try.doubt)
+	ctx, cancel := context.WithTimeout(ctx, maxHashWait)
+	defer cancel()
+	doubt := try.doubt
+	if ticket, has := ctx.Value(ticketKey{}).(Ticket); has {
+		again, err := ticket.BeginHash(ctx)
+		if err != nil {
+			return ErrBusy
+		}
+		defer ticket.EndHash()
+		if again {
+			doubt += secondTryDoubt
+		}
+	}
+	job := newHashing(min(max(h.memory, v.share), hashMemory), doubt)
 	defer v.end(job)
 	if !v.begin(ctx, job) {
 		return ErrBusy

@@ -29,6 +29,9 @@ func HasInput(c net.Conn) (has bool) {
 	return has
 }
 
+// HasHungUp reports whether it is certain that the other end will send no more.
+func HasHungUp(c net.Conn) bool { return PresenceOf(c) != Present && HasInput(c) }
+
 // withSocket calls look if the connection is a socket, and reports false if that has been closed.
 func withSocket(c net.Conn, look func(fd uintptr)) bool {
 	if socket, ok := hopOf(c).(syscall.Conn); ok {

@@ -10,6 +10,7 @@ import (
 
 // Strangers bounds the connections that have not logged in: so many from one address, and twice that in all.
 // A newcomer pushes the oldest out. Refusing it instead would let a guesser shut out all who share his address.
+// But one who is owed, as it is waiting for the server, stays: or in a crowd each would go just before its turn.
 type Strangers struct {
 	limit, total int
 	within       *Strangers // nil unless a wider limit holds too
@@ -21,6 +22,7 @@ type Strangers struct {
 
 type stranger struct {
 	from            netip.Addr
+	owed            func() bool
 	evict           func()
 	inAll, atOrigin *list.Element // nil once it has left
 }
@@ -45,32 +47,32 @@ func NewSubset(limit int) *Strangers {
 	return &Strangers{limit: limit, total: 2 * limit, byAddress: map[netip.Addr]*list.List{}}
 }
 
-// Add counts a connection until leave is first called. It calls evict, which must not wait, once or twice if it has to go.
-func (s *Strangers) Add(from netip.Addr, evict func()) (leave func()) {
-	leaveOurs := s.add(from, evict)
+// Add counts a connection until leave is first called. It calls evict once or twice if it has to go. Neither that nor owed may wait.
+func (s *Strangers) Add(from netip.Addr, owed func() bool, evict func()) (leave func()) {
+	leaveOurs := s.add(from, owed, evict)
 	if s.within == nil {
 		return leaveOurs
 	}
-	leaveAll := s.within.add(from, evict)
+	leaveAll := s.within.add(from, owed, evict)
 	return func() {
 		leaveOurs()
 		leaveAll()
 	}
 }
 
-func (s *Strangers) add(from netip.Addr, evict func()) (leave func()) {
+func (s *Strangers) add(from netip.Addr, owed func() bool, evict func()) (leave func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.byAddress[from] == nil {
 		s.byAddress[from] = list.New()
 	}
-	neighbours, c := s.byAddress[from], &stranger{from: from, evict: evict}
+	neighbours, c := s.byAddress[from], &stranger{from: from, owed: owed, evict: evict}
 	c.inAll, c.atOrigin = s.all.PushBack(c), neighbours.PushBack(c)
 	switch {
 	case neighbours.Len() > s.limit:
-		s.evictOldest(neighbours)
+		s.evict(s.choose(neighbours, c))
 	case s.all.Len() > s.total:
-		s.evictOldest(&s.all)
+		s.evict(s.choose(&s.all, c))
 	}
 	return func() {
 		s.mu.Lock()
@@ -79,8 +81,25 @@ func (s *Strangers) add(from netip.Addr, evict func()) (leave func()) {
 	}
 }
 
-func (s *Strangers) evictOldest(of *list.List) {
-	c := of.Front().Value.(*stranger)
+// choose returns who must go: the oldest that is not owed. Those that it passes go to the back. If a few
+// in a row are owed, it is the newcomer, or else the newest from an address that has more than the newcomer's.
+func (s *Strangers) choose(of *list.List, newcomer *stranger) *stranger {
+	const few = 4
+	last, most := newcomer, s.byAddress[newcomer.from].Len()+1
+	for range min(few, of.Len()-1) {
+		c := of.Front().Value.(*stranger)
+		if !c.owed() {
+			return c
+		}
+		of.MoveToBack(of.Front())
+		if neighbours := s.byAddress[c.from]; neighbours.Len() > most {
+			last, most = neighbours.Back().Value.(*stranger), neighbours.Len()
+		}
+	}
+	return last
+}
+
+func (s *Strangers) evict(c *stranger) {
 	s.remove(c)
 	c.evict()
 }

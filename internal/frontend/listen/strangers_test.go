@@ -13,12 +13,30 @@ func TestAllProtocolsStrangersShareHalfOfTheFiles(t *testing.T) {
 	imap.within, pop3.within = all, all
 	var evicted string
 	add := func(to *Strangers, from string) func() {
-		return to.Add(netip.MustParseAddr(from), func() { evicted += from })
+		return to.Add(netip.MustParseAddr(from), never, func() { evicted += from })
 	}
 	add(imap, "192.0.2.1")
 	add(pop3, "192.0.2.2")()
 	add(pop3, "192.0.2.3")
 	if add(pop3, "192.0.2.4"); evicted != "192.0.2.1" {
 		t.Errorf("%q had to go", evicted)
+	}
+}
+
+func never() bool { return false }
+
+// Bug N20.
+func TestThoseWhoWaitForTheServerAreNotPushedOut(t *testing.T) {
+	// Each letter is a connection, from the address that it stands for. Capitals are owed.
+	for arrivals, want := range map[string]int{"ABcde": 2, "ABCDe": 4, "AAABc": 2, "AAAa": 3, "AaAa": 1} {
+		s := NewSubset(3)
+		s.total = 4
+		var evicted []int
+		for i, letter := range []byte(arrivals) {
+			s.Add(netip.AddrFrom4([4]byte{10, 0, 0, letter | 0x20}), func() bool { return letter < 'a' }, func() { evicted = append(evicted, i) })
+		}
+		if len(evicted) != 1 || evicted[0] != want {
+			t.Errorf("%s: %v had to go, not %d", arrivals, evicted, want)
+		}
 	}
 }

@@ -132,7 +132,7 @@ func (s *session) loginWithToken(name, token string) error {
 
 func (s *session) login(user, authzid, password string) error {
 	s.turn.Rest()
-	grant, err := s.srv.opts.Auth.Login(s.ctx, s.raw.RemoteAddr(), user, authzid, password)
+	grant, err := s.srv.opts.Auth.Login(auth.WithTicket(s.ctx, s.turn.Ticket()), s.raw.RemoteAddr(), user, authzid, password)
 	return s.enter(user, grant, err)
 }
 

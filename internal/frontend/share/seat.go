@@ -3,8 +3,12 @@ package share
 import (
 	"context"
 	"crypto/tls"
+	"io"
 	"net"
 	"net/netip"
+	"time"
+
+	"twinbox.dev/twinbox/internal/frontend/listen"
 )
 
 // Those who have not logged in have two accounts between them, under keys that no user has. The second
@@ -25,16 +29,29 @@ type Seat struct {
 // Seat returns a stranger's. The caller calls Work before it does anything for the client, and Leave in the end.
 func (p *Pool) Seat(from netip.Addr) Seat {
 	s := Seat{pool: p}
-	s.move(strangers, from)
+	ticket := &Ticket{door: &p.door}
+	ticket.turn = &Turn{from: from, ticket: ticket}
+	s.Turn = &Turn{account: p.Open(strangers), from: from, ticket: ticket}
 	return s
 }
 
-// Join makes the session's work count against an account.
-func (s *Seat) Join(key string) { s.move(key, netip.Addr{}) }
+// Ticket returns a stranger's.
+func (s *Seat) Ticket() *Ticket { return s.ticket }
 
-func (s *Seat) move(key string, from netip.Addr) {
-	s.Leave()
-	s.Turn = &Turn{account: s.pool.Open(key), from: from}
+// Join makes the session's work count against an account.
+func (s *Seat) Join(key string) {
+	if s.Turn != nil && s.ticket != nil {
+		s.ticket.end(true)
+	}
+	s.move(&Turn{account: s.pool.Open(key)})
+}
+
+func (s *Seat) move(to *Turn) {
+	if s.Turn != nil {
+		s.Rest()
+		s.account.Close()
+	}
+	s.Turn = to
 }
 
 // Account returns the one that the work counts against.
@@ -42,19 +59,22 @@ func (s *Seat) Account() *Account { return s.account }
 
 // Heard counts bytes that the client has sent, and returns how many there have been.
 func (s *Seat) Heard(n int) int {
-	if s.input += n; s.input > loginInput && s.account.key == strangers {
-		s.move(wordyStrangers, s.from)
+	s.input += n
+	if s.ticket != nil && s.input > ticketInput {
+		s.ticket.end(false)
+	}
+	if s.input > loginInput && s.account.key == strangers {
+		s.move(&Turn{account: s.pool.Open(wordyStrangers), from: s.from, ticket: s.ticket})
 	}
 	return s.input
 }
 
 // Leave gives the seat up.
 func (s *Seat) Leave() {
-	if s.Turn != nil {
-		s.Rest()
-		s.account.Close()
-		s.Turn = nil
+	if s.Turn != nil && s.ticket != nil {
+		s.ticket.end(false)
 	}
+	s.move(nil)
 }
 
 // Pace returns a connection whose use takes the seat's turns, until ctx ends.
@@ -62,7 +82,7 @@ func (s *Seat) Pace(ctx context.Context, c net.Conn) net.Conn {
 	return &paced{Conn: c, ctx: ctx, seat: s, counts: true}
 }
 
-// Handshake begins TLS. Its arithmetic, which costs a client far less than it does us, is done in the seat's turns.
+// Handshake begins TLS. Its arithmetic, which costs a client far less than it does us, is done in the seat's turns, behind the door.
 func (s *Seat) Handshake(ctx context.Context, raw net.Conn, config *tls.Config) (*tls.Conn, error) {
 	under := &paced{Conn: raw, ctx: ctx, seat: s}
 	secured := tls.Server(under, config)
@@ -86,8 +106,28 @@ func (c *paced) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	if c.counts {
 		c.seat.Heard(n)
+		return n, c.goOn(err)
 	}
-	return n, c.goOn(err)
+	if err == nil {
+		err = c.passDoor()
+	}
+	if err = c.goOn(err); err != nil {
+		return 0, err // TLS overlooks an error that comes with a whole record
+	}
+	return n, nil
+}
+
+// passDoor fails if the client has given up meanwhile, so that it costs no signature.
+func (c *paced) passDoor() error {
+	if c.seat.ticket == nil {
+		return nil
+	}
+	began := time.Now()
+	err := c.seat.ticket.enter(c.ctx, aTurn)
+	if err == nil && time.Since(began) > overstay && listen.HasHungUp(c.Conn) {
+		return io.ErrUnexpectedEOF
+	}
+	return err
 }
 
 func (c *paced) Write(p []byte) (int, error) {

@@ -7,6 +7,7 @@ package share
 import (
 	"cmp"
 	"context"
+	"net/netip"
 	"runtime"
 	"sync"
 	"time"
@@ -35,6 +36,7 @@ type Limits struct {
 type Pool struct {
 	limits       Limits
 	cores        cores
+	door         door
 	scriptMemory scriptMemory
 	// All strangers together get no more cores than one account, which leaves some to accept the next connections.
 	strangersRunning int // under the lock of the cores
@@ -53,6 +55,7 @@ func NewPool(l Limits) *Pool {
 		UploadRate: cmp.Or(l.UploadRate, 64<<20),
 	}}
 	p.cores.free, p.cores.each = p.limits.Cores, max(1, p.limits.Cores*2/3)
+	p.door = door{places: placesPerCore * p.limits.Cores, taken: map[netip.Addr]int{}, familiar: map[netip.Addr]bool{}}
 	return p
 }
 

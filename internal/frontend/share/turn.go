@@ -22,6 +22,7 @@ const (
 type Turn struct {
 	account *Account
 	from    netip.Addr // of a stranger
+	ticket  *Ticket    // likewise
 	began   time.Time  // zero while it rests
 	ioBegan time.Time  // zero unless BeginIO was the last call
 	counted bool       // this slice began with a core
@@ -38,7 +39,11 @@ func (a *Account) Turn() *Turn { return &Turn{account: a} }
 
 // Work returns when the goroutine may work, or go on working. Call it every millisecond or so.
 func (t *Turn) Work(ctx context.Context) error {
-	if t == nil || t.renew() {
+	if t == nil {
+		return ctx.Err()
+	}
+	t.ticket.note(aTurn, true)
+	if t.renew() {
 		return ctx.Err()
 	}
 	if t.granted == nil {
@@ -101,6 +106,7 @@ func (t *Turn) BeginIO() {
 	if t == nil || t.began.IsZero() || !t.ioBegan.IsZero() {
 		return
 	}
+	t.ticket.note(aTurn, false)
 	t.ioBegan = time.Now()
 	t.lapseIn(t.ioBegan, shortIO)
 }
@@ -116,6 +122,7 @@ func (t *Turn) endIO(now time.Time) {
 // Rest ends the turn, before a wait or when the work is done.
 func (t *Turn) Rest() {
 	if t != nil && !t.began.IsZero() {
+		t.ticket.note(aTurn, false)
 		t.endIO(time.Now())
 		t.charge()
 		t.giveUpCore()

@@ -51,7 +51,7 @@ func (s *session) authenticate(mechanism string, initial []string) response {
 	accounts, remote := s.srv.opts.Auth, s.raw.RemoteAddr()
 	if mechanism == "PLAIN" { // RFC 4616
 		if fields := strings.Split(said[0], "\x00"); len(fields) == 3 {
-			grant, err := accounts.Login(ctx, remote, fields[1], fields[0], fields[2])
+			grant, err := accounts.Login(auth.WithTicket(ctx, s.turn.Ticket()), remote, fields[1], fields[0], fields[2])
 			return s.enter(fields[1], grant, err)
 		}
 		return no("", "PLAIN takes an identity, a name and a password")

@@ -85,7 +85,7 @@ func (srv *Server) Serve(ctx context.Context, l net.Listener) {
 			s.ctx = backend.WithMeter(ctx, func(took time.Duration) { s.turn.Worked(took) })
 			s.calls, s.stopCalls = context.WithCancel(s.ctx)
 			defer s.stopCalls()
-			s.recognised = srv.strangers.Add(from, end)
+			s.recognised = srv.strangers.Add(from, s.turn.Ticket().Owed, end)
 			s.run()
 		})
 	}
