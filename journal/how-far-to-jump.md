@@ -38,5 +38,7 @@ The last has no weak end. It is linear between powers of two, and uses integers:
 - **When the peer was last heard** is saved with each sync, and once a minute if there is none. The time of the last meeting would not do: a link can last for months, which is beyond the cap.
   A disk that doesn't know it, as just after the upgrade, gets the cap.
 
+With neither the second jump nor the extra, 26 of the simulator's first 600 seeds fail. With the extra alone we saw none fail: it also clears a declared jump, while clocks are right and folders quiet.
+
 **What is left** is in [the runbook](../docs/runbook/replace-a-disk.md#if-the-pair-goes-back-to-a-replaced-machine).
 Also, the modseqs no longer jump by whole multiples, so after a jump an import must compare a folder's sum to know that no client has changed it. One that was imported under disk format 4 may have no sum, and then counts as changed.

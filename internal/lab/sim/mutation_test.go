@@ -93,7 +93,7 @@ var mutations = []struct {
 	{"a kept copy covering earlier disks", judge.Undeleted, []edit{{"core/protocol/gap.go", "!k.Partial && k.covers(d)", "false"}}},
 	{"pinning all that crosses a gap", judge.Undeleted, []edit{{"core/merge/rebuild.go", "|| acrossGap", "|| acrossGap && fact.Delivered"}, {"core/merge/rebuild.go", " || a.Self.Salvaged", ""}}},
 	{"a jump beyond the lost side's own", judge.WrongCache, []edit{{"core/protocol/jump.go", "d.Harmful += lost.Leaps", "_ = lost"}}},
-	{"a second jump when the witness is lost", judge.WrongCache, []edit{{"core/protocol/jump.go", "extra += merge.UnwitnessedExtra", ""}}},
+	{"going beyond a declared jump that no witness recalls", judge.WrongCache, []edit{{"core/protocol/jump.go", "d.Extra += extra", "_ = extra"}}},
 	{"a lease ending by the time since boot", judge.Lost, []edit{{"core/protocol/clocks.go", "max(c.Boot-then.Boot, c.Day-then.Day)", "c.Day - then.Day"}}},
 	{"a lease ending by the time of day", judge.Lost, []edit{{"core/protocol/clocks.go", "max(c.Boot-then.Boot, c.Day-then.Day)", "c.Boot - then.Boot"}}},
 	{"one jump for a declared loss", judge.Renumbered, []edit{{"core/protocol/disk.go", "d.Foreseen = d.Harmful", ""}}},
