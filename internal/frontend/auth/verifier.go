@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	hashMemory  = 256 << 20 // bytes that all running hashes may use
-	maxHashing  = 8
+	// All running hashes may use hashMemory bytes, or coreMemory for each core that hashes if that is more.
+	hashMemory, coreMemory = 256 << 20, 32 << 20
+
 	maxHashWait = 20 * time.Second
 	// doubtCost is how far back in the queue each degree of doubt puts a login. All get their turn.
 	doubtCost   = 25 * time.Millisecond
@@ -32,14 +33,15 @@ func WithTicket(ctx context.Context, t Ticket) context.Context {
 	return context.WithValue(ctx, ticketKey{}, t)
 }
 
-// verifier checks passwords. It lets a storm of logins use at most half of the cores and
-// hashMemory, so that deliveries go on. Those that the throttle doubts least go first.
+// verifier checks passwords. It keeps a storm of logins from an eighth of the cores,
+// so that deliveries go on. Those that the throttle doubts least go first.
 type verifier struct {
 	share  int64 // the least that a hash is charged, which bounds how many run
+	memory int64 // for all
 	recent *recentLogins
 
 	mu      sync.Mutex
-	free    int64      // of hashMemory
+	free    int64      // of memory
 	waiting []*hashing // by due
 }
 
@@ -53,8 +55,12 @@ func newHashing(memory int64, doubt int) *hashing {
 	return &hashing{memory, time.Now().Add(time.Duration(doubt) * doubtCost), make(chan struct{})}
 }
 
-func newVerifier() *verifier {
-	return &verifier{recent: newRecentLogins(), free: hashMemory, share: hashMemory / int64(min(max(runtime.GOMAXPROCS(0)/2, 1), maxHashing))}
+func newVerifier() *verifier { return verifierFor(runtime.GOMAXPROCS(0)) }
+
+func verifierFor(cores int) *verifier {
+	hashing := int64(max(1, cores*7/8))
+	memory := max(hashMemory, hashing*coreMemory)
+	return &verifier{recent: newRecentLogins(), memory: memory, free: memory, share: memory / hashing}
 }
 
 // verify returns nil, ErrDenied or ErrBusy.
@@ -81,18 +87,18 @@ func (v *verifier) verifySlowly(ctx context.Context, try *attempt, h storedHash,
 	}
 	ctx, cancel := context.WithTimeout(ctx, maxHashWait)
 	defer cancel()
-	doubt := try.doubt
+	doubt, share := try.doubt, v.share
 	if ticket, has := ctx.Value(ticketKey{}).(Ticket); has {
 		again, err := ticket.BeginHash(ctx)
 		if err != nil {
 			return ErrBusy
 		}
 		defer ticket.EndHash()
-		if again {
-			doubt += secondTryDoubt
+		if again { // as a guesser does, so all such get only half as many cores
+			doubt, share = doubt+secondTryDoubt, 2*share
 		}
 	}
-	job := newHashing(min(max(h.memory, v.share), hashMemory), doubt)
+	job := newHashing(min(max(h.memory, share), v.memory), doubt)
 	defer v.end(job)
 	if !v.begin(ctx, job) {
 		return ErrBusy
