@@ -11,6 +11,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/frontend/listen"
 	"twinbox.dev/twinbox/internal/server/config"
+	"twinbox.dev/twinbox/internal/support/openfiles"
 )
 
 type port struct {
@@ -107,6 +108,13 @@ func (ps ports) open(some ...*port) error {
 			return nil
 		}
 		p.Listener, err = listen.Follow(p.rules, p.latest, ps.log)
+		switch {
+		case err != nil, p == ps.peer, p == ps.admin:
+		case p == ps.lmtp, p == ps.sasl, p == ps.policy:
+			p.Listener = listen.Budgeted(p.Listener, openfiles.MTA, ps.log)
+		default:
+			p.Listener = listen.Budgeted(p.Listener, openfiles.Client, ps.log)
+		}
 		return err
 	})
 }

@@ -30,7 +30,7 @@ type fair struct {
 
 // Fair is for a port that strangers can reach. It takes a listener whose Accept fails only once it is closed.
 func Fair(l net.Listener) net.Listener {
-	f := &fair{Listener: l, most: max(1, min(maxUnserved, everyStranger.total/2)), lines: map[netip.Addr][]net.Conn{}}
+	f := &fair{Listener: l, most: max(1, min(maxUnserved, everyStranger.limit/4)), lines: map[netip.Addr][]net.Conn{}}
 	f.changed.L = &f.mu
 	go func() {
 		for conn, err := l.Accept(); err == nil && f.add(conn); conn, err = l.Accept() {

@@ -2,10 +2,10 @@ package listen
 
 import (
 	"container/list"
-	"math"
 	"net/netip"
 	"sync"
-	"syscall"
+
+	"twinbox.dev/twinbox/internal/support/openfiles"
 )
 
 // Strangers bounds the connections that have not logged in: so many from one address, and twice that in all.
@@ -20,6 +20,9 @@ type Strangers struct {
 	byAddress map[netip.Addr]*list.List
 }
 
+// few is how many strangers are looked at for one eviction, and how many connections one mail client makes.
+const few = 4
+
 type stranger struct {
 	from            netip.Addr
 	owed            func() bool
@@ -27,13 +30,8 @@ type stranger struct {
 	inAll, atOrigin *list.Element // nil once it has left
 }
 
-// everyStranger has those of all protocols, who may take half of the process's files. Deliveries and the store need the rest.
-var everyStranger = func() *Strangers {
-	files := syscall.Rlimit{Cur: math.MaxInt32}
-	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // or there is no limit that we can know of
-	half := int(min(uint64(files.Cur), math.MaxInt32) / 2)
-	return &Strangers{limit: half, total: half, byAddress: map[netip.Addr]*list.List{}}
-}()
+// everyStranger has those of all protocols, who may take the files that sessions have no use for. See Budgeted.
+var everyStranger = NewSubset(openfiles.Process.Clients())
 
 // NewStrangers returns one protocol's. It takes the limit for one address.
 func NewStrangers(limit int) *Strangers {
@@ -84,7 +82,6 @@ func (s *Strangers) add(from netip.Addr, owed func() bool, evict func()) (leave 
 // choose returns who must go: the oldest that is not owed. Those that it passes go to the back. If a few
 // in a row are owed, it is the newcomer, or else the newest from an address that has more than the newcomer's.
 func (s *Strangers) choose(of *list.List, newcomer *stranger) *stranger {
-	const few = 4
 	last, most := newcomer, s.byAddress[newcomer.from].Len()+1
 	for range min(few, of.Len()-1) {
 		c := of.Front().Value.(*stranger)
@@ -97,6 +94,21 @@ func (s *Strangers) choose(of *list.List, newcomer *stranger) *stranger {
 		}
 	}
 	return last
+}
+
+// thin frees a file, if there are more strangers than keep: it evicts the oldest, unless that is owed and its address has only a few.
+func (s *Strangers) thin(keep int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.all.Len() <= keep {
+		return
+	}
+	oldest := s.all.Front().Value.(*stranger)
+	if oldest.owed() && s.byAddress[oldest.from].Len() <= few {
+		s.all.MoveToBack(oldest.inAll)
+		return
+	}
+	s.evict(oldest)
 }
 
 func (s *Strangers) evict(c *stranger) {

@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-func TestAllProtocolsStrangersShareHalfOfTheFiles(t *testing.T) {
+func TestAllProtocolsStrangersAreCountedTogether(t *testing.T) {
 	imap, pop3, all := NewStrangers(10), NewStrangers(10), NewSubset(1)
 	if imap.within != everyStranger {
 		t.Fatal("they are not counted together")
