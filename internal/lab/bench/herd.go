@@ -170,11 +170,12 @@ func (h *herd) failOver(ctx context.Context, r *rig, clients *flock, hash string
 			return err
 		}
 	}
-	var acks load.Latencies
+	var acks, late load.Latencies
 	var others errgroup.Group
 	delivering, stop := context.WithCancel(ctx)
 	others.Go(func() error {
 		return load.Pace(delivering, h.Rate, func(due time.Time) error {
+			late.Add(due, time.Since(due))
 			account := r.intN(h.Sessions)
 			_, _, err := r.deliver(ctx, usualSide(account), account, tally.Small)
 			acks.Add(due, time.Since(due))
@@ -201,6 +202,8 @@ func (h *herd) failOver(ctx context.Context, r *rig, clients *flock, hash string
 	r.figures.add("cpu_s", (usage.CPU - cpuBefore).Seconds())
 	r.figures.add("peak_rss_mib", usage.PeakRSS/mebibyte)
 	r.figures.addLatencies("ack", acks.Between(began.Add(h.Lease), time.Now()))
+	// If this is near ack_p99_ms, it is the lab that was short of cores.
+	r.figures.add("lab_late_p99_ms", milliseconds(late.Between(began.Add(h.Lease), time.Now()).Quantile(0.99)))
 	r.figures.add("longest_wait_ms", milliseconds(acks.Quantile(1)))
 	return err
 }
