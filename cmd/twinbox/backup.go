@@ -10,12 +10,13 @@ import (
 	"twinbox.dev/twinbox/internal/fleet/transfer"
 	"twinbox.dev/twinbox/internal/ops/backup"
 	"twinbox.dev/twinbox/internal/support/amount"
+	"twinbox.dev/twinbox/internal/support/trust"
 )
 
 type backupCommand struct {
 	adminFlags
 	Dir   string `arg:"" help:"The folder that holds this server's backups. Each is a folder in it."`
-	Admin string `placeholder:"HOST:PORT" help:"The server's admin port, if this runs on another machine."`
+	Admin string `placeholder:"HOST:PORT" help:"The server's admin port, if this runs on another machine. With --token-file and --certificate, no configuration is read."`
 	// Check finds a rotten body before the backup is needed. The gain was not measured. It is off because it reads everything, while a
 	// backup costs only what is new. Run it now and then, and before a restore. See journal/lost-bodies.md.
 	Check bool `help:"Take none, but read the newest (or the one named) and check every file and every message."`
@@ -51,11 +52,10 @@ func (c backupCommand) Run() error {
 	if c.Identity != "" {
 		return errors.New("--identity is for reading a backup; to encrypt one, give --encrypt-to")
 	}
-	server, err := c.local()
+	from, err := c.source()
 	if err != nil {
 		return err
 	}
-	from := transfer.Client{Address: cmp.Or(c.Admin, server.Address), Via: server.Via}
 	behind := inStep(ctx, from)
 	t, err := backup.Take(ctx, from, c.Dir, to)
 	if err != nil {
@@ -68,6 +68,20 @@ func (c backupCommand) Run() error {
 	}
 	warnOfLack(from, behind)
 	return t.Whole()
+}
+
+// source needs no configuration if the flags say all that it would.
+func (c backupCommand) source() (transfer.Client, error) {
+	if c.Admin != "" && c.TokenFile != "" && c.Certificate != "" {
+		tokens, tokenErr := c.tokens(nil)
+		keys, err := c.publicKeys(nil)
+		return transfer.Client{Address: c.Admin, Via: caller{we: trust.OfToken(tokens...)}.channel(keys)}, cmp.Or(tokenErr, err)
+	}
+	server, err := c.local()
+	if c.Admin != "" && server.config == nil {
+		err = fmt.Errorf("give --admin both --token-file and --certificate, or else the server's configuration: %w", err)
+	}
+	return transfer.Client{Address: cmp.Or(c.Admin, server.Address), Via: server.Via}, err
 }
 
 func (c backupCommand) check(ctx context.Context) error {
