@@ -222,3 +222,19 @@ func TestOnlyWhatHasChangedIsSynced(t *testing.T) {
 		}
 	}
 }
+
+// Bug C13. Each commit writes the log's last block again, which takes room there.
+func TestSpareLogsDoNotCountOnAFullBtrfs(t *testing.T) {
+	dir := disktest.Mount(t, "btrfs", 512)
+	fs := ForPebble(Options{FS: vfs.Default, Dir: dir, MemTableSize: memTableSize})
+	fs.Restock()
+	log := must.Get(fs.Create(dir+"/000001.log", vfs.WriteCategoryUnspecified))(t)
+	defer log.Close()
+	if fs.LastLog() {
+		t.Error("changes are refused though there is room")
+	}
+	disktest.Fill(t, dir)
+	if !fs.LastLog() {
+		t.Error("changes are taken, and would wait for room")
+	}
+}

@@ -63,6 +63,7 @@ type PebbleFS struct {
 	started atomic.Int64 // logs, since writes began to wait
 	spares  atomic.Int64
 	lean    atomic.Bool // the disk had no blocks for the latest new log
+	copying atomic.Bool // the file system copies a log's last block at each commit, so the blocks set aside are of no use
 	naming  sync.Mutex  // for taking or adding a spare
 
 	compactionFailed atomic.Pointer[time.Time]
@@ -98,7 +99,8 @@ func (fs *PebbleFS) Waiting() bool { return fs.waiting.Load() > 0 }
 
 // LastLog reports whether commits will have to wait too, once the present log is full.
 func (fs *PebbleFS) LastLog() bool {
-	if fs.lean.Load() && fs.spares.Load() == 0 && fs.free() < someRoom {
+	needsRoom := fs.copying.Load() || fs.lean.Load() && fs.spares.Load() == 0
+	if needsRoom && fs.free() < someRoom {
 		return true
 	}
 	// Pebble may have had old logs to reuse. The one that led to the waiting flush is not counted.
@@ -259,6 +261,9 @@ func (fs *PebbleFS) open(name string, open func() (vfs.File, error)) (f vfs.File
 			fs.o.Fatal(err)
 		}
 		return nil, err
+	}
+	if isLog(name) {
+		fs.copying.Store(CopiesOnWrite(f))
 	}
 	return patientFile{f, fs, isLog(name)}, nil
 }

@@ -1,12 +1,17 @@
 package segment
 
 import (
+	"bytes"
+	"os"
 	"path/filepath"
 	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	need "twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/storage/disk/disktest"
 )
 
 // unsynced knows which files and folders have changed since their last sync.
@@ -65,4 +70,22 @@ func TestARecordIsSyncedBeforeItIsIndexedOnARealDisk(t *testing.T) {
 			t.Error("the writes did not bypass the cache")
 		}
 	}
+}
+
+// Bug C13.
+func TestADiskWithLargeSectorsIsWrittenAndRead(t *testing.T) {
+	dir := disktest.Mount(t, "xfs", 16<<10, "-b", "size=16k", "-s", "size=16k")
+	data := sample(3 * pageSize)
+	need.Succeed(t, open(t, vfs.Default, dir).Live.Append(data[:100], ignore))
+
+	name := filepath.Join(dir, "record")
+	need.Succeed(t, os.WriteFile(name, data, 0o600))
+	file := need.Get(vfs.Default.Open(name))(t)
+	defer file.Close()
+	need.Succeed(t, Load(file, Location{Offset: pageSize + 1, Length: 100}, func(record []byte) error {
+		if !bytes.Equal(record, data[pageSize+1:][:100]) {
+			t.Error("other bytes were read")
+		}
+		return nil
+	}))
 }

@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"os"
 	"reflect"
 	"slices"
 	"sync/atomic"
@@ -81,6 +82,9 @@ func openWitness(fsys vfs.FS, path string, atStart *protocol.Witness) (*witness,
 	}
 	if err == nil {
 		w.reserve(fsys)
+		if atStart != nil && disk.CopiesOnWrite(w.file) {
+			_ = w.remake(fsys) // without it, writes find their own room
+		}
 		err = disk.SyncDir(fsys, fsys.PathDir(path))
 	}
 	return w, w.explain(err)
@@ -91,8 +95,37 @@ func openWitness(fsys vfs.FS, path string, atStart *protocol.Witness) (*witness,
 func (w *witness) reserve(fsys vfs.FS) {
 	const most = witnessSize + maxWithdrawals*withdrawalSize
 	if usage, err := fsys.GetDiskUsage(fsys.PathDir(w.path)); err != nil || usage.AvailBytes >= most+most/2 {
-		_ = w.file.Preallocate(0, most) // without it, writes find their own room
+		_ = disk.Reserve(w.file, most) // without it, writes find their own room
 	}
+}
+
+// remake puts the witness's bytes in a new file, as room can be reserved on Btrfs only in an empty one.
+// The caller syncs the folder before the next write. If it fails, the old file stays in use.
+func (w *witness) remake(fsys vfs.FS) error {
+	info, err := os.Lstat(w.path)
+	if err != nil || !info.Mode().IsRegular() { // a link may be what keeps it off the mail's disk
+		return err
+	}
+	data, err := readFile(fsys, w.path)
+	if err != nil {
+		return err
+	}
+	next := witness{path: w.path + ".remade"}
+	next.file, err = fsys.Create(next.path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	next.reserve(fsys)
+	_, err = next.file.WriteAt(data, 0)
+	err = errors.Join(err, next.file.Sync())
+	if err == nil {
+		err = fsys.Rename(next.path, w.path)
+	}
+	if err != nil {
+		return errors.Join(err, next.file.Close(), fsys.Remove(next.path))
+	}
+	w.file, next.file = next.file, w.file
+	return next.file.Close()
 }
 
 func (w *witness) explain(err error) error {

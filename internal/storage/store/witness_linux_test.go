@@ -11,6 +11,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/storage/disk/disktest"
 )
 
 func TestBugK9TheWitnessTakesWithdrawalsThoughItsDiskHasFilledUp(t *testing.T) {
@@ -43,4 +44,29 @@ func TestBugK9TheWitnessLeavesASmallDiskRoomForTheFilesBesideIt(t *testing.T) {
 	defer w.close()
 	must.Succeed(t, w.write(protocol.Witness{Machine: 1}))
 	must.Succeed(t, os.WriteFile(path+".names", make([]byte, 128<<10), 0o600))
+}
+
+// Bug C13.
+func TestTheWitnessIsRewrittenOnAFullBtrfs(t *testing.T) {
+	dir := disktest.Mount(t, "btrfs", 512)
+	made, copied := filepath.Join(dir, "made"), filepath.Join(dir, "copied")
+	w := must.Get(openWitness(vfs.Default, made, nil))(t)
+	defer w.close()
+	must.Succeed(t, w.write(protocol.Witness{Machine: 1}))
+	must.Succeed(t, os.WriteFile(copied, must.Get(os.ReadFile(made))(t), 0o600))
+	older := must.Get(openWitness(vfs.Default, copied, &protocol.Witness{Machine: 1}))(t)
+	defer older.close()
+	if kept := must.Get(readWitness(vfs.Default, copied))(t); kept == nil || kept.Machine != 1 {
+		t.Fatalf("opening has made it %+v", kept)
+	}
+	disktest.Fill(t, dir)
+	for _, w := range []*witness{w, older} {
+		for seen := (protocol.Witness{Machine: 2}); seen.Machine <= 20; seen.Machine++ {
+			must.Succeed(t, w.write(seen))
+			must.Succeed(t, w.sync())
+		}
+		if last := must.Get(readWitness(vfs.Default, w.path))(t); last.Machine != 20 {
+			t.Errorf("%s has %+v", w.path, last)
+		}
+	}
 }
