@@ -1,0 +1,12 @@
+package store
+
+import "testing"
+
+// Bug C14.
+func TestTheCacheFitsAContainer(t *testing.T) {
+	for _, c := range []struct{ cores, limit, want int }{{2, 0, 320}, {64, 0, 1024}, {64, 1024, 256}, {2, 512, 128}, {2, 256, 96}, {2, 8192, 320}} {
+		if got := cacheFor(c.cores, uint64(c.limit)<<20) >> 20; got != int64(c.want) {
+			t.Errorf("%+v MiB: got %d", c, got)
+		}
+	}
+}
