@@ -67,6 +67,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The accounts of {{ $labels.instance }} need attention, and mail for some may be deferred."
+      - alert: TwinboxDiskNearlyFull
+        expr: twinbox_disk_used_ratio >= 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }}, or its disk_budget, is {{ $value | humanizePercentage }} full. Add space on both sides."
       - alert: TwinboxDiskFull
         expr: twinbox_disk_full == 1
         for: 1m

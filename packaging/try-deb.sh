@@ -3,6 +3,7 @@
 # It needs root. Side a has the real paths, and side b lives in a temporary folder.
 set -euo pipefail
 deb=$(realpath "$1")
+export TWINBOX_DISK_WARNING=0 # status is to be OK however full this machine's disk is
 ours=(/etc/twinbox /srv/twinbox /var/lib/twinbox)
 
 # Where it may, it works on a throwaway copy of the system, with a network of its own.

@@ -9,15 +9,21 @@ import (
 	"runtime"
 	"syscall"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
+
 	"twinbox.dev/twinbox/internal/server"
 	"twinbox.dev/twinbox/internal/server/config"
 	"twinbox.dev/twinbox/internal/storage/store"
 )
 
+// heapShare is how much of a container's memory Go tries to stay within. Pebble's cache takes another quarter.
+const heapShare = 0.6
+
 type serveCommand struct {
 	configFlag
-	UntilEOF bool   `name:"until-eof" hidden:"" help:"Stop when standard input ends, as it does when a parent dies."`
-	Demo     string `hidden:"" help:"Where twinbox up takes the console's buttons."`
+	DiskWarning uint   `default:"80" placeholder:"PERCENT" env:"TWINBOX_DISK_WARNING" help:"Status warns once the disk, or disk_budget, is this full (${default}). 0 is never."`
+	UntilEOF    bool   `name:"until-eof" hidden:"" help:"Stop when standard input ends, as it does when a parent dies."`
+	Demo        string `hidden:"" help:"Where twinbox up takes the console's buttons."`
 }
 
 func (c serveCommand) Run() error {
@@ -32,11 +38,12 @@ func (c serveCommand) Run() error {
 			stop()
 		}()
 	}
+	_, _ = memlimit.Set(memlimit.WithRatio(heapShare)) // a limit that can't be read is as good as none
 	s, err := c.server()
 	if err != nil {
 		return err
 	}
-	s.Demo = c.Demo
+	s.Demo, s.DiskWarning = c.Demo, c.DiskWarning
 	go func() {
 		for range reloads {
 			s.Reload(c.Config)

@@ -19,7 +19,7 @@ import (
 // watch runs the monitor until stop is called.
 func (s *Server) watch(n *node.Node) (stop func()) {
 	s.monitor = status.NewMonitor(n, s.version)
-	s.monitor.NameOf = s.accounts.NameNow
+	s.monitor.NameOf, s.monitor.DiskWarning = s.accounts.NameNow, s.DiskWarning
 	ctx, cancel := context.WithCancel(context.Background())
 	go s.monitor.Run(ctx)
 	return cancel

@@ -45,6 +45,8 @@ const (
 
 // Server is a configuration with the files that it names read and found good.
 type Server struct {
+	// DiskWarning, if set before Run, is the percentage of the disk from which status warns.
+	DiskWarning uint
 	// Demo is the address of the controls of `twinbox up`, if that started the server.
 	Demo string
 

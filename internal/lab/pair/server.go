@@ -50,10 +50,13 @@ type Server struct {
 	past    Usage    // of those before it
 }
 
+// NoDiskWarning, in a server's environment, keeps its status from depending on how full this machine's disk is. Options.Env overrides it.
+const NoDiskWarning = "TWINBOX_DISK_WARNING=0"
+
 func newServer(side wire.Side, pairDir string, product product, env []string) *Server {
 	dir := filepath.Join(pairDir, side.String())
 	return &Server{
-		Side: side, Dir: dir, product: product, env: env,
+		Side: side, Dir: dir, product: product, env: append([]string{NoDiskWarning}, env...),
 		Data:       filepath.Join(dir, "data"),
 		Witness:    filepath.Join(dir, "witness"),
 		ConfigFile: filepath.Join(dir, "config"),

@@ -73,6 +73,7 @@ func TestSixHundredPairs(t *testing.T) {
 	page.Await(`[["ok", 581], ["busy", 5], ["warning", 12], ["critical", 1], ["down", 1]].every(([tone, n]) => count("#grid ." + tone) == n)`)
 	page.Await(`$("#grid").getBoundingClientRect().bottom < innerHeight && $("#grid a").offsetWidth >= 20 && $("#demo").hidden`)
 	page.Await(`text("#worst a") == "pair500"`)
+	page.Await(`/at least 115,800 messages on one disk only: unknown for 1 pair/.test(text("#totals"))`) // bug C10
 	page.Click("#grid .busy")
 	page.Await(`text("#name") == "pair101" && $("progress").value == 0.62 && text("#catch-up").includes("25 s to go")`)
 	page.Await(`/current: after 800 ms.*both disks: not yet/s.test(text("#clocks")) && text("#side-a").includes("3 s behind")`)
@@ -84,6 +85,22 @@ func TestSixHundredPairs(t *testing.T) {
 
 	away.Store(true)
 	page.Await(`text("#worst").includes("no quorum") && count("#grid a") == 600`)
+}
+
+// Bug C10.
+func TestAHungPairDoesNotShowTheLastOnesFigures(t *testing.T) {
+	page := browser.Open(t)
+	mux := http.NewServeMux()
+	mux.Handle("/api/status", statusOf(1))
+	mux.Handle("GET /pairs/hung/api/status", access.Need(access.Viewer, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })))
+	Mount(mux, Options{})
+	l := must.Get(net.Listen("tcp", "127.0.0.1:0"))(t)
+	go access.NewGate(access.Options{Config: new(config.Config)}).Serve(t.Context(), l, mux)
+
+	page.Visit("http://" + l.Addr().String())
+	page.Await(`text("#state") == "linked"`)
+	page.Await(`(addEventListener("hashchange", () => { window.atOnce = text("#pair") }), location.hash = "pair=hung")`)
+	page.Await(`/^hung\s+asking/.test(atOnce) && !/serving|linked/.test(atOnce) && text("#state") == "no answer"`)
 }
 
 // plain is the keyring of pairs that have no TLS.

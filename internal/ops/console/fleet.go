@@ -49,6 +49,8 @@ type cell struct {
 	Problem string        `json:"problem,omitempty"`
 	Rate    float64       `json:"deliveries_per_second"`
 	Exposed int64         `json:"messages_on_one_disk"`
+	// Uncounted says that more messages than Exposed may be on one disk.
+	Uncounted bool `json:"uncounted"`
 
 	server admin.Client // the side that answered
 }
@@ -120,6 +122,7 @@ func visit(p directory.Pair, via *trust.Channel, answered string) cell {
 
 func cellOf(name string, server admin.Client, p status.Pair) cell {
 	c := cell{Name: name, Health: p.Health, State: p.State, server: server}
+	c.Uncounted = !p.Counts(mailbox.A) || !p.Counts(mailbox.B)
 	if len(p.Problems) > 0 {
 		c.Problem = p.Problems[0].Text
 	}

@@ -42,11 +42,16 @@ type Side struct {
 	Error   string `json:"error,omitempty"` // why it could not be asked
 	Home    bool   `json:"home"`
 	Pending int64  `json:"pending_changes"` // that the peer has not stored
+	// The account's messages that both sides list, and whose bodies have yet to come here, or to reach the peer.
+	Awaited int64 `json:"bodies_awaited"`
+	Owed    int64 `json:"bodies_owed"`
 
 	Folders    []Folder    `json:"folders"`
 	Promotions []Promotion `json:"promotions"` // oldest first
 	Omitted    int         `json:"omitted_promotions"`
 	Messages   []Message   `json:"messages,omitempty"`
+	// UIDs are the newest MaxLimit of that folder, whatever the limit, as ranges in rising order.
+	UIDs [][2]mailbox.UID `json:"uid_ranges,omitempty"`
 }
 
 // Folder is a view.
@@ -92,12 +97,13 @@ func Look(ctx context.Context, r *replica.Replica, q Request) (Side, error) {
 	was := map[mailbox.ID]mailbox.UID{}
 	err := r.Peek(q.Account, func(l *ledger.Ledger) {
 		side.Pending, side.Folders = l.Backlog.Changes, folders(l)
+		side.Awaited, side.Owed = l.Lacking.Messages, l.PeerLacks.Messages
 		all := l.Promotions()
 		slices.SortStableFunc(all, func(a, b ledger.Promotion) int { return cmp.Compare(a.At, b.At) })
 		if q.Folder != "" {
 			f := l.Lookup(q.Folder)
 			all = slices.DeleteFunc(all, func(p ledger.Promotion) bool { return f == nil || p.Folder != f.ID() })
-			entries = newest(l, f, limit)
+			entries, side.UIDs = newest(l, f, limit)
 		}
 		side.Omitted = max(0, len(all)-limit)
 		for i, p := range all {
@@ -127,16 +133,22 @@ func folders(l *ledger.Ledger) (all []Folder) {
 
 func name(f *ledger.Folder) string { return cmp.Or(f.Name, f.Fact.Name) }
 
-func newest(l *ledger.Ledger, f *ledger.Folder, limit int) []mailbox.Entry {
+func newest(l *ledger.Ledger, f *ledger.Folder, limit int) (_ []mailbox.Entry, ranges [][2]mailbox.UID) {
 	if f == nil {
-		return nil
+		return nil, nil
 	}
 	var uids []mailbox.UID
-	for it := l.Index(f)[ledger.All].ReverseIterator(); it.HasNext() && len(uids) < limit; {
+	for it := l.Index(f)[ledger.All].ReverseIterator(); it.HasNext() && len(uids) < MaxLimit; {
 		uids = append(uids, mailbox.UID(it.Next()))
 	}
 	slices.Reverse(uids)
-	return l.Find(f, uids)
+	for i, uid := range uids {
+		if i == 0 || uid != uids[i-1]+1 {
+			ranges = append(ranges, [2]mailbox.UID{uid})
+		}
+		ranges[len(ranges)-1][1] = uid
+	}
+	return l.Find(f, uids[max(0, len(uids)-limit):]), ranges
 }
 
 func follow(l *ledger.Ledger, p ledger.Promotion) Promotion {

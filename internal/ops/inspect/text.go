@@ -26,6 +26,9 @@ func (p Pair) Print(out io.Writer) {
 		case s.Pending > 0:
 			fmt.Fprintf(table, "  side %s has %s that its peer lacks\n", s.Side, amount.Count(s.Pending, "change"))
 		}
+		if s.Awaited > 0 {
+			fmt.Fprintf(table, "  side %s lists %s whose bodies only its peer has\n", s.Side, amount.Count(s.Awaited, "message"))
+		}
 	}
 	p.printFolders(table)
 	p.printPromotions(table)
@@ -60,7 +63,8 @@ func (p Pair) printFolders(table io.Writer) {
 			}
 			fmt.Fprintf(table, "%s\t%s\t%d\t%d\t%d\t%d\t%s\n", tame(name), side, f.Messages, f.Validity, f.Next, f.ModSeq, strings.Join(notes, "; "))
 		}
-		if both := byName[name]; both[0] == both[1] {
+		both := byName[name]
+		if both[0] == both[1] && both[0].Unnumbered == 0 { // as many without a UID need not be the same ones
 			row("both", both[0])
 		} else {
 			for i, f := range both {

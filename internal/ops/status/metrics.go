@@ -1,6 +1,7 @@
 package status
 
 import (
+	"math"
 	"net/http"
 	"time"
 
@@ -76,6 +77,10 @@ func gauges(s Side) []value {
 	if s.CatchUp != nil {
 		catchUp = *s.CatchUp
 	}
+	used := math.NaN()
+	if s.DiskUsed != nil {
+		used = *s.DiskUsed
+	}
 	return []value{
 		{"ready", bit(!s.NeedsPeer() && !s.Replaced && !s.DiskStalls()), "1 if the side answers IMAP for every account."},
 		{"linked", bit(s.Linked), "1 while the side is linked with its peer."},
@@ -102,6 +107,7 @@ func gauges(s Side) []value {
 		{"deleted_bytes", float64(s.Deleted.Bytes), "The size of the deleted mail that is kept."},
 		{"deleted_reach_seconds", float64(s.Deleted.Reach), "How far back all deleted mail is kept. It falls below keep_deleted when the disk is over 75% full."},
 		{"account_troubles", float64(len(s.Accounts)), "Kinds of trouble with the accounts, such as files that differ between the sides."},
+		{"disk_used_ratio", used, "The share in use of the data folder's file system, or of disk_budget if that is more; NaN if unknown."},
 		{"disk_full", bit(s.DiskFull), "1 while deliveries are deferred for want of space."},
 		{"disk_stalled_seconds", float64(s.Stalled), "How long the oldest sync or read that is under way has taken."},
 		{"metadata_set_aside", bit(s.MetadataSetAside), "1 from a recovery from damaged metadata until its folder, meta-damaged, is deleted."},

@@ -33,6 +33,8 @@ type Monitor struct {
 	RelayQueue func() int64
 	// NameOf, likewise, returns the name that an account's key has now.
 	NameOf func(key string) string
+	// DiskWarning, likewise, is the percentage of the disk from which to warn. 0 is never.
+	DiskWarning uint
 
 	node    *node.Node
 	version string
@@ -42,13 +44,12 @@ type Monitor struct {
 	worstLag atomic.Int64 // since the last sample
 	crossed  atomic.Int64 // how many lags were measured
 
-	mu         sync.Mutex
-	history    []Sample
-	peak       int64     // the most work that this catch-up has had left
-	progressed time.Time // when it last got on
-	oldest     oldest
-	scanned    bool // oldest has come from a scan, at least once
-	pace       pace
+	mu       sync.Mutex
+	history  []Sample
+	progress progress
+	oldest   oldest
+	scanned  bool // oldest has come from a scan, at least once
+	pace     pace
 }
 
 // oldest is the last look at the backlog. Nothing that waits for the peer, then or later, is from before since.
@@ -136,22 +137,28 @@ func (m *Monitor) sample() replica.Status {
 	}
 	worstLag := time.Duration(m.worstLag.Swap(0))
 	m.pace.observe(now.at, s, worstLag)
-	if now.Lag = seconds(worstLag); !s.CaughtUp {
-		now.Lag = max(now.Lag, m.backlog(s).Oldest)
-	}
+	now.Lag = lag(s, worstLag, m.backlog(s).Oldest)
 	last := now
 	if n := len(m.history); n > 0 {
 		last = m.history[n-1]
 		now.Rate = float64(now.deliveries-last.deliveries) / now.at.Sub(last.at).Seconds()
 	}
-	if m.peak = max(m.peak, now.work); s.CaughtUp {
-		m.peak = 0
-	}
-	if !s.Linked || !last.Linked || now.work == 0 || now.work < last.work || now.crossed > last.crossed {
-		m.progressed = now.at
-	}
+	m.progress.observe(last, now, s.CaughtUp)
 	m.history = append(m.history[max(0, len(m.history)+1-historyLength):], now)
 	return s
+}
+
+// lag counts what still waits as well as what has crossed, or a peer that stores nothing would have none.
+// The age of the oldest change may be too high, so a pair that has caught up goes by it only once it is stuck.
+func lag(s replica.Status, crossed time.Duration, oldest Seconds) Seconds {
+	worst := seconds(crossed)
+	if s.Linked {
+		worst = max(worst, seconds(s.Behind))
+	}
+	if !s.CaughtUp || oldest > stuckAfter {
+		worst = max(worst, oldest)
+	}
+	return worst
 }
 
 // backlog needs m.mu.
@@ -212,6 +219,9 @@ func (m *Monitor) Side(withHistory bool) Side {
 	if near := m.node.NearestLimit(); near.Share > 0 {
 		side.NearLimit = &NearLimit{min(1, near.Share), m.NameOf(near.Account), near.Folder}
 	}
+	if s.Bodies.Used >= 0 {
+		side.DiskUsed, side.DiskNearlyFull = new(s.Bodies.Used), m.DiskWarning > 0 && 100*s.Bodies.Used >= float64(m.DiskWarning)
+	}
 	if m.Accounts != nil {
 		side.Accounts = m.Accounts()
 	}
@@ -227,14 +237,8 @@ func (m *Monitor) Side(withHistory bool) Side {
 	if span := to.at.Sub(from.at).Seconds(); span > 0 {
 		side.Rate, side.Growth = float64(to.deliveries-from.deliveries)/span, float64(to.stored-from.stored)/span
 	}
-	if left := work(s.Uncrossed, s.Backlog.Changes); s.Linked && !s.CaughtUp && left > 0 {
-		side.CatchUp = &CatchUp{Done: 1 - float64(left)/float64(max(m.peak, left)), Idle: seconds(time.Since(m.progressed))}
-		for _, then := range recent {
-			if then.Linked && then.work > left {
-				side.CatchUp.ETA = seconds(time.Since(then.at)) * Seconds(left) / Seconds(then.work-left)
-				break
-			}
-		}
+	if s.Linked && !s.CaughtUp {
+		side.CatchUp = m.progress.catchUp(Sample{at: time.Now(), work: work(s.Uncrossed, s.Backlog.Changes), Messages: s.Backlog.Messages}, recent)
 	}
 	if withHistory {
 		side.History = slices.Clone(m.history)

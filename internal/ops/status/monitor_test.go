@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/server/node"
 	"twinbox.dev/twinbox/internal/server/node/nodetest"
@@ -34,4 +36,19 @@ func TestAnAccountThatIsSetAsideIsNamedUntilItJoins(t *testing.T) {
 	}
 	must.Await(t, "it has been tried again", func() bool { return strings.HasPrefix(headline(), "OK") })
 	must.Succeed(t, <-created)
+}
+
+// Bug C11. Most of this disk is reserved, and counts neither way.
+func TestTheDiskIsMeasuredAsDfDoes(t *testing.T) {
+	for used, want := range map[uint64]string{78: "OK", 80: "WARNING: side a's disk is filling up (80% used)"} {
+		a, b := nodetest.Pair(t, func(o *node.Options) {
+			o.FS.(*vfs.MemFS).TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 300 << 30, UsedBytes: used << 30, AvailBytes: (100 - used) << 30})
+		})
+		warns := NewMonitor(a, "")
+		warns.DiskWarning = 80
+		quiet := NewMonitor(b, "")
+		must.Await(t, want, func() bool {
+			return strings.HasPrefix(Judge("", [2]Side{warns.Side(false), quiet.Side(false)}).Headline(), want)
+		})
+	}
 }

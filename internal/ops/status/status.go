@@ -5,6 +5,7 @@ package status
 import (
 	"time"
 
+	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/replication/replica"
 )
@@ -100,6 +101,9 @@ type Side struct {
 	Growth   float64 `json:"stored_bytes_per_second"`
 	DiskFull bool    `json:"disk_full"`
 	Stalled  Seconds `json:"disk_stalled_seconds"`
+	// DiskUsed is the share in use of the file system, as df counts it, or of disk_budget if that is more. It is nil if unknown.
+	DiskUsed       *float64 `json:"disk_used"`
+	DiskNearlyFull bool     `json:"disk_nearly_full"`
 
 	Deleted Deleted `json:"deleted_mail"`
 
@@ -134,6 +138,9 @@ func (s Side) NeedsPeer() bool { return !s.Serves() || !s.Linked && s.Unfilled >
 
 // DiskStalls reports whether its disk has got nothing done for longer than clients should wait.
 func (s Side) DiskStalls() bool { return s.Stalled > stalledAfter }
+
+// outruns reports whether it is answering clients without waiting for its peer's disk, though the two are linked.
+func (s Side) outruns() bool { return s.Linked && !s.PeerKeepsUp }
 
 // Backlog is what the peer has not stored yet. It has a message once it has the body too.
 type Backlog struct {
@@ -191,6 +198,14 @@ type Pair struct {
 	Problems []Problem `json:"problems"` // worst first
 	CatchUp  *CatchUp  `json:"catch_up,omitempty"`
 	Sides    [2]Side   `json:"sides"`
+}
+
+// Counts reports whether a side's backlog is all the mail that only it has. It isn't while the other's disk is gone, old or empty,
+// as a rebuild queues only a few accounts at a time.
+func (p Pair) Counts(side mailbox.Side) bool {
+	s, peer := p.Sides[side], p.Sides[side.Peer()]
+	peerLacksMore := s.PeerGone || s.Rebuilding || peer.Refilling
+	return s.Error == "" && !peerLacksMore
 }
 
 // State is a pair's condition in a word.

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"text/tabwriter"
 
+	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/support/amount"
 )
 
@@ -35,47 +36,95 @@ func (p Pair) Print(out io.Writer) {
 	table := tabwriter.NewWriter(out, 0, 0, 4, ' ', 0)
 	defer table.Flush()
 	fmt.Fprintln(table, "\n\tside a\tside b")
-	row := func(name string, cell func(Side) string) {
-		for _, s := range p.Sides {
-			if s.Error != "" {
-				name += "\t?"
-			} else {
-				name += "\t" + cell(s)
-			}
+	rowBySide := func(name string, cell func(mailbox.Side) string) {
+		for i, s := range p.Sides {
+			name += "\t" + either(s.Error != "", "?", cell(mailbox.Side(i)))
 		}
 		fmt.Fprintln(table, name)
 	}
+	row := func(name string, cell func(Side) string) {
+		rowBySide(name, func(side mailbox.Side) string { return cell(p.Sides[side]) })
+	}
+	var late Backlog // what has fallen behind since the catch-up
+	for _, s := range p.Sides {
+		if s.outruns() {
+			late.Changes, late.Messages = late.Changes+s.Backlog.Changes, late.Messages+s.Backlog.Messages
+		}
+	}
 	row("link", func(s Side) string { return fmt.Sprint(either(s.Linked, "linked", "apart"), " for ", max(1, s.For)) })
-	row("IMAP", func(s Side) string {
-		return either(s.Ready, either(s.Refilling, "as accounts are refilled", "serving"), either(s.Replaced, "none: replaced", either(s.StandingBy, "none: standing by", "waits for the peer")))
-	})
-	row("mailboxes current", func(s Side) string { return clock(s, s.Current, s.CurrentAfter) })
-	row("backlog on both disks", func(s Side) string { return clock(s, s.CaughtUp, s.SafeAfter) })
+	row("IMAP", Side.service)
+	row("mailboxes current", func(s Side) string { return clock(s, s.Current, s.CurrentAfter, late.Changes) })
+	row("backlog on both disks", func(s Side) string { return clock(s, s.CaughtUp, s.SafeAfter, late.Changes+late.Messages) })
 	row("its peer", func(s Side) string {
 		return either(s.Linked, either(s.PeerKeepsUp, either(s.PeerLags, "was lagging", "keeps up"), s.PeerBehind.String()+" behind"), "away")
 	})
-	row("deliveries", func(s Side) string { return fmt.Sprintf("%.1f/s", s.Rate) })
+	row("deliveries", func(s Side) string { return fmt.Sprintf("%.1f/s", s.Rate) + either(s.DiskFull, " (deferred)", "") })
 	row("duplicates dropped", func(s Side) string { return fmt.Sprint(s.Duplicates) })
 	row("lag", func(s Side) string { return either(s.Lag == 0, "none", s.Lag.String()) })
-	row("not on the peer yet", func(s Side) string {
-		b := s.Backlog
-		return either(b.Changes == 0, either(b.Messages == 0, "nothing", "only bodies"), amount.Count(b.Changes, "change")+" in "+amount.Count(b.Accounts, "account"))
+	rowBySide("not on the peer yet", func(side mailbox.Side) string {
+		b := p.Sides[side].Backlog
+		if b.Changes == 0 && p.Counts(side) {
+			return either(b.Messages == 0, "nothing", "only bodies")
+		}
+		return tally(b.Changes, "change", p.Counts(side)) + either(b.Changes == 0, "", " in "+amount.Count(b.Accounts, "account"))
 	})
-	row("on this disk only", func(s Side) string {
-		b := s.Backlog
-		return either(b.Messages == 0, "no mail",
-			amount.Count(b.Messages, "message")+", "+amount.Size(b.Bytes)+either(b.Oldest < 1, "", ", for up to "+b.Oldest.String()))
+	rowBySide("on this disk only", func(side mailbox.Side) string {
+		b := p.Sides[side].Backlog
+		return tally(b.Messages, "message", p.Counts(side)) +
+			either(b.Messages == 0, "", ", "+amount.Size(b.Bytes)+either(b.Oldest < 1, "", ", for up to "+b.Oldest.String()))
 	})
-	row("on the peer's disk only", func(s Side) string { return either(s.Awaited == 0, "no mail", amount.Count(s.Awaited, "message")) })
+	rowBySide("on the peer's disk only", func(side mailbox.Side) string { // a side awaits only the mail that it has heard of
+		return tally(max(p.Sides[side].Awaited, p.Sides[side.Peer()].Backlog.Messages), "message", p.Counts(side.Peer()))
+	})
 	row("stored", func(s Side) string { return amount.Size(s.Stored) + either(s.DiskFull, " (full)", "") })
+	row("disk", Side.diskUse)
 	row("deleted mail", func(s Side) string { return s.Deleted.String() })
 	row("a new disk here", func(s Side) string { return either(s.WitnessClear, "keeps every UID", "may change recent UIDs") })
 	row("key", func(s Side) string { return strings.Join(s.Keys, ", replacing ") })
 	row("release", func(s Side) string { return fmt.Sprint(s.Version, ", up ", max(1, s.Uptime)) })
 }
 
-// clock is one of a catch-up's two.
-func clock(s Side, reached bool, after Seconds) string {
+// service says what IMAP clients get.
+func (s Side) service() string {
+	switch {
+	case s.Replaced:
+		return "none: replaced"
+	case s.StandingBy:
+		return "none: standing by"
+	case !s.Serves():
+		return "waits for the peer"
+	case s.DiskStalls():
+		return "waits for the disk"
+	case s.Refilling:
+		return "as accounts are refilled"
+	case s.NeedsPeer() || s.Aside > 0:
+		return "only some accounts"
+	case s.DiskFull:
+		return "no new mail: disk full"
+	}
+	return "serving"
+}
+
+func (s Side) diskUse() string {
+	if s.DiskUsed == nil {
+		return "unknown"
+	}
+	return fmt.Sprintf("%d%% used", int(*s.DiskUsed*100))
+}
+
+// tally never lets a count that may be too low pass for the whole.
+func tally(n int64, noun string, whole bool) string {
+	if n == 0 {
+		return either(whole, "no mail", "unknown")
+	}
+	return either(whole, "", "at least ") + amount.Count(n, noun)
+}
+
+// clock is one of a catch-up's two. What it has reached no longer holds if something has been late since.
+func clock(s Side, reached bool, after Seconds, late int64) string {
+	if reached && late > 0 {
+		return "no longer"
+	}
 	return either(reached, after.String()+" after linking", either(s.Linked, "not yet", "no"))
 }
 

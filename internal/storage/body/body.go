@@ -140,9 +140,10 @@ func (s *Store) Stalled() time.Duration { return s.segments.Live.Stalled() }
 type Stats struct {
 	Bytes     int64 // in all segments, garbage included
 	Full      bool
-	Reclaimed int64 // bytes of the segments that collection has removed
-	Rewritten int64 // bytes that it copied to do so
-	Damaged   int64 // copies that a read found damaged
+	Used      float64 // the share of the disk, or of the budget if that is more; negative if there is no telling
+	Reclaimed int64   // bytes of the segments that collection has removed
+	Rewritten int64   // bytes that it copied to do so
+	Damaged   int64   // copies that a read found damaged
 
 	Unchecked   bool  // CheckFiles has work to do
 	LossVersion int64 // rises whenever the list of losses gets worse
@@ -153,6 +154,7 @@ func (s *Store) Stats() Stats {
 	return Stats{
 		Bytes:     s.segments.Bytes(),
 		Full:      s.Full(),
+		Used:      s.space.used(),
 		Reclaimed: s.collector.reclaimed.Load(),
 		Rewritten: s.collector.rewritten.Load(),
 		Damaged:   s.damaged.Load(),

@@ -25,6 +25,9 @@ export const number = (n) => n.toLocaleString("en", { maximumFractionDigits: n <
 
 export const plural = (n, noun) => `${number(n)} ${noun}${n === 1 ? "" : "s"}`;
 
+// atLeast shows a count that may be too low.
+export const atLeast = (n) => (n ? `≥ ${number(n)}` : "unknown");
+
 export function duration(seconds) {
   if (seconds === 0) return "0";
   if (seconds < 1) return `${number(seconds * 1000)} ms`;

@@ -4,7 +4,7 @@ import { $, html, number, plural, show, toneOf } from "./dom.js";
 const tones = {
   down: { mark: "×", label: "down" },
   critical: { mark: "!", label: "critical" },
-  warning: { mark: "÷", label: "apart or lagging" },
+  warning: { mark: "÷", label: "apart or warning" },
   busy: { mark: "»", label: "catching up" },
   ok: { mark: "", label: "healthy" },
 };
@@ -18,8 +18,11 @@ export function showFleet(fleet, selected) {
   const pairs = (fleet.pairs ?? []).toSorted((p, q) => byName(p.name, q.name));
   $("#fleet").hidden = pairs.length === 0 && !fleet.error;
   const sum = (key) => pairs.reduce((total, pair) => total + pair[key], 0);
+  const exposed = sum("messages_on_one_disk"), uncounted = sum("uncounted");
+  const counted = `${plural(exposed, "message")} on one disk only`;
+  const unknown = `${exposed ? `at least ${counted}` : "mail on one disk only"}: unknown for ${plural(uncounted, "pair")}`;
   $("#totals").textContent = `${plural(pairs.length, "pair")} · ${number(sum("deliveries_per_second"))} deliveries a second · ` +
-    `${plural(sum("messages_on_one_disk"), "message")} on one disk only`;
+    (uncounted ? unknown : counted);
   showGrid(pairs, selected);
 
   const groups = Object.keys(tones).map((tone) => [tone, pairs.filter((pair) => toneOf(pair) === tone)]);

@@ -1,10 +1,12 @@
 import { showDemo } from "./demo.js";
 import { $ } from "./dom.js";
 import { showFleet } from "./fleet.js";
-import { fetched, showMail, showNoMail } from "./mail.js";
-import { showPair, showSilence } from "./pair.js";
+import { fetched, showMail, showNoMail, showVerdict } from "./mail.js";
+import { showPair, showUnknown } from "./pair.js";
 
 const every = 1000, patience = 15_000;
+// A server gives its peer 2 s. After a second more, what the page shows is no longer taken for true.
+const overdue = 3000;
 
 let fleet = {};
 let selected = ""; // a pair of the fleet; empty for this server's own
@@ -12,19 +14,22 @@ let shownName = null; // that pair's name, once it is known
 let chosen = null; // the account and folder to show
 
 function setToken(token) {
+  if (/[^ -~]/.test(token ?? "")) return rejectToken(); // no request could be sent with it
   if (token) sessionStorage.token = token; else sessionStorage.removeItem("token");
   $("#unlock").hidden = Boolean(token);
   $("#lock").hidden = !token;
+}
+
+function rejectToken() {
+  setToken("");
+  $("#token").placeholder = "Wrong token; try again";
 }
 
 async function ask(path, query = {}, method = "GET") {
   const { token } = sessionStorage;
   const response = await fetch(`${path}?${new URLSearchParams(query)}`,
     { method, headers: token ? { Authorization: `Bearer ${token}` } : {}, signal: AbortSignal.timeout(patience) });
-  if (response.status === 401 && token) {
-    setToken("");
-    $("#token").placeholder = "Wrong token; try again";
-  }
+  if (response.status === 401 && token) rejectToken();
   if (!response.ok) throw new Error(await response.text());
   return response.json();
 }
@@ -33,12 +38,14 @@ const api = (name) => `${selected && `pairs/${encodeURIComponent(selected)}/`}ap
 
 // poll keeps one part of the page fresh, and returns a function that refreshes it at once.
 // An answer that a later question has overtaken is dropped.
-function poll(question, onAnswer, onError) {
+function poll(question, onAnswer, onError, onOverdue) {
   let timer, latest = 0;
   async function refresh() {
     clearTimeout(timer);
     const mine = ++latest;
+    const late = setTimeout(() => mine === latest && onOverdue?.(), overdue);
     const render = await question().then((answer) => () => onAnswer(answer), (error) => () => onError(error.message));
+    clearTimeout(late);
     if (mine !== latest) return;
     timer = setTimeout(() => requestAnimationFrame(refresh), every); // which waits while the page is hidden
     render();
@@ -46,22 +53,25 @@ function poll(question, onAnswer, onError) {
   return refresh;
 }
 
+const showOffline = (textContent) => Object.assign($("#offline"), { hidden: false, textContent });
+
 const refreshFleet = poll(() => ask("api/fleet"), (answer) => {
   fleet = answer;
   $("#offline").hidden = true;
   showFleet(fleet, shownName);
-}, () => Object.assign($("#offline"), { hidden: false, textContent: "This server doesn't answer. Try its peer's admin port." }));
+}, () => showOffline("This server doesn't answer. Try its peer's admin port."), () => showOffline("Waiting for this server."));
 
 const refreshPair = poll(() => ask(api("status"), { history: 1 }), (pair) => {
   shownName = pair.name ?? "";
   showPair(pair);
-}, (why) => showSilence(shownName = selected, why));
+}, (why) => showUnknown(shownName = selected, why), () => showUnknown(shownName ?? selected, "The server has yet to answer, so how this pair stands is unknown."));
 
 // follow shows the pair that has an account, if that is another than the one shown.
 async function follow(asked) {
   const pair = fleet.pairs?.length && await ask("api/where", { account: asked.account }).catch(() => "");
   if (!pair || pair === shownName || asked !== chosen) return false;
   selected = pair;
+  showUnknown(selected);
   history.replaceState(null, "", `#${new URLSearchParams({ pair })}`);
   await refreshPair();
   showFleet(fleet, shownName);
@@ -77,7 +87,7 @@ const refreshMail = poll(async () => {
     return inspect();
   });
   return [answer, asked.folder];
-}, (answer) => showMail(...answer), showNoMail);
+}, (answer) => showMail(...answer), showNoMail, () => showVerdict("unknown"));
 
 const control = (action) => ask(api("demo"), { action }, action ? "POST" : "GET");
 
@@ -97,6 +107,7 @@ async function navigate() {
   if (fragment.has("token")) history.replaceState(null, "", location.pathname);
   selected = fragment.get("pair") ?? "";
   chosen = shownName = null;
+  showUnknown(selected);
   // Each refresh also drops any answer about the last pair that is still on its way.
   await Promise.all([refreshFleet(), refreshPair(), refreshMail(), refreshDemo()]);
   showFleet(fleet, shownName);

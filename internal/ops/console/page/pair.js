@@ -1,22 +1,49 @@
-import { $, duration, html, number, severities, show, size, svg, toneOf } from "./dom.js";
+import { $, atLeast, duration, html, number, severities, show, size, svg, toneOf } from "./dom.js";
+
+const stalledAfter = 5; // seconds, as in `twinbox status`
+
+// hindrance says why a side isn't simply serving.
+function hindrance(side) {
+  if (side.error) return "no answer";
+  if (side.standing_by) return "refused: standing by";
+  if (side.replaced) return "replaced: out of service";
+  if (side.awaits_disk) return "empty disk: defers mail";
+  if (side.disk_stalled_seconds > stalledAfter) return "waits for its disk";
+  if (side.disk_full) return "disk full: defers mail";
+  if (!side.ready || (side.refilling && !side.linked)) return "takes mail, but no IMAP";
+  if (side.accounts_set_aside || (side.accounts_unfilled && !side.linked)) return "IMAP for only some accounts";
+  return "";
+}
+
+// headline is the badge's text. "linked" alone would pass for "all is well".
+function headline({ state, health, sides }) {
+  if (state !== "linked" || health === 0) return state;
+  const [a, b] = sides.map(hindrance);
+  return (a === b && a) || severities[health];
+}
 
 export function showPair(pair) {
   const tone = toneOf(pair), answering = pair.sides.find((side) => !side.error);
   $("#pair").classList.remove("stale");
   $("#name").textContent = pair.name || "This pair";
-  Object.assign($("#state"), { className: `badge ${tone}`, textContent: pair.state });
+  Object.assign($("#state"), { className: `badge ${tone}`, textContent: headline(pair) });
   show($("#problems"), ...pair.problems.map((problem) => html("li", { class: severities[problem.health] }, problem.text)),
     ...pair.sides.flatMap((side) => (side.warnings ?? []).map((text) => html("li", { class: "quiet" }, `Side ${side.side}: ${text}`))));
-  pair.sides.forEach(showSide);
+  pair.sides.forEach((side, i) => showSide(side, pair.sides[1 - i]));
 
   const linked = pair.state !== "apart";
   $("#link").className = linked ? "ok" : "warning";
   $("#link span").textContent = `${linked ? "linked" : "apart"} for ${duration(Math.ceil(answering.for_seconds))}`;
 
-  const clock = (reached, after) => (reached ? `after ${duration(after)}` : "not yet");
+  const late = (key) => pair.sides.some((side) => side.linked && !side.peer_keeps_up && side.backlog[key] > 0);
+  const clock = (stage, after, undone) => {
+    if (pair.sides.some((side) => side.error)) return "unknown";
+    if (!pair.sides.every((side) => side[stage])) return "not yet";
+    return undone ? "no longer" : `after ${duration(after)}`;
+  };
   show($("#clocks"), ...(linked ? [
-    html("li", {}, `Every mailbox current: ${clock(answering.current, answering.current_after_seconds)}`),
-    html("li", {}, `Backlog safe on both disks: ${clock(answering.caught_up, answering.safe_after_seconds)}`)] : []));
+    html("li", {}, `Every mailbox current: ${clock("current", answering.current_after_seconds, late("changes"))}`),
+    html("li", {}, `Backlog safe on both disks: ${clock("caught_up", answering.safe_after_seconds, late("changes") || late("messages"))}`)] : []));
 
   $("#catch-up").hidden = !pair.catch_up;
   if (pair.catch_up) {
@@ -29,30 +56,39 @@ export function showPair(pair) {
   plot("messages", pair.sides, number, 10);
 }
 
-export function showSilence(name, why) {
+// showUnknown takes away all that was shown of a pair. With no reason, the pair has only just been asked.
+export function showUnknown(name, why) {
   $("#pair").classList.add("stale");
   $("#name").textContent = name || "This pair";
-  Object.assign($("#state"), { className: "badge down", textContent: "no answer" });
-  show($("#problems"), html("li", { class: "critical" }, why));
+  Object.assign($("#state"), { className: "badge down", textContent: why ? "no answer" : "asking" });
+  $("#link").className = "";
+  show($("#problems"), why && html("li", { class: "critical" }, why));
   for (const selector of ["#side-a", "#side-b", "#link span", "#clocks", "#plots svg", "figcaption span"]) {
     document.querySelectorAll(selector).forEach((node) => node.replaceChildren());
   }
   $("#catch-up").hidden = true;
 }
 
-function showSide(side) {
+// alone shows how many messages only one side has. See Pair.Counts in the package status.
+function alone(messages, side, peer) {
+  const uncounted = side.error || side.peer_declared_gone || side.rebuilding || peer.refilling;
+  return uncounted ? atLeast(messages) : number(messages);
+}
+
+function showSide(side, peer) {
   const figure = (label, value) => html("div", {}, html("dd", {}, value), html("dt", {}, label));
   const { backlog } = side;
-  const note = side.error ? "no answer" : `${side.ready ? "serving" : side.standing_by ? "refused: standing by" : side.replaced ? "replaced: out of service" : side.awaits_disk ? "empty disk: defers mail" : "takes mail, but no IMAP"} · up ${duration(Math.ceil(side.uptime_seconds))}`;
+  const note = (hindrance(side) || "serving") + (side.error ? "" : ` · up ${duration(Math.ceil(side.uptime_seconds))}`);
+  const used = typeof side.disk_used === "number" ? `${Math.floor(100 * side.disk_used)}%` : "?";
   show($(`#side-${side.side}`),
     html("h3", {}, `Side ${side.side}`, html("span", { class: "quiet" }, note)),
     !side.error && html("dl", {},
       figure("deliveries", `${number(side.deliveries_per_second)}/s`),
-      figure("on this disk only", number(backlog.messages)),
-      figure("on the peer only", number(side.bodies_awaited)),
+      figure("on this disk only", alone(backlog.messages, side, peer)),
+      figure("on the peer only", alone(Math.max(side.bodies_awaited, peer.backlog.messages), peer, side)),
       figure("its peer", !side.linked ? "away" : side.peer_keeps_up ? "keeps up" : `${duration(side.peer_behind_seconds)} behind`),
       figure("waiting for up to", backlog.oldest_seconds < 1 ? "–" : duration(Math.round(backlog.oldest_seconds))),
-      figure(side.disk_full ? "stored: disk full" : "stored", size(side.stored_bytes))));
+      figure(side.disk_full ? "stored: disk full" : `stored: disk ${used}`, size(side.stored_bytes))));
 }
 
 // roundUp returns the next of 1, 2, 4, 6, 10, 20 and so on, whose halves are round too.
