@@ -11,7 +11,7 @@ Five had one cause: go-imap's client ends the connection at any answer that it c
 | Patch the library | Not built. It is a fork to keep, and the next quirk is fatal again. |
 | Our own client (`support/client`), with a lenient mode | Chosen. The import sends eight read-only commands. The lenient mode is under 100 lines, and the library leaves the binary. |
 
-An answer that can't be made out is ignored. That is safe as nothing is concluded from silence: a folder needs its EXISTS, and a description of each message up to that.
+An answer that can't be made out is ignored. That is safe as nothing is concluded from silence: a folder needs its EXISTS, and fails unless each message up to that is described.
 Only a LIST line fails the account, as a folder would go missing. Folders are opened by the very bytes that were listed. The lab's client stays strict, since it checks our own server.
 
 **Cost.** A message is now held in memory while it is passed on: one for each account under way, of up to 1 GiB. That is what lets its UID come last.
@@ -26,8 +26,10 @@ Only a LIST line fails the account, as a folder would go missing. Folders are op
 **The wrong guess.** The first option rested on the belief that Dovecot corrects a Maildir file's wrong size after it hangs up, so that a retry gets through.
 Dovecot 2.3.19, given files shorter than their `S=` and `W=`, hung up at UID 1 on every try. One such file kept a whole inbox out.
 
-A message is left out only if it also fails alone, and the source lists it before and after. So a bad connection leaves out nothing, and more than 100 stop the folder.
-One that may be here already is never left out, as it would pass for deleted. One that comes late gets a new UID, as clients may have seen higher ones, and then so does the folder's later mail.
+A message is left out only if it also fails alone, and the source lists it before and after. So a bad connection leaves out nothing.
+At each hundredth the source must hand over one of a sample of 20 others, or the folder stops: a source that can read nothing would have all its mail renumbered. A plain limit of 100 came first, and kept good mail out ([I31](bugs/I31-withheld-mail-stopped-its-folder.md)).
+So did trying the whole folder again for each one: 100 of 1,000 took 12 s. Now the rest of the batch is read on, and the folder is tried again once for each batch.
+A message that is counted but never listed has no UID to remember, so all UIDs between its neighbours are remembered, if two tries agree. One that is here already is not taken for deleted. One that comes late gets a new UID, as clients may have seen higher ones, and then so does the folder's later mail.
 We also weighed stopping short of an unreadable *last* message, so that it could keep its UID. But if the operator switches anyway, new mail would get a UID that clients have cached for another.
 
 ## Scripts
@@ -36,6 +38,6 @@ Translating at each delivery was the other option. It would leave the old names 
 A variable's value is rewritten only if it goes into nothing but folders' names. Any script that makes names from variables is noted.
 
 **Finding those that can't run.** A mark in the account would be wrong once `[sieve]` changed. So each side compiles the active scripts, with what they include: after an import, after a failed run,
-and for all accounts at the start and hourly, resting 20 times as long as it works. The list is only in memory.
+and for all accounts at the start and when `sieve.global` loses a script ([not hourly](bugs/I33-idle-survey.md)), resting 20 times as long as it works. The list is only in memory.
 
 **Tests.** test/clients/import_quirks_test.go, test/sieve/broken_test.go.

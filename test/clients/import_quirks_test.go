@@ -19,7 +19,7 @@ import (
 	"twinbox.dev/twinbox/internal/support/client"
 )
 
-// quirky is a source whose answers are spelled out. Each folder has three messages, whose subjects are its number and their UID.
+// quirky is a source whose answers are spelled out. The subjects of its messages are their folder's number and their UID.
 type quirky struct {
 	namespace string      // the personal one's prefix and separator
 	folders   [][2]string // what LIST says of each, and the name that opens it
@@ -28,12 +28,15 @@ type quirky struct {
 	body      string      // likewise, with TEXT for its literal
 	hangsUpAt string      // the item that it can't give for the inbox's second message
 	script    string
+	messages  uint32                     // in each folder
+	edit      func(answer string) string // changes each FETCH response
 }
 
 func plainSource() quirky {
 	return quirky{
 		namespace: `"" "/"`, folders: [][2]string{{`() "/" INBOX`, "INBOX"}, {`() "/" "Work"`, "Work"}},
 		opening: "* 3 EXISTS", items: `UID FLAGS () INTERNALDATE "17-Jul-1996 02:44:25 +0000" RFC822.SIZE 99`, body: "UID BODY[] TEXT",
+		messages: 3, edit: strings.Clone,
 	}
 }
 
@@ -93,8 +96,8 @@ func (q quirky) serveIMAP(in *bufio.Reader, out io.Writer) {
 
 func (q quirky) fetch(out io.Writer, folder int, request string) (goesOn bool) {
 	set, _, _ := strings.Cut(request, " ")
-	wanted, _ := client.ParseSet(strings.Replace(set, "*", "3", 1))
-	for uid := uint32(1); uid <= 3; uid++ {
+	wanted, _ := client.ParseSet(strings.Replace(set, "*", fmt.Sprint(q.messages), 1))
+	for uid := uint32(1); uid <= q.messages; uid++ {
 		text, items := letter(fmt.Sprint(folder, ".", uid)), "UID"
 		switch {
 		case !wanted.Contains(uid):
@@ -107,7 +110,8 @@ func (q quirky) fetch(out io.Writer, folder int, request string) (goesOn bool) {
 		case strings.Contains(request, "FLAGS"):
 			items = q.items
 		}
-		fmt.Fprintf(out, "* %d FETCH (%s)\r\n", uid, strings.NewReplacer("UID", fmt.Sprint("UID ", uid), "TEXT", fmt.Sprintf("{%d}\r\n%s", len(text), text)).Replace(items))
+		items = strings.NewReplacer("UID", fmt.Sprint("UID ", uid), "TEXT", fmt.Sprintf("{%d}\r\n%s", len(text), text)).Replace(items)
+		fmt.Fprint(out, q.edit(fmt.Sprintf("* %d FETCH (%s)\r\n", uid, items)))
 	}
 	return true
 }

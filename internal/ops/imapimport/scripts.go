@@ -11,6 +11,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/frontend/imap/wire"
 	"twinbox.dev/twinbox/internal/frontend/sieve"
 	"twinbox.dev/twinbox/internal/support/client"
 )
@@ -48,6 +49,17 @@ func (j *job) scripts(ctx context.Context, s Source, l Login, t tree) error {
 	return err
 }
 
+// meantBy returns the folder that a script's name is for, or nil. Pigeonhole takes names in UTF-8, and Cyrus by default as IMAP lists them.
+func (t tree) meantBy(name string) *folder {
+	for _, listed := range []string{wire.EncodeUTF7(name), name} {
+		i := slices.IndexFunc(t.folders, func(f folder) bool { return f.exists && f.there == listed })
+		if i >= 0 {
+			return &t.folders[i]
+		}
+	}
+	return nil
+}
+
 // followFolders returns a script with the names that its folders have here.
 func (j *job) followFolders(script, text string, t tree) string {
 	own := space{separator: t.separator}
@@ -55,6 +67,9 @@ func (j *job) followFolders(script, text string, t tree) string {
 		own = t.spaces.personal[0]
 	}
 	renamed, computed, _ := sieve.RenameFolders(text, func(there string) string { // the server says why a script can't be read
+		if f := t.meantBy(there); f != nil {
+			return f.here
+		}
 		here, isOwn := t.spaces.localName(there, own.separator)
 		if isOwn || withoutPrefix(there, readable(own.prefix)) == "" {
 			return here

@@ -209,18 +209,41 @@ func (c *session) fetch(command string, visit func(client.Response) error) error
 	}
 	var failure error
 	var bye string
+	var held client.Response // as some servers give a message's items in several responses
+	release := func() {
+		if held.Fields != nil && failure == nil {
+			failure = visit(held)
+		}
+		held = client.Response{}
+	}
 	c.conn.Send("%s", command)
 	_, err := c.conn.WaitEach(func(r client.Response) {
+		if continues(r, held) {
+			r.Fields[0].List = append(r.Fields[0].List, held.Fields[0].List...)
+		} else {
+			release()
+		}
 		switch {
 		case failure != nil:
 			c.conn.Close() // rather than read the rest
-		case r.Kind == "FETCH":
-			failure = visit(r)
+		case r.Kind == "FETCH" && len(r.Fields) > 0:
+			held = r
 		case r.Kind == "BYE":
 			bye = r.Text
 		}
+		if uidIn(held) != 0 && bodyIn(held) != nil { // so that one message at a time is in memory
+			release()
+		}
 	})
+	release()
 	return cmp.Or(failure, c.settle(err, bye))
+}
+
+// continues reports whether a response says more of the message of the FETCH before it.
+func continues(r, before client.Response) bool {
+	sameUID := uidIn(r) == 0 || uidIn(before) == 0 || uidIn(r) == uidIn(before)
+	bothFetch := r.Kind == "FETCH" && len(r.Fields) > 0 && before.Fields != nil
+	return bothFetch && r.Num == before.Num && sameUID
 }
 
 // logOut is only a courtesy.

@@ -16,32 +16,34 @@ import (
 // The pair remembers its UID, or a later run could take it for one that was deleted here. Each run asks for it again, and fails
 // until it comes or the source no longer lists it. If it comes late it gets a new UID, as clients may have seen higher ones.
 
-// maxUnreadable is how many a folder may have before the whole source is taken to be at fault.
+// maxUnreadable is after how many the source must show that it can read any. One that can't, as for want of a key, would have all its mail renumbered.
 const maxUnreadable = 100
 
-// persist imports a folder, and tries again while the source changes, or shows another message to be unreadable.
+// unlisted is errChanged for messages that the source counts, and doesn't name. If two tries find the same, the folder goes on without them.
+type unlisted struct {
+	count int
+	uids  client.Set // that they can have
+}
+
+func (u unlisted) Error() string {
+	return fmt.Sprintf("the source counts %s that it doesn't list", amount.Count(u.count, "message"))
+}
+
+func (u unlisted) Unwrap() error { return errChanged }
+
+func (u unlisted) isLike(other unlisted) bool {
+	return u.count == other.count && slices.Equal(u.uids, other.uids)
+}
+
+// persist imports a folder, and tries again while the source changes, or shows more messages to be unreadable.
 // It returns what the pair has, or nil if it can't tell.
 func (j *job) persist(ctx context.Context, f folder, have *merge.Parcel) (*merge.Parcel, error) {
 	var reason error // the latest for which a message was left out
-	leaveOut := func(uid mailbox.UID) bool {
-		if uid == 0 || slices.Contains(f.unreadable, uid) || len(f.unreadable) == maxUnreadable {
-			return false
-		}
-		why := j.readAlone(f, uid)
-		if why != nil {
-			reason, f.unreadable = why, append(f.unreadable, uid)
-			slices.Sort(f.unreadable)
-		}
-		return why != nil
-	}
-	for _, uid := range skippedIn(find(have, f.here).last) {
-		leaveOut(uid)
-	}
 	failure := j.folder(ctx, f, have)
 	for try := 1; errors.Is(failure, errChanged) || errors.Is(failure, merge.ErrDiverged); try++ {
-		w, _ := errors.AsType[withheld](failure)
-		if w.isNew(find(have, f.here).last) && leaveOut(w.uid) {
-			try = 0
+		errors.As(failure, &f.unlisted)
+		if why := j.leaveOut(&f, failure); why != nil {
+			reason, try = why, 0
 		}
 		if try == tries || j.source.revive() != nil {
 			break
@@ -55,26 +57,55 @@ func (j *job) persist(ctx context.Context, f folder, have *merge.Parcel) (*merge
 			failure = j.folder(ctx, f, have)
 		}
 	}
-	if failure == nil && len(f.unreadable) > 0 {
-		failure = fmt.Errorf("left out %s that the source can't read (UID %s): %w; repair or delete that mail there, and run again",
-			amount.Count(len(f.unreadable), "message"), uidList(f.unreadable), reason)
+	if failure != nil {
+		return have, failure
+	}
+	if len(f.unreadable) > 0 {
+		failure = fmt.Errorf("passed over %s that the source can't read (UID %s): %w; repair or delete that mail there, and run again",
+			amount.Count(len(f.unreadable), "message"), spell(setOf(f.unreadable)), reason)
+	}
+	if f.unlisted.count > 0 {
+		failure = errors.Join(failure, fmt.Errorf("%w, so the rest has come, but nothing was deleted here; repair the folder there, and run again", f.unlisted))
 	}
 	return have, failure
 }
 
-// isNew reports whether no run can have brought the message. One that is here must never be left out, as it would pass for deleted.
-func (w withheld) isNew(last mailbox.Arrival) bool {
-	return last.Validity == 0 || w.uid >= last.Next || slices.Contains(skippedIn(last), w.uid)
+// leaveOut notes which of the messages that a try has lacked are unreadable. It returns why the last is, or nil if none is.
+func (j *job) leaveOut(f *folder, failure error) (reason error) {
+	for {
+		w, known := errors.AsType[*withheld](failure)
+		if !known {
+			return reason
+		}
+		uid := w.entries[0].UID
+		at, noted := slices.BinarySearch(f.unreadable, uid)
+		if noted || j.readsNone(*f) {
+			return reason
+		}
+		why := j.readAlone(*f, uid)
+		if why == nil {
+			return reason
+		}
+		reason, f.unreadable = why, slices.Insert(f.unreadable, at, uid)
+		failure = w.again(w.entries[1:])
+	}
 }
 
-func skippedIn(last mailbox.Arrival) (uids []mailbox.UID) {
-	set, _ := client.ParseSet(last.Skipped) // "" is no set
-	for _, r := range set {
-		for uid := uint64(r.First); uid <= uint64(r.Last); uid++ {
-			uids = append(uids, mailbox.UID(uid))
+// readsNone tries a sample of the folder's other messages, at each maxUnreadable.
+func (j *job) readsNone(f folder) bool {
+	const sample = 20
+	if len(f.unreadable) == 0 || len(f.unreadable)%maxUnreadable != 0 {
+		return false
+	}
+	l := listing{job: j, folder: f, numbered: map[uint32]mailbox.UID{}}
+	_ = j.source.fetch(listUIDs, l.take) // any that it lists will do
+	others := slices.Concat(l.mentioned, l.entries)
+	for i := len(others) - 1; i >= 0; i -= len(others)/sample + 1 {
+		if j.identify(others[i:i+1]) == nil && others[i].Size > int64(len("NIL")) {
+			return false
 		}
 	}
-	return uids
+	return true
 }
 
 // readAlone returns why a message can't be had, if the source lists it and answers otherwise. So a bad connection leaves nothing out.
@@ -83,17 +114,14 @@ func (j *job) readAlone(f folder, uid mailbox.UID) error {
 		return nil
 	}
 	alone := []mailbox.Entry{{UID: uid}}
-	why := j.source.fetch(fmt.Sprintf("UID FETCH %d %s", uid, description), func(r client.Response) error {
-		alone[0].Size = max(alone[0].Size, sizeIn(r))
-		return nil
-	})
+	why := j.measure(alone)
 	if why == nil {
 		why = j.identify(alone)
 	}
 	if why == nil || !j.lists(f, uid) {
 		return nil
 	}
-	if w, ok := errors.AsType[withheld](why); ok && w.why != nil {
+	if w, ok := errors.AsType[*withheld](why); ok && w.why != nil {
 		return w.why
 	}
 	return why
@@ -103,48 +131,9 @@ func (j *job) lists(f folder, uid mailbox.UID) (listed bool) {
 	_, err := j.source.examine(f.there)
 	if err == nil {
 		err = j.source.fetch(fmt.Sprintf("UID FETCH %d (UID)", uid), func(r client.Response) error {
-			listed = listed || mailbox.UID(r.Message().UID) == uid
+			listed = listed || uidIn(r) == uid
 			return nil
 		})
 	}
 	return listed && err == nil
-}
-
-// gaps is what a folder's import does apart from the order of UIDs.
-type gaps struct {
-	unreadable []mailbox.UID
-	late       []mailbox.Entry // an earlier run has left them out, and they can now be read
-}
-
-// takeLate moves those out of the source's messages.
-func (g *gaps) takeLate(theirs []mailbox.Entry, last mailbox.Arrival) []mailbox.Entry {
-	for _, uid := range skippedIn(last) {
-		if e := entryAt(theirs, uid); e != nil {
-			g.late = append(g.late, *e)
-		}
-	}
-	return slices.DeleteFunc(theirs, func(e mailbox.Entry) bool { return entryAt(g.late, e.UID) != nil })
-}
-
-// tell adds them to a batch. The late ones come with the last, so that all others keep their UIDs.
-func (g *gaps) tell(in *merge.Import, isLast bool) {
-	skipped := slices.DeleteFunc(slices.Clone(g.unreadable), func(uid mailbox.UID) bool { return uid >= in.Through })
-	for _, e := range g.late {
-		if isLast {
-			in.Late, in.Census = append(in.Late, e), counting(in.Census, e)
-		} else {
-			skipped = append(skipped, e.UID)
-		}
-	}
-	slices.Sort(skipped)
-	in.Skipped = uidList(skipped)
-}
-
-// counting returns a census with one more message.
-func counting(c mailbox.Census, e mailbox.Entry) mailbox.Census {
-	c.Count, c.Newest = c.Count+1, max(c.Newest, e.Date)
-	if e.UID > c.Last {
-		c.Last, c.LastDate = e.UID, e.Date
-	}
-	return c
 }

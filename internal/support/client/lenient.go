@@ -12,7 +12,7 @@ var (
 	literalAtEnd = regexp.MustCompile(`^~?\{\d+\}$`)
 	sectionName  = regexp.MustCompile(`(?i)^(BODY|BINARY)\[`)
 	// A keyword may hold a parenthesis, so a FETCH's flags end with the one that the next item, or the end of the items, follows.
-	flagsEnd = regexp.MustCompile(`(?i)\) *(\) *$|(UID|RFC822\.SIZE) +\d|INTERNALDATE +["N]|MODSEQ +\(|BODY\[\] |X-[\w-]+ +[\d("])`)
+	flagsEnd = regexp.MustCompile(`(?i)\) *(\) *$|(UID|RFC822\.SIZE) +\d|INTERNALDATE +["N]|MODSEQ +\(|BODY\[\] |(?-i:[A-Z][A-Z\d.-]+(\[\S*)?) +([\d("{]|NIL))`)
 	// listStart is a LIST's attributes and separator. Some servers don't escape a separator that is a backslash.
 	listStart = regexp.MustCompile(`(?i)^(\([^)]*\)) *(?:"\\?(.)"|NIL|"") +`)
 	// listName is a name in quotes or not, and any extended data (RFC 5258). It may hold quotes that aren't escaped.

@@ -58,6 +58,9 @@ func (l List) Get(name string) Value {
 func (c *IMAP) read() (Response, error) {
 	c.extend()
 	line, err := c.line()
+	for c.lenient && err == nil && line == "" {
+		line, err = c.line()
+	}
 	if err != nil {
 		return Response{}, err
 	}
@@ -181,6 +184,8 @@ func (p *parser) atom() []byte {
 		if c == '[' || c == ']' {
 			inSection = c == '[' && group
 		} else if !inSection && (c == ' ' || c == '(' || c == ')') {
+			break
+		} else if c == '{' && p.lenient && literalAtEnd.MatchString(p.rest[end:]) { // with no space before it
 			break
 		}
 	}
