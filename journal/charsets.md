@@ -18,6 +18,8 @@ searches from Windows, so a search takes the two forms for the same.
 
 Stored summaries hold decoded text. The three such kinds have new numbers, and are made again when a client next needs them. The old ones go with their bodies.
 
-**Left.** UTF-7, CNS 11643, and what JIS X 0213 adds.
+**UTF-7** is in no library of ours, and Exchange writes its reports in it, so it has a decoder of 70 lines. **ISO-8859-1** is read as Windows-1252, as the WHATWG has it: mailers give that label to text with a euro sign.
+
+**Left.** CNS 11643, and what JIS X 0213 adds.
 
 **Test.** `TestCharsetsAreReadAsIconvWritesThem` has iconv write the text.

@@ -19,8 +19,8 @@ func TestCharsetsAreReadAsIconvWritesThem(t *testing.T) {
 	const jis = "請求書 10時〜12時 −5‖¢£¬"
 	for _, c := range []struct{ iconv, text, labels string }{
 		{"CP932", "請求書①～", "cp932 CP-932 windows-932 MS932 Windows-31J"},
-		{"SHIFT_JIS", jis, "Shift_JIS SJIS shiftjis x-sjis"},
-		{"EUC-JP", jis, "EUC-JP eucJP EUC_JP"},
+		{"SHIFT_JIS", jis, "Shift_JIS SJIS shiftjis x-sjis SJIS-win Shift_JIS-2004"},
+		{"EUC-JP", jis, "EUC-JP eucJP EUC_JP eucJP-ms cp51932"},
 		{"ISO-2022-JP", jis, "ISO-2022-JP iso2022jp csISO2022JP ISO-2022-JP-1 ISO-2022-JP-2004 cp50221"},
 		{"ISO-2022-JP-2", "打ち合わせ 회의 们 Grüße ½", "ISO-2022-JP-2"},
 		{"ISO-2022-JP-3", "打ち合わせ ｶﾅ", "ISO-2022-JP-3"},
@@ -33,6 +33,9 @@ func TestCharsetsAreReadAsIconvWritesThem(t *testing.T) {
 		{"CP1251", "Счёт", "cp-1251 win-1251 windows1251"},
 		{"KOI8-R", "Счёт", "koi8r KOI8_R"},
 		{"ISO-8859-2", "Łódź", "ISO8859_2 8859-2 latin-2"},
+		{"CP1252", "cœur à 5 €", "ISO-8859-1 latin1"},
+		{"UTF-7", "Größe-1 + 😀.é", "utf-7 UTF7 unicode-1-1-utf-7"},
+		{"UTF-32", "Łódź", "utf-32 UTF32"},
 		{"UTF-8", "Łódź", "utf8 UTF_8 cp65001"},
 	} {
 		text := strings.Repeat(c.text, 1000) // so that characters straddle buffers
