@@ -2,6 +2,7 @@ package sieve
 
 import (
 	"fmt"
+	"os"
 	"os/exec"
 	"strings"
 	"testing"
@@ -69,4 +70,18 @@ func TestAScriptThatTheConfigurationBreaksShowsInStatusBeforeAnyMailComes(t *tes
 	must.Succeed(t, sc.A.Configure("[sieve]\n"+stayLinked))
 	sc.restart(sc.A)
 	sc.awaitStatusOfScript(true)
+}
+
+// Bug I33.
+func TestAScriptWhoseGlobalScriptIsRemovedShowsInStatus(t *testing.T) {
+	global := t.TempDir()
+	spam := writeFile(t, global, "spam.sieve", "keep;")
+	sc := newScene(t, fmt.Sprintf("[sieve]\nglobal = %q\n%s", global, stayLinked))
+	sc.activate(`require "include"; include :global "spam";`)
+	for range 2 { // the survey at the start can find only the first
+		must.Succeed(t, os.Remove(spam))
+		sc.awaitStatusOfScript(true)
+		writeFile(t, global, "spam.sieve", "keep;")
+		sc.awaitStatusOfScript(false)
+	}
 }

@@ -17,9 +17,9 @@ import (
 // configuration may break one. Its rules then do nothing, and its owner is not told, so the operator must be.
 
 const (
-	surveyEvery  = time.Hour
 	recheckEvery = 2 * time.Second
-	surveyRest   = 20 // times as long as it has worked
+	surveyStint  = 2 * time.Millisecond // as waking costs more than an account does
+	surveyRest   = 20                   // times as long as it has worked
 )
 
 // Fault returns why an account's active script can't run here, with all that it includes, or nil.
@@ -100,22 +100,47 @@ func (b *Broken) Accounts() []string {
 	return slices.Collect(maps.Keys(b.accounts))
 }
 
-// Watch looks at all accounts, now and every hour, and far more often at those that are broken, until ctx ends.
+// Watch looks at those that are broken, until ctx ends. It looks at all accounts only at the start, and when sieve.global has lost a script.
+// One that comes otherwise than by an import is found at its first delivery.
 func (b *Broken) Watch(ctx context.Context, all func() (keys []string)) {
+	var surveyed *operator
+	afterAChange := func() []string {
+		before, now := surveyed, b.filter.operator.Load()
+		surveyed = now
+		if before == nil || now.lacksOneOf(before) {
+			return all()
+		}
+		return nil
+	}
 	var both sync.WaitGroup
-	both.Go(func() { b.keepChecking(ctx, all, surveyEvery) })
-	both.Go(func() { b.keepChecking(ctx, b.Accounts, recheckEvery) })
+	both.Go(func() { b.keepChecking(ctx, afterAChange) })
+	both.Go(func() { b.keepChecking(ctx, b.Accounts) })
 	both.Wait()
 }
 
-func (b *Broken) keepChecking(ctx context.Context, keys func() []string, every time.Duration) {
-	for pause := recheckEvery; sleep.For(ctx, pause); pause = every {
+func (o *operator) lacksOneOf(other *operator) bool {
+	for name := range other.global {
+		if o.global[name] == nil {
+			return true
+		}
+	}
+	return false
+}
+
+func (b *Broken) keepChecking(ctx context.Context, keys func() []string) {
+	for sleep.For(ctx, recheckEvery) {
+		var worked time.Duration
 		for _, key := range keys() {
 			began := time.Now()
 			_ = b.Check(key) // it is noted
-			if !sleep.For(ctx, surveyRest*time.Since(began)) {
+			worked += time.Since(began)
+			if worked < surveyStint {
+				continue
+			}
+			if !sleep.For(ctx, surveyRest*worked) {
 				return
 			}
+			worked = 0
 		}
 	}
 }
