@@ -77,15 +77,15 @@ func (r *Record) SetPassword(stored string) (err error) {
 	return err
 }
 
-// cutField splits an extra field. Dovecot's suffix only keeps a later source from changing it.
+// cutField splits an extra field. Dovecot's suffixes only say whether another source may change it.
 func cutField(pair string) (key, value string) {
 	key, value, _ = strings.Cut(pair, "=")
-	return strings.TrimSuffix(key, ":protected"), value
+	return strings.TrimSuffix(strings.TrimSuffix(key, ":protected"), ":default"), value
 }
 
 func (r *Record) parseField(pair string) error {
 	switch key, value := cutField(pair); key {
-	case "fail", "noauthenticate", "allow_real_nets", "delay_until", "userdb_tempfail":
+	case "fail", "noauthenticate", "allow_real_nets", "delay_until", "userdb_tempfail", "check_client_fp", "check_client_cert_fp", "check_client_pubkey_fp":
 		return fmt.Errorf("the field %s limits logins in Dovecot, and can't be obeyed here; take it out, or use %s or %s", key, noLoginKey, netsKey)
 	case quotaKey:
 		return r.setQuotaField(value)
@@ -113,6 +113,8 @@ func (r *Record) parseField(pair string) error {
 		r.LastPassword = value
 	case heldKey:
 		r.Held = cmp.Or(r.Held, Hold(value))
+	default:
+		return r.setLimits(quotaRuleIn(pair))
 	}
 	return nil
 }

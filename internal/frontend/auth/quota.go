@@ -44,17 +44,39 @@ func (a *Account) setQuotaField(rule string) error {
 	return err
 }
 
+// quotaRuleIn returns the rule that an extra field amounts to, or "". Dovecot numbers further rules, and from 2.4 has a field for each limit.
+func quotaRuleIn(pair string) string {
+	key, value := cutField(pair)
+	limit := strings.Replace(value, "unlimited", "0", 1)
+	switch strings.TrimRight(key, "0123456789") {
+	case quotaKey:
+		return value
+	case "userdb_quota_storage_size":
+		return "*:bytes=" + limit
+	case "userdb_quota_message_count":
+		return "*:messages=" + limit
+	}
+	return ""
+}
+
 func isQuotaLimit(key string) bool { return key == "storage" || key == "bytes" || key == "messages" }
 
 // SetQuotaRule reads a rule such as *:storage=2G:messages=100000. A number without a unit
 // counts kilobytes after storage=, and bytes after bytes=. Other limits are passed over.
 // As in Dovecot, 0 is Unlimited, and so are the bytes of a rule that names none.
 func (a *Account) SetQuotaRule(rule string) error {
+	if strings.HasPrefix(rule, "*:") {
+		a.Quota = cmp.Or(a.Quota, Unlimited)
+	}
+	return a.setLimits(rule)
+}
+
+// setLimits changes only those that a rule names.
+func (a *Account) setLimits(rule string) error {
 	limits, ok := strings.CutPrefix(rule, "*:")
 	if !ok {
 		return nil // a rule for one folder
 	}
-	a.Quota = Unlimited
 	for limit := range strings.SplitSeq(limits, ":") {
 		key, value, _ := strings.Cut(limit, "=")
 		if !isQuotaLimit(key) {

@@ -53,7 +53,7 @@ func WithSettings(line string, r Record) string {
 	fields := strings.SplitN(strings.TrimRight(line, "\r\n"), ":", extraField+1)
 	fields = append(fields, make([]string, extraField+1-len(fields))...)
 	kept := slices.DeleteFunc(strings.Fields(fields[extraField]), func(pair string) bool {
-		return strings.HasPrefix(pair, quotaKey+"=*:") || strings.HasPrefix(pair, membersKey+"=")
+		return strings.HasPrefix(quotaRuleIn(pair), "*:") || strings.HasPrefix(pair, membersKey+"=")
 	})
 	_, settings, _ := ParseLine(Record{Account: Account{Name: r.Name, Quota: r.Quota, MessageQuota: r.MessageQuota}, Members: r.Members}.Line())
 	fields[extraField] = strings.TrimSpace(settings + " " + strings.Join(kept, " "))

@@ -70,10 +70,15 @@ func (t *table) unusedIn(line string) (unused []string) {
 		return unused
 	}
 	for pair := range strings.FieldsSeq(extra) {
-		switch key, value := cutField(pair); key {
+		key, _ := cutField(pair)
+		rule := quotaRuleIn(pair)
+		if rule != "" {
+			key = quotaKey
+		}
+		switch key {
 		case membersKey, noLoginKey, keyKey, netsKey, aliasesKey, databaseKey, formerKey, heldKey, lastKey, restoredKey:
 		case quotaKey:
-			unused = append(unused, unusedInQuotaRule(value)...)
+			unused = append(unused, unusedInQuotaRule(rule)...)
 		default:
 			unused = append(unused, "the field "+key)
 		}
