@@ -37,9 +37,9 @@ func TestADetailNeverFilesInSentDraftsOrTrash(t *testing.T) {
 			if script != "" {
 				sc.install(sc.A, "main", script)
 			}
-			sc.imap("CREATE Shop", "RENAME Drafts Entwuerfe", "CREATE Drafts", "CREATE Sent/2026")
-			sc.deliverWithDetails("Shop", "Sent", "Sent/2026", "Drafts", "Entwuerfe", "Trash")
-			sc.wantMail("INBOX/Drafts INBOX/Entwuerfe INBOX/Sent INBOX/Sent/2026 INBOX/Trash Shop/Shop")
+			sc.imap("CREATE Shop", "RENAME Drafts Entwuerfe", "CREATE Drafts", "CREATE Sent/2026", "CREATE Gesendet") // the last is bug I36
+			sc.deliverWithDetails("Shop", "Sent", "Sent/2026", "Drafts", "Entwuerfe", "Trash", "Gesendet")
+			sc.wantMail("INBOX/Drafts INBOX/Entwuerfe INBOX/Gesendet INBOX/Sent INBOX/Sent/2026 INBOX/Trash Shop/Shop")
 		})
 	}
 }

@@ -8,10 +8,21 @@ import (
 )
 
 // Anybody can write to user+Folder@. Some folders say that their owner wrote or deleted what is in them, so a stranger
-// who could file there could forge sent mail, or hide mail. Clients also make such folders with no special use, under names of their own.
+// who could file there could forge sent mail, or hide mail. Clients also make such folders with no special use, under names in their own language.
 var (
 	ownersUses  = []string{`\Sent`, `\Drafts`, `\Trash`}
-	ownersNames = []string{"sent", "sent items", "sent messages", "sent mail", "drafts", "trash", "deleted items", "deleted messages"}
+	ownersNames = []string{
+		"sent", "sent items", "sent messages", "sent mail", "sent-mail", "outbox", "draft", "drafts", "trash", "bin", "deleted items", "deleted messages",
+		"gesendet", "gesendete elemente", "gesendete objekte", "entwürfe", "papierkorb", "gelöschte elemente", "gelöschte objekte",
+		"envoyés", "éléments envoyés", "messages envoyés", "brouillons", "corbeille", "éléments supprimés",
+		"enviados", "elementos enviados", "borradores", "papelera", "elementos eliminados",
+		"itens enviados", "rascunhos", "lixeira", "itens excluídos",
+		"inviata", "posta inviata", "bozze", "cestino", "posta eliminata",
+		"verzonden", "verzonden items", "concepten", "prullenbak", "verwijderde items",
+		"wysłane", "elementy wysłane", "kopie robocze", "kosz", "elementy usunięte",
+		"отправленные", "черновики", "корзина", "удаленные",
+		"送信済みアイテム", "下書き", "ゴミ箱", "削除済みアイテム", "已发送", "已发送邮件", "草稿", "已删除邮件",
+	}
 )
 
 // OpenToDetails reports whether a sender may choose a folder, by the detail of an address. None may that is, or lies under, one of those.
