@@ -30,6 +30,8 @@ func (a *Account) nextLook(c *Call) Moment {
 		return p.now + a.side.Interval() // for LookForRefill
 	case p.link == 0:
 		return p.free
+	case p.aside:
+		return p.retry
 	case !p.leased:
 		return never
 	case !a.urgent && a.wayOnLink(c) != agreed: // a new sitting, which has yet to hear that a client waits
