@@ -264,8 +264,9 @@ type Importer struct {
 
 const usedFolder = "Used"
 
+// importOnce says that more runs will come, as the runbook asks of all but the last.
 func (i *Importer) importOnce() Event {
-	return i.run(i.anySide(), imported, "import imap", address(imported)+":"+password+"\n", "imap://"+i.source.address(portIMAP), "-", "--plain")
+	return i.run(i.anySide(), imported, "import imap", address(imported)+":"+password+"\n", "imap://"+i.source.address(portIMAP), "-", "--plain", "--more")
 }
 
 func (i *Importer) step() {
