@@ -11,7 +11,6 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
 	"time"
@@ -112,11 +111,5 @@ func offerTLSWith(s *pair.Server, config string, key crypto.Signer) (address str
 	if err := os.WriteFile(file, append(text, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: secret})...), 0o600); err != nil {
 		return "", nil, err
 	}
-	// The plain port is held for this server, so its twin on another loopback address is free.
-	_, port, err := net.SplitHostPort(s.IMAP)
-	if err != nil {
-		return "", nil, err
-	}
-	address = net.JoinHostPort("127.0.0.2", port)
-	return address, trust, s.Configure(fmt.Sprintf("tls = { cert_file = %[1]q, key_file = %[1]q }\nimap.listen_tls = %[2]q\n%[3]s", file, address, config))
+	return s.IMAPS, trust, s.Configure(fmt.Sprintf("tls = { cert_file = %[1]q, key_file = %[1]q }\nimap.listen_tls = %[2]q\n%[3]s", file, s.IMAPS, config))
 }
