@@ -75,11 +75,12 @@ func (a *Accounts) check(ctx context.Context, try *attempt, holder Record, user,
 }
 
 func (a *Accounts) remember(ctx context.Context, try *attempt, path, password string) error {
-	job := newHashing(max(argon2Memory, a.verifier.share), try.doubt)
+	job := newHashing(argon2Memory, try.doubt)
 	if !a.verifier.begin(ctx, job) {
 		a.verifier.end(job)
 		return ErrBusy
 	}
+	job.right = true
 	stored, err := Hash("ARGON2ID", password)
 	if a.verifier.end(job); err != nil {
 		return err

@@ -135,7 +135,7 @@ func TestACrowdOfHonestLoginsIsNotSlowed(t *testing.T) {
 func TestTheLeastDoubtedAreHashedFirst(t *testing.T) {
 	fakeclock.Test(t, func(t *testing.T) {
 		v, order := newVerifier(), make(chan int, 4)
-		job := func(doubt int) *hashing { return newHashing(hashMemory, doubt) }
+		job := func(doubt int) *hashing { return newHashing(v.memory, doubt) }
 		first := job(0)
 		v.begin(t.Context(), first)
 		for _, doubt := range []int{9, 0, 4, 1} {
@@ -163,7 +163,7 @@ func TestOnlyARepeatOfAGoodLoginIsSparedItsHash(t *testing.T) {
 		v.recent.keep = time.Hour
 		stored, changed := must.Get(Hash("SHA256-CRYPT", "right"))(t), must.Get(Hash("SHA256-CRYPT", "new"))(t)
 		must.Succeed(t, v.verify(t.Context(), ann, stored, "ann", "right"))
-		v.free = 0 // so whatever needs a hash gets ErrBusy
+		v.usual = 0 // so whatever needs a hash gets ErrBusy
 		must.Succeed(t, v.verify(t.Context(), ann, stored, "ann", "right"))
 		needsHash := func(what string, err error) {
 			if err != ErrBusy {

@@ -11,6 +11,9 @@ import (
 const (
 	// All running hashes may use hashMemory bytes, or coreMemory for each core that hashes if that is more.
 	hashMemory, coreMemory = 256 << 20, 32 << 20
+	maxUsualHashing        = 8
+	// So many right passwords prove a crowd, and a wrong one undoes half as many.
+	crowdProof = 8
 
 	maxHashWait = 20 * time.Second
 	// doubtCost is how far back in the queue each degree of doubt puts a login. All get their turn.
@@ -33,34 +36,37 @@ func WithTicket(ctx context.Context, t Ticket) context.Context {
 	return context.WithValue(ctx, ticketKey{}, t)
 }
 
-// verifier checks passwords. It keeps a storm of logins from an eighth of the cores,
-// so that deliveries go on. Those that the throttle doubts least go first.
+// verifier checks passwords. It hashes on at most half of the cores, so that guessers slow nothing else, but on seven eighths
+// for a crowd whose passwords prove right (journal/hashing-on-more-cores.md). Those that the throttle doubts least go first.
 type verifier struct {
-	share  int64 // the least that a hash is charged, which bounds how many run
-	memory int64 // for all
-	recent *recentLogins
+	usual, forCrowd int   // how many may run
+	memory          int64 // for all of them
+	recent          *recentLogins
 
 	mu      sync.Mutex
 	free    int64      // of memory
 	waiting []*hashing // by due
+	running int
+	proven  int // right passwords since it was last idle, less some for each wrong one
 }
 
 type hashing struct {
 	memory int64
 	due    time.Time
 	begun  chan struct{}
+	right  bool // set before its end
 }
 
 func newHashing(memory int64, doubt int) *hashing {
-	return &hashing{memory, time.Now().Add(time.Duration(doubt) * doubtCost), make(chan struct{})}
+	return &hashing{memory: memory, due: time.Now().Add(time.Duration(doubt) * doubtCost), begun: make(chan struct{})}
 }
 
 func newVerifier() *verifier { return verifierFor(runtime.GOMAXPROCS(0)) }
 
 func verifierFor(cores int) *verifier {
-	hashing := int64(max(1, cores*7/8))
-	memory := max(hashMemory, hashing*coreMemory)
-	return &verifier{recent: newRecentLogins(), memory: memory, free: memory, share: memory / hashing}
+	hashing := max(1, cores*7/8)
+	memory := max(hashMemory, int64(hashing)*coreMemory)
+	return &verifier{recent: newRecentLogins(), memory: memory, free: memory, usual: min(max(1, cores/2), maxUsualHashing), forCrowd: hashing}
 }
 
 // verify returns nil, ErrDenied or ErrBusy.
@@ -87,23 +93,24 @@ func (v *verifier) verifySlowly(ctx context.Context, try *attempt, h storedHash,
 	}
 	ctx, cancel := context.WithTimeout(ctx, maxHashWait)
 	defer cancel()
-	doubt, share := try.doubt, v.share
+	doubt := try.doubt
 	if ticket, has := ctx.Value(ticketKey{}).(Ticket); has {
 		again, err := ticket.BeginHash(ctx)
 		if err != nil {
 			return ErrBusy
 		}
 		defer ticket.EndHash()
-		if again { // as a guesser does, so all such get only half as many cores
-			doubt, share = doubt+secondTryDoubt, 2*share
+		if again {
+			doubt += secondTryDoubt
 		}
 	}
-	job := newHashing(min(max(h.memory, share), v.memory), doubt)
+	job := newHashing(min(h.memory, v.memory), doubt)
 	defer v.end(job)
 	if !v.begin(ctx, job) {
 		return ErrBusy
 	}
-	if !h.match(user, password) {
+	job.right = h.match(user, password)
+	if !job.right {
 		return ErrDenied
 	}
 	v.recent.add(try.both, proof)
@@ -131,14 +138,32 @@ func (v *verifier) end(job *hashing) {
 	select {
 	case <-job.begun:
 		v.free += job.memory
+		v.running--
+		v.weigh(job)
 	default:
 		v.waiting = slices.DeleteFunc(v.waiting, func(h *hashing) bool { return h == job })
 	}
 	v.startNext()
 }
 
+func (v *verifier) weigh(done *hashing) {
+	switch {
+	case len(v.waiting) == 0 && v.running == 0:
+		v.proven = 0
+	case done.right:
+		v.proven = min(v.proven+1, 4*crowdProof)
+	default:
+		v.proven = max(v.proven-crowdProof/2, 0)
+	}
+}
+
 func (v *verifier) startNext() {
-	for len(v.waiting) > 0 && v.waiting[0].memory <= v.free {
+	most := v.usual
+	if v.proven >= crowdProof {
+		most = v.forCrowd
+	}
+	for len(v.waiting) > 0 && v.running < most && v.waiting[0].memory <= v.free {
+		v.running++
 		v.free -= v.waiting[0].memory
 		close(v.waiting[0].begun)
 		v.waiting = v.waiting[1:]
