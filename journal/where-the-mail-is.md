@@ -19,7 +19,7 @@ At each start in a fleet, a side writes the names and keys that it had as a lone
 A fleet's only pair needn't have run for an import, as there is no choice, and the file has the keys. `account follow` waits even then.
 
 A pair that starts first has an empty share, and would bounce all its mail. Deferring only its names would miss aliases, and the routers. So it marks itself as joining, and nobody calls any name unknown until all its accounts have a place.
-Only a pair's first start sets that mark, or an upgrade would turn a line that was deleted long ago into 451s for the whole fleet.
+Only each side's first start sets that mark ([T40](bugs/T40-the-second-side-brought-an-account-too-late.md)), or an upgrade would turn a line that was deleted long ago into 451s for the whole fleet.
 
 ## Claims
 No command can wait for a pair that the directory has never heard of. So a pair that joins *claims* the accounts that are elsewhere and have messages on it. Their owner then refuses them, until `--assume` or `pair reclaim` names one.

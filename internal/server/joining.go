@@ -15,7 +15,7 @@ import (
 )
 
 const unplacedAccounts = "this pair had it before it joined the fleet, and the directory lacks it, so the fleet defers mail for all unknown names: " +
-	"run `twinbox account import` with the pair's account file (docs/runbook/second-pair.md)"
+	"run `twinbox account import` with each side's account file (docs/runbook/second-pair.md)"
 
 // lonePast is what a side of a fleet remembers of its time in a lone pair.
 type lonePast struct {
@@ -65,7 +65,7 @@ func (s *Server) tellLonePast(ctx context.Context) {
 		} else if err != nil {
 			continue
 		}
-		err = s.directory.Bring(ctx, s.config.Pair, s.lone.owners)
+		err = s.directory.Bring(ctx, s.config.Pair, s.config.Side(), s.lone.owners)
 		if errors.Is(err, rpctypes.ErrPermissionDenied) {
 			s.log.Error("can't tell the directory whose mail this side has: give the pair its role in etcd (docs/fleet.md)", "error", err)
 		}

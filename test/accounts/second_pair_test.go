@@ -3,6 +3,7 @@ package accounts_test
 import (
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -174,5 +175,41 @@ func TestAPairThatJoinsAfterItsAccountsWerePlacedGetsThemBack(t *testing.T) {
 			other.comesToShow("dan@x", 4)
 		}
 		g.awaitHealth(other.A, "OK", "")
+	})
+}
+
+// Bug T40. Side a is in the fleet, and can't hear of what side b adds as a lone one.
+func TestAnAccountThatOnlyTheSecondSideToJoinKnowsKeepsItsMail(t *testing.T) {
+	eachGrowth(t, func(t *testing.T, g growth) {
+		must.Succeed(t, g.fleet.Enter(t.Context(), "old", g.Pair))
+		g.restartInFleet(g.A)
+		g.awaitHealth(g.A, "CRITICAL", "the directory lacks it")
+		file := g.Accounts
+		if g.db != nil {
+			file = copyOf(g.A)
+		}
+		g.succeeds("account import " + file)
+		must.Await(t, "the end of the join", func() bool { return deliver(g.A, "nobody@x") == 550 })
+		if g.db != nil {
+			g.db.put(person{id: 5, name: "late@x", password: "p"})
+		} else {
+			write(t, file, string(must.Get(os.ReadFile(file))(t))+"late@x:{PLAIN}p\n")
+		}
+		must.Await(t, "side b takes its mail", func() bool { return deliver(g.B, "late@x") == 250 })
+
+		words, remedy := "the directory lacks it", g.load
+		if g.db != nil { // the service gives it another key
+			g.succeeds(g.load)
+			words, remedy = "side b: late@x: its mail is deferred", "pair reclaim old"
+		}
+		g.restartInFleet(g.B)
+		g.awaitHealth(g.B, "CRITICAL", words)
+		must.Await(t, "its mail is deferred", func() bool { return deliver(g.B, "late@x") == 451 })
+		g.succeeds(remedy)
+		g.comesToShow("late@x", 1)
+		for _, p := range founders {
+			g.comesToShow(p.name, 2)
+		}
+		g.comesToAnswer("nobody@x", 550)
 	})
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	etcd "go.etcd.io/etcd/client/v3"
 
@@ -97,8 +96,13 @@ func (c *Client) Assume(ctx context.Context, name, owner string) error {
 
 func (c *Client) assume(ctx context.Context, before Account, owner string, b *bulletin) (err error) {
 	key := before.Key()
-	owners := slices.IndexFunc(b.claims, func(k claim) bool { return k.pair == owner && k.key == key })
-	if owners >= 0 {
+	var withdrawals []etcd.Op // each side may have made its own claim
+	for _, k := range b.claims {
+		if k.pair == owner && k.key == key {
+			withdrawals = append(withdrawals, etcd.OpDelete(k.path()))
+		}
+	}
+	if len(withdrawals) > 0 {
 		key, err = c.keyOfMail(ctx, before, owner)
 		if err != nil {
 			return err
@@ -122,7 +126,7 @@ func (c *Client) assume(ctx context.Context, before Account, owner string, b *bu
 	if err != nil || key == before.Key() {
 		return err
 	}
-	_, err = c.txn(ctx, nil, []etcd.Op{etcd.OpDelete(b.claims[owners].path())}) // another account may be given the old key
+	err = c.each(ctx, withdrawals) // another account may be given the old key
 	return errors.Join(err, c.spreadPassword(ctx, before.Key()), c.spreadPassword(ctx, key))
 }
 

@@ -8,6 +8,8 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	etcd "go.etcd.io/etcd/client/v3"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
 )
 
 // Only a lone pair knows whose mail it has, and under which keys. So it tells the directory before all else, and commands
@@ -19,8 +21,9 @@ const broughtMark = "/brought/"
 // broughtPath has the key that a name had when its pair was a lone one.
 func broughtPath(pair, name string) string { return witnessKey + pair + broughtMark + name }
 
-// Bring tells the directory of a lone pair's accounts, which are keys by name.
-func (c *Client) Bring(ctx context.Context, pair string, accounts map[string]string) error {
+// Bring tells the directory of a lone pair's accounts, which are keys by name. Each side's first start in the fleet
+// has the pair joining, as the second may have gained accounts while it was still a lone one.
+func (c *Client) Bring(ctx context.Context, pair string, side mailbox.Side, accounts map[string]string) error {
 	if len(accounts) == 0 {
 		return nil
 	}
@@ -31,41 +34,73 @@ func (c *Client) Bring(ctx context.Context, pair string, accounts map[string]str
 	if err := c.each(ctx, ops); err != nil {
 		return err
 	}
-	_, err := c.txn(ctx, []etcd.Cmp{absent(publicKey + pair + "/").WithPrefix()}, []etcd.Op{etcd.OpPut(joiningPath(pair), "")})
+	_, err := c.txn(ctx, []etcd.Cmp{absent(publicKey + sideName(pair, side))}, []etcd.Op{etcd.OpPut(joiningPath(pair), "")})
 	return err
 }
 
 // Join follows Bring. It returns the accounts that have no place yet, and is to be called with those until there are none.
-func (c *Client) Join(ctx context.Context, pair string, accounts map[string]string, hasMail func(key string) bool) (left map[string]string, _ error) {
+func (c *Client) Join(ctx context.Context, pair string, accounts map[string]string, hasMail func(key string) bool) (map[string]string, error) {
 	joining, err := c.get(ctx, joiningPath(pair))
 	if err != nil || len(joining.Kvs) == 0 {
 		return nil, err
 	}
+	var claims []etcd.Op
+	left, err := c.unplaced(ctx, accounts, func(name, key string, p place) {
+		misplaced := p.pair != pair || p.key(name) != key
+		if misplaced && !p.removed && hasMail(key) {
+			claims = append(claims, putNew(claim{pair, p.key(name), joining.Kvs[0].CreateRevision}.path(), ""))
+		}
+	})
+	if err == nil {
+		err = c.each(ctx, claims)
+	}
+	if err != nil || len(left) > 0 {
+		return left, err
+	}
+	return c.endJoin(ctx, pair, joining.Kvs[0].ModRevision)
+}
+
+// endJoin does nothing if the other side has brought accounts that have no place, which it returns, or has just begun to join.
+func (c *Client) endJoin(ctx context.Context, pair string, marked int64) (map[string]string, error) {
+	brought := map[string]string{}
+	_, err := c.scan(ctx, broughtPath(pair, ""), func(name string, key []byte, _ int64) error {
+		brought[name] = string(key)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	left, err := c.unplaced(ctx, brought, func(string, string, place) {})
+	if err != nil || len(left) > 0 {
+		return left, err
+	}
+	unchanged := etcd.Compare(etcd.ModRevision(joiningPath(pair)), "=", marked)
+	_, err = c.txn(ctx, []etcd.Cmp{unchanged}, []etcd.Op{etcd.OpDelete(joiningPath(pair))})
+	return nil, err
+}
+
+// unplaced returns those of a lone pair's accounts that have no place. placed hears of the others.
+func (c *Client) unplaced(ctx context.Context, accounts map[string]string, placed func(name, key string, p place)) (map[string]string, error) {
 	places, err := c.placesOf(ctx, slices.Collect(maps.Keys(accounts)))
 	if err != nil || len(places) == 0 {
 		return accounts, err
 	}
-	left = map[string]string{}
-	var ops []etcd.Op
+	left := map[string]string{}
 	for name, key := range accounts {
-		p, placed := places[name]
-		if !placed { // a command may have renamed it after this side had stopped
-			p, placed, err = c.placeOfKey(ctx, key)
+		p, found := places[name]
+		if !found { // a command may have renamed it after this side had stopped
+			p, found, err = c.placeOfKey(ctx, key)
 			if err != nil {
 				return nil, err
 			}
 		}
-		misplaced := p.pair != pair || p.key(name) != key
-		if !placed {
+		if found {
+			placed(name, key, p)
+		} else {
 			left[name] = key
-		} else if misplaced && !p.removed && hasMail(key) {
-			ops = append(ops, putNew(claim{pair, p.key(name), joining.Kvs[0].CreateRevision}.path(), ""))
 		}
 	}
-	if len(left) == 0 {
-		ops = append(ops, etcd.OpDelete(joiningPath(pair)))
-	}
-	return left, c.each(ctx, ops)
+	return left, nil
 }
 
 // placesOf leaves out the names that have no place.

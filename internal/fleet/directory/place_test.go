@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/lab/must"
@@ -19,7 +20,7 @@ func TestEveryWayOfAddingKeepsALonePairsAccountsThereUnderTheirKeys(t *testing.T
 	for _, by := range []string{"add", "import", "follow"} {
 		t.Run(by, func(t *testing.T) {
 			d := start(t)
-			must.Succeed(t, errors.Join(d.NoteFormerOwners(t.Context(), "q", []auth.Removed{{Name: "ann", Key: "ann"}}), d.Bring(t.Context(), "q", keys)))
+			must.Succeed(t, errors.Join(d.NoteFormerOwners(t.Context(), "q", []auth.Removed{{Name: "ann", Key: "ann"}}), d.Bring(t.Context(), "q", mailbox.A, keys)))
 			var answer []auth.Record
 			for name, key := range keys {
 				answer = append(answer, row(name, name, "x"))
@@ -41,7 +42,7 @@ func TestEveryWayOfAddingKeepsALonePairsAccountsThereUnderTheirKeys(t *testing.T
 
 func TestAnotherIDGetsNoMailOfALonePairsAccount(t *testing.T) {
 	d := start(t)
-	must.Succeed(t, d.Bring(t.Context(), "q", map[string]string{"bob": auth.FirstKey("bob", auth.HashID("1"))}))
+	must.Succeed(t, d.Bring(t.Context(), "q", mailbox.A, map[string]string{"bob": auth.FirstKey("bob", auth.HashID("1"))}))
 	must.Get(d.CopyDatabase(t.Context(), []auth.Record{row("bob", "2", "x")}))(t)
 	if a := must.Get(d.Account(t.Context(), "bob"))(t); a.Held != auth.OtherID || a.Password != "" {
 		t.Errorf("Bob is %+v", a)
@@ -64,7 +65,7 @@ func TestAPairThatHasNotRunHoldsUpOnlyNewAccounts(t *testing.T) {
 func TestNoPairIsChosenForANameThatTwoHaveBrought(t *testing.T) {
 	d := start(t)
 	for _, pair := range []string{"p", "q"} {
-		must.Succeed(t, d.Bring(t.Context(), pair, map[string]string{"ann": "ann"}))
+		must.Succeed(t, d.Bring(t.Context(), pair, mailbox.A, map[string]string{"ann": "ann"}))
 	}
 	if _, err := d.Add(t.Context(), row("ann", "", "x"), ""); err == nil || !strings.Contains(err.Error(), "have each brought") {
 		t.Errorf("adding Ann ends with %v", err)
@@ -72,5 +73,16 @@ func TestNoPairIsChosenForANameThatTwoHaveBrought(t *testing.T) {
 	must.Succeed(t, d.RemovePair(t.Context(), "p"))
 	if pair := add(t, d, "ann", ""); pair != "q" {
 		t.Errorf("Ann is on pair %s", pair)
+	}
+}
+
+// Bug T40.
+func TestASideEndsNoJoinWhileItsPeersAccountsLackAPlace(t *testing.T) {
+	d, ctx := startBeforePairs(t), t.Context()
+	ours := map[string]string{"ann": "ann"}
+	must.Succeed(t, errors.Join(d.Bring(ctx, "p", mailbox.A, ours), d.Bring(ctx, "p", mailbox.B, map[string]string{"bob": "bob"})))
+	importText(t, d, "ann:{PLAIN}x\n")
+	if left := must.Get(d.Join(ctx, "p", ours, func(string) bool { return true }))(t); len(left) != 1 || left["bob"] == "" {
+		t.Errorf("side a waits for %v", left)
 	}
 }
