@@ -116,26 +116,51 @@ func (g guarded) etcdctl(c *etcd.Client, line string) {
 	}
 }
 
+// makeRoles runs the guide's commands, with those for its pair p17 once for each of some pairs.
+func (g guarded) makeRoles(pairs ...string) {
+	root := g.client("root")
+	for _, line := range regexp.MustCompile(`(?m)^etcdctl .*`).FindAllString(string(must.Get(os.ReadFile("../../docs/fleet.md"))(g.t)), -1) {
+		if !strings.Contains(line, "p17") {
+			g.etcdctl(root, line)
+			continue
+		}
+		for _, name := range pairs {
+			g.etcdctl(root, strings.ReplaceAll(line, "p17", name))
+		}
+	}
+}
+
+// config is that of a pair's servers.
+func (g guarded) config(name string) string {
+	return fmt.Sprintf("accounts = ''\npair = %q\ndirectory = {endpoints = [%q], ca_file = %q, cert_file = %q, key_file = %[4]q}", name, g.endpoint, g.file("ca"), g.file(name))
+}
+
+func (g guarded) enter(name string, p *pair.Pair) {
+	both := func(a, b string) string { return port(a) + "," + port(b) }
+	g.asRoot("", "pair", "add", name, "127.0.0.1", "127.0.0.1", "--imap", both(p.A.IMAP, p.B.IMAP), "--lmtp", both(p.A.LMTP, p.B.LMTP), "--admin", both(p.A.Admin, p.B.Admin))
+}
+
+func (g guarded) startPair(name string) *pair.Pair {
+	p := pairtest.New(g.t, pair.Options{Config: g.config(name)})
+	g.enter(name, p)
+	must.Succeed(g.t, cmp.Or(p.A.Start(), p.B.Start()))
+	return p
+}
+
+func lackNoRight(t *testing.T, pairs ...*pair.Pair) {
+	for _, p := range pairs {
+		if log := p.A.Log() + p.B.Log(); strings.Contains(log, "permission denied") {
+			t.Errorf("a server lacks a right:\n%s", log)
+		}
+	}
+}
+
 // The roles are read from the guide. They must be enough for real routers and servers, and no more.
 func TestTheGuidesRoles(t *testing.T) {
 	t.Parallel()
-	ctx, names := t.Context(), []string{"p17", "p18"}
-	g := startGuarded(t, "root", "router", "clerk", "p17", "p18")
-	root := g.client("root")
-	for _, line := range regexp.MustCompile(`(?m)^etcdctl .*`).FindAllString(string(must.Get(os.ReadFile("../../docs/fleet.md"))(t)), -1) {
-		if g.etcdctl(root, line); strings.Contains(line, "p17") {
-			g.etcdctl(root, strings.ReplaceAll(line, "p17", "p18"))
-		}
-	}
-	var pairs []*pair.Pair
-	for _, name := range names {
-		p := pairtest.New(t, pair.Options{Config: fmt.Sprintf("accounts = ''\npair = %q\ndirectory = {endpoints = [%q], ca_file = %q, cert_file = %q, key_file = %[4]q}",
-			name, g.endpoint, g.file("ca"), g.file(name))})
-		both := func(a, b string) string { return port(a) + "," + port(b) }
-		g.asRoot("", "pair", "add", name, "127.0.0.1", "127.0.0.1", "--imap", both(p.A.IMAP, p.B.IMAP), "--lmtp", both(p.A.LMTP, p.B.LMTP), "--admin", both(p.A.Admin, p.B.Admin))
-		must.Succeed(t, cmp.Or(p.A.Start(), p.B.Start()))
-		pairs = append(pairs, p)
-	}
+	ctx, g := t.Context(), startGuarded(t, "root", "router", "clerk", "p17", "p18")
+	g.makeRoles("p17", "p18")
+	root, pairs := g.client("root"), []*pair.Pair{g.startPair("p17"), g.startPair("p18")}
 	const ann, hash = "ann@example.org", "{PLAIN}hers"
 	g.asRoot(ann+":"+hash+"::::::pair=p17\nhelp@example.org:::::::pair=p17 members="+ann+"\ngone@example.org:"+hash+"::::::pair=p17\n", "account", "import", "-")
 	g.asRoot("", "account", "remove", "gone@example.org")
@@ -204,9 +229,30 @@ func TestTheGuidesRoles(t *testing.T) {
 	})
 	must.Await(t, "the router follows the move", func() bool { return portOf(ann) == port(pairs[1].Servers()[home].IMAP) })
 	must.Succeed(t, holds(pairs[1].B, ann, "hers", 1))
-	for _, p := range pairs {
-		if log := p.A.Log() + p.B.Log(); strings.Contains(log, "permission denied") {
-			t.Errorf("a server lacks a right:\n%s", log)
-		}
-	}
+	lackNoRight(t, pairs...)
+}
+
+func TestTheGuidesRolesLetALonePairClaimItsAccounts(t *testing.T) {
+	t.Parallel()
+	const lines = "ann@x:{PLAIN}hers\n"
+	g := startGuarded(t, "root", "router", "clerk", "p17", "p18")
+	g.makeRoles("p17", "p18")
+	lone, other := pairtest.New(t, pair.Options{}), g.startPair("p18")
+	must.Succeed(t, os.WriteFile(lone.Accounts, []byte(lines+"bob@x:{PLAIN}his\n"), 0o600))
+	pairtest.Link(t, lone)
+	must.Eventually(t, func() error { return delivers(lone.A, "ann@x", 250) })
+	g.asRoot(lines, "account", "import", "-")
+	must.Eventually(t, func() error { return holds(other.A, "ann@x", "hers", 0) })
+
+	must.Succeed(t, errors.Join(lone.Stop(), lone.A.Configure(g.config("p17")), lone.B.Configure(g.config("p17")), lone.Start(t.Context())))
+	must.Await(t, "the end of the empty mailbox", func() bool { return holds(other.A, "ann@x", "hers", 0) != nil })
+	must.Succeed(t, errors.Join(delivers(other.A, "ann@x", 451), delivers(other.A, "bob@x", 451)))
+
+	g.enter("p17", lone)
+	g.asRoot("", "account", "import", lone.Accounts)
+	g.asRoot("", "pair", "reclaim", "p17")
+	must.Eventually(t, func() error {
+		return errors.Join(holds(lone.B, "ann@x", "hers", 1), holds(lone.A, "bob@x", "his", 0), delivers(other.A, "nobody@x", 550))
+	})
+	lackNoRight(t, lone, other)
 }

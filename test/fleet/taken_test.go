@@ -2,7 +2,6 @@ package fleet_test
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"regexp"
 	"strings"
@@ -113,10 +112,7 @@ func TestBugF2AnAccountOfTheFleetGetsNoMailOfOneThatAJoiningPairHadOnlyRemoved(t
 func TestBugF2AJoiningPairThatMayNotEndAMembershipWaitsForTheOperator(t *testing.T) {
 	t.Parallel()
 	g := startGuarded(t, "root", "router", "clerk", "p17")
-	root := g.client("root")
-	for _, line := range regexp.MustCompile(`(?m)^etcdctl .*`).FindAllString(string(must.Get(os.ReadFile("../../docs/fleet.md"))(t)), -1) {
-		g.etcdctl(root, line)
-	}
+	g.makeRoles("p17")
 	p := pairtest.New(t, pair.Options{})
 	removeBob(t, p, true)
 	g.asRoot("", "pair", "add", "p17", "127.0.0.1", "127.0.0.1")
@@ -124,8 +120,7 @@ func TestBugF2AJoiningPairThatMayNotEndAMembershipWaitsForTheOperator(t *testing
 	g.asRoot("bob@x:{PLAIN}other::::::pair=p18\nann@x:{PLAIN}ann::::::pair=p17\npayroll@x:::::::pair=p17 members=bob@x,ann@x\n", "account", "import", "-")
 	g.asRoot("", "account", "rename", "bob@x", "rob@x")
 	for _, s := range p.Servers() {
-		must.Succeed(t, s.Configure(fmt.Sprintf("accounts = ''\npair = 'p17'\ndirectory = {endpoints = [%q], ca_file = %q, cert_file = %q, key_file = %[3]q}",
-			g.endpoint, g.file("ca"), g.file("p17"))))
+		must.Succeed(t, s.Configure(g.config("p17")))
 	}
 	must.Succeed(t, p.Start(t.Context()))
 	must.Await(t, "the advice", func() bool {
