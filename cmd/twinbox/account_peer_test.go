@@ -2,6 +2,7 @@ package main
 
 import (
 	"os"
+	"strings"
 	"testing"
 
 	"twinbox.dev/twinbox/internal/lab/must"
@@ -89,4 +90,27 @@ func TestAMachineThatHasNeverLinkedAddsButRemovesNothing(t *testing.T) {
 		t.Errorf("the name's earlier owner has %d messages, want 1", got)
 	}
 	p.account(p.B, "", "remove second@x")
+}
+
+// Bug Q50, which is a limit: the side that was declared gone can't know that the name has changed hands.
+func TestASideThatWasDeclaredGoneLogsWhoseMailItMayHaveMisfiled(t *testing.T) {
+	t.Parallel()
+	p := startTwoFiles(t, "")
+	p.account(p.A, "a", "add ann@x")
+	p.account(p.A, "", "rename ann@x anne@x")
+	p.account(p.A, "new", "add ann@x")
+	pairtest.Part(t, p.Pair)
+	expect(t, p.A, "declare-gone --yes", 0)
+	p.account(p.A, "", "rename first@x second@x")
+	p.account(p.A, "new", "add first@x")
+	p.account(p.A, "", "rename anne@x annie@x")
+	answers(t, p.B, "first@x", 250)
+	p.meetAgain()
+	must.Await(t, "the line in the log", func() bool { return strings.Contains(p.B.Log(), "name=first@x earlier_owner=second@x") })
+	if strings.Contains(p.A.Log()+p.B.Log(), "earlier_owner=ann") {
+		t.Error("a log names an account whose mail no side can have mistaken")
+	}
+	if got := inbox(p.A.IMAP, "second@x", "first"); got != 1 {
+		t.Errorf("the earlier owner has %d messages, want the one that the log tells of", got)
+	}
 }

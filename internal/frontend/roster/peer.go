@@ -322,6 +322,7 @@ func (r *Roster) compare(ctx context.Context) error {
 			}
 		}
 	}
+	r.reportReused(v, heard.history)
 	markReused(v.history, heard.history)
 	markOverruled(v.history, heard.history, !v.compared)
 	if err = r.follow(v, heard.history, heard.lines); err == nil {
