@@ -20,10 +20,13 @@ func addOnANewMachine(t *testing.T, lines string) twoFiles {
 	answers(t, p.A, "first@x", 250)
 	p.account(p.A, "", "rename first@x second@x")
 	pairtest.Part(t, p.Pair)
-	if p.replaceMachine(p.B); lines != "" {
+	p.replaceMachine(p.B)
+	if lines == "" { // the file tells of the name's last owner, so the command would ask for the peer
+		p.unasked(p.B, "new", "add first@x")
+	} else {
 		p.write(p.B, lines)
+		p.account(p.B, "new", "add first@x")
 	}
-	p.unasked(p.B, "new", "add first@x")
 	must.Succeed(t, errors.Join(p.B.Start(), p.B.WaitReady(t.Context())))
 	return p
 }
