@@ -4,8 +4,10 @@ import (
 	"errors"
 	"os"
 	"strings"
+	"sync"
 	"testing"
 
+	"twinbox.dev/twinbox/internal/frontend/roster"
 	"twinbox.dev/twinbox/internal/lab/must"
 )
 
@@ -43,6 +45,38 @@ func TestAHoldOutlastsAnOldFileAndARestartWhileTheDatabaseIsDown(t *testing.T) {
 	s.db.start()
 	s.awaitOfEitherSide("side b: ann@x: has another id")
 	s.run(s.B, "account accept ann@x")
+	s.awaitCalm()
+	s.has("ann@x", "new", 0)
+}
+
+// Bug Q51. The cut nearly always comes between the command's two steps.
+func TestAnAcceptThatIsCutOffSaysHowFarItGotAndCanBeRepeated(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, "postgres", true, "100ms", first, person{id: 2, name: "ann@x", password: "old"})
+	s.answers("ann@x", 250)
+	s.db.delete(2)
+	s.db.put(person{id: 3, name: "ann@x", password: "new"})
+	s.awaitStatus("twinbox account accept")
+
+	var out string
+	var err error
+	var command sync.WaitGroup
+	command.Go(func() { out, err = s.try(s.A, "account accept ann@x") })
+	must.Await(t, "the last owner's removal", func() bool {
+		return len(must.Get(roster.Files{Accounts: copyOf(s.A)}.Removed())(t)) > 0
+	})
+	s.Wire.Cut()
+	command.Wait()
+	s.Wire.Heal()
+	if err != nil {
+		if !strings.Contains(out, "is removed, but") {
+			t.Errorf("the command hides the removal:\n%s", out)
+		}
+		must.Eventually(t, func() error {
+			_, err := s.try(s.A, "account accept ann@x")
+			return err
+		})
+	}
 	s.awaitCalm()
 	s.has("ann@x", "new", 0)
 }
