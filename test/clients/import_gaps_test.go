@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 
 	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/lab/pair"
 )
 
 // inboxOf returns a source with only that folder.
@@ -117,4 +119,21 @@ func TestAnImportedScriptFindsAFolderByTheNameThatItsSourceLists(t *testing.T) {
 	all := converged(t, p, user)
 	expect(t, "Büro", all["B&APw-ro"].contents(), "1.1", "1.2", "1.3", "invoice")
 	expect(t, "a/_/b", all["a/_/b"].contents(), "2.1", "2.2", "2.3", "invoice")
+}
+
+func TestALineThatKeepsBreakingMakesNoMessagePassForUnreadable(t *testing.T) {
+	t.Parallel()
+	source, p := inboxOf(200), operated(t, stayLinked)
+	const amongTheBodies = 25_000
+	out, err := importWith(t, &pair.Server{IMAP: breaksOff(t, serveLines(t, source.serveIMAP), amongTheBodies)}, p)
+	if err == nil || strings.Contains(out, "can't read") {
+		t.Errorf("the import says: %s", out)
+	}
+	must.Get(source.importTo(t, p))(t)
+	inbox := converged(t, p, user)["INBOX"]
+	for uid := range source.messages {
+		if got := inbox.uidOf(fmt.Sprint("0.", uid+1)); got != uid+1 {
+			t.Fatalf("UID %d has become %d", uid+1, got)
+		}
+	}
 }

@@ -1,0 +1,9 @@
+# I30: an import lost flags, or a message's end, at an odd FETCH
+
+**Fixed.**
+
+- **Found by:** [trying odd sources and accounts](../checks/attack-site.md).
+- **Showed:** A description in two responses lost its flags, and a message whose literal was announced too short came cut off, both with exit 0. With the UID apart, `body[]`, `RFC822`, no space before a literal, or a blank line, no message came.
+- **Cause:** Each response was taken by itself, and the body only under one spelling.
+- **Fix:** Neighbouring responses for one message are joined. A stray word after a body makes the message unreadable.
+- **Test:** test/clients/import_gaps_test.go.
