@@ -22,7 +22,7 @@ func (t Timing) Interval() time.Duration { return t.Lease / 8 }
 func (t Timing) Glance() time.Duration { return t.Lease / 64 }
 
 // instant is how far what a side has noted of its clocks may lag behind them.
-func (t Timing) instant() time.Duration { return t.Lease / 512 }
+func (t Timing) instant() time.Duration { return t.Lease / 64 }
 
 // A link that dies within its youth doesn't break a silence.
 func (t Timing) youth() time.Duration { return min(t.Lease/4, time.Second/2) }

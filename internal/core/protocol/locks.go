@@ -67,7 +67,7 @@ func (s *Side) lockToChange(now Moment) (unlock func()) {
 		s.tables[i].Lock()
 	}
 	before, held, given := s.outlook(), s.held, s.given
-	lapsed := held <= max(now, s.awake)+s.Glance() // a call may have read the clock after the caller did
+	lapsed := held <= max(now, s.awake)+2*s.instant() // a call may have read the clock after the caller did
 	return func() {
 		stirred := s.outlook() != before || lapsed && s.held > held || s.given < given
 		for i := range s.tables {
