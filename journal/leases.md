@@ -107,7 +107,7 @@ folder kept all the others apart. That now goes on in the background. The next l
 ## Two silences with a moment between them
 A link that has been silent for 1.8 s, works for a tenth of a second and then dies costs a client up to 4 s: that moment renews the lease, but is too short for the command.
 The second design counts only *new* links as young. We could give short leases after any long gap too. But then a link whose heartbeats are answered only every second or two, as on a starved machine,
-would end, and that renumbers mail. We chose the wait, and list it as [a known failure](../README.md#known-issues). The other way was not built.
+would end, and that renumbers mail. We chose the wait, and list it as [a known failure](../docs/known-issues.md). The other way was not built.
 
 ## A link that flaps faster than TCP resends
 On two machines, with packets dropped for 0.4 s in every 0.6, commands waited up to 6.9 s. Heartbeats got through, so the link lived, while TCP doubled its wait on another stream four times.

@@ -104,4 +104,4 @@ We took 1,024 and half the cores, and left the collector alone for the memory's 
   entries that a damaged peer had left stale. ce8546a compares them, and the wait is 8 to 11 s. (Single runs, on four cores.)
 - **That any link which gets through both queues has earned a whole lease.** The test of a flapping link failed at once. Only a side that was alone, or just back, now gets that.
 - **That parts bound the work.** They bound a frame. A verdict is still made in one step and stored in one, and so is a rebuild's retelling.
-  That is the cause of two [known failures](../README.md#known-issues), and the next thing to change: a follower must be able to store a verdict part by part.
+  That is the cause of two [known failures](../docs/known-issues.md), and the next thing to change: a follower must be able to store a verdict part by part.

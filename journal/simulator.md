@@ -36,7 +36,7 @@ Each run leaves out about half the kinds of event, so that rare combinations get
 | f233aa5 | 1 to 400,000, and 200,000 from 91300000 | 389 s on 6 cores | none, with the act for twin folders below |
 | ce8546a, [the second design](second-design.md#what-the-simulator-found) | 1 to 1,001,000 | under 11 minutes on 52 cores | four: three waits of over 0.6 s for a slow disk, and a sound link that ended |
 | 3c0305f | 1 to 1,000,000 | under 3 minutes on 160 cores | none |
-| the same | a million that had guided no fix, from 3,000,001 | the same | four: 3268261, where both marks were live after a rebuild, and [three that still fail](../README.md#known-issues) |
+| the same | a million that had guided no fix, from 3,000,001 | the same | four: 3268261, where both marks were live after a rebuild, and [three that still fail](../docs/known-issues.md) |
 | 0b18805, which mends 3268261 | 1 to 1,000,000 | the same | none |
 
 The third had 20.2 million deliveries, 2.7 million cuts, 954,000 crashes and 746,000 lost disks. It has [the rules that keep such mail deleted](old-disks.md#when-two-promises-meet),

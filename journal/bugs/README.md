@@ -2,7 +2,7 @@
 
 One page for each bug that the review of 101206c found, or that an attack on a fix did: who found it, how it showed, its cause, the fix, what that cost, and its test.
 A bug's tests are named `TestBug` and its id. Those of Y and Z mostly guard against fixes that were tried and did harm.
-One that is not wholly fixed has a test that is expected to fail ([isolate](../../internal/lab/isolate/isolate.go)), and a line in [the known issues](../../README.md#known-issues).
+One that is not wholly fixed has a test that is expected to fail ([isolate](../../internal/lab/isolate/isolate.go)), and a line in [the known issues](../../docs/known-issues.md).
 Some pages that say fixed name a narrow case that is left, and has no such test. Most are beside a peer on 101206c, or its data: T6, Q6, Q15, J21, O1 and G8. The others are B16, B23, B25, V3, K11, L13, Q10 and Q19.
 With `TWINBOX_KNOWN_BUGS=fail` an expected failure fails as any other does.
 
