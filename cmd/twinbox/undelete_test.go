@@ -49,6 +49,7 @@ func TestUndeletedMailReturnsOnceWhereItWas(t *testing.T) {
 	p, ann := startWithMail(t, "", "flagged", "filed", "renamed", "trashed", "copied", "twice")
 	imapSession(t, p.A, ann, "CREATE Work/2026", "CREATE Old", "SELECT INBOX", `STORE 1 +FLAGS (\Flagged $Label)`,
 		"COPY 6 Drafts", "COPY 5 Sent", "COPY 4 Trash", "MOVE 3 Old", "MOVE 2 Work/2026", "DELETE Work/2026")
+	expect(t, p.A, "mail expunge "+ann+" --folder INBOX --subject twice", 0) // with no \Deleted, which would say that it was filed in Drafts
 	for _, folder := range []string{"INBOX", "Trash", "Old", "Drafts"} {
 		emptyFolder(t, p.B, ann, folder)
 	}
@@ -117,6 +118,18 @@ func TestPurgedMailCannotBeUndeleted(t *testing.T) {
 	expect(t, p.A, "mail expunge "+ann+" --folder INBOX --subject bob --purge", 0, "Expunged 1 message")
 	expect(t, p.A, "mail expunge "+ann+" --folder INBOX --subject ann", 0, "Expunged 1 message")
 	expect(t, p.B, "undelete "+ann, 0, "ann's\nBrought back 1 message")
+}
+
+// Bugs S33 and S36.
+func TestNoPurgeOrLegalHoldSucceedsOnOneSide(t *testing.T) {
+	t.Parallel()
+	p, ann := startWithMail(t, "", "bob's")
+	must.Succeed(t, p.B.Stop())
+	must.Await(t, "it is alone", func() bool { return readyz(p.A) == "ready, alone" })
+	expect(t, p.A, "mail expunge "+ann+" --folder INBOX --subject bob --purge --apart", 1, "needs both sides")
+	must.Succeed(t, hasFolders(imapSession(t, p.A, ann), map[string]uint32{"INBOX": 1}))
+	expect(t, p.A, "account set "+ann+" --legal-hold", 1, "run this again")
+	expect(t, p.A, "quota "+ann, 0, "legal hold")
 }
 
 func TestMailThatWasMovedToAnotherAccountIsNotUndeleted(t *testing.T) {

@@ -27,6 +27,8 @@ type Binned struct {
 	// Line is where the log has the deletion, or 0 if that is not this side's.
 	Line     uint64
 	Disposal mailbox.Disposal
+	// When it was made, and marked \Deleted if it was. They tell undelete which copies a client has made to file mail.
+	Arrived, Marked mailbox.Stamp
 }
 
 // Code implements codec.Record.
@@ -45,6 +47,8 @@ func (b *Binned) Code(c *codec.Coder) {
 	codec.Int(c, 12, &b.Line)
 	codec.Int(c, 13, &b.Disposal)
 	codec.Int(c, 14, &b.FolderID)
+	codec.Int(c, 15, &b.Arrived)
+	codec.Int(c, 16, &b.Marked)
 }
 
 // Entry returns the message as a folder would list it, but with no UID.

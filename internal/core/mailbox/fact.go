@@ -76,6 +76,7 @@ const (
 	Purged                     // the operator wants it gone at once
 	Unreadable                 // the operator has given up its bytes for lost, so not even a legal hold keeps it
 	HandedOff                  // it was moved to another account, so it is never undeleted
+	Mirrored                   // it has gone from the pair that its account is moving from, which sends what it has kept
 )
 
 // Tombstone returns what is kept of the message once it is deleted.

@@ -31,8 +31,12 @@ func (a *Account) bin(m *mailbox.Message, how mailbox.Disposal, line uint64) {
 		return
 	}
 	folder := a.Folder(m.Folder).Fact
+	var marked mailbox.Stamp
+	if mark := deletedMark(m); mark.On {
+		marked = mark.Changed
+	}
 	a.PutBinned(ledger.Binned{
-		ID: m.ID, Content: m.Content, Size: m.Size, Date: m.Date, UIDL: m.UIDL,
+		ID: m.ID, Content: m.Content, Size: m.Size, Date: m.Date, UIDL: m.UIDL, Arrived: m.Arrived, Marked: marked,
 		Flags:    slices.DeleteFunc(m.FlagsOn(), func(flag string) bool { return flag == mailbox.Deleted }),
 		FolderID: m.Folder, Folder: cmp.Or(folder.Name, mailbox.Inbox), Use: folder.Use,
 		At: a.Self.Now.UnixMicro(), Age: int64(a.Self.Age), Line: line, Disposal: how,
@@ -41,7 +45,7 @@ func (a *Account) bin(m *mailbox.Message, how mailbox.Disposal, line uint64) {
 
 func (a *Account) bins(m *mailbox.Message, how mailbox.Disposal) bool {
 	switch {
-	case m.Gone, m.Folder == 0, m.Lost(), how == mailbox.Unreadable:
+	case m.Gone, m.Folder == 0, m.Lost(), how == mailbox.Unreadable, how == mailbox.Mirrored:
 		return false
 	case a.Bin.Held: // even what was moved to another account, which may be under none
 		return true

@@ -72,3 +72,14 @@ func (a *Account) Release(all []Handed, into string) error {
 	}
 	return nil
 }
+
+// DiscardQuarantined deletes that mail for good.
+func (a *Account) DiscardQuarantined(all []Handed) error {
+	if a.Bin.Held {
+		return ErrHeld
+	}
+	for _, h := range all {
+		a.EndHandoff(h, false)
+	}
+	return nil
+}

@@ -26,11 +26,8 @@ func (t trip) passDeleted(ctx context.Context, outlines []*merge.Parcel) error {
 		return err
 	}
 	if !outlines[0].KnowsBins || !outlines[1].KnowsBins {
-		if held {
-			return errors.New("the account is under a legal hold, and a side of the new pair runs a release that knows none: upgrade it")
-		}
-		if len(deleted) > 0 {
-			t.Log.Warn("a move leaves out deleted mail, as a side of the new pair runs a release that keeps none", "account", t.Name, "messages", len(deleted))
+		if held || len(deleted) > 0 {
+			return errors.New("the account has deleted mail or a legal hold, and a side of the new pair runs a release that keeps neither: upgrade it")
 		}
 		return nil
 	}

@@ -86,11 +86,15 @@ func (s mail) setHold(ctx context.Context, r Reader, _ *Writer) error {
 	if unknown != nil {
 		change = s.replica.ChangeUngated
 	}
-	return change(ctx, request.Account, func(a *merge.Account) error {
+	err := change(ctx, request.Account, func(a *merge.Account) error {
 		if unknown != nil && !a.Bin.Held && a.Messages+a.Bin.Messages == 0 {
 			return unknown
 		}
 		a.SetLegalHold(request.Held)
 		return nil
 	})
+	if err == nil && !s.replica.Status().Linked {
+		return errors.New("this side has made the change, but its peer is away: run this again once `twinbox status` says OK")
+	}
+	return err
 }

@@ -60,12 +60,7 @@ func (s mail) quarantine(ctx context.Context, r Reader, w *Writer) error {
 	case Release:
 		err = s.replica.Amend(ctx, request.Account, func(a *merge.Account) error { return a.Release(list(a), request.Into) })
 	case Discard:
-		err = s.replica.Amend(ctx, request.Account, func(a *merge.Account) error {
-			for _, h := range list(a) {
-				a.EndHandoff(h, false)
-			}
-			return nil
-		})
+		err = s.replica.Amend(ctx, request.Account, func(a *merge.Account) error { return a.DiscardQuarantined(list(a)) })
 	default:
 		err = s.replica.Look(ctx, request.Account, func(a *merge.Account) { list(a) })
 	}

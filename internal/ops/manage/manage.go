@@ -143,7 +143,7 @@ func (j job) run(ctx context.Context, names []string) {
 		if err != nil {
 			j.emit(Line{Problem: name + ": " + err.Error()})
 		}
-		if ctx.Err() != nil || errors.Is(err, errApart) || errors.Is(err, errNotInStep) {
+		if ctx.Err() != nil || errors.Is(err, errApart) || errors.Is(err, errPurgeApart) || errors.Is(err, errNotInStep) {
 			return
 		}
 	}

@@ -30,6 +30,7 @@ type undeletion struct {
 	job
 	owner   auth.Account
 	account backend.Account
+	filings filings
 
 	// What the account has. A message that has been brought back stands only for itself, and any other for all with its bytes.
 	lineages map[ledger.Lineage]bool
@@ -77,7 +78,7 @@ func (j job) undelete(ctx context.Context, owner auth.Account) error {
 	if err != nil && !(j.Apart && errors.Is(err, replica.ErrApart)) {
 		return err
 	}
-	u := &undeletion{job: j, owner: owner, account: j.Node.Open(owner.Key())}
+	u := &undeletion{job: j, owner: owner, account: j.Node.Open(owner.Key()), filings: findFilings(deleted)}
 	defer u.account.Close()
 	if err := j.Node.Look(ctx, owner.Key(), u.takeStock); err != nil {
 		return err
@@ -89,7 +90,8 @@ func (j job) undelete(ctx context.Context, owner auth.Account) error {
 	if u.skipped > 0 {
 		j.emit(Line{Skipped: u.skipped})
 	}
-	_ = j.Node.Bins().Tidy(ctx, owner.Key(), u.returned) // a record that stays is skipped, until it expires
+	// A record that stays is skipped, until it expires. Those of filed mail must, as the next run pairs them again.
+	_ = j.Node.Bins().Tidy(ctx, owner.Key(), u.filings.others(u.returned))
 	return nil
 }
 
@@ -102,7 +104,7 @@ func (u *undeletion) takeStock(a *merge.Account) {
 		if m.Gone || m.Folder == 0 {
 			return false
 		}
-		u.lineages[ledger.Lineage{Content: m.Content, First: m.ID.First(m.UIDL, m.Content)}] = true
+		u.lineages[u.filings.first(ledger.Lineage{Content: m.Content, First: m.ID.First(m.UIDL, m.Content)})] = true
 		if m.Restored == 0 {
 			u.bodies[m.Content] = neverDeleted
 		} else {
@@ -115,28 +117,39 @@ func (u *undeletion) takeStock(a *merge.Account) {
 // candidates returns the last deletion of each message, if that meets the conditions that need no body.
 // They are in order of date, but those that may give way to another copy come last.
 func (u *undeletion) candidates(deleted []ledger.Binned) []ledger.Binned {
-	last := make(map[ledger.Lineage]ledger.Binned, len(deleted))
-	for _, m := range deleted {
-		if earlier, found := last[m.Lineage()]; !found || supersedes(&m, &earlier) {
-			last[m.Lineage()] = m
-		}
-	}
-	all := slices.DeleteFunc(slices.Collect(maps.Values(last)), func(m ledger.Binned) bool {
+	matching := slices.DeleteFunc(lastOfEach(deleted, nil), func(m ledger.Binned) bool {
 		inFolder := u.Query.takesFolder(m.Folder, m.Use) || u.Query.takesFolder(u.folderOf(&m), m.Use)
 		wanted := inFolder && !time.UnixMicro(m.At).Before(u.DeletedSince) && u.Query.takesEntry(m.Entry())
 		return !wanted || m.Disposal == mailbox.HandedOff
 	})
+	all := lastOfEach(matching, u.filings)
+	u.skipped += len(matching) - len(all)
 	slices.SortFunc(all, func(x, y ledger.Binned) int {
 		return cmp.Or(cmp.Compare(needs(&y), needs(&x)), cmp.Compare(x.Date, y.Date), cmp.Compare(x.At, y.At), cmp.Compare(x.Serial, y.Serial))
 	})
 	return all
 }
 
-// supersedes prefers a user's deletion to the server's, and then the later.
+// lastOfEach returns each message's last deletion. With filings, an original and its copy count as one.
+func lastOfEach(deleted []ledger.Binned, f filings) []ledger.Binned {
+	last := make(map[ledger.Lineage]ledger.Binned, len(deleted))
+	for _, m := range deleted {
+		key := f.first(m.Lineage())
+		if earlier, found := last[key]; !found || supersedes(&m, &earlier) {
+			last[key] = m
+		}
+	}
+	return slices.Collect(maps.Values(last))
+}
+
+// supersedes prefers a user's deletion to the server's, a filed copy's to its original's, and then the later.
 func supersedes(m, other *ledger.Binned) bool {
 	isDouble, otherIsDouble := m.Disposal == mailbox.Doubled, other.Disposal == mailbox.Doubled
 	if isDouble != otherIsDouble {
 		return otherIsDouble
+	}
+	if m.Lineage() != other.Lineage() {
+		return m.Arrived > other.Arrived
 	}
 	return m.At > other.At
 }
@@ -151,7 +164,7 @@ func (u *undeletion) folderOf(m *ledger.Binned) string {
 
 // skips reports whether the account still has a message, and counts those.
 func (u *undeletion) skips(m ledger.Binned) bool {
-	has := u.lineages[m.Lineage()] || u.bodies[m.Content] >= needs(&m)
+	has := u.lineages[u.filings.first(m.Lineage())] || u.bodies[m.Content] >= needs(&m)
 	if has {
 		u.skipped++
 	}
@@ -248,10 +261,15 @@ func (u *undeletion) file(ctx context.Context, chosen []choice) error {
 	return nil
 }
 
+var errPurgeApart = errors.New("--purge needs both sides, as the other may keep a deleted copy, or know of a legal hold: wait until they are linked")
+
 // purge deletes messages so that neither side keeps them, nor any copy that was deleted before.
 func (j job) purge(ctx context.Context, owner auth.Account, ref backend.Ref, uids []mailbox.UID, bodies []mailbox.ContentID) error {
+	if !j.Node.Status().Linked {
+		return errPurgeApart
+	}
 	err := j.Node.Bins().Purge(ctx, owner.Key(), bodies) // first, as a second run would find no message
-	if err != nil && !(j.Apart && errors.Is(err, replica.ErrApart)) {
+	if err != nil {
 		return err
 	}
 	return j.Node.Change(ctx, owner.Key(), func(a *merge.Account) error { return a.Purge(ref, uids) })

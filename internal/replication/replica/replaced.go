@@ -37,6 +37,8 @@ type bequest struct {
 	account string
 	changes []merge.Change
 	offer   []offered
+	// deleted are the messages that have the offered bodies, if those are from the bin.
+	deleted []ledger.Binned
 	// rescuable are the bodies of mail that the changes have moved. The host may have deleted it meanwhile.
 	rescuable []offered
 	// unreadable are bodies that the changes need, and that don't follow. The pair names that mail as lost, unless it has them.
@@ -79,6 +81,7 @@ func (b *bequest) Code(c *codec.Coder) {
 	codec.Bool(c, 32, &b.ends)
 	codec.List(c, 33, &b.listed)
 	codec.Bool(c, 34, &b.wantsTree)
+	codec.List(c, 40, &b.deleted)
 }
 
 type offered struct{ content mailbox.ContentID }
@@ -152,6 +155,10 @@ func (r *Replica) visitAsReplaced(v *peer.Visit, asked *protocol.Disk, told *dis
 	if err := r.sayAllIsHandedOver(v); err != nil {
 		return err
 	}
+	onBoth, err := r.bequeathBins(v, told.held)
+	if !onBoth {
+		return err
+	}
 	return r.askIfNeeded(v)
 }
 
@@ -172,7 +179,7 @@ func (r *Replica) askIfNeeded(v *peer.Visit) error {
 	return err
 }
 
-// offerBodies offers all of an account's, as we know only how many the host lacked. It answers with a byte for each, or with no.
+// offerBodies offers all of an account's, as we know only how many the host lacked.
 func (r *Replica) offerBodies(v *peer.Visit, name string) error {
 	var all []mailbox.ContentID
 	r.handedOver.Store(false)
@@ -184,26 +191,31 @@ func (r *Replica) offerBodies(v *peer.Visit, name string) error {
 		for _, id := range ids {
 			b.offer = append(b.offer, offered{id})
 		}
-		if err := v.Send(codec.Append(nil, &b)); err != nil {
-			return err
-		}
-		wanted, err := v.Receive()
-		if err != nil || len(wanted) != len(ids) {
-			return err
-		}
-		for i, id := range ids {
-			if wanted[i] != 0 {
-				if err := r.supply(v, name, id); err != nil {
-					return err
-				}
-			}
-		}
-		if taken, err := hear(v); !taken {
+		if taken, err := r.makeOffer(v, &b); !taken {
 			return err
 		}
 	}
 	r.nudge(name, func(a *account) { a.PeerLacks = ledger.Tally{} })
 	return r.store.Sync()
+}
+
+// makeOffer sends the bodies that the host picks. It answers with a byte for each, or with no.
+func (r *Replica) makeOffer(v *peer.Visit, b *bequest) (taken bool, _ error) {
+	if err := v.Send(codec.Append(nil, b)); err != nil {
+		return false, err
+	}
+	wanted, err := v.Receive()
+	if err != nil || len(wanted) != len(b.offer) {
+		return false, err
+	}
+	for i, o := range b.offer {
+		if wanted[i] != 0 {
+			if err := r.supply(v, b.account, o.content); err != nil {
+				return false, err
+			}
+		}
+	}
+	return hear(v)
 }
 
 // supply says whether we have a sound copy, and sends it if so.
@@ -330,12 +342,15 @@ func (r *Replica) readBody(id mailbox.ContentID, use func([]byte) error) error {
 }
 
 // takeFromReplaced is the host's end.
-func (r *Replica) takeFromReplaced(v *peer.Visit, b bequest, began *state) (taken bool, err error) {
+func (r *Replica) takeFromReplaced(v *peer.Visit, b bequest, told *dismissal, began *state) (taken bool, err error) {
 	switch {
 	case b.former != nil:
 		return true, r.keepCopy(b.former)
 	case b.ends:
-		return r.awaitBothDisks(began) == nil, nil
+		held, err := r.bins.heldAccounts() // the visitor's own log may have brought a hold
+		return err == nil && slices.Equal(held, told.held) && r.awaitBothDisks(began) == nil, err
+	case len(b.deleted) > 0:
+		return r.inheritBin(v, b)
 	case b.taken != nil:
 		r.nudge(b.account, func(a *account) { taken = a.Health() == merge.Sound && a.HasAllThrough(*b.taken) })
 	case len(b.offer) == 0:
@@ -416,17 +431,23 @@ func (r *Replica) takeOffer(v *peer.Visit, offer []offered) error {
 		if wanted[i] == 0 {
 			continue
 		}
-		if comes, err := hear(v); err != nil {
+		pin, err := r.receiveSupplied(v, o.content)
+		if err != nil {
 			return err
-		} else if comes {
-			pin, err := r.receiveBody(v, o.content)
-			if err != nil {
-				return err
-			}
+		}
+		if pin != nil {
 			pin.Release() // a message uses it
 		}
 	}
 	return r.store.Sync() // the next review of losses finds them
+}
+
+// receiveSupplied is the other end of supply. The pin is nil if the visitor has no sound copy.
+func (r *Replica) receiveSupplied(v *peer.Visit, id mailbox.ContentID) (*body.Pin, error) {
+	if comes, err := hear(v); !comes {
+		return nil, err
+	}
+	return r.receiveBody(v, id)
 }
 
 func (r *Replica) receiveBody(v *peer.Visit, id mailbox.ContentID) (*body.Pin, error) {

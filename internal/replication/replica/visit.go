@@ -23,6 +23,7 @@ type dismissal struct {
 	linked    bool      // the host is
 	admission admission // of one that is to stand by
 	bodiless  []string  // the accounts in which the host lacks bodies, however long ago it confirmed them
+	held      []string  // those that it has under a legal hold
 }
 
 func (d *dismissal) Code(c *codec.Coder) {
@@ -31,6 +32,7 @@ func (d *dismissal) Code(c *codec.Coder) {
 	codec.Int(c, 3, &d.reception)
 	codec.Bool(c, 4, &d.linked)
 	codec.Int(c, 5, &d.admission)
+	codec.Strings(c, 20, &d.held)
 }
 
 func say(v *peer.Visit, yes bool) error {
@@ -127,7 +129,7 @@ func (r *Replica) host(v *peer.Visit) {
 		if visitor.Service != protocol.Replaced {
 			r.log.Warn("a machine that has been replaced is running again: told it so, and taking over the mail that only it has")
 		}
-		r.takeBequests(v, func(b bequest) (bool, error) { return r.takeFromReplaced(v, b, began) })
+		r.takeBequests(v, func(b bequest) (bool, error) { return r.takeFromReplaced(v, b, &told, began) })
 	case told.admission != notAdmitted:
 		r.takeBequests(v, func(b bequest) (bool, error) {
 			r.turnAway(&visitor, v.Remote()) // it is still there, however long this takes
@@ -156,6 +158,9 @@ func (r *Replica) receiveVisitor(visitor *protocol.Disk, from peer.Remote) (told
 	}
 	if err == nil && (told.reception == protocol.Dismissed || told.admission != notAdmitted) {
 		told.bodiless, err = r.bodiless()
+	}
+	if err == nil && told.reception == protocol.Dismissed {
+		told.held, err = r.bins.heldAccounts()
 	}
 	return told, err
 }
