@@ -36,12 +36,13 @@ Undelete files mail as a restore does, so two runs, even on sides that are apart
 | --- | --- |
 | Skip a message only if it is itself back | A client that moves by COPY and EXPUNGE has all that it ever filed doubled. |
 | Return each body once | Copies that a user made on purpose, in two folders, come back as one. |
-| **Skip it if a copy that was never deleted has its bytes** | Mail that was filed by COPY and EXPUNGE, and then deleted, returns to both folders. `--folder` and `--deleted-since` avoid that. |
+| **Skip it if a copy that was never deleted has its bytes** | Mail that was filed by COPY and EXPUNGE, and then deleted, returns to both folders. |
 
 We took the last, as it loses nothing, and is the rule of `restore account`. Its usual case, the copy in Trash, gives way to the other. So does a double that the server had dropped.
+At first we left the rest of that fault. Undelete now pairs an original with the copy that was made just before it was marked ([S30](bugs/S30-filed-mail-returned-twice.md)).
 
 We first binned the original of a MOVE to another account, and undelete then doubled it across the two. A tombstone now says what kind of deletion it was, which also carries `--purge` to the peer.
-An old disk that meets no tombstone can't know, and keeps both kinds.
+An old disk that meets no tombstone can't know, and keeps both kinds ([S35](bugs/S35-an-old-disk-keeps-purged-mail.md)).
 
 **Speed**, for 100,000 messages of 4 KB, with both sides on five cores of a busy machine, one run each (`TestUndeletingALargeFolder -undeleted 100000`):
 
@@ -62,7 +63,7 @@ Filing, at 256 messages for each sync of both disks, is the floor now. It is no 
 
 Held records link their bodies too, so the scrub, repair and backups see them. To make them facts would have put them in reach of the merge rules.
 Instead a side whose held bin has changed, or that has a new link, has its peer copy what that lacks. It doesn't say "caught up" until the first such copy on a link is done.
-Left: a replaced machine hands over its live mail, and not its bin.
+A replaced machine hands its held bins to its host ([S31](bugs/S31-a-replaced-machine-kept-held-mail.md)).
 
 ## The disk stays bounded
 `twinlab bench churn`, 240,000 messages in a compressed month, with an outage from day 14 to 21. MiB above an empty store:

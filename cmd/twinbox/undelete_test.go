@@ -132,6 +132,23 @@ func TestNoPurgeOrLegalHoldSucceedsOnOneSide(t *testing.T) {
 	expect(t, p.A, "quota "+ann, 0, "legal hold")
 }
 
+// As in the runbook's "A link would mix two people's mail".
+func TestANewMachineThatWasResumedPurgesAlone(t *testing.T) {
+	t.Parallel()
+	p, ann := pairtest.New(t, pair.Options{Config: roomy}), pair.User(0)
+	must.Succeed(t, p.A.Start())
+	must.Eventually(t, func() error {
+		_, err := p.A.Command(t.Context(), "resume", "--yes")
+		return err
+	})
+	must.Await(t, "it is alone", func() bool { return readyz(p.A) == "ready, alone" })
+	must.Succeed(t, deliver(p.A.LMTP, ann, "the new owner's"))
+	expect(t, p.A, "mail expunge "+ann+" --apart --folder * --every-message", 0, "Expunged 1 message")
+	expect(t, p.A, "undelete "+ann+" --alone --into INBOX", 0, "Brought back 1 message")
+	expect(t, p.A, "mail expunge "+ann+" --apart --folder * --every-message --purge", 0, "Expunged 1 message")
+	expect(t, p.A, "undelete "+ann+" --alone", 0, "Brought back 0 messages")
+}
+
 func TestMailThatWasMovedToAnotherAccountIsNotUndeleted(t *testing.T) {
 	t.Parallel()
 	p, ann := startWithMail(t, "", "moved", "deleted")

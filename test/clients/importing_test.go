@@ -3,6 +3,7 @@ package clients
 import (
 	"errors"
 	"os"
+	"regexp"
 	"testing"
 
 	"twinbox.dev/twinbox/internal/lab/must"
@@ -45,4 +46,31 @@ func TestAnAccountThatGetsMailIsServedAloneThoughMoreRunsWereToCome(t *testing.T
 	awaitSafe(t, p)
 	p.A.Kill()
 	login(t, p.B, user).do("SELECT INBOX")
+}
+
+// Bug B30.
+func TestStatusNamesAnAccountThatAnImportHasLeftUnserved(t *testing.T) {
+	t.Parallel()
+	source, p := dovecot(t, ""), operated(t, "")
+	deliver(t, source, "1")
+	awaitNamed := func(want bool) {
+		t.Helper()
+		must.Await(t, "the status", func() bool {
+			out, _ := twinbox(t, p.B, "", "status")
+			return regexp.MustCompile("an import has not ended.*"+user).MatchString(out) == want
+		})
+	}
+	importFrom(t, source, p, "--more")
+	p.A.Kill()
+	awaitNamed(true)
+	must.Succeed(t, errors.Join(p.B.Stop(), p.B.Start()))
+	awaitNamed(true)
+
+	must.Succeed(t, p.A.Start())
+	converged(t, p, user)
+	awaitSafe(t, p)
+	importFrom(t, source, p)
+	p.A.Kill()
+	login(t, p.B, user).do("SELECT INBOX")
+	awaitNamed(false)
 }

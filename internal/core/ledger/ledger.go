@@ -35,6 +35,8 @@ type KV interface {
 	Retain(content mailbox.ContentID, owner mailbox.ID, retained bool)
 	// ListBin changes the account's line in the list of bins.
 	ListBin(was, now BinSummary)
+	// ListImporting keeps the list of the accounts that are UnderImport.
+	ListImporting(listed bool)
 	// Post records whether a message is waiting for the relay.
 	Post(id mailbox.ID, waiting bool)
 	// Handoff records whether a message is on its way to another account.
@@ -258,6 +260,7 @@ type Ledger struct {
 	savedHead   []byte
 	savedQueue  *Due
 	savedBin    BinSummary
+	savedImport bool
 	copied      copied
 	folders     cache[mailbox.FolderID, Folder]
 	names       cache[string, Name]
@@ -286,7 +289,7 @@ func Open(kv KV, base uint32) *Ledger {
 		l.revision, l.TreeRevision = 1, 1
 	}
 	l.SetBase(base)
-	l.savedHead, l.savedBin = codec.Append(nil, &l.Head), l.binSummary()
+	l.savedHead, l.savedBin, l.savedImport = codec.Append(nil, &l.Head), l.binSummary(), l.UnderImport()
 	return l
 }
 
@@ -326,8 +329,15 @@ func (l *Ledger) Flush() {
 		l.savedQueue = now
 	}
 	l.flushBin()
+	if now := l.UnderImport(); now != l.savedImport {
+		l.kv.ListImporting(now)
+		l.savedImport = now
+	}
 	l.trimCaches()
 }
+
+// UnderImport reports whether an import has begun, and the sides have yet to agree that it has ended.
+func (h *Head) UnderImport() bool { return h.Importing.On || h.ImportingLine > h.Covered }
 
 // Shrink drops what only a busy account needs. Call it after Flush.
 func (l *Ledger) Shrink() {

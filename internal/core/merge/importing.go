@@ -57,7 +57,7 @@ func (a *Account) noteImporting(name *mailbox.Name) {
 // NeedsPeer reports whether the peer may count on this side to show no view of its own.
 func (a *Account) NeedsPeer() bool {
 	overridden := a.Self.PeerGone || a.Self.Resumed
-	return (a.Importing.On || a.ImportingLine > a.Covered) && !overridden
+	return a.UnderImport() && !overridden
 }
 
 // peerShowsNothing is the other half of that.

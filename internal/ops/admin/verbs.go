@@ -32,7 +32,7 @@ func (s *server) status(ctx context.Context, r *http.Request) (status.Pair, erro
 		}
 		if access.CallerOf(ctx).Role < access.Monitor {
 			sides[i].Backlog.Account, sides[i].LossNames, sides[i].AsideNames = "", nil, nil
-			sides[i].QuarantineNames = nil
+			sides[i].QuarantineNames, sides[i].ImportingNames = nil, nil
 			if near := sides[i].NearLimit; near != nil {
 				near.Account, near.Folder = "", ""
 			}

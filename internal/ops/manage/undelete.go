@@ -261,15 +261,17 @@ func (u *undeletion) file(ctx context.Context, chosen []choice) error {
 	return nil
 }
 
-var errPurgeApart = errors.New("--purge needs both sides, as the other may keep a deleted copy, or know of a legal hold: wait until they are linked")
+var errPurgeApart = errors.New("--purge needs both sides, as the other may keep a deleted copy, or know of a legal hold: wait for the link, or see `twinbox declare-gone`")
 
 // purge deletes messages so that neither side keeps them, nor any copy that was deleted before.
 func (j job) purge(ctx context.Context, owner auth.Account, ref backend.Ref, uids []mailbox.UID, bodies []mailbox.ContentID) error {
-	if !j.Node.Status().Linked {
+	disk := j.Node.Disk()
+	needsPeer := !disk.PeerGone && !disk.Resumed
+	if needsPeer && !j.Node.Status().Linked {
 		return errPurgeApart
 	}
 	err := j.Node.Bins().Purge(ctx, owner.Key(), bodies) // first, as a second run would find no message
-	if err != nil {
+	if err != nil && (needsPeer || !errors.Is(err, replica.ErrApart)) {
 		return err
 	}
 	return j.Node.Change(ctx, owner.Key(), func(a *merge.Account) error { return a.Purge(ref, uids) })

@@ -51,6 +51,11 @@ func Judge(name string, sides [2]Side) Pair {
 	if i := slices.IndexFunc(sides[:], func(s Side) bool { return s.Aside > 0 }); i >= 0 { // the sides do that together
 		p.note(Critical, "set aside, and refusing IMAP until a retry succeeds: %s; see both sides' logs", amount.Some(sides[i].AsideNames, sides[i].Aside, "account"))
 	}
+	importer := slices.MaxFunc(sides[:], func(a, b Side) int { return cmp.Compare(a.Importing, b.Importing) })
+	if importer.Importing > 0 {
+		p.note(Critical, "an import has not ended, so IMAP needs both sides for %s: bring the peer back, or see `twinbox declare-gone`; then run the import without --more",
+			amount.Some(importer.ImportingNames, importer.Importing, "account"))
+	}
 	keeper := slices.MaxFunc(sides[:], func(a, b Side) int { return cmp.Compare(a.Quarantines, b.Quarantines) })
 	if keeper.Quarantines > 0 {
 		p.note(Warning, "an old disk has brought mail that may have been deleted since, and it is hidden until you decide: see `twinbox quarantine` for %s",

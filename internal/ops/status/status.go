@@ -115,6 +115,9 @@ type Side struct {
 	// The accounts that have mail in quarantine, and the first few.
 	Quarantines     int      `json:"quarantine_accounts"`
 	QuarantineNames []string `json:"quarantine_account_names,omitempty"`
+	// The accounts that it refuses to serve without its peer, as their import has not ended, and the first few.
+	Importing      int      `json:"importing_accounts"`
+	ImportingNames []string `json:"importing_account_names,omitempty"`
 	// Gaps are the events at which mail may have gone missing, until the operator acknowledges them.
 	Gaps []replica.Gap `json:"gaps"`
 	// Checking says that the counts may be too low, for a moment after the start or after damage is found.

@@ -15,6 +15,14 @@ func (r *Replica) Importing(name string) (on bool) {
 	return on
 }
 
+// unserved is merge.Account.NeedsPeer, for all accounts.
+func (r *Replica) unserved(s *state) []string {
+	if s.link != nil || s.self.PeerGone || s.self.Resumed {
+		return nil
+	}
+	return r.importing.list()
+}
+
 // explainRefusal is for a client that has waited in vain.
 func (a *account) explainRefusal() {
 	_, _ = a.step(func(*state) { // the client gets its own error

@@ -45,6 +45,8 @@ type Status struct {
 	Deleted   BinStatus
 	// Quarantines is the accounts that have mail in quarantine.
 	Quarantines []string
+	// Unserved is the accounts that this side refuses to serve alone, as they are being imported.
+	Unserved []string
 	// HandedOver says that this machine has been replaced, and that both of the pair's disks have its mail.
 	HandedOver bool
 
@@ -79,7 +81,7 @@ func (r *Replica) Status() Status {
 	if r.forwards.due.Load() > 0 {
 		status.Current, status.CaughtUp = false, false
 	}
-	status.Quarantines = r.quarantines.list()
+	status.Quarantines, status.Unserved = r.quarantines.list(), r.unserved(s)
 	status.Checking = status.Bodies.Unchecked || status.Bodies.LossVersion > status.Losses.version
 	if status.Uncrossed = status.Backlog.Bytes; status.Linked && !status.CaughtUp {
 		if planned := s.link.backfill.bytes.Load(); planned > 0 {

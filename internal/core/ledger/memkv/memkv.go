@@ -21,6 +21,7 @@ const (
 	retainedKey = "K" // identity, content
 	guestKey    = "G" // who, folder
 	handoffKey  = "H" // identity
+	importKey   = "I"
 	linkKey     = "L" // identity -> content
 	postKey     = "P" // identity
 	queueKey    = "Q" // -> Backlog
@@ -124,6 +125,9 @@ func (kv *KV) Unlink(content mailbox.ContentID, id mailbox.ID) {
 func (kv *KV) Retain(content mailbox.ContentID, id mailbox.ID, retained bool) {
 	kv.list(retainedKey+string(id[:])+string(content[:]), retained)
 }
+
+// ListImporting implements ledger.KV.
+func (kv *KV) ListImporting(listed bool) { kv.list(importKey, listed) }
 
 // ListBin implements ledger.KV.
 func (kv *KV) ListBin(was, now ledger.BinSummary) {
