@@ -11,6 +11,8 @@ type Testimony struct {
 	Pair uint64
 	ledger.Position
 	Highest, Birth uint32
+	// ResumedOn is the machine, if only an operator vouches for the disk. It may be a spare in a drill, so it speaks for no other.
+	ResumedOn uint64
 }
 
 // Code implements codec.Record.
@@ -19,20 +21,28 @@ func (t *Testimony) Code(c *codec.Coder) {
 	codec.Nested(c, 2, &t.Position)
 	codec.Int(c, 3, &t.Highest)
 	codec.Int(c, 4, &t.Birth)
+	codec.Int(c, 5, &t.ResumedOn)
 }
 
 // Testimony returns what the directory should hear, once the disk is durable. Its Pair is 0 if
-// there is nothing to say: the folder is empty or has made its pair up, or it is for the machine's successor to speak.
+// there is nothing to say: the folder is empty, may be old or has made its pair up, or it is for the machine's successor to speak.
 func (d *Disk) Testimony() Testimony {
-	if !d.Service.Active() || d.Provisional {
+	if !d.MayServe() || d.Provisional {
 		return Testimony{}
 	}
-	return Testimony{d.Pair, *d.Position(), max(d.Highest, d.Base), d.Birth}
+	t := Testimony{Pair: d.Pair, Position: *d.Position(), Highest: max(d.Highest, d.Base), Birth: d.Birth}
+	if d.Resumed {
+		t.ResumedOn = d.Machine
+	}
+	return t
 }
 
 // Refuted reports whether the disk lacks something that it has had. What was said
 // before its latest birth is of a disk whose loss has been dealt with.
 func (d *Disk) Refuted(t Testimony) bool {
+	if t.ResumedOn != 0 && t.ResumedOn != d.Machine && !d.Unwitnessed {
+		return false
+	}
 	return d.Pair != 0 && t.Pair == d.Pair && t.Birth >= d.Birth && !d.has(t.Position)
 }
 

@@ -1,0 +1,1 @@
+# Spares, jumps and clocks
