@@ -16,6 +16,7 @@ for a side's own backup, and wrong for a copy that somebody has played with.
 ## How "used" is known
 - **Clients.** The first call that is served with no link puts the disk's position in its record. A meeting, a restore or a new witness clears that. A rollback can't, as
   the machine doesn't know of it. So the peer remembers the last eight positions that were brought to it: a snapshot that was taken in an outage has one of those.
+  A use that has been cleared still counts if it was on a copy ([J34](bugs/J34-a-clone-forgot-its-use.md)).
 - **Account commands** leave a file beside the witness, as they need no server and outlast the data folder. They don't count on the peer's own machine, or a password
   that was changed during a repair would keep the new disk from refilling. A clone's witness gives it away, as it ends before what the peer has heard.
 - **A link with another spare** counts too. The rule as first worded missed that: two spares that follow "both disks are lost" may never serve a client, and still call the real b replaced.
@@ -56,7 +57,8 @@ A refused process is passed over at the TLS handshake, so it can't win the race 
 
 ## What is left
 - An unused spare that first reaches b while a is away is a new machine, for all that b can tell. The real a then needs `reinstate`. No mail is lost.
-- A clone with the witness is the present disk if the peer has heard of no change since it was made. Telling them apart needs a sync and a message on an idle pair, every few seconds. Not built.
+- A clone with the witness is the present disk if the peer has heard of no sync since it was made. An idle pair makes one each minute ([J33](bugs/J33-a-clone-of-an-idle-side.md)).
+- Of two unlinked machines that refuse each other, both take deliveries. A rule that deferred the spare's would defer production's when an old machine boots after a double loss. `admit` gets that mail back.
 - A side that isn't sound, or speaks protocol 12, links as before.
 - A replaced machine that is booted out of reach still hands over its deletions later. It can't be told from one that was cut off with real users.
 

@@ -152,9 +152,9 @@ func TestAnEmptySpareThatHasKnockedTakesNobodysPlace(t *testing.T) {
 	d.unharmed("one")
 }
 
-func TestACloneWithTheWitnessDeletesNothing(t *testing.T) {
-	d := newDrill(t)
-	clone := d.spares.A
+// usedClone copies side a, witness and all, and deletes the message there. Production takes a second one.
+func (d *drill) usedClone() *pair.Server {
+	t, clone := d.t, d.spares.A
 	d.A.Pause()
 	err := exec.Command("cp", "-a", d.A.Data, d.A.Witness, clone.Dir).Run()
 	d.A.Resume()
@@ -162,9 +162,38 @@ func TestACloneWithTheWitnessDeletesNothing(t *testing.T) {
 	awaitCalm(t, d.Pair)
 	start(t, clone)
 	d.expunge(clone)
+	return clone
+}
+
+func TestACloneWithTheWitnessDeletesNothing(t *testing.T) {
+	d := newDrill(t)
+	clone := d.usedClone()
 	d.A.Kill()
 	d.awaitRefused(clone)
 	d.unharmed("one", "two")
+}
+
+// Bug J34.
+func TestACloneThatLosesItsWitnessAfterADrillDeletesNothing(t *testing.T) {
+	d := newDrill(t)
+	clone := d.usedClone()
+	must.Succeed(t, errors.Join(clone.Stop(), os.Remove(clone.Witness)))
+	start(t, clone)
+	d.A.Kill()
+	d.awaitRefused(clone)
+	d.unharmed("one", "two")
+}
+
+// Bug J37.
+func TestASideThatHasLostOnlyItsWitnessKeepsWhatItDidApart(t *testing.T) {
+	d := newDrill(t)
+	d.part()
+	d.expunge(d.A)
+	d.account(d.A, "o", "add other@x")
+	d.A.Kill()
+	must.Succeed(t, os.Remove(d.A.Witness))
+	d.unharmed()
+	awaitAnswer(t, d.B, "other@x", 250)
 }
 
 func TestDeclareGoneLetsNoSpareIn(t *testing.T) {

@@ -52,11 +52,13 @@ type Machines struct {
 	Service              Service
 
 	// The rest is for spare.go.
-	Used      ledger.Position // when it began to serve clients without its peer, in the last run that has since a meeting
-	PeerUses  History         // the last few that the peer has brought to meetings, as its snapshots may have them too
-	Commanded bool            // it has run an account command that no peer has heard of; never stored
-	Recovered bool            // the disk is old only for damage to its metadata
-	Knocks    []Knock
+	Used       ledger.Position // when it began to serve clients without its peer, in the last run that has since a meeting
+	Earlier    History         // the last few that a later one, a restore or a new witness has set aside
+	PeerUses   History         // the last few that the peer has brought to meetings, as its snapshots may have them too
+	Commanded  bool            // it has run an account command that no peer has heard of; never stored
+	OnceLinked bool            // and had been linked before that; never stored
+	Recovered  bool            // the disk is old only for damage to its metadata
+	Knocks     []Knock
 }
 
 // Former is a machine that has had a successor.
@@ -84,6 +86,8 @@ func (m *Machines) Code(c *codec.Coder) {
 	codec.Bool(c, 9, &m.Commanded)
 	codec.Bool(c, 10, &m.Recovered)
 	codec.List(c, 11, &m.Knocks)
+	codec.List(c, 12, (*[]ledger.Position)(&m.Earlier))
+	codec.Bool(c, 13, &m.OnceLinked)
 }
 
 // Code implements codec.Record.
@@ -164,11 +168,10 @@ func meetMachines(ours, theirs *Disk) Machines {
 		}
 	}
 	m.PeerMachine, m.Former = theirs.Machine, former[max(0, len(former)-maxFormer):]
-	m.Service, m.Used, m.Commanded, m.Recovered = InService, ledger.Position{}, false, false
+	m.Service, m.Recovered = InService, false
+	m.Used, m.Earlier, m.Commanded, m.OnceLinked = ledger.Position{}, nil, false, false
 	m.Knocks = slices.DeleteFunc(slices.Clone(m.Knocks), ours.knockOf(theirs))
-	if theirs.Used.Epoch != 0 && !slices.Contains(m.PeerUses, theirs.Used) {
-		m.PeerUses = slices.Concat(m.PeerUses[max(0, len(m.PeerUses)+1-maxUses):], History{theirs.Used})
-	}
+	m.PeerUses = withUses(withUses(m.PeerUses, theirs.Earlier...), theirs.Used)
 	return m
 }
 

@@ -247,6 +247,7 @@ type Signal struct {
 	Through bool          // it has joined every account that it had changes for when the link came up
 	Slow    bool          // its disk is
 	Lagging bool          // its disk or its processor has lately held it up, if only for a fraction of a second
+	Synced  uint64        // in a heartbeat, how far its disk has got; the driver fills that in, and takes it
 
 	Account                 string
 	Attempt, Term, Position uint64
@@ -265,4 +266,5 @@ func (s *Signal) Code(c *codec.Coder) {
 	codec.Int(c, 9, &s.Position)
 	codec.Bool(c, 10, &s.Slow)
 	codec.Bool(c, 27, &s.Lagging)
+	codec.Int(c, 29, &s.Synced)
 }

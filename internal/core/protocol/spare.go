@@ -42,15 +42,26 @@ func (d *Disk) NoteUse() bool {
 	if d.Used.Epoch == d.Position().Epoch {
 		return false
 	}
-	d.Used = *d.Position()
+	d.Used, d.Earlier = *d.Position(), withUses(d.Earlier, d.Used)
 	return true
+}
+
+// withUses returns the last maxUses, once those that are new have been added.
+func withUses(uses History, more ...ledger.Position) History {
+	uses = slices.Clone(uses)
+	for _, use := range more {
+		if use.Epoch != 0 && !slices.Contains(uses, use) {
+			uses = append(uses, use)
+		}
+	}
+	return uses[max(0, len(uses)-maxUses):]
 }
 
 // forgetUse is for a disk that has just been restored, or has come to another machine. What was done after an override stays
 // on record, as no side of the pair was ever in that state.
 func (d *Disk) forgetUse() {
 	if !d.Resumed && !d.Old {
-		d.Used = ledger.Position{}
+		d.Used, d.Earlier = ledger.Position{}, withUses(d.Earlier, d.Used)
 	}
 }
 
@@ -75,6 +86,13 @@ func (d *Disk) knockOf(other *Disk) func(Knock) bool {
 // sound reports whether the disk has all the pair's mail, for all that it knows. Standing by doesn't change that.
 func (d *Disk) sound() bool { return d.current() && d.Refilled() && !d.Resumed }
 
+// peerLastSeen is PeerPosition, with the syncs that changed no mail. An idle side makes one each minute.
+func (d *Disk) peerLastSeen() ledger.Position {
+	p := d.PeerPosition()
+	p.Seq = max(p.Seq, d.PeerSynced)
+	return p
+}
+
 // isPresentDiskOf reports whether this is the disk that host last linked with, and lacks nothing that host has heard of.
 func (d *Disk) isPresentDiskOf(host *Disk) bool {
 	restored := d.Old || d.Resumed && d.Birth > host.PeerBirth
@@ -84,12 +102,12 @@ func (d *Disk) isPresentDiskOf(host *Disk) bool {
 	case slices.ContainsFunc(d.Gaps.Known, host.predates):
 		return false
 	}
-	return d.accountsFor(host.PeerPosition()) || d.Recovered && d.isPresentMachineOf(host)
+	return d.accountsFor(host.peerLastSeen()) || d.Recovered && d.isPresentMachineOf(host)
 }
 
 // isPresentMachineOf is the same for the machine, whatever its disk. A clone's witness stopped when it was copied.
 func (d *Disk) isPresentMachineOf(host *Disk) bool {
-	return d.Machine == host.PeerMachine && d.Witness().Epochs.has(host.PeerPosition())
+	return d.Machine == host.PeerMachine && d.Witness().Epochs.has(host.peerLastSeen())
 }
 
 // knowsMoreOf reports whether this disk has met one of host's side that had something which host lacks.
@@ -111,7 +129,21 @@ func (d *Disk) wentOnFrom(host *Disk) bool {
 // usedWithout reports whether clients or commands may have changed this disk or its accounts, other than on host's peer.
 func (d *Disk) usedWithout(host *Disk) bool {
 	served := d.Used.Epoch != 0 && !slices.Contains(host.PeerUses, d.Used)
-	return served || !d.isPresentMachineOf(host) && (d.Commanded || d.linkedWithout(host))
+	if served || d.usedAsCopy(host) {
+		return true
+	}
+	lostOnlyItsWitness := d.OnceLinked && d.isPresentDiskOf(host)
+	commanded := d.Commanded && !lostOnlyItsWitness
+	return !d.isPresentMachineOf(host) && (commanded || d.linkedWithout(host))
+}
+
+// usedAsCopy reports whether the use that has been set aside was on a copy, and not on host's peer:
+// it followed a run that ends, on this disk, before host last heard of it.
+func (d *Disk) usedAsCopy(host *Disk) bool {
+	last := d.Earlier.last().Epoch
+	used := slices.IndexFunc(d.Epochs, func(e ledger.Position) bool { return e.Epoch == last })
+	heard := slices.Concat(host.PeerEnds, History{host.peerLastSeen()}, host.Gaps.Ends)
+	return used > 0 && !slices.Contains(host.PeerEpochs, last) && d.Epochs[:used].fallsShortOf(heard)
 }
 
 // linkedWithout reports whether this disk comes from a meeting of two runs that host has never heard of, as of two spares.
@@ -122,10 +154,10 @@ func (d *Disk) linkedWithout(host *Disk) bool {
 	return !slices.Contains(host.PeerEpochs, d.Gaps.MetIn) && !host.has(ledger.Position{Epoch: d.PeerPosition().Epoch})
 }
 
-// isCopyOfLost reports whether this disk ends before one that host knows as lost, and so is not that one.
-func (d *Disk) isCopyOfLost(host *Disk) bool {
-	return slices.ContainsFunc(d.Epochs, func(e ledger.Position) bool {
-		end := host.Gaps.Ends.Reached(e.Epoch)
+// fallsShortOf reports whether some run ends earlier here than it is known to have, as on a copy of the disk.
+func (h History) fallsShortOf(known History) bool {
+	return slices.ContainsFunc(h, func(e ledger.Position) bool {
+		end := known.Reached(e.Epoch)
 		return e.Seq < end && end != math.MaxUint64
 	})
 }
@@ -149,7 +181,7 @@ func (d *Disk) turnsAway(other *Disk) bool {
 		return true
 	case other.wentOnFrom(d):
 		return false
-	case other.isPresentDiskOf(d): // so is a copy of it, if the pair has been idle since
+	case other.isPresentDiskOf(d): // so is a copy of it, if the original has not been heard since
 		return other.Machine != d.PeerMachine && other.usedWithout(d)
 	}
 	return other.Service == StandingBy || other.usedWithout(d)
@@ -178,7 +210,7 @@ func (d *Disk) dismisses(other *Disk) bool {
 		return false
 	case other.Service == Replaced:
 		return true
-	case other.Used.Epoch != 0 && (other.Resumed || other.isCopyOfLost(d)):
+	case other.Used.Epoch != 0 && (other.Resumed || other.Epochs.fallsShortOf(d.Gaps.Ends)), other.usedAsCopy(d):
 		return false
 	}
 	return other.obeys(d, false) // two spares can be linked too, and standing by is easier to undo
@@ -248,6 +280,6 @@ func (d *Disk) Yield(host *Disk, machine uint64, next Service) {
 	d.FindOld()
 	d.Vouched, d.Clear = false, false // it may have shown any UID
 	d.Machines = Machines{Machine: machine, Service: next}
-	d.PeerEpochs, d.PeerSeq, d.PeerEnds, d.PeerBirth = nil, 0, nil, 0
+	d.PeerEpochs, d.PeerSeq, d.PeerSynced, d.PeerEnds, d.PeerBirth = nil, 0, 0, nil, 0
 	d.Gaps, d.Late = Gaps{Known: host.Gaps.Known, Incomplete: d.Gaps.Incomplete, Reported: true}, 0
 }

@@ -48,6 +48,16 @@ func TestWhichMachinesASoundSideLinksWith(t *testing.T) {
 			f.link(f.a, f.b1)
 			return f.boot(copied)
 		}, nil},
+		"the same, if the outage outlasted a restart": {func(f *fork) *machine { // Bug J36.
+			copied := snapshot(used(f.a), f.b1)
+			f.link(used(f.boot(*f.a)), f.b1)
+			return f.boot(copied)
+		}, nil},
+		"a backup from an outage, after a restart": {func(f *fork) *machine {
+			restored := f.boot(machine{disk: used(f.boot(*f.a)).disk})
+			restored.disk.FindOld()
+			return restored
+		}, nil},
 		"its peer, resumed after damage": {func(f *fork) *machine {
 			f.a.disk.Recover()
 			return used(resumed(f.boot(*f.a)))
@@ -61,6 +71,22 @@ func TestWhichMachinesASoundSideLinksWith(t *testing.T) {
 		"a clone that has run a command":      {func(f *fork) *machine { return commanded(f.boot(snapshot(f.a, f.b1))) }, ErrSpare},
 		"a spare that has knocked, emptied":   {func(f *fork) *machine { return f.boot(new(knocked(f, f.newA())).emptied()) }, ErrSpare},
 		"an exact clone that has knocked":     {func(f *fork) *machine { return f.boot(knocked(f, f.boot(*f.a))) }, ErrSpare},
+		"an exact copy of the disk that has run a command": {func(f *fork) *machine {
+			return commanded(f.boot(machine{disk: f.a.disk}))
+		}, ErrSpare},
+		"a used clone whose witness is lost": {func(f *fork) *machine {
+			return f.boot(machine{disk: used(f.boot(snapshot(f.a, f.b1))).disk})
+		}, ErrSpare},
+		"a used clone whose metadata is damaged": {func(f *fork) *machine {
+			clone := used(f.boot(snapshot(f.a, f.b1)))
+			clone.disk.Recover()
+			return f.boot(*clone)
+		}, ErrSpare},
+		"a used clone of a side that has been idle": {func(f *fork) *machine {
+			clone := f.boot(*f.a)
+			f.b1.disk.PeerSynced = f.a.disk.Position().Seq + 1
+			return used(clone)
+		}, ErrSpare},
 		"a drill on the machine that was replaced": {func(f *fork) *machine {
 			f.link(f.boot(machine{}), f.b1)
 			return used(resumed(f.sameA()))

@@ -49,6 +49,9 @@ func (r *Roster) Unshared() bool {
 	return recorded && slices.ContainsFunc(r.files.unsharedPaths(), exists)
 }
 
+// Compared reports whether this machine has ever heard a peer's names.
+func (r *Roster) Compared() bool { return r.files.informed() }
+
 func (r *Roster) noteShared() {
 	for _, path := range r.files.unsharedPaths() {
 		_ = os.Remove(path) // one that is left can cost only a `twinbox admit`

@@ -88,7 +88,7 @@ func (w *world) dial() {
 		e.hello = s.disk.Hello(uint32(s.timeOfDay().Unix()))
 		*e.hello.Position() = *s.synced.Position()
 		e.send(frame{hello: &e.hello})
-		e.id = s.Connect(s.moment(), func(g *protocol.Signal) { e.send(frame{signal: g}) })
+		e.id = s.Connect(s.moment(), func(g *protocol.Signal) { e.send(frame{signal: g, seq: s.synced.Position().Seq}) })
 	}
 }
 
@@ -207,6 +207,9 @@ func (s *server) receive(f frame) {
 		if f.signal.Kind >= protocol.Notice {
 			s.log("%s hears the signal %+v", f.signal.Account, *f.signal)
 			s.w.stats[signalNames[f.signal.Kind]]++
+		}
+		if f.signal.Kind == protocol.Heartbeat && s.linked() {
+			s.disk.PeerSynced = f.seq
 		}
 		if f.signal.Kind == protocol.Receipt {
 			s.heardOf(s.w.account(f.signal.Account))

@@ -140,7 +140,7 @@ var mutations = []struct {
 	{"a merge giving way to a rename", judge.Unrenamed, []edit{{"core/merge/tree.go", "			a.part(f)\n", ""}}},
 	{"the mail going back with it", judge.Unmerged, []edit{{"core/merge/tree.go", "			a.shift(m, f, m.Poured[:i], a.justAbove(m.Moved))\n", ""}}},
 	{"a conflict giving way to a rename", judge.Unrenamed, []edit{{"core/merge/tree.go", "a.justAbove(fact.Renamed)", "a.stamp()"}}},
-	{"refusing a spare that has been used", judge.Lost, []edit{{"core/protocol/spare.go", "return served ||", "return served && false ||"}}},
+	{"refusing a spare that has been used", judge.Lost, []edit{{"core/protocol/spare.go", "if served ||", "if served && false ||"}}},
 	{"a spare's disowning its changes", judge.Lost, []edit{{"lab/sim/spares.go", "a.Disown(tree)", "_ = tree"}}},
 	{"the witness", judge.Backwards, []edit{{"core/protocol/witness.go", "case d.has(w.Epochs.last()):", "case true:"}}},
 	{"the peer's memory of a disk", Unnoticed, []edit{{"core/protocol/disk.go", "!d.accountsFor(peer.PeerPosition())", "false"}}},

@@ -26,7 +26,9 @@ func (s *server) admit() {
 	s.w.stats["admitted_spares"]++
 	s.unlink("it was turned away")
 	host.unlink("it has turned a spare away")
-	s.w.waive(judge.Changes) // all but the spare's mail is dropped
+	if !s.doubted && s.w.stats["overrides"] == 0 {
+		s.w.fail(Stuck, "%v is turned away, though it was neither rolled back nor resumed", s.side)
+	}
 	all := s.disk.MayHaveMoreThan(&host.disk)
 	s.disk.StandBy()
 	for _, acc := range s.w.accounts {

@@ -34,6 +34,8 @@ var errNotNow = errors.New("the other side can't take it now")
 type Accounts interface {
 	// Unshared reports whether an account command has been run here since the last link.
 	Unshared() bool
+	// Compared reports whether this machine has ever had a link. That is known without the witness.
+	Compared() bool
 	// WarnPeer tells the other side which removed accounts have been in use here, so that it erases none of the mail that follows.
 	WarnPeer(context.Context, *Replica) error
 	// TakePeers puts the other side's accounts in the place of ours. There is no link.
@@ -47,6 +49,7 @@ func (r *Replica) OutOfService() bool { return !r.state.Load().service.Active() 
 func (r *Replica) introduction() protocol.Disk {
 	d := r.store.Disk()
 	d.Commanded = r.opts.Accounts != nil && r.opts.Accounts.Unshared()
+	d.OnceLinked = d.Commanded && r.opts.Accounts.Compared()
 	return d
 }
 
@@ -108,6 +111,7 @@ func (r *Replica) handOverAsSpare(v *peer.Visit, asked *protocol.Disk, told *dis
 	if err != nil {
 		return err
 	}
+	r.passFence() // no mail may be stored behind the lists that follow
 	accounts, offer := r.store.Dirty, (*account).offerLoggedMail
 	if asked.MayHaveMoreThan(&told.host) {
 		accounts, offer = r.store.Accounts, (*account).offerAllMail

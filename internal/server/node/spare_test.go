@@ -1,8 +1,13 @@
 package node_test
 
 import (
+	"errors"
+	"strings"
 	"testing"
 	"time"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/frontend/backend"
 )
 
 // admit waits until a side turns a machine away, and then lets that in.
@@ -41,4 +46,52 @@ func TestAnAdmissionThatBreaksOffLosesNothing(t *testing.T) {
 			})
 		}
 	}
+}
+
+// Bug J32.
+func TestAMachineThatStandsByDefersADeliveryThatHadBegun(t *testing.T) {
+	t.Parallel()
+	story(t, func(r *rig) {
+		stock(r)
+		snapshot := r.image(b, 100)
+		r.must(r.send(b, "u0", "after the snapshot", 100))
+		r.wire.cut()
+		r.restart(b, snapshot)
+		r.must(r.read(b, "u0"))
+		body, err := r.sides[b].Receive(r.t.Context(), strings.NewReader("slow\n"))
+		r.must(err)
+		defer body.Release()
+		r.wire.repair()
+		r.await("it stands by", r.sides[b].OutOfService)
+		err = r.sides[b].Deliver(r.t.Context(), backend.Delivery{Account: "u0", Body: body})
+		if !errors.Is(err, backend.ErrOutOfService) {
+			r.t.Errorf("the delivery ends with %v, though a hand-over may have passed its account", err)
+		}
+	})
+}
+
+// Bug J33.
+func TestACloneOfAnIdlePairDeletesNothing(t *testing.T) {
+	t.Parallel()
+	story(t, func(r *rig) {
+		r.pair()
+		r.must(r.send(a, "u0", "precious", 100))
+		r.settle()
+		time.Sleep(10 * time.Minute)
+		clone := r.image(b, 100)
+		time.Sleep(65 * time.Second)
+		r.wire.cut()
+		r.restart(a, r.image(a, 0))
+		r.restart(b, clone)
+		k2Move(r, b, mailbox.Inbox, "", "precious")
+		r.wire.repair()
+		r.admit(a)
+		r.settle()
+		for side, s := range r.sides {
+			_, has, err := inbox(r.t.Context(), s.Node, "u0")
+			if err != nil || len(has) != 1 {
+				r.t.Errorf("side %d has %d messages (%v)", side, len(has), err)
+			}
+		}
+	})
 }

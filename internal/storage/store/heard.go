@@ -29,7 +29,14 @@ func (s *Store) HeardPeer(seq uint64) {
 	}
 }
 
-// PeerAnswered notes the time of day at which it did. An idle store saves that once a minute.
+// PeerSynced notes the same from a heartbeat. It waits for the next sync, or two idle sides would keep each other syncing.
+func (s *Store) PeerSynced(seq uint64) {
+	s.diskMu.Lock()
+	defer s.diskMu.Unlock()
+	s.disk.PeerSynced = max(s.disk.PeerSynced, seq)
+}
+
+// PeerAnswered notes the time of day at which the peer did. An idle store saves that once a minute.
 func (s *Store) PeerAnswered(now time.Time) {
 	s.diskMu.Lock()
 	defer s.diskMu.Unlock()
