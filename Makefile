@@ -9,7 +9,7 @@ VERSION ?= $(shell sed -n 's/^## \([0-9][^ ]*\).*/\1/p' CHANGELOG.md | head -n 1
 ARCHES ?= amd64 arm64
 STATIC ?= bin/twinbox
 
-.PHONY: fuzz mutations build static release test lint clean
+.PHONY: check fuzz mutations build static release test lint clean
 
 # Both programs, into bin/.
 build:
@@ -32,6 +32,12 @@ test: lint
 	GOGC=300 $(GOTEST) ./internal/server/node
 	CGO_ENABLED=0 $(GOTEST) ./internal/storage/segment
 	GOGC=1600 $(GOTEST) ./internal/lab/sim -run Seeds -seeds 3000
+	$(MAKE) check
+
+# A minute of the checker that shares no code with the server.
+check: build
+	$(GO) run -C test/check . -twinbox "$(CURDIR)/bin/twinbox" -seed 1 -duration 45s -accounts 2 -pace 100ms \
+		-faults cut,kill-apart,pause,empty-disk,old-disk -busy
 
 # Runs every fuzzer in the tree for FUZZTIME. One that fails leaves its input under testdata/fuzz, where it becomes a test.
 # Go now and then reports the end of that time itself as a failure, by a race in internal/fuzz, and with no other word.
