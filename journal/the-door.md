@@ -34,5 +34,7 @@ used too. The benchmark's own measure of their hash rate ranged from 20 to 79 a 
 | Stop accepting, and leave the crowd in the kernel's backlog | That is one line, which one address can fill. |
 
 ## What is left
+With no hashes, a crowd is bound by its handshakes, which get half of the cores. They were 62% of side b's profile, and the RSA signature alone 44%.
+In such runs the longest delivery took 3.4 s against a lease of 2, and the ack p99 was 0.8 to 1.1 s. The guess, not yet tested, is that the SELECTs which waited for the lease all start at once.
 Thousands of new addresses that each try one password for a different name look just like a failover. Unfamiliar addresses queue with them.
 Whoever can finish, within 2 s, as many handshakes as his address may have strangers can get newcomers from that same address turned away.

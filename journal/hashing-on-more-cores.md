@@ -1,0 +1,34 @@
+# Hashing on more cores
+
+## The problem
+Hashing had half of the cores, and never more than eight. The review of 50b7ed17 put 100,000 clients at 15 minutes on any machine.
+
+## What was tried
+Single runs on a **busy machine** (load 50 to 110 on 32 cores), all with [the door](the-door.md).
+`twinlab bench herd --sessions 2000 --cores 4 --event restart --deadline 15s`, with Argon2id. Seven eighths of four cores is three, so 75% is the ceiling here, and 87.5% on eight.
+
+| hashes at once | logins a second | of the cores' hash rate | ack p99, ms |
+| --- | --- | --- | --- |
+| half of the cores | 24.5 | 56% | 22 |
+| seven eighths, for anybody | 31.3 | 69% | 47 |
+| seven eighths, once passwords prove right (chosen) | 27.7 | 65% | 49 |
+
+The hash rate is measured before the run, so on this machine the share is rough.
+
+The wrong guess was that one spare core is enough under attack too. Guessers also bring a storm of connections, which takes that core. The others' delivery p99 in
+`twinlab bench bully --cores 3 --duration 6s`, in ms, with a figure for each run:
+
+| | `botnet` | `guess` | `spray` |
+| --- | --- | --- | --- |
+| before the door | 49, 45, 56 | 42, 40, 36 | 21, 37, 26 |
+| seven eighths, for anybody | 118, 123 | 189, 59 | 129 |
+| chosen | 84 | 29 | 53 |
+
+That machine failed `spray` on login times with every build, and `botnet` in all runs but one from before the door. A quiet one has yet to confirm that the chosen design does no worse.
+
+## The design
+The old bound holds until eight passwords have proved right without the verifier falling idle. A wrong one undoes four. So a crowd with a few stale passwords
+gets the cores, and guessers don't. An eighth stays free because Go's scheduler has no priorities: with every core hashing, each step of a delivery would wait for a time slice.
+That core also does the crowd's handshakes. So 95% of the hash rate is out of reach by design.
+
+Memory is 32 MiB for each hashing core, and at least 256. That covers our own Argon2 (19 MiB). Dovecot's, of 64 MiB, gets about half of the cores.
