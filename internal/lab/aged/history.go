@@ -3,6 +3,9 @@
 package aged
 
 import (
+	"cmp"
+	"math"
+
 	"twinbox.dev/twinbox/internal/lab/mail"
 )
 
@@ -17,21 +20,32 @@ type History struct {
 	Seed     uint64
 	Months   int
 	Accounts int
-	Messages int // that are left in all, roughly
-	Large    int // of them in account 0, if that is more than the others have
+	Messages int  // that are left in all, roughly
+	Large    int  // of them in account 0, if that is more than the others have
+	Mean     int  // bytes in a message; by default it is a header and one line
+	Uneven   bool // a few accounts hold much of the mail
 }
 
 // Source makes the messages.
-func (h History) Source() *mail.Source { return mail.NewSource(h.Seed, meanSize) }
+func (h History) Source() *mail.Source { return mail.NewSource(h.Seed, cmp.Or(h.Mean, meanSize)) }
 
 // Holds returns how many messages an account's INBOX has.
 func (h History) Holds(account int) int {
 	if account == 0 && h.Large > 0 {
 		return h.Large
 	} else if h.Large > 0 {
-		return (h.Messages - h.Large) / (h.Accounts - 1)
+		return h.portion(h.Messages-h.Large, h.Accounts-1, account-1)
 	}
-	return h.Messages / h.Accounts
+	return h.portion(h.Messages, h.Accounts, account)
+}
+
+// portion divides messages among accounts. If they are uneven, half go equally, and half fall off with the root of the rank.
+func (h History) portion(messages, accounts, rank int) int {
+	if !h.Uneven {
+		return messages / accounts
+	}
+	before := func(rank int) int { return int(float64(messages/2) * math.Sqrt(float64(rank)/float64(accounts))) }
+	return messages/2/accounts + before(rank+1) - before(rank)
 }
 
 // Token returns the message that has a place in an account's INBOX, counting from 0.

@@ -29,6 +29,8 @@ type oldStore struct {
 	Messages  int           `default:"20000000" help:"Small messages in the old store. Building takes some 700 bytes for each, and a run as much again for each side."`
 	Large     int           `default:"1000000" help:"How many of them one account has."`
 	Mailboxes int           `default:"5000" help:"Accounts. The new store has as many, with 40 messages each."`
+	Uneven    bool          `help:"Give a few of the old store's other accounts much of its mail."`
+	OldMean   int           `placeholder:"BYTES" help:"Mean size of the old store's messages. By default each is a header and one line."`
 	Months    int           `default:"36" help:"Of deliveries and deletions."`
 	Keep      string        `type:"existingdir" placeholder:"DIR" help:"Keep the stores here, for later runs with the same sizes and --seed. It must be on the file system of --dir."`
 	Share     bool          `help:"Link the sides' files to the built store, and don't copy them. That takes a third of the disk, but each side then warms the other's cache."`
@@ -48,9 +50,9 @@ func (o *oldStore) run(ctx context.Context, r *rig) error {
 	}
 	histories := map[string]aged.History{
 		"new": {Seed: r.Seed, Months: 1, Accounts: o.Mailboxes, Messages: 2 * screenful * o.Mailboxes},
-		"old": {Seed: r.Seed, Months: o.Months, Accounts: o.Mailboxes, Messages: o.Messages, Large: o.Large},
+		"old": {Seed: r.Seed, Months: o.Months, Accounts: o.Mailboxes, Messages: o.Messages, Large: o.Large, Mean: o.OldMean, Uneven: o.Uneven},
 	}
-	if o.Mailboxes < 2 || o.Months < 1 || min(histories["old"].Holds(0), histories["old"].Holds(1)) < 2*screenful {
+	if o.Mailboxes < 2 || o.Months < 1 || min(histories["old"].Holds(0), histories["old"].Holds(o.Mailboxes-1)) < 2*screenful {
 		return fmt.Errorf("that takes a month, two mailboxes, and %d messages for each", 2*screenful)
 	}
 	for _, name := range o.Stores {
@@ -114,7 +116,7 @@ func (t *trialOfStore) halt() {
 // install builds the store unless it has been kept, and makes a pair of it.
 func (t *trialOfStore) install(ctx context.Context) error {
 	h := t.history
-	built := filepath.Join(cmp.Or(t.Keep, t.Dir), fmt.Sprintf("store-%d-%d-%d-%d-%d", h.Seed, h.Messages, h.Large, h.Accounts, h.Months))
+	built := filepath.Join(cmp.Or(t.Keep, t.Dir), fmt.Sprintf("store-%d-%d-%d-%d-%d-%d-%t", h.Seed, h.Messages, h.Large, h.Accounts, h.Months, h.Mean, h.Uneven))
 	if _, err := os.Stat(built); err != nil {
 		unfinished := built + ".part"
 		if err := errors.Join(os.RemoveAll(unfinished), aged.Build(ctx, unfinished, h, func(month int) {
