@@ -20,6 +20,14 @@ Three things broke: [T40](../bugs/T40-the-second-side-brought-an-account-too-lat
 
 Only their own tests were run for restores of etcd (T10), the lock on moves (A4), and a member without a leader.
 
+## Under the race detector
+All of `test/accounts`, `test/fleet` and `test/moves` ran once, before these fixes, on three cores that the runs above were using too. There was no data race.
+Two of the four cases of `TestAMoveSurvivesACrashOfAnyPartyInAnyPhase` failed: freezes were given up, 35 and 50 s apart, and a move did not end in two minutes.
+
+To tell starved cores from a regression, that test then ran once by itself on the same cores, and once at 50b7ed17. Both passed, in 166 and 127 s.
+The freezes that were sampled took 0.3 to 1.0 s, and 0.1 to 1.1 s at 50b7ed17, against a limit of 1.5 s. So the other load is the likely cause, though that is not proved, and
+[T41](../bugs/T41-a-move-resends-deleted-mail.md) makes each retry longer. The test is unchanged.
+
 ## The tests that had changed
 | test | verdict |
 | --- | --- |
