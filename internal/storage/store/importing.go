@@ -1,7 +1,5 @@
 package store
 
-const importingKey = 'i' // 0, account, 0: the accounts that are being imported
-
 // ListImporting implements ledger.KV.
 func (a *Account) ListImporting(listed bool) {
 	a.list(append(append([]byte{importingKey, 0}, a.name...), 0), listed)
