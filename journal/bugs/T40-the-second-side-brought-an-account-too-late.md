@@ -2,7 +2,7 @@
 
 **Fixed.**
 
-- **Found by:** [following the runbook](../checks/attack-names.md) from one pair to two, while the database got a new row.
+- **Found by:** [following the runbook](../checks/attack-accounts-apart-and-joining.md) from one pair to two, while the database got a new row.
 - **Showed:** side a was in the fleet, and its file was imported. Side b, still a lone one, gained an account and took mail for it. After its restart the name got 550.
   With ids in a database, and `account follow` started before that restart, the user got an empty INBOX. Status was critical both times, but only if the account had mail.
 - **Cause:** only a pair's first start marked it as joining, and the first side ended that once its own accounts had a place. So the second side neither waited nor claimed.
