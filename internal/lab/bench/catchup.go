@@ -214,6 +214,10 @@ func loseDisk(ctx context.Context, r *rig, recipients []int) (mark, error) {
 	if err := errors.Join(r.fill(ctx, "delivering the mail that side b will lose", recipients, usualSide, tally.Normal), r.awaitSafe(ctx, began)); err != nil {
 		return began, err
 	}
+	return began, r.emptyB()
+}
+
+func (r *rig) emptyB() error {
 	r.takeDown()
-	return began, errors.Join(os.RemoveAll(r.pair.B.Data), os.Mkdir(r.pair.B.Data, 0o755))
+	return errors.Join(os.RemoveAll(r.pair.B.Data), os.Mkdir(r.pair.B.Data, 0o755))
 }

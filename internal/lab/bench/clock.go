@@ -36,6 +36,8 @@ const (
 	stallLimit = 10 * time.Second
 )
 
+func caughtUp(s watch.Side) bool { return s.Linked && s.CaughtUp && !s.Rebuilding }
+
 // awaitCaughtUp waits until the backlog seems to be on both disks, and the live mail too. It returns with the load held.
 func (r *rig) awaitCaughtUp(ctx context.Context, since mark, l *live) error {
 	if r.admin == "" {
@@ -45,7 +47,7 @@ func (r *rig) awaitCaughtUp(ctx context.Context, since mark, l *live) error {
 	defer r.reportCrossing(since)()
 	limited, cancel := context.WithTimeout(ctx, 10*r.Patience)
 	defer cancel()
-	if err := watch.Await(limited, r.admin, func(s watch.Side) bool { return s.Linked && s.CaughtUp && !s.Rebuilding }); err != nil {
+	if err := watch.Await(limited, r.admin, caughtUp); err != nil {
 		return fmt.Errorf("the pair has not caught up: %w", err)
 	}
 	for l.held.Store(true); l.underWay.Load() > 0; {

@@ -35,7 +35,7 @@ type oldStore struct {
 	Keep      string        `type:"existingdir" placeholder:"DIR" help:"Keep the stores here, for later runs with the same sizes and --seed. It must be on the file system of --dir."`
 	Share     bool          `help:"Link the sides' files to the built store, and don't copy them. That takes a third of the disk, but each side then warms the other's cache."`
 	Stores    []string      `enum:"new,old" default:"new,old" help:"Which to measure, in order."`
-	Rows      []string      `enum:"start,deliver,open,large,catchup,scrub,verify,collect" default:"start,deliver,open,large,catchup,scrub,collect" help:"What to measure."`
+	Rows      []string      `enum:"start,deliver,open,large,catchup,rebuild,scrub,verify,collect" default:"start,deliver,open,large,catchup,scrub,collect" help:"What to measure."`
 	Duration  time.Duration `default:"30s" help:"Of each row."`
 	Live      float64       `default:"500" help:"Deliveries a second."`
 	Opens     float64       `default:"50" help:"Mailboxes opened a second."`
@@ -80,7 +80,7 @@ func (t *trialOfStore) run(ctx context.Context) error {
 		return err
 	}
 	rows := map[string]func(context.Context, *figures) error{
-		"start": t.idle, "deliver": t.deliveries, "open": t.opens, "large": t.largeOpens, "catchup": t.catchUp, "collect": t.collection, "scrub": t.scrub, "verify": t.verify,
+		"start": t.idle, "deliver": t.deliveries, "open": t.opens, "large": t.largeOpens, "catchup": t.catchUp, "collect": t.collection, "scrub": t.scrub, "verify": t.verify, "rebuild": t.rebuild,
 	}
 	// Collection comes last: a start after it could cut the tail off a segment that is shared with the built store.
 	for _, row := range slices.SortedStableFunc(slices.Values(t.Rows), func(x, y string) int { return strings.Count(x, "collect") - strings.Count(y, "collect") }) {
@@ -101,9 +101,11 @@ func (t *trialOfStore) run(ctx context.Context) error {
 			return fmt.Errorf("%w: side %v says: %s", errWrong, s.Side, line)
 		}
 	}
-	return t.apart(ctx, mark{}, func() error {
-		return t.each(ctx, "checking every mailbox on both sides", t.Mailboxes, func(_ context.Context, account int) error { return t.checkAccount(account) })
-	})
+	return t.apart(ctx, mark{}, func() error { return t.checkAccounts(ctx) })
+}
+
+func (t *trialOfStore) checkAccounts(ctx context.Context) error {
+	return t.each(ctx, "checking every mailbox on both sides", t.Mailboxes, func(_ context.Context, account int) error { return t.checkAccount(account) })
 }
 
 func (t *trialOfStore) halt() {
@@ -196,10 +198,12 @@ func (t *trialOfStore) idle(ctx context.Context, found *figures) error {
 
 // traffic is a row of deliveries and opens. The two are for different accounts, so that each open has one right answer.
 func (t *trialOfStore) traffic(ctx context.Context, found *figures, deliveries, opens float64) error {
-	return t.trafficDuring(ctx, found, deliveries, opens, func(ctx context.Context) error { return load.Sleep(ctx, t.Duration) })
+	return t.trafficDuring(ctx, found, t.eitherSide, deliveries, opens, func(ctx context.Context) error { return load.Sleep(ctx, t.Duration) })
 }
 
-func (t *trialOfStore) trafficDuring(ctx context.Context, found *figures, deliveries, opens float64, during func(context.Context) error) error {
+func (t *trialOfStore) eitherSide() wire.Side { return wire.Side(t.intN(2)) }
+
+func (t *trialOfStore) trafficDuring(ctx context.Context, found *figures, side func() wire.Side, deliveries, opens float64, during func(context.Context) error) error {
 	since := t.cost()
 	var acks, opened load.Latencies
 	all, ctx := errgroup.WithContext(ctx)
@@ -210,14 +214,14 @@ func (t *trialOfStore) trafficDuring(ctx context.Context, found *figures, delive
 	})
 	all.Go(func() error {
 		return load.Pace(timed, deliveries, func(due time.Time) error {
-			_, _, err := t.deliver(ctx, wire.Side(t.intN(2)), t.recipient(), tally.Normal)
+			_, _, err := t.deliver(ctx, side(), t.recipient(), tally.Normal)
 			acks.Add(due, time.Since(due))
 			return err
 		})
 	})
 	all.Go(func() error {
 		return load.Pace(timed, opens, func(due time.Time) error {
-			err := t.open(wire.Side(t.intN(2)), 2*t.intN(t.Mailboxes/2)+1)
+			err := t.open(side(), 2*t.intN(t.Mailboxes/2)+1)
 			opened.Add(due, time.Since(due))
 			return err
 		})
@@ -315,7 +319,7 @@ func (t *trialOfStore) verify(ctx context.Context, found *figures) error {
 		return err
 	}
 	began := time.Now()
-	err := t.trafficDuring(ctx, found, t.Live/5, t.Opens/5, t.pair.A.Verify)
+	err := t.trafficDuring(ctx, found, t.eitherSide, t.Live/5, t.Opens/5, t.pair.A.Verify)
 	found.add("took_s", time.Since(began).Seconds())
 	return err
 }
