@@ -64,12 +64,18 @@ func (r *Registrar) step() {
 		r.heard = true
 	}
 	side, to, n := r.last.Side, r.held, r.IntN(10)
-	if r.heard {
+	digs := len(r.erased) > 0 && r.IntN(6) == 0
+	if r.heard || digs {
 		side = r.anySide()
 	}
+	mayRun := r.servers[side].unmet.TryRLock()
+	if !mayRun {
+		return
+	}
+	defer r.servers[side].unmet.RUnlock()
 	switch {
-	case len(r.erased) > 0 && r.IntN(6) == 0:
-		r.dig(pick(r.Rand, r.erased))
+	case digs:
+		r.dig(side, pick(r.Rand, r.erased))
 	case r.state == inUse && n < 3:
 		to.version++
 		r.change(side, "passwd", to, inUse, to.name, "--scheme", "PLAIN")
@@ -133,9 +139,9 @@ func (r *Registrar) keyOf(side int, name string) string {
 }
 
 // dig tries to get at the mail of an owner who has been erased.
-func (r *Registrar) dig(erased string) {
+func (r *Registrar) dig(side int, erased string) {
 	name, key, _ := strings.Cut(erased, " ")
-	side, dir := r.anySide(), r.copies(fmt.Sprint("erased", r.account))
+	dir := r.copies(fmt.Sprint("erased", r.account))
 	defer os.RemoveAll(dir)
 	out, _ := r.servers[side].command("export", name, dir, "--key", key)
 	r.attempt("D29", side, findIn(dir, []byte("Subject: m")) != "", "an export of %s, which was erased: %s", key, out)
