@@ -291,3 +291,24 @@ func TestADrillWithItsOwnKeyLeavesProductionAlone(t *testing.T) {
 	d.unharmed("one")
 	awaitCalm(t, d.Pair)
 }
+
+// Bug S10, for a side that has served a client.
+func TestAnEmptySideThatWasResumedAndUsedHandsOverItsMail(t *testing.T) {
+	for name, empty := range map[string]func(*drill){
+		"a new disk":    func(d *drill) { must.Succeed(d.t, d.A.Wipe()) },
+		"a new machine": func(d *drill) { must.Succeed(d.t, errors.Join(d.A.Wipe(), os.Remove(d.A.Witness))) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newDrill(t)
+			d.part()
+			d.A.Kill()
+			empty(d)
+			start(t, d.A)
+			expect(t, d.A, "resume --yes", 0)
+			must.Succeed(t, deliver(d.A.LMTP, "first@x", "two"))
+			d.holds(d.A, "INBOX", "two")
+			d.admit(d.B)
+			d.unharmed("one", "two")
+		})
+	}
+}

@@ -129,7 +129,7 @@ func (s *server) wreck(acc *account) {
 	}
 	for _, n := range a.Names() {
 		if was := highest[n.Fact.Name]; was.Validity != 0 && was != n.Fact.Highest {
-			acc.judge.Waive(judge.Validities) // a client may have seen the folder made anew here, so the pair must follow
+			acc.judge.NameRaised(n.Fact.Name) // a client may have seen the folder made anew here, so the pair must follow
 		}
 	}
 	a.Flush()

@@ -212,6 +212,9 @@ func (j *Account) countUIDs(v *View) {
 	}
 }
 
+// NameRaised notes that a spare has given a name a new UIDVALIDITY.
+func (j *Account) NameRaised(text string) { entry(j.names, text).churned = true }
+
 // checkFollows compares a view with one that a client could have cached before it asked.
 func (j *Account) checkFollows(n *name, old, v *View) {
 	lostDisk := j.repairing || j.diskLost > old.ran
