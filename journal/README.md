@@ -1,8 +1,8 @@
 # Journal
 
 Each entry is one subject: the problem, what was tried, the numbers, and what we guessed wrong. Start with the first two.
-The logs of test runs and reviews are in [checks/](checks/README.md), and each bug of the last review has a page in [bugs/](bugs/README.md).
-Where a page says L1 to L12, it means the first design's limits, which have become [four](../docs/promises.md#the-limits).
+The logs of test runs and reviews are in [checks/](checks/README.md), and each bug has a page in [bugs/](bugs/README.md).
+Where a page says L1 to L12, it means the first design's limits, and not [today's](../docs/promises.md#the-limits).
 
 | entry | |
 | --- | --- |
@@ -73,3 +73,20 @@ Where a page says L1 to L12, it means the first design's limits, which have beco
 | [The simulator](simulator.md) | The rules under seeded faults, and the bugs that it found. |
 | [The history checker](history-checker.md) | Holding what clients saw to the promises. |
 | [What the fixes cost](cost-of-the-fixes.md) | Steady load and a catch-up, before and after the review's bugs were fixed. |
+| [Spares](spares.md) | Who may take a side's place, what an admitted machine hands over, and who obeys whom. |
+| [How far to jump](how-far-to-jump.md) | Two jumps from the same UIDs must not land in one place. |
+| [Three clocks](three-clocks.md) | A lease that is held ends by any clock, at 155 ns a check. |
+| [Account commands while apart](account-commands-apart.md) | Which commands need the peer, and why most merge rules still can't go. |
+| [Keeping deleted mail](deleted-mail.md) | A bin that no rule reads, how it gives way, what returns, and the legal hold. |
+| [What follows a message to another account](mail-between-accounts.md) | Flags as forwards, a UIDL for each account, and an index made on demand. |
+| [Accounts that are being imported](importing-accounts.md) | Shown by no side alone, so spared the jump; six ways to end that; batches that cross whole. |
+| [Odd sources](odd-sources.md) | Importing from servers that stray from the grammar, unreadable messages, and scripts' folder names. |
+| [Charsets](charsets.md) | Which table of labels, ISO-2022, and the wave dash. |
+| [How "no limit" is stored](unlimited-quota.md) | Dovecot's quota of 0, beside a release that reads 0 as the default. |
+| [Whose account a row is](rows-made-again.md) | Rows that are made again, LDAP entries with several names, and referrals. |
+| [Where the mail is](where-the-mail-is.md) | When the directory is wrong: a joining pair says what it has, and a claimed account is refused. |
+| [A status that says what it doesn't know](honest-status.md) | The console's false displays, the warning at 80%, and reserving blocks on Btrfs. |
+| [A crowd waits at the door](the-door.md) | Why 19,000 clients never logged in, and who is let in to TLS and login now. |
+| [Hashing on more cores](hashing-on-more-cores.md) | Seven eighths of the cores, but only for passwords that prove right. |
+| [A budget for open files](open-files.md) | How 19,000 sessions fit in 20,000 files, and what is kept for the store. |
+| [Measuring a rebuild](measuring-a-rebuild.md) | The rebuild of an aged store as a row of `bench old`, and what it doesn't measure yet. |

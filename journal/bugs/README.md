@@ -1,17 +1,22 @@
 # Bugs
 
-One page for each bug that the review of 101206c found, or that an attack on a fix did: who found it, how it showed, its cause, the fix, what that cost, and its test.
-A bug's tests are named `TestBug` and its id. Those of Y and Z mostly guard against fixes that were tried and did harm.
-One that is not wholly fixed has a test that is expected to fail ([isolate](../../internal/lab/isolate/isolate.go)), and a line in [the known issues](../../docs/known-issues.md).
-Some pages that say fixed name a narrow case that is left, and has no such test. Most are beside a peer on 101206c, or its data: T6, Q6, Q15, J21, O1 and G8. The others are B16, B23, B25, V3, K11, L13, Q10 and Q19.
-With `TWINBOX_KNOWN_BUGS=fail` an expected failure fails as any other does.
+One page for each bug: who found it, how it showed, its cause, the fix, what that cost, and its test.
+They come from the reviews of 101206c and 50b7ed17, and from attacks on the fixes. To find a bug's test, look on its page, or search the tests for its id.
+Tests of a Y or a Z that has no page mostly guard against fixes that were tried and did harm.
+
+| state | means |
+| --- | --- |
+| fixed | Its test passes. A few pages name a narrow case that is left, and has no test: B16, B23, B25, K11, L13, Q10, Q19 and V3; and, with 101206c or its data, G8, J21, O1, Q6, Q15 and T6. |
+| a limit | All or part of it stays, and the manual says so, mostly among [the limits](../../docs/promises.md#the-limits). |
+| gone | It needed a link with 101206c, which this release doesn't make. |
+| open, partly fixed | It is in [the known issues](../../docs/known-issues.md). But for T41, each has a test that is expected to fail ([isolate](../../internal/lab/isolate/isolate.go)). With `TWINBOX_KNOWN_BUGS=fail`, that fails as any other does. |
 
 | id | state | |
 | --- | --- | --- |
 | [A1](A1-an-alias-with-two-owners.md) | fixed | in a fleet, an alias that two accounts had went to either |
 | [A2](A2-a-move-back-blamed-the-directory.md) | fixed | a move that a late disk held up blamed the directory, and named no way on |
 | [A3](A3-a-move-run-again-never-ended.md) | fixed | `account move` that was run again never ended, or left partners waiting |
-| [A4](A4-a-plan-split-a-chain.md) | partly fixed | `rebalance` and `pair drain` parted accounts that share folders |
+| [A4](A4-a-plan-split-a-chain.md) | fixed | `rebalance` and `pair drain` parted accounts that share folders |
 | [B1](B1-quit-deletes-unsent-mail.md) | fixed | a pipelined POP3 QUIT deleted mail that had not left the server |
 | [B2](B2-managesieve-no-for-a-change.md) | fixed | ManageSieve said NO to a change that was made |
 | [B3](B3-saved-result-misses-promoted-mail.md) | fixed | a change to `$` said OK, and passed over promoted or hidden mail |
@@ -23,20 +28,26 @@ With `TWINBOX_KNOWN_BUGS=fail` an expected failure fails as any other does.
 | [B9](B9-no-for-a-change-that-was-cut-off.md) | fixed | a change that was cut off while it waited for the peer could get NO |
 | [B10](B10-token-for-a-lookalike.md) | fixed | a token for a lookalike address opened an account whose name is not ASCII |
 | [B11](B11-a-redirect-asked-for-smtputf8.md) | fixed | Postfix bounced a redirect with UTF-8 in its header |
-| [B12](B12-a-move-to-another-account-drops-flags.md) | partly fixed | a MOVE to another account dropped the peer's flag changes, an undeletion too |
+| [B12](B12-a-move-to-another-account-drops-flags.md) | fixed | a MOVE to another account dropped the peer's flag changes, an undeletion too |
 | [B13](B13-compressed-commands-were-not-queued.md) | fixed | with COMPRESS, queued UID commands missed their messages after a promotion |
 | [B14](B14-a-session-kept-its-quota.md) | fixed | an open IMAP session kept the quota that it had at login |
-| [B15](B15-a-uidl-changed-in-another-account.md) | open | a MOVE to another account and back changes the POP3 UIDL |
+| [B15](B15-a-uidl-changed-in-another-account.md) | fixed | a MOVE to another account and back changes the POP3 UIDL |
 | [B16](B16-a-bounce-by-an-old-quota.md) | fixed | just after a partition, a side bounced mail by a quota that had been raised |
-| [B20](B20-nginx-drops-the-mailbox.md) | open | through nginx, a member who names a shared mailbox gets their own |
+| [B20](B20-nginx-drops-the-mailbox.md) | a limit | through nginx, a member who names a shared mailbox gets their own |
 | [B21](B21-a-name-that-an-account-had-left.md) | fixed | a pair knew an account by a name that it had left |
 | [B22](B22-one-slow-redirect.md) | fixed | one redirect that the relay was slow over held up all others |
 | [B23](B23-patterns-taken-for-plain-characters.md) | fixed | parts of a regular expression were taken for plain characters |
 | [B24](B24-an-alias-hid-a-public-folder.md) | fixed | mail to an alias let a script hide a public folder |
 | [B25](B25-a-rename-hid-public-folders.md) | fixed | a RENAME to "Public" or "Shared" hid other accounts' folders |
 | [B26](B26-first-mail-without-the-script.md) | fixed | a side that started on an old disk took its first mail without the user's script |
+| [B30](B30-status-hid-an-unserved-account.md) | fixed | status did not name an account that an import had left unserved |
 | [C1](C1-import-misses-part-of-a-namespace.md) | fixed | an import left out a public namespace's root, and any namespace with `list = no`, with exit 0 |
 | [C2](C2-inbox-imported-twice.md) | fixed | an import brought the inbox twice from a Dovecot with `prefix = Mail/` |
+| [C10](C10-status-showed-the-unknown-as-well.md) | fixed | the console and status showed what they did not know as well |
+| [C11](C11-no-warning-before-a-full-disk.md) | fixed | nothing warned before a disk was full |
+| [C12](C12-remote-backup-needed-a-configuration.md) | fixed | a backup from another machine needed a server's configuration |
+| [C13](C13-btrfs-and-large-sectors.md) | fixed | reserved blocks did not hold on Btrfs, and direct writes failed on large sectors |
+| [C14](C14-memory-limit-ignored.md) | fixed | a container's limit on memory was ignored |
 | [E1](E1-move-drops-a-copy.md) | fixed | moving an account deleted one of two copies that a client had put in one folder |
 | [E2](E2-flag-behind-a-lost-deletion.md) | fixed | a restored disk's mail or flag change was skipped, though the peer never had it |
 | [E3](E3-drop-of-the-last-copy.md) | fixed | a double was dropped for a copy that the peer's user was deleting, and both went |
@@ -52,9 +63,11 @@ With `TWINBOX_KNOWN_BUGS=fail` an expected failure fails as any other does.
 | [E13](E13-a-drop-fell-behind-a-deletion.md) | fixed | a deleted message came back as the last copy of a double |
 | [E14](E14-a-poured-delivery-beside-its-double.md) | fixed | a side showed a delivery beside its double, and both could go |
 | [E15](E15-a-shifted-double-was-not-rescued.md) | fixed | a double that had left its folder without a MOVE was not rescued |
-| [E16](E16-three-seeds-undo-a-change.md) | open | in three seeds, the simulator's judge says that a change was undone |
+| [E16](E16-three-seeds-undo-a-change.md) | fixed | in three seeds, the simulator's judge said that a change was undone |
+| [E20](E20-two-jumps-to-one-place.md) | fixed; a limit | one UID named two messages after the pair went back to a replaced machine |
+| [E21](E21-a-lease-outlasted-a-suspend.md) | fixed | a side that woke from a suspend trusted its old lease |
 | [F1](F1-key-of-a-renamed-account.md) | fixed | in a fleet, `account add` could give out a key that a renamed account had |
-| [F2](F2-keys-after-joining-a-fleet.md) | partly fixed | after a lone pair had joined a fleet, a name's next owner got the former owner's mail or rights |
+| [F2](F2-keys-after-joining-a-fleet.md) | fixed | after a lone pair had joined a fleet, a name's next owner got the former owner's mail or rights |
 | [F3](F3-aliases-in-a-fleet.md) | fixed | in a fleet, aliases got 550 or NOTFOUND |
 | [F4](F4-revocation-after-a-move.md) | fixed | after a move away and back, a restored side gave a revoked right back |
 | [F5](F5-import-deletes-public-folders.md) | fixed | the last import of all accounts deleted the public folders, and said "0 changes" |
@@ -66,7 +79,7 @@ With `TWINBOX_KNOWN_BUGS=fail` an expected failure fails as any other does.
 | [F11](F11-import-undoes-unsubscribe.md) | fixed | the second repeat of an import undid an UNSUBSCRIBE |
 | [F12](F12-move-discards-new-mail.md) | fixed | a directory that was restored to the middle of a move discarded what the new owner had taken |
 | [F13](F13-bounce-just-after-a-start.md) | fixed | a side that had just started answered 550 for an account that its peer knew |
-| [F14](F14-plus-in-a-name.md) | partly fixed | adding `smith@x` took all mail of the account `smith+jones@x` |
+| [F14](F14-plus-in-a-name.md) | fixed; a limit | adding `smith@x` took all mail of the account `smith+jones@x` |
 | [G1](G1-stop-waits-for-room.md) | fixed | a stop never ended while a command waited for room on the disk |
 | [G2](G2-a-long-hello.md) | fixed | after very many starts, the sides never linked again on a narrow link |
 | [G3](G3-own-disk-blamed-on-the-peer.md) | fixed | a disk that couldn't read back a large message called it lost on both sides |
@@ -82,13 +95,26 @@ With `TWINBOX_KNOWN_BUGS=fail` an expected failure fails as any other does.
 | [H4](H4-cache-that-crossed-while-apart.md) | fixed | a QRESYNC cache that crossed while the sides were apart kept the other side's UIDs for good |
 | [H5](H5-scripts-misread-untidy-mail.md) | fixed | a script discarded or rejected untidy mail that it keeps in Pigeonhole |
 | [H6](H6-a-reset-just-after-a-start.md) | fixed | on a long link, a reset just after a start made that side serve alone |
-| [H7](H7-two-moves-to-two-accounts.md) | partly fixed | a message that both sides move at once, to different accounts, ends in both folders |
+| [H7](H7-two-moves-to-two-accounts.md) | fixed; a limit | a message that both sides move at once, to different accounts, ends in both folders |
 | [I1](I1-strangers-who-do-not-read.md) | fixed | a stranger who didn't read escaped the limits on strangers, and could take every connection and file |
 | [I2](I2-seen-but-unsent.md) | fixed | FETCH marked mail `\Seen`, and then failed to send it |
 | [I3](I3-second-alias.md) | fixed | a second alias passed for a retry |
 | [I4](I4-uid-not-heard-of.md) | fixed | UID COPY passed over mail that the session had not heard of |
 | [I5](I5-queued-commands.md) | fixed | queued UID commands said OK and did nothing after a promotion |
 | [I6](I6-ended-sessions-went-on.md) | fixed | `sessions end` and a new password didn't stop a download that was under way |
+| [I20](I20-one-odd-answer.md) | fixed | one odd keyword, name or message stopped an account's import |
+| [I21](I21-imported-scripts.md) | fixed | imported Sieve rules stopped working, with exit 0 |
+| [I22](I22-forged-sent-mail.md) | fixed | a stranger could file mail in Sent |
+| [I23](I23-quota-advice.md) | fixed | the import's advice on quotas was wrong |
+| [I24](I24-charsets.md) | fixed | SEARCH and Sieve missed text in some charsets |
+| [I25](I25-unlike-pigeonhole.md) | fixed | three kinds of Sieve rule worked otherwise than in Pigeonhole |
+| [I30](I30-fetch-layouts.md) | fixed | an import lost flags, or a message's end, at an odd FETCH |
+| [I31](I31-withheld-mail-stopped-its-folder.md) | fixed | mail that the source withheld kept the rest of its folder out |
+| [I32](I32-scripts-listed-names.md) | fixed | an imported rule missed a folder that had got an odd name |
+| [I33](I33-idle-survey.md) | fixed | an idle server read every account's scripts each hour |
+| [I34](I34-more-charsets.md) | fixed | SEARCH and Sieve missed text in some more charsets |
+| [I35](I35-dovecots-other-fields.md) | fixed | some of Dovecot's quota and login fields were passed over |
+| [I36](I36-sent-in-other-languages.md) | fixed | a stranger could file mail in a Sent folder of another language |
 | [J1](J1-two-exports-at-once.md) | fixed | two runs of `export --all` left an account short, and marked it whole |
 | [J2](J2-two-restores-at-once.md) | fixed | two runs of `restore account` at once doubled every message |
 | [J3](J3-conditions-passed-over.md) | fixed | `twinbox mail` passed over some conditions, and expunged more than they name |
@@ -102,30 +128,38 @@ With `TWINBOX_KNOWN_BUGS=fail` an expected failure fails as any other does.
 | [J11](J11-restored-out-of-reach.md) | fixed | a restore could put mail where no client or export found it |
 | [J12](J12-a-redirect-hid-deleted-mail.md) | fixed | a restore passed over deleted mail whose redirect was still waiting |
 | [J13](J13-a-broken-connection-asked-for-replace.md) | fixed | a broken connection made an import ask for `--replace` |
-| [J14](J14-a-lost-disk-put-folders-in-use.md) | partly fixed | after a lost disk, imports took every folder for one that is in use |
+| [J14](J14-a-lost-disk-put-folders-in-use.md) | fixed | after a lost disk, imports took every folder for one that is in use |
 | [J15](J15-an-import-destroyed-single-messages.md) | fixed | an import destroyed a message that the source had lost |
 | [J16](J16-a-source-that-came-back-doubled-mail.md) | fixed | a source that came back to its old mail doubled what had been moved here |
 | [J17](J17-an-import-counted-mail-that-it-then-deleted.md) | fixed | an import left out mail as being here already, and then deleted it here |
-| [J18](J18-a-forgotten-gap-kept-a-machine-in-service.md) | partly fixed | after a second loss of both disks, a replaced machine was never told so |
+| [J18](J18-a-forgotten-gap-kept-a-machine-in-service.md) | fixed | after a second loss of both disks, a replaced machine was never told so |
 | [J19](J19-a-repeated-restore-left-out-copies.md) | fixed | `restore account` that was run again left out a folder of copies |
 | [J20](J20-two-gaps-in-a-query.md) | fixed | `twinbox mail` passed over empty messages, and folders that begin like INBOX |
 | [J21](J21-a-mark-took-restored-mail.md) | fixed | an old `\Deleted` took mail that `restore account` had brought back |
 | [J22](J22-a-new-machines-first-backup.md) | fixed | the first backup of a new machine was empty, and passed for whole |
 | [J25](J25-the-later-gap-dismissed-the-only-side.md) | fixed | a machine with the later gap dismissed the only machine of the other side |
-| [J26](J26-a-successor-was-dismissed.md) | partly fixed | a machine that came back dismissed its peer's successor |
-| [J27](J27-a-machine-from-a-branch-that-was-left.md) | open | a machine with a gap that the pair never had is not told that it was replaced |
-| [K1](K1-late-disk-dropped.md) | partly fixed | a disk that turned up late had its mail confirmed and dropped |
-| [K2](K2-move-on-an-old-disk.md) | partly fixed | damaged metadata destroyed mail that was moved away from a deletion |
+| [J26](J26-a-successor-was-dismissed.md) | fixed | a machine that came back dismissed its peer's successor |
+| [J27](J27-a-machine-from-a-branch-that-was-left.md) | fixed | a machine with a gap that the pair never had is not told that it was replaced |
+| [J30](J30-a-worker-filed-first.md) | fixed | the Junk hook and the mail log missed a move between accounts that a worker had filed |
+| [J31](J31-a-restore-drill-deleted-mail.md) | fixed | a restore drill deleted production mail |
+| [J32](J32-a-delivery-behind-the-hand-over.md) | fixed | a machine that stood by acknowledged a delivery |
+| [J33](J33-a-clone-of-an-idle-side.md) | fixed | a clone of an idle side deleted production mail |
+| [J34](J34-a-clone-forgot-its-use.md) | fixed | a clone forgot that it had been used |
+| [J35](J35-a-spare-spoke-to-the-directory.md) | fixed | a spare made a fleet's directory call the real side old |
+| [J36](J36-an-unused-snapshot-was-refused.md) | fixed | a snapshot that nobody had used was refused |
+| [J37](J37-a-damaged-witness-and-a-command.md) | fixed | a side with a damaged witness was refused |
+| [K1](K1-late-disk-dropped.md) | fixed | a disk that turned up late had its mail confirmed and dropped |
+| [K2](K2-move-on-an-old-disk.md) | fixed; a limit | damaged metadata destroyed mail that was moved away from a deletion |
 | [K3](K3-torn-log-after-a-power-cut.md) | fixed | a power cut that tore the log's end lost a change that the outbox held |
 | [K4](K4-stale-script.md) | fixed | a side that was behind discarded mail by a script that the user had replaced |
 | [K5](K5-copies-by-rank.md) | fixed | deleting the INBOX copy of a filtered message destroyed the Archive copy, and INBOX's came back |
 | [K6](K6-damaged-manifest.md) | fixed | one flipped bit while the other disk was being replaced destroyed all mail, in silence |
 | [K7](K7-bounce-while-apart.md) | fixed | a side that was apart answered 550 for an account that existed |
 | [K8](K8-served-as-empty.md) | fixed | after the directory was restored, one UID named two messages |
-| [K9](K9-withdrawn-uid-returns.md) | partly fixed | a withdrawn UID came back below UIDNEXT |
+| [K9](K9-withdrawn-uid-returns.md) | fixed; a limit | a withdrawn UID came back below UIDNEXT |
 | [K10](K10-rebuild-forgets-too-soon.md) | fixed | a rebuild forgot its own disk's mail before the peer's had come |
 | [K11](K11-repeat-swallowed.md) | fixed | a repeat after the retry window was swallowed |
-| [K12](K12-stop-waits-for-no-body.md) | fixed | A planned stop waited for no body, so new mail was hidden and renumbered |
+| [K12](K12-stop-waits-for-no-body.md) | fixed | a planned stop waited for no body, so new mail was hidden and renumbered |
 | [K13](K13-rename-undoes-a-password.md) | fixed | a rename on one side undid a new password on the other |
 | [L1](L1-source-behind.md) | fixed | one run against a source that was behind deleted mail for good |
 | [L2](L2-renamed-folder-autoexpunge.md) | fixed | a folder that a client moved to Trash was emptied at once |
@@ -136,19 +170,25 @@ With `TWINBOX_KNOWN_BUGS=fail` an expected failure fails as any other does.
 | [L7](L7-one-cancel.md) | fixed | one `--cancel` left all the mail on the old pair |
 | [L8](L8-refused-directory-erases.md) | fixed | a directory that the servers had refused still erased a live account |
 | [L9](L9-bind-to-a-reused-dn.md) | fixed | With `login_by_bind`, a name's new owner opened the old owner's mail |
-| [L10](L10-stale-replica-after-accept.md) | fixed | After `account accept`, a stale replica let the old owner into the new mailbox |
+| [L10](L10-stale-replica-after-accept.md) | fixed | after `account accept`, a stale replica let the old owner into the new mailbox |
 | [L11](L11-new-uidvalidity-doubles.md) | fixed | a new UIDVALIDITY at the source doubled a folder that was in use here |
 | [L12](L12-backup-shares-a-rotten-file.md) | fixed | `backup` exited with 0 after linking to a rotten file |
 | [L13](L13-name-reused-while-apart.md) | fixed | a name was reused while the sides were apart, and the new owner's mail went astray in silence |
 | [L14](L14-condition-loses-spaces.md) | fixed | `mail expunge --subject ' ad '` also took "Road works" |
 | [L15](L15-unsolicited-fetch.md) | fixed | news of a flag from the source deleted a message here |
 | [L16](L16-late-disk-doubles-an-import.md) | fixed | a late disk doubled an import's batch |
-| [L17](L17-row-without-an-id.md) | fixed | A row whose id was NULL opened the former owner's mail |
+| [L17](L17-row-without-an-id.md) | fixed | a row whose id was NULL opened the former owner's mail |
 | [L18](L18-all-misses-a-moving-account.md) | fixed | `--all` passed over an account that moved meanwhile, and exited with 0 |
 | [L19](L19-uidvalidity-after-a-rename.md) | fixed | after a rename, a name's new owner could get the old owner's UIDVALIDITY |
 | [L20](L20-import-shares-another-folder.md) | fixed | a repeated import shared a folder that it never brought |
-| [L21](L21-remembered-password-of-a-member.md) | fixed | A remembered LDAP password outlived its name's owner |
+| [L21](L21-remembered-password-of-a-member.md) | fixed | a remembered LDAP password outlived its name's owner |
 | [L22](L22-freeze-meets-a-stop.md) | fixed | a stop in a move's freeze panicked a handler |
+| [L40](L40-quota-of-zero.md) | fixed | a quota of 0 became the default, and mail bounced |
+| [L41](L41-row-made-again.md) | fixed | a row that was deleted and made again opened the old owner's mail |
+| [L42](L42-ldap-answers.md) | fixed | LDAP's referrals, smtp: aliases, order of values and undefined filters were misread |
+| [L43](L43-who-gets-in.md) | fixed | Dovecot's locks, ID tokens and a proxy's loopback let people in, and mixed crypt hashes kept them out |
+| [L44](L44-config-check-passed.md) | fixed | config check passed what the server then refused |
+| [L45](L45-second-postgres-host.md) | fixed | PostgreSQL's second host was never tried while the first was silent |
 | [M1](M1-clock-behind-autoexpunge.md) | fixed | a clock that was behind made autoexpunge destroy fresh mail |
 | [M2](M2-old-disk-keeps-deleted-mail.md) | fixed | an old disk that lacked a body kept deleted mail |
 | [M3](M3-copies-by-rank.md) | fixed | a retry that Sieve filed differently lost a copy to a deletion in another folder |
@@ -159,7 +199,7 @@ With `TWINBOX_KNOWN_BUGS=fail` an expected failure fails as any other does.
 | [N1](N1-a-huge-promotion-misses-the-minute.md) | partly fixed | a huge account's promotion misses the 60 s |
 | [N2](N2-a-busy-host-catches-up.md) | partly fixed | clients wait while all of a busy host's servers catch up |
 | [N3](N3-others-miss-their-100-ms.md) | partly fixed | under `spray`, `botnet` and `renames` other users missed their 100 ms, and `copies` worked on after its client had gone |
-| [N4](N4-release-with-a-flawed-go.md) | fixed | A release could be built with a Go whose library has known flaws |
+| [N4](N4-release-with-a-flawed-go.md) | fixed | a release could be built with a Go whose library has known flaws |
 | [N5](N5-aliases.md) | fixed | F14 and F3 each had a sibling in aliases |
 | [N5](N5-drained-account-cannot-move.md) | fixed | an empty account with 400,000 recent deletions could not be moved |
 | [N6](N6-copies-of-copies.md) | fixed | COPY and EXPUNGE twice, or between accounts, lost old mail with one disk |
@@ -168,15 +208,18 @@ With `TWINBOX_KNOWN_BUGS=fail` an expected failure fails as any other does.
 | [N9](N9-three-uids-behind-a-backlog.md) | partly fixed | behind a backlog on a flapping link, much of a busy folder's mail gets three UIDs |
 | [N10](N10-a-burst-ends-a-narrow-link.md) | fixed | at 16 KB/s a backlog sometimes ended the link |
 | [N11](N11-a-stale-open-and-a-redirect-sent-twice.md) | fixed | one stale open in a full catch-up, and one redirect that was sent twice |
+| [N20](N20-a-crowd-never-logged-in.md) | fixed | after a failover at peak, almost nobody could log in |
+| [N21](N21-eight-hashes-at-a-time.md) | fixed | a failover's logins were hashed eight at a time, on any machine |
+| [N22](N22-sessions-used-up-the-files.md) | fixed | ordinary sessions used up the open files, and the server exited |
 | [O1](O1-source-lost-in-a-rebuild.md) | fixed | the only whole disk was emptied after it had been away during a rebuild |
-| [O2](O2-planned-change-of-disk.md) | fixed | The planned change of a disk dropped a message that had had its 250 |
+| [O2](O2-planned-change-of-disk.md) | fixed | the planned change of a disk dropped a message that had had its 250 |
 | [O3](O3-removal-by-a-slow-clock.md) | fixed | one clock that was behind had a removed account erased at once |
-| [O4](O4-cut-rebuild-is-ready.md) | fixed | A side whose rebuild was cut short refused IMAP, and was "ready" |
+| [O4](O4-cut-rebuild-is-ready.md) | fixed | a side whose rebuild was cut short refused IMAP, and was "ready" |
 | [O5](O5-from-dovecot.md) | fixed | `config from-dovecot` shortened autoexpunge, and enforced a quota that Dovecot only counted |
 | [O6](O6-backup-from-the-future.md) | fixed | one backup by a clock that was ahead stayed "the newest" |
 | [O7](O7-replaced-beside-a-restored-peer.md) | fixed | a replaced machine took the link from a restored peer, and deleted mail came back |
-| [O8](O8-hung-disk-is-ready.md) | fixed | A side whose disk hung stayed "ready", so nobody was failed over |
-| [O9](O9-right-disks-emptied.md) | partly fixed | both right disks were emptied after both sides had run on older copies |
+| [O8](O8-hung-disk-is-ready.md) | fixed | a side whose disk hung stayed "ready", so nobody was failed over |
+| [O9](O9-right-disks-emptied.md) | fixed; a limit | both right disks were emptied after both sides had run on older copies |
 | [P1](P1-expunge-skips-hidden-mail.md) | fixed | EXPUNGE, CLOSE and QUIT said OK, and the deleted mail came back |
 | [P2](P2-conditional-store.md) | fixed | a conditional STORE was carried out, and answered MODIFIED |
 | [P3](P3-retry-of-hidden-mail.md) | fixed | a side went on hiding mail for which it had just given a 250 |
@@ -190,8 +233,8 @@ With `TWINBOX_KNOWN_BUGS=fail` an expected failure fails as any other does.
 | [Q4](Q4-a-recovery-miscounted-a-folder.md) | fixed | after damage to one side's metadata, sound folders got a new UIDVALIDITY |
 | [Q5](Q5-a-cancel-left-a-partner-waiting.md) | fixed | cancelling a move left the accounts that it was taking along waiting for ever |
 | [Q6](Q6-erased-while-in-use.md) | fixed | an account that was in use was erased, with its new mail and no warning |
-| [Q7](Q7-a-new-machine-reused-a-key.md) | partly fixed | a new machine gave a new account the key, and so the mail, of a renamed one |
-| [Q8](Q8-declared-and-then-lost.md) | partly fixed | UIDs were used again after the side that had run `declare-gone` was lost |
+| [Q7](Q7-a-new-machine-reused-a-key.md) | fixed | a new machine gave a new account the key, and so the mail, of a renamed one |
+| [Q8](Q8-declared-and-then-lost.md) | fixed | UIDs were used again after the side that had run `declare-gone` was lost |
 | [Q9](Q9-loss-named-another-person.md) | fixed | `loss` and `status` named the wrong person for a renamed account's lost mail |
 | [Q10](Q10-an-old-line-at-a-start.md) | fixed | a side that had just started filed a new owner's mail with the name's old owner |
 | [Q11](Q11-mail-for-an-unknown-account.md) | fixed | a replaced machine's mail for an account that only it knew was hidden in silence |
@@ -199,14 +242,18 @@ With `TWINBOX_KNOWN_BUGS=fail` an expected failure fails as any other does.
 | [Q13](Q13-an-old-password-on-a-new-machine.md) | fixed | a new machine kept a renamed account's old password |
 | [Q14](Q14-a-session-outlived-a-rename.md) | fixed | a session under an account's old name outlived the command that had ended it |
 | [Q15](Q15-a-restore-let-a-member-back-in.md) | fixed | a restore let a member who had been shut out back into a shared mailbox |
-| [Q16](Q16-a-line-for-a-later-name.md) | partly fixed | a line that was written in for a renamed account's later name got its UIDVALIDITY |
-| [Q17](Q17-an-old-file-took-any-id.md) | partly fixed | a new machine with an old file let a name's new owner into the old owner's mail |
+| [Q16](Q16-a-line-for-a-later-name.md) | fixed | a line that was written in for a renamed account's later name got its UIDVALIDITY |
+| [Q17](Q17-an-old-file-took-any-id.md) | fixed | a new machine with an old file let a name's new owner into the old owner's mail |
 | [Q18](Q18-a-lost-alias-bounced.md) | fixed | a side bounced an alias or a name that had come and gone while it was down |
 | [Q19](Q19-a-removed-address-became-a-detail.md) | fixed | mail for a removed or renamed account with a `+` in its name went to another person |
-| [Q20](Q20-mail-under-a-forgotten-key.md) | partly fixed | mail under a key that both sides had forgotten was hidden in silence |
-| [Q30](Q30-a-rename-undid-a-removal.md) | open | a rename on the other side undid a removal |
+| [Q20](Q20-mail-under-a-forgotten-key.md) | fixed | mail under a key that both sides had forgotten was hidden in silence |
+| [Q30](Q30-a-rename-undid-a-removal.md) | fixed | a rename on the other side undid a removal |
 | [Q31](Q31-status-hid-side-bs-reason.md) | fixed | status didn't say why side b refused the link |
-| [Q32](Q32-a-password-after-an-old-sides-rename.md) | open | a new password that follows a rename on a side with 101206c doesn't reach the upgraded side |
+| [Q32](Q32-a-password-after-an-old-sides-rename.md) | gone | a new password that follows a rename on a side with 101206c doesn't reach the upgraded side |
+| [Q40](Q40-the-account-file-needed-chown.md) | fixed | a server that could write the account file could not rewrite it |
+| [Q41](Q41-cr-line-ends-hid-accounts.md) | fixed | an account file with CR line ends was read as one line |
+| [Q50](Q50-a-side-declared-gone-misfiled-in-silence.md) | a limit | a side that was declared gone gave a new owner's mail to a renamed account, without a word |
+| [Q51](Q51-accept-called-a-removed-account-unchanged.md) | fixed | `account accept` called an account unchanged that it had just removed |
 | [R1](R1-own-view-on-a-link.md) | fixed | a linked side showed a stale folder, and that look renumbered mail |
 | [R2](R2-one-burst-and-then-one-disk.md) | fixed | after one burst in a busy folder, all mail was acknowledged from one disk |
 | [R3](R3-refused-long-after-a-rebuild.md) | fixed | long after a rebuild had ended, the survivor refused a busy account |
@@ -234,6 +281,14 @@ With `TWINBOX_KNOWN_BUGS=fail` an expected failure fails as any other does.
 | [S11](S11-old-disk-keeps-deleted-mail.md) | fixed | an old disk that lacked a body kept deleted mail through its rebuild |
 | [S12](S12-log-lost-a-collection.md) | fixed | a flipped bit in Pebble's log lost mail that collection had moved |
 | [S13](S13-tilde-in-an-export.md) | fixed | Dovecot could not open an exported folder whose name begins with `~` |
+| [S20](S20-deleted-mail-gave-way-early.md) | fixed | deleted mail gave way on a disk that was a fifth full |
+| [S30](S30-filed-mail-returned-twice.md) | fixed | mail that was filed by COPY returned to every folder that it had been in |
+| [S31](S31-a-replaced-machine-kept-held-mail.md) | fixed | a replaced machine did not hand over mail under a legal hold |
+| [S32](S32-a-move-kept-purged-mail.md) | fixed | a move kept mail that was purged between its passes, and could drop deleted mail |
+| [S33](S33-a-purge-apart-left-a-copy.md) | fixed | a purge while apart left a copy on the peer |
+| [S34](S34-a-discard-ignored-a-hold.md) | fixed | `quarantine discard` destroyed mail under a legal hold |
+| [S35](S35-an-old-disk-keeps-purged-mail.md) | a limit | a disk from before a purge lets undelete bring that mail back |
+| [S36](S36-a-hold-on-one-side-said-both.md) | fixed | a legal hold on one side was reported as on both |
 | [T1](T1-backup-shared-a-damaged-copy.md) | fixed | a backup shared a damaged copy of a file, and exited with 0 |
 | [T2](T2-checksums-cleared-wrong-bytes.md) | fixed | a copy that was known to have the wrong bytes passed for sound again |
 | [T3](T3-missing-file-went-unlisted.md) | fixed | mail in a file that was deleted under a running server could go unlisted |
@@ -243,15 +298,19 @@ With `TWINBOX_KNOWN_BUGS=fail` an expected failure fails as any other does.
 | [T7](T7-a-restored-directory-hid-an-account.md) | fixed | after a restore of the directory, an account's latest mail could lie unseen on another pair |
 | [T8](T8-two-pairs-one-uidvalidity.md) | fixed | two pairs could renumber an account under the same new UIDVALIDITY |
 | [T9](T9-a-restored-directory-repeated-a-discard.md) | fixed | a restored directory repeated a `--discard`, and dropped the live account |
-| [T10](T10-an-unfinished-copy-was-served.md) | partly fixed | a restored directory had a pair serve a move's unfinished copy |
-| [T11](T11-a-better-disk-doubled-restored-mail.md) | partly fixed | a better disk doubled mail that `restore account` had brought back |
+| [T10](T10-an-unfinished-copy-was-served.md) | fixed | a restored directory had a pair serve a move's unfinished copy |
+| [T11](T11-a-better-disk-doubled-restored-mail.md) | fixed | a better disk doubled mail that `restore account` had brought back |
 | [T12](T12-an-alias-took-another-pairs-mail.md) | fixed | in a fleet, a pair filed mail for another pair's account with the owner of an alias of that name |
 | [T13](T13-a-new-password-lifted-nologin.md) | fixed | in a fleet, `account passwd` lifted `nologin` |
 | [T14](T14-a-slow-follower-undid-a-change.md) | fixed | of two `account follow` services, the slower brought an old password back |
-| [T15](T15-an-upgrade-stopped-a-move.md) | open | a move waited for good after the new pair was upgraded in its copy |
+| [T15](T15-an-upgrade-stopped-a-move.md) | gone | a move waited for good after the new pair was upgraded in its copy |
+| [T30](T30-a-second-pair-hid-mailboxes.md) | fixed | adding a second pair hid four of nine mailboxes, and every check said OK |
+| [T31](T31-what-etcd-nginx-and-postfix-do.md) | fixed | five wrong assumptions about etcd, nginx and Postfix |
+| [T40](T40-the-second-side-brought-an-account-too-late.md) | fixed | an account that only a pair's second side knew bounced, or opened empty, once the pair had joined a fleet |
+| [T41](T41-a-move-resends-deleted-mail.md) | open | a move that is tried again sends all of the account's deleted mail again |
 | [U1](U1-copy-by-number.md) | fixed | after a promotion, COPY, STORE and EXPUNGE destroyed another message |
 | [U2](U2-second-move.md) | fixed | a MOVE between accounts said OK, and filed nothing |
-| [U3](U3-merged-folders.md) | partly fixed | merging folders of one name dropped revocations |
+| [U3](U3-merged-folders.md) | fixed | merging folders of one name dropped revocations |
 | [U4](U4-withdrawn-uid.md) | fixed | STORE and MOVE by a withdrawn UID said OK, and did nothing |
 | [U5](U5-large-delete.md) | fixed | a large DELETE went on emptying a folder that had been renamed |
 | [U6](U6-alone-after-a-crash-loop.md) | fixed | a side that restarted after a few early crashes served alone beside a healthy peer |
@@ -264,6 +323,7 @@ With `TWINBOX_KNOWN_BUGS=fail` an expected failure fails as any other does.
 | [V2](V2-a-busy-account-never-moved.md) | fixed | the move of a busy account, or an import into one, could wait for ever |
 | [V3](V3-one-backup-one-uidvalidity-twice.md) | fixed | a backup that was restored twice gave one UIDVALIDITY twice |
 | [V4](V4-commands-passed-over-lost-mail.md) | fixed | `mail expunge` and `restore account` passed over lost mail, with exit 0 |
+| [V10](V10-a-client-overslept-a-retry.md) | fixed | a client slept past the retry of an account that was set aside |
 | [W1](W1-burst-on-a-narrow-link.md) | partly fixed | behind a burst on a narrow link, every account's clients wait |
 | [W2](W2-a-path-that-narrows.md) | open | a path that suddenly narrows a hundredfold can end the link |
 | [X1](X1-uncounted-scripts.md) | fixed | a script could run for minutes without counting as slow, and hold all of the MTA's connections |
@@ -271,10 +331,10 @@ With `TWINBOX_KNOWN_BUGS=fail` an expected failure fails as any other does.
 | [X3](X3-refused-redirects.md) | fixed | mail whose redirects were all refused was in INBOX once for each of them |
 | [X4](X4-interrupted-remove-member.md) | fixed | an interrupted `--remove-member` left the member in, and could not be repeated |
 | [X5](X5-restore-writes-an-account.md) | fixed | one pair could write an account by way of `account restore` |
-| [X6](X6-second-alias.md) | partly fixed | a second alias of one account passed for a retry, so its script never ran |
+| [X6](X6-second-alias.md) | fixed; a limit | a second alias of one account passed for a retry, so its script never ran |
 | [X7](X7-scripts-memory.md) | fixed | a few large messages to many recipients took gigabytes, if those recipients ran a script |
 | [X8](X8-renamed-inbox.md) | fixed | renaming a large INBOX shared it with the new parent's guests |
-| [X9](X9-old-ldap-password.md) | fixed | A stranger could make an old LDAP password work |
+| [X9](X9-old-ldap-password.md) | fixed | a stranger could make an old LDAP password work |
 | [X10](X10-nologin-and-members.md) | fixed | `nologin` did not keep members out of a shared mailbox |
 | [X11](X11-a-race-as-ldap-began-tls.md) | fixed | a question to LDAP that timed out just as TLS began was a data race |
 | [Y4](Y4-second-renumbering.md) | open | hidden mail that a retry brings can get two new UIDs in one break |

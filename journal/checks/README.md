@@ -26,3 +26,7 @@ What was checked, by whom, and what they found. Each page is true of the commit 
 | [The promises, after the second fixes](after-the-second-fixes.md) | The same again, with the scenarios, the simulator and the mutations. |
 | [The promises, after the third fixes](after-the-third-fixes.md) | The same again, with an operator, a monitor and an intruder in the record. |
 | [The promises, after the last fixes](after-the-last-fixes.md) | Every run, promise by promise, with the simulator, the mutations and the bully. |
+| [The attack on spares](attack-drills.md) | Restore drills, `admit` and the UID jumps: six faults, and two waivers of the simulator's taken back. |
+| [The attack on deleted mail](attack-deleted-mail.md) | Undelete, purges, legal holds, full file systems, and a machine lost during an import. |
+| [The attack on accounts](attack-accounts-apart-and-joining.md) | Account commands while apart, and the step from one pair to two. |
+| [The attack on imports and logins](attack-site.md) | Odd sources, Sieve, charsets, login fields and databases; the import's speed and memory. |
