@@ -35,6 +35,8 @@ Where a page says L1 to L12, it means the first design's limits, and not [today'
 | [Steady load](steady-load.md) | Three syncs in a row, a profile with no peak, and the targets that we missed. |
 | [Body transfer](body-transfer.md) | A full link with a short queue, and each body sent once. |
 | [The first design's figures](first-design-catch-up.md) | Its catch-ups and steady load, beside the baseline and Dovecot. |
+| [Catching up on two machines](two-machines.md) | The first design over 1 Gbit/s, at 1.5 and 80 ms, and a formula for the time. |
+| [The second design's figures](earlier-runs.md) | Its catch-ups, steady load, large commands and fleet, beside the first design and Dovecot. |
 | [Catching up beside a plain copy](as-fast-as-a-copy.md) | What a catch-up costs beyond its bytes, and what did and did not help. |
 | [Joins first](joins-first.md) | Work that no client waits for, why more workers don't help, and a rebuild's empty searches. |
 | [One window for all backlog](one-window.md) | Facts filled a narrow link's queue; why the kernel's pacing was not enough. |

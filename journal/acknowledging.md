@@ -7,7 +7,7 @@ Two choices set a delivery's latency. We built the other side of each, and ran a
     docs/performance/row.sh paced --duration 3s --mailboxes 500 --quiet 300ms --round-trip 80ms --server PATH
 
 and likewise `flat`, and `1ms`. The 32-core machine was busy (load 33 to 103), so the flat-out rates at 1 ms say nothing, and only
-the medians are steady. [Every run](../docs/performance/trade-offs.txt) is kept.
+the medians are steady. [Every run](runs/trade-offs.txt) is kept.
 
 ## One sync, or both sides'
 | round trip | figure | kept | one sync (38e5aaf) |

@@ -1,7 +1,7 @@
 # Catching up beside a plain copy
 
 **The problem.** A catch-up should take 1.3 times as long as a plain copy of its bytes. On eight cores, with 70,000 mailboxes, `wide` took 3.2 times as long, `split` 3.7 and a rebuild 9.1.
-The figures here are single trials with both sides on one disk. Most started from a kept backlog, and skipped the read-back. The checked runs are in [performance.md](../docs/performance.md).
+The figures here are single trials with both sides on one disk. Most started from a kept backlog, and skipped the read-back. The checked runs are in [earlier-runs.md](earlier-runs.md).
 
 ## Where the time went
 Three seconds of the receiving side, in `wide` on eight cores, in seconds of CPU:

@@ -3,7 +3,7 @@
 *Written for the first design: sending bodies before facts is gone from [the second](second-design.md).*
 
 These are single exploratory runs of `twinlab bench catchup` on a 32-core virtual machine with both sides on one disk, whose host was sometimes
-contended. They show why we chose what we did. The repeated, alternating runs are in [../docs/performance.md](../docs/performance.md).
+contended. They show why we chose what we did. The repeated, alternating runs are in [the first design's figures](first-design-catch-up.md).
 
 ## The disk counts reads, not bytes
 The first pair (1de27a7) took 17.4 s wide, 16.5 s deep and 12.7 s split for 225,000 messages in 100,000 mailboxes (deep: 1,250). Two shapes with

@@ -1,9 +1,9 @@
 # The first design's figures
 
 This was part of [performance.md](../docs/performance.md) until the second design was measured. "Now" is 603c523, the baseline is ad5b61a, and the targets are those of the time.
-Each cell lists every run, in order, and [runs.txt](../docs/performance/runs.txt) has more figures.
+Each cell lists every run, in order, and [runs.txt](runs/runs.txt) has more figures.
 
-![Catch-up time, ack and open latency of each run](../docs/performance/catchup.svg)
+![Catch-up time, ack and open latency of each run](runs/catchup.svg)
 
 | figure | must; aim | row | baseline | now | verdict |
 | --- | --- | --- | --- | --- | --- |
@@ -79,7 +79,7 @@ at half size on a fresh machine, and at full size on the development machine. Ev
 No difference in catch-up time is larger than that between runs. `deep` still misses the limit for opens in every run, and that for acks in two of three.
 
 ## Smaller catch-ups
-![Catch-up time of each smaller run](../docs/performance/smaller.svg)
+![Catch-up time of each smaller run](runs/smaller.svg)
 
 `wide-20000` is 45,000 messages in 20,000 mailboxes. `plain` is 120,000 in 4,000, and its clock includes 0.5 s of silence.
 
@@ -100,7 +100,7 @@ The percentages are against `plain` in the same round, whose own runs differ by 
 Acks in `wide-20000` are slower than Dovecot's, and than the 24 to 27 ms of c2c2434.
 
 ## Steady load and faults
-![Throughput, CPU and latency of each run](../docs/performance/steady.svg)
+![Throughput, CPU and latency of each run](runs/steady.svg)
 
 | row | figure | must; aim | baseline | now | Dovecot | verdict |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -123,7 +123,7 @@ Acks in `wide-20000` are slower than Dovecot's, and than the 24 to 27 ms of c2c2
 - `kill` runs at 9,200 to 11,400 a second. `recovery_s` leaves out the moment of the kill. With it, our p99 went from 11, 14 and 18 ms before to
   21, 55 and 8 ms after, and the worst ack took 108 ms.
 
-Separate machines and slow links are in [two-machines.md](../docs/two-machines.md). [The price of waiting for both disks](acknowledging.md) has runs at 1 and 80 ms.
+Separate machines and slow links are in [two-machines.md](two-machines.md). [The price of waiting for both disks](acknowledging.md) has runs at 1 and 80 ms.
 
 ## How they were run
 Both servers and the lab shared one 32-core virtual machine and one disk. Durability, TLS on the link and checksums were on.
@@ -139,4 +139,4 @@ The rest ran one straight after another on a development machine of the same kin
     done
 
 [row.sh](../docs/performance/row.sh) takes any row's name. Add `--rival dovecot`, as root, to compare. A full-size row needs 65 GB and up to six minutes.
-`docs/performance/plot.py` redraws the plots from `runs.txt`.
+`journal/runs/plot.py` redraws the plots from `runs.txt`.

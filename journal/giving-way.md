@@ -34,7 +34,7 @@ waits in the same queue. So shortening that for everybody pays for much that isn
 - **The peer must hear of it,** as a delivery waits for both disks, and an MTA may be using only one side.
 
 Checked and alternating, at a third of the wide size: ack p99 was 41, 32 and 81 ms before, and 51, 30 and 40 after (with other changes of that day), in 11.7 to 13.2 s and 12.4 to 14.0.
-At half size, 72 to 81 ms became 32 to 40. But **the full-size rows still missed, at 54 to 212 ms**: see [performance.md](../docs/performance.md).
+At half size, 72 to 81 ms became 32 to 40. But **the full-size rows still missed, at 54 to 212 ms**: see [the first design's figures](first-design-catch-up.md).
 We guess that a slower disk uses up the fifth of the time that pauses may take, and that the queue should then shrink too. That is untried.
 
 ## Opening a deep mailbox

@@ -3,7 +3,7 @@
 **The problem.** With 400,000 mailboxes the pair was current only when it was safe, after 47 s, and the target is 15. More workers had not helped, and we didn't know why.
 
 The figures are single trials of `split` from one kept backlog, with no read-back, on 20 cores of a machine that others were using. Two trials of one build differed by up to a fifth in `safe`,
-as the disk halves its speed after some 25 s of load. So only the large differences mean anything. The checked runs are in [performance.md](../docs/performance.md).
+as the disk halves its speed after some 25 s of load. So only the large differences mean anything. The checked runs are in [earlier-runs.md](earlier-runs.md).
 
 ## Where the time goes
 Side a, over a whole catch-up, in seconds of CPU:

@@ -1,6 +1,6 @@
 # Large and pipelined changes
 
-Marking 50,000 messages as read took 3 s and froze the account, and 200 pipelined commands took a round trip each. [The figures](../docs/performance.md#what-clients-wait-for) come from:
+Marking 50,000 messages as read took 3 s and froze the account, and 200 pipelined commands took a round trip each. [The figures](earlier-runs.md#what-clients-wait-for) come from:
 
     twinlab bench bulk --rival dovecot        # also --side b, and --messages 1000000 --patience 300s
     twinlab bench pipeline --round-trip 40ms --rival dovecot

@@ -4,7 +4,7 @@ Every figure had come from a store a few minutes old. `twinlab bench old` builds
 Over LMTP that would take hours of CPU, so [package aged](../internal/lab/aged) runs the ledger and the stores in one process. That took 11 minutes. Both sides get the same files.
 
 ## What it showed
-Rows of 30 s, with cold caches. CPU and reads are for both sides. The last two rows have 500 deliveries and 50 opens a second. One run before, and the first two of [three](../docs/performance.md#an-old-store) after, on a busy machine.
+Rows of 30 s, with cold caches. CPU and reads are for both sides. The last two rows have 500 deliveries and 50 opens a second. One run before, and the first two of [three](earlier-runs.md#an-old-store) after, on a busy machine.
 
 | | CPU s, before | after | MiB read, before | after | memory in MiB, before | after |
 | --- | ---: | ---: | ---: | ---: | ---: | ---: |

@@ -58,7 +58,7 @@ late pushes, against 2.4, 2.6 and 3.0 without.
 - **The wire ends TCP at each side**, so none of this shows TCP's window or its losses.
 
 ## Over real TCP
-[two-machines.md](../docs/two-machines.md) has the set-up and the results. All of this is at 80 ms and 1 Gbit/s.
+[two-machines.md](two-machines.md) has the set-up and the results. All of this is at 80 ms and 1 Gbit/s.
 
 - **Deep's last quarter ran at two thirds of the link.** Clients had by then pulled most of each offer's bodies, and six offers at once left too little in flight.
   A long link now has up to 16. Five runs before took 83 to 89 s; three after took 81 to 84, and one 133, with 6% of its bytes resent. It did nothing for wide or split

@@ -1,7 +1,7 @@
 # Steady load under the second design
 
 With 64 LMTP connections the aim was twice the first design's rate at half its CPU, and an ack in about two syncs on a slow disk. **We reached none of them.**
-[docs/performance.md](../docs/performance.md) has the final figures. This page says why, and what was tried.
+[earlier-runs.md](earlier-runs.md) has the final figures. This page says why, and what was tried.
 
 ## Where the time goes
 With so few connections the rate is 64 over the time of an ack. That waits for three syncs in a row: our body, our record of it, and the peer's record. The peer's copy of the body overlaps the first.

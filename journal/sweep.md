@@ -6,7 +6,7 @@ The [first sweep](catch-up.md) left the full split at 57 to 67 s, with acks and 
 They were the least of it: the limit was the disk's queue, and most of what stood in it was reads that we had meant to avoid.
 
 A full run takes five minutes, of which one is the catch-up. So we kept one diverged pair, and started each trial from hard links to it. Each figure below is one
-such trial, at full size, on a shared 32-core machine with both sides on one disk, and without the read-back. The checked, alternating runs are in [performance.md](../docs/performance.md).
+such trial, at full size, on a shared 32-core machine with both sides on one disk, and without the read-back. The checked, alternating runs are in [the first design's figures](first-design-catch-up.md).
 
 ## What the disk is
 We should have measured this first. With direct I/O of 512 KiB, and a small synced write beside it:
