@@ -128,7 +128,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [J11](J11-restored-out-of-reach.md) | fixed | a restore could put mail where no client or export found it |
 | [J12](J12-a-redirect-hid-deleted-mail.md) | fixed | a restore passed over deleted mail whose redirect was still waiting |
 | [J13](J13-a-broken-connection-asked-for-replace.md) | fixed | a broken connection made an import ask for `--replace` |
-| [J14](J14-a-lost-disk-put-folders-in-use.md) | fixed | after a lost disk, imports took every folder for one that is in use |
+| [J14](J14-a-lost-disk-put-folders-in-use.md) | fixed; a limit | after a lost disk, imports took every folder for one that is in use |
 | [J15](J15-an-import-destroyed-single-messages.md) | fixed | an import destroyed a message that the source had lost |
 | [J16](J16-a-source-that-came-back-doubled-mail.md) | fixed | a source that came back to its old mail doubled what had been moved here |
 | [J17](J17-an-import-counted-mail-that-it-then-deleted.md) | fixed | an import left out mail as being here already, and then deleted it here |

@@ -30,3 +30,4 @@ What was checked, by whom, and what they found. Each page is true of the commit 
 | [The attack on deleted mail](attack-deleted-mail.md) | Undelete, purges, legal holds, full file systems, and a machine lost during an import. |
 | [The attack on accounts](attack-accounts-apart-and-joining.md) | Account commands while apart, and the step from one pair to two. |
 | [The attack on imports and logins](attack-site.md) | Odd sources, Sieve, charsets, login fields and databases; the import's speed and memory. |
+| [The promises, after the known bugs were fixed](after-the-known-bugs.md) | What was weakened, every run, restore drills, upgrades, and a probe for clients that oversleep. |
