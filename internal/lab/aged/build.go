@@ -5,12 +5,9 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
-	"fmt"
 	"log/slog"
 	"math"
-	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -27,6 +24,8 @@ import (
 )
 
 const (
+	// base is the pair's first UIDVALIDITY: a time in 2017.
+	base  = 1_500_000_000
 	month = 30 * 24 * time.Hour
 	// So many accounts take mail at once, which mixes their bodies on disk, and so many changes share a step.
 	atOnce, stepSize = 1024, 64
@@ -173,7 +172,7 @@ func ageIn(m int) ledger.Age { return ledger.Age(time.Duration(m) * month / time
 // step makes changes on the account's home, as if the peer had stored them and their verdict at once.
 func (b *builder) step(name string, m int, change func(*merge.Account, *store.Account) error) error {
 	b.meta.GiveWay(context.Background())
-	kv, base := b.meta.Account(name), uint32(b.began.Unix())
+	kv := b.meta.Account(name)
 	kv.Begin()
 	a := &merge.Account{Ledger: ledger.Open(kv, base), Home: true}
 	a.Begin(merge.Self{Side: mailbox.Home(name), Epoch: 1, Base: base, Now: b.began.Add(time.Duration(m) * month), Age: ageIn(m), Births: merge.Births{Rebuilt: true}})
@@ -207,7 +206,7 @@ func (b *builder) settle(ctx context.Context) error {
 
 // forgetSide deletes what package store keeps of the disk itself: its chain, its record and its progress. A server then takes it for a new one.
 func forgetSide(dir string) error {
-	db, err := pebble.Open(dir, &pebble.Options{DisableAutomaticCompactions: true, Logger: quiet{pebble.DefaultLogger}})
+	db, err := openRaw(dir)
 	if err != nil {
 		return err
 	}
@@ -224,41 +223,10 @@ func forgetSide(dir string) error {
 	return errors.Join(err, db.Flush(), db.Close())
 }
 
+func openRaw(dir string) (*pebble.DB, error) {
+	return pebble.Open(dir, &pebble.Options{DisableAutomaticCompactions: true, Logger: quiet{pebble.DefaultLogger}})
+}
+
 type quiet struct{ pebble.Logger }
 
 func (quiet) Infof(string, ...any) {}
-
-// Install makes a data folder, for either side, of a store that Build has made. The files
-// whose extensions are listed are only linked, and the two then share their pages in the cache.
-func Install(built, data string, linked ...string) error {
-	for _, folder := range []string{"meta", "bodies"} {
-		files, err := os.ReadDir(filepath.Join(built, folder))
-		if err := errors.Join(err, os.MkdirAll(filepath.Join(data, folder), 0o700)); err != nil {
-			return err
-		}
-		for _, file := range files {
-			place := copyFile
-			if slices.Contains(linked, filepath.Ext(file.Name())) {
-				place = os.Link
-			}
-			if err := place(filepath.Join(built, folder, file.Name()), filepath.Join(data, folder, file.Name())); err != nil {
-				return fmt.Errorf("installing an old store: %w", err)
-			}
-		}
-	}
-	return nil
-}
-
-func copyFile(from, to string) error {
-	in, err := os.Open(from)
-	if err != nil {
-		return err
-	}
-	defer in.Close()
-	out, err := os.Create(to)
-	if err != nil {
-		return err
-	}
-	_, err = out.ReadFrom(in)
-	return errors.Join(err, out.Close())
-}

@@ -24,6 +24,8 @@ type History struct {
 	Large    int  // of them in account 0, if that is more than the others have
 	Mean     int  // bytes in a message; by default it is a header and one line
 	Uneven   bool // a few accounts hold much of the mail
+	Deep     int  // so many accounts, the last, hold Depth messages each
+	Depth    int
 }
 
 // Source makes the messages.
@@ -31,12 +33,16 @@ func (h History) Source() *mail.Source { return mail.NewSource(h.Seed, cmp.Or(h.
 
 // Holds returns how many messages an account's INBOX has.
 func (h History) Holds(account int) int {
-	if account == 0 && h.Large > 0 {
+	messages, accounts := h.Messages-h.Deep*h.Depth, h.Accounts-h.Deep
+	switch {
+	case account >= accounts:
+		return h.Depth
+	case h.Large <= 0:
+		return h.portion(messages, accounts, account)
+	case account == 0:
 		return h.Large
-	} else if h.Large > 0 {
-		return h.portion(h.Messages-h.Large, h.Accounts-1, account-1)
 	}
-	return h.portion(h.Messages, h.Accounts, account)
+	return h.portion(messages-h.Large, accounts-1, account-1)
 }
 
 // portion divides messages among accounts. If they are uneven, half go equally, and half fall off with the root of the rank.

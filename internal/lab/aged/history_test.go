@@ -16,3 +16,12 @@ func TestUnevenAccountsHoldTheMailAskedFor(t *testing.T) {
 		t.Errorf("the second largest holds %d, and the smallest %d", second, last)
 	}
 }
+
+func TestDeepAccountsAreTheLastAndPartOfTheWhole(t *testing.T) {
+	h := History{Accounts: 5, Messages: 1000, Large: 300, Deep: 2, Depth: 250}
+	for account, want := range []int{300, 100, 100, 250, 250} {
+		if got := h.Holds(account); got != want {
+			t.Errorf("account %d holds %d messages, and not %d", account, got, want)
+		}
+	}
+}

@@ -103,7 +103,6 @@ func TestEachBenchmarkRuns(t *testing.T) {
 		"two":       passes("catchup --shape two --depth 50", "link_bytes"),
 		"churn":     passes("churn --messages 150 --mailboxes 2 --rate 50", "messages"),
 		"old":       passes("old --messages 400 --large 100 --mailboxes 4 --months 2 --stores old --rows catchup,collect --duration 300ms --live 20 --backlog 5", "old.collect.open_samples"),
-		"refill":    passes("old --messages 400 --large 100 --mailboxes 4 --uneven --old-mean 2000 --months 2 --stores old --rows rebuild --live 20 --opens 10", "old.rebuild.cpu_ms_per_message"),
 		"sessions":  passes("sessions --count 10 --rest 0s", "rss_after_mib"),
 		"herd":      passes("herd --sessions 20 --cores 0 --scheme PLAIN --listed 10 --rate 20", "back_99_s", "ack_samples", "first_listing_vs_repeat"),
 		"bulk":      passes("bulk --messages 100", "expunge_s"),

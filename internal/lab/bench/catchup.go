@@ -176,7 +176,7 @@ func (c *catchup) run(ctx context.Context, r *rig) error {
 		r.figures.add("cpu_ms_per_change", milliseconds(end.cpu-began.cpu)/float64(changes))
 	}
 	backlog := [2][]block{after[wire.A].since(before[wire.A]), after[wire.B].since(before[wire.B])}
-	if err := r.addPlainCopy(ctx, backlog, took); err != nil {
+	if err := r.addPlainCopy(ctx, &r.figures, backlog, took); err != nil {
 		return err
 	}
 	return r.prove(ctx)

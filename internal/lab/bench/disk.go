@@ -26,23 +26,24 @@ func eachFile(dir string, visit func(path string) error) error {
 
 // dropCache makes the servers read their data from the disk again. Unlike
 // drop_caches, it needs no privilege and leaves other programs alone.
-func (r *rig) dropCache() error {
+func (r *rig) dropCache() (err error) {
 	for _, s := range r.servers() {
-		err := eachFile(s.Data, func(path string) error {
-			f, err := os.Open(path)
-			if err != nil {
-				return err
-			}
-			defer f.Close()
-			// Only pages that have been written out can be dropped.
-			const writeAndWait = unix.SYNC_FILE_RANGE_WAIT_BEFORE | unix.SYNC_FILE_RANGE_WRITE | unix.SYNC_FILE_RANGE_WAIT_AFTER
-			return errors.Join(unix.SyncFileRange(int(f.Fd()), 0, 0, writeAndWait), unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED))
-		})
+		err = errors.Join(err, dropCacheOf(s.Data))
+	}
+	return err
+}
+
+func dropCacheOf(dir string) error {
+	return eachFile(dir, func(path string) error {
+		f, err := os.Open(path)
 		if err != nil {
 			return err
 		}
-	}
-	return nil
+		defer f.Close()
+		// Only pages that have been written out can be dropped.
+		const writeAndWait = unix.SYNC_FILE_RANGE_WAIT_BEFORE | unix.SYNC_FILE_RANGE_WRITE | unix.SYNC_FILE_RANGE_WAIT_AFTER
+		return errors.Join(unix.SyncFileRange(int(f.Fd()), 0, 0, writeAndWait), unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED))
+	})
 }
 
 // addDiskRate measures the disk's rate of synced sequential writes, and

@@ -22,6 +22,12 @@ type figure struct {
 
 func (f *figures) add(key string, value any) { *f = append(*f, figure{key, value}) }
 
+func (f *figures) addUnder(prefix string, more figures) {
+	for _, each := range more {
+		f.add(prefix+"."+each.key, each.value)
+	}
+}
+
 func (f *figures) addResult(err error) {
 	verdict := "ok"
 	if errors.Is(err, errWrong) {

@@ -12,8 +12,6 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"twinbox.dev/twinbox/internal/lab/aged"
 	"twinbox.dev/twinbox/internal/lab/load"
 	"twinbox.dev/twinbox/internal/lab/mail"
@@ -30,12 +28,14 @@ type oldStore struct {
 	Large     int           `default:"1000000" help:"How many of them one account has."`
 	Mailboxes int           `default:"5000" help:"Accounts. The new store has as many, with 40 messages each."`
 	Uneven    bool          `help:"Give a few of the old store's other accounts much of its mail."`
+	Deep      int           `placeholder:"N" help:"Give N of them --depth messages each, and no traffic. A rebuild opens each once on the new side."`
+	Depth     int           `default:"10000" help:"See --deep."`
 	OldMean   int           `placeholder:"BYTES" help:"Mean size of the old store's messages. By default each is a header and one line."`
 	Months    int           `default:"36" help:"Of deliveries and deletions."`
 	Keep      string        `type:"existingdir" placeholder:"DIR" help:"Keep the stores here, for later runs with the same sizes and --seed. It must be on the file system of --dir."`
 	Share     bool          `help:"Link the sides' files to the built store, and don't copy them. That takes a third of the disk, but each side then warms the other's cache."`
 	Stores    []string      `enum:"new,old" default:"new,old" help:"Which to measure, in order."`
-	Rows      []string      `enum:"start,deliver,open,large,catchup,rebuild,scrub,verify,collect" default:"start,deliver,open,large,catchup,scrub,collect" help:"What to measure."`
+	Rows      []string      `enum:"start,deliver,open,large,catchup,rebuild,backup,scrub,verify,collect" default:"start,deliver,open,large,catchup,scrub,collect" help:"What to measure."`
 	Duration  time.Duration `default:"30s" help:"Of each row."`
 	Live      float64       `default:"500" help:"Deliveries a second."`
 	Opens     float64       `default:"50" help:"Mailboxes opened a second."`
@@ -50,10 +50,11 @@ func (o *oldStore) run(ctx context.Context, r *rig) error {
 	}
 	histories := map[string]aged.History{
 		"new": {Seed: r.Seed, Months: 1, Accounts: o.Mailboxes, Messages: 2 * screenful * o.Mailboxes},
-		"old": {Seed: r.Seed, Months: o.Months, Accounts: o.Mailboxes, Messages: o.Messages, Large: o.Large, Mean: o.OldMean, Uneven: o.Uneven},
+		"old": {Seed: r.Seed, Months: o.Months, Accounts: o.Mailboxes, Messages: o.Messages, Large: o.Large, Mean: o.OldMean, Uneven: o.Uneven, Deep: o.Deep, Depth: o.Depth},
 	}
-	if o.Mailboxes < 2 || o.Months < 1 || min(histories["old"].Holds(0), histories["old"].Holds(o.Mailboxes-1)) < 2*screenful {
-		return fmt.Errorf("that takes a month, two mailboxes, and %d messages for each", 2*screenful)
+	old, busy := histories["old"], o.Mailboxes-o.Deep
+	if o.Deep < 0 || busy < 2 || o.Months < 1 || min(old.Holds(0), old.Holds(busy-1), o.Depth) < 2*screenful {
+		return fmt.Errorf("that takes a month, two mailboxes besides the deep ones, and %d messages for each", 2*screenful)
 	}
 	for _, name := range o.Stores {
 		t := &trialOfStore{oldStore: o, rig: r, name: name, history: histories[name], deleted: make([]int, o.Mailboxes)}
@@ -80,7 +81,7 @@ func (t *trialOfStore) run(ctx context.Context) error {
 		return err
 	}
 	rows := map[string]func(context.Context, *figures) error{
-		"start": t.idle, "deliver": t.deliveries, "open": t.opens, "large": t.largeOpens, "catchup": t.catchUp, "collect": t.collection, "scrub": t.scrub, "verify": t.verify, "rebuild": t.rebuild,
+		"start": t.idle, "deliver": t.deliveries, "open": t.opens, "large": t.largeOpens, "catchup": t.catchUp, "collect": t.collection, "scrub": t.scrub, "verify": t.verify, "rebuild": t.rebuild, "backup": t.backups,
 	}
 	// Collection comes last: a start after it could cut the tail off a segment that is shared with the built store.
 	for _, row := range slices.SortedStableFunc(slices.Values(t.Rows), func(x, y string) int { return strings.Count(x, "collect") - strings.Count(y, "collect") }) {
@@ -88,9 +89,7 @@ func (t *trialOfStore) run(ctx context.Context) error {
 		var found figures
 		err := rows[row](ctx, &found)
 		t.say("%v", found)
-		for _, f := range found {
-			t.figures.add(t.name+"."+row+"."+f.key, f.value)
-		}
+		t.figures.addUnder(t.name+"."+row, found)
 		if err != nil {
 			return err
 		}
@@ -104,10 +103,6 @@ func (t *trialOfStore) run(ctx context.Context) error {
 	return t.apart(ctx, mark{}, func() error { return t.checkAccounts(ctx) })
 }
 
-func (t *trialOfStore) checkAccounts(ctx context.Context) error {
-	return t.each(ctx, "checking every mailbox on both sides", t.Mailboxes, func(_ context.Context, account int) error { return t.checkAccount(account) })
-}
-
 func (t *trialOfStore) halt() {
 	for _, s := range t.servers() {
 		s.Kill()
@@ -118,7 +113,7 @@ func (t *trialOfStore) halt() {
 // install builds the store unless it has been kept, and makes a pair of it.
 func (t *trialOfStore) install(ctx context.Context) error {
 	h := t.history
-	built := filepath.Join(cmp.Or(t.Keep, t.Dir), fmt.Sprintf("store-%d-%d-%d-%d-%d-%d-%t", h.Seed, h.Messages, h.Large, h.Accounts, h.Months, h.Mean, h.Uneven))
+	built := filepath.Join(cmp.Or(t.Keep, t.Dir), fmt.Sprintf("store-%d-%d-%d-%d-%d-%d-%t-%dx%d", h.Seed, h.Messages, h.Large, h.Accounts, h.Months, h.Mean, h.Uneven, h.Deep, h.Depth))
 	if _, err := os.Stat(built); err != nil {
 		unfinished := built + ".part"
 		if err := errors.Join(os.RemoveAll(unfinished), aged.Build(ctx, unfinished, h, func(month int) {
@@ -140,7 +135,18 @@ func (t *trialOfStore) install(ctx context.Context) error {
 	for _, s := range t.servers() {
 		err = errors.Join(err, s.Wipe(), os.RemoveAll(s.Witness), aged.Install(built, s.Data, linked...))
 	}
-	if err := cmp.Or(err, t.start(ctx)); err != nil {
+	if err := cmp.Or(err, t.rejoin(ctx)); err != nil {
+		return err
+	}
+	for _, s := range t.servers() {
+		err = errors.Join(err, s.Stop(), aged.Backdate(s.Data))
+	}
+	return cmp.Or(err, t.rejoin(ctx))
+}
+
+// rejoin ends any outage, and waits until the pair is safe.
+func (t *trialOfStore) rejoin(ctx context.Context) error {
+	if err := t.repair(ctx); err != nil {
 		return err
 	}
 	return t.awaitSafe(ctx, mark{})
@@ -196,51 +202,6 @@ func (t *trialOfStore) idle(ctx context.Context, found *figures) error {
 	return err
 }
 
-// traffic is a row of deliveries and opens. The two are for different accounts, so that each open has one right answer.
-func (t *trialOfStore) traffic(ctx context.Context, found *figures, deliveries, opens float64) error {
-	return t.trafficDuring(ctx, found, t.eitherSide, deliveries, opens, func(ctx context.Context) error { return load.Sleep(ctx, t.Duration) })
-}
-
-func (t *trialOfStore) eitherSide() wire.Side { return wire.Side(t.intN(2)) }
-
-func (t *trialOfStore) trafficDuring(ctx context.Context, found *figures, side func() wire.Side, deliveries, opens float64, during func(context.Context) error) error {
-	since := t.cost()
-	var acks, opened load.Latencies
-	all, ctx := errgroup.WithContext(ctx)
-	timed, cancel := context.WithCancel(ctx)
-	all.Go(func() error {
-		defer cancel()
-		return during(ctx)
-	})
-	all.Go(func() error {
-		return load.Pace(timed, deliveries, func(due time.Time) error {
-			_, _, err := t.deliver(ctx, side(), t.recipient(), tally.Normal)
-			acks.Add(due, time.Since(due))
-			return err
-		})
-	})
-	all.Go(func() error {
-		return load.Pace(timed, opens, func(due time.Time) error {
-			err := t.open(side(), 2*t.intN(t.Mailboxes/2)+1)
-			opened.Add(due, time.Since(due))
-			return err
-		})
-	})
-	err := all.Wait()
-	found.addLatencies("ack", &acks)
-	found.addLatencies("open", &opened)
-	t.addCost(found, since)
-	return err
-}
-
-// recipient returns an even account. The large one gets a twentieth of the mail, as it has of the store.
-func (t *trialOfStore) recipient() int {
-	if t.intN(20) == 0 {
-		return 0
-	}
-	return 2 * t.intN(t.Mailboxes/2)
-}
-
 func (t *trialOfStore) deliveries(ctx context.Context, found *figures) error {
 	if _, _, err := t.coldStart(ctx, ""); err != nil {
 		return err
@@ -270,11 +231,7 @@ func (t *trialOfStore) largeOpens(ctx context.Context, found *figures) error {
 
 func (t *trialOfStore) catchUp(ctx context.Context, found *figures) error {
 	t.takeDown()
-	recipients := make([]int, t.Backlog)
-	for i := range recipients {
-		recipients[i] = t.recipient()
-	}
-	if err := t.fill(ctx, "delivering while side b is down", recipients, func(int) wire.Side { return wire.A }, tally.Normal); err != nil {
+	if err := t.fill(ctx, "delivering while side b is down", t.recipients(t.Backlog), func(int) wire.Side { return wire.A }, tally.Normal); err != nil {
 		return err
 	}
 	since, _, err := t.coldStart(ctx, "")
@@ -318,77 +275,19 @@ func (t *trialOfStore) verify(ctx context.Context, found *figures) error {
 	if _, _, err := t.coldStart(ctx, ""); err != nil {
 		return err
 	}
-	began := time.Now()
-	err := t.trafficDuring(ctx, found, t.eitherSide, t.Live/5, t.Opens/5, t.pair.A.Verify)
-	found.add("took_s", time.Since(began).Seconds())
-	return err
-}
-
-// open does what a client does: it selects INBOX, and reads a screenful of the newest messages that the store came with.
-func (t *trialOfStore) open(side wire.Side, account int) error {
-	return t.session(side, account, func(c *client.IMAP) error {
-		if err := t.examine(c, account); err != nil {
-			return err
+	var took time.Duration
+	err := t.trafficDuring(ctx, found, t.Live/5, t.Opens/5, func(ctx context.Context) error {
+		began := time.Now()
+		out, err := t.pair.A.Command(ctx, "verify", "--json")
+		took = time.Since(began)
+		if err != nil {
+			return fmt.Errorf("twinbox verify: %w: %s", err, out)
 		}
-		old := t.history.Holds(account) - t.deleted[account]
-		_, err := t.read(c, account, old-screenful+1, old)
-		return err
+		return checkVerified(out, t.Mailboxes)
 	})
-}
-
-func (t *trialOfStore) examine(c *client.IMAP, account int) error {
-	opened, err := do(c, "EXAMINE INBOX")
-	want := t.history.Holds(account) - t.deleted[account] + len(t.tally.Entries(account))
-	if got := int(opened.Folder().Messages); err == nil && got != want {
-		return fmt.Errorf("%w: it has %d messages, and not %d", errWrong, got, want)
-	}
-	return err
-}
-
-// read fetches messages by their sequence numbers. It checks that each is sound, and that each old one is in its place.
-func (t *trialOfStore) read(c *client.IMAP, account, first, last int) (entries []tally.Entry, _ error) {
-	fetched, err := do(c, fmt.Sprintf("FETCH %d:%d (UID FLAGS BODY.PEEK[])", first, last))
 	if err != nil {
-		return nil, err
+		return err
 	}
-	for _, m := range fetched.Messages() {
-		token, _ := mail.TokenOf(m.Body)
-		source := t.tally.Source(token)
-		if place := int(m.Seq) - 1 + t.deleted[account]; place < t.history.Holds(account) {
-			if source = t.source; token != t.history.Token(account, place) || slices.Contains(m.Flags, `\Seen`) != t.history.Seen(place) {
-				return nil, fmt.Errorf("%w: number %d is message %d, with the flags %v", errWrong, m.Seq, token, m.Flags)
-			}
-		}
-		if _, err := source.Check(m.Body); err != nil {
-			return nil, fmt.Errorf("%w: %w", errWrong, err)
-		}
-		entries = append(entries, tally.Entry{Token: token, UID: m.UID})
-	}
-	if len(entries) != last-first+1 {
-		return nil, fmt.Errorf("%w: %d messages came for %d:%d", errWrong, len(entries), first, last)
-	}
-	return entries, nil
-}
-
-// checkAccount reads all its new mail on both sides, its oldest message, and another at random.
-func (t *trialOfStore) checkAccount(account int) error {
-	old, added := t.history.Holds(account)-t.deleted[account], len(t.tally.Entries(account))
-	var copies [2]tally.Copy
-	for side := range copies {
-		if err := t.session(wire.Side(side), account, func(c *client.IMAP) (err error) {
-			err = t.examine(c, account)
-			for _, n := range []int{1, 1 + t.intN(old)} {
-				if err == nil {
-					_, err = t.read(c, account, n, n)
-				}
-			}
-			if err == nil && added > 0 {
-				copies[side].Entries, err = t.read(c, account, old+1, old+added)
-			}
-			return err
-		}); err != nil {
-			return err
-		}
-	}
-	return t.compare(account, copies)
+	found.add("took_s", took.Seconds())
+	return t.addLocalPass(found, took, localRead, t.pair.A.Data, t.pair.B.Data)
 }

@@ -27,27 +27,34 @@ const (
 	pageSize    = 4096
 )
 
-// A block is some of a file of bodies.
+// A block is some of a file.
 type block struct {
 	path           string
 	offset, length int64
 }
 
-// A shelf is how much of each of a side's files of bodies is in use.
+// A shelf is how much of each of some files is in use.
 type shelf map[string]int64
 
 // shelves is empty for servers that aren't ours, or aren't Twinbox.
 func (r *rig) shelves() (both [2]shelf, err error) {
 	for side, s := range r.servers() {
-		both[side] = shelf{}
-		err = errors.Join(err, eachFile(filepath.Join(s.Data, "bodies"), func(path string) (err error) {
-			if filepath.Ext(path) == ".seg" {
-				both[side][path], err = written(path)
-			}
-			return err
-		}))
+		both[side], err = shelfOf(filepath.Join(s.Data, "bodies"), ".seg")
+		if err != nil {
+			break
+		}
 	}
 	return both, err
+}
+
+func shelfOf(dir string, extensions ...string) (shelf, error) {
+	s := shelf{}
+	return s, eachFile(dir, func(path string) (err error) {
+		if slices.Contains(extensions, filepath.Ext(path)) {
+			s[path], err = written(path)
+		}
+		return err
+	})
 }
 
 // written leaves out the room that a server has made ahead in a file, which reads as zeros.
@@ -75,26 +82,34 @@ func (s shelf) since(before shelf) (blocks []block) {
 }
 
 // addPlainCopy times the copying of each side's blocks to the other, and compares a catch-up with that. The servers must be down.
-func (r *rig) addPlainCopy(ctx context.Context, blocks [2][]block, catchUp time.Duration) error {
+func (r *rig) addPlainCopy(ctx context.Context, found *figures, blocks [2][]block, catchUp time.Duration) error {
 	if len(blocks[wire.A])+len(blocks[wire.B]) == 0 {
 		return nil
 	}
 	r.say("timing a plain copy of the same bytes")
+	fastest, err := found.addFastest("copy", func() (time.Duration, int64, error) { return r.plainCopy(ctx, blocks) })
+	if err == nil {
+		found.add("safe_vs_copy", catchUp.Seconds()/fastest.Seconds())
+	}
+	return err
+}
+
+// addFastest repeats a plain copy or read.
+func (f *figures) addFastest(name string, once func() (took time.Duration, bytes int64, _ error)) (time.Duration, error) {
 	var times [copyRuns]time.Duration
 	var bytes int64
 	for i := range times {
 		var err error
-		times[i], bytes, err = r.plainCopy(ctx, blocks)
+		times[i], bytes, err = once()
 		if err != nil {
-			return err
+			return 0, err
 		}
 	}
 	fastest := slices.Min(times[:])
-	r.figures.add("copy_mib", float64(bytes)/mebibyte)
-	r.figures.add("copy_s", fastest.Seconds())
-	r.figures.add("copy_slowest_s", slices.Max(times[:]).Seconds())
-	r.figures.add("safe_vs_copy", catchUp.Seconds()/fastest.Seconds())
-	return nil
+	f.add(name+"_mib", float64(bytes)/mebibyte)
+	f.add(name+"_s", fastest.Seconds())
+	f.add(name+"_slowest_s", slices.Max(times[:]).Seconds())
+	return fastest, nil
 }
 
 func (r *rig) plainCopy(ctx context.Context, blocks [2][]block) (took time.Duration, bytes int64, _ error) {
@@ -123,11 +138,7 @@ func (r *rig) plainCopy(ctx context.Context, blocks [2][]block) (took time.Durat
 	all, failed := errgroup.WithContext(ctx)
 	defer context.AfterFunc(failed, link.Cut)()
 	for _, from := range []wire.Side{wire.A, wire.B} {
-		next := make(chan block, len(blocks[from]))
-		for _, b := range blocks[from] {
-			next <- b
-		}
-		close(next)
+		next := queueOf(blocks[from])
 		for range copyStreams {
 			out, err := net.Dial("tcp", link.Address(from))
 			if err != nil {
@@ -143,7 +154,16 @@ func (r *rig) plainCopy(ctx context.Context, blocks [2][]block) (took time.Durat
 	return time.Since(began), link.Bytes(), nil
 }
 
-func sendBlocks(next <-chan block, out net.Conn) error {
+func queueOf(blocks []block) <-chan block {
+	next := make(chan block, len(blocks))
+	for _, b := range blocks {
+		next <- b
+	}
+	close(next)
+	return next
+}
+
+func sendBlocks(next <-chan block, out io.Writer) error {
 	buffer, err := alignedMemory(copyBlock)
 	if err != nil {
 		return err

@@ -3,15 +3,23 @@ package bench
 import (
 	"cmp"
 	"context"
-	"strings"
+	"sync/atomic"
+	"time"
 
 	"twinbox.dev/twinbox/internal/lab/watch"
 	"twinbox.dev/twinbox/internal/lab/wire"
 )
 
-// rebuild empties side b, and times its refilling from a cold side a. Each side has half of the traffic.
-// When status says safe the link is cut, both are killed, and each is checked alone.
+// deepOpens is how many deep accounts are opened a second.
+const deepOpens = 2
+
+// rebuild empties side b, and times its refilling from a cold side a. When status says safe, the link is cut and both are
+// killed. Side b must then have, alone, all that side a had. The live mail is checked once the two have met again.
 func (t *trialOfStore) rebuild(ctx context.Context, found *figures) error {
+	before, err := t.settledCensus(ctx)
+	if err != nil {
+		return err
+	}
 	if _, _, err := t.coldStart(ctx, ""); err != nil {
 		return err
 	}
@@ -19,44 +27,71 @@ func (t *trialOfStore) rebuild(ctx context.Context, found *figures) error {
 	if err := cmp.Or(err, t.emptyB(), t.dropCache()); err != nil {
 		return err
 	}
-	began := t.mark()
-	err = t.trafficOn(ctx, found, wire.A, func(ctx context.Context) error {
-		if err := t.start(ctx); err != nil {
-			return err
-		}
-		return t.trafficOn(ctx, found, wire.B, t.awaitRebuilt)
-	})
+	took, err := t.refill(ctx, found)
 	if err != nil {
 		return err
 	}
-	if err := t.awaitSafe(ctx, began); err != nil {
+	if err := t.checkCensus(ctx, before, inbox.keeps); err != nil {
 		return err
 	}
-	end := t.stopClock()
-	took := end.at.Sub(began.at)
-	found.add("safe_s", took.Seconds())
-	found.add("cpu_ms_per_message", milliseconds(end.cpu-began.cpu)/float64(t.history.Messages))
-	if err := cmp.Or(t.addPlainCopy(ctx, [2][]block{stored[wire.A].since(nil)}, took), t.start(ctx)); err != nil {
+	t.halt()
+	if err := cmp.Or(t.addPlainCopy(ctx, found, [2][]block{stored[wire.A].since(nil)}, took), t.repair(ctx)); err != nil {
 		return err
 	}
-	defer t.wire.Heal()
-	return t.checkAccounts(ctx)
+	return t.apart(ctx, mark{}, func() error { return t.checkAccounts(ctx) })
 }
 
-func (t *trialOfStore) awaitRebuilt(ctx context.Context) error {
+// refill is the timed part. Each side has half of the traffic. It leaves them restarted, and apart.
+func (t *trialOfStore) refill(ctx context.Context, found *figures) (took time.Duration, err error) {
+	sound, err := measureDisk(t.pair.A.Data)
+	if err != nil {
+		return 0, err
+	}
+	metadataWritten := watchMetadata(t.pair.B.Data)
+	defer metadataWritten()
+	t.slow(t.wire)
+	began, clients := t.mark(), t.newTraffic(ctx)
+	defer func() { err = cmp.Or(clients.finish(found), err) }()
+	clients.mix("a.", func() wire.Side { return wire.A }, t.Live/2, t.Opens/2)
+	if err := t.start(clients.ctx); err != nil {
+		return 0, err
+	}
+	clients.mix("b.", func() wire.Side { return wire.B }, t.Live/2, t.Opens/2)
+	clients.pace("b.deep_open", deepOpens, t.deepOpener())
+	if err := t.awaitRebuilt(clients.ctx, began); err != nil {
+		return 0, err
+	}
+	clients.interrupt()
+	end := t.stopClock()
+
+	took = end.at.Sub(began.at)
+	found.add("safe_s", took.Seconds())
+	found.add("cpu_s", (end.cpu - began.cpu).Seconds())
+	found.add("cpu_ms_per_message", milliseconds(end.cpu-began.cpu)/float64(t.history.Messages))
+	written, err := metadataWritten()
+	found.add("metadata_written_mib", float64(written)/mebibyte)
+	found.add("metadata_written_vs_size", float64(written)/float64(sound.metadata))
+	for _, s := range t.servers() {
+		found.add(s.Side.String()+".peak_rss_mib", float64(s.LatestUsage().PeakRSS)/mebibyte)
+	}
+	return took, cmp.Or(err, t.start(ctx))
+}
+
+// deepOpener opens each deep account only once, since that has it refilled.
+func (t *trialOfStore) deepOpener() func() error {
+	var opened atomic.Int64
+	return func() error {
+		n := int(opened.Add(1))
+		if n > t.history.Deep {
+			return errNothingToDo
+		}
+		return t.open(wire.B, t.Mailboxes-n)
+	}
+}
+
+func (t *trialOfStore) awaitRebuilt(ctx context.Context, since mark) error {
+	defer t.reportCrossing(since)()
 	ctx, cancel := context.WithTimeout(ctx, 100*t.Patience)
 	defer cancel()
 	return watch.Await(ctx, t.admin, caughtUp)
-}
-
-// trafficOn names its figures for the side.
-func (t *trialOfStore) trafficOn(ctx context.Context, found *figures, side wire.Side, during func(context.Context) error) error {
-	var own figures
-	err := t.trafficDuring(ctx, &own, func() wire.Side { return side }, t.Live/2, t.Opens/2, during)
-	for _, f := range own {
-		if strings.HasPrefix(f.key, "ack_") || strings.HasPrefix(f.key, "open_") { // the rest are of both sides
-			found.add(side.String()+"."+f.key, f.value)
-		}
-	}
-	return err
 }

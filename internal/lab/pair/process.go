@@ -19,11 +19,12 @@ type Usage struct {
 	RSS     int64         // bytes, now
 	PeakRSS int64
 	Read    int64 // bytes that it had the disk read
+	Asked   int64 // bytes that it read, from the page cache and sockets too
 }
 
 // then adds the usage of a later run.
 func (u Usage) then(later Usage) Usage {
-	return Usage{CPU: u.CPU + later.CPU, RSS: later.RSS, PeakRSS: max(u.PeakRSS, later.PeakRSS), Read: u.Read + later.Read}
+	return Usage{CPU: u.CPU + later.CPU, RSS: later.RSS, PeakRSS: max(u.PeakRSS, later.PeakRSS), Read: u.Read + later.Read, Asked: u.Asked + later.Asked}
 }
 
 // A process is one run of a server, and leads a process group. A nil one has
@@ -139,6 +140,7 @@ func (p *process) usage() Usage {
 			now.PeakRSS += int64(status.VmHWM)
 			io, _ := proc.IO()
 			now.Read += int64(io.ReadBytes)
+			now.Asked += int64(io.RChar)
 		}
 	}
 	return p.note(now)
@@ -148,6 +150,6 @@ func (p *process) usage() Usage {
 func (p *process) note(now Usage) Usage {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.most = Usage{CPU: max(p.most.CPU, now.CPU), RSS: now.RSS, PeakRSS: max(p.most.PeakRSS, now.PeakRSS), Read: max(p.most.Read, now.Read)}
+	p.most = Usage{CPU: max(p.most.CPU, now.CPU), RSS: now.RSS, PeakRSS: max(p.most.PeakRSS, now.PeakRSS), Read: max(p.most.Read, now.Read), Asked: max(p.most.Asked, now.Asked)}
 	return p.most
 }

@@ -212,6 +212,9 @@ func (s *Server) Usage() Usage {
 	return s.past.then(s.process.usage())
 }
 
+// LatestUsage is what it has used since its last start.
+func (s *Server) LatestUsage() Usage { return s.latest().usage() }
+
 // Log returns all that the server has written, over all its restarts.
 func (s *Server) Log() string {
 	text, _ := os.ReadFile(s.LogFile) // there is none before the first start
