@@ -17,6 +17,7 @@ import (
 	"twinbox.dev/twinbox/internal/frontend/imap/command"
 	"twinbox.dev/twinbox/internal/frontend/imap/wire"
 	"twinbox.dev/twinbox/internal/frontend/share"
+	"twinbox.dev/twinbox/internal/support/openfiles"
 )
 
 const (
@@ -163,12 +164,27 @@ func (a *appending) receive(c command.Message) error {
 	return nil
 }
 
+// takeFile counts the one that a message may be written to while the client is sending it.
+func (s *session) takeFile() (release func(), _ error) {
+	return openfiles.Process.TakeBody(s.user.Key())
+}
+
 func (s *session) write(message io.Reader) (backend.Body, error) {
+	release, err := s.takeFile()
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	return s.srv.opts.Store.Receive(s.ctx, s.turn.Upload(s.ctx, message, s.account.User().Quota))
 }
 
 // writeBehind is write, but returns once the message has been read, so that those of a run share their syncs.
 func (s *session) writeBehind(message io.Reader) (await func() (backend.Body, error), err error) {
+	release, err := s.takeFile()
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	from, to := io.Pipe()
 	var body backend.Body
 	var receiving errgroup.Group

@@ -15,12 +15,36 @@ import (
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/frontend/backend"
 	"twinbox.dev/twinbox/internal/storage/body"
+	"twinbox.dev/twinbox/internal/support/openfiles"
 )
 
 func (h *handle) Read(ctx context.Context, e mailbox.Entry) (backend.Reader, error) {
-	return h.a.r.read(e.Content, func() error {
+	opened, err := h.a.r.read(e.Content, func() error {
 		return h.obtainAll(ctx, []ledger.Lack{{Message: e.Message, Content: e.Content}})
 	})
+	if err != nil {
+		return nil, err
+	}
+	reader := h.a.name
+	if h.guest != nil {
+		reader = h.guest.Key
+	}
+	release, err := openfiles.Process.TakeBody(reader)
+	if err != nil {
+		return nil, errors.Join(err, opened.Close())
+	}
+	return download{opened, release}, nil
+}
+
+// A download counts among the open files, as a slow client keeps it for long. The server's own reads are never refused for that.
+type download struct {
+	backend.Reader
+	release func()
+}
+
+func (d download) Close() error {
+	defer d.release()
+	return d.Reader.Close()
 }
 
 // obtainAll returns once the bodies are here. While the peer is only slow, or not yet known to be gone, it waits. If

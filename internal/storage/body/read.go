@@ -14,7 +14,6 @@ import (
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/frontend/backend"
 	"twinbox.dev/twinbox/internal/storage/segment"
-	"twinbox.dev/twinbox/internal/support/openfiles"
 )
 
 // locate is lookup for an entry whose segment is here.
@@ -230,14 +229,7 @@ func (s *Store) Read(id mailbox.ContentID) (backend.Reader, error) {
 		record.Close()
 		return nil, err
 	}
-	r := &reader{record: record, blocks: blocks, release: func() {}}
-	release := openfiles.Process.Take(openfiles.Body) // a slow client keeps it open for long
-	if release == nil {
-		r.Close()
-		return nil, fmt.Errorf("too many messages are being read at once; raise the limit on open files: %w", syscall.EMFILE)
-	}
-	r.release = release
-	return r, nil
+	return &reader{record: record, blocks: blocks}, nil
 }
 
 // advise keeps the kernel from reading megabytes of other people's mail along with a short record.
@@ -248,10 +240,9 @@ func advise(file vfs.File, at segment.Location) {
 }
 
 type reader struct {
-	record  *Record
-	release func() // its place among the open files
-	mu      sync.RWMutex
-	blocks  *segment.Reader // nil once closed
+	record *Record
+	mu     sync.RWMutex
+	blocks *segment.Reader // nil once closed
 }
 
 func (r *reader) ReadAt(p []byte, offset int64) (int, error) {
@@ -269,7 +260,6 @@ func (r *reader) ReadAt(p []byte, offset int64) (int, error) {
 }
 
 func (r *reader) Close() error {
-	defer r.release()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.blocks == nil {

@@ -3,6 +3,7 @@
 package openfiles
 
 import (
+	"errors"
 	"math"
 	"sync"
 	"syscall"
@@ -14,7 +15,7 @@ type Use int
 const (
 	Client Use = iota // a connection for IMAP, POP3 or ManageSieve
 	MTA               // a connection for LMTP, or for Postfix's questions
-	Body              // a message that is being read
+	Body              // a message that a client is reading or sending
 	uses
 )
 
@@ -23,8 +24,9 @@ type Budget struct {
 	// Limit is the process's. Clients never get the Reserve: an eighth of it is kept for each other Use, and the rest is for none of them.
 	Limit, Reserve int
 
-	mu   sync.Mutex
-	held [uses]int
+	mu     sync.Mutex
+	held   [uses]int
+	bodies map[string]int // by account
 }
 
 // Process is this process's budget.
@@ -36,7 +38,7 @@ var Process = func() *Budget {
 
 // New returns the budget for a limit.
 func New(limit int) *Budget {
-	return &Budget{Limit: limit, Reserve: max(limit/25, min(limit/2, 800))}
+	return &Budget{Limit: limit, Reserve: max(limit/25, min(limit/2, 800)), bodies: map[string]int{}}
 }
 
 // Clients is the most that can be connected.
@@ -77,4 +79,30 @@ func (b *Budget) Take(use Use) (release func()) {
 		defer b.mu.Unlock()
 		b.held[use]--
 	})
+}
+
+// An account leaves others so many times the files that it holds for messages.
+const leftToOthers = 3
+
+// ErrTransfers is TakeBody's refusal.
+var ErrTransfers = errors.New("too many messages are being downloaded or uploaded at once; raise the limit on open files")
+
+// TakeBody is Take for a message that an account's client may keep open for as long as it likes.
+func (b *Budget) TakeBody(account string) (release func(), _ error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.room(Body) <= leftToOthers*b.bodies[account] {
+		return nil, ErrTransfers
+	}
+	b.held[Body]++
+	b.bodies[account]++
+	return sync.OnceFunc(func() {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.held[Body]--
+		b.bodies[account]--
+		if b.bodies[account] == 0 {
+			delete(b.bodies, account)
+		}
+	}), nil
 }

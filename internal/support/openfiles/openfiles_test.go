@@ -30,3 +30,26 @@ func TestAFileIsGivenBackOnce(t *testing.T) {
 		t.Errorf("there is room for %d", b.Room(Client))
 	}
 }
+
+// Bug N23.
+func TestAGangOnAFullServerLeavesOthersAFile(t *testing.T) {
+	b := New(20_000)
+	takeAll(b, Client)
+	var releases []func()
+	for _, account := range "abcdefgh" {
+		for release, err := b.TakeBody(string(account)); err == nil; release, err = b.TakeBody(string(account)) {
+			releases = append(releases, release)
+		}
+	}
+	_, err := b.TakeBody("other")
+	if err != nil {
+		t.Error(err)
+	}
+	for _, release := range releases {
+		release()
+		release()
+	}
+	if len(b.bodies) != 1 || b.Room(Body) != b.Reserve/8-1 {
+		t.Errorf("afterwards %v hold files, and there is room for %d", b.bodies, b.Room(Body))
+	}
+}
