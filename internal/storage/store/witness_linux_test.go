@@ -1,12 +1,15 @@
 package store
 
 import (
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/core/protocol"
@@ -69,4 +72,29 @@ func TestTheWitnessIsRewrittenOnAFullBtrfs(t *testing.T) {
 			t.Errorf("%s has %+v", w.path, last)
 		}
 	}
+}
+
+func TestPowerLossAtAnyStepOfRemakingKeepsTheWitness(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "witness")
+	must.Succeed(t, os.WriteFile(path, nil, 0o600)) // remake asks the real disk whether it is a link
+	mem := vfs.NewCrashableMem()
+	w := must.Get(openWitness(mem, path, nil))(t)
+	defer w.close()
+	seen := protocol.Witness{Machine: 1, Withdrew: []merge.Withdrawal{7, 8}, Withdrawals: 2}
+	must.Succeed(t, w.write(seen))
+	losePower := func(op errorfs.Op) error {
+		for percent := 0; percent <= 100; percent += 10 {
+			left := mem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: rand.New(rand.NewPCG(uint64(op.Kind), uint64(percent)))})
+			if kept := must.Get(readWitness(left, path))(t); kept == nil || kept.Machine != seen.Machine || !slices.Equal(kept.Withdrew, seen.Withdrew) {
+				t.Fatalf("before %+v, with %d%% of what was not synced, it is %+v", op, percent, kept)
+			}
+		}
+		return nil
+	}
+	old := w.file
+	must.Succeed(t, w.remake(errorfs.Wrap(mem, errorfs.InjectorFunc(losePower))))
+	if w.file == old {
+		t.Fatal("it was not remade")
+	}
+	_ = losePower(errorfs.Op{})
 }
