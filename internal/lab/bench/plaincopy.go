@@ -71,6 +71,15 @@ func written(path string) (int64, error) {
 	return n &^ (pageSize - 1), err
 }
 
+// upTo returns what is left of an earlier shelf. A restart cuts the unused end off a file.
+func (s shelf) upTo(earlier shelf) shelf {
+	left := shelf{}
+	for path, length := range earlier {
+		left[path] = min(length, s[path])
+	}
+	return left
+}
+
 // since returns what has been added.
 func (s shelf) since(before shelf) (blocks []block) {
 	for _, path := range slices.Sorted(maps.Keys(s)) {
@@ -138,6 +147,7 @@ func (r *rig) plainCopy(ctx context.Context, blocks [2][]block) (took time.Durat
 	all, failed := errgroup.WithContext(ctx)
 	defer context.AfterFunc(failed, link.Cut)()
 	for _, from := range []wire.Side{wire.A, wire.B} {
+		defer context.AfterFunc(failed, func() { ports[from].Close() })() // a stream that is cut early never arrives
 		next := queueOf(blocks[from])
 		for range copyStreams {
 			out, err := net.Dial("tcp", link.Address(from))

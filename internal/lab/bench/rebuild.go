@@ -35,7 +35,9 @@ func (t *trialOfStore) rebuild(ctx context.Context, found *figures) error {
 		return err
 	}
 	t.halt()
-	if err := cmp.Or(t.addPlainCopy(ctx, found, [2][]block{stored[wire.A].since(nil)}, took), t.repair(ctx)); err != nil {
+	left, err := t.shelves()
+	blocks := [2][]block{wire.A: left[wire.A].upTo(stored[wire.A]).since(nil)}
+	if err := cmp.Or(err, t.addPlainCopy(ctx, found, blocks, took), t.repair(ctx)); err != nil {
 		return err
 	}
 	return t.apart(ctx, mark{}, func() error { return t.checkAccounts(ctx) })
