@@ -8,14 +8,33 @@
 With `--uneven`, half of the mail is shared equally, and half falls off with the root of an account's rank. Of 10 million messages in 5,000 accounts,
 the largest after `--large` then has about 71,000, and the smallest 1,500. `--old-mean` sets the size of the messages.
 
-## First figures
-One run of that line against 50b7ed17, on a RAM disk, so not cold, and on four cores of a very busy machine. They show that the row works, and are no baseline.
+## The check
+It first read each account's count and two of its old messages. Now side a is read whole beforehand, and 16 bytes are kept of each message: its UID, and checksums of its
+flags, date and bytes. When status says safe the link is cut, both sides are killed, and side b is read whole.
 
-| until safe | CPU for each message | side a: ack; open p99 | side b: ack; open p99 |
-| --- | --- | --- | --- |
-| 0.94 s | 0.15 ms | 261; 448 ms | 170; 258 ms |
+**Its first run found that the rebuild had been changing UIDVALIDITYs**, on the sound side too. The fault was the lab's. The built accounts began months ago, but the
+pair took its first UIDVALIDITY from the day on which it was installed. A blank account starts from that, and so outbid the sound one. `aged.Backdate` now gives the pair its accounts' value.
 
-## What it lacks
-- Metadata written, peak memory, and the opening of an account of 10,000 by itself.
-- The clock includes the end of the commands that are under way when the rebuild ends.
-- Of the old mail, the last check reads each account's count and two of its messages, so it can miss a single lost body.
+A restored side catches up from its peer, which would hide whatever the backup lacks. So it is resumed alone, in a folder that is then thrown away. That numbers every folder afresh,
+so a restore's UIDs are not checked. `verify` must exit with 0, count every account and repair nothing. No damage is planted for it: the fault tests do that.
+
+## The figures
+- **The clock** stops at the cut. A command under way counts as far as it has got, so the last few times are lower bounds. Its delivery is retried, and checked after the sides meet again.
+- **Opening an account of 10,000.** Opening it has it refilled, so each gives one sample, and uneven accounts of a million messages have none so large. `--deep N` sets N aside. With 20, the p99 is the slowest.
+- **Bytes that a backup reads** are `rchar` of the server and the command, less the new files, which the command read from a socket. `read_bytes` is zero on a RAM disk.
+- **Live mail.** The default, 500 a second of 32 KB, brought 1,233 MiB during the rebuild of a store of 814. Hence `--live 100 --mean 2048`.
+- **The rebuild's plain copy** takes side a's files of bodies whole, with what is deleted but not collected: 2,965 MiB below, where the rebuilt side has 2,561 with its metadata. That flatters the rebuild by about a sixth.
+
+| metadata written, by | verdict |
+| --- | --- |
+| `write_bytes` of the process | zero on a RAM disk, and takes in the bodies |
+| `wchar`, less the bodies | takes in sockets, and 22 MiB of metadata is lost beside 2,500 of large mail |
+| Pebble's own counts | 50b7ed17 doesn't show them |
+| the greatest length of each file, looked at every 40 ms | chosen. It misses a file that lives for less, and compactions after the cut. A reused log counts as far as its blocks bear its own number |
+
+## Runs against 50b7ed17
+On a RAM disk, so not cold, and on four cores of a very busy machine. They show that the rows work, and are no baseline.
+
+The first run at a million hung in the plain copy, whose receivers waited for ever once a stream had failed. The likely failure is a file that the restart had shortened. Both are mended.
+The second shared its cores with the run of large mail, and failed: an account of 10,000 did not open on the new side within the usual 60 s (median 56 s). That wait is what is being measured,
+so the documented line has `--patience 10m`.
