@@ -115,6 +115,7 @@ func TestDataFilesArePrivateWhateverTheUmask(t *testing.T) {
 	p := pairtest.New(t, pair.Options{})
 	must.Succeed(t, os.Chmod(p.A.Data, 0o777))
 	careless := exec.CommandContext(t.Context(), "sh", "-c", `umask 0 && exec "$0" serve --config "$1"`, pairtest.Program(t), p.A.ConfigFile)
+	careless.Env = command(t).Env
 	must.Succeed(t, careless.Start())
 	t.Cleanup(func() { careless.Wait() })
 	must.Await(t, "it takes mail", func() bool { return deliver(p.A.LMTP, pair.User(0), "private") == nil })
