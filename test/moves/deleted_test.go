@@ -4,19 +4,25 @@ import (
 	"strings"
 	"testing"
 
+	"twinbox.dev/twinbox/internal/fleet/move"
 	"twinbox.dev/twinbox/internal/lab/chaos"
 	"twinbox.dev/twinbox/internal/lab/history"
 	"twinbox.dev/twinbox/internal/lab/watch"
 )
 
-func TestDeletedMailAndItsLegalHoldMoveWithTheAccount(t *testing.T) {
+// keepingDeleted returns a scene, and what runs a command for its account and looks for some words in the output.
+func keepingDeleted(t *testing.T) (*scene, func(want string, args ...string)) {
 	s := newSceneWith(t, `disk_budget = "100MiB"`) // or it would give way on a machine whose own disk is over 75% full
-	expect := func(want string, args ...string) {
+	return s, func(want string, args ...string) {
 		t.Helper()
 		if out := s.run(append(args, "--config", s.fleet.Pairs[s.owner(s.account)].A.ConfigFile, s.account)...); !strings.Contains(out, want) {
 			t.Errorf("%q: found no %q in %s", args, want, out)
 		}
 	}
+}
+
+func TestDeletedMailAndItsLegalHoldMoveWithTheAccount(t *testing.T) {
+	s, expect := keepingDeleted(t)
 	loseDisk := func(side history.Side) {
 		lab := s.lab(s.owner(s.account))
 		s.must(watch.AwaitSafe(s.ctx, lab.Pair.A.Admin))
@@ -40,5 +46,22 @@ func TestDeletedMailAndItsLegalHoldMoveWithTheAccount(t *testing.T) {
 	expect("Brought back 0 messages", "undelete", "--folder", inbox)
 	if n := len(s.look(a, inbox).Entries); n != 2 {
 		t.Errorf("INBOX has %d messages", n)
+	}
+}
+
+// Bug T41. A move that waits for a partner tries again and again.
+func TestAMoveSendsDeletedMailOnceAndFollowsAPurge(t *testing.T) {
+	s, expect := keepingDeleted(t)
+	s.deliver(a)
+	s.deliver(b)
+	s.must(s.command(0, "SELECT INBOX", "COPY 1 "+chaos.Work))
+	expect("Expunged 2 messages", "mail", "expunge", "--folder", inbox, "--every-message")
+	s.stallOnceCopied()
+	expect("1 message", "mail", "expunge", "--purge", "--folder", chaos.Work, "--every-message")
+	s.must(move.Alone(s.ctx, s.directory, s.account))
+	s.arrives(s.account, 1)
+	expect("Brought back 1 message", "undelete", "--folder", inbox)
+	if n := strings.Count(s.fleet.Pairs[1].A.Log()+s.fleet.Pairs[1].B.Log(), "received deleted mail"); n != 1 {
+		t.Errorf("the deleted mail was sent %d times", n)
 	}
 }

@@ -9,19 +9,28 @@ import (
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/fleet/transfer"
+	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/storage/body"
 )
 
 // deletedPerCall is large, as the new pair reads all that it has of the account's deleted mail at each call.
 const deletedPerCall = 16 << 10
 
+// sentDeleted is how far the passes of one attempt have got.
+type sentDeleted struct{ reader *replica.BinReader }
+
 // passDeleted ends a pass. It sends the deleted mail that either of our sides has, and that no earlier pass has sent.
+// An attempt's first pass, and the first after a purge, go by what the new pair says it has.
 func (t trip) passDeleted(ctx context.Context, outlines []*merge.Parcel) error {
 	held, err := t.Replica.Bins().Held(t.Key())
 	if err != nil {
 		return err
 	}
-	deleted, err := t.deleted.Read(ctx)
+	afresh := t.deleted.reader == nil || t.deleted.reader.Outdated()
+	if afresh {
+		t.deleted.reader = t.Replica.Bins().Reader(t.Key())
+	}
+	deleted, err := t.deleted.reader.Read(ctx)
 	if err != nil {
 		return err
 	}
@@ -31,10 +40,73 @@ func (t trip) passDeleted(ctx context.Context, outlines []*merge.Parcel) error {
 		}
 		return nil
 	}
+	if afresh {
+		deleted, err = t.reconcileDeleted(ctx, deleted)
+		if err != nil {
+			return err
+		}
+	}
 	for some := range slices.Chunk(deleted, deletedPerCall) {
 		if err := t.sendDeleted(ctx, some, held); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// reconcileDeleted has the new pair drop what is not among all of ours, and returns what it lacks.
+func (t trip) reconcileDeleted(ctx context.Context, ours []ledger.Binned) ([]ledger.Binned, error) {
+	var theirs [2][]ledger.Binned
+	for i, server := range t.to {
+		err := server.Call(ctx, "move/kept", func(w *transfer.Writer) error { return w.Record(callFor(t.Account)) },
+			func(r transfer.Reader) error { return r.WithAnnex(&theirs[i]).Read(new(call), nil) })
+		if err != nil {
+			return nil, err
+		}
+	}
+	lacking, surplus := replica.CompareBins(ours, theirs)
+	if len(surplus) == 0 {
+		return lacking, nil
+	}
+	return lacking, t.to[0].Call(ctx, "move/purge", func(w *transfer.Writer) error {
+		return errors.Join(w.Record(callFor(t.Account)), w.Annex(surplus))
+	}, func(r transfer.Reader) error { return r.Read(nil, nil) })
+}
+
+func (s *Server) serveKept(ctx context.Context, r transfer.Reader, w *transfer.Writer) error {
+	var c call
+	if err := r.Checked(s.admit(ctx, &c)).Read(&c, nil); err != nil {
+		return err
+	}
+	if err := s.admitToCopy(ctx, &c); err != nil {
+		return err
+	}
+	kept, err := s.Replica.Bins().Kept(ctx, c.Account)
+	if err != nil {
+		return err
+	}
+	return errors.Join(w.Record(c), w.Annex(kept))
+}
+
+func (s *Server) servePurge(ctx context.Context, r transfer.Reader, _ *transfer.Writer) error {
+	var c call
+	var bodies []mailbox.ContentID
+	if err := r.Checked(s.admit(ctx, &c)).WithAnnex(&bodies).Read(&c, nil); err != nil {
+		return err
+	}
+	if err := s.admitToCopy(ctx, &c); err != nil {
+		return err
+	}
+	return s.Replica.Bins().Purge(ctx, c.Account, bodies)
+}
+
+// admitToCopy is for a call that has been read. The account may have become ours, or the move have ended, while it came.
+func (s *Server) admitToCopy(ctx context.Context, c *call) error {
+	if err := s.admit(ctx, c)(); err != nil {
+		return err
+	}
+	if record, _ := s.Share.WithKey(c.Account); record.Pair == s.Pair {
+		return errNoMove
 	}
 	return nil
 }
@@ -71,15 +143,12 @@ func (s *Server) serveDeleted(ctx context.Context, r transfer.Reader, _ *transfe
 	var deleted []ledger.Binned
 	var bodies transfer.Bodies
 	defer bodies.Release()
-	admit := s.admit(ctx, &c)
-	if err := bodies.Receive(ctx, s.Replica, r.Checked(admit).WithAnnex(&deleted), &c); err != nil {
+	if err := bodies.Receive(ctx, s.Replica, r.Checked(s.admit(ctx, &c)).WithAnnex(&deleted), &c); err != nil {
 		return err
 	}
-	if err := admit(); err != nil { // the move may have ended while the bodies came
+	if err := s.admitToCopy(ctx, &c); err != nil {
 		return err
 	}
-	if record, _ := s.Share.WithKey(c.Account); record.Pair == s.Pair {
-		return errNoMove
-	}
+	s.Log.Info("received deleted mail", "account", c.Account, "messages", len(deleted))
 	return s.Replica.Bins().Adopt(ctx, c.Account, deleted)
 }

@@ -14,7 +14,6 @@ import (
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/fleet/transfer"
-	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/support/amount"
 	"twinbox.dev/twinbox/internal/support/sleep"
 )
@@ -67,11 +66,11 @@ type trip struct {
 	directory.Account
 	from, to [2]transfer.Client
 	carried  merge.Carried
-	deleted  *replica.BinReader
+	deleted  *sentDeleted
 }
 
 func (s *Server) step(ctx context.Context, a directory.Account) (err error) {
-	t := trip{Server: s, Account: a, carried: merge.NewCarried(), deleted: s.Replica.Bins().Reader(a.Key())}
+	t := trip{Server: s, Account: a, carried: merge.NewCarried(), deleted: new(sentDeleted)}
 	if t.from, err = s.reach(ctx, a.Move.From, a.Key()); err != nil {
 		return err
 	}

@@ -138,6 +138,8 @@ func (s *Server) Serve(m *transfer.Mux) {
 	m.Handle("move/vacate", s.serveVacate)
 	m.Handle("move/mirror", s.serveMirror)
 	m.Handle("move/deleted", s.serveDeleted)
+	m.Handle("move/kept", s.serveKept)
+	m.Handle("move/purge", s.servePurge)
 	m.Handle("move/deliver", s.serveDeliver)
 }
 

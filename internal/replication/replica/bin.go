@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -25,7 +27,8 @@ type Bins struct {
 	// Each of these has the peer run our method of that name.
 	peerPage, peerPurge, peerTidy, peerDropLost, peerAdopt, peerCopyHeld binCall
 
-	held heldCopies
+	held      heldCopies
+	lastPurge sync.Map // account -> a value that differs after each
 }
 
 // Bins returns them.
@@ -142,11 +145,48 @@ type BinReader struct {
 	ours, theirs uint64
 	link         *link // on another, the peer may have another disk
 	seen         map[deletion]bool
+	lastPurge    any
 }
 
 // Reader returns one that is at the start.
 func (b *Bins) Reader(account string) *BinReader {
-	return &BinReader{bins: b, account: account, seen: map[deletion]bool{}}
+	lastPurge, _ := b.lastPurge.Load(account)
+	return &BinReader{bins: b, account: account, seen: map[deletion]bool{}, lastPurge: lastPurge}
+}
+
+// Outdated reports whether a purge may have dropped some of what it has returned.
+func (r *BinReader) Outdated() bool {
+	now, _ := r.bins.lastPurge.Load(r.account)
+	return now != r.lastPurge
+}
+
+// Kept returns this side's deleted messages. Those that it can't read name only their body.
+func (b *Bins) Kept(ctx context.Context, account string) (kept []ledger.Binned, _ error) {
+	err := eachPage(ctx, b.page, account, new(uint64), func(page []ledger.Binned) error {
+		absent, err := b.unsound(bodiesOfBinned(page))
+		sound := slices.DeleteFunc(page, func(m ledger.Binned) bool { return slices.Contains(absent, m.Content) })
+		kept = append(append(kept, sound...), naming(absent)...)
+		return err
+	})
+	return kept, err
+}
+
+// CompareBins returns those of all our deleted messages that either side of another pair lacks, and the bodies that only it keeps.
+func CompareBins(ours []ledger.Binned, theirs [2][]ledger.Binned) (lacking []ledger.Binned, surplus []mailbox.ContentID) {
+	has := [2]map[deletion]bool{{}, {}}
+	extra := map[mailbox.ContentID]bool{}
+	for side, kept := range theirs {
+		for _, m := range kept {
+			has[side][deletionOf(&m)], extra[m.Content] = true, true
+		}
+	}
+	for _, m := range ours {
+		delete(extra, m.Content)
+		if !has[0][deletionOf(&m)] || !has[1][deletionOf(&m)] {
+			lacking = append(lacking, m)
+		}
+	}
+	return lacking, slices.Collect(maps.Keys(extra))
 }
 
 // Read returns those that it has not returned before. With ErrApart it returns only this side's.
@@ -176,11 +216,7 @@ func (r *BinReader) Read(ctx context.Context) (all []ledger.Binned, _ error) {
 // Pin pins the bodies of deleted messages. No scrub looks after those, so it reads each, and fetches
 // from the peer any that is missing or damaged. The pin of one that neither side can supply is nil.
 func (b *Bins) Pin(ctx context.Context, messages []ledger.Binned) ([]*body.Pin, error) {
-	bodies := b.r.opts.Bodies
-	ids := make([]mailbox.ContentID, len(messages))
-	for i := range messages {
-		ids[i] = messages[i].Content
-	}
+	bodies, ids := b.r.opts.Bodies, bodiesOfBinned(messages)
 	here := bodies.HoldAll(ids)
 	defer body.ReleaseAll(here)
 	absent, err := b.unsound(ids)
@@ -195,6 +231,14 @@ func (b *Bins) Pin(ctx context.Context, messages []ledger.Binned) ([]*body.Pin, 
 		}
 	}
 	return bodies.HoldAll(ids), nil
+}
+
+func bodiesOfBinned(messages []ledger.Binned) []mailbox.ContentID {
+	ids := make([]mailbox.ContentID, len(messages))
+	for i := range messages {
+		ids[i] = messages[i].Content
+	}
+	return ids
 }
 
 // unsound reads bodies, and returns those that are missing or damaged. Each read goes to the disk, so they go side by side.
@@ -258,6 +302,7 @@ func naming(bodies []mailbox.ContentID) []ledger.Binned {
 
 func (b *Bins) purge(_ context.Context, q binRequest) error {
 	b.drop(q, func(a *account, _ *ledger.Binned) bool { return !a.Bin.Held })
+	b.lastPurge.Store(q.account, new(byte))
 	return b.r.store.Sync()
 }
 

@@ -277,3 +277,20 @@ func TestHeldMailOutlastsBothDisksAndDefersOnlyItsAccount(t *testing.T) {
 		r.awaitSpace(b)
 	})
 }
+
+// Bug T41. Either side may be moving the account, and must look again at what it has sent.
+func TestAPurgeOutdatesWhatEitherSideHasReadOfTheDeletedMail(t *testing.T) {
+	t.Parallel()
+	story(t, func(r *rig) {
+		stock(r)
+		r.settle()
+		for side, s := range r.sides {
+			purged, other := s.Bins().Reader("u0"), s.Bins().Reader("u1")
+			before := purged.Outdated()
+			r.must(r.sides[a].Bins().Purge(r.t.Context(), "u0", []mailbox.ContentID{{1}}))
+			if before || !purged.Outdated() || other.Outdated() {
+				t.Errorf("side %d: outdated before %v, after %v, and for another account %v", side, before, purged.Outdated(), other.Outdated())
+			}
+		}
+	})
+}
