@@ -19,4 +19,7 @@
 - **The UIDs:** a machine that is lost with its witness may have served alone, and shown the source's next UID for mail of its own (`TestAnImportReusesNoUIDThatALostMachineHasShown`), or it may have been idle.
   What is left of the pair is the same in each case. So [an account that is being imported](../importing-accounts.md) is now shown by no side alone, and is spared the jump (`imports.txt`, `TestTheSourcesNewMailKeepsItsUID...`).
 - **Half a batch:** if home's disk was lost when part of a batch had crossed, the folder matched neither sum, and counted as in use. A batch of up to 65,536 changes now crosses in one message.
-- **Limit:** the batch that is under way when home's disk is lost may still get our UIDs, and so may all that follows it.
+- **Home's peer lost in a batch:** that batch and all later mail got our UIDs, even with `--more`. Home withdrew the UID of each message whose body the peer had not confirmed, as the peer might have shown it gone. Numbering those again ended the import's mark, and the jump was made up for.
+  But a marked account is shown by no side alone, so those UIDs now stay (`TestAnImportKeepsItsUIDsThoughHomesPeerIsLostInTheFirstBatch`). The simulator settles after each batch, so it doesn't judge this case.
+  A wrong guess: that the round which agrees on the mark queued behind the batch. Waiting for it changed nothing, and was taken out. A peer that is lost before that round still makes the UIDs jump.
+- **Limit:** the batch that is under way when home's disk is lost may still get our UIDs, and so may all that follows it. If a folder's first batch has crossed and its view has not, the folder gets a UIDVALIDITY of ours.

@@ -125,8 +125,8 @@ func (q quirky) serveSieve(in *bufio.Reader, out io.Writer) {
 	}
 }
 
-func (q quirky) importTo(t *testing.T, p *pair.Pair) (string, error) {
-	return importWith(t, &pair.Server{IMAP: serveLines(t, q.serveIMAP)}, p, "--sieve", serveLines(t, q.serveSieve))
+func (q quirky) importTo(t *testing.T, p *pair.Pair, options ...string) (string, error) {
+	return importWith(t, &pair.Server{IMAP: serveLines(t, q.serveIMAP)}, p, append(options, "--sieve", serveLines(t, q.serveSieve))...)
 }
 
 // Bug J7 is among these: a date that couldn't be read stopped its account.

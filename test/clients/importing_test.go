@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"testing"
 
+	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 )
@@ -33,6 +34,35 @@ func TestTheSourcesNewMailKeepsItsUIDThoughMachinesAreLostBetweenRuns(t *testing
 	importFrom(t, source, p)
 	p.A.Kill()
 	login(t, p.B, user).do("SELECT INBOX")
+}
+
+// Bug J14. A batch that is slow to cross must not keep the sides from agreeing that the account is being imported.
+func TestAnImportKeepsItsUIDsThoughHomesPeerIsLostInTheFirstBatch(t *testing.T) {
+	t.Parallel()
+	const messages = 1200
+	source, p := inboxOf(messages), operated(t, "")
+	lost := p.Servers()[mailbox.Home(user).Peer()]
+	awaitSafe(t, p)
+	p.Wire.SetRate(20 << 10)
+	before, ended := p.Wire.Bytes(), make(chan error, 1)
+	go func() {
+		_, err := source.importTo(t, p, "--more")
+		ended <- err
+	}()
+	must.Await(t, "a part of the batch", func() bool { return p.Wire.Bytes() > before+30<<10 })
+	lost.Kill()
+	if <-ended == nil {
+		t.Fatal("the run was not cut short")
+	}
+	p.Wire.SetRate(0)
+	must.Succeed(t, errors.Join(lost.Wipe(), os.RemoveAll(lost.Witness), lost.Start()))
+	converged(t, p, user)
+	awaitSafe(t, p)
+	out := must.Get(source.importTo(t, p))(t)
+	inbox := converged(t, p, user)["INBOX"]
+	if n, last := len(inbox.contents()), inbox.uidOf("0.1200"); n != messages || last != messages {
+		t.Errorf("INBOX has %d messages, and the last has UID %d: %s", n, last, out)
+	}
 }
 
 func TestAnAccountThatGetsMailIsServedAloneThoughMoreRunsWereToCome(t *testing.T) {
