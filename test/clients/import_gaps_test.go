@@ -35,6 +35,7 @@ func TestAnImportTakesAMessageHoweverItsFetchIsLaidOut(t *testing.T) {
 		"small letters": {`BODY`, "body.peek"},
 		"RFC822":        {`BODY\[\]`, "RFC822"},
 		"no space":      {` \{`, "{"},
+		"a warning":     {`$`, "sh: warning: setlocale: cannot change locale\r\n"},
 		"a blank line":  {`$`, "\r\n"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -94,6 +95,19 @@ func TestWhatTheSourceWithholdsStopsNoOtherMailAndComesOnceLater(t *testing.T) {
 			expect(t, out+"INBOX", converged(t, p, user)["INBOX"].contents(), want...)
 		})
 	}
+}
+
+func TestTheRestOfAMessageIsNotPassedOverAsNoise(t *testing.T) {
+	t.Parallel()
+	p := operated(t, stayLinked)
+	for _, uid := range []string{"2", "3"} {
+		out, err := inboxOf(3).replacing(`(UID `+uid+` BODY\[\]).*`, "$1 {10}\r\nSubject: :)\r\n\r\nthe rest\r\n)\r\n").importTo(t, p)
+		if err == nil {
+			t.Fatalf("UID %s has come cut off: %s", uid, out)
+		}
+	}
+	must.Get(inboxOf(3).importTo(t, p))(t)
+	expect(t, "INBOX", converged(t, p, user)["INBOX"].contents(), "0.1", "0.2", "0.3")
 }
 
 func TestASourceThatCanReadNothingCostsItsMailNoUID(t *testing.T) {

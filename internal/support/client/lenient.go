@@ -20,6 +20,12 @@ var (
 	escapes  = strings.NewReplacer(`\\`, `\`, `\"`, `"`)
 )
 
+// partOfResponse matches a response, one that something has been written ahead of, and the end of one, as after a literal that was announced too short.
+var partOfResponse = regexp.MustCompile(`^[*+]|\* |(?i:t\d+ +(OK|NO|BAD))|^t\d+\b|[)}"] *$`)
+
+// isNoise reports whether a line can be passed over: a blank one, say, or the warning of a script that the server runs.
+func isNoise(line string) bool { return !partOfResponse.MatchString(line) }
+
 // fieldsOf reads those of a response. One that can't be made out has none, unless a literal may follow, as its bytes must not pass for responses.
 func (p *parser) fieldsOf(r Response) (List, error) {
 	if r.Kind == "LIST" {

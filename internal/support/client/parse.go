@@ -58,7 +58,7 @@ func (l List) Get(name string) Value {
 func (c *IMAP) read() (Response, error) {
 	c.extend()
 	line, err := c.line()
-	for c.lenient && err == nil && line == "" {
+	for c.lenient && err == nil && isNoise(line) {
 		line, err = c.line()
 	}
 	if err != nil {
