@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"os/user"
 	"slices"
 	"syscall"
 
@@ -26,8 +27,26 @@ func (s *Server) Check(ctx context.Context) (notes []string, _ error) {
 	if unusable != nil && clashes == nil {
 		notes = append(notes, "on this machine, as it is now, the server couldn't listen: "+unusable.Error())
 	}
-	return append(notes, more...), errors.Join(fileErr, databaseErr, clashes,
+	return slices.Concat(notes, s.uneditable(), more), errors.Join(fileErr, databaseErr, clashes,
 		checkKind("data", s.config.Data, fs.ModeDir, "a folder"), checkKind("witness", s.config.Witness, 0, "a file"))
+}
+
+// uneditable takes the data folder's owner for the server's user. It gives only a note, as a site may keep the file by other means.
+func (s *Server) uneditable() []string {
+	data, err := os.Stat(s.config.Data)
+	if err != nil || s.config.InFleet() {
+		return nil
+	}
+	id := data.Sys().(*syscall.Stat_t)
+	owner, err := user.LookupId(fmt.Sprint(id.Uid))
+	if err != nil { // as in a container
+		owner = &user.User{Uid: fmt.Sprint(id.Uid), Gid: fmt.Sprint(id.Gid)}
+	}
+	if err := auth.CheckReplace(s.config.Accounts, owner); err != nil {
+		return []string{fmt.Sprintf("as user %s, who owns the data, the server couldn't rewrite the account file, and would follow none of its peer's account commands: %v",
+			cmp.Or(owner.Username, owner.Uid), err)}
+	}
+	return nil
 }
 
 func anywhere(string) error { return nil }

@@ -6,9 +6,12 @@ import (
 	"os"
 	"os/user"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // Replace writes a file in one step and durably, so that nobody reads half of it.
@@ -39,6 +42,40 @@ func Replace(path, text string, like os.FileInfo) (err error) {
 		return err
 	}
 	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// CheckReplace returns why a user couldn't edit a file, after a trial beside it. Only root can try for another user.
+func CheckReplace(path string, editor *user.User) error {
+	path = RealPath(path)
+	like, _ := os.Stat(path) // an edit makes a file that is missing
+	try := func() error {
+		trial := path + ".trial" + strconv.Itoa(os.Getpid())
+		defer os.Remove(trial)
+		return Replace(trial, "", like)
+	}
+	switch strconv.Itoa(os.Geteuid()) {
+	case editor.Uid:
+		return try()
+	case "0":
+		groups, _ := editor.GroupIds() // a group that can't be looked up counts as none
+		var ids []int
+		for _, text := range append([]string{editor.Uid, editor.Gid}, groups...) {
+			id, _ := strconv.Atoi(text)
+			ids = append(ids, id)
+		}
+		return asUser(ids[0], ids[1:], try)
+	}
+	return nil
+}
+
+// asUser runs do on a thread that has a user's rights to files, and that ends with it.
+func asUser(uid int, groups []int, do func() error) error {
+	done := make(chan error)
+	go func() {
+		runtime.LockOSThread()
+		done <- errors.Join(unix.Setgroups(groups), unix.Setfsgid(groups[0]), unix.Setfsuid(uid), do())
+	}()
+	return <-done
 }
 
 // takeOwner gives a new file the owner and group of the one that it replaces. Only root may give a file away,

@@ -5,24 +5,11 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"runtime"
 	"syscall"
 	"testing"
 
-	"golang.org/x/sys/unix"
-
 	"twinbox.dev/twinbox/internal/lab/must"
 )
-
-// asUser runs do on a thread that has a user's rights to files, and that ends with it.
-func asUser(uid, gid int, do func() error) error {
-	done := make(chan error)
-	go func() {
-		runtime.LockOSThread()
-		done <- errors.Join(unix.Setgroups(nil), unix.Setfsgid(gid), unix.Setfsuid(uid), do())
-	}()
-	return <-done
-}
 
 // Bug Q40.
 func TestAUserRewritesAFileThatItMayWriteButNotGiveAway(t *testing.T) {
@@ -47,7 +34,7 @@ func TestAUserRewritesAFileThatItMayWriteButNotGiveAway(t *testing.T) {
 		path := filepath.Join(dir, "passwd")
 		must.Succeed(t, errors.Join(os.Chmod(dir, 0o777), os.WriteFile(path, []byte("old"), 0), os.Chown(path, c.uid, c.gid), os.Chmod(path, c.mode)))
 		like := must.Get(os.Stat(path))(t)
-		err := asUser(server, c.writersGroup, func() error { return Replace(path, "new", like) })
+		err := asUser(server, []int{c.writersGroup}, func() error { return Replace(path, "new", like) })
 		text, info := string(must.Get(os.ReadFile(path))(t)), must.Get(os.Stat(path))(t)
 		owner := info.Sys().(*syscall.Stat_t)
 		got := fmt.Sprintf("%s %d:%d %o", text, owner.Uid, owner.Gid, info.Mode())
