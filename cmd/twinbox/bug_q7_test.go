@@ -21,7 +21,8 @@ func addOnANewMachine(t *testing.T, lines string) twoFiles {
 	p.account(p.A, "", "rename first@x second@x")
 	pairtest.Part(t, p.Pair)
 	p.replaceMachine(p.B)
-	if lines == "" { // the file tells of the name's last owner, so the command would ask for the peer
+	if lines == "" { // the file tells of the name's last owner, so the command asks for the peer
+		expect(t, p.B, "account add first@x --members second@x", 1, "when the sides are linked")
 		p.unasked(p.B, "new", "add first@x")
 	} else {
 		p.write(p.B, lines)

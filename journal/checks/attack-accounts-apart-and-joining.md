@@ -40,3 +40,11 @@ The freezes that were sampled took 0.3 to 1.0 s, and 0.1 to 1.1 s at 50b7ed17, a
 | F14's and B20's | Limits. They assert where the mail or the login goes. |
 | `TestAPairThatSleptThroughARestore...` | Stricter, as it uses a real restore. It skips one look if etcd didn't answer at the start, which is the stated limit. |
 | Q32's, T15's, one of F12's and three cases of T10's | Each needed 101206c. |
+
+Read again, by somebody who didn't make the change:
+
+| test | verdict |
+| --- | --- |
+| `addOnANewMachine` | Looser in one case, where it passed the command by and only said that it would refuse. It now demands that refusal. |
+| `TestTheGuidesRoles`, `TestBugF2AJoiningPairThatMayNotEndAMembership...` | As strict. The same commands and assertions, moved into helpers. |
+| `TestARenameKeepsTheMail...` | Looser: `account rename` no longer ran against a database. It now renames by the command, and then again with the peer dead. |

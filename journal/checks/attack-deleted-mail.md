@@ -13,7 +13,7 @@ Somebody who had written none of it tried undelete, the purge, the legal hold an
 | A disk from before three purges and two moves to another account | 1 | Three came back. That stays a limit: [S35](../bugs/S35-an-old-disk-keeps-purged-mail.md). |
 | A hold set while apart, with `keep_deleted` and `keep_removed` running out before the link | 2 | Nothing was lost. But the command said "on both sides": [S36](../bugs/S36-a-hold-on-one-side-said-both.md). |
 | Odd values of `--into`, `--folder` and `--deleted-since` | 10 | Each worked, or was refused with a reason. |
-| A machine lost in the first batch of an import of 2,560 messages from Dovecot, over a link of 60 KiB/s | 10 | The next run always ended with 2,560. When side a was lost (4), the other had none of the batch, and UIDNEXT ended as the source's. When side b was (6, two with `--more`), the last 1,560 got new UIDs, and the command said so. The runbook has that as a limit; we did not trace it. |
+| A machine lost in the first batch of an import of 2,560 messages from Dovecot, over a link of 60 KiB/s | 10 | The next run always ended with 2,560. When side a was lost (4), the other had none of the batch, and UIDNEXT ended as the source's. When side b was (6, two with `--more`), the last 1,560 got new UIDs, and the command said so. That has since been [fixed](../bugs/J14-a-lost-disk-put-folders-in-use.md). |
 | A side alone after an import with `--more` | read | Status did not name the account: [B30](../bugs/B30-status-hid-an-unserved-account.md). |
 | `twinlab chaos` with full file systems, empty disks and kills, and the default `keep_deleted` (seed 31, 60 s), before the fixes | 1 | Held. 425 deleted, 678 returns, 77 only on disks that were lost or full. |
 | The same with its default faults (seed 32, 120 s), after them | 1 | Held. 796 deleted, 1,392 returns, 147 only on disks that were lost or damaged. |
@@ -36,3 +36,9 @@ Not run: slow and hung disks, power cuts, and T11's new case, B12, B15 and K1 on
 | `judge.Followed`, and 16 passes | Mail still has 4 passes, and only flags 16. The judge only allows a flag that has followed. `flagWhileMoved` and a mutation demand it. |
 
 S30's fix changed one more. `TestUndeletedMailReturnsOnceWhereItWas` made its copy "on purpose" just as a client files mail. It now deletes that original by command, and expects the same.
+
+Read again, by somebody who didn't make the change:
+
+| test | verdict |
+| --- | --- |
+| `TestUndeletedMailReturnsOnceWhereItWas` | As strict: no count has changed. The story that it lost is `TestMailThatWasFiledByCopy...`'s, with S30's outcome. |

@@ -14,7 +14,7 @@ A check of the work for sites that switch from Dovecot, by somebody who didn't w
 | Mixed versions: an unreadable message, own mail, and then the repair | 4 mixes of 4 accounts | None doubled, and none missing with exit 0. A home of 50b7ed17 doesn't remember what was skipped, so later runs refuse that folder. |
 | An idle pair with 200,000 accounts | 1 each for 50b7ed17, before and after | [I33](../bugs/I33-idle-survey.md). It still has about 150 MB resident, for 50b7ed17's 75 to 100. |
 | The import's tests in test/clients | 2, and 1 with -race (99 tests) | The first run showed that same panic. The others passed. |
-| A skipped message, with home's disk lost at each change: `TestASkippedMessageComesOnceWhereverHomesDiskIsLost` | 3 | It comes once. The test at first also wanted the source's UIDVALIDITY kept, which a cut inside the first batch loses with no skipped message too. |
+| A skipped message, with home's disk lost at each change: `TestASkippedMessageComesOnceWhereverHomesDiskIsLost` | 3 | It comes once. The test at first also wanted the source's UIDVALIDITY kept, which is lost with no skipped message too: see below. |
 
 ## The import's speed
 From a pair of 50b7ed17, three runs each, in turn. Memory is the command's peak.
@@ -28,8 +28,8 @@ From a pair of 50b7ed17, three runs each, in turn. Memory is the command's peak.
 So each account under way takes about twice its largest message.
 
 ## Left as it is
-- A line that is no response at all, such as a script's warning, fails its folder. To skip it would hide a stream that is out of step. The other case that fails is the mock's fault: it takes no literal.
-- `config check` doesn't predict a refused chown. It often runs as another user than the server.
+- A line that is no response at all, such as a script's warning, failed its folder. It is now [passed over](../bugs/I30-fetch-layouts.md), unless the stream may be out of step. The other case that fails is the mock's fault: it takes no literal.
+- `config check` didn't predict a refused chown. It [now does](../bugs/Q40-the-account-file-needed-chown.md).
 - `user=`, `userdb_user=` and `proxy` in a passwd-file have no effect. `config check` says so.
 
 ## Tests that had been changed
@@ -40,3 +40,9 @@ So each account under way takes about twice its largest message.
 | `TestTheOperatorsScriptsRunAroundTheUsers`, the detail in filing_test.go, `TestQuotas` | As strict, with the values that were decided. |
 | `TestScriptsAreExported…`, `TestReconcile` | Stricter. |
 | The SQL fixture | A row that is put back keeps its salt, which the new rule needs. Another password, and the shipped queries, have tests of their own. |
+
+Read again, by somebody who didn't make the change:
+
+| test | verdict |
+| --- | --- |
+| `TestASkippedMessageComesOnce…` | Looser, and tightened. The source's UIDVALIDITY is lost when all of the first batch has crossed, not a part: it travels in the view, which this test never sends. That is [J14's limit](../bugs/J14-a-lost-disk-put-folders-in-use.md), and costs a download. The test now demands it at every earlier cut, with the source's UIDs, and another at the later ones. Reading `imapimport/gaps.go` showed no fault. |

@@ -321,13 +321,20 @@ func TestARenameKeepsTheMailAndAReusedAddressDoesNot(t *testing.T) {
 		before := validity(t, s.A, "ann@x", "a")
 		s.run(s.A, "account add help@x --members ann@x")
 
-		ann.name = "anne@x"
-		s.db.put(ann)
-		s.awaitStatus("twinbox account rename OLD NEW")
-		s.answers("anne@x", 451)
-		s.answers("ann@x", 451)
+		renameRow := func(name string) {
+			old := ann.name
+			ann.name = name
+			s.db.put(ann)
+			s.awaitStatus("twinbox account rename OLD NEW")
+			s.answers(name, 451)
+			s.answers(old, 451)
+		}
+		renameRow("anna@x")
+		s.run(s.A, "account rename ann@x anna@x")
+		s.awaitCalm()
+		renameRow("anne@x")
 		s.B.Kill() // it hears of the command later, as if it had died just after it was asked
-		must.Succeed(t, roster.Files{Accounts: copyOf(s.A), Memory: s.A.Witness}.Rename("ann@x", "anne@x"))
+		must.Succeed(t, roster.Files{Accounts: copyOf(s.A), Memory: s.A.Witness}.Rename("anna@x", "anne@x"))
 		must.Succeed(t, s.B.Start())
 		s.awaitCalm()
 		s.answers("anne@x", 250)

@@ -35,12 +35,22 @@ func TestASkippedMessageComesOnceWhereverHomesDiskIsLost(t *testing.T) {
 	importOfThree(t, home, false)
 	importOfThree(t, home, true)
 	log, _ := home.Outbox(0, math.MaxInt)
+	firstBatch, _ := home.Outbox(0, 1)
 	for lines := range len(log) + 1 {
 		survivor := emptyAccount(2)
 		wantThree := func(when string) {
 			f, err := survivor.OpenName("Old")
 			if err != nil || survivor.Messages != 3 || f.Messages != 3 {
 				t.Fatalf("after %d changes and %s, the account has %d messages of 3 (%v)", lines, when, survivor.Messages, err)
+			}
+			// No view crosses here. So a survivor that has the whole batch numbers it, and must not do that under the source's UIDVALIDITY.
+			if (f.Validity == 7) != (lines < len(firstBatch)) {
+				t.Fatalf("after %d changes and %s, UIDVALIDITY is %d", lines, when, f.Validity)
+			}
+			for _, e := range survivor.Entries(f, 1, 3) {
+				if f.Validity == 7 && e.Content != (mailbox.ContentID{byte(e.UID)}) {
+					t.Fatalf("after %d changes and %s, UID %d names another message than at the source", lines, when, e.UID)
+				}
 			}
 		}
 		survivor.Merge(log[:lines])
