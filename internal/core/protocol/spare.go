@@ -102,12 +102,18 @@ func (d *Disk) isPresentDiskOf(host *Disk) bool {
 	case slices.ContainsFunc(d.Gaps.Known, host.predates):
 		return false
 	}
-	return d.accountsFor(host.peerLastSeen()) || d.Recovered && d.isPresentMachineOf(host)
+	lacksNothing := d.accountsFor(host.PeerPosition()) && d.has(host.peerLastSeen()) // a rebuild records no idle syncs
+	return lacksNothing || d.Recovered && d.isPresentMachineOf(host)
 }
 
 // isPresentMachineOf is the same for the machine, whatever its disk. A clone's witness stopped when it was copied.
 func (d *Disk) isPresentMachineOf(host *Disk) bool {
 	return d.Machine == host.PeerMachine && d.Witness().Epochs.has(host.peerLastSeen())
+}
+
+// wasTakenBy reports whether the disk's last meeting was on this machine, and with host, which may not have stored it.
+func (d *Disk) wasTakenBy(host *Disk) bool {
+	return d.Witness().Epochs.has(ledger.Position{Epoch: d.Gaps.MetIn}) && host.has(d.PeerPosition())
 }
 
 // knowsMoreOf reports whether this disk has met one of host's side that had something which host lacks.
@@ -122,6 +128,8 @@ func (d *Disk) wentOnFrom(host *Disk) bool {
 		return false
 	case d.isPresentMachineOf(host):
 		return true
+	case d.PeerEnds.fallsShortOf(host.Epochs):
+		return false // it has met a copy of host, which has gone on since
 	}
 	return d.isPresentDiskOf(host) && (d.Birth > host.PeerBirth || d.PeerMachine == host.Machine)
 }
@@ -182,7 +190,7 @@ func (d *Disk) turnsAway(other *Disk) bool {
 	case other.wentOnFrom(d):
 		return false
 	case other.isPresentDiskOf(d): // so is a copy of it, if the original has not been heard since
-		return other.Machine != d.PeerMachine && other.usedWithout(d)
+		return other.Machine != d.PeerMachine && !other.wasTakenBy(d) && other.usedWithout(d)
 	}
 	return other.Service == StandingBy || other.usedWithout(d)
 }

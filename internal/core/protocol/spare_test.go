@@ -28,6 +28,12 @@ func commanded(m *machine) *machine {
 	return m
 }
 
+// halfMet has m store a meeting that breaks off before side b has stored it.
+func halfMet(f *fork, m *machine) *machine {
+	f.link(m, &machine{f.b1.disk.Clone(), f.b1.witness})
+	return m
+}
+
 func TestWhichMachinesASoundSideLinksWith(t *testing.T) {
 	knocked := func(f *fork, m *machine) machine {
 		f.b1.disk.NoteKnock(&m.disk)
@@ -58,6 +64,12 @@ func TestWhichMachinesASoundSideLinksWith(t *testing.T) {
 			restored.disk.FindOld()
 			return restored
 		}, nil},
+		"the disk in a new machine, used after half a meeting": {func(f *fork) *machine { // Bug J38.
+			return f.boot(*used(halfMet(f, f.boot(machine{disk: f.a.disk}))))
+		}, nil},
+		"a new machine that has run a command after half a meeting": {func(f *fork) *machine {
+			return commanded(halfMet(f, f.boot(machine{})))
+		}, nil},
 		"its peer, resumed after damage": {func(f *fork) *machine {
 			f.a.disk.Recover()
 			return used(resumed(f.boot(*f.a)))
@@ -73,6 +85,9 @@ func TestWhichMachinesASoundSideLinksWith(t *testing.T) {
 		"an exact clone that has knocked":     {func(f *fork) *machine { return f.boot(knocked(f, f.boot(*f.a))) }, ErrSpare},
 		"an exact copy of the disk that has run a command": {func(f *fork) *machine {
 			return commanded(f.boot(machine{disk: f.a.disk}))
+		}, ErrSpare},
+		"a used copy of a disk that has had half a meeting": {func(f *fork) *machine {
+			return used(resumed(f.boot(machine{disk: halfMet(f, f.boot(*f.a)).disk})))
 		}, ErrSpare},
 		"a used clone whose witness is lost": {func(f *fork) *machine {
 			return f.boot(machine{disk: used(f.boot(snapshot(f.a, f.b1))).disk})
@@ -141,6 +156,25 @@ func TestTwoLinkedSparesRetireNobody(t *testing.T) {
 	}
 }
 
+// Bug J39.
+func TestASpareThatWasFilledFromACloneIsRefused(t *testing.T) {
+	for name, newSpare := range map[string]func(*fork) *machine{
+		"empty":    func(f *fork) *machine { return f.boot(machine{}) },
+		"restored": (*fork).newA,
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFork(t, false)
+			spare := newSpare(f)
+			f.link(spare, f.boot(snapshot(f.b1, f.a)))
+			err := meeting(used(spare), f.b1)
+			if !errors.Is(err, ErrSpare) || f.b1.disk.MustStandBy(&spare.disk, false) {
+				t.Fatalf("the meeting ends with %v, or the real b gives way", err)
+			}
+			f.link(f.a, f.b1)
+		})
+	}
+}
+
 // Bug J26.
 func TestNobodyObeysAMachineThatItKnowsAsReplaced(t *testing.T) {
 	f := newFork(t, false)
@@ -187,4 +221,14 @@ func TestASnapshotGivesWayToAPeerThatHasLostItsWitness(t *testing.T) {
 	a := f.boot(f.a.emptied())
 	f.link(a, f.boot(*f.b1))
 	f.link(f.boot(machine{disk: a.disk}), f.boot(copied))
+}
+
+// Bug E22.
+func TestASnapshotGivesWayToAPeerWhoseIdleMachineWasReplaced(t *testing.T) {
+	f := newFork(t, false)
+	f.b1.disk.PeerSynced = f.b1.disk.PeerSeq + 1
+	copied := snapshot(f.b1, f.a)
+	a := f.boot(machine{})
+	f.link(a, f.boot(*f.b1))
+	f.link(a, f.boot(copied))
 }

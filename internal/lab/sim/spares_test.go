@@ -1,0 +1,15 @@
+package sim
+
+import "testing"
+
+// Bug J38.
+func TestASideThatAloneStoredAMeetingIsNoSpare(t *testing.T) {
+	playSeed(t, 4916)
+	playSeed(t, 14676)
+}
+
+// Bug E22.
+func TestASnapshotTakesNoRebuiltPeerForASpare(t *testing.T) {
+	playSeed(t, 11681)
+	playSeed(t, 18644)
+}
