@@ -54,9 +54,11 @@ A refused process is passed over at the TLS handshake, so it can't win the race 
   Q6's tests caught it. The spare now first says which keys it has used.
 - **That a disk which lacks nothing is the present one.** On an idle pair every copy lacks nothing. So one that has been used under another machine number is refused,
   at the price of an `admit` for a side that lost its witness, was resumed, and served.
+- **That both sides store a meeting, or neither.** A new machine that alone had stored one served its clients, and was then refused ([J38](bugs/J38-half-a-meeting-made-a-spare.md)).
+- **That whoever knows a later start of my side is my peer.** It may have met my clone ([J39](bugs/J39-a-spare-filled-from-a-clone.md)).
 
 ## What is left
-- An unused spare that first reaches b while a is away is a new machine, for all that b can tell. The real a then needs `reinstate`. No mail is lost.
+- An unused spare that first reaches b while a is away is a new machine, for all that b can tell. The real a then needs `reinstate`. That holds even if only the spare has stored their meeting, and what is deleted on it afterwards counts.
 - A clone with the witness is the present disk if the peer has heard of no sync since it was made. An idle pair makes one each minute ([J33](bugs/J33-a-clone-of-an-idle-side.md)).
 - Of two unlinked machines that refuse each other, both take deliveries. A rule that deferred the spare's would defer production's when an old machine boots after a double loss. `admit` gets that mail back.
 - A side that isn't sound, or speaks protocol 12, links as before.

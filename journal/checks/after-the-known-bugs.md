@@ -111,3 +111,12 @@ Neither can see a wait that the look itself ends, as in V10. For that, run 7 let
 - Its operator imports with `--more`, and runs no account command on a new machine until that has linked. Both are what the runbook says, and both take a case out of the load.
 - The faults `upgrade`, `drill` and `admit` are new. A race in a server's log fails the run. It finds its own ports.
 - `-busy` takes the machine to be stalled throughout. It judges neither D16 nor D25, allows one more break in each round, and wants a fresh view only once status says so. Only `make check` needs it. Without it the judges are as they were.
+
+### Those changes, read by someone who didn't write them
+The code was read, and the checker was not run again.
+
+| change | verdict |
+| --- | --- |
+| Imports with `--more` | **Accepted:** no judge changed, and [the promises](../../docs/promises.md#the-limits) now state the limit. But every run has the flag, so the runbook's last run, without it, is never under faults here. |
+| No account command on a machine that has not linked | **Accepted:** the rule for spares refuses such a machine, and no judge changed. It is wider than the runbook asks: the pause lasts until the pair has caught up, so no command runs on a new machine during its rebuild. Those on the other side, and on a new disk, still do. |
+| `-busy` | **Looser, so `make check` is no check of the promises of time.** Without the flag nothing changes. Beyond the list above, it excuses `/readyz` leaving out both sides (D36), and the loss of a damaged body as a cut would. `make check` damages none. The check before a release must run without it. |

@@ -37,3 +37,9 @@ a move or an erasure that a fleet orders while a spare runs; `admit` in a fleet;
 | J18's and J25 to J27's | "Stands by" for "is replaced", as decided. They still demand that all the mail is offered, and that the host goes on. |
 | K9's, X6's and O9's | They assert exactly what the limit says. |
 | Q8's | Unchanged, but that they must now pass. |
+
+## The changes to the simulator, read by someone who didn't write them
+| change | verdict |
+| --- | --- |
+| An admission no longer waives `Changes`, and an honest side's refusal fails the run | **Stricter, and right.** Five of seeds 1 to 30,000 failed it, each by a fault of the server's: [J38](../bugs/J38-half-a-meeting-made-a-spare.md) and [E22](../bugs/E22-a-snapshot-refused-its-rebuilt-peer.md). It has a blind spot: after any `resume` in a run, on either side, no refusal fails. |
+| `NameRaised` in place of waiving `Validities` | **Stricter, and right.** It excuses one name, only if the spare changed its highest UIDVALIDITY, and just as a client's DELETE of that name does. Like that, it lasts for the rest of the run. |

@@ -102,7 +102,10 @@ func (d *Disk) isPresentDiskOf(host *Disk) bool {
 	case slices.ContainsFunc(d.Gaps.Known, host.predates):
 		return false
 	}
-	lacksNothing := d.accountsFor(host.PeerPosition()) && d.has(host.peerLastSeen()) // a rebuild records no idle syncs
+	lacksNothing := d.accountsFor(host.peerLastSeen())
+	if !d.metCopyOf(host) { // host may be a snapshot, and know of idle syncs that no rebuild since has recorded
+		lacksNothing = d.accountsFor(host.PeerPosition()) && d.has(host.peerLastSeen())
+	}
 	return lacksNothing || d.Recovered && d.isPresentMachineOf(host)
 }
 
@@ -121,6 +124,9 @@ func (d *Disk) knowsMoreOf(host *Disk) bool {
 	return len(d.PeerEpochs) > 0 && !host.accountsFor(d.PeerPosition())
 }
 
+// metCopyOf reports whether this disk last met a copy of host's that host has gone beyond.
+func (d *Disk) metCopyOf(host *Disk) bool { return d.PeerEnds.fallsShortOf(host.Epochs) }
+
 // wentOnFrom reports whether this is host's peer at a later time, so that it is host which has been rolled back.
 func (d *Disk) wentOnFrom(host *Disk) bool {
 	switch {
@@ -128,8 +134,8 @@ func (d *Disk) wentOnFrom(host *Disk) bool {
 		return false
 	case d.isPresentMachineOf(host):
 		return true
-	case d.PeerEnds.fallsShortOf(host.Epochs):
-		return false // it has met a copy of host, which has gone on since
+	case d.metCopyOf(host):
+		return false
 	}
 	return d.isPresentDiskOf(host) && (d.Birth > host.PeerBirth || d.PeerMachine == host.Machine)
 }

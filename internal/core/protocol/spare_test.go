@@ -232,3 +232,13 @@ func TestASnapshotGivesWayToAPeerWhoseIdleMachineWasReplaced(t *testing.T) {
 	f.link(a, f.boot(*f.b1))
 	f.link(a, f.boot(copied))
 }
+
+func TestTwoClonesOfAnIdlePairAreRefused(t *testing.T) {
+	f := newFork(t, false)
+	clone := f.boot(snapshot(f.a, f.b1))
+	f.link(clone, f.boot(snapshot(f.b1, f.a)))
+	f.b1.disk.PeerSynced = f.b1.disk.PeerSeq + 1
+	if err := meeting(used(clone), f.b1); !errors.Is(err, ErrSpare) {
+		t.Errorf("the meeting ends with %v", err)
+	}
+}

@@ -12,4 +12,5 @@ func TestASideThatAloneStoredAMeetingIsNoSpare(t *testing.T) {
 func TestASnapshotTakesNoRebuiltPeerForASpare(t *testing.T) {
 	playSeed(t, 11681)
 	playSeed(t, 18644)
+	playSeed(t, 26228)
 }
