@@ -134,8 +134,8 @@ func (d *Disk) wentOnFrom(host *Disk) bool {
 		return false
 	case d.isPresentMachineOf(host):
 		return true
-	case d.metCopyOf(host):
-		return false
+	case d.PeerEnds.endsBefore(*host.Position()):
+		return false // it has met a clone from host's present run, which a rollback would have ended
 	}
 	return d.isPresentDiskOf(host) && (d.Birth > host.PeerBirth || d.PeerMachine == host.Machine)
 }

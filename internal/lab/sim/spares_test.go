@@ -8,6 +8,9 @@ func TestASideThatAloneStoredAMeetingIsNoSpare(t *testing.T) {
 	playSeed(t, 14676)
 }
 
+// Bug J39's first fix refused the real peer here.
+func TestASideThatIsRolledBackTwiceTakesItsPeer(t *testing.T) { playSeed(t, 14838) }
+
 // Bug E22.
 func TestASnapshotTakesNoRebuiltPeerForASpare(t *testing.T) {
 	playSeed(t, 11681)
