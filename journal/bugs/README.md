@@ -9,7 +9,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | fixed | Its test passes. A few pages name a narrow case that is left, and has no test: B16, B23, B25, K11, L13, Q10, Q19 and V3; and, with 101206c or its data, G8, J21, O1, Q6, Q15 and T6. |
 | a limit | All or part of it stays, and the manual says so, mostly among [the limits](../../docs/promises.md#the-limits). |
 | gone | It needed a link with 101206c, which this release doesn't make. |
-| open, partly fixed | It is in [the known issues](../../docs/known-issues.md). But for T41, each has a test that is expected to fail ([isolate](../../internal/lab/isolate/isolate.go)). With `TWINBOX_KNOWN_BUGS=fail`, that fails as any other does. |
+| open, partly fixed | It is in [the known issues](../../docs/known-issues.md). Each has a test that is expected to fail ([isolate](../../internal/lab/isolate/isolate.go)). With `TWINBOX_KNOWN_BUGS=fail`, that fails as any other does. |
 
 | id | state | |
 | --- | --- | --- |
@@ -211,6 +211,8 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [N20](N20-a-crowd-never-logged-in.md) | fixed | after a failover at peak, almost nobody could log in |
 | [N21](N21-eight-hashes-at-a-time.md) | fixed | a failover's logins were hashed eight at a time, on any machine |
 | [N22](N22-sessions-used-up-the-files.md) | fixed | ordinary sessions used up the open files, and the server exited |
+| [N23](N23-stalled-downloads-refused-every-read.md) | fixed | one account's stalled downloads had every read refused |
+| [N24](N24-stalled-uploads-used-up-the-files.md) | fixed | stalled uploads used up the open files |
 | [O1](O1-source-lost-in-a-rebuild.md) | fixed | the only whole disk was emptied after it had been away during a rebuild |
 | [O2](O2-planned-change-of-disk.md) | fixed | the planned change of a disk dropped a message that had had its 250 |
 | [O3](O3-removal-by-a-slow-clock.md) | fixed | one clock that was behind had a removed account erased at once |
@@ -307,7 +309,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [T30](T30-a-second-pair-hid-mailboxes.md) | fixed | adding a second pair hid four of nine mailboxes, and every check said OK |
 | [T31](T31-what-etcd-nginx-and-postfix-do.md) | fixed | five wrong assumptions about etcd, nginx and Postfix |
 | [T40](T40-the-second-side-brought-an-account-too-late.md) | fixed | an account that only a pair's second side knew bounced, or opened empty, once the pair had joined a fleet |
-| [T41](T41-a-move-resends-deleted-mail.md) | open | a move that is tried again sends all of the account's deleted mail again |
+| [T41](T41-a-move-resends-deleted-mail.md) | fixed | a move that was tried again sent all deleted mail again, and missed a purge |
 | [U1](U1-copy-by-number.md) | fixed | after a promotion, COPY, STORE and EXPUNGE destroyed another message |
 | [U2](U2-second-move.md) | fixed | a MOVE between accounts said OK, and filed nothing |
 | [U3](U3-merged-folders.md) | fixed | merging folders of one name dropped revocations |

@@ -31,3 +31,4 @@ What was checked, by whom, and what they found. Each page is true of the commit 
 | [The attack on accounts](attack-accounts-apart-and-joining.md) | Account commands while apart, and the step from one pair to two. |
 | [The attack on imports and logins](attack-site.md) | Odd sources, Sieve, charsets, login fields and databases; the import's speed and memory. |
 | [The promises, after the known bugs were fixed](after-the-known-bugs.md) | What was weakened, every run, restore drills, upgrades, and a probe for clients that oversleep. |
+| [The attack on the door](attack-the-door.md) | Crowds by each protocol and from one address, stalled clients, few open files, and status on mixed releases. |
