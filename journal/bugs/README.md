@@ -66,6 +66,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [E16](E16-three-seeds-undo-a-change.md) | fixed | in three seeds, the simulator's judge said that a change was undone |
 | [E20](E20-two-jumps-to-one-place.md) | fixed; a limit | one UID named two messages after the pair went back to a replaced machine |
 | [E21](E21-a-lease-outlasted-a-suspend.md) | fixed | a side that woke from a suspend trusted its old lease |
+| [E22](E22-a-snapshot-refused-its-rebuilt-peer.md) | fixed | a snapshot refused its real peer over an idle sync |
 | [F1](F1-key-of-a-renamed-account.md) | fixed | in a fleet, `account add` could give out a key that a renamed account had |
 | [F2](F2-keys-after-joining-a-fleet.md) | fixed | after a lone pair had joined a fleet, a name's next owner got the former owner's mail or rights |
 | [F3](F3-aliases-in-a-fleet.md) | fixed | in a fleet, aliases got 550 or NOTFOUND |
@@ -148,6 +149,8 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [J35](J35-a-spare-spoke-to-the-directory.md) | fixed | a spare made a fleet's directory call the real side old |
 | [J36](J36-an-unused-snapshot-was-refused.md) | fixed | a snapshot that nobody had used was refused |
 | [J37](J37-a-damaged-witness-and-a-command.md) | fixed | a side with a damaged witness was refused |
+| [J38](J38-half-a-meeting-made-a-spare.md) | fixed | a side that alone had stored a meeting was refused as a spare |
+| [J39](J39-a-spare-filled-from-a-clone.md) | fixed; a limit | a spare that was filled from a clone of the other side got in |
 | [K1](K1-late-disk-dropped.md) | fixed | a disk that turned up late had its mail confirmed and dropped |
 | [K2](K2-move-on-an-old-disk.md) | fixed; a limit | damaged metadata destroyed mail that was moved away from a deletion |
 | [K3](K3-torn-log-after-a-power-cut.md) | fixed | a power cut that tore the log's end lost a change that the outbox held |
