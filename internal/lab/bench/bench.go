@@ -3,6 +3,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,21 +39,26 @@ type Command struct {
 // Options are the flags that all benchmarks share.
 type Options struct {
 	Server           string        `placeholder:"PATH" help:"The twinbox program. By default the one beside twinlab, or else one built from this source tree."`
-	Rival            string        `enum:",dovecot" default:"" placeholder:"dovecot" help:"Run the same again on a Dovecot 2.3 pair. Its wrong answers are reported, and don't fail the run."`
-	RivalOnly        bool          `help:"Run on a Dovecot pair instead of Twinbox."`
+	Rival            string        `enum:",dovecot,cyrus" default:"" placeholder:"dovecot|cyrus" help:"Run the same again on a Dovecot 2.3 or a Cyrus 3.6 pair. Its wrong answers are reported, and don't fail the run."`
+	RivalOnly        bool          `help:"Run on the rival instead of Twinbox. By default that is Dovecot."`
 	Dir              string        `type:"existingdir" help:"Where to put the servers' data, which is deleted afterwards. By default the temporary folder."`
 	Config           string        `placeholder:"TOML" help:"More configuration for both Twinbox servers."`
 	Seed             uint64        `help:"Repeat an earlier run's mail. By default it is new each run."`
 	Mean             int           `default:"32768" help:"Mean message size, in bytes."`
 	Connections      int           `default:"256" help:"Deliveries, or mailboxes being checked, at once."`
-	RivalConnections int           `default:"32" help:"The same for Dovecot, which gets slower with more."`
+	RivalConnections int           `default:"32" help:"The same for a rival, which gets slower with more."`
 	RoundTrip        time.Duration `help:"Delay to add to the link, there and back."`
 	LinkMbit         float64       `help:"Cap on each direction of the link, in Mbit/s."`
 	Quiet            time.Duration `default:"200ms" help:"Silence on the link that counts as caught up. It is on the clock; if too short, the run fails."`
 	Patience         time.Duration `default:"60s" help:"How long a server may take to answer, or a linked pair to converge."`
 
 	Running Running `embed:"" group:"Servers that are already running (lists are A,B)"`
+
+	oneMaster bool // side a takes every delivery
 }
+
+// The rivals.
+const dovecot, cyrus = "dovecot", "cyrus"
 
 // Running names a pair that someone else has started, perhaps on other machines.
 type Running struct {
@@ -93,10 +99,13 @@ func (c *Command) Run(ctx context.Context, cli *kong.Context) error {
 	// collect all the time, on the servers' cores.
 	debug.SetGCPercent(800)
 	o := c.Options
+	if o.RivalOnly {
+		o.Rival = cmp.Or(o.Rival, dovecot)
+	}
 	if o.Seed == 0 {
 		o.Seed = rand.Uint64N(1 << 48)
 	}
-	// Not private: Dovecot keeps mail as another user.
+	// Not private: a rival keeps mail as another user.
 	dir, err := os.MkdirTemp(o.Dir, "twinlab")
 	if err == nil {
 		defer os.RemoveAll(dir)
@@ -120,7 +129,7 @@ func (c *Command) Run(ctx context.Context, cli *kong.Context) error {
 		return errors.New("name a benchmark; `twinlab bench --help` lists them")
 	}
 	ours, err := measure(ctx, b, o, cli.Stderr)
-	if err == nil && o.Rival != "" {
+	if err == nil && o.Rival != "" && !o.RivalOnly {
 		o.RivalOnly, o.Running = true, Running{}
 		theirs, err := measure(ctx, b, o, cli.Stderr)
 		if err != nil && !errors.Is(err, errWrong) {
@@ -133,8 +142,20 @@ func (c *Command) Run(ctx context.Context, cli *kong.Context) error {
 	return err
 }
 
+// fitsOneMaster reports whether a benchmark can do without writing on side b. That is how Cyrus is meant to be run.
+func fitsOneMaster(b benchmark) bool {
+	switch b := b.(type) {
+	case *steady:
+		return !b.Kill
+	case *catchup:
+		return b.Shape == "wide" || b.Shape == "deep"
+	}
+	return false
+}
+
 // measure runs a benchmark on a new pair.
 func measure(ctx context.Context, b benchmark, o Options, progress io.Writer) (figures, error) {
+	o.oneMaster = o.RivalOnly && o.Rival == cyrus && fitsOneMaster(b)
 	r, err := newRig(o, b.accounts(), progress)
 	if err != nil {
 		return nil, err

@@ -102,7 +102,7 @@ func (l *live) measureLag(ctx, stop context.Context, rate float64) error {
 		token, side, err := l.rig.deliver(ctx, usualSide(p.account), p.account, tally.Normal)
 		acked := time.Now()
 		l.ack.Add(due, acked.Sub(due))
-		if err != nil || side != usualSide(p.account) {
+		if err != nil || side == p.side() && !l.rig.oneMaster {
 			return err
 		}
 		seen, err := p.await(ctx, token)
@@ -208,7 +208,12 @@ func (p *probe) poll() (err error) {
 	return nil
 }
 
-func (p *probe) side() wire.Side { return usualSide(p.account).Other() }
+func (p *probe) side() wire.Side {
+	if p.rig.oneMaster {
+		return wire.B
+	}
+	return usualSide(p.account).Other()
+}
 
 func (p *probe) hangUp() {
 	if p.session != nil {

@@ -48,6 +48,14 @@ type rig struct {
 	log   io.Writer
 }
 
+// product names what is being measured.
+func (o Options) product() string {
+	if o.RivalOnly {
+		return o.Rival
+	}
+	return "twinbox"
+}
+
 // blankRig has no servers yet.
 func blankRig(o Options, accounts int, progress io.Writer) *rig {
 	r := &rig{
@@ -71,7 +79,8 @@ func newRig(o Options, accounts int, progress io.Writer) (r *rig, err error) {
 		}
 	} else {
 		r.pair, err = pair.New(pair.Options{
-			Dir: o.Dir, Program: o.Server, Dovecot: o.RivalOnly, Users: at.FirstAccount + accounts, Config: o.Config,
+			Dir: o.Dir, Program: o.Server, Users: at.FirstAccount + accounts, Config: o.Config,
+			Dovecot: o.product() == dovecot, Cyrus: o.product() == cyrus, OneMaster: o.oneMaster,
 		})
 		if err != nil {
 			return nil, err
@@ -83,6 +92,9 @@ func newRig(o Options, accounts int, progress io.Writer) (r *rig, err error) {
 		for side, s := range r.pair.Servers() {
 			r.imap[side], lmtp[side] = s.IMAP, s.LMTP
 		}
+	}
+	if o.oneMaster {
+		lmtp[wire.B] = lmtp[wire.A]
 	}
 	r.sender = load.NewSender(lmtp, o.Connections, o.Patience)
 	return r, nil
@@ -167,11 +179,7 @@ func (r *rig) intN(n int) int { return r.roll(func(dice *rand.Rand) int { return
 func (r *rig) say(format string, args ...any) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	name := "twinbox"
-	if r.RivalOnly {
-		name = "dovecot"
-	}
-	fmt.Fprintf(r.log, "%s %6.1fs  %s\n", name, time.Since(r.began).Seconds(), fmt.Sprintf(format, args...))
+	fmt.Fprintf(r.log, "%s %6.1fs  %s\n", r.product(), time.Since(r.began).Seconds(), fmt.Sprintf(format, args...))
 }
 
 // report says how things stand every few seconds, until stop is called.

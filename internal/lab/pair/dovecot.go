@@ -6,21 +6,13 @@ import (
 	_ "embed"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
-	"os/user"
 	"path/filepath"
-	"strconv"
-	"syscall"
-	"text/template"
 	"time"
 
 	"twinbox.dev/twinbox/internal/support/sleep"
 )
-
-// ErrNoDovecot is returned by New when Dovecot is asked for and not installed.
-var ErrNoDovecot = errors.New("found no Dovecot: install Debian's dovecot-imapd and dovecot-lmtpd (2.3)")
 
 //go:embed dovecot.conf.tmpl
 var dovecotConfig string
@@ -30,73 +22,28 @@ const (
 	kickRetry   = 100 * time.Millisecond
 )
 
-// dovecot is the rival: Dovecot 2.3, replicating with dsync over TCP.
+// dovecot is Dovecot 2.3, replicating with dsync over TCP.
 type dovecot struct {
+	rival
 	program, accounts string
-	root              bool
-	owner             *user.User // of the mail: Dovecot won't store it as root
-	group             *user.Group
-	uid, gid          int
 }
 
 func newDovecot(accounts string, users int) (_ *dovecot, err error) {
-	d := &dovecot{accounts: accounts, root: os.Geteuid() == 0}
+	d := &dovecot{accounts: accounts}
 	if d.program, err = exec.LookPath("dovecot"); err != nil {
 		if d.program, err = exec.LookPath("/usr/sbin/dovecot"); err != nil {
-			return nil, ErrNoDovecot
+			return nil, fmt.Errorf("%w: install Debian's dovecot-imapd and dovecot-lmtpd (2.3)", ErrNoRival)
 		}
 	}
-	if d.root {
-		d.owner, err = user.Lookup("nobody")
-	} else {
-		d.owner, err = user.Current()
-	}
+	d.rival, err = newRival(filepath.Dir(accounts))
 	if err != nil {
-		return nil, err
-	}
-	if d.group, err = user.LookupGroupId(d.owner.Gid); err != nil {
-		return nil, err
-	}
-	d.uid, _ = strconv.Atoi(d.owner.Uid) // decimal on Linux
-	d.gid, _ = strconv.Atoi(d.owner.Gid)
-	if err := d.admit(filepath.Dir(accounts)); err != nil {
 		return nil, err
 	}
 	return d, writeAccounts(accounts, users, "::::::")
 }
 
-// admit lets the mail's owner into the pair's folder.
-func (d *dovecot) admit(dir string) error {
-	if !d.root {
-		return nil
-	}
-	if err := os.Chmod(dir, 0o755); err != nil {
-		return err
-	}
-	probe := exec.Command("test", "-x", dir)
-	probe.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: uint32(d.uid), Gid: uint32(d.gid)}}
-	if err := probe.Run(); err != nil {
-		return fmt.Errorf("user %s, who owns Dovecot's mail, can't reach %s: give its parents mode o+x (%w)",
-			d.owner.Username, dir, err)
-	}
-	return nil
-}
-
 func (d *dovecot) config(s *Server, extra string) ([]byte, error) {
-	port := func(address string) (string, error) {
-		_, port, err := net.SplitHostPort(address)
-		return port, err
-	}
-	t, err := template.New("").Funcs(template.FuncMap{"port": port}).Parse(dovecotConfig)
-	if err != nil {
-		return nil, err
-	}
-	var text bytes.Buffer
-	err = t.Execute(&text, map[string]any{
-		"Server": s, "Dials": s.dials, "Accounts": d.accounts,
-		"Root": d.root, "Owner": d.owner, "Group": d.group, "Extra": extra,
-	})
-	return text.Bytes(), err
+	return d.render(dovecotConfig, s, map[string]any{"Accounts": d.accounts, "Extra": extra})
 }
 
 func (d *dovecot) command(s *Server) (*exec.Cmd, error) {
@@ -129,5 +76,3 @@ func (*dovecot) kick(ctx context.Context, s *Server) error {
 		}
 	}
 }
-
-func (*dovecot) forks() bool { return true }

@@ -1,4 +1,4 @@
-// Package pair runs a Twinbox or a Dovecot pair as real processes, with a wire
+// Package pair runs a Twinbox, Dovecot or Cyrus pair as real processes, with a wire
 // between them that the caller controls. It imports nothing of the server, so
 // it can run any release. It needs Linux.
 package pair
@@ -25,9 +25,12 @@ func User(i int) string { return fmt.Sprintf("u%d@example.test", i) }
 type Options struct {
 	// Dir holds all of its files. It is created, and never removed.
 	Dir string
-	// Program is the twinbox program. Dovecot runs the installed Dovecot 2.3 instead.
+	// Program is the twinbox program. Dovecot runs the installed Dovecot 2.3 instead, and Cyrus the unpacked Cyrus 3.6.
 	Program string
 	Dovecot bool
+	Cyrus   bool
+	// OneMaster has Cyrus replicate only from a to b, as it was designed to. Side b must then only be read.
+	OneMaster bool
 	// Users is the number of accounts.
 	Users int
 	// Config is more configuration for both sides; see Server.Configure.
@@ -36,7 +39,7 @@ type Options struct {
 	Env []string
 }
 
-// A product is what differs between Twinbox and Dovecot.
+// A product is what differs between Twinbox and its rivals.
 type product interface {
 	config(s *Server, extra string) ([]byte, error)
 	// command readies the server's folders, and returns how to run it in the foreground.
@@ -78,9 +81,12 @@ func (p *Pair) prepare(opts Options) error {
 	}
 	p.Accounts = filepath.Join(dir, "passwd")
 	var product product
-	if opts.Dovecot {
+	switch {
+	case opts.Cyrus:
+		product, err = newCyrus(dir, opts.OneMaster)
+	case opts.Dovecot:
 		product, err = newDovecot(p.Accounts, opts.Users)
-	} else {
+	default:
 		product, err = newTwinbox(opts.Program, p.Accounts, opts.Users)
 	}
 	if err != nil {
@@ -96,10 +102,14 @@ func (p *Pair) prepare(opts Options) error {
 	if p.Wire, err = wire.New(p.A.Peer, p.B.Peer); err != nil {
 		return err
 	}
-	return p.each(func(s *Server) error {
+	err = p.each(func(s *Server) error {
 		s.dials = p.Wire.Address(s.Side)
 		return s.Configure(opts.Config)
 	})
+	if c, ok := product.(*cyrus); ok && err == nil {
+		return c.provision(p, opts.Users)
+	}
+	return err
 }
 
 // writeAccounts writes a passwd file, with rest after each password.

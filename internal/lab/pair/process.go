@@ -1,6 +1,7 @@
 package pair
 
 import (
+	"cmp"
 	"os"
 	"os/exec"
 	"runtime"
@@ -12,7 +13,7 @@ import (
 	"github.com/prometheus/procfs"
 )
 
-// Usage is what a server has cost, over all its processes. For Dovecot, memory
+// Usage is what a server has cost, over all its processes. For a rival, memory
 // is a sum that counts shared pages many times.
 type Usage struct {
 	CPU     time.Duration // user and system
@@ -41,7 +42,8 @@ type process struct {
 }
 
 func startProcess(cmd *exec.Cmd, forks bool, cores []int) (*process, error) {
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	cmd.SysProcAttr = cmp.Or(cmd.SysProcAttr, new(syscall.SysProcAttr))
+	cmd.SysProcAttr.Setpgid, cmd.SysProcAttr.Pdeathsig = true, syscall.SIGKILL
 	p := &process{forks: forks, ended: make(chan struct{})}
 	started := make(chan error)
 	go func() {

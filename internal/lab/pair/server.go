@@ -25,7 +25,7 @@ const (
 // safe for concurrent use.
 type Server struct {
 	Side wire.Side
-	// Where it listens. These never change. Dovecot has nothing at Admin.
+	// Where it listens. These never change. A rival has nothing at Admin.
 	IMAP, LMTP, Peer, Admin string
 	// These are kept free for a configuration that sets imap.listen_tls, pop3.listen or pop3.listen_tls.
 	IMAPS, POP3, POP3S string
@@ -66,7 +66,7 @@ func newServer(side wire.Side, pairDir string, product product, env []string) *S
 
 // Configure writes the configuration for the next start, with extra in place of
 // Options.Config. For Twinbox it is TOML, whose keys are added or take
-// precedence, table by table. For Dovecot it is appended.
+// precedence, table by table. For a rival it is appended.
 func (s *Server) Configure(extra string) error {
 	text, err := s.product.config(s, extra)
 	if err != nil {

@@ -32,7 +32,7 @@ const (
 func Start(t testing.TB, opts pair.Options) *pair.Pair {
 	t.Helper()
 	p := New(t, opts)
-	if opts.Dovecot {
+	if opts.Dovecot || opts.Cyrus {
 		must.Succeed(t, p.Start(readyContext(t)))
 	} else {
 		Link(t, p)
@@ -56,12 +56,12 @@ func readyContext(t testing.TB) context.Context {
 
 // New returns a pair that ends with the test. Dir, Program and Users have
 // defaults. The test fails if a server reports a data race or panics, and a
-// failed test shows the logs. Without Dovecot, a test that needs it is skipped;
+// failed test shows the logs. A test whose rival is missing is skipped;
 // in CI it fails.
 func New(t testing.TB, opts pair.Options) *pair.Pair {
 	t.Helper()
 	p, err := pair.New(WithDefaults(t, opts))
-	if errors.Is(err, pair.ErrNoDovecot) && os.Getenv("CI") == "" {
+	if errors.Is(err, pair.ErrNoRival) && os.Getenv("CI") == "" {
 		t.Skip(err)
 	}
 	if err != nil {
@@ -101,7 +101,7 @@ func WithDefaults(t testing.TB, opts pair.Options) pair.Options {
 	if opts.Dir == "" {
 		opts.Dir = tempDir(t)
 	}
-	if opts.Program == "" && !opts.Dovecot {
+	if opts.Program == "" && !opts.Dovecot && !opts.Cyrus {
 		opts.Program = Program(t)
 	}
 	opts.Users = cmp.Or(opts.Users, 10)
