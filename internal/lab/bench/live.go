@@ -102,7 +102,7 @@ func (l *live) measureLag(ctx, stop context.Context, rate float64) error {
 		token, side, err := l.rig.deliver(ctx, usualSide(p.account), p.account, tally.Normal)
 		acked := time.Now()
 		l.ack.Add(due, acked.Sub(due))
-		if err != nil || side == p.side() && !l.rig.oneMaster {
+		if err != nil || side != usualSide(p.account) {
 			return err
 		}
 		seen, err := p.await(ctx, token)

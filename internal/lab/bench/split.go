@@ -70,7 +70,20 @@ func (r *rig) createArchives(ctx context.Context, accounts, stride int) error {
 	if err == nil {
 		_, err = r.awaitQuiet(ctx, began, nil)
 	}
-	return err
+	if err != nil || !r.RivalOnly {
+		return err
+	}
+	// A rival's link can be silent while folders have yet to cross.
+	return r.each(ctx, "waiting for the folders", accounts, func(ctx context.Context, i int) error {
+		return eventually(ctx, r.Patience, func() error { return r.session(wire.B, i*stride, findArchive) })
+	})
+}
+
+func findArchive(c *client.IMAP) error {
+	if _, err := c.Do("STATUS %v (MESSAGES)", tally.Archive); err != nil {
+		return fmt.Errorf("%w: %w", tally.ErrBehind, err)
+	}
+	return nil
 }
 
 // An edit is the IMAP commands for a change that the tally has recorded.

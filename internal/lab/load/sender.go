@@ -52,7 +52,7 @@ func NewSender(addrs [2]string, connections int, timeout time.Duration) *Sender 
 func (s *Sender) Deliver(ctx context.Context, first wire.Side, to string, message func() []byte) (wire.Side, error) {
 	order := [2]string{s.addrs[first], s.addrs[first.Other()]}
 	taker, err := s.DeliverVia(ctx, func(string) ([2]string, error) { return order, nil }, to, message)
-	if taker == order[1] {
+	if taker == order[1] && taker != order[0] { // one master has both addresses
 		return first.Other(), err
 	}
 	return first, err
