@@ -81,11 +81,13 @@ func (all *attached) run(stop context.Context, rate float64) error {
 	return clients.Wait()
 }
 
-// awaitLink returns when a stale answer has become a wrong one. A server with no status gets no such time.
+// awaitLink returns when a stale answer has become a wrong one. For a server with no status, that is when mail begins to cross.
 func (all *attached) awaitLink(ctx context.Context) error {
 	admin := all.opener.live.rig.admin
 	if admin == "" {
-		return nil
+		for all.opener.linked.Load() == nil && load.Sleep(ctx, tick) == nil {
+		}
+		return ctx.Err()
 	}
 	return watch.Await(ctx, admin, func(s watch.Side) bool { return s.Linked })
 }
