@@ -15,6 +15,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"twinbox.dev/twinbox/internal/lab/tally"
+	"twinbox.dev/twinbox/internal/lab/wire"
+	"twinbox.dev/twinbox/internal/support/client"
 )
 
 // backups takes a first backup of side b, and another when its mail has grown by 1%.
@@ -123,7 +125,23 @@ func (t *trialOfStore) restore(ctx context.Context, found *figures, dir string, 
 	if err != nil {
 		return err
 	}
+	if err := t.each(ctx, "waiting for the resumed accounts", t.Mailboxes, t.awaitResumed); err != nil {
+		return err
+	}
 	return t.checkCensus(ctx, before, inbox.keepsMail)
+}
+
+// awaitResumed is because a resumed side may at first tell a client to try again.
+func (t *trialOfStore) awaitResumed(ctx context.Context, account int) error {
+	return t.session(wire.B, account, func(c *client.IMAP) error {
+		return eventually(ctx, t.Patience, func() error {
+			_, err := t.examine(c, account)
+			if _, refused := errors.AsType[client.Refusal](err); refused {
+				return fmt.Errorf("%w: %w", tally.ErrBehind, err)
+			}
+			return err
+		})
+	})
 }
 
 // onNewMachine calls f with side b's data and witness put aside. The side must be down, and is left so.
