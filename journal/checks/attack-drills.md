@@ -43,3 +43,6 @@ a move or an erasure that a fleet orders while a spare runs; `admit` in a fleet;
 | --- | --- |
 | An admission no longer waives `Changes`, and an honest side's refusal fails the run | **Stricter, and right.** Five of seeds 1 to 30,000 failed it, each by a fault of the server's: [J38](../bugs/J38-half-a-meeting-made-a-spare.md) and [E22](../bugs/E22-a-snapshot-refused-its-rebuilt-peer.md). It has a blind spot: after any `resume` in a run, on either side, no refusal fails. |
 | `NameRaised` in place of waiving `Validities` | **Stricter, and right.** It excuses one name, only if the spare changed its highest UIDVALIDITY, and just as a client's DELETE of that name does. Like that, it lasts for the rest of the run. |
+
+Seeds 1 to 30,000 were started four times. Five failed before the fixes. Two runs were stopped for a change to the rule, after about 3,000 and 15,600 seeds;
+in the second, seed 14838 had failed on [J39](../bugs/J39-a-spare-filled-from-a-clone.md)'s first fix. With the last fix all 30,000 passed. The simulator was not changed.
