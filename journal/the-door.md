@@ -38,3 +38,17 @@ With no hashes, a crowd is bound by its handshakes, which get half of the cores.
 In such runs the longest delivery took 3.4 s against a lease of 2, and the ack p99 was 0.8 to 1.1 s. The guess, not yet tested, is that the SELECTs which waited for the lease all start at once.
 Thousands of new addresses that each try one password for a different name look just like a failover. Unfamiliar addresses queue with them.
 Whoever can finish, within 2 s, as many handshakes as his address may have strangers can get newcomers from that same address turned away.
+
+## On a quiet machine
+19,000 TLS sessions, eight reserved cores a side, in turn. "After" has the door, the hashing on more cores and the budget for files together.
+
+| | before, 36e27a20 | after, c41549c2 |
+| --- | --- | --- |
+| a kill, plain passwords: 99% back, s | 16.3; 12.8; 13.0 | 12.8; 10.7; 12.7 |
+| connections tried again | 19,707; 13,303; 13,583 | none |
+| ack p99 after the lease, ms | 1,149; 384; 218 | 14; 19; 10 |
+| both restart, Argon2: back at 30 s | 1,439; 1,618; 1,292 | 4,215; 4,617; 4,299 |
+| of the cores' hash rate, % | 27; 28; 23 | 77; 81; 81 |
+| ack p99, ms | 1,000; 283; 171 | 38; 39; 40 |
+
+With eight quiet cores the old server did not stop altogether. In its first run the lab itself was late by up to 0.9 s at p99, so those acks say little.
