@@ -93,3 +93,4 @@ Where a page says L1 to L12, it means the first design's limits, and not [today'
 | [A budget for open files](open-files.md) | How 19,000 sessions fit in 20,000 files, and what is kept for the store. |
 | [Measuring a rebuild](measuring-a-rebuild.md) | The rebuild of an aged store as a row of `bench old`, and what it doesn't measure yet. |
 | [Clients that wait cost nothing](waiting-clients.md) | The working day, the stall that it showed, and split locks that gained nothing. |
+| [Cyrus as a second rival](cyrus-as-a-rival.md) | Running it beside Dovecot, and first figures. |
