@@ -38,7 +38,7 @@ On a RAM disk, so not cold, and on four cores of a very busy machine. They show 
 The first run at a million hung in the plain copy, whose receivers waited for ever once a stream had failed. The likely failure is a file that the restart had shortened. Both are mended.
 The second shared its cores with the run of large mail, and failed: an account of 10,000 did not open on the new side within the usual 60 s (median 56 s). That wait is what is being measured,
 so the documented line has `--patience 10m`.
-The third gave the figures below, and then failed in the check of the restore: the resumed side told the client of the largest account to try again. The check now does.
+The third gave the figures below, and then failed in the check of the restore: the resumed side told the client of the largest account to try again. The check now does, and a fourth run, of the backups alone, passed and gave the last row.
 
 | | a million small messages | 20,000 of 180 KB, 20 live a second |
 | --- | --- | --- |
@@ -48,6 +48,6 @@ The third gave the figures below, and then failed in the check of the restore: t
 | side a: ack; open p99 | 7.7; 5.9 s | 237; 410 ms |
 | opening 10,000 on side b, p99 | 41.9 s | |
 | first backup; restore; `verify`, against a copy or read | 155; 7.0; 59 | 14.3; 3.56; 12.2 |
-| read after 1% more, against the first | | 0.51 |
+| read after 1% more, against the first | 0.27 | 0.51 |
 
 Side b's `wchar` in that rebuild was 3,319 MiB. Less some 310 of bodies, and with its sockets, that is within about 3% of the metadata that was counted.
