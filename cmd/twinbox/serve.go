@@ -16,8 +16,8 @@ import (
 	"twinbox.dev/twinbox/internal/storage/store"
 )
 
-// heapShare is how much of a container's memory Go tries to stay within. Pebble's cache takes another quarter.
-const heapShare = 0.6
+// heapFraction is how much of a container's memory Go tries to stay within. Pebble's cache takes another quarter.
+const heapFraction = 0.6
 
 type serveCommand struct {
 	configFlag
@@ -38,7 +38,7 @@ func (c serveCommand) Run() error {
 			stop()
 		}()
 	}
-	_, _ = memlimit.Set(memlimit.WithRatio(heapShare)) // a limit that can't be read is as good as none
+	_, _ = memlimit.Set(memlimit.WithRatio(heapFraction)) // a limit that can't be read is as good as none
 	s, err := c.server()
 	if err != nil {
 		return err

@@ -41,9 +41,9 @@ func (s *Server) unready(open context.Context) string {
 	switch {
 	case open.Err() != nil:
 		return "stopping"
-	case s.share != nil && !s.share.Loaded():
+	case s.portion != nil && !s.portion.Loaded():
 		return "waiting for a first copy of the directory"
-	case s.lone.unplaced.Load() != nil && s.share.Empty():
+	case s.lone.unplaced.Load() != nil && s.portion.Empty():
 		return "waiting for its accounts to be imported"
 	}
 	return ""
@@ -74,7 +74,7 @@ func (s *Server) adminHandler(open context.Context, n *node.Node) http.Handler {
 	}))
 	page := console.Options{Demo: admin.Client{Address: s.Demo, Via: ownPair}}
 	if s.directory != nil {
-		page.Pairs, page.PairOf, page.Keyring = s.directory.Pairs, s.share.PairOf, s.keyring
+		page.Pairs, page.PairOf, page.Keyring = s.directory.Pairs, s.portion.PairOf, s.keyring
 	}
 	console.Mount(mux, page)
 	return mux

@@ -102,7 +102,7 @@ func (s *Server) zeroesWithALimit() []string {
 	return []string{t.String()}
 }
 
-// checkDatabase judges a fleet's rows by themselves, as a server may read only its own share of the copy.
+// checkDatabase judges a fleet's rows by themselves, as a server may read only its own portion of the copy.
 func (s *Server) checkDatabase(ctx context.Context) (notes []string, err error) {
 	if s.database == nil {
 		return nil, nil

@@ -17,7 +17,7 @@ func (s *Server) manager(n *node.Node) manage.Server {
 	if s.roster != nil {
 		m.Names = s.roster.Names
 	} else {
-		m.Names = s.share.Names
+		m.Names = s.portion.Names
 	}
 	return m
 }

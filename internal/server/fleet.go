@@ -28,18 +28,18 @@ var errRefuted = errors.New("the directory, which was away at the start, has see
 	"start the server again, and it will rebuild from its peer")
 
 func (s *Server) gate() replica.Gate {
-	if s.share == nil {
+	if s.portion == nil {
 		return nil
 	}
-	return move.Gate{Share: s.share}
+	return move.Gate{Portion: s.portion}
 }
 
 func (s *Server) newMover(n *node.Node) *move.Server {
-	if s.share == nil {
+	if s.portion == nil {
 		return nil
 	}
 	return move.NewServer(move.Options{Pair: s.config.Pair, Side: s.config.Side(),
-		Directory: s.directory, Share: s.share, Replica: n.Replica, Keyring: s.keyring, Partners: s.partners(n), Log: s.log})
+		Directory: s.directory, Portion: s.portion, Replica: n.Replica, Keyring: s.keyring, Partners: s.partners(n), Log: s.log})
 }
 
 // testimony returns what the directory knows of our disk, if it answers soon.
@@ -53,19 +53,19 @@ func (s *Server) testimony(ctx context.Context) (t protocol.Testimony, heard boo
 	return t, err == nil
 }
 
-// joinFleet keeps the share and the directory's witness up to date, until leave is called.
+// joinFleet keeps the portion and the directory's witness up to date, until leave is called.
 // heard says whether the node has been opened with the directory's testimony.
 func (s *Server) joinFleet(n *node.Node, heard bool) (refuted <-chan struct{}, leave func(patience time.Duration)) {
 	if s.directory == nil {
 		return nil, func(time.Duration) {}
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	if !heard || s.share.LoadIfRestored(ctx) != nil {
+	if !heard || s.portion.LoadIfRestored(ctx) != nil {
 		s.log.Info("starting without word from the directory")
 	}
 	found := make(chan struct{})
 	var work sync.WaitGroup
-	joining, cleared := !s.share.Loaded(), make(chan struct{})
+	joining, cleared := !s.portion.Loaded(), make(chan struct{})
 	work.Go(func() {
 		s.tellLonePast(ctx)
 		unplaced := s.lookForPlaces(ctx, n, s.lone.owners)
@@ -80,10 +80,10 @@ func (s *Server) joinFleet(n *node.Node, heard bool) (refuted <-chan struct{}, l
 	work.Go(func() {
 		if joining { // it isn't ready before that
 			<-cleared
-			_ = s.share.Heed(ctx, s.keyring) // it fails only when ctx ends
+			_ = s.portion.Heed(ctx, s.keyring) // it fails only when ctx ends
 		}
-		work.Go(func() { s.share.Confer(ctx, s.keyring, s.config.Side()) })
-		s.share.Run(ctx)
+		work.Go(func() { s.portion.Confer(ctx, s.keyring, s.config.Side()) })
+		s.portion.Run(ctx)
 	})
 	work.Go(func() { s.mover.Run(ctx) })
 	work.Go(func() {

@@ -17,7 +17,7 @@ func (s *Server) quota(n *node.Node) lmtp.Quota {
 		// A side that is apart or behind may not know that the owner has made room on the other.
 		q.Bounce = n.InStep
 		q.Latest = func(ctx context.Context, key string) (auth.Account, bool) {
-			sure := s.share != nil || s.roster.Hear(ctx) && s.roster.SureOf(s.accounts.NameNow(key))
+			sure := s.portion != nil || s.roster.Hear(ctx) && s.roster.SureOf(s.accounts.NameNow(key))
 			account, here := s.accounts.WithKey(key)
 			return account, sure && here
 		}
@@ -40,8 +40,8 @@ func (s *Server) servePostfix(ps ports, deliveries *lmtp.Server) (stop func()) {
 	if ps.policy.Listener != nil {
 		// Postfix asks about every recipient, those of outgoing mail too. None must wait for the peer, the directory or a database.
 		known := auth.Resolver(s.roster)
-		if s.share != nil {
-			known = s.share
+		if s.portion != nil {
+			known = s.portion
 		}
 		policy := &postfix.Policy{Lookup: s.newAccounts(auth.Offhand(known)).Lookup, Refusal: deliveries.Refusal}
 		work.Go(func() { _ = policy.Serve(ctx, ps.policy) })

@@ -61,7 +61,7 @@ type Server struct {
 	database *userdb.DB // nil if there is none
 	masters  *auth.File // nil if there are none
 	filter   *filter.Filter
-	shares   *share.Pool
+	fairness *share.Pool
 	monitor  *status.Monitor
 	tls      *tls.Config // nil without a certificate
 
@@ -69,7 +69,7 @@ type Server struct {
 	syncAccounts func(context.Context) error // likewise
 
 	directory *directory.Client // nil for a lone pair, as are those below
-	share     *directory.Share
+	portion   *directory.Portion
 	keyring   *directory.Keyring
 	lone      lonePast
 	mover     *move.Server
@@ -81,9 +81,9 @@ func New(c *config.Config, version string, logTo io.Writer) (*Server, error) {
 	s.latest.Store(c)
 	s.log = slog.New(s.logHandler(s.logQueue, s.logLevel, nameAccount))
 	keys, keyErr := access.OpenKeyFiles(c, s.log)
-	s.shares = share.NewPool(share.Limits{
-		Cores: c.Shares.Cores, LoginRate: c.Shares.LoginRate,
-		Memory: int64(c.Shares.Memory), Upload: int64(c.Shares.Upload), UploadRate: int64(c.Shares.UploadRate),
+	s.fairness = share.NewPool(share.Limits{
+		Cores: c.Fairness.Cores, LoginRate: c.Fairness.LoginRate,
+		Memory: int64(c.Fairness.Memory), Upload: int64(c.Fairness.Upload), UploadRate: int64(c.Fairness.UploadRate),
 	})
 	source, sourceErr := s.openAccounts()
 	secure, tlsErr := listen.TLS(c.TLS, s.log)
@@ -237,7 +237,7 @@ func unlessStopped(ctx context.Context, patience time.Duration, work func() erro
 func (s *Server) imapServer(n *node.Node) *imap.Server {
 	c := s.config
 	return imap.NewServer(imap.Options{
-		Store: n, Auth: s.accounts, TLS: s.tls, Log: s.log, MailLog: s.mailLog, Version: s.version, Shares: s.shares, Sharing: s.sharing(),
+		Store: n, Auth: s.accounts, TLS: s.tls, Log: s.log, MailLog: s.mailLog, Version: s.version, Fairness: s.fairness, Sharing: s.sharing(),
 		PlainFrom: s.among(func(c *config.Config) config.Networks { return c.IMAP.PlainFrom }),
 		Limits: imap.Limits{
 			Connections: c.IMAP.MaxConnections, AccountConnections: c.IMAP.MaxAccountConnections, AccountMessages: c.MaxAccountMessages,

@@ -29,7 +29,7 @@ func (s *Server) openFilter() (err error) {
 	c := s.config.Sieve
 	sharing := sync.OnceValue(s.sharing) // the accounts aren't open yet
 	s.filter, err = filter.New(filter.Options{
-		Site: s.sieveSite(), Before: c.Before, After: c.After, Global: c.Global, Shares: s.shares, Log: s.log,
+		Site: s.sieveSite(), Before: c.Before, After: c.After, Global: c.Global, Fairness: s.fairness, Log: s.log,
 		Keys:    func() []string { return s.keys.Keys().Link },
 		Foreign: func(key, folder string) bool { return sharing().Foreign(s.accounts.NameNow(key), folder) },
 	})
@@ -47,7 +47,7 @@ func (s *Server) serveSieve(ps ports, n *node.Node) (stop func()) {
 	work.Go(func() { broken.Watch(stopping, func() []string { return s.keysOf(s.manager(n).Names()) }) })
 	if ps.sieve.Listener != nil {
 		editors := manage.NewServer(manage.Options{
-			Site: s.sieveSite(), Store: n, Auth: s.accounts, Shares: s.shares, TLS: s.tls, Identity: s.identity, MailLog: s.mailLog,
+			Site: s.sieveSite(), Store: n, Auth: s.accounts, Fairness: s.fairness, TLS: s.tls, Identity: s.identity, MailLog: s.mailLog,
 			PlainFrom: s.among(func(c *config.Config) config.Networks { return c.Sieve.PlainFrom }),
 			Strangers: c.Login.MaxAddressConnections,
 		})

@@ -18,8 +18,8 @@ import (
 	"twinbox.dev/twinbox/internal/support/client"
 )
 
-// f2Join lets before work on a lone pair, which then becomes the only pair of a fleet.
-func f2Join(t *testing.T, before func(p *pair.Pair, run func(input, line string))) (p *pair.Pair, run func(input, line string) error) {
+// joinAsOnlyPair lets before work on a lone pair, which then becomes the only pair of a fleet.
+func joinAsOnlyPair(t *testing.T, before func(p *pair.Pair, run func(input, line string))) (p *pair.Pair, run func(input, line string) error) {
 	f := must.Get(fleet.New(t.Context(), fleet.Options{Pairs: 1, Options: pairtest.WithDefaults(t, pair.Options{Users: 1})}))(t)
 	t.Cleanup(f.Close)
 	p = f.Pairs[0]
@@ -50,7 +50,7 @@ func f2Join(t *testing.T, before func(p *pair.Pair, run func(input, line string)
 	}
 }
 
-func f2Ask(s *pair.Server, user, password, command string) error {
+func askWithPassword(s *pair.Server, user, password, command string) error {
 	c, err := client.DialIMAP(s.IMAP, time.Minute)
 	if err != nil {
 		return err
@@ -64,7 +64,7 @@ func f2Ask(s *pair.Server, user, password, command string) error {
 
 func TestBugF2ARenamedAccountsOldNameOpensNothingAfterThePairHasJoinedAFleet(t *testing.T) {
 	t.Parallel()
-	p, run := f2Join(t, func(p *pair.Pair, run func(input, line string)) {
+	p, run := joinAsOnlyPair(t, func(p *pair.Pair, run func(input, line string)) {
 		run("anne\n", "account add --scheme PLAIN ann@x")
 		must.Succeed(t, delivers(p.A, "ann@x", 250))
 		run("", "account rename ann@x anne@x")
@@ -74,7 +74,7 @@ func TestBugF2ARenamedAccountsOldNameOpensNothingAfterThePairHasJoinedAFleet(t *
 		t.Errorf("the operator's commands don't find the renamed account: %v", err)
 	}
 	must.Succeed(t, run("other\n", "account add --scheme PLAIN ann@x"))
-	must.Eventually(t, func() error { return f2Ask(p.A, "ann@x", "other", "NOOP") })
+	must.Eventually(t, func() error { return askWithPassword(p.A, "ann@x", "other", "NOOP") })
 	if err := holds(p.A, "ann@x", "other", 0); err != nil {
 		t.Errorf("the new Ann sees Anne's mail: %v", err)
 	}
@@ -82,19 +82,19 @@ func TestBugF2ARenamedAccountsOldNameOpensNothingAfterThePairHasJoinedAFleet(t *
 
 func TestBugF2AnErasedAccountsRightsAreNotInheritedAfterThePairHasJoinedAFleet(t *testing.T) {
 	t.Parallel()
-	p, run := f2Join(t, func(p *pair.Pair, run func(input, line string)) {
+	p, run := joinAsOnlyPair(t, func(p *pair.Pair, run func(input, line string)) {
 		run("gone\n", "account add --scheme PLAIN bob@x")
 		run("", "account add payroll@x --members bob@x,first@x")
-		must.Succeed(t, f2Ask(p.A, "first@x", "first", "SETACL INBOX bob@x lr"))
+		must.Succeed(t, askWithPassword(p.A, "first@x", "first", "SETACL INBOX bob@x lr"))
 		run("", "account remove bob@x")
 		run("", "account erase bob@x")
 	})
 	must.Succeed(t, run("other\n", "account add --scheme PLAIN bob@x"))
-	must.Eventually(t, func() error { return f2Ask(p.A, "bob@x", "other", "NOOP") })
-	if f2Ask(p.A, "payroll@x*bob@x", "other", "EXAMINE INBOX") == nil {
+	must.Eventually(t, func() error { return askWithPassword(p.A, "bob@x", "other", "NOOP") })
+	if askWithPassword(p.A, "payroll@x*bob@x", "other", "EXAMINE INBOX") == nil {
 		t.Error("the new Bob opens a shared mailbox that only the erased one was a member of")
 	}
-	if f2Ask(p.A, "bob@x", "other", "EXAMINE Shared/first@x/INBOX") == nil {
+	if askWithPassword(p.A, "bob@x", "other", "EXAMINE Shared/first@x/INBOX") == nil {
 		t.Error("the new Bob opens a folder that was shared with the erased one")
 	}
 }
@@ -102,7 +102,7 @@ func TestBugF2AnErasedAccountsRightsAreNotInheritedAfterThePairHasJoinedAFleet(t
 // The operator adds pair= to each line on the way, so the import has no history to read.
 func TestBugF2AServerTellsTheDirectoryOfOwnersThatTheImportMissed(t *testing.T) {
 	t.Parallel()
-	p, run := f2Join(t, func(p *pair.Pair, run func(input, line string)) {
+	p, run := joinAsOnlyPair(t, func(p *pair.Pair, run func(input, line string)) {
 		run("gone\n", "account add --scheme PLAIN bob@x")
 		run("", "account add payroll@x --members bob@x,first@x")
 		run("", "account remove bob@x")
@@ -111,8 +111,8 @@ func TestBugF2AServerTellsTheDirectoryOfOwnersThatTheImportMissed(t *testing.T) 
 		must.Succeed(t, os.Remove(p.Accounts+".history"))
 	})
 	must.Succeed(t, run("other\n", "account add --scheme PLAIN bob@x"))
-	must.Eventually(t, func() error { return f2Ask(p.A, "bob@x", "other", "NOOP") })
-	if f2Ask(p.A, "payroll@x*bob@x", "other", "EXAMINE INBOX") == nil {
+	must.Eventually(t, func() error { return askWithPassword(p.A, "bob@x", "other", "NOOP") })
+	if askWithPassword(p.A, "payroll@x*bob@x", "other", "EXAMINE INBOX") == nil {
 		t.Error("the new Bob opens a shared mailbox that only the erased one was a member of")
 	}
 }

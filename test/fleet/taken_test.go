@@ -28,7 +28,7 @@ func removeBob(t *testing.T, p *pair.Pair, erased bool) {
 	}
 	lone("gone\n", "account add --scheme SHA512-CRYPT bob@x")
 	lone("", "account add payroll@x --members bob@x,ann@x")
-	must.Succeed(t, errors.Join(delivers(p.A, "bob@x", 250), f2Ask(p.A, "ann@x", "ann", "SETACL INBOX bob@x lr")))
+	must.Succeed(t, errors.Join(delivers(p.A, "bob@x", 250), askWithPassword(p.A, "ann@x", "ann", "SETACL INBOX bob@x lr")))
 	if lone("", "account remove bob@x"); erased {
 		lone("", "account erase bob@x")
 	}
@@ -62,12 +62,14 @@ func TestBugF2AJoiningPairTakesARemovedAccountsRightsFromTheFleetsOwnOnce(t *tes
 	t.Parallel()
 	f, run := joinBesideBob(t, 1, true)
 	p := f.Pairs[0]
-	opens := func(s *pair.Server, login, folder string) error { return f2Ask(s, login, "other", "EXAMINE "+folder) }
+	opens := func(s *pair.Server, login, folder string) error {
+		return askWithPassword(s, login, "other", "EXAMINE "+folder)
+	}
 	for _, s := range p.Servers() {
 		if opens(s, "payroll@x*bob@x", "INBOX") == nil {
 			t.Error("the fleet's Bob opens a mailbox that only the erased one was a member of")
 		}
-		must.Succeed(t, f2Ask(s, "payroll@x*ann@x", "ann", "EXAMINE INBOX"))
+		must.Succeed(t, askWithPassword(s, "payroll@x*ann@x", "ann", "EXAMINE INBOX"))
 	}
 	run("account move bob@x p0000")
 	must.Eventually(t, func() error { return opens(p.A, "bob@x", "INBOX") })
@@ -77,7 +79,7 @@ func TestBugF2AJoiningPairTakesARemovedAccountsRightsFromTheFleetsOwnOnce(t *tes
 
 	// They may be one person after all.
 	run("account set payroll@x --add-member bob@x")
-	must.Eventually(t, func() error { return f2Ask(p.A, "ann@x", "ann", "SETACL Sent bob@x lr") })
+	must.Eventually(t, func() error { return askWithPassword(p.A, "ann@x", "ann", "SETACL Sent bob@x lr") })
 	must.Succeed(t, errors.Join(p.Stop(), os.Remove(p.A.Witness+".share"), p.Start(t.Context())))
 	must.Eventually(t, func() error {
 		return errors.Join(opens(p.A, "payroll@x*bob@x", "INBOX"), opens(p.A, "bob@x", "Shared/ann@x/Sent"))
@@ -99,7 +101,7 @@ func TestBugF2AnAccountOfTheFleetGetsNoMailOfOneThatAJoiningPairHadOnlyRemoved(t
 	f, run := joinBesideBob(t, 0, false)
 	p := f.Pairs[0]
 	for _, s := range p.Servers() {
-		if f2Ask(s, "bob@x", "other", "EXAMINE INBOX") == nil {
+		if askWithPassword(s, "bob@x", "other", "EXAMINE INBOX") == nil {
 			t.Error("the fleet's Bob opens the removed one's INBOX")
 		}
 	}
@@ -127,11 +129,11 @@ func TestBugF2AJoiningPairThatMayNotEndAMembershipWaitsForTheOperator(t *testing
 		log, _ := os.ReadFile(p.A.LogFile) // it is read again
 		return strings.Contains(string(log), "--remove-member")
 	})
-	if f2Ask(p.A, "payroll@x*rob@x", "other", "EXAMINE INBOX") == nil {
+	if askWithPassword(p.A, "payroll@x*rob@x", "other", "EXAMINE INBOX") == nil {
 		t.Error("the fleet's Bob opens a mailbox that only the erased one was a member of")
 	}
 	g.asRoot("", "account", "set", "payroll@x", "--remove-member", "rob@x")
-	must.Eventually(t, func() error { return f2Ask(p.A, "payroll@x*ann@x", "ann", "EXAMINE INBOX") })
+	must.Eventually(t, func() error { return askWithPassword(p.A, "payroll@x*ann@x", "ann", "EXAMINE INBOX") })
 }
 
 // restoreBobInTheFile is for a pair that has stopped. That refuses a restore, but nothing is checked of a bare file.
@@ -161,7 +163,7 @@ func TestBugF2AnAccountThatWasRestoredJustBeforeItsPairJoinedKeepsAllThatItHad(t
 			fleettest.AwaitReady(t, s.Admin)
 			must.Eventually(t, func() error {
 				return errors.Join(holds(s, "bob@x", password, 1),
-					f2Ask(s, "bob@x", password, "EXAMINE Shared/ann@x/INBOX"), f2Ask(s, "payroll@x*bob@x", password, "EXAMINE INBOX"))
+					askWithPassword(s, "bob@x", password, "EXAMINE Shared/ann@x/INBOX"), askWithPassword(s, "payroll@x*bob@x", password, "EXAMINE INBOX"))
 			})
 		}
 	}
@@ -188,7 +190,7 @@ func TestBugF2ARestoredAccountWithANewPasswordKeepsAllThatItHadInTheFleet(t *tes
 	for _, s := range p.Servers() {
 		fleettest.AwaitReady(t, s.Admin)
 		if err := errors.Join(holds(s, "bob@x", "back", 1),
-			f2Ask(s, "bob@x", "back", "EXAMINE Shared/ann@x/INBOX"), f2Ask(s, "payroll@x*bob@x", "back", "EXAMINE INBOX")); err != nil {
+			askWithPassword(s, "bob@x", "back", "EXAMINE Shared/ann@x/INBOX"), askWithPassword(s, "payroll@x*bob@x", "back", "EXAMINE INBOX")); err != nil {
 			t.Errorf("on side %v Bob lacks his mail, his right or his membership: %v", s.Side, err)
 		}
 	}

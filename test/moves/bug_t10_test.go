@@ -38,8 +38,8 @@ func (s *scene) servesOutdated() bool {
 
 func (s *scene) awaitInCopy(server *pair.Server, text string) {
 	s.eventually(text+" in the server's copy", func() bool {
-		share, _ := os.ReadFile(server.Witness + ".share") // it may have none yet
-		return strings.Contains(string(share), text)
+		portion, _ := os.ReadFile(server.Witness + ".share") // it may have none yet
+		return strings.Contains(string(portion), text)
 	})
 }
 
@@ -52,7 +52,7 @@ func (s *scene) stallOnceCopied() {
 	}))(s.t)
 	s.start(s.account)
 	s.eventually("the copy", func() bool {
-		record, _ := s.shares[0].Account(s.account)
+		record, _ := s.portions[0].Account(s.account)
 		return record.Move != nil && record.Move.Ready
 	})
 }
@@ -140,7 +140,7 @@ func (s *scene) killInFreeze() (frozen directory.Account) {
 		old.Wire.SetDelay(100 * time.Millisecond)
 		s.start(s.account)
 		s.eventually("the old pair's seal, or the move's end", func() bool {
-			record, _ := s.shares[0].Account(s.account)
+			record, _ := s.portions[0].Account(s.account)
 			if record.In(directory.Frozen) {
 				freeze = record.Move.Step
 				return wrote(old.Servers()[mailbox.Home(s.account)], freeze)
@@ -180,7 +180,7 @@ func TestBugT10AFinishedCopyIsServedOnceItsPairIsNamed(t *testing.T) {
 		t.Run(by, func(t *testing.T) {
 			s := newScene(t)
 			s.deliver(a)
-			before := must.Get(k8Read(s, s.fleet.Pairs[0].A))(t)
+			before := must.Get(readInbox(s, s.fleet.Pairs[0].A))(t)
 			frozen := s.killInFreeze()
 			if strings.HasSuffix(by, "after a restore") {
 				raw := must.Get(etcd.NewFromURLs([]string{s.fleet.Endpoint}))(t)
@@ -199,10 +199,10 @@ func TestBugT10AFinishedCopyIsServedOnceItsPairIsNamed(t *testing.T) {
 			}
 			s.must(s.fleet.Pairs[1].Start(s.ctx))
 			for _, server := range s.fleet.Pairs[1].Servers() {
-				var after k8Inbox
+				var after inboxState
 				s.eventually("the account on the new pair", func() bool {
 					var err error
-					after, err = k8Read(s, server)
+					after, err = readInbox(s, server)
 					return err == nil
 				})
 				if after.UIDValidity != before.UIDValidity || after.Messages != before.Messages {

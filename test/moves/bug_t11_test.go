@@ -20,7 +20,7 @@ func TestBugT11ABetterDiskDoublesNoMailThatWasRestoredMeanwhile(t *testing.T) {
 	s.must(errors.Join(watch.AwaitSafe(s.ctx, p.A.Admin), p.A.Stop(), p.A.Wipe()))
 	s.run("restore", "server", "--config", p.A.ConfigFile, later)
 	s.must(errors.Join(p.A.Start(), p.A.WaitReady(s.ctx), watch.AwaitSafe(s.ctx, p.A.Admin)))
-	if found, err := k8Read(s, p.A); err != nil || found.Messages != 1 {
+	if found, err := readInbox(s, p.A); err != nil || found.Messages != 1 {
 		t.Errorf("INBOX has %d messages (%v)", found.Messages, err)
 	}
 }

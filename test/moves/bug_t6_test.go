@@ -83,7 +83,7 @@ func TestBugT6AMoveDropsNoCopyOfAnAccountWhoseOwnerHasLostBothDisks(t *testing.T
 				s.run("account", "move", "--discard", s.account, fleet.PairName(1))
 			}
 			s.arrives(s.account, end)
-			if found, err := k8Read(s, s.fleet.Pairs[end].B); err != nil || found.Messages != 2 || !s.exports(end, latest) {
+			if found, err := readInbox(s, s.fleet.Pairs[end].B); err != nil || found.Messages != 2 || !s.exports(end, latest) {
 				t.Errorf("the owner shows %+v (%v)", found.Folder, err)
 			}
 		})
@@ -172,7 +172,7 @@ func TestBugT6AMoveDropsNoCopyOfAnAccountWhoseOldPairWasRolledBack(t *testing.T)
 				s.run("account", "move", "--discard", s.account, fleet.PairName(1))
 			}
 			s.arrives(s.account, end)
-			if found, err := k8Read(s, s.fleet.Pairs[end].B); err != nil || found.Messages != 2 || !s.exports(end, latest) {
+			if found, err := readInbox(s, s.fleet.Pairs[end].B); err != nil || found.Messages != 2 || !s.exports(end, latest) {
 				t.Errorf("the owner shows %+v (%v)", found.Folder, err)
 			}
 		})

@@ -94,7 +94,7 @@ func TestBugA2AMoveBackSaysThatALateDiskHoldsItUp(t *testing.T) {
 	s.must(err)
 	var why string
 	s.eventually("the refusal", func() bool {
-		if record, _ := s.shares[1].Account(s.account); record.Move != nil {
+		if record, _ := s.portions[1].Account(s.account); record.Move != nil {
 			why = record.Move.Trouble
 		}
 		return strings.Contains(why, "the only copy")

@@ -18,7 +18,7 @@ func TestBugK8AnAccountThatWasGivenAwayIsNamedAndRefusedUntilItIsReopened(t *tes
 	s := newScene(t)
 	old := s.fleet.Pairs[0]
 	s.deliver(a)
-	before, err := k8Read(s, old.A)
+	before, err := readInbox(s, old.A)
 	s.must(err)
 	s.arrives(s.account, s.start(s.account))
 	s.must(errors.Join(old.B.Stop(), old.B.Start(), old.B.WaitReady(s.ctx))) // so that it must find the account on its disk
@@ -39,7 +39,7 @@ func TestBugK8AnAccountThatWasGivenAwayIsNamedAndRefusedUntilItIsReopened(t *tes
 		if reply, refused := errors.AsType[client.Reply](deliver(server)); !refused || !reply.Temporary() {
 			t.Errorf("a delivery got %v", reply)
 		}
-		if _, err := k8Read(s, server); err == nil {
+		if _, err := readInbox(s, server); err == nil {
 			t.Error("the empty account is shown")
 		}
 	}
@@ -47,7 +47,7 @@ func TestBugK8AnAccountThatWasGivenAwayIsNamedAndRefusedUntilItIsReopened(t *tes
 	s.run("account", "move", "--reopen", s.account, fleet.PairName(0))
 	for _, server := range old.Servers() {
 		s.must(deliver(server))
-		if after, err := k8Read(s, server); err != nil || after.UIDValidity <= before.UIDValidity {
+		if after, err := readInbox(s, server); err != nil || after.UIDValidity <= before.UIDValidity {
 			t.Errorf("UIDVALIDITY was %d, and is %d (%v)", before.UIDValidity, after.UIDValidity, err)
 		}
 	}
@@ -59,7 +59,7 @@ func TestBugK8AnAccountThatWasGivenAwayIsNamedAndRefusedUntilItIsReopened(t *tes
 	})
 	s.must(err)
 	s.eventually("the refusal", func() bool {
-		record, _ := s.shares[0].Account(s.account)
+		record, _ := s.portions[0].Account(s.account)
 		return record.Move != nil && strings.Contains(record.Move.Trouble, "still holds")
 	})
 	s.run("account", "move", "--cancel", s.account)

@@ -111,7 +111,7 @@ func TestBugF12AnOutdatedCopyIsNamedAndRefusedUntilItIsReopened(t *testing.T) {
 	old := s.fleet.Pairs[0]
 	s.abandon(1)
 	s.deliver(a)
-	latest, err := k8Read(s, s.fleet.Pairs[1].A)
+	latest, err := readInbox(s, s.fleet.Pairs[1].A)
 	s.must(errors.Join(err, old.Stop()))
 	s.run("account", "move", "--assume", s.account, fleet.PairName(0))
 	s.must(errors.Join(old.Start(s.ctx), old.A.WaitReady(s.ctx), old.B.WaitReady(s.ctx)))
@@ -126,14 +126,14 @@ func TestBugF12AnOutdatedCopyIsNamedAndRefusedUntilItIsReopened(t *testing.T) {
 		if reply, refused := errors.AsType[client.Reply](lmtp.Deliver(mail.Sender, s.account, s.NewMessage().Bytes)); !refused || !reply.Temporary() {
 			t.Errorf("a delivery got %v", reply)
 		}
-		if _, err := k8Read(s, server); err == nil {
+		if _, err := readInbox(s, server); err == nil {
 			t.Error("the outdated copy is shown")
 		}
 	}
 
 	s.run("account", "move", "--reopen", s.account, fleet.PairName(0))
 	s.eventually("the reopened account", func() bool { return s.command(0, "EXAMINE INBOX") == nil })
-	if after, err := k8Read(s, old.A); err != nil || after.UIDValidity <= latest.UIDValidity || after.Messages != latest.Messages-1 {
+	if after, err := readInbox(s, old.A); err != nil || after.UIDValidity <= latest.UIDValidity || after.Messages != latest.Messages-1 {
 		t.Errorf("the new pair showed %+v, and the old one shows %+v (%v)", latest.Folder, after.Folder, err)
 	}
 }
@@ -208,7 +208,7 @@ func TestBugF12ASealIsLiftedByTheEndOfItsFreezeAlone(t *testing.T) {
 	s.must(old.Servers()[home].Stop())
 	s.refreeze()
 	s.eventually("the account on the side that is left", func() bool {
-		_, err := k8Read(s, old.Servers()[1-home])
+		_, err := readInbox(s, old.Servers()[1-home])
 		return err == nil
 	})
 }
@@ -235,7 +235,7 @@ func TestBugF12AMoveThatEndsInItsFreezeLeavesNoSealBehind(t *testing.T) {
 			return !strings.Contains(string(must.Get(os.ReadFile(server.Witness+".share"))(t)), `"stayed":`)
 		})
 		s.eventually("the account", func() bool {
-			_, err := k8Read(s, server)
+			_, err := readInbox(s, server)
 			return err == nil
 		})
 	}

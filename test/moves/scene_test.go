@@ -51,7 +51,7 @@ type scene struct {
 	ctx       context.Context
 	fleet     *fleet.Fleet
 	directory *directory.Client
-	shares    [2]*directory.Share
+	portions  [2]*directory.Portion
 	account   string
 	load      *chaos.Load
 
@@ -75,9 +75,9 @@ func newSceneWith(t *testing.T, settings string) *scene {
 		following.Wait()
 		s.directory.Close()
 	})
-	for i := range s.shares {
-		s.shares[i] = s.directory.Share(fleet.PairName(i), "", slog.New(slog.DiscardHandler))
-		following.Go(func() { s.shares[i].Run(ctx) })
+	for i := range s.portions {
+		s.portions[i] = s.directory.Portion(fleet.PairName(i), "", slog.New(slog.DiscardHandler))
+		following.Go(func() { s.portions[i].Run(ctx) })
 	}
 
 	dir, err := os.MkdirTemp("", "twinbox-moves")
@@ -107,8 +107,8 @@ func (s *scene) must(err error) {
 }
 
 func (s *scene) owner(account string) int {
-	for i, share := range s.shares {
-		if record, found := share.Account(account); found && record.Pair == fleet.PairName(i) {
+	for i, portion := range s.portions {
+		if record, found := portion.Account(account); found && record.Pair == fleet.PairName(i) {
 			s.owners.Store(account, i)
 		}
 	}
@@ -163,7 +163,7 @@ func (s *scene) arrives(account string, to int) {
 		s.t.Fatalf("%s is on %q and not on pair %d: %v, after waiting for %s", account, owner, to, err, why)
 	}
 	s.eventually("the router", func() bool {
-		_, left := s.shares[1-to].Account(account)
+		_, left := s.portions[1-to].Account(account)
 		return !left && s.owner(account) == to
 	})
 }

@@ -36,7 +36,7 @@ func (s *scene) failFreeze(cutNow func(freeze string) bool) (freeze string, stay
 	old.Wire.SetDelay(100 * time.Millisecond)
 	s.start(s.account)
 	s.eventually("the moment, or the move's end", func() bool {
-		record, _ := s.shares[0].Account(s.account)
+		record, _ := s.portions[0].Account(s.account)
 		if record.In(directory.Frozen) {
 			freeze = record.Move.Step
 			return cutNow(freeze)
@@ -83,15 +83,15 @@ func TestBugF12ALateDisksSealOfAnEarlierFreezeLocksNobodyOut(t *testing.T) {
 			s.arrives(s.account, 0)
 		}
 	}
-	before, err := k8Read(s, other)
+	before, err := readInbox(s, other)
 	s.must(err)
 
 	s.must(errors.Join(watch.AwaitSafe(s.ctx, other.Admin), home.Stop(), home.Restore("sealed")))
 	start()
 	for _, server := range old.Servers() {
-		var after k8Inbox
+		var after inboxState
 		must.Eventually(t, func() (err error) {
-			after, err = k8Read(s, server)
+			after, err = readInbox(s, server)
 			return err
 		})
 		if after.UIDValidity != before.UIDValidity || after.Messages != before.Messages {
@@ -112,8 +112,8 @@ func TestAFreezeThatLastsHoldsNoDeliveryForTwoSeconds(t *testing.T) {
 	})
 	s.must(err)
 	s.eventually("the move in the server's copy", func() bool {
-		share, _ := os.ReadFile(other.Witness + ".share") // it may have none yet
-		return bytes.Contains(share, []byte(`"move":`))
+		portion, _ := os.ReadFile(other.Witness + ".share") // it may have none yet
+		return bytes.Contains(portion, []byte(`"move":`))
 	})
 	s.fleet.StopDirectory()
 

@@ -50,7 +50,7 @@ func TestBugK5DeletingOneOfTwoCopiesLeavesTheOther(t *testing.T) {
 	for which := range 2 {
 		t.Run(fmt.Sprint("copy ", which), func(t *testing.T) {
 			eachDouble(t, func(r race, folder string) {
-				doubles, _ := r.b.Outbox(0, math.MaxInt)
+				doubles, _ := r.b.ChangesAfter(0, math.MaxInt)
 				tell(r.a, r.b)
 				r.b.Tree()
 				r.a.Merge(doubles)
@@ -84,7 +84,7 @@ func TestBugK5ADropDoesNotOvertakeTheCopyThatWasKept(t *testing.T) {
 		r.must(r.a.Remove(ref, uids))
 		for through := uint64(0); through < r.a.Own; {
 			var changes []merge.Change
-			changes, through = r.a.Outbox(through, 1)
+			changes, through = r.a.ChangesAfter(through, 1)
 			if r.b.Merge(changes); r.b.Messages == 0 {
 				r.Fatalf("the log through line %d leaves the peer no copy", through)
 			}
@@ -120,10 +120,10 @@ func TestBugE3ADropSparesTheLastCopy(t *testing.T) {
 		"on a link": (*merge.Account).Merge, "from an old disk": (*merge.Account).MergeLate, "from a replaced machine": (*merge.Account).Inherit} {
 		t.Run(name, func(t *testing.T) {
 			eachDouble(t, func(r race, folder string) {
-				doubles, _ := r.b.Outbox(0, math.MaxInt)
+				doubles, _ := r.b.ChangesAfter(0, math.MaxInt)
 				tell(r.a, r.b)
 				r.b.Tree()
-				drop, _ := r.b.Outbox(0, math.MaxInt)
+				drop, _ := r.b.ChangesAfter(0, math.MaxInt)
 				r.moveAll(r.a, folder, "Sent")
 				r.a.Merge(doubles)
 				if r.a.Tree(); r.a.Messages != 2 || r.b.Messages != 1 {
@@ -145,7 +145,7 @@ func TestBugE3ATwinThatWasRenamedKeepsTheLastCopy(t *testing.T) {
 		_, err := on.File(mailbox.ID{'x'}, merge.Mail{}, mailbox.Filing{Copies: []mailbox.Copy{{Folder: "Work", Create: true}}}, mailbox.Quota{})
 		r.must(err)
 	}
-	kept, _ := r.a.Outbox(0, math.MaxInt)
+	kept, _ := r.a.ChangesAfter(0, math.MaxInt)
 	handOver(r.b, r.a)
 	r.a.Tree()
 	r.must(r.b.Rename("Work", "Old"))
@@ -172,12 +172,12 @@ func TestBugE3ADropDoesNotOvertakeAnInheritedCopy(t *testing.T) {
 	eachDouble(t, func(r race, _ string) {
 		successor := emptyAccount(3)
 		handOver(r.b, successor)
-		kept, _ := r.a.Outbox(0, math.MaxInt)
+		kept, _ := r.a.ChangesAfter(0, math.MaxInt)
 		r.b.Inherit(kept)
 		r.b.Tree()
 		for through := r.b.Stored; through < r.b.Own; {
 			var changes []merge.Change
-			changes, through = r.b.Outbox(through, 1)
+			changes, through = r.b.ChangesAfter(through, 1)
 			if successor.Merge(changes); successor.Messages == 0 {
 				r.Fatalf("the log through line %d leaves the peer no copy", through)
 			}
@@ -191,7 +191,7 @@ func TestBugE3ADropDoesNotOvertakeAnInheritedCopy(t *testing.T) {
 // A MOVE within the folder is no refuge from a client's deletion, but it makes its side show both copies.
 func TestBugE3ADoubleThatWasMovedInItsFolderIsKeptAsTheLastCopy(t *testing.T) {
 	eachDouble(t, func(r race, folder string) {
-		kept, _ := r.a.Outbox(0, math.MaxInt)
+		kept, _ := r.a.ChangesAfter(0, math.MaxInt)
 		handOver(r.b, r.a)
 		r.a.Tree()
 		r.moveAll(r.b, folder, folder)
@@ -224,7 +224,7 @@ func TestBugE1ACopyThatCameByAPassageDropsNoOther(t *testing.T) {
 	remove(r.a)
 	for through := uint64(0); r.b.Message(id).Folder == mailbox.InboxID; {
 		var changes []merge.Change
-		changes, through = r.a.Outbox(through, 1)
+		changes, through = r.a.ChangesAfter(through, 1)
 		r.b.Merge(changes)
 	}
 	remove(r.b)
@@ -244,7 +244,7 @@ func TestBugH3AMergeThatIsTakenBackShowsNoDouble(t *testing.T) {
 		r.deliver(r.a, 'x', "Work")
 		r.a.Tree()
 		r.must(r.b.Rename("Work", "Old"))
-		renamed, _ := r.b.Outbox(0, math.MaxInt)
+		renamed, _ := r.b.ChangesAfter(0, math.MaxInt)
 		_, err := r.b.File(mailbox.ID{'x'}, merge.Mail{}, mailbox.Filing{For: mailbox.Recipient{Detail: "Old"}, Copies: []mailbox.Copy{{Folder: "Old"}}}, mailbox.Quota{})
 		r.must(err)
 		hasBoth := r.a
@@ -302,7 +302,7 @@ func TestBugE5ARepeatIsNoDouble(t *testing.T) {
 func TestBugE5ALateDropSparesTheLastCopy(t *testing.T) {
 	eachDouble(t, func(r race, folder string) {
 		pass(r.b, 3)
-		doubles, _ := r.b.Outbox(0, math.MaxInt)
+		doubles, _ := r.b.ChangesAfter(0, math.MaxInt)
 		id := r.a.Recount()[0].ID
 		handOver(r.a, r.b)
 		r.b.Tree()
@@ -342,7 +342,7 @@ func TestBugE9ADropThatALostDiskNeverStoredSparesTheLastCopy(t *testing.T) {
 	}{{false, []int{0}}, {true, []int{0}}, {false, []int{0, 1}}, {false, []int{1, 0}}, {true, []int{0, 1}}, {true, []int{1, 0}}} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			eachDouble(t, func(r race, folder string) {
-				doubles, _ := r.b.Outbox(0, math.MaxInt)
+				doubles, _ := r.b.ChangesAfter(0, math.MaxInt)
 				handOver(r.a, r.b)
 				r.b.Tree()
 				r.moveAll(r.a, folder, "Sent")
@@ -354,7 +354,7 @@ func TestBugE9ADropThatALostDiskNeverStoredSparesTheLastCopy(t *testing.T) {
 					handOver(r.a, r.b)
 				}
 				r.b.Resupply(new(merge.Offering), math.MaxInt)
-				if changes, _ := r.a.Outbox(r.a.Stored, math.MaxInt); c.late {
+				if changes, _ := r.a.ChangesAfter(r.a.Stored, math.MaxInt); c.late {
 					r.b.MergeLate(changes)
 				}
 				if want := int64(2 - len(c.deleted)); r.b.Messages != want {
@@ -367,7 +367,7 @@ func TestBugE9ADropThatALostDiskNeverStoredSparesTheLastCopy(t *testing.T) {
 
 // showBoth has b drop the double. Side a has moved the other copy to Sent, and shows both.
 func (r race) showBoth(folder string) {
-	doubles, _ := r.b.Outbox(0, math.MaxInt)
+	doubles, _ := r.b.ChangesAfter(0, math.MaxInt)
 	handOver(r.a, r.b)
 	r.b.Tree()
 	r.moveAll(r.a, folder, "Sent")
@@ -393,7 +393,7 @@ func TestBugE9ALateDiskLeavesWhatItsUserKeptHoweverItsLogIsCut(t *testing.T) {
 						}
 						for through := r.a.Stored; through < r.a.Own; {
 							var changes []merge.Change
-							changes, through = r.a.Outbox(through, 1)
+							changes, through = r.a.ChangesAfter(through, 1)
 							take(r.b, changes)
 						}
 						if r.b.OwesResupply() {

@@ -6,7 +6,7 @@ const MaxUnagreed = jump / 2
 
 // NearLimit returns the folder that has used most of MaxUnagreed, and what share, if that is half or more.
 // Mail is numbered only when somebody looks, and then all at once, so what has no number yet counts too.
-func (a *Account) NearLimit() (folder string, share float64) {
+func (a *Account) NearLimit() (folder string, fraction float64) {
 	const worrying, uidsPerMessage = 0.5, 2 // the other lane's are passed over
 	ids := a.Touched
 	if float64(uidsPerMessage*(a.Seq-a.Covered)) >= worrying*MaxUnagreed {
@@ -18,9 +18,9 @@ func (a *Account) NearLimit() (folder string, share float64) {
 	for _, id := range ids {
 		f := a.Folder(id)
 		unnumbered := uint64(max(0, f.Holds-int64(f.Messages)))
-		if used := float64(f.Unagreed+uidsPerMessage*unnumbered) / MaxUnagreed; used >= max(worrying, share) {
-			folder, share = f.Fact.Name, used
+		if used := float64(f.Unagreed+uidsPerMessage*unnumbered) / MaxUnagreed; used >= max(worrying, fraction) {
+			folder, fraction = f.Fact.Name, used
 		}
 	}
-	return folder, share
+	return folder, fraction
 }

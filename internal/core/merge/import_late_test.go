@@ -34,8 +34,8 @@ func TestASkippedMessageComesOnceWhereverHomesDiskIsLost(t *testing.T) {
 	home := emptyAccount(1)
 	importOfThree(t, home, false)
 	importOfThree(t, home, true)
-	log, _ := home.Outbox(0, math.MaxInt)
-	firstBatch, _ := home.Outbox(0, 1)
+	log, _ := home.ChangesAfter(0, math.MaxInt)
+	firstBatch, _ := home.ChangesAfter(0, 1)
 	for lines := range len(log) + 1 {
 		survivor := emptyAccount(2)
 		wantThree := func(when string) {

@@ -30,7 +30,7 @@ func importRest(t *testing.T, a *merge.Account, batch mailbox.UID) {
 func TestBugE7AnImportThatIsRunAgainAfterALostDiskDoublesNothing(t *testing.T) {
 	home := emptyAccount(1)
 	importRest(t, home, 3)
-	log, _ := home.Outbox(0, math.MaxInt)
+	log, _ := home.ChangesAfter(0, math.MaxInt)
 	for lines := range len(log) + 1 {
 		for _, batch := range []mailbox.UID{1, 6} {
 			survivor := emptyAccount(2)
@@ -118,7 +118,7 @@ func TestBugE11AFirstBatchOnALostDiskLeavesNoUIDWithTwoMessages(t *testing.T) {
 					c.bring(c.a, c.b, validity, 4, ends...)
 					c.deliver(c.a, 'a', folder)
 					c.look(c.a, false)
-					log, _ := c.a.Outbox(c.a.Stored, math.MaxInt)
+					log, _ := c.a.ChangesAfter(c.a.Stored, math.MaxInt)
 					c.b.Merge(log[:lines])
 					more = lines < len(log)
 
@@ -157,7 +157,7 @@ func TestBugE12ASideThatLacksAnImportsNumbersIssuesNoneUnderItsUIDValidity(t *te
 		for lines, more := 0, true; more; lines++ {
 			c := cache{newRace(t), folder, map[[2]uint32]mailbox.ID{}, map[uint32]mailbox.HighWater{}}
 			c.bring(c.a, c.b, validity, next, next)
-			log, _ := c.a.Outbox(c.a.Stored, math.MaxInt)
+			log, _ := c.a.ChangesAfter(c.a.Stored, math.MaxInt)
 			if lines > 0 {
 				lines = max(lines, len(log)-3)
 			}
@@ -269,7 +269,7 @@ func TestBugJ14NorDoesABatchThatHadHalfCrossed(t *testing.T) {
 			through := c.a.Stored
 			for range messages {
 				var log []merge.Change
-				log, through = c.a.Outbox(through, room)
+				log, through = c.a.ChangesAfter(through, room)
 				c.b.Merge(log)
 			}
 			more = through < c.a.Own

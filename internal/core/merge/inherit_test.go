@@ -14,7 +14,7 @@ import (
 )
 
 func handOver(from, to *merge.Account) {
-	changes, through := from.Outbox(from.Stored, 1000)
+	changes, through := from.ChangesAfter(from.Stored, 1000)
 	to.Merge(changes)
 	from.Confirm(through)
 }
@@ -33,7 +33,7 @@ func TestBugL16ALateDiskBringsBackNoImportedMailThatWasDeleted(t *testing.T) {
 		t.Fatal(err)
 	}
 	second.Trim(second.Seq, 1000)
-	changes, _ := first.Outbox(0, 1000)
+	changes, _ := first.ChangesAfter(0, 1000)
 	if second.MergeLate(changes); second.Messages != 0 {
 		t.Error("the deleted message is back")
 	}
@@ -94,7 +94,7 @@ func TestBugK2AFastClockDoesNotMakeAnOldMoveRescue(t *testing.T) {
 
 	a.Discard(id)
 	a.NoteLostPeer()
-	changes, _ := first.Outbox(0, 1000)
+	changes, _ := first.ChangesAfter(0, 1000)
 	a.MergeLate(changes)
 	first.Confirm(first.Own)
 	first.Empty(first.Own)
@@ -129,12 +129,12 @@ func TestBugK2AMoveRescuesFromADeletionThatWasLoggedAgain(t *testing.T) {
 		r.must(a.Remove(ref, uids))
 	}
 	for !b.Omitted(id) {
-		changes, through := a.Outbox(a.Stored, 1)
+		changes, through := a.ChangesAfter(a.Stored, 1)
 		b.Merge(changes)
 		a.Confirm(through)
 	}
 	a.Resupply(new(merge.Offering), 1000)
-	changes, _ := b.Outbox(b.Stored, 1000)
+	changes, _ := b.ChangesAfter(b.Stored, 1000)
 	if a.MergeLate(changes); a.Survivor(id) == nil {
 		t.Error("the moved message is gone")
 	}
@@ -151,7 +151,7 @@ func TestBugK2AMoveThatWasFollowedByADeletionRevivesNothing(t *testing.T) {
 		if late {
 			a.Resupply(new(merge.Offering), 1000)
 		}
-		changes, _ := b.Outbox(b.Stored, 1000)
+		changes, _ := b.ChangesAfter(b.Stored, 1000)
 		a.MergeLate(changes)
 		if a.Resupply(new(merge.Offering), 1000); a.Messages != 0 {
 			t.Errorf("late=%v: the deleted message is back", late)
@@ -185,7 +185,7 @@ func TestBugK2ALateDeletionAfterASecondMoveTakesTheRescuedCopy(t *testing.T) {
 			a.Self.Side = mailbox.B // as the successor would
 			move(a, id.Rescued(), "Drafts")
 		}
-		changes, _ := b.Outbox(b.Stored, 1000)
+		changes, _ := b.ChangesAfter(b.Stored, 1000)
 		if a.MergeLate(changes); (a.Survivor(id) != nil) != c.movedSince {
 			t.Errorf("%+v: the account has %d messages", c, a.Messages)
 		}
@@ -213,7 +213,7 @@ func TestBugK2AMoveOnALateDiskIsKeptThoughTheAccountHasLeft(t *testing.T) {
 	a.Discard(id)
 	a.Resupply(new(merge.Offering), 1000)
 	a.Vacate()
-	changes, _ := late.Outbox(0, 1000)
+	changes, _ := late.ChangesAfter(0, 1000)
 	if a.MergeLate(changes); a.Survivor(id) == nil || !a.HasLateMailBeside(merge.Stay{}) {
 		t.Error("the only copy of the moved message is dropped, and nobody is told")
 	}
@@ -239,7 +239,7 @@ func TestBugH1AMoveOnALateDiskRescuesThoughTheAccountHasBeenAway(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		changes, _ := late.Outbox(0, 1000)
+		changes, _ := late.ChangesAfter(0, 1000)
 		if a.MergeLate(changes); (a.Survivor(id) != nil) != deletedInTime {
 			t.Errorf("deleted before the rebuild=%v, and the account has %d messages", deletedInTime, a.Messages)
 		}
@@ -251,12 +251,12 @@ func TestBugO1MailThatWasHalfPassedOnIsNeitherLostNorRevived(t *testing.T) {
 	old, host, successor := emptyAccount(1), emptyAccount(2), emptyAccount(3)
 	takeMail(t, old, 1)
 	takeMail(t, old, 2)
-	changes, through := old.Outbox(old.Stored, 1000)
+	changes, through := old.ChangesAfter(old.Stored, 1000)
 	host.Inherit(changes)
 	backlog := old.Backlog
 	old.Bequeath(through, changes[len(changes)-1].Position)
 	for successor.Messages == 0 {
-		passed, through := host.Outbox(host.Stored, 1)
+		passed, through := host.ChangesAfter(host.Stored, 1)
 		successor.Merge(passed)
 		host.Confirm(through)
 	}
@@ -268,7 +268,7 @@ func TestBugO1MailThatWasHalfPassedOnIsNeitherLostNorRevived(t *testing.T) {
 	if old.Reclaim(); old.Backlog != backlog {
 		t.Errorf("the backlog is %+v, and was %+v", old.Backlog, backlog)
 	}
-	changes, _ = old.Outbox(old.Stored, 1000)
+	changes, _ = old.ChangesAfter(old.Stored, 1000)
 	successor.Inherit(changes)
 	if first, second := successor.Survivor(mailbox.ID{1}), successor.Survivor(mailbox.ID{2}); first != nil || second == nil {
 		t.Errorf("the deleted message is %+v, and the other %+v", first, second)
@@ -279,11 +279,11 @@ func TestBugO1MailThatWasHalfPassedOnIsNeitherLostNorRevived(t *testing.T) {
 func TestBugO1AMachineWhoseMetadataWasRecoveredStillHandsOverAgain(t *testing.T) {
 	old, recovered, successor := emptyAccount(1), emptyAccount(2), emptyAccount(3)
 	takeMail(t, old, 1)
-	changes, through := old.Outbox(old.Stored, 1000)
+	changes, through := old.ChangesAfter(old.Stored, 1000)
 	old.Bequeath(through, changes[len(changes)-1].Position)
 	recovered.Recover(old.Ledger, nil, 0, 0)
 	recovered.Reclaim()
-	changes, _ = recovered.Outbox(recovered.Stored, 1000)
+	changes, _ = recovered.ChangesAfter(recovered.Stored, 1000)
 	if successor.Inherit(changes); successor.Messages != 1 {
 		t.Error("the pair lacks mail that the replaced machine still has")
 	}
@@ -296,10 +296,10 @@ func flaggedBehindADeletion(r race, flag string) (backup []merge.Change) {
 	handOver(r.a, r.b)
 	_, err := r.a.Store(ref, uids, mailbox.FlagChange{Op: mailbox.AddFlags, Flags: []string{flag}})
 	r.must(err)
-	backup, _ = r.a.Outbox(r.a.Stored, 1000)
+	backup, _ = r.a.ChangesAfter(r.a.Stored, 1000)
 	r.must(r.a.Create("Work", ""))
 	r.must(r.a.Remove(ref, uids))
-	crossed, _ := r.a.Outbox(r.a.Stored, 1)
+	crossed, _ := r.a.ChangesAfter(r.a.Stored, 1)
 	if r.b.Merge(crossed); !r.b.HasHeard(backup[0].Position) || r.b.Messages != 1 || r.b.Message(mailbox.ID{'x'}).Has(flag) {
 		r.Fatal("the flag's line should count as heard, and no more")
 	}
@@ -361,10 +361,10 @@ func TestBugE2AMarkThatWasLeftOutStaysInItsFolder(t *testing.T) {
 	ref, uids := r.sole("Trash")
 	_, err := r.a.Store(ref, uids, mailbox.FlagChange{Op: mailbox.AddFlags, Flags: []string{mailbox.Deleted}})
 	r.must(err)
-	backup, _ := r.a.Outbox(r.a.Stored, 1000)
+	backup, _ := r.a.ChangesAfter(r.a.Stored, 1000)
 	r.must(r.a.Create("Work", ""))
 	r.must(r.a.Remove(ref, uids))
-	crossed, _ := r.a.Outbox(r.a.Stored, 1000)
+	crossed, _ := r.a.ChangesAfter(r.a.Stored, 1000)
 	r.b.Merge(slices.DeleteFunc(crossed, func(ch merge.Change) bool { return ch.Message != nil }))
 	r.b.MergeLate(backup)
 	if m := r.b.Message(mailbox.ID{'x'}); m.In(r.b.FolderNamed("Sent")) && m.Has(mailbox.Deleted) {
@@ -383,7 +383,7 @@ func TestBugE2ABackupAndAnyPartOfTheLogLeaveACopy(t *testing.T) {
 		var backups [][]merge.Change
 		for range 30 {
 			exported := r.a.Exported
-			backup, _ := r.a.Outbox(0, math.MaxInt)
+			backup, _ := r.a.ChangesAfter(0, math.MaxInt)
 			backups, r.a.Exported = append(backups, backup), exported
 			f, err := r.a.OpenName(folders[random.IntN(len(folders))])
 			r.must(err)
@@ -401,7 +401,7 @@ func TestBugE2ABackupAndAnyPartOfTheLogLeaveACopy(t *testing.T) {
 			}
 			r.must(err)
 		}
-		crossed, through := r.a.Outbox(0, 1+random.IntN(int(r.a.Own)))
+		crossed, through := r.a.ChangesAfter(0, 1+random.IntN(int(r.a.Own)))
 		host := r.b
 		if host.Merge(crossed); random.IntN(2) == 0 { // it has been rebuilt from its peer since
 			host = emptyAccount(3)
@@ -447,12 +447,12 @@ func TestBugE2MailThatWasLeftOutComesOnlyOnce(t *testing.T) {
 	r.must(err)
 	handOver(r.a, r.b)
 	r.copyToAndFro(1)
-	backup, _ := r.a.Outbox(0, math.MaxInt)
+	backup, _ := r.a.ChangesAfter(0, math.MaxInt)
 	ref, uids := r.sole("Sent")
 	_, _, err = r.a.Copy(ref, uids, "Junk", mailbox.Quota{})
 	r.must(err)
 	r.must(r.a.Remove(ref, uids))
-	crossed, _ := r.a.Outbox(r.a.Stored, 2)
+	crossed, _ := r.a.ChangesAfter(r.a.Stored, 2)
 	r.b.Merge(crossed)
 	r.b.MergeLate(backup)
 	f, err := r.b.OpenName("Sent")
@@ -472,12 +472,12 @@ func TestBugE2ABackupFromBeforeAVeryLongChainOfCopies(t *testing.T) {
 	r := newRace(t)
 	_, _, err := r.a.Add("Trash", merge.Mail{}, mailbox.Quota{})
 	r.must(err)
-	backup, _ := r.a.Outbox(0, math.MaxInt)
+	backup, _ := r.a.ChangesAfter(0, math.MaxInt)
 	r.a.Exported = 0
 	r.copyToAndFro(70)
 	for through := uint64(0); r.b.Message(backup[0].Message.ID) == nil; {
 		var changes []merge.Change
-		changes, through = r.a.Outbox(through, 1)
+		changes, through = r.a.ChangesAfter(through, 1)
 		r.b.Merge(changes)
 	}
 	if r.b.MergeLate(backup); r.b.Messages == 0 {
@@ -517,7 +517,7 @@ func TestBugE2ABackupAndAnyPartOfAVeryLongChainLeaveACopy(t *testing.T) {
 		var crossed []merge.Change
 		for through, more := uint64(0), 3; through < r.a.Own; {
 			var changes []merge.Change
-			changes, through = r.a.Outbox(through, 1)
+			changes, through = r.a.ChangesAfter(through, 1)
 			if crossed = append(crossed, changes...); !recovered && more > 0 && random.IntN(40) == 0 {
 				r.copyToAndFro(2)
 				more--
@@ -542,7 +542,7 @@ func TestBugE2ABackupAndAnyPartOfAVeryLongChainLeaveACopy(t *testing.T) {
 func wholeLog(a *merge.Account) (all []merge.Change) {
 	for through := a.Stored; through < a.Own; {
 		var changes []merge.Change
-		changes, through = a.Outbox(through, math.MaxInt)
+		changes, through = a.ChangesAfter(through, math.MaxInt)
 		all = append(all, changes...)
 	}
 	return all
@@ -552,13 +552,13 @@ func wholeLog(a *merge.Account) (all []merge.Change) {
 func TestBugE2AnOldDiskHandsOverMailThatWasLeftOutForItsCopy(t *testing.T) {
 	r := newRace(t)
 	r.deliver(r.a, 'x', "")
-	backup, _ := r.a.Outbox(0, 1000)
+	backup, _ := r.a.ChangesAfter(0, 1000)
 	r.must(r.a.Create("Work", ""))
 	ref, uids := r.sole(mailbox.Inbox)
 	_, _, err := r.a.Copy(ref, uids, "Work", mailbox.Quota{})
 	r.must(err)
 	r.must(r.a.Remove(ref, uids))
-	crossed, _ := r.a.Outbox(0, 1)
+	crossed, _ := r.a.ChangesAfter(0, 1)
 	r.b.Merge(crossed)
 	last := backup[len(backup)-1].Position
 	if r.b.HasAllThrough(last) {
@@ -574,11 +574,11 @@ func TestBugE2ADeletionThatWasLeftOutRevivesNothing(t *testing.T) {
 	r := newRace(t)
 	_, _, err := r.a.Add("Trash", merge.Mail{}, mailbox.Quota{})
 	r.must(err)
-	backup, _ := r.a.Outbox(0, math.MaxInt)
+	backup, _ := r.a.ChangesAfter(0, math.MaxInt)
 	handOver(r.a, r.b)
 	r.copyToAndFro(2)
 	r.b.Forget(r.b.Message(backup[0].Message.ID))
-	crossed, _ := r.a.Outbox(r.a.Stored, 2)
+	crossed, _ := r.a.ChangesAfter(r.a.Stored, 2)
 	r.b.Inherit(crossed)
 	if r.b.MergeLate(backup); r.b.Messages != 0 {
 		t.Error("the deleted message is back")
@@ -598,10 +598,10 @@ func TestBugK2TheDeletionOfARescuedCopyDoesNotOvertakeAnInheritedOne(t *testing.
 	_, _, err := old.Copy(ref, uids, "Junk", mailbox.Quota{})
 	r.must(err)
 	r.must(old.Remove(ref, uids))
-	changes, _ := old.Outbox(old.Stored, 1000)
+	changes, _ := old.ChangesAfter(old.Stored, 1000)
 	host.Inherit(changes)
 	for through := host.Stored; through < host.Own; {
-		changes, through = host.Outbox(through, 1)
+		changes, through = host.ChangesAfter(through, 1)
 		if successor.Merge(changes); successor.Messages == 0 {
 			t.Fatalf("the log through line %d leaves the peer no copy", through)
 		}
@@ -623,10 +623,10 @@ func TestBugU10AnInheritedDeletionDoesNotOvertakeItsCopy(t *testing.T) {
 	r.must(err)
 	r.must(r.a.Remove(ref, uids))
 	r.moveAll(r.b, mailbox.Inbox, mailbox.Inbox)
-	changes, _ := r.a.Outbox(r.a.Stored, 1000)
+	changes, _ := r.a.ChangesAfter(r.a.Stored, 1000)
 	r.b.Inherit(changes)
 	for through := r.b.Stored; through < r.b.Own; {
-		changes, through = r.b.Outbox(through, 1)
+		changes, through = r.b.ChangesAfter(through, 1)
 		if successor.Merge(changes); successor.Messages == 0 {
 			t.Fatalf("the log through line %d leaves the peer no copy", through)
 		}
@@ -642,15 +642,15 @@ func TestBugE2ALaterBackupExpungesWhatAnEarlierOneBrought(t *testing.T) {
 		r := newRace(t)
 		_, _, err := r.a.Add("Trash", merge.Mail{}, mailbox.Quota{})
 		r.must(err)
-		older, _ := r.a.Outbox(0, math.MaxInt)
+		older, _ := r.a.ChangesAfter(0, math.MaxInt)
 		r.copyToAndFro(1)
-		later, _ := r.a.Outbox(0, math.MaxInt)
+		later, _ := r.a.ChangesAfter(0, math.MaxInt)
 		r.must(r.a.Create("Work", ""))
 		ref, uids := r.sole("Sent")
 		_, _, err = r.a.Copy(ref, uids, "Junk", mailbox.Quota{})
 		r.must(err)
 		r.must(r.a.Remove(ref, uids))
-		crossed, _ := r.a.Outbox(0, math.MaxInt)
+		crossed, _ := r.a.ChangesAfter(0, math.MaxInt)
 		r.b.Merge(slices.DeleteFunc(crossed, func(ch merge.Change) bool { return ch.Message != nil || ch.Seq > later[len(later)-1].Seq+1 }))
 		host := r.b
 		if rebuilt {

@@ -25,7 +25,7 @@ func atEachCut(t *testing.T, setUp, change func(race), atCut, atEnd func(race)) 
 			through := r.a.Stored
 			for range lines {
 				var changes []merge.Change
-				changes, through = r.a.Outbox(through, 1)
+				changes, through = r.a.ChangesAfter(through, 1)
 				r.b.Merge(changes)
 			}
 			more = through < r.a.Own
@@ -194,14 +194,14 @@ func TestBugN6AVeryLongChainOfCopiesLeavesThePeerOne(t *testing.T) {
 		}
 		r.must(err)
 		r.must(r.a.Remove(ref, uids))
-		if r.a.Outbox(0, math.MaxInt); i == 20 {
+		if r.a.ChangesAfter(0, math.MaxInt); i == 20 {
 			tell(r.a, r.b)
 			through = r.a.Seq
 		}
 	}
 	for through < r.a.Own && r.b.Messages > 0 {
 		var changes []merge.Change
-		changes, through = r.a.Outbox(through, 1)
+		changes, through = r.a.ChangesAfter(through, 1)
 		r.b.Merge(changes)
 	}
 	if r.b.Messages == 0 {
@@ -236,7 +236,7 @@ func TestBugN6APeerThatHasHadAnOriginalAlwaysHasACopy(t *testing.T) {
 		held, original := map[mailbox.ID]bool{}, map[mailbox.ID]mailbox.ID{}
 		cross := func() {
 			var changes []merge.Change
-			changes, sent = r.a.Outbox(sent, 1)
+			changes, sent = r.a.ChangesAfter(sent, 1)
 			r.b.Merge(changes)
 			for _, m := range r.b.Recount() {
 				held[m.ID] = held[m.ID] || !m.Gone

@@ -40,12 +40,12 @@ func (s *restoreStory) copies(on *merge.Account) (live []mailbox.Message) {
 
 func (s *restoreStory) cross(from, to *merge.Account, room int) {
 	var changes []merge.Change
-	changes, s.told[from] = from.Outbox(s.told[from], room)
+	changes, s.told[from] = from.ChangesAfter(s.told[from], room)
 	to.Merge(changes)
 }
 
 func (s *restoreStory) turnUp(at *merge.Account) {
-	log, _ := s.lost.Outbox(0, math.MaxInt)
+	log, _ := s.lost.ChangesAfter(0, math.MaxInt)
 	at.Inherit(log)
 	s.lost = nil
 }

@@ -31,8 +31,8 @@ func TestBugT11ASideThatWasAwayDoublesNoRestoredMail(t *testing.T) {
 				r := newRace(t)
 				r.deliver(r.a, 'x', "")
 				r.restore(r.b, 'x', folder)
-				ofA, _ := r.a.Outbox(0, math.MaxInt)
-				ofB, _ := r.b.Outbox(0, math.MaxInt)
+				ofA, _ := r.a.ChangesAfter(0, math.MaxInt)
+				ofB, _ := r.b.ChangesAfter(0, math.MaxInt)
 				r.b.Merge(ofA[:min(len(ofA), crossed/3)])
 				r.a.Merge(ofB[:min(len(ofB), crossed%3)])
 				if r.a.Messages != 1 || r.b.Messages != 1 {
@@ -53,7 +53,7 @@ func TestBugT11ALateDiskDoublesNoRestoredMail(t *testing.T) {
 		if lateHasTheCopy {
 			late, host = host, late
 		}
-		log, _ := late.Outbox(0, math.MaxInt)
+		log, _ := late.ChangesAfter(0, math.MaxInt)
 		if host.MergeLate(log); host.Messages != 1 || host.Survivor(mailbox.ID{'x'}) == nil {
 			t.Errorf("with the copy on the late disk (%v), %d messages are left, want the original", lateHasTheCopy, host.Messages)
 		}
@@ -69,7 +69,7 @@ func TestRestoredMailOutlastsItsOriginalsDeletion(t *testing.T) {
 		r.removeFirst(r.b, mailbox.Inbox)
 		before := r.b.Seq
 		r.restore(r.b, 'x', mailbox.Inbox)
-		onlyTheCopy, _ := r.b.Outbox(before, math.MaxInt)
+		onlyTheCopy, _ := r.b.ChangesAfter(before, math.MaxInt)
 		if r.a.Merge(onlyTheCopy); r.a.Survivor(mailbox.ID{'x'}.Restored()) == nil {
 			t.Error("the copy was dropped for a message that is about to go")
 		}
@@ -105,11 +105,11 @@ func TestBugT11ADropDoesNotOvertakeTheOriginalInARebuild(t *testing.T) {
 	r.a.Trim(r.a.Seq, 0)
 	r.restore(r.b, 'x', mailbox.Inbox)
 	r.a.Self.PeerBirth++
-	log, _ := r.b.Outbox(0, math.MaxInt)
+	log, _ := r.b.ChangesAfter(0, math.MaxInt)
 	r.a.MergeLate(log)
 	r.a.Resupply(new(merge.Offering), math.MaxInt)
 	for through := r.a.Covered; through < r.a.Own; {
-		log, through = r.a.Outbox(through, 1)
+		log, through = r.a.ChangesAfter(through, 1)
 		if r.b.Merge(log); r.b.Messages != 1 {
 			t.Fatalf("the log through line %d leaves the peer %d copies", through, r.b.Messages)
 		}
@@ -124,7 +124,7 @@ func TestBugT11RestoredMailOutlastsADeletionThatTurnsUpAfterItsOriginal(t *testi
 		r.a.Self.Epoch, r.b.Self.Epoch = 3, 4
 		lost.deliver(lost.a, 'x', "")
 		r.restore(r.b, 'x', mailbox.Inbox)
-		log, _ := lost.a.Outbox(0, math.MaxInt)
+		log, _ := lost.a.ChangesAfter(0, math.MaxInt)
 		r.b.Inherit(log)
 		r.endsWithCopies(1)
 		want := int64(1)
@@ -133,7 +133,7 @@ func TestBugT11RestoredMailOutlastsADeletionThatTurnsUpAfterItsOriginal(t *testi
 			want = 0
 		}
 		lost.removeFirst(lost.a, mailbox.Inbox)
-		log, _ = lost.a.Outbox(0, math.MaxInt)
+		log, _ = lost.a.ChangesAfter(0, math.MaxInt)
 		r.a.Inherit(log) // not the side that dropped the copy
 		r.endsWithCopies(want)
 	}
@@ -148,7 +148,7 @@ func TestBugT11RestoredMailOutlastsTheDeletionOfAnEarlierCopy(t *testing.T) {
 			r.restore(r.a, 'x', mailbox.Inbox)
 			r.removeFirst(r.a, mailbox.Inbox)
 			r.restore(r.b, 'x', mailbox.Inbox)
-			log, _ := r.b.Outbox(0, math.MaxInt)
+			log, _ := r.b.ChangesAfter(0, math.MaxInt)
 			if take(r.a, log); name != "on a link" && r.a.Messages != 1 {
 				t.Error("the copy is left to a disk that will never store the deletion")
 			}
@@ -187,7 +187,7 @@ func TestBugT11ACopyThatWasDroppedAtOnceOutlastsItsOriginalsDeletion(t *testing.
 	tell(r.a, r.b)
 	r.removeFirst(r.a, mailbox.Inbox)
 	lost.restore(lost.b, 'x', mailbox.Inbox)
-	log, _ := lost.b.Outbox(0, math.MaxInt)
+	log, _ := lost.b.ChangesAfter(0, math.MaxInt)
 	r.b.Inherit(log)
 	r.endsWithCopies(1)
 }
@@ -253,7 +253,7 @@ func TestBugJ21RestoredMailTakesNoEarlierMark(t *testing.T) {
 					if markCrossesFirst {
 						from, to = to, from
 					}
-					log, _ := from.Outbox(0, math.MaxInt)
+					log, _ := from.ChangesAfter(0, math.MaxInt)
 					take(to, log)
 					r.endsMarked(false)
 					r.markFirst(r.a)
@@ -270,11 +270,11 @@ func TestBugJ21RestoredMailTakesNoMarkThatTurnsUpAfterItsOriginal(t *testing.T) 
 	r.a.Self.Epoch, r.b.Self.Epoch = 3, 4
 	lost.deliver(lost.a, 'x', "")
 	r.restore(r.b, 'x', mailbox.Inbox)
-	log, _ := lost.a.Outbox(0, math.MaxInt)
+	log, _ := lost.a.ChangesAfter(0, math.MaxInt)
 	r.b.Inherit(log)
 	r.endsMarked(false)
 	lost.markFirst(lost.a)
-	log, _ = lost.a.Outbox(0, math.MaxInt)
+	log, _ = lost.a.ChangesAfter(0, math.MaxInt)
 	r.a.Inherit(log)
 	r.endsMarked(false)
 }
@@ -306,7 +306,7 @@ func TestBugT11ALateCopyOfImportedMailThatNamesNoOriginalIsDropped(t *testing.T)
 	earlierCopy := mailbox.ID{'x'}.First(uidl, mailbox.ContentID{}).Restored()
 	_, _, err := r.b.Add(mailbox.Inbox, merge.Mail{Restores: earlierCopy, UIDL: uidl}, mailbox.Quota{})
 	r.must(err)
-	log, _ := r.b.Outbox(0, math.MaxInt)
+	log, _ := r.b.ChangesAfter(0, math.MaxInt)
 	if r.a.Inherit(log); r.a.Messages != 1 {
 		t.Errorf("there are %d copies", r.a.Messages)
 	}

@@ -20,7 +20,7 @@ func (a *Account) MailFrom(first mailbox.ID, room int) (mail []Change, next mail
 
 // LoggedMail is Outbox, with only the lines that make a message.
 func (a *Account) LoggedMail(after uint64, room int) (mail []Change, through uint64) {
-	mail, through = a.Outbox(after, room)
+	mail, through = a.ChangesAfter(after, room)
 	return a.onlyMail(mail), through
 }
 

@@ -39,7 +39,7 @@ func TestBugF12OnlyWhatAMoveHasBroughtCountsAsItsCopy(t *testing.T) {
 		"a late disk's mail": func(a *merge.Account) {
 			late := emptyAccount(3)
 			takeMail(t, late, 2)
-			changes, _ := late.Outbox(0, 10)
+			changes, _ := late.ChangesAfter(0, 10)
 			a.Inherit(changes)
 		},
 	} {
@@ -59,7 +59,7 @@ func TestBugF12OnlyWhatAMoveHasBroughtCountsAsItsCopy(t *testing.T) {
 func TestBugL5ACopyTellsWhetherItHasALateDisksMail(t *testing.T) {
 	from, to, late := emptyAccount(1), emptyAccount(2), emptyAccount(3)
 	takeMail(t, late, 1)
-	changes, _ := late.Outbox(0, 10)
+	changes, _ := late.ChangesAfter(0, 10)
 	to.Vacate()
 	err := mirror(from, to)
 	if from.Inherit(changes); err != nil || !from.HasLateMailBeside(to.Outline().Stay()) {
@@ -98,7 +98,7 @@ func TestBugL5TheNewPairsOwnLateDiskDoesNotHideTheOldPairs(t *testing.T) {
 	for i, a := range []*merge.Account{from, to} {
 		late := emptyAccount(uint64(3 + i))
 		takeMail(t, late, byte(1+i))
-		changes, _ := late.Outbox(0, 10)
+		changes, _ := late.ChangesAfter(0, 10)
 		a.Self.Now = time.Unix(int64(1+i), 0)
 		a.Inherit(changes)
 	}

@@ -43,7 +43,7 @@ func (r race) deliver(to *merge.Account, letter byte, folder string) {
 }
 
 func tell(from, to *merge.Account) {
-	changes, _ := from.Outbox(0, math.MaxInt)
+	changes, _ := from.ChangesAfter(0, math.MaxInt)
 	to.Merge(changes)
 }
 

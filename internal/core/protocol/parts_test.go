@@ -111,7 +111,7 @@ func TestSendingABacklogDoesNotReadThePeersLines(t *testing.T) {
 	s.deliver(mailbox.ID{2})
 	peer := newServer(1)
 	peer.step(func() { deliverMany(peer.account, "") })
-	changes, _ := peer.account.Outbox(0, manyMessages)
+	changes, _ := peer.account.ChangesAfter(0, manyMessages)
 	s.step(func() { s.account.Merge(changes) })
 	s.account = Open("u", kv, s.self.Base, s.Side) // with none of the log in memory
 	for _, sent := range []uint64{0, s.account.Own} {

@@ -50,7 +50,7 @@ type Account struct {
 
 	RestoredBy string `json:"restored_by,omitempty"` // if it was ever removed
 
-	// Revision is that of the record's last change. It is 0 in a server's Share.
+	// Revision is that of the record's last change. It is 0 in a server's Portion.
 	Revision int64 `json:"-"`
 }
 
@@ -95,7 +95,7 @@ func decodeAccount(name string, value []byte, revision int64) (Account, error) {
 	return a, nil
 }
 
-func shareOf(pair string) string { return shareKey + pair + "/" }
+func portionOf(pair string) string { return portionKey + pair + "/" }
 
 // place is all that routers know of an account. It is stored as the pair's name, with a space and the key
 // after it if one was assigned, and a "-" in front if the account was removed. A name that is added again
@@ -127,7 +127,7 @@ func (c *Client) Account(ctx context.Context, name string) (Account, error) {
 	return c.AccountAt(ctx, "", name)
 }
 
-// AccountAt is Account for a pair, which may read only its own share. If pair is "", it reads the owner's.
+// AccountAt is Account for a pair, which may read only its own portion. If pair is "", it reads the owner's.
 func (c *Client) AccountAt(ctx context.Context, pair, name string) (Account, error) {
 	name = auth.Canonical(name)
 	place, err := c.get(ctx, placeKey+name)
@@ -135,7 +135,7 @@ func (c *Client) AccountAt(ctx context.Context, pair, name string) (Account, err
 		return Account{}, err
 	}
 	if len(place.Kvs) > 0 {
-		r, err := c.get(ctx, shareOf(cmp.Or(pair, readPlace(string(place.Kvs[0].Value)).pair))+name, etcd.WithRev(place.Header.Revision))
+		r, err := c.get(ctx, portionOf(cmp.Or(pair, readPlace(string(place.Kvs[0].Value)).pair))+name, etcd.WithRev(place.Header.Revision))
 		if err != nil {
 			return Account{}, err
 		}
@@ -146,9 +146,9 @@ func (c *Client) AccountAt(ctx context.Context, pair, name string) (Account, err
 	return Account{}, fmt.Errorf("%s: %w in the directory", name, auth.ErrUnknown)
 }
 
-// Accounts visits a pair's share by name: what it owns, and what is moving to or from it.
+// Accounts visits a pair's portion by name: what it owns, and what is moving to or from it.
 func (c *Client) Accounts(ctx context.Context, pair string, visit func(Account) error) error {
-	_, err := c.scan(ctx, shareOf(pair), func(name string, value []byte, revision int64) error {
+	_, err := c.scan(ctx, portionOf(pair), func(name string, value []byte, revision int64) error {
 		a, err := decodeAccount(name, value, revision)
 		if err != nil {
 			return err
@@ -180,7 +180,7 @@ func (c *Client) names(ctx context.Context, prefix string) (names []string, err 
 	return names, err
 }
 
-// Update changes an account by compare-and-swap, in all shares at once, and returns it as stored.
+// Update changes an account by compare-and-swap, in all portions at once, and returns it as stored.
 // change gets the present record, again if another writer came between; its error ends the update.
 // If the directory's answer is lost, the change may have been made all the same.
 func (c *Client) Update(ctx context.Context, name string, change func(*Account) error) (Account, error) {
@@ -224,7 +224,7 @@ func (c *Client) swap(ctx context.Context, a Account, before []string, also writ
 	}
 	for _, pair := range before {
 		if !slices.Contains(after, pair) {
-			ops = append(ops, etcd.OpDelete(shareOf(pair)+a.Name))
+			ops = append(ops, etcd.OpDelete(portionOf(pair)+a.Name))
 		}
 	}
 	if a.Move != nil {
@@ -250,7 +250,7 @@ func (c *Client) swap(ctx context.Context, a Account, before []string, also writ
 func (a Account) puts() []etcd.Op {
 	ops := []etcd.Op{etcd.OpPut(placeKey+a.Name, place{a.Pair, a.AssignedKey, false}.String())}
 	for _, pair := range a.pairs() {
-		ops = append(ops, etcd.OpPut(shareOf(pair)+a.Name, encode(a)))
+		ops = append(ops, etcd.OpPut(portionOf(pair)+a.Name, encode(a)))
 	}
 	return ops
 }

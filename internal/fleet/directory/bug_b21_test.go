@@ -7,7 +7,7 @@ import (
 
 // Ann left this pair as anne, and got her first name back on another. A restore there left her record with no key of its own.
 func TestBugB21AnAccountThatReturnsIsKnownByItsPresentName(t *testing.T) {
-	s := new(Client).Share("p", "", slog.New(slog.DiscardHandler))
+	s := new(Client).Portion("p", "", slog.New(slog.DiscardHandler))
 	only := func(name, record string) {
 		s.copy.entries = map[string]string{name: record}
 		s.index(name, record)

@@ -48,7 +48,7 @@ func TestBugT12NoPairTakesAnotherPairsAccountForAnAlias(t *testing.T) {
 			story(t, d)
 			f := follow(t, d, "")
 			f.awaitAnswer(t, "info", nil)
-			if r, err := f.Share.Find("sales"); !errors.Is(err, auth.ErrBusy) {
+			if r, err := f.Portion.Find("sales"); !errors.Is(err, auth.ErrBusy) {
 				t.Errorf("the mail goes to %q (%v)", r.Name, err)
 			}
 			must.Succeed(t, d.Remove(t.Context(), "sales"))

@@ -49,11 +49,11 @@ func (c *Client) CopyDatabase(ctx context.Context, answer []auth.Record) (userdb
 		return userdb.Plan{}, err
 	}
 	accounts, written := map[string]auth.Record{}, map[string]string{}
-	if _, err := c.scan(ctx, shareKey, func(path string, value []byte, revision int64) error {
+	if _, err := c.scan(ctx, portionKey, func(path string, value []byte, revision int64) error {
 		_, name, _ := strings.Cut(path, "/")
 		a, err := decodeAccount(name, value, revision)
 		if accounts[name] = a.Record(); c.listingBegan != 0 && revision > c.listingBegan {
-			written[name] = shareKey + path
+			written[name] = portionKey + path
 		}
 		return err
 	}); err != nil {

@@ -163,7 +163,7 @@ func (c *Client) anyJoining(ctx context.Context) (bool, error) {
 	}
 	for _, pair := range pairs {
 		r, err := c.txn(ctx, []etcd.Cmp{absent(publicKey + pair + "/").WithPrefix()},
-			[]etcd.Op{etcd.OpGet(shareOf(pair), etcd.WithPrefix(), etcd.WithCountOnly())}, etcd.OpDelete(joiningKey+pair))
+			[]etcd.Op{etcd.OpGet(portionOf(pair), etcd.WithPrefix(), etcd.WithCountOnly())}, etcd.OpDelete(joiningKey+pair))
 		if err != nil {
 			return false, err
 		}

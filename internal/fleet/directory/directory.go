@@ -29,7 +29,7 @@ const (
 	idKey      = root + "id"       // -> a random name, which tells this directory from a new or foreign one
 	pairKey    = root + "pair/"    // pair -> Pair
 	placeKey   = root + "place/"   // account -> place; written with every change of the account. Aliases too: see aliasMark
-	shareKey   = root + "share/"   // pair, "/", account -> Account, under each pair that has a part in it
+	portionKey = root + "share/"   // pair, "/", account -> Account, under each pair that has a part in it
 	moveKey    = root + "move/"    // account -> nothing; the accounts that are moving
 	stepKey    = root + "step/"    // pair, "/", account, " ", a random name -> Step, until a clerk has taken it
 	memberKey  = root + "member/"  // member, "*", shared mailbox -> nothing

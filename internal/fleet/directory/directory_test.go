@@ -55,9 +55,9 @@ func add(t *testing.T, d *directorytest.Directory, name, pair string, members ..
 	return pair
 }
 
-// A follower is a running share of pair p, and what it has logged.
+// A follower is a running portion of pair p, and what it has logged.
 type follower struct {
-	*directory.Share
+	*directory.Portion
 	stop func()
 	mu   sync.Mutex
 	log  strings.Builder
@@ -71,7 +71,7 @@ func (f *follower) Write(p []byte) (int, error) {
 
 func follow(t *testing.T, d *directorytest.Directory, path string) *follower {
 	f := &follower{}
-	f.Share = d.Share("p", path, slog.New(slog.NewTextHandler(f, nil)))
+	f.Portion = d.Portion("p", path, slog.New(slog.NewTextHandler(f, nil)))
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	running.Go(func() { f.Run(ctx) })
@@ -183,7 +183,7 @@ func TestACopyRefusesAWipedOrRestoredDirectory(t *testing.T) {
 	f.answers(t, map[string]error{"ann": nil, "nobody": auth.ErrBusy})
 }
 
-func TestAMovingAccountIsInBothSharesAndHasOneOwner(t *testing.T) {
+func TestAMovingAccountIsInBothPortionsAndHasOneOwner(t *testing.T) {
 	d := start(t)
 	add(t, d, "ann", "q")
 	f := follow(t, d, filepath.Join(t.TempDir(), "share"))

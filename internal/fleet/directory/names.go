@@ -8,7 +8,7 @@ import (
 )
 
 // Names returns those of the accounts that the pair owns, sorted.
-func (s *Share) Names() []string {
+func (s *Portion) Names() []string {
 	s.copy.mu.RLock()
 	names := slices.Collect(maps.Keys(s.copy.entries))
 	s.copy.mu.RUnlock()
@@ -20,13 +20,13 @@ func (s *Share) Names() []string {
 }
 
 // PairOf asks the directory which pair has a name. It returns "" if none has, or it can't tell.
-func (s *Share) PairOf(name string) string {
+func (s *Portion) PairOf(name string) string {
 	p, _, _ := s.copy.place(auth.Canonical(name))
 	return p.pair
 }
 
 // Resolve implements auth.Resolver.
-func (s *Share) Resolve(name string) (auth.Record, error) {
+func (s *Portion) Resolve(name string) (auth.Record, error) {
 	a, found := s.Account(name)
 	if owners := s.withAlias(name); !found && len(owners) == 1 { // of several, only the directory can pick one
 		a, found = owners[0], true

@@ -145,7 +145,7 @@ func TestBugN5AnotherPairsAddressComesBeforeADetail(t *testing.T) {
 	gives := func(want map[string]error) {
 		t.Helper()
 		for address, want := range want {
-			if a, _, err := auth.New(f.Share).Lookup(address); !errors.Is(err, want) {
+			if a, _, err := auth.New(f.Portion).Lookup(address); !errors.Is(err, want) {
 				t.Errorf("%s goes to %q (%v), want %v", address, a.Name, err, want)
 			}
 		}
@@ -164,7 +164,7 @@ func TestBugQ19ARemovedAddressIsNotTakenForADetailInAFleet(t *testing.T) {
 	f := follow(t, d, "")
 	f.awaitAnswer(t, "nobody", auth.ErrUnknown)
 	for address, want := range map[string]error{"anne+Lists": nil, "anne+here": auth.ErrUnknown, "anne+there": auth.ErrUnknown} {
-		if a, _, err := auth.New(f.Share).Lookup(address); !errors.Is(err, want) {
+		if a, _, err := auth.New(f.Portion).Lookup(address); !errors.Is(err, want) {
 			t.Errorf("%s goes to %q (%v), want %v", address, a.Name, err, want)
 		}
 	}
@@ -294,7 +294,7 @@ func TestBugF14ADirectoryThatHangsHoldsUpOneDetailAndNotEach(t *testing.T) {
 	const recipients = 20 // each would wait a second
 	began := time.Now()
 	for range recipients {
-		if _, _, err := auth.New(f.Share).Lookup("anne+Lists"); err != nil {
+		if _, _, err := auth.New(f.Portion).Lookup("anne+Lists"); err != nil {
 			t.Error(err)
 		}
 	}
@@ -432,7 +432,7 @@ func TestBugF14ADatabasesAddressThatWaitsForACommandIsDeferredInAFleet(t *testin
 	must.Get(d.CopyDatabase(ctx, listed))(t)
 	f := follow(t, d, "")
 	f.awaitAnswer(t, "nobody", auth.ErrUnknown)
-	if a, _, err := auth.New(f.Share).Lookup("first+last"); !errors.Is(err, auth.ErrBusy) {
+	if a, _, err := auth.New(f.Portion).Lookup("first+last"); !errors.Is(err, auth.ErrBusy) {
 		t.Errorf("its mail goes to %q (%v)", a.Name, err)
 	}
 	must.Succeed(t, d.Rename(ctx, "ann", "first+last"))

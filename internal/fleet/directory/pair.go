@@ -97,7 +97,7 @@ func (c *Client) RemovePair(ctx context.Context, name string) error {
 	if err := c.keepDepartures(ctx, name); err != nil {
 		return err
 	}
-	r, err := c.txn(ctx, []etcd.Cmp{absent(shareOf(name)).WithPrefix()},
+	r, err := c.txn(ctx, []etcd.Cmp{absent(portionOf(name)).WithPrefix()},
 		[]etcd.Op{etcd.OpDelete(pairKey + name), etcd.OpDelete(witnessKey+name+"/", etcd.WithPrefix()), etcd.OpDelete(publicKey+name+"/", etcd.WithPrefix())})
 	if err == nil && !r.Succeeded {
 		return fmt.Errorf("pair %s still holds accounts; move them off with `twinbox pair drain %[1]s`", name)
@@ -143,7 +143,7 @@ func (c *Client) Counts(ctx context.Context, pairs []Pair) ([]int, error) {
 	group.SetLimit(8)
 	for i, p := range pairs {
 		group.Go(func() error {
-			r, err := c.get(ctx, shareOf(p.Name), etcd.WithPrefix(), etcd.WithCountOnly())
+			r, err := c.get(ctx, portionOf(p.Name), etcd.WithPrefix(), etcd.WithCountOnly())
 			if err == nil {
 				counts[i] = int(r.Count)
 			}

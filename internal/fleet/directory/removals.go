@@ -14,9 +14,9 @@ import (
 )
 
 // Removals is a server's copy of its pair's removed accounts. It has no file: nothing is erased while the directory is away.
-// So it follows only a directory that the server's share would, and the share has the last word on who is removed.
+// So it follows only a directory that the server's portion would, and the portion has the last word on who is removed.
 type Removals struct {
-	share   *Share
+	portion *Portion
 	copy    *mirror
 	decoded atomic.Pointer[removalLists]
 }
@@ -27,9 +27,9 @@ type removalLists struct {
 }
 
 // Removals returns a copy that is empty until it is run.
-func (s *Share) Removals() *Removals {
-	// Whatever it could log of the directory, the share does.
-	r := &Removals{share: s, copy: s.copy.client.mirror(removalsOf(s.pair), "", 0, func(_, _ string) {}, slog.New(slog.DiscardHandler))}
+func (s *Portion) Removals() *Removals {
+	// Whatever it could log of the directory, the portion does.
+	r := &Removals{portion: s, copy: s.copy.client.mirror(removalsOf(s.pair), "", 0, func(_, _ string) {}, slog.New(slog.DiscardHandler))}
 	r.copy.elder = s.copy
 	r.decoded.Store(new(removalLists))
 	return r
@@ -66,13 +66,13 @@ func (r *Removals) decode() *removalLists {
 	return &removalLists{records(removed), renamed, true}
 }
 
-// Removed returns the accounts, but for any whose key the share has, whatever the directory says of it.
+// Removed returns the accounts, but for any whose key the portion has, whatever the directory says of it.
 func (r *Removals) Removed() []auth.Removed {
-	if !r.share.Loaded() {
+	if !r.portion.Loaded() {
 		return nil
 	}
 	removed := slices.DeleteFunc(slices.Clone(r.decoded.Load().removed), func(a auth.Removed) bool {
-		_, live := r.share.WithKey(a.Key)
+		_, live := r.portion.WithKey(a.Key)
 		return live
 	})
 	var seen []int64
@@ -83,7 +83,7 @@ func (r *Removals) Removed() []auth.Removed {
 	}
 	// A snapshot of the directory brings back a removal that has been undone since. Its keep_removed begins again.
 	for i, a := range removed {
-		if !a.Erased && a.Seen != 0 && r.share.liveSince(a.Key, a.Seen, seen...) {
+		if !a.Erased && a.Seen != 0 && r.portion.liveSince(a.Key, a.Seen, seen...) {
 			removed[i].Seen = 0
 		}
 	}
@@ -93,7 +93,7 @@ func (r *Removals) Removed() []auth.Removed {
 // Without returns those of the keys that no removed account has, or none while it can't tell.
 func (r *Removals) Without(keys []string) []string {
 	lists := r.decoded.Load()
-	if !lists.loaded || !r.share.Loaded() {
+	if !lists.loaded || !r.portion.Loaded() {
 		return nil
 	}
 	removed := map[string]bool{}
@@ -103,27 +103,27 @@ func (r *Removals) Without(keys []string) []string {
 	return slices.DeleteFunc(keys, func(key string) bool { return removed[key] })
 }
 
-// Renamed returns the renames that the share has heard of, and that the pair has yet to confirm. Each has the old name.
+// Renamed returns the renames that the portion has heard of, and that the pair has yet to confirm. Each has the old name.
 func (r *Removals) Renamed() []auth.Removed {
 	return slices.DeleteFunc(slices.Clone(r.decoded.Load().renamed), func(old auth.Removed) bool {
-		a, found := r.share.Account(old.Name)
+		a, found := r.portion.Account(old.Name)
 		return found && a.Key() == old.Key
 	})
 }
 
 // Erase is that of Client, for a server.
 func (r *Removals) Erase(ctx context.Context, account auth.Removed) error {
-	return r.copy.client.erase(ctx, r.share.pair, account)
+	return r.copy.client.erase(ctx, r.portion.pair, account)
 }
 
 // Note stores the Notes of an account.
 func (r *Removals) Note(ctx context.Context, account auth.Removed) error {
-	return r.copy.client.amend(ctx, r.share.pair, account, func(now *removal) { now.Notes = account.Notes })
+	return r.copy.client.amend(ctx, r.portion.pair, account, func(now *removal) { now.Notes = account.Notes })
 }
 
 // NoteRenamed confirms a rename, with its Next.
 func (r *Removals) NoteRenamed(ctx context.Context, old auth.Removed) error {
-	path := notePath(r.share.pair, old.Name, old.Key)
+	path := notePath(r.portion.pair, old.Name, old.Key)
 	_, err := r.copy.client.txn(ctx, []etcd.Cmp{present(path)}, []etcd.Op{etcd.OpPut(path, strconv.Itoa(old.Next))})
 	return err
 }

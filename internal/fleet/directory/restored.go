@@ -28,7 +28,7 @@ var (
 	errDoubted = errors.New("its mail is deferred and its logins are refused, as the directory was restored, and another pair may have served it since")
 )
 
-// reserve is what keeps a share from serving accounts that the directory gives it. The maps are by key, and are replaced whole.
+// reserve is what keeps a portion from serving accounts that the directory gives it. The maps are by key, and are replaced whole.
 type reserve struct {
 	restored int64 // a revision between those before the last restore and those after it, or 0
 	// An account is served only if its Assumed is above what these have for it.
@@ -38,7 +38,7 @@ type reserve struct {
 }
 
 // LoadIfRestored comes before Run, and before the copy from the file is served.
-func (s *Share) LoadIfRestored(ctx context.Context) error {
+func (s *Portion) LoadIfRestored(ctx context.Context) error {
 	if !s.Loaded() {
 		return nil
 	}
@@ -50,7 +50,7 @@ func (s *Share) LoadIfRestored(ctx context.Context) error {
 }
 
 // noteRestore comes before the copy is replaced, under its lock.
-func (s *Share) noteRestore(next snapshot) {
+func (s *Portion) noteRestore(next snapshot) {
 	m := s.copy
 	if m.revision == 0 || next.revision-m.revision < restoreJump {
 		return
@@ -74,14 +74,14 @@ func (s *Share) noteRestore(next snapshot) {
 	r.doubted, r.unclaimed = doubted, unclaimed
 }
 
-func (s *Share) reserve() reserve {
+func (s *Portion) reserve() reserve {
 	s.copy.mu.RLock()
 	defer s.copy.mu.RUnlock()
 	return s.copy.reserve
 }
 
 // Withheld returns why the pair doesn't serve an account that it owns, or nil. It is cheap.
-func (s *Share) Withheld(key string) error {
+func (s *Portion) Withheld(key string) error {
 	r := s.reserve()
 	claimed, doubted := r.claimed[key], r.doubted[key]
 	if claimed == 0 && doubted == 0 {
@@ -96,7 +96,7 @@ func (s *Share) Withheld(key string) error {
 	return errDoubted
 }
 
-func (s *Share) withheldTroubles() []auth.Trouble {
+func (s *Portion) withheldTroubles() []auth.Trouble {
 	r, tally := s.reserve(), auth.Tally{}
 	for key := range r.claimed {
 		if errors.Is(s.Withheld(key), errContested) {
@@ -120,7 +120,7 @@ func (s *Share) withheldTroubles() []auth.Trouble {
 }
 
 // Heed takes in the claims and reports of all pairs, once the keyring has a copy.
-func (s *Share) Heed(ctx context.Context, k *Keyring) error {
+func (s *Portion) Heed(ctx context.Context, k *Keyring) error {
 	b, err := k.bulletin(ctx)
 	if err != nil {
 		return err
@@ -155,7 +155,7 @@ func (b *bulletin) unreported(since int64) []string {
 }
 
 // Confer heeds the other pairs, and reports to them after each restore, until ctx ends.
-func (s *Share) Confer(ctx context.Context, k *Keyring, side mailbox.Side) {
+func (s *Portion) Confer(ctx context.Context, k *Keyring, side mailbox.Side) {
 	for reported := int64(0); ctx.Err() == nil; {
 		heard := k.copy.at()
 		if s.Heed(ctx, k) != nil {
@@ -170,7 +170,7 @@ func (s *Share) Confer(ctx context.Context, k *Keyring, side mailbox.Side) {
 	}
 }
 
-func (s *Share) report(ctx context.Context, r reserve, side mailbox.Side) error {
+func (s *Portion) report(ctx context.Context, r reserve, side mailbox.Side) error {
 	c := s.copy.client
 	var ops []etcd.Op
 	for key, since := range r.unclaimed {

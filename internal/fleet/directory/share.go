@@ -15,9 +15,9 @@ import (
 	"twinbox.dev/twinbox/internal/frontend/auth"
 )
 
-// Share is a server's durable copy of its pair's accounts, and of those that are moving in or out.
+// Portion is a server's durable copy of its pair's accounts, and of those that are moving in or out.
 // It implements auth.Source.
-type Share struct {
+type Portion struct {
 	pair string
 	copy *mirror
 
@@ -36,10 +36,10 @@ type Share struct {
 // anyKey stands in the copy's lost for all that the pair may have had before the copy began. No account has that key.
 const anyKey = "*"
 
-// Share reads the copy in a file, if there is one. Run keeps it up to date.
-func (c *Client) Share(pair, path string, log *slog.Logger) *Share {
-	s := &Share{pair: pair, aliases: map[string][]string{}, renamed: map[string]string{}, held: map[string]bool{}, plussed: map[string]bool{}}
-	s.copy = c.mirror(shareOf(pair), path, 20*time.Millisecond, s.index, log)
+// Portion reads the copy in a file, if there is one. Run keeps it up to date.
+func (c *Client) Portion(pair, path string, log *slog.Logger) *Portion {
+	s := &Portion{pair: pair, aliases: map[string][]string{}, renamed: map[string]string{}, held: map[string]bool{}, plussed: map[string]bool{}}
+	s.copy = c.mirror(portionOf(pair), path, 20*time.Millisecond, s.index, log)
 	if !s.Loaded() {
 		s.copy.lost[anyKey] = time.Now().UnixNano()
 	}
@@ -60,7 +60,7 @@ func (c *Client) Share(pair, path string, log *slog.Logger) *Share {
 	return s
 }
 
-func (s *Share) index(name, record string) {
+func (s *Portion) index(name, record string) {
 	if strings.Contains(name, "+") {
 		s.plussed[name] = true
 	}
@@ -83,7 +83,7 @@ func (s *Share) index(name, record string) {
 }
 
 // NameNow implements auth.Renamer.
-func (s *Share) NameNow(key string) string {
+func (s *Portion) NameNow(key string) string {
 	last, first := s.lastName(key), auth.NameOf(key)
 	if last != first { // it may have got its first name back, which leaves no trace in its record
 		if a, found := s.WithKey(key); found {
@@ -94,14 +94,14 @@ func (s *Share) NameNow(key string) string {
 }
 
 // lastName returns the name that an account last had here by a rename, or else its first.
-func (s *Share) lastName(key string) string {
+func (s *Portion) lastName(key string) string {
 	s.copy.mu.RLock()
 	defer s.copy.mu.RUnlock()
 	return cmp.Or(s.renamed[key], auth.NameOf(key))
 }
 
 // Troubles returns the accounts that are on hold, or withheld.
-func (s *Share) Troubles() []auth.Trouble {
+func (s *Portion) Troubles() []auth.Trouble {
 	s.copy.mu.RLock()
 	names := slices.Collect(maps.Keys(s.held))
 	s.copy.mu.RUnlock()
@@ -114,7 +114,7 @@ func (s *Share) Troubles() []auth.Trouble {
 }
 
 // WithAddress returns the account that has a canonical name, or else that has it as an alias or has lately lost it.
-func (s *Share) WithAddress(address string) (Account, bool) {
+func (s *Portion) WithAddress(address string) (Account, bool) {
 	if a, found := s.Account(address); found {
 		return a, true
 	}
@@ -128,7 +128,7 @@ func (s *Share) WithAddress(address string) (Account, bool) {
 	}
 }
 
-func (s *Share) withAlias(alias string) (owners []Account) {
+func (s *Portion) withAlias(alias string) (owners []Account) {
 	s.copy.mu.RLock()
 	names := s.aliases[alias]
 	s.copy.mu.RUnlock()
@@ -141,7 +141,7 @@ func (s *Share) withAlias(alias string) (owners []Account) {
 }
 
 // routed picks among accounts that have one alias, as after an earlier release's import. It picks none while the directory is away.
-func (s *Share) routed(alias string, owners []Account) (Account, bool) {
+func (s *Portion) routed(alias string, owners []Account) (Account, bool) {
 	ctx, cancel := context.WithTimeout(context.Background(), askPatience)
 	defer cancel()
 	got, err := s.copy.client.get(ctx, aliasPath(alias))
@@ -158,23 +158,23 @@ func (s *Share) routed(alias string, owners []Account) (Account, bool) {
 }
 
 // Run follows the directory until ctx ends.
-func (s *Share) Run(ctx context.Context) { s.copy.run(ctx) }
+func (s *Portion) Run(ctx context.Context) { s.copy.run(ctx) }
 
-// Pair returns the name of the pair whose share it is.
-func (s *Share) Pair() string { return s.pair }
+// Pair returns the name of the pair whose portion it is.
+func (s *Portion) Pair() string { return s.pair }
 
 // Loaded reports whether there is a copy at all. Without one the server takes no mail.
-func (s *Share) Loaded() bool { return s.copy.at() > 0 }
+func (s *Portion) Loaded() bool { return s.copy.at() > 0 }
 
 // Empty reports whether the pair has a part in no account.
-func (s *Share) Empty() bool {
+func (s *Portion) Empty() bool {
 	s.copy.mu.RLock()
 	defer s.copy.mu.RUnlock()
 	return len(s.copy.entries) == 0
 }
 
 // Account returns what the copy says of a canonical name.
-func (s *Share) Account(name string) (Account, bool) {
+func (s *Portion) Account(name string) (Account, bool) {
 	value, found := s.copy.get(name)
 	if !found {
 		return Account{}, false
@@ -184,7 +184,7 @@ func (s *Share) Account(name string) (Account, bool) {
 }
 
 // WithKey returns the account that has a key now.
-func (s *Share) WithKey(key string) (Account, bool) {
+func (s *Portion) WithKey(key string) (Account, bool) {
 	a, found := s.Account(s.lastName(key))
 	if !found || a.Key() != key { // it has its first name back, or an earlier release gave that name its key again
 		a, found = s.Account(auth.NameOf(key))
@@ -192,14 +192,14 @@ func (s *Share) WithKey(key string) (Account, bool) {
 	return a, found && a.Key() == key
 }
 
-// liveSince reports whether a key that the share no longer has may have been in it after t. removals says when each was seen.
-func (s *Share) liveSince(key string, t int64, removals ...int64) bool {
+// liveSince reports whether a key that the portion no longer has may have been in it after t. removals says when each was seen.
+func (s *Portion) liveSince(key string, t int64, removals ...int64) bool {
 	return s.copy.lostSince(key, t, removals) || s.copy.lostSince(anyKey, t, removals)
 }
 
 // Claims implements auth.Claimer. Another pair's account is known only to the directory,
-// and while that is away the share goes by the addresses that it has had itself.
-func (s *Share) Claims(address string) bool {
+// and while that is away the portion goes by the addresses that it has had itself.
+func (s *Portion) Claims(address string) bool {
 	if _, found := s.WithAddress(address); found {
 		return true
 	}
@@ -214,7 +214,7 @@ func (s *Share) Claims(address string) bool {
 
 // askUnlessSilent lets a directory that hangs hold up one lookup, and not each until the connection is given up.
 // From then on it is asked aside, one question at a time, until it answers.
-func (s *Share) askUnlessSilent(address string) (place, error) {
+func (s *Portion) askUnlessSilent(address string) (place, error) {
 	ask := func() (place, error) {
 		p, _, err := s.copy.ask(address)
 		s.silent.Store(errors.Is(err, errSilent))
@@ -236,7 +236,7 @@ func (s *Share) askUnlessSilent(address string) (place, error) {
 }
 
 // Current implements auth.Follower.
-func (s *Share) Current(name string) (auth.Record, error) {
+func (s *Portion) Current(name string) (auth.Record, error) {
 	a, found := s.Account(name)
 	if !found {
 		return auth.Record{}, auth.ErrUnknown
@@ -245,19 +245,19 @@ func (s *Share) Current(name string) (auth.Record, error) {
 }
 
 // Changed returns the copy's revision, once that is beyond after.
-func (s *Share) Changed(ctx context.Context, after int64) (int64, error) {
+func (s *Portion) Changed(ctx context.Context, after int64) (int64, error) {
 	return s.copy.beyond(ctx, after)
 }
 
 // Wait returns when the copy on disk has the change of a revision, so that no restart
-// forgets it. The change must be of an account that is, or was until then, in this share.
-func (s *Share) Wait(ctx context.Context, revision int64) error {
+// forgets it. The change must be of an account that is, or was until then, in this portion.
+func (s *Portion) Wait(ctx context.Context, revision int64) error {
 	return s.copy.wait(ctx, func() bool { return s.copy.saved >= revision })
 }
 
 // Find returns the accounts that the pair owns. Only the directory's own word makes a
 // name unknown; for another pair's account, and in any doubt, the answer is auth.ErrBusy.
-func (s *Share) Find(name string) (auth.Record, error) {
+func (s *Portion) Find(name string) (auth.Record, error) {
 	if a, found := s.WithAddress(name); found && a.Pair == s.pair {
 		if s.Withheld(a.Key()) != nil {
 			return auth.Record{}, auth.ErrBusy

@@ -11,7 +11,7 @@ import (
 // Otherwise the pair would note the removal as newly seen, over and over, until that time came.
 func TestBugL8AClockThatRanFastHasKeepRemovedBeginAgainOnlyOnce(t *testing.T) {
 	for _, key := range []string{"ann", anyKey} {
-		s := new(Client).Share("p", "", slog.New(slog.DiscardHandler))
+		s := new(Client).Portion("p", "", slog.New(slog.DiscardHandler))
 		s.copy.lost = map[string]int64{key: time.Now().AddDate(1, 0, 0).UnixNano()}
 		if seen := time.Now().Add(-time.Hour).UnixNano(); !s.liveSince("ann", seen, seen) {
 			t.Errorf("%s: the loss is forgotten", key)
@@ -26,7 +26,7 @@ func TestBugL8AClockThatRanFastHasKeepRemovedBeginAgainOnlyOnce(t *testing.T) {
 func TestBugL8AClockThatIsBehindForgetsNoLiveAccount(t *testing.T) {
 	seen := time.Now().AddDate(0, 10, 0).UnixNano()
 	for _, key := range []string{"ann", anyKey} {
-		s := new(Client).Share("p", "", slog.New(slog.DiscardHandler))
+		s := new(Client).Portion("p", "", slog.New(slog.DiscardHandler))
 		s.copy.lost = map[string]int64{key: time.Now().AddDate(1, 0, 0).UnixNano()}
 		if !s.liveSince("ann", seen, seen) || s.copy.lost[key] <= seen {
 			t.Errorf("%s: it is forgotten that the account was live after its removal", key)
@@ -36,7 +36,7 @@ func TestBugL8AClockThatIsBehindForgetsNoLiveAccount(t *testing.T) {
 
 // The clock is behind one removal, and not behind an older one. The time for all keys is theirs in common.
 func TestBugL8AClockBetweenTwoRemovalsForgetsNoLiveAccount(t *testing.T) {
-	s := new(Client).Share("p", "", slog.New(slog.DiscardHandler))
+	s := new(Client).Portion("p", "", slog.New(slog.DiscardHandler))
 	s.copy.revision, s.copy.lost = 1, map[string]int64{anyKey: time.Now().AddDate(1, 0, 0).UnixNano()}
 	r := s.Removals()
 	r.decoded.Store(&removalLists{removed: []auth.Removed{
@@ -52,7 +52,7 @@ func TestBugL8AClockBetweenTwoRemovalsForgetsNoLiveAccount(t *testing.T) {
 
 // The copy began, and Bob's removal was seen, while the clock was a year ahead. Ann's was seen after it had been put right.
 func TestBugL8ARemovalThatAFastClockSawHasNoOtherBeginAgainForEver(t *testing.T) {
-	s := new(Client).Share("p", "", slog.New(slog.DiscardHandler))
+	s := new(Client).Portion("p", "", slog.New(slog.DiscardHandler))
 	s.copy.revision, s.copy.lost = 1, map[string]int64{anyKey: time.Now().AddDate(1, 0, 0).UnixNano()}
 	r := s.Removals()
 	look := func() int64 {

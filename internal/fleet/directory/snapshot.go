@@ -22,9 +22,9 @@ type snapshot struct {
 	prefix   string // which has the format's number in it
 	revision int64
 	entries  map[string]string
-	// lost says when the copy gave up what it no longer has, in Unix nanoseconds. Only a share fills it, by key.
+	// lost says when the copy gave up what it no longer has, in Unix nanoseconds. Only a portion fills it, by key.
 	lost    map[string]int64
-	reserve reserve // a share's too
+	reserve reserve // a portion's too
 }
 
 // Code implements codec.Record.

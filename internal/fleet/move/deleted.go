@@ -105,7 +105,7 @@ func (s *Server) admitToCopy(ctx context.Context, c *call) error {
 	if err := s.admit(ctx, c)(); err != nil {
 		return err
 	}
-	if record, _ := s.Share.WithKey(c.Account); record.Pair == s.Pair {
+	if record, _ := s.Portion.WithKey(c.Account); record.Pair == s.Pair {
 		return errNoMove
 	}
 	return nil

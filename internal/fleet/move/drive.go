@@ -39,7 +39,7 @@ func (s *Server) drive(ctx context.Context, moving directory.Account) {
 		}
 		a, err := s.Directory.AccountAt(ctx, s.Pair, moving.Name)
 		if err == nil && (a.Move == nil || a.Move.From != s.Pair) {
-			sleep.For(ctx, pollEvery) // our share will say so too, or show a new move
+			sleep.For(ctx, pollEvery) // our portion will say so too, or show a new move
 			continue
 		}
 		if err == nil {
@@ -77,7 +77,7 @@ func (s *Server) step(ctx context.Context, a directory.Account) (err error) {
 	if t.to, err = s.reach(ctx, a.Move.To, a.Key()); err != nil {
 		return err
 	}
-	if why := s.Share.Withheld(a.Key()); why != nil && !a.In(directory.Frozen) {
+	if why := s.Portion.Withheld(a.Key()); why != nil && !a.In(directory.Frozen) {
 		return why
 	}
 	if err := t.unseal(ctx); err != nil {

@@ -18,7 +18,7 @@ import (
 const clientPatience = freezeLimit + 300*time.Millisecond
 
 // Gate keeps clients from the accounts that a pair doesn't own, or is handing over. It implements replica.Gate.
-type Gate struct{ *directory.Share }
+type Gate struct{ *directory.Portion }
 
 // Await implements replica.Gate.
 func (g Gate) Await(ctx context.Context, account string) error {
@@ -36,17 +36,17 @@ func (g Gate) Forgot(account, seal string) bool {
 	return found && a.Pair == g.Pair() && !a.In(directory.Frozen) && !lifts(a, seal)
 }
 
-// Find is the share's, for LMTP: it also has the accounts whose mail we forward. It implements auth.Source.
+// Find is the portion's, for LMTP: it also has the accounts whose mail we forward. It implements auth.Source.
 func (s *Server) Find(name string) (auth.Record, error) {
 	// One look, as the owner may change between two.
-	if a, found := s.Share.WithAddress(name); found && (a.Pair == s.Pair || a.Move != nil && a.Move.From == s.Pair) {
+	if a, found := s.Portion.WithAddress(name); found && (a.Pair == s.Pair || a.Move != nil && a.Move.From == s.Pair) {
 		return a.Record().At(name), nil
 	}
-	return s.Share.Find(name)
+	return s.Portion.Find(name)
 }
 
 // Claims implements auth.Claimer.
-func (s *Server) Claims(address string) bool { return s.Share.Claims(address) }
+func (s *Server) Claims(address string) bool { return s.Portion.Claims(address) }
 
 // Store returns the replica for LMTP. A delivery that meets a freeze waits for it, and then follows
 // the account: if it were deferred, the MTA would keep it for minutes.
@@ -68,7 +68,7 @@ func (f forwarder) Deliver(ctx context.Context, d backend.Delivery) error {
 	if !errors.Is(err, backend.ErrMoved) {
 		return err
 	}
-	a, found := f.s.Share.WithKey(d.Account)
+	a, found := f.s.Portion.WithKey(d.Account)
 	if !found || a.Pair == f.s.Pair {
 		return err
 	}
@@ -99,8 +99,8 @@ func (f forwarder) Deliver(ctx context.Context, d backend.Delivery) error {
 
 func (s *Server) deliver(ctx context.Context, d backend.Delivery) error {
 	for {
-		if !s.Share.Open(d.Account) {
-			if err := (Gate{s.Share}).Await(ctx, d.Account); err != nil {
+		if !s.Portion.Open(d.Account) {
+			if err := (Gate{s.Portion}).Await(ctx, d.Account); err != nil {
 				return err
 			}
 		}
@@ -115,7 +115,7 @@ func (s *Server) serveDeliver(ctx context.Context, r transfer.Reader, _ *transfe
 	var body backend.Body
 	// The MTA was routed before the owner changed, by this move or by one the other way just before it.
 	inMove := func() error {
-		if a, _ := s.Share.WithKey(f.Account); a.Move != nil {
+		if a, _ := s.Portion.WithKey(f.Account); a.Move != nil {
 			return s.calledBy(ctx, f.Account, a.Move.From, a.Move.To)
 		}
 		return errNoMove

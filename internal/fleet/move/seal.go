@@ -72,18 +72,18 @@ func mirror(a *merge.Account, parcel *merge.Parcel, phase directory.Phase, c cal
 }
 
 // sealIfFailed marks the new pair's copy as unfinished after a freeze that didn't change the owner, so that not even --assume has it served.
-// Whatever ended that may keep the next pass away for long. Our share had the freeze at revision.
+// Whatever ended that may keep the next pass away for long. Our portion had the freeze at revision.
 func (s *Server) sealIfFailed(ctx context.Context, frozen directory.Account, revision int64) {
 	key := frozen.Key()
 	elsewhere := func() bool {
-		record, _ := s.Share.WithKey(key)
+		record, _ := s.Portion.WithKey(key)
 		return record.Pair != s.Pair && !record.In(directory.Frozen)
 	}
-	for frozen.Revision = revision; s.Share.Thawed(ctx, key) == nil && elsewhere(); {
+	for frozen.Revision = revision; s.Portion.Thawed(ctx, key) == nil && elsewhere(); {
 		failed, err := s.Directory.FreezeFailed(ctx, s.Pair, frozen)
 		if failed {
 			err = s.Replica.Amend(ctx, key, func(a *merge.Account) error {
-				// No later freeze has had its pass, as our share would show that first.
+				// No later freeze has had its pass, as our portion would show that first.
 				if elsewhere() && a.OnlyACopy() && !a.Vacated() && (a.Sealed() == "" || isArriving(a.Sealed())) {
 					a.Seal(unfinished)
 					s.Log.Info("sealed the copy of a freeze that has failed", "account", frozen.Name)
@@ -144,7 +144,7 @@ func sealedForGood(outline *merge.Parcel) bool {
 func (s *Server) liftSeals(ctx context.Context) {
 	for ; ctx.Err() == nil; sleep.For(ctx, retryPause) {
 		s.Replica.Sealed(func(key, seal string) {
-			record, _ := s.Share.WithKey(key)
+			record, _ := s.Portion.WithKey(key)
 			if record.Move != nil && record.Move.From == s.Pair || record.Pair != s.Pair || mailbox.Home(key) != s.Side {
 				return
 			}

@@ -32,8 +32,8 @@ type Options struct {
 	Pair      string
 	Side      mailbox.Side
 	Directory *directory.Client
-	Share     *directory.Share
-	Replica   *replica.Replica // its gate must be the share's
+	Portion   *directory.Portion
+	Replica   *replica.Replica // its gate must be the portion's
 	Keyring   *directory.Keyring
 	// Partners returns the names of the accounts that share folders with one, either way.
 	Partners func(auth.Account) ([]string, error)
@@ -60,7 +60,7 @@ func (s *Server) Run(ctx context.Context) {
 	type job struct{ account, step string }
 	running := map[job]context.CancelFunc{}
 	for revision := int64(0); ; {
-		moving, now, err := s.Share.Moving(ctx, revision)
+		moving, now, err := s.Portion.Moving(ctx, revision)
 		if revision = now; err != nil {
 			return
 		}
@@ -146,11 +146,11 @@ func (s *Server) Serve(m *transfer.Mux) {
 // admit lets in a server only for an account that the directory says its pair is moving away.
 func (s *Server) admit(ctx context.Context, c *call) func() error {
 	return func() error {
-		if err := s.Share.Wait(ctx, c.Revision); err != nil {
+		if err := s.Portion.Wait(ctx, c.Revision); err != nil {
 			return err
 		}
 		// A copy that is ahead of a restored directory has that revision, but not the step.
-		record, _ := s.Share.WithKey(c.Account)
+		record, _ := s.Portion.WithKey(c.Account)
 		if record.Move == nil || record.Move.Step != c.Step {
 			return errNoMove
 		}
@@ -175,7 +175,7 @@ func (s *Server) serveSettle(ctx context.Context, r transfer.Reader, w *transfer
 		return err
 	}
 	var err error
-	record, _ := s.Share.WithKey(c.Account)
+	record, _ := s.Portion.WithKey(c.Account)
 	switch {
 	case record.In(directory.Frozen):
 		err = s.Replica.AwaitHandoffs(ctx, c.Account)
@@ -242,7 +242,7 @@ func (s *Server) serveVacate(ctx context.Context, r transfer.Reader, _ *transfer
 // Disks from before an earlier move have no mark of that, but the owner then has the same INBOX, and got it later.
 func (s *Server) errInTheWay(a *merge.Account, c call) error {
 	discard := fmt.Sprintf("save that mail with `twinbox export --pair %s`, then repeat the move with --discard", s.Pair)
-	kept := directory.NeverHandedOver(s.Share.NameNow(c.Account), s.Pair)
+	kept := directory.NeverHandedOver(s.Portion.NameNow(c.Account), s.Pair)
 	ownersIsLater := c.Owner.Arrived() && !a.CameAfter(c.Owner)
 	switch {
 	case a.Vacated(), a.Sealed() != "", ownersIsLater && c.OwnerValidity == a.Folder(mailbox.InboxID).Validity:
@@ -286,7 +286,7 @@ func (s *Server) serveMirror(ctx context.Context, r transfer.Reader, _ *transfer
 // overwrite runs a rule that destroys what is here. A call may arrive late, after its move has ended.
 func (s *Server) overwrite(ctx context.Context, c call, rule func(*merge.Account, *directory.Move) error) error {
 	return s.Replica.Install(ctx, c.Account, func(a *merge.Account) error {
-		record, _ := s.Share.WithKey(c.Account)
+		record, _ := s.Portion.WithKey(c.Account)
 		if record.Move == nil || record.Move.Step != c.Step || record.Pair == s.Pair {
 			return directory.ErrOvertaken
 		}

@@ -12,7 +12,7 @@ import (
 const (
 	strandedMail = "its mail is on this pair, where no client can see it, and no move has taken it away: " +
 		"see \"Mail on two pairs\" in docs/runbook/grow.md"
-	// strandedAfter is how far the copies of the share and of the removals may be apart.
+	// strandedAfter is how far the copies of the portion and of the removals may be apart.
 	strandedAfter = 2 * time.Second
 )
 
@@ -46,11 +46,11 @@ func (s *Server) unowned(except map[string]bool) (keys []string) {
 		return nil
 	}
 	s.Replica.Kept(func(key string) {
-		if except[key] || s.Share.Open(key) {
+		if except[key] || s.Portion.Open(key) {
 			return
 		}
 		// Once a move is past its first phase, it answers for what both pairs have.
-		if a, found := s.Share.WithKey(key); !found || a.Pair != s.Pair && a.In(directory.Preparing) {
+		if a, found := s.Portion.WithKey(key); !found || a.Pair != s.Pair && a.In(directory.Preparing) {
 			keys = append(keys, key)
 		}
 	})

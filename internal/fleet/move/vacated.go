@@ -23,15 +23,15 @@ var errGivenAway = errors.New("the old pair has no mail to move: " + givenAway)
 func (s *Server) Troubles() []auth.Trouble {
 	troubles := auth.Tally{}
 	s.Replica.Vacated(func(key string, messages int64) {
-		if a, found := s.Share.WithKey(key); found && a.Pair == s.Pair {
+		if a, found := s.Portion.WithKey(key); found && a.Pair == s.Pair {
 			troubles.Count(givenAway, a.Name)
 		} else if messages > 0 {
 			troubles.Count(lateMail, auth.NameOf(key))
 		}
 	})
 	s.Replica.Sealed(func(key, freeze string) {
-		if (Gate{s.Share}).Forgot(key, freeze) {
-			troubles.Count(givenAway, s.Share.NameNow(key))
+		if (Gate{s.Portion}).Forgot(key, freeze) {
+			troubles.Count(givenAway, s.Portion.NameNow(key))
 		}
 	})
 	if t := s.stranded.Load(); t != nil && t.Accounts > 0 {

@@ -74,7 +74,7 @@ func serve(t testing.TB, limits imap.Limits, a, b backend.Store) *pair {
 	return serveSharing(t, limits, share.Limits{}, a, b)
 }
 
-func serveSharing(t testing.TB, limits imap.Limits, shares share.Limits, a, b backend.Store) *pair {
+func serveSharing(t testing.TB, limits imap.Limits, allowances share.Limits, a, b backend.Store) *pair {
 	certificate, err := tls.LoadX509KeyPair(pairtest.Certificate(t))
 	if err != nil {
 		t.Fatal(err)
@@ -84,7 +84,7 @@ func serveSharing(t testing.TB, limits imap.Limits, shares share.Limits, a, b ba
 	p := &pair{}
 	for i, store := range []backend.Store{a, b} {
 		s := &side{store: store, trust: trust}
-		s.Server = imap.NewServer(imap.Options{Store: store, Auth: passwords{}, Limits: limits, Shares: share.NewPool(shares), Sharing: sharing,
+		s.Server = imap.NewServer(imap.Options{Store: store, Auth: passwords{}, Limits: limits, Fairness: share.NewPool(allowances), Sharing: sharing,
 			TLS: &tls.Config{Certificates: []tls.Certificate{certificate}}})
 		t.Cleanup(func() { s.Close() })
 		l := nodetest.Listen(t)

@@ -1,7 +1,7 @@
 // Package imap serves IMAP4rev1 (RFC 3501) and IMAP4rev2 (RFC 9051) from a backend.Store.
 //
 // Each connection is one session, run by one goroutine. Sessions share the server
-// by account (see share.go), so a slow or greedy client delays no other account.
+// by account (see fairness.go), so a slow or greedy client delays no other account.
 package imap
 
 import (
@@ -35,15 +35,15 @@ type Authenticator interface {
 
 // Options configures a Server. Store and Auth are required.
 type Options struct {
-	Store   backend.Store
-	Auth    Authenticator
-	TLS     *tls.Config // nil if there is no certificate
-	Log     *slog.Logger
-	MailLog *maillog.Log
-	Version string // shown by ID
-	Limits  Limits
-	Shares  *share.Pool // nil for one of its own
-	Sharing namespace.Options
+	Store    backend.Store
+	Auth     Authenticator
+	TLS      *tls.Config // nil if there is no certificate
+	Log      *slog.Logger
+	MailLog  *maillog.Log
+	Version  string // shown by ID
+	Limits   Limits
+	Fairness *share.Pool // nil for one of its own
+	Sharing  namespace.Options
 	// PlainFrom, if set, names the proxies whose connections may carry passwords without TLS.
 	PlainFrom func(netip.Addr) bool
 }
@@ -112,7 +112,7 @@ func NewServer(opts Options) *Server {
 	return &Server{
 		opts:      opts,
 		workshop:  newWorkshop(),
-		pool:      cmp.Or(opts.Shares, share.NewPool(share.Limits{})),
+		pool:      cmp.Or(opts.Fairness, share.NewPool(share.Limits{})),
 		strangers: listen.NewStrangers(strangers),
 		evicted:   listen.NewSubset(min(strangers, mostEvicted)),
 		wordy:     listen.NewSubset(max(1, opts.Limits.Strangers/wordyOneIn)),

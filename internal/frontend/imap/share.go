@@ -13,7 +13,7 @@ import (
 	"twinbox.dev/twinbox/internal/frontend/share"
 )
 
-// How a session keeps to its account's share of the server. A loop that may run long calls pace,
+// How a session keeps to its account's allowance of the server. A loop that may run long calls pace,
 // and whatever may be large is loaded with hold. Claims are taken in the order of allotment's fields.
 const (
 	// checkEvery is how often a long command makes sure that its client is still there.
@@ -28,7 +28,7 @@ const (
 	entryMemory = 200 // about, without keywords
 )
 
-// allotment is what a session has of its account's share.
+// allotment is what a session has of its account's allowance.
 type allotment struct {
 	turn share.Seat
 
@@ -40,14 +40,14 @@ type allotment struct {
 	idling      bool      // another goroutine reads the input
 }
 
-// joinShare makes the session's work count against an account.
-func (s *session) joinShare(key string) {
+// joinAllowance makes the session's work count against an account.
+func (s *session) joinAllowance(key string) {
 	s.turn.Join(key)
 	a := s.turn.Account()
 	s.longCommand, s.memory, s.parsing = a.LongCommand(), a.Memory(), a.Parsing()
 }
 
-func (s *session) leaveShare() {
+func (s *session) leaveAllowance() {
 	s.longCommand.Release()
 	s.parsing.Release()
 	s.rest()
@@ -167,7 +167,7 @@ func memoryOf(entries []mailbox.Entry) (n int64) {
 	return n
 }
 
-// entries is backend.Account's Entries, within the share.
+// entries is backend.Account's Entries, within the allowance.
 func (s *session) entries(f backend.Ref, uids []mailbox.UID) ([]mailbox.Entry, error) {
 	return hold(s, func() ([]mailbox.Entry, error) { return s.account.Entries(s.ctx, f, uids) }, memoryOf)
 }

@@ -84,7 +84,7 @@ func (s *session) eachRow(uids *roaring.Bitmap, keyed bool, add func(*mailbox.En
 	return nil
 }
 
-// sortPaced is slices.SortFunc within the share.
+// sortPaced is slices.SortFunc within the allowance.
 func sortPaced[T any](list []T, compare func(a, b T) int, pace func() error) (err error) {
 	var comparisons uint
 	slices.SortFunc(list, func(a, b T) int {

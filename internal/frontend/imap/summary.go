@@ -44,7 +44,7 @@ func summaryFor(item command.Item) backend.SummaryKind {
 	return noSummary
 }
 
-// summaries is backend.Account's Summaries of each kind, within the share.
+// summaries is backend.Account's Summaries of each kind, within the allowance.
 func (s *session) summaries(entries []mailbox.Entry, kinds ...backend.SummaryKind) (map[backend.SummaryKind][]string, error) {
 	return hold(s, func() (map[backend.SummaryKind][]string, error) {
 		found := map[backend.SummaryKind][]string{}

@@ -144,7 +144,7 @@ const errInUse = refusal("[IN-USE] Too many connections; try again later")
 func (s *session) enter(user string, grant auth.Grant, err error) error {
 	var leave func()
 	if err == nil {
-		err = s.srv.opts.Shares.AwaitLogin(s.ctx, grant.Key())
+		err = s.srv.opts.Fairness.AwaitLogin(s.ctx, grant.Key())
 	}
 	if err == nil {
 		if leave = s.srv.admit(grant.Key()); leave == nil {

@@ -53,7 +53,7 @@ type server struct {
 func serve(t *testing.T, store backend.Store, wrap func(net.Listener) net.Listener) *server {
 	certificate := must.Get(tls.LoadX509KeyPair(pairtest.Certificate(t)))(t)
 	s, l := &server{T: t, store: store}, nodetest.Listen(t)
-	s.Server = pop3.NewServer(pop3.Options{Store: store, Auth: &s.passwords, Shares: share.NewPool(share.Limits{}),
+	s.Server = pop3.NewServer(pop3.Options{Store: store, Auth: &s.passwords, Fairness: share.NewPool(share.Limits{}),
 		TLS: &tls.Config{Certificates: []tls.Certificate{certificate}}, AccountConnections: 3})
 	t.Cleanup(func() { s.Shutdown(context.Background()) })
 	if s.address = l.Addr().String(); wrap != nil {

@@ -36,14 +36,14 @@ type Authenticator interface {
 	Holds(auth.Grant) bool
 }
 
-// Options configures a Server. Store, Auth and Shares are required; a zero limit takes its default.
+// Options configures a Server. Store, Auth and Fairness are required; a zero limit takes its default.
 type Options struct {
-	Store   backend.Store
-	Auth    Authenticator
-	Shares  *share.Pool // the one that IMAP has, so that an account has one share
-	TLS     *tls.Config // nil if there is no certificate
-	Log     *slog.Logger
-	MailLog *maillog.Log
+	Store    backend.Store
+	Auth     Authenticator
+	Fairness *share.Pool // the one that IMAP has, so that an account has one share
+	TLS      *tls.Config // nil if there is no certificate
+	Log      *slog.Logger
+	MailLog  *maillog.Log
 	// PlainFrom, if set, names the proxies whose connections may carry passwords without TLS.
 	PlainFrom func(netip.Addr) bool
 

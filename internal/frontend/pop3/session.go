@@ -72,7 +72,7 @@ func (s *session) serve(implicitTLS bool) {
 	defer context.AfterFunc(s.srv.ending, func() { s.raw.SetReadDeadline(time.Now()) })()
 	s.raw.SetDeadline(s.loginBy)
 	from := auth.Origin(s.raw.RemoteAddr())
-	s.turn = s.srv.opts.Shares.Seat(from)
+	s.turn = s.srv.opts.Fairness.Seat(from)
 	s.recognised = s.srv.strangers.Add(from, s.turn.Ticket().Owed, s.abort)
 	defer s.recognised()
 	if s.turn.Work(s.ctx) != nil {

@@ -52,7 +52,7 @@ type Script struct {
 // BeginScript waits until scripts may run, and take so much memory. The recipients of a
 // message share its limits on waiting, which run from when it came. The caller calls End, whatever the error.
 func (p *Pool) BeginScript(ctx context.Context, key string, came time.Time, memory int64) (*Script, error) {
-	// Scripts have a share apart from the account's sessions, so its mail never waits for its IMAP.
+	// Scripts have an allowance apart from the account's sessions, so its mail never waits for its IMAP.
 	a := p.Open("SIEVE " + key)
 	s := &Script{account: a, turn: a.Turn(), place: Claim{of: a.scripts, most: 1}, only: Claim{of: a.slowScript, most: 1},
 		ownMemory: a.Memory(), sharedMemory: p.scriptMemory.claim(memory)}

@@ -268,15 +268,15 @@ func (a *arguments) spamTest() test {
 	m.setKeys(texts{a.text()})
 	return func(r *run) bool {
 		score, err := strconv.ParseFloat(spamScore.FindString(r.first(r.SpamField)), 64)
-		share := min(max(score/r.SpamMax, 0), 1)
+		fraction := min(max(score/r.SpamMax, 0), 1)
 		switch {
 		case err != nil && m.kind == "count":
 			return m.any(r)
 		case err != nil:
 			return m.any(r, "0")
 		case percent:
-			return m.any(r, strconv.Itoa(int(share*100)))
+			return m.any(r, strconv.Itoa(int(fraction*100)))
 		}
-		return m.any(r, strconv.Itoa(1+int(share*9)))
+		return m.any(r, strconv.Itoa(1+int(fraction*9)))
 	}
 }

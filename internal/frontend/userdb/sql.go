@@ -34,7 +34,7 @@ func openSQL(c config.Database) (*sqlDriver, error) {
 			return nil, errors.New(`connect must be like "postgres://user:password@host/database", and the files that it names must be readable`)
 		}
 		where.DefaultQueryExecMode = pgx.QueryExecModeExec // no statement is prepared, so a pooler may be in between
-		d.db, d.equals = stdlib.OpenDB(*where, stdlib.OptionBeforeConnect(shareDeadline)), "lower(%s) = lower($1)"
+		d.db, d.equals = stdlib.OpenDB(*where, stdlib.OptionBeforeConnect(divideDeadline)), "lower(%s) = lower($1)"
 	} else {
 		where, err := mysql.ParseDSN(c.Connect)
 		if err != nil {
@@ -52,8 +52,8 @@ func openSQL(c config.Database) (*sqlDriver, error) {
 	return d, nil
 }
 
-// shareDeadline gives each of PostgreSQL's hosts a part of the time, unless connect_timeout does. A silent one would take it all.
-func shareDeadline(ctx context.Context, where *pgx.ConnConfig) error {
+// divideDeadline gives each of PostgreSQL's hosts a part of the time, unless connect_timeout does. A silent one would take it all.
+func divideDeadline(ctx context.Context, where *pgx.ConnConfig) error {
 	hosts := map[string]bool{fmt.Sprint(where.Host, ":", where.Port): true}
 	for _, other := range where.Fallbacks { // which has a host again to try it without TLS
 		hosts[fmt.Sprint(other.Host, ":", other.Port)] = true

@@ -58,7 +58,7 @@ func (b *bully) run(ctx context.Context, outer *rig) error {
 			chosen = append(chosen, a)
 		}
 	}
-	cores, err := b.shareCores()
+	cores, err := b.divideCores()
 	if err != nil {
 		return err
 	}
@@ -96,9 +96,9 @@ func (b *bully) run(ctx context.Context, outer *rig) error {
 	return failed
 }
 
-// shareCores returns each server's cores, and keeps the lab to the rest.
+// divideCores returns each server's cores, and keeps the lab to the rest.
 // If there are too few for that, side b shares the lab's. Side a, which is attacked, never has more than its own.
-func (b *bully) shareCores() (of [2][]int, _ error) {
+func (b *bully) divideCores() (of [2][]int, _ error) {
 	all := pair.Cores()
 	if len(all) < 2*b.Cores || b.Untimed {
 		return of, nil

@@ -73,7 +73,7 @@ func (c *catchup) depth(account int) int {
 	case account >= c.Mailboxes:
 		return 1
 	case c.day():
-		return 1 + int(float64(c.Depth*c.Mailboxes)*c.activity.Share(account))
+		return 1 + int(float64(c.Depth*c.Mailboxes)*c.activity.Fraction(account))
 	case c.Shape == "split" && isEdited(account):
 		return max(c.Depth, editedMessages)
 	}

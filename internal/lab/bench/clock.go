@@ -29,8 +29,8 @@ const (
 
 	// No compression gets the lab's mail below a share of its size: base64 of
 	// random bytes, in large mail, and text, in small.
-	leastShareLarge, leastShareSmall = 0.5, 0.2
-	largeMean                        = 24 << 10
+	leastFractionLarge, leastFractionSmall = 0.5, 0.2
+	largeMean                              = 24 << 10
 	// stallLimit is how long to wait for mail that hasn't crossed yet. It
 	// covers a start, redialling and a lease.
 	stallLimit = 10 * time.Second
@@ -74,12 +74,12 @@ func (r *rig) awaitQuiet(ctx context.Context, since mark, l *live) (time.Time, e
 			busy = time.Now()
 			continue
 		}
-		share := leastShareSmall
+		fraction := leastFractionSmall
 		if owed() >= largeMean*(r.delivered.Load()-since.delivered) {
-			share = leastShareLarge
+			fraction = leastFractionLarge
 		}
 		// One calm glance can be chance.
-		if calm := time.Since(busy); calm < 2*glance || calm < stallLimit && float64(crossed()) < share*float64(owed()) {
+		if calm := time.Since(busy); calm < 2*glance || calm < stallLimit && float64(crossed()) < fraction*float64(owed()) {
 			continue
 		}
 		if lastUsed, ok := r.fallsSilent(ctx, l); ok {

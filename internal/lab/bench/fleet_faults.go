@@ -112,8 +112,8 @@ func mountVolumes(f *fleet.Fleet) error {
 // playFaults returns when it has repaired them all.
 func playFaults(ctx context.Context, f *fleet.Fleet, run time.Duration) ([]fault, error) {
 	start, plan := time.Now(), faultsFor(len(f.Pairs))
-	await := func(share float64) error {
-		return load.Sleep(ctx, time.Until(start.Add(time.Duration(share*float64(run)))))
+	await := func(fraction float64) error {
+		return load.Sleep(ctx, time.Until(start.Add(time.Duration(fraction*float64(run)))))
 	}
 	played := make([]fault, len(plan))
 	var all errgroup.Group

@@ -49,7 +49,7 @@ func (h *herd) run(ctx context.Context, r *rig) error {
 	if err != nil {
 		return err
 	}
-	hashRate, err := h.shareCores(r, hash)
+	hashRate, err := h.divideCores(r, hash)
 	if err != nil {
 		return err
 	}
@@ -85,8 +85,8 @@ func (h *herd) run(ctx context.Context, r *rig) error {
 	return r.checkAll(ctx, r.Patience)
 }
 
-// shareCores confines the sides and the lab, and returns how many hashes a second side b's cores can do.
-func (h *herd) shareCores(r *rig, hash string) (hashRate float64, _ error) {
+// divideCores confines the sides and the lab, and returns how many hashes a second side b's cores can do.
+func (h *herd) divideCores(r *rig, hash string) (hashRate float64, _ error) {
 	all := pair.Cores()
 	if h.Cores == 0 {
 		return hashesPerSecond(hash, len(all)), nil

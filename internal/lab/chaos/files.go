@@ -32,12 +32,12 @@ func metadataFiles() []string {
 
 // spoil flips a bit of a file, cuts it short, or deletes it, and says which.
 func spoil(r *rand.Rand, path string) (what string, err error) {
-	how, share, bit := r.IntN(3), r.Float64(), byte(1)<<r.IntN(8)
+	how, fraction, bit := r.IntN(3), r.Float64(), byte(1)<<r.IntN(8)
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return "", err
 	}
-	switch at := int64(share * float64(len(data))); {
+	switch at := int64(fraction * float64(len(data))); {
 	case how == 0 || len(data) == 0:
 		return "deleted " + path, os.Remove(path)
 	case how == 1:

@@ -26,8 +26,8 @@ func NewZipfFrom(n int, first float64) Zipf {
 // Weight returns the sum of the proportions.
 func (z Zipf) Weight() float64 { return z.cumulative[len(z.cumulative)-1] }
 
-// Share returns how likely a number is.
-func (z Zipf) Share(k int) float64 {
+// Fraction returns how likely a number is.
+func (z Zipf) Fraction(k int) float64 {
 	if k == 0 {
 		return z.cumulative[0] / z.Weight()
 	}

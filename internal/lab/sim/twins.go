@@ -66,7 +66,7 @@ func (s *server) tellOneWay(acc *account) { s.sendSome(acc, math.MaxInt)() }
 func (s *server) sendSome(acc *account, lines int) (arrive func()) {
 	var changes []merge.Change
 	var through uint64
-	s.step(acc, func(a *protocol.Account) { changes, through = a.Outbox(a.Stored, lines) })
+	s.step(acc, func(a *protocol.Account) { changes, through = a.ChangesAfter(a.Stored, lines) })
 	s.sync()
 	s.noteTold(acc, changes)
 	return func() {

@@ -217,8 +217,8 @@ func (m *Monitor) Side(withHistory bool) Side {
 	if !s.Linked {
 		side.LostBodies, side.DamagedBodies = side.LostBodies+side.DamagedBodies, 0
 	}
-	if near := m.node.NearestLimit(); near.Share > 0 {
-		side.NearLimit = &NearLimit{min(1, near.Share), m.NameOf(near.Account), near.Folder}
+	if near := m.node.NearestLimit(); near.Fraction > 0 {
+		side.NearLimit = &NearLimit{min(1, near.Fraction), m.NameOf(near.Account), near.Folder}
 	}
 	if s.Bodies.Used >= 0 {
 		side.DiskUsed, side.DiskNearlyFull = new(s.Bodies.Used), m.DiskWarning > 0 && 100*s.Bodies.Used >= float64(m.DiskWarning)

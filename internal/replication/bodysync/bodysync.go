@@ -43,11 +43,11 @@ func New(link *peer.Link, bodies *body.Store, arrived func(mailbox.ContentID)) *
 	f.listings.slots, f.listings.waiting = make(chan struct{}, maxListings), map[int64]*listing{}
 	f.listings.kept = map[mailbox.ContentID]*header{}
 	f.sender, f.receiver = newSender(f), newReceiver(f)
-	bodies.Throttle().Share(f.sender.tellPaused)
+	bodies.Throttle().Announce(f.sender.tellPaused)
 	f.tasks.Go(func() {
 		<-link.Done()
 		cancel()
-		bodies.Throttle().Share(nil)
+		bodies.Throttle().Announce(nil)
 		f.sender.peerPaused(false)
 	})
 	for _, stream := range append([]*peer.Stream{link.Asks, link.Urgent}, link.Bulk...) {

@@ -304,10 +304,10 @@ func TestRequestsOfOneLengthLeaveOneByOne(t *testing.T) {
 	}
 	var last peer.Place
 	for i := 0; i < len(ids); i += turn {
-		share, rank := s.next(o)
+		piece, rank := s.next(o)
 		place := s.begin(o, rank).Place
-		if share[0] != ids[i] || place.Rank < last.Rank || place.Begun <= last.Begun {
-			t.Fatalf("share %d begins with body %d, and has the place %v after %v", i/turn, slices.Index(ids, share[0]), place, last)
+		if piece[0] != ids[i] || place.Rank < last.Rank || place.Begun <= last.Begun {
+			t.Fatalf("share %d begins with body %d, and has the place %v after %v", i/turn, slices.Index(ids, piece[0]), place, last)
 		}
 		last = place
 	}
@@ -323,8 +323,8 @@ func TestShortRequestsKeepTheirOrderAndTheRestGoBySize(t *testing.T) {
 		ids = ids[r.bodies:]
 	}
 	var order []int
-	for share, _ := s.next(o); share != nil; share, _ = s.next(o) {
-		order = append(order, len(share))
+	for piece, _ := s.next(o); piece != nil; piece, _ = s.next(o) {
+		order = append(order, len(piece))
 	}
 	if want := []int{5, 1, 3, turn, turn, 20 - 2*turn, turn, 12 - turn}; !slices.Equal(order, want) {
 		t.Errorf("the requests went in the order %v, not %v", order, want)

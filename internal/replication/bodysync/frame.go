@@ -143,20 +143,20 @@ func (f *frame) lengthsAddUp() bool {
 }
 
 // with returns the parts of a frame that carries bytes for each of several ids.
-func (f frame) with(shares []body.Loaded) [][]byte {
-	parts := make([][]byte, 1, 1+len(shares))
-	for _, s := range shares {
+func (f frame) with(pieces []body.Loaded) [][]byte {
+	parts := make([][]byte, 1, 1+len(pieces))
+	for _, s := range pieces {
 		f.ids, f.lengths, parts = append(f.ids, s.ID), append(f.lengths, len(s.Bytes)), append(parts, s.Bytes)
 	}
 	parts[0] = f.head()
 	return parts
 }
 
-// shares undoes with.
-func (f frame) shares() []body.Loaded {
-	shares, rest := make([]body.Loaded, len(f.ids)), f.data
+// pieces undoes with.
+func (f frame) pieces() []body.Loaded {
+	pieces, rest := make([]body.Loaded, len(f.ids)), f.data
 	for i, n := range f.lengths {
-		shares[i], rest = body.Loaded{ID: f.ids[i], Bytes: rest[:n]}, rest[n:]
+		pieces[i], rest = body.Loaded{ID: f.ids[i], Bytes: rest[:n]}, rest[n:]
 	}
-	return shares
+	return pieces
 }

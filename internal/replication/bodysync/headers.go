@@ -121,8 +121,8 @@ func (f *Carrier) takeHeaders(fr frame) (err error) {
 	if l == nil || len(fr.ids) > len(l.due) {
 		return errBadFrame
 	}
-	for _, share := range fr.shares() {
-		all.fill(l.due[0], l.into[0], share.Bytes)
+	for _, piece := range fr.pieces() {
+		all.fill(l.due[0], l.into[0], piece.Bytes)
 		l.due, l.into = l.due[1:], l.into[1:]
 	}
 	if len(l.due) == 0 {

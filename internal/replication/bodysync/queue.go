@@ -60,7 +60,7 @@ func (in *queue) take(fr frame, raw []byte) error {
 
 // storeRun stores the records that have a flight. The others have been pushed meanwhile.
 func (in *queue) storeRun(fr frame, flights []*flight) {
-	run := fr.shares()
+	run := fr.pieces()
 	wanted, all := run[:0], fr.data[:0]
 	for i, r := range run {
 		if flights[i] != nil {

@@ -8,8 +8,8 @@ import (
 
 const (
 	// A round is a round trip and some slack. The slack is the queue that we aim for, and is what lets the rate rise.
-	minSlack   = 10 * time.Millisecond
-	slackShare = 8
+	minSlack     = 10 * time.Millisecond
+	slackDivisor = 8
 	// On a path of many Gbit/s the queue would be in our own memory, and filling it would take all of the cores.
 	maxSlackBytes = 8 << 20
 	// A ping that queues for less than noQueue has found the path empty. If none has for easeAfter, we send a little less than it carries.
@@ -73,7 +73,7 @@ type round struct {
 
 func newGauge() gauge { return gauge{pings: map[int64]ping{}, holds: firstLimit} }
 
-func (g *gauge) slack() time.Duration { return max(minSlack, g.roundTrip/slackShare) }
+func (g *gauge) slack() time.Duration { return max(minSlack, g.roundTrip/slackDivisor) }
 
 func (g *gauge) round() time.Duration { return g.roundTrip + g.slack() }
 

@@ -174,8 +174,8 @@ func TestEachClassGivesWayButDoesNotStop(t *testing.T) {
 			}
 			time.Sleep(remeasureAfter)
 			first, second := l.crossed[two[0]].Load(), l.crossed[two[1]].Load()
-			if share := float64(second) / float64(first+second); share < 0.03 || share > 0.1 {
-				t.Errorf("beside class %d, class %d had %.2f of the line", two[0], two[1], share)
+			if fraction := float64(second) / float64(first+second); fraction < 0.03 || fraction > 0.1 {
+				t.Errorf("beside class %d, class %d had %.2f of the line", two[0], two[1], fraction)
 			}
 		})
 	}

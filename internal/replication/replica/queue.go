@@ -127,7 +127,7 @@ func (l *link) take(a *account, messages []*protocol.Message) {
 	}
 	pins := l.r.opts.Bodies.HoldAll(ids)
 	defer body.ReleaseAll(pins)
-	a.outbox.taken(l, messages[len(messages)-1].Taken)
+	a.sendQueue.taken(l, messages[len(messages)-1].Taken)
 	_, _ = a.step(func(*state) { // the server is stopping, or the account is set aside
 		a.held, a.eventful = pinsByID(ids, pins), true
 		for _, m := range messages {

@@ -255,7 +255,7 @@ func (r *Replica) bequeath(v *peer.Visit, name string) error {
 		b, through := bequest{account: name, clock: r.ReadClock().Record}, uint64(0)
 		ticket, err := a.step(func(s *state) {
 			if s.retired() && a.Stored < a.Own {
-				b.changes, through = a.Outbox(a.Stored, bequestChanges)
+				b.changes, through = a.ChangesAfter(a.Stored, bequestChanges)
 			}
 		})
 		if err != nil || len(b.changes) == 0 {

@@ -23,8 +23,8 @@ import (
 // short is the most that a step may send on Rounds.
 const short = 8 << 10
 
-// outbox is the messages that an account has sent as backlog, and that may still be queueing.
-type outbox struct {
+// sendQueue is the messages that an account has sent as backlog, and that may still be queueing.
+type sendQueue struct {
 	mu      sync.Mutex
 	link    *link
 	hurried bool
@@ -79,7 +79,7 @@ func encode(messages []*protocol.Message) []numbered {
 }
 
 func (l *link) dispatch(a *account, messages []*protocol.Message, frames []numbered) {
-	o, urgent, now := &a.outbox, l.urgentSender(a, frames), l.r.now()
+	o, urgent, now := &a.sendQueue, l.urgentSender(a, frames), l.r.now()
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for i, m := range messages {
@@ -97,7 +97,7 @@ func (l *link) dispatch(a *account, messages []*protocol.Message, frames []numbe
 	}
 }
 
-// urgentSender returns how to send those of the frames that are urgent. Calling that needs the outbox's lock.
+// urgentSender returns how to send those of the frames that are urgent. Calling that needs the send queue's lock.
 func (l *link) urgentSender(a *account, frames []numbered) func(frame []byte) {
 	size := 0
 	for _, f := range frames {
@@ -113,8 +113,8 @@ func (l *link) urgentSender(a *account, frames []numbered) func(frame []byte) {
 		}
 	}
 	return func(frame []byte) {
-		a.outbox.long += len(frame)
-		l.Long.Send(a.outbox.long, l.packAlone(frame))
+		a.sendQueue.long += len(frame)
+		l.Long.Send(a.sendQueue.long, l.packAlone(frame))
 	}
 }
 
@@ -132,7 +132,7 @@ func (l *link) packAlone(frame []byte) []byte {
 }
 
 func (l *link) hurry(a *account) {
-	o := &a.outbox
+	o := &a.sendQueue
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.link == l && !o.hurried {
@@ -146,7 +146,7 @@ func (l *link) hurry(a *account) {
 }
 
 // taken drops the messages that the peer has received.
-func (o *outbox) taken(l *link, number uint64) {
+func (o *sendQueue) taken(l *link, number uint64) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.link == l {
@@ -154,7 +154,7 @@ func (o *outbox) taken(l *link, number uint64) {
 	}
 }
 
-func (o *outbox) forget() {
+func (o *sendQueue) forget() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.link, o.long, o.frames = nil, 0, nil

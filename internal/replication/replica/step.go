@@ -17,14 +17,14 @@ import (
 
 // account is an account in memory.
 type account struct {
-	r      *Replica
-	name   string
-	shard  *shard
-	users  int // under the shard's lock, like idle
-	idle   *list.Element
-	queue  queue
-	news   bell // rings when the peer is heard of the account
-	outbox outbox
+	r         *Replica
+	name      string
+	shard     *shard
+	users     int // under the shard's lock, like idle
+	idle      *list.Element
+	queue     queue
+	news      bell // rings when the peer is heard of the account
+	sendQueue sendQueue
 
 	clients  lock // see call.step
 	incoming incoming
@@ -214,7 +214,7 @@ func (a *account) setBusy(busy bool) {
 		a.retain()
 	} else {
 		a.r.accounts.busy.Add(-1)
-		a.outbox.forget()
+		a.sendQueue.forget()
 		a.release() // never the last: whoever steps an account holds it
 	}
 }

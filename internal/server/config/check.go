@@ -46,11 +46,11 @@ func (k *checker) all(c *Config) {
 	k.want(c.Login.MaxAddressFailures > 0, "login.max_address_failures", "must be above 0")
 	k.want(c.Login.MaxAccountFailures > 0, "login.max_account_failures", "must be above 0")
 
-	k.want(c.Shares.Cores >= 0, "shares.cores", "can't be negative")
-	k.want(c.Shares.Memory > 0, "shares.account_memory", "must be above 0")
-	k.want(c.Shares.Upload >= 1<<20, "shares.account_upload", "must be 1MiB or more")
-	k.want(c.Shares.LoginRate > 0, "shares.account_login_rate", "must be above 0")
-	k.want(c.Shares.UploadRate > 0, "shares.account_upload_rate", "must be above 0")
+	k.want(c.Fairness.Cores >= 0, "shares.cores", "can't be negative")
+	k.want(c.Fairness.Memory > 0, "shares.account_memory", "must be above 0")
+	k.want(c.Fairness.Upload >= 1<<20, "shares.account_upload", "must be 1MiB or more")
+	k.want(c.Fairness.LoginRate > 0, "shares.account_login_rate", "must be above 0")
+	k.want(c.Fairness.UploadRate > 0, "shares.account_upload_rate", "must be above 0")
 
 	k.listens("lmtp.listen", c.LMTP.Listen)
 	k.want(c.LMTP.MaxConnections > 0, "lmtp.max_connections", "must be above 0")

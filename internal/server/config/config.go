@@ -42,18 +42,18 @@ type Config struct {
 	MailLog    bool   `toml:"mail_log"`
 	LogFormat  string `toml:"log_format"`
 
-	IMAP   IMAP   `toml:"imap"`
-	OAuth  OAuth  `toml:"oauth"`
-	POP3   POP3   `toml:"pop3"`
-	Login  Login  `toml:"login"`
-	Shares Shares `toml:"shares"`
-	LMTP   LMTP   `toml:"lmtp"`
-	SASL   SASL   `toml:"sasl"`
-	Quota  Quota  `toml:"quota"`
-	Sieve  Sieve  `toml:"sieve"`
-	Peer   Peer   `toml:"peer"`
-	Admin  Admin  `toml:"admin"`
-	TLS    TLS    `toml:"tls"`
+	IMAP     IMAP     `toml:"imap"`
+	OAuth    OAuth    `toml:"oauth"`
+	POP3     POP3     `toml:"pop3"`
+	Login    Login    `toml:"login"`
+	Fairness Fairness `toml:"shares"`
+	LMTP     LMTP     `toml:"lmtp"`
+	SASL     SASL     `toml:"sasl"`
+	Quota    Quota    `toml:"quota"`
+	Sieve    Sieve    `toml:"sieve"`
+	Peer     Peer     `toml:"peer"`
+	Admin    Admin    `toml:"admin"`
+	TLS      TLS      `toml:"tls"`
 
 	Sharing   Sharing   `toml:"sharing"`
 	Directory Directory `toml:"directory"`
@@ -97,8 +97,8 @@ type Login struct {
 	Remember              Duration `toml:"remember"`
 }
 
-// Shares is the [shares] table: how much of the machine IMAP clients may take.
-type Shares struct {
+// Fairness is the [shares] table: how much of the machine IMAP clients may take.
+type Fairness struct {
 	Cores      int  `toml:"cores"` // 0 follows the machine's
 	Memory     Size `toml:"account_memory"`
 	Upload     Size `toml:"account_upload"`
@@ -158,12 +158,12 @@ func defaults() Config {
 			MaxAccountConnections: 10,
 			IdleTimeout:           Duration{10 * time.Minute},
 		},
-		Shares: Shares{Memory: 64 << 20, Upload: 512 << 20, UploadRate: 64 << 20, LoginRate: 1000},
-		Login:  Login{MaxAddressConnections: 10_000, MaxFailures: 5, MaxAddressFailures: 100, MaxAccountFailures: 20, Remember: Duration{time.Hour}},
-		LMTP:   LMTP{MaxConnections: 4000, MaxRecipients: 1000, FileByDetail: true, IdleTimeout: Duration{5 * time.Minute}},
-		Quota:  Quota{Reply: DeferFull},
-		Sieve:  Sieve{Listener: Listener{Allow: Everyone()}, MaxRedirects: 4, SpamMax: 10},
-		Peer:   Peer{Lease: Duration{2 * time.Second}},
+		Fairness: Fairness{Memory: 64 << 20, Upload: 512 << 20, UploadRate: 64 << 20, LoginRate: 1000},
+		Login:    Login{MaxAddressConnections: 10_000, MaxFailures: 5, MaxAddressFailures: 100, MaxAccountFailures: 20, Remember: Duration{time.Hour}},
+		LMTP:     LMTP{MaxConnections: 4000, MaxRecipients: 1000, FileByDetail: true, IdleTimeout: Duration{5 * time.Minute}},
+		Quota:    Quota{Reply: DeferFull},
+		Sieve:    Sieve{Listener: Listener{Allow: Everyone()}, MaxRedirects: 4, SpamMax: 10},
+		Peer:     Peer{Lease: Duration{2 * time.Second}},
 	}
 }
 

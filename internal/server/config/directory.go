@@ -15,9 +15,9 @@ type Directory struct {
 // InFleet reports whether the accounts come from a directory, and not from a file.
 func (c *Config) InFleet() bool { return len(c.Directory.Endpoints) > 0 }
 
-// ShareFile is where a server keeps its copy of the directory. Like the witness
+// PortionFile is where a server keeps its copy of the directory. Like the witness
 // it lies outside the data folder, so that restoring that doesn't roll it back.
-func (c *Config) ShareFile() string { return c.Witness + ".share" }
+func (c *Config) PortionFile() string { return c.Witness + ".share" }
 
 // Unused returns a sentence for each key that is set, and has no effect.
 func (c *Config) Unused() (notes []string) {

@@ -53,7 +53,7 @@ func TestBugO9ALateDiskKeepsTheOneOfTwoCopiesThatAUserHasKept(t *testing.T) {
 		backup := r.image(a, 100)
 		deleteDraft(r, "precious")
 		right := loseAllBut(r, backup)
-		z2Move(r, a, "Sent", "", "precious")
+		moveOrDelete(r, a, "Sent", "", "precious")
 		r.settle()
 		putBack(r, b, right)
 		if n := r.copies(a, "u0", "Sent"); n != 0 {

@@ -8,21 +8,21 @@ import (
 // movedPastAChange has b replace a marked message's flags while a moves it to another account. It returns what FETCH then says.
 func movedPastAChange(r *rig, meanwhile func()) string {
 	r.pair()
-	u10Do(r, a, "team", "SETACL Junk ann lrswite")
+	runCommands(r, a, "team", "SETACL Junk ann lrswite")
 	r.must(r.send(a, "ann", "the contract", 100))
-	mover := u10Do(r, a, "ann", `STORE 1 +FLAGS (\Deleted)`)
+	mover := runCommands(r, a, "ann", `STORE 1 +FLAGS (\Deleted)`)
 	r.settle()
 	meanwhile()
 	r.must(mover.do("MOVE 1 " + teams + "Junk"))
 	r.wire.repair()
 	r.settle()
-	return u10Do(r, b, "team", "SELECT Junk").ask("FETCH 1 FLAGS")
+	return runCommands(r, b, "team", "SELECT Junk").ask("FETCH 1 FLAGS")
 }
 
 func answeredApart(r *rig) func() {
 	return func() {
 		r.part()
-		u10Do(r, b, "ann", `STORE 1 FLAGS (\Answered)`)
+		runCommands(r, b, "ann", `STORE 1 FLAGS (\Answered)`)
 	}
 }
 

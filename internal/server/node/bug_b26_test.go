@@ -14,10 +14,10 @@ func TestBugB26AnOldDiskThatHasJustStartedWaitsForTheScripts(t *testing.T) {
 	for name, peerAnswers := range map[string]bool{"the peer answers": true, "it doesn't": false} {
 		t.Run(name, func(t *testing.T) {
 			story(t, func(r *rig) {
-				k4Filters(r)
+				runFilters(r)
 				stock(r)
 				backup := r.image(b, 100)
-				k4Install(r, a, account, `require ["fileinto", "mailbox"]; fileinto :create "Filed";`)
+				installScript(r, a, account, `require ["fileinto", "mailbox"]; fileinto :create "Filed";`)
 				r.settle()
 				r.wire.cut()
 				r.restore(b, backup)

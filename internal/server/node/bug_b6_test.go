@@ -48,7 +48,7 @@ func TestBugB6ASideThatLagsBouncesNothingThatThereIsRoomFor(t *testing.T) {
 				account := accountAt(home)
 				r.pair()
 				r.must(r.send(a, account, "old", 10))
-				c := u10Do(r, a, account, `STORE 1 +FLAGS (\Deleted)`)
+				c := runCommands(r, a, account, `STORE 1 +FLAGS (\Deleted)`)
 				r.settle()
 				if got := offerToBouncingSide(r, account, atRcpt); !strings.HasPrefix(got, "552") {
 					r.t.Errorf("a full account got %q", got)
@@ -69,8 +69,8 @@ func TestBugB6RoomThatIsOnlyTakenForAMomentBouncesNothing(t *testing.T) {
 	for _, atRcpt := range []bool{false, true} {
 		atEachHome(t, fmt.Sprint("a MOVE ", atRcpt), func(r *rig, _ string) {
 			r.must(r.send(b, "ann", "old", 10))
-			u10Do(r, b, "team", "SETACL INBOX ann lrswit")
-			u10Do(r, b, "ann", "MOVE 1 Shared/team/INBOX")
+			runCommands(r, b, "team", "SETACL INBOX ann lrswit")
+			runCommands(r, b, "ann", "MOVE 1 Shared/team/INBOX")
 			if got := offerToBouncingSide(r, "ann", atRcpt); strings.HasPrefix(got, "5") {
 				r.t.Errorf("after its owner had moved its only message away, the account got %q", got)
 			}

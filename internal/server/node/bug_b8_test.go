@@ -19,9 +19,9 @@ func TestBugB8CloseSaysNoOKWhileItsMarkedMailLivesOn(t *testing.T) {
 			stock(r)
 			account := accountAt(a)
 			r.part()
-			s := u10Do(r, a, account, "CREATE Work", "MOVE 1 Work", "SELECT Work")
+			s := runCommands(r, a, account, "CREATE Work", "MOVE 1 Work", "SELECT Work")
 			r.must(errors.Join(s.do(c.before), s.do(c.after)))
-			u10Do(r, a, account, "RENAME Work Old")
+			runCommands(r, a, account, "RENAME Work Old")
 			if got := s.ask("CLOSE"); !strings.HasPrefix(got, c.want) {
 				r.t.Errorf("%s: CLOSE got %q", name, got)
 			}

@@ -41,11 +41,11 @@ func TestBugH4ACacheThatCrossedWhileApartLosesThePeersUID(t *testing.T) {
 			r.part()
 			r.must(r.send(a, account, "on a", 100))
 			r.must(r.send(b, account, "on b", 100))
-			c := u10Do(r, a, account, "UNSELECT", "ENABLE QRESYNC")
+			c := runCommands(r, a, account, "UNSELECT", "ENABLE QRESYNC")
 			said := c.answer("SELECT INBOX") + c.answer("FETCH * UID")
 			validity, stray := lastNumber("UIDVALIDITY", said), lastNumber("UID", said)
 			resync := func() string {
-				c = u10Do(r, b, account, "UNSELECT", "ENABLE QRESYNC")
+				c = runCommands(r, b, account, "UNSELECT", "ENABLE QRESYNC")
 				return c.answer(fmt.Sprintf("SELECT INBOX (QRESYNC (%s %s))", validity, lastNumber("HIGHESTMODSEQ", said)))
 			}
 			said += resync()

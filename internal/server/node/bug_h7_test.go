@@ -10,10 +10,10 @@ import (
 // twoMovesAtOnce has a session on a move a message to Trash, while another moves it to a folder of some account's. It returns how many messages that makes.
 func twoMovesAtOnce(r *rig, otherSide int, owner, prefix string) (messages int) {
 	r.pair()
-	u10Do(r, a, "team", "SETACL Junk ann lrswite")
+	runCommands(r, a, "team", "SETACL Junk ann lrswite")
 	r.must(r.send(a, "ann", "the contract", 100))
 	r.settle()
-	first, second := u10Do(r, a, "ann"), u10Do(r, otherSide, "ann")
+	first, second := runCommands(r, a, "ann"), runCommands(r, otherSide, "ann")
 	r.wire.setRoundTrip(20 * time.Millisecond)
 	var moves sync.WaitGroup
 	moves.Go(func() { first.ask("MOVE 1 Trash") })
@@ -54,10 +54,10 @@ func TestBugH7TwoMovesAtOnceOnBothSidesOneToAnotherAccount(t *testing.T) {
 // rivalMoves has a session on each side move one message, the second so much later. It returns how many messages that makes.
 func rivalMoves(r *rig, to [2]string, later time.Duration, meanwhile func()) int {
 	r.pair()
-	u10Do(r, a, "team", "SETACL Junk ann lrswite", "SETACL Trash ann lrswite")
+	runCommands(r, a, "team", "SETACL Junk ann lrswite", "SETACL Trash ann lrswite")
 	r.must(r.send(a, "ann", "the contract", 100))
 	r.settle()
-	first, second := u10Do(r, a, "ann"), u10Do(r, b, "ann")
+	first, second := runCommands(r, a, "ann"), runCommands(r, b, "ann")
 	r.wire.setRoundTrip(20 * time.Millisecond)
 	var moves sync.WaitGroup
 	moves.Go(func() { time.Sleep(-later); first.ask("MOVE 1 " + to[0]) })
@@ -140,11 +140,11 @@ func TestBugH7RivalMovesOfSeveralParts(t *testing.T) {
 	for _, to := range rivalTargets[:3] {
 		story(t, func(r *rig) {
 			r.pair()
-			u10Do(r, a, "team", "SETACL Junk ann lrswite", "SETACL Trash ann lrswite")
+			runCommands(r, a, "team", "SETACL Junk ann lrswite", "SETACL Trash ann lrswite")
 			r.must(r.send(a, "ann", "the contract", 100))
-			u10Do(r, a, "ann", slices.Repeat([]string{"COPY 1:* INBOX", "NOOP"}, doublings)...)
+			runCommands(r, a, "ann", slices.Repeat([]string{"COPY 1:* INBOX", "NOOP"}, doublings)...)
 			r.settle()
-			sessions := [2]*client{u10Do(r, a, "ann"), u10Do(r, b, "ann")}
+			sessions := [2]*client{runCommands(r, a, "ann"), runCommands(r, b, "ann")}
 			r.wire.setRoundTrip(20 * time.Millisecond)
 			var moves sync.WaitGroup
 			for side, c := range sessions {

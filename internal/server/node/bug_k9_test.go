@@ -14,7 +14,7 @@ import (
 
 func TestBugK9AUIDThatWasWithdrawnForADamagedBodyNeverComesBack(t *testing.T) {
 	t.Parallel()
-	k9Play(t, []k9Case{
+	playWithdrawals(t, []withdrawalCase{
 		{"control: a restart", func(r *rig) { r.restart(b, r.sides[b].disk) }},
 		{"the metadata is damaged too", func(r *rig) {
 			r.stop(b)
@@ -26,7 +26,7 @@ func TestBugK9AUIDThatWasWithdrawnForADamagedBodyNeverComesBack(t *testing.T) {
 
 func TestBugK9AUIDThatAReplacedDiskHadWithdrawnNeverComesBack(t *testing.T) {
 	t.Parallel()
-	k9Play(t, []k9Case{
+	playWithdrawals(t, []withdrawalCase{
 		{"the disk is replaced", func(r *rig) {
 			r.restore(b, vfs.NewCrashableMem())
 			r.start(b)
@@ -97,12 +97,12 @@ func TestBugK9NoneOfManyUIDsThatAReplacedDiskHadWithdrawnComesBack(t *testing.T)
 	})
 }
 
-type k9Case struct {
+type withdrawalCase struct {
 	name string
 	then func(*rig)
 }
 
-func k9Play(t *testing.T, cases []k9Case) {
+func playWithdrawals(t *testing.T, cases []withdrawalCase) {
 	for _, c := range cases {
 		t.Run(c.name, func(t *testing.T) {
 			story(t, func(r *rig) {

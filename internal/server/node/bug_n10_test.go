@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-func n10Burst(t *testing.T, messages int) {
+func burstOnANarrowLink(t *testing.T, messages int) {
 	story(t, func(r *rig) {
 		stock(r)
 		time.Sleep(5 * time.Second)
@@ -31,14 +31,14 @@ func n10Burst(t *testing.T, messages int) {
 
 func TestBugN10ABurstEndsNoNarrowLink(t *testing.T) {
 	t.Parallel()
-	n10Burst(t, 300)
+	burstOnANarrowLink(t, 300)
 }
 
 // New work was not paced, so enough of it made a queue that outlasted any patience.
 func TestBugN10ABurstOfOverHalfAMinuteEndsNoNarrowLink(t *testing.T) {
 	skipIfRacing(t)
 	t.Parallel()
-	n10Burst(t, 5000)
+	burstOnANarrowLink(t, 5000)
 }
 
 // Only signals cross, on a link too long for detours. A busy store's notices passed for a queue, and clients waited half a minute.

@@ -15,10 +15,10 @@ import (
 )
 
 // That is 1.2 MB of keywords on each side. Its facts are twice that: one crosses for the delivery, and one for the STORE.
-const n1Messages = 80
+const keywordMessages = 80
 
-// n1Keywords returns one of eight sets, each about as much as a message may have. Together they nearly fill a folder's list.
-func n1Keywords(set int) []string {
+// keywordSet returns one of eight sets, each about as much as a message may have. Together they nearly fill a folder's list.
+func keywordSet(set int) []string {
 	noise := rand.NewChaCha8([32]byte{byte(set % 8)})
 	keywords := make([]string, 60)
 	for i := range keywords {
@@ -47,7 +47,7 @@ func (r *rig) showKeywordsApart(account string, messages int) {
 		v, err := r.list(side, account)
 		r.must(err)
 		for i, m := range v.messages[len(v.messages)-messages:] {
-			r.addFlags(side, account, v.Ref, m.UID, n1Keywords(i)...)
+			r.addFlags(side, account, v.Ref, m.UID, keywordSet(i)...)
 		}
 		r.must(r.read(side, account))
 	}
@@ -77,7 +77,7 @@ func (r *rig) promotesInTime(account string, rate int) {
 			full++
 		}
 	}
-	if full < 2*n1Messages {
+	if full < 2*keywordMessages {
 		r.t.Errorf("only %d messages have all their keywords", full)
 	}
 }
@@ -86,7 +86,7 @@ func TestBugN1AnAccountFullOfKeywordsIsPromotedInTime(t *testing.T) {
 	skipIfRacing(t)
 	t.Parallel()
 	atEachHome(t, "the facts take 30 s", func(r *rig, account string) {
-		r.showKeywordsApart(account, n1Messages)
+		r.showKeywordsApart(account, keywordMessages)
 		r.promotesInTime(account, 80<<10)
 	})
 }
@@ -133,7 +133,7 @@ func TestBugN1KeywordsCrossOnceHoweverOftenTheirMessageHasChanged(t *testing.T) 
 	skipIfRacing(t)
 	story(t, func(r *rig) {
 		stock(r)
-		r.showKeywordsApart(accountAt(a), n1Messages)
+		r.showKeywordsApart(accountAt(a), keywordMessages)
 		r.promotesInTime(accountAt(a), 32<<10) // once would take 38 s
 	})
 }

@@ -24,7 +24,7 @@ func TestBugP1MailThatWasPromotedAndThenHiddenIsReachedOrTheCommandRefused(t *te
 			r.must(r.send(b, account, "theirs", 10))
 			r.must(r.read(b, account))
 			r.must(r.send(a, account, "mine", 100<<10))
-			s := u10Do(r, a, account, "STORE 3 "+c.before)
+			s := runCommands(r, a, account, "STORE 3 "+c.before)
 			uid := strings.Fields(s.ask("UID SEARCH 3"))[2]
 			r.rejoin()
 			r.settle()

@@ -21,7 +21,7 @@ func TestBugQ4ADamagedBlockChangesNoUIDValidity(t *testing.T) {
 					r.must(r.send(a, "u0", fmt.Sprint("m", i), 100))
 				}
 				for i := range 5 {
-					k2Move(r, a, "INBOX", "Kept", fmt.Sprint("m", i))
+					moveNamed(r, a, "INBOX", "Kept", fmt.Sprint("m", i))
 				}
 				r.settle()
 				before, _, err := readFolder(r.t.Context(), r.sides[a].Node, "u0", "Kept")

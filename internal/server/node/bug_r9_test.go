@@ -17,8 +17,8 @@ import (
 	"twinbox.dev/twinbox/internal/lab/isolate"
 )
 
-// r9Flood offers an account so many deliveries a second, on at most so many connections.
-func r9Flood(t *testing.T, home, width, most int, perSecond time.Duration) {
+// floodAccount offers an account so many deliveries a second, on at most so many connections.
+func floodAccount(t *testing.T, home, width, most int, perSecond time.Duration) {
 	story(t, func(r *rig) {
 		stock(r)
 		account := accountAt(home)
@@ -63,7 +63,7 @@ func TestBugR9AFloodedAccountsReadersDoNotWaitLong(t *testing.T) {
 	skipIfRacing(t)
 	for _, perSecond := range []time.Duration{20, 400} { // the first is the control
 		for home := range 2 {
-			t.Run(fmt.Sprint(int(perSecond), " a second, home ", home), func(t *testing.T) { r9Flood(t, home, 64<<10, 600, perSecond) })
+			t.Run(fmt.Sprint(int(perSecond), " a second, home ", home), func(t *testing.T) { floodAccount(t, home, 64<<10, 600, perSecond) })
 		}
 	}
 }
@@ -74,7 +74,7 @@ func TestBugR9ReadersDoNotWaitLongThoughAFloodHasMoreConnectionsThanTheLinkCarri
 	if isolate.KnownBug(t) {
 		return
 	}
-	r9Flood(t, a, 16<<10, 600, 400)
+	floodAccount(t, a, 16<<10, 600, 400)
 }
 
 func TestBugR9AFloodThatThePeerHasYetToReadIsSlowed(t *testing.T) {

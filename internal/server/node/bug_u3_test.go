@@ -14,17 +14,17 @@ import (
 	"twinbox.dev/twinbox/internal/frontend/namespace"
 )
 
-type u3Accounts struct{}
+type mergingAccounts struct{}
 
-func (u3Accounts) Named(name string) (auth.Account, error) { return auth.Account{Name: name}, nil }
-func (u3Accounts) Here(name string) (auth.Account, bool)   { return auth.Account{Name: name}, true }
-func (u3Accounts) WithKey(key string) (auth.Account, bool) { return auth.Account{Name: key}, true }
+func (mergingAccounts) Named(name string) (auth.Account, error) { return auth.Account{Name: name}, nil }
+func (mergingAccounts) Here(name string) (auth.Account, bool)   { return auth.Account{Name: name}, true }
+func (mergingAccounts) WithKey(key string) (auth.Account, bool) { return auth.Account{Name: key}, true }
 
-// u3Do logs in, and runs some commands that must succeed.
-func u3Do(r *rig, side int, account string, commands ...string) *client {
+// doWhileMerging logs in, and runs some commands that must succeed.
+func doWhileMerging(r *rig, side int, account string, commands ...string) *client {
 	r.t.Helper()
 	s := imap.NewServer(imap.Options{Store: r.sides[side], Auth: anybody{},
-		Sharing: namespace.Options{Accounts: u3Accounts{}, Between: func(_, _ string) bool { return true }}})
+		Sharing: namespace.Options{Accounts: mergingAccounts{}, Between: func(_, _ string) bool { return true }}})
 	c := r.connect(s.Serve, func() { s.Close() })
 	r.must(errors.Join(c.do("LOGIN "+account+" secret"), c.do("SELECT INBOX")))
 	for _, command := range commands {
@@ -42,21 +42,21 @@ func TestBugU3ARevocationHoldsWhenTwoFoldersOfOneNameAreMerged(t *testing.T) {
 		"it is created a second time, at the top": {"CREATE Pay", "DELETE Pay", "CREATE Pay", "DELETEACL Pay bob", "APPEND Pay {8+}\r\nsalaries"},
 	} {
 		atEachHome(t, name, func(r *rig, account string) {
-			u3Do(r, a, account, "CREATE Team", "SETACL Team bob lrswik")
+			doWhileMerging(r, a, account, "CREATE Team", "SETACL Team bob lrswik")
 			r.settle()
 			r.part()
-			u3Do(r, a, account, onA...)
+			doWhileMerging(r, a, account, onA...)
 			folder := "Team/Pay"
 			if strings.Contains(name, "top") {
 				folder = "Pay"
-				u3Do(r, b, account, "CREATE Pay", "SETACL Pay bob lr")
+				doWhileMerging(r, b, account, "CREATE Pay", "SETACL Pay bob lr")
 			} else {
-				u3Do(r, b, "bob", "CREATE Shared/"+account+"/Team/Pay")
+				doWhileMerging(r, b, "bob", "CREATE Shared/"+account+"/Team/Pay")
 			}
 			r.rejoin()
 			r.settle()
 			for side := range r.sides {
-				bob := u3Do(r, side, "bob")
+				bob := doWhileMerging(r, side, "bob")
 				if got := bob.ask("SELECT Shared/"+account+"/"+folder) + bob.ask("FETCH 1:* BODY.PEEK[]"); strings.Contains(got, "salaries") {
 					r.t.Errorf("on side %d the guest reads mail that was saved after his rights were revoked", side)
 				}
@@ -70,22 +70,22 @@ func TestAFolderThatIsMadeAgainKeepsItsUseButNoNewGrantWhenMailReachesTheOldOne(
 	t.Parallel()
 	for name, onB := range map[string]string{"control: no mail does": "NOOP", "mail does": "APPEND Work {3+}\r\nnew"} {
 		atEachHome(t, name, func(r *rig, account string) {
-			u3Do(r, a, account, "CREATE Work")
+			doWhileMerging(r, a, account, "CREATE Work")
 			r.settle()
 			r.part()
-			u3Do(r, a, account, "DELETE Work", `CREATE Work (USE (\Archive))`, "SETACL Work bob lr")
-			u3Do(r, b, account, onB)
+			doWhileMerging(r, a, account, "DELETE Work", `CREATE Work (USE (\Archive))`, "SETACL Work bob lr")
+			doWhileMerging(r, b, account, onB)
 			r.rejoin()
 			r.settle()
 			for _, side := range []int{a, b} {
-				owner, merged := u3Do(r, side, account), onB != "NOOP"
+				owner, merged := doWhileMerging(r, side, account), onB != "NOOP"
 				got := owner.ask("GETACL Work") + owner.ask(`LIST "" Work`) + owner.ask("STATUS Work (MESSAGES)")
 				if strings.Contains(got, "bob lr") == merged || strings.Contains(got, "MESSAGES 1") != merged || !strings.Contains(got, `\Archive`) {
 					r.t.Errorf("on side %d the folder is %q", side, got)
 				}
 			}
-			u3Do(r, a, account, "SETACL Work bob lr")
-			u3Do(r, b, "bob", "SELECT Shared/"+account+"/Work")
+			doWhileMerging(r, a, account, "SETACL Work bob lr")
+			doWhileMerging(r, b, "bob", "SELECT Shared/"+account+"/Work")
 		})
 	}
 }
@@ -94,12 +94,12 @@ func TestBugU3AMergeKeepsTheSpecialUseAndShowsNoPrivateMailToTheTwinsGuests(t *t
 	t.Parallel()
 	atEachHome(t, "one is private, and nothing was revoked", func(r *rig, account string) {
 		r.part()
-		u3Do(r, a, account, "CREATE Pay", "DELETE Pay", `CREATE Pay (USE (\Archive))`, "SETACL Pay eve lr", "APPEND Pay {8+}\r\nsalaries")
-		u3Do(r, b, account, "CREATE Pay", "SETACL Pay bob lr", "SETACL Pay eve lr")
+		doWhileMerging(r, a, account, "CREATE Pay", "DELETE Pay", `CREATE Pay (USE (\Archive))`, "SETACL Pay eve lr", "APPEND Pay {8+}\r\nsalaries")
+		doWhileMerging(r, b, account, "CREATE Pay", "SETACL Pay bob lr", "SETACL Pay eve lr")
 		r.rejoin()
 		r.settle()
 		for side := range r.sides {
-			owner := u3Do(r, side, account)
+			owner := doWhileMerging(r, side, account)
 			if got := owner.ask("GETACL Pay") + owner.ask(`LIST "" Pay`); strings.Contains(got, "bob") || !strings.Contains(got, `\Archive`) {
 				r.t.Errorf("on side %d the folder is %q", side, got)
 			}

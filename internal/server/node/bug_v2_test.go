@@ -21,7 +21,7 @@ func TestBugV2HomeGetsTheLeadOfABusyAccountToInstall(t *testing.T) {
 		r.stop(home)
 		time.Sleep(bound)
 		r.must(r.send(1-home, account, "while alone", 0))
-		u3Do(r, 1-home, account)
+		doWhileMerging(r, 1-home, account)
 		stop := r.every(50*time.Millisecond, func(i int, _ *sync.WaitGroup) {
 			if err := r.send(1-home, account, fmt.Sprint("busy ", i), 0); err != nil {
 				r.t.Error(err)

@@ -18,11 +18,11 @@ func TestAChangeByAUIDFromLongAgoIsMadeOrRefused(t *testing.T) {
 		for _, command := range []string{"UID EXPUNGE %s", "EXPUNGE", `UID STORE %s -FLAGS (\Deleted)`, "UID MOVE %s Junk"} {
 			atEachHome(t, fmt.Sprint(turns, " ", command), func(r *rig, account string) {
 				r.must(r.send(a, account, "mine", 1000))
-				u10Do(r, a, account, "MOVE 3 Trash")
+				runCommands(r, a, account, "MOVE 3 Trash")
 				r.settle()
 				r.part()
-				u10Do(r, b, account, "SELECT Trash", `STORE 1 +FLAGS (\Deleted)`, "EXPUNGE")
-				s := u10Do(r, a, account, "SELECT Trash", "MOVE 1 INBOX", "SELECT INBOX")
+				runCommands(r, b, account, "SELECT Trash", `STORE 1 +FLAGS (\Deleted)`, "EXPUNGE")
+				s := runCommands(r, a, account, "SELECT Trash", "MOVE 1 INBOX", "SELECT INBOX")
 				uid := strings.Fields(s.ask("UID SEARCH 3"))[2]
 				r.must(s.do(`STORE 3 +FLAGS (\Deleted)`))
 				r.rejoin()

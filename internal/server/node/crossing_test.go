@@ -35,8 +35,8 @@ func TestDeletedMailThatABackupBroughtBackOutlastsTheDiskThatWasNotMounted(t *te
 				r.start(restored)
 				r.must(r.send(restored, "u0", "meanwhile", 100))
 				putBack(r, other, vfs.NewCrashableMem())
-				z2Move(r, a, mailbox.Inbox, "Sent", "deleted, and moved since")
-				z2Move(r, b, "Sent", mailbox.Inbox, "deleted, and moved since")
+				moveOrDelete(r, a, mailbox.Inbox, "Sent", "deleted, and moved since")
+				moveOrDelete(r, b, "Sent", mailbox.Inbox, "deleted, and moved since")
 				saveDraft(r, "new")
 				putBack(r, restored, vfs.NewCrashableMem()) // so that only what has been passed on is left
 				putBack(r, other, right)
@@ -74,7 +74,7 @@ func TestBugO9ALateDiskDeletesNothingThatItNeverHad(t *testing.T) {
 				r.start(a)
 				switch how {
 				case "recovered":
-					u9Recover(r, a)
+					recoverSide(r, a)
 				case "resumed":
 					r.must(r.sides[a].Resume())
 				}

@@ -235,7 +235,7 @@ func TestDeletedMailSurvivesDamagedMetadata(t *testing.T) {
 		r.pair()
 		r.sendAndDelete(a, "u0", "gone", 3, 50<<10)
 		r.settle()
-		u9Recover(r, a)
+		recoverSide(r, a)
 		r.settle()
 		time.Sleep(time.Minute)
 		r.wantBinned("after a recovery", "u0", 3, 3)

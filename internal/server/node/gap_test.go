@@ -30,7 +30,7 @@ func saveDraft(r *rig, name string) {
 
 func deleteDraft(r *rig, name string) {
 	r.t.Helper()
-	z2Move(r, a, mailbox.Inbox, "", name)
+	moveOrDelete(r, a, mailbox.Inbox, "", name)
 	r.settle()
 }
 
@@ -394,16 +394,16 @@ func TestALateDiskKnowsOfTheMovesSinceTheBackup(t *testing.T) {
 	for _, vacated := range []bool{false, true} {
 		t.Run(fmt.Sprint("the account has come, vacated in the backup=", vacated), func(t *testing.T) {
 			story(t, func(r *rig) {
-				old := m7OldPair(r)
+				old := startOldPair(r)
 				if vacated {
-					r.must(r.sides[a].Install(r.t.Context(), account, m7Vacate))
+					r.must(r.sides[a].Install(r.t.Context(), account, vacateAccount))
 				}
 				backup := r.image(a, 100)
-				m7Move(old, r, account)
+				moveAccount(old, r, account)
 				r.must(r.send(b, account, "new mail", 100))
 				r.settle()
 				putBack(r, b, loseAllBut(r, backup))
-				m7Expect(r, "with the late disk", account, m7Messages+1)
+				expectMessages(r, "with the late disk", account, movedMessages+1)
 			})
 		})
 	}
@@ -413,7 +413,7 @@ func TestALateDiskKnowsOfTheMovesSinceTheBackup(t *testing.T) {
 			r.must(r.send(b, account, "moved", 100))
 			r.settle()
 			backup := r.image(a, 100)
-			r.must(r.sides[a].Install(r.t.Context(), account, m7Vacate))
+			r.must(r.sides[a].Install(r.t.Context(), account, vacateAccount))
 			r.settle()
 			putBack(r, b, loseAllBut(r, backup))
 			for side, s := range r.sides {
@@ -449,7 +449,7 @@ func TestBugO1AReplacedMachineHandsOverAgainWhatOnlyALostDiskHadTaken(t *testing
 		r.restart(b, successor)
 		r.start(a)
 		r.settle()
-		if handOver(); !k1Has(r, a, "only on the old machine") {
+		if handOver(); !hasMail(r, a, "only on the old machine") {
 			t.Error("the pair lacks mail that the replaced machine still has")
 		}
 	})
@@ -545,7 +545,7 @@ func TestAReplacedMachineBringsBackBodiesThatThePairHasLostSince(t *testing.T) {
 			return r.sides[b].Replaced() && s.Backlog.Changes+s.Backlog.Messages == 0
 		})
 		r.stop(b)
-		r.await("the mail", func() bool { return r.sides[a].Status().Losses.Lost == 0 && k1Has(r, a, "large") })
+		r.await("the mail", func() bool { return r.sides[a].Status().Losses.Lost == 0 && hasMail(r, a, "large") })
 	})
 }
 
@@ -556,13 +556,13 @@ func TestAGapKeepsBodiesUntilItIsAcknowledged(t *testing.T) {
 		r.pair()
 		r.must(r.send(a, "u0", "large", 100<<10))
 		r.settle()
-		u9Recover(r, a)
+		recoverSide(r, a)
 		r.settle()
 		expectGaps(r, "after a recovery beside a sound peer", 0)
 
 		r.part()
-		u9Recover(r, a)
-		u9Recover(r, b)
+		recoverSide(r, a)
+		recoverSide(r, b)
 		r.rejoin()
 		r.settle()
 		r.must(r.mark(a, "u0", "large", mailbox.Deleted))
@@ -606,7 +606,7 @@ func TestDoubtedMailIsKeptButRevivesNothingOnASoundPeer(t *testing.T) {
 				r.part()
 				time.Sleep(bound)
 				r.must(r.sides[b].Resume())
-				if !k1Has(r, b, "kept") {
+				if !hasMail(r, b, "kept") {
 					t.Error("the resumed side lacks mail that its backup had")
 				}
 				r.rejoinAtFullSpeed()

@@ -34,7 +34,7 @@ func TestBugL5AReplacedMachinesMailOutlastsTheEmptyingThatItCrosses(t *testing.T
 			_ = r.sides[b].Install(r.t.Context(), account, func(acc *merge.Account) error { // the move takes this step again
 				r.wire.holdUp(b, time.Second)
 				close(emptied)
-				return m7Vacate(acc)
+				return vacateAccount(acc)
 			})
 		})
 		<-emptied
@@ -67,7 +67,7 @@ func TestBugN5AMoveHearsOfADeletionOnEitherSideBetweenItsPasses(t *testing.T) {
 		stock(r)
 		drain := func(side int, name string) {
 			r.must(r.send(side, "u0", name, 100))
-			k2Move(r, side, mailbox.Inbox, "", name)
+			moveNamed(r, side, mailbox.Inbox, "", name)
 			r.settle()
 		}
 		drain(a, "earlier")

@@ -35,7 +35,7 @@ func (r *rig) renew(side int) {
 func TestBugK1ALateDiskIsToldFromWhatHasCrossedWhateverCameBetween(t *testing.T) {
 	t.Parallel()
 	story(t, func(r *rig) {
-		old := k1Strand(r, true)
+		old := strandOnReplaced(r, true)
 		for i := range 12 {
 			if side := i % 2; i%5 < 2 {
 				r.renew(side)
@@ -49,7 +49,7 @@ func TestBugK1ALateDiskIsToldFromWhatHasCrossedWhateverCameBetween(t *testing.T)
 		r.restore(b, old)
 		r.start(b)
 		r.settle()
-		if !k1Has(r, a, "only on the old disk") {
+		if !hasMail(r, a, "only on the old disk") {
 			t.Error("the late disk's mail is lost")
 		}
 	})
@@ -66,14 +66,14 @@ func TestABackupBringsBackNoMailThatWasDeletedBeforeItCrossed(t *testing.T) {
 		r.must(r.send(b, "u0", "short-lived", 100))
 		backup := r.image(b, 100)
 		r.restart(b, r.sides[b].disk)
-		k2Move(r, b, mailbox.Inbox, "", "short-lived")
+		moveNamed(r, b, mailbox.Inbox, "", "short-lived")
 		r.wire.repair()
 		r.settle()
 		time.Sleep(12 * window)
 		r.restore(b, backup)
 		r.start(b)
 		r.settle()
-		if k1Has(r, a, "short-lived") {
+		if hasMail(r, a, "short-lived") {
 			t.Error("deleted mail has come back")
 		}
 	})
@@ -103,7 +103,7 @@ func TestBugO1AReplacedMachineHandsOverAgainAfterARecovery(t *testing.T) {
 	for _, restarts := range []bool{false, true} { // a start renews the outbox
 		t.Run(fmt.Sprint("restarted first=", restarts), func(t *testing.T) {
 			story(t, func(r *rig) {
-				old := k1Strand(r, false)
+				old := strandOnReplaced(r, false)
 				successor := r.sides[b].disk
 				r.restart(b, old)
 				if time.Sleep(time.Minute); restarts {
@@ -116,7 +116,7 @@ func TestBugO1AReplacedMachineHandsOverAgainAfterARecovery(t *testing.T) {
 				r.settle()
 				r.must(old.RemoveAll("/data/meta"))
 				r.haunt(old)
-				if r.settle(); !k1Has(r, b, "only on the old disk") {
+				if r.settle(); !hasMail(r, b, "only on the old disk") {
 					t.Error("the pair lacks mail that the replaced machine still has")
 				}
 			})
@@ -132,7 +132,7 @@ func TestBugK2AMoveThatWasLostLongAgoRevivesNothingAtALaterLoss(t *testing.T) {
 		r.must(r.send(a, "u0", "secret", 1000))
 		r.settle()
 		r.part()
-		k2Move(r, b, mailbox.Inbox, "Sent", "secret")
+		moveNamed(r, b, mailbox.Inbox, "Sent", "secret")
 		first := r.image(b, 100)
 		time.Sleep(time.Second) // stamps tell the two disks' moves apart, and this clock stands still otherwise
 		r.restore(b, vfs.NewCrashableMem())
@@ -140,7 +140,7 @@ func TestBugK2AMoveThatWasLostLongAgoRevivesNothingAtALaterLoss(t *testing.T) {
 		r.wire.repair()
 		r.settle()
 		r.part()
-		k2Move(r, a, mailbox.Inbox, "", "secret")
+		moveNamed(r, a, mailbox.Inbox, "", "secret")
 		r.restore(b, first)
 		r.start(b)
 		r.wire.repair()
@@ -156,11 +156,11 @@ func TestBugK2AReplacedMachineBringsTheBodyOfWhatItRescues(t *testing.T) {
 	story(t, func(r *rig) {
 		stock(r)
 		r.must(r.send(a, "u0", "no spam", 1000))
-		k2Move(r, a, mailbox.Inbox, "Junk", "no spam")
+		moveNamed(r, a, mailbox.Inbox, "Junk", "no spam")
 		r.settle()
 		r.part()
-		k2Move(r, b, "Junk", mailbox.Inbox, "no spam")
-		k2Move(r, a, "Junk", "", "no spam")
+		moveNamed(r, b, "Junk", mailbox.Inbox, "no spam")
+		moveNamed(r, a, "Junk", "", "no spam")
 		old := r.image(b, 100)
 		r.restart(b, vfs.NewCrashableMem())
 		r.wire.repair()
@@ -169,7 +169,7 @@ func TestBugK2AReplacedMachineBringsTheBodyOfWhatItRescues(t *testing.T) {
 		r.haunt(old)
 		r.settle()
 		for side := range r.sides {
-			if !k1Has(r, side, "no spam") {
+			if !hasMail(r, side, "no spam") {
 				t.Errorf("side %d lacks the message that was moved", side)
 			}
 		}
@@ -187,9 +187,9 @@ func loseMoverInReunion(r *rig, after time.Duration, collected bool) (old *vfs.M
 	r.must(r.send(a, "u0", "marker", 10<<10))
 	r.settle()
 	r.part()
-	k2Move(r, b, mailbox.Inbox, "Sent", "saved")
-	k2Move(r, b, mailbox.Inbox, "Sent", "marker")
-	k2Move(r, a, mailbox.Inbox, "", "saved")
+	moveNamed(r, b, mailbox.Inbox, "Sent", "saved")
+	moveNamed(r, b, mailbox.Inbox, "Sent", "marker")
+	moveNamed(r, a, mailbox.Inbox, "", "saved")
 	if collected {
 		r.awaitSpace(a)
 	} else {
@@ -233,7 +233,7 @@ func TestBugK2AMoveThatHasCrossedOutlastsItsMachine(t *testing.T) {
 			case shown != want:
 				r.t.Fatalf("after the rebuild %d of the moved messages are left, and none is named as lost", shown)
 			default:
-				k2Move(r, a, "Sent", "", "saved")
+				moveNamed(r, a, "Sent", "", "saved")
 				r.settle()
 				want--
 			}
@@ -278,8 +278,8 @@ func TestBugK2AMoveWhoseBodyThePeerHasCollectedCountsAsOnOneDisk(t *testing.T) {
 			r.must(r.send(a, "u0", "saved", 100<<10))
 			r.settle()
 			r.part()
-			k2Move(r, mover, mailbox.Inbox, "Sent", "saved")
-			k2Move(r, deleter, mailbox.Inbox, "", "saved")
+			moveNamed(r, mover, mailbox.Inbox, "Sent", "saved")
+			moveNamed(r, deleter, mailbox.Inbox, "", "saved")
 			r.awaitSpace(deleter)
 			r.wire.setRoundTrip(100 * time.Millisecond)
 			r.wire.repair()

@@ -123,7 +123,7 @@ func TestBugP1AQuitThatSparesHiddenMailSaysSo(t *testing.T) {
 		atEachHome(t, read, func(r *rig, account string) {
 			r.strand(b, account, func() {})
 			r.part()
-			s := pop3.NewServer(pop3.Options{Store: r.sides[a], Auth: p1Anybody{}, Shares: share.NewPool(share.Limits{}), Log: slog.New(slog.DiscardHandler)})
+			s := pop3.NewServer(pop3.Options{Store: r.sides[a], Auth: anyPOP3User{}, Fairness: share.NewPool(share.Limits{}), Log: slog.New(slog.DiscardHandler)})
 			c := r.connect(s.Serve, func() { s.Shutdown(context.Background()) })
 			for _, line := range []string{"USER " + account, "PASS secret"} {
 				fmt.Fprintf(c, "%s\r\n", line)
@@ -148,7 +148,7 @@ func (r *rig) promotedStory(account string) (c *client, uid string) {
 	r.must(errors.Join(r.send(b, account, "theirs", 10), r.read(b, account)))
 	time.Sleep(time.Second)
 	r.must(r.send(a, account, "mine", 10))
-	c = u10Do(r, a, account)
+	c = runCommands(r, a, account)
 	uid = strings.Fields(c.ask("UID SEARCH 3"))[2]
 	r.rejoin()
 	r.settle()
@@ -184,7 +184,7 @@ func TestBugU1ACopyFlagAndExpungeByOneSetReachTheSameMessages(t *testing.T) {
 func TestBugU1ACopyToADropBoxLeavesTheOldUIDWorking(t *testing.T) {
 	t.Parallel()
 	atEachHome(t, "no right to read", func(r *rig, account string) {
-		u10Do(r, a, "team", "SETACL INBOX "+account+" li")
+		runCommands(r, a, "team", "SETACL INBOX "+account+" li")
 		c, uid := r.promotedStory(account)
 		r.must(errors.Join(c.do("UID COPY "+uid+" Shared/team/INBOX"), c.do("UID STORE "+uid+` +FLAGS (\Deleted)`), c.do("UID EXPUNGE "+uid)))
 		r.wantFolder(account, mailbox.Inbox, "old 0, old 1, theirs")

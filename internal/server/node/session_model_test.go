@@ -56,7 +56,7 @@ func playSessions(r *rig, seed uint64) {
 	m := &mailModel{rig: r, random: rand.New(rand.NewPCG(seed, 0)), sizes: map[int]int{}, flags: map[int]map[string]bool{}, left: map[int]bool{}, filed: map[string][]int{}}
 	account := accountAt(int(seed % 2))
 	r.pair()
-	u10Do(r, a, "team", "SETACL Junk "+account+" lrswit", "SETACL Trash "+account+" lrswit")
+	runCommands(r, a, "team", "SETACL Junk "+account+" lrswit", "SETACL Trash "+account+" lrswit")
 	r.wire.setRoundTrip(40 * time.Millisecond)
 	defer func() {
 		if r.t.Failed() {
@@ -65,7 +65,7 @@ func playSessions(r *rig, seed uint64) {
 	}()
 	var sessions [2]*modelSession
 	for i := range sessions {
-		sessions[i] = &modelSession{client: u10Do(r, a, account, "UNSELECT"), flags: map[int]string{}}
+		sessions[i] = &modelSession{client: runCommands(r, a, account, "UNSELECT"), flags: map[int]string{}}
 		m.run(sessions[i], []string{"CAPABILITY", "ENABLE QRESYNC"}[i])
 		m.run(sessions[i], "SELECT INBOX")
 	}

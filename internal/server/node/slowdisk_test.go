@@ -31,10 +31,10 @@ func (r *rig) stall(while time.Duration, parts ...string) (cure func()) {
 	return cure
 }
 
-// share has clients deliver to an account on both sides, and read it there. None may be refused, and a's must be answered
+// useBothSides has clients deliver to an account on both sides, and read it there. None may be refused, and a's must be answered
 // within limit. If that is the limit for a linked pair, nobody may be shown anything stale either.
 // Stopping them fails the test if a side has given a message more than so many new UIDs.
-func (r *rig) share(account string, limit time.Duration, newUIDs int) (stop func()) {
+func (r *rig) useBothSides(account string, limit time.Duration, newUIDs int) (stop func()) {
 	var shown [2]record
 	look := func(side int) error {
 		v, err := r.look(side, account)
@@ -75,7 +75,7 @@ func TestASlowDiskDelaysNoClientOfThePeerAndRenumbersNothing(t *testing.T) {
 	tell := func(delay time.Duration, parts ...string) {
 		atEachHome(t, fmt.Sprint("syncs of ", delay, parts), func(r *rig, account string) {
 			r.keepsTheLink(func() {
-				cure, stop := r.stall(delay, parts...), r.share(account, linkedBound, 0)
+				cure, stop := r.stall(delay, parts...), r.useBothSides(account, linkedBound, 0)
 				time.Sleep(20 * time.Second)
 				cure()
 				stop()
@@ -95,7 +95,7 @@ func TestAPartitionFromASlowDiskRenumbersMailOnce(t *testing.T) {
 	t.Parallel()
 	for _, delay := range slowSyncs {
 		atEachHome(t, fmt.Sprint("syncs of ", delay), func(r *rig, account string) {
-			cure, stop := r.stall(delay, metadata, bodies), r.share(account, bound, 1)
+			cure, stop := r.stall(delay, metadata, bodies), r.useBothSides(account, bound, 1)
 			r.wire.cut()
 			time.Sleep(5 * time.Second)
 			ends := time.After(15 * time.Second)
@@ -156,7 +156,7 @@ func TestMailCrossesToASlowDiskAndStatusSaysThatItIsBehind(t *testing.T) {
 		r.part()
 		r.must(r.send(a, "idle", "backlog", 10))
 		r.stall(900*time.Millisecond, metadata, bodies)
-		stop := r.share(account, bound, 1)
+		stop := r.useBothSides(account, bound, 1)
 		time.Sleep(bound)
 		r.wire.repair()
 		time.Sleep(6 * time.Second)
@@ -216,7 +216,7 @@ func TestASideThatReturnsOnASlowDiskShowsNothingStale(t *testing.T) {
 			time.Sleep(2 * time.Minute)
 			cure := r.stall(delay, metadata, bodies, "witness")
 			r.restart(b, r.sides[b].disk)
-			stop := r.share(account, bound, 0)
+			stop := r.useBothSides(account, bound, 0)
 			r.must(r.current(b, account))
 			r.keepsTheLink(func() { time.Sleep(10 * time.Second) })
 			cure()

@@ -83,7 +83,7 @@ func TestACloneOfAnIdlePairDeletesNothing(t *testing.T) {
 		r.wire.cut()
 		r.restart(a, r.image(a, 0))
 		r.restart(b, clone)
-		k2Move(r, b, mailbox.Inbox, "", "precious")
+		moveNamed(r, b, mailbox.Inbox, "", "precious")
 		r.wire.repair()
 		r.admit(a)
 		r.settle()

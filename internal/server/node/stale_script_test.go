@@ -168,14 +168,14 @@ func TestAFolderThatAScriptCreatesInheritsNoRevokedRight(t *testing.T) {
 				})
 			}
 			r.pair()
-			y3Do(r, a, staleAccount, "CREATE Team", "SETACL Team bob lr")
+			doWhilePouring(r, a, staleAccount, "CREATE Team", "SETACL Team bob lr")
 			if r.settle(); revoked {
 				r.wire.holdUpAllButSignals(a, 1500*time.Millisecond)
-				y3Do(r, a, staleAccount, "DELETEACL Team bob")
+				doWhilePouring(r, a, staleAccount, "DELETEACL Team bob")
 			}
 			r.must(offerToStaleSide(r, "salaries"))
 			r.settle()
-			if acl := y3Do(r, a, staleAccount).ask("GETACL Team/New"); strings.Contains(acl, "bob") == revoked {
+			if acl := doWhilePouring(r, a, staleAccount).ask("GETACL Team/New"); strings.Contains(acl, "bob") == revoked {
 				r.t.Errorf("revoked is %v, and the new folder has %q", revoked, acl)
 			}
 		})

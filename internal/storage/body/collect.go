@@ -163,11 +163,11 @@ func (c *collector) pass(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	share := worthwhile
+	fraction := worthwhile
 	if c.space.low() || c.squeezes.Load() > 0 {
-		share = worthwhileWhenLow
+		fraction = worthwhileWhenLow
 	}
-	victims := slices.DeleteFunc(all, func(u usage) bool { return !u.wastes(share) || c.isUnread(u.segment) })
+	victims := slices.DeleteFunc(all, func(u usage) bool { return !u.wastes(fraction) || c.isUnread(u.segment) })
 	slices.SortFunc(victims, func(a, b usage) int { return cmp.Compare(a.live, b.live) }) // the cheapest first
 	return c.space.explain(c.evacuate(ctx, victims))
 }

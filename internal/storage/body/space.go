@@ -155,14 +155,14 @@ func (s *space) full(m *measurement) bool {
 
 // used is Stats.Used. It goes by the last measurement, and so never waits for the disk.
 func (s *space) used() float64 {
-	m, share := s.last.Load(), -1.0
+	m, fraction := s.last.Load(), -1.0
 	if m.total > 0 {
-		share = 1 - float64(m.free)/float64(m.total)
+		fraction = 1 - float64(m.free)/float64(m.total)
 	}
 	if s.budget > 0 {
-		share = max(share, float64(s.segments.Bytes())/float64(s.budget))
+		fraction = max(fraction, float64(s.segments.Bytes())/float64(s.budget))
 	}
-	return min(1, share)
+	return min(1, fraction)
 }
 
 // admit refuses when there is no room for new bodies.

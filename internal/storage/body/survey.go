@@ -80,7 +80,9 @@ type usage struct {
 	size, live int64
 }
 
-func (u usage) wastes(share float64) bool { return float64(u.size-u.live) >= share*float64(u.size) }
+func (u usage) wastes(fraction float64) bool {
+	return float64(u.size-u.live) >= fraction*float64(u.size)
+}
 
 // survey returns the usage of every segment.
 func (c *collector) survey(ctx context.Context) (all []usage, err error) {

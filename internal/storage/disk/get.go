@@ -63,9 +63,9 @@ func FindAll(r pebble.Reader, prefix []byte, keys [][]byte) (values [][]byte, er
 		order[i] = i
 	}
 	slices.SortFunc(order, func(i, j int) int { return bytes.Compare(keys[i], keys[j]) })
-	find := func(it *pebble.Iterator, share []int) {
+	find := func(it *pebble.Iterator, piece []int) {
 		key := bytes.Clone(prefix)
-		for _, i := range share {
+		for _, i := range piece {
 			key = append(key[:len(prefix)], keys[i]...)
 			if value, found := Find(it, key); found {
 				values[i] = append([]byte{}, value...)
@@ -77,15 +77,15 @@ func FindAll(r pebble.Reader, prefix []byte, keys [][]byte) (values [][]byte, er
 	var finders []*pebble.Iterator
 	var finding sync.WaitGroup
 	n := max(1, min(len(keys)/keysPerFinder, mostFinders, runtime.GOMAXPROCS(0)/2))
-	for share := range slices.Chunk(order, len(keys)/n+1) {
+	for piece := range slices.Chunk(order, len(keys)/n+1) {
 		var it *pebble.Iterator
 		if it, err = r.NewIter(Finding()); err != nil {
 			break
 		}
 		if finders = append(finders, it); n == 1 {
-			find(it, share)
+			find(it, piece)
 		} else {
-			finding.Go(func() { find(it, share) })
+			finding.Go(func() { find(it, piece) })
 		}
 	}
 	finding.Wait()

@@ -61,8 +61,8 @@ func (t *Throttle) Live(since time.Time) (done func()) {
 	}
 }
 
-// Share has tell, unless it is nil, hear of our pauses: a delivery waits for the peer's disk too. tell must not block.
-func (t *Throttle) Share(tell func(paused bool)) {
+// Announce has tell, unless it is nil, hear of our pauses: a delivery waits for the peer's disk too. tell must not block.
+func (t *Throttle) Announce(tell func(paused bool)) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.tell = tell

@@ -18,7 +18,7 @@ func TestABacklogPausesOnlyWhileADeliveryIsLate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		throttle := newThrottle()
 		var told []bool
-		throttle.Share(func(paused bool) { told = append(told, paused) })
+		throttle.Announce(func(paused bool) { told = append(told, paused) })
 		time.AfterFunc(patience+4*time.Millisecond, throttle.Live(time.Now()))
 		if got := pause(throttle); got != 0 {
 			t.Errorf("it paused %v for a new delivery", got)

@@ -28,7 +28,7 @@ type Options struct {
 	// Before and After are the operator's scripts: files, or folders whose *.sieve files run in order of name.
 	Before, After []string
 	Global        string      // the folder for `include :global`, or ""
-	Shares        *share.Pool // nil for one of its own
+	Fairness      *share.Pool // nil for one of its own
 	Log           *slog.Logger
 	// Keys returns the pair's secrets, newest first. They seal redirected mail. If it is nil, the filter makes one up.
 	Keys func() []string
@@ -46,7 +46,7 @@ type Filter struct {
 
 // New reads the operator's scripts, which must all be sound.
 func New(opts Options) (*Filter, error) {
-	opts.Shares = cmp.Or(opts.Shares, share.NewPool(share.Limits{}))
+	opts.Fairness = cmp.Or(opts.Fairness, share.NewPool(share.Limits{}))
 	if opts.Keys == nil {
 		own := []string{rand.Text()}
 		opts.Keys = func() []string { return own }
@@ -74,7 +74,7 @@ func (f *Filter) Run(ctx context.Context, c backend.Case) (mailbox.Filing, error
 		c.Running <- struct{}{} // those ahead have limits on their time
 		defer func() { <-c.Running }()
 	}
-	turn, err := f.opts.Shares.BeginScript(ctx, c.Account, cmp.Or(c.Began, time.Now()), sieve.MemoryToRun(len(c.Script.Text), c.Body.Size()))
+	turn, err := f.opts.Fairness.BeginScript(ctx, c.Account, cmp.Or(c.Began, time.Now()), sieve.MemoryToRun(len(c.Script.Text), c.Body.Size()))
 	defer turn.End()
 	if err != nil {
 		return mailbox.Filing{}, err

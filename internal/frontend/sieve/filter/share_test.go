@@ -31,7 +31,7 @@ func (s slowly) HasFolder(string, string) bool {
 
 func TestAnAccountRunsOnlyAFewScriptsAtOnce(t *testing.T) {
 	fakeclock.Test(t, func(t *testing.T) {
-		f := must.Get(New(Options{Log: slog.New(slog.DiscardHandler), Shares: share.NewPool(share.Limits{Cores: 3})}))(t)
+		f := must.Get(New(Options{Log: slog.New(slog.DiscardHandler), Fairness: share.NewPool(share.Limits{Cores: 3})}))(t)
 		run := func(account string, takes time.Duration) error {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			defer cancel()

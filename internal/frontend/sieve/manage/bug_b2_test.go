@@ -26,7 +26,7 @@ func (unconfirmingStore) ActivateScript(context.Context, string, string) error {
 func TestBugB2AChangeOfScriptsThatWasMadeNeverGetsNo(t *testing.T) {
 	l := must.Get(net.Listen("tcp", "127.0.0.1:0"))(t)
 	log := maillog.New(maillog.Options{Handler: slog.DiscardHandler})
-	go NewServer(Options{Store: unconfirmingStore{}, Auth: anybody{}, Shares: share.NewPool(share.Limits{}), Strangers: 10, MailLog: log}).Serve(t.Context(), l)
+	go NewServer(Options{Store: unconfirmingStore{}, Auth: anybody{}, Fairness: share.NewPool(share.Limits{}), Strangers: 10, MailLog: log}).Serve(t.Context(), l)
 	c := must.Get(net.Dial("tcp", l.Addr().String()))(t)
 	defer c.Close()
 	c.SetDeadline(time.Now().Add(time.Minute))

@@ -94,7 +94,7 @@ var errCrowded = errors.New("too many connections")
 
 func (s *session) enter(user string, grant auth.Grant, err error) response {
 	if err == nil {
-		err = s.srv.opts.Shares.AwaitLogin(s.ctx, grant.Key())
+		err = s.srv.opts.Fairness.AwaitLogin(s.ctx, grant.Key())
 	}
 	if err == nil && !s.srv.admit(grant.Key()) {
 		err = errCrowded

@@ -41,10 +41,10 @@ type Authenticator interface {
 // Options configures a Server. All but TLS, Identity and PlainFrom must be set.
 type Options struct {
 	sieve.Site
-	Store  backend.ScriptStore
-	Auth   Authenticator
-	Shares *share.Pool
-	TLS    *tls.Config // for STARTTLS
+	Store    backend.ScriptStore
+	Auth     Authenticator
+	Fairness *share.Pool
+	TLS      *tls.Config // for STARTTLS
 	// Identity returns what proves to a router that this is a server of its pair.
 	Identity func() trust.Identity
 	// PlainFrom names the proxies whose connections may carry passwords without TLS.
@@ -81,7 +81,7 @@ func (srv *Server) Serve(ctx context.Context, l net.Listener) {
 			defer end()
 			context.AfterFunc(ctx, func() { conn.Close() })
 			from := auth.Origin(conn.RemoteAddr())
-			s := &session{srv: srv, end: end, raw: conn, turn: srv.opts.Shares.Seat(from), loginBy: time.Now().Add(loginTimeout)}
+			s := &session{srv: srv, end: end, raw: conn, turn: srv.opts.Fairness.Seat(from), loginBy: time.Now().Add(loginTimeout)}
 			s.ctx = backend.WithMeter(ctx, func(took time.Duration) { s.turn.Worked(took) })
 			s.calls, s.stopCalls = context.WithCancel(s.ctx)
 			defer s.stopCalls()

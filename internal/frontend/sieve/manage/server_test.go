@@ -13,7 +13,7 @@ import (
 
 func TestThereAreNoMoreStrangersThanThereMayBeSessions(t *testing.T) {
 	l := must.Get(net.Listen("tcp", "127.0.0.1:0"))(t)
-	go NewServer(Options{Auth: auth.New(nil), Shares: share.NewPool(share.Limits{}), Strangers: 10_000}).Serve(t.Context(), l)
+	go NewServer(Options{Auth: auth.New(nil), Fairness: share.NewPool(share.Limits{}), Strangers: 10_000}).Serve(t.Context(), l)
 	dial := func() net.Conn {
 		c := must.Get(net.Dial("tcp", l.Addr().String()))(t)
 		t.Cleanup(func() { c.Close() })
